@@ -1,0 +1,80 @@
+package protocol
+
+import (
+	"slices"
+	"sort"
+)
+
+// MaxGaps is the width of the nonce window, counted in gaps rather than in
+// nonces: a wallet that jumps far ahead spends one gap, not the whole window.
+const MaxGaps = 1024
+
+// Gap is a run of unused nonces, From included and To excluded.
+type Gap struct{ From, To Nonce }
+
+// Nonces is a sliding window over a signer's nonces. Next and everything above
+// it is unused; below it, only what lies in a gap is. When there are more than
+// MaxGaps gaps, the window slides past the lowest.
+type Nonces struct {
+	Next Nonce
+	Gaps []Gap // ascending; shared between copies, so never changed in place
+}
+
+// Spend returns the window with nonce used, or false if it was not available.
+// The nonce must not exceed MaxNonce.
+func (n Nonces) Spend(nonce Nonce) (Nonces, bool) {
+	switch {
+	case nonce == n.Next:
+		n.Next++
+	case nonce > n.Next:
+		n.Gaps = slices.Concat(n.Gaps, []Gap{{n.Next, nonce}})
+		n.Next = nonce + 1
+	default:
+		i := sort.Search(len(n.Gaps), func(i int) bool { return nonce < n.Gaps[i].To })
+		if i == len(n.Gaps) || nonce < n.Gaps[i].From {
+			return n, false
+		}
+		halves := []Gap{{n.Gaps[i].From, nonce}, {nonce + 1, n.Gaps[i].To}}
+		halves = slices.DeleteFunc(halves, func(g Gap) bool { return g.From == g.To })
+		n.Gaps = slices.Concat(n.Gaps[:i], halves, n.Gaps[i+1:])
+	}
+	if len(n.Gaps) > MaxGaps {
+		n.Gaps = n.Gaps[1:]
+	}
+	return n, true
+}
+
+// GapsHash commits to the gaps. It is the zero hash when there are none.
+func (n Nonces) GapsHash() Hash {
+	if len(n.Gaps) == 0 {
+		return Hash{}
+	}
+	b := append(make([]byte, 0, 1+16*len(n.Gaps)), tagGaps)
+	for _, gap := range n.Gaps {
+		b = appendUint64(appendUint64(b, gap.From), gap.To)
+	}
+	return hashOf(b)
+}
+
+// AccountLeaf is what the state tree holds about one account.
+type AccountLeaf struct {
+	Key       Key
+	Balance   Amount
+	NextNonce Nonce
+	GapsHash  Hash
+}
+
+// Hash returns the leaf's hash.
+func (a *AccountLeaf) Hash() Hash {
+	b := append(make([]byte, 0, 1+KeySize+8+8+32), tagAccountLeaf)
+	b = appendUint64(appendUint64(append(b, a.Key[:]...), a.Balance), a.NextNonce)
+	return hashOf(append(b, a.GapsHash[:]...))
+}
+
+// Verify checks that proof places the account in the state that c commits to.
+func (a *AccountLeaf) Verify(proof Proof, c *Commitment) error {
+	if root, ok := proof.Root(a.Hash()); !ok || proof.Size != c.Accounts || root != c.StateRoot {
+		return BadProof.With("the account is not in the state settled at height %d", c.Height)
+	}
+	return nil
+}

@@ -1,0 +1,108 @@
+package protocol
+
+import (
+	"crypto/sha256"
+	"hash"
+)
+
+const (
+	// MaxBatchSize bounds an encoded sequencer batch: some 100,000 payments.
+	MaxBatchSize = 8 << 20
+	// MaxOpsSize bounds the operations of one batch.
+	MaxOpsSize = MaxBatchSize - batchHeadSize
+
+	batchHeadSize = 32 + 1 + (8 + 32) + (8 + 32) + 32 + len(Signature{})
+)
+
+// BatchRef names a sequencer batch. They are numbered from 1, and the zero
+// value is the parent of the first.
+type BatchRef struct {
+	Number uint64
+	ID     Hash
+}
+
+func (r BatchRef) append(b []byte) []byte { return append(appendUint64(b, r.Number), r.ID[:]...) }
+func (d *decoder) batchRef() BatchRef     { return BatchRef{d.uint64(), d.hash()} }
+
+// Batch is a sequencer batch. It carries every operation in full, so anyone can
+// replay it, and it claims no state root, because nobody would believe one.
+type Batch struct {
+	Parent    BatchRef  // the previous sequencer batch; fallbacks do not count
+	Queue     QueueMark // the queue up to the batch's closing clock
+	OpsHash   Hash
+	Signature Signature
+	Ops       Ops
+
+	Shape Shape // derived from Ops, never taken from the poster
+}
+
+// appendMessage appends what the sequencer signs. It covers the operations
+// through their hash, so that megabytes are hashed once and not twice.
+func (b *Batch) appendMessage(out []byte, chain Hash) []byte {
+	out = append(append(out, chain[:]...), byte(KindBatch))
+	return append(b.Queue.append(b.Parent.append(out)), b.OpsHash[:]...)
+}
+
+func decodeBatch(d *decoder) (*Batch, error) {
+	b := &Batch{Parent: d.batchRef(), Queue: d.queueMark(), OpsHash: d.hash(), Signature: d.signature()}
+	b.Ops, d.rest = d.rest, nil
+	err := d.finish("batch")
+	if err != nil {
+		return nil, err
+	}
+	if b.Shape, err = b.Ops.Shape(); err != nil {
+		return nil, err
+	}
+	digest := newOpsDigest()
+	digest.Write(b.Ops)
+	if Hash(digest.Sum(nil)) != b.OpsHash {
+		return nil, Malformed.With("the batch's operations do not match their hash")
+	}
+	return b, nil
+}
+
+func newOpsDigest() hash.Hash {
+	digest := sha256.New()
+	digest.Write([]byte{tagOps})
+	return digest
+}
+
+// BatchBuilder gathers operations. It hashes them as they come, so that sealing
+// even a full batch takes microseconds.
+type BatchBuilder struct {
+	encoded []byte // room for the head, then the operations
+	digest  hash.Hash
+	shape   Shape
+}
+
+// NewBatchBuilder starts a batch, with room for expectedSize bytes of operations.
+func NewBatchBuilder(expectedSize int) *BatchBuilder {
+	return &BatchBuilder{encoded: make([]byte, batchHeadSize, batchHeadSize+expectedSize), digest: newOpsDigest()}
+}
+
+// Add appends an operation. The caller seals the batch once it is Full.
+func (b *BatchBuilder) Add(op *Op) {
+	start := len(b.encoded)
+	b.encoded = op.Append(b.encoded)
+	b.digest.Write(b.encoded[start:])
+	b.shape.Add(op)
+}
+
+// Full reports whether another operation might not fit.
+func (b *BatchBuilder) Full() bool { return len(b.encoded)+MaxOpSize > MaxBatchSize }
+
+// Ops returns the operations so far. Later calls to Add do not change them.
+func (b *BatchBuilder) Ops() Ops { return b.encoded[batchHeadSize:] }
+
+// Shape describes the operations so far.
+func (b *BatchBuilder) Shape() Shape { return b.shape }
+
+// Seal signs the batch and returns it as a base transaction. The builder must
+// not be used again.
+func (b *BatchBuilder) Seal(chain Hash, sequencer Signer, parent BatchRef, queue QueueMark) *Tx {
+	batch := &Batch{Parent: parent, Queue: queue, OpsHash: Hash(b.digest.Sum(nil)), Ops: b.Ops(), Shape: b.shape}
+	message := batch.appendMessage(b.encoded[:0], chain)
+	batch.Signature = sequencer.sign(message)
+	copy(b.encoded[len(message):], batch.Signature[:])
+	return &Tx{Kind: KindBatch, ID: txID(b.encoded[:batchHeadSize]), Encoded: b.encoded, Batch: batch}
+}

@@ -1,0 +1,83 @@
+package protocol
+
+const burnSize = KeySize + 8 + len(Hash{})
+
+// Burn is an entry of the burn log: money that left the rollup and waits in
+// the bridge for its claim.
+type Burn struct {
+	Recipient Key
+	Amount    Amount
+	Request   Hash // the ID of the request that burned it
+}
+
+// Hash returns the burn's leaf in the log.
+func (b *Burn) Hash() Hash {
+	return hashOf(b.append(append(make([]byte, 0, 1+burnSize), tagBurnLeaf)))
+}
+
+func (b *Burn) append(out []byte) []byte {
+	return append(appendUint64(append(out, b.Recipient[:]...), b.Amount), b.Request[:]...)
+}
+
+// Claim asks the bridge to pay out a burn. It needs no signature, because it
+// can only ever pay the recipient that the burn names.
+type Claim struct {
+	Burn  Burn
+	Proof Proof // Index is the nullifier; Size picks one of the recorded burn roots
+
+	// Tag is any number that the sender likes. The bridge remembers the tag of
+	// the claim that it paid, so a sender who lost the answer can tell its own
+	// success from somebody else's.
+	Tag uint64
+}
+
+// Index returns the burn's place in the log, which is its nullifier.
+func (c *Claim) Index() BurnIndex { return BurnIndex(c.Proof.Index) }
+
+// Verify checks the claim against the burn log that settled commits to.
+func (c *Claim) Verify(settled *Commitment) error {
+	root, ok := c.Proof.Root(c.Burn.Hash())
+	if !ok || BurnIndex(c.Proof.Size) != settled.Burns || root != settled.BurnRoot {
+		return BadProof.With("the burn is not in the log settled at height %d", settled.Height)
+	}
+	return nil
+}
+
+// Encode returns the base transaction that makes the claim.
+func (c *Claim) Encode(chain Hash) []byte {
+	b := make([]byte, 0, 32+1+burnSize+3*8+32*len(c.Proof.Path))
+	b = c.Burn.append(append(append(b, chain[:]...), byte(KindClaim)))
+	b = appendUint64(appendUint64(appendUint64(b, c.Tag), c.Proof.Index), c.Proof.Size)
+	for i := range c.Proof.Path {
+		b = append(b, c.Proof.Path[i][:]...)
+	}
+	return b
+}
+
+// PostedClaim is a decoded claim. Its path has been folded into the root that
+// it leads to, which is all that the bridge compares.
+type PostedClaim struct {
+	Burn  Burn
+	Tag   uint64
+	Index BurnIndex
+	Size  BurnIndex
+	Root  Hash
+}
+
+func decodeClaim(d *decoder) (*PostedClaim, error) {
+	c := &PostedClaim{Burn: Burn{d.key(), d.amount(), d.hash()}, Tag: d.uint64()}
+	var path [MaxPathLength]Hash
+	proof := Proof{Index: d.uint64(), Size: d.uint64(), Path: path[:0]}
+	for len(d.rest) > 0 && len(proof.Path) < MaxPathLength && !d.failed {
+		proof.Path = append(proof.Path, d.hash())
+	}
+	if err := d.finish("claim"); err != nil {
+		return nil, err
+	}
+	root, ok := proof.Root(c.Burn.Hash())
+	if !ok {
+		return nil, BadProof.With("%d hashes cannot place burn %d in a log of %d", len(proof.Path), proof.Index, proof.Size)
+	}
+	c.Index, c.Size, c.Root = BurnIndex(proof.Index), BurnIndex(proof.Size), root
+	return c, nil
+}

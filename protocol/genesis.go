@@ -1,0 +1,137 @@
+package protocol
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+)
+
+const (
+	genesisMagic   = "kestrel genesis 1\n"
+	allocationSize = KeySize + 8 + 8
+)
+
+// Genesis is where a chain starts. It is held in columns because it lists
+// millions of accounts, and nodes keep only some of the columns.
+type Genesis struct {
+	Params       Params
+	Keys         []Key
+	BaseBalances []Amount // one for each key
+	// Balances opens the first len(Balances) keys on the rollup, in order. This
+	// money counts as locked in the bridge.
+	Balances []Amount
+}
+
+// Seal commits Params to the accounts, which fixes the chain's identity. Call
+// it once the accounts are complete.
+func (g *Genesis) Seal() {
+	digest := sha256.New()
+	b := g.appendCounts([]byte{tagAllocations})
+	for i := range g.Keys {
+		digest.Write(b)
+		b = g.appendAllocation(b[:0], i)
+	}
+	digest.Write(b)
+	g.Params.Allocations = Hash(digest.Sum(nil))
+}
+
+// Locked returns the money that starts on the rollup.
+func (g *Genesis) Locked() Amount {
+	var locked Amount
+	for _, balance := range g.Balances {
+		locked += balance
+	}
+	return locked
+}
+
+// Validate checks everything but that the keys are distinct, which shows when
+// they are indexed. Since all money ever is here and its sum fits in an Amount,
+// no balance can overflow later.
+func (g *Genesis) Validate() error {
+	if err := g.Params.Validate(); err != nil {
+		return err
+	}
+	if len(g.BaseBalances) != len(g.Keys) || len(g.Balances) > len(g.Keys) || uint64(len(g.Keys)) > MaxAccounts {
+		return Malformed.With("the genesis has %d keys, %d base balances and %d rollup balances",
+			len(g.Keys), len(g.BaseBalances), len(g.Balances))
+	}
+	for _, key := range g.Keys {
+		if !key.Usable() {
+			return BadKey.With("genesis key %v is not usable", key)
+		}
+	}
+	var total Amount
+	for _, column := range [][]Amount{g.BaseBalances, g.Balances} {
+		for _, balance := range column {
+			var ok bool
+			if total, ok = total.Plus(balance); !ok {
+				return Overflow.With("the genesis balances add up to 2^64 cents or more")
+			}
+		}
+	}
+	return nil
+}
+
+// Encode returns the contents of the genesis file.
+func (g *Genesis) Encode() []byte {
+	b := make([]byte, 0, len(genesisMagic)+ParamsSize+8+len(g.Keys)*allocationSize)
+	b = g.appendCounts(g.Params.Append(append(b, genesisMagic...)))
+	for i := range g.Keys {
+		b = g.appendAllocation(b, i)
+	}
+	return b
+}
+
+func (g *Genesis) appendCounts(b []byte) []byte {
+	b = binary.BigEndian.AppendUint32(b, uint32(len(g.Keys)))
+	return binary.BigEndian.AppendUint32(b, uint32(len(g.Balances)))
+}
+
+func (g *Genesis) appendAllocation(b []byte, i int) []byte {
+	var balance Amount
+	if i < len(g.Balances) {
+		balance = g.Balances[i]
+	}
+	return appendUint64(appendUint64(append(b, g.Keys[i][:]...), g.BaseBalances[i]), balance)
+}
+
+// GenesisHeadSize is how much of a genesis file [DecodeGenesisParams] reads.
+const GenesisHeadSize = len(genesisMagic) + ParamsSize
+
+// DecodeGenesisParams reads the parameters off the front of a genesis file, for
+// those who have no use for the accounts.
+func DecodeGenesisParams(encoded []byte) (Params, error) {
+	if len(encoded) < GenesisHeadSize || !bytes.HasPrefix(encoded, []byte(genesisMagic)) {
+		return Params{}, Malformed.With("this is not a genesis file")
+	}
+	return DecodeParams(encoded[len(genesisMagic):GenesisHeadSize])
+}
+
+// DecodeGenesis reverses Encode, and validates the result.
+func DecodeGenesis(encoded []byte) (*Genesis, error) {
+	params, err := DecodeGenesisParams(encoded)
+	if err != nil {
+		return nil, err
+	}
+	d := decoder{rest: encoded[GenesisHeadSize:]}
+	digest := sha256.New()
+	digest.Write([]byte{tagAllocations})
+	digest.Write(d.rest)
+	keys, opened := uint64(d.uint32()), uint64(d.uint32())
+	if Hash(digest.Sum(nil)) != params.Allocations || opened > keys || uint64(len(d.rest)) != keys*allocationSize {
+		return nil, Malformed.With("the genesis accounts are damaged")
+	}
+	g := &Genesis{params, make([]Key, keys), make([]Amount, keys), make([]Amount, opened)}
+	for i := range g.Keys {
+		g.Keys[i], g.BaseBalances[i] = d.key(), d.amount()
+		if balance := d.amount(); i < len(g.Balances) {
+			g.Balances[i] = balance
+		} else if balance != 0 {
+			return nil, Malformed.With("genesis account %d has a rollup balance but is not open", i)
+		}
+	}
+	if err := d.finish("genesis"); err != nil {
+		return nil, err
+	}
+	return g, g.Validate()
+}

@@ -1,0 +1,47 @@
+package protocol
+
+// MaxPathLength bounds a Merkle path: one hash for each bit of an index.
+const MaxPathLength = 64
+
+// NodeHash joins two subtrees.
+func NodeHash(left, right *Hash) Hash {
+	var b [1 + 2*len(Hash{})]byte
+	b[0] = tagNode
+	copy(b[1:], left[:])
+	copy(b[1+len(left):], right[:])
+	return hashOf(b[:])
+}
+
+// Proof places a leaf in a Merkle tree. Both the state tree and the burn log
+// pair their nodes from the left, level by level, and an odd node at the end of
+// a level moves up unchanged. The root of an empty tree is the zero hash.
+type Proof struct {
+	Index uint64 // of the leaf
+	Size  uint64 // leaves in the tree
+	Path  []Hash // siblings, from the leaf upwards
+}
+
+// Root returns the root that the proof leads to from leaf. It returns false
+// unless Path has exactly the length that Index and Size call for, so a leaf
+// has one proof in a given tree and no other.
+func (p Proof) Root(leaf Hash) (Hash, bool) {
+	if p.Index >= p.Size {
+		return Hash{}, false
+	}
+	node, path := leaf, p.Path
+	for index, last := p.Index, p.Size-1; last > 0; index, last = index/2, last/2 {
+		if index == last && index%2 == 0 {
+			continue
+		}
+		if len(path) == 0 {
+			return Hash{}, false
+		}
+		if index%2 == 0 {
+			node = NodeHash(&node, &path[0])
+		} else {
+			node = NodeHash(&path[0], &node)
+		}
+		path = path[1:]
+	}
+	return node, len(path) == 0
+}

@@ -1,0 +1,122 @@
+package protocol
+
+import (
+	"encoding/binary"
+	"iter"
+	"math"
+)
+
+// KindAdvance is the kind of an [Op] that processes the queue.
+const KindAdvance Kind = 0
+
+// MaxOpSize bounds an encoded Op: a burn with every number at its longest.
+const MaxOpSize = 1 + binary.MaxVarintLen32 + KeySize + 3*binary.MaxVarintLen64 + len(Signature{})
+
+// Op is one operation of a sequencer batch. It is a payment or a burn with
+// accounts named by index, which halves its size, or else an advance.
+type Op struct {
+	Kind Kind
+
+	Clock Height // advance: process every queue entry up to this height
+
+	From      AccountIndex
+	To        AccountIndex // pay only
+	Recipient Key          // burn only: a base account, which has no index
+	Amount    Amount
+	Nonce     Nonce
+	Expiry    Height
+	Signature Signature
+}
+
+// Advance returns the operation that moves the rollup's clock up to clock.
+func Advance(clock Height) Op { return Op{Kind: KindAdvance, Clock: clock} }
+
+// Append appends the encoding of op.
+func (op *Op) Append(b []byte) []byte {
+	b = append(b, byte(op.Kind))
+	if op.Kind == KindAdvance {
+		return binary.AppendUvarint(b, uint64(op.Clock))
+	}
+	b = binary.AppendUvarint(b, uint64(op.From))
+	if op.Kind == KindPay {
+		b = binary.AppendUvarint(b, uint64(op.To))
+	} else {
+		b = append(b, op.Recipient[:]...)
+	}
+	b = binary.AppendUvarint(b, uint64(op.Amount))
+	b = binary.AppendUvarint(b, uint64(op.Nonce))
+	b = binary.AppendUvarint(b, uint64(op.Expiry))
+	return append(b, op.Signature[:]...)
+}
+
+// Ops is a run of encoded operations.
+type Ops []byte
+
+// All yields each operation with its offset, and stops at one that is
+// malformed; [DecodeTx] has refused any batch that holds such a one. The Op is
+// reused from step to step.
+func (ops Ops) All() iter.Seq2[int, *Op] {
+	return func(yield func(int, *Op) bool) {
+		var op Op
+		for d := (decoder{rest: ops}); len(d.rest) > 0; {
+			offset := len(ops) - len(d.rest)
+			if d.op(&op); d.failed || !yield(offset, &op) {
+				return
+			}
+		}
+	}
+}
+
+// Shape is what the inbox needs to know about a run of operations.
+type Shape struct {
+	Requests     int    // payments and burns
+	LeadingClock Height // the greatest advance before the first of them
+	ClosingClock Height // the greatest advance of all
+}
+
+// Add accounts for one more operation.
+func (s *Shape) Add(op *Op) {
+	if op.Kind != KindAdvance {
+		s.Requests++
+		return
+	}
+	s.ClosingClock = max(s.ClosingClock, op.Clock)
+	if s.Requests == 0 {
+		s.LeadingClock = s.ClosingClock
+	}
+}
+
+// Shape reads every operation, and fails if one is malformed.
+func (ops Ops) Shape() (Shape, error) {
+	var shape Shape
+	var op Op
+	d := decoder{rest: ops}
+	for len(d.rest) > 0 && !d.failed {
+		d.op(&op)
+		shape.Add(&op)
+	}
+	return shape, d.finish("list of operations")
+}
+
+func (d *decoder) op(op *Op) {
+	*op = Op{Kind: Kind(d.byte())}
+	switch op.Kind {
+	case KindAdvance:
+		op.Clock = Height(d.varint())
+		return
+	case KindPay:
+		op.From, op.To = d.accountIndex(), d.accountIndex()
+	case KindBurn:
+		op.From, op.Recipient = d.accountIndex(), d.key()
+	default:
+		d.failed = true
+	}
+	op.Amount, op.Nonce, op.Expiry = Amount(d.varint()), Nonce(d.varint()), Height(d.varint())
+	op.Signature = d.signature()
+}
+
+func (d *decoder) accountIndex() AccountIndex {
+	index := d.varint()
+	d.failed = d.failed || index > math.MaxUint32
+	return AccountIndex(index)
+}

@@ -1,0 +1,156 @@
+package protocol
+
+import (
+	"encoding/binary"
+	"time"
+)
+
+// The depths that the promises are stated in, all in blocks.
+const (
+	// MaxReorgDepth is the most blocks that a reorg replaces. A block with this
+	// many on top of it is fixed for ever.
+	MaxReorgDepth Height = 40
+	// MaxReorgGrowth is the most that a reorg adds to the height.
+	MaxReorgGrowth Height = 8
+	// FinalityDepth is when a queue entry becomes eligible and a batch final.
+	FinalityDepth Height = 64
+	// FallbackLead is how long before its deadline an entry becomes overdue.
+	FallbackLead Height = 48
+
+	MinDeadline     Height = 192
+	DefaultDeadline Height = 900
+
+	DefaultBlockTime = 2 * time.Second
+)
+
+// Heights are unsigned, so each of these stops compiling if its relation breaks.
+const (
+	// Every block that a reorg builds settles a block that is already fixed.
+	_ = FinalityDepth - (MaxReorgDepth + MaxReorgGrowth)
+	// Fallback is open for longer than the deepest reorg can undo.
+	_ = FallbackLead - (MaxReorgDepth + MaxReorgGrowth)
+	// A fresh sequencer batch is still valid after the deepest reorg.
+	_ = (MinDeadline - FallbackLead - FinalityDepth) - (MaxReorgDepth + MaxReorgGrowth)
+)
+
+// Depths carries the constants above into the rules. Every real chain uses
+// [StandardDepths]; smaller ones let a test search every interleaving.
+type Depths struct {
+	Reorg, Growth, Finality, FallbackLead Height
+}
+
+// StandardDepths are the only depths that a genesis may have.
+var StandardDepths = Depths{MaxReorgDepth, MaxReorgGrowth, FinalityDepth, FallbackLead}
+
+// Space is what one block has room for. Each kind of transaction has a share
+// of its own, so that a flood of one kind cannot starve another.
+type Space struct {
+	BatchBytes uint32
+	Batches    uint32
+	Fallbacks  uint32
+	Transfers  uint32
+	Deposits   uint32
+	Forced     uint32
+	Claims     uint32
+
+	// ForcedPerAccount bounds one account's forced payments in a block, and
+	// separately its forced burns.
+	ForcedPerAccount uint32
+}
+
+// DefaultSpace takes 400,000 payments a second, and a million exits a minute.
+var DefaultSpace = Space{
+	BatchBytes: 64 << 20, Batches: 256, Fallbacks: 256,
+	Transfers: 32 << 10, Deposits: 32 << 10, Forced: 40 << 10, Claims: 64 << 10,
+	ForcedPerAccount: 64,
+}
+
+func (s *Space) fields() []*uint32 {
+	return []*uint32{&s.BatchBytes, &s.Batches, &s.Fallbacks, &s.Transfers, &s.Deposits, &s.Forced, &s.Claims, &s.ForcedPerAccount}
+}
+
+// ParamsSize is the size of encoded [Params].
+const ParamsSize = 32 + 1 + KeySize + 8 + 8 + 8*4 + 32
+
+// Params are a chain's rules. They are fixed at genesis, and nobody can change them.
+type Params struct {
+	Salt        Hash // tells apart chains that would otherwise be alike
+	Development bool // the chain may use keys that everyone knows
+	Sequencer   Key
+	BlockTime   time.Duration
+	Deadline    Height // D: a queue entry is processed at most this many blocks after its own
+	Space       Space
+	Allocations Hash // commits to the genesis accounts
+	Depths      Depths
+}
+
+// Chain returns the chain's identity, which every signature covers.
+func (p *Params) Chain() Hash { return hashOf(p.Append([]byte{tagGenesis})) }
+
+// Eligible returns the highest clock that a batch in the given block may have.
+func (p *Params) Eligible(block Height) Height { return block.Minus(p.Depths.Finality) }
+
+// Overdue returns the lowest clock that a sequencer batch in the given block
+// may close at. Entries up to that height are open to fallback batches.
+func (p *Params) Overdue(block Height) Height {
+	return block.Minus(p.Deadline - p.Depths.FallbackLead)
+}
+
+// OverdueAt returns the first block that takes a fallback for an entry.
+func (p *Params) OverdueAt(entry Height) Height { return entry + p.Deadline - p.Depths.FallbackLead }
+
+// Validate refuses parameters under which the promises would not hold.
+func (p *Params) Validate() error {
+	const maxDeadline, maxBatchBytes, maxShare = 1 << 32, 256 << 20, 128 << 10
+	switch {
+	case p.Depths != StandardDepths:
+		return Malformed.With("the depths must be %+v", StandardDepths)
+	case !p.Sequencer.Usable():
+		return BadKey.With("the sequencer's key is not usable")
+	case p.BlockTime < time.Millisecond || p.BlockTime > time.Hour:
+		return Malformed.With("the block time must be between 1ms and 1h, not %v", p.BlockTime)
+	case p.Deadline < MinDeadline || p.Deadline > maxDeadline:
+		return Malformed.With("the deadline must be from %d to %d blocks, not %d: any less, and one reorg could void an honest batch",
+			MinDeadline, maxDeadline, p.Deadline)
+	case p.Space.BatchBytes < MaxBatchSize || p.Space.BatchBytes > maxBatchBytes:
+		return Malformed.With("a block must have room for %d to %d bytes of batches", MaxBatchSize, maxBatchBytes)
+	}
+	for _, share := range p.Space.fields()[1:] {
+		if *share == 0 || *share > maxShare {
+			return Malformed.With("a block must have room for 1 to %d transactions of each kind", maxShare)
+		}
+	}
+	return nil
+}
+
+// Append appends the encoding of p. Depths is left out, being constant.
+func (p *Params) Append(b []byte) []byte {
+	development := byte(0)
+	if p.Development {
+		development = 1
+	}
+	b = append(append(append(b, p.Salt[:]...), development), p.Sequencer[:]...)
+	b = appendUint64(appendUint64(b, uint64(p.BlockTime)), p.Deadline)
+	for _, share := range p.Space.fields() {
+		b = binary.BigEndian.AppendUint32(b, *share)
+	}
+	return append(b, p.Allocations[:]...)
+}
+
+// DecodeParams reverses Append, and validates the result.
+func DecodeParams(encoded []byte) (Params, error) {
+	d := decoder{rest: encoded}
+	p := Params{Salt: d.hash(), Depths: StandardDepths}
+	development := d.byte()
+	d.failed = d.failed || development > 1
+	p.Development, p.Sequencer = development == 1, d.key()
+	p.BlockTime, p.Deadline = time.Duration(d.uint64()), d.height()
+	for _, share := range p.Space.fields() {
+		*share = d.uint32()
+	}
+	p.Allocations = d.hash()
+	if err := d.finish("list of parameters"); err != nil {
+		return Params{}, err
+	}
+	return p, p.Validate()
+}

@@ -1,0 +1,158 @@
+package protocol
+
+import "strconv"
+
+// Kind says what a message asks for.
+type Kind uint8
+
+const (
+	KindPay      Kind = iota + 1 // a Request: move rollup money to an open account
+	KindBurn                     // a Request: destroy rollup money, for To to claim on the base chain
+	KindTransfer                 // a Request: move base money
+	KindDeposit                  // a Request: lock base money, and credit To on the rollup
+	KindBatch                    // a Batch
+	KindFallback                 // a Fallback that someone posted
+	KindLastCall                 // a Fallback that a block's producer had to add
+	KindClaim                    // a Claim
+)
+
+var kindNames = [...]string{
+	KindPay: "pay", KindBurn: "burn", KindTransfer: "transfer", KindDeposit: "deposit",
+	KindBatch: "batch", KindFallback: "fallback", KindLastCall: "last-call", KindClaim: "claim",
+}
+
+func (k Kind) String() string {
+	if k < KindPay || k > KindClaim {
+		return "kind " + strconv.Itoa(int(k))
+	}
+	return kindNames[k]
+}
+
+// OnRollup reports whether k is a payment or a burn: what a gate takes, and
+// what becomes a forced request when it is posted to the base chain instead.
+func (k Kind) OnRollup() bool { return k == KindPay || k == KindBurn }
+
+// Queued reports whether a base transaction of this kind joins the queue.
+func (k Kind) Queued() bool { return k.OnRollup() || k == KindDeposit }
+
+const (
+	// RequestBodySize is the size of a request without the chain's identity,
+	// as nodes store it.
+	RequestBodySize = 1 + 2*KeySize + 3*8 + len(Signature{})
+	// RequestSize is the size of a request as it is sent.
+	RequestSize = len(Hash{}) + RequestBodySize
+
+	requestMessageSize = RequestSize - len(Signature{})
+
+	// DefaultLifetime is how far ahead wallets set Expiry: a day of 2 s blocks.
+	DefaultLifetime Height = 43_200
+)
+
+// Request is a signed order to move money. Payments and burns spend the
+// signer's rollup nonces; transfers and deposits spend its base nonces.
+type Request struct {
+	Kind      Kind
+	From      Key
+	To        Key
+	Amount    Amount
+	Nonce     Nonce
+	Expiry    Height // the last height at which the request is valid
+	Signature Signature
+}
+
+// Sign sets From and Signature.
+func (r *Request) Sign(chain Hash, signer Signer) {
+	r.From = signer.Key()
+	r.Signature = signer.sign(r.appendMessage(make([]byte, 0, requestMessageSize), chain))
+}
+
+// Verify checks one signature. For many, a [Verifier] is faster.
+func (r *Request) Verify(chain Hash) bool {
+	var v Verifier
+	v.AddRequest(chain, r)
+	return v.Verify()[0]
+}
+
+// ID names the request. It covers the signature, so a forgery never shares the
+// name of the request that it imitates.
+func (r *Request) ID(chain Hash) Hash {
+	b := append(make([]byte, 0, 1+RequestSize), tagTx)
+	return hashOf(r.AppendBody(append(b, chain[:]...)))
+}
+
+// Check returns the fault, if any, that makes r fail in every state.
+func (r *Request) Check() Code {
+	switch {
+	case r.Amount > MaxAmount || r.Nonce > MaxNonce:
+		return Overflow
+	case r.Amount == 0 && r.Kind != KindBurn:
+		return ZeroAmount
+	case r.Kind != KindPay && !r.To.Usable(): // a payee must be open, which says more
+		return BadKey
+	}
+	return ""
+}
+
+// Encode returns the bytes that are sent to a gate or to the base chain.
+func (r *Request) Encode(chain Hash) []byte {
+	return r.AppendBody(append(make([]byte, 0, RequestSize), chain[:]...))
+}
+
+// AppendBody appends the encoding of r without the chain's identity.
+func (r *Request) AppendBody(b []byte) []byte {
+	return append(r.appendFields(b), r.Signature[:]...)
+}
+
+func (r *Request) appendMessage(b []byte, chain Hash) []byte {
+	return r.appendFields(append(b, chain[:]...))
+}
+
+func (r *Request) appendFields(b []byte) []byte {
+	b = append(b, byte(r.Kind))
+	b = append(b, r.From[:]...)
+	b = append(b, r.To[:]...)
+	b = appendUint64(b, r.Amount)
+	b = appendUint64(b, r.Nonce)
+	return appendUint64(b, r.Expiry)
+}
+
+// DecodeRequest reverses Encode. It does not check the signature.
+func DecodeRequest(chain Hash, encoded []byte) (Request, error) {
+	if len(encoded) > RequestSize {
+		return Request{}, TooLarge.With("a request has %d bytes, not %d", RequestSize, len(encoded))
+	}
+	if len(encoded) < RequestSize {
+		return Request{}, Malformed.With("a request has %d bytes, not %d", RequestSize, len(encoded))
+	}
+	body, err := stripChain(chain, encoded)
+	if err != nil {
+		return Request{}, err
+	}
+	return DecodeRequestBody(body)
+}
+
+// DecodeRequestBody reverses AppendBody.
+func DecodeRequestBody(body []byte) (Request, error) {
+	d := decoder{rest: body}
+	r := Request{
+		Kind: Kind(d.byte()), From: d.key(), To: d.key(),
+		Amount: d.amount(), Nonce: Nonce(d.uint64()), Expiry: d.height(), Signature: d.signature(),
+	}
+	if err := d.finish("request"); err != nil {
+		return Request{}, err
+	}
+	if r.Kind < KindPay || r.Kind > KindDeposit {
+		return Request{}, WrongKind.With("%v is not a request", r.Kind)
+	}
+	return r, nil
+}
+
+func stripChain(chain Hash, encoded []byte) (body []byte, err error) {
+	if len(encoded) <= len(chain) {
+		return nil, Malformed.With("%d bytes are too few for any message", len(encoded))
+	}
+	if named := Hash(encoded); named != chain {
+		return nil, WrongChain.With("it was made for chain %v, and this is %v", named, chain)
+	}
+	return encoded[len(chain):], nil
+}

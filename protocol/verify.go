@@ -1,0 +1,43 @@
+package protocol
+
+import "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+// VerifyGroupSize is how many signatures are best checked together. Larger
+// groups gain little, and make one forgery spoil more work.
+const VerifyGroupSize = 256
+
+// zip215 is the one acceptance rule. Under it, checking signatures together and
+// checking them one by one agree on every input, so nodes cannot be split.
+var zip215 = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
+
+// Verifier checks many signatures at once, at about half the cost of checking
+// each. The zero value is ready for use, by one goroutine at a time.
+type Verifier struct {
+	group ed25519.BatchVerifier
+}
+
+// AddRequest adds the signature of r, made for the given chain.
+func (v *Verifier) AddRequest(chain Hash, r *Request) {
+	v.add(&r.From, r.appendMessage(make([]byte, 0, requestMessageSize), chain), &r.Signature)
+}
+
+// AddBatch adds the signature of b, which the sequencer must have made.
+func (v *Verifier) AddBatch(chain Hash, sequencer Key, b *Batch) {
+	v.add(&sequencer, b.appendMessage(nil, chain), &b.Signature)
+}
+
+func (v *Verifier) add(key *Key, message []byte, signature *Signature) {
+	var public ed25519.PublicKey // left empty for an unknown scheme, which fails
+	if key[0] == schemeEd25519 {
+		public = key[1:]
+	}
+	// Nearly every key is seen once per group, so expanding it would not pay.
+	v.group.ForceNoPublicKeyExpansion().AddWithOptions(public, message, signature[:], zip215)
+}
+
+// Verify reports which signatures are valid, in the order added, and empties v.
+func (v *Verifier) Verify() []bool {
+	_, valid := v.group.Verify(nil)
+	v.group.Reset()
+	return valid
+}
