@@ -1,0 +1,185 @@
+package account
+
+import (
+	"errors"
+	"maps"
+	"math/bits"
+	"slices"
+
+	"github.com/kestrel-transit/kestrel/internal/codec"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// PageSize is how many accounts are copied together when a clone diverges.
+const PageSize = 1024
+
+// Table holds a balance and a nonce window for each account. Clones share pages
+// until one of them writes, so cloning four million accounts takes microseconds
+// and the copying is spread over the payments that follow.
+//
+// Any number of goroutines may read a Table that nobody is writing or cloning.
+type Table struct {
+	pages   []*page
+	owned   []bool   // whether no other table can see the page
+	changed []uint64 // a bit for each account written since TakeChanged
+	length  int
+}
+
+type page struct {
+	rows []row
+	gaps map[protocol.AccountIndex][]protocol.Gap // most accounts have none
+}
+
+type row struct {
+	balance protocol.Amount
+	next    protocol.Nonce
+}
+
+// NewTable opens an account for each balance.
+func NewTable(balances []protocol.Amount) Table {
+	var t Table
+	for _, balance := range balances {
+		t.SetBalance(t.Open(), balance)
+	}
+	return t
+}
+
+// Len returns the number of accounts.
+func (t *Table) Len() int { return t.length }
+
+// Has reports whether account i is open. Every other method requires that it is.
+func (t *Table) Has(i protocol.AccountIndex) bool { return int(i) < t.length }
+
+// Open adds an empty account.
+func (t *Table) Open() protocol.AccountIndex {
+	i := protocol.AccountIndex(t.length)
+	if t.length%PageSize == 0 {
+		t.pages, t.owned = append(t.pages, &page{}), append(t.owned, true)
+	}
+	if t.length%64 == 0 {
+		t.changed = append(t.changed, 0)
+	}
+	t.length++
+	p := t.writable(i)
+	p.rows = append(p.rows, row{})
+	return i
+}
+
+// Balance returns the money in account i.
+func (t *Table) Balance(i protocol.AccountIndex) protocol.Amount {
+	return t.pages[i/PageSize].rows[i%PageSize].balance
+}
+
+// SetBalance replaces the money in account i.
+func (t *Table) SetBalance(i protocol.AccountIndex, balance protocol.Amount) {
+	t.writable(i).rows[i%PageSize].balance = balance
+}
+
+// Credit adds money to account i. All money fits in one Amount, so an overflow
+// means that some was created, and the node must not go on (P1).
+func (t *Table) Credit(i protocol.AccountIndex, amount protocol.Amount) {
+	balance, ok := t.Balance(i).Plus(amount)
+	if !ok {
+		panic("account: a balance exceeds all the money there is")
+	}
+	t.SetBalance(i, balance)
+}
+
+// Nonces returns the nonce window of account i.
+func (t *Table) Nonces(i protocol.AccountIndex) protocol.Nonces {
+	p := t.pages[i/PageSize]
+	return protocol.Nonces{Next: p.rows[i%PageSize].next, Gaps: p.gaps[i]}
+}
+
+// Spend takes amount from account i and uses up nonce, or else changes nothing.
+// The caller says whether the request has expired, which ranks between the
+// other two failures: a resent request must hear that its nonce was used.
+func (t *Table) Spend(i protocol.AccountIndex, nonce protocol.Nonce, amount protocol.Amount, expired bool) protocol.Code {
+	nonces, fresh := t.Nonces(i).Spend(nonce)
+	balance := t.Balance(i)
+	switch {
+	case !fresh:
+		return protocol.NonceUsed
+	case expired:
+		return protocol.Expired
+	case amount > balance || amount == 0: // only "everything" of nothing gets here as 0
+		return protocol.InsufficientFunds
+	}
+	t.set(i, balance-amount, nonces)
+	return ""
+}
+
+func (t *Table) set(i protocol.AccountIndex, balance protocol.Amount, nonces protocol.Nonces) {
+	p := t.writable(i)
+	p.rows[i%PageSize] = row{balance, nonces.Next}
+	switch {
+	case len(nonces.Gaps) == 0:
+		delete(p.gaps, i)
+	case p.gaps == nil:
+		p.gaps = map[protocol.AccountIndex][]protocol.Gap{i: nonces.Gaps}
+	default:
+		p.gaps[i] = nonces.Gaps
+	}
+}
+
+func (t *Table) writable(i protocol.AccountIndex) *page {
+	t.changed[i/64] |= 1 << (i % 64)
+	n := i / PageSize
+	if !t.owned[n] {
+		t.pages[n] = &page{slices.Clone(t.pages[n].rows), maps.Clone(t.pages[n].gaps)}
+		t.owned[n] = true
+	}
+	return t.pages[n]
+}
+
+// TakeChanged returns the accounts written since it was last called, ascending.
+func (t *Table) TakeChanged() []int {
+	var changed []int
+	for n, word := range t.changed {
+		for ; word != 0; word &= word - 1 {
+			changed = append(changed, 64*n+bits.TrailingZeros64(word))
+		}
+	}
+	clear(t.changed)
+	return changed
+}
+
+// Clone returns a table that is independent of t from now on. It counts as a
+// write to t.
+func (t *Table) Clone() Table {
+	clear(t.owned)
+	return Table{slices.Clone(t.pages), slices.Clone(t.owned), slices.Clone(t.changed), t.length}
+}
+
+// Write writes every account.
+func (t *Table) Write(w *codec.Writer) {
+	w.Len(t.length)
+	for i := range protocol.AccountIndex(t.length) {
+		nonces := t.Nonces(i)
+		w.Uint(uint64(t.Balance(i)))
+		w.Uint(uint64(nonces.Next))
+		w.Len(len(nonces.Gaps))
+		for _, gap := range nonces.Gaps {
+			w.Uint(uint64(gap.From))
+			w.Uint(uint64(gap.To))
+		}
+	}
+}
+
+// ReadTable reads what Write wrote.
+func ReadTable(r *codec.Reader) Table {
+	var t Table
+	var total protocol.Amount
+	for range r.Each {
+		balance, nonces := r.Amount(), protocol.Nonces{Next: protocol.Nonce(r.Uint())}
+		for n := r.Uint(); n > 0 && r.OK(); n-- {
+			nonces.Gaps = append(nonces.Gaps, protocol.Gap{From: protocol.Nonce(r.Uint()), To: protocol.Nonce(r.Uint())})
+		}
+		var ok bool
+		if total, ok = total.Plus(balance); !ok {
+			r.Fail(errors.New("the balances overflow"))
+		}
+		t.set(t.Open(), balance, nonces)
+	}
+	return t
+}

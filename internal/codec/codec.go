@@ -1,0 +1,121 @@
+// Package codec streams the fields of snapshots and replicated commands. These
+// are a node's private formats; whatever is signed or hashed is in protocol.
+//
+// Both directions remember their first error and then do nothing, so that a
+// caller lists its fields plainly and checks once.
+package codec
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// Writer writes fields to a stream.
+type Writer struct{ out *bufio.Writer }
+
+// Write runs fields against w, and returns the first error.
+func Write(w io.Writer, fields func(*Writer)) error {
+	out := bufio.NewWriter(w)
+	fields(&Writer{out})
+	return out.Flush()
+}
+
+// Encode returns what fields writes.
+func Encode(fields func(*Writer)) []byte {
+	var b bytes.Buffer
+	_ = Write(&b, fields) // a Buffer never fails
+	return b.Bytes()
+}
+
+// Uint writes a number.
+func (w *Writer) Uint(v uint64) { w.Fixed(binary.AppendUvarint(w.out.AvailableBuffer(), v)) }
+
+// Len writes the length of the list that follows.
+func (w *Writer) Len(n int) { w.Uint(uint64(n)) }
+
+// Fixed writes bytes whose length the reader knows.
+func (w *Writer) Fixed(b []byte) { _, _ = w.out.Write(b) } // Flush reports the error
+
+// Bytes writes bytes with their length.
+func (w *Writer) Bytes(b []byte) {
+	w.Len(len(b))
+	w.Fixed(b)
+}
+
+// Reader reads what a Writer wrote.
+type Reader struct {
+	in  *bufio.Reader
+	err error
+}
+
+// Read runs fields against r, which they must use up.
+func Read(r io.Reader, fields func(*Reader)) error {
+	reader := &Reader{in: bufio.NewReader(r)}
+	fields(reader)
+	if reader.err == nil {
+		if _, err := reader.in.ReadByte(); err == nil {
+			reader.Fail(errors.New("bytes are left over"))
+		} else if err != io.EOF {
+			reader.Fail(err)
+		}
+	}
+	return reader.err
+}
+
+// Decode runs fields against encoded, which they must use up.
+func Decode(encoded []byte, fields func(*Reader)) error {
+	return Read(bytes.NewReader(encoded), fields)
+}
+
+// Fail records err, unless it is nil or there was an earlier one.
+func (r *Reader) Fail(err error) {
+	if r.err == nil && err != nil {
+		r.err = fmt.Errorf("%w: %w", protocol.Malformed, err)
+	}
+}
+
+// OK reports whether every field so far was read.
+func (r *Reader) OK() bool { return r.err == nil }
+
+// Uint reads a number.
+func (r *Reader) Uint() uint64 {
+	if r.err != nil {
+		return 0
+	}
+	v, err := binary.ReadUvarint(r.in)
+	r.Fail(err)
+	return v
+}
+
+// Each reads a list's length and yields once for every element. It stops at the
+// first error, so a damaged length costs neither time nor memory.
+func (r *Reader) Each(yield func() bool) {
+	for n := r.Uint(); n > 0 && r.err == nil && yield(); n-- {
+	}
+}
+
+// Fixed fills b.
+func (r *Reader) Fixed(b []byte) {
+	if r.err == nil {
+		_, err := io.ReadFull(r.in, b)
+		r.Fail(err)
+	}
+}
+
+// Bytes reads bytes with their length, into memory of their own.
+func (r *Reader) Bytes() []byte {
+	const step = protocol.MaxTxSize // allocate no more than this on the word of a length
+	var b []byte
+	for n := r.Uint(); n > 0 && r.err == nil; n -= min(n, step) {
+		start := len(b)
+		b = append(b, make([]byte, min(n, step))...)
+		r.Fixed(b[start:])
+	}
+	return b
+}

@@ -1,0 +1,44 @@
+// Package parallel lends cores to pure code. The rules take a Runner instead of
+// starting goroutines, so their results cannot depend on how many there are (P6).
+package parallel
+
+import (
+	"sync"
+	"sync/atomic"
+)
+
+// Runner calls job once for each i below n, in any order and perhaps at the
+// same time, and returns when all are done.
+type Runner func(n int, job func(i int))
+
+// Serial is the Runner that uses only the calling goroutine.
+func Serial(n int, job func(i int)) {
+	for i := range n {
+		job(i)
+	}
+}
+
+// Workers returns a Runner that uses up to count goroutines for each call.
+func Workers(count int) Runner {
+	return func(n int, job func(i int)) {
+		if min(n, count) <= 1 {
+			Serial(n, job)
+			return
+		}
+		var next atomic.Int64
+		var workers sync.WaitGroup
+		for range min(n, count) {
+			workers.Go(func() {
+				for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
+					job(i)
+				}
+			})
+		}
+		workers.Wait()
+	}
+}
+
+// Chunks covers 0..n with calls of work(from, to), at most size long.
+func (run Runner) Chunks(n, size int, work func(from, to int)) {
+	run((n+size-1)/size, func(i int) { work(i*size, min(n, (i+1)*size)) })
+}

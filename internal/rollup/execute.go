@@ -1,0 +1,159 @@
+package rollup
+
+import "github.com/kestrel-transit/kestrel/protocol"
+
+// Receipt says what became of one request or queue entry.
+type Receipt struct {
+	Position protocol.Position
+	Request  protocol.Request   // a key is zero if a batch named an index that has none
+	Failure  protocol.Code      // empty if it took effect
+	Moved    protocol.Amount    // 0 if it failed
+	Burn     protocol.BurnIndex // if it is a burn that took effect
+
+	Queued     bool // it came through the base chain's queue, and the next two are set
+	QueueIndex protocol.QueueIndex
+	QueuedAt   protocol.Height
+}
+
+// Observer is told of each receipt, in order. It may be nil.
+type Observer func(Receipt)
+
+// Enqueue hands over the next entries of the base chain's queue, to wait for an
+// advance. The bridge has checked their signatures and their expiry. Every entry
+// up to a height must be handed over before the clock is advanced to it.
+func (s *State) Enqueue(entries []protocol.Entry) {
+	for i := range entries {
+		if r := &entries[i].Request; r.Kind == protocol.KindDeposit {
+			s.keys.Add(&r.To)
+		}
+	}
+	s.waiting = append(s.waiting, entries...)
+}
+
+// Apply executes one posted operation. The caller has checked the signature of
+// a payment or burn, and says whether it is forged.
+func (s *State) Apply(op *protocol.Op, forged bool, observe Observer) {
+	if op.Kind == protocol.KindAdvance {
+		s.Advance(op.Clock, observe)
+		return
+	}
+	receipt := Receipt{Position: s.position}
+	s.position++
+	switch {
+	case !s.accounts.Has(op.From):
+		receipt.Failure = protocol.UnknownAccount
+	case op.Kind == protocol.KindPay && !s.accounts.Has(op.To):
+		receipt.Failure = protocol.UnknownPayee
+	case forged:
+		receipt.Failure = protocol.BadSignature
+	default:
+		s.spend(op, s.clock, &receipt)
+	}
+	if observe != nil {
+		receipt.Request = s.Request(op)
+		observe(receipt)
+	}
+}
+
+// Offer executes an authentic payment or burn only if it succeeds, and returns
+// the operation to post for it. One that fails takes no position, as it will
+// never be posted. It counts as expired if it is at height now or by the
+// rollup's own clock.
+func (s *State) Offer(r *protocol.Request, now protocol.Height) (protocol.Op, Receipt) {
+	receipt := Receipt{Position: s.position}
+	op := s.spendRequest(r, max(now, s.clock), &receipt)
+	if receipt.Failure == "" {
+		s.position++
+	}
+	return op, receipt
+}
+
+// Advance processes every queue entry up to clock, in order.
+func (s *State) Advance(clock protocol.Height, observe Observer) {
+	for ; len(s.waiting) > 0 && s.waiting[0].Height <= clock; s.waiting = s.waiting[1:] {
+		entry := &s.waiting[0]
+		receipt := Receipt{
+			Position: s.position, Request: entry.Request,
+			Queued: true, QueueIndex: s.processed.Length, QueuedAt: entry.Height,
+		}
+		s.position++
+		s.processed = s.processed.Extend(entry.Height, entry.Request.ID(s.chain))
+		if entry.Request.Kind == protocol.KindDeposit {
+			s.deposit(&entry.Request, &receipt)
+		} else {
+			// Judged at its own height, so that no delay can make it expire.
+			s.spendRequest(&entry.Request, entry.Height, &receipt)
+		}
+		if observe != nil {
+			observe(receipt)
+		}
+	}
+	if len(s.waiting) == 0 {
+		s.waiting = nil // let go of a drained backlog
+	}
+	s.clock = max(s.clock, clock)
+}
+
+// Request returns the signed request that a payment or burn stands for.
+func (s *State) Request(op *protocol.Op) protocol.Request {
+	r := protocol.Request{Kind: op.Kind, To: op.Recipient, Amount: op.Amount, Nonce: op.Nonce, Expiry: op.Expiry, Signature: op.Signature}
+	if int(op.From) < s.keys.Len() {
+		r.From = *s.keys.Key(op.From)
+	}
+	if op.Kind == protocol.KindPay && int(op.To) < s.keys.Len() {
+		r.To = *s.keys.Key(op.To)
+	}
+	return r
+}
+
+// deposit cannot fail: the bridge refuses any that could not be credited.
+func (s *State) deposit(r *protocol.Request, receipt *Receipt) {
+	to := s.keys.Add(&r.To)
+	if !s.accounts.Has(to) {
+		s.accounts.Open() // deposits open accounts in the order that Enqueue numbered them
+	}
+	s.accounts.Credit(to, r.Amount)
+	receipt.Moved = r.Amount
+}
+
+// spendRequest finds the accounts that r names, then spends.
+func (s *State) spendRequest(r *protocol.Request, now protocol.Height, receipt *Receipt) protocol.Op {
+	op := protocol.Op{Kind: r.Kind, Amount: r.Amount, Nonce: r.Nonce, Expiry: r.Expiry, Signature: r.Signature}
+	var open bool
+	if op.From, open = s.Find(&r.From); !open {
+		receipt.Failure = protocol.UnknownAccount
+		return op
+	}
+	if r.Kind == protocol.KindBurn {
+		op.Recipient = r.To
+	} else if op.To, open = s.Find(&r.To); !open {
+		receipt.Failure = protocol.UnknownPayee
+		return op
+	}
+	s.spend(&op, now, receipt)
+	return op
+}
+
+// spend executes an authentic payment or burn between open accounts.
+func (s *State) spend(op *protocol.Op, now protocol.Height, receipt *Receipt) {
+	terms := protocol.Request{Kind: op.Kind, To: op.Recipient, Amount: op.Amount, Nonce: op.Nonce}
+	if receipt.Failure = terms.Check(); receipt.Failure != "" {
+		return
+	}
+	amount := op.Amount
+	if op.Kind == protocol.KindBurn && amount == protocol.Everything {
+		amount = s.accounts.Balance(op.From)
+	}
+	if receipt.Failure = s.accounts.Spend(op.From, op.Nonce, amount, op.Expiry < now); receipt.Failure != "" {
+		return
+	}
+	receipt.Moved = amount
+	if op.Kind == protocol.KindPay {
+		s.accounts.Credit(op.To, amount)
+		return
+	}
+	request := s.Request(op)
+	receipt.Burn = protocol.BurnIndex(len(s.burns))
+	s.burns = append(s.burns, protocol.Burn{Recipient: op.Recipient, Amount: amount, Request: request.ID(s.chain)})
+	s.burned += amount // at most what was ever locked, which the bridge keeps in range
+}

@@ -1,0 +1,123 @@
+// Package rollup is the state transition: the one function that the sequencer,
+// settlement, followers and replay all run.
+//
+// State depends only on the sequence of operations, never on where batches are
+// cut or who posted them. Execution is total: a request that cannot take effect
+// changes nothing and gets a receipt that says why.
+package rollup
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/kestrel-transit/kestrel/internal/account"
+	"github.com/kestrel-transit/kestrel/internal/codec"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// State is the rollup at one point in its sequence. Any number of goroutines
+// may read a State that nobody is changing or cloning.
+type State struct {
+	chain protocol.Hash
+
+	// keys runs ahead of accounts: it also numbers the accounts that waiting
+	// deposits will open. That lets all of a batch's signatures be checked in
+	// parallel before any of it is executed.
+	keys     account.Directory
+	accounts account.Table
+
+	clock     protocol.Height
+	position  protocol.Position
+	processed protocol.QueueMark
+	waiting   []protocol.Entry
+
+	burns  []protocol.Burn
+	burned protocol.Amount
+}
+
+// New returns the state at genesis.
+func New(genesis *account.Genesis) *State {
+	return &State{chain: genesis.Chain, keys: genesis.RollupDirectory(), accounts: account.NewTable(genesis.Balances)}
+}
+
+// Chain returns the chain's identity.
+func (s *State) Chain() protocol.Hash { return s.chain }
+
+// Clock returns the base height up to which the queue has been processed.
+func (s *State) Clock() protocol.Height { return s.clock }
+
+// Position returns the position that the next request or entry will get.
+func (s *State) Position() protocol.Position { return s.position }
+
+// Processed returns the mark of the queue entries processed so far.
+func (s *State) Processed() protocol.QueueMark { return s.processed }
+
+// Accounts returns the number of open accounts.
+func (s *State) Accounts() int { return s.accounts.Len() }
+
+// Find returns the index of key, if its account is open.
+func (s *State) Find(key *protocol.Key) (protocol.AccountIndex, bool) {
+	i, found := s.keys.Find(key)
+	return i, found && s.accounts.Has(i)
+}
+
+// Balance returns the money in an open account.
+func (s *State) Balance(i protocol.AccountIndex) protocol.Amount { return s.accounts.Balance(i) }
+
+// Leaf returns all that the state tree holds about an open account.
+func (s *State) Leaf(i protocol.AccountIndex) protocol.AccountLeaf {
+	nonces := s.accounts.Nonces(i)
+	return protocol.AccountLeaf{Key: *s.keys.Key(i), Balance: s.Balance(i), NextNonce: nonces.Next, GapsHash: nonces.GapsHash()}
+}
+
+// TakeChanged returns the accounts changed since it was last called, ascending.
+func (s *State) TakeChanged() []int { return s.accounts.TakeChanged() }
+
+// Burns returns the burn log. Its elements never change.
+func (s *State) Burns() []protocol.Burn { return slices.Clip(s.burns) }
+
+// Burned returns the sum of all burns.
+func (s *State) Burned() protocol.Amount { return s.burned }
+
+// Clone returns a state that is independent of s from now on. It is cheap, and
+// counts as a change to s.
+func (s *State) Clone() *State {
+	clone := *s
+	clone.keys, clone.accounts = s.keys.Clone(), s.accounts.Clone()
+	clone.waiting, clone.burns = slices.Clip(s.waiting), slices.Clip(s.burns)
+	return &clone
+}
+
+// Write writes everything that the genesis does not already say.
+func (s *State) Write(w *codec.Writer) {
+	s.keys.Write(w)
+	s.accounts.Write(w)
+	w.Uint(uint64(s.clock))
+	w.Uint(uint64(s.position))
+	w.QueueMark(s.processed)
+	w.Entries(s.waiting)
+	w.Len(len(s.burns))
+	for i := range s.burns {
+		burn := &s.burns[i]
+		w.Fixed(burn.Recipient[:])
+		w.Uint(uint64(burn.Amount))
+		w.Fixed(burn.Request[:])
+	}
+}
+
+// Read reads what Write wrote.
+func Read(r *codec.Reader, genesis *account.Genesis) *State {
+	s := &State{chain: genesis.Chain, keys: genesis.RollupDirectory()}
+	s.keys.Read(r)
+	s.accounts = account.ReadTable(r)
+	if s.accounts.Len() > s.keys.Len() || s.accounts.Len() < len(genesis.Balances) {
+		r.Fail(errors.New("the accounts do not match their keys"))
+	}
+	s.clock, s.position, s.processed = r.Height(), protocol.Position(r.Uint()), r.QueueMark()
+	s.waiting = r.Entries()
+	for range r.Each {
+		burn := protocol.Burn{Recipient: r.Key(), Amount: r.Amount(), Request: r.Hash()}
+		s.burns, s.burned = append(s.burns, burn), s.burned+burn.Amount
+	}
+	return s
+}

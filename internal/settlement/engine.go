@@ -1,0 +1,129 @@
+package settlement
+
+import (
+	"fmt"
+
+	"github.com/kestrel-transit/kestrel/internal/account"
+	"github.com/kestrel-transit/kestrel/internal/codec"
+	"github.com/kestrel-transit/kestrel/internal/merkle"
+	"github.com/kestrel-transit/kestrel/internal/parallel"
+	"github.com/kestrel-transit/kestrel/internal/rollup"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// Checkpoint is the rollup after the batches of one base block.
+type Checkpoint struct {
+	Height protocol.Height
+	Batch  protocol.BatchRef // the latest sequencer batch
+	State  *rollup.State
+}
+
+// Genesis returns the checkpoint of block 0.
+func Genesis(genesis *account.Genesis) Checkpoint { return Checkpoint{State: rollup.New(genesis)} }
+
+// Clone returns an independent copy. It is cheap, and counts as a change to c.State.
+func (c Checkpoint) Clone() Checkpoint {
+	c.State = c.State.Clone()
+	return c
+}
+
+// Write writes the checkpoint.
+func (c Checkpoint) Write(w *codec.Writer) {
+	w.Uint(uint64(c.Height))
+	w.BatchRef(c.Batch)
+	c.State.Write(w)
+}
+
+// ReadCheckpoint reads what Write wrote.
+func ReadCheckpoint(r *codec.Reader, genesis *account.Genesis) Checkpoint {
+	return Checkpoint{r.Height(), r.BatchRef(), rollup.Read(r, genesis)}
+}
+
+// Engine carries a checkpoint forward and keeps the Merkle trees over it. It
+// has no undo, so it is given only blocks that no reorg can reach. Any number
+// of goroutines may ask for proofs while nobody settles, commits or clones.
+type Engine struct {
+	Checkpoint
+
+	run      parallel.Runner
+	accounts merkle.Tree
+	burns    merkle.Tree
+	supplies []protocol.Amount // the money in each page of accounts
+}
+
+// NewEngine takes over a checkpoint. The first Commit hashes all of it.
+func NewEngine(from Checkpoint, run parallel.Runner) *Engine {
+	return &Engine{Checkpoint: from, run: run}
+}
+
+// Settle executes the next block and commits to the result.
+func (e *Engine) Settle(block *protocol.Block, judge Judge, observe Observer) (protocol.Commitment, error) {
+	if block.Height != e.Height+1 {
+		return protocol.Commitment{}, fmt.Errorf("settlement is at height %d and was given block %d", e.Height, block.Height)
+	}
+	ExecuteBlock(e.State, block, judge, observe)
+	e.Height, e.Batch = block.Height, block.Inbox.Batch
+	return e.Commit(), nil
+}
+
+// Commit brings the trees up to date with the state, and returns their roots.
+func (e *Engine) Commit() protocol.Commitment {
+	state, burns := e.State, e.State.Burns()
+	changed := state.TakeChanged()
+	supply := e.recount(changed)
+	e.accounts.Update(state.Accounts(), changed, func(i int) protocol.Hash {
+		leaf := state.Leaf(protocol.AccountIndex(i))
+		return leaf.Hash()
+	}, e.run)
+	e.burns.Update(len(burns), nil, func(i int) protocol.Hash { return burns[i].Hash() }, e.run)
+	return protocol.Commitment{
+		Height: e.Height, Batch: e.Batch, Clock: state.Clock(), Position: state.Position(),
+		Accounts: uint64(state.Accounts()), StateRoot: e.accounts.Root(state.Accounts()),
+		Burns: protocol.BurnIndex(len(burns)), BurnRoot: e.burns.Root(len(burns)),
+		Supply: supply, Burned: state.Burned(),
+	}
+}
+
+// recount adds up the real balances. A running total would be cheaper, but would
+// share any mistake in the execution that the bridge's P1 check is there to catch.
+func (e *Engine) recount(changed []int) protocol.Amount {
+	accounts := e.State.Accounts()
+	var stale []int
+	for _, i := range changed {
+		if page := i / account.PageSize; page < len(e.supplies) && (len(stale) == 0 || stale[len(stale)-1] != page) {
+			stale = append(stale, page)
+		}
+	}
+	for len(e.supplies)*account.PageSize < accounts {
+		stale, e.supplies = append(stale, len(e.supplies)), append(e.supplies, 0)
+	}
+	e.run(len(stale), func(n int) {
+		page, sum := stale[n], protocol.Amount(0)
+		for i := page * account.PageSize; i < min(accounts, (page+1)*account.PageSize); i++ {
+			sum += e.State.Balance(protocol.AccountIndex(i))
+		}
+		e.supplies[page] = sum
+	})
+	var supply protocol.Amount
+	for _, sum := range e.supplies {
+		supply += sum
+	}
+	return supply
+}
+
+// ProveAccount places an account in the state root of the latest Commit.
+func (e *Engine) ProveAccount(key *protocol.Key) (protocol.AccountLeaf, protocol.Proof, error) {
+	i, open := e.State.Find(key)
+	if !open || int(i) >= e.accounts.Size() {
+		return protocol.AccountLeaf{}, protocol.Proof{}, protocol.UnknownAccount.With("%v is not open at height %d", key, e.Height)
+	}
+	return e.State.Leaf(i), e.accounts.Prove(int(i), e.accounts.Size()), nil
+}
+
+// ProveBurn returns a claim against the burn log as it was with size burns.
+func (e *Engine) ProveBurn(index, size protocol.BurnIndex) (protocol.Claim, error) {
+	if index >= size || size > protocol.BurnIndex(e.burns.Size()) {
+		return protocol.Claim{}, protocol.NotFound.With("burn %d is not among %d settled burns", index, min(size, protocol.BurnIndex(e.burns.Size())))
+	}
+	return protocol.Claim{Burn: e.State.Burns()[index], Proof: e.burns.Prove(int(index), int(size))}, nil
+}
