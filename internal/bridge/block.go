@@ -1,0 +1,165 @@
+package bridge
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// Lane is a kind of transaction with its own share of a block.
+type Lane uint8
+
+const (
+	LaneBatches Lane = iota
+	LaneFallbacks
+	LaneTransfers
+	LaneDeposits
+	LaneForced
+	LaneClaims
+	Lanes // how many there are
+)
+
+// LaneOf returns the lane of a transaction, and how many of its kind a block takes.
+func LaneOf(tx *protocol.Tx, space *protocol.Space) (Lane, int) {
+	switch tx.Kind {
+	case protocol.KindBatch:
+		return LaneBatches, int(space.Batches)
+	case protocol.KindTransfer:
+		return LaneTransfers, int(space.Transfers)
+	case protocol.KindDeposit:
+		return LaneDeposits, int(space.Deposits)
+	case protocol.KindPay, protocol.KindBurn:
+		return LaneForced, int(space.Forced)
+	case protocol.KindClaim:
+		return LaneClaims, int(space.Claims)
+	default:
+		return LaneFallbacks, int(space.Fallbacks)
+	}
+}
+
+// Draft is a block being made. It changes its Bridge as it goes, and must be closed.
+type Draft struct {
+	bridge     *Bridge
+	txs        []*protocol.Tx
+	used       [Lanes]int
+	batchBytes int
+	forced     map[quota]uint32
+}
+
+// quota keeps an account's burns apart from its payments, or the operator could
+// crowd out a victim's exit with the victim's own old payments.
+type quota struct {
+	account protocol.AccountIndex
+	kind    protocol.Kind
+}
+
+// Open starts the next block. It records settled, which is settlement's result
+// for the block that this one makes final.
+func (b *Bridge) Open(fork, timeMs uint64, settled protocol.Commitment) *Draft {
+	h := &b.head
+	h.Parent = h.Hash()
+	h.Height, h.Fork, h.TimeMs = h.Height+1, fork, timeMs
+	if settled.Burns > h.Settled.Burns {
+		b.roots = append(b.roots, burnRoot{settled.Burns, settled.BurnRoot})
+		b.payouts = append(b.payouts, make([]Payout, settled.Burns-h.Settled.Burns)...)
+	}
+	h.Settled = settled
+	b.marks = b.marks[b.markAt(settled.Clock):]
+	return &Draft{bridge: b, forced: map[quota]uint32{}}
+}
+
+// Add puts a transaction in the block, or refuses it and changes nothing. The
+// caller has checked its signature. protocol.Busy and protocol.QuotaExceeded
+// mean only that this block has no more room for it.
+func (d *Draft) Add(tx *protocol.Tx) error {
+	b := d.bridge
+	lane, share := LaneOf(tx, &b.params.Space)
+	if d.used[lane] == share {
+		return protocol.Busy
+	}
+	var err error
+	switch tx.Kind {
+	case protocol.KindBatch:
+		err = d.postBatch(tx)
+	case protocol.KindFallback:
+		err = b.postFallback(tx.Clock)
+	case protocol.KindTransfer:
+		err = b.transfer(tx)
+	case protocol.KindDeposit:
+		err = b.deposit(tx)
+	case protocol.KindPay, protocol.KindBurn:
+		err = d.force(tx)
+	case protocol.KindClaim:
+		err = b.claim(tx.Claim)
+	default:
+		err = protocol.WrongKind.With("only a block's producer adds a %v", tx.Kind)
+	}
+	if err != nil {
+		return err
+	}
+	d.used[lane]++
+	d.txs = append(d.txs, tx)
+	return nil
+}
+
+// Close makes the last call, checks solvency, and returns the block.
+func (d *Draft) Close() (*protocol.Block, error) {
+	b := d.bridge
+	// P3: whatever reaches its deadline now is processed, with or without room.
+	if due := b.marks[b.markAt(b.head.Height.Minus(b.params.Deadline))]; due.queue.Length > b.head.Inbox.Processed {
+		b.advance(due.height)
+		d.txs = append(d.txs, protocol.NewLastCall(b.chain, due.height))
+	}
+	b.head.TxHash = protocol.TxHash(d.txs)
+	return &protocol.Block{Header: b.head, Txs: d.txs}, b.checkSolvency()
+}
+
+// checkSolvency asserts P1. The two sides are found independently: one by
+// adding up balances and burns after execution, the other from the deposits.
+func (b *Bridge) checkSolvency() error {
+	h := &b.head
+	settled := &h.Settled
+	credited := b.marks[b.markAt(settled.Clock)].locked
+	held, ok := settled.Supply.Plus(settled.Burned)
+	switch {
+	case settled.Height != b.params.Eligible(h.Height):
+		return fmt.Errorf("%w: block %d records the settlement of block %d", ErrBroken, h.Height, settled.Height)
+	case !ok || held != credited || credited > h.Locked || h.Claimed > settled.Burned:
+		return fmt.Errorf("%w: P1 fails in block %d: balances %d, burned %d, claimed %d, credited %d, locked %d",
+			ErrBroken, h.Height, settled.Supply, settled.Burned, h.Claimed, credited, h.Locked)
+	}
+	return nil
+}
+
+// Replay makes the next block again, and checks that it comes out the same. It
+// takes the block's word for its signatures and its settlement. After an error
+// the Bridge must not be used.
+func (b *Bridge) Replay(block *protocol.Block) error {
+	draft := b.Open(block.Fork, block.TimeMs, block.Settled)
+	for _, tx := range block.Txs {
+		if tx.Kind == protocol.KindLastCall {
+			continue
+		}
+		if err := draft.Add(tx); err != nil {
+			return fmt.Errorf("%w: block %d holds %v %v, which the rules refuse: %v", ErrBroken, block.Height, tx.Kind, tx.ID, err)
+		}
+	}
+	made, err := draft.Close()
+	if err == nil && made.Header != block.Header {
+		err = fmt.Errorf("%w: the header of block %d does not follow from its parent and transactions", ErrBroken, block.Height)
+	}
+	return err
+}
+
+// markAt returns the index of the mark that describes the queue at a height. A
+// height below the settled clock gets the oldest mark kept, which is processed.
+func (b *Bridge) markAt(height protocol.Height) int {
+	after, _ := slices.BinarySearchFunc(b.marks, height, func(m mark, height protocol.Height) int {
+		if m.height <= height {
+			return -1
+		}
+		return 1
+	})
+	return max(after-1, 0)
+}

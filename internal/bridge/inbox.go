@@ -1,0 +1,67 @@
+package bridge
+
+import "github.com/kestrel-transit/kestrel/protocol"
+
+// CheckClocks applies the inbox's rules of time to a sequencer batch in the
+// given block. The sequencer uses it too, to learn when it has to rebase.
+func CheckClocks(params *protocol.Params, inbox *protocol.Inbox, shape protocol.Shape, block protocol.Height) error {
+	leading, closing := max(inbox.BatchClock, shape.LeadingClock), max(inbox.BatchClock, shape.ClosingClock)
+	switch {
+	case closing > params.Eligible(block): // P2
+		return protocol.NotEligible.With("block %d takes clocks up to %d, not %d", block, params.Eligible(block), closing)
+	case closing < params.Overdue(block): // P3
+		return protocol.SkipsOverdue.With("block %d needs a clock of at least %d, not %d", block, params.Overdue(block), closing)
+	case leading < inbox.Clock:
+		return protocol.BehindFallback.With("a fallback has reached clock %d, and the batch starts at %d", inbox.Clock, leading)
+	}
+	return nil
+}
+
+// postBatch checks only what is cheap. Whether the operations succeed is for
+// settlement to find.
+func (d *Draft) postBatch(tx *protocol.Tx) error {
+	b, batch := d.bridge, tx.Batch
+	inbox := &b.head.Inbox
+	if batch.Parent.Number > inbox.Batch.Number {
+		return protocol.UnknownParent.With("the inbox is at batch %d, not %d", inbox.Batch.Number, batch.Parent.Number)
+	}
+	if batch.Parent != inbox.Batch {
+		return protocol.WrongParent.With("the inbox is at batch %d, %v", inbox.Batch.Number, inbox.Batch.ID)
+	}
+	if err := CheckClocks(b.params, inbox, batch.Shape, b.head.Height); err != nil {
+		return err
+	}
+	clock := max(inbox.BatchClock, batch.Shape.ClosingClock)
+	if queue := b.marks[b.markAt(clock)].queue; batch.Queue != queue {
+		return protocol.WrongQueueHash.With("at height %d the queue has %d entries and hash %v", clock, queue.Length, queue.Hash)
+	}
+	if d.batchBytes+len(tx.Encoded) > int(b.params.Space.BatchBytes) {
+		return protocol.Busy
+	}
+	d.batchBytes += len(tx.Encoded)
+	inbox.Batch, inbox.BatchClock = tx.BatchRef(), clock
+	b.advance(clock)
+	return nil
+}
+
+func (b *Bridge) postFallback(clock protocol.Height) error {
+	if err := b.checkFallback(clock, b.head.Height); err != nil {
+		return err
+	}
+	b.advance(clock)
+	return nil
+}
+
+func (b *Bridge) checkFallback(clock, block protocol.Height) error {
+	if clock <= b.head.Inbox.Clock || b.marks[b.markAt(clock)].height != clock {
+		return protocol.NothingToProcess.With("no entry of height %d is waiting", clock)
+	}
+	if clock > b.params.Overdue(block) {
+		return protocol.NotOverdue.With("entries of height %d are overdue from block %d", clock, b.params.OverdueAt(clock))
+	}
+	return nil
+}
+
+func (b *Bridge) advance(clock protocol.Height) {
+	b.head.Inbox.Clock, b.head.Inbox.Processed = clock, b.marks[b.markAt(clock)].queue.Length
+}

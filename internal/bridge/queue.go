@@ -1,0 +1,81 @@
+package bridge
+
+import "github.com/kestrel-transit/kestrel/protocol"
+
+func (b *Bridge) transfer(tx *protocol.Tx) error {
+	r := tx.Request
+	if !b.keys.HasRoomFor(&r.To) {
+		return protocol.AccountLimit
+	}
+	if err := b.debit(r); err != nil {
+		return err
+	}
+	b.credit(&r.To, r.Amount)
+	b.included[tx.ID] = Inclusion{Height: b.head.Height}
+	return nil
+}
+
+// deposit locks money. Everything that could stop the rollup from crediting it
+// is refused here, first, because there is no way back out of the queue.
+func (b *Bridge) deposit(tx *protocol.Tx) error {
+	r := tx.Request
+	locked, ok := b.head.Locked.Plus(r.Amount)
+	if !ok {
+		return protocol.Overflow.With("the bridge's total of deposits would overflow")
+	}
+	if !b.opened.HasRoomFor(&r.To) {
+		return protocol.AccountLimit
+	}
+	if err := b.debit(r); err != nil {
+		return err
+	}
+	b.head.Locked = locked
+	b.opened.Add(&r.To)
+	b.enqueue(tx)
+	return nil
+}
+
+func (b *Bridge) debit(r *protocol.Request) error {
+	if fault := r.Check(); fault != "" {
+		return fault
+	}
+	from, found := b.keys.Find(&r.From)
+	if !found {
+		return protocol.InsufficientFunds
+	}
+	if fault := b.funds.Spend(from, r.Nonce, r.Amount, r.Expiry < b.head.Height); fault != "" {
+		return fault
+	}
+	return nil
+}
+
+// force queues a payment or burn. It asks for no fee and no base account, and
+// does not judge whether the request will succeed.
+func (d *Draft) force(tx *protocol.Tx) error {
+	b, r := d.bridge, tx.Request
+	from, opened := b.opened.Find(&r.From)
+	_, queued := b.included[tx.ID]
+	switch {
+	case !opened:
+		return protocol.UnknownAccount
+	case queued:
+		return protocol.AlreadyQueued
+	case r.Expiry < b.head.Height:
+		return protocol.Expired
+	case d.forced[quota{from, r.Kind}] == b.params.Space.ForcedPerAccount:
+		return protocol.QuotaExceeded
+	}
+	d.forced[quota{from, r.Kind}]++
+	b.enqueue(tx)
+	return nil
+}
+
+func (b *Bridge) enqueue(tx *protocol.Tx) {
+	h := &b.head
+	b.included[tx.ID] = Inclusion{h.Height, h.Queue.Length}
+	h.Queue = h.Queue.Extend(h.Height, tx.ID)
+	if b.marks[len(b.marks)-1].height != h.Height {
+		b.marks = append(b.marks, mark{})
+	}
+	b.marks[len(b.marks)-1] = mark{h.Height, h.Queue, h.Locked}
+}
