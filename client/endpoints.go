@@ -1,0 +1,109 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	firstPause   = 10 * time.Millisecond
+	longestPause = 500 * time.Millisecond
+	// maxResponseSize is above the largest block that any genesis allows.
+	maxResponseSize = 1 << 30
+)
+
+// endpoints is a set of nodes that give the same answers. Calls stay with one
+// until it fails.
+type endpoints[Stub any] struct {
+	stubs   []Stub
+	current atomic.Uint64
+	close   func()
+}
+
+func newEndpoints[Stub any](addresses []string, opts []Option, newStub func(connect.HTTPClient, string, ...connect.ClientOption) Stub) *endpoints[Stub] {
+	httpClient, closeIdle := newHTTPClient(opts)
+	e := &endpoints[Stub]{close: closeIdle}
+	for _, address := range addresses {
+		e.stubs = append(e.stubs, newStub(httpClient, api.URL(address), connect.WithReadMaxBytes(maxResponseSize)))
+	}
+	return e
+}
+
+// retry runs attempt against one node after another, until it succeeds, is
+// refused, or ctx ends. Each attempt gets patience, or all of ctx if that is 0.
+func (e *endpoints[Stub]) retry(ctx context.Context, patience time.Duration, attempt func(context.Context, Stub) error) error {
+	if len(e.stubs) == 0 {
+		return protocol.Malformed.With("no address was given")
+	}
+	var pauses backoff
+	var worst error
+	for {
+		current := e.current.Load()
+		err := api.FromWire(withPatience(ctx, patience, e.stubs[current%uint64(len(e.stubs))], attempt))
+		if err == nil || protocol.CodeOf(err).Class() == protocol.Refused {
+			return err
+		}
+		e.current.CompareAndSwap(current, current+1)
+		worst = lessCertain(worst, err)
+		if !pauses.wait(ctx) {
+			return errors.Join(worst, ctx.Err())
+		}
+	}
+}
+
+// call is retry for a single request and response.
+func call[Stub, Request, Response any](ctx context.Context, e *endpoints[Stub], patience time.Duration,
+	method func(Stub, context.Context, Request) (Response, error), request Request,
+) (response Response, err error) {
+	err = e.retry(ctx, patience, func(ctx context.Context, stub Stub) (err error) {
+		response, err = method(stub, ctx, request)
+		return err
+	})
+	return response, err
+}
+
+func withPatience[Stub any](ctx context.Context, patience time.Duration, stub Stub, attempt func(context.Context, Stub) error) error {
+	if patience > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, patience)
+		defer cancel()
+	}
+	return attempt(ctx, stub)
+}
+
+// lessCertain picks the failure to report for a series of attempts. Once one of
+// them may have had effect, a later "try again" must not say that nothing did.
+func lessCertain(earlier, later error) error {
+	if earlier != nil && protocol.CodeOf(earlier).Class() == protocol.Unknown && protocol.CodeOf(later).Class() != protocol.Unknown {
+		return earlier
+	}
+	return later
+}
+
+// backoff spaces out attempts. The zero value is ready for use.
+type backoff struct{ pause time.Duration }
+
+// next returns the pause before the next attempt, with enough jitter that
+// thousands of gates do not all come back at the same instant.
+func (b *backoff) next() time.Duration {
+	b.pause = min(max(2*b.pause, firstPause), longestPause)
+	return b.pause/2 + rand.N(b.pause/2)
+}
+
+// wait pauses, and returns false if ctx ended first.
+func (b *backoff) wait(ctx context.Context) bool {
+	select {
+	case <-time.After(b.next()):
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}

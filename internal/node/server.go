@@ -1,0 +1,177 @@
+package node
+
+import (
+	"context"
+	"crypto/subtle"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+	"connectrpc.com/grpchealth"
+	"connectrpc.com/grpcreflect"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/kestrel-transit/kestrel/internal/api"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	headerTimeout  = 10 * time.Second
+	idleTimeout    = 5 * time.Minute
+	maxHeaderBytes = 16 << 10
+	// A client that has gone silent, or takes no bytes, loses its connection.
+	pingAfter    = time.Minute
+	writeTimeout = time.Minute
+)
+
+// Server serves a node's API to Connect, gRPC and gRPC-Web clients on one port.
+type Server struct {
+	env      *Env
+	describe func() *kestrelv1.GetNodeResponse
+	mux      *http.ServeMux
+	services []string
+}
+
+// NewServer returns a server with the endpoints that every node has. describe
+// must answer at once; the node counts as healthy while NotReady is empty.
+func NewServer(env *Env, describe func() *kestrelv1.GetNodeResponse) *Server {
+	s := &Server{env: env, describe: describe, mux: http.NewServeMux()}
+	s.Handle(kestrelv1.NewNodeServiceHandler(s, Options(1<<10)))
+	s.mux.Handle(grpchealth.NewHandler(s))
+	s.mux.HandleFunc("GET /healthz", s.healthz)
+	s.mux.Handle("GET /metrics", promhttp.HandlerFor(env.Metrics, promhttp.HandlerOpts{}))
+	s.mux.Handle("/debug/pprof/", RequireToken(env.AdminToken, http.HandlerFunc(pprof.Index)))
+	s.mux.Handle("/debug/pprof/profile", RequireToken(env.AdminToken, http.HandlerFunc(pprof.Profile)))
+	s.mux.Handle("/debug/pprof/trace", RequireToken(env.AdminToken, http.HandlerFunc(pprof.Trace)))
+	return s
+}
+
+// Options configures a service's handler: a limit on each message that it
+// reads, stable codes on the errors that it returns, and no compression, since
+// keys and signatures do not compress.
+func Options(maxMessageSize int) connect.HandlerOption {
+	return connect.WithHandlerOptions(
+		connect.WithReadMaxBytes(maxMessageSize),
+		connect.WithCompression("gzip", nil, nil),
+		connect.WithInterceptors(stableCodes{}),
+	)
+}
+
+// Handle adds a service, given what its generated constructor returns.
+func (s *Server) Handle(path string, handler http.Handler) {
+	s.mux.Handle(path, handler)
+	s.services = append(s.services, strings.Trim(path, "/"))
+}
+
+// HandleAdmin adds a service that only the administrator may call.
+func (s *Server) HandleAdmin(path string, handler http.Handler) {
+	s.Handle(path, RequireToken(s.env.AdminToken, handler))
+}
+
+// RestrictToAdmin lets only the administrator call one procedure of a service.
+func (s *Server) RestrictToAdmin(procedure string, service http.Handler) {
+	s.mux.Handle(procedure, RequireToken(s.env.AdminToken, service))
+}
+
+// Run serves until ctx ends, which also ends every call in progress.
+func (s *Server) Run(ctx context.Context) error {
+	reflector := grpcreflect.NewStaticReflector(s.services...)
+	s.mux.Handle(grpcreflect.NewHandlerV1(reflector))
+	s.mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector))
+
+	listener, err := s.env.Listen(s.env.Address)
+	if err != nil {
+		return err
+	}
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	protocols.SetUnencryptedHTTP2(true)
+	server := &http.Server{
+		Handler: allowBrowsers(s.mux), Protocols: &protocols,
+		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+		HTTP2:       &http.HTTP2Config{SendPingTimeout: pingAfter, WriteByteTimeout: writeTimeout},
+		BaseContext: func(net.Listener) context.Context { return ctx },
+		ErrorLog:    slog.NewLogLogger(s.env.Log.Handler(), slog.LevelDebug),
+	}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	s.env.Log.Info("serving", "address", listener.Addr().String())
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// GetNode implements kestrelv1.NodeServiceHandler.
+func (s *Server) GetNode(context.Context, *kestrelv1.GetNodeRequest) (*kestrelv1.GetNodeResponse, error) {
+	return s.describe(), nil
+}
+
+// Check implements grpchealth.Checker.
+func (s *Server) Check(context.Context, *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
+	if s.describe().NotReady != "" {
+		return &grpchealth.CheckResponse{Status: grpchealth.StatusNotServing}, nil
+	}
+	return &grpchealth.CheckResponse{Status: grpchealth.StatusServing}, nil
+}
+
+func (s *Server) healthz(w http.ResponseWriter, _ *http.Request) {
+	if why := s.describe().NotReady; why != "" {
+		http.Error(w, why, http.StatusServiceUnavailable)
+		return
+	}
+	_, _ = w.Write([]byte("ok\n"))
+}
+
+// RequireToken refuses calls that do not bear token. An empty token refuses all.
+func RequireToken(token string, next http.Handler) http.Handler {
+	want := []byte("Bearer " + token)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if token == "" || subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), want) != 1 {
+			_ = connect.NewErrorWriter().Write(w, r, api.ToWire(protocol.Forbidden.With("this call needs a token")))
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// allowBrowsers lets a page from any site call the API. That gives it nothing
+// that curl lacks: there are no cookies, and it cannot send a token.
+func allowBrowsers(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Origin") != "" {
+			w.Header().Set("Access-Control-Allow-Origin", "*")
+			w.Header().Set("Access-Control-Allow-Headers", "Content-Type, Connect-Protocol-Version, Connect-Timeout-Ms, Grpc-Timeout, X-Grpc-Web, X-User-Agent")
+			w.Header().Set("Access-Control-Expose-Headers", "Grpc-Status, Grpc-Message, Grpc-Status-Details-Bin")
+			if r.Method == http.MethodOptions {
+				return
+			}
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// stableCodes lets handlers return plain protocol errors.
+type stableCodes struct{}
+
+func (stableCodes) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		response, err := next(ctx, request)
+		return response, api.ToWire(err)
+	}
+}
+
+func (stableCodes) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
+	return func(ctx context.Context, stream connect.StreamingHandlerConn) error {
+		return api.ToWire(next(ctx, stream))
+	}
+}
+
+func (stableCodes) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
+	return next
+}
