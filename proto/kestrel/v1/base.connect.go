@@ -78,7 +78,8 @@ type BaseServiceClient interface {
 	// GetPayouts says which burns have been claimed.
 	GetPayouts(context.Context, *GetPayoutsRequest) (*GetPayoutsResponse, error)
 	// Submit posts transactions, and answers once a block has taken or refused
-	// each. Sending a request or claim again gives its first answer.
+	// each. Sending a request, a claim or a batch that is less than 40 blocks deep
+	// again gives its first answer. A call holds up to 32,768 of them, in 16 MiB.
 	Submit(context.Context, *SubmitRequest) (*SubmitResponse, error)
 	// Subscribe streams blocks in order, and says so when a reorg removes some.
 	Subscribe(context.Context, *SubscribeRequest) (*connect.ServerStreamForClient[SubscribeResponse], error)
@@ -294,7 +295,8 @@ type BaseServiceHandler interface {
 	// GetPayouts says which burns have been claimed.
 	GetPayouts(context.Context, *GetPayoutsRequest) (*GetPayoutsResponse, error)
 	// Submit posts transactions, and answers once a block has taken or refused
-	// each. Sending a request or claim again gives its first answer.
+	// each. Sending a request, a claim or a batch that is less than 40 blocks deep
+	// again gives its first answer. A call holds up to 32,768 of them, in 16 MiB.
 	Submit(context.Context, *SubmitRequest) (*SubmitResponse, error)
 	// Subscribe streams blocks in order, and says so when a reorg removes some.
 	Subscribe(context.Context, *SubscribeRequest, *connect.ServerStream[SubscribeResponse]) error

@@ -1054,7 +1054,8 @@ type SubscribeRequest struct {
 	// The first block wanted. If absent, the stream starts at the tip.
 	NextHeight *uint64 `protobuf:"varint,1,opt,name=next_height,json=nextHeight,proto3,oneof" json:"next_height,omitempty"`
 	// The hashes of the blocks that the caller has below next_height, newest
-	// first. 41 are enough to find the fork after any series of reorgs.
+	// first. 41 are enough to find the fork after any series of reorgs. If fewer
+	// are given and all are gone, the reorg is reported as deep as it could be.
 	Known         []string `protobuf:"bytes,2,rep,name=known,proto3" json:"known,omitempty"`
 	HeadersOnly   bool     `protobuf:"varint,3,opt,name=headers_only,json=headersOnly,proto3" json:"headers_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1206,13 +1207,16 @@ func (*SubscribeResponse_Block) isSubscribeResponse_Event() {}
 func (*SubscribeResponse_ReorgTo) isSubscribeResponse_Event() {}
 
 type ReorgRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Depth         uint64                 `protobuf:"varint,1,opt,name=depth,proto3" json:"depth,omitempty"`   // blocks to replace, 1 to 40
-	Growth        uint64                 `protobuf:"varint,2,opt,name=growth,proto3" json:"growth,omitempty"` // blocks to add beyond the old height, 0 to 8
-	Orphans       Orphans                `protobuf:"varint,3,opt,name=orphans,proto3,enum=kestrel.v1.Orphans" json:"orphans,omitempty"`
-	Seed          uint64                 `protobuf:"varint,4,opt,name=seed,proto3" json:"seed,omitempty"`    // for SHUFFLE
-	Forget        []string               `protobuf:"bytes,5,rep,name=forget,proto3" json:"forget,omitempty"` // IDs of orphans to drop in any case
-	Inject        [][]byte               `protobuf:"bytes,6,rep,name=inject,proto3" json:"inject,omitempty"` // transactions to mine first, replacing orphans that conflict
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Depth   uint64                 `protobuf:"varint,1,opt,name=depth,proto3" json:"depth,omitempty"`   // blocks to replace, 1 to 40
+	Growth  uint64                 `protobuf:"varint,2,opt,name=growth,proto3" json:"growth,omitempty"` // blocks to add beyond the old height, 0 to 8
+	Orphans Orphans                `protobuf:"varint,3,opt,name=orphans,proto3,enum=kestrel.v1.Orphans" json:"orphans,omitempty"`
+	Seed    uint64                 `protobuf:"varint,4,opt,name=seed,proto3" json:"seed,omitempty"`    // for SHUFFLE
+	Forget  []string               `protobuf:"bytes,5,rep,name=forget,proto3" json:"forget,omitempty"` // IDs of orphans to drop in any case
+	Inject  [][]byte               `protobuf:"bytes,6,rep,name=inject,proto3" json:"inject,omitempty"` // transactions to mine first, replacing orphans that conflict
+	// Any hash that the caller draws. An order whose id was among the last 1,024 is
+	// not carried out again, and gets its first answer. If empty, the node draws one.
+	Id            string `protobuf:"bytes,7,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1287,6 +1291,13 @@ func (x *ReorgRequest) GetInject() [][]byte {
 		return x.Inject
 	}
 	return nil
+}
+
+func (x *ReorgRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
 }
 
 type ReorgResponse struct {
@@ -1431,14 +1442,15 @@ const file_kestrel_v1_base_proto_rawDesc = "" +
 	"\breorg_to\x18\x02 \x01(\x04H\x00R\areorgTo\x12\x1d\n" +
 	"\n" +
 	"tip_height\x18\x03 \x01(\x04R\ttipHeightB\a\n" +
-	"\x05event\"\xaf\x01\n" +
+	"\x05event\"\xbf\x01\n" +
 	"\fReorgRequest\x12\x14\n" +
 	"\x05depth\x18\x01 \x01(\x04R\x05depth\x12\x16\n" +
 	"\x06growth\x18\x02 \x01(\x04R\x06growth\x12-\n" +
 	"\aorphans\x18\x03 \x01(\x0e2\x13.kestrel.v1.OrphansR\aorphans\x12\x12\n" +
 	"\x04seed\x18\x04 \x01(\x04R\x04seed\x12\x16\n" +
 	"\x06forget\x18\x05 \x03(\tR\x06forget\x12\x16\n" +
-	"\x06inject\x18\x06 \x03(\fR\x06inject\"\x9b\x01\n" +
+	"\x06inject\x18\x06 \x03(\fR\x06inject\x12\x0e\n" +
+	"\x02id\x18\a \x01(\tR\x02id\"\x9b\x01\n" +
 	"\rReorgResponse\x12+\n" +
 	"\aold_tip\x18\x01 \x01(\v2\x12.kestrel.v1.HeaderR\x06oldTip\x12+\n" +
 	"\anew_tip\x18\x02 \x01(\v2\x12.kestrel.v1.HeaderR\x06newTip\x12\x1a\n" +

@@ -1,0 +1,230 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"connectrpc.com/connect"
+
+	"github.com/kestrel-transit/kestrel/internal/api"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// lookupsPerCall is how many accounts or burns one call asks about.
+const lookupsPerCall = 8 << 10
+
+type baseStub = kestrelv1.BaseServiceClient
+
+// Base is a client of the base chain. It is safe for concurrent use.
+type Base struct {
+	nodes *endpoints[baseStub]
+	chain atomic.Pointer[protocol.Hash] // once a node has told us
+}
+
+// NewBase returns a client of the base nodes at the given addresses. It connects
+// when it is first used.
+func NewBase(addresses []string, opts ...Option) *Base {
+	return &Base{nodes: newEndpoints(addresses, opts, func(c connect.HTTPClient, url string, o ...connect.ClientOption) baseStub {
+		return kestrelv1.NewBaseServiceClient(silenceWatcher{c}, url, o...)
+	})}
+}
+
+// Close closes the connections that no call is using.
+func (b *Base) Close() { b.nodes.close() }
+
+// Chain returns the chain's rules and its tip.
+func (b *Base) Chain(ctx context.Context) (protocol.Params, protocol.Header, error) {
+	response, err := call(withSilenceLimit(ctx, briefSilence), b.nodes, 0, baseStub.GetChain, &kestrelv1.GetChainRequest{})
+	if err != nil {
+		return protocol.Params{}, protocol.Header{}, err
+	}
+	params, err := protocol.DecodeParams(response.Params)
+	if err != nil {
+		return protocol.Params{}, protocol.Header{}, err
+	}
+	chain := params.Chain()
+	b.chain.CompareAndSwap(nil, &chain)
+	tip, err := api.ParseHeader(response.Tip)
+	return params, tip, err
+}
+
+// identity returns the chain's identity, without which no block can be decoded.
+func (b *Base) identity(ctx context.Context) (protocol.Hash, error) {
+	if b.chain.Load() == nil {
+		if _, _, err := b.Chain(ctx); err != nil {
+			return protocol.Hash{}, err
+		}
+	}
+	return *b.chain.Load(), nil
+}
+
+// Genesis downloads the genesis, and checks its accounts against its parameters.
+func (b *Base) Genesis(ctx context.Context) (*protocol.Genesis, error) {
+	encoded, err := downloadChunks(ctx, b.nodes, baseStub.GetGenesis, (*kestrelv1.GetGenesisResponse).GetChunk)
+	if err != nil {
+		return nil, err
+	}
+	return protocol.DecodeGenesis(encoded)
+}
+
+// Checkpoint downloads the rollup's state at a recent block that no reorg can reach.
+func (b *Base) Checkpoint(ctx context.Context) ([]byte, error) {
+	return downloadChunks(ctx, b.nodes, baseStub.GetCheckpoint, (*kestrelv1.GetCheckpointResponse).GetChunk)
+}
+
+// downloadChunks joins the chunks of a stream, all from one node.
+func downloadChunks[Request, Response any](ctx context.Context, nodes *endpoints[baseStub],
+	open func(baseStub, context.Context, *Request) (*connect.ServerStreamForClient[Response], error), chunk func(*Response) []byte,
+) ([]byte, error) {
+	var chunks [][]byte
+	err := nodes.retry(withSilenceLimit(ctx, longSilence), 0, func(ctx context.Context, stub baseStub) error {
+		stream, err := open(stub, ctx, new(Request))
+		if err != nil {
+			return err
+		}
+		defer stream.Close()
+		for chunks = nil; stream.Receive(); {
+			chunks = append(chunks, chunk(stream.Msg()))
+		}
+		return stream.Err()
+	})
+	if err != nil {
+		return nil, err
+	}
+	return slices.Concat(chunks...), nil
+}
+
+// Header returns a header of the current fork, or protocol.NotFound above the tip.
+func (b *Base) Header(ctx context.Context, height protocol.Height) (protocol.Header, error) {
+	response, err := call(withSilenceLimit(ctx, briefSilence), b.nodes, 0, baseStub.GetBlock,
+		&kestrelv1.GetBlockRequest{Height: uint64(height), HeaderOnly: true})
+	if err != nil {
+		return protocol.Header{}, err
+	}
+	return api.ParseHeader(response.Header)
+}
+
+// Block returns a block of the current fork, or protocol.NotFound above the tip.
+func (b *Base) Block(ctx context.Context, height protocol.Height) (*protocol.Block, error) {
+	chain, err := b.identity(ctx)
+	if err != nil {
+		return nil, err
+	}
+	response, err := call(withSilenceLimit(ctx, longSilence), b.nodes, 0, baseStub.GetBlock, &kestrelv1.GetBlockRequest{Height: uint64(height)})
+	if err != nil {
+		return nil, err
+	}
+	return protocol.DecodeBlock(chain, response.Block)
+}
+
+// Queue returns the queue entries of whole blocks, from one height through
+// another. It stops early at the tip, at the block that brings the count to
+// limit, or at the node's own limits, which are all that apply if limit is 0.
+// The caller goes on from through+1.
+func (b *Base) Queue(ctx context.Context, from, to protocol.Height, limit int) (entries []protocol.Entry, through protocol.Height, err error) {
+	response, err := call(withSilenceLimit(ctx, longSilence), b.nodes, 0, baseStub.GetQueue,
+		&kestrelv1.GetQueueRequest{FromHeight: uint64(from), ToHeight: uint64(to), Limit: uint32(min(max(limit, 0), math.MaxInt32))})
+	if err != nil {
+		return nil, 0, err
+	}
+	entries, err = protocol.DecodeEntries(response.Entries)
+	return entries, protocol.Height(response.ToHeight), err
+}
+
+// BaseAccount is an account on the base chain, at the tip.
+type BaseAccount struct {
+	Balance   protocol.Amount
+	NextNonce protocol.Nonce
+	Opened    bool // it has a rollup account, or a queued deposit that opens one
+}
+
+// Accounts returns one account for each key. A long list takes several calls,
+// which may see different blocks.
+func (b *Base) Accounts(ctx context.Context, keys ...protocol.Key) ([]BaseAccount, error) {
+	accounts := make([]BaseAccount, 0, len(keys))
+	for page := range slices.Chunk(keys, lookupsPerCall) {
+		request := &kestrelv1.GetBaseAccountsRequest{}
+		for _, key := range page {
+			request.Keys = append(request.Keys, key.String())
+		}
+		response, err := call(withSilenceLimit(ctx, briefSilence), b.nodes, 0, baseStub.GetBaseAccounts, request)
+		if err != nil {
+			return nil, err
+		}
+		if len(response.Accounts) != len(page) {
+			return nil, protocol.Malformed.With("%d accounts came back for %d keys", len(response.Accounts), len(page))
+		}
+		for _, a := range response.Accounts {
+			accounts = append(accounts, BaseAccount{protocol.Amount(a.Balance), protocol.Nonce(a.NextNonce), a.Opened})
+		}
+	}
+	return accounts, nil
+}
+
+// Inclusion says where a transaction is on the current fork.
+type Inclusion struct {
+	Height     protocol.Height
+	QueueIndex protocol.QueueIndex // for a deposit or a forced request
+}
+
+// FindRequest locates a transfer, deposit or forced request, or returns protocol.NotFound.
+func (b *Base) FindRequest(ctx context.Context, id protocol.Hash) (Inclusion, error) {
+	response, err := call(withSilenceLimit(ctx, briefSilence), b.nodes, 0, baseStub.FindRequest, &kestrelv1.FindRequestRequest{Id: id.String()})
+	return Inclusion{protocol.Height(response.GetHeight()), protocol.QueueIndex(response.GetQueueIndex())}, err
+}
+
+// Payouts returns, for each burn, the height of the block that paid it, or 0.
+func (b *Base) Payouts(ctx context.Context, indexes ...protocol.BurnIndex) ([]protocol.Height, error) {
+	heights := make([]protocol.Height, 0, len(indexes))
+	for page := range slices.Chunk(indexes, lookupsPerCall) {
+		request := &kestrelv1.GetPayoutsRequest{}
+		for _, index := range page {
+			request.BurnIndexes = append(request.BurnIndexes, uint64(index))
+		}
+		response, err := call(withSilenceLimit(ctx, briefSilence), b.nodes, 0, baseStub.GetPayouts, request)
+		if err != nil {
+			return nil, err
+		}
+		if len(response.Heights) != len(page) {
+			return nil, protocol.Malformed.With("%d heights came back for %d burns", len(response.Heights), len(page))
+		}
+		for _, height := range response.Heights {
+			heights = append(heights, protocol.Height(height))
+		}
+	}
+	return heights, nil
+}
+
+// Reorg is an order to replace the newest blocks.
+type Reorg struct {
+	Depth, Growth protocol.Height // blocks to replace, and to add beyond the old height
+	Orphans       kestrelv1.Orphans
+	Seed          uint64          // for a shuffle
+	Forget        []protocol.Hash // orphans to drop in any case
+	Inject        [][]byte        // transactions to mine first
+}
+
+// Reorg carries out an order at most once, however often it has to be sent. It
+// needs [WithToken].
+func (b *Base) Reorg(ctx context.Context, order Reorg) (response *kestrelv1.ReorgResponse, err error) {
+	var id protocol.Hash
+	rand.Read(id[:])
+	request := &kestrelv1.ReorgRequest{
+		Id: id.String(), Depth: uint64(order.Depth), Growth: uint64(order.Growth),
+		Orphans: order.Orphans, Seed: order.Seed, Inject: order.Inject,
+	}
+	for _, orphan := range order.Forget {
+		request.Forget = append(request.Forget, orphan.String())
+	}
+	err = b.nodes.retry(ctx, 0, func(ctx context.Context, stub baseStub) (err error) {
+		ctx, cancel := whileAnswering(ctx, stub)
+		defer cancel()
+		response, err = stub.Reorg(ctx, request)
+		return err
+	})
+	return response, err
+}

@@ -1,0 +1,158 @@
+package client
+
+import (
+	"context"
+	"errors"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-transit/kestrel/internal/api"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	txsPerCall   = 16 << 10
+	bytesPerCall = protocol.MaxTxSize
+	// submitsAtOnce is enough calls to fill a block, since each waits for one.
+	submitsAtOnce = 8
+)
+
+// Result is the answer to one transaction.
+type Result struct {
+	ID        protocol.Hash // zero if the transaction is malformed
+	Inclusion               // zero while no block has it
+	Err       error
+}
+
+// Submit posts transactions and waits until a block has taken or refused each.
+// It returns one Result for each, in order. Only if ctx ends first can an Err be
+// other than a refusal. A list too long for one call may be mined out of order.
+func (b *Base) Submit(ctx context.Context, txs ...[]byte) []Result { return b.submit(ctx, txs, false) }
+
+// Post is like Submit, but returns once the transactions are safely in the pool.
+// A block may still refuse them.
+func (b *Base) Post(ctx context.Context, txs ...[]byte) []Result { return b.submit(ctx, txs, true) }
+
+func (b *Base) submit(ctx context.Context, txs [][]byte, noWait bool) []Result {
+	results := make([]Result, len(txs))
+	var calls errgroup.Group
+	calls.SetLimit(submitsAtOnce)
+	var page []int
+	size := 0
+	flush := func() {
+		if pending := page; len(pending) > 0 {
+			calls.Go(func() error {
+				b.submitPage(ctx, txs, pending, noWait, results)
+				return nil
+			})
+		}
+		page, size = nil, 0
+	}
+	for i, tx := range txs {
+		if len(tx) > protocol.MaxTxSize { // or it would get its neighbours refused with it
+			results[i].Err = protocol.TooLarge.With("a transaction has at most %d bytes, not %d", protocol.MaxTxSize, len(tx))
+			continue
+		}
+		if len(page) == txsPerCall || size+len(tx) > bytesPerCall {
+			flush()
+		}
+		page, size = append(page, i), size+len(tx)
+	}
+	flush()
+	_ = calls.Wait() // failures are in the results
+	return results
+}
+
+// submitPage sends the transactions at the pending indexes until each has an answer.
+func (b *Base) submitPage(ctx context.Context, txs [][]byte, pending []int, noWait bool, results []Result) {
+	var callFailure error // the least certain failure of a whole call
+	err := b.nodes.retry(ctx, 0, func(ctx context.Context, stub baseStub) error {
+		request := &kestrelv1.SubmitRequest{NoWait: noWait}
+		for _, i := range pending {
+			request.Transactions = append(request.Transactions, txs[i])
+		}
+		ctx, cancel := whileAnswering(ctx, stub)
+		defer cancel()
+		response, err := stub.Submit(ctx, request)
+		if err == nil && len(response.Results) != len(pending) {
+			err = protocol.OutcomeUnknown.With("%d results came back for %d transactions", len(response.Results), len(pending))
+		}
+		if err != nil {
+			callFailure = lessCertain(callFailure, api.FromWire(err))
+			return err
+		}
+		if pending = recordResults(response.Results, pending, results); len(pending) > 0 {
+			return results[pending[0]].Err
+		}
+		return nil
+	})
+	for _, i := range pending {
+		result := &results[i]
+		switch {
+		case result.Err == nil || protocol.CodeOf(err).Class() == protocol.Refused:
+			result.Err = err
+		case callFailure != nil:
+			result.Err = errors.Join(lessCertain(callFailure, result.Err), ctx.Err())
+		default:
+			result.Err = errors.Join(result.Err, ctx.Err())
+		}
+		result.ID = idOfTx(txs[i])
+	}
+}
+
+// recordResults files a node's answers, and returns the indexes to send again.
+func recordResults(answers []*kestrelv1.SubmitResult, sent []int, results []Result) (again []int) {
+	for n, answer := range answers {
+		i, err := sent[n], api.Err(answer.Failure)
+		if err != nil && protocol.CodeOf(err).Class() != protocol.Refused {
+			again, err = append(again, i), lessCertain(results[i].Err, err)
+		}
+		id, _ := protocol.ParseHash(answer.Id) // a malformed transaction has none
+		results[i] = Result{id, Inclusion{protocol.Height(answer.Height), protocol.QueueIndex(answer.QueueIndex)}, err}
+	}
+	return again
+}
+
+// idOfTx names a transaction that no node has answered, so that it can be looked up later.
+func idOfTx(encoded []byte) protocol.Hash {
+	var chain protocol.Hash
+	copy(chain[:], encoded)
+	tx, err := protocol.DecodeTx(chain, encoded)
+	if err != nil {
+		return protocol.Hash{}
+	}
+	return tx.ID
+}
+
+// Land submits a transaction and keeps it on the chain, sending it again whenever
+// a reorg replaces its block. It calls until at that block, or at the tip if the
+// transaction was there already, and at each later one. It returns once until
+// says true, or if the transaction is refused, which may happen after a reorg.
+func (b *Base) Land(ctx context.Context, tx []byte, until func(at Inclusion, tip protocol.Height) bool) (Inclusion, error) {
+	landed := errors.New("landed")
+	var at Inclusion
+	var previous *protocol.Block
+	err := b.Subscribe(ctx, Subscription{FromTip: true, HeadersOnly: true}, func(event Event) error {
+		block := event.Block
+		if block == nil {
+			return nil
+		}
+		// Reorg events would not do: the stream says nothing of a block that came
+		// and went while Submit waited. The count of forks always shows it.
+		if previous == nil || block.Fork != previous.Fork && block.Height <= at.Height {
+			result := b.Submit(ctx, tx)[0]
+			if at = result.Inclusion; result.Err != nil {
+				return result.Err
+			}
+		}
+		if previous = block; block.Height >= at.Height && until(at, block.Height) {
+			return landed
+		}
+		return nil
+	})
+	if errors.Is(err, landed) {
+		return at, nil
+	}
+	return at, err
+}

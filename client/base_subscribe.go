@@ -1,0 +1,136 @@
+package client
+
+import (
+	"context"
+	"slices"
+
+	"github.com/kestrel-transit/kestrel/internal/api"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// knownHashes is enough hashes to reach a block that no reorg can.
+const knownHashes = int(protocol.MaxReorgDepth) + 1
+
+// Event is a block, a reorg, or else a heartbeat, which says that a node has
+// just made sure that the subscriber has every block there is.
+type Event struct {
+	Block   *protocol.Block // its Txs are nil if the subscription is HeadersOnly
+	Reorg   bool
+	ReorgTo protocol.Height // every block above this height is gone, and others follow
+	Tip     protocol.Height
+}
+
+// Subscription says where a stream of blocks starts.
+type Subscription struct {
+	FromTip bool            // start with the tip itself, and ignore Next and Known
+	Next    protocol.Height // the first block wanted
+	// Known holds the hashes of the blocks below Next, newest first. If a reorg has
+	// taken them all, and they are fewer than 41, it is reported as deep as it could be.
+	Known       []protocol.Hash
+	HeadersOnly bool
+}
+
+// Subscribe calls handle with each event in order, moving to another node
+// whenever one fails, and checks that each block follows from the one before.
+// It returns handle's error or ctx's, or a refusal if Known is of another chain.
+func (b *Base) Subscribe(ctx context.Context, from Subscription, handle func(Event) error) error {
+	s := &blockStream{Subscription: from, handle: handle}
+	s.Known = slices.Clone(from.Known[:min(len(from.Known), knownHashes)])
+	var err error
+	if !from.HeadersOnly {
+		s.chain, err = b.identity(ctx)
+	}
+	// A stream that got anywhere counts as a success, so that pauses start short again.
+	for err == nil && s.stopped == nil && ctx.Err() == nil {
+		err = b.nodes.retry(withSilenceLimit(ctx, briefSilence), 0, func(ctx context.Context, stub baseStub) error {
+			if progressed, err := s.follow(ctx, stub); !progressed {
+				return err
+			}
+			return nil
+		})
+	}
+	switch {
+	case s.stopped != nil:
+		return s.stopped
+	case ctx.Err() != nil:
+		return ctx.Err()
+	}
+	return err
+}
+
+// blockStream is a subscription that moves forward as events arrive.
+type blockStream struct {
+	Subscription
+	chain   protocol.Hash
+	handle  func(Event) error
+	stopped error // what handle returned
+}
+
+// follow reads from one node until it fails or handle stops.
+func (s *blockStream) follow(ctx context.Context, stub baseStub) (progressed bool, err error) {
+	request := &kestrelv1.SubscribeRequest{HeadersOnly: s.HeadersOnly}
+	if !s.FromTip {
+		request.NextHeight = new(uint64(s.Next))
+		for _, hash := range s.Known {
+			request.Known = append(request.Known, hash.String())
+		}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := stub.Subscribe(ctx, request)
+	if err != nil {
+		return false, err
+	}
+	defer func() {
+		cancel() // first, or Close would wait to drain a stream that never ends
+		_ = stream.Close()
+	}()
+	for s.stopped == nil && ctx.Err() == nil && stream.Receive() {
+		event, err := s.advance(stream.Msg())
+		if err != nil {
+			return progressed, protocol.Unavailable.With("a base node broke the stream of blocks: %v", err)
+		}
+		progressed, s.stopped = true, s.handle(event)
+	}
+	if err := stream.Err(); err != nil {
+		return progressed, err
+	}
+	return progressed, protocol.Unavailable.With("the stream of blocks ended")
+}
+
+// advance checks a message against what came before, and moves past it.
+func (s *blockStream) advance(message *kestrelv1.SubscribeResponse) (Event, error) {
+	event := Event{Tip: protocol.Height(message.TipHeight)}
+	switch m := message.Event.(type) {
+	case *kestrelv1.SubscribeResponse_ReorgTo:
+		event.Reorg, event.ReorgTo = true, protocol.Height(m.ReorgTo)
+		if s.FromTip || event.ReorgTo >= s.Next {
+			return event, protocol.Malformed.With("a reorg to block %d, which has not come yet", event.ReorgTo)
+		}
+		gone := min(s.Next-1-event.ReorgTo, protocol.Height(len(s.Known)))
+		s.Next, s.Known = event.ReorgTo+1, s.Known[gone:]
+	case *kestrelv1.SubscribeResponse_Block:
+		block, err := s.decode(m.Block)
+		if err != nil {
+			return event, err
+		}
+		if s.FromTip {
+			s.FromTip, s.Next, s.Known = false, block.Height, nil
+		}
+		if block.Height != s.Next || len(s.Known) > 0 && block.Parent != s.Known[0] {
+			return event, protocol.Malformed.With("block %d is not the block %d that comes next", block.Height, s.Next)
+		}
+		s.Next, s.Known = s.Next+1, slices.Insert(s.Known[:min(len(s.Known), knownHashes-1)], 0, block.Hash())
+		event.Block = block
+	}
+	return event, nil
+}
+
+func (s *blockStream) decode(message *kestrelv1.GetBlockResponse) (*protocol.Block, error) {
+	if !s.HeadersOnly {
+		return protocol.DecodeBlock(s.chain, message.GetBlock())
+	}
+	header, err := api.ParseHeader(message.GetHeader())
+	return &protocol.Block{Header: header}, err
+}
