@@ -1,0 +1,146 @@
+package cluster
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"github.com/kestrel-transit/kestrel/internal/account"
+	"github.com/kestrel-transit/kestrel/internal/datadir"
+	"github.com/kestrel-transit/kestrel/internal/devkeys"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	genesisFile = "genesis.bin"
+	secretsDir  = "secrets"
+	dataDir     = "data"
+)
+
+// Init starts a new chain in dir. It completes genesis in place, with a salt, a
+// new sequencer key and a default for each parameter left at zero, and seals
+// it. It writes nothing unless all is safe, and never touches an earlier chain.
+func Init(dir string, layout Layout, genesis *protocol.Genesis) (*File, error) {
+	if err := layout.check(); err != nil {
+		return nil, err
+	}
+	sequencerSeed := random()
+	if err := complete(genesis, protocol.NewSigner(sequencerSeed).Key()); err != nil {
+		return nil, err
+	}
+	if err := claim(dir); err != nil {
+		return nil, err
+	}
+	file := &File{Chain: genesis.Params.Chain(), Layout: layout, dir: dir, Paths: Paths{
+		Genesis:      genesisFile,
+		SequencerKey: filepath.Join(secretsDir, "sequencer.key"),
+		AdminToken:   filepath.Join(secretsDir, "admin.token"),
+		GatewayToken: filepath.Join(secretsDir, "gateway.token"),
+	}}
+	if err := file.write(genesis, sequencerSeed); err != nil {
+		for _, name := range ownNames {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(dir, name)))
+		}
+		return nil, err
+	}
+	return file, nil
+}
+
+func (l *Layout) check() error {
+	for _, role := range []string{Base, Sequencer} {
+		if size := len(l.Replicas(role)); size%2 == 0 {
+			return protocol.Malformed.With("a %s group needs an odd number of nodes, not %d: an even one survives no more failures than the next smaller", role, size)
+		}
+	}
+	addresses := l.Addresses()
+	for i, address := range addresses {
+		host, port, err := net.SplitHostPort(address)
+		if number, bad := strconv.ParseUint(port, 10, 16); err != nil || bad != nil || number == 0 {
+			return protocol.Malformed.With("%q is not an address such as 10.0.0.1:7400", address)
+		}
+		if host == "" || net.ParseIP(host).IsUnspecified() {
+			return protocol.Malformed.With("other nodes cannot reach %q: name the machine here, and give the node --listen", address)
+		}
+		if slices.Contains(addresses[:i], address) {
+			return protocol.Malformed.With("two listeners have the address %s", address)
+		}
+	}
+	return nil
+}
+
+func complete(genesis *protocol.Genesis, sequencer protocol.Key) error {
+	p := &genesis.Params
+	p.Salt, p.Sequencer, p.Depths = random(), sequencer, protocol.StandardDepths
+	p.BlockTime = cmp.Or(p.BlockTime, protocol.DefaultBlockTime)
+	p.Deadline = cmp.Or(p.Deadline, protocol.DefaultDeadline)
+	p.Space = cmp.Or(p.Space, protocol.DefaultSpace)
+	if err := genesis.Validate(); err != nil {
+		return err
+	}
+	for _, name := range devkeys.Names {
+		if signer, _ := devkeys.Named(name); !p.Development && slices.Contains(genesis.Keys, signer.Key()) {
+			return protocol.BadKey.With("everyone knows the key of %s, so only a development chain may fund it", name)
+		}
+	}
+	genesis.Seal()
+	_, err := account.IndexGenesis(genesis) // finds a key that is listed twice
+	return err
+}
+
+// ownNames is everything that Init puts in a directory.
+var ownNames = []string{FileName, genesisFile, secretsDir, dataDir}
+
+// claim makes sure that dir holds no chain, nor any part of one.
+func claim(dir string) error {
+	for _, name := range ownNames {
+		if _, err := os.Lstat(filepath.Join(dir, name)); err == nil {
+			return protocol.DirectoryInUse.With("%s already exists, and a chain is never overwritten", filepath.Join(dir, name))
+		}
+	}
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	return os.Mkdir(filepath.Join(dir, secretsDir), 0o700) // of two that race, only one gets past this
+}
+
+// write leaves the cluster file for last, so that Load finds only whole chains.
+func (f *File) write(genesis *protocol.Genesis, sequencerSeed protocol.Hash) error {
+	for path, secret := range map[string]protocol.Hash{
+		f.Paths.SequencerKey: sequencerSeed, f.Paths.AdminToken: random(), f.Paths.GatewayToken: random(),
+	} {
+		if err := writeFile(f.resolve(path), []byte(secret.String()+"\n"), 0o600); err != nil {
+			return err
+		}
+	}
+	if err := writeFile(f.GenesisPath(), genesis.Encode(), 0o644); err != nil {
+		return err
+	}
+	encoded, err := json.MarshalIndent(f, "", "  ")
+	if err != nil {
+		return err
+	}
+	return writeFile(filepath.Join(f.dir, FileName), append(encoded, '\n'), 0o644)
+}
+
+func writeFile(path string, content []byte, mode os.FileMode) error {
+	err := datadir.WriteFile(path, func(w io.Writer) error {
+		_, err := w.Write(content)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return os.Chmod(path, mode)
+}
+
+func random() (secret protocol.Hash) {
+	_, _ = rand.Read(secret[:]) // never fails
+	return secret
+}

@@ -1,0 +1,51 @@
+// Package devkeys derives keys that everyone knows, so that examples can say
+// "alice" and a workload can name an account by number. Anyone can spend what
+// they hold: use them only where Params.Development is set.
+package devkeys
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// Names lists the named accounts: riders first, then vendors.
+var Names = []string{"alice", "bob", "carol", "dave", "erin", "frank", "metro", "ferry", "kiosk"}
+
+// Named returns the key of one of [Names].
+func Named(name string) (protocol.Signer, bool) {
+	if !slices.Contains(Names, name) {
+		return protocol.Signer{}, false
+	}
+	return protocol.NewSigner(sha256.Sum256([]byte("kestrel development name " + name))), true
+}
+
+// NameOf reverses Named.
+func NameOf(key protocol.Key) (string, bool) {
+	for _, name := range Names {
+		if signer, _ := Named(name); signer.Key() == key {
+			return name, true
+		}
+	}
+	return "", false
+}
+
+// Numbered returns the key of a workload's account.
+func Numbered(account uint64) protocol.Signer {
+	return protocol.NewSigner(sha256.Sum256(binary.BigEndian.AppendUint64([]byte("kestrel development account "), account)))
+}
+
+// Genesis returns a development genesis, not yet sealed, that opens each of
+// [Names] with the given balances on the rollup and on the base chain.
+func Genesis(rollup, base protocol.Amount) *protocol.Genesis {
+	genesis := &protocol.Genesis{Params: protocol.Params{Development: true}}
+	for _, name := range Names {
+		signer, _ := Named(name)
+		genesis.Keys = append(genesis.Keys, signer.Key())
+		genesis.Balances = append(genesis.Balances, rollup)
+		genesis.BaseBalances = append(genesis.BaseBalances, base)
+	}
+	return genesis
+}
