@@ -54,6 +54,29 @@ func (c *Claim) Encode(chain Hash) []byte {
 	return b
 }
 
+// DecodeClaim reverses Encode. It does not check the proof.
+func DecodeClaim(chain Hash, encoded []byte) (Claim, error) {
+	body, err := stripChain(chain, encoded)
+	if err != nil {
+		return Claim{}, err
+	}
+	d := decoder{rest: body}
+	if kind := Kind(d.byte()); kind != KindClaim {
+		return Claim{}, WrongKind.With("a %v is not a claim", kind)
+	}
+	claim := d.claim(make([]Hash, 0, min(len(d.rest)/len(Hash{}), MaxPathLength)))
+	return claim, d.finish("claim")
+}
+
+// claim reads a claim, and appends its path to the given slice.
+func (d *decoder) claim(path []Hash) Claim {
+	burn, tag, index, size := Burn{d.key(), d.amount(), d.hash()}, d.uint64(), d.uint64(), d.uint64()
+	for len(d.rest) > 0 && len(path) < MaxPathLength && !d.failed {
+		path = append(path, d.hash())
+	}
+	return Claim{Burn: burn, Proof: Proof{Index: index, Size: size, Path: path}, Tag: tag}
+}
+
 // PostedClaim is a decoded claim. Its path has been folded into the root that
 // it leads to, which is all that the bridge compares.
 type PostedClaim struct {
@@ -65,12 +88,9 @@ type PostedClaim struct {
 }
 
 func decodeClaim(d *decoder) (*PostedClaim, error) {
-	c := &PostedClaim{Burn: Burn{d.key(), d.amount(), d.hash()}, Tag: d.uint64()}
 	var path [MaxPathLength]Hash
-	proof := Proof{Index: d.uint64(), Size: d.uint64(), Path: path[:0]}
-	for len(d.rest) > 0 && len(proof.Path) < MaxPathLength && !d.failed {
-		proof.Path = append(proof.Path, d.hash())
-	}
+	claim := d.claim(path[:0])
+	c, proof := &PostedClaim{Burn: claim.Burn, Tag: claim.Tag}, claim.Proof
 	if err := d.finish("claim"); err != nil {
 		return nil, err
 	}

@@ -52,6 +52,10 @@ func (s *State) Position() protocol.Position { return s.position }
 // Processed returns the mark of the queue entries processed so far.
 func (s *State) Processed() protocol.QueueMark { return s.processed }
 
+// Waiting returns the entries that no advance has reached yet, oldest first.
+// Its elements never change.
+func (s *State) Waiting() []protocol.Entry { return slices.Clip(s.waiting) }
+
 // Accounts returns the number of open accounts.
 func (s *State) Accounts() int { return s.accounts.Len() }
 
