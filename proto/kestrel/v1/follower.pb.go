@@ -383,7 +383,7 @@ func (x *AccountState) GetTier() Tier {
 type ListAccountsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FromIndex     uint64                 `protobuf:"varint,1,opt,name=from_index,json=fromIndex,proto3" json:"from_index,omitempty"`
-	Limit         uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit         uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"` // 0 for the most, which is 65,536
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -435,8 +435,8 @@ func (x *ListAccountsRequest) GetLimit() uint32 {
 type ListAccountsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FinalHeight   uint64                 `protobuf:"varint,1,opt,name=final_height,json=finalHeight,proto3" json:"final_height,omitempty"`
-	Keys          []byte                 `protobuf:"bytes,2,opt,name=keys,proto3" json:"keys,omitempty"` // 33 bytes each
-	Balances      []uint64               `protobuf:"varint,3,rep,packed,name=balances,proto3" json:"balances,omitempty"`
+	Keys          []byte                 `protobuf:"bytes,2,opt,name=keys,proto3" json:"keys,omitempty"`                 // 33 bytes each
+	Balances      []uint64               `protobuf:"varint,3,rep,packed,name=balances,proto3" json:"balances,omitempty"` // none at the end
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -494,23 +494,26 @@ func (x *ListAccountsResponse) GetBalances() []uint64 {
 
 // Receipt is the status of one request.
 type Receipt struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Stage         Stage                  `protobuf:"varint,2,opt,name=stage,proto3,enum=kestrel.v1.Stage" json:"stage,omitempty"`
-	Depth         uint64                 `protobuf:"varint,3,opt,name=depth,proto3" json:"depth,omitempty"` // n of 64: of its queue entry while OBSERVED, then of its batch
-	Kind          string                 `protobuf:"bytes,4,opt,name=kind,proto3" json:"kind,omitempty"`    // pay, burn or deposit
-	From          string                 `protobuf:"bytes,5,opt,name=from,proto3" json:"from,omitempty"`
-	To            string                 `protobuf:"bytes,6,opt,name=to,proto3" json:"to,omitempty"`
-	Amount        uint64                 `protobuf:"varint,7,opt,name=amount,proto3" json:"amount,omitempty"`  // as requested; once processed, the cents that moved
-	Failure       string                 `protobuf:"bytes,8,opt,name=failure,proto3" json:"failure,omitempty"` // the code, if it was processed and had no effect
-	Position      *uint64                `protobuf:"varint,9,opt,name=position,proto3,oneof" json:"position,omitempty"`
-	BatchHeight   *uint64                `protobuf:"varint,10,opt,name=batch_height,json=batchHeight,proto3,oneof" json:"batch_height,omitempty"`
-	Poster        string                 `protobuf:"bytes,11,opt,name=poster,proto3" json:"poster,omitempty"` // sequencer, fallback or last-call
-	QueueHeight   *uint64                `protobuf:"varint,12,opt,name=queue_height,json=queueHeight,proto3,oneof" json:"queue_height,omitempty"`
-	QueueIndex    *uint64                `protobuf:"varint,13,opt,name=queue_index,json=queueIndex,proto3,oneof" json:"queue_index,omitempty"`
-	Deadline      *uint64                `protobuf:"varint,14,opt,name=deadline,proto3,oneof" json:"deadline,omitempty"` // the height by which a queue entry is processed
-	BurnIndex     *uint64                `protobuf:"varint,15,opt,name=burn_index,json=burnIndex,proto3,oneof" json:"burn_index,omitempty"`
-	ClaimHeight   *uint64                `protobuf:"varint,16,opt,name=claim_height,json=claimHeight,proto3,oneof" json:"claim_height,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Id          string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Stage       Stage                  `protobuf:"varint,2,opt,name=stage,proto3,enum=kestrel.v1.Stage" json:"stage,omitempty"`
+	Depth       uint64                 `protobuf:"varint,3,opt,name=depth,proto3" json:"depth,omitempty"` // n of 64: of its queue entry while OBSERVED, then of its batch
+	Kind        string                 `protobuf:"bytes,4,opt,name=kind,proto3" json:"kind,omitempty"`    // pay, burn or deposit
+	From        string                 `protobuf:"bytes,5,opt,name=from,proto3" json:"from,omitempty"`
+	To          string                 `protobuf:"bytes,6,opt,name=to,proto3" json:"to,omitempty"`
+	Amount      uint64                 `protobuf:"varint,7,opt,name=amount,proto3" json:"amount,omitempty"`  // as requested; once processed, the cents that moved
+	Failure     string                 `protobuf:"bytes,8,opt,name=failure,proto3" json:"failure,omitempty"` // the code, if it was processed and had no effect
+	Position    *uint64                `protobuf:"varint,9,opt,name=position,proto3,oneof" json:"position,omitempty"`
+	BatchHeight *uint64                `protobuf:"varint,10,opt,name=batch_height,json=batchHeight,proto3,oneof" json:"batch_height,omitempty"`
+	Poster      string                 `protobuf:"bytes,11,opt,name=poster,proto3" json:"poster,omitempty"` // sequencer, fallback or last-call
+	QueueHeight *uint64                `protobuf:"varint,12,opt,name=queue_height,json=queueHeight,proto3,oneof" json:"queue_height,omitempty"`
+	QueueIndex  *uint64                `protobuf:"varint,13,opt,name=queue_index,json=queueIndex,proto3,oneof" json:"queue_index,omitempty"`
+	Deadline    *uint64                `protobuf:"varint,14,opt,name=deadline,proto3,oneof" json:"deadline,omitempty"` // the height by which a queue entry is processed
+	BurnIndex   *uint64                `protobuf:"varint,15,opt,name=burn_index,json=burnIndex,proto3,oneof" json:"burn_index,omitempty"`
+	ClaimHeight *uint64                `protobuf:"varint,16,opt,name=claim_height,json=claimHeight,proto3,oneof" json:"claim_height,omitempty"`
+	// With REVERTED, the stage that is taken back. The one before it still holds:
+	// without its batch a deposit is OBSERVED, and without its claim a burn is FINAL.
+	Reverts       Stage `protobuf:"varint,17,opt,name=reverts,proto3,enum=kestrel.v1.Stage" json:"reverts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -657,9 +660,16 @@ func (x *Receipt) GetClaimHeight() uint64 {
 	return 0
 }
 
+func (x *Receipt) GetReverts() Stage {
+	if x != nil {
+		return x.Reverts
+	}
+	return Stage_STAGE_UNSPECIFIED
+}
+
 type GetStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ids           []string               `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
+	Ids           []string               `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"` // at most 4,096
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -764,8 +774,8 @@ func (x *GetStatusResponse) GetPostedPosition() uint64 {
 type GetHistoryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Cursor        string                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"` // empty for the newest
-	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Cursor        string                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"` // empty for the newest; not_found once a reorg has moved its place
+	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`  // 0 for 100; at most 1,000
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -875,8 +885,9 @@ func (x *GetHistoryResponse) GetCursor() string {
 
 type GetClaimsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ids           []string               `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`             // of burn requests; or else
-	Recipient     string                 `protobuf:"bytes,2,opt,name=recipient,proto3" json:"recipient,omitempty"` // every unclaimed final burn that pays this key
+	Ids           []string               `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`                               // of burn requests, at most 4,096; or else
+	Recipient     string                 `protobuf:"bytes,2,opt,name=recipient,proto3" json:"recipient,omitempty"`                   // every unclaimed final burn that pays this key
+	FromIndex     uint64                 `protobuf:"varint,3,opt,name=from_index,json=fromIndex,proto3" json:"from_index,omitempty"` // with a recipient: the first burn to look at
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -925,10 +936,19 @@ func (x *GetClaimsRequest) GetRecipient() string {
 	return ""
 }
 
+func (x *GetClaimsRequest) GetFromIndex() uint64 {
+	if x != nil {
+		return x.FromIndex
+	}
+	return 0
+}
+
 type GetClaimsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"` // the follower's tip, whose header the proofs are against
 	Claims        []*ClaimProof          `protobuf:"bytes,2,rep,name=claims,proto3" json:"claims,omitempty"`
+	NextIndex     *uint64                `protobuf:"varint,3,opt,name=next_index,json=nextIndex,proto3,oneof" json:"next_index,omitempty"` // with a recipient: there may be more, from this burn on
+	Chain         string                 `protobuf:"bytes,4,opt,name=chain,proto3" json:"chain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -975,6 +995,20 @@ func (x *GetClaimsResponse) GetClaims() []*ClaimProof {
 		return x.Claims
 	}
 	return nil
+}
+
+func (x *GetClaimsResponse) GetNextIndex() uint64 {
+	if x != nil && x.NextIndex != nil {
+		return *x.NextIndex
+	}
+	return 0
+}
+
+func (x *GetClaimsResponse) GetChain() string {
+	if x != nil {
+		return x.Chain
+	}
+	return ""
 }
 
 type ClaimProof struct {
@@ -1065,7 +1099,7 @@ type WatchRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Cursor string                 `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"` // from the last message handled; empty to start from now
 	// Whose events to send. If empty: everyone's deposits, forced requests, burns
-	// and claims, but no payments made at gates.
+	// and claims, but no payments made at gates. At most 4,096.
 	Keys          []string `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1119,9 +1153,13 @@ type WatchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each is a request's new stage. REVERTED takes back what was said of it for a
 	// block that is gone, and comes before anything from the new fork.
-	Events        []*Receipt `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
-	Height        uint64     `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
-	Cursor        string     `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Events []*Receipt `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
+	Height uint64     `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"` // of the block that the cursor is in
+	Cursor string     `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`  // good at any follower of this chain
+	// Set if the cursor was on an abandoned fork that this follower never saw, so
+	// it cannot list what was lost. Treat all that was said of blocks above this
+	// height as reverted: whatever survived is about to be sent again.
+	VoidAbove     *uint64 `protobuf:"varint,4,opt,name=void_above,json=voidAbove,proto3,oneof" json:"void_above,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1177,6 +1215,13 @@ func (x *WatchResponse) GetCursor() string {
 	return ""
 }
 
+func (x *WatchResponse) GetVoidAbove() uint64 {
+	if x != nil && x.VoidAbove != nil {
+		return *x.VoidAbove
+	}
+	return 0
+}
+
 var File_kestrel_v1_follower_proto protoreflect.FileDescriptor
 
 const file_kestrel_v1_follower_proto_rawDesc = "" +
@@ -1213,7 +1258,7 @@ const file_kestrel_v1_follower_proto_rawDesc = "" +
 	"\x14ListAccountsResponse\x12!\n" +
 	"\ffinal_height\x18\x01 \x01(\x04R\vfinalHeight\x12\x12\n" +
 	"\x04keys\x18\x02 \x01(\fR\x04keys\x12\x1a\n" +
-	"\bbalances\x18\x03 \x03(\x04R\bbalances\"\xca\x04\n" +
+	"\bbalances\x18\x03 \x03(\x04R\bbalances\"\xf7\x04\n" +
 	"\aReceipt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x11.kestrel.v1.StageR\x05stage\x12\x14\n" +
@@ -1233,7 +1278,8 @@ const file_kestrel_v1_follower_proto_rawDesc = "" +
 	"\bdeadline\x18\x0e \x01(\x04H\x04R\bdeadline\x88\x01\x01\x12\"\n" +
 	"\n" +
 	"burn_index\x18\x0f \x01(\x04H\x05R\tburnIndex\x88\x01\x01\x12&\n" +
-	"\fclaim_height\x18\x10 \x01(\x04H\x06R\vclaimHeight\x88\x01\x01B\v\n" +
+	"\fclaim_height\x18\x10 \x01(\x04H\x06R\vclaimHeight\x88\x01\x01\x12+\n" +
+	"\areverts\x18\x11 \x01(\x0e2\x11.kestrel.v1.StageR\arevertsB\v\n" +
 	"\t_positionB\x0f\n" +
 	"\r_batch_heightB\x0f\n" +
 	"\r_queue_heightB\x0e\n" +
@@ -1253,13 +1299,19 @@ const file_kestrel_v1_follower_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\"]\n" +
 	"\x12GetHistoryResponse\x12/\n" +
 	"\breceipts\x18\x01 \x03(\v2\x13.kestrel.v1.ReceiptR\breceipts\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"B\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"a\n" +
 	"\x10GetClaimsRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12\x1c\n" +
-	"\trecipient\x18\x02 \x01(\tR\trecipient\"[\n" +
+	"\trecipient\x18\x02 \x01(\tR\trecipient\x12\x1d\n" +
+	"\n" +
+	"from_index\x18\x03 \x01(\x04R\tfromIndex\"\xa4\x01\n" +
 	"\x11GetClaimsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12.\n" +
-	"\x06claims\x18\x02 \x03(\v2\x16.kestrel.v1.ClaimProofR\x06claims\"\xbe\x01\n" +
+	"\x06claims\x18\x02 \x03(\v2\x16.kestrel.v1.ClaimProofR\x06claims\x12\"\n" +
+	"\n" +
+	"next_index\x18\x03 \x01(\x04H\x00R\tnextIndex\x88\x01\x01\x12\x14\n" +
+	"\x05chain\x18\x04 \x01(\tR\x05chainB\r\n" +
+	"\v_next_index\"\xbe\x01\n" +
 	"\n" +
 	"ClaimProof\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12-\n" +
@@ -1271,11 +1323,14 @@ const file_kestrel_v1_follower_proto_rawDesc = "" +
 	"\aclaimed\x18\x06 \x01(\bR\aclaimed\":\n" +
 	"\fWatchRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\tR\x04keys\"l\n" +
+	"\x04keys\x18\x02 \x03(\tR\x04keys\"\x9f\x01\n" +
 	"\rWatchResponse\x12+\n" +
 	"\x06events\x18\x01 \x03(\v2\x13.kestrel.v1.ReceiptR\x06events\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x16\n" +
-	"\x06cursor\x18\x03 \x01(\tR\x06cursor*|\n" +
+	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12\"\n" +
+	"\n" +
+	"void_above\x18\x04 \x01(\x04H\x00R\tvoidAbove\x88\x01\x01B\r\n" +
+	"\v_void_above*|\n" +
 	"\x05Stage\x12\x15\n" +
 	"\x11STAGE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eSTAGE_OBSERVED\x10\x01\x12\x10\n" +
@@ -1339,30 +1394,31 @@ var file_kestrel_v1_follower_proto_depIdxs = []int32{
 	19, // 3: kestrel.v1.GetAccountResponse.proof:type_name -> kestrel.v1.Proof
 	20, // 4: kestrel.v1.AccountState.tier:type_name -> kestrel.v1.Tier
 	0,  // 5: kestrel.v1.Receipt.stage:type_name -> kestrel.v1.Stage
-	8,  // 6: kestrel.v1.GetStatusResponse.receipts:type_name -> kestrel.v1.Receipt
-	8,  // 7: kestrel.v1.GetHistoryResponse.receipts:type_name -> kestrel.v1.Receipt
-	15, // 8: kestrel.v1.GetClaimsResponse.claims:type_name -> kestrel.v1.ClaimProof
-	21, // 9: kestrel.v1.ClaimProof.failure:type_name -> kestrel.v1.Failure
-	8,  // 10: kestrel.v1.WatchResponse.events:type_name -> kestrel.v1.Receipt
-	1,  // 11: kestrel.v1.FollowerService.GetProgress:input_type -> kestrel.v1.GetProgressRequest
-	3,  // 12: kestrel.v1.FollowerService.GetAccount:input_type -> kestrel.v1.GetAccountRequest
-	6,  // 13: kestrel.v1.FollowerService.ListAccounts:input_type -> kestrel.v1.ListAccountsRequest
-	9,  // 14: kestrel.v1.FollowerService.GetStatus:input_type -> kestrel.v1.GetStatusRequest
-	11, // 15: kestrel.v1.FollowerService.GetHistory:input_type -> kestrel.v1.GetHistoryRequest
-	13, // 16: kestrel.v1.FollowerService.GetClaims:input_type -> kestrel.v1.GetClaimsRequest
-	16, // 17: kestrel.v1.FollowerService.Watch:input_type -> kestrel.v1.WatchRequest
-	2,  // 18: kestrel.v1.FollowerService.GetProgress:output_type -> kestrel.v1.GetProgressResponse
-	4,  // 19: kestrel.v1.FollowerService.GetAccount:output_type -> kestrel.v1.GetAccountResponse
-	7,  // 20: kestrel.v1.FollowerService.ListAccounts:output_type -> kestrel.v1.ListAccountsResponse
-	10, // 21: kestrel.v1.FollowerService.GetStatus:output_type -> kestrel.v1.GetStatusResponse
-	12, // 22: kestrel.v1.FollowerService.GetHistory:output_type -> kestrel.v1.GetHistoryResponse
-	14, // 23: kestrel.v1.FollowerService.GetClaims:output_type -> kestrel.v1.GetClaimsResponse
-	17, // 24: kestrel.v1.FollowerService.Watch:output_type -> kestrel.v1.WatchResponse
-	18, // [18:25] is the sub-list for method output_type
-	11, // [11:18] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	0,  // 6: kestrel.v1.Receipt.reverts:type_name -> kestrel.v1.Stage
+	8,  // 7: kestrel.v1.GetStatusResponse.receipts:type_name -> kestrel.v1.Receipt
+	8,  // 8: kestrel.v1.GetHistoryResponse.receipts:type_name -> kestrel.v1.Receipt
+	15, // 9: kestrel.v1.GetClaimsResponse.claims:type_name -> kestrel.v1.ClaimProof
+	21, // 10: kestrel.v1.ClaimProof.failure:type_name -> kestrel.v1.Failure
+	8,  // 11: kestrel.v1.WatchResponse.events:type_name -> kestrel.v1.Receipt
+	1,  // 12: kestrel.v1.FollowerService.GetProgress:input_type -> kestrel.v1.GetProgressRequest
+	3,  // 13: kestrel.v1.FollowerService.GetAccount:input_type -> kestrel.v1.GetAccountRequest
+	6,  // 14: kestrel.v1.FollowerService.ListAccounts:input_type -> kestrel.v1.ListAccountsRequest
+	9,  // 15: kestrel.v1.FollowerService.GetStatus:input_type -> kestrel.v1.GetStatusRequest
+	11, // 16: kestrel.v1.FollowerService.GetHistory:input_type -> kestrel.v1.GetHistoryRequest
+	13, // 17: kestrel.v1.FollowerService.GetClaims:input_type -> kestrel.v1.GetClaimsRequest
+	16, // 18: kestrel.v1.FollowerService.Watch:input_type -> kestrel.v1.WatchRequest
+	2,  // 19: kestrel.v1.FollowerService.GetProgress:output_type -> kestrel.v1.GetProgressResponse
+	4,  // 20: kestrel.v1.FollowerService.GetAccount:output_type -> kestrel.v1.GetAccountResponse
+	7,  // 21: kestrel.v1.FollowerService.ListAccounts:output_type -> kestrel.v1.ListAccountsResponse
+	10, // 22: kestrel.v1.FollowerService.GetStatus:output_type -> kestrel.v1.GetStatusResponse
+	12, // 23: kestrel.v1.FollowerService.GetHistory:output_type -> kestrel.v1.GetHistoryResponse
+	14, // 24: kestrel.v1.FollowerService.GetClaims:output_type -> kestrel.v1.GetClaimsResponse
+	17, // 25: kestrel.v1.FollowerService.Watch:output_type -> kestrel.v1.WatchResponse
+	19, // [19:26] is the sub-list for method output_type
+	12, // [12:19] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_follower_proto_init() }
@@ -1372,6 +1428,8 @@ func file_kestrel_v1_follower_proto_init() {
 	}
 	file_kestrel_v1_common_proto_init()
 	file_kestrel_v1_follower_proto_msgTypes[7].OneofWrappers = []any{}
+	file_kestrel_v1_follower_proto_msgTypes[13].OneofWrappers = []any{}
+	file_kestrel_v1_follower_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

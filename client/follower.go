@@ -1,0 +1,240 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-transit/kestrel/internal/api"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	// followerPatience is how long one follower gets before the next is asked.
+	followerPatience = 10 * time.Second
+	// followerPageSize is the most IDs that a follower takes in one call.
+	followerPageSize = 4096
+	// followerPagesInFlight bounds the calls that one long list turns into at once.
+	followerPagesInFlight = 4
+)
+
+type followerStub = kestrelv1.FollowerServiceClient
+
+// Follower reads from nodes that replay the posted data. It is safe for
+// concurrent use. A follower that is behind the base chain says so, and the call
+// waits for it or moves on to another.
+type Follower struct{ nodes *endpoints[followerStub] }
+
+// NewFollower returns a client of the followers at the given addresses.
+func NewFollower(addresses []string, opts ...Option) *Follower {
+	return &Follower{newEndpoints(addresses, opts, kestrelv1.NewFollowerServiceClient)}
+}
+
+// Close closes the connections that are idle.
+func (f *Follower) Close() { f.nodes.close() }
+
+// Progress says how far a follower has got, even one that is behind.
+func (f *Follower) Progress(ctx context.Context) (*kestrelv1.GetProgressResponse, error) {
+	return call(ctx, f.nodes, followerPatience, followerStub.GetProgress, &kestrelv1.GetProgressRequest{})
+}
+
+// Account returns an account's posted and final state. Unless base is nil, the
+// final state has been proved against base's header at the response's height,
+// and a lie fails with protocol.BadProof. The rest is the follower's word.
+func (f *Follower) Account(ctx context.Context, key protocol.Key, base *Base) (*kestrelv1.GetAccountResponse, error) {
+	account, err := call(ctx, f.nodes, followerPatience, followerStub.GetAccount, &kestrelv1.GetAccountRequest{Key: key.String()})
+	if err != nil || base == nil || account.Final == nil {
+		return account, err
+	}
+	// What a header settles is the same on every fork, so a reorg cannot spoil this.
+	header, err := base.Header(ctx, protocol.Height(account.Height))
+	if err != nil {
+		return nil, err
+	}
+	if err := VerifyAccount(key, account, &header); err != nil {
+		return nil, err
+	}
+	return account, nil
+}
+
+// VerifyAccount checks the final state in a follower's answer against a header
+// that came from the base chain.
+func VerifyAccount(key protocol.Key, account *kestrelv1.GetAccountResponse, header *protocol.Header) error {
+	final := account.GetFinal()
+	gaps, gapsErr := protocol.ParseHash(final.GetGapsHash())
+	proof, proofErr := api.ParseProof(account.GetProof())
+	if err := errors.Join(gapsErr, proofErr); err != nil {
+		return protocol.BadProof.With("the follower's answer cannot be read: %v", err)
+	}
+	leaf := protocol.AccountLeaf{Key: key, Balance: protocol.Amount(final.Balance), NextNonce: protocol.Nonce(final.NextNonce), GapsHash: gaps}
+	return leaf.Verify(proof, &header.Settled)
+}
+
+// ListAccounts visits every final balance, in the order of opening. The pages
+// may come from different heights, so they add up only while no money moves.
+func (f *Follower) ListAccounts(ctx context.Context, visit func(protocol.Key, protocol.Amount)) error {
+	for from := uint64(0); ; {
+		page, err := call(ctx, f.nodes, followerPatience, followerStub.ListAccounts, &kestrelv1.ListAccountsRequest{FromIndex: from})
+		if err != nil || len(page.Balances) == 0 {
+			return err
+		}
+		if len(page.Keys) != len(page.Balances)*protocol.KeySize {
+			return protocol.Malformed.With("the follower sent %d balances with %d bytes of keys", len(page.Balances), len(page.Keys))
+		}
+		for i, balance := range page.Balances {
+			visit(protocol.Key(page.Keys[i*protocol.KeySize:]), protocol.Amount(balance))
+		}
+		from += uint64(len(page.Balances))
+	}
+}
+
+// Status returns a receipt for each of any number of requests, in order. If that
+// takes several calls, Height and PostedPosition are the lowest of them.
+func (f *Follower) Status(ctx context.Context, ids ...protocol.Hash) (*kestrelv1.GetStatusResponse, error) {
+	pages, err := askFollowerInPages(ctx, ids, func(ctx context.Context, ids []string) (*kestrelv1.GetStatusResponse, error) {
+		return call(ctx, f.nodes, followerPatience, followerStub.GetStatus, &kestrelv1.GetStatusRequest{Ids: ids})
+	})
+	if err != nil {
+		return nil, err
+	}
+	all := &kestrelv1.GetStatusResponse{Height: math.MaxUint64, PostedPosition: math.MaxUint64}
+	for _, page := range pages {
+		all.Receipts = append(all.Receipts, page.Receipts...)
+		all.Height, all.PostedPosition = min(all.Height, page.Height), min(all.PostedPosition, page.PostedPosition)
+	}
+	if len(all.Receipts) != len(ids) {
+		return nil, protocol.Malformed.With("the follower sent %d receipts for %d requests", len(all.Receipts), len(ids))
+	}
+	return all, nil
+}
+
+// History returns a page of what an account sent and received, newest first. An
+// empty cursor means the newest, and a limit of 0 leaves it to the follower.
+func (f *Follower) History(ctx context.Context, key protocol.Key, cursor string, limit int) (*kestrelv1.GetHistoryResponse, error) {
+	request := &kestrelv1.GetHistoryRequest{Key: key.String(), Cursor: cursor, Limit: uint32(min(max(limit, 0), math.MaxInt32))}
+	return call(ctx, f.nodes, followerPatience, followerStub.GetHistory, request)
+}
+
+// Claim is a follower's proof of one burn. The bridge checks it, so a false one
+// costs only time.
+type Claim struct {
+	protocol.Claim
+	Claimed bool  // it has been paid out on the current fork
+	Err     error // protocol.NotFound if it is not, or not yet, a final burn
+}
+
+// Claims returns a claim for each of any number of burn requests, in order.
+func (f *Follower) Claims(ctx context.Context, ids ...protocol.Hash) ([]Claim, error) {
+	pages, err := askFollowerInPages(ctx, ids, func(ctx context.Context, ids []string) ([]Claim, error) {
+		page, err := call(ctx, f.nodes, followerPatience, followerStub.GetClaims, &kestrelv1.GetClaimsRequest{Ids: ids})
+		if err != nil {
+			return nil, err
+		}
+		return parseClaims(page)
+	})
+	if err != nil {
+		return nil, err
+	}
+	claims := slices.Concat(pages...)
+	if len(claims) != len(ids) {
+		return nil, protocol.Malformed.With("the follower sent %d claims for %d burns", len(claims), len(ids))
+	}
+	return claims, nil
+}
+
+// ClaimsFor returns a claim for every final burn that recipient is still owed.
+func (f *Follower) ClaimsFor(ctx context.Context, recipient protocol.Key) ([]Claim, error) {
+	var all []Claim
+	for request := (&kestrelv1.GetClaimsRequest{Recipient: recipient.String()}); ; {
+		page, err := call(ctx, f.nodes, followerPatience, followerStub.GetClaims, request)
+		if err != nil {
+			return nil, err
+		}
+		claims, err := parseClaims(page)
+		if err != nil {
+			return nil, err
+		}
+		if all = append(all, claims...); page.GetNextIndex() <= request.FromIndex {
+			return all, nil
+		}
+		request.FromIndex = page.GetNextIndex()
+	}
+}
+
+func parseClaims(page *kestrelv1.GetClaimsResponse) ([]Claim, error) {
+	chain, err := protocol.ParseHash(page.Chain)
+	if err != nil {
+		return nil, err
+	}
+	claims := make([]Claim, len(page.Claims))
+	for i, proof := range page.Claims {
+		claims[i] = Claim{Claimed: proof.Claimed, Err: api.Err(proof.Failure)}
+		if proof.Failure == nil {
+			if claims[i].Claim, err = protocol.DecodeClaim(chain, proof.Transaction); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return claims, nil
+}
+
+// askFollowerInPages calls ask for each page of ids, and once if there are none.
+func askFollowerInPages[Page any](ctx context.Context, ids []protocol.Hash, ask func(context.Context, []string) (Page, error)) ([]Page, error) {
+	pages := make([]Page, max(1, (len(ids)+followerPageSize-1)/followerPageSize))
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(followerPagesInFlight)
+	for n := range pages {
+		calls.Go(func() (err error) {
+			var texts []string
+			for _, id := range ids[n*followerPageSize : min(len(ids), (n+1)*followerPageSize)] {
+				texts = append(texts, id.String())
+			}
+			pages[n], err = ask(ctx, texts)
+			return err
+		})
+	}
+	return pages, calls.Wait()
+}
+
+// Watch calls handle with the events after cursor, or from now on if it is
+// empty, until handle fails or ctx ends. It resumes by itself, on any of the
+// followers, and neither skips nor repeats an event. Without keys it reports
+// everything but payments made at gates.
+//
+// The first message comes at once, perhaps with only a cursor. A handler must
+// heed both ways of taking something back: REVERTED events, and VoidAbove.
+func (f *Follower) Watch(ctx context.Context, cursor string, keys []protocol.Key, handle func(*kestrelv1.WatchResponse) error) error {
+	request := &kestrelv1.WatchRequest{Cursor: cursor}
+	for _, key := range keys {
+		request.Keys = append(request.Keys, key.String())
+	}
+	var stopped error
+	err := f.nodes.retry(ctx, 0, func(ctx context.Context, stub followerStub) error {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		stream, err := stub.Watch(ctx, request)
+		if err != nil {
+			return err
+		}
+		defer stream.Close()
+		for stream.Receive() {
+			if stopped = handle(stream.Msg()); stopped != nil {
+				return nil
+			}
+			request.Cursor = stream.Msg().Cursor
+		}
+		if err := stream.Err(); err != nil {
+			return err
+		}
+		return protocol.Unavailable.With("the follower ended the stream")
+	})
+	if err != nil {
+		return err
+	}
+	return stopped
+}
