@@ -1,0 +1,64 @@
+package wire
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"io"
+)
+
+const (
+	frameHeaderBytes = 8
+
+	// trustedFrameBytes is how much of a frame must arrive before its stated
+	// length is believed and allocated.
+	trustedFrameBytes = 1 << 20
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// Checksum extends the CRC-32C sum with data.
+func Checksum(sum uint32, data []byte) uint32 { return crc32.Update(sum, castagnoli, data) }
+
+// WriteFrame writes head and tail as one frame: a length, a checksum and the
+// bytes. An empty frame is a sign of life, which ReadFrame skips.
+func WriteFrame(w io.Writer, head, tail []byte) error {
+	start := make([]byte, frameHeaderBytes, frameHeaderBytes+len(head))
+	binary.LittleEndian.PutUint32(start, uint32(len(head)+len(tail)))
+	binary.LittleEndian.PutUint32(start[4:], Checksum(Checksum(0, head), tail))
+	if _, err := w.Write(append(start, head...)); err != nil || len(tail) == 0 {
+		return err
+	}
+	_, err := w.Write(tail)
+	return err
+}
+
+// ReadFrame returns the next frame that is not empty, in a new buffer.
+func ReadFrame(r io.Reader, limit int) ([]byte, error) {
+	var header [frameHeaderBytes]byte
+	length := 0
+	for length == 0 {
+		if _, err := io.ReadFull(r, header[:]); err != nil {
+			return nil, err
+		}
+		length = int(binary.LittleEndian.Uint32(header[:]))
+	}
+	if length < 0 || length > limit {
+		return nil, fmt.Errorf("%w: a frame of %d bytes, where at most %d fit", ErrMalformed, length, limit)
+	}
+	frame := make([]byte, min(length, trustedFrameBytes))
+	if _, err := io.ReadFull(r, frame); err != nil {
+		return nil, err
+	}
+	if length > len(frame) {
+		whole := make([]byte, length)
+		if _, err := io.ReadFull(r, whole[copy(whole, frame):]); err != nil {
+			return nil, err
+		}
+		frame = whole
+	}
+	if Checksum(0, frame) != binary.LittleEndian.Uint32(header[4:]) {
+		return nil, fmt.Errorf("%w: a frame fails its checksum", ErrMalformed)
+	}
+	return frame, nil
+}

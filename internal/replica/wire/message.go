@@ -1,0 +1,159 @@
+package wire
+
+import (
+	"fmt"
+	"io"
+)
+
+const (
+	// MaxMessageEntries and MaxMessageBytes bound the entries of one message.
+	MaxMessageEntries = 1 << 14
+	MaxMessageBytes   = MaxCommandBytes + 64<<20
+
+	maxHeaderBytes = 16 << 10
+	helloMagic     = "kestrel peer 1"
+)
+
+// Kind says which of a Message's fields matter.
+type Kind uint8
+
+const (
+	KindRaft      Kind = iota // Raft, with Entries if it appends
+	KindSnapshot              // Raft.Term and Snapshot; the machine's state follows as a stream
+	KindTicket                // nothing but the ticket that every message carries
+	KindPoll                  // Number names the round
+	KindAnswer                // Number repeats the poll's; Report
+	KindForward               // one of Entries, for the leader of Raft.Term
+	KindNotLeader             // Number names a forwarded proposal that was refused
+	KindBusy                  // likewise
+	KindHandOver              // Number is the member who should lead
+	kindCount
+)
+
+// Message is everything that one replica says to another.
+type Message struct {
+	Kind     Kind
+	From, To ID // known from the connection, and not encoded
+
+	// Life is drawn at random each time the sender starts. Ticket is what the
+	// sender wants to see as Echo in the receiver's messages; it changes when
+	// the receiver's Life does, which shuts out the messages of earlier lives.
+	Life, Ticket, Echo uint64
+
+	Number   uint64
+	Raft     Raft
+	Entries  []Entry
+	Snapshot Snapshot
+	Report   Report
+}
+
+// Raft holds those fields of the Raft library's message that peers may set.
+type Raft struct {
+	Type                               uint8
+	Term, LogTerm, Index, Commit, Hint uint64
+	Reject                             bool
+	Context                            string
+}
+
+// Report answers the poll of a member that has just started.
+type Report struct {
+	Term     uint64
+	Log      Position   // the end of the durable log, or the sender's own floor if that is later
+	Current  Membership // the newest known to be committed
+	Proposed Membership // the newest in the log beyond that, if any
+}
+
+// WriteMessage writes m as one frame, and one more for each entry. All entries must be loaded.
+func WriteMessage(w io.Writer, m *Message) error {
+	header := append(make([]byte, 0, 128), byte(m.Kind), m.Raft.Type)
+	header = appendNumbers(header, m.Life, m.Ticket, m.Echo, m.Number, uint64(len(m.Entries)),
+		m.Raft.Term, m.Raft.LogTerm, m.Raft.Index, m.Raft.Commit, m.Raft.Hint)
+	header = appendName(appendBool(header, m.Raft.Reject), m.Raft.Context)
+	switch m.Kind {
+	case KindSnapshot:
+		header = AppendSnapshot(header, m.Snapshot)
+	case KindAnswer:
+		header = appendNumbers(header, m.Report.Term, m.Report.Log.Term, m.Report.Log.Index)
+		header = appendMembership(appendMembership(header, m.Report.Current), m.Report.Proposed)
+	}
+	if err := WriteFrame(w, header, nil); err != nil {
+		return err
+	}
+	for _, entry := range m.Entries {
+		if err := WriteFrame(w, AppendEntryHeader(header[:0], entry), entry.Data); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ReadMessage is the inverse of WriteMessage. Each entry gets a buffer of its own.
+func ReadMessage(r io.Reader) (*Message, error) {
+	header, err := ReadFrame(r, maxHeaderBytes)
+	if err != nil {
+		return nil, err
+	}
+	m, entries, err := decodeHeader(header)
+	if err != nil {
+		return nil, err
+	}
+	room := MaxMessageBytes
+	for range entries {
+		frame, err := ReadFrame(r, min(room, MaxCommandBytes)+EntryHeaderBytes)
+		if err != nil {
+			return nil, err
+		}
+		entry, err := DecodeEntry(frame)
+		if err != nil {
+			return nil, err
+		}
+		m.Entries = append(m.Entries, entry)
+		room -= entry.Size
+	}
+	return m, nil
+}
+
+func decodeHeader(header []byte) (m *Message, entries uint64, err error) {
+	d := decoder{rest: header}
+	m = &Message{Kind: Kind(d.byte()), Raft: Raft{Type: d.byte()}}
+	m.Life, m.Ticket, m.Echo, m.Number, entries = d.uint64(), d.uint64(), d.uint64(), d.uint64(), d.uint64()
+	m.Raft.Term, m.Raft.LogTerm, m.Raft.Index = d.number(), d.number(), d.number()
+	m.Raft.Commit, m.Raft.Hint = d.number(), d.number()
+	m.Raft.Reject, m.Raft.Context = d.bool(), d.name()
+	d.require(m.Kind < kindCount && entries <= MaxMessageEntries)
+	switch m.Kind {
+	case KindSnapshot:
+		m.Snapshot = d.snapshot()
+	case KindAnswer:
+		m.Report = Report{Term: d.number(), Log: d.position(), Current: d.membership(), Proposed: d.membership()}
+	}
+	return m, entries, d.finish("message")
+}
+
+// Hello opens every connection.
+type Hello struct {
+	Group string
+	From  Member // the address lets a replica answer a member that it has not heard of yet
+	To    ID
+}
+
+// WriteHello writes hello as one frame.
+func WriteHello(w io.Writer, hello Hello) error {
+	frame := appendName(appendName(nil, helloMagic), hello.Group)
+	frame = appendName(appendNumbers(frame, uint64(hello.From.ID)), hello.From.Address)
+	return WriteFrame(w, appendNumbers(frame, uint64(hello.To)), nil)
+}
+
+// ReadHello is the inverse of WriteHello.
+func ReadHello(r io.Reader) (Hello, error) {
+	frame, err := ReadFrame(r, maxHeaderBytes)
+	if err != nil {
+		return Hello{}, err
+	}
+	d := decoder{rest: frame}
+	if magic := d.name(); magic != helloMagic {
+		return Hello{}, fmt.Errorf("%w: the peer speaks %q, not %q", ErrMalformed, magic, helloMagic)
+	}
+	hello := Hello{Group: d.name(), From: Member{ID: d.id(), Address: d.name()}, To: d.id()}
+	return hello, d.finish("hello")
+}
