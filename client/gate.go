@@ -1,0 +1,147 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	// maxPendingTaps bounds what one Gate holds while the operator is away.
+	maxPendingTaps = 1 << 20
+	// gatewayPatience is how long a gateway gets to answer a question.
+	gatewayPatience = 3 * time.Second
+	// defaultTapTime bounds a Tap whose context has no deadline.
+	defaultTapTime = time.Minute
+)
+
+// Gate sends payments and burns to the operator for confirmation. It keeps one
+// stream open, and moves to the next gateway when that one fails or falls
+// silent. It is safe for use by many goroutines.
+type Gate struct {
+	gateways *endpoints[kestrelv1.GatewayServiceClient]
+	life     context.Context
+	stop     context.CancelFunc
+	start    sync.Once
+	wake     chan struct{} // there is something to send
+	opened   chan struct{} // closed once a stream has been open
+
+	mu   sync.Mutex
+	taps tapBook
+	line *line // the open stream, if any
+	// The timer runs only while taps are pending, so an idle gate costs nothing.
+	timer *time.Timer
+}
+
+// NewGate returns a gate that tries the gateways in the order given.
+func NewGate(addresses []string, opts ...Option) *Gate {
+	g := &Gate{
+		gateways: newEndpoints(addresses, opts, kestrelv1.NewGatewayServiceClient),
+		wake:     make(chan struct{}, 1), opened: make(chan struct{}),
+	}
+	g.life, g.stop = context.WithCancel(context.Background())
+	g.timer = time.AfterFunc(time.Hour, g.tick)
+	g.timer.Stop()
+	return g
+}
+
+// Close ends the stream. Taps that are still pending fail.
+func (g *Gate) Close() {
+	g.stop()
+	g.tick()
+	g.gateways.close()
+}
+
+// Connect opens the stream, so that the first tap does not have to wait for it.
+func (g *Gate) Connect(ctx context.Context) error {
+	g.start.Do(func() { go g.keepStream() })
+	select {
+	case <-g.opened:
+		return nil
+	case <-ctx.Done():
+		return protocol.Unavailable.With("no gateway answered: %v", ctx.Err())
+	}
+}
+
+// Send asks for an encoded request to be confirmed, and returns at once. It
+// sends the same bytes again as often as need be until deadline. It calls done
+// exactly once, and done must be quick, as it holds up the answers behind it.
+func (g *Gate) Send(request []byte, deadline time.Time, done func(protocol.Position, error)) {
+	if len(request) > protocol.RequestSize { // a gateway would hang up on it, and on the taps around it
+		done(0, protocol.TooLarge.With("a request has %d bytes, not %d", protocol.RequestSize, len(request)))
+		return
+	}
+	g.start.Do(func() { go g.keepStream() })
+	g.mu.Lock()
+	if g.life.Err() != nil || len(g.taps.pending) >= maxPendingTaps {
+		g.mu.Unlock()
+		done(0, protocol.Unavailable.With("the gate is closed, or has too many taps pending"))
+		return
+	}
+	if len(g.taps.pending) == 0 {
+		g.timer.Reset(tickInterval)
+	}
+	g.taps.add(&tap{request: request, deadline: deadline, done: done})
+	g.mu.Unlock()
+	g.wakeSender()
+}
+
+// Tap is Send for callers that want to wait. It returns the request's position
+// in the rollup's order of execution.
+func (g *Gate) Tap(ctx context.Context, request []byte) (protocol.Position, error) {
+	deadline, bounded := ctx.Deadline()
+	if !bounded {
+		deadline = time.Now().Add(defaultTapTime)
+	}
+	var position protocol.Position
+	answered := make(chan error, 1)
+	g.Send(request, deadline, func(p protocol.Position, err error) {
+		position = p
+		answered <- err
+	})
+	select {
+	case err := <-answered:
+		return position, err
+	case <-ctx.Done():
+	}
+	if ctx.Err() == context.Canceled {
+		return 0, protocol.OutcomeUnknown.With("the caller stopped waiting")
+	}
+	err := <-answered // due within a tick, and it knows whether the bytes ever left
+	return position, err
+}
+
+// Terms returns what a wallet needs in order to sign: the chain's parameters,
+// and its height, to set an expiry from.
+func (g *Gate) Terms(ctx context.Context) (protocol.Params, protocol.Height, error) {
+	terms, err := call(ctx, g.gateways, gatewayPatience, kestrelv1.GatewayServiceClient.GetTerms, &kestrelv1.GetTermsRequest{})
+	if err != nil {
+		return protocol.Params{}, 0, err
+	}
+	params, err := protocol.DecodeParams(terms.GetParams())
+	return params, protocol.Height(terms.GetHeight()), err
+}
+
+// Account returns a confirmed balance, and the lowest nonce above all used ones.
+func (g *Gate) Account(ctx context.Context, key protocol.Key) (protocol.Amount, protocol.Nonce, error) {
+	account, err := call(ctx, g.gateways, gatewayPatience, kestrelv1.GatewayServiceClient.GetConfirmedAccount,
+		&kestrelv1.GetConfirmedAccountRequest{Key: key.String()})
+	return protocol.Amount(account.GetBalance()), protocol.Nonce(account.GetNextNonce()), err
+}
+
+// Confirmation says whether a request is confirmed or was dropped. It fails with
+// protocol.NotFound if neither, or if the request has been final for a while.
+func (g *Gate) Confirmation(ctx context.Context, id protocol.Hash) (*kestrelv1.GetConfirmationResponse, error) {
+	return call(ctx, g.gateways, gatewayPatience, kestrelv1.GatewayServiceClient.GetConfirmation,
+		&kestrelv1.GetConfirmationRequest{Id: id.String()})
+}
+
+func (g *Gate) wakeSender() {
+	select {
+	case g.wake <- struct{}{}:
+	default:
+	}
+}

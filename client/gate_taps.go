@@ -1,0 +1,139 @@
+package client
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// tap is a request that has no final answer yet.
+type tap struct {
+	tag      uint64
+	request  []byte
+	deadline time.Time
+	done     func(protocol.Position, error)
+
+	sent    bool  // on the current stream, and not answered
+	failure error // the least certain of the attempts so far
+}
+
+// tapBook keeps a gate's pending taps. Each is in the outbox, sent, or parked.
+//
+// Parking keeps an outage from turning into a flood: of all the taps that were
+// told to try again, one at a time is tried, and the rest follow when it succeeds.
+type tapBook struct {
+	pending map[uint64]*tap
+	lastTag uint64
+	outbox  []*tap
+	sent    int
+
+	parked  []*tap
+	pauses  backoff
+	retryAt time.Time
+
+	firstDeadline time.Time // no pending tap has an earlier one
+}
+
+func (b *tapBook) add(t *tap) {
+	if b.pending == nil {
+		b.pending = map[uint64]*tap{}
+	}
+	if len(b.pending) == 0 || t.deadline.Before(b.firstDeadline) {
+		b.firstDeadline = t.deadline
+	}
+	b.lastTag++
+	t.tag = b.lastTag
+	b.pending[t.tag] = t
+	b.outbox = append(b.outbox, t)
+}
+
+// takeOutbox appends to into the taps that are to be sent now.
+func (b *tapBook) takeOutbox(into []*tap) []*tap {
+	for _, t := range b.outbox {
+		t.sent = true
+	}
+	b.sent += len(b.outbox)
+	into = append(into, b.outbox...)
+	clear(b.outbox)
+	b.outbox = b.outbox[:0]
+	return into
+}
+
+// answer records a gateway's answer, and returns the tap if that was its last.
+func (b *tapBook) answer(tag uint64, err error, now time.Time) *tap {
+	t := b.pending[tag]
+	if t == nil || !t.sent {
+		return nil
+	}
+	t.sent = false
+	b.sent--
+	if err != nil && protocol.CodeOf(err).Class() != protocol.Refused {
+		if len(b.parked) == 0 {
+			b.retryAt = now.Add(b.pauses.next())
+		}
+		t.failure, b.parked = lessCertain(t.failure, err), append(b.parked, t)
+		return nil
+	}
+	delete(b.pending, tag)
+	if t.failure != nil {
+		b.outbox, b.parked, b.pauses = append(b.outbox, b.parked...), nil, backoff{}
+	}
+	return t
+}
+
+// retryOne moves the longest parked tap to the outbox, if it is time.
+func (b *tapBook) retryOne(now time.Time) {
+	if len(b.parked) > 0 && !now.Before(b.retryAt) {
+		b.outbox, b.parked = append(b.outbox, b.parked[0]), b.parked[1:]
+		b.retryAt = now.Add(b.pauses.next())
+	}
+}
+
+// streamLost queues again, in their first order, the taps that were on the way.
+func (b *tapBook) streamLost() {
+	if b.sent == 0 {
+		return
+	}
+	for _, t := range b.pending {
+		if t.sent {
+			t.sent, t.failure = false, errNoAnswer
+			b.outbox = append(b.outbox, t)
+		}
+	}
+	b.sent = 0
+	slices.SortFunc(b.outbox, func(x, y *tap) int { return cmp.Compare(x.tag, y.tag) })
+}
+
+var (
+	errNoAnswer  = protocol.OutcomeUnknown.With("a gateway took the request and did not answer")
+	errNoGateway = protocol.Unavailable.With("no gateway could be reached")
+)
+
+// expire removes the taps whose time is up, or all of them, and sets their failure.
+func (b *tapBook) expire(now time.Time, all bool) []*tap {
+	if !all && now.Before(b.firstDeadline) {
+		return nil
+	}
+	var expired []*tap
+	b.firstDeadline = now.Add(time.Hour)
+	for tag, t := range b.pending {
+		if !all && now.Before(t.deadline) {
+			if t.deadline.Before(b.firstDeadline) {
+				b.firstDeadline = t.deadline
+			}
+			continue
+		}
+		if t.sent {
+			b.sent--
+			t.failure = errNoAnswer
+		}
+		t.failure = cmp.Or(t.failure, errNoGateway)
+		delete(b.pending, tag)
+		expired = append(expired, t)
+	}
+	gone := func(t *tap) bool { return b.pending[t.tag] == nil }
+	b.outbox, b.parked = slices.DeleteFunc(b.outbox, gone), slices.DeleteFunc(b.parked, gone)
+	return expired
+}
