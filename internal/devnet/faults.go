@@ -1,0 +1,138 @@
+package devnet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-transit/kestrel/internal/cluster"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// action is something that can be done to a node.
+type action struct {
+	apply   func(*Net, context.Context, *machine) error
+	applies func(*machine) bool
+	unless  string // what is wrong with a node that it does not apply to
+	undoes  bool   // it is the second half of a pair, such as start after kill
+}
+
+var actions = map[string]action{
+	"kill":    {(*Net).kill, func(m *machine) bool { return m.describe().Running }, "is not running", false},
+	"start":   {(*Net).start, func(m *machine) bool { return !m.describe().Running }, "is running", true},
+	"pause":   {(*Net).pause, func(m *machine) bool { d := m.describe(); return d.Running && !d.Paused }, "is paused or not running", false},
+	"resume":  {(*Net).resume, func(m *machine) bool { return m.describe().Paused }, "is not paused", true},
+	"isolate": {(*Net).isolate, func(m *machine) bool { return !m.isolated }, "is isolated", false},
+	"heal":    {(*Net).heal, func(m *machine) bool { return m.isolated }, "is not isolated", true},
+	"wipe":    {(*Net).wipe, func(*machine) bool { return true }, "", false},
+	"backup":  {(*Net).backUp, func(*machine) bool { return true }, "", false},
+	"restore": {(*Net).restore, (*machine).hasBackup, "has no backup", true},
+}
+
+// Start is Do with the action "start". It does not wait: see WaitReady.
+func (n *Net) Start(ctx context.Context, target string) ([]string, error) {
+	return n.Do(ctx, "start", target)
+}
+
+// Do applies an action to a target, and returns the names of the nodes that it
+// acted on once it has taken effect. The actions are
+//
+//	kill, start      SIGKILL; start again on the same disk
+//	pause, resume    SIGSTOP; SIGCONT
+//	isolate, heal    cut off from every other process, even across a restart; reconnect
+//	wipe             kill, and empty its disk
+//	backup, restore  copy its disk as a crash would leave it; kill, and put that copy back
+//
+// A target is one node ("gateway:1", "base:leader") or a group: a role,
+// "operator" for every sequencer and gateway, or "all". In a group, nodes that
+// the action does not apply to are passed over; for one node that is an error.
+// For the second action of a pair, "leader" means the node that the first hit.
+func (n *Net) Do(ctx context.Context, name, target string) ([]string, error) {
+	act, ok := actions[name]
+	if !ok {
+		return nil, protocol.Malformed.With("%q is not a fault", name)
+	}
+	role, which, single := strings.Cut(target, ":")
+	if which == "leader" {
+		var err error
+		if target, err = n.aimAtLeader(ctx, act, role); err != nil {
+			return nil, err
+		}
+	}
+
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.closed {
+		return nil, errors.New("the cluster has been closed")
+	}
+	matched := slices.DeleteFunc(slices.Clone(n.machines), func(m *machine) bool { return !m.matches(target) })
+	if len(matched) == 0 {
+		return nil, protocol.NotFound.With("the cluster has no %q", target)
+	}
+	var names []string
+	var together errgroup.Group // a group goes down at one instant, as in a power cut
+	for _, m := range matched {
+		if act.applies(m) {
+			names = append(names, m.name())
+			m.hitAsLeader = m.hitAsLeader || which == "leader"
+			together.Go(func() error { return act.apply(n, ctx, m) })
+		} else if single {
+			return nil, fmt.Errorf("cannot %s %s, which %s", name, m.name(), act.unless)
+		}
+	}
+	if err := together.Wait(); err != nil {
+		return nil, fmt.Errorf("%s %s: %w", name, target, err)
+	}
+	return names, nil
+}
+
+func (m *machine) matches(target string) bool {
+	operated := m.role == cluster.Sequencer || m.role == cluster.Gateway
+	return target == m.name() || target == m.role || target == "all" || target == "operator" && operated
+}
+
+func (n *Net) aimAtLeader(ctx context.Context, act action, role string) (string, error) {
+	n.mu.Lock()
+	former := slices.IndexFunc(n.machines, func(m *machine) bool {
+		return act.undoes && m.role == role && m.hitAsLeader && act.applies(m)
+	})
+	n.mu.Unlock()
+	if former >= 0 {
+		return n.machines[former].name(), nil
+	}
+	return n.Leader(ctx, role)
+}
+
+// Leader returns the name of the reachable node that leads a group, and waits
+// for an election if need be.
+func (n *Net) Leader(ctx context.Context, role string) (string, error) {
+	if n.file.Replicas(role) == nil {
+		return "", protocol.Malformed.With("%q is not a role that has a leader", role)
+	}
+	for {
+		leader, newest := "", uint64(0)
+		for _, node := range n.Nodes() {
+			if node.Role != role || !node.Reachable() {
+				continue
+			}
+			description, _ := probe(ctx, node.API) // one that does not answer does not lead
+			replica := description.GetReplica()
+			if replica.GetTerm() > newest {
+				leader, newest = "", replica.GetTerm() // any leader so far has been deposed
+			}
+			if replica.GetLeading() && replica.GetTerm() == newest {
+				leader = node.Name
+			}
+		}
+		if leader != "" {
+			return leader, nil
+		}
+		if !pause(ctx) {
+			return "", fmt.Errorf("no %s node leads: %w", role, ctx.Err())
+		}
+	}
+}

@@ -1,0 +1,140 @@
+package devnet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+
+	"github.com/kestrel-transit/kestrel/internal/cluster"
+)
+
+// machine is a node's place in the cluster: what lasts from one of its
+// processes to the next. Isolation is among that, being the network's doing.
+type machine struct {
+	role              string
+	number            int
+	api               string
+	disk, backup, log string
+
+	lives       []*process
+	isolated    bool
+	hitAsLeader bool // a fault that was aimed at its group's leader fell on it
+}
+
+func (m *machine) name() string { return fmt.Sprintf("%s:%d", m.role, m.number) }
+
+// process returns the process that is running, or nil.
+func (m *machine) process() *process {
+	if last := len(m.lives) - 1; last >= 0 && !m.lives[last].ended() {
+		return m.lives[last]
+	}
+	return nil
+}
+
+func (m *machine) describe() Node {
+	node := Node{Name: m.name(), Role: m.role, API: m.api, Log: m.log, Isolated: m.isolated}
+	if p := m.process(); p != nil {
+		node.Running, node.Paused, node.PID = true, p.paused, p.pid
+	}
+	return node
+}
+
+func (n *Net) start(_ context.Context, m *machine) error {
+	args := []string{n.config.Binary, m.role, strconv.Itoa(m.number), "--dir", n.config.Dir, "--supervised"}
+	if n.params.Development {
+		args = append(args, "--allow-faults")
+	}
+	if m.isolated {
+		args = append(args, "--isolated")
+	}
+	if n.config.Workers != 0 {
+		args = append(args, fmt.Sprint("--workers=", n.config.Workers))
+	}
+	if n.config.SnapshotAfterBytes != 0 && n.file.Replicas(m.role) != nil {
+		args = append(args, fmt.Sprint("--snapshot-after-bytes=", n.config.SnapshotAfterBytes))
+	}
+	if n.config.NoFallbacks && m.role == cluster.Follower {
+		args = append(args, "--no-fallbacks")
+	}
+	p, err := startProcess(args, m.log)
+	if err != nil {
+		return err
+	}
+	p.cut = m.isolated
+	m.lives = append(m.lives, p)
+	if m.role == cluster.Sequencer && n.order != nil {
+		n.sendOrder(m)
+	}
+	return nil
+}
+
+func (*Net) kill(_ context.Context, m *machine) error {
+	if p := m.process(); p != nil {
+		p.kill()
+	}
+	return nil
+}
+
+func (*Net) pause(ctx context.Context, m *machine) error { return m.latest().pause(ctx) }
+
+func (*Net) resume(ctx context.Context, m *machine) error {
+	m.latest().resume()
+	return m.rewire(ctx)
+}
+
+// latest returns the newest process, which may have crashed a moment ago.
+func (m *machine) latest() *process { return m.lives[len(m.lives)-1] }
+
+func (n *Net) isolate(ctx context.Context, m *machine) error {
+	if !n.params.Development {
+		return errors.New("only a node of a development chain can be isolated")
+	}
+	m.isolated = true
+	return m.rewire(ctx)
+}
+
+func (*Net) heal(ctx context.Context, m *machine) error {
+	m.isolated = false
+	return m.rewire(ctx)
+}
+
+// rewire makes the process's switch agree with the machine. A paused process
+// cannot answer, so its turn comes when it is resumed.
+func (m *machine) rewire(ctx context.Context) error {
+	if p := m.process(); p != nil && !p.paused && p.cut != m.isolated {
+		return p.setCut(ctx, m.isolated)
+	}
+	return nil
+}
+
+func (n *Net) wipe(ctx context.Context, m *machine) error {
+	return errors.Join(n.kill(ctx, m), os.RemoveAll(m.disk))
+}
+
+// backUp holds the process still while it copies, so that the copy is of one instant.
+func (*Net) backUp(ctx context.Context, m *machine) error {
+	if err := os.RemoveAll(m.backup); err != nil {
+		return err
+	}
+	if p := m.process(); p != nil && !p.paused {
+		defer p.resume()
+		if err := p.pause(ctx); err != nil {
+			return err
+		}
+	}
+	return copyTree(m.disk, m.backup)
+}
+
+func (m *machine) hasBackup() bool {
+	_, err := os.Stat(m.backup)
+	return err == nil
+}
+
+func (n *Net) restore(ctx context.Context, m *machine) error {
+	if err := n.wipe(ctx, m); err != nil {
+		return err
+	}
+	return copyTree(m.backup, m.disk)
+}

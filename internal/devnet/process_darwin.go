@@ -1,0 +1,13 @@
+package devnet
+
+import "syscall"
+
+// processAttributes gives a node a process group of its own, so that Ctrl-C
+// reaches only its owner. The owner's death orphans that group, and the kernel
+// hangs up on an orphaned group that has a paused member.
+func processAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
+
+// currentUsage reports nothing: macOS tells of another process only through cgo.
+func currentUsage(int) Usage { return Usage{} }
+
+func finalUsage(used *syscall.Rusage) Usage { return Usage{cpuTime(used), uint64(used.Maxrss)} }
