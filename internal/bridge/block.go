@@ -38,6 +38,8 @@ func LaneOf(tx *protocol.Tx, space *protocol.Space) (Lane, int) {
 	}
 }
 
+var errLastCall = protocol.WrongKind.With("only a block's producer adds a last call")
+
 // Draft is a block being made. It changes its Bridge as it goes, and must be closed.
 type Draft struct {
 	bridge     *Bridge
@@ -93,7 +95,7 @@ func (d *Draft) Add(tx *protocol.Tx) error {
 	case protocol.KindClaim:
 		err = b.claim(tx.Claim)
 	default:
-		err = protocol.WrongKind.With("only a block's producer adds a %v", tx.Kind)
+		err = errLastCall
 	}
 	if err != nil {
 		return err

@@ -114,12 +114,18 @@ func (b *Bridge) Find(tx *protocol.Tx) (Inclusion, bool) {
 	return Inclusion{Height: payout.Height}, paid && payout.Tag == tx.Claim.Tag && b.checkProof(tx.Claim) == nil
 }
 
-// Screen refuses a fallback or claim that the next block would refuse. They cost
-// their sender no signature, so they must not be left to pile up unexamined.
+// Screen refuses what the next block would refuse, among the kinds that need no
+// money to send. Left to pile up unexamined, they would keep real exits out of
+// the pool.
 func (b *Bridge) Screen(tx *protocol.Tx) error {
 	switch tx.Kind {
 	case protocol.KindFallback:
 		return b.checkFallback(tx.Clock, b.head.Height+1)
+	case protocol.KindLastCall:
+		return errLastCall
+	case protocol.KindPay, protocol.KindBurn:
+		_, err := b.checkForced(tx, b.head.Height+1)
+		return err
 	case protocol.KindClaim:
 		return b.checkClaim(tx.Claim)
 	}

@@ -52,22 +52,32 @@ func (b *Bridge) debit(r *protocol.Request) error {
 // force queues a payment or burn. It asks for no fee and no base account, and
 // does not judge whether the request will succeed.
 func (d *Draft) force(tx *protocol.Tx) error {
-	b, r := d.bridge, tx.Request
-	from, opened := b.opened.Find(&r.From)
+	b := d.bridge
+	from, err := b.checkForced(tx, b.head.Height)
+	if err != nil {
+		return err
+	}
+	if d.forced[quota{from, tx.Kind}] == b.params.Space.ForcedPerAccount {
+		return protocol.QuotaExceeded
+	}
+	d.forced[quota{from, tx.Kind}]++
+	b.enqueue(tx)
+	return nil
+}
+
+// checkForced returns the sender of a request that the given block may queue.
+func (b *Bridge) checkForced(tx *protocol.Tx, block protocol.Height) (protocol.AccountIndex, error) {
+	from, opened := b.opened.Find(&tx.Request.From)
 	_, queued := b.included[tx.ID]
 	switch {
 	case !opened:
-		return protocol.UnknownAccount
+		return 0, protocol.UnknownAccount
 	case queued:
-		return protocol.AlreadyQueued
-	case r.Expiry < b.head.Height:
-		return protocol.Expired
-	case d.forced[quota{from, r.Kind}] == b.params.Space.ForcedPerAccount:
-		return protocol.QuotaExceeded
+		return 0, protocol.AlreadyQueued
+	case tx.Request.Expiry < block:
+		return 0, protocol.Expired
 	}
-	d.forced[quota{from, r.Kind}]++
-	b.enqueue(tx)
-	return nil
+	return from, nil
 }
 
 func (b *Bridge) enqueue(tx *protocol.Tx) {
