@@ -11,6 +11,10 @@ import (
 const (
 	// poolBlocks bounds each lane of the pool, in blocks' worth of transactions.
 	poolBlocks = 8
+	// exitBlocks is further room, open only to each account's first waiting burn.
+	// The operator holds every rider's old payments, and could otherwise keep
+	// the lane full of them so that no exit got in (P5).
+	exitBlocks = 8
 	// claimsPerBurn bounds the rival claims that may wait for one burn.
 	claimsPerBurn = 4
 	// patience is how many blocks a transaction that came too early may wait.
@@ -60,11 +64,15 @@ func (p *pool) ownerOf(tx *protocol.Tx) (owner, int) {
 func (p *pool) admit(tx *protocol.Tx, tip protocol.Height) error {
 	lane, share := bridge.LaneOf(tx, p.space)
 	owner, limit := p.ownerOf(tx)
+	room := poolBlocks
+	if tx.Kind == protocol.KindBurn && p.owners[owner] == 0 {
+		room += exitBlocks
+	}
 	switch {
 	case p.ids[tx.ID]:
 		return nil
-	case p.lanes[lane] >= poolBlocks*share, tx.Batch != nil && p.batchBytes >= poolBlocks*int(p.space.BatchBytes):
-		return protocol.Busy.With("%d blocks' worth of this kind of transaction are waiting", poolBlocks)
+	case p.lanes[lane] >= room*share, tx.Batch != nil && p.batchBytes >= poolBlocks*int(p.space.BatchBytes):
+		return protocol.Busy.With("%d blocks' worth of this kind of transaction are waiting", room)
 	case limit > 0 && p.owners[owner] >= limit:
 		return protocol.QuotaExceeded.With("%d like it are waiting", limit)
 	}
