@@ -64,7 +64,6 @@ func (b *Bridge) Open(fork, timeMs uint64, settled protocol.Commitment) *Draft {
 	h.Height, h.Fork, h.TimeMs = h.Height+1, fork, timeMs
 	if settled.Burns > h.Settled.Burns {
 		b.roots = append(b.roots, burnRoot{settled.Burns, settled.BurnRoot})
-		b.payouts = append(b.payouts, make([]Payout, settled.Burns-h.Settled.Burns)...)
 	}
 	h.Settled = settled
 	b.marks = b.marks[b.markAt(settled.Clock):]
