@@ -1,0 +1,103 @@
+// Package censor makes a sequencer ignore chosen riders, or the queue, so that
+// drills can show them getting out all the same. It works from outside, on what
+// the honest sequencer hears from gateways and from the base chain.
+package censor
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"github.com/kestrel-transit/kestrel/internal/node"
+	"github.com/kestrel-transit/kestrel/internal/ordering"
+	"github.com/kestrel-transit/kestrel/internal/sequencer"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// maxOrderBytes is room for the keys of some sixteen million riders.
+const maxOrderBytes = 512 << 20
+
+// Switch is a sequencer.Conduct that obeys CensorService. It starts out honest.
+type Switch struct {
+	order atomic.Pointer[order]
+}
+
+type order struct {
+	victims map[protocol.Key]bool
+	queue   bool
+}
+
+// New returns a Switch that is off.
+func New() *Switch {
+	s := &Switch{}
+	s.order.Store(&order{})
+	return s
+}
+
+// Serve implements sequencer.Conduct.
+func (s *Switch) Serve(server *node.Server) {
+	server.HandleAdmin(kestrelv1.NewCensorServiceHandler(s, node.Options(maxOrderBytes)))
+}
+
+// Censor implements kestrelv1.CensorServiceHandler.
+func (s *Switch) Censor(_ context.Context, r *kestrelv1.CensorRequest) (*kestrelv1.CensorResponse, error) {
+	if len(r.GetKeys())%protocol.KeySize != 0 {
+		return nil, protocol.Malformed.With("%d bytes are not a whole number of keys", len(r.GetKeys()))
+	}
+	next := &order{victims: map[protocol.Key]bool{}, queue: r.GetQueue()}
+	for key := range slices.Chunk(r.GetKeys(), protocol.KeySize) {
+		next.victims[protocol.Key(key)] = true
+	}
+	s.order.Store(next)
+	return &kestrelv1.CensorResponse{}, nil
+}
+
+// WrapOrder implements sequencer.Conduct. Victims are told to try again, for ever.
+func (s *Switch) WrapOrder(honest sequencer.Order) sequencer.Order {
+	return func(bodies []byte, done func(ordering.Verdicts, error)) {
+		victims := s.order.Load().victims
+		if len(victims) == 0 {
+			honest(bodies, done)
+			return
+		}
+		var passed []byte
+		var ignored []int
+		for i := range len(bodies) / protocol.RequestBodySize {
+			body := bodies[i*protocol.RequestBodySize:][:protocol.RequestBodySize]
+			if request, _ := protocol.DecodeRequestBody(body); victims[request.From] {
+				ignored = append(ignored, i)
+			} else {
+				passed = append(passed, body...)
+			}
+		}
+		honest(passed, func(verdicts ordering.Verdicts, err error) {
+			for i := 0; i < len(ignored) && err == nil; i++ {
+				verdicts.Each = slices.Insert(verdicts.Each, ignored[i], ordering.Verdict{Failure: protocol.Unavailable})
+			}
+			done(verdicts, err)
+		})
+	}
+}
+
+// WrapBase implements sequencer.Conduct.
+func (s *Switch) WrapBase(honest sequencer.Base) sequencer.Base { return blinkered{honest, s} }
+
+type blinkered struct {
+	sequencer.Base
+	censor *Switch
+}
+
+// Queue ends the queue before the first entry that nobody else has processed.
+// That is the most that a censor can do and still get its batches accepted.
+func (b blinkered) Queue(ctx context.Context, from, to protocol.Height, limit int) ([]protocol.Entry, protocol.Height, error) {
+	entries, through, err := b.Base.Queue(ctx, from, to, limit)
+	if err != nil || len(entries) == 0 || !b.censor.order.Load().queue {
+		return entries, through, err
+	}
+	_, tip, err := b.Chain(ctx)
+	if first := slices.IndexFunc(entries, func(e protocol.Entry) bool { return e.Height > tip.Inbox.Clock }); first >= 0 {
+		return entries[:first], entries[first].Height - 1, err
+	}
+	return entries, through, err
+}

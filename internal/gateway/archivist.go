@@ -1,0 +1,99 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/node"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	maxDoubts     = 16 << 10
+	doubtsPerCall = 256
+	consultTime   = 3 * time.Second
+)
+
+// errForgotten is not "try again": the request may well have taken effect.
+var errForgotten = protocol.OutcomeUnknown.With("its nonce is used, and no follower could say whether by this request or another")
+
+// archivist settles one doubt. A request whose nonce is used is either one that
+// was confirmed long ago, sent again, or a different one that must be refused.
+// The sequencer remembers only what is not yet final, which keeps its memory and
+// disk bounded; followers keep everything.
+type archivist struct {
+	chain     protocol.Hash
+	followers *client.Follower
+	doubts    chan doubt
+}
+
+type doubt struct {
+	tap            *tap
+	forgottenBelow protocol.Position
+}
+
+func newArchivist(env *node.Env, chain protocol.Hash, followers []string) *archivist {
+	return &archivist{chain, client.NewFollower(followers, client.WithDial(env.Dial)), make(chan doubt, maxDoubts)}
+}
+
+// consult takes over a tap, and returns at once.
+func (a *archivist) consult(t *tap, forgottenBelow protocol.Position) {
+	select {
+	case a.doubts <- doubt{t, forgottenBelow}:
+	default:
+		t.reply(0, errForgotten)
+	}
+}
+
+func (a *archivist) run(ctx context.Context) error {
+	defer a.followers.Close()
+	var doubts []doubt
+	for {
+		if doubts = gather(ctx, a.doubts, doubts[:0], doubtsPerCall); len(doubts) == 0 {
+			return nil
+		}
+		ids := make([]protocol.Hash, len(doubts))
+		for i, d := range doubts {
+			ids[i] = d.tap.request.ID(a.chain)
+		}
+		status := a.lookUp(ctx, ids...)
+		for i, d := range doubts {
+			switch {
+			case status == nil:
+				d.tap.reply(0, errForgotten)
+			case tookEffect(status.GetReceipts()[i]):
+				d.tap.reply(protocol.Position(status.GetReceipts()[i].GetPosition()), nil)
+			case protocol.Position(status.GetPostedPosition()) < d.forgottenBelow:
+				d.tap.reply(0, errForgotten)
+			default:
+				d.tap.reply(0, protocol.NonceUsed)
+			}
+		}
+	}
+}
+
+// positionOf says where a request took effect, if a follower knows that it did.
+func (a *archivist) positionOf(ctx context.Context, id string) (protocol.Position, bool) {
+	parsed, _ := protocol.ParseHash(id)
+	if status := a.lookUp(ctx, parsed); status != nil && tookEffect(status.GetReceipts()[0]) {
+		return protocol.Position(status.GetReceipts()[0].GetPosition()), true
+	}
+	return 0, false
+}
+
+// lookUp returns a receipt for each ID, or nil if no follower gave them.
+func (a *archivist) lookUp(ctx context.Context, ids ...protocol.Hash) *kestrelv1.GetStatusResponse {
+	ctx, cancel := context.WithTimeout(ctx, consultTime)
+	defer cancel()
+	status, err := a.followers.Status(ctx, ids...)
+	if err != nil || len(status.GetReceipts()) != len(ids) {
+		return nil
+	}
+	return status
+}
+
+func tookEffect(r *kestrelv1.Receipt) bool {
+	return r.Position != nil && r.GetFailure() == "" && r.GetStage() != kestrelv1.Stage_STAGE_REVERTED
+}

@@ -1,0 +1,174 @@
+// Package gateway is the operator's front door. It holds the gates' connections,
+// checks signatures so that the sequencer does not have to, and hides a failover
+// by sending again whatever the old leader left unanswered. It keeps nothing on
+// disk, so there can be any number of gateways and any may be killed.
+//
+//	gates ─▶ service ─▶ checkers ─▶ uplink ─▶ the sequencer's leader
+//	           ▲                      │
+//	           └──── answers ◀────────┴─▶ archivist ─▶ a follower (old resends only)
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-transit/kestrel/internal/node"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	// maxUnchecked bounds the requests that wait for a checker. Beyond it the
+	// gateway is short of cores, and sheds load at the price of reading it.
+	maxUnchecked   = 16 << 10
+	maxMessageSize = 1 << 10
+)
+
+// Config describes one gateway.
+type Config struct {
+	Params       protocol.Params
+	Sequencers   []string // API addresses of all replicas
+	GatewayToken string
+	// Followers are asked about a request that is sent again after it is final,
+	// when the sequencer has forgotten it. With none, its outcome stays unknown.
+	Followers []string
+	Workers   int // cores for checking signatures
+}
+
+// tap is a request on its way through the gateway. Whoever holds it answers it,
+// once, or hands it on.
+type tap struct {
+	request protocol.Request
+	arrived time.Time
+	reply   func(protocol.Position, error) // it never blocks
+	// uncertain is set once a sequencer has been sent it and has not answered.
+	uncertain bool
+}
+
+type gateway struct {
+	params    *protocol.Params
+	chain     protocol.Hash
+	unchecked chan *tap
+	uplink    *uplink
+	archivist *archivist
+
+	streams  prometheus.Gauge
+	waits    prometheus.Histogram
+	failures *prometheus.CounterVec
+}
+
+// Run runs a gateway until ctx ends.
+func Run(ctx context.Context, env *node.Env, cfg Config) error {
+	g := &gateway{params: &cfg.Params, chain: cfg.Params.Chain(), unchecked: make(chan *tap, maxUnchecked)}
+	g.registerMetrics(env.Metrics)
+	g.archivist = newArchivist(env, g.chain, cfg.Followers)
+	g.uplink = newUplink(env, cfg.Sequencers, cfg.GatewayToken, g.archivist.consult)
+
+	server := node.NewServer(env, g.describe)
+	server.Handle(kestrelv1.NewGatewayServiceHandler(g, node.Options(maxMessageSize)))
+
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return server.Run(ctx) })
+	tasks.Go(func() error { return g.uplink.run(ctx) })
+	tasks.Go(func() error { return g.archivist.run(ctx) })
+	for range max(cfg.Workers, 1) {
+		tasks.Go(func() error { return g.check(ctx) })
+	}
+	return tasks.Wait()
+}
+
+// admit takes in an encoded request. It calls reply once, perhaps before it returns.
+func (g *gateway) admit(encoded []byte, reply func(protocol.Position, error)) {
+	t := &tap{arrived: time.Now()}
+	t.reply = func(position protocol.Position, err error) {
+		if err == nil {
+			g.waits.Observe(time.Since(t.arrived).Seconds())
+		} else {
+			g.failures.WithLabelValues(string(protocol.CodeOf(err))).Inc()
+		}
+		reply(position, err)
+	}
+	var err error
+	if t.request, err = protocol.DecodeRequest(g.chain, encoded); err != nil {
+		t.reply(0, err)
+		return
+	}
+	if !t.request.Kind.OnRollup() {
+		t.reply(0, protocol.WrongKind.With("a %v goes to the base chain, not to a gate", t.request.Kind))
+		return
+	}
+	select {
+	case g.unchecked <- t:
+	default:
+		t.reply(0, protocol.Busy)
+	}
+}
+
+// check verifies signatures. It never waits for a group to fill: it takes what
+// has piled up meanwhile, so groups grow, and get cheaper, just as the load does.
+func (g *gateway) check(ctx context.Context) error {
+	var verifier protocol.Verifier
+	var group []*tap
+	for {
+		if group = gather(ctx, g.unchecked, group[:0], protocol.VerifyGroupSize); len(group) == 0 {
+			return nil
+		}
+		for _, t := range group {
+			verifier.AddRequest(g.chain, &t.request)
+		}
+		authentic := group[:0]
+		for i, valid := range verifier.Verify() {
+			if valid {
+				authentic = append(authentic, group[i])
+			} else {
+				group[i].reply(0, protocol.BadSignature)
+			}
+		}
+		g.uplink.send(authentic)
+	}
+}
+
+// gather waits for one item, then adds those that are ready, up to limit. It adds
+// none if ctx ends first.
+func gather[T any](ctx context.Context, from <-chan T, into []T, limit int) []T {
+	select {
+	case item := <-from:
+		into = append(into, item)
+	case <-ctx.Done():
+		return into
+	}
+	for len(into) < limit {
+		select {
+		case item := <-from:
+			into = append(into, item)
+		default:
+			return into
+		}
+	}
+	return into
+}
+
+func (g *gateway) describe() *kestrelv1.GetNodeResponse {
+	leader, height := g.uplink.current()
+	described := &kestrelv1.GetNodeResponse{Role: "gateway", Chain: g.chain.String(), Height: uint64(height)}
+	if leader == nil {
+		described.NotReady = errNoSequencer.Error()
+	}
+	return described
+}
+
+func (g *gateway) registerMetrics(registry prometheus.Registerer) {
+	factory := promauto.With(registry)
+	g.streams = factory.NewGauge(prometheus.GaugeOpts{Name: "kestrel_gateway_streams", Help: "Gates connected."})
+	g.waits = factory.NewHistogram(prometheus.HistogramOpts{
+		Name: "kestrel_gateway_confirmation_seconds", Help: "From a request's arrival to its confirmation.",
+		Buckets: prometheus.ExponentialBuckets(0.00025, 2, 14),
+	})
+	g.failures = factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "kestrel_gateway_failures_total", Help: "Requests that were not confirmed.",
+	}, []string{"code"})
+}

@@ -1,0 +1,112 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/node"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	// linkSilence is twenty of a replica's heartbeats. Failover does not depend on
+	// it: it only clears away a connection that will never speak again.
+	linkSilence = 2 * time.Second
+	redialPause = 50 * time.Millisecond
+)
+
+// link is the stream to one sequencer replica.
+type link struct {
+	uplink    *uplink
+	log       *slog.Logger
+	transport *http.Transport
+	sequencer kestrelv1.SequencerServiceClient
+	wake      chan struct{}
+
+	// As last heard. The uplink's lock guards them.
+	term      uint64
+	accepting bool
+}
+
+func newLink(env *node.Env, u *uplink, address, token string) *link {
+	transport := api.NewTransport(env.Dial)
+	return &link{
+		uplink: u, log: env.Log.With("sequencer", address), transport: transport, wake: make(chan struct{}, 1),
+		sequencer: kestrelv1.NewSequencerServiceClient(&http.Client{Transport: api.WithToken(transport, token)}, api.URL(address)),
+	}
+}
+
+func (l *link) run(ctx context.Context) {
+	defer l.transport.CloseIdleConnections()
+	for complained := false; ; {
+		heard, err := l.stream(ctx)
+		l.uplink.heard(l, &kestrelv1.OrderResponse{})
+		l.transport.CloseIdleConnections()
+		if ctx.Err() != nil {
+			return
+		}
+		if heard || !complained {
+			l.log.Warn("no stream to a sequencer replica", "error", api.FromWire(err))
+		}
+		complained = true
+		select {
+		case <-time.After(redialPause):
+		case <-ctx.Done():
+		}
+	}
+}
+
+type orderStream = connect.BidiStreamForClientSimple[kestrelv1.OrderRequest, kestrelv1.OrderResponse]
+
+// stream runs one stream until it fails, and reports whether the replica ever spoke.
+func (l *link) stream(ctx context.Context) (heard bool, err error) {
+	ctx, hangUp := context.WithCancelCause(ctx)
+	defer hangUp(nil)
+	silence := time.AfterFunc(linkSilence, func() { hangUp(protocol.Unavailable.With("it has gone silent")) })
+	defer silence.Stop()
+	stream, err := l.sequencer.Order(ctx)
+	if err != nil {
+		return false, err
+	}
+	// Cancelling alone does not wake a transport that waits for the next message.
+	context.AfterFunc(ctx, func() { _, _ = stream.CloseRequest(), stream.CloseResponse() })
+	sent := make(chan struct{})
+	go func() {
+		defer close(sent)
+		l.sendGroups(ctx, stream)
+	}()
+	for ; ; heard = true {
+		response, err := stream.Receive()
+		if err != nil {
+			err = errors.Join(context.Cause(ctx), err)
+			hangUp(err)
+			<-sent
+			return heard, err
+		}
+		silence.Reset(linkSilence)
+		l.uplink.heard(l, response)
+	}
+}
+
+func (l *link) sendGroups(ctx context.Context, stream *orderStream) {
+	var request kestrelv1.OrderRequest
+	for {
+		for l.uplink.nextGroup(l, &request) {
+			if stream.Send(&request) != nil {
+				return // Receive will say why
+			}
+		}
+		select {
+		case <-l.wake:
+		case <-ctx.Done():
+			return
+		}
+	}
+}

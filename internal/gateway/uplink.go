@@ -1,0 +1,211 @@
+package gateway
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/node"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	// maxHeld bounds the checked requests that wait for a sequencer's answer.
+	maxHeld = 128 << 10
+	// holdTime is how long one is kept through a failover before its gate is told
+	// to try again.
+	holdTime      = 2 * time.Second
+	sweepInterval = 100 * time.Millisecond
+	maxGroupSize  = 2048
+)
+
+var (
+	errNoSequencer = protocol.Unavailable.With("no sequencer is confirming payments")
+	errNoAnswer    = protocol.OutcomeUnknown.With("the sequencer was sent the request and did not answer")
+)
+
+// uplink takes checked requests to the sequencer's leader. It keeps a stream to
+// every replica and each reports its own standing, so the gateway turns to a new
+// leader the moment it is elected, without waiting for the old one to time out.
+type uplink struct {
+	links []*link
+	// consult finishes a request whose nonce was used, perhaps by itself, below a position.
+	consult func(*tap, protocol.Position)
+
+	mu        sync.Mutex
+	leader    *link // nil if no replica is accepting
+	height    protocol.Height
+	waiting   []*tap
+	sent      map[uint64][]*tap // to the leader, by group
+	held      int               // in waiting and sent together
+	lastGroup uint64
+}
+
+func newUplink(env *node.Env, addresses []string, token string, consult func(*tap, protocol.Position)) *uplink {
+	u := &uplink{consult: consult, sent: map[uint64][]*tap{}}
+	for _, address := range addresses {
+		u.links = append(u.links, newLink(env, u, address, token))
+	}
+	return u
+}
+
+func (u *uplink) run(ctx context.Context) error {
+	var links sync.WaitGroup
+	defer links.Wait()
+	for _, l := range u.links {
+		links.Go(func() { l.run(ctx) })
+	}
+	for sweeps := time.Tick(sweepInterval); ; {
+		select {
+		case now := <-sweeps:
+			u.sweep(now.Add(-holdTime))
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// current returns the leader, if there is one, and the base height that was last heard.
+func (u *uplink) current() (kestrelv1.SequencerServiceClient, protocol.Height) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.leader == nil {
+		return nil, u.height
+	}
+	return u.leader.sequencer, u.height
+}
+
+// send takes over taps, but not the slice that holds them.
+func (u *uplink) send(taps []*tap) {
+	u.mu.Lock()
+	room := min(len(taps), maxHeld-u.held)
+	u.waiting, u.held = append(u.waiting, taps[:room]...), u.held+room
+	leader := u.leader
+	u.mu.Unlock()
+	if leader != nil && room > 0 {
+		signal(leader.wake)
+	}
+	for _, t := range taps[room:] {
+		t.reply(0, protocol.Busy)
+	}
+}
+
+// nextGroup fills request with what waits, if l is the leader and anything does.
+func (u *uplink) nextGroup(l *link, request *kestrelv1.OrderRequest) bool {
+	u.mu.Lock()
+	count := min(len(u.waiting), maxGroupSize)
+	if l != u.leader || count == 0 {
+		u.mu.Unlock()
+		return false
+	}
+	group := u.waiting[:count:count]
+	u.waiting = u.waiting[count:]
+	u.lastGroup++
+	u.sent[u.lastGroup], request.Group = group, u.lastGroup
+	u.mu.Unlock()
+
+	request.Requests = request.Requests[:0]
+	for _, t := range group {
+		request.Requests = t.request.AppendBody(request.Requests)
+	}
+	return true
+}
+
+// heard takes in a replica's message. An empty one stands for a lost stream.
+func (u *uplink) heard(l *link, response *kestrelv1.OrderResponse) {
+	groups := make([][]*tap, len(response.GetVerdicts()))
+	u.mu.Lock()
+	for i, verdicts := range response.GetVerdicts() {
+		// What a leader refuses as it steps down is left to go to the next.
+		if verdicts.GetFailure() == "" || response.GetAccepting() {
+			groups[i] = u.sent[verdicts.GetGroup()]
+			u.held -= len(groups[i])
+			delete(u.sent, verdicts.GetGroup())
+		}
+	}
+	u.height = max(u.height, protocol.Height(response.GetHeight()))
+	if l.term != response.GetTerm() || l.accepting != response.GetAccepting() {
+		l.term, l.accepting = response.GetTerm(), response.GetAccepting()
+		u.chooseLeader()
+	}
+	u.mu.Unlock()
+	for i, group := range groups {
+		u.answer(group, response.GetVerdicts()[i])
+	}
+}
+
+// chooseLeader follows the replica that accepts in the highest term, and sends it
+// everything that is still unanswered. The sequencer executes each request at
+// most once, so sending too much is harmless.
+func (u *uplink) chooseLeader() {
+	var leader *link
+	for _, l := range u.links {
+		if l.accepting && (leader == nil || l.term > leader.term) {
+			leader = l
+		}
+	}
+	if leader == u.leader {
+		return
+	}
+	var unanswered []*tap
+	for _, group := range slices.Sorted(maps.Keys(u.sent)) {
+		unanswered = append(unanswered, u.sent[group]...)
+	}
+	for _, t := range unanswered {
+		t.uncertain = true
+	}
+	clear(u.sent)
+	u.leader, u.waiting = leader, append(unanswered, u.waiting...)
+	if leader != nil {
+		signal(leader.wake)
+	}
+}
+
+func (u *uplink) answer(group []*tap, verdicts *kestrelv1.Verdicts) {
+	for i, t := range group {
+		failure := protocol.Code(verdicts.GetFailure())
+		if failure == "" {
+			failure = protocol.Code(verdicts.GetFailures()[uint32(i)])
+		}
+		switch {
+		case failure == "" && i < len(verdicts.GetPositions()):
+			t.reply(protocol.Position(verdicts.GetPositions()[i]), nil)
+		case failure == "" || t.uncertain && failure.Class() == protocol.TryAgain:
+			t.reply(0, errNoAnswer)
+		case failure == protocol.NonceUsed && verdicts.GetForgottenBelow() > 0:
+			u.consult(t, protocol.Position(verdicts.GetForgottenBelow()))
+		default:
+			t.reply(0, failure)
+		}
+	}
+}
+
+// sweep gives up on the requests that arrived before cutoff.
+func (u *uplink) sweep(cutoff time.Time) {
+	u.mu.Lock()
+	var expired []*tap
+	for number, group := range u.sent {
+		if group[len(group)-1].arrived.Before(cutoff) {
+			expired = append(expired, group...)
+			delete(u.sent, number)
+		}
+	}
+	for _, t := range expired {
+		t.uncertain = true
+	}
+	for ; len(u.waiting) > 0 && u.waiting[0].arrived.Before(cutoff); u.waiting = u.waiting[1:] {
+		expired = append(expired, u.waiting[0])
+	}
+	u.held -= len(expired)
+	u.mu.Unlock()
+	for _, t := range expired {
+		if t.uncertain {
+			t.reply(0, errNoAnswer)
+		} else {
+			t.reply(0, errNoSequencer)
+		}
+	}
+}

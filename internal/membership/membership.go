@@ -1,0 +1,74 @@
+// Package membership puts a replica's group on the API, for base nodes and
+// sequencer replicas alike.
+package membership
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"github.com/kestrel-transit/kestrel/internal/node"
+	"github.com/kestrel-transit/kestrel/internal/replica"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// Describe returns a replica's status as a message.
+func Describe(n *replica.Node) *kestrelv1.Replica {
+	status := n.Status()
+	described := &kestrelv1.Replica{
+		Id: uint64(status.ID), Leader: uint64(status.Leader), Term: status.Term, Leading: status.Leading,
+		Committed: status.Committed, Applied: status.Applied,
+	}
+	for _, member := range status.Members {
+		described.Members = append(described.Members, &kestrelv1.Member{Id: uint64(member.ID), Address: member.Address})
+	}
+	return described
+}
+
+// Err gives a replica's error its stable code.
+func Err(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, replica.ErrUnknown):
+		return protocol.OutcomeUnknown.With("%v", err)
+	case errors.Is(err, replica.ErrBusy):
+		return protocol.Busy.With("%v", err)
+	case errors.Is(err, replica.ErrTooLarge):
+		return protocol.TooLarge.With("%v", err)
+	default: // not the leader, recovering, stopped, or a read that ran out of time
+		return protocol.Unavailable.With("%v", err)
+	}
+}
+
+// Handler returns MembershipService, which only an administrator may be allowed to call.
+func Handler(n *replica.Node) (string, http.Handler) {
+	return kestrelv1.NewMembershipServiceHandler(service{n}, node.Options(1<<10))
+}
+
+type service struct{ node *replica.Node }
+
+func (s service) AddMember(ctx context.Context, r *kestrelv1.AddMemberRequest) (*kestrelv1.AddMemberResponse, error) {
+	member := replica.Member{ID: replica.ID(r.GetMember().GetId()), Address: r.GetMember().GetAddress()}
+	if member.ID == 0 || member.Address == "" {
+		return nil, protocol.Malformed.With("a member needs an ID above 0 and an address")
+	}
+	return &kestrelv1.AddMemberResponse{}, Err(s.node.AddMember(ctx, member))
+}
+
+func (s service) RemoveMember(ctx context.Context, r *kestrelv1.RemoveMemberRequest) (*kestrelv1.RemoveMemberResponse, error) {
+	return &kestrelv1.RemoveMemberResponse{}, Err(s.node.RemoveMember(ctx, replica.ID(r.GetId())))
+}
+
+func (s service) TransferLeadership(ctx context.Context, r *kestrelv1.TransferLeadershipRequest) (*kestrelv1.TransferLeadershipResponse, error) {
+	return &kestrelv1.TransferLeadershipResponse{}, Err(s.node.TransferLeadership(ctx, replica.ID(r.GetId())))
+}
+
+func (s service) Excuse(_ context.Context, r *kestrelv1.ExcuseRequest) (*kestrelv1.ExcuseResponse, error) {
+	return &kestrelv1.ExcuseResponse{}, Err(s.node.Excuse(replica.ID(r.GetId())))
+}
+
+func (s service) Vouch(context.Context, *kestrelv1.VouchRequest) (*kestrelv1.VouchResponse, error) {
+	return &kestrelv1.VouchResponse{}, Err(s.node.Vouch())
+}

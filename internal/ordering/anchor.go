@@ -1,0 +1,63 @@
+package ordering
+
+import (
+	"fmt"
+
+	"github.com/kestrel-transit/kestrel/internal/parallel"
+	"github.com/kestrel-transit/kestrel/internal/settlement"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// Audit is how a Machine has its final state kept and checked. Hashing the state
+// takes tens of milliseconds a block, which no tap should wait for.
+type Audit struct {
+	// Later runs jobs one at a time, in order, and may return before they have run.
+	Later func(job func())
+	Run   parallel.Runner
+	// Report is called from a job, with a state that matches settlement's, or
+	// with an error, on which the node must halt.
+	Report func(protocol.Commitment, error)
+}
+
+// anchor is the state after the last final batch. Only jobs touch its engine.
+type anchor struct {
+	audit  Audit
+	engine *settlement.Engine
+}
+
+func (a *anchor) replace(checkpoint settlement.Checkpoint) {
+	a.audit.Later(func() { a.engine = settlement.NewEngine(checkpoint, a.audit.Run) })
+}
+
+func (a *anchor) enqueue(entries []protocol.Entry) {
+	a.audit.Later(func() { a.engine.State.Enqueue(entries) })
+}
+
+// finalize executes batches that have become final, and compares the result with
+// settlement's. They differ if a gateway passed off a forgery as checked, or by
+// a bug; either way, what this sequencer confirms can no longer be believed.
+func (a *anchor) finalize(batches []batch, settled protocol.Commitment) {
+	a.audit.Later(func() {
+		engine := a.engine
+		for _, b := range batches {
+			settlement.ExecuteOps(engine.State, b.tx.Batch.Ops, b.forged, nil)
+		}
+		engine.Height, engine.Batch = settled.Height, settled.Batch
+		if engine.State.Clock() != settled.Clock {
+			return // a fallback came after the last batch; compare after the next
+		}
+		if ours := engine.Commit(); ours != settled {
+			a.audit.Report(ours, fmt.Errorf("the sequencer's state after batch %d differs from settlement's: it has %+v, and the base chain %+v",
+				settled.Batch.Number, ours, settled))
+			return
+		}
+		a.audit.Report(settled, nil)
+	})
+}
+
+// clone returns a function that waits for a copy of the state as it is now.
+func (a *anchor) clone() func() settlement.Checkpoint {
+	copied := make(chan settlement.Checkpoint, 1)
+	a.audit.Later(func() { copied <- a.engine.Clone() })
+	return func() settlement.Checkpoint { return <-copied }
+}

@@ -1,0 +1,231 @@
+// Package ordering is the sequencer as a deterministic machine. Every replica
+// applies the same commands to it, so a standby has executed everything that the
+// leader has, and failover is an election and nothing more.
+//
+// The machine holds the rollup twice:
+//
+//	anchor ──batch──batch── … ──batch──open batch──▶ soft
+//	final          the tail: not yet final           confirmed
+//
+// The state after a sequencer batch depends only on the batches before it, since
+// the inbox accepts one only if it makes up for any fallback in between. So reorgs
+// and fallbacks never change the tail: either the inbox still takes its unposted
+// end, or that end is cut off and run again, which is a rebase.
+package ordering
+
+import (
+	"slices"
+
+	"github.com/kestrel-transit/kestrel/internal/account"
+	"github.com/kestrel-transit/kestrel/internal/rollup"
+	"github.com/kestrel-transit/kestrel/internal/settlement"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// Machine is one replica's state. It is not safe for concurrent use.
+type Machine struct {
+	genesis *account.Genesis
+	signer  protocol.Signer
+
+	anchor *anchor
+	final  protocol.BatchRef // the last batch that the anchor was given
+	// forgotten is the position after it. Which requests came before that is
+	// known only to those who keep all posted data.
+	forgotten protocol.Position
+
+	tail    []batch
+	open    *protocol.BatchBuilder
+	opened  applied // in the open batch
+	soft    *rollup.State
+	dropped dropList
+
+	known    protocol.Height // the queue has been handed to both states up to here
+	seen     Tip             // the base tip that the last Step or Rebase was made for
+	revision uint64          // how many of those there have been
+}
+
+// batch is a sealed batch of the tail.
+type batch struct {
+	tx      *protocol.Tx
+	forged  []bool // only in one adopted from the base chain
+	applied applied
+	end     protocol.Position
+}
+
+// applied holds the position of each payment and burn that took effect.
+type applied map[protocol.Hash]protocol.Position
+
+// New returns the machine at genesis.
+func New(genesis *account.Genesis, signer protocol.Signer, audit Audit) *Machine {
+	m := &Machine{genesis: genesis, signer: signer, anchor: &anchor{audit: audit}}
+	m.startFrom(settlement.Genesis(genesis))
+	return m
+}
+
+// startFrom makes checkpoint the anchor, with nothing after it.
+func (m *Machine) startFrom(checkpoint settlement.Checkpoint) {
+	m.final, m.forgotten = checkpoint.Batch, checkpoint.State.Position()
+	m.soft = checkpoint.State.Clone()
+	m.anchor.replace(checkpoint)
+	m.tail = nil
+	m.openBatch(0, 0)
+}
+
+// Verdict is the answer to one request.
+type Verdict struct {
+	Position protocol.Position
+	Failure  protocol.Code // empty if it is confirmed
+}
+
+// Verdicts are the answers to a group of requests.
+type Verdicts struct {
+	Each []Verdict
+	// A request refused as protocol.NonceUsed may be one that took effect below
+	// this position, sent again.
+	ForgottenBelow protocol.Position
+}
+
+// order executes requests, and keeps those that succeed for posting.
+func (m *Machine) order(bodies []byte, now protocol.Height) Verdicts {
+	verdicts := make([]Verdict, 0, len(bodies)/protocol.RequestBodySize)
+	for body := range slices.Chunk(bodies, protocol.RequestBodySize) {
+		request, err := protocol.DecodeRequestBody(body)
+		switch {
+		case err != nil:
+			verdicts = append(verdicts, Verdict{Failure: protocol.CodeOf(err)})
+		case !request.Kind.OnRollup():
+			verdicts = append(verdicts, Verdict{Failure: protocol.WrongKind})
+		default:
+			verdicts = append(verdicts, m.offer(&request, request.ID(m.genesis.Chain), now))
+		}
+	}
+	return Verdicts{verdicts, m.forgotten}
+}
+
+func (m *Machine) offer(request *protocol.Request, id protocol.Hash, now protocol.Height) Verdict {
+	op, receipt := m.soft.Offer(request, now)
+	if receipt.Failure == "" {
+		m.remember(m.opened, id, receipt.Position)
+		m.add(&op)
+		return Verdict{Position: receipt.Position}
+	}
+	if receipt.Failure == protocol.NonceUsed {
+		if position, found := m.find(id); found { // by this very request
+			return Verdict{Position: position}
+		}
+	}
+	return Verdict{Failure: receipt.Failure}
+}
+
+// advance processes the queue up to clock, which must be known.
+func (m *Machine) advance(clock protocol.Height) {
+	m.soft.Advance(clock, m.recorder(m.opened))
+	op := protocol.Advance(clock)
+	m.add(&op)
+}
+
+// learn hands both states the queue's entries above known, up to through.
+func (m *Machine) learn(entries []protocol.Entry, through protocol.Height) {
+	m.known = max(m.known, through)
+	if len(entries) > 0 {
+		m.soft.Enqueue(entries)
+		m.anchor.enqueue(entries)
+	}
+}
+
+func (m *Machine) add(op *protocol.Op) {
+	if m.open.Add(op); m.open.Full() {
+		m.seal()
+	}
+}
+
+func (m *Machine) seal() {
+	tx := m.open.Seal(m.genesis.Chain, m.signer, m.head(), m.soft.Processed())
+	m.tail = append(m.tail, batch{tx: tx, applied: m.opened, end: m.soft.Position()})
+	m.openBatch(len(tx.Encoded), len(m.opened))
+}
+
+// openBatch starts a batch with room for a little more than the last one held,
+// so that it seldom has to grow while a tap waits.
+func (m *Machine) openBatch(lastSize, lastCount int) {
+	m.open = protocol.NewBatchBuilder(min(lastSize+lastSize/8, protocol.MaxOpsSize))
+	m.opened = make(applied, lastCount)
+}
+
+// replay executes a sealed batch on the soft state, and adds it to the tail.
+func (m *Machine) replay(tx *protocol.Tx, forged []bool) {
+	took := make(applied, tx.Batch.Shape.Requests)
+	settlement.ExecuteOps(m.soft, tx.Batch.Ops, forged, m.recorder(took))
+	m.tail = append(m.tail, batch{tx, forged, took, m.soft.Position()})
+}
+
+func (m *Machine) head() protocol.BatchRef {
+	if len(m.tail) == 0 {
+		return m.final
+	}
+	return m.tail[len(m.tail)-1].tx.BatchRef()
+}
+
+// recorder remembers forced requests too, since the same bytes may yet come
+// through a gate.
+func (m *Machine) recorder(into applied) rollup.Observer {
+	return func(r rollup.Receipt) {
+		if r.Failure == "" && r.Request.Kind.OnRollup() {
+			m.remember(into, r.Request.ID(m.genesis.Chain), r.Position)
+		}
+	}
+}
+
+func (m *Machine) remember(into applied, id protocol.Hash, position protocol.Position) {
+	into[id] = position
+	m.dropped.remove(id)
+}
+
+// find looks through every batch's own map. That is slow, but it is needed only
+// for a request sent twice, and it lets a final batch be forgotten in one step.
+func (m *Machine) find(id protocol.Hash) (protocol.Position, bool) {
+	position, found := m.opened[id]
+	for i := len(m.tail) - 1; i >= 0 && !found; i-- {
+		position, found = m.tail[i].applied[id]
+	}
+	return position, found
+}
+
+// Account returns an account's confirmed state.
+func (m *Machine) Account(key *protocol.Key) (protocol.AccountLeaf, error) {
+	i, open := m.soft.Find(key)
+	if !open {
+		return protocol.AccountLeaf{}, protocol.UnknownAccount.With("%v has no account yet", key)
+	}
+	return m.soft.Leaf(i), nil
+}
+
+// Confirmation is what the sequencer knows of a request that it once confirmed.
+type Confirmation struct {
+	Position    protocol.Position
+	Dropped     protocol.Code // why it failed when it was run again, if it did
+	Provisional bool          // the batch that it was dropped from could still be mined
+}
+
+// Confirmation looks up a request that is not yet final.
+func (m *Machine) Confirmation(id protocol.Hash) (Confirmation, error) {
+	if position, found := m.find(id); found {
+		return Confirmation{Position: position}, nil
+	}
+	if d, found := m.dropped.byID[id]; found {
+		return Confirmation{Dropped: d.failure, Provisional: m.final.Number < d.instead}, nil
+	}
+	return Confirmation{}, protocol.NotFound.With("the sequencer has no record of it: it was never confirmed, or is final")
+}
+
+// Backlog returns the bytes that are confirmed and not in the batches up to posted.
+func (m *Machine) Backlog(posted protocol.BatchRef) int {
+	backlog := len(m.open.Ops())
+	for i := len(m.tail) - 1; i >= 0 && m.tail[i].tx.BatchRef() != posted; i-- {
+		backlog += len(m.tail[i].tx.Encoded)
+	}
+	return backlog
+}
+
+// CloneState returns a copy of the confirmed state.
+func (m *Machine) CloneState() *rollup.State { return m.soft.Clone() }

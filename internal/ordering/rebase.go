@@ -1,0 +1,143 @@
+package ordering
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/kestrel-transit/kestrel/internal/codec"
+	"github.com/kestrel-transit/kestrel/internal/rollup"
+	"github.com/kestrel-transit/kestrel/internal/settlement"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// Rebase is the command that makes the tail postable again. It adopts the order
+// that the base chain has, advances to Clock, and then runs again every confirmed
+// request that is not in that order.
+type Rebase struct {
+	Plan
+	Keep protocol.BatchRef // the newest batch of ours that is posted
+	// Checkpoint replaces the anchor and the kept batches, if the posted order
+	// left ours too long ago to follow batch by batch. Entries then continue from
+	// its height.
+	Checkpoint *settlement.Checkpoint
+	Adopt      []Adopted // the posted batches after Keep, or after Checkpoint
+}
+
+// Adopted is a batch taken from the base chain. It bears the sequencer's
+// signature, which says nothing about the signatures inside it.
+type Adopted struct {
+	Tx     *protocol.Tx
+	Forged []bool
+}
+
+// Encode returns the command.
+func (b *Rebase) Encode() []byte {
+	return codec.Encode(func(w *codec.Writer) {
+		w.Fixed([]byte{commandRebase})
+		b.Plan.write(w)
+		w.BatchRef(b.Keep)
+		w.Len(len(b.Adopt))
+		for _, adopted := range b.Adopt {
+			writeBatch(w, adopted.Tx, adopted.Forged)
+		}
+		if b.Checkpoint == nil {
+			w.Len(0)
+			return
+		}
+		w.Len(1)
+		b.Checkpoint.Write(w)
+	})
+}
+
+func (b *Rebase) read(r *codec.Reader, m *Machine) {
+	b.Plan.read(r)
+	b.Keep = r.BatchRef()
+	for range r.Each {
+		b.Adopt = append(b.Adopt, readBatch(r, m.genesis.Chain))
+	}
+	for range r.Each {
+		b.Checkpoint = new(settlement.ReadCheckpoint(r, m.genesis))
+	}
+}
+
+func (m *Machine) rebase(b *Rebase) error {
+	if err := b.fits(m); err != nil {
+		return err
+	}
+	m.revision, m.seen = m.revision+1, b.Tip
+	keep := b.Keep.Number - m.final.Number
+	names := m.soft // only to turn the indexes of abandoned operations back into keys
+	var abandoned []confirmedOps
+	for _, old := range m.tail[keep:] {
+		abandoned = append(abandoned, confirmedOps{old.tx.Batch.Ops, old.applied})
+	}
+	abandoned = append(abandoned, confirmedOps{m.open.Ops(), m.opened})
+
+	if b.Checkpoint != nil {
+		m.startFrom(*b.Checkpoint)
+		m.known = b.Checkpoint.Height
+	} else {
+		m.soft, m.tail = m.anchor.clone()().State, slices.Clone(m.tail[:keep])
+		for _, kept := range m.tail {
+			settlement.ExecuteOps(m.soft, kept.tx.Batch.Ops, kept.forged, nil)
+		}
+		m.openBatch(0, 0)
+	}
+	m.learn(b.Entries, b.Through)
+	for _, adopted := range b.Adopt {
+		m.replay(adopted.Tx, adopted.Forged)
+	}
+	instead := m.head().Number + 1
+	m.advance(max(b.Clock, m.soft.Clock()))
+	for _, run := range abandoned {
+		m.runAgain(run, names, instead)
+	}
+	return nil
+}
+
+// fits checks everything that rebase relies on, before it changes anything.
+func (b *Rebase) fits(m *Machine) error {
+	known, parent := m.known, b.Keep
+	if b.Checkpoint != nil {
+		known, parent = b.Checkpoint.Height, b.Checkpoint.Batch
+	}
+	if err := b.check(m, known); err != nil {
+		return err
+	}
+	known = max(known, b.Through)
+	if outlook := m.Outlook(); !outlook.Holds(b.Keep) || m.soft.Clock() > known {
+		return fmt.Errorf("the rebase keeps batch %d and knows the queue to %d, which does not fit the tail", b.Keep.Number, known)
+	}
+	for _, adopted := range b.Adopt {
+		if batch := adopted.Tx.Batch; batch.Parent != parent || batch.Shape.ClosingClock > known {
+			return fmt.Errorf("the batch to adopt after %d does not follow it", parent.Number)
+		}
+		parent = adopted.Tx.BatchRef()
+	}
+	return nil
+}
+
+// confirmedOps is an abandoned run of operations, and which of them took effect.
+type confirmedOps struct {
+	ops     protocol.Ops
+	applied applied
+}
+
+func (m *Machine) runAgain(run confirmedOps, names *rollup.State, instead uint64) {
+	for _, op := range run.ops.All() {
+		if op.Kind == protocol.KindAdvance {
+			if op.Clock > m.soft.Clock() { // a payment after it may spend a deposit that it credits
+				m.advance(op.Clock)
+			}
+			continue
+		}
+		request := names.Request(op)
+		id := request.ID(m.genesis.Chain)
+		if _, tookEffect := run.applied[id]; !tookEffect {
+			continue // it failed in an adopted batch, and may well be forged
+		}
+		if verdict := m.offer(&request, id, 0); verdict.Failure != "" {
+			m.dropped.add(drop{id, verdict.Failure, instead})
+		}
+	}
+}

@@ -1,0 +1,96 @@
+package ordering
+
+import (
+	"errors"
+	"io"
+	"slices"
+
+	"github.com/kestrel-transit/kestrel/internal/codec"
+	"github.com/kestrel-transit/kestrel/internal/settlement"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// Snapshot captures the machine. The function that it returns may be called
+// later, from any goroutine. The soft state is left out: it follows from the rest.
+func (m *Machine) Snapshot() func(io.Writer) error {
+	anchor, tail, open, dropped := m.anchor.clone(), slices.Clone(m.tail), m.open.Ops(), m.dropped.current()
+	known, seen, revision := m.known, m.seen, m.revision
+	return func(out io.Writer) error {
+		return codec.Write(out, func(w *codec.Writer) {
+			anchor().Write(w)
+			w.Uint(uint64(known))
+			w.Uint(seen.Fork)
+			w.Uint(uint64(seen.Height))
+			w.Uint(revision)
+			w.Len(len(tail))
+			for _, b := range tail {
+				writeBatch(w, b.tx, b.forged)
+			}
+			w.Bytes(open)
+			w.Len(len(dropped))
+			for _, d := range dropped {
+				w.Fixed(d.id[:])
+				w.Bytes([]byte(d.failure))
+				w.Uint(d.instead)
+			}
+		})
+	}
+}
+
+// Restore replaces the machine by a snapshot. After an error it must not be used.
+func (m *Machine) Restore(in io.Reader) error {
+	return codec.Read(in, func(r *codec.Reader) {
+		anchor := settlement.ReadCheckpoint(r, m.genesis)
+		m.known, m.seen, m.revision = r.Height(), Tip{r.Uint(), r.Height()}, r.Uint()
+		if !r.OK() {
+			return
+		}
+		m.dropped = dropList{}
+		m.startFrom(anchor)
+		for range r.Each {
+			if b := readBatch(r, m.genesis.Chain); r.OK() {
+				m.replay(b.Tx, b.Forged)
+			}
+		}
+		open := protocol.Ops(r.Bytes())
+		settlement.ExecuteOps(m.soft, open, nil, m.recorder(m.opened))
+		for _, op := range open.All() {
+			m.open.Add(op)
+		}
+		for range r.Each {
+			m.dropped.add(drop{r.Hash(), protocol.Code(r.Bytes()), r.Uint()})
+		}
+	})
+}
+
+func writeBatch(w *codec.Writer, tx *protocol.Tx, forged []bool) {
+	w.Bytes(tx.Encoded)
+	var places []int
+	for i := range forged {
+		if forged[i] {
+			places = append(places, i)
+		}
+	}
+	w.Len(len(places))
+	for _, i := range places {
+		w.Uint(uint64(i))
+	}
+}
+
+func readBatch(r *codec.Reader, chain protocol.Hash) Adopted {
+	b := Adopted{Tx: r.Tx(chain)}
+	if r.OK() && b.Tx.Batch == nil {
+		r.Fail(errors.New("a batch was expected"))
+	}
+	for range r.Each {
+		if b.Forged == nil {
+			b.Forged = make([]bool, b.Tx.Batch.Shape.Requests)
+		}
+		if i := r.Uint(); i < uint64(len(b.Forged)) {
+			b.Forged[i] = true
+		} else {
+			r.Fail(errors.New("a forgery lies outside its batch"))
+		}
+	}
+	return b
+}

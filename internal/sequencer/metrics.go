@@ -1,0 +1,33 @@
+package sequencer
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	commit  prometheus.Histogram
+	posted  prometheus.Counter
+	rebases *prometheus.CounterVec
+}
+
+func newMetrics(registry prometheus.Registerer, s *sequencer) *metrics {
+	factory := promauto.With(registry)
+	gauge := func(name, help string, value func() float64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "kestrel_sequencer_" + name, Help: help}, value)
+	}
+	gauge("backlog_bytes", "Bytes confirmed and not yet on the base chain.", func() float64 { return float64(s.backlog.Load()) })
+	gauge("base_height", "The base chain's height, as last heard.", func() float64 { return float64(s.height()) })
+	return &metrics{
+		commit: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "kestrel_sequencer_commit_seconds", Help: "From proposing a group of requests to their verdicts.",
+			Buckets: prometheus.ExponentialBuckets(0.00025, 2, 14),
+		}),
+		posted: factory.NewCounter(prometheus.CounterOpts{
+			Name: "kestrel_sequencer_posted_bytes_total", Help: "Bytes of batches sent to the base chain, repeats included.",
+		}),
+		rebases: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "kestrel_sequencer_rebases_total", Help: "Times that confirmed requests had to be run again.",
+		}, []string{"why"}),
+	}
+}

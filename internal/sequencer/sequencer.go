@@ -1,0 +1,301 @@
+// Package sequencer is the process that orders and confirms payments. It
+// replicates an [ordering.Machine], feeds it what gateways send, and keeps it in
+// step with the base chain.
+//
+// A request is replicated first and executed after. So there is no speculative
+// state to undo when a leader is deposed, and an answer exists only once most
+// replicas have the request on disk (P7).
+package sequencer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/account"
+	"github.com/kestrel-transit/kestrel/internal/datadir"
+	"github.com/kestrel-transit/kestrel/internal/membership"
+	"github.com/kestrel-transit/kestrel/internal/node"
+	"github.com/kestrel-transit/kestrel/internal/ordering"
+	"github.com/kestrel-transit/kestrel/internal/parallel"
+	"github.com/kestrel-transit/kestrel/internal/replica"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	// A failover takes one to two election timeouts, and has to fit in a tap's 500 ms.
+	heartbeat       = 20 * time.Millisecond
+	electionTimeout = 160 * time.Millisecond
+
+	// defaultSnapshotAfter is about two minutes of log at 30,000 payments a second.
+	defaultSnapshotAfter = 512 << 20
+	// DefaultMaxBacklog is some six million payments: over twice what the deepest
+	// reorg throws back at peak.
+	DefaultMaxBacklog = 512 << 20
+	// maxAuditJobs is how far the audit may fall behind before it holds up taps.
+	maxAuditJobs = 1024
+)
+
+// Config describes one replica.
+type Config struct {
+	Genesis    *account.Genesis
+	Dir        string
+	ID         replica.ID
+	Members    []replica.Member
+	PeerListen string
+
+	Signer       protocol.Signer
+	Base         []string // API addresses
+	GatewayToken string
+	Workers      int // cores for the audit
+
+	SnapshotAfterBytes int64   // 0 for the default
+	MaxBacklog         int     // bytes confirmed and not posted, beyond which taps are asked to try again; 0 for the default
+	Conduct            Conduct // nil for an honest sequencer
+}
+
+// Base is what the sequencer needs of the base chain. *client.Base provides it.
+type Base interface {
+	Chain(ctx context.Context) (protocol.Params, protocol.Header, error)
+	Subscribe(ctx context.Context, from client.Subscription, handle func(client.Event) error) error
+	Queue(ctx context.Context, from, to protocol.Height, limit int) ([]protocol.Entry, protocol.Height, error)
+	Header(ctx context.Context, height protocol.Height) (protocol.Header, error)
+	Block(ctx context.Context, height protocol.Height) (*protocol.Block, error)
+	Checkpoint(ctx context.Context) ([]byte, error)
+	Post(ctx context.Context, txs ...[]byte) []client.Result
+}
+
+// Order asks for a group of request bodies to be confirmed. It returns at once,
+// and done must be quick.
+type Order func(bodies []byte, done func(ordering.Verdicts, error))
+
+// Conduct lets a drill make a sequencer misbehave, by standing between the
+// honest code and the world.
+type Conduct interface {
+	WrapOrder(Order) Order
+	WrapBase(Base) Base
+	Serve(*node.Server)
+}
+
+type sequencer struct {
+	Config
+	env     *node.Env
+	params  *protocol.Params
+	replica *replica.Node
+	base    Base
+	metrics *metrics
+
+	mu      sync.Mutex // taken once for each command, not for each payment
+	machine *ordering.Machine
+
+	tip     watched[*protocol.Header] // nil until the base chain has been heard from
+	inStep  watched[uint64]           // the term in which this replica last found itself in step with it
+	backlog atomic.Int64
+	audited atomic.Pointer[protocol.Commitment]
+}
+
+// Run runs a replica until ctx ends, or until it finds that it must not go on.
+func Run(ctx context.Context, env *node.Env, cfg Config) error {
+	if cfg.Signer.Key() != cfg.Genesis.Params.Sequencer {
+		return protocol.WrongGenesis.With("the genesis names sequencer %v, and this is %v", cfg.Genesis.Params.Sequencer, cfg.Signer.Key())
+	}
+	lock, err := datadir.Open(cfg.Dir, "sequencer", cfg.Genesis.Chain)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	base := client.NewBase(cfg.Base, client.WithDial(env.Dial))
+	defer base.Close()
+	ctx, halt := context.WithCancelCause(ctx)
+	defer halt(nil)
+
+	s := &sequencer{Config: cfg, env: env, params: &cfg.Genesis.Params, base: base}
+	audit, stopAudit := s.startAudit(halt)
+	defer stopAudit()
+	s.machine = ordering.New(cfg.Genesis, cfg.Signer, audit)
+	s.metrics = newMetrics(env.Metrics, s)
+	if s.replica, err = s.openReplica(); err != nil {
+		return err
+	}
+	server := s.newServer()
+
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return s.replica.Run(ctx) })
+	tasks.Go(func() error { return server.Run(ctx) })
+	tasks.Go(func() error { return s.watchBase(ctx) })
+	tasks.Go(func() error { return (&steward{sequencer: s}).run(ctx) })
+	if err := tasks.Wait(); err != nil {
+		return err
+	}
+	if cause := context.Cause(ctx); errors.Is(cause, errHalted) {
+		return cause
+	}
+	return nil
+}
+
+var errHalted = errors.New("halted")
+
+func (s *sequencer) startAudit(halt context.CancelCauseFunc) (audit ordering.Audit, stop func()) {
+	jobs := make(chan func(), maxAuditJobs)
+	var worker sync.WaitGroup
+	worker.Go(func() {
+		for job := range jobs {
+			job()
+		}
+	})
+	audit = ordering.Audit{
+		Later: func(job func()) { jobs <- job },
+		Run:   parallel.Workers(s.Workers),
+		Report: func(state protocol.Commitment, err error) {
+			if err != nil {
+				s.env.Log.Error("halting", "error", err)
+				halt(errors.Join(errHalted, err))
+			}
+			s.audited.Store(&state)
+		},
+	}
+	return audit, func() {
+		close(jobs)
+		worker.Wait()
+	}
+}
+
+func (s *sequencer) openReplica() (*replica.Node, error) {
+	listener, err := s.env.Listen(s.PeerListen)
+	if err != nil {
+		return nil, err
+	}
+	return replica.Open(replica.Config{
+		ID: s.ID, Members: s.Members, Group: "sequencer/" + s.Genesis.Chain.String(), Dir: s.Dir,
+		Listener: listener, Dial: s.env.Dial,
+		// The base chain has all that empty replicas need in order to start again.
+		FormWhenAllEmpty: true,
+		Heartbeat:        heartbeat, ElectionTimeout: electionTimeout,
+		SnapshotAfterBytes: cmp.Or(s.SnapshotAfterBytes, defaultSnapshotAfter),
+		Log:                s.env.Log, Metrics: s.env.Metrics,
+	}, s)
+}
+
+func (s *sequencer) newServer() *node.Server {
+	server := node.NewServer(s.env, s.describe)
+	service := &service{sequencer: s, order: s.order}
+	if s.Conduct != nil {
+		service.order, s.base = s.Conduct.WrapOrder(s.order), s.Conduct.WrapBase(s.base)
+		s.Conduct.Serve(server)
+	}
+	path, handler := kestrelv1.NewSequencerServiceHandler(service, node.Options(maxGroupBytes))
+	server.Handle(path, node.RequireToken(s.GatewayToken, handler))
+	server.HandleAdmin(membership.Handler(s.replica))
+	return server
+}
+
+// watchBase keeps the tip current on standbys too, so that one which is elected
+// has nothing to ask the base chain before it confirms.
+func (s *sequencer) watchBase(ctx context.Context) error {
+	err := s.base.Subscribe(ctx, client.Subscription{FromTip: true, HeadersOnly: true}, func(event client.Event) error {
+		// A reorg's blocks come one by one, and those below the old tip were never a tip.
+		if old, _ := s.tip.get(); event.Block != nil && (old == nil || event.Block.Height >= old.Height) {
+			s.tip.set(&event.Block.Header)
+		}
+		return nil
+	})
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+// Apply implements replica.Machine.
+func (s *sequencer) Apply(command []byte) any {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	result := s.machine.Apply(command)
+	if tip, _ := s.tip.get(); tip != nil {
+		s.backlog.Store(int64(s.machine.Backlog(tip.Inbox.Batch)))
+	}
+	return result
+}
+
+// Snapshot implements replica.Machine.
+func (s *sequencer) Snapshot() func(io.Writer) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.machine.Snapshot()
+}
+
+// Restore implements replica.Machine.
+func (s *sequencer) Restore(r io.Reader) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.machine.Restore(r)
+}
+
+func (s *sequencer) outlook() ordering.Outlook {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.machine.Outlook()
+}
+
+// accepting reports whether this replica confirms requests. A new leader first
+// has to compare its tail with the base chain, or after a long outage it would
+// confirm payments against balances that forced requests have since spent.
+func (s *sequencer) accepting() (term uint64, accepting bool) {
+	status := s.replica.Status()
+	inStep, _ := s.inStep.get()
+	return status.Term, status.Leading && inStep == status.Term
+}
+
+func (s *sequencer) height() protocol.Height {
+	if tip, _ := s.tip.get(); tip != nil {
+		return tip.Height
+	}
+	return 0
+}
+
+// order is the honest Order.
+func (s *sequencer) order(bodies []byte, done func(ordering.Verdicts, error)) {
+	if _, accepting := s.accepting(); !accepting {
+		done(ordering.Verdicts{}, protocol.Unavailable)
+		return
+	}
+	if s.backlog.Load() > int64(cmp.Or(s.MaxBacklog, DefaultMaxBacklog)) {
+		done(ordering.Verdicts{}, protocol.BacklogFull)
+		return
+	}
+	proposed := time.Now()
+	s.replica.Propose(ordering.Order(bodies, s.height()), func(result any, err error) {
+		s.metrics.commit.Observe(time.Since(proposed).Seconds())
+		verdicts, _ := result.(ordering.Verdicts)
+		done(verdicts, membership.Err(err))
+	})
+}
+
+func (s *sequencer) describe() *kestrelv1.GetNodeResponse {
+	status := s.replica.Status()
+	described := &kestrelv1.GetNodeResponse{
+		Role: "sequencer", Chain: s.Genesis.Chain.String(), Height: uint64(s.height()), Replica: membership.Describe(s.replica),
+	}
+	if audited := s.audited.Load(); audited != nil {
+		described.FinalHeight, described.StateRoot = uint64(audited.Height), audited.StateRoot.String()
+	}
+	tip, _ := s.tip.get()
+	switch _, accepting := s.accepting(); {
+	case status.Recovering != "":
+		described.NotReady = status.Recovering
+	case status.Leader == 0:
+		described.NotReady = "there is no leader"
+	case tip == nil:
+		described.NotReady = "the base chain has not been heard from"
+	case status.Leader == status.ID && !accepting:
+		described.NotReady = "catching up with the base chain"
+	}
+	return described
+}

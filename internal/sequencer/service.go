@@ -1,0 +1,142 @@
+package sequencer
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/kestrel-transit/kestrel/internal/membership"
+	"github.com/kestrel-transit/kestrel/internal/ordering"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	maxGroupBytes = 1 << 20
+	// maxOpenGroups bounds one gateway's groups whose answers it has not been
+	// sent. Beyond it the stream is not read, which pushes back on the gateway.
+	maxOpenGroups = 4096
+	// statusInterval lets a gateway tell a quiet replica from a dead connection.
+	statusInterval = 100 * time.Millisecond
+)
+
+// service is what gateways talk to.
+type service struct {
+	*sequencer
+	order Order
+}
+
+type orderStream = connect.BidiStream[kestrelv1.OrderRequest, kestrelv1.OrderResponse]
+
+// Order implements kestrelv1.SequencerServiceHandler.
+func (s *service) Order(ctx context.Context, stream *orderStream) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	open := make(chan struct{}, maxOpenGroups)
+	answers := make(chan *kestrelv1.Verdicts, maxOpenGroups) // so that the apply goroutine never waits here
+	go func() { stop(s.receiveGroups(ctx, stream, open, answers)) }()
+
+	ticker := time.NewTicker(statusInterval)
+	defer ticker.Stop()
+	var response kestrelv1.OrderResponse
+	for {
+		leadershipChanged := s.replica.Changed()
+		_, standingChanged := s.inStep.get()
+		response.Term, response.Accepting = s.accepting()
+		response.Height = uint64(s.height())
+		if err := stream.Send(&response); err != nil {
+			return err
+		}
+		for range response.Verdicts {
+			<-open
+		}
+		response.Verdicts = response.Verdicts[:0]
+		select {
+		case answer := <-answers:
+			response.Verdicts = append(response.Verdicts, answer)
+			for range len(answers) {
+				response.Verdicts = append(response.Verdicts, <-answers)
+			}
+		case <-leadershipChanged:
+		case <-standingChanged:
+		case <-ticker.C:
+		case <-ctx.Done():
+			if err := context.Cause(ctx); !errors.Is(err, io.EOF) {
+				return err
+			}
+			return nil
+		}
+	}
+}
+
+func (s *service) receiveGroups(ctx context.Context, stream *orderStream, open chan<- struct{}, answers chan<- *kestrelv1.Verdicts) error {
+	for {
+		request, err := stream.Receive()
+		if err != nil {
+			return err
+		}
+		if len(request.GetRequests())%protocol.RequestBodySize != 0 {
+			return protocol.Malformed.With("%d bytes are not a whole number of requests", len(request.GetRequests()))
+		}
+		select {
+		case open <- struct{}{}:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		group := request.GetGroup()
+		s.order(request.GetRequests(), func(verdicts ordering.Verdicts, err error) {
+			answers <- describeVerdicts(group, verdicts, err)
+		})
+	}
+}
+
+func describeVerdicts(group uint64, verdicts ordering.Verdicts, err error) *kestrelv1.Verdicts {
+	described := &kestrelv1.Verdicts{
+		Group: group, Failure: string(protocol.CodeOf(err)),
+		Positions: make([]uint64, len(verdicts.Each)), ForgottenBelow: uint64(verdicts.ForgottenBelow),
+	}
+	for i, verdict := range verdicts.Each {
+		described.Positions[i] = uint64(verdict.Position)
+		if verdict.Failure != "" {
+			if described.Failures == nil {
+				described.Failures = map[uint32]string{}
+			}
+			described.Failures[uint32(i)] = string(verdict.Failure)
+		}
+	}
+	return described
+}
+
+// Query implements kestrelv1.SequencerServiceHandler.
+func (s *service) Query(ctx context.Context, query *kestrelv1.QueryRequest) (*kestrelv1.QueryResponse, error) {
+	// A leader that was paused still believes that it leads; the barrier finds out (P8).
+	if err := s.replica.Barrier(ctx); err != nil {
+		return nil, membership.Err(err)
+	}
+	if _, accepting := s.accepting(); !accepting {
+		return nil, protocol.Unavailable.With("this replica does not lead, or is catching up with the base chain")
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if asked := query.GetAccount(); asked != nil {
+		key, err := protocol.ParseKey(asked.GetKey())
+		if err != nil {
+			return nil, err
+		}
+		account, err := s.machine.Account(&key)
+		return &kestrelv1.QueryResponse{Account: &kestrelv1.GetConfirmedAccountResponse{
+			Balance: uint64(account.Balance), NextNonce: uint64(account.NextNonce), Tier: kestrelv1.Tier_TIER_CONFIRMED,
+		}}, err
+	}
+	id, err := protocol.ParseHash(query.GetConfirmation().GetId())
+	if err != nil {
+		return nil, err
+	}
+	found, err := s.machine.Confirmation(id)
+	return &kestrelv1.QueryResponse{Confirmation: &kestrelv1.GetConfirmationResponse{
+		Position: uint64(found.Position), Dropped: string(found.Dropped), Provisional: found.Provisional,
+	}}, err
+}

@@ -1,0 +1,146 @@
+package sequencer
+
+import (
+	"context"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/ordering"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	// entriesPerStep keeps a backlog of queue entries from stalling taps: the
+	// entries of one block are never split, but a step ends soon after this many.
+	entriesPerStep = 2048
+	// repostAfter is how many blocks the inbox may ignore a batch before it is
+	// sent again.
+	repostAfter protocol.Height = 4
+	// roundTime bounds one round, so that nothing is planned from a very old tip.
+	roundTime  = 2 * time.Minute
+	retryPause = 100 * time.Millisecond
+)
+
+// steward is the leader's dealings with the base chain. For each new tip it does
+// a round: rebase if the inbox would refuse the tail, advance and seal, post.
+// What it remembers only saves work, so a new leader needs none of it.
+type steward struct {
+	*sequencer
+
+	sent     protocol.BatchRef // the newest batch in the base chain's pool
+	progress ordering.Tip      // when that was sent, or the inbox last moved
+	inbox    protocol.BatchRef // where it moved to
+	misses   int               // rebases since then
+}
+
+func (w *steward) run(ctx context.Context) error {
+	for {
+		leadershipChanged := w.replica.Changed()
+		tip, tipChanged := w.tip.get()
+		var retry <-chan time.Time
+		if status := w.replica.Status(); status.Leading && tip != nil {
+			if err := w.roundWhileLeading(ctx, leadershipChanged, status.Term, tip); err != nil && ctx.Err() == nil {
+				w.env.Log.Warn("could not follow the base chain; trying again", "height", tip.Height, "error", err)
+				retry = time.After(retryPause)
+			}
+		}
+		select {
+		case <-leadershipChanged:
+		case <-tipChanged:
+		case <-retry:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (w *steward) roundWhileLeading(ctx context.Context, leadershipChanged <-chan struct{}, term uint64, tip *protocol.Header) error {
+	ctx, cancel := context.WithTimeout(ctx, roundTime)
+	defer cancel()
+	go func() {
+		select {
+		case <-leadershipChanged:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	return w.round(ctx, term, tip)
+}
+
+func (w *steward) round(ctx context.Context, term uint64, tip *protocol.Header) error {
+	if tip.Inbox.Batch != w.inbox {
+		w.inbox, w.progress, w.misses = tip.Inbox.Batch, ordering.TipOf(tip), 0
+	}
+	outlook := w.outlook()
+	standing := outlook.Standing(w.params, tip)
+	proceed, fresh := standing != ordering.Ahead, outlook.Seen.Before(ordering.TipOf(tip))
+	if standing == ordering.Stale || standing == ordering.Diverged {
+		w.inStep.set(0) // what it confirmed now would only have to be run again
+		var err error
+		if proceed, err = w.rebase(ctx, &outlook, standing, tip); err != nil {
+			return err
+		}
+		fresh = true
+	}
+	w.inStep.set(term)
+	if !proceed {
+		return nil
+	}
+	if fresh {
+		if err := w.step(ctx, tip); err != nil {
+			return err
+		}
+	}
+	return w.post(ctx, tip)
+}
+
+// step takes in every eligible entry, and seals the batch.
+func (w *steward) step(ctx context.Context, tip *protocol.Header) error {
+	// The tip and not the next block, for not even a soft credit may be early (P2).
+	eligible := w.params.Eligible(tip.Height)
+	for {
+		outlook := w.outlook()
+		step := ordering.Step{Plan: ordering.Plan{Revision: outlook.Revision, Tip: ordering.TipOf(tip), Through: outlook.Known}}
+		if outlook.Known < eligible {
+			var err error
+			if step.Entries, step.Through, err = w.base.Queue(ctx, outlook.Known+1, eligible, entriesPerStep); err != nil {
+				return err
+			}
+		}
+		step.Clock = min(step.Through, eligible)
+		if step.Clock == eligible || step.Through == outlook.Known {
+			step.Header = tip
+		}
+		if err := w.commit(ctx, step.Encode()); err != nil || step.Header != nil {
+			return err
+		}
+	}
+}
+
+func (w *steward) commit(ctx context.Context, command []byte) error {
+	result, err := w.replica.Commit(ctx, command)
+	if refused, ok := result.(error); ok {
+		return refused
+	}
+	return err
+}
+
+// post sends the batches that are neither on the chain nor known to be in its
+// pool. After a reorg those are the very same bytes as before.
+func (w *steward) post(ctx context.Context, tip *protocol.Header) error {
+	outlook, now := w.outlook(), ordering.TipOf(tip)
+	ignored := now.Fork != w.progress.Fork || now.Height >= w.progress.Height+repostAfter
+	if ignored || w.sent.Number <= tip.Inbox.Batch.Number || !outlook.Holds(w.sent) {
+		w.sent, w.progress = tip.Inbox.Batch, now
+	}
+	if !outlook.Holds(w.sent) {
+		return ordering.ErrOvertaken
+	}
+	for _, batch := range outlook.After(w.sent) {
+		if err := w.base.Post(ctx, batch.Encoded)[0].Err; err != nil {
+			return err
+		}
+		w.sent, w.progress.Height = batch.BatchRef(), w.height()
+		w.metrics.posted.Add(float64(len(batch.Encoded)))
+	}
+	return nil
+}
