@@ -21,6 +21,8 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
+const defaultDir = ".kestrel"
+
 // Exit statuses. Scripts depend on them.
 const (
 	exitDone     = 0
@@ -62,7 +64,7 @@ func (a *app) root() *cobra.Command {
 		SilenceErrors: true, SilenceUsage: true,
 	}
 	root.PersistentFlags().BoolVar(&a.json, "json", false, "print results and errors as JSON")
-	root.PersistentFlags().StringVar(&a.dir, "dir", cmp.Or(os.Getenv("KESTREL_DIR"), ".kestrel"), "the cluster's directory (or set KESTREL_DIR)")
+	root.PersistentFlags().StringVar(&a.dir, "dir", cmp.Or(os.Getenv("KESTREL_DIR"), defaultDir), "the cluster's directory (or set KESTREL_DIR)")
 	_ = root.MarkPersistentFlagDirname("dir") // fails only for a flag that does not exist
 	root.AddGroup(
 		&cobra.Group{ID: groupStart, Title: "Try it:"},
@@ -71,6 +73,9 @@ func (a *app) root() *cobra.Command {
 		&cobra.Group{ID: groupOperator, Title: "Run nodes:"},
 	)
 	root.AddCommand(
+		a.upCommand(),
+		a.initCommand(),
+		a.membersCommand(),
 		a.versionCommand(),
 	)
 	return root

@@ -1,0 +1,192 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/cluster"
+	"github.com/kestrel-transit/kestrel/internal/replica"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	describePatience = 2 * time.Second
+	changePatience   = 30 * time.Second
+)
+
+// memberChange is one of the things that an administrator can do to a group.
+type memberChange struct {
+	use, short, done string
+	// ask picks the nodes to tell, given the one that the command names.
+	ask  func(node, named memberStatus) bool
+	call func(context.Context, kestrelv1.MembershipServiceClient, *kestrelv1.Member) error
+}
+
+func askLeader(node, _ memberStatus) bool { return node.Leads }
+
+var memberChanges = []memberChange{
+	{"add", "Make a node a member; list it in the cluster file and start it first", "is a member", askLeader,
+		func(ctx context.Context, c kestrelv1.MembershipServiceClient, m *kestrelv1.Member) error {
+			_, err := c.AddMember(ctx, &kestrelv1.AddMemberRequest{Member: m})
+			return err
+		}},
+	{"remove", "Take a node out of its group", "is no longer a member", askLeader,
+		func(ctx context.Context, c kestrelv1.MembershipServiceClient, m *kestrelv1.Member) error {
+			_, err := c.RemoveMember(ctx, &kestrelv1.RemoveMemberRequest{Id: m.Id})
+			return err
+		}},
+	{"lead", "Hand the lead to a node", "leads", askLeader,
+		func(ctx context.Context, c kestrelv1.MembershipServiceClient, m *kestrelv1.Member) error {
+			_, err := c.TransferLeadership(ctx, &kestrelv1.TransferLeadershipRequest{Id: m.Id})
+			return err
+		}},
+	{"excuse", "Tell restarted nodes not to wait for one that is gone for good", "is excused; remove it next",
+		func(node, named memberStatus) bool { return node.Up && node.Name != named.Name },
+		func(ctx context.Context, c kestrelv1.MembershipServiceClient, m *kestrelv1.Member) error {
+			_, err := c.Excuse(ctx, &kestrelv1.ExcuseRequest{Id: m.Id})
+			return err
+		}},
+	{"vouch", "Tell a restarted node that its disk is current; if it is not, payments may be lost", "has stopped waiting",
+		func(node, named memberStatus) bool { return node.Up && node.Name == named.Name },
+		func(ctx context.Context, c kestrelv1.MembershipServiceClient, _ *kestrelv1.Member) error {
+			_, err := c.Vouch(ctx, &kestrelv1.VouchRequest{})
+			return err
+		}},
+}
+
+func (a *app) membersCommand() *cobra.Command {
+	members := &cobra.Command{
+		Use:     "members",
+		Short:   "See and change the groups of base nodes and sequencer replicas",
+		GroupID: groupOperator,
+		Long: `A node cannot tell whether its own disk is old, so after every start it waits until
+it has heard from every other member. To replace a member that is dead for good:
+excuse it, remove it, append the new machine to cluster.json, start that, and add it.`,
+		Example: "  kestrel members list\n  kestrel members lead sequencer:1",
+		Args:    cobra.NoArgs,
+		RunE:    func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	members.AddCommand(&cobra.Command{
+		Use: "list", Short: "Show each node, and why it is not ready", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return a.listMembers(command.Context()) },
+	})
+	for _, change := range memberChanges {
+		members.AddCommand(&cobra.Command{
+			Use: change.use + " base:N|sequencer:N", Short: change.short, Args: cobra.ExactArgs(1),
+			RunE: func(command *cobra.Command, args []string) error {
+				return a.changeMember(command.Context(), change, args[0])
+			},
+		})
+	}
+	return members
+}
+
+// memberStatus is what a node says of itself.
+type memberStatus struct {
+	Name     string   `json:"name"`
+	API      string   `json:"api"`
+	Up       bool     `json:"up"`
+	NotReady string   `json:"not_ready,omitempty"`
+	Leads    bool     `json:"leads"`
+	Height   uint64   `json:"height"`
+	Term     uint64   `json:"term,omitempty"`
+	Members  []string `json:"members,omitempty"` // of its group, as far as it knows
+}
+
+func describeRole(ctx context.Context, file *cluster.File, role string) []memberStatus {
+	ctx, cancel := context.WithTimeout(ctx, describePatience)
+	defer cancel()
+	nodes := make([]memberStatus, len(file.APIs(role)))
+	var asking sync.WaitGroup
+	for number, address := range file.APIs(role) {
+		asking.Go(func() {
+			said, err := client.Describe(ctx, address)
+			node := memberStatus{
+				Name: fmt.Sprintf("%s:%d", role, number), API: address, Up: err == nil, NotReady: said.GetNotReady(),
+				Leads: said.GetReplica().GetLeading(), Height: said.GetHeight(), Term: said.GetReplica().GetTerm(),
+			}
+			for _, member := range said.GetReplica().GetMembers() {
+				node.Members = append(node.Members, strconv.Itoa(cluster.MemberNumber(replica.ID(member.Id))))
+			}
+			nodes[number] = node
+		})
+	}
+	asking.Wait()
+	return nodes
+}
+
+func (a *app) listMembers(ctx context.Context) error {
+	file, err := cluster.Load(a.dir)
+	if err != nil {
+		return err
+	}
+	var nodes []memberStatus
+	for _, role := range cluster.Roles {
+		nodes = append(nodes, describeRole(ctx, file, role)...)
+	}
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	fmt.Fprint(table, "NODE\tADDRESS\tHEIGHT\tMEMBERS\tSTATE")
+	for _, node := range nodes {
+		state := "ready"
+		switch {
+		case !node.Up:
+			state = "does not answer"
+		case node.NotReady != "":
+			state = node.NotReady
+		case node.Leads:
+			state = fmt.Sprint("leads, in term ", node.Term)
+		}
+		fmt.Fprintf(table, "\n%s\t%s\t%d\t%s\t%s", node.Name, node.API, node.Height, strings.Join(node.Members, ","), state)
+	}
+	_ = table.Flush() // a strings.Builder takes everything
+	return a.print(map[string]any{"nodes": nodes}, "%s", &text)
+}
+
+func (a *app) changeMember(ctx context.Context, change memberChange, name string) error {
+	file, err := cluster.Load(a.dir)
+	if err != nil {
+		return err
+	}
+	token, err := file.AdminToken()
+	if err != nil {
+		return err
+	}
+	role, _, _ := strings.Cut(name, ":")
+	nodes := describeRole(ctx, file, role)
+	number := slices.IndexFunc(nodes, func(node memberStatus) bool { return node.Name == name })
+	if number < 0 || file.Replicas(role) == nil {
+		return usagef("the cluster file lists no base node or sequencer replica %q", name)
+	}
+	member := &kestrelv1.Member{Id: uint64(cluster.MemberID(number)), Address: file.Replicas(role)[number].Peer}
+
+	ctx, cancel := context.WithTimeout(ctx, changePatience)
+	defer cancel()
+	admin := &http.Client{Transport: api.WithToken(api.NewTransport(nil), token)}
+	var told []string
+	for _, node := range nodes {
+		if change.ask(node, nodes[number]) {
+			told = append(told, node.Name)
+			err = errors.Join(err, api.FromWire(change.call(ctx, kestrelv1.NewMembershipServiceClient(admin, api.URL(node.API)), member)))
+		}
+	}
+	if err != nil {
+		return err
+	} else if told == nil {
+		return protocol.Unavailable.With("no %s node can do that now; `kestrel members list` says why", role)
+	}
+	return a.print(map[string]any{"node": name, "told": told}, "%s %s.", name, change.done)
+}

@@ -1,0 +1,189 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/cluster"
+	"github.com/kestrel-transit/kestrel/internal/devkeys"
+	"github.com/kestrel-transit/kestrel/internal/devnet"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	upFirstPort     = 7400
+	upPatience      = 5 * time.Minute
+	upWatchInterval = 200 * time.Millisecond
+	firstFare       = protocol.Amount(2_75)
+)
+
+// upReport is what `up` prints once the cluster is ready.
+type upReport struct {
+	*cluster.File
+	Resumed      bool           `json:"resumed"`
+	FirstPayment protocol.Hash  `json:"first_payment,omitzero"`
+	PIDs         map[string]int `json:"pids"`
+}
+
+func (a *app) upCommand() *cobra.Command {
+	var params protocol.Params
+	var port int
+	command := &cobra.Command{
+		Use:     "up",
+		Short:   "Run a whole cluster on this machine",
+		GroupID: groupStart,
+		Long: `Up runs 3 base nodes, 3 sequencer replicas, 2 gateways and 2 followers, each as a
+process of its own, until Ctrl-C. The chain is kept in --dir, and the next up
+carries on with it. Its accounts have keys that everyone knows.`,
+		Example: "  kestrel up --block-time 100ms --deadline 192",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			config := devnet.Config{Dir: a.dir, FirstPort: port}
+			if _, err := cluster.Load(a.dir); errors.Is(err, protocol.NotFound) {
+				config.Genesis = devkeys.Genesis(namedRollupBalance, namedBaseBalance)
+				config.Genesis.Params = params
+			}
+			local, err := devnet.Create(config)
+			if err != nil {
+				return err
+			}
+			defer local.Close()
+			has, given := local.Params(), command.Flags().Changed
+			if given("block-time") && has.BlockTime != params.BlockTime || given("deadline") && has.Deadline != params.Deadline {
+				return protocol.WrongGenesis.With("the chain in %s has --block-time %v and --deadline %d for good: use another --dir, or delete that one",
+					a.dir, has.BlockTime, has.Deadline)
+			}
+			if err := a.bringUp(command.Context(), local, config.Genesis == nil); err != nil && command.Context().Err() == nil {
+				return err
+			}
+			a.watchCluster(command.Context(), local)
+			a.note("Stopping. The chain stays in %s.", a.dir)
+			return nil
+		},
+	}
+	timingFlags(command, &params)
+	command.Flags().IntVar(&port, "port", upFirstPort, "a new cluster takes the first free ports from here on; 0 for anywhere")
+	return command
+}
+
+func (a *app) bringUp(ctx context.Context, local *devnet.Net, resumed bool) error {
+	ctx, cancel := context.WithTimeout(ctx, upPatience)
+	defer cancel()
+	a.note("Starting %d nodes; their logs are in %s.", len(local.Nodes()), local.LogDir())
+	if _, err := local.Start(ctx, "all"); err != nil {
+		return err
+	}
+	if err := local.WaitReady(ctx); err != nil {
+		return codeFailed.With("%v", err)
+	}
+	report := upReport{File: local.File(), Resumed: resumed, PIDs: map[string]int{}}
+	for _, node := range local.Nodes() {
+		report.PIDs[node.Name] = node.PID
+	}
+	if !resumed {
+		var err error
+		if report.FirstPayment, err = payFirstFare(ctx, local.File()); err != nil {
+			return err
+		}
+	}
+	return a.print(report, "%s", a.welcome(report, local.Params()))
+}
+
+func payFirstFare(ctx context.Context, file *cluster.File) (protocol.Hash, error) {
+	gate := client.NewGate(file.Gateways)
+	defer gate.Close()
+	alice, _ := devkeys.Named("alice")
+	metro, _ := devkeys.Named("metro")
+	fare := protocol.Request{Kind: protocol.KindPay, To: metro.Key(), Amount: firstFare, Expiry: protocol.DefaultLifetime}
+	fare.Sign(file.Chain, alice)
+	_, err := gate.Tap(ctx, fare.Encode(file.Chain))
+	return fare.ID(file.Chain), err
+}
+
+func (a *app) welcome(report upReport, params protocol.Params) string {
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 3, ' ', 0)
+	fmt.Fprintf(table, "\nChain %.8s is up: a block every %v, so a payment is final after %v.\n\n",
+		report.Chain.String(), params.BlockTime, time.Duration(protocol.FinalityDepth)*params.BlockTime)
+	for _, role := range cluster.Roles {
+		fmt.Fprintf(table, "  %s\thttp://%s\n", role, strings.Join(report.APIs(role), "  http://"))
+	}
+	fmt.Fprintf(table, "\nAccounts: %s.\n", strings.Join(devkeys.Names, ", "))
+	payment := "ID"
+	if report.Resumed {
+		fmt.Fprintln(table, "Their balances are as you left them.")
+	} else {
+		payment = report.FirstPayment.String()
+		fmt.Fprintf(table, "Each began with %v on the rollup and %v on the base chain.\n",
+			protocol.Amount(namedRollupBalance), protocol.Amount(namedBaseBalance))
+		fmt.Fprintf(table, "First payment: alice paid metro %v, and it is confirmed.\n", firstFare)
+	}
+	fmt.Fprintf(table, "\nTry these in another terminal:\n\n")
+	if a.dir != defaultDir {
+		fmt.Fprintf(table, "  export KESTREL_DIR=%s\n", shellQuote(a.dir))
+	}
+	for _, step := range []string{
+		"status " + payment,
+		"balance alice\t# at each tier: confirmed, posted, final",
+		"pay alice bob 2.75\t# confirmed in milliseconds",
+		"deposit alice 10\t# credited after 64 blocks",
+		"withdraw alice 5\t# burn, wait until final, claim",
+		"exit alice\t# take everything out, with no help from the operator",
+		"reorg --depth 10\t# no confirmed payment is lost",
+		"replay\t# check every state root for yourself",
+	} {
+		fmt.Fprintf(table, "  %s %s\n", programName(), step)
+	}
+	fmt.Fprint(table, "\nCtrl-C stops every node.")
+	_ = table.Flush() // a strings.Builder takes everything
+	return text.String()
+}
+
+// watchCluster waits for the end, and meanwhile says which nodes have died.
+func (a *app) watchCluster(ctx context.Context, local *devnet.Net) {
+	parent, dead := os.Getppid(), map[string]bool{}
+	// `go run` does not pass on a signal that ends it, so we look for its absence.
+	for !startedByGoRun() || os.Getppid() == parent {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(upWatchInterval):
+		}
+		for _, node := range local.Nodes() {
+			if !node.Running && !dead[node.Name] {
+				dead[node.Name] = true
+				a.note("%s has ended; see %s. To start it again: %s %s --dir %s",
+					node.Name, node.Log, programName(), strings.Replace(node.Name, ":", " ", 1), shellQuote(a.dir))
+			}
+		}
+	}
+}
+
+// startedByGoRun recognises the two places where `go run` leaves a program:
+// a temporary directory and the build cache.
+func startedByGoRun() bool {
+	return strings.Contains(os.Args[0], "/exe/kestrel") || strings.HasSuffix(os.Args[0], "-d/kestrel")
+}
+
+// programName returns what to type in order to run this program again.
+func programName() string {
+	if startedByGoRun() {
+		return "go run ./cmd/kestrel"
+	}
+	return shellQuote(os.Args[0])
+}
+
+func shellQuote(word string) string {
+	if !strings.ContainsAny(word, " \t\n'\"\\$`&|;<>()*?[]{}#~!") {
+		return word
+	}
+	return "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
+}
