@@ -131,7 +131,7 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	tasks.Go(func() error { return s.replica.Run(ctx) })
 	tasks.Go(func() error { return server.Run(ctx) })
 	tasks.Go(func() error { return s.watchBase(ctx) })
-	tasks.Go(func() error { return (&steward{sequencer: s}).run(ctx) })
+	tasks.Go(func() error { return (&steward{sequencer: s, commit: s.commit}).run(ctx) })
 	if err := tasks.Wait(); err != nil {
 		return err
 	}
@@ -236,6 +236,15 @@ func (s *sequencer) Restore(r io.Reader) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.machine.Restore(r)
+}
+
+// commit replicates a Step or a Rebase.
+func (s *sequencer) commit(ctx context.Context, command []byte) error {
+	result, err := s.replica.Commit(ctx, command)
+	if refused, ok := result.(error); ok {
+		return refused
+	}
+	return err
 }
 
 func (s *sequencer) outlook() ordering.Outlook {

@@ -25,9 +25,11 @@ const (
 // What it remembers only saves work, so a new leader needs none of it.
 type steward struct {
 	*sequencer
+	commit func(ctx context.Context, command []byte) error
 
 	sent     protocol.BatchRef // the newest batch in the base chain's pool
-	progress ordering.Tip      // when that was sent, or the inbox last moved
+	fork     uint64            // on which it was sent: a reorg may have dropped what came before
+	progress protocol.Height   // when it was sent, or the inbox last moved
 	inbox    protocol.BatchRef // where it moved to
 	misses   int               // rebases since then
 }
@@ -68,7 +70,7 @@ func (w *steward) roundWhileLeading(ctx context.Context, leadershipChanged <-cha
 
 func (w *steward) round(ctx context.Context, term uint64, tip *protocol.Header) error {
 	if tip.Inbox.Batch != w.inbox {
-		w.inbox, w.progress, w.misses = tip.Inbox.Batch, ordering.TipOf(tip), 0
+		w.inbox, w.progress, w.misses = tip.Inbox.Batch, tip.Height, 0
 	}
 	outlook := w.outlook()
 	standing := outlook.Standing(w.params, tip)
@@ -116,21 +118,13 @@ func (w *steward) step(ctx context.Context, tip *protocol.Header) error {
 	}
 }
 
-func (w *steward) commit(ctx context.Context, command []byte) error {
-	result, err := w.replica.Commit(ctx, command)
-	if refused, ok := result.(error); ok {
-		return refused
-	}
-	return err
-}
-
 // post sends the batches that are neither on the chain nor known to be in its
 // pool. After a reorg those are the very same bytes as before.
 func (w *steward) post(ctx context.Context, tip *protocol.Header) error {
-	outlook, now := w.outlook(), ordering.TipOf(tip)
-	ignored := now.Fork != w.progress.Fork || now.Height >= w.progress.Height+repostAfter
-	if ignored || w.sent.Number <= tip.Inbox.Batch.Number || !outlook.Holds(w.sent) {
-		w.sent, w.progress = tip.Inbox.Batch, now
+	outlook := w.outlook()
+	lost := tip.Fork != w.fork || tip.Height >= w.progress+repostAfter
+	if lost || w.sent.Number <= tip.Inbox.Batch.Number || !outlook.Holds(w.sent) {
+		w.sent, w.fork, w.progress = tip.Inbox.Batch, tip.Fork, tip.Height
 	}
 	if !outlook.Holds(w.sent) {
 		return ordering.ErrOvertaken
@@ -139,7 +133,7 @@ func (w *steward) post(ctx context.Context, tip *protocol.Header) error {
 		if err := w.base.Post(ctx, batch.Encoded)[0].Err; err != nil {
 			return err
 		}
-		w.sent, w.progress.Height = batch.BatchRef(), w.height()
+		w.sent, w.progress = batch.BatchRef(), w.height()
 		w.metrics.posted.Add(float64(len(batch.Encoded)))
 	}
 	return nil

@@ -1,0 +1,237 @@
+package sequencer
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"testing"
+
+	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/account"
+	"github.com/kestrel-transit/kestrel/internal/chain"
+	"github.com/kestrel-transit/kestrel/internal/codec"
+	"github.com/kestrel-transit/kestrel/internal/node"
+	"github.com/kestrel-transit/kestrel/internal/ordering"
+	"github.com/kestrel-transit/kestrel/internal/parallel"
+	"github.com/kestrel-transit/kestrel/internal/rollup"
+	"github.com/kestrel-transit/kestrel/internal/settlement"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	riders          = 6 // the last two have no account until a deposit opens one
+	startingBalance = 1000
+)
+
+// world is a real base chain and a real sequencer with no network between them
+// and no clock: the test makes each move, so every run is repeatable.
+type world struct {
+	Base // the calls that the steward never makes are left nil
+
+	t       *testing.T
+	genesis *account.Genesis
+	signer  protocol.Signer
+	riders  []protocol.Signer
+	nonce   protocol.Nonce
+
+	chain    *chain.Chain
+	fixed    []*protocol.Block
+	engine   *settlement.Engine
+	settled  []protocol.Commitment
+	outcomes map[protocol.Hash]protocol.Position // of the requests that took effect in fixed blocks
+
+	everPosted []*protocol.Tx // batches, abandoned ones included
+
+	steward   *steward
+	standby   *ordering.Machine
+	auditErr  error
+	standings map[string]int
+}
+
+func newWorld(t *testing.T) *world {
+	w := &world{t: t, signer: protocol.NewSigner([32]byte{99}), outcomes: map[protocol.Hash]protocol.Position{}, standings: map[string]int{}}
+	g := &protocol.Genesis{Params: protocol.Params{
+		Sequencer: w.signer.Key(), BlockTime: protocol.DefaultBlockTime, Deadline: protocol.MinDeadline,
+		Space: protocol.DefaultSpace, Depths: protocol.StandardDepths,
+	}}
+	for i := range riders {
+		w.riders = append(w.riders, protocol.NewSigner([32]byte{byte(i)}))
+		g.Keys, g.BaseBalances = append(g.Keys, w.riders[i].Key()), append(g.BaseBalances, 1_000_000)
+		if i < riders-2 {
+			g.Balances = append(g.Balances, startingBalance)
+		}
+	}
+	g.Seal()
+	var err error
+	w.genesis, err = account.IndexGenesis(g)
+	w.must(err)
+	w.engine = settlement.NewEngine(settlement.Genesis(w.genesis), parallel.Serial)
+	w.settled = []protocol.Commitment{w.engine.Commit()}
+	w.chain = chain.New(w.genesis, w.settled[0])
+	w.fixed = []*protocol.Block{{Header: w.chain.Fixed()}}
+	w.restart(nil)
+	return w
+}
+
+func (w *world) must(err error) {
+	w.t.Helper()
+	if err != nil {
+		w.t.Fatal(err)
+	}
+}
+
+// restart replaces the sequencer by one restored from a snapshot, or by an empty one.
+func (w *world) restart(snapshot []byte) {
+	audit := ordering.Audit{Later: func(job func()) { job() }, Run: parallel.Serial, Report: func(_ protocol.Commitment, err error) {
+		if err != nil {
+			w.auditErr = err
+		}
+	}}
+	env := node.NewEnv("", slog.New(slog.DiscardHandler))
+	s := &sequencer{Config: Config{Genesis: w.genesis}, env: env, params: &w.genesis.Params, base: w}
+	s.machine, w.standby = ordering.New(w.genesis, w.signer, audit), ordering.New(w.genesis, w.signer, audit)
+	s.metrics = newMetrics(env.Metrics, s)
+	if snapshot != nil {
+		w.must(s.Restore(bytes.NewReader(snapshot)))
+		w.must(w.standby.Restore(bytes.NewReader(snapshot)))
+	}
+	w.steward = &steward{sequencer: s, commit: func(_ context.Context, command []byte) error {
+		err, _ := w.apply(command).(error)
+		return err
+	}}
+}
+
+func (w *world) apply(command []byte) any {
+	w.standby.Apply(command)
+	return w.steward.Apply(command)
+}
+
+func (w *world) snapshot() []byte {
+	var leader, standby bytes.Buffer
+	w.must(w.steward.Snapshot()(&leader))
+	w.must(w.standby.Snapshot()(&standby))
+	if !bytes.Equal(leader.Bytes(), standby.Bytes()) {
+		w.t.Fatal("P6: two replicas differ after the same commands")
+	}
+	return leader.Bytes()
+}
+
+func (w *world) tip() protocol.Header { return w.chain.Tip().Head() }
+
+func (w *world) request(kind protocol.Kind, from, to int, amount protocol.Amount) *protocol.Request {
+	w.nonce++
+	r := &protocol.Request{Kind: kind, To: w.riders[to].Key(), Amount: amount, Nonce: w.nonce, Expiry: w.tip().Height + protocol.DefaultLifetime}
+	r.Sign(w.genesis.Chain, w.riders[from])
+	return r
+}
+
+func (w *world) tap(r *protocol.Request) ordering.Verdict {
+	return w.apply(ordering.Order(r.AppendBody(nil), w.tip().Height)).(ordering.Verdicts).Each[0]
+}
+
+func (w *world) confirm(r *protocol.Request) protocol.Hash {
+	w.t.Helper()
+	if verdict := w.tap(r); verdict.Failure != "" {
+		w.t.Fatalf("the tap was refused: %s", verdict.Failure)
+	}
+	return r.ID(w.genesis.Chain)
+}
+
+func (w *world) submit(r *protocol.Request) { w.Post(w.t.Context(), r.Encode(w.genesis.Chain)) }
+
+// round lets the sequencer react to the tip.
+func (w *world) round() {
+	w.t.Helper()
+	tip, before := w.tip(), w.steward.outlook()
+	w.steward.tip.set(&tip)
+	w.standings[before.Standing(&w.genesis.Params, &tip).String()]++
+	w.must(w.steward.round(w.t.Context(), 1, &tip))
+}
+
+// run mines blocks with the sequencer following.
+func (w *world) run(blocks int) {
+	w.t.Helper()
+	for range blocks {
+		w.round()
+		w.mine(1)
+		w.must(w.auditErr)
+	}
+}
+
+// mine mines blocks with the sequencer away.
+func (w *world) mine(blocks int) {
+	for range blocks {
+		w.settle(w.chain.Mine(0, w.commitment))
+	}
+}
+
+func (w *world) reorg(r chain.Reorg) { w.settle(w.chain.Reorg(&r, 0, w.commitment)) }
+
+func (w *world) commitment(h protocol.Height) (protocol.Commitment, error) { return w.settled[h], nil }
+
+func (w *world) settle(update chain.Update, err error) {
+	w.must(err)
+	for _, block := range update.Fixed {
+		commitment, err := w.engine.Settle(block, settlement.CheckSignatures(parallel.Serial), func(_ *protocol.Tx, r rollup.Receipt) {
+			if r.Failure == "" {
+				w.outcomes[r.Request.ID(w.genesis.Chain)] = r.Position
+			}
+		})
+		w.must(err)
+		w.fixed, w.settled = append(w.fixed, block), append(w.settled, commitment)
+	}
+}
+
+func (w *world) block(height protocol.Height) *protocol.Block {
+	if int(height) < len(w.fixed) {
+		return w.fixed[height]
+	}
+	return w.chain.Recent()[int(height)-len(w.fixed)]
+}
+
+func (w *world) Header(_ context.Context, height protocol.Height) (protocol.Header, error) {
+	return w.block(height).Header, nil
+}
+
+func (w *world) Block(_ context.Context, height protocol.Height) (*protocol.Block, error) {
+	return protocol.DecodeBlock(w.genesis.Chain, w.block(height).Encode())
+}
+
+func (w *world) Queue(_ context.Context, from, to protocol.Height, _ int) ([]protocol.Entry, protocol.Height, error) {
+	var entries []protocol.Entry
+	for height := from; height <= to; height++ {
+		if entries = append(entries, w.block(height).Entries()...); len(entries) >= 2 {
+			return entries, height, nil // tiny pages, to exercise the paging
+		}
+	}
+	return entries, to, nil
+}
+
+func (w *world) Checkpoint(context.Context) ([]byte, error) {
+	return codec.Encode(w.engine.Checkpoint.Write), nil
+}
+
+func (w *world) Post(_ context.Context, txs ...[]byte) []client.Result {
+	tx, err := protocol.DecodeTx(w.genesis.Chain, txs[0])
+	w.must(err)
+	if tx.Batch != nil {
+		w.everPosted = append(w.everPosted, tx)
+	}
+	result, _ := w.chain.Submit(tx)
+	return []client.Result{{ID: tx.ID, Err: result.Err}}
+}
+
+func (w *world) wantFinal(id protocol.Hash) {
+	w.t.Helper()
+	if _, found := w.outcomes[id]; !found {
+		w.t.Fatalf("P7: confirmed request %v is not final", id)
+	}
+}
+
+func (w *world) wantDropped(id protocol.Hash, failure protocol.Code, provisional bool) {
+	w.t.Helper()
+	got, err := w.steward.machine.Confirmation(id)
+	if want := (ordering.Confirmation{Dropped: failure, Provisional: provisional}); err != nil || got != want {
+		w.t.Fatalf("the status is %+v (%v), not %+v", got, err, want)
+	}
+}
