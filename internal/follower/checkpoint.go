@@ -1,0 +1,69 @@
+package follower
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/kestrel-transit/kestrel/internal/account"
+	"github.com/kestrel-transit/kestrel/internal/codec"
+	"github.com/kestrel-transit/kestrel/internal/history"
+	"github.com/kestrel-transit/kestrel/internal/settlement"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// Checkpoint is what a Core needs to start again from its final block. It holds
+// no unfinal state: a restart is a reorg of everything above that block.
+type Checkpoint struct {
+	History *history.Snapshot
+
+	final    settlement.Checkpoint
+	anchor   protocol.Header
+	tip      protocol.Header // as in Progress
+	position protocol.Position
+}
+
+// Checkpoint takes a checkpoint, which later blocks do not change.
+func (c *Core) Checkpoint() *Checkpoint {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	progress := c.Progress()
+	return &Checkpoint{c.history.Snapshot(), c.final.Clone(), c.anchor, progress.Tip, progress.Position}
+}
+
+// Write writes the checkpoint, followed by its checksum.
+func (c *Checkpoint) Write(out io.Writer) error {
+	sum := sha256.New()
+	err := codec.Write(io.MultiWriter(out, sum), func(w *codec.Writer) {
+		c.History.Write(w)
+		c.final.Write(w)
+		w.Header(&c.anchor)
+		w.Header(&c.tip)
+		w.Uint(uint64(c.position))
+	})
+	if err == nil {
+		_, err = out.Write(sum.Sum(nil))
+	}
+	return err
+}
+
+// DecodeCheckpoint reverses Write, or fails with history.ErrDamaged.
+func DecodeCheckpoint(encoded []byte, genesis *account.Genesis) (*Checkpoint, error) {
+	body := encoded[:max(0, len(encoded)-sha256.Size)]
+	if sum := sha256.Sum256(body); !bytes.Equal(sum[:], encoded[len(body):]) {
+		return nil, fmt.Errorf("%w: the checkpoint does not match its checksum", history.ErrDamaged)
+	}
+	var c Checkpoint
+	err := codec.Decode(body, func(r *codec.Reader) {
+		c = Checkpoint{history.ReadSnapshot(r), settlement.ReadCheckpoint(r, genesis), r.Header(), r.Header(), protocol.Position(r.Uint())}
+		if c.anchor.Height != c.final.Height || c.anchor.Height >= protocol.Height(c.History.Blocks()) {
+			r.Fail(errors.New("its parts are of different heights"))
+		}
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%w: reading the checkpoint: %v", history.ErrDamaged, err)
+	}
+	return &c, nil
+}

@@ -1,0 +1,236 @@
+package follower
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+
+	"github.com/kestrel-transit/kestrel/internal/account"
+	"github.com/kestrel-transit/kestrel/internal/bridge"
+	"github.com/kestrel-transit/kestrel/internal/history"
+	"github.com/kestrel-transit/kestrel/internal/parallel"
+	"github.com/kestrel-transit/kestrel/internal/rollup"
+	"github.com/kestrel-transit/kestrel/internal/settlement"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// ErrDiverged means that the base chain contradicts what the follower computed
+// or what it was promised. The follower halts, since its answers would be wrong.
+var ErrDiverged = errors.New("the follower and the base chain disagree")
+
+// Core is a follower without its sockets, clock or files: blocks and reorgs go
+// in, and answers come out. One goroutine calls Extend, Rewind, Checkpoint and
+// Close, while any number of others ask questions.
+type Core struct {
+	genesis  *account.Genesis
+	run      parallel.Runner
+	progress atomic.Pointer[Progress]
+
+	// Only the goroutine that feeds the Core uses these.
+	verdicts map[protocol.BatchRef][]bool
+	anchor   protocol.Header   // of the final block
+	recent   []*protocol.Block // the blocks above it
+
+	mu       sync.RWMutex
+	history  *history.History // nil once the Core is closed or has failed
+	final    *settlement.Engine
+	settled  protocol.Commitment // of final
+	posted   *rollup.State       // after tip
+	tip      protocol.Header
+	incoming map[protocol.Key]protocol.Amount // the deposits that wait in posted
+}
+
+// Progress is how far a Core has got. Its tip never gets lower: after a reorg or
+// a restart it stays as it was until the chain has been replayed to that height.
+type Progress struct {
+	Tip       protocol.Header // whose Settled the Core has computed too
+	Position  protocol.Position
+	Replaying bool
+	Closed    bool // the Core answers nothing any more
+	// Outdated is closed when there is a newer Progress.
+	Outdated chan struct{}
+}
+
+// NewCore starts from a checkpoint, with the history that was opened from it; or
+// from the genesis, if that is nil. It takes over both, unless it fails.
+func NewCore(genesis *account.Genesis, from *Checkpoint, past *history.History, run parallel.Runner) (*Core, error) {
+	c := &Core{genesis: genesis, run: run, history: past, verdicts: map[protocol.BatchRef][]bool{}}
+	start := &Progress{Outdated: make(chan struct{})}
+	if from == nil {
+		c.final = settlement.NewEngine(settlement.Genesis(genesis), run)
+		c.settled = c.final.Commit()
+		c.anchor = bridge.New(genesis, c.settled).Head()
+		start.Tip = c.anchor
+		draft, err := past.Begin(&c.anchor)
+		if err == nil {
+			err = draft.Commit()
+		}
+		if err != nil {
+			return nil, err
+		}
+	} else {
+		c.final = settlement.NewEngine(from.final, run)
+		c.settled, c.anchor = c.final.Commit(), from.anchor
+		if start.Tip, start.Position = from.tip, from.position; start.Tip.Settled != c.settled {
+			return nil, fmt.Errorf("%w: the checkpoint's state does not have its header's roots", history.ErrDamaged)
+		}
+	}
+	c.progress.Store(start)
+	return c, c.Rewind(c.anchor.Height)
+}
+
+// Progress answers at once, whatever the Core is busy with.
+func (c *Core) Progress() *Progress { return c.progress.Load() }
+
+// Resume says where a subscription must start: the next height, and the hashes
+// below it, newest first. Only the goroutine that feeds the Core may call it.
+func (c *Core) Resume() (next protocol.Height, known []protocol.Hash) {
+	for _, block := range slices.Backward(c.recent) {
+		known = append(known, block.Hash())
+	}
+	known = append(known, c.anchor.Hash())
+	return c.tip.Height + 1, known[:min(len(known), int(c.genesis.Params.Depths.Reorg)+1)]
+}
+
+// Extend executes the next block, and settles the one that it makes final. After
+// an error the Core can only be closed.
+func (c *Core) Extend(block *protocol.Block) error {
+	if block.Height != c.tip.Height+1 || block.Parent != c.tip.Hash() {
+		return fmt.Errorf("%w: block %d does not follow block %d, %v", ErrDiverged, block.Height, c.tip.Height, c.tip.Hash())
+	}
+	// Signatures are most of the work, and readers need not wait for them.
+	for _, tx := range block.Txs {
+		if tx.Batch != nil {
+			c.judge(c.posted, tx)
+		}
+	}
+	c.recent = append(c.recent, executable(block))
+	return c.change(func() error {
+		if err := c.post(block); err != nil {
+			return err
+		}
+		return c.settle()
+	})
+}
+
+// Rewind drops the blocks above height. After an error the Core can only be closed.
+func (c *Core) Rewind(height protocol.Height) error {
+	if height < c.anchor.Height {
+		return fmt.Errorf("%w: a reorg to height %d reaches below the final block %d (P4)", ErrDiverged, height, c.anchor.Height)
+	}
+	c.recent = slices.Clone(c.recent[:min(protocol.Height(len(c.recent)), height-c.anchor.Height)])
+	c.mu.Lock()
+	posted, tip := c.final.State.Clone(), c.anchor
+	c.mu.Unlock()
+	for _, block := range c.recent {
+		settlement.ExecuteBlock(posted, block, c.judge, nil)
+		tip = block.Header
+	}
+	incoming := map[protocol.Key]protocol.Amount{}
+	for _, entry := range posted.Waiting() {
+		if entry.Request.Kind == protocol.KindDeposit {
+			incoming[entry.Request.To] += entry.Request.Amount
+		}
+	}
+	return c.change(func() error {
+		c.posted, c.tip, c.incoming = posted, tip, incoming
+		return c.history.Rewind(tip.Height)
+	})
+}
+
+// Close waits for the readers, and turns later ones away. The caller then
+// closes the history.
+func (c *Core) Close() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.history = nil
+	last := *c.Progress()
+	last.Closed = true
+	c.progress.Store(&last)
+}
+
+// change shows readers all of an update or, if it fails, nothing ever again.
+func (c *Core) change(update func() error) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err := update(); err != nil {
+		c.history = nil
+		return err
+	}
+	old := c.Progress()
+	next := &Progress{Tip: c.tip, Position: c.posted.Position(), Outdated: make(chan struct{})}
+	if c.tip.Height < old.Tip.Height {
+		next.Tip, next.Position, next.Replaying = old.Tip, old.Position, true
+	}
+	c.progress.Store(next)
+	close(old.Outdated)
+	return nil
+}
+
+// settle brings the final state up to what the tip records, and compares the two.
+func (c *Core) settle() (err error) {
+	recorded := c.tip.Settled
+	if recorded.Height != c.genesis.Params.Eligible(c.tip.Height) {
+		return fmt.Errorf("%w: block %d records the settlement of block %d", ErrDiverged, c.tip.Height, recorded.Height)
+	}
+	if recorded.Height > c.anchor.Height {
+		block := c.recent[0]
+		if c.settled, err = c.final.Settle(block, c.judge, nil); err != nil {
+			return err
+		}
+		c.anchor, c.recent = block.Header, slices.Delete(c.recent, 0, 1)
+		maps.DeleteFunc(c.verdicts, func(batch protocol.BatchRef, _ []bool) bool { return batch.Number <= c.settled.Batch.Number })
+	}
+	if recorded.Height == c.anchor.Height && recorded != c.settled {
+		return fmt.Errorf("%w (P6): block %d records %+v, and the follower computed %+v", ErrDiverged, c.tip.Height, recorded, c.settled)
+	}
+	return nil
+}
+
+// judge is a settlement.Judge that checks each batch once, however often it is
+// run: at the tip, after each reorg, and when it becomes final.
+func (c *Core) judge(state *rollup.State, batch *protocol.Tx) []bool {
+	forged, known := c.verdicts[batch.BatchRef()]
+	if !known {
+		if forged = settlement.CheckSignatures(c.run)(state, batch); !slices.Contains(forged, true) {
+			forged = nil
+		}
+		c.verdicts[batch.BatchRef()] = forged
+	}
+	return forged
+}
+
+// executable copies what execution needs of a block. The original is one buffer,
+// which when full of claims is over 50 MB, and too much to hold for 64 blocks.
+func executable(block *protocol.Block) *protocol.Block {
+	kept := &protocol.Block{Header: block.Header}
+	for _, tx := range block.Txs {
+		if tx.Kind == protocol.KindClaim || tx.Kind == protocol.KindTransfer {
+			continue
+		}
+		bare := *tx
+		if bare.Encoded = nil; tx.Batch != nil {
+			batch := *tx.Batch
+			batch.Ops, bare.Batch = slices.Clone(batch.Ops), &batch
+		}
+		kept.Txs = append(kept.Txs, &bare)
+	}
+	return kept
+}
+
+// Fallback returns the fallback batch that the next block would take, or nil. It
+// names the newest overdue entry, and so processes all the older ones too.
+func (c *Core) Fallback() *protocol.Tx {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	waiting, overdue := c.posted.Waiting(), c.genesis.Params.Overdue(c.tip.Height+1)
+	due := sort.Search(len(waiting), func(i int) bool { return waiting[i].Height > overdue })
+	if due == 0 || c.Progress().Replaying {
+		return nil
+	}
+	return protocol.NewFallback(c.genesis.Chain, waiting[due-1].Height)
+}

@@ -1,0 +1,167 @@
+package follower
+
+import (
+	"slices"
+
+	"github.com/kestrel-transit/kestrel/internal/history"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// slotsPerPage bounds the records and blocks that one page of events looks at,
+// and so both its size, at under 1 MB, and how long it keeps a block waiting.
+const slotsPerPage = 2048
+
+// Filter holds the keys whose events a subscriber wants. If it is empty, that is
+// every event but those of payments made at gates.
+type Filter map[protocol.Key]bool
+
+func (f Filter) wants(r *history.Record) bool {
+	if len(f) == 0 {
+		return r.Queued || r.Kind != protocol.KindPay
+	}
+	return f[r.From] || f[r.To]
+}
+
+// Page is the next events after a cursor.
+type Page struct {
+	*kestrelv1.WatchResponse
+	CaughtUp bool // there are no more until Progress is outdated
+}
+
+// Events returns the page after a cursor, or a cursor for now if that is empty.
+// The Core keeps nothing for a subscriber: a connected one is served exactly as
+// one that comes back a week and ten reorgs later.
+func (c *Core) Events(after string, filter Filter) (Page, error) {
+	return readTip(c, func() (Page, error) {
+		p := &pager{
+			history: c.history, params: &c.genesis.Params, filter: filter, budget: slotsPerPage,
+			page: Page{WatchResponse: &kestrelv1.WatchResponse{}},
+		}
+		err := c.place(p, after)
+		for err == nil && p.budget > 0 && !p.page.CaughtUp {
+			err = p.step(c.tip.Height)
+		}
+		p.at.fork, p.at.height, p.at.block = c.tip.Fork, p.block.Height, p.block.Hash
+		p.page.Height, p.page.Cursor = uint64(p.at.height), p.at.encode(c.genesis.Chain)
+		return p.page, err
+	})
+}
+
+// place puts a pager where a cursor says.
+func (c *Core) place(p *pager, text string) (err error) {
+	if text == "" {
+		p.at.final = c.settled.Height
+		return p.skipTo(c.tip.Height)
+	}
+	if p.at, err = decodeCursor(c.genesis.Chain, text); err != nil {
+		return err
+	}
+	// Only a follower that has got as far as the cursor can call its block an orphan.
+	if p.at.fork > c.tip.Fork || p.at.height > c.tip.Height {
+		return protocol.Unavailable.With("the cursor is ahead of this follower, which is at block %d", c.tip.Height)
+	}
+	var known bool
+	if p.block, known, err = c.history.FindBlock(p.at.block); err != nil {
+		return err
+	}
+	if known {
+		if p.block.Height != p.at.height || p.at.told > p.block.Records {
+			return errBadCursor
+		}
+		return nil
+	}
+	// The fork is unknown, but cannot have begun below these blocks.
+	sound := max(p.at.height.Minus(p.params.Depths.Reorg), p.at.final+protocol.Height(min(p.at.finalTold, 1)))
+	p.page.VoidAbove = new(uint64(sound))
+	p.budget = 0 // a message of its own, so that nobody can handle the events first
+	return p.skipTo(sound)
+}
+
+// pager walks a cursor through the tree of blocks: down from an orphan to the
+// current chain, and then up to the tip.
+type pager struct {
+	history *history.History
+	params  *protocol.Params
+	filter  Filter
+	budget  uint64
+
+	at    cursor
+	block history.Block // the one that at is in
+	page  Page
+}
+
+func (p *pager) step(tip protocol.Height) (err error) {
+	switch {
+	case !p.history.OnBranch(&p.block):
+		return p.retract()
+	case p.at.told < p.block.Records:
+		return p.tell(&p.block, &p.at.told, func(*history.Record) bool { return true })
+	case p.at.final < p.params.Eligible(p.block.Height):
+		return p.finalize()
+	case p.block.Height < tip:
+		p.budget--
+		p.at.told = 0
+		p.block, err = p.history.BlockAt(p.block.Height + 1)
+		return err
+	}
+	p.page.CaughtUp = true
+	return nil
+}
+
+// skipTo counts everything up to and in a block of the current chain as told.
+func (p *pager) skipTo(height protocol.Height) (err error) {
+	p.block, err = p.history.BlockAt(height)
+	p.at.told = p.block.Records
+	return err
+}
+
+// retract takes back what was told of an orphan, newest first, and then steps
+// down to its parent. The log has that too, since it never skips a block.
+func (p *pager) retract() error {
+	if p.at.told == 0 {
+		parent, known, err := p.history.FindBlock(p.block.Parent)
+		if err == nil && !known {
+			err = history.ErrDamaged
+		}
+		p.block, p.at.told = parent, parent.Records
+		p.budget--
+		return err
+	}
+	count := min(p.at.told, p.budget)
+	p.at.told, p.budget = p.at.told-count, p.budget-count
+	records, err := p.history.Records(&p.block, p.at.told, count)
+	for i := range slices.Backward(records) {
+		if p.filter.wants(&records[i]) {
+			p.page.Events = append(p.page.Events, revert(p.params, &records[i], p.block.Height))
+		}
+	}
+	return err
+}
+
+// finalize announces the receipts of the next block that has become final.
+func (p *pager) finalize() error {
+	block, err := p.history.BlockAt(p.at.final + 1)
+	if err != nil {
+		return err
+	}
+	if p.at.finalTold < block.Records {
+		return p.tell(&block, &p.at.finalTold, func(r *history.Record) bool { return r.Step == history.Executed })
+	}
+	p.at.final, p.at.finalTold = block.Height, 0
+	p.budget--
+	return nil
+}
+
+// tell describes the next records of a block, as they stand at the cursor's height.
+func (p *pager) tell(block *history.Block, told *uint64, news func(*history.Record) bool) error {
+	count := min(block.Records-*told, p.budget)
+	records, err := p.history.Records(block, *told, count)
+	*told, p.budget = *told+count, p.budget-count
+	for i := range records {
+		if r := &records[i]; news(r) && p.filter.wants(r) {
+			p.page.Events = append(p.page.Events, describe(p.params, r, block.Height, p.block.Height))
+		}
+	}
+	return err
+}

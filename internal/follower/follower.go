@@ -1,0 +1,233 @@
+// Package follower is the node that anyone can run, with only the genesis file
+// and the address of a base node. It replays what was posted, and answers for
+// balances, receipts, histories and claims. It never contacts the operator.
+//
+// The [Core] keeps the rollup twice: final, 64 blocks below the tip, with Merkle
+// trees whose roots must equal those in every header; and posted, at the tip. A
+// reorg clones the first and executes forward, so nothing needs an undo. What
+// each block did goes to a [history.History], which also keeps the blocks that
+// were orphaned: that is how the event stream can take them back for a
+// subscriber that was away.
+//
+// The rest of the package is I/O: it feeds the Core from a subscription, stores
+// its checkpoints, knows when it is too far behind to be believed, serves the
+// API, and posts fallback batches. Everything on disk can be computed again, so
+// damage costs a rebuild and no more.
+package follower
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/account"
+	"github.com/kestrel-transit/kestrel/internal/datadir"
+	"github.com/kestrel-transit/kestrel/internal/history"
+	"github.com/kestrel-transit/kestrel/internal/node"
+	"github.com/kestrel-transit/kestrel/internal/parallel"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	role = "follower"
+	// pollInterval is how often the base chain is asked for its tip.
+	pollInterval = 250 * time.Millisecond
+	// postPatience bounds one attempt to post a fallback, after which a newer one may be due.
+	postPatience = 5 * time.Second
+)
+
+// Config describes a follower.
+type Config struct {
+	Genesis       *account.Genesis
+	Dir           string
+	Base          []string // API addresses of base nodes
+	PostFallbacks bool
+	Workers       int // cores for signatures, hashing and lookups; 0 for all
+}
+
+type follower struct {
+	Config
+	log       *slog.Logger
+	base      *client.Base
+	freshness *freshness
+	core      atomic.Pointer[Core] // nil until the first has been loaded
+
+	turns     chan struct{} // one element for each query in progress
+	watchers  atomic.Int64
+	reorgs    prometheus.Counter
+	rebuilds  prometheus.Counter
+	fallbacks prometheus.Counter
+}
+
+// Run follows the base chain and serves until ctx ends, or until it must halt.
+func Run(ctx context.Context, env *node.Env, cfg Config) error {
+	lock, err := datadir.Open(cfg.Dir, role, cfg.Genesis.Chain)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	f := &follower{
+		Config: cfg, log: env.Log, base: client.NewBase(cfg.Base, client.WithDial(env.Dial)),
+		freshness: newFreshness(cfg.Genesis.Params.BlockTime), turns: make(chan struct{}, maxQueries),
+	}
+	defer f.base.Close()
+	f.registerMetrics(env.Metrics)
+	server := node.NewServer(env, f.describe)
+	server.Handle(kestrelv1.NewFollowerServiceHandler(f, node.Options(maxRequestSize)))
+
+	tasks, running := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return server.Run(running) })
+	tasks.Go(func() error { return f.follow(running) })
+	tasks.Go(func() error { return f.poll(running) })
+	if cfg.PostFallbacks {
+		tasks.Go(func() error { f.postFallbacks(running); return nil })
+	}
+	return tasks.Wait()
+}
+
+// follow feeds one Core after another: a new one whenever the disk proves damaged.
+func (f *follower) follow(ctx context.Context) error {
+	for rebuild := false; ; rebuild = true {
+		began := time.Now()
+		err := f.followFromDisk(ctx, rebuild)
+		if !errors.Is(err, history.ErrDamaged) {
+			return err
+		}
+		f.log.Error("rebuilding from the base chain", "error", err)
+		f.rebuilds.Inc()
+		if rebuild { // a disk that keeps failing must not make this spin
+			pause(ctx, nil, silenceLimit-time.Since(began))
+		}
+		if ctx.Err() != nil {
+			return nil
+		}
+	}
+}
+
+func (f *follower) followFromDisk(ctx context.Context, rebuild bool) (err error) {
+	run := parallel.Workers(cmp.Or(f.Workers, runtime.GOMAXPROCS(0)))
+	store, err := openStore(f.Dir, f.Genesis, rebuild, run, f.log)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, store.close()) }()
+	f.core.Store(store.core)
+	next, known := store.core.Resume()
+	f.log.Info("following the base chain", "from", next)
+
+	// A base node of another chain would seem to have reorged the genesis away.
+	if err := f.askTip(ctx); err != nil || ctx.Err() != nil {
+		return err
+	}
+	var failure error
+	err = f.base.Subscribe(ctx, client.Subscription{Next: next, Known: known}, func(event client.Event) error {
+		failure = f.handle(store, event)
+		return failure
+	})
+	switch {
+	case failure != nil:
+		return failure
+	case ctx.Err() != nil:
+		return store.saveNow()
+	}
+	return err
+}
+
+func (f *follower) handle(store *store, event client.Event) (err error) {
+	if event.Reorg {
+		f.log.Warn("reorg", "from", store.core.Progress().Tip.Height, "to", event.ReorgTo)
+		f.reorgs.Inc()
+		err = store.core.Rewind(event.ReorgTo)
+	} else if event.Block != nil {
+		err = store.core.Extend(event.Block)
+	}
+	if err != nil {
+		return err
+	}
+	return store.saveIfDue(time.Now())
+}
+
+// poll keeps asking the base chain for its tip.
+func (f *follower) poll(ctx context.Context) error {
+	for ; ctx.Err() == nil; pause(ctx, nil, pollInterval) {
+		if err := f.askTip(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// askTip waits for one answer. It returns nil if ctx ends first.
+func (f *follower) askTip(ctx context.Context) error {
+	asked := time.Now()
+	params, tip, err := f.base.Chain(ctx)
+	switch {
+	case ctx.Err() != nil:
+		return nil
+	case err != nil:
+		return err
+	case params.Chain() != f.Genesis.Chain:
+		return protocol.WrongGenesis.With("the base chain is %v, and the genesis file is of %v", params.Chain(), f.Genesis.Chain)
+	}
+	f.freshness.hear(&tip, asked)
+	return nil
+}
+
+// postFallbacks offers the base chain a fallback at every block that leaves an
+// entry overdue. Any number of followers do the same, and all but one lose.
+func (f *follower) postFallbacks(ctx context.Context) {
+	var last protocol.Hash
+	for ctx.Err() == nil {
+		outdated := f.progress().Outdated
+		if tx := f.fallback(); tx != nil {
+			attempt, cancel := context.WithTimeout(ctx, postPatience)
+			err := f.base.Post(attempt, tx.Encoded)[0].Err
+			cancel()
+			if err != nil {
+				f.log.Debug("a fallback was not taken", "clock", tx.Clock, "error", err)
+			} else if tx.ID != last {
+				f.log.Info("posted a fallback", "clock", tx.Clock)
+				f.fallbacks.Inc()
+				last = tx.ID
+			}
+		}
+		pause(ctx, outdated, pollInterval)
+	}
+}
+
+// fallback returns the fallback to post, or nil. What is overdue in the state of
+// a follower that is behind has most likely been processed long since.
+func (f *follower) fallback() *protocol.Tx {
+	core := f.core.Load()
+	if core == nil || f.freshness.behind(core.Progress(), time.Now()) != "" {
+		return nil
+	}
+	return core.Fallback()
+}
+
+// progress is the Core's, or all zero while there is none.
+func (f *follower) progress() *Progress {
+	if core := f.core.Load(); core != nil {
+		return core.Progress()
+	}
+	return &Progress{}
+}
+
+func (f *follower) describe() *kestrelv1.GetNodeResponse {
+	description := &kestrelv1.GetNodeResponse{Role: role, Chain: f.Genesis.Chain.String(), NotReady: "loading its history"}
+	if core := f.core.Load(); core != nil && !core.Progress().Closed {
+		progress := core.Progress()
+		description.NotReady, description.Height = f.freshness.behind(progress, time.Now()), uint64(progress.Tip.Height)
+		description.FinalHeight, description.StateRoot = uint64(progress.Tip.Settled.Height), progress.Tip.Settled.StateRoot.String()
+	}
+	return description
+}

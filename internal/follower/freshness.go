@@ -1,0 +1,77 @@
+package follower
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	// silenceLimit is how long word of the base chain's tip counts as recent.
+	silenceLimit = 5 * time.Second
+	// A follower may trail by the greater of these without counting as behind.
+	// The second is for chains whose blocks come faster than a scheduler's hiccups.
+	lagBlocks = 4
+	lagTime   = 2 * time.Second
+)
+
+// freshness decides whether a follower's tip can pass as the current one. It goes
+// by asking the base chain, and not by the subscription, whose messages may have
+// sat in a buffer for as long as the process was paused or busy.
+type freshness struct {
+	tolerance protocol.Height
+
+	mu    sync.Mutex
+	asked time.Time // when the latest question that got an answer was put
+	tip   protocol.Header
+	// floor is the tip as it was after a start or a silence. The follower must
+	// reach it in full (P8), or it could answer from below its own earlier answers.
+	floor protocol.Height
+}
+
+func newFreshness(blockTime time.Duration) *freshness {
+	return &freshness{tolerance: max(lagBlocks, protocol.Height(lagTime/blockTime))}
+}
+
+// hear notes the answer to a question that was put at the given time.
+func (f *freshness) hear(tip *protocol.Header, asked time.Time) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if tip.Fork > f.tip.Fork || tip.Fork == f.tip.Fork && tip.Height > f.tip.Height {
+		f.tip = *tip
+	}
+	if asked.Sub(f.asked) > silenceLimit {
+		f.floor = f.tip.Height
+	}
+	if asked.After(f.asked) {
+		f.asked = asked
+	}
+}
+
+// baseHeight returns the height of the newest block heard of.
+func (f *freshness) baseHeight(progress *Progress) protocol.Height {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return max(f.tip.Height, progress.Tip.Height)
+}
+
+// behind says why progress is not current, or nothing if it is.
+func (f *freshness) behind(progress *Progress, now time.Time) string {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	switch tip := &progress.Tip; {
+	case f.asked.IsZero():
+		return "has not reached the base chain yet"
+	case now.Sub(f.asked) > silenceLimit:
+		return fmt.Sprintf("has not heard from the base chain for %v", now.Sub(f.asked).Round(time.Second))
+	case progress.Replaying:
+		return replaying(progress)
+	case tip.Height < f.floor || tip.Height+f.tolerance < f.tip.Height:
+		return fmt.Sprintf("catching up: at block %d of %d", tip.Height, f.tip.Height)
+	case tip.Fork < f.tip.Fork:
+		return fmt.Sprintf("catching up: at block %d, and there has been a reorg since", tip.Height)
+	}
+	return ""
+}

@@ -1,0 +1,234 @@
+package follower
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/history"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// idsPerJob makes a share of a lookup long enough to be worth another core.
+const idsPerJob = 256
+
+var errRebuilding = protocol.Unavailable.With("the follower is loading or rebuilding its history")
+
+// read runs a query against one consistent state, which may be below Progress.
+func read[Answer any](c *Core, query func() (Answer, error)) (answer Answer, err error) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	if c.history == nil {
+		return answer, errRebuilding
+	}
+	if answer, err = query(); errors.Is(err, history.ErrDamaged) {
+		err = errRebuilding // the next block will set that off
+	}
+	return answer, err
+}
+
+// readTip runs a query against the state that Progress describes.
+func readTip[Answer any](c *Core, query func() (Answer, error)) (Answer, error) {
+	return read(c, func() (answer Answer, err error) {
+		if progress := c.Progress(); progress.Replaying {
+			return answer, protocol.Unavailable.With("%s", replaying(progress))
+		}
+		return query()
+	})
+}
+
+func replaying(progress *Progress) string {
+	return fmt.Sprintf("replaying the chain up to block %d, after a reorg or a restart", progress.Tip.Height)
+}
+
+// Account returns an account at both tiers, with a proof of the final one.
+func (c *Core) Account(key *protocol.Key) (*kestrelv1.GetAccountResponse, error) {
+	return readTip(c, func() (*kestrelv1.GetAccountResponse, error) {
+		response := &kestrelv1.GetAccountResponse{Height: uint64(c.tip.Height), ObservedDeposits: uint64(c.incoming[*key])}
+		if i, open := c.posted.Find(key); open {
+			response.Posted = accountState(c.posted.Leaf(i), kestrelv1.Tier_TIER_POSTED)
+		}
+		if leaf, proof, err := c.final.ProveAccount(key); err == nil {
+			response.Final, response.Proof = accountState(leaf, kestrelv1.Tier_TIER_FINAL), api.Proof(proof)
+		}
+		return response, nil
+	})
+}
+
+func accountState(leaf protocol.AccountLeaf, tier kestrelv1.Tier) *kestrelv1.AccountState {
+	return &kestrelv1.AccountState{Balance: uint64(leaf.Balance), NextNonce: uint64(leaf.NextNonce), GapsHash: leaf.GapsHash.String(), Tier: tier}
+}
+
+// Accounts returns up to limit final balances, starting with account from.
+func (c *Core) Accounts(from uint64, limit int) (*kestrelv1.ListAccountsResponse, error) {
+	return readTip(c, func() (*kestrelv1.ListAccountsResponse, error) {
+		response := &kestrelv1.ListAccountsResponse{FinalHeight: uint64(c.settled.Height)}
+		for i := from; i < c.settled.Accounts && len(response.Balances) < limit; i++ {
+			leaf := c.final.State.Leaf(protocol.AccountIndex(i))
+			response.Keys, response.Balances = append(response.Keys, leaf.Key[:]...), append(response.Balances, uint64(leaf.Balance))
+		}
+		return response, nil
+	})
+}
+
+// Status says how requests stand. If the caller gives a reason why the Core is
+// behind, or the Core knows of one, it answers only if all of them are settled.
+func (c *Core) Status(ids []protocol.Hash, behind string) (*kestrelv1.GetStatusResponse, error) {
+	return read(c, func() (*kestrelv1.GetStatusResponse, error) {
+		progress := c.Progress()
+		if progress.Replaying {
+			behind = replaying(progress)
+		}
+		traces, err := c.trace(ids)
+		if err != nil {
+			return nil, err
+		}
+		if behind != "" && (len(ids) == 0 || slices.ContainsFunc(traces, c.mayChange)) {
+			return nil, protocol.Unavailable.With("%s", behind)
+		}
+		response := &kestrelv1.GetStatusResponse{Height: uint64(progress.Tip.Height), PostedPosition: uint64(c.posted.Position())}
+		for i, trace := range traces {
+			response.Receipts = append(response.Receipts, c.status(ids[i], trace, progress.Tip.Height))
+		}
+		return response, nil
+	})
+}
+
+func (c *Core) trace(ids []protocol.Hash) ([]history.Trace, error) {
+	traces, failures := make([]history.Trace, len(ids)), make([]error, len(ids)/idsPerJob+1)
+	c.run.Chunks(len(ids), idsPerJob, func(from, to int) {
+		var found []history.Trace
+		found, failures[from/idsPerJob] = c.history.Trace(ids[from:to])
+		copy(traces[from:], found)
+	})
+	return traces, errors.Join(failures...)
+}
+
+// mayChange reports whether blocks that are not final could alter a status. That
+// includes a failure, since the same bytes may yet be posted again and succeed.
+func (c *Core) mayChange(trace history.Trace) bool {
+	final := func(found *history.Found) bool { return found != nil && found.Height <= c.settled.Height }
+	return !final(trace.Standing) || !trace.Standing.TookEffect() || trace.Standing.Burned() && !final(trace.Claim)
+}
+
+func (c *Core) status(id protocol.Hash, trace history.Trace, tip protocol.Height) *kestrelv1.Receipt {
+	switch {
+	case trace.Standing != nil:
+		receipt := describe(&c.genesis.Params, &trace.Standing.Record, trace.Standing.Height, tip)
+		if trace.Claim != nil {
+			receipt.Stage, receipt.ClaimHeight = kestrelv1.Stage_STAGE_CLAIMED, new(uint64(trace.Claim.Height))
+		}
+		return receipt
+	case trace.Orphaned != nil:
+		// Where it stood on the lost fork says nothing about this one.
+		lost := revert(&c.genesis.Params, trace.Orphaned, 1)
+		return &kestrelv1.Receipt{Id: lost.Id, Stage: lost.Stage, Reverts: lost.Reverts, Kind: lost.Kind, From: lost.From, To: lost.To, Amount: lost.Amount}
+	}
+	return &kestrelv1.Receipt{Id: id.String()}
+}
+
+// History returns up to limit of an account's receipts, newest first. A cursor
+// names the next one by position and ID, so any follower can take it up.
+func (c *Core) History(key *protocol.Key, cursor string, limit int) (*kestrelv1.GetHistoryResponse, error) {
+	return readTip(c, func() (*kestrelv1.GetHistoryResponse, error) {
+		account, open := c.posted.Find(key)
+		if !open {
+			return nil, protocol.UnknownAccount.With("%v is not open at height %d", key, c.tip.Height)
+		}
+		response := &kestrelv1.GetHistoryResponse{}
+		next, err := c.historyFrom(account, cursor)
+		for ; next != nil && len(response.Receipts) < limit; next, err = c.history.Before(&next.Record, account) {
+			response.Receipts = append(response.Receipts, describe(&c.genesis.Params, &next.Record, next.Height, c.tip.Height))
+		}
+		if next != nil {
+			response.Cursor = fmt.Sprintf("%d-%v", next.Position, next.ID)
+		}
+		return response, err
+	})
+}
+
+func (c *Core) historyFrom(account protocol.AccountIndex, cursor string) (*history.Found, error) {
+	if cursor == "" {
+		return c.history.Newest(account)
+	}
+	place, name, _ := strings.Cut(cursor, "-")
+	position, positionErr := strconv.ParseUint(place, 10, 64)
+	id, idErr := protocol.ParseHash(name)
+	if positionErr != nil || idErr != nil {
+		return nil, protocol.Malformed.With("this is not a cursor of a history")
+	}
+	found, err := c.history.At(protocol.Position(position))
+	if err != nil {
+		return nil, err
+	}
+	if found != nil && found.ID == id {
+		if _, listed := found.PartyOf(account); listed {
+			return found, nil
+		}
+	}
+	return nil, protocol.NotFound.With("the cursor is not in this account's history, or a reorg has moved it: start from the newest")
+}
+
+// Claims returns a claim for each burn request.
+func (c *Core) Claims(ids []protocol.Hash) (*kestrelv1.GetClaimsResponse, error) {
+	return readTip(c, func() (*kestrelv1.GetClaimsResponse, error) { return c.claims(ids) })
+}
+
+// ClaimsFor looks at up to limit of the final burns that pay recipient, starting
+// with burn from, and returns claims for those that have not been paid.
+func (c *Core) ClaimsFor(recipient *protocol.Key, from protocol.BurnIndex, limit int) (*kestrelv1.GetClaimsResponse, error) {
+	return readTip(c, func() (*kestrelv1.GetClaimsResponse, error) {
+		candidates, err := c.history.BurnsFor(recipient, from, limit)
+		if err != nil {
+			return nil, err
+		}
+		var ids []protocol.Hash
+		burns := c.final.State.Burns()
+		for _, i := range candidates {
+			if i < c.settled.Burns && burns[i].Recipient == *recipient {
+				ids = append(ids, burns[i].Request)
+			}
+		}
+		response, err := c.claims(ids)
+		if err != nil {
+			return nil, err
+		}
+		response.Claims = slices.DeleteFunc(response.Claims, (*kestrelv1.ClaimProof).GetClaimed)
+		if len(candidates) == limit {
+			response.NextIndex = new(uint64(candidates[limit-1] + 1))
+		}
+		return response, nil
+	})
+}
+
+func (c *Core) claims(ids []protocol.Hash) (*kestrelv1.GetClaimsResponse, error) {
+	traces, err := c.trace(ids)
+	if err != nil {
+		return nil, err
+	}
+	proofs := make([]*kestrelv1.ClaimProof, len(ids))
+	c.run.Chunks(len(ids), idsPerJob, func(from, to int) {
+		for i := from; i < to; i++ {
+			proofs[i] = c.proveBurn(ids[i], traces[i])
+		}
+	})
+	return &kestrelv1.GetClaimsResponse{Height: uint64(c.tip.Height), Chain: c.genesis.Chain.String(), Claims: proofs}, nil
+}
+
+func (c *Core) proveBurn(id protocol.Hash, trace history.Trace) *kestrelv1.ClaimProof {
+	proof := &kestrelv1.ClaimProof{Id: id.String()}
+	if trace.Standing == nil || !trace.Standing.Burned() {
+		proof.Failure = api.Failure(protocol.NotFound.With("no batch has burned anything for this request"))
+		return proof
+	}
+	claim, err := c.final.ProveBurn(trace.Standing.Burn, c.settled.Burns)
+	if proof.Failure = api.Failure(err); err == nil {
+		proof.Transaction, proof.Claimed = claim.Encode(c.genesis.Chain), trace.Claim != nil
+		proof.BurnIndex, proof.Amount = uint64(claim.Index()), uint64(claim.Burn.Amount)
+	}
+	return proof
+}

@@ -1,0 +1,113 @@
+package follower
+
+import (
+	"github.com/kestrel-transit/kestrel/internal/history"
+	"github.com/kestrel-transit/kestrel/internal/rollup"
+	"github.com/kestrel-transit/kestrel/internal/settlement"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// post executes a block at the tip, and records all that it did.
+func (c *Core) post(block *protocol.Block) error {
+	draft, err := c.history.Begin(&block.Header)
+	if err != nil {
+		return err
+	}
+	var record history.Record
+	settlement.ExecuteBlock(c.posted, block, c.judge, func(batch *protocol.Tx, receipt rollup.Receipt) {
+		record = c.executed(batch.Kind, &receipt)
+		draft.Add(&record)
+		if r := &receipt.Request; r.Kind == protocol.KindDeposit {
+			if c.incoming[r.To] -= r.Amount; c.incoming[r.To] == 0 {
+				delete(c.incoming, r.To)
+			}
+		}
+	})
+	next := c.tip.Queue.Length
+	for _, tx := range block.Txs {
+		if r := tx.Request; tx.Kind.Queued() {
+			record = history.Record{
+				Step: history.Observed, ID: tx.ID, Kind: r.Kind, From: r.From, To: r.To, Amount: r.Amount,
+				Queued: true, QueueIndex: next, QueuedAt: block.Height,
+			}
+			draft.Add(&record)
+			if next++; r.Kind == protocol.KindDeposit {
+				c.incoming[r.To] += r.Amount
+			}
+		} else if claim := tx.Claim; claim != nil {
+			record = history.Record{
+				Step: history.Claimed, ID: claim.Burn.Request, Kind: protocol.KindBurn,
+				To: claim.Burn.Recipient, Amount: claim.Burn.Amount, Burn: claim.Index,
+			}
+			draft.Add(&record)
+		}
+	}
+	c.tip = block.Header
+	return draft.Commit()
+}
+
+// executed makes the record of a receipt. It goes in the history of whoever
+// signed it on the rollup, and of whoever got money there.
+func (c *Core) executed(poster protocol.Kind, receipt *rollup.Receipt) history.Record {
+	r := &receipt.Request
+	record := history.Record{
+		Step: history.Executed, ID: r.ID(c.genesis.Chain), Kind: r.Kind, From: r.From, To: r.To, Amount: receipt.Moved,
+		Failure: receipt.Failure, Poster: poster, Position: receipt.Position, Burn: receipt.Burn,
+		Queued: receipt.Queued, QueueIndex: receipt.QueueIndex, QueuedAt: receipt.QueuedAt,
+	}
+	if receipt.Failure != "" {
+		record.Amount = r.Amount
+	}
+	sender, payee := &record.Parties[0], &record.Parties[1]
+	// A batch's request to an unopened payee fails before its signature counts.
+	signed := receipt.Queued || receipt.Failure != protocol.BadSignature && receipt.Failure != protocol.UnknownPayee
+	if r.Kind.OnRollup() && signed {
+		sender.Account, sender.Listed = c.posted.Find(&r.From)
+	}
+	if r.Kind != protocol.KindBurn && receipt.Failure == "" && !(sender.Listed && r.From == r.To) {
+		payee.Account, payee.Listed = c.posted.Find(&r.To)
+	}
+	return record
+}
+
+var posters = map[protocol.Kind]string{
+	protocol.KindBatch: "sequencer", protocol.KindFallback: "fallback", protocol.KindLastCall: "last-call",
+}
+
+// describe says what a record of the block at height means once the chain has
+// reached tip.
+func describe(params *protocol.Params, r *history.Record, height, tip protocol.Height) *kestrelv1.Receipt {
+	receipt := &kestrelv1.Receipt{
+		Id: r.ID.String(), Kind: r.Kind.String(), To: r.To.String(), Amount: uint64(r.Amount), Failure: string(r.Failure),
+		Depth: uint64(min(tip-height, params.Depths.Finality)),
+	}
+	switch r.Step {
+	case history.Observed:
+		receipt.Stage, receipt.From = kestrelv1.Stage_STAGE_OBSERVED, r.From.String()
+	case history.Executed:
+		receipt.Stage, receipt.From = kestrelv1.Stage_STAGE_POSTED, r.From.String()
+		receipt.Position, receipt.BatchHeight, receipt.Poster = new(uint64(r.Position)), new(uint64(height)), posters[r.Poster]
+		if height <= params.Eligible(tip) {
+			receipt.Stage = kestrelv1.Stage_STAGE_FINAL
+		}
+	case history.Claimed:
+		receipt.Stage, receipt.ClaimHeight = kestrelv1.Stage_STAGE_CLAIMED, new(uint64(height))
+		receipt.Depth = uint64(params.Depths.Finality) // of the burn's batch
+	}
+	if r.Queued {
+		receipt.QueueHeight, receipt.QueueIndex = new(uint64(r.QueuedAt)), new(uint64(r.QueueIndex))
+		receipt.Deadline = new(uint64(r.QueuedAt + params.Deadline))
+	}
+	if r.Burned() || r.Step == history.Claimed {
+		receipt.BurnIndex = new(uint64(r.Burn))
+	}
+	return receipt
+}
+
+// revert takes back a record of the orphaned block at height.
+func revert(params *protocol.Params, r *history.Record, height protocol.Height) *kestrelv1.Receipt {
+	receipt := describe(params, r, height, height)
+	receipt.Stage, receipt.Reverts, receipt.Depth = kestrelv1.Stage_STAGE_REVERTED, receipt.Stage, 0
+	return receipt
+}

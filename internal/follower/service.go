@@ -1,0 +1,185 @@
+package follower
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/kestrel-transit/kestrel/internal/api"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	maxRequestSize = 512 << 10
+	maxNames       = 4096 // IDs or keys in one request
+	maxAccounts    = 64 << 10
+	maxReceipts    = 1000
+	usualReceipts  = 100
+
+	// maxQueries bounds the calls being worked on, and so the memory of their
+	// answers and how long a block waits for them. Others wait their turn.
+	maxQueries = 16
+	// maxWatchers bounds the streams, each of which reads every record.
+	maxWatchers = 1024
+	// A stream sits out a reorg or a hiccup for this long before it gives up, and
+	// sends its subscriber to another follower.
+	watchPatience = 5 * time.Second
+	watchRetry    = 50 * time.Millisecond
+)
+
+// GetProgress implements kestrelv1.FollowerServiceHandler.
+func (f *follower) GetProgress(context.Context, *kestrelv1.GetProgressRequest) (*kestrelv1.GetProgressResponse, error) {
+	progress := f.progress()
+	return &kestrelv1.GetProgressResponse{
+		Tip: api.Header(&progress.Tip), BaseHeight: uint64(f.freshness.baseHeight(progress)), PostedPosition: uint64(progress.Position),
+		FinalHeight: uint64(progress.Tip.Settled.Height), StateRoot: progress.Tip.Settled.StateRoot.String(),
+	}, nil
+}
+
+// GetAccount implements kestrelv1.FollowerServiceHandler.
+func (f *follower) GetAccount(ctx context.Context, request *kestrelv1.GetAccountRequest) (*kestrelv1.GetAccountResponse, error) {
+	key, err := protocol.ParseKey(request.Key)
+	if err != nil {
+		return nil, err
+	}
+	return askCurrent(ctx, f, func(core *Core) (*kestrelv1.GetAccountResponse, error) { return core.Account(&key) })
+}
+
+// ListAccounts implements kestrelv1.FollowerServiceHandler.
+func (f *follower) ListAccounts(ctx context.Context, request *kestrelv1.ListAccountsRequest) (*kestrelv1.ListAccountsResponse, error) {
+	limit := int(min(cmp.Or(request.Limit, maxAccounts), maxAccounts))
+	return askCurrent(ctx, f, func(core *Core) (*kestrelv1.ListAccountsResponse, error) {
+		return core.Accounts(request.FromIndex, limit)
+	})
+}
+
+// GetStatus implements kestrelv1.FollowerServiceHandler.
+func (f *follower) GetStatus(ctx context.Context, request *kestrelv1.GetStatusRequest) (*kestrelv1.GetStatusResponse, error) {
+	ids, err := parseNames(request.Ids, protocol.ParseHash)
+	if err != nil {
+		return nil, err
+	}
+	return ask(ctx, f, func(core *Core, behind string) (*kestrelv1.GetStatusResponse, error) { return core.Status(ids, behind) })
+}
+
+// GetHistory implements kestrelv1.FollowerServiceHandler.
+func (f *follower) GetHistory(ctx context.Context, request *kestrelv1.GetHistoryRequest) (*kestrelv1.GetHistoryResponse, error) {
+	key, err := protocol.ParseKey(request.Key)
+	if err != nil {
+		return nil, err
+	}
+	limit := int(min(cmp.Or(request.Limit, usualReceipts), maxReceipts))
+	return askCurrent(ctx, f, func(core *Core) (*kestrelv1.GetHistoryResponse, error) {
+		return core.History(&key, request.Cursor, limit)
+	})
+}
+
+// GetClaims implements kestrelv1.FollowerServiceHandler.
+func (f *follower) GetClaims(ctx context.Context, request *kestrelv1.GetClaimsRequest) (*kestrelv1.GetClaimsResponse, error) {
+	ids, err := parseNames(request.Ids, protocol.ParseHash)
+	if err != nil {
+		return nil, err
+	}
+	if request.Recipient == "" {
+		return askCurrent(ctx, f, func(core *Core) (*kestrelv1.GetClaimsResponse, error) { return core.Claims(ids) })
+	}
+	if len(ids) > 0 {
+		return nil, protocol.Malformed.With("give either IDs or a recipient")
+	}
+	recipient, err := protocol.ParseKey(request.Recipient)
+	if err != nil {
+		return nil, err
+	}
+	return askCurrent(ctx, f, func(core *Core) (*kestrelv1.GetClaimsResponse, error) {
+		return core.ClaimsFor(&recipient, protocol.BurnIndex(request.FromIndex), maxNames)
+	})
+}
+
+// Watch implements kestrelv1.FollowerServiceHandler. While it waits for a slow
+// subscriber it holds one page and no lock.
+func (f *follower) Watch(ctx context.Context, request *kestrelv1.WatchRequest, stream *connect.ServerStream[kestrelv1.WatchResponse]) error {
+	keys, err := parseNames(request.Keys, protocol.ParseKey)
+	if err != nil {
+		return err
+	}
+	filter := Filter{}
+	for _, key := range keys {
+		filter[key] = true
+	}
+	defer f.watchers.Add(-1)
+	if f.watchers.Add(1) > maxWatchers {
+		return protocol.Busy.With("this follower has %d subscribers", maxWatchers)
+	}
+	for cursor, sent := request.Cursor, ""; ctx.Err() == nil; {
+		outdated := f.progress().Outdated
+		page, err := f.nextPage(ctx, cursor, filter)
+		if err != nil {
+			return err
+		}
+		cursor = page.Cursor
+		if sent == "" || len(page.Events) > 0 || page.VoidAbove != nil || page.CaughtUp && cursor != sent {
+			if err := stream.Send(page.WatchResponse); err != nil {
+				return err
+			}
+			sent = cursor
+		}
+		if page.CaughtUp {
+			pause(ctx, outdated, silenceLimit) // and then check that the silence is the chain's
+		}
+	}
+	return protocol.Unavailable.With("the stream was ended")
+}
+
+func (f *follower) nextPage(ctx context.Context, cursor string, filter Filter) (Page, error) {
+	for deadline := time.Now().Add(watchPatience); ; pause(ctx, nil, watchRetry) {
+		page, err := askCurrent(ctx, f, func(core *Core) (Page, error) { return core.Events(cursor, filter) })
+		if !errors.Is(err, protocol.Unavailable) || ctx.Err() != nil || time.Now().After(deadline) {
+			return page, err
+		}
+	}
+}
+
+// pause waits until wake is closed, the time has passed, or ctx ends.
+func pause(ctx context.Context, wake <-chan struct{}, atMost time.Duration) {
+	select {
+	case <-wake:
+	case <-time.After(atMost):
+	case <-ctx.Done():
+	}
+}
+
+// ask gives a query its turn, and tells it why the follower is behind, if it is.
+func ask[Answer any](ctx context.Context, f *follower, query func(core *Core, behind string) (Answer, error)) (answer Answer, err error) {
+	select {
+	case f.turns <- struct{}{}:
+		defer func() { <-f.turns }()
+	case <-ctx.Done():
+		return answer, protocol.Unavailable.With("the call ended before its turn came")
+	}
+	core := f.core.Load()
+	if core == nil {
+		return answer, errRebuilding
+	}
+	return query(core, f.freshness.behind(core.Progress(), time.Now()))
+}
+
+// askCurrent is ask for a query whose answer would mislead if it were old.
+func askCurrent[Answer any](ctx context.Context, f *follower, query func(*Core) (Answer, error)) (Answer, error) {
+	return ask(ctx, f, func(core *Core, behind string) (answer Answer, err error) {
+		if behind != "" {
+			return answer, protocol.Unavailable.With("%s", behind)
+		}
+		return query(core)
+	})
+}
+
+func parseNames[Name any](texts []string, parse func(string) (Name, error)) ([]Name, error) {
+	if len(texts) > maxNames {
+		return nil, protocol.TooLarge.With("a request lists at most %d IDs or keys, not %d", maxNames, len(texts))
+	}
+	return api.ParseEach(texts, parse)
+}

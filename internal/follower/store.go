@@ -1,0 +1,108 @@
+package follower
+
+import (
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-transit/kestrel/internal/account"
+	"github.com/kestrel-transit/kestrel/internal/datadir"
+	"github.com/kestrel-transit/kestrel/internal/history"
+	"github.com/kestrel-transit/kestrel/internal/parallel"
+)
+
+const (
+	checkpointFile = "checkpoint"
+	// checkpointInterval bounds the work that a crash loses.
+	checkpointInterval = 30 * time.Second
+)
+
+// store keeps a Core in a directory.
+type store struct {
+	core    *Core
+	history *history.History
+	path    string // of the checkpoint
+	log     *slog.Logger
+
+	saved  time.Time
+	saving chan error // the outcome of the save in progress; nil if there is none
+}
+
+// openStore loads a directory, or fails with history.ErrDamaged. To rebuild is to
+// start from the genesis, and keep only the sound part of the history's log.
+func openStore(dir string, genesis *account.Genesis, rebuild bool, run parallel.Runner, log *slog.Logger) (*store, error) {
+	s := &store{path: filepath.Join(dir, checkpointFile), log: log, saved: time.Now()}
+	if rebuild {
+		if err := errors.Join(os.RemoveAll(s.path), datadir.Sync(dir)); err != nil {
+			return nil, err
+		}
+	}
+	var from *Checkpoint
+	var snapshot *history.Snapshot
+	if encoded, err := os.ReadFile(s.path); err == nil {
+		if from, err = DecodeCheckpoint(encoded, genesis); err != nil {
+			return nil, err
+		}
+		snapshot = from.History
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return nil, errors.Join(history.ErrDamaged, err)
+	}
+	var err error
+	if s.history, err = history.Open(vfs.Default, dir, snapshot, log); err != nil {
+		return nil, err
+	}
+	if s.core, err = NewCore(genesis, from, s.history, run); err != nil {
+		return nil, errors.Join(err, s.history.Close())
+	}
+	return s, nil
+}
+
+// saveIfDue starts a save in the background, and reports the failure of an earlier one.
+func (s *store) saveIfDue(now time.Time) error {
+	select {
+	case err := <-s.saving:
+		s.saving, s.saved = nil, now
+		return err
+	default:
+	}
+	if s.saving == nil && now.Sub(s.saved) >= checkpointInterval {
+		checkpoint, done := s.core.Checkpoint(), make(chan error, 1)
+		s.saving = done
+		go func() { done <- s.save(checkpoint) }()
+	}
+	return nil
+}
+
+// saveNow saves, and waits for that.
+func (s *store) saveNow() error {
+	if err := s.wait(); err != nil {
+		return err
+	}
+	return s.save(s.core.Checkpoint())
+}
+
+// save syncs the history first, so that no checkpoint is ever ahead of it.
+func (s *store) save(checkpoint *Checkpoint) error {
+	if err := s.history.Sync(); err != nil {
+		return err
+	}
+	s.log.Debug("saving a checkpoint", "height", checkpoint.anchor.Height)
+	return datadir.WriteFile(s.path, checkpoint.Write)
+}
+
+func (s *store) wait() (err error) {
+	if s.saving != nil {
+		err, s.saving = <-s.saving, nil
+	}
+	return err
+}
+
+func (s *store) close() error {
+	s.core.Close()
+	return errors.Join(s.wait(), s.history.Close())
+}

@@ -1,0 +1,224 @@
+// Package history is a follower's memory of what every block did, on every fork
+// that it has seen.
+//
+// It has three parts. The log is one file of equal slots: a block's records,
+// then its seal. Nothing is ever taken out of it, so a block that a reorg
+// orphaned can still be read, and taken back record by record. The branch says
+// which of the log's blocks are the current chain, and where each account's
+// newest record is; records link back to the account's earlier ones. The index,
+// in Pebble, leads from a request's ID to its records with one key for each. It
+// only gives hints, which are checked against the log and the branch, so a reorg
+// or a crash never has to delete from it.
+//
+// Nothing is synced until a snapshot is taken. Whatever a crash loses after that
+// is computed again from the base chain.
+package history
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// ErrDamaged means that the disk does not hold what was written. Once any call
+// has found that, Begin fails too. To recover, Open again without a snapshot.
+var ErrDamaged = errors.New("the history is damaged")
+
+// slotsPerAccess is how many slots are read or written together.
+const slotsPerAccess = 4096
+
+// History is the log, its index and the current branch. Any number of goroutines
+// may read it while nobody is in Rewind or between Begin and Commit.
+type History struct {
+	log    vfs.File
+	index  *pebble.DB
+	damage atomic.Pointer[error]
+	buffer []byte // for the open Draft
+
+	tail   tail
+	branch []span    // by height
+	heads  []address // by account: its newest record on the branch
+}
+
+// tail is where the log ends.
+type tail struct {
+	next address
+	sum  uint32
+}
+
+// span places one block of the branch. Its Executed records come first.
+type span struct {
+	first    address
+	records  uint64
+	position protocol.Position // the next after this block
+}
+
+func (s span) seal() address { return s.first + address(s.records) }
+
+// Draft is a block being added to the branch.
+type Draft struct {
+	history  *History
+	block    Block
+	position protocol.Position
+	known    *Block        // if the log has the block already
+	hints    *pebble.Batch // if it does not
+	err      error
+}
+
+// Begin starts the block that follows the branch, which starts with block 0. A
+// block that the log already has, from before a restart, is not written twice:
+// its records must be added all the same, to link them up.
+func (h *History) Begin(header *protocol.Header) (*Draft, error) {
+	if damage := h.damage.Load(); damage != nil {
+		return nil, *damage
+	}
+	if int(header.Height) != len(h.branch) {
+		return nil, fmt.Errorf("the history needs block %d and was given block %d", len(h.branch), header.Height)
+	}
+	d := &Draft{history: h, block: Block{Height: header.Height, Hash: header.Hash(), Parent: header.Parent}}
+	if header.Height > 0 {
+		d.position = h.branch[header.Height-1].position
+	}
+	known, found, err := h.FindBlock(d.block.Hash)
+	if err != nil {
+		return nil, err
+	}
+	if found {
+		d.known, d.block.first = &known, known.first
+	} else {
+		d.hints, d.block.first = h.index.NewBatch(), h.tail.next
+	}
+	return d, nil
+}
+
+// Add appends a record. Those that are Executed come first, in order of position.
+func (d *Draft) Add(r *Record) {
+	h, at := d.history, d.block.first+address(d.block.Records)
+	d.block.Records++
+	if r.Step == Executed {
+		d.position++
+	}
+	for i := range r.Parties {
+		if party := &r.Parties[i]; party.Listed {
+			if missing := int(party.Account) + 1 - len(h.heads); missing > 0 {
+				h.heads = append(h.heads, make([]address, missing)...)
+			}
+			party.previous, h.heads[party.Account] = h.heads[party.Account], at
+		}
+	}
+	if d.known == nil {
+		hintRecord(d.hints, r, at)
+		if h.buffer = r.appendSlot(h.buffer); len(h.buffer) >= slotsPerAccess*slotSize {
+			d.write()
+		}
+	}
+}
+
+// Commit ends the block. After an error the History can only be closed.
+func (d *Draft) Commit() error {
+	h := d.history
+	added := span{d.block.first, d.block.Records, d.position}
+	if d.known == nil {
+		d.block.sum = crc32.Update(h.tail.sum, castagnoli, h.buffer)
+		h.buffer = d.block.appendSlot(h.buffer)
+		d.write()
+		hintBlock(d.hints, &d.block)
+		if d.err == nil {
+			d.err = d.hints.Commit(pebble.NoSync)
+		}
+		d.err = errors.Join(d.err, d.hints.Close())
+	} else if d.known.Records != added.records {
+		d.err = h.damaged(fmt.Errorf("block %d had %d records, and now has %d", d.block.Height, d.known.Records, added.records))
+	}
+	if d.err == nil {
+		h.branch = append(h.branch, added)
+	}
+	return d.err
+}
+
+func (d *Draft) write() {
+	h := d.history
+	at := h.tail.next
+	h.tail = tail{at + address(len(h.buffer)/slotSize), crc32.Update(h.tail.sum, castagnoli, h.buffer)}
+	if d.err == nil {
+		_, d.err = h.log.WriteAt(h.buffer, at.offset())
+	}
+	h.buffer = h.buffer[:0]
+}
+
+// Rewind takes the blocks above height off the branch. They stay in the log.
+func (h *History) Rewind(height protocol.Height) error {
+	for len(h.branch) > int(height)+1 {
+		last := h.branch[len(h.branch)-1]
+		for left := last.records; left > 0; {
+			count := min(left, slotsPerAccess)
+			left -= count
+			records, err := h.read(last.first+address(left), count)
+			if err != nil {
+				return err
+			}
+			for i := range slices.Backward(records) {
+				for _, party := range records[i].Parties {
+					if party.Listed && int(party.Account) < len(h.heads) {
+						h.heads[party.Account] = party.previous
+					}
+				}
+			}
+		}
+		h.branch = h.branch[:len(h.branch)-1]
+	}
+	return nil
+}
+
+// Close closes the files, and syncs nothing.
+func (h *History) Close() error { return errors.Join(h.index.Close(), h.log.Close()) }
+
+// damaged remembers that the disk cannot be trusted, and returns the error to report.
+func (h *History) damaged(cause error) error {
+	err := fmt.Errorf("%w: %v", ErrDamaged, cause)
+	h.damage.CompareAndSwap(nil, &err)
+	return err
+}
+
+func (at address) offset() int64 { return int64(at-1) * int64(slotSize) }
+
+func (h *History) readSlots(from address, count uint64) ([]byte, error) {
+	slots := make([]byte, count*uint64(slotSize))
+	if n, err := h.log.ReadAt(slots, from.offset()); n < len(slots) {
+		return nil, h.damaged(fmt.Errorf("reading slot %d: %w", from, err))
+	}
+	return slots, nil
+}
+
+func (h *History) read(from address, count uint64) ([]Record, error) {
+	slots, err := h.readSlots(from, count)
+	if err != nil {
+		return nil, err
+	}
+	records := make([]Record, count)
+	for i := range records {
+		if records[i], err = decodeRecord(slots[i*slotSize:][:slotSize]); err != nil {
+			return nil, h.damaged(fmt.Errorf("slot %d: %w", from+address(i), err))
+		}
+	}
+	return records, nil
+}
+
+func (h *History) readSeal(at address) (Block, error) {
+	slot, err := h.readSlots(at, 1)
+	if err != nil {
+		return Block{}, err
+	}
+	block, err := decodeSeal(slot)
+	if err != nil {
+		return Block{}, h.damaged(fmt.Errorf("slot %d: %w", at, err))
+	}
+	return block, nil
+}

@@ -1,0 +1,188 @@
+package history
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"slices"
+
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// Step is what a block did with a request.
+type Step uint8
+
+const (
+	Executed Step = iota + 1 // a batch processed it, with or without effect
+	Observed                 // it joined the queue
+	Claimed                  // the bridge paid out its burn
+	sealed                   // no step: the slot is a block's seal
+)
+
+// Record is one thing that one block did with one request.
+type Record struct {
+	Step     Step
+	ID       protocol.Hash
+	Kind     protocol.Kind
+	From, To protocol.Key
+	Amount   protocol.Amount
+
+	Failure  protocol.Code      // if Executed
+	Poster   protocol.Kind      // if Executed: the kind of batch
+	Position protocol.Position  // if Executed
+	Burn     protocol.BurnIndex // if Burned or Claimed
+
+	Queued     bool // it came through the queue, and the next two are set
+	QueueIndex protocol.QueueIndex
+	QueuedAt   protocol.Height
+
+	Parties [2]Party // two different accounts, or fewer
+}
+
+// Party lists a record in an account's history.
+type Party struct {
+	Listed   bool
+	Account  protocol.AccountIndex
+	previous address // of the record before this one in that history
+}
+
+// TookEffect reports whether the request moved money here, as it can only once.
+func (r *Record) TookEffect() bool { return r.Step == Executed && r.Failure == "" }
+
+// Burned reports whether the request added to the burn log here.
+func (r *Record) Burned() bool { return r.TookEffect() && r.Kind == protocol.KindBurn }
+
+// Block is a block that the log holds, on any fork. It is stored as a seal
+// after its records, which do not count without it.
+type Block struct {
+	Height       protocol.Height
+	Hash, Parent protocol.Hash
+	Records      uint64
+
+	first address
+	// sum covers the whole log up to here. The log is written over rather than
+	// cut after a crash, and this keeps leftovers from passing as its continuation.
+	sum uint32
+}
+
+// address numbers the log's slots from 1, so that 0 can mean none.
+type address uint64
+
+const (
+	// Counters take 6 bytes, which at 400,000 records a second last 22 years.
+	counterSize = 6
+	bodySize    = 5 + len(protocol.Hash{}) + 2*protocol.KeySize + 8 + 4*counterSize + 2*(4+counterSize)
+	slotSize    = bodySize + crc32.Size
+)
+
+const (
+	flagQueued = 1 << iota
+	flagFirstParty
+	flagSecondParty
+)
+
+// failures numbers the codes that execution can end in. The numbers are on disk,
+// so the list may only grow. Any other code is stored as OutcomeUnknown.
+var failures = []protocol.Code{
+	"", protocol.OutcomeUnknown, protocol.BadSignature, protocol.BadKey, protocol.ZeroAmount, protocol.Overflow,
+	protocol.Expired, protocol.NonceUsed, protocol.InsufficientFunds, protocol.UnknownAccount, protocol.UnknownPayee,
+}
+
+var (
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+	errBadSlot = errors.New("a slot does not hold what was written")
+)
+
+func (r *Record) appendSlot(b []byte) []byte {
+	start, flags := len(b), byte(0)
+	for bit, set := range [...]bool{r.Queued, r.Parties[0].Listed, r.Parties[1].Listed} {
+		if set {
+			flags |= 1 << bit
+		}
+	}
+	failure := slices.Index(failures, r.Failure)
+	if failure < 0 {
+		failure = slices.Index(failures, protocol.OutcomeUnknown)
+	}
+	b = append(b, byte(r.Step), byte(r.Kind), byte(r.Poster), byte(failure), flags)
+	b = append(append(append(b, r.ID[:]...), r.From[:]...), r.To[:]...)
+	b = binary.BigEndian.AppendUint64(b, uint64(r.Amount))
+	b = appendCounter(appendCounter(appendCounter(appendCounter(b, r.Position), r.Burn), r.QueueIndex), r.QueuedAt)
+	for _, party := range r.Parties {
+		b = appendCounter(binary.BigEndian.AppendUint32(b, uint32(party.Account)), party.previous)
+	}
+	return closeSlot(b, start)
+}
+
+func decodeRecord(slot []byte) (Record, error) {
+	f, ok := openSlot(slot)
+	if !ok {
+		return Record{}, errBadSlot
+	}
+	head := f.take(5)
+	r := Record{Step: Step(head[0]), Kind: protocol.Kind(head[1]), Poster: protocol.Kind(head[2])}
+	failure, flags := int(head[3]), head[4]
+	if r.Step < Executed || r.Step > Claimed || failure >= len(failures) {
+		return Record{}, errBadSlot
+	}
+	r.Failure, r.Queued = failures[failure], flags&flagQueued != 0
+	r.ID, r.From, r.To = f.hash(), protocol.Key(f.take(protocol.KeySize)), protocol.Key(f.take(protocol.KeySize))
+	r.Amount = protocol.Amount(binary.BigEndian.Uint64(f.take(8)))
+	r.Position, r.Burn = protocol.Position(f.counter()), protocol.BurnIndex(f.counter())
+	r.QueueIndex, r.QueuedAt = protocol.QueueIndex(f.counter()), protocol.Height(f.counter())
+	r.Parties[0] = Party{flags&flagFirstParty != 0, protocol.AccountIndex(f.uint32()), address(f.counter())}
+	r.Parties[1] = Party{flags&flagSecondParty != 0, protocol.AccountIndex(f.uint32()), address(f.counter())}
+	return r, nil
+}
+
+func (block *Block) appendSlot(b []byte) []byte {
+	start := len(b)
+	b = append(append(append(b, byte(sealed)), block.Hash[:]...), block.Parent[:]...)
+	b = appendCounter(appendCounter(appendCounter(b, block.Height), block.Records), block.first)
+	return closeSlot(binary.BigEndian.AppendUint32(b, block.sum), start)
+}
+
+func decodeSeal(slot []byte) (Block, error) {
+	f, ok := openSlot(slot)
+	if !ok || Step(f.take(1)[0]) != sealed {
+		return Block{}, errBadSlot
+	}
+	return Block{
+		Hash: f.hash(), Parent: f.hash(), Height: protocol.Height(f.counter()),
+		Records: f.counter(), first: address(f.counter()), sum: f.uint32(),
+	}, nil
+}
+
+func isSeal(slot []byte) bool { return Step(slot[0]) == sealed }
+
+// closeSlot pads the slot that begins at start, and appends its checksum.
+func closeSlot(b []byte, start int) []byte {
+	b = append(b, make([]byte, start+bodySize-len(b))...)
+	return binary.BigEndian.AppendUint32(b, crc32.Checksum(b[start:], castagnoli))
+}
+
+func openSlot(slot []byte) (fields, bool) {
+	if len(slot) != slotSize {
+		return nil, false
+	}
+	return slot[:bodySize], crc32.Checksum(slot[:bodySize], castagnoli) == binary.BigEndian.Uint32(slot[bodySize:])
+}
+
+func appendCounter[N ~uint64](b []byte, n N) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(b, uint16(n>>32)), uint32(n))
+}
+
+// fields reads from bytes whose length has been checked.
+type fields []byte
+
+func (f *fields) take(n int) []byte {
+	field := (*f)[:n]
+	*f = (*f)[n:]
+	return field
+}
+
+func (f *fields) hash() protocol.Hash { return protocol.Hash(f.take(len(protocol.Hash{}))) }
+func (f *fields) uint32() uint32      { return binary.BigEndian.Uint32(f.take(4)) }
+func (f *fields) counter() uint64 {
+	return uint64(binary.BigEndian.Uint16(f.take(2)))<<32 | uint64(f.uint32())
+}

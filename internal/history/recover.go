@@ -1,0 +1,173 @@
+package history
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"log/slog"
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-transit/kestrel/internal/codec"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// Snapshot is the part of a History that lives in memory. The owner stores it,
+// once a Sync that began after it was taken has returned.
+type Snapshot struct {
+	tail   tail
+	branch []span
+	heads  []address
+}
+
+// Snapshot copies the branch. It counts as a read.
+func (h *History) Snapshot() *Snapshot {
+	return &Snapshot{h.tail, slices.Clone(h.branch), slices.Clone(h.heads)}
+}
+
+// Sync makes every committed block survive a power cut. Unlike the other
+// methods, it may run while blocks are being added.
+func (h *History) Sync() error {
+	if err := h.log.Sync(); err != nil {
+		return err
+	}
+	return h.index.Flush()
+}
+
+// Blocks returns the length of the branch.
+func (s *Snapshot) Blocks() int { return len(s.branch) }
+
+// Write writes the snapshot.
+func (s *Snapshot) Write(w *codec.Writer) {
+	w.Uint(uint64(s.tail.next))
+	w.Uint(uint64(s.tail.sum))
+	w.Len(len(s.branch))
+	for _, block := range s.branch {
+		w.Uint(uint64(block.first))
+		w.Uint(block.records)
+		w.Uint(uint64(block.position))
+	}
+	w.Len(len(s.heads))
+	for _, head := range s.heads {
+		w.Uint(uint64(head))
+	}
+}
+
+// ReadSnapshot reads what Write wrote.
+func ReadSnapshot(r *codec.Reader) *Snapshot {
+	s := &Snapshot{tail: tail{address(r.Uint()), uint32(r.Uint())}}
+	for range r.Each {
+		s.branch = append(s.branch, span{address(r.Uint()), r.Uint(), protocol.Position(r.Uint())})
+	}
+	for range r.Each {
+		s.heads = append(s.heads, address(r.Uint()))
+	}
+	return s
+}
+
+// Open opens the history in dir, with the branch of a snapshot, which it takes
+// over. It fails with ErrDamaged if the files do not bear the snapshot out.
+//
+// Without a snapshot the branch is empty, and the index is built anew from as
+// much of the log as is sound, so that the orphans in that part are still known.
+func Open(fs vfs.FS, dir string, from *Snapshot, logger *slog.Logger) (*History, error) {
+	indexDir := fs.PathJoin(dir, "index")
+	if from == nil {
+		from = &Snapshot{tail: tail{next: 1}}
+		if err := fs.RemoveAll(indexDir); err != nil {
+			return nil, err
+		}
+	}
+	log, err := fs.OpenReadWrite(fs.PathJoin(dir, "receipts"), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	h := &History{log: log, branch: from.branch, heads: from.heads}
+	if h.index, err = openIndex(fs, indexDir, logger, h.damaged); err != nil {
+		return nil, errors.Join(h.damaged(err), log.Close())
+	}
+	if err := errors.Join(h.recover(from.tail), syncDir(fs, dir)); err != nil {
+		return nil, errors.Join(err, h.Close())
+	}
+	return h, nil
+}
+
+// recover finds the end of the log, and indexes what the index may have lost.
+func (h *History) recover(synced tail) error {
+	if found, err := h.tailAt(synced.next); err != nil {
+		return err
+	} else if found != synced {
+		return h.damaged(errors.New("the log is not the one that the snapshot was taken of"))
+	}
+	reach, err := h.reach()
+	if err != nil {
+		return err
+	}
+	// The index reaches less far than the snapshot only if it is an older copy.
+	if h.tail, err = h.tailAt(min(reach, synced.next)); err != nil {
+		return err
+	}
+	slots := bufio.NewReaderSize(io.NewSectionReader(h.log, h.tail.next.offset(), math.MaxInt64), slotsPerAccess*slotSize)
+	for err == nil {
+		err = h.recoverBlock(slots)
+	}
+	if !errors.Is(err, errBadSlot) {
+		return err
+	}
+	if h.tail.next < synced.next {
+		return h.damaged(fmt.Errorf("the log is sound up to slot %d, and was synced up to %d", h.tail.next, synced.next))
+	}
+	return nil
+}
+
+// tailAt returns what the tail was when the log ended before next.
+func (h *History) tailAt(next address) (tail, error) {
+	if next <= 1 {
+		return tail{next: 1}, nil
+	}
+	block, err := h.readSeal(next - 1)
+	return tail{next, crc32.Update(block.sum, castagnoli, block.appendSlot(nil))}, err
+}
+
+// recoverBlock indexes the next block and moves the tail past it. It returns
+// errBadSlot if no whole block follows.
+func (h *History) recoverBlock(slots io.Reader) error {
+	hints := h.index.NewBatch()
+	defer hints.Close()
+	slot := make([]byte, slotSize)
+	for end := h.tail; ; {
+		if _, err := io.ReadFull(slots, slot); err != nil {
+			return errBadSlot
+		}
+		at, before := end.next, end.sum
+		end = tail{at + 1, crc32.Update(before, castagnoli, slot)}
+		if !isSeal(slot) {
+			record, err := decodeRecord(slot)
+			if err != nil {
+				return err
+			}
+			hintRecord(hints, &record, at)
+			continue
+		}
+		block, err := decodeSeal(slot)
+		if err != nil || block.sum != before || block.first != h.tail.next || block.first+address(block.Records) != at {
+			return errBadSlot
+		}
+		hintBlock(hints, &block)
+		h.tail = end
+		return hints.Commit(pebble.NoSync)
+	}
+}
+
+func syncDir(fs vfs.FS, dir string) error {
+	handle, err := fs.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(handle.Sync(), handle.Close())
+}
