@@ -252,7 +252,7 @@ func (w *world) randomMove(random *rand.Rand) (confirmed []protocol.Hash) {
 	request := func(kinds ...protocol.Kind) *protocol.Request {
 		return w.request(kinds[random.IntN(len(kinds))], random.IntN(riders), random.IntN(riders), protocol.Amount(random.IntN(600)))
 	}
-	switch random.IntN(10) {
+	switch random.IntN(11) {
 	case 0, 1, 2:
 		for range 4 {
 			r := request(pay, pay, pay, burn)
@@ -288,6 +288,13 @@ func (w *world) randomMove(random *rand.Rand) (confirmed []protocol.Hash) {
 		w.reorg(reorg)
 	case 9:
 		w.restart(w.snapshot())
+	case 10: // batches go stale by a hair, are abandoned, and then turn up in a reorg
+		w.run(5)
+		w.reorg(chain.Reorg{Depth: 4, Orphans: chain.Drop})
+		abandoned := w.everPosted[max(0, len(w.everPosted)-5):]
+		w.mine(85)
+		w.run(1 + random.IntN(5))
+		w.reorg(chain.Reorg{Depth: 40, Orphans: chain.Orphans(random.IntN(3)), Inject: abandoned[:random.IntN(len(abandoned)+1)]})
 	}
 	return confirmed
 }
