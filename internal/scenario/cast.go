@@ -63,7 +63,7 @@ func Crowd(riders int) func(*protocol.Genesis) {
 // Scaled shrinks the depths to the least that keeps the relations between them.
 func Scaled(reorg, growth protocol.Height) func(*protocol.Genesis) {
 	return func(g *protocol.Genesis) {
-		span := reorg + growth
+		span := reorg + max(growth, 1) // plain mining grows the chain too
 		g.Params.Depths = protocol.Depths{Reorg: reorg, Growth: growth, Finality: span, FallbackLead: span}
 		g.Params.Deadline = 3 * span
 	}

@@ -1,0 +1,75 @@
+package scenario
+
+import (
+	"pgregory.net/rapid"
+
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// mostly draws from usual, and about one time in eight from rare.
+func mostly[T any](t *rapid.T, label string, usual *rapid.Generator[T], rare ...T) T {
+	if rapid.IntRange(0, 7).Draw(t, label+" is rare") == 7 {
+		return rapid.SampledFrom(rare).Draw(t, label)
+	}
+	return usual.Draw(t, label)
+}
+
+func between[T ~uint64](low, high T) *rapid.Generator[T] {
+	return rapid.Map(rapid.Uint64Range(uint64(low), uint64(high)), func(n uint64) T { return T(n) })
+}
+
+// DrawRequest draws a validly signed request among the cast. Its numbers are
+// small enough to collide with those of others, or else at the edge of a limit.
+func DrawRequest(t *rapid.T, chain protocol.Hash, now protocol.Height, kinds ...protocol.Kind) *protocol.Tx {
+	riders := rapid.SampledFrom(Riders)
+	return Sign(chain, riders.Draw(t, "from"), protocol.Request{
+		Kind:   rapid.SampledFrom(kinds).Draw(t, "kind"),
+		To:     mostly(t, "to", rapid.Map(riders, protocol.Signer.Key), Weak, protocol.Key{2, 9}),
+		Amount: mostly(t, "amount", between[protocol.Amount](1, 400), 0, 500, 1000, protocol.MaxAmount, protocol.MaxAmount+1),
+		Nonce:  mostly(t, "nonce", between[protocol.Nonce](0, 30), protocol.MaxNonce, protocol.MaxNonce+1),
+		Expiry: mostly(t, "expiry", rapid.Just(Never), now.Minus(1), now, now+1),
+	})
+}
+
+// DrawOp draws a payment or burn, which is now and then forged.
+func (w *World) DrawOp(t *rapid.T, now protocol.Height) protocol.Op {
+	op := w.Op(DrawRequest(t, w.Genesis.Chain, now, protocol.KindPay, protocol.KindBurn).Request)
+	op.Amount ^= mostly(t, "forgery", rapid.Just[protocol.Amount](0), 1)
+	return op
+}
+
+// DrawTx draws a transaction of any kind, which the next block will often take.
+func (w *World) DrawTx(t *rapid.T) *protocol.Tx {
+	chain, next, burns := w.Genesis.Chain, w.Height()+1, w.Tip().Commitment.Burns
+	switch kind := rapid.SampledFrom([]string{"batch", "claim", "fallback", "forced", "base"}).Draw(t, "kind"); {
+	case kind == "batch":
+		return w.drawBatch(t)
+	case kind == "claim" && burns > 0:
+		size := mostly(t, "log", rapid.Just(max(1, w.final(next).Commitment.Burns)), 1, burns)
+		return w.Claim(between(0, size-1).Draw(t, "burn"), size, rapid.Uint64Range(0, 2).Draw(t, "tag"))
+	case kind == "fallback":
+		overdue := w.Genesis.Params.Overdue(next)
+		return protocol.NewFallback(chain, between(overdue.Minus(2), overdue+1).Draw(t, "clock"))
+	case kind == "forced":
+		return DrawRequest(t, chain, next, protocol.KindPay, protocol.KindBurn)
+	default:
+		return DrawRequest(t, chain, next, protocol.KindDeposit, protocol.KindTransfer)
+	}
+}
+
+func (w *World) drawBatch(t *rapid.T) *protocol.Tx {
+	inbox, next := w.Tip().Block.Inbox, w.Height()+1
+	eligible, overdue := w.Genesis.Params.Eligible(next), w.Genesis.Params.Overdue(next)
+	clock := inbox.BatchClock
+	var ops []protocol.Op
+	for _, advances := range rapid.SliceOfN(rapid.Bool(), 0, 6).Draw(t, "advances") {
+		if advances {
+			ops = append(ops, protocol.Advance(mostly(t, "clock", between(overdue, eligible), 0, overdue.Minus(1), eligible+1)))
+			clock = max(clock, ops[len(ops)-1].Clock)
+		} else {
+			ops = append(ops, w.DrawOp(t, clock))
+		}
+	}
+	parent := mostly(t, "parent", rapid.Just(inbox.Batch), protocol.BatchRef{}, protocol.BatchRef{Number: inbox.Batch.Number + 1})
+	return w.Batch(parent, w.Mark(mostly(t, "queue", rapid.Just(clock), clock.Minus(1), clock+1)), ops...)
+}
