@@ -121,6 +121,9 @@ func (s *blockStream) advance(message *kestrelv1.SubscribeResponse) (Event, erro
 		if block.Height != s.Next || len(s.Known) > 0 && block.Parent != s.Known[0] {
 			return event, protocol.Malformed.With("block %d is not the block %d that comes next", block.Height, s.Next)
 		}
+		if len(s.Known) == 0 && block.Height > 0 {
+			s.Known = []protocol.Hash{block.Parent}
+		}
 		s.Next, s.Known = s.Next+1, slices.Insert(s.Known[:min(len(s.Known), knownHashes-1)], 0, block.Hash())
 		event.Block = block
 	}

@@ -1,0 +1,113 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/kestrel-transit/kestrel/internal/chain"
+	"github.com/kestrel-transit/kestrel/internal/codec"
+	"github.com/kestrel-transit/kestrel/internal/parallel"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// A command starts with its kind. A change of format takes a new number.
+const (
+	kindSubmit = 1 + iota
+	kindMine
+	kindReorg
+)
+
+// submitCommand offers transactions to the pool. The node that proposed it has
+// checked their signatures.
+type submitCommand []*protocol.Tx
+
+// mineCommand makes a block. It names the tip that it builds on, and does nothing
+// on any other, so a leader that is unsure may propose it twice.
+type mineCommand struct {
+	height protocol.Height
+	fork   uint64
+	timeMs uint64
+}
+
+// reorgCommand replaces blocks, unless one with the same id already has.
+type reorgCommand struct {
+	id     protocol.Hash
+	timeMs uint64
+	order  chain.Reorg
+}
+
+func (c submitCommand) write(w *codec.Writer) {
+	w.Uint(kindSubmit)
+	writeTxs(w, c)
+}
+
+func (c mineCommand) write(w *codec.Writer) {
+	w.Uint(kindMine)
+	w.Uint(uint64(c.height))
+	w.Uint(c.fork)
+	w.Uint(c.timeMs)
+}
+
+func (c reorgCommand) write(w *codec.Writer) {
+	w.Uint(kindReorg)
+	w.Fixed(c.id[:])
+	w.Uint(c.timeMs)
+	w.Uint(uint64(c.order.Depth))
+	w.Uint(uint64(c.order.Growth))
+	w.Uint(uint64(c.order.Orphans))
+	w.Uint(c.order.Seed)
+	w.Len(len(c.order.Forget))
+	for _, id := range c.order.Forget {
+		w.Fixed(id[:])
+	}
+	writeTxs(w, c.order.Inject)
+}
+
+func writeTxs(w *codec.Writer, txs []*protocol.Tx) {
+	w.Len(len(txs))
+	for _, tx := range txs {
+		w.Bytes(tx.Encoded)
+	}
+}
+
+type command interface{ write(*codec.Writer) }
+
+func decodeCommand(encoded []byte, identity protocol.Hash, run parallel.Runner) (c command, err error) {
+	err = codec.Decode(encoded, func(r *codec.Reader) {
+		switch kind := r.Uint(); kind {
+		case kindSubmit:
+			c = submitCommand(readTxs(r, identity, run))
+		case kindMine:
+			c = mineCommand{r.Height(), r.Uint(), r.Uint()}
+		case kindReorg:
+			reorg := reorgCommand{r.Hash(), r.Uint(), chain.Reorg{
+				Depth: r.Height(), Growth: r.Height(), Orphans: chain.Orphans(r.Uint()), Seed: r.Uint(),
+			}}
+			for range r.Each {
+				reorg.order.Forget = append(reorg.order.Forget, r.Hash())
+			}
+			reorg.order.Inject = readTxs(r, identity, run)
+			c = reorg
+		default:
+			r.Fail(fmt.Errorf("this version knows no command of kind %d", kind))
+		}
+	})
+	return c, err
+}
+
+// readTxs gives each transaction memory of its own. Otherwise one that stays in
+// the pool or in a block would keep its whole command alive.
+func readTxs(r *codec.Reader, identity protocol.Hash, run parallel.Runner) []*protocol.Tx {
+	var encoded [][]byte
+	for range r.Each {
+		encoded = append(encoded, r.Bytes())
+	}
+	txs, faults := make([]*protocol.Tx, len(encoded)), make([]error, len(encoded))
+	run.Chunks(len(encoded), protocol.VerifyGroupSize, func(from, to int) {
+		for i := from; i < to; i++ {
+			txs[i], faults[i] = protocol.DecodeTx(identity, encoded[i])
+		}
+	})
+	r.Fail(cmp.Or(faults...))
+	return txs
+}

@@ -1,0 +1,150 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/kestrel-transit/kestrel/internal/archive"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// maxUnwritten is how many fixed blocks may wait for the disk before the chain does.
+const maxUnwritten = 64
+
+// history holds the fixed blocks. It writes them to the archive on a goroutine of
+// its own, and serves each from memory until then.
+type history struct {
+	chain   protocol.Hash
+	origin  *protocol.Block // block 0, which follows from the genesis
+	archive *archive.Archive
+	writes  chan write
+	damaged chan struct{} // wakes the filler
+
+	mutex     sync.Mutex
+	unwritten map[protocol.Height]*protocol.Block
+}
+
+// write is a block, or else a marker to close once all before it is synced.
+type write struct {
+	block  *protocol.Block
+	synced chan struct{}
+}
+
+func newHistory(chain protocol.Hash, origin protocol.Header, blocks *archive.Archive) *history {
+	return &history{
+		chain: chain, origin: &protocol.Block{Header: origin}, archive: blocks,
+		writes: make(chan write, maxUnwritten), damaged: make(chan struct{}, 1), unwritten: map[protocol.Height]*protocol.Block{},
+	}
+}
+
+func (h *history) add(ctx context.Context, block *protocol.Block) error {
+	h.mutex.Lock()
+	h.unwritten[block.Height] = block
+	h.mutex.Unlock()
+	return send(ctx, h.writes, write{block: block})
+}
+
+// mark returns a channel that is closed once every block added so far is safe on disk.
+func (h *history) mark(ctx context.Context) (<-chan struct{}, error) {
+	synced := make(chan struct{})
+	return synced, send(ctx, h.writes, write{synced: synced})
+}
+
+func (h *history) run(ctx context.Context) error {
+	for {
+		next, stopped := receive(ctx, h.writes)
+		if stopped != nil {
+			return nil
+		}
+		// Blocks that piled up share a sync, so a slow disk does not set the block time.
+		var blocks []*protocol.Block
+		for next.block != nil {
+			blocks, next = append(blocks, next.block), write{}
+			if len(h.writes) > 0 && len(blocks) < maxUnwritten {
+				next = <-h.writes
+			}
+		}
+		if err := h.store(blocks, next.synced); err != nil {
+			return fmt.Errorf("archiving blocks: %w", err)
+		}
+	}
+}
+
+func (h *history) store(blocks []*protocol.Block, synced chan struct{}) error {
+	if err := h.archive.Put(blocks...); err != nil {
+		return err
+	}
+	h.mutex.Lock()
+	for _, block := range blocks {
+		delete(h.unwritten, block.Height)
+	}
+	h.mutex.Unlock()
+	if synced == nil {
+		return nil
+	}
+	if err := h.archive.Sync(); err != nil {
+		return err
+	}
+	close(synced)
+	return nil
+}
+
+// inMemory returns a block up to v's tip, or nil if it has to come from the archive.
+func (h *history) inMemory(v *view, height protocol.Height) *protocol.Block {
+	switch {
+	case height > v.fixed.Height:
+		return v.recent[height-v.fixed.Height-1]
+	case height == 0:
+		return h.origin
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.unwritten[height]
+}
+
+// header returns the header of a block up to v's tip.
+func (h *history) header(v *view, height protocol.Height) (protocol.Header, error) {
+	if height == v.fixed.Height { // known even while the archive lacks the block
+		return v.fixed, nil
+	}
+	if block := h.inMemory(v, height); block != nil {
+		return block.Header, nil
+	}
+	header, err := h.archive.Header(height)
+	return header, h.explain(height, err)
+}
+
+// encoded returns the encoding of a block up to v's tip.
+func (h *history) encoded(v *view, height protocol.Height) ([]byte, error) {
+	if block := h.inMemory(v, height); block != nil {
+		return block.Encode(), nil
+	}
+	encoded, err := h.archive.Block(height)
+	return encoded, h.explain(height, err)
+}
+
+// block returns a block up to v's tip.
+func (h *history) block(v *view, height protocol.Height) (*protocol.Block, error) {
+	if block := h.inMemory(v, height); block != nil {
+		return block, nil
+	}
+	encoded, err := h.archive.Block(height)
+	if err != nil {
+		return nil, h.explain(height, err)
+	}
+	block, err := protocol.DecodeBlock(h.chain, encoded)
+	return block, h.explain(height, err)
+}
+
+// explain sends the caller to another node, whatever is wrong with this one's archive.
+func (h *history) explain(height protocol.Height, err error) error {
+	if err == nil {
+		return nil
+	}
+	if errors.Is(err, archive.ErrMissing) {
+		wake(h.damaged)
+	}
+	return protocol.Unavailable.With("this node cannot read block %d now: %v", height, err)
+}

@@ -1,0 +1,173 @@
+// Package ledger is a base node. Every rule is in package chain; this package
+// replicates that machine, and adds the clock, the disk and the API.
+//
+// The pool is replicated too. A transaction enters the log once, in a Submit
+// command, and a block is then a Mine command of some 20 bytes from which every
+// node makes the same block. A Reorg is a third command, and so is atomic.
+//
+//	calls -> intake --Submit--+
+//	         miner  --Mine----+-> replica -> machine -> view -> reads, subscribers
+//	         admin  --Reorg---+                 |
+//	                                 fixed blocks +-> settler (roots, 24 blocks later)
+//	                                              +-> history (the archive, and its holes)
+//
+// Each box has a goroutine of its own, and only the machine's changes the chain.
+package ledger
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/account"
+	"github.com/kestrel-transit/kestrel/internal/archive"
+	"github.com/kestrel-transit/kestrel/internal/datadir"
+	"github.com/kestrel-transit/kestrel/internal/membership"
+	"github.com/kestrel-transit/kestrel/internal/node"
+	"github.com/kestrel-transit/kestrel/internal/parallel"
+	"github.com/kestrel-transit/kestrel/internal/replica"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	role            = "base"
+	raftHeartbeat   = 50 * time.Millisecond
+	electionTimeout = 500 * time.Millisecond
+)
+
+// Config describes one base node.
+type Config struct {
+	Genesis            *account.Genesis
+	Dir                string
+	ID                 replica.ID
+	Members            []replica.Member
+	PeerListen         string   // host:port for the other members
+	Peers              []string // API addresses of the other base nodes, to fill in old blocks
+	Workers            int      // cores for signatures and hashing; 0 means all
+	SnapshotAfterBytes int64    // 0 means the default
+}
+
+func groupName(chain protocol.Hash) string { return role + " " + chain.String() }
+
+// Create makes dir one of the first members of a new chain. Run never does that
+// by itself, or nodes that had lost their disks would start a second history.
+func Create(dir string, chain protocol.Hash, id replica.ID, members []replica.Member) error {
+	lock, err := datadir.Open(dir, role, chain)
+	if err != nil {
+		return err
+	}
+	return errors.Join(replica.Create(dir, groupName(chain), id, members), lock.Close())
+}
+
+// Run serves until ctx ends, which returns nil, or until the node must halt.
+func Run(ctx context.Context, env *node.Env, cfg Config) error {
+	return run(ctx, env, cfg, (*miner).run)
+}
+
+// run leaves it to the caller when blocks are made, so that a test can make them by hand.
+func run(ctx context.Context, env *node.Env, cfg Config, mine func(*miner, context.Context) error) error {
+	lock, err := datadir.Open(cfg.Dir, role, cfg.Genesis.Chain)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if cfg.Workers <= 0 {
+		cfg.Workers = runtime.GOMAXPROCS(0)
+	}
+	blocks, err := archive.Open(filepath.Join(cfg.Dir, "archive"))
+	if err != nil {
+		return err
+	}
+	life, halt := context.WithCancelCause(ctx)
+	defer halt(nil)
+	metrics := newMetrics(env.Metrics)
+	m := newMachine(life, halt, cfg.Genesis, parallel.Workers(cfg.Workers), blocks, env.Log, metrics)
+	group, err := openGroup(env, cfg, m)
+	if err != nil {
+		return err
+	}
+	peers := client.NewBase(cfg.Peers, client.WithDial(env.Dial))
+	defer peers.Close()
+	s := newService(m, group, cfg.Workers)
+
+	var parts sync.WaitGroup
+	for _, part := range []func(context.Context) error{
+		group.Run, m.settler.run, m.history.run, s.intake.run, s.catchUp, newServer(env, s).Run,
+		(&filler{m, peers}).run, func(ctx context.Context) error { return mine(&miner{m, group}, ctx) },
+	} {
+		parts.Go(func() {
+			if err := part(life); err != nil {
+				halt(err)
+			}
+		})
+	}
+	parts.Wait()
+	if cause := context.Cause(life); !errors.Is(cause, context.Cause(ctx)) {
+		env.Log.Error("the base node has halted", "error", cause)
+		return cause
+	}
+	return nil
+}
+
+func openGroup(env *node.Env, cfg Config, m *machine) (*replica.Node, error) {
+	listener, err := env.Listen(cfg.PeerListen)
+	if err != nil {
+		return nil, err
+	}
+	return replica.Open(replica.Config{
+		ID: cfg.ID, Members: cfg.Members, Group: groupName(cfg.Genesis.Chain), Dir: cfg.Dir,
+		Listener: listener, Dial: env.Dial, Forward: true,
+		Heartbeat: raftHeartbeat, ElectionTimeout: electionTimeout, SnapshotAfterBytes: cfg.SnapshotAfterBytes,
+		Log: env.Log, Metrics: env.Metrics,
+	}, m)
+}
+
+func newServer(env *node.Env, s *service) *node.Server {
+	server := node.NewServer(env, s.describe)
+	path, handler := kestrelv1.NewBaseServiceHandler(s, node.Options(maxMessageSize))
+	server.Handle(path, limitTraffic(handler))
+	server.RestrictToAdmin(kestrelv1.BaseServiceReorgProcedure, handler)
+	server.HandleAdmin(membership.Handler(s.group))
+	return server
+}
+
+// sleep reports whether it slept for the whole of d.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func send[T any](ctx context.Context, to chan<- T, value T) error {
+	select {
+	case to <- value:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func receive[T any](ctx context.Context, from <-chan T) (value T, err error) {
+	select {
+	case value = <-from:
+		return value, nil
+	case <-ctx.Done():
+		return value, ctx.Err()
+	}
+}
+
+// wake signals a worker, unless it has a signal waiting already.
+func wake(worker chan<- struct{}) {
+	select {
+	case worker <- struct{}{}:
+	default:
+	}
+}

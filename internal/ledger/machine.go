@@ -1,0 +1,226 @@
+package ledger
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/account"
+	"github.com/kestrel-transit/kestrel/internal/archive"
+	"github.com/kestrel-transit/kestrel/internal/bridge"
+	"github.com/kestrel-transit/kestrel/internal/chain"
+	"github.com/kestrel-transit/kestrel/internal/parallel"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// rememberedReorgs is how many orders a retry can be recognized among.
+const rememberedReorgs = 1024
+
+// machine is the replicated state, and implements replica.Machine.
+type machine struct {
+	// Once life has ended a command may have been skipped or half applied, so the
+	// machine answers nobody and takes no snapshot.
+	life    context.Context
+	halt    context.CancelCauseFunc
+	genesis *account.Genesis
+	workers parallel.Runner
+	log     *slog.Logger
+	metrics *metrics
+
+	settler *settler
+	history *history
+	waiters waiters
+	view    atomic.Pointer[view]
+
+	// tipLock is held to change the chain's tip, and to read it from another
+	// goroutine. Blocks and headers need no lock: they are read from the view.
+	tipLock sync.RWMutex
+	chain   *chain.Chain
+	reorgs  []reorgAnswer // oldest first
+}
+
+// reorgAnswer is what came of an order.
+type reorgAnswer struct {
+	id              protocol.Hash
+	refusal         string // empty if it was carried out
+	oldTip, newTip  protocol.Header
+	orphaned, mined uint64
+}
+
+func newMachine(life context.Context, halt context.CancelCauseFunc, genesis *account.Genesis, workers parallel.Runner,
+	blocks *archive.Archive, log *slog.Logger, metrics *metrics,
+) *machine {
+	settler, origin := newSettler(genesis, workers, metrics)
+	m := &machine{
+		life: life, halt: halt, genesis: genesis, workers: workers, log: log, metrics: metrics,
+		settler: settler, chain: chain.New(genesis, origin),
+	}
+	m.history = newHistory(genesis.Chain, m.chain.Fixed(), blocks)
+	m.publish(time.Now())
+	return m
+}
+
+// Apply returns []outcome for a submitCommand, whether a block was made for a
+// mineCommand, and a reorgAnswer for a reorgCommand; or nil if the node is stopping.
+func (m *machine) Apply(encoded []byte) any {
+	if m.life.Err() != nil {
+		return nil
+	}
+	var result any
+	c, err := decodeCommand(encoded, m.genesis.Chain, m.workers)
+	if err == nil {
+		switch c := c.(type) {
+		case submitCommand:
+			result = m.submit(c)
+		case mineCommand:
+			result, err = m.mine(c)
+		case reorgCommand:
+			result, err = m.reorg(c)
+		}
+	}
+	if err != nil {
+		m.halt(fmt.Errorf("applying a command after block %d: %w", m.view.Load().tip.Height, err))
+		return nil
+	}
+	m.metrics.pool.Set(float64(m.chain.Waiting()))
+	return result
+}
+
+// outcome is the pool's answer to a transaction.
+type outcome struct {
+	chain.Result
+	waiting bool // for a block, which will give the real answer
+}
+
+func (m *machine) submit(txs submitCommand) []outcome {
+	outcomes := make([]outcome, len(txs))
+	for i, tx := range txs {
+		if height, found := m.findBatch(tx); found {
+			outcomes[i].Result = chain.Result{ID: tx.ID, Inclusion: bridge.Inclusion{Height: height}}
+		} else {
+			outcomes[i].Result, outcomes[i].waiting = m.chain.Submit(tx)
+		}
+	}
+	return outcomes
+}
+
+// findBatch spares a sequencer that lost its answer from hearing that its own
+// batch has the wrong parent. The bridge remembers only requests and claims.
+func (m *machine) findBatch(tx *protocol.Tx) (protocol.Height, bool) {
+	if tx.Batch == nil {
+		return 0, false
+	}
+	for _, block := range m.chain.Recent() {
+		if block.Inbox.Batch.Number > tx.Batch.Parent.Number {
+			return block.Height, slices.ContainsFunc(block.Txs, func(posted *protocol.Tx) bool { return posted.ID == tx.ID })
+		}
+	}
+	return 0, false
+}
+
+func (m *machine) mine(c mineCommand) (bool, error) {
+	before := m.view.Load()
+	if c.height != before.tip.Height || c.fork != before.tip.Fork {
+		return false, nil
+	}
+	update, err := m.grow(1, func(settled chain.Settled) (chain.Update, error) { return m.chain.Mine(c.timeMs, settled) })
+	if err != nil {
+		return false, err
+	}
+	now := time.Now()
+	m.metrics.blockInterval.Observe(now.Sub(before.minedAt).Seconds())
+	m.publish(now)
+	m.waiters.answer(update.Results)
+	m.log.Debug("block", "height", c.height+1, "transactions", len(update.Added[0].Txs))
+	return true, nil
+}
+
+func (m *machine) reorg(c reorgCommand) (reorgAnswer, error) {
+	if i := slices.IndexFunc(m.reorgs, func(a reorgAnswer) bool { return a.id == c.id }); i >= 0 {
+		return m.reorgs[i], nil
+	}
+	before := m.view.Load()
+	answer := reorgAnswer{id: c.id, oldTip: before.tip}
+	if err := m.chain.CheckReorg(&c.order); err != nil {
+		answer.refusal = detailOf(err)
+	} else {
+		update, err := m.grow(c.order.Growth, func(settled chain.Settled) (chain.Update, error) {
+			return m.chain.Reorg(&c.order, c.timeMs, settled)
+		})
+		if err != nil {
+			return answer, err
+		}
+		m.publish(before.minedAt)
+		m.waiters.answer(update.Results)
+		answer.newTip, answer.orphaned, answer.mined = m.chain.Tip().Head(), countTxs(update.Removed), countTxs(update.Added)
+		m.log.Info("reorg", "depth", c.order.Depth, "height", answer.newTip.Height, "orphaned", answer.orphaned, "mined", answer.mined)
+	}
+	m.reorgs = append(m.reorgs[max(0, len(m.reorgs)+1-rememberedReorgs):], answer)
+	return answer, nil
+}
+
+func countTxs(blocks []*protocol.Block) (count uint64) {
+	for _, block := range blocks {
+		count += uint64(len(block.Txs))
+	}
+	return count
+}
+
+// grow runs a change that raises the tip by growth, and hands on the blocks that it fixes.
+func (m *machine) grow(growth protocol.Height, change func(chain.Settled) (chain.Update, error)) (chain.Update, error) {
+	// Wait for settlement first, so that readers are not locked out meanwhile.
+	if err := m.settler.await(m.life, m.genesis.Params.Eligible(m.view.Load().tip.Height+growth)); err != nil {
+		return chain.Update{}, err
+	}
+	start := time.Now()
+	m.tipLock.Lock()
+	update, err := change(m.settler.commitment)
+	if err != nil {
+		m.halt(err) // before any reader can see the broken tip
+	}
+	m.tipLock.Unlock()
+	if err != nil {
+		return update, err
+	}
+	m.metrics.buildSeconds.Observe(time.Since(start).Seconds())
+	for _, block := range update.Fixed {
+		if err := m.settler.add(m.life, block); err != nil {
+			return update, err
+		}
+		if err := m.history.add(m.life, block); err != nil {
+			return update, err
+		}
+	}
+	return update, nil
+}
+
+// readTip calls read, which must be brief, while the tip stands still.
+func (m *machine) readTip(read func(*bridge.Bridge)) error {
+	m.tipLock.RLock()
+	defer m.tipLock.RUnlock()
+	if m.life.Err() != nil {
+		return errStopping
+	}
+	read(m.chain.Tip())
+	return nil
+}
+
+// view is the chain's blocks at one moment. It never changes.
+type view struct {
+	fixed, tip protocol.Header
+	recent     []*protocol.Block // above fixed; the others are in history
+	minedAt    time.Time         // when this node last saw a block made, by its own clock
+	replaced   chan struct{}     // closed once there is a newer view
+}
+
+func (m *machine) publish(minedAt time.Time) {
+	v := &view{m.chain.Fixed(), m.chain.Tip().Head(), m.chain.Recent(), minedAt, make(chan struct{})}
+	m.metrics.observe(v)
+	if old := m.view.Swap(v); old != nil {
+		close(old.replaced)
+	}
+}

@@ -1,0 +1,99 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/membership"
+	"github.com/kestrel-transit/kestrel/internal/replica"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// barrierTimeout outlasts an election, but not a client's patience with silence.
+const barrierTimeout = 2 * time.Second
+
+var errStopping = protocol.Unavailable.With("the node is stopping")
+
+// service implements kestrelv1.BaseServiceHandler.
+type service struct {
+	*machine
+	group       *replica.Node
+	intake      *intake
+	caughtUp    atomic.Bool // at least once since the start
+	genesisFile genesisFile
+
+	loads, checkpoints, blockStreams, headerStreams *semaphore.Weighted
+}
+
+func newService(m *machine, group *replica.Node, workers int) *service {
+	return &service{
+		machine: m, group: group, intake: newIntake(m, group, workers),
+		loads: semaphore.NewWeighted(maxLoads), checkpoints: semaphore.NewWeighted(maxCheckpoints),
+		blockStreams: semaphore.NewWeighted(maxBlockStreams), headerStreams: semaphore.NewWeighted(maxHeaderStreams),
+	}
+}
+
+// current returns a view that has everything committed before the call (P8).
+func (s *service) current(ctx context.Context) (*view, error) {
+	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
+	defer cancel()
+	err := s.group.Barrier(ctx)
+	switch {
+	case s.life.Err() != nil:
+		return nil, errStopping
+	case errors.Is(err, replica.ErrRecovering):
+		return nil, protocol.Unavailable.With("%v", err)
+	case err != nil:
+		return nil, protocol.Unavailable.With("this node cannot make sure that it is up to date")
+	}
+	return s.view.Load(), nil
+}
+
+// viewOf returns a view that is right about the blocks up to a height. A block
+// that is fixed here is fixed everywhere, so there is nobody to ask about it.
+func (s *service) viewOf(ctx context.Context, height protocol.Height) (*view, error) {
+	if v := s.view.Load(); height <= v.fixed.Height {
+		return v, nil
+	}
+	return s.current(ctx)
+}
+
+// catchUp keeps the node from looking healthy while it still replays its log.
+func (s *service) catchUp(ctx context.Context) error {
+	for s.group.Barrier(ctx) != nil {
+		if !sleep(ctx, raftHeartbeat) {
+			return nil
+		}
+	}
+	s.caughtUp.Store(true)
+	s.log.Info("caught up", "height", s.view.Load().tip.Height)
+	return nil
+}
+
+func (s *service) describe() *kestrelv1.GetNodeResponse {
+	tip, status := s.view.Load().tip, s.group.Status()
+	response := &kestrelv1.GetNodeResponse{
+		Role: role, Chain: s.genesis.Chain.String(), Height: uint64(tip.Height), Replica: membership.Describe(s.group),
+	}
+	switch {
+	case status.Recovering != "":
+		response.NotReady = status.Recovering
+	case status.Leader == 0:
+		response.NotReady = "no leader is known"
+	case !s.caughtUp.Load():
+		response.NotReady = "catching up"
+	}
+	if final, err := s.settler.commitment(s.genesis.Params.Eligible(tip.Height)); err == nil {
+		response.FinalHeight, response.StateRoot = uint64(final.Height), final.StateRoot.String()
+	}
+	return response
+}
+
+// detailOf returns an error's explanation without its code.
+func detailOf(err error) string { return api.Failure(err).Detail }

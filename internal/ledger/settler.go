@@ -1,0 +1,176 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/account"
+	"github.com/kestrel-transit/kestrel/internal/codec"
+	"github.com/kestrel-transit/kestrel/internal/parallel"
+	"github.com/kestrel-transit/kestrel/internal/settlement"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	// keptCommitments reaches from the newest fixed block to well below the final one.
+	keptCommitments = int(protocol.FinalityDepth)
+	// maxSettlerJobs is more than can wait: the chain stops 24 blocks ahead of settlement.
+	maxSettlerJobs = int(protocol.FinalityDepth)
+)
+
+// settler re-executes fixed blocks beside block production. A block is fixed 24
+// blocks before its roots are due, which is the slack that absorbs a burst.
+type settler struct {
+	engine  *settlement.Engine // only run touches it
+	workers parallel.Runner
+	metrics *metrics
+
+	jobs     chan func() error // in the order of the log
+	clones   chan chan settlement.Checkpoint
+	progress atomic.Pointer[progress]
+}
+
+// progress is the newest commitments, for consecutive heights. It never changes.
+type progress struct {
+	commitments []protocol.Commitment
+	replaced    chan struct{}
+}
+
+func (p *progress) newest() *protocol.Commitment { return &p.commitments[len(p.commitments)-1] }
+
+// newSettler also returns the commitment to the genesis.
+func newSettler(genesis *account.Genesis, workers parallel.Runner, metrics *metrics) (*settler, protocol.Commitment) {
+	s := &settler{
+		engine: settlement.NewEngine(settlement.Genesis(genesis), workers), workers: workers, metrics: metrics,
+		jobs: make(chan func() error, maxSettlerJobs), clones: make(chan chan settlement.Checkpoint),
+	}
+	origin := s.engine.Commit()
+	s.publish([]protocol.Commitment{origin})
+	return s, origin
+}
+
+func (s *settler) run(ctx context.Context) error {
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case reply := <-s.clones:
+			reply <- s.engine.Checkpoint.Clone()
+		case job := <-s.jobs:
+			if err := job(); err != nil {
+				return err
+			}
+			s.metrics.settlementLag.Set(float64(len(s.jobs)))
+		}
+	}
+	return nil
+}
+
+func (s *settler) publish(commitments []protocol.Commitment) {
+	kept := commitments[max(0, len(commitments)-keptCommitments):]
+	if old := s.progress.Swap(&progress{kept, make(chan struct{})}); old != nil {
+		close(old.replaced)
+	}
+}
+
+// add queues the next fixed block.
+func (s *settler) add(ctx context.Context, block *protocol.Block) error {
+	return send(ctx, s.jobs, func() error {
+		start := time.Now()
+		commitment, err := s.engine.Settle(block, settlement.CheckSignatures(s.workers), nil)
+		if err != nil {
+			return err
+		}
+		s.metrics.settleSeconds.Observe(time.Since(start).Seconds())
+		s.publish(append(s.progress.Load().commitments, commitment))
+		return nil
+	})
+}
+
+// await returns once a block has been settled.
+func (s *settler) await(ctx context.Context, height protocol.Height) error {
+	for p := s.progress.Load(); p.newest().Height < height; p = s.progress.Load() {
+		if _, err := receive(ctx, p.replaced); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// commitment returns the result for a block that was settled lately.
+func (s *settler) commitment(height protocol.Height) (protocol.Commitment, error) {
+	p := s.progress.Load()
+	first, last := p.commitments[0].Height, p.newest().Height
+	if height < first || height > last {
+		return protocol.Commitment{}, fmt.Errorf("settlement holds the results for blocks %d to %d, not %d", first, last, height)
+	}
+	return p.commitments[height-first], nil
+}
+
+// checkpoint returns a copy of the rollup's state, without waiting for the queue.
+func (s *settler) checkpoint(ctx context.Context) (settlement.Checkpoint, error) {
+	reply := make(chan settlement.Checkpoint, 1)
+	if err := send(ctx, s.clones, reply); err != nil {
+		return settlement.Checkpoint{}, err
+	}
+	return <-reply, nil
+}
+
+// settled is the settler's part of a snapshot.
+type settled struct {
+	checkpoint  settlement.Checkpoint
+	commitments []protocol.Commitment // up to the checkpoint's
+}
+
+// mark captures the state after exactly the blocks that have been added.
+func (s *settler) mark(ctx context.Context) (<-chan settled, error) {
+	reached := make(chan settled, 1)
+	return reached, send(ctx, s.jobs, func() error {
+		reached <- settled{s.engine.Checkpoint.Clone(), s.progress.Load().commitments}
+		return nil
+	})
+}
+
+// restore starts again from a snapshot, once it has hashed the state itself.
+func (s *settler) restore(ctx context.Context, from settled) error {
+	done := make(chan struct{})
+	err := send(ctx, s.jobs, func() error {
+		s.engine = settlement.NewEngine(from.checkpoint, s.workers)
+		if s.engine.Commit() != from.commitments[len(from.commitments)-1] {
+			return fmt.Errorf("the snapshot's state does not have the roots that it claims for block %d", from.checkpoint.Height)
+		}
+		s.publish(from.commitments)
+		close(done)
+		return nil
+	})
+	if err == nil {
+		_, err = receive(ctx, done)
+	}
+	return err
+}
+
+func (s *settled) write(w *codec.Writer) {
+	s.checkpoint.Write(w)
+	w.Len(len(s.commitments))
+	for i := range s.commitments {
+		writeCommitment(w, &s.commitments[i])
+	}
+}
+
+func readSettled(r *codec.Reader, genesis *account.Genesis) settled {
+	s := settled{checkpoint: settlement.ReadCheckpoint(r, genesis)}
+	for range r.Each {
+		s.commitments = append(s.commitments, readCommitment(r))
+	}
+	if len(s.commitments) == 0 {
+		r.Fail(errors.New("settlement has no results"))
+	}
+	for i, c := range s.commitments {
+		if c.Height+protocol.Height(len(s.commitments)-1-i) != s.checkpoint.Height {
+			r.Fail(errors.New("settlement's results do not lead up to its checkpoint"))
+		}
+	}
+	return s
+}

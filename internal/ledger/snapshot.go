@@ -1,0 +1,120 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/account"
+	"github.com/kestrel-transit/kestrel/internal/chain"
+	"github.com/kestrel-transit/kestrel/internal/codec"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const snapshotVersion = 1
+
+// Snapshot captures the chain at once. Settlement and the archive lag behind it,
+// so each gets a marker in its queue, and the writer waits for those.
+func (m *machine) Snapshot() func(io.Writer) error {
+	if err := m.life.Err(); err != nil {
+		return func(io.Writer) error { return err }
+	}
+	writeChain, reorgs := m.chain.Snapshot(), slices.Clone(m.reorgs)
+	settledSoFar, settlerErr := m.settler.mark(m.life)
+	archived, historyErr := m.history.mark(m.life)
+	return func(out io.Writer) error {
+		if err := cmp.Or(settlerErr, historyErr); err != nil {
+			return err
+		}
+		// The log that this snapshot replaces is the only other copy of those blocks.
+		if _, err := receive(m.life, archived); err != nil {
+			return err
+		}
+		s, err := receive(m.life, settledSoFar)
+		if err != nil {
+			return err
+		}
+		return codec.Write(out, func(w *codec.Writer) {
+			w.Uint(snapshotVersion)
+			writeChain(w)
+			s.write(w)
+			w.Len(len(reorgs))
+			for i := range reorgs {
+				reorgs[i].write(w)
+			}
+		})
+	}
+}
+
+// Restore replaces all state. If that skips blocks, the archive now has a hole.
+func (m *machine) Restore(in io.Reader) error {
+	s, err := readSnapshot(in, m.genesis)
+	if err != nil {
+		return err
+	}
+	if err := m.settler.restore(m.life, s.settled); err != nil {
+		return err
+	}
+	m.tipLock.Lock()
+	m.chain, m.reorgs = s.chain, s.reorgs
+	m.tipLock.Unlock()
+	m.publish(time.Now())
+	m.waiters.abandon() // their answers may have been in the commands that were skipped
+	wake(m.history.damaged)
+	return nil
+}
+
+type snapshot struct {
+	chain   *chain.Chain
+	settled settled
+	reorgs  []reorgAnswer
+}
+
+func readSnapshot(in io.Reader, genesis *account.Genesis) (s snapshot, err error) {
+	err = codec.Read(in, func(r *codec.Reader) {
+		if version := r.Uint(); version != snapshotVersion {
+			r.Fail(fmt.Errorf("the snapshot has format %d, not %d", version, snapshotVersion))
+			return
+		}
+		s.chain, s.settled = chain.Read(r, genesis), readSettled(r, genesis)
+		for range r.Each {
+			s.reorgs = append(s.reorgs, reorgAnswer{r.Hash(), string(r.Bytes()), r.Header(), r.Header(), r.Uint(), r.Uint()})
+		}
+		if fixed := s.chain.Fixed().Height; fixed != s.settled.checkpoint.Height {
+			r.Fail(fmt.Errorf("block %d is fixed, but settlement is at %d", fixed, s.settled.checkpoint.Height))
+		}
+	})
+	return s, err
+}
+
+func (a *reorgAnswer) write(w *codec.Writer) {
+	w.Fixed(a.id[:])
+	w.Bytes([]byte(a.refusal))
+	w.Header(&a.oldTip)
+	w.Header(&a.newTip)
+	w.Uint(a.orphaned)
+	w.Uint(a.mined)
+}
+
+func writeCommitment(w *codec.Writer, c *protocol.Commitment) {
+	w.Uint(uint64(c.Height))
+	w.BatchRef(c.Batch)
+	w.Uint(uint64(c.Clock))
+	w.Uint(uint64(c.Position))
+	w.Uint(c.Accounts)
+	w.Fixed(c.StateRoot[:])
+	w.Uint(uint64(c.Burns))
+	w.Fixed(c.BurnRoot[:])
+	w.Uint(uint64(c.Supply))
+	w.Uint(uint64(c.Burned))
+}
+
+func readCommitment(r *codec.Reader) protocol.Commitment {
+	return protocol.Commitment{
+		Height: r.Height(), Batch: r.BatchRef(), Clock: r.Height(), Position: protocol.Position(r.Uint()),
+		Accounts: r.Uint(), StateRoot: r.Hash(), Burns: protocol.BurnIndex(r.Uint()), BurnRoot: r.Hash(),
+		Supply: r.Amount(), Burned: r.Amount(),
+	}
+}
