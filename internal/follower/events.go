@@ -8,10 +8,6 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// slotsPerPage bounds the records and blocks that one page of events looks at,
-// and so both its size, at under 1 MB, and how long it keeps a block waiting.
-const slotsPerPage = 2048
-
 // Filter holds the keys whose events a subscriber wants. If it is empty, that is
 // every event but those of payments made at gates.
 type Filter map[protocol.Key]bool
@@ -30,12 +26,13 @@ type Page struct {
 }
 
 // Events returns the page after a cursor, or a cursor for now if that is empty.
-// The Core keeps nothing for a subscriber: a connected one is served exactly as
-// one that comes back a week and ten reorgs later.
-func (c *Core) Events(after string, filter Filter) (Page, error) {
+// It looks at no more than limit records and blocks. The Core keeps nothing for a
+// subscriber: a connected one is served exactly as one that comes back a week
+// and ten reorgs later.
+func (c *Core) Events(after string, filter Filter, limit uint64) (Page, error) {
 	return readTip(c, func() (Page, error) {
 		p := &pager{
-			history: c.history, params: &c.genesis.Params, filter: filter, budget: slotsPerPage,
+			history: c.history, params: &c.genesis.Params, filter: filter, budget: limit,
 			page: Page{WatchResponse: &kestrelv1.WatchResponse{}},
 		}
 		err := c.place(p, after)

@@ -19,6 +19,7 @@ const (
 	maxAccounts    = 64 << 10
 	maxReceipts    = 1000
 	usualReceipts  = 100
+	maxEvents      = 2048 // in one message, which makes it less than 1 MB
 
 	// maxQueries bounds the calls being worked on, and so the memory of their
 	// answers and how long a block waits for them. Others wait their turn.
@@ -136,7 +137,7 @@ func (f *follower) Watch(ctx context.Context, request *kestrelv1.WatchRequest, s
 
 func (f *follower) nextPage(ctx context.Context, cursor string, filter Filter) (Page, error) {
 	for deadline := time.Now().Add(watchPatience); ; pause(ctx, nil, watchRetry) {
-		page, err := askCurrent(ctx, f, func(core *Core) (Page, error) { return core.Events(cursor, filter) })
+		page, err := askCurrent(ctx, f, func(core *Core) (Page, error) { return core.Events(cursor, filter, maxEvents) })
 		if !errors.Is(err, protocol.Unavailable) || ctx.Err() != nil || time.Now().After(deadline) {
 			return page, err
 		}

@@ -1,0 +1,346 @@
+package follower
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/account"
+	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/ledger"
+	"github.com/kestrel-transit/kestrel/internal/node"
+	"github.com/kestrel-transit/kestrel/internal/replica"
+	"github.com/kestrel-transit/kestrel/internal/scenario"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const adminToken = "secret"
+
+// process is a node in this process, which keeps its address over restarts.
+type process struct {
+	address string
+	bound   atomic.Value // where it listens now, so that no port has to be taken twice
+	stop    func()
+}
+
+func (p *process) dial(ctx context.Context, _ string) (net.Conn, error) {
+	return api.DialTCP(ctx, p.bound.Load().(string))
+}
+
+func (p *process) start(t *testing.T, peer *process, run func(context.Context, *node.Env) error) {
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	p.bound.Store(listener.Addr().String())
+	env := node.NewEnv(p.address, slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})))
+	listen := env.Listen
+	env.AdminToken, env.Dial = adminToken, peer.dial
+	env.Listen = func(address string) (net.Listener, error) {
+		if address == p.address {
+			return listener, nil
+		}
+		return listen(address)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	ended := make(chan error, 1)
+	go func() { ended <- run(ctx, env) }()
+	p.stop = sync.OnceFunc(func() {
+		cancel()
+		if err := <-ended; err != nil {
+			t.Errorf("%s ended with %v", p.address, err)
+		}
+	})
+	t.Cleanup(p.stop)
+}
+
+// network is a real base node and a follower, with a client of each. No operator ever runs.
+type network struct {
+	t   *testing.T
+	ctx context.Context
+	cfg Config
+
+	baseNode, followerNode process
+	base                   *client.Base
+	follower               *client.Follower
+}
+
+func newNetwork(t *testing.T, blockTime time.Duration) *network {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	t.Cleanup(cancel)
+	genesis := scenario.Genesis(func(g *protocol.Genesis) { g.Params.BlockTime = blockTime })
+	n := &network{t: t, ctx: ctx, baseNode: process{address: "base:1"}, followerNode: process{address: "follower:1"}}
+	n.cfg = Config{Genesis: genesis, Dir: t.TempDir(), Base: []string{n.baseNode.address}, PostFallbacks: true, Workers: 2}
+	base := ledger.Config{Genesis: genesis, Dir: t.TempDir(), ID: 1, Members: []replica.Member{{ID: 1, Address: "127.0.0.1:1"}}, PeerListen: "127.0.0.1:0", Workers: 2}
+	check(ledger.Create(base.Dir, genesis.Chain, base.ID, base.Members))
+	n.baseNode.start(t, &n.baseNode, func(ctx context.Context, env *node.Env) error { return ledger.Run(ctx, env, base) })
+	n.startFollower()
+	n.base = client.NewBase(n.cfg.Base, client.WithDial(n.baseNode.dial), client.WithToken(adminToken))
+	n.follower = client.NewFollower([]string{n.followerNode.address}, client.WithDial(n.followerNode.dial))
+	t.Cleanup(n.base.Close)
+	t.Cleanup(n.follower.Close)
+	return n
+}
+
+func (n *network) startFollower() {
+	cfg := n.cfg
+	n.followerNode.start(n.t, &n.baseNode, func(ctx context.Context, env *node.Env) error { return Run(ctx, env, cfg) })
+}
+
+func (n *network) submit(kind protocol.Kind, from, to protocol.Signer, amount protocol.Amount, nonce protocol.Nonce) protocol.Hash {
+	result := n.base.Submit(n.ctx, request(n.cfg.Genesis.Chain, kind, from, to, amount, nonce).Encoded)[0]
+	check(result.Err)
+	return result.ID
+}
+
+func (n *network) until(what string, done func() bool) {
+	n.t.Helper()
+	for ; !done(); time.Sleep(10 * time.Millisecond) {
+		if n.ctx.Err() != nil {
+			n.t.Fatalf("gave up waiting for %s", what)
+		}
+	}
+}
+
+func (n *network) await(id protocol.Hash, stage kestrelv1.Stage) (receipt *kestrelv1.Receipt) {
+	n.t.Helper()
+	n.until(stage.String(), func() bool {
+		receipt = must(n.follower.Status(n.ctx, id)).Receipts[0]
+		return receipt.Stage == stage
+	})
+	return receipt
+}
+
+func (n *network) metric(name string) string {
+	response := must(http.Get(api.URL(n.followerNode.bound.Load().(string)) + "/metrics"))
+	defer response.Body.Close()
+	_, rest, _ := strings.Cut(string(must(io.ReadAll(response.Body))), "\nkestrel_follower_"+name+" ")
+	value, _, _ := strings.Cut(rest, "\n")
+	return value
+}
+
+// stub makes single attempts, where the client would try again.
+func (n *network) stub() kestrelv1.FollowerServiceClient {
+	transport := api.NewTransport(n.followerNode.dial)
+	n.t.Cleanup(transport.CloseIdleConnections)
+	return kestrelv1.NewFollowerServiceClient(&http.Client{Transport: transport}, api.URL(n.followerNode.address))
+}
+
+var errEnough = errors.New("enough")
+
+// watch feeds a subscriber until done says so. done is asked after each message.
+func (n *network) watch(s *subscriber, done func() bool) {
+	n.t.Helper()
+	err := n.follower.Watch(n.ctx, s.cursor, nil, func(message *kestrelv1.WatchResponse) error {
+		if err := s.handle(message); err != nil || !done() {
+			return err
+		}
+		return errEnough
+	})
+	if err != errEnough {
+		n.t.Fatal(err)
+	}
+}
+
+func TestARiderLeavesWithOnlyAFollower(t *testing.T) {
+	n := newNetwork(t, 50*time.Millisecond) // the follower has 48 blocks to beat the last call
+	dave, s := scenario.Dave.Key(), &subscriber{}
+	n.watch(s, func() bool { return true })
+	n.submit(protocol.KindDeposit, scenario.Carol, scenario.Dave, 300, 0)
+	burn := n.submit(protocol.KindBurn, scenario.Dave, scenario.Dave, 120, 0)
+	if receipt := n.await(burn, final); receipt.Poster != "fallback" || n.metric("fallbacks_posted_total") == "0" {
+		t.Fatalf("P3: the follower's fallback did not process %v", receipt)
+	}
+
+	answer := must(n.follower.Account(n.ctx, dave, n.base))
+	header := must(n.base.Header(n.ctx, protocol.Height(answer.Height)))
+	if answer.Final.GetBalance() != 180 || !errors.Is(client.VerifyAccount(scenario.Bob.Key(), answer, &header), protocol.BadProof) {
+		t.Fatalf("the account is %v, or its proof does for another key too", answer)
+	}
+	if answer.Final.Balance++; !errors.Is(client.VerifyAccount(dave, answer, &header), protocol.BadProof) {
+		t.Fatal("the proof does for another balance too")
+	}
+	var balances []protocol.Amount
+	check(n.follower.ListAccounts(n.ctx, func(_ protocol.Key, balance protocol.Amount) { balances = append(balances, balance) }))
+	if past := must(n.follower.History(n.ctx, dave, "", 0)); len(past.Receipts) != 2 || !slices.Equal(balances, []protocol.Amount{1000, 500, 180}) {
+		t.Fatalf("the history is %v, and the balances %v", past, balances)
+	}
+
+	claim := must(n.follower.ClaimsFor(n.ctx, dave))[0].Claim
+	greedy := claim
+	greedy.Burn.Amount++
+	results := n.base.Submit(n.ctx, greedy.Encode(n.cfg.Genesis.Chain), claim.Encode(n.cfg.Genesis.Chain))
+	if !errors.Is(results[0].Err, protocol.BadProof) || results[1].Err != nil {
+		t.Fatalf("P5: a tampered claim and a true one get %v", results)
+	}
+	n.await(burn, claimed)
+	claims := must(n.follower.Claims(n.ctx, append(make([]protocol.Hash, maxNames), burn)...))
+	if !errors.Is(claims[0].Err, protocol.NotFound) || !claims[maxNames].Claimed || len(must(n.follower.ClaimsFor(n.ctx, dave))) != 0 {
+		t.Fatalf("after the claim, the follower offers %v and %v", claims[0], claims[maxNames])
+	}
+	n.watch(s, func() bool { return len(s.standing) >= 5 })
+	if len(s.finals) != 2 || s.standing[4].stage != claimed {
+		t.Fatalf("the stream told of %v, and of %v as final", s.standing, s.finals)
+	}
+}
+
+// drop orphans the block of a request, with time to spare even on a busy machine.
+func (n *network) drop(id protocol.Hash) {
+	_, tip, err := n.base.Chain(n.ctx)
+	check(err)
+	must(n.base.Reorg(n.ctx, client.Reorg{Depth: min(tip.Height, protocol.MaxReorgDepth), Forget: []protocol.Hash{id}}))
+}
+
+func TestAReorgIsRetractedWhoeverWasAway(t *testing.T) {
+	n := newNetwork(t, 250*time.Millisecond)
+	connected := &subscriber{}
+	n.until("block 40", func() bool { return must(n.follower.Progress(n.ctx)).Tip.Height >= 40 })
+	n.watch(connected, func() bool { return true })
+	deposit := n.submit(protocol.KindDeposit, scenario.Carol, scenario.Dave, 300, 0)
+	var away subscriber
+	n.watch(connected, func() bool {
+		if len(connected.standing) == 1 && away.cursor == "" {
+			away = subscriber{cursor: connected.cursor, standing: slices.Clone(connected.standing)}
+			n.drop(deposit)
+			n.drop(deposit)
+		}
+		return connected.retractions == 1
+	})
+	lost := subscriber{cursor: away.cursor, standing: slices.Clone(away.standing)}
+
+	n.followerNode.stop()
+	n.startFollower()
+	n.watch(&away, func() bool { return len(away.standing) == 0 })
+	if n.await(deposit, reverted); away.retractions != 1 || away.voids != 0 {
+		t.Fatalf("after a restart, the subscriber is %+v", away)
+	}
+
+	n.followerNode.stop()
+	n.cfg.Dir = t.TempDir()
+	n.startFollower()
+	if n.watch(&lost, func() bool { return true }); lost.voids != 1 || len(lost.standing) != 0 {
+		t.Fatalf("after a wipe, the subscriber is %+v", lost)
+	}
+}
+
+func TestOldAndDamagedDisksCostOnlyTime(t *testing.T) {
+	n := newNetwork(t, 10*time.Millisecond)
+	first := n.submit(protocol.KindPay, scenario.Alice, scenario.Bob, 1, 0)
+	n.await(first, final)
+	n.followerNode.stop()
+	old := t.TempDir()
+	check(os.CopyFS(old, os.DirFS(n.cfg.Dir)))
+	n.startFollower()
+	second := n.submit(protocol.KindPay, scenario.Alice, scenario.Bob, 2, 1)
+	n.await(second, final)
+
+	// spoil flips a bit every 100 bytes of the first half of each file that matches.
+	spoil := func(pattern string) {
+		for _, path := range must(filepath.Glob(filepath.Join(n.cfg.Dir, pattern))) {
+			data := must(os.ReadFile(path))
+			for i := 0; i < len(data)/2; i += 100 {
+				data[i] ^= 1
+			}
+			check(os.WriteFile(path, data, 0o600))
+		}
+	}
+	replace := func(name string) {
+		check(os.RemoveAll(filepath.Join(n.cfg.Dir, name)))
+		check(os.CopyFS(filepath.Join(n.cfg.Dir, name), os.DirFS(filepath.Join(old, name))))
+	}
+	for _, fault := range []struct {
+		name     string
+		do       func()
+		rebuilds string
+	}{
+		{"a plain restart", func() {}, "0"},
+		{"an old index", func() { replace("index") }, "0"},
+		{"an old disk", func() { replace(".") }, "0"},
+		{"no index", func() { check(os.RemoveAll(filepath.Join(n.cfg.Dir, "index"))) }, "0"},
+		{"a damaged checkpoint", func() { spoil(checkpointFile) }, "1"},
+		{"a damaged index", func() { spoil("index/*.sst") }, "1"},
+		{"a damaged log", func() { spoil("receipts") }, "1"},
+		{"a short log", func() { check(os.Truncate(filepath.Join(n.cfg.Dir, "receipts"), 1000)) }, "1"},
+	} {
+		height := must(n.follower.Progress(n.ctx)).Tip.Height
+		n.followerNode.stop()
+		fault.do()
+		n.startFollower()
+		// P8: the very first answers must be right.
+		status := must(n.follower.Status(n.ctx, first, second))
+		answer := must(n.follower.Account(n.ctx, scenario.Bob.Key(), n.base))
+		past := must(n.follower.History(n.ctx, scenario.Bob.Key(), "", 0))
+		if status.Receipts[0].Stage != final || status.Receipts[1].Stage != final || answer.Final.Balance != 503 || answer.Height < height || len(past.Receipts) != 2 {
+			t.Fatalf("after %s at block %d, the follower says %v, %v and %v", fault.name, height, status, answer, past)
+		}
+		if rebuilds := n.metric("rebuilds_total"); rebuilds != fault.rebuilds {
+			t.Fatalf("%s caused %s rebuilds", fault.name, rebuilds)
+		}
+	}
+}
+
+func TestWithoutTheBaseChainOnlyWhatIsFinalIsAnswered(t *testing.T) {
+	n := newNetwork(t, 10*time.Millisecond)
+	pay, stub := n.submit(protocol.KindPay, scenario.Alice, scenario.Bob, 1, 0), n.stub()
+	n.await(pay, final)
+	n.baseNode.stop()
+	n.until("the follower to notice", func() bool {
+		why := must(client.Describe(n.ctx, n.followerNode.address, client.WithDial(n.followerNode.dial))).NotReady
+		return strings.Contains(why, "has not heard")
+	})
+	_, accountErr := stub.GetAccount(n.ctx, &kestrelv1.GetAccountRequest{Key: scenario.Bob.Key().String()})
+	_, statusErr := stub.GetStatus(n.ctx, &kestrelv1.GetStatusRequest{Ids: []string{protocol.Hash{}.String()}})
+	if !errors.Is(api.FromWire(accountErr), protocol.Unavailable) || !errors.Is(api.FromWire(statusErr), protocol.Unavailable) {
+		t.Fatalf("a follower that is cut off says %v and %v", accountErr, statusErr)
+	}
+	if n.await(pay, final); must(n.follower.Progress(n.ctx)).FinalHeight == 0 {
+		t.Fatal("progress was lost")
+	}
+}
+
+func TestBadInputGetsAStableCode(t *testing.T) {
+	n := newNetwork(t, 20*time.Millisecond)
+	ctx, stub, alice, id := n.ctx, n.stub(), scenario.Alice.Key(), protocol.Hash{}.String()
+	errorOf := func(_ any, err error) error { return api.FromWire(err) }
+	watch := func(cursor string) error {
+		return n.follower.Watch(ctx, cursor, nil, func(*kestrelv1.WatchResponse) error { return errEnough })
+	}
+	run := func(genesis *account.Genesis, dir string) error {
+		env := node.NewEnv("127.0.0.1:0", quiet)
+		env.Dial = n.baseNode.dial
+		return Run(ctx, env, Config{Genesis: genesis, Dir: dir, Base: n.cfg.Base})
+	}
+	must(n.follower.Account(ctx, alice, n.base))
+	for name, test := range map[string]struct {
+		err  error
+		want protocol.Code
+	}{
+		"a short key":              {errorOf(stub.GetAccount(ctx, &kestrelv1.GetAccountRequest{Key: "01"})), protocol.Malformed},
+		"a bad ID":                 {errorOf(stub.GetStatus(ctx, &kestrelv1.GetStatusRequest{Ids: []string{"x"}})), protocol.Malformed},
+		"too many IDs":             {errorOf(stub.GetStatus(ctx, &kestrelv1.GetStatusRequest{Ids: slices.Repeat([]string{id}, maxNames+1)})), protocol.TooLarge},
+		"a huge message":           {errorOf(stub.GetAccount(ctx, &kestrelv1.GetAccountRequest{Key: strings.Repeat("0", maxRequestSize)})), protocol.TooLarge},
+		"IDs and a recipient":      {errorOf(stub.GetClaims(ctx, &kestrelv1.GetClaimsRequest{Ids: []string{id}, Recipient: alice.String()})), protocol.Malformed},
+		"an unopened account":      {errorOf(n.follower.History(ctx, scenario.Dave.Key(), "", 0)), protocol.UnknownAccount},
+		"a bad history cursor":     {errorOf(n.follower.History(ctx, alice, "x", 0)), protocol.Malformed},
+		"a lost history cursor":    {errorOf(n.follower.History(ctx, alice, "7-"+id, 0)), protocol.NotFound},
+		"a bad event cursor":       {watch("x"), protocol.Malformed},
+		"another chain's cursor":   {watch(new(cursor).encode(protocol.Hash{})), protocol.WrongChain},
+		"a directory in use":       {run(n.cfg.Genesis, n.cfg.Dir), protocol.DirectoryInUse},
+		"another chain's follower": {run(scenario.Genesis(), t.TempDir()), protocol.WrongGenesis},
+	} {
+		if protocol.CodeOf(test.err) != test.want {
+			t.Errorf("%s gives %v, not %v", name, test.err, test.want)
+		}
+	}
+}

@@ -1,0 +1,135 @@
+package history
+
+import (
+	"bytes"
+	"errors"
+	"log/slog"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// The follower's tests drive this package with whole chains. These are for the
+// states of a disk that those would reach only by luck.
+
+func must[T any](value T, err error) T {
+	check(err)
+	return value
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func open(disk vfs.FS, from *Snapshot) (*History, error) {
+	return Open(disk, "/", from, slog.New(slog.DiscardHandler))
+}
+
+// add appends a block that observes the given IDs, and returns its hash.
+func add(h *History, fork uint64, ids ...protocol.Hash) protocol.Hash {
+	header := protocol.Header{Height: protocol.Height(len(h.branch)), Fork: fork}
+	draft := must(h.Begin(&header))
+	for _, id := range ids {
+		draft.Add(&Record{Step: Observed, ID: id, Queued: true})
+	}
+	check(draft.Commit())
+	return header.Hash()
+}
+
+func spoil(disk vfs.FS, at address) {
+	log := must(disk.OpenReadWrite("/receipts", vfs.WriteCategoryUnspecified))
+	must(log.WriteAt([]byte("spoilt"), at.offset()+10))
+	check(log.Close())
+}
+
+func TestWhatACrashLeavesBehindIsNotBelieved(t *testing.T) {
+	disk := vfs.NewMem()
+	h := must(open(disk, nil))
+	add(h, 0)
+	snapshot := h.Snapshot()
+	lost := protocol.Hash{31: 1}
+	add(h, 0, lost)
+	leftover := add(h, 0, protocol.Hash{31: 2})
+	check(errors.Join(h.Sync(), h.Close()))
+	spoil(disk, 2) // the index now knows more than the log, and a whole block lies beyond a hole
+
+	h = must(open(disk, snapshot))
+	add(h, 1, protocol.Hash{31: 3}) // fills the hole exactly
+	if trace := must(h.Trace([]protocol.Hash{lost}))[0]; trace != (Trace{}) {
+		t.Errorf("a stale hint led to %+v", trace)
+	}
+	check(h.Close())
+
+	h = must(open(disk, nil))
+	defer h.Close()
+	if _, found, err := h.FindBlock(leftover); found || err != nil {
+		t.Errorf("a block from before the crash came back as part of the log: %v", err)
+	}
+}
+
+func TestIDsThatEndAlikeAreKeptApart(t *testing.T) {
+	h := must(open(vfs.NewMem(), nil))
+	defer h.Close()
+	add(h, 0, protocol.Hash{1})
+	add(h, 0, protocol.Hash{2})
+	traces := must(h.Trace([]protocol.Hash{{1}, {2}, {3}}))
+	if traces[0].Standing.Height != 0 || traces[1].Standing.Height != 1 || traces[2].Standing != nil {
+		t.Fatalf("the traces are %+v", traces)
+	}
+}
+
+func TestDamageThatAReaderFindsStopsTheWriter(t *testing.T) {
+	disk := vfs.NewMem()
+	h := must(open(disk, nil))
+	defer h.Close()
+	add(h, 0, protocol.Hash{1})
+	spoil(disk, 1)
+	_, readErr := h.Trace([]protocol.Hash{{1}})
+	_, writeErr := h.Begin(&protocol.Header{Height: 1})
+	if !errors.Is(readErr, ErrDamaged) || !errors.Is(writeErr, ErrDamaged) {
+		t.Fatalf("reading gives %v, and writing %v", readErr, writeErr)
+	}
+}
+
+func TestASnapshotOfAnotherLogIsRefused(t *testing.T) {
+	disks, snapshots := []vfs.FS{vfs.NewMem(), vfs.NewMem()}, make([]*Snapshot, 2)
+	for i, disk := range disks {
+		h := must(open(disk, nil))
+		add(h, 0, protocol.Hash{byte(i)})
+		add(h, 0)
+		snapshots[i] = h.Snapshot()
+		check(errors.Join(h.Sync(), h.Close()))
+	}
+	if _, err := open(disks[0], snapshots[1]); !errors.Is(err, ErrDamaged) {
+		t.Fatalf("opening gives %v", err)
+	}
+}
+
+func FuzzSlot(f *testing.F) {
+	record := Record{
+		Step: Executed, ID: protocol.Hash{1}, Kind: protocol.KindBurn, From: protocol.Key{2}, To: protocol.Key{3}, Amount: 1 << 63,
+		Failure: protocol.Expired, Poster: protocol.KindLastCall, Position: 1 << 47, Burn: 5, Queued: true, QueueIndex: 6, QueuedAt: 7,
+		Parties: [2]Party{{true, 8, 9}, {true, 1 << 31, 1 << 40}},
+	}
+	block := Block{Height: 1, Hash: protocol.Hash{2}, Parent: protocol.Hash{3}, Records: 4, first: 5, sum: 6}
+	if must(decodeRecord(record.appendSlot(nil))) != record || must(decodeSeal(block.appendSlot(nil))) != block {
+		f.Fatal("a slot does not read as it was written")
+	}
+	f.Add(record.appendSlot(nil))
+	f.Add(block.appendSlot(nil))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		// The second has its checksum mended, to let the fuzzer past it.
+		for _, slot := range [][]byte{data, closeSlot(bytes.Clone(data[:min(len(data), bodySize)]), 0)} {
+			if r, err := decodeRecord(slot); err == nil && must(decodeRecord(r.appendSlot(nil))) != r {
+				t.Fatalf("%+v does not survive being written", r)
+			}
+			if b, err := decodeSeal(slot); err == nil && must(decodeSeal(b.appendSlot(nil))) != b {
+				t.Fatalf("%+v does not survive being written", b)
+			}
+		}
+	})
+}
