@@ -117,7 +117,7 @@ func (a *Archive) load(s *slot) ([]byte, error) {
 	return encoded, nil
 }
 
-// readAt fills b, or as much of it as the file has, and then says ErrMissing.
+// readAt fills b, or says ErrMissing if the file does not reach that far.
 func readAt(path string, b []byte, offset int64) error {
 	file, err := os.Open(path)
 	if err == nil {
@@ -148,13 +148,15 @@ func (a *Archive) erase(damaged *slot) error {
 // that are put meanwhile may or may not be yielded.
 func (a *Archive) Holes(top protocol.Height) iter.Seq[protocol.Height] {
 	return func(yield func(protocol.Height) bool) {
-		index := make([]byte, segmentBlocks*slotSize)
+		var index []byte
 		for height := top; ; height-- {
 			if height == top || segmentOf(height) != segmentOf(height+1) {
-				clear(index)
-				_ = readAt(a.indexPath(segmentOf(height)), index, 0) // what is not read stays empty
+				index, _ = os.ReadFile(a.indexPath(segmentOf(height))) // what cannot be read is a hole
 			}
-			_, err := decodeSlot(index[slotOffset(height):][:slotSize], height)
+			err := ErrMissing
+			if start := int(slotOffset(height)); start+slotSize <= len(index) {
+				_, err = decodeSlot(index[start:start+slotSize], height)
+			}
 			if err != nil && !yield(height) || height == 0 {
 				return
 			}
