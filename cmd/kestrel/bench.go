@@ -1,0 +1,150 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-transit/kestrel/internal/bench"
+	"github.com/kestrel-transit/kestrel/internal/workload"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// benchNoteInterval is how often a run says how far it has got.
+const benchNoteInterval = 10 * time.Second
+
+// benchFlags is the command line of `kestrel bench`.
+type benchFlags struct {
+	bench.Options
+	traffic   workload.Traffic
+	blockTime time.Duration
+	share     string
+	startAt   int64
+	prepare   bool
+}
+
+func (a *app) benchCommand() *cobra.Command {
+	var f benchFlags
+	command := &cobra.Command{
+		Use:     "bench",
+		Short:   "Play a workload against real processes, time it, and check every promise",
+		GroupID: groupInspect,
+		Long: `Bench starts a cluster, sends each row of a workload at its time, inflicts the
+workload's faults, and waits until every row has its final outcome. It replays
+the base chain itself to check the promises P1-P8, and exits with 0 only if they
+held. Without --workload it generates one, of fares alone.
+
+docs/workloads.md describes the input and the results.`,
+		Example: `  kestrel bench --accounts 10000 --gates 50 --rate 2000 --duration 10s --block-time 100ms
+  kestrel bench --workload day/ --out run/
+  kestrel bench --workload day/ --out run/ --cluster cluster.json --share 0/2 --start-at 1800000000`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return a.runBench(command, &f) },
+	}
+	flags := command.Flags()
+	flags.StringVar(&f.Workload, "workload", "", "the `directory` of a workload")
+	flags.StringVar(&f.Out, "out", "", "the `directory` for the results (default: a temporary one, kept only if the run is not ok)")
+	flags.Uint64Var(&f.traffic.Accounts, "accounts", 100_000, "generate: how many accounts")
+	flags.Uint32Var(&f.traffic.Gates, "gates", 200, "generate: how many gates, each with a connection of its own")
+	flags.Float64Var(&f.traffic.Rate, "rate", 2000, "generate: payments a second")
+	flags.DurationVar(&f.traffic.Duration, "duration", time.Minute, "generate: for how long")
+	flags.Uint64Var(&f.traffic.Seed, "seed", 1, "generate: the same seed gives the same workload")
+	flags.DurationVar(&f.blockTime, "block-time", protocol.DefaultBlockTime, "generate: the time between base blocks")
+	flags.BoolVar(&f.prepare, "prepare", false, "play nothing: write the workload's accounts into --out, for kestrel init")
+	flags.StringVar(&f.Cluster, "cluster", "", "play against the running cluster that this `file` describes")
+	flags.StringVar(&f.share, "share", "", "with --cluster: be player `I/N`, counting from 0")
+	flags.Int64Var(&f.startAt, "start-at", 0, "start the clock at this Unix `time`, in seconds")
+	flags.DurationVar(&f.Patience, "patience", 0, "how long a tap or a node gets to answer (default: 30s, and more for millions of accounts)")
+	flags.BoolVar(&f.Keep, "keep", false, "keep the cluster's disks and logs even if the run is ok")
+	for _, generator := range []string{"accounts", "gates", "rate", "duration", "seed", "block-time"} {
+		command.MarkFlagsMutuallyExclusive("workload", generator)
+	}
+	return command
+}
+
+func (a *app) runBench(command *cobra.Command, f *benchFlags) error {
+	if err := f.parse(); err != nil {
+		return err
+	}
+	temporary := f.Out == ""
+	if temporary {
+		var err error
+		if f.Out, err = os.MkdirTemp("", "kestrel-bench-"); err != nil {
+			return err
+		}
+		defer os.Remove(f.Out) // if nothing got written
+	}
+	if f.Workload == "" {
+		f.Workload = f.Out
+		if err := f.traffic.Generate(f.Out, f.blockTime); err != nil {
+			return err
+		}
+	}
+	if f.prepare {
+		arguments, err := bench.Prepare(f.Workload, f.Out)
+		if err != nil {
+			return err
+		}
+		return a.print(map[string]any{"init": arguments}, "Make a cluster for it, adding your own addresses, with:\n  kestrel init %s", arguments)
+	}
+
+	f.Progress = a.benchNotes()
+	result, err := bench.Run(command.Context(), f.Options)
+	if err != nil {
+		return err
+	}
+	report := &result.Report
+	if err := a.print(report, "%s", report.Summary()); err != nil {
+		return err
+	}
+	if !report.OK {
+		return errors.New("the run is not ok: see " + f.Out)
+	}
+	if temporary {
+		return os.RemoveAll(f.Out)
+	}
+	return nil
+}
+
+func (f *benchFlags) parse() error {
+	if f.share != "" {
+		if _, err := fmt.Sscanf(f.share+"\n", "%d/%d\n", &f.Share.Index, &f.Share.Of); err != nil || f.Share.Index >= f.Share.Of {
+			return usagef("--share is I/N with I below N, such as 0/4")
+		}
+	}
+	if f.startAt != 0 {
+		f.StartAt = time.Unix(f.startAt, 0)
+	}
+	if f.Patience < 0 {
+		return usagef("--patience cannot be negative")
+	}
+	if f.Out == "" && (f.prepare || f.Keep) {
+		return usagef("--prepare and --keep need --out")
+	}
+	return nil
+}
+
+// benchNotes returns a progress callback that writes a line for each phase and
+// fault, and now and then in between.
+func (a *app) benchNotes() func(bench.Progress) {
+	var last bench.Progress
+	faults := 0
+	return func(p bench.Progress) {
+		for _, fault := range p.Faults[faults:] {
+			a.note("%6.1fs  %s %s", float64(fault.AtUs)/1e6, fault.Do, fault.Node)
+		}
+		faults = len(p.Faults)
+		switch {
+		case p.Phase == last.Phase && p.Elapsed < last.Elapsed+benchNoteInterval:
+			return
+		case p.Elapsed == 0:
+			a.note("%s", p.Phase)
+		default:
+			a.note("%6.1fs  %s: %d of %d rows sent, %d answered; block %d", p.Elapsed.Seconds(), p.Phase, p.Sent, p.Rows, p.Answered, p.Tip.Height)
+		}
+		last = p
+	}
+}

@@ -1,0 +1,251 @@
+package audit
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/kestrel-transit/kestrel/internal/workload"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// Circumstances is what the player knows that the chain does not show.
+type Circumstances struct {
+	// Dropped holds the rows that the sequencer owned up to having dropped.
+	Dropped map[int]bool
+	// DisksLostUs is the last time when most sequencer disks were lost, if they ever were.
+	DisksLostUs int64
+	// OperatorGone says that faults left no sequencer to post batches or to ask.
+	OperatorGone bool
+	// StartUnixUs is when the clock started, if the base nodes read the same wall clock.
+	StartUnixUs int64
+}
+
+// Unkept counts the confirmed requests that did not become final, by cause.
+type Unkept struct {
+	Dropped      int `json:"dropped"`       // run again after a rebase, failed, and reported so
+	DisksLost    int `json:"disks_lost"`    // most sequencer disks went before its batch was safe
+	OperatorGone int `json:"operator_gone"` // it is on the disks of an operator that never came back
+	Vanished     int `json:"vanished"`      // P7 has no exception for it
+}
+
+// CheckAnswers holds what clients were told against what happened. Call it once
+// every answer is in and the chain is at rest.
+func (a *Auditor) CheckAnswers(c Circumstances) Unkept {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	h := a.history
+	check := answerCheck{Auditor: a, Circumstances: c, retried: map[int]bool{}, confirmedAt: map[int]int64{}, solvent: map[uint32]bool{}}
+	for row, r := range h.Rows {
+		if answer := &h.Answers[row]; r.Kind == workload.Resend && answer.Reply != Refused {
+			check.retried[int(r.From)] = true
+			if at, known := check.confirmedAt[int(r.From)]; answer.Reply == Confirmed && (!known || answer.AtUs < at) {
+				check.confirmedAt[int(r.From)] = answer.AtUs
+			}
+		}
+	}
+	for row, r := range h.Rows {
+		switch reply := h.Answers[row].Reply; {
+		case reply == Unsent:
+		case r.Kind == workload.Claim:
+			check.claim(row)
+		case !r.Kind.AtGate():
+			check.queued(row)
+		case reply == Confirmed:
+			check.confirmed(row)
+		case reply == Refused:
+			check.refused(row)
+		}
+	}
+	return check.unkept()
+}
+
+type answerCheck struct {
+	*Auditor
+	Circumstances
+	retried     map[int]bool    // rows with a resend that was not refused
+	confirmedAt map[int]int64   // when a resend of a row was first confirmed
+	solvent     map[uint32]bool // remembers what alwaysSolvent found
+}
+
+// reordered reports whether the sequencer may have changed the order that it confirmed.
+func (c *answerCheck) reordered() bool { return c.rebases || c.DisksLostUs > 0 }
+
+func (c *answerCheck) confirmed(row int) {
+	h := c.history
+	answer, outcome := &h.Answers[row], &h.Outcomes[h.Original(row)]
+	if outcome.Effect != Applied {
+		return
+	}
+	if answer.Position != outcome.Position {
+		if !c.reordered() {
+			c.violations.add(Confirmations, "row %d was confirmed at position %d, and is final at %d", row, answer.Position, outcome.Position)
+		}
+		return
+	}
+	// A confirmation also vouches for every deposit before it (P2).
+	before := sort.Search(len(c.credits), func(i int) bool { return c.credits[i].position > answer.Position })
+	if before == 0 || c.StartUnixUs == 0 || c.reordered() {
+		return
+	}
+	deposited := c.credits[before-1].height
+	if minedUs, known := c.firstMined(deposited + protocol.FinalityDepth); known && c.StartUnixUs+answer.AtUs < minedUs {
+		c.violations.add(Deposits, "row %d was confirmed on top of a deposit in block %d, before that was %d deep", row, deposited, protocol.FinalityDepth)
+	}
+}
+
+// firstMined returns the wall time before which the chain had not reached a
+// height. The blocks that a reorg makes, all at one instant, do not tell.
+func (c *answerCheck) firstMined(height protocol.Height) (unixUs int64, known bool) {
+	if int(height) >= len(c.fork) {
+		return 0, false
+	}
+	block, parent := &c.seen[c.fork[height].seen], &c.seen[c.fork[height-1].seen]
+	return int64(block.TimeMs) * 1000, block.Fork == parent.Fork && block.TimeMs > parent.TimeMs
+}
+
+// refused checks that a tap which was turned away had no effect, and that the reason can be true.
+func (c *answerCheck) refused(row int) {
+	h := c.history
+	original, code := h.Original(row), h.Code(h.Answers[row].Reason)
+	applied := h.Outcomes[original].Effect == Applied
+	if row == original && applied && !c.retried[row] {
+		c.violations.add(Faults, "row %d was refused with %s, and took effect", row, code)
+	}
+	if code.Class() != protocol.Refused {
+		return
+	}
+	if at, confirmed := c.firstConfirmed(original); confirmed && applied && at < h.Rows[row].AtUs && !c.reordered() {
+		c.violations.add(Confirmations, "row %d resends the confirmed row %d, and was refused with %s", row, original, code)
+	} else if !c.couldBe(original, code) {
+		c.violations.add(Faults, "row %d was refused with %s, which cannot be true of it", row, code)
+	}
+}
+
+func (c *answerCheck) firstConfirmed(row int) (atUs int64, confirmed bool) {
+	atUs, confirmed = c.confirmedAt[row]
+	if answer := &c.history.Answers[row]; answer.Reply == Confirmed && (!confirmed || answer.AtUs < atUs) {
+		return answer.AtUs, true
+	}
+	return atUs, confirmed
+}
+
+// couldBe reports whether any order of the rows makes code the truth about a request.
+func (c *answerCheck) couldBe(row int, code protocol.Code) bool {
+	h := c.history
+	r := &h.Rows[row]
+	deposit := r.Kind == workload.Deposit
+	switch code {
+	case protocol.BadSignature:
+		return r.Kind == workload.Forge
+	case protocol.ZeroAmount:
+		return r.Amount == 0 && !r.Kind.Burns()
+	case protocol.UnknownAccount:
+		return uint64(r.From) >= h.Accounts
+	case protocol.UnknownPayee:
+		return uint64(r.To) >= h.Accounts
+	case protocol.InsufficientFunds:
+		return deposit || !c.alwaysSolvent(r.From)
+	case protocol.NonceUsed: // the window can slide past a nonce only if many come after it
+		return len(h.sentBy(r.From, deposit))-int(h.nonces[row]) > protocol.MaxGaps && h.Outcomes[row].Effect != Applied
+	case protocol.Overflow: // the total of all deposits ever made
+		return deposit
+	case protocol.Expired:
+		return c.tip().Height > h.expiry
+	}
+	return false
+}
+
+// alwaysSolvent reports whether an account's genesis balance covers all that it ever sends.
+func (c *answerCheck) alwaysSolvent(slot uint32) bool {
+	h := c.history
+	solvent, known := c.solvent[slot]
+	if known || uint64(slot) >= h.Accounts {
+		return solvent
+	}
+	left := h.Balance
+	solvent = !slices.ContainsFunc(h.sentBy(slot, false), func(row uint32) bool {
+		amount := h.Rows[row].Amount
+		short := amount > left || amount == protocol.Everything && h.Rows[row].Kind.Burns()
+		left -= amount
+		return short
+	})
+	c.solvent[slot] = solvent
+	return solvent
+}
+
+// queued checks a deposit or a forced request.
+func (c *answerCheck) queued(row int) {
+	h := c.history
+	answer, included, promise := &h.Answers[row], h.Outcomes[row].Effect != Absent, Forced
+	if h.Rows[row].Kind == workload.Deposit {
+		promise = Deposits
+	}
+	switch code := h.Code(answer.Reason); {
+	case answer.Reply == Refused && included:
+		c.violations.add(Faults, "row %d was refused with %s, and is on the chain", row, code)
+	case answer.Reply == Refused && !c.couldBe(row, code):
+		c.violations.add(promise, "row %d was refused with %s, which cannot be true of it", row, code)
+	case answer.Reply != Refused && !included && (promise == Forced || !c.reorgs):
+		c.violations.add(promise, "row %d, a %v, was not refused and was never processed", row, h.Rows[row].Kind)
+	}
+}
+
+func (c *answerCheck) claim(row int) {
+	h := c.history
+	answer, burn := &h.Answers[row], &h.Outcomes[h.Original(row)]
+	_, paid := c.paid[protocol.BurnIndex(burn.Burn)]
+	switch applied, code := h.Outcomes[row].Effect == Applied, h.Code(answer.Reason); {
+	case burn.Effect == Applied && !paid:
+		c.violations.add(Exits, "row %d claims a final burn, which was never paid", row)
+	case answer.Reply == Accepted && !applied, answer.Reply == Refused && applied:
+		c.violations.add(Exits, "the answer to the claim in row %d is not what the chain did with it", row)
+	case answer.Reply == Refused && burn.Effect == Applied && code != protocol.AlreadyClaimed:
+		c.violations.add(Exits, "row %d claims a final burn, and was refused with %s", row, code)
+	}
+}
+
+// unkept finds the exception, if P7 has one, for each confirmation that was not kept.
+func (c *answerCheck) unkept() (counts Unkept) {
+	h := c.history
+	executed := c.commitments[len(c.commitments)-1].Position
+	for _, row := range h.Unkept() {
+		at, _ := c.firstConfirmed(row)
+		// Without a rebase positions never change, so one that was handed out twice is a loss.
+		overwritten := !c.reordered() && h.Answers[row].Reply == Confirmed && h.Answers[row].Position < executed
+		switch {
+		case h.Rows[row].Kind == workload.Forge:
+			counts.Vanished++
+			c.violations.add(Confirmations, "row %d is forged, and was confirmed", row)
+		case c.Dropped[row] && c.rebases:
+			counts.Dropped++
+		case at < c.DisksLostUs:
+			counts.DisksLost++
+		case c.OperatorGone && !overwritten:
+			counts.OperatorGone++
+		case c.Dropped[row]:
+			counts.Vanished++
+			c.violations.add(Confirmations, "row %d was confirmed and then dropped, though no batch went stale or was overtaken", row)
+		default:
+			counts.Vanished++
+			c.violations.add(Confirmations, "row %d was confirmed, did not take effect, and is not reported as dropped", row)
+		}
+	}
+	return counts
+}
+
+// CheckBalances compares the balances that nodes gave, by slot, with the
+// model's. Call it once the chain is at rest. Either list may be nil.
+func (a *Auditor) CheckBalances(rollup, base []protocol.Amount) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for slot, balance := range rollup {
+		if want := a.model.wallets[slot].rollup; balance != want {
+			a.violations.add(Replay, "a follower gives account %d a balance of %d, and the model %d", a.history.Account(uint32(slot)), balance, want)
+		}
+	}
+	for slot, balance := range base {
+		if want := a.model.wallets[slot].base; balance != want {
+			a.violations.add(Solvency, "account %d has %d on the base chain, and %d in the model", a.history.Account(uint32(slot)), balance, want)
+		}
+	}
+}

@@ -1,0 +1,266 @@
+// Package bench plays a workload against a cluster of real processes, through
+// the public client library, and reports what happened.
+//
+// The load is an open loop: each row goes out at its time whether or not earlier
+// ones were answered, and its wait counts from that time. The player usually
+// shares a machine with the cluster that it measures, so it signs before the
+// clock starts, keeps what it knows of each row in flat arrays, and leaves all
+// sorting and writing for the end. What became of a row is never asked of the
+// operator: package audit works it out from the base chain's blocks.
+//
+// A run always ends. Every wait in it is bounded by [Options.Patience] or by a
+// number of blocks, and one that runs out is reported as a violation.
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/audit"
+	"github.com/kestrel-transit/kestrel/internal/cluster"
+	"github.com/kestrel-transit/kestrel/internal/devnet"
+	"github.com/kestrel-transit/kestrel/internal/parallel"
+	"github.com/kestrel-transit/kestrel/internal/workload"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	basePatience       = 30 * time.Second
+	patiencePerAccount = 5 * time.Microsecond // a node that starts has to load and hash them all
+	pollInterval       = 20 * time.Millisecond
+	// auditWorkers is few, since the audit runs beside the cluster that is being timed.
+	auditWorkers = 2
+)
+
+// Options describes a run. Only Workload and Out are needed.
+type Options struct {
+	Workload string // its directory
+	Out      string // the directory for the results
+
+	Cluster string    // the file of a running cluster; if empty, a cluster is started in Out
+	Share   Share     // which part of the workload to play against Cluster
+	StartAt time.Time // when the clock starts; by default, as soon as all is ready
+
+	// Local sets Binary, Workers and SnapshotAfterBytes for a cluster that is started.
+	Local devnet.Config
+	// Keep leaves that cluster's disks and logs in Out even if all went well.
+	Keep bool
+
+	// Patience is how long anything that should be working gets to answer: by
+	// default 30 s, and more for millions of accounts.
+	Patience time.Duration
+	// Progress, if set, is called a few times a second, from one goroutine at a time.
+	Progress func(Progress)
+	// Hook, if set, runs beside the workload from the start of the clock. The
+	// run does not end before it returns, and is not ok if it fails.
+	Hook func(context.Context, *Stage) error
+}
+
+// Share is one of several players' part of a workload. The zero value is all of it.
+type Share struct{ Index, Of uint32 }
+
+// Plays reports whether a row is in the share. Gates are dealt out in turn, rows
+// for the base chain go by sender, and a resend or claim stays with its original.
+func (s Share) Plays(w *workload.Workload, row int) bool {
+	if s.Of <= 1 {
+		return true
+	}
+	r := &w.Rows[w.Original(row)]
+	if r.Kind.AtGate() {
+		return r.Gate%s.Of == s.Index
+	}
+	return r.From%s.Of == s.Index
+}
+
+// Stage is a run in progress, as a hook sees it.
+type Stage struct {
+	Net     *devnet.Net // nil if the cluster was already running
+	File    *cluster.File
+	Base    *client.Base // with the administrator's token, if that can be read
+	Auditor *audit.Auditor
+	History *audit.History
+	Start   time.Time // of the clock
+
+	mu     sync.Mutex
+	faults []Inflicted
+}
+
+// Result is all that a run found. Run has also written it to Out.
+type Result struct {
+	Report  Report
+	History *audit.History
+	Blocks  []audit.Block
+	Faults  []Inflicted
+	Seconds []Second
+	Start   time.Time
+	// Rollup and Base are the final balances by slot, or nil if no node would give them.
+	Rollup, Base []protocol.Amount
+}
+
+// run is one playing of a workload.
+type run struct {
+	Stage
+	Options
+	workload *workload.Workload
+	scratch  string // the directory of a cluster that the run started
+
+	signatures *signatures
+	gates      []*client.Gate
+	poster     *poster
+	claimer    *claimer
+
+	phase          atomic.Pointer[phase]
+	sent, answered atomic.Int64 // rows
+	tapping        atomic.Int64 // taps that await their answer
+	lags           []lag        // one for each second
+	auditStopped   atomic.Bool
+}
+
+// Run plays a workload and writes the results. It returns an error if the run
+// could not start or its results could not be written. Anything that goes wrong
+// in between, the end of ctx included, is a violation in the report.
+func Run(ctx context.Context, options Options) (*Result, error) {
+	r := &run{Options: options}
+	defer r.reportProgress()()
+	w, err := workload.Load(options.Workload)
+	if err != nil {
+		return nil, err
+	}
+	r.workload = w
+	r.Patience = cmp.Or(r.Patience, basePatience+patiencePerAccount*time.Duration(w.Slots()))
+	if err := errors.Join(r.checkOptions(), os.MkdirAll(r.Out, 0o755)); err != nil {
+		return nil, err
+	}
+
+	ctx, cancel := context.WithCancel(ctx)
+	var background sync.WaitGroup
+	stop := sync.OnceValue(func() error {
+		cancel()
+		background.Wait()
+		return r.close()
+	})
+	defer stop()
+	if err := r.prepare(ctx, &background); err != nil {
+		return nil, err
+	}
+	findings := r.play(ctx)
+	r.enter("writing the results")
+	if err := stop(); err != nil {
+		r.Auditor.Violate(audit.Run, "stopping the cluster: %v", err)
+	}
+	result := r.result(findings)
+	if err := result.write(r.Out, r.Share); err != nil {
+		return result, err
+	}
+	if r.scratch != "" && result.Report.OK && !r.Keep {
+		return result, os.RemoveAll(r.scratch)
+	}
+	return result, nil
+}
+
+// prepare does everything that can be done before the clock starts.
+func (r *run) prepare(ctx context.Context, background *sync.WaitGroup) error {
+	everyCore := parallel.Workers(runtime.GOMAXPROCS(0))
+	r.enter("deriving keys")
+	genesis, err := r.findCluster(ctx, r.workload.Genesis(everyCore))
+	if err != nil {
+		return err
+	}
+	// Every player must sign the same bytes, so the expiry follows from the workload alone.
+	expiry := protocol.Height((r.workload.Span()+24*time.Hour)/r.workload.BlockTime()) + protocol.DefaultLifetime
+	r.History = audit.NewHistory(r.workload, genesis, expiry)
+	r.Auditor = audit.New(r.History, parallel.Workers(auditWorkers))
+
+	r.enter("signing")
+	r.signatures = newSignatures(r.History, r.Share)
+	background.Go(func() { r.signatures.make(ctx, everyCore) })
+	if err := r.signatures.awaitHeadStart(ctx); err != nil {
+		return err
+	}
+	r.enter("starting the cluster")
+	if err := r.startCluster(ctx); err != nil {
+		return err
+	}
+	background.Go(func() { r.follow(ctx) })
+	if err := r.connectGates(ctx); err != nil {
+		return err
+	}
+	r.enter("waiting for blocks")
+	if err := r.awaitHeight(ctx, r.startHeight()); err != nil {
+		return err
+	}
+	runtime.GC() // now, and not in the first seconds of the load
+	return r.startClock()
+}
+
+func (r *run) startClock() error {
+	r.Start = time.Now()
+	if r.StartAt.IsZero() {
+		return nil
+	}
+	wait := r.StartAt.Sub(r.Start)
+	if wait < 0 {
+		return protocol.Expired.With("the player was ready only %v after the time to start", -wait.Round(time.Millisecond))
+	}
+	r.Start = r.Start.Add(wait) // which keeps it on the monotonic clock
+	return nil
+}
+
+// play runs the clock, and returns once every row has its outcome or never will.
+func (r *run) play(ctx context.Context) findings {
+	r.enter("playing")
+	before := r.usage()
+	sending, stopSending := context.WithCancel(ctx)
+	r.poster = newPoster(r)
+	r.claimer = newClaimer(r)
+	var senders, script sync.WaitGroup
+	senders.Go(func() { r.poster.run(sending) })
+	senders.Go(func() { r.claimer.run(sending) })
+	senders.Go(func() { r.sampleLags(sending) })
+
+	script.Go(func() { r.dispatch(ctx) })
+	script.Go(func() { r.inflictAll(ctx) })
+	if r.Hook != nil {
+		script.Go(func() {
+			if err := r.Hook(ctx, &r.Stage); err != nil {
+				r.Auditor.Violate(audit.Run, "%v", err)
+			}
+		})
+	}
+	script.Wait()
+
+	found, err := r.conclude(ctx)
+	if err != nil {
+		r.Auditor.Violate(audit.Run, "the run ended before every promise could be checked: %v", err)
+	}
+	found.usageBefore = before
+	stopSending()
+	senders.Wait()
+	r.closeGates()
+	return found
+}
+
+// nowUs reads the clock.
+func (s *Stage) nowUs() int64 { return time.Since(s.Start).Microseconds() }
+
+// answer records the first answer to a row.
+func (r *run) answer(row int, position protocol.Position, err error) {
+	r.History.Record(row, r.nowUs(), position, err)
+	r.answered.Add(1)
+}
+
+// sleep returns false if ctx ends first.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,192 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/account"
+	"github.com/kestrel-transit/kestrel/internal/cluster"
+	"github.com/kestrel-transit/kestrel/internal/devnet"
+	"github.com/kestrel-transit/kestrel/internal/workload"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// dialsAtOnce stays below a listener's backlog.
+const dialsAtOnce = 64
+
+func (r *run) checkOptions() error {
+	shared := r.Share.Of > 1
+	switch {
+	case r.Share.Index >= max(r.Share.Of, 1):
+		return protocol.Malformed.With("there is no share %d of %d: they count from 0", r.Share.Index, r.Share.Of)
+	case shared && (r.Cluster == "" || r.StartAt.IsZero()):
+		return protocol.Malformed.With("players that share a workload need a running cluster and a time to start")
+	}
+	for _, fault := range r.workload.Faults {
+		if r.Cluster != "" && fault.Do != workload.Reorg {
+			return protocol.Malformed.With("cannot %v: a reorg is the only fault for a cluster that is already running", &fault)
+		}
+	}
+	return nil
+}
+
+// findCluster creates the cluster or finds the running one, and completes the genesis to match.
+func (r *run) findCluster(ctx context.Context, genesis *protocol.Genesis) (_ *account.Genesis, err error) {
+	if r.Cluster == "" {
+		err = r.create(genesis)
+	} else {
+		r.File, err = cluster.Load(r.Cluster)
+	}
+	if err != nil {
+		return nil, err
+	}
+	var options []client.Option
+	if token, err := r.File.AdminToken(); err == nil {
+		options = append(options, client.WithToken(token))
+	}
+	r.Base = client.NewBase(r.File.BaseAPIs(), options...)
+	if r.Net == nil {
+		if err := r.adopt(ctx, genesis); err != nil {
+			return nil, err
+		}
+	}
+	return account.IndexGenesis(genesis)
+}
+
+func (r *run) create(genesis *protocol.Genesis) (err error) {
+	if r.scratch, err = os.MkdirTemp(r.Out, "cluster-"); err != nil {
+		return err
+	}
+	config, sizes := r.Local, r.workload.Cluster
+	config.Dir, config.Genesis, config.NoFallbacks = r.scratch, genesis, sizes.NoFallbacks
+	config.Base, config.Sequencers, config.Gateways, config.Followers = sizes.Base, sizes.Sequencers, sizes.Gateways, sizes.Followers
+	if r.Net, err = devnet.Create(config); err != nil {
+		return errors.Join(err, os.RemoveAll(r.scratch))
+	}
+	r.File = r.Net.File()
+	return nil
+}
+
+// adopt takes the parameters of a running chain, if it is the one that the workload describes.
+func (r *run) adopt(ctx context.Context, genesis *protocol.Genesis) error {
+	ctx, cancel := context.WithTimeout(ctx, r.Patience)
+	defer cancel()
+	params, _, err := r.Base.Chain(ctx)
+	if err != nil {
+		return err
+	}
+	genesis.Seal()
+	if want := &genesis.Params; params.Allocations != want.Allocations || params.BlockTime != want.BlockTime || params.Deadline != want.Deadline {
+		return protocol.WrongGenesis.With("the cluster's accounts, block time or deadline are not the workload's: `kestrel bench --prepare` says how to make one")
+	}
+	genesis.Params = params
+	return nil
+}
+
+func (r *run) startCluster(ctx context.Context) error {
+	if r.Net == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, 4*r.Patience)
+	defer cancel()
+	if _, err := r.Net.Start(ctx, "all"); err != nil {
+		return err
+	}
+	if err := r.Net.WaitReady(ctx); err != nil {
+		return fmt.Errorf("%w; the logs are in %s", err, r.Net.LogDir())
+	}
+	return nil
+}
+
+// connectGates opens a connection for each gate of the share, the same number to each gateway.
+func (r *run) connectGates(ctx context.Context) error {
+	w := r.workload
+	wanted := make([]bool, w.Gates)
+	for gate := r.Share.Index; gate < w.Gates; gate += max(r.Share.Of, 1) {
+		wanted[gate] = true
+	}
+	for i := range w.Rows {
+		if w.Rows[i].Kind == workload.Resend && r.Share.Plays(w, i) {
+			wanted[w.Rows[i].Gate] = true
+		}
+	}
+	dials, ctx := errgroup.WithContext(ctx)
+	dials.SetLimit(dialsAtOnce)
+	r.gates = make([]*client.Gate, w.Gates)
+	turn := 0
+	for i := range wanted {
+		if !wanted[i] || ctx.Err() != nil {
+			continue
+		}
+		gate := client.NewGate(rotate(r.File.Gateways, turn))
+		r.gates[i], turn = gate, turn+1
+		dials.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, r.Patience)
+			defer cancel()
+			return gate.Connect(ctx)
+		})
+	}
+	return dials.Wait()
+}
+
+// rotate returns addresses, starting from the nth.
+func rotate(addresses []string, n int) []string {
+	n %= max(len(addresses), 1)
+	return slices.Concat(addresses[n:], addresses[:n])
+}
+
+// closeGates returns once every tap has had its answer recorded.
+func (r *run) closeGates() {
+	for _, gate := range r.gates {
+		if gate != nil {
+			gate.Close()
+		}
+	}
+	r.gates = nil
+	for r.tapping.Load() > 0 {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func (r *run) close() error {
+	r.closeGates()
+	if r.Base != nil {
+		r.Base.Close()
+	}
+	if r.Net == nil {
+		return nil
+	}
+	return r.Net.Close()
+}
+
+// nodes describes the nodes of a role, or all of them. Those of a cluster that
+// was already running are taken to be in good health.
+func (r *run) nodes(roles ...string) (nodes []devnet.Node) {
+	if r.Net != nil {
+		nodes = r.Net.Nodes()
+	} else {
+		for _, role := range cluster.Roles {
+			for n, address := range r.File.APIs(role) {
+				nodes = append(nodes, devnet.Node{Name: fmt.Sprintf("%s:%d", role, n), Role: role, API: address, Running: true})
+			}
+		}
+	}
+	return slices.DeleteFunc(nodes, func(n devnet.Node) bool { return len(roles) > 0 && !slices.Contains(roles, n.Role) })
+}
+
+// reachable is nodes, without those that faults have put out of reach.
+func (r *run) reachable(roles ...string) []devnet.Node {
+	return slices.DeleteFunc(r.nodes(roles...), func(n devnet.Node) bool { return !n.Reachable() })
+}
+
+// whole reports whether every node of the roles is reachable.
+func (r *run) whole(roles ...string) bool {
+	return len(r.reachable(roles...)) == len(r.nodes(roles...))
+}

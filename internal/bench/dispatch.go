@@ -1,0 +1,90 @@
+package bench
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-transit/kestrel/internal/audit"
+	"github.com/kestrel-transit/kestrel/internal/workload"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	// timerSlack is how late Go's timers can be when the process is idle: the
+	// runtime then sleeps in whole milliseconds.
+	timerSlack = 2 * time.Millisecond
+	// longestOutage is the most that a tap is held for a fault to be mended.
+	longestOutage = 10 * time.Minute
+)
+
+// dispatch sends each row of the share at its time.
+func (r *run) dispatch(ctx context.Context) {
+	w := r.workload
+	deadlines := tapDeadlines{faults: w.Faults, patience: r.Patience}
+	for i := range w.Rows {
+		row := &w.Rows[i]
+		if !r.Share.Plays(w, i) {
+			continue
+		}
+		var encoded []byte
+		if row.Kind != workload.Claim {
+			encoded = r.signatures.encode(i)
+		}
+		late, ok := r.awaitTime(ctx, row.At())
+		if !ok {
+			return
+		}
+		r.History.Answers[i] = audit.Answer{Reply: audit.Unknown, LateUs: uint32(min(late.Microseconds(), math.MaxUint32))}
+		r.sent.Add(1)
+		switch {
+		case row.Kind.AtGate():
+			r.tapping.Add(1)
+			r.gates[row.Gate].Send(encoded, r.Start.Add(deadlines.of(row.At())), func(position protocol.Position, err error) {
+				r.answer(i, position, err)
+				r.tapping.Add(-1)
+			})
+		case row.Kind == workload.Claim:
+			r.claimer.add(i)
+		default:
+			r.poster.add(i, encoded)
+		}
+	}
+	r.awaitTime(ctx, w.Span()) // other players may have later rows
+}
+
+// awaitTime returns as soon after a time on the clock as it can, and says how long after.
+func (r *run) awaitTime(ctx context.Context, at time.Duration) (late time.Duration, ok bool) {
+	for ctx.Err() == nil {
+		switch left := at - time.Since(r.Start); {
+		case left <= 0:
+			return -left, true
+		case left > timerSlack:
+			sleep(ctx, left-timerSlack)
+		default: // the kernel keeps time to some 50 µs; if a signal cuts this short, the loop goes round
+			timeout := unix.NsecToTimeval(left.Nanoseconds())
+			_, _ = unix.Select(0, nil, nil, nil, &timeout)
+		}
+	}
+	return 0, false
+}
+
+// tapDeadlines says when to give up on a tap. It must outlast an outage that the
+// workload is going to end, and yet let the run finish if the operator never returns.
+type tapDeadlines struct {
+	faults   []workload.Fault // those not yet looked at
+	mended   time.Duration    // the last time that one of the others mends something
+	patience time.Duration
+}
+
+// of must be called with times that never fall.
+func (d *tapDeadlines) of(at time.Duration) time.Duration {
+	for ; len(d.faults) > 0 && d.faults[0].At() <= at+longestOutage; d.faults = d.faults[1:] {
+		if d.faults[0].Do.Mends() {
+			d.mended = d.faults[0].At()
+		}
+	}
+	return max(at, d.mended) + d.patience
+}

@@ -1,0 +1,210 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"regexp"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/audit"
+	"github.com/kestrel-transit/kestrel/internal/cluster"
+	"github.com/kestrel-transit/kestrel/internal/devnet"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	// auditBacklog is how many events may wait for the auditor: a whole reorg,
+	// so that the time at which a block is seen does not depend on the audit.
+	auditBacklog     = 64
+	progressInterval = 250 * time.Millisecond
+	probeTime        = time.Second
+)
+
+// follow hands the auditor every block until ctx ends.
+func (r *run) follow(parent context.Context) {
+	type sighting struct {
+		client.Event
+		unixUs int64
+	}
+	sightings := make(chan sighting, auditBacklog)
+	stages, ctx := errgroup.WithContext(parent)
+	stages.Go(func() error {
+		defer close(sightings)
+		return r.Base.Subscribe(ctx, client.Subscription{}, func(event client.Event) error {
+			select {
+			case sightings <- sighting{event, time.Now().UnixMicro()}:
+			case <-ctx.Done():
+			}
+			return ctx.Err()
+		})
+	})
+	stages.Go(func() (err error) {
+		for seen := range sightings {
+			if seen.Reorg {
+				err = r.Auditor.Rewind(seen.ReorgTo)
+			} else if seen.Block != nil {
+				err = r.Auditor.Add(seen.Block, seen.unixUs)
+			}
+			if err != nil {
+				break
+			}
+		}
+		return err
+	})
+	if err := stages.Wait(); parent.Err() == nil {
+		r.Auditor.Violate(audit.Run, "the audit could not follow the base chain: %v", err)
+		r.auditStopped.Store(true)
+	}
+}
+
+// pulse notices a base chain that has stopped.
+type pulse struct {
+	height protocol.Height
+	since  time.Time
+}
+
+// silence returns how long the chain has been at its height.
+func (p *pulse) silence(height protocol.Height) time.Duration {
+	if height > p.height || p.since.IsZero() {
+		p.height, p.since = height, time.Now()
+	}
+	return time.Since(p.since)
+}
+
+// checkPulse fails if there is no more use in waiting for blocks.
+func (r *run) checkPulse(ctx context.Context, silence time.Duration) error {
+	switch {
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case r.auditStopped.Load():
+		return errors.New("the audit has stopped")
+	case silence > 2*r.Patience+10*r.workload.BlockTime():
+		return fmt.Errorf("the base chain has made no block for %v", silence.Round(time.Second))
+	}
+	return nil
+}
+
+// awaitHeight waits until the auditor has seen a height, for as long as blocks keep coming.
+func (r *run) awaitHeight(ctx context.Context, height protocol.Height) error {
+	for beat := (pulse{}); ; sleep(ctx, pollInterval) {
+		tip := r.Auditor.Status().Tip.Height
+		if tip >= height {
+			return nil
+		}
+		if err := r.checkPulse(ctx, beat.silence(tip)); err != nil {
+			return err
+		}
+	}
+}
+
+// lag is how far behind the slowest nodes were at one moment, in blocks.
+type lag struct {
+	height               protocol.Height
+	queued               protocol.QueueIndex
+	settlement, follower protocol.Height
+}
+
+// sampleLags asks the base nodes and the followers how far they are, at the end of each second.
+func (r *run) sampleLags(ctx context.Context) {
+	scraper := &http.Client{Transport: api.NewTransport(nil), Timeout: probeTime}
+	defer scraper.CloseIdleConnections()
+	for sleep(ctx, time.Duration(len(r.lags)+1)*time.Second-time.Since(r.Start)) {
+		tip := r.Auditor.Status().Tip
+		sample := lag{height: tip.Height, queued: tip.Queue.Length - tip.Inbox.Processed}
+		var mu sync.Mutex
+		note := func(worst *protocol.Height, behind protocol.Height) {
+			mu.Lock()
+			defer mu.Unlock()
+			*worst = max(*worst, behind)
+		}
+		var probes sync.WaitGroup
+		for _, node := range r.reachable(cluster.Base) {
+			probes.Go(func() { note(&sample.settlement, settlementLag(scraper, node)) })
+		}
+		for _, node := range r.reachable(cluster.Follower) {
+			probes.Go(func() {
+				if description := probe(ctx, node); description != nil {
+					note(&sample.follower, tip.Height.Minus(protocol.Height(description.Height)))
+				}
+			})
+		}
+		probes.Wait()
+		r.lags = append(r.lags, sample)
+	}
+}
+
+var settlementGauge = regexp.MustCompile(`(?m)^\w+_settlement_lag_blocks (\d+)$`)
+
+// settlementLag reads a base node's own metric, as the chain shows no sign of
+// that lag until it has to stop. It is 0 if the node does not answer.
+func settlementLag(scraper *http.Client, node devnet.Node) protocol.Height {
+	response, err := scraper.Get(api.URL(node.API) + "/metrics")
+	if err != nil {
+		return 0
+	}
+	defer response.Body.Close()
+	text, _ := io.ReadAll(response.Body)
+	var blocks uint64
+	if match := settlementGauge.FindSubmatch(text); match != nil {
+		blocks, _ = strconv.ParseUint(string(match[1]), 10, 64)
+	}
+	return protocol.Height(blocks)
+}
+
+// probe returns nil if the node does not answer in time.
+func probe(ctx context.Context, node devnet.Node) *kestrelv1.GetNodeResponse {
+	ctx, cancel := context.WithTimeout(ctx, probeTime)
+	defer cancel()
+	description, _ := client.Describe(ctx, node.API)
+	return description
+}
+
+// Progress is how far a run has got. All but Phase is zero until the clock starts.
+type Progress struct {
+	Phase                string
+	Elapsed, Span        time.Duration // on the clock, and when the last row is due
+	Rows, Sent, Answered int           // Rows counts those of every share
+	Faults               []Inflicted
+	Tip                  protocol.Header
+}
+
+type phase struct {
+	name    string
+	started bool // the clock has, so the run is fully built
+}
+
+func (r *run) enter(name string) { r.phase.Store(&phase{name, !r.Start.IsZero()}) }
+
+// reportProgress calls Options.Progress until the function that it returns is called.
+func (r *run) reportProgress() (stop func()) {
+	r.enter("reading the workload")
+	ctx, cancel := context.WithCancel(context.Background())
+	var reporter sync.WaitGroup
+	reporter.Go(func() {
+		for r.Progress != nil && sleep(ctx, progressInterval) {
+			now := r.phase.Load()
+			progress := Progress{Phase: now.name}
+			if now.started {
+				progress = Progress{
+					now.name, time.Since(r.Start), r.workload.Span(), len(r.workload.Rows),
+					int(r.sent.Load()), int(r.answered.Load()), r.inflicted(), r.Auditor.Status().Tip,
+				}
+			}
+			r.Progress(progress)
+		}
+	})
+	return func() {
+		cancel()
+		reporter.Wait()
+	}
+}
