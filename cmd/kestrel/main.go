@@ -75,7 +75,12 @@ func (a *app) root() *cobra.Command {
 	root.AddCommand(
 		a.upCommand(),
 		a.initCommand(),
+		a.baseCommand(),
+		a.sequencerCommand(),
+		a.gatewayCommand(),
+		a.followerCommand(),
 		a.membersCommand(),
+		a.benchCommand(),
 		a.versionCommand(),
 	)
 	return root

@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/account"
 	"github.com/kestrel-transit/kestrel/internal/datadir"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
+	"github.com/kestrel-transit/kestrel/internal/ledger"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -120,6 +121,14 @@ func (f *File) write(genesis *protocol.Genesis, sequencerSeed protocol.Hash) err
 		}
 	}
 	if err := writeFile(f.GenesisPath(), genesis.Encode(), 0o644); err != nil {
+		return err
+	}
+	for number := range f.Base {
+		if err := ledger.Create(f.DataDir(Base, number), f.Chain, MemberID(number), f.Members(Base)); err != nil {
+			return err
+		}
+	}
+	if err := datadir.Sync(filepath.Join(f.dir, dataDir)); err != nil {
 		return err
 	}
 	encoded, err := json.MarshalIndent(f, "", "  ")

@@ -1,0 +1,38 @@
+# Every target needs only Go. Tools are pinned here, and fetched on first use.
+STATICCHECK := honnef.co/go/tools/cmd/staticcheck@v0.8.2
+GENERATORS := github.com/bufbuild/buf/cmd/buf@v1.75.0 \
+	google.golang.org/protobuf/cmd/protoc-gen-go@v1.36.12 \
+	connectrpc.com/connect/cmd/protoc-gen-connect-go@v1.21.1
+TOOLS := $(CURDIR)/bin/tools
+
+# Extra flags for `go test`, and how long `make fuzz` spends on each target.
+TESTFLAGS ?=
+FUZZTIME ?= 10s
+
+.PHONY: build test lint generate fuzz
+
+build:
+	go build -o bin/kestrel ./cmd/kestrel
+
+# The timeout allows for two cores, where clusters take turns.
+test:
+	go test -timeout 45m $(TESTFLAGS) ./...
+
+lint:
+	@unformatted=$$(gofmt -l .); [ -z "$$unformatted" ] || { echo "run gofmt on: $$unformatted"; exit 1; }
+	go vet ./...
+	GOOS=darwin go vet ./...
+	go run $(STATICCHECK) ./...
+
+generate:
+	for tool in $(GENERATORS); do GOBIN="$(TOOLS)" go install $$tool || exit; done
+	cd proto && PATH="$(TOOLS):$$PATH" buf generate
+
+# Go fuzzes one target at a time.
+fuzz:
+	@for package in $$(go list ./...); do \
+		for target in $$(go test -list '^Fuzz' $$package | grep '^Fuzz'); do \
+			echo "$$package $$target"; \
+			go test -run '^$$' -fuzz "^$$target\$$" -fuzztime $(FUZZTIME) $$package || exit; \
+		done; \
+	done

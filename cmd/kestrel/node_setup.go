@@ -1,0 +1,178 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"path/filepath"
+	"runtime"
+	"runtime/debug"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-transit/kestrel/internal/account"
+	"github.com/kestrel-transit/kestrel/internal/cluster"
+	"github.com/kestrel-transit/kestrel/internal/devnet"
+	"github.com/kestrel-transit/kestrel/internal/isolate"
+	"github.com/kestrel-transit/kestrel/internal/node"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// loneFollowerAddress is where a follower listens if no cluster file says.
+const loneFollowerAddress = "127.0.0.1:7420"
+
+// nodeSetup is what the four role commands share: their flags, with the gaps
+// filled in from the cluster file.
+type nodeSetup struct {
+	role                    string
+	clusterPath, genesis    string
+	data, listen            string
+	peerListen              string
+	base                    []string
+	workers                 int
+	snapshotAfterBytes      int64
+	logLevel                slog.Level
+	allowFaults             bool
+	supervised, startCutOff bool
+
+	file   *cluster.File // nil for a follower outside the cluster
+	number int
+	params protocol.Params
+	env    *node.Env
+}
+
+// roleCommand returns the command that prepares a node of one role, and calls serve.
+func (a *app) roleCommand(role, short string, serve func(context.Context, *nodeSetup) error) *cobra.Command {
+	n := &nodeSetup{role: role}
+	command := &cobra.Command{
+		Use: role + " N", Short: short, GroupID: groupOperator, Args: cobra.ExactArgs(1),
+		Long:    short + ".\nN is its place in the cluster file, from 0. It serves until Ctrl-C or SIGTERM.",
+		Example: fmt.Sprintf("  kestrel %s 0 --cluster /etc/kestrel/cluster.json", role),
+		RunE: func(command *cobra.Command, args []string) error {
+			if n.supervised {
+				devnet.ExitWithSupervisor()
+			}
+			if err := n.locate(a.dir, args); err != nil {
+				return err
+			}
+			if err := n.surround(a.logger(n.logLevel)); err != nil {
+				return err
+			}
+			return serve(command.Context(), n)
+		},
+	}
+	n.addFlags(command)
+	return command
+}
+
+func (n *nodeSetup) addFlags(command *cobra.Command) {
+	flags := command.Flags()
+	flags.StringVar(&n.clusterPath, "cluster", "", "the cluster `file` (default: the one in --dir)")
+	flags.StringVar(&n.listen, "listen", "", "the `address` to serve on (default: as in the cluster file)")
+	flags.IntVar(&n.workers, "workers", max(2, runtime.GOMAXPROCS(0)/4), "cores for signatures and hashing")
+	flags.TextVar(&n.logLevel, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
+	flags.BoolVar(&n.allowFaults, "allow-faults", false, "for drills on a development chain: SIGUSR1 cuts the node off, SIGUSR2 heals it, and a sequencer can be told to censor")
+	flags.BoolVar(&n.supervised, "supervised", false, "end when standard input closes")
+	flags.BoolVar(&n.startCutOff, "isolated", false, "with --allow-faults: start cut off")
+	flags.Lookup("supervised").Hidden, flags.Lookup("isolated").Hidden = true, true
+	if n.role != cluster.Gateway {
+		flags.StringVar(&n.data, "data", "", "the node's data `directory` (default: data/"+n.role+"-N beside the cluster file)")
+	}
+	if n.role == cluster.Base || n.role == cluster.Sequencer {
+		flags.StringVar(&n.peerListen, "peer-listen", "", "the `address` to accept peers on (default: as in the cluster file)")
+		flags.Int64Var(&n.snapshotAfterBytes, "snapshot-after-bytes", 0, "how much log lies between snapshots (default 256 MiB)")
+	}
+	if n.role == cluster.Follower {
+		flags.StringVar(&n.genesis, "genesis", "", "the genesis `file`, in place of a cluster file and N")
+		flags.StringSliceVar(&n.base, "base", nil, "the `addresses` of base nodes (default: as in the cluster file)")
+		command.Use, command.Args = "follower [N]", cobra.MaximumNArgs(1)
+		command.Example += "\n  kestrel follower --genesis genesis.bin --base 127.0.0.1:7400"
+	}
+}
+
+// locate settles which node this is, of which chain, and where it keeps its data.
+func (n *nodeSetup) locate(dir string, args []string) (err error) {
+	if n.workers < 1 || n.snapshotAfterBytes < 0 {
+		return usagef("--workers must be at least 1, and --snapshot-after-bytes cannot be negative")
+	}
+	if len(args) == 0 {
+		return n.locateAlone(dir)
+	}
+	if n.file, err = cluster.Load(cmp.Or(n.clusterPath, dir)); err != nil {
+		return err
+	}
+	addresses := n.file.APIs(n.role)
+	if n.number, err = strconv.Atoi(args[0]); err != nil || n.number < 0 || n.number >= len(addresses) {
+		return usagef("the cluster file lists %d of the role %s, numbered from 0, and no %q", len(addresses), n.role, args[0])
+	}
+	n.listen = cmp.Or(n.listen, addresses[n.number])
+	n.data = cmp.Or(n.data, n.file.DataDir(n.role, n.number))
+	n.genesis = cmp.Or(n.genesis, n.file.GenesisPath())
+	if replicas := n.file.Replicas(n.role); replicas != nil {
+		n.peerListen = cmp.Or(n.peerListen, replicas[n.number].Peer)
+	}
+	if n.base == nil {
+		n.base = n.file.BaseAPIs()
+	}
+	if n.params, err = node.LoadParams(n.genesis); err == nil && n.params.Chain() != n.file.Chain {
+		return protocol.WrongGenesis.With("%s is of chain %v, and the cluster file of chain %v", n.genesis, n.params.Chain(), n.file.Chain)
+	}
+	return err
+}
+
+func (n *nodeSetup) locateAlone(dir string) (err error) {
+	if n.genesis == "" || len(n.base) == 0 {
+		return usagef("give either the follower's number in the cluster file, or both --genesis and --base")
+	}
+	n.params, err = node.LoadParams(n.genesis)
+	n.listen = cmp.Or(n.listen, loneFollowerAddress)
+	n.data = cmp.Or(n.data, filepath.Join(dir, fmt.Sprintf("follower-%.8s", n.params.Chain().String())))
+	return err
+}
+
+// surround builds the node's surroundings.
+func (n *nodeSetup) surround(log *slog.Logger) (err error) {
+	n.env = node.NewEnv(n.listen, log)
+	if n.file != nil {
+		// A machine that was not given the token runs with no administrator.
+		if n.env.AdminToken, err = n.file.AdminToken(); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	if !n.allowFaults {
+		return nil
+	}
+	if !n.params.Development {
+		return protocol.Forbidden.With("--allow-faults is for development chains only")
+	}
+	cable := new(isolate.Switch)
+	cable.Set(n.startCutOff)
+	n.env.Dial, n.env.Listen = cable.Dial(n.env.Dial), cable.Listen(n.env.Listen)
+	cable.ObeySignals(func(cut bool) {
+		log.Warn("drill: the network switch was worked", "isolated", cut)
+		if n.supervised {
+			devnet.ReportSwitch(cut)
+		}
+	})
+	if n.supervised {
+		devnet.ReportSwitch(n.startCutOff)
+	}
+	return nil
+}
+
+func (n *nodeSetup) loadGenesis() (*account.Genesis, error) {
+	defer debug.FreeOSMemory() // the file's own bytes: 200 MB for 4 million accounts
+	return node.LoadGenesis(n.genesis)
+}
+
+func (a *app) logger(level slog.Level) *slog.Logger {
+	options := &slog.HandlerOptions{Level: level}
+	if a.json {
+		return slog.New(slog.NewJSONHandler(a.stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(a.stderr, options))
+}

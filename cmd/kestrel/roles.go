@@ -1,0 +1,82 @@
+package main
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-transit/kestrel/internal/censor"
+	"github.com/kestrel-transit/kestrel/internal/cluster"
+	"github.com/kestrel-transit/kestrel/internal/follower"
+	"github.com/kestrel-transit/kestrel/internal/gateway"
+	"github.com/kestrel-transit/kestrel/internal/ledger"
+	"github.com/kestrel-transit/kestrel/internal/sequencer"
+)
+
+func (a *app) baseCommand() *cobra.Command {
+	return a.roleCommand(cluster.Base, "Run a node of the base chain", func(ctx context.Context, n *nodeSetup) error {
+		genesis, err := n.loadGenesis()
+		if err != nil {
+			return err
+		}
+		var peers []string
+		for number, address := range n.file.BaseAPIs() {
+			if number != n.number {
+				peers = append(peers, address)
+			}
+		}
+		return ledger.Run(ctx, n.env, ledger.Config{
+			Genesis: genesis, Dir: n.data, Peers: peers, Workers: n.workers,
+			ID: cluster.MemberID(n.number), Members: n.file.Members(cluster.Base),
+			PeerListen: n.peerListen, SnapshotAfterBytes: n.snapshotAfterBytes,
+		})
+	})
+}
+
+func (a *app) sequencerCommand() *cobra.Command {
+	return a.roleCommand(cluster.Sequencer, "Run a replica of the sequencer", func(ctx context.Context, n *nodeSetup) error {
+		signer, signerErr := n.file.SequencerSigner()
+		token, tokenErr := n.file.GatewayToken()
+		genesis, genesisErr := n.loadGenesis()
+		if err := cmp.Or(signerErr, tokenErr, genesisErr); err != nil {
+			return err
+		}
+		config := sequencer.Config{
+			Genesis: genesis, Dir: n.data, Signer: signer, Base: n.file.BaseAPIs(), GatewayToken: token, Workers: n.workers,
+			ID: cluster.MemberID(n.number), Members: n.file.Members(cluster.Sequencer),
+			PeerListen: n.peerListen, SnapshotAfterBytes: n.snapshotAfterBytes,
+		}
+		if n.allowFaults {
+			config.Conduct = censor.New()
+		}
+		return sequencer.Run(ctx, n.env, config)
+	})
+}
+
+func (a *app) gatewayCommand() *cobra.Command {
+	return a.roleCommand(cluster.Gateway, "Run a gateway, where gates connect", func(ctx context.Context, n *nodeSetup) error {
+		token, err := n.file.GatewayToken()
+		if err != nil {
+			return err
+		}
+		return gateway.Run(ctx, n.env, gateway.Config{
+			Params: n.params, Sequencers: n.file.SequencerAPIs(), GatewayToken: token, Followers: n.file.Followers, Workers: n.workers,
+		})
+	})
+}
+
+func (a *app) followerCommand() *cobra.Command {
+	var noFallbacks bool
+	command := a.roleCommand(cluster.Follower, "Run a follower, which replays the posted data; anyone can", func(ctx context.Context, n *nodeSetup) error {
+		genesis, err := n.loadGenesis()
+		if err != nil {
+			return err
+		}
+		return follower.Run(ctx, n.env, follower.Config{
+			Genesis: genesis, Dir: n.data, Base: n.base, PostFallbacks: !noFallbacks, Workers: n.workers,
+		})
+	})
+	command.Flags().BoolVar(&noFallbacks, "no-fallbacks", false, "leave overdue queue entries for others to post")
+	return command
+}
