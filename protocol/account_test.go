@@ -1,0 +1,53 @@
+package protocol_test
+
+import (
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/kestrel-transit/kestrel/internal/model"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+func TestNoncesAgreeWithTheModel(t *testing.T) {
+	// Half of the runs start just short of a full window, so that they make it slide.
+	var crowded protocol.Nonces
+	var crowdedModel model.Window
+	for i := range protocol.Nonce(protocol.MaxGaps - 3) {
+		crowded, _ = crowded.Spend(4*i + 3)
+		crowdedModel = crowdedModel.Use(4*i + 3)
+	}
+	slides := 0
+	rapid.Check(t, func(t *rapid.T) {
+		nonces, window := protocol.Nonces{}, model.Window{}
+		if rapid.Bool().Draw(t, "crowded") {
+			nonces, window = crowded, crowdedModel
+		}
+		for range 60 {
+			near := rapid.SampledFrom([]protocol.Nonce{0, nonces.Next / 2, nonces.Next - min(nonces.Next, 8), protocol.MaxNonce - 4}).Draw(t, "near")
+			nonce := min(near+protocol.Nonce(rapid.IntRange(0, 24).Draw(t, "offset")), protocol.MaxNonce)
+			before := slices.Clone(nonces.Gaps)
+			after, fresh := nonces.Spend(nonce)
+			if fresh != window.Fresh(nonce) {
+				t.Fatalf("nonce %d is fresh: %v", nonce, fresh)
+			}
+			if !slices.Equal(nonces.Gaps, before) {
+				t.Fatal("Spend changed gaps that copies share")
+			}
+			if fresh {
+				window = window.Use(nonce)
+			}
+			if next, gaps := window.Summary(); after.Next != next || !slices.Equal(after.Gaps, gaps) {
+				t.Fatalf("after nonce %d the window is %v, not %v below %d", nonce, after, gaps, next)
+			}
+			if len(before) == protocol.MaxGaps && after.Next > nonces.Next+1 {
+				slides++
+			}
+			nonces = after
+		}
+	})
+	if slides == 0 {
+		t.Error("the window never slid")
+	}
+}
