@@ -51,7 +51,7 @@ var (
 	// does not lead, and either does not forward or knows no leader.
 	ErrNotLeader = core.ErrNotLeader
 	// ErrBusy means that the command was certainly not applied: too much is
-	// waiting to be applied, or leadership is being handed over.
+	// waiting to be applied, or a handover or a member's removal is under way.
 	ErrBusy = core.ErrBusy
 	// ErrUnknown means that the command may or may not be applied: the leader
 	// changed, time ran out, or the node stopped.

@@ -127,13 +127,20 @@ func (c *Core) receiveForward(m *wire.Message) {
 
 // accept appends an entry to the leader's log, unless the leader has to refuse it for now.
 func (c *Core) accept(entry wire.Entry) bool {
-	if c.log.costAfter(c.machine.applied.Index) >= MaxBacklogBytes ||
+	if c.log.costAfter(c.machine.applied.Index) >= MaxBacklogBytes || c.removing() ||
 		entry.Kind == wire.EntryMembership && !c.mayChangeTo(entry.Membership()) {
 		return false
 	}
 	entry.Position = wire.Position{Term: c.hard.Term, Index: c.log.last().Index + 1}
 	m := &raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(c.config.ID)), Entries: []*raftpb.Entry{standIn(entry)}}
 	return c.step(m, offer{entries: []wire.Entry{entry}}) == nil // refused while leadership is handed over
+}
+
+// removing is true from when a member's removal is proposed until it takes effect.
+// An entry accepted in between could count that member's disk as one of its copies,
+// or end up there alone as a floor that nobody who may lead can reach.
+func (c *Core) removing() bool {
+	return len(c.log.membershipAt(c.log.last().Index).Members) < len(c.membership.Members)
 }
 
 // mayChangeTo allows one change at a time, of one member, so that the old and the new majorities overlap.

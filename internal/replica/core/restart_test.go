@@ -225,3 +225,53 @@ func FuzzReceive(f *testing.F) {
 		}
 	})
 }
+
+func TestAProposedMemberIsPolledToo(t *testing.T) {
+	w := ledByFirst(3)
+	w.crash(w.nodes[1])
+	leader := w.nodes[0]
+	w.nodes = append(w.nodes, &node{id: 4})
+	leader.ProposeMembers(leader.Membership(), append(slices.Clone(w.members), wire.Member{ID: 4}), func(any, error) {})
+	w.collect(leader)
+	w.settle(among(1))
+	w.start(w.nodes[1])
+	if w.settle(onlyPolls); !strings.Contains(w.nodes[1].Status().Recovering, "[4] to answer") {
+		t.Fatal(w.statuses())
+	}
+}
+
+// Had it taken more entries, they would be the floor, and it could never lead again to deliver them.
+func TestARemovedLeaderLeavesNoFloorOutOfReach(t *testing.T) {
+	w := ledByFirst(3)
+	leader := w.nodes[0]
+	leader.ProposeMembers(leader.Membership(), w.members[1:], func(any, error) {})
+	w.collect(leader)
+	acknowledgements := w.settle(func(p packet) bool { return p.From == 1 })
+	w.propose(leader)
+	w.network = acknowledgements
+	w.settle(func(p packet) bool { return p.To == 1 })
+	for _, n := range w.nodes[1:] {
+		w.crash(n)
+		w.start(n)
+	}
+	if w.run(200, everything); w.leader() == nil {
+		t.Fatal(w.statuses())
+	}
+}
+
+func TestAGroupOfOneDoesNotTrustItsSavedCommitIndex(t *testing.T) {
+	w := ledByFirst(1)
+	n := w.nodes[0]
+	w.propose(n)
+	w.settle(everything)
+	w.crash(n)
+	w.start(n)
+	w.settle(everything)
+	n.barriers = append(n.barriers, [2]uint64{n.Barrier(), w.furthest})
+	for len(n.barriers) > 0 { // collect panics if it passes too early
+		w.finishWrite(n)
+		n.Tick()
+		w.collect(n)
+		w.runTask(n)
+	}
+}

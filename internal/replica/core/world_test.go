@@ -258,7 +258,10 @@ func everything(packet) bool { return true }
 
 // settle finishes all work. Messages that allow refuses are held back, and returned.
 func (w *world) settle(allow func(packet) bool) (held []packet) {
-	for busy := true; busy; {
+	for busy, rounds := true, 0; busy; rounds++ {
+		if rounds > 10_000 {
+			panic("the members never stop talking")
+		}
 		packets := w.network
 		w.network, busy = nil, len(packets) > 0
 		for _, p := range packets {
