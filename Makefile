@@ -18,10 +18,12 @@ build:
 test:
 	go test -timeout 45m $(TESTFLAGS) ./...
 
+# Vet's findings go to standard error. Its standard output is empty, and Go 1.26
+# complains at length if that is a file which make has opened for appending.
 lint:
 	@unformatted=$$(gofmt -l .); [ -z "$$unformatted" ] || { echo "run gofmt on: $$unformatted"; exit 1; }
-	go vet ./...
-	GOOS=darwin go vet ./...
+	go vet ./... >/dev/null
+	GOOS=darwin go vet ./... >/dev/null
 	go run $(STATICCHECK) ./...
 
 generate:

@@ -87,6 +87,7 @@ func newWorld(t *testing.T, config devnet.Config, targets ...string) *world {
 	w := &world{T: t, ctx: takeTurn(t), alice: namedRider("alice"), bob: namedRider("bob"), carol: namedRider("carol"), metro: namedRider("metro")}
 	config.Genesis, config.Workers = cmp.Or(config.Genesis, testGenesis()), 2
 	w.net = devnettest.Start(t, config, targets...)
+	w.ctx = untilCrash(w.ctx, w.net)
 	file := w.net.File()
 	token, err := file.AdminToken()
 	w.must(err)
@@ -94,6 +95,19 @@ func newWorld(t *testing.T, config devnet.Config, targets ...string) *world {
 	w.base, w.gate, w.follower = client.NewBase(file.BaseAPIs(), client.WithToken(token)), client.NewGate(file.Gateways), client.NewFollower(file.Followers)
 	t.Cleanup(func() { w.base.Close(); w.gate.Close(); w.follower.Close() })
 	return w
+}
+
+// untilCrash returns a context that also ends when a node crashes, so that the
+// test does not wait out its patience for an answer that will never come.
+func untilCrash(ctx context.Context, net *devnet.Net) context.Context {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		for ctx.Err() == nil && len(net.Crashes()) == 0 {
+			time.Sleep(pollEvery)
+		}
+	}()
+	return ctx
 }
 
 func (w *world) must(err error) {
@@ -110,13 +124,10 @@ func (w *world) wantCode(what string, err error, want protocol.Code) {
 	}
 }
 
-// until polls for a condition. It stops at once if a node crashes.
+// until polls for a condition.
 func (w *world) until(what string, holds func() bool) {
 	w.Helper()
 	for !holds() {
-		if len(w.net.Crashes()) > 0 {
-			w.Fatalf("a node crashed while the test waited for %s", what)
-		}
 		select {
 		case <-time.After(pollEvery):
 		case <-w.ctx.Done():
