@@ -2,7 +2,7 @@
 // replicates that machine, and adds the clock, the disk and the API.
 //
 // The pool is replicated too. A transaction enters the log once, in a Submit
-// command, and a block is then a Mine command of some 20 bytes from which every
+// command, and a block is then a Mine command of a dozen bytes from which every
 // node makes the same block. A Reorg is a third command, and so is atomic.
 //
 //	calls -> intake --Submit--+

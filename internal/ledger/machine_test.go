@@ -160,13 +160,14 @@ func TestABrokenPromiseHaltsTheNode(t *testing.T) {
 func TestTheCadenceNeitherDriftsNorBursts(t *testing.T) {
 	const blockTime = 2 * time.Second
 	due := time.Unix(1000, 0)
-	for late, want := range map[time.Duration]time.Duration{
-		0:                      blockTime,
-		300 * time.Millisecond: blockTime,
-		time.Minute:            time.Minute + blockTime,
+	for _, c := range []struct{ proposed, made, next time.Duration }{ // all counted from when it was due
+		{0, 0, blockTime},
+		{300 * time.Millisecond, time.Second, blockTime},
+		{time.Minute, time.Minute, time.Minute + blockTime},
+		{0, time.Minute, time.Minute + blockTime/4},
 	} {
-		if got := nextDue(due, due.Add(late), blockTime).Sub(due); got != want {
-			t.Errorf("after a block that was %v late, the next is due at %v, want %v", late, got, want)
+		if got := nextDue(due, due.Add(c.proposed), due.Add(c.made), blockTime).Sub(due); got != c.next {
+			t.Errorf("after %+v, the next block is due at %v", c, got)
 		}
 	}
 }

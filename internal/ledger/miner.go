@@ -48,7 +48,7 @@ func (m *miner) lead(ctx context.Context, term uint64) {
 			return
 		}
 		if mined { // otherwise a reorg came between, and the block is still due
-			due = nextDue(due, now, params.BlockTime)
+			due = nextDue(due, now, time.Now(), params.BlockTime)
 		}
 	}
 }
@@ -63,9 +63,9 @@ func (m *miner) propose(ctx context.Context, tip *protocol.Header, now time.Time
 // nextDue counts from when a block was due, so that small delays do not add up.
 // A long delay is not made good: deadlines are counted in blocks, and a burst
 // would run them out before anyone could act.
-func nextDue(due, proposed time.Time, blockTime time.Duration) time.Time {
+func nextDue(due, proposed, made time.Time, blockTime time.Duration) time.Time {
 	if proposed.Sub(due) > blockTime/2 {
-		return proposed.Add(blockTime)
+		due = proposed
 	}
-	return due.Add(blockTime)
+	return made.Add(max(due.Add(blockTime).Sub(made), blockTime/4))
 }
