@@ -22,7 +22,7 @@ type Auditor struct {
 	unfixed []*protocol.Block               // the blocks above the engine's height
 	paid    map[protocol.BurnIndex]struct{} // the burns claimed on this fork
 	reorgs  bool                            // some block came after a reorg
-	rebases bool                            // on some fork the sequencer had cause to run its payments again
+	rebases bool
 
 	engine      *settlement.Engine
 	commitments []protocol.Commitment // the engine's, by height
@@ -85,6 +85,9 @@ func (a *Auditor) Violations() []string {
 type Status struct {
 	Tip  protocol.Header
 	Busy protocol.Height // the last block that moved money or asked to
+	// Rebases says that on some fork a batch went stale or a fallback landed, so
+	// that the sequencer had cause to run its confirmed payments again.
+	Rebases bool
 }
 
 // AtRest reports whether everything on the chain has been processed and is final.
@@ -99,7 +102,7 @@ func (a *Auditor) Status() Status {
 	if len(a.fork) == 0 {
 		return Status{}
 	}
-	return Status{a.tip(), a.fork[len(a.fork)-1].busy}
+	return Status{a.tip(), a.fork[len(a.fork)-1].busy, a.rebases}
 }
 
 func (a *Auditor) tip() protocol.Header { return a.seen[a.fork[len(a.fork)-1].seen].Header }

@@ -78,13 +78,16 @@ func (r *run) create(genesis *protocol.Genesis) (err error) {
 func (r *run) adopt(ctx context.Context, genesis *protocol.Genesis) error {
 	ctx, cancel := context.WithTimeout(ctx, r.Patience)
 	defer cancel()
-	params, _, err := r.Base.Chain(ctx)
+	params, tip, err := r.Base.Chain(ctx)
 	if err != nil {
 		return err
 	}
 	genesis.Seal()
 	if want := &genesis.Params; params.Allocations != want.Allocations || params.BlockTime != want.BlockTime || params.Deadline != want.Deadline {
 		return protocol.WrongGenesis.With("the cluster's accounts, block time or deadline are not the workload's: `kestrel bench --prepare` says how to make one")
+	}
+	if tip.Queue.Length > 0 || tip.Settled.Position > 0 {
+		return protocol.NonceUsed.With("money has moved on this chain: a workload needs a new one")
 	}
 	genesis.Params = params
 	return nil

@@ -23,7 +23,11 @@ const (
 	// questionsAtOnce bounds the calls that ask about confirmations, and questionTime each.
 	questionsAtOnce = 64
 	questionTime    = 5 * time.Second
+	// falseRests is how often the chain may come to rest and then stir again.
+	falseRests = 16
 )
+
+var errRestless = errors.New("somebody keeps moving money on this chain")
 
 // findings is what the player learned from the nodes at the end of a run.
 type findings struct {
@@ -38,7 +42,7 @@ type findings struct {
 
 // conclude waits for every outcome, and then reads the final state from the nodes.
 func (r *run) conclude(ctx context.Context) (found findings, err error) {
-	for {
+	for range falseRests {
 		r.enter("waiting for finality")
 		rest, err := r.awaitOutcomes(ctx, &found.circumstances)
 		found.usageAfter = r.usage()
@@ -60,6 +64,7 @@ func (r *run) conclude(ctx context.Context) (found findings, err error) {
 			return found, nil
 		}
 	}
+	return found, errRestless
 }
 
 // catchUp waits until the auditor has every block that there is now.
@@ -76,7 +81,7 @@ func (r *run) catchUp(ctx context.Context) error {
 // awaitOutcomes returns once the chain is at rest, and each confirmation is
 // final or it is clear that it never will be.
 func (r *run) awaitOutcomes(ctx context.Context, circumstances *audit.Circumstances) (audit.Status, error) {
-	for {
+	for range falseRests {
 		rest, err := r.awaitRest(ctx, 0)
 		if err != nil {
 			return rest, err
@@ -103,6 +108,7 @@ func (r *run) awaitOutcomes(ctx context.Context, circumstances *audit.Circumstan
 			sleep(ctx, progressInterval)
 		}
 	}
+	return audit.Status{}, errRestless
 }
 
 // awaitRest returns once every row has its answer, all that is on the chain is

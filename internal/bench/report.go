@@ -46,6 +46,7 @@ type Report struct {
 
 	ConfirmedNotFinal int          `json:"confirmed_not_final"`
 	NotFinalBecause   audit.Unkept `json:"not_final_because"`
+	CauseToRebase     bool         `json:"cause_to_rebase"`
 	OwnProofs         int          `json:"claims_proved_by_player"`
 
 	Locked      protocol.Amount   `json:"locked"`
@@ -65,10 +66,11 @@ func (r *run) result(found findings) *Result {
 		History: r.History, Blocks: r.Auditor.Blocks(), Faults: r.inflicted(), Start: r.Start,
 		Rollup: found.rollup, Base: found.base,
 	}
-	tip, report := r.Auditor.Status().Tip, &result.Report
+	status, report := r.Auditor.Status(), &result.Report
 	*report = Report{
 		Name: r.workload.Name, ConfirmedNotFinal: len(r.History.Unkept()), OwnProofs: r.claimer.ownProofs,
-		Locked: tip.Locked, Claimed: tip.Claimed, StateHeight: found.rootsHeight, StateRoots: map[string]string{},
+		CauseToRebase: status.Rebases, Locked: status.Tip.Locked, Claimed: status.Tip.Claimed,
+		StateHeight: found.rootsHeight, StateRoots: map[string]string{},
 	}
 	if found.roots != nil {
 		report.StateRoots = found.roots
