@@ -123,5 +123,31 @@ func Read(r *codec.Reader, genesis *account.Genesis) *State {
 		burn := protocol.Burn{Recipient: r.Key(), Amount: r.Amount(), Request: r.Hash()}
 		s.burns, s.burned = append(s.burns, burn), s.burned+burn.Amount
 	}
+	if !s.canCreditWaiting() {
+		r.Fail(errors.New("a waiting deposit could not be credited"))
+	}
 	return s
+}
+
+// canCreditWaiting checks what deposit takes for granted: that accounts will be
+// opened in the order of their keys, and that all the money fits in an Amount.
+func (s *State) canCreditWaiting() bool {
+	var supply protocol.Amount
+	for i := range protocol.AccountIndex(s.accounts.Len()) {
+		supply += s.Balance(i) // ReadTable has checked this sum
+	}
+	open := s.accounts.Len()
+	for i := range s.waiting {
+		r := &s.waiting[i].Request
+		if r.Kind != protocol.KindDeposit {
+			continue
+		}
+		to, numbered := s.keys.Find(&r.To)
+		var fits bool
+		if supply, fits = supply.Plus(r.Amount); !fits || !numbered || int(to) > open {
+			return false
+		}
+		open = max(open, int(to)+1)
+	}
+	return true
 }
