@@ -115,6 +115,7 @@ func TestCopiesOfAChainAreIndependentAndAgree(t *testing.T) {
 		}
 		for range 8 {
 			drawRound(t, original, clone, restored)
+			drawRound(t, stray)
 		}
 	})
 }
@@ -196,6 +197,8 @@ func FuzzChainSnapshot(f *testing.F) {
 		if err != nil || first.Tip().Head() != second.Tip().Head() || first.Waiting() != second.Waiting() {
 			t.Fatalf("a snapshot that was read does not survive being written again: %v", err)
 		}
+		// It may halt with an error, but not panic.
+		_, _ = first.Mine(0, func(protocol.Height) (protocol.Commitment, error) { return first.Tip().Head().Settled, nil })
 	})
 }
 
@@ -213,6 +216,7 @@ func FuzzCheckpoint(f *testing.F) {
 		if err != nil || settlement.NewEngine(first, parallel.Serial).Commit() != settlement.NewEngine(second, parallel.Serial).Commit() {
 			t.Fatalf("a checkpoint that was read does not survive being written again: %v", err)
 		}
+		first.State.Advance(Never, nil)
 	})
 }
 
