@@ -1,0 +1,81 @@
+package main
+
+import (
+	"context"
+	"encoding/base64"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/cluster"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+func (a *app) reorgCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "reorg", Short: "Replace the newest blocks of the base chain", GroupID: groupInspect, Args: cobra.NoArgs,
+		Example: "  kestrel reorg --depth 40 --orphans drop\n\n" +
+			"  # Replace a deposit by a transfer with the same nonce.\n" +
+			"  kestrel deposit alice 5 --nonce 7\n" +
+			"  kestrel reorg --depth 10 --inject $(kestrel transfer alice bob 5 --nonce 7 --sign-only)",
+	}
+	var order client.Reorg
+	flags := command.Flags()
+	flags.Uint64Var((*uint64)(&order.Depth), "depth", 1, "blocks to replace, 1 to 40")
+	flags.Uint64Var((*uint64)(&order.Growth), "growth", 0, "blocks to add beyond the old height, 0 to 8")
+	orphans := choiceFlag(command, "orphans", "remine", []string{"remine", "shuffle", "drop"}, "what becomes of the transactions in the replaced blocks")
+	flags.Uint64Var(&order.Seed, "seed", 0, "decides a shuffle")
+	forget := flags.StringSlice("forget", nil, "IDs of orphans to drop in any case")
+	inject := flags.StringSlice("inject", nil, "transactions in base64 to mine first, in place of orphans that conflict with them")
+	tokenFile := flags.String("token-file", "", "the administrator's token (default: from --dir)")
+
+	return a.riderCommand(command, func(ctx context.Context, r *rider, _ []string) (err error) {
+		order.Orphans = kestrelv1.Orphans(kestrelv1.Orphans_value["ORPHANS_"+strings.ToUpper(orphans.value)])
+		if order.Forget, err = api.ParseEach(*forget, protocol.ParseHash); err != nil {
+			return usagef("--forget takes IDs of 64 hexadecimal digits")
+		}
+		if order.Inject, err = api.ParseEach(*inject, base64.StdEncoding.DecodeString); err != nil {
+			return usagef("--inject takes base64: %v", err)
+		}
+		if err := r.NeedBase(); err != nil {
+			return err
+		}
+		token, err := a.adminToken(*tokenFile)
+		if err != nil {
+			return err
+		}
+		base := client.NewBase(r.layout.BaseAPIs(), client.WithToken(token))
+		defer base.Close()
+		ctx, cancel := r.promptly(ctx)
+		defer cancel()
+		done, err := base.Reorg(ctx, order)
+		if err != nil {
+			return err
+		}
+		tip := func(h *kestrelv1.Header) map[string]any {
+			return map[string]any{"height": h.GetHeight(), "hash": h.GetHash()}
+		}
+		rows := table{
+			{"old tip", done.OldTip.GetHeight(), done.OldTip.GetHash()},
+			{"new tip", done.NewTip.GetHeight(), done.NewTip.GetHash()},
+		}
+		return a.print(map[string]any{"old_tip": tip(done.OldTip), "new_tip": tip(done.NewTip), "orphaned": done.Orphaned, "mined": done.Mined},
+			"%s\nThe old blocks held %d transactions, and the new ones hold %d.", rows, done.Orphaned, done.Mined)
+	})
+}
+
+func (a *app) adminToken(path string) (string, error) {
+	if path != "" {
+		token, err := os.ReadFile(path)
+		return strings.TrimSpace(string(token)), err
+	}
+	file, err := cluster.Load(a.dir)
+	if err != nil {
+		return "", usagef("this needs the administrator's token: give --token-file, or the cluster's --dir")
+	}
+	return file.AdminToken()
+}

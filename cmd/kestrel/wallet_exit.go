@@ -1,0 +1,185 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-transit/kestrel/internal/exit"
+	"github.com/kestrel-transit/kestrel/internal/wallet"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+func (a *app) exitCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "exit KEY", Short: "Get all your money out, with no help from the operator", GroupID: groupWallet,
+		Long: "Move everything that a key has on the rollup to its account on the base chain. This needs\n" +
+			"only the key (a name, or the path of a key file) and the address of a base node.\n\n" +
+			"It is safe to stop at any point. Run it again, on any machine, and it carries on.",
+		Example: "  kestrel exit --base 127.0.0.1:7400 alice",
+		Args:    cobra.ExactArgs(1), ValidArgsFunction: completeNames(1),
+	}
+	var options exit.Options
+	command.Flags().IntVar(&options.Rounds, "rounds", exit.DefaultRounds, "the most burns to make, if money keeps arriving")
+	command.Flags().BoolVar(&options.Replay, "replay", false, "replay the whole chain instead of starting from a checkpoint")
+	return a.riderCommand(command, func(ctx context.Context, r *rider, args []string) error {
+		if options.Rounds < 1 {
+			return usagef("--rounds must be at least 1")
+		}
+		if err := r.NeedBase(); err != nil {
+			return err
+		}
+		r.OnlyBase()
+		signer, err := r.signer(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		terms, _ := r.Terms(ctx) // known by now
+		progress := &countdown{app: a, blockTime: terms.Params.BlockTime}
+		if err := a.printTimeline(&terms.Params, progress); err != nil {
+			return err
+		}
+		options.Report = func(event exit.Event) { a.printStep(event, progress) }
+		result, err := exit.Run(ctx, r.Base, signer, options)
+		if progress.end(); err != nil {
+			return err
+		}
+		return a.printExit(result)
+	})
+}
+
+func (a *app) printTimeline(params *protocol.Params, progress *countdown) error {
+	stages := exit.Timeline(params)
+	if a.json {
+		return a.print(map[string]any{"step": "timeline", "stages": stages, "block_time_ms": params.BlockTime.Milliseconds()}, "")
+	}
+	span := func(shortest, longest protocol.Height) string {
+		if shortest == longest {
+			return progress.blocks(longest)
+		}
+		return progress.blocks(shortest) + " to " + progress.blocks(longest)
+	}
+	var rows table
+	var shortest, longest protocol.Height
+	for i, stage := range stages {
+		rows.add(fmt.Sprintf("  %d. %s", i+1, stage.Text), span(stage.Shortest, stage.Longest))
+		shortest, longest = shortest+stage.Shortest, longest+stage.Longest
+	}
+	rows.add("     in all", span(shortest, longest))
+	a.note("An exit goes like this. You may stop at any point, and carry on later from any machine.\n%s\n", rows)
+	return nil
+}
+
+func (a *app) printStep(event exit.Event, progress *countdown) {
+	switch {
+	case a.json:
+		if event.Blocks == 0 || progress.due(event.Text, event.BlocksLeft, event.Blocks) {
+			_ = a.print(event, "") // a closed pipe must not stop an exit
+		}
+	case event.Step == exit.StepReplay:
+		blockTime := progress.blockTime
+		progress.blockTime = 0
+		progress.show(event.Text, event.BlocksLeft, event.Blocks)
+		progress.blockTime = blockTime
+	case event.Blocks > 0:
+		progress.show(event.Text, event.BlocksLeft, event.Blocks)
+	default:
+		progress.end()
+		a.note("%s", event.Text)
+	}
+}
+
+func (a *app) printExit(result exit.Result) error {
+	text := fmt.Sprintf("Took out %v, for good.", result.Claimed)
+	if len(result.Payouts) == 0 {
+		text = "There is nothing to take out."
+		if !result.Complete {
+			text = "Nothing was taken out."
+		}
+	}
+	if result.Complete {
+		text += fmt.Sprintf(" At block %d this key has nothing on the rollup, and %v on the base chain.", result.Height, result.BaseBalance)
+	}
+	if err := a.print(result, "%s", text); err != nil || result.Complete {
+		return err
+	}
+	if result.Left == 0 {
+		return protocol.Busy.With("a payment has arrived since the last burn; run the same command again to take it out")
+	}
+	return protocol.Busy.With("at least %v has arrived since the last burn; run the same command again to take it out", result.Left)
+}
+
+func (a *app) claimCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "claim ID|WHO", Short: "Collect a final burn, or all that pay an account, on the base chain", GroupID: groupWallet,
+		Long: "Claiming needs no key: it can only pay the recipient that the burn names.",
+		Args: cobra.ExactArgs(1), ValidArgsFunction: completeNames(1),
+	}
+	wait := waitFlag(command, wallet.TierPosted)
+	return a.riderCommand(command, func(ctx context.Context, r *rider, args []string) (err error) {
+		promptly, cancel := r.promptly(ctx)
+		defer cancel()
+		var burns wallet.Burns
+		if _, err := r.Terms(promptly); err != nil {
+			return err
+		}
+		if burns.ID, err = protocol.ParseHash(args[0]); err != nil {
+			if burns.Recipient, err = r.Address(promptly, args[0]); err != nil {
+				return err
+			}
+		}
+		return r.claim(ctx, burns, wallet.Tier(wait.value))
+	})
+}
+
+func (r *rider) claim(ctx context.Context, burns wallet.Burns, tier wallet.Tier) error {
+	claims, err := r.Prove(ctx, burns) // without a follower, a long download
+	if err != nil {
+		return err
+	}
+	promptly, cancel := r.promptly(ctx)
+	defer cancel()
+	payouts, err := r.Claim(promptly, claims)
+	if len(payouts) == 0 {
+		return err
+	}
+	if tier == wallet.TierFinal {
+		progress := countdown{app: r.app, blockTime: r.BlockTime()}
+		err = cmp.Or(r.AwaitPayouts(ctx, payouts, func(depth protocol.Height) {
+			progress.show("claimed", protocol.FinalityDepth-depth, protocol.FinalityDepth)
+		}), err)
+		progress.end()
+	}
+	return cmp.Or(r.printPayouts(payouts), err)
+}
+
+func (r *rider) printPayouts(payouts []wallet.Payout) error {
+	var lines []string
+	var total protocol.Amount
+	name := r.Names()
+	for _, p := range payouts {
+		total += p.Amount
+		lines = append(lines, fmt.Sprintf("claimed %v for %s in block %d (%s): burn %v", p.Amount, name(p.Recipient), p.Height, p.Tier, p.Burn))
+	}
+	return r.print(map[string]any{"claimed": total, "payouts": payouts}, "%s", strings.Join(lines, "\n"))
+}
+
+func (a *app) fallbackCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "fallback", Short: "Post the batch that processes whatever the operator has left overdue", GroupID: groupWallet,
+		Args: cobra.NoArgs,
+	}
+	return a.riderCommand(command, func(ctx context.Context, r *rider, _ []string) error {
+		ctx, cancel := r.promptly(ctx)
+		defer cancel()
+		posted, err := r.PostFallback(ctx)
+		if err != nil {
+			return err
+		}
+		return r.print(posted, "posted in block %d: the queue is processed up to block %d, and that is final in %d blocks",
+			posted.Height, posted.Clock, protocol.FinalityDepth)
+	})
+}

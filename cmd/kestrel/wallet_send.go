@@ -1,0 +1,210 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-transit/kestrel/internal/wallet"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+func (a *app) payCommand() *cobra.Command {
+	return a.orderCommand(groupWallet, "pay FROM TO AMOUNT", "Pay on the rollup", wallet.Order{Kind: protocol.KindPay})
+}
+
+func (a *app) depositCommand() *cobra.Command {
+	return a.orderCommand(groupWallet, "deposit FROM AMOUNT", "Move money from the base chain onto the rollup", wallet.Order{Kind: protocol.KindDeposit})
+}
+
+func (a *app) withdrawCommand() *cobra.Command {
+	return a.orderCommand(groupWallet, "withdraw WHO AMOUNT|all", "Burn rollup money, to claim it on the base chain", wallet.Order{Kind: protocol.KindBurn})
+}
+
+func (a *app) transferCommand() *cobra.Command {
+	return a.orderCommand(groupWallet, "transfer FROM TO AMOUNT", "Pay on the base chain", wallet.Order{Kind: protocol.KindTransfer})
+}
+
+func (a *app) forceCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "force", Short: "Pay or burn through the base chain's queue, which the operator cannot ignore", GroupID: groupWallet,
+		Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	command.AddCommand(
+		a.orderCommand("", "pay FROM TO AMOUNT", "Force a payment", wallet.Order{Kind: protocol.KindPay, Force: true}),
+		a.orderCommand("", "burn WHO AMOUNT|all", "Force a burn", wallet.Order{Kind: protocol.KindBurn, Force: true}),
+	)
+	return command
+}
+
+// orderCommand makes a command that signs and sends one kind of request. A payment
+// or transfer names its payee; a deposit or burn pays the signer, or --to.
+func (a *app) orderCommand(group, use, short string, order wallet.Order) *cobra.Command {
+	command := &cobra.Command{Use: use, Short: short, GroupID: group}
+	flags, names, to := command.Flags(), 2, ""
+	if order.Kind == protocol.KindDeposit || order.Kind == protocol.KindBurn {
+		names = 1
+		flags.StringVar(&to, "to", "", "who gets the money (default: the signer)")
+		_ = command.RegisterFlagCompletionFunc("to", completeName) // the flag exists
+	}
+	command.Args, command.ValidArgsFunction = cobra.ExactArgs(names+1), completeNames(names)
+	nonce := flags.Uint64("nonce", 0, "use this nonce (default: the next one)")
+	expiry := flags.Uint64("expiry", 0, "the last block at which it is valid (default: 43200 blocks ahead)")
+	signOnly := flags.Bool("sign-only", false, "print the signed bytes in base64, for curl or \"kestrel send\", and send nothing")
+	wait := waitFlag(command, wallet.TierConfirmed)
+	var claim bool
+	if order.Kind == protocol.KindBurn {
+		flags.BoolVar(&claim, "claim", false, "wait until the burn is final, and claim it")
+		command.MarkFlagsMutuallyExclusive("claim", "wait", "sign-only")
+	}
+
+	return a.riderCommand(command, func(ctx context.Context, r *rider, args []string) (err error) {
+		if order.Amount, err = parseOrderAmount(args[names], order.Kind); err != nil {
+			return err
+		}
+		if flags.Changed("nonce") {
+			order.Nonce = (*protocol.Nonce)(nonce)
+		}
+		if flags.Changed("expiry") {
+			order.Expiry = (*protocol.Height)(expiry)
+		}
+		signed, err := r.sign(ctx, args[0], cmp.Or(to, args[names-1]), order)
+		if err != nil {
+			return err
+		}
+		if *signOnly {
+			return r.print(sealedOf(signed), "%s", base64.StdEncoding.EncodeToString(signed.Encoded))
+		}
+		if claim {
+			return r.sendAndClaim(ctx, signed)
+		}
+		return r.send(ctx, signed, wallet.Tier(wait.value))
+	})
+}
+
+func (r *rider) sendAndClaim(ctx context.Context, burn *wallet.Signed) error {
+	if err := r.NeedBase(); err != nil {
+		return err
+	}
+	// With no follower to judge a forced burn, the claim will.
+	if err := r.send(ctx, burn, wallet.TierFinal); err != nil && !errors.Is(err, wallet.ErrUnjudged) {
+		return err
+	}
+	return r.claim(ctx, wallet.Burns{ID: burn.ID}, wallet.TierPosted)
+}
+
+func parseOrderAmount(text string, kind protocol.Kind) (protocol.Amount, error) {
+	if text == "all" && kind == protocol.KindBurn {
+		return protocol.Everything, nil
+	}
+	amount, err := protocol.ParseAmount(text)
+	if bad, ok := errors.AsType[*protocol.Error](err); ok && bad.Code == protocol.Malformed {
+		return 0, usagef("%s", bad.Detail)
+	}
+	if err == nil && amount == 0 { // which, in a burn, would mean everything
+		return 0, protocol.ZeroAmount.With("the amount must be at least 0.01")
+	}
+	return amount, err
+}
+
+func (r *rider) sign(ctx context.Context, from, to string, order wallet.Order) (*wallet.Signed, error) {
+	signer, err := r.signer(ctx, from)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := r.promptly(ctx)
+	defer cancel()
+	if order.To = signer.Key(); to != from { // a key from a pipe can be read only once
+		if order.To, err = r.Address(ctx, to); err != nil {
+			return nil, err
+		}
+	}
+	return r.Sign(ctx, signer, order)
+}
+
+func (a *app) sendCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "send BYTES", Short: "Send a signed request, for the first time or again", GroupID: groupWallet,
+		Long: "Send a request from --sign-only, or one whose outcome is unknown. However often the same\nbytes are sent, and by whichever way, they move their money once.",
+		Args: cobra.ExactArgs(1), ValidArgsFunction: cobra.NoFileCompletions,
+	}
+	force := command.Flags().Bool("force", false, "send a payment or burn to the base chain's queue, not to the operator")
+	wait := waitFlag(command, wallet.TierConfirmed)
+	return a.riderCommand(command, func(ctx context.Context, r *rider, args []string) error {
+		encoded, err := base64.StdEncoding.DecodeString(args[0])
+		if err != nil {
+			return usagef("the bytes are not base64: %v", err)
+		}
+		promptly, cancel := r.promptly(ctx)
+		defer cancel()
+		signed, err := r.Decode(promptly, encoded, *force)
+		if err != nil {
+			return err
+		}
+		return r.send(ctx, signed, wallet.Tier(wait.value))
+	})
+}
+
+// sealed is a signed request, as JSON.
+type sealed struct {
+	ID      protocol.Hash   `json:"id"`
+	Nonce   protocol.Nonce  `json:"nonce"`
+	Expiry  protocol.Height `json:"expiry"`
+	Request []byte          `json:"request"`
+}
+
+func sealedOf(signed *wallet.Signed) sealed {
+	return sealed{signed.ID, signed.Nonce, signed.Expiry, signed.Encoded}
+}
+
+func (r *rider) send(ctx context.Context, signed *wallet.Signed, tier wallet.Tier) error {
+	if err := r.CanAwait(signed.ToBase, tier); err != nil {
+		return err
+	}
+	promptly, cancel := r.promptly(ctx)
+	defer cancel()
+	status, err := r.Send(promptly, signed)
+	if err == nil {
+		return r.await(ctx, status, signed, tier)
+	}
+	code := protocol.CodeOf(err)
+	if code.Class() == protocol.Refused {
+		return err
+	}
+	resend := "kestrel send " + base64.StdEncoding.EncodeToString(signed.Encoded)
+	if signed.ToBase && signed.Kind.OnRollup() {
+		resend += " --force"
+	}
+	if r.json {
+		_ = r.print(sealedOf(signed), "") // the error follows
+	}
+	fate := "has not taken effect"
+	if code.Class() == protocol.Unknown {
+		fate = "may or may not have taken effect, and signing another could pay twice"
+	}
+	return code.With("%v %s (%v). Send the same bytes again with:\n  %s", signed.ID, fate, wallet.Cause(err), resend)
+}
+
+// await shows a request's progress up to a tier, and prints where it got to.
+func (r *rider) await(ctx context.Context, status *wallet.Status, signed *wallet.Signed, tier wallet.Tier) error {
+	progress := countdown{app: r.app, blockTime: r.BlockTime()}
+	if !status.Reached(tier) {
+		r.note("waiting for %v to be %s", status.ID, tier)
+	}
+	status, err := r.Await(ctx, status, signed, tier, func(s *wallet.Status) {
+		switch label := string(s.State); {
+		case s.BlocksLeft == 0:
+			progress.show(fmt.Sprintf("%s: %s", label, s.Next), 0, 0)
+		case s.Depth < protocol.FinalityDepth:
+			progress.show(label, s.BlocksLeft, protocol.FinalityDepth)
+		default:
+			progress.show("in the queue, until its deadline at the latest", s.Deadline.Minus(s.Height), s.Deadline-s.QueueHeight)
+		}
+	})
+	progress.end()
+	return cmp.Or(r.printStatus(status), err)
+}

@@ -1,0 +1,194 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/cluster"
+	"github.com/kestrel-transit/kestrel/internal/devkeys"
+	"github.com/kestrel-transit/kestrel/internal/wallet"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// answerTimeout bounds the part of a command that waits for no blocks but the
+// next, unless --timeout bounds the whole.
+const answerTimeout = 30 * time.Second
+
+// rider is what the rider's commands share: a wallet, and the flags that make it.
+type rider struct {
+	*app
+	wallet.Wallet
+	layout  cluster.Layout
+	timeout time.Duration
+}
+
+// riderCommand gives a command the flags that find a wallet and a chain.
+func (a *app) riderCommand(command *cobra.Command, body func(ctx context.Context, r *rider, args []string) error) *cobra.Command {
+	r := &rider{app: a}
+	var bases []string
+	flags := command.Flags()
+	flags.StringSliceVar(&bases, "base", nil, "addresses of base nodes (default: from --dir)")
+	flags.StringSliceVar(&r.layout.Gateways, "gateway", nil, "addresses of gateways (default: from --dir)")
+	flags.StringSliceVar(&r.layout.Followers, "follower", nil, "addresses of followers (default: from --dir)")
+	flags.DurationVar(&r.timeout, "timeout", 0, "give up after this long (default: 30s for an answer, and no limit on a wait for blocks)")
+	a.storeFlag(command, &r.Store)
+	command.RunE = func(command *cobra.Command, args []string) error {
+		for _, address := range bases {
+			r.layout.Base = append(r.layout.Base, cluster.Replica{API: address})
+		}
+		if err := r.connect(command.Flags().Changed("dir")); err != nil {
+			return err
+		}
+		defer r.Close()
+		ctx := command.Context()
+		if r.timeout > 0 {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, r.timeout)
+			defer cancel()
+		}
+		err := body(ctx, r, args)
+		if missing, ok := errors.AsType[*protocol.Error](err); ok && missing.Code == wallet.NoEndpoint {
+			return usagef("%s", missing.Detail)
+		}
+		return err
+	}
+	return command
+}
+
+// connect makes a client for each party whose address is known. Addresses on the
+// command line stand alone, unless --dir is there too: a cluster file that
+// happens to be lying about may be of another chain.
+func (r *rider) connect(dirGiven bool) error {
+	given := &r.layout
+	if dirGiven || len(given.Base)+len(given.Gateways)+len(given.Followers) == 0 {
+		file, err := cluster.Load(r.dir)
+		if errors.Is(err, protocol.NotFound) {
+			return usagef("there is no cluster in %s; start one with `kestrel up`, or give --dir or --base", r.dir)
+		} else if err != nil {
+			return err
+		}
+		r.Chain, given.Sequencers = file.Chain, file.Sequencers
+		given.Base = orElse(given.Base, file.Base)
+		given.Gateways, given.Followers = orElse(given.Gateways, file.Gateways), orElse(given.Followers, file.Followers)
+	}
+	if len(given.Base) > 0 {
+		r.Base = client.NewBase(given.BaseAPIs())
+	}
+	if len(given.Gateways) > 0 {
+		r.Gate = client.NewGate(given.Gateways)
+	}
+	if len(given.Followers) > 0 {
+		r.Follower = client.NewFollower(given.Followers)
+	}
+	return nil
+}
+
+func orElse[T any](first, second []T) []T {
+	if len(first) > 0 {
+		return first
+	}
+	return second
+}
+
+// promptly bounds questions that should be answered at once.
+func (r *rider) promptly(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, cmp.Or(r.timeout, answerTimeout))
+}
+
+// signer resolves a key. The time that a person takes over a passphrase is not
+// counted against the network.
+func (r *rider) signer(ctx context.Context, who string) (protocol.Signer, error) {
+	promptly, cancel := r.promptly(ctx)
+	defer cancel()
+	if _, err := r.Terms(promptly); err != nil {
+		return protocol.Signer{}, err
+	}
+	return r.Signer(ctx, who)
+}
+
+func (a *app) storeFlag(command *cobra.Command, store *wallet.Store) {
+	dir := ".kestrel-wallet"
+	if config, err := os.UserConfigDir(); err == nil {
+		dir = filepath.Join(config, "kestrel")
+	}
+	command.PersistentFlags().StringVar(&store.Dir, "wallet", cmp.Or(os.Getenv("KESTREL_WALLET"), dir), "where keys and nonce counters are kept (or set KESTREL_WALLET)")
+	_ = command.MarkPersistentFlagDirname("wallet") // fails only for a flag that does not exist
+	store.Passphrase = func(name string) (string, error) { return a.passphrase("Passphrase for " + name) }
+}
+
+func (a *app) passphrase(prompt string) (string, error) {
+	if passphrase := os.Getenv("KESTREL_PASSPHRASE"); passphrase != "" {
+		return passphrase, nil
+	}
+	if !isTerminal(os.Stdin) {
+		return "", usagef("a passphrase is needed: set KESTREL_PASSPHRASE, or run this at a terminal")
+	}
+	return a.readSecret(prompt)
+}
+
+func (a *app) readSecret(prompt string) (string, error) {
+	fmt.Fprintf(a.stderr, "%s: ", prompt)
+	defer fmt.Fprintln(a.stderr)
+	secret, err := term.ReadPassword(int(os.Stdin.Fd()))
+	return string(secret), err
+}
+
+// completeNames completes the first count arguments with the names of keys.
+func completeNames(count int) cobra.CompletionFunc {
+	return func(command *cobra.Command, args []string, _ string) ([]string, cobra.ShellCompDirective) {
+		if len(args) >= count {
+			return nil, cobra.ShellCompDirectiveNoFileComp
+		}
+		return completeName(command, nil, "")
+	}
+}
+
+func completeName(command *cobra.Command, _ []string, _ string) ([]string, cobra.ShellCompDirective) {
+	names := slices.Clone(devkeys.Names)
+	store := wallet.Store{Dir: command.Flag("wallet").Value.String()}
+	stored, _ := store.List() // offer what can be read
+	for _, entry := range stored {
+		names = append(names, entry.Name)
+	}
+	return names, cobra.ShellCompDirectiveNoFileComp
+}
+
+// choice is a flag that takes one of a few words.
+type choice struct {
+	value string
+	words []string
+}
+
+func choiceFlag(command *cobra.Command, name, value string, words []string, usage string) *choice {
+	c := &choice{value, words}
+	command.Flags().Var(c, name, usage)
+	_ = command.RegisterFlagCompletionFunc(name, cobra.FixedCompletions(words, cobra.ShellCompDirectiveNoFileComp)) // the flag exists
+	return c
+}
+
+func (c *choice) String() string { return c.value }
+func (c *choice) Type() string   { return strings.Join(c.words, "|") }
+
+func (c *choice) Set(word string) error {
+	if !slices.Contains(c.words, word) {
+		return fmt.Errorf("it must be one of %s", strings.Join(c.words, ", "))
+	}
+	c.value = word
+	return nil
+}
+
+func waitFlag(command *cobra.Command, value wallet.Tier) *choice {
+	tiers := []string{string(wallet.TierConfirmed), string(wallet.TierPosted), string(wallet.TierFinal)}
+	return choiceFlag(command, "wait", string(value), tiers, "return only once it has got this far")
+}

@@ -1,0 +1,255 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-transit/kestrel/internal/wallet"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// table is rows of cells, which it prints in columns.
+type table [][]any
+
+func (t *table) add(cells ...any) { *t = append(*t, cells) }
+
+func (t table) String() string {
+	var text strings.Builder
+	columns := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	for _, row := range t {
+		cells := make([]string, len(row))
+		for i, cell := range row {
+			cells[i] = fmt.Sprint(cell)
+		}
+		fmt.Fprintln(columns, strings.TrimRight(strings.Join(cells, "\t"), "\t"))
+	}
+	_ = columns.Flush() // a Builder never fails
+	return strings.TrimSuffix(text.String(), "\n")
+}
+
+func (a *app) balanceCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "balance WHO", Short: "Show an account's money at each tier", GroupID: groupWallet,
+		Args: cobra.ExactArgs(1), ValidArgsFunction: completeNames(1),
+	}
+	return a.riderCommand(command, func(ctx context.Context, r *rider, args []string) error {
+		ctx, cancel := r.promptly(ctx)
+		defer cancel()
+		key, err := r.Address(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		b, err := r.Balance(ctx, key)
+		if err != nil {
+			return err
+		}
+		var rows table
+		row := func(tier string, amount *protocol.Amount, meaning, source string) {
+			if amount == nil {
+				rows.add(tier, "?", "no answer from "+source)
+			} else {
+				rows.add(tier, *amount, meaning)
+			}
+		}
+		row("confirmed", b.Confirmed, "spendable at a gate, on the operator's word", "the operator")
+		row("posted", b.Posted, "in batches on the base chain", "a follower")
+		row("final", b.Final, map[bool]string{true: "proved against a base header", false: "on the follower's word"}[b.Proved], "a follower")
+		if b.Observed != nil && *b.Observed > 0 {
+			rows.add("observed", *b.Observed, "deposited, and not spendable yet")
+		}
+		if b.Unclaimed != nil && *b.Unclaimed > 0 {
+			rows.add("unclaimed", *b.Unclaimed, "burned and final: kestrel claim "+args[0])
+		}
+		row("base", b.Base, "off the rollup, at the base chain's tip", "the base chain")
+		return r.print(b, "%s", rows)
+	})
+}
+
+func (a *app) historyCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "history WHO", Short: "List what an account sent and received, newest first", GroupID: groupWallet,
+		Args: cobra.ExactArgs(1), ValidArgsFunction: completeNames(1),
+	}
+	limit := command.Flags().Int("limit", 20, "how many to list, up to 1000")
+	cursor := command.Flags().String("cursor", "", "go on from where an earlier page ended")
+	return a.riderCommand(command, func(ctx context.Context, r *rider, args []string) error {
+		ctx, cancel := r.promptly(ctx)
+		defer cancel()
+		key, err := r.Address(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		history, next, err := r.History(ctx, key, *cursor, *limit)
+		if err != nil {
+			return err
+		}
+		rows, name := table{{"WHAT", "STATE", "ID"}}, r.Names()
+		for _, status := range history {
+			rows.add(whatMoves(status, name), whereItStands(status), status.ID)
+		}
+		if next != "" {
+			defer r.note("For older ones, add --cursor %s", next)
+		}
+		return r.print(map[string]any{"key": key, "history": history, "cursor": next}, "%s", rows)
+	})
+}
+
+func (a *app) watchCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "watch [WHO...]", Short: "Print events as they happen, and take back what a reorg undoes", GroupID: groupWallet,
+		Long:              "Print the events of some accounts, or else everyone's deposits, forced requests, burns and\nclaims. It runs until it is interrupted, or for --timeout.",
+		ValidArgsFunction: completeName,
+	}
+	cursor := command.Flags().String("cursor", "", "resume after a message that --json printed")
+	return a.riderCommand(command, func(ctx context.Context, r *rider, args []string) (err error) {
+		promptly, cancel := r.promptly(ctx)
+		defer cancel()
+		keys := make([]protocol.Key, len(args))
+		for i, who := range args {
+			if keys[i], err = r.Address(promptly, who); err != nil {
+				return err
+			}
+		}
+		name, started := r.Names(), false
+		err = r.Watch(ctx, *cursor, keys, func(update wallet.Update) error {
+			first := !started
+			started = true
+			return r.printUpdate(update, first, name)
+		})
+		if started && ctx.Err() != nil {
+			return nil
+		}
+		return wallet.Unanswered("the follower", err)
+	})
+}
+
+func (r *rider) printUpdate(update wallet.Update, first bool, name func(protocol.Key) string) error {
+	var lines []string
+	if first {
+		r.note("watching from block %d", update.Height)
+	}
+	if update.VoidAbove != nil {
+		lines = append(lines, fmt.Sprintf("reverted: everything above block %d; what survived follows", *update.VoidAbove))
+	}
+	for _, status := range update.Events {
+		lines = append(lines, fmt.Sprintf("block %d  %s: %s  %v", update.Height, whatMoves(status, name), whereItStands(status), status.ID))
+	}
+	if len(lines) == 0 && !(first && r.json) {
+		return nil
+	}
+	return r.print(update, "%s", strings.Join(lines, "\n"))
+}
+
+func (a *app) statusCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "status [ID]", Short: "Show what became of a request, or the whole cluster at a glance", GroupID: groupWallet,
+		Args: cobra.MaximumNArgs(1), ValidArgsFunction: cobra.NoFileCompletions,
+	}
+	wait := waitFlag(command, "")
+	return a.riderCommand(command, func(ctx context.Context, r *rider, args []string) error {
+		if len(args) == 0 {
+			return r.printOverview(r.Overview(ctx, &r.layout))
+		}
+		id, err := protocol.ParseHash(args[0])
+		if err != nil {
+			return usagef("an ID is 64 hexadecimal digits")
+		}
+		promptly, cancel := r.promptly(ctx)
+		defer cancel()
+		status, err := r.Status(promptly, id)
+		if err != nil {
+			return err
+		}
+		if wait.value == "" {
+			return r.printStatus(status)
+		}
+		if err := r.CanAwait(status.State != wallet.StateConfirmed, wallet.Tier(wait.value)); err != nil {
+			return err
+		}
+		if r.Base != nil || r.Gate != nil {
+			_, _ = r.Terms(promptly) // only to learn the pace of blocks
+		}
+		return r.await(ctx, status, nil, wallet.Tier(wait.value))
+	})
+}
+
+func (r *rider) printStatus(s *wallet.Status) error {
+	rows := table{{"id", s.ID}}
+	if s.Kind != "" {
+		rows.add("what", whatMoves(s, r.Names()))
+	}
+	rows.add("state", whereItStands(s))
+	if s.Poster != "" && s.QueueHeight != 0 {
+		rows.add("queue", fmt.Sprintf("entered in block %d, processed in block %d by a %s batch", s.QueueHeight, s.BatchHeight, s.Poster))
+	}
+	if s.Next != "" {
+		rows.add("next", s.Next)
+	}
+	return r.print(s, "%s", rows)
+}
+
+func whatMoves(s *wallet.Status, name func(protocol.Key) string) string {
+	amount := s.Amount.String()
+	if s.Amount == protocol.Everything && s.Kind == protocol.KindBurn.String() && s.Failure == "" {
+		amount = "everything"
+	}
+	if s.From == s.To {
+		return fmt.Sprintf("%s %s for %s", s.Kind, amount, name(s.From))
+	}
+	return fmt.Sprintf("%s %s from %s to %s", s.Kind, amount, name(s.From), name(s.To))
+}
+
+func whereItStands(s *wallet.Status) string {
+	text := string(s.State)
+	switch s.State {
+	case wallet.StateObserved, wallet.StatePosted:
+		text += fmt.Sprintf(" (%d of %d)", s.Depth, protocol.FinalityDepth)
+	case wallet.StateCredited:
+		text += fmt.Sprintf(", posted (%d of %d)", s.Depth, protocol.FinalityDepth)
+	case wallet.StateClaimed:
+		text = fmt.Sprintf("final, claimed in block %d", s.ClaimHeight)
+	case wallet.StateReverted:
+		if s.Reverts != "" {
+			text += fmt.Sprintf(", no longer %s", s.Reverts)
+		}
+	}
+	if s.Failure != "" {
+		text += fmt.Sprintf(", failed: %s", s.Failure)
+	}
+	if s.Unjudged {
+		text += ", success unknown without a follower"
+	}
+	return text
+}
+
+func (r *rider) printOverview(o *wallet.Overview) error {
+	var facts table
+	if c := o.Chain; c != nil {
+		facts.add("chain", c.ID)
+		facts.add("base", fmt.Sprintf("block %d, one every %v; %d reorgs so far", c.Height, time.Duration(c.BlockTimeMs)*time.Millisecond, c.Reorgs))
+		facts.add("posted", fmt.Sprintf("%d sequencer batches", c.Batches))
+		facts.add("final", fmt.Sprintf("block %d, %d accounts, state root %v", c.FinalHeight, c.Accounts, c.StateRoot))
+		facts.add("queue", fmt.Sprintf("%d waiting, each for at most %d blocks", c.Queued, c.Deadline))
+		facts.add("locked", fmt.Sprintf("%v = %v in final balances + %v in deposits not yet final + %v unclaimed + %v claimed",
+			c.Locked, c.Supply, c.Locked-c.Supply-c.Burned, c.Burned-c.Claimed, c.Claimed))
+	} else {
+		facts.add("chain", "no answer from the base chain")
+	}
+	nodes := table{{"NODE", "ADDRESS", "STATE", "BLOCK"}}
+	for _, node := range o.Nodes {
+		if node.State == "down" {
+			nodes.add(node.Name, node.Address, node.State, "-")
+		} else {
+			nodes.add(node.Name, node.Address, node.State, node.Height, node.Reason)
+		}
+	}
+	if err := r.print(o, "%s\n\n%s", facts, nodes); err != nil || o.Chain != nil || r.Base == nil {
+		return err
+	}
+	return protocol.Unavailable.With("no answer from the base chain")
+}

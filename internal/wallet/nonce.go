@@ -1,0 +1,89 @@
+package wallet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"github.com/kestrel-transit/kestrel/internal/datadir"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// blindNonces is where a forced request's nonce is drawn from when nobody can say
+// which are used: far above where counting gets, with room left for exits.
+const blindNonces protocol.Nonce = 1 << 36
+
+// Reserve hands out the greater of reported and the next nonce that this store
+// has not handed out. The network lags behind a request that is still being
+// sent, or is waiting in the queue; the counter lags behind other devices.
+func (s *Store) Reserve(chain protocol.Hash, key protocol.Key, kind protocol.Kind, reported protocol.Nonce) (protocol.Nonce, error) {
+	layer := "base"
+	if kind.OnRollup() {
+		layer = "rollup"
+	}
+	dir := filepath.Join(s.Dir, "nonces", chain.String())
+	path := filepath.Join(dir, fmt.Sprintf("%v.%s", key, layer))
+	var nonce protocol.Nonce
+	err := locked(dir, func() error {
+		text, err := os.ReadFile(path)
+		if err == nil {
+			if _, err := fmt.Sscan(string(text), &nonce); err != nil {
+				return protocol.Malformed.With("the nonce counter %s is damaged; delete it", path)
+			}
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		if nonce = max(nonce, reported); nonce > protocol.MaxNonce {
+			return protocol.Overflow.With("the highest nonce has been used; choose an unused one with --nonce")
+		}
+		return datadir.WriteFile(path, func(w io.Writer) error {
+			_, err := fmt.Fprintln(w, nonce+1)
+			return err
+		})
+	})
+	return nonce, err
+}
+
+// reportedNonce returns the lowest nonce above all that the network knows to be used.
+func (w *Wallet) reportedNonce(ctx context.Context, key protocol.Key, order *Order) (protocol.Nonce, error) {
+	switch {
+	case !order.Kind.OnRollup():
+		accounts, err := w.Base.Accounts(ctx, key)
+		if err != nil {
+			return 0, Unanswered("the base chain", err)
+		}
+		return accounts[0].NextNonce, nil
+	case !order.Force:
+		_, nonce, err := w.Gate.Account(ctx, key)
+		return nonce, Unanswered("the operator", err)
+	}
+
+	// Forcing must work with both of these dead.
+	ctx, cancel := optional(ctx, true)
+	defer cancel()
+	var confirmed, posted protocol.Nonce
+	var fromGate, fromFollower bool
+	var questions sync.WaitGroup
+	if w.Gate != nil {
+		questions.Go(func() {
+			_, nonce, err := w.Gate.Account(ctx, key)
+			confirmed, fromGate = nonce, err == nil
+		})
+	}
+	if w.Follower != nil {
+		questions.Go(func() {
+			account, err := w.Follower.Account(ctx, key, nil)
+			posted, fromFollower = protocol.Nonce(account.GetPosted().GetNextNonce()), err == nil
+		})
+	}
+	if questions.Wait(); !fromGate && !fromFollower {
+		return blindNonces + rand.N(blindNonces), nil
+	}
+	return max(confirmed, posted), nil
+}

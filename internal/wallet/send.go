@@ -1,0 +1,133 @@
+package wallet
+
+import (
+	"context"
+
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// Order is a request that has yet to be signed.
+type Order struct {
+	Kind   protocol.Kind
+	To     protocol.Key
+	Amount protocol.Amount
+	Force  bool // a payment or burn goes to the base chain's queue, not to the operator
+
+	Nonce  *protocol.Nonce  // nil: the next one
+	Expiry *protocol.Height // nil: a day of 2 s blocks ahead
+}
+
+// Signed is a request and the way that it is to go. Sending it any number of
+// times moves its money once.
+type Signed struct {
+	protocol.Request
+	ID      protocol.Hash
+	Encoded []byte
+	ToBase  bool
+}
+
+// Sign completes and signs an order.
+func (w *Wallet) Sign(ctx context.Context, signer protocol.Signer, order Order) (*Signed, error) {
+	request := protocol.Request{Kind: order.Kind, To: order.To, Amount: order.Amount}
+	if order.Nonce != nil {
+		request.Nonce = *order.Nonce
+	}
+	if fault := request.Check(); fault != "" {
+		return nil, explain(fault, &request)
+	}
+	toBase := order.Force || !order.Kind.OnRollup()
+	if err := w.needRoute(toBase); err != nil {
+		return nil, err
+	}
+	terms, err := w.Terms(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := w.allow(ctx, order.To); err != nil {
+		return nil, err
+	}
+	chain := terms.Params.Chain()
+	if order.Nonce == nil {
+		reported, err := w.reportedNonce(ctx, signer.Key(), &order)
+		if err != nil {
+			return nil, explain(err, &request)
+		}
+		if request.Nonce, err = w.Store.Reserve(chain, signer.Key(), order.Kind, reported); err != nil {
+			return nil, err
+		}
+	}
+	if request.Expiry = terms.Height + protocol.DefaultLifetime; order.Expiry != nil {
+		request.Expiry = *order.Expiry
+	}
+	request.Sign(chain, signer)
+	return &Signed{request, request.ID(chain), request.Encode(chain), toBase}, nil
+}
+
+// Decode reads a request that was signed earlier, perhaps elsewhere.
+func (w *Wallet) Decode(ctx context.Context, encoded []byte, force bool) (*Signed, error) {
+	terms, err := w.Terms(ctx)
+	if err != nil {
+		return nil, err
+	}
+	chain := terms.Params.Chain()
+	request, err := protocol.DecodeRequest(chain, encoded)
+	if err != nil {
+		return nil, err
+	}
+	toBase := force || !request.Kind.OnRollup()
+	return &Signed{request, request.ID(chain), encoded, toBase}, w.needRoute(toBase)
+}
+
+func (w *Wallet) needRoute(toBase bool) error {
+	if toBase {
+		return w.NeedBase()
+	}
+	return need(w.Gate != nil, "a gateway (--gateway); without the operator, use `kestrel force`")
+}
+
+// Send returns once the operator has confirmed the request, or a block has taken it.
+func (w *Wallet) Send(ctx context.Context, signed *Signed) (*Status, error) {
+	terms, err := w.Terms(ctx)
+	if err != nil {
+		return nil, err
+	}
+	status := describe(signed.ID, &signed.Request)
+	if !signed.ToBase {
+		position, err := w.Gate.Tap(ctx, signed.Encoded)
+		status.State, status.Position = StateConfirmed, &position
+		return status.advise(), explain(err, &signed.Request)
+	}
+	result := w.Base.Submit(ctx, signed.Encoded)[0]
+	status.Height = max(terms.Height, result.Height)
+	status.includedAt(result.Inclusion, &terms.Params)
+	return status.advise(), explain(result.Err, &signed.Request)
+}
+
+// explain adds a remedy to a refusal that came as a bare code.
+func explain(err error, r *protocol.Request) error {
+	code, bare := err.(protocol.Code)
+	if !bare {
+		return err
+	}
+	layer := "the base chain"
+	if r.Kind.OnRollup() {
+		layer = "the rollup"
+	}
+	switch code {
+	case protocol.InsufficientFunds:
+		return code.With("the account has too little on %s; see `kestrel balance`", layer)
+	case protocol.NonceUsed:
+		return code.With("another request has used nonce %d", r.Nonce)
+	case protocol.Expired:
+		return code.With("it was valid up to block %d", r.Expiry)
+	case protocol.UnknownAccount:
+		return code.With("the sender has no rollup account; a deposit opens one, after %d blocks", protocol.FinalityDepth)
+	case protocol.UnknownPayee:
+		return code.With("the payee has no rollup account; a deposit opens one, after %d blocks", protocol.FinalityDepth)
+	case protocol.ZeroAmount:
+		return code.With("the amount must be at least 0.01")
+	case protocol.BadKey:
+		return code.With("money sent to %v could be lost or taken by anyone", r.To)
+	}
+	return err
+}

@@ -1,0 +1,188 @@
+package wallet
+
+import (
+	"fmt"
+
+	"github.com/kestrel-transit/kestrel/client"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// Tier says how far a balance or a receipt can be relied on.
+type Tier string
+
+const (
+	TierNone      Tier = "none"      // it has had no effect yet, or no longer has any
+	TierConfirmed Tier = "confirmed" // on the operator's word
+	TierPosted    Tier = "posted"    // on the base chain, but not yet 64 blocks deep
+	TierFinal     Tier = "final"
+)
+
+// State is where a request stands.
+type State string
+
+const (
+	StateObserved  State = "observed" // in the queue
+	StateConfirmed State = "confirmed"
+	StatePosted    State = "posted"
+	StateCredited  State = "credited" // posted, said of a deposit
+	StateFinal     State = "final"
+	StateClaimed   State = "claimed"
+	StateReverted  State = "reverted" // a reorg took its block
+	StateDropped   State = "dropped"  // confirmed, but it failed when it had to be run again
+)
+
+var stateOfStage = map[kestrelv1.Stage]State{
+	kestrelv1.Stage_STAGE_OBSERVED: StateObserved,
+	kestrelv1.Stage_STAGE_POSTED:   StatePosted,
+	kestrelv1.Stage_STAGE_FINAL:    StateFinal,
+	kestrelv1.Stage_STAGE_CLAIMED:  StateClaimed,
+	kestrelv1.Stage_STAGE_REVERTED: StateReverted,
+}
+
+// ErrUnjudged is the error of a [Status] that is Unjudged.
+var ErrUnjudged = protocol.OutcomeUnknown.With("the request was processed, but only a follower can say whether it succeeded")
+
+// Status is what became of a request, and what happens next.
+type Status struct {
+	ID     protocol.Hash   `json:"id"`
+	Kind   string          `json:"kind,omitempty"`
+	From   protocol.Key    `json:"from,omitzero"`
+	To     protocol.Key    `json:"to,omitzero"`
+	Amount protocol.Amount `json:"amount,omitempty"` // 0 for a burn of everything, until it is posted
+
+	State       State           `json:"state"`
+	Tier        Tier            `json:"tier"`
+	Depth       protocol.Height `json:"depth"`       // n of 64
+	BlocksLeft  protocol.Height `json:"blocks_left"` // until the next thing can happen
+	Next        string          `json:"next,omitempty"`
+	Failure     protocol.Code   `json:"failure,omitempty"`     // it was processed, and had no effect
+	Reverts     State           `json:"reverts,omitempty"`     // the state that a reorg took back; the one before it holds
+	Provisional bool            `json:"provisional,omitempty"` // a reorg could yet undo the drop
+	// Unjudged marks a forced request that is known, from the base chain alone, to
+	// have been processed. Only a follower can say whether it succeeded.
+	Unjudged bool `json:"unjudged,omitempty"`
+
+	Height      protocol.Height    `json:"height,omitempty"` // of the base chain, when this was so
+	Position    *protocol.Position `json:"position,omitempty"`
+	QueueHeight protocol.Height    `json:"queue_height,omitempty"`
+	Deadline    protocol.Height    `json:"deadline,omitempty"`
+	BatchHeight protocol.Height    `json:"batch_height,omitempty"`
+	Poster      string             `json:"poster,omitempty"`
+	ClaimHeight protocol.Height    `json:"claim_height,omitempty"`
+}
+
+func describe(id protocol.Hash, r *protocol.Request) *Status {
+	return &Status{ID: id, Kind: r.Kind.String(), From: r.From, To: r.To, Amount: r.Amount}
+}
+
+// fromReceipt restates a follower's receipt. What cannot be read is left out.
+func fromReceipt(r *kestrelv1.Receipt, height uint64) *Status {
+	s := &Status{
+		Kind: r.Kind, Amount: protocol.Amount(r.Amount), State: stateOfStage[r.Stage], Depth: protocol.Height(r.Depth),
+		Reverts: stateOfStage[r.Reverts], Failure: protocol.Code(r.Failure),
+		Height: protocol.Height(height), Position: (*protocol.Position)(r.Position),
+		QueueHeight: protocol.Height(r.GetQueueHeight()), Deadline: protocol.Height(r.GetDeadline()),
+		BatchHeight: protocol.Height(r.GetBatchHeight()), Poster: r.Poster, ClaimHeight: protocol.Height(r.GetClaimHeight()),
+	}
+	s.ID, _ = protocol.ParseHash(r.Id)
+	s.From, _ = protocol.ParseKey(r.From)
+	s.To, _ = protocol.ParseKey(r.To)
+	return s
+}
+
+func (s *Status) is(kind protocol.Kind) bool { return s.Kind == kind.String() }
+
+// includedAt records the block that took a transfer, a deposit or a forced request.
+func (s *Status) includedAt(at client.Inclusion, params *protocol.Params) {
+	if s.is(protocol.KindTransfer) {
+		s.postedAt(at.Height)
+		return
+	}
+	s.State, s.Depth = StateObserved, s.Height.Minus(at.Height)
+	s.QueueHeight, s.Deadline = at.Height, at.Height+params.Deadline
+}
+
+// postedAt records the block in which a request took effect.
+func (s *Status) postedAt(height protocol.Height) {
+	s.State, s.BatchHeight, s.Depth = StatePosted, height, s.Height.Minus(height)
+	if s.Depth >= protocol.FinalityDepth {
+		s.State = StateFinal
+	}
+}
+
+// advise works out the tier and what comes next.
+func (s *Status) advise() *Status {
+	const full = protocol.FinalityDepth
+	s.Tier, s.Depth = TierNone, min(s.Depth, full)
+	switch s.State {
+	case StateObserved:
+		s.adviseQueued()
+	case StateConfirmed:
+		s.Tier, s.Next = TierConfirmed, fmt.Sprintf("the operator posts it, and it is final %d blocks later", full)
+	case StatePosted:
+		s.Tier, s.BlocksLeft, s.Next = TierPosted, full-s.Depth, fmt.Sprintf("final in %d blocks", full-s.Depth)
+		if s.is(protocol.KindDeposit) {
+			s.State = StateCredited
+		}
+	case StateFinal:
+		if s.Tier, s.Depth = TierFinal, full; s.is(protocol.KindBurn) && s.Failure == "" {
+			s.Next = fmt.Sprintf("claim it: kestrel claim %v", s.ID)
+		}
+	case StateClaimed:
+		s.Tier, s.Depth = TierFinal, full
+		if s.BlocksLeft = (s.ClaimHeight + protocol.MaxReorgDepth).Minus(s.Height); s.BlocksLeft > 0 {
+			s.Next = fmt.Sprintf("the claim is out of a reorg's reach in %d blocks", s.BlocksLeft)
+		}
+	case StateReverted:
+		s.Next = "a reorg took its block; unless it is mined again, it has had no effect"
+		if s.Reverts == StateClaimed {
+			s.Next = "a reorg took its claim; unless that is mined again, claim it again"
+		}
+	case StateDropped:
+		if s.Next = "it has had no effect; make a new request"; s.Provisional {
+			s.Next = "wait: a reorg could still bring it back"
+		}
+	}
+	return s
+}
+
+func (s *Status) adviseQueued() {
+	overdue := s.Deadline.Minus(protocol.FallbackLead)
+	switch {
+	case s.Depth < protocol.FinalityDepth:
+		s.BlocksLeft = protocol.FinalityDepth - s.Depth
+		s.Next = fmt.Sprintf("the operator may process it in %d blocks, and it is processed by block %d whatever the operator does", s.BlocksLeft, s.Deadline)
+	case s.Height+1 < overdue:
+		s.BlocksLeft = overdue - s.Height - 1
+		s.Next = fmt.Sprintf("the operator may process it now; if not, `kestrel fallback` will in %d blocks", s.BlocksLeft)
+	default:
+		s.BlocksLeft = s.Deadline.Minus(s.Height)
+		s.Next = fmt.Sprintf("it is overdue: run `kestrel fallback`, or the base chain processes it in %d blocks", s.BlocksLeft)
+	}
+}
+
+// Reached reports whether the request has got at least as far as a tier. One that
+// goes by the base chain is never confirmed, so its first block counts as that.
+func (s *Status) Reached(tier Tier) bool {
+	switch tier {
+	case TierConfirmed:
+		return s.Tier != TierNone || s.State == StateObserved
+	case TierPosted:
+		return s.Tier == TierPosted || s.Tier == TierFinal
+	}
+	return s.Tier == TierFinal
+}
+
+// Err returns the request's failure, if it has one or might.
+func (s *Status) Err() error {
+	switch {
+	case s.State == StateDropped:
+		return s.Failure.With("%v was confirmed, then dropped: it failed when it had to be run again", s.ID)
+	case s.Failure != "":
+		return s.Failure.With("%v was processed, and had no effect", s.ID)
+	case s.Unjudged:
+		return ErrUnjudged
+	}
+	return nil
+}

@@ -1,0 +1,201 @@
+// Package wallet is what the rider's commands do: keep keys, choose nonces, sign,
+// send, and say honestly how far a request or a balance can be relied on.
+//
+// A wallet works with whichever of the three parties it can reach. The base chain
+// is believed; a follower's proofs are checked against it; and the operator is
+// needed only to confirm.
+package wallet
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/devkeys"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// Codes for failures that never cross the network.
+const (
+	NoEndpoint     protocol.Code = "no_endpoint"
+	UnknownName    protocol.Code = "unknown_name"
+	NameTaken      protocol.Code = "name_taken"
+	KeyExposed     protocol.Code = "key_exposed"
+	BadPassphrase  protocol.Code = "bad_passphrase"
+	DevelopmentKey protocol.Code = "development_key"
+)
+
+// patience is how long a party gets to answer when the wallet can do without it.
+const patience = 3 * time.Second
+
+// Wallet is a rider's keys and connections. Any of the clients may be nil.
+type Wallet struct {
+	Store    Store
+	Base     *client.Base
+	Gate     *client.Gate
+	Follower *client.Follower
+	Chain    protocol.Hash // the only chain to accept, unless it is zero
+
+	terms *Terms
+}
+
+// Terms are what a wallet must know of a chain in order to sign.
+type Terms struct {
+	Params protocol.Params
+	Height protocol.Height
+}
+
+// Close closes the connections.
+func (w *Wallet) Close() {
+	if w.Base != nil {
+		w.Base.Close()
+	}
+	if w.Gate != nil {
+		w.Gate.Close()
+	}
+	if w.Follower != nil {
+		w.Follower.Close()
+	}
+}
+
+// OnlyBase lets go of the operator and the followers, for work that must not depend on them.
+func (w *Wallet) OnlyBase() {
+	others := Wallet{Gate: w.Gate, Follower: w.Follower}
+	others.Close()
+	w.Gate, w.Follower = nil, nil
+}
+
+// BlockTime returns the time between blocks, or the usual one until Terms has been called.
+func (w *Wallet) BlockTime() time.Duration {
+	if w.terms == nil {
+		return protocol.DefaultBlockTime
+	}
+	return w.terms.Params.BlockTime
+}
+
+// Terms asks the base chain, or the operator if that is silent, and remembers the answer.
+func (w *Wallet) Terms(ctx context.Context) (*Terms, error) {
+	if w.terms != nil {
+		return w.terms, nil
+	}
+	var terms Terms
+	err := NoEndpoint.With("this needs the address of a base node (--base) or of a gateway (--gateway)")
+	if w.Base != nil {
+		ctx, cancel := optional(ctx, w.Gate != nil)
+		defer cancel()
+		var tip protocol.Header
+		terms.Params, tip, err = w.Base.Chain(ctx)
+		terms.Height = tip.Height
+	}
+	if err != nil && w.Gate != nil {
+		terms.Params, terms.Height, err = w.Gate.Terms(ctx)
+	}
+	if err != nil {
+		return nil, Unanswered("the chain", err)
+	}
+	if chain := terms.Params.Chain(); w.Chain != (protocol.Hash{}) && chain != w.Chain {
+		return nil, protocol.WrongChain.With("the cluster file is of chain %v, and the nodes at its addresses are of %v", w.Chain, chain)
+	}
+	w.terms = &terms
+	return w.terms, nil
+}
+
+// Address resolves a key in hexadecimal, or anything that Signer does.
+func (w *Wallet) Address(ctx context.Context, who string) (protocol.Key, error) {
+	if key, err := protocol.ParseKey(who); err == nil {
+		return key, nil
+	}
+	key, err := w.Store.Address(who)
+	if errors.Is(err, UnknownName) {
+		if signer, known := devkeys.Named(who); known {
+			return signer.Key(), w.allow(ctx, signer.Key())
+		}
+	}
+	return key, err
+}
+
+// Signer resolves the name of a stored key, the path of a key file, or a
+// well-known name such as alice.
+func (w *Wallet) Signer(ctx context.Context, who string) (protocol.Signer, error) {
+	var signer protocol.Signer
+	seed, err := w.Store.Seed(who)
+	if named, known := devkeys.Named(who); known && errors.Is(err, UnknownName) {
+		signer = named
+	} else if err != nil {
+		return signer, err
+	} else {
+		signer = protocol.NewSigner(seed)
+	}
+	return signer, w.allow(ctx, signer.Key())
+}
+
+// allow refuses a well-known key on a chain whose money is real, however it was spelt.
+func (w *Wallet) allow(ctx context.Context, key protocol.Key) error {
+	name, known := devkeys.NameOf(key)
+	if !known {
+		return nil
+	}
+	terms, err := w.Terms(ctx)
+	if err == nil && !terms.Params.Development {
+		err = DevelopmentKey.With("everyone has %s's key, so it works only on a development chain", name)
+	}
+	return err
+}
+
+// Names returns a function that writes a key the way that the rider knows it.
+func (w *Wallet) Names() func(protocol.Key) string {
+	names := map[protocol.Key]string{}
+	for _, name := range devkeys.Names {
+		signer, _ := devkeys.Named(name)
+		names[signer.Key()] = name
+	}
+	stored, _ := w.Store.List() // a key without a name is still shown
+	for _, entry := range stored {
+		names[entry.Key] = entry.Name
+	}
+	return func(key protocol.Key) string {
+		if name, found := names[key]; found {
+			return name
+		}
+		return key.String()
+	}
+}
+
+// NeedBase fails unless the wallet has a base node to talk to.
+func (w *Wallet) NeedBase() error { return need(w.Base != nil, "a base node (--base)") }
+
+// NeedFollower fails unless the wallet has a follower to talk to.
+func (w *Wallet) NeedFollower() error { return need(w.Follower != nil, "a follower (--follower)") }
+
+func need(present bool, what string) error {
+	if present {
+		return nil
+	}
+	return NoEndpoint.With("this needs the address of %s", what)
+}
+
+// optional bounds a question that, if dispensable, the wallet can do without.
+func optional(ctx context.Context, dispensable bool) (context.Context, context.CancelFunc) {
+	if dispensable {
+		return context.WithTimeout(ctx, patience)
+	}
+	return context.WithCancel(ctx)
+}
+
+// Unanswered restates the failure of a question. Asking changes nothing, so its
+// outcome is never unknown: it was refused, or may be tried again.
+func Unanswered(party string, err error) error {
+	if err == nil || protocol.CodeOf(err).Class() == protocol.Refused {
+		return err
+	}
+	return protocol.Unavailable.With("no answer from %s (%v)", party, Cause(err))
+}
+
+// Cause leaves out the note of a context's end, which clients join to their last failure.
+func Cause(err error) error {
+	if joined, ok := err.(interface{ Unwrap() []error }); ok {
+		return joined.Unwrap()[0]
+	}
+	return err
+}
