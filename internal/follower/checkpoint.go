@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 
 	"github.com/kestrel-transit/kestrel/internal/account"
 	"github.com/kestrel-transit/kestrel/internal/codec"
@@ -23,6 +24,8 @@ type Checkpoint struct {
 	anchor   protocol.Header
 	tip      protocol.Header // as in Progress
 	position protocol.Position
+	// verdicts spares a restart two minutes of signatures, which are most of its work.
+	verdicts map[protocol.BatchRef][]bool
 }
 
 // Checkpoint takes a checkpoint, which later blocks do not change.
@@ -30,7 +33,7 @@ func (c *Core) Checkpoint() *Checkpoint {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	progress := c.Progress()
-	return &Checkpoint{c.history.Snapshot(), c.final.Clone(), c.anchor, progress.Tip, progress.Position}
+	return &Checkpoint{c.history.Snapshot(), c.final.Clone(), c.anchor, progress.Tip, progress.Position, maps.Clone(c.verdicts)}
 }
 
 // Write writes the checkpoint, followed by its checksum.
@@ -42,6 +45,7 @@ func (c *Checkpoint) Write(out io.Writer) error {
 		w.Header(&c.anchor)
 		w.Header(&c.tip)
 		w.Uint(uint64(c.position))
+		writeVerdicts(w, c.verdicts)
 	})
 	if err == nil {
 		_, err = out.Write(sum.Sum(nil))
@@ -57,7 +61,10 @@ func DecodeCheckpoint(encoded []byte, genesis *account.Genesis) (*Checkpoint, er
 	}
 	var c Checkpoint
 	err := codec.Decode(body, func(r *codec.Reader) {
-		c = Checkpoint{history.ReadSnapshot(r), settlement.ReadCheckpoint(r, genesis), r.Header(), r.Header(), protocol.Position(r.Uint())}
+		c = Checkpoint{
+			History: history.ReadSnapshot(r), final: settlement.ReadCheckpoint(r, genesis),
+			anchor: r.Header(), tip: r.Header(), position: protocol.Position(r.Uint()), verdicts: readVerdicts(r),
+		}
 		if c.anchor.Height != c.final.Height || c.anchor.Height >= protocol.Height(c.History.Blocks()) {
 			r.Fail(errors.New("its parts are of different heights"))
 		}
@@ -66,4 +73,32 @@ func DecodeCheckpoint(encoded []byte, genesis *account.Genesis) (*Checkpoint, er
 		return nil, fmt.Errorf("%w: reading the checkpoint: %v", history.ErrDamaged, err)
 	}
 	return &c, nil
+}
+
+func writeVerdicts(w *codec.Writer, verdicts map[protocol.BatchRef][]bool) {
+	w.Len(len(verdicts))
+	for batch, verdict := range verdicts {
+		w.BatchRef(batch)
+		w.Len(len(verdict))
+		for _, forged := range verdict {
+			if forged {
+				w.Uint(1)
+			} else {
+				w.Uint(0)
+			}
+		}
+	}
+}
+
+func readVerdicts(r *codec.Reader) map[protocol.BatchRef][]bool {
+	verdicts := map[protocol.BatchRef][]bool{}
+	for range r.Each {
+		batch := r.BatchRef()
+		var verdict []bool
+		for range r.Each {
+			verdict = append(verdict, r.Uint() != 0)
+		}
+		verdicts[batch] = verdict
+	}
+	return verdicts
 }

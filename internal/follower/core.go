@@ -74,7 +74,7 @@ func NewCore(genesis *account.Genesis, from *Checkpoint, past *history.History, 
 		}
 	} else {
 		c.final = settlement.NewEngine(from.final, run)
-		c.settled, c.anchor = c.final.Commit(), from.anchor
+		c.settled, c.anchor, c.verdicts = c.final.Commit(), from.anchor, from.verdicts
 		if start.Tip, start.Position = from.tip, from.position; start.Tip.Settled != c.settled {
 			return nil, fmt.Errorf("%w: the checkpoint's state does not have its header's roots", history.ErrDamaged)
 		}

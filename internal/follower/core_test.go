@@ -2,9 +2,11 @@ package follower
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"math"
+	"sync"
 	"testing"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/chain"
 	"github.com/kestrel-transit/kestrel/internal/history"
+	"github.com/kestrel-transit/kestrel/internal/parallel"
 	"github.com/kestrel-transit/kestrel/internal/scenario"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -212,6 +215,80 @@ func TestACursorFromAnUnknownForkIsVoidedAndOneFromAheadWaits(t *testing.T) {
 	if away.read(other.Core, nil, maxEvents, math.MaxInt); len(away.standing) != 1 {
 		t.Fatalf("the subscriber believes %v", away.standing)
 	}
+}
+
+func TestAFollowerThatMissedAReorgDoesNotRetractTheNewFork(t *testing.T) {
+	s := newStage(t)
+	s.mine(5)
+	must(s.world.Reorg(&chain.Reorg{Depth: 2}))
+	other := newMachine(s.genesis)
+	defer other.stop()
+	other.feed(s.world, math.MaxInt)
+	if page, err := s.Events(must(other.Events("", nil, 1)).Cursor, nil, maxEvents); !errors.Is(err, protocol.Unavailable) {
+		t.Fatalf("it answers %v, %v", page, err)
+	}
+}
+
+func TestAVoidMarkerSparesWhatWasAnnouncedAsFinal(t *testing.T) {
+	s := newStage(t)
+	away, other := &subscriber{}, newMachine(s.genesis)
+	defer other.stop()
+	away.read(s.Core, nil, maxEvents, 1)
+	burn := func(nonce protocol.Nonce) *protocol.Tx {
+		return request(s.genesis.Chain, protocol.KindBurn, scenario.Bob, scenario.Bob, 1, nonce)
+	}
+	s.mine(65, s.batch(burn(0), burn(1)))
+	for len(away.finals) == 0 {
+		away.read(s.Core, nil, 1, 1)
+	}
+	must(s.world.Reorg(&chain.Reorg{Depth: 40}))
+	s.mine(65)
+	away.read(s.Core, nil, 30, 1) // stops on an orphan that is less than 40 above block 1
+
+	other.feed(s.world, math.MaxInt)
+	if page := must(other.Events(away.cursor, nil, maxEvents)); page.GetVoidAbove() != 1 {
+		t.Fatalf("P4: with half of block 1 announced as final, the follower says %v", page)
+	}
+}
+
+// This is for the race detector as much as for its checks.
+func TestReadersAndSavesRunBesideReorgs(t *testing.T) {
+	s := newStage(t)
+	dir, bob := t.TempDir(), scenario.Bob.Key()
+	store := must(openStore(dir, s.genesis, false, parallel.Workers(2), quiet))
+	s.Core = store.core
+	ctx, stop := context.WithCancel(t.Context())
+	watcher := &subscriber{cursor: must(s.Events("", nil, 1)).Cursor}
+	var reader sync.WaitGroup
+	reader.Go(func() {
+		for height := uint64(0); ctx.Err() == nil; watcher.read(store.core, Filter{bob: true}, 5, 1) {
+			if answer, err := store.core.Account(&bob); err == nil {
+				if answer.Height < height || answer.Posted.Balance != 500+answer.Height || answer.Final.Balance != 500+uint64(protocol.Height(answer.Height).Minus(64)) {
+					t.Errorf("after block %d came %v", height, answer)
+				}
+				height = answer.Height
+			}
+		}
+	})
+	now := time.Now()
+	for height := protocol.Height(1); height <= 120; height++ {
+		s.mine(height, s.batch(request(s.genesis.Chain, protocol.KindPay, scenario.Alice, scenario.Bob, 1, protocol.Nonce(height))))
+		if height%10 == 0 {
+			must(s.world.Reorg(&chain.Reorg{Depth: 7}))
+		}
+		now = now.Add(checkpointInterval / 4)
+		check(store.saveIfDue(now))
+	}
+	stop()
+	reader.Wait()
+	check(store.close())
+
+	restarted := must(openStore(dir, s.genesis, false, parallel.Serial, quiet))
+	defer restarted.close()
+	if s.Core = restarted.core; s.Progress().Tip.Height == 0 {
+		t.Fatal("no checkpoint was saved")
+	}
+	s.mine(121)
 }
 
 func TestWhenAFollowerCountsAsBehind(t *testing.T) {

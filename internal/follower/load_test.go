@@ -1,8 +1,11 @@
 package follower
 
 import (
+	"errors"
+	"iter"
 	"math/rand/v2"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"testing"
 	"time"
@@ -20,47 +23,50 @@ const (
 	loadWorkers = 4
 )
 
-// load feeds a follower on a real disk with blocks whose signatures it takes as
-// checked: those cost the same everywhere, and are measured in package protocol.
+// load is a follower on a real disk, after some work.
 type load struct {
 	*store
-	genesis *account.Genesis
-	shadow  *settlement.Engine // for the headers
-	roots   []protocol.Commitment
-	busy    time.Duration
+	took []time.Duration // by each block
 }
 
-func newLoad(b *testing.B) *load {
-	genesis, run := scenario.Genesis(scenario.Crowd(loadRiders)), parallel.Workers(loadWorkers)
-	l := &load{store: must(openStore(b.TempDir(), genesis, false, run, quiet)), genesis: genesis}
-	b.Cleanup(func() { check(l.close()) })
-	l.shadow = settlement.NewEngine(settlement.Genesis(genesis), run)
-	l.roots = append(l.roots, l.shadow.Commit())
-	return l
-}
-
-func (l *load) extend(txs ...*protocol.Tx) {
-	block := after(l.core.Progress().Tip, 0, txs...)
-	block.Settled = l.roots[l.genesis.Params.Eligible(block.Height)]
-	for _, tx := range txs {
-		if tx.Batch != nil {
-			block.Inbox.Batch, l.core.verdicts[tx.BatchRef()] = tx.BatchRef(), nil
+// follow plays blocks to a follower, which takes their signatures as checked:
+// those cost the same everywhere. contents is played twice, first to learn the
+// roots for the headers, so that the follower has the process to itself.
+func follow(b *testing.B, genesis *account.Genesis, contents iter.Seq[[]*protocol.Tx]) *load {
+	run := parallel.Workers(loadWorkers)
+	engine := settlement.NewEngine(settlement.Genesis(genesis), run)
+	roots := []protocol.Commitment{engine.Commit()}
+	next := func(parent protocol.Header, txs []*protocol.Tx) *protocol.Block {
+		block := after(parent, 0, txs...)
+		if block.Settled = roots[genesis.Params.Eligible(block.Height)]; len(txs) > 0 && txs[0].Batch != nil {
+			block.Inbox.Batch = txs[0].BatchRef()
 		}
+		return block
 	}
-	l.roots = append(l.roots, must(l.shadow.Settle(block, func(*rollup.State, *protocol.Tx) []bool { return nil }, nil)))
-	began := time.Now()
-	check(l.core.Extend(block))
-	l.busy += time.Since(began)
-}
+	var tip protocol.Header
+	for txs := range contents {
+		block := next(tip, txs)
+		tip, roots = block.Header, append(roots, must(engine.Settle(block, func(*rollup.State, *protocol.Tx) []bool { return nil }, nil)))
+	}
+	engine = nil
+	debug.FreeOSMemory()
 
-// report gives the live heap without the shadow, which is no part of a follower.
-func (l *load) report(b *testing.B) {
-	l.shadow = nil
+	l := &load{store: must(openStore(b.TempDir(), genesis, false, run, quiet))}
+	b.Cleanup(func() { check(l.close()) })
+	for txs := range contents {
+		block := next(l.core.tip, txs)
+		l.core.verdicts[block.Inbox.Batch] = nil
+		began := time.Now()
+		check(errors.Join(l.core.Extend(block), l.saveIfDue(began)))
+		l.took = append(l.took, time.Since(began))
+	}
 	runtime.GC()
 	var memory runtime.MemStats
 	runtime.ReadMemStats(&memory)
 	b.ReportMetric(float64(memory.HeapAlloc>>20), "live-MiB")
+	b.ReportMetric(float64(slices.Max(l.took).Milliseconds()), "slowest-block-ms")
 	b.ReportMetric(timed(func() { check(l.saveNow()) }), "checkpoint-ms")
+	return l
 }
 
 func timed(work func()) (milliseconds float64) {
@@ -71,31 +77,35 @@ func timed(work func()) (milliseconds float64) {
 
 // BenchmarkPeak is five minutes of 30,000 payments a second. Run it with -benchtime 1x.
 func BenchmarkPeak(b *testing.B) {
-	const blocks, payments = 150, 60_000
-	l, random := newLoad(b), rand.New(rand.NewPCG(1, 1))
-	nonces := make([]protocol.Nonce, loadRiders)
-	var sample []protocol.Hash
-	for height := range blocks {
-		if height == int(protocol.FinalityDepth) {
-			l.busy = 0 // from here on, each block also settles one
-		}
-		builder := protocol.NewBatchBuilder(0)
-		for i := range payments {
-			from := protocol.AccountIndex(random.IntN(loadRiders))
-			op := protocol.Op{Kind: protocol.KindPay, From: from, To: protocol.AccountIndex(random.IntN(9000)), Amount: 275, Nonce: nonces[from], Expiry: 50_000}
-			nonces[from]++
-			if builder.Add(&op); i < 1000 {
-				request := l.shadow.State.Request(&op)
-				sample = append(sample, request.ID(l.genesis.Chain))
+	const blocks, payments, vendors, sampled = 150, 60_000, 9000, 1000
+	genesis := scenario.Genesis(scenario.Crowd(loadRiders))
+	ids := make([]protocol.Hash, blocks*sampled)
+	l := follow(b, genesis, func(yield func([]*protocol.Tx) bool) {
+		random, nonces := rand.New(rand.NewPCG(1, 1)), make([]uint8, loadRiders)
+		var parent protocol.BatchRef
+		for block := range blocks {
+			builder := protocol.NewBatchBuilder(0)
+			for i := range payments {
+				from, to := random.IntN(loadRiders), random.IntN(vendors)
+				r := protocol.Request{Kind: protocol.KindPay, From: genesis.Keys[from], To: genesis.Keys[to], Amount: 275, Nonce: protocol.Nonce(nonces[from])}
+				builder.Add(&protocol.Op{Kind: r.Kind, From: protocol.AccountIndex(from), To: protocol.AccountIndex(to), Amount: r.Amount, Nonce: r.Nonce})
+				if nonces[from]++; i < sampled {
+					ids[block*sampled+i] = r.ID(genesis.Chain)
+				}
+			}
+			batch := builder.Seal(genesis.Chain, scenario.Operator, parent, protocol.QueueMark{})
+			if parent = batch.BatchRef(); !yield([]*protocol.Tx{batch}) {
+				return
 			}
 		}
-		l.extend(builder.Seal(l.genesis.Chain, scenario.Operator, l.core.tip.Inbox.Batch, protocol.QueueMark{}))
-	}
-	b.ReportMetric(float64(l.busy.Milliseconds())/float64(blocks-protocol.FinalityDepth), "ms/block")
-	l.report(b)
-	b.ReportMetric(float64(len(sample))*1000/timed(func() {
-		for ids := range slices.Chunk(sample, maxNames) {
-			must(l.core.Status(ids, ""))
+	})
+	settling := slices.Sorted(slices.Values(l.took[protocol.FinalityDepth:]))
+	b.ReportMetric(float64(settling[len(settling)/2].Milliseconds()), "median-block-ms")
+	b.ReportMetric(float64(len(ids))*1000/timed(func() {
+		for page := range slices.Chunk(ids, maxNames) {
+			if first := must(l.core.Status(page, "")).Receipts[0]; first.Position == nil || first.Failure != "" {
+				b.Fatal(first)
+			}
 		}
 	}), "statuses/s")
 	b.ReportMetric(timed(func() { check(l.core.Rewind(blocks - protocol.MaxReorgDepth)) }), "rewind-40-ms")
@@ -104,26 +114,24 @@ func BenchmarkPeak(b *testing.B) {
 // BenchmarkMillionExits carries a million forced burns, and proves them all.
 func BenchmarkMillionExits(b *testing.B) {
 	const blocks, burns = 25, 40_000
-	l := newLoad(b)
-	var ids []protocol.Hash
-	for range blocks {
-		txs := make([]*protocol.Tx, burns)
-		for i := range txs {
-			burn := protocol.Request{Kind: protocol.KindBurn, From: l.genesis.Keys[len(ids)], To: l.genesis.Keys[len(ids)], Expiry: scenario.Never}
-			txs[i] = must(protocol.DecodeTx(l.genesis.Chain, burn.Encode(l.genesis.Chain)))
-			ids = append(ids, txs[i].ID)
+	genesis := scenario.Genesis(scenario.Crowd(loadRiders))
+	ids := make([]protocol.Hash, blocks*burns)
+	l := follow(b, genesis, func(yield func([]*protocol.Tx) bool) {
+		for height := protocol.Height(1); height <= genesis.Params.OverdueAt(blocks)+protocol.FinalityDepth; height++ {
+			var txs []*protocol.Tx
+			for i := int(height-1) * burns; i < min(int(height)*burns, len(ids)); i++ {
+				burn := protocol.Request{Kind: protocol.KindBurn, From: genesis.Keys[i], To: genesis.Keys[i], Expiry: scenario.Never}
+				tx := must(protocol.DecodeTx(genesis.Chain, burn.Encode(genesis.Chain)))
+				txs, ids[i] = append(txs, tx), tx.ID
+			}
+			if overdue := genesis.Params.Overdue(height); overdue >= 1 && overdue <= blocks {
+				txs = append(txs, protocol.NewFallback(genesis.Chain, overdue))
+			}
+			if !yield(txs) {
+				return
+			}
 		}
-		l.extend(txs...)
-	}
-	for l.core.settled.Burns < blocks*burns {
-		if fallback := l.core.Fallback(); fallback != nil {
-			l.extend(fallback)
-		} else {
-			l.extend()
-		}
-	}
-	b.ReportMetric(float64(l.busy.Milliseconds()), "follow-ms")
-	l.report(b)
+	})
 	b.ReportMetric(timed(func() {
 		for page := range slices.Chunk(ids, maxNames) {
 			if last := must(l.core.Claims(page)).Claims[len(page)-1]; last.Failure != nil {
