@@ -1,0 +1,257 @@
+package replay
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-transit/kestrel/internal/account"
+	"github.com/kestrel-transit/kestrel/internal/basetest"
+	"github.com/kestrel-transit/kestrel/internal/chain"
+	"github.com/kestrel-transit/kestrel/internal/devkeys"
+	"github.com/kestrel-transit/kestrel/internal/light"
+	"github.com/kestrel-transit/kestrel/internal/parallel"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const everything = protocol.Height(math.MaxUint64)
+
+// busyChain has every kind of transaction, a forged payment, and a payment from
+// an account that a deposit opened.
+func busyChain(t *testing.T) *basetest.Base {
+	base := basetest.New(t, devkeys.Genesis(100_00, 100_00))
+	base.Send(base.Sign(protocol.KindTransfer, "alice", "bob", 1_00))
+	base.Send(base.Sign(protocol.KindDeposit, "alice", "newcomer", 9_00))
+	base.Mine(64)
+	forged := base.Op(base.Sign(protocol.KindPay, "bob", "carol", 1))
+	forged.Amount = 50_00
+	base.PostBatch(forged, base.Op(base.Sign(protocol.KindBurn, "carol", "carol", 2_00)))
+	base.Mine(40)
+	base.PostBatch(base.Op(base.Sign(protocol.KindPay, "newcomer", "metro", 2_75)))
+	first := base.Send(base.Sign(protocol.KindBurn, "dave", "dave", protocol.Everything))
+	base.Send(base.Sign(protocol.KindPay, "erin", "metro", 1_00))
+	base.Mine(144)
+	base.Submit(t.Context(), protocol.NewFallback(base.ID, first.Height).Encoded)
+	base.Reorg(chain.Reorg{Depth: 20, Growth: 3})
+	base.Mine(120) // past the last call, and its finality
+
+	genesis, err := light.FetchGenesis(t.Context(), base, base.ID)
+	must(t, err)
+	snapshot, err := light.FetchSnapshot(t.Context(), base, genesis, parallel.Serial)
+	must(t, err)
+	claim, err := snapshot.Claim(1, new(base.Tip().Settled))
+	must(t, err)
+	must(t, base.Submit(t.Context(), claim.Encode(base.ID))[0].Err)
+	base.Mine(3)
+	return base
+}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestLedgerAndFileGiveTheHeadersRoots(t *testing.T) {
+	base := busyChain(t)
+	tip, path := base.Tip(), filepath.Join(t.TempDir(), "export")
+	for _, audit := range []Audit{
+		{Base: base, Export: path, Workers: 8}, {File: path, Workers: 1}, {File: path, Base: base, Workers: 3},
+	} {
+		audit.To = everything
+		report, err := audit.Run(t.Context())
+		must(t, err)
+		if report.Hash != tip.Hash() || report.Final != rootsOf(tip.Settled) || report.Posted.Burns != 2 || report.Signatures != 9 {
+			t.Errorf("%+v gave %+v", audit, report)
+		}
+		if anchored := report.Anchored != nil && *report.Anchored == tip.Height; anchored != (audit.Base != nil) {
+			t.Errorf("%+v is anchored at %v", audit, report.Anchored)
+		}
+	}
+
+	report, err := (&Audit{File: path, To: tip.Settled.Height}).Run(t.Context())
+	if err != nil || report.Posted != rootsOf(tip.Settled) {
+		t.Errorf("stopping early gave %+v, %v", report, err)
+	}
+	base.Reorg(chain.Reorg{Depth: 40})
+	report, err = (&Audit{File: path, Base: base, To: everything}).Run(t.Context())
+	if err != nil || *report.Anchored != tip.Height-40 {
+		t.Errorf("after a reorg, got %+v, %v", report, err)
+	}
+}
+
+func TestEveryChangeToAFileIsCaught(t *testing.T) {
+	base := basetest.New(t, devkeys.Genesis(100_00, 100_00))
+	base.Send(base.Sign(protocol.KindDeposit, "alice", "bob", 1_00))
+	base.PostBatch(base.Op(base.Sign(protocol.KindPay, "bob", "carol", 1)))
+	path := filepath.Join(t.TempDir(), "export")
+	_, err := (&Audit{Base: base, To: everything, Export: path}).Run(t.Context())
+	must(t, err)
+	whole, err := os.ReadFile(path)
+	must(t, err)
+
+	check := func(contents []byte) error {
+		audit := &Audit{To: everything}
+		from, err := audit.fromFile(bytes.NewReader(contents))
+		if err == nil {
+			_, err = audit.check(t.Context(), from, func(*protocol.Block) error { return nil })
+		}
+		return err
+	}
+	must(t, check(whole))
+	for i := range whole {
+		flipped := slices.Clone(whole)
+		flipped[i] ^= 1
+		for what, err := range map[string]error{"flipping": check(flipped), "cutting at": check(whole[:i])} {
+			if !errors.Is(err, Mismatch) && !errors.Is(err, protocol.Malformed) {
+				t.Fatalf("%s byte %d of %d gave %v", what, i, len(whole), err)
+			}
+		}
+	}
+	if err := check(append(whole, 0)); !errors.Is(err, Mismatch) {
+		t.Errorf("an extra byte gave %v", err)
+	}
+}
+
+// liar changes one block, and mends every hash after it, as lying base nodes could.
+type liar struct {
+	*basetest.Base
+	blocks []*protocol.Block
+}
+
+func lie(t *testing.T, base *basetest.Base, at protocol.Height, change func(*protocol.Block)) *liar {
+	l := &liar{Base: base}
+	for height := range base.Tip().Height + 1 {
+		honest, err := base.Block(t.Context(), height)
+		must(t, err)
+		block := &protocol.Block{Header: honest.Header, Txs: slices.Clone(honest.Txs)}
+		if height == at {
+			change(block)
+			block.TxHash = protocol.TxHash(block.Txs)
+		} else if height > at {
+			block.Parent = l.blocks[height-1].Hash()
+		}
+		l.blocks = append(l.blocks, block)
+	}
+	return l
+}
+
+func (l *liar) Block(_ context.Context, height protocol.Height) (*protocol.Block, error) {
+	return l.blocks[height], nil
+}
+
+func TestLiesWithGoodHashesAreCaught(t *testing.T) {
+	base := busyChain(t)
+	for _, test := range []struct {
+		want   string
+		at     protocol.Height
+		change func(*protocol.Block)
+	}{
+		{"signature is false", 1, func(b *protocol.Block) {
+			stolen := *b.Txs[0].Request
+			stolen.Amount++
+			b.Txs[0], _ = protocol.DecodeTx(base.ID, stolen.Encode(base.ID))
+		}},
+		{"the rules refuse", 1, func(b *protocol.Block) { b.Txs = append(b.Txs, b.Txs[0]) }},
+		{"does not follow from its parent", 5, func(b *protocol.Block) { b.Locked++ }},
+		{"does not follow block", 5, func(b *protocol.Block) { b.Parent[0]++ }},
+		{"and replay finds", 200, func(b *protocol.Block) { b.Settled.StateRoot[0]++ }},
+		{"and replay finds", 200, func(b *protocol.Block) { b.Settled.BurnRoot[0]++ }},
+		{"not those of the base chain", 5, func(b *protocol.Block) { b.TimeMs++ }},
+	} {
+		path := filepath.Join(t.TempDir(), "export")
+		_, err := (&Audit{Base: lie(t, base, test.at, test.change), To: everything, Workers: 4, Export: path}).Run(t.Context())
+		if !errors.Is(err, Mismatch) || !strings.Contains(err.Error(), test.want) {
+			t.Errorf("got %v, want %q", err, test.want)
+		}
+		if _, err := os.Stat(path); err == nil {
+			t.Errorf("a chain with %q was exported", test.want)
+		}
+	}
+}
+
+// reorging reorganises the chain while its newest blocks are being fetched.
+type reorging struct {
+	*basetest.Base
+	at protocol.Height
+}
+
+func (r *reorging) Block(ctx context.Context, height protocol.Height) (*protocol.Block, error) {
+	if height == r.at && r.Tip().Fork == 0 {
+		r.Reorg(chain.Reorg{Depth: 30, Growth: 2})
+	}
+	return r.Base.Block(ctx, height)
+}
+
+func TestReorgDuringReplay(t *testing.T) {
+	base := &reorging{basetest.New(t, devkeys.Genesis(1, 1)), 90}
+	base.Mine(100)
+	report, err := (&Audit{Base: base, To: everything}).Run(t.Context())
+	if tip := base.Tip(); err != nil || tip.Fork != 1 || report.Hash != tip.Hash() {
+		t.Fatalf("got %+v, %v", report, err)
+	}
+}
+
+// BenchmarkReplay compares a replay of full blocks with checking their signatures
+// and doing nothing else.
+func BenchmarkReplay(b *testing.B) {
+	const accounts, blocks, perBlock = 1 << 20, 20, 60_000
+	run := parallel.Workers(runtime.GOMAXPROCS(0))
+	genesis := &protocol.Genesis{Keys: make([]protocol.Key, accounts), BaseBalances: make([]protocol.Amount, accounts), Balances: make([]protocol.Amount, accounts)}
+	signers := make([]protocol.Signer, accounts)
+	run(accounts, func(i int) {
+		signers[i] = devkeys.Numbered(uint64(i))
+		genesis.Keys[i], genesis.Balances[i] = signers[i].Key(), 100_00
+	})
+	base := basetest.New(b, genesis)
+	requests, ops := make([]protocol.Request, blocks*perBlock), make([]protocol.Op, blocks*perBlock)
+	run(len(requests), func(i int) {
+		requests[i] = protocol.Request{Kind: protocol.KindPay, To: genesis.Keys[i%9000], Amount: 2_75, Nonce: protocol.Nonce(i / accounts), Expiry: 43_200}
+		requests[i].Sign(base.ID, signers[i*7919%accounts])
+		ops[i] = base.Op(&requests[i])
+	})
+	for batch := range slices.Chunk(ops, perBlock) {
+		base.PostBatch(batch...)
+	}
+	indexed, err := account.IndexGenesis(genesis)
+	must(b, err)
+	rate := func(b *testing.B) { b.ReportMetric(float64(b.N*len(requests))/b.Elapsed().Seconds(), "payments/s") }
+
+	b.Run("signatures", func(b *testing.B) {
+		for range b.N {
+			run.Chunks(len(requests), protocol.VerifyGroupSize, func(from, to int) {
+				var verifier protocol.Verifier
+				for i := from; i < to; i++ {
+					verifier.AddRequest(base.ID, &requests[i])
+				}
+				verifier.Verify()
+			})
+		}
+		rate(b)
+	})
+	b.Run("replay", func(b *testing.B) {
+		for range b.N {
+			must(b, New(indexed, runtime.GOMAXPROCS(0)).Run(b.Context(), Fixed(decoded{base}, 1, blocks), func(*protocol.Block) error { return nil }))
+		}
+		rate(b)
+	})
+}
+
+// decoded makes each block afresh from its bytes, as a download or a file would.
+type decoded struct{ *basetest.Base }
+
+func (d decoded) Block(ctx context.Context, height protocol.Height) (*protocol.Block, error) {
+	block, err := d.Base.Block(ctx, height)
+	if err != nil {
+		return nil, err
+	}
+	return protocol.DecodeBlock(d.ID, block.Encode())
+}

@@ -1,0 +1,162 @@
+package wallet
+
+import (
+	"bytes"
+	"context"
+	"encoding/hex"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/kestrel-transit/kestrel/internal/devkeys"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+func wantCode(t *testing.T, err error, want protocol.Code) {
+	t.Helper()
+	if protocol.CodeOf(err) != want {
+		t.Fatalf("got %v, want %q", err, want)
+	}
+}
+
+func TestKeysArePrivateAndNeverOverwritten(t *testing.T) {
+	store, seed := Store{Dir: filepath.Join(t.TempDir(), "wallet")}, Seed{7}
+	stored, err := store.Add("mine", seed, "")
+	wantCode(t, err, "")
+	for _, path := range []string{store.Dir, stored.Path} {
+		if info, err := os.Stat(path); err != nil || info.Mode().Perm()&0o077 != 0 {
+			t.Errorf("%s: %v, %v", path, info.Mode(), err)
+		}
+	}
+	_, err = store.Add("mine", Seed{8}, "")
+	wantCode(t, err, NameTaken)
+	_, err = store.Add("../escape", seed, "")
+	wantCode(t, err, protocol.Malformed)
+
+	bare := filepath.Join(t.TempDir(), "seed")
+	wantCode(t, os.WriteFile(bare, []byte(hex.EncodeToString(seed[:])+"\n"), 0o600), "")
+	for _, who := range []string{"mine", stored.Path, bare} {
+		if got, err := store.Seed(who); err != nil || got != seed {
+			t.Errorf("%s gave %x, %v", who, got, err)
+		}
+	}
+	wantCode(t, os.Chmod(stored.Path, 0o644), "")
+	_, err = store.Seed("mine")
+	wantCode(t, err, KeyExposed)
+
+	secret := hex.EncodeToString(seed[:])
+	if _, err := store.Seed(secret); !errors.Is(err, UnknownName) || strings.Contains(err.Error(), secret) {
+		t.Errorf("a private key given as a name gave %v", err)
+	}
+}
+
+func TestPassphrase(t *testing.T) {
+	t.Parallel()
+	typed, seed := "wrong", Seed{7, 7, 7}
+	store := Store{Dir: t.TempDir(), Passphrase: func(string) (string, error) { return typed, nil }}
+	stored, err := store.Add("mine", seed, "right")
+	wantCode(t, err, "")
+	if text, _ := os.ReadFile(stored.Path); bytes.Contains(text, []byte(hex.EncodeToString(seed[:]))) {
+		t.Error("the file holds the seed in the clear")
+	}
+	if key, err := store.Address("mine"); err != nil || key != protocol.NewSigner(seed).Key() {
+		t.Errorf("the address is %v, %v", key, err)
+	}
+	_, err = store.Seed("mine")
+	wantCode(t, err, BadPassphrase)
+	typed = "right"
+	if got, err := store.Seed("mine"); err != nil || got != seed {
+		t.Errorf("got %x, %v", got, err)
+	}
+}
+
+func TestWellKnownKeysNeedADevelopmentChain(t *testing.T) {
+	alice, _ := devkeys.Named("alice")
+	for development, want := range map[bool]protocol.Code{true: "", false: DevelopmentKey} {
+		w := Wallet{Store: Store{Dir: t.TempDir()}, terms: &Terms{Params: protocol.Params{Development: development}}}
+		_, err := w.Signer(t.Context(), "alice")
+		wantCode(t, err, want)
+		_, err = w.Address(t.Context(), "alice")
+		wantCode(t, err, want)
+		wantCode(t, w.allow(t.Context(), alice.Key()), want)
+
+		own, err := w.Store.Add("alice", Seed{9}, "")
+		wantCode(t, err, "")
+		if signer, err := w.Signer(t.Context(), "alice"); err != nil || signer.Key() != own.Key {
+			t.Errorf("a rider's own alice gave %v, %v", signer, err)
+		}
+	}
+}
+
+func TestNoncesNeverCollide(t *testing.T) {
+	dir := t.TempDir()
+	reserve := func(chain byte, kind protocol.Kind, reported protocol.Nonce) protocol.Nonce {
+		nonce, err := (&Store{Dir: dir}).Reserve(protocol.Hash{chain}, protocol.Key{1}, kind, reported)
+		if err != nil {
+			t.Error(err)
+		}
+		return nonce
+	}
+	nonces := make([]protocol.Nonce, 16)
+	var all sync.WaitGroup
+	for i := range nonces {
+		all.Go(func() { nonces[i] = reserve(0, protocol.KindPay, 5) })
+	}
+	all.Wait()
+	if slices.Sort(nonces); nonces[0] != 5 || nonces[15] != 20 || len(slices.Compact(nonces)) != 16 {
+		t.Errorf("got %v", nonces)
+	}
+	got := []protocol.Nonce{
+		reserve(0, protocol.KindBurn, 0), reserve(0, protocol.KindPay, 100), reserve(0, protocol.KindPay, 0),
+		reserve(0, protocol.KindDeposit, 0), reserve(0, protocol.KindTransfer, 0), reserve(1, protocol.KindPay, 0),
+	}
+	if want := []protocol.Nonce{21, 100, 101, 0, 1, 0}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+	_, err := (&Store{Dir: dir}).Reserve(protocol.Hash{}, protocol.Key{1}, protocol.KindPay, protocol.MaxNonce+1)
+	wantCode(t, err, protocol.Overflow)
+	if next := reserve(0, protocol.KindPay, 0); next != 102 {
+		t.Errorf("a refused report moved the counter to %d", next)
+	}
+}
+
+func TestAdvice(t *testing.T) {
+	queued := func(tip protocol.Height) Status {
+		return Status{Kind: "burn", State: StateObserved, QueueHeight: 100, Deadline: 292, Height: tip, Depth: tip - 100}
+	}
+	for _, test := range []struct {
+		status  Status
+		state   State
+		tier    Tier
+		left    protocol.Height
+		next    string
+		failure protocol.Code
+	}{
+		{queued(110), StateObserved, TierNone, 54, "by block 292", ""},
+		{queued(242), StateObserved, TierNone, 1, "may process it now", ""},
+		{queued(243), StateObserved, TierNone, 49, "it is overdue", ""},
+		{Status{Kind: "pay", State: StateConfirmed}, StateConfirmed, TierConfirmed, 0, "posts it", ""},
+		{Status{Kind: "deposit", State: StatePosted, Depth: 63}, StateCredited, TierPosted, 1, "final in 1", ""},
+		{Status{Kind: "burn", State: StateFinal}, StateFinal, TierFinal, 0, "kestrel claim", ""},
+		{Status{Kind: "burn", State: StateClaimed, ClaimHeight: 500, Height: 510}, StateClaimed, TierFinal, 30, "reorg", ""},
+		{Status{Kind: "pay", State: StateFinal, Failure: protocol.NonceUsed}, StateFinal, TierFinal, 0, "", protocol.NonceUsed},
+		{Status{Kind: "pay", State: StateFinal, Unjudged: true}, StateFinal, TierFinal, 0, "", protocol.OutcomeUnknown},
+		{Status{State: StateDropped, Failure: protocol.Expired, Provisional: true}, StateDropped, TierNone, 0, "bring it back", protocol.Expired},
+	} {
+		got := test.status.advise()
+		if got.State != test.state || got.Tier != test.tier || got.BlocksLeft != test.left || !strings.Contains(got.Next, test.next) ||
+			protocol.CodeOf(got.Err()) != test.failure {
+			t.Errorf("got %+v, %v", got, got.Err())
+		}
+	}
+}
+
+func TestAQuestionHasNoUnknownOutcome(t *testing.T) {
+	wantCode(t, Unanswered("x", errors.Join(errors.New("connection refused"), context.DeadlineExceeded)), protocol.Unavailable)
+	wantCode(t, Unanswered("x", protocol.NotFound), protocol.NotFound)
+	wantCode(t, Unanswered("x", nil), "")
+}
