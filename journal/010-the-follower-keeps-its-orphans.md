@@ -16,7 +16,7 @@ only the fork that won.
 **A. Final receipts on disk, the rest in memory, and a side store for orphans.** This
 was the first plan. It means three stores with a lookup path each, a hand-over from one
 to the next at every block, and a rule for when orphans may be forgotten. At the size
-that a record came out, 163 bytes, the unfinal ones alone would be 600 MiB before any
+that a record came out, 159 bytes, the unfinal ones alone would be 580 MiB before any
 index.
 
 **B. A numbered log of events, with retractions written into it.** Subscribers only
@@ -91,7 +91,7 @@ Signature checks and sockets are left out.
 
 ## The price
 
-The log grows by 4.9 MB a second at peak, about twice the posted data, and is never
+The log grows by 4.8 MB a second at peak, about twice the posted data, and is never
 pruned. Records hold full keys; account numbers would roughly halve them. Readers wait
 while a block is applied, and about half of that time is Pebble inserting random keys.
 Every subscriber reads every record, whatever its filter, so there may be 1,024 of them
