@@ -203,6 +203,10 @@ func (c *Core) Unreachable(id wire.ID) {
 	if c.raft != nil {
 		c.raft.ReportUnreachable(uint64(id))
 	}
+	// Raft repeats its own messages, but nothing repeats a forwarded proposal.
+	if id == c.leader {
+		c.abandonProposals(func(p *proposal) bool { return p.index == 0 })
+	}
 }
 
 // SnapshotSent reports whether a peer received the whole of a KindSnapshot.
