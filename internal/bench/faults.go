@@ -67,6 +67,7 @@ func (r *run) inflictAll(ctx context.Context) {
 	var censor censorship
 	reorged := make(chan struct{}) // closed once the latest reorg is over
 	close(reorged)
+	var holdUntil time.Time
 	defer func() { <-reorged }()
 	for i, fault := range r.workload.Faults {
 		if _, ok := r.awaitTime(ctx, fault.At()); !ok {
@@ -74,7 +75,7 @@ func (r *run) inflictAll(ctx context.Context) {
 		}
 		if fault.Do == workload.Reorg {
 			earlier, done := reorged, make(chan struct{})
-			reorged = done
+			reorged, holdUntil = done, time.Now().Add(reorgHold)
 			go func() {
 				defer close(done)
 				<-earlier
@@ -84,7 +85,7 @@ func (r *run) inflictAll(ctx context.Context) {
 		}
 		select {
 		case <-reorged:
-		case <-time.After(fault.At() + reorgHold - time.Since(r.Start)):
+		case <-time.After(time.Until(holdUntil)):
 		}
 		r.checkApplied(&fault, r.inflict(ctx, &fault, &censor))
 	}
