@@ -67,5 +67,5 @@ their queue marks: the test changed one clone and then looked only at the other.
 
 - The first scaling set finality to R plus the growth. With no growth that lets plain mining settle a block that a reorg can still
   reach, as the audit said at once. Finality must exceed R as well; 64 does.
-- Two openings stopped a block short of the claims that they were there for, and one expected an early batch to be refused, when the
-  pool in fact holds it back. Without the list of events to reach, all three would have passed.
+- Two openings stopped a block short of the claims that they were there for, and two expected an early batch to be refused, when the
+  pool in fact holds it back. Without the list of events to reach, nothing would have said so.
