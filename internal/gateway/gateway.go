@@ -40,8 +40,9 @@ type Config struct {
 }
 
 // tap is a request on its way through the gateway. Whoever holds it answers it,
-// once, or hands it on.
+// once, or hands it on, unless nobody is left to hear.
 type tap struct {
+	caller  context.Context // ends when the gate hangs up
 	request protocol.Request
 	arrived time.Time
 	reply   func(protocol.Position, error) // it never blocks
@@ -82,8 +83,8 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 }
 
 // admit takes in an encoded request. It calls reply once, perhaps before it returns.
-func (g *gateway) admit(encoded []byte, reply func(protocol.Position, error)) {
-	t := &tap{arrived: time.Now()}
+func (g *gateway) admit(ctx context.Context, encoded []byte, reply func(protocol.Position, error)) {
+	t := &tap{caller: ctx, arrived: time.Now()}
 	t.reply = func(position protocol.Position, err error) {
 		if err == nil {
 			g.waits.Observe(time.Since(t.arrived).Seconds())

@@ -112,14 +112,14 @@ func (g *gateway) receiveTaps(ctx context.Context, stream *tapStream, out *outbo
 			out.put(answer{})
 			continue
 		}
-		g.admit(message.GetRequest(), func(position protocol.Position, err error) { out.put(answer{tag, position, err}) })
+		g.admit(ctx, message.GetRequest(), func(position protocol.Position, err error) { out.put(answer{tag, position, err}) })
 	}
 }
 
 // Pay implements kestrelv1.GatewayServiceHandler.
 func (g *gateway) Pay(ctx context.Context, r *kestrelv1.PayRequest) (*kestrelv1.PayResponse, error) {
 	answered := make(chan answer, 1)
-	g.admit(r.GetRequest(), func(position protocol.Position, err error) { answered <- answer{position: position, err: err} })
+	g.admit(ctx, r.GetRequest(), func(position protocol.Position, err error) { answered <- answer{position: position, err: err} })
 	select {
 	case a := <-answered:
 		if a.err != nil {

@@ -96,13 +96,18 @@ func (u *uplink) send(taps []*tap) {
 // nextGroup fills request with what waits, if l is the leader and anything does.
 func (u *uplink) nextGroup(l *link, request *kestrelv1.OrderRequest) bool {
 	u.mu.Lock()
-	count := min(len(u.waiting), maxGroupSize)
-	if l != u.leader || count == 0 {
+	var group []*tap
+	for l == u.leader && len(group) == 0 && len(u.waiting) > 0 {
+		count := min(len(u.waiting), maxGroupSize)
+		// A gate that hung up has sent the same bytes elsewhere. If they were declined
+		// there, this late copy could charge a rider who was turned away.
+		group = slices.DeleteFunc(u.waiting[:count:count], func(t *tap) bool { return t.caller.Err() != nil })
+		u.waiting, u.held = u.waiting[count:], u.held-(count-len(group))
+	}
+	if len(group) == 0 {
 		u.mu.Unlock()
 		return false
 	}
-	group := u.waiting[:count:count]
-	u.waiting = u.waiting[count:]
 	u.lastGroup++
 	u.sent[u.lastGroup], request.Group = group, u.lastGroup
 	u.mu.Unlock()

@@ -1,0 +1,26 @@
+package gateway
+
+import (
+	"context"
+	"testing"
+
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+func TestTapsOfAGateThatHungUpGoNoFurther(t *testing.T) {
+	gone, hangUp := context.WithCancel(t.Context())
+	hangUp()
+	leader := &link{}
+	u := &uplink{leader: leader, sent: map[uint64][]*tap{}}
+	var request kestrelv1.OrderRequest
+
+	u.send([]*tap{{caller: gone}})
+	if u.nextGroup(leader, &request) || u.held != 0 {
+		t.Fatalf("%d bytes were sent, and %d taps are held", len(request.Requests), u.held)
+	}
+	u.send([]*tap{{caller: gone}, {caller: t.Context()}})
+	if !u.nextGroup(leader, &request) || len(request.Requests) != protocol.RequestBodySize || u.held != 1 {
+		t.Fatalf("%d bytes were sent, and %d taps are held", len(request.Requests), u.held)
+	}
+}
