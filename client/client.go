@@ -34,12 +34,16 @@ func WithToken(token string) Option {
 	return func(o *options) { o.token = token }
 }
 
-// newHTTPClient returns a client with connections of its own, and a function that closes them.
-func newHTTPClient(opts []Option) (*http.Client, func()) {
-	var o options
+func gatherOptions(opts []Option) (o options) {
 	for _, apply := range opts {
 		apply(&o)
 	}
+	return o
+}
+
+// newHTTPClient returns a client with connections of its own, and a function that closes them.
+func newHTTPClient(opts []Option) (*http.Client, func()) {
+	o := gatherOptions(opts)
 	transport := api.NewTransport(o.dial)
 	if o.token == "" {
 		return &http.Client{Transport: transport}, transport.CloseIdleConnections

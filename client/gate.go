@@ -2,9 +2,12 @@ package client
 
 import (
 	"context"
+	"net/http"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/internal/api"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -22,16 +25,18 @@ const (
 // stream open, and moves to the next gateway when that one fails or falls
 // silent. It is safe for use by many goroutines.
 type Gate struct {
-	gateways *endpoints[kestrelv1.GatewayServiceClient]
-	life     context.Context
-	stop     context.CancelFunc
-	start    sync.Once
-	wake     chan struct{} // there is something to send
-	opened   chan struct{} // closed once a stream has been open
+	gateways  *endpoints[kestrelv1.GatewayServiceClient]
+	addresses []string
+	lines     http.RoundTripper
+	life      context.Context
+	stop      context.CancelFunc
+	start     sync.Once
+	wake      chan struct{} // there is something to send
+	opened    chan struct{} // closed once a stream has been open
 
-	mu   sync.Mutex
-	taps tapBook
-	line *line // the open stream, if any
+	mu     sync.Mutex
+	taps   tapBook
+	health *health // of the open stream, if any
 	// The timer runs only while taps are pending, so an idle gate costs nothing.
 	timer *time.Timer
 }
@@ -39,8 +44,9 @@ type Gate struct {
 // NewGate returns a gate that tries the gateways in the order given.
 func NewGate(addresses []string, opts ...Option) *Gate {
 	g := &Gate{
-		gateways: newEndpoints(addresses, opts, kestrelv1.NewGatewayServiceClient),
-		wake:     make(chan struct{}, 1), opened: make(chan struct{}),
+		gateways:  newEndpoints(addresses, opts, kestrelv1.NewGatewayServiceClient),
+		addresses: slices.Clone(addresses), lines: api.NewLineTransport(gatherOptions(opts).dial),
+		wake: make(chan struct{}, 1), opened: make(chan struct{}),
 	}
 	g.life, g.stop = context.WithCancel(context.Background())
 	g.timer = time.AfterFunc(time.Hour, g.tick)

@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/kestrel-transit/kestrel/internal/api"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -25,10 +23,12 @@ const (
 	helloTime = 3 * time.Second
 	// idleRedial is how often a gate with nothing to send looks for a gateway.
 	idleRedial = 5 * time.Second
+
+	maxAnswerSize = 64 << 10
 )
 
-// line is the health of one stream.
-type line struct {
+// health is how one stream is doing.
+type health struct {
 	hangUp  context.CancelFunc
 	silent  int // ticks since anything was heard, while an answer was due
 	useless int // ticks since a tap was settled, while some were parked
@@ -37,17 +37,16 @@ type line struct {
 
 // keepStream opens one stream after another until the gate is closed.
 func (g *Gate) keepStream() {
-	stubs := g.gateways.stubs
 	var pauses backoff
-	for attempt, failures := 0, 0; len(stubs) > 0 && g.life.Err() == nil; attempt++ {
-		if g.runStream(stubs[attempt%len(stubs)]) {
+	for attempt, failures := 0, 0; len(g.addresses) > 0 && g.life.Err() == nil; attempt++ {
+		if g.runStream(g.addresses[attempt%len(g.addresses)]) {
 			failures, pauses = 0, backoff{}
 		} else {
 			failures++
 		}
-		if failures > 0 && failures%len(stubs) == 0 {
+		if failures > 0 && failures%len(g.addresses) == 0 {
 			pauses.wait(g.life)
-			if failures > 8*len(stubs) {
+			if failures > 8*len(g.addresses) {
 				g.awaitTap()
 			}
 		}
@@ -67,26 +66,22 @@ func (g *Gate) awaitTap() {
 	}
 }
 
-type tapStream = connect.BidiStreamForClientSimple[kestrelv1.TapRequest, kestrelv1.TapResponse]
-
 // runStream serves taps over one stream until it fails, and reports whether it opened.
-func (g *Gate) runStream(gateway kestrelv1.GatewayServiceClient) bool {
+func (g *Gate) runStream(address string) bool {
 	ctx, hangUp := context.WithCancel(g.life)
 	defer hangUp()
 	impatient := time.AfterFunc(helloTime, hangUp)
-	stream, err := gateway.Tap(ctx)
+	stream, err := api.DialLine(ctx, g.lines, api.URL(address)+api.TapLinePath, maxAnswerSize)
 	if err != nil {
 		return false
 	}
-	// Cancelling alone does not wake a transport that waits for the next message.
-	context.AfterFunc(ctx, func() { _, _ = stream.CloseRequest(), stream.CloseResponse() })
-	_ = stream.Send(&kestrelv1.TapRequest{}) // Receive reports any failure
-	if _, err := stream.Receive(); err != nil || !impatient.Stop() {
+	context.AfterFunc(ctx, func() { _ = stream.Close() })
+	if !impatient.Stop() {
 		return false
 	}
-	line := &line{hangUp: hangUp}
+	health := &health{hangUp: hangUp}
 	g.mu.Lock()
-	g.line = line
+	g.health = health
 	g.mu.Unlock()
 	select {
 	case <-g.opened:
@@ -98,27 +93,27 @@ func (g *Gate) runStream(gateway kestrelv1.GatewayServiceClient) bool {
 	go func() {
 		defer close(received)
 		defer hangUp()
-		g.receive(stream, line)
+		g.receive(stream, health)
 	}()
-	g.send(ctx, stream, line)
+	g.send(ctx, stream, health)
 	hangUp()
 	<-received
 
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.line = nil
+	g.health = nil
 	g.taps.streamLost()
 	return true
 }
 
-func (g *Gate) send(ctx context.Context, stream *tapStream, line *line) {
+func (g *Gate) send(ctx context.Context, stream *api.Line, health *health) {
 	var taps []*tap
 	var message kestrelv1.TapRequest
 	for {
 		g.mu.Lock()
 		taps = g.taps.takeOutbox(taps[:0])
-		if line.ping {
-			taps, line.ping = append(taps, &tap{}), false
+		if health.ping {
+			taps, health.ping = append(taps, &tap{}), false
 		}
 		g.mu.Unlock()
 		for _, t := range taps {
@@ -127,7 +122,9 @@ func (g *Gate) send(ctx context.Context, stream *tapStream, line *line) {
 				return
 			}
 		}
-		clear(taps)
+		if clear(taps); stream.Flush() != nil {
+			return
+		}
 		select {
 		case <-g.wake:
 		case <-ctx.Done():
@@ -136,18 +133,14 @@ func (g *Gate) send(ctx context.Context, stream *tapStream, line *line) {
 	}
 }
 
-func (g *Gate) receive(stream *tapStream, line *line) {
-	for {
-		answer, err := stream.Receive()
-		if err != nil {
-			return
-		}
+func (g *Gate) receive(stream *api.Line, health *health) {
+	for answer := new(kestrelv1.TapResponse); stream.Receive(answer) == nil; {
 		failure := api.Err(answer.GetFailure())
 		g.mu.Lock()
-		line.silent = 0
+		health.silent = 0
 		settled := g.taps.answer(answer.GetTag(), failure, time.Now())
 		if settled != nil {
-			line.useless = 0
+			health.useless = 0
 		}
 		if len(g.taps.pending) == 0 {
 			g.timer.Stop()
@@ -170,18 +163,18 @@ func (g *Gate) tick() {
 	expired := g.taps.expire(now, g.life.Err() != nil)
 	g.taps.retryOne(now)
 	more := len(g.taps.outbox) > 0
-	if line := g.line; line != nil {
+	if health := g.health; health != nil {
 		if g.taps.sent > 0 {
-			line.silent++
+			health.silent++
 		}
 		if len(g.taps.parked) > 0 {
-			line.useless++
+			health.useless++
 		}
-		if line.silent == pingTicks {
-			line.ping, more = true, true
+		if health.silent == pingTicks {
+			health.ping, more = true, true
 		}
-		if line.silent >= silentTicks || line.useless >= uselessTicks {
-			line.hangUp()
+		if health.silent >= silentTicks || health.useless >= uselessTicks {
+			health.hangUp()
 		}
 	}
 	if len(g.taps.pending) > 0 {

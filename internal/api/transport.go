@@ -40,6 +40,14 @@ func NewTransport(dial Dial) *http.Transport {
 	}
 }
 
+// NewLineTransport returns the HTTP/1.1 transport that DialLine needs.
+func NewLineTransport(dial Dial) *http.Transport {
+	transport := NewTransport(dial)
+	transport.Protocols = new(http.Protocols)
+	transport.Protocols.SetHTTP1(true)
+	return transport
+}
+
 // URL turns host:port into a URL, and leaves a URL as it is.
 func URL(address string) string {
 	if strings.Contains(address, "://") {

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kestrel-transit/kestrel/internal/api"
 	"github.com/kestrel-transit/kestrel/internal/node"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -71,6 +72,7 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 
 	server := node.NewServer(env, g.describe)
 	server.Handle(kestrelv1.NewGatewayServiceHandler(g, node.Options(maxMessageSize)))
+	server.HandleFunc("GET "+api.TapLinePath, g.tapLine)
 
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return server.Run(ctx) })

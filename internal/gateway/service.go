@@ -2,119 +2,14 @@ package gateway
 
 import (
 	"context"
-	"errors"
-	"io"
-	"sync"
 	"time"
-
-	"connectrpc.com/connect"
 
 	"github.com/kestrel-transit/kestrel/internal/api"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-const (
-	// maxOpenTaps bounds one gate's requests whose answers it has not been sent.
-	// Beyond it the stream is not read, so a slow reader hurts only itself.
-	maxOpenTaps = 16 << 10
-	queryTime   = 2 * time.Second
-)
-
-type tapStream = connect.BidiStream[kestrelv1.TapRequest, kestrelv1.TapResponse]
-
-// outbox holds the answers that wait to be written to one gate. It is a slice
-// and not a channel because 9,000 gates cannot each have the largest buffer.
-type outbox struct {
-	open  chan struct{} // one element for each unanswered request
-	ready chan struct{}
-
-	mu      sync.Mutex
-	answers []answer
-}
-
-type answer struct {
-	tag      uint64
-	position protocol.Position
-	err      error
-}
-
-func (o *outbox) put(a answer) {
-	o.mu.Lock()
-	o.answers = append(o.answers, a)
-	o.mu.Unlock()
-	signal(o.ready)
-}
-
-// swap returns the waiting answers, and keeps spare to hold the next.
-func (o *outbox) swap(spare []answer) []answer {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	answers := o.answers
-	o.answers = spare[:0]
-	return answers
-}
-
-func signal(wake chan<- struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
-	}
-}
-
-// Tap implements kestrelv1.GatewayServiceHandler.
-func (g *gateway) Tap(ctx context.Context, stream *tapStream) error {
-	g.streams.Inc()
-	defer g.streams.Dec()
-	out := &outbox{open: make(chan struct{}, maxOpenTaps), ready: make(chan struct{}, 1)}
-	ended := make(chan error, 1)
-	go func() { ended <- g.receiveTaps(ctx, stream, out) }()
-
-	var answers []answer
-	var response kestrelv1.TapResponse
-	var result error
-	// A gate that has closed its side, or sent something unreadable, is still owed its answers.
-	for receiving := true; receiving || len(out.open) > 0; {
-		select {
-		case <-out.ready:
-		case result = <-ended:
-			receiving = false
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-		answers = out.swap(answers)
-		for _, a := range answers {
-			response.Tag, response.Position, response.Failure = a.tag, uint64(a.position), api.Failure(a.err)
-			if err := stream.Send(&response); err != nil {
-				return err
-			}
-			<-out.open
-		}
-	}
-	return result
-}
-
-func (g *gateway) receiveTaps(ctx context.Context, stream *tapStream, out *outbox) error {
-	for {
-		message, err := stream.Receive()
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		select {
-		case out.open <- struct{}{}:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-		tag := message.GetTag()
-		if tag == 0 && len(message.GetRequest()) == 0 {
-			out.put(answer{})
-			continue
-		}
-		g.admit(ctx, message.GetRequest(), func(position protocol.Position, err error) { out.put(answer{tag, position, err}) })
-	}
-}
+const queryTime = 2 * time.Second
 
 // Pay implements kestrelv1.GatewayServiceHandler.
 func (g *gateway) Pay(ctx context.Context, r *kestrelv1.PayRequest) (*kestrelv1.PayResponse, error) {

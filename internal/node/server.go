@@ -69,6 +69,9 @@ func (s *Server) Handle(path string, handler http.Handler) {
 	s.services = append(s.services, strings.Trim(path, "/"))
 }
 
+// HandleFunc adds an endpoint that is not a service.
+func (s *Server) HandleFunc(pattern string, handler http.HandlerFunc) { s.mux.Handle(pattern, handler) }
+
 // HandleAdmin adds a service that only the administrator may call.
 func (s *Server) HandleAdmin(path string, handler http.Handler) {
 	s.Handle(path, RequireToken(s.env.AdminToken, handler))
