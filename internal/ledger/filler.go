@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -15,11 +14,16 @@ const (
 	scanPause = time.Second
 )
 
+// Peers are the other base nodes. *client.Base provides it.
+type Peers interface {
+	Block(context.Context, protocol.Height) (*protocol.Block, error)
+}
+
 // filler fetches from peers the blocks that the archive lacks. It works from the
 // newest down, because each header says which parent to accept.
 type filler struct {
 	*machine
-	peers *client.Base
+	peers Peers
 }
 
 func (f *filler) run(ctx context.Context) error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"sync"
 
 	"github.com/kestrel-transit/kestrel/internal/archive"
@@ -13,12 +14,21 @@ import (
 // maxUnwritten is how many fixed blocks may wait for the disk before the chain does.
 const maxUnwritten = 64
 
+// Archive is where fixed blocks are kept. *archive.Archive provides it.
+type Archive interface {
+	Header(protocol.Height) (protocol.Header, error)
+	Block(protocol.Height) ([]byte, error)
+	Holes(top protocol.Height) iter.Seq[protocol.Height]
+	Put(...*protocol.Block) error
+	Sync() error
+}
+
 // history holds the fixed blocks. It writes them to the archive on a goroutine of
 // its own, and serves each from memory until then.
 type history struct {
 	chain   protocol.Hash
 	origin  *protocol.Block // block 0, which follows from the genesis
-	archive *archive.Archive
+	archive Archive
 	writes  chan write
 	damaged chan struct{} // wakes the filler
 
@@ -32,7 +42,7 @@ type write struct {
 	synced chan struct{}
 }
 
-func newHistory(chain protocol.Hash, origin protocol.Header, blocks *archive.Archive) *history {
+func newHistory(chain protocol.Hash, origin protocol.Header, blocks Archive) *history {
 	return &history{
 		chain: chain, origin: &protocol.Block{Header: origin}, archive: blocks,
 		writes: make(chan write, maxUnwritten), damaged: make(chan struct{}, 1), unwritten: map[protocol.Height]*protocol.Block{},

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/account"
-	"github.com/kestrel-transit/kestrel/internal/archive"
 	"github.com/kestrel-transit/kestrel/internal/bridge"
 	"github.com/kestrel-transit/kestrel/internal/chain"
 	"github.com/kestrel-transit/kestrel/internal/parallel"
@@ -52,7 +51,7 @@ type reorgAnswer struct {
 }
 
 func newMachine(life context.Context, halt context.CancelCauseFunc, genesis *account.Genesis, workers parallel.Runner,
-	blocks *archive.Archive, log *slog.Logger, metrics *metrics,
+	blocks Archive, log *slog.Logger, metrics *metrics,
 ) *machine {
 	settler, origin := newSettler(genesis, workers, metrics)
 	m := &machine{

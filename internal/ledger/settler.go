@@ -28,7 +28,8 @@ type settler struct {
 	workers parallel.Runner
 	metrics *metrics
 
-	jobs     chan func() error // in the order of the log
+	jobs     chan func() error                         // in the order of the log
+	later    func(context.Context, func() error) error // queues one of them
 	clones   chan chan settlement.Checkpoint
 	progress atomic.Pointer[progress]
 }
@@ -47,6 +48,7 @@ func newSettler(genesis *account.Genesis, workers parallel.Runner, metrics *metr
 		engine: settlement.NewEngine(settlement.Genesis(genesis), workers), workers: workers, metrics: metrics,
 		jobs: make(chan func() error, maxSettlerJobs), clones: make(chan chan settlement.Checkpoint),
 	}
+	s.later = func(ctx context.Context, job func() error) error { return send(ctx, s.jobs, job) }
 	origin := s.engine.Commit()
 	s.publish([]protocol.Commitment{origin})
 	return s, origin
@@ -77,7 +79,7 @@ func (s *settler) publish(commitments []protocol.Commitment) {
 
 // add queues the next fixed block.
 func (s *settler) add(ctx context.Context, block *protocol.Block) error {
-	return send(ctx, s.jobs, func() error {
+	return s.later(ctx, func() error {
 		start := time.Now()
 		commitment, err := s.engine.Settle(block, settlement.CheckSignatures(s.workers), nil)
 		if err != nil {
@@ -127,7 +129,7 @@ type settled struct {
 // mark captures the state after exactly the blocks that have been added.
 func (s *settler) mark(ctx context.Context) (<-chan settled, error) {
 	reached := make(chan settled, 1)
-	return reached, send(ctx, s.jobs, func() error {
+	return reached, s.later(ctx, func() error {
 		reached <- settled{s.engine.Checkpoint.Clone(), s.progress.Load().commitments}
 		return nil
 	})
@@ -136,7 +138,7 @@ func (s *settler) mark(ctx context.Context) (<-chan settled, error) {
 // restore starts again from a snapshot, once it has hashed the state itself.
 func (s *settler) restore(ctx context.Context, from settled) error {
 	done := make(chan struct{})
-	err := send(ctx, s.jobs, func() error {
+	err := s.later(ctx, func() error {
 		s.engine = settlement.NewEngine(from.checkpoint, s.workers)
 		if s.engine.Commit() != from.commitments[len(from.commitments)-1] {
 			return fmt.Errorf("the snapshot's state does not have the roots that it claims for block %d", from.checkpoint.Height)

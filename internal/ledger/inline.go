@@ -1,0 +1,123 @@
+package ledger
+
+import (
+	"context"
+	"io"
+	"log/slog"
+
+	"github.com/kestrel-transit/kestrel/internal/account"
+	"github.com/kestrel-transit/kestrel/internal/bridge"
+	"github.com/kestrel-transit/kestrel/internal/chain"
+	"github.com/kestrel-transit/kestrel/internal/codec"
+	"github.com/kestrel-transit/kestrel/internal/parallel"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// Inline is a base node's machine with no goroutines, for a simulation: it settles
+// and archives each block inside the command that fixes it. It implements
+// replica.Machine. Its reads are of the local state, so the caller needs a
+// barrier before any that reaches above the fixed block.
+type Inline struct{ service *service }
+
+// NewInline returns the machine at genesis.
+func NewInline(genesis *account.Genesis, blocks Archive, log *slog.Logger) *Inline {
+	life, halt := context.WithCancelCause(context.Background())
+	m := newMachine(life, halt, genesis, parallel.Serial, blocks, log, newMetrics(nil))
+	m.settler.later = func(_ context.Context, job func() error) error { return job() }
+	return &Inline{&service{machine: m}}
+}
+
+// SubmitCommand offers the pool a transaction whose signature has been checked.
+func SubmitCommand(tx *protocol.Tx) []byte { return codec.Encode(submitCommand{tx}.write) }
+
+// Refusal reads the result of a SubmitCommand.
+func Refusal(result any) error { return result.([]outcome)[0].Err }
+
+// MineCommand makes a block, if tip is still the tip.
+func MineCommand(tip *protocol.Header, timeMs uint64) []byte {
+	return codec.Encode(mineCommand{tip.Height, tip.Fork, timeMs}.write)
+}
+
+// ReorgCommand replaces blocks, once for each id.
+func ReorgCommand(id protocol.Hash, timeMs uint64, order chain.Reorg) []byte {
+	return codec.Encode(reorgCommand{id, timeMs, order}.write)
+}
+
+// Err says why the machine has halted, if it has.
+func (in *Inline) Err() error { return context.Cause(in.service.life) }
+
+// Apply implements replica.Machine.
+func (in *Inline) Apply(command []byte) any {
+	defer in.archive()
+	return in.service.Apply(command)
+}
+
+// Snapshot implements replica.Machine.
+func (in *Inline) Snapshot() func(io.Writer) error {
+	defer in.archive()
+	return in.service.Snapshot()
+}
+
+// Restore implements replica.Machine.
+func (in *Inline) Restore(r io.Reader) error { return in.service.Restore(r) }
+
+func (in *Inline) archive() {
+	for h := in.service.history; len(h.writes) > 0; {
+		var blocks []*protocol.Block
+		next := <-h.writes
+		if next.block != nil {
+			blocks = append(blocks, next.block)
+		}
+		if err := h.store(blocks, next.synced); err != nil {
+			in.service.halt(err)
+		}
+	}
+}
+
+// Fill fetches from peers what the archive lacks, and returns how much that was and how much is left.
+func (in *Inline) Fill(ctx context.Context, peers Peers) (filled, left int, err error) {
+	return (&filler{in.service.machine, peers}).fill(ctx)
+}
+
+// Bridge returns the state at the tip, for looking at between commands.
+func (in *Inline) Bridge() *bridge.Bridge { return in.service.chain.Tip() }
+
+// Fixed returns the height of the newest block that no reorg can reach.
+func (in *Inline) Fixed() protocol.Height { return in.service.view.Load().fixed.Height }
+
+// Header returns the header of a block up to the tip.
+func (in *Inline) Header(height protocol.Height) (protocol.Header, error) {
+	return in.service.history.header(in.service.view.Load(), height)
+}
+
+// Block returns a block up to the tip.
+func (in *Inline) Block(height protocol.Height) (*protocol.Block, error) {
+	return in.service.history.block(in.service.view.Load(), height)
+}
+
+// Queue returns the entries of some blocks up to the tip, as GetQueue does.
+func (in *Inline) Queue(from, to protocol.Height, limit int) (*kestrelv1.GetQueueResponse, error) {
+	return in.service.readQueue(in.service.view.Load(), from, to, limit)
+}
+
+// Checkpoint returns the rollup after the fixed block, as GetCheckpoint does.
+func (in *Inline) Checkpoint() []byte {
+	return codec.Encode(in.service.settler.engine.Checkpoint.Clone().Write)
+}
+
+// Catchup returns up to limit messages that Subscribe would send from a cursor, and the cursor after them.
+func (in *Inline) Catchup(next protocol.Height, known []protocol.Hash, limit int) (
+	[]*kestrelv1.SubscribeResponse, protocol.Height, []protocol.Hash, error,
+) {
+	var messages []*kestrelv1.SubscribeResponse
+	c := &cursor{next: next, known: append([]protocol.Hash(nil), known...)}
+	for len(messages) < limit {
+		message, err := in.service.advance(c, in.service.view.Load())
+		if message == nil {
+			return messages, c.next, c.known, err
+		}
+		messages = append(messages, message)
+	}
+	return messages, c.next, c.known, nil
+}
