@@ -73,6 +73,14 @@ type Base interface {
 	Post(ctx context.Context, txs ...[]byte) []client.Result
 }
 
+// Group is what the sequencer needs of replication. *replica.Node provides it.
+type Group interface {
+	Status() replica.Status
+	Propose(command []byte, done func(result any, err error))
+	Commit(ctx context.Context, command []byte) (any, error)
+	Barrier(ctx context.Context) error
+}
+
 // Order asks for a group of request bodies to be confirmed. It returns at once,
 // and done must be quick.
 type Order func(bodies []byte, done func(ordering.Verdicts, error))
@@ -90,6 +98,7 @@ type sequencer struct {
 	env     *node.Env
 	params  *protocol.Params
 	replica *replica.Node
+	group   Group // the same, as far as confirming and answering need it
 	base    Base
 	metrics *metrics
 
@@ -125,6 +134,7 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	if s.replica, err = s.openReplica(); err != nil {
 		return err
 	}
+	s.group = s.replica
 	server := s.newServer()
 
 	tasks, ctx := errgroup.WithContext(ctx)
@@ -240,7 +250,7 @@ func (s *sequencer) Restore(r io.Reader) error {
 
 // commit replicates a Step or a Rebase.
 func (s *sequencer) commit(ctx context.Context, command []byte) error {
-	result, err := s.replica.Commit(ctx, command)
+	result, err := s.group.Commit(ctx, command)
 	if refused, ok := result.(error); ok {
 		return refused
 	}
@@ -257,7 +267,7 @@ func (s *sequencer) outlook() ordering.Outlook {
 // has to compare its tail with the base chain, or after a long outage it would
 // confirm payments against balances that forced requests have since spent.
 func (s *sequencer) accepting() (term uint64, accepting bool) {
-	status := s.replica.Status()
+	status := s.group.Status()
 	inStep, _ := s.inStep.get()
 	return status.Term, status.Leading && inStep == status.Term
 }
@@ -280,7 +290,7 @@ func (s *sequencer) order(bodies []byte, done func(ordering.Verdicts, error)) {
 		return
 	}
 	proposed := time.Now()
-	s.replica.Propose(ordering.Order(bodies, s.height()), func(result any, err error) {
+	s.group.Propose(ordering.Order(bodies, s.height()), func(result any, err error) {
 		s.metrics.commit.Observe(time.Since(proposed).Seconds())
 		verdicts, _ := result.(ordering.Verdicts)
 		done(verdicts, membership.Err(err))

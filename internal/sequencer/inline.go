@@ -1,0 +1,67 @@
+package sequencer
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/kestrel-transit/kestrel/internal/node"
+	"github.com/kestrel-transit/kestrel/internal/ordering"
+	"github.com/kestrel-transit/kestrel/internal/parallel"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// Inline is a replica with no goroutines, timers or sockets of its own, for a
+// simulation. It waits only inside calls to its Group and its Base, and it
+// implements replica.Machine.
+type Inline struct {
+	*sequencer
+	steward *steward
+	service *service
+}
+
+// NewInline returns a replica at genesis. It calls halt if the audit fails.
+func NewInline(cfg Config, group Group, base Base, log *slog.Logger, halt func(error)) *Inline {
+	s := &sequencer{Config: cfg, env: &node.Env{Log: log}, params: &cfg.Genesis.Params, group: group, base: base}
+	s.metrics = newMetrics(nil, s)
+	s.machine = ordering.New(cfg.Genesis, cfg.Signer, ordering.Audit{
+		Later: func(job func()) { job() }, Run: parallel.Serial,
+		Report: func(_ protocol.Commitment, err error) {
+			if err != nil {
+				halt(err)
+			}
+		},
+	})
+	in := &Inline{s, &steward{sequencer: s, commit: s.commit}, &service{s, s.order}}
+	if cfg.Conduct != nil {
+		in.service.order, s.base = cfg.Conduct.WrapOrder(s.order), cfg.Conduct.WrapBase(base)
+	}
+	return in
+}
+
+// WatchBase keeps Tip current until ctx ends.
+func (in *Inline) WatchBase(ctx context.Context) error { return in.watchBase(ctx) }
+
+// Tip returns the base chain's tip as last heard, or nil.
+func (in *Inline) Tip() *protocol.Header {
+	tip, _ := in.tip.get()
+	return tip
+}
+
+// Round is what the leader of a term does about each new tip.
+func (in *Inline) Round(ctx context.Context, term uint64, tip *protocol.Header) error {
+	return in.steward.round(ctx, term, tip)
+}
+
+// Order takes a group of requests from a gateway.
+func (in *Inline) Order(bodies []byte, done func(ordering.Verdicts, error)) {
+	in.service.order(bodies, done)
+}
+
+// Query answers a gateway's question.
+func (in *Inline) Query(ctx context.Context, query *kestrelv1.QueryRequest) (*kestrelv1.QueryResponse, error) {
+	return in.service.Query(ctx, query)
+}
+
+// Machine returns the replicated state, for looking at between commands.
+func (in *Inline) Machine() *ordering.Machine { return in.machine }
