@@ -293,26 +293,26 @@ func TestReadersAndSavesRunBesideReorgs(t *testing.T) {
 
 func TestWhenAFollowerCountsAsBehind(t *testing.T) {
 	start := time.Unix(1e9, 0)
-	f := newFreshness(20 * time.Millisecond)
+	f := NewFreshness(20 * time.Millisecond)
 	expect := func(why string, behind bool, height protocol.Height, fork uint64, now time.Duration) {
 		t.Helper()
-		if reason := f.behind(&Progress{Tip: protocol.Header{Height: height, Fork: fork}}, start.Add(now)); behind != (reason != "") {
+		if reason := f.Behind(&Progress{Tip: protocol.Header{Height: height, Fork: fork}}, start.Add(now)); behind != (reason != "") {
 			t.Errorf("%s: the reason is %q", why, reason)
 		}
 	}
 	expect("before any word", true, 500, 0, 0)
-	f.hear(&protocol.Header{Height: 500}, start)
+	f.Hear(&protocol.Header{Height: 500}, start)
 	expect("one block short after a start", true, 499, 0, 0)
 	expect("caught up", false, 500, 0, 0)
-	f.hear(&protocol.Header{Height: 600}, start.Add(2*time.Second))
+	f.Hear(&protocol.Header{Height: 600}, start.Add(2*time.Second))
 	expect("two seconds of lag", false, 500, 0, 2*time.Second)
-	f.hear(&protocol.Header{Height: 601}, start.Add(3*time.Second))
+	f.Hear(&protocol.Header{Height: 601}, start.Add(3*time.Second))
 	expect("more than that", true, 500, 0, 3*time.Second)
-	f.hear(&protocol.Header{Height: 601, Fork: 1}, start.Add(4*time.Second))
+	f.Hear(&protocol.Header{Height: 601, Fork: 1}, start.Add(4*time.Second))
 	expect("on an abandoned fork", true, 601, 0, 4*time.Second)
 	expect("on the new one", false, 601, 1, 4*time.Second)
 	expect("after a silence", true, 601, 1, 10*time.Second)
-	f.hear(&protocol.Header{Height: 610, Fork: 1}, start.Add(11*time.Second))
+	f.Hear(&protocol.Header{Height: 610, Fork: 1}, start.Add(11*time.Second))
 	expect("one block short after that", true, 609, 1, 11*time.Second)
 }
 

@@ -58,7 +58,7 @@ type follower struct {
 	Config
 	log       *slog.Logger
 	base      *client.Base
-	freshness *freshness
+	freshness *Freshness
 	core      atomic.Pointer[Core] // nil until the first has been loaded
 
 	turns     chan struct{} // one element for each query in progress
@@ -77,7 +77,7 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	defer lock.Close()
 	f := &follower{
 		Config: cfg, log: env.Log, base: client.NewBase(cfg.Base, client.WithDial(env.Dial)),
-		freshness: newFreshness(cfg.Genesis.Params.BlockTime), turns: make(chan struct{}, maxQueries),
+		freshness: NewFreshness(cfg.Genesis.Params.BlockTime), turns: make(chan struct{}, maxQueries),
 	}
 	defer f.base.Close()
 	f.registerMetrics(env.Metrics)
@@ -178,7 +178,7 @@ func (f *follower) askTip(ctx context.Context) error {
 	case params.Chain() != f.Genesis.Chain:
 		return protocol.WrongGenesis.With("the base chain is %v, and the genesis file is of %v", params.Chain(), f.Genesis.Chain)
 	}
-	f.freshness.hear(&tip, asked)
+	f.freshness.Hear(&tip, asked)
 	return nil
 }
 
@@ -208,7 +208,7 @@ func (f *follower) postFallbacks(ctx context.Context) {
 // a follower that is behind has most likely been processed long since.
 func (f *follower) fallback() *protocol.Tx {
 	core := f.core.Load()
-	if core == nil || f.freshness.behind(core.Progress(), time.Now()) != "" {
+	if core == nil || f.freshness.Behind(core.Progress(), time.Now()) != "" {
 		return nil
 	}
 	return core.Fallback()
@@ -226,7 +226,7 @@ func (f *follower) describe() *kestrelv1.GetNodeResponse {
 	description := &kestrelv1.GetNodeResponse{Role: role, Chain: f.Genesis.Chain.String(), NotReady: "loading its history"}
 	if core := f.core.Load(); core != nil && !core.Progress().Closed {
 		progress := core.Progress()
-		description.NotReady, description.Height = f.freshness.behind(progress, time.Now()), uint64(progress.Tip.Height)
+		description.NotReady, description.Height = f.freshness.Behind(progress, time.Now()), uint64(progress.Tip.Height)
 		description.FinalHeight, description.StateRoot = uint64(progress.Tip.Settled.Height), progress.Tip.Settled.StateRoot.String()
 	}
 	return description

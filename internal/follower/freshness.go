@@ -17,10 +17,10 @@ const (
 	lagTime   = 2 * time.Second
 )
 
-// freshness decides whether a follower's tip can pass as the current one. It goes
+// Freshness decides whether a follower's tip can pass as the current one. It goes
 // by asking the base chain, and not by the subscription, whose messages may have
 // sat in a buffer for as long as the process was paused or busy.
-type freshness struct {
+type Freshness struct {
 	tolerance protocol.Height
 
 	mu    sync.Mutex
@@ -31,12 +31,13 @@ type freshness struct {
 	floor protocol.Height
 }
 
-func newFreshness(blockTime time.Duration) *freshness {
-	return &freshness{tolerance: max(lagBlocks, protocol.Height(lagTime/blockTime))}
+// NewFreshness returns one that has heard nothing yet.
+func NewFreshness(blockTime time.Duration) *Freshness {
+	return &Freshness{tolerance: max(lagBlocks, protocol.Height(lagTime/blockTime))}
 }
 
-// hear notes the answer to a question that was put at the given time.
-func (f *freshness) hear(tip *protocol.Header, asked time.Time) {
+// Hear notes the answer to a question that was put at the given time.
+func (f *Freshness) Hear(tip *protocol.Header, asked time.Time) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if tip.Fork > f.tip.Fork || tip.Fork == f.tip.Fork && tip.Height > f.tip.Height {
@@ -51,14 +52,14 @@ func (f *freshness) hear(tip *protocol.Header, asked time.Time) {
 }
 
 // baseHeight returns the height of the newest block heard of.
-func (f *freshness) baseHeight(progress *Progress) protocol.Height {
+func (f *Freshness) baseHeight(progress *Progress) protocol.Height {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return max(f.tip.Height, progress.Tip.Height)
 }
 
-// behind says why progress is not current, or nothing if it is.
-func (f *freshness) behind(progress *Progress, now time.Time) string {
+// Behind says why progress is not current, or nothing if it is.
+func (f *Freshness) Behind(progress *Progress, now time.Time) string {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	switch tip := &progress.Tip; {

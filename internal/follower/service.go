@@ -165,7 +165,7 @@ func ask[Answer any](ctx context.Context, f *follower, query func(core *Core, be
 	if core == nil {
 		return answer, errRebuilding
 	}
-	return query(core, f.freshness.behind(core.Progress(), time.Now()))
+	return query(core, f.freshness.Behind(core.Progress(), time.Now()))
 }
 
 // askCurrent is ask for a query whose answer would mislead if it were old.
