@@ -228,3 +228,10 @@ func (b *Base) Reorg(ctx context.Context, order Reorg) (response *kestrelv1.Reor
 	})
 	return response, err
 }
+
+// Hurry makes a development chain's next block now, if that is the one at height,
+// and returns the height of the tip. It needs [WithToken].
+func (b *Base) Hurry(ctx context.Context, height protocol.Height) (protocol.Height, error) {
+	response, err := call(withSilenceLimit(ctx, briefSilence), b.nodes, 0, baseStub.Hurry, &kestrelv1.HurryRequest{Height: uint64(height)})
+	return protocol.Height(response.GetTipHeight()), err
+}

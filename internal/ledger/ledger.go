@@ -132,6 +132,7 @@ func newServer(env *node.Env, s *service) *node.Server {
 	path, handler := kestrelv1.NewBaseServiceHandler(s, node.Options(maxMessageSize))
 	server.Handle(path, limitTraffic(handler))
 	server.RestrictToAdmin(kestrelv1.BaseServiceReorgProcedure, handler)
+	server.RestrictToAdmin(kestrelv1.BaseServiceHurryProcedure, handler)
 	server.HandleAdmin(membership.Handler(s.group))
 	return server
 }

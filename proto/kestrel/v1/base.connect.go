@@ -56,6 +56,8 @@ const (
 	BaseServiceSubscribeProcedure = "/kestrel.v1.BaseService/Subscribe"
 	// BaseServiceReorgProcedure is the fully-qualified name of the BaseService's Reorg RPC.
 	BaseServiceReorgProcedure = "/kestrel.v1.BaseService/Reorg"
+	// BaseServiceHurryProcedure is the fully-qualified name of the BaseService's Hurry RPC.
+	BaseServiceHurryProcedure = "/kestrel.v1.BaseService/Hurry"
 )
 
 // BaseServiceClient is a client for the kestrel.v1.BaseService service.
@@ -85,6 +87,9 @@ type BaseServiceClient interface {
 	Subscribe(context.Context, *SubscribeRequest) (*connect.ServerStreamForClient[SubscribeResponse], error)
 	// Reorg replaces the newest blocks. It needs the administrator's token.
 	Reorg(context.Context, *ReorgRequest) (*ReorgResponse, error)
+	// Hurry makes the next block now, without waiting for its time. It needs the
+	// administrator's token, and a development chain.
+	Hurry(context.Context, *HurryRequest) (*HurryResponse, error)
 }
 
 // NewBaseServiceClient constructs a client for the kestrel.v1.BaseService service. By default, it
@@ -170,6 +175,12 @@ func NewBaseServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(baseServiceMethods.ByName("Reorg")),
 			connect.WithClientOptions(opts...),
 		),
+		hurry: connect.NewClient[HurryRequest, HurryResponse](
+			httpClient,
+			baseURL+BaseServiceHurryProcedure,
+			connect.WithSchema(baseServiceMethods.ByName("Hurry")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -186,6 +197,7 @@ type baseServiceClient struct {
 	submit          *connect.Client[SubmitRequest, SubmitResponse]
 	subscribe       *connect.Client[SubscribeRequest, SubscribeResponse]
 	reorg           *connect.Client[ReorgRequest, ReorgResponse]
+	hurry           *connect.Client[HurryRequest, HurryResponse]
 }
 
 // GetChain calls kestrel.v1.BaseService.GetChain.
@@ -275,6 +287,15 @@ func (c *baseServiceClient) Reorg(ctx context.Context, req *ReorgRequest) (*Reor
 	return nil, err
 }
 
+// Hurry calls kestrel.v1.BaseService.Hurry.
+func (c *baseServiceClient) Hurry(ctx context.Context, req *HurryRequest) (*HurryResponse, error) {
+	response, err := c.hurry.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // BaseServiceHandler is an implementation of the kestrel.v1.BaseService service.
 type BaseServiceHandler interface {
 	// GetChain returns the chain's rules and its tip.
@@ -302,6 +323,9 @@ type BaseServiceHandler interface {
 	Subscribe(context.Context, *SubscribeRequest, *connect.ServerStream[SubscribeResponse]) error
 	// Reorg replaces the newest blocks. It needs the administrator's token.
 	Reorg(context.Context, *ReorgRequest) (*ReorgResponse, error)
+	// Hurry makes the next block now, without waiting for its time. It needs the
+	// administrator's token, and a development chain.
+	Hurry(context.Context, *HurryRequest) (*HurryResponse, error)
 }
 
 // NewBaseServiceHandler builds an HTTP handler from the service implementation. It returns the path
@@ -383,6 +407,12 @@ func NewBaseServiceHandler(svc BaseServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(baseServiceMethods.ByName("Reorg")),
 		connect.WithHandlerOptions(opts...),
 	)
+	baseServiceHurryHandler := connect.NewUnaryHandlerSimple(
+		BaseServiceHurryProcedure,
+		svc.Hurry,
+		connect.WithSchema(baseServiceMethods.ByName("Hurry")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/kestrel.v1.BaseService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case BaseServiceGetChainProcedure:
@@ -407,6 +437,8 @@ func NewBaseServiceHandler(svc BaseServiceHandler, opts ...connect.HandlerOption
 			baseServiceSubscribeHandler.ServeHTTP(w, r)
 		case BaseServiceReorgProcedure:
 			baseServiceReorgHandler.ServeHTTP(w, r)
+		case BaseServiceHurryProcedure:
+			baseServiceHurryHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -458,4 +490,8 @@ func (UnimplementedBaseServiceHandler) Subscribe(context.Context, *SubscribeRequ
 
 func (UnimplementedBaseServiceHandler) Reorg(context.Context, *ReorgRequest) (*ReorgResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.BaseService.Reorg is not implemented"))
+}
+
+func (UnimplementedBaseServiceHandler) Hurry(context.Context, *HurryRequest) (*HurryResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.BaseService.Hurry is not implemented"))
 }

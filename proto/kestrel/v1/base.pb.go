@@ -1368,6 +1368,96 @@ func (x *ReorgResponse) GetMined() uint64 {
 	return 0
 }
 
+type HurryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The block to make. Unless it is the very next one, nothing happens, so a
+	// call that is repeated makes no second block.
+	Height        uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HurryRequest) Reset() {
+	*x = HurryRequest{}
+	mi := &file_kestrel_v1_base_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HurryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HurryRequest) ProtoMessage() {}
+
+func (x *HurryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_base_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HurryRequest.ProtoReflect.Descriptor instead.
+func (*HurryRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *HurryRequest) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+type HurryResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TipHeight     uint64                 `protobuf:"varint,1,opt,name=tip_height,json=tipHeight,proto3" json:"tip_height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HurryResponse) Reset() {
+	*x = HurryResponse{}
+	mi := &file_kestrel_v1_base_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HurryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HurryResponse) ProtoMessage() {}
+
+func (x *HurryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_base_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HurryResponse.ProtoReflect.Descriptor instead.
+func (*HurryResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *HurryResponse) GetTipHeight() uint64 {
+	if x != nil {
+		return x.TipHeight
+	}
+	return 0
+}
+
 var File_kestrel_v1_base_proto protoreflect.FileDescriptor
 
 const file_kestrel_v1_base_proto_rawDesc = "" +
@@ -1455,12 +1545,17 @@ const file_kestrel_v1_base_proto_rawDesc = "" +
 	"\aold_tip\x18\x01 \x01(\v2\x12.kestrel.v1.HeaderR\x06oldTip\x12+\n" +
 	"\anew_tip\x18\x02 \x01(\v2\x12.kestrel.v1.HeaderR\x06newTip\x12\x1a\n" +
 	"\borphaned\x18\x03 \x01(\x04R\borphaned\x12\x14\n" +
-	"\x05mined\x18\x04 \x01(\x04R\x05mined*]\n" +
+	"\x05mined\x18\x04 \x01(\x04R\x05mined\"&\n" +
+	"\fHurryRequest\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\".\n" +
+	"\rHurryResponse\x12\x1d\n" +
+	"\n" +
+	"tip_height\x18\x01 \x01(\x04R\ttipHeight*]\n" +
 	"\aOrphans\x12\x17\n" +
 	"\x13ORPHANS_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eORPHANS_REMINE\x10\x01\x12\x13\n" +
 	"\x0fORPHANS_SHUFFLE\x10\x02\x12\x10\n" +
-	"\fORPHANS_DROP\x10\x032\xeb\x06\n" +
+	"\fORPHANS_DROP\x10\x032\xa9\a\n" +
 	"\vBaseService\x12J\n" +
 	"\bGetChain\x12\x1b.kestrel.v1.GetChainRequest\x1a\x1c.kestrel.v1.GetChainResponse\"\x03\x90\x02\x01\x12M\n" +
 	"\n" +
@@ -1474,7 +1569,8 @@ const file_kestrel_v1_base_proto_rawDesc = "" +
 	"GetPayouts\x12\x1d.kestrel.v1.GetPayoutsRequest\x1a\x1e.kestrel.v1.GetPayoutsResponse\"\x03\x90\x02\x01\x12?\n" +
 	"\x06Submit\x12\x19.kestrel.v1.SubmitRequest\x1a\x1a.kestrel.v1.SubmitResponse\x12J\n" +
 	"\tSubscribe\x12\x1c.kestrel.v1.SubscribeRequest\x1a\x1d.kestrel.v1.SubscribeResponse0\x01\x12<\n" +
-	"\x05Reorg\x12\x18.kestrel.v1.ReorgRequest\x1a\x19.kestrel.v1.ReorgResponseB?Z=github.com/kestrel-transit/kestrel/proto/kestrel/v1;kestrelv1b\x06proto3"
+	"\x05Reorg\x12\x18.kestrel.v1.ReorgRequest\x1a\x19.kestrel.v1.ReorgResponse\x12<\n" +
+	"\x05Hurry\x12\x18.kestrel.v1.HurryRequest\x1a\x19.kestrel.v1.HurryResponseB?Z=github.com/kestrel-transit/kestrel/proto/kestrel/v1;kestrelv1b\x06proto3"
 
 var (
 	file_kestrel_v1_base_proto_rawDescOnce sync.Once
@@ -1489,7 +1585,7 @@ func file_kestrel_v1_base_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_base_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_kestrel_v1_base_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_kestrel_v1_base_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_kestrel_v1_base_proto_goTypes = []any{
 	(Orphans)(0),                    // 0: kestrel.v1.Orphans
 	(*GetChainRequest)(nil),         // 1: kestrel.v1.GetChainRequest
@@ -1516,19 +1612,21 @@ var file_kestrel_v1_base_proto_goTypes = []any{
 	(*SubscribeResponse)(nil),       // 22: kestrel.v1.SubscribeResponse
 	(*ReorgRequest)(nil),            // 23: kestrel.v1.ReorgRequest
 	(*ReorgResponse)(nil),           // 24: kestrel.v1.ReorgResponse
-	(*Header)(nil),                  // 25: kestrel.v1.Header
-	(*Failure)(nil),                 // 26: kestrel.v1.Failure
+	(*HurryRequest)(nil),            // 25: kestrel.v1.HurryRequest
+	(*HurryResponse)(nil),           // 26: kestrel.v1.HurryResponse
+	(*Header)(nil),                  // 27: kestrel.v1.Header
+	(*Failure)(nil),                 // 28: kestrel.v1.Failure
 }
 var file_kestrel_v1_base_proto_depIdxs = []int32{
-	25, // 0: kestrel.v1.GetChainResponse.tip:type_name -> kestrel.v1.Header
-	25, // 1: kestrel.v1.GetBlockResponse.header:type_name -> kestrel.v1.Header
+	27, // 0: kestrel.v1.GetChainResponse.tip:type_name -> kestrel.v1.Header
+	27, // 1: kestrel.v1.GetBlockResponse.header:type_name -> kestrel.v1.Header
 	13, // 2: kestrel.v1.GetBaseAccountsResponse.accounts:type_name -> kestrel.v1.BaseAccount
 	20, // 3: kestrel.v1.SubmitResponse.results:type_name -> kestrel.v1.SubmitResult
-	26, // 4: kestrel.v1.SubmitResult.failure:type_name -> kestrel.v1.Failure
+	28, // 4: kestrel.v1.SubmitResult.failure:type_name -> kestrel.v1.Failure
 	8,  // 5: kestrel.v1.SubscribeResponse.block:type_name -> kestrel.v1.GetBlockResponse
 	0,  // 6: kestrel.v1.ReorgRequest.orphans:type_name -> kestrel.v1.Orphans
-	25, // 7: kestrel.v1.ReorgResponse.old_tip:type_name -> kestrel.v1.Header
-	25, // 8: kestrel.v1.ReorgResponse.new_tip:type_name -> kestrel.v1.Header
+	27, // 7: kestrel.v1.ReorgResponse.old_tip:type_name -> kestrel.v1.Header
+	27, // 8: kestrel.v1.ReorgResponse.new_tip:type_name -> kestrel.v1.Header
 	1,  // 9: kestrel.v1.BaseService.GetChain:input_type -> kestrel.v1.GetChainRequest
 	3,  // 10: kestrel.v1.BaseService.GetGenesis:input_type -> kestrel.v1.GetGenesisRequest
 	5,  // 11: kestrel.v1.BaseService.GetCheckpoint:input_type -> kestrel.v1.GetCheckpointRequest
@@ -1540,19 +1638,21 @@ var file_kestrel_v1_base_proto_depIdxs = []int32{
 	18, // 17: kestrel.v1.BaseService.Submit:input_type -> kestrel.v1.SubmitRequest
 	21, // 18: kestrel.v1.BaseService.Subscribe:input_type -> kestrel.v1.SubscribeRequest
 	23, // 19: kestrel.v1.BaseService.Reorg:input_type -> kestrel.v1.ReorgRequest
-	2,  // 20: kestrel.v1.BaseService.GetChain:output_type -> kestrel.v1.GetChainResponse
-	4,  // 21: kestrel.v1.BaseService.GetGenesis:output_type -> kestrel.v1.GetGenesisResponse
-	6,  // 22: kestrel.v1.BaseService.GetCheckpoint:output_type -> kestrel.v1.GetCheckpointResponse
-	8,  // 23: kestrel.v1.BaseService.GetBlock:output_type -> kestrel.v1.GetBlockResponse
-	10, // 24: kestrel.v1.BaseService.GetQueue:output_type -> kestrel.v1.GetQueueResponse
-	12, // 25: kestrel.v1.BaseService.GetBaseAccounts:output_type -> kestrel.v1.GetBaseAccountsResponse
-	15, // 26: kestrel.v1.BaseService.FindRequest:output_type -> kestrel.v1.FindRequestResponse
-	17, // 27: kestrel.v1.BaseService.GetPayouts:output_type -> kestrel.v1.GetPayoutsResponse
-	19, // 28: kestrel.v1.BaseService.Submit:output_type -> kestrel.v1.SubmitResponse
-	22, // 29: kestrel.v1.BaseService.Subscribe:output_type -> kestrel.v1.SubscribeResponse
-	24, // 30: kestrel.v1.BaseService.Reorg:output_type -> kestrel.v1.ReorgResponse
-	20, // [20:31] is the sub-list for method output_type
-	9,  // [9:20] is the sub-list for method input_type
+	25, // 20: kestrel.v1.BaseService.Hurry:input_type -> kestrel.v1.HurryRequest
+	2,  // 21: kestrel.v1.BaseService.GetChain:output_type -> kestrel.v1.GetChainResponse
+	4,  // 22: kestrel.v1.BaseService.GetGenesis:output_type -> kestrel.v1.GetGenesisResponse
+	6,  // 23: kestrel.v1.BaseService.GetCheckpoint:output_type -> kestrel.v1.GetCheckpointResponse
+	8,  // 24: kestrel.v1.BaseService.GetBlock:output_type -> kestrel.v1.GetBlockResponse
+	10, // 25: kestrel.v1.BaseService.GetQueue:output_type -> kestrel.v1.GetQueueResponse
+	12, // 26: kestrel.v1.BaseService.GetBaseAccounts:output_type -> kestrel.v1.GetBaseAccountsResponse
+	15, // 27: kestrel.v1.BaseService.FindRequest:output_type -> kestrel.v1.FindRequestResponse
+	17, // 28: kestrel.v1.BaseService.GetPayouts:output_type -> kestrel.v1.GetPayoutsResponse
+	19, // 29: kestrel.v1.BaseService.Submit:output_type -> kestrel.v1.SubmitResponse
+	22, // 30: kestrel.v1.BaseService.Subscribe:output_type -> kestrel.v1.SubscribeResponse
+	24, // 31: kestrel.v1.BaseService.Reorg:output_type -> kestrel.v1.ReorgResponse
+	26, // 32: kestrel.v1.BaseService.Hurry:output_type -> kestrel.v1.HurryResponse
+	21, // [21:33] is the sub-list for method output_type
+	9,  // [9:21] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
 	9,  // [9:9] is the sub-list for extension extendee
 	0,  // [0:9] is the sub-list for field type_name
@@ -1575,7 +1675,7 @@ func file_kestrel_v1_base_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_base_proto_rawDesc), len(file_kestrel_v1_base_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
