@@ -3,6 +3,7 @@ package audit
 import (
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/workload"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -16,8 +17,8 @@ type Circumstances struct {
 	DisksLostUs int64
 	// OperatorGone says that faults left no sequencer to post batches or to ask.
 	OperatorGone bool
-	// StartUnixUs is when the clock started, if the base nodes read the same wall clock.
-	StartUnixUs int64
+	// Clock gives the time on the clock for a Unix time, if the base nodes read the same wall clock.
+	Clock func(unixUs int64) time.Duration
 }
 
 // Unkept counts the confirmed requests that did not become final, by cause.
@@ -84,11 +85,11 @@ func (c *answerCheck) confirmed(row int) {
 	}
 	// A confirmation also vouches for every deposit before it (P2).
 	before := sort.Search(len(c.credits), func(i int) bool { return c.credits[i].position > answer.Position })
-	if before == 0 || c.StartUnixUs == 0 || c.reordered() {
+	if before == 0 || c.Clock == nil || c.reordered() {
 		return
 	}
 	deposited := c.credits[before-1].height
-	if minedUs, known := c.firstMined(deposited + protocol.FinalityDepth); known && c.StartUnixUs+answer.AtUs < minedUs {
+	if minedUs, known := c.firstMined(deposited + protocol.FinalityDepth); known && answer.AtUs < c.Clock(minedUs).Microseconds() {
 		c.violations.add(Deposits, "row %d was confirmed on top of a deposit in block %d, before that was %d deep", row, deposited, protocol.FinalityDepth)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/account"
 	"github.com/kestrel-transit/kestrel/internal/chain"
@@ -72,7 +73,9 @@ func newStory(t *testing.T) *story {
 		t.Fatal(err)
 	}
 	s := &story{
-		T: t, History: NewHistory(w, genesis, 1000), circumstances: Circumstances{StartUnixUs: 1},
+		T: t, History: NewHistory(w, genesis, 1000), circumstances: Circumstances{
+			Clock: func(unixUs int64) time.Duration { return time.Duration(unixUs-1) * time.Microsecond },
+		},
 		rollup: []protocol.Amount{90, 135, 0}, base: []protocol.Amount{20, 50, 155},
 	}
 	s.mine()

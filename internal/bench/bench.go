@@ -61,6 +61,9 @@ type Options struct {
 	// Hook, if set, runs beside the workload from the start of the clock. The
 	// run does not end before it returns, and is not ok if it fails.
 	Hook func(context.Context, *Stage) error
+	// Cues are times, in order, at which the clock stands still until the hook calls
+	// [Stage.Cue]. They tie rows to events on the chain, however long those take.
+	Cues []time.Duration
 }
 
 // Share is one of several players' part of a workload. The zero value is all of it.
@@ -88,9 +91,21 @@ type Stage struct {
 	History *audit.History
 	Start   time.Time // of the clock
 
+	clock    clock
+	hurrying atomic.Bool
+	hurried  map[protocol.Height]bool
+	phase    atomic.Pointer[phase]
+	answered atomic.Int64 // rows
+
 	mu     sync.Mutex
 	faults []Inflicted
 }
+
+// Answered returns how many rows have had their first answer.
+func (s *Stage) Answered() int { return int(s.answered.Load()) }
+
+// Announce says what the hook is doing, as the phase of the run's [Progress].
+func (s *Stage) Announce(name string) { s.enter(name) }
 
 // Result is all that a run found. Run has also written it to Out.
 type Result struct {
@@ -100,6 +115,9 @@ type Result struct {
 	Faults  []Inflicted
 	Seconds []Second
 	Start   time.Time
+	// Clock returns what the clock read at a Unix time, such as a block's SeenUs.
+	Clock   func(unixUs int64) time.Duration
+	Hurried map[protocol.Height]bool // the blocks that came early because of [Stage.Hurry]
 	// Rollup and Base are the final balances by slot, or nil if no node would give them.
 	Rollup, Base []protocol.Amount
 }
@@ -116,18 +134,18 @@ type run struct {
 	poster     *poster
 	claimer    *claimer
 
-	phase          atomic.Pointer[phase]
-	sent, answered atomic.Int64 // rows
-	tapping        atomic.Int64 // taps that await their answer
-	lags           []lag        // one for each second
-	auditStopped   atomic.Bool
+	sent         atomic.Int64 // rows
+	tapping      atomic.Int64 // taps that await their answer
+	lags         []lag        // one for each second
+	auditStopped atomic.Bool
 }
 
 // Run plays a workload and writes the results. It returns an error if the run
 // could not start or its results could not be written. Anything that goes wrong
 // in between, the end of ctx included, is a violation in the report.
 func Run(ctx context.Context, options Options) (*Result, error) {
-	r := &run{Options: options}
+	r := &run{Options: options, Stage: Stage{hurried: map[protocol.Height]bool{}}}
+	r.clock.set(0, 0, options.Cues)
 	defer r.reportProgress()()
 	w, err := workload.Load(options.Workload)
 	if err != nil {
@@ -229,6 +247,7 @@ func (r *run) play(ctx context.Context) findings {
 	script.Go(func() { r.inflictAll(ctx) })
 	if r.Hook != nil {
 		script.Go(func() {
+			defer r.dropCues()
 			if err := r.Hook(ctx, &r.Stage); err != nil {
 				r.Auditor.Violate(audit.Run, "%v", err)
 			}
@@ -246,9 +265,6 @@ func (r *run) play(ctx context.Context) findings {
 	r.closeGates()
 	return found
 }
-
-// nowUs reads the clock.
-func (s *Stage) nowUs() int64 { return time.Since(s.Start).Microseconds() }
 
 // answer records the first answer to a row.
 func (r *run) answer(row int, position protocol.Position, err error) {

@@ -26,6 +26,8 @@ func (r *run) checkOptions() error {
 	switch {
 	case r.Share.Index >= max(r.Share.Of, 1):
 		return protocol.Malformed.With("there is no share %d of %d: they count from 0", r.Share.Index, r.Share.Of)
+	case len(r.Cues) > 0 && r.Hook == nil:
+		return protocol.Malformed.With("cues need a hook to give them")
 	case shared && (r.Cluster == "" || r.StartAt.IsZero()):
 		return protocol.Malformed.With("players that share a workload need a running cluster and a time to start")
 	}

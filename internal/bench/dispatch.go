@@ -42,7 +42,7 @@ func (r *run) dispatch(ctx context.Context) {
 		switch {
 		case row.Kind.AtGate():
 			r.tapping.Add(1)
-			r.gates[row.Gate].Send(encoded, r.Start.Add(deadlines.of(row.At())), func(position protocol.Position, err error) {
+			r.gates[row.Gate].Send(encoded, r.wallTime(deadlines.of(row.At())), func(position protocol.Position, err error) {
 				r.answer(i, position, err)
 				r.tapping.Add(-1)
 			})
@@ -58,11 +58,14 @@ func (r *run) dispatch(ctx context.Context) {
 // awaitTime returns as soon after a time on the clock as it can, and says how long after.
 func (r *run) awaitTime(ctx context.Context, at time.Duration) (late time.Duration, ok bool) {
 	for ctx.Err() == nil {
-		switch left := at - time.Since(r.Start); {
+		setting := r.clock.current.Load()
+		switch left := at - setting.read(time.Since(r.Start)); {
+		case at >= setting.limit():
+			setting.sleep(ctx, time.Hour)
 		case left <= 0:
 			return -left, true
 		case left > timerSlack:
-			sleep(ctx, left-timerSlack)
+			setting.sleep(ctx, left-timerSlack)
 		default: // the kernel keeps time to some 50 µs; if a signal cuts this short, the loop goes round
 			timeout := unix.NsecToTimeval(left.Nanoseconds())
 			_, _ = unix.Select(0, nil, nil, nil, &timeout)

@@ -136,7 +136,7 @@ func (r *run) reorg(ctx context.Context, fault *workload.Fault, seed uint64) err
 	}
 	// Like a tap, it waits for a base chain that the workload is going to bring back.
 	deadlines := tapDeadlines{faults: r.workload.Faults, patience: r.Patience}
-	ctx, cancel := context.WithDeadline(ctx, r.Start.Add(deadlines.of(time.Since(r.Start))))
+	ctx, cancel := context.WithDeadline(ctx, r.wallTime(deadlines.of(r.Now())))
 	defer cancel()
 	orphans := kestrelv1.Orphans_value["ORPHANS_"+strings.ToUpper(cmp.Or(fault.Orphans, "remine"))]
 	_, err := r.Base.Reorg(ctx, client.Reorg{Depth: fault.Depth, Growth: fault.Growth, Orphans: kestrelv1.Orphans(orphans), Seed: seed})

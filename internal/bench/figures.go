@@ -161,12 +161,14 @@ func lagOf(seconds []Second, of func(*Second) protocol.Height) (lag Lag) {
 // measureBlocks finds the intervals between heights, and how long payments took to be posted.
 func (r *run) measureBlocks(report *Report, blocks []audit.Block) {
 	var reached, intervals []int64 // when each height was first seen, on the clock
+	var previousUs int64           // the same for the last one, on the wall clock
 	for _, block := range blocks {
 		if height := int(block.Height); height == len(reached) {
-			reached = append(reached, block.SeenUs-r.Start.UnixMicro())
-			if height > 0 && reached[height-1] >= 0 {
-				intervals = append(intervals, reached[height]-reached[height-1])
+			reached = append(reached, r.clockAt(block.SeenUs).Microseconds())
+			if height > 0 && reached[height-1] >= 0 && !r.hurried[block.Height] {
+				intervals = append(intervals, block.SeenUs-previousUs)
 			}
+			previousUs = block.SeenUs
 		}
 	}
 	spread := spreadOf(intervals)

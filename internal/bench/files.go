@@ -109,7 +109,7 @@ func (r *Result) writeBlocks(out *bufio.Writer) {
 		if b.Canonical {
 			canonical = 1
 		}
-		fmt.Fprintf(out, "%d,%d,%v,%v,%d,%d,%d,%d,%v\n", b.SeenUs-r.Start.UnixMicro(), b.Height, b.Hash(), b.Parent,
+		fmt.Fprintf(out, "%d,%d,%v,%v,%d,%d,%d,%d,%v\n", r.Clock(b.SeenUs).Microseconds(), b.Height, b.Hash(), b.Parent,
 			canonical, b.Locked, b.Claimed, b.Settled.Supply, b.Settled.StateRoot)
 	}
 }

@@ -96,7 +96,11 @@ func (p *poster) gather(ctx context.Context) []post {
 		}
 		select {
 		case <-p.wake:
-			sleep(ctx, max(time.Millisecond, p.player.workload.BlockTime()/gatherings))
+			linger := p.player.workload.BlockTime() / gatherings
+			if p.player.hurrying.Load() {
+				linger /= topSpeed
+			}
+			sleep(ctx, max(time.Millisecond, linger))
 		case <-ctx.Done():
 		}
 	}

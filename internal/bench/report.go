@@ -64,7 +64,7 @@ type Report struct {
 func (r *run) result(found findings) *Result {
 	result := &Result{
 		History: r.History, Blocks: r.Auditor.Blocks(), Faults: r.inflicted(), Start: r.Start,
-		Rollup: found.rollup, Base: found.base,
+		Clock: r.clockAt, Hurried: r.hurried, Rollup: found.rollup, Base: found.base,
 	}
 	status, report := r.Auditor.Status(), &result.Report
 	*report = Report{
@@ -86,7 +86,7 @@ func (r *run) result(found findings) *Result {
 	if c := found.circumstances; found.complete {
 		c.DisksLostUs = r.disksLostUs()
 		if r.Net != nil {
-			c.StartUnixUs = r.Start.UnixMicro()
+			c.Clock = r.clockAt
 		}
 		report.NotFinalBecause = r.Auditor.CheckAnswers(c)
 	}

@@ -118,7 +118,11 @@ type lag struct {
 func (r *run) sampleLags(ctx context.Context) {
 	scraper := &http.Client{Transport: api.NewTransport(nil), Timeout: probeTime}
 	defer scraper.CloseIdleConnections()
-	for sleep(ctx, time.Duration(len(r.lags)+1)*time.Second-time.Since(r.Start)) {
+	for {
+		late, ok := r.awaitTime(ctx, time.Duration(len(r.lags)+1)*time.Second)
+		if !ok {
+			return
+		}
 		tip := r.Auditor.Status().Tip
 		sample := lag{height: tip.Height, queued: tip.Queue.Length - tip.Inbox.Processed}
 		var mu sync.Mutex
@@ -139,7 +143,9 @@ func (r *run) sampleLags(ctx context.Context) {
 			})
 		}
 		probes.Wait()
-		r.lags = append(r.lags, sample)
+		for range 1 + late/time.Second { // the clock may have skipped some
+			r.lags = append(r.lags, sample)
+		}
 	}
 }
 
@@ -183,7 +189,7 @@ type phase struct {
 	started bool // the clock has, so the run is fully built
 }
 
-func (r *run) enter(name string) { r.phase.Store(&phase{name, !r.Start.IsZero()}) }
+func (s *Stage) enter(name string) { s.phase.Store(&phase{name, !s.Start.IsZero()}) }
 
 // reportProgress calls Options.Progress until the function that it returns is called.
 func (r *run) reportProgress() (stop func()) {
@@ -196,7 +202,7 @@ func (r *run) reportProgress() (stop func()) {
 			progress := Progress{Phase: now.name}
 			if now.started {
 				progress = Progress{
-					now.name, time.Since(r.Start), r.workload.Span(), len(r.workload.Rows),
+					now.name, r.Now(), r.workload.Span(), len(r.workload.Rows),
 					int(r.sent.Load()), int(r.answered.Load()), r.inflicted(), r.Auditor.Status().Tip,
 				}
 			}
