@@ -97,6 +97,7 @@ func (a *app) root() *cobra.Command {
 		a.followerCommand(),
 		a.membersCommand(),
 		a.benchCommand(),
+		a.drillCommand(),
 		a.versionCommand(),
 	)
 	return root

@@ -1,0 +1,109 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"github.com/kestrel-transit/kestrel/internal/bench"
+	"github.com/kestrel-transit/kestrel/internal/drill"
+	"github.com/kestrel-transit/kestrel/internal/report"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+func (a *app) drillCommand() *cobra.Command {
+	var names []string
+	var list strings.Builder
+	for _, d := range drill.All {
+		names = append(names, d.Name)
+		fmt.Fprintf(&list, "  %-18s%s\n", d.Name, d.Summary)
+	}
+	var config drill.Config
+	command := &cobra.Command{
+		Use:     "drill NAME",
+		Short:   "Stage a disaster on real processes, and leave a report with plots",
+		GroupID: groupInspect,
+		Long: "A drill makes a workload from a seed, plays it as `kestrel bench` does, and inflicts one disaster:\n\n" + list.String() + `
+It exits with 0 if every promise held and the disaster really happened. Speed is
+reported apart, and judged only at full size, which needs a large machine: try
+--scale first. docs/drills.md has the details.`,
+		Example: `  kestrel drill reorg --scale 0.01 --block-time 200ms
+  kestrel drill outage-fallback --real-time --out hour/`,
+		Args: cobra.ExactArgs(1), ValidArgs: names,
+		RunE: func(command *cobra.Command, args []string) error {
+			d, found := drill.Find(args[0])
+			if !found {
+				return usagef("there is no drill %q: try %s", args[0], strings.Join(names, ", "))
+			}
+			return a.runDrill(command, d, config)
+		},
+	}
+	flags := command.Flags()
+	flags.Uint64Var(&config.Seed, "seed", 1, "the same seed gives the same workload")
+	flags.Float64Var(&config.Scale, "scale", 1, "the share of the full size: 4 million accounts and 30,000 payments a second")
+	flags.DurationVar(&config.BlockTime, "block-time", protocol.DefaultBlockTime, "the time between base blocks")
+	flags.BoolVar(&config.RealTime, "real-time", false, "sit through idle stretches, such as an outage's hour, without hurrying the chain")
+	flags.StringVar(&config.Out, "out", "", "the `directory` for the workload, the results and the report (default: drill-NAME)")
+	flags.BoolVar(&config.Keep, "keep", false, "keep the cluster's disks and logs even if the audit finds nothing")
+	return command
+}
+
+func (a *app) runDrill(command *cobra.Command, d drill.Drill, config drill.Config) error {
+	if config.Out == "" {
+		config.Out = "drill-" + d.Name
+	}
+	config.Progress = a.benchNotes()
+	display := drillDisplay{app: a}
+	if file, isFile := a.stderr.(*os.File); isFile && !a.json && term.IsTerminal(int(file.Fd())) {
+		config.Progress = display.show
+	}
+	verdict, err := d.Run(command.Context(), config)
+	display.clear()
+	if err != nil {
+		return err
+	}
+	page := filepath.Join(config.Out, report.File)
+	if err := a.print(verdict, "%s\nThe report is %s", verdict.Summary(), page); err != nil {
+		return err
+	}
+	if !verdict.OK {
+		return errors.New("the drill failed: see " + page)
+	}
+	return nil
+}
+
+// drillDisplay keeps a line of progress at the bottom of a terminal, under a log of phases and faults.
+type drillDisplay struct {
+	*app
+	phase  string
+	faults int
+}
+
+func (d *drillDisplay) show(p bench.Progress) {
+	const barWidth = 20
+	d.clear()
+	for _, fault := range p.Faults[d.faults:] {
+		d.note("%7.1fs  %s %s", float64(fault.AtUs)/1e6, fault.Do, fault.Node)
+	}
+	if p.Phase != d.phase {
+		d.note("%7.1fs  %s", p.Elapsed.Seconds(), p.Phase)
+	}
+	d.phase, d.faults = p.Phase, len(p.Faults)
+	if p.Rows > 0 {
+		bar := strings.Repeat("#", barWidth*p.Answered/p.Rows)
+		fmt.Fprintf(d.stderr, "[%-*s] %v, block %d, %d answered, %d queued", barWidth, bar,
+			p.Elapsed.Truncate(time.Second), p.Tip.Height, p.Answered, p.Tip.Queue.Length-p.Tip.Inbox.Processed)
+	}
+}
+
+func (d *drillDisplay) clear() {
+	if d.phase != "" {
+		fmt.Fprint(d.stderr, "\r\x1b[K")
+	}
+}

@@ -1,0 +1,39 @@
+package drill
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/devnet"
+	"github.com/kestrel-transit/kestrel/internal/devnet/devnettest"
+	"github.com/kestrel-transit/kestrel/internal/report"
+)
+
+func small(t *testing.T) Config {
+	return Config{Seed: 1, Scale: 0.002, BlockTime: 100 * time.Millisecond, Out: t.TempDir(), Local: devnet.Config{Binary: devnettest.Binary(t)}}
+}
+
+func TestEveryDrillKeepsItsPromises(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each drill runs a cluster")
+	}
+	for _, drill := range All {
+		t.Run(drill.Name, func(t *testing.T) {
+			config := small(t)
+			verdict, err := drill.Run(t.Context(), config)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if !verdict.OK || verdict.SpeedJudged {
+				t.Error(verdict.Summary())
+			}
+			page, err := os.ReadFile(filepath.Join(config.Out, report.File))
+			if err != nil || !strings.Contains(string(page), "<svg") {
+				t.Errorf("the report has no plot: %v", err)
+			}
+		})
+	}
+}
