@@ -74,7 +74,9 @@ func (a *app) membersCommand() *cobra.Command {
 		GroupID: groupOperator,
 		Long: `A node cannot tell whether its own disk is old, so after every start it waits until
 it has heard from every other member. To replace a member that is dead for good:
-excuse it, remove it, append the new machine to cluster.json, start that, and add it.`,
+excuse it, remove it, append the new machine to cluster.json, start that, and add it.
+
+Raft counts from 1: in the nodes' logs and messages, base:0 is "member 1".`,
 		Example: "  kestrel members list\n  kestrel members lead sequencer:1",
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return command.Help() },
