@@ -10,6 +10,7 @@ package gateway
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -27,6 +28,10 @@ const (
 	// gateway is short of cores, and sheds load at the price of reading it.
 	maxUnchecked   = 16 << 10
 	maxMessageSize = 1 << 10
+
+	// groupInterval spaces out groups. Each costs a dozen messages and three
+	// syncs on its way through the sequencer, however few requests it holds.
+	groupInterval = 500 * time.Microsecond
 )
 
 // Config describes one gateway.
@@ -55,6 +60,8 @@ type gateway struct {
 	params    *protocol.Params
 	chain     protocol.Hash
 	unchecked chan *tap
+	turn      sync.Mutex // held by the checker that is gathering
+	gathered  time.Time  // when the last group was
 	uplink    *uplink
 	archivist *archivist
 
@@ -111,13 +118,12 @@ func (g *gateway) admit(ctx context.Context, encoded []byte, reply func(protocol
 	}
 }
 
-// check verifies signatures. It never waits for a group to fill: it takes what
-// has piled up meanwhile, so groups grow, and get cheaper, just as the load does.
+// check verifies signatures, a group at a time.
 func (g *gateway) check(ctx context.Context) error {
 	var verifier protocol.Verifier
 	var group []*tap
 	for {
-		if group = gather(ctx, g.unchecked, group[:0], protocol.VerifyGroupSize); len(group) == 0 {
+		if group = g.nextGroup(ctx, group[:0]); len(group) == 0 {
 			return nil
 		}
 		for _, t := range group {
@@ -133,6 +139,19 @@ func (g *gateway) check(ctx context.Context) error {
 		}
 		g.uplink.send(authentic)
 	}
+}
+
+// nextGroup takes the requests that have piled up. A lone tap goes at once; under
+// load one waits for at most groupInterval, and not at all if its group is full.
+func (g *gateway) nextGroup(ctx context.Context, group []*tap) []*tap {
+	g.turn.Lock()
+	defer g.turn.Unlock()
+	if len(g.unchecked) < protocol.VerifyGroupSize {
+		time.Sleep(groupInterval - time.Since(g.gathered))
+	}
+	group = gather(ctx, g.unchecked, group, protocol.VerifyGroupSize)
+	g.gathered = time.Now()
+	return group
 }
 
 // gather waits for one item, then adds those that are ready, up to limit. It adds
