@@ -114,7 +114,7 @@ func (f *follower) follow(ctx context.Context) error {
 }
 
 func (f *follower) followFromDisk(ctx context.Context, rebuild bool) (err error) {
-	run := parallel.Workers(cmp.Or(f.Workers, runtime.GOMAXPROCS(0)))
+	run := parallel.Workers(cmp.Or(f.Workers, runtime.GOMAXPROCS(0))).Paced(f.blocksBehind)
 	store, err := openStore(f.Dir, f.Genesis, rebuild, run, f.log)
 	if err != nil {
 		return err
@@ -140,6 +140,12 @@ func (f *follower) followFromDisk(ctx context.Context, rebuild bool) (err error)
 		return store.saveNow()
 	}
 	return err
+}
+
+// blocksBehind counts the block in hand too, once a poll has heard of it.
+func (f *follower) blocksBehind() int {
+	progress := f.progress()
+	return int(f.freshness.baseHeight(progress) - progress.Tip.Height)
 }
 
 func (f *follower) handle(store *store, event client.Event) (err error) {

@@ -45,10 +45,11 @@ func (p *progress) newest() *protocol.Commitment { return &p.commitments[len(p.c
 // newSettler also returns the commitment to the genesis.
 func newSettler(genesis *account.Genesis, workers parallel.Runner, metrics *metrics) (*settler, protocol.Commitment) {
 	s := &settler{
-		engine: settlement.NewEngine(settlement.Genesis(genesis), workers), workers: workers, metrics: metrics,
-		jobs: make(chan func() error, maxSettlerJobs), clones: make(chan chan settlement.Checkpoint),
+		metrics: metrics, jobs: make(chan func() error, maxSettlerJobs), clones: make(chan chan settlement.Checkpoint),
 	}
 	s.later = func(ctx context.Context, job func() error) error { return send(ctx, s.jobs, job) }
+	s.workers = workers.Paced(func() int { return len(s.jobs) })
+	s.engine = settlement.NewEngine(settlement.Genesis(genesis), s.workers)
 	origin := s.engine.Commit()
 	s.publish([]protocol.Commitment{origin})
 	return s, origin

@@ -22,6 +22,13 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
+// sealAtBytes keeps batches far below the protocol's limit. A block's worth in one
+// piece would hit the base chain's network, disks and cores all at once, and would
+// miss the block that is being made while it fills.
+const sealAtBytes = 512 << 10
+
+const _ = uint(protocol.MaxOpsSize - protocol.MaxOpSize - sealAtBytes) // a batch always fits
+
 // Machine is one replica's state. It is not safe for concurrent use.
 type Machine struct {
 	genesis *account.Genesis
@@ -134,13 +141,13 @@ func (m *Machine) learn(entries []protocol.Entry, through protocol.Height) {
 }
 
 func (m *Machine) add(op *protocol.Op) {
-	if m.open.Add(op); m.open.Full() {
+	if m.open.Add(op); len(m.open.Ops()) >= sealAtBytes {
 		m.seal()
 	}
 }
 
 func (m *Machine) seal() {
-	tx := m.open.Seal(m.genesis.Chain, m.signer, m.head(), m.soft.Processed())
+	tx := m.open.Seal(m.genesis.Chain, m.signer, m.Head(), m.soft.Processed())
 	m.tail = append(m.tail, batch{tx: tx, applied: m.opened, end: m.soft.Position()})
 	m.openBatch(len(tx.Encoded), len(m.opened))
 }
@@ -148,7 +155,7 @@ func (m *Machine) seal() {
 // openBatch starts a batch with room for a little more than the last one held,
 // so that it seldom has to grow while a tap waits.
 func (m *Machine) openBatch(lastSize, lastCount int) {
-	m.open = protocol.NewBatchBuilder(min(lastSize+lastSize/8, protocol.MaxOpsSize))
+	m.open = protocol.NewBatchBuilder(lastSize + lastSize/8)
 	m.opened = make(applied, lastCount)
 }
 
@@ -159,7 +166,8 @@ func (m *Machine) replay(tx *protocol.Tx, forged []bool) {
 	m.tail = append(m.tail, batch{tx, forged, took, m.soft.Position()})
 }
 
-func (m *Machine) head() protocol.BatchRef {
+// Head names the newest sealed batch.
+func (m *Machine) Head() protocol.BatchRef {
 	if len(m.tail) == 0 {
 		return m.final
 	}

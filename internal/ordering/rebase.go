@@ -87,7 +87,7 @@ func (m *Machine) rebase(b *Rebase) error {
 	for _, adopted := range b.Adopt {
 		m.replay(adopted.Tx, adopted.Forged)
 	}
-	instead := m.head().Number + 1
+	instead := m.Head().Number + 1
 	m.advance(max(b.Clock, m.soft.Clock()))
 	for _, run := range abandoned {
 		m.runAgain(run, names, instead)

@@ -28,13 +28,26 @@ func Workers(count int) Runner {
 		var next atomic.Int64
 		var workers sync.WaitGroup
 		for range min(n, count) {
-			workers.Go(func() {
-				for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
-					job(i)
-				}
-			})
+			workers.Go(func() { takeJobs(&next, n, job) })
 		}
 		workers.Wait()
+	}
+}
+
+// Paced returns a Runner for work that comes in bursts and is not urgent. It uses
+// one of run's goroutines, and two more for each block by which the work is behind.
+// All cores at once would finish no sooner than is needed, and would stall
+// whatever else the machine is doing.
+func (run Runner) Paced(behind func() int) Runner {
+	return func(n int, job func(i int)) {
+		var next atomic.Int64
+		run(min(n, 1+2*behind()), func(int) { takeJobs(&next, n, job) })
+	}
+}
+
+func takeJobs(next *atomic.Int64, n int, job func(i int)) {
+	for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
+		job(i)
 	}
 }
 

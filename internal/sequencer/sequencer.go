@@ -105,8 +105,9 @@ type sequencer struct {
 	mu      sync.Mutex // taken once for each command, not for each payment
 	machine *ordering.Machine
 
-	tip     watched[*protocol.Header] // nil until the base chain has been heard from
-	inStep  watched[uint64]           // the term in which this replica last found itself in step with it
+	tip     watched[*protocol.Header]  // nil until the base chain has been heard from
+	inStep  watched[uint64]            // the term in which this replica last found itself in step with it
+	sealed  watched[protocol.BatchRef] // the newest batch
 	backlog atomic.Int64
 	audited atomic.Pointer[protocol.Commitment]
 }
@@ -163,7 +164,7 @@ func (s *sequencer) startAudit(halt context.CancelCauseFunc) (audit ordering.Aud
 	})
 	audit = ordering.Audit{
 		Later: func(job func()) { jobs <- job },
-		Run:   parallel.Workers(s.Workers),
+		Run:   parallel.Workers(s.Workers).Paced(func() int { return len(jobs) }),
 		Report: func(state protocol.Commitment, err error) {
 			if err != nil {
 				s.env.Log.Error("halting", "error", err)
@@ -228,6 +229,7 @@ func (s *sequencer) Apply(command []byte) any {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	result := s.machine.Apply(command)
+	s.sealed.set(s.machine.Head())
 	if tip, _ := s.tip.get(); tip != nil {
 		s.backlog.Store(int64(s.machine.Backlog(tip.Inbox.Batch)))
 	}

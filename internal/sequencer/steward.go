@@ -20,8 +20,8 @@ const (
 	retryPause = 100 * time.Millisecond
 )
 
-// steward is the leader's dealings with the base chain. For each new tip it does
-// a round: rebase if the inbox would refuse the tail, advance and seal, post.
+// steward is the leader's dealings with the base chain. For each new tip or batch
+// it does a round: rebase if the inbox would refuse the tail, advance and seal, post.
 // What it remembers only saves work, so a new leader needs none of it.
 type steward struct {
 	*sequencer
@@ -38,6 +38,7 @@ func (w *steward) run(ctx context.Context) error {
 	for {
 		leadershipChanged := w.replica.Changed()
 		tip, tipChanged := w.tip.get()
+		_, batchSealed := w.sealed.get()
 		var retry <-chan time.Time
 		if status := w.replica.Status(); status.Leading && tip != nil {
 			if err := w.roundWhileLeading(ctx, leadershipChanged, status.Term, tip); err != nil && ctx.Err() == nil {
@@ -48,6 +49,7 @@ func (w *steward) run(ctx context.Context) error {
 		select {
 		case <-leadershipChanged:
 		case <-tipChanged:
+		case <-batchSealed:
 		case <-retry:
 		case <-ctx.Done():
 			return nil
