@@ -27,7 +27,7 @@ var standInData [wire.MaxCommandBytes/standInScale + 1]byte
 type log struct {
 	base     wire.Position // of the entry before the first slot
 	baseCost int64
-	slots    []slot
+	slots    slots
 	evicted  uint64 // commands up to this index are on disk only
 	snapshot wire.Snapshot
 	changes  []wire.Membership // set by the entries after the snapshot
@@ -41,13 +41,13 @@ type slot struct {
 func cost(size int) int64 { return int64(size) + entryOverhead }
 
 func (l *log) has(index uint64) bool { return index > l.base.Index && index <= l.last().Index }
-func (l *log) at(index uint64) *slot { return &l.slots[index-l.base.Index-1] }
+func (l *log) at(index uint64) *slot { return l.slots.at(int(index - l.base.Index - 1)) }
 
 func (l *log) last() wire.Position {
-	if len(l.slots) == 0 {
+	if l.slots.count == 0 {
 		return l.base
 	}
-	return l.slots[len(l.slots)-1].Position
+	return l.slots.at(l.slots.count - 1).Position
 }
 
 func (l *log) costUpTo(index uint64) int64 {
@@ -65,11 +65,11 @@ func (l *log) append(entries []wire.Entry) {
 		return
 	}
 	first := entries[0].Index
-	l.slots = slices.Delete(l.slots, int(first-l.base.Index-1), len(l.slots))
+	l.slots.keepFirst(int(first - l.base.Index - 1))
 	l.changes = slices.DeleteFunc(l.changes, func(m wire.Membership) bool { return m.Index >= first })
 	l.evicted = min(l.evicted, first-1)
 	for _, entry := range entries {
-		l.slots = append(l.slots, slot{entry, l.costUpTo(entry.Index-1) + cost(entry.Size)})
+		l.slots.push(slot{entry, l.costUpTo(entry.Index-1) + cost(entry.Size)})
 		if entry.Kind == wire.EntryMembership && entry.Index > l.snapshot.Index {
 			change := entry.Membership()
 			change.Index = entry.Index
@@ -106,10 +106,9 @@ func (l *log) compact(snapshot wire.Snapshot, slack int64) {
 	l.snapshot = snapshot
 	l.changes = slices.DeleteFunc(l.changes, func(m wire.Membership) bool { return m.Index <= snapshot.Index })
 	cutoff := l.costUpTo(snapshot.Index) - slack
-	if drop := sort.Search(len(l.slots), func(i int) bool { return l.slots[i].total > cutoff }); drop > 0 {
-		l.base, l.baseCost = l.slots[drop-1].Position, l.slots[drop-1].total
-		clear(l.slots[:drop])
-		l.slots = l.slots[drop:]
+	if drop := sort.Search(l.slots.count, func(i int) bool { return l.slots.at(i).total > cutoff }); drop > 0 {
+		l.base, l.baseCost = l.slots.at(drop-1).Position, l.slots.at(drop-1).total
+		l.slots.dropFirst(drop)
 	}
 }
 

@@ -90,7 +90,7 @@ func (c *Core) prune() {
 	}
 	c.machine.pruneDue = false
 	c.work.Prune = &Prune{Segment: c.disk.segment, Index: c.log.snapshot.Index}
-	if len(c.log.slots) > 0 && c.log.slots[0].Place.Segment != 0 {
-		c.work.Prune.Segment = c.log.slots[0].Place.Segment
+	if c.log.slots.count > 0 && c.log.slots.at(0).Place.Segment != 0 {
+		c.work.Prune.Segment = c.log.slots.at(0).Place.Segment
 	}
 }
