@@ -285,6 +285,20 @@ func TestBaseChainLeftDownIsMended(t *testing.T) {
 	wantLines(t, out, "faults.csv", `\d+,start,base:0`, `\d+,heal,base:1`)
 }
 
+// A paused node wakes up to calls that their senders gave up on long ago. These
+// were refused elsewhere meanwhile, and would now succeed.
+func TestLateCopyOfARefusedRequestHasNoEffect(t *testing.T) {
+	t.Parallel()
+	s := script{faults: faults(fault(500, "pause", "base:1"), fault(9000, "resume", "base:1"))}
+	for i := range 30 {
+		s.rows = append(s.rows, fmt.Sprintf("%d,force-pay,0,%d,0,1", 600_000+5000*i, 200+i))
+	}
+	for i := range 30 {
+		s.rows = append(s.rows, fmt.Sprintf("8000000,deposit,0,%d,%d,5 accepted,applied", i, 200+i))
+	}
+	s.play(t)
+}
+
 func TestRunThatWentWrongIsNotOK(t *testing.T) {
 	t.Parallel()
 	for want, spoil := range map[string]func(*script, *bench.Options, context.CancelFunc){
