@@ -135,7 +135,7 @@ func (a *app) welcome(report upReport, params protocol.Params) string {
 		"balance alice\t# at each tier: confirmed, posted, final",
 		"pay alice bob 2.75\t# confirmed in milliseconds",
 		"deposit alice 10\t# credited after 64 blocks",
-		"withdraw alice 5\t# burn, wait until final, claim",
+		"withdraw alice 5 --claim\t# burn, wait until final, claim",
 		"exit alice\t# take everything out, with no help from the operator",
 		"reorg --depth 10\t# no confirmed payment is lost",
 		"replay\t# check every state root for yourself",
