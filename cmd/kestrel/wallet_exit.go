@@ -149,7 +149,7 @@ func (r *rider) claim(ctx context.Context, burns wallet.Burns, tier wallet.Tier)
 	if tier == wallet.TierFinal {
 		progress := countdown{app: r.app, blockTime: r.BlockTime()}
 		err = cmp.Or(r.AwaitPayouts(ctx, payouts, func(depth protocol.Height) {
-			progress.show("claimed", protocol.FinalityDepth-depth, protocol.FinalityDepth)
+			progress.show("claimed, not yet final", protocol.FinalityDepth-depth, protocol.FinalityDepth)
 		}), err)
 		progress.end()
 	}

@@ -196,13 +196,15 @@ func (r *rider) await(ctx context.Context, status *wallet.Status, signed *wallet
 		r.note("waiting for %v to be %s", status.ID, tier)
 	}
 	status, err := r.Await(ctx, status, signed, tier, func(s *wallet.Status) {
-		switch label := string(s.State); {
+		switch {
 		case s.BlocksLeft == 0:
-			progress.show(fmt.Sprintf("%s: %s", label, s.Next), 0, 0)
+			progress.show(fmt.Sprintf("%s: %s", s.State, s.Next), 0, 0)
+		case s.State != wallet.StateObserved:
+			progress.show(fmt.Sprintf("%s, not yet final", s.State), s.BlocksLeft, protocol.FinalityDepth)
 		case s.Depth < protocol.FinalityDepth:
-			progress.show(label, s.BlocksLeft, protocol.FinalityDepth)
+			progress.show("observed, not yet eligible", s.BlocksLeft, protocol.FinalityDepth)
 		default:
-			progress.show("in the queue, until its deadline at the latest", s.Deadline.Minus(s.Height), s.Deadline-s.QueueHeight)
+			progress.show("waiting in the queue", s.Deadline.Minus(s.Height), s.Deadline-s.QueueHeight)
 		}
 	})
 	progress.end()

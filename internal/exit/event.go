@@ -69,5 +69,5 @@ func (r *run) tell(step Step, format string, args ...any) {
 
 func (r *run) await(step Step, until, blocks protocol.Height, text string) {
 	left := until.Minus(r.tip.Height)
-	r.report(Event{Step: step, Text: text, Height: r.tip.Height, Blocks: max(blocks, left), BlocksLeft: left})
+	r.report(Event{Step: step, Text: text, Height: r.tip.Height, Blocks: blocks, BlocksLeft: min(blocks, left)})
 }

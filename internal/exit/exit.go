@@ -61,6 +61,7 @@ type run struct {
 
 	burn   *protocol.Request // the newest exit burn, to send again if a reorg drops it
 	signed int
+	burned bool // this run has signed or adopted a burn
 	sent   bool // something may have reached the chain
 }
 
@@ -166,11 +167,11 @@ func (r *run) step(ctx context.Context) (done bool, err error) {
 	case len(burns) > 0:
 		return false, r.follow(ctx, burns)
 	case settled.Height < r.snapshot.Height && r.payouts.waitFor(&settled):
-		r.await(StepFinality, r.snapshot.CommittedAt(), protocol.FinalityDepth, "waiting for the burn to be final")
+		r.await(StepFinality, r.snapshot.CommittedAt(), protocol.FinalityDepth, "waiting to be final")
 	case safeAt > r.tip.Height:
-		r.await(StepDeepen, safeAt, protocol.MaxReorgDepth, "waiting until no reorg can reach the claim")
+		r.await(StepDeepen, safeAt, protocol.MaxReorgDepth, "waiting out any reorg")
 	case settled.Height < r.snapshot.Height:
-		r.await(StepCheck, r.snapshot.CommittedAt(), protocol.FinalityDepth-protocol.MaxReorgDepth, "waiting for the header that vouches for the checkpoint")
+		r.await(StepCheck, r.snapshot.CommittedAt(), protocol.FinalityDepth-protocol.MaxReorgDepth, "checking the checkpoint")
 	case uncovered:
 		return true, nil
 	default:
@@ -184,7 +185,7 @@ func (r *run) step(ctx context.Context) (done bool, err error) {
 // own has yet to be put back.
 func (r *run) adopt(entry *protocol.Entry) {
 	if r.burn == nil {
-		r.burn = &entry.Request
+		r.burn, r.burned = &entry.Request, true
 		r.tell(StepBurn, "carrying on with burn %v, which is in block %d", r.burn.ID(r.genesis.Chain), entry.Height)
 	}
 }
@@ -203,7 +204,7 @@ func (r *run) sendBurn(ctx context.Context, queued []protocol.Entry) error {
 	if r.dropped(queued) {
 		r.tell(StepResend, "a reorg dropped the burn; sending it again")
 	} else {
-		if r.signed > 0 || len(queued) > 0 || len(r.payouts) > 0 {
+		if r.burned {
 			r.tell(StepRound, "there is money that no earlier burn covers; burning that too")
 		}
 		r.burn = &protocol.Request{
@@ -211,7 +212,7 @@ func (r *run) sendBurn(ctx context.Context, queued []protocol.Entry) error {
 			Nonce: exitNonce(r.holdings.nextNonce, queued), Expiry: r.tip.Height + protocol.DefaultLifetime,
 		}
 		r.burn.Sign(r.genesis.Chain, r.signer)
-		r.signed++
+		r.signed, r.burned = r.signed+1, true
 	}
 	r.sent = true
 	result := r.base.Submit(ctx, r.burn.Encode(r.genesis.Chain))[0]
@@ -242,12 +243,12 @@ func (r *run) follow(ctx context.Context, burns []protocol.Entry) error {
 	height := burns[0].Height
 	if height > r.tip.Inbox.Clock {
 		overdue := r.params.OverdueAt(height)
-		r.await(StepQueue, overdue, overdue-height, "waiting for the operator to take the burn, or for its time to run out")
+		r.await(StepQueue, overdue, overdue-height, "waiting in the queue")
 		return nil
 	}
 	processed, err := r.holdings.processedAt(ctx, r.base, &r.tip, height)
 	if err == nil {
-		r.await(StepFinality, processed+protocol.FinalityDepth, protocol.FinalityDepth, "waiting for the burn to be final")
+		r.await(StepFinality, processed+protocol.FinalityDepth, protocol.FinalityDepth, "waiting to be final")
 	}
 	return err
 }

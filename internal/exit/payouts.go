@@ -65,10 +65,15 @@ func (r *run) findBurns(ctx context.Context) error {
 		return err
 	}
 	burns := r.snapshot.State.Burns()
+	var found protocol.Amount
 	for i, index := range indexes {
 		if r.payouts[index] == nil && !isSafe(heights[i], &r.tip) {
 			r.payouts[index] = &Payout{Burn: burns[index].Request, Index: index, Amount: burns[index].Amount, Height: heights[i]}
+			found += burns[index].Amount
 		}
+	}
+	if found > 0 {
+		r.tell(StepFetch, "burns of %v pay this key, and are not yet claimed for good", found)
 	}
 	return nil
 }

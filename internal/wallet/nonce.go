@@ -61,7 +61,10 @@ func (w *Wallet) reportedNonce(ctx context.Context, key protocol.Key, order *Ord
 		return accounts[0].NextNonce, nil
 	case !order.Force:
 		_, nonce, err := w.Gate.Account(ctx, key)
-		return nonce, Unanswered("the operator", err)
+		if errors.Is(err, protocol.UnknownAccount) {
+			return 0, protocol.UnknownAccount
+		}
+		return nonce, Unanswered("the operator; `kestrel force` works without it", err)
 	}
 
 	// Forcing must work with both of these dead.

@@ -165,11 +165,22 @@ func (w *Wallet) History(ctx context.Context, key protocol.Key, cursor string, l
 	if err != nil {
 		return nil, "", Unanswered("the follower", err)
 	}
-	progress, err := w.Follower.Progress(ctx)
+	// A history is of the rollup alone, and does not say which burns were claimed.
+	var burns []protocol.Hash
+	var places []int
+	for i, status := range fromReceipts(page.Receipts, 0) {
+		if status.is(protocol.KindBurn) && status.State == StateFinal && status.Failure == "" {
+			burns, places = append(burns, status.ID), append(places, i)
+		}
+	}
+	latest, err := w.Follower.Status(ctx, burns...)
 	if err != nil {
 		return nil, "", Unanswered("the follower", err)
 	}
-	return fromReceipts(page.Receipts, progress.GetTip().GetHeight()), page.Cursor, nil
+	for n, receipt := range latest.Receipts {
+		page.Receipts[places[n]] = receipt
+	}
+	return fromReceipts(page.Receipts, latest.Height), page.Cursor, nil
 }
 
 // Update is one message of a follower's stream.
