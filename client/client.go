@@ -6,10 +6,13 @@
 // fails, sending the same bytes again until its context ends, which is always
 // safe. Errors carry a [protocol.Code]: its Class says whether the input was
 // refused, may be tried again, or has an outcome that is not known.
+//
+// An address is a URL, or host:port. The latter means https, except on loopback.
 package client
 
 import (
 	"context"
+	"crypto/x509"
 	"net"
 	"net/http"
 
@@ -21,6 +24,7 @@ type Option func(*options)
 
 type options struct {
 	dial  api.Dial
+	roots *x509.CertPool
 	token string
 }
 
@@ -29,7 +33,15 @@ func WithDial(dial func(ctx context.Context, address string) (net.Conn, error)) 
 	return func(o *options) { o.dial = dial }
 }
 
-// WithToken presents the administrator's token on every call.
+// WithRoots names the authorities that a node's certificate may come from, in
+// place of the system's. Never give [Base] the operator's: the base chain is
+// what the operator is checked against.
+func WithRoots(roots *x509.CertPool) Option {
+	return func(o *options) { o.roots = roots }
+}
+
+// WithToken presents an administrator's token on every call, which must then be
+// over https or loopback.
 func WithToken(token string) Option {
 	return func(o *options) { o.token = token }
 }
@@ -44,7 +56,7 @@ func gatherOptions(opts []Option) (o options) {
 // newHTTPClient returns a client with connections of its own, and a function that closes them.
 func newHTTPClient(opts []Option) (*http.Client, func()) {
 	o := gatherOptions(opts)
-	transport := api.NewTransport(o.dial)
+	transport := api.Trusting(o.roots, api.NewTransport(o.dial))
 	if o.token == "" {
 		return &http.Client{Transport: transport}, transport.CloseIdleConnections
 	}

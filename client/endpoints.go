@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"math/rand/v2"
 	"sync/atomic"
@@ -45,11 +46,17 @@ func (e *endpoints[Stub]) retry(ctx context.Context, patience time.Duration, att
 	}
 	var pauses backoff
 	var worst error
-	for {
+	for attempts, distrusted := 1, 0; ; attempts++ {
 		current := e.current.Load()
 		err := api.FromWire(withPatience(ctx, patience, e.stubs[current%uint64(len(e.stubs))], attempt))
 		if err == nil || protocol.CodeOf(err).Class() == protocol.Refused {
 			return err
+		}
+		if distrust, is := errors.AsType[*tls.CertificateVerificationError](err); is {
+			distrusted++
+			if distrusted == attempts && attempts == len(e.stubs) { // nothing was sent, and waiting will not help
+				return protocol.BadKey.With("no node has a certificate that we trust: %v", distrust.Err)
+			}
 		}
 		e.current.CompareAndSwap(current, current+1)
 		worst = lessCertain(worst, err)

@@ -43,9 +43,10 @@ type Gate struct {
 
 // NewGate returns a gate that tries the gateways in the order given.
 func NewGate(addresses []string, opts ...Option) *Gate {
+	o := gatherOptions(opts)
 	g := &Gate{
 		gateways:  newEndpoints(addresses, opts, kestrelv1.NewGatewayServiceClient),
-		addresses: slices.Clone(addresses), lines: api.NewLineTransport(gatherOptions(opts).dial),
+		addresses: slices.Clone(addresses), lines: api.Trusting(o.roots, api.NewLineTransport(o.dial)),
 		wake: make(chan struct{}, 1), opened: make(chan struct{}),
 	}
 	g.life, g.stop = context.WithCancel(context.Background())

@@ -127,7 +127,7 @@ func TestNodesRefuseTheWrongDirectory(t *testing.T) {
 func TestCommandsRefuseWhatIsUnsafe(t *testing.T) {
 	ctx, dir := takeTurn(t), t.TempDir()
 	accounts := filepath.Join(t.TempDir(), "accounts.csv")
-	if err := os.WriteFile(accounts, []byte("account,rollup,base\n"+stranger(0).Key().String()+",10,5\n"), 0o600); err != nil {
+	if err := os.WriteFile(accounts, []byte("account,rollup,base\n"+protocol.NewSigner([32]byte{1}).Key().String()+",10,5\n"), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	for _, step := range []struct {

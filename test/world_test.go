@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/cluster"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/internal/devnet/devnettest"
@@ -89,7 +90,7 @@ func newWorld(t *testing.T, config devnet.Config, targets ...string) *world {
 	w.net = devnettest.Start(t, config, targets...)
 	w.ctx = untilCrash(w.ctx, w.net)
 	file := w.net.File()
-	token, err := file.AdminToken()
+	token, err := file.AdminToken(cluster.Base)
 	w.must(err)
 	w.chain = file.Chain
 	w.base, w.gate, w.follower = client.NewBase(file.BaseAPIs(), client.WithToken(token)), client.NewGate(file.Gateways), client.NewFollower(file.Followers)

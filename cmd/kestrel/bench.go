@@ -24,6 +24,7 @@ type benchFlags struct {
 	share     string
 	startAt   int64
 	prepare   bool
+	tls       bool
 }
 
 func (a *app) benchCommand() *cobra.Command {
@@ -58,6 +59,7 @@ docs/workloads.md describes the input and the results.`,
 	flags.StringVar(&f.share, "share", "", "with --cluster: be player `I/N`, counting from 0")
 	flags.Int64Var(&f.startAt, "start-at", 0, "start the clock at this Unix `time`, in seconds")
 	flags.DurationVar(&f.Patience, "patience", 0, "how long a tap or a node gets to answer (default: 30s, and more for millions of accounts)")
+	flags.BoolVar(&f.tls, "tls", true, "the gates connect over TLS; nodes always do")
 	flags.BoolVar(&f.Keep, "keep", false, "keep the cluster's disks and logs even if the run is ok")
 	for _, generator := range []string{"accounts", "gates", "rate", "duration", "seed", "block-time"} {
 		command.MarkFlagsMutuallyExclusive("workload", generator)
@@ -110,6 +112,7 @@ func (a *app) runBench(command *cobra.Command, f *benchFlags) error {
 }
 
 func (f *benchFlags) parse() error {
+	f.Plaintext = !f.tls
 	if f.share != "" {
 		if _, err := fmt.Sscanf(f.share+"\n", "%d/%d\n", &f.Share.Index, &f.Share.Of); err != nil || f.Share.Index >= f.Share.Of {
 			return usagef("--share is I/N with I below N, such as 0/4")

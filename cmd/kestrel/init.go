@@ -35,12 +35,17 @@ func (a *app) initCommand() *cobra.Command {
 		Long: `Init writes a new chain into --dir, and never overwrites one. Give every machine
 cluster.json and genesis.bin, and besides:
 
-  base node N   data/base-N, secrets/admin.token
-  sequencer     secrets/sequencer.key, secrets/gateway.token, secrets/admin.token
-  gateway       secrets/gateway.token
+  base node N   secrets/base/base-N.pem, data/base-N
+  sequencer N   secrets/operator/sequencer-N.pem, secrets/operator/sequencer.key
+  gateway N     secrets/operator/gateway-N.pem
+  follower N    secrets/operator/follower-N.pem
+
+No node needs an authority.pem or an admin.token. Those in secrets/base are for
+whoever runs the base chain, and the operator must not keep a copy. Publish
+base-ca.crt and operator-ca.crt, for riders and gates to check the nodes by.
 
 Base nodes and sequencer replicas also listen for their peers, 100 ports above
-their API. Keep those ports, and the sequencers' API, on a private network.
+their API.
 
 The accounts file is CSV with the header account,rollup,base: a key, and its
 balances, such as 2.75. An empty rollup cell leaves the account unopened.`,
@@ -60,7 +65,8 @@ balances, such as 2.75. An empty rollup cell leaves the account unopened.`,
 				return err
 			}
 			return a.print(file, "Wrote chain %v, with %d accounts, to %s.\n"+
-				"Start each node by its role and number, as in: kestrel base 0 --dir %[3]s", file.Chain, len(genesis.Keys), a.dir)
+				"Start each node by its role and number, as in: kestrel base 0 --dir %[3]s\n"+
+				"`kestrel init --help` says which files go to which machine.", file.Chain, len(genesis.Keys), a.dir)
 		},
 	}
 	flags := command.Flags()

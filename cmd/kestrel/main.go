@@ -96,6 +96,7 @@ func (a *app) root() *cobra.Command {
 		a.gatewayCommand(),
 		a.followerCommand(),
 		a.membersCommand(),
+		a.certifyCommand(),
 		a.benchCommand(),
 		a.drillCommand(),
 		a.versionCommand(),

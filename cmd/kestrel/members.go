@@ -38,7 +38,7 @@ type memberChange struct {
 func askLeader(node, _ memberStatus) bool { return node.Leads }
 
 var memberChanges = []memberChange{
-	{"add", "Make a node a member; list it in the cluster file and start it first", "is a member", askLeader,
+	{"add", "Make a node a member; list it in the cluster file, certify it and start it first", "is a member", askLeader,
 		func(ctx context.Context, c kestrelv1.MembershipServiceClient, m *kestrelv1.Member) error {
 			_, err := c.AddMember(ctx, &kestrelv1.AddMemberRequest{Member: m})
 			return err
@@ -74,7 +74,8 @@ func (a *app) membersCommand() *cobra.Command {
 		GroupID: groupOperator,
 		Long: `A node cannot tell whether its own disk is old, so after every start it waits until
 it has heard from every other member. To replace a member that is dead for good:
-excuse it, remove it, append the new machine to cluster.json, start that, and add it.
+excuse it, remove it, append the new machine to cluster.json, certify it,
+start that, and add it.
 
 Raft counts from 1: in the nodes' logs and messages, base:0 is "member 1".`,
 		Example: "  kestrel members list\n  kestrel members lead sequencer:1",
@@ -115,7 +116,7 @@ func describeRole(ctx context.Context, file *cluster.File, role string) []member
 	var asking sync.WaitGroup
 	for number, address := range file.APIs(role) {
 		asking.Go(func() {
-			said, err := client.Describe(ctx, address)
+			said, err := client.Describe(ctx, address, file.Trust(role))
 			node := memberStatus{
 				Name: fmt.Sprintf("%s:%d", role, number), API: address, Up: err == nil, NotReady: said.GetNotReady(),
 				Leads: said.GetReplica().GetLeading(), Height: said.GetHeight(), Term: said.GetReplica().GetTerm(),
@@ -163,11 +164,11 @@ func (a *app) changeMember(ctx context.Context, change memberChange, name string
 	if err != nil {
 		return err
 	}
-	token, err := file.AdminToken()
+	role, _, _ := strings.Cut(name, ":")
+	token, err := file.AdminToken(role)
 	if err != nil {
 		return err
 	}
-	role, _, _ := strings.Cut(name, ":")
 	nodes := describeRole(ctx, file, role)
 	number := slices.IndexFunc(nodes, func(node memberStatus) bool { return node.Name == name })
 	if number < 0 || file.Replicas(role) == nil {
@@ -177,7 +178,7 @@ func (a *app) changeMember(ctx context.Context, change memberChange, name string
 
 	ctx, cancel := context.WithTimeout(ctx, changePatience)
 	defer cancel()
-	admin := &http.Client{Transport: api.WithToken(api.NewTransport(nil), token)}
+	admin := &http.Client{Transport: api.WithToken(api.Trusting(file.Roots(role), api.NewTransport(nil)), token)}
 	var told []string
 	for _, node := range nodes {
 		if change.ask(node, nodes[number]) {

@@ -3,9 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"path/filepath"
 	"runtime"
@@ -39,6 +37,8 @@ type nodeSetup struct {
 	allowFaults             bool
 	supervised, startCutOff bool
 
+	access nodeAccess
+
 	file   *cluster.File // nil for a follower outside the cluster
 	number int
 	params protocol.Params
@@ -62,6 +62,9 @@ func (a *app) roleCommand(role, short string, serve func(context.Context, *nodeS
 			if err := n.surround(a.logger(n.logLevel)); err != nil {
 				return err
 			}
+			if err := n.secure(); err != nil {
+				return err
+			}
 			return serve(command.Context(), n)
 		},
 	}
@@ -79,6 +82,7 @@ func (n *nodeSetup) addFlags(command *cobra.Command) {
 	flags.BoolVar(&n.supervised, "supervised", false, "end when standard input closes")
 	flags.BoolVar(&n.startCutOff, "isolated", false, "with --allow-faults: start cut off")
 	flags.Lookup("supervised").Hidden, flags.Lookup("isolated").Hidden = true, true
+	n.access.addFlags(command, n.role)
 	if n.role != cluster.Gateway {
 		flags.StringVar(&n.data, "data", "", "the node's data `directory` (default: data/"+n.role+"-N beside the cluster file)")
 	}
@@ -135,14 +139,8 @@ func (n *nodeSetup) locateAlone(dir string) (err error) {
 }
 
 // surround builds the node's surroundings.
-func (n *nodeSetup) surround(log *slog.Logger) (err error) {
+func (n *nodeSetup) surround(log *slog.Logger) error {
 	n.env = node.NewEnv(n.listen, log)
-	if n.file != nil {
-		// A machine that was not given the token runs with no administrator.
-		if n.env.AdminToken, err = n.file.AdminToken(); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
 	if !n.allowFaults {
 		return nil
 	}

@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"encoding/base64"
-	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -31,7 +30,7 @@ func (a *app) reorgCommand() *cobra.Command {
 	flags.Uint64Var(&order.Seed, "seed", 0, "decides a shuffle")
 	forget := flags.StringSlice("forget", nil, "IDs of orphans to drop in any case")
 	inject := flags.StringSlice("inject", nil, "transactions in base64 to mine first, in place of orphans that conflict with them")
-	tokenFile := flags.String("token-file", "", "the administrator's token (default: from --dir)")
+	tokenFile := flags.String("token-file", "", "the token of the base chain's administrator (default: from --dir)")
 
 	return a.riderCommand(command, func(ctx context.Context, r *rider, _ []string) (err error) {
 		order.Orphans = kestrelv1.Orphans(kestrelv1.Orphans_value["ORPHANS_"+strings.ToUpper(orphans.value)])
@@ -48,7 +47,7 @@ func (a *app) reorgCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		base := client.NewBase(r.layout.BaseAPIs(), client.WithToken(token))
+		base := client.NewBase(r.layout.BaseAPIs(), client.WithToken(token), r.trust(cluster.Base))
 		defer base.Close()
 		ctx, cancel := r.promptly(ctx)
 		defer cancel()
@@ -70,12 +69,11 @@ func (a *app) reorgCommand() *cobra.Command {
 
 func (a *app) adminToken(path string) (string, error) {
 	if path != "" {
-		token, err := os.ReadFile(path)
-		return strings.TrimSpace(string(token)), err
+		return cluster.ReadToken(path)
 	}
 	file, err := cluster.Load(a.dir)
 	if err != nil {
 		return "", usagef("this needs the administrator's token: give --token-file, or the cluster's --dir")
 	}
-	return file.AdminToken()
+	return file.AdminToken(cluster.Base)
 }

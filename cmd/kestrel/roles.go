@@ -21,7 +21,7 @@ func (a *app) baseCommand() *cobra.Command {
 			return err
 		}
 		var peers []string
-		for number, address := range n.file.BaseAPIs() {
+		for number, address := range n.base {
 			if number != n.number {
 				peers = append(peers, address)
 			}
@@ -37,13 +37,12 @@ func (a *app) baseCommand() *cobra.Command {
 func (a *app) sequencerCommand() *cobra.Command {
 	return a.roleCommand(cluster.Sequencer, "Run a replica of the sequencer", func(ctx context.Context, n *nodeSetup) error {
 		signer, signerErr := n.file.SequencerSigner()
-		token, tokenErr := n.file.GatewayToken()
 		genesis, genesisErr := n.loadGenesis()
-		if err := cmp.Or(signerErr, tokenErr, genesisErr); err != nil {
+		if err := cmp.Or(signerErr, genesisErr); err != nil {
 			return err
 		}
 		config := sequencer.Config{
-			Genesis: genesis, Dir: n.data, Signer: signer, Base: n.file.BaseAPIs(), GatewayToken: token, Workers: n.workers,
+			Genesis: genesis, Dir: n.data, Signer: signer, Base: n.base, Workers: n.workers,
 			ID: cluster.MemberID(n.number), Members: n.file.Members(cluster.Sequencer),
 			PeerListen: n.peerListen, SnapshotAfterBytes: n.snapshotAfterBytes,
 		}
@@ -56,12 +55,8 @@ func (a *app) sequencerCommand() *cobra.Command {
 
 func (a *app) gatewayCommand() *cobra.Command {
 	return a.roleCommand(cluster.Gateway, "Run a gateway, where gates connect", func(ctx context.Context, n *nodeSetup) error {
-		token, err := n.file.GatewayToken()
-		if err != nil {
-			return err
-		}
 		return gateway.Run(ctx, n.env, gateway.Config{
-			Params: n.params, Sequencers: n.file.SequencerAPIs(), GatewayToken: token, Followers: n.file.Followers, Workers: n.workers,
+			Params: n.params, Sequencers: n.file.Tunnelled(n.file.SequencerAPIs()), Followers: n.file.Tunnelled(n.file.Followers), Workers: n.workers,
 		})
 	})
 }
@@ -69,12 +64,13 @@ func (a *app) gatewayCommand() *cobra.Command {
 func (a *app) followerCommand() *cobra.Command {
 	var noFallbacks bool
 	command := a.roleCommand(cluster.Follower, "Run a follower, which replays the posted data; anyone can", func(ctx context.Context, n *nodeSetup) error {
-		genesis, err := n.loadGenesis()
-		if err != nil {
+		roots, rootsErr := n.baseRoots()
+		genesis, genesisErr := n.loadGenesis()
+		if err := cmp.Or(rootsErr, genesisErr); err != nil {
 			return err
 		}
 		return follower.Run(ctx, n.env, follower.Config{
-			Genesis: genesis, Dir: n.data, Base: n.base, PostFallbacks: !noFallbacks, Workers: n.workers,
+			Genesis: genesis, Dir: n.data, Base: n.base, Roots: roots, PostFallbacks: !noFallbacks, Workers: n.workers,
 		})
 	})
 	command.Flags().BoolVar(&noFallbacks, "no-fallbacks", false, "leave overdue queue entries for others to post")

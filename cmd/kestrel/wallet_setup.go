@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"os"
@@ -17,6 +18,7 @@ import (
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/cluster"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
+	"github.com/kestrel-transit/kestrel/internal/pki"
 	"github.com/kestrel-transit/kestrel/internal/wallet"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -31,6 +33,9 @@ type rider struct {
 	wallet.Wallet
 	layout  cluster.Layout
 	timeout time.Duration
+	// authorities are the files that --ca and --operator-ca name.
+	authorities struct{ any, operator string }
+	roots       map[string]*x509.CertPool // by party; nil for the system's
 }
 
 // riderCommand gives a command the flags that find a wallet and a chain.
@@ -42,6 +47,8 @@ func (a *app) riderCommand(command *cobra.Command, body func(ctx context.Context
 	flags.StringSliceVar(&r.layout.Gateways, "gateway", nil, "addresses of gateways (default: from --dir)")
 	flags.StringSliceVar(&r.layout.Followers, "follower", nil, "addresses of followers (default: from --dir)")
 	flags.DurationVar(&r.timeout, "timeout", 0, "give up after this long (default: 30s for an answer, and no limit on a wait for blocks)")
+	flags.StringVar(&r.authorities.any, "ca", "", "a `file` with the authority of the nodes' certificates (default: from --dir, or the system's)")
+	flags.StringVar(&r.authorities.operator, "operator-ca", "", "the same for gateways and followers alone; it is never believed about the base chain")
 	a.storeFlag(command, &r.Store)
 	command.RunE = func(command *cobra.Command, args []string) error {
 		for _, address := range bases {
@@ -71,6 +78,7 @@ func (a *app) riderCommand(command *cobra.Command, body func(ctx context.Context
 // happens to be lying about may be of another chain.
 func (r *rider) connect(dirGiven bool) error {
 	given := &r.layout
+	r.roots = map[string]*x509.CertPool{}
 	if dirGiven || len(given.Base)+len(given.Gateways)+len(given.Followers) == 0 {
 		file, err := cluster.Load(r.dir)
 		if errors.Is(err, protocol.NotFound) {
@@ -78,20 +86,38 @@ func (r *rider) connect(dirGiven bool) error {
 		} else if err != nil {
 			return err
 		}
+		r.roots[cluster.Base], r.roots[cluster.Operator] = file.Roots(cluster.Base), file.Roots(cluster.Gateway)
 		r.Chain, given.Sequencers = file.Chain, file.Sequencers
 		given.Base = orElse(given.Base, file.Base)
 		given.Gateways, given.Followers = orElse(given.Gateways, file.Gateways), orElse(given.Followers, file.Followers)
 	}
+	if err := r.readAuthorities(); err != nil {
+		return err
+	}
 	if len(given.Base) > 0 {
-		r.Base = client.NewBase(given.BaseAPIs())
+		r.Base = client.NewBase(given.BaseAPIs(), r.trust(cluster.Base))
 	}
 	if len(given.Gateways) > 0 {
-		r.Gate = client.NewGate(given.Gateways)
+		r.Gate = client.NewGate(given.Gateways, r.trust(cluster.Gateway))
 	}
 	if len(given.Followers) > 0 {
-		r.Follower = client.NewFollower(given.Followers)
+		r.Follower = client.NewFollower(given.Followers, r.trust(cluster.Follower))
 	}
 	return nil
+}
+
+func (r *rider) readAuthorities() (err error) {
+	given := &r.authorities
+	for party, path := range map[string]string{cluster.Base: given.any, cluster.Operator: cmp.Or(given.operator, given.any)} {
+		if path != "" && err == nil {
+			r.roots[party], err = pki.ReadRoots(path)
+		}
+	}
+	return err
+}
+
+func (r *rider) trust(role string) client.Option {
+	return client.WithRoots(r.roots[cluster.PartyOf(role)])
 }
 
 func orElse[T any](first, second []T) []T {

@@ -153,7 +153,7 @@ func (a *app) statusCommand() *cobra.Command {
 	wait := waitFlag(command, "")
 	return a.riderCommand(command, func(ctx context.Context, r *rider, args []string) error {
 		if len(args) == 0 {
-			return r.printOverview(r.Overview(ctx, &r.layout))
+			return r.printOverview(r.Overview(ctx, &r.layout, r.trust))
 		}
 		id, err := protocol.ParseHash(args[0])
 		if err != nil {

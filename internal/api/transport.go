@@ -2,10 +2,14 @@ package api
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"net"
 	"net/http"
 	"strings"
 	"time"
+
+	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // Dial opens a connection to host:port.
@@ -33,10 +37,11 @@ func NewTransport(dial Dial) *http.Transport {
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
 	return &http.Transport{
-		Protocols:          &protocols,
-		DialContext:        func(ctx context.Context, _, address string) (net.Conn, error) { return dial(ctx, address) },
-		DisableCompression: true,
-		HTTP2:              &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout},
+		Protocols:           &protocols,
+		DialContext:         func(ctx context.Context, _, address string) (net.Conn, error) { return dial(ctx, address) },
+		DisableCompression:  true,
+		TLSHandshakeTimeout: pingTimeout,
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout},
 	}
 }
 
@@ -48,15 +53,32 @@ func NewLineTransport(dial Dial) *http.Transport {
 	return transport
 }
 
-// URL turns host:port into a URL, and leaves a URL as it is.
+// Trusting makes a transport believe the authorities in roots or, if that is
+// nil, the system's. It returns the transport.
+func Trusting(roots *x509.CertPool, transport *http.Transport) *http.Transport {
+	transport.TLSClientConfig = &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS13}
+	return transport
+}
+
+// URL turns host:port into a URL, and leaves a URL as it is. The scheme is
+// https, except on loopback, where there is no network to listen in on.
 func URL(address string) string {
 	if strings.Contains(address, "://") {
 		return address
+	} else if IsLoopback(address) {
+		return "http://" + address
 	}
-	return "http://" + address
+	return "https://" + address
 }
 
-// WithToken returns a transport that presents a bearer token on every call.
+// IsLoopback reports whether host:port can only be on this machine.
+func IsLoopback(address string) bool {
+	host, _, _ := net.SplitHostPort(address)
+	return host == "localhost" || net.ParseIP(host).IsLoopback()
+}
+
+// WithToken returns a transport that presents a bearer token on every call. It
+// makes no call that would show the token to the network.
 func WithToken(next http.RoundTripper, token string) http.RoundTripper { return bearer{next, token} }
 
 type bearer struct {
@@ -65,6 +87,12 @@ type bearer struct {
 }
 
 func (b bearer) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Scheme != "https" && !IsLoopback(r.URL.Host) {
+		if r.Body != nil {
+			_ = r.Body.Close() // as every RoundTrip must
+		}
+		return nil, protocol.Forbidden.With("a token goes only to https:// or loopback, not to %s", r.URL.Host)
+	}
 	r = r.Clone(r.Context())
 	r.Header.Set("Authorization", "Bearer "+b.token)
 	return b.next.RoundTrip(r)

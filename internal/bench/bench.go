@@ -48,6 +48,9 @@ type Options struct {
 	Share   Share     // which part of the workload to play against Cluster
 	StartAt time.Time // when the clock starts; by default, as soon as all is ready
 
+	// Plaintext has the gates do without TLS, to show what it costs.
+	Plaintext bool
+
 	// Local sets Binary, Workers and SnapshotAfterBytes for a cluster that is started.
 	Local devnet.Config
 	// Keep leaves that cluster's disks and logs in Out even if all went well.

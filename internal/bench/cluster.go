@@ -49,8 +49,8 @@ func (r *run) findCluster(ctx context.Context, genesis *protocol.Genesis) (_ *ac
 	if err != nil {
 		return nil, err
 	}
-	var options []client.Option
-	if token, err := r.File.AdminToken(); err == nil {
+	options := []client.Option{r.File.Trust(cluster.Base)}
+	if token, err := r.File.AdminToken(cluster.Base); err == nil {
 		options = append(options, client.WithToken(token))
 	}
 	r.Base = client.NewBase(r.File.BaseAPIs(), options...)
@@ -125,12 +125,12 @@ func (r *run) connectGates(ctx context.Context) error {
 	dials, ctx := errgroup.WithContext(ctx)
 	dials.SetLimit(dialsAtOnce)
 	r.gates = make([]*client.Gate, w.Gates)
-	turn := 0
+	turn, gateways, trust := 0, r.gateways(), r.File.Trust(cluster.Gateway)
 	for i := range wanted {
 		if !wanted[i] || ctx.Err() != nil {
 			continue
 		}
-		gate := client.NewGate(rotate(r.File.Gateways, turn))
+		gate := client.NewGate(rotate(gateways, turn), trust)
 		r.gates[i], turn = gate, turn+1
 		dials.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, r.Patience)
@@ -139,6 +139,18 @@ func (r *run) connectGates(ctx context.Context) error {
 		})
 	}
 	return dials.Wait()
+}
+
+// gateways returns the gateways as the gates address them.
+func (r *run) gateways() (urls []string) {
+	scheme := "https://"
+	if r.Plaintext {
+		scheme = "http://"
+	}
+	for _, address := range r.File.Gateways {
+		urls = append(urls, scheme+address)
+	}
+	return urls
 }
 
 // rotate returns addresses, starting from the nth.

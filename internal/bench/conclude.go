@@ -154,7 +154,7 @@ func (r *run) inquire(ctx context.Context, rows []int, c *audit.Circumstances) b
 	if c.Dropped == nil {
 		c.Dropped = map[int]bool{}
 	}
-	gate := client.NewGate(r.File.Gateways)
+	gate := client.NewGate(r.File.Gateways, r.File.Trust(cluster.Gateway))
 	defer gate.Close()
 	var mu sync.Mutex
 	explained, lostUs := true, r.disksLostUs()
@@ -237,7 +237,7 @@ func (r *run) survey(ctx context.Context, node devnet.Node, height protocol.Heig
 		patience = 2 * r.Patience
 	}
 	for beat := (pulse{}); ; sleep(ctx, pollInterval) {
-		d := probe(ctx, node)
+		d := r.probe(ctx, node)
 		final := protocol.Height(d.GetFinalHeight())
 		switch ready := d != nil && d.NotReady == ""; {
 		case ready && node.Role == cluster.Gateway:
@@ -260,7 +260,7 @@ func (r *run) readRollup(ctx context.Context, followers []string, found *finding
 	}
 	ctx, cancel := context.WithTimeout(ctx, 4*r.Patience)
 	defer cancel()
-	follower := client.NewFollower(followers)
+	follower := client.NewFollower(followers, r.File.Trust(cluster.Follower))
 	defer follower.Close()
 	balances, slots := make([]protocol.Amount, r.workload.Slots()), r.History.Genesis.BaseDirectory()
 	err := follower.ListAccounts(ctx, func(key protocol.Key, balance protocol.Amount) {

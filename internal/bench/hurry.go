@@ -60,7 +60,7 @@ func (s *Stage) awaitNodes(ctx context.Context, height protocol.Height) {
 		if !node.Reachable() || node.Role != cluster.Follower && node.Role != cluster.Sequencer {
 			continue
 		}
-		for protocol.Height(probe(ctx, node).GetHeight()) < height && sleep(ctx, time.Millisecond) {
+		for protocol.Height(s.probe(ctx, node).GetHeight()) < height && sleep(ctx, time.Millisecond) {
 		}
 	}
 }

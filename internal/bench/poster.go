@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/cluster"
 	"github.com/kestrel-transit/kestrel/internal/workload"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -60,7 +61,7 @@ func (p *poster) run(ctx context.Context) {
 	var bases []*client.Base
 	addresses := p.player.File.BaseAPIs()
 	for n := range addresses {
-		base := client.NewBase(rotate(addresses, n))
+		base := client.NewBase(rotate(addresses, n), p.player.File.Trust(cluster.Base))
 		defer base.Close()
 		bases = append(bases, base)
 	}

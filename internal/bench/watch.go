@@ -116,7 +116,7 @@ type lag struct {
 
 // sampleLags asks the base nodes and the followers how far they are, at the end of each second.
 func (r *run) sampleLags(ctx context.Context) {
-	scraper := &http.Client{Transport: api.NewTransport(nil), Timeout: probeTime}
+	scraper := &http.Client{Transport: api.Trusting(r.File.Roots(cluster.Base), api.NewTransport(nil)), Timeout: probeTime}
 	defer scraper.CloseIdleConnections()
 	for {
 		late, ok := r.awaitTime(ctx, time.Duration(len(r.lags)+1)*time.Second)
@@ -137,7 +137,7 @@ func (r *run) sampleLags(ctx context.Context) {
 		}
 		for _, node := range r.reachable(cluster.Follower) {
 			probes.Go(func() {
-				if description := probe(ctx, node); description != nil {
+				if description := r.probe(ctx, node); description != nil {
 					note(&sample.follower, tip.Height.Minus(protocol.Height(description.Height)))
 				}
 			})
@@ -168,10 +168,10 @@ func settlementLag(scraper *http.Client, node devnet.Node) protocol.Height {
 }
 
 // probe returns nil if the node does not answer in time.
-func probe(ctx context.Context, node devnet.Node) *kestrelv1.GetNodeResponse {
+func (s *Stage) probe(ctx context.Context, node devnet.Node) *kestrelv1.GetNodeResponse {
 	ctx, cancel := context.WithTimeout(ctx, probeTime)
 	defer cancel()
-	description, _ := client.Describe(ctx, node.API)
+	description, _ := client.Describe(ctx, node.API, s.File.Trust(node.Role))
 	return description
 }
 

@@ -1,10 +1,12 @@
 // Package cluster writes and reads the directory that describes a chain and
 // the machines that run it:
 //
-//	cluster.json   who listens where; public
-//	genesis.bin    the chain's rules and first accounts; public
-//	secrets/       the sequencer's key, the administrator's token, the gateways' token
-//	data/          a directory for each node that has a disk
+//	cluster.json         who listens where, and whom to believe; public
+//	genesis.bin          the chain's rules and first accounts; public
+//	PARTY-ca.crt         a party's authority again, for curl and browsers; public
+//	secrets/base/        the base chain's authority, administrator's token and nodes' keys
+//	secrets/operator/    the same for the operator, and the key that signs batches
+//	data/                a directory for each node that has a disk
 //
 // Each secret is a file of its own and is read only when needed, so a machine
 // can be given just those that its role calls for.
@@ -17,7 +19,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -52,17 +53,18 @@ type Layout struct {
 
 // Paths says where the other files are, relative to the cluster file.
 type Paths struct {
-	Genesis      string `json:"genesis"`
-	SequencerKey string `json:"sequencer_key"`
-	AdminToken   string `json:"admin_token"`
-	GatewayToken string `json:"gateway_token"`
+	Genesis string `json:"genesis"`
+	Secrets string `json:"secrets"`
 }
 
 // File is a cluster file.
 type File struct {
 	Chain protocol.Hash `json:"chain"`
 	Layout
-	Paths Paths `json:"paths"`
+	Paths   Paths            `json:"paths"`
+	Parties map[string]Party `json:"parties"`
+	// Revoked lists nodes, such as gateway:1, that no node started since will talk to.
+	Revoked []string `json:"revoked,omitempty"`
 
 	dir string
 }
@@ -142,28 +144,18 @@ func (f *File) DataDir(role string, number int) string {
 // GenesisPath returns where the genesis file is.
 func (f *File) GenesisPath() string { return f.resolve(f.Paths.Genesis) }
 
-// AdminToken reads the token that allows reorgs, membership changes and profiles.
-func (f *File) AdminToken() (string, error) { return f.secret(f.Paths.AdminToken) }
-
-// GatewayToken reads the token by which sequencer replicas know their gateways.
-func (f *File) GatewayToken() (string, error) { return f.secret(f.Paths.GatewayToken) }
-
 // SequencerSigner reads the key that signs batches.
 func (f *File) SequencerSigner() (protocol.Signer, error) {
-	text, err := f.secret(f.Paths.SequencerKey)
+	path := f.secretPath(Sequencer, sequencerKeyFile)
+	text, err := ReadToken(path)
 	if err != nil {
 		return protocol.Signer{}, err
 	}
 	seed, err := protocol.ParseHash(text)
 	if err != nil {
-		return protocol.Signer{}, protocol.BadKey.With("%s does not hold 64 hexadecimal digits", f.resolve(f.Paths.SequencerKey))
+		return protocol.Signer{}, protocol.BadKey.With("%s does not hold 64 hexadecimal digits", path)
 	}
 	return protocol.NewSigner(seed), nil
-}
-
-func (f *File) secret(path string) (string, error) {
-	content, err := os.ReadFile(f.resolve(path))
-	return strings.TrimSpace(string(content)), err
 }
 
 func (f *File) resolve(path string) string {

@@ -4,13 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/internal/node"
+	"github.com/kestrel-transit/kestrel/internal/pki"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -43,8 +43,11 @@ func TestInitWritesOneChainAndKeepsIt(t *testing.T) {
 	if signer, err := file.SequencerSigner(); err != nil || signer.Key() != genesis.Params.Sequencer {
 		t.Fatalf("the sequencer's key is not the one in the genesis: %v", err)
 	}
-	for _, path := range []string{file.Paths.SequencerKey, file.Paths.AdminToken, file.Paths.GatewayToken} {
-		if info, err := os.Stat(filepath.Join(dir, path)); err != nil || info.Mode().Perm() != 0o600 {
+	for _, path := range []string{
+		file.secretPath(Sequencer, sequencerKeyFile), file.AdminTokenPath(Base), file.AdminTokenPath(Operator),
+		file.secretPath(Base, authorityKeyFile), file.secretPath(Operator, authorityKeyFile), file.CertificatePath(pki.Name{Role: Gateway}),
+	} {
+		if info, err := os.Stat(path); err != nil || info.Mode().Perm() != 0o600 {
 			t.Errorf("%s is not private: %v", path, err)
 		}
 	}

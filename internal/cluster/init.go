@@ -39,12 +39,7 @@ func Init(dir string, layout Layout, genesis *protocol.Genesis) (*File, error) {
 	if err := claim(dir); err != nil {
 		return nil, err
 	}
-	file := &File{Chain: genesis.Params.Chain(), Layout: layout, dir: dir, Paths: Paths{
-		Genesis:      genesisFile,
-		SequencerKey: filepath.Join(secretsDir, "sequencer.key"),
-		AdminToken:   filepath.Join(secretsDir, "admin.token"),
-		GatewayToken: filepath.Join(secretsDir, "gateway.token"),
-	}}
+	file := &File{Chain: genesis.Params.Chain(), Layout: layout, dir: dir, Paths: Paths{genesisFile, secretsDir}}
 	if err := file.write(genesis, sequencerSeed); err != nil {
 		for _, name := range ownNames {
 			err = errors.Join(err, os.RemoveAll(filepath.Join(dir, name)))
@@ -85,10 +80,8 @@ func complete(genesis *protocol.Genesis, sequencer protocol.Key) error {
 	if err := genesis.Validate(); err != nil {
 		return err
 	}
-	for _, name := range devkeys.Names {
-		if signer, _ := devkeys.Named(name); !p.Development && slices.Contains(genesis.Keys, signer.Key()) {
-			return protocol.BadKey.With("everyone knows the key of %s, so only a development chain may fund it", name)
-		}
+	if err := devkeys.Check(genesis); err != nil {
+		return err
 	}
 	genesis.Seal()
 	_, err := account.IndexGenesis(genesis) // finds a key that is listed twice
@@ -96,7 +89,7 @@ func complete(genesis *protocol.Genesis, sequencer protocol.Key) error {
 }
 
 // ownNames is everything that Init puts in a directory.
-var ownNames = []string{FileName, genesisFile, secretsDir, dataDir}
+var ownNames = []string{FileName, genesisFile, secretsDir, dataDir, authorityFile(Base), authorityFile(Operator)}
 
 // claim makes sure that dir holds no chain, nor any part of one.
 func claim(dir string) error {
@@ -113,12 +106,8 @@ func claim(dir string) error {
 
 // write leaves the cluster file for last, so that Load finds only whole chains.
 func (f *File) write(genesis *protocol.Genesis, sequencerSeed protocol.Hash) error {
-	for path, secret := range map[string]protocol.Hash{
-		f.Paths.SequencerKey: sequencerSeed, f.Paths.AdminToken: random(), f.Paths.GatewayToken: random(),
-	} {
-		if err := writeFile(f.resolve(path), []byte(secret.String()+"\n"), 0o600); err != nil {
-			return err
-		}
+	if err := f.writeSecrets(sequencerSeed); err != nil {
+		return err
 	}
 	if err := writeFile(f.GenesisPath(), genesis.Encode(), 0o644); err != nil {
 		return err

@@ -6,6 +6,7 @@ package devkeys
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -35,6 +36,33 @@ func NameOf(key protocol.Key) (string, bool) {
 // Numbered returns the key of a workload's account.
 func Numbered(account uint64) protocol.Signer {
 	return protocol.NewSigner(sha256.Sum256(binary.BigEndian.AppendUint64([]byte("kestrel development account "), account)))
+}
+
+// checkedNumbers is how many of the numbered keys Check knows. They are endless,
+// but a workload's accounts start from 0.
+const checkedNumbers = 1024
+
+// Check refuses a genesis that is not for development, and holds a well-known key.
+func Check(genesis *protocol.Genesis) error {
+	if genesis.Params.Development {
+		return nil
+	}
+	known := map[protocol.Key]string{}
+	for _, name := range Names {
+		signer, _ := Named(name)
+		known[signer.Key()] = name
+	}
+	for number := range uint64(checkedNumbers) {
+		known[Numbered(number).Key()] = fmt.Sprint("a workload's account ", number)
+	}
+	for _, keys := range [][]protocol.Key{{genesis.Params.Sequencer}, genesis.Keys} {
+		for _, key := range keys {
+			if name, found := known[key]; found {
+				return protocol.BadKey.With("everyone knows the key of %s, so only a development chain may use it", name)
+			}
+		}
+	}
+	return nil
 }
 
 // Genesis returns a development genesis, not yet sealed, that opens each of

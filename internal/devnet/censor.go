@@ -51,7 +51,7 @@ func (n *Net) sendOrder(m *machine) <-chan struct{} {
 		if earlier != nil {
 			<-earlier
 		}
-		transport := api.NewTransport(nil)
+		transport := api.Trusting(n.file.Roots(m.role), api.NewTransport(nil))
 		defer transport.CloseIdleConnections()
 		censor := kestrelv1.NewCensorServiceClient(&http.Client{Transport: api.WithToken(transport, n.adminToken)}, api.URL(m.api))
 		for {

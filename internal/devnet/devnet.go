@@ -56,7 +56,7 @@ type Net struct {
 	config     Config
 	file       *cluster.File
 	params     protocol.Params
-	adminToken string
+	adminToken string      // the operator's
 	held       []io.Closer // the directory's lock, and the ports
 	machines   []*machine
 
@@ -127,7 +127,7 @@ func (n *Net) open() (err error) {
 	if n.params, err = node.LoadParams(n.file.GenesisPath()); err != nil {
 		return err
 	}
-	n.adminToken, err = n.file.AdminToken()
+	n.adminToken, err = n.file.AdminToken(cluster.Operator)
 	return err
 }
 
@@ -182,7 +182,7 @@ func (n *Net) Nodes() []Node {
 func (n *Net) WaitReady(ctx context.Context) error {
 	for _, node := range n.Nodes() {
 		for why := ""; node.Reachable(); {
-			description, err := probe(ctx, node.API)
+			description, err := probe(ctx, node.API, n.file.Trust(node.Role))
 			if err == nil && description.NotReady == "" {
 				break
 			}
@@ -250,10 +250,10 @@ func (n *Net) Close() (err error) {
 	return err
 }
 
-func probe(ctx context.Context, address string) (*kestrelv1.GetNodeResponse, error) {
+func probe(ctx context.Context, address string, opts ...client.Option) (*kestrelv1.GetNodeResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	return client.Describe(ctx, address)
+	return client.Describe(ctx, address, opts...)
 }
 
 // pause waits between polls, and returns false if ctx ended first.

@@ -18,6 +18,7 @@ package follower
 import (
 	"cmp"
 	"context"
+	"crypto/x509"
 	"errors"
 	"log/slog"
 	"runtime"
@@ -49,7 +50,8 @@ const (
 type Config struct {
 	Genesis       *account.Genesis
 	Dir           string
-	Base          []string // API addresses of base nodes
+	Base          []string       // API addresses of base nodes
+	Roots         *x509.CertPool // for those that are reached by https; nil for the system's
 	PostFallbacks bool
 	Workers       int // cores for signatures, hashing and lookups; 0 for all
 }
@@ -76,7 +78,7 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	}
 	defer lock.Close()
 	f := &follower{
-		Config: cfg, log: env.Log, base: client.NewBase(cfg.Base, client.WithDial(env.Dial)),
+		Config: cfg, log: env.Log, base: client.NewBase(cfg.Base, client.WithDial(env.Dial), client.WithRoots(cfg.Roots)),
 		freshness: NewFreshness(cfg.Genesis.Params.BlockTime), turns: make(chan struct{}, maxQueries),
 	}
 	defer f.base.Close()

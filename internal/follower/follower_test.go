@@ -45,7 +45,7 @@ func (p *process) start(t *testing.T, peer *process, run func(context.Context, *
 	p.bound.Store(listener.Addr().String())
 	env := node.NewEnv(p.address, slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})))
 	listen := env.Listen
-	env.AdminToken, env.Dial = adminToken, peer.dial
+	env.Admin, env.Dial = node.TokenDigest(adminToken), peer.dial
 	env.Listen = func(address string) (net.Listener, error) {
 		if address == p.address {
 			return listener, nil
@@ -80,7 +80,7 @@ func newNetwork(t *testing.T, blockTime time.Duration) *network {
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	t.Cleanup(cancel)
 	genesis := scenario.Genesis(func(g *protocol.Genesis) { g.Params.BlockTime = blockTime })
-	n := &network{t: t, ctx: ctx, baseNode: process{address: "base:1"}, followerNode: process{address: "follower:1"}}
+	n := &network{t: t, ctx: ctx, baseNode: process{address: "127.0.1.1:1"}, followerNode: process{address: "127.0.1.2:1"}}
 	n.cfg = Config{Genesis: genesis, Dir: t.TempDir(), Base: []string{n.baseNode.address}, PostFallbacks: true, Workers: 2}
 	base := ledger.Config{Genesis: genesis, Dir: t.TempDir(), ID: 1, Members: []replica.Member{{ID: 1, Address: "127.0.0.1:1"}}, PeerListen: "127.0.0.1:0", Workers: 2}
 	check(ledger.Create(base.Dir, genesis.Chain, base.ID, base.Members))

@@ -36,9 +36,8 @@ const (
 
 // Config describes one gateway.
 type Config struct {
-	Params       protocol.Params
-	Sequencers   []string // API addresses of all replicas
-	GatewayToken string
+	Params     protocol.Params
+	Sequencers []string // API addresses of all replicas
 	// Followers are asked about a request that is sent again after it is final,
 	// when the sequencer has forgotten it. With none, its outcome stays unknown.
 	Followers []string
@@ -75,7 +74,7 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	g := &gateway{params: &cfg.Params, chain: cfg.Params.Chain(), unchecked: make(chan *tap, maxUnchecked)}
 	g.registerMetrics(env.Metrics)
 	g.archivist = newArchivist(env, g.chain, cfg.Followers)
-	g.uplink = newUplink(env, cfg.Sequencers, cfg.GatewayToken, g.archivist.consult)
+	g.uplink = newUplink(env, cfg.Sequencers, g.archivist.consult)
 
 	server := node.NewServer(env, g.describe)
 	server.Handle(kestrelv1.NewGatewayServiceHandler(g, node.Options(maxMessageSize)))

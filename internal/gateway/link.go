@@ -35,11 +35,11 @@ type link struct {
 	accepting bool
 }
 
-func newLink(env *node.Env, u *uplink, address, token string) *link {
+func newLink(env *node.Env, u *uplink, address string) *link {
 	transport := api.NewTransport(env.Dial)
 	return &link{
 		uplink: u, log: env.Log.With("sequencer", address), transport: transport, wake: make(chan struct{}, 1),
-		sequencer: kestrelv1.NewSequencerServiceClient(&http.Client{Transport: api.WithToken(transport, token)}, api.URL(address)),
+		sequencer: kestrelv1.NewSequencerServiceClient(&http.Client{Transport: transport}, api.URL(address)),
 	}
 }
 

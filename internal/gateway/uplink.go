@@ -44,10 +44,10 @@ type uplink struct {
 	lastGroup uint64
 }
 
-func newUplink(env *node.Env, addresses []string, token string, consult func(*tap, protocol.Position)) *uplink {
+func newUplink(env *node.Env, addresses []string, consult func(*tap, protocol.Position)) *uplink {
 	u := &uplink{consult: consult, sent: map[uint64][]*tap{}}
 	for _, address := range addresses {
-		u.links = append(u.links, newLink(env, u, address, token))
+		u.links = append(u.links, newLink(env, u, address))
 	}
 	return u
 }

@@ -115,7 +115,7 @@ func run(ctx context.Context, env *node.Env, cfg Config, mine func(*miner, conte
 }
 
 func openGroup(env *node.Env, cfg Config, m *machine) (*replica.Node, error) {
-	listener, err := env.Listen(cfg.PeerListen)
+	listener, err := env.ListenForPeers(cfg.PeerListen)
 	if err != nil {
 		return nil, err
 	}

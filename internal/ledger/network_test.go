@@ -110,7 +110,7 @@ func startChain(t *testing.T, genesis *account.Genesis, size int, snapshotAfterB
 	var members []replica.Member
 	for i := range size {
 		members = append(members, replica.Member{ID: replica.ID(i + 1), Address: fmt.Sprintf("node%d:2", i)})
-		n.apis = append(n.apis, fmt.Sprintf("node%d:1", i))
+		n.apis = append(n.apis, fmt.Sprintf("127.0.1.%d:1", i))
 	}
 	for i, member := range members {
 		n.configs = append(n.configs, Config{
@@ -135,7 +135,7 @@ func (n *network) check(err error) {
 
 func (n *network) env(i int) *node.Env {
 	env := node.NewEnv(n.apis[i], slog.New(slog.NewTextHandler(n.Output(), nil)).With("node", i))
-	env.AdminToken, env.Dial = adminToken, n.dialer(i)
+	env.Admin, env.Dial = node.TokenDigest(adminToken), n.dialer(i)
 	env.Listen = func(address string) (net.Listener, error) {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		if err == nil {

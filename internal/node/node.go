@@ -6,37 +6,59 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"net/netip"
 	"os"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/kestrel-transit/kestrel/internal/account"
 	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/devkeys"
+	"github.com/kestrel-transit/kestrel/internal/door"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // Env is a node's surroundings. Every connection is made through Dial or Listen,
 // so that a drill can cut the process off from outside.
 type Env struct {
-	Address    string // host:port for the API
-	AdminToken string // if empty, nobody is an administrator
-	Dial       api.Dial
-	Listen     func(address string) (net.Listener, error)
-	Log        *slog.Logger
-	Metrics    *prometheus.Registry
+	Address  string        // host:port for the API
+	Admin    protocol.Hash // the TokenDigest of the administrator's token; if zero, there is none
+	Dial     api.Dial
+	Listen   func(address string) (net.Listener, error)
+	Door     door.Config  // guards the API
+	PeerDoor *door.Config // guards the peers' port, once the node has a certificate
+	Log      *slog.Logger
+	Metrics  *prometheus.Registry
 }
 
-// NewEnv returns ordinary surroundings.
+// NewEnv returns surroundings with no certificate, in which only loopback is served.
 func NewEnv(address string, log *slog.Logger) *Env {
 	metrics := prometheus.NewRegistry()
 	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	refusals := promauto.With(metrics).NewCounterVec(prometheus.CounterOpts{
+		Name: "kestrel_connections_refused_total", Help: "Connections that were turned away or cut off.",
+	}, []string{"reason"})
 	return &Env{
 		Address: address, Dial: api.DialTCP, Log: log, Metrics: metrics,
+		Door: door.Config{
+			Plaintext: netip.Addr.IsLoopback, Limits: door.DefaultLimits(), Log: log,
+			Refused: func(reason door.Reason) { refusals.WithLabelValues(string(reason)).Inc() },
+		},
 		Listen: func(address string) (net.Listener, error) {
 			return new(net.ListenConfig).Listen(context.Background(), "tcp", address)
 		},
 	}
+}
+
+// ListenForPeers opens the port for the other members of the node's group.
+func (e *Env) ListenForPeers(address string) (net.Listener, error) {
+	listener, err := e.Listen(address)
+	if err != nil || e.PeerDoor == nil {
+		return listener, err
+	}
+	return door.New(listener, *e.PeerDoor), nil
 }
 
 // LoadGenesis reads and indexes a genesis file.
@@ -47,6 +69,9 @@ func LoadGenesis(path string) (*account.Genesis, error) {
 	}
 	genesis, err := protocol.DecodeGenesis(encoded)
 	if err != nil {
+		return nil, err
+	}
+	if err := devkeys.Check(genesis); err != nil {
 		return nil, err
 	}
 	return account.IndexGenesis(genesis)

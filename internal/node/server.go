@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"crypto/subtle"
 	"errors"
 	"log/slog"
 	"net"
@@ -17,14 +16,15 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/door"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
-	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 const (
 	headerTimeout  = 10 * time.Second
 	idleTimeout    = 5 * time.Minute
 	maxHeaderBytes = 16 << 10
+	maxStreams     = 128 // calls at once on one connection
 	// A client that has gone silent, or takes no bytes, loses its connection.
 	pingAfter    = time.Minute
 	writeTimeout = time.Minute
@@ -46,9 +46,9 @@ func NewServer(env *Env, describe func() *kestrelv1.GetNodeResponse) *Server {
 	s.mux.Handle(grpchealth.NewHandler(s))
 	s.mux.HandleFunc("GET /healthz", s.healthz)
 	s.mux.Handle("GET /metrics", promhttp.HandlerFor(env.Metrics, promhttp.HandlerOpts{}))
-	s.mux.Handle("/debug/pprof/", RequireToken(env.AdminToken, http.HandlerFunc(pprof.Index)))
-	s.mux.Handle("/debug/pprof/profile", RequireToken(env.AdminToken, http.HandlerFunc(pprof.Profile)))
-	s.mux.Handle("/debug/pprof/trace", RequireToken(env.AdminToken, http.HandlerFunc(pprof.Trace)))
+	s.mux.Handle("/debug/pprof/", requireAdmin(env.Admin, http.HandlerFunc(pprof.Index)))
+	s.mux.Handle("/debug/pprof/profile", requireAdmin(env.Admin, http.HandlerFunc(pprof.Profile)))
+	s.mux.Handle("/debug/pprof/trace", requireAdmin(env.Admin, http.HandlerFunc(pprof.Trace)))
 	return s
 }
 
@@ -74,12 +74,17 @@ func (s *Server) HandleFunc(pattern string, handler http.HandlerFunc) { s.mux.Ha
 
 // HandleAdmin adds a service that only the administrator may call.
 func (s *Server) HandleAdmin(path string, handler http.Handler) {
-	s.Handle(path, RequireToken(s.env.AdminToken, handler))
+	s.Handle(path, requireAdmin(s.env.Admin, handler))
+}
+
+// HandleForRole adds a service that only nodes of a role may call.
+func (s *Server) HandleForRole(role, path string, handler http.Handler) {
+	s.Handle(path, RequireRole(role, handler))
 }
 
 // RestrictToAdmin lets only the administrator call one procedure of a service.
 func (s *Server) RestrictToAdmin(procedure string, service http.Handler) {
-	s.mux.Handle(procedure, RequireToken(s.env.AdminToken, service))
+	s.mux.Handle(procedure, requireAdmin(s.env.Admin, service))
 }
 
 // Run serves until ctx ends, which also ends every call in progress.
@@ -94,17 +99,18 @@ func (s *Server) Run(ctx context.Context) error {
 	}
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
 	server := &http.Server{
-		Handler: allowBrowsers(s.mux), Protocols: &protocols,
+		Handler: allowBrowsers(limitCalls(s.mux)), Protocols: &protocols, ConnContext: withCaller,
 		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
-		HTTP2:       &http.HTTP2Config{SendPingTimeout: pingAfter, WriteByteTimeout: writeTimeout},
+		HTTP2:       &http.HTTP2Config{MaxConcurrentStreams: maxStreams, SendPingTimeout: pingAfter, WriteByteTimeout: writeTimeout},
 		BaseContext: func(net.Listener) context.Context { return ctx },
 		ErrorLog:    slog.NewLogLogger(s.env.Log.Handler(), slog.LevelDebug),
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	s.env.Log.Info("serving", "address", listener.Addr().String())
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.Serve(door.New(listener, s.env.Door)); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
@@ -129,18 +135,6 @@ func (s *Server) healthz(w http.ResponseWriter, _ *http.Request) {
 		return
 	}
 	_, _ = w.Write([]byte("ok\n"))
-}
-
-// RequireToken refuses calls that do not bear token. An empty token refuses all.
-func RequireToken(token string, next http.Handler) http.Handler {
-	want := []byte("Bearer " + token)
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if token == "" || subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), want) != 1 {
-			_ = connect.NewErrorWriter().Write(w, r, api.ToWire(protocol.Forbidden.With("this call needs a token")))
-			return
-		}
-		next.ServeHTTP(w, r)
-	})
 }
 
 // allowBrowsers lets a page from any site call the API. That gives it nothing

@@ -52,10 +52,9 @@ type Config struct {
 	Members    []replica.Member
 	PeerListen string
 
-	Signer       protocol.Signer
-	Base         []string // API addresses
-	GatewayToken string
-	Workers      int // cores for the audit
+	Signer  protocol.Signer
+	Base    []string // API addresses
+	Workers int      // cores for the audit
 
 	SnapshotAfterBytes int64   // 0 for the default
 	MaxBacklog         int     // bytes confirmed and not posted, beyond which taps are asked to try again; 0 for the default
@@ -180,7 +179,7 @@ func (s *sequencer) startAudit(halt context.CancelCauseFunc) (audit ordering.Aud
 }
 
 func (s *sequencer) openReplica() (*replica.Node, error) {
-	listener, err := s.env.Listen(s.PeerListen)
+	listener, err := s.env.ListenForPeers(s.PeerListen)
 	if err != nil {
 		return nil, err
 	}
@@ -203,7 +202,7 @@ func (s *sequencer) newServer() *node.Server {
 		s.Conduct.Serve(server)
 	}
 	path, handler := kestrelv1.NewSequencerServiceHandler(service, node.Options(maxGroupBytes))
-	server.Handle(path, node.RequireToken(s.GatewayToken, handler))
+	server.HandleForRole("gateway", path, handler) // what it is handed counts as checked
 	server.HandleAdmin(membership.Handler(s.replica))
 	return server
 }

@@ -44,18 +44,20 @@ type NodeSummary struct {
 }
 
 // Overview asks the base chain and every node of a layout at once.
-func (w *Wallet) Overview(ctx context.Context, layout *cluster.Layout) *Overview {
+func (w *Wallet) Overview(ctx context.Context, layout *cluster.Layout, trust func(role string) client.Option) *Overview {
 	ctx, cancel := optional(ctx, true)
 	defer cancel()
 	overview := &Overview{}
+	var trusts []client.Option
 	for _, role := range cluster.Roles {
 		for number, address := range layout.APIs(role) {
 			overview.Nodes = append(overview.Nodes, NodeSummary{Name: fmt.Sprintf("%s:%d", role, number), Address: address})
+			trusts = append(trusts, trust(role))
 		}
 	}
 	var questions sync.WaitGroup
 	for i := range overview.Nodes {
-		questions.Go(func() { overview.Nodes[i].ask(ctx) })
+		questions.Go(func() { overview.Nodes[i].ask(ctx, trusts[i]) })
 	}
 	if w.Base != nil {
 		if params, tip, err := w.Base.Chain(ctx); err == nil {
@@ -66,8 +68,8 @@ func (w *Wallet) Overview(ctx context.Context, layout *cluster.Layout) *Overview
 	return overview
 }
 
-func (n *NodeSummary) ask(ctx context.Context) {
-	node, err := client.Describe(ctx, n.Address)
+func (n *NodeSummary) ask(ctx context.Context, trust client.Option) {
+	node, err := client.Describe(ctx, n.Address, trust)
 	n.Height, n.Reason = protocol.Height(node.GetHeight()), node.GetNotReady()
 	switch {
 	case err != nil:

@@ -104,15 +104,18 @@ func (w *Wallet) Terms(ctx context.Context) (*Terms, error) {
 // Address resolves a key in hexadecimal, or anything that Signer does.
 func (w *Wallet) Address(ctx context.Context, who string) (protocol.Key, error) {
 	if key, err := protocol.ParseKey(who); err == nil {
-		return key, nil
+		return key, w.allow(ctx, key)
 	}
 	key, err := w.Store.Address(who)
 	if errors.Is(err, UnknownName) {
 		if signer, known := devkeys.Named(who); known {
-			return signer.Key(), w.allow(ctx, signer.Key())
+			key, err = signer.Key(), nil
 		}
 	}
-	return key, err
+	if err != nil {
+		return key, err
+	}
+	return key, w.allow(ctx, key)
 }
 
 // Signer resolves the name of a stored key, the path of a key file, or a

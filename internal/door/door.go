@@ -1,0 +1,191 @@
+// Package door stands between a listening socket and the server behind it. It
+// greets each connection on a goroutine of its own, and the server sees only
+// those that are secure, within the limits, and of a known [Caller]. So a stranger
+// who connects and says nothing holds a socket for a while, and nothing else.
+//
+// Once a connection is in, the door costs it two atomic stores for each write.
+package door
+
+import (
+	"container/list"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/pki"
+)
+
+const (
+	// tlsHandshake is the first byte of any TLS connection, and of no HTTP request.
+	tlsHandshake = 0x16
+	// acceptPause lets a passing shortage of files or memory pass.
+	acceptPause = 10 * time.Millisecond
+	// lingerTime is how long a refusal gets to arrive, before a reset can overtake it.
+	lingerTime = 500 * time.Millisecond
+)
+
+// Reason says why a connection was turned away or cut off.
+type Reason string
+
+// The reasons, as they appear in metrics.
+const (
+	NotGreeted  Reason = "not_greeted" // silent, too slow, or with a bad certificate
+	Plaintext   Reason = "plaintext"
+	Full        Reason = "full"
+	AddressFull Reason = "address_full"
+	SlowReader  Reason = "slow_reader"
+)
+
+func (r Reason) Error() string { return string(r) }
+
+// Config describes a door.
+type Config struct {
+	TLS *tls.Config // nil if the node has no certificate
+	// Plaintext says who may do without TLS. If it is nil, nobody may.
+	Plaintext func(from netip.Addr) bool
+	// Check, if set, has the last word on a connection. What it reads, the server reads again.
+	Check   func(Caller, io.Reader) error
+	Limits  Limits
+	Log     *slog.Logger
+	Refused func(Reason) // counts; may be nil
+}
+
+// Listener is a net.Listener behind a door.
+type Listener struct {
+	net.Listener
+	config   Config
+	ctx      context.Context
+	stop     context.CancelFunc
+	admitted chan net.Conn
+	turns    chan struct{} // an element for each handshake that is computing
+
+	mu        sync.Mutex
+	open      map[*socket]struct{}
+	halfOpen  list.List // of *socket, oldest first
+	strangers int       // admitted, and not nodes
+	sources   map[netip.Prefix]*source
+}
+
+// New puts a door in front of inner, and begins to greet its connections.
+func New(inner net.Listener, config Config) *Listener {
+	l := &Listener{
+		Listener: inner, config: config, admitted: make(chan net.Conn), turns: make(chan struct{}, config.Limits.HandshakeCores),
+		open: map[*socket]struct{}{}, sources: map[netip.Prefix]*source{},
+	}
+	l.ctx, l.stop = context.WithCancel(context.Background())
+	go l.acceptAll()
+	go l.sweep()
+	return l
+}
+
+// Accept returns the next connection that was let in. See [CallerOf].
+func (l *Listener) Accept() (net.Conn, error) {
+	select {
+	case conn := <-l.admitted:
+		return conn, nil
+	case <-l.ctx.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+// Close also ends the connections that Accept has not returned.
+func (l *Listener) Close() error {
+	l.stop()
+	return l.Listener.Close()
+}
+
+func (l *Listener) acceptAll() {
+	defer l.stop()
+	for l.ctx.Err() == nil {
+		conn, err := l.Listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil {
+			time.Sleep(acceptPause)
+			continue
+		}
+		s := &socket{Conn: conn, door: l}
+		if err := l.arrive(s); err != nil {
+			l.refuse(s, err)
+			continue
+		}
+		go l.welcome(s)
+	}
+}
+
+func (l *Listener) welcome(s *socket) {
+	defer context.AfterFunc(l.ctx, func() { _ = s.Close() })()
+	conn, err := l.greet(s)
+	if err == nil {
+		err = l.admit(s)
+	}
+	if err != nil {
+		l.refuse(s, err)
+		return
+	}
+	select {
+	case l.admitted <- conn:
+	case <-l.ctx.Done():
+		_ = s.Close()
+	}
+}
+
+// greet finds out who is calling, and returns the connection as the server is to see it.
+func (l *Listener) greet(s *socket) (net.Conn, error) {
+	if err := s.SetDeadline(time.Now().Add(l.config.Limits.HandshakeTime)); err != nil {
+		return nil, err
+	}
+	first, err := s.peek()
+	if err != nil {
+		return nil, err
+	}
+	if first != tlsHandshake || l.config.TLS == nil {
+		if l.config.Plaintext == nil || !l.config.Plaintext(s.caller.Address) {
+			s.explainPlaintext()
+			return nil, Plaintext
+		}
+		return s, s.SetDeadline(time.Time{})
+	}
+
+	secured := tls.Server(s, l.config.TLS)
+	if err := s.takingTurns(secured.Handshake); err != nil {
+		return nil, err
+	}
+	state := secured.ConnectionState()
+	s.caller.Encrypted, s.caller.Node = true, pki.NameOf(state)
+	if state.NegotiatedProtocol != "" {
+		return secured, s.SetDeadline(time.Time{}) // net/http looks for this very type
+	}
+	inside := &tunnel{Conn: secured, socket: s}
+	if l.config.Check != nil {
+		if err := l.config.Check(s.caller, peeker{inside}); err != nil {
+			return nil, err
+		}
+	}
+	return inside, s.SetDeadline(time.Time{})
+}
+
+// refuse logs below the usual level, or any stranger could fill the disk.
+func (l *Listener) refuse(s *socket, err error) {
+	_ = s.Close()
+	reason, known := errors.AsType[Reason](err)
+	if !known {
+		reason = NotGreeted
+	}
+	if l.config.Refused != nil {
+		l.config.Refused(reason)
+	}
+	l.config.Log.Debug("ended a connection", "from", s.caller.Address, "error", err)
+}
+
+const plaintextRefusal = "This port needs TLS: use https://.\n"
+
+var plaintextResponse = fmt.Appendf(nil, "HTTP/1.1 403 Forbidden\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s",
+	len(plaintextRefusal), plaintextRefusal)

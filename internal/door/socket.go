@@ -1,0 +1,144 @@
+package door
+
+import (
+	"container/list"
+	"crypto/tls"
+	"io"
+	"net"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/pki"
+)
+
+// Caller is who is at the other end of a connection.
+type Caller struct {
+	Address   netip.Addr
+	Encrypted bool
+	Node      pki.Name // zero, unless it showed a certificate from this node's own authority
+
+	source *source // nil for loopback
+}
+
+// CallerOf takes a connection that a Listener accepted.
+func CallerOf(conn net.Conn) Caller {
+	switch conn := conn.(type) {
+	case *tls.Conn:
+		return CallerOf(conn.NetConn())
+	case *tunnel:
+		return conn.socket.caller
+	case *socket:
+		return conn.caller
+	}
+	return Caller{}
+}
+
+// Private reports whether what the caller sends is safe from those on the network.
+func (c Caller) Private() bool { return c.Encrypted || c.Address.IsLoopback() }
+
+// MayCall counts one call against the caller's address, and reports whether it is within the rate.
+func (c Caller) MayCall() bool {
+	return c.isNode() || c.source == nil || c.source.calls == nil || c.source.calls.Allow()
+}
+
+func (c Caller) isNode() bool { return c.Node != pki.Name{} }
+
+// socket is a connection as it came from the network.
+type socket struct {
+	net.Conn
+	door     *Listener
+	caller   Caller
+	halfOpen *list.Element // nil once admitted; the door's lock guards it
+
+	peeked      []byte
+	handshaking bool
+	writing     atomic.Int32 // 0, or 1 more than the sweeps that the write in progress has seen
+}
+
+func (s *socket) peek() (byte, error) {
+	s.peeked = make([]byte, 1)
+	_, err := io.ReadFull(s.Conn, s.peeked)
+	return s.peeked[0], err
+}
+
+// takingTurns runs a handshake, which holds one of the door's turns except while
+// it waits for the network. A crowd of new callers thus gets a bounded share of
+// the cores, and a slow one keeps nobody waiting.
+func (s *socket) takingTurns(handshake func() error) error {
+	s.handshaking = true
+	s.takeTurn()
+	defer func() { s.handshaking = false; s.endTurn() }()
+	return handshake()
+}
+
+func (s *socket) takeTurn() { s.door.turns <- struct{}{} }
+func (s *socket) endTurn()  { <-s.door.turns }
+
+func (s *socket) Read(p []byte) (int, error) {
+	if len(s.peeked) > 0 {
+		return replay(p, &s.peeked), nil
+	}
+	if s.handshaking {
+		s.endTurn()
+		defer s.takeTurn()
+	}
+	return s.Conn.Read(p)
+}
+
+func (s *socket) Write(p []byte) (int, error) {
+	if s.handshaking {
+		s.endTurn()
+		defer s.takeTurn()
+	}
+	s.writing.Store(1)
+	defer s.writing.Store(0)
+	return s.Conn.Write(p)
+}
+
+func (s *socket) Close() error {
+	s.door.leave(s)
+	return s.Conn.Close()
+}
+
+func (s *socket) explainPlaintext() {
+	_ = s.SetDeadline(time.Now().Add(lingerTime)) // the connection is being refused in any case
+	if _, err := s.Write(plaintextResponse); err == nil {
+		_, _ = io.Copy(io.Discard, s)
+	}
+}
+
+// tunnel is TLS with no protocol negotiated. Not being a *tls.Conn, it leaves
+// net/http to tell HTTP/1.1 from HTTP/2 by the first bytes, as for plaintext.
+type tunnel struct {
+	net.Conn
+	socket *socket
+	peeked []byte
+}
+
+func (t *tunnel) Read(p []byte) (int, error) {
+	if len(t.peeked) > 0 {
+		return replay(p, &t.peeked), nil
+	}
+	return t.Conn.Read(p)
+}
+
+// NetConn returns the connection underneath, which closes without a farewell.
+func (t *tunnel) NetConn() net.Conn { return t.socket }
+
+// peeker reads ahead in a connection.
+type peeker struct{ tunnel *tunnel }
+
+func (r peeker) Read(p []byte) (int, error) {
+	n, err := r.tunnel.Conn.Read(p)
+	r.tunnel.peeked = append(r.tunnel.peeked, p[:n]...)
+	return n, err
+}
+
+func replay(into []byte, peeked *[]byte) int {
+	n := copy(into, *peeked)
+	if *peeked = (*peeked)[n:]; len(*peeked) == 0 {
+		*peeked = nil
+	}
+	return n
+}

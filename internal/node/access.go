@@ -1,0 +1,83 @@
+package node
+
+import (
+	"context"
+	"crypto/sha256"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/door"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// bodyTimeout bounds the reading of a request that is not a stream.
+const bodyTimeout = time.Minute
+
+type callerKey struct{}
+
+func withCaller(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(ctx, callerKey{}, new(door.CallerOf(conn)))
+}
+
+func callerOf(r *http.Request) *door.Caller { return r.Context().Value(callerKey{}).(*door.Caller) }
+
+// TokenDigest is all that a node knows of a token, so its disk gives none away.
+// Tokens are 256 random bits: there is nothing for a slow hash to protect.
+func TokenDigest(token string) protocol.Hash { return sha256.Sum256([]byte(token)) }
+
+func requireAdmin(digest protocol.Hash, next http.Handler) http.Handler {
+	return guard(next, func(r *http.Request) error {
+		if !callerOf(r).Private() {
+			return protocol.Forbidden.With("an administrator must call over TLS, or from the node's own machine")
+		}
+		// The time that this comparison takes can reveal only the digest, which is public.
+		if token, bears := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer "); !bears || TokenDigest(token) != digest {
+			return protocol.Forbidden.With("this call needs the administrator's token")
+		}
+		return nil
+	})
+}
+
+// RequireRole refuses callers that have not shown the certificate of a role.
+func RequireRole(role string, next http.Handler) http.Handler {
+	return guard(next, func(r *http.Request) error {
+		if callerOf(r).Node.Role != role {
+			return protocol.Forbidden.With("this call needs a %s's certificate", role)
+		}
+		return nil
+	})
+}
+
+// limitCalls bounds how often one address may call, and how long a request may take to arrive.
+func limitCalls(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !callerOf(r).MayCall() {
+			refuse(w, r, protocol.Busy.With("too many calls from your address"))
+			return
+		}
+		// Over HTTP/2, a body of no stated length may be a stream that lasts for days.
+		if r.ContentLength > 0 || r.ContentLength < 0 && r.ProtoMajor == 1 {
+			_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout)) // both protocols have deadlines
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+func guard(next http.Handler, check func(*http.Request) error) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := check(r); err != nil {
+			refuse(w, r, err)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+func refuse(w http.ResponseWriter, r *http.Request, err error) {
+	_ = connect.NewErrorWriter().Write(w, r, api.ToWire(err)) // the caller may have gone
+}

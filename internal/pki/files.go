@@ -1,0 +1,62 @@
+package pki
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"io"
+	"os"
+
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// KeyExposed is the code for a secret whose file others can get at.
+const KeyExposed protocol.Code = "key_exposed"
+
+const maxSecretSize = 64 << 10
+
+// ReadSecret reads a file that only its owner may have access to.
+func ReadSecret(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	if info, err := file.Stat(); err != nil {
+		return nil, err
+	} else if info.Mode().IsRegular() && info.Mode().Perm()&0o077 != 0 {
+		return nil, KeyExposed.With("other users can get at %s; run `chmod 600 %[1]s`", path)
+	}
+	return io.ReadAll(io.LimitReader(file, maxSecretSize))
+}
+
+// ReadCertificate reads a certificate chain and its private key, which may be in one file.
+func ReadCertificate(chainPath, keyPath string) (*tls.Certificate, error) {
+	key, err := ReadSecret(keyPath)
+	if err != nil {
+		return nil, err
+	}
+	chain, err := os.ReadFile(chainPath)
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := tls.X509KeyPair(chain, key)
+	if err != nil {
+		return nil, protocol.BadKey.With("%s: %v", keyPath, err)
+	}
+	return &certificate, nil
+}
+
+// ReadRoots reads the certificates of authorities.
+func ReadRoots(paths ...string) (*x509.CertPool, error) {
+	roots := x509.NewCertPool()
+	for _, path := range paths {
+		encoded, err := os.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		if !roots.AppendCertsFromPEM(encoded) {
+			return nil, protocol.Malformed.With("%s holds no certificate", path)
+		}
+	}
+	return roots, nil
+}

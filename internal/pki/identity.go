@@ -1,0 +1,127 @@
+package pki
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"net"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// handshakeTime is short because a node that dials has others to try.
+const handshakeTime = 5 * time.Second
+
+// Identity is a node's certificate, and whom the node believes.
+type Identity struct {
+	Name        Name
+	certificate *tls.Certificate
+	authority   *x509.CertPool
+	revoked     []string
+}
+
+// LoadIdentity reads a node's certificate, and checks that others will take it
+// for name's. The node will recognise callers whom the same authority has
+// signed, and have no dealings with the revoked names.
+func LoadIdentity(path string, name Name, authority *x509.CertPool, revoked []string) (*Identity, error) {
+	certificate, err := ReadCertificate(path, path)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := certificate.Leaf.Verify(x509.VerifyOptions{Roots: authority}); err != nil {
+		return nil, protocol.BadKey.With("%s: %v; `kestrel certify %v` issues a new one", path, err, name)
+	}
+	if subject := certificate.Leaf.Subject.CommonName; subject != name.String() {
+		return nil, protocol.BadKey.With("%s belongs to %s, and this is %v", path, subject, name)
+	}
+	return &Identity{name, certificate, authority, revoked}, nil
+}
+
+// Expires returns when others will stop accepting the certificate.
+func (id *Identity) Expires() time.Time { return id.certificate.Leaf.NotAfter }
+
+// NameOf returns the node at the other end of a connection, if it proved to be one.
+func NameOf(state tls.ConnectionState) Name {
+	if len(state.VerifiedChains) == 0 {
+		return Name{}
+	}
+	name, _ := ParseName(state.VerifiedChains[0][0].Subject.CommonName)
+	return name
+}
+
+// Call runs the dialler's side of a handshake with a node of a role, whose
+// certificate must come from roots. If it fails, it closes conn.
+//
+// It negotiates no application protocol. To the code on either side the result
+// is just a connection, and may carry Raft, HTTP/1.1 or HTTP/2.
+func (id *Identity) Call(ctx context.Context, conn net.Conn, role string, roots *x509.CertPool) (net.Conn, error) {
+	config := id.betweenNodes()
+	config.ServerName, config.RootCAs = role+roleDomain, roots
+	ctx, cancel := context.WithTimeout(ctx, handshakeTime)
+	defer cancel()
+	secured := tls.Client(conn, config)
+	if err := secured.HandshakeContext(ctx); err != nil {
+		_ = conn.Close()
+		return nil, err
+	}
+	return secured, nil
+}
+
+// PeerConfig is for a port that only the node's own group may use.
+func (id *Identity) PeerConfig() *tls.Config {
+	config := id.betweenNodes()
+	config.ClientAuth = tls.RequireAndVerifyClientCert
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if name := NameOf(state); name.Role != id.Name.Role {
+			return protocol.Forbidden.With("%v is not of the group %s", name, id.Name.Role)
+		}
+		return id.checkRevoked(state)
+	}
+	return config
+}
+
+// APIConfig is for a port that nodes and the public share. Only a caller that
+// asks for the role by name is asked for a certificate, so a browser never is.
+// The others are shown public or, if that is nil, the node's own.
+func (id *Identity) APIConfig(public *tls.Certificate) *tls.Config {
+	if public == nil {
+		public = id.certificate
+	}
+	config, forNodes := PublicConfig(public), id.betweenNodes()
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if strings.HasSuffix(hello.ServerName, roleDomain) {
+			return forNodes, nil
+		}
+		return nil, nil
+	}
+	return config
+}
+
+// PublicConfig is for a port where callers have no certificates.
+func PublicConfig(certificate *tls.Certificate) *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{*certificate},
+		NextProtos: []string{"h2", "http/1.1"},
+		// Connections last for days, and a ticket would be good at one gateway only.
+		SessionTicketsDisabled: true,
+	}
+}
+
+func (id *Identity) betweenNodes() *tls.Config {
+	config := PublicConfig(id.certificate)
+	config.NextProtos, config.DynamicRecordSizingDisabled = nil, true
+	// Another party's node offers no certificate, and is served as the public is.
+	config.ClientAuth, config.ClientCAs = tls.VerifyClientCertIfGiven, id.authority
+	config.VerifyConnection = id.checkRevoked
+	return config
+}
+
+func (id *Identity) checkRevoked(state tls.ConnectionState) error {
+	if name := NameOf(state); slices.Contains(id.revoked, name.String()) {
+		return protocol.Forbidden.With("the certificate of %v is revoked", name)
+	}
+	return nil
+}
