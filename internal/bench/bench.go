@@ -59,6 +59,9 @@ type Options struct {
 	// Patience is how long anything that should be working gets to answer: by
 	// default 30 s, and more for millions of accounts.
 	Patience time.Duration
+	// ProofPatience is how long a follower gets for a page of proofs, before the
+	// player makes them itself: by default 5 s.
+	ProofPatience time.Duration
 	// Progress, if set, is called a few times a second, from one goroutine at a time.
 	Progress func(Progress)
 	// Hook, if set, runs beside the workload from the start of the clock. The

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -14,7 +15,7 @@ import (
 
 const (
 	claimsPerPage = 16 << 10
-	// proofPatience is how long a follower gets for a page of proofs. One that
+	// proofPatience is the default for Options.ProofPatience. A follower that
 	// takes longer is left alone for shunTime.
 	proofPatience = 5 * time.Second
 	shunTime      = 30 * time.Second
@@ -44,7 +45,7 @@ type prover struct {
 func newClaimer(player *run) *claimer {
 	c := &claimer{player: player, followers: map[string]*prover{}}
 	for _, address := range player.File.Followers {
-		c.followers[address] = &prover{Follower: client.NewFollower([]string{address})}
+		c.followers[address] = &prover{Follower: client.NewFollower([]string{address}, player.File.Trust(cluster.Follower))}
 	}
 	return c
 }
@@ -111,7 +112,7 @@ func (c *claimer) prove(ctx context.Context, rows []int) []protocol.Claim {
 	for range nodes {
 		c.turn++
 		follower := c.followers[nodes[c.turn%len(nodes)].API]
-		if served := follower.ask(ctx, ids); served != nil {
+		if served := follower.ask(ctx, ids, cmp.Or(c.player.ProofPatience, proofPatience)); served != nil {
 			for i := range served {
 				claims[i] = served[i].Claim
 			}
@@ -123,11 +124,11 @@ func (c *claimer) prove(ctx context.Context, rows []int) []protocol.Claim {
 }
 
 // ask returns a proof for every one of ids, or nil.
-func (p *prover) ask(ctx context.Context, ids []protocol.Hash) []client.Claim {
+func (p *prover) ask(ctx context.Context, ids []protocol.Hash, patience time.Duration) []client.Claim {
 	if time.Now().Before(p.shunnedUntil) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, proofPatience)
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for { // it may be a block behind the player
 		claims, err := p.Claims(ctx, ids...)

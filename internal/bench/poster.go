@@ -77,10 +77,28 @@ func (p *poster) run(ctx context.Context) {
 			return
 		}
 		work.Go(func() {
-			p.submit(ctx, bases[turn%len(bases)], group)
+			var parts sync.WaitGroup
+			for n, part := range p.deal(group, turn, len(bases)) {
+				parts.Go(func() { p.submit(ctx, bases[n], part) })
+			}
+			parts.Wait()
 			<-calls
 		})
 	}
+}
+
+// deal shares a group among the nodes. Claims go by row, so that rivals in
+// neighbouring rows race through different nodes; the rest keep their order in one call.
+func (p *poster) deal(group []post, turn, nodes int) map[int][]post {
+	parts := map[int][]post{}
+	for _, post := range group {
+		n := turn % nodes
+		if p.player.workload.Rows[post.row].Kind == workload.Claim {
+			n = post.row % nodes
+		}
+		parts[n] = append(parts[n], post)
+	}
+	return parts
 }
 
 // gather waits for a group worth a call, and returns nil if ctx ends first.
