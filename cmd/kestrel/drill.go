@@ -73,7 +73,7 @@ func (a *app) runDrill(command *cobra.Command, d drill.Drill, config drill.Confi
 		return err
 	}
 	if !verdict.OK {
-		return errors.New("the drill failed: see " + page)
+		return errors.New("the drill did not pass: see " + page)
 	}
 	return nil
 }

@@ -41,6 +41,9 @@ var All = []Drill{
 	{"outage", "an hour without the operator, D = 2,400: nothing falls overdue", outageWithin},
 	{"outage-fallback", "the same with D = 900, and four followers racing to post fallbacks", outageFallback},
 	{"outage-no-poster", "the same with D = 900, and nobody to post them", outageNoPoster},
+	{"reorg", "a 40-block reorg unwinds 50,000 deposits in the rush hour; then three more", reorgScript},
+	{"exodus", "the operator is destroyed, and a million riders leave through a reorg and a dead leader", exodusFaulty},
+	{"exodus-calm", "the same, with a base chain that behaves", exodusCalm},
 }
 
 // Drill is one disaster.
@@ -79,7 +82,7 @@ type script struct {
 	cues   []time.Duration // as in bench.Options
 	// direct runs beside the workload. An error fails the drill.
 	direct func(context.Context, *stage) error
-	// judge is called afterwards, unless direct has failed.
+	// judge is called afterwards, unless direct has failed or the final balances could not be read.
 	judge func(*outcome)
 }
 
@@ -99,7 +102,9 @@ func (d Drill) Run(ctx context.Context, c Config) (*Verdict, error) {
 		return nil, err
 	}
 	directed := s.direct == nil
-	options := bench.Options{Workload: c.Out, Out: c.Out, Local: c.Local, Keep: c.Keep, Progress: c.Progress, Cues: s.cues}
+	options := bench.Options{
+		Workload: c.Out, Out: c.Out, Local: c.Local, Keep: c.Keep, Progress: c.Progress, Cues: s.cues, ProofPatience: leastPatience,
+	}
 	if !directed {
 		options.Hook = func(ctx context.Context, playing *bench.Stage) error {
 			err := s.direct(ctx, &stage{playing, c})
@@ -113,7 +118,7 @@ func (d Drill) Run(ctx context.Context, c Config) (*Verdict, error) {
 	}
 
 	o := newOutcome(c, result)
-	if directed {
+	if directed && result.Base != nil && result.Rollup != nil { // or else the audit has said what went wrong
 		s.judge(o)
 	}
 	verdict := o.verdict(d.Name, time.Since(began))

@@ -13,7 +13,7 @@ import (
 )
 
 func small(t *testing.T) Config {
-	return Config{Seed: 1, Scale: 0.002, BlockTime: 100 * time.Millisecond, Out: t.TempDir(), Local: devnet.Config{Binary: devnettest.Binary(t)}}
+	return Config{Seed: 1, Scale: 0.002, BlockTime: 250 * time.Millisecond, Out: t.TempDir(), Local: devnet.Config{Binary: devnettest.Binary(t)}}
 }
 
 func TestEveryDrillKeepsItsPromises(t *testing.T) {

@@ -6,7 +6,10 @@ import (
 	"sort"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/internal/audit"
+	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/internal/workload"
+	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // fares yields the rush hour's payments from one time to another.
@@ -75,4 +78,9 @@ func (c Config) riders(count int) []uint64 {
 // firstRowAt returns how many rows are due before a time.
 func firstRowAt(rows []workload.Row, at time.Duration) int {
 	return sort.Search(len(rows), func(i int) bool { return rows[i].At() >= at })
+}
+
+// signerOf returns the key of a row's sender. A request's ID covers its signature.
+func signerOf(h *audit.History, row int) protocol.Signer {
+	return devkeys.Numbered(h.Account(h.Rows[row].From))
 }

@@ -1,11 +1,15 @@
 package drill
 
 import (
+	"bufio"
 	"context"
 	"fmt"
 	"math"
+	"net/http"
+	"regexp"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/internal/api"
 	"github.com/kestrel-transit/kestrel/internal/audit"
 	"github.com/kestrel-transit/kestrel/internal/workload"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -31,6 +35,7 @@ type outage struct {
 	lull, down, back, end time.Duration // on the clock; the first rush ends at lull
 
 	died, returned protocol.Header // the tips then
+	posters        int             // followers that got a fallback into the pool
 }
 
 func outageWithin(c Config) *script {
@@ -91,6 +96,9 @@ func (o *outage) direct(ctx context.Context, s *stage) error {
 	if err := s.idle(ctx, "the operator's return", reaches(last-2)); err != nil {
 		return err
 	}
+	if o.posters, err = countPosters(ctx, s.File.Followers); err != nil {
+		return err
+	}
 	if err := s.await(ctx, "the operator's return", reaches(last)); err != nil {
 		return err
 	}
@@ -106,6 +114,29 @@ func (o *outage) direct(ctx context.Context, s *stage) error {
 		return err
 	}
 	return s.finish(ctx)
+}
+
+var postedFallbacks = regexp.MustCompile(`(?m)^kestrel_follower_fallbacks_posted_total [1-9]`)
+
+// countPosters has to ask the followers: a fallback batch does not say who posted it.
+func countPosters(ctx context.Context, followers []string) (posters int, err error) {
+	scraper := &http.Client{Transport: api.NewTransport(nil), Timeout: leastPatience}
+	defer scraper.CloseIdleConnections()
+	for _, address := range followers {
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, api.URL(address)+"/metrics", nil)
+		if err != nil {
+			return 0, err
+		}
+		response, err := scraper.Do(request)
+		if err != nil {
+			return 0, err
+		}
+		if postedFallbacks.MatchReader(bufio.NewReader(response.Body)) {
+			posters++
+		}
+		response.Body.Close()
+	}
+	return posters, nil
 }
 
 func (o *outage) judge(out *outcome) {
@@ -171,6 +202,7 @@ func (o *outage) judgeRequests(out *outcome) {
 		out.happened(exactly(bySequencer, total, by[protocol.KindBatch]))
 	case protocol.KindFallback:
 		out.happened(atLeast(byFallback, total/3, by[protocol.KindFallback]))
+		out.happened(atLeast("Followers that raced to post them", 2, o.posters))
 		out.figure(byLastCall, commas(by[protocol.KindLastCall]))
 	case protocol.KindLastCall:
 		out.happened(atLeast(byLastCall, total/3, by[protocol.KindLastCall]))

@@ -22,7 +22,7 @@ type outcome struct {
 	config  Config
 	chain   []audit.Block // the final fork, by height
 	targets []Target
-	// focus is the span that the plot of waits shows: by default, all of the rows.
+	// focus is the span that the plots of waits and of block times show: by default, all of the rows.
 	focus [2]time.Duration
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/bench"
 	"github.com/kestrel-transit/kestrel/internal/cluster"
 	"github.com/kestrel-transit/kestrel/internal/report"
+	"github.com/kestrel-transit/kestrel/internal/workload"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -21,10 +22,13 @@ func (o *outcome) plots() (plots []report.Plot) {
 	frame := report.Plot{
 		XLabel: "seconds on the workload's clock", To: o.seen(never).Seconds(), Marks: o.marks(), Shades: o.shades(),
 	}
-	if slices.ContainsFunc(o.Seconds, func(s bench.Second) bool { return s.Payments > 0 }) {
-		plots = append(plots, o.plotWaits(frame))
+	focused := frame
+	focused.From, focused.To = o.focus[0].Seconds(), o.focus[1].Seconds()
+	rows := o.History.Rows[firstRowAt(o.History.Rows, o.focus[0]):]
+	if slices.ContainsFunc(rows, func(row workload.Row) bool { return row.Kind == workload.Pay }) {
+		plots = append(plots, o.plotWaits(focused))
 	}
-	return append(plots, o.plotQueue(frame), o.plotMoney(frame), o.plotGaps(frame))
+	return append(plots, o.plotQueue(frame), o.plotMoney(frame), o.plotGaps(focused))
 }
 
 // marks gives one mark to all that was done in the same way at the same moment.
@@ -70,7 +74,6 @@ func (o *outcome) shades() (shades []report.Shade) {
 
 func (o *outcome) plotWaits(p report.Plot) report.Plot {
 	p.Name, p.Title, p.Log = "waits", "Wait from tap to confirmation, in ms, for each second's taps", true
-	p.From, p.To = o.focus[0].Seconds(), o.focus[1].Seconds()
 	p.Limits = []report.Mark{{At: tapTarget, Label: "target for p99"}}
 	p.Lines = []report.Line{{Label: "median"}, {Label: "p99"}, {Label: "longest"}}
 	for at, second := range o.Seconds {
