@@ -8,7 +8,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kestrel-transit/kestrel/internal/replica/store"
 	"github.com/kestrel-transit/kestrel/internal/replica/store/storetest"
 	"github.com/kestrel-transit/kestrel/internal/replica/wire"
 )
@@ -28,7 +27,6 @@ type chaos struct {
 	delayed  []packet
 	backups  map[wire.ID]*storetest.Disk
 	damaged  map[wire.ID]bool // given a bad disk, and not caught up since
-	stuck    bool             // it ended with a floor that no disk reached
 }
 
 func (c *chaos) play(seed uint64) (failure any) {
@@ -151,18 +149,6 @@ func (c *chaos) heal() {
 		}
 	}
 	c.run(400, everything)
-	if c.leader() == nil && c.badDisks && c.floorIsOnNoDisk() {
-		// A floor may name an entry that was only on a disk since lost. Nobody can know
-		// that it was never committed, so the group rightly waits for its administrator.
-		c.stuck = true
-		for _, n := range c.nodes {
-			c.crash(n)
-		}
-		for _, n := range c.nodes {
-			c.start(n)
-		}
-		c.run(400, everything)
-	}
 	leader := c.leader()
 	if leader == nil {
 		panic(fmt.Sprint("no leader: ", c.statuses()))
@@ -174,28 +160,6 @@ func (c *chaos) heal() {
 			panic(fmt.Sprint("member ", n.id, " is left behind: ", c.statuses()))
 		}
 	}
-}
-
-// floorIsOnNoDisk reports whether some member waits for more than any disk holds.
-func (w *world) floorIsOnNoDisk() bool {
-	var floor, best wire.Position
-	for _, n := range w.nodes {
-		var wanted wire.Position
-		fmt.Sscanf(n.Status().Recovering, "waiting for a leader to bring the log up to entry %d of term %d", &wanted.Index, &wanted.Term)
-		if floor.Before(wanted) {
-			floor = wanted
-		}
-		_, found, err := store.Open(n.disk.AfterPowerCut(w.random), "group", n.id, segmentBytes)
-		must(err)
-		last := found.Base
-		if len(found.Entries) > 0 {
-			last = found.Entries[len(found.Entries)-1].Position
-		}
-		if best.Before(last) {
-			best = last
-		}
-	}
-	return best.Before(floor)
 }
 
 func (w *world) statuses() string {
@@ -217,17 +181,15 @@ func TestRandomHistories(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			var entries, stuck uint64
+			var entries uint64
 			for seed := range *seeds {
 				c := kind
 				if failure := c.play(seed); failure != nil {
 					t.Errorf("seed %d: %v", seed, failure)
 				}
-				if entries += c.furthest; c.stuck {
-					stuck++
-				}
+				entries += c.furthest
 			}
-			t.Logf("%d entries applied; %d of %d histories needed a restart of all", entries, stuck, *seeds)
+			t.Logf("%d entries applied", entries)
 			if entries < 20**seeds {
 				t.Error("too little happened for these histories to show anything")
 			}

@@ -92,6 +92,7 @@ type Core struct {
 	peers     peers
 	restart   restart
 	election  election
+	fitness   fitness
 	disk      disk
 	machine   machine
 	proposals proposals
@@ -118,6 +119,7 @@ func New(config Config, recovered wire.Recovered) *Core {
 	}
 	c.log.append(recovered.Entries)
 	c.log.evict()
+	c.hard.Commit = max(c.hard.Commit, min(c.log.last().Index, 1)) // even if the founding batch was torn
 	c.disk = disk{durable: c.log.last(), commit: c.hard.Commit, segment: recovered.Segment}
 	c.membership = c.log.membershipAt(c.hard.Commit)
 	c.machine.pruneDue = true
@@ -162,6 +164,7 @@ func (c *Core) Tick() {
 		return
 	}
 	c.tickElection()
+	c.tickFitness()
 	c.tickBarriers()
 	if c.now%uint64(c.config.ElectionTicks) == 0 {
 		c.expireProposals()
@@ -177,6 +180,7 @@ func (c *Core) Receive(m *wire.Message) {
 	}
 	current := c.meet(m)
 	switch {
+	case m.Kind == wire.KindPoll && c.founding(): // it will ask again
 	case m.Kind == wire.KindPoll:
 		c.send(m.From, &wire.Message{Kind: wire.KindAnswer, Number: m.Number, Report: c.report()})
 	case m.Kind == wire.KindAnswer:

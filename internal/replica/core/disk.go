@@ -108,6 +108,10 @@ func (c *Core) Written(segment uint64) {
 	if done.batch.Install != nil {
 		c.work.Tasks = append(c.work.Tasks, Task{Restore: done.batch.Install})
 	}
+	if c.raft == nil { // it was the founding entry
+		c.advancePoll()
+		return
+	}
 	c.liftFloor()
 	c.deliver(done.responses)
 	c.drain()

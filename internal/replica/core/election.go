@@ -39,6 +39,7 @@ func (c *Core) tickElection() {
 	if c.belowFloor() || !c.membership.Has(c.config.ID) {
 		c.raft.ForgetLeader()
 		c.drain()
+		c.tickReview()
 		return
 	}
 	c.raft.Campaign()

@@ -18,7 +18,8 @@ import (
 // counts anything from its earlier lives. So whatever those helped to commit is
 // on other disks before the second begins, and the best log reported, the floor,
 // holds it. The member then takes the highest term reported, with its vote in it
-// spent, and supports no log below the floor, its own included.
+// spent, and supports no log below the floor, its own included. If no leader
+// comes, it reviews the floor.
 type restart struct {
 	floor      wire.Position   // zero once our durable log has reached it
 	term       uint64          // the highest reported
@@ -27,9 +28,11 @@ type restart struct {
 
 	round              uint64 // counts up from our life, so that no earlier life's answer fits
 	answered, previous []wire.ID
+	holders            []wire.ID // those of answered whose disks are not empty
 	excused            []wire.ID
 	foreign            []wire.ID // those whose last answer came from another founding
 	allEmpty           bool
+	review             review
 
 	reason string // for Status.Recovering
 }
@@ -45,7 +48,7 @@ func (c *Core) beginPoll() {
 // report is our answer to a poll. It passes on our own floor: what we once held
 // may by now be on no disk, and then the group must stop rather than go on without it.
 func (c *Core) report() wire.Report {
-	report := wire.Report{Term: max(c.hard.Term, c.restart.term), Log: c.disk.durable, Current: c.Membership()}
+	report := wire.Report{Term: max(c.hard.Term, c.restart.term), Log: c.disk.durable, Durable: c.disk.durable, Current: c.Membership()}
 	if c.belowFloor() {
 		report.Log = c.restart.floor
 	}
@@ -55,8 +58,11 @@ func (c *Core) report() wire.Report {
 	return report
 }
 
+// asking is true during the poll and during a review.
+func (c *Core) asking() bool { return c.raft == nil || c.restart.review.open && c.belowFloor() }
+
 func (c *Core) sendPolls() {
-	if c.raft != nil {
+	if !c.asking() {
 		return
 	}
 	asked := []wire.ID{c.config.ID}
@@ -70,17 +76,24 @@ func (c *Core) sendPolls() {
 
 func (c *Core) takeAnswer(m *wire.Message) {
 	r := &c.restart
-	if c.raft != nil || m.Number != r.round || slices.Contains(r.answered, m.From) {
+	if !c.asking() || m.Number != r.round || slices.Contains(r.answered, m.From) {
 		return
 	}
 	r.foreign = slices.DeleteFunc(r.foreign, func(id wire.ID) bool { return id == m.From })
 	ours, theirs := r.membership.Founding, m.Report.Current.Founding
 	if ours != 0 && theirs != 0 && ours != theirs {
 		r.foreign = append(r.foreign, m.From)
-	} else {
-		r.answered = append(r.answered, m.From)
-		c.learn(m.Report)
+		c.explain()
+		return
 	}
+	if r.answered = append(r.answered, m.From); m.Report.Durable.Index > 0 {
+		r.holders = append(r.holders, m.From)
+	}
+	if c.raft != nil {
+		c.advanceReview(m.Report)
+		return
+	}
+	c.learn(m.Report)
 	c.advancePoll()
 }
 
@@ -90,6 +103,11 @@ func (c *Core) learn(report wire.Report) {
 	if r.floor.Before(report.Log) {
 		r.floor = report.Log
 	}
+	c.learnMembers(report)
+}
+
+func (c *Core) learnMembers(report wire.Report) {
+	r := &c.restart
 	if report.Current.Index > r.membership.Index {
 		r.membership = report.Current
 	}
@@ -133,17 +151,31 @@ func (c *Core) advancePoll() {
 	}
 	twice := len(c.absentFrom(r.previous)) == 0
 	r.allEmpty = twice && r.floor.Index == 0
-	if r.allEmpty && c.mayFound() {
-		c.found()
+	switch {
+	case r.allEmpty && c.mayFound():
+		c.found(c.config.Life, c.config.Members)
+	case twice && r.floor.Index == 1 && r.membership.Index == 1 && c.log.last().Index == 0:
+		c.found(r.membership.Founding, r.membership.Members)
 	}
-	if twice && !r.allEmpty {
+	if twice && (r.floor.Index > 1 || c.mostDisksHoldALog()) {
 		c.join()
 		return
 	}
-	r.round, r.previous, r.answered = r.round+1, r.answered, nil
-	if !r.allEmpty { // which may last, so it is polled only at the pace of heartbeats
+	r.round, r.previous, r.answered, r.holders = r.round+1, r.answered, nil, nil
+	if !twice { // waiting for a founding may last, so that is polled only at the pace of heartbeats
 		c.sendPolls()
 	}
+}
+
+// mostDisksHoldALog goes by this round's answers, and by our own disk.
+func (c *Core) mostDisksHoldALog() bool {
+	r, count := &c.restart, 0
+	for _, member := range r.membership.Members {
+		if slices.Contains(r.holders, member.ID) || member.ID == c.config.ID && c.disk.durable.Index > 0 {
+			count++
+		}
+	}
+	return 2*count > len(r.membership.Members)
 }
 
 // mayFound picks one member to form the group, so that there is one founding.
@@ -153,13 +185,20 @@ func (c *Core) mayFound() bool {
 		first >= 0 && c.config.Members[first].ID == c.config.ID
 }
 
-// found writes the group's first entry. Making it the floor keeps us from campaigning until it is durable.
-func (c *Core) found() {
-	batch := wire.FoundingBatch(c.config.Life, c.config.Members)
+// found writes the group's first entry. It counts as committed with no leader's
+// help, so each member writes its own copy, and none joins until most have.
+func (c *Core) found(founding uint64, members []wire.Member) {
+	batch := wire.FoundingBatch(founding, members)
 	c.append(batch.Entries)
 	c.hard.Commit, c.membership = batch.State.Commit, c.log.membershipAt(batch.State.Commit)
 	c.learn(wire.Report{Log: c.log.last(), Current: c.membership})
 	c.restart.allEmpty = false
+}
+
+// founding is true of the founder until that entry is durable. It tells nobody of it
+// before, or a crash could lead to a second founding while word of the first goes round.
+func (c *Core) founding() bool {
+	return c.membership.Founding == c.config.Life && c.disk.durable.Index == 0
 }
 
 // join ends the poll.

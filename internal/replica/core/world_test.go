@@ -24,6 +24,8 @@ type world struct {
 	nodes   []*node // nodes[0] is member 1
 	network []packet
 
+	formWhenAllEmpty bool
+
 	history  map[uint64]uint32 // the machine's state at each index, as first seen anywhere
 	furthest uint64            // the last index applied anywhere
 	leaders  map[uint64]uint64 // the life that led each term
@@ -85,7 +87,7 @@ func (w *world) start(n *node) {
 	must(err)
 	*n = node{id: n.id, disk: n.disk, store: opened, life: 1 + w.random.Uint64N(wire.MaxNumber)}
 	n.Core = core.New(core.Config{
-		ID: n.id, Members: w.members, Life: n.life, Forward: true,
+		ID: n.id, Members: w.members, Life: n.life, Forward: true, FormWhenAllEmpty: w.formWhenAllEmpty,
 		ElectionTicks: 5 * core.TicksPerHeartbeat, SnapshotAfterBytes: 2 << 10, Log: slog.New(slog.DiscardHandler),
 	}, recovered)
 	w.collect(n)

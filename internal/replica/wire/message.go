@@ -58,7 +58,8 @@ type Raft struct {
 // Report answers the poll of a member that has just started.
 type Report struct {
 	Term     uint64
-	Log      Position   // the end of the durable log, or the sender's own floor if that is later
+	Log      Position   // Durable, or the sender's own floor if that is later
+	Durable  Position   // the end of the log on its disk
 	Current  Membership // the newest known to be committed
 	Proposed Membership // the newest in the log beyond that, if any
 }
@@ -73,7 +74,7 @@ func WriteMessage(w io.Writer, m *Message) error {
 	case KindSnapshot:
 		header = AppendSnapshot(header, m.Snapshot)
 	case KindAnswer:
-		header = appendNumbers(header, m.Report.Term, m.Report.Log.Term, m.Report.Log.Index)
+		header = appendNumbers(header, m.Report.Term, m.Report.Log.Term, m.Report.Log.Index, m.Report.Durable.Term, m.Report.Durable.Index)
 		header = appendMembership(appendMembership(header, m.Report.Current), m.Report.Proposed)
 	}
 	if err := WriteFrame(w, header, nil); err != nil {
@@ -125,7 +126,7 @@ func decodeHeader(header []byte) (m *Message, entries uint64, err error) {
 	case KindSnapshot:
 		m.Snapshot = d.snapshot()
 	case KindAnswer:
-		m.Report = Report{Term: d.number(), Log: d.position(), Current: d.membership(), Proposed: d.membership()}
+		m.Report = Report{Term: d.number(), Log: d.position(), Durable: d.position(), Current: d.membership(), Proposed: d.membership()}
 	}
 	return m, entries, d.finish("message")
 }

@@ -16,7 +16,7 @@ var (
 			MembershipEntry(members),
 		}},
 		{Kind: KindSnapshot, Snapshot: snapshot},
-		{Kind: KindAnswer, Number: 5, Report: Report{Term: 3, Log: Position{2, 9}, Current: members}},
+		{Kind: KindAnswer, Number: 5, Report: Report{Term: 3, Log: Position{2, 9}, Durable: Position{1, 7}, Current: members}},
 	}
 )
 
