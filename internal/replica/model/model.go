@@ -1,0 +1,149 @@
+// Package model is the restart rule of package core, made small enough that
+// every order of events can be tried.
+//
+// A group begins just after member 0 has won term 1. Each leader writes one
+// entry, and may send it before its own disk has it. A request takes effect at
+// one moment, while its answer may be counted at any later one: so a leader can
+// commit on the word of a member that has since lost its disk, which is the
+// danger that the rule exists for. Pauses, partitions and lost messages need no
+// steps of their own, since no step ever has to be taken.
+//
+// Left out are changes of membership, snapshots, and the administrator's Excuse
+// and Vouch. Pre-votes and leases only forbid steps, so leaving them out hides
+// no lost entry.
+package model
+
+import "math/bits"
+
+const (
+	maxMembers = 5
+	maxTerms   = 8
+)
+
+// Part is a part of the rule. A set of them can be taken out, to show what each is for.
+type Part uint16
+
+const (
+	// Poll: stay out of Raft until every peer has answered. The others build on it.
+	Poll Part = 1 << iota
+	// SecondRound: ask everyone again once everyone has answered.
+	SecondRound
+	// Forget: a polled leader no longer counts what the member acknowledged before.
+	Forget
+	// HighestTerm: take the highest term reported.
+	HighestTerm
+	// SpentVote: do not vote in that term.
+	SpentVote
+	// FloorOnVotes: vote for no log below the best reported.
+	FloorOnVotes
+	// FloorOnCampaigns: do not campaign with such a log.
+	FloorOnCampaigns
+	// Relay: pass on, when polled, the floor and the term that one has been told of.
+	Relay
+	// Review: while below the floor, ask everyone again, and lower it to the best log on any disk.
+	Review
+)
+
+// Config bounds a search.
+type Config struct {
+	Members   int
+	Terms     uint8 // the highest term that anyone may campaign for
+	Campaigns uint8 // by all members together; 0 for as many as the terms allow
+	Restarts  uint8
+	// BadDisks is how many restarts may find an empty or old disk, counted from the
+	// last moment at which everyone who had lost one had caught up.
+	BadDisks uint8
+	OldDisks bool // whether a bad disk may be old, and not only empty
+	Without  Part
+}
+
+func (c *Config) has(part Part) bool { return c.Without&part == 0 }
+
+// log is a set of entries, two bits to a term. The second of them is for the
+// entry of a rival leader in the same term, which only a broken rule allows.
+type log uint16
+
+func (l log) term() uint8              { return uint8(bits.Len16(uint16(l))+1) / 2 }
+func (l log) through(term uint8) log   { return l & (1<<(2*term) - 1) }
+func (l log) extends(earlier log) bool { return l.through(earlier.term()) == earlier }
+
+// set is a set of members.
+type set uint8
+
+func (s set) has(member int) bool { return s&(1<<member) != 0 }
+func (s set) size() int           { return bits.OnesCount8(uint8(s)) }
+
+type role uint8
+
+const (
+	follower role = iota
+	candidate
+	leader
+	firstRound
+	secondRound
+	down // only a test puts a member here
+)
+
+type member struct {
+	log   log
+	role  role
+	term  uint8
+	voted bool
+	// heard is who has voted for a candidate, acknowledged a leader's entry (itself
+	// included, once that is on its disk), or answered this round of a poll or a review.
+	heard    set
+	floor    uint8 // the term of the best log reported; 0 once its own has reached it
+	reported uint8 // the highest term reported
+	reviewed uint8 // the term of the best log on disk that this review has found
+	damaged  bool  // given a bad disk and not caught up since, which it cannot know
+}
+
+func (m *member) inRaft() bool  { return m.role <= leader }
+func (m *member) polling() bool { return m.role == firstRound || m.role == secondRound }
+
+// state is the whole group, and what an observer remembers of its past.
+type state struct {
+	members [maxMembers]member
+
+	committed                     log
+	opened                        [maxTerms + 1]log // the log with which each term's first leader began
+	campaigns, restarts, badDisks uint8
+	lost, rivals                  bool
+}
+
+func (c *Config) start() state {
+	var s state
+	for i := range c.Members {
+		s.members[i] = member{term: 1, voted: true}
+	}
+	s.members[0].role, s.members[0].log, s.opened[1] = leader, 1, 1
+	return s
+}
+
+func (c *Config) majority(heard set) bool { return 2*heard.size() > c.Members }
+
+// durable is the log on a member's disk.
+func (s *state) durable(i int) log {
+	m := &s.members[i]
+	if m.role == leader && !m.heard.has(i) {
+		return m.log.through(m.term - 1)
+	}
+	return m.log
+}
+
+// settle lifts the floor of a member whose log has reached it.
+func (s *state) settle(i int) {
+	m := &s.members[i]
+	if m.inRaft() && s.durable(i).term() >= m.floor {
+		if m.floor > 0 && m.role == follower {
+			m.heard = 0
+		}
+		m.floor, m.reviewed, m.damaged = 0, 0, false
+	}
+	for i := range s.members {
+		if s.members[i].damaged {
+			return
+		}
+	}
+	s.badDisks = 0
+}

@@ -1,0 +1,135 @@
+package model
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+)
+
+var deep = flag.Bool("deep", false, "search wider bounds, which takes minutes and gigabytes")
+
+func TestTheRuleLosesNothingAndCommitsAgain(t *testing.T) {
+	bounds := []Config{
+		{Members: 3, Terms: 3, Restarts: 3},
+		{Members: 3, Terms: 3, Restarts: 1, BadDisks: 1, OldDisks: true},
+		{Members: 3, Terms: 2, Restarts: 3, BadDisks: 1, OldDisks: true},
+		// An answer may be given before what it would relay has arrived.
+		{Members: 3, Terms: 2, Restarts: 3, BadDisks: 1, OldDisks: true, Without: Relay},
+		{Members: 5, Terms: 2, Campaigns: 1, Restarts: 1, BadDisks: 1, OldDisks: true},
+	}
+	if *deep {
+		bounds = []Config{
+			{Members: 3, Terms: 3, Restarts: 3, BadDisks: 1, OldDisks: true},
+			{Members: 3, Terms: 2, Restarts: 5, BadDisks: 1, OldDisks: true},
+			{Members: 5, Terms: 2, Restarts: 1, BadDisks: 1, OldDisks: true},
+		}
+	}
+	for _, c := range bounds {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			t.Parallel()
+			wantNothing(t, c.Search())
+		})
+	}
+}
+
+func wantNothing(t *testing.T, result Result) {
+	t.Helper()
+	if t.Log(result.States, "states"); result != (Result{States: result.States}) {
+		t.Errorf("lost:%s\nrivals:%s\nstuck:%s", result.Lost, result.Rivals, result.Stuck)
+	}
+}
+
+// Two lost disks of five are too many states from the start, so these searches begin
+// where member 1 has acknowledged the first entry, lost it, and polled member 2 just
+// before that completed the majority.
+func TestTheSecondRoundIsNeededAndEnoughForTwoLostDisks(t *testing.T) {
+	for _, without := range []Part{0, SecondRound} {
+		t.Run(fmt.Sprint("without ", without), func(t *testing.T) {
+			if without == 0 && !*deep {
+				t.Skip("needs -deep")
+			}
+			t.Parallel()
+			c := Config{Members: 5, Terms: 2, Campaigns: 1, Restarts: 2, BadDisks: 2, Without: without}
+			result := c.search(c.after(
+				step{action: replicate, who: 0, peer: 0, term: 1}, step{action: replicate, who: 0, peer: 1, term: 1},
+				step{action: spoil, who: 1}, step{action: poll, who: 1, peer: 2},
+				step{action: replicate, who: 0, peer: 2, term: 1}, step{action: commit, who: 0},
+			), func(*state) {})
+			if without == 0 {
+				wantNothing(t, result)
+			} else if t.Logf("after %d states:%s", result.States, result.Lost); result.Lost == "" {
+				t.Error("no entry was lost")
+			}
+		})
+	}
+}
+
+func (c *Config) after(steps ...step) state {
+	s := c.start()
+	for _, e := range steps {
+		c.take(&s, e)
+	}
+	return s
+}
+
+func TestWithoutReviewsAGroupCanWaitForEver(t *testing.T) {
+	for name, c := range map[string]Config{
+		"after one lost disk": {Members: 3, Terms: 1, Restarts: 2, BadDisks: 1, Without: Review},
+		"after none":          {Members: 3, Terms: 3, Restarts: 2, Without: Review},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			result := c.Search()
+			if t.Log(result.Stuck); result.Stuck == "" {
+				t.Error("it always commits again")
+			}
+		})
+	}
+}
+
+func TestEachPartIsNeeded(t *testing.T) {
+	three := Config{Members: 3, Terms: 2, Restarts: 1, BadDisks: 1}
+	for name, missing := range map[string]struct {
+		Config
+		part Part
+	}{
+		"the whole rule":         {three, Poll},
+		"the highest term":       {three, HighestTerm},
+		"the spent vote":         {three, SpentVote},
+		"the floor on votes":     {three, FloorOnVotes},
+		"the floor on campaigns": {three, FloorOnCampaigns},
+		"forgetting":             {Config{Members: 5, Terms: 2, Campaigns: 1, Restarts: 1, BadDisks: 1}, Forget},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			missing.Without = missing.part
+			result := missing.Search()
+			if t.Logf("after %d states:%s", result.States, result.Lost); result.Lost == "" {
+				t.Error("no entry was lost")
+			}
+		})
+	}
+}
+
+func TestWithAnOldDiskAndTheLeaderDownThreeWait(t *testing.T) {
+	for _, without := range []Part{0, Poll} {
+		c := Config{Members: 3, Terms: 4, Restarts: 3, Without: without}
+		s := c.after(step{action: replicate, who: 0, peer: 0, term: 1}, step{action: replicate, who: 0, peer: 1, term: 1}, step{action: commit, who: 0})
+		s.members[0].role, s.members[0].heard = down, 0
+		c.take(&s, step{action: spoil, who: 1, term: 1})
+
+		var led, stuck bool
+		result := c.search(s, func(s *state) {
+			led = led || s.opened != c.start().opened
+			returned := *s
+			c.take(&returned, step{action: restart, who: 0})
+			stuck = stuck || !c.commitsAgain(returned)
+		})
+		if without == 0 && (led || stuck) {
+			t.Errorf("a leader was elected meanwhile: %v; stuck after the old one's return: %v", led, stuck)
+		}
+		if without == Poll && result.Lost == "" {
+			t.Error("without the rule, no entry was lost")
+		}
+	}
+}

@@ -1,0 +1,242 @@
+package model
+
+import "fmt"
+
+type action uint8
+
+const (
+	campaign action = iota
+	vote
+	win
+	replicate
+	commit
+	poll
+	review
+	restart
+	spoil
+)
+
+// step is one event. What the fields after who mean is plainest in String.
+type step struct {
+	action    action
+	who, peer int8
+	term      uint8
+	log       log
+}
+
+func (e step) String() string {
+	switch e.action {
+	case campaign:
+		return fmt.Sprintf("%d campaigns for term %d", e.who, e.term)
+	case vote:
+		return fmt.Sprintf("%d asks %d for its vote", e.who, e.peer)
+	case win:
+		return fmt.Sprintf("%d counts its votes, leads, and writes an entry", e.who)
+	case replicate:
+		return fmt.Sprintf("%d's log, through term %d, reaches the disk of %d", e.who, e.term, e.peer)
+	case commit:
+		return fmt.Sprintf("%d counts acknowledgements and commits", e.who)
+	case poll:
+		return fmt.Sprintf("%d polls %d", e.who, e.peer)
+	case review:
+		return fmt.Sprintf("%d asks %d what its disk holds now", e.who, e.peer)
+	case restart:
+		return fmt.Sprintf("%d restarts", e.who)
+	}
+	return fmt.Sprintf("%d restarts with a disk in term %d whose log ends in term %d", e.who, e.term, e.log.term())
+}
+
+// steps appends the events that might come next. Some may turn out to change nothing.
+func (c *Config) steps(s *state, steps []step) []step {
+	for who := range int8(c.Members) {
+		m := &s.members[who]
+		if m.role <= candidate && m.term < c.Terms && (c.Campaigns == 0 || s.campaigns < c.Campaigns) {
+			steps = append(steps, step{action: campaign, who: who, term: m.term + 1})
+		}
+		for peer := range int8(c.Members) {
+			switch {
+			case m.heard.has(int(peer)):
+			case m.role == candidate:
+				steps = append(steps, step{action: vote, who: who, peer: peer})
+			case m.role == leader:
+				for rest := m.log; rest != 0; rest = rest.through(rest.term() - 1) {
+					steps = append(steps, step{action: replicate, who: who, peer: peer, term: rest.term()})
+				}
+			case m.polling():
+				steps = append(steps, step{action: poll, who: who, peer: peer})
+			case m.floor > 0 && peer != who:
+				steps = append(steps, step{action: review, who: who, peer: peer})
+			}
+		}
+		switch m.role {
+		case candidate:
+			steps = append(steps, step{action: win, who: who})
+		case leader:
+			steps = append(steps, step{action: commit, who: who})
+		}
+		if s.restarts < c.Restarts && m.role != down {
+			steps = c.restarts(s, who, steps)
+		}
+	}
+	return steps
+}
+
+// restarts offers, for an old disk, any earlier term with any log that anyone had
+// by then. That is more than can happen, and saves remembering each disk's past.
+func (c *Config) restarts(s *state, who int8, steps []step) []step {
+	steps = append(steps, step{action: restart, who: who})
+	if s.badDisks >= c.BadDisks {
+		return steps
+	}
+	steps = append(steps, step{action: spoil, who: who})
+	for term := uint8(1); c.OldDisks && term <= s.members[who].term; term++ {
+		for ending := range term + 1 {
+			if old := s.opened[ending]; old.term() == ending {
+				steps = append(steps, step{action: spoil, who: who, term: term, log: old})
+			}
+		}
+	}
+	return steps
+}
+
+// take makes an event happen, if Raft and the rule allow it.
+func (c *Config) take(s *state, e step) {
+	who, peer := int(e.who), int(e.peer)
+	m := &s.members[who]
+	switch e.action {
+	case campaign:
+		if m.inRaft() && (m.floor == 0 || !c.has(FloorOnCampaigns)) {
+			m.role, m.term, m.voted, m.heard = candidate, e.term, true, 1<<who
+			s.campaigns++
+		}
+	case vote:
+		c.vote(m, &s.members[peer], peer)
+	case win:
+		c.win(s, m)
+	case replicate:
+		c.replicate(s, who, peer, e.term)
+	case commit:
+		if m.role == leader && c.majority(m.heard) {
+			s.lost = s.lost || !m.log.extends(s.committed) && !s.committed.extends(m.log)
+			s.committed |= m.log
+		}
+	case poll:
+		c.poll(s, who, peer)
+	case review:
+		c.review(s, who, peer)
+	case restart:
+		c.begin(s, who, member{log: s.durable(who), term: m.term, voted: m.voted, damaged: m.damaged})
+	case spoil:
+		s.badDisks++
+		c.begin(s, who, member{log: e.log, term: e.term, damaged: true})
+	}
+}
+
+// hear reports whether a member takes notice of a request made in term.
+func (m *member) hear(term uint8) bool {
+	if !m.inRaft() || term < m.term {
+		return false
+	}
+	if term > m.term {
+		m.follow()
+		m.term, m.voted = term, false
+	}
+	return true
+}
+
+func (m *member) follow() {
+	if m.role != follower {
+		m.role, m.heard = follower, 0
+	}
+}
+
+func (c *Config) vote(asker, voter *member, voterIndex int) {
+	if asker.role != candidate || c.has(FloorOnVotes) && asker.log.term() < voter.floor {
+		return
+	}
+	if voter.hear(asker.term) && !voter.voted && asker.log.term() >= voter.log.term() {
+		voter.voted = true
+		asker.heard |= 1 << voterIndex
+	}
+}
+
+func (c *Config) win(s *state, m *member) {
+	if m.role != candidate || !c.majority(m.heard) {
+		return
+	}
+	m.role, m.heard = leader, 0
+	if entry := log(1) << (2 * (m.term - 1)); s.opened[m.term] == 0 {
+		m.log |= entry
+		s.opened[m.term] = m.log
+	} else {
+		m.log, s.rivals = m.log|entry<<1, true
+	}
+}
+
+func (c *Config) replicate(s *state, who, peer int, through uint8) {
+	from, to := &s.members[who], &s.members[peer]
+	if from.role != leader || !to.hear(from.term) || peer != who && to.role == leader {
+		return
+	}
+	if sent := from.log.through(through); peer != who {
+		to.follow()
+		// Raft knows an entry by its place alone, so it takes a rival's for the same one.
+		if to.log.through(through).term() != through {
+			to.log = sent
+		}
+	}
+	if through == from.term {
+		from.heard |= 1 << peer
+	}
+	s.settle(peer)
+}
+
+// begin starts a member's next life with what its disk holds.
+func (c *Config) begin(s *state, who int, m member) {
+	s.restarts++
+	if c.has(Poll) {
+		m.role, m.heard, m.floor, m.reported = firstRound, 1<<who, m.log.term(), m.term
+		m.voted = m.voted && !c.has(SpentVote) // no longer matters, and would tell equal states apart
+	}
+	s.members[who] = m
+	s.settle(who)
+}
+
+func (c *Config) poll(s *state, who, peer int) {
+	m, asked := &s.members[who], &s.members[peer]
+	if !m.polling() || asked.role == down {
+		return
+	}
+	if asked.role == leader && c.has(Forget) {
+		asked.heard &^= 1 << who
+	}
+	m.floor, m.reported = max(m.floor, s.durable(peer).term()), max(m.reported, asked.term)
+	if c.has(Relay) {
+		m.floor, m.reported = max(m.floor, asked.floor), max(m.reported, asked.reported)
+	}
+	switch m.heard |= 1 << peer; {
+	case m.heard.size() < c.Members:
+	case m.role == firstRound && c.has(SecondRound):
+		m.role, m.heard = secondRound, 1<<who
+	default:
+		if c.has(HighestTerm) && m.reported > m.term {
+			m.term, m.voted = m.reported, false
+		}
+		m.role, m.heard, m.reported, m.voted = follower, 0, 0, m.voted || c.has(SpentVote)
+		s.settle(who)
+	}
+}
+
+// review always may lower the floor. The real one does so only if most disks are not
+// empty, which they are not while only a minority is bad.
+func (c *Config) review(s *state, who, peer int) {
+	m := &s.members[who]
+	if m.role != follower || m.floor == 0 || who == peer || s.members[peer].role == down || !c.has(Review) {
+		return
+	}
+	m.heard, m.reviewed = m.heard|1<<peer, max(m.reviewed, s.durable(peer).term())
+	if m.heard.size() == c.Members-1 {
+		m.floor, m.heard, m.reviewed = min(m.floor, m.reviewed), 0, 0
+		s.settle(who)
+	}
+}
