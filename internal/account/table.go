@@ -95,18 +95,25 @@ func (t *Table) Nonces(i protocol.AccountIndex) protocol.Nonces {
 // The caller says whether the request has expired, which ranks between the
 // other two failures: a resent request must hear that its nonce was used.
 func (t *Table) Spend(i protocol.AccountIndex, nonce protocol.Nonce, amount protocol.Amount, expired bool) protocol.Code {
+	nonces, fault := t.CheckSpend(i, nonce, amount, expired)
+	if fault == "" {
+		t.set(i, t.Balance(i)-amount, nonces)
+	}
+	return fault
+}
+
+// CheckSpend returns the window that Spend would leave, or why it would fail.
+func (t *Table) CheckSpend(i protocol.AccountIndex, nonce protocol.Nonce, amount protocol.Amount, expired bool) (protocol.Nonces, protocol.Code) {
 	nonces, fresh := t.Nonces(i).Spend(nonce)
-	balance := t.Balance(i)
 	switch {
 	case !fresh:
-		return protocol.NonceUsed
+		return nonces, protocol.NonceUsed
 	case expired:
-		return protocol.Expired
-	case amount > balance || amount == 0: // only "everything" of nothing gets here as 0
-		return protocol.InsufficientFunds
+		return nonces, protocol.Expired
+	case amount > t.Balance(i) || amount == 0: // only "everything" of nothing gets here as 0
+		return nonces, protocol.InsufficientFunds
 	}
-	t.set(i, balance-amount, nonces)
-	return ""
+	return nonces, ""
 }
 
 func (t *Table) set(i protocol.AccountIndex, balance protocol.Amount, nonces protocol.Nonces) {

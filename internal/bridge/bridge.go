@@ -111,11 +111,18 @@ func (b *Bridge) Find(tx *protocol.Tx) (Inclusion, bool) {
 	return Inclusion{Height: payout.Height}, paid && payout.Tag == tx.Claim.Tag && b.checkProof(tx.Claim) == nil
 }
 
-// Screen refuses what the next block would refuse, among the kinds that need no
-// money to send. Left to pile up unexamined, they would keep real exits out of
-// the pool.
+// Screen refuses what the next block would refuse and anyone can send for
+// nothing. Left to pile up unexamined, it would keep real exits, deposits and
+// batches out of the pool.
 func (b *Bridge) Screen(tx *protocol.Tx) error {
 	switch tx.Kind {
+	case protocol.KindBatch: // a stranger cannot sign one, but can copy old ones
+		if err := b.checkParent(tx.Batch); errors.Is(err, protocol.WrongParent) {
+			return err
+		}
+	case protocol.KindTransfer, protocol.KindDeposit:
+		_, err := b.checkDebit(tx.Request, b.head.Height+1)
+		return err
 	case protocol.KindFallback:
 		return b.checkFallback(tx.Clock, b.head.Height+1)
 	case protocol.KindLastCall:

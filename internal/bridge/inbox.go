@@ -22,11 +22,8 @@ func CheckClocks(params *protocol.Params, inbox *protocol.Inbox, shape protocol.
 func (d *Draft) postBatch(tx *protocol.Tx) error {
 	b, batch := d.bridge, tx.Batch
 	inbox := &b.head.Inbox
-	if batch.Parent.Number > inbox.Batch.Number {
-		return protocol.UnknownParent.With("the inbox is at batch %d, not %d", inbox.Batch.Number, batch.Parent.Number)
-	}
-	if batch.Parent != inbox.Batch {
-		return protocol.WrongParent.With("the inbox is at batch %d, %v", inbox.Batch.Number, inbox.Batch.ID)
+	if err := b.checkParent(batch); err != nil {
+		return err
 	}
 	if err := CheckClocks(b.params, inbox, batch.Shape, b.head.Height); err != nil {
 		return err
@@ -41,6 +38,16 @@ func (d *Draft) postBatch(tx *protocol.Tx) error {
 	d.batchBytes += len(tx.Encoded)
 	inbox.Batch, inbox.BatchClock = tx.BatchRef(), clock
 	b.advance(clock)
+	return nil
+}
+
+func (b *Bridge) checkParent(batch *protocol.Batch) error {
+	switch latest := b.head.Inbox.Batch; {
+	case batch.Parent.Number > latest.Number:
+		return protocol.UnknownParent.With("the inbox is at batch %d, not %d", latest.Number, batch.Parent.Number)
+	case batch.Parent != latest:
+		return protocol.WrongParent.With("the inbox is at batch %d, %v", latest.Number, latest.ID)
+	}
 	return nil
 }
 

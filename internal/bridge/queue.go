@@ -36,17 +36,26 @@ func (b *Bridge) deposit(tx *protocol.Tx) error {
 }
 
 func (b *Bridge) debit(r *protocol.Request) error {
+	from, err := b.checkDebit(r, b.head.Height)
+	if err == nil {
+		b.funds.Spend(from, r.Nonce, r.Amount, false)
+	}
+	return err
+}
+
+// checkDebit returns the sender of a transfer or deposit, if it can pay in the given block.
+func (b *Bridge) checkDebit(r *protocol.Request, block protocol.Height) (protocol.AccountIndex, error) {
 	if fault := r.Check(); fault != "" {
-		return fault
+		return 0, fault
 	}
 	from, found := b.keys.Find(&r.From)
 	if !found {
-		return protocol.InsufficientFunds
+		return 0, protocol.InsufficientFunds
 	}
-	if fault := b.funds.Spend(from, r.Nonce, r.Amount, r.Expiry < b.head.Height); fault != "" {
-		return fault
+	if _, fault := b.funds.CheckSpend(from, r.Nonce, r.Amount, r.Expiry < block); fault != "" {
+		return 0, fault
 	}
-	return nil
+	return from, nil
 }
 
 // force queues a payment or burn. It asks for no fee and no base account, and

@@ -71,6 +71,9 @@ func (c *Chain) Submit(tx *protocol.Tx) (result Result, waiting bool) {
 	if inclusion, found := c.tip.Find(tx); found {
 		return Result{ID: tx.ID, Inclusion: inclusion}, false
 	}
+	if c.pool.ids[tx.ID] { // a block may yet take it, so it must not be refused
+		return Result{ID: tx.ID}, true
+	}
 	err := c.tip.Screen(tx)
 	if err == nil {
 		err = c.pool.admit(tx, c.tip.Head().Height)

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/bridge"
@@ -11,10 +12,11 @@ import (
 const (
 	// poolBlocks bounds each lane of the pool, in blocks' worth of transactions.
 	poolBlocks = 8
-	// exitBlocks is further room, open only to each account's first waiting burn.
-	// The operator holds every rider's old payments, and could otherwise keep
-	// the lane full of them so that no exit got in (P5).
-	exitBlocks = 8
+	// firstBlocks is further room, open only to each account's first waiting burn
+	// or deposit. The operator holds every rider's old payments, and could otherwise
+	// keep the lane full of them so that no exit got in (P5). And one cent is enough
+	// to sign any number of deposits, of which a block will refuse all but one.
+	firstBlocks = 8
 	// claimsPerBurn bounds the rival claims that may wait for one burn.
 	claimsPerBurn = 4
 	// patience is how many blocks a transaction that came too early may wait.
@@ -38,7 +40,7 @@ type item struct {
 	until protocol.Height // the last block after which it may wait on, if it is early
 }
 
-// owner is whom a forced request or a claim counts against.
+// owner is whom a forced request, a deposit or a claim counts against.
 type owner struct {
 	kind protocol.Kind
 	key  protocol.Key
@@ -54,6 +56,8 @@ func (p *pool) ownerOf(tx *protocol.Tx) (owner, int) {
 	switch {
 	case tx.Kind.OnRollup():
 		return owner{kind: tx.Kind, key: tx.Request.From}, poolBlocks * int(p.space.ForcedPerAccount)
+	case tx.Kind == protocol.KindDeposit: // a bank may fill its lane, but not the room for first ones
+		return owner{kind: tx.Kind, key: tx.Request.From}, math.MaxInt
 	case tx.Claim != nil:
 		return owner{kind: tx.Kind, burn: tx.Claim.Index}, claimsPerBurn
 	}
@@ -65,12 +69,10 @@ func (p *pool) admit(tx *protocol.Tx, tip protocol.Height) error {
 	lane, share := bridge.LaneOf(tx, p.space)
 	owner, limit := p.ownerOf(tx)
 	room := poolBlocks
-	if tx.Kind == protocol.KindBurn && p.owners[owner] == 0 {
-		room += exitBlocks
+	if (tx.Kind == protocol.KindBurn || tx.Kind == protocol.KindDeposit) && p.owners[owner] == 0 {
+		room += firstBlocks
 	}
 	switch {
-	case p.ids[tx.ID]:
-		return nil
 	case p.lanes[lane] >= room*share, tx.Batch != nil && p.batchBytes >= poolBlocks*int(p.space.BatchBytes):
 		return protocol.Busy.With("%d blocks' worth of this kind of transaction are waiting", room)
 	case limit > 0 && p.owners[owner] >= limit:
