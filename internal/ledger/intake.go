@@ -66,9 +66,6 @@ func (in *intake) check(encoded [][]byte) (txs []*protocol.Tx, faults []error) {
 
 // offer queues checked transactions for a proposal.
 func (in *intake) offer(txs []*protocol.Tx, wait bool) (*submission, error) {
-	if wait && in.waiters.full() {
-		return nil, protocol.Busy.With("too many transactions are being waited for")
-	}
 	s := &submission{
 		txs: txs, count: len(txs), wait: wait,
 		pooled: make(chan struct{}), done: make(chan struct{}), results: make([]chain.Result, len(txs)),

@@ -24,13 +24,9 @@ type waiter struct {
 	index int
 }
 
-func (w *waiters) full() bool {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	return w.count >= maxWaiters
-}
-
-// admit gives a call the pool's answers, and notes those that a block has yet to give.
+// admit gives a call the pool's answers, and notes those that a block has yet to
+// give. Beyond the limit it leaves them unknown, and the caller asks again. It must
+// not turn transactions away: copies of one are enough to reach the limit (P5).
 func (w *waiters) admit(call *submission, outcomes []outcome) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -38,11 +34,11 @@ func (w *waiters) admit(call *submission, outcomes []outcome) {
 		w.byID = map[protocol.Hash][]waiter{}
 	}
 	for i, o := range outcomes {
-		if o.waiting && call.wait {
+		if !o.waiting || !call.wait {
+			call.results[i] = o.Result
+		} else if w.count+call.pending < maxWaiters {
 			w.byID[o.ID] = append(w.byID[o.ID], waiter{call, i})
 			call.pending++
-		} else {
-			call.results[i] = o.Result
 		}
 	}
 	if w.count += call.pending; call.pending == 0 {
