@@ -22,6 +22,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/bench"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
+	"github.com/kestrel-transit/kestrel/internal/report"
 	"github.com/kestrel-transit/kestrel/internal/workload"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -44,6 +45,8 @@ var All = []Drill{
 	{"reorg", "a 40-block reorg unwinds 50,000 deposits in the rush hour; then three more", reorgScript},
 	{"exodus", "the operator is destroyed, and a million riders leave through a reorg and a dead leader", exodusFaulty},
 	{"exodus-calm", "the same, with a base chain that behaves", exodusCalm},
+	{"hostile", "the operator turns thief and strangers flood the base chain, with nobody watching", hostileScript},
+	{"chaos", "random faults of every kind, on top of each other, under every kind of row", chaosScript},
 }
 
 // Drill is one disaster.
@@ -84,6 +87,8 @@ type script struct {
 	direct func(context.Context, *stage) error
 	// judge is called afterwards, unless direct has failed or the final balances could not be read.
 	judge func(*outcome)
+	// instead, if set, replaces all of the above, for a drill that is no workload.
+	instead func(context.Context, Config) (*Verdict, *report.Page, error)
 }
 
 // Run plays the drill, and leaves its files in c.Out. A drill that fails is not an
@@ -93,13 +98,32 @@ func (d Drill) Run(ctx context.Context, c Config) (*Verdict, error) {
 		return nil, err
 	}
 	s := d.script(c)
+	play := s.instead
+	if play == nil {
+		play = func(ctx context.Context, c Config) (*Verdict, *report.Page, error) { return d.play(ctx, c, s) }
+	}
+	verdict, page, err := play(ctx, c)
+	if err != nil {
+		return nil, err
+	}
+	if err := page.Write(c.Out); err != nil {
+		return nil, err
+	}
+	encoded, err := json.MarshalIndent(verdict, "", "  ")
+	if err != nil {
+		return nil, err
+	}
+	return verdict, os.WriteFile(filepath.Join(c.Out, "drill.json"), append(encoded, '\n'), 0o644)
+}
+
+func (d Drill) play(ctx context.Context, c Config, s *script) (*Verdict, *report.Page, error) {
 	s.spec.Name = fmt.Sprintf("drill %s, seed %d, scale %g", d.Name, c.Seed, c.Scale)
 	if c.Progress != nil {
 		c.Progress(bench.Progress{Phase: "generating the workload"})
 	}
 	began := time.Now()
 	if err := workload.Write(c.Out, s.spec, s.events); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	directed := s.direct == nil
 	options := bench.Options{
@@ -114,7 +138,7 @@ func (d Drill) Run(ctx context.Context, c Config) (*Verdict, error) {
 	}
 	result, err := bench.Run(ctx, options)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 
 	o := newOutcome(c, result)
@@ -122,14 +146,7 @@ func (d Drill) Run(ctx context.Context, c Config) (*Verdict, error) {
 		s.judge(o)
 	}
 	verdict := o.verdict(d.Name, time.Since(began))
-	if err := o.page(verdict, s.story).Write(c.Out); err != nil {
-		return nil, err
-	}
-	encoded, err := json.MarshalIndent(verdict, "", "  ")
-	if err != nil {
-		return nil, err
-	}
-	return verdict, os.WriteFile(filepath.Join(c.Out, "drill.json"), append(encoded, '\n'), 0o644)
+	return verdict, o.page(verdict, s.story), nil
 }
 
 func (c Config) check() error {

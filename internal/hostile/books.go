@@ -1,0 +1,117 @@
+package hostile
+
+import (
+	"slices"
+
+	"github.com/kestrel-transit/kestrel/internal/devkeys"
+	"github.com/kestrel-transit/kestrel/internal/merkle"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// order is a signed request, with its accounts by index.
+type order struct {
+	protocol.Request
+	from, to protocol.AccountIndex
+}
+
+// sign may be called from any goroutine.
+func (s *siege) sign(kind protocol.Kind, from, to protocol.AccountIndex, amount protocol.Amount, nonce protocol.Nonce) order {
+	o := order{protocol.Request{Kind: kind, To: s.keyOf(to), Amount: amount, Nonce: nonce, Expiry: forever}, from, to}
+	return s.signAs(from, o)
+}
+
+// signAs signs o with any account's key, and leaves o in the name of its sender.
+func (s *siege) signAs(signer protocol.AccountIndex, o order) order {
+	o.Sign(s.genesis.Chain, devkeys.Numbered(uint64(signer)))
+	o.From = s.keyOf(o.from)
+	return o
+}
+
+// keyOf also gives keys beyond the genesis, which have no account and no money.
+func (s *siege) keyOf(i protocol.AccountIndex) protocol.Key {
+	if int(i) < len(s.genesis.Keys) {
+		return s.genesis.Keys[i]
+	}
+	return devkeys.Numbered(uint64(i)).Key()
+}
+
+func (s *siege) encode(o order) []byte { return o.Encode(s.genesis.Chain) }
+
+func (o order) op() protocol.Op {
+	return protocol.Op{
+		Kind: o.Kind, From: o.from, To: o.to, Recipient: o.To,
+		Amount: o.Amount, Nonce: o.Nonce, Expiry: o.Expiry, Signature: o.Signature,
+	}
+}
+
+// books is what everyone should have once all is final. Only what the script
+// means to succeed is entered, and nothing is ever read off the chain.
+type books struct {
+	rollup, base    []protocol.Amount
+	nonces          []protocol.Nonces // on the rollup
+	locked, claimed protocol.Amount
+}
+
+func newBooks(accounts int) *books {
+	b := &books{nonces: make([]protocol.Nonces, accounts), locked: protocol.Amount(accounts) * balance}
+	b.rollup, b.base = b.opening(), b.opening()
+	return b
+}
+
+func (b *books) opening() []protocol.Amount {
+	return slices.Repeat([]protocol.Amount{balance}, len(b.nonces))
+}
+
+// enter returns the money that the order moves.
+func (b *books) enter(o order) protocol.Amount {
+	amount := o.Amount
+	if o.Kind == protocol.KindBurn && amount == protocol.Everything {
+		amount = b.rollup[o.from]
+	}
+	if o.Kind.OnRollup() {
+		b.rollup[o.from] -= amount
+		b.nonces[o.from], _ = b.nonces[o.from].Spend(o.Nonce)
+	} else {
+		b.base[o.from] -= amount
+	}
+	switch o.Kind {
+	case protocol.KindPay:
+		b.rollup[o.to] += amount
+	case protocol.KindDeposit:
+		b.rollup[o.to], b.locked = b.rollup[o.to]+amount, b.locked+amount
+	case protocol.KindTransfer:
+		b.base[o.to] += amount
+	}
+	return amount
+}
+
+func (b *books) claim(to protocol.AccountIndex, amount protocol.Amount) {
+	b.base[to], b.claimed = b.base[to]+amount, b.claimed+amount
+}
+
+// checkBooks compares every balance on both layers. The rollup's are compared by
+// way of the state root, which no node but a base node has had a hand in.
+func (s *siege) checkBooks() {
+	b, tip := s.books, s.tip()
+	var tree merkle.Tree
+	tree.Update(len(b.rollup), nil, func(i int) protocol.Hash {
+		leaf := protocol.AccountLeaf{Key: s.genesis.Keys[i], Balance: b.rollup[i], NextNonce: b.nonces[i].Next, GapsHash: b.nonces[i].GapsHash()}
+		return leaf.Hash()
+	}, s.run)
+	for i, want := range b.rollup {
+		if got := s.replay.State.Balance(protocol.AccountIndex(i)); got != want {
+			s.fail("P1: account %d has %d on the rollup, and %d in the books", i, got, want)
+		}
+	}
+	s.require(tree.Root(len(b.rollup)) == tip.Settled.StateRoot, "P1: the state root of block %d is not that of the books", tip.Height)
+	s.require(tip.Locked == b.locked && tip.Claimed == b.claimed,
+		"P1: the bridge has %d locked and %d claimed, and the books %d and %d", tip.Locked, tip.Claimed, b.locked, b.claimed)
+
+	accounts, err := s.base.Accounts(s.ctx, s.genesis.Keys...)
+	s.check(err)
+	for i, account := range accounts {
+		if account.Balance != b.base[i] {
+			s.fail("P1: account %d has %d on the base chain, and %d in the books", i, account.Balance, b.base[i])
+		}
+	}
+}
