@@ -59,8 +59,9 @@ type gateway struct {
 	params    *protocol.Params
 	chain     protocol.Hash
 	unchecked chan *tap
-	turn      sync.Mutex // held by the checker that is gathering
-	gathered  time.Time  // when the last group was
+	turn      sync.Mutex    // held by the checker that is gathering
+	gathered  time.Time     // when the last group was
+	screening chan struct{} // an element for each request that is being checked alone
 	uplink    *uplink
 	archivist *archivist
 
@@ -72,6 +73,7 @@ type gateway struct {
 // Run runs a gateway until ctx ends.
 func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	g := &gateway{params: &cfg.Params, chain: cfg.Params.Chain(), unchecked: make(chan *tap, maxUnchecked)}
+	g.screening = make(chan struct{}, max(cfg.Workers/2, 1))
 	g.registerMetrics(env.Metrics)
 	g.archivist = newArchivist(env, g.chain, cfg.Followers)
 	g.uplink = newUplink(env, cfg.Sequencers, g.archivist.consult)
@@ -91,9 +93,12 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 }
 
 // admit takes in an encoded request. It calls reply once, perhaps before it returns.
-func (g *gateway) admit(ctx context.Context, encoded []byte, reply func(protocol.Position, error)) {
+// It holds up a caller that has no credit.
+func (g *gateway) admit(ctx context.Context, credit *credit, encoded []byte, reply func(protocol.Position, error)) {
 	t := &tap{caller: ctx, arrived: time.Now()}
+	staked := credit.stake()
 	t.reply = func(position protocol.Position, err error) {
+		credit.settle(staked, err)
 		if err == nil {
 			g.waits.Observe(time.Since(t.arrived).Seconds())
 		} else {
@@ -109,6 +114,12 @@ func (g *gateway) admit(ctx context.Context, encoded []byte, reply func(protocol
 	if !t.request.Kind.OnRollup() {
 		t.reply(0, protocol.WrongKind.With("a %v goes to the base chain, not to a gate", t.request.Kind))
 		return
+	}
+	if !staked {
+		if err := g.screen(t); err != nil {
+			t.reply(0, err)
+			return
+		}
 	}
 	select {
 	case g.unchecked <- t:

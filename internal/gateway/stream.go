@@ -143,6 +143,7 @@ func (g *gateway) serveTaps(ctx context.Context, stream tapStream) error {
 
 func (g *gateway) receiveTaps(ctx context.Context, stream tapStream, out *outbox) error {
 	var message kestrelv1.TapRequest
+	credit := newCredit()
 	for {
 		if err := stream.Receive(&message); errors.Is(err, io.EOF) {
 			return nil
@@ -159,6 +160,6 @@ func (g *gateway) receiveTaps(ctx context.Context, stream tapStream, out *outbox
 			out.put(answer{})
 			continue
 		}
-		g.admit(ctx, message.GetRequest(), func(position protocol.Position, err error) { out.put(answer{tag, position, err}) })
+		g.admit(ctx, credit, message.GetRequest(), func(position protocol.Position, err error) { out.put(answer{tag, position, err}) })
 	}
 }

@@ -1,0 +1,73 @@
+package gateway
+
+import (
+	"sync/atomic"
+
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	// stake is what a request puts up in order to join a group. A confirmation earns
+	// 1, so a stream can spoil at most one group for each 16 of its confirmed taps.
+	stake = 16
+	// A new stream's credit is small, or a forger would simply reconnect.
+	openingCredit = 2 * stake
+	mostCredit    = 256 * stake
+)
+
+// credit keeps a stream that forges away from the groups of those that do not.
+//
+// Signatures are checked in groups at half the cost, but one forgery makes its
+// whole group be checked again, one by one. So a request joins a group unseen
+// only against a stake, which is lost if it proves forged. The stake is taken
+// beforehand because a forger can send thousands before the first verdict.
+//
+// A request that cannot stake is screened first. That changes no answer, so a
+// gate that has passed on some forgeries is only a little slower for a while.
+// The zero value has no credit.
+type credit struct{ balance atomic.Int32 }
+
+func newCredit() *credit {
+	c := new(credit)
+	c.balance.Store(openingCredit)
+	return c
+}
+
+// stake reports whether there was enough. One goroutine calls it.
+func (c *credit) stake() bool {
+	if c.balance.Load() < stake {
+		return false
+	}
+	c.balance.Add(-stake)
+	return true
+}
+
+// settle takes a request's answer into account. Any goroutine may call it.
+func (c *credit) settle(staked bool, answer error) {
+	var due int32
+	if answer == nil {
+		due++
+	}
+	if staked && protocol.CodeOf(answer) != protocol.BadSignature {
+		due += stake
+	}
+	if c.balance.Load() < mostCredit {
+		c.balance.Add(due)
+	}
+}
+
+// screen checks one signature on the caller's own goroutine, so its stream is not
+// read meanwhile and a flood backs up into the forger's socket. Callers take
+// turns on a share of the cores, one request each, so none can starve another.
+func (g *gateway) screen(t *tap) error {
+	select {
+	case g.screening <- struct{}{}:
+		defer func() { <-g.screening }()
+	case <-t.caller.Done():
+		return protocol.Busy
+	}
+	if !t.request.Verify(g.chain) {
+		return protocol.BadSignature
+	}
+	return nil
+}

@@ -1,0 +1,55 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/kestrel-transit/kestrel/internal/devkeys"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+func TestForgeriesStayOutOfTheGroups(t *testing.T) {
+	g := &gateway{unchecked: make(chan *tap, maxUnchecked), screening: make(chan struct{}, 1)}
+	g.registerMetrics(prometheus.NewRegistry())
+	request := protocol.Request{Kind: protocol.KindPay, To: devkeys.Numbered(1).Key(), Amount: 1}
+	request.Sign(g.chain, devkeys.Numbered(0))
+	honest := request.Encode(g.chain)
+	request.Amount++
+	forged := request.Encode(g.chain)
+
+	gate, refused := newCredit(), 0
+	// send stands in for the checkers, and returns how many requests reached them.
+	send := func(encoded []byte, count int, verdict error) (grouped int) {
+		for range count {
+			g.admit(t.Context(), gate, encoded, func(_ protocol.Position, err error) {
+				if protocol.CodeOf(err) == protocol.BadSignature {
+					refused++
+				}
+			})
+		}
+		for ; len(g.unchecked) > 0; grouped++ {
+			(<-g.unchecked).reply(0, verdict)
+		}
+		return grouped
+	}
+	for _, step := range []struct {
+		what        string
+		encoded     []byte
+		count, want int
+		verdict     error
+	}{
+		{"a new stream's flood", forged, 100, openingCredit / stake, protocol.BadSignature},
+		{"its second flood", forged, 100, 0, protocol.BadSignature},
+		{"its honest taps", honest, 3 * stake, 3 * stake, nil},
+		{"its declined taps", honest, 100, 100, protocol.InsufficientFunds},
+		{"a flood on what it has earned", forged, 100, 3, protocol.BadSignature},
+	} {
+		if got := send(step.encoded, step.count, step.verdict); got != step.want {
+			t.Errorf("of %s, %d joined a group, want %d", step.what, got, step.want)
+		}
+	}
+	if refused != 300 {
+		t.Errorf("%d of 300 forgeries were answered with bad_signature", refused)
+	}
+}
