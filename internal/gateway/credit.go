@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -13,6 +14,12 @@ const (
 	// A new stream's credit is small, or a forger would simply reconnect.
 	openingCredit = 2 * stake
 	mostCredit    = 256 * stake
+
+	// Junk is a message that anyone can make for nothing: a ping, a request that
+	// cannot be read, or one from a key with no account. A stream is left unread
+	// for junkPause after each junkBurst of them.
+	junkBurst = 32
+	junkPause = junkBurst * time.Millisecond
 )
 
 // credit keeps a stream that forges away from the groups of those that do not.
@@ -25,7 +32,7 @@ const (
 // A request that cannot stake is screened first. That changes no answer, so a
 // gate that has passed on some forgeries is only a little slower for a while.
 // The zero value has no credit.
-type credit struct{ balance atomic.Int32 }
+type credit struct{ balance, junk atomic.Int32 }
 
 func newCredit() *credit {
 	c := new(credit)
@@ -45,14 +52,27 @@ func (c *credit) stake() bool {
 // settle takes a request's answer into account. Any goroutine may call it.
 func (c *credit) settle(staked bool, answer error) {
 	var due int32
-	if answer == nil {
-		due++
+	if staked {
+		due = stake
 	}
-	if staked && protocol.CodeOf(answer) != protocol.BadSignature {
-		due += stake
+	switch protocol.CodeOf(answer) {
+	case "":
+		due++
+	case protocol.BadSignature:
+		due = 0
+	case protocol.Malformed, protocol.TooLarge, protocol.WrongChain, protocol.WrongKind, protocol.UnknownAccount:
+		c.junk.Add(1)
 	}
 	if c.balance.Load() < mostCredit {
 		c.balance.Add(due)
+	}
+}
+
+// pace holds up the goroutine that reads a stream, for the junk that it has brought.
+func (c *credit) pace() {
+	if c.junk.Load() >= junkBurst {
+		c.junk.Add(-junkBurst)
+		time.Sleep(junkPause)
 	}
 }
 

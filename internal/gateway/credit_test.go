@@ -49,6 +49,9 @@ func TestForgeriesStayOutOfTheGroups(t *testing.T) {
 			t.Errorf("of %s, %d joined a group, want %d", step.what, got, step.want)
 		}
 	}
+	if send([]byte("junk"), junkBurst+1, nil); gate.junk.Load() != junkBurst+1 {
+		t.Errorf("%d messages count as junk, want %d", gate.junk.Load(), junkBurst+1)
+	}
 	if refused != 300 {
 		t.Errorf("%d of 300 forgeries were answered with bad_signature", refused)
 	}

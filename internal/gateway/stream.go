@@ -143,8 +143,7 @@ func (g *gateway) serveTaps(ctx context.Context, stream tapStream) error {
 
 func (g *gateway) receiveTaps(ctx context.Context, stream tapStream, out *outbox) error {
 	var message kestrelv1.TapRequest
-	credit := newCredit()
-	for {
+	for credit := newCredit(); ; credit.pace() {
 		if err := stream.Receive(&message); errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
@@ -157,6 +156,7 @@ func (g *gateway) receiveTaps(ctx context.Context, stream tapStream, out *outbox
 		}
 		tag := message.GetTag()
 		if tag == 0 && len(message.GetRequest()) == 0 {
+			credit.junk.Add(1)
 			out.put(answer{})
 			continue
 		}
