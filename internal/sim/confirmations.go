@@ -1,0 +1,92 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/kestrel-transit/kestrel/internal/ordering"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// confirmations is the observer's book of what the sequencer has promised (P7).
+type confirmations struct {
+	open []*confirmation // not final yet, oldest first
+}
+
+type confirmation struct {
+	request  *protocol.Request
+	id       protocol.Hash
+	position protocol.Position
+	height   protocol.Height // of the base chain when it was given
+	dropped  bool
+}
+
+// confirm records a confirmation as it leaves a replica, whether or not it arrives.
+func (w *world) confirm(request *protocol.Request, position protocol.Position) {
+	if earlier := w.confirmationOf(request); earlier != nil {
+		w.reach("confirmed again")
+		w.requirePosition(earlier, position)
+		return
+	}
+	w.reach("confirmed")
+	w.confirmations.open = append(w.confirmations.open, &confirmation{
+		request: request, id: request.ID(w.genesis.Chain), position: position, height: w.fork.height(),
+	})
+}
+
+func (w *world) confirmationOf(request *protocol.Request) *confirmation {
+	if i := slices.IndexFunc(w.confirmations.open, func(c *confirmation) bool { return c.request == request }); i >= 0 {
+		return w.confirmations.open[i]
+	}
+	return nil
+}
+
+// excepted reports whether P7 allows a confirmation to be run again: since a time
+// when the batches before it were not final, one has gone stale or been overtaken.
+func (w *world) excepted(c *confirmation) bool {
+	return w.fork.troubled > 0 && w.fork.troubled+w.params.Depths.Finality >= c.height
+}
+
+func (w *world) requirePosition(c *confirmation, position protocol.Position) {
+	w.require(position == c.position || w.excepted(c), "P7: %v was confirmed at position %d in block %d, and has moved to %d for no cause",
+		c.id, c.position, c.height, position)
+}
+
+// fixed reports whether a request has succeeded in a block that no reorg can reach.
+func (w *world) fixed(request *protocol.Request) bool {
+	effect, took := w.fork.effects[request.Signature]
+	return took && effect.height <= w.fork.height().Minus(w.params.Depths.Reorg)
+}
+
+// checkConfirmations requires the newest state of the sequencer to account for every one.
+func (w *world) checkConfirmations(machine *ordering.Machine) {
+	w.confirmations.open = slices.DeleteFunc(w.confirmations.open, func(c *confirmation) bool {
+		if w.fixed(c.request) {
+			w.requirePosition(c, w.fork.effects[c.request.Signature].position)
+			if !w.excepted(c) {
+				w.reach("confirmation held to its position")
+			}
+			return true
+		}
+		status, err := machine.Confirmation(c.id)
+		w.require(err == nil, "P7: %v was confirmed in block %d, and has vanished", c.id, c.height)
+		if status.Dropped == "" {
+			w.requirePosition(c, status.Position)
+			c.dropped = false
+			return false
+		}
+		w.require(w.excepted(c), "P7: %v was confirmed in block %d, and is dropped for no cause", c.id, c.height)
+		if !c.dropped {
+			w.tell("%v is dropped: %s", c.id, string(status.Dropped))
+			w.reach("confirmation dropped")
+		}
+		c.dropped = true
+		return !status.Provisional
+	})
+}
+
+// forgive closes the book when most of the sequencer's disks are lost. That is
+// P7's first exception; and a batch from before may yet overtake those made after.
+func (w *world) forgive() {
+	w.confirmations.open = nil
+	w.fork.troubled = max(w.fork.troubled, w.fork.height()+w.params.Depths.Reorg+protocol.Height(maxDelay/blockTime))
+}

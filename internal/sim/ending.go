@@ -1,0 +1,99 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// recoveryTime outlasts the last delayed message and some elections.
+const recoveryTime = maxDelay + 90*time.Second
+
+// end stops the faults, and requires that everything then comes right. In half the
+// runs the operator is gone for good; in some of the others it censors to the last.
+func (w *world) end() {
+	w.calm, w.operatorGone, w.network = true, w.chance(0.5), network{}
+	w.tell("the faults end (the operator is gone: %v)", w.operatorGone)
+	w.orderCensor(&kestrelv1.CensorRequest{})
+	for _, m := range slices.Concat(w.ledger.members, w.operator.members) {
+		m.disk.Fault, m.extraWriteTime = nil, 0
+	}
+	for _, h := range w.hosts {
+		if h.resume(); w.operatorGone && w.isOperator(h) {
+			h.halt(true)
+		} else {
+			h.start()
+		}
+	}
+	healed := w.fork.height()
+	w.eventually(recoveryTime, "P8: the base chain makes no more blocks", func() bool { return w.fork.height() > healed+2 })
+	if w.operatorGone {
+		w.reach("exit without the operator")
+	} else {
+		w.awaitOperator()
+	}
+	w.exit()
+	w.eventually(recoveryTime, "P8: a node has not caught up", w.caughtUp())
+}
+
+func (w *world) eventually(limit time.Duration, complaint string, holds func() bool) {
+	for until := w.now + limit; !holds(); w.sleep(blockTime) {
+		w.require(w.now < until, "%s%v%v", complaint, w.ledger, w.operator)
+	}
+}
+
+// awaitOperator requires taps to be answered again, and every confirmation to end up fixed or dropped for good.
+func (w *world) awaitOperator() {
+	w.eventually(recoveryTime, "P8: the sequencer answers no taps", func() bool {
+		return w.tap(w.sign(w.riders[0], protocol.KindPay, w.riders[1], 1))
+	})
+	w.eventually(recoveryTime+blocks(2*w.params.Depths.Finality), "P7: a confirmation is neither on the chain nor dropped", func() bool {
+		return len(w.confirmations.open) == 0
+	})
+	if w.chance(0.3) {
+		w.reach("exit past a censor")
+		w.orderCensor(&kestrelv1.CensorRequest{Queue: true})
+	}
+}
+
+// exit has every rider force out and claim all that it has, with only a follower
+// and the base chain. A payment that was still on its way calls for a second burn.
+func (w *world) exit() {
+	for _, r := range w.riders {
+		w.city.spawn(func() {
+			for burn := (*protocol.Request)(nil); ; w.sleep(blocks(w.params.Depths.Finality / 4)) {
+				if !w.claim(r) {
+					continue
+				}
+				if burn == nil || w.processed(burn) {
+					burn = w.sign(r, protocol.KindBurn, r, protocol.Everything)
+				}
+				w.post(burn.Encode(w.genesis.Chain))
+			}
+		})
+	}
+	w.eventually(recoveryTime+blocks(2*w.params.Deadline+w.params.Depths.Finality), "P5: some money is still locked in", func() bool {
+		return w.fork.tip().block.Claimed == w.fork.tip().block.Locked
+	})
+}
+
+func (w *world) processed(request *protocol.Request) bool {
+	return slices.ContainsFunc(w.fork.executed, func(e protocol.Entry) bool { return e.Request == *request })
+}
+
+// caughtUp returns a test of whether every node that should run has all that there is now.
+func (w *world) caughtUp() func() bool {
+	height, base, sequencer := w.fork.height(), w.ledger.furthest(), w.operator.furthest()
+	lags := func(index uint64) func(*member) bool {
+		return func(m *member) bool {
+			return !m.up || m.Status().Applied < index || m.Status().Recovering != "" || !m.role.complete()
+		}
+	}
+	return func() bool {
+		return !slices.ContainsFunc(w.ledger.members, lags(base)) &&
+			(w.operatorGone || !slices.ContainsFunc(w.operator.members, lags(sequencer))) &&
+			!slices.ContainsFunc(w.watchers, func(f *watcher) bool { return !f.current() || f.core.Progress().Tip.Height < height })
+	}
+}

@@ -1,0 +1,114 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/ordering"
+	"github.com/kestrel-transit/kestrel/internal/replica"
+	"github.com/kestrel-transit/kestrel/internal/replica/wire"
+	"github.com/kestrel-transit/kestrel/internal/sequencer"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	roundTime = 2 * time.Minute // as in the sequencer
+	// compareEvery is how many entries lie between comparisons of the replicas' whole state.
+	compareEvery = 32
+)
+
+// sequencerNode is one of the operator's replicas.
+type sequencerNode struct {
+	*member
+	inline *sequencer.Inline
+}
+
+func newSequencerNode(m *member) *sequencerNode {
+	n := &sequencerNode{member: m}
+	m.role, m.group.config.FormWhenAllEmpty = n, true
+	return n
+}
+
+func (n *sequencerNode) begin() replica.Machine {
+	config := sequencer.Config{Genesis: n.genesis, Signer: n.signer, Conduct: n.censor}
+	n.inline = sequencer.NewInline(config, n.member, n.newClient(), slog.New(rebaseLog{silent.Handler(), n}), func(err error) {
+		n.must(fmt.Errorf("P6: %s halts: %w", n.name, err))
+	})
+	n.spawn(func() { n.must(n.inline.WatchBase(context.Background())) })
+	n.spawn(n.steward)
+	return n.inline
+}
+
+// steward does a round for each new tip or term, and again after one that fails.
+func (n *sequencerNode) steward() {
+	var doneTip *protocol.Header
+	for doneTerm := uint64(0); ; n.sleep(retryPause) {
+		tip, status := n.inline.Tip(), n.Status()
+		if !status.Leading || tip == nil || tip == doneTip && status.Term == doneTerm {
+			continue
+		}
+		ctx := whileLeading{context.Background(), n, status.Term, n.now + roundTime}
+		if err := n.inline.Round(ctx, status.Term, tip); err != nil {
+			n.tell("%s fails a round at block %d: %v", n.name, tip.Height, err)
+			continue
+		}
+		doneTip, doneTerm = tip, status.Term
+	}
+}
+
+// whileLeading is a context that ends with a term, or at a simulated time. Nothing here selects on Done.
+type whileLeading struct {
+	context.Context
+	node  *sequencerNode
+	term  uint64
+	until time.Duration
+}
+
+func (c whileLeading) Err() error {
+	if n := c.node; !n.up || !n.Status().Leading || n.Status().Term != c.term || n.now > c.until {
+		return context.Canceled
+	}
+	return nil
+}
+
+func (n *sequencerNode) applied(index uint64, result any, first bool) uint32 {
+	machine := n.inline.Machine()
+	if _, tap := result.(ordering.Verdicts); !tap && first {
+		clock := machine.Outlook().Clock
+		n.require(clock <= n.params.Eligible(n.fork.height()), "P2: %s has softly processed the queue up to block %d", n.name, clock)
+		n.checkConfirmations(machine)
+	}
+	state := bytes.NewBuffer(fmt.Append(nil, result))
+	if index%compareEvery == 0 {
+		n.must(machine.Snapshot()(state))
+	}
+	return wire.Checksum(0, state.Bytes())
+}
+
+// The sequencer has no files but the replica's.
+func (*sequencerNode) cutPower()      {}
+func (*sequencerNode) backUp()        {}
+func (*sequencerNode) spoil(bool)     {}
+func (*sequencerNode) complete() bool { return true }
+
+// rebaseLog tells of rebases, which are all that a steward's round logs.
+type rebaseLog struct {
+	slog.Handler
+	node *sequencerNode
+}
+
+func (rebaseLog) Enabled(context.Context, slog.Level) bool { return true }
+
+func (l rebaseLog) Handle(_ context.Context, record slog.Record) error {
+	line := record.Message
+	for attribute := range record.Attrs {
+		if line += " " + attribute.String(); attribute.Key == "why" {
+			l.node.reach("rebase: " + attribute.Value.String())
+		}
+	}
+	l.node.tell("%s: %s", l.node.name, line)
+	return nil
+}
