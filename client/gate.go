@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
@@ -91,7 +92,7 @@ func (g *Gate) Send(request []byte, deadline time.Time, done func(protocol.Posit
 	if len(g.taps.pending) == 0 {
 		g.timer.Reset(tickInterval)
 	}
-	g.taps.add(&tap{request: request, deadline: deadline, done: done})
+	g.taps.add(&tap{attempt: rand.Uint64(), request: request, deadline: deadline, done: done})
 	g.mu.Unlock()
 	g.wakeSender()
 }

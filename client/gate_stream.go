@@ -117,7 +117,7 @@ func (g *Gate) send(ctx context.Context, stream *api.Line, health *health) {
 		}
 		g.mu.Unlock()
 		for _, t := range taps {
-			message.Tag, message.Request = t.tag, t.request
+			message.Tag, message.Attempt, message.Request = t.tag, t.attempt, t.request
 			if stream.Send(&message) != nil {
 				return
 			}

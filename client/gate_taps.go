@@ -11,6 +11,7 @@ import (
 // tap is a request that has no final answer yet.
 type tap struct {
 	tag      uint64
+	attempt  uint64
 	request  []byte
 	deadline time.Time
 	done     func(protocol.Position, error)

@@ -55,20 +55,19 @@ func (s *Switch) Censor(_ context.Context, r *kestrelv1.CensorRequest) (*kestrel
 
 // WrapOrder implements sequencer.Conduct. Victims are told to try again, for ever.
 func (s *Switch) WrapOrder(honest sequencer.Order) sequencer.Order {
-	return func(bodies []byte, done func(ordering.Verdicts, error)) {
+	return func(taps []ordering.Tap, done func(ordering.Verdicts, error)) {
 		victims := s.order.Load().victims
 		if len(victims) == 0 {
-			honest(bodies, done)
+			honest(taps, done)
 			return
 		}
-		var passed []byte
+		var passed []ordering.Tap
 		var ignored []int
-		for i := range len(bodies) / protocol.RequestBodySize {
-			body := bodies[i*protocol.RequestBodySize:][:protocol.RequestBodySize]
-			if request, _ := protocol.DecodeRequestBody(body); victims[request.From] {
+		for i, tap := range taps {
+			if victims[tap.Request.From] {
 				ignored = append(ignored, i)
 			} else {
-				passed = append(passed, body...)
+				passed = append(passed, tap)
 			}
 		}
 		honest(passed, func(verdicts ordering.Verdicts, err error) {

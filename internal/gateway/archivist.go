@@ -56,7 +56,7 @@ func (a *archivist) run(ctx context.Context) error {
 		}
 		ids := make([]protocol.Hash, len(doubts))
 		for i, d := range doubts {
-			ids[i] = d.tap.request.ID(a.chain)
+			ids[i] = d.tap.Request.ID(a.chain)
 		}
 		status := a.lookUp(ctx, ids...)
 		for i, d := range doubts {

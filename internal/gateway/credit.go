@@ -86,7 +86,7 @@ func (g *gateway) screen(t *tap) error {
 	case <-t.caller.Done():
 		return protocol.Busy
 	}
-	if !t.request.Verify(g.chain) {
+	if !t.Request.Verify(g.chain) {
 		return protocol.BadSignature
 	}
 	return nil

@@ -22,7 +22,7 @@ func TestForgeriesStayOutOfTheGroups(t *testing.T) {
 	// send stands in for the checkers, and returns how many requests reached them.
 	send := func(encoded []byte, count int, verdict error) (grouped int) {
 		for range count {
-			g.admit(t.Context(), gate, encoded, func(_ protocol.Position, err error) {
+			g.admit(t.Context(), gate, encoded, 0, func(_ protocol.Position, err error) {
 				if protocol.CodeOf(err) == protocol.BadSignature {
 					refused++
 				}

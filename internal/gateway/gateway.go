@@ -9,7 +9,9 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -19,6 +21,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/api"
 	"github.com/kestrel-transit/kestrel/internal/node"
+	"github.com/kestrel-transit/kestrel/internal/ordering"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -47,8 +50,8 @@ type Config struct {
 // tap is a request on its way through the gateway. Whoever holds it answers it,
 // once, or hands it on, unless nobody is left to hear.
 type tap struct {
+	ordering.Tap
 	caller  context.Context // ends when the gate hangs up
-	request protocol.Request
 	arrived time.Time
 	reply   func(protocol.Position, error) // it never blocks
 	// uncertain is set once a sequencer has been sent it and has not answered.
@@ -94,8 +97,9 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 
 // admit takes in an encoded request. It calls reply once, perhaps before it returns.
 // It holds up a caller that has no credit.
-func (g *gateway) admit(ctx context.Context, credit *credit, encoded []byte, reply func(protocol.Position, error)) {
+func (g *gateway) admit(ctx context.Context, credit *credit, encoded []byte, attempt uint64, reply func(protocol.Position, error)) {
 	t := &tap{caller: ctx, arrived: time.Now()}
+	t.Attempt = cmp.Or(attempt, rand.Uint64()) // a gateway makes copies too, across a failover
 	staked := credit.stake()
 	t.reply = func(position protocol.Position, err error) {
 		credit.settle(staked, err)
@@ -107,12 +111,12 @@ func (g *gateway) admit(ctx context.Context, credit *credit, encoded []byte, rep
 		reply(position, err)
 	}
 	var err error
-	if t.request, err = protocol.DecodeRequest(g.chain, encoded); err != nil {
+	if t.Request, err = protocol.DecodeRequest(g.chain, encoded); err != nil {
 		t.reply(0, err)
 		return
 	}
-	if !t.request.Kind.OnRollup() {
-		t.reply(0, protocol.WrongKind.With("a %v goes to the base chain, not to a gate", t.request.Kind))
+	if !t.Request.Kind.OnRollup() {
+		t.reply(0, protocol.WrongKind.With("a %v goes to the base chain, not to a gate", t.Request.Kind))
 		return
 	}
 	if !staked {
@@ -137,7 +141,7 @@ func (g *gateway) check(ctx context.Context) error {
 			return nil
 		}
 		for _, t := range group {
-			verifier.AddRequest(g.chain, &t.request)
+			verifier.AddRequest(g.chain, &t.Request)
 		}
 		authentic := group[:0]
 		for i, valid := range verifier.Verify() {

@@ -4,8 +4,8 @@ import (
 	"context"
 	"testing"
 
+	"github.com/kestrel-transit/kestrel/internal/ordering"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
-	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 func TestTapsOfAGateThatHungUpGoNoFurther(t *testing.T) {
@@ -20,7 +20,7 @@ func TestTapsOfAGateThatHungUpGoNoFurther(t *testing.T) {
 		t.Fatalf("%d bytes were sent, and %d taps are held", len(request.Requests), u.held)
 	}
 	u.send([]*tap{{caller: gone}, {caller: t.Context()}})
-	if !u.nextGroup(leader, &request) || len(request.Requests) != protocol.RequestBodySize || u.held != 1 {
+	if !u.nextGroup(leader, &request) || len(request.Requests) != ordering.TapSize || u.held != 1 {
 		t.Fatalf("%d bytes were sent, and %d taps are held", len(request.Requests), u.held)
 	}
 }

@@ -160,6 +160,6 @@ func (g *gateway) receiveTaps(ctx context.Context, stream tapStream, out *outbox
 			out.put(answer{})
 			continue
 		}
-		g.admit(ctx, credit, message.GetRequest(), func(position protocol.Position, err error) { out.put(answer{tag, position, err}) })
+		g.admit(ctx, credit, message.GetRequest(), message.GetAttempt(), func(position protocol.Position, err error) { out.put(answer{tag, position, err}) })
 	}
 }

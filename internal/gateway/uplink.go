@@ -114,7 +114,7 @@ func (u *uplink) nextGroup(l *link, request *kestrelv1.OrderRequest) bool {
 
 	request.Requests = request.Requests[:0]
 	for _, t := range group {
-		request.Requests = t.request.AppendBody(request.Requests)
+		request.Requests = t.Append(request.Requests)
 	}
 	return true
 }

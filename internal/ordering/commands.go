@@ -25,7 +25,11 @@ var ErrOvertaken = errors.New("the plan was overtaken by another")
 func (m *Machine) Apply(command []byte) any {
 	switch {
 	case len(command) >= 9 && command[0] == commandOrder:
-		return m.order(command[9:], protocol.Height(binary.BigEndian.Uint64(command[1:])))
+		taps, err := DecodeTaps(command[9:])
+		if err != nil {
+			return err
+		}
+		return m.order(taps, protocol.Height(binary.BigEndian.Uint64(command[1:])))
 	case len(command) > 0 && command[0] == commandStep:
 		var step Step
 		if err := codec.Decode(command[1:], step.read); err != nil {
@@ -42,11 +46,14 @@ func (m *Machine) Apply(command []byte) any {
 	return protocol.Malformed.With("not a sequencer command")
 }
 
-// Order returns the command that executes requests whose signatures a gateway
-// has checked. They are bodies, one after another; now is the base height.
-func Order(bodies []byte, now protocol.Height) []byte {
-	command := append(make([]byte, 0, 9+len(bodies)), commandOrder)
-	return append(binary.BigEndian.AppendUint64(command, uint64(now)), bodies...)
+// Order returns the command that executes taps, at base height now.
+func Order(taps []Tap, now protocol.Height) []byte {
+	command := append(make([]byte, 0, 9+len(taps)*TapSize), commandOrder)
+	command = binary.BigEndian.AppendUint64(command, uint64(now))
+	for i := range taps {
+		command = taps[i].Append(command)
+	}
+	return command
 }
 
 // Plan is what a Step and a Rebase have in common.

@@ -14,8 +14,6 @@
 package ordering
 
 import (
-	"slices"
-
 	"github.com/kestrel-transit/kestrel/internal/account"
 	"github.com/kestrel-transit/kestrel/internal/rollup"
 	"github.com/kestrel-transit/kestrel/internal/settlement"
@@ -40,11 +38,12 @@ type Machine struct {
 	// known only to those who keep all posted data.
 	forgotten protocol.Position
 
-	tail    []batch
-	open    *protocol.BatchBuilder
-	opened  applied // in the open batch
-	soft    *rollup.State
-	dropped dropList
+	tail     []batch
+	open     *protocol.BatchBuilder
+	opened   applied // in the open batch
+	soft     *rollup.State
+	dropped  memory[protocol.Hash, drop]
+	declined memory[attempt, protocol.Code]
 
 	known    protocol.Height // the queue has been handed to both states up to here
 	seen     Tip             // the base tip that the last Step or Rebase was made for
@@ -65,8 +64,13 @@ type applied map[protocol.Hash]protocol.Position
 // New returns the machine at genesis.
 func New(genesis *account.Genesis, signer protocol.Signer, audit Audit) *Machine {
 	m := &Machine{genesis: genesis, signer: signer, anchor: &anchor{audit: audit}}
+	m.forgetFailures()
 	m.startFrom(settlement.Genesis(genesis))
 	return m
+}
+
+func (m *Machine) forgetFailures() {
+	m.dropped, m.declined = newMemory[protocol.Hash, drop](maxDropped), newMemory[attempt, protocol.Code](maxDeclined)
 }
 
 // startFrom makes checkpoint the anchor, with nothing after it.
@@ -93,17 +97,17 @@ type Verdicts struct {
 }
 
 // order executes requests, and keeps those that succeed for posting.
-func (m *Machine) order(bodies []byte, now protocol.Height) Verdicts {
-	verdicts := make([]Verdict, 0, len(bodies)/protocol.RequestBodySize)
-	for body := range slices.Chunk(bodies, protocol.RequestBodySize) {
-		request, err := protocol.DecodeRequestBody(body)
-		switch {
-		case err != nil:
-			verdicts = append(verdicts, Verdict{Failure: protocol.CodeOf(err)})
-		case !request.Kind.OnRollup():
-			verdicts = append(verdicts, Verdict{Failure: protocol.WrongKind})
-		default:
-			verdicts = append(verdicts, m.offer(&request, request.ID(m.genesis.Chain), now))
+func (m *Machine) order(taps []Tap, now protocol.Height) Verdicts {
+	verdicts := make([]Verdict, len(taps))
+	for i := range taps {
+		request := &taps[i].Request
+		this := attempt{request.ID(m.genesis.Chain), taps[i].Attempt}
+		if verdicts[i].Failure = m.declined.get(this); verdicts[i].Failure != "" {
+			continue
+		}
+		switch verdicts[i] = m.offer(request, this.request, now); verdicts[i].Failure {
+		case protocol.InsufficientFunds, protocol.UnknownAccount, protocol.UnknownPayee: // the rest never change
+			m.declined.set(this, verdicts[i].Failure)
 		}
 	}
 	return Verdicts{verdicts, m.forgotten}
@@ -186,7 +190,7 @@ func (m *Machine) recorder(into applied) rollup.Observer {
 
 func (m *Machine) remember(into applied, id protocol.Hash, position protocol.Position) {
 	into[id] = position
-	m.dropped.remove(id)
+	m.dropped.set(id, drop{})
 }
 
 // find looks through every batch's own map. That is slow, but it is needed only
@@ -220,7 +224,7 @@ func (m *Machine) Confirmation(id protocol.Hash) (Confirmation, error) {
 	if position, found := m.find(id); found {
 		return Confirmation{Position: position}, nil
 	}
-	if d, found := m.dropped.byID[id]; found {
+	if d := m.dropped.get(id); d.failure != "" {
 		return Confirmation{Dropped: d.failure, Provisional: m.final.Number < d.instead}, nil
 	}
 	return Confirmation{}, protocol.NotFound.With("the sequencer has no record of it: it was never confirmed, or is final")

@@ -137,7 +137,7 @@ func (m *Machine) runAgain(run confirmedOps, names *rollup.State, instead uint64
 			continue // it failed in an adopted batch, and may well be forged
 		}
 		if verdict := m.offer(&request, id, 0); verdict.Failure != "" {
-			m.dropped.add(drop{id, verdict.Failure, instead})
+			m.dropped.set(id, drop{verdict.Failure, instead})
 		}
 	}
 }

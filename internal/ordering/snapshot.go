@@ -13,7 +13,8 @@ import (
 // Snapshot captures the machine. The function that it returns may be called
 // later, from any goroutine. The soft state is left out: it follows from the rest.
 func (m *Machine) Snapshot() func(io.Writer) error {
-	anchor, tail, open, dropped := m.anchor.clone(), slices.Clone(m.tail), m.open.Ops(), m.dropped.current()
+	anchor, tail, open := m.anchor.clone(), slices.Clone(m.tail), m.open.Ops()
+	dropped, declined := m.dropped.history(), m.declined.history()
 	known, seen, revision := m.known, m.seen, m.revision
 	return func(out io.Writer) error {
 		return codec.Write(out, func(w *codec.Writer) {
@@ -29,9 +30,15 @@ func (m *Machine) Snapshot() func(io.Writer) error {
 			w.Bytes(open)
 			w.Len(len(dropped))
 			for _, d := range dropped {
-				w.Fixed(d.id[:])
-				w.Bytes([]byte(d.failure))
-				w.Uint(d.instead)
+				w.Fixed(d.key[:])
+				w.Bytes([]byte(d.value.failure))
+				w.Uint(d.value.instead)
+			}
+			w.Len(len(declined))
+			for _, d := range declined {
+				w.Fixed(d.key.request[:])
+				w.Uint(d.key.number)
+				w.Bytes([]byte(d.value))
 			}
 		})
 	}
@@ -45,7 +52,7 @@ func (m *Machine) Restore(in io.Reader) error {
 		if !r.OK() {
 			return
 		}
-		m.dropped = dropList{}
+		m.forgetFailures()
 		m.startFrom(anchor)
 		for range r.Each {
 			if b := readBatch(r, m.genesis.Chain); r.OK() {
@@ -58,7 +65,10 @@ func (m *Machine) Restore(in io.Reader) error {
 			m.open.Add(op)
 		}
 		for range r.Each {
-			m.dropped.add(drop{r.Hash(), protocol.Code(r.Bytes()), r.Uint()})
+			m.dropped.push(r.Hash(), drop{protocol.Code(r.Bytes()), r.Uint()})
+		}
+		for range r.Each {
+			m.declined.push(attempt{r.Hash(), r.Uint()}, protocol.Code(r.Bytes()))
 		}
 	})
 }

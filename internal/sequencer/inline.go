@@ -54,8 +54,8 @@ func (in *Inline) Round(ctx context.Context, term uint64, tip *protocol.Header) 
 }
 
 // Order takes a group of requests from a gateway.
-func (in *Inline) Order(bodies []byte, done func(ordering.Verdicts, error)) {
-	in.service.order(bodies, done)
+func (in *Inline) Order(taps []ordering.Tap, done func(ordering.Verdicts, error)) {
+	in.service.order(taps, done)
 }
 
 // Query answers a gateway's question.

@@ -80,9 +80,9 @@ type Group interface {
 	Barrier(ctx context.Context) error
 }
 
-// Order asks for a group of request bodies to be confirmed. It returns at once,
+// Order asks for a group of taps to be confirmed. It returns at once,
 // and done must be quick.
-type Order func(bodies []byte, done func(ordering.Verdicts, error))
+type Order func(taps []ordering.Tap, done func(ordering.Verdicts, error))
 
 // Conduct lets a drill make a sequencer misbehave, by standing between the
 // honest code and the world.
@@ -281,7 +281,7 @@ func (s *sequencer) height() protocol.Height {
 }
 
 // order is the honest Order.
-func (s *sequencer) order(bodies []byte, done func(ordering.Verdicts, error)) {
+func (s *sequencer) order(taps []ordering.Tap, done func(ordering.Verdicts, error)) {
 	if _, accepting := s.accepting(); !accepting {
 		done(ordering.Verdicts{}, protocol.Unavailable)
 		return
@@ -291,7 +291,7 @@ func (s *sequencer) order(bodies []byte, done func(ordering.Verdicts, error)) {
 		return
 	}
 	proposed := time.Now()
-	s.group.Propose(ordering.Order(bodies, s.height()), func(result any, err error) {
+	s.group.Propose(ordering.Order(taps, s.height()), func(result any, err error) {
 		s.metrics.commit.Observe(time.Since(proposed).Seconds())
 		verdicts, _ := result.(ordering.Verdicts)
 		done(verdicts, membership.Err(err))

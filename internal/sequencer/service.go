@@ -78,8 +78,9 @@ func (s *service) receiveGroups(ctx context.Context, stream *orderStream, open c
 		if err != nil {
 			return err
 		}
-		if len(request.GetRequests())%protocol.RequestBodySize != 0 {
-			return protocol.Malformed.With("%d bytes are not a whole number of requests", len(request.GetRequests()))
+		taps, err := ordering.DecodeTaps(request.GetRequests())
+		if err != nil {
+			return err
 		}
 		select {
 		case open <- struct{}{}:
@@ -87,7 +88,7 @@ func (s *service) receiveGroups(ctx context.Context, stream *orderStream, open c
 			return ctx.Err()
 		}
 		group := request.GetGroup()
-		s.order(request.GetRequests(), func(verdicts ordering.Verdicts, err error) {
+		s.order(taps, func(verdicts ordering.Verdicts, err error) {
 			answers <- describeVerdicts(group, verdicts, err)
 		})
 	}

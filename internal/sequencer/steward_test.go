@@ -36,10 +36,22 @@ func TestResendGivesTheFirstConfirmation(t *testing.T) {
 		t.Fatalf("another request with the same nonce got %+v", verdict)
 	}
 	w.run(untilFinal)
-	final := w.apply(ordering.Order(payment.AppendBody(nil), 0)).(ordering.Verdicts)
+	final := w.deliver(ordering.Tap{Request: *payment})
 	if final.Each[0].Failure != protocol.NonceUsed || final.ForgottenBelow <= first.Position {
 		t.Fatalf("once it is final, the gateway must be told to ask a follower, not %+v", final)
 	}
+}
+
+func TestLateCopyOfADeclinedTapIsDeclinedToo(t *testing.T) {
+	w := newWorld(t)
+	tap := ordering.Tap{Request: *w.request(pay, alice, bob, startingBalance+1), Attempt: 1 << 40}
+	declined := w.deliver(tap).Each[0]
+	w.confirm(w.request(pay, carol, alice, 1))
+	w.restart(w.snapshot())
+	if late := w.deliver(tap).Each[0]; declined.Failure != protocol.InsufficientFunds || late != declined {
+		t.Fatalf("P8: the gate heard %+v, and the late copy got %+v", declined, late)
+	}
+	w.confirm(&tap.Request) // presented afresh, it is judged afresh
 }
 
 func TestDepositIsSpendableAt64AndNotAt63(t *testing.T) {

@@ -28,11 +28,12 @@ const (
 type world struct {
 	Base // the calls that the steward never makes are left nil
 
-	t       *testing.T
-	genesis *account.Genesis
-	signer  protocol.Signer
-	riders  []protocol.Signer
-	nonce   protocol.Nonce
+	t        *testing.T
+	genesis  *account.Genesis
+	signer   protocol.Signer
+	riders   []protocol.Signer
+	attempts uint64
+	nonce    protocol.Nonce
 
 	chain    *chain.Chain
 	fixed    []*protocol.Block
@@ -126,7 +127,12 @@ func (w *world) request(kind protocol.Kind, from, to int, amount protocol.Amount
 }
 
 func (w *world) tap(r *protocol.Request) ordering.Verdict {
-	return w.apply(ordering.Order(r.AppendBody(nil), w.tip().Height)).(ordering.Verdicts).Each[0]
+	w.attempts++
+	return w.deliver(ordering.Tap{Request: *r, Attempt: w.attempts}).Each[0]
+}
+
+func (w *world) deliver(tap ordering.Tap) ordering.Verdicts {
+	return w.apply(ordering.Order([]ordering.Tap{tap}, w.tip().Height)).(ordering.Verdicts)
 }
 
 func (w *world) confirm(r *protocol.Request) protocol.Hash {

@@ -22,9 +22,12 @@ const (
 )
 
 type TapRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tag           uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"` // the gate's own number for it, repeated in the answer; 0 is a ping
-	Request       []byte                 `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Tag     uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"` // the gate's own number for it, repeated in the answer; 0 is a ping
+	Request []byte                 `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	// A random number, the same in every retry of one tap. Once a tap is declined,
+	// so is any copy of it that turns up later. A new number is a new tap.
+	Attempt       uint64 `protobuf:"fixed64,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -71,6 +74,13 @@ func (x *TapRequest) GetRequest() []byte {
 		return x.Request
 	}
 	return nil
+}
+
+func (x *TapRequest) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
 }
 
 type TapResponse struct {
@@ -136,6 +146,7 @@ func (x *TapResponse) GetFailure() *Failure {
 type PayRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Request       []byte                 `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	Attempt       uint64                 `protobuf:"fixed64,2,opt,name=attempt,proto3" json:"attempt,omitempty"` // as in TapRequest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -175,6 +186,13 @@ func (x *PayRequest) GetRequest() []byte {
 		return x.Request
 	}
 	return nil
+}
+
+func (x *PayRequest) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
 }
 
 type PayResponse struct {
@@ -549,18 +567,20 @@ var File_kestrel_v1_gateway_proto protoreflect.FileDescriptor
 const file_kestrel_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"\x18kestrel/v1/gateway.proto\x12\n" +
-	"kestrel.v1\x1a\x17kestrel/v1/common.proto\"8\n" +
+	"kestrel.v1\x1a\x17kestrel/v1/common.proto\"R\n" +
 	"\n" +
 	"TapRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x18\n" +
-	"\arequest\x18\x02 \x01(\fR\arequest\"j\n" +
+	"\arequest\x18\x02 \x01(\fR\arequest\x12\x18\n" +
+	"\aattempt\x18\x03 \x01(\x06R\aattempt\"j\n" +
 	"\vTapResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12-\n" +
-	"\afailure\x18\x03 \x01(\v2\x13.kestrel.v1.FailureR\afailure\"&\n" +
+	"\afailure\x18\x03 \x01(\v2\x13.kestrel.v1.FailureR\afailure\"@\n" +
 	"\n" +
 	"PayRequest\x12\x18\n" +
-	"\arequest\x18\x01 \x01(\fR\arequest\"_\n" +
+	"\arequest\x18\x01 \x01(\fR\arequest\x12\x18\n" +
+	"\aattempt\x18\x02 \x01(\x06R\aattempt\"_\n" +
 	"\vPayResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12$\n" +
