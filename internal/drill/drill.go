@@ -47,6 +47,7 @@ var All = []Drill{
 	{"exodus-calm", "the same, with a base chain that behaves", exodusCalm},
 	{"hostile", "the operator turns thief and strangers flood the base chain, with nobody watching", hostileScript},
 	{"chaos", "random faults of every kind, on top of each other, under every kind of row", chaosScript},
+	{"siege", "10,000 forgeries a second, slow readers and half-open connections in the rush hour", siegeScript},
 }
 
 // Drill is one disaster.
