@@ -53,9 +53,13 @@ func (in *Inline) Round(ctx context.Context, term uint64, tip *protocol.Header) 
 	return in.steward.round(ctx, term, tip)
 }
 
-// Order takes a group of requests from a gateway.
-func (in *Inline) Order(taps []ordering.Tap, done func(ordering.Verdicts, error)) {
-	in.service.order(taps, done)
+// Order takes a group of taps as a gateway sends it.
+func (in *Inline) Order(encoded []byte, done func(ordering.Verdicts, error)) {
+	if taps, err := ordering.DecodeTaps(encoded); err != nil {
+		done(ordering.Verdicts{}, err)
+	} else {
+		in.service.order(taps, done)
+	}
 }
 
 // Query answers a gateway's question.

@@ -112,7 +112,11 @@ func (w *world) pause() {
 		w.tell("%s is paused", h.name)
 		w.reach("pause")
 		h.paused = true
-		w.undo(w.brief(), h.resume)
+		duration := pick(w, w.brief(), w.upTo(blocks(12)))
+		w.undo(duration, h.resume)
+		if w.chance(0.5) { // it wakes to its clients before it hears from any other node
+			w.cut(slices.DeleteFunc(slices.Clone(w.hosts), func(other *host) bool { return other == w.city }), []*host{h}, duration+blockTime)
+		}
 	}
 }
 

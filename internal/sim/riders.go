@@ -98,11 +98,12 @@ func (w *world) ride(r *rider) {
 // tap does a gate's part and a gateway's: it sends the same bytes to one replica
 // after another. It reports whether they were confirmed or refused.
 func (w *world) tap(request *protocol.Request) (answered bool) {
+	encoded := (&ordering.Tap{Request: *request, Attempt: w.random.Uint64()}).Append(nil)
 	for until, turn := w.now+gatePatience, w.random.IntN(3); w.now < until && !answered; turn++ {
 		n := w.sequencers[turn%len(w.sequencers)]
 		_, err := call(n.host, func() (any, error) {
 			return await(w, proposalPatience, func(done func(any, error)) {
-				n.inline.Order(request.AppendBody(nil), func(verdicts ordering.Verdicts, err error) {
+				n.inline.Order(encoded, func(verdicts ordering.Verdicts, err error) {
 					if err == nil && verdicts.Each[0].Failure != "" {
 						err = verdicts.Each[0].Failure
 					} else if err == nil {
