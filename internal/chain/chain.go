@@ -89,15 +89,15 @@ func (c *Chain) Mine(timeMs uint64, settled Settled) (Update, error) {
 	if err != nil {
 		return update, err
 	}
-	if err := c.extend(c.pool, head.Fork, timeMs, commitment, &update); err != nil {
+	draft := c.tip.Open(head.Fork, timeMs, commitment)
+	update.Results = c.pool.drain(c.tip, draft)
+	if err := c.extend(draft, &update); err != nil {
 		return update, err
 	}
 	return update, c.fix(&update)
 }
 
-func (c *Chain) extend(from *pool, fork, timeMs uint64, settled protocol.Commitment, update *Update) error {
-	draft := c.tip.Open(fork, timeMs, settled)
-	update.Results = from.drain(c.tip, draft, update.Results)
+func (c *Chain) extend(draft *bridge.Draft, update *Update) error {
 	block, err := draft.Close()
 	c.recent = append(c.recent, block)
 	update.Added = append(update.Added, block)

@@ -96,6 +96,16 @@ func (p *pool) add(items ...item) {
 	}
 }
 
+// putFirst adds items ahead of those that wait, and in place of any copies among them.
+func (p *pool) putFirst(items []item) {
+	if len(items) > 0 {
+		waiting := p.items
+		*p = *newPool(p.space)
+		p.add(items...)
+		p.add(waiting...)
+	}
+}
+
 func (p *pool) count(tx *protocol.Tx, change int) {
 	lane, _ := bridge.LaneOf(tx, p.space)
 	p.lanes[lane] += change
@@ -110,32 +120,38 @@ func (p *pool) count(tx *protocol.Tx, change int) {
 }
 
 // drain offers the draft every transaction, keeps those that a later block may
-// take, and appends the results of the rest.
-func (p *pool) drain(tip *bridge.Bridge, draft *bridge.Draft, results []Result) []Result {
-	head := tip.Head()
-	var kept []item
-	for _, it := range inMiningOrder(p.items) {
+// take, and returns the results of the rest.
+func (p *pool) drain(tip *bridge.Bridge, draft *bridge.Draft) (results []Result) {
+	p.items = offer(p.items, tip, draft, func(tx *protocol.Tx, result Result) {
+		results = append(results, result)
+		delete(p.ids, tx.ID)
+		p.count(tx, -1)
+	})
+	return results
+}
+
+// offer gives the draft every item, and returns those that a later block may take.
+func offer(items []item, tip *bridge.Bridge, draft *bridge.Draft, answer func(*protocol.Tx, Result)) (kept []item) {
+	height := tip.Head().Height
+	for _, it := range inMiningOrder(items) {
 		// A reorg may have mined it from among the orphans while it waited here.
-		inclusion, found := tip.Find(it.tx)
-		var err error
-		if !found {
-			err = draft.Add(it.tx)
-			inclusion, _ = tip.Find(it.tx)
-			inclusion.Height = cmp.Or(inclusion.Height, head.Height)
-		}
-		if code := protocol.CodeOf(err); code.Class() == protocol.TryAgain || code.Early() && head.Height <= it.until {
-			kept = append(kept, it)
+		if inclusion, found := tip.Find(it.tx); found {
+			answer(it.tx, Result{ID: it.tx.ID, Inclusion: inclusion})
 			continue
 		}
-		if err != nil {
-			inclusion = bridge.Inclusion{}
+		err := draft.Add(it.tx)
+		switch code := protocol.CodeOf(err); {
+		case err == nil:
+			inclusion, _ := tip.Find(it.tx) // for its place in the queue, if it has one
+			inclusion.Height = height
+			answer(it.tx, Result{ID: it.tx.ID, Inclusion: inclusion})
+		case code.Class() == protocol.TryAgain || code.Early() && height <= it.until:
+			kept = append(kept, it)
+		default:
+			answer(it.tx, Result{ID: it.tx.ID, Err: err})
 		}
-		results = append(results, Result{it.tx.ID, inclusion, err})
-		delete(p.ids, it.tx.ID)
-		p.count(it.tx, -1)
 	}
-	p.items = kept
-	return results
+	return kept
 }
 
 // inMiningOrder puts sequencer batches first, parents before children, so that

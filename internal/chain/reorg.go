@@ -2,6 +2,7 @@ package chain
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
@@ -66,10 +67,15 @@ func (c *Chain) Reorg(r *Reorg, timeMs uint64, settled Settled) (Update, error) 
 	}
 
 	offers := r.offers(update.Removed)
-	orphans := newPool(&c.params.Space)
+	update.Results = make([]Result, 0, count(offers))
+	answer := func(_ *protocol.Tx, result Result) { update.Results = append(update.Results, result) }
+	// A plain list and not a pool, whose limits do not apply to orphans: counting a
+	// million of them in and out again would take longer than mining them.
+	var orphans []item
 	for i := range offers {
+		orphans = slices.Grow(orphans, len(offers[i]))
 		for _, tx := range offers[i] {
-			orphans.add(item{tx, old.Height + r.Growth + patience})
+			orphans = append(orphans, item{tx, old.Height + r.Growth + patience})
 		}
 		// What a block settles lies below every fork, so the old header still holds it.
 		var commitment protocol.Commitment
@@ -79,43 +85,78 @@ func (c *Chain) Reorg(r *Reorg, timeMs uint64, settled Settled) (Update, error) 
 		} else if commitment, err = settled(c.params.Eligible(c.tip.Head().Height + 1)); err != nil {
 			return update, err
 		}
-		if err := c.extend(orphans, old.Fork+1, timeMs, commitment, &update); err != nil {
+		draft := c.tip.Open(old.Fork+1, timeMs, commitment)
+		orphans = offer(orphans, c.tip, draft, answer)
+		if err := c.extend(draft, &update); err != nil {
 			return update, err
 		}
 	}
-	orphans.add(c.pool.items...) // orphans that found no place are the oldest that wait
-	c.pool = orphans
+	c.pool.putFirst(orphans) // those that found no place are the oldest that wait
 	return update, c.fix(&update)
 }
 
-// offers says which transactions each new block is first offered.
+func count(offers [][]*protocol.Tx) (total int) {
+	for _, txs := range offers {
+		total += len(txs)
+	}
+	return total
+}
+
+// offers says which transactions each new block is first offered. None is offered twice.
 func (r *Reorg) offers(removed []*protocol.Block) [][]*protocol.Tx {
-	forget := make(map[protocol.Hash]bool, len(r.Forget))
-	for _, id := range r.Forget {
-		forget[id] = true
-	}
-	type ranked struct {
-		tx   *protocol.Tx
-		rank [sha256.Size]byte
-	}
-	var shuffled []ranked
 	offers := make([][]*protocol.Tx, r.Depth+r.Growth)
-	offers[0] = slices.Clone(r.Inject)
+	skip := make(map[protocol.Hash]bool, len(r.Inject)+len(r.Forget))
+	for _, tx := range r.Inject {
+		if !skip[tx.ID] {
+			offers[0], skip[tx.ID] = append(offers[0], tx), true
+		}
+	}
+	if r.Orphans == Drop {
+		return offers
+	}
+	for _, id := range r.Forget {
+		skip[id] = true
+	}
+	shuffled := make([][]ranked, len(offers))
 	for i, block := range removed {
 		for _, tx := range block.Txs {
 			switch {
-			case r.Orphans == Drop || forget[tx.ID] || tx.Kind == protocol.KindLastCall:
+			case tx.Kind == protocol.KindLastCall || skip[tx.ID]:
 			case r.Orphans == Remine:
 				offers[i] = append(offers[i], tx)
-			default: // ranked by hash, which unlike a library's generator is the same in every version
-				shuffled = append(shuffled, ranked{tx, sha256.Sum256(append(binary.BigEndian.AppendUint64(nil, r.Seed), tx.ID[:]...))})
+			default:
+				rank := r.rank(tx)
+				to := int(rank>>48) * len(offers) >> 16
+				shuffled[to] = append(shuffled[to], ranked{rank, tx})
 			}
 		}
 	}
-	slices.SortFunc(shuffled, func(a, b ranked) int { return bytes.Compare(a.rank[:], b.rank[:]) })
-	for _, s := range shuffled {
-		i := int(binary.BigEndian.Uint16(s.rank[:])) * len(offers) >> 16
-		offers[i] = append(offers[i], s.tx)
+	for i, block := range shuffled {
+		slices.SortFunc(block, ranked.compare)
+		for _, s := range block {
+			offers[i] = append(offers[i], s.tx)
+		}
 	}
 	return offers
+}
+
+// rank is a hash, which unlike a library's generator is the same in every version.
+func (r *Reorg) rank(tx *protocol.Tx) uint64 {
+	var input [8 + len(tx.ID)]byte
+	binary.BigEndian.PutUint64(input[:], r.Seed)
+	copy(input[8:], tx.ID[:])
+	hash := sha256.Sum256(input[:])
+	return binary.BigEndian.Uint64(hash[:])
+}
+
+type ranked struct {
+	rank uint64
+	tx   *protocol.Tx
+}
+
+func (a ranked) compare(b ranked) int {
+	if a.rank != b.rank {
+		return cmp.Compare(a.rank, b.rank)
+	}
+	return bytes.Compare(a.tx.ID[:], b.tx.ID[:])
 }

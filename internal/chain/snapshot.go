@@ -24,8 +24,10 @@ func (c *Chain) Snapshot() func(*codec.Writer) {
 	return func(w *codec.Writer) {
 		fixed.Write(w)
 		w.Len(len(recent))
+		var encoded []byte // one buffer for all, or a mass exit would make a gigabyte of garbage
 		for _, block := range recent {
-			w.Bytes(block.Encode())
+			encoded = protocol.AppendTxs(block.Header.Append(encoded[:0]), block.Txs)
+			w.Bytes(encoded)
 		}
 		w.Len(len(waiting))
 		for _, it := range waiting {
