@@ -104,7 +104,8 @@ type Config struct {
 	// Heartbeat and ElectionTimeout default to 50 ms and ten heartbeats.
 	Heartbeat, ElectionTimeout time.Duration
 	// SnapshotAfterBytes is how much log lies between snapshots, by default 256 MiB.
-	// As much again is kept on disk for slow followers.
+	// As much again is kept on disk for slow followers. After a snapshot larger than
+	// that default, the next one waits for as much log as its own size.
 	SnapshotAfterBytes int64
 	Log                *slog.Logger          // may be nil
 	Metrics            prometheus.Registerer // may be nil
@@ -113,6 +114,7 @@ type Config struct {
 const (
 	defaultHeartbeat          = 50 * time.Millisecond
 	defaultSnapshotAfterBytes = 256 << 20
+	largeSnapshotBytes        = defaultSnapshotAfterBytes
 	minSegmentBytes           = 64 << 10
 	maxSegmentBytes           = 32 << 20
 	minPatience               = time.Second

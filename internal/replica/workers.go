@@ -141,10 +141,10 @@ func (n *Node) restore(snapshot wire.Snapshot) error {
 
 func (n *Node) saveSnapshot(snapshot wire.Snapshot, write func(io.Writer) error) error {
 	start := time.Now()
-	written := false
+	written, counted := false, &countingWriter{}
 	err := n.store.SaveSnapshot(snapshot, func(w io.Writer) error {
 		written = true
-		return write(untilStopped{n, w})
+		return write(untilStopped{n, io.MultiWriter(w, counted)})
 	})
 	if err != nil {
 		err = diskError(n.config.Dir, fmt.Sprintf("saving snapshot %d", snapshot.Index), err)
@@ -154,9 +154,21 @@ func (n *Node) saveSnapshot(snapshot wire.Snapshot, write func(io.Writer) error)
 		return err
 	}
 	n.metrics.snapshotSeconds.Observe(time.Since(start).Seconds())
-	n.config.Log.Info("saved a snapshot", "index", snapshot.Index, "took", time.Since(start))
-	n.step(func(c *core.Core) { c.Saved(snapshot) })
+	n.config.Log.Info("saved a snapshot", "index", snapshot.Index, "bytes", counted.bytes, "took", time.Since(start))
+	n.step(func(c *core.Core) {
+		if counted.bytes > largeSnapshotBytes {
+			c.PostponeCapture(snapshot.Index, counted.bytes)
+		}
+		c.Saved(snapshot)
+	})
 	return nil
+}
+
+type countingWriter struct{ bytes int64 }
+
+func (w *countingWriter) Write(data []byte) (int, error) {
+	w.bytes += int64(len(data))
+	return len(data), nil
 }
 
 // untilStopped lets a node stop without finishing a snapshot.

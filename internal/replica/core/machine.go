@@ -49,6 +49,12 @@ func (c *Core) scheduleCapture(after uint64) {
 	c.machine.captureAt = c.log.costUpTo(after) + interval + c.random.Int64N(interval/4+1)
 }
 
+// PostponeCapture asks for no snapshot until the log has grown by so many bytes
+// after an index, so that a large state is not written over and over for a short log.
+func (c *Core) PostponeCapture(after uint64, bytes int64) {
+	c.machine.captureAt = max(c.machine.captureAt, c.log.costUpTo(after)+bytes)
+}
+
 // captureDue holds back while a follower receives a snapshot: it will need the log that follows that one.
 func (c *Core) captureDue(index uint64) bool {
 	overdue := c.log.costUpTo(index) - c.machine.captureAt

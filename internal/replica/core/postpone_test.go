@@ -1,0 +1,32 @@
+package core_test
+
+import "testing"
+
+func TestPostponedCaptureWaitsForThatMuchLogAndThenComes(t *testing.T) {
+	// commandsUntilCapture counts on a group of one, which has no peer to wait for.
+	commandsUntilCapture := func(postponement int64) int {
+		w := newWorld(1, 1)
+		w.run(100, everything)
+		n := w.leader()
+		n.PostponeCapture(w.furthest, postponement)
+		for commands := 1; commands < 100_000; commands++ {
+			w.propose(n)
+			for n.write != nil || len(n.tasks) > 0 {
+				w.finishWrite(n)
+				w.runTask(n)
+			}
+			if len(n.background) > 0 {
+				return commands
+			}
+		}
+		t.Fatalf("no snapshot came after a postponement of %d bytes", postponement)
+		return 0
+	}
+	usual := commandsUntilCapture(0)
+	if got := commandsUntilCapture(1); got != usual {
+		t.Errorf("a short postponement moved the snapshot from command %d to %d", usual, got)
+	}
+	if got := commandsUntilCapture(32 << 10); got < 8*usual {
+		t.Errorf("a postponement of 16 intervals moved the snapshot only from command %d to %d", usual, got)
+	}
+}
