@@ -47,12 +47,16 @@ type exodus struct {
 }
 
 func exodusFaulty(c Config) *script {
-	return newExodus(c, true, " When half are paid, a 40-block reorg takes back every payout, and the base chain's leader dies.")
+	_, s := newExodus(c, true, " When half are paid, a 40-block reorg takes back every payout, and the base chain's leader dies.")
+	return s
 }
 
-func exodusCalm(c Config) *script { return newExodus(c, false, "") }
+func exodusCalm(c Config) *script {
+	_, s := newExodus(c, false, "")
+	return s
+}
 
-func newExodus(c Config, faults bool, twist string) *script {
+func newExodus(c Config, faults bool, twist string) (*exodus, *script) {
 	e := &exodus{Config: c, faults: faults, riders: c.riders(c.scaled(exodusRiders)), lull: max(c.blocks(2), time.Second)}
 	spec := c.city(protocol.MinDeadline)
 	spec.Balance = exodusBalance
@@ -67,7 +71,7 @@ func newExodus(c Config, faults bool, twist string) *script {
 	burns := evenly(len(e.riders), e.burns, e.burns+c.blocks(stampede), func(i int) workload.Event {
 		return workload.Event{Kind: workload.ForceBurn, From: e.riders[i], Amount: protocol.Everything}
 	})
-	return &script{
+	return e, &script{
 		story: fmt.Sprintf("The operator's machines and disks are destroyed. %s riders each force a burn of all that they have, with D = %d, and fallback "+
 			"batches make those final. The followers are wiped too, and rebuilt from the base chain to serve the proofs. Every rider then sends a claim, "+
 			"one in %d sends a second through another base node, and a thief sends %s forged ones.%s",

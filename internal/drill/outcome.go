@@ -21,6 +21,7 @@ type outcome struct {
 	*bench.Result
 	config  Config
 	chain   []audit.Block // the final fork, by height
+	firsts  []audit.Block // the first block seen at each height
 	targets []Target
 	// focus is the span that the plots of waits and of block times show: by default, all of the rows.
 	focus [2]time.Duration
@@ -29,6 +30,11 @@ type outcome struct {
 func newOutcome(c Config, result *bench.Result) *outcome {
 	o := &outcome{Result: result, config: c, focus: [2]time.Duration{0, result.History.Span()}}
 	o.chain = slices.DeleteFunc(slices.Clone(result.Blocks), func(b audit.Block) bool { return !b.Canonical })
+	for _, block := range result.Blocks {
+		if int(block.Height) == len(o.firsts) {
+			o.firsts = append(o.firsts, block)
+		}
+	}
 	problems := len(result.Report.Violations)
 	o.promise("Violations that the audit of P1-P8 found, on any fork", "0", commas(problems), problems == 0)
 	return o
@@ -77,9 +83,9 @@ func (o *outcome) blocksUntil(from protocol.Height, done condition) protocol.Hei
 	return never
 }
 
-// seen returns when the final fork's block at a height was first seen, or else its last one.
+// seen returns when the chain first reached a height, on any fork, or else its last one.
 func (o *outcome) seen(height protocol.Height) time.Duration {
-	return o.Clock(o.chain[min(int(height), len(o.chain)-1)].SeenUs)
+	return o.Clock(o.firsts[min(int(height), len(o.firsts)-1)].SeenUs)
 }
 
 // count returns how many rows of a kind have an outcome that passes a test.
@@ -146,6 +152,13 @@ func (o *outcome) judgeBlockGaps() {
 	r := &o.Report
 	o.speed("Time between blocks that were not hurried: the longest", fmt.Sprintf("at most %.0f ms", limit),
 		fmt.Sprintf("%.0f ms (median %.0f)", r.BlockMax, r.BlockP50), r.BlockMax <= limit)
+	longest := 0.0
+	for _, gap := range o.gaps(madeUs) {
+		if gap.Y > longest { // which NaN is not
+			longest = gap.Y
+		}
+	}
+	o.figure("The same by the blocks' own timestamps, without their way to a subscriber", fmt.Sprintf("%.0f ms", longest))
 }
 
 func blockCount(n protocol.Height) string {

@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/audit"
 	"github.com/kestrel-transit/kestrel/internal/bench"
@@ -137,19 +136,23 @@ func (o *outcome) plotMoney(p report.Plot) report.Plot {
 
 func (o *outcome) plotGaps(p report.Plot) report.Plot {
 	p.Name, p.Title = "blocks", "Time from one height to the next, in ms"
-	line := report.Line{Label: "as a subscriber saw it"}
-	var reached []int64
-	for _, block := range o.Blocks {
-		if int(block.Height) < len(reached) {
-			continue
-		}
-		reached = append(reached, block.SeenUs)
-		point := report.Point{X: o.Clock(block.SeenUs).Seconds(), Y: math.NaN()}
-		if height := block.Height; height > 0 && !o.Hurried[height] && o.Clock(reached[height-1]) >= 0 {
-			point.Y = float64(block.SeenUs-reached[height-1]) / float64(time.Millisecond.Microseconds())
-		}
-		line.Points = append(line.Points, point)
+	p.Lines = []report.Line{
+		{Label: "until a subscriber had the whole block", Points: o.gaps(func(b *audit.Block) int64 { return b.SeenUs })},
+		{Label: "by the blocks' own timestamps", Points: o.gaps(madeUs)},
 	}
-	p.Lines = []report.Line{line}
 	return p
+}
+
+func madeUs(b *audit.Block) int64 { return int64(b.TimeMs) * 1000 }
+
+// gaps returns the milliseconds before each height, or NaN if it was hurried or came before the start.
+func (o *outcome) gaps(unixUs func(*audit.Block) int64) (points []report.Point) {
+	for height := protocol.Height(2); int(height) < len(o.firsts); height++ {
+		point := report.Point{X: o.seen(height).Seconds(), Y: math.NaN()}
+		if !o.Hurried[height] && o.seen(height-1) >= 0 {
+			point.Y = float64(unixUs(&o.firsts[height])-unixUs(&o.firsts[height-1])) / 1000
+		}
+		points = append(points, point)
+	}
+	return points
 }
