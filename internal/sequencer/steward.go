@@ -12,6 +12,9 @@ const (
 	// entriesPerStep keeps a backlog of queue entries from stalling taps: the
 	// entries of one block are never split, but a step ends soon after this many.
 	entriesPerStep = 2048
+	// Steps double up to mostEntriesPerStep while a backlog lasts. No batch is sealed
+	// until it is gone, and after an outage each step waits behind every waiting tap.
+	mostEntriesPerStep = 32 << 10
 	// repostAfter is how many blocks the inbox may ignore a batch before it is
 	// sent again.
 	repostAfter protocol.Height = 4
@@ -101,12 +104,12 @@ func (w *steward) round(ctx context.Context, term uint64, tip *protocol.Header) 
 func (w *steward) step(ctx context.Context, tip *protocol.Header) error {
 	// The tip and not the next block, for not even a soft credit may be early (P2).
 	eligible := w.params.Eligible(tip.Height)
-	for {
+	for limit := entriesPerStep; ; limit = min(2*limit, mostEntriesPerStep) {
 		outlook := w.outlook()
 		step := ordering.Step{Plan: ordering.Plan{Revision: outlook.Revision, Tip: ordering.TipOf(tip), Through: outlook.Known}}
 		if outlook.Known < eligible {
 			var err error
-			if step.Entries, step.Through, err = w.base.Queue(ctx, outlook.Known+1, eligible, entriesPerStep); err != nil {
+			if step.Entries, step.Through, err = w.base.Queue(ctx, outlook.Known+1, eligible, limit); err != nil {
 				return err
 			}
 		}
