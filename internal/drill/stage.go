@@ -50,6 +50,10 @@ func (s *stage) idle(ctx context.Context, what string, done condition) error {
 	if s.config.RealTime {
 		return s.await(ctx, what, done)
 	}
+	return s.hurry(ctx, what, done)
+}
+
+func (s *stage) hurry(ctx context.Context, what string, done condition) error {
 	w := s.watch(what+", in a hurry", done)
 	return errors.Join(s.Hurry(ctx, w.more), w.err)
 }
@@ -90,7 +94,8 @@ func (s *stage) answered(before time.Duration) condition {
 	return func(*protocol.Header) bool { return s.Answered() >= rows }
 }
 
-// finish waits for the last answer, and then hurries everything to finality.
+// finish waits for the last answer, and then hurries everything to finality, even
+// in real time: the disaster is over.
 func (s *stage) finish(ctx context.Context) error {
 	if err := s.await(ctx, "the last answer", s.answered(s.History.Span()+1)); err != nil {
 		return err
@@ -98,7 +103,7 @@ func (s *stage) finish(ctx context.Context) error {
 	if err := s.await(ctx, "the last batch", reaches(s.tip().Height+postingTime)); err != nil {
 		return err
 	}
-	return s.idle(ctx, "finality", func(*protocol.Header) bool {
+	return s.hurry(ctx, "finality", func(*protocol.Header) bool {
 		status := s.Auditor.Status()
 		return status.AtRest()
 	})
