@@ -40,6 +40,7 @@ func NewTransport(dial Dial) *http.Transport {
 		Protocols:           &protocols,
 		DialContext:         func(ctx context.Context, _, address string) (net.Conn, error) { return dial(ctx, address) },
 		DisableCompression:  true,
+		TLSClientConfig:     &tls.Config{MinVersion: tls.VersionTLS13},
 		TLSHandshakeTimeout: pingTimeout,
 		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout},
 	}
@@ -50,13 +51,17 @@ func NewLineTransport(dial Dial) *http.Transport {
 	transport := NewTransport(dial)
 	transport.Protocols = new(http.Protocols)
 	transport.Protocols.SetHTTP1(true)
+	transport.TLSClientConfig.NextProtos = []string{"http/1.1"}
+	// Taps are posted for all to read, so a post-quantum exchange would protect
+	// nothing, at half as much again for each of thousands of handshakes.
+	transport.TLSClientConfig.CurvePreferences = []tls.CurveID{tls.X25519, tls.CurveP256}
 	return transport
 }
 
-// Trusting makes a transport believe the authorities in roots or, if that is
+// Trusting makes one of these transports believe the authorities in roots or, if that is
 // nil, the system's. It returns the transport.
 func Trusting(roots *x509.CertPool, transport *http.Transport) *http.Transport {
-	transport.TLSClientConfig = &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS13}
+	transport.TLSClientConfig.RootCAs = roots
 	return transport
 }
 

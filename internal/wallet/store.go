@@ -11,20 +11,17 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"runtime"
 	"strings"
 
 	"filippo.io/age"
 	"github.com/gofrs/flock"
 
 	"github.com/kestrel-transit/kestrel/internal/datadir"
+	"github.com/kestrel-transit/kestrel/internal/pki"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-const (
-	keySuffix      = ".key"
-	maxKeyFileSize = 4 << 10
-)
+const keySuffix = ".key"
 
 // validName keeps a name from being taken for a path or a key.
 var validName = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9_-]{0,39}$`)
@@ -145,20 +142,10 @@ func (s *Store) path(who string) string {
 // read reads a key file, or a file with nothing in it but a seed.
 func (s *Store) read(who string) (file keyFile, err error) {
 	path := s.path(who)
-	handle, err := os.Open(path)
+	text, err := pki.ReadSecret(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return file, unknownName(who)
 	} else if err != nil {
-		return file, err
-	}
-	defer handle.Close()
-	if info, err := handle.Stat(); err != nil {
-		return file, err
-	} else if info.Mode().IsRegular() && info.Mode().Perm()&0o077 != 0 && runtime.GOOS != "windows" {
-		return file, KeyExposed.With("other users can get at %s; run `chmod 600 %[1]s`", path)
-	}
-	text, err := io.ReadAll(io.LimitReader(handle, maxKeyFileSize))
-	if err != nil {
 		return file, err
 	}
 	if seed, err := ParseSeed(string(text)); err == nil {

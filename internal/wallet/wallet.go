@@ -13,6 +13,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
+	"github.com/kestrel-transit/kestrel/internal/pki"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -21,7 +22,7 @@ const (
 	NoEndpoint     protocol.Code = "no_endpoint"
 	UnknownName    protocol.Code = "unknown_name"
 	NameTaken      protocol.Code = "name_taken"
-	KeyExposed     protocol.Code = "key_exposed"
+	KeyExposed     protocol.Code = pki.KeyExposed
 	BadPassphrase  protocol.Code = "bad_passphrase"
 	DevelopmentKey protocol.Code = "development_key"
 )
