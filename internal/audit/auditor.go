@@ -156,6 +156,22 @@ func (a *Auditor) CheckRoot(node string, height protocol.Height, root string) {
 	}
 }
 
+// CheckInclusion reports whether a row is in the block that a base node named.
+// That block must have been beyond every reorg before the node was asked.
+func (a *Auditor) CheckInclusion(row int, height protocol.Height) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if protocol.Height(a.history.Outcomes[row].Height) == height {
+		return true
+	}
+	promise, kind := Faults, a.history.Rows[row].Kind
+	if kind == workload.Claim {
+		promise = Exits
+	}
+	a.violations.add(promise, "the base chain says that the %v in row %d is in block %d, which does not hold it", kind, row, height)
+	return false
+}
+
 // findBaseRow returns the row that sent a base transaction, if one did.
 func (a *Auditor) findBaseRow(tx *protocol.Tx) (row int, found bool) {
 	h := a.history

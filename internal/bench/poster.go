@@ -131,6 +131,7 @@ func (p *poster) submit(ctx context.Context, base *client.Base, group []post) {
 	for i := range group {
 		txs[i] = group[i].tx
 	}
+	fixed := p.player.Auditor.Status().Tip.Height.Minus(protocol.MaxReorgDepth)
 	results := base.Submit(ctx, txs...)
 	if ctx.Err() != nil {
 		return
@@ -144,7 +145,7 @@ func (p *poster) submit(ctx context.Context, base *client.Base, group []post) {
 		} else if result.Err != nil { // the new fork has taken back the first answer
 			p.player.History.Record(post.row, p.player.nowUs(), 0, result.Err)
 		}
-		if post.at = result.Height; result.Err == nil {
+		if post.at = result.Height; result.Err == nil && (post.at > fixed || p.player.Auditor.CheckInclusion(post.row, post.at)) {
 			p.accepted = append(p.accepted, post)
 		} else {
 			p.open.Add(-1)
