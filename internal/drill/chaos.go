@@ -5,6 +5,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/chaos"
 	"github.com/kestrel-transit/kestrel/internal/workload"
+	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // leastChaosRate keeps a small run busy enough that every fault finds rows in flight.
@@ -21,6 +22,8 @@ func chaosScript(c Config) *script {
 			"killed, paused, cut off, wiped and put back on old disks, the chain reorganizes and the operator censors, all at random and on top of each other.",
 			plan.Duration(), plan.Rate),
 		spec: plan.Spec(), events: plan.Events(), judge: judgeChaos,
+		// Every few seconds, or a node that comes back would only ever replay the log.
+		snapshotAfterBytes: int64(plan.Rate) * int64(protocol.RequestSize) * int64(1+c.Seed%8),
 	}
 }
 

@@ -10,6 +10,7 @@
 package drill
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -84,6 +85,8 @@ type script struct {
 	spec   workload.Spec
 	events iter.Seq[workload.Event]
 	cues   []time.Duration // as in bench.Options
+	// snapshotAfterBytes, if set, replaces the nodes' own choice.
+	snapshotAfterBytes int64
 	// direct runs beside the workload. An error fails the drill.
 	direct func(context.Context, *stage) error
 	// judge is called afterwards, unless direct has failed or the final balances could not be read.
@@ -126,6 +129,7 @@ func (d Drill) play(ctx context.Context, c Config, s *script) (*Verdict, *report
 	if err := workload.Write(c.Out, s.spec, s.events); err != nil {
 		return nil, nil, err
 	}
+	c.Local.SnapshotAfterBytes = cmp.Or(c.Local.SnapshotAfterBytes, s.snapshotAfterBytes)
 	directed := s.direct == nil
 	options := bench.Options{
 		Workload: c.Out, Out: c.Out, Local: c.Local, Keep: c.Keep, Progress: c.Progress, Cues: s.cues, ProofPatience: leastPatience,

@@ -61,10 +61,10 @@ func (s *siege) postMobBurns() {
 	s.mobBurned = s.landing(batches[len(batches)-1])
 }
 
-// pool gets large batches into the pool, in a call each.
+// pool gets batches into the pool, in as few calls as the first one's size allows.
 func (s *siege) pool(batches [][]byte) {
-	for _, batch := range batches {
-		s.try(forPool, honest("a well-formed batch").with(batch))
+	for call := range slices.Chunk(batches, protocol.MaxTxSize/len(batches[0])) {
+		s.try(forPool, honest("a well-formed batch").with(call...))
 	}
 }
 
