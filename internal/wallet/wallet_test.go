@@ -83,6 +83,8 @@ func TestWellKnownKeysNeedADevelopmentChain(t *testing.T) {
 		_, err = w.Address(t.Context(), "alice")
 		wantCode(t, err, want)
 		wantCode(t, w.allow(t.Context(), alice.Key()), want)
+		_, err = w.Address(t.Context(), alice.Key().String())
+		wantCode(t, err, want)
 
 		own, err := w.Store.Add("alice", Seed{9}, "")
 		wantCode(t, err, "")
