@@ -16,10 +16,11 @@ import (
 )
 
 const (
-	outageBlocks  protocol.Height = 1800
-	outageForced                  = 200_000
-	burnOneIn                     = 10 // of those; the others are payments
-	racingPosters                 = 4
+	outageBlocks protocol.Height = 1800
+
+	outageForced  = 200_000
+	burnOneIn     = 10 // of those; the others are payments
+	racingPosters = 4
 
 	firstConfirmationTarget                 = 10 * time.Second
 	firstBatchTarget        protocol.Height = 5
