@@ -23,9 +23,10 @@ import (
 type Option func(*options)
 
 type options struct {
-	dial  api.Dial
-	roots *x509.CertPool
-	token string
+	dial     api.Dial
+	roots    *x509.CertPool
+	token    string
+	discover func() []string
 }
 
 // WithDial replaces the way that connections are opened.
@@ -44,6 +45,12 @@ func WithRoots(roots *x509.CertPool) Option {
 // over https or loopback.
 func WithToken(token string) Option {
 	return func(o *options) { o.token = token }
+}
+
+// WithDiscovery lets a client outlive the nodes that it was given. Whenever one fails
+// a call, it asks discover for more addresses. A gate's stream does not use it.
+func WithDiscovery(discover func() []string) Option {
+	return func(o *options) { o.discover = discover }
 }
 
 func gatherOptions(opts []Option) (o options) {

@@ -5,6 +5,8 @@ import (
 	"crypto/tls"
 	"errors"
 	"math/rand/v2"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,39 +26,60 @@ const (
 // endpoints is a set of nodes that give the same answers. Calls stay with one
 // until it fails.
 type endpoints[Stub any] struct {
-	stubs   []Stub
-	current atomic.Uint64
-	close   func()
+	newStub  func(address string) Stub
+	discover func() []string // may be nil
+	current  atomic.Uint64
+	close    func()
+
+	mu        sync.Mutex
+	addresses []string
+	stubs     []Stub
 }
 
 func newEndpoints[Stub any](addresses []string, opts []Option, newStub func(connect.HTTPClient, string, ...connect.ClientOption) Stub) *endpoints[Stub] {
 	httpClient, closeIdle := newHTTPClient(opts)
-	e := &endpoints[Stub]{close: closeIdle}
-	for _, address := range addresses {
-		e.stubs = append(e.stubs, newStub(httpClient, api.URL(address), connect.WithReadMaxBytes(maxResponseSize)))
-	}
+	e := &endpoints[Stub]{close: closeIdle, discover: gatherOptions(opts).discover, newStub: func(address string) Stub {
+		return newStub(httpClient, api.URL(address), connect.WithReadMaxBytes(maxResponseSize))
+	}}
+	e.learn(addresses)
 	return e
+}
+
+// learn adds the addresses that are new, and returns a stub for every node.
+func (e *endpoints[Stub]) learn(addresses []string) []Stub {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, address := range addresses {
+		if !slices.Contains(e.addresses, address) {
+			e.addresses, e.stubs = append(e.addresses, address), append(e.stubs, e.newStub(address))
+		}
+	}
+	return e.stubs
 }
 
 // retry runs attempt against one node after another, until it succeeds, is
 // refused, or ctx ends. Each attempt gets patience, or all of ctx if that is 0.
 func (e *endpoints[Stub]) retry(ctx context.Context, patience time.Duration, attempt func(context.Context, Stub) error) error {
-	if len(e.stubs) == 0 {
+	stubs := e.learn(nil)
+	if len(stubs) == 0 {
 		return protocol.Malformed.With("no address was given")
 	}
 	var pauses backoff
 	var worst error
 	for attempts, distrusted := 1, 0; ; attempts++ {
 		current := e.current.Load()
-		err := api.FromWire(withPatience(ctx, patience, e.stubs[current%uint64(len(e.stubs))], attempt))
+		err := api.FromWire(withPatience(ctx, patience, stubs[current%uint64(len(stubs))], attempt))
 		if err == nil || protocol.CodeOf(err).Class() == protocol.Refused {
 			return err
 		}
 		if distrust, is := errors.AsType[*tls.CertificateVerificationError](err); is {
 			distrusted++
-			if distrusted == attempts && attempts == len(e.stubs) { // nothing was sent, and waiting will not help
+			if distrusted == attempts && attempts == len(stubs) { // nothing was sent, and waiting will not help
 				return protocol.BadKey.With("no node has a certificate that we trust: %v", distrust.Err)
 			}
+		}
+		if e.discover != nil {
+			stubs = e.learn(e.discover())
 		}
 		e.current.CompareAndSwap(current, current+1)
 		worst = lessCertain(worst, err)

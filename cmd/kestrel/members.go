@@ -74,8 +74,8 @@ func (a *app) membersCommand() *cobra.Command {
 		GroupID: groupOperator,
 		Long: `A node cannot tell whether its own disk is old, so after every start it waits until
 it has heard from every other member. To replace a member that is dead for good:
-excuse it, remove it, append the new machine to cluster.json, certify it,
-start that, and add it.
+append the new machine to cluster.json on every machine, certify it, start it,
+and run replace. Running nodes find it in their copy of the file.
 
 Raft counts from 1: in the nodes' logs and messages, base:0 is "member 1".`,
 		Example: "  kestrel members list\n  kestrel members lead sequencer:1",
@@ -90,10 +90,20 @@ Raft counts from 1: in the nodes' logs and messages, base:0 is "member 1".`,
 		members.AddCommand(&cobra.Command{
 			Use: change.use + " base:N|sequencer:N", Short: change.short, Args: cobra.ExactArgs(1),
 			RunE: func(command *cobra.Command, args []string) error {
-				return a.changeMember(command.Context(), change, args[0])
+				told, err := a.changeMember(command.Context(), change, args[0])
+				if err != nil {
+					return err
+				}
+				return a.print(map[string]any{"node": args[0], "told": told}, "%s %s.", args[0], change.done)
 			},
 		})
 	}
+	members.AddCommand(&cobra.Command{
+		Use: "replace DEAD NEW", Short: "Excuse and remove one node, and add another; if it fails, run it again", Args: cobra.ExactArgs(2),
+		RunE: func(command *cobra.Command, args []string) error {
+			return a.replaceMember(command.Context(), args[0], args[1])
+		},
+	})
 	return members
 }
 
@@ -159,27 +169,52 @@ func (a *app) listMembers(ctx context.Context) error {
 	return a.print(map[string]any{"nodes": nodes}, "%s", &text)
 }
 
-func (a *app) changeMember(ctx context.Context, change memberChange, name string) error {
+// replaceMember removes before it adds, so that the majority never has to include the newcomer.
+func (a *app) replaceMember(ctx context.Context, dead, newcomer string) error {
 	file, err := cluster.Load(a.dir)
 	if err != nil {
 		return err
 	}
+	role, _, _ := strings.Cut(dead, ":")
+	nodes := describeRole(ctx, file, role)
+	answers := func(name string) bool {
+		return slices.ContainsFunc(nodes, func(node memberStatus) bool { return node.Name == name && node.Up })
+	}
+	if answers(dead) { // excusing a member that lives could lose what only it holds
+		return protocol.Forbidden.With("%s still answers: add %s, and then remove %[1]s", dead, newcomer)
+	} else if !answers(newcomer) {
+		return protocol.Unavailable.With("no %s node %q answers: list it in the cluster file, certify it and start it", role, newcomer)
+	}
+	for _, step := range [][2]string{{"excuse", dead}, {"remove", dead}, {"add", newcomer}} {
+		change := memberChanges[slices.IndexFunc(memberChanges, func(c memberChange) bool { return c.use == step[0] })]
+		if _, err := a.changeMember(ctx, change, step[1]); err != nil {
+			return err
+		}
+	}
+	return a.print(map[string]any{"removed": dead, "added": newcomer}, "%s has taken the place of %s.", newcomer, dead)
+}
+
+// changeMember returns the nodes that it told.
+func (a *app) changeMember(ctx context.Context, change memberChange, name string) (told []string, err error) {
+	file, err := cluster.Load(a.dir)
+	if err != nil {
+		return nil, err
+	}
 	role, _, _ := strings.Cut(name, ":")
 	token, err := file.AdminToken(role)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	nodes := describeRole(ctx, file, role)
 	number := slices.IndexFunc(nodes, func(node memberStatus) bool { return node.Name == name })
 	if number < 0 || file.Replicas(role) == nil {
-		return usagef("the cluster file lists no base node or sequencer replica %q", name)
+		return nil, usagef("the cluster file lists no base node or sequencer replica %q", name)
 	}
 	member := &kestrelv1.Member{Id: uint64(cluster.MemberID(number)), Address: file.Replicas(role)[number].Peer}
 
 	ctx, cancel := context.WithTimeout(ctx, changePatience)
 	defer cancel()
 	admin := &http.Client{Transport: api.WithToken(api.Trusting(file.Roots(role), api.NewTransport(nil)), token)}
-	var told []string
 	for _, node := range nodes {
 		if change.ask(node, nodes[number]) {
 			told = append(told, node.Name)
@@ -187,9 +222,9 @@ func (a *app) changeMember(ctx context.Context, change memberChange, name string
 		}
 	}
 	if err != nil {
-		return err
+		return nil, err
 	} else if told == nil {
-		return protocol.Unavailable.With("no %s node can do that now; `kestrel members list` says why", role)
+		return nil, protocol.Unavailable.With("no %s node can do that now; `kestrel members list` says why", role)
 	}
-	return a.print(map[string]any{"node": name, "told": told}, "%s %s.", name, change.done)
+	return told, nil
 }

@@ -35,7 +35,8 @@ func (a *app) baseCommand() *cobra.Command {
 }
 
 func (a *app) sequencerCommand() *cobra.Command {
-	return a.roleCommand(cluster.Sequencer, "Run a replica of the sequencer", func(ctx context.Context, n *nodeSetup) error {
+	var maxBacklog uint32
+	command := a.roleCommand(cluster.Sequencer, "Run a replica of the sequencer", func(ctx context.Context, n *nodeSetup) error {
 		signer, signerErr := n.file.SequencerSigner()
 		genesis, genesisErr := n.loadGenesis()
 		if err := cmp.Or(signerErr, genesisErr); err != nil {
@@ -44,13 +45,15 @@ func (a *app) sequencerCommand() *cobra.Command {
 		config := sequencer.Config{
 			Genesis: genesis, Dir: n.data, Signer: signer, Base: n.base, Workers: n.workers,
 			ID: cluster.MemberID(n.number), Members: n.file.Members(cluster.Sequencer),
-			PeerListen: n.peerListen, SnapshotAfterBytes: n.snapshotAfterBytes,
+			PeerListen: n.peerListen, SnapshotAfterBytes: n.snapshotAfterBytes, MaxBacklog: int(maxBacklog),
 		}
 		if n.allowFaults {
 			config.Conduct = censor.New()
 		}
 		return sequencer.Run(ctx, n.env, config)
 	})
+	command.Flags().Uint32Var(&maxBacklog, "max-backlog", sequencer.DefaultMaxBacklog, "the `bytes` that may be confirmed and not posted, before gates are asked to try again")
+	return command
 }
 
 func (a *app) gatewayCommand() *cobra.Command {

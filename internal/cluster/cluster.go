@@ -19,6 +19,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -66,7 +67,8 @@ type File struct {
 	// Revoked lists nodes, such as gateway:1, that no node started since will talk to.
 	Revoked []string `json:"revoked,omitempty"`
 
-	dir string
+	dir, path string
+	newest    *atomic.Pointer[Layout] // as Newcomers last read it
 }
 
 // Load reads a cluster file, given its path or its directory. If there is
@@ -82,7 +84,7 @@ func Load(pathOrDir string) (*File, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	file := &File{dir: filepath.Dir(path)}
+	file := &File{dir: filepath.Dir(path), path: path, newest: new(atomic.Pointer[Layout])}
 	if err := json.Unmarshal(encoded, file); err != nil {
 		return nil, protocol.Malformed.With("%s is not a cluster file: %v", path, err)
 	}

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"sync/atomic"
 
 	"github.com/kestrel-transit/kestrel/internal/account"
 	"github.com/kestrel-transit/kestrel/internal/datadir"
@@ -40,6 +41,7 @@ func Init(dir string, layout Layout, genesis *protocol.Genesis) (*File, error) {
 		return nil, err
 	}
 	file := &File{Chain: genesis.Params.Chain(), Layout: layout, dir: dir, Paths: Paths{genesisFile, secretsDir}}
+	file.path, file.newest = filepath.Join(dir, FileName), new(atomic.Pointer[Layout])
 	if err := file.write(genesis, sequencerSeed); err != nil {
 		for _, name := range ownNames {
 			err = errors.Join(err, os.RemoveAll(filepath.Join(dir, name)))

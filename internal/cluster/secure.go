@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -47,7 +48,7 @@ func (f *File) Secure(env *node.Env, name pki.Name, public *tls.Certificate) err
 	peers.TLS, peers.Plaintext, peers.Check, peers.Limits = identity.PeerConfig(), nil, speaksForItself, door.PeerLimits()
 	env.Door.TLS, env.PeerDoor = identity.APIConfig(public), &peers
 	env.Admin = f.Parties[PartyOf(name.Role)].Admin
-	env.Dial = f.Dial(identity, env.Dial)
+	env.Dial, env.Newcomers = f.Dial(identity, env.Dial), f.Newcomers
 	return nil
 }
 
@@ -80,9 +81,10 @@ func (f *File) Tunnelled(addresses []string) []string {
 }
 
 // roleAt returns the role whose API is at an address, or "".
-func (l *Layout) roleAt(address string) string {
+func (f *File) roleAt(address string) string {
+	newest := cmp.Or(f.newest.Load(), &f.Layout)
 	for _, role := range Roles {
-		if slices.Contains(l.APIs(role), address) {
+		if slices.Contains(f.APIs(role), address) || slices.Contains(newest.APIs(role), address) {
 			return role
 		}
 	}

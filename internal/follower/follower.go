@@ -78,7 +78,7 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	}
 	defer lock.Close()
 	f := &follower{
-		Config: cfg, log: env.Log, base: client.NewBase(cfg.Base, client.WithDial(env.Dial), client.WithRoots(cfg.Roots)),
+		Config: cfg, log: env.Log, base: client.NewBase(cfg.Base, client.WithDial(env.Dial), client.WithRoots(cfg.Roots), env.Discover("base")),
 		freshness: NewFreshness(cfg.Genesis.Params.BlockTime), turns: make(chan struct{}, maxQueries),
 	}
 	defer f.base.Close()

@@ -19,7 +19,9 @@ const (
 	// to try again.
 	holdTime      = 2 * time.Second
 	sweepInterval = 100 * time.Millisecond
-	maxGroupSize  = 2048
+	// searchInterval is how often the gateway looks for replicas that have joined.
+	searchInterval = time.Second
+	maxGroupSize   = 2048
 )
 
 var (
@@ -31,11 +33,13 @@ var (
 // every replica and each reports its own standing, so the gateway turns to a new
 // leader the moment it is elected, without waiting for the old one to time out.
 type uplink struct {
-	links []*link
+	env   *node.Env
+	first []string // the replicas that were known at the start
 	// consult finishes a request whose nonce was used, perhaps by itself, below a position.
 	consult func(*tap, protocol.Position)
 
 	mu        sync.Mutex
+	links     []*link
 	leader    *link // nil if no replica is accepting
 	height    protocol.Height
 	waiting   []*tap
@@ -45,21 +49,30 @@ type uplink struct {
 }
 
 func newUplink(env *node.Env, addresses []string, consult func(*tap, protocol.Position)) *uplink {
-	u := &uplink{consult: consult, sent: map[uint64][]*tap{}}
-	for _, address := range addresses {
-		u.links = append(u.links, newLink(env, u, address))
-	}
-	return u
+	return &uplink{env: env, first: addresses, consult: consult, sent: map[uint64][]*tap{}}
 }
 
 func (u *uplink) run(ctx context.Context) error {
 	var links sync.WaitGroup
 	defer links.Wait()
-	for _, l := range u.links {
-		links.Go(func() { l.run(ctx) })
+	linked := map[string]bool{}
+	connect := func(addresses []string) {
+		for _, address := range addresses {
+			if !linked[address] {
+				linked[address] = true
+				l := newLink(u.env, u, address)
+				u.mu.Lock()
+				u.links = append(u.links, l)
+				u.mu.Unlock()
+				links.Go(func() { l.run(ctx) })
+			}
+		}
 	}
-	for sweeps := time.Tick(sweepInterval); ; {
+	connect(u.first)
+	for sweeps, searches := time.Tick(sweepInterval), time.Tick(searchInterval); ; {
 		select {
+		case <-searches:
+			connect(u.env.Newcomers("sequencer"))
 		case now := <-sweeps:
 			u.sweep(now.Add(-holdTime))
 		case <-ctx.Done():

@@ -87,18 +87,19 @@ func run(ctx context.Context, env *node.Env, cfg Config, mine func(*miner, conte
 	defer halt(nil)
 	metrics := newMetrics(env.Metrics)
 	m := newMachine(life, halt, cfg.Genesis, parallel.Workers(cfg.Workers), blocks, env.Log, metrics)
+	m.settler.checked = loadChecked(filepath.Join(cfg.Dir, checkedFile))
 	group, err := openGroup(env, cfg, m)
 	if err != nil {
 		return err
 	}
-	peers := client.NewBase(cfg.Peers, client.WithDial(env.Dial))
+	peers := client.NewBase(cfg.Peers, client.WithDial(env.Dial), env.Discover(role))
 	defer peers.Close()
 	s := newService(m, group, cfg.Workers)
 
 	var parts sync.WaitGroup
 	for _, part := range []func(context.Context) error{
 		group.Run, m.settler.run, m.history.run, s.intake.run, s.catchUp, newServer(env, s).Run,
-		(&filler{m, peers}).run, func(ctx context.Context) error { return mine(&miner{m, group}, ctx) },
+		(&filler{m, peers}).run, m.scrub, func(ctx context.Context) error { return mine(&miner{m, group}, ctx) },
 	} {
 		parts.Go(func() {
 			if err := part(life); err != nil {

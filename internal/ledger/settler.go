@@ -25,6 +25,7 @@ const (
 // blocks before its roots are due, which is the slack that absorbs a burst.
 type settler struct {
 	engine  *settlement.Engine // only run touches it
+	checked checked            // likewise
 	workers parallel.Runner
 	metrics *metrics
 
@@ -82,7 +83,7 @@ func (s *settler) publish(commitments []protocol.Commitment) {
 func (s *settler) add(ctx context.Context, block *protocol.Block) error {
 	return s.later(ctx, func() error {
 		start := time.Now()
-		commitment, err := s.engine.Settle(block, settlement.CheckSignatures(s.workers), nil)
+		commitment, err := s.checked.settle(s.engine, block, settlement.CheckSignatures(s.workers))
 		if err != nil {
 			return err
 		}

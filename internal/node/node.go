@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/account"
 	"github.com/kestrel-transit/kestrel/internal/api"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
@@ -31,6 +32,8 @@ type Env struct {
 	PeerDoor *door.Config // guards the peers' port, once the node has a certificate
 	Log      *slog.Logger
 	Metrics  *prometheus.Registry
+	// Newcomers lists the nodes of a role that have joined the cluster since this one started.
+	Newcomers func(role string) []string
 }
 
 // NewEnv returns surroundings with no certificate, in which only loopback is served.
@@ -42,6 +45,7 @@ func NewEnv(address string, log *slog.Logger) *Env {
 	}, []string{"reason"})
 	return &Env{
 		Address: address, Dial: api.DialTCP, Log: log, Metrics: metrics,
+		Newcomers: func(string) []string { return nil },
 		Door: door.Config{
 			Plaintext: netip.Addr.IsLoopback, Limits: door.DefaultLimits(), Log: log,
 			Refused: func(reason door.Reason) { refusals.WithLabelValues(string(reason)).Inc() },
@@ -50,6 +54,11 @@ func NewEnv(address string, log *slog.Logger) *Env {
 			return new(net.ListenConfig).Listen(context.Background(), "tcp", address)
 		},
 	}
+}
+
+// Discover lets a client of a role turn to its newcomers.
+func (e *Env) Discover(role string) client.Option {
+	return client.WithDiscovery(func() []string { return e.Newcomers(role) })
 }
 
 // ListenForPeers opens the port for the other members of the node's group.

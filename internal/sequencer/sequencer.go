@@ -104,11 +104,12 @@ type sequencer struct {
 	mu      sync.Mutex // taken once for each command, not for each payment
 	machine *ordering.Machine
 
-	tip     watched[*protocol.Header]  // nil until the base chain has been heard from
-	inStep  watched[uint64]            // the term in which this replica last found itself in step with it
-	sealed  watched[protocol.BatchRef] // the newest batch
-	backlog atomic.Int64
-	audited atomic.Pointer[protocol.Commitment]
+	tip      watched[*protocol.Header]  // nil until the base chain has been heard from
+	inStep   watched[uint64]            // the term in which this replica last found itself in step with it
+	sealed   watched[protocol.BatchRef] // the newest batch
+	replayed atomic.Bool                // it has caught up with its group since the start
+	backlog  atomic.Int64
+	audited  atomic.Pointer[protocol.Commitment]
 }
 
 // Run runs a replica until ctx ends, or until it finds that it must not go on.
@@ -121,7 +122,7 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 		return err
 	}
 	defer lock.Close()
-	base := client.NewBase(cfg.Base, client.WithDial(env.Dial))
+	base := client.NewBase(cfg.Base, client.WithDial(env.Dial), env.Discover("base"))
 	defer base.Close()
 	ctx, halt := context.WithCancelCause(ctx)
 	defer halt(nil)
@@ -141,6 +142,7 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	tasks.Go(func() error { return s.replica.Run(ctx) })
 	tasks.Go(func() error { return server.Run(ctx) })
 	tasks.Go(func() error { return s.watchBase(ctx) })
+	tasks.Go(func() error { s.awaitReplay(ctx); return nil })
 	tasks.Go(func() error { return (&steward{sequencer: s, commit: s.commit}).run(ctx) })
 	if err := tasks.Wait(); err != nil {
 		return err
@@ -221,6 +223,20 @@ func (s *sequencer) watchBase(ctx context.Context) error {
 		return nil
 	}
 	return err
+}
+
+// awaitReplay keeps a replica that could not take over yet from looking ready,
+// which is what a rolling restart goes by.
+func (s *sequencer) awaitReplay(ctx context.Context) {
+	for s.replica.Barrier(ctx) != nil {
+		select {
+		case <-time.After(heartbeat):
+		case <-ctx.Done():
+			return
+		}
+	}
+	s.replayed.Store(true)
+	s.env.Log.Info("caught up")
 }
 
 // Apply implements replica.Machine.
@@ -312,6 +328,8 @@ func (s *sequencer) describe() *kestrelv1.GetNodeResponse {
 		described.NotReady = status.Recovering
 	case status.Leader == 0:
 		described.NotReady = "there is no leader"
+	case !s.replayed.Load():
+		described.NotReady = "replaying its log"
 	case tip == nil:
 		described.NotReady = "the base chain has not been heard from"
 	case status.Leader == status.ID && !accepting:
