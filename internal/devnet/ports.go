@@ -56,3 +56,10 @@ func (n *Net) reserveFree(count, port int) ([]string, error) {
 	}
 	return addresses, nil
 }
+
+// SpareAddresses sets addresses aside for nodes that the caller will start itself.
+func (n *Net) SpareAddresses(count int) ([]string, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.reserveFree(count, 0)
+}

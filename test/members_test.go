@@ -1,0 +1,98 @@
+package test
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/cluster"
+	"github.com/kestrel-transit/kestrel/internal/pki"
+)
+
+// enlist appends a machine at new addresses to the cluster file, and returns its name.
+func (w *world) enlist(role string) string {
+	w.Helper()
+	file, err := cluster.Load(w.net.File().Dir())
+	w.must(err)
+	addresses, err := w.net.SpareAddresses(2)
+	w.must(err)
+	group := map[string]*[]cluster.Replica{cluster.Base: &file.Base, cluster.Sequencer: &file.Sequencers}[role]
+	*group = append(*group, cluster.Replica{API: addresses[0], Peer: addresses[1]})
+	encoded, err := json.Marshal(file)
+	w.must(err)
+	w.must(os.WriteFile(filepath.Join(file.Dir(), cluster.FileName), encoded, 0o644))
+	w.must(file.Certify(pki.Name{Role: role, Number: len(*group) - 1}))
+	name := fmt.Sprint(role, ":", len(*group)-1)
+	wantExit(w.ctx, w.T, 0, "", "certify", name, "--dir", file.Dir())
+	return name
+}
+
+// In the end no address is left that the other nodes knew when they started.
+func TestEveryMemberIsReplacedByAMachineAtANewAddress(t *testing.T) {
+	forEachGroup(t, func(w *world, load *traffic, role string) {
+		var newcomers, addresses []string
+		for range 3 {
+			newcomers = append(newcomers, w.enlist(role))
+			addresses = append(addresses, w.api(newcomers[len(newcomers)-1]))
+		}
+		if role == cluster.Base {
+			known := client.NewBase(append(w.net.File().BaseAPIs(), addresses...))
+			w.Cleanup(known.Close)
+			w.base = known
+		}
+		for number, newcomer := range newcomers {
+			dead := fmt.Sprint(role, ":", number)
+			w.do("wipe", dead)
+			w.startByHand(newcomer)
+			w.untilSays(newcomer, "to answer the restart poll")
+			w.members("replace", dead, newcomer)
+			w.untilReady(newcomer)
+			w.members("lead", newcomer)
+			load.carriesOn()
+			if role == cluster.Base {
+				w.wantWholeArchive(newcomer)
+			}
+		}
+		for _, newcomer := range newcomers {
+			if members := w.describe(newcomer).GetReplica().GetMembers(); len(members) != 3 || members[0].Id != 4 {
+				w.Errorf("%s has the members %v", newcomer, members)
+			}
+		}
+	})
+}
+
+func TestAGroupGrowsToFiveAndOutlivesTwo(t *testing.T) {
+	forEachGroup(t, func(w *world, load *traffic, role string) {
+		for range 2 {
+			newcomer := w.enlist(role)
+			w.startByHand(newcomer)
+			w.members("add", newcomer)
+			w.untilReady(newcomer)
+		}
+		w.members("list")
+		w.members("lead", role+":0")
+		w.do("kill", role+":0")
+		w.do("kill", role+":1")
+		load.carriesOn()
+		w.members("remove", role+":0")
+		w.members("remove", role+":1")
+	})
+}
+
+// With one member dead, another that restarts waits, and the group with it.
+func TestVouchingForADiskEndsTheWait(t *testing.T) {
+	forEachGroup(t, func(w *world, load *traffic, role string) {
+		dead, restarted, other := w.group(role)
+		w.do("kill", dead)
+		load.carriesOn()
+		w.do("kill", restarted)
+		w.do("start", restarted)
+		w.untilSays(restarted, "to answer the restart poll")
+		w.untilSays(other, "leader")
+		w.wantNoLeaderAmong(restarted, other)
+		w.members("vouch", restarted)
+	})
+}

@@ -1,0 +1,124 @@
+package test
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/cluster"
+	"github.com/kestrel-transit/kestrel/internal/devnet"
+	"github.com/kestrel-transit/kestrel/internal/devnet/devnettest"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+func TestWithTheBaseChainStoppedTheSequencerConfirmsUpToItsBacklog(t *testing.T) {
+	const (
+		backlog = 16 << 10
+		// A posted payment is its signature and a little more.
+		fewest, most = backlog / 128, backlog / 64
+	)
+	w := newWorld(t, devnet.Config{})
+	w.do("kill", cluster.Sequencer)
+	replicas := []string{"sequencer:0", "sequencer:1", "sequencer:2"}
+	for _, name := range replicas {
+		w.startByHand(name, "--max-backlog=16384")
+	}
+	w.untilReady(replicas...)
+	w.do("kill", cluster.Base)
+
+	var confirmed []signed
+	var next signed
+	for full := false; !full; {
+		next = w.sign(protocol.KindPay, w.alice, w.metro, 1)
+		w.until("a confirmation or a full backlog", func() bool {
+			ctx, cancel := context.WithTimeout(w.ctx, time.Second)
+			defer cancel()
+			_, err := w.gate.Tap(ctx, next.bytes)
+			full = protocol.CodeOf(err) == protocol.BacklogFull
+			return err == nil || full
+		})
+		if confirmed = append(confirmed, next); len(confirmed) > most {
+			t.Fatalf("%d payments were confirmed into a backlog of %d bytes", len(confirmed), backlog)
+		}
+	}
+	if len(confirmed) < fewest {
+		t.Fatalf("the backlog was full after only %d payments", len(confirmed))
+	}
+	w.do("start", cluster.Base)
+	w.tap(next)
+	w.final(confirmed...)
+	w.wantFinal(w.metro, startRollup+protocol.Amount(len(confirmed)))
+}
+
+// flood is gates that send as fast as a gateway reads, and never back off.
+type flood struct{ confirmed, shed atomic.Int64 }
+
+// Sending bytes again costs the gateway as much as new ones, and the test far less.
+func (f *flood) pour(ctx context.Context, w *world, request signed) {
+	line, err := api.DialLine(ctx, api.NewLineTransport(nil), api.URL(w.api("gateway:0"))+api.TapLinePath, 1<<10)
+	if err != nil {
+		w.Error(err)
+		return
+	}
+	context.AfterFunc(ctx, func() { _ = line.Close() })
+	go func() {
+		for tag := uint64(1); line.Send(&kestrelv1.TapRequest{Tag: tag, Request: request.bytes}) == nil; tag++ {
+			if tag%64 == 0 && line.Flush() != nil {
+				return
+			}
+		}
+	}()
+	for answer := new(kestrelv1.TapResponse); line.Receive(answer) == nil; {
+		switch err := api.Err(answer.GetFailure()); {
+		case err == nil:
+			f.confirmed.Add(1)
+		case protocol.CodeOf(err).Class() == protocol.TryAgain:
+			f.shed.Add(1)
+		case protocol.CodeOf(err).Class() == protocol.Refused:
+			w.Errorf("P8: under a flood, a good payment was refused: %v", err)
+			return
+		}
+	}
+}
+
+func TestThreeTimesCapacityIsShed(t *testing.T) {
+	const (
+		gates = 16
+		// If the gateway kept what it cannot serve, this many would not fit in memoryLimit.
+		toShed      = 2_000_000
+		memoryLimit = 384 << 20
+	)
+	if devnettest.RaceDetector() {
+		t.Skip("the race detector's own memory would be measured")
+	}
+	genesis := testGenesis()
+	genesis.Params.BlockTime = protocol.DefaultBlockTime / 4 // so that the sequencer remembers the payments throughout
+	w := newWorld(t, devnet.Config{Genesis: genesis, Gateways: 1})
+	pouring, stop := context.WithCancel(w.ctx)
+	var f flood
+	var gatesDone sync.WaitGroup
+	for range gates {
+		request := w.tapped(w.sign(protocol.KindPay, w.alice, w.metro, 1))
+		defer gatesDone.Wait()
+		gatesDone.Go(func() { <-time.After(time.Second); f.pour(pouring, w, request) })
+	}
+	defer stop()
+	w.until("two thirds of a flood to be turned away", func() bool {
+		return f.confirmed.Load() > 0 && f.shed.Load() >= max(toShed, 2*f.confirmed.Load())
+	})
+	stop()
+	gatesDone.Wait()
+	t.Logf("%d confirmed, %d told to try again; memory: %+v", f.confirmed.Load(), f.shed.Load(), w.net.Usage())
+
+	w.tap(w.sign(protocol.KindPay, w.bob, w.metro, 100))
+	w.wantConfirmed(w.metro, startRollup+gates+100)
+	for role, used := range w.net.Usage() {
+		if used.PeakRSS > memoryLimit {
+			t.Errorf("a %s took %d MiB", role, used.PeakRSS>>20)
+		}
+	}
+}
