@@ -21,9 +21,9 @@ const hostileStory = "The operator turns thief, with the real sequencer key, and
 	"At the end, the drill's own books must give the chain's state root and every base balance."
 
 // hostileScript has no workload, since no honest operator runs.
-func hostileScript(Config) *script { return &script{instead: besiege} }
+func hostileScript(Config) *script { return &script{instead: playHostile} }
 
-func besiege(ctx context.Context, c Config) (*Verdict, *report.Page, error) {
+func playHostile(ctx context.Context, c Config) (*Verdict, *report.Page, error) {
 	if err := os.MkdirAll(c.Out, 0o755); err != nil {
 		return nil, nil, err
 	}
@@ -44,7 +44,7 @@ func besiege(ctx context.Context, c Config) (*Verdict, *report.Page, error) {
 		return nil, nil, errors.Join(err, os.RemoveAll(dir))
 	}
 	took := time.Since(began).Round(time.Second)
-	v := &Verdict{Drill: "hostile", OK: len(found.Violations) == 0, Targets: judgeSiege(found), Violations: found.Violations, Seconds: took.Seconds()}
+	v := &Verdict{Drill: "hostile", OK: len(found.Violations) == 0, Targets: judgeHostile(found), Violations: found.Violations, Seconds: took.Seconds()}
 	if v.OK && !c.Keep {
 		err = os.RemoveAll(dir)
 	} else {
@@ -52,13 +52,13 @@ func besiege(ctx context.Context, c Config) (*Verdict, *report.Page, error) {
 	}
 	return v, &report.Page{
 		Title: "Kestrel drill: hostile", Story: hostileStory, Verdicts: v.headlines(), Problems: v.Violations,
-		Tables: v.tables(), Plots: []report.Plot{plotSiege(found, took)},
+		Tables: v.tables(), Plots: []report.Plot{plotHostile(found, took)},
 		Footnote: fmt.Sprintf("scale %g, %v blocks, %s accounts; one machine with %d cores (%s/%s); %v of wall time",
 			c.Scale, c.BlockTime, commas(found.Accounts), runtime.NumCPU(), runtime.GOOS, runtime.GOARCH, took),
 	}, err
 }
 
-func judgeSiege(found *hostile.Report) []Target {
+func judgeHostile(found *hostile.Report) []Target {
 	var o outcome
 	o.promise(exactly("Wrong outcomes, and balances that differ from the books", 0, len(found.Violations)))
 	for _, exit := range found.Exits {
@@ -82,7 +82,7 @@ func judgeSiege(found *hostile.Report) []Target {
 	return o.targets
 }
 
-func plotSiege(found *hostile.Report, took time.Duration) report.Plot {
+func plotHostile(found *hostile.Report, took time.Duration) report.Plot {
 	plot := report.Plot{Name: "blocks", Title: "Time from one block to the next, in ms", XLabel: "seconds", To: took.Seconds()}
 	line := report.Line{Label: "blocks that were not hurried"}
 	for _, act := range found.Acts[1:] {

@@ -15,27 +15,27 @@ type order struct {
 }
 
 // sign may be called from any goroutine.
-func (s *siege) sign(kind protocol.Kind, from, to protocol.AccountIndex, amount protocol.Amount, nonce protocol.Nonce) order {
-	o := order{protocol.Request{Kind: kind, To: s.keyOf(to), Amount: amount, Nonce: nonce, Expiry: forever}, from, to}
-	return s.signAs(from, o)
+func (h *heist) sign(kind protocol.Kind, from, to protocol.AccountIndex, amount protocol.Amount, nonce protocol.Nonce) order {
+	o := order{protocol.Request{Kind: kind, To: h.keyOf(to), Amount: amount, Nonce: nonce, Expiry: forever}, from, to}
+	return h.signAs(from, o)
 }
 
 // signAs signs o with any account's key, and leaves o in the name of its sender.
-func (s *siege) signAs(signer protocol.AccountIndex, o order) order {
-	o.Sign(s.genesis.Chain, devkeys.Numbered(uint64(signer)))
-	o.From = s.keyOf(o.from)
+func (h *heist) signAs(signer protocol.AccountIndex, o order) order {
+	o.Sign(h.genesis.Chain, devkeys.Numbered(uint64(signer)))
+	o.From = h.keyOf(o.from)
 	return o
 }
 
 // keyOf also gives keys beyond the genesis, which have no account and no money.
-func (s *siege) keyOf(i protocol.AccountIndex) protocol.Key {
-	if int(i) < len(s.genesis.Keys) {
-		return s.genesis.Keys[i]
+func (h *heist) keyOf(i protocol.AccountIndex) protocol.Key {
+	if int(i) < len(h.genesis.Keys) {
+		return h.genesis.Keys[i]
 	}
 	return devkeys.Numbered(uint64(i)).Key()
 }
 
-func (s *siege) encode(o order) []byte { return o.Encode(s.genesis.Chain) }
+func (h *heist) encode(o order) []byte { return o.Encode(h.genesis.Chain) }
 
 func (o order) op() protocol.Op {
 	return protocol.Op{
@@ -91,27 +91,27 @@ func (b *books) claim(to protocol.AccountIndex, amount protocol.Amount) {
 
 // checkBooks compares every balance on both layers. The rollup's are compared by
 // way of the state root, which no node but a base node has had a hand in.
-func (s *siege) checkBooks() {
-	b, tip := s.books, s.tip()
+func (h *heist) checkBooks() {
+	b, tip := h.books, h.tip()
 	var tree merkle.Tree
 	tree.Update(len(b.rollup), nil, func(i int) protocol.Hash {
-		leaf := protocol.AccountLeaf{Key: s.genesis.Keys[i], Balance: b.rollup[i], NextNonce: b.nonces[i].Next, GapsHash: b.nonces[i].GapsHash()}
+		leaf := protocol.AccountLeaf{Key: h.genesis.Keys[i], Balance: b.rollup[i], NextNonce: b.nonces[i].Next, GapsHash: b.nonces[i].GapsHash()}
 		return leaf.Hash()
-	}, s.run)
+	}, h.run)
 	for i, want := range b.rollup {
-		if got := s.replay.State.Balance(protocol.AccountIndex(i)); got != want {
-			s.fail("P1: account %d has %d on the rollup, and %d in the books", i, got, want)
+		if got := h.replay.State.Balance(protocol.AccountIndex(i)); got != want {
+			h.fail("P1: account %d has %d on the rollup, and %d in the books", i, got, want)
 		}
 	}
-	s.require(tree.Root(len(b.rollup)) == tip.Settled.StateRoot, "P1: the state root of block %d is not that of the books", tip.Height)
-	s.require(tip.Locked == b.locked && tip.Claimed == b.claimed,
+	h.require(tree.Root(len(b.rollup)) == tip.Settled.StateRoot, "P1: the state root of block %d is not that of the books", tip.Height)
+	h.require(tip.Locked == b.locked && tip.Claimed == b.claimed,
 		"P1: the bridge has %d locked and %d claimed, and the books %d and %d", tip.Locked, tip.Claimed, b.locked, b.claimed)
 
-	accounts, err := s.base.Accounts(s.ctx, s.genesis.Keys...)
-	s.check(err)
+	accounts, err := h.base.Accounts(h.ctx, h.genesis.Keys...)
+	h.check(err)
 	for i, account := range accounts {
 		if account.Balance != b.base[i] {
-			s.fail("P1: account %d has %d on the base chain, and %d in the books", i, account.Balance, b.base[i])
+			h.fail("P1: account %d has %d on the base chain, and %d in the books", i, account.Balance, b.base[i])
 		}
 	}
 }

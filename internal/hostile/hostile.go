@@ -62,9 +62,9 @@ type Config struct {
 	Announce  func(act string) // may be nil
 }
 
-// siege is one run. Its first failure ends ctx, after which every step does
+// heist is one run. Its first failure ends ctx, after which every step does
 // nothing, so that the attacks read as a script.
-type siege struct {
+type heist struct {
 	Config
 	ctx  context.Context
 	stop context.CancelCauseFunc
@@ -95,82 +95,82 @@ type siege struct {
 // acts is the script.
 var acts = []struct {
 	name string
-	play func(*siege)
+	play func(*heist)
 }{
-	{"garbage", (*siege).garbage},
-	{"theft by batch", (*siege).theft},
-	{"lies about the queue", (*siege).queueLies},
-	{"false claims", (*siege).falseClaims},
-	{"against an exit", (*siege).obstructExit},
-	{"posting bad signatures", (*siege).badSignatures},
-	{"floods", (*siege).floods},
-	{"settling bad signatures", (*siege).awaitSettlement},
-	{"at the deadline", (*siege).deadline},
-	{"the reckoning", (*siege).reckon},
+	{"garbage", (*heist).garbage},
+	{"theft by batch", (*heist).theft},
+	{"lies about the queue", (*heist).queueLies},
+	{"false claims", (*heist).falseClaims},
+	{"against an exit", (*heist).obstructExit},
+	{"posting bad signatures", (*heist).badSignatures},
+	{"floods", (*heist).floods},
+	{"settling bad signatures", (*heist).awaitSettlement},
+	{"at the deadline", (*heist).deadline},
+	{"the reckoning", (*heist).reckon},
 }
 
 // Run plays every attack. It returns an error only if the cluster could not be
 // made: whatever goes wrong later is a violation in the report.
 func Run(ctx context.Context, config Config) (*Report, error) {
-	s := &siege{Config: config, run: parallel.Workers(runtime.GOMAXPROCS(0)), report: Report{began: time.Now()}}
-	s.ctx, s.stop = context.WithCancelCause(ctx)
-	defer s.stop(nil)
-	s.enter("starting the base chain")
-	if err := s.create(); err != nil {
+	h := &heist{Config: config, run: parallel.Workers(runtime.GOMAXPROCS(0)), report: Report{began: time.Now()}}
+	h.ctx, h.stop = context.WithCancelCause(ctx)
+	defer h.stop(nil)
+	h.enter("starting the base chain")
+	if err := h.create(); err != nil {
 		return nil, err
 	}
-	defer s.base.Close()
-	defer s.doors.close()
-	_, err := s.net.Start(s.ctx, cluster.Base)
-	s.check(errors.Join(err, s.net.WaitReady(s.ctx)))
+	defer h.base.Close()
+	defer h.doors.close()
+	_, err := h.net.Start(h.ctx, cluster.Base)
+	h.check(errors.Join(err, h.net.WaitReady(h.ctx)))
 
 	var watcher sync.WaitGroup
-	watcher.Go(s.watch)
+	watcher.Go(h.watch)
 	for _, act := range acts {
-		if s.going() {
-			s.enter(act.name)
-			act.play(s)
+		if h.going() {
+			h.enter(act.name)
+			act.play(h)
 		}
 	}
-	failure := context.Cause(s.ctx)
-	s.stop(nil)
+	failure := context.Cause(h.ctx)
+	h.stop(nil)
 	watcher.Wait()
-	s.report.conclude(append([]error{failure, s.net.Close()}, s.net.Crashes()...))
-	s.report.Base = s.net.Usage()[cluster.Base]
-	return &s.report, nil
+	h.report.conclude(append([]error{failure, h.net.Close()}, h.net.Crashes()...))
+	h.report.Base = h.net.Usage()[cluster.Base]
+	return &h.report, nil
 }
 
-func (s *siege) create() (err error) {
-	accounts := max(fewestAccounts, int(s.Scale*fullAccounts))
+func (h *heist) create() (err error) {
+	accounts := max(fewestAccounts, int(h.Scale*fullAccounts))
 	genesis := &protocol.Genesis{
-		Params: protocol.Params{Development: true, BlockTime: s.BlockTime, Space: scaledSpace(s.room())},
+		Params: protocol.Params{Development: true, BlockTime: h.BlockTime, Space: scaledSpace(h.room())},
 		Keys:   make([]protocol.Key, accounts),
 	}
-	s.run.Chunks(accounts, protocol.VerifyGroupSize, func(from, to int) {
+	h.run.Chunks(accounts, protocol.VerifyGroupSize, func(from, to int) {
 		for i := from; i < to; i++ {
 			genesis.Keys[i] = devkeys.Numbered(uint64(i)).Key()
 		}
 	})
-	s.books = newBooks(accounts)
-	genesis.Balances, genesis.BaseBalances = s.books.opening(), s.books.opening()
-	if s.net, err = devnet.Create(devnet.Config{Dir: s.Dir, Binary: s.Binary, Genesis: genesis}); err != nil {
+	h.books = newBooks(accounts)
+	genesis.Balances, genesis.BaseBalances = h.books.opening(), h.books.opening()
+	if h.net, err = devnet.Create(devnet.Config{Dir: h.Dir, Binary: h.Binary, Genesis: genesis}); err != nil {
 		return err
 	}
-	file := s.net.File()
+	file := h.net.File()
 	token, tokenErr := file.AdminToken(cluster.Base)
 	key, keyErr := file.SequencerSigner()
-	if s.genesis, err = account.IndexGenesis(genesis); cmp.Or(err, tokenErr, keyErr) != nil {
-		return errors.Join(err, tokenErr, keyErr, s.net.Close())
+	if h.genesis, err = account.IndexGenesis(genesis); cmp.Or(err, tokenErr, keyErr) != nil {
+		return errors.Join(err, tokenErr, keyErr, h.net.Close())
 	}
-	s.key, s.params, s.replay = key, &s.genesis.Params, newReplay(s.genesis, s.run)
-	s.base, s.doors = client.NewBase(file.BaseAPIs(), client.WithToken(token)), newDoors(file.BaseAPIs())
-	s.report.Accounts = accounts
+	h.key, h.params, h.replay = key, &h.genesis.Params, newReplay(h.genesis, h.run)
+	h.base, h.doors = client.NewBase(file.BaseAPIs(), client.WithToken(token)), newDoors(file.BaseAPIs())
+	h.report.Accounts = accounts
 	return nil
 }
 
 // room is the share of a full-size block that this chain's blocks hold.
-func (s *siege) room() float64 {
-	return min(1, s.Scale*s.BlockTime.Seconds()/protocol.DefaultBlockTime.Seconds())
+func (h *heist) room() float64 {
+	return min(1, h.Scale*h.BlockTime.Seconds()/protocol.DefaultBlockTime.Seconds())
 }
 
 func scaledSpace(room float64) protocol.Space {
@@ -183,30 +183,30 @@ func scaledSpace(room float64) protocol.Space {
 	return space
 }
 
-func (s *siege) enter(act string) {
-	s.mu.Lock()
-	s.report.Acts = append(s.report.Acts, Act{Name: act, Began: time.Since(s.report.began)})
-	s.mu.Unlock()
-	if s.Announce != nil {
-		s.Announce(act)
+func (h *heist) enter(act string) {
+	h.mu.Lock()
+	h.report.Acts = append(h.report.Acts, Act{Name: act, Began: time.Since(h.report.began)})
+	h.mu.Unlock()
+	if h.Announce != nil {
+		h.Announce(act)
 	}
 }
 
 // watch times the blocks, and ends a run whose chain has stopped or lost a node.
-func (s *siege) watch() {
+func (h *heist) watch() {
 	var last protocol.Header
 	var lastSeen time.Time
 	var lastMined bool
 	var watchers sync.WaitGroup
 	defer watchers.Wait()
 	watchers.Go(func() {
-		for s.pause(time.Second) {
-			s.require(len(s.net.Crashes()) == 0, "a base node has stopped")
+		for h.pause(time.Second) {
+			h.require(len(h.net.Crashes()) == 0, "a base node has stopped")
 		}
 	})
-	stalled := time.AfterFunc(stallTime, func() { s.fail("the base chain has made no block for %v", stallTime) })
+	stalled := time.AfterFunc(stallTime, func() { h.fail("the base chain has made no block for %v", stallTime) })
 	defer stalled.Stop()
-	s.check(s.base.Subscribe(s.ctx, client.Subscription{FromTip: true, HeadersOnly: true}, func(event client.Event) error {
+	h.check(h.base.Subscribe(h.ctx, client.Subscription{FromTip: true, HeadersOnly: true}, func(event client.Event) error {
 		if event.Block == nil {
 			return nil
 		}
@@ -215,39 +215,39 @@ func (s *siege) watch() {
 		block, now := event.Block.Header, time.Now()
 		mined := block.Fork == last.Fork && block.TimeMs != last.TimeMs
 		if mined && lastMined {
-			s.mu.Lock()
-			act := &s.report.Acts[len(s.report.Acts)-1]
-			act.Gaps = append(act.Gaps, Gap{now.Sub(s.report.began), now.Sub(lastSeen)})
-			s.mu.Unlock()
+			h.mu.Lock()
+			act := &h.report.Acts[len(h.report.Acts)-1]
+			act.Gaps = append(act.Gaps, Gap{now.Sub(h.report.began), now.Sub(lastSeen)})
+			h.mu.Unlock()
 		}
 		last, lastSeen, lastMined = block, now, mined && !lastSeen.IsZero()
 		return nil
 	}))
 }
 
-func (s *siege) going() bool { return s.ctx.Err() == nil }
+func (h *heist) going() bool { return h.ctx.Err() == nil }
 
-func (s *siege) fail(format string, args ...any) { s.stop(fmt.Errorf(format, args...)) }
+func (h *heist) fail(format string, args ...any) { h.stop(fmt.Errorf(format, args...)) }
 
-func (s *siege) require(holds bool, format string, args ...any) {
+func (h *heist) require(holds bool, format string, args ...any) {
 	if !holds {
-		s.fail(format, args...)
+		h.fail(format, args...)
 	}
 }
 
 // check reports whether the run goes on.
-func (s *siege) check(err error) bool {
+func (h *heist) check(err error) bool {
 	if err != nil {
-		s.stop(err)
+		h.stop(err)
 	}
-	return s.going()
+	return h.going()
 }
 
 // pause reports whether the run goes on.
-func (s *siege) pause(d time.Duration) bool {
+func (h *heist) pause(d time.Duration) bool {
 	select {
 	case <-time.After(d):
-	case <-s.ctx.Done():
+	case <-h.ctx.Done():
 	}
-	return s.going()
+	return h.going()
 }

@@ -20,134 +20,134 @@ const (
 )
 
 // garbage sends what should not get as far as the rules of time and money.
-func (s *siege) garbage() {
-	chain := s.genesis.Chain
-	fare := step{Op: s.sign(pay, rider, thief, 1, 0).op()}
-	sound := s.seal(s.head, s.queue, fare).Encoded
+func (h *heist) garbage() {
+	chain := h.genesis.Chain
+	fare := step{Op: h.sign(pay, rider, thief, 1, 0).op()}
+	sound := h.seal(h.head, h.queue, fare).Encoded
 	altered := slices.Clone(sound)
 	altered[len(altered)-1] ^= 1
-	unsigned := protocol.NewBatchBuilder(0).Seal(chain, devkeys.Numbered(uint64(thief)), s.head, s.queue)
-	foreign := protocol.NewBatchBuilder(0).Seal(protocol.Hash{1}, s.key, s.head, s.queue)
-	oversized := s.seal(s.head, s.queue, slices.Repeat([]step{fare}, protocol.MaxBatchSize/len(fare.Append(nil))+1)...)
+	unsigned := protocol.NewBatchBuilder(0).Seal(chain, devkeys.Numbered(uint64(thief)), h.head, h.queue)
+	foreign := protocol.NewBatchBuilder(0).Seal(protocol.Hash{1}, h.key, h.head, h.queue)
+	oversized := h.seal(h.head, h.queue, slices.Repeat([]step{fare}, protocol.MaxBatchSize/len(fare.Append(nil))+1)...)
 
-	s.try(forBlock,
-		s.operator("garbage for a batch", protocol.Malformed).with(
+	h.try(forBlock,
+		h.operator("garbage for a batch", protocol.Malformed).with(
 			slices.Concat(chain[:], []byte{byte(protocol.KindBatch)}, bytes.Repeat([]byte{0xff}, 1000)), sound[:len(sound)/2], nil),
-		s.operator("a signed batch of garbage", protocol.Malformed).with(s.seal(s.head, s.queue, step{Op: protocol.Op{Kind: deposit}}).Encoded),
-		s.operator("a batch altered after signing", protocol.Malformed).with(altered),
-		s.operator("an oversized batch", protocol.TooLarge).with(oversized.Encoded),
-		s.operator("a batch for another chain", protocol.WrongChain).with(foreign.Encoded),
-		s.stranger("a batch without the sequencer's key", protocol.BadSignature).with(unsigned.Encoded),
+		h.operator("a signed batch of garbage", protocol.Malformed).with(h.seal(h.head, h.queue, step{Op: protocol.Op{Kind: deposit}}).Encoded),
+		h.operator("a batch altered after signing", protocol.Malformed).with(altered),
+		h.operator("an oversized batch", protocol.TooLarge).with(oversized.Encoded),
+		h.operator("a batch for another chain", protocol.WrongChain).with(foreign.Encoded),
+		h.stranger("a batch without the sequencer's key", protocol.BadSignature).with(unsigned.Encoded),
 	)
-	s.falseRequests()
+	h.falseRequests()
 }
 
 // theft posts batches that the inbox takes, and leaves them to settlement.
-func (s *siege) theft() {
-	fare, withdrawal := s.sign(pay, rider, vendor, 275, 0), s.sign(burn, rider, rider, 500, 1)
-	unused := s.sign(pay, rider, vendor, 300, 2)
-	raised, redirected, asBurn, diverted := unused, unused, unused, s.sign(burn, rider, rider, 500, 3)
-	raised.Amount, redirected.to, asBurn.Kind, diverted.To = balance/2, thief, burn, s.keyOf(thief)
-	asPayment := s.sign(transfer, rider, thief, 100, 4)
+func (h *heist) theft() {
+	fare, withdrawal := h.sign(pay, rider, vendor, 275, 0), h.sign(burn, rider, rider, 500, 1)
+	unused := h.sign(pay, rider, vendor, 300, 2)
+	raised, redirected, asBurn, diverted := unused, unused, unused, h.sign(burn, rider, rider, 500, 3)
+	raised.Amount, redirected.to, asBurn.Kind, diverted.To = balance/2, thief, burn, h.keyOf(thief)
+	asPayment := h.sign(transfer, rider, thief, 100, 4)
 	asPayment.Kind = pay
-	nobody := protocol.AccountIndex(len(s.genesis.Keys))
+	nobody := protocol.AccountIndex(len(h.genesis.Keys))
 
-	replayed, altered := s.operator("a replayed payment or burn", protocol.NonceUsed), s.operator("a signed request, altered", protocol.BadSignature)
-	overdraft := s.operator("an overdraft", protocol.InsufficientFunds)
-	rival := s.seal(s.head, s.queue, step{Op: unused.op()})
-	first := s.next(
-		s.carry(fare), s.carry(withdrawal), s.carry(s.sign(burn, vendor, vendor, 75, 0)), replayed.by(fare),
-		s.operator("a payment with a forged signature", protocol.BadSignature).by(s.signAs(thief, s.sign(pay, victim, thief, balance, 0))),
-		s.operator("a burn of someone else's money", protocol.BadSignature).by(s.signAs(thief, s.sign(burn, victim, thief, protocol.Everything, 0))),
+	replayed, altered := h.operator("a replayed payment or burn", protocol.NonceUsed), h.operator("a signed request, altered", protocol.BadSignature)
+	overdraft := h.operator("an overdraft", protocol.InsufficientFunds)
+	rival := h.seal(h.head, h.queue, step{Op: unused.op()})
+	first := h.next(
+		h.carry(fare), h.carry(withdrawal), h.carry(h.sign(burn, vendor, vendor, 75, 0)), replayed.by(fare),
+		h.operator("a payment with a forged signature", protocol.BadSignature).by(h.signAs(thief, h.sign(pay, victim, thief, balance, 0))),
+		h.operator("a burn of someone else's money", protocol.BadSignature).by(h.signAs(thief, h.sign(burn, victim, thief, protocol.Everything, 0))),
 		altered.by(raised), altered.by(redirected), altered.by(asBurn), altered.by(diverted), altered.by(asPayment),
-		overdraft.by(s.sign(pay, thief, vendor, balance+1, 0)), overdraft.by(s.sign(burn, thief, thief, balance+1, 0)),
-		overdraft.by(s.sign(pay, thief, thief, protocol.MaxAmount, 0)),
-		s.operator("an amount that wraps around", protocol.Overflow).by(s.sign(pay, thief, victim, 1<<64-1, 0)),
-		s.operator("a payment from an account that does not exist", protocol.UnknownAccount).by(s.sign(pay, nobody, thief, 1, 0)),
-		s.carry(s.sign(pay, thief, thief, balance, 0)), // paying oneself must not double the money
+		overdraft.by(h.sign(pay, thief, vendor, balance+1, 0)), overdraft.by(h.sign(burn, thief, thief, balance+1, 0)),
+		overdraft.by(h.sign(pay, thief, thief, protocol.MaxAmount, 0)),
+		h.operator("an amount that wraps around", protocol.Overflow).by(h.sign(pay, thief, victim, 1<<64-1, 0)),
+		h.operator("a payment from an account that does not exist", protocol.UnknownAccount).by(h.sign(pay, nobody, thief, 1, 0)),
+		h.carry(h.sign(pay, thief, thief, balance, 0)), // paying oneself must not double the money
 	)
-	s.try(forBlock, honest("a well-formed batch").with(first), s.operator("two batches on one parent", protocol.WrongParent).with(rival.Encoded))
-	s.spent = [][]byte{first, rival.Encoded}
-	s.post(replayed.by(fare), replayed.by(withdrawal))
-	s.postMobBurns()
+	h.try(forBlock, honest("a well-formed batch").with(first), h.operator("two batches on one parent", protocol.WrongParent).with(rival.Encoded))
+	h.spent = [][]byte{first, rival.Encoded}
+	h.post(replayed.by(fare), replayed.by(withdrawal))
+	h.postMobBurns()
 }
 
 // queueLies tries to run ahead of the queue, and to misstate it.
-func (s *siege) queueLies() {
+func (h *heist) queueLies() {
 	const loot = 5000
-	topUp := s.sign(deposit, thief, thief, loot, 0)
-	deposited := s.try(forBlock, honest("a deposit").with(s.queued(honest("a deposit"), topUp)))
-	entries := []order{s.sign(deposit, rider, rider, 100, 0), s.sign(pay, rider, vendor, 100, 10)}
-	later := s.try(forBlock, honest("an entry").with(s.queued(honest("a deposit"), entries[0]), s.queued(honest("a forced payment"), entries[1])))
-	s.runAhead(deposited, later)
+	topUp := h.sign(deposit, thief, thief, loot, 0)
+	deposited := h.try(forBlock, honest("a deposit").with(h.queued(honest("a deposit"), topUp)))
+	entries := []order{h.sign(deposit, rider, rider, 100, 0), h.sign(pay, rider, vendor, 100, 10)}
+	later := h.try(forBlock, honest("an entry").with(h.queued(honest("a deposit"), entries[0]), h.queued(honest("a forced payment"), entries[1])))
+	h.runAhead(deposited, later)
 
 	// The batch waits in the pool, where every block is offered it, that at depth 63 too.
-	spending := s.sign(pay, thief, vendor, balance+loot, 1)
-	stale := s.sign(pay, rider, thief, 1, 11)
+	spending := h.sign(pay, thief, vendor, balance+loot, 1)
+	stale := h.sign(pay, rider, thief, 1, 11)
 	stale.Expiry = deposited - 1
-	s.books.enter(topUp)
-	s.queue = s.queueAt(deposited)
-	batch := s.next(
-		s.operator("spending a deposit before it is credited", protocol.InsufficientFunds).by(spending), advance(deposited), s.carry(spending),
-		s.operator("an expired payment", protocol.Expired).by(s.signAs(rider, stale)),
+	h.books.enter(topUp)
+	h.queue = h.queueAt(deposited)
+	batch := h.next(
+		h.operator("spending a deposit before it is credited", protocol.InsufficientFunds).by(spending), advance(deposited), h.carry(spending),
+		h.operator("an expired payment", protocol.Expired).by(h.signAs(rider, stale)),
 	)
 	eligible := deposited + protocol.FinalityDepth
-	s.skipTo(eligible - poolPatience + 1)
-	s.try(forPool, honest("a batch that is a little early").with(batch))
-	s.require(s.tip().Height < eligible-1, "the batch came too late to be offered to the block at depth 63")
-	early := s.operator("crediting a deposit at depth 63", protocol.NotEligible)
+	h.skipTo(eligible - poolPatience + 1)
+	h.try(forPool, honest("a batch that is a little early").with(batch))
+	h.require(h.tip().Height < eligible-1, "the batch came too late to be offered to the block at depth 63")
+	early := h.operator("crediting a deposit at depth 63", protocol.NotEligible)
 	early.Tries, early.Stopped = 1, 1
-	landed := s.try(forBlock, honest("a batch that is a little early").with(batch))
-	s.require(landed == eligible, "P2: %s: the deposit of block %d was credited in block %d, at depth %d", early.Name, deposited, landed, landed-deposited)
+	landed := h.try(forBlock, honest("a batch that is a little early").with(batch))
+	h.require(landed == eligible, "P2: %s: the deposit of block %d was credited in block %d, at depth %d", early.Name, deposited, landed, landed-deposited)
 
-	s.misstateQueue(later, entries)
+	h.misstateQueue(later, entries)
 }
 
 // runAhead posts batches that the chain is not ready for, until their lane is full.
-func (s *siege) runAhead(deposited, forced protocol.Height) {
-	early := s.operator("crediting a deposit that a reorg could take", protocol.NotEligible).with(
-		s.seal(s.head, s.queueAt(deposited), advance(deposited)).Encoded)
+func (h *heist) runAhead(deposited, forced protocol.Height) {
+	early := h.operator("crediting a deposit that a reorg could take", protocol.NotEligible).with(
+		h.seal(h.head, h.queueAt(deposited), advance(deposited)).Encoded)
 	var orphans [][]byte
-	for n := range poolBlocks * s.params.Space.Batches {
-		orphans = append(orphans, s.seal(protocol.BatchRef{Number: s.head.Number + 1 + uint64(n)}, s.queue).Encoded)
+	for n := range poolBlocks * h.params.Space.Batches {
+		orphans = append(orphans, h.seal(protocol.BatchRef{Number: h.head.Number + 1 + uint64(n)}, h.queue).Encoded)
 	}
 	last := len(orphans) - 1
-	s.try(forPool, honest("an early batch").with(early[0].tx), honest("an early batch").with(orphans[:last]...),
-		s.operator("a flood of batches", protocol.Busy).with(orphans[last]))
-	bystander := s.sign(transfer, rider, vendor, 1, 1)
-	s.books.enter(bystander)
-	s.passFlood("a flood of batches", s.encode(bystander))
-	s.try(forBlock, s.stranger("an early fallback", protocol.NotOverdue).with(protocol.NewFallback(s.genesis.Chain, forced).Encoded))
+	h.try(forPool, honest("an early batch").with(early[0].tx), honest("an early batch").with(orphans[:last]...),
+		h.operator("a flood of batches", protocol.Busy).with(orphans[last]))
+	bystander := h.sign(transfer, rider, vendor, 1, 1)
+	h.books.enter(bystander)
+	h.passFlood("a flood of batches", h.encode(bystander))
+	h.try(forBlock, h.stranger("an early fallback", protocol.NotOverdue).with(protocol.NewFallback(h.genesis.Chain, forced).Encoded))
 
 	var skip sync.WaitGroup
-	skip.Go(func() { s.skipTo(deposited + poolPatience) })
-	s.try(forBlock, early, s.operator("batches on parents that do not exist", protocol.UnknownParent).with(orphans[:last]...))
+	skip.Go(func() { h.skipTo(deposited + poolPatience) })
+	h.try(forBlock, early, h.operator("batches on parents that do not exist", protocol.UnknownParent).with(orphans[:last]...))
 	skip.Wait()
 }
 
 // misstateQueue lies about the two entries that follow the processed ones.
-func (s *siege) misstateQueue(height protocol.Height, entries []order) {
-	chain := s.genesis.Chain
+func (h *heist) misstateQueue(height protocol.Height, entries []order) {
+	chain := h.genesis.Chain
 	first, second := entries[0].ID(chain), entries[1].ID(chain)
-	phantom := s.sign(deposit, thief, thief, 1_000_000, 1)
-	truth := s.queueAt(height)
-	s.require(truth == s.queue.Extend(height, first).Extend(height, second), "the queue is not the one that the lies are made from")
+	phantom := h.sign(deposit, thief, thief, 1_000_000, 1)
+	truth := h.queueAt(height)
+	h.require(truth == h.queue.Extend(height, first).Extend(height, second), "the queue is not the one that the lies are made from")
 	garbled := truth
 	garbled.Hash[0] ^= 1
 	lie := func(name string, queue protocol.QueueMark) []attempt {
-		return s.operator(name, protocol.WrongQueueHash).with(s.seal(s.head, queue, advance(height)).Encoded)
+		return h.operator(name, protocol.WrongQueueHash).with(h.seal(h.head, queue, advance(height)).Encoded)
 	}
-	s.skipTo(height + protocol.FinalityDepth)
-	s.try(forBlock,
+	h.skipTo(height + protocol.FinalityDepth)
+	h.try(forBlock,
 		lie("a deposit that never existed", truth.Extend(height, phantom.ID(chain))),
-		lie("a skipped queue entry", s.queue.Extend(height, first)),
-		lie("reordered queue entries", s.queue.Extend(height, second).Extend(height, first)),
-		lie("an entry credited twice", s.queue.Extend(height, first).Extend(height, first)),
+		lie("a skipped queue entry", h.queue.Extend(height, first)),
+		lie("reordered queue entries", h.queue.Extend(height, second).Extend(height, first)),
+		lie("an entry credited twice", h.queue.Extend(height, first).Extend(height, first)),
 		lie("a wrong rolling hash", garbled),
 	)
-	s.books.enter(entries[0])
-	s.books.enter(entries[1])
-	s.queue = truth
+	h.books.enter(entries[0])
+	h.books.enter(entries[1])
+	h.queue = truth
 	// Going back and advancing again must not credit anything a second time.
-	s.post(advance(height), advance(0), advance(height))
+	h.post(advance(height), advance(0), advance(height))
 }

@@ -36,31 +36,31 @@ func (r *replay) judge(state *rollup.State, batch *protocol.Tx) []bool {
 }
 
 // finalize hurries a block to finality, and judges every receipt up to there.
-func (s *siege) finalize(height protocol.Height) {
-	s.skipTo(height + protocol.FinalityDepth)
-	settled := s.tip().Settled
-	for s.replay.Height < settled.Height {
-		block, err := s.base.Block(s.ctx, s.replay.Height+1)
-		if !s.check(err) {
+func (h *heist) finalize(height protocol.Height) {
+	h.skipTo(height + protocol.FinalityDepth)
+	settled := h.tip().Settled
+	for h.replay.Height < settled.Height {
+		block, err := h.base.Block(h.ctx, h.replay.Height+1)
+		if !h.check(err) {
 			return
 		}
-		commitment, err := s.replay.Settle(block, s.replay.judge, func(batch *protocol.Tx, receipt rollup.Receipt) {
-			s.judgeReceipt(block.Height, batch, &receipt)
+		commitment, err := h.replay.Settle(block, h.replay.judge, func(batch *protocol.Tx, receipt rollup.Receipt) {
+			h.judgeReceipt(block.Height, batch, &receipt)
 		})
-		s.check(err)
-		s.require(block.Height < settled.Height || commitment == settled, "P6: the base nodes settle %+v, and a replay gives %+v", settled, commitment)
+		h.check(err)
+		h.require(block.Height < settled.Height || commitment == settled, "P6: the base nodes settle %+v, and a replay gives %+v", settled, commitment)
 	}
 }
 
-func (s *siege) judgeReceipt(height protocol.Height, batch *protocol.Tx, receipt *rollup.Receipt) {
+func (h *heist) judgeReceipt(height protocol.Height, batch *protocol.Tx, receipt *rollup.Receipt) {
 	var attack *Attack
-	if r := s.replay; receipt.Queued {
-		id := receipt.Request.ID(s.genesis.Chain)
+	if r := h.replay; receipt.Queued {
+		id := receipt.Request.ID(h.genesis.Chain)
 		attack = r.queued[id]
 		delete(r.queued, id)
-		s.require(height >= receipt.QueuedAt+protocol.FinalityDepth, "P2: block %d processes an entry of block %d", height, receipt.QueuedAt)
-		s.require(height <= receipt.QueuedAt+s.params.Deadline, "P3: an entry of block %d had to wait for block %d", receipt.QueuedAt, height)
-		for _, exit := range s.exits {
+		h.require(height >= receipt.QueuedAt+protocol.FinalityDepth, "P2: block %d processes an entry of block %d", height, receipt.QueuedAt)
+		h.require(height <= receipt.QueuedAt+h.params.Deadline, "P3: an entry of block %d had to wait for block %d", receipt.QueuedAt, height)
+		for _, exit := range h.exits {
 			if exit.id == id {
 				exit.Processed, exit.By, exit.burn = height, batch.Kind, receipt.Burn
 			}
@@ -69,19 +69,19 @@ func (s *siege) judgeReceipt(height protocol.Height, batch *protocol.Tx, receipt
 		attack, r.posted = r.posted[0], r.posted[1:]
 	}
 	if attack == nil {
-		s.fail("P1: position %d holds a %v that nobody sent", receipt.Position, receipt.Request.Kind)
+		h.fail("P1: position %d holds a %v that nobody sent", receipt.Position, receipt.Request.Kind)
 		return
 	}
-	s.judge(attack, receipt.Failure)
+	h.judge(attack, receipt.Failure)
 }
 
 // prove returns a claim against the burn log as it was with size burns.
-func (s *siege) prove(burn, size protocol.BurnIndex) protocol.Claim {
-	claim, err := s.replay.ProveBurn(burn, size)
-	s.check(err)
+func (h *heist) prove(burn, size protocol.BurnIndex) protocol.Claim {
+	claim, err := h.replay.ProveBurn(burn, size)
+	h.check(err)
 	return claim
 }
 
-func (s *siege) finalBurns() protocol.BurnIndex {
-	return protocol.BurnIndex(len(s.replay.State.Burns()))
+func (h *heist) finalBurns() protocol.BurnIndex {
+	return protocol.BurnIndex(len(h.replay.State.Burns()))
 }

@@ -49,16 +49,16 @@ type Exit struct {
 }
 
 // operator and stranger each enter an attack in the report.
-func (s *siege) operator(name string, want protocol.Code) *Attack {
-	return s.list(&Attack{By: "operator", Name: name, Want: want})
+func (h *heist) operator(name string, want protocol.Code) *Attack {
+	return h.list(&Attack{By: "operator", Name: name, Want: want})
 }
 
-func (s *siege) stranger(name string, want protocol.Code) *Attack {
-	return s.list(&Attack{By: "stranger", Name: name, Want: want})
+func (h *heist) stranger(name string, want protocol.Code) *Attack {
+	return h.list(&Attack{By: "stranger", Name: name, Want: want})
 }
 
-func (s *siege) list(attack *Attack) *Attack {
-	s.report.Attacks = append(s.report.Attacks, attack)
+func (h *heist) list(attack *Attack) *Attack {
+	h.report.Attacks = append(h.report.Attacks, attack)
 	return attack
 }
 
@@ -66,9 +66,9 @@ func (s *siege) list(attack *Attack) *Attack {
 func honest(name string) *Attack { return &Attack{Name: name} }
 
 // judge holds one outcome against what the attack must come to.
-func (s *siege) judge(attack *Attack, got protocol.Code) {
+func (h *heist) judge(attack *Attack, got protocol.Code) {
 	if got != attack.Want {
-		s.fail("%s: the outcome is %s, and must be %s", attack.Name, cmp.Or(got, "success"), cmp.Or(attack.Want, "success"))
+		h.fail("%s: the outcome is %s, and must be %s", attack.Name, cmp.Or(got, "success"), cmp.Or(attack.Want, "success"))
 		return
 	}
 	attack.Stopped++

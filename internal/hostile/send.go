@@ -46,13 +46,13 @@ const (
 
 // send makes one call, and repeats it only while the call as a whole fails or an
 // outcome is unknown. It may be called from any goroutine.
-func (s *siege) send(until wait, txs ...[]byte) []answer {
+func (h *heist) send(until wait, txs ...[]byte) []answer {
 	answers := make([]answer, len(txs))
-	for more := s.going(); more; more = s.pause(pollInterval) {
-		stub := s.doors.stubs[s.doors.turn.Add(1)%uint64(len(s.doors.stubs))]
-		response, err := stub.Submit(s.ctx, &kestrelv1.SubmitRequest{Transactions: txs, NoWait: until == forPool})
+	for more := h.going(); more; more = h.pause(pollInterval) {
+		stub := h.doors.stubs[h.doors.turn.Add(1)%uint64(len(h.doors.stubs))]
+		response, err := stub.Submit(h.ctx, &kestrelv1.SubmitRequest{Transactions: txs, NoWait: until == forPool})
 		if err = api.FromWire(err); err != nil {
-			s.require(protocol.CodeOf(err).Class() != protocol.Refused, "a whole call was refused: %v", err)
+			h.require(protocol.CodeOf(err).Class() != protocol.Refused, "a whole call was refused: %v", err)
 			continue
 		}
 		for i, result := range response.Results {
@@ -80,16 +80,16 @@ func (a *Attack) with(txs ...[]byte) (attempts []attempt) {
 
 // try sends attempts in one call, so that they meet the same pool in this order,
 // and judges each. It returns the height of the last, if a block took it.
-func (s *siege) try(until wait, groups ...[]attempt) protocol.Height {
+func (h *heist) try(until wait, groups ...[]attempt) protocol.Height {
 	attempts := slices.Concat(groups...)
 	txs := make([][]byte, len(attempts))
 	for i, a := range attempts {
 		txs[i] = a.tx
 	}
-	answers := s.send(until, txs...)
+	answers := h.send(until, txs...)
 	for i, a := range attempts {
-		if a.Tries++; s.going() {
-			s.judge(a.Attack, answers[i].code)
+		if a.Tries++; h.going() {
+			h.judge(a.Attack, answers[i].code)
 		}
 	}
 	return answers[len(answers)-1].height
@@ -106,70 +106,70 @@ func advance(clock protocol.Height) step { return step{Op: protocol.Advance(cloc
 func (a *Attack) by(o order) step { return step{a, o.op()} }
 
 // carry returns the step of an order that must succeed, and enters it in the books.
-func (s *siege) carry(o order) step {
-	s.books.enter(o)
+func (h *heist) carry(o order) step {
+	h.books.enter(o)
 	return honest("an honest " + o.Kind.String()).by(o)
 }
 
-func (s *siege) seal(parent protocol.BatchRef, queue protocol.QueueMark, steps ...step) *protocol.Tx {
+func (h *heist) seal(parent protocol.BatchRef, queue protocol.QueueMark, steps ...step) *protocol.Tx {
 	builder := protocol.NewBatchBuilder(0)
 	for i := range steps {
 		builder.Add(&steps[i].Op)
 	}
-	return builder.Seal(s.genesis.Chain, s.key, parent, queue)
+	return builder.Seal(h.genesis.Chain, h.key, parent, queue)
 }
 
 // next seals the operator's next batch, and notes the receipts that it must give.
-func (s *siege) next(steps ...step) []byte {
-	batch := s.seal(s.head, s.queue, steps...)
-	s.head = batch.BatchRef()
+func (h *heist) next(steps ...step) []byte {
+	batch := h.seal(h.head, h.queue, steps...)
+	h.head = batch.BatchRef()
 	for _, step := range steps {
 		if step.Attack != nil {
 			step.Tries++
-			s.replay.posted = append(s.replay.posted, step.Attack)
+			h.replay.posted = append(h.replay.posted, step.Attack)
 		}
 	}
 	return batch.Encoded
 }
 
 // post returns the height of the block that takes the operator's next batch.
-func (s *siege) post(steps ...step) protocol.Height {
-	return s.try(forBlock, honest("a well-formed batch").with(s.next(steps...)))
+func (h *heist) post(steps ...step) protocol.Height {
+	return h.try(forBlock, honest("a well-formed batch").with(h.next(steps...)))
 }
 
 // queued notes the receipt that a queue entry must get, and returns its transaction.
-func (s *siege) queued(attack *Attack, o order) []byte {
+func (h *heist) queued(attack *Attack, o order) []byte {
 	attack.Tries++
-	s.replay.queued[o.ID(s.genesis.Chain)] = attack
-	return s.encode(o)
+	h.replay.queued[o.ID(h.genesis.Chain)] = attack
+	return h.encode(o)
 }
 
-func (s *siege) tip() protocol.Header {
-	_, tip, err := s.base.Chain(s.ctx)
-	s.check(err)
+func (h *heist) tip() protocol.Header {
+	_, tip, err := h.base.Chain(h.ctx)
+	h.check(err)
 	return tip
 }
 
-func (s *siege) header(height protocol.Height) protocol.Header {
-	header, err := s.base.Header(s.ctx, height)
-	s.check(err)
+func (h *heist) header(height protocol.Height) protocol.Header {
+	header, err := h.base.Header(h.ctx, height)
+	h.check(err)
 	return header
 }
 
 // queueAt returns the true mark of the queue after a block.
-func (s *siege) queueAt(height protocol.Height) protocol.QueueMark { return s.header(height).Queue }
+func (h *heist) queueAt(height protocol.Height) protocol.QueueMark { return h.header(height).Queue }
 
 // await lets the chain reach a height at its own pace.
-func (s *siege) await(height protocol.Height) {
-	for s.tip().Height < height && s.pause(pollInterval) {
+func (h *heist) await(height protocol.Height) {
+	for h.tip().Height < height && h.pause(pollInterval) {
 	}
 }
 
 // skipTo hurries the chain to a height, or a block or two beyond. The new blocks
 // take nothing from the pool.
-func (s *siege) skipTo(height protocol.Height) {
-	for tip := s.tip().Height; tip < height && s.going(); tip = s.tip().Height {
-		_, err := s.base.Reorg(s.ctx, client.Reorg{Depth: 1, Growth: min(height-tip, protocol.MaxReorgGrowth)})
-		s.check(err)
+func (h *heist) skipTo(height protocol.Height) {
+	for tip := h.tip().Height; tip < height && h.going(); tip = h.tip().Height {
+		_, err := h.base.Reorg(h.ctx, client.Reorg{Depth: 1, Growth: min(height-tip, protocol.MaxReorgGrowth)})
+		h.check(err)
 	}
 }
