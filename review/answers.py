@@ -1,0 +1,235 @@
+"""P7 and P8: was each sender told the truth?"""
+
+from bisect import bisect_left
+from collections import Counter
+from itertools import accumulate
+from math import inf
+
+from model import FINALITY, MOST_GAPS
+from record import BURNS, EMPTY, NO_VERDICT, TAPS
+
+HARMS = {"kill": "start", "wipe": "start", "restore": "start", "pause": "resume", "isolate": "heal"}
+RECOVERY_US = 20_000_000  # after the last fault, a whole cluster gets this long to answer
+SIGHT_US = 1_000_000  # how much later than the sequencer bench may see a block
+
+
+class Circumstances:
+    """What the faults excuse. It is worked out from faults.csv, and only narrowed by the report."""
+
+    def __init__(self, record):
+        r = record
+        self.sizes = dict(base=3, sequencer=3, gateway=2, follower=2)
+        for key, size in (r.settings.get("cluster") or {}).items():
+            if key.removesuffix("s") in self.sizes and size:
+                self.sizes[key.removesuffix("s")] = size
+        self.last_fault = max((fault.at_us for fault in r.faults), default=-inf)
+        self.down, self.censoring, self.disks_lost_at, lost = {}, False, -inf, set()
+        for at, do, node in r.faults:
+            if do in HARMS:
+                self.down.setdefault(node, set()).add(HARMS[do])
+            elif do == "start":
+                self.down.pop(node, None)
+            else:
+                self.down.get(node, set()).discard(do)
+            if do in ("censor", "relent"):
+                self.censoring = do == "censor"
+            if do in ("wipe", "restore") and node.startswith("sequencer"):
+                lost.add(node)
+                # Losses count together only while the earlier victim may not have caught up.
+                recent = {f.node for f in r.faults if f.node in lost and f.do in ("wipe", "restore", "start")
+                          and at - 3_000_000 <= f.at_us <= at} | {n for n in lost if self.down.get(n)}
+                if 2 * len(recent) > self.sizes["sequencer"]:
+                    self.disks_lost_at = at
+        self.operator_gone = not self.has_quorum("sequencer") or self.censoring
+        self.rebased = bool(r.faults) and r.report["cause_to_rebase"]
+        self.one_order = not (self.rebased or self.operator_gone or self.disks_lost_at > -inf)
+
+    def up(self, role):
+        return [node for n in range(self.sizes[role]) if not self.down.get(node := f"{role}:{n}")]
+
+    def has_quorum(self, role):
+        return 2 * len(self.up(role)) > self.sizes[role]
+
+
+class RealTime:
+    """Bounds the sequencer's position at a moment, from the taps on either side of it."""
+
+    def __init__(self, record, skew_ms):
+        r = record
+        self.margin = skew_ms + 1
+        length = max(max(r.answered, default=0), max(r.at, default=0)) // 1000 + 2 * self.margin + 1
+        answered, sent = [EMPTY] * length, [inf] * length
+        for at, done, answer, position in zip(r.at, r.answered, r.answer, r.position):
+            if answer == "confirmed" and position != EMPTY:
+                slot = done // 1000 + self.margin
+                if position > answered[slot]:
+                    answered[slot] = position
+                if position < sent[at // 1000]:
+                    sent[at // 1000] = position
+        self.answered = list(accumulate(answered, max))
+        self.sent = list(accumulate(reversed(sent), min))[::-1]
+
+    def last_before(self, moment):
+        return self.answered[moment // 1000]
+
+    def first_after(self, moment):
+        return self.sent[moment // 1000 + self.margin]
+
+
+class Reasons:
+    """Says whether a tap could have failed with a given code."""
+
+    def __init__(self, record, timeline, clock):
+        self.record, self.timeline, self.clock = record, timeline, clock
+        r = record
+        # The most that each sender can have spent, and skipped, in any order that ever existed.
+        self.spent, self.skipped = [0] * len(r.accounts), [0] * len(r.accounts)
+        for row, (kind, sender, answer) in enumerate(zip(r.kind, r.sender, r.answer)):
+            if kind not in ("resend", "claim", "deposit"):
+                if not answer.startswith("refused") or row in r.resends:
+                    self.spent[sender] += r.amount[row] or (inf if kind in BURNS else 0)
+                self.skipped[sender] = max(self.skipped[sender], r.nonce[row])
+
+    def ever(self, row, code):
+        r = self.record
+        sender, is_payment = r.sender[row], r.kind[row] == "pay"
+        if r.kind[row] == "forge":
+            return code == "bad_signature"
+        if code == "insufficient_funds":
+            start = r.settings["balance"] if sender < r.open_at_genesis else 0
+            return start - self.spent[sender] < (r.amount[row] or 1)
+        return {
+            "unknown_account": sender >= r.open_at_genesis,
+            "unknown_payee": is_payment and r.to[row] >= r.open_at_genesis,
+            "zero_amount": is_payment and r.amount[row] == 0,
+            # Sliding past a nonce takes a gap and a used nonce for each of the gaps that are kept.
+            "nonce_used": self.skipped[sender] - r.nonce[row] >= 2 * MOST_GAPS,
+        }.get(code, False)
+
+    def while_waiting(self, row, code):
+        """The same, at some position between the sending and the answer."""
+        r, original = self.record, self.record.original(row)
+        if code not in ("insufficient_funds", "unknown_account", "unknown_payee"):
+            return True
+        timeline = self.timeline[(r.to if code == "unknown_payee" else r.sender)[original]]
+        start = bisect_left(timeline, self.clock.last_before(r.at[row]) + 1, key=lambda step: step[0])
+        end = bisect_left(timeline, self.clock.first_after(r.answered[row]), key=lambda step: step[0])
+        balances = (timeline[step][1] for step in range(start - 1, max(start, end)))
+        if code == "insufficient_funds":
+            return any(held is not None and held < (r.amount[original] or 1) for held in balances)
+        return None in balances
+
+
+def check(record, verdict, timeline, skew_ms):
+    r, facts = record, Circumstances(record)
+    clock = RealTime(r, skew_ms)
+    reasons = Reasons(r, timeline, clock)
+    lost = {}
+    for row, (kind, answer) in enumerate(zip(r.kind, r.answer)):
+        if answer == "confirmed":
+            original = r.original(row)
+            if r.outcome[original] != "applied":
+                lost[original] = row
+            elif facts.one_order and kind != "resend" and row not in r.resends:
+                if r.position[row] <= clock.last_before(r.at[row]):
+                    verdict.broken("P7.order", "ran before a tap that was confirmed before it was sent", row)
+        elif kind in TAPS:
+            check_unconfirmed(r, verdict, facts, reasons, row)
+        else:
+            check_base_answer(r, verdict, facts, row)
+    check_lost(r, verdict, facts, reasons, lost)
+    check_deposit_refusals(r, verdict)
+    if facts.one_order:
+        check_young_deposits(r, verdict, skew_ms)
+    for role in ("base", "sequencer", "follower"):
+        if len(facts.up(role)) == facts.sizes[role]:
+            for node in facts.up(role):
+                verdict.require(node in r.report["state_roots"], "P8.caught-up", f"{node} gave no root")
+    verdict.notes["the order of confirmations was checked"] = int(facts.one_order)
+
+
+def check_lost(r, verdict, facts, reasons, lost):
+    codes = ("insufficient_funds", "unknown_account", "unknown_payee", "nonce_used")
+    for original, row in lost.items():
+        if r.at[row] <= facts.disks_lost_at:
+            excuse = "most sequencer disks were lost"
+        elif facts.operator_gone:
+            excuse = "the operator never came back"
+        elif (facts.rebased or facts.disks_lost_at > -inf) and any(reasons.ever(original, c) for c in codes):
+            excuse = "it could fail when run again"
+        else:
+            verdict.broken("P7.kept", "was confirmed, and nothing excuses its loss", row)
+            continue
+        verdict.notes[f"confirmations lost because {excuse}"] += 1
+    verdict.equal(r.report["confirmed_not_final"], len(lost), "run.report", "confirmed_not_final")
+    overtaken = any(r.poster[row] != "sequencer" for row in r.queue)
+    verdict.require(r.report["cause_to_rebase"] or not overtaken, "run.report", "a fallback landed, unreported")
+
+
+def check_unconfirmed(r, verdict, facts, reasons, row):
+    original, answer = r.original(row), r.answer[row]
+    code = answer.removeprefix("refused:")
+    if answer in NO_VERDICT:
+        mended = not facts.operator_gone and facts.up("gateway") and facts.has_quorum("base")
+        if mended and r.answered[row] > facts.last_fault + RECOVERY_US:
+            verdict.broken("P8.answered", "got no verdict from a working cluster", row)
+        verdict.notes["taps without a verdict"] += 1
+    elif code == "nonce_used" and original != row and r.outcome[original] == "applied":
+        verdict.broken("P8.resend", "a request that took effect was not given its confirmation again", row)
+    elif not reasons.ever(original, code) or facts.one_order and not reasons.while_waiting(row, code):
+        verdict.broken("P8.reason", "that cannot have been true while it waited", row)
+
+    if answer == "unknown" or r.outcome[original] != "applied":
+        return
+    attempts = [original, *r.resends.get(original, ())]
+    if all(r.answer[attempt].startswith("refused") for attempt in attempts):
+        verdict.broken("P8.refused", "took effect, though every attempt was refused", row)
+    elif facts.one_order and answer not in NO_VERDICT and code != "nonce_used":
+        if any(r.answer[a] == "confirmed" and r.answered[a] < r.at[row] - 1000 * reasons.clock.margin for a in attempts):
+            verdict.broken("P8.resend", "was refused after the same bytes had been confirmed", row)
+
+
+def check_base_answer(r, verdict, facts, row):
+    kind, answer, included = r.kind[row], r.answer[row], r.height[row] != EMPTY
+    if answer.startswith("refused"):
+        verdict.require(not included, "P8.refused", "was refused, and is in a block", row)
+    elif answer == "unknown":
+        verdict.require(not facts.has_quorum("base"), "P8.answered", "the base chain never answered", row)
+    elif not included:
+        reorged = kind == "deposit" and any(f.do == "reorg" and f.at_us > r.at[row] for f in r.faults)
+        verdict.require(reorged, "P8.accepted", "was accepted, and is in no block", row)
+        verdict.notes["deposits that a reorg took back"] += 1
+
+
+def check_deposit_refusals(r, verdict):
+    spent, last_nonce = Counter(), {}
+    deposits = r.rows("deposit")
+    for row in deposits:
+        spent[r.sender[row]] += r.amount[row]
+        last_nonce[r.sender[row]] = r.nonce[row]
+    for row in deposits:
+        if r.answer[row].startswith("refused"):
+            possible = {
+                "refused:zero_amount": r.amount[row] == 0,
+                "refused:insufficient_funds": spent[r.sender[row]] > r.settings.get("base_balance", 0),
+                "refused:overflow": r.chain[-1].locked + r.amount[row] >= 2**64,
+                "refused:nonce_used": last_nonce[r.sender[row]] - r.nonce[row] >= 2 * MOST_GAPS,
+            }
+            verdict.require(possible.get(r.answer[row]), "P8.reason", "that cannot be true", row)
+
+
+def check_young_deposits(r, verdict, skew_ms):
+    """P2 at the gate: a confirmation must not stand on an entry that was not yet 64 deep."""
+    if any(fault.node.startswith("base:") for fault in r.faults):
+        return  # bench may have been watching a node that was behind
+    first_seen = {}
+    for block in r.blocks:
+        first_seen[block.height] = min(block.seen_us, first_seen.get(block.height, inf))
+    earliest = -inf
+    for row in r.by_position:
+        if row == EMPTY:
+            continue
+        if r.height[row] != EMPTY:
+            earliest = first_seen.get(r.height[row] + FINALITY, inf) - SIGHT_US - 1000 * skew_ms
+        elif r.answered[row] < earliest and r.answer[row] == "confirmed":
+            verdict.broken("P2.spendable", "was confirmed on top of an entry under 64 blocks deep", row)

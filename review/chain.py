@@ -1,0 +1,251 @@
+"""Decodes an exported chain from docs/protocol.md alone, runs it, and compares it with the record.
+
+Every header field is worked out again. State roots and signatures cost too much in Python to
+check them all, so each gets a budget, spread over the chain.
+"""
+
+from collections import Counter, deque, namedtuple
+from struct import Struct, pack, unpack_from
+
+import signature
+from model import FINALITY, GRACE, ZERO_HASH, Accounts, follow_path, merkle_root, tagged_hash
+from record import BURNS, EMPTY
+
+PAY, BURN, TRANSFER, DEPOSIT, BATCH, FALLBACK, LAST_CALL, CLAIM = range(1, 9)
+LEAF_BUDGET = 1_000_000
+SIGNATURE_BUDGET = 200
+
+HEADER = Struct(">Q32sQQ32sQQQ32sQ32sQQQQQ32sQQQ32sQ32sQQ")
+Header = namedtuple("Header", """height parent fork time transactions locked claimed queue_length queue_hash
+    batch_number batch_id batch_clock clock processed settled_height settled_number settled_id settled_clock
+    position accounts state_root burns burn_root supply burned""")
+Entry = namedtuple("Entry", "height kind sender to amount nonce expiry id")
+
+
+def read_export(path):
+    """Yield the genesis and then each block (docs/cli.md, "Replay")."""
+    with open(path, "rb") as file:
+        if file.readline() != b"kestrel export 1\n":
+            raise ValueError(f"{path} is not an export")
+        while length := int.from_bytes(file.read(8), "big"):
+            yield file.read(length)
+
+
+def read_varint(data, at):
+    value = shift = 0
+    while (byte := data[at]) >= 128:
+        value |= (byte - 128) << shift
+        shift, at = shift + 7, at + 1
+    return value | byte << shift, at + 1
+
+
+class Chain:
+    """A second implementation of sections 4 to 10, for blocks that claim to be valid."""
+
+    def __init__(self, genesis, record, verdict):
+        self.record, self.verdict = record, verdict
+        parameters, accounts = genesis[18:164], genesis[164:]
+        self.id, self.sequencer = tagged_hash(10, parameters), parameters[33:66]
+        count, opened = unpack_from(">II", accounts)
+        self.keys, base, rollup = zip(*Struct(">33sQQ").iter_unpack(accounts[8:]))
+        self.number = {key: number for number, key in enumerate(self.keys)}
+        self.deadline, = unpack_from(">Q", parameters, 74)
+        verdict.equal(parameters[114:], tagged_hash(9, accounts), "chain.genesis", "the allocations hash")
+        verdict.equal((count, opened, self.deadline), (len(record.accounts), record.open_at_genesis, record.deadline),
+                      "chain.genesis", "(accounts, open, D)")
+        self.base, self.rollup = Accounts(base, count), Accounts(rollup[:opened], count)
+        self.locked, self.claimed, self.height = self.rollup.supply, 0, 0
+        self.queue, self.waiting, self.marks = [], deque(), [(0, ZERO_HASH)]
+        self.batch, self.batch_clock, self.clock, self.position = (0, ZERO_HASH), 0, 0, 0
+        self.burns, self.burn_rows, self.burn_roots, self.paid = [], [], {0: ZERO_HASH}, {}
+        self.unlisted = []  # what ran at positions that no row has
+        self.settlements, self.rooted = [], (None, None)
+        self.root_every = 1 + record.tip * count // LEAF_BUDGET
+        self.verify_every = 1 + len(record.by_position) // SIGNATURE_BUDGET
+        self.settle()
+
+    def rule(self, condition, rule, text):
+        self.verdict.require(condition, rule, f"block {self.height}: {text}")
+
+    def run_block(self, block):
+        self.height += 1
+        self.mark, ids, at = self.marks[-1], [], HEADER.size
+        while at < len(block):
+            length, = unpack_from(">I", block, at)
+            transaction, at = block[at + 4:at + 4 + length], at + 4 + length
+            self.rule(transaction[:32] == self.id, "chain.rules", "a transaction of another chain")
+            ids.append(tagged_hash(4, transaction[:209] if transaction[32] == BATCH else transaction))
+            take = {BATCH: self.take_batch, FALLBACK: self.take_fallback, LAST_CALL: self.take_fallback,
+                    CLAIM: self.take_claim}.get(transaction[32], self.take_request)
+            take(transaction, ids[-1])
+        self.marks.append(self.mark)
+        self.rule(not self.waiting or self.waiting[0].height + self.deadline > self.height,
+                  "P3.deadline", "an entry is past its deadline")
+        credited = self.locked - sum(entry.amount for entry in self.waiting if entry.kind == DEPOSIT)
+        self.rule(self.rollup.supply + self.rollup.burned == credited, "P1.supply", "money is not conserved")
+        self.settle()
+        self.compare_header(block[:HEADER.size], ids)
+
+    def settle(self):
+        """Note what the header 64 blocks from now must say. A root of None is not checked."""
+        if self.rooted[0] != self.position:
+            wanted = self.height % self.root_every == 0 or self.height == self.record.tip - FINALITY
+            self.rooted = (self.position, self.rollup.root(self.keys)) if wanted else (None, None)
+        if len(self.burns) not in self.burn_roots:
+            self.burn_roots[len(self.burns)] = merkle_root(self.burns)
+        self.settlements.append((self.height, *self.batch, self.clock, self.position, len(self.rollup.opened),
+                                 self.rooted[1], len(self.burns), self.burn_roots[len(self.burns)],
+                                 self.rollup.supply, self.rollup.burned))
+
+    def settled(self):
+        return self.settlements[max(0, self.height - FINALITY)]
+
+    def compare_header(self, encoded, ids):
+        found, seen = Header(*HEADER.unpack(encoded)), self.record.chain[self.height]
+        expected = Header(self.height, bytes.fromhex(seen.parent), None, None, tagged_hash(7, b"".join(ids)),
+                          self.locked, self.claimed, *self.mark, *self.batch, self.batch_clock, self.clock,
+                          len(self.queue) - len(self.waiting), *self.settled())
+        for name, value, truth in zip(Header._fields, found, expected):
+            if truth is not None:
+                self.verdict.equal(value, truth, "chain.header", f"{name} in block {self.height}")
+        self.verdict.notes["headers whose state root was computed again"] += expected.state_root is not None
+        self.verdict.equal((seen.hash, seen.locked, seen.claimed, seen.supply, seen.state_root),
+                           (tagged_hash(8, encoded).hex(), found.locked, found.claimed, found.supply,
+                            found.state_root.hex()), "chain.record", f"block {self.height} in blocks.csv")
+
+    def verify(self, key, message, signed):
+        self.rule(signature.is_valid(key, message, signed), "chain.signature", "a signature is not valid")
+        self.verdict.notes["signatures verified"] += 1
+
+    def take_request(self, request, request_id):
+        kind, sender, to, amount, nonce, expiry = unpack_from(">B33s33sQQQ", request, 32)
+        if len(self.queue) % self.verify_every == 0:
+            self.verify(sender, request[:123], request[123:])
+        entry = Entry(self.height, kind, self.number[sender], self.number[to], amount, nonce, expiry, request_id)
+        self.rule(kind != TRANSFER, "chain.record", "a transfer, which no row sends")
+        self.rule(expiry >= self.height, "chain.rules", "an expired request")
+        if kind == DEPOSIT:
+            outcome, _ = self.base.spend(entry.sender, None, amount, nonce)
+            self.rule(amount > 0 and outcome == "applied", "P1.funded", f"a deposit that {outcome}")
+            self.locked += amount
+        self.queue.append(entry)
+        self.waiting.append(entry)
+        self.mark = len(self.queue), tagged_hash(6, self.mark[1] + pack(">Q", self.height) + request_id)
+
+    def take_fallback(self, transaction, _):
+        clock, = unpack_from(">Q", transaction, 33)
+        age, is_last_call = self.height - clock, transaction[32] == LAST_CALL
+        self.rule(any(entry.height == clock for entry in self.waiting), "chain.rules", "a fallback for no entry")
+        self.rule(age == self.deadline if is_last_call else age >= self.deadline - GRACE,
+                  "P3.poster", f"a fallback or last call at age {age}")
+        self.advance(clock, "last-call" if is_last_call else "fallback")
+
+    def take_batch(self, batch, batch_id):
+        number, parent, length, queue_hash, operations_hash = unpack_from(">Q32sQ32s32s", batch, 33)
+        self.rule((number, parent) == self.batch, "chain.rules", "a batch with the wrong parent")
+        self.rule(operations_hash == tagged_hash(5, batch[209:]), "chain.rules", "a wrong operations hash")
+        if number % 16 == 0:
+            self.verify(self.sequencer, batch[:145], batch[145:209])
+        clock_before, leading, at = self.clock, None, 209
+        while at < len(batch):
+            if batch[at] == 0:
+                clock, at = read_varint(batch, at + 1)
+                self.batch_clock = max(self.batch_clock, clock)
+                self.advance(clock, "sequencer")
+            else:
+                leading = self.batch_clock if leading is None else leading
+                at = self.run_tap(batch, at)
+        closing = self.batch_clock
+        self.rule(closing <= max(0, self.height - FINALITY), "P2.depth", "a batch's clock is too young")
+        self.rule(closing >= self.height - (self.deadline - GRACE), "P3.skip", "a batch's clock is too old")
+        self.rule((closing if leading is None else leading) >= clock_before, "P3.skip", "a batch behind a fallback")
+        self.rule(self.marks[closing:closing + 1] == [(length, queue_hash)], "P3.order", "a wrong queue mark")
+        self.batch = number + 1, batch_id
+
+    def run_tap(self, batch, at):
+        kind, opened = batch[at], self.rollup.opened
+        sender, at = read_varint(batch, at + 1)
+        if kind == PAY:
+            to, at = read_varint(batch, at)
+            to = opened[to]
+        else:
+            to, at = self.number[batch[at:at + 33]], at + 33
+        amount, at = read_varint(batch, at)
+        nonce, at = read_varint(batch, at)
+        expiry, at = read_varint(batch, at)
+        sender, request_id, sampled = opened[sender], None, self.position % self.verify_every == 0
+        if kind == BURN or sampled:
+            message = self.id + pack(">B33s33sQQQ", kind, self.keys[sender], self.keys[to], amount, nonce, expiry)
+            request_id = tagged_hash(4, message + batch[at:at + 64])
+            if sampled:
+                self.verify(self.keys[sender], message, batch[at:at + 64])
+        self.execute("pay" if kind == PAY else "burn", sender, to, amount, nonce, expiry < self.clock,
+                     request_id, ("sequencer", EMPTY, EMPTY))
+        return at + 64
+
+    def advance(self, clock, poster):
+        self.clock = max(self.clock, clock)
+        while self.waiting and self.waiting[0].height <= clock:
+            index, entry = len(self.queue) - len(self.waiting), self.waiting.popleft()
+            kind = {PAY: "force-pay", BURN: "force-burn", DEPOSIT: "deposit"}[entry.kind]
+            self.execute(kind, entry.sender, entry.to, entry.amount, entry.nonce, entry.expiry < entry.height,
+                         entry.id, (poster, entry.height, index))
+
+    def execute(self, kind, sender, to, amount, nonce, expired, request_id, origin):
+        r, is_burn = self.record, kind in BURNS
+        if kind == "deposit":
+            result = self.rollup.deposit(to, amount)
+        else:
+            result = self.rollup.spend(sender, None if is_burn else to, amount, nonce, expired)
+        row = r.by_position[self.position] if self.position < len(r.by_position) else EMPTY
+        self.position += 1
+        if is_burn and result[1]:
+            self.burns.append(tagged_hash(2, self.keys[to] + pack(">Q", result[1]) + request_id))
+            self.burn_rows.append(row)
+        if row == EMPTY:
+            self.rule(not result[1], "chain.record", f"money moved at position {self.position - 1}, which no row has")
+            self.unlisted.append((kind, sender, nonce))
+            return
+        found = (r.kind[row], r.sender[row], r.sender[row] if is_burn else r.to[row], r.amount[row], r.nonce[row],
+                 (r.outcome[row], r.moved[row]), r.batch_height[row], (r.poster[row], r.height[row], r.queue_index[row]))
+        truth = (kind, sender, to, amount, nonce, result, self.height, origin)
+        if found != truth:
+            self.verdict.equal(found, truth, "chain.record", "the row", row)
+
+    def take_claim(self, claim, _):
+        recipient, amount, _, _, index, size = unpack_from(">33sQ32sQQQ", claim, 33)
+        path = [claim[at:at + 32] for at in range(130, len(claim), 32)]
+        root = follow_path(tagged_hash(2, claim[33:106]), index, size, path)
+        self.rule(size <= self.settled()[7], "P5.final", "a claim on a burn that is not final")
+        self.rule(root is not None and root == self.burn_roots.get(size), "P5.proof", "a claim with a bad proof")
+        self.rule(index not in self.paid, "P5.once", f"burn {index} is paid again")
+        self.paid[index] = self.height
+        self.claimed += amount
+        self.base.deposit(self.number[recipient], amount)
+
+    def compare_rest(self):
+        r, verdict = self.record, self.verdict
+        verdict.equal(self.height, r.tip, "chain.record", "the height of the export")
+        verdict.require(self.position >= len(r.by_position), "chain.record", "rows have positions beyond the chain's")
+        verdict.equal(len(r.queue), len(self.queue), "chain.record", "the number of rows in the queue")
+        verdict.equal(len({entry.id for entry in self.queue}), len(self.queue), "chain.rules", "distinct entries")
+        recorded = Counter((r.sender[row], r.height[row]) for row in r.rows("claim") if r.outcome[row] == "applied")
+        paid = Counter((self.burn_rows[index], height) for index, height in self.paid.items()
+                       if index < len(self.burn_rows))
+        verdict.require(recorded == paid, "chain.record", "the claims in the blocks are not those in the history")
+        if strangers := set(self.unlisted):
+            verdict.notes["second inclusions, which failed"] = len(self.unlisted)
+            strangers -= {(r.kind[row], r.sender[row], r.nonce[row]) for row in r.by_position if row != EMPTY}
+            verdict.require(not strangers, "chain.record", f"{len(strangers)} requests ran that no row shows")
+
+
+def check(record, verdict, export):
+    """Check the genesis and blocks that `export` yields. Return the accounts' keys."""
+    chain = Chain(next(export), record, verdict)
+    try:
+        for _, block in zip(range(record.tip), export):
+            chain.run_block(block)
+    except (IndexError, KeyError) as error:
+        chain.rule(False, "chain.record", f"it is malformed, or names an account that no row does: {error!r}")
+    chain.compare_rest()
+    return chain.keys

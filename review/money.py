@@ -1,0 +1,161 @@
+"""P1 to P6, from the record alone: runs the rows in their recorded order, and compares."""
+
+from collections import Counter, defaultdict
+
+from model import DEEPEST_REORG, FINALITY, GRACE, Accounts
+from record import BURNS, EMPTY, FORCED
+
+
+def execute(record, verdict):
+    """Check each receipt and header. Return the final accounts, and `timeline`.
+
+    The timeline lists (position, balance afterwards) for each account that a refusal was about.
+    """
+    r = record
+    accounts = Accounts([r.settings["balance"]] * r.open_at_genesis, len(r.accounts))
+    doubted = [r.original(row) for row, answer in enumerate(r.answer)
+               if answer.startswith(("refused:insufficient", "refused:unknown"))]
+    timeline = {account: [(EMPTY, accounts.balance[account])]
+                for row in doubted for account in (r.sender[row], r.to[row])}
+    supply_before, height = [], 0  # the supply before each block
+    for position, row in enumerate(r.by_position):
+        if row == EMPTY:
+            continue
+        if r.batch_height[row] != height:
+            verdict.require(r.batch_height[row] > height, "P6.order", "ran after a later batch", row)
+            height = r.batch_height[row]
+            supply_before += [accounts.supply] * (height + 1 - len(supply_before))
+        kind, sender, to = r.kind[row], r.sender[row], r.to[row]
+        if kind == "deposit":
+            result = accounts.deposit(to, r.amount[row])
+        elif kind == "forge":
+            result = "failed:bad_signature", 0
+        else:
+            result = accounts.spend(sender, None if kind in BURNS else to, r.amount[row], r.nonce[row])
+        if result != (r.outcome[row], r.moved[row]):
+            verdict.broken("P6.receipt", f"moved {r.moved[row]}, but the model gives {result}", row)
+        for account in (sender, to):
+            if account in timeline:
+                timeline[account].append((position, accounts.balance[account]))
+    supply_before += [accounts.supply] * (r.tip + 2 - len(supply_before))
+    for block in r.chain:
+        verdict.equal(block.supply, supply_before[max(0, block.height - FINALITY) + 1],
+                      "P1.supply", f"the settled supply in block {block.height}")
+    return accounts, timeline
+
+
+def check_bridge(record, verdict):
+    r = record
+    for block in r.blocks:
+        verdict.require(block.supply + block.claimed <= block.locked, "P1.solvent",
+                        f"block {block.height} {block.hash} owes more than is locked")
+    moves = defaultdict(list)
+    for row in r.rows("deposit", "claim"):
+        if r.height[row] != EMPTY:
+            moves[r.height[row]].append(row)
+    locked, claimed = r.settings["balance"] * r.open_at_genesis, 0
+    base = [r.settings.get("base_balance", 0)] * len(r.accounts)
+    for block in r.chain:
+        # The order within a block is not recorded, so let its claims fund its deposits.
+        for row in sorted(moves[block.height], key=r.kind.__getitem__):
+            if r.kind[row] == "claim":
+                claimed += r.moved[row]
+                base[r.sender[r.sender[row]]] += r.moved[row]
+            else:
+                locked += r.amount[row]
+                base[r.sender[row]] -= r.amount[row]
+                verdict.require(base[r.sender[row]] >= 0, "P1.funded", "locked money it lacked", row)
+        verdict.equal((block.locked, block.claimed), (locked, claimed), "P1.totals",
+                      f"(locked, claimed) in block {block.height}")
+    for number, found in zip(r.listed, r.base_balance):
+        if found != (expected := base[r.place(number)]):
+            verdict.equal(found, expected, "P1.base", f"the base balance of {number}")
+
+
+def check_queue(record, verdict):
+    r, overdue_after = record, record.deadline - GRACE
+    for index, row in enumerate(r.queue):
+        verdict.equal(r.queue_index[row], index, "P3.order", "its queue index", row)
+        if r.position[row] == EMPTY:
+            verdict.broken("P3.deadline", "is in the queue, and was never processed", row)
+            continue
+        age = r.batch_height[row] - r.height[row]
+        verdict.require(age >= FINALITY, "P2.depth", f"was processed after {age} blocks", row)
+        verdict.require(age <= r.deadline, "P3.deadline", f"was processed after {age} blocks", row)
+        earliest = {"fallback": overdue_after, "last-call": r.deadline}.get(r.poster[row], 0)
+        verdict.require(age >= earliest, "P3.poster", f"a {r.poster[row]} took it at age {age}", row)
+    for earlier, row in zip(r.queue, r.queue[1:]):
+        verdict.require(r.height[earlier] <= r.height[row] and r.position[earlier] < r.position[row],
+                        "P3.order", f"overtook row {earlier}", row)
+
+    sequencer_blocks = {height for height, poster in zip(r.batch_height, r.poster) if poster == "sequencer"}
+    for height, batch_height in {(r.height[row], r.batch_height[row]) for row in r.queue}:
+        verdict.require(sequencer_blocks.isdisjoint(range(height + overdue_after, batch_height)),
+                        "P3.skip", f"a sequencer batch passed over the overdue entries of block {height}")
+
+    deposited = {}  # when each account's first deposit was known to be in the queue
+    for row in r.queue:
+        if r.kind[row] == "deposit":
+            deposited.setdefault(r.to[row], r.answered[row])
+    reorgs = any(fault.do == "reorg" for fault in r.faults)
+    for row in r.rows(*FORCED):
+        if r.height[row] == EMPTY:
+            sender = r.sender[row]
+            known = sender < r.open_at_genesis or (not reorgs and deposited.get(sender, r.at[row]) < r.at[row])
+            verdict.require(r.answer[row] == "refused:unknown_account" and not known,
+                            "P3.admitted", "was validly signed, and is not in the queue", row)
+
+
+def check_forks(record, verdict):
+    r = record
+    by_hash = {block.hash: block for block in r.blocks}
+    ordered = max((fault["depth"] for fault in r.settings.get("faults") or () if fault["do"] == "reorg"), default=0)
+    for block in r.blocks:
+        if block.canonical:
+            continue
+        ancestor = block
+        while not ancestor.canonical and ancestor.parent in by_hash:
+            ancestor = by_hash[ancestor.parent]
+        verdict.require(ordered and block.height - ancestor.height <= DEEPEST_REORG, "P4.reorg",
+                        f"block {ancestor.height + 1} was replaced under block {block.height}")
+        if block.height > r.tip:
+            verdict.broken("P4.reorg", f"the height fell from {block.height}")
+            continue
+        rival = r.chain[block.height]
+        verdict.equal((block.supply, block.state_root), (rival.supply, rival.state_root),
+                      "P4.settled", f"the final state in abandoned block {block.height}")
+    last_batch = max(r.batch_height, default=EMPTY)
+    verdict.require(last_batch == EMPTY or last_batch + FINALITY <= r.tip, "P4.final",
+                    f"the batch in block {last_batch} is reported as final at height {r.tip}")
+
+
+def check_claims(record, verdict):
+    r = record
+    for burn, claims in r.claims.items():
+        paid = [row for row in claims if r.outcome[row] == "applied"]
+        burned = r.outcome[burn] == "applied"
+        verdict.require(len(paid) <= burned, "P5.once", f"was paid {len(paid)} times", burn)
+        verdict.require(paid or not burned, "P5.claimable", "was claimed, and never paid", burn)
+        for row in paid:
+            verdict.equal(r.moved[row], r.moved[burn], "P5.amount", "the payout", row)
+            verdict.require(r.height[row] >= r.batch_height[burn] + FINALITY, "P5.final",
+                            "was paid before the burn was final", row)
+        for row in claims:
+            truth = "refused:already_claimed" if paid else "refused:not_found"
+            truth = "accepted" if row in paid else truth
+            if r.answer[row] != "unknown":
+                verdict.equal(r.answer[row], truth, "P5.answer", "the answer", row)
+
+
+def check_final_state(record, verdict, accounts, keys):
+    r = record
+    for number, found in zip(r.listed, r.rollup_balance):
+        if found != (expected := accounts.balance[r.place(number)] or 0):
+            verdict.equal(found, expected, "P6.balance", f"the rollup balance of {number}")
+    root = r.chain[-1].state_root
+    if keys:
+        verdict.equal(root, accounts.root(keys).hex(), "P6.root", "the last header's state root")
+    verdict.require(r.report["state_roots"], "P6.nodes", "no node gave a root")
+    for node, found in r.report["state_roots"].items():
+        verdict.equal(found, root, "P6.nodes", f"the state root of {node}")
+    verdict.notes.update(Counter(f"entries processed by {r.poster[row]}" for row in r.queue))

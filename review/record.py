@@ -1,0 +1,144 @@
+"""Reads a workload and what bench recorded of it (docs/workloads.md), and judges nothing.
+
+Rows are held as columns of machine integers, so that 15 million take about 2 GB.
+Accounts are renumbered by their place in the genesis: the open ones, then the others as rows first name them.
+"""
+
+import csv
+import json
+from array import array
+from collections import Counter, defaultdict, namedtuple
+from itertools import islice
+from sys import intern
+
+EMPTY = -1  # a cell that does not apply
+TAPS = frozenset(("pay", "burn", "forge", "resend"))
+FORCED = frozenset(("force-pay", "force-burn"))
+BURNS = frozenset(("burn", "force-burn"))
+QUEUED = FORCED | {"deposit"}
+NAMES_A_ROW = frozenset(("resend", "claim"))
+NO_VERDICT = ("unknown", "refused:unavailable")
+CHUNK = 1 << 16
+
+Block = namedtuple("Block", "seen_us height hash parent canonical locked claimed supply state_root")
+Fault = namedtuple("Fault", "at_us do node")
+
+
+def read_columns(path, **types):
+    """Return the named columns: a list for the type str, or else an array of that type code."""
+    columns = {name: [] if code is str else array(code) for name, code in types.items()}
+    with open(path) as file:
+        header = file.readline().strip().split(",")
+        while lines := list(islice(file, CHUNK)):
+            cells = "".join(lines).rstrip("\n").replace("\n", ",").split(",")
+            if len(cells) != len(lines) * len(header):
+                raise ValueError(f"{path}: a line has the wrong number of cells")
+            for name, code in types.items():
+                texts = cells[header.index(name)::len(header)]
+                if code is str:
+                    columns[name].extend(map(intern, texts))
+                else:
+                    blank = EMPTY if code == "q" else 0
+                    columns[name].extend([int(text) if text else blank for text in texts])
+    return columns.values()
+
+
+def read_rows(path):
+    with open(path) as file:
+        return list(csv.reader(file))[1:]
+
+
+class Record:
+    def __init__(self, workload, output):
+        self.settings = json.loads((workload / "workload.json").read_text())
+        self.open_at_genesis = self.settings["accounts"]
+        self.deadline = self.settings.get("deadline", 900)
+        self.at, self.kind, self.sender, self.to, self.amount = read_columns(
+            workload / "events.csv", at_us="q", kind=str, **{"from": "Q"}, to="Q", amount="Q")
+        self.number_accounts()
+        self.number_nonces()
+
+        (self.row, self.answered, self.answer, self.outcome, self.moved, self.height,
+         self.batch_height, self.position, self.queue_index, self.poster) = read_columns(
+            output / "history.csv", row="q", answered_us="q", answer=str, outcome=str, amount="Q",
+            height="q", batch_height="q", position="q", queue_index="q", poster=str)
+        self.listed, self.rollup_balance, self.base_balance = read_columns(
+            output / "balances.csv", account="Q", rollup="Q", base="Q")
+        self.blocks = [Block(int(c[0]), int(c[1]), c[2], c[3], c[4] == "1", *map(int, c[5:8]), c[8])
+                       for c in read_rows(output / "blocks.csv")]
+        self.faults = [Fault(int(c[0]), c[1], c[2]) for c in read_rows(output / "faults.csv")]
+        self.report = json.loads((output / "report.json").read_text())
+
+    def number_accounts(self):
+        """Fill in `accounts`, the workload's number for each of ours."""
+        first = self.open_at_genesis
+        places = {}
+        for row, (kind, sender, to) in enumerate(zip(self.kind, self.sender, self.to)):
+            if (sender >= first or to >= first) and kind not in NAMES_A_ROW:
+                for column in (self.sender,) if kind in BURNS else (self.sender, self.to):
+                    if column[row] >= first:
+                        column[row] = places.setdefault(column[row], first + len(places))
+        self.accounts = array("Q", [*range(first), *places])
+        self.places = places
+
+    def place(self, number):
+        return self.places.get(number, number)
+
+    def number_nonces(self):
+        """Fill in `nonce`, and the resends and claims of each row."""
+        rollup, base = [0] * len(self.accounts), Counter()
+        self.nonce = array("q", [EMPTY]) * len(self.kind)
+        self.resends, self.claims = defaultdict(list), defaultdict(list)
+        for row, (kind, sender) in enumerate(zip(self.kind, self.sender)):
+            if kind in NAMES_A_ROW:
+                (self.resends if kind == "resend" else self.claims)[sender].append(row)
+            else:
+                series = base if kind == "deposit" else rollup
+                self.nonce[row] = series[sender]
+                series[sender] += 1
+
+    def index(self):
+        """Derive the views that the checks share."""
+        self.chain = sorted((b for b in self.blocks if b.canonical), key=lambda b: b.height)
+        self.tip = len(self.chain) - 1
+        self.rare = [row for row, kind in enumerate(self.kind) if kind != "pay"]
+        self.queue = sorted((row for row in self.rows(*QUEUED) if self.height[row] != EMPTY),
+                            key=self.queue_index.__getitem__)
+        self.by_position = array("q", [EMPTY]) * (max(self.position, default=EMPTY) + 1)
+        for row, position in enumerate(self.position):
+            if position != EMPTY:
+                self.by_position[position] = row
+
+    def rows(self, *kinds):
+        """The rows of the given kinds, other than pay."""
+        return [row for row in self.rare if self.kind[row] in kinds]
+
+    def original(self, row):
+        return self.sender[row] if self.kind[row] == "resend" else row
+
+    def describe(self, row):
+        return (f"row {row} ({self.kind[row]} at {self.at[row]} us, {self.answer[row]} "
+                f"at {self.answered[row]} us, {self.outcome[row]})")
+
+
+class Verdict:
+    """Counts violations by rule, and keeps the first few of each. Rules are in promises.md."""
+
+    EXAMPLES = 3
+
+    def __init__(self, record):
+        self.record = record
+        self.counts, self.examples, self.notes = Counter(), defaultdict(list), Counter()
+
+    def broken(self, rule, text, row=None):
+        self.counts[rule] += 1
+        if self.counts[rule] <= self.EXAMPLES:
+            self.examples[rule].append(text if row is None else f"{self.record.describe(row)}: {text}")
+
+    def require(self, condition, rule, text, row=None):
+        if not condition:
+            self.broken(rule, text, row)
+
+    def equal(self, found, expected, rule, what, row=None):
+        if found != expected:
+            self.broken(rule, f"{what} is {found}, and should be {expected}", row)

@@ -1,0 +1,198 @@
+#!/usr/bin/env python3
+"""Doctor an honest record in one way at a time, and see that the right rule catches each.
+
+    play.py KESTREL specimen DIR && selftest.py DIR
+"""
+
+import json
+import sys
+from pathlib import Path
+
+import chain
+import signature
+from check import check
+from record import EMPTY, Fault, Record
+
+VECTORS = Path(__file__).parent.parent / "docs" / "protocol-vectors.json"
+
+
+def find(r, kind, outcome="applied", answer=None, where=lambda row: True):
+    """The last row that fits, among those that were sent only once."""
+    return next(row for row in reversed(range(len(r.kind)))
+                if (r.kind[row], r.outcome[row]) == (kind, outcome) and answer in (None, r.answer[row])
+                and row not in r.resends and where(row))
+
+
+def change(r, row, **cells):
+    for column, value in cells.items():
+        getattr(r, column)[row] = value
+
+
+def add(column, place, amount):
+    column[place] += amount
+
+
+def change_block(r, which, **fields):
+    r.blocks[r.blocks.index(which)] = which._replace(**fields)
+
+
+def abandoned(r):
+    return next(block for block in r.blocks if not block.canonical)
+
+
+def delay(r, row, blocks, **cells):
+    change(r, row, batch_height=r.height[row] + blocks, **cells)
+
+
+def erase(r, row, **cells):
+    change(r, row, outcome="absent", moved=0, height=EMPTY, batch_height=EMPTY, position=EMPTY,
+           queue_index=EMPTY, poster="", **cells)
+
+
+def swap_positions(r, one, other):
+    r.position[one], r.position[other] = r.position[other], r.position[one]
+
+
+def pay_twice(r):
+    rival = find(r, "claim", "absent", "refused:already_claimed")
+    change(r, rival, outcome="applied", answer="accepted", height=r.tip, moved=r.moved[r.sender[rival]])
+
+
+def fork_too_deep(r):
+    parent = r.chain[10].hash
+    for block in r.chain[11:52]:
+        r.blocks.append(block._replace(hash="f" + block.hash, parent=parent, canonical=False))
+        parent = r.blocks[-1].hash
+
+
+def confirm_early(r):
+    row = find(r, "pay")
+    change(r, row, at=0, answered=1)
+
+
+def lie_about_funds(r):
+    """Decline a payment that the sender could afford then, though not at every time."""
+    row = find(r, "pay", "absent", "refused:insufficient_funds", lambda row: r.sender[row] < r.open_at_genesis
+               and r.at[row] < 500_000 and r.sender[row] > 3)
+    change(r, row, amount=1)
+    change(r, find(r, "pay", "absent", "refused:insufficient_funds"), sender=r.sender[row], answer="confirmed",
+           amount=2**40)
+
+
+def refuse_a_resend(r):
+    row = find(r, "resend", "absent", "confirmed", lambda row: r.at[row] > r.answered[r.sender[row]] + 10_000)
+    change(r, row, answer="refused:insufficient_funds")
+
+
+def leave_unanswered(r):
+    change(r, find(r, "pay", "absent"), answer="unknown", answered=60_000_000)
+
+
+def lose_after_one_wipe(r):
+    r.faults += [Fault(9_000_000, "wipe", "sequencer:0"), Fault(9_100_000, "start", "sequencer:0")]
+    erase(r, find(r, "pay"))
+
+
+RECORD_CASES = [
+    ("P1.solvent", lambda r: change_block(r, abandoned(r), claimed=abandoned(r).locked)),
+    ("P1.totals", lambda r: change_block(r, r.chain[90], locked=r.chain[90].locked + 1)),
+    ("P1.supply", lambda r: change_block(r, r.chain[150], supply=r.chain[150].supply - 1)),
+    ("P1.base", lambda r: add(r.base_balance, 7, 1)),
+    ("P1.funded", lambda r: change(r, find(r, "deposit"), amount=10**9)),
+    ("P2.depth", lambda r: delay(r, find(r, "deposit"), 63)),
+    ("P2.spendable", confirm_early),
+    ("P3.deadline", lambda r: delay(r, r.queue[-1], r.deadline + 1)),
+    ("P3.order", lambda r: swap_positions(r, *r.queue[5:7])),
+    ("P3.skip", lambda r: delay(r, r.queue[0], r.deadline - 1)),
+    ("P3.poster", lambda r: change(r, r.queue[3], poster="fallback")),
+    ("P3.admitted", lambda r: erase(r, find(r, "force-pay"), answer="refused:busy")),
+    ("P4.reorg", fork_too_deep),
+    ("P4.settled", lambda r: change_block(r, abandoned(r), state_root="00")),
+    ("P4.final", lambda r: change(r, r.by_position[-1], batch_height=r.tip - 63)),
+    ("P4.linked", lambda r: change_block(r, r.chain[20], parent="00")),
+    ("P5.once", pay_twice),
+    ("P5.claimable", lambda r: erase(r, find(r, "claim"), answer="refused:bad_proof")),
+    ("P5.amount", lambda r: add(r.moved, find(r, "claim"), 1)),
+    ("P5.final", lambda r: change(r, row := find(r, "claim"), height=r.batch_height[r.sender[row]] + 63)),
+    ("P5.answer", lambda r: change(r, find(r, "claim", "absent"), answer="accepted")),
+    ("P6.receipt", lambda r: change(r, find(r, "force-pay"), outcome="failed:insufficient_funds", moved=0)),
+    ("P6.order", lambda r: change(r, find(r, "pay"), position=0)),
+    ("P6.balance", lambda r: add(r.rollup_balance, 7, 1)),
+    ("P6.nodes", lambda r: r.report["state_roots"].update({"follower:1": "00"})),
+    ("P7.kept", lambda r: erase(r, find(r, "pay"))),
+    ("P7.kept", lose_after_one_wipe),
+    ("P7.order", lambda r: swap_positions(r, find(r, "pay"), find(r, "pay", where=lambda row: row < 500))),
+    ("P8.refused", lambda r: change(r, find(r, "pay"), answer="refused:unavailable")),
+    ("P8.reason", lambda r: change(r, find(r, "forge", "absent"), answer="refused:nonce_used")),
+    ("P8.reason", lie_about_funds),
+    ("P8.resend", refuse_a_resend),
+    ("P8.answered", leave_unanswered),
+    ("P8.accepted", lambda r: erase(r, find(r, "deposit"))),
+    ("P8.caught-up", lambda r: r.report["state_roots"].pop("base:2")),
+    ("run.format", lambda r: r.row.pop()),
+    ("run.report", lambda r: r.report["wait_ms"].update(p99=0.001)),
+    ("run.faults", lambda r: r.faults.clear()),
+]
+
+
+def flip(export, height, offset):
+    block = bytearray(export[height])
+    block[offset] ^= 1
+    export[height] = bytes(block)
+
+
+def repeat_last_transaction(r, export):
+    """Pay the last claim of a block twice."""
+    height = r.height[find(r, "claim")]
+    start = export[height].rindex(export[height][chain.HEADER.size + 4:][:32] + bytes([chain.CLAIM])) - 4
+    export[height] += export[height][start:][:4 + int.from_bytes(export[height][start:start + 4], "big")]
+
+
+def flip_in_transaction(export, height, kind, offset):
+    chain_id = export[height][chain.HEADER.size + 4:][:32]
+    flip(export, height, export[height].index(chain_id + bytes([kind])) + offset)
+
+
+CHAIN_CASES = [
+    ("chain.genesis", lambda r, export: flip(export, 0, 164 + 8 + 40)),
+    ("chain.header", lambda r, export: flip(export, r.tip, chain.HEADER.size - 60)),
+    ("chain.record", lambda r, export: add(r.batch_height, r.by_position[-1], 1)),
+    ("chain.rules", lambda r, export: flip_in_transaction(export, r.batch_height[find(r, "pay")], chain.BATCH, 45)),
+    ("chain.signature", lambda r, export: flip_in_transaction(
+        export, r.height[r.queue[0]], {"deposit": 4, "force-pay": 1, "force-burn": 2}[r.kind[r.queue[0]]], 160)),
+    ("P5.once", repeat_last_transaction),
+    ("P5.proof", lambda r, export: flip_in_transaction(export, r.height[find(r, "claim")], chain.CLAIM, 73)),
+    ("P6.root", lambda r, export: change_block(r, r.chain[-1], state_root="00")),
+]
+
+
+def signatures_agree_with_vectors():
+    cases = json.loads(VECTORS.read_text())["signatures"]
+    requests = [bytes.fromhex(case["request"]) for case in cases]
+    return [signature.is_valid(r[33:66], r[:123], r[123:]) for r in requests] == [c["valid"] for c in cases]
+
+
+def main(directory):
+    def load():
+        record = Record(directory, directory)
+        record.index()
+        return record, list(chain.read_export(directory / "chain.bin"))
+
+    record, export = load()
+    results = [("the honest record passes", not check(record, iter(export)).counts),
+               ("the signature vectors agree", signatures_agree_with_vectors())]
+    for rule, doctor in RECORD_CASES:
+        record, _ = load()
+        doctor(record)
+        results.append((f"{rule} is caught", rule in check(record).counts))
+    for rule, doctor in CHAIN_CASES:
+        record, export = load()
+        doctor(record, export)
+        results.append((f"{rule} is caught, with the chain", rule in check(record, iter(export)).counts))
+    for what, passed in results:
+        print("ok    " if passed else "FAILED", what)
+    return not all(passed for _, passed in results)
+
+
+if __name__ == "__main__":
+    sys.exit(main(Path(sys.argv[1])) if len(sys.argv) == 2 else __doc__)
