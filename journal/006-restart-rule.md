@@ -61,9 +61,8 @@ entry from counting a departing member's disk as one of its copies.
 
 ## Limits
 
-- If a member learns a floor, and the only disk that reaches it is then lost, the group waits. The
-  entry may never have been committed, but nobody can know that. It happened in 170 of the 4,000
-  histories with bad disks, which are far harsher than life. Floors are kept only in memory, so
-  vouching, or stopping all members and starting them again, ends the wait, and accepts the loss.
+- If a member learns a floor, and the only disk that reaches it is then lost, no leader can bring it.
+  That happened in 170 of the 4,000 histories with bad disks, and at first the group waited for its
+  administrator. Now it does so only if most disks are empty: see [014](014-restart-rule-model.md).
 - If every copy of an entry is lost before anyone has polled, nothing is left to notice.
 - A backup from when the group had one member has nobody to ask, and will lead alone.
