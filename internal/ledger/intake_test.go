@@ -1,8 +1,12 @@
 package ledger
 
 import (
+	"context"
+	"io"
+	"net/http"
 	"testing"
 
+	"github.com/kestrel-transit/kestrel/internal/api"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -25,4 +29,36 @@ func TestAnExitReachesThePoolWhenNobodyMoreCanWait(t *testing.T) {
 	if result := n.base.Submit(n.ctx, exit)[0]; result.Err != nil || result.Height != tip.Height {
 		t.Errorf("P5: the exit is not in block %d: %+v", tip.Height, result)
 	}
+}
+
+// A stranger sends most of a few large requests, and then nothing.
+func TestStalledUploadsGiveWayToABatch(t *testing.T) {
+	n := startStill(t, 1, 0)
+	n.reach(1)
+	caller := &http.Client{Transport: api.NewTransport(n.dialer(outside))}
+	defer caller.CloseIdleConnections()
+	large := &kestrelv1.SubmitRequest{Transactions: [][]byte{make([]byte, protocol.MaxTxSize)}}
+	const size = protocol.MaxTxSize / 2
+	for stalled, shutOut := 0, false; !shutOut; stalled += size {
+		if stalled > 2*maxBytesInFlight {
+			t.Fatal("the stalled uploads keep nothing out")
+		}
+		body, upload := io.Pipe()
+		defer upload.Close()
+		request := must(http.NewRequestWithContext(n.ctx, http.MethodPost, api.URL(n.apis[0])+kestrelv1.BaseServiceSubmitProcedure, body))(t)
+		request.Header.Set("Content-Type", "application/proto")
+		go func() {
+			if response, err := caller.Do(request); err == nil {
+				response.Body.Close()
+			}
+		}()
+		_, _ = io.CopyN(upload, zeros{}, size) // the node may turn it away
+		if stalled >= maxBytesInFlight-4*size {
+			_, err := n.stub(0).Submit(n.ctx, large)
+			shutOut = protocol.CodeOf(api.FromWire(err)) == protocol.Busy
+		}
+	}
+	ctx, cancel := context.WithTimeout(n.ctx, stallTimeout*3/4) // so that the ordinary timeout is no help
+	defer cancel()
+	expectCode(t, "a large transaction", n.base.Submit(ctx, large.Transactions...)[0].Err, protocol.WrongChain)
 }

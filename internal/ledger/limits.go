@@ -2,8 +2,11 @@ package ledger
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
+	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -31,16 +34,20 @@ const (
 
 	// stallTimeout is how long a request, or one message of an answer, may take to cross.
 	stallTimeout = time.Minute
+	// crowdedTimeout replaces it for requests once maxBytesInFlight is reached. Or a few
+	// uploads that never finish would keep every batch out, for a trickle of bandwidth.
+	crowdedTimeout = 2 * time.Second
 )
 
 // limitTraffic counts requests' bytes as they arrive, which a handler could do
 // only once they were all in memory, and cuts off callers who hold them up.
 func limitTraffic(next http.Handler) http.Handler {
-	budget := semaphore.NewWeighted(maxBytesInFlight)
+	all := &uploads{budget: semaphore.NewWeighted(maxBytesInFlight), crossing: map[*countedBody]time.Time{}}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		control := http.NewResponseController(w)
-		body := &countedBody{ReadCloser: r.Body, budget: budget, control: control}
+		body := &countedBody{ReadCloser: r.Body, uploads: all, control: control}
 		defer body.release()
+		defer all.end(body)
 		r = r.WithContext(context.WithValue(r.Context(), bodyKey{}, body))
 		r.Body = body
 		next.ServeHTTP(impatientWriter{w, control}, r)
@@ -56,9 +63,44 @@ func releaseRequest(ctx context.Context) {
 	}
 }
 
+// uploads is the large requests that a node holds.
+type uploads struct {
+	budget   *semaphore.Weighted
+	mutex    sync.Mutex
+	crossing map[*countedBody]time.Time // those that are still arriving, and since when
+}
+
+// A deadline that cannot be set, here or below, means a connection that is gone.
+func (u *uploads) begin(b *countedBody) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.crossing[b] = time.Now()
+	_ = b.control.SetReadDeadline(time.Now().Add(stallTimeout))
+}
+
+// end must come before b's handler returns, after which its deadline may not be set.
+func (u *uploads) end(b *countedBody) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	delete(u.crossing, b)
+}
+
+func (u *uploads) cutOffSlow() {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	for b, since := range u.crossing {
+		if time.Since(since) > crowdedTimeout {
+			_ = b.control.SetReadDeadline(since)
+			delete(u.crossing, b)
+		}
+	}
+}
+
+var errCrowded = protocol.Busy.With("too many bytes are on their way to the pool")
+
 type countedBody struct {
 	io.ReadCloser
-	budget  *semaphore.Weighted
+	uploads *uploads
 	control *http.ResponseController
 	read    int
 	held    atomic.Int64
@@ -69,19 +111,23 @@ func (b *countedBody) Read(p []byte) (int, error) {
 	if b.read += n; b.read <= freeBytes {
 		return n, err
 	}
-	if !b.budget.TryAcquire(int64(n)) {
-		return 0, api.ToWire(protocol.Busy.With("too many bytes are on their way to the pool"))
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return 0, api.ToWire(errCrowded)
 	}
-	// A deadline that cannot be set, here or below, means a connection that is gone.
+	if !b.uploads.budget.TryAcquire(int64(n)) {
+		b.uploads.cutOffSlow()
+		return 0, api.ToWire(errCrowded)
+	}
 	if first := b.held.Add(int64(n)) == int64(n); err != nil {
+		b.uploads.end(b)
 		_ = b.control.SetReadDeadline(time.Time{})
 	} else if first {
-		_ = b.control.SetReadDeadline(time.Now().Add(stallTimeout))
+		b.uploads.begin(b)
 	}
 	return n, err
 }
 
-func (b *countedBody) release() { b.budget.Release(b.held.Swap(0)) }
+func (b *countedBody) release() { b.uploads.budget.Release(b.held.Swap(0)) }
 
 type impatientWriter struct {
 	http.ResponseWriter
