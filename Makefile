@@ -9,7 +9,7 @@ TOOLS := $(CURDIR)/bin/tools
 TESTFLAGS ?=
 FUZZTIME ?= 10s
 
-.PHONY: build test lint generate fuzz
+.PHONY: build test lint generate fuzz planted
 
 build:
 	go build -o bin/kestrel ./cmd/kestrel
@@ -29,6 +29,10 @@ lint:
 generate:
 	for tool in $(GENERATORS); do GOBIN="$(TOOLS)" go install $$tool || exit; done
 	cd proto && PATH="$(TOOLS):$$PATH" buf generate
+
+# Builds kestrel with each bug in test/planted, and shows what catches it. Needs git.
+planted:
+	go run ./test/planted
 
 # Go fuzzes one target at a time.
 fuzz:

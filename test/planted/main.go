@@ -1,0 +1,153 @@
+// Planted proves that the checks can fail. It builds kestrel with each of the
+// bugs in this directory, runs that program's own bench or drill against its own
+// nodes, and requires the run to fail with the right promise named. The checker
+// is thus built from the same broken code as the nodes, as it would be if the bug
+// were real. Each check also runs without a bug, and must pass.
+//
+//	go run ./test/planted [PATTERN]    from the repository's root; `make planted` runs all
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	trialsAtOnce = 2
+	// quoted is how much of a violation is shown.
+	quoted = 200
+)
+
+// trial is one check of one build.
+type trial struct {
+	patches []string // none for a control
+	check   check
+	caught  string // a pattern that one of the violations must match
+}
+
+var trials = []trial{
+	{nil, calm, ""}, {nil, stormy, ""}, {nil, hostile, ""},
+	{[]string{"inbox-credits-at-63"}, hostile, `^P2: .* at depth 63$`},
+	{[]string{"sequencer-credits-at-63"}, calm, `^P2: row \d+ was confirmed on top of a deposit`},
+	{[]string{"nullifier-does-not-unwind"}, stormy, `^P5: `},
+	{[]string{"inbox-skips-overdue"}, hostile, `^a frozen clock: the outcome is success`},
+	{[]string{"inbox-skips-overdue"}, stormy, `^P3: .* skips an overdue entry`},
+	{[]string{"last-call-is-late"}, stormy, `^P3: .* past its deadline`},
+	{[]string{"minted-cent"}, calm, `P1 fails in block \d+.*`},
+	{[]string{"minted-cent", "no-solvency-check"}, calm, `^P1: `},
+	{[]string{"minted-cent", "no-solvency-check"}, hostile, `^P1: account \d+ has`},
+	{[]string{"root-in-map-order"}, calm, `^P6: `},
+}
+
+func (t *trial) String() string {
+	return cmp.Or(strings.Join(t.patches, " + "), "control") + ", by " + t.check.name
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	defer stop()
+	if err := runAll(ctx, strings.Join(os.Args[1:], " ")); err != nil {
+		fmt.Fprintln(os.Stderr, "planted:", err)
+		os.Exit(1)
+	}
+}
+
+func runAll(ctx context.Context, pattern string) error {
+	chosen, err := regexp.Compile(pattern)
+	if err != nil {
+		return err
+	}
+	var running errgroup.Group
+	running.SetLimit(trialsAtOnce)
+	var ran, failed atomic.Int32
+	for _, t := range trials {
+		if !chosen.MatchString(t.String()) {
+			continue
+		}
+		ran.Add(1)
+		running.Go(func() error {
+			began, verdict := time.Now(), "ok  "
+			finding, err := t.run(ctx)
+			if err != nil {
+				failed.Add(1)
+				verdict, finding = "FAIL", err.Error()
+			}
+			fmt.Printf("%s %v (%v)\n       %s\n", verdict, &t, time.Since(began).Round(time.Second), finding)
+			return nil
+		})
+	}
+	_ = running.Wait() // failures are counted
+	if ran.Load() == 0 || failed.Load() > 0 {
+		return fmt.Errorf("%d of %d trials went wrong", failed.Load(), ran.Load())
+	}
+	return nil
+}
+
+// run returns what caught the bug. It leaves its directory behind only with an error.
+func (t *trial) run(ctx context.Context) (finding string, err error) {
+	dir, err := os.MkdirTemp("", "kestrel-planted-")
+	if err != nil {
+		return "", err
+	}
+	defer func() {
+		if err != nil {
+			err = fmt.Errorf("%w\n       see %s", err, dir)
+		} else {
+			err = os.RemoveAll(dir)
+		}
+	}()
+	program, out := filepath.Join(dir, "kestrel"), filepath.Join(dir, "run")
+	if err := goWith(ctx, ".", dir, t.patches, "build", "-o", program, "./cmd/kestrel"); err != nil {
+		return "", err
+	}
+	arguments, err := t.check.prepare(out)
+	if err != nil {
+		return "", err
+	}
+	var log bytes.Buffer
+	command := exec.CommandContext(ctx, program, append(arguments, "--out", out, "--json")...)
+	command.Stderr = &log
+	output, failure := command.Output()
+	var report struct{ Violations []string }
+	if err := json.NewDecoder(bytes.NewReader(output)).Decode(&report); err != nil || report.Violations == nil {
+		return "", fmt.Errorf("the check gave no report: %w\n%s%s", errors.Join(failure, err), output, &log)
+	}
+	return t.judge(report.Violations, failure)
+}
+
+func (t *trial) judge(violations []string, failure error) (string, error) {
+	switch {
+	case t.patches == nil && (failure != nil || len(violations) > 0):
+		return "", fmt.Errorf("the unpatched program fails its check: %q", violations)
+	case t.patches == nil:
+		return "passes, as it must", nil
+	case failure == nil:
+		return "", errors.New("the bug was not caught")
+	}
+	caught := regexp.MustCompile(t.caught)
+	i := slices.IndexFunc(violations, caught.MatchString)
+	if i < 0 {
+		return "", fmt.Errorf("the check failed, but not with %s: %q", caught, violations)
+	}
+	finding := violations[i][caught.FindStringIndex(violations[i])[0]:]
+	finding, _, _ = strings.Cut(finding, "\n")
+	if !strings.HasPrefix(violations[i], finding) {
+		finding = "a node halted itself: " + finding
+	}
+	return "caught: " + finding[:min(len(finding), quoted)], nil
+}
