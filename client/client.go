@@ -27,6 +27,7 @@ type options struct {
 	roots    *x509.CertPool
 	token    string
 	discover func() []string
+	standbys int
 }
 
 // WithDial replaces the way that connections are opened.
@@ -51,6 +52,13 @@ func WithToken(token string) Option {
 // a call, it asks discover for more addresses. A gate's stream does not use it.
 func WithDiscovery(discover func() []string) Option {
 	return func(o *options) { o.discover = discover }
+}
+
+// WithStandby makes a [Gate] keep a second, idle stream to another gateway, so that
+// a failover waits for no handshake. Every real gate should: when a gateway dies,
+// all of its gates would otherwise dial the next at the same instant.
+func WithStandby() Option {
+	return func(o *options) { o.standbys = 1 }
 }
 
 func gatherOptions(opts []Option) (o options) {

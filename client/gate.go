@@ -4,7 +4,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
@@ -22,22 +21,22 @@ const (
 	defaultTapTime = time.Minute
 )
 
-// Gate sends payments and burns to the operator for confirmation. It keeps one
+// Gate sends payments and burns to the operator for confirmation. It keeps a
 // stream open, and moves to the next gateway when that one fails or falls
 // silent. It is safe for use by many goroutines.
 type Gate struct {
 	gateways  *endpoints[kestrelv1.GatewayServiceClient]
-	addresses []string
-	lines     http.RoundTripper
-	life      context.Context
-	stop      context.CancelFunc
+	transport http.RoundTripper
+	lines     []*line
 	start     sync.Once
-	wake      chan struct{} // there is something to send
-	opened    chan struct{} // closed once a stream has been open
+
+	life, connected context.Context
+	stop, connect   context.CancelFunc
 
 	mu     sync.Mutex
 	taps   tapBook
-	health *health // of the open stream, if any
+	active *line // nil if none is open
+	watch  watch
 	// The timer runs only while taps are pending, so an idle gate costs nothing.
 	timer *time.Timer
 }
@@ -47,10 +46,10 @@ func NewGate(addresses []string, opts ...Option) *Gate {
 	o := gatherOptions(opts)
 	g := &Gate{
 		gateways:  newEndpoints(addresses, opts, kestrelv1.NewGatewayServiceClient),
-		addresses: slices.Clone(addresses), lines: api.Trusting(o.roots, api.NewLineTransport(o.dial)),
-		wake: make(chan struct{}, 1), opened: make(chan struct{}),
+		transport: api.Trusting(o.roots, api.NewLineTransport(o.dial)), lines: newLines(addresses, 1+o.standbys),
 	}
 	g.life, g.stop = context.WithCancel(context.Background())
+	g.connected, g.connect = context.WithCancel(context.Background())
 	g.timer = time.AfterFunc(time.Hour, g.tick)
 	g.timer.Stop()
 	return g
@@ -65,9 +64,9 @@ func (g *Gate) Close() {
 
 // Connect opens the stream, so that the first tap does not have to wait for it.
 func (g *Gate) Connect(ctx context.Context) error {
-	g.start.Do(func() { go g.keepStream() })
+	g.start.Do(g.openLines)
 	select {
-	case <-g.opened:
+	case <-g.connected.Done():
 		return nil
 	case <-ctx.Done():
 		return protocol.Unavailable.With("no gateway answered: %v", ctx.Err())
@@ -82,7 +81,7 @@ func (g *Gate) Send(request []byte, deadline time.Time, done func(protocol.Posit
 		done(0, protocol.TooLarge.With("a request has %d bytes, not %d", protocol.RequestSize, len(request)))
 		return
 	}
-	g.start.Do(func() { go g.keepStream() })
+	g.start.Do(g.openLines)
 	g.mu.Lock()
 	if g.life.Err() != nil || len(g.taps.pending) >= maxPendingTaps {
 		g.mu.Unlock()
@@ -93,8 +92,8 @@ func (g *Gate) Send(request []byte, deadline time.Time, done func(protocol.Posit
 		g.timer.Reset(tickInterval)
 	}
 	g.taps.add(&tap{attempt: rand.Uint64(), request: request, deadline: deadline, done: done})
+	g.flush()
 	g.mu.Unlock()
-	g.wakeSender()
 }
 
 // Tap is Send for callers that want to wait. It returns the request's position
@@ -145,11 +144,4 @@ func (g *Gate) Account(ctx context.Context, key protocol.Key) (protocol.Amount, 
 func (g *Gate) Confirmation(ctx context.Context, id protocol.Hash) (*kestrelv1.GetConfirmationResponse, error) {
 	return call(ctx, g.gateways, gatewayPatience, kestrelv1.GatewayServiceClient.GetConfirmation,
 		&kestrelv1.GetConfirmationRequest{Id: id.String()})
-}
-
-func (g *Gate) wakeSender() {
-	select {
-	case g.wake <- struct{}{}:
-	default:
-	}
 }

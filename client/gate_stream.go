@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/api"
@@ -10,68 +12,81 @@ import (
 )
 
 const (
-	tickInterval = 50 * time.Millisecond
-	// A slow answer may be the sequencer failing over, which no other gateway
-	// would mend. So after pingTicks of silence the gate pings, and only if that
-	// too goes unanswered does it leave. Counting ticks and not time means that a
-	// gate which was itself held up does not blame its gateway.
-	pingTicks   = 2
-	silentTicks = 6
-	// A gateway that says nothing but "try again" may be the one that is cut off.
-	uselessTicks = 60
 	// helloTime bounds the opening of a stream.
 	helloTime = 3 * time.Second
-	// idleRedial is how often a gate with nothing to send looks for a gateway.
+	// idleRedial spreads out the dials that no tap is waiting for, so that a
+	// gateway which comes back is not met by every gate's handshake at once.
 	idleRedial = 5 * time.Second
 
 	maxAnswerSize = 64 << 10
 )
 
-// health is how one stream is doing.
-type health struct {
-	hangUp  context.CancelFunc
-	silent  int // ticks since anything was heard, while an answer was due
-	useless int // ticks since a tap was settled, while some were parked
-	ping    bool
+// line is a place for one stream, to any of its addresses.
+type line struct {
+	addresses []string
+	wake      chan struct{} // there is something to send, or to dial for
+
+	// The gate's lock guards these.
+	hangUp context.CancelFunc // nil while it is not open
+	tried  bool
+	ping   bool
 }
 
-// keepStream opens one stream after another until the gate is closed.
-func (g *Gate) keepStream() {
-	var pauses backoff
-	for attempt, failures := 0, 0; len(g.addresses) > 0 && g.life.Err() == nil; attempt++ {
-		if g.runStream(g.addresses[attempt%len(g.addresses)]) {
-			failures, pauses = 0, backoff{}
-		} else {
-			failures++
+// newLines deals out the addresses, so that no two lines lead to one gateway.
+func newLines(addresses []string, count int) []*line {
+	var lines []*line
+	for i, address := range addresses {
+		if i < count {
+			lines = append(lines, &line{wake: make(chan struct{}, 1)})
 		}
-		if failures > 0 && failures%len(g.addresses) == 0 {
+		lines[i%count].addresses = append(lines[i%count].addresses, address)
+	}
+	return lines
+}
+
+func (l *line) signal() {
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (g *Gate) openLines() {
+	for _, l := range g.lines {
+		go g.keepOpen(l)
+	}
+}
+
+// keepOpen opens one stream after another until the gate is closed.
+func (g *Gate) keepOpen(l *line) {
+	var pauses backoff
+	for attempt := 0; g.life.Err() == nil; attempt++ {
+		opened := g.runStream(l, l.addresses[attempt%len(l.addresses)])
+		needed := g.closed(l)
+		switch {
+		case opened:
+			pauses = backoff{}
+		case (attempt+1)%len(l.addresses) != 0:
+			continue
+		default:
 			pauses.wait(g.life)
-			if failures > 8*len(g.addresses) {
-				g.awaitTap()
+		}
+		if !needed {
+			select {
+			case <-l.wake:
+			case <-time.After(idleRedial/5 + rand.N(idleRedial)):
+			case <-g.life.Done():
 			}
 		}
 	}
 }
 
-func (g *Gate) awaitTap() {
-	g.mu.Lock()
-	idle := len(g.taps.pending) == 0
-	g.mu.Unlock()
-	if idle {
-		select {
-		case <-g.wake:
-		case <-time.After(idleRedial):
-		case <-g.life.Done():
-		}
-	}
-}
-
 // runStream serves taps over one stream until it fails, and reports whether it opened.
-func (g *Gate) runStream(address string) bool {
+func (g *Gate) runStream(l *line, address string) bool {
 	ctx, hangUp := context.WithCancel(g.life)
 	defer hangUp()
 	impatient := time.AfterFunc(helloTime, hangUp)
-	stream, err := api.DialLine(ctx, g.lines, api.URL(address)+api.TapLinePath, maxAnswerSize)
+	stream, err := api.DialLine(ctx, g.transport, api.URL(address)+api.TapLinePath, maxAnswerSize)
 	if err != nil {
 		return false
 	}
@@ -79,41 +94,85 @@ func (g *Gate) runStream(address string) bool {
 	if !impatient.Stop() {
 		return false
 	}
-	health := &health{hangUp: hangUp}
-	g.mu.Lock()
-	g.health = health
-	g.mu.Unlock()
-	select {
-	case <-g.opened:
-	default:
-		close(g.opened)
-	}
-
+	g.opened(l, hangUp)
 	received := make(chan struct{})
 	go func() {
 		defer close(received)
 		defer hangUp()
-		g.receive(stream, health)
+		g.receive(stream, l)
 	}()
-	g.send(ctx, stream, health)
+	g.send(ctx, stream, l)
 	hangUp()
 	<-received
-
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.health = nil
-	g.taps.streamLost()
 	return true
 }
 
-func (g *Gate) send(ctx context.Context, stream *api.Line, health *health) {
+func (g *Gate) opened(l *line, hangUp context.CancelFunc) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	l.hangUp, l.tried = hangUp, true
+	// Going back to the first line keeps the gates spread as they were configured.
+	if g.active == nil || l == g.lines[0] && len(g.taps.pending) == 0 {
+		g.use(l)
+	}
+	g.noteConnected()
+}
+
+// closed records that l has no stream, and reports whether anyone waits for one.
+func (g *Gate) closed(l *line) (needed bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	l.hangUp, l.tried = nil, true
+	if l == g.active {
+		g.use(g.standby())
+	}
+	g.noteConnected()
+	return g.active == nil && (len(g.taps.pending) > 0 || g.connected.Err() == nil)
+}
+
+func (g *Gate) noteConnected() {
+	if g.active != nil && !slices.ContainsFunc(g.lines, func(l *line) bool { return !l.tried }) {
+		g.connect()
+	}
+}
+
+// standby returns an open line other than the active one, or nil.
+func (g *Gate) standby() *line {
+	for _, l := range g.lines {
+		if l != g.active && l.hangUp != nil {
+			return l
+		}
+	}
+	return nil
+}
+
+// use makes l, which may be nil, the line that every unanswered tap is sent on.
+func (g *Gate) use(l *line) {
+	g.active, g.watch.silent, g.watch.useless = l, 0, 0
+	g.taps.streamLost()
+	g.flush()
+}
+
+// flush gets the outbox sent, or else a line opened for it.
+func (g *Gate) flush() {
+	for _, l := range g.lines {
+		if len(g.taps.outbox) > 0 && (l == g.active || g.active == nil) {
+			l.signal()
+		}
+	}
+}
+
+func (g *Gate) send(ctx context.Context, stream *api.Line, l *line) {
 	var taps []*tap
 	var message kestrelv1.TapRequest
 	for {
+		taps = taps[:0]
 		g.mu.Lock()
-		taps = g.taps.takeOutbox(taps[:0])
-		if health.ping {
-			taps, health.ping = append(taps, &tap{}), false
+		if l == g.active {
+			taps = g.taps.takeOutbox(taps)
+		}
+		if l.ping {
+			taps, l.ping = append(taps, &tap{}), false
 		}
 		g.mu.Unlock()
 		for _, t := range taps {
@@ -126,65 +185,37 @@ func (g *Gate) send(ctx context.Context, stream *api.Line, health *health) {
 			return
 		}
 		select {
-		case <-g.wake:
+		case <-l.wake:
 		case <-ctx.Done():
 			return
 		}
 	}
 }
 
-func (g *Gate) receive(stream *api.Line, health *health) {
+func (g *Gate) receive(stream *api.Line, l *line) {
 	for answer := new(kestrelv1.TapResponse); stream.Receive(answer) == nil; {
 		failure := api.Err(answer.GetFailure())
-		g.mu.Lock()
-		health.silent = 0
-		settled := g.taps.answer(answer.GetTag(), failure, time.Now())
-		if settled != nil {
-			health.useless = 0
-		}
-		if len(g.taps.pending) == 0 {
-			g.timer.Stop()
-		}
-		more := len(g.taps.outbox) > 0
-		g.mu.Unlock()
-		if more {
-			g.wakeSender()
-		}
-		if settled != nil {
+		if settled := g.heard(l, answer.GetTag(), failure); settled != nil {
 			settled.done(protocol.Position(answer.GetPosition()), failure)
 		}
 	}
 }
 
-// tick does all that depends on time: deadlines, retries, and noticing silence.
-func (g *Gate) tick() {
-	now := time.Now()
+// heard takes in an answer, and returns the tap if that was its last.
+func (g *Gate) heard(l *line, tag uint64, failure error) *tap {
 	g.mu.Lock()
-	expired := g.taps.expire(now, g.life.Err() != nil)
-	g.taps.retryOne(now)
-	more := len(g.taps.outbox) > 0
-	if health := g.health; health != nil {
-		if g.taps.sent > 0 {
-			health.silent++
-		}
-		if len(g.taps.parked) > 0 {
-			health.useless++
-		}
-		if health.silent == pingTicks {
-			health.ping, more = true, true
-		}
-		if health.silent >= silentTicks || health.useless >= uselessTicks {
-			health.hangUp()
-		}
+	defer g.mu.Unlock()
+	if l != g.active { // its taps have been sent again, and will be answered again
+		return nil
 	}
-	if len(g.taps.pending) > 0 {
-		g.timer.Reset(tickInterval)
+	g.watch.silent = 0
+	settled := g.taps.answer(tag, failure, time.Now())
+	if settled != nil {
+		g.watch.useless = 0
 	}
-	g.mu.Unlock()
-	if more {
-		g.wakeSender()
+	if len(g.taps.pending) == 0 {
+		g.timer.Stop()
 	}
-	for _, t := range expired {
-		t.done(0, t.failure)
-	}
+	g.flush()
+	return settled
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/account"
@@ -122,15 +123,19 @@ func (r *run) connectGates(ctx context.Context) error {
 			wanted[w.Rows[i].Gate] = true
 		}
 	}
+	options := []client.Option{r.File.Trust(cluster.Gateway)}
+	if filesSuffice(2 * uint64(w.Gates/max(r.Share.Of, 1))) {
+		options = append(options, client.WithStandby())
+	}
 	dials, ctx := errgroup.WithContext(ctx)
 	dials.SetLimit(dialsAtOnce)
 	r.gates = make([]*client.Gate, w.Gates)
-	turn, gateways, trust := 0, r.gateways(), r.File.Trust(cluster.Gateway)
+	turn, gateways := 0, r.gateways()
 	for i := range wanted {
 		if !wanted[i] || ctx.Err() != nil {
 			continue
 		}
-		gate := client.NewGate(rotate(gateways, turn), trust)
+		gate := client.NewGate(rotate(gateways, turn), options...)
 		r.gates[i], turn = gate, turn+1
 		dials.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, r.Patience)
@@ -151,6 +156,13 @@ func (r *run) gateways() (urls []string) {
 		urls = append(urls, scheme+address)
 	}
 	return urls
+}
+
+// filesSuffice reports whether a process may hold this many connections, with room to spare.
+func filesSuffice(connections uint64) bool {
+	const otherFiles = 1000
+	var limit unix.Rlimit
+	return unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) == nil && connections+otherFiles <= limit.Cur
 }
 
 // rotate returns addresses, starting from the nth.

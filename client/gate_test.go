@@ -1,0 +1,133 @@
+package client
+
+import (
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/api"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// stubGateway answers each tap as it is told to, or not at all if that is nil.
+type stubGateway struct {
+	address string
+	streams atomic.Int32
+	attempt atomic.Uint64 // of the last tap
+}
+
+func newStubGateway(t *testing.T, answer func() *kestrelv1.TapResponse) *stubGateway {
+	stub := &stubGateway{}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		stub.streams.Add(1)
+		line, err := api.AcceptLine(w, r, 1<<10)
+		if err != nil {
+			return
+		}
+		defer line.Close()
+		for tap := new(kestrelv1.TapRequest); line.Receive(tap) == nil; {
+			if tap.Tag != 0 {
+				stub.attempt.Store(tap.Attempt)
+			}
+			if response := answer(); response != nil {
+				response.Tag = tap.Tag
+				_, _ = line.Send(response), line.Flush()
+			}
+		}
+	}))
+	t.Cleanup(server.Close)
+	stub.address = server.URL
+	return stub
+}
+
+func silence() *kestrelv1.TapResponse { return nil }
+func confirm() *kestrelv1.TapResponse { return &kestrelv1.TapResponse{Position: 7} }
+
+func fail(code protocol.Code) func() *kestrelv1.TapResponse {
+	return func() *kestrelv1.TapResponse { return &kestrelv1.TapResponse{Failure: api.Failure(code)} }
+}
+
+func connectGate(t *testing.T, addresses []string, opts ...Option) *Gate {
+	gate := NewGate(addresses, opts...)
+	t.Cleanup(gate.Close)
+	if err := gate.Connect(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	return gate
+}
+
+func TestGateLeavesAGatewayThatDoesNotHelp(t *testing.T) {
+	for name, unhelpful := range map[string]func() *kestrelv1.TapResponse{"silent": silence, "cut off": fail(protocol.Unavailable)} {
+		for _, opts := range [][]Option{nil, {WithStandby()}} {
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				first, second := newStubGateway(t, unhelpful), newStubGateway(t, confirm)
+				gate := connectGate(t, []string{first.address, second.address}, opts...)
+				if ready := int(second.streams.Load()); ready != len(opts) {
+					t.Fatalf("%d standby streams are open before the failure", ready)
+				}
+				if position, err := gate.Tap(t.Context(), []byte("request")); position != 7 || err != nil {
+					t.Fatalf("got %d, %v", position, err)
+				}
+				if first.attempt.Load() == 0 || first.attempt.Load() != second.attempt.Load() {
+					t.Fatal("the retry is not marked as the same attempt")
+				}
+			})
+		}
+	}
+}
+
+func TestGateKeepsItsThreeKindsOfFailureApart(t *testing.T) {
+	var calls atomic.Int32
+	lostThenBusy := func() *kestrelv1.TapResponse {
+		if calls.Add(1) == 1 {
+			return fail(protocol.OutcomeUnknown)()
+		}
+		return fail(protocol.Busy)()
+	}
+	for _, c := range []struct {
+		answer func() *kestrelv1.TapResponse
+		want   protocol.Code
+	}{
+		{fail(protocol.InsufficientFunds), protocol.InsufficientFunds},
+		{silence, protocol.OutcomeUnknown},
+		{lostThenBusy, protocol.OutcomeUnknown},
+	} {
+		gate := connectGate(t, []string{newStubGateway(t, c.answer).address})
+		answered := make(chan error)
+		gate.Send([]byte("request"), time.Now().Add(3*time.Second), func(_ protocol.Position, err error) { answered <- err })
+		if err := <-answered; !errors.Is(err, c.want) {
+			t.Errorf("got %v, not %v", err, c.want)
+		}
+	}
+
+	nowhere := NewGate([]string{"127.0.0.1:1"})
+	defer nowhere.Close()
+	answered := make(chan error)
+	nowhere.Send([]byte("request"), time.Now(), func(_ protocol.Position, err error) { answered <- err })
+	if err := <-answered; protocol.CodeOf(err).Class() != protocol.TryAgain {
+		t.Errorf("a tap that never left got %v", err)
+	}
+}
+
+func TestEachDepartureDoublesThePatienceUntilThereIsCalm(t *testing.T) {
+	var w watch
+	now := time.Now()
+	ticksToLeave := func() (ticks int) {
+		w.silent = 0
+		for leave := false; !leave; ticks++ {
+			now = now.Add(tickInterval)
+			_, leave = w.tick(&tapBook{sent: 1}, now)
+		}
+		return ticks
+	}
+	first, second, third := ticksToLeave(), ticksToLeave(), ticksToLeave()
+	now = now.Add(calmAfter)
+	if calm := ticksToLeave(); first != silentTicks || second != 2*first || third != 4*first || calm != first {
+		t.Fatalf("it left after %d, %d, %d and then %d ticks", first, second, third, calm)
+	}
+}

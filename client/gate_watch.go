@@ -1,0 +1,74 @@
+package client
+
+import "time"
+
+const (
+	tickInterval = 50 * time.Millisecond
+	// A slow answer may be the sequencer failing over, which no other gateway
+	// would mend. So after pingTicks of silence the gate pings, and only if that
+	// too goes unanswered does it leave. Counting ticks and not time means that a
+	// gate which was itself held up does not blame its gateway.
+	pingTicks   = 2
+	silentTicks = 5
+	// A gateway that says nothing but "try again" may be the one that is cut off.
+	uselessTicks = 60
+
+	// When every gateway is slow, leaving one only adds to the load of all. So each
+	// departure doubles the silence that the next one takes, until there is calm.
+	mostDoublings = 5
+	calmAfter     = 10 * time.Second
+)
+
+// watch decides when a gate gives up on its gateway.
+type watch struct {
+	silent    int // ticks since anything was heard, while an answer was due
+	useless   int // ticks since a tap was settled, while some were parked
+	doublings int
+	left      time.Time
+}
+
+// tick counts one tick, and says whether to ping the gateway or to leave it.
+func (w *watch) tick(taps *tapBook, now time.Time) (ping, leave bool) {
+	if len(taps.parked) > 0 {
+		w.useless++
+	}
+	if taps.sent > 0 {
+		w.silent++
+		ping = w.silent == pingTicks
+	}
+	if now.Sub(w.left) > calmAfter {
+		w.doublings = 0
+	}
+	if w.silent >= silentTicks<<w.doublings {
+		w.doublings, w.left = min(w.doublings+1, mostDoublings), now
+		return false, true
+	}
+	return ping, w.useless >= uselessTicks
+}
+
+// tick does all that depends on time: deadlines, retries, and noticing silence.
+func (g *Gate) tick() {
+	now := time.Now()
+	g.mu.Lock()
+	expired := g.taps.expire(now, g.life.Err() != nil)
+	g.taps.retryOne(now)
+	if l := g.active; l != nil {
+		switch ping, leave := g.watch.tick(&g.taps, now); {
+		case leave && g.standby() != nil:
+			g.use(g.standby()) // the old line stays open, to come back to without a handshake
+		case leave:
+			l.hangUp()
+			g.use(nil)
+		case ping:
+			l.ping = true
+			l.signal()
+		}
+	}
+	if g.flush(); len(g.taps.pending) > 0 {
+		g.timer.Reset(tickInterval)
+	}
+	g.mu.Unlock()
+	for _, t := range expired {
+		t.done(0, t.failure)
+	}
+}
