@@ -143,10 +143,11 @@ func (t *track) censor() {
 }
 
 // outlastQueue waits for about as long as it takes entries to fall overdue, or
-// to reach their last call, but not beyond the end of the load.
+// to reach their last call. With slow blocks that would be the whole run, so it
+// is cut short.
 func (t *track) outlastQueue() {
 	blocks := protocol.FinalityDepth + protocol.Height(t.Uint64N(uint64(protocol.MinDeadline-protocol.FinalityDepth)))
-	t.now = max(t.now, min(t.now+time.Duration(blocks)*t.BlockTime, t.Duration()))
+	t.now += min(time.Duration(blocks)*t.BlockTime, t.Duration()/3)
 }
 
 func (t *track) do(action workload.Action, target string) {
