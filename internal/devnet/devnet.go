@@ -47,7 +47,7 @@ type Config struct {
 	FirstPort int
 
 	NoFallbacks        bool  // followers do not post fallback batches
-	SnapshotAfterBytes int64 // 0 leaves it to the nodes
+	SnapshotAfterBytes int64 // 0 for a quarter of the machine
 	Workers            int   // cores for each node's signatures and hashing; 0 leaves it to the nodes
 }
 

@@ -1,10 +1,12 @@
 package devnet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"strconv"
 
 	"github.com/kestrel-transit/kestrel/internal/cluster"
@@ -41,6 +43,11 @@ func (m *machine) describe() Node {
 	return node
 }
 
+// coresPerNode is the share of this machine that each node is told it has. A node
+// that believed it had all of it would collect its garbage on every core at once,
+// and stall the taps in nine other processes.
+func coresPerNode() int { return max(2, runtime.GOMAXPROCS(0)/4) }
+
 func (n *Net) start(_ context.Context, m *machine) error {
 	args := []string{n.config.Binary, m.role, strconv.Itoa(m.number), "--dir", n.config.Dir, "--supervised"}
 	if n.params.Development {
@@ -49,9 +56,7 @@ func (n *Net) start(_ context.Context, m *machine) error {
 	if m.isolated {
 		args = append(args, "--isolated")
 	}
-	if n.config.Workers != 0 {
-		args = append(args, fmt.Sprint("--workers=", n.config.Workers))
-	}
+	args = append(args, fmt.Sprint("--workers=", cmp.Or(n.config.Workers, coresPerNode())))
 	if n.config.SnapshotAfterBytes != 0 && n.file.Replicas(m.role) != nil {
 		args = append(args, fmt.Sprint("--snapshot-after-bytes=", n.config.SnapshotAfterBytes))
 	}

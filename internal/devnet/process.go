@@ -69,8 +69,9 @@ func startProcess(args []string, logPath string) (*process, error) {
 		var err error
 		p.handle, err = os.StartProcess(args[0], args, &os.ProcAttr{
 			Files: []*os.File{stdin, stdout, log}, Sys: processAttributes(),
-			// In a program built with -race, this turns a race into a crash that we see.
-			Env: append(os.Environ(), "GORACE=halt_on_error=1 atexit_sleep_ms=0"),
+			// Of two settings the first counts. In a program built with -race, GORACE
+			// turns a race into a crash that we see.
+			Env: append([]string{fmt.Sprint("GOMAXPROCS=", coresPerNode()), "GORACE=halt_on_error=1 atexit_sleep_ms=0"}, os.Environ()...),
 		})
 		if err != nil {
 			started <- err
