@@ -126,7 +126,7 @@ func TestEachDepartureDoublesThePatienceUntilThereIsCalm(t *testing.T) {
 		return ticks
 	}
 	first, second, third := ticksToLeave(), ticksToLeave(), ticksToLeave()
-	now = now.Add(calmAfter)
+	now = now.Add(10 * time.Second)
 	if calm := ticksToLeave(); first != silentTicks || second != 2*first || third != 4*first || calm != first {
 		t.Fatalf("it left after %d, %d, %d and then %d ticks", first, second, third, calm)
 	}

@@ -14,9 +14,10 @@ const (
 	uselessTicks = 60
 
 	// When every gateway is slow, leaving one only adds to the load of all. So each
-	// departure doubles the silence that the next one takes, until there is calm.
+	// departure doubles the silence that the next one takes, until the gate
+	// has stayed for calmFactor times as long as that.
 	mostDoublings = 5
-	calmAfter     = 10 * time.Second
+	calmFactor    = 4
 )
 
 // watch decides when a gate gives up on its gateway.
@@ -36,7 +37,7 @@ func (w *watch) tick(taps *tapBook, now time.Time) (ping, leave bool) {
 		w.silent++
 		ping = w.silent == pingTicks
 	}
-	if now.Sub(w.left) > calmAfter {
+	if now.Sub(w.left) > calmFactor*silentTicks*tickInterval<<w.doublings {
 		w.doublings = 0
 	}
 	if w.silent >= silentTicks<<w.doublings {
