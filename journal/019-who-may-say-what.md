@@ -57,6 +57,10 @@ Instead a request joins a group against a stake, taken from its stream's credit 
 With no credit it is first checked alone, on the goroutine that reads its stream. That needs no queue: a flood backs up
 into the forger's own socket, and streams take turns, one request each. Every forgery is still told `bad_signature`.
 
+At first the stake came back only with the sequencer's answer. A profile of an overloaded gateway showed 30% of its time
+in checking alone: slow answers had tied up honest gates' credit, and the dearer check made the answers slower still. Now
+the stake comes back as soon as the signature is found good, and a request that was checked alone is not checked again.
+
 ## A wrong guess
 
 We expected slow readers to be harmless, as each has a bounded outbox. Writing the siege showed otherwise. To fill its

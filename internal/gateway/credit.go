@@ -12,7 +12,7 @@ const (
 	// 1, so a stream can spoil at most one group for each 16 of its confirmed taps.
 	stake = 16
 	// A new stream's credit is small, or a forger would simply reconnect.
-	openingCredit = 2 * stake
+	openingCredit = 4 * stake
 	mostCredit    = 256 * stake
 
 	// Junk is a message that anyone can make for nothing: a ping, a request that
@@ -27,7 +27,9 @@ const (
 // Signatures are checked in groups at half the cost, but one forgery makes its
 // whole group be checked again, one by one. So a request joins a group unseen
 // only against a stake, which is lost if it proves forged. The stake is taken
-// beforehand because a forger can send thousands before the first verdict.
+// beforehand because a forger can send thousands before the first verdict. It
+// comes back with that verdict, and not with the sequencer's: or else a slow
+// sequencer would use up every honest stream's credit, and triple the checking.
 //
 // A request that cannot stake is screened first. That changes no answer, so a
 // gate that has passed on some forgeries is only a little slower for a while.
@@ -49,22 +51,20 @@ func (c *credit) stake() bool {
 	return true
 }
 
-// settle takes a request's answer into account. Any goroutine may call it.
-func (c *credit) settle(staked bool, answer error) {
-	var due int32
-	if staked {
-		due = stake
+// earn adds to the credit. Any goroutine may call it.
+func (c *credit) earn(amount int32) {
+	if c.balance.Load() < mostCredit {
+		c.balance.Add(amount)
 	}
+}
+
+// settle takes a request's answer into account. Any goroutine may call it.
+func (c *credit) settle(answer error) {
 	switch protocol.CodeOf(answer) {
 	case "":
-		due++
-	case protocol.BadSignature:
-		due = 0
+		c.earn(1)
 	case protocol.Malformed, protocol.TooLarge, protocol.WrongChain, protocol.WrongKind, protocol.UnknownAccount:
 		c.junk.Add(1)
-	}
-	if c.balance.Load() < mostCredit {
-		c.balance.Add(due)
 	}
 }
 

@@ -19,7 +19,7 @@ func TestForgeriesStayOutOfTheGroups(t *testing.T) {
 	forged := request.Encode(g.chain)
 
 	gate, refused := newCredit(), 0
-	// send stands in for the checkers, and returns how many requests reached them.
+	// send stands in for the sequencer, and returns how many requests reached the checkers.
 	send := func(encoded []byte, count int, verdict error) (grouped int) {
 		for range count {
 			g.admit(t.Context(), gate, encoded, 0, func(_ protocol.Position, err error) {
@@ -28,10 +28,14 @@ func TestForgeriesStayOutOfTheGroups(t *testing.T) {
 				}
 			})
 		}
-		for ; len(g.unchecked) > 0; grouped++ {
-			(<-g.unchecked).reply(0, verdict)
+		var group []*tap
+		for len(g.unchecked) > 0 {
+			group = append(group, <-g.unchecked)
 		}
-		return grouped
+		for _, t := range g.dropForgeries(new(protocol.Verifier), group) {
+			t.reply(0, verdict)
+		}
+		return len(group)
 	}
 	for _, step := range []struct {
 		what        string
@@ -39,11 +43,11 @@ func TestForgeriesStayOutOfTheGroups(t *testing.T) {
 		count, want int
 		verdict     error
 	}{
-		{"a new stream's flood", forged, 100, openingCredit / stake, protocol.BadSignature},
-		{"its second flood", forged, 100, 0, protocol.BadSignature},
+		{"a new stream's flood", forged, 100, openingCredit / stake, nil},
+		{"its second flood", forged, 100, 0, nil},
 		{"its honest taps", honest, 3 * stake, 3 * stake, nil},
 		{"its declined taps", honest, 100, 100, protocol.InsufficientFunds},
-		{"a flood on what it has earned", forged, 100, 3, protocol.BadSignature},
+		{"a flood on what it has earned", forged, 100, 3, nil},
 	} {
 		if got := send(step.encoded, step.count, step.verdict); got != step.want {
 			t.Errorf("of %s, %d joined a group, want %d", step.what, got, step.want)

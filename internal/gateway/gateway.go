@@ -54,6 +54,7 @@ type tap struct {
 	caller  context.Context // ends when the gate hangs up
 	arrived time.Time
 	reply   func(protocol.Position, error) // it never blocks
+	staked  *credit                        // whose stake it is unchecked against; nil if it was screened
 	// uncertain is set once a sequencer has been sent it and has not answered.
 	uncertain bool
 }
@@ -100,9 +101,8 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 func (g *gateway) admit(ctx context.Context, credit *credit, encoded []byte, attempt uint64, reply func(protocol.Position, error)) {
 	t := &tap{caller: ctx, arrived: time.Now()}
 	t.Attempt = cmp.Or(attempt, rand.Uint64()) // a gateway makes copies too, across a failover
-	staked := credit.stake()
 	t.reply = func(position protocol.Position, err error) {
-		credit.settle(staked, err)
+		credit.settle(err)
 		if err == nil {
 			g.waits.Observe(time.Since(t.arrived).Seconds())
 		} else {
@@ -119,15 +119,18 @@ func (g *gateway) admit(ctx context.Context, credit *credit, encoded []byte, att
 		t.reply(0, protocol.WrongKind.With("a %v goes to the base chain, not to a gate", t.Request.Kind))
 		return
 	}
-	if !staked {
-		if err := g.screen(t); err != nil {
-			t.reply(0, err)
-			return
-		}
+	if credit.stake() {
+		t.staked = credit
+	} else if err := g.screen(t); err != nil {
+		t.reply(0, err)
+		return
 	}
 	select {
 	case g.unchecked <- t:
 	default:
+		if t.staked != nil {
+			credit.earn(stake)
+		}
 		t.reply(0, protocol.Busy)
 	}
 }
@@ -140,19 +143,30 @@ func (g *gateway) check(ctx context.Context) error {
 		if group = g.nextGroup(ctx, group[:0]); len(group) == 0 {
 			return nil
 		}
-		for _, t := range group {
+		g.uplink.send(g.dropForgeries(&verifier, group))
+	}
+}
+
+// dropForgeries answers the forged requests of a group, and returns the rest.
+func (g *gateway) dropForgeries(verifier *protocol.Verifier, group []*tap) []*tap {
+	for _, t := range group {
+		if t.staked != nil {
 			verifier.AddRequest(g.chain, &t.Request)
 		}
-		authentic := group[:0]
-		for i, valid := range verifier.Verify() {
-			if valid {
-				authentic = append(authentic, group[i])
-			} else {
-				group[i].reply(0, protocol.BadSignature)
-			}
-		}
-		g.uplink.send(authentic)
 	}
+	valid, authentic := verifier.Verify(), group[:0]
+	for _, t := range group {
+		if t.staked != nil {
+			forged := !valid[0]
+			if valid = valid[1:]; forged {
+				t.reply(0, protocol.BadSignature)
+				continue
+			}
+			t.staked.earn(stake)
+		}
+		authentic = append(authentic, t)
+	}
+	return authentic
 }
 
 // nextGroup takes the requests that have piled up. A lone tap goes at once; under
