@@ -12,12 +12,12 @@ between blocks, which matters: a chain that outran the fallback posters would le
 The workload's clock skips a block time with each, so one workload serves for the real hour and the hurried one. A full-size outage
 takes some three and a half minutes.
 
-## A reorg spent a third of its time counting
+## A reorg spent its time counting
 
-Entry 009 measured 4.6 s for a 40-block reorg in a mass exit. We expected the cost to be in cloning the bridge's maps, or in the
-rules. A profile of `BenchmarkReorg`, with a million burns and a million claims in the 40 blocks, showed otherwise. The orphans went
+Entry 009 measured 4.6 s for a 40-block reorg in a mass exit. In a profile of `BenchmarkReorg`, with a million
+burns and a million claims in the 40 blocks, the rules took less than a quarter of the time. The orphans went
 through a pool, whose maps of IDs and owners exist to enforce limits that orphans are exempt from. Each was counted in and out again,
-which took about 9 s of the profile's 26. And a shuffle sorted all two million at once, by a 32-byte hash.
+and the owners alone took another quarter. And a shuffle sorted all two million at once, by a 32-byte hash.
 
 Orphans are now a plain list, and a shuffle sorts each block's share by the hash's first 8 bytes, which gives the same order.
 
@@ -35,8 +35,8 @@ hardest case for riders, who must all claim again.
 ## Snapshots never stopped
 
 A base node's snapshot holds the 40 newest blocks, and a million claims are 800 MB. A snapshot was due after every 256 MiB of log,
-which claims fill in seconds. In the first full `exodus` one node saved five within 31 s, taking 3.3 to 6.7 s each, while its two
-peers did the same to the same disk. Raising the interval for everyone would make every restart replay more batches, signatures and
+which claims fill in seconds. In the first full `exodus` one node saved five within 31 s, taking 3.3 to 6.7 s each, on a disk
+that it shared with its peers. Raising the interval for everyone would make every restart replay more batches, signatures and
 all. So a snapshot that is larger than the usual interval now postpones the next until the log has grown by its size, and the blocks
 are encoded through one buffer. A snapshot takes as long as it did, in the background, and there are fewer.
 
