@@ -35,8 +35,9 @@ const (
 	heartbeat       = 20 * time.Millisecond
 	electionTimeout = 160 * time.Millisecond
 
-	// defaultSnapshotAfter is about two minutes of log at 30,000 payments a second.
-	defaultSnapshotAfter = 512 << 20
+	// defaultSnapshotAfter is about a minute of log at 30,000 payments a second. A restart
+	// executes all of it again, and with twice as much would not be done in 30 s.
+	defaultSnapshotAfter = 256 << 20
 	// DefaultMaxBacklog is some six million payments: over twice what the deepest
 	// reorg throws back at peak.
 	DefaultMaxBacklog = 512 << 20
