@@ -14,7 +14,7 @@ from pathlib import Path
 
 import workloads
 
-BENCH_SECONDS = 300  # no workload here lasts a minute, so beyond this the run has hung
+BENCH_SECONDS = 400  # no workload here lasts two minutes, so beyond this the run has hung
 EXPORT_SECONDS = 60
 
 

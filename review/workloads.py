@@ -305,6 +305,166 @@ def five_and_one(plan):
         plan.reorg(at + 4)
 
 
+@scenario
+def flapping(plan):
+    """Nodes are killed again while they recover from a wipe, so that none finishes starting."""
+    plan.traffic(25)
+    for role, start in (("sequencer", 2), ("base", 3), ("follower", 4)):
+        for node, at in ((0, start), (1, start + 11)):
+            plan.outage(at, at + 0.05, "wipe", f"{role}:{node}")
+            for step in range(20):
+                at += 0.1 + step * 0.02
+                plan.outage(at, at + 0.05, "kill", f"{role}:{node}")
+    for at in range(3, 25, 3):
+        plan.reorg(at)
+
+
+@scenario
+def two_disks_lost(plan):
+    """Two sequencers of three lose their disks at once, and later two get old ones."""
+    plan.traffic(25)
+    plan.fault(9, "backup", "sequencer")
+    for node in (0, 1):
+        plan.outage(4, 4.3, "wipe", f"sequencer:{node}")
+        plan.outage(15, 15.3, "restore", f"sequencer:{node + 1}")
+    plan.reorg(4.4, orphans="drop")
+    plan.reorg(15.4, orphans="drop")
+
+
+@scenario
+def two_base_disks_lost(plan):
+    """Beyond what is promised: two base nodes of three lose their disks. It must not lie."""
+    plan.traffic(12)
+    for node in (0, 1):
+        plan.outage(6, 6.3, "wipe", f"base:{node}")
+
+
+@scenario
+def stale_survivor(plan):
+    """Two base disks are lost, and the third has missed 100 blocks. Better to halt than to fork."""
+    plan.traffic(12)
+    plan.outage(2, 6.1, "isolate", "base:2")
+    for node in (0, 1):
+        plan.outage(6, 6.3, "wipe", f"base:{node}")
+
+
+@scenario
+def stale_sequencer_survivor(plan):
+    """The one sequencer disk that is left is older than batches that are final."""
+    plan.traffic(15)
+    plan.outage(2, 6.1, "isolate", "sequencer:2")
+    for node in (0, 1):
+        plan.outage(6, 6.3, "wipe", f"sequencer:{node}")
+    plan.reorg(7.5, orphans="drop")
+
+
+@scenario
+def one_dead_one_restarted(plan):
+    """Most nodes are up in the end, but one of them has restarted while a peer was dead."""
+    plan.traffic(10, 500)
+    for role in ("base", "sequencer"):
+        plan.fault(2, "kill", f"{role}:0")
+        plan.outage(4, 4.2, "kill", f"{role}:1")
+
+
+@scenario
+def forgotten_resends(plan):
+    """Final payments are resent to sequencers that have lost their disks, with no follower to ask."""
+    plan.traffic(25, 1000)
+    plan.fault(5, "kill", "follower:0")
+    plan.fault(5, "backup", "follower:1")
+    plan.outage(10, 10.2, "wipe", "sequencer")
+    plan.fault(11, "isolate", "follower:1")
+    plan.outage(16, 16.1, "restore", "follower:1")
+    plan.outage(20, 20.1, "wipe", "follower:1")
+    for row in [row for row in plan.rows if row[1] in ("pay", "burn")][:15_000]:
+        plan.row(max(row[0] / 1e6, plan.random.uniform(9, 25)), "resend", row)
+
+
+@scenario
+def reorg_in_failover(plan):
+    """Each reorg is ordered as the base leader falls."""
+    plan.traffic(25)
+    for step, do in enumerate(("kill", "isolate", "pause") * 2):
+        plan.outage(2 + step * 4, 5 + step * 4, do, "base:leader")
+        plan.reorg(2 + step * 4)
+
+
+@scenario
+def base_node_frozen_for_good(plan):
+    """Two base nodes of five stop answering without closing a connection, and never come back."""
+    plan.settings["cluster"] = dict(base=5)
+    plan.traffic(10, 500)
+    plan.fault(2, "isolate", "base:leader")
+    plan.reorg(2)
+    plan.fault(5, "pause", "base:leader")
+    for at in (5, 7, 9):
+        plan.reorg(at)
+
+
+@scenario
+def base_outage(plan):
+    """The sequencer confirms with no base chain to post to, and fails over meanwhile."""
+    plan.traffic(35, 5000)
+    plan.outage(3, 28, "kill", "base")
+    plan.outage(10, 11, "wipe", "sequencer:leader")
+    plan.outage(20, 21, "kill", "operator")
+    plan.reorg(31, orphans="drop")
+
+
+@scenario
+def never_mended(plan):
+    """The run ends with the base chain frozen, the followers cut off and one sequencer alone."""
+    plan.traffic(8)
+    plan.fault(4, "isolate", "follower")
+    plan.fault(5, "pause", "sequencer:0")
+    plan.fault(5, "isolate", "sequencer:1")
+    plan.reorg(5.1, orphans="drop")
+    plan.fault(6, "pause", "base")
+
+
+@scenario
+def tiny_blocks(plan):
+    """A whole deadline passes in less time than an election takes."""
+    plan.settings.update(block_ms=2)
+    plan.traffic(15)
+    for step in range(4):
+        plan.outage(2 + step * 3, 3 + step * 3, ("kill", "pause")[step % 2], "sequencer:leader")
+        plan.reorg(2.5 + step * 3)
+
+
+@scenario
+def edge_of_overdue(plan):
+    """Outages of 30 to 130 blocks, so that the returning sequencer races the fallbacks."""
+    plan.settings.update(block_ms=15, accounts=200, balance=50_000)
+    plan.traffic(50, 1000)
+    at = 2
+    for blocks in range(30, 131, 7):
+        back = at + blocks * 0.015
+        plan.outage(at, back, plan.random.choice(("kill", "pause", "isolate")), "sequencer")
+        plan.reorg(at + 0.01, orphans="drop")
+        plan.reorg(back + plan.random.uniform(0.1, 0.6), plan.random.choice((5, 40)))
+        at = back + 2
+
+
+@scenario
+def heavy(plan):
+    """Enough log for snapshots; then lost disks, and resends of payments that are long final."""
+    plan.settings.update(accounts=100_000, balance=20_000, block_ms=200, gates=64)
+    plan.traffic(110, 20_000)
+    for step, row in enumerate([row for row in plan.rows[:3000] if row[1] == "pay"]):
+        plan.row(10 + step / 27, "resend", row)
+    plan.fault(10, "backup", "sequencer")
+    plan.fault(10, "backup", "base")
+    plan.outage(85, 86, "wipe", "sequencer:leader")
+    plan.outage(88, 89, "wipe", "base:leader")
+    plan.outage(100, 101, "restore", "sequencer:leader")
+    plan.outage(102, 103, "restore", "base:leader")
+    plan.outage(90, 91, "wipe", "follower:0")
+    for at in (40, 95, 108):
+        plan.reorg(at)
+
+
 def chaos(plan):
     """Each role suffers a random series of its own, with reorgs and censorship on top."""
     choice, uniform, seconds = plan.random.choice, plan.random.uniform, 30
