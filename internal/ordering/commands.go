@@ -147,4 +147,5 @@ func (m *Machine) finalize(settled protocol.Commitment) {
 	done := m.tail[:count]
 	m.anchor.finalize(done, settled)
 	m.final, m.forgotten, m.tail = settled.Batch, done[count-1].end, slices.Clone(m.tail[count:])
+	m.took.forgetBelow(m.forgotten)
 }

@@ -40,7 +40,7 @@ type Machine struct {
 
 	tail     []batch
 	open     *protocol.BatchBuilder
-	opened   applied // in the open batch
+	took     positions // of the tail and the open batch
 	soft     *rollup.State
 	dropped  memory[protocol.Hash, drop]
 	declined memory[attempt, protocol.Code]
@@ -52,14 +52,10 @@ type Machine struct {
 
 // batch is a sealed batch of the tail.
 type batch struct {
-	tx      *protocol.Tx
-	forged  []bool // only in one adopted from the base chain
-	applied applied
-	end     protocol.Position
+	tx     *protocol.Tx
+	forged []bool // only in one adopted from the base chain
+	end    protocol.Position
 }
-
-// applied holds the position of each payment and burn that took effect.
-type applied map[protocol.Hash]protocol.Position
 
 // New returns the machine at genesis.
 func New(genesis *account.Genesis, signer protocol.Signer, audit Audit) *Machine {
@@ -78,8 +74,8 @@ func (m *Machine) startFrom(checkpoint settlement.Checkpoint) {
 	m.final, m.forgotten = checkpoint.Batch, checkpoint.State.Position()
 	m.soft = checkpoint.State.Clone()
 	m.anchor.replace(checkpoint)
-	m.tail = nil
-	m.openBatch(0, 0)
+	m.tail, m.took = nil, positions{floor: m.forgotten}
+	m.openBatch(0)
 }
 
 // Verdict is the answer to one request.
@@ -116,12 +112,12 @@ func (m *Machine) order(taps []Tap, now protocol.Height) Verdicts {
 func (m *Machine) offer(request *protocol.Request, id protocol.Hash, now protocol.Height) Verdict {
 	op, receipt := m.soft.Offer(request, now)
 	if receipt.Failure == "" {
-		m.remember(m.opened, id, receipt.Position)
+		m.remember(id, receipt.Position)
 		m.add(&op)
 		return Verdict{Position: receipt.Position}
 	}
 	if receipt.Failure == protocol.NonceUsed {
-		if position, found := m.find(id); found { // by this very request
+		if position, found := m.took.find(id); found { // by this very request
 			return Verdict{Position: position}
 		}
 	}
@@ -130,7 +126,7 @@ func (m *Machine) offer(request *protocol.Request, id protocol.Hash, now protoco
 
 // advance processes the queue up to clock, which must be known.
 func (m *Machine) advance(clock protocol.Height) {
-	m.soft.Advance(clock, m.recorder(m.opened))
+	m.soft.Advance(clock, m.record)
 	op := protocol.Advance(clock)
 	m.add(&op)
 }
@@ -152,22 +148,20 @@ func (m *Machine) add(op *protocol.Op) {
 
 func (m *Machine) seal() {
 	tx := m.open.Seal(m.genesis.Chain, m.signer, m.Head(), m.soft.Processed())
-	m.tail = append(m.tail, batch{tx: tx, applied: m.opened, end: m.soft.Position()})
-	m.openBatch(len(tx.Encoded), len(m.opened))
+	m.tail = append(m.tail, batch{tx: tx, end: m.soft.Position()})
+	m.openBatch(len(tx.Encoded))
 }
 
 // openBatch starts a batch with room for a little more than the last one held,
 // so that it seldom has to grow while a tap waits.
-func (m *Machine) openBatch(lastSize, lastCount int) {
+func (m *Machine) openBatch(lastSize int) {
 	m.open = protocol.NewBatchBuilder(lastSize + lastSize/8)
-	m.opened = make(applied, lastCount)
 }
 
 // replay executes a sealed batch on the soft state, and adds it to the tail.
 func (m *Machine) replay(tx *protocol.Tx, forged []bool) {
-	took := make(applied, tx.Batch.Shape.Requests)
-	settlement.ExecuteOps(m.soft, tx.Batch.Ops, forged, m.recorder(took))
-	m.tail = append(m.tail, batch{tx, forged, took, m.soft.Position()})
+	settlement.ExecuteOps(m.soft, tx.Batch.Ops, forged, m.record)
+	m.tail = append(m.tail, batch{tx, forged, m.soft.Position()})
 }
 
 // Head names the newest sealed batch.
@@ -178,29 +172,17 @@ func (m *Machine) Head() protocol.BatchRef {
 	return m.tail[len(m.tail)-1].tx.BatchRef()
 }
 
-// recorder remembers forced requests too, since the same bytes may yet come
+// record remembers forced requests too, since the same bytes may yet come
 // through a gate.
-func (m *Machine) recorder(into applied) rollup.Observer {
-	return func(r rollup.Receipt) {
-		if r.Failure == "" && r.Request.Kind.OnRollup() {
-			m.remember(into, r.Request.ID(m.genesis.Chain), r.Position)
-		}
+func (m *Machine) record(r rollup.Receipt) {
+	if r.Failure == "" && r.Request.Kind.OnRollup() {
+		m.remember(r.Request.ID(m.genesis.Chain), r.Position)
 	}
 }
 
-func (m *Machine) remember(into applied, id protocol.Hash, position protocol.Position) {
-	into[id] = position
+func (m *Machine) remember(id protocol.Hash, position protocol.Position) {
+	m.took.add(id, position)
 	m.dropped.set(id, drop{})
-}
-
-// find looks through every batch's own map. That is slow, but it is needed only
-// for a request sent twice, and it lets a final batch be forgotten in one step.
-func (m *Machine) find(id protocol.Hash) (protocol.Position, bool) {
-	position, found := m.opened[id]
-	for i := len(m.tail) - 1; i >= 0 && !found; i-- {
-		position, found = m.tail[i].applied[id]
-	}
-	return position, found
 }
 
 // Account returns an account's confirmed state.
@@ -221,7 +203,7 @@ type Confirmation struct {
 
 // Confirmation looks up a request that is not yet final.
 func (m *Machine) Confirmation(id protocol.Hash) (Confirmation, error) {
-	if position, found := m.find(id); found {
+	if position, found := m.took.find(id); found {
 		return Confirmation{Position: position}, nil
 	}
 	if d := m.dropped.get(id); d.failure != "" {

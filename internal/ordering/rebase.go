@@ -67,11 +67,16 @@ func (m *Machine) rebase(b *Rebase) error {
 	m.revision, m.seen = m.revision+1, b.Tip
 	keep := b.Keep.Number - m.final.Number
 	names := m.soft // only to turn the indexes of abandoned operations back into keys
-	var abandoned []confirmedOps
+	var abandoned []protocol.Ops
 	for _, old := range m.tail[keep:] {
-		abandoned = append(abandoned, confirmedOps{old.tx.Batch.Ops, old.applied})
+		abandoned = append(abandoned, old.tx.Batch.Ops)
 	}
-	abandoned = append(abandoned, confirmedOps{m.open.Ops(), m.opened})
+	abandoned = append(abandoned, m.open.Ops())
+	keptEnd := m.forgotten
+	if keep > 0 {
+		keptEnd = m.tail[keep-1].end
+	}
+	confirmed := m.took.cut(keptEnd)
 
 	if b.Checkpoint != nil {
 		m.startFrom(*b.Checkpoint)
@@ -81,7 +86,7 @@ func (m *Machine) rebase(b *Rebase) error {
 		for _, kept := range m.tail {
 			settlement.ExecuteOps(m.soft, kept.tx.Batch.Ops, kept.forged, nil)
 		}
-		m.openBatch(0, 0)
+		m.openBatch(0)
 	}
 	m.learn(b.Entries, b.Through)
 	for _, adopted := range b.Adopt {
@@ -89,8 +94,8 @@ func (m *Machine) rebase(b *Rebase) error {
 	}
 	instead := m.Head().Number + 1
 	m.advance(max(b.Clock, m.soft.Clock()))
-	for _, run := range abandoned {
-		m.runAgain(run, names, instead)
+	for _, ops := range abandoned {
+		m.runAgain(ops, confirmed, names, instead)
 	}
 	return nil
 }
@@ -117,14 +122,9 @@ func (b *Rebase) fits(m *Machine) error {
 	return nil
 }
 
-// confirmedOps is an abandoned run of operations, and which of them took effect.
-type confirmedOps struct {
-	ops     protocol.Ops
-	applied applied
-}
-
-func (m *Machine) runAgain(run confirmedOps, names *rollup.State, instead uint64) {
-	for _, op := range run.ops.All() {
+// runAgain offers those of some abandoned operations that had taken effect.
+func (m *Machine) runAgain(ops protocol.Ops, confirmed applied, names *rollup.State, instead uint64) {
+	for _, op := range ops.All() {
 		if op.Kind == protocol.KindAdvance {
 			if op.Clock > m.soft.Clock() { // a payment after it may spend a deposit that it credits
 				m.advance(op.Clock)
@@ -133,7 +133,7 @@ func (m *Machine) runAgain(run confirmedOps, names *rollup.State, instead uint64
 		}
 		request := names.Request(op)
 		id := request.ID(m.genesis.Chain)
-		if _, tookEffect := run.applied[id]; !tookEffect {
+		if _, tookEffect := confirmed[id]; !tookEffect {
 			continue // it failed in an adopted batch, and may well be forged
 		}
 		if verdict := m.offer(&request, id, 0); verdict.Failure != "" {

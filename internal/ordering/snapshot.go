@@ -60,7 +60,7 @@ func (m *Machine) Restore(in io.Reader) error {
 			}
 		}
 		open := protocol.Ops(r.Bytes())
-		settlement.ExecuteOps(m.soft, open, nil, m.recorder(m.opened))
+		settlement.ExecuteOps(m.soft, open, nil, m.record)
 		for _, op := range open.All() {
 			m.open.Add(op)
 		}

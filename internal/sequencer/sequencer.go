@@ -41,6 +41,10 @@ const (
 	// DefaultMaxBacklog is some six million payments: over twice what the deepest
 	// reorg throws back at peak.
 	DefaultMaxBacklog = 512 << 20
+	// maxUnanswered bounds the requests that are proposed and not yet executed. They
+	// must take well under the 2 s that a gateway waits, or each is sent again before
+	// its answer comes, and the queue that caused this never gets shorter.
+	maxUnanswered = 64 << 10
 	// maxAuditJobs is how far the audit may fall behind before it holds up taps.
 	maxAuditJobs = 1024
 )
@@ -105,12 +109,13 @@ type sequencer struct {
 	mu      sync.Mutex // taken once for each command, not for each payment
 	machine *ordering.Machine
 
-	tip      watched[*protocol.Header]  // nil until the base chain has been heard from
-	inStep   watched[uint64]            // the term in which this replica last found itself in step with it
-	sealed   watched[protocol.BatchRef] // the newest batch
-	replayed atomic.Bool                // it has caught up with its group since the start
-	backlog  atomic.Int64
-	audited  atomic.Pointer[protocol.Commitment]
+	tip        watched[*protocol.Header]  // nil until the base chain has been heard from
+	inStep     watched[uint64]            // the term in which this replica last found itself in step with it
+	sealed     watched[protocol.BatchRef] // the newest batch
+	replayed   atomic.Bool                // it has caught up with its group since the start
+	backlog    atomic.Int64
+	unanswered atomic.Int64
+	audited    atomic.Pointer[protocol.Commitment]
 }
 
 // Run runs a replica until ctx ends, or until it finds that it must not go on.
@@ -307,8 +312,14 @@ func (s *sequencer) order(taps []ordering.Tap, done func(ordering.Verdicts, erro
 		done(ordering.Verdicts{}, protocol.BacklogFull)
 		return
 	}
-	proposed := time.Now()
+	if s.unanswered.Load() >= maxUnanswered {
+		done(ordering.Verdicts{}, protocol.Busy)
+		return
+	}
+	proposed, count := time.Now(), int64(len(taps))
+	s.unanswered.Add(count)
 	s.group.Propose(ordering.Order(taps, s.height()), func(result any, err error) {
+		s.unanswered.Add(-count)
 		s.metrics.commit.Observe(time.Since(proposed).Seconds())
 		verdicts, _ := result.(ordering.Verdicts)
 		done(verdicts, membership.Err(err))

@@ -1,0 +1,36 @@
+package ordering
+
+import (
+	"encoding/binary"
+	"testing"
+
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+func TestPositionsAreFoundUntilFinalOrCut(t *testing.T) {
+	id := func(position protocol.Position) (id protocol.Hash) {
+		binary.BigEndian.PutUint64(id[:], uint64(position))
+		return id
+	}
+	const floor, cut, end = generationSize + 10, 2*generationSize - 10, 2*generationSize + 10
+	var p positions
+	for position := range protocol.Position(end) {
+		p.add(id(position), position)
+	}
+	p.forgetBelow(floor)
+	if len(p.generations) != 2 {
+		t.Errorf("%d generations are kept, not 2", len(p.generations))
+	}
+	if removed := p.cut(cut); len(removed) != end-cut || removed[id(cut)] != cut {
+		t.Errorf("the cut took %d, not %d", len(removed), end-cut)
+	}
+	p.add(id(end-1), cut) // run again, and now earlier
+	for position := range protocol.Position(end - 1) {
+		if got, found := p.find(id(position)); found != (floor <= position && position < cut) || found && got != position {
+			t.Fatalf("position %d is found (%v) at %d", position, found, got)
+		}
+	}
+	if got, found := p.find(id(end - 1)); !found || got != cut {
+		t.Errorf("a request that was run again is found (%v) at %d", found, got)
+	}
+}

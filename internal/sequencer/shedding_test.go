@@ -1,0 +1,41 @@
+package sequencer
+
+import (
+	"testing"
+
+	"github.com/kestrel-transit/kestrel/internal/ordering"
+	"github.com/kestrel-transit/kestrel/internal/replica"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// stuckGroup leads, and applies nothing until it is told to.
+type stuckGroup struct {
+	Group
+	waiting []func(any, error)
+}
+
+func (*stuckGroup) Status() replica.Status { return replica.Status{Leading: true} }
+
+func (g *stuckGroup) Propose(_ []byte, done func(any, error)) { g.waiting = append(g.waiting, done) }
+
+func TestALeaderThatIsBehindTakesOnNoMore(t *testing.T) {
+	s, group := newWorld(t).steward.sequencer, new(stuckGroup)
+	s.group = group
+	taps := make([]ordering.Tap, 1024)
+	offer := func() (refusal error) {
+		s.order(taps, func(_ ordering.Verdicts, err error) { refusal = err })
+		return refusal
+	}
+	for range maxUnanswered / len(taps) {
+		if err := offer(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := offer(); err != protocol.Busy {
+		t.Errorf("beyond the limit, a group is answered with %v", err)
+	}
+	group.waiting[0](ordering.Verdicts{}, nil)
+	if err := offer(); err != nil {
+		t.Errorf("with room again, a group is answered with %v", err)
+	}
+}
