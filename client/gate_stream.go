@@ -29,7 +29,9 @@ type line struct {
 	// The gate's lock guards these.
 	hangUp context.CancelFunc // nil while it is not open
 	tried  bool
-	ping   bool
+	// pings await their answers, oldest first. The last unsentPings are yet to be sent.
+	pings       []func(error)
+	unsentPings int
 }
 
 // newLines deals out the addresses, so that no two lines lead to one gateway.
@@ -63,6 +65,7 @@ func (g *Gate) keepOpen(l *line) {
 	for attempt := 0; g.life.Err() == nil; attempt++ {
 		opened := g.runStream(l, l.addresses[attempt%len(l.addresses)])
 		needed := g.closed(l)
+		g.failPings(l)
 		switch {
 		case opened:
 			pauses = backoff{}
@@ -171,8 +174,8 @@ func (g *Gate) send(ctx context.Context, stream *api.Line, l *line) {
 		if l == g.active {
 			taps = g.taps.takeOutbox(taps)
 		}
-		if l.ping {
-			taps, l.ping = append(taps, &tap{}), false
+		for ; l.unsentPings > 0; l.unsentPings-- {
+			taps = append(taps, &tap{})
 		}
 		g.mu.Unlock()
 		for _, t := range taps {
@@ -197,6 +200,8 @@ func (g *Gate) receive(stream *api.Line, l *line) {
 		failure := api.Err(answer.GetFailure())
 		if settled := g.heard(l, answer.GetTag(), failure); settled != nil {
 			settled.done(protocol.Position(answer.GetPosition()), failure)
+		} else if answer.GetTag() == 0 {
+			g.echoed(l, failure)
 		}
 	}
 }

@@ -114,6 +114,33 @@ func TestGateKeepsItsThreeKindsOfFailureApart(t *testing.T) {
 	}
 }
 
+func TestEachPingEndsOnce(t *testing.T) {
+	ended := make(chan error, 2*maxOpenPings)
+	ping := func(gate *Gate, times int) {
+		for range times {
+			gate.Ping(func(err error) { ended <- err })
+		}
+	}
+	want := func(times int, want error) {
+		t.Helper()
+		for range times {
+			if err := <-ended; !errors.Is(err, want) {
+				t.Fatalf("got %v, not %v", err, want)
+			}
+		}
+	}
+	ping(connectGate(t, []string{newStubGateway(t, confirm).address}), maxOpenPings)
+	want(maxOpenPings, nil)
+
+	unheard := connectGate(t, []string{newStubGateway(t, silence).address})
+	ping(unheard, maxOpenPings+1)
+	if len(ended) != 1 {
+		t.Fatalf("%d pings have ended, where only the one over the limit should", len(ended))
+	}
+	unheard.Close()
+	want(maxOpenPings+1, protocol.Unavailable)
+}
+
 func TestEachDepartureDoublesThePatienceUntilThereIsCalm(t *testing.T) {
 	var w watch
 	now := time.Now()

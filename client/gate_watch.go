@@ -61,8 +61,7 @@ func (g *Gate) tick() {
 			l.hangUp()
 			g.use(nil)
 		case ping:
-			l.ping = true
-			l.signal()
+			l.ping(func(error) {}) // any answer ends the silence
 		}
 	}
 	if g.flush(); len(g.taps.pending) > 0 {
