@@ -61,6 +61,8 @@ docs/workloads.md describes the input and the results.`,
 	flags.DurationVar(&f.Patience, "patience", 0, "how long a tap or a node gets to answer (default: 30s, and more for millions of accounts)")
 	flags.BoolVar(&f.tls, "tls", true, "the gates connect over TLS; nodes always do")
 	flags.BoolVar(&f.Keep, "keep", false, "keep the cluster's disks and logs even if the run is ok")
+	flags.BoolVar(&f.Export, "export", false, "leave the chain in --out as chain.bin, for kestrel replay")
+	flags.BoolVar(&f.Floors, "floors", true, "first time a bare round trip and a bare sync, unless the run is tiny or its blocks are under 1s")
 	for _, generator := range []string{"accounts", "gates", "rate", "duration", "seed", "block-time"} {
 		command.MarkFlagsMutuallyExclusive("workload", generator)
 	}
@@ -124,8 +126,8 @@ func (f *benchFlags) parse() error {
 	if f.Patience < 0 {
 		return usagef("--patience cannot be negative")
 	}
-	if f.Out == "" && (f.prepare || f.Keep) {
-		return usagef("--prepare and --keep need --out")
+	if f.Out == "" && (f.prepare || f.Keep || f.Export) {
+		return usagef("--prepare, --keep and --export need --out")
 	}
 	return nil
 }

@@ -56,6 +56,11 @@ type Options struct {
 	// Keep leaves that cluster's disks and logs in Out even if all went well.
 	Keep bool
 
+	// Export leaves the chain in Out, in a file that `kestrel replay` reads.
+	Export bool
+	// Floors spends a few seconds before the start on [Floors], if the run is fit for timing.
+	Floors bool
+
 	// Patience is how long anything that should be working gets to answer: by
 	// default 30 s, and more for millions of accounts.
 	Patience time.Duration
@@ -126,6 +131,8 @@ type Result struct {
 	Hurried map[protocol.Height]bool // the blocks that came early because of [Stage.Hurry]
 	// Rollup and Base are the final balances by slot, or nil if no node would give them.
 	Rollup, Base []protocol.Amount
+	// Dropped says, of each unkept confirmation that the operator was asked about, whether it owned up.
+	Dropped map[int]bool
 }
 
 // run is one playing of a workload.
@@ -139,6 +146,7 @@ type run struct {
 	gates      []*client.Gate
 	poster     *poster
 	claimer    *claimer
+	floors     Floors
 
 	sent         atomic.Int64 // rows
 	tapping      atomic.Int64 // taps that await their answer
@@ -175,6 +183,11 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 		return nil, err
 	}
 	findings := r.play(ctx)
+	if r.Export {
+		if err := r.export(ctx); err != nil {
+			r.Auditor.Violate(audit.Run, "exporting the chain: %v", err)
+		}
+	}
 	r.enter("writing the results")
 	if err := stop(); err != nil {
 		r.Auditor.Violate(audit.Run, "stopping the cluster: %v", err)
@@ -214,6 +227,9 @@ func (r *run) prepare(ctx context.Context, background *sync.WaitGroup) error {
 	}
 	background.Go(func() { r.follow(ctx) })
 	if err := r.connectGates(ctx); err != nil {
+		return err
+	}
+	if err := r.measureFloors(ctx); err != nil {
 		return err
 	}
 	r.enter("waiting for blocks")

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/csv"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -15,6 +16,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/bench"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/internal/devnet/devnettest"
+	"github.com/kestrel-transit/kestrel/internal/replay"
 	"github.com/kestrel-transit/kestrel/internal/workload"
 )
 
@@ -27,6 +29,7 @@ type script struct {
 	traffic time.Duration // of fares among accounts 10 to 99, after the rows
 	// patience is for scripts in which some tap is never answered.
 	patience time.Duration
+	export   bool
 }
 
 func (s script) write(t *testing.T) string {
@@ -60,6 +63,7 @@ func (s script) options(t *testing.T) bench.Options {
 func (s script) play(t *testing.T) (*bench.Result, string) {
 	t.Helper()
 	options := s.options(t)
+	options.Export = s.export
 	result := mustRun(t, options)
 	history := readLines(t, options.Out, "history.csv")
 	if len(history) != len(result.History.Rows) {
@@ -121,11 +125,12 @@ func wantLines(t *testing.T, dir, name string, want ...string) {
 func TestEveryKindOfRow(t *testing.T) {
 	t.Parallel()
 	const (
-		tapped = `,,\d+,\d+,,sequencer$`
-		queued = `,\d+,\d+,\d+,\d+,[a-z-]+$`
-		absent = `,absent,,,,,,$`
+		tapped = `,,\d+,\d+,,sequencer,\d+,$`
+		queued = `,\d+,\d+,\d+,\d+,[a-z-]+,,$`
+		absent = `,absent,,,,,,,,$`
+		resent = `,absent,,,,,,,\d+,$`
 	)
-	result, out := script{rows: []string{
+	result, out := script{export: true, rows: []string{
 		`0,pay,0,1,2,275                   confirmed,applied,275` + tapped,
 		`0,pay,1,3,3,100                   confirmed,applied,100` + tapped,
 		`0,pay,2,4,2,9223372036854775807   refused:insufficient_funds` + absent,
@@ -136,7 +141,7 @@ func TestEveryKindOfRow(t *testing.T) {
 		`0,burn,2,5,0,400                  confirmed,applied,400` + tapped,
 		`0,burn,3,6,0,0                    confirmed,applied,1000000` + tapped,
 		`0,burn,0,7,0,1000001              refused:insufficient_funds` + absent,
-		`0,resend,3,0,0,0                  confirmed` + absent,
+		`0,resend,3,0,0,0                  confirmed` + resent,
 		`0,resend,1,2,0,0                  refused:insufficient_funds` + absent,
 		`0,deposit,0,1,5000000000000,3000  accepted,applied,3000` + queued,
 		`0,deposit,0,900,900,5000          accepted,applied,5000` + queued,
@@ -145,20 +150,29 @@ func TestEveryKindOfRow(t *testing.T) {
 		`0,force-pay,0,8,777,10            accepted,failed:unknown_payee,0` + queued,
 		`0,force-burn,0,9,0,2000000        accepted,failed:insufficient_funds,0` + queued,
 		`0,force-burn,0,777,0,0            refused:unknown_account` + absent,
-		`0,claim,0,7,0,0                   accepted,applied,400,\d+,,,,$`,
+		`0,claim,0,7,0,0                   accepted,applied,400,\d+,,,,,,$`,
 		`0,claim,0,8,0,0                   accepted,applied,1000000|refused:already_claimed,absent`,
 		`0,claim,0,8,0,0                   accepted,applied,1000000|refused:already_claimed,absent`,
 		`0,claim,0,9,0,0                   refused:not_found` + absent,
 		`0,claim,0,17,0,0                  refused:not_found` + absent,
-		`0,claim,0,25,0,0                  accepted,applied,3000,\d+,,,,$`,
+		`0,claim,0,25,0,0                  accepted,applied,3000,\d+,,,,,,$`,
 		`5000000,force-burn,0,5000000000000,0,0  accepted,applied,3000` + queued,
-		`6000000,resend,2,0,0,0            confirmed` + absent,
-		`6000000,resend,2,8,0,0            confirmed` + absent,
+		`6000000,resend,2,0,0,0            confirmed` + resent,
+		`6000000,resend,2,8,0,0            confirmed` + resent,
 	}}.play(t)
 	wantLines(t, out, "balances.csv",
 		"1,999725,2000", "2,1000285,5000", "3,1000000,5000", "5,999600,5400", "6,0,1005000", "777,0,5000", "900,5000,0", "5000000000000,0,8000")
 	if r := result.Report; r.Locked != 100*1000000+8000 || r.Claimed != 1003400 || r.Unjudged != 0 || len(r.StateRoots) != 8 {
 		t.Errorf("the report is %+v", r)
+	}
+	for _, line := range readLines(t, out, "history.csv") {
+		if cells := strings.Split(line, ","); cells[2] == "confirmed" && cells[3] == "applied" && cells[10] != cells[7] {
+			t.Errorf("P7: the two positions differ in %s", line)
+		}
+	}
+	replayed, err := (&replay.Audit{File: filepath.Join(out, "chain.bin"), To: math.MaxUint64, Workers: 1}).Run(t.Context())
+	if err != nil || replayed.Final.StateRoot.String() != result.Report.StateRoots["base:0"] {
+		t.Errorf("the exported chain gives %+v, %v", replayed, err)
 	}
 }
 
@@ -238,8 +252,8 @@ func TestFaultsCostOnlyTime(t *testing.T) {
 func TestOperatorNeverReturns(t *testing.T) {
 	t.Parallel()
 	result, out := script{faults: fault(0, "kill", "operator"), patience: 10 * time.Second, rows: []string{
-		`0,deposit,0,1,500,70      accepted,applied,70,.*,(fallback|last-call)$`,
-		`0,force-burn,0,2,0,0      accepted,applied,1000000,.*,(fallback|last-call)$`,
+		`0,deposit,0,1,500,70      accepted,applied,70,.*,(fallback|last-call),,$`,
+		`0,force-burn,0,2,0,0      accepted,applied,1000000,.*,(fallback|last-call),,$`,
 		`0,claim,0,1,0,0           accepted,applied,1000000`,
 		`3000000,pay,0,3,4,5       (unknown|refused:unavailable),absent`,
 	}}.play(t)
@@ -254,7 +268,7 @@ func TestOperatorNeverReturns(t *testing.T) {
 func TestNobodyButTheBaseChain(t *testing.T) {
 	t.Parallel()
 	result, out := script{faults: faults(fault(0, "wipe", "operator"), fault(0, "kill", "follower")), rows: []string{
-		`500000,force-burn,0,2,0,0   accepted,applied,1000000,.*,last-call$`,
+		`500000,force-burn,0,2,0,0   accepted,applied,1000000,.*,last-call,,$`,
 		`500000,claim,0,0,0,0        accepted,applied,1000000`,
 	}}.play(t)
 	wantLines(t, out, "faults.csv", `\d+,start,follower:0`)
@@ -268,7 +282,7 @@ func TestCensorshipNeverLifted(t *testing.T) {
 	t.Parallel()
 	script{faults: fault(0, "censor", "sequencer", `"accounts": [1, 2]`, `"queue": true`), patience: 10 * time.Second, traffic: 4 * time.Second, rows: []string{
 		`2000000,pay,0,1,3,5           (unknown|refused:unavailable),absent`,
-		`2000000,force-burn,0,2,0,0    accepted,applied,1000000,.*,(fallback|last-call)$`,
+		`2000000,force-burn,0,2,0,0    accepted,applied,1000000,.*,(fallback|last-call),,$`,
 		`2000000,claim,0,1,0,0         accepted,applied,1000000`,
 	}}.play(t)
 }

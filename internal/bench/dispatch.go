@@ -66,12 +66,17 @@ func (r *run) awaitTime(ctx context.Context, at time.Duration) (late time.Durati
 			return -left, true
 		case left > timerSlack:
 			setting.sleep(ctx, left-timerSlack)
-		default: // the kernel keeps time to some 50 µs; if a signal cuts this short, the loop goes round
-			timeout := unix.NsecToTimeval(left.Nanoseconds())
-			_, _ = unix.Select(0, nil, nil, nil, &timeout)
+		default:
+			nap(left)
 		}
 	}
 	return 0, false
+}
+
+// nap sleeps in the kernel, which keeps time to some 50 µs. A signal may cut it short.
+func nap(d time.Duration) {
+	timeout := unix.NsecToTimeval(d.Nanoseconds())
+	_, _ = unix.Select(0, nil, nil, nil, &timeout)
 }
 
 // tapDeadlines says when to give up on a tap. It must outlast an outage that the

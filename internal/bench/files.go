@@ -20,7 +20,7 @@ import (
 func (r *Result) write(dir string, share Share) error {
 	report, err := json.MarshalIndent(&r.Report, "", "  ")
 	err = errors.Join(err,
-		writeCSV(dir, "history.csv", "row,answered_us,answer,outcome,amount,height,batch_height,position,queue_index,poster",
+		writeCSV(dir, "history.csv", "row,answered_us,answer,outcome,amount,height,batch_height,position,queue_index,poster,confirmed_position,dropped",
 			func(out *bufio.Writer) { r.writeHistory(out, share) }),
 		writeCSV(dir, "balances.csv", "account,rollup,base", r.writeBalances),
 		writeCSV(dir, "blocks.csv", "seen_us,height,hash,parent,canonical,locked,claimed,settled_supply,state_root", r.writeBlocks),
@@ -57,6 +57,13 @@ func (l line) number(applies bool, n uint64) line {
 	return l
 }
 
+func bit(set bool) uint64 {
+	if set {
+		return 1
+	}
+	return 0
+}
+
 var (
 	replies = [...]string{audit.Unsent: "unknown", audit.Unknown: "unknown", audit.Confirmed: "confirmed", audit.Accepted: "accepted", audit.Refused: "refused:"}
 	effects = [...]string{audit.Absent: "absent", audit.Applied: "applied", audit.Failed: "failed:"}
@@ -79,6 +86,8 @@ func (r *Result) writeHistory(out *bufio.Writer, share Share) {
 		l = l.number(included, uint64(outcome.Moved)).number(outcome.Height > 0, uint64(outcome.Height))
 		l = l.number(executed, uint64(outcome.BatchHeight)).number(executed, uint64(outcome.Position))
 		l = l.number(executed && outcome.Height > 0, uint64(outcome.QueueIndex)).text(posters[outcome.Poster])
+		dropped, asked := r.Dropped[i]
+		l = l.number(answer.Reply == audit.Confirmed, uint64(answer.Position)).number(asked && outcome.Effect != audit.Applied, bit(dropped))
 		out.Write(append(l, '\n'))
 	}
 }
@@ -105,12 +114,8 @@ func (r *Result) writeBalances(out *bufio.Writer) {
 
 func (r *Result) writeBlocks(out *bufio.Writer) {
 	for _, b := range r.Blocks {
-		canonical := 0
-		if b.Canonical {
-			canonical = 1
-		}
 		fmt.Fprintf(out, "%d,%d,%v,%v,%d,%d,%d,%d,%v\n", r.Clock(b.SeenUs).Microseconds(), b.Height, b.Hash(), b.Parent,
-			canonical, b.Locked, b.Claimed, b.Settled.Supply, b.Settled.StateRoot)
+			bit(b.Canonical), b.Locked, b.Claimed, b.Settled.Supply, b.Settled.StateRoot)
 	}
 }
 

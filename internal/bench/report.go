@@ -35,6 +35,7 @@ type Report struct {
 	Wait       Spread `json:"wait_ms"`
 	Worst5sP99 Ms     `json:"worst_5s_p99_ms"`
 	Late       Spread `json:"late_ms"`
+	Floors     Floors `json:"floors_ms,omitzero"`
 
 	PostLagP99      protocol.Height `json:"post_lag_blocks_p99"`
 	SettlementLag   Lag             `json:"settlement_lag_blocks"`
@@ -64,13 +65,13 @@ type Report struct {
 func (r *run) result(found findings) *Result {
 	result := &Result{
 		History: r.History, Blocks: r.Auditor.Blocks(), Faults: r.inflicted(), Start: r.Start,
-		Clock: r.clockAt, Hurried: r.hurried, Rollup: found.rollup, Base: found.base,
+		Clock: r.clockAt, Hurried: r.hurried, Rollup: found.rollup, Base: found.base, Dropped: found.circumstances.Dropped,
 	}
 	status, report := r.Auditor.Status(), &result.Report
 	*report = Report{
 		Name: r.workload.Name, ConfirmedNotFinal: len(r.History.Unkept()), OwnProofs: r.claimer.ownProofs,
 		CauseToRebase: status.Rebases, Locked: status.Tip.Locked, Claimed: status.Tip.Claimed,
-		StateHeight: found.rootsHeight, StateRoots: map[string]string{},
+		StateHeight: found.rootsHeight, StateRoots: map[string]string{}, Floors: r.floors,
 	}
 	if found.roots != nil {
 		report.StateRoots = found.roots
