@@ -37,6 +37,8 @@ func Err(err error) error {
 		return protocol.Busy.With("%v", err)
 	case errors.Is(err, replica.ErrTooLarge):
 		return protocol.TooLarge.With("%v", err)
+	case errors.Is(err, replica.ErrNotMember):
+		return protocol.NotFound.With("%v", err)
 	default: // not the leader, recovering, stopped, or a read that ran out of time
 		return protocol.Unavailable.With("%v", err)
 	}

@@ -62,6 +62,8 @@ var (
 	ErrRecovering = errors.New("recovering")
 	// ErrStopped means that Run has ended.
 	ErrStopped = errors.New("the replica has stopped")
+	// ErrNotMember means that the group has no such member.
+	ErrNotMember = errors.New("not in the group")
 	// ErrExists means that Create found a group in the directory already.
 	ErrExists = errors.New("the directory holds a group already")
 	// ErrCorrupt means that data which had been synced is damaged or missing.

@@ -192,6 +192,9 @@ func TestMembershipChanges(t *testing.T) {
 	}
 	g.check(g.running[2].TransferLeadership(g.context(), 3))
 	g.check(g.running[2].RemoveMember(g.context(), 1))
+	if err := g.running[2].TransferLeadership(g.context(), 1); !errors.Is(err, replica.ErrNotMember) {
+		t.Fatalf("handing the lead to a removed member gave %v", err)
+	}
 	g.stop(1)
 	leader := g.leader()
 	g.check(g.running[leader].RemoveMember(g.context(), leader))

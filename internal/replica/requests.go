@@ -139,7 +139,7 @@ func (n *Node) TransferLeadership(ctx context.Context, to ID) error {
 		case status.Leader == to && to != 0:
 			return nil
 		case !wire.Membership{Members: status.Members}.Has(to):
-			return fmt.Errorf("member %d is not in the group", to)
+			return fmt.Errorf("member %d is %w", to, ErrNotMember)
 		}
 		n.step(func(c *core.Core) { c.HandOver(to) })
 		// An attempt lasts one timeout. Waiting longer keeps a dead successor from shutting out all proposals.
