@@ -388,6 +388,19 @@ func TestWatchAndReorgCommands(t *testing.T) {
 	watch.wantStatus(0)
 }
 
+func TestStatusStopsWaitingForARevertedDeposit(t *testing.T) {
+	s := newWorld(t, roomy(), "base", "follower").shell()
+	s.waitBlocks(1) // the genesis cannot be replaced
+	s.skipTo(protocol.MaxReorgDepth)
+	watch := s.start("watch alice")
+	watch.next("its first line", func(answer) bool { return true })
+	deposit := s.run("deposit alice 5")
+	watch.event(deposit.ID, "observed")
+	s.run("reorg --depth 40 --orphans drop")
+	watch.event(deposit.ID, "reverted")
+	s.fails(4, protocol.OutcomeUnknown, "status %s --wait=final", deposit.ID)
+}
+
 func TestExitCommandWithEveryoneElseDead(t *testing.T) {
 	s := newWorld(t, devnet.Config{}).shell()
 	s.run("pay bob alice 7")

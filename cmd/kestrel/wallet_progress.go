@@ -76,12 +76,17 @@ func (c *countdown) end() {
 }
 
 func (c *countdown) blocks(n protocol.Height) string {
-	text := fmt.Sprintf("%d blocks", n)
-	if n == 1 {
-		text = "1 block"
-	}
+	text := counted(n, "block", "blocks")
 	if wait := (time.Duration(n) * c.blockTime).Round(time.Second); wait > 0 {
 		text += fmt.Sprintf(" (%v)", wait)
 	}
 	return text
+}
+
+// counted returns a number with the right form of its noun.
+func counted[N ~uint64](n N, one, many string) string {
+	if n == 1 {
+		return "1 " + one
+	}
+	return fmt.Sprintf("%d %s", n, many)
 }

@@ -231,9 +231,9 @@ func (r *rider) printOverview(o *wallet.Overview) error {
 	var facts table
 	if c := o.Chain; c != nil {
 		facts.add("chain", c.ID)
-		facts.add("base", fmt.Sprintf("block %d, one every %v; %d reorgs so far", c.Height, time.Duration(c.BlockTimeMs)*time.Millisecond, c.Reorgs))
-		facts.add("posted", fmt.Sprintf("%d sequencer batches", c.Batches))
-		facts.add("final", fmt.Sprintf("block %d, %d accounts, state root %v", c.FinalHeight, c.Accounts, c.StateRoot))
+		facts.add("base", fmt.Sprintf("block %d, one every %v; %s so far", c.Height, time.Duration(c.BlockTimeMs)*time.Millisecond, counted(c.Reorgs, "reorg", "reorgs")))
+		facts.add("posted", counted(c.Batches, "sequencer batch", "sequencer batches"))
+		facts.add("final", fmt.Sprintf("block %d, %s, state root %v", c.FinalHeight, counted(c.Accounts, "account", "accounts"), c.StateRoot))
 		facts.add("queue", fmt.Sprintf("%d waiting, each for at most %d blocks", c.Queued, c.Deadline))
 		facts.add("locked", fmt.Sprintf("%v = %v in final balances + %v in deposits not yet final + %v unclaimed + %v claimed",
 			c.Locked, c.Supply, c.Locked-c.Supply-c.Burned, c.Burned-c.Claimed, c.Claimed))

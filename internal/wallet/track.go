@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/light"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
@@ -125,11 +126,21 @@ func (w *Wallet) CanAwait(toBase bool, tier Tier) error {
 	return w.NeedFollower()
 }
 
+// revertedPatience is how many blocks a reverted request gets to come back, from
+// the pool or from whoever holds its bytes.
+const revertedPatience = 16
+
 // Await reports a request's status until it reaches a tier, or is dropped for
 // good. Given the signed request, it puts back one that a reorg takes off the
-// base chain. The last status seen comes with any error.
+// base chain. Without it, it gives up on one that stays reverted. The last status
+// seen comes with any error.
 func (w *Wallet) Await(ctx context.Context, last *Status, signed *Signed, tier Tier, report func(*Status)) (*Status, error) {
-	for !last.Reached(tier) && (last.State != StateDropped || last.Provisional) {
+	for unreverted := time.Now(); !last.Reached(tier) && (last.State != StateDropped || last.Provisional); {
+		if last.State != StateReverted || signed != nil {
+			unreverted = time.Now()
+		} else if time.Since(unreverted) > revertedPatience*w.BlockTime() {
+			return last, protocol.OutcomeUnknown.With("%v was reverted, and has not come back in %d blocks; it still can, if the same bytes are sent again", last.ID, revertedPatience)
+		}
 		report(last)
 		if light.Pause(ctx, w.BlockTime()) != nil {
 			return last, protocol.OutcomeUnknown.With("%v is %s, and not yet %s; keep waiting with `kestrel status %[1]v --wait=%[3]s`", last.ID, last.State, tier)
