@@ -213,6 +213,10 @@ func (s *search) step(from node, m move) node {
 		slices.SortFunc(n.orphaned, func(a, b *protocol.Tx) int { return bytes.Compare(a.ID[:], b.ID[:]) })
 	}
 	s.note(n, update)
+	// The batch was alone in the pool and has the right parent, so only its clock can have kept it there.
+	if m == mine && from.Chain.Waiting() == 1 && from.path[len(from.path)-1] == "batch-early" && n.Chain.Waiting() == 1 {
+		s.reached["early batch held back"]++
+	}
 	n.key = n.name(m)
 	return n
 }
@@ -236,9 +240,6 @@ func (n node) name(last move) protocol.Hash {
 func (s *search) note(n node, update chain.Update) {
 	for _, result := range update.Results {
 		s.reached[string(protocol.CodeOf(result.Err))]++
-	}
-	if len(update.Added) > 0 && n.Chain.Waiting() > 0 && slices.Contains(n.path, "batch-early") {
-		s.reached["early batch held back"]++
 	}
 	for _, block := range update.Added {
 		for _, receipt := range n.Fork[block.Height].Receipts {

@@ -35,6 +35,12 @@ func TestResendGivesTheFirstConfirmation(t *testing.T) {
 	if verdict := w.tap(&rival); verdict.Failure != protocol.NonceUsed {
 		t.Fatalf("another request with the same nonce got %+v", verdict)
 	}
+	for ; w.tip().Settled.Position <= first.Position; w.run(1) {
+		w.round()
+		if again := w.tap(payment); again != first {
+			t.Fatalf("in block %d it is not yet final, and got %+v", w.tip().Height, again)
+		}
+	}
 	w.run(untilFinal)
 	final := w.deliver(ordering.Tap{Request: *payment})
 	if final.Each[0].Failure != protocol.NonceUsed || final.ForgottenBelow <= first.Position {
