@@ -59,7 +59,7 @@ After these fixes, 10,000 seeds passed. Among them:
 | | Times | In runs |
 | --- | --- | --- |
 | Payments confirmed | 595,949 | 10,000 |
-| … and final at the very position promised, with no exception in sight | 383,080 | 9,669 |
+| … and beyond any reorg at the very position promised, with no exception in sight | 383,080 | 9,669 |
 | … and dropped, with cause | 2,582 | 1,190 |
 | Rebases for a stale or overtaken batch | 12,476 | 5,907 |
 | Rebases onto another posted order | 6,640 | 3,898 |
