@@ -99,7 +99,8 @@ type Config struct {
 	// Dial connects to a peer. The default is plain TCP.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// FormWhenAllEmpty lets members that all report empty directories form the
-	// group again from Members. Without it only Create makes a group.
+	// group again from Members. Without it only Create makes a group, and a majority
+	// of empty directories waits until someone vouches for a disk that is left.
 	FormWhenAllEmpty bool
 	// Forward makes a member that does not lead pass proposals to the one that does.
 	Forward bool

@@ -163,6 +163,7 @@ func (c *Core) Tick() {
 		}
 		return
 	}
+	c.restart.vouched = c.restart.vouched && c.leader == 0
 	c.tickElection()
 	c.tickFitness()
 	c.tickBarriers()

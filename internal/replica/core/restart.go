@@ -23,16 +23,19 @@ import (
 type restart struct {
 	floor      wire.Position   // zero once our durable log has reached it
 	term       uint64          // the highest reported
+	bestDisk   wire.Position   // the best reported that is on a disk
 	membership wire.Membership // the newest reported
 	proposed   []wire.Membership
 
-	round              uint64 // counts up from our life, so that no earlier life's answer fits
-	answered, previous []wire.ID
-	holders            []wire.ID // those of answered whose disks are not empty
-	excused            []wire.ID
-	foreign            []wire.ID // those whose last answer came from another founding
-	allEmpty           bool
-	review             review
+	round                uint64 // counts up from our life, so that no earlier life's answer fits
+	answered, previous   []wire.ID
+	holders              []wire.ID // those of answered whose disks are not empty
+	excused              []wire.ID
+	foreign              []wire.ID // those whose last answer came from another founding
+	allEmpty             bool
+	mostEmpty            bool // and nobody has vouched for what is left
+	vouched, peerVouched bool // for our disk, until there is a leader; for one of answered
+	review               review
 
 	reason string // for Status.Recovering
 }
@@ -49,6 +52,7 @@ func (c *Core) beginPoll() {
 // may by now be on no disk, and then the group must stop rather than go on without it.
 func (c *Core) report() wire.Report {
 	report := wire.Report{Term: max(c.hard.Term, c.restart.term), Log: c.disk.durable, Durable: c.disk.durable, Current: c.Membership()}
+	report.Vouched = c.restart.vouched
 	if c.belowFloor() {
 		report.Log = c.restart.floor
 	}
@@ -93,6 +97,7 @@ func (c *Core) takeAnswer(m *wire.Message) {
 		c.advanceReview(m.Report)
 		return
 	}
+	r.peerVouched = r.peerVouched || m.Report.Vouched
 	c.learn(m.Report)
 	c.advancePoll()
 }
@@ -102,6 +107,9 @@ func (c *Core) learn(report wire.Report) {
 	r.term = max(r.term, report.Term, report.Log.Term)
 	if r.floor.Before(report.Log) {
 		r.floor = report.Log
+	}
+	if r.bestDisk.Before(report.Durable) {
+		r.bestDisk = report.Durable
 	}
 	c.learnMembers(report)
 }
@@ -157,12 +165,18 @@ func (c *Core) advancePoll() {
 	case twice && r.floor.Index == 1 && r.membership.Index == 1 && c.log.last().Index == 0:
 		c.found(r.membership.Founding, r.membership.Members)
 	}
-	if twice && (r.floor.Index > 1 || c.mostDisksHoldALog()) {
+	// Any majority may have committed without the rest. If one has lost its disks,
+	// what is left may be far behind, and going on from it would rewrite history.
+	// Only a group that can start again from nothing takes that risk unasked. (If
+	// no disk even reaches the floor, the floor stops the group, and says more.)
+	couldGoOn := twice && r.floor.Index > 1 && !r.bestDisk.Before(r.floor)
+	r.mostEmpty = couldGoOn && !c.config.FormWhenAllEmpty && !r.peerVouched && c.mostDisksAreEmpty()
+	if twice && !r.mostEmpty && (r.floor.Index > 1 || c.mostDisksHoldALog()) {
 		c.join()
 		return
 	}
-	r.round, r.previous, r.answered, r.holders = r.round+1, r.answered, nil, nil
-	if !twice { // waiting for a founding may last, so that is polled only at the pace of heartbeats
+	r.round, r.previous, r.answered, r.holders, r.peerVouched = r.round+1, r.answered, nil, nil, false
+	if !twice { // waiting for a founding or a vouch may last, so that is polled only at the pace of heartbeats
 		c.sendPolls()
 	}
 }
@@ -176,6 +190,18 @@ func (c *Core) mostDisksHoldALog() bool {
 		}
 	}
 	return 2*count > len(r.membership.Members)
+}
+
+// mostDisksAreEmpty is true only of a majority that includes our own disk. It is
+// not the opposite of mostDisksHoldALog, since an excused member is neither.
+func (c *Core) mostDisksAreEmpty() bool {
+	r, count := &c.restart, 0
+	for _, member := range r.membership.Members {
+		if member.ID == c.config.ID || slices.Contains(r.answered, member.ID) && !slices.Contains(r.holders, member.ID) {
+			count++
+		}
+	}
+	return c.disk.durable.Index == 0 && 2*count > len(r.membership.Members)
 }
 
 // mayFound picks one member to form the group, so that there is one founding.
@@ -241,6 +267,8 @@ func (c *Core) explain() {
 		r.reason = ""
 	case len(foreign) > 0:
 		r.reason = fmt.Sprintf("members %v hold a group that was formed apart from this disk's: empty the obsolete directories", foreign)
+	case r.mostEmpty:
+		r.reason = "most members' directories are empty, so what is left may be out of date: if it is not, vouch for it"
 	case r.allEmpty && c.config.FormWhenAllEmpty:
 		r.reason = "every member's directory is empty: waiting for the first member to form the group"
 	case r.allEmpty:
@@ -262,12 +290,12 @@ func (c *Core) Excuse(id wire.ID) error {
 	return nil
 }
 
-// Vouch ends the poll and drops the floor.
+// Vouch ends the poll and drops the floor, and lets empty peers start from our disk.
 func (c *Core) Vouch() error {
 	if c.raft == nil && c.log.last().Index == 0 {
 		return errors.New("an empty directory cannot be current: excuse the members that are dead instead")
 	}
-	c.restart.floor = wire.Position{}
+	c.restart.floor, c.restart.vouched = wire.Position{}, true
 	if c.raft == nil {
 		c.join()
 	}

@@ -87,6 +87,24 @@ func TestTheFloorIsPassedOnAndOnlyVouchDropsIt(t *testing.T) {
 	}
 }
 
+func TestEmptyDisksDoNotElectAStaleSurvivorUnasked(t *testing.T) {
+	w := ledByFirst(3)
+	w.propose(w.nodes[0])
+	w.run(200, among(1, 2)) // member 3 misses a committed entry
+	w.crash(w.nodes[1])
+	w.wipe(w.nodes[0])
+	w.nodes[1].disk = &storetest.Disk{}
+	w.start(w.nodes[1])
+	if w.run(400, everything); w.leader() != nil || !strings.Contains(w.nodes[0].Status().Recovering, "vouch") {
+		t.Fatalf("the group went on without a committed entry:%s", w.statuses())
+	}
+	clear(w.history) // the administrator accepts the loss
+	must(w.nodes[2].Vouch())
+	if w.run(400, everything); w.leader() == nil || w.nodes[0].Status().Recovering+w.nodes[1].Status().Recovering != "" {
+		t.Fatalf("the group did not recover after vouching:%s", w.statuses())
+	}
+}
+
 // In a group of four or five, the leader and one follower are not a majority.
 func TestAcknowledgementsOfAnEarlierLifeDoNotCount(t *testing.T) {
 	for _, size := range []int{4, 5} {

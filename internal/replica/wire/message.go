@@ -62,6 +62,7 @@ type Report struct {
 	Durable  Position   // the end of the log on its disk
 	Current  Membership // the newest known to be committed
 	Proposed Membership // the newest in the log beyond that, if any
+	Vouched  bool       // an administrator has said that this disk is current
 }
 
 // WriteMessage writes m as one frame, and one more for each entry. All entries must be loaded.
@@ -75,7 +76,7 @@ func WriteMessage(w io.Writer, m *Message) error {
 		header = AppendSnapshot(header, m.Snapshot)
 	case KindAnswer:
 		header = appendNumbers(header, m.Report.Term, m.Report.Log.Term, m.Report.Log.Index, m.Report.Durable.Term, m.Report.Durable.Index)
-		header = appendMembership(appendMembership(header, m.Report.Current), m.Report.Proposed)
+		header = appendBool(appendMembership(appendMembership(header, m.Report.Current), m.Report.Proposed), m.Report.Vouched)
 	}
 	if err := WriteFrame(w, header, nil); err != nil {
 		return err
@@ -126,7 +127,7 @@ func decodeHeader(header []byte) (m *Message, entries uint64, err error) {
 	case KindSnapshot:
 		m.Snapshot = d.snapshot()
 	case KindAnswer:
-		m.Report = Report{Term: d.number(), Log: d.position(), Durable: d.position(), Current: d.membership(), Proposed: d.membership()}
+		m.Report = Report{Term: d.number(), Log: d.position(), Durable: d.position(), Current: d.membership(), Proposed: d.membership(), Vouched: d.bool()}
 	}
 	return m, entries, d.finish("message")
 }
