@@ -142,6 +142,7 @@ func (r *run) sampleLags(ctx context.Context) {
 				}
 			})
 		}
+		probes.Go(func() { r.vouchIfSafe(ctx) })
 		probes.Wait()
 		for range 1 + late/time.Second { // the clock may have skipped some
 			r.lags = append(r.lags, sample)
