@@ -43,9 +43,11 @@ The same bytes sent again must get the first confirmation; other bytes with the 
 nonce must be refused. That needs the ID of every request, and a day of them at peak
 is 2.6 billion, which no bounded sequencer can hold.
 
-So the sequencer remembers only what is not yet final, in one map for each batch.
-Nothing looks at those maps unless a nonce is already used, and a final batch is
-forgotten by dropping its map. For anything older it answers "used, and I have
+So the sequencer remembers only what is not yet final, in a few generations of
+maps. Nothing looks at them unless a nonce is already used, and what is final is
+forgotten by dropping a whole map. (At first each batch had its own. Once batches
+became small there were hundreds, too many to search when an outage has made most
+arrivals second copies.) For anything older it answers "used, and I have
 forgotten everything below position N", and the gateway asks a follower, which keeps
 all posted data anyway. With no follower the answer is `outcome_unknown`, never a guess.
 

@@ -322,7 +322,8 @@ func (s *sequencer) order(taps []ordering.Tap, done func(ordering.Verdicts, erro
 		s.unanswered.Add(-count)
 		s.metrics.commit.Observe(time.Since(proposed).Seconds())
 		verdicts, _ := result.(ordering.Verdicts)
-		done(verdicts, membership.Err(err))
+		refused, _ := result.(error)
+		done(verdicts, cmp.Or(membership.Err(err), refused))
 	})
 }
 
