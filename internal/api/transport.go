@@ -46,11 +46,17 @@ func NewTransport(dial Dial) *http.Transport {
 	}
 }
 
+// lineHandshakeTime bounds a handshake, for which later attempts wait.
+const lineHandshakeTime = 5 * time.Second
+
 // NewLineTransport returns the HTTP/1.1 transport that DialLine needs.
 func NewLineTransport(dial Dial) *http.Transport {
 	transport := NewTransport(dial)
 	transport.Protocols = new(http.Protocols)
 	transport.Protocols.SetHTTP1(true)
+	// A handshake goes on after its caller has given up. Against a gateway that is
+	// slow or paused, each new attempt would leave one more socket behind.
+	transport.MaxConnsPerHost, transport.TLSHandshakeTimeout = 1, lineHandshakeTime
 	transport.TLSClientConfig.NextProtos = []string{"http/1.1"}
 	// Taps are posted for all to read, so a post-quantum exchange would protect
 	// nothing, at half as much again for each of thousands of handshakes.

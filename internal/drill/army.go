@@ -56,7 +56,9 @@ func (a *army) quota(span time.Duration) int { return int(span.Seconds()*float64
 // besiege attacks for a span, and then for as long as it takes for every forgery
 // to be answered and every deaf connection to be held back.
 func (a *army) besiege(ctx context.Context, file *cluster.File, span time.Duration) error {
-	a.file, a.lines = file, api.Trusting(file.Roots(cluster.Gateway), api.NewLineTransport(dialNarrow))
+	lines := api.Trusting(file.Roots(cluster.Gateway), api.NewLineTransport(dialNarrow))
+	lines.MaxConnsPerHost = 0 // unlike a gate, it dials many at once
+	a.file, a.lines = file, lines
 	ctx, retreat := context.WithTimeout(ctx, span+leastPatience)
 	var camp sync.WaitGroup
 	defer camp.Wait()
