@@ -43,6 +43,22 @@ and a rider with nothing must be able to leave.
 **Bandwidth still wins.** The last fix raises the price of holding a node's room from 4 to 128 MiB a second. It does not
 stop someone who has that.
 
+## What chaos found
+
+Over 60 seeds at small sizes found nothing. A full-size run, on the same busy machine, found
+that the sequencer did not recover. Outages had left 2.6 million taps waiting. The leader took them on faster than it could
+execute them, so gateways gave up after 2 s, and gates sent them again. Finding a second copy meant searching a map for each
+of hundreds of batches, which was 63% of the leader's CPU. Three minutes after the last fault it was still 8,193 commands
+behind, and 3 million taps had timed out. No promise broke.
+
+Now the maps are by generations of 262,144 requests, and a leader with 65,536 requests unanswered says `busy`. One map for
+all would have been simpler, but would delete a block's worth of entries at a time while taps wait. With the same seed, the
+backlog was then answered at 35,000 to 80,000 a second.
+
+That run ended with the player out of file descriptors. Go's transport carries on with a handshake that its caller has
+abandoned, so a gate left a socket behind with each attempt on a slow gateway. A gate now has one handshake at a time
+with each gateway.
+
 ## The checks, checked
 
 Seven planted bugs were each run against bench or the drill, built from the same broken code. One was caught badly. With a
