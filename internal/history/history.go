@@ -150,6 +150,11 @@ func (d *Draft) write() {
 	if d.err == nil {
 		_, d.err = h.log.WriteAt(h.buffer, at.offset())
 	}
+	// Nothing needs this before the next checkpoint. But by then it would be hundreds
+	// of megabytes, and every other sync on the disk would wait behind them.
+	if d.err == nil && len(h.buffer) >= slotsPerAccess*slotSize {
+		d.err = h.log.SyncData()
+	}
 	h.buffer = h.buffer[:0]
 }
 
