@@ -130,7 +130,10 @@ def check(record, verdict, timeline, skew_ms):
             original = r.original(row)
             if r.outcome[original] != "applied":
                 lost[original] = row
-            elif facts.one_order and kind != "resend" and row not in r.resends:
+                continue
+            if facts.one_order and r.confirmed_position and r.confirmed_position[row] != r.position[original]:
+                verdict.broken("P7.position", f"was given position {r.confirmed_position[row]}", row)
+            if facts.one_order and kind != "resend" and row not in r.resends:
                 if r.position[row] <= clock.last_before(r.at[row]):
                     verdict.broken("P7.order", "ran before a tap that was confirmed before it was sent", row)
         elif kind in TAPS:
@@ -157,6 +160,8 @@ def check_lost(r, verdict, facts, reasons, lost):
             excuse = "the operator never came back"
         elif (facts.rebased or facts.disks_lost_at > -inf) and any(reasons.ever(original, c) for c in codes):
             excuse = "it could fail when run again"
+            verdict.require(not r.dropped or r.dropped[original] != 0, "P7.dropped",
+                            "was lost, and the operator does not say so", row)
         else:
             verdict.broken("P7.kept", "was confirmed, and nothing excuses its loss", row)
             continue

@@ -62,6 +62,11 @@ class Record:
          self.batch_height, self.position, self.queue_index, self.poster) = read_columns(
             output / "history.csv", row="q", answered_us="q", answer=str, outcome=str, amount="Q",
             height="q", batch_height="q", position="q", queue_index="q", poster=str)
+        self.confirmed_position = self.dropped = None  # older records lack these
+        with open(output / "history.csv") as file:
+            if "confirmed_position" in file.readline():
+                self.confirmed_position, self.dropped = read_columns(
+                    output / "history.csv", confirmed_position="q", dropped="q")
         self.listed, self.rollup_balance, self.base_balance = read_columns(
             output / "balances.csv", account="Q", rollup="Q", base="Q")
         self.blocks = [Block(int(c[0]), int(c[1]), c[2], c[3], c[4] == "1", *map(int, c[5:8]), c[8])

@@ -93,6 +93,12 @@ def lose_after_one_wipe(r):
     erase(r, find(r, "pay"))
 
 
+def drop_in_silence(r):
+    row = find(r, "pay", where=lambda row: r.sender[row] < 4)
+    r.report["cause_to_rebase"] = True
+    erase(r, row, dropped=0)
+
+
 RECORD_CASES = [
     ("P1.solvent", lambda r: change_block(r, abandoned(r), claimed=abandoned(r).locked)),
     ("P1.totals", lambda r: change_block(r, r.chain[90], locked=r.chain[90].locked + 1)),
@@ -121,6 +127,8 @@ RECORD_CASES = [
     ("P6.nodes", lambda r: r.report["state_roots"].update({"follower:1": "00"})),
     ("P7.kept", lambda r: erase(r, find(r, "pay"))),
     ("P7.kept", lose_after_one_wipe),
+    ("P7.dropped", drop_in_silence),
+    ("P7.position", lambda r: add(r.confirmed_position, find(r, "pay"), 1)),
     ("P7.order", lambda r: swap_positions(r, find(r, "pay"), find(r, "pay", where=lambda row: row < 500))),
     ("P8.refused", lambda r: change(r, find(r, "pay"), answer="refused:unavailable")),
     ("P8.reason", lambda r: change(r, find(r, "forge", "absent"), answer="refused:nonce_used")),

@@ -5,7 +5,8 @@
     workloads.py NAME DIR   write one
 
 The name is the random seed too, so it always gives the same files. `chaos-N`
-is a random fault schedule, for any N.
+is a random fault schedule, for any N. With `rich-` before a name, its traffic has
+amounts so small that no payment can fail, and a rebase excuses no lost confirmation.
 """
 
 import json
@@ -22,6 +23,7 @@ class Plan:
 
     def __init__(self, name):
         self.random = random.Random(name)
+        self.rich = name.startswith("rich-")
         self.rows = []
         self.settings = dict(name=name, accounts=2000, balance=2000, base_balance=5000,
                              gates=16, block_ms=40, deadline=192, faults=[])
@@ -48,6 +50,8 @@ class Plan:
     def account(self):
         """One pick in five is a hot account, and one in ten is not open at genesis."""
         draw, accounts = self.random.random(), self.settings["accounts"]
+        if self.rich:
+            return self.random.randrange(accounts)
         if draw < 0.2:
             return self.random.randrange(4)
         if draw < 0.3:
@@ -68,6 +72,7 @@ class Plan:
             kind = self.random.choices(list(kinds), kinds.values())[0]
             burns = kind.endswith("burn")
             amount = 0 if burns and draw() < 0.3 else self.amount()
+            amount = 1 if self.rich else amount
             row = self.row(at, kind, self.account(), 0 if burns else self.account(), amount)
             if kind in ("pay", "burn") and draw() < 0.08:
                 for _ in range(self.random.randint(1, 3)):
@@ -492,7 +497,10 @@ def chaos(plan):
 
 def write(name, directory):
     plan = Plan(name)
+    name = name.removeprefix("rich-")
     (chaos if name.startswith("chaos-") else SCENARIOS[name])(plan)
+    if plan.rich:
+        plan.settings["balance"] = 10**9
     plan.write(directory)
 
 
