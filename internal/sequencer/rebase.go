@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/codec"
 	"github.com/kestrel-transit/kestrel/internal/ordering"
@@ -13,9 +14,13 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// firstMargin is how many blocks a rebased tail is given to get posted. It
-// doubles whenever that turns out to be too few.
-const firstMargin protocol.Height = 16
+const (
+	// firstMargin is how many blocks a short rebased tail is given to get posted.
+	firstMargin protocol.Height = 16
+	// rebaseRate is the bytes a second that we count on running again and posting.
+	// It is about half of what a rented machine managed.
+	rebaseRate = 4 << 20
+)
 
 var errMoved = errors.New("the base chain moved while it was being read")
 
@@ -32,7 +37,7 @@ func (w *steward) rebase(ctx context.Context, outlook *ordering.Outlook, why ord
 			return false, err
 		}
 	}
-	least, wanted := ordering.RebaseClocks(w.params, tip, firstMargin<<min(w.misses, 8))
+	least, wanted := ordering.RebaseClocks(w.params, tip, w.margin(outlook, plan.Keep))
 	for needed := max(wanted, outlook.Clock); plan.Through < needed; {
 		entries, through, err := w.base.Queue(ctx, plan.Through+1, needed, 0)
 		if err != nil {
@@ -52,6 +57,17 @@ func (w *steward) rebase(ctx context.Context, outlook *ordering.Outlook, why ord
 	w.misses++
 	w.metrics.rebases.WithLabelValues(why.String()).Inc()
 	return true, w.commit(ctx, plan.Encode())
+}
+
+// margin returns the blocks to allow for posting all that follows keep. The rebased
+// batches share one clock, so they go stale together, and the last has to be in by
+// then. It doubles whenever not even the first was.
+func (w *steward) margin(outlook *ordering.Outlook, keep protocol.BatchRef) protocol.Height {
+	var work time.Duration
+	for _, batch := range outlook.After(keep) {
+		work += time.Duration(len(batch.Encoded)) * time.Second / rebaseRate
+	}
+	return (firstMargin + protocol.Height(work/w.params.BlockTime)) << min(w.misses, 8)
 }
 
 // planAdoption finds where the posted order left ours, and what came after.

@@ -140,6 +140,11 @@ func (w *steward) post(ctx context.Context, tip *protocol.Header) error {
 		}
 		w.sent, w.progress = batch.BatchRef(), w.height()
 		w.metrics.posted.Add(float64(len(batch.Encoded)))
+		// A long tail takes many blocks to send. If the rest can no longer land, the
+		// next round should know at once, and the new tip is what starts it.
+		if now, _ := w.tip.get(); now != nil && (now.Fork != tip.Fork || outlook.Standing(w.params, now) == ordering.Stale) {
+			return nil
+		}
 	}
 	return nil
 }
