@@ -23,7 +23,7 @@ func (r *Result) write(dir string, share Share) error {
 		writeCSV(dir, "history.csv", "row,answered_us,answer,outcome,amount,height,batch_height,position,queue_index,poster,confirmed_position,dropped",
 			func(out *bufio.Writer) { r.writeHistory(out, share) }),
 		writeCSV(dir, "balances.csv", "account,rollup,base", r.writeBalances),
-		writeCSV(dir, "blocks.csv", "seen_us,height,hash,parent,canonical,locked,claimed,settled_supply,state_root", r.writeBlocks),
+		writeCSV(dir, "blocks.csv", "seen_us,height,hash,parent,canonical,locked,claimed,settled_supply,state_root,made_us", r.writeBlocks),
 		writeCSV(dir, "faults.csv", "at_us,do,node", r.writeFaults),
 		writeCSV(dir, "seconds.csv", "second,payments,p50_ms,p99_ms,p999_ms,max_ms,late_p99_ms,height,queued,settlement_lag,follower_lag", r.writeSeconds),
 	)
@@ -114,8 +114,8 @@ func (r *Result) writeBalances(out *bufio.Writer) {
 
 func (r *Result) writeBlocks(out *bufio.Writer) {
 	for _, b := range r.Blocks {
-		fmt.Fprintf(out, "%d,%d,%v,%v,%d,%d,%d,%d,%v\n", r.Clock(b.SeenUs).Microseconds(), b.Height, b.Hash(), b.Parent,
-			bit(b.Canonical), b.Locked, b.Claimed, b.Settled.Supply, b.Settled.StateRoot)
+		fmt.Fprintf(out, "%d,%d,%v,%v,%d,%d,%d,%d,%v,%d\n", r.Clock(b.SeenUs).Microseconds(), b.Height, b.Hash(), b.Parent,
+			bit(b.Canonical), b.Locked, b.Claimed, b.Settled.Supply, b.Settled.StateRoot, r.Clock(int64(b.TimeMs)*1000).Microseconds())
 	}
 }
 
