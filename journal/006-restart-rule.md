@@ -66,3 +66,18 @@ entry from counting a departing member's disk as one of its copies.
   administrator. Now it does so only if most disks are empty: see [014](014-restart-rule-model.md).
 - If every copy of an entry is lost before anyone has polled, nothing is left to notice.
 - A backup from when the group had one member has nobody to ask, and will lead alone.
+
+## A majority of empty disks
+
+An independent review cut off one base node, wiped the other two, and healed the cut. The two empty
+nodes polled everyone, found one log, and elected it: a hundred blocks were replaced, final ones
+among them, with no warning. The rule was followed to the letter, and two lost disks of three are
+more than it promises to survive. But the nodes could see that they were a majority, and so that
+what was left might be any age.
+
+We looked for a way to tell a current survivor from a stale one, such as whether its connections
+had ended in resets or in silence. Any such test rests on timing, and even a survivor that was in
+touch may lack the last entry. So on the base chain a majority of empty disks now waits until an
+administrator vouches for the one that is left. The sequencer still goes on by itself: the base
+chain corrects whatever it has forgotten, and P7 allows for the rest. A majority of *old* disks
+cannot be seen from inside, and stays outside the promises.

@@ -74,7 +74,17 @@ The longest wait of any tap, in one run at 30,000/s on one machine:
 | the base chain's leader | 46 ms | 20 ms | 18 ms |
 
 The 553 ms was the doubling itself: that fault came 6 s after the pause, and calm then took
-10 s. It now takes four times the current patience.
+10 s. It now takes four times the current patience, and 27 later faults gave at most 365 ms.
+
+## 7. The followers' disks
+
+The first full-size `reorg` drill missed its target, with a worst-5-s p99 of 335 ms, and the reorg
+looked guilty. But the sequencers' own histograms showed slow syncs, in seconds when the disk was
+writing up to 1 GB, and the spikes came 32 s apart, before the reorg too. That is how often a
+follower saves a checkpoint, and it synced its receipts only then: 150 MB at a time, and far more
+after a reorg. It now syncs as it writes, and so does every large file. The same drill then gave
+21 ms, and the p99 of the whole rush fell from 48 to 8 ms. A smaller bump still comes at that
+interval; the index's flush is the next suspect.
 
 ## A wrong answer that retries caused
 
