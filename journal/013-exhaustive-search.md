@@ -39,7 +39,7 @@ merge more, but would assume that a reorg leaves no trace, which is the thing to
 
 The default takes 5 s on two cores of a shared Xeon. The deeper run took 7 minutes, summed over the openings, and found nothing:
 
-    go test ./internal/scenario -run EveryInterleaving -v -search.moves 4 -search.blocks 2
+    go test ./internal/testkit/scenario -run EveryInterleaving -v -search.moves 4 -search.blocks 2
 
 ## What was found, and by what
 

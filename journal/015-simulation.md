@@ -27,9 +27,9 @@ succeed, and checks P1 to P8 as each entry is applied. Then the faults stop, in 
 good, and the run passes only when every cent that was locked has been claimed and every node has caught up. Nobody
 intervenes by hand. One seed in 16 has the real depths; the rest use 8, 12 and 40 blocks for a reorg, finality and the deadline.
 
-    go test ./internal/sim                                       # 100 seeds a core, up to 400
-    go test ./internal/sim -run Seeds -seeds 10000 -timeout 2h
-    go test ./internal/sim -run Seeds -seed 512                  # one run, with its story
+    go test ./internal/testkit/sim                                       # 100 seeds a core, up to 400
+    go test ./internal/testkit/sim -run Seeds -seeds 10000 -timeout 2h
+    go test ./internal/testkit/sim -run Seeds -seed 512                  # one run, with its story
 
 A seed repeats: the test compares a hash of every event's time and every Raft message, and four seeds told the same
 story in separate processes on one core and on eight. The Raft library's own randomness is never used, because the core keeps

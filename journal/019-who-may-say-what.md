@@ -19,7 +19,7 @@ The system first ran in plaintext, with two tokens. Reading it as an attacker wo
 | a second port for nodes | simple rules on each | more addresses in every file, and still no plain `curl` on loopback |
 | one listener in front, and one dialler behind | the servers and the Raft transport do not change | ours to get right |
 
-We took the third: `internal/door`. It looks at the first byte to tell TLS from plaintext, and at the server name to tell
+We took the third: `internal/node/door`. It looks at the first byte to tell TLS from plaintext, and at the server name to tell
 a node from the public, so no browser is asked for a certificate. Between nodes no protocol is negotiated, so the code on
 both sides sees an ordinary connection. On a peers' port the door reads the greeting, compares it with the certificate,
 and hands it on unread. With that comparison, the check of a peer's group and the check of a gateway's role taken out

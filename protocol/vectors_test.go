@@ -16,7 +16,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/merkle"
 	"github.com/kestrel-transit/kestrel/internal/parallel"
-	"github.com/kestrel-transit/kestrel/internal/scenario"
+	"github.com/kestrel-transit/kestrel/internal/testkit/scenario"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 

@@ -13,7 +13,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/bench"
 	"github.com/kestrel-transit/kestrel/internal/drill"
-	"github.com/kestrel-transit/kestrel/internal/report"
+	"github.com/kestrel-transit/kestrel/internal/drill/report"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 

@@ -6,12 +6,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kestrel-transit/kestrel/internal/censor"
 	"github.com/kestrel-transit/kestrel/internal/cluster"
 	"github.com/kestrel-transit/kestrel/internal/follower"
 	"github.com/kestrel-transit/kestrel/internal/gateway"
 	"github.com/kestrel-transit/kestrel/internal/ledger"
 	"github.com/kestrel-transit/kestrel/internal/sequencer"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/censor"
 )
 
 func (a *app) baseCommand() *cobra.Command {

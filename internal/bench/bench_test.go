@@ -14,10 +14,10 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/bench"
+	"github.com/kestrel-transit/kestrel/internal/bench/workload"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/internal/devnet/devnettest"
 	"github.com/kestrel-transit/kestrel/internal/replay"
-	"github.com/kestrel-transit/kestrel/internal/workload"
 )
 
 // script is a small workload, written as its files are. A row may be followed by

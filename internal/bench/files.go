@@ -11,8 +11,8 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/kestrel-transit/kestrel/internal/audit"
-	"github.com/kestrel-transit/kestrel/internal/workload"
+	"github.com/kestrel-transit/kestrel/internal/bench/audit"
+	"github.com/kestrel-transit/kestrel/internal/bench/workload"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/internal/floor"
+	"github.com/kestrel-transit/kestrel/internal/bench/floor"
 )
 
 const (

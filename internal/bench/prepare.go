@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 	"runtime"
 
+	"github.com/kestrel-transit/kestrel/internal/bench/workload"
 	"github.com/kestrel-transit/kestrel/internal/parallel"
-	"github.com/kestrel-transit/kestrel/internal/workload"
 )
 
 const accountsFile = "accounts.csv"

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/internal/bridge"
-	"github.com/kestrel-transit/kestrel/internal/scenario"
+	"github.com/kestrel-transit/kestrel/internal/testkit/scenario"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 

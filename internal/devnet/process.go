@@ -13,7 +13,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/internal/isolate"
+	"github.com/kestrel-transit/kestrel/internal/devnet/isolate"
 )
 
 const (

@@ -3,8 +3,8 @@ package drill
 import (
 	"fmt"
 
-	"github.com/kestrel-transit/kestrel/internal/chaos"
-	"github.com/kestrel-transit/kestrel/internal/workload"
+	"github.com/kestrel-transit/kestrel/internal/bench/workload"
+	"github.com/kestrel-transit/kestrel/internal/drill/chaos"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 

@@ -22,9 +22,9 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/bench"
+	"github.com/kestrel-transit/kestrel/internal/bench/workload"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
-	"github.com/kestrel-transit/kestrel/internal/report"
-	"github.com/kestrel-transit/kestrel/internal/workload"
+	"github.com/kestrel-transit/kestrel/internal/drill/report"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 

@@ -9,7 +9,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/internal/devnet/devnettest"
-	"github.com/kestrel-transit/kestrel/internal/report"
+	"github.com/kestrel-transit/kestrel/internal/drill/report"
 )
 
 func small(t *testing.T) Config {

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/bench"
-	"github.com/kestrel-transit/kestrel/internal/hostile"
-	"github.com/kestrel-transit/kestrel/internal/report"
+	"github.com/kestrel-transit/kestrel/internal/drill/hostile"
+	"github.com/kestrel-transit/kestrel/internal/drill/report"
 )
 
 const hostileStory = "The operator turns thief, with the real sequencer key, and strangers join in. No follower is watching. " +

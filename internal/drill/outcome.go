@@ -7,9 +7,9 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/internal/audit"
 	"github.com/kestrel-transit/kestrel/internal/bench"
-	"github.com/kestrel-transit/kestrel/internal/workload"
+	"github.com/kestrel-transit/kestrel/internal/bench/audit"
+	"github.com/kestrel-transit/kestrel/internal/bench/workload"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/kestrel-transit/kestrel/internal/audit"
 	"github.com/kestrel-transit/kestrel/internal/bench"
+	"github.com/kestrel-transit/kestrel/internal/bench/audit"
+	"github.com/kestrel-transit/kestrel/internal/bench/workload"
 	"github.com/kestrel-transit/kestrel/internal/cluster"
-	"github.com/kestrel-transit/kestrel/internal/report"
-	"github.com/kestrel-transit/kestrel/internal/workload"
+	"github.com/kestrel-transit/kestrel/internal/drill/report"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 

@@ -8,7 +8,7 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/internal/report"
+	"github.com/kestrel-transit/kestrel/internal/drill/report"
 )
 
 // Class says how a target is judged.

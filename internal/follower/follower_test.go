@@ -22,7 +22,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/ledger"
 	"github.com/kestrel-transit/kestrel/internal/node"
 	"github.com/kestrel-transit/kestrel/internal/replica"
-	"github.com/kestrel-transit/kestrel/internal/scenario"
+	"github.com/kestrel-transit/kestrel/internal/testkit/scenario"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )

@@ -7,7 +7,7 @@ import (
 	"iter"
 	"sync"
 
-	"github.com/kestrel-transit/kestrel/internal/archive"
+	"github.com/kestrel-transit/kestrel/internal/ledger/archive"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 

@@ -4,9 +4,9 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/kestrel-transit/kestrel/internal/basetest"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/internal/parallel"
+	"github.com/kestrel-transit/kestrel/internal/testkit/basetest"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 

@@ -3,8 +3,8 @@ package sequencer
 import (
 	"testing"
 
-	"github.com/kestrel-transit/kestrel/internal/ordering"
 	"github.com/kestrel-transit/kestrel/internal/replica"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 

@@ -5,7 +5,7 @@ import (
 	"sort"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/internal/workload"
+	"github.com/kestrel-transit/kestrel/internal/bench/workload"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 

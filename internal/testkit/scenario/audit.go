@@ -7,7 +7,7 @@ import (
 	"math/big"
 	"slices"
 
-	"github.com/kestrel-transit/kestrel/internal/model"
+	"github.com/kestrel-transit/kestrel/internal/testkit/model"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 

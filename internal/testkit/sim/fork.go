@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/ledger"
-	"github.com/kestrel-transit/kestrel/internal/model"
+	"github.com/kestrel-transit/kestrel/internal/testkit/model"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 

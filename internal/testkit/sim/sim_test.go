@@ -13,7 +13,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/parallel"
 	"github.com/kestrel-transit/kestrel/internal/replica/store"
-	"github.com/kestrel-transit/kestrel/internal/sim"
+	"github.com/kestrel-transit/kestrel/internal/testkit/sim"
 )
 
 var (
@@ -52,7 +52,7 @@ func TestSeeds(t *testing.T) {
 	parallel.Workers(runtime.GOMAXPROCS(0))(count, func(i int) {
 		report := sim.Run(sim.Config{Seed: *first + uint64(i)})
 		if report.Failure != nil {
-			t.Errorf("go test ./internal/sim -run Seeds -seed %d\n%v", *first+uint64(i), report.Failure)
+			t.Errorf("go test ./internal/testkit/sim -run Seeds -seed %d\n%v", *first+uint64(i), report.Failure)
 		}
 		mutex.Lock()
 		defer mutex.Unlock()

@@ -5,8 +5,8 @@ import (
 	"iter"
 	"maps"
 
-	"github.com/kestrel-transit/kestrel/internal/archive"
 	"github.com/kestrel-transit/kestrel/internal/ledger"
+	"github.com/kestrel-transit/kestrel/internal/ledger/archive"
 	"github.com/kestrel-transit/kestrel/internal/replica"
 	"github.com/kestrel-transit/kestrel/internal/replica/wire"
 	"github.com/kestrel-transit/kestrel/protocol"

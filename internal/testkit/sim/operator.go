@@ -7,10 +7,10 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/internal/ordering"
 	"github.com/kestrel-transit/kestrel/internal/replica"
 	"github.com/kestrel-transit/kestrel/internal/replica/wire"
 	"github.com/kestrel-transit/kestrel/internal/sequencer"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 

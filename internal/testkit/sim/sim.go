@@ -25,9 +25,9 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/account"
-	"github.com/kestrel-transit/kestrel/internal/censor"
 	"github.com/kestrel-transit/kestrel/internal/replica/store"
 	"github.com/kestrel-transit/kestrel/internal/replica/wire"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/censor"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/internal/workload"
+	"github.com/kestrel-transit/kestrel/internal/bench/workload"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 

@@ -35,7 +35,7 @@ var partlyHarmless = map[string][]string{
 
 func TestPurePackagesHaveNoClockRandomnessGoroutinesOrIO(t *testing.T) {
 	for _, directory := range pure {
-		paths := must(filepath.Glob("../../" + directory + "/*.go"))
+		paths := must(filepath.Glob("../../../" + directory + "/*.go"))
 		if len(paths) == 0 {
 			t.Errorf("%s has no files", directory)
 		}

@@ -1,0 +1,27 @@
+# The journal
+
+One entry for each key decision, written when it was made: the problem, the options with their
+numbers, and what went wrong. Entries describe the code as it was then.
+
+| | |
+| --- | --- |
+| [001](001-what-production-rollups-do.md) | What production rollups do, and what we took |
+| [002](002-re-execution-against-fraud-proofs.md) | Re-execution, against fraud proofs and validity proofs |
+| [003](003-the-deadline.md) | The deadline: eligible, overdue, last call |
+| [004](004-nonces.md) | Nonces: a window counted in gaps |
+| [005](005-raft-library-and-storage.md) | Replication: etcd's Raft over a log of our own |
+| [006](006-restart-rule.md) | The restart rule: trust no disk until every peer has spoken |
+| [007](007-clones-instead-of-undo.md) | Clones instead of undo |
+| [008](008-sequencer.md) | The sequencer: replicate first, and treat fallbacks as absent |
+| [009](009-the-ledger-replicates-its-pool.md) | The ledger replicates its pool, not its blocks |
+| [010](010-the-follower-keeps-its-orphans.md) | The follower keeps its orphans |
+| [011](011-exit.md) | Exit: keep no state, and ask the chain what is missing |
+| [012](012-a-bench-that-believes-nobody.md) | A bench that believes nobody, cheaply |
+| [013](013-exhaustive-search.md) | Searching every interleaving, on the real code |
+| [014](014-restart-rule-model.md) | The restart rule, searched exhaustively, and the wait that never ended |
+| [015](015-simulation.md) | The whole system on one thread |
+| [016](016-the-tap-path.md) | The tap's path: from a p99 of seconds to one of milliseconds |
+| [017](017-what-the-drills-held-up.md) | Three things that the drills held up |
+| [018](018-thinking-like-a-thief.md) | A thief gets no money, but could shut others out for nothing |
+| [019](019-who-may-say-what.md) | Who may say what, and what a stranger can cost |
+| [020](020-recovery.md) | Recovery is mostly about time |
