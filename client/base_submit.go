@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 
 	"golang.org/x/sync/errgroup"
 
@@ -67,8 +68,10 @@ func (b *Base) submit(ctx context.Context, txs [][]byte, noWait bool) []Result {
 // submitPage sends the transactions at the pending indexes until each has an answer.
 func (b *Base) submitPage(ctx context.Context, txs [][]byte, pending []int, noWait bool, results []Result) {
 	var callFailure error // the least certain failure of a whole call
+	series, tries := rand.Uint64(), uint64(0)
 	err := b.nodes.retry(ctx, 0, func(ctx context.Context, stub baseStub) error {
-		request := &kestrelv1.SubmitRequest{NoWait: noWait}
+		request := &kestrelv1.SubmitRequest{NoWait: noWait, Series: series, Try: tries}
+		tries++
 		for _, i := range pending {
 			request.Transactions = append(request.Transactions, txs[i])
 		}

@@ -94,3 +94,8 @@ charged: 204 times in 400 in a workload built to show it. Dropping the taps of a
 hung up left 2 in 800, because that is a race. Answering "unknown" after any retry would be
 right, and useless to a gate. So every tap carries a random number that its retries share, and
 the sequencer remembers the last 262,144 that it declined (`ordering.Tap`).
+
+The base chain had the same fault, and at first only the racy cure: a node checked that its caller
+was still there. That passed 16 runs and then failed in CI, where a paused node queued a forced
+request that another had refused. Now a client numbers its tries, and the replicated machine
+ignores one that comes after a later one.

@@ -19,7 +19,21 @@ const (
 
 // submitCommand offers transactions to the pool. The node that proposed it has
 // checked their signatures.
-type submitCommand []*protocol.Tx
+type submitCommand []offering
+
+// offering is the transactions of one call.
+type offering struct {
+	try
+	txs []*protocol.Tx
+}
+
+// try places a call among a client's retries. One that a paused node proposes
+// after a later try has been answered must do nothing: the client may have been
+// told "refused", and by now the transaction might succeed.
+type try struct {
+	series uint64 // random, and shared by all the tries
+	number uint64 // from 0
+}
 
 // mineCommand makes a block. It names the tip that it builds on, and does nothing
 // on any other, so a leader that is unsure may propose it twice.
@@ -38,7 +52,12 @@ type reorgCommand struct {
 
 func (c submitCommand) write(w *codec.Writer) {
 	w.Uint(kindSubmit)
-	writeTxs(w, c)
+	w.Len(len(c))
+	for _, call := range c {
+		w.Uint(call.series)
+		w.Uint(call.number)
+		writeTxs(w, call.txs)
+	}
 }
 
 func (c mineCommand) write(w *codec.Writer) {
@@ -76,7 +95,11 @@ func decodeCommand(encoded []byte, identity protocol.Hash, run parallel.Runner) 
 	err = codec.Decode(encoded, func(r *codec.Reader) {
 		switch kind := r.Uint(); kind {
 		case kindSubmit:
-			c = submitCommand(readTxs(r, identity, run))
+			var calls submitCommand
+			for range r.Each {
+				calls = append(calls, offering{try{r.Uint(), r.Uint()}, readTxs(r, identity, run)})
+			}
+			c = calls
 		case kindMine:
 			c = mineCommand{r.Height(), r.Uint(), r.Uint()}
 		case kindReorg:

@@ -29,7 +29,9 @@ func NewInline(genesis *account.Genesis, blocks Archive, log *slog.Logger) *Inli
 }
 
 // SubmitCommand offers the pool a transaction whose signature has been checked.
-func SubmitCommand(tx *protocol.Tx) []byte { return codec.Encode(submitCommand{tx}.write) }
+func SubmitCommand(tx *protocol.Tx) []byte {
+	return codec.Encode(submitCommand{{txs: []*protocol.Tx{tx}}}.write)
+}
 
 // Refusal reads the result of a SubmitCommand.
 func Refusal(result any) error { return result.([]outcome)[0].Err }

@@ -29,6 +29,7 @@ type intake struct {
 // submission is the transactions of one call that passed the checks.
 type submission struct {
 	txs     []*protocol.Tx // nil once they are proposed
+	try     try
 	count   int
 	wait    bool          // for a block, not only for the pool
 	pooled  chan struct{} // closed once the proposal has had its outcome
@@ -65,9 +66,9 @@ func (in *intake) check(encoded [][]byte) (txs []*protocol.Tx, faults []error) {
 }
 
 // offer queues checked transactions for a proposal.
-func (in *intake) offer(txs []*protocol.Tx, wait bool) (*submission, error) {
+func (in *intake) offer(txs []*protocol.Tx, try try, wait bool) (*submission, error) {
 	s := &submission{
-		txs: txs, count: len(txs), wait: wait,
+		txs: txs, try: try, count: len(txs), wait: wait,
 		pooled: make(chan struct{}), done: make(chan struct{}), results: make([]chain.Result, len(txs)),
 	}
 	for i, tx := range txs {
@@ -84,13 +85,13 @@ func (in *intake) offer(txs []*protocol.Tx, wait bool) (*submission, error) {
 func (in *intake) run(ctx context.Context) error {
 	underWay := make(chan struct{}, maxProposals)
 	for send(ctx, underWay, struct{}{}) == nil {
-		calls, txs := in.gather(ctx)
+		calls, command := in.gather(ctx)
 		if len(calls) == 0 {
 			break
 		}
 		// A result comes on the apply goroutine, before the next command. So the
 		// calls are among the waiters before any block can answer them.
-		in.group.Propose(codec.Encode(txs.write), func(result any, err error) {
+		in.group.Propose(codec.Encode(command.write), func(result any, err error) {
 			<-underWay
 			outcomes, applied := result.([]outcome)
 			for _, s := range calls {
@@ -111,7 +112,7 @@ func (in *intake) run(ctx context.Context) error {
 }
 
 // gather waits for one call, and takes along those that are queued behind it.
-func (in *intake) gather(ctx context.Context) (calls []*submission, txs submitCommand) {
+func (in *intake) gather(ctx context.Context) (calls []*submission, command submitCommand) {
 	for size := 0; len(calls) == 0 || size < proposalBytes && len(in.queue) > 0; {
 		s, stopped := receive(ctx, in.queue)
 		if stopped != nil {
@@ -120,7 +121,7 @@ func (in *intake) gather(ctx context.Context) (calls []*submission, txs submitCo
 		for _, tx := range s.txs {
 			size += len(tx.Encoded)
 		}
-		calls, txs, s.txs = append(calls, s), append(txs, s.txs...), nil
+		calls, command, s.txs = append(calls, s), append(command, offering{s.try, s.txs}), nil
 	}
-	return calls, txs
+	return calls, command
 }

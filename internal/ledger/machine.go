@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/account"
+	"github.com/kestrel-transit/kestrel/internal/bounded"
 	"github.com/kestrel-transit/kestrel/internal/bridge"
 	"github.com/kestrel-transit/kestrel/internal/chain"
 	"github.com/kestrel-transit/kestrel/internal/parallel"
@@ -18,6 +19,9 @@ import (
 
 // rememberedReorgs is how many orders a retry can be recognized among.
 const rememberedReorgs = 1024
+
+// rememberedRetries is how many retried calls have their earlier tries shut out.
+const rememberedRetries = 1 << 18
 
 // machine is the replicated state, and implements replica.Machine.
 type machine struct {
@@ -39,7 +43,8 @@ type machine struct {
 	// goroutine. Blocks and headers need no lock: they are read from the view.
 	tipLock sync.RWMutex
 	chain   *chain.Chain
-	reorgs  []reorgAnswer // oldest first
+	reorgs  []reorgAnswer               // oldest first
+	retries bounded.Map[uint64, uint64] // the latest try of each series that has had more than one
 }
 
 // reorgAnswer is what came of an order.
@@ -56,7 +61,7 @@ func newMachine(life context.Context, halt context.CancelCauseFunc, genesis *acc
 	settler, origin := newSettler(genesis, workers, metrics)
 	m := &machine{
 		life: life, halt: halt, genesis: genesis, workers: workers, log: log, metrics: metrics,
-		settler: settler, chain: chain.New(genesis, origin),
+		settler: settler, chain: chain.New(genesis, origin), retries: bounded.NewMap[uint64, uint64](rememberedRetries),
 	}
 	m.history = newHistory(genesis.Chain, m.chain.Fixed(), blocks)
 	m.publish(time.Now())
@@ -95,13 +100,23 @@ type outcome struct {
 	waiting bool // for a block, which will give the real answer
 }
 
-func (m *machine) submit(txs submitCommand) []outcome {
-	outcomes := make([]outcome, len(txs))
-	for i, tx := range txs {
-		if height, found := m.findBatch(tx); found {
-			outcomes[i].Result = chain.Result{ID: tx.ID, Inclusion: bridge.Inclusion{Height: height}}
-		} else {
-			outcomes[i].Result, outcomes[i].waiting = m.chain.Submit(tx)
+// submit returns an outcome for each transaction, call after call.
+func (m *machine) submit(calls submitCommand) (outcomes []outcome) {
+	for _, call := range calls {
+		overtaken := call.number < m.retries.Get(call.series)
+		if !overtaken && call.series != 0 {
+			m.retries.Set(call.series, call.number)
+		}
+		for _, tx := range call.txs {
+			var o outcome
+			if overtaken {
+				o.Result = chain.Result{ID: tx.ID, Err: protocol.OutcomeUnknown}
+			} else if height, found := m.findBatch(tx); found {
+				o.Result = chain.Result{ID: tx.ID, Inclusion: bridge.Inclusion{Height: height}}
+			} else {
+				o.Result, o.waiting = m.chain.Submit(tx)
+			}
+			outcomes = append(outcomes, o)
 		}
 	}
 	return outcomes

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -106,7 +107,7 @@ func TestABlockWaitsForSettlementAndReadsDoNot(t *testing.T) {
 
 func TestASnapshotWaitsForTheArchiveAndCapturesOneMoment(t *testing.T) {
 	m := newLoneMachine(t)
-	m.apply(submitCommand{sampleTx(t, m.genesis.Chain)})
+	m.apply(submitCommand{{txs: []*protocol.Tx{sampleTx(t, m.genesis.Chain)}}})
 	m.mineTo(50) // settlement and the archive are ten blocks behind
 	write := m.Snapshot()
 	m.start(m.settler.run)
@@ -129,6 +130,25 @@ func TestASnapshotWaitsForTheArchiveAndCapturesOneMoment(t *testing.T) {
 	}
 	if restored.mineTo(100); restored.view.Load().tip != m.view.Load().tip {
 		t.Error("the restored machine made other blocks")
+	}
+}
+
+func TestATryThatComesAfterALaterOneDoesNothing(t *testing.T) {
+	m := newLoneMachine(t)
+	m.start(m.settler.run, m.history.run)
+	m.apply(submitCommand{{try: try{series: 7, number: 1}}})
+	var saved bytes.Buffer
+	restored := newLoneMachine(t)
+	restored.start(restored.settler.run)
+	if err := cmp.Or(m.Snapshot()(&saved), restored.Restore(&saved)); err != nil {
+		t.Fatal(err)
+	}
+	txs := []*protocol.Tx{sampleTx(t, m.genesis.Chain)}
+	if restored.apply(submitCommand{{try{7, 0}, txs}}); restored.chain.Waiting() != 0 {
+		t.Fatal("P8: a try that its client had given up on reached the pool")
+	}
+	if restored.apply(submitCommand{{try{8, 0}, txs}}); restored.chain.Waiting() != 1 {
+		t.Fatal("the same bytes, sent afresh, were shut out too")
 	}
 }
 
@@ -207,7 +227,7 @@ func FuzzCommand(f *testing.F) {
 	identity := testGenesis(f, time.Second).Chain
 	txs := []*protocol.Tx{sampleTx(f, identity), protocol.NewFallback(identity, 3)}
 	for _, c := range []command{
-		submitCommand(txs), mineCommand{1, 2, 3},
+		submitCommand{{try{1, 2}, txs}}, mineCommand{1, 2, 3},
 		reorgCommand{protocol.Hash{1}, 2, chain.Reorg{Depth: 3, Growth: 4, Orphans: chain.Drop, Seed: 5, Forget: []protocol.Hash{{6}}, Inject: txs}},
 	} {
 		encoded := codec.Encode(c.write)
@@ -232,7 +252,7 @@ func FuzzSnapshot(f *testing.F) {
 	m.start(m.settler.run, m.history.run)
 	m.mineTo(2)
 	m.apply(reorgCommand{order: chain.Reorg{Depth: 1}})
-	m.apply(submitCommand{sampleTx(f, m.genesis.Chain)})
+	m.apply(submitCommand{{try{1, 2}, []*protocol.Tx{sampleTx(f, m.genesis.Chain)}}})
 	var saved bytes.Buffer
 	if err := m.Snapshot()(&saved); err != nil {
 		f.Fatal(err)

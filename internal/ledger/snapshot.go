@@ -8,12 +8,13 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/account"
+	"github.com/kestrel-transit/kestrel/internal/bounded"
 	"github.com/kestrel-transit/kestrel/internal/chain"
 	"github.com/kestrel-transit/kestrel/internal/codec"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-const snapshotVersion = 1
+const snapshotVersion = 2
 
 // Snapshot captures the chain at once. Settlement and the archive lag behind it,
 // so each gets a marker in its queue, and the writer waits for those.
@@ -21,7 +22,7 @@ func (m *machine) Snapshot() func(io.Writer) error {
 	if err := m.life.Err(); err != nil {
 		return func(io.Writer) error { return err }
 	}
-	writeChain, reorgs := m.chain.Snapshot(), slices.Clone(m.reorgs)
+	writeChain, reorgs, retries := m.chain.Snapshot(), slices.Clone(m.reorgs), m.retries.History()
 	settledSoFar, settlerErr := m.settler.mark(m.life)
 	archived, historyErr := m.history.mark(m.life)
 	return func(out io.Writer) error {
@@ -44,6 +45,11 @@ func (m *machine) Snapshot() func(io.Writer) error {
 			for i := range reorgs {
 				reorgs[i].write(w)
 			}
+			w.Len(len(retries))
+			for _, retry := range retries {
+				w.Uint(retry.Key)
+				w.Uint(retry.Value)
+			}
 		})
 	}
 }
@@ -58,7 +64,7 @@ func (m *machine) Restore(in io.Reader) error {
 		return err
 	}
 	m.tipLock.Lock()
-	m.chain, m.reorgs = s.chain, s.reorgs
+	m.chain, m.reorgs, m.retries = s.chain, s.reorgs, s.retries
 	m.tipLock.Unlock()
 	m.publish(time.Now())
 	m.waiters.abandon() // their answers may have been in the commands that were skipped
@@ -70,6 +76,7 @@ type snapshot struct {
 	chain   *chain.Chain
 	settled settled
 	reorgs  []reorgAnswer
+	retries bounded.Map[uint64, uint64]
 }
 
 func readSnapshot(in io.Reader, genesis *account.Genesis) (s snapshot, err error) {
@@ -81,6 +88,10 @@ func readSnapshot(in io.Reader, genesis *account.Genesis) (s snapshot, err error
 		s.chain, s.settled = chain.Read(r, genesis), readSettled(r, genesis)
 		for range r.Each {
 			s.reorgs = append(s.reorgs, reorgAnswer{r.Hash(), string(r.Bytes()), r.Header(), r.Header(), r.Uint(), r.Uint()})
+		}
+		s.retries = bounded.NewMap[uint64, uint64](rememberedRetries)
+		for range r.Each {
+			s.retries.Push(r.Uint(), r.Uint())
 		}
 		if fixed := s.chain.Fixed().Height; fixed != s.settled.checkpoint.Height {
 			r.Fail(fmt.Errorf("block %d is fixed, but settlement is at %d", fixed, s.settled.checkpoint.Height))

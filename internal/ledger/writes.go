@@ -37,13 +37,11 @@ func (s *service) Submit(ctx context.Context, request *kestrelv1.SubmitRequest) 
 	if len(sound) == 0 {
 		return response, nil
 	}
-	// A caller that gave up on this node has asked another. If it was refused
-	// there, this late copy could do what it was told had not been done. A node
-	// that was paused or cut off hears of the hang-up while it catches up.
+	// A node that is cut off, or far behind, sends its caller on at once.
 	if _, err := s.current(ctx); cmp.Or(err, ctx.Err()) != nil {
 		return nil, cmp.Or(err, ctx.Err())
 	}
-	call, err := s.intake.offer(sound, !request.NoWait)
+	call, err := s.intake.offer(sound, try{request.Series, request.Try}, !request.NoWait)
 	if err != nil {
 		return nil, err
 	}

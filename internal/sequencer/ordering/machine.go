@@ -15,6 +15,7 @@ package ordering
 
 import (
 	"github.com/kestrel-transit/kestrel/internal/account"
+	"github.com/kestrel-transit/kestrel/internal/bounded"
 	"github.com/kestrel-transit/kestrel/internal/rollup"
 	"github.com/kestrel-transit/kestrel/internal/settlement"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -42,8 +43,8 @@ type Machine struct {
 	open     *protocol.BatchBuilder
 	took     positions // of the tail and the open batch
 	soft     *rollup.State
-	dropped  memory[protocol.Hash, drop]
-	declined memory[attempt, protocol.Code]
+	dropped  bounded.Map[protocol.Hash, drop]
+	declined bounded.Map[attempt, protocol.Code]
 
 	known    protocol.Height // the queue has been handed to both states up to here
 	seen     Tip             // the base tip that the last Step or Rebase was made for
@@ -66,7 +67,7 @@ func New(genesis *account.Genesis, signer protocol.Signer, audit Audit) *Machine
 }
 
 func (m *Machine) forgetFailures() {
-	m.dropped, m.declined = newMemory[protocol.Hash, drop](maxDropped), newMemory[attempt, protocol.Code](maxDeclined)
+	m.dropped, m.declined = bounded.NewMap[protocol.Hash, drop](maxDropped), bounded.NewMap[attempt, protocol.Code](maxDeclined)
 }
 
 // startFrom makes checkpoint the anchor, with nothing after it.
@@ -98,12 +99,12 @@ func (m *Machine) order(taps []Tap, now protocol.Height) Verdicts {
 	for i := range taps {
 		request := &taps[i].Request
 		this := attempt{request.ID(m.genesis.Chain), taps[i].Attempt}
-		if verdicts[i].Failure = m.declined.get(this); verdicts[i].Failure != "" {
+		if verdicts[i].Failure = m.declined.Get(this); verdicts[i].Failure != "" {
 			continue
 		}
 		switch verdicts[i] = m.offer(request, this.request, now); verdicts[i].Failure {
 		case protocol.InsufficientFunds, protocol.UnknownAccount, protocol.UnknownPayee: // the rest never change
-			m.declined.set(this, verdicts[i].Failure)
+			m.declined.Set(this, verdicts[i].Failure)
 		}
 	}
 	return Verdicts{verdicts, m.forgotten}
@@ -182,7 +183,7 @@ func (m *Machine) record(r rollup.Receipt) {
 
 func (m *Machine) remember(id protocol.Hash, position protocol.Position) {
 	m.took.add(id, position)
-	m.dropped.set(id, drop{})
+	m.dropped.Set(id, drop{})
 }
 
 // Account returns an account's confirmed state.
@@ -206,7 +207,7 @@ func (m *Machine) Confirmation(id protocol.Hash) (Confirmation, error) {
 	if position, found := m.took.find(id); found {
 		return Confirmation{Position: position}, nil
 	}
-	if d := m.dropped.get(id); d.failure != "" {
+	if d := m.dropped.Get(id); d.failure != "" {
 		return Confirmation{Dropped: d.failure, Provisional: m.final.Number < d.instead}, nil
 	}
 	return Confirmation{}, protocol.NotFound.With("the sequencer has no record of it: it was never confirmed, or is final")

@@ -137,7 +137,7 @@ func (m *Machine) runAgain(ops protocol.Ops, confirmed applied, names *rollup.St
 			continue // it failed in an adopted batch, and may well be forged
 		}
 		if verdict := m.offer(&request, id, 0); verdict.Failure != "" {
-			m.dropped.set(id, drop{verdict.Failure, instead})
+			m.dropped.Set(id, drop{verdict.Failure, instead})
 		}
 	}
 }

@@ -14,7 +14,7 @@ import (
 // later, from any goroutine. The soft state is left out: it follows from the rest.
 func (m *Machine) Snapshot() func(io.Writer) error {
 	anchor, tail, open := m.anchor.clone(), slices.Clone(m.tail), m.open.Ops()
-	dropped, declined := m.dropped.history(), m.declined.history()
+	dropped, declined := m.dropped.History(), m.declined.History()
 	known, seen, revision := m.known, m.seen, m.revision
 	return func(out io.Writer) error {
 		return codec.Write(out, func(w *codec.Writer) {
@@ -30,15 +30,15 @@ func (m *Machine) Snapshot() func(io.Writer) error {
 			w.Bytes(open)
 			w.Len(len(dropped))
 			for _, d := range dropped {
-				w.Fixed(d.key[:])
-				w.Bytes([]byte(d.value.failure))
-				w.Uint(d.value.instead)
+				w.Fixed(d.Key[:])
+				w.Bytes([]byte(d.Value.failure))
+				w.Uint(d.Value.instead)
 			}
 			w.Len(len(declined))
 			for _, d := range declined {
-				w.Fixed(d.key.request[:])
-				w.Uint(d.key.number)
-				w.Bytes([]byte(d.value))
+				w.Fixed(d.Key.request[:])
+				w.Uint(d.Key.number)
+				w.Bytes([]byte(d.Value))
 			}
 		})
 	}
@@ -65,10 +65,10 @@ func (m *Machine) Restore(in io.Reader) error {
 			m.open.Add(op)
 		}
 		for range r.Each {
-			m.dropped.push(r.Hash(), drop{protocol.Code(r.Bytes()), r.Uint()})
+			m.dropped.Push(r.Hash(), drop{protocol.Code(r.Bytes()), r.Uint()})
 		}
 		for range r.Each {
-			m.declined.push(attempt{r.Hash(), r.Uint()}, protocol.Code(r.Bytes()))
+			m.declined.Push(attempt{r.Hash(), r.Uint()}, protocol.Code(r.Bytes()))
 		}
 	})
 }

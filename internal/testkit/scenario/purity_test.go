@@ -15,7 +15,7 @@ const module = "github.com/kestrel-transit/kestrel/"
 
 // pure lists the packages whose results depend on their input alone (P6).
 var pure = []string{
-	"protocol", "internal/account", "internal/bridge", "internal/chain", "internal/codec",
+	"protocol", "internal/account", "internal/bounded", "internal/bridge", "internal/chain", "internal/codec",
 	"internal/merkle", "internal/rollup", "internal/settlement",
 }
 

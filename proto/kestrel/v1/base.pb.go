@@ -886,9 +886,13 @@ func (x *GetPayoutsResponse) GetHeights() []uint64 {
 }
 
 type SubmitRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Transactions  [][]byte               `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
-	NoWait        bool                   `protobuf:"varint,2,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"` // answer as soon as they are safely in the pool
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Transactions [][]byte               `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	NoWait       bool                   `protobuf:"varint,2,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"` // answer as soon as they are safely in the pool
+	// A client that retries gives all its tries one random series, and numbers them
+	// from 0. A try that turns up after a later one then has no effect.
+	Series        uint64 `protobuf:"fixed64,3,opt,name=series,proto3" json:"series,omitempty"`
+	Try           uint64 `protobuf:"varint,4,opt,name=try,proto3" json:"try,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -935,6 +939,20 @@ func (x *SubmitRequest) GetNoWait() bool {
 		return x.NoWait
 	}
 	return false
+}
+
+func (x *SubmitRequest) GetSeries() uint64 {
+	if x != nil {
+		return x.Series
+	}
+	return 0
+}
+
+func (x *SubmitRequest) GetTry() uint64 {
+	if x != nil {
+		return x.Try
+	}
+	return 0
 }
 
 type SubmitResponse struct {
@@ -1509,10 +1527,12 @@ const file_kestrel_v1_base_proto_rawDesc = "" +
 	"\x11GetPayoutsRequest\x12!\n" +
 	"\fburn_indexes\x18\x01 \x03(\x04R\vburnIndexes\".\n" +
 	"\x12GetPayoutsResponse\x12\x18\n" +
-	"\aheights\x18\x01 \x03(\x04R\aheights\"L\n" +
+	"\aheights\x18\x01 \x03(\x04R\aheights\"v\n" +
 	"\rSubmitRequest\x12\"\n" +
 	"\ftransactions\x18\x01 \x03(\fR\ftransactions\x12\x17\n" +
-	"\ano_wait\x18\x02 \x01(\bR\x06noWait\"D\n" +
+	"\ano_wait\x18\x02 \x01(\bR\x06noWait\x12\x16\n" +
+	"\x06series\x18\x03 \x01(\x06R\x06series\x12\x10\n" +
+	"\x03try\x18\x04 \x01(\x04R\x03try\"D\n" +
 	"\x0eSubmitResponse\x122\n" +
 	"\aresults\x18\x01 \x03(\v2\x18.kestrel.v1.SubmitResultR\aresults\"\x86\x01\n" +
 	"\fSubmitResult\x12\x0e\n" +

@@ -1,0 +1,23 @@
+package ordering
+
+import (
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	maxDropped  = 1 << 20
+	maxDeclined = 1 << 18
+)
+
+// drop is why a confirmed request failed when a rebase ran it again (P7). The
+// zero value says that it has since succeeded after all.
+type drop struct {
+	failure protocol.Code
+	instead uint64 // the number of the batch that took the place of its own
+}
+
+// attempt is one presentation of a request, however many copies retries make of it.
+type attempt struct {
+	request protocol.Hash
+	number  uint64
+}
