@@ -224,17 +224,34 @@ def check_deposit_refusals(r, verdict):
 
 
 def check_young_deposits(r, verdict, skew_ms):
-    """P2 at the gate: a confirmation must not stand on an entry that was not yet 64 deep."""
-    if any(fault.node.startswith("base:") for fault in r.faults):
-        return  # bench may have been watching a node that was behind
-    first_seen = {}
-    for block in r.blocks:
-        first_seen[block.height] = min(block.seen_us, first_seen.get(block.height, inf))
-    earliest = -inf
+    """P2 at the gate: a confirmation must not stand on an entry that was not yet 64 deep.
+
+    No block exists before it is proposed, so `made_us` needs no allowance. But if a reorg replaces
+    blocks that bench never saw, this goes by their replacements and fires wrongly (findings.md, F11).
+    When bench saw the block is only a guess at that, and decides only if there is nothing better.
+    """
+    stamped = r.blocks[0].made_us is not None
+    # With a base node hurt, bench may have been watching one that was behind.
+    well_seen = not any(fault.node.startswith("base:") for fault in r.faults)
+    if not (stamped or well_seen):
+        return
+    seen = first_at_each_height((b.height, b.seen_us - SIGHT_US - 1000 * skew_ms) for b in r.blocks)
+    made = first_at_each_height((b.height, b.made_us - 1000 * skew_ms) for b in r.blocks) if stamped else seen
+    earliest = in_sight = -inf
     for row in r.by_position:
         if row == EMPTY:
             continue
         if r.height[row] != EMPTY:
-            earliest = first_seen.get(r.height[row] + FINALITY, inf) - SIGHT_US - 1000 * skew_ms
-        elif r.answered[row] < earliest and r.answer[row] == "confirmed":
-            verdict.broken("P2.spendable", "was confirmed on top of an entry under 64 blocks deep", row)
+            earliest, in_sight = (times.get(r.height[row] + FINALITY, inf) for times in (made, seen))
+        elif r.answer[row] == "confirmed":
+            if r.answered[row] < earliest:
+                verdict.broken("P2.spendable", "was confirmed on top of an entry under 64 blocks deep", row)
+            elif well_seen and r.answered[row] < in_sight:
+                verdict.notes["taps confirmed after their block was proposed, but over 1 s before it was seen"] += 1
+
+
+def first_at_each_height(moments):
+    first = {}
+    for height, moment in moments:
+        first[height] = min(moment, first.get(height, inf))
+    return first

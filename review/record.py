@@ -20,7 +20,7 @@ NAMES_A_ROW = frozenset(("resend", "claim"))
 NO_VERDICT = ("unknown", "refused:unavailable")
 CHUNK = 1 << 16
 
-Block = namedtuple("Block", "seen_us height hash parent canonical locked claimed supply state_root")
+Block = namedtuple("Block", "seen_us height hash parent canonical locked claimed supply state_root made_us")
 Fault = namedtuple("Fault", "at_us do node")
 
 
@@ -69,7 +69,8 @@ class Record:
                     output / "history.csv", confirmed_position="q", dropped="q")
         self.listed, self.rollup_balance, self.base_balance = read_columns(
             output / "balances.csv", account="Q", rollup="Q", base="Q")
-        self.blocks = [Block(int(c[0]), int(c[1]), c[2], c[3], c[4] == "1", *map(int, c[5:8]), c[8])
+        self.blocks = [Block(int(c[0]), int(c[1]), c[2], c[3], c[4] == "1", *map(int, c[5:8]), c[8],
+                             int(c[9]) if len(c) > 9 else None)  # older records lack made_us
                        for c in read_rows(output / "blocks.csv")]
         self.faults = [Fault(int(c[0]), c[1], c[2]) for c in read_rows(output / "faults.csv")]
         self.report = json.loads((output / "report.json").read_text())

@@ -11,6 +11,7 @@ from pathlib import Path
 import chain
 import signature
 from check import check
+from model import FINALITY
 from record import EMPTY, Fault, Record
 
 VECTORS = Path(__file__).parent.parent / "docs" / "protocol-vectors.json"
@@ -70,6 +71,20 @@ def confirm_early(r):
     change(r, row, at=0, answered=1)
 
 
+def confirm_just_early(r):
+    """By a microsecond, and with a base node hurt."""
+    entry = next(row for row in r.queue if r.kind[tap := r.by_position[r.position[row] + 1]] == "pay"
+                 and r.answer[tap] == "confirmed")
+    made = min(block.made_us for block in r.blocks if block.height == r.height[entry] + FINALITY)
+    r.faults += [Fault(9_000_000, "pause", "base:0"), Fault(9_100_000, "resume", "base:0")]
+    change(r, r.by_position[r.position[entry] + 1], at=0, answered=made - 1)
+
+
+def confirm_early_unstamped(r):
+    r.blocks = [block._replace(made_us=None) for block in r.blocks]
+    confirm_early(r)
+
+
 def lie_about_funds(r):
     """Decline a payment that the sender could afford then, though not at every time."""
     row = find(r, "pay", "absent", "refused:insufficient_funds", lambda row: r.sender[row] < r.open_at_genesis
@@ -107,6 +122,8 @@ RECORD_CASES = [
     ("P1.funded", lambda r: change(r, find(r, "deposit"), amount=10**9)),
     ("P2.depth", lambda r: delay(r, find(r, "deposit"), 63)),
     ("P2.spendable", confirm_early),
+    ("P2.spendable", confirm_just_early),
+    ("P2.spendable", confirm_early_unstamped),
     ("P3.deadline", lambda r: delay(r, r.queue[-1], r.deadline + 1)),
     ("P3.order", lambda r: swap_positions(r, *r.queue[5:7])),
     ("P3.skip", lambda r: delay(r, r.queue[0], r.deadline - 1)),
@@ -163,7 +180,7 @@ def flip_in_transaction(export, height, kind, offset):
 
 CHAIN_CASES = [
     ("chain.genesis", lambda r, export: flip(export, 0, 164 + 8 + 40)),
-    ("chain.header", lambda r, export: flip(export, r.tip, chain.HEADER.size - 60)),
+    ("chain.header", lambda r, export: flip(export, min(r.tip, len(export) - 1), chain.HEADER.size - 60)),
     ("chain.record", lambda r, export: add(r.batch_height, r.by_position[-1], 1)),
     ("chain.rules", lambda r, export: flip_in_transaction(export, r.batch_height[find(r, "pay")], chain.BATCH, 45)),
     ("chain.signature", lambda r, export: flip_in_transaction(
