@@ -60,6 +60,7 @@ into the forger's own socket, and streams take turns, one request each. Every fo
 At first the stake came back only with the sequencer's answer. A profile of an overloaded gateway showed 30% of its time
 in checking alone: slow answers had tied up honest gates' credit, and the dearer check made the answers slower still. Now
 the stake comes back as soon as the signature is found good, and a request that was checked alone is not checked again.
+A new stream's credit went from two stakes to four in the same change, so it can spoil four groups and not two.
 
 ## A wrong guess
 
