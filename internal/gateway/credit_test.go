@@ -43,7 +43,7 @@ func TestForgeriesStayOutOfTheGroups(t *testing.T) {
 		count, want int
 		verdict     error
 	}{
-		{"a new stream's flood", forged, 100, openingCredit / stake, nil},
+		{"a new stream's flood", forged, 100, 4, nil},
 		{"its second flood", forged, 100, 0, nil},
 		{"its honest taps", honest, 3 * stake, 3 * stake, nil},
 		{"its declined taps", honest, 100, 100, protocol.InsufficientFunds},
