@@ -1,18 +1,27 @@
-# Every target needs only Go. Tools are pinned here, and fetched on first use.
+# Building needs only Go. Changing or testing the web pages also needs Node.js 20.
+# Tools are pinned here and in web/package.json, and fetched on first use.
 STATICCHECK := honnef.co/go/tools/cmd/staticcheck@v0.8.2
 GENERATORS := github.com/bufbuild/buf/cmd/buf@v1.75.0 \
 	google.golang.org/protobuf/cmd/protoc-gen-go@v1.36.12 \
 	connectrpc.com/connect/cmd/protoc-gen-connect-go@v1.21.1
 TOOLS := $(CURDIR)/bin/tools
+WEB_TOOLS := web/node_modules/.package-lock.json
 
 # Extra flags for `go test`, and how long `make fuzz` spends on each target.
 TESTFLAGS ?=
 FUZZTIME ?= 10s
 
-.PHONY: build test lint generate fuzz planted
+.PHONY: build web test lint generate fuzz planted
 
 build:
 	go build -o bin/kestrel ./cmd/kestrel
+
+# The built pages are committed. Run this after changing anything under web/src.
+web: $(WEB_TOOLS)
+	cd web && npm run build
+
+$(WEB_TOOLS): web/package-lock.json
+	cd web && npm ci
 
 # The timeout allows for two cores, where clusters take turns.
 test:
@@ -26,9 +35,10 @@ lint:
 	GOOS=darwin go vet ./... >/dev/null
 	go run $(STATICCHECK) ./...
 
-generate:
+generate: $(WEB_TOOLS)
 	for tool in $(GENERATORS); do GOBIN="$(TOOLS)" go install $$tool || exit; done
 	cd proto && PATH="$(TOOLS):$$PATH" buf generate
+	cd web && "$(TOOLS)/buf" generate && npm run build
 
 # Builds kestrel with each bug in test/planted, and shows what catches it. Needs git.
 planted:

@@ -1,0 +1,66 @@
+// Calls to nodes, unary and streamed. Every failure comes out as a KestrelError.
+
+import type { DescService } from "@bufbuild/protobuf";
+import { type Client, ConnectError, createClient, type Transport } from "@connectrpc/connect";
+import { createConnectTransport } from "@connectrpc/connect-web";
+import { KestrelError } from "./errors";
+import { BaseService } from "./gen/kestrel/v1/base_pb";
+import { FailureSchema } from "./gen/kestrel/v1/common_pb";
+import { FollowerService } from "./gen/kestrel/v1/follower_pb";
+import { GatewayService } from "./gen/kestrel/v1/gateway_pb";
+
+/** How long a unary call gets, unless its caller says otherwise. Streams last until they are aborted. */
+const callTimeoutMs = 10_000;
+
+/** The URL at which each of the three parties answers. */
+export interface Endpoints {
+  base: string;
+  gateway: string;
+  follower: string;
+}
+
+export interface Services {
+  base: Client<typeof BaseService>;
+  gateway: Client<typeof GatewayService>;
+  follower: Client<typeof FollowerService>;
+}
+
+export function connect(endpoints: Endpoints): Services {
+  return {
+    base: dial(BaseService, endpoints.base),
+    gateway: dial(GatewayService, endpoints.gateway),
+    follower: dial(FollowerService, endpoints.follower),
+  };
+}
+
+/** Makes a client of any one service. */
+export function dial<Service extends DescService>(service: Service, baseUrl: string): Client<Service> {
+  const wire = createConnectTransport({ baseUrl });
+  const transport: Transport = {
+    unary: (method, signal, timeoutMs, ...rest) =>
+      wire.unary(method, signal, timeoutMs ?? callTimeoutMs, ...rest).catch(rethrow),
+    async stream(...call) {
+      const response = await wire.stream(...call).catch(rethrow);
+      return { ...response, message: withCodes(response.message) };
+    },
+  };
+  return createClient(service, transport);
+}
+
+async function* withCodes<Message>(messages: AsyncIterable<Message>): AsyncIterable<Message> {
+  try {
+    yield* messages;
+  } catch (error) {
+    rethrow(error);
+  }
+}
+
+function rethrow(error: unknown): never {
+  const wire = ConnectError.from(error);
+  const [failure] = wire.findDetails(FailureSchema);
+  throw new KestrelError(failure?.code ?? "outcome_unknown", failure?.detail ?? wire.rawMessage);
+}
+
+export function sleep(ms: number): Promise<void> {
+  return new Promise((resolve) => setTimeout(resolve, ms));
+}

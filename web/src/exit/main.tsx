@@ -1,0 +1,3 @@
+import { mount } from "../ui/page";
+
+mount("exit", <h1>Get my money out</h1>);

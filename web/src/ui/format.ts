@@ -1,0 +1,40 @@
+// Amounts as money, and waits as time.
+
+/** Cents as a plain decimal, such as 1234.50: for files, links and input fields. */
+export function decimal(cents: bigint): string {
+  const digits = (cents < 0n ? -cents : cents).toString().padStart(3, "0");
+  return `${cents < 0n ? "-" : ""}${digits.slice(0, -2)}.${digits.slice(-2)}`;
+}
+
+/** Cents as people read them, such as $1,234.50. */
+export function money(cents: bigint): string {
+  return cents < 0n ? `−${money(-cents)}` : `$${decimal(cents).replace(/\B(?=(\d{3})+\.)/g, ",")}`;
+}
+
+/** Reads 3, 2.5, $2.75 or 2,75. Anything that could mean two amounts, such as 1,000, is none. */
+export function parseMoney(text: string): bigint | undefined {
+  const match = /^\$?(\d{0,15})(?:[.,](\d{0,2}))?$/.exec(text.trim());
+  if (!match || !/\d/.test(text)) return undefined;
+  return BigInt(match[1] + (match[2] ?? "").padEnd(2, "0"));
+}
+
+/** A length of time, no more exact than is useful: 45 s, 2 min 8 s, 28 min, 1 h 5 min. */
+export function duration(ms: number): string {
+  const seconds = Math.max(1, Math.ceil(ms / 1000));
+  const minutes = Math.round(seconds / 60);
+  const pair = (large: string, small: number, unit: string) => (small === 0 ? large : `${large} ${small}\u00a0${unit}`);
+  if (seconds < 60) return `${seconds}\u00a0s`;
+  if (seconds < 300) return pair(`${Math.floor(seconds / 60)}\u00a0min`, seconds % 60, "s");
+  if (minutes < 60) return `${minutes}\u00a0min`;
+  return pair(`${Math.floor(minutes / 60)}\u00a0h`, minutes % 60, "min");
+}
+
+/** How long some blocks take. */
+export function wait(blocks: bigint | number, blockMs: number): string {
+  return duration(Number(blocks) * blockMs);
+}
+
+/** Enough of a key or an ID to tell it from others at a glance. */
+export function short(hex: string): string {
+  return `${hex.slice(0, 6)}…${hex.slice(-4)}`;
+}

@@ -1,0 +1,40 @@
+// What every page has: its frame, and its way to the network.
+
+import { type ComponentChildren, render } from "preact";
+import { connect } from "../client/rpc";
+import { Icon } from "./icons";
+
+/** The follower that served this page passes on calls to the base chain and the gateways. */
+export const services = connect({ base: location.origin, gateway: location.origin, follower: location.origin });
+
+const pages = [
+  { name: "wallet", href: "./", label: "Wallet" },
+  { name: "exit", href: "exit.html", label: "Get money out" },
+  { name: "vendor", href: "vendor.html", label: "Vendor" },
+  { name: "explorer", href: "explorer.html", label: "Explorer" },
+] as const;
+
+/** Shows a page's content under the navigation. */
+export function mount(current: (typeof pages)[number]["name"], content: ComponentChildren) {
+  document.body.replaceChildren();
+  render(
+    <>
+      <header class="masthead">
+        <a class="brand" href="./">
+          <img src="icon.svg" alt="" width={28} height={28} />
+          Kestrel
+        </a>
+        <nav aria-label="Pages">
+          {pages.map(({ name, href, label }) => (
+            <a href={href} aria-current={name === current ? "page" : undefined}>
+              <Icon name={name} />
+              {label}
+            </a>
+          ))}
+        </nav>
+      </header>
+      <main class={current}>{content}</main>
+    </>,
+    document.body,
+  );
+}
