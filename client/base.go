@@ -208,9 +208,9 @@ type Reorg struct {
 	Inject        [][]byte        // transactions to mine first
 }
 
-// Reorg carries out an order at most once, however often it has to be sent. It
-// needs [WithToken].
-func (b *Base) Reorg(ctx context.Context, order Reorg) (response *kestrelv1.ReorgResponse, err error) {
+// Reorg carries out an order at most once, however often it has to be sent, and
+// does not wait for a node that is frozen. It needs [WithToken].
+func (b *Base) Reorg(ctx context.Context, order Reorg) (*kestrelv1.ReorgResponse, error) {
 	var id protocol.Hash
 	rand.Read(id[:])
 	request := &kestrelv1.ReorgRequest{
@@ -220,13 +220,11 @@ func (b *Base) Reorg(ctx context.Context, order Reorg) (response *kestrelv1.Reor
 	for _, orphan := range order.Forget {
 		request.Forget = append(request.Forget, orphan.String())
 	}
-	err = b.nodes.retry(ctx, 0, func(ctx context.Context, stub baseStub) (err error) {
+	return race(ctx, b.nodes, func(ctx context.Context, stub baseStub) (*kestrelv1.ReorgResponse, error) {
 		ctx, cancel := whileAnswering(ctx, stub)
 		defer cancel()
-		response, err = stub.Reorg(ctx, request)
-		return err
+		return stub.Reorg(ctx, request)
 	})
-	return response, err
 }
 
 // Hurry makes a development chain's next block now, if that is the one at height,

@@ -19,6 +19,8 @@ import (
 const (
 	firstPause   = 10 * time.Millisecond
 	longestPause = 500 * time.Millisecond
+	// headStart is how long a node has in a race before the next is asked as well.
+	headStart = 100 * time.Millisecond
 	// maxResponseSize is above the largest block that any genesis allows.
 	maxResponseSize = 1 << 30
 )
@@ -98,6 +100,48 @@ func call[Stub, Request, Response any](ctx context.Context, e *endpoints[Stub], 
 		return err
 	})
 	return response, err
+}
+
+// race is for a request that is safe to have at several nodes at once. It asks one
+// more every headStart, and returns the first success or refusal.
+func race[Stub, Response any](ctx context.Context, e *endpoints[Stub], attempt func(context.Context, Stub) (Response, error)) (Response, error) {
+	type result struct {
+		response Response
+		err      error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stubs, first := e.learn(nil), e.current.Load()
+	runners := max(len(stubs), 1) // with no node, retry has the error to give
+	results := make(chan result, runners)
+	run := func(n int) {
+		own := &endpoints[Stub]{stubs: stubs}
+		own.current.Store(first + uint64(n))
+		var r result
+		r.err = own.retry(ctx, 0, func(ctx context.Context, stub Stub) (err error) {
+			r.response, err = attempt(ctx, stub)
+			return err
+		})
+		results <- r
+	}
+	var worst result
+	for started, ended := 0, 0; ; {
+		var next <-chan time.Time
+		if started < runners && ctx.Err() == nil || started == 0 {
+			go run(started)
+			started, next = started+1, time.After(headStart)
+		}
+		select {
+		case <-next:
+		case r := <-results:
+			if r.err == nil || protocol.CodeOf(r.err).Class() == protocol.Refused {
+				return r.response, r.err
+			}
+			if ended, worst.err = ended+1, lessCertain(worst.err, r.err); ended == started {
+				return worst.response, worst.err
+			}
+		}
+	}
 }
 
 func withPatience[Stub any](ctx context.Context, patience time.Duration, stub Stub, attempt func(context.Context, Stub) error) error {
