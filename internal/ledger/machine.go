@@ -53,6 +53,7 @@ type reorgAnswer struct {
 	refusal         string // empty if it was carried out
 	oldTip, newTip  protocol.Header
 	orphaned, mined uint64
+	removed         []protocol.Header
 }
 
 func newMachine(life context.Context, halt context.CancelCauseFunc, genesis *account.Genesis, workers parallel.Runner,
@@ -171,6 +172,9 @@ func (m *machine) reorg(c reorgCommand) (reorgAnswer, error) {
 		m.publish(before.minedAt)
 		m.waiters.answer(update.Results)
 		answer.newTip, answer.orphaned, answer.mined = m.chain.Tip().Head(), countTxs(update.Removed), countTxs(update.Added)
+		for _, block := range update.Removed {
+			answer.removed = append(answer.removed, block.Header)
+		}
 		m.log.Info("reorg", "depth", c.order.Depth, "height", answer.newTip.Height, "orphaned", answer.orphaned, "mined", answer.mined)
 	}
 	m.reorgs = append(m.reorgs[max(0, len(m.reorgs)+1-rememberedReorgs):], answer)

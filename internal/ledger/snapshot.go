@@ -14,7 +14,7 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-const snapshotVersion = 2
+const snapshotVersion = 3
 
 // Snapshot captures the chain at once. Settlement and the archive lag behind it,
 // so each gets a marker in its queue, and the writer waits for those.
@@ -87,7 +87,7 @@ func readSnapshot(in io.Reader, genesis *account.Genesis) (s snapshot, err error
 		}
 		s.chain, s.settled = chain.Read(r, genesis), readSettled(r, genesis)
 		for range r.Each {
-			s.reorgs = append(s.reorgs, reorgAnswer{r.Hash(), string(r.Bytes()), r.Header(), r.Header(), r.Uint(), r.Uint()})
+			s.reorgs = append(s.reorgs, readReorgAnswer(r))
 		}
 		s.retries = bounded.NewMap[uint64, uint64](rememberedRetries)
 		for range r.Each {
@@ -107,6 +107,18 @@ func (a *reorgAnswer) write(w *codec.Writer) {
 	w.Header(&a.newTip)
 	w.Uint(a.orphaned)
 	w.Uint(a.mined)
+	w.Len(len(a.removed))
+	for i := range a.removed {
+		w.Header(&a.removed[i])
+	}
+}
+
+func readReorgAnswer(r *codec.Reader) reorgAnswer {
+	a := reorgAnswer{id: r.Hash(), refusal: string(r.Bytes()), oldTip: r.Header(), newTip: r.Header(), orphaned: r.Uint(), mined: r.Uint()}
+	for range r.Each {
+		a.removed = append(a.removed, r.Header())
+	}
+	return a
 }
 
 func writeCommitment(w *codec.Writer, c *protocol.Commitment) {

@@ -96,9 +96,13 @@ func (s *service) Reorg(ctx context.Context, request *kestrelv1.ReorgRequest) (*
 	case answer.refusal != "":
 		return nil, protocol.BadReorg.With("%s", answer.refusal)
 	}
-	return &kestrelv1.ReorgResponse{
+	response := &kestrelv1.ReorgResponse{
 		OldTip: api.Header(&answer.oldTip), NewTip: api.Header(&answer.newTip), Orphaned: answer.orphaned, Mined: answer.mined,
-	}, nil
+	}
+	for i := range answer.removed {
+		response.Removed = append(response.Removed, api.Header(&answer.removed[i]))
+	}
+	return response, nil
 }
 
 var orphanTreatments = map[kestrelv1.Orphans]chain.Orphans{

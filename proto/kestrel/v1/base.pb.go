@@ -1324,6 +1324,7 @@ type ReorgResponse struct {
 	NewTip        *Header                `protobuf:"bytes,2,opt,name=new_tip,json=newTip,proto3" json:"new_tip,omitempty"`
 	Orphaned      uint64                 `protobuf:"varint,3,opt,name=orphaned,proto3" json:"orphaned,omitempty"` // transactions in the removed blocks
 	Mined         uint64                 `protobuf:"varint,4,opt,name=mined,proto3" json:"mined,omitempty"`       // transactions in the new ones
+	Removed       []*Header              `protobuf:"bytes,5,rep,name=removed,proto3" json:"removed,omitempty"`    // oldest first
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1384,6 +1385,13 @@ func (x *ReorgResponse) GetMined() uint64 {
 		return x.Mined
 	}
 	return 0
+}
+
+func (x *ReorgResponse) GetRemoved() []*Header {
+	if x != nil {
+		return x.Removed
+	}
+	return nil
 }
 
 type HurryRequest struct {
@@ -1560,12 +1568,13 @@ const file_kestrel_v1_base_proto_rawDesc = "" +
 	"\x04seed\x18\x04 \x01(\x04R\x04seed\x12\x16\n" +
 	"\x06forget\x18\x05 \x03(\tR\x06forget\x12\x16\n" +
 	"\x06inject\x18\x06 \x03(\fR\x06inject\x12\x0e\n" +
-	"\x02id\x18\a \x01(\tR\x02id\"\x9b\x01\n" +
+	"\x02id\x18\a \x01(\tR\x02id\"\xc9\x01\n" +
 	"\rReorgResponse\x12+\n" +
 	"\aold_tip\x18\x01 \x01(\v2\x12.kestrel.v1.HeaderR\x06oldTip\x12+\n" +
 	"\anew_tip\x18\x02 \x01(\v2\x12.kestrel.v1.HeaderR\x06newTip\x12\x1a\n" +
 	"\borphaned\x18\x03 \x01(\x04R\borphaned\x12\x14\n" +
-	"\x05mined\x18\x04 \x01(\x04R\x05mined\"&\n" +
+	"\x05mined\x18\x04 \x01(\x04R\x05mined\x12,\n" +
+	"\aremoved\x18\x05 \x03(\v2\x12.kestrel.v1.HeaderR\aremoved\"&\n" +
 	"\fHurryRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\".\n" +
 	"\rHurryResponse\x12\x1d\n" +
@@ -1647,35 +1656,36 @@ var file_kestrel_v1_base_proto_depIdxs = []int32{
 	0,  // 6: kestrel.v1.ReorgRequest.orphans:type_name -> kestrel.v1.Orphans
 	27, // 7: kestrel.v1.ReorgResponse.old_tip:type_name -> kestrel.v1.Header
 	27, // 8: kestrel.v1.ReorgResponse.new_tip:type_name -> kestrel.v1.Header
-	1,  // 9: kestrel.v1.BaseService.GetChain:input_type -> kestrel.v1.GetChainRequest
-	3,  // 10: kestrel.v1.BaseService.GetGenesis:input_type -> kestrel.v1.GetGenesisRequest
-	5,  // 11: kestrel.v1.BaseService.GetCheckpoint:input_type -> kestrel.v1.GetCheckpointRequest
-	7,  // 12: kestrel.v1.BaseService.GetBlock:input_type -> kestrel.v1.GetBlockRequest
-	9,  // 13: kestrel.v1.BaseService.GetQueue:input_type -> kestrel.v1.GetQueueRequest
-	11, // 14: kestrel.v1.BaseService.GetBaseAccounts:input_type -> kestrel.v1.GetBaseAccountsRequest
-	14, // 15: kestrel.v1.BaseService.FindRequest:input_type -> kestrel.v1.FindRequestRequest
-	16, // 16: kestrel.v1.BaseService.GetPayouts:input_type -> kestrel.v1.GetPayoutsRequest
-	18, // 17: kestrel.v1.BaseService.Submit:input_type -> kestrel.v1.SubmitRequest
-	21, // 18: kestrel.v1.BaseService.Subscribe:input_type -> kestrel.v1.SubscribeRequest
-	23, // 19: kestrel.v1.BaseService.Reorg:input_type -> kestrel.v1.ReorgRequest
-	25, // 20: kestrel.v1.BaseService.Hurry:input_type -> kestrel.v1.HurryRequest
-	2,  // 21: kestrel.v1.BaseService.GetChain:output_type -> kestrel.v1.GetChainResponse
-	4,  // 22: kestrel.v1.BaseService.GetGenesis:output_type -> kestrel.v1.GetGenesisResponse
-	6,  // 23: kestrel.v1.BaseService.GetCheckpoint:output_type -> kestrel.v1.GetCheckpointResponse
-	8,  // 24: kestrel.v1.BaseService.GetBlock:output_type -> kestrel.v1.GetBlockResponse
-	10, // 25: kestrel.v1.BaseService.GetQueue:output_type -> kestrel.v1.GetQueueResponse
-	12, // 26: kestrel.v1.BaseService.GetBaseAccounts:output_type -> kestrel.v1.GetBaseAccountsResponse
-	15, // 27: kestrel.v1.BaseService.FindRequest:output_type -> kestrel.v1.FindRequestResponse
-	17, // 28: kestrel.v1.BaseService.GetPayouts:output_type -> kestrel.v1.GetPayoutsResponse
-	19, // 29: kestrel.v1.BaseService.Submit:output_type -> kestrel.v1.SubmitResponse
-	22, // 30: kestrel.v1.BaseService.Subscribe:output_type -> kestrel.v1.SubscribeResponse
-	24, // 31: kestrel.v1.BaseService.Reorg:output_type -> kestrel.v1.ReorgResponse
-	26, // 32: kestrel.v1.BaseService.Hurry:output_type -> kestrel.v1.HurryResponse
-	21, // [21:33] is the sub-list for method output_type
-	9,  // [9:21] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	27, // 9: kestrel.v1.ReorgResponse.removed:type_name -> kestrel.v1.Header
+	1,  // 10: kestrel.v1.BaseService.GetChain:input_type -> kestrel.v1.GetChainRequest
+	3,  // 11: kestrel.v1.BaseService.GetGenesis:input_type -> kestrel.v1.GetGenesisRequest
+	5,  // 12: kestrel.v1.BaseService.GetCheckpoint:input_type -> kestrel.v1.GetCheckpointRequest
+	7,  // 13: kestrel.v1.BaseService.GetBlock:input_type -> kestrel.v1.GetBlockRequest
+	9,  // 14: kestrel.v1.BaseService.GetQueue:input_type -> kestrel.v1.GetQueueRequest
+	11, // 15: kestrel.v1.BaseService.GetBaseAccounts:input_type -> kestrel.v1.GetBaseAccountsRequest
+	14, // 16: kestrel.v1.BaseService.FindRequest:input_type -> kestrel.v1.FindRequestRequest
+	16, // 17: kestrel.v1.BaseService.GetPayouts:input_type -> kestrel.v1.GetPayoutsRequest
+	18, // 18: kestrel.v1.BaseService.Submit:input_type -> kestrel.v1.SubmitRequest
+	21, // 19: kestrel.v1.BaseService.Subscribe:input_type -> kestrel.v1.SubscribeRequest
+	23, // 20: kestrel.v1.BaseService.Reorg:input_type -> kestrel.v1.ReorgRequest
+	25, // 21: kestrel.v1.BaseService.Hurry:input_type -> kestrel.v1.HurryRequest
+	2,  // 22: kestrel.v1.BaseService.GetChain:output_type -> kestrel.v1.GetChainResponse
+	4,  // 23: kestrel.v1.BaseService.GetGenesis:output_type -> kestrel.v1.GetGenesisResponse
+	6,  // 24: kestrel.v1.BaseService.GetCheckpoint:output_type -> kestrel.v1.GetCheckpointResponse
+	8,  // 25: kestrel.v1.BaseService.GetBlock:output_type -> kestrel.v1.GetBlockResponse
+	10, // 26: kestrel.v1.BaseService.GetQueue:output_type -> kestrel.v1.GetQueueResponse
+	12, // 27: kestrel.v1.BaseService.GetBaseAccounts:output_type -> kestrel.v1.GetBaseAccountsResponse
+	15, // 28: kestrel.v1.BaseService.FindRequest:output_type -> kestrel.v1.FindRequestResponse
+	17, // 29: kestrel.v1.BaseService.GetPayouts:output_type -> kestrel.v1.GetPayoutsResponse
+	19, // 30: kestrel.v1.BaseService.Submit:output_type -> kestrel.v1.SubmitResponse
+	22, // 31: kestrel.v1.BaseService.Subscribe:output_type -> kestrel.v1.SubscribeResponse
+	24, // 32: kestrel.v1.BaseService.Reorg:output_type -> kestrel.v1.ReorgResponse
+	26, // 33: kestrel.v1.BaseService.Hurry:output_type -> kestrel.v1.HurryResponse
+	22, // [22:34] is the sub-list for method output_type
+	10, // [10:22] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_base_proto_init() }
