@@ -2,7 +2,7 @@
 
 from math import ceil, inf
 
-from record import EMPTY, NO_VERDICT, QUEUED, TAPS
+from record import EMPTY, JUDGED, QUEUED, TAPS
 
 
 def check_shape(record, verdict):
@@ -48,7 +48,7 @@ def misfit(r, row, kind, answer, outcome, executed):
 
 def check_report(record, verdict):
     r, report = record, record.report
-    waits = sorted(inf if answer in NO_VERDICT else (answered - at) / 1000
+    waits = sorted((answered - at) / 1000 if answer in JUDGED else inf
                    for kind, at, answered, answer in zip(r.kind, r.at, r.answered, r.answer) if kind == "pay")
     figures = dict(rows=len(r.kind), applied=r.outcome.count("applied"), unjudged=waits.count(inf),
                    locked=r.chain[-1].locked, claimed=r.chain[-1].claimed)

@@ -18,6 +18,10 @@ BURNS = frozenset(("burn", "force-burn"))
 QUEUED = FORCED | {"deposit"}
 NAMES_A_ROW = frozenset(("resend", "claim"))
 NO_VERDICT = ("unknown", "refused:unavailable")
+# What ends a payment's wait: a confirmation, or a refusal that is the payment's own fault. `nonce_used` is not, since
+# each row has a nonce of its own: the window slid past it while the system kept it waiting.
+JUDGED = frozenset(("confirmed", "refused:insufficient_funds", "refused:unknown_account", "refused:unknown_payee",
+                    "refused:zero_amount", "refused:overflow"))
 CHUNK = 1 << 16
 
 Block = namedtuple("Block", "seen_us height hash parent canonical locked claimed supply state_root made_us")
