@@ -103,6 +103,7 @@ type Stage struct {
 	Start   time.Time // of the clock
 
 	clock    clock
+	witness  *witness
 	hurrying atomic.Bool
 	hurried  map[protocol.Height]bool
 	phase    atomic.Pointer[phase]
@@ -122,7 +123,8 @@ func (s *Stage) Announce(name string) { s.enter(name) }
 type Result struct {
 	Report  Report
 	History *audit.History
-	Blocks  []audit.Block
+	Blocks  []audit.Block // those that the audit had whole, and when
+	Headers []audit.Block // those and every other that any base node gave, and when one first did
 	Faults  []Inflicted
 	Seconds []Second
 	Start   time.Time
@@ -224,6 +226,10 @@ func (r *run) prepare(ctx context.Context, background *sync.WaitGroup) error {
 	r.enter("starting the cluster")
 	if err := r.startCluster(ctx); err != nil {
 		return err
+	}
+	r.witness = newWitness(len(r.File.BaseAPIs()))
+	for node := range r.File.BaseAPIs() {
+		background.Go(func() { r.watchNode(ctx, node) })
 	}
 	background.Go(func() { r.follow(ctx) })
 	if err := r.connectGates(ctx); err != nil {

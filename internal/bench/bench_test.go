@@ -353,3 +353,27 @@ func TestRunThatWentWrongIsNotOK(t *testing.T) {
 		})
 	}
 }
+
+// The audit starts on base:0. Every abandoned block must be on record all the same, or
+// nobody could tell when the chain first reached its height.
+func TestRecordHasTheBlocksThatAFrozenNodeMissed(t *testing.T) {
+	t.Parallel()
+	result, out := script{traffic: time.Second, faults: `
+		{"at_ms": 100, "do": "pause", "target": "base:0"},
+		{"at_ms": 110, "do": "reorg", "target": "base", "depth": 40},
+		{"at_ms": 900, "do": "reorg", "target": "base", "depth": 40},
+		{"at_ms": 1000, "do": "resume", "target": "base:0"},
+		{"at_ms": 1100, "do": "kill", "target": "base"},
+		{"at_ms": 1200, "do": "reorg", "target": "base", "depth": 40},
+		{"at_ms": 1300, "do": "start", "target": "base"}`,
+	}.play(t)
+	abandoned := 0
+	for _, block := range result.Headers {
+		if !block.Canonical {
+			abandoned++
+		}
+	}
+	if lines := len(readLines(t, out, "blocks.csv")); abandoned != 3*40 || lines != len(result.Headers) {
+		t.Errorf("three reorgs of 40 left %d abandoned blocks, and blocks.csv has %d lines of %d", abandoned, lines, len(result.Headers))
+	}
+}

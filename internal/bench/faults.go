@@ -139,7 +139,7 @@ func (r *run) reorg(ctx context.Context, fault *workload.Fault, seed uint64) err
 	ctx, cancel := context.WithDeadline(ctx, r.wallTime(deadlines.of(r.Now())))
 	defer cancel()
 	orphans := kestrelv1.Orphans_value["ORPHANS_"+strings.ToUpper(cmp.Or(fault.Orphans, "remine"))]
-	_, err := r.Base.Reorg(ctx, client.Reorg{Depth: fault.Depth, Growth: fault.Growth, Orphans: kestrelv1.Orphans(orphans), Seed: seed})
+	_, err := r.Reorg(ctx, client.Reorg{Depth: fault.Depth, Growth: fault.Growth, Orphans: kestrelv1.Orphans(orphans), Seed: seed})
 	if err == nil {
 		r.Note(workload.Reorg, cluster.Base)
 	}

@@ -113,7 +113,7 @@ func (r *Result) writeBalances(out *bufio.Writer) {
 }
 
 func (r *Result) writeBlocks(out *bufio.Writer) {
-	for _, b := range r.Blocks {
+	for _, b := range r.Headers {
 		fmt.Fprintf(out, "%d,%d,%v,%v,%d,%d,%d,%d,%v,%d\n", r.Clock(b.SeenUs).Microseconds(), b.Height, b.Hash(), b.Parent,
 			bit(b.Canonical), b.Locked, b.Claimed, b.Settled.Supply, b.Settled.StateRoot, r.Clock(int64(b.TimeMs)*1000).Microseconds())
 	}

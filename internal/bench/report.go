@@ -67,6 +67,7 @@ func (r *run) result(found findings) *Result {
 		History: r.History, Blocks: r.Auditor.Blocks(), Faults: r.inflicted(), Start: r.Start,
 		Clock: r.clockAt, Hurried: r.hurried, Rollup: found.rollup, Base: found.base, Dropped: found.circumstances.Dropped,
 	}
+	result.Headers = r.witness.merge(result.Blocks)
 	status, report := r.Auditor.Status(), &result.Report
 	*report = Report{
 		Name: r.workload.Name, ConfirmedNotFinal: len(r.History.Unkept()), OwnProofs: r.claimer.ownProofs,

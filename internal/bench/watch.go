@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"regexp"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -40,7 +41,7 @@ func (r *run) follow(parent context.Context) {
 	stages, ctx := errgroup.WithContext(parent)
 	stages.Go(func() error {
 		defer close(sightings)
-		return r.Base.Subscribe(ctx, client.Subscription{}, func(event client.Event) error {
+		return r.subscribe(ctx, func(event client.Event) error {
 			select {
 			case sightings <- sighting{event, time.Now().UnixMicro()}:
 			case <-ctx.Done():
@@ -65,6 +66,36 @@ func (r *run) follow(parent context.Context) {
 		r.Auditor.Violate(audit.Run, "the audit could not follow the base chain: %v", err)
 		r.auditStopped.Store(true)
 	}
+}
+
+// subscribe is a subscription from block 0 that keeps to a base node which is not behind.
+func (r *run) subscribe(ctx context.Context, handle func(client.Event) error) (err error) {
+	var hashes []protocol.Hash // of the fork so far, by height
+	for ctx.Err() == nil {
+		node, _ := r.witness.leader()
+		base := client.NewBase(rotate(r.File.BaseAPIs(), node), r.File.Trust(cluster.Base))
+		following, leave := context.WithCancel(ctx)
+		go func() {
+			defer leave()
+			r.witness.awaitTrailing(following, node)
+		}()
+		from := client.Subscription{Next: protocol.Height(len(hashes)), Known: slices.Clone(hashes)}
+		slices.Reverse(from.Known)
+		err = base.Subscribe(following, from, func(event client.Event) error {
+			if event.Reorg {
+				hashes = hashes[:event.ReorgTo+1]
+			} else if event.Block != nil {
+				hashes = append(hashes, event.Block.Hash())
+			}
+			return handle(event)
+		})
+		leave()
+		base.Close()
+		if !errors.Is(err, context.Canceled) {
+			break
+		}
+	}
+	return err
 }
 
 // pulse notices a base chain that has stopped.

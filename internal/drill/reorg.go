@@ -329,7 +329,7 @@ func (l *batchLog) payments(after, through uint64) (count int) {
 // reorg has the base chain carry out an order, and marks the moment at which it was given.
 func (s *stage) reorg(ctx context.Context, order client.Reorg) (oldTip, newTip protocol.Header, err error) {
 	s.Note(workload.Reorg, "base")
-	response, err := s.Base.Reorg(ctx, order)
+	response, err := s.Reorg(ctx, order)
 	if err != nil {
 		return oldTip, newTip, fmt.Errorf("a reorg of %d blocks: %w", order.Depth, err)
 	}
