@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
@@ -22,6 +23,13 @@ import (
 
 // loneFollowerAddress is where a follower listens if no cluster file says.
 const loneFollowerAddress = "127.0.0.1:7420"
+
+// With many accounts, most of the heap is tables that hold no pointers and never
+// die. The collector's usual headroom would double them, and save almost no work.
+const (
+	manyAccounts          = 1 << 20
+	manyAccountsGCPercent = 50
+)
 
 // nodeSetup is what the four role commands share: their flags, with the gaps
 // filled in from the cluster file.
@@ -76,7 +84,7 @@ func (n *nodeSetup) addFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&n.clusterPath, "cluster", "", "the cluster `file` (default: the one in --dir)")
 	flags.StringVar(&n.listen, "listen", "", "the `address` to serve on (default: as in the cluster file)")
-	flags.IntVar(&n.workers, "workers", max(2, runtime.GOMAXPROCS(0)/4), "cores for signatures and hashing")
+	flags.IntVar(&n.workers, "workers", defaultWorkers(n.role), "the most cores for signatures and hashing")
 	flags.TextVar(&n.logLevel, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
 	flags.BoolVar(&n.allowFaults, "allow-faults", false, "for drills on a development chain: SIGUSR1 cuts the node off, SIGUSR2 heals it, and a sequencer can be told to censor")
 	flags.BoolVar(&n.supervised, "supervised", false, "end when standard input closes")
@@ -96,6 +104,15 @@ func (n *nodeSetup) addFlags(command *cobra.Command) {
 		command.Use, command.Args = "follower [N]", cobra.MaximumNArgs(1)
 		command.Example += "\n  kestrel follower --genesis genesis.bin --base 127.0.0.1:7400"
 	}
+}
+
+// defaultWorkers lets settlement, which takes cores only while it is behind, have
+// all but one. The other roles keep most of theirs for taps.
+func defaultWorkers(role string) int {
+	if role == cluster.Base || role == cluster.Follower {
+		return max(2, runtime.GOMAXPROCS(0)-1)
+	}
+	return max(2, runtime.GOMAXPROCS(0)/4)
 }
 
 // locate settles which node this is, of which chain, and where it keeps its data.
@@ -164,7 +181,11 @@ func (n *nodeSetup) surround(log *slog.Logger) error {
 
 func (n *nodeSetup) loadGenesis() (*account.Genesis, error) {
 	defer debug.FreeOSMemory() // the file's own bytes: 200 MB for 4 million accounts
-	return node.LoadGenesis(n.genesis)
+	genesis, err := node.LoadGenesis(n.genesis)
+	if err == nil && len(genesis.Keys) >= manyAccounts && os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(manyAccountsGCPercent)
+	}
+	return genesis, err
 }
 
 func (a *app) logger(level slog.Level) *slog.Logger {
