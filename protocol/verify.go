@@ -2,8 +2,8 @@ package protocol
 
 import "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
-// VerifyGroupSize is how many signatures are best checked together. Larger
-// groups gain little, and make one forgery spoil more work.
+// VerifyGroupSize is how many signatures from strangers are best checked together.
+// Larger groups are up to a fifth cheaper, but one forgery spoils the whole group.
 const VerifyGroupSize = 256
 
 // zip215 is the one acceptance rule. Under it, checking signatures together and
@@ -14,6 +14,11 @@ var zip215 = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
 // each. The zero value is ready for use, by one goroutine at a time.
 type Verifier struct {
 	group ed25519.BatchVerifier
+}
+
+// NewVerifier returns a Verifier with room for so many signatures.
+func NewVerifier(room int) *Verifier {
+	return &Verifier{*ed25519.NewBatchVerifierWithCapacity(room)}
 }
 
 // AddRequest adds the signature of r, made for the given chain.

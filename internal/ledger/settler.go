@@ -26,8 +26,9 @@ const (
 type settler struct {
 	engine  *settlement.Engine // only run touches it
 	checked checked            // likewise
-	workers parallel.Runner
 	metrics *metrics
+	// Blocks are settled at a pace, but a node that is starting has nothing else to do.
+	paced, unpaced parallel.Runner
 
 	jobs     chan func() error                         // in the order of the log
 	later    func(context.Context, func() error) error // queues one of them
@@ -46,14 +47,21 @@ func (p *progress) newest() *protocol.Commitment { return &p.commitments[len(p.c
 // newSettler also returns the commitment to the genesis.
 func newSettler(genesis *account.Genesis, workers parallel.Runner, metrics *metrics) (*settler, protocol.Commitment) {
 	s := &settler{
-		metrics: metrics, jobs: make(chan func() error, maxSettlerJobs), clones: make(chan chan settlement.Checkpoint),
+		metrics: metrics, unpaced: workers, jobs: make(chan func() error, maxSettlerJobs), clones: make(chan chan settlement.Checkpoint),
 	}
 	s.later = func(ctx context.Context, job func() error) error { return send(ctx, s.jobs, job) }
-	s.workers = workers.Paced(func() int { return len(s.jobs) })
-	s.engine = settlement.NewEngine(settlement.Genesis(genesis), s.workers)
-	origin := s.engine.Commit()
+	s.paced = workers.Paced(func() int { return len(s.jobs) })
+	origin := s.startFrom(settlement.Genesis(genesis))
 	s.publish([]protocol.Commitment{origin})
 	return s, origin
+}
+
+// startFrom hashes a whole state, and makes it the one that is carried forward.
+func (s *settler) startFrom(checkpoint settlement.Checkpoint) protocol.Commitment {
+	s.engine = settlement.NewEngine(checkpoint, s.unpaced)
+	commitment := s.engine.Commit()
+	s.engine.Run = s.paced
+	return commitment
 }
 
 func (s *settler) run(ctx context.Context) error {
@@ -83,7 +91,7 @@ func (s *settler) publish(commitments []protocol.Commitment) {
 func (s *settler) add(ctx context.Context, block *protocol.Block) error {
 	return s.later(ctx, func() error {
 		start := time.Now()
-		commitment, err := s.checked.settle(s.engine, block, settlement.CheckSignatures(s.workers))
+		commitment, err := s.checked.settle(s.engine, block, settlement.CheckTogether(s.paced, block.Txs))
 		if err != nil {
 			return err
 		}
@@ -141,8 +149,7 @@ func (s *settler) mark(ctx context.Context) (<-chan settled, error) {
 func (s *settler) restore(ctx context.Context, from settled) error {
 	done := make(chan struct{})
 	err := s.later(ctx, func() error {
-		s.engine = settlement.NewEngine(from.checkpoint, s.workers)
-		if s.engine.Commit() != from.commitments[len(from.commitments)-1] {
+		if s.startFrom(from.checkpoint) != from.commitments[len(from.commitments)-1] {
 			return fmt.Errorf("the snapshot's state does not have the roots that it claims for block %d", from.checkpoint.Height)
 		}
 		s.publish(from.commitments)

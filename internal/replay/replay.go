@@ -155,6 +155,7 @@ func (r *Replayer) verify(block *protocol.Block, keys *rollup.State) (verified, 
 		copy(valid[from:], protocol.VerifyTxs(r.genesis.Chain, r.genesis.Params.Sequencer, block.Txs[from:to]))
 	})
 	result := verified{block: block, forged: map[*protocol.Tx][]bool{}}
+	judge := settlement.CheckTogether(r.run, block.Txs)
 	for i, tx := range block.Txs {
 		switch {
 		case !valid[i]:
@@ -162,7 +163,7 @@ func (r *Replayer) verify(block *protocol.Block, keys *rollup.State) (verified, 
 		case tx.Request != nil:
 			result.signatures++
 		case tx.Batch != nil:
-			result.forged[tx] = settlement.CheckSignatures(r.run)(keys, tx)
+			result.forged[tx] = judge(keys, tx)
 			result.signatures += 1 + tx.Batch.Shape.Requests
 		}
 	}

@@ -44,8 +44,9 @@ func ReadCheckpoint(r *codec.Reader, genesis *account.Genesis) Checkpoint {
 // of goroutines may ask for proofs while nobody settles, commits or clones.
 type Engine struct {
 	Checkpoint
+	// Run lends cores for hashing. It may be replaced between calls.
+	Run parallel.Runner
 
-	run      parallel.Runner
 	accounts merkle.Tree
 	burns    merkle.Tree
 	supplies []protocol.Amount // the money in each page of accounts
@@ -53,7 +54,7 @@ type Engine struct {
 
 // NewEngine takes over a checkpoint. The first Commit hashes all of it.
 func NewEngine(from Checkpoint, run parallel.Runner) *Engine {
-	return &Engine{Checkpoint: from, run: run}
+	return &Engine{Checkpoint: from, Run: run}
 }
 
 // Settle executes the next block and commits to the result.
@@ -74,8 +75,8 @@ func (e *Engine) Commit() protocol.Commitment {
 	e.accounts.Update(state.Accounts(), changed, func(i int) protocol.Hash {
 		leaf := state.Leaf(protocol.AccountIndex(i))
 		return leaf.Hash()
-	}, e.run)
-	e.burns.Update(len(burns), nil, func(i int) protocol.Hash { return burns[i].Hash() }, e.run)
+	}, e.Run)
+	e.burns.Update(len(burns), nil, func(i int) protocol.Hash { return burns[i].Hash() }, e.Run)
 	return protocol.Commitment{
 		Height: e.Height, Batch: e.Batch, Clock: state.Clock(), Position: state.Position(),
 		Accounts: uint64(state.Accounts()), StateRoot: e.accounts.Root(state.Accounts()),
@@ -97,7 +98,7 @@ func (e *Engine) recount(changed []int) protocol.Amount {
 	for len(e.supplies)*account.PageSize < accounts {
 		stale, e.supplies = append(stale, len(e.supplies)), append(e.supplies, 0)
 	}
-	e.run(len(stale), func(n int) {
+	e.Run(len(stale), func(n int) {
 		page, sum := stale[n], protocol.Amount(0)
 		for i := page * account.PageSize; i < min(accounts, (page+1)*account.PageSize); i++ {
 			sum += e.State.Balance(protocol.AccountIndex(i))

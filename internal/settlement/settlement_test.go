@@ -28,7 +28,7 @@ func spread(g *protocol.Genesis) {
 	g.BaseBalances = slices.Concat(cast.BaseBalances[:1], g.BaseBalances, cast.BaseBalances[1:])
 }
 
-// sequence returns a queue, and operations enough for several groups of signatures.
+// sequence returns a queue, and hundreds of operations with forgeries among them.
 func sequence(w *scenario.World) (entries []*protocol.Tx, ops []protocol.Op) {
 	sign := func(from protocol.Signer, kind protocol.Kind, to protocol.Signer, amount protocol.Amount, nonce protocol.Nonce) *protocol.Tx {
 		return scenario.Sign(w.Genesis.Chain, from, protocol.Request{Kind: kind, To: to.Key(), Amount: amount, Nonce: nonce, Expiry: scenario.Never})

@@ -1,0 +1,98 @@
+package settlement
+
+import (
+	"slices"
+
+	"github.com/kestrel-transit/kestrel/internal/parallel"
+	"github.com/kestrel-transit/kestrel/internal/rollup"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// GroupSize is the most signatures of a batch that are verified together. It is
+// larger than a gateway's groups, and a fifth cheaper: only the sequencer can put
+// a forgery here, and so spoil a group.
+const GroupSize = 2048
+
+// Judge says which payments and burns of a sequencer batch are forged, with one
+// element for each, or nil for none. The keys behind a batch's indexes were
+// fixed before it could be posted, so its verdict holds on every fork and may
+// be remembered by the batch's ID.
+type Judge func(state *rollup.State, batch *protocol.Tx) (forged []bool)
+
+// CheckSignatures returns the Judge that verifies every signature.
+func CheckSignatures(run parallel.Runner) Judge {
+	return func(state *rollup.State, batch *protocol.Tx) []bool {
+		return findForgeries(run, state, []*protocol.Tx{batch})[0]
+	}
+}
+
+// CheckTogether is CheckSignatures for the transactions of one block. It verifies
+// all the batches among them when it is first asked about any, because one batch
+// has too few groups to keep many cores busy.
+func CheckTogether(run parallel.Runner, txs []*protocol.Tx) Judge {
+	var batches []*protocol.Tx
+	for _, tx := range txs {
+		if tx.Batch != nil {
+			batches = append(batches, tx)
+		}
+	}
+	var verdicts [][]bool
+	return func(state *rollup.State, batch *protocol.Tx) []bool {
+		i := slices.Index(batches, batch)
+		if i < 0 {
+			return CheckSignatures(run)(state, batch)
+		}
+		if verdicts == nil {
+			verdicts = findForgeries(run, state, batches)
+		}
+		return verdicts[i]
+	}
+}
+
+func findForgeries(run parallel.Runner, state *rollup.State, batches []*protocol.Tx) [][]bool {
+	verdicts, cuts := make([][]bool, len(batches)), make([][]group, len(batches))
+	run(len(batches), func(i int) {
+		verdicts[i] = make([]bool, batches[i].Batch.Shape.Requests)
+		cuts[i] = cut(batches[i].Batch.Ops, verdicts[i])
+	})
+	groups := slices.Concat(cuts...)
+	run(len(groups), func(i int) { groups[i].verify(state) })
+	return verdicts
+}
+
+// group is operations that are verified together, and their part of the verdict.
+type group struct {
+	ops    protocol.Ops
+	forged []bool
+}
+
+// cut makes as few groups as it can, all of about one size.
+func cut(ops protocol.Ops, forged []bool) (groups []group) {
+	count := max(1, (len(forged)+GroupSize-1)/GroupSize)
+	size := (len(forged) + count - 1) / count
+	start, requests := 0, 0
+	for offset, op := range ops.All() {
+		if op.Kind == protocol.KindAdvance {
+			continue
+		}
+		if requests == size {
+			groups = append(groups, group{ops[start:offset], forged[:size]})
+			start, requests, forged = offset, 0, forged[size:]
+		}
+		requests++
+	}
+	return append(groups, group{ops[start:], forged})
+}
+
+func (g group) verify(state *rollup.State) {
+	verifier := protocol.NewVerifier(len(g.forged))
+	for _, op := range g.ops.All() {
+		if op.Kind != protocol.KindAdvance {
+			request := state.Request(op)
+			verifier.AddRequest(state.Chain(), &request)
+		}
+	}
+	for i, valid := range verifier.Verify() {
+		g.forged[i] = !valid
+	}
+}

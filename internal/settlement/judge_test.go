@@ -1,0 +1,46 @@
+package settlement_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/kestrel-transit/kestrel/internal/parallel"
+	"github.com/kestrel-transit/kestrel/internal/rollup"
+	"github.com/kestrel-transit/kestrel/internal/settlement"
+	"github.com/kestrel-transit/kestrel/internal/testkit/scenario"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+func TestEveryForgeryIsFoundWhereverGroupsAreCut(t *testing.T) {
+	const full = settlement.GroupSize
+	w := scenario.NewWorld(scenario.Genesis())
+	payment := protocol.Request{Kind: protocol.KindPay, To: scenario.Bob.Key(), Amount: 1, Expiry: scenario.Never}
+	sound := w.Op(scenario.Sign(w.Genesis.Chain, scenario.Alice, payment).Request)
+	txs, want := []*protocol.Tx{protocol.NewFallback(w.Genesis.Chain, 1)}, [][]bool{nil}
+	for _, c := range []struct {
+		requests int
+		forged   []int
+	}{
+		{0, nil}, {1, []int{0}}, {full, nil}, {full + 1, []int{full}},
+		{2 * full, []int{0, full - 1}}, {2 * full, []int{full}}, {2*full + 3, []int{2*full + 2}},
+	} {
+		ops, forged := []protocol.Op{protocol.Advance(0)}, make([]bool, c.requests)
+		for i := range forged {
+			op := sound
+			if forged[i] = slices.Contains(c.forged, i); forged[i] {
+				op.Amount++
+			}
+			if ops = append(ops, op); i%(full/2) == full/2-1 {
+				ops = append(ops, protocol.Advance(0))
+			}
+		}
+		txs, want = append(txs, w.Batch(protocol.BatchRef{}, protocol.QueueMark{}, ops...)), append(want, forged)
+	}
+	// The last batch is left out, to show that a stranger is judged all the same.
+	judge, state := settlement.CheckTogether(parallel.Workers(3), txs[:len(txs)-1]), rollup.New(w.Genesis)
+	for i := 1; i < len(txs); i++ {
+		if !slices.Equal(judge(state, txs[i]), want[i]) {
+			t.Errorf("batch %d has the wrong verdict", i)
+		}
+	}
+}
