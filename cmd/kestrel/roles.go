@@ -66,16 +66,19 @@ func (a *app) gatewayCommand() *cobra.Command {
 
 func (a *app) followerCommand() *cobra.Command {
 	var noFallbacks bool
+	var pages portalFlags
 	command := a.roleCommand(cluster.Follower, "Run a follower, which replays the posted data; anyone can", func(ctx context.Context, n *nodeSetup) error {
 		roots, rootsErr := n.baseRoots()
 		genesis, genesisErr := n.loadGenesis()
-		if err := cmp.Or(rootsErr, genesisErr); err != nil {
+		portal, portalErr := pages.open(n, roots)
+		if err := cmp.Or(rootsErr, genesisErr, portalErr); err != nil {
 			return err
 		}
 		return follower.Run(ctx, n.env, follower.Config{
-			Genesis: genesis, Dir: n.data, Base: n.base, Roots: roots, PostFallbacks: !noFallbacks, Workers: n.workers,
+			Genesis: genesis, Dir: n.data, Base: n.base, Roots: roots, PostFallbacks: !noFallbacks, Portal: portal, Workers: n.workers,
 		})
 	})
 	command.Flags().BoolVar(&noFallbacks, "no-fallbacks", false, "leave overdue queue entries for others to post")
+	pages.addFlags(command)
 	return command
 }

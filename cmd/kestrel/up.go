@@ -13,13 +13,17 @@ import (
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/cluster"
+	"github.com/kestrel-transit/kestrel/internal/console"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 const (
-	upFirstPort     = 7400
+	upFirstPort = 7400
+	// upWebPort is the same from run to run, since a browser keeps a wallet's key by origin.
+	upWebPort       = 7300
+	demoBlockTime   = 200 * time.Millisecond
 	upPatience      = 5 * time.Minute
 	upWatchInterval = 200 * time.Millisecond
 	firstFare       = protocol.Amount(2_75)
@@ -31,51 +35,85 @@ type upReport struct {
 	Resumed      bool           `json:"resumed"`
 	FirstPayment protocol.Hash  `json:"first_payment,omitzero"`
 	PIDs         map[string]int `json:"pids"`
+	Web          string         `json:"web"`
+}
+
+// upFlags is what `up` was asked for.
+type upFlags struct {
+	params        protocol.Params
+	port, webPort int
+	demo          bool
+	given         func(flag string) bool
 }
 
 func (a *app) upCommand() *cobra.Command {
-	var params protocol.Params
-	var port int
+	var u upFlags
 	command := &cobra.Command{
 		Use:     "up",
 		Short:   "Run a whole cluster on this machine",
 		GroupID: groupStart,
 		Long: `Up runs 3 base nodes, 3 sequencer replicas, 2 gateways and 2 followers, each as a
 process of its own, until Ctrl-C. The chain is kept in --dir, and the next up
-carries on with it. Its accounts have keys that everyone knows.`,
-		Example: "  kestrel up --block-time 100ms --deadline 192",
+carries on with it. Its accounts have keys that everyone knows.
+
+It prints a link to the wallet and the explorer, whose buttons reorg the chain,
+censor a rider and kill the operator.`,
+		Example: "  kestrel up --demo\n  kestrel up --block-time 100ms --deadline 192",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			config := devnet.Config{Dir: a.dir, FirstPort: port}
-			if _, err := cluster.Load(a.dir); errors.Is(err, protocol.NotFound) {
-				config.Genesis = devkeys.Genesis(namedRollupBalance, namedBaseBalance)
-				config.Genesis.Params = params
-			}
-			local, err := devnet.Create(config)
+			ctx, stop := context.WithCancel(command.Context())
+			defer stop()
+			local, resumed, err := u.create(a.dir)
 			if err != nil {
 				return err
 			}
 			defer local.Close()
-			has, given := local.Params(), command.Flags().Changed
-			if given("block-time") && has.BlockTime != params.BlockTime || given("deadline") && has.Deadline != params.Deadline {
-				return protocol.WrongGenesis.With("the chain in %s has --block-time %v and --deadline %d for good: use another --dir, or delete that one",
-					a.dir, has.BlockTime, has.Deadline)
-			}
-			if err := a.bringUp(command.Context(), local, config.Genesis == nil); err != nil && command.Context().Err() == nil {
+			if err := a.bringUp(ctx, local, resumed, &u); err != nil && ctx.Err() == nil {
 				return err
 			}
-			a.watchCluster(command.Context(), local)
+			a.watchCluster(ctx, local)
 			a.note("Stopping. The chain stays in %s.", a.dir)
 			return nil
 		},
 	}
-	timingFlags(command, &params)
-	command.Flags().IntVar(&port, "port", upFirstPort, "a new cluster takes the first free ports from here on; 0 for anywhere")
+	timingFlags(command, &u.params)
+	flags := command.Flags()
+	u.given = flags.Changed
+	flags.IntVar(&u.port, "port", upFirstPort, "a new cluster takes the first free ports from here on; 0 for anywhere")
+	flags.IntVar(&u.webPort, "web-port", upWebPort, "the pages take the first free port from here on; 0 for anywhere")
+	flags.BoolVar(&u.demo, "demo", false, "a fast chain (--block-time 200ms --deadline 192) with a crowd of riders on it")
 	return command
 }
 
-func (a *app) bringUp(ctx context.Context, local *devnet.Net, resumed bool) error {
-	ctx, cancel := context.WithTimeout(ctx, upPatience)
+// create makes a cluster in dir, or opens the one that is there.
+func (u *upFlags) create(dir string) (local *devnet.Net, resumed bool, err error) {
+	if u.demo && !u.given("block-time") {
+		u.params.BlockTime = demoBlockTime
+	}
+	if u.demo && !u.given("deadline") {
+		u.params.Deadline = protocol.MinDeadline
+	}
+	config := devnet.Config{Dir: dir, FirstPort: u.port}
+	if _, err := cluster.Load(dir); errors.Is(err, protocol.NotFound) {
+		config.Genesis = devkeys.Genesis(namedRollupBalance, namedBaseBalance)
+		config.Genesis.Params = u.params
+		console.Endow(config.Genesis, u.demo)
+	}
+	if local, err = devnet.Create(config); err != nil {
+		return nil, false, err
+	}
+	has := local.Params()
+	if u.given("block-time") && has.BlockTime != u.params.BlockTime || u.given("deadline") && has.Deadline != u.params.Deadline {
+		return nil, false, errors.Join(protocol.WrongGenesis.With(
+			"the chain in %s has --block-time %v and --deadline %d for good: use another --dir, or delete that one",
+			dir, has.BlockTime, has.Deadline), local.Close())
+	}
+	return local, config.Genesis == nil, nil
+}
+
+// bringUp starts the nodes and the console, which runs until life ends.
+func (a *app) bringUp(life context.Context, local *devnet.Net, resumed bool, u *upFlags) (err error) {
+	ctx, cancel := context.WithTimeout(life, upPatience)
 	defer cancel()
 	a.note("Starting %d nodes; their logs are in %s.", len(local.Nodes()), local.LogDir())
 	if _, err := local.Start(ctx, "all"); err != nil {
@@ -89,10 +127,12 @@ func (a *app) bringUp(ctx context.Context, local *devnet.Net, resumed bool) erro
 		report.PIDs[node.Name] = node.PID
 	}
 	if !resumed {
-		var err error
 		if report.FirstPayment, err = payFirstFare(ctx, local.File()); err != nil {
 			return err
 		}
+	}
+	if report.Web, err = a.openConsole(life, local, u); err != nil {
+		return err
 	}
 	return a.print(report, "%s", a.welcome(report, local.Params()))
 }
@@ -142,6 +182,7 @@ func (a *app) welcome(report upReport, params protocol.Params) string {
 	} {
 		fmt.Fprintf(table, "  %s %s\n", programName(), step)
 	}
+	fmt.Fprintf(table, "\nOr in a browser:\n\n  explorer\t%[1]s/explorer.html\n  wallet\t%[1]s/\n", report.Web)
 	fmt.Fprint(table, "\nCtrl-C stops every node.")
 	_ = table.Flush() // a strings.Builder takes everything
 	return text.String()
@@ -159,10 +200,10 @@ func (a *app) watchCluster(ctx context.Context, local *devnet.Net) {
 		}
 		for _, node := range local.Nodes() {
 			if !node.Running && !dead[node.Name] {
-				dead[node.Name] = true
 				a.note("%s has ended; see %s. To start it again: %s %s --dir %s",
 					node.Name, node.Log, programName(), strings.Replace(node.Name, ":", " ", 1), shellQuote(a.dir))
 			}
+			dead[node.Name] = !node.Running
 		}
 	}
 }

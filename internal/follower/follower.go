@@ -21,6 +21,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"log/slog"
+	"net/http"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -53,7 +54,8 @@ type Config struct {
 	Base          []string       // API addresses of base nodes
 	Roots         *x509.CertPool // for those that are reached by https; nil for the system's
 	PostFallbacks bool
-	Workers       int // cores for signatures, hashing and lookups; 0 for all
+	Portal        http.Handler // serves every path that the follower does not; may be nil
+	Workers       int          // cores for signatures, hashing and lookups; 0 for all
 }
 
 type follower struct {
@@ -85,6 +87,9 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	f.registerMetrics(env.Metrics)
 	server := node.NewServer(env, f.describe)
 	server.Handle(kestrelv1.NewFollowerServiceHandler(f, node.Options(maxRequestSize)))
+	if cfg.Portal != nil {
+		server.HandleFunc("/", cfg.Portal.ServeHTTP)
+	}
 
 	tasks, running := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return server.Run(running) })

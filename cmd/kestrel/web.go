@@ -1,0 +1,89 @@
+package main
+
+import (
+	"context"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-transit/kestrel/internal/cluster"
+	"github.com/kestrel-transit/kestrel/internal/console"
+	"github.com/kestrel-transit/kestrel/internal/devnet"
+	"github.com/kestrel-transit/kestrel/internal/pki"
+	"github.com/kestrel-transit/kestrel/internal/portal"
+	"github.com/kestrel-transit/kestrel/web"
+)
+
+// portalFlags says where a follower's pages send payments.
+type portalFlags struct {
+	gateways  []string
+	authority string
+}
+
+func (p *portalFlags) addFlags(command *cobra.Command) {
+	flags := command.Flags()
+	flags.StringSliceVar(&p.gateways, "gateway", nil, "the `addresses` of gateways, for the wallet page to pay through (default: as in the cluster file)")
+	flags.StringVar(&p.authority, "operator-ca", "", "a `file` with their authority (default: the cluster file's, or the system's)")
+}
+
+// open returns what the follower serves to browsers.
+func (p *portalFlags) open(n *nodeSetup, baseRoots *x509.CertPool) (_ http.Handler, err error) {
+	base := portal.Nodes{Addresses: n.base, Roots: baseRoots, Dial: n.env.Dial, Newcomers: func() []string { return n.env.Newcomers(cluster.Base) }}
+	gateways := portal.Nodes{Addresses: p.gateways, Dial: n.env.Dial, Newcomers: func() []string { return n.env.Newcomers(cluster.Gateway) }}
+	if n.file != nil {
+		if p.gateways == nil {
+			gateways.Addresses = n.file.Gateways
+		}
+		gateways.Addresses, gateways.Roots = n.file.Tunnelled(gateways.Addresses), n.file.Roots(cluster.Gateway)
+	}
+	if p.authority != "" {
+		if gateways.Roots, err = pki.ReadRoots(p.authority); err != nil {
+			return nil, err
+		}
+	}
+	return portal.New(portal.Config{Params: n.params, Pages: web.Pages(), Base: base, Gateways: gateways})
+}
+
+// openConsole serves the pages and the buttons of a local cluster until ctx
+// ends, and returns their URL. A chain that is not for development has no
+// buttons, so its pages come straight from a follower.
+func (a *app) openConsole(ctx context.Context, local *devnet.Net, u *upFlags) (url string, err error) {
+	if followers := local.File().Followers; !local.Params().Development && !u.demo && len(followers) > 0 {
+		return "http://" + followers[0], nil
+	}
+	front, err := console.New(local)
+	if err != nil {
+		return "", err
+	}
+	if u.demo {
+		if err := front.CheckCrowd(ctx); err != nil {
+			return "", err
+		}
+		go front.RunCrowd(ctx)
+	}
+	listener, err := listenFrom(u.webPort)
+	if err != nil {
+		return "", err
+	}
+	go func() {
+		if err := front.Serve(ctx, listener); err != nil {
+			a.note("The pages are no longer served: %v", err)
+		}
+	}()
+	return "http://" + listener.Addr().String(), nil
+}
+
+// listenFrom takes the first free port on loopback, where a browser counts plain
+// HTTP as secure and so needs no certificate.
+func listenFrom(port int) (net.Listener, error) {
+	for ; ; port++ { // it ends with an error for a port that does not exist
+		if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)); !errors.Is(err, syscall.EADDRINUSE) {
+			return listener, err
+		}
+	}
+}

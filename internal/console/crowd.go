@@ -1,0 +1,119 @@
+package console
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/cluster"
+	"github.com/kestrel-transit/kestrel/internal/devkeys"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	// Top-ups bring in a little more than fares and withdrawals take out, so the
+	// crowd never runs dry.
+	topUpAmount    = protocol.Amount(50_00)
+	withdrawAmount = protocol.Amount(20_00)
+	// actPatience bounds one act, so that a dead operator holds nobody up for long.
+	actPatience = time.Second
+)
+
+// fares lists each vendor's price.
+var fares = []struct {
+	vendor string
+	price  protocol.Amount
+}{{"metro", 2_75}, {"metro", 2_75}, {"ferry", 4_50}, {"kiosk", 1_20}}
+
+// crowd is the riders of the demo. They are ordinary clients, and shrug off
+// every failure: those are what the demo is there to cause.
+type crowd struct {
+	*Console
+	riders   []*purse
+	gate     *client.Gate
+	follower *client.Follower
+}
+
+// CheckCrowd fails unless the chain's genesis was endowed with one.
+func (c *Console) CheckCrowd(ctx context.Context) error {
+	accounts, err := c.base.Accounts(ctx, devkeys.Numbered(faucetAccount+1).Key())
+	if err == nil && !accounts[0].Opened {
+		return protocol.WrongGenesis.With("the chain in %s was not begun with --demo: use another --dir", c.local.File().Dir())
+	}
+	return err
+}
+
+// RunCrowd makes light traffic of every kind until ctx ends.
+func (c *Console) RunCrowd(ctx context.Context) {
+	file := c.local.File()
+	people := &crowd{
+		Console: c, riders: newCrowd(file.Chain),
+		gate: client.NewGate(file.Gateways, file.Trust(cluster.Gateway)), follower: client.NewFollower(file.Followers, file.Trust(cluster.Follower)),
+	}
+	defer people.gate.Close()
+	defer people.follower.Close()
+	var habits sync.WaitGroup
+	habits.Go(func() { people.repeat(ctx, 60*time.Millisecond, people.payFare) })
+	habits.Go(func() { people.repeat(ctx, 700*time.Millisecond, people.topUp) })
+	habits.Go(func() { people.repeat(ctx, 2*time.Second, people.forceFare) })
+	habits.Go(func() { people.repeat(ctx, 2*time.Second, people.withdraw) })
+	habits.Go(func() { people.repeat(ctx, 100*time.Millisecond, people.claim) })
+	habits.Wait()
+}
+
+// repeat has one rider after another act, at random intervals around the mean.
+func (c *crowd) repeat(ctx context.Context, mean time.Duration, act func(context.Context, *purse, protocol.Height)) {
+	for turn := rand.N(len(c.riders)); ; turn++ {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(rand.N(2 * mean)):
+		}
+		if _, tip, err := c.base.Chain(ctx); err == nil {
+			act(ctx, c.riders[turn%len(c.riders)], tip.Height)
+		}
+	}
+}
+
+func signFare(rider *purse, height protocol.Height) []byte {
+	fare := fares[rand.N(len(fares))]
+	vendor, _ := devkeys.Named(fare.vendor)
+	return rider.sign(protocol.KindPay, vendor.Key(), fare.price, height)
+}
+
+func (c *crowd) tap(ctx context.Context, request []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, actPatience)
+	defer cancel()
+	_, err := c.gate.Tap(ctx, request)
+	return err
+}
+
+func (c *crowd) payFare(ctx context.Context, rider *purse, height protocol.Height) {
+	_ = c.tap(ctx, signFare(rider, height))
+}
+
+func (c *crowd) forceFare(ctx context.Context, rider *purse, height protocol.Height) {
+	c.base.Post(ctx, signFare(rider, height))
+}
+
+func (c *crowd) topUp(ctx context.Context, rider *purse, height protocol.Height) {
+	c.base.Post(ctx, c.faucet.sign(protocol.KindDeposit, rider.Key(), topUpAmount, height))
+}
+
+// withdraw asks the operator first, and goes to the queue if it will not answer.
+func (c *crowd) withdraw(ctx context.Context, rider *purse, height protocol.Height) {
+	burn := rider.sign(protocol.KindBurn, rider.Key(), withdrawAmount, height)
+	if err := c.tap(ctx, burn); err != nil && protocol.CodeOf(err).Class() != protocol.Refused {
+		c.base.Post(ctx, burn)
+	}
+}
+
+// claim collects the rider's final burns, and so again any whose claim a reorg dropped.
+func (c *crowd) claim(ctx context.Context, rider *purse, _ protocol.Height) {
+	claims, _ := c.follower.ClaimsFor(ctx, rider.Key())
+	for _, claim := range claims {
+		c.base.Post(ctx, claim.Encode(rider.chain))
+	}
+}

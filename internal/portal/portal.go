@@ -1,0 +1,79 @@
+// Package portal is what a browser sees of a follower: the pages, the chain's
+// parameters in /config.json, and a relay to the base chain and the gateways.
+//
+// A page talks only to the origin that served it. That lets the content security
+// policy forbid every other destination, and spares a phone the addresses and
+// authorities of the other nodes. The relay answers at the calls' usual paths, so
+// a client cannot tell it from the node itself.
+//
+// The relay is a list of calls, not a proxy. Each is decoded and made afresh,
+// with none of the caller's headers, so nothing outside the list can be reached
+// and no token passes through.
+package portal
+
+import (
+	"encoding/json"
+	"io/fs"
+	"net/http"
+
+	"github.com/kestrel-transit/kestrel/internal/devkeys"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// ConfigPath is where a page finds its Settings.
+const ConfigPath = "/config.json"
+
+// Config describes a portal.
+type Config struct {
+	Params         protocol.Params
+	Pages          fs.FS
+	Base, Gateways Nodes
+}
+
+// Settings is what a page has to know before its first call.
+type Settings struct {
+	Chain       protocol.Hash     `json:"chain"`
+	Params      []byte            `json:"params"` // they hash to Chain
+	BlockTimeMs int64             `json:"blockTimeMs"`
+	Deadline    protocol.Height   `json:"deadline"`
+	Development bool              `json:"development"`
+	Operator    bool              `json:"operator"` // a gateway is known, so Pay may work
+	Controls    bool              `json:"controls"` // ConsoleService is served, which no follower does
+	Accounts    map[string]string `json:"accounts"` // the well-known keys of a development chain
+}
+
+// SettingsOf describes a chain.
+func SettingsOf(params protocol.Params, operator bool) Settings {
+	settings := Settings{
+		Chain: params.Chain(), Params: params.Append(nil), BlockTimeMs: params.BlockTime.Milliseconds(), Deadline: params.Deadline,
+		Development: params.Development, Operator: operator, Accounts: map[string]string{},
+	}
+	if params.Development {
+		for _, name := range devkeys.Names {
+			signer, _ := devkeys.Named(name)
+			settings.Accounts[name] = signer.Key().String()
+		}
+	}
+	return settings
+}
+
+// ServeHTTP writes the settings as JSON.
+func (s Settings) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
+	harden(w.Header())
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(s) // the caller may have gone
+}
+
+// New returns the handler for every path that a follower does not serve itself.
+func New(config Config) (http.Handler, error) {
+	pages, err := loadPages(config.Pages)
+	if err != nil {
+		return nil, err
+	}
+	mux := http.NewServeMux()
+	mux.Handle("/", pages)
+	mux.Handle("GET "+ConfigPath, SettingsOf(config.Params, len(config.Gateways.Addresses) > 0))
+	relayBase(mux, config.Base, config.Params.BlockTime)
+	relayGateways(mux, config.Gateways)
+	return mux, nil
+}

@@ -1,0 +1,141 @@
+package portal
+
+import (
+	"context"
+	"crypto/x509"
+	"net"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/node"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// maxAnswer bounds what a node can make the relay hold for one call.
+const maxAnswer = 1 << 20
+
+// Nodes says how to reach the nodes of one role.
+type Nodes struct {
+	Addresses []string
+	Newcomers func() []string // those that joined later; asked when all of Addresses fail; may be nil
+	Dial      api.Dial
+	Roots     *x509.CertPool // nil for the system's
+}
+
+// party is the nodes of one role, as the relay uses them. Each party has an
+// allowance of its own, so that callers who wait for a hung operator take no
+// room from those who are leaving through the base chain.
+type party[Stub any] struct {
+	Nodes
+	name       string
+	maxRequest int
+	stubFor    func(address string) Stub
+	allowance  *allowance
+	suspects   atomic.Pointer[[]string] // the nodes that have failed, least recently first
+}
+
+// manner is how a call is passed on.
+type manner struct {
+	patience time.Duration
+	// A call that is not repeatable goes to a second node only if the first surely
+	// did nothing. A node that was merely paused may act on it later, and only the
+	// caller can number its tries so that a late one has no effect.
+	repeatable bool
+}
+
+func newParty[Stub any](name string, nodes Nodes, maxRequest int, newStub func(connect.HTTPClient, string, ...connect.ClientOption) Stub) *party[Stub] {
+	dial := func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := nodes.Dial(ctx, address)
+		if err != nil {
+			return nil, protocol.Unavailable.With("no %s can be reached", name) // so nothing was sent
+		}
+		return conn, nil
+	}
+	client := &http.Client{Transport: api.Trusting(nodes.Roots, api.NewTransport(dial))}
+	p := &party[Stub]{Nodes: nodes, name: name, maxRequest: maxRequest, allowance: new(allowance), stubFor: func(address string) Stub {
+		return newStub(client, api.URL(address), connect.WithReadMaxBytes(maxAnswer))
+	}}
+	p.suspects.Store(new([]string))
+	return p
+}
+
+// relay serves one procedure by calling it on the party's nodes.
+func relay[Stub, Request, Response any](mux *http.ServeMux, p *party[Stub], procedure string,
+	method func(Stub, context.Context, *Request) (*Response, error), how manner,
+) {
+	serve := func(ctx context.Context, request *connect.Request[Request]) (*connect.Response[Response], error) {
+		if err := p.allowance.take(request.Peer().Addr, time.Now()); err != nil {
+			return nil, err
+		}
+		defer p.allowance.release()
+		var response *Response
+		err := p.each(ctx, how, func(ctx context.Context, stub Stub) (err error) {
+			response, err = method(stub, ctx, request.Msg)
+			return err
+		})
+		return connect.NewResponse(response), err
+	}
+	mux.Handle("POST "+procedure, connect.NewUnaryHandler(procedure, serve, node.Options(p.maxRequest)))
+}
+
+// each makes a call on one node after another until one answers, and on none twice.
+func (p *party[Stub]) each(ctx context.Context, how manner, call func(context.Context, Stub) error) error {
+	err := protocol.Unavailable.With("this follower knows of no %s", p.name)
+	for _, address := range p.inOrder() {
+		attempt, cancel := context.WithTimeout(ctx, how.patience)
+		err = p.explain(call(attempt, p.stubFor(address)), how)
+		cancel()
+		class := protocol.CodeOf(err).Class()
+		if class == protocol.Refused { // or answered
+			return err
+		}
+		p.suspect(address)
+		if class == protocol.Unknown || ctx.Err() != nil {
+			return err
+		}
+	}
+	return err
+}
+
+// explain gives a failed call its stable code.
+func (p *party[Stub]) explain(err error, how manner) error {
+	if err = api.FromWire(err); err == nil {
+		return nil
+	}
+	switch {
+	case protocol.CodeOf(err) != protocol.OutcomeUnknown:
+		return api.Err(api.Failure(err))
+	case !how.repeatable:
+		return protocol.OutcomeUnknown.With("a %s did not answer: send the same bytes again", p.name)
+	case connect.CodeOf(err) == connect.CodeResourceExhausted:
+		return protocol.TooLarge.With("the answer is over %d bytes: ask a %s itself", maxAnswer, p.name)
+	}
+	return protocol.Unavailable.With("no %s answers", p.name)
+}
+
+// inOrder lists the nodes that have never failed, and then the others, with the
+// latest to fail last. So a node that hangs costs one wait, and not one a call.
+func (p *party[Stub]) inOrder() []string {
+	suspects, all := *p.suspects.Load(), p.Addresses
+	if len(suspects) > 0 && p.Newcomers != nil {
+		all = slices.Concat(all, p.Newcomers())
+	}
+	var order []string
+	for _, address := range all {
+		if !slices.Contains(suspects, address) && !slices.Contains(order, address) {
+			order = append(order, address)
+		}
+	}
+	return append(order, suspects...)
+}
+
+// suspect may lose a race with itself, which costs the next caller one attempt.
+func (p *party[Stub]) suspect(address string) {
+	others := slices.DeleteFunc(slices.Clone(*p.suspects.Load()), func(other string) bool { return other == address })
+	p.suspects.Store(new(append(others, address)))
+}
