@@ -269,7 +269,7 @@ func TestOldAndDamagedDisksCostOnlyTime(t *testing.T) {
 		{"an old disk", func() { replace(".") }, "0"},
 		{"no index", func() { check(os.RemoveAll(filepath.Join(n.cfg.Dir, "index"))) }, "0"},
 		{"a damaged checkpoint", func() { spoil(checkpointFile) }, "1"},
-		{"a damaged index", func() { spoil("index/*.sst") }, "1"},
+		{"a damaged index", func() { spoil("index/*.run") }, "1"},
 		{"a damaged log", func() { spoil("receipts") }, "1"},
 		{"a short log", func() { check(os.Truncate(filepath.Join(n.cfg.Dir, "receipts"), 1000)) }, "1"},
 	} {

@@ -61,7 +61,7 @@ func (m *machine) boot(disk *vfs.MemFS) {
 		from = must(DecodeCheckpoint(m.checkpoint, m.genesis))
 		snapshot = from.History
 	}
-	m.disk, m.past = disk, must(history.Open(disk, "/", snapshot, quiet))
+	m.disk, m.past = disk, must(history.Open(disk, "/", snapshot))
 	m.Core = must(NewCore(m.genesis, from, m.past, parallel.Workers(2)))
 }
 

@@ -2,6 +2,7 @@ package follower
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -30,7 +31,8 @@ type store struct {
 	log     *slog.Logger
 
 	saved  time.Time
-	saving chan error // the outcome of the save in progress; nil if there is none
+	hurry  chan struct{} // closed to make the save in progress finish at full speed
+	saving chan error    // the outcome of the save in progress; nil if there is none
 }
 
 // openStore loads a directory, or fails with history.ErrDamaged. To rebuild is to
@@ -53,7 +55,7 @@ func openStore(dir string, genesis *account.Genesis, rebuild bool, run parallel.
 		return nil, errors.Join(history.ErrDamaged, err)
 	}
 	var err error
-	if s.history, err = history.Open(vfs.Default, dir, snapshot, log); err != nil {
+	if s.history, err = history.Open(vfs.Default, dir, snapshot); err != nil {
 		return nil, err
 	}
 	if s.core, err = NewCore(genesis, from, s.history, run); err != nil {
@@ -71,11 +73,15 @@ func (s *store) saveIfDue(now time.Time) error {
 	default:
 	}
 	if s.saving == nil && now.Sub(s.saved) >= checkpointInterval {
-		checkpoint, done := s.core.Checkpoint(), make(chan error, 1)
-		s.saving = done
-		go func() { done <- s.save(checkpoint) }()
+		s.startSaving()
 	}
 	return nil
+}
+
+func (s *store) startSaving() {
+	checkpoint, hurry, done := s.core.Checkpoint(), make(chan struct{}), make(chan error, 1)
+	s.saving, s.hurry = done, hurry
+	go func() { done <- s.save(checkpoint, hurry) }()
 }
 
 // saveNow saves, and waits for that.
@@ -83,20 +89,22 @@ func (s *store) saveNow() error {
 	if err := s.wait(); err != nil {
 		return err
 	}
-	return s.save(s.core.Checkpoint())
+	s.startSaving()
+	return s.wait()
 }
 
 // save syncs the history first, so that no checkpoint is ever ahead of it.
-func (s *store) save(checkpoint *Checkpoint) error {
+func (s *store) save(checkpoint *Checkpoint, hurry <-chan struct{}) error {
 	if err := s.history.Sync(); err != nil {
 		return err
 	}
 	s.log.Debug("saving a checkpoint", "height", checkpoint.anchor.Height)
-	return datadir.WriteFile(s.path, checkpoint.Write)
+	return datadir.WriteFile(s.path, func(file io.Writer) error { return checkpoint.Write(datadir.Unhurried(file, hurry)) })
 }
 
 func (s *store) wait() (err error) {
 	if s.saving != nil {
+		close(s.hurry)
 		err, s.saving = <-s.saving, nil
 	}
 	return err

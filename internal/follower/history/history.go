@@ -5,10 +5,10 @@
 // then its seal. Nothing is ever taken out of it, so a block that a reorg
 // orphaned can still be read, and taken back record by record. The branch says
 // which of the log's blocks are the current chain, and where each account's
-// newest record is; records link back to the account's earlier ones. The index,
-// in Pebble, leads from a request's ID to its records with one key for each. It
-// only gives hints, which are checked against the log and the branch, so a reorg
-// or a crash never has to delete from it.
+// newest record is; records link back to the account's earlier ones. The index
+// leads from a request's ID to its records, with one pair for each. It only gives
+// hints, which are checked against the log and the branch, so a reorg or a crash
+// never has to delete from it.
 //
 // Nothing is synced until a snapshot is taken. Whatever a crash loses after that
 // is computed again from the base chain.
@@ -21,9 +21,9 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/kestrel-transit/kestrel/internal/follower/history/index"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -32,15 +32,16 @@ import (
 var ErrDamaged = errors.New("the history is damaged")
 
 // slotsPerAccess is how many slots are read or written together.
-const slotsPerAccess = 4096
+const slotsPerAccess = 1024
 
 // History is the log, its index and the current branch. Any number of goroutines
 // may read it while nobody is in Rewind or between Begin and Commit.
 type History struct {
 	log    vfs.File
-	index  *pebble.DB
+	index  *index.Index
 	damage atomic.Pointer[error]
-	buffer []byte // for the open Draft
+	buffer []byte       // for the open Draft
+	hints  []index.Pair // likewise
 
 	tail   tail
 	branch []span    // by height
@@ -67,8 +68,7 @@ type Draft struct {
 	history  *History
 	block    Block
 	position protocol.Position
-	known    *Block        // if the log has the block already
-	hints    *pebble.Batch // if it does not
+	known    *Block // if the log has the block already
 	err      error
 }
 
@@ -93,7 +93,7 @@ func (h *History) Begin(header *protocol.Header) (*Draft, error) {
 	if found {
 		d.known, d.block.first = &known, known.first
 	} else {
-		d.hints, d.block.first = h.index.NewBatch(), h.tail.next
+		d.block.first, h.hints = h.tail.next, h.hints[:0]
 	}
 	return d, nil
 }
@@ -114,7 +114,7 @@ func (d *Draft) Add(r *Record) {
 		}
 	}
 	if d.known == nil {
-		hintRecord(d.hints, r, at)
+		h.hintRecord(r, at)
 		if h.buffer = r.appendSlot(h.buffer); len(h.buffer) >= slotsPerAccess*slotSize {
 			d.write()
 		}
@@ -129,11 +129,9 @@ func (d *Draft) Commit() error {
 		d.block.sum = crc32.Update(h.tail.sum, castagnoli, h.buffer)
 		h.buffer = d.block.appendSlot(h.buffer)
 		d.write()
-		hintBlock(d.hints, &d.block)
 		if d.err == nil {
-			d.err = d.hints.Commit(pebble.NoSync)
+			d.err = h.indexBlock(&d.block)
 		}
-		d.err = errors.Join(d.err, d.hints.Close())
 	} else if d.known.Records != added.records {
 		d.err = h.damaged(fmt.Errorf("block %d had %d records, and now has %d", d.block.Height, d.known.Records, added.records))
 	}
@@ -151,9 +149,10 @@ func (d *Draft) write() {
 		_, d.err = h.log.WriteAt(h.buffer, at.offset())
 	}
 	// Nothing needs this before the next checkpoint. But by then it would be hundreds
-	// of megabytes, and every other sync on the disk would wait behind them.
+	// of megabytes, and every other sync on the disk would wait behind them. This
+	// only starts the writing, so the block does not wait for the disk.
 	if d.err == nil && len(h.buffer) >= slotsPerAccess*slotSize {
-		d.err = h.log.SyncData()
+		_, d.err = h.log.SyncTo(h.tail.next.offset())
 	}
 	h.buffer = h.buffer[:0]
 }

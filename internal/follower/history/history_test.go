@@ -3,7 +3,6 @@ package history
 import (
 	"bytes"
 	"errors"
-	"log/slog"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -26,7 +25,7 @@ func check(err error) {
 }
 
 func open(disk vfs.FS, from *Snapshot) (*History, error) {
-	return Open(disk, "/", from, slog.New(slog.DiscardHandler))
+	return Open(disk, "/", from)
 }
 
 // add appends a block that observes the given IDs, and returns its hash.

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"sort"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -37,18 +35,16 @@ func (t *Trace) add(found *Found) {
 // Trace looks requests up by their IDs.
 func (h *History) Trace(ids []protocol.Hash) ([]Trace, error) {
 	traces := make([]Trace, len(ids))
-	return traces, h.search(func(hints *pebble.Iterator) error {
-		for i := range ids {
-			if err := h.trace(hints, &ids[i], &traces[i]); err != nil {
-				return err
-			}
+	for i := range ids {
+		if err := h.trace(&ids[i], &traces[i]); err != nil {
+			return nil, err
 		}
-		return nil
-	})
+	}
+	return traces, nil
 }
 
-func (h *History) trace(hints *pebble.Iterator, id *protocol.Hash, trace *Trace) error {
-	return h.eachHint(hints, tableRequests, id[:], 0, func(at uint64) (bool, error) {
+func (h *History) trace(id *protocol.Hash, trace *Trace) error {
+	return h.eachHint(tableRequests, id[:], 0, func(rank, at uint64) (bool, error) {
 		slot, err := h.hinted(address(at), false)
 		if slot == nil {
 			return true, err
@@ -67,7 +63,7 @@ func (h *History) trace(hints *pebble.Iterator, id *protocol.Hash, trace *Trace)
 			trace.Orphaned = &record
 		}
 		// A hint that a crash left behind may rank a failure first, so go by the hint's own rank.
-		return hints.Key()[prefixSize] == rankDecisive || trace.Standing == nil, nil
+		return rank == rankDecisive || trace.Standing == nil, nil
 	})
 }
 
@@ -84,26 +80,22 @@ func (h *History) BurnsFor(recipient *protocol.Key, from protocol.BurnIndex, lim
 	if from >= 1<<(8*counterSize) {
 		return nil, nil
 	}
-	err = h.search(func(hints *pebble.Iterator) error {
-		return h.eachHint(hints, tableRecipients, recipient[:], uint64(from), func(index uint64) (bool, error) {
-			burns = append(burns, protocol.BurnIndex(index))
-			return len(burns) < limit, nil
-		})
+	err = h.eachHint(tableRecipients, recipient[:], uint64(from), func(_, index uint64) (bool, error) {
+		burns = append(burns, protocol.BurnIndex(index))
+		return len(burns) < limit, nil
 	})
 	return burns, err
 }
 
 // FindBlock looks for a block on any fork.
 func (h *History) FindBlock(hash protocol.Hash) (block Block, found bool, err error) {
-	err = h.search(func(hints *pebble.Iterator) error {
-		return h.eachHint(hints, tableBlocks, hash[:], 0, func(at uint64) (bool, error) {
-			slot, err := h.hinted(address(at), true)
-			if slot != nil {
-				block, err = decodeSeal(slot)
-				found = block.Hash == hash
-			}
-			return !found, err
-		})
+	err = h.eachHint(tableBlocks, hash[:], 0, func(_, at uint64) (bool, error) {
+		slot, err := h.hinted(address(at), true)
+		if slot != nil {
+			block, err = decodeSeal(slot)
+			found = block.Hash == hash
+		}
+		return !found, err
 	})
 	return block, found, err
 }

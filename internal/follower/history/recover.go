@@ -6,14 +6,13 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"log/slog"
 	"math"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-transit/kestrel/internal/codec"
+	"github.com/kestrel-transit/kestrel/internal/follower/history/index"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -36,7 +35,7 @@ func (h *History) Sync() error {
 	if err := h.log.Sync(); err != nil {
 		return err
 	}
-	return h.index.Flush()
+	return h.indexed(h.index.Flush())
 }
 
 // Blocks returns the length of the branch.
@@ -75,7 +74,7 @@ func ReadSnapshot(r *codec.Reader) *Snapshot {
 //
 // Without a snapshot the branch is empty, and the index is built anew from as
 // much of the log as is sound, so that the orphans in that part are still known.
-func Open(fs vfs.FS, dir string, from *Snapshot, logger *slog.Logger) (*History, error) {
+func Open(fs vfs.FS, dir string, from *Snapshot) (*History, error) {
 	indexDir := fs.PathJoin(dir, "index")
 	if from == nil {
 		from = &Snapshot{tail: tail{next: 1}}
@@ -88,10 +87,10 @@ func Open(fs vfs.FS, dir string, from *Snapshot, logger *slog.Logger) (*History,
 		return nil, err
 	}
 	h := &History{log: log, branch: from.branch, heads: from.heads}
-	if h.index, err = openIndex(fs, indexDir, logger, h.damaged); err != nil {
+	if h.index, err = index.Open(fs, indexDir); err != nil {
 		return nil, errors.Join(h.damaged(err), log.Close())
 	}
-	if err := errors.Join(h.recover(from.tail), syncDir(fs, dir)); err != nil {
+	if err := errors.Join(h.recover(from.tail), index.SyncDir(fs, dir)); err != nil {
 		return nil, errors.Join(err, h.Close())
 	}
 	return h, nil
@@ -104,12 +103,9 @@ func (h *History) recover(synced tail) error {
 	} else if found != synced {
 		return h.damaged(errors.New("the log is not the one that the snapshot was taken of"))
 	}
-	reach, err := h.reach()
-	if err != nil {
-		return err
-	}
 	// The index reaches less far than the snapshot only if it is an older copy.
-	if h.tail, err = h.tailAt(min(reach, synced.next)); err != nil {
+	var err error
+	if h.tail, err = h.tailAt(min(address(h.index.Reach()), synced.next)); err != nil {
 		return err
 	}
 	slots := bufio.NewReaderSize(io.NewSectionReader(h.log, h.tail.next.offset(), math.MaxInt64), slotsPerAccess*slotSize)
@@ -137,8 +133,7 @@ func (h *History) tailAt(next address) (tail, error) {
 // recoverBlock indexes the next block and moves the tail past it. It returns
 // errBadSlot if no whole block follows.
 func (h *History) recoverBlock(slots io.Reader) error {
-	hints := h.index.NewBatch()
-	defer hints.Close()
+	h.hints = h.hints[:0]
 	slot := make([]byte, slotSize)
 	for end := h.tail; ; {
 		if _, err := io.ReadFull(slots, slot); err != nil {
@@ -151,23 +146,14 @@ func (h *History) recoverBlock(slots io.Reader) error {
 			if err != nil {
 				return err
 			}
-			hintRecord(hints, &record, at)
+			h.hintRecord(&record, at)
 			continue
 		}
 		block, err := decodeSeal(slot)
 		if err != nil || block.sum != before || block.first != h.tail.next || block.first+address(block.Records) != at {
 			return errBadSlot
 		}
-		hintBlock(hints, &block)
 		h.tail = end
-		return hints.Commit(pebble.NoSync)
+		return h.indexBlock(&block)
 	}
-}
-
-func syncDir(fs vfs.FS, dir string) error {
-	handle, err := fs.OpenDir(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(handle.Sync(), handle.Close())
 }

@@ -58,7 +58,7 @@ func (f *watcher) boot() {
 		snapshot = from.History
 		f.reach("follower resumed from a checkpoint")
 	}
-	f.history, err = history.Open(f.disk.files, "", snapshot, silent)
+	f.history, err = history.Open(f.disk.files, "", snapshot)
 	f.must(err)
 	f.core, err = follower.NewCore(f.genesis, from, f.history, parallel.Serial)
 	f.must(err)

@@ -1,0 +1,237 @@
+// Package index is a set of pairs of numbers on disk, for a history that gains
+// hundreds of thousands of them a second and reads few of them again.
+//
+// A general store would put each pair into an ordered table as it comes, and
+// that alone costs more than executing the payment. This one knows more: pairs
+// come a block at a time, none is ever changed or deleted, and their names are
+// hashes. So a block's pairs are sorted once, written out with those of the next
+// few blocks as a run, and four runs are merged into one. A name says which page
+// of a run it is on, so a search reads one page of each, and the memory in use
+// does not grow with the set.
+package index
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// ErrDamaged means that a run does not hold what was written.
+var ErrDamaged = errors.New("the index is damaged")
+
+const (
+	// flushAfter is how many pairs gather in memory before they are written.
+	flushAfter = 256 << 10
+	// maxFresh is how many may gather while the disk is busy, before Add waits.
+	maxFresh = 8 * flushAfter
+	// fanout runs are merged at a time. A pair is written once for each power of
+	// it, and a search reads up to one page fewer than it for each.
+	fanout = 4
+)
+
+// Pair is a value under a name. Names should be spread evenly: those that are
+// not make searches a few pages longer.
+type Pair struct{ Name, Value uint64 }
+
+func (p Pair) less(q Pair) bool { return p.Name < q.Name || p.Name == q.Name && p.Value < q.Value }
+
+// Index is the set. One goroutine calls Add and Close, and any may call the rest.
+type Index struct {
+	fs  vfs.FS
+	dir string
+
+	closing  chan struct{}
+	workers  sync.WaitGroup
+	flushing sync.Mutex
+
+	mu      sync.RWMutex
+	runs    []*run // oldest first
+	leaving memory // being written
+	fresh   memory
+	reach   uint64
+	failure error // of a flush or a merge
+}
+
+// Open opens the index in dir. It keeps the runs that follow from the first
+// without a gap, and deletes every other file.
+func Open(fs vfs.FS, dir string) (*Index, error) {
+	if err := fs.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	names, err := fs.List(dir)
+	if err != nil {
+		return nil, err
+	}
+	// A crash can leave a merged run beside its parts, so the widest goes first.
+	slices.SortFunc(names, func(a, b string) int {
+		x, y := parseLabel(a), parseLabel(b)
+		return cmp.Or(cmp.Compare(x.first, y.first), cmp.Compare(y.flushes, x.flushes))
+	})
+	x := &Index{fs: fs, dir: dir, closing: make(chan struct{})}
+	for _, name := range names {
+		var r *run
+		if l := parseLabel(name); l.flushes == 0 || l.first != x.nextFlush() {
+			err = fs.RemoveAll(fs.PathJoin(dir, name))
+		} else if r, err = x.openRun(l); err == nil {
+			x.runs, x.reach = append(x.runs, r), l.reach
+		}
+		if err != nil {
+			return nil, errors.Join(err, x.Close())
+		}
+	}
+	if err := SyncDir(fs, dir); err != nil {
+		return nil, errors.Join(err, x.Close())
+	}
+	return x, nil
+}
+
+func (x *Index) nextFlush() uint64 {
+	if len(x.runs) == 0 {
+		return 0
+	}
+	last := x.runs[len(x.runs)-1]
+	return last.first + last.flushes
+}
+
+// Reach returns the number that came with the last pairs that the index has, or 0.
+func (x *Index) Reach() uint64 {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	return x.reach
+}
+
+// Add adds a copy of some pairs, and the caller's note of how far they reach. A
+// crash loses the latest calls, whole.
+func (x *Index) Add(pairs []Pair, reach uint64) error {
+	pairs = sorted(pairs)
+	x.mu.Lock()
+	x.fresh.add(pairs)
+	x.reach = reach
+	size, failure := x.fresh.size(), x.failure
+	x.mu.Unlock()
+	switch {
+	case failure != nil:
+		return failure
+	case size >= maxFresh:
+		return x.Flush()
+	case size >= flushAfter && x.flushing.TryLock():
+		x.workers.Go(func() { _ = x.flush() }) // the next call reports a failure
+	}
+	return nil
+}
+
+// Flush makes all that has been added survive a power cut.
+func (x *Index) Flush() error {
+	x.flushing.Lock()
+	return x.flush()
+}
+
+// flush writes the fresh pairs as a run, and unlocks x.flushing.
+func (x *Index) flush() error {
+	defer x.flushing.Unlock()
+	x.mu.Lock()
+	if failure := x.failure; failure != nil || len(x.fresh) == 0 {
+		x.mu.Unlock()
+		return failure
+	}
+	x.leaving, x.fresh = x.fresh, nil
+	l := label{first: x.nextFlush(), flushes: 1, pairs: uint64(x.leaving.size()), reach: x.reach}
+	x.mu.Unlock()
+
+	r, err := x.writeRun(l, x.leaving.all())
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if err != nil {
+		x.failure = err
+		return err
+	}
+	x.runs, x.leaving = append(x.runs, r), nil
+	x.startMerges()
+	return nil
+}
+
+// startMerges gives each merge a goroutine of its own, since a large one takes
+// so long that many small ones fall due meanwhile.
+func (x *Index) startMerges() {
+	for i := 0; i+fanout <= len(x.runs); i++ {
+		parts, width := x.runs[i:i+fanout], x.runs[i].flushes
+		unfit := func(r *run) bool { return r.merging || r.flushes != width }
+		if parts[0].first%(fanout*width) != 0 || slices.ContainsFunc(parts, unfit) {
+			continue
+		}
+		parts = slices.Clone(parts)
+		for _, part := range parts {
+			part.merging = true
+		}
+		x.workers.Go(func() {
+			if err := x.merge(parts); err != nil {
+				x.mu.Lock()
+				defer x.mu.Unlock()
+				x.failure = err
+			}
+		})
+	}
+}
+
+func (x *Index) merge(parts []*run) error {
+	l := label{first: parts[0].first}
+	var sources []source
+	for _, part := range parts {
+		l.flushes, l.pairs, l.reach = l.flushes+part.flushes, l.pairs+part.pairs, part.reach
+		sources = append(sources, part.all())
+	}
+	merged, err := x.writeRun(l, sources)
+	if err != nil {
+		return err
+	}
+	x.mu.Lock()
+	at := slices.Index(x.runs, parts[0])
+	x.runs = slices.Replace(x.runs, at, at+len(parts), merged)
+	x.startMerges()
+	x.mu.Unlock()
+	for _, part := range parts {
+		err = errors.Join(err, part.file.Close(), x.fs.Remove(x.path(part.label)))
+	}
+	return err
+}
+
+// Each visits the values under a name, ascending from the given one, for as long
+// as visit returns true. It must not call the index.
+func (x *Index) Each(name, from uint64, visit func(value uint64) bool) error {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	start := Pair{name, from}
+	sources := x.leaving.find(x.fresh.find(nil, start), start)
+	for _, r := range x.runs {
+		found, err := r.find(start)
+		if err != nil {
+			return err
+		}
+		if len(found.pairs) > 0 {
+			sources = append(sources, found)
+		}
+	}
+	return interleave(sources, func(p Pair) bool { return visit(p.Value) })
+}
+
+// Close abandons any merges, and closes the files. It flushes nothing.
+func (x *Index) Close() (err error) {
+	close(x.closing)
+	x.workers.Wait()
+	for _, r := range x.runs {
+		err = errors.Join(err, r.file.Close())
+	}
+	return err
+}
+
+// SyncDir makes a directory's new and renamed files survive a power cut.
+func SyncDir(fs vfs.FS, dir string) error {
+	handle, err := fs.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(handle.Sync(), handle.Close())
+}

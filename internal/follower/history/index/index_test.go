@@ -1,0 +1,149 @@
+package index
+
+import (
+	"errors"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"pgregory.net/rapid"
+)
+
+func must[T any](value T, err error) T {
+	check(err)
+	return value
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func values(x *Index, name, from uint64) (found []uint64, err error) {
+	err = x.Each(name, from, func(value uint64) bool {
+		found = append(found, value)
+		return true
+	})
+	return found, err
+}
+
+// crowded are names that many pairs share, at both ends of a run and side by side.
+var crowded = []uint64{0, 1 << 63, 1<<63 + 1, math.MaxUint64}
+
+func drawPairs(random *rand.Rand, count int) []Pair {
+	pairs := make([]Pair, count)
+	for i := range pairs {
+		pairs[i] = Pair{random.Uint64(), random.Uint64N(2000)}
+		if random.IntN(2) == 0 {
+			pairs[i].Name = crowded[random.IntN(len(crowded))]
+		}
+	}
+	return pairs
+}
+
+func expect(t interface{ Fatalf(string, ...any) }, x *Index, added [][]Pair, from uint64) {
+	want := map[uint64][]uint64{12345: nil, 1<<63 + 2: nil}
+	for _, p := range slices.Concat(added...) {
+		if p.Value >= from {
+			want[p.Name] = append(want[p.Name], p.Value)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(want)) {
+		slices.Sort(want[name])
+		if got := must(values(x, name, from)); !slices.Equal(got, slices.Compact(want[name])) {
+			t.Fatalf("from %d, name %x has %v, not %v", from, name, got, want[name])
+		}
+	}
+}
+
+// Power is cut while merges run, and whatever reach survives must be true.
+func TestTheIndexIsASetWhateverIsFlushedMergedOrLost(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
+		disk := vfs.NewCrashableMem()
+		x := must(Open(disk, "/"))
+		defer func() { check(x.Close()) }()
+		var added [][]Pair
+		var flushed int
+		for range 40 {
+			added = append(added, drawPairs(random, rapid.SampledFrom([]int{0, 1, 30, 600}).Draw(t, "pairs")))
+			check(x.Add(added[len(added)-1], uint64(len(added))))
+			switch step := rapid.IntRange(0, 11).Draw(t, "step"); {
+			case step < 8:
+				check(x.Flush())
+				flushed = len(added)
+			case step == 8:
+				disk = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random})
+				check(x.Close())
+				if x = must(Open(disk, "/")); x.Reach() != uint64(flushed) {
+					t.Fatalf("%d additions were flushed, and %d survived", flushed, x.Reach())
+				}
+				added = added[:flushed]
+			}
+		}
+		expect(t, x, added, rapid.SampledFrom([]uint64{0, 1000}).Draw(t, "from"))
+	})
+}
+
+func TestMemoryAndRunsStayFewWithoutBeingFlushed(t *testing.T) {
+	x, random := must(Open(vfs.NewMem(), "/")), rand.New(rand.NewPCG(1, 1))
+	defer x.Close()
+	var samples [][]Pair
+	for reach := range uint64(3 * maxFresh / flushAfter) {
+		pairs := make([]Pair, flushAfter/2)
+		for i := range pairs {
+			pairs[i] = Pair{random.Uint64(), reach}
+		}
+		check(x.Add(pairs, reach))
+		samples = append(samples, pairs[:100])
+		expect(t, x, samples, 0)
+	}
+	for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(10 * time.Millisecond) {
+		x.mu.RLock()
+		fresh, runs, flushes := x.fresh.size(), len(x.runs), x.nextFlush()
+		x.mu.RUnlock()
+		if fresh < maxFresh && flushes > 0 && uint64(runs) == flushes/fanout+flushes%fanout {
+			return
+		} else if time.Now().After(deadline) {
+			t.Fatalf("%d pairs are in memory, and %d flushes are in %d runs", fresh, flushes, runs)
+		}
+	}
+}
+
+func TestDamageIsNeverTakenForAbsence(t *testing.T) {
+	pairs := drawPairs(rand.New(rand.NewPCG(1, 1)), 5000)
+	for name, damage := range map[string]func([]byte) []byte{
+		"a flipped bit":   func(b []byte) []byte { b[3*pageSize+5] ^= 1; return b },
+		"a page of zeros": func(b []byte) []byte { clear(b[pageSize : 2*pageSize]); return b },
+		"a page moved":    func(b []byte) []byte { copy(b, b[pageSize:2*pageSize]); return b },
+		"a page short":    func(b []byte) []byte { return b[:len(b)-pageSize] },
+		"an empty file":   func(b []byte) []byte { return nil },
+	} {
+		disk := vfs.NewMem()
+		x := must(Open(disk, "/"))
+		check(errors.Join(x.Add(pairs, 1), x.Flush()))
+		whole, path := make([]byte, x.runs[0].pages*pageSize), x.path(x.runs[0].label)
+		check(errors.Join(x.runs[0].read(whole, 0), x.Close()))
+		file := must(disk.Create(path, vfs.WriteCategoryUnspecified))
+		must(file.Write(damage(whole)))
+		check(file.Close())
+
+		x = must(Open(disk, "/"))
+		var noticed bool
+		for _, p := range pairs[:500] {
+			found, err := values(x, p.Name, 0)
+			if noticed = noticed || errors.Is(err, ErrDamaged); err == nil && !slices.Contains(found, p.Value) {
+				t.Fatalf("with %s, %v is silently missing", name, p)
+			}
+		}
+		if merging := interleave([]source{x.runs[0].all()}, func(Pair) bool { return true }); !noticed || !errors.Is(merging, ErrDamaged) {
+			t.Errorf("with %s, searches noticed: %v, and a merge says %v", name, noticed, merging)
+		}
+		check(x.Close())
+	}
+}
