@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"time"
 
@@ -23,6 +24,8 @@ type benchFlags struct {
 	blockTime time.Duration
 	share     string
 	startAt   int64
+	listen    string
+	referee   string
 	prepare   bool
 	tls       bool
 }
@@ -58,6 +61,11 @@ docs/workloads.md describes the input and the results.`,
 	flags.StringVar(&f.Cluster, "cluster", "", "play against the running cluster that this `file` describes")
 	flags.StringVar(&f.share, "share", "", "with --cluster: be player `I/N`, counting from 0")
 	flags.Int64Var(&f.startAt, "start-at", 0, "start the clock at this Unix `time`, in seconds")
+	flags.Uint32Var(&f.Deputies, "deputies", 0, "with --cluster: be the referee, and leave the taps to this many deputies")
+	flags.StringVar(&f.listen, "listen", "127.0.0.1:7600", "with --deputies: the `address` that they connect to")
+	flags.StringVar(&f.referee, "referee", "", "with --share: only send taps, as a deputy of the referee at this `address`")
+	command.MarkFlagsMutuallyExclusive("referee", "deputies")
+	command.MarkFlagsMutuallyExclusive("referee", "start-at")
 	flags.DurationVar(&f.Patience, "patience", 0, "how long a tap or a node gets to answer (default: 30s, and more for millions of accounts)")
 	flags.BoolVar(&f.tls, "tls", true, "the gates connect over TLS; nodes always do")
 	flags.BoolVar(&f.Keep, "keep", false, "keep the cluster's disks and logs even if the run is ok")
@@ -96,6 +104,16 @@ func (a *app) runBench(command *cobra.Command, f *benchFlags) error {
 	}
 
 	f.Progress = a.benchNotes()
+	if f.referee != "" {
+		return a.deputize(command, f, temporary)
+	}
+	if f.Deputies > 0 {
+		var err error
+		if f.Listener, err = net.Listen("tcp", f.listen); err != nil {
+			return err
+		}
+		defer f.Listener.Close()
+	}
 	result, err := bench.Run(command.Context(), f.Options)
 	if err != nil {
 		return err
@@ -111,6 +129,17 @@ func (a *app) runBench(command *cobra.Command, f *benchFlags) error {
 		return os.RemoveAll(f.Out)
 	}
 	return nil
+}
+
+func (a *app) deputize(command *cobra.Command, f *benchFlags, temporary bool) error {
+	if temporary {
+		defer os.RemoveAll(f.Out)
+	}
+	wait, err := bench.Deputize(command.Context(), f.Options, f.referee)
+	if err != nil {
+		return err
+	}
+	return a.print(map[string]any{"wait_ms": wait}, "This share's waits were p50 %.2f, p99 %.2f and at most %.2f ms. The referee has the verdict.", wait.P50, wait.P99, wait.Max)
 }
 
 func (f *benchFlags) parse() error {

@@ -16,6 +16,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net"
 	"os"
 	"runtime"
 	"sync"
@@ -48,6 +49,11 @@ type Options struct {
 	Share   Share     // which part of the workload to play against Cluster
 	StartAt time.Time // when the clock starts; by default, as soon as all is ready
 
+	// Deputies is how many calls of [Deputize] send the taps in this run's place.
+	// They connect to Listener, which the caller closes.
+	Deputies uint32
+	Listener net.Listener
+
 	// Plaintext has the gates do without TLS, to show what it costs.
 	Plaintext bool
 
@@ -78,11 +84,25 @@ type Options struct {
 }
 
 // Share is one of several players' part of a workload. The zero value is all of it.
-type Share struct{ Index, Of uint32 }
+type Share struct {
+	Index, Of uint32
+	part      part
+}
+
+// part narrows a share to the rows of a deputy, or of a referee.
+type part uint8
+
+const (
+	onlyTaps part = iota + 1
+	noTaps
+)
 
 // Plays reports whether a row is in the share. Gates are dealt out in turn, rows
 // for the base chain go by sender, and a resend or claim stays with its original.
 func (s Share) Plays(w *workload.Workload, row int) bool {
+	if s.part != 0 && w.Rows[row].Kind.AtGate() != (s.part == onlyTaps) {
+		return false
+	}
 	if s.Of <= 1 {
 		return true
 	}
@@ -150,6 +170,9 @@ type run struct {
 	claimer    *claimer
 	floors     Floors
 
+	deputies     []*peer
+	deputiesUsed devnet.Usage // guarded by mu
+
 	sent         atomic.Int64 // rows
 	tapping      atomic.Int64 // taps that await their answer
 	lags         []lag        // one for each second
@@ -160,16 +183,12 @@ type run struct {
 // could not start or its results could not be written. Anything that goes wrong
 // in between, the end of ctx included, is a violation in the report.
 func Run(ctx context.Context, options Options) (*Result, error) {
-	r := &run{Options: options, Stage: Stage{hurried: map[protocol.Height]bool{}}}
-	r.clock.set(0, 0, options.Cues)
-	defer r.reportProgress()()
-	w, err := workload.Load(options.Workload)
-	if err != nil {
-		return nil, err
+	r := newRun(options)
+	if r.Deputies > 0 {
+		r.Share.part = noTaps
 	}
-	r.workload = w
-	r.Patience = cmp.Or(r.Patience, basePatience+patiencePerAccount*time.Duration(w.Slots()))
-	if err := errors.Join(r.checkOptions(), os.MkdirAll(r.Out, 0o755)); err != nil {
+	defer r.reportProgress()()
+	if err := r.load(); err != nil {
 		return nil, err
 	}
 
@@ -194,6 +213,7 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	if err := stop(); err != nil {
 		r.Auditor.Violate(audit.Run, "stopping the cluster: %v", err)
 	}
+	r.Share = options.Share // a referee's record has its deputies' rows too
 	result := r.result(findings)
 	if err := result.write(r.Out, r.Share); err != nil {
 		return result, err
@@ -204,25 +224,49 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	return result, nil
 }
 
-// prepare does everything that can be done before the clock starts.
-func (r *run) prepare(ctx context.Context, background *sync.WaitGroup) error {
-	everyCore := parallel.Workers(runtime.GOMAXPROCS(0))
+func newRun(options Options) *run {
+	r := &run{Options: options, Stage: Stage{hurried: map[protocol.Height]bool{}}}
+	r.clock.set(0, 0, options.Cues)
+	return r
+}
+
+func (r *run) load() (err error) {
+	if r.workload, err = workload.Load(r.Workload); err != nil {
+		return err
+	}
+	r.Patience = cmp.Or(r.Patience, basePatience+patiencePerAccount*time.Duration(r.workload.Slots()))
+	return errors.Join(r.checkOptions(), os.MkdirAll(r.Out, 0o755))
+}
+
+func everyCore() parallel.Runner { return parallel.Workers(runtime.GOMAXPROCS(0)) }
+
+// sign finds the chain, and returns once enough of the share's rows are signed for it.
+func (r *run) sign(ctx context.Context, background *sync.WaitGroup) error {
 	r.enter("deriving keys")
-	genesis, err := r.findCluster(ctx, r.workload.Genesis(everyCore))
+	genesis, err := r.findCluster(ctx)
 	if err != nil {
 		return err
 	}
 	// Every player must sign the same bytes, so the expiry follows from the workload alone.
 	expiry := protocol.Height((r.workload.Span()+24*time.Hour)/r.workload.BlockTime()) + protocol.DefaultLifetime
 	r.History = audit.NewHistory(r.workload, genesis, expiry)
-	r.Auditor = audit.New(r.History, parallel.Workers(auditWorkers))
 
 	r.enter("signing")
 	r.signatures = newSignatures(r.History, r.Share)
-	background.Go(func() { r.signatures.make(ctx, everyCore) })
-	if err := r.signatures.awaitHeadStart(ctx); err != nil {
+	background.Go(func() { r.signatures.make(ctx, everyCore()) })
+	return r.signatures.awaitHeadStart(ctx)
+}
+
+// prepare does everything that can be done before the clock starts.
+func (r *run) prepare(ctx context.Context, background *sync.WaitGroup) error {
+	if err := r.sign(ctx, background); err != nil {
 		return err
 	}
+	auditCores := parallel.Workers(auditWorkers)
+	if r.Deputies > 0 {
+		auditCores = everyCore()
+	}
+	r.Auditor = audit.New(r.History, auditCores)
 	r.enter("starting the cluster")
 	if err := r.startCluster(ctx); err != nil {
 		return err
@@ -243,6 +287,9 @@ func (r *run) prepare(ctx context.Context, background *sync.WaitGroup) error {
 		return err
 	}
 	runtime.GC() // now, and not in the first seconds of the load
+	if err := r.awaitDeputies(ctx); err != nil {
+		return err
+	}
 	return r.startClock()
 }
 
@@ -272,6 +319,7 @@ func (r *run) play(ctx context.Context) findings {
 	senders.Go(func() { r.sampleLags(sending) })
 
 	script.Go(func() { r.dispatch(ctx) })
+	script.Go(r.collectAnswers)
 	script.Go(func() { r.inflictAll(ctx) })
 	if r.Hook != nil {
 		script.Go(func() {

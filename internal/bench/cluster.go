@@ -29,7 +29,11 @@ func (r *run) checkOptions() error {
 		return protocol.Malformed.With("there is no share %d of %d: they count from 0", r.Share.Index, r.Share.Of)
 	case len(r.Cues) > 0 && r.Hook == nil:
 		return protocol.Malformed.With("cues need a hook to give them")
-	case shared && (r.Cluster == "" || r.StartAt.IsZero()):
+	case r.Deputies > 0 && (shared || r.Cluster == "" || !r.StartAt.IsZero() || r.Hook != nil):
+		return protocol.Malformed.With("a referee needs a running cluster, has no share, and chooses the time to start")
+	case r.Share.part == onlyTaps && r.Cluster == "":
+		return protocol.Malformed.With("a deputy needs a running cluster")
+	case shared && r.Share.part != onlyTaps && (r.Cluster == "" || r.StartAt.IsZero()):
 		return protocol.Malformed.With("players that share a workload need a running cluster and a time to start")
 	}
 	for _, fault := range r.workload.Faults {
@@ -41,11 +45,13 @@ func (r *run) checkOptions() error {
 }
 
 // findCluster creates the cluster or finds the running one, and completes the genesis to match.
-func (r *run) findCluster(ctx context.Context, genesis *protocol.Genesis) (_ *account.Genesis, err error) {
+func (r *run) findCluster(ctx context.Context) (_ *account.Genesis, err error) {
+	var genesis *protocol.Genesis
 	if r.Cluster == "" {
+		genesis = r.workload.Genesis(everyCore())
 		err = r.create(genesis)
-	} else {
-		r.File, err = cluster.Load(r.Cluster)
+	} else if r.File, err = cluster.Load(r.Cluster); err == nil {
+		genesis = r.recallGenesis()
 	}
 	if err != nil {
 		return nil, err
@@ -61,6 +67,18 @@ func (r *run) findCluster(ctx context.Context, genesis *protocol.Genesis) (_ *ac
 		}
 	}
 	return account.IndexGenesis(genesis)
+}
+
+// recallGenesis takes the workload's keys from a running cluster's genesis file if
+// that is at hand and has them. Deriving them takes a core 13 s for each million.
+func (r *run) recallGenesis() *protocol.Genesis {
+	var known []protocol.Key
+	if encoded, err := os.ReadFile(r.File.GenesisPath()); err == nil {
+		if genesis, err := protocol.DecodeGenesis(encoded); err == nil {
+			known = genesis.Keys
+		}
+	}
+	return r.workload.GenesisFrom(known, everyCore())
 }
 
 func (r *run) create(genesis *protocol.Genesis) (err error) {
@@ -113,6 +131,9 @@ func (r *run) startCluster(ctx context.Context) error {
 
 // connectGates opens a connection for each gate of the share, the same number to each gateway.
 func (r *run) connectGates(ctx context.Context) error {
+	if r.Deputies > 0 {
+		return nil
+	}
 	w := r.workload
 	wanted := make([]bool, w.Gates)
 	for gate := r.Share.Index; gate < w.Gates; gate += max(r.Share.Of, 1) {

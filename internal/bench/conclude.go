@@ -23,6 +23,8 @@ const (
 	// questionsAtOnce bounds the calls that ask about confirmations, and questionTime each.
 	questionsAtOnce = 64
 	questionTime    = 5 * time.Second
+	// readersAtOnce ask for base balances, each for keysPerReader of them.
+	readersAtOnce, keysPerReader = 6, 1 << 16
 	// falseRests is how often the chain may come to rest and then stir again.
 	falseRests = 16
 )
@@ -213,7 +215,10 @@ func (r *run) readState(ctx context.Context, height protocol.Height, found *find
 			}
 		}
 	}
-	return errors.Join(r.readRollup(ctx, followers, found), r.readBase(ctx, found))
+	var readers errgroup.Group
+	readers.Go(func() error { return r.readRollup(ctx, followers, found) })
+	readers.Go(func() error { return r.readBase(ctx, found) })
+	return readers.Wait()
 }
 
 // mustServe reports whether a node has no excuse. A replica that has been
@@ -278,13 +283,22 @@ func (r *run) readRollup(ctx context.Context, followers []string, found *finding
 func (r *run) readBase(ctx context.Context, found *findings) error {
 	ctx, cancel := context.WithTimeout(ctx, 4*r.Patience)
 	defer cancel()
-	accounts, err := r.Base.Accounts(ctx, r.History.Genesis.Keys...)
-	if err != nil {
+	keys := r.History.Genesis.Keys
+	balances := make([]protocol.Amount, len(keys))
+	readers, ctx := errgroup.WithContext(ctx)
+	readers.SetLimit(readersAtOnce)
+	for first := 0; first < len(keys); first += keysPerReader {
+		readers.Go(func() error {
+			accounts, err := r.Base.Accounts(ctx, keys[first:min(first+keysPerReader, len(keys))]...)
+			for i, account := range accounts {
+				balances[first+i] = account.Balance
+			}
+			return err
+		})
+	}
+	if err := readers.Wait(); err != nil {
 		return fmt.Errorf("reading balances from the base chain: %w", err)
 	}
-	found.base = make([]protocol.Amount, len(accounts))
-	for slot, account := range accounts {
-		found.base[slot] = account.Balance
-	}
+	found.base = balances
 	return nil
 }

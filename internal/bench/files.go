@@ -16,6 +16,11 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
+const (
+	secondsFile   = "seconds.csv"
+	secondsHeader = "second,payments,p50_ms,p99_ms,p999_ms,max_ms,late_p99_ms,height,queued,settlement_lag,follower_lag"
+)
+
 // write leaves report.json for last, so that whoever finds it finds the rest.
 func (r *Result) write(dir string, share Share) error {
 	report, err := json.MarshalIndent(&r.Report, "", "  ")
@@ -25,7 +30,7 @@ func (r *Result) write(dir string, share Share) error {
 		writeCSV(dir, "balances.csv", "account,rollup,base", r.writeBalances),
 		writeCSV(dir, "blocks.csv", "seen_us,height,hash,parent,canonical,locked,claimed,settled_supply,state_root,made_us", r.writeBlocks),
 		writeCSV(dir, "faults.csv", "at_us,do,node", r.writeFaults),
-		writeCSV(dir, "seconds.csv", "second,payments,p50_ms,p99_ms,p999_ms,max_ms,late_p99_ms,height,queued,settlement_lag,follower_lag", r.writeSeconds),
+		writeCSV(dir, secondsFile, secondsHeader, r.writeSeconds),
 	)
 	if err != nil {
 		return err

@@ -46,7 +46,7 @@ func floorOf(times []time.Duration) Floor {
 // measureFloors does nothing unless they were asked for, mean something, and fit in before the start.
 func (r *run) measureFloors(ctx context.Context) error {
 	w := r.workload
-	if !r.Floors || len(w.Rows) < floorLeastRows || w.BlockTime() < floorLeastBlockTime || !r.StartAt.IsZero() && time.Until(r.StartAt) < floorLead {
+	if !r.Floors || r.Deputies > 0 || len(w.Rows) < floorLeastRows || w.BlockTime() < floorLeastBlockTime || !r.StartAt.IsZero() && time.Until(r.StartAt) < floorLead {
 		return nil
 	}
 	r.enter("measuring the floors")

@@ -5,10 +5,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
 
 	"github.com/kestrel-transit/kestrel/internal/bench/workload"
-	"github.com/kestrel-transit/kestrel/internal/parallel"
 )
 
 const accountsFile = "accounts.csv"
@@ -23,7 +21,7 @@ func Prepare(dir, out string) (arguments string, err error) {
 	if err := os.MkdirAll(out, 0o755); err != nil {
 		return "", err
 	}
-	genesis := w.Genesis(parallel.Workers(runtime.GOMAXPROCS(0)))
+	genesis := w.Genesis(everyCore())
 	err = writeCSV(out, accountsFile, "account,rollup,base", func(out *bufio.Writer) {
 		for slot, key := range genesis.Keys {
 			rollup := "" // not open at genesis

@@ -160,12 +160,18 @@ func (r *run) usage() map[string]devnet.Usage {
 	if r.Net != nil {
 		usage = r.Net.Usage()
 	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	usage[playerRole] = together(ownUsage(), r.deputiesUsed)
+	return usage
+}
+
+func ownUsage() devnet.Usage {
 	var self unix.Rusage
 	_ = unix.Getrusage(unix.RUSAGE_SELF, &self) // fails only for a bad argument
 	peak := uint64(self.Maxrss)
 	if runtime.GOOS != "darwin" { // which alone counts in bytes
 		peak <<= 10
 	}
-	usage[playerRole] = devnet.Usage{CPU: time.Duration(self.Utime.Nano() + self.Stime.Nano()), PeakRSS: peak}
-	return usage
+	return devnet.Usage{CPU: time.Duration(self.Utime.Nano() + self.Stime.Nano()), PeakRSS: peak}
 }

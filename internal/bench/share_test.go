@@ -2,6 +2,7 @@ package bench_test
 
 import (
 	"errors"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -22,21 +23,8 @@ func TestPlayersShareARunningCluster(t *testing.T) {
 	s := script{faults: fault(500, "reorg", "base", `"depth": 10`), traffic: time.Second, rows: []string{
 		"0,burn,1,5,0,30", "0,resend,0,0,0,0", "0,claim,0,0,0,0", "0,deposit,0,3,400,9", "0,force-pay,0,2,3,7",
 	}}
-	dir, prepared := s.write(t), t.TempDir()
-	if _, err := bench.Prepare(dir, prepared); err != nil {
-		t.Fatal(err)
-	}
-	accounts, err := os.Open(filepath.Join(prepared, "accounts.csv"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer accounts.Close()
-	genesis, err := cluster.ReadAccounts(accounts)
-	if err != nil {
-		t.Fatal(err)
-	}
-	genesis.Params.BlockTime, genesis.Params.Deadline = 20*time.Millisecond, 192
-	running := devnettest.Start(t, devnet.Config{Genesis: genesis}).File().Dir()
+	dir := s.write(t)
+	running := startClusterFor(t, dir)
 
 	other := script{rows: []string{"0,pay,0,1,2,3"}}
 	if _, err := bench.Run(t.Context(), bench.Options{Workload: other.write(t), Out: t.TempDir(), Cluster: running}); !errors.Is(err, protocol.WrongGenesis) {
@@ -72,5 +60,58 @@ func TestPlayersShareARunningCluster(t *testing.T) {
 
 	if _, err := bench.Run(t.Context(), bench.Options{Workload: dir, Out: t.TempDir(), Cluster: running}); !errors.Is(err, protocol.NonceUsed) {
 		t.Errorf("playing a second time gave %v", err)
+	}
+}
+
+// startClusterFor returns the directory of a new cluster that fits a workload.
+func startClusterFor(t *testing.T, dir string) string {
+	prepared := t.TempDir()
+	if _, err := bench.Prepare(dir, prepared); err != nil {
+		t.Fatal(err)
+	}
+	accounts, err := os.Open(filepath.Join(prepared, "accounts.csv"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer accounts.Close()
+	genesis, err := cluster.ReadAccounts(accounts)
+	if err != nil {
+		t.Fatal(err)
+	}
+	genesis.Params.BlockTime, genesis.Params.Deadline = 20*time.Millisecond, 192
+	return devnettest.Start(t, devnet.Config{Genesis: genesis}).File().Dir()
+}
+
+func TestRefereeHasEveryAnswerOfItsDeputies(t *testing.T) {
+	t.Parallel()
+	dir := script{faults: fault(500, "reorg", "base", `"depth": 10`), traffic: time.Second, rows: []string{
+		"0,burn,1,5,0,30", "0,resend,0,0,0,0", "0,claim,0,0,0,0", "0,deposit,0,3,400,9", "0,forge,1,2,3,7",
+	}}.write(t)
+	running, out := startClusterFor(t, dir), t.TempDir()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	deputies, ctx := errgroup.WithContext(t.Context())
+	for i := range uint32(2) {
+		options := bench.Options{Workload: dir, Out: t.TempDir(), Cluster: running, Share: bench.Share{Index: i, Of: 2}}
+		deputies.Go(func() error {
+			_, err := bench.Deputize(ctx, options, listener.Addr().String())
+			return err
+		})
+	}
+	result, err := bench.Run(t.Context(), bench.Options{Workload: dir, Out: out, Cluster: running, Deputies: 2, Listener: listener})
+	if err := errors.Join(err, deputies.Wait()); err != nil {
+		t.Fatal(err)
+	}
+	if r := result.Report; !r.OK || r.Rows != len(result.History.Rows) || r.Claimed != 30 || r.Unjudged > 0 || r.Wait.P50 <= 0 {
+		t.Error(r.Summary())
+	}
+	lines := readLines(t, out, "history.csv")
+	for row, want := range []string{",confirmed,applied,", ",confirmed,absent,", ",accepted,applied,", ",accepted,applied,", ",refused:bad_signature,absent,"} {
+		if !strings.Contains(lines[row], want) {
+			t.Errorf("row %d is %s, without %s", row, lines[row], want)
+		}
 	}
 }

@@ -154,7 +154,7 @@ func (r *run) sampleLags(ctx context.Context) {
 		if !ok {
 			return
 		}
-		tip := r.Auditor.Status().Tip
+		_, tip := r.witness.leader() // not the audit's, which may itself be behind
 		sample := lag{height: tip.Height, queued: tip.Queue.Length - tip.Inbox.Processed}
 		var mu sync.Mutex
 		note := func(worst *protocol.Height, behind protocol.Height) {
@@ -233,9 +233,13 @@ func (r *run) reportProgress() (stop func()) {
 			now := r.phase.Load()
 			progress := Progress{Phase: now.name}
 			if now.started {
+				var tip protocol.Header
+				if r.Auditor != nil { // a deputy has none
+					tip = r.Auditor.Status().Tip
+				}
 				progress = Progress{
 					now.name, r.Now(), r.workload.Span(), len(r.workload.Rows),
-					int(r.sent.Load()), int(r.answered.Load()), r.inflicted(), r.Auditor.Status().Tip,
+					int(r.sent.Load()), int(r.answered.Load()), r.inflicted(), tip,
 				}
 			}
 			r.Progress(progress)

@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	maxRows    = math.MaxInt32
-	keysPerJob = 1024
+	maxRows     = math.MaxInt32
+	keysPerJob  = 1024
+	sampledKeys = 4096
 )
 
 // Workload is a checked workload. Its rows take 32 bytes each and hold no
@@ -153,17 +154,29 @@ func (w *Workload) Span() time.Duration {
 
 // Genesis returns the accounts and timing of a chain for this workload, with a
 // key in each slot. Whoever creates the chain adds the other parameters.
-func (w *Workload) Genesis(run parallel.Runner) *protocol.Genesis {
-	genesis := &protocol.Genesis{
+func (w *Workload) Genesis(run parallel.Runner) *protocol.Genesis { return w.GenesisFrom(nil, run) }
+
+// GenesisFrom is Genesis, but takes over keys in place of deriving them, if a sample
+// shows them to be the workload's. No row from one that is wrong could be signed.
+func (w *Workload) GenesisFrom(keys []protocol.Key, run parallel.Runner) *protocol.Genesis {
+	fit := len(keys) == w.Slots()
+	for slot := len(keys) - 1; fit && slot >= 0; slot -= 1 + len(keys)/sampledKeys {
+		fit = keys[slot] == w.key(slot)
+	}
+	if !fit {
+		keys = make([]protocol.Key, w.Slots())
+		run.Chunks(len(keys), keysPerJob, func(from, to int) {
+			for slot := from; slot < to; slot++ {
+				keys[slot] = w.key(slot)
+			}
+		})
+	}
+	return &protocol.Genesis{
 		Params:       protocol.Params{BlockTime: w.BlockTime(), Deadline: w.Deadline, Space: protocol.DefaultSpace},
-		Keys:         make([]protocol.Key, w.Slots()),
+		Keys:         keys,
 		BaseBalances: slices.Repeat([]protocol.Amount{w.BaseBalance}, w.Slots()),
 		Balances:     slices.Repeat([]protocol.Amount{w.Balance}, int(w.Accounts)),
 	}
-	run.Chunks(w.Slots(), keysPerJob, func(from, to int) {
-		for slot := from; slot < to; slot++ {
-			genesis.Keys[slot] = devkeys.Numbered(w.Account(uint32(slot))).Key()
-		}
-	})
-	return genesis
 }
+
+func (w *Workload) key(slot int) protocol.Key { return devkeys.Numbered(w.Account(uint32(slot))).Key() }
