@@ -3,7 +3,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -18,6 +17,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-transit/kestrel/internal/settings"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -62,10 +62,12 @@ func (a *app) root() *cobra.Command {
 			"Start with `kestrel up`.\n\n" +
 			"Exit status: 0 done, 1 refused or failed, 2 bad usage, 3 try again, 4 outcome unknown.",
 		SilenceErrors: true, SilenceUsage: true,
+		PersistentPreRunE: func(command *cobra.Command, _ []string) error { return settings.FromEnvironment(command.Flags()) },
 	}
 	root.PersistentFlags().BoolVar(&a.json, "json", false, "print results and errors as JSON")
-	root.PersistentFlags().StringVar(&a.dir, "dir", cmp.Or(os.Getenv("KESTREL_DIR"), defaultDir), "the cluster's directory (or set KESTREL_DIR)")
+	root.PersistentFlags().StringVar(&a.dir, "dir", defaultDir, "the cluster's directory (or set KESTREL_DIR)")
 	_ = root.MarkPersistentFlagDirname("dir") // fails only for a flag that does not exist
+	settings.Offer(root.PersistentFlags(), "dir", "json")
 	root.AddGroup(
 		&cobra.Group{ID: groupStart, Title: "Try it:"},
 		&cobra.Group{ID: groupWallet, Title: "Move money:"},
@@ -91,10 +93,10 @@ func (a *app) root() *cobra.Command {
 		a.replayCommand(),
 		a.reorgCommand(),
 		a.initCommand(),
-		a.baseCommand(),
-		a.sequencerCommand(),
-		a.gatewayCommand(),
-		a.followerCommand(),
+		a.configurable(a.baseCommand()),
+		a.configurable(a.sequencerCommand()),
+		a.configurable(a.gatewayCommand()),
+		a.configurable(a.followerCommand()),
 		a.membersCommand(),
 		a.certifyCommand(),
 		a.benchCommand(),

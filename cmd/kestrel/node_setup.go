@@ -34,7 +34,7 @@ const (
 // nodeSetup is what the four role commands share: their flags, with the gaps
 // filled in from the cluster file.
 type nodeSetup struct {
-	role                    string
+	role, node              string
 	clusterPath, genesis    string
 	data, listen            string
 	peerListen              string
@@ -57,14 +57,14 @@ type nodeSetup struct {
 func (a *app) roleCommand(role, short string, serve func(context.Context, *nodeSetup) error) *cobra.Command {
 	n := &nodeSetup{role: role}
 	command := &cobra.Command{
-		Use: role + " N", Short: short, GroupID: groupOperator, Args: cobra.ExactArgs(1),
+		Use: role + " [N]", Short: short, GroupID: groupOperator, Args: cobra.MaximumNArgs(1),
 		Long:    short + ".\nN is its place in the cluster file, from 0. It serves until Ctrl-C or SIGTERM.",
-		Example: fmt.Sprintf("  kestrel %s 0 --cluster /etc/kestrel/cluster.json", role),
-		RunE: func(command *cobra.Command, args []string) error {
+		Example: fmt.Sprintf("  kestrel %s --dir /var/lib/kestrel\n  kestrel %[1]s 0 --cluster /etc/kestrel/cluster.json", role),
+		RunE: func(command *cobra.Command, _ []string) error {
 			if n.supervised {
 				devnet.ExitWithSupervisor()
 			}
-			if err := n.locate(a.dir, args); err != nil {
+			if err := n.locate(a.dir); err != nil {
 				return err
 			}
 			if err := n.surround(a.logger(n.logLevel)); err != nil {
@@ -82,6 +82,7 @@ func (a *app) roleCommand(role, short string, serve func(context.Context, *nodeS
 
 func (n *nodeSetup) addFlags(command *cobra.Command) {
 	flags := command.Flags()
+	flags.StringVar(&n.node, "node", "", "the same as `N`")
 	flags.StringVar(&n.clusterPath, "cluster", "", "the cluster `file` (default: the one in --dir)")
 	flags.StringVar(&n.listen, "listen", "", "the `address` to serve on (default: as in the cluster file)")
 	flags.IntVar(&n.workers, "workers", defaultWorkers(n.role), "the most cores for signatures and hashing")
@@ -101,7 +102,6 @@ func (n *nodeSetup) addFlags(command *cobra.Command) {
 	if n.role == cluster.Follower {
 		flags.StringVar(&n.genesis, "genesis", "", "the genesis `file`, in place of a cluster file and N")
 		flags.StringSliceVar(&n.base, "base", nil, "the `addresses` of base nodes (default: as in the cluster file)")
-		command.Use, command.Args = "follower [N]", cobra.MaximumNArgs(1)
 		command.Example += "\n  kestrel follower --genesis genesis.bin --base 127.0.0.1:7400"
 	}
 }
@@ -116,19 +116,21 @@ func defaultWorkers(role string) int {
 }
 
 // locate settles which node this is, of which chain, and where it keeps its data.
-func (n *nodeSetup) locate(dir string, args []string) (err error) {
+func (n *nodeSetup) locate(dir string) (err error) {
 	if n.workers < 1 || n.snapshotAfterBytes < 0 {
 		return usagef("--workers must be at least 1, and --snapshot-after-bytes cannot be negative")
 	}
-	if len(args) == 0 {
+	if n.node == "" && n.role == cluster.Follower {
 		return n.locateAlone(dir)
+	} else if n.node == "" {
+		return usagef("give the node's number, or a --dir whose config file has a table [%s]", n.role)
 	}
 	if n.file, err = cluster.Load(cmp.Or(n.clusterPath, dir)); err != nil {
 		return err
 	}
 	addresses := n.file.APIs(n.role)
-	if n.number, err = strconv.Atoi(args[0]); err != nil || n.number < 0 || n.number >= len(addresses) {
-		return usagef("the cluster file lists %d of the role %s, numbered from 0, and no %q", len(addresses), n.role, args[0])
+	if n.number, err = strconv.Atoi(n.node); err != nil || n.number < 0 || n.number >= len(addresses) {
+		return usagef("the cluster file lists %d of the role %s, numbered from 0, and no %q", len(addresses), n.role, n.node)
 	}
 	n.listen = cmp.Or(n.listen, addresses[n.number])
 	n.data = cmp.Or(n.data, n.file.DataDir(n.role, n.number))

@@ -19,6 +19,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/cluster"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/internal/pki"
+	"github.com/kestrel-transit/kestrel/internal/settings"
 	"github.com/kestrel-transit/kestrel/internal/wallet"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -49,12 +50,14 @@ func (a *app) riderCommand(command *cobra.Command, body func(ctx context.Context
 	flags.DurationVar(&r.timeout, "timeout", 0, "give up after this long (default: 30s for an answer, and no limit on a wait for blocks)")
 	flags.StringVar(&r.authorities.any, "ca", "", "a `file` with the authority of the nodes' certificates (default: from --dir, or the system's)")
 	flags.StringVar(&r.authorities.operator, "operator-ca", "", "the same for gateways and followers alone; it is never believed about the base chain")
+	settings.Offer(flags, "base", "gateway", "follower", "ca", "operator-ca")
 	a.storeFlag(command, &r.Store)
 	command.RunE = func(command *cobra.Command, args []string) error {
 		for _, address := range bases {
 			r.layout.Base = append(r.layout.Base, cluster.Replica{API: address})
 		}
-		if err := r.connect(command.Flags().Changed("dir")); err != nil {
+		origin := func(name string) settings.Origin { return settings.OriginOf(command.Flag(name)) }
+		if err := r.connect(origin("dir") >= max(origin("base"), origin("gateway"), origin("follower"))); err != nil {
 			return err
 		}
 		defer r.Close()
@@ -73,13 +76,13 @@ func (a *app) riderCommand(command *cobra.Command, body func(ctx context.Context
 	return command
 }
 
-// connect makes a client for each party whose address is known. Addresses on the
-// command line stand alone, unless --dir is there too: a cluster file that
+// connect makes a client for each party whose address is known. Addresses that
+// are given stand alone, unless --dir is given no less directly: a cluster file that
 // happens to be lying about may be of another chain.
-func (r *rider) connect(dirGiven bool) error {
+func (r *rider) connect(useDir bool) error {
 	given := &r.layout
 	r.roots = map[string]*x509.CertPool{}
-	if dirGiven || len(given.Base)+len(given.Gateways)+len(given.Followers) == 0 {
+	if useDir {
 		file, err := cluster.Load(r.dir)
 		if errors.Is(err, protocol.NotFound) {
 			return usagef("there is no cluster in %s; start one with `kestrel up`, or give --dir or --base", r.dir)
@@ -148,8 +151,9 @@ func (a *app) storeFlag(command *cobra.Command, store *wallet.Store) {
 	if config, err := os.UserConfigDir(); err == nil {
 		dir = filepath.Join(config, "kestrel")
 	}
-	command.PersistentFlags().StringVar(&store.Dir, "wallet", cmp.Or(os.Getenv("KESTREL_WALLET"), dir), "where keys and nonce counters are kept (or set KESTREL_WALLET)")
+	command.PersistentFlags().StringVar(&store.Dir, "wallet", dir, "where keys and nonce counters are kept (or set KESTREL_WALLET)")
 	_ = command.MarkPersistentFlagDirname("wallet") // fails only for a flag that does not exist
+	settings.Offer(command.PersistentFlags(), "wallet")
 	store.Passphrase = func(name string) (string, error) { return a.passphrase("Passphrase for " + name) }
 }
 
@@ -182,6 +186,7 @@ func completeNames(count int) cobra.CompletionFunc {
 
 func completeName(command *cobra.Command, _ []string, _ string) ([]string, cobra.ShellCompDirective) {
 	names := slices.Clone(devkeys.Names)
+	_ = settings.FromEnvironment(command.Flags()) // completion runs no hooks, and has nobody to complain to
 	store := wallet.Store{Dir: command.Flag("wallet").Value.String()}
 	stored, _ := store.List() // offer what can be read
 	for _, entry := range stored {
