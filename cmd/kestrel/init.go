@@ -1,39 +1,34 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
 	"os"
+	"path/filepath"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-transit/kestrel/internal/cluster"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
+	"github.com/kestrel-transit/kestrel/internal/topology"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-const (
-	// peerPortOffset is how far above its API port a replica listens for its peers.
-	peerPortOffset = 100
-	// What each named account starts with, in cents.
-	namedRollupBalance, namedBaseBalance = 100_00, 1000_00
-)
+// What each named account starts with, in cents.
+const namedRollupBalance, namedBaseBalance = 100_00, 1000_00
 
-func (a *app) initCommand() *cobra.Command {
-	var (
-		params           protocol.Params
-		layout           cluster.Layout
-		base, sequencers []string
-		accounts         string
-	)
-	command := &cobra.Command{
-		Use:     "init",
-		Short:   "Start a new chain: write its genesis, cluster file and secrets",
-		GroupID: groupOperator,
-		Long: `Init writes a new chain into --dir, and never overwrites one. Give every machine
-cluster.json and genesis.bin, and besides:
+const initHelp = `Init writes a new chain into --dir, and never overwrites one.
+
+With --topology it writes a folder for each machine, under machines/, that holds
+the genesis, a config and that machine's secrets alone. deploy/topology.toml is an
+example. When the file has changed, --update writes the folders again.
+
+With flags instead, it writes one folder for all. Give every machine cluster.json
+and genesis.bin, and besides:
 
   base node N   secrets/base/base-N.pem, data/base-N
   sequencer N   secrets/operator/sequencer-N.pem, secrets/operator/sequencer.key
@@ -48,12 +43,32 @@ Base nodes and sequencer replicas also listen for their peers, 100 ports above
 their API.
 
 The accounts file is CSV with the header account,rollup,base: a key, and its
-balances, such as 2.75. An empty rollup cell leaves the account unopened.`,
-		Example: `  kestrel init --development
+balances, such as 2.75. An empty rollup cell leaves the account unopened.`
+
+func (a *app) initCommand() *cobra.Command {
+	var (
+		params                 protocol.Params
+		layout                 cluster.Layout
+		base, sequencers       []string
+		accounts, topologyPath string
+		update                 bool
+	)
+	command := &cobra.Command{
+		Use:     "init",
+		Short:   "Start a new chain: write its genesis, cluster file and secrets",
+		GroupID: groupOperator,
+		Long:    initHelp,
+		Example: `  kestrel init --topology topology.toml --dir chain
+  kestrel init --development
   kestrel init --accounts riders.csv --base a:7400,b:7400,c:7400 \
       --sequencers d:7407,e:7407,f:7407 --gateways g:7403 --followers h:7405`,
 		Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
+			if topologyPath != "" {
+				return a.initTopology(topologyPath, update)
+			} else if update {
+				return usagef("--update needs --topology")
+			}
 			genesis, err := readAccounts(accounts, params.Development)
 			if err != nil {
 				return err
@@ -77,7 +92,44 @@ balances, such as 2.75. An empty rollup cell leaves the account unopened.`,
 	flags.StringVar(&accounts, "accounts", "", "a CSV `file` of the first accounts")
 	flags.BoolVar(&params.Development, "development", false, "allow drills and well-known keys; without --accounts, fund alice, bob and the rest")
 	timingFlags(command, &params)
+	flags.StringVar(&topologyPath, "topology", "", "a `file` that describes the chain and its machines, in place of the flags")
+	flags.BoolVar(&update, "update", false, "keep the chain in --dir, and write its machines' folders again")
+	for _, name := range []string{"base", "gateways", "followers", "sequencers", "accounts", "development", "block-time", "deadline"} {
+		command.MarkFlagsMutuallyExclusive("topology", name)
+	}
 	return command
+}
+
+func (a *app) initTopology(path string, update bool) error {
+	deployment, err := a.deploy(path, update)
+	if err != nil {
+		return err
+	}
+	rows := table{{"MACHINE", "RUNS", "FOLDER"}}
+	for _, machine := range deployment.Machines {
+		rows.add(machine.Name, strings.Join(machine.Nodes, " "), cmp.Or(machine.Folder, "none: its party's secrets are not here"))
+	}
+	next := "Move each folder to its machine, and start each role there, as in: kestrel base --dir FOLDER\n" +
+		"Hand " + filepath.Join(a.dir, deployment.Paths.Secrets, cluster.Base) + " to whoever runs the base chain, and keep no copy."
+	if update {
+		next = "Copy each folder over the one on its machine, leaving out data/.\n" +
+			"Running nodes find newcomers by themselves, and take up the rest when they next start."
+	}
+	return a.print(deployment, "Chain %v\n\n%s\n\n%s", deployment.Chain, rows, next)
+}
+
+func (a *app) deploy(path string, update bool) (*topology.Deployment, error) {
+	plan, err := topology.Read(path, checkSettings)
+	if err != nil {
+		return nil, err
+	} else if update {
+		return plan.Update(a.dir)
+	}
+	genesis, err := readAccounts(plan.Accounts, plan.Params.Development)
+	if err != nil {
+		return nil, err
+	}
+	return plan.Create(a.dir, genesis)
 }
 
 // timingFlags adds the flags for the two rules that a new chain's maker chooses.
@@ -97,7 +149,7 @@ func readAccounts(path string, development bool) (*protocol.Genesis, error) {
 	if path == "" && development {
 		return devkeys.Genesis(namedRollupBalance, namedBaseBalance), nil
 	} else if path == "" {
-		return nil, usagef("all of a chain's money is in its genesis: give --accounts, or --development")
+		return nil, usagef("all of a chain's money is in its genesis: name its accounts file, or make it a development chain")
 	}
 	file, err := os.Open(path)
 	if err != nil {
@@ -118,7 +170,7 @@ func withPeers(addresses []string) []cluster.Replica {
 	for _, address := range addresses {
 		host, port, _ := net.SplitHostPort(address)
 		number, _ := strconv.Atoi(port)
-		replicas = append(replicas, cluster.Replica{API: address, Peer: net.JoinHostPort(host, strconv.Itoa(number+peerPortOffset))})
+		replicas = append(replicas, cluster.Replica{API: address, Peer: net.JoinHostPort(host, strconv.Itoa(number+cluster.PeerPortOffset))})
 	}
 	return replicas
 }

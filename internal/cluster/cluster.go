@@ -27,6 +27,9 @@ import (
 // FileName is the name of the cluster file in its directory.
 const FileName = "cluster.json"
 
+// PeerPortOffset is how far above its API port a replica listens for its peers, by default.
+const PeerPortOffset = 100
+
 // The roles that a node can have.
 const (
 	Base      = "base"

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"errors"
-	"io"
 	"net"
 	"os"
 	"path/filepath"
@@ -30,7 +29,7 @@ const (
 // new sequencer key and a default for each parameter left at zero, and seals
 // it. It writes nothing unless all is safe, and never touches an earlier chain.
 func Init(dir string, layout Layout, genesis *protocol.Genesis) (*File, error) {
-	if err := layout.check(); err != nil {
+	if err := cmp.Or(layout.checkGroups(), layout.checkAddresses()); err != nil {
 		return nil, err
 	}
 	sequencerSeed := random()
@@ -51,12 +50,16 @@ func Init(dir string, layout Layout, genesis *protocol.Genesis) (*File, error) {
 	return file, nil
 }
 
-func (l *Layout) check() error {
+func (l *Layout) checkGroups() error {
 	for _, role := range []string{Base, Sequencer} {
 		if size := len(l.Replicas(role)); size%2 == 0 {
 			return protocol.Malformed.With("a %s group needs an odd number of nodes, not %d: an even one survives no more failures than the next smaller", role, size)
 		}
 	}
+	return nil
+}
+
+func (l *Layout) checkAddresses() error {
 	addresses := l.Addresses()
 	for i, address := range addresses {
 		host, port, err := net.SplitHostPort(address)
@@ -111,7 +114,7 @@ func (f *File) write(genesis *protocol.Genesis, sequencerSeed protocol.Hash) err
 	if err := f.writeSecrets(sequencerSeed); err != nil {
 		return err
 	}
-	if err := writeFile(f.GenesisPath(), genesis.Encode(), 0o644); err != nil {
+	if err := datadir.WriteBytes(f.GenesisPath(), genesis.Encode(), 0o644); err != nil {
 		return err
 	}
 	for number := range f.Base {
@@ -122,22 +125,15 @@ func (f *File) write(genesis *protocol.Genesis, sequencerSeed protocol.Hash) err
 	if err := datadir.Sync(filepath.Join(f.dir, dataDir)); err != nil {
 		return err
 	}
+	return f.save()
+}
+
+func (f *File) save() error {
 	encoded, err := json.MarshalIndent(f, "", "  ")
 	if err != nil {
 		return err
 	}
-	return writeFile(filepath.Join(f.dir, FileName), append(encoded, '\n'), 0o644)
-}
-
-func writeFile(path string, content []byte, mode os.FileMode) error {
-	err := datadir.WriteFile(path, func(w io.Writer) error {
-		_, err := w.Write(content)
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	return os.Chmod(path, mode)
+	return datadir.WriteBytes(f.path, append(encoded, '\n'), 0o644)
 }
 
 func random() (secret protocol.Hash) {

@@ -117,7 +117,7 @@ func (f *File) Certify(name pki.Name, hosts ...string) error {
 	if err != nil {
 		return protocol.Malformed.With("%v", err)
 	}
-	return writeFile(f.CertificatePath(name), issued, 0o600)
+	return datadir.WriteBytes(f.CertificatePath(name), issued, 0o600)
 }
 
 func (f *File) writeSecrets(sequencerSeed protocol.Hash) error {
@@ -134,7 +134,7 @@ func (f *File) writeSecrets(sequencerSeed protocol.Hash) error {
 			}
 		}
 	}
-	if err := writeFile(f.secretPath(Sequencer, sequencerKeyFile), []byte(sequencerSeed.String()+"\n"), 0o600); err != nil {
+	if err := datadir.WriteBytes(f.secretPath(Sequencer, sequencerKeyFile), []byte(sequencerSeed.String()+"\n"), 0o600); err != nil {
 		return err
 	}
 	return datadir.Sync(f.resolve(f.Paths.Secrets))
@@ -155,9 +155,9 @@ func (f *File) foundParty(party string) error {
 	token := random().String()
 	f.Parties[party] = Party{string(authority.Certificate()), node.TokenDigest(token)}
 	for name, secret := range map[string][]byte{authorityKeyFile: key, adminTokenFile: []byte(token + "\n")} {
-		if err := writeFile(f.secretPath(party, name), secret, 0o600); err != nil {
+		if err := datadir.WriteBytes(f.secretPath(party, name), secret, 0o600); err != nil {
 			return err
 		}
 	}
-	return writeFile(f.AuthorityPath(party), authority.Certificate(), 0o644)
+	return datadir.WriteBytes(f.AuthorityPath(party), authority.Certificate(), 0o644)
 }

@@ -64,6 +64,18 @@ func WriteFile(path string, write func(io.Writer) error) error {
 	return Sync(filepath.Dir(path))
 }
 
+// WriteBytes is WriteFile for content that is in memory, with a choice of mode.
+func WriteBytes(path string, content []byte, mode os.FileMode) error {
+	err := WriteFile(path, func(w io.Writer) error {
+		_, err := w.Write(content)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return os.Chmod(path, mode)
+}
+
 // trickle syncs a large file as it is written, so that a log on the same disk
 // never finds more than trickleBytes ahead of its own sync.
 type trickle struct {
