@@ -59,6 +59,11 @@ func (d *Directory) Key(i protocol.AccountIndex) *protocol.Key {
 	return &d.later.keys[int(i)-d.fromGenesis]
 }
 
+// Keys returns the keys in order, in two parts. Their elements never change.
+func (d *Directory) Keys() (genesis, later []protocol.Key) {
+	return d.genesis.keys[:d.fromGenesis], d.later.keys
+}
+
 // Find returns the index of key.
 func (d *Directory) Find(key *protocol.Key) (protocol.AccountIndex, bool) {
 	if i, found := d.genesis.find(key); found && i < d.fromGenesis {

@@ -94,18 +94,6 @@ func (s *State) Advance(clock protocol.Height, observe Observer) {
 	s.clock = max(s.clock, clock)
 }
 
-// Request returns the signed request that a payment or burn stands for.
-func (s *State) Request(op *protocol.Op) protocol.Request {
-	r := protocol.Request{Kind: op.Kind, To: op.Recipient, Amount: op.Amount, Nonce: op.Nonce, Expiry: op.Expiry, Signature: op.Signature}
-	if int(op.From) < s.keys.Len() {
-		r.From = *s.keys.Key(op.From)
-	}
-	if op.Kind == protocol.KindPay && int(op.To) < s.keys.Len() {
-		r.To = *s.keys.Key(op.To)
-	}
-	return r
-}
-
 // deposit cannot fail: the bridge refuses any that could not be credited.
 func (s *State) deposit(r *protocol.Request, receipt *Receipt) {
 	to := s.keys.Add(&r.To)

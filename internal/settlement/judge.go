@@ -22,7 +22,7 @@ type Judge func(state *rollup.State, batch *protocol.Tx) (forged []bool)
 // CheckSignatures returns the Judge that verifies every signature.
 func CheckSignatures(run parallel.Runner) Judge {
 	return func(state *rollup.State, batch *protocol.Tx) []bool {
-		return findForgeries(run, state, []*protocol.Tx{batch})[0]
+		return FindForgeries(run, state.Keys(), []*protocol.Tx{batch})[0]
 	}
 }
 
@@ -43,20 +43,21 @@ func CheckTogether(run parallel.Runner, txs []*protocol.Tx) Judge {
 			return CheckSignatures(run)(state, batch)
 		}
 		if verdicts == nil {
-			verdicts = findForgeries(run, state, batches)
+			verdicts = FindForgeries(run, state.Keys(), batches)
 		}
 		return verdicts[i]
 	}
 }
 
-func findForgeries(run parallel.Runner, state *rollup.State, batches []*protocol.Tx) [][]bool {
+// FindForgeries returns a verdict for each batch, as a Judge would.
+func FindForgeries(run parallel.Runner, keys rollup.Keys, batches []*protocol.Tx) [][]bool {
 	verdicts, cuts := make([][]bool, len(batches)), make([][]group, len(batches))
 	run(len(batches), func(i int) {
 		verdicts[i] = make([]bool, batches[i].Batch.Shape.Requests)
 		cuts[i] = cut(batches[i].Batch.Ops, verdicts[i])
 	})
 	groups := slices.Concat(cuts...)
-	run(len(groups), func(i int) { groups[i].verify(state) })
+	run(len(groups), func(i int) { groups[i].verify(&keys) })
 	return verdicts
 }
 
@@ -84,12 +85,12 @@ func cut(ops protocol.Ops, forged []bool) (groups []group) {
 	return append(groups, group{ops[start:], forged})
 }
 
-func (g group) verify(state *rollup.State) {
+func (g group) verify(keys *rollup.Keys) {
 	verifier := protocol.NewVerifier(len(g.forged))
 	for _, op := range g.ops.All() {
 		if op.Kind != protocol.KindAdvance {
-			request := state.Request(op)
-			verifier.AddRequest(state.Chain(), &request)
+			request := keys.Request(op)
+			verifier.AddRequest(keys.Chain, &request)
 		}
 	}
 	for i, valid := range verifier.Verify() {
