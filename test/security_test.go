@@ -62,14 +62,12 @@ func (w *world) showing(holder *cluster.File, node, role string) api.Dial {
 func (w *world) orderVia(dial api.Dial, address string) error {
 	ctx, hangUp := context.WithCancel(w.ctx)
 	defer hangUp()
-	transport := api.NewTransport(dial)
-	defer transport.CloseIdleConnections()
-	stream, err := kestrelv1.NewSequencerServiceClient(&http.Client{Transport: transport}, "http://"+address).Order(ctx)
-	if err == nil {
-		_, err = stream.Receive()
-		_, _ = stream.CloseRequest(), stream.CloseResponse()
+	line, err := api.DialLine(ctx, api.NewLineTransport(dial), "http://"+address+api.OrderLinePath, 1<<10)
+	if err != nil {
+		return err
 	}
-	return api.FromWire(err)
+	defer line.Close()
+	return line.Receive(new(kestrelv1.OrderResponse))
 }
 
 func TestOnlyAGatewayMayOrder(t *testing.T) {

@@ -18,6 +18,8 @@ import (
 const (
 	// TapLinePath is where a gateway offers GatewayService.Tap as a Line.
 	TapLinePath = "/kestrel.v1.GatewayService/Tap/line"
+	// OrderLinePath is where a sequencer replica takes a gateway's checked taps.
+	OrderLinePath = "/kestrel.v1.SequencerService/Order/line"
 
 	lineProtocol = "kestrel-line/1"
 	// lineBufferSize is small because a gateway has one for each of its gates.
@@ -56,7 +58,11 @@ func DialLine(ctx context.Context, transport http.RoundTripper, url string, maxS
 	}
 	conn, upgraded := response.Body.(io.ReadWriteCloser)
 	if !upgraded {
-		return nil, errors.Join(protocol.Unavailable.With("%s answered %s", url, response.Status), response.Body.Close())
+		code := protocol.Unavailable
+		if response.StatusCode == http.StatusForbidden {
+			code = protocol.Forbidden
+		}
+		return nil, errors.Join(code.With("%s answered %s", url, response.Status), response.Body.Close())
 	}
 	return newLine(conn, conn, maxSize), nil
 }

@@ -7,8 +7,6 @@ import (
 	"net/http"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/kestrel-transit/kestrel/internal/api"
 	"github.com/kestrel-transit/kestrel/internal/node"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
@@ -20,13 +18,17 @@ const (
 	// it: it only clears away a connection that will never speak again.
 	linkSilence = 2 * time.Second
 	redialPause = 50 * time.Millisecond
+	// maxVerdictsSize has room for the refusal of everything that a gateway can hold, twice over.
+	maxVerdictsSize = maxHeld * 128
 )
 
 // link is the stream to one sequencer replica.
 type link struct {
 	uplink    *uplink
 	log       *slog.Logger
-	transport *http.Transport
+	url       string
+	lines     *http.Transport
+	queries   *http.Transport
 	sequencer kestrelv1.SequencerServiceClient
 	wake      chan struct{}
 
@@ -36,19 +38,19 @@ type link struct {
 }
 
 func newLink(env *node.Env, u *uplink, address string) *link {
-	transport := api.NewTransport(env.Dial)
+	queries := api.NewTransport(env.Dial)
 	return &link{
-		uplink: u, log: env.Log.With("sequencer", address), transport: transport, wake: make(chan struct{}, 1),
-		sequencer: kestrelv1.NewSequencerServiceClient(&http.Client{Transport: transport}, api.URL(address)),
+		uplink: u, log: env.Log.With("sequencer", address), wake: make(chan struct{}, 1),
+		url: api.URL(address) + api.OrderLinePath, lines: api.NewLineTransport(env.Dial), queries: queries,
+		sequencer: kestrelv1.NewSequencerServiceClient(&http.Client{Transport: queries}, api.URL(address)),
 	}
 }
 
 func (l *link) run(ctx context.Context) {
-	defer l.transport.CloseIdleConnections()
 	for complained := false; ; {
 		heard, err := l.stream(ctx)
 		l.uplink.heard(l, &kestrelv1.OrderResponse{})
-		l.transport.CloseIdleConnections()
+		l.queries.CloseIdleConnections()
 		if ctx.Err() != nil {
 			return
 		}
@@ -63,28 +65,25 @@ func (l *link) run(ctx context.Context) {
 	}
 }
 
-type orderStream = connect.BidiStreamForClientSimple[kestrelv1.OrderRequest, kestrelv1.OrderResponse]
-
 // stream runs one stream until it fails, and reports whether the replica ever spoke.
 func (l *link) stream(ctx context.Context) (heard bool, err error) {
 	ctx, hangUp := context.WithCancelCause(ctx)
 	defer hangUp(nil)
 	silence := time.AfterFunc(linkSilence, func() { hangUp(protocol.Unavailable.With("it has gone silent")) })
 	defer silence.Stop()
-	stream, err := l.sequencer.Order(ctx)
+	line, err := api.DialLine(ctx, l.lines, l.url, maxVerdictsSize)
 	if err != nil {
 		return false, err
 	}
-	// Cancelling alone does not wake a transport that waits for the next message.
-	context.AfterFunc(ctx, func() { _, _ = stream.CloseRequest(), stream.CloseResponse() })
+	context.AfterFunc(ctx, func() { _ = line.Close() })
 	sent := make(chan struct{})
 	go func() {
 		defer close(sent)
-		l.sendGroups(ctx, stream)
+		l.sendGroups(ctx, line)
 	}()
 	for ; ; heard = true {
-		response, err := stream.Receive()
-		if err != nil {
+		response := new(kestrelv1.OrderResponse)
+		if err := line.Receive(response); err != nil {
 			err = errors.Join(context.Cause(ctx), err)
 			hangUp(err)
 			<-sent
@@ -95,11 +94,11 @@ func (l *link) stream(ctx context.Context) (heard bool, err error) {
 	}
 }
 
-func (l *link) sendGroups(ctx context.Context, stream *orderStream) {
+func (l *link) sendGroups(ctx context.Context, line *api.Line) {
 	var request kestrelv1.OrderRequest
 	for {
 		for l.uplink.nextGroup(l, &request) {
-			if stream.Send(&request) != nil {
+			if line.Send(&request) != nil || line.Flush() != nil {
 				return // Receive will say why
 			}
 		}

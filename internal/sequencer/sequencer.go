@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/account"
+	"github.com/kestrel-transit/kestrel/internal/api"
 	"github.com/kestrel-transit/kestrel/internal/datadir"
 	"github.com/kestrel-transit/kestrel/internal/membership"
 	"github.com/kestrel-transit/kestrel/internal/node"
@@ -210,7 +212,9 @@ func (s *sequencer) newServer() *node.Server {
 		s.Conduct.Serve(server)
 	}
 	path, handler := kestrelv1.NewSequencerServiceHandler(service, node.Options(maxGroupBytes))
-	server.HandleForRole("gateway", path, handler) // what it is handed counts as checked
+	server.HandleForRole("gateway", path, handler)
+	// What comes down this line counts as checked.
+	server.HandleFunc("GET "+api.OrderLinePath, node.RequireRole("gateway", http.HandlerFunc(service.orderLine)).ServeHTTP)
 	server.HandleAdmin(membership.Handler(s.replica))
 	return server
 }

@@ -2,12 +2,10 @@ package sequencer
 
 import (
 	"context"
-	"errors"
-	"io"
+	"net/http"
 	"time"
 
-	"connectrpc.com/connect"
-
+	"github.com/kestrel-transit/kestrel/internal/api"
 	"github.com/kestrel-transit/kestrel/internal/membership"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
@@ -29,15 +27,23 @@ type service struct {
 	order Order
 }
 
-type orderStream = connect.BidiStream[kestrelv1.OrderRequest, kestrelv1.OrderResponse]
-
-// Order implements kestrelv1.SequencerServiceHandler.
-func (s *service) Order(ctx context.Context, stream *orderStream) error {
-	ctx, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
+// orderLine serves a gateway's line until either side ends it.
+func (s *service) orderLine(w http.ResponseWriter, r *http.Request) {
+	line, err := api.AcceptLine(w, r, maxGroupBytes)
+	if err != nil {
+		return
+	}
+	ctx, stop := context.WithCancel(r.Context())
+	defer stop()
+	context.AfterFunc(ctx, func() { _ = line.Close() })
 	open := make(chan struct{}, maxOpenGroups)
 	answers := make(chan *kestrelv1.Verdicts, maxOpenGroups) // so that the apply goroutine never waits here
-	go func() { stop(s.receiveGroups(ctx, stream, open, answers)) }()
+	go func() {
+		defer stop()
+		if err := s.receiveGroups(ctx, line, open, answers); protocol.CodeOf(err).Class() == protocol.Refused {
+			s.env.Log.Warn("hanging up on a gateway", "error", err)
+		}
+	}()
 
 	ticker := time.NewTicker(statusInterval)
 	defer ticker.Stop()
@@ -47,8 +53,8 @@ func (s *service) Order(ctx context.Context, stream *orderStream) error {
 		_, standingChanged := s.inStep.get()
 		response.Term, response.Accepting = s.accepting()
 		response.Height = uint64(s.height())
-		if err := stream.Send(&response); err != nil {
-			return err
+		if line.Send(&response) != nil || line.Flush() != nil {
+			return
 		}
 		for range response.Verdicts {
 			<-open
@@ -64,18 +70,14 @@ func (s *service) Order(ctx context.Context, stream *orderStream) error {
 		case <-standingChanged:
 		case <-ticker.C:
 		case <-ctx.Done():
-			if err := context.Cause(ctx); !errors.Is(err, io.EOF) {
-				return err
-			}
-			return nil
+			return
 		}
 	}
 }
 
-func (s *service) receiveGroups(ctx context.Context, stream *orderStream, open chan<- struct{}, answers chan<- *kestrelv1.Verdicts) error {
-	for {
-		request, err := stream.Receive()
-		if err != nil {
+func (s *service) receiveGroups(ctx context.Context, line *api.Line, open chan<- struct{}, answers chan<- *kestrelv1.Verdicts) error {
+	for request := new(kestrelv1.OrderRequest); ; {
+		if err := line.Receive(request); err != nil {
 			return err
 		}
 		taps, err := ordering.DecodeTaps(request.GetRequests())

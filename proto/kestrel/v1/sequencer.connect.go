@@ -32,16 +32,12 @@ const (
 // reflection-formatted method names, remove the leading slash and convert the remaining slash to a
 // period.
 const (
-	// SequencerServiceOrderProcedure is the fully-qualified name of the SequencerService's Order RPC.
-	SequencerServiceOrderProcedure = "/kestrel.v1.SequencerService/Order"
 	// SequencerServiceQueryProcedure is the fully-qualified name of the SequencerService's Query RPC.
 	SequencerServiceQueryProcedure = "/kestrel.v1.SequencerService/Query"
 )
 
 // SequencerServiceClient is a client for the kestrel.v1.SequencerService service.
 type SequencerServiceClient interface {
-	// Order is a gateway's long-lived stream, which it keeps to every replica.
-	Order(context.Context) (*connect.BidiStreamForClientSimple[OrderRequest, OrderResponse], error)
 	// Query passes on a gateway's question.
 	Query(context.Context, *QueryRequest) (*QueryResponse, error)
 }
@@ -57,12 +53,6 @@ func NewSequencerServiceClient(httpClient connect.HTTPClient, baseURL string, op
 	baseURL = strings.TrimRight(baseURL, "/")
 	sequencerServiceMethods := File_kestrel_v1_sequencer_proto.Services().ByName("SequencerService").Methods()
 	return &sequencerServiceClient{
-		order: connect.NewClient[OrderRequest, OrderResponse](
-			httpClient,
-			baseURL+SequencerServiceOrderProcedure,
-			connect.WithSchema(sequencerServiceMethods.ByName("Order")),
-			connect.WithClientOptions(opts...),
-		),
 		query: connect.NewClient[QueryRequest, QueryResponse](
 			httpClient,
 			baseURL+SequencerServiceQueryProcedure,
@@ -74,13 +64,7 @@ func NewSequencerServiceClient(httpClient connect.HTTPClient, baseURL string, op
 
 // sequencerServiceClient implements SequencerServiceClient.
 type sequencerServiceClient struct {
-	order *connect.Client[OrderRequest, OrderResponse]
 	query *connect.Client[QueryRequest, QueryResponse]
-}
-
-// Order calls kestrel.v1.SequencerService.Order.
-func (c *sequencerServiceClient) Order(ctx context.Context) (*connect.BidiStreamForClientSimple[OrderRequest, OrderResponse], error) {
-	return c.order.CallBidiStreamSimple(ctx)
 }
 
 // Query calls kestrel.v1.SequencerService.Query.
@@ -94,8 +78,6 @@ func (c *sequencerServiceClient) Query(ctx context.Context, req *QueryRequest) (
 
 // SequencerServiceHandler is an implementation of the kestrel.v1.SequencerService service.
 type SequencerServiceHandler interface {
-	// Order is a gateway's long-lived stream, which it keeps to every replica.
-	Order(context.Context, *connect.BidiStream[OrderRequest, OrderResponse]) error
 	// Query passes on a gateway's question.
 	Query(context.Context, *QueryRequest) (*QueryResponse, error)
 }
@@ -107,12 +89,6 @@ type SequencerServiceHandler interface {
 // and JSON codecs. They also support gzip compression.
 func NewSequencerServiceHandler(svc SequencerServiceHandler, opts ...connect.HandlerOption) (string, http.Handler) {
 	sequencerServiceMethods := File_kestrel_v1_sequencer_proto.Services().ByName("SequencerService").Methods()
-	sequencerServiceOrderHandler := connect.NewBidiStreamHandler(
-		SequencerServiceOrderProcedure,
-		svc.Order,
-		connect.WithSchema(sequencerServiceMethods.ByName("Order")),
-		connect.WithHandlerOptions(opts...),
-	)
 	sequencerServiceQueryHandler := connect.NewUnaryHandlerSimple(
 		SequencerServiceQueryProcedure,
 		svc.Query,
@@ -121,8 +97,6 @@ func NewSequencerServiceHandler(svc SequencerServiceHandler, opts ...connect.Han
 	)
 	return "/kestrel.v1.SequencerService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
-		case SequencerServiceOrderProcedure:
-			sequencerServiceOrderHandler.ServeHTTP(w, r)
 		case SequencerServiceQueryProcedure:
 			sequencerServiceQueryHandler.ServeHTTP(w, r)
 		default:
@@ -133,10 +107,6 @@ func NewSequencerServiceHandler(svc SequencerServiceHandler, opts ...connect.Han
 
 // UnimplementedSequencerServiceHandler returns CodeUnimplemented from all methods.
 type UnimplementedSequencerServiceHandler struct{}
-
-func (UnimplementedSequencerServiceHandler) Order(context.Context, *connect.BidiStream[OrderRequest, OrderResponse]) error {
-	return connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.SequencerService.Order is not implemented"))
-}
 
 func (UnimplementedSequencerServiceHandler) Query(context.Context, *QueryRequest) (*QueryResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.SequencerService.Query is not implemented"))

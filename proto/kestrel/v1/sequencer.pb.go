@@ -21,6 +21,8 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// OrderRequest and OrderResponse travel on a line, as taps can: a bare connection
+// that a gateway keeps to every replica.
 type OrderRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`      // the gateway's own number, repeated in the answer
@@ -385,9 +387,8 @@ const file_kestrel_v1_sequencer_proto_rawDesc = "" +
 	"\bquestion\"\x9b\x01\n" +
 	"\rQueryResponse\x12A\n" +
 	"\aaccount\x18\x01 \x01(\v2'.kestrel.v1.GetConfirmedAccountResponseR\aaccount\x12G\n" +
-	"\fconfirmation\x18\x02 \x01(\v2#.kestrel.v1.GetConfirmationResponseR\fconfirmation2\x92\x01\n" +
-	"\x10SequencerService\x12@\n" +
-	"\x05Order\x12\x18.kestrel.v1.OrderRequest\x1a\x19.kestrel.v1.OrderResponse(\x010\x01\x12<\n" +
+	"\fconfirmation\x18\x02 \x01(\v2#.kestrel.v1.GetConfirmationResponseR\fconfirmation2P\n" +
+	"\x10SequencerService\x12<\n" +
 	"\x05Query\x12\x18.kestrel.v1.QueryRequest\x1a\x19.kestrel.v1.QueryResponseB?Z=github.com/kestrel-transit/kestrel/proto/kestrel/v1;kestrelv1b\x06proto3"
 
 var (
@@ -422,12 +423,10 @@ var file_kestrel_v1_sequencer_proto_depIdxs = []int32{
 	7, // 3: kestrel.v1.QueryRequest.confirmation:type_name -> kestrel.v1.GetConfirmationRequest
 	8, // 4: kestrel.v1.QueryResponse.account:type_name -> kestrel.v1.GetConfirmedAccountResponse
 	9, // 5: kestrel.v1.QueryResponse.confirmation:type_name -> kestrel.v1.GetConfirmationResponse
-	0, // 6: kestrel.v1.SequencerService.Order:input_type -> kestrel.v1.OrderRequest
-	3, // 7: kestrel.v1.SequencerService.Query:input_type -> kestrel.v1.QueryRequest
-	1, // 8: kestrel.v1.SequencerService.Order:output_type -> kestrel.v1.OrderResponse
-	4, // 9: kestrel.v1.SequencerService.Query:output_type -> kestrel.v1.QueryResponse
-	8, // [8:10] is the sub-list for method output_type
-	6, // [6:8] is the sub-list for method input_type
+	3, // 6: kestrel.v1.SequencerService.Query:input_type -> kestrel.v1.QueryRequest
+	4, // 7: kestrel.v1.SequencerService.Query:output_type -> kestrel.v1.QueryResponse
+	7, // [7:8] is the sub-list for method output_type
+	6, // [6:7] is the sub-list for method input_type
 	6, // [6:6] is the sub-list for extension type_name
 	6, // [6:6] is the sub-list for extension extendee
 	0, // [0:6] is the sub-list for field type_name
