@@ -36,7 +36,7 @@ type party[Stub any] struct {
 	maxRequest int
 	stubFor    func(address string) Stub
 	allowance  *allowance
-	suspects   atomic.Pointer[[]string] // the nodes that have failed, least recently first
+	order      atomic.Pointer[[]string] // in which the nodes are tried
 }
 
 // manner is how a call is passed on.
@@ -60,7 +60,7 @@ func newParty[Stub any](name string, nodes Nodes, maxRequest int, newStub func(c
 	p := &party[Stub]{Nodes: nodes, name: name, maxRequest: maxRequest, allowance: new(allowance), stubFor: func(address string) Stub {
 		return newStub(client, api.URL(address), connect.WithReadMaxBytes(maxAnswer))
 	}}
-	p.suspects.Store(new([]string))
+	p.order.Store(&nodes.Addresses)
 	return p
 }
 
@@ -86,7 +86,7 @@ func relay[Stub, Request, Response any](mux *http.ServeMux, p *party[Stub], proc
 // each makes a call on one node after another until one answers, and on none twice.
 func (p *party[Stub]) each(ctx context.Context, how manner, call func(context.Context, Stub) error) error {
 	err := protocol.Unavailable.With("this follower knows of no %s", p.name)
-	for _, address := range p.inOrder() {
+	for address := range p.inOrder {
 		attempt, cancel := context.WithTimeout(ctx, how.patience)
 		err = p.explain(call(attempt, p.stubFor(address)), how)
 		cancel()
@@ -94,7 +94,7 @@ func (p *party[Stub]) each(ctx context.Context, how manner, call func(context.Co
 		if class == protocol.Refused { // or answered
 			return err
 		}
-		p.suspect(address)
+		p.sendToBack(address)
 		if class == protocol.Unknown || ctx.Err() != nil {
 			return err
 		}
@@ -118,24 +118,31 @@ func (p *party[Stub]) explain(err error, how manner) error {
 	return protocol.Unavailable.With("no %s answers", p.name)
 }
 
-// inOrder lists the nodes that have never failed, and then the others, with the
+// inOrder yields the nodes that have never failed, and then the others, with the
 // latest to fail last. So a node that hangs costs one wait, and not one a call.
-func (p *party[Stub]) inOrder() []string {
-	suspects, all := *p.suspects.Load(), p.Addresses
-	if len(suspects) > 0 && p.Newcomers != nil {
-		all = slices.Concat(all, p.Newcomers())
-	}
-	var order []string
-	for _, address := range all {
-		if !slices.Contains(suspects, address) && !slices.Contains(order, address) {
-			order = append(order, address)
+// Newcomers are looked for only once all of those have been of no use.
+func (p *party[Stub]) inOrder(yield func(address string) bool) {
+	known := *p.order.Load()
+	for _, address := range known {
+		if !yield(address) {
+			return
 		}
 	}
-	return append(order, suspects...)
+	if p.Newcomers == nil {
+		return
+	}
+	for _, address := range p.Newcomers() {
+		if !slices.Contains(known, address) {
+			p.sendToBack(address)
+			if !yield(address) {
+				return
+			}
+		}
+	}
 }
 
-// suspect may lose a race with itself, which costs the next caller one attempt.
-func (p *party[Stub]) suspect(address string) {
-	others := slices.DeleteFunc(slices.Clone(*p.suspects.Load()), func(other string) bool { return other == address })
-	p.suspects.Store(new(append(others, address)))
+// sendToBack may lose a race with itself, which costs the next caller one attempt.
+func (p *party[Stub]) sendToBack(address string) {
+	others := slices.DeleteFunc(slices.Clone(*p.order.Load()), func(other string) bool { return other == address })
+	p.order.Store(new(append(others, address)))
 }

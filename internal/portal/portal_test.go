@@ -1,0 +1,237 @@
+package portal
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/fstest"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/node"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// fakeBase answers every call as its behaviour says.
+type fakeBase struct {
+	kestrelv1.UnimplementedBaseServiceHandler
+	address   string
+	behaviour func(context.Context) error
+	calls     atomic.Int64
+	lastCall  atomic.Pointer[http.Request]
+}
+
+func answers(context.Context) error   { return nil }
+func hangs(ctx context.Context) error { <-ctx.Done(); return ctx.Err() }
+func fails(code protocol.Code) func(context.Context) error {
+	return func(context.Context) error { return code }
+}
+
+func newFakeBase(t *testing.T, behaviour func(context.Context) error) *fakeBase {
+	fake := &fakeBase{behaviour: behaviour}
+	_, service := kestrelv1.NewBaseServiceHandler(fake, node.Options(protocol.MaxTxSize))
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		fake.calls.Add(1)
+		fake.lastCall.Store(r)
+		service.ServeHTTP(w, r)
+	}))
+	server.Config.Protocols = api.NewTransport(nil).Protocols
+	server.Start()
+	t.Cleanup(server.Close)
+	fake.address = server.Listener.Addr().String()
+	return fake
+}
+
+func (f *fakeBase) GetBlock(ctx context.Context, r *kestrelv1.GetBlockRequest) (*kestrelv1.GetBlockResponse, error) {
+	if r.HeaderOnly {
+		return &kestrelv1.GetBlockResponse{}, f.behaviour(ctx)
+	}
+	return &kestrelv1.GetBlockResponse{Block: []byte("a body")}, f.behaviour(ctx)
+}
+
+func (f *fakeBase) GetQueue(_ context.Context, r *kestrelv1.GetQueueRequest) (*kestrelv1.GetQueueResponse, error) {
+	return &kestrelv1.GetQueueResponse{Entries: make([]byte, r.FromHeight), ToHeight: uint64(r.Limit)}, nil
+}
+
+func (f *fakeBase) Submit(ctx context.Context, _ *kestrelv1.SubmitRequest) (*kestrelv1.SubmitResponse, error) {
+	return &kestrelv1.SubmitResponse{}, f.behaviour(ctx)
+}
+
+// deadAddress refuses connections.
+const deadAddress = "127.0.0.1:1"
+
+func serve(t *testing.T, base Nodes) (url string, stub baseStub) {
+	base.Dial = api.DialTCP
+	handler, err := New(Config{Base: base, Pages: fstest.MapFS{
+		"index.html": {Data: []byte("wallet")}, "explorer.html": {Data: []byte("explorer")}, "a.js": {Data: []byte("script")},
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := httptest.NewServer(handler)
+	t.Cleanup(server.Close)
+	return server.URL, kestrelv1.NewBaseServiceClient(server.Client(), server.URL, connect.WithProtoJSON())
+}
+
+func fetch(t *testing.T, method, url string, headers ...string) (*http.Response, string) {
+	t.Helper()
+	request, _ := http.NewRequestWithContext(t.Context(), method, url, strings.NewReader("{}"))
+	request.Header.Set("Content-Type", "application/json")
+	for i := 0; i < len(headers); i += 2 {
+		request.Header.Set(headers[i], headers[i+1])
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	body, _ := io.ReadAll(response.Body)
+	return response, string(body)
+}
+
+func wantCode(t *testing.T, err error, want protocol.Code) {
+	t.Helper()
+	if got := protocol.CodeOf(api.FromWire(err)); got != want {
+		t.Errorf("got %q (%v), want %q", got, err, want)
+	}
+}
+
+func TestPagesComeWithTheirPolicy(t *testing.T) {
+	url, _ := serve(t, Nodes{})
+	for path, want := range map[string]string{"/": "wallet", "/explorer": "explorer", "/explorer.html": "explorer", "/a.js": "script"} {
+		response, body := fetch(t, http.MethodGet, url+path)
+		if body != want || !response.Uncompressed || !strings.HasPrefix(response.Header.Get("Content-Type"), "text/") {
+			t.Errorf("%s is %q, with %v", path, body, response.Header)
+		}
+		if policy := response.Header.Get("Content-Security-Policy"); !strings.HasPrefix(policy, "default-src 'self';") || strings.Contains(policy, "unsafe") {
+			t.Errorf("%s has the policy %q", path, policy)
+		}
+		if _, body := fetch(t, http.MethodGet, url+path, "Accept-Encoding", "identity"); body != want {
+			t.Errorf("without compression, %s is %q", path, body)
+		}
+		if again, _ := fetch(t, http.MethodGet, url+path, "If-None-Match", response.Header.Get("ETag")); again.StatusCode != http.StatusNotModified {
+			t.Errorf("asking again for %s gave %s", path, again.Status)
+		}
+	}
+	if _, body := fetch(t, http.MethodGet, url+ConfigPath); !strings.Contains(body, `"operator":false,"controls":false,"accounts":{}`) {
+		t.Errorf("the settings are %s", body)
+	}
+}
+
+func TestOnlyListedCallsAreRelayedAndNoHeader(t *testing.T) {
+	base := newFakeBase(t, answers)
+	url, _ := serve(t, Nodes{Addresses: []string{base.address}})
+	for _, path := range []string{
+		kestrelv1.BaseServiceReorgProcedure, kestrelv1.BaseServiceHurryProcedure, kestrelv1.BaseServiceSubscribeProcedure,
+		kestrelv1.BaseServiceGetCheckpointProcedure, kestrelv1.MembershipServiceRemoveMemberProcedure, kestrelv1.CensorServiceCensorProcedure,
+		kestrelv1.SequencerServiceQueryProcedure, kestrelv1.ConsoleServiceFaucetProcedure, kestrelv1.BaseServiceGetBlockProcedure + "/../Reorg",
+	} {
+		if response, _ := fetch(t, http.MethodPost, url+path); response.StatusCode != http.StatusNotFound || base.calls.Load() > 0 {
+			t.Fatalf("%s gave %s, after %d calls to the base node", path, response.Status, base.calls.Load())
+		}
+	}
+	_, body := fetch(t, http.MethodPost, url+kestrelv1.BaseServiceGetBlockProcedure, "Authorization", "Bearer secret", "Cookie", "a=secret")
+	if headers := fmt.Sprint(base.lastCall.Load().Header); body != "{}" || strings.Contains(headers, "secret") {
+		t.Errorf("the answer was %s, and the base node was sent %s", body, headers)
+	}
+}
+
+func TestSizesAreBounded(t *testing.T) {
+	_, stub := serve(t, Nodes{Addresses: []string{newFakeBase(t, answers).address}})
+	_, err := stub.Submit(t.Context(), &kestrelv1.SubmitRequest{Transactions: [][]byte{make([]byte, maxBaseRequest)}})
+	wantCode(t, err, protocol.TooLarge)
+	_, err = stub.GetQueue(t.Context(), &kestrelv1.GetQueueRequest{FromHeight: maxAnswer + 1})
+	wantCode(t, err, protocol.TooLarge)
+	if answer, err := stub.GetQueue(t.Context(), &kestrelv1.GetQueueRequest{}); answer.GetToHeight() != maxQueueEntries {
+		t.Errorf("with no limit named, the base node got %v, %v", answer, err)
+	}
+}
+
+func TestAQuestionPassesEveryKindOfBadNode(t *testing.T) {
+	t.Parallel()
+	hung, behind, good := newFakeBase(t, hangs), newFakeBase(t, fails(protocol.Unavailable)), newFakeBase(t, answers)
+	_, stub := serve(t, Nodes{Addresses: []string{deadAddress, hung.address, behind.address, good.address}})
+	for range 3 {
+		_, err := stub.GetBlock(t.Context(), &kestrelv1.GetBlockRequest{})
+		wantCode(t, err, "")
+	}
+	if hung.calls.Load() != 1 || behind.calls.Load() != 1 {
+		t.Errorf("nodes that had failed were asked %d and %d times", hung.calls.Load(), behind.calls.Load())
+	}
+}
+
+func TestARefusalIsTheAnswer(t *testing.T) {
+	second := newFakeBase(t, answers)
+	_, stub := serve(t, Nodes{Addresses: []string{newFakeBase(t, fails(protocol.NotFound)).address, second.address}})
+	_, err := stub.GetBlock(t.Context(), &kestrelv1.GetBlockRequest{})
+	if wantCode(t, err, protocol.NotFound); second.calls.Load() > 0 {
+		t.Error("a second node was asked")
+	}
+}
+
+// If the second node refused it, and the first then woke up and mined it, the
+// caller would have been told "refused" of something that happened.
+func TestAWriteThatMayHaveArrivedIsNotRepeated(t *testing.T) {
+	t.Parallel()
+	good := newFakeBase(t, answers)
+	_, stub := serve(t, Nodes{Addresses: []string{deadAddress, newFakeBase(t, hangs).address, good.address}})
+	_, err := stub.Submit(t.Context(), &kestrelv1.SubmitRequest{})
+	if wantCode(t, err, protocol.OutcomeUnknown); good.calls.Load() > 0 {
+		t.Error("it was sent again")
+	}
+	_, err = stub.Submit(t.Context(), &kestrelv1.SubmitRequest{Try: 1})
+	wantCode(t, err, "")
+}
+
+func TestWithNobodyToSendToNothingHappened(t *testing.T) {
+	for _, addresses := range [][]string{nil, {deadAddress}} {
+		_, stub := serve(t, Nodes{Addresses: addresses})
+		_, err := stub.Submit(t.Context(), &kestrelv1.SubmitRequest{})
+		wantCode(t, err, protocol.Unavailable)
+	}
+}
+
+func TestANewcomerStandsIn(t *testing.T) {
+	newcomer := newFakeBase(t, answers)
+	_, stub := serve(t, Nodes{Addresses: []string{deadAddress}, Newcomers: func() []string { return []string{newcomer.address} }})
+	_, err := stub.GetBlock(t.Context(), &kestrelv1.GetBlockRequest{})
+	wantCode(t, err, "")
+}
+
+func TestAllowance(t *testing.T) {
+	var a allowance
+	now := time.Unix(1, 0)
+	admitted := func(tries int, caller func(int) string, hold bool) (count int) {
+		for i := range tries {
+			if err := a.take(caller(i), now); err == nil {
+				if count++; !hold {
+					a.release()
+				}
+			} else if !errors.Is(err, protocol.Busy) {
+				t.Fatal(err)
+			}
+		}
+		return count
+	}
+	oneSite := func(i int) string { return fmt.Sprintf("[2001:db8::%x]:1", i) }
+	loopback := func(int) string { return "127.0.0.1:1" }
+	if got := admitted(5000, oneSite, false); got != maxCallsPerAddress {
+		t.Errorf("one site made %d calls in a second", got)
+	}
+	if got := admitted(5000, loopback, false); got != maxCallsPerSecond-maxCallsPerAddress {
+		t.Errorf("%d calls were left for the others", got)
+	}
+	now = now.Add(time.Second)
+	if got := admitted(5000, loopback, true); got != maxCallsAtOnce {
+		t.Errorf("%d calls were in progress at once", got)
+	}
+}
