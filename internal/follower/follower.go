@@ -33,6 +33,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/account"
 	"github.com/kestrel-transit/kestrel/internal/datadir"
 	"github.com/kestrel-transit/kestrel/internal/follower/history"
+	"github.com/kestrel-transit/kestrel/internal/follower/overview"
 	"github.com/kestrel-transit/kestrel/internal/node"
 	"github.com/kestrel-transit/kestrel/internal/parallel"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
@@ -63,6 +64,7 @@ type follower struct {
 	log       *slog.Logger
 	base      *client.Base
 	freshness *Freshness
+	overview  *overview.Tracker
 	core      atomic.Pointer[Core] // nil until the first has been loaded
 
 	turns     chan struct{} // one element for each query in progress
@@ -81,12 +83,13 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	defer lock.Close()
 	f := &follower{
 		Config: cfg, log: env.Log, base: client.NewBase(cfg.Base, client.WithDial(env.Dial), client.WithRoots(cfg.Roots), env.Discover("base")),
-		freshness: NewFreshness(cfg.Genesis.Params.BlockTime), turns: make(chan struct{}, maxQueries),
+		freshness: NewFreshness(cfg.Genesis.Params.BlockTime), turns: make(chan struct{}, maxQueries), overview: overview.New(cfg.Genesis.Params),
 	}
 	defer f.base.Close()
 	f.registerMetrics(env.Metrics)
 	server := node.NewServer(env, f.describe)
 	server.Handle(kestrelv1.NewFollowerServiceHandler(f, node.Options(maxRequestSize)))
+	server.Handle(kestrelv1.NewExplorerServiceHandler(f, node.Options(maxRequestSize)))
 	if cfg.Portal != nil {
 		server.HandleFunc("/", cfg.Portal.ServeHTTP)
 	}
@@ -161,7 +164,7 @@ func (f *follower) handle(store *store, event client.Event) (err error) {
 		f.reorgs.Inc()
 		err = store.core.Rewind(event.ReorgTo)
 	} else if event.Block != nil {
-		err = store.core.Extend(event.Block)
+		err = store.core.extendInView(event.Block, f.overview)
 	}
 	if err != nil {
 		return err

@@ -2,6 +2,7 @@ package follower
 
 import (
 	"github.com/kestrel-transit/kestrel/internal/follower/history"
+	"github.com/kestrel-transit/kestrel/internal/follower/overview"
 	"github.com/kestrel-transit/kestrel/internal/rollup"
 	"github.com/kestrel-transit/kestrel/internal/settlement"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
@@ -71,10 +72,6 @@ func (c *Core) executed(poster protocol.Kind, receipt *rollup.Receipt) history.R
 	return record
 }
 
-var posters = map[protocol.Kind]string{
-	protocol.KindBatch: "sequencer", protocol.KindFallback: "fallback", protocol.KindLastCall: "last-call",
-}
-
 // describe says what a record of the block at height means once the chain has
 // reached tip.
 func describe(params *protocol.Params, r *history.Record, height, tip protocol.Height) *kestrelv1.Receipt {
@@ -87,7 +84,7 @@ func describe(params *protocol.Params, r *history.Record, height, tip protocol.H
 		receipt.Stage, receipt.From = kestrelv1.Stage_STAGE_OBSERVED, r.From.String()
 	case history.Executed:
 		receipt.Stage, receipt.From = kestrelv1.Stage_STAGE_POSTED, r.From.String()
-		receipt.Position, receipt.BatchHeight, receipt.Poster = new(uint64(r.Position)), new(uint64(height)), posters[r.Poster]
+		receipt.Position, receipt.BatchHeight, receipt.Poster = new(uint64(r.Position)), new(uint64(height)), overview.Posters[r.Poster]
 		if height <= params.Eligible(tip) {
 			receipt.Stage = kestrelv1.Stage_STAGE_FINAL
 		}

@@ -1,0 +1,36 @@
+package follower
+
+import (
+	"context"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/follower/overview"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// GetOverview implements kestrelv1.ExplorerServiceHandler. A follower that is
+// behind still answers, and says so: how the chain stood is worth seeing.
+func (f *follower) GetOverview(_ context.Context, request *kestrelv1.GetOverviewRequest) (*kestrelv1.GetOverviewResponse, error) {
+	answer, err := f.overview.Overview(request.After)
+	if err == nil {
+		answer.Behind = f.freshness.Behind(f.progress(), time.Now())
+	}
+	return answer, err
+}
+
+// extendInView is Extend, for a Core whose blocks a tracker is to be told of.
+func (c *Core) extendInView(block *protocol.Block, tracker *overview.Tracker) error {
+	before := c.books()
+	if err := c.Extend(block); err != nil {
+		return err
+	}
+	tracker.Add(block, before, c.books())
+	return nil
+}
+
+func (c *Core) books() overview.Books {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return overview.Books{Waiting: c.posted.Waiting(), FinalWaiting: c.final.State.Waiting(), Burned: c.posted.Burned()}
+}

@@ -1,0 +1,100 @@
+package overview
+
+import (
+	"slices"
+	"sort"
+
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// queueSlices is how many parts the blocks up to the deadline are cut into.
+const queueSlices = 64
+
+// Posters names whoever posts each kind of batch, as the API does.
+var Posters = map[protocol.Kind]string{
+	protocol.KindBatch: "sequencer", protocol.KindFallback: "fallback", protocol.KindLastCall: "last-call",
+}
+
+// summarize counts a block, given the entries that waited before it. Its own
+// are too young for any batch to process.
+func summarize(block *protocol.Block, waiting []protocol.Entry) *kestrelv1.BlockSummary {
+	summary := &kestrelv1.BlockSummary{Height: uint64(block.Height), TimeMs: block.TimeMs, BatchNumber: block.Inbox.Batch.Number}
+	for _, tx := range block.Txs {
+		switch tx.Kind {
+		case protocol.KindDeposit:
+			summary.Deposits++
+		case protocol.KindPay, protocol.KindBurn:
+			summary.Forced++
+		case protocol.KindClaim:
+			summary.Claims++
+		case protocol.KindBatch, protocol.KindFallback, protocol.KindLastCall:
+			posting, clock := postingOf(summary, Posters[tx.Kind]), tx.Clock
+			posting.Batches++
+			if tx.Batch != nil {
+				posting.Requests, clock = posting.Requests+uint32(tx.Batch.Shape.Requests), tx.Batch.Shape.ClosingClock
+			}
+			if processed := upTo(waiting, clock); len(processed) > 0 {
+				posting.Entries += uint64(len(processed))
+				posting.LongestWait = max(posting.LongestWait, uint64(block.Height-processed[0].Height))
+				posting.ShortestWait = uint64(block.Height - processed[len(processed)-1].Height)
+				waiting = waiting[len(processed):]
+			}
+		}
+	}
+	return summary
+}
+
+func postingOf(summary *kestrelv1.BlockSummary, poster string) *kestrelv1.Posting {
+	at := slices.IndexFunc(summary.Postings, func(p *kestrelv1.Posting) bool { return p.Poster == poster })
+	if at < 0 {
+		at, summary.Postings = len(summary.Postings), append(summary.Postings, &kestrelv1.Posting{Poster: poster})
+	}
+	return summary.Postings[at]
+}
+
+// upTo returns the entries that an advance to clock processes.
+func upTo(entries []protocol.Entry, clock protocol.Height) []protocol.Entry {
+	return entries[:sort.Search(len(entries), func(i int) bool { return entries[i].Height > clock })]
+}
+
+func summarizeQueue(waiting []protocol.Entry, deadline protocol.Height) *kestrelv1.QueueSummary {
+	width := (deadline + queueSlices - 1) / queueSlices
+	summary := &kestrelv1.QueueSummary{SliceBlocks: uint64(width)}
+	var slice *kestrelv1.QueueSlice
+	for i := range waiting {
+		entry := &waiting[i]
+		if slice == nil {
+			summary.OldestHeight = uint64(entry.Height)
+		}
+		if slice == nil || uint64(entry.Height) >= slice.FromHeight+summary.SliceBlocks {
+			slice = &kestrelv1.QueueSlice{FromHeight: uint64(entry.Height - entry.Height%width)}
+			summary.Slices = append(summary.Slices, slice)
+		}
+		if entry.Request.Kind == protocol.KindDeposit {
+			slice.Deposits++
+		} else {
+			slice.Forced++
+		}
+	}
+	return summary
+}
+
+// countMoney starts from the final supply, which is a recount of every account,
+// and brings it up to the tip. It takes no part from the header's Locked.
+func countMoney(tip *protocol.Header, books Books) *kestrelv1.Money {
+	credited, burned := deposited(upTo(books.FinalWaiting, tip.Inbox.Clock)), books.Burned-tip.Settled.Burned
+	return &kestrelv1.Money{
+		Locked: uint64(tip.Locked), Uncredited: uint64(deposited(books.Waiting)), Balances: uint64(tip.Settled.Supply + credited - burned),
+		Unclaimed: uint64(books.Burned - tip.Claimed), Claimed: uint64(tip.Claimed),
+	}
+}
+
+func deposited(entries []protocol.Entry) (sum protocol.Amount) {
+	for i := range entries {
+		if request := &entries[i].Request; request.Kind == protocol.KindDeposit {
+			sum += request.Amount
+		}
+	}
+	return sum
+}
