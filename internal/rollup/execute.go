@@ -10,6 +10,9 @@ type Receipt struct {
 	Moved    protocol.Amount    // 0 if it failed
 	Burn     protocol.BurnIndex // if it is a burn that took effect
 
+	Sender protocol.AccountIndex // of a payment or burn, unless that is an UnknownAccount
+	Payee  protocol.AccountIndex // of a payment or deposit that took effect
+
 	Queued     bool // it came through the base chain's queue, and the next two are set
 	QueueIndex protocol.QueueIndex
 	QueuedAt   protocol.Height
@@ -37,7 +40,7 @@ func (s *State) Apply(op *protocol.Op, forged bool, observe Observer) {
 		s.Advance(op.Clock, observe)
 		return
 	}
-	receipt := Receipt{Position: s.position}
+	receipt := Receipt{Position: s.position, Sender: op.From}
 	s.position++
 	switch {
 	case !s.accounts.Has(op.From):
@@ -101,7 +104,7 @@ func (s *State) deposit(r *protocol.Request, receipt *Receipt) {
 		s.accounts.Open() // deposits open accounts in the order that Enqueue numbered them
 	}
 	s.accounts.Credit(to, r.Amount)
-	receipt.Moved = r.Amount
+	receipt.Moved, receipt.Payee = r.Amount, to
 }
 
 // spendRequest finds the accounts that r names, then spends.
@@ -112,7 +115,7 @@ func (s *State) spendRequest(r *protocol.Request, now protocol.Height, receipt *
 		receipt.Failure = protocol.UnknownAccount
 		return op
 	}
-	if r.Kind == protocol.KindBurn {
+	if receipt.Sender = op.From; r.Kind == protocol.KindBurn {
 		op.Recipient = r.To
 	} else if op.To, open = s.Find(&r.To); !open {
 		receipt.Failure = protocol.UnknownPayee
@@ -138,6 +141,7 @@ func (s *State) spend(op *protocol.Op, now protocol.Height, receipt *Receipt) {
 	receipt.Moved = amount
 	if op.Kind == protocol.KindPay {
 		s.accounts.Credit(op.To, amount)
+		receipt.Payee = op.To
 		return
 	}
 	request := s.Request(op)
