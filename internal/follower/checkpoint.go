@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 
 	"github.com/kestrel-transit/kestrel/internal/account"
 	"github.com/kestrel-transit/kestrel/internal/codec"
@@ -33,7 +32,7 @@ func (c *Core) Checkpoint() *Checkpoint {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	progress := c.Progress()
-	return &Checkpoint{c.history.Snapshot(), c.final.Clone(), c.anchor, progress.Tip, progress.Position, maps.Clone(c.verdicts)}
+	return &Checkpoint{c.history.Snapshot(), c.final.Clone(), c.anchor, progress.Tip, progress.Position, c.verdicts.clone()}
 }
 
 // Write writes the checkpoint, followed by its checksum.
@@ -73,32 +72,4 @@ func DecodeCheckpoint(encoded []byte, genesis *account.Genesis) (*Checkpoint, er
 		return nil, fmt.Errorf("%w: reading the checkpoint: %v", history.ErrDamaged, err)
 	}
 	return &c, nil
-}
-
-func writeVerdicts(w *codec.Writer, verdicts map[protocol.BatchRef][]bool) {
-	w.Len(len(verdicts))
-	for batch, verdict := range verdicts {
-		w.BatchRef(batch)
-		w.Len(len(verdict))
-		for _, forged := range verdict {
-			if forged {
-				w.Uint(1)
-			} else {
-				w.Uint(0)
-			}
-		}
-	}
-}
-
-func readVerdicts(r *codec.Reader) map[protocol.BatchRef][]bool {
-	verdicts := map[protocol.BatchRef][]bool{}
-	for range r.Each {
-		batch := r.BatchRef()
-		var verdict []bool
-		for range r.Each {
-			verdict = append(verdict, r.Uint() != 0)
-		}
-		verdicts[batch] = verdict
-	}
-	return verdicts
 }

@@ -1,9 +1,9 @@
 package follower
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sort"
 	"sync"
@@ -24,16 +24,18 @@ var ErrDiverged = errors.New("the follower and the base chain disagree")
 
 // Core is a follower without its sockets, clock or files: blocks and reorgs go
 // in, and answers come out. One goroutine calls Extend, Rewind, Checkpoint and
-// Close, while any number of others ask questions.
+// Close, while any number of others call Check or ask questions.
 type Core struct {
 	genesis  *account.Genesis
 	run      parallel.Runner
 	progress atomic.Pointer[Progress]
+	numbered atomic.Pointer[numbered]
+	verdicts verdicts
 
 	// Only the goroutine that feeds the Core uses these.
-	verdicts map[protocol.BatchRef][]bool
 	anchor   protocol.Header   // of the final block
 	recent   []*protocol.Block // the blocks above it
+	receipts []pending
 
 	mu       sync.RWMutex
 	history  *history.History // nil once the Core is closed or has failed
@@ -58,7 +60,7 @@ type Progress struct {
 // NewCore starts from a checkpoint, with the history that was opened from it; or
 // from the genesis, if that is nil. It takes over both, unless it fails.
 func NewCore(genesis *account.Genesis, from *Checkpoint, past *history.History, run parallel.Runner) (*Core, error) {
-	c := &Core{genesis: genesis, run: run, history: past, verdicts: map[protocol.BatchRef][]bool{}}
+	c := &Core{genesis: genesis, run: run, history: past, verdicts: verdicts{forged: map[protocol.BatchRef][]bool{}}}
 	start := &Progress{Outdated: make(chan struct{})}
 	if from == nil {
 		c.final = settlement.NewEngine(settlement.Genesis(genesis), run)
@@ -74,7 +76,7 @@ func NewCore(genesis *account.Genesis, from *Checkpoint, past *history.History, 
 		}
 	} else {
 		c.final = settlement.NewEngine(from.final, run)
-		c.settled, c.anchor, c.verdicts = c.final.Commit(), from.anchor, from.verdicts
+		c.settled, c.anchor, c.verdicts.forged = c.final.Commit(), from.anchor, from.verdicts
 		if start.Tip, start.Position = from.tip, from.position; start.Tip.Settled != c.settled {
 			return nil, fmt.Errorf("%w: the checkpoint's state does not have its header's roots", history.ErrDamaged)
 		}
@@ -102,18 +104,14 @@ func (c *Core) Extend(block *protocol.Block) error {
 	if block.Height != c.tip.Height+1 || block.Parent != c.tip.Hash() {
 		return fmt.Errorf("%w: block %d does not follow block %d, %v", ErrDiverged, block.Height, c.tip.Height, c.tip.Hash())
 	}
-	// Signatures are most of the work, and readers need not wait for them.
-	for _, tx := range block.Txs {
-		if tx.Batch != nil {
-			c.judge(c.posted, tx)
-		}
-	}
+	c.Check(block) // readers need not wait for this
 	c.recent = append(c.recent, executable(block))
 	return c.change(func() error {
-		if err := c.post(block); err != nil {
-			return err
-		}
-		return c.settle()
+		// The two tiers share nothing that changes, and each has steps that take only one core.
+		tiers := [...]func(*protocol.Block) error{c.post, c.settle}
+		var failures [len(tiers)]error
+		c.run(len(tiers), func(i int) { failures[i] = tiers[i](block) })
+		return cmp.Or(failures[1], failures[0])
 	})
 }
 
@@ -149,8 +147,8 @@ func (c *Core) Close() {
 	defer c.mu.Unlock()
 	c.history = nil
 	last := *c.Progress()
-	last.Closed = true
-	c.progress.Store(&last)
+	last.Closed, last.Outdated = true, make(chan struct{})
+	close(c.progress.Swap(&last).Outdated)
 }
 
 // change shows readers all of an update or, if it fails, nothing ever again.
@@ -161,6 +159,7 @@ func (c *Core) change(update func() error) error {
 		c.history = nil
 		return err
 	}
+	c.numbered.Store(&numbered{c.tip.Height, c.posted.Keys()})
 	old := c.Progress()
 	next := &Progress{Tip: c.tip, Position: c.posted.Position(), Outdated: make(chan struct{})}
 	if c.tip.Height < old.Tip.Height {
@@ -172,10 +171,10 @@ func (c *Core) change(update func() error) error {
 }
 
 // settle brings the final state up to what the tip records, and compares the two.
-func (c *Core) settle() (err error) {
-	recorded := c.tip.Settled
-	if recorded.Height != c.genesis.Params.Eligible(c.tip.Height) {
-		return fmt.Errorf("%w: block %d records the settlement of block %d", ErrDiverged, c.tip.Height, recorded.Height)
+func (c *Core) settle(tip *protocol.Block) (err error) {
+	recorded := tip.Settled
+	if recorded.Height != c.genesis.Params.Eligible(tip.Height) {
+		return fmt.Errorf("%w: block %d records the settlement of block %d", ErrDiverged, tip.Height, recorded.Height)
 	}
 	if recorded.Height > c.anchor.Height {
 		block := c.recent[0]
@@ -183,25 +182,12 @@ func (c *Core) settle() (err error) {
 			return err
 		}
 		c.anchor, c.recent = block.Header, slices.Delete(c.recent, 0, 1)
-		maps.DeleteFunc(c.verdicts, func(batch protocol.BatchRef, _ []bool) bool { return batch.Number <= c.settled.Batch.Number })
+		c.verdicts.forgetUpTo(c.settled.Batch)
 	}
 	if recorded.Height == c.anchor.Height && recorded != c.settled {
-		return fmt.Errorf("%w (P6): block %d records %+v, and the follower computed %+v", ErrDiverged, c.tip.Height, recorded, c.settled)
+		return fmt.Errorf("%w (P6): block %d records %+v, and the follower computed %+v", ErrDiverged, tip.Height, recorded, c.settled)
 	}
 	return nil
-}
-
-// judge is a settlement.Judge that checks each batch once, however often it is
-// run: at the tip, after each reorg, and when it becomes final.
-func (c *Core) judge(state *rollup.State, batch *protocol.Tx) []bool {
-	forged, known := c.verdicts[batch.BatchRef()]
-	if !known {
-		if forged = settlement.CheckSignatures(c.run)(state, batch); !slices.Contains(forged, true) {
-			forged = nil
-		}
-		c.verdicts[batch.BatchRef()] = forged
-	}
-	return forged
 }
 
 // executable copies what execution needs of a block. The original is one buffer,

@@ -113,6 +113,25 @@ func TestTheOccurrenceThatTookEffectWins(t *testing.T) {
 	}
 }
 
+func TestSignaturesAreNotJudgedBeforeTheirKeysAreCertain(t *testing.T) {
+	s := newStage(t)
+	s.mine(1, request(s.genesis.Chain, protocol.KindDeposit, scenario.Carol, scenario.Carol, 10, 0))
+	must(s.world.Reorg(&chain.Reorg{Depth: 1, Orphans: chain.Drop}))
+	stale := s.machine // it has given Carol the number that Dave will get
+	s.machine = newMachine(s.genesis)
+	defer s.stop()
+	s.mine(66, request(s.genesis.Chain, protocol.KindDeposit, scenario.Carol, scenario.Dave, 10, 0))
+	s.mine(67, s.batch())
+	pay := request(s.genesis.Chain, protocol.KindPay, scenario.Dave, scenario.Alice, 1, 0)
+	s.mine(68, s.batch(pay))
+
+	stale.Check(s.world.Tip().Block)
+	stale.feed(s.world, math.MaxInt)
+	if receipt := must(stale.Status([]protocol.Hash{pay.ID}, "")).Receipts[0]; receipt.Stage != posted || receipt.Failure != "" {
+		t.Fatalf("a payment that was checked early is %v", receipt)
+	}
+}
+
 func TestNobodySeesHalfAReorg(t *testing.T) {
 	s := newStage(t)
 	old := request(s.genesis.Chain, protocol.KindPay, scenario.Alice, scenario.Bob, 1, 0)

@@ -81,6 +81,7 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 		return err
 	}
 	defer lock.Close()
+	cfg.Workers = cmp.Or(cfg.Workers, runtime.GOMAXPROCS(0))
 	f := &follower{
 		Config: cfg, log: env.Log, base: client.NewBase(cfg.Base, client.WithDial(env.Dial), client.WithRoots(cfg.Roots), env.Discover("base")),
 		freshness: NewFreshness(cfg.Genesis.Params.BlockTime), turns: make(chan struct{}, maxQueries), overview: overview.New(cfg.Genesis.Params),
@@ -124,52 +125,23 @@ func (f *follower) follow(ctx context.Context) error {
 }
 
 func (f *follower) followFromDisk(ctx context.Context, rebuild bool) (err error) {
-	run := parallel.Workers(cmp.Or(f.Workers, runtime.GOMAXPROCS(0))).Paced(f.blocksBehind)
-	store, err := openStore(f.Dir, f.Genesis, rebuild, run, f.log)
+	store, err := openStore(f.Dir, f.Genesis, rebuild, parallel.Workers(f.Workers), f.log)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, store.close()) }()
+	feeder := f.newFeeder(store.core)
 	f.core.Store(store.core)
-	next, known := store.core.Resume()
-	f.log.Info("following the base chain", "from", next)
+	f.log.Info("following the base chain", "from", store.core.tip.Height+1)
 
 	// A base node of another chain would seem to have reorged the genesis away.
 	if err := f.askTip(ctx); err != nil || ctx.Err() != nil {
 		return err
 	}
-	var failure error
-	err = f.base.Subscribe(ctx, client.Subscription{Next: next, Known: known}, func(event client.Event) error {
-		failure = f.handle(store, event)
-		return failure
-	})
-	switch {
-	case failure != nil:
-		return failure
-	case ctx.Err() != nil:
-		return store.saveNow()
-	}
-	return err
-}
-
-// blocksBehind counts the block in hand too, once a poll has heard of it.
-func (f *follower) blocksBehind() int {
-	progress := f.progress()
-	return int(f.freshness.baseHeight(progress) - progress.Tip.Height)
-}
-
-func (f *follower) handle(store *store, event client.Event) (err error) {
-	if event.Reorg {
-		f.log.Warn("reorg", "from", store.core.Progress().Tip.Height, "to", event.ReorgTo)
-		f.reorgs.Inc()
-		err = store.core.Rewind(event.ReorgTo)
-	} else if event.Block != nil {
-		err = store.core.extendInView(event.Block, f.overview)
-	}
-	if err != nil {
+	if err := feeder.run(ctx, func() error { return store.saveIfDue(time.Now()) }); err != nil {
 		return err
 	}
-	return store.saveIfDue(time.Now())
+	return store.saveNow()
 }
 
 // poll keeps asking the base chain for its tip.

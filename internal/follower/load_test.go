@@ -1,16 +1,20 @@
 package follower
 
 import (
+	"context"
 	"errors"
 	"iter"
 	"math/rand/v2"
 	"runtime"
 	"runtime/debug"
+	"runtime/pprof"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/account"
+	"github.com/kestrel-transit/kestrel/internal/bridge"
 	"github.com/kestrel-transit/kestrel/internal/parallel"
 	"github.com/kestrel-transit/kestrel/internal/rollup"
 	"github.com/kestrel-transit/kestrel/internal/settlement"
@@ -20,53 +24,98 @@ import (
 
 const (
 	loadRiders  = 4_000_000
-	loadWorkers = 4
+	loadWorkers = 7 // as on 8 cores
+	// loadBatch payments fill the 512 KiB at which the sequencer seals a batch.
+	loadBatch = 6000
 )
 
 // load is a follower on a real disk, after some work.
 type load struct {
 	*store
-	took []time.Duration // by each block
+	took []time.Duration // by each block, while readers waited
+	// The rest is of the blocks that settled one, and includes making them.
+	wall, cpu time.Duration
 }
 
 // follow plays blocks to a follower, which takes their signatures as checked:
-// those cost the same everywhere. contents is played twice, first to learn the
-// roots for the headers, so that the follower has the process to itself.
-func follow(b *testing.B, genesis *account.Genesis, contents iter.Seq[[]*protocol.Tx]) *load {
+// nobody holds the keys. It calls checkInstead beside each block, to do that much work.
+// contents is played twice, first to learn the roots for the headers, so that the
+// follower has the process to itself.
+func follow(b *testing.B, genesis *account.Genesis, contents iter.Seq[[]*protocol.Tx], checkInstead func(height protocol.Height)) *load {
 	run := parallel.Workers(loadWorkers)
 	engine := settlement.NewEngine(settlement.Genesis(genesis), run)
 	roots := []protocol.Commitment{engine.Commit()}
-	next := func(parent protocol.Header, txs []*protocol.Tx) *protocol.Block {
-		block := after(parent, 0, txs...)
-		if block.Settled = roots[genesis.Params.Eligible(block.Height)]; len(txs) > 0 && txs[0].Batch != nil {
-			block.Inbox.Batch = txs[0].BatchRef()
+	blocks := func(yield func(*protocol.Block) bool) {
+		tip := bridge.New(genesis, roots[0]).Head()
+		for txs := range contents {
+			block := after(tip, 0, txs...)
+			if block.Settled = roots[genesis.Params.Eligible(block.Height)]; len(txs) > 0 && txs[0].Batch != nil {
+				block.Inbox.Batch = txs[len(txs)-1].BatchRef()
+			}
+			if tip = block.Header; !yield(block) {
+				return
+			}
 		}
-		return block
 	}
-	var tip protocol.Header
-	for txs := range contents {
-		block := next(tip, txs)
-		tip, roots = block.Header, append(roots, must(engine.Settle(block, func(*rollup.State, *protocol.Tx) []bool { return nil }, nil)))
+	for block := range blocks {
+		roots = append(roots, must(engine.Settle(block, func(*rollup.State, *protocol.Tx) []bool { return nil }, nil)))
 	}
 	engine = nil
 	debug.FreeOSMemory()
 
 	l := &load{store: must(openStore(b.TempDir(), genesis, false, run, quiet))}
 	b.Cleanup(func() { check(l.close()) })
-	for txs := range contents {
-		block := next(l.core.tip, txs)
-		l.core.verdicts[block.Inbox.Batch] = nil
-		began := time.Now()
-		check(errors.Join(l.core.Extend(block), l.saveIfDue(began)))
-		l.took = append(l.took, time.Since(began))
-	}
+	pprof.Do(b.Context(), pprof.Labels("of", "follower"), func(context.Context) {
+		l.play(blocks, checkInstead)
+	})
 	runtime.GC()
 	var memory runtime.MemStats
 	runtime.ReadMemStats(&memory)
 	b.ReportMetric(float64(memory.HeapAlloc>>20), "live-MiB")
 	b.ReportMetric(float64(slices.Max(l.took).Milliseconds()), "slowest-block-ms")
+	check(l.wait())
 	b.ReportMetric(timed(func() { check(l.saveNow()) }), "checkpoint-ms")
 	return l
+}
+
+// play has the feeder's three stages, with making blocks in place of receiving them.
+func (l *load) play(blocks iter.Seq[*protocol.Block], checkInstead func(protocol.Height)) {
+	made, checked := make(chan *protocol.Block), make(chan *protocol.Block)
+	go func() {
+		defer close(made)
+		for block := range blocks {
+			made <- block
+		}
+	}()
+	go func() {
+		defer close(checked)
+		for block := range made {
+			for _, tx := range block.Txs {
+				if tx.Batch != nil {
+					l.core.verdicts.set(tx, nil)
+				}
+			}
+			checkInstead(block.Height)
+			checked <- block
+		}
+	}()
+	var settling time.Time
+	for block := range checked {
+		began := time.Now()
+		if block.Height == protocol.FinalityDepth+1 {
+			settling, l.cpu = began, cpuTime()
+		}
+		// Checkpoints come as often as they would if the blocks came on time.
+		check(errors.Join(l.core.Extend(block), l.saveIfDue(time.Now().Add(time.Duration(block.Height)*protocol.DefaultBlockTime))))
+		l.took = append(l.took, time.Since(began))
+	}
+	l.wall, l.cpu = time.Since(settling), cpuTime()-l.cpu
+}
+
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	check(syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 func timed(work func()) (milliseconds float64) {
@@ -75,32 +124,58 @@ func timed(work func()) (milliseconds float64) {
 	return float64(time.Since(began).Milliseconds())
 }
 
-// BenchmarkPeak is five minutes of 30,000 payments a second. Run it with -benchtime 1x.
+// BenchmarkPeak follows 30,000 payments a second as fast as it can, and then ten
+// times as many among ten times the accounts. That takes 16 GB of memory, and 8
+// of disk. Run it with -benchtime 1x.
 func BenchmarkPeak(b *testing.B) {
-	const blocks, payments, vendors, sampled = 150, 60_000, 9000, 1000
-	genesis := scenario.Genesis(scenario.Crowd(loadRiders))
-	ids := make([]protocol.Hash, blocks*sampled)
+	b.Run("1x", func(b *testing.B) { peak(b, loadRiders, 60_000, 150) })
+	b.Run("10x", func(b *testing.B) { peak(b, 10*loadRiders, 600_000, 84) })
+}
+
+func peak(b *testing.B, riders, payments, blocks int) {
+	defer debug.SetGCPercent(debug.SetGCPercent(50)) // as a node sets it
+	genesis := scenario.Genesis(scenario.Crowd(riders))
+	var ids []protocol.Hash
+	keys, signed := signedBatch()
 	l := follow(b, genesis, func(yield func([]*protocol.Tx) bool) {
-		random, nonces := rand.New(rand.NewPCG(1, 1)), make([]uint8, loadRiders)
+		random, nonces := rand.New(rand.NewPCG(1, 1)), make([]uint8, riders)
+		ids = nil
+		vendors := rand.NewZipf(random, 1.1, 1, uint64(riders/400))
 		var parent protocol.BatchRef
-		for block := range blocks {
-			builder := protocol.NewBatchBuilder(0)
-			for i := range payments {
-				from, to := random.IntN(loadRiders), random.IntN(vendors)
-				r := protocol.Request{Kind: protocol.KindPay, From: genesis.Keys[from], To: genesis.Keys[to], Amount: 275, Nonce: protocol.Nonce(nonces[from])}
-				builder.Add(&protocol.Op{Kind: r.Kind, From: protocol.AccountIndex(from), To: protocol.AccountIndex(to), Amount: r.Amount, Nonce: r.Nonce})
-				if nonces[from]++; i < sampled {
-					ids[block*sampled+i] = r.ID(genesis.Chain)
-				}
+		for height := 1; height <= blocks; height++ {
+			var txs []*protocol.Tx
+			batches := payments / loadBatch
+			if depth := int(protocol.FinalityDepth); height <= depth && height > blocks-depth {
+				batches /= 2 // to spare the disk: this block is neither timed nor settled
 			}
-			batch := builder.Seal(genesis.Chain, scenario.Operator, parent, protocol.QueueMark{})
-			if parent = batch.BatchRef(); !yield([]*protocol.Tx{batch}) {
+			for range batches {
+				builder := protocol.NewBatchBuilder(512 << 10)
+				for i := range loadBatch {
+					from, to := random.IntN(riders), vendors.Uint64()
+					op := protocol.Op{Kind: protocol.KindPay, From: protocol.AccountIndex(from), To: protocol.AccountIndex(to), Amount: 275, Nonce: protocol.Nonce(nonces[from])}
+					builder.Add(&op)
+					if nonces[from]++; i < 16 {
+						r := protocol.Request{Kind: op.Kind, From: genesis.Keys[from], To: genesis.Keys[to], Amount: op.Amount, Nonce: op.Nonce}
+						ids = append(ids, r.ID(genesis.Chain))
+					}
+				}
+				txs = append(txs, builder.Seal(genesis.Chain, scenario.Operator, parent, protocol.QueueMark{}))
+				parent = txs[len(txs)-1].BatchRef()
+			}
+			if !yield(txs) {
 				return
 			}
+		}
+	}, func(height protocol.Height) {
+		if height > protocol.FinalityDepth {
+			settlement.FindForgeries(parallel.Workers(loadWorkers), keys, slices.Repeat(signed, payments/loadBatch))
 		}
 	})
 	settling := slices.Sorted(slices.Values(l.took[protocol.FinalityDepth:]))
 	b.ReportMetric(float64(settling[len(settling)/2].Milliseconds()), "median-block-ms")
+	// The first of them was checked before the clock was started.
+	b.ReportMetric(float64((len(settling)-1)*payments)/l.wall.Seconds(), "payments/s")
+	b.ReportMetric(l.cpu.Seconds()*1e6/float64((len(settling)-1)*payments), "cpu-µs/payment")
 	b.ReportMetric(float64(len(ids))*1000/timed(func() {
 		for page := range slices.Chunk(ids, maxNames) {
 			if first := must(l.core.Status(page, "")).Receipts[0]; first.Position == nil || first.Failure != "" {
@@ -108,7 +183,16 @@ func BenchmarkPeak(b *testing.B) {
 			}
 		}
 	}), "statuses/s")
-	b.ReportMetric(timed(func() { check(l.core.Rewind(blocks - protocol.MaxReorgDepth)) }), "rewind-40-ms")
+	b.ReportMetric(timed(func() { check(l.core.Rewind(protocol.Height(blocks) - protocol.MaxReorgDepth)) }), "rewind-40-ms")
+}
+
+// signedBatch returns a batch with real signatures, and the keys to check it by.
+func signedBatch() (rollup.Keys, []*protocol.Tx) {
+	w, ops := scenario.NewWorld(scenario.Genesis()), make([]protocol.Op, loadBatch)
+	for i := range ops {
+		ops[i] = w.Op(request(w.Genesis.Chain, protocol.KindPay, scenario.Alice, scenario.Bob, 1, protocol.Nonce(i)).Request)
+	}
+	return rollup.New(w.Genesis).Keys(), []*protocol.Tx{w.Batch(protocol.BatchRef{}, protocol.QueueMark{}, ops...)}
 }
 
 // BenchmarkMillionExits carries a million forced burns, and proves them all.
@@ -131,7 +215,7 @@ func BenchmarkMillionExits(b *testing.B) {
 				return
 			}
 		}
-	})
+	}, func(protocol.Height) {})
 	b.ReportMetric(timed(func() {
 		for page := range slices.Chunk(ids, maxNames) {
 			if last := must(l.core.Claims(page)).Claims[len(page)-1]; last.Failure != nil {

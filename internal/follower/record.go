@@ -9,22 +9,37 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
+const (
+	// receiptsPerRound are gathered before they are hashed, which other cores can help with.
+	receiptsPerRound = 16 << 10
+	receiptsPerJob   = 512
+)
+
+// pending is a receipt on its way into the history.
+type pending struct {
+	poster  protocol.Kind
+	receipt rollup.Receipt
+	record  history.Record
+}
+
 // post executes a block at the tip, and records all that it did.
 func (c *Core) post(block *protocol.Block) error {
 	draft, err := c.history.Begin(&block.Header)
 	if err != nil {
 		return err
 	}
-	var record history.Record
 	settlement.ExecuteBlock(c.posted, block, c.judge, func(batch *protocol.Tx, receipt rollup.Receipt) {
-		record = c.executed(batch.Kind, &receipt)
-		draft.Add(&record)
+		if c.receipts = append(c.receipts, pending{poster: batch.Kind, receipt: receipt}); len(c.receipts) == receiptsPerRound {
+			c.record(draft)
+		}
 		if r := &receipt.Request; r.Kind == protocol.KindDeposit {
 			if c.incoming[r.To] -= r.Amount; c.incoming[r.To] == 0 {
 				delete(c.incoming, r.To)
 			}
 		}
 	})
+	c.record(draft)
+	var record history.Record
 	next := c.tip.Queue.Length
 	for _, tx := range block.Txs {
 		if r := tx.Request; tx.Kind.Queued() {
@@ -48,6 +63,20 @@ func (c *Core) post(block *protocol.Block) error {
 	return draft.Commit()
 }
 
+// record moves the pending receipts into the history.
+func (c *Core) record(draft *history.Draft) {
+	c.run.Chunks(len(c.receipts), receiptsPerJob, func(from, to int) {
+		for i := from; i < to; i++ {
+			p := &c.receipts[i]
+			p.record = c.executed(p.poster, &p.receipt)
+		}
+	})
+	for i := range c.receipts {
+		draft.Add(&c.receipts[i].record)
+	}
+	c.receipts = c.receipts[:0]
+}
+
 // executed makes the record of a receipt. It goes in the history of whoever
 // signed it on the rollup, and of whoever got money there.
 func (c *Core) executed(poster protocol.Kind, receipt *rollup.Receipt) history.Record {
@@ -60,14 +89,13 @@ func (c *Core) executed(poster protocol.Kind, receipt *rollup.Receipt) history.R
 	if receipt.Failure != "" {
 		record.Amount = r.Amount
 	}
-	sender, payee := &record.Parties[0], &record.Parties[1]
 	// A batch's request to an unopened payee fails before its signature counts.
 	signed := receipt.Queued || receipt.Failure != protocol.BadSignature && receipt.Failure != protocol.UnknownPayee
-	if r.Kind.OnRollup() && signed {
-		sender.Account, sender.Listed = c.posted.Find(&r.From)
+	if r.Kind.OnRollup() && signed && receipt.Failure != protocol.UnknownAccount {
+		record.Parties[0] = history.Party{Listed: true, Account: receipt.Sender}
 	}
-	if r.Kind != protocol.KindBurn && receipt.Failure == "" && !(sender.Listed && r.From == r.To) {
-		payee.Account, payee.Listed = c.posted.Find(&r.To)
+	if r.Kind != protocol.KindBurn && receipt.Failure == "" && !(record.Parties[0].Listed && r.From == r.To) {
+		record.Parties[1] = history.Party{Listed: true, Account: receipt.Payee}
 	}
 	return record
 }

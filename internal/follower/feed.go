@@ -1,0 +1,110 @@
+package follower
+
+import (
+	"context"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-transit/kestrel/client"
+)
+
+// requestsPerStep is about what two cores can check in a second.
+const requestsPerStep = 100_000
+
+// feeder takes one Core along the base chain, on no more cores than that needs.
+type feeder struct {
+	*follower
+	core     *Core
+	requests atomic.Int64 // in the newest block
+}
+
+// newFeeder takes a Core that nobody else has yet. It was loaded at full speed.
+func (f *follower) newFeeder(core *Core) *feeder {
+	fed := &feeder{follower: f, core: core}
+	core.run = core.run.Paced(fed.urgency)
+	core.final.Run = core.run
+	return fed
+}
+
+// urgency counts a large block as several. Otherwise a busy chain would get the
+// cores that it needs only from a follower that had fallen behind.
+func (f *feeder) urgency() int {
+	behind := f.freshness.baseHeight(f.core.Progress()).Minus(f.core.numbered.Load().height)
+	return int(behind) + int(f.requests.Load()/requestsPerStep)
+}
+
+// run feeds the Core until ctx ends, and then returns nil, or until something
+// fails. It calls between before each event, from the goroutine that feeds. One
+// block is received while the one before is checked and the one before that
+// executed, so the steps that cannot use many cores leave none idle.
+func (f *feeder) run(ctx context.Context, between func() error) error {
+	next, known := f.core.Resume()
+	stages, running := errgroup.WithContext(ctx)
+	received, checked := make(chan client.Event), make(chan client.Event)
+	pass := func(to chan<- client.Event, event client.Event) {
+		select {
+		case to <- event:
+		case <-running.Done():
+		}
+	}
+	stages.Go(func() error {
+		defer close(received)
+		err := f.base.Subscribe(running, client.Subscription{Next: next, Known: known}, func(event client.Event) error {
+			pass(received, event)
+			return running.Err()
+		})
+		if running.Err() != nil {
+			return nil
+		}
+		return err
+	})
+	stages.Go(func() error {
+		defer close(checked)
+		for event := range received {
+			if running.Err() == nil {
+				f.check(event)
+				pass(checked, event)
+			}
+		}
+		return nil
+	})
+	stages.Go(func() (err error) {
+		for event := range checked {
+			if err = between(); err == nil {
+				err = f.apply(event)
+			}
+			if err != nil {
+				break
+			}
+		}
+		return err
+	})
+	return stages.Wait()
+}
+
+func (f *feeder) check(event client.Event) {
+	if event.Block == nil {
+		return
+	}
+	requests := 0
+	for _, tx := range event.Block.Txs {
+		if tx.Batch != nil {
+			requests += tx.Batch.Shape.Requests
+		}
+	}
+	f.requests.Store(int64(requests))
+	f.core.Check(event.Block)
+}
+
+func (f *feeder) apply(event client.Event) error {
+	switch {
+	case event.Reorg:
+		f.log.Warn("reorg", "from", f.core.Progress().Tip.Height, "to", event.ReorgTo)
+		f.reorgs.Inc()
+		return f.core.Rewind(event.ReorgTo)
+	case event.Block != nil:
+		return f.core.extendInView(event.Block, f.overview)
+	}
+	return nil
+}
