@@ -8,6 +8,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/kestrel-transit/kestrel/internal/await"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 )
 
@@ -65,19 +66,18 @@ func (b *watchedBody) Close() error {
 	return b.body.Close()
 }
 
-// whileAnswering is for calls that are rightly silent for many blocks. Its
-// context ends when the node stops answering a question that costs it nothing.
+// whileAnswering is for calls that are rightly silent for many blocks. Its context ends
+// when the node stops answering a cheap question, or has long been unable to say that it
+// is up to date. A node whose disk hangs does the latter, while the others make blocks.
 func whileAnswering(ctx context.Context, stub baseStub) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {
 		defer cancel()
-		for {
-			select {
-			case <-ctx.Done():
-				return
-			case <-time.After(probeEvery):
-			}
-			if _, err := stub.GetBlock(withSilenceLimit(ctx, briefSilence), &kestrelv1.GetBlockRequest{HeaderOnly: true}); err != nil {
+		for current := time.Now(); time.Since(current) < longSilence && await.Sleep(ctx, probeEvery); {
+			_, err := stub.GetChain(withSilenceLimit(ctx, briefSilence), &kestrelv1.GetChainRequest{})
+			if err == nil {
+				current = time.Now()
+			} else if !connect.IsWireError(err) {
 				return
 			}
 		}
