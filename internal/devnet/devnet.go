@@ -49,6 +49,9 @@ type Config struct {
 	NoFallbacks        bool  // followers do not post fallback batches
 	SnapshotAfterBytes int64 // 0 for a quarter of the machine
 	Workers            int   // cores for each node's signatures and hashing; 0 leaves it to the nodes
+	// Cores, if set, is how many cores all the nodes have to share. macOS cannot enforce
+	// that, so there it only limits the threads of each.
+	Cores int
 }
 
 // Net is a local cluster. Its methods may be called from any goroutine.

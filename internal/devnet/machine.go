@@ -46,7 +46,7 @@ func (m *machine) describe() Node {
 // coresPerNode is the share of this machine that each node is told it has. A node
 // that believed it had all of it would collect its garbage on every core at once,
 // and stall the taps in nine other processes.
-func coresPerNode() int { return max(2, runtime.GOMAXPROCS(0)/4) }
+func (c *Config) coresPerNode() int { return cmp.Or(c.Cores, max(2, runtime.GOMAXPROCS(0)/4)) }
 
 func (n *Net) start(_ context.Context, m *machine) error {
 	args := []string{n.config.Binary, m.role, strconv.Itoa(m.number), "--dir", n.config.Dir, "--supervised"}
@@ -56,14 +56,14 @@ func (n *Net) start(_ context.Context, m *machine) error {
 	if m.isolated {
 		args = append(args, "--isolated")
 	}
-	args = append(args, fmt.Sprint("--workers=", cmp.Or(n.config.Workers, coresPerNode())))
+	args = append(args, fmt.Sprint("--workers=", cmp.Or(n.config.Workers, n.config.coresPerNode())))
 	if n.config.SnapshotAfterBytes != 0 && n.file.Replicas(m.role) != nil {
 		args = append(args, fmt.Sprint("--snapshot-after-bytes=", n.config.SnapshotAfterBytes))
 	}
 	if n.config.NoFallbacks && m.role == cluster.Follower {
 		args = append(args, "--no-fallbacks")
 	}
-	p, err := startProcess(args, m.log)
+	p, err := startProcess(args, m.log, &n.config)
 	if err != nil {
 		return err
 	}

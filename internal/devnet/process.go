@@ -41,7 +41,7 @@ type process struct {
 	lastOrder          chan struct{}
 }
 
-func startProcess(args []string, logPath string) (*process, error) {
+func startProcess(args []string, logPath string, config *Config) (*process, error) {
 	log, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return nil, err
@@ -66,12 +66,16 @@ func startProcess(args []string, logPath string) (*process, error) {
 		defer end()
 		defer lifeline.Close()
 		runtime.LockOSThread() // Linux ties a child's life to the thread that started it
-		var err error
+		err := confineChildren(config.Cores)
+		if err != nil {
+			started <- err
+			return
+		}
 		p.handle, err = os.StartProcess(args[0], args, &os.ProcAttr{
 			Files: []*os.File{stdin, stdout, log}, Sys: processAttributes(),
 			// Of two settings the first counts. In a program built with -race, GORACE
 			// turns a race into a crash that we see.
-			Env: append([]string{fmt.Sprint("GOMAXPROCS=", coresPerNode()), "GORACE=halt_on_error=1 atexit_sleep_ms=0"}, os.Environ()...),
+			Env: append([]string{fmt.Sprint("GOMAXPROCS=", config.coresPerNode()), "GORACE=halt_on_error=1 atexit_sleep_ms=0"}, os.Environ()...),
 		})
 		if err != nil {
 			started <- err

@@ -7,6 +7,9 @@ import "syscall"
 // hangs up on an orphaned group that has a paused member.
 func processAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
 
+// confineChildren does nothing: macOS takes no orders about which cores to use.
+func confineChildren(int) error { return nil }
+
 // currentUsage reports nothing: macOS tells of another process only through cgo.
 func currentUsage(int) Usage { return Usage{} }
 

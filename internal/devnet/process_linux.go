@@ -5,12 +5,29 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 )
 
 // processAttributes gives a node a process group of its own, so that Ctrl-C
 // reaches only its owner, and has the kernel kill it when the owner dies.
 func processAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+}
+
+// confineChildren keeps this thread, and so the processes that it starts, to the
+// last few of the cores that it may use. If cores is 0 it keeps them all.
+func confineChildren(cores int) error {
+	if cores == 0 {
+		return nil
+	}
+	var allowed unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
+		return err
+	}
+	for core := 0; allowed.Count() > cores; core++ {
+		allowed.Clear(core)
+	}
+	return unix.SchedSetaffinity(0, &allowed)
 }
 
 // currentUsage reports as much as it can: the process may be ending.
