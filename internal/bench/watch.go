@@ -4,18 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"net/http"
-	"regexp"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-transit/kestrel/client"
-	"github.com/kestrel-transit/kestrel/internal/api"
 	"github.com/kestrel-transit/kestrel/internal/bench/audit"
 	"github.com/kestrel-transit/kestrel/internal/cluster"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
@@ -147,8 +142,6 @@ type lag struct {
 
 // sampleLags asks the base nodes and the followers how far they are, at the end of each second.
 func (r *run) sampleLags(ctx context.Context) {
-	scraper := &http.Client{Transport: api.Trusting(r.File.Roots(cluster.Base), api.NewTransport(nil)), Timeout: probeTime}
-	defer scraper.CloseIdleConnections()
 	for {
 		late, ok := r.awaitTime(ctx, time.Duration(len(r.lags)+1)*time.Second)
 		if !ok {
@@ -164,7 +157,7 @@ func (r *run) sampleLags(ctx context.Context) {
 		}
 		var probes sync.WaitGroup
 		for _, node := range r.reachable(cluster.Base) {
-			probes.Go(func() { note(&sample.settlement, settlementLag(scraper, node)) })
+			probes.Go(func() { note(&sample.settlement, r.settlementLag(ctx, node)) })
 		}
 		for _, node := range r.reachable(cluster.Follower) {
 			probes.Go(func() {
@@ -181,21 +174,12 @@ func (r *run) sampleLags(ctx context.Context) {
 	}
 }
 
-var settlementGauge = regexp.MustCompile(`(?m)^\w+_settlement_lag_blocks (\d+)$`)
-
 // settlementLag reads a base node's own metric, as the chain shows no sign of
 // that lag until it has to stop. It is 0 if the node does not answer.
-func settlementLag(scraper *http.Client, node devnet.Node) protocol.Height {
-	response, err := scraper.Get(api.URL(node.API) + "/metrics")
-	if err != nil {
-		return 0
-	}
-	defer response.Body.Close()
-	text, _ := io.ReadAll(response.Body)
-	var blocks uint64
-	if match := settlementGauge.FindSubmatch(text); match != nil {
-		blocks, _ = strconv.ParseUint(string(match[1]), 10, 64)
-	}
+func (r *run) settlementLag(ctx context.Context, node devnet.Node) protocol.Height {
+	ctx, cancel := context.WithTimeout(ctx, probeTime)
+	defer cancel()
+	blocks, _ := r.Metric(ctx, node.Role, node.API, "kestrel_base_settlement_lag_blocks")
 	return protocol.Height(blocks)
 }
 

@@ -1,17 +1,14 @@
 package drill
 
 import (
-	"bufio"
 	"context"
 	"fmt"
 	"math"
-	"net/http"
-	"regexp"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/internal/api"
 	"github.com/kestrel-transit/kestrel/internal/bench/audit"
 	"github.com/kestrel-transit/kestrel/internal/bench/workload"
+	"github.com/kestrel-transit/kestrel/internal/cluster"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -97,7 +94,7 @@ func (o *outage) direct(ctx context.Context, s *stage) error {
 	if err := s.idle(ctx, "the operator's return", reaches(last-2)); err != nil {
 		return err
 	}
-	if o.posters, err = countPosters(ctx, s.File.Followers); err != nil {
+	if o.posters, err = countPosters(ctx, s); err != nil {
 		return err
 	}
 	if err := s.await(ctx, "the operator's return", reaches(last)); err != nil {
@@ -117,25 +114,14 @@ func (o *outage) direct(ctx context.Context, s *stage) error {
 	return s.finish(ctx)
 }
 
-var postedFallbacks = regexp.MustCompile(`(?m)^kestrel_follower_fallbacks_posted_total [1-9]`)
-
 // countPosters has to ask the followers: a fallback batch does not say who posted it.
-func countPosters(ctx context.Context, followers []string) (posters int, err error) {
-	scraper := &http.Client{Transport: api.NewTransport(nil), Timeout: leastPatience}
-	defer scraper.CloseIdleConnections()
-	for _, address := range followers {
-		request, err := http.NewRequestWithContext(ctx, http.MethodGet, api.URL(address)+"/metrics", nil)
+func countPosters(ctx context.Context, s *stage) (posters int, err error) {
+	for _, address := range s.File.Followers {
+		posted, err := s.metric(ctx, cluster.Follower, address, "kestrel_follower_fallbacks_posted_total")
 		if err != nil {
 			return 0, err
 		}
-		response, err := scraper.Do(request)
-		if err != nil {
-			return 0, err
-		}
-		if postedFallbacks.MatchReader(bufio.NewReader(response.Body)) {
-			posters++
-		}
-		response.Body.Close()
+		posters += min(posted, 1)
 	}
 	return posters, nil
 }

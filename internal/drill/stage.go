@@ -34,6 +34,14 @@ func reaches(height protocol.Height) condition {
 
 func (s *stage) tip() protocol.Header { return s.Auditor.Status().Tip }
 
+// metric reads one of a node's counters.
+func (s *stage) metric(ctx context.Context, role, address, series string) (int, error) {
+	ctx, cancel := context.WithTimeout(ctx, leastPatience)
+	defer cancel()
+	value, err := s.Metric(ctx, role, address, series)
+	return int(value), err
+}
+
 // await lets blocks come at their own pace until something has happened.
 func (s *stage) await(ctx context.Context, what string, done condition) error {
 	w := s.watch(what, done)
