@@ -21,13 +21,33 @@ const (
 // each block it waits for the audit, the followers and the sequencer, though never
 // for longer than the block would have taken anyway. Only the hook may call it.
 func (s *Stage) Hurry(ctx context.Context, more func() bool) error {
+	blockTime, began := s.History.BlockTime(), s.Now()
+	return s.makeBlocks(ctx, more, func(made protocol.Height) {
+		s.skipTo(began + time.Duration(made+1)*blockTime)
+		sleep(ctx, blockTime/topSpeed)
+	})
+}
+
+// Quicken is Hurry for a stretch in which rows and faults are to keep their times.
+// It makes a block every interval, at best, and leaves the clock alone.
+func (s *Stage) Quicken(ctx context.Context, interval time.Duration, more func() bool) error {
+	ticks := time.Tick(interval)
+	return s.makeBlocks(ctx, more, func(protocol.Height) {
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+		}
+	})
+}
+
+// makeBlocks calls pause before each block, with how many there have been so far.
+func (s *Stage) makeBlocks(ctx context.Context, more func() bool, pause func(made protocol.Height)) error {
 	_, from, err := s.Base.Chain(ctx)
 	if err != nil {
 		return err
 	}
 	s.hurrying.Store(true)
 	defer s.hurrying.Store(false)
-	began, blockTime := s.Now(), s.History.BlockTime()
 	height := from.Height
 	for {
 		for s.Auditor.Status().Tip.Height < height && more() && sleep(ctx, time.Millisecond) {
@@ -35,8 +55,7 @@ func (s *Stage) Hurry(ctx context.Context, more func() bool) error {
 		if ctx.Err() != nil || !more() {
 			break
 		}
-		s.skipTo(began + time.Duration(height+1-from.Height)*blockTime)
-		sleep(ctx, blockTime/topSpeed)
+		pause(height - from.Height)
 		s.awaitNodes(ctx, height.Minus(hurryLead))
 		if height, err = s.Base.Hurry(ctx, height+1); err != nil {
 			return err

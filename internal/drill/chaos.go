@@ -1,8 +1,12 @@
 package drill
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"time"
 
+	"github.com/kestrel-transit/kestrel/internal/bench/audit"
 	"github.com/kestrel-transit/kestrel/internal/bench/workload"
 	"github.com/kestrel-transit/kestrel/internal/drill/chaos"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -17,14 +21,43 @@ func chaosScript(c Config) *script {
 		Seed: c.Seed, Accounts: uint64(c.scaled(fullAccounts)), Gates: uint32(c.scaled(fullGates)),
 		Rate: float64(max(leastChaosRate, c.scaled(fullRate))), BlockTime: c.BlockTime,
 	}
+	schedule := plan.Schedule()
 	return &script{
 		story: fmt.Sprintf("For %v, every kind of row arrives at %.0f a second, from riders who can run out of money. Meanwhile nodes of every role are "+
-			"killed, paused, cut off, wiped and put back on old disks, the chain reorganizes and the operator censors, all at random and on top of each other.",
-			plan.Duration(), plan.Rate),
+			"killed, paused, cut off, wiped and put back on old disks, the chain reorganizes and the operator censors, all at random and on top of each other. "+
+			"In the end the sequencer stays away until entries of the queue are overdue, and then comes back.",
+			schedule.End.Round(time.Second), plan.Rate),
 		spec: plan.Spec(), events: plan.Events(), judge: judgeChaos,
+		cues: []time.Duration{schedule.Back}, direct: func(ctx context.Context, s *stage) error { return outlastQueue(ctx, s, &schedule) },
 		// Every few seconds, or a node that comes back would only ever replay the log.
 		snapshotAfterBytes: int64(plan.Rate) * int64(protocol.RequestSize) * int64(1+c.Seed%8),
 	}
+}
+
+// outlastQueue fits enough blocks into the second act's outage for entries to be taken out of
+// the sequencer's hands, beyond any reorg. If faults hold the chain up, the outage waits for it.
+func outlastQueue(ctx context.Context, s *stage, schedule *chaos.Schedule) error {
+	if err := s.await(ctx, "the long outage", func(*protocol.Header) bool { return s.Now() >= schedule.Down }); err != nil {
+		return err
+	}
+	began := s.tip().Height
+	var settled protocol.Height // from when no reorg can take the batch that overtook the sequencer
+	w := s.watch("overdue entries", func(tip *protocol.Header) bool {
+		if tip.Height <= began+protocol.FinalityDepth || tip.Inbox.Clock <= tip.Inbox.BatchClock {
+			settled = tip.Height + 1 + protocol.MaxReorgDepth
+		}
+		return tip.Height >= settled
+	})
+	interval := (schedule.Back - schedule.Down) / time.Duration(protocol.MinDeadline+protocol.MaxReorgDepth)
+	if err := errors.Join(s.Quicken(ctx, interval, w.more), w.err); err != nil {
+		return err
+	}
+	if err := s.await(ctx, "the sequencer's return", func(*protocol.Header) bool { return s.Now() >= schedule.Back }); err != nil {
+		return err
+	}
+	s.Cue()
+	s.Announce("playing")
+	return nil
 }
 
 func judgeChaos(o *outcome) {
@@ -34,6 +67,13 @@ func judgeChaos(o *outcome) {
 	for _, kind := range []workload.Kind{workload.Pay, workload.Burn, workload.Deposit, workload.ForcePay, workload.ForceBurn, workload.Claim} {
 		o.happened(atLeast(fmt.Sprintf("Rows of kind %v that took effect", kind), 1, o.count(kind, applied)))
 	}
+	overdue := 0
+	for _, kind := range []workload.Kind{workload.Deposit, workload.ForcePay, workload.ForceBurn} {
+		overdue += o.count(kind, func(outcome *audit.Outcome) bool {
+			return outcome.Poster == protocol.KindFallback || outcome.Poster == protocol.KindLastCall
+		})
+	}
+	o.happened(atLeast("Overdue entries processed by a fallback or the last call", 1, overdue))
 	o.figure("Confirmations reported as dropped", commas(o.Report.NotFinalBecause.Dropped))
 	o.figure("Confirmations lost with all of the sequencer's disks", commas(o.Report.NotFinalBecause.DisksLost))
 }

@@ -44,7 +44,7 @@ type Plan struct {
 // pace stretches a time for a large chain, whose nodes take longer to come back.
 func (p Plan) pace(d time.Duration) time.Duration { return d * time.Duration(1+p.Accounts/1_000_000) }
 
-// Duration returns for how long rows are sent and faults begin.
+// Duration returns for how long the faults of the first act begin.
 func (p Plan) Duration() time.Duration { return p.pace(30 * time.Second) }
 
 // Spec returns the chain and the faults.
@@ -52,7 +52,7 @@ func (p Plan) Spec() workload.Spec {
 	return workload.Spec{
 		Name: fmt.Sprint("chaos-", p.Seed), Accounts: p.Accounts, Balance: balance, BaseBalance: baseBalance,
 		Gates: p.Gates, BlockMs: uint32(p.BlockTime.Milliseconds()), Deadline: protocol.MinDeadline,
-		Cluster: workload.Cluster{NoFallbacks: p.Seed%3 == 0}, Faults: p.faults(),
+		Cluster: workload.Cluster{NoFallbacks: p.Seed%3 == 0}, Faults: p.Schedule().Faults,
 	}
 }
 
@@ -66,7 +66,8 @@ var mix = [...]int{
 func (p Plan) Events() iter.Seq[workload.Event] {
 	return func(yield func(workload.Event) bool) {
 		r := rows{Plan: p, Rand: rand.New(rand.NewPCG(p.Seed, 1))}
-		for row, at := uint64(0), 0.0; at < p.Duration().Seconds(); row, at = row+1, at+r.ExpFloat64()/p.Rate {
+		end := p.Schedule().End.Seconds()
+		for row, at := uint64(0), 0.0; at < end; row, at = row+1, at+r.ExpFloat64()/p.Rate {
 			event := r.draw(row)
 			event.AtUs = int64(at * 1e6)
 			if !yield(event) {

@@ -29,7 +29,7 @@ func TestAPlanIsAValidWorkloadWithEveryKindOfRow(t *testing.T) {
 	if len(kinds) != int(workload.Claim)+1 {
 		t.Errorf("the rows are only of the kinds %v", kinds)
 	}
-	if !reflect.DeepEqual(plan(1).faults(), plan(1).faults()) || reflect.DeepEqual(plan(1).faults(), plan(2).faults()) {
+	if !reflect.DeepEqual(plan(1).Schedule().Faults, plan(1).Schedule().Faults) || reflect.DeepEqual(plan(1).Schedule().Faults, plan(2).Schedule().Faults) {
 		t.Error("the faults do not follow from the seed")
 	}
 }
@@ -38,7 +38,7 @@ func TestFaultsAreOfEveryKindAndWithinTheBudget(t *testing.T) {
 	actions := map[workload.Action]bool{}
 	for seed := range uint64(1000) {
 		unlucky, last := map[string]string{}, map[string]workload.Action{}
-		for _, fault := range plan(seed).faults() {
+		for _, fault := range plan(seed).Schedule().Faults {
 			actions[fault.Do] = true
 			role, node, single := strings.Cut(fault.Target, ":")
 			if fault.Do != workload.Reorg && fault.Do != workload.Censor && fault.Do != workload.Relent {
@@ -61,5 +61,20 @@ func TestFaultsAreOfEveryKindAndWithinTheBudget(t *testing.T) {
 	}
 	if len(actions) != 12 {
 		t.Errorf("the faults are only %v", actions)
+	}
+}
+
+// The drill holds the clock at Back until the chain has moved on, which a base node that was left down might prevent for ever.
+func TestOnlyReorgsFollowTheSequencersReturn(t *testing.T) {
+	for seed := range uint64(1000) {
+		s := plan(seed).Schedule()
+		for _, fault := range s.Faults {
+			if fault.At() >= s.Back && fault.Do != workload.Reorg && fault.Target != workload.Sequencer {
+				t.Fatalf("seed %d: %v comes after the return at %v", seed, &fault, s.Back)
+			}
+			if fault.At() > s.Down && fault.At() < s.Back && fault.Target == workload.Sequencer && fault.Do != workload.Censor && fault.Do != workload.Relent {
+				t.Fatalf("seed %d: %v comes during the outage", seed, &fault)
+			}
+		}
 	}
 }

@@ -27,8 +27,9 @@ var interruptions = []workload.Action{workload.Kill, workload.Pause, workload.Is
 type track struct {
 	Plan
 	*rand.Rand
-	now    time.Duration
-	faults []workload.Fault
+	episode   func(*track)
+	now, last time.Duration // last is the time of its latest fault
+	faults    []workload.Fault
 
 	role string
 	// unlucky is the one node whose disk may be lost. If it is the leader that
@@ -36,25 +37,57 @@ type track struct {
 	unlucky string
 }
 
-func (p Plan) faults() (faults []workload.Fault) {
-	tracks := []struct {
-		role    string
-		episode func(*track)
-	}{
-		{workload.Base, (*track).hurtGroup}, {workload.Sequencer, (*track).hurtSequencer},
-		{workload.Gateway, (*track).hurtAny}, {workload.Follower, (*track).hurtAny},
-		{workload.Base, (*track).reorg}, {workload.Sequencer, (*track).censor},
-	}
-	for n, each := range tracks {
-		t := track{Plan: p, Rand: rand.New(rand.NewPCG(p.Seed, 2+uint64(n))), role: each.role}
+// Schedule is a plan's faults, and the times of its second act.
+type Schedule struct {
+	Faults []workload.Fault
+	// From Down to Back the sequencer is away. Every node of another role is up again before Back.
+	Down, Back time.Duration
+	End        time.Duration // of the rows
+}
+
+// Schedule draws the faults. In the first act every track does as it likes. In the
+// second the sequencer stays away while the others go on, and comes back among reorgs.
+func (p Plan) Schedule() (s Schedule) {
+	var tracks []*track
+	newTrack := func(role string, episode func(*track)) *track {
+		t := &track{Plan: p, Rand: rand.New(rand.NewPCG(p.Seed, 2+uint64(len(tracks)))), role: role, episode: episode}
 		t.unlucky = pick(t.Rand, t.role+":leader", t.node())
-		for t.rest(); t.now < p.Duration(); t.rest() {
-			each.episode(&t)
-		}
-		faults = append(faults, t.faults...)
+		t.rest()
+		t.playUntil(p.Duration())
+		tracks = append(tracks, t)
+		return t
 	}
-	slices.SortStableFunc(faults, func(a, b workload.Fault) int { return cmp.Compare(a.AtMs, b.AtMs) })
-	return faults
+	base, sequencer := newTrack(workload.Base, (*track).hurtGroup), newTrack(workload.Sequencer, (*track).hurtSequencer)
+	gateway, follower := newTrack(workload.Gateway, (*track).hurtAny), newTrack(workload.Follower, (*track).hurtAny)
+	reorgs := newTrack(workload.Base, (*track).reorg)
+	newTrack(workload.Sequencer, (*track).censor)
+
+	// The sequencer gets time to come back first, so that it goes with confirmations that it has not posted.
+	s.Down = max(p.Duration(), sequencer.last+p.pace(longestWait))
+	sequencer.now = s.Down
+	sequencer.do(pick(sequencer.Rand, interruptions...), sequencer.role)
+	s.Back = s.Down + p.Duration()/3
+	for _, t := range []*track{base, gateway, follower} {
+		t.playUntil(s.Down + p.Duration()/3)
+		s.Back = max(s.Back, t.last+time.Millisecond)
+	}
+	sequencer.now = s.Back
+	sequencer.mend()
+	s.End = s.Back + p.Duration()/3
+	reorgs.playUntil(s.End)
+
+	for _, t := range tracks {
+		s.Faults = append(s.Faults, t.faults...)
+	}
+	slices.SortStableFunc(s.Faults, func(a, b workload.Fault) int { return cmp.Compare(a.AtMs, b.AtMs) })
+	return s
+}
+
+// playUntil adds the episodes that begin before a time.
+func (t *track) playUntil(end time.Duration) {
+	for ; t.now < end; t.rest() {
+		t.episode(t)
+	}
 }
 
 func (t *track) hurtSequencer() {
@@ -144,7 +177,7 @@ func (t *track) censor() {
 
 // outlastQueue waits for about as long as it takes entries to fall overdue, or
 // to reach their last call. With slow blocks that would be the whole run, so it
-// is cut short.
+// is cut short, and only the second act gets that far.
 func (t *track) outlastQueue() {
 	blocks := protocol.FinalityDepth + protocol.Height(t.Uint64N(uint64(protocol.MinDeadline-protocol.FinalityDepth)))
 	t.now += min(time.Duration(blocks)*t.BlockTime, t.Duration()/3)
@@ -156,7 +189,7 @@ func (t *track) do(action workload.Action, target string) {
 }
 
 func (t *track) add(fault workload.Fault) {
-	fault.AtMs = float64(t.now.Milliseconds())
+	fault.AtMs, t.last = float64(t.now.Milliseconds()), t.now.Truncate(time.Millisecond)
 	t.faults = append(t.faults, fault)
 }
 
