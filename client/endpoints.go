@@ -13,6 +13,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/await"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -173,11 +174,4 @@ func (b *backoff) next() time.Duration {
 }
 
 // wait pauses, and returns false if ctx ended first.
-func (b *backoff) wait(ctx context.Context) bool {
-	select {
-	case <-time.After(b.next()):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
-}
+func (b *backoff) wait(ctx context.Context) bool { return await.Sleep(ctx, b.next()) }

@@ -347,12 +347,3 @@ func (r *run) answer(row int, position protocol.Position, err error) {
 	r.History.Record(row, r.nowUs(), position, err)
 	r.answered.Add(1)
 }
-
-// sleep returns false if ctx ends first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
-}

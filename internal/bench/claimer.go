@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/await"
 	"github.com/kestrel-transit/kestrel/internal/bench/audit"
 	"github.com/kestrel-transit/kestrel/internal/cluster"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -57,7 +58,7 @@ func (c *claimer) add(row int) {
 }
 
 func (c *claimer) run(ctx context.Context) {
-	for sleep(ctx, pollInterval) {
+	for await.Sleep(ctx, pollInterval) {
 		c.flush(ctx)
 	}
 	for _, follower := range c.followers {
@@ -135,7 +136,7 @@ func (p *prover) ask(ctx context.Context, ids []protocol.Hash, patience time.Dur
 		if err == nil && !slices.ContainsFunc(claims, func(c client.Claim) bool { return c.Err != nil }) {
 			return claims
 		}
-		if !sleep(ctx, pollInterval) {
+		if !await.Sleep(ctx, pollInterval) {
 			p.shunnedUntil = time.Now().Add(shunTime)
 			return nil
 		}

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/await"
 	"github.com/kestrel-transit/kestrel/internal/bench/audit"
 	"github.com/kestrel-transit/kestrel/internal/cluster"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
@@ -107,7 +108,7 @@ func (r *run) awaitOutcomes(ctx context.Context, circumstances *audit.Circumstan
 			if r.inquire(ctx, unkept, circumstances) || time.Now().After(deadline) {
 				return later, nil
 			}
-			sleep(ctx, progressInterval)
+			await.Sleep(ctx, progressInterval)
 		}
 	}
 	return audit.Status{}, errRestless
@@ -121,7 +122,7 @@ func (r *run) awaitRest(ctx context.Context, height protocol.Height) (audit.Stat
 	var beat pulse
 	var answered int64
 	lastAnswer := pulse{r.Auditor.Status().Tip.Height, time.Now()}
-	for mended := false; ; sleep(ctx, pollInterval) {
+	for mended := false; ; await.Sleep(ctx, pollInterval) {
 		status := r.Auditor.Status()
 		if status.AtRest() && status.Tip.Height >= height && r.tapping.Load() == 0 {
 			r.claimer.flush(ctx)
@@ -241,7 +242,7 @@ func (r *run) survey(ctx context.Context, node devnet.Node, height protocol.Heig
 	if r.mustServe(node) {
 		patience = 2 * r.Patience
 	}
-	for beat := (pulse{}); ; sleep(ctx, pollInterval) {
+	for beat := (pulse{}); ; await.Sleep(ctx, pollInterval) {
 		d := r.probe(ctx, node)
 		final := protocol.Height(d.GetFinalHeight())
 		switch ready := d != nil && d.NotReady == ""; {

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/internal/await"
 	"github.com/kestrel-transit/kestrel/internal/bench/audit"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -31,7 +32,7 @@ func Deputize(ctx context.Context, options Options, address string) (Spread, err
 	r.enter("playing")
 	before := ownUsage()
 	r.dispatch(ctx)
-	for r.tapping.Load() > 0 && sleep(ctx, pollInterval) {
+	for r.tapping.Load() > 0 && await.Sleep(ctx, pollInterval) {
 	}
 	r.closeGates()
 	used := ownUsage()
@@ -87,7 +88,7 @@ func (r *run) dialReferee(ctx context.Context, address string) (net.Conn, error)
 	defer cancel()
 	for {
 		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-		if err == nil || !sleep(ctx, progressInterval) {
+		if err == nil || !await.Sleep(ctx, progressInterval) {
 			return conn, err
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/internal/await"
 	"github.com/kestrel-transit/kestrel/internal/cluster"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -24,7 +25,7 @@ func (s *Stage) Hurry(ctx context.Context, more func() bool) error {
 	blockTime, began := s.History.BlockTime(), s.Now()
 	return s.makeBlocks(ctx, more, func(made protocol.Height) {
 		s.skipTo(began + time.Duration(made+1)*blockTime)
-		sleep(ctx, blockTime/topSpeed)
+		await.Sleep(ctx, blockTime/topSpeed)
 	})
 }
 
@@ -50,7 +51,7 @@ func (s *Stage) makeBlocks(ctx context.Context, more func() bool, pause func(mad
 	defer s.hurrying.Store(false)
 	height := from.Height
 	for {
-		for s.Auditor.Status().Tip.Height < height && more() && sleep(ctx, time.Millisecond) {
+		for s.Auditor.Status().Tip.Height < height && more() && await.Sleep(ctx, time.Millisecond) {
 		}
 		if ctx.Err() != nil || !more() {
 			break
@@ -79,7 +80,7 @@ func (s *Stage) awaitNodes(ctx context.Context, height protocol.Height) {
 		if !node.Reachable() || node.Role != cluster.Follower && node.Role != cluster.Sequencer {
 			continue
 		}
-		for protocol.Height(s.probe(ctx, node).GetHeight()) < height && sleep(ctx, time.Millisecond) {
+		for protocol.Height(s.probe(ctx, node).GetHeight()) < height && await.Sleep(ctx, time.Millisecond) {
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/await"
 	"github.com/kestrel-transit/kestrel/internal/bench/workload"
 	"github.com/kestrel-transit/kestrel/internal/cluster"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -50,10 +51,7 @@ func (p *poster) enqueue(posts ...post) {
 	p.mu.Lock()
 	p.outbox = append(p.outbox, posts...)
 	p.mu.Unlock()
-	select {
-	case p.wake <- struct{}{}:
-	default:
-	}
+	await.Wake(p.wake)
 }
 
 // run returns when ctx has ended and no more answers will be recorded.
@@ -119,7 +117,7 @@ func (p *poster) gather(ctx context.Context) []post {
 			if p.player.hurrying.Load() {
 				linger /= topSpeed
 			}
-			sleep(ctx, max(time.Millisecond, linger))
+			await.Sleep(ctx, max(time.Millisecond, linger))
 		case <-ctx.Done():
 		}
 	}
@@ -154,7 +152,7 @@ func (p *poster) submit(ctx context.Context, base *client.Base, group []post) {
 }
 
 func (p *poster) sweepAll(ctx context.Context) {
-	for swept := (protocol.Header{}); sleep(ctx, sweepInterval); {
+	for swept := (protocol.Header{}); await.Sleep(ctx, sweepInterval); {
 		if tip := p.player.Auditor.Status().Tip; tip != swept {
 			swept = tip
 			p.sweep()

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/await"
 	"github.com/kestrel-transit/kestrel/internal/bench/audit"
 	"github.com/kestrel-transit/kestrel/internal/cluster"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
@@ -122,7 +123,7 @@ func (r *run) checkPulse(ctx context.Context, silence time.Duration) error {
 
 // awaitHeight waits until the auditor has seen a height, for as long as blocks keep coming.
 func (r *run) awaitHeight(ctx context.Context, height protocol.Height) error {
-	for beat := (pulse{}); ; sleep(ctx, pollInterval) {
+	for beat := (pulse{}); ; await.Sleep(ctx, pollInterval) {
 		tip := r.Auditor.Status().Tip.Height
 		if tip >= height {
 			return nil
@@ -213,7 +214,7 @@ func (r *run) reportProgress() (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var reporter sync.WaitGroup
 	reporter.Go(func() {
-		for r.Progress != nil && sleep(ctx, progressInterval) {
+		for r.Progress != nil && await.Sleep(ctx, progressInterval) {
 			now := r.phase.Load()
 			progress := Progress{Phase: now.name}
 			if now.started {

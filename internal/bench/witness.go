@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/await"
 	"github.com/kestrel-transit/kestrel/internal/bench/audit"
 	"github.com/kestrel-transit/kestrel/internal/cluster"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
@@ -96,7 +97,7 @@ func compareProgress(a, b protocol.Header) int {
 // awaitTrailing returns once a node has fallen behind another, or ctx has ended.
 func (w *witness) awaitTrailing(ctx context.Context, node int) {
 	for {
-		if _, newest := w.leader(); !sleep(ctx, trailTime) || !w.reached(node, newest) {
+		if _, newest := w.leader(); !await.Sleep(ctx, trailTime) || !w.reached(node, newest) {
 			return
 		}
 	}

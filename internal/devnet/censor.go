@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/await"
 	"github.com/kestrel-transit/kestrel/internal/cluster"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -55,7 +56,7 @@ func (n *Net) sendOrder(m *machine) <-chan struct{} {
 		defer transport.CloseIdleConnections()
 		censor := kestrelv1.NewCensorServiceClient(&http.Client{Transport: api.WithToken(transport, n.adminToken)}, api.URL(m.api))
 		for {
-			if _, err := censor.Censor(p.life, order); err == nil || !pause(p.life) {
+			if _, err := censor.Censor(p.life, order); err == nil || !await.Sleep(p.life, pollInterval) {
 				return
 			}
 		}

@@ -21,6 +21,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/await"
 	"github.com/kestrel-transit/kestrel/internal/cluster"
 	"github.com/kestrel-transit/kestrel/internal/node"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
@@ -193,7 +194,7 @@ func (n *Net) WaitReady(ctx context.Context) error {
 			if crashes := n.Crashes(); len(crashes) > 0 {
 				return errors.Join(crashes...)
 			}
-			if !pause(ctx) {
+			if !await.Sleep(ctx, pollInterval) {
 				return fmt.Errorf("%s is not ready (%s): %w", node.Name, cmp.Or(why, "it does not answer"), ctx.Err())
 			}
 		}
@@ -257,14 +258,4 @@ func probe(ctx context.Context, address string, opts ...client.Option) (*kestrel
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	return client.Describe(ctx, address, opts...)
-}
-
-// pause waits between polls, and returns false if ctx ended first.
-func pause(ctx context.Context) bool {
-	select {
-	case <-time.After(pollInterval):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

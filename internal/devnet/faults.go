@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kestrel-transit/kestrel/internal/await"
 	"github.com/kestrel-transit/kestrel/internal/cluster"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -131,7 +132,7 @@ func (n *Net) Leader(ctx context.Context, role string) (string, error) {
 		if leader != "" {
 			return leader, nil
 		}
-		if !pause(ctx) {
+		if !await.Sleep(ctx, pollInterval) {
 			return "", fmt.Errorf("no %s node leads: %w", role, ctx.Err())
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/internal/await"
 	"github.com/kestrel-transit/kestrel/internal/devnet/isolate"
 )
 
@@ -103,10 +104,7 @@ func (p *process) wait() string {
 		case err != nil:
 			return fmt.Sprint("was lost: ", err)
 		case !status.Exited() && !status.Signaled():
-			select {
-			case p.stopped <- struct{}{}:
-			default:
-			}
+			await.Wake(p.stopped)
 			continue
 		}
 		p.record(finalUsage(&used))

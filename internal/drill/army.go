@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/await"
 	"github.com/kestrel-transit/kestrel/internal/cluster"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
@@ -66,7 +67,7 @@ func (a *army) besiege(ctx context.Context, file *cluster.File, span time.Durati
 	enlist := func(count int, attack func(n int)) {
 		for n := range count {
 			camp.Go(func() {
-				for wait := musterTime * time.Duration(n) / time.Duration(count); pause(ctx, wait) == nil; wait = reopenPause {
+				for wait := musterTime * time.Duration(n) / time.Duration(count); await.Sleep(ctx, wait); wait = reopenPause {
 					attack(n)
 				}
 			})
@@ -84,7 +85,8 @@ func (a *army) besiege(ctx context.Context, file *cluster.File, span time.Durati
 	err := forgers.Wait()
 	a.lasted = time.Since(began)
 	for err == nil && (int(a.blocked.Load()) < a.deaf || int(a.opened.Load()) < a.halfOpen) {
-		err = pause(ctx, pollInterval)
+		await.Sleep(ctx, pollInterval)
+		err = ctx.Err()
 	}
 	return err
 }
@@ -152,7 +154,7 @@ func (a *army) babble(ctx context.Context, n int) {
 	}
 	defer line.Close()
 	junk, count := &kestrelv1.TapRequest{Tag: 1, Request: make([]byte, 64)}, sync.OnceFunc(func() { a.blocked.Add(1) })
-	for err == nil && pause(ctx, junkPause) == nil {
+	for err == nil && await.Sleep(ctx, junkPause) {
 		for range junkPerFlush {
 			_ = line.Send(junk) // it only queues
 		}

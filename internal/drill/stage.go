@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/internal/await"
 	"github.com/kestrel-transit/kestrel/internal/bench"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -46,8 +47,8 @@ func (s *stage) metric(ctx context.Context, role, address, series string) (int, 
 func (s *stage) await(ctx context.Context, what string, done condition) error {
 	w := s.watch(what, done)
 	for w.more() {
-		if err := pause(ctx, pollInterval); err != nil {
-			return err
+		if !await.Sleep(ctx, pollInterval) {
+			return ctx.Err()
 		}
 	}
 	return w.err
@@ -115,12 +116,4 @@ func (s *stage) finish(ctx context.Context) error {
 		status := s.Auditor.Status()
 		return status.AtRest()
 	})
-}
-
-func pause(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err()
 }

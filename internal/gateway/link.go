@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/await"
 	"github.com/kestrel-transit/kestrel/internal/node"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -58,10 +59,7 @@ func (l *link) run(ctx context.Context) {
 			l.log.Warn("no stream to a sequencer replica", "error", api.FromWire(err))
 		}
 		complained = true
-		select {
-		case <-time.After(redialPause):
-		case <-ctx.Done():
-		}
+		await.Sleep(ctx, redialPause)
 	}
 }
 

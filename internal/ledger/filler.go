@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/internal/await"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -40,9 +41,9 @@ func (f *filler) run(ctx context.Context) error {
 			f.log.Info("fetched old blocks from peers", "blocks", filled, "still_missing", left)
 		}
 		if left > 0 {
-			wake(f.history.damaged)
+			await.Wake(f.history.damaged)
 		}
-		sleep(ctx, scanPause)
+		await.Sleep(ctx, scanPause)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"iter"
 	"sync"
 
+	"github.com/kestrel-transit/kestrel/internal/await"
 	"github.com/kestrel-transit/kestrel/internal/ledger/archive"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -154,7 +155,7 @@ func (h *history) explain(height protocol.Height, err error) error {
 		return nil
 	}
 	if errors.Is(err, archive.ErrMissing) {
-		wake(h.damaged)
+		await.Wake(h.damaged)
 	}
 	return protocol.Unavailable.With("this node cannot read block %d now: %v", height, err)
 }

@@ -138,16 +138,6 @@ func newServer(env *node.Env, s *service) *node.Server {
 	return server
 }
 
-// sleep reports whether it slept for the whole of d.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
-}
-
 func send[T any](ctx context.Context, to chan<- T, value T) error {
 	select {
 	case to <- value:
@@ -163,13 +153,5 @@ func receive[T any](ctx context.Context, from <-chan T) (value T, err error) {
 		return value, nil
 	case <-ctx.Done():
 		return value, ctx.Err()
-	}
-}
-
-// wake signals a worker, unless it has a signal waiting already.
-func wake(worker chan<- struct{}) {
-	select {
-	case worker <- struct{}{}:
-	default:
 	}
 }

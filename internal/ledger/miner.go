@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/internal/await"
 	"github.com/kestrel-transit/kestrel/internal/codec"
 	"github.com/kestrel-transit/kestrel/internal/replica"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -21,7 +22,7 @@ func (m *miner) run(ctx context.Context) error {
 		changed := m.group.Changed()
 		if status := m.group.Status(); status.Leading {
 			m.lead(ctx, status.Term)
-			sleep(ctx, raftHeartbeat)
+			await.Sleep(ctx, raftHeartbeat)
 		} else {
 			_, _ = receive(ctx, changed) // the loop's condition sees the end of ctx
 		}
@@ -33,7 +34,7 @@ func (m *miner) run(ctx context.Context) error {
 // the last block that this node saw, whoever proposed it.
 func (m *miner) lead(ctx context.Context, term uint64) {
 	params := &m.genesis.Params
-	for due := m.view.Load().minedAt.Add(params.BlockTime); sleep(ctx, time.Until(due)); {
+	for due := m.view.Load().minedAt.Add(params.BlockTime); await.Sleep(ctx, time.Until(due)); {
 		tip := m.view.Load().tip
 		// Waiting here rather than in Apply keeps the pool and all reads going.
 		if m.settler.await(ctx, params.Eligible(tip.Height+1)) != nil {

@@ -17,6 +17,7 @@ import (
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/account"
 	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/await"
 	"github.com/kestrel-transit/kestrel/internal/node"
 	"github.com/kestrel-transit/kestrel/internal/replica"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
@@ -244,7 +245,7 @@ func (n *network) describe(i int) *kestrelv1.GetNodeResponse {
 func (n *network) eventually(what string, holds func() bool) {
 	n.Helper()
 	for !holds() {
-		if !sleep(n.ctx, 5*time.Millisecond) {
+		if !await.Sleep(n.ctx, 5*time.Millisecond) {
 			n.Fatalf("gave up waiting until %s", what)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 
+	"github.com/kestrel-transit/kestrel/internal/await"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -19,11 +20,11 @@ const (
 // read has found it damaged, and an old one may have no reader until every copy has rotted.
 func (m *machine) scrub(ctx context.Context) error {
 	blockTime := m.genesis.Params.BlockTime
-	for sleep(ctx, scrubRest*blockTime) {
+	for await.Sleep(ctx, scrubRest*blockTime) {
 		// From a random place, or a node that restarts often would never reach the end.
 		blocks := m.view.Load().fixed.Height + 1
 		first := rand.N(blocks)
-		for i := protocol.Height(0); i < blocks && sleep(ctx, blockTime/scrubsPerBlock); i++ {
+		for i := protocol.Height(0); i < blocks && await.Sleep(ctx, blockTime/scrubsPerBlock); i++ {
 			height := (first + i) % blocks
 			if _, err := m.history.encoded(m.view.Load(), height); err != nil {
 				m.log.Warn("the archive has no sound copy of a block", "height", height, "error", err)

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/await"
 	"github.com/kestrel-transit/kestrel/internal/membership"
 	"github.com/kestrel-transit/kestrel/internal/replica"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
@@ -67,7 +68,7 @@ func (s *service) viewOf(ctx context.Context, height protocol.Height) (*view, er
 // catchUp keeps the node from looking healthy while it still replays its log.
 func (s *service) catchUp(ctx context.Context) error {
 	for s.group.Barrier(ctx) != nil {
-		if !sleep(ctx, raftHeartbeat) {
+		if !await.Sleep(ctx, raftHeartbeat) {
 			return nil
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/account"
+	"github.com/kestrel-transit/kestrel/internal/await"
 	"github.com/kestrel-transit/kestrel/internal/bounded"
 	"github.com/kestrel-transit/kestrel/internal/chain"
 	"github.com/kestrel-transit/kestrel/internal/codec"
@@ -68,7 +69,7 @@ func (m *machine) Restore(in io.Reader) error {
 	m.tipLock.Unlock()
 	m.publish(time.Now())
 	m.waiters.abandon() // their answers may have been in the commands that were skipped
-	wake(m.history.damaged)
+	await.Wake(m.history.damaged)
 	return nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/await"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -27,10 +28,7 @@ type Base interface {
 
 // Pause waits about as long as it is worth between two looks at a chain.
 func Pause(ctx context.Context, blockTime time.Duration) error {
-	select {
-	case <-time.After(min(blockTime/2, time.Second)):
-	case <-ctx.Done():
-	}
+	await.Sleep(ctx, min(blockTime/2, time.Second))
 	return ctx.Err()
 }
 

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/internal/await"
 	"github.com/kestrel-transit/kestrel/internal/replica/core"
 	"github.com/kestrel-transit/kestrel/internal/replica/store"
 	"github.com/kestrel-transit/kestrel/internal/replica/transport"
@@ -190,7 +191,7 @@ func (n *Node) dispatch(work core.Work) {
 	}
 	if len(work.Tasks) > 0 {
 		n.tasks = append(n.tasks, work.Tasks...)
-		wake(n.tasksReady)
+		await.Wake(n.tasksReady)
 	}
 	if work.Prune != nil {
 		select {
@@ -240,10 +241,3 @@ func (n *Node) Status() Status { return n.view.Load().Status }
 // Changed returns a channel that is closed at the next change of Leader, Term,
 // Leading, Recovering or Members. To miss none, call it before Status.
 func (n *Node) Changed() <-chan struct{} { return n.view.Load().changed }
-
-func wake(worker chan<- struct{}) {
-	select {
-	case worker <- struct{}{}:
-	default:
-	}
-}

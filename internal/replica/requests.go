@@ -31,10 +31,10 @@ func (n *Node) Propose(command []byte, done func(result any, err error)) {
 
 // Commit is Propose, waiting for the outcome. If ctx ends first the error is both ErrUnknown and ctx's.
 func (n *Node) Commit(ctx context.Context, command []byte) (any, error) {
-	return await(ctx, func(done core.Done) { n.Propose(command, done) })
+	return awaitResult(ctx, func(done core.Done) { n.Propose(command, done) })
 }
 
-func await(ctx context.Context, propose func(core.Done)) (any, error) {
+func awaitResult(ctx context.Context, propose func(core.Done)) (any, error) {
 	type outcome struct {
 		result any
 		err    error
@@ -114,7 +114,7 @@ func (n *Node) changeMembers(ctx context.Context, edit func([]Member) []Member) 
 		if err != nil || slices.Equal(members, current.Members) {
 			return err
 		}
-		_, err = await(ctx, func(done core.Done) {
+		_, err = awaitResult(ctx, func(done core.Done) {
 			if !n.step(func(c *core.Core) { c.ProposeMembers(current, members, done) }) {
 				done(nil, ErrStopped)
 			}

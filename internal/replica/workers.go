@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/internal/await"
 	"github.com/kestrel-transit/kestrel/internal/replica/core"
 	"github.com/kestrel-transit/kestrel/internal/replica/store"
 	"github.com/kestrel-transit/kestrel/internal/replica/transport"
@@ -51,7 +52,7 @@ func (n *Node) writeLog() error {
 		n.metrics.writeEntries.Observe(float64(len(batch.Entries)))
 		n.step(func(c *core.Core) { c.Written(segment) })
 		if n.store.WantsSpare() {
-			wake(n.spareWanted)
+			await.Wake(n.spareWanted)
 		}
 		return nil
 	})

@@ -22,6 +22,7 @@ import (
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/account"
 	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/await"
 	"github.com/kestrel-transit/kestrel/internal/datadir"
 	"github.com/kestrel-transit/kestrel/internal/membership"
 	"github.com/kestrel-transit/kestrel/internal/node"
@@ -239,9 +240,7 @@ func (s *sequencer) watchBase(ctx context.Context) error {
 // which is what a rolling restart goes by.
 func (s *sequencer) awaitReplay(ctx context.Context) {
 	for s.replica.Barrier(ctx) != nil {
-		select {
-		case <-time.After(heartbeat):
-		case <-ctx.Done():
+		if !await.Sleep(ctx, heartbeat) {
 			return
 		}
 	}

@@ -23,6 +23,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/account"
+	"github.com/kestrel-transit/kestrel/internal/await"
 	"github.com/kestrel-transit/kestrel/internal/cluster"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
@@ -245,9 +246,6 @@ func (h *heist) check(err error) bool {
 
 // pause reports whether the run goes on.
 func (h *heist) pause(d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-h.ctx.Done():
-	}
+	await.Sleep(h.ctx, d)
 	return h.going()
 }

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/internal/await"
 	"github.com/kestrel-transit/kestrel/internal/replica/wire"
 )
 
@@ -18,7 +19,7 @@ func (t *Transport) accept() {
 	for {
 		conn, err := t.config.Listener.Accept()
 		if err != nil {
-			if errors.Is(err, net.ErrClosed) || !sleep(t.ctx, t.config.Redial) {
+			if errors.Is(err, net.ErrClosed) || !await.Sleep(t.ctx, t.config.Redial) {
 				return
 			}
 			continue
@@ -57,7 +58,7 @@ func (t *Transport) serve(conn net.Conn) error {
 		return fmt.Errorf("refused member %d of %q, who wanted member %d", hello.From.ID, hello.Group, hello.To)
 	}
 	helpers.Go(func() {
-		for sleep(ctx, t.config.Patience/4) {
+		for await.Sleep(ctx, t.config.Patience/4) {
 			if _, err := conn.Write([]byte{replyAlive}); err != nil {
 				end()
 			}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"sync"
 
+	"github.com/kestrel-transit/kestrel/internal/await"
 	"github.com/kestrel-transit/kestrel/internal/replica/wire"
 )
 
@@ -49,7 +50,7 @@ func (t *Transport) runLane(l *link, queue chan *wire.Message) {
 			t.config.Log.Warn("a peer refuses us", "peer", l.peer.ID, "address", l.peer.Address, "error", err)
 		}
 		refused = errors.Is(err, errRefused)
-		if !sleep(l.ctx, t.config.Redial) {
+		if !await.Sleep(l.ctx, t.config.Redial) {
 			return
 		}
 	}
@@ -106,7 +107,7 @@ func (t *Transport) call(parent context.Context, peer wire.Member, use func(*cal
 	defer helpers.Wait()
 	helpers.Go(func() { end(readReplies(patientReader{conn, t.config.Patience})) })
 	helpers.Go(func() {
-		for alive := true; alive; alive = sleep(ctx, t.config.Patience/4) {
+		for alive := true; alive; alive = await.Sleep(ctx, t.config.Patience/4) {
 			if err := c.write(true, func(w io.Writer) error { return wire.WriteFrame(w, nil, nil) }); err != nil {
 				return // readReplies learns why
 			}

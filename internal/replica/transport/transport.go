@@ -19,6 +19,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/kestrel-transit/kestrel/internal/await"
 	"github.com/kestrel-transit/kestrel/internal/replica/wire"
 )
 
@@ -158,7 +159,7 @@ func (t *Transport) expectReply(peer wire.Member) {
 }
 
 func (t *Transport) dropIdleLinks() {
-	for sleep(t.ctx, lingerPatiences*t.config.Patience) {
+	for await.Sleep(t.ctx, lingerPatiences*t.config.Patience) {
 		t.mutex.Lock()
 		for id, link := range t.links {
 			if !link.contact && !link.used {
@@ -168,15 +169,5 @@ func (t *Transport) dropIdleLinks() {
 			link.used = false
 		}
 		t.mutex.Unlock()
-	}
-}
-
-// sleep reports false if the context ended first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
 	}
 }
