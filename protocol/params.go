@@ -99,6 +99,12 @@ func (p *Params) Overdue(block Height) Height {
 // OverdueAt returns the first block that takes a fallback for an entry.
 func (p *Params) OverdueAt(entry Height) Height { return entry + p.Deadline - p.Depths.FallbackLead }
 
+// PostingLag returns how many blocks before tip the newest sequencer batch on the chain
+// was planned. A healthy sequencer plans one at every block, so this is 1 or 2.
+func (p *Params) PostingLag(tip *Header) Height {
+	return p.Eligible(tip.Height).Minus(tip.Inbox.BatchClock)
+}
+
 // Validate refuses parameters under which the promises would not hold.
 func (p *Params) Validate() error {
 	const maxDeadline, maxBatchBytes, maxShare = 1 << 32, 256 << 20, 128 << 10

@@ -89,6 +89,14 @@ func (b *Bridge) Opened(key *protocol.Key) bool {
 	return found
 }
 
+// OldestWaiting returns the height of the first queue entry that no batch has processed.
+func (b *Bridge) OldestWaiting() (height protocol.Height, found bool) {
+	if next := b.markAt(b.head.Inbox.Clock) + 1; next < len(b.marks) {
+		return b.marks[next].height, true
+	}
+	return 0, false
+}
+
 // FindRequest says where a transfer, deposit or forced request is.
 func (b *Bridge) FindRequest(id protocol.Hash) (Inclusion, bool) {
 	inclusion, found := b.included[id]

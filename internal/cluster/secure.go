@@ -44,6 +44,8 @@ func (f *File) Secure(env *node.Env, name pki.Name, public *tls.Certificate) err
 	if time.Until(identity.Expires()) < renewalNotice {
 		env.Log.Warn("this node's certificate needs renewing, with `kestrel certify`", "expires", identity.Expires())
 	}
+	env.Gauge("kestrel_certificate_expiry_timestamp_seconds", "When the certificate that the node started with expires.",
+		func() float64 { return float64(identity.Expires().Unix()) })
 	peers := env.Door
 	peers.TLS, peers.Plaintext, peers.Check, peers.Limits = identity.PeerConfig(), nil, speaksForItself, door.PeerLimits()
 	env.Door.TLS, env.PeerDoor = identity.APIConfig(public), &peers

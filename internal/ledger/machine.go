@@ -237,7 +237,7 @@ type view struct {
 
 func (m *machine) publish(minedAt time.Time) {
 	v := &view{m.chain.Fixed(), m.chain.Tip().Head(), m.chain.Recent(), minedAt, make(chan struct{})}
-	m.metrics.observe(v)
+	m.metrics.observe(&m.genesis.Params, m.chain.Tip())
 	if old := m.view.Swap(v); old != nil {
 		close(old.replaced)
 	}

@@ -39,7 +39,7 @@ type Env struct {
 // NewEnv returns surroundings with no certificate, in which only loopback is served.
 func NewEnv(address string, log *slog.Logger) *Env {
 	metrics := prometheus.NewRegistry()
-	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	metrics.MustRegister(collectors.NewBuildInfoCollector(), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	refusals := promauto.With(metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "kestrel_connections_refused_total", Help: "Connections that were turned away or cut off.",
 	}, []string{"reason"})

@@ -42,6 +42,7 @@ type Server struct {
 // must answer at once; the node counts as healthy while NotReady is empty.
 func NewServer(env *Env, describe func() *kestrelv1.GetNodeResponse) *Server {
 	s := &Server{env: env, describe: describe, mux: http.NewServeMux()}
+	env.Gauge("kestrel_node_ready", "1 while the node can serve; /healthz says why not.", s.readiness)
 	s.Handle(kestrelv1.NewNodeServiceHandler(s, Options(1<<10)))
 	s.mux.Handle(grpchealth.NewHandler(s))
 	s.mux.HandleFunc("GET /healthz", s.healthz)

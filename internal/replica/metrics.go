@@ -40,6 +40,12 @@ func newMetrics(registerer prometheus.Registerer, status func() Status) (*metric
 		m.writeSeconds, m.writeEntries, m.snapshotSeconds, m.failures,
 		gauge("term", "The Raft term, which rises with each election.", func(s Status) uint64 { return s.Term }),
 		gauge("leader", "The leader's ID, or 0.", func(s Status) uint64 { return uint64(s.Leader) }),
+		gauge("leading", "1 on the leader, once it has applied all that came before it.", func(s Status) uint64 {
+			if s.Leading {
+				return 1
+			}
+			return 0
+		}),
 		gauge("committed_index", "The last entry known to be committed.", func(s Status) uint64 { return s.Committed }),
 		gauge("applied_index", "The last entry applied.", func(s Status) uint64 { return s.Applied }),
 		gauge("recovering", "1 while the restart rule holds this member back.",

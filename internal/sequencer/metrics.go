@@ -1,8 +1,12 @@
 package sequencer
 
 import (
+	"cmp"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
 )
 
 type metrics struct {
@@ -18,7 +22,8 @@ func newMetrics(registry prometheus.Registerer, s *sequencer) *metrics {
 	}
 	gauge("backlog_bytes", "Bytes confirmed and not yet on the base chain.", func() float64 { return float64(s.backlog.Load()) })
 	gauge("base_height", "The base chain's height, as last heard.", func() float64 { return float64(s.height()) })
-	return &metrics{
+	gauge("backlog_limit_bytes", "The backlog beyond which gates are asked to try again.", func() float64 { return float64(cmp.Or(s.MaxBacklog, DefaultMaxBacklog)) })
+	m := &metrics{
 		commit: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "kestrel_sequencer_commit_seconds", Help: "From proposing a group of requests to their verdicts.",
 			Buckets: prometheus.ExponentialBuckets(0.00025, 2, 14),
@@ -30,4 +35,8 @@ func newMetrics(registry prometheus.Registerer, s *sequencer) *metrics {
 			Name: "kestrel_sequencer_rebases_total", Help: "Times that confirmed requests had to be run again.",
 		}, []string{"why"}),
 	}
+	for _, why := range []ordering.Standing{ordering.Stale, ordering.Diverged} {
+		m.rebases.WithLabelValues(why.String()) // or the first rebase would not show as a rise
+	}
+	return m
 }
