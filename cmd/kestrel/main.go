@@ -30,12 +30,19 @@ const (
 	exitUsage    = 2
 	exitTryAgain = 3
 	exitUnknown  = 4
+	exitHalted   = 5 // of a node that must not simply be started again
 )
+
+// exitStatus ends a command that has said all there is to say.
+type exitStatus int
+
+func (s exitStatus) Error() string { return fmt.Sprint("exit status ", int(s)) }
 
 // Codes for failures that happen on this side of the API.
 const (
 	codeUsage  protocol.Code = "usage"
 	codeFailed protocol.Code = "failed"
+	codeHalted protocol.Code = "halted"
 )
 
 // The headings that `kestrel help` sorts commands under.
@@ -60,7 +67,8 @@ func (a *app) root() *cobra.Command {
 		Short: "A payment rollup for transit fares",
 		Long: "Kestrel confirms a tap at a gate in milliseconds and makes it final on a base chain.\n" +
 			"Start with `kestrel up`.\n\n" +
-			"Exit status: 0 done, 1 refused or failed, 2 bad usage, 3 try again, 4 outcome unknown.",
+			"Exit status: 0 done, 1 refused or failed, 2 bad usage, 3 try again, 4 outcome unknown,\n" +
+			"5 a node halted because it disagrees with the chain.",
 		SilenceErrors: true, SilenceUsage: true,
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error { return settings.FromEnvironment(command.Flags()) },
 	}
@@ -92,6 +100,7 @@ func (a *app) root() *cobra.Command {
 		a.sendCommand(),
 		a.replayCommand(),
 		a.reorgCommand(),
+		a.hurryCommand(),
 		a.initCommand(),
 		a.configurable(a.baseCommand()),
 		a.configurable(a.sequencerCommand()),
@@ -126,6 +135,8 @@ func run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 	command, err := root.ExecuteContextC(ctx)
 	if err == nil {
 		return exitDone
+	} else if status, bare := err.(exitStatus); bare {
+		return int(status)
 	}
 	if !started {
 		a.json = a.json || slices.Contains(args, "--json") // parsing may have stopped short of it
@@ -184,6 +195,8 @@ func (a *app) fail(err error) int {
 	switch {
 	case code == codeUsage:
 		return exitUsage
+	case code == codeHalted:
+		return exitHalted
 	case code.Class() == protocol.TryAgain:
 		return exitTryAgain
 	case code.Class() == protocol.Unknown:

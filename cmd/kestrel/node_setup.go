@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -14,10 +15,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-transit/kestrel/internal/account"
+	"github.com/kestrel-transit/kestrel/internal/bridge"
 	"github.com/kestrel-transit/kestrel/internal/cluster"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/internal/devnet/isolate"
+	"github.com/kestrel-transit/kestrel/internal/follower"
+	"github.com/kestrel-transit/kestrel/internal/ledger/archive"
 	"github.com/kestrel-transit/kestrel/internal/node"
+	"github.com/kestrel-transit/kestrel/internal/sequencer"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -73,11 +78,21 @@ func (a *app) roleCommand(role, short string, serve func(context.Context, *nodeS
 			if err := n.secure(); err != nil {
 				return err
 			}
-			return serve(command.Context(), n)
+			return markHalt(serve(command.Context(), n))
 		},
 	}
 	n.addFlags(command)
 	return command
+}
+
+// markHalt tells a service manager which failures a restart would only repeat.
+func markHalt(err error) error {
+	for _, disagreement := range []error{sequencer.ErrHalted, follower.ErrDiverged, bridge.ErrBroken, archive.ErrConflict} {
+		if errors.Is(err, disagreement) {
+			return codeHalted.With("%v; keep its directory, and see docs/runbook.md", err)
+		}
+	}
+	return err
 }
 
 func (n *nodeSetup) addFlags(command *cobra.Command) {
@@ -160,6 +175,9 @@ func (n *nodeSetup) locateAlone(dir string) (err error) {
 // surround builds the node's surroundings.
 func (n *nodeSetup) surround(log *slog.Logger) error {
 	n.env = node.NewEnv(n.listen, log)
+	if n.role != cluster.Gateway {
+		n.env.WatchDisk(n.data)
+	}
 	if !n.allowFaults {
 		return nil
 	}

@@ -30,9 +30,8 @@ func (a *app) reorgCommand() *cobra.Command {
 	flags.Uint64Var(&order.Seed, "seed", 0, "decides a shuffle")
 	forget := flags.StringSlice("forget", nil, "IDs of orphans to drop in any case")
 	inject := flags.StringSlice("inject", nil, "transactions in base64 to mine first, in place of orphans that conflict with them")
-	tokenFile := flags.String("token-file", "", "the token of the base chain's administrator (default: from --dir)")
 
-	return a.riderCommand(command, func(ctx context.Context, r *rider, _ []string) (err error) {
+	return a.adminCommand(command, func(ctx context.Context, r *rider, base *client.Base, _ []string) (err error) {
 		order.Orphans = kestrelv1.Orphans(kestrelv1.Orphans_value["ORPHANS_"+strings.ToUpper(orphans.value)])
 		if order.Forget, err = api.ParseEach(*forget, protocol.ParseHash); err != nil {
 			return usagef("--forget takes IDs of 64 hexadecimal digits")
@@ -40,15 +39,6 @@ func (a *app) reorgCommand() *cobra.Command {
 		if order.Inject, err = api.ParseEach(*inject, base64.StdEncoding.DecodeString); err != nil {
 			return usagef("--inject takes base64: %v", err)
 		}
-		if err := r.NeedBase(); err != nil {
-			return err
-		}
-		token, err := a.adminToken(*tokenFile)
-		if err != nil {
-			return err
-		}
-		base := client.NewBase(r.layout.BaseAPIs(), client.WithToken(token), r.trust(cluster.Base))
-		defer base.Close()
 		ctx, cancel := r.promptly(ctx)
 		defer cancel()
 		done, err := base.Reorg(ctx, order)
@@ -64,6 +54,23 @@ func (a *app) reorgCommand() *cobra.Command {
 		}
 		return a.print(map[string]any{"old_tip": tip(done.OldTip), "new_tip": tip(done.NewTip), "orphaned": done.Orphaned, "mined": done.Mined},
 			"%s\nThe old blocks held %d transactions, and the new ones hold %d.", rows, done.Orphaned, done.Mined)
+	})
+}
+
+// adminCommand is riderCommand, with a client that bears the base chain's token.
+func (a *app) adminCommand(command *cobra.Command, body func(context.Context, *rider, *client.Base, []string) error) *cobra.Command {
+	tokenFile := command.Flags().String("token-file", "", "the token of the base chain's administrator (default: from --dir)")
+	return a.riderCommand(command, func(ctx context.Context, r *rider, args []string) error {
+		if err := r.NeedBase(); err != nil {
+			return err
+		}
+		token, err := a.adminToken(*tokenFile)
+		if err != nil {
+			return err
+		}
+		base := client.NewBase(r.layout.BaseAPIs(), client.WithToken(token), r.trust(cluster.Base))
+		defer base.Close()
+		return body(ctx, r, base, args)
 	})
 }
 

@@ -33,6 +33,7 @@ type rider struct {
 	*app
 	wallet.Wallet
 	layout  cluster.Layout
+	retired []string // nodes of the layout
 	timeout time.Duration
 	// authorities are the files that --ca and --operator-ca name.
 	authorities struct{ any, operator string }
@@ -91,6 +92,9 @@ func (r *rider) connect(useDir bool) error {
 		}
 		r.roots[cluster.Base], r.roots[cluster.Operator] = file.Roots(cluster.Base), file.Roots(cluster.Gateway)
 		r.Chain, given.Sequencers = file.Chain, file.Sequencers
+		if given.Base == nil && given.Gateways == nil && given.Followers == nil { // or else the numbers are not the file's
+			r.retired = file.Revoked
+		}
 		given.Base = orElse(given.Base, file.Base)
 		given.Gateways, given.Followers = orElse(given.Gateways, file.Gateways), orElse(given.Followers, file.Followers)
 	}

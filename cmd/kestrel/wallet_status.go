@@ -3,9 +3,9 @@ package main
 import (
 	"context"
 	"fmt"
+	"regexp"
 	"strings"
 	"text/tabwriter"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -26,11 +26,14 @@ func (t table) String() string {
 		for i, cell := range row {
 			cells[i] = fmt.Sprint(cell)
 		}
-		fmt.Fprintln(columns, strings.TrimRight(strings.Join(cells, "\t"), "\t"))
+		fmt.Fprintln(columns, strings.Join(cells, "\t"))
 	}
 	_ = columns.Flush() // a Builder never fails
-	return strings.TrimSuffix(text.String(), "\n")
+	return strings.TrimSuffix(padding.ReplaceAllString(text.String(), "\n"), "\n")
 }
+
+// padding is what an empty last cell leaves at the end of its line.
+var padding = regexp.MustCompile(` +\n`)
 
 func (a *app) balanceCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -151,9 +154,12 @@ func (a *app) statusCommand() *cobra.Command {
 		Args: cobra.MaximumNArgs(1), ValidArgsFunction: cobra.NoFileCompletions,
 	}
 	wait := waitFlag(command, "")
+	check := command.Flags().Bool("check", false, "exit with 1 if the cluster is degraded, and with 3 if it is failing")
 	return a.riderCommand(command, func(ctx context.Context, r *rider, args []string) error {
 		if len(args) == 0 {
-			return r.printOverview(r.Overview(ctx, &r.layout, r.trust))
+			return r.showOverview(ctx, *check)
+		} else if *check {
+			return usagef("--check is about the cluster, and takes no ID")
 		}
 		id, err := protocol.ParseHash(args[0])
 		if err != nil {
@@ -225,31 +231,4 @@ func whereItStands(s *wallet.Status) string {
 		text += ", success unknown without a follower"
 	}
 	return text
-}
-
-func (r *rider) printOverview(o *wallet.Overview) error {
-	var facts table
-	if c := o.Chain; c != nil {
-		facts.add("chain", c.ID)
-		facts.add("base", fmt.Sprintf("block %d, one every %v; %s so far", c.Height, time.Duration(c.BlockTimeMs)*time.Millisecond, counted(c.Reorgs, "reorg", "reorgs")))
-		facts.add("posted", counted(c.Batches, "sequencer batch", "sequencer batches"))
-		facts.add("final", fmt.Sprintf("block %d, %s, state root %v", c.FinalHeight, counted(c.Accounts, "account", "accounts"), c.StateRoot))
-		facts.add("queue", fmt.Sprintf("%d waiting, each for at most %d blocks", c.Queued, c.Deadline))
-		facts.add("locked", fmt.Sprintf("%v = %v in final balances + %v in deposits not yet final + %v unclaimed + %v claimed",
-			c.Locked, c.Supply, c.Locked-c.Supply-c.Burned, c.Burned-c.Claimed, c.Claimed))
-	} else {
-		facts.add("chain", "no answer from the base chain")
-	}
-	nodes := table{{"NODE", "ADDRESS", "STATE", "BLOCK"}}
-	for _, node := range o.Nodes {
-		if node.State == "down" {
-			nodes.add(node.Name, node.Address, node.State, "-")
-		} else {
-			nodes.add(node.Name, node.Address, node.State, node.Height, node.Reason)
-		}
-	}
-	if err := r.print(o, "%s\n\n%s", facts, nodes); err != nil || o.Chain != nil || r.Base == nil {
-		return err
-	}
-	return protocol.Unavailable.With("no answer from the base chain")
 }

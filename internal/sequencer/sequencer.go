@@ -11,6 +11,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"sync"
@@ -156,13 +157,14 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	if err := tasks.Wait(); err != nil {
 		return err
 	}
-	if cause := context.Cause(ctx); errors.Is(cause, errHalted) {
+	if cause := context.Cause(ctx); errors.Is(cause, ErrHalted) {
 		return cause
 	}
 	return nil
 }
 
-var errHalted = errors.New("halted")
+// ErrHalted marks the end of a replica whose state differs from settlement's.
+var ErrHalted = errors.New("the audit failed")
 
 func (s *sequencer) startAudit(halt context.CancelCauseFunc) (audit ordering.Audit, stop func()) {
 	jobs := make(chan func(), maxAuditJobs)
@@ -178,7 +180,7 @@ func (s *sequencer) startAudit(halt context.CancelCauseFunc) (audit ordering.Aud
 		Report: func(state protocol.Commitment, err error) {
 			if err != nil {
 				s.env.Log.Error("halting", "error", err)
-				halt(errors.Join(errHalted, err))
+				halt(fmt.Errorf("%w: %w", ErrHalted, err))
 			}
 			s.audited.Store(&state)
 		},

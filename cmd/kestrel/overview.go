@@ -1,0 +1,64 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/overview"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const overviewPatience = 3 * time.Second
+
+// showOverview is `kestrel status` with no ID. With check, its exit status is the cluster's health.
+func (r *rider) showOverview(ctx context.Context, check bool) error {
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(r.timeout, overviewPatience))
+	defer cancel()
+	o := overview.Take(ctx, overview.Cluster{Layout: &r.layout, Chain: r.Chain, Retired: r.retired, Trust: r.trust})
+	verdict := strings.Join(append([]string{string(o.Health)}, o.Problems...), "\n  - ")
+	if err := r.print(o, "%s\n\n%s\n\n%s", chainFacts(o.Chain), nodeRows(o.Nodes), verdict); err != nil {
+		return err
+	}
+	switch {
+	case check && o.Health == overview.Failing:
+		return exitStatus(exitTryAgain)
+	case check && o.Health == overview.Degraded:
+		return exitStatus(exitFailed)
+	case o.Chain == nil && r.Base != nil:
+		return protocol.Unavailable.With("no answer from the base chain")
+	}
+	return nil
+}
+
+func chainFacts(c *overview.Chain) (facts table) {
+	if c == nil {
+		return table{{"chain", "no answer from the base chain"}}
+	}
+	queue := fmt.Sprintf("%d waiting, each for at most %d blocks", c.Queued, c.Deadline)
+	if c.DueAt != 0 {
+		queue = fmt.Sprintf("%d waiting; the oldest is due in %s", c.Queued, counted(uint64(c.DueAt.Minus(c.Height)), "block", "blocks"))
+	}
+	facts.add("chain", c.ID)
+	facts.add("base", fmt.Sprintf("block %d, one every %v; %s so far", c.Height, time.Duration(c.BlockTimeMs)*time.Millisecond, counted(c.Reorgs, "reorg", "reorgs")))
+	facts.add("posted", fmt.Sprintf("%s, the last planned %s ago", counted(c.Batches, "sequencer batch", "sequencer batches"), counted(uint64(c.PostingLag), "block", "blocks")))
+	facts.add("final", fmt.Sprintf("block %d, %s, state root %v", c.FinalHeight, counted(c.Accounts, "account", "accounts"), c.StateRoot))
+	facts.add("queue", queue)
+	facts.add("locked", fmt.Sprintf("%v = %v in final balances + %v in deposits not yet final + %v unclaimed + %v claimed",
+		c.Locked, c.Supply, c.Locked-c.Supply-c.Burned, c.Burned-c.Claimed, c.Claimed))
+	return facts
+}
+
+func nodeRows(nodes []overview.Node) table {
+	rows := table{{"NODE", "ADDRESS", "STATE", "BLOCK", ""}}
+	for _, node := range nodes {
+		var height any = "-"
+		if node.Serves() || node.State == overview.Waiting {
+			height = node.Height
+		}
+		rows.add(node.Name, node.Address, node.State, height, node.Reason)
+	}
+	return rows
+}
