@@ -19,7 +19,7 @@ const PageSize = 1024
 //
 // Any number of goroutines may read a Table that nobody is writing or cloning.
 type Table struct {
-	pages   []*page
+	pages   []page
 	owned   []bool   // whether no other table can see the page
 	changed []uint64 // a bit for each account written since TakeChanged
 	length  int
@@ -35,11 +35,15 @@ type row struct {
 	next    protocol.Nonce
 }
 
-// NewTable opens an account for each balance.
+// NewTable opens an account for each balance. None counts as changed.
 func NewTable(balances []protocol.Amount) Table {
-	var t Table
-	for _, balance := range balances {
-		t.SetBalance(t.Open(), balance)
+	t := Table{length: len(balances), changed: make([]uint64, (len(balances)+63)/64)}
+	for chunk := range slices.Chunk(balances, PageSize) {
+		rows := make([]row, len(chunk))
+		for i, balance := range chunk {
+			rows[i].balance = balance
+		}
+		t.pages, t.owned = append(t.pages, page{rows: rows}), append(t.owned, true)
 	}
 	return t
 }
@@ -54,7 +58,7 @@ func (t *Table) Has(i protocol.AccountIndex) bool { return int(i) < t.length }
 func (t *Table) Open() protocol.AccountIndex {
 	i := protocol.AccountIndex(t.length)
 	if t.length%PageSize == 0 {
-		t.pages, t.owned = append(t.pages, &page{}), append(t.owned, true)
+		t.pages, t.owned = append(t.pages, page{rows: make([]row, 0, min(t.length, PageSize))}), append(t.owned, true)
 	}
 	if t.length%64 == 0 {
 		t.changed = append(t.changed, 0)
@@ -68,6 +72,14 @@ func (t *Table) Open() protocol.AccountIndex {
 // Balance returns the money in account i.
 func (t *Table) Balance(i protocol.AccountIndex) protocol.Amount {
 	return t.pages[i/PageSize].rows[i%PageSize].balance
+}
+
+// SumOfPage adds up the balances of the accounts from n*PageSize to the next page.
+func (t *Table) SumOfPage(n int) (sum protocol.Amount) {
+	for _, r := range t.pages[n].rows {
+		sum += r.balance
+	}
+	return sum
 }
 
 // SetBalance replaces the money in account i.
@@ -87,7 +99,7 @@ func (t *Table) Credit(i protocol.AccountIndex, amount protocol.Amount) {
 
 // Nonces returns the nonce window of account i.
 func (t *Table) Nonces(i protocol.AccountIndex) protocol.Nonces {
-	p := t.pages[i/PageSize]
+	p := &t.pages[i/PageSize]
 	return protocol.Nonces{Next: p.rows[i%PageSize].next, Gaps: p.gaps[i]}
 }
 
@@ -133,15 +145,19 @@ func (t *Table) writable(i protocol.AccountIndex) *page {
 	t.changed[i/64] |= 1 << (i % 64)
 	n := i / PageSize
 	if !t.owned[n] {
-		t.pages[n] = &page{slices.Clone(t.pages[n].rows), maps.Clone(t.pages[n].gaps)}
+		t.pages[n] = page{slices.Clone(t.pages[n].rows), maps.Clone(t.pages[n].gaps)}
 		t.owned[n] = true
 	}
-	return t.pages[n]
+	return &t.pages[n]
 }
 
 // TakeChanged returns the accounts written since it was last called, ascending.
 func (t *Table) TakeChanged() []int {
-	var changed []int
+	count := 0
+	for _, word := range t.changed {
+		count += bits.OnesCount64(word)
+	}
+	changed := make([]int, 0, count)
 	for n, word := range t.changed {
 		for ; word != 0; word &= word - 1 {
 			changed = append(changed, 64*n+bits.TrailingZeros64(word))
@@ -173,7 +189,7 @@ func (t *Table) Write(w *codec.Writer) {
 	}
 }
 
-// ReadTable reads what Write wrote.
+// ReadTable reads what Write wrote. No account counts as changed.
 func ReadTable(r *codec.Reader) Table {
 	var t Table
 	var total protocol.Amount
@@ -188,5 +204,6 @@ func ReadTable(r *codec.Reader) Table {
 		}
 		t.set(t.Open(), balance, nonces)
 	}
+	clear(t.changed)
 	return t
 }

@@ -9,58 +9,99 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// hashesPerJob makes a job long enough to be worth handing to another core.
-const hashesPerJob = 2048
+const (
+	// hashesPerJob makes a job long enough to be worth handing to another core.
+	hashesPerJob = 2048
+	// fetchedTogether is how many nodes have their children fetched before any is
+	// hashed. In a large tree each fetch misses the cache, and this way they overlap.
+	fetchedTogether = 32
+	// pageSize is the nodes in one allocation. A level in one piece would be copied
+	// as it grew, which cannot be interrupted, and so stops the whole process at
+	// the next garbage collection.
+	pageSize = 1 << 12
+)
 
 // Tree stores only complete subtrees: level k has one node for each 2^k leaves.
 // Appending never changes those, so a tree that only grows can still give the
 // root of, and proofs in, every size that it ever had. The zero value is empty.
 type Tree struct {
-	levels [][]protocol.Hash
+	// Unstored is how many of the lowest levels are hashed again from the leaves
+	// whenever they are needed. Each one halves the memory. Set it before any Update.
+	Unstored int
+
+	size   int
+	leaf   func(int) protocol.Hash
+	levels []level // from level Unstored upwards
 }
 
 // Size returns the number of leaves.
-func (t *Tree) Size() int {
-	if len(t.levels) == 0 {
-		return 0
-	}
-	return len(t.levels[0])
-}
+func (t *Tree) Size() int { return t.size }
 
 // Update grows the tree to size leaves, and hashes again the new ones and those
-// in changed, which must ascend. It may call leaf from many goroutines.
+// in changed, which must ascend. It may call leaf from many goroutines. If levels
+// are unstored, Root and Prove call it too, and no leaf may change until the next Update.
 func (t *Tree) Update(size int, changed []int, leaf func(int) protocol.Hash, run parallel.Runner) {
-	old, _ := slices.BinarySearch(changed, t.Size())
-	stale := slices.Grow(slices.Clone(changed[:old]), size-t.Size())
-	for i := t.Size(); i < size; i++ {
+	had, has := t.size>>t.Unstored, size>>t.Unstored
+	stale := ancestors(make([]int, 0, len(changed)+has-had), changed, t.Unstored, had)
+	for i := had; i < has; i++ {
 		stale = append(stale, i)
 	}
-	hash := leaf
-	for k := 0; len(stale) > 0; k++ {
-		if k == len(t.levels) {
+	t.size, t.leaf = size, leaf
+	for n := 0; len(stale) > 0; n++ {
+		if n == len(t.levels) {
 			t.levels = append(t.levels, nil)
 		}
-		level := slices.Grow(t.levels[k], size>>k-len(t.levels[k]))[:size>>k]
-		t.levels[k] = level
-		run.Chunks(len(stale), hashesPerJob, func(from, to int) {
-			for _, i := range stale[from:to] {
-				level[i] = hash(i)
-			}
-		})
-		hash = func(i int) protocol.Hash { return protocol.NodeHash(&level[2*i], &level[2*i+1]) }
-		stale = parents(stale, len(level)/2)
+		t.levels[n].grow(has >> n)
+		run.Chunks(len(stale), hashesPerJob, func(from, to int) { t.refresh(n, stale[from:to]) })
+		stale = ancestors(stale[:0], stale, 1, has>>(n+1))
 	}
 }
 
-// parents replaces nodes by their parents, leaving out an incomplete one.
-func parents(nodes []int, complete int) []int {
-	out := nodes[:0]
+// refresh hashes again some nodes of the nth stored level.
+func (t *Tree) refresh(n int, nodes []int) {
+	if n == 0 {
+		for _, i := range nodes {
+			*t.levels[0].at(i) = t.fromLeaves(t.Unstored, i)
+		}
+		return
+	}
+	var children [fetchedTogether][2]protocol.Hash
+	for chunk := range slices.Chunk(nodes, fetchedTogether) {
+		for j, i := range chunk {
+			children[j] = [2]protocol.Hash{*t.levels[n-1].at(2 * i), *t.levels[n-1].at(2*i + 1)}
+		}
+		for j, i := range chunk {
+			*t.levels[n].at(i) = protocol.NodeHash(&children[j][0], &children[j][1])
+		}
+	}
+}
+
+// ancestors appends the nodes that lie so many levels above the given ones, once
+// each, and only those below limit.
+func ancestors(out, nodes []int, levels, limit int) []int {
 	for _, i := range nodes {
-		if parent := i / 2; parent < complete && (len(out) == 0 || out[len(out)-1] != parent) {
-			out = append(out, parent)
+		if above := i >> levels; above < limit && (len(out) == 0 || out[len(out)-1] != above) {
+			out = append(out, above)
 		}
 	}
 	return out
+}
+
+// node returns node i of level k.
+func (t *Tree) node(k, i int) protocol.Hash {
+	if k < t.Unstored {
+		return t.fromLeaves(k, i)
+	}
+	return *t.levels[k-t.Unstored].at(i)
+}
+
+// fromLeaves hashes all that lies below node i of level k.
+func (t *Tree) fromLeaves(k, i int) protocol.Hash {
+	if k == 0 {
+		return t.leaf(i)
+	}
+	left, right := t.fromLeaves(k-1, 2*i), t.fromLeaves(k-1, 2*i+1)
+	return protocol.NodeHash(&left, &right)
 }
 
 // Root returns the root of the first size leaves.
@@ -75,10 +116,10 @@ func (t *Tree) subtree(start, count int) protocol.Hash {
 		if count>>k&1 == 0 {
 			continue
 		}
-		if peak := &t.levels[k][end>>k-1]; first {
-			root, first = *peak, false
+		if peak := t.node(k, end>>k-1); first {
+			root, first = peak, false
 		} else {
-			root = protocol.NodeHash(peak, &root)
+			root = protocol.NodeHash(&peak, &root)
 		}
 	}
 	return root
@@ -93,4 +134,19 @@ func (t *Tree) Prove(index, size int) protocol.Proof {
 		}
 	}
 	return proof
+}
+
+// level is the nodes of one height, in pages.
+type level [][]protocol.Hash
+
+func (l level) at(i int) *protocol.Hash { return &l[i/pageSize][i%pageSize] }
+
+func (l *level) grow(size int) {
+	for n := max(0, len(*l)-1); n*pageSize < size; n++ {
+		if n == len(*l) {
+			*l = append(*l, nil)
+		}
+		page, length := &(*l)[n], min(pageSize, size-n*pageSize)
+		*page = slices.Grow(*page, length-len(*page))[:length]
+	}
 }

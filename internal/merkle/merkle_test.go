@@ -80,11 +80,11 @@ func TestAProofCannotBeChanged(t *testing.T) {
 
 func TestUpdatesAgreeWithTheModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		var tree merkle.Tree
+		tree := merkle.Tree{Unstored: rapid.IntRange(0, 3).Draw(t, "unstored")}
 		var leaves []protocol.Hash
 		run := parallel.Workers(rapid.IntRange(1, 4).Draw(t, "workers"))
 		for round := range 5 {
-			growth := rapid.OneOf(rapid.IntRange(0, 9), rapid.IntRange(0, 2500)).Draw(t, "growth")
+			growth := rapid.OneOf(rapid.IntRange(0, 9), rapid.IntRange(0, 5000)).Draw(t, "growth")
 			for range growth {
 				leaves = append(leaves, leaf(len(leaves)))
 			}

@@ -68,6 +68,9 @@ func (s *State) Find(key *protocol.Key) (protocol.AccountIndex, bool) {
 // Balance returns the money in an open account.
 func (s *State) Balance(i protocol.AccountIndex) protocol.Amount { return s.accounts.Balance(i) }
 
+// SumOfPage adds up the balances in a run of account.PageSize accounts.
+func (s *State) SumOfPage(n int) protocol.Amount { return s.accounts.SumOfPage(n) }
+
 // Leaf returns all that the state tree holds about an open account.
 func (s *State) Leaf(i protocol.AccountIndex) protocol.AccountLeaf {
 	nonces := s.accounts.Nonces(i)

@@ -11,6 +11,14 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
+const (
+	// pagesPerJob makes a job long enough to be worth handing to another core.
+	pagesPerJob = 128
+	// unstoredLevels leaves out the state tree's leaves, which are half of it.
+	// Hashing a neighbour again takes no longer than fetching its hash from memory.
+	unstoredLevels = 1
+)
+
 // Checkpoint is the rollup after the batches of one base block.
 type Checkpoint struct {
 	Height protocol.Height
@@ -54,7 +62,7 @@ type Engine struct {
 
 // NewEngine takes over a checkpoint. The first Commit hashes all of it.
 func NewEngine(from Checkpoint, run parallel.Runner) *Engine {
-	return &Engine{Checkpoint: from, Run: run}
+	return &Engine{Checkpoint: from, Run: run, accounts: merkle.Tree{Unstored: unstoredLevels}}
 }
 
 // Settle executes the next block and commits to the result.
@@ -98,12 +106,10 @@ func (e *Engine) recount(changed []int) protocol.Amount {
 	for len(e.supplies)*account.PageSize < accounts {
 		stale, e.supplies = append(stale, len(e.supplies)), append(e.supplies, 0)
 	}
-	e.Run(len(stale), func(n int) {
-		page, sum := stale[n], protocol.Amount(0)
-		for i := page * account.PageSize; i < min(accounts, (page+1)*account.PageSize); i++ {
-			sum += e.State.Balance(protocol.AccountIndex(i))
+	e.Run.Chunks(len(stale), pagesPerJob, func(from, to int) {
+		for _, page := range stale[from:to] {
+			e.supplies[page] = e.State.SumOfPage(page)
 		}
-		e.supplies[page] = sum
 	})
 	var supply protocol.Amount
 	for _, sum := range e.supplies {

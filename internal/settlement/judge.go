@@ -86,12 +86,16 @@ func cut(ops protocol.Ops, forged []bool) (groups []group) {
 }
 
 func (g group) verify(keys *rollup.Keys) {
-	verifier := protocol.NewVerifier(len(g.forged))
+	// Each sender's key misses the cache. Fetched in a loop of their own, the misses overlap.
+	requests := make([]protocol.Request, 0, len(g.forged))
 	for _, op := range g.ops.All() {
 		if op.Kind != protocol.KindAdvance {
-			request := keys.Request(op)
-			verifier.AddRequest(keys.Chain, &request)
+			requests = append(requests, keys.Request(op))
 		}
+	}
+	verifier := protocol.NewVerifier(len(requests))
+	for i := range requests {
+		verifier.AddRequest(keys.Chain, &requests[i])
 	}
 	for i, valid := range verifier.Verify() {
 		g.forged[i] = !valid
