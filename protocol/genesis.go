@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 )
@@ -9,6 +10,9 @@ import (
 const (
 	genesisMagic   = "kestrel genesis 1\n"
 	allocationSize = KeySize + 8 + 8
+
+	allocationsPerPiece = 1 << 12
+	allocationsPerJob   = 1 << 16
 )
 
 // Genesis is where a chain starts. It is held in columns because it lists
@@ -74,12 +78,25 @@ func (g *Genesis) Validate() error {
 
 // Encode returns the contents of the genesis file.
 func (g *Genesis) Encode() []byte {
-	b := make([]byte, 0, len(genesisMagic)+ParamsSize+8+len(g.Keys)*allocationSize)
-	b = g.appendCounts(g.Params.Append(append(b, genesisMagic...)))
-	for i := range g.Keys {
-		b = g.appendAllocation(b, i)
+	b := make([]byte, 0, GenesisHeadSize+8+len(g.Keys)*allocationSize)
+	for piece := range g.Pieces {
+		b = append(b, piece...)
 	}
 	return b
+}
+
+// Pieces yields what Encode returns, some 200 kB at a time. Each piece is overwritten by the next.
+func (g *Genesis) Pieces(yield func([]byte) bool) {
+	b := g.appendCounts(g.Params.Append([]byte(genesisMagic)))
+	for i := range g.Keys {
+		if b = g.appendAllocation(b, i); (i+1)%allocationsPerPiece == 0 && i+1 < len(g.Keys) {
+			if !yield(b) {
+				return
+			}
+			b = b[:0]
+		}
+	}
+	yield(b)
 }
 
 func (g *Genesis) appendCounts(b []byte) []byte {
@@ -109,29 +126,62 @@ func DecodeGenesisParams(encoded []byte) (Params, error) {
 
 // DecodeGenesis reverses Encode, and validates the result.
 func DecodeGenesis(encoded []byte) (*Genesis, error) {
+	return DecodeGenesisOn(encoded, func(n int, job func(int)) {
+		for i := range n {
+			job(i)
+		}
+	})
+}
+
+// DecodeGenesisOn is DecodeGenesis for millions of accounts. It has run call a job
+// once for each number below n, in any order and perhaps at the same time.
+func DecodeGenesisOn(encoded []byte, run func(n int, job func(int))) (*Genesis, error) {
 	params, err := DecodeGenesisParams(encoded)
 	if err != nil {
 		return nil, err
 	}
 	d := decoder{rest: encoded[GenesisHeadSize:]}
-	digest := sha256.New()
-	digest.Write([]byte{tagAllocations})
-	digest.Write(d.rest)
 	keys, opened := uint64(d.uint32()), uint64(d.uint32())
-	if Hash(digest.Sum(nil)) != params.Allocations || opened > keys || uint64(len(d.rest)) != keys*allocationSize {
-		return nil, Malformed.With("the genesis accounts are damaged")
+	if d.failed || opened > keys || uint64(len(d.rest)) != keys*allocationSize {
+		return nil, errDamagedGenesis
 	}
 	g := &Genesis{params, make([]Key, keys), make([]Amount, keys), make([]Amount, opened)}
-	for i := range g.Keys {
+	faults := make([]error, 1+(keys+allocationsPerJob-1)/allocationsPerJob)
+	run(len(faults), func(job int) {
+		if job == 0 { // the longest, so it starts first
+			faults[job] = checkAllocations(encoded[GenesisHeadSize:], params.Allocations)
+		} else {
+			faults[job] = g.decodeAllocations(d.rest, (job-1)*allocationsPerJob)
+		}
+	})
+	if err := cmp.Or(faults...); err != nil {
+		return nil, err
+	}
+	return g, g.Validate()
+}
+
+var errDamagedGenesis = Malformed.With("the genesis accounts are damaged")
+
+func checkAllocations(encoded []byte, want Hash) error {
+	digest := sha256.New()
+	digest.Write([]byte{tagAllocations})
+	digest.Write(encoded)
+	if Hash(digest.Sum(nil)) != want {
+		return errDamagedGenesis
+	}
+	return nil
+}
+
+// decodeAllocations does one job's share of all the allocations.
+func (g *Genesis) decodeAllocations(all []byte, first int) error {
+	d := decoder{rest: all[first*allocationSize:]}
+	for i := first; i < min(len(g.Keys), first+allocationsPerJob); i++ {
 		g.Keys[i], g.BaseBalances[i] = d.key(), d.amount()
 		if balance := d.amount(); i < len(g.Balances) {
 			g.Balances[i] = balance
 		} else if balance != 0 {
-			return nil, Malformed.With("genesis account %d has a rollup balance but is not open", i)
+			return Malformed.With("genesis account %d has a rollup balance but is not open", i)
 		}
 	}
-	if err := d.finish("genesis"); err != nil {
-		return nil, err
-	}
-	return g, g.Validate()
+	return nil
 }

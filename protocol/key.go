@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"encoding/hex"
+	"slices"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
@@ -39,14 +40,13 @@ func ParseKey(text string) (k Key, err error) {
 func (k Key) Usable() bool {
 	y := [32]byte(k[1:])
 	y[31] &= 0x7f // the sign of x makes no difference to the order
-	return k[0] == schemeEd25519 && !smallOrder[y]
+	return k[0] == schemeEd25519 && !slices.Contains(smallOrder, y)
 }
 
 // smallOrder holds every way to write the y coordinate of the eight points of
 // small order. Comparing bytes is a thousand times cheaper than decompressing
 // the point, which matters for a genesis of millions of keys.
-var smallOrder = func() map[[32]byte]bool {
-	set := map[[32]byte]bool{}
+var smallOrder = func() (set [][32]byte) {
 	for _, text := range []string{
 		"0000000000000000000000000000000000000000000000000000000000000000", // 0
 		"0100000000000000000000000000000000000000000000000000000000000000", // 1
@@ -57,7 +57,7 @@ var smallOrder = func() map[[32]byte]bool {
 		"eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f", // p+1, an alias of 1
 	} {
 		y, _ := ParseHash(text)
-		set[y] = true
+		set = append(set, y)
 	}
 	return set
 }()

@@ -200,7 +200,6 @@ func (n *nodeSetup) surround(log *slog.Logger) error {
 }
 
 func (n *nodeSetup) loadGenesis() (*account.Genesis, error) {
-	defer debug.FreeOSMemory() // the file's own bytes: 200 MB for 4 million accounts
 	genesis, err := node.LoadGenesis(n.genesis)
 	if err == nil && len(genesis.Keys) >= manyAccounts && os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(manyAccountsGCPercent)

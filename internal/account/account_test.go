@@ -3,6 +3,7 @@ package account_test
 import (
 	"errors"
 	"maps"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/account"
 	"github.com/kestrel-transit/kestrel/internal/codec"
+	"github.com/kestrel-transit/kestrel/internal/parallel"
 	"github.com/kestrel-transit/kestrel/internal/testkit/model"
 	"github.com/kestrel-transit/kestrel/internal/testkit/scenario"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -116,6 +118,24 @@ func TestDirectoriesAndTheirClonesAreIndependent(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestALargeGenesisIsDecodedAndIndexedInParts(t *testing.T) {
+	g := scenario.Genesis(scenario.Crowd(1<<18 - 9)).Genesis // which fills the index as far as it goes
+	genesis, err := account.DecodeGenesis(g.Encode(), parallel.Workers(4))
+	if err != nil || !reflect.DeepEqual(genesis.Genesis, g) {
+		t.Fatalf("the genesis has changed, or: %v", err)
+	}
+	directory := genesis.BaseDirectory()
+	for want := range g.Keys {
+		if i, found := directory.Find(&g.Keys[want]); !found || int(i) != want {
+			t.Fatalf("key %d is at %d (%v)", want, i, found)
+		}
+	}
+	g.Keys[len(g.Keys)-1] = g.Keys[7]
+	if _, err := account.IndexGenesisOn(g, parallel.Workers(4)); !errors.Is(err, protocol.Malformed) {
+		t.Errorf("a key that is listed twice gives %v", err)
+	}
 }
 
 func TestAGenesisMayNotListAKeyTwice(t *testing.T) {

@@ -6,11 +6,10 @@ package account
 
 import (
 	"fmt"
-	"hash/maphash"
-	"math/bits"
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/codec"
+	"github.com/kestrel-transit/kestrel/internal/parallel"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -23,12 +22,24 @@ type Genesis struct {
 }
 
 // IndexGenesis indexes a valid genesis. It fails if a key is listed twice.
-func IndexGenesis(g *protocol.Genesis) (*Genesis, error) {
+func IndexGenesis(g *protocol.Genesis) (*Genesis, error) { return IndexGenesisOn(g, inTurn) }
+
+// IndexGenesisOn is IndexGenesis on many cores.
+func IndexGenesisOn(g *protocol.Genesis, run parallel.Runner) (*Genesis, error) {
 	indexed := &Genesis{Genesis: g, Chain: g.Params.Chain(), index: index{keys: g.Keys}}
-	if twice, found := indexed.index.rebuild(); found {
-		return nil, protocol.Malformed.With("the genesis lists key %v twice", twice)
+	if twice := indexed.index.rebuild(run); twice != nil {
+		return nil, protocol.Malformed.With("the genesis lists key %v twice", *twice)
 	}
 	return indexed, nil
+}
+
+// DecodeGenesis decodes, validates and indexes a genesis file. It keeps none of encoded.
+func DecodeGenesis(encoded []byte, run parallel.Runner) (*Genesis, error) {
+	g, err := protocol.DecodeGenesisOn(encoded, run)
+	if err != nil {
+		return nil, err
+	}
+	return IndexGenesisOn(g, run)
 }
 
 // RollupDirectory returns a new directory of the accounts open at genesis.
@@ -114,54 +125,4 @@ func (d *Directory) Read(r *codec.Reader) {
 			r.Fail(fmt.Errorf("key %v is listed twice", key))
 		}
 	}
-}
-
-// index is a hash table that stores positions in keys rather than the keys
-// themselves: 8 bytes an account where a Go map takes 80.
-type index struct {
-	keys  []protocol.Key
-	slots []uint32 // a position plus one, or 0 if free; at most half are taken
-}
-
-// seed keeps anyone from choosing keys that collide. It decides only where in
-// slots a position is stored, so no result depends on it.
-var seed = maphash.MakeSeed()
-
-// slot returns where key is, or else where it would go.
-func (x *index) slot(key *protocol.Key) *uint32 {
-	mask := uint64(len(x.slots) - 1)
-	for at := maphash.Bytes(seed, key[:]); ; at++ {
-		if slot := &x.slots[at&mask]; *slot == 0 || x.keys[*slot-1] == *key {
-			return slot
-		}
-	}
-}
-
-func (x *index) find(key *protocol.Key) (int, bool) {
-	if len(x.keys) == 0 {
-		return 0, false
-	}
-	slot := *x.slot(key)
-	return int(slot) - 1, slot != 0
-}
-
-func (x *index) add(key *protocol.Key) {
-	x.keys = append(x.keys, *key)
-	if 2*len(x.keys) > len(x.slots) {
-		x.rebuild()
-		return
-	}
-	*x.slot(key) = uint32(len(x.keys))
-}
-
-func (x *index) rebuild() (twice protocol.Key, found bool) {
-	x.slots = make([]uint32, 2<<bits.Len(uint(len(x.keys))))
-	for i := range x.keys {
-		slot := x.slot(&x.keys[i])
-		if *slot != 0 {
-			return x.keys[i], true
-		}
-		*slot = uint32(i + 1)
-	}
-	return twice, false
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"slices"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/bench/workload"
 	"github.com/kestrel-transit/kestrel/internal/cluster"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
+	"github.com/kestrel-transit/kestrel/internal/parallel"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -66,7 +68,7 @@ func (r *run) findCluster(ctx context.Context) (_ *account.Genesis, err error) {
 			return nil, err
 		}
 	}
-	return account.IndexGenesis(genesis)
+	return account.IndexGenesisOn(genesis, parallel.Workers(runtime.GOMAXPROCS(0)))
 }
 
 // recallGenesis takes the workload's keys from a running cluster's genesis file if

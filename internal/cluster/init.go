@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -16,6 +17,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/datadir"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/internal/ledger"
+	"github.com/kestrel-transit/kestrel/internal/parallel"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -89,7 +91,7 @@ func complete(genesis *protocol.Genesis, sequencer protocol.Key) error {
 		return err
 	}
 	genesis.Seal()
-	_, err := account.IndexGenesis(genesis) // finds a key that is listed twice
+	_, err := account.IndexGenesisOn(genesis, parallel.Workers(runtime.GOMAXPROCS(0))) // finds a key that is listed twice
 	return err
 }
 

@@ -4,8 +4,6 @@ import (
 	"bufio"
 	"context"
 	"slices"
-	"sync"
-	"weak"
 
 	"connectrpc.com/connect"
 
@@ -16,30 +14,10 @@ import (
 
 const chunkSize = 256 << 10
 
-// genesisFile shares one encoding of the genesis among all downloads, and lets
-// go of it between them: with four million accounts it is 200 MB.
-type genesisFile struct {
-	mutex   sync.Mutex
-	encoded weak.Pointer[[]byte]
-}
-
-// get returns the encoding, which stays shared while the caller keeps the pointer.
-func (f *genesisFile) get(genesis *protocol.Genesis) *[]byte {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	encoded := f.encoded.Value()
-	if encoded == nil {
-		encoded = new(genesis.Encode())
-		f.encoded = weak.Make(encoded)
-	}
-	return encoded
-}
-
 // GetGenesis implements kestrelv1.BaseServiceHandler.
 func (s *service) GetGenesis(_ context.Context, _ *kestrelv1.GetGenesisRequest, stream *connect.ServerStream[kestrelv1.GetGenesisResponse]) error {
-	file := s.genesisFile.get(s.genesis.Genesis)
-	for sent := 0; sent < len(*file); sent += chunkSize {
-		if err := stream.Send(&kestrelv1.GetGenesisResponse{Chunk: (*file)[sent:min(len(*file), sent+chunkSize)]}); err != nil {
+	for piece := range s.genesis.Pieces {
+		if err := stream.Send(&kestrelv1.GetGenesisResponse{Chunk: piece}); err != nil {
 			return err
 		}
 	}

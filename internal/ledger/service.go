@@ -24,10 +24,9 @@ var errStopping = protocol.Unavailable.With("the node is stopping")
 // service implements kestrelv1.BaseServiceHandler.
 type service struct {
 	*machine
-	group       *replica.Node
-	intake      *intake
-	caughtUp    atomic.Bool // at least once since the start
-	genesisFile genesisFile
+	group    *replica.Node
+	intake   *intake
+	caughtUp atomic.Bool // at least once since the start
 
 	loads, checkpoints, blockStreams, headerStreams *semaphore.Weighted
 }

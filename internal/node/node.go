@@ -4,10 +4,13 @@ package node
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"net"
 	"net/netip"
 	"os"
+	"runtime"
+	"syscall"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -18,6 +21,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/api"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/internal/node/door"
+	"github.com/kestrel-transit/kestrel/internal/parallel"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -70,20 +74,31 @@ func (e *Env) ListenForPeers(address string) (net.Listener, error) {
 	return door.New(listener, *e.PeerDoor), nil
 }
 
-// LoadGenesis reads and indexes a genesis file.
+// LoadGenesis reads and indexes a genesis file, on every core. The file is mapped
+// rather than copied: with 40 million accounts it is 2 GB.
 func LoadGenesis(path string) (*account.Genesis, error) {
-	encoded, err := os.ReadFile(path)
+	if _, err := LoadParams(path); err != nil { // which also refuses an empty file, as Mmap would
+		return nil, err
+	}
+	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	genesis, err := protocol.DecodeGenesis(encoded)
+	defer file.Close()
+	size, err := file.Seek(0, io.SeekEnd)
 	if err != nil {
 		return nil, err
 	}
-	if err := devkeys.Check(genesis); err != nil {
+	encoded, err := syscall.Mmap(int(file.Fd()), 0, int(size), syscall.PROT_READ, syscall.MAP_PRIVATE)
+	if err != nil {
+		return nil, &os.PathError{Op: "mmap", Path: path, Err: err}
+	}
+	defer syscall.Munmap(encoded)
+	genesis, err := account.DecodeGenesis(encoded, parallel.Workers(runtime.GOMAXPROCS(0)))
+	if err != nil {
 		return nil, err
 	}
-	return account.IndexGenesis(genesis)
+	return genesis, devkeys.Check(genesis.Genesis)
 }
 
 // LoadParams reads only the parameters of a genesis file.

@@ -1,0 +1,108 @@
+package account
+
+import (
+	"hash/maphash"
+	"math/bits"
+	"slices"
+
+	"github.com/kestrel-transit/kestrel/internal/parallel"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	keysPerJob = 1 << 16
+	// An index of keysPerJob keys or more is filled in so many parts at once.
+	parts = 8
+)
+
+// index is a hash table that stores positions in keys rather than the keys
+// themselves: 8 bytes an account where a Go map takes 80.
+type index struct {
+	keys  []protocol.Key
+	slots []uint32 // a position plus one, or 0 if free; at most half are taken
+}
+
+// seed keeps anyone from choosing keys that collide. It decides only where in
+// slots a position is stored, so no result depends on it.
+var seed = maphash.MakeSeed()
+
+// home returns the first slot in which to look for key.
+func (x *index) home(key *protocol.Key) int {
+	return int(maphash.Bytes(seed, key[:]) & uint64(len(x.slots)-1))
+}
+
+// slot returns where key is, or else where it would go.
+func (x *index) slot(key *protocol.Key) *uint32 {
+	for at := x.home(key); ; at++ {
+		if slot := &x.slots[at&(len(x.slots)-1)]; *slot == 0 || x.keys[*slot-1] == *key {
+			return slot
+		}
+	}
+}
+
+func (x *index) find(key *protocol.Key) (int, bool) {
+	if len(x.keys) == 0 {
+		return 0, false
+	}
+	slot := *x.slot(key)
+	return int(slot) - 1, slot != 0
+}
+
+func (x *index) add(key *protocol.Key) {
+	x.keys = append(x.keys, *key)
+	if 2*len(x.keys) > len(x.slots) {
+		x.rebuild(inTurn)
+		return
+	}
+	*x.slot(key) = uint32(len(x.keys))
+}
+
+// rebuild makes the slots afresh. It returns a key that is listed twice, if there is one.
+func (x *index) rebuild(run parallel.Runner) (twice *protocol.Key) {
+	x.slots = make([]uint32, 2<<bits.Len(uint(len(x.keys))))
+	homes := make([]int, len(x.keys))
+	run.Chunks(len(homes), keysPerJob, func(from, to int) {
+		for i := from; i < to; i++ {
+			homes[i] = x.home(&x.keys[i])
+		}
+	})
+	size := len(x.slots)
+	if len(x.keys) >= keysPerJob {
+		size /= parts
+	}
+	var left [parts][]int
+	run.Chunks(len(x.slots), size, func(from, to int) { left[from/size] = x.fill(homes, from, to) })
+	for _, i := range slices.Concat(left[:]...) {
+		slot := x.slot(&x.keys[i])
+		if *slot != 0 {
+			return &x.keys[i]
+		}
+		*slot = uint32(i + 1)
+	}
+	return nil
+}
+
+// fill places the keys whose homes are in a range of slots, and touches no other
+// slot. It returns those that ran off the range's end, or met a copy of themselves.
+func (x *index) fill(homes []int, from, to int) (left []int) {
+	for i, at := range homes {
+		if at < from || at >= to {
+			continue
+		}
+		for at < to && x.slots[at] != 0 && x.keys[x.slots[at]-1] != x.keys[i] {
+			at++
+		}
+		if at < to && x.slots[at] == 0 {
+			x.slots[at] = uint32(i + 1)
+		} else {
+			left = append(left, i)
+		}
+	}
+	return left
+}
+
+func inTurn(n int, job func(int)) {
+	for i := range n {
+		job(i)
+	}
+}
