@@ -66,6 +66,7 @@ func (a *app) gatewayCommand() *cobra.Command {
 
 func (a *app) followerCommand() *cobra.Command {
 	var noFallbacks bool
+	var maxReplay uint64
 	var pages portalFlags
 	command := a.roleCommand(cluster.Follower, "Run a follower, which replays the posted data; anyone can", func(ctx context.Context, n *nodeSetup) error {
 		roots, rootsErr := n.baseRoots()
@@ -75,10 +76,11 @@ func (a *app) followerCommand() *cobra.Command {
 			return err
 		}
 		return follower.Run(ctx, n.env, follower.Config{
-			Genesis: genesis, Dir: n.data, Base: n.base, Roots: roots, PostFallbacks: !noFallbacks, Portal: portal, Workers: n.workers,
+			Genesis: genesis, Dir: n.data, Base: n.base, Roots: roots, PostFallbacks: !noFallbacks, Portal: portal, Workers: n.workers, MaxReplay: maxReplay,
 		})
 	})
 	command.Flags().BoolVar(&noFallbacks, "no-fallbacks", false, "leave overdue queue entries for others to post")
+	command.Flags().Uint64Var(&maxReplay, "max-replay", 0, "with more `requests` than this to replay at its start, answer from a checkpoint meanwhile (default: 2 million for each worker)")
 	pages.addFlags(command)
 	return command
 }

@@ -31,6 +31,8 @@ type Core struct {
 	progress atomic.Pointer[Progress]
 	numbered atomic.Pointer[numbered]
 	verdicts verdicts
+	// inherited is the checkpoint that a stand-in started from, and otherwise nil.
+	inherited *protocol.Commitment
 
 	// Only the goroutine that feeds the Core uses these.
 	anchor   protocol.Header   // of the final block
@@ -60,29 +62,36 @@ type Progress struct {
 // NewCore starts from a checkpoint, with the history that was opened from it; or
 // from the genesis, if that is nil. It takes over both, unless it fails.
 func NewCore(genesis *account.Genesis, from *Checkpoint, past *history.History, run parallel.Runner) (*Core, error) {
-	c := &Core{genesis: genesis, run: run, history: past, verdicts: verdicts{forged: map[protocol.BatchRef][]bool{}}}
-	start := &Progress{Outdated: make(chan struct{})}
-	if from == nil {
-		c.final = settlement.NewEngine(settlement.Genesis(genesis), run)
-		c.settled = c.final.Commit()
-		c.anchor = bridge.New(genesis, c.settled).Head()
-		start.Tip = c.anchor
-		draft, err := past.Begin(&c.anchor)
-		if err == nil {
-			err = draft.Commit()
-		}
-		if err != nil {
-			return nil, err
-		}
-	} else {
+	c := emptyCore(genesis, past, run)
+	if from != nil {
 		c.final = settlement.NewEngine(from.final, run)
 		c.settled, c.anchor, c.verdicts.forged = c.final.Commit(), from.anchor, from.verdicts
-		if start.Tip, start.Position = from.tip, from.position; start.Tip.Settled != c.settled {
+		if from.tip.Settled != c.settled {
 			return nil, fmt.Errorf("%w: the checkpoint's state does not have its header's roots", history.ErrDamaged)
 		}
+		return c, c.start(from.tip, from.position)
 	}
-	c.progress.Store(start)
-	return c, c.Rewind(c.anchor.Height)
+	c.final = settlement.NewEngine(settlement.Genesis(genesis), run)
+	c.settled = c.final.Commit()
+	c.anchor = bridge.New(genesis, c.settled).Head()
+	draft, err := past.Begin(&c.anchor)
+	if err == nil {
+		err = draft.Commit()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return c, c.start(c.anchor, 0)
+}
+
+func emptyCore(genesis *account.Genesis, past *history.History, run parallel.Runner) *Core {
+	return &Core{genesis: genesis, run: run, history: past, verdicts: verdicts{forged: map[protocol.BatchRef][]bool{}}}
+}
+
+// start puts the Core at its final block, replaying until it is as high as tip.
+func (c *Core) start(tip protocol.Header, position protocol.Position) error {
+	c.progress.Store(&Progress{Tip: tip, Position: position, Outdated: make(chan struct{})})
+	return c.Rewind(c.anchor.Height)
 }
 
 // Progress answers at once, whatever the Core is busy with.

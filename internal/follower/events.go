@@ -54,6 +54,9 @@ func (c *Core) place(p *pager, text string) (err error) {
 	if p.at, err = decodeCursor(c.genesis.Chain, text); err != nil {
 		return err
 	}
+	if from := c.inherited; from != nil && (p.at.final < from.Height || p.at.height <= from.Height) {
+		return c.incomplete()
+	}
 	// Only a follower that has got as far as the cursor can call its block an orphan.
 	if p.at.fork > c.tip.Fork || p.at.height > c.tip.Height {
 		return protocol.Unavailable.With("the cursor is ahead of this follower, which is at block %d", c.tip.Height)

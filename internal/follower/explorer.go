@@ -12,7 +12,11 @@ import (
 // GetOverview implements kestrelv1.ExplorerServiceHandler. A follower that is
 // behind still answers, and says so: how the chain stood is worth seeing.
 func (f *follower) GetOverview(_ context.Context, request *kestrelv1.GetOverviewRequest) (*kestrelv1.GetOverviewResponse, error) {
-	answer, err := f.overview.Overview(request.After)
+	tracker := f.overview
+	if serving := f.serving(); serving != nil {
+		tracker = serving.overview
+	}
+	answer, err := tracker.Overview(request.After)
 	if err == nil {
 		answer.Behind = f.freshness.Behind(f.progress(), time.Now())
 	}

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/follower/overview"
 )
 
 // requestsPerStep is about what two cores can check in a second.
@@ -16,12 +17,13 @@ const requestsPerStep = 100_000
 type feeder struct {
 	*follower
 	core     *Core
+	overview *overview.Tracker
 	requests atomic.Int64 // in the newest block
 }
 
 // newFeeder takes a Core that nobody else has yet. It was loaded at full speed.
-func (f *follower) newFeeder(core *Core) *feeder {
-	fed := &feeder{follower: f, core: core}
+func (f *follower) newFeeder(core *Core, tracker *overview.Tracker) *feeder {
+	fed := &feeder{follower: f, core: core, overview: tracker}
 	core.run = core.run.Paced(fed.urgency)
 	core.final.Run = core.run
 	return fed
@@ -100,8 +102,10 @@ func (f *feeder) check(event client.Event) {
 func (f *feeder) apply(event client.Event) error {
 	switch {
 	case event.Reorg:
-		f.log.Warn("reorg", "from", f.core.Progress().Tip.Height, "to", event.ReorgTo)
-		f.reorgs.Inc()
+		if f == f.serving() {
+			f.log.Warn("reorg", "from", f.core.Progress().Tip.Height, "to", event.ReorgTo)
+			f.reorgs.Inc()
+		}
 		return f.core.Rewind(event.ReorgTo)
 	case event.Block != nil:
 		return f.core.extendInView(event.Block, f.overview)

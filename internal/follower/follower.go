@@ -12,7 +12,8 @@
 // The rest of the package is I/O: it feeds the Core from a subscription, stores
 // its checkpoints, knows when it is too far behind to be believed, serves the
 // API, and posts fallback batches. Everything on disk can be computed again, so
-// damage costs a rebuild and no more.
+// damage costs a rebuild and no more. While a follower with a long way to go
+// replays, a stand-in answers from a base node's checkpoint (see standin.go).
 package follower
 
 import (
@@ -23,6 +24,7 @@ import (
 	"log/slog"
 	"net/http"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -57,6 +59,9 @@ type Config struct {
 	PostFallbacks bool
 	Portal        http.Handler // serves every path that the follower does not; may be nil
 	Workers       int          // cores for signatures, hashing and lookups; 0 for all
+	// MaxReplay is how many requests a follower that starts may have to replay before
+	// it answers from a checkpoint meanwhile. 0 is about a minute's work.
+	MaxReplay uint64
 }
 
 type follower struct {
@@ -65,7 +70,8 @@ type follower struct {
 	base      *client.Base
 	freshness *Freshness
 	overview  *overview.Tracker
-	core      atomic.Pointer[Core] // nil until the first has been loaded
+	whole     atomic.Pointer[feeder] // nil until the first Core has been loaded
+	standIn   atomic.Pointer[feeder] // nil unless it is answering
 
 	turns     chan struct{} // one element for each query in progress
 	watchers  atomic.Int64
@@ -130,14 +136,19 @@ func (f *follower) followFromDisk(ctx context.Context, rebuild bool) (err error)
 		return err
 	}
 	defer func() { err = errors.Join(err, store.close()) }()
-	feeder := f.newFeeder(store.core)
-	f.core.Store(store.core)
+	feeder := f.newFeeder(store.core, f.overview)
+	f.whole.Store(feeder)
 	f.log.Info("following the base chain", "from", store.core.tip.Height+1)
 
 	// A base node of another chain would seem to have reorged the genesis away.
 	if err := f.askTip(ctx); err != nil || ctx.Err() != nil {
 		return err
 	}
+	var covering sync.WaitGroup
+	defer covering.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	covering.Go(func() { f.cover(ctx, store.core) })
 	if err := feeder.run(ctx, func() error { return store.saveIfDue(time.Now()) }); err != nil {
 		return err
 	}
@@ -195,16 +206,26 @@ func (f *follower) postFallbacks(ctx context.Context) {
 // fallback returns the fallback to post, or nil. What is overdue in the state of
 // a follower that is behind has most likely been processed long since.
 func (f *follower) fallback() *protocol.Tx {
-	core := f.core.Load()
+	core := f.answering()
 	if core == nil || f.freshness.Behind(core.Progress(), time.Now()) != "" {
 		return nil
 	}
 	return core.Fallback()
 }
 
+// serving returns the feeder of the Core that answers, or nil while there is none.
+func (f *follower) serving() *feeder { return cmp.Or(f.standIn.Load(), f.whole.Load()) }
+
+func (f *follower) answering() *Core {
+	if serving := f.serving(); serving != nil {
+		return serving.core
+	}
+	return nil
+}
+
 // progress is the Core's, or all zero while there is none.
 func (f *follower) progress() *Progress {
-	if core := f.core.Load(); core != nil {
+	if core := f.answering(); core != nil {
 		return core.Progress()
 	}
 	return &Progress{}
@@ -212,7 +233,7 @@ func (f *follower) progress() *Progress {
 
 func (f *follower) describe() *kestrelv1.GetNodeResponse {
 	description := &kestrelv1.GetNodeResponse{Role: role, Chain: f.Genesis.Chain.String(), NotReady: "loading its history"}
-	if core := f.core.Load(); core != nil && !core.Progress().Closed {
+	if core := f.answering(); core != nil && !core.Progress().Closed {
 		progress := core.Progress()
 		description.NotReady, description.Height = f.freshness.Behind(progress, time.Now()), uint64(progress.Tip.Height)
 		description.FinalHeight, description.StateRoot = uint64(progress.Tip.Settled.Height), progress.Tip.Settled.StateRoot.String()

@@ -1,12 +1,17 @@
 package follower
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
+	"log"
 	"log/slog"
 	"net"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,6 +20,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/account"
@@ -288,6 +295,77 @@ func TestOldAndDamagedDisksCostOnlyTime(t *testing.T) {
 			t.Fatalf("%s caused %s rebuilds", fault.name, rebuilds)
 		}
 	}
+}
+
+// A proxy holds back the subscription from block 1, so that the stand-in has to answer.
+func TestAnEmptyFollowerAnswersFromACheckpointUntilItsHistoryIsWhole(t *testing.T) {
+	n := newNetwork(t, 10*time.Millisecond)
+	bob, stub := scenario.Bob.Key(), n.stub()
+	pay := n.submit(protocol.KindPay, scenario.Alice, scenario.Bob, 7, 0)
+	burn := n.submit(protocol.KindBurn, scenario.Bob, scenario.Bob, 100, 0)
+	n.await(burn, final)
+	n.followerNode.stop()
+
+	release := make(chan struct{})
+	n.cfg.Dir, n.cfg.MaxReplay = t.TempDir(), 1
+	cfg := n.cfg
+	n.followerNode.start(t, n.withholdGenesis(release), func(ctx context.Context, env *node.Env) error { return Run(ctx, env, cfg) })
+	early := must(n.follower.Account(n.ctx, bob, n.base))
+	claims := must(n.follower.ClaimsFor(n.ctx, bob))
+	if early.Final.GetBalance() != 407 || len(claims) != 1 || n.metric("unfilled_blocks") == "0" {
+		t.Fatalf("from a checkpoint, the account is %v and the claims %v", early, claims)
+	}
+	check(n.base.Submit(n.ctx, claims[0].Claim.Encode(cfg.Genesis.Chain))[0].Err)
+	n.until("the history to be called incomplete", func() bool {
+		_, statusErr := stub.GetStatus(n.ctx, &kestrelv1.GetStatusRequest{Ids: []string{pay.String()}})
+		_, historyErr := stub.GetHistory(n.ctx, &kestrelv1.GetHistoryRequest{Key: bob.String()})
+		if !errors.Is(api.FromWire(statusErr), protocol.Unavailable) || !errors.Is(api.FromWire(historyErr), protocol.Unavailable) {
+			t.Fatalf("without its history, the follower says %v and %v", statusErr, historyErr)
+		}
+		return strings.Contains(statusErr.Error(), "incomplete") && strings.Contains(historyErr.Error(), "incomplete")
+	})
+
+	close(release)
+	n.await(pay, final)
+	n.await(burn, claimed)
+	late, past := must(n.follower.Account(n.ctx, bob, n.base)), must(n.follower.History(n.ctx, bob, "", 0))
+	if late.Height < early.Height || len(past.Receipts) != 2 || past.Cursor != "" || n.metric("unfilled_blocks") != "0" {
+		t.Fatalf("with its history, the follower says %v and %v", late, past)
+	}
+	n.until("the stand-in's files to go", func() bool {
+		_, err := os.Stat(filepath.Join(cfg.Dir, standInDir))
+		return errors.Is(err, os.ErrNotExist)
+	})
+}
+
+// withholdGenesis returns the base node behind a proxy, which gives a subscriber
+// that starts from block 1 nothing until release is closed.
+func (n *network) withholdGenesis(release <-chan struct{}) *process {
+	transport := api.NewTransport(n.baseNode.dial)
+	n.t.Cleanup(transport.CloseIdleConnections)
+	relay := httputil.NewSingleHostReverseProxy(must(url.Parse(api.URL(n.baseNode.address))))
+	relay.Transport, relay.FlushInterval, relay.ErrorLog = transport, -1, log.New(io.Discard, "", 0)
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == kestrelv1.BaseServiceSubscribeProcedure {
+			const envelope = 5
+			body, _ := io.ReadAll(r.Body)
+			var request kestrelv1.SubscribeRequest
+			if r.Body = io.NopCloser(bytes.NewReader(body)); len(body) < envelope || proto.Unmarshal(body[envelope:], &request) != nil || request.GetNextHeight() == 1 {
+				select {
+				case <-release:
+				case <-r.Context().Done():
+				}
+			}
+		}
+		relay.ServeHTTP(w, r)
+	}))
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Start()
+	n.t.Cleanup(server.Close)
+	proxy := &process{}
+	proxy.bound.Store(server.Listener.Addr().String())
+	return proxy
 }
 
 func TestWithoutTheBaseChainOnlyWhatIsFinalIsAnswered(t *testing.T) {

@@ -51,11 +51,16 @@ func (f *Freshness) Hear(tip *protocol.Header, asked time.Time) {
 	}
 }
 
-// baseHeight returns the height of the newest block heard of.
-func (f *Freshness) baseHeight(progress *Progress) protocol.Height {
+// baseTip returns the newest header heard of.
+func (f *Freshness) baseTip() protocol.Header {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return max(f.tip.Height, progress.Tip.Height)
+	return f.tip
+}
+
+// baseHeight returns the height of the newest block heard of.
+func (f *Freshness) baseHeight(progress *Progress) protocol.Height {
+	return max(f.baseTip().Height, progress.Tip.Height)
 }
 
 // Behind says why progress is not current, or nothing if it is.

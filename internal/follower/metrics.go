@@ -26,5 +26,11 @@ func (f *follower) registerMetrics(registry *prometheus.Registry) {
 	gauge("queue_depth", "Deposits and forced requests that no batch has processed.", func(p *Progress) uint64 {
 		return uint64(p.Tip.Queue.Length - p.Tip.Inbox.Processed)
 	})
+	gauge("unfilled_blocks", "Blocks whose receipts are still being filled in, after a start from a checkpoint.", func(*Progress) uint64 {
+		if standIn := f.standIn.Load(); standIn != nil {
+			return uint64(standIn.core.Progress().Tip.Height.Minus(f.whole.Load().core.Progress().Tip.Height))
+		}
+		return 0
+	})
 	gauge("watchers", "Open event streams.", func(*Progress) uint64 { return uint64(f.watchers.Load()) })
 }

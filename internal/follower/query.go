@@ -90,6 +90,9 @@ func (c *Core) Status(ids []protocol.Hash, behind string) (*kestrelv1.GetStatusR
 		if behind != "" && (len(ids) == 0 || slices.ContainsFunc(traces, c.mayChange)) {
 			return nil, protocol.Unavailable.With("%s", behind)
 		}
+		if c.inherited != nil && slices.ContainsFunc(traces, mayPredate) {
+			return nil, c.incomplete()
+		}
 		response := &kestrelv1.GetStatusResponse{Height: uint64(progress.Tip.Height), PostedPosition: uint64(c.posted.Position())}
 		for i, trace := range traces {
 			response.Receipts = append(response.Receipts, c.status(ids[i], trace, progress.Tip.Height))
@@ -132,7 +135,8 @@ func (c *Core) status(id protocol.Hash, trace history.Trace, tip protocol.Height
 }
 
 // History returns up to limit of an account's receipts, newest first. A cursor
-// names the next one by position and ID, so any follower can take it up.
+// names the next one by position and ID, so any follower can take it up. Where a
+// stand-in's receipts end, it names the last one instead, and is marked as older.
 func (c *Core) History(key *protocol.Key, cursor string, limit int) (*kestrelv1.GetHistoryResponse, error) {
 	return readTip(c, func() (*kestrelv1.GetHistoryResponse, error) {
 		account, open := c.posted.Find(key)
@@ -141,32 +145,53 @@ func (c *Core) History(key *protocol.Key, cursor string, limit int) (*kestrelv1.
 		}
 		response := &kestrelv1.GetHistoryResponse{}
 		next, err := c.historyFrom(account, cursor)
+		var last *history.Found
 		for ; next != nil && len(response.Receipts) < limit; next, err = c.history.Before(&next.Record, account) {
-			response.Receipts = append(response.Receipts, describe(&c.genesis.Params, &next.Record, next.Height, c.tip.Height))
+			response.Receipts, last = append(response.Receipts, describe(&c.genesis.Params, &next.Record, next.Height, c.tip.Height)), next
 		}
-		if next != nil {
-			response.Cursor = fmt.Sprintf("%d-%v", next.Position, next.ID)
+		switch {
+		case err != nil:
+			return nil, err
+		case next != nil:
+			response.Cursor = historyCursor(next)
+		case c.inherited != nil && uint64(account) < c.inherited.Accounts:
+			if last == nil {
+				return nil, c.incomplete()
+			}
+			response.Cursor = historyCursor(last) + olderMark
 		}
-		return response, err
+		return response, nil
 	})
+}
+
+const olderMark = "-older"
+
+func historyCursor(found *history.Found) string {
+	return fmt.Sprintf("%d-%v", found.Position, found.ID)
 }
 
 func (c *Core) historyFrom(account protocol.AccountIndex, cursor string) (*history.Found, error) {
 	if cursor == "" {
 		return c.history.Newest(account)
 	}
+	cursor, older := strings.CutSuffix(cursor, olderMark)
 	place, name, _ := strings.Cut(cursor, "-")
 	position, positionErr := strconv.ParseUint(place, 10, 64)
 	id, idErr := protocol.ParseHash(name)
 	if positionErr != nil || idErr != nil {
 		return nil, protocol.Malformed.With("this is not a cursor of a history")
 	}
+	if c.inherited != nil && protocol.Position(position) < c.inherited.Position {
+		return nil, c.incomplete()
+	}
 	found, err := c.history.At(protocol.Position(position))
 	if err != nil {
 		return nil, err
 	}
 	if found != nil && found.ID == id {
-		if _, listed := found.PartyOf(account); listed {
+		if _, listed := found.PartyOf(account); listed && older {
+			return c.history.Before(&found.Record, account)
+		} else if listed {
 			return found, nil
 		}
 	}
@@ -221,11 +246,11 @@ func (c *Core) claims(ids []protocol.Hash) (*kestrelv1.GetClaimsResponse, error)
 
 func (c *Core) proveBurn(id protocol.Hash, trace history.Trace) *kestrelv1.ClaimProof {
 	proof := &kestrelv1.ClaimProof{Id: id.String()}
-	if trace.Standing == nil || !trace.Standing.Burned() {
+	if trace.Burn == nil {
 		proof.Failure = api.Failure(protocol.NotFound.With("no batch has burned anything for this request"))
 		return proof
 	}
-	claim, err := c.final.ProveBurn(trace.Standing.Burn, c.settled.Burns)
+	claim, err := c.final.ProveBurn(trace.Burn.Burn, c.settled.Burns)
 	if proof.Failure = api.Failure(err); err == nil {
 		proof.Transaction, proof.Claimed = claim.Encode(c.genesis.Chain), trace.Claim != nil
 		proof.BurnIndex, proof.Amount = uint64(claim.Index()), uint64(claim.Burn.Amount)

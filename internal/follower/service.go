@@ -161,7 +161,7 @@ func ask[Answer any](ctx context.Context, f *follower, query func(core *Core, be
 	case <-ctx.Done():
 		return answer, protocol.Unavailable.With("the call ended before its turn came")
 	}
-	core := f.core.Load()
+	core := f.answering()
 	if core == nil {
 		return answer, errRebuilding
 	}

@@ -115,10 +115,16 @@ func auditSubscriber(t *rapid.T, w *scenario.World, s *subscriber, filter Filter
 
 func auditAnswers(t *rapid.T, w *scenario.World, core *Core) {
 	auditStatuses(t, w, core)
+	auditClaims(t, w, core)
+	for _, rider := range scenario.Riders {
+		auditAccount(t, w, core, rider.Key())
+	}
+}
+
+func auditClaims(t *rapid.T, w *scenario.World, core *Core) {
 	paid, header := paidBurns(w), &w.Tip().Block.Header
 	for _, rider := range scenario.Riders {
 		key := rider.Key()
-		auditAccount(t, w, core, key)
 		var owed, offered []protocol.Hash
 		for _, burn := range w.Fork[header.Settled.Height].Engine.State.Burns() {
 			if _, isPaid := paid[burn.Request]; burn.Recipient == key && !isPaid {

@@ -44,8 +44,10 @@ type History struct {
 	hints  []index.Pair // likewise
 
 	tail   tail
-	branch []span    // by height
-	heads  []address // by account: its newest record on the branch
+	base   protocol.Height
+	origin protocol.Position // the first after the block at base
+	branch []span            // by height, from base
+	heads  []address         // by account: its newest record on the branch
 }
 
 // tail is where the log ends.
@@ -72,6 +74,14 @@ type Draft struct {
 	err      error
 }
 
+// StartAt makes an empty branch start with a block other than 0, after which the
+// next position is the given one. Such a history cannot be restored from a snapshot.
+func (h *History) StartAt(height protocol.Height, position protocol.Position) {
+	h.base, h.origin = height, position
+}
+
+func (h *History) next() protocol.Height { return h.base + protocol.Height(len(h.branch)) }
+
 // Begin starts the block that follows the branch, which starts with block 0. A
 // block that the log already has, from before a restart, is not written twice:
 // its records must be added all the same, to link them up.
@@ -79,12 +89,12 @@ func (h *History) Begin(header *protocol.Header) (*Draft, error) {
 	if damage := h.damage.Load(); damage != nil {
 		return nil, *damage
 	}
-	if int(header.Height) != len(h.branch) {
-		return nil, fmt.Errorf("the history needs block %d and was given block %d", len(h.branch), header.Height)
+	if header.Height != h.next() {
+		return nil, fmt.Errorf("the history needs block %d and was given block %d", h.next(), header.Height)
 	}
-	d := &Draft{history: h, block: Block{Height: header.Height, Hash: header.Hash(), Parent: header.Parent}}
-	if header.Height > 0 {
-		d.position = h.branch[header.Height-1].position
+	d := &Draft{history: h, block: Block{Height: header.Height, Hash: header.Hash(), Parent: header.Parent}, position: h.origin}
+	if len(h.branch) > 0 {
+		d.position = h.branch[len(h.branch)-1].position
 	}
 	known, found, err := h.FindBlock(d.block.Hash)
 	if err != nil {
@@ -159,7 +169,7 @@ func (d *Draft) write() {
 
 // Rewind takes the blocks above height off the branch. They stay in the log.
 func (h *History) Rewind(height protocol.Height) error {
-	for len(h.branch) > int(height)+1 {
+	for h.next() > height+1 {
 		last := h.branch[len(h.branch)-1]
 		for left := last.records; left > 0; {
 			count := min(left, slotsPerAccess)

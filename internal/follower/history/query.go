@@ -19,12 +19,17 @@ type Trace struct {
 	// same bytes can be posted many times, so it is the one that took effect; or
 	// else the latest that came through the queue; or else the first failure.
 	Standing *Found
+	Burn     *Found // the record of its adding to the burn log
 	Claim    *Found
 	Orphaned *Record // the first of its records in a block that is off the branch
 }
 
 func (t *Trace) add(found *Found) {
+	if found.Burned() {
+		t.Burn = found
+	}
 	switch {
+	case found.Step == Inherited: // which says nothing of how or when
 	case found.Step == Claimed:
 		t.Claim = found
 	case t.Standing == nil || !t.Standing.TookEffect() && (found.TookEffect() || found.Queued):
@@ -71,7 +76,7 @@ func (h *History) trace(id *protocol.Hash, trace *Trace) error {
 // written after its parent, so addresses rise along the branch.
 func (h *History) heightOf(at address) (protocol.Height, bool) {
 	height := sort.Search(len(h.branch), func(i int) bool { return h.branch[i].seal() > at })
-	return protocol.Height(height), height < len(h.branch) && h.branch[height].first <= at
+	return h.base + protocol.Height(height), height < len(h.branch) && h.branch[height].first <= at
 }
 
 // BurnsFor returns up to limit places in the burn log, ascending from the given
@@ -102,12 +107,12 @@ func (h *History) FindBlock(hash protocol.Hash) (block Block, found bool, err er
 
 // BlockAt returns the block at a height that the branch has reached.
 func (h *History) BlockAt(height protocol.Height) (Block, error) {
-	return h.readSeal(h.branch[height].seal())
+	return h.readSeal(h.branch[height-h.base].seal())
 }
 
 // OnBranch reports whether a block is part of the current chain.
 func (h *History) OnBranch(block *Block) bool {
-	return block.Height < protocol.Height(len(h.branch)) && h.branch[block.Height].first == block.first
+	return block.Height >= h.base && block.Height < h.next() && h.branch[block.Height-h.base].first == block.first
 }
 
 // Records returns count of a block's records, starting with number from.

@@ -13,10 +13,11 @@ import (
 type Step uint8
 
 const (
-	Executed Step = iota + 1 // a batch processed it, with or without effect
-	Observed                 // it joined the queue
-	Claimed                  // the bridge paid out its burn
-	sealed                   // no step: the slot is a block's seal
+	Executed  Step = iota + 1 // a batch processed it, with or without effect
+	Observed                  // it joined the queue
+	Claimed                   // the bridge paid out its burn
+	sealed                    // no step: the slot is a block's seal
+	Inherited                 // it is a burn from before the history starts
 )
 
 // Record is one thing that one block did with one request.
@@ -49,8 +50,10 @@ type Party struct {
 // TookEffect reports whether the request moved money here, as it can only once.
 func (r *Record) TookEffect() bool { return r.Step == Executed && r.Failure == "" }
 
-// Burned reports whether the request added to the burn log here.
-func (r *Record) Burned() bool { return r.TookEffect() && r.Kind == protocol.KindBurn }
+// Burned reports whether the request added to the burn log here, or is Inherited.
+func (r *Record) Burned() bool {
+	return r.TookEffect() && r.Kind == protocol.KindBurn || r.Step == Inherited
+}
 
 // Block is a block that the log holds, on any fork. It is stored as a seal
 // after its records, which do not count without it.
@@ -122,7 +125,7 @@ func decodeRecord(slot []byte) (Record, error) {
 	head := f.take(5)
 	r := Record{Step: Step(head[0]), Kind: protocol.Kind(head[1]), Poster: protocol.Kind(head[2])}
 	failure, flags := int(head[3]), head[4]
-	if r.Step < Executed || r.Step > Claimed || failure >= len(failures) {
+	if r.Step < Executed || r.Step > Inherited || r.Step == sealed || failure >= len(failures) {
 		return Record{}, errBadSlot
 	}
 	r.Failure, r.Queued = failures[failure], flags&flagQueued != 0

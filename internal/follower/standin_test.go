@@ -1,0 +1,160 @@
+package follower
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
+	"pgregory.net/rapid"
+
+	"github.com/kestrel-transit/kestrel/internal/codec"
+	"github.com/kestrel-transit/kestrel/internal/follower/history"
+	"github.com/kestrel-transit/kestrel/internal/light"
+	"github.com/kestrel-transit/kestrel/internal/parallel"
+	"github.com/kestrel-transit/kestrel/internal/settlement"
+	"github.com/kestrel-transit/kestrel/internal/testkit/scenario"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// inherit returns what a base node would give for a block that is fixed.
+func inherit(w *scenario.World, height protocol.Height) inheritance {
+	var checkpoint settlement.Checkpoint
+	check(codec.Decode(codec.Encode(w.Fork[height].Engine.Checkpoint.Write), func(r *codec.Reader) { checkpoint = settlement.ReadCheckpoint(r, w.Genesis) }))
+	from := inheritance{snapshot: light.NewSnapshot(settlement.NewEngine(checkpoint, parallel.Serial)), anchor: w.Fork[height].Block.Header}
+	paid := paidBurns(w)
+	for _, burn := range checkpoint.State.Burns() {
+		from.payouts = append(from.payouts, protocol.Height(paid[burn.Request]))
+	}
+	return from
+}
+
+func standInFrom(w *scenario.World, from inheritance) (m *machine, err error) {
+	m = &machine{genesis: w.Genesis, past: must(history.Open(vfs.NewMem(), "/", nil))}
+	m.Core, err = newStandIn(w.Genesis, from, m.past, parallel.Workers(2))
+	return m, err
+}
+
+// twins asks a follower and its stand-in the same questions.
+type twins struct {
+	t                 *rapid.T
+	whole, standIn    *machine
+	answered, refused *int
+}
+
+// same returns the stand-in's answer, which must be the other's. It is nil if the
+// stand-in refuses, which only some questions allow.
+func same[Answer proto.Message](tw twins, mayRefuse bool, ask func(*Core) (Answer, error)) (answer Answer) {
+	want, wantErr := ask(tw.whole.Core)
+	got, err := ask(tw.standIn.Core)
+	if mayRefuse && errors.Is(err, protocol.Unavailable) {
+		*tw.refused++
+		return answer
+	}
+	if *tw.answered++; protocol.CodeOf(err) != protocol.CodeOf(wantErr) || !proto.Equal(got, want) {
+		tw.t.Fatalf("the stand-in says %v, %v\nand not %v, %v", got, err, want, wantErr)
+	}
+	return got
+}
+
+func (tw twins) compare(w *scenario.World, cursors []string) {
+	for _, frame := range w.Fork {
+		for _, r := range frame.Receipts {
+			ids := []protocol.Hash{r.Request.ID(w.Genesis.Chain)}
+			recent := frame.Block.Height > tw.standIn.inherited.Height
+			same(tw, !recent || r.Failure != "", func(c *Core) (*kestrelv1.GetStatusResponse, error) { return c.Status(ids, "") })
+			same(tw, false, func(c *Core) (*kestrelv1.GetClaimsResponse, error) { return c.Claims(ids) })
+		}
+	}
+	for _, rider := range scenario.Riders {
+		key := rider.Key()
+		same(tw, false, func(c *Core) (*kestrelv1.GetAccountResponse, error) { return c.Account(&key) })
+		tw.compareHistory(&key)
+	}
+	auditClaims(tw.t, w, tw.standIn.Core)
+	for _, cursor := range cursors {
+		same(tw, true, func(c *Core) (*kestrelv1.WatchResponse, error) {
+			page, err := c.Events(cursor, nil, maxEvents)
+			return page.WatchResponse, err
+		})
+	}
+}
+
+// compareHistory reads from the stand-in as far as it goes, and then from the other.
+func (tw twins) compareHistory(key *protocol.Key) {
+	want, err := tw.whole.History(key, "", maxReceipts)
+	if err != nil {
+		return
+	}
+	var got []*kestrelv1.Receipt
+	for cursor := ""; ; {
+		page, err := tw.standIn.History(key, cursor, 2)
+		if errors.Is(err, protocol.Unavailable) {
+			if page = must(tw.whole.History(key, cursor, 2)); len(page.Receipts) > 0 && page.Receipts[0].GetBatchHeight() > uint64(tw.standIn.inherited.Height) {
+				tw.t.Fatalf("the stand-in refuses %v", page)
+			}
+		}
+		if got, cursor = append(got, page.Receipts...), page.Cursor; cursor == "" {
+			break
+		}
+	}
+	if !slices.EqualFunc(got, want.Receipts, func(a, b *kestrelv1.Receipt) bool { return proto.Equal(a, b) }) {
+		tw.t.Fatalf("the history is\n%v\nand not\n%v", got, want.Receipts)
+	}
+}
+
+func TestAStandInAnswersAsTheWholeHistoryWouldOrNotAtAll(t *testing.T) {
+	t.Parallel()
+	var answered, refused, burns int
+	rapid.Check(t, func(t *rapid.T) {
+		w := scenario.NewWorld(scenario.Genesis(scenario.Scaled(3, 1)))
+		whole := newMachine(w.Genesis)
+		defer whole.stop()
+		for range rapid.IntRange(10, 60).Draw(t, "steps before") {
+			drawBlocks(t, w)
+		}
+		whole.feed(w, math.MaxInt)
+		cursors := []string{"", (&cursor{block: w.Fork[0].Block.Hash()}).encode(w.Genesis.Chain)}
+		standIn := must(standInFrom(w, inherit(w, w.Chain.Fixed().Height)))
+		defer standIn.stop()
+		burns += int(standIn.inherited.Burns)
+		for range 20 {
+			whole.feed(w, math.MaxInt)
+			if standIn.feed(w, math.MaxInt); !standIn.Progress().Replaying {
+				cursors = append(cursors, must(standIn.Events("", nil, 1)).Cursor)
+				twins{t, whole, standIn, &answered, &refused}.compare(w, cursors)
+			}
+			drawBlocks(t, w)
+		}
+	})
+	t.Logf("%d answers, %d refusals, %d burns inherited", answered, refused, burns)
+}
+
+func TestAStandInBelievesNoCheckpointThatAHeaderHasNotVouchedFor(t *testing.T) {
+	s := newStage(t)
+	bob := scenario.Bob.Key()
+	s.mine(50, request(s.genesis.Chain, protocol.KindDeposit, scenario.Carol, scenario.Dave, 10, 0))
+	s.mine(74)
+
+	from := inherit(s.world, 10)
+	from.snapshot.State.Enqueue([]protocol.Entry{{Height: 10, Request: protocol.Request{Kind: protocol.KindDeposit, To: bob, Amount: 1}}})
+	if _, err := standInFrom(s.world, from); !errors.Is(err, protocol.BadProof) {
+		t.Fatalf("a deposit that was never made gives %v", err)
+	}
+
+	from = inherit(s.world, 10)
+	from.snapshot.State.Apply(&protocol.Op{Kind: protocol.KindPay, To: 1, Amount: 1, Expiry: scenario.Never}, false, nil)
+	from.snapshot = light.NewSnapshot(from.snapshot.Engine)
+	robbed := must(standInFrom(s.world, from))
+	defer robbed.stop()
+	robbed.feed(s.world, 63)
+	if answer, err := robbed.Account(&bob); !errors.Is(err, protocol.Unavailable) {
+		t.Fatalf("before the header, it answers %v, %v", answer, err)
+	}
+	if err := robbed.Extend(s.world.Tip().Block); !errors.Is(err, ErrDiverged) {
+		t.Fatalf("P6: at the header, it says %v", err)
+	}
+}
