@@ -43,6 +43,7 @@ type upFlags struct {
 	params        protocol.Params
 	port, webPort int
 	demo          bool
+	noFallbacks   bool
 	given         func(flag string) bool
 }
 
@@ -82,6 +83,7 @@ censor a rider and kill the operator.`,
 	flags.IntVar(&u.port, "port", upFirstPort, "a new cluster takes the first free ports from here on; 0 for anywhere")
 	flags.IntVar(&u.webPort, "web-port", upWebPort, "the pages take the first free port from here on; 0 for anywhere")
 	flags.BoolVar(&u.demo, "demo", false, "a fast chain (--block-time 200ms --deadline 192) with a crowd of riders on it")
+	flags.BoolVar(&u.noFallbacks, "no-fallbacks", false, "the followers leave overdue queue entries for riders to post")
 	return command
 }
 
@@ -93,7 +95,7 @@ func (u *upFlags) create(dir string) (local *devnet.Net, resumed bool, err error
 	if u.demo && !u.given("deadline") {
 		u.params.Deadline = protocol.MinDeadline
 	}
-	config := devnet.Config{Dir: dir, FirstPort: u.port}
+	config := devnet.Config{Dir: dir, FirstPort: u.port, NoFallbacks: u.noFallbacks}
 	if _, err := cluster.Load(dir); errors.Is(err, protocol.NotFound) {
 		config.Genesis = devkeys.Genesis(namedRollupBalance, namedBaseBalance)
 		config.Genesis.Params = u.params
