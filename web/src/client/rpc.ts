@@ -3,7 +3,7 @@
 import type { DescService } from "@bufbuild/protobuf";
 import { type Client, ConnectError, createClient, type Transport } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
-import { KestrelError } from "./errors";
+import { classOf, KestrelError } from "./errors";
 import { BaseService } from "./gen/kestrel/v1/base_pb";
 import { FailureSchema } from "./gen/kestrel/v1/common_pb";
 import { FollowerService } from "./gen/kestrel/v1/follower_pb";
@@ -11,6 +11,7 @@ import { GatewayService } from "./gen/kestrel/v1/gateway_pb";
 
 /** How long a unary call gets, unless its caller says otherwise. Streams last until they are aborted. */
 const callTimeoutMs = 10_000;
+const patientPausesMs = [250, 500, 1000, 2000];
 
 /** The URL at which each of the three parties answers. */
 export interface Endpoints {
@@ -63,4 +64,17 @@ function rethrow(error: unknown): never {
 
 export function sleep(ms: number): Promise<void> {
   return new Promise((resolve) => setTimeout(resolve, ms));
+}
+
+/** Asks a question again, a few times, while the answer is to try again. */
+export async function patiently<Answer>(ask: () => Promise<Answer>): Promise<Answer> {
+  for (const pauseMs of patientPausesMs) {
+    try {
+      return await ask();
+    } catch (error) {
+      if (classOf(error) !== "try again") throw error;
+      await sleep(pauseMs);
+    }
+  }
+  return ask();
 }

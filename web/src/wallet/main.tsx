@@ -1,3 +1,148 @@
-import { mount } from "../ui/page";
+// The wallet: a balance, what can be done with it, and what has been.
 
-mount("wallet", <h1>Wallet</h1>);
+import { signal } from "@preact/signals";
+import { Exit, type Network, type Signer, Wallet } from "../client";
+import { sum } from "../client/bytes";
+import { ActivityCard } from "../ui/activity";
+import { Dialog } from "../ui/controls";
+import { money } from "../ui/format";
+import { Icon, type IconName } from "../ui/icons";
+import { type Bill, parseBill } from "../ui/links";
+import { LiveAccount } from "../ui/live";
+import { WithdrawForm } from "../ui/send";
+import { Poll, savedSigner, start, Trouble } from "../ui/session";
+import { OperatorAway, Tiers } from "../ui/tiers";
+import { Pay, Receive, TopUp } from "./forms";
+import { backedUp, Backup, Restore, Welcome } from "./key";
+import "../ui/account.css";
+
+const titles = {
+  topUp: "Top up",
+  pay: "Pay",
+  receive: "Receive",
+  withdraw: "Withdraw",
+  backup: "Back up your key",
+  restore: "Restore from a backup",
+};
+
+const dialog = signal<keyof typeof titles | undefined>(undefined);
+const bill = signal<Bill | undefined>(undefined);
+const exiting = signal(false);
+
+start("wallet", (network) => {
+  const signer = savedSigner();
+  if (!signer) return <Welcome />;
+  const account = new LiveAccount(network, signer.key, new Wallet(network, signer, localStorage));
+  carryOnExit(network, signer);
+  followLink();
+  addEventListener("hashchange", followLink);
+  return <Home account={account} signer={signer} />;
+});
+
+/** Takes the bill out of the address bar, so that going back or reloading does not ask for it again. */
+function followLink(): void {
+  if (!location.hash.includes("pay=")) return;
+  [bill.value, dialog.value] = [parseBill(location.hash), "pay"];
+  history.replaceState(null, "", location.pathname);
+}
+
+/** A rider who has started an exit is as likely to come back to this page as to that one. */
+function carryOnExit(network: Network, signer: Signer): void {
+  const exit = new Exit(network, signer, localStorage);
+  new Poll(network, async () => {
+    exiting.value = (exit.progress()?.stage ?? "done") !== "done";
+    await exit.step();
+  });
+}
+
+function Home({ account, signer }: { account: LiveAccount; signer: Signer }) {
+  const base = account.balances.value?.base;
+  return (
+    <div class="columns">
+      <div class="stack">
+        <Trouble poll={account.poll} />
+        <Balance account={account} />
+        <div class="actions">
+          <Action opens="topUp" icon="plus" />
+          <Action opens="pay" icon="send" />
+          <Action opens="receive" icon="receive" />
+          <Action opens="withdraw" icon="down" />
+        </div>
+        {exiting.value ? (
+          <p class="notice info">
+            Your money is on its way out, along with any that arrives meanwhile.{" "}
+            <a href="exit.html">See how far it has got</a>.
+          </p>
+        ) : (
+          <OperatorAway account={account} />
+        )}
+        {!backedUp.value && (
+          <div class="notice warn line">
+            <span>Your key is only in this browser.</span>
+            <button onClick={() => (dialog.value = "backup")}>Back it up</button>
+          </div>
+        )}
+      </div>
+      <ActivityCard account={account} title="Activity" empty="Nothing yet. Top up to open your account." />
+      <section class="card" aria-labelledby="base">
+        <div class="stack tight">
+          <div class="line">
+            <h2 id="base">Base account</h2>
+            <b class="number" data-tier="Base">
+              {base === undefined ? "–" : money(base)}
+            </b>
+          </div>
+          <p class="small muted">Your money outside Kestrel. Top-ups come from here, and withdrawals arrive here.</p>
+        </div>
+        <div class="row">
+          <button onClick={() => (dialog.value = "backup")}>
+            <Icon name="key" /> Back up
+          </button>
+          <button onClick={() => (dialog.value = "restore")}>Restore</button>
+        </div>
+      </section>
+      <Dialogs account={account} signer={signer} />
+    </div>
+  );
+}
+
+function Balance({ account }: { account: LiveAccount }) {
+  const deposits = account.activity.value.filter(({ kind, state }) => kind === "deposit" && state === "queued");
+  const arriving = sum(deposits.map(({ amount }) => amount));
+  return (
+    <section class="card hero">
+      <div>
+        <h1>Ready to spend</h1>
+        <p class="figure" data-tier="Spendable">
+          {account.spendable === undefined ? "–" : money(account.spendable)}
+        </p>
+        {arriving > 0n && <p class="small">{money(arriving)} more is on its way</p>}
+      </div>
+      <Tiers account={account} />
+    </section>
+  );
+}
+
+function Action({ opens, icon }: { opens: keyof typeof titles; icon: IconName }) {
+  return (
+    <button onClick={() => (dialog.value = opens)}>
+      <Icon name={icon} />
+      {titles[opens]}
+    </button>
+  );
+}
+
+function Dialogs({ account, signer }: { account: LiveAccount; signer: Signer }) {
+  const open = dialog.value;
+  if (!open) return null;
+  return (
+    <Dialog key={open} title={titles[open]} close={() => (dialog.value = bill.value = undefined)}>
+      {open === "topUp" && <TopUp account={account} />}
+      {open === "pay" && <Pay account={account} bill={bill} />}
+      {open === "receive" && <Receive account={account} />}
+      {open === "withdraw" && <WithdrawForm account={account} verb="Withdraw" />}
+      {open === "backup" && <Backup signer={signer} />}
+      {open === "restore" && <Restore />}
+    </Dialog>
+  );
+}

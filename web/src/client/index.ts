@@ -1,0 +1,13 @@
+// Kestrel's client for browsers and Node.js, written from docs/protocol.md. web/README.md has an example.
+
+export { type Activity, type Balances, readBalances, readHistory, type State } from "./account";
+export type { Hash, Key } from "./bytes";
+export { deepestReorg, finalityDepth, type Header, type Params } from "./chain";
+export { classOf, codeOf, KestrelError } from "./errors";
+export { Exit, type ExitProgress, exitStages } from "./exit";
+export { isUsableKey, Signer } from "./keys";
+export { Network } from "./network";
+export { connect, type Endpoints, type Services, sleep } from "./rpc";
+export { readStatement, type Statement } from "./statement";
+export { memoryStore, Saved, type Store } from "./store";
+export { Wallet } from "./wallet";

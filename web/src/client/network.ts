@@ -1,0 +1,174 @@
+// One chain, as a wallet sees it. The base chain is believed. What a follower says of final balances
+// and burns is checked here against a header, so that no caller can forget to.
+
+import { type Hash, type Key, randomU64 } from "./bytes";
+import { decodeHeader, decodeParams, deepestReorg, type Header, type Params } from "./chain";
+import { codeOf, KestrelError, unless } from "./errors";
+import type { GetClaimsResponse } from "./gen/kestrel/v1/follower_pb";
+import { accountLeaf, checkProof } from "./proofs";
+import { patiently, type Services } from "./rpc";
+import { burnLeaf, type Claim, decodeClaim, encodeClaim, encodeFallback } from "./transactions";
+
+/** For calls to the operator, which a wallet can do without. */
+export const briefly = { timeoutMs: 3000 };
+/** Pages of 4,096 burns looked at for one recipient. Anyone can burn a cent to any key, without end. */
+const maxClaimPages = 16;
+const maxRememberedTimes = 4096;
+
+export interface ProvedAccount {
+  /** The header that the proof was checked against. */
+  header: Header;
+  /** Absent if the follower says that the account is not open at that tier, which no proof can show. */
+  final?: { index: bigint; balance: bigint; nextNonce: bigint };
+  /** These two are the follower's word alone. */
+  posted?: { balance: bigint; nextNonce: bigint };
+  observedDeposits: bigint;
+}
+
+export class Network {
+  readonly #times = new Map<bigint, number>();
+
+  private constructor(
+    readonly services: Services,
+    readonly params: Params,
+  ) {}
+
+  static async open(services: Services): Promise<Network> {
+    return new Network(services, decodeParams((await services.base.getChain({})).params));
+  }
+
+  async tip(): Promise<Header> {
+    const { chain, tip } = await this.services.base.getChain({});
+    if (chain !== this.params.chain) throw new KestrelError("wrong_chain", "another chain now answers at this address");
+    return decodeHeader(tip?.encoded ?? new Uint8Array());
+  }
+
+  async header(height: bigint): Promise<Header> {
+    const { header } = await this.services.base.getBlock({ height, headerOnly: true });
+    return decodeHeader(header?.encoded ?? new Uint8Array());
+  }
+
+  /**
+   * When blocks were made, in Unix milliseconds and to within a block or so. Where the chain kept its pace
+   * between two blocks, the times of those between are reckoned, which spares a statement a call for each.
+   */
+  async timesOf(heights: bigint[]): Promise<Map<bigint, number>> {
+    const times = new Map<bigint, number>();
+    const fill = async (run: bigint[]): Promise<void> => {
+      const [first, last] = [run[0]!, run.at(-1)!];
+      const start = await this.#timeOf(first);
+      const reckoned = (height: bigint) => start + Number(height - first) * this.params.blockMs;
+      if (Math.abs((await this.#timeOf(last)) - reckoned(last)) <= this.params.blockMs) {
+        return run.forEach((height) => times.set(height, reckoned(height)));
+      }
+      await fill(run.slice(0, run.length >> 1));
+      await fill(run.slice(run.length >> 1));
+    };
+    if (heights.length > 0) await fill([...new Set(heights)].sort((a, b) => Number(a - b)));
+    return times;
+  }
+
+  async #timeOf(height: bigint): Promise<number> {
+    const time = this.#times.get(height) ?? (await patiently(() => this.header(height))).timeMs;
+    if (this.#times.size >= maxRememberedTimes) this.#times.clear();
+    this.#times.set(height, time);
+    return time;
+  }
+
+  async baseAccount(key: Key): Promise<{ balance: bigint; nextNonce: bigint; opened: boolean }> {
+    return (await this.services.base.getBaseAccounts({ keys: [key] })).accounts[0]!;
+  }
+
+  /** The height of the block that holds a deposit or a forced request, if one on this fork does. */
+  async find(id: Hash): Promise<bigint | undefined> {
+    return (await unless("not_found", this.services.base.findRequest({ id })))?.height;
+  }
+
+  /** Returns the height of the block that took a transaction. Sending the same bytes again is always safe. */
+  async submit(transaction: Uint8Array, retry?: { series: bigint; try: bigint }): Promise<bigint> {
+    const [result] = (await this.services.base.submit({ transactions: [transaction], ...retry })).results;
+    if (result?.failure) throw new KestrelError(result.failure.code, result.failure.detail);
+    if (!result?.height) throw new KestrelError("outcome_unknown", "no block has taken it yet");
+    return result.height;
+  }
+
+  /** Processes the queue up to an entry's height, if the operator has left that overdue. Says whether it did. */
+  async fallBack(entry: bigint, tip: Header): Promise<boolean> {
+    if (tip.clock >= entry || tip.height + 1n < entry + this.params.overdueAfter) return false;
+    try {
+      await this.submit(encodeFallback(this.params.chain, entry));
+      return true;
+    } catch (error) {
+      // Somebody was quicker, or a reorg has moved the entry.
+      if (["nothing_to_process", "not_overdue"].includes(codeOf(error))) return false;
+      throw error;
+    }
+  }
+
+  /** The block whose batch processed the entries of a height, which the tip's clock must have reached. */
+  async processedAt(entry: bigint, tip: Header): Promise<bigint> {
+    let [low, high] = [entry, tip.height];
+    while (low < high) {
+      const middle = (low + high) / 2n;
+      if ((await this.header(middle)).clock >= entry) high = middle;
+      else low = middle + 1n;
+    }
+    return low;
+  }
+
+  /** An account, with its final state proved against a header that is not much older than the tip. */
+  async account(key: Key, tip: Header): Promise<ProvedAccount> {
+    const { height, posted, final, proof, observedDeposits } = await this.services.follower.getAccount({ key });
+    if (height + deepestReorg < tip.height) throw new KestrelError("unavailable", "the follower is behind");
+    const header = await this.header(height);
+    if (!final) return { header, posted, observedDeposits };
+    if (!proof) throw new KestrelError("bad_proof", "the follower sent no proof");
+    checkProof(accountLeaf(key, final), proof, header.settled.accounts, header.settled.stateRoot);
+    const { balance, nextNonce } = final;
+    return { header, posted, observedDeposits, final: { index: proof.index, balance, nextNonce } };
+  }
+
+  /** Proved claims for those of these burns that are final. */
+  async claimsOf(ids: Hash[]): Promise<Claim[]> {
+    if (ids.length === 0) return [];
+    const claims = await this.#prove(await this.services.follower.getClaims({ ids }));
+    return claims.filter((claim) => ids.includes(claim.burn));
+  }
+
+  /** Proved claims for the final burns that pay a key, less those that the follower says are paid. */
+  async claimsFor(recipient: Key): Promise<Claim[]> {
+    const claims: Claim[] = [];
+    let fromIndex: bigint | undefined = 0n;
+    for (let page = 0; page < maxClaimPages && fromIndex !== undefined; page++) {
+      const response: GetClaimsResponse = await this.services.follower.getClaims({ recipient, fromIndex });
+      claims.push(...(await this.#prove(response)));
+      fromIndex = response.nextIndex;
+    }
+    return claims.filter((claim) => claim.recipient === recipient);
+  }
+
+  async #prove(response: GetClaimsResponse): Promise<Claim[]> {
+    const offered = response.claims.filter((offer) => !offer.failure);
+    if (offered.length === 0) return [];
+    const { settled } = await this.header(response.height);
+    return offered.map((offer) => {
+      const claim = decodeClaim(this.params.chain, offer.transaction);
+      checkProof(burnLeaf(claim), claim.proof, settled.burns, settled.burnRoot);
+      return claim;
+    });
+  }
+
+  /** Claims whichever of these the base chain has not paid. Returns the height that had paid each before, or 0. */
+  async collect(claims: Claim[]): Promise<bigint[]> {
+    if (claims.length === 0) return [];
+    const { heights } = await this.services.base.getPayouts({ burnIndexes: claims.map((claim) => claim.proof.index) });
+    const unpaid = claims.filter((_, i) => !heights[i]);
+    if (unpaid.length === 0) return heights;
+    const transactions = unpaid.map((claim) => encodeClaim(this.params.chain, { ...claim, tag: randomU64() }));
+    const { results } = await this.services.base.submit({ transactions });
+    // Whoever else claimed it, the money went to the burn's recipient.
+    const failure = results.find(({ failure }) => failure && failure.code !== "already_claimed")?.failure;
+    if (failure) throw new KestrelError(failure.code, failure.detail);
+    return heights;
+  }
+}

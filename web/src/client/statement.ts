@@ -1,0 +1,59 @@
+// A statement lists everything final that moved an account's money, and ends on its proved final balance.
+
+import { change } from "./account";
+import { type Key, sum } from "./bytes";
+import { KestrelError } from "./errors";
+import type { Receipt } from "./gen/kestrel/v1/follower_pb";
+import type { Network } from "./network";
+import { patiently } from "./rpc";
+
+const pageSize = 1000;
+/** A browser holds the whole statement in memory. A longer history starts from a balance brought forward. */
+const maxLines = 200_000;
+
+export interface StatementLine {
+  receipt: Receipt;
+  timeMs: number;
+  change: bigint;
+  balance: bigint;
+}
+
+export interface Statement {
+  /** The last block whose batches it covers. */
+  height: bigint;
+  opening: bigint;
+  /** Oldest first. */
+  lines: StatementLine[];
+  closing: bigint;
+  /**
+   * Whether the account began at zero, so that the lines alone must add up to the closing balance.
+   * If it began at genesis, or its history is too long, the opening balance is worked back from the closing one.
+   */
+  fromZero: boolean;
+}
+
+export async function readStatement(network: Network, key: Key): Promise<Statement> {
+  const { header, final } = await network.account(key, await network.tip());
+  const { height, position } = header.settled;
+  if (!final) return { height, opening: 0n, lines: [], closing: 0n, fromZero: true };
+
+  const lines: StatementLine[] = [];
+  let [cursor, balance] = ["", final.balance];
+  do {
+    const page = await patiently(() => network.services.follower.getHistory({ key, cursor, limit: pageSize }));
+    const receipts = page.receipts.filter((receipt) => !receipt.failure && receipt.position! < position);
+    const times = await network.timesOf(receipts.map((receipt) => receipt.batchHeight!));
+    for (const receipt of receipts) {
+      lines.push({ receipt, timeMs: times.get(receipt.batchHeight!)!, change: change(key, receipt), balance });
+      balance -= change(key, receipt);
+    }
+    cursor = page.cursor;
+  } while (cursor && lines.length < maxLines);
+
+  const fromZero = !cursor && final.index >= (await network.header(0n)).settled.accounts;
+  if (balance < 0n || (fromZero && balance !== 0n)) {
+    const total = sum(lines.map((line) => line.change));
+    throw new KestrelError("bad_proof", `the history adds up to ${total} cents, and ${final.balance} are proved`);
+  }
+  return { height, opening: balance, lines: lines.reverse(), closing: final.balance, fromZero };
+}

@@ -1,0 +1,111 @@
+// The list of what an account has sent and received.
+
+import { useRef } from "preact/hooks";
+import { type Activity, finalityDepth, type Key } from "../client";
+import { change } from "../client/account";
+import { useAction } from "./controls";
+import { money } from "./format";
+import { Icon, type IconName } from "./icons";
+import { nameOf } from "./links";
+import type { LiveAccount } from "./live";
+import { statusOf } from "./words";
+
+const day = new Intl.DateTimeFormat(undefined, { month: "short", day: "numeric" });
+const clock = new Intl.DateTimeFormat(undefined, { hour: "numeric", minute: "2-digit" });
+
+export function titleOf({ kind, from, to }: Activity, key: Key): [title: string, icon: IconName] {
+  if (kind === "deposit") return ["Top-up", "plus"];
+  if (kind === "burn") return ["Withdrawal", "down"];
+  return from === key ? [`To ${nameOf(to)}`, "send"] : [`From ${nameOf(from)}`, "receive"];
+}
+
+export function ActivityCard({ account, title, empty }: { account: LiveAccount; title: string; empty: string }) {
+  const items = account.activity.value;
+  return (
+    <section class="card activity" aria-labelledby="activity">
+      <h2 id="activity">{title}</h2>
+      {items.length > 0 ? (
+        <ul>
+          {items.map((item) => (
+            <Row key={item.id} item={item} account={account} />
+          ))}
+        </ul>
+      ) : (
+        <p class="muted">{account.balances.value ? empty : "Loading…"}</p>
+      )}
+      {account.hasMore.value && <button onClick={() => account.showMore()}>Show older</button>}
+      <Announcer account={account} />
+    </section>
+  );
+}
+
+function Row({ item, account }: { item: Activity; account: LiveAccount }) {
+  const [title, icon] = titleOf(item, account.key);
+  const { label, tone, next, count } = statusOf(item, account.network.params);
+  const moved = change(account.key, item);
+  const today = new Date(item.timeMs).toDateString() === new Date().toDateString();
+  return (
+    <li data-id={item.id}>
+      <span class="disc">
+        <Icon name={icon} />
+      </span>
+      <div class="stack tight">
+        <div class="line">
+          <h3>{title}</h3>
+          <b class={`number ${tone === "bad" ? "void" : ""}`}>{(moved > 0n ? "+" : "") + money(moved)}</b>
+        </div>
+        <div class="line small muted">
+          <span class="row">
+            <span class={`badge ${tone}`}>{label}</span>
+            {count !== undefined && <span class="number">{`${count} of ${finalityDepth}`}</span>}
+          </span>
+          <a href={`explorer.html#${item.id}`} title="See it in the explorer">
+            {today ? clock.format(item.timeMs) : day.format(item.timeMs)}
+          </a>
+        </div>
+        {count !== undefined && <progress max={Number(finalityDepth)} value={Number(count)} aria-hidden="true" />}
+        {next && <p class="small muted">{next}</p>}
+        <Remedies item={item} account={account} />
+      </div>
+    </li>
+  );
+}
+
+/** What a person can do about a request that is stuck. Each sends the same bytes, so none can pay twice. */
+export function Remedies({ item: { id, kind, state }, account }: { item: Activity; account: LiveAccount }) {
+  const { wallet, poll } = account;
+  const { busy, fault, run } = useAction();
+  const offer = (label: string, states: Activity["state"][], act: () => unknown) =>
+    states.includes(state) && (
+      <button aria-disabled={busy} onClick={() => run(async () => (await act(), poll.hurry()))}>
+        {label}
+      </button>
+    );
+  if (!wallet) return null;
+  return (
+    <div class="row remedies">
+      {offer("Send again", ["unsent", "reverted"], () => wallet.sendAgain(id))}
+      {kind !== "deposit" &&
+        offer("Send without the operator", ["unsent", "sending"], () => wallet.sendAgain(id, true))}
+      {offer("Dismiss", ["unsent", "reverted", "declined", "dropped"], () => wallet.forget(id))}
+      {fault}
+    </div>
+  );
+}
+
+/** Tells a screen reader of the newest change of state, and spares it the counting. */
+function Announcer({ account }: { account: LiveAccount }) {
+  const last = useRef({ states: new Map<string, string>(), text: "" }).current;
+  const items = account.activity.value;
+  const news = last.states.size > 0 && items.find((item) => last.states.get(item.id) !== item.state);
+  last.states = new Map(items.map((item) => [item.id, item.state]));
+  if (news) {
+    const { label } = statusOf(news, account.network.params);
+    last.text = `${titleOf(news, account.key)[0]}, ${money(news.amount)}: ${label}`;
+  }
+  return (
+    <p class="unseen" role="status">
+      {last.text}
+    </p>
+  );
+}

@@ -1,0 +1,109 @@
+// Small pieces of interface, built on the browser's own elements so that they work by keyboard and by ear.
+
+import { useSignal } from "@preact/signals";
+import type { ComponentChildren } from "preact";
+import { useId, useLayoutEffect, useRef } from "preact/hooks";
+import { encode } from "uqr";
+import { Icon } from "./icons";
+import { explain } from "./words";
+
+const copiedMs = 2000;
+
+/** Something that a person got wrong, to be shown as it is. */
+export class Mistake extends Error {}
+
+/** Runs one piece of work at a time, so that a double tap cannot pay twice, and keeps its failure to show. */
+export function useAction() {
+  const [busy, fault] = [useSignal(false), useSignal("")];
+  async function run(work: () => unknown): Promise<void> {
+    if (busy.value) return;
+    [busy.value, fault.value] = [true, ""];
+    try {
+      await work();
+    } catch (error) {
+      fault.value = error instanceof Mistake ? error.message : explain(error);
+    }
+    busy.value = false;
+  }
+  const notice = fault.value && (
+    <p class="notice bad" role="alert">
+      {fault.value}
+    </p>
+  );
+  return { busy: busy.value, fault: notice, run };
+}
+
+export function Form(props: { verb: string; act: (fields: FormData) => unknown; children: ComponentChildren }) {
+  const { busy, fault, run } = useAction();
+  function submit(event: SubmitEvent) {
+    event.preventDefault();
+    const fields = new FormData(event.currentTarget as HTMLFormElement);
+    run(() => props.act(fields));
+  }
+  return (
+    <form class="stack" onSubmit={submit}>
+      {props.children}
+      {fault}
+      <button class="primary large" aria-disabled={busy}>
+        {busy ? "One moment…" : props.verb}
+      </button>
+    </form>
+  );
+}
+
+export function Dialog(props: { title: string; close: () => void; children: ComponentChildren }) {
+  const [dialog, heading] = [useRef<HTMLDialogElement>(null), useId()];
+  useLayoutEffect(() => dialog.current!.showModal(), []);
+  return (
+    <dialog ref={dialog} onClose={props.close} aria-labelledby={heading}>
+      <div class="stack">
+        <h2 id={heading}>{props.title}</h2>
+        {props.children}
+      </div>
+      <form method="dialog">
+        <button class="dismiss" aria-label="Close">
+          <Icon name="close" />
+        </button>
+      </form>
+    </dialog>
+  );
+}
+
+/** Moves the focus to an element when it appears, in place of one that has gone. */
+export function useFocus<Element extends HTMLElement>(wanted = true) {
+  const element = useRef<Element>(null);
+  useLayoutEffect(() => void (wanted && element.current?.focus()), [wanted]);
+  return element;
+}
+
+export function CopyButton({ text, label }: { text: string; label: string }) {
+  const copied = useSignal(false);
+  async function copy() {
+    await navigator.clipboard.writeText(text);
+    copied.value = true;
+    setTimeout(() => (copied.value = false), copiedMs);
+  }
+  // There is no clipboard without HTTPS. The text is always there to select, too.
+  return navigator.clipboard ? (
+    <button type="button" onClick={copy} aria-live="polite">
+      {copied.value ? "Copied" : label}
+    </button>
+  ) : null;
+}
+
+/** Dark on white in both themes, which is what cameras expect. */
+export function QrCode({ text, label }: { text: string; label: string }) {
+  const { data, size } = encode(text, { ecc: "M", border: 4 });
+  const squares = data.flatMap((row, y) => row.map((dark, x) => (dark ? `M${x} ${y}h1v1h-1z` : "")));
+  return (
+    <svg class="qr" viewBox={`0 0 ${size} ${size}`} role="img" aria-label={label}>
+      <path d={squares.join("")} />
+    </svg>
+  );
+}
+
+export function download(name: string, type: string, text: string): void {
+  const href = URL.createObjectURL(new Blob([text], { type }));
+  Object.assign(document.createElement("a"), { href, download: name }).click();
+  setTimeout(() => URL.revokeObjectURL(href), 60_000);
+}

@@ -1,0 +1,84 @@
+// What the wallet, the exit page and the vendor view share: the key, the connection, and the beat of their polling.
+
+import { signal } from "@preact/signals";
+import type { ComponentChildren } from "preact";
+import { codeOf, Network, Saved, Signer, sleep } from "../client";
+import { mount, services } from "./page";
+import { explain } from "./words";
+
+const fastestPollMs = 400;
+const slowestPollMs = 1500;
+/** A follower says `unavailable` for a moment after each reorg, which is not worth alarming anyone with. */
+const failuresToShrugOff = 3;
+
+/** The key of this browser, for this site. */
+export const savedKey = new Saved<{ secret: string; backedUp: boolean } | null>(localStorage, "kestrel.key", null);
+
+export function savedSigner(): Signer | undefined {
+  const saved = savedKey.get();
+  return saved ? new Signer(saved.secret) : undefined;
+}
+
+/** Shows a page once the base chain has answered. */
+export async function start(name: Parameters<typeof mount>[0], page: (network: Network) => ComponentChildren) {
+  const content = signal<ComponentChildren>(<Connecting />);
+  const Content = () => <>{content.value}</>;
+  mount(name, <Content />);
+  // A tab must not go on with a key that another tab has replaced.
+  const secret = (text: string | null) => JSON.parse(text ?? "null")?.secret;
+  addEventListener("storage", (event) => {
+    if (event.key === "kestrel.key" && secret(event.oldValue) !== secret(event.newValue)) location.reload();
+  });
+  let network: Network | undefined;
+  while (!(network = await Network.open(services).catch(() => undefined))) {
+    content.value = <Connecting failing />;
+    await sleep(slowestPollMs);
+  }
+  content.value = page(network);
+}
+
+function Connecting({ failing = false }) {
+  return (
+    <div class="narrow stack" role="status">
+      <h1>Connecting…</h1>
+      {failing && <p class="notice warn">The base chain cannot be reached just now. This page keeps trying.</p>}
+    </div>
+  );
+}
+
+/** Runs some work about once a block, never twice at once. */
+export class Poll {
+  /** Why the work keeps failing, in words for people. */
+  readonly trouble = signal("");
+  #hurry = () => {};
+
+  constructor(network: Network, work: () => Promise<void>) {
+    this.#run(work, Math.min(slowestPollMs, Math.max(fastestPollMs, network.params.blockMs)));
+  }
+
+  /** Skips the next pause. */
+  hurry(): void {
+    this.#hurry();
+  }
+
+  async #run(work: () => Promise<void>, pauseMs: number): Promise<never> {
+    for (let failures = 0; ;) {
+      const hurried = new Promise<void>((resolve) => (this.#hurry = resolve));
+      try {
+        await work();
+        [failures, this.trouble.value] = [0, ""];
+      } catch (error) {
+        if (++failures > failuresToShrugOff || codeOf(error) === "bad_proof") this.trouble.value = explain(error);
+      }
+      await Promise.race([sleep(pauseMs), hurried]);
+    }
+  }
+}
+
+export function Trouble({ poll }: { poll: Poll }) {
+  return poll.trouble.value ? (
+    <p class="notice warn" role="alert">
+      {poll.trouble.value} What you see may be out of date, and this page keeps trying.
+    </p>
+  ) : null;
+}

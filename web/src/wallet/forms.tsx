@@ -1,0 +1,117 @@
+import { type Signal, useSignal } from "@preact/signals";
+import { useEffect } from "preact/hooks";
+import { finalityDepth } from "../client";
+import { ConsoleService } from "../client/gen/kestrel/v1/console_pb";
+import { dial } from "../client/rpc";
+import { CopyButton, Form, Mistake, QrCode, useAction } from "../ui/controls";
+import { wait } from "../ui/format";
+import { type Bill, linkOf, parseBill, rememberName } from "../ui/links";
+import type { LiveAccount } from "../ui/live";
+import { SendForm } from "../ui/send";
+
+export function TopUp({ account }: { account: LiveAccount }) {
+  return (
+    <SendForm
+      account={account}
+      verb="Top up"
+      available={account.balances.value?.base}
+      source="in your base account"
+      send={(wallet, amount) => wallet.topUp(amount)}
+    >
+      <Funding account={account} />
+      <p class="notice">
+        You can spend it in {wait(finalityDepth, account.network.params.blockMs)}, once the base chain can no longer
+        take it back. There is no fee.
+      </p>
+    </SendForm>
+  );
+}
+
+/** Where base money comes from: the faucet of a local cluster, or else whoever sends some. */
+function Funding({ account }: { account: LiveAccount }) {
+  const hasFaucet = useSignal<boolean | undefined>(undefined);
+  const { busy, fault, run } = useAction();
+  useEffect(() => {
+    fetch("config.json")
+      .then((response) => response.json())
+      .then((config) => config.controls === true)
+      .catch(() => false)
+      .then((controls) => (hasFaucet.value = controls));
+  }, []);
+  async function draw() {
+    await dial(ConsoleService, location.origin).faucet({ key: account.key });
+    account.poll.hurry();
+  }
+  if (hasFaucet.value) {
+    return (
+      <>
+        <button type="button" aria-disabled={busy} onClick={() => run(draw)}>
+          {busy ? "Waiting for a block…" : "Get some test money"}
+        </button>
+        {fault}
+      </>
+    );
+  }
+  return hasFaucet.value === false && account.balances.value?.base === 0n ? (
+    <p class="small muted">
+      First have money sent to your address on the base chain: <code class="selectable">{account.key}</code>
+    </p>
+  ) : null;
+}
+
+export function Pay({ account, bill }: { account: LiveAccount; bill: Signal<Bill | undefined> }) {
+  const asked = bill.value;
+  function read(fields: FormData) {
+    bill.value = parseBill(`${fields.get("link")}`);
+    if (!bill.value) throw new Mistake("That is not a Kestrel payment link or address.");
+  }
+  if (!asked) {
+    return (
+      <Form verb="Continue" act={read}>
+        <p class="muted">Point your phone’s camera at the vendor’s code, or paste their link here.</p>
+        <label class="stack tight">
+          Payment link or address
+          <input name="link" autocomplete="off" autocapitalize="none" spellcheck={false} />
+        </label>
+      </Form>
+    );
+  }
+  const payee = (
+    <div class="payee">
+      <b>{asked.name || "To this address"}</b>
+      <code class="muted">{asked.to}</code>
+    </div>
+  );
+  return (
+    <SendForm
+      key={linkOf(asked)}
+      account={account}
+      verb="Pay"
+      available={account.spendable}
+      source="to spend"
+      amount={asked.amount}
+      before={payee}
+      send={(wallet, amount) => (rememberName(asked), wallet.pay(asked.to, amount))}
+    />
+  );
+}
+
+export function Receive({ account }: { account: LiveAccount }) {
+  const link = linkOf({ to: account.key });
+  return (
+    <>
+      {account.balances.value?.open === false && (
+        <p class="notice warn">You can be paid once your first top-up has opened your account.</p>
+      )}
+      <QrCode text={link} label="A QR code that pays you" />
+      <div class="payee">
+        <b>Your address</b>
+        <code class="muted selectable">{account.key}</code>
+      </div>
+      <div class="row even">
+        <CopyButton text={link} label="Copy link" />
+        <CopyButton text={account.key} label="Copy address" />
+      </div>
+    </>
+  );
+}

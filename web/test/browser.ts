@@ -1,0 +1,131 @@
+// A real Chromium for the tests, and the checks that every page has to pass in every state.
+
+import packaged from "@sparticuz/chromium";
+import axe from "axe-core";
+import assert from "node:assert/strict";
+import { existsSync, mkdirSync, readFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { delimiter, join } from "node:path";
+import { type Browser, type BrowserContext, chromium, type Page } from "playwright-core";
+import type { Signer } from "../src/client";
+import { eventually, patienceMs } from "./harness";
+
+export const phone = { width: 390, height: 844 };
+export const desktop = { width: 1180, height: 780 };
+
+/** Finds the browser: KESTREL_CHROMIUM, or else one on the PATH, or else the one that npm has installed. */
+async function findChromium(): Promise<string> {
+  const wanted = process.env.KESTREL_CHROMIUM;
+  if (wanted && wanted !== "packaged") return wanted;
+  const names = wanted ? [] : ["chromium", "chromium-browser", "google-chrome"];
+  const folders = (process.env.PATH ?? "").split(delimiter);
+  const installed = names.flatMap((name) => folders.map((folder) => join(folder, name))).find(existsSync);
+  if (installed) return installed;
+  assert(
+    process.platform === "linux" && process.arch === "x64",
+    "the browser tests need Chromium or Chrome: install one, or set KESTREL_CHROMIUM to its path",
+  );
+  // The package unpacks itself into the temporary directory, where another user's copy could be in the way.
+  const usual = tmpdir();
+  process.env.TMPDIR = join(import.meta.dirname, "../node_modules/.cache");
+  mkdirSync(process.env.TMPDIR, { recursive: true });
+  return packaged.executablePath().finally(() => (process.env.TMPDIR = usual));
+}
+
+export async function launch(): Promise<Browser> {
+  return chromium.launch({ executablePath: await findChromium(), args: ["--disable-gpu"], timeout: patienceMs });
+}
+
+/** One person's browser profile. It fails `check` after any script error, broken policy or request to another site. */
+export class Visitor {
+  page!: Page;
+  readonly #faults: string[] = [];
+
+  private constructor(
+    readonly context: BrowserContext,
+    origin: string,
+  ) {
+    context.setDefaultTimeout(patienceMs);
+    context.on("weberror", (error) => this.#faults.push(`${error.error().stack}`));
+    context.on("console", (line) => /Content.Security.Policy/.test(line.text()) && this.#faults.push(line.text()));
+    context.on("request", (request) => {
+      if (new URL(request.url()).origin !== origin) this.#faults.push(`a request to ${request.url()}`);
+    });
+  }
+
+  static async at(browser: Browser, origin: string): Promise<Visitor> {
+    const deviceScaleFactor = process.env.KESTREL_SCREENSHOTS ? 2 : 1;
+    const options = { baseURL: origin, viewport: phone, deviceScaleFactor, reducedMotion: "reduce" } as const;
+    return new Visitor(await browser.newContext(options), origin);
+  }
+
+  /** Closes the tab, if there is one, and opens another. */
+  async open(url: string): Promise<Page> {
+    await this.page?.close();
+    this.page = await this.context.newPage();
+    await this.page.goto(url);
+    return this.page;
+  }
+
+  press(name: string | RegExp): Promise<void> {
+    return this.page.getByRole("button", { name, exact: true }).last().click();
+  }
+
+  /** Waits until some text is showing. */
+  see(text: string | RegExp): Promise<void> {
+    return this.page.getByText(text).filter({ visible: true }).first().waitFor();
+  }
+
+  /** An amount as the page shows it, by its name: Spendable, Confirmed, Posted, Final or Base. */
+  async amount(name: string): Promise<string> {
+    return (await this.page.locator(`[data-tier="${name}"]`).textContent())!;
+  }
+
+  async seeAmount(name: string, amount: string): Promise<void> {
+    await eventually(async () => assert.equal(await this.amount(name), amount, name));
+  }
+
+  /** Fails at once unless some text is showing. */
+  async sees(text: string | RegExp): Promise<void> {
+    assert(await this.page.getByText(text).first().isVisible(), `no ${text} in: ${await this.page.innerText("main")}`);
+  }
+
+  /** Restores a key into a profile that has none, as its owner would. */
+  async restore(signer: Signer): Promise<void> {
+    await this.open("/");
+    await this.press("Restore from a backup");
+    await this.page.getByLabel("Or type the key").fill(signer.secret());
+    await this.press("Restore");
+    await this.see("Ready to spend");
+  }
+
+  /** Presses a button, and returns the text of the file that it saves. */
+  async download(button: string): Promise<string> {
+    const [file] = await Promise.all([this.page.waitForEvent("download"), this.press(button)]);
+    return readFileSync(await file.path(), "utf8");
+  }
+
+  /**
+   * Checks the page as it stands: on a phone and on a desktop, in light and in dark, it breaks no rule of
+   * accessibility and does not scroll sideways. KESTREL_SCREENSHOTS names a folder for pictures of each.
+   */
+  async check(name: string): Promise<void> {
+    const { page } = this;
+    await page.evaluate(axe.source);
+    for (const [size, viewport, colorScheme] of [
+      ["desktop", desktop, "light"],
+      ["dark", phone, "dark"],
+      ["phone", phone, "light"],
+    ] as const) {
+      await page.setViewportSize(viewport);
+      await page.emulateMedia({ colorScheme });
+      const folder = process.env.KESTREL_SCREENSHOTS;
+      if (folder) await page.screenshot({ path: join(folder, `${name}-${size}.png`) });
+      const { violations } = await page.evaluate<axe.AxeResults>("axe.run({ preload: false })");
+      const broken = violations.map(({ id, nodes }) => `${id}: ${nodes.map((node) => node.html)}`);
+      assert.deepEqual(broken, [], `${name}, ${size}`);
+      assert(await page.evaluate("document.documentElement.scrollWidth <= innerWidth"), `${name} is too wide`);
+    }
+    assert.deepEqual(this.#faults, []);
+  }
+}

@@ -1,0 +1,98 @@
+// "Get my money out" in a browser (P5). The followers post no fallbacks here, so any that appears is the page's.
+
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import type { Browser } from "playwright-core";
+import { deepestReorg, finalityDepth } from "../src/client";
+import { launch, Visitor } from "./browser";
+import { Cluster, eventually, named } from "./harness";
+
+let cluster: Cluster;
+let browser: Browser;
+
+before(async () => void ([cluster, browser] = [await Cluster.start("--no-fallbacks"), await launch()]));
+after(() => Promise.all([browser?.close(), cluster?.stop()]));
+
+test("all the money comes out with the operator killed, through closed pages and two reorgs", async () => {
+  const { network } = cluster;
+  const bob = named("bob");
+  const baseBalance = async () => (await eventually(() => network.baseAccount(bob.key))).balance;
+  const before = await baseBalance();
+  const rider = await Visitor.at(browser, cluster.report.web);
+  const at = (step: string) => rider.page.locator("[aria-current=step]", { hasText: step }).waitFor();
+  /** Waits until the queue holds exactly one entry, and returns its height. */
+  const burnHeight = () =>
+    eventually(async () => {
+      const tip = await network.tip();
+      const { entries } = await network.services.base.getQueue({ fromHeight: 1n, toHeight: tip.height });
+      assert.equal(tip.queueLength, 1n);
+      return Buffer.from(entries).readBigUInt64BE();
+    });
+
+  await rider.open("/exit.html");
+  await rider.see("There is no key in this browser");
+  await rider.check("exit-no-key");
+  await rider.restore(bob);
+  await cluster.hurry(finalityDepth);
+  await cluster.console.setOperator({ running: false });
+
+  await rider.open("/exit.html");
+  await rider.see("$100.00");
+  await rider.see(/It takes 6\smin to 8\smin/);
+  await rider.check("exit-before");
+  assert.equal((await network.tip()).queueLength, 0n, "something was sent before the button was pressed");
+  await rider.press("Get my money out");
+  await at("Wait your turn");
+
+  // A reorg takes the burn while the page is closed.
+  await rider.page.close();
+  await cluster.console.reorg({ depth: deepestReorg, drop: true });
+  assert.equal((await network.tip()).queueLength, 0n);
+  await rider.open("/exit.html");
+  const entry = await burnHeight();
+  await cluster.hurryTo(entry + 90n);
+  await rider.see(/1\smin \d+\ss left/);
+  await rider.check("exit-waiting");
+
+  // Nobody else will post the fallback.
+  await rider.page.close();
+  await cluster.hurryTo(entry + network.params.overdueAfter + 1n);
+  assert.equal((await network.tip()).processed, 0n);
+  await rider.open("/exit.html");
+  await rider.see("this page processed it");
+  const processed = await network.processedAt(entry, await network.tip());
+  assert(processed < entry + network.params.deadline, "it was left to the last call");
+  await cluster.hurry(20n);
+  await rider.see(/1\smin \d+\ss left/);
+  await rider.check("exit-fell-back");
+
+  // The wallet page carries the exit on as well.
+  await rider.page.close();
+  await cluster.hurryTo(processed + finalityDepth);
+  assert.equal(await baseBalance(), before);
+  await rider.open("/");
+  await rider.see("Your money is on its way out");
+  await rider.seeAmount("Base", "$1,100.00");
+  await rider.check("wallet-exiting");
+
+  // A reorg takes the claim.
+  await rider.open("/exit.html");
+  await at("Make sure that it stays");
+  await rider.page.close();
+  await cluster.console.reorg({ depth: deepestReorg, drop: true });
+  assert.equal(await baseBalance(), before);
+  await rider.open("/exit.html");
+  const claimed = await eventually(async () => {
+    const [height] = (await network.services.base.getPayouts({ burnIndexes: [0n] })).heights;
+    assert(height);
+    return height;
+  });
+  await cluster.hurryUntil(() => rider.sees("Your money is out"));
+  assert((await cluster.height()) >= claimed + deepestReorg);
+  await rider.check("exit-done");
+
+  const tip = await network.tip();
+  assert.equal(await baseBalance(), before + 100_00n);
+  assert.deepEqual([tip.queueLength, tip.claimed], [1n, 100_00n]);
+  assert.equal((await eventually(() => network.account(bob.key, tip))).final!.balance, 0n);
+});

@@ -1,0 +1,133 @@
+// A real cluster for the tests: `kestrel up`, built from this tree with the pages as they are in dist/.
+//
+// Blocks come every 2 s, and a test skips ahead by hurrying the chain. So it can stop at any height and
+// look, and none depends on the machine being fast.
+
+import assert from "node:assert/strict";
+import { type ChildProcess, execFile, spawn } from "node:child_process";
+import { createHash } from "node:crypto";
+import { once } from "node:events";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { promisify } from "node:util";
+import { connect, Network, Signer, sleep } from "../src/client";
+import { BaseService } from "../src/client/gen/kestrel/v1/base_pb";
+import { ConsoleService } from "../src/client/gen/kestrel/v1/console_pb";
+import { dial } from "../src/client/rpc";
+
+export const repository = join(import.meta.dirname, "../..");
+/** How long anything may take, on a machine that is small and busy. */
+export const patienceMs = 90_000;
+
+const run = promisify(execFile);
+
+/** What `kestrel up --json` prints. */
+interface Report {
+  web: string;
+  base: { api: string }[];
+  gateways: string[];
+  followers: string[];
+  pids: Record<string, number>;
+}
+
+export class Cluster {
+  /** The faucet, and the switches that reorg, censor and kill. */
+  readonly console;
+
+  private constructor(
+    private readonly up: ChildProcess,
+    private readonly scratch: string,
+    readonly report: Report,
+    /** Talks to the nodes themselves, not through the pages' relay. */
+    readonly network: Network,
+  ) {
+    this.console = dial(ConsoleService, report.web);
+  }
+
+  /** Starts a cluster with the shortest deadline there is, and any more flags for `kestrel up`. */
+  static async start(...flags: string[]): Promise<Cluster> {
+    const scratch = mkdtempSync(join(tmpdir(), "kestrel-web-"));
+    await run("go", ["build", "-o", scratch, "./cmd/kestrel"], { cwd: repository });
+    const usual = ["up", "--json", "--port=0", "--web-port=0", "--deadline=192"];
+    const up = spawn(join(scratch, "kestrel"), [...usual, ...flags], { cwd: scratch });
+    process.once("exit", () => up.kill());
+    const report = await readReport(up);
+    const [base, gateway, follower] = [report.base[0]!.api, report.gateways[0], report.followers[0]];
+    const services = connect({ base: `http://${base}`, gateway: `http://${gateway}`, follower: `http://${follower}` });
+    return new Cluster(up, scratch, report, await eventually(() => Network.open(services)));
+  }
+
+  async stop(): Promise<void> {
+    if (this.up.kill()) await once(this.up, "exit");
+    rmSync(this.scratch, { recursive: true, force: true });
+  }
+
+  /** Runs the command line against this cluster, and returns the last thing that it printed. */
+  async kestrel(command: string, input = ""): Promise<any> {
+    const options = { cwd: this.scratch, env: { ...process.env, KESTREL_WALLET: join(this.scratch, "wallet") } };
+    const running = run(join(this.scratch, "kestrel"), [...command.split(" "), "--json"], options);
+    running.child.stdin!.end(input);
+    const { stdout } = await running;
+    return JSON.parse(stdout.slice(Math.max(0, stdout.lastIndexOf("\n{"))));
+  }
+
+  async height(): Promise<bigint> {
+    return (await eventually(() => this.network.tip())).height;
+  }
+
+  /** Makes blocks at once up to a height, leaving neither the follower nor the operator, if it runs, behind. */
+  async hurryTo(height: bigint): Promise<void> {
+    const token = readFileSync(join(this.scratch, ".kestrel/secrets/base/admin.token"), "utf8").trim();
+    const headers = { Authorization: `Bearer ${token}` };
+    const base = dial(BaseService, `http://${this.report.base[0]!.api}`);
+    const { follower, gateway } = this.network.services;
+    for (let tip = await this.height(); tip < height;) {
+      tip = (await eventually(() => base.hurry({ height: tip + 1n }, { headers }))).tipHeight;
+      await eventually(async () => {
+        assert((await follower.getProgress({})).tip!.height >= tip);
+        const terms = await gateway.getTerms({}, { timeoutMs: 500 }).catch(() => undefined);
+        assert(!terms || terms.height + 2n >= tip);
+      });
+    }
+  }
+
+  async hurry(blocks: bigint): Promise<void> {
+    await this.hurryTo((await this.height()) + blocks);
+  }
+
+  /** Makes blocks until a check passes. */
+  async hurryUntil<Answer>(check: () => Promise<Answer>): Promise<Answer> {
+    return eventually(() => this.hurry(4n).then(check));
+  }
+}
+
+function readReport(up: ChildProcess): Promise<Report> {
+  let [output, complaints] = ["", ""];
+  up.stderr!.on("data", (chunk) => (complaints += chunk));
+  return new Promise((resolve, reject) => {
+    up.once("exit", () => reject(new Error(`kestrel up ended: ${output}${complaints}`)));
+    up.stdout!.on("data", (chunk) => {
+      output += chunk;
+      if (/"web":[^]*}\n$/.test(output)) resolve(JSON.parse(output));
+    });
+  });
+}
+
+/** One of a development chain's well-known accounts, such as alice or metro. */
+export function named(name: string): Signer {
+  return new Signer(createHash("sha256").update(`kestrel development name ${name}`).digest("hex"));
+}
+
+/** Tries until there is no error, and throws the last one if patience runs out. */
+export async function eventually<Answer>(attempt: () => Promise<Answer>): Promise<Answer> {
+  const deadline = Date.now() + patienceMs;
+  for (let pauseMs = 2; ; pauseMs = Math.min(2 * pauseMs, 200)) {
+    try {
+      return await attempt();
+    } catch (error) {
+      if (Date.now() > deadline) throw error;
+      await sleep(pauseMs);
+    }
+  }
+}

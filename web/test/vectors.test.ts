@@ -1,0 +1,94 @@
+// docs/protocol-vectors.json, as far as it concerns a wallet. The rest is for programs that replay the chain.
+
+import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
+import { test } from "node:test";
+import vectors from "../../docs/protocol-vectors.json";
+import { fromHex, toHex } from "../src/client/bytes";
+import { decodeHeader, decodeParams } from "../src/client/chain";
+import { isUsableKey, Signer } from "../src/client/keys";
+import { accountLeaf, checkProof, followPath } from "../src/client/proofs";
+import * as transactions from "../src/client/transactions";
+
+const chain = vectors.chain_id;
+const sha256 = (input: string | Uint8Array) => createHash("sha256").update(input).digest("hex");
+const headers = vectors.chain.blocks.map(({ block }) => decodeHeader(fromHex(block).subarray(0, 368)));
+const offers = vectors.chain.blocks.flatMap((block) => block.offers ?? []);
+const kindOf = (tx: string) => parseInt(tx.slice(64, 66), 16);
+
+test("keys come from their seeds", () => {
+  for (const [name, key] of Object.entries(vectors.keys)) {
+    assert.equal(new Signer(sha256(name)).key, key);
+    assert(isUsableKey(key));
+  }
+  for (const key of [`01${"00".repeat(32)}`, `01${"00".repeat(31)}80`, `02${vectors.keys.bob.slice(2)}`, "01ab"]) {
+    assert(!isUsableKey(key), key);
+  }
+});
+
+test("the parameters give the chain ID", () => {
+  const params = decodeParams(fromHex(vectors.genesis).subarray(18, 18 + 146));
+  assert.deepEqual([params.chain, params.deadline, params.overdueAfter], [chain, 192n, 144n]);
+});
+
+test("the payment is signed to the byte", () => {
+  const request = { kind: "pay", to: vectors.keys.bob, amount: 275n, nonce: 0n, expiry: 43_200n } as const;
+  const encoded = transactions.signRequest(chain, new Signer(sha256("alice")), request);
+  assert.equal(toHex(encoded), vectors.payment.request);
+  assert.equal(transactions.idOf(encoded), vectors.payment.id);
+  assert.deepEqual(transactions.decodeRequest(chain, encoded), { ...request, from: vectors.keys.alice });
+});
+
+test("signatures are judged by ZIP-215", () => {
+  for (const vector of vectors.signatures) {
+    assert.equal(transactions.isSigned(chain, fromHex(vector.request)), vector.valid, vector.case);
+  }
+});
+
+test("every path leads to its root, and fits no other leaf or size", () => {
+  for (const { root, paths } of vectors.trees) {
+    const size = BigInt(paths.length);
+    paths.forEach((path, i) => {
+      const [leaf, proof] = [sha256(Uint8Array.of(i)), { index: BigInt(i), size, path }];
+      checkProof(leaf, proof, size, root);
+      assert.throws(() => checkProof(sha256("another"), proof, size, root), { code: "bad_proof" });
+      assert.throws(() => checkProof(leaf, proof, size + 1n, root), { code: "bad_proof" });
+      assert.throws(() => followPath(leaf, { ...proof, path: [...path, root] }), { code: "bad_proof" });
+    });
+  }
+});
+
+test("undecodable requests and claims get their codes", () => {
+  const batches = [5, 6, 7];
+  for (const { tx, result } of vectors.undecodable.filter(({ tx }) => !batches.includes(kindOf(tx)))) {
+    const decode = kindOf(tx) === 8 ? transactions.decodeClaim : transactions.decodeRequest;
+    assert.throws(() => decode(chain, fromHex(tx)), { code: result }, tx);
+  }
+});
+
+test("headers give their hashes, and prove the final accounts", () => {
+  assert.deepEqual(
+    headers.map(({ height, hash }) => [Number(height), hash]),
+    vectors.chain.blocks.map(({ height, hash }) => [height, hash]),
+  );
+  const { accounts, stateRoot, burnRoot } = headers.at(-1)!.settled;
+  assert.equal(burnRoot, vectors.chain.burn_root);
+  vectors.chain.accounts.forEach(({ key, balance, next_nonce, gaps_hash, path }, i) => {
+    const leaf = accountLeaf(key, { balance: BigInt(balance), nextNonce: BigInt(next_nonce), gapsHash: gaps_hash });
+    checkProof(leaf, { index: BigInt(i), size: accounts, path }, accounts, stateRoot);
+  });
+});
+
+test("the claims that were paid fit a header, and the fallbacks encode alike", () => {
+  const taken = (kind: number) => offers.filter(({ tx, result }) => kindOf(tx) === kind && result === "");
+  assert(taken(8).length > 0 && taken(6).length > 0);
+  for (const { tx } of taken(8)) {
+    const claim = transactions.decodeClaim(chain, fromHex(tx));
+    const { settled } = headers.find(({ settled }) => settled.burns === claim.proof.size)!;
+    checkProof(transactions.burnLeaf(claim), claim.proof, settled.burns, settled.burnRoot);
+    assert.equal(toHex(transactions.encodeClaim(chain, claim)), tx);
+  }
+  for (const { tx } of taken(6)) {
+    assert.equal(toHex(transactions.encodeFallback(chain, BigInt(`0x${tx.slice(66)}`))), tx);
+  }
+});
