@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-transit/kestrel/internal/replay"
+	"github.com/kestrel-transit/kestrel/internal/settings"
 	"github.com/kestrel-transit/kestrel/internal/wallet"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -52,7 +53,8 @@ func (a *app) replayCommand() *cobra.Command {
 	a.riderCommand(command, body)
 	connected := command.RunE
 	command.RunE = func(command *cobra.Command, args []string) error {
-		if len(args) > 0 && !flags.Changed("base") && !flags.Changed("dir") {
+		typed := func(name string) bool { return settings.OriginOf(flags.Lookup(name)) == settings.CommandLine }
+		if len(args) > 0 && !typed("base") && !typed("dir") { // offline, whatever the environment names
 			return body(command.Context(), &rider{app: a}, args)
 		}
 		return connected(command, args)
