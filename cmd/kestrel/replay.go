@@ -28,6 +28,7 @@ func (a *app) replayCommand() *cobra.Command {
 	flags.StringVar(&audit.Export, "export", "", "also write the genesis and the blocks to this file")
 	flags.Uint64Var((*uint64)(&audit.To), "to", 0, "stop after this block (default: the tip)")
 	flags.IntVar(&audit.Workers, "workers", runtime.GOMAXPROCS(0), "cores to use")
+	flags.BoolVar(&audit.Measure, "measure", false, "compare the replay's rate with that of checking signatures and doing nothing else")
 	all := flags.Bool("all", false, "print the roots after every block that changes them")
 
 	body := func(ctx context.Context, r *rider, args []string) error {
@@ -94,6 +95,10 @@ func (a *app) runAudit(ctx context.Context, audit replay.Audit, all bool) error 
 		rows.add("  burn root", tier.BurnRoot)
 	}
 	rows.add("checked", fmt.Sprintf("%d blocks and %d signatures in %v, and every header agrees", report.Height, report.Signatures, elapsed.Round(time.Millisecond)))
+	if speed := report.Speed; speed != nil {
+		rows.add("speed", fmt.Sprintf("%.0f signatures/s: %.0f%% of the same cores' bare rate, which was %.0f before and %.0f after",
+			speed.Replay, 100*speed.Share(), speed.Before, speed.After))
+	}
 	if report.Anchored == nil {
 		a.note("The file obeys every rule. To show that it is the base chain's too, add --base, or compare the tip's hash.")
 	} else if *report.Anchored < report.Height {

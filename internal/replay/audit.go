@@ -6,6 +6,7 @@ import (
 	"io"
 	"iter"
 	"os"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/account"
 	"github.com/kestrel-transit/kestrel/internal/datadir"
@@ -20,6 +21,7 @@ type Audit struct {
 	To      protocol.Height // the last block, if the chain is longer
 	Export  string          // a file to write, which appears only if all is well
 	Workers int
+	Measure bool // also time the audit, and bare signature checks before and after it
 
 	// Visit, if set, is called after each block. Last is 0 if it is not known.
 	Visit func(roots Roots, last protocol.Height) error
@@ -50,6 +52,7 @@ type Report struct {
 	Posted     Roots            `json:"posted"` // after the last block
 	Signatures uint64           `json:"signatures"`
 	Anchored   *protocol.Height `json:"anchored"` // the blocks up to here are the base chain's; nil if it was not asked
+	Speed      *Speed           `json:"speed,omitempty"`
 }
 
 // source is a chain to be checked.
@@ -61,7 +64,21 @@ type source struct {
 }
 
 // Run returns Mismatch if anything fails to check out.
-func (a *Audit) Run(ctx context.Context) (report Report, err error) {
+func (a *Audit) Run(ctx context.Context) (Report, error) {
+	if !a.Measure {
+		return a.run(ctx)
+	}
+	speed := Speed{Before: bareRate()}
+	start := time.Now()
+	report, err := a.run(ctx)
+	if err == nil {
+		speed.Replay = float64(report.Signatures) / time.Since(start).Seconds()
+		speed.After, report.Speed = bareRate(), &speed
+	}
+	return report, err
+}
+
+func (a *Audit) run(ctx context.Context) (report Report, err error) {
 	var from source
 	if a.File == "" {
 		from, err = a.fromLedger(ctx)

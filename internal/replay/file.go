@@ -8,8 +8,10 @@ import (
 	"errors"
 	"io"
 	"iter"
+	"runtime"
 
 	"github.com/kestrel-transit/kestrel/internal/account"
+	"github.com/kestrel-transit/kestrel/internal/parallel"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -61,11 +63,7 @@ func Open(r io.Reader) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	genesis, err := protocol.DecodeGenesis(encoded)
-	if err == nil {
-		f.Genesis, err = account.IndexGenesis(genesis)
-	}
-	if err != nil {
+	if f.Genesis, err = account.DecodeGenesis(encoded, parallel.Workers(runtime.GOMAXPROCS(0))); err != nil {
 		return nil, Mismatch.With("the genesis is damaged: %v", err)
 	}
 	return f, nil

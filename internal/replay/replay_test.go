@@ -17,6 +17,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/internal/light"
 	"github.com/kestrel-transit/kestrel/internal/parallel"
+	"github.com/kestrel-transit/kestrel/internal/settlement"
 	"github.com/kestrel-transit/kestrel/internal/testkit/basetest"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -227,8 +228,8 @@ func BenchmarkReplay(b *testing.B) {
 
 	b.Run("signatures", func(b *testing.B) {
 		for range b.N {
-			run.Chunks(len(requests), protocol.VerifyGroupSize, func(from, to int) {
-				var verifier protocol.Verifier
+			run.Chunks(len(requests), settlement.GroupSize, func(from, to int) {
+				verifier := protocol.NewVerifier(to - from)
 				for i := from; i < to; i++ {
 					verifier.AddRequest(base.ID, &requests[i])
 				}
