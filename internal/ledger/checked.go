@@ -44,9 +44,11 @@ func (c *checked) encode() []byte {
 	return binary.BigEndian.AppendUint32(note, crc32.ChecksumIEEE(note))
 }
 
+func (c *checked) has(height protocol.Height) bool { return c.from <= height && height < c.to }
+
 // settle is engine.Settle, which asks judge only about a block outside the run.
 func (c *checked) settle(engine *settlement.Engine, block *protocol.Block, judge settlement.Judge) (protocol.Commitment, error) {
-	known, clean := c.from <= block.Height && block.Height < c.to, true
+	known, clean := c.has(block.Height), true
 	commitment, err := engine.Settle(block, func(state *rollup.State, batch *protocol.Tx) (forged []bool) {
 		if !known {
 			forged = judge(state, batch)

@@ -20,6 +20,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/codec"
 	"github.com/kestrel-transit/kestrel/internal/ledger/archive"
 	"github.com/kestrel-transit/kestrel/internal/parallel"
+	"github.com/kestrel-transit/kestrel/internal/testkit/scenario"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -264,4 +265,30 @@ func FuzzSnapshot(f *testing.F) {
 			expectCode(t, "a damaged snapshot", err, protocol.Malformed)
 		}
 	})
+}
+
+// P6: signatures are checked ahead of execution, with keys that are some blocks old.
+func TestLookingAheadKnowsAnAccountAsSoonAsABatchCanUseIt(t *testing.T) {
+	const first = 1 + protocol.FinalityDepth // the first block that can credit a deposit in block 1
+	m := newLoneMachine(t)
+	m.start(m.settler.run, m.settler.lookAhead(), m.history.run)
+	identity := m.genesis.Chain
+	deposit := protocol.Request{Kind: protocol.KindDeposit, To: stranger.Key(), Amount: 9, Expiry: 1000}
+	m.apply(submitCommand{{txs: []*protocol.Tx{scenario.Sign(identity, alice, deposit)}}})
+	m.mineTo(first - 1)
+
+	batch := protocol.NewBatchBuilder(0)
+	batch.Add(new(protocol.Advance(1)))
+	for nonce, forgery := range []protocol.Amount{0, 1} {
+		burn := protocol.Request{Kind: protocol.KindBurn, To: bob.Key(), Amount: 2, Nonce: protocol.Nonce(nonce), Expiry: 1000}
+		burn.Sign(identity, stranger)
+		batch.Add(&protocol.Op{
+			Kind: burn.Kind, From: 2, Recipient: burn.To, Amount: burn.Amount + forgery, Nonce: burn.Nonce, Expiry: burn.Expiry, Signature: burn.Signature,
+		})
+	}
+	m.apply(submitCommand{{txs: []*protocol.Tx{batch.Seal(identity, operator, protocol.BatchRef{}, m.view.Load().tip.Queue)}}})
+	m.mineTo(first + protocol.FinalityDepth)
+	if settled := m.view.Load().tip.Settled; settled.Position != 3 || settled.Burned != 2 {
+		t.Errorf("%d requests were executed and burned %d, where only the sound one should have burned 2", settled.Position, settled.Burned)
+	}
 }

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/account"
 	"github.com/kestrel-transit/kestrel/internal/codec"
 	"github.com/kestrel-transit/kestrel/internal/parallel"
+	"github.com/kestrel-transit/kestrel/internal/rollup"
 	"github.com/kestrel-transit/kestrel/internal/settlement"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -23,6 +25,9 @@ const (
 
 // settler re-executes fixed blocks beside block production. A block is fixed 24
 // blocks before its roots are due, which is the slack that absorbs a burst.
+//
+// Executing a block takes one core. So that the others are not idle meanwhile,
+// a second goroutine checks the signatures of the blocks that wait behind it.
 type settler struct {
 	engine  *settlement.Engine // only run touches it
 	checked checked            // likewise
@@ -32,8 +37,16 @@ type settler struct {
 
 	jobs     chan func() error                         // in the order of the log
 	later    func(context.Context, func() error) error // queues one of them
+	ahead    chan inspection                           // nil if nobody looks ahead
 	clones   chan chan settlement.Checkpoint
+	keys     atomic.Pointer[rollup.Keys] // of the newest block settled
 	progress atomic.Pointer[progress]
+}
+
+// inspection checks a block's signatures once, for whichever goroutine asks first.
+type inspection struct {
+	height protocol.Height
+	judge  func() settlement.Judge
 }
 
 // progress is the newest commitments, for consecutive heights. It never changes.
@@ -61,6 +74,7 @@ func (s *settler) startFrom(checkpoint settlement.Checkpoint) protocol.Commitmen
 	s.engine = settlement.NewEngine(checkpoint, s.unpaced)
 	commitment := s.engine.Commit()
 	s.engine.Run = s.paced
+	s.keys.Store(new(s.engine.State.Keys()))
 	return commitment
 }
 
@@ -80,6 +94,24 @@ func (s *settler) run(ctx context.Context) error {
 	return nil
 }
 
+// lookAhead returns the part that checks signatures before run needs them. It must
+// be called before any block is added.
+func (s *settler) lookAhead() func(context.Context) error {
+	s.ahead = make(chan inspection, maxSettlerJobs)
+	already := s.checked
+	return func(ctx context.Context) error {
+		for {
+			next, stopped := receive(ctx, s.ahead)
+			if stopped != nil || ctx.Err() != nil {
+				return nil
+			}
+			if !already.has(next.height) {
+				next.judge()
+			}
+		}
+	}
+}
+
 func (s *settler) publish(commitments []protocol.Commitment) {
 	kept := commitments[max(0, len(commitments)-keptCommitments):]
 	if old := s.progress.Swap(&progress{kept, make(chan struct{})}); old != nil {
@@ -89,12 +121,21 @@ func (s *settler) publish(commitments []protocol.Commitment) {
 
 // add queues the next fixed block.
 func (s *settler) add(ctx context.Context, block *protocol.Block) error {
+	// The keys are new enough: the block could not be made until the one that it makes final was settled.
+	judge := sync.OnceValue(func() settlement.Judge { return settlement.CheckAhead(s.paced, *s.keys.Load(), block.Txs) })
+	select {
+	case s.ahead <- inspection{block.Height, judge}:
+	default:
+	}
 	return s.later(ctx, func() error {
 		start := time.Now()
-		commitment, err := s.checked.settle(s.engine, block, settlement.CheckTogether(s.paced, block.Txs))
+		commitment, err := s.checked.settle(s.engine, block, func(state *rollup.State, batch *protocol.Tx) []bool {
+			return judge()(state, batch)
+		})
 		if err != nil {
 			return err
 		}
+		s.keys.Store(new(s.engine.State.Keys()))
 		s.metrics.settleSeconds.Observe(time.Since(start).Seconds())
 		s.publish(append(s.progress.Load().commitments, commitment))
 		return nil

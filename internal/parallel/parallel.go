@@ -28,7 +28,10 @@ func Workers(count int) Runner {
 		var next atomic.Int64
 		var workers sync.WaitGroup
 		for range min(n, count) {
-			workers.Go(func() { takeJobs(&next, n, job) })
+			workers.Go(func() {
+				for takeJob(&next, n, job) {
+				}
+			})
 		}
 		workers.Wait()
 	}
@@ -37,18 +40,27 @@ func Workers(count int) Runner {
 // Paced returns a Runner for work that comes in bursts and is not urgent. It uses
 // one of run's goroutines, and two more for each block by which the work is behind.
 // All cores at once would finish no sooner than is needed, and would stall
-// whatever else the machine is doing.
+// whatever else the machine is doing. It calls behind from any goroutine.
 func (run Runner) Paced(behind func() int) Runner {
 	return func(n int, job func(i int)) {
-		var next atomic.Int64
-		run(min(n, 1+2*behind()), func(int) { takeJobs(&next, n, job) })
+		for next := new(atomic.Int64); int(next.Load()) < n; {
+			was := behind()
+			run(min(n, 1+2*was), func(int) {
+				// If it falls further behind, it starts again with more.
+				for takeJob(next, n, job) && behind() <= was {
+				}
+			})
+		}
 	}
 }
 
-func takeJobs(next *atomic.Int64, n int, job func(i int)) {
-	for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
+// takeJob does the next job, and reports whether there was one.
+func takeJob(next *atomic.Int64, n int, job func(i int)) bool {
+	i := int(next.Add(1)) - 1
+	if i < n {
 		job(i)
 	}
+	return i < n
 }
 
 // Chunks covers 0..n with calls of work(from, to), at most size long.

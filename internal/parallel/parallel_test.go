@@ -26,3 +26,15 @@ func TestChunksCoverEverythingOnceWithinTheLimits(t *testing.T) {
 		}
 	}
 }
+
+func TestPacedWorkTakesMoreCoresAsItFallsBehind(t *testing.T) {
+	var widths, done []int
+	var counting Runner = func(n int, job func(int)) {
+		widths = append(widths, n)
+		Serial(n, job)
+	}
+	counting.Paced(func() int { return len(done) / 10 })(25, func(i int) { done = append(done, i) })
+	if !slices.Equal(widths, []int{1, 3, 5}) || len(done) != 25 || len(slices.Compact(done)) != 25 {
+		t.Errorf("it asked for %v cores, and did jobs %v", widths, done)
+	}
+}

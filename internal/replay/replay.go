@@ -40,8 +40,7 @@ type Replayer struct {
 	engine  *settlement.Engine
 
 	// keys runs ahead of engine, and is told only of the deposits that open accounts.
-	// Verifying jobs read a copy of it that never changes.
-	keys, sharedKeys *rollup.State
+	keys *rollup.State
 
 	// By height, modulo their length.
 	commitments [protocol.FinalityDepth + 1]protocol.Commitment
@@ -56,7 +55,7 @@ func New(genesis *account.Genesis, workers int) *Replayer {
 	r.engine = settlement.NewEngine(settlement.Genesis(genesis), r.run)
 	r.commitments[0] = r.engine.Commit()
 	r.bridge = bridge.New(genesis, r.commitments[0])
-	r.keys, r.sharedKeys = r.engine.State.Clone(), r.engine.State.Clone()
+	r.keys = r.engine.State.Clone()
 	head := r.bridge.Head()
 	r.hashes[0] = head.Hash()
 	return r
@@ -85,7 +84,7 @@ func (r *Replayer) hash(height protocol.Height) *protocol.Hash {
 // verified is a block whose signatures have all been judged.
 type verified struct {
 	block      *protocol.Block
-	forged     map[*protocol.Tx][]bool // by batch
+	judge      settlement.Judge
 	signatures int
 }
 
@@ -143,19 +142,17 @@ func (r *Replayer) verifier(block *protocol.Block, err error) func() (verified, 
 	if len(opening) > 0 {
 		r.keys.Enqueue(opening)
 		r.keys.Advance(block.Height, nil)
-		r.sharedKeys = r.keys.Clone()
 	}
-	keys := r.sharedKeys
+	keys := r.keys.Keys()
 	return func() (verified, error) { return r.verify(block, keys) }
 }
 
-func (r *Replayer) verify(block *protocol.Block, keys *rollup.State) (verified, error) {
+func (r *Replayer) verify(block *protocol.Block, keys rollup.Keys) (verified, error) {
 	valid := make([]bool, len(block.Txs))
 	r.run.Chunks(len(valid), protocol.VerifyGroupSize, func(from, to int) {
 		copy(valid[from:], protocol.VerifyTxs(r.genesis.Chain, r.genesis.Params.Sequencer, block.Txs[from:to]))
 	})
-	result := verified{block: block, forged: map[*protocol.Tx][]bool{}}
-	judge := settlement.CheckTogether(r.run, block.Txs)
+	result := verified{block: block, judge: settlement.CheckAhead(r.run, keys, block.Txs)}
 	for i, tx := range block.Txs {
 		switch {
 		case !valid[i]:
@@ -163,7 +160,6 @@ func (r *Replayer) verify(block *protocol.Block, keys *rollup.State) (verified, 
 		case tx.Request != nil:
 			result.signatures++
 		case tx.Batch != nil:
-			result.forged[tx] = judge(keys, tx)
 			result.signatures += 1 + tx.Batch.Shape.Requests
 		}
 	}
@@ -181,8 +177,7 @@ func (r *Replayer) execute(next verified) error {
 	if err := r.bridge.Replay(block); err != nil {
 		return Mismatch.With("%v", err)
 	}
-	judge := func(_ *rollup.State, batch *protocol.Tx) []bool { return next.forged[batch] }
-	commitment, err := r.engine.Settle(block, judge, nil)
+	commitment, err := r.engine.Settle(block, next.judge, nil)
 	*r.commitment(height), *r.hash(height) = commitment, block.Hash()
 	r.signatures += uint64(next.signatures)
 	return err

@@ -26,26 +26,23 @@ func CheckSignatures(run parallel.Runner) Judge {
 	}
 }
 
-// CheckTogether is CheckSignatures for the transactions of one block. It verifies
-// all the batches among them when it is first asked about any, because one batch
-// has too few groups to keep many cores busy.
-func CheckTogether(run parallel.Runner, txs []*protocol.Tx) Judge {
+// CheckAhead verifies all the batches among a block's transactions, and returns a
+// Judge that has the verdicts ready. That keeps more cores busy than one batch can,
+// and need not wait for the blocks before. The keys may be those of any state from
+// FinalityDepth blocks before onwards, since no batch can use an account sooner.
+func CheckAhead(run parallel.Runner, keys rollup.Keys, txs []*protocol.Tx) Judge {
 	var batches []*protocol.Tx
 	for _, tx := range txs {
 		if tx.Batch != nil {
 			batches = append(batches, tx)
 		}
 	}
-	var verdicts [][]bool
+	verdicts := FindForgeries(run, keys, batches)
 	return func(state *rollup.State, batch *protocol.Tx) []bool {
-		i := slices.Index(batches, batch)
-		if i < 0 {
-			return CheckSignatures(run)(state, batch)
+		if i := slices.Index(batches, batch); i >= 0 {
+			return verdicts[i]
 		}
-		if verdicts == nil {
-			verdicts = FindForgeries(run, state.Keys(), batches)
-		}
-		return verdicts[i]
+		return CheckSignatures(run)(state, batch)
 	}
 }
 

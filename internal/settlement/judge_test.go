@@ -37,7 +37,8 @@ func TestEveryForgeryIsFoundWhereverGroupsAreCut(t *testing.T) {
 		txs, want = append(txs, w.Batch(protocol.BatchRef{}, protocol.QueueMark{}, ops...)), append(want, forged)
 	}
 	// The last batch is left out, to show that a stranger is judged all the same.
-	judge, state := settlement.CheckTogether(parallel.Workers(3), txs[:len(txs)-1]), rollup.New(w.Genesis)
+	state := rollup.New(w.Genesis)
+	judge := settlement.CheckAhead(parallel.Workers(3), state.Keys(), txs[:len(txs)-1])
 	for i := 1; i < len(txs); i++ {
 		if !slices.Equal(judge(state, txs[i]), want[i]) {
 			t.Errorf("batch %d has the wrong verdict", i)
