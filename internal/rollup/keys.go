@@ -24,17 +24,52 @@ func (s *State) Request(op *protocol.Op) protocol.Request {
 // Request returns the signed request that a payment or burn stands for.
 func (k *Keys) Request(op *protocol.Op) protocol.Request {
 	r := protocol.Request{Kind: op.Kind, To: op.Recipient, Amount: op.Amount, Nonce: op.Nonce, Expiry: op.Expiry, Signature: op.Signature}
-	if k.fill(&r.From, op.From); op.Kind == protocol.KindPay {
-		k.fill(&r.To, op.To)
+	if from := k.key(op.From); from != nil {
+		r.From = *from
+	}
+	if to := k.key(op.To); to != nil && op.Kind == protocol.KindPay {
+		r.To = *to
 	}
 	return r
 }
 
-// fill leaves key alone if the index has none.
-func (k *Keys) fill(key *protocol.Key, i protocol.AccountIndex) {
+// key returns nil for an index that has none.
+func (k *Keys) key(i protocol.AccountIndex) *protocol.Key {
 	if later := int(i) - len(k.genesis); later < 0 {
-		*key = k.genesis[i]
+		return &k.genesis[i]
 	} else if later < len(k.later) {
-		*key = k.later[later]
+		return &k.later[later]
 	}
+	return nil
+}
+
+// Touch reads the keys that some operations name. Among millions of accounts each
+// is a cache miss, which costs more than executing a payment. In a loop that does
+// nothing else the misses overlap, and the keys are then at hand for Request.
+// The result means nothing: it keeps the compiler from leaving out the reads.
+//
+//go:noinline
+func (k *Keys) Touch(ops []protocol.Op) (read byte) {
+	for i := range ops {
+		for _, account := range [...]protocol.AccountIndex{ops[i].From, ops[i].To} {
+			if key := k.key(account); key != nil {
+				read += key[0] + key[len(key)-1]
+			}
+		}
+	}
+	return read
+}
+
+// Touch does for balances and nonces what [Keys.Touch] does for keys.
+//
+//go:noinline
+func (s *State) Touch(ops []protocol.Op) (read protocol.Amount) {
+	for i := range ops {
+		for _, account := range [...]protocol.AccountIndex{ops[i].From, ops[i].To} {
+			if s.accounts.Has(account) {
+				read += s.accounts.Balance(account)
+			}
+		}
+	}
+	return read
 }

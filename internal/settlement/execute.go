@@ -30,12 +30,32 @@ func ExecuteBlock(state *rollup.State, block *protocol.Block, judge Judge, obser
 // ExecuteOps runs a batch's operations on state, given a Judge's verdict.
 func ExecuteOps(state *rollup.State, ops protocol.Ops, forged []bool, observe rollup.Observer) {
 	requests := 0
-	for _, op := range ops.All() {
-		if op.Kind == protocol.KindAdvance {
-			state.Advance(op.Clock, observe)
-			continue
+	inBunches(ops, func(bunch []protocol.Op) {
+		if state.Touch(bunch); observe != nil {
+			keys := state.Keys()
+			keys.Touch(bunch)
 		}
-		state.Apply(op, requests < len(forged) && forged[requests], observe)
-		requests++
+		for i := range bunch {
+			if op := &bunch[i]; op.Kind == protocol.KindAdvance {
+				state.Advance(op.Clock, observe)
+			} else {
+				state.Apply(op, requests < len(forged) && forged[requests], observe)
+				requests++
+			}
+		}
+	})
+}
+
+// bunchSize operations have their accounts fetched from memory together.
+const bunchSize = 64
+
+func inBunches(ops protocol.Ops, visit func([]protocol.Op)) {
+	var bunch []protocol.Op
+	for _, op := range ops.All() {
+		if bunch = append(bunch, *op); len(bunch) == bunchSize {
+			visit(bunch)
+			bunch = bunch[:0]
+		}
 	}
+	visit(bunch)
 }
