@@ -37,7 +37,8 @@ type Core struct {
 	// Only the goroutine that feeds the Core uses these.
 	anchor   protocol.Header   // of the final block
 	recent   []*protocol.Block // the blocks above it
-	receipts []pending
+	receipts []pending         // on their way into the history,
+	records  []history.Record  // and room for what they become
 
 	mu       sync.RWMutex
 	history  *history.History // nil once the Core is closed or has failed

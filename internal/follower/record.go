@@ -1,6 +1,8 @@
 package follower
 
 import (
+	"slices"
+
 	"github.com/kestrel-transit/kestrel/internal/follower/history"
 	"github.com/kestrel-transit/kestrel/internal/follower/overview"
 	"github.com/kestrel-transit/kestrel/internal/rollup"
@@ -11,7 +13,7 @@ import (
 
 const (
 	// receiptsPerRound are gathered before they are hashed, which other cores can help with.
-	receiptsPerRound = 16 << 10
+	receiptsPerRound = 8 << 10
 	receiptsPerJob   = 512
 )
 
@@ -19,7 +21,6 @@ const (
 type pending struct {
 	poster  protocol.Kind
 	receipt rollup.Receipt
-	record  history.Record
 }
 
 // post executes a block at the tip, and records all that it did.
@@ -29,7 +30,7 @@ func (c *Core) post(block *protocol.Block) error {
 		return err
 	}
 	settlement.ExecuteBlock(c.posted, block, c.judge, func(batch *protocol.Tx, receipt rollup.Receipt) {
-		if c.receipts = append(c.receipts, pending{poster: batch.Kind, receipt: receipt}); len(c.receipts) == receiptsPerRound {
+		if c.receipts = append(c.receipts, pending{batch.Kind, receipt}); len(c.receipts) == receiptsPerRound {
 			c.record(draft)
 		}
 		if r := &receipt.Request; r.Kind == protocol.KindDeposit {
@@ -47,7 +48,7 @@ func (c *Core) post(block *protocol.Block) error {
 				Step: history.Observed, ID: tx.ID, Kind: r.Kind, From: r.From, To: r.To, Amount: r.Amount,
 				Queued: true, QueueIndex: next, QueuedAt: block.Height,
 			}
-			draft.Add(&record)
+			draft.Add(record)
 			if next++; r.Kind == protocol.KindDeposit {
 				c.incoming[r.To] += r.Amount
 			}
@@ -56,7 +57,7 @@ func (c *Core) post(block *protocol.Block) error {
 				Step: history.Claimed, ID: claim.Burn.Request, Kind: protocol.KindBurn,
 				To: claim.Burn.Recipient, Amount: claim.Burn.Amount, Burn: claim.Index,
 			}
-			draft.Add(&record)
+			draft.Add(record)
 		}
 	}
 	c.tip = block.Header
@@ -65,15 +66,13 @@ func (c *Core) post(block *protocol.Block) error {
 
 // record moves the pending receipts into the history.
 func (c *Core) record(draft *history.Draft) {
+	c.records = slices.Grow(c.records[:0], len(c.receipts))[:len(c.receipts)]
 	c.run.Chunks(len(c.receipts), receiptsPerJob, func(from, to int) {
 		for i := from; i < to; i++ {
-			p := &c.receipts[i]
-			p.record = c.executed(p.poster, &p.receipt)
+			c.records[i] = c.executed(c.receipts[i].poster, &c.receipts[i].receipt)
 		}
 	})
-	for i := range c.receipts {
-		draft.Add(&c.receipts[i].record)
-	}
+	draft.Add(c.records...)
 	c.receipts = c.receipts[:0]
 }
 

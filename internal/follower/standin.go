@@ -74,10 +74,10 @@ func newStandIn(genesis *account.Genesis, from inheritance, past *history.Histor
 	}
 	for i, burn := range state.Burns() {
 		record := history.Record{Step: history.Inherited, ID: burn.Request, Kind: protocol.KindBurn, To: burn.Recipient, Amount: burn.Amount, Burn: protocol.BurnIndex(i)}
-		draft.Add(&record)
+		draft.Add(record)
 		if paid := from.payouts[i]; paid != 0 && paid <= settled.Height { // later ones will be replayed, and may be reorged
 			record.Step = history.Claimed
-			draft.Add(&record)
+			draft.Add(record)
 		}
 	}
 	if err := draft.Commit(); err != nil {

@@ -108,25 +108,31 @@ func (h *History) Begin(header *protocol.Header) (*Draft, error) {
 	return d, nil
 }
 
-// Add appends a record. Those that are Executed come first, in order of position.
-func (d *Draft) Add(r *Record) {
-	h, at := d.history, d.block.first+address(d.block.Records)
-	d.block.Records++
-	if r.Step == Executed {
-		d.position++
-	}
-	for i := range r.Parties {
-		if party := &r.Parties[i]; party.Listed {
-			if missing := int(party.Account) + 1 - len(h.heads); missing > 0 {
-				h.heads = append(h.heads, make([]address, missing)...)
+// Add appends records. Those that are Executed come first, in order of position.
+func (d *Draft) Add(records ...Record) {
+	h, first := d.history, d.block.first+address(d.block.Records)
+	d.block.Records += uint64(len(records))
+	// Every head is a cache miss, and in a loop of their own the misses overlap.
+	for n := range records {
+		for i := range records[n].Parties {
+			if party := &records[n].Parties[i]; party.Listed {
+				if missing := int(party.Account) + 1 - len(h.heads); missing > 0 {
+					h.heads = append(h.heads, make([]address, missing)...)
+				}
+				party.previous, h.heads[party.Account] = h.heads[party.Account], first+address(n)
 			}
-			party.previous, h.heads[party.Account] = h.heads[party.Account], at
 		}
 	}
-	if d.known == nil {
-		h.hintRecord(r, at)
-		if h.buffer = r.appendSlot(h.buffer); len(h.buffer) >= slotsPerAccess*slotSize {
-			d.write()
+	for n := range records {
+		r := &records[n]
+		if r.Step == Executed {
+			d.position++
+		}
+		if d.known == nil {
+			h.hintRecord(r, first+address(n))
+			if h.buffer = r.appendSlot(h.buffer); len(h.buffer) >= slotsPerAccess*slotSize {
+				d.write()
+			}
 		}
 	}
 }

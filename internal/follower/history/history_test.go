@@ -33,7 +33,7 @@ func add(h *History, fork uint64, ids ...protocol.Hash) protocol.Hash {
 	header := protocol.Header{Height: protocol.Height(len(h.branch)), Fork: fork}
 	draft := must(h.Begin(&header))
 	for _, id := range ids {
-		draft.Add(&Record{Step: Observed, ID: id, Queued: true})
+		draft.Add(Record{Step: Observed, ID: id, Queued: true})
 	}
 	check(draft.Commit())
 	return header.Hash()
