@@ -127,6 +127,9 @@ func defaultWorkers(role string) int {
 	if role == cluster.Base || role == cluster.Follower {
 		return max(2, runtime.GOMAXPROCS(0)-1)
 	}
+	if role == cluster.Sequencer { // its audit is paced too
+		return max(2, runtime.GOMAXPROCS(0)/2)
+	}
 	return max(2, runtime.GOMAXPROCS(0)/4)
 }
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime"
 	"slices"
 	"time"
 
@@ -17,7 +16,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/bench/workload"
 	"github.com/kestrel-transit/kestrel/internal/cluster"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
-	"github.com/kestrel-transit/kestrel/internal/parallel"
+	"github.com/kestrel-transit/kestrel/internal/node"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -68,17 +67,15 @@ func (r *run) findCluster(ctx context.Context) (_ *account.Genesis, err error) {
 			return nil, err
 		}
 	}
-	return account.IndexGenesisOn(genesis, parallel.Workers(runtime.GOMAXPROCS(0)))
+	return account.IndexGenesisOn(genesis, everyCore())
 }
 
 // recallGenesis takes the workload's keys from a running cluster's genesis file if
 // that is at hand and has them. Deriving them takes a core 13 s for each million.
 func (r *run) recallGenesis() *protocol.Genesis {
 	var known []protocol.Key
-	if encoded, err := os.ReadFile(r.File.GenesisPath()); err == nil {
-		if genesis, err := protocol.DecodeGenesis(encoded); err == nil {
-			known = genesis.Keys
-		}
+	if genesis, err := node.LoadGenesis(r.File.GenesisPath()); err == nil {
+		known = genesis.Keys
 	}
 	return r.workload.GenesisFrom(known, everyCore())
 }

@@ -82,7 +82,7 @@ func (r *run) result(found findings) *Result {
 	loaded := result.Seconds[:min(len(r.lags), int(r.workload.Span()/time.Second)+1)]
 	report.SettlementLag = lagOf(loaded, func(s *Second) protocol.Height { return s.SettlementLag })
 	report.FollowerLag = lagOf(loaded, func(s *Second) protocol.Height { return s.FollowerLag })
-	r.measureBlocks(report, result.Blocks)
+	r.measureBlocks(report, result.Headers)
 	r.measureCosts(report, &found)
 
 	if c := found.circumstances; found.complete {

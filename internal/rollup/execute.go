@@ -1,6 +1,9 @@
 package rollup
 
-import "github.com/kestrel-transit/kestrel/protocol"
+import (
+	"github.com/kestrel-transit/kestrel/internal/account"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
 
 // Receipt says what became of one request or queue entry.
 type Receipt struct {
@@ -70,6 +73,10 @@ func (s *State) Offer(r *protocol.Request, now protocol.Height) (protocol.Op, Re
 	}
 	return op, receipt
 }
+
+// Warm makes it quicker to Offer requests that name some keys, and changes nothing.
+// It takes at most account.WarmAtOnce of them.
+func (s *State) Warm(keys []*protocol.Key) { account.Warm(&s.keys, &s.accounts, keys) }
 
 // Advance processes every queue entry up to clock, in order.
 func (s *State) Advance(clock protocol.Height, observe Observer) {

@@ -17,7 +17,7 @@ type slowBase struct {
 
 func (b slowBase) Post(ctx context.Context, txs ...[]byte) []client.Result {
 	results := b.world.Post(ctx, txs...)
-	b.mine(b.blocksPerPost)
+	b.mine(b.blocksPerPost * len(txs))
 	b.steward.tip.set(new(b.tip()))
 	return results
 }

@@ -209,9 +209,9 @@ func (s *sequencer) openReplica() (*replica.Node, error) {
 
 func (s *sequencer) newServer() *node.Server {
 	server := node.NewServer(s.env, s.describe)
-	service := &service{sequencer: s, order: s.order}
+	service := &service{sequencer: s, order: gather(s.order)}
 	if s.Conduct != nil {
-		service.order, s.base = s.Conduct.WrapOrder(s.order), s.Conduct.WrapBase(s.base)
+		service.order, s.base = s.Conduct.WrapOrder(service.order), s.Conduct.WrapBase(s.base)
 		s.Conduct.Serve(server)
 	}
 	path, handler := kestrelv1.NewSequencerServiceHandler(service, node.Options(maxGroupBytes))

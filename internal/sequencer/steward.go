@@ -18,6 +18,9 @@ const (
 	// repostAfter is how many blocks the inbox may ignore a batch before it is
 	// sent again.
 	repostAfter protocol.Height = 4
+	// A call to the base chain takes tens of milliseconds however little it carries, so
+	// calls double while batches wait, up to these limits.
+	maxPostBatches, maxPostBytes = 8, protocol.MaxTxSize / 2
 	// roundTime bounds one round, so that nothing is planned from a very old tip.
 	roundTime  = 2 * time.Minute
 	retryPause = 100 * time.Millisecond
@@ -134,17 +137,34 @@ func (w *steward) post(ctx context.Context, tip *protocol.Header) error {
 	if !outlook.Holds(w.sent) {
 		return ordering.ErrOvertaken
 	}
-	for _, batch := range outlook.After(w.sent) {
-		if err := w.base.Post(ctx, batch.Encoded)[0].Err; err != nil {
+	for count := 1; len(outlook.After(w.sent)) > 0; count = min(2*count, maxPostBatches) {
+		if err := w.postSome(ctx, outlook.After(w.sent), count); err != nil {
 			return err
 		}
-		w.sent, w.progress = batch.BatchRef(), w.height()
-		w.metrics.posted.Add(float64(len(batch.Encoded)))
 		// A long tail takes many blocks to send. If the rest can no longer land, the
 		// next round should know at once, and the new tip is what starts it.
 		if now, _ := w.tip.get(); now != nil && (now.Fork != tip.Fork || outlook.Standing(w.params, now) == ordering.Stale) {
 			return nil
 		}
+	}
+	return nil
+}
+
+// postSome sends the first few batches in one call, which keeps them in order.
+func (w *steward) postSome(ctx context.Context, batches []*protocol.Tx, count int) error {
+	encoded, size := [][]byte{batches[0].Encoded}, len(batches[0].Encoded)
+	for _, batch := range batches[1:min(count, len(batches))] {
+		if size += len(batch.Encoded); size > maxPostBytes {
+			break
+		}
+		encoded = append(encoded, batch.Encoded)
+	}
+	for i, result := range w.base.Post(ctx, encoded...) {
+		if result.Err != nil {
+			return result.Err
+		}
+		w.sent, w.progress = batches[i].BatchRef(), w.height()
+		w.metrics.posted.Add(float64(len(encoded[i])))
 	}
 	return nil
 }

@@ -235,6 +235,30 @@ func TestAdoptsAForgeryAsSettlementJudgesIt(t *testing.T) {
 	w.wantFinal(everything)
 }
 
+func TestAnAdoptedForgeryIsNotRunAgain(t *testing.T) {
+	w := newWorld(t)
+	w.run(100)
+	forgery := w.request(pay, alice, bob, 10)
+	forgery.Amount++
+	before := w.confirm(w.request(pay, carol, bob, 1))
+	w.confirm(forgery)
+	after := w.confirm(w.request(pay, carol, bob, 2))
+	w.run(2)
+	w.restart(nil)
+	w.run(1)
+	w.reorg(chain.Reorg{Depth: 5, Orphans: chain.Drop})
+	w.mine(200) // the adopted batch goes stale
+	w.run(1)
+	everything := w.confirm(w.request(pay, alice, bob, startingBalance))
+	w.run(untilFinal)
+	if w.standings["diverged"] == 0 || w.standings["stale"] == 0 {
+		t.Fatalf("the batch was not adopted and then abandoned: %v", w.standings)
+	}
+	for _, id := range []protocol.Hash{before, after, everything} {
+		w.wantFinal(id)
+	}
+}
+
 // TestRandomHistories mixes taps, queue entries, outages, fallbacks, reorgs and
 // restarts. Every confirmation must end up final or be reported as dropped.
 func TestRandomHistories(t *testing.T) {

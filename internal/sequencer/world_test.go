@@ -217,14 +217,17 @@ func (w *world) Checkpoint(context.Context) ([]byte, error) {
 	return codec.Encode(w.engine.Checkpoint.Write), nil
 }
 
-func (w *world) Post(_ context.Context, txs ...[]byte) []client.Result {
-	tx, err := protocol.DecodeTx(w.genesis.Chain, txs[0])
-	w.must(err)
-	if tx.Batch != nil {
-		w.everPosted = append(w.everPosted, tx)
+func (w *world) Post(_ context.Context, txs ...[]byte) (results []client.Result) {
+	for _, encoded := range txs {
+		tx, err := protocol.DecodeTx(w.genesis.Chain, encoded)
+		w.must(err)
+		if tx.Batch != nil {
+			w.everPosted = append(w.everPosted, tx)
+		}
+		result, _ := w.chain.Submit(tx)
+		results = append(results, client.Result{ID: tx.ID, Err: result.Err})
 	}
-	result, _ := w.chain.Submit(tx)
-	return []client.Result{{ID: tx.ID, Err: result.Err}}
+	return results
 }
 
 func (w *world) wantFinal(id protocol.Hash) {

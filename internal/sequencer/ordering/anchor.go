@@ -25,8 +25,13 @@ type anchor struct {
 	engine *settlement.Engine
 }
 
+// replace hashes the whole state now. Left to the first batch that becomes final,
+// that would come two minutes into the load, and its allocations would stall taps.
 func (a *anchor) replace(checkpoint settlement.Checkpoint) {
-	a.audit.Later(func() { a.engine = settlement.NewEngine(checkpoint, a.audit.Run) })
+	a.audit.Later(func() {
+		a.engine = settlement.NewEngine(checkpoint, a.audit.Run)
+		a.engine.Commit()
+	})
 }
 
 func (a *anchor) enqueue(entries []protocol.Entry) {

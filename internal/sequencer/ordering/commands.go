@@ -25,11 +25,11 @@ var ErrOvertaken = errors.New("the plan was overtaken by another")
 func (m *Machine) Apply(command []byte) any {
 	switch {
 	case len(command) >= 9 && command[0] == commandOrder:
-		taps, err := DecodeTaps(command[9:])
-		if err != nil {
+		var err error
+		if m.taps, err = appendDecoded(m.taps[:0], command[9:]); err != nil {
 			return err
 		}
-		return m.order(taps, protocol.Height(binary.BigEndian.Uint64(command[1:])))
+		return m.order(m.taps, protocol.Height(binary.BigEndian.Uint64(command[1:])))
 	case len(command) > 0 && command[0] == commandStep:
 		var step Step
 		if err := codec.Decode(command[1:], step.read); err != nil {

@@ -49,12 +49,15 @@ type Machine struct {
 	known    protocol.Height // the queue has been handed to both states up to here
 	seen     Tip             // the base tip that the last Step or Rebase was made for
 	revision uint64          // how many of those there have been
+
+	taps []Tap // room for those of one command
 }
 
 // batch is a sealed batch of the tail.
 type batch struct {
 	tx     *protocol.Tx
-	forged []bool // only in one adopted from the base chain
+	forged []bool // only in one adopted from the base chain,
+	failed []int  // as are requests that had no effect; these are their places
 	end    protocol.Position
 }
 
@@ -97,6 +100,9 @@ type Verdicts struct {
 func (m *Machine) order(taps []Tap, now protocol.Height) Verdicts {
 	verdicts := make([]Verdict, len(taps))
 	for i := range taps {
+		if i%tapsPerWarming == 0 {
+			m.warm(taps[i:min(i+tapsPerWarming, len(taps))])
+		}
 		request := &taps[i].Request
 		this := attempt{request.ID(m.genesis.Chain), taps[i].Attempt}
 		if verdicts[i].Failure = m.declined.Get(this); verdicts[i].Failure != "" {
@@ -108,6 +114,18 @@ func (m *Machine) order(taps []Tap, now protocol.Height) Verdicts {
 		}
 	}
 	return Verdicts{verdicts, m.forgotten}
+}
+
+const tapsPerWarming = account.WarmAtOnce / 2
+
+// warm fetches the accounts of the next few taps together. Waiting for memory is most
+// of what executing costs, and one goroutine executes everything.
+func (m *Machine) warm(taps []Tap) {
+	var keys [account.WarmAtOnce]*protocol.Key
+	for i := range taps {
+		keys[2*i], keys[2*i+1] = &taps[i].Request.From, &taps[i].Request.To
+	}
+	m.soft.Warm(keys[:2*len(taps)])
 }
 
 func (m *Machine) offer(request *protocol.Request, id protocol.Hash, now protocol.Height) Verdict {
@@ -161,8 +179,18 @@ func (m *Machine) openBatch(lastSize int) {
 
 // replay executes a sealed batch on the soft state, and adds it to the tail.
 func (m *Machine) replay(tx *protocol.Tx, forged []bool) {
-	settlement.ExecuteOps(m.soft, tx.Batch.Ops, forged, m.record)
-	m.tail = append(m.tail, batch{tx, forged, m.soft.Position()})
+	var failed []int
+	place := 0
+	settlement.ExecuteOps(m.soft, tx.Batch.Ops, forged, func(r rollup.Receipt) {
+		if m.record(r); r.Queued {
+			return
+		}
+		if r.Failure != "" {
+			failed = append(failed, place)
+		}
+		place++
+	})
+	m.tail = append(m.tail, batch{tx, forged, failed, m.soft.Position()})
 }
 
 // Head names the newest sealed batch.

@@ -1,46 +1,98 @@
 package ordering
 
 import (
+	"hash/maphash"
 	"slices"
+	"sort"
 
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// generationSize is some nine seconds of payments at peak, so a full tail has 16
-// generations. With a map for each batch it had hundreds, and after an outage,
-// when most of what arrives is a second copy, searching them could not keep up.
-const generationSize = 256 << 10
+const (
+	// generationSize is some nine seconds of payments at peak, so a full tail has 16
+	// generations. With a table for each batch it had hundreds, and after an outage,
+	// when most of what arrives is a second copy, searching them could not keep up.
+	generationSize = 1 << placeBits
+	// The first generations are smaller, so that a small chain takes little memory.
+	firstGenerationSize = 1 << 8
+
+	// indexEvery entries get their slots together, so that the cache misses overlap.
+	indexEvery = firstGenerationSize
+
+	// A slot is 0 if free. Otherwise it has an entry's place in its low bits, and
+	// in the rest a tag from the hash, which spares most misses a look at the entry.
+	placeBits = 18
+	placeMask = 1<<placeBits - 1
+)
 
 // positions says where each request that is not yet final took effect. It is in
 // generations, so that the final ones can be let go of without a tap waiting.
+// Every payment is added and few are looked for, so adding is what is cheap: it
+// appends to a list, and a small table catches up with that a few hundred at a time.
 // The zero value is empty.
 type positions struct {
 	generations []generation // oldest first
+	spare       generation   // one that was let go of, to be used again
 	floor       protocol.Position
 }
 
 type generation struct {
-	byID applied
-	end  protocol.Position // above all that it holds
+	entries []applied // ascending, and never beyond their first capacity
+	slots   []uint32  // twice that capacity
+	indexed int       // the entries that have a slot
 }
 
-// applied holds the position of each payment and burn that took effect.
-type applied map[protocol.Hash]protocol.Position
+type applied struct {
+	id       protocol.Hash
+	position protocol.Position
+}
+
+// slotSeed keeps anyone from choosing requests that collide. No result depends on it.
+var slotSeed = maphash.MakeSeed()
+
+func hashID(id *protocol.Hash) (home, tag uint32) {
+	hash := maphash.Bytes(slotSeed, id[:])
+	return uint32(hash >> 32), uint32(hash)&^placeMask | 1<<placeBits
+}
 
 // add takes positions in ascending order.
 func (p *positions) add(id protocol.Hash, position protocol.Position) {
-	if n := len(p.generations); n == 0 || len(p.generations[n-1].byID) >= generationSize {
-		p.generations = append(p.generations, generation{byID: applied{}})
+	n := len(p.generations)
+	if n == 0 || len(p.generations[n-1].entries) == cap(p.generations[n-1].entries) {
+		p.begin()
 	}
-	newest := &p.generations[len(p.generations)-1]
-	newest.byID[id], newest.end = position, position+1
+	g := &p.generations[len(p.generations)-1]
+	if g.entries = append(g.entries, applied{id, position}); len(g.entries)%indexEvery == 0 {
+		g.index()
+	}
+}
+
+func (p *positions) begin() {
+	size := firstGenerationSize
+	if n := len(p.generations); n > 0 {
+		size = min(2*cap(p.generations[n-1].entries), generationSize)
+	}
+	next := p.spare
+	if p.spare = (generation{}); cap(next.entries) == size {
+		next.keepFirst(0)
+	} else {
+		next = generation{entries: make([]applied, 0, size), slots: make([]uint32, 2*size)}
+	}
+	p.generations = append(p.generations, next)
 }
 
 func (p *positions) find(id protocol.Hash) (protocol.Position, bool) {
+	if n := len(p.generations); n > 0 {
+		p.generations[n-1].index()
+	}
+	home, tag := hashID(&id)
 	for _, g := range slices.Backward(p.generations) {
-		if position, found := g.byID[id]; found {
-			// A replica that came from a snapshot has nothing below the floor, and all must agree.
-			return position, position >= p.floor
+		for at := home; *g.slot(at) != 0; at++ {
+			if slot := *g.slot(at); slot&^placeMask == tag && g.entries[slot&placeMask].id == id {
+				// A replica that came from a snapshot has nothing below the floor, and all must agree.
+				position := g.entries[slot&placeMask].position
+				return position, position >= p.floor
+			}
 		}
 	}
 	return 0, false
@@ -48,24 +100,39 @@ func (p *positions) find(id protocol.Hash) (protocol.Position, bool) {
 
 func (p *positions) forgetBelow(floor protocol.Position) {
 	p.floor = floor
-	p.generations = slices.DeleteFunc(p.generations, func(g generation) bool { return g.end <= floor })
+	for len(p.generations) > 0 && p.generations[0].below(floor) == len(p.generations[0].entries) {
+		p.spare = p.generations[0]
+		p.generations = slices.Delete(p.generations, 0, 1)
+	}
 }
 
-// cut removes and returns everything from a position on.
-func (p *positions) cut(from protocol.Position) applied {
-	removed := applied{}
-	for i := range p.generations {
-		g := &p.generations[i]
-		if g.end <= from {
-			continue
-		}
-		for id, position := range g.byID {
-			if position >= from {
-				removed[id] = position
-				delete(g.byID, id)
-			}
-		}
-		g.end = from
+// cut removes everything from a position on.
+func (p *positions) cut(from protocol.Position) {
+	p.generations = slices.DeleteFunc(p.generations, func(g generation) bool { return g.below(from) == 0 })
+	if n := len(p.generations); n > 0 {
+		p.generations[n-1].keepFirst(p.generations[n-1].below(from))
 	}
-	return removed
+}
+
+func (g *generation) slot(at uint32) *uint32 { return &g.slots[at&uint32(len(g.slots)-1)] }
+
+func (g *generation) index() {
+	for ; g.indexed < len(g.entries); g.indexed++ {
+		at, tag := hashID(&g.entries[g.indexed].id)
+		for *g.slot(at) != 0 {
+			at++
+		}
+		*g.slot(at) = tag | uint32(g.indexed)
+	}
+}
+
+// below counts the entries before a position.
+func (g *generation) below(position protocol.Position) int {
+	return sort.Search(len(g.entries), func(i int) bool { return g.entries[i].position >= position })
+}
+
+func (g *generation) keepFirst(count int) {
+	g.entries, g.indexed = g.entries[:count], 0
+	clear(g.slots)
+	g.index()
 }

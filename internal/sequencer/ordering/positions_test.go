@@ -21,9 +21,7 @@ func TestPositionsAreFoundUntilFinalOrCut(t *testing.T) {
 	if len(p.generations) != 2 {
 		t.Errorf("%d generations are kept, not 2", len(p.generations))
 	}
-	if removed := p.cut(cut); len(removed) != end-cut || removed[id(cut)] != cut {
-		t.Errorf("the cut took %d, not %d", len(removed), end-cut)
-	}
+	p.cut(cut)
 	p.add(id(end-1), cut) // run again, and now earlier
 	for position := range protocol.Position(end - 1) {
 		if got, found := p.find(id(position)); found != (floor <= position && position < cut) || found && got != position {
@@ -32,5 +30,16 @@ func TestPositionsAreFoundUntilFinalOrCut(t *testing.T) {
 	}
 	if got, found := p.find(id(end - 1)); !found || got != cut {
 		t.Errorf("a request that was run again is found (%v) at %d", found, got)
+	}
+
+	// A generation that is used again keeps nothing of its past.
+	p.forgetBelow(cut)
+	for position := protocol.Position(end); position < end+2*generationSize; position++ {
+		p.add(id(position), position)
+	}
+	for position := range protocol.Position(end + 2*generationSize) {
+		if got, found := p.find(id(position)); position != end-1 && (found != (position >= end) || found && got != position) {
+			t.Fatalf("position %d is later found (%v) at %d", position, found, got)
+		}
 	}
 }

@@ -67,16 +67,12 @@ func (m *Machine) rebase(b *Rebase) error {
 	m.revision, m.seen = m.revision+1, b.Tip
 	keep := b.Keep.Number - m.final.Number
 	names := m.soft // only to turn the indexes of abandoned operations back into keys
-	var abandoned []protocol.Ops
-	for _, old := range m.tail[keep:] {
-		abandoned = append(abandoned, old.tx.Batch.Ops)
-	}
-	abandoned = append(abandoned, m.open.Ops())
+	abandoned, open := m.tail[keep:], m.open.Ops()
 	keptEnd := m.forgotten
 	if keep > 0 {
 		keptEnd = m.tail[keep-1].end
 	}
-	confirmed := m.took.cut(keptEnd)
+	m.took.cut(keptEnd)
 
 	if b.Checkpoint != nil {
 		m.startFrom(*b.Checkpoint)
@@ -94,9 +90,10 @@ func (m *Machine) rebase(b *Rebase) error {
 	}
 	instead := m.Head().Number + 1
 	m.advance(max(b.Clock, m.soft.Clock()))
-	for _, ops := range abandoned {
-		m.runAgain(ops, confirmed, names, instead)
+	for _, old := range abandoned {
+		m.runAgain(old.tx.Batch.Ops, old.failed, names, instead)
 	}
+	m.runAgain(open, nil, names, instead)
 	return nil
 }
 
@@ -123,21 +120,32 @@ func (b *Rebase) fits(m *Machine) error {
 }
 
 // runAgain offers those of some abandoned operations that had taken effect.
-func (m *Machine) runAgain(ops protocol.Ops, confirmed applied, names *rollup.State, instead uint64) {
+func (m *Machine) runAgain(ops protocol.Ops, failed []int, names *rollup.State, instead uint64) {
+	taps := make([]Tap, 0, tapsPerWarming)
+	offer := func() {
+		m.warm(taps)
+		for i := range taps {
+			id := taps[i].Request.ID(m.genesis.Chain)
+			if verdict := m.offer(&taps[i].Request, id, 0); verdict.Failure != "" {
+				m.dropped.Set(id, drop{verdict.Failure, instead})
+			}
+		}
+		taps = taps[:0]
+	}
+	place := 0
 	for _, op := range ops.All() {
 		if op.Kind == protocol.KindAdvance {
-			if op.Clock > m.soft.Clock() { // a payment after it may spend a deposit that it credits
+			if offer(); op.Clock > m.soft.Clock() { // a payment after it may spend a deposit that it credits
 				m.advance(op.Clock)
 			}
 			continue
 		}
-		request := names.Request(op)
-		id := request.ID(m.genesis.Chain)
-		if _, tookEffect := confirmed[id]; !tookEffect {
-			continue // it failed in an adopted batch, and may well be forged
+		if len(failed) > 0 && failed[0] == place {
+			failed = failed[1:] // it failed in an adopted batch, and may well be forged
+		} else if taps = append(taps, Tap{Request: names.Request(op)}); len(taps) == cap(taps) {
+			offer()
 		}
-		if verdict := m.offer(&request, id, 0); verdict.Failure != "" {
-			m.dropped.Set(id, drop{verdict.Failure, instead})
-		}
+		place++
 	}
+	offer()
 }

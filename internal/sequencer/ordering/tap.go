@@ -26,11 +26,13 @@ func (t *Tap) Append(b []byte) []byte {
 }
 
 // DecodeTaps reads payments and burns that were appended one after another.
-func DecodeTaps(encoded []byte) ([]Tap, error) {
+func DecodeTaps(encoded []byte) ([]Tap, error) { return appendDecoded(nil, encoded) }
+
+func appendDecoded(taps []Tap, encoded []byte) ([]Tap, error) {
 	if len(encoded)%TapSize != 0 {
 		return nil, protocol.Malformed.With("%d bytes are not a whole number of taps", len(encoded))
 	}
-	taps := make([]Tap, 0, len(encoded)/TapSize)
+	taps = slices.Grow(taps, len(encoded)/TapSize)
 	for one := range slices.Chunk(encoded, TapSize) {
 		request, err := protocol.DecodeRequestBody(one[8:])
 		if err != nil {

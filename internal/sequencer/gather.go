@@ -1,0 +1,79 @@
+package sequencer
+
+import (
+	"sync"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
+)
+
+// gatherTime is the least time between commands while one is under way. A command
+// costs each replica a few messages and wake-ups whatever its size, and without this
+// there would be more commands with every gateway that is added.
+const gatherTime = 500 * time.Microsecond
+
+// gatherer joins the groups of all gateways into commands. A group that finds the
+// sequencer idle goes at once, and the others keep their order.
+type gatherer struct {
+	next Order
+
+	mu       sync.Mutex
+	taps     []ordering.Tap
+	groups   []heldGroup
+	last     time.Time // when a command last went
+	underWay int
+	passing  bool        // some goroutine is in the loop of pass
+	timer    *time.Timer // in case no group or verdict comes to move the held ones on
+}
+
+type heldGroup struct {
+	taps int
+	done func(ordering.Verdicts, error)
+}
+
+// gather returns an Order that calls next less often.
+func gather(next Order) Order {
+	g := &gatherer{next: next}
+	g.timer = time.AfterFunc(time.Hour, func() { g.pass(func() {}) })
+	g.timer.Stop()
+	return func(taps []ordering.Tap, done func(ordering.Verdicts, error)) {
+		g.pass(func() {
+			g.taps, g.groups = append(g.taps, taps...), append(g.groups, heldGroup{len(taps), done})
+		})
+	}
+}
+
+// pass makes a change, and then hands on what is held if it is time to.
+func (g *gatherer) pass(change func()) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if change(); g.passing {
+		return
+	}
+	for len(g.groups) > 0 {
+		if left := gatherTime - time.Since(g.last); left > 0 && g.underWay > 0 {
+			g.timer.Reset(left)
+			return
+		}
+		taps, groups := g.taps, g.groups
+		g.taps, g.groups = make([]ordering.Tap, 0, len(taps)), nil
+		g.last, g.underWay, g.passing = time.Now(), g.underWay+1, true
+		g.mu.Unlock()
+		g.next(taps, func(verdicts ordering.Verdicts, err error) {
+			shareOut(groups, verdicts, err)
+			g.pass(func() { g.underWay-- })
+		})
+		g.mu.Lock()
+		g.passing = false
+	}
+}
+
+func shareOut(groups []heldGroup, all ordering.Verdicts, err error) {
+	for _, group := range groups {
+		own := ordering.Verdicts{ForgottenBelow: all.ForgottenBelow}
+		if err == nil {
+			own.Each, all.Each = all.Each[:group.taps], all.Each[group.taps:]
+		}
+		group.done(own, err)
+	}
+}

@@ -1,0 +1,92 @@
+package sequencer
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// echo gives each tap its attempt as its position.
+func echo(taps []ordering.Tap) ordering.Verdicts {
+	verdicts := ordering.Verdicts{ForgottenBelow: 7}
+	for _, tap := range taps {
+		verdicts.Each = append(verdicts.Each, ordering.Verdict{Position: protocol.Position(tap.Attempt)})
+	}
+	return verdicts
+}
+
+func TestGroupsWaitOnlyBehindACommandAndNotForLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		commands := make(chan func(error), 8)
+		order := gather(func(taps []ordering.Tap, done func(ordering.Verdicts, error)) {
+			commands <- func(err error) { done(echo(taps), err) }
+		})
+		var failures []error
+		send := func() {
+			order(make([]ordering.Tap, 2), func(_ ordering.Verdicts, err error) { failures = append(failures, err) })
+		}
+		if send(); len(commands) != 1 {
+			t.Fatal("the first group waited")
+		}
+		if send(); len(commands) != 1 {
+			t.Fatal("the second did not")
+		}
+		send()
+		time.Sleep(gatherTime)
+		if synctest.Wait(); len(commands) != 2 {
+			t.Fatalf("%d commands went, not 2", len(commands))
+		}
+		send()
+		(<-commands)(nil)
+		if (<-commands)(protocol.Busy); len(commands) != 1 {
+			t.Fatal("a group is still held, with no command under way")
+		}
+		if len(failures) != 3 || failures[0] != nil || !errors.Is(failures[1], protocol.Busy) || !errors.Is(failures[2], protocol.Busy) {
+			t.Fatalf("the groups heard %v", failures)
+		}
+	})
+}
+
+func TestEachGroupGetsItsOwnVerdictsAndKeepsItsTurn(t *testing.T) {
+	const gateways, groups = 8, 2000
+	var next [gateways]uint64 // guarded by the gatherer's calling one at a time
+	var answered, senders sync.WaitGroup
+	order := gather(func(taps []ordering.Tap, done func(ordering.Verdicts, error)) {
+		for _, tap := range taps {
+			if next[tap.Attempt%gateways]++; tap.Attempt/gateways != next[tap.Attempt%gateways] {
+				t.Errorf("tap %d is out of turn", tap.Attempt)
+			}
+		}
+		if len(taps)%2 == 0 {
+			done(echo(taps), nil) // at once, as a refusal comes
+		} else {
+			go done(echo(taps), nil)
+		}
+	})
+	answered.Add(gateways * groups)
+	for gateway := range uint64(gateways) {
+		senders.Go(func() {
+			for group, attempt := 0, gateway; group < groups; group++ {
+				taps := make([]ordering.Tap, group%4)
+				for i := range taps {
+					attempt += gateways
+					taps[i].Attempt = attempt
+				}
+				order(taps, func(got ordering.Verdicts, err error) {
+					defer answered.Done()
+					if want := echo(taps); err != nil || got.ForgottenBelow != want.ForgottenBelow || !slices.Equal(got.Each, want.Each) {
+						t.Errorf("a group got %v and %v, not %v", got, err, want)
+					}
+				})
+			}
+		})
+	}
+	senders.Wait()
+	answered.Wait()
+}
