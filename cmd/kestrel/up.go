@@ -190,7 +190,8 @@ func (a *app) welcome(report upReport, params protocol.Params) string {
 	return text.String()
 }
 
-// watchCluster waits for the end, and meanwhile says which nodes have died.
+// watchCluster waits for the end, and meanwhile says which nodes have died,
+// other than by a button of the console.
 func (a *app) watchCluster(ctx context.Context, local *devnet.Net) {
 	parent, dead := os.Getppid(), map[string]bool{}
 	// `go run` does not pass on a signal that ends it, so we look for its absence.
@@ -201,11 +202,11 @@ func (a *app) watchCluster(ctx context.Context, local *devnet.Net) {
 		case <-time.After(upWatchInterval):
 		}
 		for _, node := range local.Nodes() {
-			if !node.Running && !dead[node.Name] {
+			if node.Crashed && !dead[node.Name] {
 				a.note("%s has ended; see %s. To start it again: %s %s --dir %s",
 					node.Name, node.Log, programName(), strings.Replace(node.Name, ":", " ", 1), shellQuote(a.dir))
 			}
-			dead[node.Name] = !node.Running
+			dead[node.Name] = node.Crashed
 		}
 	}
 }

@@ -75,6 +75,7 @@ type Node struct {
 	Log                       string // the file that it logs to
 	PID                       int    // 0 unless it is running
 	Running, Paused, Isolated bool
+	Crashed                   bool // its latest process ended without being told to
 }
 
 // Reachable reports whether the node can answer a call.
