@@ -36,5 +36,5 @@ func (c *Core) extendInView(block *protocol.Block, tracker *overview.Tracker) er
 func (c *Core) books() overview.Books {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	return overview.Books{Waiting: c.posted.Waiting(), FinalWaiting: c.final.State.Waiting(), Burned: c.posted.Burned()}
+	return overview.Books{Waiting: c.posted.Waiting(), FinalWaiting: c.final.State.Waiting(), Burned: c.posted.Burned(), Position: c.posted.Position()}
 }

@@ -26,9 +26,10 @@ const (
 // Books is what a follower knows at one block that the header does not say.
 // The entries are oldest first, and never change.
 type Books struct {
-	Waiting      []protocol.Entry // after the posted batches
-	FinalWaiting []protocol.Entry // after the final ones
-	Burned       protocol.Amount  // by the posted batches
+	Waiting      []protocol.Entry  // after the posted batches
+	FinalWaiting []protocol.Entry  // after the final ones
+	Burned       protocol.Amount   // by the posted batches
+	Position     protocol.Position // after them
 }
 
 // Tracker follows the chain. One goroutine calls Add, and any may call Overview.
@@ -63,7 +64,7 @@ func (t *Tracker) Add(next *protocol.Block, before, after Books) {
 		t.abandon(t.blocks[at:], next.Fork)
 		t.blocks = t.blocks[:at]
 	}
-	t.blocks = appendKeeping(t.blocks, block{next.Hash().String(), next.Fork, summarize(next, before.Waiting)}, keptBlocks)
+	t.blocks = appendKeeping(t.blocks, block{next.Hash().String(), next.Fork, summarize(next, before.Waiting, after.Position)}, keptBlocks)
 
 	// The follower takes a reorg's blocks one by one, but the chain was never shorter.
 	if shown := t.shown.Load(); shown != nil && next.Height < shown.tip.Height {

@@ -17,7 +17,7 @@ import (
 func booksAt(w *scenario.World, height protocol.Height) Books {
 	frame := w.Fork[height]
 	state := frame.Engine.State
-	return Books{state.Waiting(), w.Fork[frame.Block.Settled.Height].Engine.State.Waiting(), state.Burned()}
+	return Books{state.Waiting(), w.Fork[frame.Block.Settled.Height].Engine.State.Waiting(), state.Burned(), state.Position()}
 }
 
 // A page that asks now and then, and joins the answers up, sees the chain as it is.
@@ -101,6 +101,7 @@ func auditBlocks(t *rapid.T, w *scenario.World, answer *kestrelv1.GetOverviewRes
 	if len(answer.Blocks) != int(w.Height()) || answer.Tip.Hash != w.Tip().Block.Hash().String() {
 		t.Fatalf("%d blocks up to %v are shown of %d", len(answer.Blocks), answer.Tip, w.Height())
 	}
+	requests := uint64(0)
 	for i, block := range answer.Blocks {
 		frame := w.Fork[i+1]
 		if queued := int(block.Deposits + block.Forced); block.Height != uint64(i+1) || queued != len(frame.Block.Entries()) {
@@ -115,13 +116,14 @@ func auditBlocks(t *rapid.T, w *scenario.World, answer *kestrelv1.GetOverviewRes
 					want.Entries, want.ShortestWait, want.LongestWait, seen[got.Poster] = want.Entries+1, wait, max(wait, want.LongestWait), true
 				} else if Posters[r.Batch.Kind] == got.Poster {
 					want.Requests++
+					requests++
 				}
 			}
 			if receipts += int(want.Entries) + int(want.Requests); !proto.Equal(got, want) {
 				t.Fatalf("block %d has the posting %v, not %v", i+1, got, want)
 			}
 		}
-		if receipts != len(frame.Receipts) {
+		if receipts != len(frame.Receipts) || block.RequestsSoFar != requests {
 			t.Fatalf("block %d has %d receipts, and is shown as %v", i+1, len(frame.Receipts), block)
 		}
 	}

@@ -18,8 +18,10 @@ var Posters = map[protocol.Kind]string{
 
 // summarize counts a block, given the entries that waited before it. Its own
 // are too young for any batch to process.
-func summarize(block *protocol.Block, waiting []protocol.Entry) *kestrelv1.BlockSummary {
-	summary := &kestrelv1.BlockSummary{Height: uint64(block.Height), TimeMs: block.TimeMs, BatchNumber: block.Inbox.Batch.Number}
+func summarize(block *protocol.Block, waiting []protocol.Entry, position protocol.Position) *kestrelv1.BlockSummary {
+	summary := &kestrelv1.BlockSummary{
+		Height: uint64(block.Height), TimeMs: block.TimeMs, RequestsSoFar: uint64(position) - uint64(block.Inbox.Processed),
+	}
 	for _, tx := range block.Txs {
 		switch tx.Kind {
 		case protocol.KindDeposit:

@@ -163,7 +163,7 @@ type BlockSummary struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	TimeMs        uint64                 `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	BatchNumber   uint64                 `protobuf:"varint,3,opt,name=batch_number,json=batchNumber,proto3" json:"batch_number,omitempty"` // of the latest sequencer batch, after this block
+	RequestsSoFar uint64                 `protobuf:"varint,3,opt,name=requests_so_far,json=requestsSoFar,proto3" json:"requests_so_far,omitempty"` // the `requests` of every posting up to here, on this fork
 	Deposits      uint32                 `protobuf:"varint,4,opt,name=deposits,proto3" json:"deposits,omitempty"`
 	Forced        uint32                 `protobuf:"varint,5,opt,name=forced,proto3" json:"forced,omitempty"`
 	Claims        uint32                 `protobuf:"varint,6,opt,name=claims,proto3" json:"claims,omitempty"`
@@ -216,9 +216,9 @@ func (x *BlockSummary) GetTimeMs() uint64 {
 	return 0
 }
 
-func (x *BlockSummary) GetBatchNumber() uint64 {
+func (x *BlockSummary) GetRequestsSoFar() uint64 {
 	if x != nil {
-		return x.BatchNumber
+		return x.RequestsSoFar
 	}
 	return 0
 }
@@ -604,11 +604,11 @@ const file_kestrel_v1_explorer_proto_rawDesc = "" +
 	"\x05forks\x18\x04 \x03(\v2\x10.kestrel.v1.ForkR\x05forks\x12.\n" +
 	"\x05queue\x18\x05 \x01(\v2\x18.kestrel.v1.QueueSummaryR\x05queue\x12'\n" +
 	"\x05money\x18\x06 \x01(\v2\x11.kestrel.v1.MoneyR\x05money\x12\x16\n" +
-	"\x06behind\x18\a \x01(\tR\x06behind\"\xdf\x01\n" +
+	"\x06behind\x18\a \x01(\tR\x06behind\"\xe4\x01\n" +
 	"\fBlockSummary\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x12!\n" +
-	"\fbatch_number\x18\x03 \x01(\x04R\vbatchNumber\x12\x1a\n" +
+	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x12&\n" +
+	"\x0frequests_so_far\x18\x03 \x01(\x04R\rrequestsSoFar\x12\x1a\n" +
 	"\bdeposits\x18\x04 \x01(\rR\bdeposits\x12\x16\n" +
 	"\x06forced\x18\x05 \x01(\rR\x06forced\x12\x16\n" +
 	"\x06claims\x18\x06 \x01(\rR\x06claims\x12/\n" +
