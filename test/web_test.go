@@ -5,8 +5,11 @@ import (
 	"encoding/json"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -132,6 +135,69 @@ func TestAPageOutlivesNodesAndTheOperator(t *testing.T) {
 		return api.Err(answer.Results[0].Failure)
 	})
 	page.untilSolvent(w, "the burn", func(o *kestrelv1.GetOverviewResponse) bool { return o.Money.Unclaimed == uint64(startRollup-2_75) })
+}
+
+// Pages pay once each and never retry, while the nodes behind the relay fail. What
+// each was told must be what happened: confirmed is final, and "try again" is nothing.
+func TestRelayedAnswersAreTrueUnderFaults(t *testing.T) {
+	w := newWorld(t, devnet.Config{Followers: 1})
+	page := visit("http://" + w.net.File().Followers[0])
+	var mu sync.Mutex
+	told := map[protocol.Code][]signed{}
+	count := func(code protocol.Code) int { mu.Lock(); defer mu.Unlock(); return len(told[code]) }
+	running, stop := context.WithCancel(w.ctx)
+	var pages sync.WaitGroup
+	for range 16 {
+		pages.Go(func() {
+			for ; running.Err() == nil; time.Sleep(4 * tapGap) {
+				fare := w.sign(protocol.KindPay, w.alice, w.metro, 1)
+				_, err := page.gateway.Pay(w.ctx, &kestrelv1.PayRequest{Request: fare.bytes})
+				code := protocol.CodeOf(api.FromWire(err))
+				mu.Lock()
+				told[code] = append(told[code], fare)
+				mu.Unlock()
+			}
+		})
+	}
+	defer pages.Wait()
+	defer stop()
+	more := func(code protocol.Code) {
+		goal := count(code) + 100
+		w.until("100 more answers of one kind: "+string(code), func() bool { return count(code) >= goal })
+	}
+	for _, fault := range []struct {
+		do, undo, target string
+		meanwhile        protocol.Code
+	}{
+		{"pause", "resume", "gateway:0", ""}, {"kill", "start", "gateway:1", ""},
+		{"kill", "start", "sequencer:leader", ""}, {"kill", "start", "operator", protocol.Unavailable},
+	} {
+		more("")
+		w.do(fault.do, fault.target)
+		more(fault.meanwhile)
+		w.do(fault.undo, fault.target)
+		w.must(w.net.WaitReady(w.ctx))
+	}
+	more("")
+	stop()
+	pages.Wait()
+
+	w.final(told[""]...)
+	for code, fares := range told {
+		t.Logf("%d were told %q", len(fares), code)
+		if code == "" || code.Class() == protocol.Unknown {
+			continue
+		}
+		var ids []protocol.Hash
+		for _, fare := range fares {
+			ids = append(ids, fare.id)
+		}
+		status, err := w.follower.Status(w.ctx, ids...)
+		w.must(err)
+		if at := slices.IndexFunc(status.Receipts, func(r *kestrelv1.Receipt) bool { return r.Stage != 0 }); at >= 0 {
+			t.Errorf("a page was told %s, of %v", code, status.Receipts[at])
+		}
+	}
 }
 
 // upWorld runs `kestrel up`, and returns a world that has only a client of the base chain.
