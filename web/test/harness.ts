@@ -5,16 +5,17 @@
 
 import assert from "node:assert/strict";
 import { type ChildProcess, execFile, spawn } from "node:child_process";
-import { createHash } from "node:crypto";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { promisify } from "node:util";
-import { connect, Network, Signer, sleep } from "../src/client";
+import { connect, Network, sleep } from "../src/client";
 import { BaseService } from "../src/client/gen/kestrel/v1/base_pb";
 import { ConsoleService } from "../src/client/gen/kestrel/v1/console_pb";
 import { dial } from "../src/client/rpc";
+
+export { named } from "../src/client/keys";
 
 export const repository = join(import.meta.dirname, "../..");
 /** How long anything may take, on a machine that is small and busy. */
@@ -112,11 +113,6 @@ function readReport(up: ChildProcess): Promise<Report> {
       if (/"web":[^]*}\n$/.test(output)) resolve(JSON.parse(output));
     });
   });
-}
-
-/** One of a development chain's well-known accounts, such as alice or metro. */
-export function named(name: string): Signer {
-  return new Signer(createHash("sha256").update(`kestrel development name ${name}`).digest("hex"));
 }
 
 /** Tries until there is no error, and throws the last one if patience runs out. */

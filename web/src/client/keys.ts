@@ -1,6 +1,7 @@
 // Keys and signatures: docs/protocol.md, section 3.
 
 import { ed25519 } from "@noble/curves/ed25519.js";
+import { sha256 } from "@noble/hashes/sha2.js";
 import { fromHex, type Key, toHex } from "./bytes";
 import { KestrelError } from "./errors";
 
@@ -43,6 +44,11 @@ export class Signer {
   sign(message: Uint8Array): Uint8Array {
     return ed25519.sign(message, this.#seed);
   }
+}
+
+/** One of a development chain's well-known accounts, such as alice or metro. Anyone can sign for these. */
+export function named(name: string): Signer {
+  return new Signer(toHex(sha256(new TextEncoder().encode(`kestrel development name ${name}`))));
 }
 
 export function verify(key: Key, message: Uint8Array, signature: Uint8Array): boolean {

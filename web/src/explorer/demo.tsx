@@ -1,0 +1,185 @@
+// Three ways to attack the chain, each with what should happen, ticked off as it does. Only `kestrel up` has them.
+
+import { type Signal, signal } from "@preact/signals";
+import type { ComponentChildren } from "preact";
+import { useEffect } from "preact/hooks";
+import { decodeHeader, deepestReorg, finalityDepth } from "../client/chain";
+import { ConsoleService, type GetConsoleResponse } from "../client/gen/kestrel/v1/console_pb";
+import { Stage } from "../client/gen/kestrel/v1/follower_pb";
+import { dial } from "../client/rpc";
+import { useAction } from "../ui/controls";
+import { money } from "../ui/format";
+import { Icon } from "../ui/icons";
+import { type Errand, errandAmount, startErrand } from "./errand";
+import { repeat, slowPollMs } from "./live";
+import { counted, time } from "./parts";
+import { stageOf } from "./receipt";
+import { params, settings } from "./settings";
+import { paymentsIn, type View } from "./view";
+
+const controls = dial(ConsoleService, location.origin);
+/** A chain whose fallbacks take longer than this is too slow to watch. */
+const watchableMs = 60_000;
+
+const switches = signal<GetConsoleResponse>();
+const reorgNumber = signal<bigint>();
+const censored = signal<Errand>();
+const stranded = signal<Errand>();
+
+interface Step {
+  text: string;
+  done: boolean;
+  /** Shown while this is the step that is awaited. */
+  left?: string;
+}
+
+export function Demo({ view }: { view: View }) {
+  useEffect(() => void repeat(slowPollMs, async () => (switches.value = await controls.getConsole({}))), []);
+  const slow = Number(params.overdueAfter) * params.blockMs > watchableMs;
+  return (
+    <section class="card demo" aria-labelledby="demo">
+      <div class="row">
+        <h2 id="demo">Try to break it</h2>
+        <p class="muted small">
+          {slow
+            ? "These take minutes on this chain: kestrel up --demo starts a faster one."
+            : "Press all three, and watch the ticks hold. It takes under a minute."}
+        </p>
+      </div>
+      <div class="attacks">
+        <Reorg view={view} />
+        <Censor view={view} />
+        <Kill view={view} />
+      </div>
+    </section>
+  );
+}
+
+function Reorg({ view }: { view: View }) {
+  const depth = view.tip.height < deepestReorg ? view.tip.height : deepestReorg;
+  const act = async () => {
+    const { newTip } = await controls.reorg({ depth, drop: true });
+    reorgNumber.value = decodeHeader(newTip!.encoded).fork;
+  };
+  const lost = view.forks.find((fork) => fork.number === reorgNumber.value)?.blocks;
+  const deposits = lost?.reduce((total, block) => total + block.deposits, 0) ?? 0;
+  const steps = [
+    { text: `${lost ? counted(lost.length, "block") : "The newest blocks"} vanish, with all they held`, done: !!lost },
+    {
+      text: `${lost ? counted(deposits, "deposit") : "Their deposits"} ${deposits === 1 ? "is" : "are"} undone, none of them spendable yet`,
+      done: !!lost,
+    },
+    {
+      text: `The operator posts ${lost ? `the ${counted(paymentsIn(...lost), "payment")}` : "their payments"} again`,
+      done: !!lost && view.blocks.at(-1)!.requestsSoFar >= lost.at(-1)!.requestsSoFar,
+      left: switches.value?.operatorRunning ? "" : "once it is back",
+    },
+  ];
+  return (
+    <Attack
+      title="Rewrite the chain"
+      button={`Reorg ${counted(depth, "block")}`}
+      act={act}
+      begun={!!lost}
+      steps={steps}
+    />
+  );
+}
+
+function Censor({ view }: { view: View }) {
+  const on = !!switches.value?.censoringQueue;
+  const act = async () => {
+    switches.value = await controls.censor(on ? {} : { keys: [settings.accounts.alice!], queue: true });
+    if (!on) await startErrand("alice", censored);
+  };
+  const button = on ? "Stop censoring" : "Censor Alice";
+  return (
+    <Attack
+      title="Shut a rider out"
+      button={button}
+      undoes={on}
+      act={act}
+      {...story("Alice", "is ignored", censored, view)}
+    />
+  );
+}
+
+function Kill({ view }: { view: View }) {
+  const dead = switches.value?.operatorRunning === false;
+  const act = async () => {
+    switches.value = await controls.setOperator({ running: dead });
+    if (!dead) await startErrand("bob", stranded);
+  };
+  const button = dead ? "Restart the operator" : "Kill the operator";
+  return (
+    <Attack
+      title="Pull the plug"
+      button={button}
+      undoes={dead}
+      act={act}
+      {...story("Bob", "nobody answers", stranded, view)}
+    />
+  );
+}
+
+/** The steps of a withdrawal through the queue: as they are foreseen, and then as they went. */
+function story(rider: string, snub: string, errand: Signal<Errand | undefined>, { tip }: View) {
+  const { id, refusal, receipt } = errand.value ?? {};
+  const stage = receipt ? stageOf(receipt) : Stage.UNSPECIFIED;
+  const until = (height?: bigint, blocks = 0n) => (height === undefined ? "" : time(height + blocks - tip.height));
+  const byOperator = stage >= Stage.POSTED && receipt?.poster === "sequencer";
+  const answer = refusal === "" ? "it is confirmed" : refusal === "insufficient_funds" ? "has too little" : snub;
+  const steps = [
+    { text: `${rider} asks for ${money(errandAmount)}, and ${answer}`, done: !!id },
+    { text: `${rider} joins the base chain’s queue`, done: stage >= Stage.OBSERVED },
+    {
+      text: byOperator ? "The operator posts it after all" : "Someone else posts it",
+      done: stage >= Stage.POSTED,
+      left: until(receipt?.queueHeight, params.overdueAfter),
+    },
+    { text: "It becomes final", done: stage >= Stage.FINAL, left: until(receipt?.batchHeight, finalityDepth) },
+    { text: `${rider} has the money`, done: stage === Stage.CLAIMED },
+  ];
+  const failure = receipt?.failure && `It was processed, but ${rider} could not withdraw (${receipt.failure}).`;
+  return { begun: !!id, steps, failure, proof: stage === Stage.CLAIMED && <a href={`#${id}`}>see the receipt</a> };
+}
+
+interface AttackProps {
+  title: string;
+  button: string;
+  undoes?: boolean;
+  act(): Promise<void>;
+  begun: boolean;
+  steps: Step[];
+  failure?: string;
+  proof?: ComponentChildren;
+}
+
+function Attack({ title, button, undoes, act, begun, steps, failure, proof }: AttackProps) {
+  const { busy, fault, run } = useAction();
+  const awaited = begun && !failure ? steps.findIndex((step) => !step.done) : -1;
+  return (
+    <section class="attack" aria-label={title}>
+      <button class={undoes ? "primary" : "danger"} aria-disabled={busy} onClick={() => run(act)}>
+        {button}
+      </button>
+      <ol class="small">
+        {steps.map(({ text, done, left }, i) => (
+          <li data-done={done} aria-current={i === awaited ? "step" : undefined}>
+            <span class={`mark ${done ? "good" : ""}`}>{done && <Icon name="check" />}</span>
+            <span>
+              {text}
+              {i === steps.length - 1 && proof && <>: {proof}</>}
+            </span>
+            {i === awaited && left && <span class="badge warn number">{left}</span>}
+          </li>
+        ))}
+      </ol>
+      <p class="unseen" role="status">
+        {steps.filter((step) => step.done).at(-1)?.text}
+      </p>
+      {fault}
+      {failure && <p class="notice warn">{failure}</p>}
+    </section>
+  );
+}

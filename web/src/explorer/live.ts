@@ -1,0 +1,44 @@
+// Keeps the view up to date. It asks again and again rather than hold a stream, since a browser has only six
+// connections to a host for all its tabs; and it asks nothing while the tab is hidden.
+
+import { signal } from "@preact/signals";
+import { ExplorerService } from "../client/gen/kestrel/v1/explorer_pb";
+import { briefly } from "../client/network";
+import { dial, sleep } from "../client/rpc";
+import { services } from "../ui/page";
+import { params, settings } from "./settings";
+import { advance, type View } from "./view";
+
+/** A follower trails for a moment after every reorg, which is not worth a warning. */
+const troubleGraceMs = 1500;
+export const slowPollMs = 1000;
+const pollMs = Math.min(Math.max(params.blockMs, 200), slowPollMs);
+
+export const view = signal<View>();
+export const paused = signal(false);
+/** Why the view may be old. */
+export const trouble = signal("");
+/** Undefined until it is known, and for good on a follower that knows of no gateway. */
+export const operatorAnswers = signal<boolean>();
+
+/** Repeats some work for as long as it is wanted, whatever it throws. */
+export async function repeat(everyMs: number, work: () => Promise<unknown>, wanted = () => true): Promise<void> {
+  while (wanted()) await Promise.all([document.hidden || work().catch(() => {}), sleep(everyMs)]);
+}
+
+export function goLive(): void {
+  const explorer = dial(ExplorerService, location.origin);
+  let soundAt = Date.now();
+  void repeat(pollMs, async () => {
+    if (paused.value) return;
+    const answer = await explorer.getOverview({ after: view.value?.tip.hash }, briefly).catch(() => undefined);
+    if (answer && answer.tip?.hash !== view.value?.tip.hash) view.value = advance(view.value, answer);
+    const problem = answer ? answer.behind && `The follower is behind (${answer.behind}).` : "No follower answers.";
+    if (!problem) soundAt = Date.now();
+    trouble.value = Date.now() - soundAt > troubleGraceMs ? problem : "";
+  });
+  if (!settings.operator) return;
+  void repeat(slowPollMs, async () => {
+    operatorAnswers.value = !!(await services.gateway.getTerms({}, briefly).catch(() => undefined));
+  });
+}

@@ -1,0 +1,5 @@
+import { decodeParams } from "../client/chain";
+
+export const settings: { params: string; operator: boolean; controls: boolean; accounts: Record<string, string> } =
+  await (await fetch("config.json")).json();
+export const params = decodeParams(Uint8Array.from(atob(settings.params), (c) => c.charCodeAt(0)));
