@@ -1,14 +1,16 @@
 package api
 
 import (
-	"bufio"
+	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"io"
+	"net"
 	"net/http"
+	"slices"
 	"time"
 
-	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
@@ -22,8 +24,9 @@ const (
 	OrderLinePath = "/kestrel.v1.SequencerService/Order/line"
 
 	lineProtocol = "kestrel-line/1"
-	// lineBufferSize is small because a gateway has one for each of its gates.
-	lineBufferSize = 2 << 10
+	// The buffers are small because a gateway has two for each of its gates.
+	readSize      = 256
+	keptWriteSize = 4 << 10
 )
 
 // Line carries a stream's messages over a connection of its own, each preceded
@@ -34,13 +37,10 @@ const (
 // One goroutine may receive while another sends.
 type Line struct {
 	conn    io.ReadWriteCloser
-	in      *bufio.Reader
+	in      []byte // what has been read, of which taken bytes have been received
+	taken   int
 	out     []byte
 	maxSize int
-}
-
-func newLine(conn io.ReadWriteCloser, in io.Reader, maxSize int) *Line {
-	return &Line{conn: conn, in: bufio.NewReaderSize(in, lineBufferSize), maxSize: maxSize}
 }
 
 // DialLine opens a Line that takes messages of up to maxSize bytes. The transport
@@ -64,7 +64,7 @@ func DialLine(ctx context.Context, transport http.RoundTripper, url string, maxS
 		}
 		return nil, errors.Join(code.With("%s answered %s", url, response.Status), response.Body.Close())
 	}
-	return newLine(conn, conn, maxSize), nil
+	return &Line{conn: conn, maxSize: maxSize}, nil
 }
 
 // AcceptLine takes over a request's connection. If it fails, it has answered the request.
@@ -80,19 +80,37 @@ func AcceptLine(w http.ResponseWriter, r *http.Request, maxSize int) (*Line, err
 	if err != nil {
 		return nil, err
 	}
-	early := io.LimitReader(buffered, int64(buffered.Reader.Buffered()))
-	return newLine(conn, io.MultiReader(early, conn), maxSize), conn.SetDeadline(time.Time{})
+	early, _ := buffered.Peek(buffered.Reader.Buffered()) // they are there
+	return &Line{conn: conn, in: bytes.Clone(early), maxSize: maxSize}, conn.SetDeadline(time.Time{})
 }
 
+// NetConn returns the connection of a Line that was accepted.
+func (l *Line) NetConn() net.Conn { return l.conn.(net.Conn) }
+
 // Receive reads the next message. It returns io.EOF if the other end has finished.
+// If reading fails nothing is lost, so after a timeout it may be called again.
 func (l *Line) Receive(into proto.Message) error {
-	err := protodelim.UnmarshalOptions{MaxSize: int64(l.maxSize)}.UnmarshalFrom(l.in, into)
-	if _, tooLarge := errors.AsType[*protodelim.SizeTooLargeError](err); tooLarge {
-		return protocol.TooLarge.With("%v", err)
-	} else if errors.Is(err, proto.Error) {
-		return protocol.Malformed.With("%v", err)
+	for {
+		unread := l.in[l.taken:]
+		size, prefix := binary.Uvarint(unread)
+		switch {
+		case prefix < 0:
+			return protocol.Malformed.With("a message's length is not a varint")
+		case size > uint64(l.maxSize):
+			return protocol.TooLarge.With("a message has %d bytes, and may have %d", size, l.maxSize)
+		case prefix > 0 && len(unread) >= prefix+int(size):
+			l.taken += prefix + int(size)
+			if err := proto.Unmarshal(unread[prefix:][:size], into); err != nil {
+				return protocol.Malformed.With("%v", err)
+			}
+			return nil
+		}
+		l.in, l.taken = slices.Grow(append(l.in[:0], unread...), max(int(size), readSize)), 0
+		n, err := l.conn.Read(l.in[len(l.in):cap(l.in)])
+		if l.in = l.in[:len(l.in)+n]; n == 0 && err != nil {
+			return err
+		}
 	}
-	return err
 }
 
 // Send queues a message for the next Flush.
@@ -108,7 +126,7 @@ func (l *Line) Flush() error {
 		return nil
 	}
 	_, err := l.conn.Write(l.out)
-	if l.out = l.out[:0]; cap(l.out) > lineBufferSize {
+	if l.out = l.out[:0]; cap(l.out) > keptWriteSize {
 		l.out = nil // a burst must not leave every gate with a large buffer
 	}
 	return err

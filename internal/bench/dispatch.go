@@ -5,10 +5,9 @@ import (
 	"math"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/kestrel-transit/kestrel/internal/bench/audit"
 	"github.com/kestrel-transit/kestrel/internal/bench/workload"
+	"github.com/kestrel-transit/kestrel/internal/node/poll"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -67,16 +66,10 @@ func (r *run) awaitTime(ctx context.Context, at time.Duration) (late time.Durati
 		case left > timerSlack:
 			setting.sleep(ctx, left-timerSlack)
 		default:
-			nap(left)
+			poll.Nap(left)
 		}
 	}
 	return 0, false
-}
-
-// nap sleeps in the kernel, which keeps time to some 50 µs. A signal may cut it short.
-func nap(d time.Duration) {
-	timeout := unix.NsecToTimeval(d.Nanoseconds())
-	_, _ = unix.Select(0, nil, nil, nil, &timeout)
 }
 
 // tapDeadlines says when to give up on a tap. It must outlast an outage that the

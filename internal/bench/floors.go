@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/bench/floor"
+	"github.com/kestrel-transit/kestrel/internal/node/poll"
 )
 
 const (
@@ -65,7 +66,7 @@ func (r *run) measureFloors(ctx context.Context) error {
 			gates = append(gates, gate)
 		}
 	}
-	r.floors.Echo = floorOf(floor.Echoes(ctx, gates, r.firstTaps(), nap))
+	r.floors.Echo = floorOf(floor.Echoes(ctx, gates, r.firstTaps(), poll.Nap))
 	return nil
 }
 

@@ -51,7 +51,10 @@ func (a *archivist) run(ctx context.Context) error {
 	defer a.followers.Close()
 	var doubts []doubt
 	for {
-		if doubts = gather(ctx, a.doubts, doubts[:0], doubtsPerCall); len(doubts) == 0 {
+		select {
+		case first := <-a.doubts:
+			doubts = drain(a.doubts, append(doubts[:0], first), doubtsPerCall)
+		case <-ctx.Done():
 			return nil
 		}
 		ids := make([]protocol.Hash, len(doubts))

@@ -42,6 +42,9 @@ func newCredit() *credit {
 	return c
 }
 
+// good reports whether the next request would be neither screened nor paced.
+func (c *credit) good() bool { return c.balance.Load() >= stake && c.junk.Load() < junkBurst }
+
 // stake reports whether there was enough. One goroutine calls it.
 func (c *credit) stake() bool {
 	if c.balance.Load() < stake {

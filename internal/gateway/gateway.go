@@ -3,16 +3,16 @@
 // by sending again whatever the old leader left unanswered. It keeps nothing on
 // disk, so there can be any number of gateways and any may be killed.
 //
-//	gates ─▶ service ─▶ checkers ─▶ uplink ─▶ the sequencer's leader
-//	           ▲                      │
-//	           └──── answers ◀────────┴─▶ archivist ─▶ a follower (old resends only)
+//	gates ─▶ sweep ─▶ checkers ─▶ uplink ─▶ the sequencer's leader
+//	  ▲                             │
+//	  └────────── answers ◀─────────┴─▶ archivist ─▶ a follower (old resends only)
 package gateway
 
 import (
 	"cmp"
 	"context"
 	"math/rand/v2"
-	"sync"
+	"net/http"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -21,6 +21,8 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/api"
 	"github.com/kestrel-transit/kestrel/internal/node"
+	"github.com/kestrel-transit/kestrel/internal/node/door"
+	"github.com/kestrel-transit/kestrel/internal/node/poll"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -63,8 +65,9 @@ type gateway struct {
 	params    *protocol.Params
 	chain     protocol.Hash
 	unchecked chan *tap
-	turn      sync.Mutex    // held by the checker that is gathering
-	gathered  time.Time     // when the last group was
+	poller    *poll.Poller
+	due       chan struct{} // what is unchecked should be made a group now
+	refused   func(door.Reason)
 	screening chan struct{} // an element for each request that is being checked alone
 	uplink    *uplink
 	archivist *archivist
@@ -76,17 +79,25 @@ type gateway struct {
 
 // Run runs a gateway until ctx ends.
 func Run(ctx context.Context, env *node.Env, cfg Config) error {
-	g := &gateway{params: &cfg.Params, chain: cfg.Params.Chain(), unchecked: make(chan *tap, maxUnchecked)}
-	g.screening = make(chan struct{}, max(cfg.Workers/2, 1))
+	poller, err := poll.New(env.Door.Limits.StallTime)
+	if err != nil {
+		return err
+	}
+	defer poller.Close()
+	g := &gateway{
+		params: &cfg.Params, chain: cfg.Params.Chain(), poller: poller, refused: env.Door.Refused,
+		unchecked: make(chan *tap, maxUnchecked), due: make(chan struct{}, 1), screening: make(chan struct{}, max(cfg.Workers/2, 1)),
+	}
 	g.registerMetrics(env.Metrics)
 	g.archivist = newArchivist(env, g.chain, cfg.Followers)
 	g.uplink = newUplink(env, cfg.Sequencers, g.archivist.consult)
 
+	tasks, ctx := errgroup.WithContext(ctx)
 	server := node.NewServer(env, g.describe)
 	server.Handle(kestrelv1.NewGatewayServiceHandler(g, node.Options(maxMessageSize)))
-	server.HandleFunc("GET "+api.TapLinePath, g.tapLine)
+	server.HandleFunc("GET "+api.TapLinePath, func(w http.ResponseWriter, r *http.Request) { g.tapLine(ctx, w, r) })
 
-	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return g.sweep(ctx) })
 	tasks.Go(func() error { return server.Run(ctx) })
 	tasks.Go(func() error { return g.uplink.run(ctx) })
 	tasks.Go(func() error { return g.archivist.run(ctx) })
@@ -135,13 +146,34 @@ func (g *gateway) admit(ctx context.Context, credit *credit, encoded []byte, att
 	}
 }
 
+// sweep reads whatever the gates have sent, and has it made a group. A lone tap
+// goes at once; under load one waits for at most groupInterval.
+func (g *gateway) sweep(ctx context.Context) error {
+	defer context.AfterFunc(ctx, g.poller.Wake)()
+	for grouped := time.Now(); ctx.Err() == nil; poll.Nap(groupInterval - time.Since(grouped)) {
+		if err := g.poller.Sweep(); err != nil {
+			return err
+		}
+		if len(g.unchecked) > 0 {
+			signal(g.due)
+			grouped = time.Now()
+		}
+	}
+	return nil
+}
+
 // check verifies signatures, a group at a time.
 func (g *gateway) check(ctx context.Context) error {
 	var verifier protocol.Verifier
 	var group []*tap
 	for {
-		if group = g.nextGroup(ctx, group[:0]); len(group) == 0 {
+		select {
+		case <-g.due:
+		case <-ctx.Done():
 			return nil
+		}
+		if group = drain(g.unchecked, group[:0], protocol.VerifyGroupSize); len(group) == protocol.VerifyGroupSize {
+			signal(g.due) // there may be more, for another checker
 		}
 		g.uplink.send(g.dropForgeries(&verifier, group))
 	}
@@ -169,28 +201,8 @@ func (g *gateway) dropForgeries(verifier *protocol.Verifier, group []*tap) []*ta
 	return authentic
 }
 
-// nextGroup takes the requests that have piled up. A lone tap goes at once; under
-// load one waits for at most groupInterval, and not at all if its group is full.
-func (g *gateway) nextGroup(ctx context.Context, group []*tap) []*tap {
-	g.turn.Lock()
-	defer g.turn.Unlock()
-	if len(g.unchecked) < protocol.VerifyGroupSize {
-		time.Sleep(groupInterval - time.Since(g.gathered))
-	}
-	group = gather(ctx, g.unchecked, group, protocol.VerifyGroupSize)
-	g.gathered = time.Now()
-	return group
-}
-
-// gather waits for one item, then adds those that are ready, up to limit. It adds
-// none if ctx ends first.
-func gather[T any](ctx context.Context, from <-chan T, into []T, limit int) []T {
-	select {
-	case item := <-from:
-		into = append(into, item)
-	case <-ctx.Done():
-		return into
-	}
+// drain adds the items that are ready, up to limit.
+func drain[T any](from <-chan T, into []T, limit int) []T {
 	for len(into) < limit {
 		select {
 		case item := <-from:

@@ -4,11 +4,9 @@ import (
 	"context"
 	"errors"
 	"io"
-	"net/http"
 	"sync"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/kestrel-transit/kestrel/internal/api"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
@@ -19,49 +17,77 @@ import (
 // Beyond it the stream is not read, so a slow reader hurts only itself.
 const maxOpenTaps = 16 << 10
 
-// tapStream is a gate's stream, over either transport.
-type tapStream interface {
-	Receive(into proto.Message) error
-	Send(proto.Message) error
-	Flush() error
-}
-
-// lineStream takes the end of its input for a hang-up. A socket cannot tell that
-// from a gate that has only finished sending, and a gate that has gone must not
-// have its taps executed behind its back.
-type lineStream struct {
-	*api.Line
-	hangUp context.CancelFunc
-}
-
-func (s lineStream) Receive(into proto.Message) error {
-	err := s.Line.Receive(into)
-	if protocol.CodeOf(err) == protocol.OutcomeUnknown {
-		s.hangUp()
-	}
-	return err
-}
-
-type connectStream struct{ connect.StreamingHandlerConn }
-
-func (s connectStream) Receive(into proto.Message) error { return s.StreamingHandlerConn.Receive(into) }
-func (s connectStream) Send(m proto.Message) error       { return s.StreamingHandlerConn.Send(m) }
-func (s connectStream) Flush() error                     { return nil } // Send does
-
-// outbox holds the answers that wait to be written to one gate. It is a slice
-// and not a channel because 9,000 gates cannot each have the largest buffer.
-type outbox struct {
-	open  chan struct{} // one element for each unanswered request
-	ready chan struct{}
-
-	mu      sync.Mutex
-	answers []answer
+// stream is what a gate's two transports have in common.
+type stream struct {
+	gateway *gateway
+	ctx     context.Context // ends when the gate hangs up
+	credit  *credit
+	open    chan struct{} // one element for each unanswered request
+	// deliver never blocks. It takes an element from open once the answer is on its way.
+	deliver func(answer)
 }
 
 type answer struct {
 	tag      uint64
 	position protocol.Position
 	err      error
+}
+
+func (a answer) describe(into *kestrelv1.TapResponse) *kestrelv1.TapResponse {
+	into.Tag, into.Position, into.Failure = a.tag, uint64(a.position), api.Failure(a.err)
+	return into
+}
+
+func (g *gateway) newStream(ctx context.Context, deliver func(answer)) stream {
+	return stream{g, ctx, newCredit(), make(chan struct{}, maxOpenTaps), deliver}
+}
+
+// unhindered reports whether the next message can be taken at once.
+func (s *stream) unhindered() bool { return s.credit.good() && len(s.open) < maxOpenTaps }
+
+// take acts on one message. Unless the stream is unhindered, that may take a while.
+func (s *stream) take(message *kestrelv1.TapRequest) {
+	select {
+	case s.open <- struct{}{}:
+	case <-s.ctx.Done():
+		return
+	}
+	tag := message.GetTag()
+	if tag == 0 && len(message.GetRequest()) == 0 {
+		s.credit.junk.Add(1)
+		s.deliver(answer{})
+		return
+	}
+	s.gateway.admit(s.ctx, s.credit, message.GetRequest(), message.GetAttempt(), func(position protocol.Position, err error) {
+		s.deliver(answer{tag, position, err})
+	})
+}
+
+// takeAside is take for any goroutine but the sweep's, which has to be told.
+func (s *stream) takeAside(message *kestrelv1.TapRequest) {
+	s.take(message)
+	s.gateway.poller.Wake()
+}
+
+// awaitAnswers returns true once every request has had its answer. Nothing can be taken afterwards.
+func (s *stream) awaitAnswers() bool {
+	for range maxOpenTaps {
+		select {
+		case s.open <- struct{}{}:
+		case <-s.ctx.Done():
+			return false
+		}
+	}
+	return true
+}
+
+// outbox holds the answers that wait to be written to a Connect stream. It is a slice
+// and not a channel because 9,000 gates cannot each have the largest buffer.
+type outbox struct {
+	ready chan struct{}
+
+	mu      sync.Mutex
+	answers []answer
 }
 
 func (o *outbox) put(a answer) {
@@ -87,38 +113,22 @@ func signal(wake chan<- struct{}) {
 	}
 }
 
+type connectStream = connect.BidiStream[kestrelv1.TapRequest, kestrelv1.TapResponse]
+
 // Tap implements kestrelv1.GatewayServiceHandler.
-func (g *gateway) Tap(ctx context.Context, stream *connect.BidiStream[kestrelv1.TapRequest, kestrelv1.TapResponse]) error {
-	return g.serveTaps(ctx, connectStream{stream.Conn()})
-}
-
-// tapLine serves the same stream as an api.Line.
-func (g *gateway) tapLine(w http.ResponseWriter, r *http.Request) {
-	line, err := api.AcceptLine(w, r, maxMessageSize)
-	if err != nil {
-		return
-	}
-	ctx, hangUp := context.WithCancel(r.Context())
-	defer hangUp()
-	context.AfterFunc(ctx, func() { _ = line.Close() })
-	if err := g.serveTaps(ctx, lineStream{line, hangUp}); err != nil && protocol.CodeOf(err).Class() == protocol.Refused {
-		// A Line has no trailer for a last word, so that goes as the answer to no tap.
-		_, _ = line.Send(&kestrelv1.TapResponse{Failure: api.Failure(err)}), line.Flush()
-	}
-}
-
-func (g *gateway) serveTaps(ctx context.Context, stream tapStream) error {
+func (g *gateway) Tap(ctx context.Context, wire *connectStream) error {
 	g.streams.Inc()
 	defer g.streams.Dec()
-	out := &outbox{open: make(chan struct{}, maxOpenTaps), ready: make(chan struct{}, 1)}
+	out := &outbox{ready: make(chan struct{}, 1)}
+	s := g.newStream(ctx, out.put)
 	ended := make(chan error, 1)
-	go func() { ended <- g.receiveTaps(ctx, stream, out) }()
+	go func() { ended <- s.receiveFrom(wire) }()
 
 	var answers []answer
 	var response kestrelv1.TapResponse
 	var result error
 	// A gate that has closed its side, or sent something unreadable, is still owed its answers.
-	for receiving := true; receiving || len(out.open) > 0; {
+	for receiving := true; receiving || len(s.open) > 0; {
 		select {
 		case <-out.ready:
 		case result = <-ended:
@@ -128,38 +138,24 @@ func (g *gateway) serveTaps(ctx context.Context, stream tapStream) error {
 		}
 		answers = out.swap(answers)
 		for _, a := range answers {
-			response.Tag, response.Position, response.Failure = a.tag, uint64(a.position), api.Failure(a.err)
-			if err := stream.Send(&response); err != nil {
+			if err := wire.Send(a.describe(&response)); err != nil {
 				return err
 			}
-			<-out.open
-		}
-		if err := stream.Flush(); err != nil {
-			return err
+			<-s.open
 		}
 	}
 	return result
 }
 
-func (g *gateway) receiveTaps(ctx context.Context, stream tapStream, out *outbox) error {
-	var message kestrelv1.TapRequest
-	for credit := newCredit(); ; credit.pace() {
-		if err := stream.Receive(&message); errors.Is(err, io.EOF) {
+func (s *stream) receiveFrom(wire *connectStream) error {
+	for ; s.ctx.Err() == nil; s.credit.pace() {
+		message, err := wire.Receive()
+		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return err
 		}
-		select {
-		case out.open <- struct{}{}:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-		tag := message.GetTag()
-		if tag == 0 && len(message.GetRequest()) == 0 {
-			credit.junk.Add(1)
-			out.put(answer{})
-			continue
-		}
-		g.admit(ctx, credit, message.GetRequest(), message.GetAttempt(), func(position protocol.Position, err error) { out.put(answer{tag, position, err}) })
+		s.takeAside(message)
 	}
+	return s.ctx.Err()
 }

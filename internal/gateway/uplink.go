@@ -22,6 +22,7 @@ const (
 	// searchInterval is how often the gateway looks for replicas that have joined.
 	searchInterval = time.Second
 	maxGroupSize   = 2048
+	answersPerCore = 16
 )
 
 var (
@@ -151,7 +152,14 @@ func (u *uplink) heard(l *link, response *kestrelv1.OrderResponse) {
 	}
 	u.mu.Unlock()
 	for i, group := range groups {
-		u.answer(group, response.GetVerdicts()[i])
+		for first := 0; first < len(group); first += answersPerCore {
+			// An answer is a system call, so a crowd of them is shared among the cores.
+			if rest := group[first:]; len(rest) > answersPerCore {
+				go u.answer(rest[:answersPerCore], first, response.GetVerdicts()[i])
+			} else {
+				u.answer(rest, first, response.GetVerdicts()[i])
+			}
+		}
 	}
 }
 
@@ -182,8 +190,10 @@ func (u *uplink) chooseLeader() {
 	}
 }
 
-func (u *uplink) answer(group []*tap, verdicts *kestrelv1.Verdicts) {
-	for i, t := range group {
+// answer answers taps, which begin at place first in their group.
+func (u *uplink) answer(taps []*tap, first int, verdicts *kestrelv1.Verdicts) {
+	for i, t := range taps {
+		i += first
 		failure := protocol.Code(verdicts.GetFailure())
 		if failure == "" {
 			failure = protocol.Code(verdicts.GetFailures()[uint32(i)])

@@ -21,6 +21,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/api"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/internal/node/door"
+	"github.com/kestrel-transit/kestrel/internal/node/poll"
 	"github.com/kestrel-transit/kestrel/internal/parallel"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -55,7 +56,11 @@ func NewEnv(address string, log *slog.Logger) *Env {
 			Refused: func(reason door.Reason) { refusals.WithLabelValues(string(reason)).Inc() },
 		},
 		Listen: func(address string) (net.Listener, error) {
-			return new(net.ListenConfig).Listen(context.Background(), "tcp", address)
+			listener, err := new(net.ListenConfig).Listen(context.Background(), "tcp", address)
+			if err != nil {
+				return nil, err
+			}
+			return poll.Listener{Listener: listener}, nil
 		},
 	}
 }

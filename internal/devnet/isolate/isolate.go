@@ -121,6 +121,9 @@ func (c *conn) Write(p []byte) (int, error) {
 	return c.Conn.Write(p)
 }
 
+// NetConn returns the connection that the switch stands in front of.
+func (c *conn) NetConn() net.Conn { return c.Conn }
+
 // await returns once there is no cut, or with the reason to stop waiting.
 func (c *conn) await(op string, deadline *time.Time) error {
 	for {

@@ -96,6 +96,9 @@ func (s *socket) Write(p []byte) (int, error) {
 	return s.Conn.Write(p)
 }
 
+// NetConn returns the connection as it was accepted.
+func (s *socket) NetConn() net.Conn { return s.Conn }
+
 func (s *socket) Close() error {
 	s.door.leave(s)
 	return s.Conn.Close()

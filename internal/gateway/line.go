@@ -1,0 +1,123 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync"
+
+	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/node/door"
+	"github.com/kestrel-transit/kestrel/internal/node/poll"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// line is a gate's stream over an api.Line. It has no goroutine of its own: the
+// gateway's sweep reads it, and whoever has an answer writes it. Only when a line
+// has to be held up is it muted and given a goroutine, to do the waiting on.
+type line struct {
+	stream
+	wire    *api.Line
+	socket  *poll.Socket
+	hangUp  context.CancelFunc
+	message kestrelv1.TapRequest
+
+	sending  sync.Mutex
+	response kestrelv1.TapResponse
+	swept    bool // the sweep is reading it, and will flush when it has done
+}
+
+// tapLine serves GatewayService.Tap as an api.Line. The line outlives the request,
+// whose buffers are larger than all that it needs.
+func (g *gateway) tapLine(life context.Context, w http.ResponseWriter, r *http.Request) {
+	wire, err := api.AcceptLine(w, r, maxMessageSize)
+	if err != nil {
+		return
+	}
+	l := &line{wire: wire}
+	ctx, hangUp := context.WithCancel(life)
+	l.stream, l.hangUp = g.newStream(ctx, l.send), hangUp
+	g.streams.Inc()
+	context.AfterFunc(ctx, func() {
+		_ = wire.Close()
+		g.streams.Dec()
+	})
+	if l.socket, err = g.poller.Watch(wire.NetConn(), l); err != nil {
+		hangUp()
+		return
+	}
+	l.readAside() // something may have come with the request
+}
+
+// Readable implements poll.Handler.
+func (l *line) Readable() {
+	l.setSwept(true)
+	defer l.setSwept(false)
+	for l.unhindered() {
+		if err := l.wire.Receive(&l.message); errors.Is(err, poll.ErrNoInput) {
+			return
+		} else if err != nil {
+			l.socket.Mute(true)
+			go l.end(err)
+			return
+		}
+		l.take(&l.message)
+	}
+	l.socket.Mute(true)
+	go l.readAside()
+}
+
+// readAside reads a muted line, waiting wherever it must, and hands it back to the sweep.
+func (l *line) readAside() {
+	for l.ctx.Err() == nil {
+		l.credit.pace()
+		if err := l.wire.Receive(&l.message); errors.Is(err, poll.ErrNoInput) {
+			l.socket.Mute(false)
+			return
+		} else if err != nil {
+			l.end(err)
+			return
+		}
+		l.takeAside(&l.message)
+	}
+}
+
+// end hangs up. The end of the input counts as a hang-up by the gate: a socket cannot
+// tell that from one that has only finished sending, and a gate that has gone must
+// not have its taps executed behind its back. But one that sent something
+// unreadable is still owed its answers, and the reason, as the answer to no tap.
+func (l *line) end(err error) {
+	defer l.hangUp()
+	if protocol.CodeOf(err).Class() == protocol.Refused && l.awaitAnswers() {
+		l.write(answer{err: err})
+	}
+}
+
+// Stalled implements poll.Handler.
+func (l *line) Stalled() {
+	l.gateway.refused(door.SlowReader)
+	l.hangUp()
+}
+
+func (l *line) send(a answer) {
+	l.write(a)
+	<-l.open
+}
+
+// write never waits for the gate.
+func (l *line) write(a answer) {
+	l.sending.Lock()
+	defer l.sending.Unlock()
+	if l.wire.Send(a.describe(&l.response)) != nil || !l.swept && l.wire.Flush() != nil {
+		l.hangUp()
+	}
+}
+
+func (l *line) setSwept(swept bool) {
+	l.sending.Lock()
+	defer l.sending.Unlock()
+	if l.swept = swept; l.wire.Flush() != nil {
+		l.hangUp()
+	}
+}

@@ -1,0 +1,45 @@
+package poll
+
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// socketsPerSweep bounds a sweep. The kernel offers the rest first in the next.
+const socketsPerSweep = 1024
+
+// kernel is an epoll instance.
+type kernel struct {
+	descriptor int
+	events     [socketsPerSweep]unix.EpollEvent
+}
+
+func newKernel(func()) (*kernel, error) {
+	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	return &kernel{descriptor: descriptor}, os.NewSyscallError("epoll_create1", err)
+}
+
+func (k *kernel) change(descriptor int, from, to interest) error {
+	operation, event := unix.EPOLL_CTL_MOD, unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(descriptor)}
+	if from == nothing {
+		operation = unix.EPOLL_CTL_ADD
+	}
+	switch to {
+	case nothing:
+		operation = unix.EPOLL_CTL_DEL // with no events it would still report a hang-up, for ever
+	case room:
+		event.Events = unix.EPOLLOUT
+	}
+	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(k.descriptor, operation, descriptor, &event))
+}
+
+func (k *kernel) wait(ready []int) ([]int, error) {
+	n, err := unix.EpollWait(k.descriptor, k.events[:], -1)
+	for i := range n {
+		ready = append(ready, int(k.events[i].Fd))
+	}
+	return ready, os.NewSyscallError("epoll_wait", err)
+}
+
+func (k *kernel) close() error { return unix.Close(k.descriptor) }

@@ -1,0 +1,198 @@
+package poll
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// bytesPerSweep is one socket's share of a sweep, so that none can keep the rest waiting.
+const bytesPerSweep = 16 << 10
+
+// ErrNoInput is what a watched socket says in place of waiting. It is a timeout,
+// because that is the one error after which a TLS connection can be read again.
+var ErrNoInput = os.ErrDeadlineExceeded
+
+// Listener accepts connections that a Poller can watch. It wraps a TCP listener.
+type Listener struct{ net.Listener }
+
+// Accept implements net.Listener.
+func (l Listener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &Socket{Conn: conn}, nil
+}
+
+// Socket is an ordinary connection until it is watched. From then on Read fails
+// with ErrNoInput when it has had its share, and Write keeps what the kernel has no
+// room for. A socket that keeps anything is not read, so one who does not take his
+// answers cannot ask for more.
+type Socket struct {
+	net.Conn
+	watched atomic.Bool
+
+	mu         sync.Mutex
+	poller     *Poller
+	handler    Handler
+	descriptor int
+	closed     bool
+	muted      bool
+	interest   interest
+	share      int // bytes that may still be read in this sweep
+	unsent     []byte
+	stall      *time.Timer // runs while anything is unsent
+}
+
+// join swaps the descriptor for a copy, which is the only way to keep Go's own
+// poller from being woken for it.
+func (s *Socket) join(p *Poller, handler Handler) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	raw, err := s.Conn.(*net.TCPConn).SyscallConn()
+	if err != nil {
+		return err
+	}
+	if gone := raw.Control(func(fd uintptr) { s.descriptor, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) }); gone != nil || err != nil {
+		return errors.Join(gone, err)
+	}
+	s.poller, s.handler, s.muted = p, handler, true
+	if err := p.add(s); err != nil {
+		return errors.Join(err, unix.Close(s.descriptor))
+	}
+	s.watched.Store(true)
+	return s.Conn.Close()
+}
+
+// Mute stops the calls to Readable, or lets them begin again.
+func (s *Socket) Mute(muted bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.muted = muted
+	s.register()
+}
+
+// register tells the kernel what the socket now waits for.
+func (s *Socket) register() {
+	wanted := input
+	switch {
+	case s.closed:
+		wanted = nothing
+	case len(s.unsent) > 0:
+		wanted = room
+	case s.muted:
+		wanted = nothing
+	}
+	if wanted == s.interest {
+		return
+	}
+	if s.poller.kernel.change(s.descriptor, s.interest, wanted) == nil {
+		s.interest = wanted
+	} else if !s.closed { // the kernel is out of memory, and nobody would ever hear from this socket
+		go s.handler.Stalled()
+	}
+}
+
+// attend is the kernel's word that the socket is ready. It reports whether that is to be read.
+func (s *Socket) attend() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch s.interest {
+	case room:
+		_ = s.send(s.unsent) // the next Read fails too
+	case input:
+		s.share = bytesPerSweep
+		return true
+	}
+	return false
+}
+
+// Read implements net.Conn.
+func (s *Socket) Read(p []byte) (int, error) {
+	if !s.watched.Load() {
+		return s.Conn.Read(p)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed {
+		return 0, net.ErrClosed
+	} else if p = p[:min(len(p), s.share)]; len(p) == 0 {
+		return 0, ErrNoInput
+	}
+	n, err := unix.Read(s.descriptor, p)
+	if s.share -= n; n < len(p) {
+		s.share = 0 // that was all, and it would take another system call to be told so
+	}
+	switch {
+	case err == unix.EAGAIN || err == unix.EINTR:
+		return 0, ErrNoInput
+	case err != nil:
+		return 0, os.NewSyscallError("read", err)
+	case n == 0:
+		return 0, io.EOF
+	}
+	return n, nil
+}
+
+// Write implements net.Conn.
+func (s *Socket) Write(p []byte) (int, error) {
+	if !s.watched.Load() {
+		return s.Conn.Write(p)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed {
+		return 0, net.ErrClosed
+	} else if len(s.unsent) > 0 {
+		s.unsent = append(s.unsent, p...)
+	} else if err := s.send(p); err != nil {
+		return 0, err
+	}
+	return len(p), nil
+}
+
+// send leaves in unsent what the kernel will not take of p.
+func (s *Socket) send(p []byte) error {
+	n, err := unix.Write(s.descriptor, p)
+	if err == unix.EAGAIN || err == unix.EINTR {
+		n, err = 0, nil
+	}
+	if err != nil || n == len(p) {
+		s.keep(nil)
+	} else if len(s.unsent) == 0 {
+		s.keep(append([]byte(nil), p[n:]...))
+	} else if n > 0 {
+		s.keep(p[n:])
+	}
+	return os.NewSyscallError("write", err)
+}
+
+func (s *Socket) keep(unsent []byte) {
+	if s.stall != nil {
+		s.stall.Stop()
+	}
+	if s.unsent, s.stall = unsent, nil; len(unsent) > 0 {
+		s.stall = time.AfterFunc(s.poller.stallTime, s.handler.Stalled)
+	}
+	s.register()
+}
+
+// Close implements net.Conn.
+func (s *Socket) Close() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.watched.Load() || s.closed {
+		return s.Conn.Close()
+	}
+	s.closed = true
+	s.keep(nil)
+	s.poller.remove(s)
+	return unix.Close(s.descriptor)
+}
