@@ -47,7 +47,7 @@ type History struct {
 	base   protocol.Height
 	origin protocol.Position // the first after the block at base
 	branch []span            // by height, from base
-	heads  []address         // by account: its newest record on the branch
+	heads  heads             // by account: its newest record on the branch
 }
 
 // tail is where the log ends.
@@ -116,10 +116,7 @@ func (d *Draft) Add(records ...Record) {
 	for n := range records {
 		for i := range records[n].Parties {
 			if party := &records[n].Parties[i]; party.Listed {
-				if missing := int(party.Account) + 1 - len(h.heads); missing > 0 {
-					h.heads = append(h.heads, make([]address, missing)...)
-				}
-				party.previous, h.heads[party.Account] = h.heads[party.Account], first+address(n)
+				party.previous = h.heads.swap(party.Account, first+address(n))
 			}
 		}
 	}
@@ -186,8 +183,8 @@ func (h *History) Rewind(height protocol.Height) error {
 			}
 			for i := range slices.Backward(records) {
 				for _, party := range records[i].Parties {
-					if party.Listed && int(party.Account) < len(h.heads) {
-						h.heads[party.Account] = party.previous
+					if party.Listed {
+						h.heads.swap(party.Account, party.previous)
 					}
 				}
 			}

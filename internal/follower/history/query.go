@@ -131,10 +131,7 @@ func (h *History) At(position protocol.Position) (*Found, error) {
 
 // Newest returns the last record in an account's history, or nil.
 func (h *History) Newest(account protocol.AccountIndex) (*Found, error) {
-	if int(account) >= len(h.heads) {
-		return nil, nil
-	}
-	return h.found(h.heads[account])
+	return h.found(h.heads.get(account))
 }
 
 // Before returns the record before r in an account's history, or nil.

@@ -21,12 +21,12 @@ import (
 type Snapshot struct {
 	tail   tail
 	branch []span
-	heads  []address
+	heads  heads
 }
 
-// Snapshot copies the branch. It counts as a read.
+// Snapshot copies the branch. Only whoever adds blocks may call it, between two of them.
 func (h *History) Snapshot() *Snapshot {
-	return &Snapshot{h.tail, slices.Clone(h.branch), slices.Clone(h.heads)}
+	return &Snapshot{h.tail, slices.Clone(h.branch), h.heads.clone()}
 }
 
 // Sync makes every committed block survive a power cut. Unlike the other
@@ -51,9 +51,10 @@ func (s *Snapshot) Write(w *codec.Writer) {
 		w.Uint(block.records)
 		w.Uint(uint64(block.position))
 	}
-	w.Len(len(s.heads))
-	for _, head := range s.heads {
-		w.Uint(uint64(head))
+	accounts := len(s.heads.pages) * headsPerPage
+	w.Len(accounts)
+	for account := range accounts {
+		w.Uint(uint64(s.heads.get(protocol.AccountIndex(account))))
 	}
 }
 
@@ -63,8 +64,10 @@ func ReadSnapshot(r *codec.Reader) *Snapshot {
 	for range r.Each {
 		s.branch = append(s.branch, span{address(r.Uint()), r.Uint(), protocol.Position(r.Uint())})
 	}
+	var account protocol.AccountIndex
 	for range r.Each {
-		s.heads = append(s.heads, address(r.Uint()))
+		s.heads.swap(account, address(r.Uint()))
+		account++
 	}
 	return s
 }
