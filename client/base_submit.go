@@ -15,6 +15,9 @@ import (
 const (
 	txsPerCall   = 16 << 10
 	bytesPerCall = protocol.MaxTxSize
+	// bytesPerPost ends a call that waits for no block. A node reads, checks and replicates
+	// each call in turn, so small ones side by side get through sooner than a large one.
+	bytesPerPost = 1 << 20
 	// submitsAtOnce is enough calls to fill a block, since each waits for one.
 	submitsAtOnce = 8
 )
@@ -55,7 +58,7 @@ func (b *Base) submit(ctx context.Context, txs [][]byte, noWait bool) []Result {
 			results[i].Err = protocol.TooLarge.With("a transaction has at most %d bytes, not %d", protocol.MaxTxSize, len(tx))
 			continue
 		}
-		if len(page) == txsPerCall || size+len(tx) > bytesPerCall {
+		if len(page) == txsPerCall || size+len(tx) > bytesPerCall || noWait && size >= bytesPerPost {
 			flush()
 		}
 		page, size = append(page, i), size+len(tx)

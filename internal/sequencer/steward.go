@@ -18,9 +18,9 @@ const (
 	// repostAfter is how many blocks the inbox may ignore a batch before it is
 	// sent again.
 	repostAfter protocol.Height = 4
-	// A call to the base chain takes tens of milliseconds however little it carries, so
-	// calls double while batches wait, up to these limits.
-	maxPostBatches, maxPostBytes = 8, protocol.MaxTxSize / 2
+	// postBytes is how much is on its way to the base chain at once. One batch at a
+	// time carries 17 MB/s, and 300,000 payments a second need 23.
+	postBytes = 16 << 20
 	// roundTime bounds one round, so that nothing is planned from a very old tip.
 	roundTime  = 2 * time.Minute
 	retryPause = 100 * time.Millisecond
@@ -137,8 +137,9 @@ func (w *steward) post(ctx context.Context, tip *protocol.Header) error {
 	if !outlook.Holds(w.sent) {
 		return ordering.ErrOvertaken
 	}
-	for count := 1; len(outlook.After(w.sent)) > 0; count = min(2*count, maxPostBatches) {
-		if err := w.postSome(ctx, outlook.After(w.sent), count); err != nil {
+	// The first goes alone, so that a base chain which is slow or full is not sent much.
+	for limit := 0; len(outlook.After(w.sent)) > 0; limit = postBytes {
+		if err := w.postSome(ctx, outlook.After(w.sent), limit); err != nil {
 			return err
 		}
 		// A long tail takes many blocks to send. If the rest can no longer land, the
@@ -150,11 +151,12 @@ func (w *steward) post(ctx context.Context, tip *protocol.Header) error {
 	return nil
 }
 
-// postSome sends the first few batches in one call, which keeps them in order.
-func (w *steward) postSome(ctx context.Context, batches []*protocol.Tx, count int) error {
+// postSome sends the first batch, and as many more as fit in limit bytes. They may
+// overtake each other, which the pool puts right.
+func (w *steward) postSome(ctx context.Context, batches []*protocol.Tx, limit int) error {
 	encoded, size := [][]byte{batches[0].Encoded}, len(batches[0].Encoded)
-	for _, batch := range batches[1:min(count, len(batches))] {
-		if size += len(batch.Encoded); size > maxPostBytes {
+	for _, batch := range batches[1:] {
+		if size += len(batch.Encoded); size > limit {
 			break
 		}
 		encoded = append(encoded, batch.Encoded)
