@@ -30,10 +30,10 @@ type Bridge struct {
 	funds  account.Table
 	opened account.Directory // rollup accounts, those of queued deposits included
 
-	marks    []mark                        // from the settled clock onwards
-	included map[protocol.Hash]Inclusion   // every request on this fork
-	roots    []burnRoot                    // every burn root recorded, by ascending size
-	payouts  map[protocol.BurnIndex]Payout // the nullifiers
+	marks    []mark                      // from the settled clock onwards
+	included map[protocol.Hash]Inclusion // every request on this fork
+	roots    []burnRoot                  // every burn root recorded, by ascending size
+	payouts  []Payout                    // the nullifiers, by burn; zero or missing if it is unpaid
 }
 
 // mark is the queue at the end of a block that added to it.
@@ -67,7 +67,7 @@ func New(genesis *account.Genesis, settled protocol.Commitment) *Bridge {
 		params: &genesis.Params, chain: genesis.Chain,
 		head: protocol.Header{Parent: genesis.Chain, TxHash: protocol.TxHash(nil), Locked: locked, Settled: settled},
 		keys: genesis.BaseDirectory(), funds: account.NewTable(genesis.BaseBalances), opened: genesis.RollupDirectory(),
-		marks: []mark{{locked: locked}}, included: map[protocol.Hash]Inclusion{}, payouts: map[protocol.BurnIndex]Payout{},
+		marks: []mark{{locked: locked}}, included: map[protocol.Hash]Inclusion{},
 	}
 }
 
@@ -105,8 +105,10 @@ func (b *Bridge) FindRequest(id protocol.Hash) (Inclusion, bool) {
 
 // Payout returns the payout of a burn, if it has been claimed.
 func (b *Bridge) Payout(index protocol.BurnIndex) (Payout, bool) {
-	payout, paid := b.payouts[index]
-	return payout, paid
+	if index >= protocol.BurnIndex(len(b.payouts)) {
+		return Payout{}, false
+	}
+	return b.payouts[index], b.payouts[index].Height != 0 // block 0 holds no claims
 }
 
 // Find says where a request or claim already is, so that sending it twice gives
@@ -150,7 +152,7 @@ func (b *Bridge) Clone() *Bridge {
 	clone := *b
 	clone.keys, clone.funds, clone.opened = b.keys.Clone(), b.funds.Clone(), b.opened.Clone()
 	clone.marks, clone.roots = slices.Clone(b.marks), slices.Clip(b.roots)
-	clone.included, clone.payouts = maps.Clone(b.included), maps.Clone(b.payouts)
+	clone.included, clone.payouts = maps.Clone(b.included), slices.Clone(b.payouts)
 	return &clone
 }
 

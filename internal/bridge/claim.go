@@ -12,6 +12,9 @@ func (b *Bridge) claim(c *protocol.PostedClaim) error {
 	if err := b.checkClaim(c); err != nil {
 		return err
 	}
+	if missing := int(c.Index) + 1 - len(b.payouts); missing > 0 { // the proof shows that there are so many burns
+		b.payouts = append(b.payouts, make([]Payout, missing)...)
+	}
 	b.payouts[c.Index] = Payout{b.head.Height, c.Tag}
 	b.head.Claimed += c.Burn.Amount
 	b.credit(&c.Burn.Recipient, c.Burn.Amount)

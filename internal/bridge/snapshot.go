@@ -9,8 +9,7 @@ import (
 )
 
 // Write writes everything that the genesis does not already say. The included
-// requests and payouts come in no fixed order, so equal bridges may give
-// different bytes.
+// requests come in no fixed order, so equal bridges may give different bytes.
 func (b *Bridge) Write(w *codec.Writer) {
 	w.Header(&b.head)
 	b.keys.Write(w)
@@ -34,8 +33,7 @@ func (b *Bridge) Write(w *codec.Writer) {
 		w.Fixed(root.root[:])
 	}
 	w.Len(len(b.payouts))
-	for index, payout := range b.payouts {
-		w.Uint(uint64(index))
+	for _, payout := range b.payouts {
 		w.Uint(uint64(payout.Height))
 		w.Uint(payout.Tag)
 	}
@@ -46,7 +44,7 @@ func Read(r *codec.Reader, genesis *account.Genesis) *Bridge {
 	b := &Bridge{
 		params: &genesis.Params, chain: genesis.Chain, head: r.Header(),
 		keys: genesis.BaseDirectory(), opened: genesis.RollupDirectory(),
-		included: map[protocol.Hash]Inclusion{}, payouts: map[protocol.BurnIndex]Payout{},
+		included: map[protocol.Hash]Inclusion{},
 	}
 	b.keys.Read(r)
 	b.funds = account.ReadTable(r)
@@ -62,8 +60,7 @@ func Read(r *codec.Reader, genesis *account.Genesis) *Bridge {
 		b.roots = append(b.roots, burnRoot{protocol.BurnIndex(r.Uint()), r.Hash()})
 	}
 	for range r.Each {
-		index := protocol.BurnIndex(r.Uint())
-		b.payouts[index] = Payout{r.Height(), r.Uint()}
+		b.payouts = append(b.payouts, Payout{r.Height(), r.Uint()})
 	}
 	if b.funds.Len() != b.keys.Len() || len(b.marks) == 0 {
 		r.Fail(errors.New("the bridge's parts do not fit together"))

@@ -15,7 +15,7 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-const snapshotVersion = 3
+const snapshotVersion = 4
 
 // Snapshot captures the chain at once. Settlement and the archive lag behind it,
 // so each gets a marker in its queue, and the writer waits for those.
