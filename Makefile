@@ -11,7 +11,7 @@ WEB_TOOLS := web/node_modules/.package-lock.json
 TESTFLAGS ?=
 FUZZTIME ?= 10s
 
-.PHONY: build web test lint generate fuzz planted
+.PHONY: build web test test-go test-web lint generate fuzz planted
 
 build:
 	go build -o bin/kestrel ./cmd/kestrel
@@ -23,9 +23,15 @@ web: $(WEB_TOOLS)
 $(WEB_TOOLS): web/package-lock.json
 	cd web && npm ci
 
+test: test-go test-web
+
 # The timeout allows for two cores, where clusters take turns.
-test:
+test-go:
 	go test -timeout 45m $(TESTFLAGS) ./...
+
+# Fails if web/dist is stale. Uses the system's Chromium, or else one that npm installs.
+test-web: $(WEB_TOOLS)
+	cd web && npm run check && npm test
 
 # Vet's findings go to standard error. Its standard output is empty, and Go 1.26
 # complains at length if that is a file which make has opened for appending.

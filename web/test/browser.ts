@@ -112,6 +112,7 @@ export class Visitor {
   async check(name: string): Promise<void> {
     const { page } = this;
     await page.evaluate(axe.source);
+    await page.mouse.move(0, 0);
     for (const [size, viewport, colorScheme] of [
       ["desktop", desktop, "light"],
       ["dark", phone, "dark"],

@@ -10,7 +10,10 @@ import { Cluster, eventually, named } from "./harness";
 let cluster: Cluster;
 let browser: Browser;
 
-before(async () => void ([cluster, browser] = [await Cluster.start("--no-fallbacks"), await launch()]));
+before(async () => {
+  browser = await launch();
+  cluster = await Cluster.start("--no-fallbacks");
+});
 after(() => Promise.all([browser?.close(), cluster?.stop()]));
 
 test("all the money comes out with the operator killed, through closed pages and two reorgs", async () => {

@@ -52,7 +52,7 @@ export class Cluster {
     await run("go", ["build", "-o", scratch, "./cmd/kestrel"], { cwd: repository });
     const usual = ["up", "--json", "--port=0", "--web-port=0", "--deadline=192"];
     const up = spawn(join(scratch, "kestrel"), [...usual, ...flags], { cwd: scratch });
-    process.once("exit", () => up.kill());
+    process.once("exit", () => up.kill()).once("SIGTERM", () => process.exit(1));
     const report = await readReport(up);
     const [base, gateway, follower] = [report.base[0]!.api, report.gateways[0], report.followers[0]];
     const services = connect({ base: `http://${base}`, gateway: `http://${gateway}`, follower: `http://${follower}` });

@@ -20,7 +20,8 @@ let browser: Browser;
 let vendor: Visitor;
 
 before(async () => {
-  [cluster, browser] = [await Cluster.start(), await launch()];
+  browser = await launch();
+  cluster = await Cluster.start();
   vendor = await Visitor.at(browser, cluster.report.web);
 });
 after(() => Promise.all([browser?.close(), cluster?.stop()]));

@@ -15,7 +15,8 @@ let browser: Browser;
 let rider: Visitor;
 
 before(async () => {
-  [cluster, browser] = [await Cluster.start("--no-fallbacks"), await launch()];
+  browser = await launch();
+  cluster = await Cluster.start("--no-fallbacks");
   rider = await Visitor.at(browser, cluster.report.web);
 });
 after(() => Promise.all([browser?.close(), cluster?.stop()]));
@@ -83,8 +84,9 @@ test("a payment from a link is confirmed, posted and final, by keyboard alone", 
   const page = await rider.open(`/#pay=${metro}&amount=2.75&name=Metro`);
   await rider.see("You have $55.00 to spend");
   await rider.check("pay");
-  await page.keyboard.press("Enter");
-  await page.keyboard.press("Enter"); // a nervous second press
+  await page.keyboard.press("Enter"); // as if it were still held down from the page before
+  await rider.sees("Pay $2.75");
+  for (const key of ["Tab", "Tab", "Enter", "Enter"]) await page.keyboard.press(key); // with a nervous second press
   await rider.see(/To Metro · (Confirmed|Posted)/);
   await rider.check("paid");
   await page.keyboard.press("Escape");

@@ -4,8 +4,8 @@
 // base chain, and supplies whatever is missing there: a burn, a fallback batch, a claim. So carrying on
 // after the page was closed, or after a reorg, is the same code as the first run.
 //
-// The follower is asked for proofs and nothing else. It can delay an exit by keeping them back, but it
-// cannot make one look finished: the account's proved nonce shows whether there is a burn to claim.
+// The follower supplies proofs, and hints of money that is not yet final. It can delay an exit by keeping a
+// proof back, but not pass that off as an empty account: the proved nonce shows that the burn took effect.
 
 import { fromHex, type Hash, max, randomU64, sum, toHex } from "./bytes";
 import { deepestReorg, finalityDepth, type Header } from "./chain";
@@ -56,6 +56,8 @@ interface ExitRecord {
 export class Exit {
   readonly #saved: Saved<ExitRecord | null>;
   #processed?: { entry: bigint; fork: bigint; height: bigint };
+  /** The burn whose finality set off the last search for proofs. */
+  #gatheredFor?: Hash;
 
   constructor(
     private readonly network: Network,
@@ -104,8 +106,7 @@ export class Exit {
       await this.#force(burn, tip);
     } else if (tip.settled.clock < entry) {
       await this.#follow(entry, tip);
-      // Earlier burns need not wait for this one, and trouble with them must not hold it up.
-      await this.#claim().catch(() => {});
+      await this.network.collect(record.claims); // earlier rounds need not wait for this one
     } else {
       await this.#finish(entry, tip);
     }
@@ -163,19 +164,12 @@ export class Exit {
     const { header, final, posted, observedDeposits } = await this.network.account(this.signer.key, tip);
     if (header.settled.clock < entry) return; // the follower is a block or two behind
     if (!final) throw new KestrelError("bad_proof", "the follower denies an account that the base chain knows");
+    await this.#gather(final.nextNonce);
     const left = (posted?.balance || final.balance) + observedDeposits;
     const { burns } = this.#saved.get()!;
-    if (left > 0n && burns.length < maxRounds) {
-      this.#update(() => ({ burns: [...burns, this.#sign(final.nextNonce, tip)] }));
-      return this.#report({ stage: "burn", round: burns.length + 1, fellBack: false });
-    }
-    await this.#gather();
-    const { claims } = this.#saved.get()!;
-    const spent = (burn: Burn) => burn.nonce < final.nextNonce && final.nextNonce <= burn.nonce + nonceWake;
-    if (burns.some((burn) => spent(burn) && !claims.some((claim) => claim.burn === burn.id))) {
-      throw new KestrelError("bad_proof", "the follower is keeping back the proof of a final burn");
-    }
-    await this.#conclude(left, tip);
+    if (left === 0n || burns.length >= maxRounds) return this.#conclude(left, tip);
+    this.#update(() => ({ burns: [...burns, this.#sign(final.nextNonce, tip)] }));
+    this.#report({ stage: "burn", round: burns.length + 1, fellBack: false });
   }
 
   /** Ends the exit once no reorg can reach any of its claims. */
@@ -186,20 +180,22 @@ export class Exit {
     this.#report(blocksLeft > 0n ? { stage: "deepen", blocksLeft } : { stage: "done", blocksLeft, left });
   }
 
-  async #claim(): Promise<void> {
-    await this.#gather();
-    await this.network.collect(this.#saved.get()!.claims);
-  }
-
-  /** Stores the proofs of this exit's burns, and of any others that pay the rider. A proof stays valid for good. */
-  async #gather(): Promise<void> {
+  /** Stores the proofs of the newest burn, and of any others that pay the rider. A proof stays valid for good. */
+  async #gather(provedNextNonce: bigint): Promise<void> {
     const { burns, claims } = this.#saved.get()!;
-    const own = await this.network.claimsOf(burns.map((burn) => burn.id));
+    const { id, nonce } = burns.at(-1)!;
+    if (this.#gatheredFor === id) return;
+    const found = [...claims, ...(await this.network.claimsOf([id]))];
+    const tookEffect = nonce < provedNextNonce && provedNextNonce <= nonce + nonceWake;
+    if (tookEffect && !found.some((claim) => claim.burn === id)) {
+      throw new KestrelError("bad_proof", "the follower is keeping back the proof of a final burn");
+    }
     const others = await this.network.claimsFor(this.signer.key);
     others.sort((a, b) => Number(b.amount - a.amount)).splice(Math.max(0, maxOtherClaims - claims.length));
-    const all = [...new Map([...claims, ...own, ...others].map((claim) => [claim.proof.index, claim])).values()];
+    const all = [...new Map([...found, ...others].map((claim) => [claim.proof.index, claim])).values()];
     this.#update(() => ({ claims: all }));
     this.#report({ amount: sum(all.map((claim) => claim.amount)) });
+    this.#gatheredFor = id;
   }
 }
 

@@ -103,7 +103,7 @@ function Summary({ exit, account, progress: { value: progress } }: Props) {
     const later = exitStages.slice(exitStages.indexOf(progress.stage) + 1);
     const blocks = progress.blocksLeft + sum(later.map((stage) => exit.timeline()[stage][1]));
     title = "On its way out";
-    note = `At most ${wait(blocks, account.network.params.blockMs)} to go.`;
+    note = `About ${wait(blocks, account.network.params.blockMs)} to go${progress.stage === "queue" ? ", or less" : ""}.`;
     if (progress.round > 1) note += " More money came in, so this goes round again.";
   }
   return (

@@ -65,15 +65,16 @@ function Row({ item, account }: { item: Activity; account: LiveAccount }) {
         </div>
         {count !== undefined && <progress max={Number(finalityDepth)} value={Number(count)} aria-hidden="true" />}
         {next && <p class="small muted">{next}</p>}
-        <Remedies item={item} account={account} />
+        <Remedies item={item} account={account} dismissable />
       </div>
     </li>
   );
 }
 
 /** What a person can do about a request that is stuck. Each sends the same bytes, so none can pay twice. */
-export function Remedies({ item: { id, kind, state }, account }: { item: Activity; account: LiveAccount }) {
-  const { wallet, poll } = account;
+export function Remedies(props: { item: Activity; account: LiveAccount; dismissable?: boolean }) {
+  const { id, kind, state } = props.item;
+  const { wallet, poll } = props.account;
   const { busy, fault, run } = useAction();
   const offer = (label: string, states: Activity["state"][], act: () => unknown) =>
     states.includes(state) && (
@@ -87,7 +88,7 @@ export function Remedies({ item: { id, kind, state }, account }: { item: Activit
       {offer("Send again", ["unsent", "reverted"], () => wallet.sendAgain(id))}
       {kind !== "deposit" &&
         offer("Send without the operator", ["unsent", "sending"], () => wallet.sendAgain(id, true))}
-      {offer("Dismiss", ["unsent", "reverted", "declined", "dropped"], () => wallet.forget(id))}
+      {props.dismissable && offer("Dismiss", ["unsent", "reverted", "declined", "dropped"], () => wallet.forget(id))}
       {fault}
     </div>
   );

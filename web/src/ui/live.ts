@@ -10,7 +10,7 @@ import {
 } from "../client";
 import { Poll } from "./session";
 
-const rowsAtOnce = 20;
+const rowsAtOnce = 10;
 const maxRows = 1000;
 
 /** An account's balances and activity, kept up to date. Given its wallet, it also sees its requests through. */

@@ -25,7 +25,7 @@ interface SendProps {
 export function SendForm({ account, verb, available, source, amount, send, before, children }: SendProps) {
   const sent = useSignal<Activity | undefined>(undefined);
   const text = useSignal(amount ? decimal(amount) : "");
-  const field = useFocus<HTMLInputElement>();
+  const field = useFocus<HTMLInputElement>(!amount);
   const cents = parseMoney(text.value);
   async function act() {
     if (!cents) throw new Mistake("Enter an amount, such as 2.75.");

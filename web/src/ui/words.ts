@@ -62,11 +62,14 @@ export function statusOf({ kind, state, depth, failure }: Activity, { blockMs, o
         return {
           label,
           tone: "warn",
-          next: `Waiting for the operator. If it stays away, done ${after(overdueAfter)}.`,
+          next: `The operator posts it next. If not, this page does ${after(overdueAfter)}.`,
         };
       }
-      const next = kind === "deposit" ? "Ready to spend" : "Its turn comes";
-      return { label, tone: "warn", next: `${next} ${after(finalityDepth)}.`, count: depth };
+      const next =
+        kind === "deposit"
+          ? `Ready to spend ${after(finalityDepth)}.`
+          : `Goes through ${after(finalityDepth)}, or ${after(overdueAfter)} if the operator stays away.`;
+      return { label, tone: "warn", next, count: depth };
     }
     case "posted": {
       const next = `${kind === "deposit" ? "Ready to spend. " : ""}Final ${after(finalityDepth)}${toBase}.`;

@@ -76,8 +76,9 @@ export function Pay({ account, bill }: { account: LiveAccount; bill: Signal<Bill
       </Form>
     );
   }
+  // The focus starts here and not on the button: any site can open a link while Enter is being held down.
   const payee = (
-    <div class="payee">
+    <div class="payee" tabIndex={-1} autofocus>
       <b>{asked.name || "To this address"}</b>
       <code class="muted">{asked.to}</code>
     </div>

@@ -1,7 +1,7 @@
 // The wallet: a balance, what can be done with it, and what has been.
 
 import { signal } from "@preact/signals";
-import { Exit, type Network, type Signer, Wallet } from "../client";
+import { Exit, finalityDepth, type Network, type Signer, Wallet } from "../client";
 import { sum } from "../client/bytes";
 import { ActivityCard } from "../ui/activity";
 import { Dialog } from "../ui/controls";
@@ -56,7 +56,6 @@ function carryOnExit(network: Network, signer: Signer): void {
 }
 
 function Home({ account, signer }: { account: LiveAccount; signer: Signer }) {
-  const base = account.balances.value?.base;
   return (
     <div class="columns">
       <div class="stack">
@@ -70,44 +69,56 @@ function Home({ account, signer }: { account: LiveAccount; signer: Signer }) {
         </div>
         {exiting.value ? (
           <p class="notice info">
-            Your money is on its way out, along with any that arrives meanwhile.{" "}
-            <a href="exit.html">See how far it has got</a>.
+            Your money is on its way out, along with any that arrives meanwhile. <a href="exit.html">Follow it</a>.
           </p>
         ) : (
           <OperatorAway account={account} />
         )}
         {!backedUp.value && (
           <div class="notice warn line">
-            <span>Your key is only in this browser.</span>
+            <span>Your key has no backup yet.</span>
             <button onClick={() => (dialog.value = "backup")}>Back it up</button>
           </div>
         )}
       </div>
       <ActivityCard account={account} title="Activity" empty="Nothing yet. Top up to open your account." />
-      <section class="card" aria-labelledby="base">
-        <div class="stack tight">
-          <div class="line">
-            <h2 id="base">Base account</h2>
-            <b class="number" data-tier="Base">
-              {base === undefined ? "–" : money(base)}
-            </b>
-          </div>
-          <p class="small muted">Your money outside Kestrel. Top-ups come from here, and withdrawals arrive here.</p>
-        </div>
-        <div class="row">
-          <button onClick={() => (dialog.value = "backup")}>
-            <Icon name="key" /> Back up
-          </button>
-          <button onClick={() => (dialog.value = "restore")}>Restore</button>
-        </div>
-      </section>
+      <Belongings account={account} />
       <Dialogs account={account} signer={signer} />
     </div>
   );
 }
 
+function Belongings({ account }: { account: LiveAccount }) {
+  const base = account.balances.value?.base;
+  return (
+    <div class="stack">
+      <section class="card stack tight">
+        <div class="line">
+          <h2>Base account</h2>
+          <b class="number" data-tier="Base">
+            {base === undefined ? "–" : money(base)}
+          </b>
+        </div>
+        <p class="small muted">Your money outside Kestrel. Top-ups come from here, and withdrawals arrive here.</p>
+      </section>
+      <section class="card">
+        <div class="row spread">
+          <h2>Your key</h2>
+          <div class="row">
+            <button onClick={() => (dialog.value = "backup")}>Back up</button>
+            <button onClick={() => (dialog.value = "restore")}>Restore</button>
+          </div>
+        </div>
+      </section>
+    </div>
+  );
+}
+
 function Balance({ account }: { account: LiveAccount }) {
-  const deposits = account.activity.value.filter(({ kind, state }) => kind === "deposit" && state === "queued");
+  // From 64 blocks on, the operator's balance may include a deposit that it has yet to post.
+  const deposits = account.activity.value.filter(
+    ({ kind, state, depth }) => kind === "deposit" && state === "queued" && depth < finalityDepth,
+  );
   const arriving = sum(deposits.map(({ amount }) => amount));
   return (
     <section class="card hero">
