@@ -15,6 +15,10 @@ const (
 	openingCredit = 4 * stake
 	mostCredit    = 256 * stake
 
+	// An honest stream may be held up by screening for half of the time, or for screeningBurst
+	// on end. Or under overload its taps would grow old in its socket, where no limit sees them.
+	screeningBurst = 100 * time.Millisecond
+
 	// Junk is a message that anyone can make for nothing: a ping, a request that
 	// cannot be read, or one from a key with no account. A stream is left unread
 	// for junkPause after each junkBurst of them.
@@ -34,7 +38,12 @@ const (
 // A request that cannot stake is screened first. That changes no answer, so a
 // gate that has passed on some forgeries is only a little slower for a while.
 // The zero value has no credit.
-type credit struct{ balance, junk atomic.Int32 }
+type credit struct {
+	balance, junk atomic.Int32
+	// rested is when the stream will have been read for as long as the screening
+	// of its authentic requests has held it up. Only its reader touches it.
+	rested time.Time
+}
 
 func newCredit() *credit {
 	c := new(credit)
@@ -82,7 +91,10 @@ func (c *credit) pace() {
 // screen checks one signature on the caller's own goroutine, so its stream is not
 // read meanwhile and a flood backs up into the forger's socket. Callers take
 // turns on a share of the cores, one request each, so none can starve another.
-func (g *gateway) screen(t *tap) error {
+func (g *gateway) screen(t *tap, c *credit) error {
+	if c.rested.Sub(t.arrived) > screeningBurst {
+		return protocol.Busy
+	}
 	select {
 	case g.screening <- struct{}{}:
 		defer func() { <-g.screening }()
@@ -92,5 +104,6 @@ func (g *gateway) screen(t *tap) error {
 	if !t.Request.Verify(g.chain) {
 		return protocol.BadSignature
 	}
+	c.rested = t.arrived.Add(max(c.rested.Sub(t.arrived), 0) + 2*time.Since(t.arrived))
 	return nil
 }

@@ -130,9 +130,13 @@ func (g *gateway) admit(ctx context.Context, credit *credit, encoded []byte, att
 		t.reply(0, protocol.WrongKind.With("a %v goes to the base chain, not to a gate", t.Request.Kind))
 		return
 	}
+	if !g.uplink.admission.admits(len(g.unchecked) + int(g.uplink.held.Load())) {
+		t.reply(0, protocol.Busy)
+		return
+	}
 	if credit.stake() {
 		t.staked = credit
-	} else if err := g.screen(t); err != nil {
+	} else if err := g.screen(t, credit); err != nil {
 		t.reply(0, err)
 		return
 	}

@@ -16,11 +16,11 @@ func TestTapsOfAGateThatHungUpGoNoFurther(t *testing.T) {
 	var request kestrelv1.OrderRequest
 
 	u.send([]*tap{{caller: gone}})
-	if u.nextGroup(leader, &request) || u.held != 0 {
-		t.Fatalf("%d bytes were sent, and %d taps are held", len(request.Requests), u.held)
+	if u.nextGroup(leader, &request) || u.held.Load() != 0 {
+		t.Fatalf("%d bytes were sent, and %d taps are held", len(request.Requests), u.held.Load())
 	}
 	u.send([]*tap{{caller: gone}, {caller: t.Context()}})
-	if !u.nextGroup(leader, &request) || len(request.Requests) != ordering.TapSize || u.held != 1 {
-		t.Fatalf("%d bytes were sent, and %d taps are held", len(request.Requests), u.held)
+	if !u.nextGroup(leader, &request) || len(request.Requests) != ordering.TapSize || u.held.Load() != 1 {
+		t.Fatalf("%d bytes were sent, and %d taps are held", len(request.Requests), u.held.Load())
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/node"
@@ -39,13 +40,15 @@ type uplink struct {
 	// consult finishes a request whose nonce was used, perhaps by itself, below a position.
 	consult func(*tap, protocol.Position)
 
+	admission admission
+
 	mu        sync.Mutex
 	links     []*link
 	leader    *link // nil if no replica is accepting
 	height    protocol.Height
 	waiting   []*tap
 	sent      map[uint64][]*tap // to the leader, by group
-	held      int               // in waiting and sent together
+	held      atomic.Int32      // in waiting and sent together; it may be read without the lock
 	lastGroup uint64
 }
 
@@ -95,8 +98,9 @@ func (u *uplink) current() (kestrelv1.SequencerServiceClient, protocol.Height) {
 // send takes over taps, but not the slice that holds them.
 func (u *uplink) send(taps []*tap) {
 	u.mu.Lock()
-	room := min(len(taps), maxHeld-u.held)
-	u.waiting, u.held = append(u.waiting, taps[:room]...), u.held+room
+	room := min(len(taps), maxHeld-int(u.held.Load()))
+	u.waiting = append(u.waiting, taps[:room]...)
+	u.held.Add(int32(room))
 	leader := u.leader
 	u.mu.Unlock()
 	if leader != nil && room > 0 {
@@ -116,7 +120,8 @@ func (u *uplink) nextGroup(l *link, request *kestrelv1.OrderRequest) bool {
 		// A gate that hung up has sent the same bytes elsewhere. If they were declined
 		// there, this late copy could charge a rider who was turned away.
 		group = slices.DeleteFunc(u.waiting[:count:count], func(t *tap) bool { return t.caller.Err() != nil })
-		u.waiting, u.held = u.waiting[count:], u.held-(count-len(group))
+		u.waiting = u.waiting[count:]
+		u.held.Add(int32(len(group) - count))
 	}
 	if len(group) == 0 {
 		u.mu.Unlock()
@@ -141,8 +146,11 @@ func (u *uplink) heard(l *link, response *kestrelv1.OrderResponse) {
 		// What a leader refuses as it steps down is left to go to the next.
 		if verdicts.GetFailure() == "" || response.GetAccepting() {
 			groups[i] = u.sent[verdicts.GetGroup()]
-			u.held -= len(groups[i])
 			delete(u.sent, verdicts.GetGroup())
+		}
+		if group := groups[i]; len(group) > 0 {
+			u.held.Add(-int32(len(group)))
+			u.admission.note(len(group), group[0].arrived, time.Now())
 		}
 	}
 	u.height = max(u.height, protocol.Height(response.GetHeight()))
@@ -224,10 +232,15 @@ func (u *uplink) sweep(cutoff time.Time) {
 	for _, t := range expired {
 		t.uncertain = true
 	}
+	now := time.Now()
+	if len(expired) > 0 {
+		u.admission.note(0, cutoff, now)
+	}
+	u.admission.adjust(now)
 	for ; len(u.waiting) > 0 && u.waiting[0].arrived.Before(cutoff); u.waiting = u.waiting[1:] {
 		expired = append(expired, u.waiting[0])
 	}
-	u.held -= len(expired)
+	u.held.Add(-int32(len(expired)))
 	u.mu.Unlock()
 	for _, t := range expired {
 		if t.uncertain {
