@@ -8,22 +8,33 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
+const (
+	retriesPerSuccess = 2
+	// A tap is not tried again in the last third of its time, or the last answerTime if that
+	// is less. Under overload the longest parked is always about to expire: it would take the
+	// place of one that can still be answered, and turn a sure "try again" into "unknown".
+	answerTime = time.Second
+)
+
 // tap is a request that has no final answer yet.
 type tap struct {
 	tag      uint64
 	attempt  uint64
 	request  []byte
 	deadline time.Time
+	lastTry  time.Time
 	done     func(protocol.Position, error)
 
 	sent    bool  // on the current stream, and not answered
 	failure error // the least certain of the attempts so far
 }
 
-// tapBook keeps a gate's pending taps. Each is in the outbox, sent, or parked.
+// tapBook keeps a gate's pending taps. Each is in the outbox, sent, parked, or left to expire.
 //
 // Parking keeps an outage from turning into a flood: of all the taps that were
-// told to try again, one at a time is tried, and the rest follow when it succeeds.
+// told to try again, one at a time is tried, and two more for each tap that is settled.
+// That soon empties the park once the operator is back. If all went at the first success,
+// an operator that is overloaded, and so does confirm some, would get them all again and again.
 type tapBook struct {
 	pending map[uint64]*tap
 	lastTag uint64
@@ -44,6 +55,7 @@ func (b *tapBook) add(t *tap) {
 	if len(b.pending) == 0 || t.deadline.Before(b.firstDeadline) {
 		b.firstDeadline = t.deadline
 	}
+	t.lastTry = t.deadline.Add(-min(answerTime, time.Until(t.deadline)/3))
 	b.lastTag++
 	t.tag = b.lastTag
 	b.pending[t.tag] = t
@@ -78,17 +90,25 @@ func (b *tapBook) answer(tag uint64, err error, now time.Time) *tap {
 		return nil
 	}
 	delete(b.pending, tag)
-	if t.failure != nil {
-		b.outbox, b.parked, b.pauses = append(b.outbox, b.parked...), nil, backoff{}
-	}
+	b.pauses = backoff{}
+	b.unpark(retriesPerSuccess, now)
 	return t
 }
 
 // retryOne moves the longest parked tap to the outbox, if it is time.
 func (b *tapBook) retryOne(now time.Time) {
 	if len(b.parked) > 0 && !now.Before(b.retryAt) {
-		b.outbox, b.parked = append(b.outbox, b.parked[0]), b.parked[1:]
+		b.unpark(1, now)
 		b.retryAt = now.Add(b.pauses.next())
+	}
+}
+
+// unpark moves the longest parked taps to the outbox, leaving those that are too old to expire.
+func (b *tapBook) unpark(count int, now time.Time) {
+	for ; count > 0 && len(b.parked) > 0; b.parked = b.parked[1:] {
+		if t := b.parked[0]; now.Before(t.lastTry) {
+			b.outbox, count = append(b.outbox, t), count-1
+		}
 	}
 }
 
