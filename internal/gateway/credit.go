@@ -35,8 +35,8 @@ const (
 // comes back with that verdict, and not with the sequencer's: or else a slow
 // sequencer would use up every honest stream's credit, and triple the checking.
 //
-// A request that cannot stake is screened first. That changes no answer, so a
-// gate that has passed on some forgeries is only a little slower for a while.
+// A request that cannot stake is screened first. Short of overload that changes no
+// answer, so a gate that has passed on some forgeries is only a little slower for a while.
 // The zero value has no credit.
 type credit struct {
 	balance, junk atomic.Int32

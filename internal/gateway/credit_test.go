@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -9,8 +11,11 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-func TestForgeriesStayOutOfTheGroups(t *testing.T) {
-	g := &gateway{unchecked: make(chan *tap, maxUnchecked), screening: make(chan struct{}, 1)}
+// The clock stands still in it, so that a busy machine does not look like overload.
+func TestForgeriesStayOutOfTheGroups(t *testing.T) { synctest.Test(t, forgeriesStayOutOfTheGroups) }
+
+func forgeriesStayOutOfTheGroups(t *testing.T) {
+	g := &gateway{uplink: new(uplink), unchecked: make(chan *tap, maxUnchecked), screening: make(chan struct{}, 1)}
 	g.registerMetrics(prometheus.NewRegistry())
 	request := protocol.Request{Kind: protocol.KindPay, To: devkeys.Numbered(1).Key(), Amount: 1}
 	request.Sign(g.chain, devkeys.Numbered(0))
@@ -59,4 +64,25 @@ func TestForgeriesStayOutOfTheGroups(t *testing.T) {
 	if refused != 300 {
 		t.Errorf("%d of 300 forgeries were answered with bad_signature", refused)
 	}
+}
+
+func TestAStreamThatScreeningHoldsUpIsToldToTryAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, gate := &gateway{screening: make(chan struct{}, 1)}, new(credit)
+		request := protocol.Request{Kind: protocol.KindPay, To: devkeys.Numbered(1).Key(), Amount: 1}
+		request.Sign(g.chain, devkeys.Numbered(0))
+		screen := func() error {
+			next := &tap{caller: t.Context(), arrived: time.Now()}
+			next.Request = request
+			return g.screen(next, gate)
+		}
+		g.screening <- struct{}{}
+		time.AfterFunc(time.Second, func() { <-g.screening })
+		if slow, next := screen(), screen(); slow != nil || protocol.CodeOf(next) != protocol.Busy {
+			t.Fatalf("a tap that waited for a second got %v, and the one behind it %v", slow, next)
+		}
+		if time.Sleep(time.Second); screen() != nil {
+			t.Fatal("the stream is still turned away, a second later")
+		}
+	})
 }

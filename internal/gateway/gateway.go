@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/await"
 	"github.com/kestrel-transit/kestrel/internal/node"
 	"github.com/kestrel-transit/kestrel/internal/node/door"
 	"github.com/kestrel-transit/kestrel/internal/node/poll"
@@ -159,7 +160,7 @@ func (g *gateway) sweep(ctx context.Context) error {
 			return err
 		}
 		if len(g.unchecked) > 0 {
-			signal(g.due)
+			await.Wake(g.due)
 			grouped = time.Now()
 		}
 	}
@@ -177,7 +178,7 @@ func (g *gateway) check(ctx context.Context) error {
 			return nil
 		}
 		if group = drain(g.unchecked, group[:0], protocol.VerifyGroupSize); len(group) == protocol.VerifyGroupSize {
-			signal(g.due) // there may be more, for another checker
+			await.Wake(g.due) // there may be more, for another checker
 		}
 		g.uplink.send(g.dropForgeries(&verifier, group))
 	}

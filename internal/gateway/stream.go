@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/await"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -94,7 +95,7 @@ func (o *outbox) put(a answer) {
 	o.mu.Lock()
 	o.answers = append(o.answers, a)
 	o.mu.Unlock()
-	signal(o.ready)
+	await.Wake(o.ready)
 }
 
 // swap returns the waiting answers, and keeps spare to hold the next.
@@ -104,13 +105,6 @@ func (o *outbox) swap(spare []answer) []answer {
 	answers := o.answers
 	o.answers = spare[:0]
 	return answers
-}
-
-func signal(wake chan<- struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
-	}
 }
 
 type connectStream = connect.BidiStream[kestrelv1.TapRequest, kestrelv1.TapResponse]

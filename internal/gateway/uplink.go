@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/internal/await"
 	"github.com/kestrel-transit/kestrel/internal/node"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -104,7 +105,7 @@ func (u *uplink) send(taps []*tap) {
 	leader := u.leader
 	u.mu.Unlock()
 	if leader != nil && room > 0 {
-		signal(leader.wake)
+		await.Wake(leader.wake)
 	}
 	for _, t := range taps[room:] {
 		t.reply(0, protocol.Busy)
@@ -194,7 +195,7 @@ func (u *uplink) chooseLeader() {
 	clear(u.sent)
 	u.leader, u.waiting = leader, append(unanswered, u.waiting...)
 	if leader != nil {
-		signal(leader.wake)
+		await.Wake(leader.wake)
 	}
 }
 

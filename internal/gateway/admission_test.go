@@ -1,0 +1,30 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+)
+
+func TestAdmissionTightensOnlyWhileAnswersAreLate(t *testing.T) {
+	var a admission
+	now := time.Now()
+	// run answers so many requests in each sweep, all after the same wait.
+	run := func(span time.Duration, answers int, wait time.Duration) {
+		for end := now.Add(span); now.Before(end); now = now.Add(sweepInterval) {
+			a.note(answers, now.Add(-wait), now)
+			a.adjust(now)
+		}
+	}
+	if run(time.Minute, 10, lateAfter); !a.admits(maxHeld) {
+		t.Error("a burst is turned away, though nothing was late")
+	}
+	if run(time.Minute, 1000, time.Second); !a.admits(3990) || a.admits(4000) {
+		t.Errorf("at 10,000 late answers a second, the limit is %d", a.limit.Load())
+	}
+	if run(time.Minute, 0, time.Second); !a.admits(leastHeld-1) || a.admits(leastHeld) {
+		t.Errorf("with no answers, the limit is %d", a.limit.Load())
+	}
+	if run(tightTime, 10, 0); !a.admits(maxHeld) {
+		t.Error("the limit outlasts the overload")
+	}
+}
