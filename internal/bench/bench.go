@@ -70,6 +70,8 @@ type Options struct {
 	// Patience is how long anything that should be working gets to answer: by
 	// default 30 s, and more for millions of accounts.
 	Patience time.Duration
+	// TapPatience is how long a gate goes on trying a tap: by default, Patience.
+	TapPatience time.Duration
 	// ProofPatience is how long a follower gets for a page of proofs, before the
 	// player makes them itself: by default 5 s.
 	ProofPatience time.Duration

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"time"
@@ -22,7 +23,7 @@ const (
 // dispatch sends each row of the share at its time.
 func (r *run) dispatch(ctx context.Context) {
 	w := r.workload
-	deadlines := tapDeadlines{faults: w.Faults, patience: r.Patience}
+	deadlines := tapDeadlines{faults: w.Faults, patience: cmp.Or(r.TapPatience, r.Patience)}
 	for i := range w.Rows {
 		row := &w.Rows[i]
 		if !r.Share.Plays(w, i) {

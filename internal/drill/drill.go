@@ -49,6 +49,7 @@ var All = []Drill{
 	{"hostile", "the operator turns thief and strangers flood the base chain, with nobody watching", hostileScript},
 	{"chaos", "random faults of every kind, on top of each other, under every kind of row", chaosScript},
 	{"siege", "10,000 forgeries a second, slow readers and half-open connections in the rush hour", siegeScript},
+	{"overload", "a cluster on two cores is offered over three times what it can take", overloadScript},
 }
 
 // Drill is one disaster.
@@ -87,6 +88,8 @@ type script struct {
 	cues   []time.Duration // as in bench.Options
 	// snapshotAfterBytes, if set, replaces the nodes' own choice.
 	snapshotAfterBytes int64
+	cores              int           // as in devnet.Config
+	tapPatience        time.Duration // as in bench.Options
 	// direct runs beside the workload. An error fails the drill.
 	direct func(context.Context, *stage) error
 	// judge is called afterwards, unless direct has failed or the final balances could not be read.
@@ -130,9 +133,11 @@ func (d Drill) play(ctx context.Context, c Config, s *script) (*Verdict, *report
 		return nil, nil, err
 	}
 	c.Local.SnapshotAfterBytes = cmp.Or(c.Local.SnapshotAfterBytes, s.snapshotAfterBytes)
+	c.Local.Cores = s.cores
 	directed := s.direct == nil
 	options := bench.Options{
-		Workload: c.Out, Out: c.Out, Local: c.Local, Keep: c.Keep, Progress: c.Progress, Cues: s.cues, ProofPatience: leastPatience,
+		Workload: c.Out, Out: c.Out, Local: c.Local, Keep: c.Keep, Progress: c.Progress, Cues: s.cues,
+		ProofPatience: leastPatience, TapPatience: s.tapPatience,
 	}
 	if !directed {
 		options.Hook = func(ctx context.Context, playing *bench.Stage) error {

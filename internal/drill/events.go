@@ -14,8 +14,13 @@ import (
 
 // fares yields the rush hour's payments from one time to another.
 func (c Config) fares(from, to time.Duration) iter.Seq[workload.Event] {
+	return c.faresAt(c.scaled(fullRate), from, to)
+}
+
+// faresAt is fares, at so many a second.
+func (c Config) faresAt(rate int, from, to time.Duration) iter.Seq[workload.Event] {
 	traffic := workload.Traffic{
-		Accounts: uint64(c.scaled(fullAccounts)), Gates: uint32(c.scaled(fullGates)), Rate: float64(c.scaled(fullRate)),
+		Accounts: uint64(c.scaled(fullAccounts)), Gates: uint32(c.scaled(fullGates)), Rate: float64(rate),
 		Duration: to - from, Seed: c.Seed + uint64(from),
 	}
 	return func(yield func(workload.Event) bool) {
