@@ -55,7 +55,7 @@ func WriteFile(path string, write func(io.Writer) error) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(write(&trickle{file: file}), file.Sync(), file.Close()); err != nil {
+	if err := errors.Join(write(&Trickle{To: file, Sync: file.Sync, Stride: trickleBytes}), file.Sync(), file.Close()); err != nil {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
 	if err := os.Rename(file.Name(), path); err != nil {
@@ -74,26 +74,6 @@ func WriteBytes(path string, content []byte, mode os.FileMode) error {
 		return err
 	}
 	return os.Chmod(path, mode)
-}
-
-// trickle syncs a large file as it is written, so that a log on the same disk
-// never finds more than trickleBytes ahead of its own sync.
-type trickle struct {
-	file     *os.File
-	unsynced int
-}
-
-const trickleBytes = 1 << 20
-
-func (t *trickle) Write(data []byte) (written int, err error) {
-	for len(data) > written && err == nil {
-		var n int
-		n, err = t.file.Write(data[written:min(len(data), written+trickleBytes-t.unsynced)])
-		if written, t.unsynced = written+n, t.unsynced+n; err == nil && t.unsynced == trickleBytes {
-			t.unsynced, err = 0, t.file.Sync()
-		}
-	}
-	return written, err
 }
 
 // Sync makes a directory's new and renamed files survive a power cut.

@@ -27,8 +27,7 @@ import (
 
 const (
 	segmentBlocks = 1024
-	// syncStride bounds the bytes written but not yet synced. A file system makes
-	// other processes' syncs wait for them, and a sequencer's may be among those.
+	// syncStride bounds the bytes written but not yet synced.
 	syncStride = 2 << 20
 )
 
@@ -225,24 +224,16 @@ func appendBodies(file *os.File, blocks []*protocol.Block) ([]slot, error) {
 		return nil, err
 	}
 	slots := make([]slot, len(blocks))
-	unsynced := 0
+	out := &datadir.Trickle{To: file, Sync: file.Sync, Stride: syncStride}
 	for i, block := range blocks {
 		body := block.Encode()[protocol.HeaderSize:]
 		slots[i] = slot{header: block.Header, offset: end, size: uint32(len(body)), checksum: checksum(body)}
-		for end += int64(len(body)); len(body) > 0; {
-			n, err := file.Write(body[:min(len(body), syncStride-unsynced)])
-			if body, unsynced = body[n:], unsynced+n; err == nil && unsynced == syncStride {
-				unsynced, err = 0, file.Sync()
-			}
-			if err != nil {
-				return nil, err
-			}
+		if _, err := out.Write(body); err != nil {
+			return nil, err
 		}
+		end += int64(len(body))
 	}
-	if unsynced > 0 {
-		return slots, file.Sync()
-	}
-	return slots, nil
+	return slots, out.Flush()
 }
 
 // Sync makes every block that has been put survive a power cut.

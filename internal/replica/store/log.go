@@ -150,9 +150,9 @@ func (s *Store) zeros(size int64) (*partial, error) {
 	// Small writes, because the kernel may cache a large one as one large page,
 	// all of which it would write out again for each small change.
 	page := make([]byte, 4<<10)
-	paced := &pacedWriter{file: file}
-	for paced.offset < size && err == nil {
-		_, err = paced.Write(page)
+	out := trickle(file)
+	for written := int64(0); written < size && err == nil; written += int64(len(page)) {
+		_, err = out.Write(page)
 	}
 	if err == nil {
 		err = file.Sync()

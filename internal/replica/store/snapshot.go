@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 
+	"github.com/kestrel-transit/kestrel/internal/datadir"
 	"github.com/kestrel-transit/kestrel/internal/replica/wire"
 )
 
@@ -40,8 +41,8 @@ func (s *Store) writeSnapshot(prefix string, snapshot wire.Snapshot, write func(
 }
 
 func fillSnapshot(file File, snapshot wire.Snapshot, write func(io.Writer) error) error {
-	paced := &pacedWriter{file: file}
-	buffer := bufio.NewWriterSize(paced, pieceBytes)
+	out := &summingWriter{to: trickle(file)}
+	buffer := bufio.NewWriterSize(out, pieceBytes)
 	if err := wire.WriteFrame(buffer, wire.AppendSnapshot(nil, snapshot), nil); err != nil {
 		return err
 	}
@@ -51,33 +52,24 @@ func fillSnapshot(file File, snapshot wire.Snapshot, write func(io.Writer) error
 	if err := buffer.Flush(); err != nil {
 		return err
 	}
-	_, err := paced.Write(binary.LittleEndian.AppendUint32(nil, paced.sum))
+	_, err := out.Write(binary.LittleEndian.AppendUint32(nil, out.sum))
 	return err
 }
 
-// pacedWriter syncs every piece, so that the log's own syncs never find more than one piece ahead of them.
-type pacedWriter struct {
-	file   File
-	offset int64
-	sum    uint32
+// trickle writes a new file so that the log's own syncs never find more than one piece ahead of them.
+func trickle(file File) io.Writer {
+	return &datadir.Trickle{To: io.NewOffsetWriter(file, 0), Sync: file.SyncAndRest, Stride: pieceBytes}
 }
 
-func (w *pacedWriter) Write(data []byte) (written int, err error) {
-	for written < len(data) {
-		piece := data[written:min(len(data), written+int(pieceBytes-w.offset%pieceBytes))]
-		if _, err := w.file.WriteAt(piece, w.offset); err != nil {
-			return written, err
-		}
-		written += len(piece)
-		w.offset += int64(len(piece))
-		w.sum = wire.Checksum(w.sum, piece)
-		if w.offset%pieceBytes == 0 {
-			if err := w.file.SyncAndRest(); err != nil {
-				return written, err
-			}
-		}
-	}
-	return written, nil
+type summingWriter struct {
+	to  io.Writer
+	sum uint32
+}
+
+func (w *summingWriter) Write(data []byte) (int, error) {
+	written, err := w.to.Write(data)
+	w.sum = wire.Checksum(w.sum, data[:written])
+	return written, err
 }
 
 // ReadSnapshot lends read the machine's state as of index, and returns its error.

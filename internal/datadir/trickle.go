@@ -1,0 +1,36 @@
+package datadir
+
+import "io"
+
+// trickleBytes is the stride of the files that [WriteFile] writes.
+const trickleBytes = 1 << 20
+
+// Trickle syncs a large file as it is written. A file system makes one file's sync wait
+// for what others have written, so this bounds what a log on the same disk can find ahead of it.
+type Trickle struct {
+	To     io.Writer
+	Sync   func() error
+	Stride int // bytes from one sync to the next
+
+	unsynced int
+}
+
+func (t *Trickle) Write(data []byte) (written int, err error) {
+	for len(data) > written && err == nil {
+		var n int
+		n, err = t.To.Write(data[written:min(len(data), written+t.Stride-t.unsynced)])
+		if written, t.unsynced = written+n, t.unsynced+n; err == nil && t.unsynced == t.Stride {
+			err = t.Flush()
+		}
+	}
+	return written, err
+}
+
+// Flush syncs what has been written since the last sync, if anything has.
+func (t *Trickle) Flush() error {
+	if t.unsynced == 0 {
+		return nil
+	}
+	t.unsynced = 0
+	return t.Sync()
+}
