@@ -91,6 +91,7 @@ func (g *Gate) Send(request []byte, deadline time.Time, done func(protocol.Posit
 	if len(g.taps.pending) == 0 {
 		g.timer.Reset(tickInterval)
 	}
+	g.askToReturn()
 	g.taps.add(&tap{attempt: rand.Uint64(), request: request, deadline: deadline, done: done})
 	g.flush()
 	g.mu.Unlock()

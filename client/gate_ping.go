@@ -1,13 +1,17 @@
 package client
 
-import "github.com/kestrel-transit/kestrel/protocol"
+import (
+	"github.com/kestrel-transit/kestrel/internal/await"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
 
 // maxOpenPings bounds one line's pings that have no answer yet.
 const maxOpenPings = 64
 
 // Ping makes a round trip to the gateway that taps are now sent to, and returns
-// at once. The sequencer has no part in it. It is not retried and has no deadline:
-// done is called once, when the answer comes or the stream ends, and must be quick.
+// at once. The sequencer has no part in it, though a gateway that is cut off from the
+// sequencer says so. It is not retried and has no deadline: done is called once, when
+// the answer comes or the stream ends, and must be quick.
 //
 // A gateway leaves a stream unread for a moment after every 32 pings, taps and
 // all, so ping sparingly.
@@ -26,7 +30,7 @@ func (l *line) ping(done func(error)) bool {
 		return false
 	}
 	l.pings, l.unsentPings = append(l.pings, done), l.unsentPings+1
-	l.signal()
+	await.Wake(l.wake)
 	return true
 }
 

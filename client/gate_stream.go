@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/await"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -44,13 +45,6 @@ func newLines(addresses []string, count int) []*line {
 		lines[i%count].addresses = append(lines[i%count].addresses, address)
 	}
 	return lines
-}
-
-func (l *line) signal() {
-	select {
-	case l.wake <- struct{}{}:
-	default:
-	}
 }
 
 func (g *Gate) openLines() {
@@ -160,7 +154,7 @@ func (g *Gate) use(l *line) {
 func (g *Gate) flush() {
 	for _, l := range g.lines {
 		if len(g.taps.outbox) > 0 && (l == g.active || g.active == nil) {
-			l.signal()
+			await.Wake(l.wake)
 		}
 	}
 }
@@ -213,7 +207,9 @@ func (g *Gate) heard(l *line, tag uint64, failure error) *tap {
 	if l != g.active { // its taps have been sent again, and will be answered again
 		return nil
 	}
-	g.watch.silent = 0
+	if tag != 0 || failure == nil { // a gateway that fails a ping is no better than a silent one
+		g.watch.silent = 0
+	}
 	settled := g.taps.answer(tag, failure, time.Now())
 	if settled != nil {
 		g.watch.useless = 0

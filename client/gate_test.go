@@ -21,6 +21,10 @@ type stubGateway struct {
 }
 
 func newStubGateway(t *testing.T, answer func() *kestrelv1.TapResponse) *stubGateway {
+	return newStubGatewayFor(t, func(*kestrelv1.TapRequest) *kestrelv1.TapResponse { return answer() })
+}
+
+func newStubGatewayFor(t *testing.T, answer func(*kestrelv1.TapRequest) *kestrelv1.TapResponse) *stubGateway {
 	stub := &stubGateway{}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		stub.streams.Add(1)
@@ -33,7 +37,7 @@ func newStubGateway(t *testing.T, answer func() *kestrelv1.TapResponse) *stubGat
 			if tap.Tag != 0 {
 				stub.attempt.Store(tap.Attempt)
 			}
-			if response := answer(); response != nil {
+			if response := answer(tap); response != nil {
 				response.Tag = tap.Tag
 				_, _ = line.Send(response), line.Flush()
 			}
@@ -79,6 +83,31 @@ func TestGateLeavesAGatewayThatDoesNotHelp(t *testing.T) {
 			})
 		}
 	}
+}
+
+// Only the pings get an answer at once, for a gateway holds taps in case a leader turns up.
+func TestGateLeavesAGatewayThatFailsPingsAndReturnsWhenItIsWell(t *testing.T) {
+	var well atomic.Bool
+	first := newStubGatewayFor(t, func(tap *kestrelv1.TapRequest) *kestrelv1.TapResponse {
+		switch {
+		case well.Load():
+			return &kestrelv1.TapResponse{Position: 1}
+		case tap.Tag == 0:
+			return fail(protocol.Unavailable)()
+		}
+		return nil
+	})
+	gate := connectGate(t, []string{first.address, newStubGateway(t, confirm).address}, WithStandby())
+	if position, err := gate.Tap(t.Context(), []byte("request")); position != 7 || err != nil {
+		t.Fatalf("got %d, %v", position, err)
+	}
+	well.Store(true)
+	for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(tickInterval) {
+		if position, _ := gate.Tap(t.Context(), []byte("request")); position == 1 {
+			return
+		}
+	}
+	t.Fatal("the gate stayed on its standby")
 }
 
 func TestGateKeepsItsThreeKindsOfFailureApart(t *testing.T) {

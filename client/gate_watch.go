@@ -18,6 +18,9 @@ const (
 	// has stayed for calmFactor times as long as that.
 	mostDoublings = 5
 	calmFactor    = 4
+
+	// returnInterval is how often a gate on its standby asks whether it can go back.
+	returnInterval = 3 * time.Second
 )
 
 // watch decides when a gate gives up on its gateway.
@@ -26,6 +29,7 @@ type watch struct {
 	useless   int // ticks since a tap was settled, while some were parked
 	doublings int
 	left      time.Time
+	asked     time.Time // whether it can go back
 }
 
 // tick counts one tick, and says whether to ping the gateway or to leave it.
@@ -37,7 +41,7 @@ func (w *watch) tick(taps *tapBook, now time.Time) (ping, leave bool) {
 		w.silent++
 		ping = w.silent == pingTicks
 	}
-	if now.Sub(w.left) > calmFactor*silentTicks*tickInterval<<w.doublings {
+	if w.calm(now) {
 		w.doublings = 0
 	}
 	if w.silent >= silentTicks<<w.doublings {
@@ -45,6 +49,31 @@ func (w *watch) tick(taps *tapBook, now time.Time) (ping, leave bool) {
 		return false, true
 	}
 	return ping, w.useless >= uselessTicks
+}
+
+func (w *watch) calm(now time.Time) bool {
+	return now.Sub(w.left) > calmFactor*silentTicks*tickInterval<<w.doublings
+}
+
+// askToReturn takes a gate back to its first line once that answers a ping. Or else
+// a gateway that was only paused would stay idle, and another carry twice its share.
+// The caller holds the lock.
+func (g *Gate) askToReturn() {
+	if g.active == nil || g.active == g.lines[0] {
+		return
+	}
+	first, w, now := g.lines[0], &g.watch, time.Now()
+	if first.hangUp == nil || len(first.pings) > 0 || now.Sub(w.asked) < returnInterval || !w.calm(now) {
+		return
+	}
+	w.asked = now
+	first.ping(func(err error) {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		if err == nil && g.active != first {
+			g.use(first)
+		}
+	})
 }
 
 // tick does all that depends on time: deadlines, retries, and noticing silence.

@@ -13,6 +13,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"net/http"
+	"runtime"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -38,6 +39,11 @@ const (
 	// groupInterval spaces out groups. Each costs a dozen messages and three
 	// syncs on its way through the sequencer, however few requests it holds.
 	groupInterval = 500 * time.Microsecond
+
+	// ballastSize makes the collector run a third as often. Checking a signature leaves
+	// 4 KB of garbage, and each collection has to visit every connection. The ballast
+	// counts as live heap and is never touched, so it takes no memory itself.
+	ballastSize = 96 << 20
 )
 
 // Config describes one gateway.
@@ -85,6 +91,7 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 		return err
 	}
 	defer poller.Close()
+	defer runtime.KeepAlive(make([]byte, ballastSize))
 	g := &gateway{
 		params: &cfg.Params, chain: cfg.Params.Chain(), poller: poller, refused: env.Door.Refused,
 		unchecked: make(chan *tap, maxUnchecked), due: make(chan struct{}, 1), screening: make(chan struct{}, max(cfg.Workers/2, 1)),

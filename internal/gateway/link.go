@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// linkSilence is twenty of a replica's heartbeats. Failover does not depend on
+	// linkSilence is forty of a replica's heartbeats. Failover does not depend on
 	// it: it only clears away a connection that will never speak again.
 	linkSilence = 2 * time.Second
 	redialPause = 50 * time.Millisecond

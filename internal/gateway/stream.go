@@ -56,7 +56,7 @@ func (s *stream) take(message *kestrelv1.TapRequest) {
 	tag := message.GetTag()
 	if tag == 0 && len(message.GetRequest()) == 0 {
 		s.credit.junk.Add(1)
-		s.deliver(answer{})
+		s.deliver(answer{err: s.gateway.uplink.health()})
 		return
 	}
 	s.gateway.admit(s.ctx, s.credit, message.GetRequest(), message.GetAttempt(), func(position protocol.Position, err error) {

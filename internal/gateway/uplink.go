@@ -19,8 +19,12 @@ const (
 	maxHeld = 128 << 10
 	// holdTime is how long one is kept through a failover before its gate is told
 	// to try again.
-	holdTime      = 2 * time.Second
-	sweepInterval = 100 * time.Millisecond
+	holdTime = 2 * time.Second
+	// A gateway is cut off if it has heard no replica for deafTime, which is three
+	// heartbeats, or no leader for leaderlessTime, which is longer than an election.
+	deafTime       = 150 * time.Millisecond
+	leaderlessTime = 700 * time.Millisecond
+	sweepInterval  = 100 * time.Millisecond
 	// searchInterval is how often the gateway looks for replicas that have joined.
 	searchInterval = time.Second
 	maxGroupSize   = 2048
@@ -51,6 +55,8 @@ type uplink struct {
 	sent      map[uint64][]*tap // to the leader, by group
 	held      atomic.Int32      // in waiting and sent together; it may be read without the lock
 	lastGroup uint64
+
+	heardAny, heardLeader time.Time
 }
 
 func newUplink(env *node.Env, addresses []string, consult func(*tap, protocol.Position)) *uplink {
@@ -94,6 +100,16 @@ func (u *uplink) current() (kestrelv1.SequencerServiceClient, protocol.Height) {
 		return nil, u.height
 	}
 	return u.leader.sequencer, u.height
+}
+
+// health is the answer to a ping. It fails if a gate would do better at another gateway.
+func (u *uplink) health() error {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if time.Since(u.heardAny) > deafTime || time.Since(u.heardLeader) > leaderlessTime {
+		return errNoSequencer
+	}
+	return nil
 }
 
 // send takes over taps, but not the slice that holds them.
@@ -152,6 +168,11 @@ func (u *uplink) heard(l *link, response *kestrelv1.OrderResponse) {
 		if group := groups[i]; len(group) > 0 {
 			u.held.Add(-int32(len(group)))
 			u.admission.note(len(group), group[0].arrived, time.Now())
+		}
+	}
+	if response.GetTerm() > 0 {
+		if u.heardAny = time.Now(); response.GetAccepting() {
+			u.heardLeader = u.heardAny
 		}
 	}
 	u.height = max(u.height, protocol.Height(response.GetHeight()))

@@ -18,7 +18,7 @@ const (
 	// sent. Beyond it the stream is not read, which pushes back on the gateway.
 	maxOpenGroups = 4096
 	// statusInterval lets a gateway tell a quiet replica from a dead connection.
-	statusInterval = 100 * time.Millisecond
+	statusInterval = 50 * time.Millisecond
 )
 
 // service is what gateways talk to.
