@@ -12,25 +12,43 @@ const (
 	// To a node, all that the relay passes on comes from one address. This is half
 	// of what a node takes from one, which leaves the follower room to follow.
 	maxCallsPerSecond = 1000
-	// maxCallsPerAddress keeps one stranger from using up everyone's. Loopback may
-	// be a proxy for many, and is exempt.
-	maxCallsPerAddress = 100
-	maxCallsAtOnce     = 256
+	maxCallsAtOnce    = 256
+	// One address gets an eighth of each, so that a stranger cannot use up
+	// everyone's. Loopback may be a proxy for many, and is exempt.
+	addressShares = 8
 	// siteBits is the part of an IPv6 address that one subscriber cannot vary.
 	siteBits = 64
 )
 
-// allowance counts the calls to one party. It forgets every address each second,
-// so it never holds more than maxCallsPerSecond of them.
+// allowance counts the calls to one party, by where they come from.
 type allowance struct {
-	mu            sync.Mutex
-	second        int64
-	calls, atOnce int
-	callsFrom     map[netip.Prefix]int
+	mu               sync.Mutex
+	second           int64
+	thisSecond, open tally
 }
 
-// take admits a call from host:port. If it succeeds, release is due.
-func (a *allowance) take(caller string, now time.Time) error {
+// tally holds only the addresses with a call to their name, so its limit bounds its size.
+type tally struct {
+	total int
+	from  map[netip.Prefix]int
+}
+
+func (t *tally) full(site netip.Prefix, exempt bool, limit int) bool {
+	return t.total >= limit || !exempt && t.from[site] >= limit/addressShares
+}
+
+func (t *tally) add(site netip.Prefix, calls int) {
+	if t.from == nil {
+		t.from = map[netip.Prefix]int{}
+	}
+	t.total += calls
+	if t.from[site] += calls; t.from[site] == 0 {
+		delete(t.from, site)
+	}
+}
+
+// take admits a call from host:port, until it is released.
+func (a *allowance) take(caller string, now time.Time) (release func(), err error) {
 	remote, _ := netip.ParseAddrPort(caller) // those that are not IP share the zero prefix
 	address := remote.Addr().Unmap()
 	site, _ := address.Prefix(min(address.BitLen(), siteBits))
@@ -38,22 +56,16 @@ func (a *allowance) take(caller string, now time.Time) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.second != now.Unix() {
-		a.second, a.calls, a.callsFrom = now.Unix(), 0, map[netip.Prefix]int{}
+		a.second, a.thisSecond = now.Unix(), tally{}
 	}
-	if !address.IsLoopback() && a.callsFrom[site] >= maxCallsPerAddress {
-		return protocol.Busy.With("too many calls from your address")
+	if exempt := address.IsLoopback(); a.thisSecond.full(site, exempt, maxCallsPerSecond) || a.open.full(site, exempt, maxCallsAtOnce) {
+		return nil, protocol.Busy.With("this follower is relaying all that it can, or all that it will for your address")
 	}
-	if a.calls >= maxCallsPerSecond || a.atOnce >= maxCallsAtOnce {
-		return protocol.Busy.With("this follower is relaying all that it can")
-	}
-	a.calls++
-	a.atOnce++
-	a.callsFrom[site]++
-	return nil
-}
-
-func (a *allowance) release() {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.atOnce--
+	a.thisSecond.add(site, 1)
+	a.open.add(site, 1)
+	return func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.open.add(site, -1)
+	}, nil
 }

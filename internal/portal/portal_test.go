@@ -212,9 +212,9 @@ func TestAllowance(t *testing.T) {
 	now := time.Unix(1, 0)
 	admitted := func(tries int, caller func(int) string, hold bool) (count int) {
 		for i := range tries {
-			if err := a.take(caller(i), now); err == nil {
+			if release, err := a.take(caller(i), now); err == nil {
 				if count++; !hold {
-					a.release()
+					release()
 				}
 			} else if !errors.Is(err, protocol.Busy) {
 				t.Fatal(err)
@@ -224,14 +224,17 @@ func TestAllowance(t *testing.T) {
 	}
 	oneSite := func(i int) string { return fmt.Sprintf("[2001:db8::%x]:1", i) }
 	loopback := func(int) string { return "127.0.0.1:1" }
-	if got := admitted(5000, oneSite, false); got != maxCallsPerAddress {
+	if got := admitted(5000, oneSite, false); got != maxCallsPerSecond/addressShares {
 		t.Errorf("one site made %d calls in a second", got)
 	}
-	if got := admitted(5000, loopback, false); got != maxCallsPerSecond-maxCallsPerAddress {
+	if got := admitted(5000, loopback, false); got != maxCallsPerSecond-maxCallsPerSecond/addressShares {
 		t.Errorf("%d calls were left for the others", got)
 	}
 	now = now.Add(time.Second)
-	if got := admitted(5000, loopback, true); got != maxCallsAtOnce {
-		t.Errorf("%d calls were in progress at once", got)
+	if got := admitted(5000, oneSite, true); got != maxCallsAtOnce/addressShares {
+		t.Errorf("one site had %d calls in progress", got)
+	}
+	if got := admitted(5000, loopback, true); got != maxCallsAtOnce-maxCallsAtOnce/addressShares {
+		t.Errorf("the others had room for %d calls in progress", got)
 	}
 }

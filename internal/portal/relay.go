@@ -35,7 +35,7 @@ type party[Stub any] struct {
 	name       string
 	maxRequest int
 	stubFor    func(address string) Stub
-	allowance  *allowance
+	allowance  allowance
 	order      atomic.Pointer[[]string] // in which the nodes are tried
 }
 
@@ -57,7 +57,7 @@ func newParty[Stub any](name string, nodes Nodes, maxRequest int, newStub func(c
 		return conn, nil
 	}
 	client := &http.Client{Transport: api.Trusting(nodes.Roots, api.NewTransport(dial))}
-	p := &party[Stub]{Nodes: nodes, name: name, maxRequest: maxRequest, allowance: new(allowance), stubFor: func(address string) Stub {
+	p := &party[Stub]{Nodes: nodes, name: name, maxRequest: maxRequest, stubFor: func(address string) Stub {
 		return newStub(client, api.URL(address), connect.WithReadMaxBytes(maxAnswer))
 	}}
 	p.order.Store(&nodes.Addresses)
@@ -69,12 +69,13 @@ func relay[Stub, Request, Response any](mux *http.ServeMux, p *party[Stub], proc
 	method func(Stub, context.Context, *Request) (*Response, error), how manner,
 ) {
 	serve := func(ctx context.Context, request *connect.Request[Request]) (*connect.Response[Response], error) {
-		if err := p.allowance.take(request.Peer().Addr, time.Now()); err != nil {
+		release, err := p.allowance.take(request.Peer().Addr, time.Now())
+		if err != nil {
 			return nil, err
 		}
-		defer p.allowance.release()
+		defer release()
 		var response *Response
-		err := p.each(ctx, how, func(ctx context.Context, stub Stub) (err error) {
+		err = p.each(ctx, how, func(ctx context.Context, stub Stub) (err error) {
 			response, err = method(stub, ctx, request.Msg)
 			return err
 		})
