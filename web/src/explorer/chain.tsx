@@ -1,14 +1,13 @@
 // The base chain: its newest blocks, the two frontiers behind its tip, and the forks that reorgs left.
 
 import { deepestReorg, finalityDepth } from "../client/chain";
-import type { BlockSummary, Fork } from "../client/gen/kestrel/v1/explorer_pb";
+import type { BlockSummary } from "../client/gen/kestrel/v1/explorer_pb";
 import { operatorAnswers } from "./live";
 import { count, counted, Legend, percent, Pledge, posters, Stat, time, Timeline } from "./parts";
 import { params } from "./settings";
 import { paymentsIn, paymentsPerSecond, type View } from "./view";
 
 const shownBlocks = 96n;
-const shownForks = 2;
 /** Blocks keep their place on a track that slides. It starts afresh this often, so that its offsets stay small. */
 const trackBlocks = 4096n;
 
@@ -80,7 +79,7 @@ function Track({ view }: { view: View }) {
     width: percent(share(blocks)),
   });
   const blocks = view.blocks.slice(-Number(shownBlocks) - 1);
-  const forks = view.forks.filter((fork) => fork.blocks.at(-1)!.height >= oldest).slice(-shownForks);
+  const forks = view.forks.filter((fork) => fork.blocks.at(-1)!.height >= oldest);
   // After a reorg one block holds the payments of forty, and must not flatten all the others.
   const loads = blocks.map((block) => paymentsIn(block)).sort((a, b) => b - a);
   const tallest = Math.max(1, 1.25 * (loads[2] ?? 0));
@@ -92,26 +91,16 @@ function Track({ view }: { view: View }) {
           <i class={`swatch ${posterOf(block)}`} />
         </div>
       ))}
-      {forks.map((fork) => (
-        <div
-          class={`fork lane-${fork.number % 2n}`}
-          key={-fork.number}
-          style={place(fork.blocks[0]!.height, BigInt(fork.blocks.length))}
-        >
-          <Orphans fork={fork} />
+      {forks.map(({ number, blocks }) => (
+        <div class="fork" key={-number} style={place(blocks[0]!.height, BigInt(blocks.length))}>
+          {blocks.map((block) => (
+            <i class="swatch orphan" title={`Abandoned: ${describe(block)}`} />
+          ))}
+          {/* A fork drifts into the final zone as it ages, and must not seem to have happened there. */}
+          <span>abandoned {time(view.tip.height - blocks.at(-1)!.height)} ago</span>
         </div>
       ))}
     </div>
-  );
-}
-
-function Orphans({ fork }: { fork: Fork }) {
-  return (
-    <>
-      {fork.blocks.map((block) => (
-        <i class="swatch orphan" title={`Abandoned: ${describe(block)}`} />
-      ))}
-    </>
   );
 }
 
