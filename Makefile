@@ -1,6 +1,7 @@
 # Building needs only Go. Changing or testing the web pages also needs Node.js 20.
 # Tools are pinned here and in web/package.json, and fetched on first use.
 STATICCHECK := honnef.co/go/tools/cmd/staticcheck@v0.8.2
+PROMTOOL := github.com/prometheus/prometheus/cmd/promtool@v0.316.0
 GENERATORS := github.com/bufbuild/buf/cmd/buf@v1.75.0 \
 	google.golang.org/protobuf/cmd/protoc-gen-go@v1.36.12 \
 	connectrpc.com/connect/cmd/protoc-gen-connect-go@v1.21.1
@@ -11,7 +12,7 @@ WEB_TOOLS := web/node_modules/.package-lock.json
 TESTFLAGS ?=
 FUZZTIME ?= 10s
 
-.PHONY: build web test test-go test-web lint generate fuzz planted
+.PHONY: build check-deploy web test test-go test-web lint generate fuzz planted
 
 build:
 	go build -o bin/kestrel ./cmd/kestrel
@@ -45,6 +46,16 @@ generate: $(WEB_TOOLS)
 	for tool in $(GENERATORS); do GOBIN="$(TOOLS)" go install $$tool || exit; done
 	cd proto && PATH="$(TOOLS):$$PATH" buf generate
 	cd web && "$(TOOLS)/buf" generate && npm run build
+
+# Checks the alerts, and the systemd unit if systemd is here. The unit's program need
+# not be installed, so a copy that names another is checked. Any warning is a failure.
+check-deploy:
+	go run $(PROMTOOL) check config --syntax-only deploy/prometheus/prometheus.yml
+	go run $(PROMTOOL) check rules --lint-fatal deploy/prometheus/alerts.yml
+	go run $(PROMTOOL) test rules deploy/prometheus/alerts_test.yml
+	@command -v systemd-analyze >/dev/null || { echo "no systemd here: the unit was not checked"; exit 0; }; \
+	mkdir -p bin && sed 's|/usr/local/bin/kestrel|/bin/true|' deploy/systemd/kestrel@.service >bin/kestrel@.service && \
+	systemd-analyze verify --recursive-errors=no bin/kestrel@.service && echo "the systemd unit is valid"
 
 # Builds kestrel with each bug in test/planted, and shows what catches it. Needs git.
 planted:

@@ -1,0 +1,140 @@
+# Each alert has an entry in docs/runbook.md. The times suit 2-second blocks.
+# What is true of a whole group is read from its leader, since a member that is cut
+# off goes on reporting what it last knew.
+groups:
+  - name: kestrel
+    rules:
+      - alert: KestrelNodeDown
+        expr: up{job=~"kestrel.*"} == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.node }} is down, frozen, or has halted."
+          runbook: docs/runbook.md#kestrelnodedown
+
+      - alert: KestrelNodeNotReady
+        expr: kestrel_node_ready == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} is running, and cannot serve."
+          runbook: docs/runbook.md#kestrelnodenotready
+
+      - alert: KestrelNoLeader
+        expr: count by (role) (up{job=~"kestrel.*", role=~"base|sequencer"}) unless on (role) kestrel_replica_leading == 1
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "The {{ $labels.role }} group has no leader."
+          runbook: docs/runbook.md#kestrelnoleader
+
+      - alert: KestrelNoGateway
+        expr: count(up{job=~"kestrel.*", role="gateway"}) unless on () kestrel_node_ready{role="gateway"} == 1
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "No gateway is serving, so gates get no confirmations."
+          runbook: docs/runbook.md#kestrelnogateway
+
+      - alert: KestrelChainStalled
+        expr: max(changes(kestrel_base_height[1m])) == 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "The base chain is making no blocks."
+          runbook: docs/runbook.md#kestrelchainstalled
+
+      - alert: KestrelQueueDeadlineNear
+        expr: max((kestrel_base_queue_blocks_left < kestrel_base_deadline_blocks / 2) and on (instance) kestrel_replica_leading == 1)
+        labels: { severity: page }
+        annotations:
+          summary: "The oldest queue entry has {{ $value }} blocks left. From 48, others may post a fallback batch."
+          runbook: docs/runbook.md#kestrelqueuedeadlinenear
+
+      - alert: KestrelPostingLag
+        expr: max(kestrel_base_posting_lag_blocks and on (instance) kestrel_replica_leading == 1) > 15
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "The sequencer's batches are {{ $value }} blocks late."
+          runbook: docs/runbook.md#kestrelpostinglag
+
+      - alert: KestrelSettlementLag
+        expr: kestrel_base_settlement_lag_blocks > 16
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} has {{ $value }} blocks to settle. At 24 it holds up the chain."
+          runbook: docs/runbook.md#kestrelsettlementlag
+
+      - alert: KestrelBacklogFilling
+        expr: max(kestrel_sequencer_backlog_bytes / kestrel_sequencer_backlog_limit_bytes and on (instance) kestrel_replica_leading == 1) > 0.5
+        for: 15s
+        labels: { severity: page }
+        annotations:
+          summary: "The sequencer's backlog is {{ $value | humanizePercentage }} full. When it is full, gates are turned away."
+          runbook: docs/runbook.md#kestrelbacklogfilling
+
+      - alert: KestrelRebased
+        expr: sum(increase(kestrel_sequencer_rebases_total[10m])) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "The sequencer has run confirmed payments again, and may have dropped some."
+          runbook: docs/runbook.md#kestrelrebased
+
+      - alert: KestrelTapsFailing
+        expr: |
+          sum(rate(kestrel_gateway_failures_total{code=~"busy|unavailable|backlog_full|outcome_unknown"}[1m]))
+            > 0.01 * sum(rate(kestrel_gateway_confirmation_seconds_count[1m]))
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "Over 1% of taps get no verdict."
+          runbook: docs/runbook.md#kestreltapsfailing
+
+      - alert: KestrelTapsSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(kestrel_gateway_confirmation_seconds_bucket[5m]))) > 0.1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "One tap in a hundred waits over 100 ms."
+          runbook: docs/runbook.md#kestreltapsslow
+
+      - alert: KestrelFollowerBehind
+        expr: kestrel_follower_lag_blocks > 15
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} is {{ $value }} blocks behind."
+          runbook: docs/runbook.md#kestrelfollowerbehind
+
+      - alert: KestrelArchiveIncomplete
+        expr: kestrel_base_archive_missing_blocks > 0
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} lacks {{ $value }} old blocks."
+          runbook: docs/runbook.md#kestrelarchiveincomplete
+
+      - alert: KestrelDiskFilling
+        expr: predict_linear(kestrel_disk_free_bytes[6h], 3 * 24 * 3600) < 0
+        for: 1h
+        labels: { severity: ticket }
+        annotations:
+          summary: "At this rate the disk of {{ $labels.node }} is full within three days."
+          runbook: docs/runbook.md#kestreldiskfilling
+
+      - alert: KestrelDiskAlmostFull
+        expr: kestrel_disk_free_bytes / kestrel_disk_size_bytes < 0.05
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "The disk of {{ $labels.node }} is over 95% full."
+          runbook: docs/runbook.md#kestreldiskalmostfull
+
+      - alert: KestrelCertificateExpiring
+        expr: kestrel_certificate_expiry_timestamp_seconds - time() < 30 * 24 * 3600
+        labels: { severity: ticket }
+        annotations:
+          summary: "The certificate of {{ $labels.node }} expires within 30 days."
+          runbook: docs/runbook.md#kestrelcertificateexpiring

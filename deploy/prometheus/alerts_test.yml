@@ -1,0 +1,231 @@
+# `make check-deploy` runs these. Each case lists every alert that fires, first
+# while all is well or the trouble is too brief, and then once it has lasted.
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+
+tests:
+  - name: a node restarts, and later goes down for good
+    interval: 1m
+    input_series:
+      - { series: 'up{job="kestrel-operator", role="follower", node="follower:0"}', values: 1 0 1 1 0x5 }
+      - { series: 'up{job="another"}', values: 0x9 }
+    promql_expr_test:
+      - eval_time: 1m45s
+        expr: &firing count by (alertname, node) (ALERTS{alertstate="firing"})
+        exp_samples: []
+      - eval_time: 6m
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="KestrelNodeDown", node="follower:0"}', value: 1 }
+
+  - name: a node stays unready
+    interval: 1m
+    input_series:
+      - { series: 'kestrel_node_ready{node="base:0"}', values: 1 0x9 }
+    promql_expr_test:
+      - eval_time: 5m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 7m
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="KestrelNodeNotReady", node="base:0"}', value: 1 }
+
+  - name: one group loses its leader, whose metrics vanish
+    interval: 1m
+    input_series:
+      - { series: 'up{job="kestrel-base", role="base"}', values: 1x9 }
+      - { series: 'up{job="kestrel-operator", role="sequencer"}', values: 1x9 }
+      - { series: 'kestrel_replica_leading{role="base"}', values: 1x9 }
+      - { series: 'kestrel_replica_leading{role="sequencer"}', values: 1 1 1 stale }
+    promql_expr_test:
+      - eval_time: 3m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 4m
+        expr: count by (alertname, role) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - { labels: '{alertname="KestrelNoLeader", role="sequencer"}', value: 1 }
+
+  - name: one gateway is enough, and none is not
+    interval: 1m
+    input_series:
+      - { series: 'up{job="kestrel-operator", role="gateway"}', values: 1x9 }
+      - { series: 'kestrel_node_ready{role="gateway", node="gateway:0"}', values: 1 0x9 }
+      - { series: 'kestrel_node_ready{role="gateway", node="gateway:1"}', values: 1 1 1 0x9 }
+    promql_expr_test:
+      - eval_time: 2m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 4m
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="KestrelNoGateway"}', value: 1 }
+
+  - name: one base node stands still, and then all
+    interval: 15s
+    input_series:
+      - { series: 'kestrel_base_height{node="base:0"}', values: 0+7x12 84x20 }
+      - { series: 'kestrel_base_height{node="base:1"}', values: 0x32 }
+    promql_expr_test:
+      - eval_time: 3m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 5m
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="KestrelChainStalled"}', value: 1 }
+
+  - name: the queue ages at the leader; another's old view does not count
+    interval: 1m
+    input_series:
+      - { series: 'kestrel_replica_leading{instance="a"}', values: 1x20 }
+      - { series: 'kestrel_replica_leading{instance="b"}', values: 0x20 }
+      - { series: 'kestrel_base_deadline_blocks{instance="a"}', values: 900x20 }
+      - { series: 'kestrel_base_deadline_blocks{instance="b"}', values: 900x20 }
+      - { series: 'kestrel_base_queue_blocks_left{instance="a"}', values: 836-30x20 }
+      - { series: 'kestrel_base_queue_blocks_left{instance="b"}', values: 10x20 }
+    promql_expr_test:
+      - eval_time: 12m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 13m
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="KestrelQueueDeadlineNear"}', value: 1 }
+
+  - name: a reorg is made good, and an outage is not
+    interval: 15s
+    input_series:
+      - { series: 'kestrel_replica_leading{instance="a"}', values: 1x20 }
+      - { series: 'kestrel_replica_leading{instance="b"}', values: 0x20 }
+      - { series: 'kestrel_base_posting_lag_blocks{instance="a"}', values: 1 41 1 1 8+7x16 }
+      - { series: 'kestrel_base_posting_lag_blocks{instance="b"}', values: 99x20 }
+    promql_expr_test:
+      - eval_time: 30s
+        expr: *firing
+        exp_samples: []
+      - eval_time: 3m
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="KestrelPostingLag"}', value: 1 }
+
+  - name: the backlog grows
+    interval: 1m
+    input_series:
+      - { series: 'kestrel_replica_leading{instance="a"}', values: 1x20 }
+      - { series: 'kestrel_replica_leading{instance="b"}', values: 0x20 }
+      - { series: 'kestrel_sequencer_backlog_bytes{instance="a"}', values: 0+20x5 }
+      - { series: 'kestrel_sequencer_backlog_limit_bytes{instance="a"}', values: 100x5 }
+    promql_expr_test:
+      - eval_time: 2m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 4m
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="KestrelBacklogFilling"}', value: 1 }
+
+  - name: a rebase is reported for ten minutes
+    interval: 1m
+    input_series:
+      - { series: 'kestrel_sequencer_rebases_total{why="stale"}', values: 0 0 0 1x20 }
+    promql_expr_test:
+      - eval_time: 2m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 4m
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="KestrelRebased"}', value: 1 }
+      - eval_time: 15m
+        expr: *firing
+        exp_samples: []
+
+  - name: declined taps are no failure, and shed ones are
+    interval: 15s
+    input_series:
+      - { series: 'kestrel_gateway_confirmation_seconds_count', values: 0+1000x40 }
+      - { series: 'kestrel_gateway_failures_total{code="insufficient_funds"}', values: 0+500x40 }
+      - { series: 'kestrel_gateway_failures_total{code="busy"}', values: 0+5x20 120+20x20 }
+    promql_expr_test:
+      - eval_time: 5m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 9m
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="KestrelTapsFailing"}', value: 1 }
+
+  - name: taps slow down
+    interval: 1m
+    input_series:
+      - { series: 'kestrel_gateway_confirmation_seconds_bucket{le="0.016"}', values: 0+100x10 1090+90x20 }
+      - { series: 'kestrel_gateway_confirmation_seconds_bucket{le="0.512"}', values: 0+100x30 }
+      - { series: 'kestrel_gateway_confirmation_seconds_bucket{le="+Inf"}', values: 0+100x30 }
+    promql_expr_test:
+      - eval_time: 10m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 20m
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="KestrelTapsSlow"}', value: 1 }
+
+  - name: nodes fall behind
+    interval: 1m
+    input_series:
+      - { series: 'kestrel_base_settlement_lag_blocks{node="base:0"}', values: 16x9 20x40 }
+      - { series: 'kestrel_follower_lag_blocks{node="follower:0"}', values: 15x9 16x40 }
+      - { series: 'kestrel_base_archive_missing_blocks{node="base:1"}', values: 7x50 }
+    promql_expr_test:
+      - eval_time: 9m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 31m
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="KestrelSettlementLag", node="base:0"}', value: 1 }
+          - { labels: '{alertname="KestrelFollowerBehind", node="follower:0"}', value: 1 }
+          - { labels: '{alertname="KestrelArchiveIncomplete", node="base:1"}', value: 1 }
+
+  - name: one disk fills in two days, and one in two weeks
+    interval: 1m
+    input_series:
+      - { series: 'kestrel_disk_free_bytes{node="base:0"}', values: 2880-1x120 }
+      - { series: 'kestrel_disk_free_bytes{node="base:1"}', values: 20160-1x120 }
+    promql_expr_test:
+      - eval_time: 50m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 70m
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="KestrelDiskFilling", node="base:0"}', value: 1 }
+
+  - name: a disk is almost full
+    interval: 1m
+    input_series:
+      - { series: 'kestrel_disk_free_bytes{node="base:0"}', values: 6 6 6 4x5 }
+      - { series: 'kestrel_disk_size_bytes{node="base:0"}', values: 100x8 }
+    promql_expr_test:
+      - eval_time: 2m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 5m
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="KestrelDiskAlmostFull", node="base:0"}', value: 1 }
+
+  - name: a certificate has 30 days and 2 minutes left
+    interval: 1m
+    input_series:
+      - { series: 'kestrel_certificate_expiry_timestamp_seconds{node="base:0"}', values: 2592120x5 }
+    promql_expr_test:
+      - eval_time: 1m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 3m
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="KestrelCertificateExpiring", node="base:0"}', value: 1 }
