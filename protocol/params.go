@@ -101,6 +101,7 @@ func (p *Params) OverdueAt(entry Height) Height { return entry + p.Deadline - p.
 
 // PostingLag returns how many blocks before tip the newest sequencer batch on the chain
 // was planned. A healthy sequencer plans one at every block, so this is 1 or 2.
+// It is 0 while the chain is too young for any block to be eligible.
 func (p *Params) PostingLag(tip *Header) Height {
 	return p.Eligible(tip.Height).Minus(tip.Inbox.BatchClock)
 }

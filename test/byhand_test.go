@@ -32,10 +32,15 @@ type byHand struct {
 func (w *world) startByHand(name string, flags ...string) *byHand {
 	w.Helper()
 	role, number := splitName(name)
+	return w.launch(name, append([]string{role, strconv.Itoa(number), "--dir", w.net.File().Dir(), "--workers=2"}, flags...)...)
+}
+
+func (w *world) launch(name string, args ...string) *byHand {
+	w.Helper()
 	log, err := os.Create(filepath.Join(w.TempDir(), "log"))
 	w.must(err)
 	defer log.Close()
-	args := append([]string{role, strconv.Itoa(number), "--dir", w.net.File().Dir(), "--workers=2", "--supervised"}, flags...)
+	args = append(args, "--supervised")
 	node := &byHand{w, exec.Command(devnettest.Binary(w), args...), log.Name(), make(chan struct{})}
 	node.command.Stderr = log
 	_, err = node.command.StdinPipe() // so that it ends with the test, however that ends

@@ -85,17 +85,28 @@ func testGenesis() *protocol.Genesis {
 // newWorld starts the targets, or else the whole cluster.
 func newWorld(t *testing.T, config devnet.Config, targets ...string) *world {
 	t.Helper()
-	w := &world{T: t, ctx: takeTurn(t), alice: namedRider("alice"), bob: namedRider("bob"), carol: namedRider("carol"), metro: namedRider("metro")}
+	w := emptyWorld(t)
 	config.Genesis, config.Workers = cmp.Or(config.Genesis, testGenesis()), 2
 	w.net = devnettest.Start(t, config, targets...)
 	w.ctx = untilCrash(w.ctx, w.net)
+	w.connect()
+	return w
+}
+
+func emptyWorld(t *testing.T) *world {
+	return &world{T: t, ctx: takeTurn(t), alice: namedRider("alice"), bob: namedRider("bob"), carol: namedRider("carol"), metro: namedRider("metro")}
+}
+
+// connect makes clients for the nodes that the cluster file lists now.
+func (w *world) connect() {
 	file := w.net.File()
 	token, err := file.AdminToken(cluster.Base)
 	w.must(err)
 	w.chain = file.Chain
 	w.base, w.gate, w.follower = client.NewBase(file.BaseAPIs(), client.WithToken(token)), client.NewGate(file.Gateways), client.NewFollower(file.Followers)
-	t.Cleanup(func() { w.base.Close(); w.gate.Close(); w.follower.Close() })
-	return w
+	w.Cleanup(w.base.Close)
+	w.Cleanup(w.gate.Close)
+	w.Cleanup(w.follower.Close)
 }
 
 // untilCrash returns a context that also ends when a node crashes, so that the

@@ -43,7 +43,7 @@ func chainFacts(c *overview.Chain) (facts table) {
 	}
 	facts.add("chain", c.ID)
 	facts.add("base", fmt.Sprintf("block %d, one every %v; %s so far", c.Height, time.Duration(c.BlockTimeMs)*time.Millisecond, counted(c.Reorgs, "reorg", "reorgs")))
-	facts.add("posted", fmt.Sprintf("%s, the last planned %s ago", counted(c.Batches, "sequencer batch", "sequencer batches"), counted(uint64(c.PostingLag), "block", "blocks")))
+	facts.add("posted", fmt.Sprintf("%s, %s behind", counted(c.Batches, "sequencer batch", "sequencer batches"), counted(uint64(c.PostingLag), "block", "blocks")))
 	facts.add("final", fmt.Sprintf("block %d, %s, state root %v", c.FinalHeight, counted(c.Accounts, "account", "accounts"), c.StateRoot))
 	facts.add("queue", queue)
 	facts.add("locked", fmt.Sprintf("%v = %v in final balances + %v in deposits not yet final + %v unclaimed + %v claimed",

@@ -1,0 +1,193 @@
+package test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/cluster"
+	"github.com/kestrel-transit/kestrel/internal/overview"
+	"github.com/kestrel-transit/kestrel/internal/pki"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// Each test here follows one procedure of docs/runbook.md.
+
+func TestRunbookReplaceAMachine(t *testing.T) {
+	t.Parallel()
+	for _, role := range []string{cluster.Base, cluster.Sequencer} {
+		t.Run(role, func(t *testing.T) {
+			s := newSite(t)
+			load := s.startTraffic()
+			rebuilt, dead, newcomer := role+":0", role+":1", role+":3"
+			s.kill(rebuilt)
+			s.must(os.RemoveAll(s.folder(rebuilt)))
+			s.sendOut()
+			s.boot(rebuilt)
+			s.untilHealth(overview.Healthy)
+			if role == cluster.Base {
+				s.wantWholeArchive(rebuilt)
+			}
+
+			s.kill(dead)
+			s.retire(dead)
+			s.list(newcomer)
+			s.sendOut()
+			s.boot(newcomer)
+			s.untilSays(newcomer, "to answer the restart poll")
+			s.members("replace", dead, newcomer)
+			o := s.untilHealth(overview.Healthy)
+			s.check(stateOf(&o, dead) == overview.Retired, o)
+			s.members("lead", newcomer)
+			s.kill(rebuilt) // so the newcomer has to count
+			load.carriesOn()
+			s.boot(rebuilt)
+			s.finish(load)
+		})
+	}
+}
+
+func TestRunbookUpgradeAndRenewCertificates(t *testing.T) {
+	s := newSite(t)
+	load := s.startTraffic()
+	const expiry = "kestrel_certificate_expiry_timestamp_seconds"
+	before := s.metric("base:0", expiry)
+	s.waitBlocks(40) // expiries are in whole seconds
+	s.sendOut()
+	for _, name := range slices.Backward(s.listed) {
+		if role, _ := splitName(name); s.describe(name).GetReplica().GetLeading() {
+			s.members("lead", slices.DeleteFunc(s.named(role), func(other string) bool { return other == name })[0])
+		}
+		s.nodes[name].stop()
+		s.boot(name)
+		s.untilHealth(overview.Healthy)
+		load.flows()
+	}
+	s.check(s.metric("base:0", expiry) > before, "the old certificate")
+	s.finish(load)
+}
+
+func TestRunbookAfterALongOutage(t *testing.T) {
+	s := newSite(t)
+	paid := s.sign(protocol.KindPay, s.alice, s.metro, 1)
+	s.tap(paid)
+	operator := s.named(cluster.Sequencer, cluster.Gateway)
+	s.kill(slices.Concat(operator, s.named(cluster.Follower))...)
+	dave := namedRider("dave")
+	forced := s.sign(protocol.KindPay, dave, dave, 5)
+	queuedAt := s.post(forced.bytes)
+	s.untilStatus("the deadline", func(o *overview.Overview) bool {
+		return o.Health == overview.Failing && o.Chain != nil && o.Chain.DueAt == queuedAt+protocol.MinDeadline
+	})
+	s.until("the alerts' metrics to show it", func() bool {
+		return s.metric("base:0", "kestrel_base_queue_blocks_left") < float64(protocol.MinDeadline/2) && s.metric("base:0", "kestrel_base_posting_lag_blocks") > 15
+	})
+	s.until("the last call", func() bool {
+		return s.metric("base:0", "kestrel_base_queue_blocks_left") == float64(protocol.MinDeadline)
+	})
+
+	s.boot(slices.Concat(operator, s.named(cluster.Follower))...)
+	s.untilHealth(overview.Healthy)
+	s.final(paid, forced)
+	s.tap(s.sign(protocol.KindPay, s.metro, s.alice, 1)) // which puts the balances back, for the traffic's books
+	s.finish(s.startTraffic())
+	var rebases float64
+	for _, name := range s.named(cluster.Sequencer) {
+		rebases += s.metric(name, `kestrel_sequencer_rebases_total{why="stale"}`) + s.metric(name, `kestrel_sequencer_rebases_total{why="diverged"}`)
+	}
+	s.check(rebases > 0, "no rebase")
+}
+
+func TestRunbookBackUpAndRestore(t *testing.T) {
+	s := newSite(t)
+	load := s.startTraffic()
+	backup, export := t.TempDir(), filepath.Join(t.TempDir(), "chain.bin")
+	restore := func() {
+		s.empty("base:2")
+		s.must(os.CopyFS(s.data("base:2"), os.DirFS(backup)))
+	}
+	kept := s.run("pay dave dave 1 --wait=final")
+	s.nodes["base:2"].stop()
+	s.must(os.CopyFS(backup, os.DirFS(s.data("base:2"))))
+	s.boot("base:2")
+	s.untilHealth(overview.Healthy)
+	s.run("replay --export %s", export)
+	s.laptop().run("replay %s", export)
+
+	lost := s.run("pay dave dave 2 --wait=final")
+	s.kill("base:2")
+	restore()
+	s.boot("base:2")
+	s.finish(load)
+
+	s.kill(s.listed...)
+	s.empty(s.listed...)
+	restore()
+	s.boot(s.named(cluster.Base)...)
+	s.untilStatus("base:2 waiting", func(o *overview.Overview) bool { return stateOf(o, "base:2") == overview.Waiting })
+	s.members("vouch", "base:2")
+	s.boot(s.named(cluster.Sequencer, cluster.Gateway, cluster.Follower)...)
+	s.untilHealth(overview.Healthy)
+	s.run("pay dave dave 3 --wait=final")
+	s.check(s.run("status %s", kept.ID).State == "final", "a payment from before the backup is gone")
+	s.fails(1, protocol.NotFound, "status %s", lost.ID)
+	s.run("replay")
+}
+
+// forge has the sequencer confirm a request, as only the thief of a gateway's key could.
+func (s *site) forge(request protocol.Request) {
+	identity, err := s.net.File().Identity(pki.Name{Role: cluster.Gateway})
+	s.must(err)
+	transport := api.NewLineTransport(s.net.File().Dial(identity, api.DialTCP))
+	s.until("a replica to confirm the forgery", func() bool {
+		return slices.ContainsFunc(s.named(cluster.Sequencer), func(name string) bool {
+			line, err := api.DialLine(s.ctx, transport, "http://"+s.api(name)+api.OrderLinePath, 1<<10)
+			s.must(err)
+			defer line.Close()
+			s.must(line.Send(&kestrelv1.OrderRequest{Group: 1, Requests: (&ordering.Tap{Request: request, Attempt: 1}).Append(nil)}))
+			s.must(line.Flush())
+			var answer kestrelv1.OrderResponse
+			for len(answer.Verdicts) == 0 {
+				s.must(line.Receive(&answer))
+			}
+			return answer.Verdicts[0].Failure == "" && len(answer.Verdicts[0].Failures) == 0
+		})
+	})
+}
+
+func TestRunbookANodeHasHalted(t *testing.T) {
+	s := newSite(t)
+	forgery := s.sign(protocol.KindPay, s.alice, s.bob, 1)
+	forgery.Amount = startRollup
+	s.forge(forgery.Request)
+	s.untilHealth(overview.Failing)
+	replicas := s.named(cluster.Sequencer)
+	s.until("a replica to halt", func() bool {
+		return slices.ContainsFunc(replicas, func(name string) bool { return strings.Contains(s.nodes[name].said(), "kestrel: halted") })
+	})
+	for _, name := range replicas {
+		if strings.Contains(s.nodes[name].said(), "kestrel: halted") {
+			s.nodes[name].wantExit(5, "differs from settlement's")
+		}
+	}
+	s.run("replay")
+
+	s.kill(s.named(cluster.Gateway, cluster.Sequencer)...)
+	s.retire("gateway:0")
+	s.retire("gateway:1")
+	s.list("gateway:2")
+	s.sendOut()
+	s.empty(replicas...)
+	s.boot(s.named(cluster.Sequencer, cluster.Gateway)...)
+	s.untilHealth(overview.Healthy)
+	s.finish(s.startTraffic()) // which finds alice's money where it was
+
+	identity, err := s.net.File().Identity(pki.Name{Role: cluster.Gateway})
+	s.must(err)
+	s.check(s.orderVia(s.net.File().Dial(identity, api.DialTCP), s.api("sequencer:0")) != nil, "the stolen key still works")
+}
