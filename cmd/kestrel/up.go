@@ -32,10 +32,11 @@ const (
 // upReport is what `up` prints once the cluster is ready.
 type upReport struct {
 	*cluster.File
-	Resumed      bool           `json:"resumed"`
-	FirstPayment protocol.Hash  `json:"first_payment,omitzero"`
-	PIDs         map[string]int `json:"pids"`
-	Web          string         `json:"web"`
+	Resumed      bool                    `json:"resumed"`
+	FirstPayment protocol.Hash           `json:"first_payment,omitzero"`
+	PIDs         map[string]int          `json:"pids"`
+	Web          string                  `json:"web"`
+	Accounts     map[string]protocol.Key `json:"accounts"`
 }
 
 // upFlags is what `up` was asked for.
@@ -124,7 +125,11 @@ func (a *app) bringUp(life context.Context, local *devnet.Net, resumed bool, u *
 	if err := local.WaitReady(ctx); err != nil {
 		return codeFailed.With("%v", err)
 	}
-	report := upReport{File: local.File(), Resumed: resumed, PIDs: map[string]int{}}
+	report := upReport{File: local.File(), Resumed: resumed, PIDs: map[string]int{}, Accounts: map[string]protocol.Key{}}
+	for _, name := range devkeys.Names {
+		signer, _ := devkeys.Named(name)
+		report.Accounts[name] = signer.Key()
+	}
 	for _, node := range local.Nodes() {
 		report.PIDs[node.Name] = node.PID
 	}

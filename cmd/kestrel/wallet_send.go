@@ -79,6 +79,9 @@ func (a *app) orderCommand(group, use, short string, order wallet.Order) *cobra.
 		if *signOnly {
 			return r.print(sealedOf(signed), "%s", base64.StdEncoding.EncodeToString(signed.Encoded))
 		}
+		if order.Kind == protocol.KindBurn && !order.Force {
+			r.note("A burn cannot be undone. It takes %s to become final, and must then be claimed.", (&countdown{blockTime: r.BlockTime()}).blocks(protocol.FinalityDepth+1))
+		}
 		if claim {
 			return r.sendAndClaim(ctx, signed)
 		}
