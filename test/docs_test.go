@@ -59,7 +59,8 @@ func (s shell) pasteAll(dir, path string) {
 			output, ran = s.paste(dir, block.text), ran+1
 		case "text":
 			lines := strings.NewReplacer("…", ".*", "\n", `$(?s:.*?)^`).Replace(regexp.QuoteMeta(strings.TrimSpace(block.text)))
-			if !regexp.MustCompile("(?m)^" + lines + "$").MatchString(output) {
+			// Protocol Buffers puts spaces into its JSON in some builds and not in others, on purpose.
+			if !regexp.MustCompile("(?m)^" + lines + "$").MatchString(strings.ReplaceAll(output, `, "`, `,"`)) {
 				s.Errorf("%s promises:\n%s\nand got:\n%s", path, block.text, output)
 			}
 		}

@@ -165,16 +165,20 @@ func TestRunbookANodeHasHalted(t *testing.T) {
 	forgery := s.sign(protocol.KindPay, s.alice, s.bob, 1)
 	forgery.Amount = startRollup
 	s.forge(forgery.Request)
-	s.untilHealth(overview.Failing)
 	replicas := s.named(cluster.Sequencer)
-	s.until("a replica to halt", func() bool {
-		return slices.ContainsFunc(replicas, func(name string) bool { return strings.Contains(s.nodes[name].said(), "kestrel: halted") })
-	})
-	for _, name := range replicas {
-		if strings.Contains(s.nodes[name].said(), "kestrel: halted") {
-			s.nodes[name].wantExit(5, "differs from settlement's")
-		}
+	halts := func() { // the last replica may be left without a leader before it gets that far
+		halted := -1
+		s.until("a replica to halt", func() bool {
+			halted = slices.IndexFunc(replicas, func(name string) bool { return strings.Contains(s.nodes[name].said(), "kestrel: halted") })
+			return halted >= 0
+		})
+		s.nodes[replicas[halted]].wantExit(5, "differs from settlement's")
+		s.untilHealth(overview.Failing)
 	}
+	halts()
+	s.kill(replicas...)
+	s.boot(replicas...)
+	halts()
 	s.run("replay")
 
 	s.kill(s.named(cluster.Gateway, cluster.Sequencer)...)
