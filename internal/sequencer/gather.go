@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -72,7 +73,8 @@ func shareOut(groups []heldGroup, all ordering.Verdicts, err error) {
 	for _, group := range groups {
 		own := ordering.Verdicts{ForgottenBelow: all.ForgottenBelow}
 		if err == nil {
-			own.Each, all.Each = all.Each[:group.taps], all.Each[group.taps:]
+			// With no spare capacity, or adding to one share would overwrite the next.
+			own.Each, all.Each = slices.Clip(all.Each[:group.taps]), all.Each[group.taps:]
 		}
 		group.done(own, err)
 	}

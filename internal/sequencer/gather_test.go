@@ -90,3 +90,17 @@ func TestEachGroupGetsItsOwnVerdictsAndKeepsItsTurn(t *testing.T) {
 	senders.Wait()
 	answered.Wait()
 }
+
+// A Conduct that keeps some taps back adds verdicts of its own for them.
+func TestAGroupMayAddToItsVerdicts(t *testing.T) {
+	var second ordering.Verdicts
+	shareOut([]heldGroup{
+		{1, func(own ordering.Verdicts, _ error) {
+			_ = slices.Insert(own.Each, 0, ordering.Verdict{Failure: protocol.Unavailable})
+		}},
+		{1, func(own ordering.Verdicts, _ error) { second = own }},
+	}, echo([]ordering.Tap{{Attempt: 1}, {Attempt: 2}}), nil)
+	if second.Each[0].Position != 2 {
+		t.Fatalf("P7: the second group was given %+v", second.Each[0])
+	}
+}
