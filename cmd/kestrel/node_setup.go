@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-transit/kestrel/internal/account"
+	"github.com/kestrel-transit/kestrel/internal/await"
 	"github.com/kestrel-transit/kestrel/internal/bridge"
 	"github.com/kestrel-transit/kestrel/internal/cluster"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
@@ -78,6 +79,8 @@ func (a *app) roleCommand(role, short string, serve func(context.Context, *nodeS
 			if err := n.secure(); err != nil {
 				return err
 			}
+			// A tap waits for these two. The others must not keep what they inherit from a player.
+			await.ShortTurns(role == cluster.Gateway || role == cluster.Sequencer)
 			return markHalt(serve(command.Context(), n))
 		},
 	}

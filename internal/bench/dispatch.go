@@ -4,11 +4,12 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"runtime"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/internal/await"
 	"github.com/kestrel-transit/kestrel/internal/bench/audit"
 	"github.com/kestrel-transit/kestrel/internal/bench/workload"
-	"github.com/kestrel-transit/kestrel/internal/node/poll"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -18,10 +19,33 @@ const (
 	timerSlack = 2 * time.Millisecond
 	// longestOutage is the most that a tap is held for a fault to be mended.
 	longestOutage = 10 * time.Minute
+
+	// Runs with fewer rows or shorter blocks than these are not about speed.
+	timedLeastRows      = 1000
+	timedLeastBlockTime = time.Second
+	// leastPlayerCores leaves room for the audit beside 120,000 taps a second.
+	leastPlayerCores = 8
 )
+
+func (r *run) aboutSpeed() bool {
+	return len(r.workload.Rows) >= timedLeastRows && r.workload.BlockTime() >= timedLeastBlockTime
+}
+
+// keepOutOfTheWay makes the player more like gates that have machines of their own. It
+// wakes promptly, and does not spin and collect its garbage on all of the cluster's cores.
+func (r *run) keepOutOfTheWay() (undo func()) {
+	if !r.aboutSpeed() {
+		return func() {}
+	}
+	await.ShortTurns(true)
+	cores := runtime.GOMAXPROCS(0)
+	runtime.GOMAXPROCS(min(cores, max(cores/4, leastPlayerCores)))
+	return func() { runtime.GOMAXPROCS(cores) }
+}
 
 // dispatch sends each row of the share at its time.
 func (r *run) dispatch(ctx context.Context) {
+	defer r.keepOutOfTheWay()()
 	w := r.workload
 	deadlines := tapDeadlines{faults: w.Faults, patience: cmp.Or(r.TapPatience, r.Patience)}
 	for i := range w.Rows {
@@ -67,7 +91,7 @@ func (r *run) awaitTime(ctx context.Context, at time.Duration) (late time.Durati
 		case left > timerSlack:
 			setting.sleep(ctx, left-timerSlack)
 		default:
-			poll.Nap(left)
+			await.Nap(left)
 		}
 	}
 	return 0, false

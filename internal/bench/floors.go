@@ -4,15 +4,11 @@ import (
 	"context"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/internal/await"
 	"github.com/kestrel-transit/kestrel/internal/bench/floor"
-	"github.com/kestrel-transit/kestrel/internal/node/poll"
 )
 
 const (
-	// Runs with fewer rows or shorter blocks than these are not about speed.
-	floorLeastRows      = 1000
-	floorLeastBlockTime = time.Second
-
 	syncTime = time.Second // for each of two passes
 	echoTime = 2 * time.Second
 	// floorTime bounds all of it, and floorLead is what must be left before Options.StartAt.
@@ -46,11 +42,11 @@ func floorOf(times []time.Duration) Floor {
 
 // measureFloors does nothing unless they were asked for, mean something, and fit in before the start.
 func (r *run) measureFloors(ctx context.Context) error {
-	w := r.workload
-	if !r.Floors || r.Deputies > 0 || len(w.Rows) < floorLeastRows || w.BlockTime() < floorLeastBlockTime || !r.StartAt.IsZero() && time.Until(r.StartAt) < floorLead {
+	if !r.Floors || r.Deputies > 0 || !r.aboutSpeed() || !r.StartAt.IsZero() && time.Until(r.StartAt) < floorLead {
 		return nil
 	}
 	r.enter("measuring the floors")
+	defer r.keepOutOfTheWay()()
 	ctx, cancel := context.WithTimeout(ctx, floorTime)
 	defer cancel()
 	if r.scratch != "" { // first, so that the disk is quiet again by the start
@@ -66,7 +62,7 @@ func (r *run) measureFloors(ctx context.Context) error {
 			gates = append(gates, gate)
 		}
 	}
-	r.floors.Echo = floorOf(floor.Echoes(ctx, gates, r.firstTaps(), poll.Nap))
+	r.floors.Echo = floorOf(floor.Echoes(ctx, gates, r.firstTaps(), await.Nap))
 	return nil
 }
 

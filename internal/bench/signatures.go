@@ -13,9 +13,9 @@ import (
 const (
 	signaturesPerChunk = 1 << 15
 	signaturesPerJob   = 128
-	// chunksAhead makes 16 million signatures, a gibibyte. A workload with no more
+	// chunksAhead makes 67 million signatures, 4 GiB. A workload with no more
 	// rows than that costs no signing at all while the clock runs.
-	chunksAhead = 512
+	chunksAhead = 2048
 )
 
 // signatures makes the signatures of a share's rows, claims aside, in row order

@@ -48,7 +48,10 @@ func (m *machine) describe() Node {
 // coresPerNode is the share of this machine that each node is told it has. A node
 // that believed it had all of it would collect its garbage on every core at once,
 // and stall the taps in nine other processes.
-func (c *Config) coresPerNode() int { return cmp.Or(c.Cores, max(2, runtime.GOMAXPROCS(0)/4)) }
+func (c *Config) coresPerNode() int { return cmp.Or(c.Cores, max(2, machineCores/4)) }
+
+// machineCores is read at the start, since a player gives up most of its own while it plays.
+var machineCores = runtime.GOMAXPROCS(0)
 
 func (n *Net) start(_ context.Context, m *machine) error {
 	args := []string{n.config.Binary, m.role, strconv.Itoa(m.number), "--dir", n.config.Dir, "--supervised"}

@@ -162,7 +162,7 @@ func (g *gateway) admit(ctx context.Context, credit *credit, encoded []byte, att
 // goes at once; under load one waits for at most groupInterval.
 func (g *gateway) sweep(ctx context.Context) error {
 	defer context.AfterFunc(ctx, g.poller.Wake)()
-	for grouped := time.Now(); ctx.Err() == nil; poll.Nap(groupInterval - time.Since(grouped)) {
+	for grouped := time.Now(); ctx.Err() == nil; await.Nap(groupInterval - time.Since(grouped)) {
 		if err := g.poller.Sweep(); err != nil {
 			return err
 		}
