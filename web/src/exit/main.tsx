@@ -88,7 +88,7 @@ function Page(props: Props) {
 }
 
 function Summary({ exit, account, progress: { value: progress } }: Props) {
-  const burned = account.activity.value.filter(({ kind, state }) => kind === "burn" && state !== "claimed");
+  const burned = (account.activity.value ?? []).filter(({ kind, state }) => kind === "burn" && state !== "claimed");
   const waiting = (account.spendable ?? 0n) + sum(burned.map(({ amount }) => amount));
   const amount = progress?.stage === "done" ? progress.amount : max(waiting, progress?.amount ?? 0n);
   const known = account.balances.value || progress?.stage === "done" || amount > 0n;

@@ -20,7 +20,7 @@ export function titleOf({ kind, from, to }: Activity, key: Key): [title: string,
 }
 
 export function ActivityCard({ account, title, empty }: { account: LiveAccount; title: string; empty: string }) {
-  const items = account.activity.value;
+  const items = account.activity.value ?? [];
   return (
     <section class="card activity" aria-labelledby="activity">
       <h2 id="activity">{title}</h2>
@@ -31,7 +31,7 @@ export function ActivityCard({ account, title, empty }: { account: LiveAccount; 
           ))}
         </ul>
       ) : (
-        <p class="muted">{account.balances.value ? empty : "Loading…"}</p>
+        <p class="muted">{account.activity.value ? empty : "Loading…"}</p>
       )}
       {account.hasMore.value && <button onClick={() => account.showMore()}>Show older</button>}
       <Announcer account={account} />
@@ -97,7 +97,7 @@ export function Remedies(props: { item: Activity; account: LiveAccount; dismissa
 /** Tells a screen reader of the newest change of state, and spares it the counting. */
 function Announcer({ account }: { account: LiveAccount }) {
   const last = useRef({ states: new Map<string, string>(), text: "" }).current;
-  const items = account.activity.value;
+  const items = account.activity.value ?? [];
   const news = last.states.size > 0 && items.find((item) => last.states.get(item.id) !== item.state);
   last.states = new Map(items.map((item) => [item.id, item.state]));
   if (news) {

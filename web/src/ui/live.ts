@@ -1,7 +1,8 @@
-import { batch, signal } from "@preact/signals";
+import { signal } from "@preact/signals";
 import {
   type Activity,
   type Balances,
+  type Header,
   type Key,
   type Network,
   readBalances,
@@ -16,7 +17,7 @@ const maxRows = 1000;
 /** An account's balances and activity, kept up to date. Given its wallet, it also sees its requests through. */
 export class LiveAccount {
   readonly balances = signal<Balances | undefined>(undefined);
-  readonly activity = signal<Activity[]>([]);
+  readonly activity = signal<Activity[] | undefined>(undefined);
   readonly hasMore = signal(false);
   readonly poll: Poll;
   #rows = rowsAtOnce;
@@ -40,21 +41,22 @@ export class LiveAccount {
     this.poll.hurry();
   }
 
+  /** A follower that is still filling in its history knows balances already, so neither half waits on the other. */
   async #refresh(): Promise<void> {
     const tip = await this.network.tip();
+    const balances = readBalances(this.network, this.key, tip).then((balances) => (this.balances.value = balances));
+    for (const half of await Promise.allSettled([balances, this.#refreshActivity(tip)])) {
+      if (half.status === "rejected") throw half.reason;
+    }
+  }
+
+  async #refreshActivity(tip: Header): Promise<void> {
     // The history is read second, so that it has whatever has just left the outbox.
     const outbox = (await this.wallet?.tend(tip)) ?? [];
-    const [balances, history] = await Promise.all([
-      readBalances(this.network, this.key, tip),
-      readHistory(this.network, this.key, this.#rows, tip),
-    ]);
+    const history = await readHistory(this.network, this.key, this.#rows, tip);
     const older = history.activity.filter(({ id }) => !outbox.some((item) => item.id === id));
-    const activity = [...outbox, ...older].sort((a, b) => b.timeMs - a.timeMs);
-    batch(() => {
-      this.balances.value = balances;
-      this.activity.value = activity;
-      this.hasMore.value = history.more && this.#rows < maxRows;
-    });
-    await this.wallet?.collect(activity);
+    this.activity.value = [...outbox, ...older].sort((a, b) => b.timeMs - a.timeMs);
+    this.hasMore.value = history.more && this.#rows < maxRows;
+    await this.wallet?.collect(this.activity.value);
   }
 }

@@ -61,7 +61,7 @@ export function SendForm({ account, verb, available, source, amount, send, befor
 }
 
 function Receipt({ account, sent }: { account: LiveAccount; sent: Activity }) {
-  const live = account.activity.value.find(({ id }) => id === sent.id);
+  const live = account.activity.value?.find(({ id }) => id === sent.id);
   // The list may have been read while the first answer was still on its way.
   const item = live && (live.state !== "sending" || sent.state === "unsent") ? live : sent;
   const { label, tone, next } = statusOf(item, account.network.params);

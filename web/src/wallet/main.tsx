@@ -116,7 +116,7 @@ function Belongings({ account }: { account: LiveAccount }) {
 
 function Balance({ account }: { account: LiveAccount }) {
   // From 64 blocks on, the operator's balance may include a deposit that it has yet to post.
-  const deposits = account.activity.value.filter(
+  const deposits = (account.activity.value ?? []).filter(
     ({ kind, state, depth }) => kind === "deposit" && state === "queued" && depth < finalityDepth,
   );
   const arriving = sum(deposits.map(({ amount }) => amount));
