@@ -122,8 +122,9 @@ describe("on a quiet chain", () => {
     await eventually(async () => assert.equal(await visitor.page.getByText("Broken:").count(), 4));
     await visitor.see("They differ by $0.01");
     await visitor.page.unrouteAll({ behavior: "wait" });
-    await visitor.page.route("**/GetOverview", (route) => route.abort());
+    await visitor.page.route("**/kestrel.v1.*/*", (route) => route.abort());
     await visitor.see("No follower answers");
+    await seeFigure(visitor, "Operator", "Unknown");
     await visitor.check("explorer-broken");
   });
 });

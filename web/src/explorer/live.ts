@@ -2,6 +2,7 @@
 // connections to a host for all its tabs; and it asks nothing while the tab is hidden.
 
 import { signal } from "@preact/signals";
+import { codeOf } from "../client/errors";
 import { ExplorerService } from "../client/gen/kestrel/v1/explorer_pb";
 import { briefly } from "../client/network";
 import { dial, sleep } from "../client/rpc";
@@ -18,7 +19,7 @@ export const view = signal<View>();
 export const paused = signal(false);
 /** Why the view may be old. */
 export const trouble = signal("");
-/** Undefined until it is known, and for good on a follower that knows of no gateway. */
+/** Undefined while it is not known, and so for good on a follower that knows of no gateway. */
 export const operatorAnswers = signal<boolean>();
 
 /** Repeats some work for as long as it is wanted, whatever it throws. */
@@ -29,9 +30,11 @@ export async function repeat(everyMs: number, work: () => Promise<unknown>, want
 export function goLive(): void {
   const explorer = dial(ExplorerService, location.origin);
   let soundAt = Date.now();
+  let followerAnswers = false;
   void repeat(pollMs, async () => {
     if (paused.value) return;
     const answer = await explorer.getOverview({ after: view.value?.tip.hash }, briefly).catch(() => undefined);
+    followerAnswers = !!answer;
     if (answer && answer.tip?.hash !== view.value?.tip.hash) view.value = advance(view.value, answer);
     const problem = answer ? answer.behind && `The follower is behind (${answer.behind}).` : "No follower answers.";
     if (!problem) soundAt = Date.now();
@@ -39,6 +42,8 @@ export function goLive(): void {
   });
   if (!settings.operator) return;
   void repeat(slowPollMs, async () => {
-    operatorAnswers.value = !!(await services.gateway.getTerms({}, briefly).catch(() => undefined));
+    const failure = await services.gateway.getTerms({}, briefly).then(() => "", codeOf);
+    // A follower that is gone or busy says nothing of the operator.
+    operatorAnswers.value = failure && (!followerAnswers || failure === "busy") ? undefined : !failure;
   });
 }
