@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/follower/overview"
+	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // requestsPerStep is about what two cores can check in a second.
@@ -19,6 +20,7 @@ type feeder struct {
 	core     *Core
 	overview *overview.Tracker
 	requests atomic.Int64 // in the newest block
+	answers  atomic.Bool  // of a stand-in: it has taken over
 }
 
 // newFeeder takes a Core that nobody else has yet. It was loaded at full speed.
@@ -32,9 +34,13 @@ func (f *follower) newFeeder(core *Core, tracker *overview.Tracker) *feeder {
 // urgency counts a large block as several. Otherwise a busy chain would get the
 // cores that it needs only from a follower that had fallen behind.
 func (f *feeder) urgency() int {
-	behind := f.freshness.baseHeight(f.core.Progress()).Minus(f.core.numbered.Load().height)
-	return int(behind) + int(f.requests.Load()/requestsPerStep)
+	return int(f.lag()) + int(f.requests.Load()/requestsPerStep)
 }
+
+// executed is the Core's real tip, which is below its Progress while it replays.
+func (f *feeder) executed() protocol.Height { return f.core.numbered.Load().height }
+
+func (f *feeder) lag() protocol.Height { return f.freshness.baseTip().Height.Minus(f.executed()) }
 
 // run feeds the Core until ctx ends, and then returns nil, or until something
 // fails. It calls between before each event, from the goroutine that feeds. One

@@ -71,7 +71,7 @@ type follower struct {
 	freshness *Freshness
 	overview  *overview.Tracker
 	whole     atomic.Pointer[feeder] // nil until the first Core has been loaded
-	standIn   atomic.Pointer[feeder] // nil unless it is answering
+	standIn   atomic.Pointer[feeder] // nil unless there is one
 
 	turns     chan struct{} // one element for each query in progress
 	watchers  atomic.Int64
@@ -149,7 +149,11 @@ func (f *follower) followFromDisk(ctx context.Context, rebuild bool) (err error)
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	covering.Go(func() { f.cover(ctx, store.core) })
-	if err := feeder.run(ctx, func() error { return store.saveIfDue(time.Now()) }); err != nil {
+	err = feeder.run(ctx, func() error {
+		feeder.giveWay(ctx)
+		return store.saveIfDue(time.Now())
+	})
+	if err != nil {
 		return err
 	}
 	return store.saveNow()
@@ -214,7 +218,12 @@ func (f *follower) fallback() *protocol.Tx {
 }
 
 // serving returns the feeder of the Core that answers, or nil while there is none.
-func (f *follower) serving() *feeder { return cmp.Or(f.standIn.Load(), f.whole.Load()) }
+func (f *follower) serving() *feeder {
+	if standIn := f.standIn.Load(); standIn != nil && standIn.answers.Load() {
+		return standIn
+	}
+	return f.whole.Load()
+}
 
 func (f *follower) answering() *Core {
 	if serving := f.serving(); serving != nil {

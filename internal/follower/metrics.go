@@ -28,7 +28,7 @@ func (f *follower) registerMetrics(registry *prometheus.Registry) {
 	})
 	gauge("unfilled_blocks", "Blocks whose receipts are still being filled in, after a start from a checkpoint.", func(*Progress) uint64 {
 		if standIn := f.standIn.Load(); standIn != nil {
-			return uint64(standIn.core.Progress().Tip.Height.Minus(f.whole.Load().core.Progress().Tip.Height))
+			return uint64(standIn.executed().Minus(f.whole.Load().executed()))
 		}
 		return 0
 	})

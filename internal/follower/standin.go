@@ -116,6 +116,19 @@ func (f *follower) cover(ctx context.Context, core *Core) {
 	}
 }
 
+// giveWay leaves the cores to a stand-in for as long as it is behind and getting on.
+func (f *feeder) giveWay(ctx context.Context) {
+	for standIn := f.standIn.Load(); standIn != nil; {
+		progress, at := standIn.core.Progress(), standIn.executed()
+		if progress.Closed || standIn.lag() < lagBlocks || at < f.executed() {
+			return
+		}
+		if pause(ctx, progress.Outdated, silenceLimit); standIn.executed() == at {
+			return
+		}
+	}
+}
+
 // toReplay counts the requests that a checkpoint would spare a follower.
 func (f *follower) toReplay(progress *Progress) uint64 {
 	settled := f.freshness.baseTip().Settled
@@ -145,16 +158,17 @@ func (f *follower) runStandIn(ctx context.Context, core *Core, dir string) (err 
 		return err
 	}
 	defer standIn.Close()
+	feeder := f.newFeeder(standIn, overview.New(f.Genesis.Params))
+	f.standIn.Store(feeder)
 	defer f.standIn.Store(nil)
 
 	// Who answers changes only while the stand-in is still, so no answer is from below an earlier one.
-	feeder := f.newFeeder(standIn, overview.New(f.Genesis.Params))
 	err = feeder.run(ctx, func() error {
 		own, other := standIn.Progress(), core.Progress()
 		if !other.Replaying && other.Tip.Height >= own.Tip.Height && other.Tip.Fork >= own.Tip.Fork {
 			return errRelieved
 		}
-		if !own.Replaying && own.Tip.Height > other.Tip.Height && f.standIn.CompareAndSwap(nil, feeder) {
+		if !own.Replaying && own.Tip.Height > other.Tip.Height && !feeder.answers.Swap(true) {
 			f.log.Warn("answering from a checkpoint: the history is incomplete", "up_to", standIn.inherited.Height)
 		}
 		return nil
