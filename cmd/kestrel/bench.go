@@ -56,6 +56,8 @@ docs/workloads.md describes the input and the results.`,
 	flags.Float64Var(&f.traffic.Rate, "rate", 2000, "generate: payments a second")
 	flags.DurationVar(&f.traffic.Duration, "duration", time.Minute, "generate: for how long")
 	flags.Uint64Var(&f.traffic.Seed, "seed", 1, "generate: the same seed gives the same workload")
+	flags.StringVar((*string)(&f.traffic.Shape), "shape", "", "generate: uneven traffic, which is bursts, one-vendor or few-gates")
+	flags.BoolVar(&f.traffic.Failures, "failures", false, "generate: every 10s, kill, pause or cut off a leader or a gateway for 2s")
 	flags.DurationVar(&f.blockTime, "block-time", protocol.DefaultBlockTime, "generate: the time between base blocks")
 	flags.BoolVar(&f.prepare, "prepare", false, "play nothing: write the workload's accounts into --out, for kestrel init")
 	flags.StringVar(&f.Cluster, "cluster", "", "play against the running cluster that this `file` describes")
@@ -71,7 +73,7 @@ docs/workloads.md describes the input and the results.`,
 	flags.BoolVar(&f.Keep, "keep", false, "keep the cluster's disks and logs even if the run is ok")
 	flags.BoolVar(&f.Export, "export", false, "leave the chain in --out as chain.bin, for kestrel replay")
 	flags.BoolVar(&f.Floors, "floors", true, "first time a bare round trip and a bare sync, unless the run is tiny or its blocks are under 1s")
-	for _, generator := range []string{"accounts", "gates", "rate", "duration", "seed", "block-time"} {
+	for _, generator := range []string{"accounts", "gates", "rate", "duration", "seed", "shape", "failures", "block-time"} {
 		command.MarkFlagsMutuallyExclusive("workload", generator)
 	}
 	return command

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"iter"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -18,8 +19,26 @@ const (
 	lowestFare        = 100
 	highestFare       = 500
 
+	crowdedShare  = 0.9 // of all payments, for OneVendor and FewGates
+	crowdedGates  = 8
+	burstInterval = 10 // seconds
+	burstFactor   = 5.0 / 3
+
+	failureInterval = 10 * time.Second
+	failureTime     = 2 * time.Second
+
 	// Riches is each generated account's balance. No sender can run out of it.
 	Riches protocol.Amount = 10_000_000_000
+)
+
+// Shape is a way in which traffic is more uneven than usual. The zero value is none.
+type Shape string
+
+// The shapes.
+const (
+	Bursts    Shape = "bursts"     // one second in ten has two thirds more than the rate
+	OneVendor Shape = "one-vendor" // takes nine payments in ten
+	FewGates  Shape = "few-gates"  // eight of them carry nine payments in ten
 )
 
 // Traffic describes a stream of fares.
@@ -29,6 +48,9 @@ type Traffic struct {
 	Rate     float64 // payments a second, on average
 	Duration time.Duration
 	Seed     uint64
+	Shape    Shape
+	// Failures hurts one node after another throughout.
+	Failures bool
 }
 
 // Generate writes a workload of nothing but this traffic into dir.
@@ -38,14 +60,29 @@ func (t Traffic) Generate(dir string, blockTime time.Duration) error {
 		return protocol.Malformed.With("traffic needs at least 2 accounts and 1 gate")
 	case !(t.Rate > 0) || t.Duration <= 0 || t.Duration > maxSpan || t.Rate*t.Duration.Seconds() > maxRows:
 		return protocol.Malformed.With("the rate and the duration must be positive, and give at most %d payments", maxRows)
+	case !slices.Contains([]Shape{"", Bursts, OneVendor, FewGates}, t.Shape):
+		return protocol.Malformed.With("a shape is %s, %s or %s", Bursts, OneVendor, FewGates)
 	case blockTime < time.Millisecond || blockTime > time.Hour || blockTime%time.Millisecond != 0:
 		return protocol.Malformed.With("the block time is a whole number of milliseconds, up to an hour")
 	}
 	return Write(dir, Spec{
 		Name:     fmt.Sprintf("%g fares a second for %v, seed %d", t.Rate, t.Duration, t.Seed),
 		Accounts: t.Accounts, Balance: Riches, Gates: t.Gates,
-		BlockMs: uint32(blockTime.Milliseconds()), Deadline: protocol.DefaultDeadline,
+		BlockMs: uint32(blockTime.Milliseconds()), Deadline: protocol.DefaultDeadline, Faults: t.faults(),
 	}, t.Payments())
+}
+
+// faults kills, pauses and cuts off each of the nodes that matter most, round and round.
+func (t Traffic) faults() (faults []Fault) {
+	hurts := [][2]Action{{Kill, Start}, {Pause, Resume}, {Isolate, Heal}}
+	victims := [][2]string{{"sequencer:leader", "sequencer"}, {"gateway:0", "gateway"}, {"base:leader", "base"}}
+	for n, at := 0, failureInterval; t.Failures && at+failureTime < t.Duration; n, at = n+1, at+failureInterval {
+		hurt, victim := hurts[n/len(victims)%len(hurts)], victims[n%len(victims)]
+		faults = append(faults,
+			Fault{AtMs: float64(at.Milliseconds()), Do: hurt[0], Target: victim[0]},
+			Fault{AtMs: float64((at + failureTime).Milliseconds()), Do: hurt[1], Target: victim[1]})
+	}
+	return faults
 }
 
 // Payments yields the fares, the same ones for the same Traffic. They arrive as
@@ -56,17 +93,28 @@ func (t Traffic) Payments() iter.Seq[Event] {
 		random := rand.New(rand.NewPCG(t.Seed, 0))
 		vendors := max(t.Accounts/accountsPerVendor, 1)
 		vendor := rand.NewZipf(random, vendorSkew, 1, vendors-1)
-		gap := func() float64 { return random.ExpFloat64() / t.Rate }
-		for at := gap(); at < t.Duration.Seconds(); at += gap() {
+		gap := func(at float64) float64 {
+			if t.Shape == Bursts && int(at)%burstInterval == burstInterval/2 {
+				return random.ExpFloat64() / (t.Rate * burstFactor)
+			}
+			return random.ExpFloat64() / t.Rate
+		}
+		for at := gap(0); at < t.Duration.Seconds(); at += gap(at) {
 			senders := t.Accounts - vendors
 			if random.Float64() < hotShare {
 				senders = min(senders, hotSenders)
 			}
-			if !yield(Event{
+			fare := Event{
 				AtUs: int64(at * 1e6), Kind: Pay, Gate: random.Uint32N(t.Gates),
 				From: vendors + random.Uint64N(senders), To: vendor.Uint64(),
 				Amount: protocol.Amount(lowestFare + random.Uint64N(highestFare-lowestFare+1)),
-			}) {
+			}
+			if t.Shape == OneVendor && random.Float64() < crowdedShare {
+				fare.To = 0
+			} else if t.Shape == FewGates && random.Float64() < crowdedShare {
+				fare.Gate %= crowdedGates
+			}
+			if !yield(fare) {
 				return
 			}
 		}

@@ -1,0 +1,28 @@
+package workload
+
+import (
+	"math"
+	"testing"
+	"time"
+)
+
+func TestEachShapeCrowdsWhatItSays(t *testing.T) {
+	for shape, c := range map[Shape]struct {
+		crowded func(Event) bool
+		share   float64
+	}{
+		Bursts:    {func(e Event) bool { return e.AtUs/1e6 == burstInterval/2 }, 5.0 / 32},
+		OneVendor: {func(e Event) bool { return e.To == 0 }, 0.915},
+		FewGates:  {func(e Event) bool { return e.Gate < crowdedGates }, 0.9},
+	} {
+		var all, crowded float64
+		for e := range (Traffic{Accounts: 4_000_000, Gates: 9000, Rate: 30_000, Duration: 10 * time.Second, Shape: shape}).Payments() {
+			if all++; c.crowded(e) {
+				crowded++
+			}
+		}
+		if math.Abs(crowded/all-c.share) > 0.01 {
+			t.Errorf("%s: the share is %.3f, not %.3f", shape, crowded/all, c.share)
+		}
+	}
+}
