@@ -226,8 +226,8 @@ def check_deposit_refusals(r, verdict):
 def check_young_deposits(r, verdict, skew_ms):
     """P2 at the gate: a confirmation must not stand on an entry that was not yet 64 deep.
 
-    No block exists before it is proposed, so `made_us` needs no allowance. But if a reorg replaces
-    blocks that bench never saw, this goes by their replacements and fires wrongly (findings.md, F11).
+    No block exists before it is proposed, so `made_us` needs no allowance. But if an older bench missed
+    blocks that a reorg replaced, this goes by their replacements and fires wrongly (findings.md, F11).
     When bench saw the block is only a guess at that, and decides only if there is nothing better.
     """
     stamped = r.blocks[0].made_us is not None
