@@ -50,6 +50,7 @@ func newSite(t *testing.T) *site {
 	}
 	s.must(os.WriteFile(filepath.Join(s.office, "accounts.csv"), []byte(accounts), 0o644))
 	s.init("")
+	s.chain = s.net.File().Chain
 	for _, name := range s.listed {
 		s.must(os.Rename(filepath.Join(s.office, "chain", "machines", machineOf(name)), s.folder(name)))
 	}

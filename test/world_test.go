@@ -89,6 +89,7 @@ func newWorld(t *testing.T, config devnet.Config, targets ...string) *world {
 	config.Genesis, config.Workers = cmp.Or(config.Genesis, testGenesis()), 2
 	w.net = devnettest.Start(t, config, targets...)
 	w.ctx = untilCrash(w.ctx, w.net)
+	w.chain = w.net.File().Chain
 	w.connect()
 	return w
 }
@@ -102,7 +103,6 @@ func (w *world) connect() {
 	file := w.net.File()
 	token, err := file.AdminToken(cluster.Base)
 	w.must(err)
-	w.chain = file.Chain
 	w.base, w.gate, w.follower = client.NewBase(file.BaseAPIs(), client.WithToken(token)), client.NewGate(file.Gateways), client.NewFollower(file.Followers)
 	w.Cleanup(w.base.Close)
 	w.Cleanup(w.gate.Close)
