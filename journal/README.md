@@ -26,3 +26,4 @@ numbers, and what went wrong. Entries describe the code as it was then.
 | [019](019-who-may-say-what.md) | Who may say what, and what a stranger can cost |
 | [020](020-recovery.md) | Recovery is mostly about time |
 | [021](021-one-address-and-sums.md) | A page talks to one address, and the explorer gets sums |
+| [022](022-topology-and-settings.md) | One file for a deployment, and one declaration for a setting |
