@@ -174,7 +174,7 @@ func (m *Machine) seal() {
 // openBatch starts a batch with room for a little more than the last one held,
 // so that it seldom has to grow while a tap waits.
 func (m *Machine) openBatch(lastSize int) {
-	m.open = protocol.NewBatchBuilder(lastSize + lastSize/8)
+	m.open = protocol.NewBatchBuilder(min(lastSize+lastSize/8, sealAtBytes+protocol.MaxOpSize))
 }
 
 // replay executes a sealed batch on the soft state, and adds it to the tail.
