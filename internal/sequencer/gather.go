@@ -20,6 +20,7 @@ type gatherer struct {
 
 	mu       sync.Mutex
 	taps     []ordering.Tap
+	spare    []ordering.Tap // those of the last command, for their room
 	groups   []heldGroup
 	last     time.Time // when a command last went
 	underWay int
@@ -32,7 +33,7 @@ type heldGroup struct {
 	done func(ordering.Verdicts, error)
 }
 
-// gather returns an Order that calls next less often.
+// gather returns an Order that calls next less often. That must not keep the taps.
 func gather(next Order) Order {
 	g := &gatherer{next: next}
 	g.timer = time.AfterFunc(time.Hour, func() { g.pass(func() {}) })
@@ -57,7 +58,7 @@ func (g *gatherer) pass(change func()) {
 			return
 		}
 		taps, groups := g.taps, g.groups
-		g.taps, g.groups = make([]ordering.Tap, 0, len(taps)), nil
+		g.taps, g.spare, g.groups = g.spare[:0], taps, nil
 		g.last, g.underWay, g.passing = time.Now(), g.underWay+1, true
 		g.mu.Unlock()
 		g.next(taps, func(verdicts ordering.Verdicts, err error) {

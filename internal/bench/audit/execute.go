@@ -6,6 +6,8 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
+const requestsPerJob = 512
+
 // execution is the auditor at work on one fixed block.
 type execution struct {
 	*Auditor
@@ -16,6 +18,7 @@ type execution struct {
 
 type author struct {
 	slot   uint32
+	known  bool // the model had a slot for the sender
 	row    int
 	found  bool // a row of the workload made it
 	forged bool
@@ -52,21 +55,31 @@ func (e *execution) judge(state *rollup.State, tx *protocol.Tx) []bool {
 	if requests > 0 {
 		e.posted.Bytes, e.posted.Requests = e.posted.Bytes+len(tx.Encoded), e.posted.Requests+requests
 	}
-	e.authors = make([]author, 0, requests)
-	forged := make([]bool, 0, requests)
+	ops := make([]protocol.Op, 0, requests)
 	for _, op := range tx.Batch.Ops.All() {
 		if op.Kind != protocol.KindAdvance {
-			request := state.Request(op)
-			by := e.identify(&request)
-			e.authors, forged = append(e.authors, by), append(forged, by.forged)
+			ops = append(ops, *op)
 		}
 	}
+	e.authors = make([]author, requests)
+	forged := make([]bool, requests)
+	e.engine.Run.Chunks(requests, requestsPerJob, func(from, to int) {
+		for i := from; i < to; i++ {
+			request := state.Request(&ops[i])
+			e.authors[i] = e.identify(&request)
+			forged[i] = e.authors[i].forged
+		}
+	})
 	return forged
 }
 
-func (e *execution) identify(r *protocol.Request) author {
-	by := author{slot: e.model.slot(&r.From)}
-	if by.row, by.found = e.history.find(by.slot, r); by.found {
+// identify changes nothing, so many may run at once.
+func (e *execution) identify(r *protocol.Request) (by author) {
+	if slot, known := e.model.slots.Find(&r.From); known {
+		by.slot, by.known = uint32(slot), true
+		by.row, by.found = e.history.find(by.slot, r)
+	}
+	if by.found {
 		by.forged = e.history.Rows[by.row].Kind == workload.Forge
 	} else {
 		by.forged = !r.Verify(e.history.Genesis.Chain)
@@ -83,6 +96,10 @@ func (e *execution) observe(batch *protocol.Tx, receipt rollup.Receipt) {
 		e.dequeue(&receipt, by.forged)
 	} else {
 		by, e.authors = e.authors[0], e.authors[1:]
+	}
+
+	if !by.known {
+		by.slot = e.model.slot(&receipt.Request.From)
 	}
 
 	var moved protocol.Amount

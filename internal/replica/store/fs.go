@@ -29,6 +29,8 @@ type File interface {
 	Sync() error // makes contents and size durable
 	// SyncAndRest is Sync for bulk work: it then leaves the disk to the log for a moment.
 	SyncAndRest() error
+	// Evict hints that what has been synced will not be read soon, so its memory can be reused.
+	Evict()
 }
 
 // maxRest bounds the pause in SyncAndRest, so that bulk work ends even on a slow disk.
@@ -99,3 +101,5 @@ func (f file) SyncAndRest() error {
 	time.Sleep(min(time.Since(start), maxRest))
 	return err
 }
+
+func (f file) Evict() { evict(f.File) }

@@ -105,10 +105,12 @@ func (s *Store) rollWithoutSpare() error {
 
 func (s *Store) roll(file *partial, room int64) error {
 	t := &s.tail
-	previous := t.end
+	previous, full := t.end, t.file
 	t.file, t.room, t.end = file, room, wire.Place{Segment: previous.Segment + 1}
 	s.mutex.Lock()
-	s.segments[t.end.Segment] = file
+	if s.segments[t.end.Segment] = file; full != nil {
+		s.full = append(s.full, full)
+	}
 	s.mutex.Unlock()
 
 	t.start()
@@ -134,6 +136,13 @@ func (s *Store) hasSpare() bool {
 func (s *Store) PrepareSpare() error {
 	if s.hasSpare() {
 		return nil
+	}
+	s.mutex.Lock()
+	full := s.full
+	s.full = nil
+	s.mutex.Unlock()
+	for _, segment := range full {
+		segment.Evict() // so that the spare takes over its memory
 	}
 	spare, err := s.zeros(s.segmentBytes)
 	s.mutex.Lock()

@@ -41,7 +41,7 @@ func (s *Store) writeSnapshot(prefix string, snapshot wire.Snapshot, write func(
 }
 
 func fillSnapshot(file File, snapshot wire.Snapshot, write func(io.Writer) error) error {
-	out := &summingWriter{to: trickle(file)}
+	out := &summingWriter{to: trickle(uncached{file})}
 	buffer := bufio.NewWriterSize(out, pieceBytes)
 	if err := wire.WriteFrame(buffer, wire.AppendSnapshot(nil, snapshot), nil); err != nil {
 		return err
@@ -59,6 +59,15 @@ func fillSnapshot(file File, snapshot wire.Snapshot, write func(io.Writer) error
 // trickle writes a new file so that the log's own syncs never find more than one piece ahead of them.
 func trickle(file File) io.Writer {
 	return &datadir.Trickle{To: io.NewOffsetWriter(file, 0), Sync: file.SyncAndRest, Stride: pieceBytes}
+}
+
+// uncached keeps a large file out of the kernel's cache. Gigabytes that are cached and
+// then freed at once stall a virtual machine, while its host takes the memory back.
+type uncached struct{ File }
+
+func (f uncached) SyncAndRest() error {
+	defer f.Evict()
+	return f.File.SyncAndRest()
 }
 
 type summingWriter struct {

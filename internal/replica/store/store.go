@@ -64,6 +64,7 @@ type Store struct {
 	mutex    sync.Mutex
 	segments map[uint64]File
 	spare    *partial // a segment full of zeros, ready for use
+	full     []File   // the segments that were ended since the last spare was prepared
 }
 
 // Open checks every record in the directory and returns what it holds. An empty

@@ -118,5 +118,6 @@ func (f file) Sync() error {
 }
 
 func (f file) SyncAndRest() error   { return f.Sync() }
+func (f file) Evict()               {}
 func (f file) Size() (int64, error) { return int64(len(f.data)), nil }
 func (f file) Close() error         { return nil }
