@@ -143,7 +143,17 @@ func (t *Table) set(i protocol.AccountIndex, balance protocol.Amount, nonces pro
 
 func (t *Table) writable(i protocol.AccountIndex) *page {
 	t.changed[i/64] |= 1 << (i % 64)
-	n := i / PageSize
+	return t.own(int(i / PageSize))
+}
+
+// Unshare copies now every page that a later write would have to.
+func (t *Table) Unshare() {
+	for n := range t.pages {
+		t.own(n)
+	}
+}
+
+func (t *Table) own(n int) *page {
 	if !t.owned[n] {
 		t.pages[n] = page{slices.Clone(t.pages[n].rows), maps.Clone(t.pages[n].gaps)}
 		t.owned[n] = true

@@ -95,6 +95,9 @@ func (s *State) Clone() *State {
 	return &clone
 }
 
+// Unshare does now the copying that a Clone left to later changes.
+func (s *State) Unshare() { s.accounts.Unshare() }
+
 // Write writes everything that the genesis does not already say.
 func (s *State) Write(w *codec.Writer) {
 	s.keys.Write(w)

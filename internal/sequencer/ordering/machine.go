@@ -77,6 +77,7 @@ func (m *Machine) forgetFailures() {
 func (m *Machine) startFrom(checkpoint settlement.Checkpoint) {
 	m.final, m.forgotten = checkpoint.Batch, checkpoint.State.Position()
 	m.soft = checkpoint.State.Clone()
+	m.soft.Unshare() // or the first second of taps would copy every account
 	m.anchor.replace(checkpoint)
 	m.tail, m.took = nil, positions{floor: m.forgotten}
 	m.openBatch(0)
