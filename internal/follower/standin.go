@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -165,7 +166,8 @@ func (f *follower) runStandIn(ctx context.Context, core *Core, dir string) (err 
 	// Who answers changes only while the stand-in is still, so no answer is from below an earlier one.
 	err = feeder.run(ctx, func() error {
 		own, other := standIn.Progress(), core.Progress()
-		if !other.Replaying && other.Tip.Height >= own.Tip.Height && other.Tip.Fork >= own.Tip.Fork {
+		if !feeder.answers.Load() && f.freshness.Behind(other, time.Now()) == "" ||
+			!other.Replaying && other.Tip.Height >= own.Tip.Height && other.Tip.Fork >= own.Tip.Fork {
 			return errRelieved
 		}
 		if !own.Replaying && own.Tip.Height > other.Tip.Height && !feeder.answers.Swap(true) {
