@@ -163,7 +163,7 @@ export class Wallet {
     const settled = item.kind === "burn" ? state === "claimed" && depth >= deepestReorg : state === "final";
     if (settled) this.forget(item.id);
     // If a reorg takes the batch, the request is back where it was just before.
-    else this.#change(item.id, { state: item.forced ? "queued" : failure ? "declined" : "confirmed", failure });
+    else this.#news(item, item.forced ? "queued" : failure ? "declined" : "confirmed", failure);
     return activity;
   }
 
@@ -186,6 +186,8 @@ export class Wallet {
 
   /** Records what was learnt about an item, unless it has been sent again while the question was out. */
   #news(item: Outgoing, state: State, failure?: string): Activity {
+    // Most polls bring no news, and touching the store for each item would cost the square of their number.
+    if (state === item.state && (failure || "") === (item.failure || "")) return summarize(item);
     const now = this.#outbox.get().find(({ id }) => id === item.id);
     const unchanged = now?.state === item.state && now.attempt === item.attempt;
     return unchanged ? this.#change(item.id, { state, failure }) : summarize(now ?? item);
