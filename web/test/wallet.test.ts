@@ -178,6 +178,26 @@ test("a backup restores the wallet in another browser, and on the command line",
   await rider.check("wallet");
 });
 
+test("a false balance is not shown, and a silent network is said to be", async () => {
+  const accountCall = "**/kestrel.v1.FollowerService/GetAccount";
+  await rider.context.route(accountCall, async (route) => {
+    const json = await (await route.fetch()).json();
+    await route.fulfill({ json: { ...json, final: { ...json.final, balance: "99999" } } });
+  });
+  await rider.open("/");
+  await rider.see("the base chain does not back up");
+  assert.equal(await rider.amount("Final"), "–");
+  await rider.check("wallet-lied-to");
+  await rider.context.unrouteAll({ behavior: "ignoreErrors" });
+
+  await rider.context.route("**/kestrel.v1.*/*", (route) => route.abort());
+  await rider.open("/");
+  await rider.see("cannot be reached just now");
+  await rider.check("connecting");
+  await rider.context.unrouteAll();
+  await rider.seeAmount("Spendable", "$38.65");
+});
+
 test("with the operator killed, a payment goes through the base chain (P3)", async () => {
   await cluster.console.setOperator({ running: false });
   await payByLink("4.00");

@@ -62,7 +62,7 @@ export function statusOf({ kind, state, depth, failure }: Activity, { blockMs, o
         return {
           label,
           tone: "warn",
-          next: `The operator posts it next. If not, this page does ${after(overdueAfter)}.`,
+          next: `The operator posts it next, or this page will ${after(overdueAfter)}.`,
         };
       }
       const next =
