@@ -27,3 +27,4 @@ numbers, and what went wrong. Entries describe the code as it was then.
 | [020](020-recovery.md) | Recovery is mostly about time |
 | [021](021-one-address-and-sums.md) | A page talks to one address, and the explorer gets sums |
 | [022](022-topology-and-settings.md) | One file for a deployment, and one declaration for a setting |
+| [023](023-an-exit-from-a-phone.md) | An exit from a phone: take the follower's proofs, and notice the missing one |
