@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"encoding/base64"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -182,6 +183,7 @@ func TestTheGateGuideExplainsEveryCode(t *testing.T) {
 	} {
 		provoke(code, request)
 	}
+	w.curl(w.net.File().Gateways[0], "/kestrel.v1.GatewayService/Pay", `{"request": "`+strings.Repeat("A", 1<<10)+`"}`, http.StatusTooManyRequests, "")
 	w.do("kill", cluster.Sequencer)
 	w.untilSays("gateway:0", "no sequencer")
 	provoke(protocol.Unavailable, good.bytes)
