@@ -28,3 +28,6 @@ numbers, and what went wrong. Entries describe the code as it was then.
 | [021](021-one-address-and-sums.md) | A page talks to one address, and the explorer gets sums |
 | [022](022-topology-and-settings.md) | One file for a deployment, and one declaration for a setting |
 | [023](023-an-exit-from-a-phone.md) | An exit from a phone: take the follower's proofs, and notice the missing one |
+| [024](024-the-history-index.md) | The history index: sorted runs for IDs, and links for accounts |
+| [025](025-a-follower-at-ten-times-the-peak.md) | A follower at ten times the peak still checks every signature |
+| [026](026-a-stand-in.md) | A new follower answers through a stand-in |
