@@ -50,9 +50,9 @@ Runs and links. Sorting each block would have halved Pebble's cost with one line
 get right. What makes that bearable is that entries are only hints, checked against the log, and that a damaged page fails its
 checksum and costs a rebuild. A random test cuts the power during merges and compares with a map.
 
-Entries for accounts lost on every count, even for the hottest vendor, where a posting list was expected to win. The receipts
+Entries for accounts lost on nearly every count, even for the hottest vendor, where a posting list was expected to win. The receipts
 themselves have to be read either way, and they are what costs. And a vendor's millions of entries share one name, so they
-overflow their page and push their neighbours along: every lookup became four times slower, by ID too. Anyone can cause a
+overflow their page and push their neighbours along, which is probably why even lookups by ID became four times slower. Anyone can cause a
 little of that on purpose, by having one failing payment posted again and again. So a search that misses its page doubles its step,
 and a crowd of any size costs a few reads.
 

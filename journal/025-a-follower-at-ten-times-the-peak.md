@@ -11,7 +11,7 @@ received a block, then checked it, then executed it, and most of that last step 
 Base nodes check every signature and put the roots in a header, so it is tempting to let that do.
 
 **A. Check none, and compare the roots.** The header comes 64 blocks late. Until then the follower would show a forged payment
-as posted, and a vendor who took the operator's word for nothing would have taken it after all. Then the roots would differ,
+as posted, and a vendor who ran a follower so as not to trust the operator would be trusting it after all. Then the roots would differ,
 and the follower would have to halt or go back.
 
 **B. Check none in blocks that are already final.** That looks free, but equal roots do not mean equal receipts. Let the operator post a
@@ -62,4 +62,4 @@ more than one block behind. [Before](../docs/performance.md), on another machine
 
 Signatures are four fifths of the work. At ten times the peak, queries wait for about half of each block's two seconds, since a block is applied
 under one lock; going back 40 blocks takes 6 s before the new ones can run; and with so little to spare, a follower that has been away for a minute
-needs about four to catch up. That last is what B would shorten.
+would by these figures need about four to catch up. That last is what B would shorten.
