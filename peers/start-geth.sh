@@ -7,6 +7,7 @@ dir=$1
 shift
 exec geth --datadir "$dir" --dev --dev.period 0 --miner.gaslimit 4000000000 \
 	--ws --ws.addr 127.0.0.1 --ws.api eth --ipcdisable --verbosity 2 \
-	--cache 16384 --gogc 400 --history.logs.disable --history.transactions 1 \
+	--cache 16384 --cache.noprefetch --gogc 400 \
+	--history.state 1 --history.logs.disable --history.transactions 1 \
 	--txpool.nolocals --txpool.accountslots 100000 --txpool.globalslots 1000000 \
 	--txpool.accountqueue 100000 --txpool.globalqueue 1000000 "$@"
