@@ -158,3 +158,21 @@ func TestAStandInBelievesNoCheckpointThatAHeaderHasNotVouchedFor(t *testing.T) {
 		t.Fatalf("P6: at the header, it says %v", err)
 	}
 }
+
+func TestAStandInDoesNotTakeARepeatForTheRequestItself(t *testing.T) {
+	s := newStage(t)
+	reposted := request(s.genesis.Chain, protocol.KindPay, scenario.Alice, scenario.Bob, 1, 0)
+	forced := request(s.genesis.Chain, protocol.KindPay, scenario.Alice, scenario.Bob, 1, 1)
+	s.mine(20, s.batch(reposted, forced))
+	s.mine(74, s.batch(reposted), forced)
+	standIn := must(standInFrom(s.world, inherit(s.world, 10)))
+	defer standIn.stop()
+	standIn.feed(s.world, math.MaxInt)
+	must(standIn.Status(nil, ""))
+	for _, tx := range []*protocol.Tx{reposted, forced} {
+		s.expect(tx, final, 64)
+		if status, err := standIn.Status([]protocol.Hash{tx.ID}, ""); !errors.Is(err, protocol.Unavailable) {
+			t.Errorf("of a payment that was final before its checkpoint, it says %v, %v", status, err)
+		}
+	}
+}
