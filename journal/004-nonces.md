@@ -42,6 +42,9 @@ nonces below it. The window slides only when there are more than 1,024 runs. A j
 of any size costs one run, so to push a forced burn out the operator would need
 1,024 withheld payments, all above the burn's nonce and no two adjacent.
 `kestrel exit` closes even that by choosing a nonce far above any wallet's.
+That needs room above, and wallets ask the operator for their next nonce. A review found
+that it could lead one to the very top, and in 1,025 payments make the window forget
+everything below. So wallets believe no reported nonce above 2^62.
 
 Accounts that count 0, 1, 2 store no gaps and take the fast path: one comparison.
 

@@ -19,6 +19,11 @@ import (
 // which are used: far above where counting gets, with room left for exits.
 const blindNonces protocol.Nonce = 1 << 36
 
+// mostBelieved is the highest nonce that a wallet takes on the word of the operator or a
+// follower. One who could choose any would have the rider use up the last ones, and let
+// the window slide past all below: then no burn could ever be valid (P5).
+const mostBelieved protocol.Nonce = 1 << 62
+
 // Reserve hands out the greater of reported and the next nonce that this store
 // has not handed out. The network lags behind a request that is still being
 // sent, or is waiting in the queue; the counter lags behind other devices.
@@ -64,7 +69,7 @@ func (w *Wallet) reportedNonce(ctx context.Context, key protocol.Key, order *Ord
 		if errors.Is(err, protocol.UnknownAccount) {
 			return 0, protocol.UnknownAccount
 		}
-		return nonce, Unanswered("the operator; `kestrel force` works without it", err)
+		return min(nonce, mostBelieved), Unanswered("the operator; `kestrel force` works without it", err)
 	}
 
 	// Forcing must work with both of these dead.
@@ -88,5 +93,5 @@ func (w *Wallet) reportedNonce(ctx context.Context, key protocol.Key, order *Ord
 	if questions.Wait(); !fromGate && !fromFollower {
 		return blindNonces + rand.N(blindNonces), nil
 	}
-	return max(confirmed, posted), nil
+	return min(max(confirmed, posted), mostBelieved), nil
 }

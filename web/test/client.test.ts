@@ -89,6 +89,18 @@ test("the next payment takes a declined one's nonce, so the operator cannot cash
   await assert.rejects(services.gateway.pay({ request: kept[0], attempt: 1n }), { code: "nonce_used" });
 });
 
+test("the operator cannot have the wallet spend the nonces that an exit needs (P5)", async () => {
+  const { services } = cluster.network;
+  const getConfirmedAccount: typeof services.gateway.getConfirmedAccount = async (call) => ({
+    ...(await services.gateway.getConfirmedAccount(call)),
+    nextNonce: 2n ** 63n - 2n,
+  });
+  const network = await Network.open({ ...services, gateway: { ...services.gateway, getConfirmedAccount } });
+  const [metro, wallet] = [named("metro"), new Wallet(network, named("metro"), memoryStore())];
+  for (const cents of [1n, 2n]) assert.equal((await wallet.pay(named("kiosk").key, cents)).state, "confirmed");
+  assert.equal((await services.gateway.getConfirmedAccount({ key: metro.key })).nextNonce, 2n ** 62n + 2n);
+});
+
 test("an exit under censorship takes money that arrives behind its burn, too", async () => {
   const bob = named("bob");
   await cluster.console.censor({ keys: [bob.key] });

@@ -17,6 +17,11 @@ import { idOf, lifetime, type Request, signRequest } from "./transactions";
 const maxOutbox = 256;
 /** A sequencer's failover is over well within these pauses between tries. */
 const retryPausesMs = [200, 500, 1000];
+/**
+ * The highest nonce that is taken without proof. An operator that could choose any would have the rider
+ * use up the last ones, and let the window slide past all below: then no burn could ever be valid (P5).
+ */
+const mostBelieved = 1n << 62n;
 
 interface Outgoing extends Request {
   id: Hash;
@@ -108,7 +113,9 @@ export class Wallet {
     const { key } = this.signer;
     if (onBase) return (await this.network.baseAccount(key)).nextNonce;
     const confirmed = await this.network.services.gateway.getConfirmedAccount({ key }, briefly).catch(() => undefined);
-    return (confirmed ?? (await this.network.account(key, tip)).posted)?.nextNonce ?? 0n;
+    const reported = (confirmed ?? (await this.network.account(key, tip)).posted)?.nextNonce ?? 0n;
+    if (reported <= mostBelieved) return reported;
+    return max(mostBelieved, (await this.network.account(key, tip)).final?.nextNonce ?? 0n);
   }
 
   /** Tries a few times. A request is called unsent only if no try, now or before, can have arrived. */
