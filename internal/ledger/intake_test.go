@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"testing"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/kestrel-transit/kestrel/internal/api"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -61,4 +63,21 @@ func TestStalledUploadsGiveWayToABatch(t *testing.T) {
 	ctx, cancel := context.WithTimeout(n.ctx, stallTimeout*3/4) // so that the ordinary timeout is no help
 	defer cancel()
 	expectCode(t, "a large transaction", n.base.Submit(ctx, large.Transactions...)[0].Err, protocol.WrongChain)
+}
+
+// A stream lasts for as long as its caller likes, and its request may be as large as any.
+func TestSubscribersCannotHoldTheRoomForBatches(t *testing.T) {
+	n := startStill(t, 1, 0)
+	n.reach(1)
+	padded := &kestrelv1.SubscribeRequest{HeadersOnly: true}
+	padded.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, 99, protowire.BytesType), make([]byte, protocol.MaxTxSize/2)))
+	for range 2 * maxBytesInFlight / protocol.MaxTxSize {
+		if stream, err := n.stub(0).Subscribe(n.ctx, padded); err == nil {
+			defer stream.Close()
+			stream.Receive()
+		}
+	}
+	ctx, cancel := context.WithTimeout(n.ctx, stallTimeout*3/4)
+	defer cancel()
+	expectCode(t, "a large transaction", n.base.Submit(ctx, make([]byte, protocol.MaxTxSize))[0].Err, protocol.WrongChain)
 }

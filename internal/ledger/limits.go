@@ -50,7 +50,7 @@ func limitTraffic(next http.Handler) http.Handler {
 		defer all.end(body)
 		r = r.WithContext(context.WithValue(r.Context(), bodyKey{}, body))
 		r.Body = body
-		next.ServeHTTP(impatientWriter{w, control}, r)
+		next.ServeHTTP(impatientWriter{w, control, body}, r)
 	})
 }
 
@@ -132,9 +132,13 @@ func (b *countedBody) release() { b.uploads.budget.Release(b.held.Swap(0)) }
 type impatientWriter struct {
 	http.ResponseWriter
 	control *http.ResponseController
+	request *countedBody
 }
 
+// Write ends the count of the request, which has served its purpose. An answer can last
+// as long as the caller likes, and a few padded subscriptions would keep every batch out.
 func (w impatientWriter) Write(p []byte) (int, error) {
+	w.request.release()
 	_ = w.control.SetWriteDeadline(time.Now().Add(stallTimeout))
 	return w.ResponseWriter.Write(p)
 }
