@@ -53,7 +53,8 @@ func RequireRole(role string, next http.Handler) http.Handler {
 	})
 }
 
-// limitCalls bounds how often one address may call, and how long a request may take to arrive.
+// limitCalls bounds how often one address may call, how long a request may take to
+// arrive, and how much of the answers may be left unread.
 func limitCalls(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if !callerOf(r).MayCall() {
@@ -64,9 +65,23 @@ func limitCalls(next http.Handler) http.Handler {
 		if r.ContentLength > 0 || r.ContentLength < 0 && r.ProtoMajor == 1 {
 			_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout)) // both protocols have deadlines
 		}
-		next.ServeHTTP(w, r)
+		next.ServeHTTP(countedWriter{w, callerOf(r)}, r)
 	})
 }
+
+// countedWriter tells the door what a call holds while it waits for its caller to read.
+type countedWriter struct {
+	http.ResponseWriter
+	caller *door.Caller
+}
+
+func (w countedWriter) Write(p []byte) (int, error) {
+	defer w.caller.Owed(len(p))()
+	return w.ResponseWriter.Write(p)
+}
+
+func (w countedWriter) Flush()                      { w.ResponseWriter.(http.Flusher).Flush() }
+func (w countedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 func guard(next http.Handler, check func(*http.Request) error) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

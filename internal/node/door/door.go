@@ -71,6 +71,8 @@ type Listener struct {
 	halfOpen  list.List // of *socket, oldest first
 	strangers int       // admitted, and not nodes
 	sources   map[netip.Prefix]*source
+	answers   list.List // of *answer, oldest first
+	unread    int       // their bytes
 }
 
 // New puts a door in front of inner, and begins to greet its connections.
@@ -112,6 +114,7 @@ func (l *Listener) acceptAll() {
 			continue
 		}
 		s := &socket{Conn: conn, door: l}
+		s.caller.socket = s
 		if err := l.arrive(s); err != nil {
 			l.refuse(s, err)
 			continue

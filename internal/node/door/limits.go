@@ -35,6 +35,8 @@ type Limits struct {
 	HandshakeTime  time.Duration
 	// StallTime is how long a write may wait for a caller that does not read.
 	StallTime time.Duration
+	// Unread is how many bytes of answers may wait for all callers together.
+	Unread int
 }
 
 // DefaultLimits returns the limits for an API port. They leave an eighth of the
@@ -47,7 +49,7 @@ func DefaultLimits() Limits {
 		Connections: min(6*eighth, mostConnections), HalfOpen: min(eighth, mostHalfOpen),
 		PerAddress: 1024, CallRate: 2000,
 		HandshakeCores: max(1, runtime.GOMAXPROCS(0)/4), HandshakeTime: 10 * time.Second,
-		StallTime: 30 * time.Second,
+		StallTime: 30 * time.Second, Unread: 1 << 30,
 	}
 }
 

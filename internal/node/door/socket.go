@@ -18,6 +18,7 @@ type Caller struct {
 	Encrypted bool
 	Node      pki.Name // zero, unless it showed a certificate from this node's own authority
 
+	socket *socket
 	source *source // nil for loopback
 }
 
