@@ -13,6 +13,9 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
+// wrappingSize is the most that Protocol Buffers and a TLS record add to a request.
+const wrappingSize = 50
+
 // line is a gate's stream over an api.Line. It has no goroutine of its own: the
 // gateway's sweep reads it, and whoever has an answer writes it. Only when a line
 // has to be held up is it muted and given a goroutine, to do the waiting on.
@@ -22,6 +25,10 @@ type line struct {
 	socket  *poll.Socket
 	hangUp  context.CancelFunc
 	message kestrelv1.TapRequest
+	// unexplained is the bytes read beyond what the messages so far account for. They may be
+	// the start of a burst, or TLS key updates, which are costly and yield nothing. The
+	// sweep leaves either to a goroutine.
+	unexplained int
 
 	sending  sync.Mutex
 	response kestrelv1.TapResponse
@@ -54,8 +61,11 @@ func (g *gateway) tapLine(life context.Context, w http.ResponseWriter, r *http.R
 func (l *line) Readable() {
 	l.setSwept(true)
 	defer l.setSwept(false)
-	for l.unhindered() {
-		if err := l.wire.Receive(&l.message); errors.Is(err, poll.ErrNoInput) {
+	for plain := l.unexplained == 0; plain && l.unhindered(); {
+		if err := l.receive(); errors.Is(err, poll.ErrNoInput) {
+			if l.unexplained > 0 {
+				break
+			}
 			return
 		} else if err != nil {
 			l.socket.Mute(true)
@@ -72,7 +82,7 @@ func (l *line) Readable() {
 func (l *line) readAside() {
 	for l.ctx.Err() == nil {
 		l.credit.pace()
-		if err := l.wire.Receive(&l.message); errors.Is(err, poll.ErrNoInput) {
+		if err := l.receive(); errors.Is(err, poll.ErrNoInput) {
 			l.socket.Mute(false)
 			return
 		} else if err != nil {
@@ -81,6 +91,14 @@ func (l *line) readAside() {
 		}
 		l.takeAside(&l.message)
 	}
+}
+
+func (l *line) receive() error {
+	err := l.wire.Receive(&l.message)
+	if l.unexplained += l.socket.TakeCount(); err == nil {
+		l.unexplained = max(0, l.unexplained-len(l.message.GetRequest())-wrappingSize)
+	}
+	return err
 }
 
 // end hangs up. The end of the input counts as a hang-up by the gate: a socket cannot

@@ -12,8 +12,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// bytesPerSweep is one socket's share of a sweep, so that none can keep the rest waiting.
-const bytesPerSweep = 16 << 10
+const (
+	// bytesPerSweep is one socket's share of a sweep, so that none can keep the rest
+	// waiting. It is small because TLS can make every 27 bytes cost a change of keys.
+	bytesPerSweep = 1 << 10
+	// bytesAside is the share of a muted socket, which keeps nobody waiting.
+	bytesAside = 16 << 10
+)
 
 // ErrNoInput is what a watched socket says in place of waiting. It is a timeout,
 // because that is the one error after which a TLS connection can be read again.
@@ -47,6 +52,7 @@ type Socket struct {
 	muted      bool
 	interest   interest
 	share      int // bytes that may still be read in this sweep
+	read       int // bytes, since TakeCount
 	unsent     []byte
 	stall      *time.Timer // runs while anything is unsent
 }
@@ -71,12 +77,20 @@ func (s *Socket) join(p *Poller, handler Handler) error {
 	return s.Conn.Close()
 }
 
-// Mute stops the calls to Readable, or lets them begin again.
+// Mute stops the calls to Readable and grants a share to read aside, or lets them begin again.
 func (s *Socket) Mute(muted bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.muted = muted
+	if s.muted = muted; muted {
+		s.share = bytesAside
+	}
 	s.register()
+}
+
+// TakeCount returns how many bytes were read since it was last called. It is for the reader.
+func (s *Socket) TakeCount() (read int) {
+	read, s.read = s.read, 0
+	return read
 }
 
 // register tells the kernel what the socket now waits for.
@@ -138,6 +152,7 @@ func (s *Socket) Read(p []byte) (int, error) {
 	case n == 0:
 		return 0, io.EOF
 	}
+	s.read += n
 	return n, nil
 }
 

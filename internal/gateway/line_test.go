@@ -1,0 +1,111 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/node/poll"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+)
+
+const (
+	// filler stands for TLS key updates, which take work to read and yield nothing.
+	filler = 0xff
+	// cheapFiller is as much of it as the sweep can afford.
+	cheapFiller = 1 << 10
+)
+
+// laboured is a layer that swallows filler, and takes for ever over more than cheapFiller.
+type laboured struct {
+	net.Conn
+	life      context.Context
+	stuck     context.CancelFunc
+	swallowed int
+}
+
+func (l *laboured) NetConn() net.Conn { return l.Conn }
+
+func (l *laboured) Read(p []byte) (int, error) {
+	for {
+		n, err := l.Conn.Read(p)
+		if n == 0 || p[0] != filler {
+			return n, err
+		}
+		if l.swallowed += n; l.swallowed > cheapFiller {
+			l.stuck()
+			<-l.life.Done()
+		}
+	}
+}
+
+type labouredListener struct {
+	net.Listener
+	like laboured
+}
+
+func (l labouredListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	l.like.Conn = conn
+	return &l.like, err
+}
+
+func must[T any](value T, err error) func(*testing.T) T {
+	return func(t *testing.T) T {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+		return value
+	}
+}
+
+func TestBytesThatCarryNoTapsDoNotHoldUpTheSweep(t *testing.T) {
+	for name, atOnce := range map[string]int{"a flood": 16 << 10, "a trickle": 100} {
+		t.Run(name, func(t *testing.T) {
+			life, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			working, stuck := context.WithCancel(life)
+			address := serveLines(t, life, laboured{life: life, stuck: stuck})
+			var attacker net.Conn
+			dial := func(ctx context.Context, address string) (conn net.Conn, err error) {
+				attacker, err = api.DialTCP(ctx, address)
+				return attacker, err
+			}
+			defer must(api.DialLine(life, api.NewLineTransport(dial), address, maxMessageSize))(t).Close()
+			honest := must(api.DialLine(life, api.NewLineTransport(nil), address, maxMessageSize))(t)
+			context.AfterFunc(life, func() { _ = honest.Close() })
+
+			for last := false; !last; {
+				last = working.Err() != nil
+				must(attacker.Write(bytes.Repeat([]byte{filler}, atOnce)))(t)
+				if err := errors.Join(honest.Send(new(kestrelv1.TapRequest)), honest.Flush(), honest.Receive(new(kestrelv1.TapResponse))); err != nil {
+					t.Fatalf("another gate's ping was not answered: %v", err)
+				}
+			}
+		})
+	}
+}
+
+// serveLines runs a gateway that has no sequencer, with a layer over each connection, and returns its URL.
+func serveLines(t *testing.T, life context.Context, layer laboured) string {
+	g := &gateway{uplink: new(uplink), poller: must(poll.New(time.Minute))(t)}
+	g.registerMetrics(prometheus.NewRegistry())
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))(t)
+	go http.Serve(labouredListener{poll.Listener{Listener: listener}, layer}, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { g.tapLine(life, w, r) }))
+	swept := make(chan error)
+	go func() { swept <- g.sweep(life) }()
+	t.Cleanup(func() {
+		if err := errors.Join(<-swept, listener.Close(), g.poller.Close()); err != nil {
+			t.Error(err)
+		}
+	})
+	return "http://" + listener.Addr().String()
+}
