@@ -1,6 +1,6 @@
 module github.com/kestrel-transit/kestrel
 
-go 1.26.0
+go 1.26.2
 
 require (
 	connectrpc.com/connect v1.21.1

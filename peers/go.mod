@@ -1,6 +1,6 @@
 module github.com/kestrel-transit/kestrel/peers
 
-go 1.26.0
+go 1.26.2
 
 require (
 	github.com/ethereum/go-ethereum v1.17.10
