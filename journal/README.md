@@ -31,3 +31,4 @@ numbers, and what went wrong. Entries describe the code as it was then.
 | [024](024-the-history-index.md) | The history index: sorted runs for IDs, and links for accounts |
 | [025](025-a-follower-at-ten-times-the-peak.md) | A follower at ten times the peak still checks every signature |
 | [026](026-a-stand-in.md) | A new follower answers through a stand-in |
+| [027](027-a-bounded-queue-is-not-enough.md) | A bounded queue is not enough |

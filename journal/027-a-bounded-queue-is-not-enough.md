@@ -1,0 +1,35 @@
+# 027: A bounded queue is not enough
+
+## The problem
+
+Overload had been tested on one gateway, with gates that never gave up. It said `busy` and stayed small, so we thought the matter closed.
+`kestrel drill overload` does it to a whole cluster, on two cores, with riders who leave after 3 s. No promise broke. But in its first run, of 30 s, confirmations fell from
+27,000 a second to some hundreds, 60% of all taps ended as "outcome unknown", and waits took 10 s to settle afterwards. The cluster was working flat out, for riders who had gone.
+
+## What was wrong
+
+- **Queues were bounded by length.** On a slow machine a full one is seconds long.
+- **`busy` came after the signature check** for a stream with no credit, and a long queue uses up every stream's credit.
+- **One success made a gate send all its waiting taps again.** That suits an outage, and multiplies an overload.
+- **The oldest waiting tap went first,** and under overload it is always about to expire.
+
+## What was tried
+
+Each line is one flood of 30 s and 1.4 million taps. Other work took up to half of those two cores, and a different part each time, so only the large differences mean anything.
+
+| | Confirmed | Unknown |
+| --- | --- | --- |
+| As it was (2 s blocks, so no settlement yet; the others had 500 ms) | 269,226 | 835,750 |
+| `busy` while the oldest in a queue is late; two retries for each success (three runs) | 232,369 to 458,873 | 288,601 to 470,501 |
+| In place of that switch, a limit of 400 ms of recent work | 432,027 | 370,539 |
+| and no retry in a tap's last second | 276,865 | 324,066 |
+| and `busy` for a stream that single checks hold up | 415,678 | 139,235 |
+
+The switch was simpler, and was never committed. While it was off, the readers let in thousands of taps before a checker could run and turn it on, and whole groups then timed
+out inside the gateway. The limit is in force only while answers are late, so a burst or a failover meets none.
+
+## What is still wrong
+
+Saying `busy` costs a gateway a read and a write. If it lacks the processor time even for that, taps grow old in the sockets, where it cannot see their age, and all that it
+confirms is stale. [The drill's results](../docs/drills.md#overload-1) have two minutes in which no rider got a confirmation. The cure has to be at the gate, which should stop
+writing to a line that is far behind. That is not built.
