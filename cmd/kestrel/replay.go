@@ -84,6 +84,9 @@ func (a *app) runAudit(ctx context.Context, audit replay.Audit, all bool) error 
 		return err
 	}
 	elapsed := time.Since(started)
+	if report.Speed != nil {
+		elapsed = report.Speed.Took
+	}
 
 	rows := table{{"chain", report.Chain}, {"tip", fmt.Sprintf("block %d, %v", report.Height, report.Hash)}}
 	for _, tier := range []struct {

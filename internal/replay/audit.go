@@ -72,7 +72,8 @@ func (a *Audit) Run(ctx context.Context) (Report, error) {
 	start := time.Now()
 	report, err := a.run(ctx)
 	if err == nil {
-		speed.Replay = float64(report.Signatures) / time.Since(start).Seconds()
+		speed.Took = time.Since(start)
+		speed.Replay = float64(report.Signatures) / speed.Took.Seconds()
 		speed.After, report.Speed = bareRate(), &speed
 	}
 	return report, err

@@ -16,9 +16,10 @@ const bareTime = 3 * time.Second
 
 // Speed compares a whole audit, the genesis included, with bare signature checks on the same cores.
 type Speed struct {
-	Replay float64 `json:"replay_per_second"`
-	Before float64 `json:"bare_before_per_second"`
-	After  float64 `json:"bare_after_per_second"`
+	Took   time.Duration `json:"-"`
+	Replay float64       `json:"replay_per_second"`
+	Before float64       `json:"bare_before_per_second"`
+	After  float64       `json:"bare_after_per_second"`
 }
 
 // Share returns the audit's rate as a fraction of the bare one.
