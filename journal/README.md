@@ -32,3 +32,5 @@ numbers, and what went wrong. Entries describe the code as it was then.
 | [025](025-a-follower-at-ten-times-the-peak.md) | A follower at ten times the peak still checks every signature |
 | [026](026-a-stand-in.md) | A new follower answers through a stand-in |
 | [027](027-a-bounded-queue-is-not-enough.md) | A bounded queue is not enough |
+| [028](028-a-base-node-at-ten-times-the-peak.md) | A base node at ten times the peak |
+| [029](029-forty-million-accounts.md) | Forty million accounts in memory |
