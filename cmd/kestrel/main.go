@@ -140,6 +140,9 @@ func run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 	}
 	if !started {
 		a.json = a.json || slices.Contains(args, "--json") // parsing may have stopped short of it
+		if strings.Contains(err.Error(), " arg(s)") {      // cobra counts the arguments, and does not name them
+			err = fmt.Errorf("expected `%s`", command.UseLine())
+		}
 		err = usagef("%v; see `%s --help`", err, command.CommandPath())
 	}
 	return a.fail(err)

@@ -53,7 +53,7 @@ func (a *app) reorgCommand() *cobra.Command {
 			{"new tip", done.NewTip.GetHeight(), done.NewTip.GetHash()},
 		}
 		return a.print(map[string]any{"old_tip": tip(done.OldTip), "new_tip": tip(done.NewTip), "orphaned": done.Orphaned, "mined": done.Mined},
-			"%s\nThe old blocks held %d transactions, and the new ones hold %d.", rows, done.Orphaned, done.Mined)
+			"%s\nThe old blocks held %s, and the new ones hold %d.", rows, counted(uint64(done.Orphaned), "transaction", "transactions"), done.Mined)
 	})
 }
 

@@ -12,10 +12,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/await"
 	"github.com/kestrel-transit/kestrel/internal/cluster"
 	"github.com/kestrel-transit/kestrel/internal/console"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
+	"github.com/kestrel-transit/kestrel/internal/node"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -23,6 +25,7 @@ const (
 	upFirstPort = 7400
 	// upWebPort is the same from run to run, since a browser keeps a wallet's key by origin.
 	upWebPort       = 7300
+	spareDemoDir    = defaultDir + "/demo"
 	demoBlockTime   = 200 * time.Millisecond
 	upPatience      = 5 * time.Minute
 	upWatchInterval = 200 * time.Millisecond
@@ -65,6 +68,11 @@ censor a rider and kill the operator.`,
 		RunE: func(command *cobra.Command, _ []string) error {
 			ctx, stop := context.WithCancel(command.Context())
 			defer stop()
+			if u.demo {
+				if err := a.findRoomForDemo(); err != nil {
+					return err
+				}
+			}
 			local, resumed, err := u.create(a.dir)
 			if err != nil {
 				return err
@@ -86,6 +94,27 @@ censor a rider and kill the operator.`,
 	flags.BoolVar(&u.demo, "demo", false, "a fast chain (--block-time 200ms --deadline 192) with a crowd of riders on it")
 	flags.BoolVar(&u.noFallbacks, "no-fallbacks", false, "the followers leave overdue queue entries for riders to post")
 	return command
+}
+
+// findRoomForDemo keeps the demo out of a chain that was begun without it, since
+// its riders have to be in the genesis.
+func (a *app) findRoomForDemo() error {
+	file, err := cluster.Load(a.dir)
+	if errors.Is(err, protocol.NotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	genesis, err := node.LoadGenesis(file.GenesisPath())
+	if err != nil || console.HasCrowd(genesis.Genesis) {
+		return err
+	}
+	if a.dir != defaultDir {
+		return protocol.WrongGenesis.With("the chain in %s was not begun with --demo: use another --dir", a.dir)
+	}
+	a.note("The chain in %s is left as it is, and the demo has its own in %s.", a.dir, spareDemoDir)
+	a.dir = spareDemoDir
+	return nil
 }
 
 // create makes a cluster in dir, or opens the one that is there.
@@ -164,11 +193,11 @@ func (a *app) welcome(report upReport, params protocol.Params) string {
 		fmt.Fprintf(table, "  %s\thttp://%s\n", role, strings.Join(report.APIs(role), "  http://"))
 	}
 	fmt.Fprintf(table, "\nAccounts: %s.\n", strings.Join(devkeys.Names, ", "))
-	payment := "ID"
+	status := "status\t# the whole cluster at a glance"
 	if report.Resumed {
 		fmt.Fprintln(table, "Their balances are as you left them.")
 	} else {
-		payment = report.FirstPayment.String()
+		status = "status " + report.FirstPayment.String()
 		fmt.Fprintf(table, "Each began with %v on the rollup and %v on the base chain.\n",
 			protocol.Amount(namedRollupBalance), protocol.Amount(namedBaseBalance))
 		fmt.Fprintf(table, "First payment: alice paid metro %v, and it is confirmed.\n", firstFare)
@@ -178,7 +207,7 @@ func (a *app) welcome(report upReport, params protocol.Params) string {
 		fmt.Fprintf(table, "  export KESTREL_DIR=%s\n", shellQuote(a.dir))
 	}
 	for _, step := range []string{
-		"status " + payment,
+		status,
 		"balance alice\t# at each tier: confirmed, posted, final",
 		"pay alice bob 2.75\t# confirmed in milliseconds",
 		"deposit alice 10\t# credited after 64 blocks",
@@ -190,6 +219,7 @@ func (a *app) welcome(report upReport, params protocol.Params) string {
 		fmt.Fprintf(table, "  %s %s\n", programName(), step)
 	}
 	fmt.Fprintf(table, "\nOr in a browser:\n\n  explorer\t%[1]s/explorer.html\n  wallet\t%[1]s/\n", report.Web)
+	fmt.Fprintf(table, "  a fare to pay\t%s/#pay=%v&amount=%v&name=Metro\n", report.Web, report.Accounts["metro"], firstFare)
 	fmt.Fprint(table, "\nCtrl-C stops every node.")
 	_ = table.Flush() // a strings.Builder takes everything
 	return text.String()
@@ -200,12 +230,7 @@ func (a *app) welcome(report upReport, params protocol.Params) string {
 func (a *app) watchCluster(ctx context.Context, local *devnet.Net) {
 	parent, dead := os.Getppid(), map[string]bool{}
 	// `go run` does not pass on a signal that ends it, so we look for its absence.
-	for !startedByGoRun() || os.Getppid() == parent {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(upWatchInterval):
-		}
+	for (!startedByGoRun() || os.Getppid() == parent) && await.Sleep(ctx, upWatchInterval) {
 		for _, node := range local.Nodes() {
 			if node.Crashed && !dead[node.Name] {
 				a.note("%s has ended; see %s. To start it again: %s %s --dir %s",

@@ -61,9 +61,6 @@ func (a *app) openConsole(ctx context.Context, local *devnet.Net, u *upFlags) (u
 		return "", err
 	}
 	if u.demo {
-		if err := front.CheckCrowd(ctx); err != nil {
-			return "", err
-		}
 		go front.RunCrowd(ctx)
 	}
 	listener, err := listenFrom(u.webPort)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/await"
 	"github.com/kestrel-transit/kestrel/internal/cluster"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -36,16 +37,7 @@ type crowd struct {
 	follower *client.Follower
 }
 
-// CheckCrowd fails unless the chain's genesis was endowed with one.
-func (c *Console) CheckCrowd(ctx context.Context) error {
-	accounts, err := c.base.Accounts(ctx, devkeys.Numbered(faucetAccount+1).Key())
-	if err == nil && !accounts[0].Opened {
-		return protocol.WrongGenesis.With("the chain in %s was not begun with --demo: use another --dir", c.local.File().Dir())
-	}
-	return err
-}
-
-// RunCrowd makes light traffic of every kind until ctx ends.
+// RunCrowd makes light traffic of every kind until ctx ends. The chain must have a crowd.
 func (c *Console) RunCrowd(ctx context.Context) {
 	file := c.local.File()
 	people := &crowd{
@@ -65,12 +57,7 @@ func (c *Console) RunCrowd(ctx context.Context) {
 
 // repeat has one rider after another act, at random intervals around the mean.
 func (c *crowd) repeat(ctx context.Context, mean time.Duration, act func(context.Context, *purse, protocol.Height)) {
-	for turn := rand.N(len(c.riders)); ; turn++ {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(rand.N(2 * mean)):
-		}
+	for turn := rand.N(len(c.riders)); await.Sleep(ctx, rand.N(2*mean)); turn++ {
 		if _, tip, err := c.base.Chain(ctx); err == nil {
 			act(ctx, c.riders[turn%len(c.riders)], tip.Height)
 		}

@@ -1,6 +1,7 @@
 package console
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -28,6 +29,11 @@ func Endow(genesis *protocol.Genesis, crowd bool) {
 	}
 	genesis.Keys = append(genesis.Keys, devkeys.Numbered(faucetAccount).Key())
 	genesis.BaseBalances = append(genesis.BaseBalances, faucetBalance)
+}
+
+// HasCrowd reports whether a genesis was endowed with the riders of RunCrowd.
+func HasCrowd(genesis *protocol.Genesis) bool {
+	return slices.Contains(genesis.Keys[:len(genesis.Balances)], devkeys.Numbered(faucetAccount+1).Key())
 }
 
 // purse signs for one account. It is safe for concurrent use.
