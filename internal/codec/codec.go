@@ -1,8 +1,8 @@
 // Package codec streams the fields of snapshots and replicated commands. These
 // are a node's private formats; whatever is signed or hashed is in protocol.
 //
-// Both directions remember their first error and then do nothing, so that a
-// caller lists its fields plainly and checks once.
+// A Writer stops at its first error, and a Reader remembers it and then does nothing,
+// so that a caller lists its fields plainly and checks once.
 package codec
 
 import (
@@ -19,8 +19,21 @@ import (
 // Writer writes fields to a stream.
 type Writer struct{ out *bufio.Writer }
 
-// Write runs fields against w, and returns the first error.
-func Write(w io.Writer, fields func(*Writer)) error {
+// abandoned unwinds the fields that are being written. Going through millions more for
+// a caller who has hung up would cost a node much, and that caller nothing.
+type abandoned struct{ cause error }
+
+// Write runs fields against w, as far as the first error, which it returns.
+func Write(w io.Writer, fields func(*Writer)) (err error) {
+	defer func() {
+		switch thrown := recover().(type) {
+		case nil:
+		case abandoned:
+			err = thrown.cause
+		default:
+			panic(thrown)
+		}
+	}()
 	out := bufio.NewWriter(w)
 	fields(&Writer{out})
 	return out.Flush()
@@ -40,7 +53,11 @@ func (w *Writer) Uint(v uint64) { w.Fixed(binary.AppendUvarint(w.out.AvailableBu
 func (w *Writer) Len(n int) { w.Uint(uint64(n)) }
 
 // Fixed writes bytes whose length the reader knows.
-func (w *Writer) Fixed(b []byte) { _, _ = w.out.Write(b) } // Flush reports the error
+func (w *Writer) Fixed(b []byte) {
+	if _, err := w.out.Write(b); err != nil {
+		panic(abandoned{err})
+	}
+}
 
 // Bytes writes bytes with their length.
 func (w *Writer) Bytes(b []byte) {

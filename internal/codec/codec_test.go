@@ -98,3 +98,18 @@ func FuzzReader(f *testing.F) {
 		}
 	})
 }
+
+func TestWritingStopsAtTheFirstError(t *testing.T) {
+	gone, out := io.Pipe()
+	gone.Close()
+	const fields = 1 << 20
+	written := 0
+	err := Write(out, func(w *Writer) {
+		for ; written < fields; written++ {
+			w.Uint(1)
+		}
+	})
+	if !errors.Is(err, io.ErrClosedPipe) || written == fields {
+		t.Errorf("it went through %d fields, and returned %v", written, err)
+	}
+}
