@@ -4,10 +4,12 @@ import (
 	"bufio"
 	"context"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/kestrel-transit/kestrel/internal/codec"
+	"github.com/kestrel-transit/kestrel/internal/settlement"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -26,18 +28,15 @@ func (s *service) GetGenesis(_ context.Context, _ *kestrelv1.GetGenesisRequest, 
 
 // GetCheckpoint implements kestrelv1.BaseServiceHandler.
 func (s *service) GetCheckpoint(ctx context.Context, _ *kestrelv1.GetCheckpointRequest, stream *connect.ServerStream[kestrelv1.GetCheckpointResponse]) error {
-	if !s.checkpoints.TryAcquire(1) {
-		return protocol.Busy.With("%d checkpoints are being downloaded", maxCheckpoints)
-	}
-	defer s.checkpoints.Release(1)
 	if _, err := s.current(ctx); err != nil {
 		return err
 	}
-	checkpoint, err := s.settler.checkpoint(ctx)
+	checkpoint, err := s.checkpoints.borrow(time.Now(), func() (settlement.Checkpoint, error) { return s.settler.checkpoint(ctx) })
 	if err != nil {
 		return errStopping
 	}
-	out := bufio.NewWriterSize(checkpointWriter{stream}, chunkSize)
+	defer s.checkpoints.giveBack(checkpoint)
+	out := bufio.NewWriterSize(checkpointWriter{stream, checkpoint}, chunkSize)
 	if err := codec.Write(out, checkpoint.Write); err != nil {
 		return err
 	}
@@ -46,10 +45,14 @@ func (s *service) GetCheckpoint(ctx context.Context, _ *kestrelv1.GetCheckpointR
 
 type checkpointWriter struct {
 	stream *connect.ServerStream[kestrelv1.GetCheckpointResponse]
+	loan   *loan
 }
 
 func (w checkpointWriter) Write(p []byte) (int, error) {
 	for chunk := range slices.Chunk(p, chunkSize) {
+		if w.loan.recalled.Load() {
+			return 0, protocol.Busy.With("the download has taken over %v, and others are waiting", loanTime)
+		}
 		if err := w.stream.Send(&kestrelv1.GetCheckpointResponse{Chunk: chunk}); err != nil {
 			return 0, err
 		}

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -79,6 +80,7 @@ type network struct {
 
 	mutex    sync.Mutex
 	ports    map[string]string
+	origins  map[string]net.Addr // where a connection seems to be from, by its real address
 	isolated map[int]bool
 	links    []link // between nodes
 	miners   map[int]*miner
@@ -106,7 +108,7 @@ func startChain(t *testing.T, genesis *account.Genesis, size int, snapshotAfterB
 	t.Cleanup(cancel)
 	n := &network{
 		T: t, ctx: ctx, genesis: genesis, stops: make([]func(), size), byHand: genesis.Params.BlockTime == time.Hour,
-		ports: map[string]string{}, isolated: map[int]bool{}, miners: map[int]*miner{},
+		ports: map[string]string{}, isolated: map[int]bool{}, miners: map[int]*miner{}, origins: map[string]net.Addr{},
 	}
 	var members []replica.Member
 	for i := range size {
@@ -137,6 +139,7 @@ func (n *network) check(err error) {
 func (n *network) env(i int) *node.Env {
 	env := node.NewEnv(n.apis[i], slog.New(slog.NewTextHandler(n.Output(), nil)).With("node", i))
 	env.Admin, env.Dial = node.TokenDigest(adminToken), n.dialer(i)
+	env.Door.Plaintext = func(netip.Addr) bool { return true }
 	env.Listen = func(address string) (net.Listener, error) {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		if err == nil {
@@ -144,7 +147,7 @@ func (n *network) env(i int) *node.Env {
 			defer n.mutex.Unlock()
 			n.ports[address] = listener.Addr().String()
 		}
-		return listener, err
+		return afar{listener, n}, err
 	}
 	return env
 }

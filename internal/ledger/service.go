@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/api"
 	"github.com/kestrel-transit/kestrel/internal/await"
 	"github.com/kestrel-transit/kestrel/internal/membership"
+	"github.com/kestrel-transit/kestrel/internal/node/door"
 	"github.com/kestrel-transit/kestrel/internal/replica"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -28,14 +29,16 @@ type service struct {
 	intake   *intake
 	caughtUp atomic.Bool // at least once since the start
 
-	loads, checkpoints, blockStreams, headerStreams *semaphore.Weighted
+	loads                       *semaphore.Weighted
+	checkpoints                 checkpoints
+	blockStreams, headerStreams *door.Seats
 }
 
 func newService(m *machine, group *replica.Node, workers int) *service {
 	return &service{
 		machine: m, group: group, intake: newIntake(m, group, workers),
-		loads: semaphore.NewWeighted(maxLoads), checkpoints: semaphore.NewWeighted(maxCheckpoints),
-		blockStreams: semaphore.NewWeighted(maxBlockStreams), headerStreams: semaphore.NewWeighted(maxHeaderStreams),
+		loads:        semaphore.NewWeighted(maxLoads),
+		blockStreams: &door.Seats{Count: maxBlockStreams}, headerStreams: &door.Seats{Count: maxHeaderStreams},
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/node"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -33,10 +34,11 @@ func (s *service) Subscribe(ctx context.Context, request *kestrelv1.SubscribeReq
 	if request.HeadersOnly {
 		streams = s.headerStreams
 	}
-	if !streams.TryAcquire(1) {
-		return protocol.Busy.With("this node has too many subscribers")
+	leave, seated := streams.Take(node.Caller(ctx))
+	if !seated {
+		return protocol.Busy.With("this node has too many subscribers, or too many from your address")
 	}
-	defer streams.Release(1)
+	defer leave()
 	c, err := s.openCursor(ctx, request)
 	if err != nil {
 		return err

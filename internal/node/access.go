@@ -24,7 +24,10 @@ func withCaller(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, callerKey{}, new(door.CallerOf(conn)))
 }
 
-func callerOf(r *http.Request) *door.Caller { return r.Context().Value(callerKey{}).(*door.Caller) }
+// Caller says who made a call that a Server is serving.
+func Caller(call context.Context) *door.Caller { return call.Value(callerKey{}).(*door.Caller) }
+
+func callerOf(r *http.Request) *door.Caller { return Caller(r.Context()) }
 
 // TokenDigest is all that a node knows of a token, so its disk gives none away.
 // Tokens are 256 random bits: there is nothing for a slow hash to protect.
