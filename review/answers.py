@@ -1,16 +1,31 @@
 """P7 and P8: was each sender told the truth?"""
 
-from bisect import bisect_left
 from collections import Counter
 from itertools import accumulate
 from math import inf
 
+import reads
 from model import FINALITY, MOST_GAPS
 from record import BURNS, EMPTY, NO_VERDICT, TAPS
 
 HARMS = {"kill": "start", "wipe": "start", "restore": "start", "pause": "resume", "isolate": "heal"}
 RECOVERY_US = 20_000_000  # after the last fault, a whole cluster gets this long to answer
-SIGHT_US = 1_000_000  # how much later than the sequencer bench may see a block
+HOUR_US = 3_600_000_000
+
+
+def rebased_span(r):
+    """From the last confirmation before any that a rebase moved or lost, to the first after them all."""
+    moved, kept = [], []
+    for row, answer in enumerate(r.answer):
+        if answer == "confirmed":
+            stayed = r.confirmed_position[row] == r.position[r.original(row)]
+            if not stayed or r.kind[row] != "resend":
+                (kept if stayed else moved).append(row)
+    if not moved:
+        return -inf, inf  # so nothing shows when the order differed
+    first, last = min(r.at[row] for row in moved), max(r.answered[row] for row in moved)
+    return (max((r.answered[row] for row in kept if r.answered[row] < first), default=-inf),
+            min((r.answered[row] for row in kept if r.at[row] > last), default=inf))
 
 
 class Circumstances:
@@ -43,6 +58,13 @@ class Circumstances:
         self.operator_gone = not self.has_quorum("sequencer") or self.censoring
         self.rebased = bool(r.faults) and r.report["cause_to_rebase"]
         self.one_order = not (self.rebased or self.operator_gone or self.disks_lost_at > -inf)
+        self.unsteady = (inf, -inf) if self.one_order else (-inf, inf)
+        if self.rebased and not self.operator_gone and self.disks_lost_at == -inf:
+            self.unsteady = rebased_span(r)
+
+    def steady(self, start, end):
+        """Whether the sequencer's order during this time was the one that became final."""
+        return end < self.unsteady[0] or start > self.unsteady[1]
 
     def up(self, role):
         return [node for n in range(self.sizes[role]) if not self.down.get(node := f"{role}:{n}")]
@@ -52,15 +74,18 @@ class Circumstances:
 
 
 class RealTime:
-    """Bounds the sequencer's position at a moment, from the taps on either side of it."""
+    """Bounds the sequencer's position at a moment, from the taps on either side of it.
 
-    def __init__(self, record, skew_ms):
+    After a rebase only those that kept their positions count: one that was dropped may have been sent again much later.
+    """
+
+    def __init__(self, record, facts, skew_ms):
         r = record
         self.margin = skew_ms + 1
         length = max(max(r.answered, default=0), max(r.at, default=0)) // 1000 + 2 * self.margin + 1
         answered, sent = [EMPTY] * length, [inf] * length
-        for at, done, answer, position in zip(r.at, r.answered, r.answer, r.position):
-            if answer == "confirmed" and position != EMPTY:
+        for at, done, answer, position, given in zip(r.at, r.answered, r.answer, r.position, r.confirmed_position):
+            if answer == "confirmed" and position != EMPTY and (facts.one_order or position == given):
                 slot = done // 1000 + self.margin
                 if position > answered[slot]:
                     answered[slot] = position
@@ -111,18 +136,16 @@ class Reasons:
         r, original = self.record, self.record.original(row)
         if code not in ("insufficient_funds", "unknown_account", "unknown_payee"):
             return True
-        timeline = self.timeline[(r.to if code == "unknown_payee" else r.sender)[original]]
-        start = bisect_left(timeline, self.clock.last_before(r.at[row]) + 1, key=lambda step: step[0])
-        end = bisect_left(timeline, self.clock.first_after(r.answered[row]), key=lambda step: step[0])
-        balances = (timeline[step][1] for step in range(start - 1, max(start, end)))
+        balances = self.timeline.between((r.to if code == "unknown_payee" else r.sender)[original],
+                                         self.clock.last_before(r.at[row]), self.clock.first_after(r.answered[row]))
         if code == "insufficient_funds":
             return any(held is not None and held < (r.amount[original] or 1) for held in balances)
         return None in balances
 
 
-def check(record, verdict, timeline, skew_ms):
+def check(record, verdict, timeline, skew_ms=0, base_skew_ms=0):
     r, facts = record, Circumstances(record)
-    clock = RealTime(r, skew_ms)
+    clock = RealTime(r, facts, skew_ms)
     reasons = Reasons(r, timeline, clock)
     lost = {}
     for row, (kind, answer) in enumerate(zip(r.kind, r.answer)):
@@ -131,10 +154,10 @@ def check(record, verdict, timeline, skew_ms):
             if r.outcome[original] != "applied":
                 lost[original] = row
                 continue
-            if facts.one_order and r.confirmed_position and r.confirmed_position[row] != r.position[original]:
+            if facts.one_order and r.confirmed_position[row] != r.position[original]:
                 verdict.broken("P7.position", f"was given position {r.confirmed_position[row]}", row)
-            if facts.one_order and kind != "resend" and row not in r.resends:
-                if r.position[row] <= clock.last_before(r.at[row]):
+            if kind != "resend" and row not in r.resends and r.position[row] <= clock.last_before(r.at[row]):
+                if facts.steady(r.at[row], r.answered[row]):
                     verdict.broken("P7.order", "ran before a tap that was confirmed before it was sent", row)
         elif kind in TAPS:
             check_unconfirmed(r, verdict, facts, reasons, row)
@@ -142,13 +165,14 @@ def check(record, verdict, timeline, skew_ms):
             check_base_answer(r, verdict, facts, row)
     check_lost(r, verdict, facts, reasons, lost)
     check_deposit_refusals(r, verdict)
-    if facts.one_order:
-        check_young_deposits(r, verdict, skew_ms)
+    check_young_deposits(r, verdict, facts, 1000 * max(skew_ms, base_skew_ms))
+    reads.check(r, verdict, facts, clock, timeline)
     for role in ("base", "sequencer", "follower"):
         if len(facts.up(role)) == facts.sizes[role]:
             for node in facts.up(role):
                 verdict.require(node in r.report["state_roots"], "P8.caught-up", f"{node} gave no root")
-    verdict.notes["the order of confirmations was checked"] = int(facts.one_order)
+    if not facts.one_order:
+        verdict.notes["the order of confirmations was not checked from %.0f to %.0f us" % facts.unsteady] = 1
 
 
 def check_lost(r, verdict, facts, reasons, lost):
@@ -160,7 +184,7 @@ def check_lost(r, verdict, facts, reasons, lost):
             excuse = "the operator never came back"
         elif (facts.rebased or facts.disks_lost_at > -inf) and any(reasons.ever(original, c) for c in codes):
             excuse = "it could fail when run again"
-            verdict.require(not r.dropped or r.dropped[original] != 0, "P7.dropped",
+            verdict.require(r.dropped[original] != 0, "P7.dropped",
                             "was lost, and the operator does not say so", row)
         else:
             verdict.broken("P7.kept", "was confirmed, and nothing excuses its loss", row)
@@ -181,7 +205,8 @@ def check_unconfirmed(r, verdict, facts, reasons, row):
         verdict.notes["taps without a verdict"] += 1
     elif code == "nonce_used" and original != row and r.outcome[original] == "applied":
         verdict.broken("P8.resend", "a request that took effect was not given its confirmation again", row)
-    elif not reasons.ever(original, code) or facts.one_order and not reasons.while_waiting(row, code):
+    elif not reasons.ever(original, code) or (facts.steady(r.at[row], r.answered[row])
+                                              and not reasons.while_waiting(row, code)):
         verdict.broken("P8.reason", "that cannot have been true while it waited", row)
 
     if answer == "unknown" or r.outcome[original] != "applied":
@@ -223,35 +248,27 @@ def check_deposit_refusals(r, verdict):
             verdict.require(possible.get(r.answer[row]), "P8.reason", "that cannot be true", row)
 
 
-def check_young_deposits(r, verdict, skew_ms):
+def check_young_deposits(r, verdict, facts, allowance_us):
     """P2 at the gate: a confirmation must not stand on an entry that was not yet 64 deep.
 
-    No block exists before it is proposed, so `made_us` needs no allowance. But if an older bench missed
-    blocks that a reorg replaced, this goes by their replacements and fires wrongly (findings.md, F11).
-    When bench saw the block is only a guess at that, and decides only if there is nothing better.
+    No block exists before it is proposed, so `made_us` needs no allowance on one machine. A base
+    node's clock may be set whole hours off, which shows against when bench saw the block, and is undone.
     """
-    stamped = r.blocks[0].made_us is not None
-    # With a base node hurt, bench may have been watching one that was behind.
-    well_seen = not any(fault.node.startswith("base:") for fault in r.faults)
-    if not (stamped or well_seen):
-        return
-    seen = first_at_each_height((b.height, b.seen_us - SIGHT_US - 1000 * skew_ms) for b in r.blocks)
-    made = first_at_each_height((b.height, b.made_us - 1000 * skew_ms) for b in r.blocks) if stamped else seen
-    earliest = in_sight = -inf
+    made = {}
+    for block in r.blocks:
+        moment = block.made_us - round((block.made_us - block.seen_us) / HOUR_US) * HOUR_US
+        made[block.height] = min(moment, made.get(block.height, inf))
+        verdict.notes["blocks made by a clock that was hours off"] += block.height > 0 and moment != block.made_us
+    earliest, closest = -inf, inf
     for row in r.by_position:
         if row == EMPTY:
             continue
         if r.height[row] != EMPTY:
-            earliest, in_sight = (times.get(r.height[row] + FINALITY, inf) for times in (made, seen))
-        elif r.answer[row] == "confirmed":
-            if r.answered[row] < earliest:
-                verdict.broken("P2.spendable", "was confirmed on top of an entry under 64 blocks deep", row)
-            elif well_seen and r.answered[row] < in_sight:
-                verdict.notes["taps confirmed after their block was proposed, but over 1 s before it was seen"] += 1
-
-
-def first_at_each_height(moments):
-    first = {}
-    for height, moment in moments:
-        first[height] = min(moment, first.get(height, inf))
-    return first
+            earliest = made.get(r.height[row] + FINALITY, inf)
+        elif r.answer[row] == "confirmed" and r.answered[row] - earliest < max(0, closest):
+            if facts.steady(r.at[row], r.answered[row]):
+                closest = min(closest, r.answered[row] - earliest)
+                verdict.require(r.answered[row] + allowance_us >= earliest, "P2.spendable",
+                                "was confirmed on top of an entry under 64 blocks deep", row)
+    if closest < inf:
+        verdict.notes["least microseconds from an entry's 64th block to a confirmation on top of it"] = closest

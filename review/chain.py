@@ -39,6 +39,11 @@ def read_varint(data, at):
     return value | byte << shift, at + 1
 
 
+def read_accounts(genesis):
+    """The columns of keys, base balances and rollup balances."""
+    return tuple(zip(*Struct(">33sQQ").iter_unpack(genesis[172:])))
+
+
 class Chain:
     """A second implementation of sections 4 to 10, for blocks that claim to be valid."""
 
@@ -47,7 +52,7 @@ class Chain:
         parameters, accounts = genesis[18:164], genesis[164:]
         self.id, self.sequencer = tagged_hash(10, parameters), parameters[33:66]
         count, opened = unpack_from(">II", accounts)
-        self.keys, base, rollup = zip(*Struct(">33sQQ").iter_unpack(accounts[8:]))
+        self.keys, base, rollup = read_accounts(genesis)
         self.number = {key: number for number, key in enumerate(self.keys)}
         self.deadline, = unpack_from(">Q", parameters, 74)
         verdict.equal(parameters[114:], tagged_hash(9, accounts), "chain.genesis", "the allocations hash")
@@ -241,7 +246,7 @@ class Chain:
 
 
 def check(record, verdict, export):
-    """Check the genesis and blocks that `export` yields. Return the accounts' keys."""
+    """Check the genesis and blocks that `export` yields."""
     chain = Chain(next(export), record, verdict)
     try:
         for _, block in zip(range(record.tip), export):
@@ -249,4 +254,3 @@ def check(record, verdict, export):
     except (IndexError, KeyError) as error:
         chain.rule(False, "chain.record", f"it is malformed, or names an account that no row does: {error!r}")
     chain.compare_rest()
-    return chain.keys

@@ -5,6 +5,8 @@ The exit status is 0 only if no rule is broken. promises.md explains the rules.
 """
 
 import argparse
+import itertools
+import multiprocessing
 import sys
 from pathlib import Path
 
@@ -15,21 +17,35 @@ import output
 from record import Record, Verdict, read_rows
 
 
-def check(record, export=None, keys=None, skew_ms=0):
+def run_chain(record, export, pipe):
+    verdict = Verdict(record)
+    chain.check(record, verdict, export)
+    pipe.send((verdict.counts, verdict.examples, verdict.notes))
+
+
+def check(record, export=None, keys=None, skew_ms=0, base_skew_ms=0):
     verdict = Verdict(record)
     record.index()
     if not output.check_shape(record, verdict):
         return verdict
     if export:
-        keys = chain.check(record, verdict, export)
+        # It takes as long as all the rest, so a second process does it meanwhile.
+        genesis = next(export)
+        keys = chain.read_accounts(genesis)[0]
+        results, pipe = multiprocessing.Pipe(duplex=False)
+        arguments = record, itertools.chain([genesis], export), pipe
+        multiprocessing.get_context("fork").Process(target=run_chain, args=arguments, daemon=True).start()
+        pipe.close()
     accounts, timeline = money.execute(record, verdict)
     money.check_bridge(record, verdict)
     money.check_queue(record, verdict)
     money.check_forks(record, verdict)
     money.check_claims(record, verdict)
     money.check_final_state(record, verdict, accounts, keys)
-    answers.check(record, verdict, timeline, skew_ms)
+    answers.check(record, verdict, timeline, skew_ms, base_skew_ms)
     output.check_report(record, verdict)
+    if export:
+        verdict.absorb(*results.recv())
     return verdict
 
 
@@ -41,12 +57,14 @@ def main():
     parser.add_argument("--accounts", type=Path,
                         help="without a chain: the file from `bench --prepare`, to compute the final root")
     parser.add_argument("--skew-ms", type=int, default=0, help="how far apart several players' clocks may be")
+    parser.add_argument("--base-skew-ms", type=int, default=0,
+                        help="how far the base nodes' clocks may be from the player's, besides whole hours")
     arguments = parser.parse_args()
 
     record = Record(arguments.workload, arguments.output or arguments.workload)
     export = arguments.chain and chain.read_export(arguments.chain)
     keys = arguments.accounts and [bytes.fromhex(cells[0]) for cells in read_rows(arguments.accounts)]
-    verdict = check(record, export, keys, arguments.skew_ms)
+    verdict = check(record, export, keys, arguments.skew_ms, arguments.base_skew_ms)
 
     print(f"{len(record.kind)} rows, {len(record.blocks)} blocks, {len(record.faults)} faults")
     for note, count in sorted(verdict.notes.items()):

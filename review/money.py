@@ -1,22 +1,31 @@
 """P1 to P6, from the record alone: runs the rows in their recorded order, and compares."""
 
+from bisect import bisect_left
 from collections import Counter, defaultdict
 
 from model import DEEPEST_REORG, FINALITY, GRACE, Accounts
 from record import BURNS, EMPTY, FORCED
 
 
-def execute(record, verdict):
-    """Check each receipt and header. Return the final accounts, and `timeline`.
+class Timeline(dict):
+    """Lists (position, balance afterwards) for each account that a refusal or a reader was about."""
 
-    The timeline lists (position, balance afterwards) for each account that a refusal was about.
-    """
+    def between(self, account, last, first):
+        """The balances that it had after position `last` had run, and before `first` did."""
+        steps = self[account]
+        start, end = (bisect_left(steps, place, key=lambda step: step[0]) for place in (last + 1, first))
+        return [balance for _, balance in steps[start - 1:max(start, end)]]
+
+
+def execute(record, verdict):
+    """Check each receipt and header. Return the final accounts, and a Timeline."""
     r = record
     accounts = Accounts([r.settings["balance"]] * r.open_at_genesis, len(r.accounts))
     doubted = [r.original(row) for row, answer in enumerate(r.answer)
                if answer.startswith(("refused:insufficient", "refused:unknown"))]
-    timeline = {account: [(EMPTY, accounts.balance[account])]
-                for row in doubted for account in (r.sender[row], r.to[row])}
+    watched = {account for row in doubted for account in (r.sender[row], r.to[row])}
+    watched.update(read["account"] for read in r.reads)
+    timeline = Timeline((account, [(EMPTY, accounts.balance[account])]) for account in watched)
     supply_before, height = [], 0  # the supply before each block
     for position, row in enumerate(r.by_position):
         if row == EMPTY:

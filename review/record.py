@@ -17,7 +17,7 @@ FORCED = frozenset(("force-pay", "force-burn"))
 BURNS = frozenset(("burn", "force-burn"))
 QUEUED = FORCED | {"deposit"}
 NAMES_A_ROW = frozenset(("resend", "claim"))
-NO_VERDICT = ("unknown", "refused:unavailable")
+NO_VERDICT = ("unknown", "refused:unavailable", "refused:busy", "refused:backlog_full")  # patience ran out
 # What ends a payment's wait: a confirmation, or a refusal that is the payment's own fault. `nonce_used` is not, since
 # each row has a nonce of its own: the window slid past it while the system kept it waiting.
 JUDGED = frozenset(("confirmed", "refused:insufficient_funds", "refused:unknown_account", "refused:unknown_payee",
@@ -52,6 +52,16 @@ def read_rows(path):
         return list(csv.reader(file))[1:]
 
 
+def read_blocks(output):
+    return [Block(int(c[0]), int(c[1]), c[2], c[3], c[4] == "1", *map(int, c[5:8]), c[8], int(c[9]))
+            for c in read_rows(output / "blocks.csv")]
+
+
+def read_lines(path):
+    """What reader.py wrote, if it ran."""
+    return [json.loads(line) for line in path.read_text().splitlines()] if path.exists() else []
+
+
 class Record:
     def __init__(self, workload, output):
         self.settings = json.loads((workload / "workload.json").read_text())
@@ -63,21 +73,16 @@ class Record:
         self.number_nonces()
 
         (self.row, self.answered, self.answer, self.outcome, self.moved, self.height,
-         self.batch_height, self.position, self.queue_index, self.poster) = read_columns(
+         self.batch_height, self.position, self.queue_index, self.poster,
+         self.confirmed_position, self.dropped) = read_columns(
             output / "history.csv", row="q", answered_us="q", answer=str, outcome=str, amount="Q",
-            height="q", batch_height="q", position="q", queue_index="q", poster=str)
-        self.confirmed_position = self.dropped = None  # older records lack these
-        with open(output / "history.csv") as file:
-            if "confirmed_position" in file.readline():
-                self.confirmed_position, self.dropped = read_columns(
-                    output / "history.csv", confirmed_position="q", dropped="q")
+            height="q", batch_height="q", position="q", queue_index="q", poster=str, confirmed_position="q", dropped="q")
         self.listed, self.rollup_balance, self.base_balance = read_columns(
             output / "balances.csv", account="Q", rollup="Q", base="Q")
-        self.blocks = [Block(int(c[0]), int(c[1]), c[2], c[3], c[4] == "1", *map(int, c[5:8]), c[8],
-                             int(c[9]) if len(c) > 9 else None)  # older records lack made_us
-                       for c in read_rows(output / "blocks.csv")]
+        self.blocks = read_blocks(output)
         self.faults = [Fault(int(c[0]), c[1], c[2]) for c in read_rows(output / "faults.csv")]
         self.report = json.loads((output / "report.json").read_text())
+        self.reads, self.events = read_lines(output / "reads.jsonl"), read_lines(output / "watch.jsonl")
 
     def number_accounts(self):
         """Fill in `accounts`, the workload's number for each of ours."""
@@ -144,6 +149,12 @@ class Verdict:
         self.counts[rule] += 1
         if self.counts[rule] <= self.EXAMPLES:
             self.examples[rule].append(text if row is None else f"{self.record.describe(row)}: {text}")
+
+    def absorb(self, counts, examples, notes):
+        self.counts.update(counts)
+        self.notes.update(notes)
+        for rule, texts in examples.items():
+            self.examples[rule] += texts
 
     def require(self, condition, rule, text, row=None):
         if not condition:

@@ -2,6 +2,8 @@
 """Doctor an honest record in one way at a time, and see that the right rule catches each.
 
     play.py KESTREL specimen DIR && selftest.py DIR
+
+Given a small record that has reader.py's files instead, it doctors those.
 """
 
 import json
@@ -10,6 +12,7 @@ from pathlib import Path
 
 import chain
 import signature
+from answers import HOUR_US
 from check import check
 from model import FINALITY
 from record import EMPTY, Fault, Record
@@ -80,9 +83,16 @@ def confirm_just_early(r):
     change(r, r.by_position[r.position[entry] + 1], at=0, answered=made - 1)
 
 
-def confirm_early_unstamped(r):
-    r.blocks = [block._replace(made_us=None) for block in r.blocks]
-    confirm_early(r)
+def confirm_early_under_a_slow_clock(r):
+    confirm_just_early(r)
+    r.blocks = [block._replace(made_us=block.made_us - HOUR_US) for block in r.blocks]
+
+
+def confirm_early_after_a_rebase(r):
+    r.report["cause_to_rebase"] = True
+    add(r.confirmed_position, find(r, "pay", where=lambda row: row < 100), 1)
+    row = find(r, "pay")
+    change(r, row, at=r.at[200], answered=r.at[200] + 1)
 
 
 def lie_about_funds(r):
@@ -101,6 +111,19 @@ def refuse_a_resend(r):
 
 def leave_unanswered(r):
     change(r, find(r, "pay", "absent"), answer="unknown", answered=60_000_000)
+
+
+def stay_busy(r):
+    change(r, find(r, "pay", "absent"), answer="refused:busy", answered=60_000_000)
+
+
+def overtake_after_a_rebase(r):
+    r.report["cause_to_rebase"] = True
+    add(r.confirmed_position, find(r, "pay", where=lambda row: row < 100), 1)
+    rows = find(r, "pay"), find(r, "pay", where=lambda row: row < 1500)
+    swap_positions(r, *rows)
+    for row in rows:
+        r.confirmed_position[row] = r.position[row]
 
 
 def lose_after_one_wipe(r):
@@ -123,7 +146,8 @@ RECORD_CASES = [
     ("P2.depth", lambda r: delay(r, find(r, "deposit"), 63)),
     ("P2.spendable", confirm_early),
     ("P2.spendable", confirm_just_early),
-    ("P2.spendable", confirm_early_unstamped),
+    ("P2.spendable", confirm_early_under_a_slow_clock),
+    ("P2.spendable", confirm_early_after_a_rebase),
     ("P3.deadline", lambda r: delay(r, r.queue[-1], r.deadline + 1)),
     ("P3.order", lambda r: swap_positions(r, *r.queue[5:7])),
     ("P3.skip", lambda r: delay(r, r.queue[0], r.deadline - 1)),
@@ -147,11 +171,14 @@ RECORD_CASES = [
     ("P7.dropped", drop_in_silence),
     ("P7.position", lambda r: add(r.confirmed_position, find(r, "pay"), 1)),
     ("P7.order", lambda r: swap_positions(r, find(r, "pay"), find(r, "pay", where=lambda row: row < 500))),
+    ("P7.order", overtake_after_a_rebase),
     ("P8.refused", lambda r: change(r, find(r, "pay"), answer="refused:unavailable")),
     ("P8.reason", lambda r: change(r, find(r, "forge", "absent"), answer="refused:nonce_used")),
     ("P8.reason", lie_about_funds),
     ("P8.resend", refuse_a_resend),
     ("P8.answered", leave_unanswered),
+    ("P8.answered", stay_busy),
+    ("P8.refused", lambda r: change(r, find(r, "pay"), answer="refused:busy")),
     ("P8.accepted", lambda r: erase(r, find(r, "deposit"))),
     ("P8.caught-up", lambda r: r.report["state_roots"].pop("base:2")),
     ("run.format", lambda r: r.row.pop()),
@@ -191,6 +218,42 @@ CHAIN_CASES = [
 ]
 
 
+def some_read(r, role, share):
+    chosen = [read for read in r.reads if read["role"] == role and read["account"] == 0]
+    return chosen[int(share * len(chosen))]
+
+
+def answer_from_the_past(role):
+    return lambda r: some_read(r, role, 0.9).update(reply=some_read(r, role, 0.5)["reply"])
+
+
+def last_event(r, state, **cells):
+    return next((message["events"], event) for message in reversed(r.events) for event in message.get("events") or ()
+                if event["state"] == state and cells.items() <= event.items())
+
+
+def withhold(state, **cells):
+    return lambda r: list.remove(*last_event(r, state, **cells))
+
+
+def take_back_a_final_event(r):
+    r.events.append(dict(events=[dict(last_event(r, "final", kind="deposit")[1], state="reverted", reverts="final")]))
+
+
+READER_CASES = [
+    ("read.tip", answer_from_the_past("base")),
+    ("read.block", lambda r: some_read(r, "base", 0.5)["reply"].update(hash="00")),
+    ("read.confirmed", answer_from_the_past("gateways")),
+    ("read.behind", answer_from_the_past("followers")),
+    ("read.proof", lambda r: some_read(r, "followers", 0.5)["reply"]["final"].update(balance="1")),
+    ("watch.left", withhold("reverted", reverts="observed", kind="deposit")),
+    ("watch.missed", withhold("final", kind="deposit")),
+    ("watch.reverted", take_back_a_final_event),
+    ("watch.credited", lambda r: (event := last_event(r, "credited")[1]).update(batch_height=event["queue_height"] + 63)),
+    ("watch.final", lambda r: last_event(r, "final", kind="deposit")[1].update(amount=0)),
+]
+
+
 def signatures_agree_with_vectors():
     cases = json.loads(VECTORS.read_text())["signatures"]
     requests = [bytes.fromhex(case["request"]) for case in cases]
@@ -206,11 +269,12 @@ def main(directory):
     record, export = load()
     results = [("the honest record passes", not check(record, iter(export)).counts),
                ("the signature vectors agree", signatures_agree_with_vectors())]
-    for rule, doctor in RECORD_CASES:
+    has_reads = bool(record.reads)
+    for rule, doctor in READER_CASES if has_reads else RECORD_CASES:
         record, _ = load()
         doctor(record)
         results.append((f"{rule} is caught", rule in check(record).counts))
-    for rule, doctor in CHAIN_CASES:
+    for rule, doctor in () if has_reads else CHAIN_CASES:
         record, export = load()
         doctor(record, export)
         results.append((f"{rule} is caught, with the chain", rule in check(record, iter(export)).counts))
