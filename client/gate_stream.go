@@ -153,7 +153,7 @@ func (g *Gate) use(l *line) {
 // flush gets the outbox sent, or else a line opened for it.
 func (g *Gate) flush() {
 	for _, l := range g.lines {
-		if len(g.taps.outbox) > 0 && (l == g.active || g.active == nil) {
+		if len(g.taps.outbox) > 0 && !g.taps.window.full(g.taps.sent) && (l == g.active || g.active == nil) {
 			await.Wake(l.wake)
 		}
 	}

@@ -25,7 +25,8 @@ type tap struct {
 	lastTry  time.Time
 	done     func(protocol.Position, error)
 
-	sent    bool  // on the current stream, and not answered
+	sent    bool // on the current stream, and not answered
+	sentAt  time.Time
 	failure error // the least certain of the attempts so far
 }
 
@@ -40,6 +41,7 @@ type tapBook struct {
 	lastTag uint64
 	outbox  []*tap
 	sent    int
+	window  window
 
 	parked  []*tap
 	pauses  backoff
@@ -64,13 +66,23 @@ func (b *tapBook) add(t *tap) {
 
 // takeOutbox appends to into the taps that are to be sent now.
 func (b *tapBook) takeOutbox(into []*tap) []*tap {
-	for _, t := range b.outbox {
-		t.sent = true
+	now, taken := time.Now(), 0
+	for ; taken < len(b.outbox) && !b.window.full(b.sent); taken++ {
+		t := b.outbox[taken]
+		if b.window.size > 0 && now.After(t.lastTry) {
+			t.failure = lessCertain(t.failure, errKeptBack)
+			continue
+		}
+		t.sent, t.sentAt = true, now
+		b.sent++
+		b.window.sent(t, now)
+		into = append(into, t)
 	}
-	b.sent += len(b.outbox)
-	into = append(into, b.outbox...)
-	clear(b.outbox)
-	b.outbox = b.outbox[:0]
+	if clear(b.outbox[:taken]); taken == len(b.outbox) {
+		b.outbox = b.outbox[:0]
+	} else {
+		b.outbox = b.outbox[taken:]
+	}
 	return into
 }
 
@@ -91,6 +103,7 @@ func (b *tapBook) answer(tag uint64, err error, now time.Time) *tap {
 	}
 	delete(b.pending, tag)
 	b.pauses = backoff{}
+	b.window.settled(now.Sub(t.sentAt))
 	b.unpark(retriesPerSuccess, now)
 	return t
 }
@@ -129,6 +142,7 @@ func (b *tapBook) streamLost() {
 
 var (
 	errNoAnswer  = protocol.OutcomeUnknown.With("a gateway took the request and did not answer")
+	errKeptBack  = protocol.Busy.With("the gateway was too far behind to be sent it")
 	errNoGateway = protocol.Unavailable.With("no gateway could be reached")
 )
 
@@ -148,7 +162,7 @@ func (b *tapBook) expire(now time.Time, all bool) []*tap {
 		}
 		if t.sent {
 			b.sent--
-			t.failure = errNoAnswer
+			t.sent, t.failure = false, errNoAnswer
 		}
 		t.failure = cmp.Or(t.failure, errNoGateway)
 		delete(b.pending, tag)

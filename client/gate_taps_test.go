@@ -31,3 +31,28 @@ func TestParkedTapsFollowSuccessesUnlessAboutToExpire(t *testing.T) {
 		t.Errorf("%d taps expired, and not 3", len(expired))
 	}
 }
+
+func TestAGateKeepsTapsBackFromAGatewayThatIsFarBehind(t *testing.T) {
+	var book tapBook
+	now := time.Now()
+	send := func(count int) []*tap {
+		for range count {
+			book.add(&tap{deadline: now.Add(time.Hour)})
+		}
+		return book.takeOutbox(nil)
+	}
+	first := send(8)
+	book.window.check(book.sent, time.Now().Add(2*lateAfter))
+	if more := send(100); len(first) != 8 || len(more) != 0 {
+		t.Fatalf("it sent %d taps, and %d more when those were late", len(first), len(more))
+	}
+	sent, wait := first, 2*lateAfter
+	for _, want := range []int{4, 8, 16} { // half, and then twice as many for each prompt round
+		for _, tap := range sent {
+			book.answer(tap.tag, nil, tap.sentAt.Add(wait))
+		}
+		if sent, wait = send(0), 0; len(sent) != want {
+			t.Fatalf("it sent %d taps, and not %d", len(sent), want)
+		}
+	}
+}

@@ -82,6 +82,7 @@ func (g *Gate) tick() {
 	g.mu.Lock()
 	expired := g.taps.expire(now, g.life.Err() != nil)
 	g.taps.retryOne(now)
+	g.taps.window.check(g.taps.sent, now)
 	if l := g.active; l != nil {
 		switch ping, leave := g.watch.tick(&g.taps, now); {
 		case leave && g.standby() != nil:

@@ -1,0 +1,52 @@
+package client
+
+import "time"
+
+const (
+	// An answer is late after lateAfter, which is longer than a failover takes.
+	lateAfter = 600 * time.Millisecond
+	// It is prompt within promptWithin, which is less than a gateway that is full makes it wait.
+	promptWithin = 300 * time.Millisecond
+)
+
+// window bounds the taps that a gate has on their way, once there are signs of overload.
+//
+// A gateway that is short enough of cores cannot even say "busy" as fast as taps come. They
+// then grow old in its sockets, and all that it confirms is for riders who have left. Only
+// the gate can stop that, by keeping them back. Such a tap also fails with a clear "try again".
+type window struct {
+	size int // 0 for no bound
+
+	// Like TCP, it times one tap at a time.
+	timed *tap
+	since time.Time
+}
+
+func (w *window) full(sent int) bool { return w.size > 0 && sent >= w.size }
+
+func (w *window) sent(t *tap, now time.Time) {
+	if w.timed == nil || !w.timed.sent {
+		w.timed, w.since = t, now
+	}
+}
+
+// check halves the window for each lateAfter that the timed tap has waited.
+func (w *window) check(sent int, now time.Time) {
+	if w.timed != nil && w.timed.sent && now.Sub(w.since) > lateAfter {
+		w.shrinkTo(sent / 2)
+		w.since = now
+	}
+}
+
+func (w *window) shrinkTo(size int) {
+	if w.size == 0 || size < w.size {
+		w.size = max(size, 1)
+	}
+}
+
+// settled grows the window for a prompt answer, so that it doubles in a round trip.
+func (w *window) settled(took time.Duration) {
+	if w.size > 0 && took < promptWithin {
+		w.size++
+	}
+}
