@@ -28,8 +28,18 @@ Each line is one flood of 30 s and 1.4 million taps. Other work took up to half 
 The switch was simpler, and was never committed. While it was off, the readers let in thousands of taps before a checker could run and turn it on, and whole groups then timed
 out inside the gateway. The limit is in force only while answers are late, so a burst or a failover meets none.
 
-## What is still wrong
+## The cure was at the gate
 
-Saying `busy` costs a gateway a read and a write. If it lacks the processor time even for that, taps grow old in the sockets, where it cannot see their age, and all that it
-confirms is stale. [The drill's results](../docs/drills.md#overload-1) have two minutes in which no rider got a confirmation. The cure has to be at the gate, which should stop
-writing to a line that is far behind. That is not built.
+With all of that, three floods of four minutes still collapsed. Saying `busy` costs a gateway a read and a write. If it lacks the processor time even for that, taps grow old in
+the sockets, where it cannot see their age, and all that it confirms is stale. One run had two minutes in which no rider got a confirmation.
+
+Only the gate knows how long a tap has been out. So it now keeps a window, as TCP does: none at first, half of what is on its way whenever an answer takes 600 ms, and one more for
+each answer within 300 ms. A failover is too short to touch it. What the window keeps back fails with a sure "try again", which is better for the rider than "unknown".
+
+| Four minutes at 45,000/s | Confirmed each second | In the worst 10 s | Unknown | Not confirmed afterwards |
+| --- | --- | --- | --- | --- |
+| Without the window | 2,305 | 0 | 8,320,355 | 1,356 |
+| With it | 14,315 | 8,872 | 458,605 | 0 |
+
+The comparison flatters the window: both runs shared the machine, but the first lost much more of its two cores to other work. A gate that does not use our client
+gets no such help, so [the guide](../docs/gates.md) asks the same of it.
