@@ -34,3 +34,4 @@ numbers, and what went wrong. Entries describe the code as it was then.
 | [027](027-a-bounded-queue-is-not-enough.md) | A bounded queue is not enough |
 | [028](028-a-base-node-at-ten-times-the-peak.md) | A base node at ten times the peak |
 | [029](029-forty-million-accounts.md) | Forty million accounts in memory |
+| [030](030-one-sequencer-at-ten-times-the-peak.md) | One sequencer at ten times the peak |
