@@ -8,7 +8,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/kestrel-transit/kestrel/internal/await"
+	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 )
 

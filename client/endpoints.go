@@ -13,7 +13,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/kestrel-transit/kestrel/internal/api"
-	"github.com/kestrel-transit/kestrel/internal/await"
+	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 

@@ -14,7 +14,7 @@ buttons that kill the operator, which must never exist on a deployed node.
 | the follower is a reverse proxy | a few lines | it forwards whatever a path or header says, over a connection that carries the follower's certificate |
 | the follower serves a list of calls, and makes each anew | nothing unlisted can be reached, and each call can be cut down | one line for each call |
 
-We took the third (`internal/portal`). The first looks safer than it is: the follower also serves the code that would do the
+We took the third (`internal/follower/portal`). The first looks safer than it is: the follower also serves the code that would do the
 checking, so whoever uses its wallet trusts it already. SECURITY.md says so. We did not build the other two.
 
 The relay cannot simply retry. A base node that is paused may mine a `Submit` after a second node has refused it, and only the
@@ -51,7 +51,7 @@ page's "they agree to the cent" could then never have failed. A browser test for
 ## The buttons
 
 A follower flag would put the administrators' tokens and the code to use them one typo away from production. They live in the `up`
-process instead, in front of an ordinary follower (`internal/console`).
+process instead, in front of an ordinary follower (`internal/devnet/console`).
 
 ## Wrong guesses
 

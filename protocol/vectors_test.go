@@ -14,8 +14,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/merkle"
-	"github.com/kestrel-transit/kestrel/internal/parallel"
 	"github.com/kestrel-transit/kestrel/internal/testkit/scenario"
 	"github.com/kestrel-transit/kestrel/protocol"
 )

@@ -18,10 +18,10 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/api"
 	"github.com/kestrel-transit/kestrel/internal/cluster"
-	"github.com/kestrel-transit/kestrel/internal/datadir"
+	"github.com/kestrel-transit/kestrel/internal/cluster/checkup"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/internal/devnet/devnettest"
-	"github.com/kestrel-transit/kestrel/internal/overview"
+	"github.com/kestrel-transit/kestrel/internal/kit/datadir"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -55,7 +55,7 @@ func newSite(t *testing.T) *site {
 		s.must(os.Rename(filepath.Join(s.office, "chain", "machines", machineOf(name)), s.folder(name)))
 	}
 	s.boot(s.listed...)
-	s.untilHealth(overview.Healthy)
+	s.untilHealth(checkup.Healthy)
 	return s
 }
 
@@ -146,14 +146,14 @@ func (s *site) empty(names ...string) {
 }
 
 // untilStatus runs `kestrel status --check` until what it shows holds. Every time, the exit status must match.
-func (s *site) untilStatus(what string, holds func(*overview.Overview) bool) (o overview.Overview) {
+func (s *site) untilStatus(what string, holds func(*checkup.Report) bool) (o checkup.Report) {
 	s.Helper()
 	s.until("kestrel status to show "+what, func() bool {
 		command := s.command("status --check --json")
 		output, _ := command.Output()
-		o = overview.Overview{}
+		o = checkup.Report{}
 		s.must(json.Unmarshal(output, &o))
-		want := map[overview.Health]int{overview.Healthy: 0, overview.Degraded: 1, overview.Failing: 3}[o.Health]
+		want := map[checkup.Health]int{checkup.Healthy: 0, checkup.Degraded: 1, checkup.Failing: 3}[o.Health]
 		if got := command.ProcessState.ExitCode(); got != want {
 			s.Fatalf("kestrel status ended with %d, for %s", got, output)
 		}
@@ -162,13 +162,13 @@ func (s *site) untilStatus(what string, holds func(*overview.Overview) bool) (o 
 	return o
 }
 
-func (s *site) untilHealth(health overview.Health) overview.Overview {
+func (s *site) untilHealth(health checkup.Health) checkup.Report {
 	s.Helper()
-	return s.untilStatus(string(health), func(o *overview.Overview) bool { return o.Health == health })
+	return s.untilStatus(string(health), func(o *checkup.Report) bool { return o.Health == health })
 }
 
-func stateOf(o *overview.Overview, name string) overview.State {
-	return o.Nodes[slices.IndexFunc(o.Nodes, func(node overview.Node) bool { return node.Name == name })].State
+func stateOf(o *checkup.Report, name string) checkup.State {
+	return o.Nodes[slices.IndexFunc(o.Nodes, func(node checkup.Node) bool { return node.Name == name })].State
 }
 
 // scrape reads a node's metrics as Prometheus would: over TLS, by its party's authority.
@@ -201,7 +201,7 @@ func (s *site) finish(load *traffic) {
 	s.Helper()
 	load.carriesOn()
 	load.finish()
-	s.untilHealth(overview.Healthy)
+	s.untilHealth(checkup.Healthy)
 	for _, name := range s.named(cluster.Base, cluster.Sequencer, cluster.Follower) {
 		s.wantRoot(s.api(name))
 	}
@@ -245,21 +245,21 @@ func TestStatusTellsFrozenFromDownAndDegradedFromFailing(t *testing.T) {
 	s := newSite(t)
 	s.signal(syscall.SIGSTOP, "base:0", "sequencer:0")
 	s.kill("gateway:0")
-	s.untilStatus("two frozen nodes and a dead one", func(o *overview.Overview) bool {
-		return o.Health == overview.Degraded && len(o.Problems) == 3 && o.Chain != nil &&
-			stateOf(o, "base:0") == overview.Silent && stateOf(o, "sequencer:0") == overview.Silent && stateOf(o, "gateway:0") == overview.Down
+	s.untilStatus("two frozen nodes and a dead one", func(o *checkup.Report) bool {
+		return o.Health == checkup.Degraded && len(o.Problems) == 3 && o.Chain != nil &&
+			stateOf(o, "base:0") == checkup.Silent && stateOf(o, "sequencer:0") == checkup.Silent && stateOf(o, "gateway:0") == checkup.Down
 	})
 	s.signal(syscall.SIGSTOP, "sequencer:1")
-	s.untilStatus("no sequencer", func(o *overview.Overview) bool {
-		return o.Health == overview.Failing && o.Chain != nil && stateOf(o, "gateway:1") == overview.Waiting
+	s.untilStatus("no sequencer", func(o *checkup.Report) bool {
+		return o.Health == checkup.Failing && o.Chain != nil && stateOf(o, "gateway:1") == checkup.Waiting
 	})
 	s.signal(syscall.SIGSTOP, "base:1", "base:2")
-	s.untilStatus("no base chain", func(o *overview.Overview) bool { return o.Health == overview.Failing && o.Chain == nil })
+	s.untilStatus("no base chain", func(o *checkup.Report) bool { return o.Health == checkup.Failing && o.Chain == nil })
 	s.fails(3, protocol.Unavailable, "status")
 
 	s.signal(syscall.SIGCONT, "base:0", "base:1", "base:2", "sequencer:0", "sequencer:1")
 	s.boot("gateway:0")
-	s.untilHealth(overview.Healthy)
+	s.untilHealth(checkup.Healthy)
 }
 
 func TestHurrySkipsAWait(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/api"
 	"github.com/kestrel-transit/kestrel/internal/cluster"
-	"github.com/kestrel-transit/kestrel/internal/overview"
+	"github.com/kestrel-transit/kestrel/internal/cluster/checkup"
 	"github.com/kestrel-transit/kestrel/internal/pki"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
@@ -29,7 +29,7 @@ func TestRunbookReplaceAMachine(t *testing.T) {
 			s.must(os.RemoveAll(s.folder(rebuilt)))
 			s.sendOut()
 			s.boot(rebuilt)
-			s.untilHealth(overview.Healthy)
+			s.untilHealth(checkup.Healthy)
 			if role == cluster.Base {
 				s.wantWholeArchive(rebuilt)
 			}
@@ -41,8 +41,8 @@ func TestRunbookReplaceAMachine(t *testing.T) {
 			s.boot(newcomer)
 			s.untilSays(newcomer, "to answer the restart poll")
 			s.members("replace", dead, newcomer)
-			o := s.untilHealth(overview.Healthy)
-			s.check(stateOf(&o, dead) == overview.Retired, o)
+			o := s.untilHealth(checkup.Healthy)
+			s.check(stateOf(&o, dead) == checkup.Retired, o)
 			s.members("lead", newcomer)
 			s.kill(rebuilt) // so the newcomer has to count
 			load.carriesOn()
@@ -65,7 +65,7 @@ func TestRunbookUpgradeAndRenewCertificates(t *testing.T) {
 		}
 		s.nodes[name].stop()
 		s.boot(name)
-		s.untilHealth(overview.Healthy)
+		s.untilHealth(checkup.Healthy)
 		load.flows()
 	}
 	s.check(s.metric("base:0", expiry) > before, "the old certificate")
@@ -81,8 +81,8 @@ func TestRunbookAfterALongOutage(t *testing.T) {
 	dave := namedRider("dave")
 	forced := s.sign(protocol.KindPay, dave, dave, 5)
 	queuedAt := s.post(forced.bytes)
-	s.untilStatus("the deadline", func(o *overview.Overview) bool {
-		return o.Health == overview.Failing && o.Chain != nil && o.Chain.DueAt == queuedAt+protocol.MinDeadline
+	s.untilStatus("the deadline", func(o *checkup.Report) bool {
+		return o.Health == checkup.Failing && o.Chain != nil && o.Chain.DueAt == queuedAt+protocol.MinDeadline
 	})
 	s.until("the alerts' metrics to show it", func() bool {
 		return s.metric("base:0", "kestrel_base_queue_blocks_left") < float64(protocol.MinDeadline/2) && s.metric("base:0", "kestrel_base_posting_lag_blocks") > 15
@@ -92,7 +92,7 @@ func TestRunbookAfterALongOutage(t *testing.T) {
 	})
 
 	s.boot(slices.Concat(operator, s.named(cluster.Follower))...)
-	s.untilHealth(overview.Healthy)
+	s.untilHealth(checkup.Healthy)
 	s.final(paid, forced)
 	s.tap(s.sign(protocol.KindPay, s.metro, s.alice, 1)) // which puts the balances back, for the traffic's books
 	s.finish(s.startTraffic())
@@ -115,7 +115,7 @@ func TestRunbookBackUpAndRestore(t *testing.T) {
 	s.nodes["base:2"].stop()
 	s.must(os.CopyFS(backup, os.DirFS(s.data("base:2"))))
 	s.boot("base:2")
-	s.untilHealth(overview.Healthy)
+	s.untilHealth(checkup.Healthy)
 	s.run("replay --export %s", export)
 	s.laptop().run("replay %s", export)
 
@@ -129,10 +129,10 @@ func TestRunbookBackUpAndRestore(t *testing.T) {
 	s.empty(s.listed...)
 	restore()
 	s.boot(s.named(cluster.Base)...)
-	s.untilStatus("base:2 waiting", func(o *overview.Overview) bool { return stateOf(o, "base:2") == overview.Waiting })
+	s.untilStatus("base:2 waiting", func(o *checkup.Report) bool { return stateOf(o, "base:2") == checkup.Waiting })
 	s.members("vouch", "base:2")
 	s.boot(s.named(cluster.Sequencer, cluster.Gateway, cluster.Follower)...)
-	s.untilHealth(overview.Healthy)
+	s.untilHealth(checkup.Healthy)
 	s.run("pay dave dave 3 --wait=final")
 	s.check(s.run("status %s", kept.ID).State == "final", "a payment from before the backup is gone")
 	s.fails(1, protocol.NotFound, "status %s", lost.ID)
@@ -173,7 +173,7 @@ func TestRunbookANodeHasHalted(t *testing.T) {
 			return halted >= 0
 		})
 		s.nodes[replicas[halted]].wantExit(5, "differs from settlement's")
-		s.untilHealth(overview.Failing)
+		s.untilHealth(checkup.Failing)
 	}
 	halts()
 	s.kill(replicas...)
@@ -188,7 +188,7 @@ func TestRunbookANodeHasHalted(t *testing.T) {
 	s.sendOut()
 	s.empty(replicas...)
 	s.boot(s.named(cluster.Sequencer, cluster.Gateway)...)
-	s.untilHealth(overview.Healthy)
+	s.untilHealth(checkup.Healthy)
 	s.finish(s.startTraffic()) // which finds alice's money where it was
 
 	identity, err := s.net.File().Identity(pki.Name{Role: cluster.Gateway})

@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-transit/kestrel/internal/cluster"
+	"github.com/kestrel-transit/kestrel/internal/cluster/topology"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
-	"github.com/kestrel-transit/kestrel/internal/topology"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 

@@ -17,7 +17,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
-	"github.com/kestrel-transit/kestrel/internal/settings"
+	"github.com/kestrel-transit/kestrel/internal/kit/settings"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 

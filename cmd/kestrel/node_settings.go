@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/kestrel-transit/kestrel/internal/cluster"
-	"github.com/kestrel-transit/kestrel/internal/settings"
+	"github.com/kestrel-transit/kestrel/internal/kit/settings"
 )
 
 const settingsHelp = `Every flag can also be a variable, such as KESTREL_LOG_LEVEL=debug, or a line such

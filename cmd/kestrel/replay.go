@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-transit/kestrel/internal/kit/settings"
 	"github.com/kestrel-transit/kestrel/internal/replay"
-	"github.com/kestrel-transit/kestrel/internal/settings"
 	"github.com/kestrel-transit/kestrel/internal/wallet"
 	"github.com/kestrel-transit/kestrel/protocol"
 )

@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/kestrel-transit/kestrel/internal/cluster"
-	"github.com/kestrel-transit/kestrel/internal/settings"
+	"github.com/kestrel-transit/kestrel/internal/kit/settings"
 )
 
 type shown map[string]struct{ Value, From string }

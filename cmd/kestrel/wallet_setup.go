@@ -18,8 +18,8 @@ import (
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/cluster"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
+	"github.com/kestrel-transit/kestrel/internal/kit/settings"
 	"github.com/kestrel-transit/kestrel/internal/pki"
-	"github.com/kestrel-transit/kestrel/internal/settings"
 	"github.com/kestrel-transit/kestrel/internal/wallet"
 	"github.com/kestrel-transit/kestrel/protocol"
 )

@@ -157,7 +157,7 @@ func (a *app) statusCommand() *cobra.Command {
 	check := command.Flags().Bool("check", false, "exit with 1 if the cluster is degraded, and with 3 if it is failing")
 	return a.riderCommand(command, func(ctx context.Context, r *rider, args []string) error {
 		if len(args) == 0 {
-			return r.showOverview(ctx, *check)
+			return r.showCheckup(ctx, *check)
 		} else if *check {
 			return usagef("--check is about the cluster, and takes no ID")
 		}

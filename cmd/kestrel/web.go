@@ -12,10 +12,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-transit/kestrel/internal/cluster"
-	"github.com/kestrel-transit/kestrel/internal/console"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
+	"github.com/kestrel-transit/kestrel/internal/devnet/console"
+	"github.com/kestrel-transit/kestrel/internal/follower/portal"
 	"github.com/kestrel-transit/kestrel/internal/pki"
-	"github.com/kestrel-transit/kestrel/internal/portal"
 	"github.com/kestrel-transit/kestrel/web"
 )
 

@@ -7,9 +7,9 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/internal/await"
 	"github.com/kestrel-transit/kestrel/internal/bench/audit"
 	"github.com/kestrel-transit/kestrel/internal/bench/workload"
+	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 

@@ -6,7 +6,7 @@ import (
 	"math"
 	"path/filepath"
 
-	"github.com/kestrel-transit/kestrel/internal/datadir"
+	"github.com/kestrel-transit/kestrel/internal/kit/datadir"
 	"github.com/kestrel-transit/kestrel/internal/replay"
 	"github.com/kestrel-transit/kestrel/protocol"
 )

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/internal/await"
 	"github.com/kestrel-transit/kestrel/internal/bench/floor"
+	"github.com/kestrel-transit/kestrel/internal/kit/await"
 )
 
 const (

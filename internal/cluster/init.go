@@ -14,10 +14,10 @@ import (
 	"sync/atomic"
 
 	"github.com/kestrel-transit/kestrel/internal/account"
-	"github.com/kestrel-transit/kestrel/internal/datadir"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
+	"github.com/kestrel-transit/kestrel/internal/kit/datadir"
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/ledger"
-	"github.com/kestrel-transit/kestrel/internal/parallel"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 

@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/kestrel-transit/kestrel/internal/datadir"
+	"github.com/kestrel-transit/kestrel/internal/kit/datadir"
 	"github.com/kestrel-transit/kestrel/internal/pki"
 	"github.com/kestrel-transit/kestrel/protocol"
 )

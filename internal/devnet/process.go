@@ -13,8 +13,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/internal/await"
 	"github.com/kestrel-transit/kestrel/internal/devnet/isolate"
+	"github.com/kestrel-transit/kestrel/internal/kit/await"
 )
 
 const (

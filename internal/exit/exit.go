@@ -15,8 +15,8 @@ import (
 	"runtime"
 
 	"github.com/kestrel-transit/kestrel/internal/account"
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/light"
-	"github.com/kestrel-transit/kestrel/internal/parallel"
 	"github.com/kestrel-transit/kestrel/internal/replay"
 	"github.com/kestrel-transit/kestrel/protocol"
 )

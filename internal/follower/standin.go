@@ -13,8 +13,8 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/account"
 	"github.com/kestrel-transit/kestrel/internal/follower/history"
 	"github.com/kestrel-transit/kestrel/internal/follower/overview"
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/light"
-	"github.com/kestrel-transit/kestrel/internal/parallel"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 

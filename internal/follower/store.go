@@ -12,9 +12,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-transit/kestrel/internal/account"
-	"github.com/kestrel-transit/kestrel/internal/datadir"
 	"github.com/kestrel-transit/kestrel/internal/follower/history"
-	"github.com/kestrel-transit/kestrel/internal/parallel"
+	"github.com/kestrel-transit/kestrel/internal/kit/datadir"
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/kestrel-transit/kestrel/internal/codec"
+	"github.com/kestrel-transit/kestrel/internal/kit/codec"
 	"github.com/kestrel-transit/kestrel/internal/rollup"
 	"github.com/kestrel-transit/kestrel/internal/settlement"
 	"github.com/kestrel-transit/kestrel/protocol"

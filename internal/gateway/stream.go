@@ -9,7 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/kestrel-transit/kestrel/internal/api"
-	"github.com/kestrel-transit/kestrel/internal/await"
+	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )

@@ -7,7 +7,7 @@ import (
 	"iter"
 	"sync"
 
-	"github.com/kestrel-transit/kestrel/internal/await"
+	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/internal/ledger/archive"
 	"github.com/kestrel-transit/kestrel/protocol"
 )

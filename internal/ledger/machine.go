@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/account"
-	"github.com/kestrel-transit/kestrel/internal/bounded"
 	"github.com/kestrel-transit/kestrel/internal/bridge"
 	"github.com/kestrel-transit/kestrel/internal/chain"
-	"github.com/kestrel-transit/kestrel/internal/parallel"
+	"github.com/kestrel-transit/kestrel/internal/kit/bounded"
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 

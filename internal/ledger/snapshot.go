@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/account"
-	"github.com/kestrel-transit/kestrel/internal/await"
-	"github.com/kestrel-transit/kestrel/internal/bounded"
 	"github.com/kestrel-transit/kestrel/internal/chain"
-	"github.com/kestrel-transit/kestrel/internal/codec"
+	"github.com/kestrel-transit/kestrel/internal/kit/await"
+	"github.com/kestrel-transit/kestrel/internal/kit/bounded"
+	"github.com/kestrel-transit/kestrel/internal/kit/codec"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 

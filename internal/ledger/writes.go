@@ -8,8 +8,8 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/api"
 	"github.com/kestrel-transit/kestrel/internal/chain"
-	"github.com/kestrel-transit/kestrel/internal/codec"
-	"github.com/kestrel-transit/kestrel/internal/membership"
+	"github.com/kestrel-transit/kestrel/internal/kit/codec"
+	"github.com/kestrel-transit/kestrel/internal/node/membership"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )

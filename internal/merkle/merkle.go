@@ -5,7 +5,7 @@ package merkle
 import (
 	"slices"
 
-	"github.com/kestrel-transit/kestrel/internal/parallel"
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 

@@ -20,9 +20,9 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/account"
 	"github.com/kestrel-transit/kestrel/internal/api"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/node/door"
 	"github.com/kestrel-transit/kestrel/internal/node/poll"
-	"github.com/kestrel-transit/kestrel/internal/parallel"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
-	"github.com/kestrel-transit/kestrel/internal/parallel"
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/settlement"
 	"github.com/kestrel-transit/kestrel/protocol"
 )

@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/internal/await"
+	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/internal/replica/core"
 	"github.com/kestrel-transit/kestrel/internal/replica/store"
 	"github.com/kestrel-transit/kestrel/internal/replica/transport"

@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/internal/await"
+	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/internal/replica/core"
 	"github.com/kestrel-transit/kestrel/internal/replica/store"
 	"github.com/kestrel-transit/kestrel/internal/replica/transport"

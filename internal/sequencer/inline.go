@@ -4,8 +4,8 @@ import (
 	"context"
 	"log/slog"
 
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/node"
-	"github.com/kestrel-transit/kestrel/internal/parallel"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"

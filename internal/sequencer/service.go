@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/api"
-	"github.com/kestrel-transit/kestrel/internal/membership"
+	"github.com/kestrel-transit/kestrel/internal/node/membership"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"

@@ -16,7 +16,7 @@ import (
 	"filippo.io/age"
 	"github.com/gofrs/flock"
 
-	"github.com/kestrel-transit/kestrel/internal/datadir"
+	"github.com/kestrel-transit/kestrel/internal/kit/datadir"
 	"github.com/kestrel-transit/kestrel/internal/pki"
 	"github.com/kestrel-transit/kestrel/protocol"
 )

@@ -5,7 +5,7 @@ import (
 	"sync"
 
 	"github.com/kestrel-transit/kestrel/internal/bench/workload"
-	"github.com/kestrel-transit/kestrel/internal/parallel"
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/settlement"
 	"github.com/kestrel-transit/kestrel/protocol"
 )

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
-	"github.com/kestrel-transit/kestrel/internal/parallel"
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 

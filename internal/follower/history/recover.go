@@ -11,8 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/kestrel-transit/kestrel/internal/codec"
 	"github.com/kestrel-transit/kestrel/internal/follower/history/index"
+	"github.com/kestrel-transit/kestrel/internal/kit/codec"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 

@@ -8,7 +8,7 @@ import (
 	"io"
 	"io/fs"
 
-	"github.com/kestrel-transit/kestrel/internal/datadir"
+	"github.com/kestrel-transit/kestrel/internal/kit/datadir"
 	"github.com/kestrel-transit/kestrel/internal/replica/wire"
 )
 

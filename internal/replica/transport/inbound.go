@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/internal/await"
+	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/internal/replica/wire"
 )
 

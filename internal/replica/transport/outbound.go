@@ -8,7 +8,7 @@ import (
 	"io"
 	"sync"
 
-	"github.com/kestrel-transit/kestrel/internal/await"
+	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/internal/replica/wire"
 )
 

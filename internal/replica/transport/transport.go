@@ -19,7 +19,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/kestrel-transit/kestrel/internal/await"
+	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/internal/replica/wire"
 )
 

@@ -15,7 +15,7 @@ package ordering
 
 import (
 	"github.com/kestrel-transit/kestrel/internal/account"
-	"github.com/kestrel-transit/kestrel/internal/bounded"
+	"github.com/kestrel-transit/kestrel/internal/kit/bounded"
 	"github.com/kestrel-transit/kestrel/internal/rollup"
 	"github.com/kestrel-transit/kestrel/internal/settlement"
 	"github.com/kestrel-transit/kestrel/protocol"

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/internal/account"
-	"github.com/kestrel-transit/kestrel/internal/parallel"
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
 	"github.com/kestrel-transit/kestrel/internal/testkit/scenario"
 	"github.com/kestrel-transit/kestrel/protocol"

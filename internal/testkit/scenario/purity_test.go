@@ -15,7 +15,7 @@ const module = "github.com/kestrel-transit/kestrel/"
 
 // pure lists the packages whose results depend on their input alone (P6).
 var pure = []string{
-	"protocol", "internal/account", "internal/bounded", "internal/bridge", "internal/chain", "internal/codec",
+	"protocol", "internal/account", "internal/kit/bounded", "internal/bridge", "internal/chain", "internal/kit/codec",
 	"internal/merkle", "internal/rollup", "internal/settlement",
 }
 
@@ -23,7 +23,7 @@ var pure = []string{
 var harmless = []string{
 	"bufio", "bytes", "cmp", "crypto/sha256", "encoding/binary", "encoding/hex", "errors", "fmt", "hash", "hash/maphash", "io",
 	"iter", "maps", "math", "math/bits", "slices", "sort", "strconv", "strings", "time",
-	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519", module + "internal/parallel",
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519", module + "internal/kit/parallel",
 }
 
 // partlyHarmless lists all that they may use of the packages that can also do harm.

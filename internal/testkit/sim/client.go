@@ -8,7 +8,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/ledger"
-	"github.com/kestrel-transit/kestrel/internal/membership"
+	"github.com/kestrel-transit/kestrel/internal/node/membership"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )

@@ -11,7 +11,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/kestrel-transit/kestrel/internal/parallel"
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/replica/store"
 	"github.com/kestrel-transit/kestrel/internal/testkit/sim"
 )

@@ -19,8 +19,8 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/kestrel-transit/kestrel/internal/cluster"
+	"github.com/kestrel-transit/kestrel/internal/kit/settings"
 	"github.com/kestrel-transit/kestrel/internal/pki"
-	"github.com/kestrel-transit/kestrel/internal/settings"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 

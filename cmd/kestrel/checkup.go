@@ -7,25 +7,25 @@ import (
 	"strings"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/internal/overview"
+	"github.com/kestrel-transit/kestrel/internal/cluster/checkup"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-const overviewPatience = 3 * time.Second
+const checkupPatience = 3 * time.Second
 
-// showOverview is `kestrel status` with no ID. With check, its exit status is the cluster's health.
-func (r *rider) showOverview(ctx context.Context, check bool) error {
-	ctx, cancel := context.WithTimeout(ctx, cmp.Or(r.timeout, overviewPatience))
+// showCheckup is `kestrel status` with no ID. With check, its exit status is the cluster's health.
+func (r *rider) showCheckup(ctx context.Context, check bool) error {
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(r.timeout, checkupPatience))
 	defer cancel()
-	o := overview.Take(ctx, overview.Cluster{Layout: &r.layout, Chain: r.Chain, Retired: r.retired, Trust: r.trust})
+	o := checkup.Take(ctx, checkup.Cluster{Layout: &r.layout, Chain: r.Chain, Retired: r.retired, Trust: r.trust})
 	verdict := strings.Join(append([]string{string(o.Health)}, o.Problems...), "\n  - ")
 	if err := r.print(o, "%s\n\n%s\n\n%s", chainFacts(o.Chain), nodeRows(o.Nodes), verdict); err != nil {
 		return err
 	}
 	switch {
-	case check && o.Health == overview.Failing:
+	case check && o.Health == checkup.Failing:
 		return exitStatus(exitTryAgain)
-	case check && o.Health == overview.Degraded:
+	case check && o.Health == checkup.Degraded:
 		return exitStatus(exitFailed)
 	case o.Chain == nil && r.Base != nil:
 		return protocol.Unavailable.With("no answer from the base chain")
@@ -33,7 +33,7 @@ func (r *rider) showOverview(ctx context.Context, check bool) error {
 	return nil
 }
 
-func chainFacts(c *overview.Chain) (facts table) {
+func chainFacts(c *checkup.Chain) (facts table) {
 	if c == nil {
 		return table{{"chain", "no answer from the base chain"}}
 	}
@@ -51,11 +51,11 @@ func chainFacts(c *overview.Chain) (facts table) {
 	return facts
 }
 
-func nodeRows(nodes []overview.Node) table {
+func nodeRows(nodes []checkup.Node) table {
 	rows := table{{"NODE", "ADDRESS", "STATE", "BLOCK", ""}}
 	for _, node := range nodes {
 		var height any = "-"
-		if node.Serves() || node.State == overview.Waiting {
+		if node.Serves() || node.State == checkup.Waiting {
 			height = node.Height
 		}
 		rows.add(node.Name, node.Address, node.State, height, node.Reason)

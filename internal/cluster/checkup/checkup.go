@@ -1,9 +1,9 @@
-// Package overview looks at a whole cluster from outside, and says what is wrong with it.
+// Package checkup looks at a whole cluster from outside, and says what is wrong with it.
 //
 // Every node is asked at once and by itself, with no retry and no failover. So the
 // answer takes no longer when half of the cluster is frozen than when one node is,
 // and no node's silence hides what another knows.
-package overview
+package checkup
 
 import (
 	"context"
@@ -20,8 +20,8 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// Overview is a whole cluster at a glance.
-type Overview struct {
+// Report is a whole cluster at a glance.
+type Report struct {
 	Health   Health   `json:"health"`
 	Problems []string `json:"problems"` // the gravest first
 	Chain    *Chain   `json:"chain"`    // nil if the base chain did not answer
@@ -87,8 +87,8 @@ type Cluster struct {
 }
 
 // Take asks every node, and waits for none once ctx has ended.
-func Take(ctx context.Context, c Cluster) *Overview {
-	o := &Overview{}
+func Take(ctx context.Context, c Cluster) *Report {
+	o := &Report{}
 	for _, role := range cluster.Roles {
 		for number, address := range c.Layout.APIs(role) {
 			o.Nodes = append(o.Nodes, Node{Name: pki.Name{Role: role, Number: number}.String(), Address: address, State: Retired, role: role})

@@ -21,8 +21,8 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/api"
 	"github.com/kestrel-transit/kestrel/internal/cluster"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
+	"github.com/kestrel-transit/kestrel/internal/follower/portal"
 	"github.com/kestrel-transit/kestrel/internal/node"
-	"github.com/kestrel-transit/kestrel/internal/portal"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )

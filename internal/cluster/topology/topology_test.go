@@ -11,15 +11,15 @@ import (
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/internal/cluster"
+	"github.com/kestrel-transit/kestrel/internal/kit/settings"
 	"github.com/kestrel-transit/kestrel/internal/pki"
-	"github.com/kestrel-transit/kestrel/internal/settings"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // example reads the shipped topology, with pairs of old and new text replaced.
 func example(t *testing.T, edits ...string) (*Topology, error) {
 	t.Helper()
-	text, err := os.ReadFile("../../deploy/topology.toml")
+	text, err := os.ReadFile("../../../deploy/topology.toml")
 	must(t, err)
 	path := filepath.Join(t.TempDir(), "topology.toml")
 	must(t, os.WriteFile(path, []byte(strings.NewReplacer(edits...).Replace(string(text))), 0o600))

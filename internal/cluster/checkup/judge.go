@@ -1,4 +1,4 @@
-package overview
+package checkup
 
 import (
 	"fmt"
@@ -26,7 +26,7 @@ const (
 )
 
 // judge fills in Health and Problems from the rest.
-func (o *Overview) judge() {
+func (o *Report) judge() {
 	grave, lesser := slices.Concat(o.outages(), o.disagreements()), slices.Concat(o.lags(), o.absences())
 	o.Problems = append(append([]string{}, grave...), lesser...)
 	switch {
@@ -40,7 +40,7 @@ func (o *Overview) judge() {
 }
 
 // count returns how many nodes of a role should serve, and how many do.
-func (o *Overview) count(role string) (listed, serving int) {
+func (o *Report) count(role string) (listed, serving int) {
 	for _, node := range o.Nodes {
 		if node.role == role && node.State != Retired {
 			listed++
@@ -54,7 +54,7 @@ func (o *Overview) count(role string) (listed, serving int) {
 
 // outages judges the sequencer by its gateways: they are ready only while it
 // confirms, and can be reached from places where it cannot.
-func (o *Overview) outages() (problems []string) {
+func (o *Report) outages() (problems []string) {
 	if listed, _ := o.count(cluster.Base); listed > 0 && o.Chain == nil {
 		problems = append(problems, "no base node is serving: nothing becomes final, and nobody can exit")
 	} else if c := o.Chain; c != nil && c.AgeMs/c.BlockTimeMs > int64(c.tolerance()) {
@@ -67,7 +67,7 @@ func (o *Overview) outages() (problems []string) {
 }
 
 // disagreements compares the nodes that happen to be at the same final block.
-func (o *Overview) disagreements() (problems []string) {
+func (o *Report) disagreements() (problems []string) {
 	first := map[protocol.Height]Node{}
 	for _, node := range o.Nodes {
 		if node.StateRoot == "" {
@@ -82,7 +82,7 @@ func (o *Overview) disagreements() (problems []string) {
 	return problems
 }
 
-func (o *Overview) lags() (problems []string) {
+func (o *Report) lags() (problems []string) {
 	c := o.Chain
 	if c == nil {
 		return nil
@@ -101,7 +101,7 @@ func (o *Overview) lags() (problems []string) {
 	return problems
 }
 
-func (o *Overview) absences() (problems []string) {
+func (o *Report) absences() (problems []string) {
 	for _, node := range o.Nodes {
 		if node.Serves() || node.State == Retired {
 			continue
