@@ -13,8 +13,8 @@ const (
 	tightTime = 2 * time.Second
 	heldWork  = 400 * time.Millisecond
 	leastHeld = 1024
-	// paceSweeps is how many sweeps the pace is averaged over, roughly.
-	paceSweeps = 5
+	// paceIntervals is how many intervals the pace is averaged over, roughly.
+	paceIntervals = 5
 )
 
 // admission says how many requests the gateway may hold. Others are told "busy"
@@ -28,8 +28,8 @@ type admission struct {
 	limit atomic.Int64 // 0 for none
 
 	// The uplink's lock guards these.
-	answered   int     // since the last sweep
-	pace       float64 // answers in a sweep
+	answered   int     // in this interval
+	pace       float64 // answers in an interval
 	tightUntil time.Time
 }
 
@@ -45,12 +45,12 @@ func (a *admission) note(answered int, arrived, now time.Time) {
 	}
 }
 
-// adjust is due at every sweep.
+// adjust is due every expiryInterval.
 func (a *admission) adjust(now time.Time) {
-	a.pace += (float64(a.answered) - a.pace) / paceSweeps
+	a.pace += (float64(a.answered) - a.pace) / paceIntervals
 	a.answered = 0
 	if now.Before(a.tightUntil) {
-		a.limit.Store(max(leastHeld, int64(a.pace*float64(heldWork/sweepInterval))))
+		a.limit.Store(max(leastHeld, int64(a.pace*float64(heldWork/expiryInterval))))
 	} else {
 		a.limit.Store(0)
 	}

@@ -8,9 +8,9 @@ import (
 func TestAdmissionTightensOnlyWhileAnswersAreLate(t *testing.T) {
 	var a admission
 	now := time.Now()
-	// run answers so many requests in each sweep, all after the same wait.
+	// run answers so many requests in each interval, all after the same wait.
 	run := func(span time.Duration, answers int, wait time.Duration) {
-		for end := now.Add(span); now.Before(end); now = now.Add(sweepInterval) {
+		for end := now.Add(span); now.Before(end); now = now.Add(expiryInterval) {
 			a.note(answers, now.Add(-wait), now)
 			a.adjust(now)
 		}

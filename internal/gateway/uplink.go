@@ -24,7 +24,7 @@ const (
 	// heartbeats, or no leader for leaderlessTime, which is longer than an election.
 	deafTime       = 150 * time.Millisecond
 	leaderlessTime = 700 * time.Millisecond
-	sweepInterval  = 100 * time.Millisecond
+	expiryInterval = 100 * time.Millisecond
 	// searchInterval is how often the gateway looks for replicas that have joined.
 	searchInterval = time.Second
 	maxGroupSize   = 2048
@@ -80,12 +80,12 @@ func (u *uplink) run(ctx context.Context) error {
 		}
 	}
 	connect(u.first)
-	for sweeps, searches := time.Tick(sweepInterval), time.Tick(searchInterval); ; {
+	for expiries, searches := time.Tick(expiryInterval), time.Tick(searchInterval); ; {
 		select {
 		case <-searches:
 			connect(u.env.Newcomers("sequencer"))
-		case now := <-sweeps:
-			u.sweep(now.Add(-holdTime))
+		case now := <-expiries:
+			u.expire(now.Add(-holdTime))
 		case <-ctx.Done():
 			return nil
 		}
@@ -241,8 +241,8 @@ func (u *uplink) answer(taps []*tap, first int, verdicts *kestrelv1.Verdicts) {
 	}
 }
 
-// sweep gives up on the requests that arrived before cutoff.
-func (u *uplink) sweep(cutoff time.Time) {
+// expire gives up on the requests that arrived before cutoff, and adjusts admission.
+func (u *uplink) expire(cutoff time.Time) {
 	u.mu.Lock()
 	var expired []*tap
 	for number, group := range u.sent {

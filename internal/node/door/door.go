@@ -83,7 +83,7 @@ func New(inner net.Listener, config Config) *Listener {
 	}
 	l.ctx, l.stop = context.WithCancel(context.Background())
 	go l.acceptAll()
-	go l.sweep()
+	go l.patrol()
 	return l
 }
 

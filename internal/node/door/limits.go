@@ -16,8 +16,8 @@ const (
 	usualFileLimit = 1024
 	// siteBits is the part of an IPv6 address that one subscriber cannot vary.
 	siteBits = 64
-	// sweepsPerStall is how many sweeps in a row must find a write stuck.
-	sweepsPerStall = 4
+	// patrolsPerStall is how many patrols in a row must find a write stuck.
+	patrolsPerStall = 4
 )
 
 // Limits bounds what strangers can make a node hold or do. A caller that proves
@@ -148,10 +148,10 @@ func (l *Listener) leave(s *socket) {
 	}
 }
 
-// sweep cuts off callers that have stopped reading. A deadline on each write
+// patrol cuts off callers that have stopped reading. A deadline on each write
 // would cost every tap a timer, and upset those that the server sets itself.
-func (l *Listener) sweep() {
-	ticks := time.NewTicker(l.config.Limits.StallTime / sweepsPerStall)
+func (l *Listener) patrol() {
+	ticks := time.NewTicker(l.config.Limits.StallTime / patrolsPerStall)
 	defer ticks.Stop()
 	for {
 		select {
@@ -169,7 +169,7 @@ func (l *Listener) stalled() (stalled []*socket) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for s := range l.open {
-		if age := s.writing.Load(); age > sweepsPerStall {
+		if age := s.writing.Load(); age > patrolsPerStall {
 			stalled = append(stalled, s)
 		} else if age > 0 {
 			s.writing.CompareAndSwap(age, age+1)

@@ -54,7 +54,7 @@ type socket struct {
 
 	peeked      []byte
 	handshaking bool
-	writing     atomic.Int32 // 0, or 1 more than the sweeps that the write in progress has seen
+	writing     atomic.Int32 // 0, or 1 more than the patrols that the write in progress has seen
 }
 
 func (s *socket) peek() (byte, error) {
