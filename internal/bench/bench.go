@@ -240,8 +240,6 @@ func (r *run) load() (err error) {
 	return errors.Join(r.checkOptions(), os.MkdirAll(r.Out, 0o755))
 }
 
-func everyCore() parallel.Runner { return parallel.Workers(runtime.GOMAXPROCS(0)) }
-
 // sign finds the chain, and returns once enough of the share's rows are signed for it.
 func (r *run) sign(ctx context.Context, background *sync.WaitGroup) error {
 	r.enter("deriving keys")
@@ -255,7 +253,7 @@ func (r *run) sign(ctx context.Context, background *sync.WaitGroup) error {
 
 	r.enter("signing")
 	r.signatures = newSignatures(r.History, r.Share)
-	background.Go(func() { r.signatures.make(ctx, everyCore()) })
+	background.Go(func() { r.signatures.make(ctx, parallel.EveryCore()) })
 	return r.signatures.awaitHeadStart(ctx)
 }
 
@@ -266,7 +264,7 @@ func (r *run) prepare(ctx context.Context, background *sync.WaitGroup) error {
 	}
 	auditCores := parallel.Workers(auditWorkers)
 	if r.Deputies > 0 {
-		auditCores = everyCore()
+		auditCores = parallel.EveryCore()
 	}
 	r.Auditor = audit.New(r.History, auditCores)
 	r.enter("starting the cluster")

@@ -16,6 +16,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/bench/workload"
 	"github.com/kestrel-transit/kestrel/internal/cluster"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/node"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -49,7 +50,7 @@ func (r *run) checkOptions() error {
 func (r *run) findCluster(ctx context.Context) (_ *account.Genesis, err error) {
 	var genesis *protocol.Genesis
 	if r.Cluster == "" {
-		genesis = r.workload.Genesis(everyCore())
+		genesis = r.workload.Genesis(parallel.EveryCore())
 		err = r.create(genesis)
 	} else if r.File, err = cluster.Load(r.Cluster); err == nil {
 		genesis = r.recallGenesis()
@@ -67,7 +68,7 @@ func (r *run) findCluster(ctx context.Context) (_ *account.Genesis, err error) {
 			return nil, err
 		}
 	}
-	return account.IndexGenesisOn(genesis, everyCore())
+	return account.IndexGenesisOn(genesis, parallel.EveryCore())
 }
 
 // recallGenesis takes the workload's keys from a running cluster's genesis file if
@@ -77,7 +78,7 @@ func (r *run) recallGenesis() *protocol.Genesis {
 	if genesis, err := node.LoadGenesis(r.File.GenesisPath()); err == nil {
 		known = genesis.Keys
 	}
-	return r.workload.GenesisFrom(known, everyCore())
+	return r.workload.GenesisFrom(known, parallel.EveryCore())
 }
 
 func (r *run) create(genesis *protocol.Genesis) (err error) {

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"github.com/kestrel-transit/kestrel/internal/bench/workload"
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 )
 
 const accountsFile = "accounts.csv"
@@ -21,7 +22,7 @@ func Prepare(dir, out string) (arguments string, err error) {
 	if err := os.MkdirAll(out, 0o755); err != nil {
 		return "", err
 	}
-	genesis := w.Genesis(everyCore())
+	genesis := w.Genesis(parallel.EveryCore())
 	err = writeCSV(out, accountsFile, "account,rollup,base", func(out *bufio.Writer) {
 		for slot, key := range genesis.Keys {
 			rollup := "" // not open at genesis

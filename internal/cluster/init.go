@@ -8,7 +8,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -91,7 +90,7 @@ func complete(genesis *protocol.Genesis, sequencer protocol.Key) error {
 		return err
 	}
 	genesis.Seal()
-	_, err := account.IndexGenesisOn(genesis, parallel.Workers(runtime.GOMAXPROCS(0))) // finds a key that is listed twice
+	_, err := account.IndexGenesisOn(genesis, parallel.EveryCore()) // finds a key that is listed twice
 	return err
 }
 

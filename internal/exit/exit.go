@@ -114,7 +114,7 @@ func (r *run) look(ctx context.Context) (err error) {
 		r.snapshot, err = r.replay(ctx)
 	} else {
 		r.tell(StepFetch, "fetching a checkpoint")
-		r.snapshot, err = light.FetchSnapshot(ctx, r.base, r.genesis, parallel.Workers(runtime.GOMAXPROCS(0)))
+		r.snapshot, err = light.FetchSnapshot(ctx, r.base, r.genesis, parallel.EveryCore())
 	}
 	if err != nil {
 		return err

@@ -9,7 +9,6 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"runtime"
 	"syscall"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -99,7 +98,7 @@ func LoadGenesis(path string) (*account.Genesis, error) {
 		return nil, &os.PathError{Op: "mmap", Path: path, Err: err}
 	}
 	defer syscall.Munmap(encoded)
-	genesis, err := account.DecodeGenesis(encoded, parallel.Workers(runtime.GOMAXPROCS(0)))
+	genesis, err := account.DecodeGenesis(encoded, parallel.EveryCore())
 	if err != nil {
 		return nil, err
 	}

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"io"
 	"iter"
-	"runtime"
 
 	"github.com/kestrel-transit/kestrel/internal/account"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
@@ -63,7 +62,7 @@ func Open(r io.Reader) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if f.Genesis, err = account.DecodeGenesis(encoded, parallel.Workers(runtime.GOMAXPROCS(0))); err != nil {
+	if f.Genesis, err = account.DecodeGenesis(encoded, parallel.EveryCore()); err != nil {
 		return nil, Mismatch.With("the genesis is damaged: %v", err)
 	}
 	return f, nil

@@ -205,7 +205,7 @@ func TestReorgDuringReplay(t *testing.T) {
 // and doing nothing else.
 func BenchmarkReplay(b *testing.B) {
 	const accounts, blocks, perBlock = 1 << 20, 20, 60_000
-	run := parallel.Workers(runtime.GOMAXPROCS(0))
+	run := parallel.EveryCore()
 	genesis := &protocol.Genesis{Keys: make([]protocol.Key, accounts), BaseBalances: make([]protocol.Amount, accounts), Balances: make([]protocol.Amount, accounts)}
 	signers := make([]protocol.Signer, accounts)
 	run(accounts, func(i int) {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/client"
@@ -98,7 +97,7 @@ func (w *Wallet) proveByCheckpoint(ctx context.Context, burns Burns) ([]protocol
 	if err != nil {
 		return nil, err
 	}
-	snapshot, err := light.FetchSnapshot(ctx, w.Base, genesis, parallel.Workers(runtime.GOMAXPROCS(0)))
+	snapshot, err := light.FetchSnapshot(ctx, w.Base, genesis, parallel.EveryCore())
 	if err != nil {
 		return nil, err
 	}

@@ -17,7 +17,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"sync"
 	"time"
 
@@ -113,7 +112,7 @@ var acts = []struct {
 // Run plays every attack. It returns an error only if the cluster could not be
 // made: whatever goes wrong later is a violation in the report.
 func Run(ctx context.Context, config Config) (*Report, error) {
-	h := &heist{Config: config, run: parallel.Workers(runtime.GOMAXPROCS(0)), report: Report{began: time.Now()}}
+	h := &heist{Config: config, run: parallel.EveryCore(), report: Report{began: time.Now()}}
 	h.ctx, h.stop = context.WithCancelCause(ctx)
 	defer h.stop(nil)
 	h.enter("starting the base chain")

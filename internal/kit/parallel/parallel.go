@@ -3,6 +3,7 @@
 package parallel
 
 import (
+	"runtime"
 	"sync"
 	"sync/atomic"
 )
@@ -36,6 +37,9 @@ func Workers(count int) Runner {
 		workers.Wait()
 	}
 }
+
+// EveryCore returns a Runner for work that has the machine to itself.
+func EveryCore() Runner { return Workers(runtime.GOMAXPROCS(0)) }
 
 // Paced returns a Runner for work that comes in bursts and is not urgent. It uses
 // one of run's goroutines, and two more for each block by which the work is behind.

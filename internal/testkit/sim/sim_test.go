@@ -49,7 +49,7 @@ func TestSeeds(t *testing.T) {
 	}
 	var mutex sync.Mutex
 	times, runs := map[string]int{}, map[string]int{}
-	parallel.Workers(runtime.GOMAXPROCS(0))(count, func(i int) {
+	parallel.EveryCore()(count, func(i int) {
 		report := sim.Run(sim.Config{Seed: *first + uint64(i)})
 		if report.Failure != nil {
 			t.Errorf("go test ./internal/testkit/sim -run Seeds -seed %d\n%v", *first+uint64(i), report.Failure)
@@ -72,7 +72,7 @@ func TestSeeds(t *testing.T) {
 
 func TestASeedRepeats(t *testing.T) {
 	traces := make([]uint64, 2*6)
-	parallel.Workers(runtime.GOMAXPROCS(0))(len(traces), func(i int) { traces[i] = sim.Run(sim.Config{Seed: 1 + uint64(i/2)}).Trace })
+	parallel.EveryCore()(len(traces), func(i int) { traces[i] = sim.Run(sim.Config{Seed: 1 + uint64(i/2)}).Trace })
 	for i := 0; i < len(traces); i += 2 {
 		if traces[i] != traces[i+1] {
 			t.Errorf("seed %d gave two histories", 1+i/2)
