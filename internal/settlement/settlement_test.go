@@ -28,21 +28,21 @@ func spread(g *protocol.Genesis) {
 	g.BaseBalances = slices.Concat(cast.BaseBalances[:1], g.BaseBalances, cast.BaseBalances[1:])
 }
 
-// sequence returns a queue, and hundreds of operations with forgeries among them.
-func sequence(w *scenario.World) (entries []*protocol.Tx, ops []protocol.Op) {
+// sequence returns a queue, and two spans of operations and a few more, with forgeries at the seams.
+func sequence(w *scenario.World, span int) (entries []*protocol.Tx, ops []protocol.Op) {
 	sign := func(from protocol.Signer, kind protocol.Kind, to protocol.Signer, amount protocol.Amount, nonce protocol.Nonce) *protocol.Tx {
 		return scenario.Sign(w.Genesis.Chain, from, protocol.Request{Kind: kind, To: to.Key(), Amount: amount, Nonce: nonce, Expiry: scenario.Never})
 	}
 	entries = []*protocol.Tx{sign(scenario.Carol, protocol.KindDeposit, scenario.Carol, 300, 0), sign(scenario.Bob, protocol.KindBurn, scenario.Bob, 7, 5000)}
 	random := rand.New(rand.NewPCG(1, 2))
-	for i := range 2*protocol.VerifyGroupSize + 40 {
+	for i := range 2*span + 40 {
 		if i%100 == 99 {
-			ops = append(ops, protocol.Advance(protocol.Height(i/200)))
+			ops = append(ops, protocol.Advance(protocol.Height(min(i/200, 2))))
 		}
 		kind := []protocol.Kind{protocol.KindPay, protocol.KindPay, protocol.KindPay, protocol.KindBurn}[random.IntN(4)]
 		tx := sign(scenario.Riders[random.IntN(3)], kind, scenario.Riders[random.IntN(3)], protocol.Amount(1+random.IntN(20)), protocol.Nonce(random.IntN(900)))
 		op := w.Op(tx.Request)
-		if i == 3 || i == protocol.VerifyGroupSize-1 || i == 2*protocol.VerifyGroupSize {
+		if i == 3 || i == span-1 || i == 2*span {
 			op.Amount++
 		}
 		ops = append(ops, op)
@@ -53,7 +53,7 @@ func sequence(w *scenario.World) (entries []*protocol.Tx, ops []protocol.Op) {
 // P6: the roots depend on the sequence of operations and on nothing else.
 func TestRootsDoNotDependOnCutsWorkersOrRestarts(t *testing.T) {
 	w := scenario.NewWorld(scenario.Genesis(spread))
-	entries, ops := sequence(w)
+	entries, ops := sequence(w, protocol.VerifyGroupSize)
 	blocks := []*protocol.Block{{Header: protocol.Header{Height: 1}, Txs: entries[:1]}, {Header: protocol.Header{Height: 2}, Txs: entries[1:]}}
 	oracle := model.NewRollup(w.Genesis.Genesis, w.Genesis.Chain)
 	for _, op := range ops {
@@ -98,6 +98,38 @@ func TestRootsDoNotDependOnCutsWorkersOrRestarts(t *testing.T) {
 	})
 }
 
+// P6 again, for batches so long that their signatures are checked in several groups.
+func TestRootsDoNotDependOnHowSignaturesAreGrouped(t *testing.T) {
+	w := scenario.NewWorld(scenario.Genesis(spread))
+	entries, ops := sequence(w, settlement.GroupSize)
+	blocks := []*protocol.Block{{Header: protocol.Header{Height: 1}, Txs: entries[:1]}, {Header: protocol.Header{Height: 2}, Txs: entries[1:]}}
+	oracle := model.NewRollup(w.Genesis.Genesis, w.Genesis.Chain)
+	for _, op := range ops {
+		oracle.Apply(op, append(blocks[0].Entries(), blocks[1].Entries()...))
+	}
+	for _, c := range []struct{ workers, batchSize int }{
+		{1, len(ops)}, {8, len(ops)}, {2, settlement.GroupSize}, {3, settlement.GroupSize * 3 / 2}, {5, 2 * settlement.GroupSize},
+	} {
+		run, last := parallel.Workers(c.workers), &protocol.Block{Header: protocol.Header{Height: 3}}
+		for batch := range slices.Chunk(ops, c.batchSize) {
+			last.Txs = append(last.Txs, w.Batch(protocol.BatchRef{}, protocol.QueueMark{}, batch...))
+		}
+		engine := settlement.NewEngine(settlement.Genesis(w.Genesis), run)
+		var outcomes []model.Outcome
+		for _, block := range append(blocks, last) {
+			if _, err := engine.Settle(block, settlement.CheckSignatures(run), func(_ *protocol.Tx, r rollup.Receipt) {
+				outcomes = append(outcomes, model.Outcome{Failure: r.Failure, Moved: r.Moved})
+			}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		got := engine.Commit()
+		if got.Height = 0; got != oracle.Commitment() || !slices.Equal(outcomes, oracle.Outcomes) {
+			t.Errorf("with %+v, settlement differs from the model", c)
+		}
+	}
+}
+
 func drawRestart(t *rapid.T, engine *settlement.Engine, genesis *account.Genesis, run parallel.Runner) *settlement.Engine {
 	checkpoint := engine.Clone()
 	switch rapid.SampledFrom([]string{"carry on", "from a clone", "from a snapshot"}).Draw(t, "restart") {
@@ -113,7 +145,7 @@ func drawRestart(t *rapid.T, engine *settlement.Engine, genesis *account.Genesis
 
 func TestProofsHoldOnlyForWhatWasSettled(t *testing.T) {
 	w := scenario.NewWorld(scenario.Genesis())
-	_, ops := sequence(w)
+	_, ops := sequence(w, protocol.VerifyGroupSize)
 	w.Chain.Submit(w.Batch(protocol.BatchRef{}, protocol.QueueMark{}, ops[:50]...))
 	if _, err := w.Mine(); err != nil {
 		t.Fatal(err)
