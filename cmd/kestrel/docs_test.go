@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -44,5 +45,22 @@ func TestEveryCommandInTheDocsExists(t *testing.T) {
 	}
 	if mentions < 50 {
 		t.Errorf("found only %d commands", mentions)
+	}
+}
+
+func TestTheArchitectureNamesEveryPackage(t *testing.T) {
+	text, err := os.ReadFile("../../docs/architecture.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	err = filepath.WalkDir("../../internal", func(path string, entry fs.DirEntry, err error) error {
+		sources, _ := filepath.Glob(filepath.Join(path, "*.go"))
+		if len(sources) > 0 && !strings.Contains(string(text), "`"+entry.Name()+"`") {
+			t.Errorf("it does not name %s", path)
+		}
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
 	}
 }
