@@ -56,3 +56,23 @@ func TestAGateKeepsTapsBackFromAGatewayThatIsFarBehind(t *testing.T) {
 		}
 	}
 }
+
+// "Try again" promises that nothing was charged, so only a tap that never left may end in it.
+func TestATapThatWasKeptBackSaysWhetherItEverLeft(t *testing.T) {
+	var book tapBook
+	deadline := time.Now().Add(time.Hour)
+	left, stayed := &tap{deadline: deadline}, &tap{deadline: deadline}
+	book.window.size = 1
+	book.add(left)
+	book.add(stayed)
+	book.takeOutbox(nil)
+	book.streamLost()
+	left.lastTry, stayed.lastTry = time.Time{}, time.Time{}
+	if sent := book.takeOutbox(nil); len(sent) != 0 {
+		t.Fatalf("%d taps were sent too late to be answered", len(sent))
+	}
+	if expired := book.expire(deadline, false); len(expired) != 2 ||
+		protocol.CodeOf(left.failure) != protocol.OutcomeUnknown || protocol.CodeOf(stayed.failure) != protocol.Busy {
+		t.Errorf("%d expired: the one that left with %v, and the other with %v", len(expired), left.failure, stayed.failure)
+	}
+}
