@@ -167,13 +167,14 @@ func TestRunbookANodeHasHalted(t *testing.T) {
 	s.forge(forgery.Request)
 	replicas := s.named(cluster.Sequencer)
 	halts := func() { // the last replica may be left without a leader before it gets that far
-		halted := -1
-		s.until("a replica to halt", func() bool {
-			halted = slices.IndexFunc(replicas, func(name string) bool { return strings.Contains(s.nodes[name].said(), "kestrel: halted") })
-			return halted >= 0
-		})
-		s.nodes[replicas[halted]].wantExit(5, "differs from settlement's")
+		halted := func(name string) bool { return strings.Contains(s.nodes[name].said(), "kestrel: halted") }
+		s.until("a replica to halt", func() bool { return slices.ContainsFunc(replicas, halted) })
 		s.untilHealth(checkup.Failing)
+		for _, name := range replicas {
+			if halted(name) {
+				s.nodes[name].wantExit(5, "differs from settlement's")
+			}
+		}
 	}
 	halts()
 	s.kill(replicas...)
