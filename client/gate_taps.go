@@ -163,6 +163,8 @@ func (b *tapBook) expire(now time.Time, all bool) []*tap {
 		if t.sent {
 			b.sent--
 			t.sent, t.failure = false, errNoAnswer
+		} else if b.window.full(b.sent) {
+			t.failure = cmp.Or(t.failure, errKeptBack)
 		}
 		t.failure = cmp.Or(t.failure, errNoGateway)
 		delete(b.pending, tag)

@@ -25,7 +25,7 @@ type window struct {
 func (w *window) full(sent int) bool { return w.size > 0 && sent >= w.size }
 
 func (w *window) sent(t *tap, now time.Time) {
-	if w.timed == nil || !w.timed.sent {
+	if w.timed == nil || w.timed == t || !w.timed.sent {
 		w.timed, w.since = t, now
 	}
 }
