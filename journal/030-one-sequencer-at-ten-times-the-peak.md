@@ -48,6 +48,8 @@ These machines hand free pages back to their host, in passes two seconds apart, 
 it is written, and a segment when it is full, so the same few pages go round. The pattern went, a snapshot took 7 s and not 15, and p99 was 16.9 ms.
 That run also had less garbage on the leader and cheaper gateways, and we did not watch the host, so the mechanism is our best reading and not a proof.
 
+A later run at the same rate had a p99 of 17.7 ms and did not count, because settlement slowly fell behind. The limit is now the base nodes' eight cores.
+
 ## The 130th second
 
 At 30,000/s one second in each run had a p99 near 100 ms, just as the first payments became final. The audit hashed the whole state for the
