@@ -55,7 +55,7 @@ func WriteFile(path string, write func(io.Writer) error) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(write(&Trickle{To: file, Sync: file.Sync, Stride: trickleBytes}), file.Sync(), file.Close()); err != nil {
+	if err := errors.Join(write(&Trickle{To: file, Sync: file.Sync, Stride: Stride}), file.Sync(), file.Close()); err != nil {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
 	if err := os.Rename(file.Name(), path); err != nil {

@@ -2,8 +2,9 @@ package datadir
 
 import "io"
 
-// trickleBytes is the stride of the files that [WriteFile] writes.
-const trickleBytes = 1 << 20
+// Stride suits a Trickle on a disk that a log shares. A virtual disk may serve one
+// request at a time, and a write of two megabytes then holds up a tap for 3 ms.
+const Stride = 256 << 10
 
 // Trickle syncs a large file as it is written. A file system makes one file's sync wait
 // for what others have written, so this bounds what a log on the same disk can find ahead of it.

@@ -25,11 +25,7 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-const (
-	segmentBlocks = 1024
-	// syncStride bounds the bytes written but not yet synced.
-	syncStride = 2 << 20
-)
+const segmentBlocks = 1024
 
 var (
 	// ErrMissing means that the archive has no sound copy of a block.
@@ -224,7 +220,7 @@ func appendBodies(file *os.File, blocks []*protocol.Block) ([]slot, error) {
 		return nil, err
 	}
 	slots := make([]slot, len(blocks))
-	out := &datadir.Trickle{To: file, Sync: file.Sync, Stride: syncStride}
+	out := &datadir.Trickle{To: file, Sync: file.Sync, Stride: datadir.Stride}
 	for i, block := range blocks {
 		body := block.Encode()[protocol.HeaderSize:]
 		slots[i] = slot{header: block.Header, offset: end, size: uint32(len(body)), checksum: checksum(body)}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/kestrel-transit/kestrel/internal/kit/datadir"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -70,7 +71,7 @@ func TestBlocksComeInAnyOrderAndOutliveTheProcess(t *testing.T) {
 			blocks = append(blocks, block(height, int(height%3)*100))
 		}
 	}
-	blocks[7] = block(blocks[7].Height, 2*syncStride+1)
+	blocks[7] = block(blocks[7].Height, 2*datadir.Stride+1)
 	dir := t.TempDir()
 	open(t, dir, blocks...)
 

@@ -56,9 +56,9 @@ func fillSnapshot(file File, snapshot wire.Snapshot, write func(io.Writer) error
 	return err
 }
 
-// trickle writes a new file so that the log's own syncs never find more than one piece ahead of them.
+// trickle writes a new file so that the log's own syncs never find more than one stride ahead of them.
 func trickle(file File) io.Writer {
-	return &datadir.Trickle{To: io.NewOffsetWriter(file, 0), Sync: file.SyncAndRest, Stride: pieceBytes}
+	return &datadir.Trickle{To: io.NewOffsetWriter(file, 0), Sync: file.SyncAndRest, Stride: datadir.Stride}
 }
 
 // uncached keeps a large file out of the kernel's cache. Gigabytes that are cached and

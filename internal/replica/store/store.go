@@ -39,10 +39,10 @@ const (
 	formatVersion    = 1
 	maxIdentityBytes = 2 << 10
 
-	// pieceBytes is how much bulk work may put ahead of one of the log's syncs.
+	// pieceBytes is how much is read or written in one call.
 	pieceBytes = 1 << 20
 	// shrinkBytes is how much of a large file is freed at a time.
-	shrinkBytes = 16 << 20
+	shrinkBytes = 2 << 20
 )
 
 var (
