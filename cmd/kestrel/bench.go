@@ -70,6 +70,7 @@ docs/workloads.md describes the input and the results.`,
 	command.MarkFlagsMutuallyExclusive("referee", "start-at")
 	flags.DurationVar(&f.Patience, "patience", 0, "how long a tap or a node gets to answer (default: 30s, and more for millions of accounts)")
 	flags.BoolVar(&f.tls, "tls", true, "the gates connect over TLS; nodes always do")
+	flags.BoolVar(&f.Local.TapsFirst, "taps-first", false, "base nodes and followers get only the processor time that is left over; for the highest rates")
 	flags.BoolVar(&f.Keep, "keep", false, "keep the cluster's disks and logs even if the run is ok")
 	flags.BoolVar(&f.Export, "export", false, "leave the chain in --out as chain.bin, for kestrel replay")
 	flags.BoolVar(&f.Floors, "floors", true, "first time a bare round trip and a bare sync, unless the run is tiny or its blocks are under 1s")

@@ -44,6 +44,7 @@ type nodeSetup struct {
 	clusterPath, genesis    string
 	data, listen            string
 	peerListen              string
+	spareCores              bool
 	base                    []string
 	workers                 int
 	snapshotAfterBytes      int64
@@ -79,8 +80,7 @@ func (a *app) roleCommand(role, short string, serve func(context.Context, *nodeS
 			if err := n.secure(); err != nil {
 				return err
 			}
-			// A tap waits for these two. The others must not keep what they inherit from a player.
-			await.ShortTurns(role == cluster.Gateway || role == cluster.Sequencer)
+			n.turns().Take()
 			return markHalt(serve(command.Context(), n))
 		},
 	}
@@ -104,6 +104,9 @@ func (n *nodeSetup) addFlags(command *cobra.Command) {
 	flags.StringVar(&n.clusterPath, "cluster", "", "the cluster `file` (default: the one in --dir)")
 	flags.StringVar(&n.listen, "listen", "", "the `address` to serve on (default: as in the cluster file)")
 	flags.IntVar(&n.workers, "workers", defaultWorkers(n.role), "the most cores for signatures and hashing")
+	if n.role == cluster.Base || n.role == cluster.Follower {
+		flags.BoolVar(&n.spareCores, "spare-cores", false, "use only the processor time that nothing else on this machine wants")
+	}
 	flags.TextVar(&n.logLevel, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
 	flags.BoolVar(&n.allowFaults, "allow-faults", false, "for drills on a development chain: SIGUSR1 cuts the node off, SIGUSR2 heals it, and a sequencer can be told to censor")
 	flags.BoolVar(&n.supervised, "supervised", false, "end when standard input closes")
@@ -219,4 +222,14 @@ func (a *app) logger(level slog.Level) *slog.Logger {
 		return slog.New(slog.NewJSONHandler(a.stderr, options))
 	}
 	return slog.New(slog.NewTextHandler(a.stderr, options))
+}
+
+func (n *nodeSetup) turns() await.Turns {
+	switch {
+	case n.spareCores:
+		return await.SpareTurns
+	case n.role == cluster.Gateway || n.role == cluster.Sequencer:
+		return await.ShortTurns
+	}
+	return await.OrdinaryTurns // and not what it inherited from a player
 }

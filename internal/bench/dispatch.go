@@ -37,7 +37,7 @@ func (r *run) keepOutOfTheWay() (undo func()) {
 	if !r.aboutSpeed() {
 		return func() {}
 	}
-	await.ShortTurns(true)
+	await.ShortTurns.Take()
 	cores := runtime.GOMAXPROCS(0)
 	runtime.GOMAXPROCS(min(cores, max(cores/4, leastPlayerCores)))
 	return func() { runtime.GOMAXPROCS(cores) }

@@ -53,6 +53,9 @@ type Config struct {
 	// Cores, if set, is how many cores all the nodes have to share. macOS cannot enforce
 	// that, so there it only limits the threads of each.
 	Cores int
+	// TapsFirst leaves base nodes and followers only the processor time that the
+	// rest do not want. In a real network they are on other people's machines.
+	TapsFirst bool
 }
 
 // Net is a local cluster. Its methods may be called from any goroutine.

@@ -58,6 +58,9 @@ func (n *Net) start(_ context.Context, m *machine) error {
 	if n.params.Development {
 		args = append(args, "--allow-faults")
 	}
+	if n.config.TapsFirst && (m.role == cluster.Base || m.role == cluster.Follower) {
+		args = append(args, "--spare-cores")
+	}
 	if m.isolated {
 		args = append(args, "--isolated")
 	}

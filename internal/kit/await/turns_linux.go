@@ -11,13 +11,8 @@ import (
 // shortTurn is the shortest time slice that Linux grants.
 const shortTurn = 100 * time.Microsecond
 
-// ShortTurns asks the kernel to run this process in short turns, or in ordinary ones.
-//
-// A thread that wakes is often queued behind a busy one although other cores are idle,
-// and then waits for the next clock tick, which may be 4 ms away. A tap passes through
-// some twenty such wakes. A thread with shorter turns goes first, and gets no larger a
-// share of the machine for it. It takes no privilege. Linux before 6.12 ignores it.
-func ShortTurns(short bool) {
+// Take asks for such turns for the whole process. It needs no privilege.
+func (turns Turns) Take() {
 	// New threads inherit it. The second pass finds those that were born during the first.
 	for range 2 {
 		threads, _ := os.ReadDir("/proc/self/task") // without it, taps only wait a little longer
@@ -27,8 +22,11 @@ func ShortTurns(short bool) {
 			if err != nil {
 				continue
 			}
-			if attributes.Runtime = 0; short {
+			switch attributes.Runtime = 0; turns {
+			case ShortTurns:
 				attributes.Runtime = uint64(shortTurn)
+			case SpareTurns:
+				attributes.Policy = unix.SCHED_IDLE
 			}
 			_ = unix.SchedSetAttr(id, attributes, 0)
 		}

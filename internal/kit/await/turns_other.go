@@ -2,5 +2,5 @@
 
 package await
 
-// ShortTurns does nothing, for only Linux lets a process choose its time slice.
-func ShortTurns(bool) {}
+// Take does nothing, for only Linux lets a process choose like this.
+func (Turns) Take() {}
