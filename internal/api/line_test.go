@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"net/http"
+	"net/http/httptest"
 	"os"
+	"syscall"
 	"testing"
 
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
@@ -61,5 +64,25 @@ func TestBadFramesGetTheirCodes(t *testing.T) {
 		if _, err := receive(&Line{conn: &trickle{Buffer: *bytes.NewBufferString(frame)}, maxSize: 1 << 10}); protocol.CodeOf(err) != want {
 			t.Errorf("%q gave %v, not %v", frame, err, want)
 		}
+	}
+}
+
+func TestAClosedLineDoesNotKeepItsPort(t *testing.T) {
+	ended := make(chan error)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		line, err := AcceptLine(w, r, 1)
+		if err == nil {
+			defer line.Close()
+			err = line.Receive(new(kestrelv1.TapRequest))
+		}
+		ended <- err
+	}))
+	defer server.Close()
+	line, err := DialLine(t.Context(), NewLineTransport(nil), server.URL, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(line.Close(), <-ended); !errors.Is(err, syscall.ECONNRESET) {
+		t.Fatalf("it ended with %v, and only a reset frees the port at once", err)
 	}
 }

@@ -54,6 +54,16 @@ func NewLineTransport(dial Dial) *http.Transport {
 	transport := NewTransport(dial)
 	transport.Protocols = new(http.Protocols)
 	transport.Protocols.SetHTTP1(true)
+	// Whoever closes a line has given up on it, so it ends with a reset. A polite close would
+	// hold its port for a minute, and gates that share an address would run out in an outage.
+	open := transport.DialContext
+	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := open(ctx, network, address)
+		if tcp, bare := conn.(*net.TCPConn); bare {
+			_ = tcp.SetLinger(0) // without it the line still works
+		}
+		return conn, err
+	}
 	// A handshake goes on after its caller has given up. Against a gateway that is
 	// slow or paused, each new attempt would leave one more socket behind.
 	transport.MaxConnsPerHost, transport.TLSHandshakeTimeout = 1, lineHandshakeTime
