@@ -96,7 +96,9 @@ def check_events(r, verdict):
     for message in r.events:
         if (void := message.get("void_above")) is not None:
             verdict.notes["times that the subscriber was told to forget blocks"] += 1
-            beliefs = {key: kept for key, told in beliefs.items() if (kept := [e for e in told if e["height"] <= void])}
+            # A `final` event is about its batch's block, which no reorg reaches, whichever block brought the news.
+            beliefs = {key: [event for event in told if event["height"] <= void or event["state"] == "final"]
+                       for key, told in beliefs.items()}
         for event in message.get("events") or ():
             told = beliefs.setdefault(event["id"], [])
             if event["state"] == "reverted":
