@@ -1158,7 +1158,8 @@ type WatchResponse struct {
 	Cursor string     `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`  // good at any follower of this chain
 	// Set if the cursor was on an abandoned fork that this follower never saw, so
 	// it cannot list what was lost. Treat all that was said of blocks above this
-	// height as reverted: whatever survived is about to be sent again.
+	// height as reverted, except that a request is final: whatever else survived
+	// is about to be sent again.
 	VoidAbove     *uint64 `protobuf:"varint,4,opt,name=void_above,json=voidAbove,proto3,oneof" json:"void_above,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -611,7 +611,8 @@ export type WatchResponse = Message<"kestrel.v1.WatchResponse"> & {
   /**
    * Set if the cursor was on an abandoned fork that this follower never saw, so
    * it cannot list what was lost. Treat all that was said of blocks above this
-   * height as reverted: whatever survived is about to be sent again.
+   * height as reverted, except that a request is final: whatever else survived
+   * is about to be sent again.
    *
    * @generated from field: optional uint64 void_above = 4;
    */
