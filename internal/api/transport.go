@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -49,21 +50,26 @@ func NewTransport(dial Dial) *http.Transport {
 // lineHandshakeTime bounds a handshake, for which later attempts wait.
 const lineHandshakeTime = 5 * time.Second
 
-// NewLineTransport returns the HTTP/1.1 transport that DialLine needs.
+// dialForLine opens a connection that ends with a reset, since whoever closes a line has given
+// up on it. A polite close would hold its port for a minute, and gates that share an address would
+// run out in an outage. It is set before connecting, for a dial that times out may have connected.
+func dialForLine(ctx context.Context, address string) (net.Conn, error) {
+	noLinger := func(_, _ string, socket syscall.RawConn) error {
+		return socket.Control(func(fd uintptr) {
+			_ = syscall.SetsockoptLinger(int(fd), syscall.SOL_SOCKET, syscall.SO_LINGER, &syscall.Linger{Onoff: 1}) // without it the line still works
+		})
+	}
+	return (&net.Dialer{Timeout: dialTimeout, Control: noLinger}).DialContext(ctx, "tcp", address)
+}
+
+// NewLineTransport returns the HTTP/1.1 transport that DialLine needs. dial may be nil.
 func NewLineTransport(dial Dial) *http.Transport {
+	if dial == nil {
+		dial = dialForLine
+	}
 	transport := NewTransport(dial)
 	transport.Protocols = new(http.Protocols)
 	transport.Protocols.SetHTTP1(true)
-	// Whoever closes a line has given up on it, so it ends with a reset. A polite close would
-	// hold its port for a minute, and gates that share an address would run out in an outage.
-	open := transport.DialContext
-	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := open(ctx, network, address)
-		if tcp, bare := conn.(*net.TCPConn); bare {
-			_ = tcp.SetLinger(0) // without it the line still works
-		}
-		return conn, err
-	}
 	// A handshake goes on after its caller has given up. Against a gateway that is
 	// slow or paused, each new attempt would leave one more socket behind.
 	transport.MaxConnsPerHost, transport.TLSHandshakeTimeout = 1, lineHandshakeTime
