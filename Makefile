@@ -40,6 +40,7 @@ lint:
 	@unformatted=$$(gofmt -l .); [ -z "$$unformatted" ] || { echo "run gofmt on: $$unformatted"; exit 1; }
 	go vet ./... >/dev/null
 	GOOS=darwin go vet ./... >/dev/null
+	GOOS=windows go build ./client ./protocol
 	go run $(STATICCHECK) ./...
 
 generate: $(WEB_TOOLS)

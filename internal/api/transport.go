@@ -55,11 +55,14 @@ const lineHandshakeTime = 5 * time.Second
 // run out in an outage. It is set before connecting, for a dial that times out may have connected.
 func dialForLine(ctx context.Context, address string) (net.Conn, error) {
 	noLinger := func(_, _ string, socket syscall.RawConn) error {
-		return socket.Control(func(fd uintptr) {
-			_ = syscall.SetsockoptLinger(int(fd), syscall.SOL_SOCKET, syscall.SO_LINGER, &syscall.Linger{Onoff: 1}) // without it the line still works
-		})
+		return socket.Control(func(fd uintptr) { turnOffLinger(syscall.SetsockoptLinger, fd) })
 	}
 	return (&net.Dialer{Timeout: dialTimeout, Control: noLinger}).DialContext(ctx, "tcp", address)
+}
+
+// turnOffLinger is generic because Windows has a type of its own for a socket.
+func turnOffLinger[Socket ~int | ~uintptr](set func(Socket, int, int, *syscall.Linger) error, fd uintptr) {
+	_ = set(Socket(fd), syscall.SOL_SOCKET, syscall.SO_LINGER, &syscall.Linger{Onoff: 1}) // without it the line still works
 }
 
 // NewLineTransport returns the HTTP/1.1 transport that DialLine needs. dial may be nil.

@@ -4,8 +4,6 @@ package await
 import (
 	"context"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // Sleep waits for d, and returns false if ctx has ended, which also cuts it short.
@@ -23,14 +21,5 @@ func Wake(worker chan<- struct{}) {
 	select {
 	case worker <- struct{}{}:
 	default:
-	}
-}
-
-// Nap sleeps in the kernel, which keeps time to some 50 µs where an idle Go process
-// keeps it to a millisecond. A signal may cut it short.
-func Nap(d time.Duration) {
-	if d > 0 {
-		timeout := unix.NsecToTimeval(d.Nanoseconds())
-		_, _ = unix.Select(0, nil, nil, nil, &timeout)
 	}
 }
