@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"runtime"
+	"runtime/debug"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/bench/audit"
@@ -25,6 +26,8 @@ const (
 	timedLeastBlockTime = time.Second
 	// leastPlayerCores leaves room for the audit beside 120,000 taps a second.
 	leastPlayerCores = 8
+	// playerHeadroom is a heap size beyond which a player lets no more garbage pile up than usual.
+	playerHeadroom = 24 << 30
 )
 
 func (r *run) aboutSpeed() bool {
@@ -39,8 +42,19 @@ func (r *run) keepOutOfTheWay() (undo func()) {
 	}
 	await.ShortTurns.Take()
 	cores := runtime.GOMAXPROCS(0)
-	runtime.GOMAXPROCS(min(cores, max(cores/4, leastPlayerCores)))
-	return func() { runtime.GOMAXPROCS(cores) }
+	if cores <= leastPlayerCores {
+		return func() {}
+	}
+	runtime.GOMAXPROCS(max(cores/4, leastPlayerCores))
+	// On fewer cores a collection holds up the player's own taps for longer, so it has fewer.
+	var memory runtime.MemStats
+	runtime.ReadMemStats(&memory)
+	percent := debug.SetGCPercent(100)
+	debug.SetGCPercent(percent * int(min(max(playerHeadroom/memory.NextGC, 1), 4)))
+	return func() {
+		runtime.GOMAXPROCS(cores)
+		debug.SetGCPercent(percent)
+	}
 }
 
 // dispatch sends each row of the share at its time.
