@@ -38,6 +38,7 @@ class Circumstances:
             if key.removesuffix("s") in self.sizes and size:
                 self.sizes[key.removesuffix("s")] = size
         self.last_fault = max((fault.at_us for fault in r.faults), default=-inf)
+        self.only_reorgs = all(fault.do == "reorg" for fault in r.faults)  # faults from outside bench excuse nothing
         self.down, self.censoring, self.disks_lost_at, lost = {}, False, -inf, set()
         for at, do, node in r.faults:
             if do in HARMS:
@@ -200,7 +201,8 @@ def check_unconfirmed(r, verdict, facts, reasons, row):
     code = answer.removeprefix("refused:")
     if answer in NO_VERDICT:
         mended = not facts.operator_gone and facts.up("gateway") and facts.has_quorum("base")
-        if mended and r.answered[row] > facts.last_fault + RECOVERY_US:
+        gave_up = max(r.answered[row], r.at[row])  # `unknown` comes with no time
+        if facts.only_reorgs or mended and gave_up > facts.last_fault + RECOVERY_US:
             verdict.broken("P8.answered", "got no verdict from a working cluster", row)
         verdict.notes["taps without a verdict"] += 1
     elif code == "nonce_used" and original != row and r.outcome[original] == "applied":

@@ -178,6 +178,7 @@ RECORD_CASES = [
     ("P8.resend", refuse_a_resend),
     ("P8.answered", leave_unanswered),
     ("P8.answered", stay_busy),
+    ("P8.answered", lambda r: change(r, find(r, "pay", "absent"), answer="unknown", answered=EMPTY)),
     ("P8.refused", lambda r: change(r, find(r, "pay"), answer="refused:busy")),
     ("P8.accepted", lambda r: erase(r, find(r, "deposit"))),
     ("P8.caught-up", lambda r: r.report["state_roots"].pop("base:2")),
