@@ -35,3 +35,5 @@ numbers, and what went wrong. Entries describe the code as it was then.
 | [028](028-a-base-node-at-ten-times-the-peak.md) | A base node at ten times the peak |
 | [029](029-forty-million-accounts.md) | Forty million accounts in memory |
 | [030](030-one-sequencer-at-ten-times-the-peak.md) | One sequencer at ten times the peak |
+| [031](031-one-sweep-for-nine-thousand-gates.md) | One sweep for nine thousand gates |
+| [032](032-waiting-for-a-core-and-a-disk.md) | The tail was waiting for a core, and for a disk |
