@@ -197,7 +197,7 @@ func (w *Wallet) History(ctx context.Context, key protocol.Key, cursor string, l
 // Update is one message of a follower's stream.
 type Update struct {
 	Height protocol.Height `json:"height"`
-	// VoidAbove, if set, takes back all that was said of the blocks above it.
+	// VoidAbove, if set, takes back all that was said of the blocks above it, except that something is final.
 	VoidAbove *uint64   `json:"void_above,omitempty"`
 	Events    []*Status `json:"events"`
 	Cursor    string    `json:"cursor"`
