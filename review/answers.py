@@ -202,7 +202,8 @@ def check_unconfirmed(r, verdict, facts, reasons, row):
     if answer in NO_VERDICT:
         mended = not facts.operator_gone and facts.up("gateway") and facts.has_quorum("base")
         gave_up = max(r.answered[row], r.at[row])  # `unknown` comes with no time
-        if facts.only_reorgs or mended and gave_up > facts.last_fault + RECOVERY_US:
+        shed = code in ("busy", "backlog_full")  # no fault excuses these: the workloads overload nothing
+        if shed or facts.only_reorgs or mended and gave_up > facts.last_fault + RECOVERY_US:
             verdict.broken("P8.answered", "got no verdict from a working cluster", row)
         verdict.notes["taps without a verdict"] += 1
     elif code == "nonce_used" and original != row and r.outcome[original] == "applied":
