@@ -22,7 +22,10 @@ to finish: 13 handovers in 10 s in run 1. Each member's patience doubles as it g
 
 With the sequencer leader's disk capped at 20 operations a second, or frozen, the worst second's p99 was 0.17 to 0.22 s, and once 0.85 s. A kill costs the same.
 
-The first test for the replay passed without the fix. The library will not campaign while a change of members is unapplied, and the
+Later we saw that such a member cost a second election timeout whenever it won: it only began to doubt itself once it led. It now counts the silence before
+the election too. In the core's tests, where the timeout is 20 ticks, that failover had taken 39 to 42, and now fits in the 32 that any other gets.
+
+The first test for the replay passed without the handover. The library will not campaign while a change of members is unapplied, and the
 founding entry is one, so the slow member never led. The test now hands it the lead.
 
 ## A rebase that could not finish in time

@@ -37,8 +37,12 @@ func (c *Core) tickFitness() {
 	if c.now%TicksPerHeartbeat != 0 {
 		return
 	}
-	why := c.unfit()
+	why, quiet := c.unfit(), f.mark == c.hard.Commit
 	switch f.mark = c.hard.Commit; {
+	case c.role != raft.StateLeader && quiet && c.machine.applied.Index < f.mark:
+		// It does not catch up even while nothing is committed, as when the leader has
+		// died. If it is elected, nobody should wait for it to find that out again.
+		f.strain = min(f.strain+TicksPerHeartbeat, c.config.ElectionTicks)
 	case c.role != raft.StateLeader:
 		f.strain = 0
 	case why == "":
@@ -49,7 +53,7 @@ func (c *Core) tickFitness() {
 	if c.now-f.resignedAt > forgetAfter*uint64(c.config.ElectionTicks) {
 		f.resignations = 0
 	}
-	if why == "" || f.strain < c.config.ElectionTicks<<min(f.resignations, maxDoublings) {
+	if c.role != raft.StateLeader || why == "" || f.strain < c.config.ElectionTicks<<min(f.resignations, maxDoublings) {
 		return
 	}
 	if heir := c.heir(); heir != 0 {

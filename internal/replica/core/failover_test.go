@@ -1,0 +1,59 @@
+package core_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/kestrel-transit/kestrel/internal/replica/core"
+)
+
+// oneElection is the world's election timeout, the second survivor's turn, and a heartbeat to spare.
+const oneElection = (5 + 2 + 1) * core.TicksPerHeartbeat
+
+// unanswered is run, and returns how many ticks had no proposal that was answered.
+func (w strained) unanswered(ticks int) int { return ticks - w.run(ticks) }
+
+// busy returns a group whose log is long enough for an empty member to need a snapshot.
+func busy() strained {
+	w := strained{ledByFirst(3), map[*node]int{}, map[*node]int{}}
+	w.run(100)
+	return w
+}
+
+func TestAStrainedSurvivorDoesNotProlongAFailover(t *testing.T) {
+	for name, strain := range map[string]func(strained, *node){
+		"still replays":   func(w strained, n *node) { w.machineTicks[n] = forever },
+		"has a busy disk": func(w strained, n *node) { w.diskTicks[n] = core.TicksPerHeartbeat },
+	} {
+		for _, survivor := range []int{2, 3} {
+			t.Run(fmt.Sprint("member ", survivor, " ", name), func(t *testing.T) {
+				for phase := range core.TicksPerHeartbeat {
+					w := busy()
+					strain(w, w.nodes[survivor-1])
+					w.run(20 + phase)
+					w.crash(w.nodes[0])
+					if ticks := w.unanswered(100); ticks > oneElection {
+						t.Errorf("nothing was answered for %d ticks, and an election takes %d", ticks, oneElection)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestALeaderThatComesBackEmptyDoesNotDisturbItsSuccessor(t *testing.T) {
+	for down := 0; down <= oneElection; down += 3 {
+		w := busy()
+		old := w.nodes[0]
+		term := old.Status().Term
+		w.crash(old)
+		ticks := w.unanswered(down)
+		w.wipe(old)
+		if ticks += w.unanswered(100); ticks > oneElection {
+			t.Errorf("down for %d ticks: nothing was answered for %d, and an election takes %d", down, ticks, oneElection)
+		}
+		if status := old.Status(); status.Term != term+1 || status.Applied != w.furthest {
+			t.Errorf("down for %d ticks in term %d: it is now at %+v, and the others at entry %d", down, term, status, w.furthest)
+		}
+	}
+}
