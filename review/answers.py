@@ -6,11 +6,12 @@ from math import inf
 
 import reads
 from model import FINALITY, MOST_GAPS
-from record import BURNS, EMPTY, NO_VERDICT, TAPS
+from record import BURNS, EMPTY, NO_VERDICT, TAPS, proposed_at
 
 HARMS = {"kill": "start", "wipe": "start", "restore": "start", "pause": "resume", "isolate": "heal"}
-RECOVERY_US = 20_000_000  # after the last fault, a whole cluster gets this long to answer
-HOUR_US = 3_600_000_000
+MENDINGS = ("start", "resume", "heal", "relent")
+RECOVERY_US = 20_000_000  # after each fault or repair, a cluster that can work gets this long to answer
+UNDER_WAY_US = 2_000_000  # a tap sent this long before a fault was recorded may have been caught by it
 
 
 def rebased_span(r):
@@ -28,6 +29,26 @@ def rebased_span(r):
             min((r.answered[row] for row in kept if r.at[row] > last), default=inf))
 
 
+def spells_without_followers(faults, followers):
+    """Each time that none could be reached, until one was mended. Being cut off outlasts a restart."""
+    needs, since = {f"follower:{n}": set() for n in range(followers)}, None
+    for at, do, node in faults:
+        if node in needs:
+            if do in HARMS:
+                needs[node].add(HARMS[do])
+            else:
+                needs[node] -= {"start", "resume"} if do == "start" else {do}
+            if all(needs.values()):
+                since = at if since is None else since
+            elif since is not None:
+                yield since - UNDER_WAY_US, at
+                since = None
+
+
+def within(spells, start, end):
+    return any(first <= start and end <= last for first, last in spells)
+
+
 class Circumstances:
     """What the faults excuse. It is worked out from faults.csv, and only narrowed by the report."""
 
@@ -37,8 +58,8 @@ class Circumstances:
         for key, size in (r.settings.get("cluster") or {}).items():
             if key.removesuffix("s") in self.sizes and size:
                 self.sizes[key.removesuffix("s")] = size
-        self.last_fault = max((fault.at_us for fault in r.faults), default=-inf)
-        self.only_reorgs = all(fault.do == "reorg" for fault in r.faults)  # faults from outside bench excuse nothing
+        self.troubles = []  # [start, end] of each spell in which a tap may go without a verdict
+        self.no_follower = list(spells_without_followers(r.faults, self.sizes["follower"]))
         self.down, self.censoring, self.disks_lost_at, lost = {}, False, -inf, set()
         for at, do, node in r.faults:
             if do in HARMS:
@@ -56,12 +77,21 @@ class Circumstances:
                           and at - 3_000_000 <= f.at_us <= at} | {n for n in lost if self.down.get(n)}
                 if 2 * len(recent) > self.sizes["sequencer"]:
                     self.disks_lost_at = at
+            if do != "reorg":  # those excuse nothing, and nor do faults from outside bench
+                self.add_trouble(at)
         self.operator_gone = not self.has_quorum("sequencer") or self.censoring
         self.rebased = bool(r.faults) and r.report["cause_to_rebase"]
         self.one_order = not (self.rebased or self.operator_gone or self.disks_lost_at > -inf)
         self.unsteady = (inf, -inf) if self.one_order else (-inf, inf)
         if self.rebased and not self.operator_gone and self.disks_lost_at == -inf:
             self.unsteady = rebased_span(r)
+
+    def add_trouble(self, at):
+        """A spell lasts while the cluster cannot work, and then until it has had time to recover."""
+        works = self.has_quorum("sequencer") and self.has_quorum("base") and self.up("gateway") and not self.censoring
+        if not self.troubles or self.troubles[-1][1] < at - UNDER_WAY_US:
+            self.troubles.append([at - UNDER_WAY_US, inf])
+        self.troubles[-1][1] = at + RECOVERY_US if works else inf
 
     def steady(self, start, end):
         """Whether the sequencer's order during this time was the one that became final."""
@@ -166,8 +196,9 @@ def check(record, verdict, timeline, skew_ms=0, base_skew_ms=0):
             check_base_answer(r, verdict, facts, row)
     check_lost(r, verdict, facts, reasons, lost)
     check_deposit_refusals(r, verdict)
-    check_young_deposits(r, verdict, facts, 1000 * max(skew_ms, base_skew_ms))
-    reads.check(r, verdict, facts, clock, timeline)
+    allowance_us = 1000 * max(skew_ms, base_skew_ms)
+    check_young_deposits(r, verdict, facts, allowance_us)
+    reads.check(r, verdict, facts, clock, timeline, allowance_us)
     for role in ("base", "sequencer", "follower"):
         if len(facts.up(role)) == facts.sizes[role]:
             for node in facts.up(role):
@@ -196,14 +227,33 @@ def check_lost(r, verdict, facts, reasons, lost):
     verdict.require(r.report["cause_to_rebase"] or not overtaken, "run.report", "a fallback landed, unreported")
 
 
+def end_of_wait(r, row):
+    """`unknown` comes with no time. The gate tried for at least bench's default patience, after the last planned mending."""
+    if r.answered[row] != EMPTY:
+        return r.answered[row]
+    mendings = [1000 * fault["at_ms"] for fault in r.settings.get("faults") or () if fault["do"] in MENDINGS]
+    return max([r.at[row], *mendings]) + 30_000_000 + 5 * r.open_at_genesis
+
+
+def may_lack_a_verdict(r, facts, row):
+    """A gate keeps trying, so one calm moment in its wait is enough for a verdict.
+
+    Only the resend of a final payment needs a follower too, and is told `outcome_unknown` without one.
+    """
+    start, end, original = r.at[row], end_of_wait(r, row), r.original(row)
+    if original != row and (r.answer[row], r.outcome[original]) == ("unknown", "applied"):
+        final = r.reached.get(r.batch_height[original] + FINALITY, inf)
+        if within(facts.no_follower, start, end):
+            return final <= start + UNDER_WAY_US or within(facts.troubles, start, min(final, end))
+    return within(facts.troubles, start, end)
+
+
 def check_unconfirmed(r, verdict, facts, reasons, row):
     original, answer = r.original(row), r.answer[row]
     code = answer.removeprefix("refused:")
     if answer in NO_VERDICT:
-        mended = not facts.operator_gone and facts.up("gateway") and facts.has_quorum("base")
-        gave_up = max(r.answered[row], r.at[row])  # `unknown` comes with no time
         shed = code in ("busy", "backlog_full")  # no fault excuses these: the workloads overload nothing
-        if shed or facts.only_reorgs or mended and gave_up > facts.last_fault + RECOVERY_US:
+        if shed or not may_lack_a_verdict(r, facts, row):
             verdict.broken("P8.answered", "got no verdict from a working cluster", row)
         verdict.notes["taps without a verdict"] += 1
     elif code == "nonce_used" and original != row and r.outcome[original] == "applied":
@@ -252,22 +302,15 @@ def check_deposit_refusals(r, verdict):
 
 
 def check_young_deposits(r, verdict, facts, allowance_us):
-    """P2 at the gate: a confirmation must not stand on an entry that was not yet 64 deep.
-
-    No block exists before it is proposed, so `made_us` needs no allowance on one machine. A base
-    node's clock may be set whole hours off, which shows against when bench saw the block, and is undone.
-    """
-    made = {}
-    for block in r.blocks:
-        moment = block.made_us - round((block.made_us - block.seen_us) / HOUR_US) * HOUR_US
-        made[block.height] = min(moment, made.get(block.height, inf))
-        verdict.notes["blocks made by a clock that was hours off"] += block.height > 0 and moment != block.made_us
+    """P2 at the gate: a confirmation must not stand on an entry that was not yet 64 deep."""
+    verdict.notes["blocks made by a clock that was hours off"] = sum(
+        block.height > 0 and proposed_at(block) != block.made_us for block in r.blocks)
     earliest, closest = -inf, inf
     for row in r.by_position:
         if row == EMPTY:
             continue
         if r.height[row] != EMPTY:
-            earliest = made.get(r.height[row] + FINALITY, inf)
+            earliest = r.reached.get(r.height[row] + FINALITY, inf)
         elif r.answer[row] == "confirmed" and r.answered[row] - earliest < max(0, closest):
             if facts.steady(r.at[row], r.answered[row]):
                 closest = min(closest, r.answered[row] - earliest)

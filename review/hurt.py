@@ -62,6 +62,7 @@ class Machine:
 
     def start(self, disk="own"):
         began = time.monotonic()
+        self.log("mended", "started")
         with open(self.spare / "node.log", "a") as log:
             node = subprocess.Popen([self.options.kestrel, self.role, "--dir", self.directory],
                                     stdout=log, stderr=log, start_new_session=True)
@@ -80,6 +81,7 @@ class Machine:
         self.send(signal.SIGSTOP)
         time.sleep(self.options.amount)
         self.send(signal.SIGCONT)
+        self.log("mended")
 
     def wipe(self):
         self.stop()
@@ -90,6 +92,7 @@ class Machine:
         self.send(signal.SIGSTOP)
         subprocess.run(["cp", "-aT", self.data, self.spare / "backup"])
         self.send(signal.SIGCONT)
+        self.log("mended")
 
     def restore(self):
         self.stop()
@@ -105,6 +108,7 @@ class Machine:
         subprocess.run(["fsfreeze", "--freeze", mount], check=True)
         time.sleep(self.options.amount)
         subprocess.run(["fsfreeze", "--unfreeze", mount], check=True)
+        self.log("mended")
 
     def fill(self):
         """Take each byte that is or becomes free, until the node stops or the time is up."""
@@ -120,13 +124,17 @@ class Machine:
                 time.sleep(0.05)
         time.sleep(1)
         (self.directory / "filler").unlink()
-        self.log("disk freed", "running" if self.process() else "stopped")
-        if not self.process():
+        if self.process():
+            self.log("mended", "still running")
+        else:
             self.start()
 
     def skew(self):
-        """Set the clock this many seconds off, or right with 0. Give base nodes whole hours: see answers.py."""
-        time.clock_settime(time.CLOCK_REALTIME, self.epoch + time.monotonic() + self.options.amount)
+        """Set the clock off for a while. Give base nodes whole hours: see record.py."""
+        time.clock_settime(time.CLOCK_REALTIME, self.epoch + time.monotonic() + self.options.by)
+        time.sleep(self.options.amount)
+        time.clock_settime(time.CLOCK_REALTIME, self.epoch + time.monotonic())
+        self.log("mended")
 
 
 def main():
@@ -138,6 +146,7 @@ def main():
     parser.add_argument("fault", choices="start kill pause wipe backup restore hang fill skew".split())
     parser.add_argument("amount", type=float, nargs="?", default=0, help="seconds until it is mended")
     parser.add_argument("--leader", action="store_true", help="do nothing unless this node leads its group")
+    parser.add_argument("--by", type=float, default=0, help="seconds that a skew sets the clock forward")
     parser.add_argument("--port", type=int)
     options = parser.parse_args()
     machine = Machine(options)
@@ -145,7 +154,8 @@ def main():
     if options.leader and not leads:
         return
     time.sleep(options.leader)  # so that its peers have looked, before one of them takes over
-    machine.log(options.fault, f"{options.amount:g}{' leader' * leads}")
+    if options.fault != "start":
+        machine.log(options.fault, " ".join(["leader"] * leads + [f"{options.by:+g} s"] * bool(options.by)))
     getattr(machine, options.fault)()
 
 

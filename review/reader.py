@@ -54,8 +54,9 @@ def watch(kestrel, directory, path):
             with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as child:
                 try:
                     for line in child.stdout:
-                        file.write(line)
-                        if cursor := json.loads(line).get("cursor"):
+                        message = dict(json.loads(line), heard_us=time.time_ns() // 1000)
+                        print(json.dumps(message), file=file)
+                        if cursor := message.get("cursor"):
                             resume = ["--cursor", cursor]
                 finally:
                     child.terminate()

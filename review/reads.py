@@ -3,6 +3,7 @@
 from base64 import b64decode
 from bisect import bisect_left
 from itertools import accumulate
+from math import inf
 from struct import pack
 
 from chain import HEADER, Header
@@ -36,7 +37,7 @@ class Tips:
         return self.newest[bisect_left(self.moments, moment)]
 
 
-def check(record, verdict, facts, clock, timeline):
+def check(record, verdict, facts, clock, timeline, allowance_us):
     if record.reads:
         tips, start = Tips(record.reads), clock_start(record)
         known = {block.hash for block in record.blocks}
@@ -57,6 +58,7 @@ def check(record, verdict, facts, clock, timeline):
         count_falls(record, verdict)
     if record.events:
         check_events(record, verdict)
+        check_depths(record, verdict, allowance_us)
 
 
 def check_tip(r, verdict, tips, known, read, who):
@@ -123,6 +125,21 @@ def check_events(r, verdict):
     for row in r.queue:
         verdict.require(r.position[row] in finals, "watch.missed", "the subscriber was never told that it is final", row)
     verdict.notes["final events checked"] = len(finals)
+
+
+def check_depths(r, verdict, allowance_us):
+    """Nothing is called final before its batch is 64 deep: neither by the follower's own heights, nor by the clock."""
+    start, closest = clock_start(r), inf
+    for message in r.events:
+        for event in message.get("events") or ():
+            if event["state"] == "final":
+                due = event["batch_height"] + FINALITY
+                margin = message["heard_us"] - start - r.reached.get(due, inf)
+                closest = min(closest, margin)
+                verdict.require(event["height"] >= due and margin + allowance_us >= 0, "watch.deep",
+                                f"{event['id']} was called final at height {event['height']}, "
+                                f"{margin} us after block {due} was made")
+    verdict.notes["least microseconds from a batch's 64th block to word that it is final"] = closest
 
 
 def check_final_event(r, verdict, event):

@@ -23,6 +23,7 @@ NO_VERDICT = ("unknown", "refused:unavailable", "refused:busy", "refused:backlog
 JUDGED = frozenset(("confirmed", "refused:insufficient_funds", "refused:unknown_account", "refused:unknown_payee",
                     "refused:zero_amount", "refused:overflow"))
 CHUNK = 1 << 16
+HOUR_US = 3_600_000_000
 
 Block = namedtuple("Block", "seen_us height hash parent canonical locked claimed supply state_root made_us")
 Fault = namedtuple("Fault", "at_us do node")
@@ -55,6 +56,14 @@ def read_rows(path):
 def read_blocks(output):
     return [Block(int(c[0]), int(c[1]), c[2], c[3], c[4] == "1", *map(int, c[5:8]), c[8], int(c[9]))
             for c in read_rows(output / "blocks.csv")]
+
+
+def proposed_at(block):
+    """No block exists before this, so on one machine it needs no allowance.
+
+    A base node's clock may be set whole hours off, which shows against when bench saw the block, and is undone.
+    """
+    return block.made_us - round((block.made_us - block.seen_us) / HOUR_US) * HOUR_US
 
 
 def read_lines(path):
@@ -116,6 +125,8 @@ class Record:
         """Derive the views that the checks share."""
         self.chain = sorted((b for b in self.blocks if b.canonical), key=lambda b: b.height)
         self.tip = len(self.chain) - 1
+        # When each height was first reached, on any fork.
+        self.reached = {b.height: proposed_at(b) for b in sorted(self.blocks, key=proposed_at, reverse=True)}
         self.rare = [row for row, kind in enumerate(self.kind) if kind != "pay"]
         self.queue = sorted((row for row in self.rows(*QUEUED) if self.height[row] != EMPTY),
                             key=self.queue_index.__getitem__)

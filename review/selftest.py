@@ -12,10 +12,10 @@ from pathlib import Path
 
 import chain
 import signature
-from answers import HOUR_US
 from check import check
 from model import FINALITY
-from record import EMPTY, Fault, Record
+from reads import clock_start
+from record import EMPTY, HOUR_US, Fault, Record
 
 VECTORS = Path(__file__).parent.parent / "docs" / "protocol-vectors.json"
 
@@ -117,6 +117,53 @@ def stay_busy(r):
     change(r, find(r, "pay", "absent"), answer="refused:busy", answered=60_000_000)
 
 
+def outage(r, start_s, end_s, *nodes):
+    r.faults += [Fault(int(at * 1e6), do, node) for at, do in ((start_s, "pause"), (end_s, "resume")) for node in nodes]
+
+
+def give_up(r, answer, at_s=None):
+    """On a tap that was sent in the eighth second."""
+    change(r, find(r, "pay", "absent"), answer=answer, answered=EMPTY if at_s is None else int(at_s * 1e6))
+
+
+def give_up_before_any_fault(r):
+    outage(r, 100, 101, "sequencer:0", "sequencer:1")
+    give_up(r, "refused:unavailable", 40)
+
+
+def give_up_after_a_calm_spell(r):
+    """It was sent in one outage and ended in another, but the cluster worked for a minute in between."""
+    outage(r, 5, 10, "sequencer:0", "sequencer:1")
+    outage(r, 70, 90, "sequencer:0", "sequencer:1")
+    give_up(r, "refused:unavailable", 80)
+
+
+def give_up_with_one_replica_down(r):
+    outage(r, 5, 100, "sequencer:0")
+    give_up(r, "refused:unavailable", 40)
+
+
+def know_nothing_long_after_a_repair(r):
+    outage(r, 5, 9, "sequencer:0", "sequencer:1")
+    give_up(r, "unknown")
+
+
+def know_nothing_before_the_operator_goes(r):
+    r.faults += [Fault(100_000_000, "kill", f"sequencer:{n}") for n in range(3)]
+    give_up(r, "unknown")
+
+
+def know_nothing_of_a_payment_for_want_of_followers(r):
+    outage(r, 1, 100, "follower:0", "follower:1")
+    give_up(r, "unknown")
+
+
+def forget_though_a_follower_is_up(r):
+    outage(r, 1, 100, "follower:0")
+    row = find(r, "resend", "absent", "confirmed", lambda row: r.at[r.sender[row]] < r.at[row] - 3_000_000)
+    change(r, row, answer="unknown", answered=EMPTY)
+
+
 def overtake_after_a_rebase(r):
     r.report["cause_to_rebase"] = True
     add(r.confirmed_position, find(r, "pay", where=lambda row: row < 100), 1)
@@ -179,6 +226,13 @@ RECORD_CASES = [
     ("P8.answered", leave_unanswered),
     ("P8.answered", stay_busy),
     ("P8.answered", lambda r: change(r, find(r, "pay", "absent"), answer="unknown", answered=EMPTY)),
+    ("P8.answered", give_up_before_any_fault),
+    ("P8.answered", give_up_after_a_calm_spell),
+    ("P8.answered", give_up_with_one_replica_down),
+    ("P8.answered", know_nothing_long_after_a_repair),
+    ("P8.answered", know_nothing_before_the_operator_goes),
+    ("P8.answered", know_nothing_of_a_payment_for_want_of_followers),
+    ("P8.answered", forget_though_a_follower_is_up),
     ("P8.refused", lambda r: change(r, find(r, "pay"), answer="refused:busy")),
     ("P8.accepted", lambda r: erase(r, find(r, "deposit"))),
     ("P8.caught-up", lambda r: r.report["state_roots"].pop("base:2")),
@@ -241,6 +295,18 @@ def take_back_a_final_event(r):
     r.events.append(dict(events=[dict(last_event(r, "final", kind="deposit")[1], state="reverted", reverts="final")]))
 
 
+def call_final_at_63(r):
+    event = last_event(r, "final", kind="deposit")[1]
+    event["height"] = event["batch_height"] + FINALITY - 1
+
+
+def call_final_before_the_block_is_made(r):
+    """By a microsecond, and naming the right height."""
+    events, event = last_event(r, "final", kind="deposit")
+    message = next(message for message in r.events if message.get("events") is events)
+    message["heard_us"] = clock_start(r) + r.reached[event["batch_height"] + FINALITY] - 1
+
+
 READER_CASES = [
     ("read.tip", answer_from_the_past("base")),
     ("read.block", lambda r: some_read(r, "base", 0.5)["reply"].update(hash="00")),
@@ -252,6 +318,8 @@ READER_CASES = [
     ("watch.reverted", take_back_a_final_event),
     ("watch.credited", lambda r: (event := last_event(r, "credited")[1]).update(batch_height=event["queue_height"] + 63)),
     ("watch.final", lambda r: last_event(r, "final", kind="deposit")[1].update(amount=0)),
+    ("watch.deep", call_final_at_63),
+    ("watch.deep", call_final_before_the_block_is_made),
 ]
 
 
