@@ -51,4 +51,4 @@ the chain, so a folder that could be made again with one inside would let a well
 We also followed the runbook by hand at 10,000 payments a second with 400,000 accounts: a rolling upgrade of ten nodes to a newer commit, a backup,
 a base node rebuilt from nothing, and a sequencer replica replaced at a new address. All 2,398,866 payments were confirmed and became final, and `replay`
 agreed with every header. The waits (p99 9.9 s) say nothing about the procedures, since the run had the lowest priority on 32 cores with a load average of 150 to 360.
-`bench` called the run not ok, for one reason: it reads the cluster file once, and so still expected the retired replica to catch up.
+`bench` called the run not ok, for one reason: it read the cluster file once, and so still expected the retired replica to catch up. It now asks the group.

@@ -215,28 +215,3 @@ func (r *run) close() error {
 	}
 	return r.Net.Close()
 }
-
-// nodes describes the nodes of a role, or all of them. Those of a cluster that
-// was already running are taken to be in good health.
-func (r *run) nodes(roles ...string) (nodes []devnet.Node) {
-	if r.Net != nil {
-		nodes = r.Net.Nodes()
-	} else {
-		for _, role := range cluster.Roles {
-			for n, address := range r.File.APIs(role) {
-				nodes = append(nodes, devnet.Node{Name: fmt.Sprintf("%s:%d", role, n), Role: role, API: address, Running: true})
-			}
-		}
-	}
-	return slices.DeleteFunc(nodes, func(n devnet.Node) bool { return len(roles) > 0 && !slices.Contains(roles, n.Role) })
-}
-
-// reachable is nodes, without those that faults have put out of reach.
-func (r *run) reachable(roles ...string) []devnet.Node {
-	return slices.DeleteFunc(r.nodes(roles...), func(n devnet.Node) bool { return !n.Reachable() })
-}
-
-// whole reports whether every node of the roles is reachable.
-func (r *run) whole(roles ...string) bool {
-	return len(r.reachable(roles...)) == len(r.nodes(roles...))
-}

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/cluster"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -30,7 +32,10 @@ const (
 	falseRests = 16
 )
 
-var errRestless = errors.New("somebody keeps moving money on this chain")
+var (
+	errRestless = errors.New("somebody keeps moving money on this chain")
+	errRetired  = errors.New("the node has been retired")
+)
 
 // findings is what the player learned from the nodes at the end of a run.
 type findings struct {
@@ -39,6 +44,7 @@ type findings struct {
 	rollup, base  []protocol.Amount
 	rootsHeight   protocol.Height
 	roots         map[string]string
+	retired       []string
 
 	usageBefore, usageAfter map[string]devnet.Usage
 }
@@ -193,23 +199,29 @@ func (r *run) readState(ctx context.Context, height protocol.Height, found *find
 	if len(r.reachable(cluster.Follower)) == 0 {
 		r.mend(ctx, cluster.Follower)
 	}
-	nodes := r.reachable()
+	all, err := r.finalRoster()
+	if err != nil {
+		return err
+	}
+	nodes := all.nodes
 	roots, errs := make([]string, len(nodes)), make([]error, len(nodes))
 	var surveys sync.WaitGroup
 	for i, node := range nodes {
-		surveys.Go(func() { roots[i], errs[i] = r.survey(ctx, node, height) })
+		surveys.Go(func() { roots[i], errs[i] = r.survey(ctx, all, node, height) })
 	}
 	surveys.Wait()
 
-	found.rootsHeight, found.roots = height, map[string]string{}
+	found.rootsHeight, found.roots, found.retired = height, map[string]string{}, nil
 	var followers []string
 	for i, node := range nodes {
 		switch {
 		case ctx.Err() != nil:
 			return ctx.Err()
+		case errors.Is(errs[i], errRetired):
+			found.retired = append(found.retired, node.Name)
 		case errs[i] != nil && r.mustServe(node):
 			r.Auditor.Violate(audit.Faults, "%s has all that it needs, and has not caught up: %v", node.Name, errs[i])
-		case roots[i] != "":
+		case errs[i] == nil && roots[i] != "":
 			found.roots[node.Name] = roots[i]
 			if node.Role == cluster.Follower {
 				followers = append(followers, node.API)
@@ -237,7 +249,7 @@ func (r *run) mustServe(node devnet.Node) bool {
 // survey waits for as long as a node gets closer to a height, and returns its
 // state root if it computes one. No money has moved since, so the root of any
 // later height is the root of that one.
-func (r *run) survey(ctx context.Context, node devnet.Node, height protocol.Height) (string, error) {
+func (r *run) survey(ctx context.Context, all roster, node devnet.Node, height protocol.Height) (string, error) {
 	patience := stallTime
 	if r.mustServe(node) {
 		patience = 2 * r.Patience
@@ -245,19 +257,28 @@ func (r *run) survey(ctx context.Context, node devnet.Node, height protocol.Heig
 	for beat := (pulse{}); ; await.Sleep(ctx, pollInterval) {
 		d := r.probe(ctx, node)
 		final := protocol.Height(d.GetFinalHeight())
+		stuck := beat.silence(min(final, height))
 		switch ready := d != nil && d.NotReady == ""; {
 		case ready && node.Role == cluster.Gateway:
 			return "", nil
 		case ready && d.StateRoot != "" && final >= height:
-			if err := r.awaitHeight(ctx, final+protocol.MaxReorgDepth); err != nil {
-				return "", err
-			}
-			r.Auditor.CheckRoot(node.Name, final, d.StateRoot)
-			return d.StateRoot, nil
-		case beat.silence(min(final, height)) > patience || ctx.Err() != nil:
+			return d.StateRoot, r.checkRoot(ctx, node.Name, d)
+		case stuck > stallTime && r.retired(ctx, all, node):
+			return "", cmp.Or(r.checkRoot(ctx, node.Name, d), errRetired) // it may stay behind, but not be wrong
+		case stuck > patience || ctx.Err() != nil:
 			return "", fmt.Errorf("it is final at height %d of %d, and says %q", final, height, d.GetNotReady())
 		}
 	}
+}
+
+// checkRoot has the auditor judge the root that a node gave, if it gave one.
+func (r *run) checkRoot(ctx context.Context, name string, d *kestrelv1.GetNodeResponse) error {
+	final := protocol.Height(d.GetFinalHeight())
+	err := r.awaitHeight(ctx, final+protocol.MaxReorgDepth)
+	if err == nil && d.GetStateRoot() != "" {
+		r.Auditor.CheckRoot(name, final, d.StateRoot)
+	}
+	return err
 }
 
 func (r *run) readRollup(ctx context.Context, followers []string, found *findings) error {

@@ -54,6 +54,7 @@ type Report struct {
 	Claimed     protocol.Amount   `json:"claimed"`
 	StateHeight protocol.Height   `json:"state_height"`
 	StateRoots  map[string]string `json:"state_roots"`
+	Retired     []string          `json:"retired,omitempty"`
 
 	CPU           map[string]float64 `json:"cpu_s"`
 	PeakRSS       map[string]float64 `json:"peak_rss_mib"`
@@ -72,7 +73,7 @@ func (r *run) result(found findings) *Result {
 	*report = Report{
 		Name: r.workload.Name, ConfirmedNotFinal: len(r.History.Unkept()), OwnProofs: r.claimer.ownProofs,
 		CauseToRebase: status.Rebases, Locked: status.Tip.Locked, Claimed: status.Tip.Claimed,
-		StateHeight: found.rootsHeight, StateRoots: map[string]string{}, Floors: r.floors,
+		StateHeight: found.rootsHeight, StateRoots: map[string]string{}, Retired: found.retired, Floors: r.floors,
 	}
 	if found.roots != nil {
 		report.StateRoots = found.roots

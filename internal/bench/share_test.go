@@ -24,7 +24,7 @@ func TestPlayersShareARunningCluster(t *testing.T) {
 		"0,burn,1,5,0,30", "0,resend,0,0,0,0", "0,claim,0,0,0,0", "0,deposit,0,3,400,9", "0,force-pay,0,2,3,7",
 	}}
 	dir := s.write(t)
-	running := startClusterFor(t, dir)
+	running := startClusterFor(t, dir).File().Dir()
 
 	other := script{rows: []string{"0,pay,0,1,2,3"}}
 	if _, err := bench.Run(t.Context(), bench.Options{Workload: other.write(t), Out: t.TempDir(), Cluster: running}); !errors.Is(err, protocol.WrongGenesis) {
@@ -63,8 +63,8 @@ func TestPlayersShareARunningCluster(t *testing.T) {
 	}
 }
 
-// startClusterFor returns the directory of a new cluster that fits a workload.
-func startClusterFor(t *testing.T, dir string) string {
+// startClusterFor returns a new cluster that fits a workload.
+func startClusterFor(t *testing.T, dir string) *devnet.Net {
 	prepared := t.TempDir()
 	if _, err := bench.Prepare(dir, prepared); err != nil {
 		t.Fatal(err)
@@ -79,7 +79,7 @@ func startClusterFor(t *testing.T, dir string) string {
 		t.Fatal(err)
 	}
 	genesis.Params.BlockTime, genesis.Params.Deadline = 20*time.Millisecond, 192
-	return devnettest.Start(t, devnet.Config{Genesis: genesis}).File().Dir()
+	return devnettest.Start(t, devnet.Config{Genesis: genesis})
 }
 
 func TestRefereeHasEveryAnswerOfItsDeputies(t *testing.T) {
@@ -87,7 +87,7 @@ func TestRefereeHasEveryAnswerOfItsDeputies(t *testing.T) {
 	dir := script{faults: fault(500, "reorg", "base", `"depth": 10`), traffic: time.Second, rows: []string{
 		"0,burn,1,5,0,30", "0,resend,0,0,0,0", "0,claim,0,0,0,0", "0,deposit,0,3,400,9", "0,forge,1,2,3,7",
 	}}.write(t)
-	running, out := startClusterFor(t, dir), t.TempDir()
+	running, out := startClusterFor(t, dir).File().Dir(), t.TempDir()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
