@@ -178,6 +178,7 @@ type run struct {
 	sent         atomic.Int64 // rows
 	tapping      atomic.Int64 // taps that await their answer
 	lags         []lag        // one for each second
+	soundings    []audit.Sounding
 	auditStopped atomic.Bool
 }
 
@@ -317,6 +318,7 @@ func (r *run) play(ctx context.Context) findings {
 	senders.Go(func() { r.poster.run(sending) })
 	senders.Go(func() { r.claimer.run(sending) })
 	senders.Go(func() { r.sampleLags(sending) })
+	senders.Go(func() { r.sound(sending) })
 
 	script.Go(func() { r.dispatch(ctx) })
 	script.Go(r.collectAnswers)

@@ -87,7 +87,7 @@ func (r *run) result(found findings) *Result {
 	r.measureCosts(report, &found)
 
 	if c := found.circumstances; found.complete {
-		c.DisksLostUs = r.disksLostUs()
+		c.DisksLostUs, c.Soundings = r.disksLostUs(), r.soundings
 		if r.Net != nil {
 			c.Clock = r.clockAt
 		}

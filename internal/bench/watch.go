@@ -25,6 +25,8 @@ const (
 	auditBacklog     = 64
 	progressInterval = 250 * time.Millisecond
 	probeTime        = time.Second
+	// soundingsPerBlock leaves only the last moments of each block's time unwatched.
+	soundingsPerBlock = 4
 )
 
 // follow hands the auditor every block until ctx ends.
@@ -92,6 +94,20 @@ func (r *run) subscribe(ctx context.Context, handle func(client.Event) error) (e
 		}
 	}
 	return err
+}
+
+// sound asks for the chain's height until ctx ends. The times in the headers of a cluster
+// that was already running are by other machines' clocks, and prove nothing about P2.
+func (r *run) sound(ctx context.Context) {
+	if r.Net != nil || r.Deputies > 0 { // a deputy's answers are not timed by this clock either
+		return
+	}
+	for await.Sleep(ctx, r.workload.BlockTime()/soundingsPerBlock) {
+		askedUs := r.nowUs()
+		if _, tip, err := r.Base.Chain(ctx); err == nil {
+			r.soundings = append(r.soundings, audit.Sounding{AskedUs: askedUs, Height: tip.Height})
+		}
+	}
 }
 
 // pulse notices a base chain that has stopped.

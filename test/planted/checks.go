@@ -1,10 +1,14 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/bench/workload"
+	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/internal/drill/chaos"
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -12,15 +16,19 @@ import (
 type check struct {
 	name    string
 	prepare func(dir string) ([]string, error)
+	running bool // the workload's cluster is started beforehand, so bench knows nothing of its clocks
 }
 
+const quickBlocks = 25 * time.Millisecond
+
 var (
-	hostile = check{"the hostile drill", func(string) ([]string, error) {
+	hostile = check{name: "the hostile drill", prepare: func(string) ([]string, error) {
 		return []string{"drill", "hostile", "--scale", "0.002", "--block-time", "200ms"}, nil
 	}}
-	calm = check{"bench without faults", bench(8 * time.Second)}
+	calm  = check{name: "bench without faults", prepare: bench(quickBlocks, 8*time.Second)}
+	apart = check{name: "bench on a running cluster", prepare: bench(200*time.Millisecond, 20*time.Second), running: true}
 	// The operator ignores the queue until entries reach their last call. Later, reorgs drop claims.
-	stormy = check{"bench with censorship and reorgs", bench(12*time.Second,
+	stormy = check{name: "bench with censorship and reorgs", prepare: bench(quickBlocks, 12*time.Second,
 		workload.Fault{AtMs: 500, Do: workload.Censor, Target: workload.Sequencer, Queue: true},
 		workload.Fault{AtMs: 8000, Do: workload.Relent, Target: workload.Sequencer},
 		workload.Fault{AtMs: 10_000, Do: workload.Reorg, Target: workload.Base, Depth: protocol.MaxReorgDepth, Orphans: "drop"},
@@ -29,9 +37,9 @@ var (
 )
 
 // bench plays the chaos drill's rows, of every kind, under the given faults instead of its own.
-func bench(length time.Duration, faults ...workload.Fault) func(string) ([]string, error) {
+func bench(blockTime, length time.Duration, faults ...workload.Fault) func(string) ([]string, error) {
 	return func(dir string) ([]string, error) {
-		plan := chaos.Plan{Seed: 1, Accounts: 4000, Gates: 8, Rate: 1000, BlockTime: 25 * time.Millisecond}
+		plan := chaos.Plan{Seed: 1, Accounts: 4000, Gates: 8, Rate: 1000, BlockTime: blockTime}
 		spec := plan.Spec()
 		spec.Faults, spec.Cluster.NoFallbacks = faults, true
 		err := workload.Write(dir, spec, func(yield func(workload.Event) bool) {
@@ -43,4 +51,23 @@ func bench(length time.Duration, faults ...workload.Fault) func(string) ([]strin
 		})
 		return []string{"bench", "--workload", dir, "--patience", "10s"}, err
 	}
+}
+
+// startCluster runs a program's nodes in dir, on the chain that a workload needs.
+func startCluster(ctx context.Context, program, workloadDir, dir string) (*devnet.Net, error) {
+	w, err := workload.Load(workloadDir)
+	if err != nil {
+		return nil, err
+	}
+	cluster, err := devnet.Create(devnet.Config{Binary: program, Dir: dir, Genesis: w.Genesis(parallel.EveryCore())})
+	if err != nil {
+		return nil, err
+	}
+	if _, err = cluster.Start(ctx, "all"); err == nil {
+		err = cluster.WaitReady(ctx)
+	}
+	if err != nil {
+		return nil, errors.Join(err, cluster.Close())
+	}
+	return cluster, nil
 }

@@ -41,9 +41,10 @@ type trial struct {
 }
 
 var trials = []trial{
-	{nil, calm, ""}, {nil, stormy, ""}, {nil, hostile, ""},
+	{nil, calm, ""}, {nil, apart, ""}, {nil, stormy, ""}, {nil, hostile, ""},
 	{[]string{"inbox-credits-at-63"}, hostile, `^P2: .* at depth 63$`},
 	{[]string{"sequencer-credits-at-63"}, calm, `^P2: row \d+ was confirmed on top of a deposit`},
+	{[]string{"sequencer-credits-at-63"}, apart, `^P2: row \d+ was confirmed on top of a deposit`},
 	{[]string{"nullifier-does-not-unwind"}, stormy, `^P5: `},
 	{[]string{"inbox-skips-overdue"}, hostile, `^a frozen clock: the outcome is success`},
 	{[]string{"inbox-skips-overdue"}, stormy, `^P3: .* skips an overdue entry`},
@@ -118,6 +119,14 @@ func (t *trial) run(ctx context.Context) (finding string, err error) {
 	arguments, err := t.check.prepare(out)
 	if err != nil {
 		return "", err
+	}
+	if t.check.running {
+		cluster, err := startCluster(ctx, program, out, filepath.Join(dir, "cluster"))
+		if err != nil {
+			return "", err
+		}
+		defer cluster.Close()
+		arguments = append(arguments, "--cluster", cluster.File().Dir())
 	}
 	var log bytes.Buffer
 	command := exec.CommandContext(ctx, program, append(arguments, "--out", out, "--json")...)

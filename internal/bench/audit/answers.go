@@ -19,6 +19,16 @@ type Circumstances struct {
 	OperatorGone bool
 	// Clock gives the time on the clock for a Unix time, if the base nodes read the same wall clock.
 	Clock func(unixUs int64) time.Duration
+	// Soundings show when blocks did not yet exist, with no clock but the one that timed the answers.
+	Soundings []Sounding
+}
+
+// Sounding is a question to the base chain, and the height that it answered. A base node's
+// answer covers every block made before it was asked, and the height never falls. So
+// the chain was no higher at any time up to AskedUs. Each is asked after the last was answered.
+type Sounding struct {
+	AskedUs int64
+	Height  protocol.Height
 }
 
 // Unkept counts the confirmed requests that did not become final, by cause.
@@ -85,23 +95,29 @@ func (c *answerCheck) confirmed(row int) {
 	}
 	// A confirmation also vouches for every deposit before it (P2).
 	before := sort.Search(len(c.credits), func(i int) bool { return c.credits[i].position > answer.Position })
-	if before == 0 || c.Clock == nil || c.reordered() {
+	if before == 0 || c.reordered() {
 		return
 	}
 	deposited := c.credits[before-1].height
-	if minedUs, known := c.firstMined(deposited + protocol.FinalityDepth); known && answer.AtUs < c.Clock(minedUs).Microseconds() {
+	if deep := deposited + protocol.FinalityDepth; c.minedAfter(deep, answer.AtUs) || c.missingAfter(deep, answer.AtUs) {
 		c.violations.add(Deposits, "row %d was confirmed on top of a deposit in block %d, before that was %d deep", row, deposited, protocol.FinalityDepth)
 	}
 }
 
-// firstMined returns the wall time before which the chain had not reached a
-// height. The blocks that a reorg makes, all at one instant, do not tell.
-func (c *answerCheck) firstMined(height protocol.Height) (unixUs int64, known bool) {
-	if int(height) >= len(c.fork) {
-		return 0, false
+// minedAfter reports whether the chain first reached a height after some time, by its
+// producer's clock. The blocks that a reorg makes, all at one instant, do not tell.
+func (c *answerCheck) minedAfter(height protocol.Height, atUs int64) bool {
+	if c.Clock == nil || int(height) >= len(c.fork) {
+		return false
 	}
 	block, parent := &c.seen[c.fork[height].seen], &c.seen[c.fork[height-1].seen]
-	return int64(block.TimeMs) * 1000, block.Fork == parent.Fork && block.TimeMs > parent.TimeMs
+	return block.Fork == parent.Fork && block.TimeMs > parent.TimeMs && atUs < c.Clock(int64(block.TimeMs)*1000).Microseconds()
+}
+
+// missingAfter reports whether a sounding found the chain below a height after some time.
+func (c *answerCheck) missingAfter(height protocol.Height, atUs int64) bool {
+	next := sort.Search(len(c.Soundings), func(i int) bool { return c.Soundings[i].AskedUs > atUs })
+	return next < len(c.Soundings) && c.Soundings[next].Height < height
 }
 
 // refused checks that a tap which was turned away had no effect, and that the reason can be true.
