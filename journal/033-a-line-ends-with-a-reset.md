@@ -17,7 +17,8 @@ looking for a free one. Gates behind one NAT could meet the same.
 Dialling less often was not tried.
 
 **The wrong guess** was that the sockets were lines that gates had given up on. A trace showed that most had never become lines: the kernel had connected, the
-dial had timed out, and Go closed it politely. Our test closes a real line, so it passed for both versions, and cannot tell them apart.
+dial had timed out, and Go closed it politely. Our first test closes a real line, so it passed for both versions.
+`TestAnAbandonedDialDoesNotKeepItsPort` gives up a dial that the kernel has completed, and fails for the first.
 
 ## What it may cost
 
