@@ -68,10 +68,10 @@ func TestBadFramesGetTheirCodes(t *testing.T) {
 }
 
 func TestAClosedLineDoesNotKeepItsPort(t *testing.T) {
-	ended := make(chan error)
+	accepted, ended := make(chan struct{}), make(chan error)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		line, err := AcceptLine(w, r, 1)
-		if err == nil {
+		if close(accepted); err == nil {
 			defer line.Close()
 			err = line.Receive(new(kestrelv1.TapRequest))
 		}
@@ -82,6 +82,7 @@ func TestAClosedLineDoesNotKeepItsPort(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	<-accepted // a reset is reported to one read only, and until now that could be the HTTP server's
 	if err := errors.Join(line.Close(), <-ended); !errors.Is(err, syscall.ECONNRESET) {
 		t.Fatalf("it ended with %v, and only a reset frees the port at once", err)
 	}
