@@ -32,6 +32,11 @@ keeps 32 MiB of written commands in memory and a file offset for the rest. Which
 sends or applies an entry reads it back. Two commands of 512 MiB, over TLS on a heavily loaded
 machine, committed in 3.2 s and 3.6 s without an election.
 
+That padding first had a gap: a command under 1 KiB weighed nothing. To catch up an empty follower
+on 300,000 commands of 300 bytes, the leader made all the messages in one step, which held its lock
+for 53 to 262 ms, against an election timeout of 160. With four more bytes in every stand-in the
+longest step was 7 to 12 ms (three tries each, on the core alone, at low priority on a shared machine).
+
 We also keep the election timer. The library's draws from `crypto/rand`, which no seed repeats,
 and waits between one and two timeouts. Ours waits one, and gives the survivors turns two
 heartbeats apart so that they do not split the vote.

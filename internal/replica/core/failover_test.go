@@ -2,6 +2,7 @@ package core_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/internal/replica/core"
@@ -55,5 +56,37 @@ func TestALeaderThatComesBackEmptyDoesNotDisturbItsSuccessor(t *testing.T) {
 		if status := old.Status(); status.Term != term+1 || status.Applied != w.furthest {
 			t.Errorf("down for %d ticks in term %d: it is now at %+v, and the others at entry %d", down, term, status, w.furthest)
 		}
+	}
+}
+
+// The leader makes all the messages for a follower's window in one step, during which it
+// sends no heartbeat and commits nothing. So the window must be short in entries too.
+func TestAFollowerFarBehindIsSentSmallEntriesAFewAtATime(t *testing.T) {
+	const behind, window = 40_000, 20_000
+	w := strained{world: ledByFirst(3)}
+	leader, follower := w.nodes[0], w.nodes[2]
+	for i := range behind {
+		leader.Propose([]byte(fmt.Sprint(i)), func(any, error) {})
+	}
+	w.collect(leader)
+	w.finishWrite(leader)
+	w.network = nil
+	leader.Unreachable(follower.id)
+
+	for hops := 0; follower.Status().Committed < behind; hops++ {
+		if hops > 1000 {
+			t.Fatalf("the follower is still at %+v", follower.Status())
+		}
+		leader.Tick()
+		w.collect(leader)
+		w.network = slices.DeleteFunc(w.network, func(p packet) bool { return p.To == 2 })
+		sent := 0
+		for _, p := range w.network {
+			sent += len(p.Entries)
+		}
+		if sent > window {
+			t.Fatalf("%d entries were sent at once", sent)
+		}
+		w.hop(hops)
 	}
 }

@@ -18,10 +18,13 @@ const (
 	// standInScale is how many real bytes one byte of a stand-in stands for.
 	// Raft's limits on bytes are divided by it, and so keep their meaning.
 	standInScale = 1 << 10
+	// standInOverhead is added to each stand-in, so that Raft's limits bound numbers too. It
+	// fills a follower's whole window in one step, and no heartbeat goes out meanwhile.
+	standInOverhead = 4
 )
 
 // standInData is what all stand-ins are cut from.
-var standInData [wire.MaxCommandBytes/standInScale + 1]byte
+var standInData [standInOverhead + wire.MaxCommandBytes/standInScale]byte
 
 // log is the whole log, whether written yet or not.
 type log struct {
@@ -117,7 +120,7 @@ func standIn(entry wire.Entry) *raftpb.Entry {
 	if entry.Kind == wire.EntryMembership {
 		stand.Type = raftpb.EntryConfChange.Enum() // Raft does not campaign while one of these is unapplied
 	} else {
-		stand.Data = standInData[:entry.Size/standInScale]
+		stand.Data = standInData[:standInOverhead+entry.Size/standInScale]
 	}
 	return stand
 }
