@@ -1,8 +1,6 @@
 package sequencer
 
 import (
-	"cmp"
-
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -22,7 +20,7 @@ func newMetrics(registry prometheus.Registerer, s *sequencer) *metrics {
 	}
 	gauge("backlog_bytes", "Bytes confirmed and not yet on the base chain.", func() float64 { return float64(s.backlog.Load()) })
 	gauge("base_height", "The base chain's height, as last heard.", func() float64 { return float64(s.height()) })
-	gauge("backlog_limit_bytes", "The backlog beyond which gates are asked to try again.", func() float64 { return float64(cmp.Or(s.MaxBacklog, DefaultMaxBacklog)) })
+	gauge("backlog_limit_bytes", "The backlog beyond which gates are asked to try again.", func() float64 { return float64(s.backlogLimit()) })
 	m := &metrics{
 		commit: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "kestrel_sequencer_commit_seconds", Help: "From proposing a group of requests to their verdicts.",

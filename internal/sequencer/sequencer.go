@@ -70,6 +70,8 @@ type Config struct {
 	Conduct            Conduct // nil for an honest sequencer
 }
 
+func (c *Config) backlogLimit() int64 { return int64(cmp.Or(c.MaxBacklog, DefaultMaxBacklog)) }
+
 // Base is what the sequencer needs of the base chain. *client.Base provides it.
 type Base interface {
 	Chain(ctx context.Context) (protocol.Params, protocol.Header, error)
@@ -313,7 +315,7 @@ func (s *sequencer) order(taps []ordering.Tap, done func(ordering.Verdicts, erro
 		done(ordering.Verdicts{}, protocol.Unavailable)
 		return
 	}
-	if s.backlog.Load() > int64(cmp.Or(s.MaxBacklog, DefaultMaxBacklog)) {
+	if s.backlog.Load() > s.backlogLimit() {
 		done(ordering.Verdicts{}, protocol.BacklogFull)
 		return
 	}
