@@ -80,8 +80,21 @@ func AcceptLine(w http.ResponseWriter, r *http.Request, maxSize int) (*Line, err
 	if err != nil {
 		return nil, err
 	}
+	controlSocket(conn, boundBackoff)
 	early, _ := buffered.Peek(buffered.Reader.Buffered()) // they are there
 	return &Line{conn: conn, in: bytes.Clone(early), maxSize: maxSize}, conn.SetDeadline(time.Time{})
+}
+
+// controlSocket calls f on the socket under conn, if the layers in between let it be seen.
+func controlSocket(conn net.Conn, f func(fd uintptr)) {
+	switch layer := conn.(type) {
+	case *net.TCPConn:
+		if socket, err := layer.SyscallConn(); err == nil {
+			_ = socket.Control(f) // if it has been closed, the first read will say so
+		}
+	case interface{ NetConn() net.Conn }:
+		controlSocket(layer.NetConn(), f)
+	}
 }
 
 // NetConn returns the connection of a Line that was accepted.

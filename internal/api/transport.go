@@ -54,10 +54,13 @@ const lineHandshakeTime = 5 * time.Second
 // up on it. A polite close would hold its port for a minute, and gates that share an address would
 // run out in an outage. It is set before connecting, for a dial that times out may have connected.
 func dialForLine(ctx context.Context, address string) (net.Conn, error) {
-	noLinger := func(_, _ string, socket syscall.RawConn) error {
-		return socket.Control(func(fd uintptr) { turnOffLinger(syscall.SetsockoptLinger, fd) })
+	prepare := func(_, _ string, socket syscall.RawConn) error {
+		return socket.Control(func(fd uintptr) {
+			turnOffLinger(syscall.SetsockoptLinger, fd)
+			boundBackoff(fd)
+		})
 	}
-	return (&net.Dialer{Timeout: dialTimeout, Control: noLinger}).DialContext(ctx, "tcp", address)
+	return (&net.Dialer{Timeout: dialTimeout, Control: prepare}).DialContext(ctx, "tcp", address)
 }
 
 // turnOffLinger is generic because Windows has a type of its own for a socket.

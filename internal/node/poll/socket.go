@@ -57,6 +57,9 @@ type Socket struct {
 	stall      *time.Timer // runs while anything is unsent
 }
 
+// NetConn returns the connection as it was accepted, which is closed once it is watched.
+func (s *Socket) NetConn() net.Conn { return s.Conn }
+
 // join swaps the descriptor for a copy, which is the only way to keep Go's own
 // poller from being woken for it.
 func (s *Socket) join(p *Poller, handler Handler) error {
