@@ -204,15 +204,16 @@ func (g *Gate) receive(stream *api.Line, l *line) {
 func (g *Gate) heard(l *line, tag uint64, failure error) *tap {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if l != g.active { // its taps have been sent again, and will be answered again
-		return nil
-	}
-	if tag != 0 || failure == nil { // a gateway that fails a ping is no better than a silent one
-		g.watch.silent = 0
-	}
-	settled := g.taps.answer(tag, failure, time.Now())
-	if settled != nil {
-		g.watch.useless = 0
+	var settled *tap
+	if now := time.Now(); l == g.active {
+		if tag != 0 || failure == nil { // a gateway that fails a ping is no better than a silent one
+			g.watch.silent = 0
+		}
+		if settled = g.taps.answer(tag, failure, now); settled != nil {
+			g.watch.settled(now.Sub(settled.sentAt))
+		}
+	} else { // the gate has left this line, but perhaps only because it was slow
+		settled = g.taps.settle(tag, failure, now)
 	}
 	if len(g.taps.pending) == 0 {
 		g.timer.Stop()

@@ -31,6 +31,7 @@ type tap struct {
 }
 
 // tapBook keeps a gate's pending taps. Each is in the outbox, sent, parked, or left to expire.
+// One that an earlier copy has settled stays in the outbox or the park until its turn comes.
 //
 // Parking keeps an outage from turning into a flood: of all the taps that were
 // told to try again, one at a time is tried, and two more for each tap that is settled.
@@ -69,7 +70,9 @@ func (b *tapBook) takeOutbox(into []*tap) []*tap {
 	now, taken := time.Now(), 0
 	for ; taken < len(b.outbox) && !b.window.full(b.sent); taken++ {
 		t := b.outbox[taken]
-		if b.window.size > 0 && now.After(t.lastTry) {
+		if !b.isPending(t) {
+			continue
+		} else if b.window.size > 0 && now.After(t.lastTry) {
 			t.failure = lessCertain(t.failure, errKeptBack)
 			continue
 		}
@@ -86,27 +89,42 @@ func (b *tapBook) takeOutbox(into []*tap) []*tap {
 	return into
 }
 
-// answer records a gateway's answer, and returns the tap if that was its last.
+func (b *tapBook) isPending(t *tap) bool { return b.pending[t.tag] != nil }
+
+// answer records an answer on the current stream, and returns the tap if that was its last.
 func (b *tapBook) answer(tag uint64, err error, now time.Time) *tap {
 	t := b.pending[tag]
-	if t == nil || !t.sent {
-		return nil
-	}
-	t.sent = false
-	b.sent--
-	if err != nil && protocol.CodeOf(err).Class() != protocol.Refused {
+	switch {
+	case t == nil || !t.sent:
+	case isVerdict(err):
+		b.window.answered(t.sentAt, now)
+	default:
 		if len(b.parked) == 0 {
 			b.retryAt = now.Add(b.pauses.next())
 		}
+		t.sent, b.sent = false, b.sent-1
 		t.failure, b.parked = lessCertain(t.failure, err), append(b.parked, t)
+	}
+	return b.settle(tag, err, now)
+}
+
+// settle returns the tap if err is a verdict on it. All copies of a tap get the same
+// verdict, so the first will do, whichever stream it comes by.
+func (b *tapBook) settle(tag uint64, err error, now time.Time) *tap {
+	t := b.pending[tag]
+	if t == nil || !isVerdict(err) {
 		return nil
+	}
+	if t.sent {
+		t.sent, b.sent = false, b.sent-1
 	}
 	delete(b.pending, tag)
 	b.pauses = backoff{}
-	b.window.settled(now.Sub(t.sentAt))
 	b.unpark(retriesPerSuccess, now)
 	return t
 }
+
+func isVerdict(err error) bool { return err == nil || protocol.CodeOf(err).Class() == protocol.Refused }
 
 // retryOne moves the longest parked tap to the outbox, if it is time.
 func (b *tapBook) retryOne(now time.Time) {
@@ -119,7 +137,7 @@ func (b *tapBook) retryOne(now time.Time) {
 // unpark moves the longest parked taps to the outbox, leaving those that are too old to expire.
 func (b *tapBook) unpark(count int, now time.Time) {
 	for ; count > 0 && len(b.parked) > 0; b.parked = b.parked[1:] {
-		if t := b.parked[0]; now.Before(t.lastTry) {
+		if t := b.parked[0]; b.isPending(t) && now.Before(t.lastTry) {
 			b.outbox, count = append(b.outbox, t), count-1
 		}
 	}
@@ -170,7 +188,7 @@ func (b *tapBook) expire(now time.Time, all bool) []*tap {
 		delete(b.pending, tag)
 		expired = append(expired, t)
 	}
-	gone := func(t *tap) bool { return b.pending[t.tag] == nil }
+	gone := func(t *tap) bool { return !b.isPending(t) }
 	b.outbox, b.parked = slices.DeleteFunc(b.outbox, gone), slices.DeleteFunc(b.parked, gone)
 	return expired
 }

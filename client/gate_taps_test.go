@@ -76,3 +76,23 @@ func TestATapThatWasKeptBackSaysWhetherItEverLeft(t *testing.T) {
 		t.Errorf("%d expired: the one that left with %v, and the other with %v", len(expired), left.failure, stayed.failure)
 	}
 }
+
+func TestATapThatAnEarlierCopySettledIsNotSentAgain(t *testing.T) {
+	var book tapBook
+	now := time.Now()
+	for range 3 {
+		book.add(&tap{deadline: now.Add(time.Hour)})
+	}
+	book.takeOutbox(nil)
+	book.answer(1, protocol.Busy, now) // parked
+	book.streamLost()                  // the other two are in the outbox
+	if book.settle(3, protocol.Busy, now) != nil {
+		t.Fatal(`"try again" was taken for a verdict`)
+	}
+	if book.settle(1, nil, now) == nil || book.settle(2, protocol.InsufficientFunds, now) == nil || book.settle(2, nil, now) != nil {
+		t.Fatal("a tap was not settled exactly once")
+	}
+	if again := book.takeOutbox(nil); len(again) != 1 || again[0].tag != 3 || book.sent != 1 {
+		t.Fatalf("these were sent again: %+v", again)
+	}
+}

@@ -187,3 +187,55 @@ func TestEachDepartureDoublesThePatienceUntilThereIsCalm(t *testing.T) {
 		t.Fatalf("it left after %d, %d, %d and then %d ticks", first, second, third, calm)
 	}
 }
+
+// Or a gateway that failed soon after an outage would keep its gates for 8 s.
+func TestQuickVerdictsEndThePatienceThatAnOutageLeft(t *testing.T) {
+	w := watch{doublings: mostDoublings, left: time.Now()}
+	if w.settled(time.Second); w.doublings != mostDoublings {
+		t.Fatal("a slow verdict was taken for good news")
+	}
+	for range 2 * mostDoublings {
+		w.settled(time.Millisecond)
+	}
+	ticks := 0
+	for leave := false; !leave; ticks++ {
+		_, leave = w.tick(&tapBook{sent: 1}, w.left)
+	}
+	if ticks != silentTicks {
+		t.Fatalf("it left after %d ticks", ticks)
+	}
+}
+
+// As when a final payment is sent again, and the gateway waits for a follower.
+func TestATapThatGetsNoAnswerHoldsUpNoOther(t *testing.T) {
+	gateway := newStubGatewayFor(t, func(tap *kestrelv1.TapRequest) *kestrelv1.TapResponse {
+		if string(tap.Request) == "slow" {
+			return nil
+		}
+		return confirm()
+	})
+	gate := connectGate(t, []string{gateway.address})
+	gate.Send([]byte("slow"), time.Now().Add(time.Hour), func(protocol.Position, error) {})
+	time.Sleep(2 * lateAfter)
+	if position, err := gate.Tap(t.Context(), []byte("request")); position != 7 || err != nil {
+		t.Fatalf("got %d, %v", position, err)
+	}
+}
+
+func TestAVerdictCountsThoughTheGateHasLeftItsLine(t *testing.T) {
+	var answered atomic.Bool
+	second := newStubGateway(t, silence)
+	first := newStubGateway(t, func() *kestrelv1.TapResponse {
+		if answered.Swap(true) {
+			return nil
+		}
+		for second.attempt.Load() == 0 && t.Context().Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+		return confirm()
+	})
+	gate := connectGate(t, []string{first.address, second.address}, WithStandby())
+	if position, err := gate.Tap(t.Context(), []byte("request")); position != 7 || err != nil {
+		t.Fatalf("got %d, %v", position, err)
+	}
+}

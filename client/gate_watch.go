@@ -13,9 +13,9 @@ const (
 	// A gateway that says nothing but "try again" may be the one that is cut off.
 	uselessTicks = 60
 
-	// When every gateway is slow, leaving one only adds to the load of all. So each
-	// departure doubles the silence that the next one takes, until the gate
-	// has stayed for calmFactor times as long as that.
+	// When every gateway is slow, leaving one only adds to the load of all. So each departure
+	// doubles the silence that a ping and the next departure take. Each quick verdict undoes one
+	// doubling, and staying for calmFactor times as long as that silence undoes them all.
 	mostDoublings = 5
 	calmFactor    = 4
 
@@ -32,17 +32,24 @@ type watch struct {
 	asked     time.Time // whether it can go back
 }
 
+// settled records that the gateway gave a verdict, and how long it took.
+func (w *watch) settled(took time.Duration) {
+	if w.useless = 0; took < pingTicks*tickInterval {
+		w.doublings = max(w.doublings-1, 0)
+	}
+}
+
 // tick counts one tick, and says whether to ping the gateway or to leave it.
 func (w *watch) tick(taps *tapBook, now time.Time) (ping, leave bool) {
 	if len(taps.parked) > 0 {
 		w.useless++
 	}
+	if w.silent == 0 && w.calm(now) {
+		w.doublings = 0
+	}
 	if taps.sent > 0 {
 		w.silent++
-		ping = w.silent == pingTicks
-	}
-	if w.calm(now) {
-		w.doublings = 0
+		ping = w.silent == pingTicks<<w.doublings
 	}
 	if w.silent >= silentTicks<<w.doublings {
 		w.doublings, w.left = min(w.doublings+1, mostDoublings), now
@@ -76,6 +83,18 @@ func (g *Gate) askToReturn() {
 	})
 }
 
+// probe pings a gateway that has gone quiet. The caller holds the lock.
+func (g *Gate) probe(l *line, now time.Time) {
+	l.ping(func(err error) {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		if err == nil && l == g.active {
+			g.taps.window.answered(now, time.Now())
+			g.flush()
+		}
+	})
+}
+
 // tick does all that depends on time: deadlines, retries, and noticing silence.
 func (g *Gate) tick() {
 	now := time.Now()
@@ -91,7 +110,7 @@ func (g *Gate) tick() {
 			l.hangUp()
 			g.use(nil)
 		case ping:
-			l.ping(func(error) {}) // any answer ends the silence
+			g.probe(l, now)
 		}
 	}
 	if g.flush(); len(g.taps.pending) > 0 {

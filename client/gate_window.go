@@ -44,9 +44,17 @@ func (w *window) shrinkTo(size int) {
 	}
 }
 
-// settled grows the window for a prompt answer, so that it doubles in a round trip.
-func (w *window) settled(took time.Duration) {
-	if w.size > 0 && took < promptWithin {
+// answered takes in the answer to a tap or a ping. A prompt one grows the window, so that it
+// doubles in a round trip. It also shows that the gateway has read all that was sent earlier:
+// a timed tap that it overtook is slow for a reason of its own, and must not hold up others.
+func (w *window) answered(sentAt, now time.Time) {
+	if now.Sub(sentAt) >= promptWithin {
+		return
+	}
+	if w.size > 0 {
 		w.size++
+	}
+	if w.timed != nil && sentAt.After(w.timed.sentAt) {
+		w.timed = nil
 	}
 }
