@@ -18,7 +18,9 @@ const (
 	// linkSilence is forty of a replica's heartbeats. Failover does not depend on
 	// it: it only clears away a connection that will never speak again.
 	linkSilence = 2 * time.Second
-	redialPause = 50 * time.Millisecond
+	// pulseInterval is how often a replica is sent an empty request, so that it can say whether it hears us.
+	pulseInterval = 25 * time.Millisecond
+	redialPause   = 50 * time.Millisecond
 	// maxVerdictsSize has room for the refusal of everything that a gateway can hold, twice over.
 	maxVerdictsSize = maxHeld * 128
 )
@@ -94,7 +96,7 @@ func (l *link) stream(ctx context.Context) (heard bool, err error) {
 
 func (l *link) sendGroups(ctx context.Context, line *api.Line) {
 	var request kestrelv1.OrderRequest
-	for {
+	for pulses := time.Tick(pulseInterval); ; {
 		for l.uplink.nextGroup(l, &request) {
 			if line.Send(&request) != nil || line.Flush() != nil {
 				return // Receive will say why
@@ -102,6 +104,10 @@ func (l *link) sendGroups(ctx context.Context, line *api.Line) {
 		}
 		select {
 		case <-l.wake:
+		case <-pulses:
+			if line.Send(&kestrelv1.OrderRequest{}) != nil || line.Flush() != nil {
+				return
+			}
 		case <-ctx.Done():
 			return
 		}

@@ -20,8 +20,8 @@ const (
 	// holdTime is how long one is kept through a failover before its gate is told
 	// to try again.
 	holdTime = 2 * time.Second
-	// A gateway is cut off if it has heard no replica for deafTime, which is three
-	// heartbeats, or no leader for leaderlessTime, which is longer than an election.
+	// A gateway is cut off if it has been in touch with no replica for deafTime, which is three
+	// heartbeats, or with no leader for leaderlessTime, which is longer than an election.
 	deafTime       = 150 * time.Millisecond
 	leaderlessTime = 700 * time.Millisecond
 	expiryInterval = 100 * time.Millisecond
@@ -56,7 +56,7 @@ type uplink struct {
 	held      atomic.Int32      // in waiting and sent together; it may be read without the lock
 	lastGroup uint64
 
-	heardAny, heardLeader time.Time
+	touchedAny, touchedLeader time.Time // when it was last in touch, both ways
 }
 
 func newUplink(env *node.Env, addresses []string, consult func(*tap, protocol.Position)) *uplink {
@@ -106,7 +106,7 @@ func (u *uplink) current() (kestrelv1.SequencerServiceClient, protocol.Height) {
 func (u *uplink) health() error {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if time.Since(u.heardAny) > deafTime || time.Since(u.heardLeader) > leaderlessTime {
+	if time.Since(u.touchedAny) > deafTime || time.Since(u.touchedLeader) > leaderlessTime {
 		return errNoSequencer
 	}
 	return nil
@@ -171,8 +171,9 @@ func (u *uplink) heard(l *link, response *kestrelv1.OrderResponse) {
 		}
 	}
 	if response.GetTerm() > 0 {
-		if u.heardAny = time.Now(); response.GetAccepting() {
-			u.heardLeader = u.heardAny
+		inTouch := time.Now().Add(-time.Duration(response.GetUnheardMs()) * time.Millisecond)
+		if u.touchedAny = later(u.touchedAny, inTouch); response.GetAccepting() {
+			u.touchedLeader = later(u.touchedLeader, inTouch)
 		}
 	}
 	u.height = max(u.height, protocol.Height(response.GetHeight()))
@@ -191,6 +192,13 @@ func (u *uplink) heard(l *link, response *kestrelv1.OrderResponse) {
 			}
 		}
 	}
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
 }
 
 // chooseLeader follows the replica that accepts in the highest term, and sends it

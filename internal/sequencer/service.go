@@ -3,6 +3,7 @@ package sequencer
 import (
 	"context"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/api"
@@ -38,9 +39,10 @@ func (s *service) orderLine(w http.ResponseWriter, r *http.Request) {
 	context.AfterFunc(ctx, func() { _ = line.Close() })
 	open := make(chan struct{}, maxOpenGroups)
 	answers := make(chan *kestrelv1.Verdicts, maxOpenGroups) // so that the apply goroutine never waits here
+	heard := &lastHeard{opened: time.Now()}
 	go func() {
 		defer stop()
-		if err := s.receiveGroups(ctx, line, open, answers); protocol.CodeOf(err).Class() == protocol.Refused {
+		if err := s.receiveGroups(ctx, line, heard, open, answers); protocol.CodeOf(err).Class() == protocol.Refused {
 			s.env.Log.Warn("hanging up on a gateway", "error", err)
 		}
 	}()
@@ -52,7 +54,7 @@ func (s *service) orderLine(w http.ResponseWriter, r *http.Request) {
 		leadershipChanged := s.replica.Changed()
 		_, standingChanged := s.inStep.get()
 		response.Term, response.Accepting = s.accepting()
-		response.Height = uint64(s.height())
+		response.Height, response.UnheardMs = uint64(s.height()), uint64(heard.since().Milliseconds())
 		if line.Send(&response) != nil || line.Flush() != nil {
 			return
 		}
@@ -75,10 +77,24 @@ func (s *service) orderLine(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (s *service) receiveGroups(ctx context.Context, line *api.Line, open chan<- struct{}, answers chan<- *kestrelv1.Verdicts) error {
+// lastHeard is when a line last brought anything. Any goroutine may use it.
+type lastHeard struct {
+	opened time.Time
+	after  atomic.Int64
+}
+
+func (h *lastHeard) mark() { h.after.Store(int64(time.Since(h.opened))) }
+func (h *lastHeard) since() time.Duration {
+	return time.Since(h.opened.Add(time.Duration(h.after.Load())))
+}
+
+func (s *service) receiveGroups(ctx context.Context, line *api.Line, heard *lastHeard, open chan<- struct{}, answers chan<- *kestrelv1.Verdicts) error {
 	for request := new(kestrelv1.OrderRequest); ; {
 		if err := line.Receive(request); err != nil {
 			return err
+		}
+		if heard.mark(); len(request.GetRequests()) == 0 {
+			continue
 		}
 		taps, err := ordering.DecodeTaps(request.GetRequests())
 		if err != nil {

@@ -80,9 +80,12 @@ type OrderResponse struct {
 	Verdicts []*Verdicts            `protobuf:"bytes,1,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
 	// The rest is this replica's state, which it sends at every change and as a
 	// heartbeat, so that gateways follow a failover at once.
-	Term          uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Accepting     bool   `protobuf:"varint,3,opt,name=accepting,proto3" json:"accepting,omitempty"`
-	Height        uint64 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
+	Term      uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Accepting bool   `protobuf:"varint,3,opt,name=accepting,proto3" json:"accepting,omitempty"`
+	Height    uint64 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
+	// How long the replica has had nothing from the gateway, whose own heartbeat is an
+	// empty request. It tells a gateway that hears but is not heard.
+	UnheardMs     uint64 `protobuf:"varint,5,opt,name=unheard_ms,json=unheardMs,proto3" json:"unheard_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -141,6 +144,13 @@ func (x *OrderResponse) GetAccepting() bool {
 func (x *OrderResponse) GetHeight() uint64 {
 	if x != nil {
 		return x.Height
+	}
+	return 0
+}
+
+func (x *OrderResponse) GetUnheardMs() uint64 {
+	if x != nil {
+		return x.UnheardMs
 	}
 	return 0
 }
@@ -365,12 +375,14 @@ const file_kestrel_v1_sequencer_proto_rawDesc = "" +
 	"kestrel.v1\x1a\x18kestrel/v1/gateway.proto\"@\n" +
 	"\fOrderRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x1a\n" +
-	"\brequests\x18\x02 \x01(\fR\brequests\"\x8b\x01\n" +
+	"\brequests\x18\x02 \x01(\fR\brequests\"\xaa\x01\n" +
 	"\rOrderResponse\x120\n" +
 	"\bverdicts\x18\x01 \x03(\v2\x14.kestrel.v1.VerdictsR\bverdicts\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1c\n" +
 	"\taccepting\x18\x03 \x01(\bR\taccepting\x12\x16\n" +
-	"\x06height\x18\x04 \x01(\x04R\x06height\"\xfe\x01\n" +
+	"\x06height\x18\x04 \x01(\x04R\x06height\x12\x1d\n" +
+	"\n" +
+	"unheard_ms\x18\x05 \x01(\x04R\tunheardMs\"\xfe\x01\n" +
 	"\bVerdicts\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x18\n" +
 	"\afailure\x18\x02 \x01(\tR\afailure\x12\x1c\n" +

@@ -3,6 +3,8 @@ package gateway
 import (
 	"context"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
@@ -23,4 +25,25 @@ func TestTapsOfAGateThatHungUpGoNoFurther(t *testing.T) {
 	if !u.nextGroup(leader, &request) || len(request.Requests) != ordering.TapSize || u.held.Load() != 1 {
 		t.Fatalf("%d bytes were sent, and %d taps are held", len(request.Requests), u.held.Load())
 	}
+}
+
+func TestAGatewayThatHearsButIsNotHeardFailsPings(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		leader := &link{}
+		u := &uplink{links: []*link{leader}, sent: map[uint64][]*tap{}}
+		healthAfter := func(wait, unheard time.Duration) error {
+			time.Sleep(wait)
+			u.heard(leader, &kestrelv1.OrderResponse{Term: 1, Accepting: true, UnheardMs: uint64(unheard.Milliseconds())})
+			return u.health()
+		}
+		if err := healthAfter(0, pulseInterval); err != nil {
+			t.Fatal(err)
+		}
+		if healthAfter(2*deafTime, 2*deafTime) == nil {
+			t.Fatal("it calls itself well")
+		}
+		if err := healthAfter(deafTime, 0); err != nil {
+			t.Fatal(err)
+		}
+	})
 }
