@@ -188,6 +188,20 @@ func TestEachDepartureDoublesThePatienceUntilThereIsCalm(t *testing.T) {
 	}
 }
 
+// A gateway that is cut off soon holds all that it may, and then says "busy".
+func TestAGateThatIsToldToTryAgainAsksWhetherItsGatewayIsWell(t *testing.T) {
+	var w watch
+	pings := 0
+	for range silentTicks {
+		if ping, _ := w.tick(&tapBook{parked: []*tap{{}}}, time.Now()); ping {
+			pings++
+		}
+	}
+	if pings != 1 {
+		t.Fatalf("it sent %d pings", pings)
+	}
+}
+
 // Or a gateway that failed soon after an outage would keep its gates for 8 s.
 func TestQuickVerdictsEndThePatienceThatAnOutageLeft(t *testing.T) {
 	w := watch{doublings: mostDoublings, left: time.Now()}

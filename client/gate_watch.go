@@ -41,22 +41,25 @@ func (w *watch) settled(took time.Duration) {
 
 // tick counts one tick, and says whether to ping the gateway or to leave it.
 func (w *watch) tick(taps *tapBook, now time.Time) (ping, leave bool) {
-	if len(taps.parked) > 0 {
-		w.useless++
-	}
 	if w.silent == 0 && w.calm(now) {
 		w.doublings = 0
 	}
+	if len(taps.parked) > 0 {
+		w.useless++
+		ping = w.useless == pingTicks<<w.doublings
+	}
 	if taps.sent > 0 {
 		w.silent++
-		ping = w.silent == pingTicks<<w.doublings
+		ping = ping || w.silent == pingTicks<<w.doublings
 	}
 	if w.silent >= silentTicks<<w.doublings {
-		w.doublings, w.left = min(w.doublings+1, mostDoublings), now
+		w.depart(now)
 		return false, true
 	}
 	return ping, w.useless >= uselessTicks
 }
+
+func (w *watch) depart(now time.Time) { w.doublings, w.left = min(w.doublings+1, mostDoublings), now }
 
 func (w *watch) calm(now time.Time) bool {
 	return now.Sub(w.left) > calmFactor*silentTicks*tickInterval<<w.doublings
@@ -83,16 +86,32 @@ func (g *Gate) askToReturn() {
 	})
 }
 
-// probe pings a gateway that has gone quiet. The caller holds the lock.
-func (g *Gate) probe(l *line, now time.Time) {
+// probe pings a gateway that has given no verdict for a while. One that says that it is cut off is
+// left at once, unless the gate has only just come from another. The caller holds the lock.
+func (g *Gate) probe(sentAt time.Time) {
+	l := g.active
 	l.ping(func(err error) {
 		g.mu.Lock()
 		defer g.mu.Unlock()
-		if err == nil && l == g.active {
-			g.taps.window.answered(now, time.Now())
+		switch now := time.Now(); {
+		case l != g.active:
+		case err == nil:
+			g.taps.window.answered(sentAt, now)
 			g.flush()
+		case g.watch.doublings == 0:
+			g.watch.depart(now)
+			g.leave()
 		}
 	})
+}
+
+// leave turns to another gateway. If that is the standby, the old line stays open, to
+// come back to without a handshake. The caller holds the lock.
+func (g *Gate) leave() {
+	if g.standby() == nil {
+		g.active.hangUp()
+	}
+	g.use(g.standby())
 }
 
 // tick does all that depends on time: deadlines, retries, and noticing silence.
@@ -102,15 +121,11 @@ func (g *Gate) tick() {
 	expired := g.taps.expire(now, g.life.Err() != nil)
 	g.taps.retryOne(now)
 	g.taps.window.check(g.taps.sent, now)
-	if l := g.active; l != nil {
-		switch ping, leave := g.watch.tick(&g.taps, now); {
-		case leave && g.standby() != nil:
-			g.use(g.standby()) // the old line stays open, to come back to without a handshake
-		case leave:
-			l.hangUp()
-			g.use(nil)
-		case ping:
-			g.probe(l, now)
+	if g.active != nil {
+		if ping, leave := g.watch.tick(&g.taps, now); leave {
+			g.leave()
+		} else if ping {
+			g.probe(now)
 		}
 	}
 	if g.flush(); len(g.taps.pending) > 0 {
