@@ -28,6 +28,7 @@ var ErrDiverged = errors.New("the follower and the base chain disagree")
 type Core struct {
 	genesis  *account.Genesis
 	run      parallel.Runner
+	checking parallel.Runner // for Check
 	progress atomic.Pointer[Progress]
 	numbered atomic.Pointer[numbered]
 	verdicts verdicts
@@ -86,7 +87,7 @@ func NewCore(genesis *account.Genesis, from *Checkpoint, past *history.History, 
 }
 
 func emptyCore(genesis *account.Genesis, past *history.History, run parallel.Runner) *Core {
-	return &Core{genesis: genesis, run: run, history: past, verdicts: verdicts{forged: map[protocol.BatchRef][]bool{}}}
+	return &Core{genesis: genesis, run: run, checking: run, history: past, verdicts: verdicts{forged: map[protocol.BatchRef][]bool{}}}
 }
 
 // start puts the Core at its final block, replaying until it is as high as tip.

@@ -11,8 +11,12 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// requestsPerStep is about what two cores can check in a second.
-const requestsPerStep = 100_000
+const (
+	// requestsPerStep is how many in a block make it worth two more cores.
+	requestsPerStep = 100_000
+	// blocksInHand is the lag of a follower that keeps up: it checks one block and executes another.
+	blocksInHand = 2
+)
 
 // feeder takes one Core along the base chain, on no more cores than that needs.
 type feeder struct {
@@ -26,6 +30,7 @@ type feeder struct {
 // newFeeder takes a Core that nobody else has yet. It was loaded at full speed.
 func (f *follower) newFeeder(core *Core, tracker *overview.Tracker) *feeder {
 	fed := &feeder{follower: f, core: core, overview: tracker}
+	core.checking = core.run.Spread(core.genesis.Params.BlockTime, func() int { return int(fed.lag()) - blocksInHand })
 	core.run = core.run.Paced(fed.urgency)
 	core.final.Run = core.run
 	return fed

@@ -70,7 +70,7 @@ func (c *Core) Check(block *protocol.Block) {
 			}
 		}
 	}
-	for i, forged := range settlement.FindForgeries(c.run, at.keys, batches) {
+	for i, forged := range settlement.FindForgeries(c.checking, at.keys, batches) {
 		c.verdicts.set(batches[i], forged)
 	}
 }

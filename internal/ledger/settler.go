@@ -32,8 +32,9 @@ type settler struct {
 	engine  *settlement.Engine // only run touches it
 	checked checked            // likewise
 	metrics *metrics
-	// Blocks are settled at a pace, but a node that is starting has nothing else to do.
-	paced, unpaced parallel.Runner
+	// Signatures are checked evenly and the rest is done at a pace, but a node that is
+	// starting has nothing else to do.
+	spread, paced, unpaced parallel.Runner
 
 	jobs     chan func() error                         // in the order of the log
 	later    func(context.Context, func() error) error // queues one of them
@@ -64,6 +65,8 @@ func newSettler(genesis *account.Genesis, workers parallel.Runner, metrics *metr
 	}
 	s.later = func(ctx context.Context, job func() error) error { return send(ctx, s.jobs, job) }
 	s.paced = workers.Paced(func() int { return len(s.jobs) })
+	// The block whose signatures are being checked may itself be among the jobs.
+	s.spread = workers.Spread(genesis.Params.BlockTime, func() int { return len(s.jobs) - 1 })
 	origin := s.startFrom(settlement.Genesis(genesis))
 	s.publish([]protocol.Commitment{origin})
 	return s, origin
@@ -122,7 +125,7 @@ func (s *settler) publish(commitments []protocol.Commitment) {
 // add queues the next fixed block.
 func (s *settler) add(ctx context.Context, block *protocol.Block) error {
 	// The keys are new enough: the block could not be made until the one that it makes final was settled.
-	judge := sync.OnceValue(func() settlement.Judge { return settlement.CheckAhead(s.paced, *s.keys.Load(), block.Txs) })
+	judge := sync.OnceValue(func() settlement.Judge { return settlement.CheckAhead(s.spread, *s.keys.Load(), block.Txs) })
 	select {
 	case s.ahead <- inspection{block.Height, judge}:
 	default:

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // Runner calls job once for each i below n, in any order and perhaps at the
@@ -55,6 +56,38 @@ func (run Runner) Paced(behind func() int) Runner {
 				}
 			})
 		}
+	}
+}
+
+// Spread returns a Runner for work that comes with every block and is most of what a
+// node does. One goroutine works without a break. The others of run take only the jobs
+// that would be late, if all were to start at even steps through a block's time. So a
+// node draws the same few cores all along, where bursts from every node at one instant
+// would leave none for taps. Each block that waits behind this one halves the time.
+// It calls waiting from any goroutine.
+func (run Runner) Spread(blockTime time.Duration, waiting func() int) Runner {
+	// The rest is for the last jobs to end in, before the next block comes.
+	span := blockTime - blockTime/20
+	return func(n int, job func(i int)) {
+		var next atomic.Int64
+		start, allTaken := time.Now(), make(chan struct{})
+		run(n, func(worker int) {
+			if worker == 0 {
+				for takeJob(&next, n, job) {
+				}
+				close(allTaken)
+			}
+			for i := next.Load(); int(i) < n; i = next.Load() {
+				step := span >> max(waiting(), 0) / time.Duration(n)
+				select {
+				case <-allTaken:
+				case <-time.After(time.Until(start.Add(step * time.Duration(i+1)))):
+					if next.CompareAndSwap(i, i+1) {
+						job(int(i))
+					}
+				}
+			}
+		})
 	}
 }
 
