@@ -20,7 +20,13 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 )
+
+// socketsPerJob is how many ready sockets one goroutine serves. A sweep that finds more has
+// fallen behind, and alone it would stay so: the longer it takes, the more the next one finds.
+const socketsPerJob = 48
 
 // interest is what a socket is waiting for.
 type interest int
@@ -34,6 +40,7 @@ const (
 // Poller watches sockets. One goroutine calls Sweep, and any may call the rest.
 type Poller struct {
 	stallTime time.Duration
+	run       parallel.Runner
 	kernel    *kernel
 	bell      [2]int // a pipe, which ends a Sweep that waits
 	rung      atomic.Bool
@@ -45,7 +52,7 @@ type Poller struct {
 
 // New returns a Poller that gives up on a connection which takes no bytes for stallTime.
 func New(stallTime time.Duration) (_ *Poller, err error) {
-	p := &Poller{stallTime: stallTime, sockets: map[int]*Socket{}}
+	p := &Poller{stallTime: stallTime, run: parallel.EveryCore(), sockets: map[int]*Socket{}}
 	if err := unix.Pipe(p.bell[:]); err != nil {
 		return nil, os.NewSyscallError("pipe", err)
 	}
@@ -61,6 +68,7 @@ func New(stallTime time.Duration) (_ *Poller, err error) {
 // Handler is told what happens to a socket.
 type Handler interface {
 	// Readable is called by Sweep, so every other socket waits for it to return.
+	// Calls for different sockets may overlap.
 	Readable()
 	// Stalled means that the other end has stopped reading.
 	Stalled()
@@ -82,12 +90,18 @@ func (p *Poller) Watch(conn net.Conn, handler Handler) (*Socket, error) {
 	}
 }
 
-// Sweep waits until some socket has input or Wake is called, and serves all that are ready.
+// Sweep waits until some socket has input or Wake is called, and serves all that are
+// ready. It shares a crowd of them among the cores.
 func (p *Poller) Sweep() (err error) {
 	if p.ready, err = p.kernel.wait(p.ready[:0]); errors.Is(err, unix.EINTR) {
 		return nil
 	}
-	for _, descriptor := range p.ready {
+	p.run.Chunks(len(p.ready), socketsPerJob, func(from, to int) { p.serve(p.ready[from:to]) })
+	return err
+}
+
+func (p *Poller) serve(ready []int) {
+	for _, descriptor := range ready {
 		if descriptor == p.bell[0] {
 			_, _ = unix.Read(descriptor, make([]byte, 1)) // it is there
 			p.rung.Store(false)
@@ -100,7 +114,6 @@ func (p *Poller) Sweep() (err error) {
 			s.handler.Readable()
 		}
 	}
-	return err
 }
 
 // Wake ends the Sweep that is waiting, or else keeps the next from waiting.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"testing"
 	"time"
 )
@@ -111,5 +112,38 @@ func TestAMutedSocketKeepsItsInput(t *testing.T) {
 	e.socket.Mute(false)
 	if echoed, err := io.ReadAll(far); string(echoed) != "early" {
 		t.Fatalf("got %q, %v", echoed, err)
+	}
+}
+
+func TestACrowdInOneSweepIsAllServed(t *testing.T) {
+	p, err := New(time.Hour)
+	must(t, err)
+	defer p.Close()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer listener.Close()
+	crowd, echoes := make([]net.Conn, 2*socketsPerJob+1), []*echo{}
+	for i := range crowd {
+		crowd[i], err = net.Dial("tcp", listener.Addr().String())
+		must(t, err)
+		defer crowd[i].Close()
+		near, err := Listener{listener}.Accept()
+		must(t, err)
+		e := &echo{ended: make(chan error, 2)}
+		e.socket, err = p.Watch(near, e)
+		must(t, err)
+		e.socket.Mute(false)
+		_, err = crowd[i].Write([]byte{byte(i)})
+		must(t, errors.Join(err, crowd[i].SetDeadline(time.Now().Add(time.Minute))))
+		echoes = append(echoes, e)
+	}
+	for slices.ContainsFunc(echoes, func(e *echo) bool { return e.largest == 0 }) {
+		must(t, p.Sweep())
+	}
+	for i, far := range crowd {
+		var back [1]byte
+		if _, err := far.Read(back[:]); err != nil || back[0] != byte(i) {
+			t.Errorf("socket %d got back %v, %v", i, back, err)
+		}
 	}
 }
