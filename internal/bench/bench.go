@@ -166,7 +166,7 @@ type run struct {
 	workload *workload.Workload
 	scratch  string // the directory of a cluster that the run started
 
-	signatures *signatures
+	signatures []*signatures // for each lane
 	gates      []*client.Gate
 	poster     *poster
 	claimer    *claimer
@@ -253,9 +253,15 @@ func (r *run) sign(ctx context.Context, background *sync.WaitGroup) error {
 	r.History = audit.NewHistory(r.workload, genesis, expiry)
 
 	r.enter("signing")
-	r.signatures = newSignatures(r.History, r.Share)
-	background.Go(func() { r.signatures.make(ctx, parallel.EveryCore()) })
-	return r.signatures.awaitHeadStart(ctx)
+	for _, lane := range lanesOf(r.workload, r.Share) {
+		signed := newSignatures(r.History, lane)
+		r.signatures = append(r.signatures, signed)
+		background.Go(func() { signed.make(ctx, parallel.EveryCore()) })
+		if err := signed.awaitHeadStart(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // prepare does everything that can be done before the clock starts.

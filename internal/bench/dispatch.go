@@ -6,6 +6,7 @@ import (
 	"math"
 	"runtime"
 	"runtime/debug"
+	"sync"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/bench/audit"
@@ -26,6 +27,7 @@ const (
 	timedLeastBlockTime = time.Second
 	// leastPlayerCores leaves room for the audit beside 120,000 taps a second.
 	leastPlayerCores = 8
+	coresPerLane     = 2
 	// playerHeadroom is a heap size beyond which a player lets no more garbage pile up than usual.
 	playerHeadroom = 24 << 30
 )
@@ -45,7 +47,7 @@ func (r *run) keepOutOfTheWay() (undo func()) {
 	if cores <= leastPlayerCores {
 		return func() {}
 	}
-	runtime.GOMAXPROCS(max(cores/4, leastPlayerCores))
+	runtime.GOMAXPROCS(min(max(cores/4, leastPlayerCores)+coresPerLane*(len(r.signatures)-1), cores))
 	// On fewer cores a collection holds up the player's own taps for longer, so it has fewer.
 	var memory runtime.MemStats
 	runtime.ReadMemStats(&memory)
@@ -60,16 +62,25 @@ func (r *run) keepOutOfTheWay() (undo func()) {
 // dispatch sends each row of the share at its time.
 func (r *run) dispatch(ctx context.Context) {
 	defer r.keepOutOfTheWay()()
+	var lanes sync.WaitGroup
+	for _, signed := range r.signatures {
+		lanes.Go(func() { r.dispatchLane(ctx, signed) })
+	}
+	lanes.Wait()
+	r.awaitTime(ctx, r.workload.Span()) // other players may have later rows
+}
+
+func (r *run) dispatchLane(ctx context.Context, signed *signatures) {
 	w := r.workload
 	deadlines := tapDeadlines{faults: w.Faults, patience: cmp.Or(r.TapPatience, r.Patience)}
 	for i := range w.Rows {
 		row := &w.Rows[i]
-		if !r.Share.Plays(w, i) {
+		if !signed.lane.has(i) {
 			continue
 		}
 		var encoded []byte
 		if row.Kind != workload.Claim {
-			encoded = r.signatures.encode(i)
+			encoded = signed.encode(i)
 		}
 		late, ok := r.awaitTime(ctx, row.At())
 		if !ok {
@@ -90,7 +101,6 @@ func (r *run) dispatch(ctx context.Context) {
 			r.poster.add(i, encoded)
 		}
 	}
-	r.awaitTime(ctx, w.Span()) // other players may have later rows
 }
 
 // awaitTime returns as soon after a time on the clock as it can, and says how long after.

@@ -13,24 +13,24 @@ import (
 const (
 	signaturesPerChunk = 1 << 15
 	signaturesPerJob   = 128
-	// chunksAhead makes 67 million signatures, 4 GiB. A workload with no more
-	// rows than that costs no signing at all while the clock runs.
+	// chunksAhead makes 67 million signatures, 4 GiB, for all lanes together. A workload
+	// with no more rows than that costs no signing at all while the clock runs.
 	chunksAhead = 2048
 )
 
-// signatures makes the signatures of a share's rows, claims aside, in row order
+// signatures makes the signatures of a lane's rows, claims aside, in row order
 // and ahead of need. A private key is derived again for each row, which doubles
 // the work but spares the collector millions of live objects.
 type signatures struct {
 	history   *audit.History
-	share     Share
+	lane      lane
 	chunks    chan []protocol.Signature
 	headStart chan struct{} // closed once chunks is full, or all is signed
 	current   []protocol.Signature
 }
 
-func newSignatures(history *audit.History, share Share) *signatures {
-	return &signatures{history: history, share: share, chunks: make(chan []protocol.Signature, chunksAhead), headStart: make(chan struct{})}
+func newSignatures(history *audit.History, lane lane) *signatures {
+	return &signatures{history: history, lane: lane, chunks: make(chan []protocol.Signature, chunksAhead/lane.of), headStart: make(chan struct{})}
 }
 
 func (s *signatures) make(ctx context.Context, run parallel.Runner) {
@@ -39,7 +39,7 @@ func (s *signatures) make(ctx context.Context, run parallel.Runner) {
 	for next := 0; next < len(h.Rows); {
 		var rows []int
 		for ; next < len(h.Rows) && len(rows) < signaturesPerChunk; next++ {
-			if h.Rows[next].Kind != workload.Claim && s.share.Plays(h.Workload, next) {
+			if h.Rows[next].Kind != workload.Claim && s.lane.has(next) {
 				rows = append(rows, next)
 			}
 		}
@@ -57,11 +57,11 @@ func (s *signatures) make(ctx context.Context, run parallel.Runner) {
 		case <-ctx.Done():
 			return
 		}
-		if made++; made == chunksAhead {
+		if made++; made == cap(s.chunks) {
 			close(s.headStart)
 		}
 	}
-	if made < chunksAhead {
+	if made < cap(s.chunks) {
 		close(s.headStart)
 	}
 }
