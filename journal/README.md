@@ -38,3 +38,4 @@ numbers, and what went wrong. Entries describe the code as it was then.
 | [031](031-one-sweep-for-nine-thousand-gates.md) | One sweep for nine thousand gates |
 | [032](032-waiting-for-a-core-and-a-disk.md) | The tail was waiting for a core, and for a disk |
 | [033](033-a-line-ends-with-a-reset.md) | A line ends with a reset |
+| [034](034-the-taps-that-waited-on.md) | The taps that waited on, after the fault was over |
