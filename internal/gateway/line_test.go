@@ -79,19 +79,25 @@ func TestBytesThatCarryNoTapsDoNotHoldUpTheSweep(t *testing.T) {
 				attacker, err = api.DialTCP(ctx, address)
 				return attacker, err
 			}
-			defer must(api.DialLine(life, api.NewLineTransport(dial), address, maxMessageSize))(t).Close()
+			hostile := must(api.DialLine(life, api.NewLineTransport(dial), address, maxMessageSize))(t)
 			honest := must(api.DialLine(life, api.NewLineTransport(nil), address, maxMessageSize))(t)
-			context.AfterFunc(life, func() { _ = honest.Close() })
+			if err := ping(hostile); err != nil { // until then the HTTP server may be reading, and would use up cheapFiller
+				t.Fatal(err)
+			}
 
 			for last := false; !last; {
 				last = working.Err() != nil
 				must(attacker.Write(bytes.Repeat([]byte{filler}, atOnce)))(t)
-				if err := errors.Join(honest.Send(new(kestrelv1.TapRequest)), honest.Flush(), honest.Receive(new(kestrelv1.TapResponse))); err != nil {
+				if err := ping(honest); err != nil {
 					t.Fatalf("another gate's ping was not answered: %v", err)
 				}
 			}
 		})
 	}
+}
+
+func ping(line *api.Line) error {
+	return errors.Join(line.Send(new(kestrelv1.TapRequest)), line.Flush(), line.Receive(new(kestrelv1.TapResponse)))
 }
 
 // serveLines runs a gateway that has no sequencer, with a layer over each connection, and returns its URL.
