@@ -43,6 +43,7 @@ type tapBook struct {
 	outbox  []*tap
 	sent    int
 	window  window
+	worked  time.Time // when the gateway last gave a verdict, or said that it was busy
 
 	parked  []*tap
 	pauses  backoff
@@ -73,7 +74,7 @@ func (b *tapBook) takeOutbox(into []*tap) []*tap {
 		if !b.isPending(t) {
 			continue
 		} else if b.window.size > 0 && now.After(t.lastTry) {
-			t.failure = lessCertain(t.failure, errKeptBack)
+			t.failure = lessCertain(t.failure, b.whyKeptBack(now))
 			continue
 		}
 		t.sent, t.sentAt = true, now
@@ -93,6 +94,9 @@ func (b *tapBook) isPending(t *tap) bool { return b.pending[t.tag] != nil }
 
 // answer records an answer on the current stream, and returns the tap if that was its last.
 func (b *tapBook) answer(tag uint64, err error, now time.Time) *tap {
+	if isVerdict(err) && tag != 0 || protocol.CodeOf(err) == protocol.Busy {
+		b.worked = now
+	}
 	t := b.pending[tag]
 	switch {
 	case t == nil || !t.sent:
@@ -161,8 +165,17 @@ func (b *tapBook) streamLost() {
 var (
 	errNoAnswer  = protocol.OutcomeUnknown.With("a gateway took the request and did not answer")
 	errKeptBack  = protocol.Busy.With("the gateway was too far behind to be sent it")
+	errNoService = protocol.Unavailable.With("no gateway was confirming payments, so it was not sent")
 	errNoGateway = protocol.Unavailable.With("no gateway could be reached")
 )
+
+// whyKeptBack tells an overload from an outage, for either closes the window.
+func (b *tapBook) whyKeptBack(now time.Time) error {
+	if now.Sub(b.worked) < answerTime {
+		return errKeptBack
+	}
+	return errNoService
+}
 
 // expire removes the taps whose time is up, or all of them, and sets their failure.
 func (b *tapBook) expire(now time.Time, all bool) []*tap {
@@ -182,7 +195,7 @@ func (b *tapBook) expire(now time.Time, all bool) []*tap {
 			b.sent--
 			t.sent, t.failure = false, errNoAnswer
 		} else if b.window.full(b.sent) {
-			t.failure = cmp.Or(t.failure, errKeptBack)
+			t.failure = cmp.Or(t.failure, b.whyKeptBack(now))
 		}
 		t.failure = cmp.Or(t.failure, errNoGateway)
 		delete(b.pending, tag)

@@ -67,6 +67,7 @@ func TestATapThatWasKeptBackSaysWhetherItEverLeft(t *testing.T) {
 	book.add(stayed)
 	book.takeOutbox(nil)
 	book.streamLost()
+	book.answer(left.tag, protocol.Busy, time.Now().Add(time.Hour)) // too late to say what became of it
 	left.lastTry, stayed.lastTry = time.Time{}, time.Time{}
 	if sent := book.takeOutbox(nil); len(sent) != 0 {
 		t.Fatalf("%d taps were sent too late to be answered", len(sent))
@@ -74,6 +75,24 @@ func TestATapThatWasKeptBackSaysWhetherItEverLeft(t *testing.T) {
 	if expired := book.expire(deadline, false); len(expired) != 2 ||
 		protocol.CodeOf(left.failure) != protocol.OutcomeUnknown || protocol.CodeOf(stayed.failure) != protocol.Busy {
 		t.Errorf("%d expired: the one that left with %v, and the other with %v", len(expired), left.failure, stayed.failure)
+	}
+}
+
+func TestATapThatWasKeptBackTellsAnOutageFromAnOverload(t *testing.T) {
+	for said, want := range map[protocol.Code]protocol.Code{
+		protocol.Busy: protocol.Busy, protocol.InsufficientFunds: protocol.Busy,
+		protocol.Unavailable: protocol.Unavailable, protocol.OutcomeUnknown: protocol.Unavailable,
+	} {
+		book, now := tapBook{window: window{size: 1}}, time.Now()
+		book.add(&tap{deadline: now.Add(time.Hour)})
+		book.answer(book.takeOutbox(nil)[0].tag, said, now.Add(lateAfter))
+		kept := &tap{deadline: now.Add(lateAfter)}
+		book.add(&tap{deadline: now.Add(time.Hour)})
+		book.add(kept)
+		book.takeOutbox(nil)
+		if book.expire(kept.deadline, false); protocol.CodeOf(kept.failure) != want {
+			t.Errorf("after the gateway had said %s, it ended with %v", said, kept.failure)
+		}
 	}
 }
 

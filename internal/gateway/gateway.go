@@ -139,7 +139,7 @@ func (g *gateway) admit(ctx context.Context, credit *credit, encoded []byte, att
 		return
 	}
 	if !g.uplink.admission.admits(len(g.unchecked) + int(g.uplink.held.Load())) {
-		t.reply(0, protocol.Busy)
+		t.reply(0, cmp.Or(g.uplink.health(), error(protocol.Busy))) // an outage fills a gateway too
 		return
 	}
 	if credit.stake() {
