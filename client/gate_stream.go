@@ -84,11 +84,7 @@ func (g *Gate) runStream(l *line, address string) bool {
 	defer hangUp()
 	impatient := time.AfterFunc(helloTime, hangUp)
 	stream, err := api.DialLine(ctx, g.transport, api.URL(address)+api.TapLinePath, maxAnswerSize)
-	if err != nil {
-		return false
-	}
-	context.AfterFunc(ctx, func() { _ = stream.Close() })
-	if !impatient.Stop() {
+	if err != nil || !impatient.Stop() {
 		return false
 	}
 	g.opened(l, hangUp)

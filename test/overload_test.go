@@ -64,7 +64,6 @@ func (f *flood) pour(ctx context.Context, w *world, request signed) {
 		w.Error(err)
 		return
 	}
-	context.AfterFunc(ctx, func() { _ = line.Close() })
 	go func() {
 		for tag := uint64(1); line.Send(&kestrelv1.TapRequest{Tag: tag, Request: request.bytes}) == nil; tag++ {
 			if tag%64 == 0 && line.Flush() != nil {

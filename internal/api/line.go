@@ -41,10 +41,11 @@ type Line struct {
 	taken   int
 	out     []byte
 	maxSize int
+	forget  func() bool // makes its context let go of a Line that was dialled
 }
 
-// DialLine opens a Line that takes messages of up to maxSize bytes. The transport
-// must speak HTTP/1.1. ctx bounds only the opening.
+// DialLine opens a Line that takes messages of up to maxSize bytes, and is closed when
+// ctx ends. The transport must speak HTTP/1.1.
 func DialLine(ctx context.Context, transport http.RoundTripper, url string, maxSize int) (*Line, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
@@ -64,7 +65,8 @@ func DialLine(ctx context.Context, transport http.RoundTripper, url string, maxS
 		}
 		return nil, errors.Join(code.With("%s answered %s", url, response.Status), response.Body.Close())
 	}
-	return &Line{conn: conn, maxSize: maxSize}, nil
+	stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
+	return &Line{conn: conn, maxSize: maxSize, forget: stop}, nil
 }
 
 // AcceptLine takes over a request's connection. If it fails, it has answered the request.
@@ -146,4 +148,9 @@ func (l *Line) Flush() error {
 }
 
 // Close ends the Line, and any call that is waiting on it.
-func (l *Line) Close() error { return l.conn.Close() }
+func (l *Line) Close() error {
+	if l.forget != nil {
+		l.forget()
+	}
+	return l.conn.Close()
+}

@@ -101,11 +101,7 @@ func dialNarrow(ctx context.Context, address string) (net.Conn, error) {
 
 // dial opens the nth Line, which lasts no longer than ctx.
 func (a *army) dial(ctx context.Context, n int) (*api.Line, error) {
-	line, err := api.DialLine(ctx, a.lines, "https://"+a.file.Gateways[n%len(a.file.Gateways)]+api.TapLinePath, maxAnswerSize)
-	if err == nil {
-		context.AfterFunc(ctx, func() { _ = line.Close() })
-	}
-	return line, err
+	return api.DialLine(ctx, a.lines, "https://"+a.file.Gateways[n%len(a.file.Gateways)]+api.TapLinePath, maxAnswerSize)
 }
 
 // forge sends the costliest kind of forgery: a real signature on other terms,

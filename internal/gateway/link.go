@@ -75,7 +75,6 @@ func (l *link) stream(ctx context.Context) (heard bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	context.AfterFunc(ctx, func() { _ = line.Close() })
 	sent := make(chan struct{})
 	go func() {
 		defer close(sent)
