@@ -110,7 +110,8 @@ func (m *Machine) order(taps []Tap, now protocol.Height) Verdicts {
 			continue
 		}
 		switch verdicts[i] = m.offer(request, this.request, now); verdicts[i].Failure {
-		case protocol.InsufficientFunds, protocol.UnknownAccount, protocol.UnknownPayee: // the rest never change
+		// No other refusal can change. Expired can, for a new leader may be a block behind the old.
+		case protocol.Expired, protocol.InsufficientFunds, protocol.UnknownAccount, protocol.UnknownPayee:
 			m.declined.Set(this, verdicts[i].Failure)
 		}
 	}
