@@ -6,10 +6,11 @@ import (
 	"net"
 )
 
-// Ports come from below the ephemeral range of Linux and of macOS. Otherwise
-// some outgoing connection could take a node's port while the node is down.
+// Ports come from below the ephemeral range, which begins at 32,768 on Linux and as low as 16,384
+// on some hosts. Otherwise an outgoing connection could take a node's port while the node is down.
 const (
 	lowestRandomPort = 10_000
+	randomPortLimit  = 16_384
 	portLimit        = 32_768
 )
 
@@ -43,7 +44,7 @@ func checkFree(address string) error {
 func (n *Net) reserveFree(count, port int) ([]string, error) {
 	if port == 0 {
 		const headroom = 1000
-		port = lowestRandomPort + rand.N(portLimit-lowestRandomPort-headroom)
+		port = lowestRandomPort + rand.N(randomPortLimit-lowestRandomPort-headroom)
 	}
 	var addresses []string
 	for ; len(addresses) < count; port++ {
