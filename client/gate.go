@@ -76,6 +76,7 @@ func (g *Gate) Connect(ctx context.Context) error {
 // Send asks for an encoded request to be confirmed, and returns at once. It
 // sends the same bytes again as often as need be until deadline. It calls done
 // exactly once, and done must be quick, as it holds up the answers behind it.
+// The caller must never change request again, not even after done.
 func (g *Gate) Send(request []byte, deadline time.Time, done func(protocol.Position, error)) {
 	if len(request) > protocol.RequestSize { // a gateway would hang up on it, and on the taps around it
 		done(0, protocol.TooLarge.With("a request has %d bytes, not %d", protocol.RequestSize, len(request)))
@@ -97,8 +98,8 @@ func (g *Gate) Send(request []byte, deadline time.Time, done func(protocol.Posit
 	g.mu.Unlock()
 }
 
-// Tap is Send for callers that want to wait. It returns the request's position
-// in the rollup's order of execution.
+// Tap is Send for callers that want to wait. It too keeps request. It returns the
+// request's position in the rollup's order of execution.
 func (g *Gate) Tap(ctx context.Context, request []byte) (protocol.Position, error) {
 	deadline, bounded := ctx.Deadline()
 	if !bounded {

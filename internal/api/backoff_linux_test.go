@@ -22,7 +22,7 @@ func TestBothEndsOfALineBoundTheirBackoff(t *testing.T) {
 		}
 	}))
 	defer server.Close()
-	conn, err := dialForLine(t.Context(), server.Listener.Addr().String())
+	conn, err := NewLineTransport(DialTCP).DialContext(t.Context(), "tcp", server.Listener.Addr().String())
 	if err != nil {
 		t.Fatal(err)
 	}

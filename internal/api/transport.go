@@ -54,13 +54,10 @@ const lineHandshakeTime = 5 * time.Second
 // up on it. A polite close would hold its port for a minute, and gates that share an address would
 // run out in an outage. It is set before connecting, for a dial that times out may have connected.
 func dialForLine(ctx context.Context, address string) (net.Conn, error) {
-	prepare := func(_, _ string, socket syscall.RawConn) error {
-		return socket.Control(func(fd uintptr) {
-			turnOffLinger(syscall.SetsockoptLinger, fd)
-			boundBackoff(fd)
-		})
+	noLinger := func(_, _ string, socket syscall.RawConn) error {
+		return socket.Control(func(fd uintptr) { turnOffLinger(syscall.SetsockoptLinger, fd) })
 	}
-	return (&net.Dialer{Timeout: dialTimeout, Control: prepare}).DialContext(ctx, "tcp", address)
+	return (&net.Dialer{Timeout: dialTimeout, Control: noLinger}).DialContext(ctx, "tcp", address)
 }
 
 // turnOffLinger is generic because Windows has a type of its own for a socket.
@@ -73,7 +70,11 @@ func NewLineTransport(dial Dial) *http.Transport {
 	if dial == nil {
 		dial = dialForLine
 	}
-	transport := NewTransport(dial)
+	transport := NewTransport(func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := dial(ctx, address)
+		controlSocket(conn, boundBackoff)
+		return conn, err
+	})
 	transport.Protocols = new(http.Protocols)
 	transport.Protocols.SetHTTP1(true)
 	// A handshake goes on after its caller has given up. Against a gateway that is
