@@ -8,13 +8,21 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
 )
 
-// gatherTime is the least time between commands while one is under way. A command
-// costs each replica a few messages and wake-ups whatever its size, and without this
-// there would be more commands with every gateway that is added.
-const gatherTime = 500 * time.Microsecond
+const (
+	// gatherTime is the least time between commands while one is under way. A command
+	// costs each replica a few messages and wake-ups whatever its size, and without this
+	// there would be more commands with every gateway that is added.
+	gatherTime = 500 * time.Microsecond
+	// A large command is followed by a longer time. Up to 80,000 taps a second each is
+	// then smaller than the last, and it comes to nothing. Beyond that cores are scarcer
+	// than milliseconds, and the time grows to its longest.
+	gatherTimePerTap  = time.Second / 80_000
+	longestGatherTime = 2 * time.Millisecond
+)
 
 // gatherer joins the groups of all gateways into commands. A group that finds the
-// sequencer idle goes at once, and the others keep their order.
+// sequencer idle goes at once, unless a large command has only just gone, and the
+// others keep their order.
 type gatherer struct {
 	next Order
 
@@ -22,7 +30,7 @@ type gatherer struct {
 	taps     []ordering.Tap
 	spare    []ordering.Tap // those of the last command, for their room
 	groups   []heldGroup
-	last     time.Time // when a command last went
+	rested   time.Time // when the last command will have had its time
 	underWay int
 	passing  bool        // some goroutine is in the loop of pass
 	timer    *time.Timer // in case no group or verdict comes to move the held ones on
@@ -53,13 +61,14 @@ func (g *gatherer) pass(change func()) {
 		return
 	}
 	for len(g.groups) > 0 {
-		if left := gatherTime - time.Since(g.last); left > 0 && g.underWay > 0 {
+		if left := time.Until(g.rested); left > 0 && (g.underWay > 0 || left > gatherTime) {
 			g.timer.Reset(left)
 			return
 		}
 		taps, groups := g.taps, g.groups
 		g.taps, g.spare, g.groups = g.spare[:0], taps, nil
-		g.last, g.underWay, g.passing = time.Now(), g.underWay+1, true
+		g.rested = time.Now().Add(min(max(time.Duration(len(taps))*gatherTimePerTap, gatherTime), longestGatherTime))
+		g.underWay, g.passing = g.underWay+1, true
 		g.mu.Unlock()
 		g.next(taps, func(verdicts ordering.Verdicts, err error) {
 			shareOut(groups, verdicts, err)

@@ -53,6 +53,25 @@ func TestGroupsWaitOnlyBehindACommandAndNotForLong(t *testing.T) {
 	})
 }
 
+func TestALargeCommandIsFollowedByALongerTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		went := make(chan time.Time, 1)
+		order := gather(func(taps []ordering.Tap, done func(ordering.Verdicts, error)) {
+			went <- time.Now()
+			done(echo(taps), nil)
+		})
+		send := func(taps int) time.Time {
+			order(make([]ordering.Tap, taps), func(ordering.Verdicts, error) {})
+			return <-went
+		}
+		for taps, want := range map[int]time.Duration{30: 0, 80: time.Millisecond, 10_000: longestGatherTime} {
+			if first := send(taps); send(1).Sub(first) != want {
+				t.Errorf("after %d taps the next waited %v, not %v", taps, time.Since(first), want)
+			}
+		}
+	})
+}
+
 func TestEachGroupGetsItsOwnVerdictsAndKeepsItsTurn(t *testing.T) {
 	const gateways, groups = 8, 2000
 	var next [gateways]uint64 // guarded by the gatherer's calling one at a time
