@@ -180,6 +180,8 @@ type run struct {
 	lags         []lag        // one for each second
 	soundings    []audit.Sounding
 	auditStopped atomic.Bool
+	auditWaits   bool // while dispatching
+	dispatching  atomic.Bool
 }
 
 // Run plays a workload and writes the results. It returns an error if the run
@@ -270,7 +272,7 @@ func (r *run) prepare(ctx context.Context, background *sync.WaitGroup) error {
 		return err
 	}
 	auditCores := parallel.Workers(auditWorkers)
-	if r.Deputies > 0 {
+	if r.auditWaits = r.auditCanWait(); r.auditWaits || r.Deputies > 0 {
 		auditCores = parallel.EveryCore()
 	}
 	r.Auditor = audit.New(r.History, auditCores)

@@ -51,6 +51,12 @@ type findings struct {
 
 // conclude waits for every outcome, and then reads the final state from the nodes.
 func (r *run) conclude(ctx context.Context) (found findings, err error) {
+	if r.auditWaits { // or it would take the blocks from before the load for a chain at rest
+		r.enter("auditing")
+		if err := r.catchUp(ctx); err != nil {
+			return found, err
+		}
+	}
 	for range falseRests {
 		r.enter("waiting for finality")
 		rest, err := r.awaitOutcomes(ctx, &found.circumstances)

@@ -27,7 +27,8 @@ const (
 	timedLeastBlockTime = time.Second
 	// leastPlayerCores leaves room for the audit beside 120,000 taps a second.
 	leastPlayerCores = 8
-	coresPerLane     = 2
+	// coresPerLane is added for each further lane. On a busy machine a thread often waits for a core.
+	coresPerLane = 2
 	// playerHeadroom is a heap size beyond which a player lets no more garbage pile up than usual.
 	playerHeadroom = 24 << 30
 )
@@ -62,6 +63,8 @@ func (r *run) keepOutOfTheWay() (undo func()) {
 // dispatch sends each row of the share at its time.
 func (r *run) dispatch(ctx context.Context) {
 	defer r.keepOutOfTheWay()()
+	r.dispatching.Store(true)
+	defer r.dispatching.Store(false)
 	var lanes sync.WaitGroup
 	for _, signed := range r.signatures {
 		lanes.Go(func() { r.dispatchLane(ctx, signed) })

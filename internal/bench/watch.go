@@ -12,6 +12,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/bench/audit"
+	"github.com/kestrel-transit/kestrel/internal/bench/workload"
 	"github.com/kestrel-transit/kestrel/internal/cluster"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
@@ -29,13 +30,28 @@ const (
 	soundingsPerBlock = 4
 )
 
+// auditCanWait reports whether to put the audit off until the last tap has been sent.
+// That leaves most of a core to a cluster that is short of them, and loses no check: the
+// blocks are received and timed as they come. It is only for runs in which nothing acts on
+// what the audit finds, and whose blocks fit where their signatures were.
+func (r *run) auditCanWait() bool {
+	w := r.workload
+	return len(r.signatures) > 1 && r.scratch != "" && r.Hook == nil && len(w.Faults) == 0 &&
+		len(w.Rows) <= chunksAhead*signaturesPerChunk &&
+		!slices.ContainsFunc(w.Rows, func(row workload.Row) bool { return !row.Kind.AtGate() })
+}
+
 // follow hands the auditor every block until ctx ends.
 func (r *run) follow(parent context.Context) {
 	type sighting struct {
 		client.Event
 		unixUs int64
 	}
-	sightings := make(chan sighting, auditBacklog)
+	backlog := auditBacklog
+	if r.auditWaits {
+		backlog += int(r.workload.Span() / r.workload.BlockTime())
+	}
+	sightings := make(chan sighting, backlog)
 	stages, ctx := errgroup.WithContext(parent)
 	stages.Go(func() error {
 		defer close(sightings)
@@ -49,6 +65,8 @@ func (r *run) follow(parent context.Context) {
 	})
 	stages.Go(func() (err error) {
 		for seen := range sightings {
+			for r.auditWaits && r.dispatching.Load() && await.Sleep(ctx, progressInterval) {
+			}
 			if seen.Reorg {
 				err = r.Auditor.Rewind(seen.ReorgTo)
 			} else if seen.Block != nil {
@@ -235,7 +253,9 @@ func (r *run) reportProgress() (stop func()) {
 			progress := Progress{Phase: now.name}
 			if now.started {
 				var tip protocol.Header
-				if r.Auditor != nil { // a deputy has none
+				if r.auditWaits {
+					_, tip = r.witness.leader()
+				} else if r.Auditor != nil { // a deputy has none
 					tip = r.Auditor.Status().Tip
 				}
 				progress = Progress{
