@@ -206,7 +206,7 @@ func (g *Gate) heard(l *line, tag uint64, failure error) *tap {
 			g.watch.silent = 0
 		}
 		if settled = g.taps.answer(tag, failure, now); settled != nil {
-			g.watch.settled(now.Sub(settled.sentAt))
+			g.watch.noteVerdict(now.Sub(settled.sentAt))
 		}
 	} else { // the gate has left this line, but perhaps only because it was slow
 		settled = g.taps.settle(tag, failure, now)

@@ -14,6 +14,8 @@ const (
 	// is less. Under overload the longest parked is always about to expire: it would take the
 	// place of one that can still be answered, and turn a sure "try again" into "unknown".
 	answerTime = time.Second
+	// A gateway that has done no work for idleTime is not overloaded, but out of service.
+	idleTime = time.Second
 )
 
 // tap is a request that has no final answer yet.
@@ -112,8 +114,8 @@ func (b *tapBook) answer(tag uint64, err error, now time.Time) *tap {
 	return b.settle(tag, err, now)
 }
 
-// settle returns the tap if err is a verdict on it. All copies of a tap get the same
-// verdict, so the first will do, whichever stream it comes by.
+// settle returns the tap if err is a verdict on it. The sequencer answers the copies
+// of a tap alike, so the first verdict will do, whichever stream it comes by.
 func (b *tapBook) settle(tag uint64, err error, now time.Time) *tap {
 	t := b.pending[tag]
 	if t == nil || !isVerdict(err) {
@@ -171,7 +173,7 @@ var (
 
 // whyKeptBack tells an overload from an outage, for either closes the window.
 func (b *tapBook) whyKeptBack(now time.Time) error {
-	if now.Sub(b.worked) < answerTime {
+	if now.Sub(b.worked) < idleTime {
 		return errKeptBack
 	}
 	return errNoService

@@ -205,11 +205,11 @@ func TestAGateThatIsToldToTryAgainAsksWhetherItsGatewayIsWell(t *testing.T) {
 // Or a gateway that failed soon after an outage would keep its gates for 8 s.
 func TestQuickVerdictsEndThePatienceThatAnOutageLeft(t *testing.T) {
 	w := watch{doublings: mostDoublings, left: time.Now()}
-	if w.settled(time.Second); w.doublings != mostDoublings {
+	if w.noteVerdict(time.Second); w.doublings != mostDoublings {
 		t.Fatal("a slow verdict was taken for good news")
 	}
 	for range 2 * mostDoublings {
-		w.settled(time.Millisecond)
+		w.noteVerdict(time.Millisecond)
 	}
 	ticks := 0
 	for leave := false; !leave; ticks++ {

@@ -32,8 +32,8 @@ type watch struct {
 	asked     time.Time // whether it can go back
 }
 
-// settled records that the gateway gave a verdict, and how long it took.
-func (w *watch) settled(took time.Duration) {
+// noteVerdict records that the gateway gave a verdict, and how long it took.
+func (w *watch) noteVerdict(took time.Duration) {
 	if w.useless = 0; took < pingTicks*tickInterval {
 		w.doublings = max(w.doublings-1, 0)
 	}

@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// A request that has waited for lateAfter, which is longer than a failover, shows that
+	// A request that has waited for lateAfter, which is longer than most failovers, shows that
 	// there are too many. For tightTime after that the gateway holds no more than it
 	// can get answered in heldWork, or leastHeld if that is more.
 	lateAfter = 300 * time.Millisecond

@@ -78,7 +78,7 @@ func (run Runner) Spread(blockTime time.Duration, waiting func() int) Runner {
 				close(allTaken)
 			}
 			for i := next.Load(); int(i) < n; i = next.Load() {
-				step := span >> max(waiting(), 0) / time.Duration(n)
+				step := (span >> max(waiting(), 0)) / time.Duration(n)
 				select {
 				case <-allTaken:
 				case <-time.After(time.Until(start.Add(step * time.Duration(i+1)))):

@@ -110,7 +110,7 @@ func (m *Machine) order(taps []Tap, now protocol.Height) Verdicts {
 			continue
 		}
 		switch verdicts[i] = m.offer(request, this.request, now); verdicts[i].Failure {
-		// No other refusal can change. Expired can, for a new leader may be a block behind the old.
+		// Short of a rebase no other refusal can change. Expired can, for a new leader may be a block behind the old.
 		case protocol.Expired, protocol.InsufficientFunds, protocol.UnknownAccount, protocol.UnknownPayee:
 			m.declined.Set(this, verdicts[i].Failure)
 		}
