@@ -27,6 +27,8 @@ const (
 	timedLeastBlockTime = time.Second
 	// leastPlayerCores leaves room for the audit beside 120,000 taps a second.
 	leastPlayerCores = 8
+	// coresPerLane is added for each further lane. On a busy machine a thread often waits for a core.
+	coresPerLane = 2
 	// playerHeadroom is a heap size beyond which a player lets no more garbage pile up than usual.
 	playerHeadroom = 24 << 30
 )
@@ -46,7 +48,7 @@ func (r *run) keepOutOfTheWay() (undo func()) {
 	if cores <= leastPlayerCores {
 		return func() {}
 	}
-	runtime.GOMAXPROCS(max(cores/4, leastPlayerCores))
+	runtime.GOMAXPROCS(min(max(cores/4, leastPlayerCores)+coresPerLane*(len(r.signatures)-1), cores))
 	// On fewer cores a collection holds up the player's own taps for longer, so it has fewer.
 	var memory runtime.MemStats
 	runtime.ReadMemStats(&memory)

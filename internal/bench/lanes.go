@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	// tapsPerLane is what one goroutine is given to send in a second. That is a third of a core,
-	// so it catches up after it has had to wait for one. Each lane's waking costs the player too.
-	tapsPerLane = 80_000
+	// tapsPerLane is what one goroutine is given to send in a second. That is a sixth of a core,
+	// so it soon catches up after it has had to wait for one.
+	tapsPerLane = 40_000
 	maxLanes    = 8
 )
 
