@@ -39,3 +39,4 @@ numbers, and what went wrong. Entries describe the code as it was then.
 | [032](032-waiting-for-a-core-and-a-disk.md) | The tail was waiting for a core, and for a disk |
 | [033](033-a-line-ends-with-a-reset.md) | A line ends with a reset |
 | [034](034-the-taps-that-waited-on.md) | The taps that waited on, after the fault was over |
+| [035](035-the-last-four-cores.md) | The last four cores |
