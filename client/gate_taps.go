@@ -110,6 +110,9 @@ func (b *tapBook) answer(tag uint64, err error, now time.Time) *tap {
 		}
 		t.sent, b.sent = false, b.sent-1
 		t.failure, b.parked = lessCertain(t.failure, err), append(b.parked, t)
+		if protocol.CodeOf(err) == protocol.Busy {
+			b.window.busy = now
+		}
 	}
 	return b.settle(tag, err, now)
 }

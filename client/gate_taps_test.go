@@ -115,3 +115,16 @@ func TestATapThatAnEarlierCopySettledIsNotSentAgain(t *testing.T) {
 		t.Fatalf("these were sent again: %+v", again)
 	}
 }
+
+func TestAPromptPingOpensNoWindowToAGatewayThatIsBusy(t *testing.T) {
+	book, now := tapBook{window: window{size: 1}}, time.Now()
+	book.add(&tap{deadline: now.Add(time.Hour)})
+	book.answer(book.takeOutbox(nil)[0].tag, protocol.Busy, now)
+	if book.window.echoed(now, now); book.window.size != 1 {
+		t.Fatalf("the window is %d", book.window.size)
+	}
+	later := now.Add(2 * busyTime)
+	if book.window.echoed(later, later); book.window.size != 2 {
+		t.Fatalf("long afterwards the window is %d", book.window.size)
+	}
+}

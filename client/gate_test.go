@@ -204,7 +204,7 @@ func TestAGateThatIsToldToTryAgainAsksWhetherItsGatewayIsWell(t *testing.T) {
 
 // Or a gateway that failed soon after an outage would keep its gates for 8 s.
 func TestQuickVerdictsEndThePatienceThatAnOutageLeft(t *testing.T) {
-	w := watch{doublings: mostDoublings, left: time.Now()}
+	w := watch{doublings: mostDoublings, doubled: time.Now()}
 	if w.noteVerdict(time.Second); w.doublings != mostDoublings {
 		t.Fatal("a slow verdict was taken for good news")
 	}
@@ -213,7 +213,7 @@ func TestQuickVerdictsEndThePatienceThatAnOutageLeft(t *testing.T) {
 	}
 	ticks := 0
 	for leave := false; !leave; ticks++ {
-		_, leave = w.tick(&tapBook{sent: 1}, w.left)
+		_, leave = w.tick(&tapBook{sent: 1}, w.doubled)
 	}
 	if ticks != silentTicks {
 		t.Fatalf("it left after %d ticks", ticks)
@@ -251,5 +251,39 @@ func TestAVerdictCountsThoughTheGateHasLeftItsLine(t *testing.T) {
 	gate := connectGate(t, []string{first.address, second.address}, WithStandby())
 	if position, err := gate.Tap(t.Context(), []byte("request")); position != 7 || err != nil {
 		t.Fatalf("got %d, %v", position, err)
+	}
+}
+
+// When one gateway of two has died, the other is slow, and would not survive a handshake from every gate.
+func TestAGateWhoseStandbyIsDownIsSlowToHangUp(t *testing.T) {
+	gate := NewGate([]string{"first", "standby"}, WithStandby())
+	defer gate.Close()
+	gate.mu.Lock()
+	defer gate.mu.Unlock()
+	hungUp, ticks := false, 0
+	gate.active, gate.lines[0].hangUp = gate.lines[0], func() { hungUp = true }
+	for now := time.Now(); !hungUp && ticks < 1000; ticks++ {
+		if _, leave := gate.watch.tick(&tapBook{sent: 1}, now); leave {
+			gate.leave()
+		}
+	}
+	if waited := time.Duration(ticks) * tickInterval; waited < 3*time.Second || !hungUp {
+		t.Fatalf("after %v of silence, hung up is %v", waited, hungUp)
+	}
+}
+
+func TestAGatewayThatIsSlowButAliveIsPingedLessAndLess(t *testing.T) {
+	var pings atomic.Int32
+	gateway := newStubGatewayFor(t, func(tap *kestrelv1.TapRequest) *kestrelv1.TapResponse {
+		if tap.Tag != 0 {
+			return nil
+		}
+		pings.Add(1)
+		return confirm()
+	})
+	gate, ended := connectGate(t, []string{gateway.address}), make(chan struct{})
+	gate.Send([]byte("slow"), time.Now().Add(80*tickInterval), func(protocol.Position, error) { close(ended) })
+	if <-ended; pings.Load() > 20 { // a slow machine only makes it fewer
+		t.Fatalf("it was pinged %d times", pings.Load())
 	}
 }

@@ -1,6 +1,10 @@
 package client
 
-import "time"
+import (
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/kit/await"
+)
 
 const (
 	tickInterval = 50 * time.Millisecond
@@ -18,6 +22,12 @@ const (
 	// doubling, and staying for calmFactor times as long as that silence undoes them all.
 	mostDoublings = 5
 	calmFactor    = 4
+	// Pings add to the load too: ten a second from every gate are three times the rush hour, and
+	// keep a gateway slow that has once fallen behind. So an answered ping is a doubling as well,
+	// up to this many, with which a ping still goes before a tap counts as late.
+	mostPingDoublings = 2
+	// With fewer doublings than this, a gate whose standby is down keeps the one line that it has.
+	lastLineDoublings = 4
 
 	// returnInterval is how often a gate on its standby asks whether it can go back.
 	returnInterval = 3 * time.Second
@@ -28,6 +38,7 @@ type watch struct {
 	silent    int // ticks since anything was heard, while an answer was due
 	useless   int // ticks since a tap was settled, while some were parked
 	doublings int
+	doubled   time.Time
 	left      time.Time
 	asked     time.Time // whether it can go back
 }
@@ -41,7 +52,7 @@ func (w *watch) noteVerdict(took time.Duration) {
 
 // tick counts one tick, and says whether to ping the gateway or to leave it.
 func (w *watch) tick(taps *tapBook, now time.Time) (ping, leave bool) {
-	if w.silent == 0 && w.calm(now) {
+	if w.silent == 0 && w.calm(w.doubled, now) {
 		w.doublings = 0
 	}
 	if len(taps.parked) > 0 {
@@ -52,35 +63,44 @@ func (w *watch) tick(taps *tapBook, now time.Time) (ping, leave bool) {
 		w.silent++
 		ping = ping || w.silent == pingTicks<<w.doublings
 	}
-	if w.silent >= silentTicks<<w.doublings {
+	if w.silent >= silentTicks<<w.doublings || w.useless >= uselessTicks {
 		w.depart(now)
 		return false, true
 	}
-	return ping, w.useless >= uselessTicks
+	return ping, false
 }
 
-func (w *watch) depart(now time.Time) { w.doublings, w.left = min(w.doublings+1, mostDoublings), now }
-
-func (w *watch) calm(now time.Time) bool {
-	return now.Sub(w.left) > calmFactor*silentTicks*tickInterval<<w.doublings
+func (w *watch) depart(now time.Time) {
+	w.double(mostDoublings, now)
+	w.left = now
 }
 
-// askToReturn takes a gate back to its first line once that answers a ping. Or else
-// a gateway that was only paused would stay idle, and another carry twice its share.
+func (w *watch) double(most int, now time.Time) {
+	if w.doubled = now; w.doublings < most {
+		w.doublings++
+	}
+}
+
+func (w *watch) calm(since, now time.Time) bool {
+	return now.Sub(since) > calmFactor*silentTicks*tickInterval<<w.doublings
+}
+
+// askToReturn takes a gate back to its first line once that answers a ping promptly. Or
+// else a gateway that was only paused would stay idle, and another carry twice its share.
 // The caller holds the lock.
 func (g *Gate) askToReturn() {
 	if g.active == nil || g.active == g.lines[0] {
 		return
 	}
 	first, w, now := g.lines[0], &g.watch, time.Now()
-	if first.hangUp == nil || len(first.pings) > 0 || now.Sub(w.asked) < returnInterval || !w.calm(now) {
+	if first.hangUp == nil || len(first.pings) > 0 || now.Sub(w.asked) < returnInterval || !w.calm(w.left, now) {
 		return
 	}
 	w.asked = now
 	first.ping(func(err error) {
 		g.mu.Lock()
 		defer g.mu.Unlock()
-		if err == nil && g.active != first {
+		if err == nil && g.active != first && time.Since(now) < promptWithin {
 			g.use(first)
 		}
 	})
@@ -96,9 +116,10 @@ func (g *Gate) probe(sentAt time.Time) {
 		switch now := time.Now(); {
 		case l != g.active:
 		case err == nil:
-			g.taps.window.answered(sentAt, now)
+			g.watch.double(mostPingDoublings, now)
+			g.taps.window.echoed(sentAt, now)
 			g.flush()
-		case g.watch.doublings == 0:
+		case now.Sub(g.watch.left) > returnInterval:
 			g.watch.depart(now)
 			g.leave()
 		}
@@ -108,10 +129,19 @@ func (g *Gate) probe(sentAt time.Time) {
 // leave turns to another gateway. If that is the standby, the old line stays open, to
 // come back to without a handshake. The caller holds the lock.
 func (g *Gate) leave() {
-	if g.standby() == nil {
+	switch standby := g.standby(); {
+	case standby != nil:
+		g.use(standby)
+	case len(g.lines) > 1 && g.watch.doublings < lastLineDoublings:
+		// Its gateway now has every gate, and a handshake from each would be the end of it.
+		g.watch.silent, g.watch.useless = 0, 0
+		for _, l := range g.lines {
+			await.Wake(l.wake)
+		}
+	default:
 		g.active.hangUp()
+		g.use(nil)
 	}
-	g.use(g.standby())
 }
 
 // tick does all that depends on time: deadlines, retries, and noticing silence.

@@ -7,6 +7,8 @@ const (
 	lateAfter = 600 * time.Millisecond
 	// It is prompt within promptWithin, which is less than a gateway that is full makes it wait.
 	promptWithin = 300 * time.Millisecond
+	// For busyTime after a gateway has said "busy", a prompt ping is no reason to send it more.
+	busyTime = 5 * time.Second
 )
 
 // window bounds the taps that a gate has on their way, once there are signs of overload.
@@ -15,7 +17,8 @@ const (
 // then grow old in its sockets, and all that it confirms is for riders who have left. Only
 // the gate can stop that, by keeping them back. Such a tap also fails with a clear "try again".
 type window struct {
-	size int // 0 for no bound
+	size int       // 0 for no bound
+	busy time.Time // when the gateway last said so
 
 	// Like TCP, it times one tap at a time.
 	timed *tap
@@ -56,5 +59,11 @@ func (w *window) answered(sentAt, now time.Time) {
 	}
 	if w.timed != nil && sentAt.After(w.timed.sentAt) {
 		w.timed = nil
+	}
+}
+
+func (w *window) echoed(sentAt, now time.Time) {
+	if now.Sub(w.busy) > busyTime {
+		w.answered(sentAt, now)
 	}
 }
