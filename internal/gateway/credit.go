@@ -15,9 +15,12 @@ const (
 	openingCredit = 4 * stake
 	mostCredit    = 256 * stake
 
-	// An honest stream may be held up by screening for half of the time, or for screeningBurst
-	// on end. Or under overload its taps would grow old in its socket, where no limit sees them.
-	screeningBurst = 100 * time.Millisecond
+	// An honest stream may be held up for half of the time, or for heldUpBurst on end. Or
+	// under overload its taps would grow old in its socket, where no limit sees them.
+	heldUpBurst = 100 * time.Millisecond
+	// A gateway that is short of cores reads only as fast as it checks, and so never fills.
+	// What shows it is that a stream with more to read waits over slowTurn for its next turn.
+	slowTurn = 10 * time.Millisecond
 
 	// Junk is a message that anyone can make for nothing: a ping, a request that
 	// cannot be read, or one from a key with no account. A stream is left unread
@@ -40,8 +43,8 @@ const (
 // The zero value has no credit.
 type credit struct {
 	balance, junk atomic.Int32
-	// rested is when the stream will have been read for as long as the screening
-	// of its authentic requests has held it up. Only its reader touches it.
+	// rested is when the stream will have been read for as long as it was held up, by the
+	// screening of its authentic requests or for a turn. Only its reader touches it.
 	rested time.Time
 }
 
@@ -92,7 +95,7 @@ func (c *credit) pace() {
 // read meanwhile and a flood backs up into the forger's socket. Callers take
 // turns on a share of the cores, one request each, so none can starve another.
 func (g *gateway) screen(t *tap, c *credit) error {
-	if c.rested.Sub(t.arrived) > screeningBurst {
+	if c.behind(t.arrived) {
 		return protocol.Busy
 	}
 	select {
@@ -104,6 +107,14 @@ func (g *gateway) screen(t *tap, c *credit) error {
 	if !t.Request.Verify(g.chain) {
 		return protocol.BadSignature
 	}
-	c.rested = t.arrived.Add(max(c.rested.Sub(t.arrived), 0) + 2*time.Since(t.arrived))
+	c.heldUp(t.arrived)
 	return nil
 }
+
+// heldUp records that the stream has had to wait from since until now.
+func (c *credit) heldUp(since time.Time) {
+	c.rested = since.Add(max(c.rested.Sub(since), 0) + 2*time.Since(since))
+}
+
+// behind reports whether the stream has been held up so much that its taps are growing old.
+func (c *credit) behind(now time.Time) bool { return c.rested.Sub(now) > heldUpBurst }

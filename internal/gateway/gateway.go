@@ -142,7 +142,7 @@ func (g *gateway) admit(ctx context.Context, credit *credit, encoded []byte, att
 		t.reply(0, cmp.Or(g.uplink.health(), error(protocol.Busy))) // an outage fills a gateway too
 		return
 	}
-	if credit.stake() {
+	if !credit.behind(t.arrived) && credit.stake() {
 		t.staked = credit
 	} else if err := g.screen(t, credit); err != nil {
 		t.reply(0, err)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/api"
 	"github.com/kestrel-transit/kestrel/internal/node/door"
@@ -29,6 +30,8 @@ type line struct {
 	// the start of a burst, or TLS key updates, which are costly and yield nothing. The
 	// sweep leaves either to a goroutine.
 	unexplained int
+	// cutShort is when it was handed back to the sweep with more to read, or zero.
+	cutShort time.Time
 
 	sending  sync.Mutex
 	response kestrelv1.TapResponse
@@ -63,9 +66,10 @@ func (l *line) Readable() {
 	defer l.setSwept(false)
 	for plain := l.unexplained == 0; plain && l.unhindered(); {
 		if err := l.receive(); errors.Is(err, poll.ErrNoInput) {
-			if l.unexplained > 0 {
+			if l.unexplained > 0 || l.socket.Spent() {
 				break
 			}
+			l.cutShort = time.Time{}
 			return
 		} else if err != nil {
 			l.socket.Mute(true)
@@ -80,9 +84,16 @@ func (l *line) Readable() {
 
 // readAside reads a muted line, waiting wherever it must, and hands it back to the sweep.
 func (l *line) readAside() {
+	if !l.cutShort.IsZero() && time.Since(l.cutShort) > slowTurn {
+		l.credit.heldUp(l.cutShort)
+	}
+	l.cutShort = time.Time{}
 	for l.ctx.Err() == nil {
 		l.credit.pace()
 		if err := l.receive(); errors.Is(err, poll.ErrNoInput) {
+			if l.socket.Spent() {
+				l.cutShort = time.Now()
+			}
 			l.socket.Mute(false)
 			return
 		} else if err != nil {

@@ -51,8 +51,9 @@ type Socket struct {
 	closed     bool
 	muted      bool
 	interest   interest
-	share      int // bytes that may still be read in this sweep
-	read       int // bytes, since TakeCount
+	share      int  // bytes that may still be read in this sweep
+	spent      bool // the last read took the whole of the share
+	read       int  // bytes, since TakeCount
 	unsent     []byte
 	stall      *time.Timer // runs while anything is unsent
 }
@@ -89,6 +90,9 @@ func (s *Socket) Mute(muted bool) {
 	}
 	s.register()
 }
+
+// Spent reports whether reading stopped for want of a share, and not of input. It is for the reader.
+func (s *Socket) Spent() bool { return s.spent }
 
 // TakeCount returns how many bytes were read since it was last called. It is for the reader.
 func (s *Socket) TakeCount() (read int) {
@@ -144,6 +148,7 @@ func (s *Socket) Read(p []byte) (int, error) {
 		return 0, ErrNoInput
 	}
 	n, err := unix.Read(s.descriptor, p)
+	s.spent = n == s.share
 	if s.share -= n; n < len(p) {
 		s.share = 0 // that was all, and it would take another system call to be told so
 	}
