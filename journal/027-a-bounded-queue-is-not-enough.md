@@ -43,3 +43,9 @@ each answer within 300 ms. A failover is too short to touch it. What the window 
 
 The comparison flatters the window: both runs shared the machine, but the first lost much more of its two cores to other work. A gate that does not use our client
 gets no such help, so [the guide](../docs/gates.md) asks the same of it.
+
+## Later: a gateway that never fills
+
+`TestThreeTimesCapacityIsShed` turned out to fail on two and four cores. CI had not seen it, for it is skipped under the race detector. With few cores the sweep ran only as often
+as the checkers let it, so the gateway took in just what it could do, and the flood grew old in the sockets. Now a stream with more to read that waits over 10 ms for its next turn
+counts as held up, and is told `busy`. We first tried more threads, and then shedding once a socket had not been empty for a second. Neither changed anything.

@@ -43,3 +43,19 @@ taps ended as unknown. A ping now opens no window for 5 s after a `busy`. Shrink
 ## The wrong guess
 
 That a fault which is harmless on an idle cluster is understood. Try failovers near capacity too.
+
+## What this did not mend
+
+On separate machines the review still saw waits of up to 18 s, after a burst or a fault. There the narrow place is the network: all 9,000 gates share the player's one link, which carries
+little more than the rush hour. We played 46,000 taps a second over such a link for 80 s, once for each line below. It carries that, until one burst overflows its queue. Then retransmissions keep it full.
+
+| | The longest wait | Most lines in TCP's backoff, of 18,000 | Packets dropped |
+| --- | --- | --- | --- |
+| As it is | 42 s | 11,835 | 1.1 million |
+| Reno in place of BBR | 21 s | 9,694 | 1.1 million |
+| A window of at least 16, so that taps share packets | 60 s | 9,847 | over 1 million |
+| Gates that ping only after 5 s, and leave after 10 | 17 s | about 4,800 | about half a million |
+
+None is a cure, and none was committed. We had guessed that BBR was pacing some lines to a crawl, but no line ever paced under 1 KB a second. The last row suggests that
+pings and moves to the standby make about half of the trouble, and TCP alone the rest. The next thing to try is a gate that grows patient when a gateway that it has left turns out to be alive.
+Until then, **give a link that many gates share room for three times their peak**, in packets. That figure is our advice, and not a measurement.
