@@ -7,10 +7,13 @@ set linetype 1 lc "#1f6feb" lw 2; set linetype 2 lc "#e07b00" lw 2; set linetype
 
 set output "rate-against-machines.svg"
 set xlabel "machines of 8 cores"; set ylabel "thousand payments a second"
+set key bottom right
 plot [8:26] [0:400] \
-	"rate-against-machines.csv" skip 1 using 1:($5 > 0 ? $4/1000 : NaN) with linespoints pt 7 title "p99 within 50 ms, and settlement kept up", \
-	"" skip 1 using 1:($5 > 0 ? NaN : $4/1000) with points pt 2 ps 1.4 title "settlement fell behind", \
-	300 dt 2 notitle
+	"rate-against-machines.csv" skip 1 using 1:($5 > 0 ? $4/1000 : NaN) with linespoints pt 7 title "first round: p99 within 50 ms, and settlement kept up", \
+	"" skip 1 using 1:($5 == 0 && $18 == 1 ? $4/1000 : NaN) with points pt 2 ps 1.4 title "first round: settlement fell behind", \
+	"" skip 1 using 1:($5 == 0 && $18 == 2 ? $4/1000 : NaN) with points lt 2 pt 4 ps 2 title "second round, on later code: p99 over 50 ms", \
+	300 lt 3 dt 2 notitle
+set key top left
 
 set logscale y; set ylabel "ms"
 set output "wait-against-rate.svg"
