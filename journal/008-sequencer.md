@@ -60,3 +60,8 @@ all posted data anyway. With no follower the answer is `outcome_unknown`, never 
 - The first random histories passed while reaching almost no abandoned batch that
   was mined after all: that needs a batch to go stale by less than a reorg's depth.
   The test now makes that move on purpose, and fails unless it got there.
+
+## Later: an expired tap can come back to life
+
+We remembered a decline only where more money could change it, and took `expired` for a refusal that never changes. But each leader judges expiry by the base height that it last heard,
+and a new one may be a block behind. It could then confirm a copy of a tap whose rider had been turned away. An independent reader found that; no fault run had. `expired` is now remembered too (`795fa1c`).

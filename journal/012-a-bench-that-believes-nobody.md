@@ -69,3 +69,9 @@ later fault by two seconds, and not just the next.
 
 Bench keeps about 110 bytes a row, so 100 million rows would need some 11 GB. One goroutine
 sends all of a player's rows.
+
+## Later: soundings
+
+On a cluster that was already running, bench could not tell whether a deposit was credited a block early: the headers' times are by other machines' clocks, so it skipped that check.
+With 200 ms blocks it passed a build that credits at depth 63 (F16). It now asks the chain's height four times a block. A height never falls, so an answer shows, by bench's own clock, which blocks did not yet exist.
+`go run ./test/planted running` missed that build before and catches it now. The last moments of each block go unwatched, and so does a run with deputies, whose own clocks time the taps.
