@@ -37,6 +37,10 @@ func (c *Core) tickFitness() {
 	if c.now%TicksPerHeartbeat != 0 {
 		return
 	}
+	if c.now-f.resignedAt > forgetAfter*uint64(c.config.ElectionTicks) {
+		f.resignations = 0
+	}
+	patience := c.config.ElectionTicks << min(f.resignations, maxDoublings)
 	why, quiet := c.unfit(), f.mark == c.hard.Commit
 	switch f.mark = c.hard.Commit; {
 	case c.role != raft.StateLeader && quiet && c.machine.applied.Index < f.mark:
@@ -48,12 +52,9 @@ func (c *Core) tickFitness() {
 	case why == "":
 		f.strain = max(0, f.strain-TicksPerHeartbeat)
 	default:
-		f.strain += TicksPerHeartbeat
+		f.strain = min(f.strain+TicksPerHeartbeat, patience) // a long wait for an heir is not held against it
 	}
-	if c.now-f.resignedAt > forgetAfter*uint64(c.config.ElectionTicks) {
-		f.resignations = 0
-	}
-	if c.role != raft.StateLeader || why == "" || f.strain < c.config.ElectionTicks<<min(f.resignations, maxDoublings) {
+	if c.role != raft.StateLeader || why == "" || f.strain < patience {
 		return
 	}
 	if heir := c.heir(); heir != 0 {
@@ -75,12 +76,12 @@ func (c *Core) unfit() string {
 	return ""
 }
 
-// heir returns the next member in the circle of IDs whose disk holds all that is
-// committed, or 0. Going in a circle finds the one member that has finished replaying.
+// heir returns the next member in the circle of IDs that is better placed to lead, or 0:
+// its disk holds all that is committed, and it has nothing left to replay.
 func (c *Core) heir() wire.ID {
 	var able []wire.ID
 	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if wire.ID(id) != c.config.ID && progress.Match >= c.hard.Commit {
+		if wire.ID(id) != c.config.ID && progress.Match >= c.hard.Commit && c.hasReplayed(wire.ID(id)) {
 			able = append(able, wire.ID(id))
 		}
 	})
@@ -88,4 +89,11 @@ func (c *Core) heir() wire.ID {
 		return 0
 	}
 	return slices.MinFunc(able, func(a, b wire.ID) int { return cmp.Compare(a-c.config.ID, b-c.config.ID) }) // lower IDs wrap round
+}
+
+// hasReplayed reports whether a peer's machine has come into this term, and is no further back than ours.
+func (c *Core) hasReplayed(id wire.ID) bool {
+	applied := c.peer(id).applied
+	term, _ := storage{c}.Term(applied)
+	return term == c.hard.Term && applied >= c.machine.applied.Index
 }

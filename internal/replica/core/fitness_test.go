@@ -1,6 +1,11 @@
 package core_test
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+
+	"github.com/kestrel-transit/kestrel/internal/replica/core"
+)
 
 // strained is a world in which some members' disks or machines do not keep up.
 type strained struct {
@@ -90,5 +95,39 @@ func TestNoHandOverThatWouldNotHelp(t *testing.T) {
 				t.Fatal("the leader changed")
 			}
 		})
+	}
+}
+
+// As when the leader dies in a rebase: both survivors are in the middle of one long command.
+func TestSurvivorsThatAllReplayKeepOneLeaderUntilOneHasFinished(t *testing.T) {
+	for _, first := range []int{2, 3} {
+		t.Run(fmt.Sprint("member ", first, " finishes first"), func(t *testing.T) {
+			w := busy()
+			w.machineTicks[w.nodes[1]], w.machineTicks[w.nodes[2]] = forever, forever
+			w.run(10)
+			finisher, term := w.nodes[first-1], w.nodes[0].Status().Term
+			w.crash(w.nodes[0])
+			w.run(500)
+			w.start(w.nodes[0]) // it has the longest way to go
+			w.machineTicks[w.nodes[0]] = forever
+			if w.run(500); finisher.Status().Term != term+1 {
+				t.Fatalf("the lead changed hands %d times", finisher.Status().Term-term)
+			}
+			delete(w.machineTicks, finisher)
+			if ticks := w.unanswered(100); ticks > 3*core.TicksPerHeartbeat || w.leader() != finisher {
+				t.Fatalf("once a member had finished, nothing was answered for %d ticks", ticks)
+			}
+		})
+	}
+}
+
+func TestALeaderWithAHungDiskPassesOverAMemberThatIsFarBehind(t *testing.T) {
+	w := busy()
+	term := w.nodes[0].Status().Term
+	w.machineTicks[w.nodes[1]] = forever
+	w.run(10)
+	w.diskTicks[w.nodes[0]] = forever
+	if w.run(100); w.leader() != w.nodes[2] || w.nodes[2].Status().Term != term+1 {
+		t.Fatalf("the member that was fit is at %+v, and the term was %d", w.nodes[2].Status(), term)
 	}
 }

@@ -33,6 +33,7 @@ type peer struct {
 	ticket    uint64 // ours, for it to echo
 	echo      uint64 // its own, for us to echo
 	forwarded uint64 // the number of the last proposal that it forwarded
+	applied   uint64 // how far it last said that its machine had got; only the choice of an heir rests on it
 }
 
 func (c *Core) peer(id wire.ID) *peer {

@@ -55,6 +55,7 @@ func (c *Core) receiveRaft(m *wire.Message) {
 		Term: &fields.Term, LogTerm: &fields.LogTerm, Index: &fields.Index, Commit: &fields.Commit,
 		Reject: &fields.Reject, RejectHint: &fields.Hint, Context: []byte(fields.Context),
 	}
+	c.peer(m.From).applied = m.Number
 	var offered offer
 	switch {
 	case m.Kind == wire.KindSnapshot:
@@ -124,7 +125,7 @@ func (c *Core) sendRaft(m *raftpb.Message) {
 	if to == placeholder {
 		return
 	}
-	converted := &wire.Message{Raft: wire.Raft{
+	converted := &wire.Message{Number: c.machine.applied.Index, Raft: wire.Raft{
 		Type: uint8(m.GetType()), Term: m.GetTerm(), LogTerm: m.GetLogTerm(), Index: m.GetIndex(),
 		Commit: m.GetCommit(), Reject: m.GetReject(), Hint: m.GetRejectHint(), Context: string(m.Context),
 	}}

@@ -18,7 +18,7 @@ const (
 type Kind uint8
 
 const (
-	KindRaft      Kind = iota // Raft, with Entries if it appends
+	KindRaft      Kind = iota // Raft, with Entries if it appends; Number is the last entry that the sender has applied
 	KindSnapshot              // Raft.Term and Snapshot; the machine's state follows as a stream
 	KindTicket                // nothing but the ticket that every message carries
 	KindPoll                  // Number names the round
