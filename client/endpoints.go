@@ -60,6 +60,14 @@ func (e *endpoints[Stub]) learn(addresses []string) []Stub {
 	return e.stubs
 }
 
+// lookAround is learn for whatever nodes can be discovered.
+func (e *endpoints[Stub]) lookAround() []Stub {
+	if e.discover == nil {
+		return e.learn(nil)
+	}
+	return e.learn(e.discover())
+}
+
 // retry runs attempt against one node after another, until it succeeds, is
 // refused, or ctx ends. Each attempt gets patience, or all of ctx if that is 0.
 func (e *endpoints[Stub]) retry(ctx context.Context, patience time.Duration, attempt func(context.Context, Stub) error) error {
@@ -81,9 +89,7 @@ func (e *endpoints[Stub]) retry(ctx context.Context, patience time.Duration, att
 				return protocol.BadKey.With("no node has a certificate that we trust: %v", distrust.Err)
 			}
 		}
-		if e.discover != nil {
-			stubs = e.learn(e.discover())
-		}
+		stubs = e.lookAround()
 		e.current.CompareAndSwap(current, current+1)
 		worst = lessCertain(worst, err)
 		if !pauses.wait(ctx) {
@@ -104,37 +110,48 @@ func call[Stub, Request, Response any](ctx context.Context, e *endpoints[Stub], 
 }
 
 // race is for a request that is safe to have at several nodes at once. It asks one
-// more every headStart, and returns the first success or refusal.
+// more every headStart, and returns the first success or refusal. Later calls begin
+// with the node that succeeded.
 func race[Stub, Response any](ctx context.Context, e *endpoints[Stub], attempt func(context.Context, Stub) (Response, error)) (Response, error) {
 	type result struct {
 		response Response
 		err      error
+		node     uint64
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stubs, first := e.learn(nil), e.current.Load()
-	runners := max(len(stubs), 1) // with no node, retry has the error to give
-	results := make(chan result, runners)
-	run := func(n int) {
+	results, over := make(chan result), make(chan struct{})
+	defer close(over)
+	run := func(stubs []Stub, node uint64) {
 		own := &endpoints[Stub]{stubs: stubs}
-		own.current.Store(first + uint64(n))
+		own.current.Store(node)
 		var r result
 		r.err = own.retry(ctx, 0, func(ctx context.Context, stub Stub) (err error) {
 			r.response, err = attempt(ctx, stub)
+			r.node = own.current.Load() % uint64(len(stubs))
 			return err
 		})
-		results <- r
+		select {
+		case results <- r:
+		case <-over:
+		}
 	}
+	stubs := e.learn(nil)
+	first := e.current.Load() % uint64(max(len(stubs), 1)) // with no node, retry has the error to give
 	var worst result
 	for started, ended := 0, 0; ; {
 		var next <-chan time.Time
-		if started < runners && ctx.Err() == nil || started == 0 {
-			go run(started)
+		if started < len(stubs) && ctx.Err() == nil || started == 0 {
+			go run(stubs, first+uint64(started))
 			started, next = started+1, time.After(headStart)
 		}
 		select {
 		case <-next:
+			stubs = e.lookAround()
 		case r := <-results:
+			if r.err == nil {
+				e.current.Store(r.node)
+			}
 			if r.err == nil || protocol.CodeOf(r.err).Class() == protocol.Refused {
 				return r.response, r.err
 			}

@@ -96,9 +96,23 @@ func (f *Follower) ListAccounts(ctx context.Context, visit func(protocol.Key, pr
 // Status returns a receipt for each of any number of requests, in order. If that
 // takes several calls, Height and PostedPosition are the lowest of them.
 func (f *Follower) Status(ctx context.Context, ids ...protocol.Hash) (*kestrelv1.GetStatusResponse, error) {
-	pages, err := askFollowerInPages(ctx, ids, func(ctx context.Context, ids []string) (*kestrelv1.GetStatusResponse, error) {
+	return gatherStatus(ctx, ids, func(ctx context.Context, ids []string) (*kestrelv1.GetStatusResponse, error) {
 		return call(ctx, f.nodes, followerPatience, followerStub.GetStatus, &kestrelv1.GetStatusRequest{Ids: ids})
 	})
+}
+
+// UrgentStatus is Status for a few requests that somebody is waiting for. It does
+// not wait for a follower that is slow or silent, but soon asks the others as well.
+func (f *Follower) UrgentStatus(ctx context.Context, ids ...protocol.Hash) (*kestrelv1.GetStatusResponse, error) {
+	return gatherStatus(ctx, ids, func(ctx context.Context, ids []string) (*kestrelv1.GetStatusResponse, error) {
+		return race(ctx, f.nodes, func(ctx context.Context, stub followerStub) (*kestrelv1.GetStatusResponse, error) {
+			return stub.GetStatus(ctx, &kestrelv1.GetStatusRequest{Ids: ids})
+		})
+	})
+}
+
+func gatherStatus(ctx context.Context, ids []protocol.Hash, ask func(context.Context, []string) (*kestrelv1.GetStatusResponse, error)) (*kestrelv1.GetStatusResponse, error) {
+	pages, err := askFollowerInPages(ctx, ids, ask)
 	if err != nil {
 		return nil, err
 	}
