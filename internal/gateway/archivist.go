@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
@@ -14,6 +15,9 @@ const (
 	maxDoubts     = 16 << 10
 	doubtsPerCall = 256
 	consultTime   = 3 * time.Second
+	// longestTurn is how long one call keeps the next waiting. A follower that is behind refuses
+	// a whole call for one request that is not final. With consultTime it bounds the calls in progress.
+	longestTurn = 100 * time.Millisecond
 )
 
 // errForgotten is not "try again": the request may well have taken effect.
@@ -49,30 +53,41 @@ func (a *archivist) consult(t *tap, forgottenBelow protocol.Position) {
 
 func (a *archivist) run(ctx context.Context) error {
 	defer a.followers.Close()
-	var doubts []doubt
+	var calls sync.WaitGroup
+	defer calls.Wait()
 	for {
+		var doubts []doubt
 		select {
 		case first := <-a.doubts:
-			doubts = drain(a.doubts, append(doubts[:0], first), doubtsPerCall)
+			doubts = drain(a.doubts, []doubt{first}, doubtsPerCall)
 		case <-ctx.Done():
 			return nil
 		}
-		ids := make([]protocol.Hash, len(doubts))
-		for i, d := range doubts {
-			ids[i] = d.tap.Request.ID(a.chain)
-		}
-		status := a.lookUp(ctx, ids...)
-		for i, d := range doubts {
-			switch {
-			case status == nil:
-				d.tap.reply(0, errForgotten)
-			case tookEffect(status.GetReceipts()[i]):
-				d.tap.reply(protocol.Position(status.GetReceipts()[i].GetPosition()), nil)
-			case protocol.Position(status.GetPostedPosition()) < d.forgottenBelow:
-				d.tap.reply(0, errForgotten)
-			default:
-				d.tap.reply(0, protocol.NonceUsed)
-			}
+		turn, end := context.WithTimeout(ctx, longestTurn)
+		calls.Go(func() {
+			defer end()
+			a.settle(ctx, doubts)
+		})
+		<-turn.Done()
+	}
+}
+
+func (a *archivist) settle(ctx context.Context, doubts []doubt) {
+	ids := make([]protocol.Hash, len(doubts))
+	for i, d := range doubts {
+		ids[i] = d.tap.Request.ID(a.chain)
+	}
+	status := a.lookUp(ctx, ids...)
+	for i, d := range doubts {
+		switch {
+		case status == nil:
+			d.tap.reply(0, errForgotten)
+		case tookEffect(status.GetReceipts()[i]):
+			d.tap.reply(protocol.Position(status.GetReceipts()[i].GetPosition()), nil)
+		case protocol.Position(status.GetPostedPosition()) < d.forgottenBelow:
+			d.tap.reply(0, errForgotten)
+		default:
+			d.tap.reply(0, protocol.NonceUsed)
 		}
 	}
 }
@@ -90,7 +105,7 @@ func (a *archivist) positionOf(ctx context.Context, id string) (protocol.Positio
 func (a *archivist) lookUp(ctx context.Context, ids ...protocol.Hash) *kestrelv1.GetStatusResponse {
 	ctx, cancel := context.WithTimeout(ctx, consultTime)
 	defer cancel()
-	status, err := a.followers.Status(ctx, ids...)
+	status, err := a.followers.UrgentStatus(ctx, ids...)
 	if err != nil || len(status.GetReceipts()) != len(ids) {
 		return nil
 	}

@@ -1,0 +1,115 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/kestrel-transit/kestrel/internal/node"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const finalAt = 7
+
+// stubFollower says that everything took effect at finalAt, once before has let it.
+type stubFollower struct {
+	kestrelv1.UnimplementedFollowerServiceHandler
+	before func(ctx context.Context, ids []string) error
+}
+
+func (f stubFollower) GetStatus(ctx context.Context, request *kestrelv1.GetStatusRequest) (*kestrelv1.GetStatusResponse, error) {
+	if err := f.before(ctx, request.Ids); err != nil {
+		return nil, err
+	}
+	receipt := &kestrelv1.Receipt{Stage: kestrelv1.Stage_STAGE_FINAL, Position: new(uint64(finalAt))}
+	return &kestrelv1.GetStatusResponse{Receipts: slices.Repeat([]*kestrelv1.Receipt{receipt}, len(request.Ids))}, nil
+}
+
+func serveFollower(t *testing.T, before func(ctx context.Context, ids []string) error) (address string) {
+	mux := http.NewServeMux()
+	mux.Handle(kestrelv1.NewFollowerServiceHandler(stubFollower{before: before}, node.Options(1<<20)))
+	server := httptest.NewUnstartedServer(mux)
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Start()
+	t.Cleanup(server.Close)
+	return server.Listener.Addr().String()
+}
+
+func well(context.Context, []string) error { return nil }
+
+func silent(ctx context.Context, _ []string) error {
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func startArchivist(t *testing.T, followers, newcomers []string) *archivist {
+	env := node.NewEnv("", slog.New(slog.DiscardHandler))
+	env.Newcomers = func(string) []string { return newcomers }
+	a := newArchivist(env, protocol.Hash{}, followers)
+	go a.run(t.Context())
+	return a
+}
+
+// resend hands the archivist a payment, and returns where its verdict will come.
+func resend(a *archivist, request protocol.Request) <-chan error {
+	verdict := make(chan error, 1)
+	sent := &tap{reply: func(position protocol.Position, err error) {
+		if err == nil && position != finalAt {
+			err = errors.New("confirmed at another position")
+		}
+		verdict <- err
+	}}
+	sent.Request = request
+	a.consult(sent, finalAt+1)
+	return verdict
+}
+
+func TestAFinalPaymentIsConfirmedAgainWhileOneFollowerIsWell(t *testing.T) {
+	recovering := func(context.Context, []string) error { return protocol.Unavailable.With("catching up") }
+	for name, ill := range map[string]func(context.Context, []string) error{"silent": silent, "recovering": recovering} {
+		t.Run("the other is "+name, func(t *testing.T) {
+			a := startArchivist(t, []string{serveFollower(t, ill), serveFollower(t, well)}, nil)
+			if err := <-resend(a, protocol.Request{Kind: protocol.KindPay}); err != nil {
+				t.Fatal(err)
+			}
+		})
+		t.Run("it is new, and the old ones are "+name, func(t *testing.T) {
+			a := startArchivist(t, []string{serveFollower(t, ill), serveFollower(t, ill)}, []string{serveFollower(t, well)})
+			if err := <-resend(a, protocol.Request{Kind: protocol.KindPay}); err != nil {
+				t.Fatal(err)
+			}
+		})
+	}
+}
+
+// A follower that is behind answers for what is final, and for nothing else.
+func TestADoubtThatNobodyCanSettleHoldsUpNoLaterOne(t *testing.T) {
+	unknown, final := protocol.Request{Kind: protocol.KindPay, Amount: 1}, protocol.Request{Kind: protocol.KindPay, Amount: 2}
+	var seen atomic.Bool
+	asked := make(chan struct{})
+	a := startArchivist(t, []string{serveFollower(t, func(_ context.Context, ids []string) error {
+		if !slices.Contains(ids, unknown.ID(protocol.Hash{}).String()) {
+			return nil
+		}
+		if !seen.Swap(true) {
+			close(asked)
+		}
+		return protocol.Unavailable.With("catching up")
+	})}, nil)
+
+	first := resend(a, unknown)
+	<-asked
+	if err := <-resend(a, final); err != nil || len(first) > 0 {
+		t.Fatalf("the final payment got %v, after %d earlier verdicts", err, len(first))
+	}
+	if err := <-first; !errors.Is(err, protocol.OutcomeUnknown) {
+		t.Fatalf("the other got %v", err)
+	}
+}
