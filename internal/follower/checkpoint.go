@@ -25,6 +25,8 @@ type Checkpoint struct {
 	position protocol.Position
 	// verdicts spares a restart two minutes of signatures, which are most of its work.
 	verdicts map[protocol.BatchRef][]bool
+	// inherited is as in Core. Without it a stand-in's history would pass for a whole one.
+	inherited *origin
 }
 
 // Checkpoint takes a checkpoint, which later blocks do not change.
@@ -32,7 +34,7 @@ func (c *Core) Checkpoint() *Checkpoint {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	progress := c.Progress()
-	return &Checkpoint{c.history.Snapshot(), c.final.Clone(), c.anchor, progress.Tip, progress.Position, c.verdicts.clone()}
+	return &Checkpoint{c.history.Snapshot(), c.final.Clone(), c.anchor, progress.Tip, progress.Position, c.verdicts.clone(), c.inherited}
 }
 
 // Write writes the checkpoint, followed by its checksum.
@@ -45,6 +47,11 @@ func (c *Checkpoint) Write(out io.Writer) error {
 		w.Header(&c.tip)
 		w.Uint(uint64(c.position))
 		writeVerdicts(w, c.verdicts)
+		if from := c.inherited; from != nil {
+			w.Uint(uint64(from.Height))
+			w.Uint(uint64(from.Position))
+			w.Uint(from.Accounts)
+		}
 	})
 	if err == nil {
 		_, err = out.Write(sum.Sum(nil))
@@ -64,7 +71,12 @@ func DecodeCheckpoint(encoded []byte, genesis *account.Genesis) (*Checkpoint, er
 			History: history.ReadSnapshot(r), final: settlement.ReadCheckpoint(r, genesis),
 			anchor: r.Header(), tip: r.Header(), position: protocol.Position(r.Uint()), verdicts: readVerdicts(r),
 		}
-		if c.anchor.Height != c.final.Height || c.anchor.Height >= protocol.Height(c.History.Blocks()) {
+		var first protocol.Height
+		if r.More() {
+			c.inherited = &origin{r.Height(), protocol.Position(r.Uint()), r.Uint()}
+			first = c.inherited.Height
+		}
+		if c.anchor.Height != c.final.Height || c.anchor.Height < first || c.anchor.Height-first >= protocol.Height(c.History.Blocks()) {
 			r.Fail(errors.New("its parts are of different heights"))
 		}
 	})

@@ -33,7 +33,7 @@ type Core struct {
 	numbered atomic.Pointer[numbered]
 	verdicts verdicts
 	// inherited is the checkpoint that a stand-in started from, and otherwise nil.
-	inherited *protocol.Commitment
+	inherited *origin
 
 	// Only the goroutine that feeds the Core uses these.
 	anchor   protocol.Header   // of the final block
@@ -70,6 +70,9 @@ func NewCore(genesis *account.Genesis, from *Checkpoint, past *history.History, 
 		c.settled, c.anchor, c.verdicts.forged = c.final.Commit(), from.anchor, from.verdicts
 		if from.tip.Settled != c.settled {
 			return nil, fmt.Errorf("%w: the checkpoint's state does not have its header's roots", history.ErrDamaged)
+		}
+		if c.inherited = from.inherited; c.inherited != nil {
+			past.StartAt(c.inherited.Height, c.inherited.Position)
 		}
 		return c, c.start(from.tip, from.position)
 	}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"log"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -336,6 +337,43 @@ func TestAnEmptyFollowerAnswersFromACheckpointUntilItsHistoryIsWhole(t *testing.
 		_, err := os.Stat(filepath.Join(cfg.Dir, standInDir))
 		return errors.Is(err, os.ErrNotExist)
 	})
+}
+
+// A new checkpoint would mean waiting up to 24 blocks for its header all over again.
+func TestAFollowerThatAnsweredFromACheckpointNeedsNoOtherAfterACrash(t *testing.T) {
+	n := newNetwork(t, 10*time.Millisecond)
+	bob, stub := scenario.Bob.Key(), n.stub()
+	pay := n.submit(protocol.KindPay, scenario.Alice, scenario.Bob, 7, 0)
+	n.await(pay, final)
+	release := make(chan struct{})
+	proxy := n.withholdGenesis(release)
+	startIn := func(dir string, maxReplay uint64) *kestrelv1.GetAccountResponse {
+		n.followerNode.stop()
+		cfg := n.cfg
+		cfg.Dir, cfg.MaxReplay = dir, maxReplay
+		n.followerNode.start(t, proxy, func(ctx context.Context, env *node.Env) error { return Run(ctx, env, cfg) })
+		return must(n.follower.Account(n.ctx, bob, n.base))
+	}
+	first, crashed, damaged := t.TempDir(), t.TempDir(), t.TempDir()
+	before := startIn(first, 1)
+	check(os.CopyFS(crashed, os.DirFS(first))) // with nothing that it would save on its way out
+	check(os.CopyFS(damaged, os.DirFS(first)))
+	check(os.Truncate(filepath.Join(damaged, standInDir, "receipts"), 0))
+	if answer := startIn(damaged, 1); answer.Final.GetBalance() != 507 {
+		t.Fatalf("with a damaged stand-in, the account is %v", answer)
+	}
+
+	const neverFetch = math.MaxUint64
+	for _, after := range []string{"a crash", "a plain restart"} {
+		answer := startIn(crashed, neverFetch)
+		_, err := stub.GetStatus(n.ctx, &kestrelv1.GetStatusRequest{Ids: []string{pay.String()}})
+		if answer.Final.GetBalance() != 507 || answer.Height < before.Height || !errors.Is(api.FromWire(err), protocol.Unavailable) {
+			t.Fatalf("after %s at block %d, the account is %v, and a receipt that it lacks gives %v", after, before.Height, answer, err)
+		}
+		before = answer
+	}
+	close(release)
+	n.await(pay, final)
 }
 
 // withholdGenesis returns the base node behind a proxy, which gives a subscriber

@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/account"
 	"github.com/kestrel-transit/kestrel/internal/follower/history"
 	"github.com/kestrel-transit/kestrel/internal/follower/overview"
+	"github.com/kestrel-transit/kestrel/internal/kit/datadir"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/light"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -21,7 +22,8 @@ import (
 // A follower with a long way to go raises a stand-in: a second Core, which starts
 // from a base node's checkpoint and answers until the first has caught up. It has
 // every balance and every burn, but no receipts from before the checkpoint, and
-// refuses any question that those could change the answer to. Nothing of it is kept.
+// refuses any question that those could change the answer to. It is saved like the
+// first, from when it begins to answer until it is relieved, so a restart costs no new wait.
 const (
 	standInDir = "stand-in"
 	// replayPerWorker is about what a core replays in the minute that a stand-in
@@ -32,6 +34,13 @@ const (
 )
 
 var errRelieved = errors.New("the follower has caught up with its stand-in")
+
+// origin is where a stand-in's history begins: the rollup after that block.
+type origin struct {
+	Height   protocol.Height
+	Position protocol.Position
+	Accounts uint64
+}
 
 // inheritance is what a stand-in takes from the base chain in place of its past.
 type inheritance struct {
@@ -85,7 +94,8 @@ func newStandIn(genesis *account.Genesis, from inheritance, past *history.Histor
 		return nil, err
 	}
 	c := emptyCore(genesis, past, run)
-	c.final, c.settled, c.anchor, c.inherited = from.snapshot.Engine, settled, from.anchor, &settled
+	c.final, c.settled, c.anchor = from.snapshot.Engine, settled, from.anchor
+	c.inherited = &origin{settled.Height, settled.Position, settled.Accounts}
 	return c, c.start(protocol.Header{Height: settled.Height + genesis.Params.Depths.Finality}, settled.Position)
 }
 
@@ -107,14 +117,64 @@ func mayPredate(trace history.Trace) bool {
 // costs only the stand-in: whatever is wrong with the chain, core will find too.
 func (f *follower) cover(ctx context.Context, core *Core) {
 	dir := filepath.Join(f.Dir, standInDir)
-	err := os.RemoveAll(dir)
-	if err == nil && f.toReplay(core.Progress()) > cmp.Or(f.MaxReplay, uint64(f.Workers)*replayPerWorker) {
-		f.log.Info("fetching a checkpoint, to answer from while the history is filled in")
-		err = f.runStandIn(ctx, core, dir)
+	standIn, err := f.keptStandIn(core, dir)
+	if standIn != nil {
+		err = f.runStandIn(ctx, core, standIn)
 	}
 	if err != nil && ctx.Err() == nil {
+		f.log.Error("giving up the checkpoint that it had answered from", "error", err)
+	}
+	if ctx.Err() != nil {
+		return // what is saved stays for the next start
+	}
+	if err = os.RemoveAll(dir); err == nil && f.isFarBehind(core) {
+		f.log.Info("fetching a checkpoint, to answer from while the history is filled in")
+		if standIn, err = f.fetchStandIn(ctx, dir); err == nil {
+			err = f.runStandIn(ctx, core, standIn)
+		}
+	}
+	if ctx.Err() != nil {
+		return
+	}
+	if err = errors.Join(err, os.RemoveAll(dir)); err != nil {
 		f.log.Error("going on without a checkpoint", "error", err)
 	}
+}
+
+// keptStandIn loads the stand-in of an earlier run. It returns nil if there is none worth having.
+func (f *follower) keptStandIn(core *Core, dir string) (*store, error) {
+	if _, err := os.Stat(filepath.Join(dir, checkpointFile)); err != nil {
+		return nil, nil
+	}
+	kept, err := openStore(dir, f.Genesis, false, parallel.Workers(f.Workers), f.log)
+	if err != nil {
+		return nil, err
+	}
+	if kept.core.inherited == nil || kept.core.Progress().Tip.Height <= core.Progress().Tip.Height || f.isFarBehind(kept.core) {
+		return nil, kept.close()
+	}
+	f.log.Info("going on with the checkpoint that it had answered from", "from", kept.core.tip.Height+1)
+	return kept, nil
+}
+
+// fetchStandIn makes a new stand-in, in a directory that does not exist yet.
+func (f *follower) fetchStandIn(ctx context.Context, dir string) (*store, error) {
+	run := parallel.Workers(f.Workers)
+	from, err := fetchInheritance(ctx, f.base, f.Genesis, run)
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(os.Mkdir(dir, 0o700), datadir.Sync(f.Dir)); err != nil {
+		return nil, err
+	}
+	fresh := newStore(dir, f.log)
+	if fresh.history, err = history.Open(vfs.Default, dir, nil); err != nil {
+		return nil, err
+	}
+	if fresh.core, err = newStandIn(f.Genesis, from, fresh.history, run); err != nil {
+		return nil, errors.Join(err, fresh.history.Close())
+	}
+	return fresh, nil
 }
 
 // giveWay leaves the cores to a stand-in for as long as it is behind and getting on.
@@ -130,54 +190,51 @@ func (f *feeder) giveWay(ctx context.Context) {
 	}
 }
 
-// toReplay counts the requests that a checkpoint would spare a follower.
-func (f *follower) toReplay(progress *Progress) uint64 {
-	settled := f.freshness.baseTip().Settled
+// isFarBehind reports whether a checkpoint would spare a Core enough requests to be worth the wait.
+func (f *follower) isFarBehind(core *Core) bool {
+	progress, settled := core.Progress(), f.freshness.baseTip().Settled
 	if settled.Height <= progress.Tip.Height {
-		return 0
+		return false
 	}
-	return uint64(settled.Position-min(settled.Position, progress.Position)) + blockWeight*uint64(settled.Height-progress.Tip.Height)
+	spared := uint64(settled.Position-min(settled.Position, progress.Position)) + blockWeight*uint64(settled.Height-progress.Tip.Height)
+	return spared > cmp.Or(f.MaxReplay, uint64(f.Workers)*replayPerWorker)
 }
 
-func (f *follower) runStandIn(ctx context.Context, core *Core, dir string) (err error) {
-	run := parallel.Workers(f.Workers)
-	from, err := fetchInheritance(ctx, f.base, f.Genesis, run)
-	if err == nil {
-		err = os.Mkdir(dir, 0o700)
-	}
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
-	past, err := history.Open(vfs.Default, dir, nil)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, past.Close()) }()
-	standIn, err := newStandIn(f.Genesis, from, past, run)
-	if err != nil {
-		return err
-	}
-	defer standIn.Close()
-	feeder := f.newFeeder(standIn, overview.New(f.Genesis.Params))
+// runStandIn feeds a stand-in until core has caught up with it or ctx ends, and then closes it.
+func (f *follower) runStandIn(ctx context.Context, core *Core, standIn *store) (err error) {
+	defer func() { err = errors.Join(err, standIn.close()) }()
+	feeder := f.newFeeder(standIn.core, overview.New(f.Genesis.Params))
 	f.standIn.Store(feeder)
 	defer f.standIn.Store(nil)
 
 	// Who answers changes only while the stand-in is still, so no answer is from below an earlier one.
 	err = feeder.run(ctx, func() error {
-		own, other := standIn.Progress(), core.Progress()
+		own := standIn.core.Progress()
+		// Nothing is saved that a header has not vouched for, and nothing answers that is not saved.
+		if !own.Replaying && !standIn.restorable {
+			if err := standIn.saveNow(); err != nil {
+				return err
+			}
+		}
+		other := core.Progress()
 		if !feeder.answers.Load() && f.freshness.Behind(other, time.Now()) == "" ||
 			!other.Replaying && other.Tip.Height >= own.Tip.Height && other.Tip.Fork >= own.Tip.Fork {
 			return errRelieved
 		}
-		if !own.Replaying && own.Tip.Height > other.Tip.Height && !feeder.answers.Swap(true) {
-			f.log.Warn("answering from a checkpoint: the history is incomplete", "up_to", standIn.inherited.Height)
+		if own.Replaying {
+			return nil
 		}
-		return nil
+		if own.Tip.Height > other.Tip.Height && !feeder.answers.Swap(true) {
+			f.log.Warn("answering from a checkpoint: the history is incomplete", "up_to", standIn.core.inherited.Height)
+		}
+		return standIn.saveIfDue(time.Now())
 	})
-	if errors.Is(err, errRelieved) {
+	switch {
+	case errors.Is(err, errRelieved):
 		f.log.Info("the history is complete")
 		return nil
+	case err == nil && standIn.restorable:
+		return standIn.saveNow()
 	}
 	return err
 }

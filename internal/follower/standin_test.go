@@ -33,7 +33,8 @@ func inherit(w *scenario.World, height protocol.Height) inheritance {
 }
 
 func standInFrom(w *scenario.World, from inheritance) (m *machine, err error) {
-	m = &machine{genesis: w.Genesis, past: must(history.Open(vfs.NewMem(), "/", nil))}
+	m = &machine{genesis: w.Genesis, disk: vfs.NewCrashableMem()}
+	m.past = must(history.Open(m.disk, "/", nil))
 	m.Core, err = newStandIn(w.Genesis, from, m.past, parallel.Workers(2))
 	return m, err
 }
@@ -107,6 +108,27 @@ func (tw twins) compareHistory(key *protocol.Key) {
 }
 
 func TestAStandInAnswersAsTheWholeHistoryWouldOrNotAtAll(t *testing.T) {
+	walkTwins(t, func(twins) {})
+}
+
+// Both lose power together, since a power cut makes any follower forget the orphans that it had not synced.
+func TestAStandInIsNoDifferentAfterAPowerCut(t *testing.T) {
+	walkTwins(t, func(tw twins) {
+		save := tw.standIn.checkpoint == nil || rapid.Bool().Draw(tw.t, "save")
+		cut := rapid.IntRange(0, 4).Draw(tw.t, "power") == 0
+		for _, m := range []*machine{tw.whole, tw.standIn} {
+			if save {
+				m.save()
+			}
+			if cut {
+				m.boot(m.disk.CrashClone(vfs.CrashCloneCfg{}))
+			}
+		}
+	})
+}
+
+// walkTwins compares twins along a random chain, and calls then after each comparison.
+func walkTwins(t *testing.T, then func(twins)) {
 	t.Parallel()
 	var answered, refused, burns int
 	rapid.Check(t, func(t *rapid.T) {
@@ -120,12 +142,14 @@ func TestAStandInAnswersAsTheWholeHistoryWouldOrNotAtAll(t *testing.T) {
 		cursors := []string{"", (&cursor{block: w.Fork[0].Block.Hash()}).encode(w.Genesis.Chain)}
 		standIn := must(standInFrom(w, inherit(w, w.Chain.Fixed().Height)))
 		defer standIn.stop()
-		burns += int(standIn.inherited.Burns)
+		burns += int(standIn.settled.Burns)
 		for range 20 {
 			whole.feed(w, math.MaxInt)
 			if standIn.feed(w, math.MaxInt); !standIn.Progress().Replaying {
 				cursors = append(cursors, must(standIn.Events("", nil, 1)).Cursor)
-				twins{t, whole, standIn, &answered, &refused}.compare(w, cursors)
+				tw := twins{t, whole, standIn, &answered, &refused}
+				tw.compare(w, cursors)
+				then(tw)
 			}
 			drawBlocks(t, w)
 		}

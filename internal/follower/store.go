@@ -30,15 +30,21 @@ type store struct {
 	path    string // of the checkpoint
 	log     *slog.Logger
 
+	restorable bool // it was loaded from a checkpoint, or saveNow has written one
+
 	saved  time.Time
 	hurry  chan struct{} // closed to make the save in progress finish at full speed
 	saving chan error    // the outcome of the save in progress; nil if there is none
 }
 
+func newStore(dir string, log *slog.Logger) *store {
+	return &store{path: filepath.Join(dir, checkpointFile), log: log, saved: time.Now()}
+}
+
 // openStore loads a directory, or fails with history.ErrDamaged. To rebuild is to
 // start from the genesis, and keep only the sound part of the history's log.
 func openStore(dir string, genesis *account.Genesis, rebuild bool, run parallel.Runner, log *slog.Logger) (*store, error) {
-	s := &store{path: filepath.Join(dir, checkpointFile), log: log, saved: time.Now()}
+	s := newStore(dir, log)
 	if rebuild {
 		if err := errors.Join(os.RemoveAll(s.path), datadir.Sync(dir)); err != nil {
 			return nil, err
@@ -50,7 +56,7 @@ func openStore(dir string, genesis *account.Genesis, rebuild bool, run parallel.
 		if from, err = DecodeCheckpoint(encoded, genesis); err != nil {
 			return nil, err
 		}
-		snapshot = from.History
+		snapshot, s.restorable = from.History, true
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return nil, errors.Join(history.ErrDamaged, err)
 	}
@@ -90,7 +96,11 @@ func (s *store) saveNow() error {
 		return err
 	}
 	s.startSaving()
-	return s.wait()
+	if err := s.wait(); err != nil {
+		return err
+	}
+	s.restorable, s.saved = true, time.Now()
+	return nil
 }
 
 // save syncs the history first, so that no checkpoint is ever ahead of it.

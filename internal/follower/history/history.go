@@ -74,8 +74,8 @@ type Draft struct {
 	err      error
 }
 
-// StartAt makes an empty branch start with a block other than 0, after which the
-// next position is the given one. Such a history cannot be restored from a snapshot.
+// StartAt makes the branch start with a block other than 0, after which the next
+// position is the given one. A snapshot does not record that, so it follows every Open.
 func (h *History) StartAt(height protocol.Height, position protocol.Position) {
 	h.base, h.origin = height, position
 }

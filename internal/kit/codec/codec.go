@@ -100,6 +100,12 @@ func (r *Reader) Fail(err error) {
 // OK reports whether every field so far was read.
 func (r *Reader) OK() bool { return r.err == nil }
 
+// More reports whether anything is left to read, for a last field that may be absent.
+func (r *Reader) More() bool {
+	_, err := r.in.Peek(1)
+	return r.err == nil && err == nil
+}
+
 // Uint reads a number.
 func (r *Reader) Uint() uint64 {
 	if r.err != nil {
