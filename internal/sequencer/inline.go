@@ -24,7 +24,7 @@ type Inline struct {
 func NewInline(cfg Config, group Group, base Base, log *slog.Logger, halt func(error)) *Inline {
 	s := &sequencer{Config: cfg, env: &node.Env{Log: log}, params: &cfg.Genesis.Params, group: group, base: base}
 	s.metrics = newMetrics(nil, s)
-	s.machine = ordering.New(cfg.Genesis, cfg.Signer, ordering.Audit{
+	s.machine = ordering.New(cfg.Genesis, cfg.Signer, parallel.Serial, ordering.Audit{
 		Later: func(job func()) { job() }, Run: parallel.Serial,
 		Report: func(_ protocol.Commitment, err error) {
 			if err != nil {

@@ -63,7 +63,7 @@ type Config struct {
 
 	Signer  protocol.Signer
 	Base    []string // API addresses
-	Workers int      // cores for the audit
+	Workers int      // cores for the audit, and for a rebase
 
 	SnapshotAfterBytes int64   // 0 for the default
 	MaxBacklog         int     // bytes confirmed and not posted, beyond which taps are asked to try again; 0 for the default
@@ -142,7 +142,7 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	s := &sequencer{Config: cfg, env: env, params: &cfg.Genesis.Params, base: base}
 	audit, stopAudit := s.startAudit(halt)
 	defer stopAudit()
-	s.machine = ordering.New(cfg.Genesis, cfg.Signer, audit)
+	s.machine = ordering.New(cfg.Genesis, cfg.Signer, parallel.Workers(cfg.Workers), audit)
 	s.metrics = newMetrics(env.Metrics, s)
 	if s.replica, err = s.openReplica(); err != nil {
 		return err

@@ -90,7 +90,7 @@ func (w *world) restart(snapshot []byte) {
 	}}
 	env := node.NewEnv("", slog.New(slog.DiscardHandler))
 	s := &sequencer{Config: Config{Genesis: w.genesis}, env: env, params: &w.genesis.Params, base: w}
-	s.machine, w.standby = ordering.New(w.genesis, w.signer, audit), ordering.New(w.genesis, w.signer, audit)
+	s.machine, w.standby = ordering.New(w.genesis, w.signer, parallel.Workers(3), audit), ordering.New(w.genesis, w.signer, parallel.Serial, audit)
 	s.metrics = newMetrics(env.Metrics, s)
 	if snapshot != nil {
 		w.must(s.Restore(bytes.NewReader(snapshot)))

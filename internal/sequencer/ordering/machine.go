@@ -16,6 +16,7 @@ package ordering
 import (
 	"github.com/kestrel-transit/kestrel/internal/account"
 	"github.com/kestrel-transit/kestrel/internal/kit/bounded"
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/rollup"
 	"github.com/kestrel-transit/kestrel/internal/settlement"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -32,6 +33,7 @@ const _ = uint(protocol.MaxOpsSize - protocol.MaxOpSize - sealAtBytes) // a batc
 type Machine struct {
 	genesis *account.Genesis
 	signer  protocol.Signer
+	urgent  parallel.Runner // for work that taps are waiting for
 
 	anchor *anchor
 	final  protocol.BatchRef // the last batch that the anchor was given
@@ -61,9 +63,9 @@ type batch struct {
 	end    protocol.Position
 }
 
-// New returns the machine at genesis.
-func New(genesis *account.Genesis, signer protocol.Signer, audit Audit) *Machine {
-	m := &Machine{genesis: genesis, signer: signer, anchor: &anchor{audit: audit}}
+// New returns the machine at genesis. A rebase takes its cores from urgent.
+func New(genesis *account.Genesis, signer protocol.Signer, urgent parallel.Runner, audit Audit) *Machine {
+	m := &Machine{genesis: genesis, signer: signer, urgent: urgent, anchor: &anchor{audit: audit}}
 	m.forgetFailures()
 	m.startFrom(settlement.Genesis(genesis))
 	return m

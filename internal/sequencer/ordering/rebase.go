@@ -66,7 +66,7 @@ func (m *Machine) rebase(b *Rebase) error {
 	}
 	m.revision, m.seen = m.revision+1, b.Tip
 	keep := b.Keep.Number - m.final.Number
-	names := m.soft // only to turn the indexes of abandoned operations back into keys
+	names := m.soft.Keys() // only to turn the indexes of abandoned operations back into keys
 	abandoned, open := m.tail[keep:], m.open.Ops()
 	keptEnd := m.forgotten
 	if keep > 0 {
@@ -88,12 +88,12 @@ func (m *Machine) rebase(b *Rebase) error {
 	for _, adopted := range b.Adopt {
 		m.replay(adopted.Tx, adopted.Forged)
 	}
-	instead := m.Head().Number + 1
+	again := &rerun{Machine: m, names: names, instead: m.Head().Number + 1}
 	m.advance(max(b.Clock, m.soft.Clock()))
 	for _, old := range abandoned {
-		m.runAgain(old.tx.Batch.Ops, old.failed, names, instead)
+		again.runAgain(old.tx.Batch.Ops, old.failed)
 	}
-	m.runAgain(open, nil, names, instead)
+	again.runAgain(open, nil)
 	return nil
 }
 
@@ -119,33 +119,61 @@ func (b *Rebase) fits(m *Machine) error {
 	return nil
 }
 
+const (
+	// A rerun turns this many operations back into requests at a time, in jobs of this size.
+	opsPerRound = 4 << 10
+	opsPerJob   = 256
+)
+
+// rerun offers abandoned operations to the machine again, while no tap is confirmed. Finding
+// their keys and IDs was over a third of that work and needs no order, so other cores do it.
+type rerun struct {
+	*Machine
+	names   rollup.Keys // as they were when the operations were made
+	instead uint64      // the batch that takes their place
+
+	ops      []protocol.Op   // waiting to be offered
+	requests []Tap           // room for what they stand for,
+	ids      []protocol.Hash // and for the IDs of those
+}
+
 // runAgain offers those of some abandoned operations that had taken effect.
-func (m *Machine) runAgain(ops protocol.Ops, failed []int, names *rollup.State, instead uint64) {
-	taps := make([]Tap, 0, tapsPerWarming)
-	offer := func() {
-		m.warm(taps)
-		for i := range taps {
-			id := taps[i].Request.ID(m.genesis.Chain)
-			if verdict := m.offer(&taps[i].Request, id, 0); verdict.Failure != "" {
-				m.dropped.Set(id, drop{verdict.Failure, instead})
-			}
-		}
-		taps = taps[:0]
-	}
+func (r *rerun) runAgain(ops protocol.Ops, failed []int) {
 	place := 0
 	for _, op := range ops.All() {
 		if op.Kind == protocol.KindAdvance {
-			if offer(); op.Clock > m.soft.Clock() { // a payment after it may spend a deposit that it credits
-				m.advance(op.Clock)
+			if r.flush(); op.Clock > r.soft.Clock() { // a payment after it may spend a deposit that it credits
+				r.advance(op.Clock)
 			}
 			continue
 		}
 		if len(failed) > 0 && failed[0] == place {
 			failed = failed[1:] // it failed in an adopted batch, and may well be forged
-		} else if taps = append(taps, Tap{Request: names.Request(op)}); len(taps) == cap(taps) {
-			offer()
+		} else if r.ops = append(r.ops, *op); len(r.ops) == opsPerRound {
+			r.flush()
 		}
 		place++
 	}
-	offer()
+	r.flush()
+}
+
+func (r *rerun) flush() {
+	r.requests, r.ids = slices.Grow(r.requests, len(r.ops)), slices.Grow(r.ids, len(r.ops))
+	taps, ids := r.requests[:len(r.ops)], r.ids[:len(r.ops)]
+	r.urgent.Chunks(len(taps), opsPerJob, func(from, to int) {
+		r.names.Touch(r.ops[from:to])
+		for i := from; i < to; i++ {
+			taps[i].Request = r.names.Request(&r.ops[i])
+			ids[i] = taps[i].Request.ID(r.genesis.Chain)
+		}
+	})
+	for i := range taps {
+		if i%tapsPerWarming == 0 {
+			r.warm(taps[i:min(i+tapsPerWarming, len(taps))])
+		}
+		if verdict := r.offer(&taps[i].Request, ids[i], 0); verdict.Failure != "" {
+			r.dropped.Set(ids[i], drop{verdict.Failure, r.instead})
+		}
+	}
+	r.ops = r.ops[:0]
 }
