@@ -94,20 +94,17 @@ func (c *credit) pace() {
 // screen checks one signature on the caller's own goroutine, so its stream is not
 // read meanwhile and a flood backs up into the forger's socket. Callers take
 // turns on a share of the cores, one request each, so none can starve another.
-func (g *gateway) screen(t *tap, c *credit) error {
-	if c.behind(t.arrived) {
-		return protocol.Busy
-	}
+func (g *gateway) screen(t *tap) error {
 	select {
 	case g.screening <- struct{}{}:
 		defer func() { <-g.screening }()
-	case <-t.caller.Done():
+	case <-t.ctx.Done():
 		return protocol.Busy
 	}
 	if !t.Request.Verify(g.chain) {
 		return protocol.BadSignature
 	}
-	c.heldUp(t.arrived)
+	t.credit.heldUp(t.arrived)
 	return nil
 }
 

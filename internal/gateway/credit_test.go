@@ -27,7 +27,7 @@ func forgeriesStayOutOfTheGroups(t *testing.T) {
 	// send stands in for the sequencer, and returns how many requests reached the checkers.
 	send := func(encoded []byte, count int, verdict error) (grouped int) {
 		for range count {
-			g.admit(t.Context(), gate, encoded, 0, func(_ protocol.Position, err error) {
+			g.admit(caller{ctx: t.Context(), credit: gate}, encoded, 0, func(_ protocol.Position, err error) {
 				if protocol.CodeOf(err) == protocol.BadSignature {
 					refused++
 				}
@@ -68,13 +68,13 @@ func forgeriesStayOutOfTheGroups(t *testing.T) {
 
 func TestAStreamThatScreeningHoldsUpIsToldToTryAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g, gate := &gateway{screening: make(chan struct{}, 1)}, new(credit)
+		g, gate := &gateway{uplink: new(uplink), unchecked: make(chan *tap, maxUnchecked), screening: make(chan struct{}, 1)}, new(credit)
+		g.registerMetrics(prometheus.NewRegistry())
 		request := protocol.Request{Kind: protocol.KindPay, To: devkeys.Numbered(1).Key(), Amount: 1}
 		request.Sign(g.chain, devkeys.Numbered(0))
-		screen := func() error {
-			next := &tap{caller: t.Context(), arrived: time.Now()}
-			next.Request = request
-			return g.screen(next, gate)
+		screen := func() (refusal error) {
+			g.admit(caller{ctx: t.Context(), credit: gate}, request.Encode(g.chain), 0, func(_ protocol.Position, err error) { refusal = err })
+			return refusal
 		}
 		g.screening <- struct{}{}
 		time.AfterFunc(time.Second, func() { <-g.screening })

@@ -56,14 +56,21 @@ type Config struct {
 	Workers   int // cores for checking signatures
 }
 
+// caller is whoever sent a request.
+type caller struct {
+	ctx    context.Context // ends when it hangs up
+	credit *credit
+	line   *line // nil if it came another way
+}
+
 // tap is a request on its way through the gateway. Whoever holds it answers it,
 // once, or hands it on, unless nobody is left to hear.
 type tap struct {
 	ordering.Tap
-	caller  context.Context // ends when the gate hangs up
+	caller
 	arrived time.Time
 	reply   func(protocol.Position, error) // it never blocks
-	staked  *credit                        // whose stake it is unchecked against; nil if it was screened
+	staked  bool                           // it is unchecked, against a stake from its credit
 	// uncertain is set once a sequencer has been sent it and has not answered.
 	uncertain bool
 }
@@ -117,11 +124,11 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 
 // admit takes in an encoded request. It calls reply once, perhaps before it returns.
 // It holds up a caller that has no credit.
-func (g *gateway) admit(ctx context.Context, credit *credit, encoded []byte, attempt uint64, reply func(protocol.Position, error)) {
-	t := &tap{caller: ctx, arrived: time.Now()}
+func (g *gateway) admit(from caller, encoded []byte, attempt uint64, reply func(protocol.Position, error)) {
+	t := &tap{caller: from, arrived: time.Now()}
 	t.Attempt = cmp.Or(attempt, rand.Uint64()) // a gateway makes copies too, across a failover
 	t.reply = func(position protocol.Position, err error) {
-		credit.settle(err)
+		t.credit.settle(err)
 		if err == nil {
 			g.waits.Observe(time.Since(t.arrived).Seconds())
 		} else {
@@ -142,17 +149,21 @@ func (g *gateway) admit(ctx context.Context, credit *credit, encoded []byte, att
 		t.reply(0, cmp.Or(g.uplink.health(), error(protocol.Busy))) // an outage fills a gateway too
 		return
 	}
-	if !credit.behind(t.arrived) && credit.stake() {
-		t.staked = credit
-	} else if err := g.screen(t, credit); err != nil {
-		t.reply(0, err)
+	if t.credit.behind(t.arrived) {
+		t.reply(0, protocol.Busy)
 		return
+	}
+	if t.staked = t.credit.stake(); !t.staked {
+		if err := g.screen(t); err != nil {
+			t.reply(0, err)
+			return
+		}
 	}
 	select {
 	case g.unchecked <- t:
 	default:
-		if t.staked != nil {
-			credit.earn(stake)
+		if t.staked {
+			t.credit.earn(stake)
 		}
 		t.reply(0, protocol.Busy)
 	}
@@ -194,19 +205,19 @@ func (g *gateway) check(ctx context.Context) error {
 // dropForgeries answers the forged requests of a group, and returns the rest.
 func (g *gateway) dropForgeries(verifier *protocol.Verifier, group []*tap) []*tap {
 	for _, t := range group {
-		if t.staked != nil {
+		if t.staked {
 			verifier.AddRequest(g.chain, &t.Request)
 		}
 	}
 	valid, authentic := verifier.Verify(), group[:0]
 	for _, t := range group {
-		if t.staked != nil {
+		if t.staked {
 			forged := !valid[0]
 			if valid = valid[1:]; forged {
 				t.reply(0, protocol.BadSignature)
 				continue
 			}
-			t.staked.earn(stake)
+			t.credit.earn(stake)
 		}
 		authentic = append(authentic, t)
 	}

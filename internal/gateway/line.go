@@ -14,8 +14,12 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// wrappingSize is the most that Protocol Buffers and a TLS record add to a request.
-const wrappingSize = 50
+const (
+	// wrappingSize is the most that Protocol Buffers and a TLS record add to a request.
+	wrappingSize = 50
+	// A flush is a system call, so a crowd of them is shared among the cores.
+	flushesPerCore = 16
+)
 
 // line is a gate's stream over an api.Line. It has no goroutine of its own: the
 // gateway's sweep reads it, and whoever has an answer writes it. Only when a line
@@ -35,7 +39,7 @@ type line struct {
 
 	sending  sync.Mutex
 	response kestrelv1.TapResponse
-	swept    bool // the sweep is reading it, and will flush when it has done
+	corked   bool // more answers may follow, and whoever corked it will flush
 }
 
 // tapLine serves GatewayService.Tap as an api.Line. The line outlives the request,
@@ -47,7 +51,7 @@ func (g *gateway) tapLine(life context.Context, w http.ResponseWriter, r *http.R
 	}
 	l := &line{wire: wire}
 	ctx, hangUp := context.WithCancel(life)
-	l.stream, l.hangUp = g.newStream(ctx, l.send), hangUp
+	l.stream, l.hangUp = g.newStream(ctx, l, l.send), hangUp
 	g.streams.Inc()
 	context.AfterFunc(ctx, func() {
 		_ = wire.Close()
@@ -62,8 +66,8 @@ func (g *gateway) tapLine(life context.Context, w http.ResponseWriter, r *http.R
 
 // Readable implements poll.Handler.
 func (l *line) Readable() {
-	l.setSwept(true)
-	defer l.setSwept(false)
+	l.cork()
+	defer l.uncork()
 	for plain := l.unexplained == 0; plain && l.unhindered(); {
 		if err := l.receive(); errors.Is(err, poll.ErrNoInput) {
 			if l.unexplained > 0 || l.socket.Spent() {
@@ -138,15 +142,46 @@ func (l *line) send(a answer) {
 func (l *line) write(a answer) {
 	l.sending.Lock()
 	defer l.sending.Unlock()
-	if l.wire.Send(a.describe(&l.response)) != nil || !l.swept && l.wire.Flush() != nil {
+	if l.wire.Send(a.describe(&l.response)) != nil || !l.corked && l.wire.Flush() != nil {
 		l.hangUp()
 	}
 }
 
-func (l *line) setSwept(swept bool) {
+// cork keeps answers back until uncork, and reports whether the caller is the first to do so.
+func (l *line) cork() bool {
 	l.sending.Lock()
 	defer l.sending.Unlock()
-	if l.swept = swept; l.wire.Flush() != nil {
+	first := !l.corked
+	l.corked = true
+	return first
+}
+
+func (l *line) uncork() {
+	l.sending.Lock()
+	defer l.sending.Unlock()
+	if l.corked = false; l.wire.Flush() != nil {
 		l.hangUp()
+	}
+}
+
+// together makes the answers that reply gives to one gate's taps leave in one packet.
+// So a backlog costs less for each tap than the rush hour does, and drains.
+func together(taps []*tap, reply func(int, *tap)) {
+	corked := make([]*line, 0, len(taps))
+	for i, t := range taps {
+		if t.line != nil && t.line.cork() {
+			corked = append(corked, t.line)
+		}
+		reply(i, t)
+	}
+	for ; len(corked) > flushesPerCore; corked = corked[flushesPerCore:] {
+		go uncorkAll(corked[:flushesPerCore])
+	}
+	uncorkAll(corked)
+}
+
+func uncorkAll(lines []*line) {
+	for _, l := range lines {
+		l.uncork()
 	}
 }

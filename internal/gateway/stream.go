@@ -20,9 +20,8 @@ const maxOpenTaps = 16 << 10
 
 // stream is what a gate's two transports have in common.
 type stream struct {
+	caller
 	gateway *gateway
-	ctx     context.Context // ends when the gate hangs up
-	credit  *credit
 	open    chan struct{} // one element for each unanswered request
 	// deliver never blocks. It takes an element from open once the answer is on its way.
 	deliver func(answer)
@@ -39,8 +38,8 @@ func (a answer) describe(into *kestrelv1.TapResponse) *kestrelv1.TapResponse {
 	return into
 }
 
-func (g *gateway) newStream(ctx context.Context, deliver func(answer)) stream {
-	return stream{g, ctx, newCredit(), make(chan struct{}, maxOpenTaps), deliver}
+func (g *gateway) newStream(ctx context.Context, l *line, deliver func(answer)) stream {
+	return stream{caller{ctx, newCredit(), l}, g, make(chan struct{}, maxOpenTaps), deliver}
 }
 
 // unhindered reports whether the next message can be taken at once.
@@ -59,7 +58,7 @@ func (s *stream) take(message *kestrelv1.TapRequest) {
 		s.deliver(answer{err: s.gateway.uplink.health()})
 		return
 	}
-	s.gateway.admit(s.ctx, s.credit, message.GetRequest(), message.GetAttempt(), func(position protocol.Position, err error) {
+	s.gateway.admit(s.caller, message.GetRequest(), message.GetAttempt(), func(position protocol.Position, err error) {
 		s.deliver(answer{tag, position, err})
 	})
 }
@@ -114,7 +113,7 @@ func (g *gateway) Tap(ctx context.Context, wire *connectStream) error {
 	g.streams.Inc()
 	defer g.streams.Dec()
 	out := &outbox{ready: make(chan struct{}, 1)}
-	s := g.newStream(ctx, out.put)
+	s := g.newStream(ctx, nil, out.put)
 	ended := make(chan error, 1)
 	go func() { ended <- s.receiveFrom(wire) }()
 

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -28,7 +29,6 @@ const (
 	// searchInterval is how often the gateway looks for replicas that have joined.
 	searchInterval = time.Second
 	maxGroupSize   = 2048
-	answersPerCore = 16
 )
 
 var (
@@ -136,7 +136,7 @@ func (u *uplink) nextGroup(l *link, request *kestrelv1.OrderRequest) bool {
 		count := min(len(u.waiting), maxGroupSize)
 		// A gate that hung up has sent the same bytes elsewhere. If they were declined
 		// there, this late copy could charge a rider who was turned away.
-		group = slices.DeleteFunc(u.waiting[:count:count], func(t *tap) bool { return t.caller.Err() != nil })
+		group = slices.DeleteFunc(u.waiting[:count:count], func(t *tap) bool { return t.ctx.Err() != nil })
 		u.waiting = u.waiting[count:]
 		u.held.Add(int32(len(group) - count))
 	}
@@ -183,14 +183,7 @@ func (u *uplink) heard(l *link, response *kestrelv1.OrderResponse) {
 	}
 	u.mu.Unlock()
 	for i, group := range groups {
-		for first := 0; first < len(group); first += answersPerCore {
-			// An answer is a system call, so a crowd of them is shared among the cores.
-			if rest := group[first:]; len(rest) > answersPerCore {
-				go u.answer(rest[:answersPerCore], first, response.GetVerdicts()[i])
-			} else {
-				u.answer(rest, first, response.GetVerdicts()[i])
-			}
-		}
+		together(group, func(place int, t *tap) { u.answer(t, place, response.GetVerdicts()[i]) })
 	}
 }
 
@@ -228,24 +221,18 @@ func (u *uplink) chooseLeader() {
 	}
 }
 
-// answer answers taps, which begin at place first in their group.
-func (u *uplink) answer(taps []*tap, first int, verdicts *kestrelv1.Verdicts) {
-	for i, t := range taps {
-		i += first
-		failure := protocol.Code(verdicts.GetFailure())
-		if failure == "" {
-			failure = protocol.Code(verdicts.GetFailures()[uint32(i)])
-		}
-		switch {
-		case failure == "" && i < len(verdicts.GetPositions()):
-			t.reply(protocol.Position(verdicts.GetPositions()[i]), nil)
-		case failure == "" || t.uncertain && failure.Class() == protocol.TryAgain:
-			t.reply(0, errNoAnswer)
-		case failure == protocol.NonceUsed && verdicts.GetForgottenBelow() > 0:
-			u.consult(t, protocol.Position(verdicts.GetForgottenBelow()))
-		default:
-			t.reply(0, failure)
-		}
+// answer answers the tap that has the given place in its group.
+func (u *uplink) answer(t *tap, place int, verdicts *kestrelv1.Verdicts) {
+	failure := protocol.Code(cmp.Or(verdicts.GetFailure(), verdicts.GetFailures()[uint32(place)]))
+	switch {
+	case failure == "" && place < len(verdicts.GetPositions()):
+		t.reply(protocol.Position(verdicts.GetPositions()[place]), nil)
+	case failure == "" || t.uncertain && failure.Class() == protocol.TryAgain:
+		t.reply(0, errNoAnswer)
+	case failure == protocol.NonceUsed && verdicts.GetForgottenBelow() > 0:
+		u.consult(t, protocol.Position(verdicts.GetForgottenBelow()))
+	default:
+		t.reply(0, failure)
 	}
 }
 
@@ -272,11 +259,11 @@ func (u *uplink) expire(cutoff time.Time) {
 	}
 	u.held.Add(-int32(len(expired)))
 	u.mu.Unlock()
-	for _, t := range expired {
+	together(expired, func(_ int, t *tap) {
 		if t.uncertain {
 			t.reply(0, errNoAnswer)
 		} else {
 			t.reply(0, errNoSequencer)
 		}
-	}
+	})
 }

@@ -17,11 +17,11 @@ func TestTapsOfAGateThatHungUpGoNoFurther(t *testing.T) {
 	u := &uplink{leader: leader, sent: map[uint64][]*tap{}}
 	var request kestrelv1.OrderRequest
 
-	u.send([]*tap{{caller: gone}})
+	u.send([]*tap{{caller: caller{ctx: gone}}})
 	if u.nextGroup(leader, &request) || u.held.Load() != 0 {
 		t.Fatalf("%d bytes were sent, and %d taps are held", len(request.Requests), u.held.Load())
 	}
-	u.send([]*tap{{caller: gone}, {caller: t.Context()}})
+	u.send([]*tap{{caller: caller{ctx: gone}}, {caller: caller{ctx: t.Context()}}})
 	if !u.nextGroup(leader, &request) || len(request.Requests) != ordering.TapSize || u.held.Load() != 1 {
 		t.Fatalf("%d bytes were sent, and %d taps are held", len(request.Requests), u.held.Load())
 	}
