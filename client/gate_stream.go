@@ -58,7 +58,7 @@ func (g *Gate) keepOpen(l *line) {
 	var pauses backoff
 	for attempt := 0; g.life.Err() == nil; attempt++ {
 		opened := g.runStream(l, l.addresses[attempt%len(l.addresses)])
-		needed := g.closed(l)
+		needed := g.closed(l, opened)
 		g.failPings(l)
 		switch {
 		case opened:
@@ -105,14 +105,14 @@ func (g *Gate) opened(l *line, hangUp context.CancelFunc) {
 	defer g.mu.Unlock()
 	l.hangUp, l.tried = hangUp, true
 	// Going back to the first line keeps the gates spread as they were configured.
-	if g.active == nil || l == g.lines[0] && len(g.taps.pending) == 0 {
+	if g.active == nil || g.watch.seeking || l == g.lines[0] && len(g.taps.pending) == 0 {
 		g.use(l)
 	}
 	g.noteConnected()
 }
 
 // closed records that l has no stream, and reports whether anyone waits for one.
-func (g *Gate) closed(l *line) (needed bool) {
+func (g *Gate) closed(l *line, wasOpen bool) (needed bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	l.hangUp, l.tried = nil, true
@@ -120,6 +120,9 @@ func (g *Gate) closed(l *line) (needed bool) {
 		g.use(g.standby())
 	}
 	g.noteConnected()
+	if wasOpen && g.watch.seeking { // an idle standby can have been dead for long, and its gateway be back
+		return true
+	}
 	return g.active == nil && (len(g.taps.pending) > 0 || g.connected.Err() == nil)
 }
 
@@ -148,8 +151,11 @@ func (g *Gate) use(l *line) {
 
 // flush gets the outbox sent, or else a line opened for it.
 func (g *Gate) flush() {
+	if len(g.taps.outbox) == 0 || !g.taps.due(time.Now()) {
+		return
+	}
 	for _, l := range g.lines {
-		if len(g.taps.outbox) > 0 && !g.taps.window.full(g.taps.sent) && (l == g.active || g.active == nil) {
+		if l == g.active || g.active == nil {
 			await.Wake(l.wake)
 		}
 	}

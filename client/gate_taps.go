@@ -45,6 +45,7 @@ type tapBook struct {
 	outbox  []*tap
 	sent    int
 	window  window
+	pace    pace
 	worked  time.Time // when the gateway last gave a verdict, or said that it was busy
 
 	parked  []*tap
@@ -68,10 +69,18 @@ func (b *tapBook) add(t *tap) {
 	b.outbox = append(b.outbox, t)
 }
 
+// due reports whether any tap is to be sent now.
+func (b *tapBook) due(now time.Time) bool {
+	return len(b.outbox) > 0 && !b.window.full(b.sent) && !b.pace.holds(b.outbox, now)
+}
+
 // takeOutbox appends to into the taps that are to be sent now.
 func (b *tapBook) takeOutbox(into []*tap) []*tap {
 	now, taken := time.Now(), 0
-	for ; taken < len(b.outbox) && !b.window.full(b.sent); taken++ {
+	if !b.due(now) {
+		return into
+	}
+	for b.pace.flown = now; taken < len(b.outbox) && !b.window.full(b.sent); taken++ {
 		t := b.outbox[taken]
 		if !b.isPending(t) {
 			continue
@@ -104,6 +113,7 @@ func (b *tapBook) answer(tag uint64, err error, now time.Time) *tap {
 	case t == nil || !t.sent:
 	case isVerdict(err):
 		b.window.answered(t.sentAt, now)
+		b.pace.noteVerdict(t.sentAt, now)
 	default:
 		if len(b.parked) == 0 {
 			b.retryAt = now.Add(b.pauses.next())

@@ -255,20 +255,41 @@ func TestAVerdictCountsThoughTheGateHasLeftItsLine(t *testing.T) {
 }
 
 // When one gateway of two has died, the other is slow, and would not survive a handshake from every gate.
-func TestAGateWhoseStandbyIsDownIsSlowToHangUp(t *testing.T) {
-	gate := NewGate([]string{"first", "standby"}, WithStandby())
-	defer gate.Close()
-	gate.mu.Lock()
-	defer gate.mu.Unlock()
-	hungUp, ticks := false, 0
-	gate.active, gate.lines[0].hangUp = gate.lines[0], func() { hungUp = true }
-	for now := time.Now(); !hungUp && ticks < 1000; ticks++ {
-		if _, leave := gate.watch.tick(&tapBook{sent: 1}, now); leave {
-			gate.leave()
+func TestAGateWithNowhereElseToGoIsSlowToHangUp(t *testing.T) {
+	for _, gate := range []*Gate{NewGate([]string{"first", "standby"}, WithStandby()), NewGate([]string{"only"})} {
+		defer gate.Close()
+		gate.mu.Lock()
+		defer gate.mu.Unlock()
+		hungUp, ticks := false, 0
+		gate.active, gate.lines[0].hangUp = gate.lines[0], func() { hungUp = true }
+		for now := time.Now(); !hungUp && ticks < 1000; ticks++ {
+			if _, leave := gate.watch.tick(&tapBook{sent: 1}, now); leave {
+				gate.leave()
+			}
+		}
+		if waited := time.Duration(ticks) * tickInterval; waited < 3*time.Second || !hungUp {
+			t.Errorf("with %d lines, after %v of silence, hung up is %v", len(gate.lines), waited, hungUp)
 		}
 	}
-	if waited := time.Duration(ticks) * tickInterval; waited < 3*time.Second || !hungUp {
-		t.Fatalf("after %v of silence, hung up is %v", waited, hungUp)
+}
+
+// A gateway that is restarted may leave idle lines that still look open.
+func TestAGateThatFindsItsStandbyDeadDialsItAgainAndUsesIt(t *testing.T) {
+	gate := NewGate([]string{"silent", "restarted"}, WithStandby())
+	defer gate.Close()
+	first, standby := gate.lines[0], gate.lines[1]
+	gate.opened(first, func() {})
+	gate.opened(standby, func() {})
+	gate.watch.depart(time.Now())
+	gate.leave()
+	if !gate.closed(standby, true) {
+		t.Error("it is in no hurry to dial")
+	}
+	if gate.closed(standby, false) {
+		t.Error("it would go on dialling a gateway that is down")
+	}
+	if gate.opened(standby, func() {}); gate.active != standby {
+		t.Error("it stays with the gateway that it gave up on")
 	}
 }
 

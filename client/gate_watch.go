@@ -24,9 +24,9 @@ const (
 	calmFactor    = 4
 	// Pings add to the load too: ten a second from every gate are three times the rush hour, and
 	// keep a gateway slow that has once fallen behind. So an answered ping is a doubling as well,
-	// up to this many, with which a ping still goes before a tap counts as late.
+	// and so is a strain, up to this many, with which a ping still goes before a tap counts as late.
 	mostPingDoublings = 2
-	// With fewer doublings than this, a gate whose standby is down keeps the one line that it has.
+	// With fewer doublings than this, a gate with nowhere else to go keeps the one line that it has.
 	lastLineDoublings = 4
 
 	// returnInterval is how often a gate on its standby asks whether it can go back.
@@ -40,12 +40,13 @@ type watch struct {
 	doublings int
 	doubled   time.Time
 	left      time.Time
+	seeking   bool      // it has given up on a gateway, and had no verdict since
 	asked     time.Time // whether it can go back
 }
 
 // noteVerdict records that the gateway gave a verdict, and how long it took.
 func (w *watch) noteVerdict(took time.Duration) {
-	if w.useless = 0; took < pingTicks*tickInterval {
+	if w.useless, w.seeking = 0, false; took < pingTicks*tickInterval {
 		w.doublings = max(w.doublings-1, 0)
 	}
 }
@@ -54,6 +55,9 @@ func (w *watch) noteVerdict(took time.Duration) {
 func (w *watch) tick(taps *tapBook, now time.Time) (ping, leave bool) {
 	if w.silent == 0 && w.calm(w.doubled, now) {
 		w.doublings = 0
+	}
+	if taps.pace.strained(now) {
+		w.double(mostPingDoublings, now)
 	}
 	if len(taps.parked) > 0 {
 		w.useless++
@@ -72,7 +76,7 @@ func (w *watch) tick(taps *tapBook, now time.Time) (ping, leave bool) {
 
 func (w *watch) depart(now time.Time) {
 	w.double(mostDoublings, now)
-	w.left = now
+	w.left, w.seeking = now, true
 }
 
 func (w *watch) double(most int, now time.Time) {
@@ -129,11 +133,12 @@ func (g *Gate) probe(sentAt time.Time) {
 // leave turns to another gateway. If that is the standby, the old line stays open, to
 // come back to without a handshake. The caller holds the lock.
 func (g *Gate) leave() {
+	untried := len(g.lines) == 1 && len(g.active.addresses) > 1 // only a new dial can reach the others
 	switch standby := g.standby(); {
 	case standby != nil:
 		g.use(standby)
-	case len(g.lines) > 1 && g.watch.doublings < lastLineDoublings:
-		// Its gateway now has every gate, and a handshake from each would be the end of it.
+	case !untried && g.watch.doublings < lastLineDoublings:
+		// Its gateway may now have every gate, and a handshake from each would be the end of it.
 		g.watch.silent, g.watch.useless = 0, 0
 		for _, l := range g.lines {
 			await.Wake(l.wake)

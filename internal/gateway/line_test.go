@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/api"
 	"github.com/kestrel-transit/kestrel/internal/node/poll"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 const (
@@ -114,4 +116,63 @@ func serveLines(t *testing.T, life context.Context, layer laboured) string {
 		}
 	})
 	return "http://" + listener.Addr().String()
+}
+
+// tallied is a listener whose connections count their writes.
+type tallied struct {
+	net.Listener
+	writes *atomic.Int32
+}
+
+type talliedConn struct {
+	net.Conn
+	writes *atomic.Int32
+}
+
+func (l tallied) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return talliedConn{conn, l.writes}, err
+}
+
+func (c talliedConn) Write(p []byte) (int, error) {
+	c.writes.Add(1)
+	return c.Conn.Write(p)
+}
+
+func TestAGroupsAnswersToOneGateTakeOneWrite(t *testing.T) {
+	const gates, tapsEach = 3 * flushesPerCore, 5
+	var writes atomic.Int32
+	accepted := make(chan *line)
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))(t)
+	defer listener.Close()
+	go http.Serve(tallied{listener, &writes}, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		wire, _ := api.AcceptLine(w, r, maxMessageSize) // the dial fails too
+		accepted <- &line{wire: wire}
+	}))
+	var ends []*api.Line
+	group, verdicts := make([]*tap, gates*tapsEach), new(kestrelv1.Verdicts)
+	for gate := range gates {
+		ends = append(ends, must(api.DialLine(t.Context(), api.NewLineTransport(nil), "http://"+listener.Addr().String(), maxMessageSize))(t))
+		l := <-accepted
+		defer l.wire.Close()
+		for place := gate; place < len(group); place += gates {
+			group[place] = &tap{caller: caller{line: l}, reply: func(at protocol.Position, err error) { l.write(answer{position: at, err: err}) }}
+		}
+	}
+	for place := range group {
+		verdicts.Positions = append(verdicts.Positions, uint64(place))
+	}
+
+	writes.Store(0)
+	u := &uplink{sent: map[uint64][]*tap{0: group}}
+	u.heard(new(link), &kestrelv1.OrderResponse{Verdicts: []*kestrelv1.Verdicts{verdicts}})
+	for place := range group {
+		var response kestrelv1.TapResponse
+		if err := ends[place%gates].Receive(&response); err != nil || response.GetPosition() != uint64(place) {
+			t.Fatalf("tap %d was answered with %v, %v", place, &response, err)
+		}
+	}
+	if writes.Load() != gates {
+		t.Fatalf("%d gates took %d writes", gates, writes.Load())
+	}
 }
