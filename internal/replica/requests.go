@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -12,8 +11,8 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/replica/wire"
 )
 
-// Propose offers a copy of command to the group, and does not wait. The commands
-// of one goroutine that are applied at all are applied in its order.
+// Propose offers the group a command, which must not be modified afterwards, and does
+// not wait. The commands of one goroutine that are applied at all are applied in its order.
 //
 // done is called exactly once, and never from inside Propose: on the apply
 // goroutine with the result of the local Apply, so it must be quick, or on some
@@ -23,7 +22,6 @@ func (n *Node) Propose(command []byte, done func(result any, err error)) {
 		go done(nil, ErrTooLarge)
 		return
 	}
-	command = bytes.Clone(command)
 	if !n.step(func(c *core.Core) { c.Propose(command, done) }) {
 		go done(nil, fmt.Errorf("%w: %w", ErrUnknown, ErrStopped))
 	}
