@@ -91,8 +91,8 @@ type Group interface {
 	Barrier(ctx context.Context) error
 }
 
-// Order asks for a group of taps to be confirmed. It returns at once,
-// and done must be quick.
+// Order asks for a group of taps to be confirmed. It returns at once and does
+// not keep the taps, and done must be quick.
 type Order func(taps []ordering.Tap, done func(ordering.Verdicts, error))
 
 // Conduct lets a drill make a sequencer misbehave, by standing between the
@@ -143,6 +143,7 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	audit, stopAudit := s.startAudit(halt)
 	defer stopAudit()
 	s.machine = ordering.New(cfg.Genesis, cfg.Signer, parallel.Workers(cfg.Workers), audit)
+	s.machine.StockUp(func(job func()) { go job() })
 	s.metrics = newMetrics(env.Metrics, s)
 	if s.replica, err = s.openReplica(); err != nil {
 		return err

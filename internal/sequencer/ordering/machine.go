@@ -53,6 +53,8 @@ type Machine struct {
 	revision uint64          // how many of those there have been
 
 	taps []Tap // room for those of one command
+
+	fullBatches *stock[[]byte]
 }
 
 // batch is a sealed batch of the tail.
@@ -81,7 +83,7 @@ func (m *Machine) startFrom(checkpoint settlement.Checkpoint) {
 	m.soft = checkpoint.State.Clone()
 	m.soft.Unshare() // or the first second of taps would copy every account
 	m.anchor.replace(checkpoint)
-	m.tail, m.took = nil, positions{floor: m.forgotten}
+	m.tail, m.took = nil, positions{floor: m.forgotten, stock: m.took.stock}
 	m.openBatch(0)
 }
 
@@ -171,14 +173,22 @@ func (m *Machine) add(op *protocol.Op) {
 
 func (m *Machine) seal() {
 	tx := m.open.Seal(m.genesis.Chain, m.signer, m.Head(), m.soft.Processed())
+	size := len(tx.Encoded)
+	if n := len(m.tail); n > 0 { // a block cuts one batch short, and says nothing about the next
+		size = max(size, len(m.tail[n-1].tx.Encoded))
+	}
 	m.tail = append(m.tail, batch{tx: tx, end: m.soft.Position()})
-	m.openBatch(len(tx.Encoded))
+	m.openBatch(size)
 }
 
 // openBatch starts a batch with room for a little more than the last one held,
 // so that it seldom has to grow while a tap waits.
 func (m *Machine) openBatch(lastSize int) {
-	m.open = protocol.NewBatchBuilder(min(lastSize+lastSize/8, sealAtBytes+protocol.MaxOpSize))
+	const full = sealAtBytes + protocol.MaxOpSize
+	size := min(lastSize+lastSize/8, full)
+	m.open = protocol.NewBatchBuilderIn(m.fullBatches.take(size == full, func() []byte {
+		return make([]byte, protocol.MaxBatchSize-protocol.MaxOpsSize+size)
+	}))
 }
 
 // replay executes a sealed batch on the soft state, and adds it to the tail.

@@ -32,8 +32,8 @@ const (
 // The zero value is empty.
 type positions struct {
 	generations []generation // oldest first
-	spare       generation   // one that was let go of, to be used again
 	floor       protocol.Position
+	stock       *stock[generation]
 }
 
 type generation struct {
@@ -72,13 +72,9 @@ func (p *positions) begin() {
 	if n := len(p.generations); n > 0 {
 		size = min(2*cap(p.generations[n-1].entries), generationSize)
 	}
-	next := p.spare
-	if p.spare = (generation{}); cap(next.entries) == size {
-		next.keepFirst(0)
-	} else {
-		next = generation{entries: make([]applied, 0, size), slots: make([]uint32, 2*size)}
-	}
-	p.generations = append(p.generations, next)
+	p.generations = append(p.generations, p.stock.take(size == generationSize, func() generation {
+		return generation{entries: make([]applied, 0, size), slots: make([]uint32, 2*size)}
+	}))
 }
 
 func (p *positions) find(id protocol.Hash) (protocol.Position, bool) {
@@ -101,7 +97,6 @@ func (p *positions) find(id protocol.Hash) (protocol.Position, bool) {
 func (p *positions) forgetBelow(floor protocol.Position) {
 	p.floor = floor
 	for len(p.generations) > 0 && p.generations[0].below(floor) == len(p.generations[0].entries) {
-		p.spare = p.generations[0]
 		p.generations = slices.Delete(p.generations, 0, 1)
 	}
 }

@@ -13,7 +13,7 @@ func TestPositionsAreFoundUntilFinalOrCut(t *testing.T) {
 		return id
 	}
 	const floor, cut, end = generationSize + 10, 2*generationSize - 10, 2*generationSize + 10
-	var p positions
+	p := positions{stock: newStock(func(job func()) { go job() }, touchGeneration)}
 	for position := range protocol.Position(end) {
 		p.add(id(position), position)
 	}
@@ -32,7 +32,7 @@ func TestPositionsAreFoundUntilFinalOrCut(t *testing.T) {
 		t.Errorf("a request that was run again is found (%v) at %d", found, got)
 	}
 
-	// A generation that is used again keeps nothing of its past.
+	// Generations that come after a cut know nothing of what came before.
 	p.forgetBelow(cut)
 	for position := protocol.Position(end); position < end+2*generationSize; position++ {
 		p.add(id(position), position)
