@@ -5,11 +5,13 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/api"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/internal/node"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -34,6 +36,7 @@ type link struct {
 	queries   *http.Transport
 	sequencer kestrelv1.SequencerServiceClient
 	wake      chan struct{}
+	restUs    atomic.Uint64 // between groups, as the replica last asked
 
 	// As last heard. The uplink's lock guards them.
 	term      uint64
@@ -89,6 +92,7 @@ func (l *link) stream(ctx context.Context) (heard bool, err error) {
 			return heard, err
 		}
 		silence.Reset(linkSilence)
+		l.restUs.Store(response.GetRestUs())
 		l.uplink.heard(l, response)
 	}
 }
@@ -100,6 +104,7 @@ func (l *link) sendGroups(ctx context.Context, line *api.Line) {
 			if line.Send(&request) != nil || line.Flush() != nil {
 				return // Receive will say why
 			}
+			l.rest(len(request.Requests) / ordering.TapSize)
 		}
 		select {
 		case <-l.wake:
@@ -110,5 +115,12 @@ func (l *link) sendGroups(ctx context.Context, line *api.Line) {
 		case <-ctx.Done():
 			return
 		}
+	}
+}
+
+// rest pauses after a group, if the replica has so many gateways that it wants fewer than the sweep makes.
+func (l *link) rest(taps int) {
+	if rest := time.Duration(l.restUs.Load()) * time.Microsecond; rest > groupInterval && taps < maxGroupSize {
+		time.Sleep(min(rest, pulseInterval))
 	}
 }

@@ -47,3 +47,23 @@ func TestAGatewayThatHearsButIsNotHeardFailsPings(t *testing.T) {
 		}
 	})
 }
+
+func TestALinkRestsOnlyAsLongAsItHelps(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, c := range []struct {
+			taps          int
+			asked, rested time.Duration
+		}{
+			{1, groupInterval, 0},
+			{1, 2 * time.Millisecond, 2 * time.Millisecond},
+			{maxGroupSize, 2 * time.Millisecond, 0},
+			{1, time.Hour, pulseInterval},
+		} {
+			l, start := &link{}, time.Now()
+			l.restUs.Store(uint64(c.asked.Microseconds()))
+			if l.rest(c.taps); time.Since(start) != c.rested {
+				t.Errorf("asked for %v after %d taps, it rested %v", c.asked, c.taps, time.Since(start))
+			}
+		}
+	})
+}

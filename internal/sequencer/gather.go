@@ -41,7 +41,7 @@ type heldGroup struct {
 	done func(ordering.Verdicts, error)
 }
 
-// gather returns an Order that calls next less often. That must not keep the taps.
+// gather returns an Order that calls next less often.
 func gather(next Order) Order {
 	g := &gatherer{next: next}
 	g.timer = time.AfterFunc(time.Hour, func() { g.pass(func() {}) })

@@ -32,7 +32,7 @@ func NewInline(cfg Config, group Group, base Base, log *slog.Logger, halt func(e
 			}
 		},
 	})
-	in := &Inline{s, &steward{sequencer: s, commit: s.commit}, &service{s, s.order}}
+	in := &Inline{s, &steward{sequencer: s, commit: s.commit}, &service{sequencer: s, order: s.order}}
 	if cfg.Conduct != nil {
 		in.service.order, s.base = cfg.Conduct.WrapOrder(s.order), cfg.Conduct.WrapBase(base)
 	}
@@ -55,7 +55,7 @@ func (in *Inline) Round(ctx context.Context, term uint64, tip *protocol.Header) 
 
 // Order takes a group of taps as a gateway sends it.
 func (in *Inline) Order(encoded []byte, done func(ordering.Verdicts, error)) {
-	if taps, err := ordering.DecodeTaps(encoded); err != nil {
+	if taps, err := ordering.DecodeTaps(nil, encoded); err != nil {
 		done(ordering.Verdicts{}, err)
 	} else {
 		in.service.order(taps, done)

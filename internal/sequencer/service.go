@@ -20,12 +20,16 @@ const (
 	maxOpenGroups = 4096
 	// statusInterval lets a gateway tell a quiet replica from a dead connection.
 	statusInterval = 50 * time.Millisecond
+	// restPerLine has all gateways together send some 8,000 groups a second at most. Each
+	// costs the leader a packet and a wake-up, and more would only wait to be gathered.
+	restPerLine = 125 * time.Microsecond
 )
 
 // service is what gateways talk to.
 type service struct {
 	*sequencer
 	order Order
+	lines atomic.Int64 // open now
 }
 
 // orderLine serves a gateway's line until either side ends it.
@@ -34,6 +38,8 @@ func (s *service) orderLine(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		return
 	}
+	s.lines.Add(1)
+	defer s.lines.Add(-1)
 	ctx, stop := context.WithCancel(r.Context())
 	defer stop()
 	context.AfterFunc(ctx, func() { _ = line.Close() })
@@ -55,6 +61,7 @@ func (s *service) orderLine(w http.ResponseWriter, r *http.Request) {
 		_, standingChanged := s.inStep.get()
 		response.Term, response.Accepting = s.accepting()
 		response.Height, response.UnheardMs = uint64(s.height()), uint64(heard.since().Milliseconds())
+		response.RestUs = uint64(min(time.Duration(s.lines.Load())*restPerLine, longestGatherTime).Microseconds())
 		if line.Send(&response) != nil || line.Flush() != nil {
 			return
 		}
@@ -89,6 +96,7 @@ func (h *lastHeard) since() time.Duration {
 }
 
 func (s *service) receiveGroups(ctx context.Context, line *api.Line, heard *lastHeard, open chan<- struct{}, answers chan<- *kestrelv1.Verdicts) error {
+	var taps []ordering.Tap
 	for request := new(kestrelv1.OrderRequest); ; {
 		if err := line.Receive(request); err != nil {
 			return err
@@ -96,8 +104,8 @@ func (s *service) receiveGroups(ctx context.Context, line *api.Line, heard *last
 		if heard.mark(); len(request.GetRequests()) == 0 {
 			continue
 		}
-		taps, err := ordering.DecodeTaps(request.GetRequests())
-		if err != nil {
+		var err error
+		if taps, err = ordering.DecodeTaps(taps[:0], request.GetRequests()); err != nil {
 			return err
 		}
 		select {

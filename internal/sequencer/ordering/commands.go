@@ -26,7 +26,7 @@ func (m *Machine) Apply(command []byte) any {
 	switch {
 	case len(command) >= 9 && command[0] == commandOrder:
 		var err error
-		if m.taps, err = appendDecoded(m.taps[:0], command[9:]); err != nil {
+		if m.taps, err = DecodeTaps(m.taps[:0], command[9:]); err != nil {
 			return err
 		}
 		return m.order(m.taps, protocol.Height(binary.BigEndian.Uint64(command[1:])))

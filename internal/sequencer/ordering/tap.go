@@ -25,10 +25,8 @@ func (t *Tap) Append(b []byte) []byte {
 	return t.Request.AppendBody(binary.BigEndian.AppendUint64(b, t.Attempt))
 }
 
-// DecodeTaps reads payments and burns that were appended one after another.
-func DecodeTaps(encoded []byte) ([]Tap, error) { return appendDecoded(nil, encoded) }
-
-func appendDecoded(taps []Tap, encoded []byte) ([]Tap, error) {
+// DecodeTaps appends to taps the payments and burns that were encoded one after another.
+func DecodeTaps(taps []Tap, encoded []byte) ([]Tap, error) {
 	if len(encoded)%TapSize != 0 {
 		return nil, protocol.Malformed.With("%d bytes are not a whole number of taps", len(encoded))
 	}

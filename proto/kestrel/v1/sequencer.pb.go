@@ -85,7 +85,9 @@ type OrderResponse struct {
 	Height    uint64 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
 	// How long the replica has had nothing from the gateway, whose own heartbeat is an
 	// empty request. It tells a gateway that hears but is not heard.
-	UnheardMs     uint64 `protobuf:"varint,5,opt,name=unheard_ms,json=unheardMs,proto3" json:"unheard_ms,omitempty"`
+	UnheardMs uint64 `protobuf:"varint,5,opt,name=unheard_ms,json=unheardMs,proto3" json:"unheard_ms,omitempty"`
+	// How long the gateway should leave between groups that are not full.
+	RestUs        uint64 `protobuf:"varint,6,opt,name=rest_us,json=restUs,proto3" json:"rest_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -151,6 +153,13 @@ func (x *OrderResponse) GetHeight() uint64 {
 func (x *OrderResponse) GetUnheardMs() uint64 {
 	if x != nil {
 		return x.UnheardMs
+	}
+	return 0
+}
+
+func (x *OrderResponse) GetRestUs() uint64 {
+	if x != nil {
+		return x.RestUs
 	}
 	return 0
 }
@@ -375,14 +384,15 @@ const file_kestrel_v1_sequencer_proto_rawDesc = "" +
 	"kestrel.v1\x1a\x18kestrel/v1/gateway.proto\"@\n" +
 	"\fOrderRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x1a\n" +
-	"\brequests\x18\x02 \x01(\fR\brequests\"\xaa\x01\n" +
+	"\brequests\x18\x02 \x01(\fR\brequests\"\xc3\x01\n" +
 	"\rOrderResponse\x120\n" +
 	"\bverdicts\x18\x01 \x03(\v2\x14.kestrel.v1.VerdictsR\bverdicts\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1c\n" +
 	"\taccepting\x18\x03 \x01(\bR\taccepting\x12\x16\n" +
 	"\x06height\x18\x04 \x01(\x04R\x06height\x12\x1d\n" +
 	"\n" +
-	"unheard_ms\x18\x05 \x01(\x04R\tunheardMs\"\xfe\x01\n" +
+	"unheard_ms\x18\x05 \x01(\x04R\tunheardMs\x12\x17\n" +
+	"\arest_us\x18\x06 \x01(\x04R\x06restUs\"\xfe\x01\n" +
 	"\bVerdicts\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x18\n" +
 	"\afailure\x18\x02 \x01(\tR\afailure\x12\x1c\n" +
