@@ -377,3 +377,18 @@ func TestRecordHasTheBlocksThatAFrozenNodeMissed(t *testing.T) {
 		t.Errorf("three reorgs of 40 left %d abandoned blocks, and blocks.csv has %d lines of %d", abandoned, lines, len(result.Headers))
 	}
 }
+
+// So many fares in one second take two lanes, and the audit then waits until they are sent.
+func TestAnAuditThatWaitsStillJudgesEveryRow(t *testing.T) {
+	dir := t.TempDir()
+	if err := (workload.Traffic{Accounts: 5000, Gates: 8, Rate: 42_000, Duration: time.Second, Seed: 1}).Generate(dir, 100*time.Millisecond); err != nil {
+		t.Fatal(err)
+	}
+	options := bench.Options{Workload: dir, Out: t.TempDir(), Local: devnet.Config{Binary: devnettest.Binary(t)}, Patience: 5 * time.Minute}
+	mustRun(t, options)
+	for _, line := range readLines(t, options.Out, "history.csv") {
+		if !strings.Contains(line, ",confirmed,applied,") {
+			t.Fatalf("a row ended as %s", line)
+		}
+	}
+}

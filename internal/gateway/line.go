@@ -124,6 +124,7 @@ func (l *line) end(err error) {
 	defer l.hangUp()
 	if protocol.CodeOf(err).Class() == protocol.Refused && l.awaitAnswers() {
 		l.write(answer{err: err})
+		l.uncork() // whoever corked it might be too late
 	}
 }
 
