@@ -3,8 +3,10 @@ package client
 import "time"
 
 const (
-	// A verdict is slow if it takes slowBy longer than the quickest that the gate has had.
-	slowBy = 100 * time.Millisecond
+	// A verdict is slow if it takes slowBy longer than the quickest, which is
+	// forgotten after quickestTime in case the way to the gateway has become longer.
+	slowBy       = 100 * time.Millisecond
+	quickestTime = 10 * time.Second
 	// A late verdict, or two slow ones within strainTime, begin a strain. It ends when none has been slow for as long.
 	strainTime = 2 * time.Second
 	// Under strain taps leave once in gatherTime, or as soon as they fill a packet.
@@ -21,6 +23,7 @@ const (
 // One slow verdict is no strain: it may have been a failover, which is over.
 type pace struct {
 	quickest time.Duration
+	quick    time.Time // when that came
 	slow     time.Time // when the last slow verdict came
 	strain   time.Time // when the last one came that showed a strain
 	flown    time.Time // when taps last left
@@ -28,8 +31,8 @@ type pace struct {
 
 func (p *pace) noteVerdict(sentAt, now time.Time) {
 	took := now.Sub(sentAt)
-	if p.quickest == 0 || took < p.quickest {
-		p.quickest = took
+	if took < p.quickest || now.Sub(p.quick) > quickestTime {
+		p.quickest, p.quick = took, now
 	}
 	if took < p.quickest+slowBy {
 		return

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -33,11 +34,12 @@ func TestOnlyAStrainMakesTapsWaitForEachOther(t *testing.T) {
 		flights []time.Duration
 		gathers bool
 	}{
-		"a failover":            {[]time.Duration{quick, slow}, false},
-		"a gate that is far":    {[]time.Duration{slow, slow, slow}, false},
-		"packets that are lost": {[]time.Duration{quick, slow, quick, slow}, true},
-		"an outage":             {[]time.Duration{quick, 2 * lateAfter}, true},
-		"a strain that is over": {[]time.Duration{quick, slow, slow, quick, quick, quick, quick, quick, quick, quick}, false},
+		"a failover":             {[]time.Duration{quick, slow}, false},
+		"a gate that is far":     {[]time.Duration{slow, slow, slow}, false},
+		"packets that are lost":  {[]time.Duration{quick, slow, quick, slow}, true},
+		"a way that grew longer": {append([]time.Duration{quick}, slices.Repeat([]time.Duration{slow}, 30)...), false},
+		"an outage":              {[]time.Duration{quick, 2 * lateAfter}, true},
+		"a strain that is over":  {[]time.Duration{quick, slow, slow, quick, quick, quick, quick, quick, quick, quick}, false},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var book pacedBook

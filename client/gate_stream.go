@@ -120,10 +120,10 @@ func (g *Gate) closed(l *line, wasOpen bool) (needed bool) {
 		g.use(g.standby())
 	}
 	g.noteConnected()
-	if wasOpen && g.watch.seeking { // an idle standby can have been dead for long, and its gateway be back
-		return true
+	if len(g.taps.pending) == 0 {
+		return g.active == nil && g.connected.Err() == nil
 	}
-	return g.active == nil && (len(g.taps.pending) > 0 || g.connected.Err() == nil)
+	return g.active == nil || wasOpen && g.watch.seeking // an idle standby can have died long ago, and its gateway be back
 }
 
 func (g *Gate) noteConnected() {

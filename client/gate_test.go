@@ -281,6 +281,7 @@ func TestAGateThatFindsItsStandbyDeadDialsItAgainAndUsesIt(t *testing.T) {
 	gate.opened(first, func() {})
 	gate.opened(standby, func() {})
 	gate.watch.depart(time.Now())
+	gate.taps.add(&tap{done: func(protocol.Position, error) {}})
 	gate.leave()
 	if !gate.closed(standby, true) {
 		t.Error("it is in no hurry to dial")
