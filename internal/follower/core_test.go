@@ -296,7 +296,7 @@ func TestReadersAndSavesRunBesideReorgs(t *testing.T) {
 			must(s.world.Reorg(&chain.Reorg{Depth: 7}))
 		}
 		now = now.Add(checkpointInterval / 4)
-		check(store.saveIfDue(now))
+		check(store.saveIfDue(now, false))
 	}
 	stop()
 	reader.Wait()

@@ -151,12 +151,17 @@ func (f *follower) followFromDisk(ctx context.Context, rebuild bool) (err error)
 	covering.Go(func() { f.cover(ctx, store.core) })
 	err = feeder.run(ctx, func() error {
 		feeder.giveWay(ctx)
-		return store.saveIfDue(time.Now())
+		return f.saveIfDue(store)
 	})
 	if err != nil {
 		return err
 	}
 	return store.saveNow()
+}
+
+func (f *follower) saveIfDue(s *store) error {
+	now := time.Now()
+	return s.saveIfDue(now, f.freshness.Behind(s.core.Progress(), now) == "")
 }
 
 // poll keeps asking the base chain for its tip.

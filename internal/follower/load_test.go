@@ -106,7 +106,7 @@ func (l *load) play(blocks iter.Seq[*protocol.Block], checkInstead func(protocol
 			settling, l.cpu = began, cpuTime()
 		}
 		// Checkpoints come as often as they would if the blocks came on time.
-		check(errors.Join(l.core.Extend(block), l.saveIfDue(time.Now().Add(time.Duration(block.Height)*protocol.DefaultBlockTime))))
+		check(errors.Join(l.core.Extend(block), l.saveIfDue(time.Now().Add(time.Duration(block.Height)*protocol.DefaultBlockTime), false)))
 		l.took = append(l.took, time.Since(began))
 	}
 	l.wall, l.cpu = time.Since(settling), cpuTime()-l.cpu

@@ -227,7 +227,7 @@ func (f *follower) runStandIn(ctx context.Context, core *Core, standIn *store) (
 		if own.Tip.Height > other.Tip.Height && !feeder.answers.Swap(true) {
 			f.log.Warn("answering from a checkpoint: the history is incomplete", "up_to", standIn.core.inherited.Height)
 		}
-		return standIn.saveIfDue(time.Now())
+		return f.saveIfDue(standIn)
 	})
 	switch {
 	case errors.Is(err, errRelieved):

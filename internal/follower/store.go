@@ -30,7 +30,8 @@ type store struct {
 	path    string // of the checkpoint
 	log     *slog.Logger
 
-	restorable bool // it was loaded from a checkpoint, or saveNow has written one
+	restorable   bool // it was loaded from a checkpoint, or saveNow has written one
+	savedCurrent bool // a save has begun while the Core was current
 
 	saved  time.Time
 	hurry  chan struct{} // closed to make the save in progress finish at full speed
@@ -71,14 +72,17 @@ func openStore(dir string, genesis *account.Genesis, rebuild bool, run parallel.
 }
 
 // saveIfDue starts a save in the background, and reports the failure of an earlier one.
-func (s *store) saveIfDue(now time.Time) error {
+// One is due as soon as the Core is first current: catching up keeps the cores busy, so
+// an interval of it would take a restart as long again.
+func (s *store) saveIfDue(now time.Time, current bool) error {
 	select {
 	case err := <-s.saving:
 		s.saving, s.saved = nil, now
 		return err
 	default:
 	}
-	if s.saving == nil && now.Sub(s.saved) >= checkpointInterval {
+	if s.saving == nil && (now.Sub(s.saved) >= checkpointInterval || current && !s.savedCurrent) {
+		s.savedCurrent = s.savedCurrent || current
 		s.startSaving()
 	}
 	return nil
