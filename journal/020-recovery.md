@@ -18,7 +18,7 @@ hung disk, or a long log still to replay, it kept the lead and kept everybody wa
   without us is quicker. After an election timeout of that, the leader hands over to the next member that holds everything.
 
 A new leader that is still replaying does the same. After a power cut all of them are, and the lead circles until it finds the first
-to finish: 13 handovers in 10 s in run 1. Each member's patience doubles as it goes, so that ends even if none is quick.
+to finish: 13 handovers in 10 s in run 1. Each member's patience doubles as it goes, so that ends even if none is quick. ([Later](038-three-slow-recoveries.md), members learnt who has finished.)
 
 With the sequencer leader's disk capped at 20 operations a second, or frozen, the worst second's p99 was 0.17 to 0.22 s, and once 0.85 s. A kill costs the same.
 

@@ -45,6 +45,6 @@ Now it retires if the follower is current first.
 
 ## The price
 
-Until the history is whole, the process holds two of everything (2.3 GiB, against 1.3) and checks the newest blocks twice. A restart fetches a new checkpoint.
+Until the history is whole, the process holds two of everything (2.3 GiB, against 1.3) and checks the newest blocks twice. A restart fetched a new checkpoint, until [the stand-in was saved too](038-three-slow-recoveries.md).
 The replay can only catch up with the cores that the stand-in leaves, so on eight cores at 300,000/s it would hardly move. And the replay never sees the
 forks that the stand-in saw: a subscriber with a cursor on one gets `void_above`, as it would from any other follower.
