@@ -14,6 +14,8 @@
 package ordering
 
 import (
+	"sort"
+
 	"github.com/kestrel-transit/kestrel/internal/account"
 	"github.com/kestrel-transit/kestrel/internal/kit/bounded"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
@@ -44,6 +46,7 @@ type Machine struct {
 	tail     []batch
 	open     *protocol.BatchBuilder
 	took     positions // of the tail and the open batch
+	forced   []applied // those of them that came through the queue
 	soft     *rollup.State
 	dropped  bounded.Map[protocol.Hash, drop]
 	declined bounded.Map[attempt, protocol.Code]
@@ -52,7 +55,8 @@ type Machine struct {
 	seen     Tip             // the base tip that the last Step or Rebase was made for
 	revision uint64          // how many of those there have been
 
-	taps []Tap // room for those of one command
+	taps          []Tap                  // room for those of one command
+	failedEntries map[protocol.Hash]drop // of the queue; nil but during a rebase
 
 	fullBatches *stock[[]byte]
 }
@@ -83,7 +87,7 @@ func (m *Machine) startFrom(checkpoint settlement.Checkpoint) {
 	m.soft = checkpoint.State.Clone()
 	m.soft.Unshare() // or the first second of taps would copy every account
 	m.anchor.replace(checkpoint)
-	m.tail, m.took = nil, positions{floor: m.forgotten, stock: m.took.stock}
+	m.tail, m.forced, m.took = nil, nil, positions{floor: m.forgotten, stock: m.took.stock}
 	m.openBatch(0)
 }
 
@@ -216,11 +220,24 @@ func (m *Machine) Head() protocol.BatchRef {
 }
 
 // record remembers forced requests too, since the same bytes may yet come
-// through a gate.
+// through a gate, and be confirmed there.
 func (m *Machine) record(r rollup.Receipt) {
-	if r.Failure == "" && r.Request.Kind.OnRollup() {
-		m.remember(r.Request.ID(m.genesis.Chain), r.Position)
+	if !r.Request.Kind.OnRollup() {
+		return
 	}
+	if r.Failure == "" {
+		id := r.Request.ID(m.genesis.Chain)
+		if m.remember(id, r.Position); r.Queued {
+			m.forced = append(m.forced, applied{id, r.Position})
+		}
+	} else if r.Queued && m.failedEntries != nil {
+		m.noteFailedEntry(r.Request.ID(m.genesis.Chain), r.Failure)
+	}
+}
+
+// forcedBelow counts the forced requests that took effect before a position.
+func (m *Machine) forcedBelow(position protocol.Position) int {
+	return sort.Search(len(m.forced), func(i int) bool { return m.forced[i].position >= position })
 }
 
 func (m *Machine) remember(id protocol.Hash, position protocol.Position) {

@@ -1,6 +1,7 @@
 package ordering
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -73,6 +74,8 @@ func (m *Machine) rebase(b *Rebase) error {
 		keptEnd = m.tail[keep-1].end
 	}
 	m.took.cut(keptEnd)
+	undone := m.forced[m.forcedBelow(keptEnd):]
+	m.forced, m.failedEntries = slices.Clip(m.forced[:len(m.forced)-len(undone)]), map[protocol.Hash]drop{}
 
 	if b.Checkpoint != nil {
 		m.startFrom(*b.Checkpoint)
@@ -94,6 +97,7 @@ func (m *Machine) rebase(b *Rebase) error {
 		again.runAgain(old.tx.Batch.Ops, old.failed)
 	}
 	again.runAgain(open, nil)
+	again.dropForced(undone)
 	return nil
 }
 
@@ -155,6 +159,28 @@ func (r *rerun) runAgain(ops protocol.Ops, failed []int) {
 		place++
 	}
 	r.flush()
+}
+
+// noteFailedEntry records a failure in the batch that is being made. Every rebase runs an
+// entry again, failed or not, so one that is dropped is provisional until that batch is final.
+func (m *Machine) noteFailedEntry(id protocol.Hash, failure protocol.Code) {
+	batch := m.Head().Number + 1
+	m.failedEntries[id] = drop{failure, batch}
+	if d := m.dropped.Get(id); d.failure != "" {
+		m.dropped.Set(id, drop{d.failure, max(d.instead, batch)})
+	}
+}
+
+// dropForced records which forced requests no longer take effect. One that was not run again
+// lies inside the checkpoint. It is called NonceUsed, about which a gateway asks a follower.
+func (r *rerun) dropForced(undone []applied) {
+	for _, entry := range undone {
+		if _, found := r.took.find(entry.id); !found {
+			failed := r.failedEntries[entry.id]
+			r.dropped.Set(entry.id, drop{cmp.Or(failed.failure, protocol.NonceUsed), max(failed.instead, r.instead)})
+		}
+	}
+	r.failedEntries = nil
 }
 
 func (r *rerun) flush() {
