@@ -59,3 +59,5 @@ little more than the rush hour. We played 46,000 taps a second over such a link 
 None is a cure, and none was committed. We had guessed that BBR was pacing some lines to a crawl, but no line ever paced under 1 KB a second. The last row suggests that
 pings and moves to the standby make about half of the trouble, and TCP alone the rest. The next thing to try is a gate that grows patient when a gateway that it has left turns out to be alive.
 Until then, **give a link that many gates share room for three times their peak**, in packets. That figure is our advice, and not a measurement.
+
+[037](037-a-backlog-must-be-cheaper.md) found the cure, in the gateway.

@@ -41,4 +41,5 @@ numbers, and what went wrong. Entries describe the code as it was then.
 | [034](034-the-taps-that-waited-on.md) | The taps that waited on, after the fault was over |
 | [035](035-the-last-four-cores.md) | The last four cores |
 | [036](036-nine-thousand-gates-finish-it-off.md) | Nine thousand gates finish off a slow gateway |
+| [037](037-a-backlog-must-be-cheaper.md) | A backlog must be cheaper than the rush hour |
 | [038](038-three-slow-recoveries.md) | Three slow recoveries, from the audit's logs |
