@@ -46,7 +46,7 @@ took its time to dial. And a gate with only one gateway now keeps its line, as o
 
 ## Before and after
 
-`5d1ae2c` against `51b0e5f`, side by side, with new seeds. The longest wait in seconds; ∞ is a tap still unanswered when the run was stopped.
+`5d1ae2c`, and the same with only these changes (`c8fd39a` and `51b0e5f`), side by side, with new seeds. The longest wait in seconds; ∞ is a tap still unanswered when the run was stopped.
 
 | Link | | A burst | Leader paused | Gateway killed | Gateway paused | Leader killed in a burst | All pause for 4 s |
 | --- | --- | --- | --- | --- | --- | --- | --- |
