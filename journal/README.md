@@ -43,3 +43,4 @@ numbers, and what went wrong. Entries describe the code as it was then.
 | [036](036-nine-thousand-gates-finish-it-off.md) | Nine thousand gates finish off a slow gateway |
 | [037](037-a-backlog-must-be-cheaper.md) | A backlog must be cheaper than the rush hour |
 | [038](038-three-slow-recoveries.md) | Three slow recoveries, from the audit's logs |
+| [039](039-the-first-write-to-a-page.md) | The first write to a page |
