@@ -17,12 +17,9 @@ set key top left
 set logscale y; set ylabel "ms"
 set output "wait-against-rate.svg"
 set xlabel "thousand payments a second"
-of(machine, column) = strcol(1) eq machine ? column(column) : NaN
-plot [20:130] [1:10000] \
-	"wait-against-rate.csv" skip 1 using ($2/1000):(of("Xeon", 4)) with linespoints lt 1 pt 7 title "Xeon, p99", \
-	"" skip 1 using ($2/1000):(of("Xeon", 3)) with linespoints lt 1 dt 3 pt 6 title "p50", \
-	"" skip 1 using ($2/1000):(of("EPYC", 4)) with linespoints lt 2 pt 7 title "EPYC, p99", \
-	"" skip 1 using ($2/1000):(of("EPYC", 3)) with linespoints lt 2 dt 3 pt 6 title "p50", \
+plot [20:130] [1:100] \
+	"wait-against-rate.csv" skip 1 using ($1/1000):3 with linespoints lt 1 pt 7 title "p99", \
+	"" skip 1 using ($1/1000):2 with linespoints lt 1 dt 3 pt 6 title "p50", \
 	50 lt 3 dt 2 notitle
 
 set output "failover.svg"
