@@ -52,6 +52,7 @@ took its time to dial. And a gate with only one gateway now keeps its line, as o
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | 42,000, four pairs | before | 11 to 38 | 5.6 to 32 | 2.5 to 31 | 14 to ∞ | 23 to ∞ | 26 to ∞ |
 | | after | 2.9 to 3.0 | 1.1 to 1.8 | 1.9 to 3.3 | 2.2 to 3.1 | 3.1 to 3.4 | 6.1 to 6.6 |
+| | `cd9b925`, three more runs | 2.9 to 3.0 | 1.5 to 1.9 | 2.5 to 3.1 | 2.0 to 2.8 | 3.2 to 4.0 | 6.3 to 6.9 |
 | 50,000, three pairs | before | 0.06 at most | 0.7 to 0.9 | 1.1 to 1.7 | 1.8 to 2.2 | 4.9 to 5.1 | 10 to 11 |
 | | after | 0.04 at most | 0.6 | 1.0 to 1.6 | 0.7 to 0.9 | 2.2 to 2.3 | 5.9 to 6.0 |
 
