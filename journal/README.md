@@ -44,3 +44,4 @@ numbers, and what went wrong. Entries describe the code as it was then.
 | [037](037-a-backlog-must-be-cheaper.md) | A backlog must be cheaper than the rush hour |
 | [038](038-three-slow-recoveries.md) | Three slow recoveries, from the audit's logs |
 | [039](039-the-first-write-to-a-page.md) | The first write to a page |
+| [040](040-a-forced-payment-can-be-dropped-too.md) | A forced payment can be dropped too |
