@@ -148,5 +148,5 @@ func (m *Machine) finalize(settled protocol.Commitment) {
 	m.anchor.finalize(done, settled)
 	m.final, m.forgotten, m.tail = settled.Batch, done[count-1].end, slices.Clone(m.tail[count:])
 	m.took.forgetBelow(m.forgotten)
-	m.forced = m.forced[m.forcedBelow(m.forgotten):]
+	m.forced = m.forced[countBelow(m.forced, m.forgotten):]
 }

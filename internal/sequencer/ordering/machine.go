@@ -14,8 +14,6 @@
 package ordering
 
 import (
-	"sort"
-
 	"github.com/kestrel-transit/kestrel/internal/account"
 	"github.com/kestrel-transit/kestrel/internal/kit/bounded"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
@@ -233,11 +231,6 @@ func (m *Machine) record(r rollup.Receipt) {
 	} else if r.Queued && m.failedEntries != nil {
 		m.noteFailedEntry(r.Request.ID(m.genesis.Chain), r.Failure)
 	}
-}
-
-// forcedBelow counts the forced requests that took effect before a position.
-func (m *Machine) forcedBelow(position protocol.Position) int {
-	return sort.Search(len(m.forced), func(i int) bool { return m.forced[i].position >= position })
 }
 
 func (m *Machine) remember(id protocol.Hash, position protocol.Position) {

@@ -47,6 +47,11 @@ type applied struct {
 	position protocol.Position
 }
 
+// countBelow counts those of some ascending entries that come before a position.
+func countBelow(entries []applied, position protocol.Position) int {
+	return sort.Search(len(entries), func(i int) bool { return entries[i].position >= position })
+}
+
 // slotSeed keeps anyone from choosing requests that collide. No result depends on it.
 var slotSeed = maphash.MakeSeed()
 
@@ -96,16 +101,16 @@ func (p *positions) find(id protocol.Hash) (protocol.Position, bool) {
 
 func (p *positions) forgetBelow(floor protocol.Position) {
 	p.floor = floor
-	for len(p.generations) > 0 && p.generations[0].below(floor) == len(p.generations[0].entries) {
+	for len(p.generations) > 0 && countBelow(p.generations[0].entries, floor) == len(p.generations[0].entries) {
 		p.generations = slices.Delete(p.generations, 0, 1)
 	}
 }
 
 // cut removes everything from a position on.
 func (p *positions) cut(from protocol.Position) {
-	p.generations = slices.DeleteFunc(p.generations, func(g generation) bool { return g.below(from) == 0 })
+	p.generations = slices.DeleteFunc(p.generations, func(g generation) bool { return countBelow(g.entries, from) == 0 })
 	if n := len(p.generations); n > 0 {
-		p.generations[n-1].keepFirst(p.generations[n-1].below(from))
+		p.generations[n-1].cut(from)
 	}
 }
 
@@ -121,13 +126,8 @@ func (g *generation) index() {
 	}
 }
 
-// below counts the entries before a position.
-func (g *generation) below(position protocol.Position) int {
-	return sort.Search(len(g.entries), func(i int) bool { return g.entries[i].position >= position })
-}
-
-func (g *generation) keepFirst(count int) {
-	g.entries, g.indexed = g.entries[:count], 0
+func (g *generation) cut(from protocol.Position) {
+	g.entries, g.indexed = g.entries[:countBelow(g.entries, from)], 0
 	clear(g.slots)
 	g.index()
 }

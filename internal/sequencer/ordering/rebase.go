@@ -74,7 +74,7 @@ func (m *Machine) rebase(b *Rebase) error {
 		keptEnd = m.tail[keep-1].end
 	}
 	m.took.cut(keptEnd)
-	undone := m.forced[m.forcedBelow(keptEnd):]
+	undone := m.forced[countBelow(m.forced, keptEnd):]
 	m.forced, m.failedEntries = slices.Clip(m.forced[:len(m.forced)-len(undone)]), map[protocol.Hash]drop{}
 
 	if b.Checkpoint != nil {
