@@ -18,6 +18,6 @@ The first two were rejected by argument, and not built.
 - **Remember which entries took effect.** Chosen (`cd9b925`). A rebase marks those that no longer do. The list costs 40 bytes an entry until it is final, and is rebuilt from a snapshot's batches, so no format changed.
 
 The first draft let such a drop become certain with the first batch after the rebase, as other drops do. But every rebase runs the queue again, so an entry's fate is
-open until the batch in which it failed is final. That was seen by reading, and has no test of its own.
+open until the batch in which it failed is final. That was seen by reading, and got its test later.
 
 Both seeds pass unchanged, and so do 50,000 new ones. No run on separate machines has had this case.

@@ -3,6 +3,7 @@ package ordering_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
@@ -80,5 +81,64 @@ func TestAForcedPaymentThatARebaseUndoesIsReportedDropped(t *testing.T) {
 				t.Errorf("got %+v, %v, and not %+v", got, err, want)
 			}
 		}
+	}
+}
+
+// P7. Every rebase runs the queue again, so a forced payment's fate is open until the
+// batch in which it failed is final. That need not be the first after the rebase.
+func TestAForcedPaymentsDropIsProvisionalUntilTheBatchInWhichItFailedIsFinal(t *testing.T) {
+	genesis := scenario.Genesis(scenario.Crowd(3))
+	funding := protocol.Request{Kind: protocol.KindPay, From: genesis.Keys[1], To: genesis.Keys[0], Amount: 1, Expiry: 1}
+	needy := protocol.Request{Kind: protocol.KindPay, From: genesis.Keys[0], To: genesis.Keys[1], Amount: genesis.Balances[0] + 1, Expiry: scenario.Never}
+	empty := protocol.NewBatchBuilder(0).Seal(genesis.Chain, scenario.Operator, protocol.BatchRef{}, protocol.QueueMark{})
+
+	for name, c := range map[string]struct {
+		ahead   int                  // payments that were confirmed before it
+		adopted [][]ordering.Adopted // by each rebase
+	}{
+		"payments that are run again fill the first batch": {10_000, [][]ordering.Adopted{nil}},
+		"a second rebase adopts another first batch":       {0, [][]ordering.Adopted{nil, {{Tx: empty}}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			machine := ordering.New(genesis, scenario.Operator, parallel.Serial, ordering.Audit{Later: func(job func()) { job() }, Run: parallel.Serial})
+			apply := func(command interface{ Encode() []byte }) {
+				t.Helper()
+				if err := machine.Apply(command.Encode()); err != nil {
+					t.Fatal(err)
+				}
+			}
+			expect := func(when string, want ordering.Confirmation) {
+				t.Helper()
+				if got, err := machine.Confirmation(needy.ID(genesis.Chain)); err != nil || got != want {
+					t.Fatalf("%s it is %+v, %v, and not %+v", when, got, err, want)
+				}
+			}
+			next := func() ordering.Plan { return ordering.Plan{Revision: machine.Outlook().Revision, Clock: 2} }
+
+			taps := []ordering.Tap{{Request: funding}}
+			for i := range c.ahead {
+				taps = append(taps, ordering.Tap{Request: protocol.Request{
+					Kind: protocol.KindPay, From: genesis.Keys[2], To: genesis.Keys[1], Amount: 1, Nonce: protocol.Nonce(i), Expiry: scenario.Never,
+				}})
+			}
+			machine.Apply(ordering.Order(taps, 0))
+			apply(&ordering.Step{Plan: ordering.Plan{Entries: []protocol.Entry{{Height: 3, Request: needy}}, Through: 3, Clock: 3}})
+			expect("at first", ordering.Confirmation{Position: protocol.Position(len(taps))})
+
+			for _, adopted := range c.adopted { // at clock 2 the funding has expired, and the entry is still to come
+				apply(&ordering.Rebase{Plan: next(), Adopt: adopted})
+			}
+			apply(&ordering.Step{Plan: next(), Header: new(protocol.Header)})
+			tail := machine.Outlook().Tail
+			if len(tail) != 2 || tail[0].Batch.Shape.ClosingClock >= 3 {
+				t.Fatalf("the entry is not in the second of two batches: there are %d", len(tail))
+			}
+			for i, provisional := range []bool{true, false} {
+				// With a clock that no batch has, the audit does not compare the roots.
+				settled := protocol.Commitment{Batch: tail[i].BatchRef(), Clock: 1}
+				apply(&ordering.Step{Plan: next(), Header: &protocol.Header{Settled: settled}})
+				expect(fmt.Sprintf("with batch %d final", i+1), ordering.Confirmation{Dropped: protocol.InsufficientFunds, Provisional: provisional})
+			}
+		})
 	}
 }
