@@ -127,7 +127,7 @@ func (m *Machine) step(s *Step) error {
 	m.revision, m.seen = m.revision+1, s.Tip
 	m.learn(s.Entries, s.Through)
 	if s.Clock > m.soft.Clock() {
-		m.advance(s.Clock)
+		m.advance(s.Clock, m.record)
 	}
 	if s.Header != nil {
 		if len(m.open.Ops()) > 0 {

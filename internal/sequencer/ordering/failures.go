@@ -13,7 +13,7 @@ const (
 // zero value says that it has since succeeded after all.
 type drop struct {
 	failure protocol.Code
-	instead uint64 // the number of the batch that took the place of its own
+	instead uint64 // it is provisional until the batch of this number is final
 }
 
 // attempt is one presentation of a request, however many copies retries make of it.

@@ -53,8 +53,7 @@ type Machine struct {
 	seen     Tip             // the base tip that the last Step or Rebase was made for
 	revision uint64          // how many of those there have been
 
-	taps          []Tap                  // room for those of one command
-	failedEntries map[protocol.Hash]drop // of the queue; nil but during a rebase
+	taps []Tap // room for those of one command
 
 	fullBatches *stock[[]byte]
 }
@@ -152,8 +151,8 @@ func (m *Machine) offer(request *protocol.Request, id protocol.Hash, now protoco
 }
 
 // advance processes the queue up to clock, which must be known.
-func (m *Machine) advance(clock protocol.Height) {
-	m.soft.Advance(clock, m.record)
+func (m *Machine) advance(clock protocol.Height, record rollup.Observer) {
+	m.soft.Advance(clock, record)
 	op := protocol.Advance(clock)
 	m.add(&op)
 }
@@ -194,11 +193,11 @@ func (m *Machine) openBatch(lastSize int) {
 }
 
 // replay executes a sealed batch on the soft state, and adds it to the tail.
-func (m *Machine) replay(tx *protocol.Tx, forged []bool) {
+func (m *Machine) replay(tx *protocol.Tx, forged []bool, record rollup.Observer) {
 	var failed []int
 	place := 0
 	settlement.ExecuteOps(m.soft, tx.Batch.Ops, forged, func(r rollup.Receipt) {
-		if m.record(r); r.Queued {
+		if record(r); r.Queued {
 			return
 		}
 		if r.Failure != "" {
@@ -220,16 +219,12 @@ func (m *Machine) Head() protocol.BatchRef {
 // record remembers forced requests too, since the same bytes may yet come
 // through a gate, and be confirmed there.
 func (m *Machine) record(r rollup.Receipt) {
-	if !r.Request.Kind.OnRollup() {
+	if r.Failure != "" || !r.Request.Kind.OnRollup() {
 		return
 	}
-	if r.Failure == "" {
-		id := r.Request.ID(m.genesis.Chain)
-		if m.remember(id, r.Position); r.Queued {
-			m.forced = append(m.forced, applied{id, r.Position})
-		}
-	} else if r.Queued && m.failedEntries != nil {
-		m.noteFailedEntry(r.Request.ID(m.genesis.Chain), r.Failure)
+	id := r.Request.ID(m.genesis.Chain)
+	if m.remember(id, r.Position); r.Queued {
+		m.forced = append(m.forced, applied{id, r.Position})
 	}
 }
 
@@ -251,7 +246,7 @@ func (m *Machine) Account(key *protocol.Key) (protocol.AccountLeaf, error) {
 type Confirmation struct {
 	Position    protocol.Position
 	Dropped     protocol.Code // why it failed when it was run again, if it did
-	Provisional bool          // the batch that it was dropped from could still be mined
+	Provisional bool          // a reorg or another rebase could yet bring it back
 }
 
 // Confirmation looks up a request that is not yet final.

@@ -74,8 +74,9 @@ func (m *Machine) rebase(b *Rebase) error {
 		keptEnd = m.tail[keep-1].end
 	}
 	m.took.cut(keptEnd)
-	undone := m.forced[countBelow(m.forced, keptEnd):]
-	m.forced, m.failedEntries = slices.Clip(m.forced[:len(m.forced)-len(undone)]), map[protocol.Hash]drop{}
+	keptForced := countBelow(m.forced, keptEnd)
+	undone := m.forced[keptForced:]
+	m.forced = slices.Clip(m.forced[:keptForced])
 
 	if b.Checkpoint != nil {
 		m.startFrom(*b.Checkpoint)
@@ -88,11 +89,12 @@ func (m *Machine) rebase(b *Rebase) error {
 		m.openBatch(0)
 	}
 	m.learn(b.Entries, b.Through)
+	again := &rerun{Machine: m, names: names, failedEntries: map[protocol.Hash]drop{}}
 	for _, adopted := range b.Adopt {
-		m.replay(adopted.Tx, adopted.Forged)
+		m.replay(adopted.Tx, adopted.Forged, again.observe)
 	}
-	again := &rerun{Machine: m, names: names, instead: m.Head().Number + 1}
-	m.advance(max(b.Clock, m.soft.Clock()))
+	again.instead = m.Head().Number + 1
+	m.advance(max(b.Clock, m.soft.Clock()), again.observe)
 	for _, old := range abandoned {
 		again.runAgain(old.tx.Batch.Ops, old.failed)
 	}
@@ -136,6 +138,8 @@ type rerun struct {
 	names   rollup.Keys // as they were when the operations were made
 	instead uint64      // the batch that takes their place
 
+	failedEntries map[protocol.Hash]drop // those of the queue that have failed in this rebase
+
 	ops      []protocol.Op   // waiting to be offered
 	requests []Tap           // room for what they stand for,
 	ids      []protocol.Hash // and for the IDs of those
@@ -147,7 +151,7 @@ func (r *rerun) runAgain(ops protocol.Ops, failed []int) {
 	for _, op := range ops.All() {
 		if op.Kind == protocol.KindAdvance {
 			if r.flush(); op.Clock > r.soft.Clock() { // a payment after it may spend a deposit that it credits
-				r.advance(op.Clock)
+				r.advance(op.Clock, r.observe)
 			}
 			continue
 		}
@@ -161,13 +165,16 @@ func (r *rerun) runAgain(ops protocol.Ops, failed []int) {
 	r.flush()
 }
 
-// noteFailedEntry records a failure in the batch that is being made. Every rebase runs an
-// entry again, failed or not, so one that is dropped is provisional until that batch is final.
-func (m *Machine) noteFailedEntry(id protocol.Hash, failure protocol.Code) {
-	batch := m.Head().Number + 1
-	m.failedEntries[id] = drop{failure, batch}
-	if d := m.dropped.Get(id); d.failure != "" {
-		m.dropped.Set(id, drop{d.failure, max(d.instead, batch)})
+// observe records a receipt and, of a queue entry that fails, the batch that it fails in. Every rebase
+// runs an entry again, failed or not, so one that is dropped is provisional until that batch is final.
+func (r *rerun) observe(receipt rollup.Receipt) {
+	if r.record(receipt); !receipt.Queued || receipt.Failure == "" {
+		return
+	}
+	id, batch := receipt.Request.ID(r.genesis.Chain), r.Head().Number+1
+	r.failedEntries[id] = drop{receipt.Failure, batch}
+	if d := r.dropped.Get(id); d.failure != "" {
+		r.dropped.Set(id, drop{d.failure, max(d.instead, batch)})
 	}
 }
 
@@ -180,7 +187,6 @@ func (r *rerun) dropForced(undone []applied) {
 			r.dropped.Set(entry.id, drop{cmp.Or(failed.failure, protocol.NonceUsed), max(failed.instead, r.instead)})
 		}
 	}
-	r.failedEntries = nil
 }
 
 func (r *rerun) flush() {

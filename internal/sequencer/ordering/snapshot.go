@@ -56,7 +56,7 @@ func (m *Machine) Restore(in io.Reader) error {
 		m.startFrom(anchor)
 		for range r.Each {
 			if b := readBatch(r, m.genesis.Chain); r.OK() {
-				m.replay(b.Tx, b.Forged)
+				m.replay(b.Tx, b.Forged, m.record)
 			}
 		}
 		open := protocol.Ops(r.Bytes())
