@@ -75,14 +75,9 @@ type BatchBuilder struct {
 	shape   Shape
 }
 
-// NewBatchBuilder starts a batch, with room for expectedSize bytes of operations.
+// NewBatchBuilder starts a batch, with room for expectedSize bytes of operations. It grows if it must.
 func NewBatchBuilder(expectedSize int) *BatchBuilder {
-	return NewBatchBuilderIn(make([]byte, batchHeadSize+expectedSize))
-}
-
-// NewBatchBuilderIn starts a batch in the given memory, which it takes over, and outgrows if it must.
-func NewBatchBuilderIn(room []byte) *BatchBuilder {
-	return &BatchBuilder{encoded: append(room[:0], make([]byte, batchHeadSize)...), digest: newOpsDigest()}
+	return &BatchBuilder{encoded: make([]byte, batchHeadSize, batchHeadSize+expectedSize), digest: newOpsDigest()}
 }
 
 // Add appends an operation. The caller seals the batch once it is Full.

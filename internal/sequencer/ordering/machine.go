@@ -55,7 +55,7 @@ type Machine struct {
 
 	taps []Tap // room for those of one command
 
-	fullBatches *stock[[]byte]
+	fullBatches *stock[*protocol.BatchBuilder]
 }
 
 // batch is a sealed batch of the tail.
@@ -187,9 +187,7 @@ func (m *Machine) seal() {
 func (m *Machine) openBatch(lastSize int) {
 	const full = sealAtBytes + protocol.MaxOpSize
 	size := min(lastSize+lastSize/8, full)
-	m.open = protocol.NewBatchBuilderIn(m.fullBatches.take(size == full, func() []byte {
-		return make([]byte, protocol.MaxBatchSize-protocol.MaxOpsSize+size)
-	}))
+	m.open = m.fullBatches.take(size == full, func() *protocol.BatchBuilder { return protocol.NewBatchBuilder(size) })
 }
 
 // replay executes a sealed batch on the soft state, and adds it to the tail.

@@ -1,5 +1,7 @@
 package ordering
 
+import "github.com/kestrel-transit/kestrel/protocol"
+
 // touchEvery elements are at most a page, for everything that is kept in stock.
 const touchEvery = 64
 
@@ -10,7 +12,7 @@ const touchEvery = 64
 // kernel, and on a virtual machine for its host too. At ten times the peak that
 // would take much of the time that the one goroutine which executes has to spare.
 func (m *Machine) StockUp(aside func(job func())) {
-	m.fullBatches, m.took.stock = newStock(aside, touch[byte]), newStock(aside, touchGeneration)
+	m.fullBatches, m.took.stock = newStock(aside, touchBatch), newStock(aside, touchGeneration)
 }
 
 // stock keeps one piece of the largest size ready. A nil stock keeps none.
@@ -44,6 +46,9 @@ func (s *stock[T]) take(largest bool, fresh func() T) T {
 		return fresh()
 	}
 }
+
+// touchBatch takes an empty batch, all of whose room lies in the capacity of its operations.
+func touchBatch(b *protocol.BatchBuilder) { touch(b.Ops()) }
 
 func touchGeneration(g generation) {
 	touch(g.entries)
