@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kestrel-transit/kestrel/internal/kit/layers"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -89,13 +90,10 @@ func AcceptLine(w http.ResponseWriter, r *http.Request, maxSize int) (*Line, err
 
 // controlSocket calls f on the socket under conn, if the layers in between let it be seen.
 func controlSocket(conn net.Conn, f func(fd uintptr)) {
-	switch layer := conn.(type) {
-	case *net.TCPConn:
-		if socket, err := layer.SyscallConn(); err == nil {
+	if tcp, found := layers.Find[*net.TCPConn](conn); found {
+		if socket, err := tcp.SyscallConn(); err == nil {
 			_ = socket.Control(f) // if it has been closed, the first read will say so
 		}
-	case interface{ NetConn() net.Conn }:
-		controlSocket(layer.NetConn(), f)
 	}
 }
 

@@ -21,6 +21,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/kestrel-transit/kestrel/internal/kit/layers"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 )
 
@@ -78,16 +79,11 @@ type Handler interface {
 // been wrapped since by anything with a NetConn method. Nobody may be reading or
 // writing it. The socket starts out muted.
 func (p *Poller) Watch(conn net.Conn, handler Handler) (*Socket, error) {
-	for {
-		switch layer := conn.(type) {
-		case *Socket:
-			return layer, layer.join(p, handler)
-		case interface{ NetConn() net.Conn }:
-			conn = layer.NetConn()
-		default:
-			return nil, errors.New("the connection is not from a poll.Listener")
-		}
+	socket, found := layers.Find[*Socket](conn)
+	if !found {
+		return nil, errors.New("the connection is not from a poll.Listener")
 	}
+	return socket, socket.join(p, handler)
 }
 
 // Sweep waits until some socket has input or Wake is called, and serves all that are
