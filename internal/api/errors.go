@@ -1,5 +1,6 @@
-// Package api translates between package protocol and the generated API, for
-// servers and clients alike.
+// Package api is what servers and clients share: the translation between package
+// protocol and the generated API, the transports that carry calls, and the [Line]
+// that carries taps.
 package api
 
 import (

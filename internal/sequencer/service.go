@@ -16,7 +16,7 @@ import (
 const (
 	maxGroupBytes = 1 << 20
 	// maxOpenGroups bounds one gateway's groups whose answers it has not been
-	// sent. Beyond it the stream is not read, which pushes back on the gateway.
+	// sent. Beyond it the line is not read, which pushes back on the gateway.
 	maxOpenGroups = 4096
 	// statusInterval lets a gateway tell a quiet replica from a dead connection.
 	statusInterval = 50 * time.Millisecond
