@@ -65,6 +65,7 @@ type Listener struct {
 	stop     context.CancelFunc
 	admitted chan net.Conn
 	turns    chan struct{} // an element for each handshake that is computing
+	next     chan struct{} // an element for the one newcomer that may wait for a turn
 
 	mu        sync.Mutex
 	open      map[*socket]struct{}
@@ -78,7 +79,8 @@ type Listener struct {
 // New puts a door in front of inner, and begins to greet its connections.
 func New(inner net.Listener, config Config) *Listener {
 	l := &Listener{
-		Listener: inner, config: config, admitted: make(chan net.Conn), turns: make(chan struct{}, config.Limits.HandshakeCores),
+		Listener: inner, config: config, admitted: make(chan net.Conn),
+		turns: make(chan struct{}, config.Limits.HandshakeCores), next: make(chan struct{}, 1),
 		open: map[*socket]struct{}{}, sources: map[netip.Prefix]*source{},
 	}
 	l.ctx, l.stop = context.WithCancel(context.Background())

@@ -48,7 +48,7 @@ func DefaultLimits() Limits {
 	return Limits{
 		Connections: min(6*eighth, mostConnections), HalfOpen: min(eighth, mostHalfOpen),
 		PerAddress: 1024, CallRate: 2000,
-		HandshakeCores: max(1, runtime.GOMAXPROCS(0)/4), HandshakeTime: 10 * time.Second,
+		HandshakeCores: max(1, runtime.GOMAXPROCS(0)/2), HandshakeTime: 10 * time.Second,
 		StallTime: 30 * time.Second, Unread: 1 << 30,
 	}
 }

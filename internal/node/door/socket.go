@@ -67,9 +67,17 @@ func (s *socket) peek() (byte, error) {
 // it waits for the network. A crowd of new callers thus gets a bounded share of
 // the cores, and a slow one keeps nobody waiting.
 func (s *socket) takingTurns(handshake func() error) error {
-	s.handshaking = true
+	// Newcomers ask for a turn one at a time, and so cannot hold up those who have begun. In
+	// one queue a crowd would all finish last, when their callers may have run out of patience.
+	s.door.next <- struct{}{}
 	s.takeTurn()
+	<-s.door.next
+	s.handshaking = true
 	defer func() { s.handshaking = false; s.endTurn() }()
+	// One that has reset its connection can still be read, but an empty write tells.
+	if _, err := s.Conn.Write(nil); err != nil {
+		return err
+	}
 	return handshake()
 }
 
