@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 )
 
 // pacedBook is a tapBook for use in a synctest bubble.
@@ -49,6 +51,25 @@ func TestOnlyAStrainMakesTapsWaitForEachOther(t *testing.T) {
 			time.Sleep(gatherTime)
 			if first, second := book.offer(1), book.offer(1); len(first) != 1 || (len(second) == 0) != c.gathers {
 				t.Errorf("after %s, %d and then %d taps left", name, len(first), len(second))
+			}
+		})
+	}
+}
+
+func TestAWaitForAFollowerIsNoStrain(t *testing.T) {
+	for _, lookedUp := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			gate := &Gate{active: &line{}, timer: time.NewTimer(time.Hour)}
+			for _, took := range []time.Duration{time.Millisecond, 2 * lateAfter} {
+				gate.taps.add(&tap{deadline: time.Now().Add(time.Hour)})
+				sent := gate.taps.takeOutbox(nil)[0]
+				time.Sleep(took)
+				if gate.heard(gate.active, &kestrelv1.TapResponse{Tag: sent.tag, LookedUp: lookedUp && took > lateAfter}, nil) != sent {
+					t.Fatal("the verdict did not count")
+				}
+			}
+			if strained := gate.taps.pace.strained(time.Now()); strained == lookedUp {
+				t.Errorf("looked up is %v, and strained is %v", lookedUp, strained)
 			}
 		})
 	}

@@ -151,7 +151,7 @@ func (g *Gate) use(l *line) {
 
 // flush gets the outbox sent, or else a line opened for it.
 func (g *Gate) flush() {
-	if len(g.taps.outbox) == 0 || !g.taps.due(time.Now()) {
+	if !g.taps.due(time.Now()) {
 		return
 	}
 	for _, l := range g.lines {
@@ -194,7 +194,7 @@ func (g *Gate) send(ctx context.Context, stream *api.Line, l *line) {
 func (g *Gate) receive(stream *api.Line, l *line) {
 	for answer := new(kestrelv1.TapResponse); stream.Receive(answer) == nil; {
 		failure := api.Err(answer.GetFailure())
-		if settled := g.heard(l, answer.GetTag(), failure); settled != nil {
+		if settled := g.heard(l, answer, failure); settled != nil {
 			settled.done(protocol.Position(answer.GetPosition()), failure)
 		} else if answer.GetTag() == 0 {
 			g.echoed(l, failure)
@@ -203,19 +203,19 @@ func (g *Gate) receive(stream *api.Line, l *line) {
 }
 
 // heard takes in an answer, and returns the tap if that was its last.
-func (g *Gate) heard(l *line, tag uint64, failure error) *tap {
+func (g *Gate) heard(l *line, answer *kestrelv1.TapResponse, failure error) *tap {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	tag, now := answer.GetTag(), time.Now()
+	if l == g.active && (tag != 0 || failure == nil) { // a gateway that fails a ping is no better than a silent one
+		g.watch.silent = 0
+	}
 	var settled *tap
-	if now := time.Now(); l == g.active {
-		if tag != 0 || failure == nil { // a gateway that fails a ping is no better than a silent one
-			g.watch.silent = 0
-		}
-		if settled = g.taps.answer(tag, failure, now); settled != nil {
-			g.watch.noteVerdict(now.Sub(settled.sentAt))
-		}
-	} else { // the gate has left this line, but perhaps only because it was slow
+	if l != g.active || answer.GetLookedUp() && isVerdict(failure) {
+		// A verdict counts though the gate has left its line, or a follower kept it waiting. Its time does not.
 		settled = g.taps.settle(tag, failure, now)
+	} else if settled = g.taps.answer(tag, failure, now); settled != nil {
+		g.watch.noteVerdict(now.Sub(settled.sentAt))
 	}
 	if len(g.taps.pending) == 0 {
 		g.timer.Stop()

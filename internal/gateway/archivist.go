@@ -44,6 +44,7 @@ func newArchivist(env *node.Env, chain protocol.Hash, followers []string) *archi
 
 // consult takes over a tap, and returns at once.
 func (a *archivist) consult(t *tap, forgottenBelow protocol.Position) {
+	t.lookedUp = true
 	select {
 	case a.doubts <- doubt{t, forgottenBelow}:
 	default:

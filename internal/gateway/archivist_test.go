@@ -10,6 +10,9 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/internal/node"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -86,6 +89,20 @@ func TestAFinalPaymentIsConfirmedAgainWhileOneFollowerIsWell(t *testing.T) {
 				t.Fatal(err)
 			}
 		})
+	}
+}
+
+func TestTheGateIsToldThatAFollowerWasAsked(t *testing.T) {
+	g := &gateway{uplink: new(uplink), unchecked: make(chan *tap, 1), screening: make(chan struct{}, 1)}
+	g.registerMetrics(prometheus.NewRegistry())
+	request := protocol.Request{Kind: protocol.KindPay, To: devkeys.Numbered(1).Key(), Amount: 1}
+	request.Sign(g.chain, devkeys.Numbered(0))
+	answered := make(chan answer, 1)
+	g.admit(caller{ctx: t.Context(), credit: newCredit()}, request.Encode(g.chain), 0, func(a answer) { answered <- a })
+
+	startArchivist(t, []string{serveFollower(t, well)}, nil).consult(<-g.unchecked, finalAt+1)
+	if told := (<-answered).describe(new(kestrelv1.TapResponse)); !told.LookedUp || told.Position != finalAt {
+		t.Fatalf("the gate was told %v", told)
 	}
 }
 

@@ -27,8 +27,8 @@ func forgeriesStayOutOfTheGroups(t *testing.T) {
 	// send stands in for the sequencer, and returns how many requests reached the checkers.
 	send := func(encoded []byte, count int, verdict error) (grouped int) {
 		for range count {
-			g.admit(caller{ctx: t.Context(), credit: gate}, encoded, 0, func(_ protocol.Position, err error) {
-				if protocol.CodeOf(err) == protocol.BadSignature {
+			g.admit(caller{ctx: t.Context(), credit: gate}, encoded, 0, func(a answer) {
+				if protocol.CodeOf(a.err) == protocol.BadSignature {
 					refused++
 				}
 			})
@@ -73,7 +73,7 @@ func TestAStreamThatScreeningHoldsUpIsToldToTryAgain(t *testing.T) {
 		request := protocol.Request{Kind: protocol.KindPay, To: devkeys.Numbered(1).Key(), Amount: 1}
 		request.Sign(g.chain, devkeys.Numbered(0))
 		screen := func() (refusal error) {
-			g.admit(caller{ctx: t.Context(), credit: gate}, request.Encode(g.chain), 0, func(_ protocol.Position, err error) { refusal = err })
+			g.admit(caller{ctx: t.Context(), credit: gate}, request.Encode(g.chain), 0, func(a answer) { refusal = a.err })
 			return refusal
 		}
 		g.screening <- struct{}{}

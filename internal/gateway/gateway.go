@@ -73,6 +73,7 @@ type tap struct {
 	staked  bool                           // it is unchecked, against a stake from its credit
 	// uncertain is set once a sequencer has been sent it and has not answered.
 	uncertain bool
+	lookedUp  bool // the archivist has taken it over
 }
 
 type gateway struct {
@@ -124,7 +125,7 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 
 // admit takes in an encoded request. It calls reply once, perhaps before it returns.
 // It holds up a caller that has no credit.
-func (g *gateway) admit(from caller, encoded []byte, attempt uint64, reply func(protocol.Position, error)) {
+func (g *gateway) admit(from caller, encoded []byte, attempt uint64, reply func(answer)) {
 	t := &tap{caller: from, arrived: time.Now()}
 	t.Attempt = cmp.Or(attempt, rand.Uint64()) // a gateway makes copies too, across a failover
 	t.reply = func(position protocol.Position, err error) {
@@ -134,7 +135,7 @@ func (g *gateway) admit(from caller, encoded []byte, attempt uint64, reply func(
 		} else {
 			g.failures.WithLabelValues(string(protocol.CodeOf(err))).Inc()
 		}
-		reply(position, err)
+		reply(answer{position: position, err: err, lookedUp: t.lookedUp})
 	}
 	var err error
 	if t.Request, err = protocol.DecodeRequest(g.chain, encoded); err != nil {

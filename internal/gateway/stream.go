@@ -31,10 +31,11 @@ type answer struct {
 	tag      uint64
 	position protocol.Position
 	err      error
+	lookedUp bool
 }
 
 func (a answer) describe(into *kestrelv1.TapResponse) *kestrelv1.TapResponse {
-	into.Tag, into.Position, into.Failure = a.tag, uint64(a.position), api.Failure(a.err)
+	into.Tag, into.Position, into.Failure, into.LookedUp = a.tag, uint64(a.position), api.Failure(a.err), a.lookedUp
 	return into
 }
 
@@ -58,8 +59,9 @@ func (s *stream) take(message *kestrelv1.TapRequest) {
 		s.deliver(answer{err: s.gateway.uplink.health()})
 		return
 	}
-	s.gateway.admit(s.caller, message.GetRequest(), message.GetAttempt(), func(position protocol.Position, err error) {
-		s.deliver(answer{tag, position, err})
+	s.gateway.admit(s.caller, message.GetRequest(), message.GetAttempt(), func(a answer) {
+		a.tag = tag
+		s.deliver(a)
 	})
 }
 

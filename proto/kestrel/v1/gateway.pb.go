@@ -84,10 +84,12 @@ func (x *TapRequest) GetAttempt() uint64 {
 }
 
 type TapResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tag           uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
-	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"` // in the rollup's order of execution, if it is confirmed
-	Failure       *Failure               `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Tag      uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
+	Position uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"` // in the rollup's order of execution, if it is confirmed
+	Failure  *Failure               `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
+	// The gateway had to ask a follower, so the wait says nothing of how other taps fare.
+	LookedUp      bool `protobuf:"varint,4,opt,name=looked_up,json=lookedUp,proto3" json:"looked_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -141,6 +143,13 @@ func (x *TapResponse) GetFailure() *Failure {
 		return x.Failure
 	}
 	return nil
+}
+
+func (x *TapResponse) GetLookedUp() bool {
+	if x != nil {
+		return x.LookedUp
+	}
+	return false
 }
 
 type PayRequest struct {
@@ -572,11 +581,12 @@ const file_kestrel_v1_gateway_proto_rawDesc = "" +
 	"TapRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12\x18\n" +
-	"\aattempt\x18\x03 \x01(\x06R\aattempt\"j\n" +
+	"\aattempt\x18\x03 \x01(\x06R\aattempt\"\x87\x01\n" +
 	"\vTapResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12-\n" +
-	"\afailure\x18\x03 \x01(\v2\x13.kestrel.v1.FailureR\afailure\"@\n" +
+	"\afailure\x18\x03 \x01(\v2\x13.kestrel.v1.FailureR\afailure\x12\x1b\n" +
+	"\tlooked_up\x18\x04 \x01(\bR\blookedUp\"@\n" +
 	"\n" +
 	"PayRequest\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\fR\arequest\x12\x18\n" +
