@@ -187,6 +187,7 @@ func (c *Core) Receive(m *wire.Message) {
 	case m.Kind == wire.KindAnswer:
 		c.takeAnswer(m)
 	case m.Kind == wire.KindTicket:
+		c.releaseHeartbeats()
 	case !current:
 		c.send(m.From, &wire.Message{Kind: wire.KindTicket})
 	case c.raft == nil:

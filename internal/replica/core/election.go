@@ -8,11 +8,15 @@ import (
 
 // election is the timer that starts campaigns. We keep it ourselves because the
 // library's cannot be seeded or held back, and may wait for twice the timeout.
-type election struct{ due uint64 }
+type election struct {
+	due   uint64
+	since uint64 // when the leader last spoke to us, or the lead last changed hands
+}
 
 // resetElection waits a whole timeout from now. The extra half heartbeat lets the
 // others' trust in the leader run out first, or they would ignore us.
 func (c *Core) resetElection() {
+	c.election.since = c.now
 	c.election.due = c.now + uint64(c.config.ElectionTicks) + TicksPerHeartbeat/2 + c.turn()
 }
 
@@ -34,6 +38,7 @@ func (c *Core) tickElection() {
 	}
 	c.raft.TickQuiesced() // counts time, and never campaigns
 	if c.now < c.election.due {
+		c.promptLeader()
 		return
 	}
 	if c.belowFloor() || !c.membership.Has(c.config.ID) {

@@ -33,7 +33,10 @@ type peer struct {
 	ticket    uint64 // ours, for it to echo
 	echo      uint64 // its own, for us to echo
 	forwarded uint64 // the number of the last proposal that it forwarded
+	heard     uint64 // the tick of its last message
 	applied   uint64 // how far it last said that its machine had got; only the choice of an heir rests on it
+
+	withheld *wire.Message // the last heartbeat for this life of it, if that was not sent
 }
 
 func (c *Core) peer(id wire.ID) *peer {
@@ -55,7 +58,7 @@ func (c *Core) meet(m *wire.Message) bool {
 		*sender = peer{ticket: c.peers.issued, echo: m.Ticket}
 		c.forget(m.From)
 	}
-	sender.life, sender.echo = m.Life, m.Ticket
+	sender.life, sender.echo, sender.heard = m.Life, m.Ticket, c.now
 	return m.Echo == sender.ticket
 }
 
@@ -90,6 +93,7 @@ func (c *Core) adopt(next wire.Membership) {
 	for _, member := range next.Members {
 		if !c.membership.Has(member.ID) {
 			c.changeVoter(raftpb.ConfChangeAddNode, member.ID)
+			c.peer(member.ID).heard = c.now // it has to be spoken to before it can be missed
 		}
 	}
 	for _, member := range c.membership.Members {

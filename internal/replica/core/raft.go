@@ -152,7 +152,7 @@ func (c *Core) sendRaft(m *raftpb.Message) {
 			c.barriers.heartbeat = binary.LittleEndian.Uint64(m.Context)
 		}
 	}
-	c.send(to, converted)
+	c.sendUnlessDeaf(to, converted)
 }
 
 // anyPeer reports whether the leader's view of some member satisfies test.
