@@ -52,7 +52,7 @@ func (a *app) sequencerCommand() *cobra.Command {
 		}
 		return sequencer.Run(ctx, n.env, config)
 	})
-	command.Flags().Uint32Var(&maxBacklog, "max-backlog", sequencer.DefaultMaxBacklog, "the `bytes` that may be confirmed and not posted, before gates are asked to try again")
+	command.Flags().Uint32Var(&maxBacklog, "max-backlog", sequencer.DefaultMaxBacklog, "the `bytes` that may be confirmed and never posted, before gates are asked to try again")
 	return command
 }
 

@@ -18,7 +18,7 @@ func newMetrics(registry prometheus.Registerer, s *sequencer) *metrics {
 	gauge := func(name, help string, value func() float64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "kestrel_sequencer_" + name, Help: help}, value)
 	}
-	gauge("backlog_bytes", "Bytes confirmed and not yet on the base chain.", func() float64 { return float64(s.backlog.Load()) })
+	gauge("backlog_bytes", "Bytes confirmed and never yet seen on the base chain.", func() float64 { return float64(s.backlog.Load()) })
 	gauge("base_height", "The base chain's height, as last heard.", func() float64 { return float64(s.height()) })
 	gauge("backlog_limit_bytes", "The backlog beyond which gates are asked to try again.", func() float64 { return float64(s.backlogLimit()) })
 	m := &metrics{

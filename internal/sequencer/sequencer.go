@@ -42,8 +42,7 @@ const (
 	// defaultSnapshotAfter is about a minute of log at 30,000 payments a second. A restart
 	// executes all of it again, and with twice as much would not be done in 30 s.
 	defaultSnapshotAfter = 256 << 20
-	// DefaultMaxBacklog is some six million payments: over twice what the deepest
-	// reorg throws back at peak.
+	// DefaultMaxBacklog is some six million payments, or three minutes at peak.
 	DefaultMaxBacklog = 512 << 20
 	// maxUnanswered bounds the requests that are proposed and not yet executed. They
 	// must take well under the 2 s that a gateway waits, or each is sent again before
@@ -66,7 +65,7 @@ type Config struct {
 	Workers int      // cores for the audit, and for a rebase
 
 	SnapshotAfterBytes int64   // 0 for the default
-	MaxBacklog         int     // bytes confirmed and not posted, beyond which taps are asked to try again; 0 for the default
+	MaxBacklog         int     // bytes confirmed and never posted, beyond which taps are asked to try again; 0 for the default
 	Conduct            Conduct // nil for an honest sequencer
 }
 
@@ -114,6 +113,7 @@ type sequencer struct {
 
 	mu      sync.Mutex // taken once for each command, not for each payment
 	machine *ordering.Machine
+	posted  protocol.BatchRef // the machine's newest batch that this replica has seen on any fork
 
 	tip        watched[*protocol.Header]  // nil until the base chain has been heard from
 	inStep     watched[uint64]            // the term in which this replica last found itself in step with it
@@ -260,9 +260,21 @@ func (s *sequencer) Apply(command []byte) any {
 	result := s.machine.Apply(command)
 	s.sealed.set(s.machine.Head())
 	if tip, _ := s.tip.get(); tip != nil {
-		s.backlog.Store(int64(s.machine.Backlog(tip.Inbox.Batch)))
+		s.measureBacklog(tip.Inbox.Batch)
 	}
 	return result
+}
+
+// measureBacklog counts what has never been posted. Batches that a reorg drops were being
+// kept anyway, and no series of reorgs drops more than the last 40 blocks held, so
+// turning taps away for them would bound nothing. A replica that has restarted since does
+// not know that they were posted, and errs towards refusing. The caller holds the lock.
+func (s *sequencer) measureBacklog(onChain protocol.BatchRef) {
+	backlog := s.machine.Backlog(s.posted)
+	if offChain := s.machine.Backlog(onChain); offChain <= backlog {
+		s.posted, backlog = onChain, offChain
+	}
+	s.backlog.Store(int64(backlog))
 }
 
 // Snapshot implements replica.Machine.

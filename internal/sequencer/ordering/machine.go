@@ -259,6 +259,7 @@ func (m *Machine) Confirmation(id protocol.Hash) (Confirmation, error) {
 }
 
 // Backlog returns the bytes that are confirmed and not in the batches up to posted.
+// If that is no batch of the tail, it is all that is not final.
 func (m *Machine) Backlog(posted protocol.BatchRef) int {
 	backlog := len(m.open.Ops())
 	for i := len(m.tail) - 1; i >= 0 && m.tail[i].tx.BatchRef() != posted; i-- {
