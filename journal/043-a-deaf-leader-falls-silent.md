@@ -17,7 +17,7 @@ Only the last was built.
 ## What silence costs
 
 Followers speak only when spoken to. So after a few lost messages, both sides would wait for each other. A follower whose heartbeat is late now sends a sign of life at every tick.
-`TestNoElectionWhileTheLeaderCanStillLead` plays brief troubles that the old code survived, each at 20 phases of the timers. With no such prompts, 60 of its 100 cases had an election.
+`TestNoElectionWhileTheLeaderCanStillLead` plays brief troubles that the old code survived, each at 20 phases of the timers. With no such prompts, 60 of its 100 cases failed.
 
 The first draft had prompts and still failed, in 6 cases of 80: the leader heard again, and its next heartbeat came too late. It now keeps the last one that it held back, and sends that when prompted.
 
