@@ -93,13 +93,20 @@ func (a *archivist) settle(ctx context.Context, doubts []doubt) {
 	}
 }
 
-// positionOf says where a request took effect, if a follower knows that it did.
-func (a *archivist) positionOf(ctx context.Context, id string) (protocol.Position, bool) {
-	parsed, _ := protocol.ParseHash(id)
-	if status := a.lookUp(ctx, parsed); status != nil && tookEffect(status.GetReceipts()[0]) {
-		return protocol.Position(status.GetReceipts()[0].GetPosition()), true
+// review checks a drop for a used nonce. A sequencer that started again
+// from a checkpoint cannot tell whether the request used it itself.
+func (a *archivist) review(ctx context.Context, id string, said *kestrelv1.GetConfirmationResponse) *kestrelv1.GetConfirmationResponse {
+	if said.GetDropped() != string(protocol.NonceUsed) {
+		return said
 	}
-	return 0, false
+	parsed, _ := protocol.ParseHash(id) // as the sequencer has
+	switch status := a.lookUp(ctx, parsed); {
+	case status == nil:
+		return &kestrelv1.GetConfirmationResponse{Dropped: said.GetDropped(), Provisional: true}
+	case tookEffect(status.GetReceipts()[0]):
+		return &kestrelv1.GetConfirmationResponse{Position: status.GetReceipts()[0].GetPosition()}
+	}
+	return said
 }
 
 // lookUp returns a receipt for each ID, or nil if no follower gave them.

@@ -106,6 +106,18 @@ func TestTheGateIsToldThatAFollowerWasAsked(t *testing.T) {
 	}
 }
 
+// After a checkpoint the sequencer cannot tell whether a request used its nonce itself.
+func TestADropForAUsedNonceIsCertainOnlyIfAFollowerAgrees(t *testing.T) {
+	said := &kestrelv1.GetConfirmationResponse{Dropped: string(protocol.NonceUsed)}
+	id := protocol.Hash{1}.String()
+	if got := startArchivist(t, []string{serveFollower(t, well)}, nil).review(t.Context(), id, said); got.Position != finalAt || got.Dropped != "" {
+		t.Errorf("a follower knows that it took effect, and the answer is %v", got)
+	}
+	if got := startArchivist(t, []string{serveFollower(t, silent)}, nil).review(t.Context(), id, said); got.Dropped != said.Dropped || !got.Provisional {
+		t.Errorf("no follower answers, and the answer is %v", got)
+	}
+}
+
 // A follower that is behind answers for what is final, and for nothing else.
 func TestADoubtThatNobodyCanSettleHoldsUpNoLaterOne(t *testing.T) {
 	unknown, final := protocol.Request{Kind: protocol.KindPay, Amount: 1}, protocol.Request{Kind: protocol.KindPay, Amount: 2}

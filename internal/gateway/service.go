@@ -46,15 +46,7 @@ func (g *gateway) GetConfirmedAccount(ctx context.Context, r *kestrelv1.GetConfi
 // GetConfirmation implements kestrelv1.GatewayServiceHandler.
 func (g *gateway) GetConfirmation(ctx context.Context, r *kestrelv1.GetConfirmationRequest) (*kestrelv1.GetConfirmationResponse, error) {
 	answer, err := g.query(ctx, &kestrelv1.QueryRequest{Question: &kestrelv1.QueryRequest_Confirmation{Confirmation: r}})
-	confirmation := answer.GetConfirmation()
-	// A sequencer that started again from a checkpoint cannot tell whether a used
-	// nonce was used by the request itself.
-	if confirmation.GetDropped() == string(protocol.NonceUsed) {
-		if position, found := g.archivist.positionOf(ctx, r.GetId()); found {
-			return &kestrelv1.GetConfirmationResponse{Position: uint64(position)}, nil
-		}
-	}
-	return confirmation, err
+	return g.archivist.review(ctx, r.GetId(), answer.GetConfirmation()), err
 }
 
 func (g *gateway) query(ctx context.Context, query *kestrelv1.QueryRequest) (*kestrelv1.QueryResponse, error) {

@@ -36,7 +36,7 @@ var (
 	errNoAnswer    = protocol.OutcomeUnknown.With("the sequencer was sent the request and did not answer")
 )
 
-// uplink takes checked requests to the sequencer's leader. It keeps a stream to
+// uplink takes checked requests to the sequencer's leader. It keeps a line to
 // every replica and each reports its own standing, so the gateway turns to a new
 // leader the moment it is elected, without waiting for the old one to time out.
 type uplink struct {
@@ -155,7 +155,7 @@ func (u *uplink) nextGroup(l *link, request *kestrelv1.OrderRequest) bool {
 	return true
 }
 
-// heard takes in a replica's message. An empty one stands for a lost stream.
+// heard takes in a replica's message. An empty one stands for a lost line.
 func (u *uplink) heard(l *link, response *kestrelv1.OrderResponse) {
 	groups := make([][]*tap, len(response.GetVerdicts()))
 	u.mu.Lock()

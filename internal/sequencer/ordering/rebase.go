@@ -66,7 +66,8 @@ func (m *Machine) rebase(b *Rebase) error {
 		return err
 	}
 	m.revision, m.seen = m.revision+1, b.Tip
-	keep := b.Keep.Number - m.final.Number
+	wasFinal := m.final.Number
+	keep := b.Keep.Number - wasFinal
 	names := m.soft.Keys() // only to turn the indexes of abandoned operations back into keys
 	abandoned, open := m.tail[keep:], m.open.Ops()
 	keptEnd := m.forgotten
@@ -94,6 +95,7 @@ func (m *Machine) rebase(b *Rebase) error {
 		m.replay(adopted.Tx, adopted.Forged, again.observe)
 	}
 	again.instead = m.Head().Number + 1
+	again.prolongDrops(wasFinal, b.Checkpoint != nil)
 	m.advance(max(b.Clock, m.soft.Clock()), again.observe)
 	for _, old := range abandoned {
 		again.runAgain(old.tx.Batch.Ops, old.failed)
@@ -175,6 +177,19 @@ func (r *rerun) observe(receipt rollup.Receipt) {
 	r.failedEntries[id] = drop{receipt.Failure, batch}
 	if d := r.dropped.Get(id); d.failure != "" {
 		r.dropped.Set(id, drop{d.failure, max(d.instead, batch)})
+	}
+}
+
+// prolongDrops keeps earlier drops provisional. The batch that was to make them certain may now be
+// the abandoned one, whose successors can still be mined, or may lie with them inside a checkpoint.
+func (r *rerun) prolongDrops(wasFinal uint64, fromCheckpoint bool) {
+	for _, write := range r.dropped.History() {
+		if d := r.dropped.Get(write.Key); d == write.Value && d.failure != "" && d.instead > wasFinal {
+			if d.instead = max(d.instead, r.instead); fromCheckpoint {
+				d.failure = protocol.NonceUsed // as in dropForced
+			}
+			r.dropped.Set(write.Key, d)
+		}
 	}
 }
 

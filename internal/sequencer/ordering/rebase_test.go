@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
+	"github.com/kestrel-transit/kestrel/internal/settlement"
 	"github.com/kestrel-transit/kestrel/internal/testkit/scenario"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -140,5 +141,71 @@ func TestAForcedPaymentsDropIsProvisionalUntilTheBatchInWhichItFailedIsFinal(t *
 				expect(fmt.Sprintf("with batch %d final", i+1), ordering.Confirmation{Dropped: protocol.InsufficientFunds, Provisional: provisional})
 			}
 		})
+	}
+}
+
+// P7. Once a reorg has mined one abandoned batch, it may mine the next one too.
+func TestADropStaysProvisionalWhileItsAbandonedBatchCanBeMined(t *testing.T) {
+	genesis := scenario.Genesis(scenario.Crowd(3))
+	pay := func(from int, amount protocol.Amount) protocol.Request {
+		return protocol.Request{Kind: protocol.KindPay, From: genesis.Keys[from], To: genesis.Keys[2], Amount: amount, Expiry: scenario.Never}
+	}
+	first, doomed, forced := pay(1, 1), pay(0, 1), pay(0, genesis.Balances[0])
+	forced.Nonce++
+
+	// dropped returns a machine that has abandoned two batches, with doomed in the second.
+	dropped := func(t *testing.T) (m steered, abandoned []*protocol.Tx) {
+		m = steered{t, ordering.New(genesis, scenario.Operator, parallel.Serial, ordering.Audit{Later: func(job func()) { job() }, Run: parallel.Serial})}
+		for _, request := range []protocol.Request{first, doomed} {
+			m.Apply(ordering.Order([]ordering.Tap{{Request: request}}, 0))
+			m.must(&ordering.Step{Plan: m.plan(0), Header: new(protocol.Header)})
+		}
+		abandoned, plan := m.Outlook().Tail, m.plan(1)
+		plan.Entries, plan.Through = []protocol.Entry{{Height: 1, Request: forced}}, 1
+		m.must(&ordering.Rebase{Plan: plan})
+		m.expect(doomed.ID(genesis.Chain), ordering.Confirmation{Dropped: protocol.InsufficientFunds, Provisional: true})
+		return m, abandoned
+	}
+
+	t.Run("the first is mined, and becomes final", func(t *testing.T) {
+		m, abandoned := dropped(t)
+		m.must(&ordering.Rebase{Plan: m.plan(1), Adopt: []ordering.Adopted{{Tx: abandoned[0]}}})
+		m.must(&ordering.Step{Plan: m.plan(1), Header: new(protocol.Header)})
+		for i, batch := range m.Outlook().Tail {
+			// With a clock that no batch has, the audit does not compare the roots.
+			m.must(&ordering.Step{Plan: m.plan(1), Header: &protocol.Header{Settled: protocol.Commitment{Batch: batch.BatchRef(), Clock: 2}}})
+			m.expect(doomed.ID(genesis.Chain), ordering.Confirmation{Dropped: protocol.InsufficientFunds, Provisional: i == 0})
+		}
+	})
+	t.Run("both lie inside a checkpoint", func(t *testing.T) {
+		m, abandoned := dropped(t)
+		checkpoint := settlement.Genesis(genesis)
+		checkpoint.Batch, checkpoint.Height = abandoned[1].BatchRef(), 1
+		m.must(&ordering.Rebase{Plan: m.plan(1), Checkpoint: &checkpoint})
+		m.expect(doomed.ID(genesis.Chain), ordering.Confirmation{Dropped: protocol.NonceUsed, Provisional: true}) // so a follower is asked
+	})
+}
+
+// steered is a machine that a test gives commands in the steward's place.
+type steered struct {
+	t *testing.T
+	*ordering.Machine
+}
+
+func (m steered) plan(clock protocol.Height) ordering.Plan {
+	return ordering.Plan{Revision: m.Outlook().Revision, Clock: clock}
+}
+
+func (m steered) must(command interface{ Encode() []byte }) {
+	m.t.Helper()
+	if err := m.Apply(command.Encode()); err != nil {
+		m.t.Fatal(err)
+	}
+}
+
+func (m steered) expect(id protocol.Hash, want ordering.Confirmation) {
+	m.t.Helper()
+	if got, err := m.Confirmation(id); err != nil || got != want {
+		m.t.Fatalf("with batch %d at the head it is %+v, %v, and not %+v", m.Head().Number, got, err, want)
 	}
 }
