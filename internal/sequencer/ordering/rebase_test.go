@@ -3,9 +3,9 @@ package ordering_test
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"testing"
 
+	"github.com/kestrel-transit/kestrel/internal/account"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
 	"github.com/kestrel-transit/kestrel/internal/settlement"
@@ -47,10 +47,7 @@ func TestALongRebaseKeepsEveryPaymentInItsPlaceOnAnyNumberOfCores(t *testing.T) 
 // P7. A gate that is shown the bytes of a forced payment is told that they are confirmed.
 func TestAForcedPaymentThatARebaseUndoesIsReportedDropped(t *testing.T) {
 	genesis := scenario.Genesis(scenario.Crowd(3))
-	newMachine := func() *ordering.Machine {
-		return ordering.New(genesis, scenario.Operator, parallel.Serial, ordering.Audit{Later: func(job func()) { job() }, Run: parallel.Serial})
-	}
-	machine := newMachine()
+	machine := steer(t, genesis)
 	held, _ := machine.Account(&genesis.Keys[0])
 	pay := func(from, to int, amount protocol.Amount) protocol.Request {
 		return protocol.Request{Kind: protocol.KindPay, From: genesis.Keys[from], To: genesis.Keys[to], Amount: amount, Expiry: scenario.Never}
@@ -66,11 +63,11 @@ func TestAForcedPaymentThatARebaseUndoesIsReportedDropped(t *testing.T) {
 	}
 
 	var snapshot bytes.Buffer
-	restored := newMachine()
+	restored := steer(t, genesis)
 	if err := errors.Join(machine.Snapshot()(&snapshot), restored.Restore(&snapshot)); err != nil {
 		t.Fatal(err)
 	}
-	for _, m := range []*ordering.Machine{machine, restored} {
+	for _, m := range []steered{machine, restored} {
 		rebase := ordering.Rebase{Plan: ordering.Plan{Revision: 1, Clock: 1}} // which puts the queue before the funding
 		if err := m.Apply(rebase.Encode()); err != nil {
 			t.Fatal(err)
@@ -101,21 +98,7 @@ func TestAForcedPaymentsDropIsProvisionalUntilTheBatchInWhichItFailedIsFinal(t *
 		"a second rebase adopts another first batch":       {0, [][]ordering.Adopted{nil, {{Tx: empty}}}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			machine := ordering.New(genesis, scenario.Operator, parallel.Serial, ordering.Audit{Later: func(job func()) { job() }, Run: parallel.Serial})
-			apply := func(command interface{ Encode() []byte }) {
-				t.Helper()
-				if err := machine.Apply(command.Encode()); err != nil {
-					t.Fatal(err)
-				}
-			}
-			expect := func(when string, want ordering.Confirmation) {
-				t.Helper()
-				if got, err := machine.Confirmation(needy.ID(genesis.Chain)); err != nil || got != want {
-					t.Fatalf("%s it is %+v, %v, and not %+v", when, got, err, want)
-				}
-			}
-			next := func() ordering.Plan { return ordering.Plan{Revision: machine.Outlook().Revision, Clock: 2} }
-
+			machine, id := steer(t, genesis), needy.ID(genesis.Chain)
 			taps := []ordering.Tap{{Request: funding}}
 			for i := range c.ahead {
 				taps = append(taps, ordering.Tap{Request: protocol.Request{
@@ -123,13 +106,13 @@ func TestAForcedPaymentsDropIsProvisionalUntilTheBatchInWhichItFailedIsFinal(t *
 				}})
 			}
 			machine.Apply(ordering.Order(taps, 0))
-			apply(&ordering.Step{Plan: ordering.Plan{Entries: []protocol.Entry{{Height: 3, Request: needy}}, Through: 3, Clock: 3}})
-			expect("at first", ordering.Confirmation{Position: protocol.Position(len(taps))})
+			machine.must(&ordering.Step{Plan: ordering.Plan{Entries: []protocol.Entry{{Height: 3, Request: needy}}, Through: 3, Clock: 3}})
+			machine.expect(id, ordering.Confirmation{Position: protocol.Position(len(taps))})
 
 			for _, adopted := range c.adopted { // at clock 2 the funding has expired, and the entry is still to come
-				apply(&ordering.Rebase{Plan: next(), Adopt: adopted})
+				machine.must(&ordering.Rebase{Plan: machine.plan(2), Adopt: adopted})
 			}
-			apply(&ordering.Step{Plan: next(), Header: new(protocol.Header)})
+			machine.must(&ordering.Step{Plan: machine.plan(2), Header: new(protocol.Header)})
 			tail := machine.Outlook().Tail
 			if len(tail) != 2 || tail[0].Batch.Shape.ClosingClock >= 3 {
 				t.Fatalf("the entry is not in the second of two batches: there are %d", len(tail))
@@ -137,8 +120,8 @@ func TestAForcedPaymentsDropIsProvisionalUntilTheBatchInWhichItFailedIsFinal(t *
 			for i, provisional := range []bool{true, false} {
 				// With a clock that no batch has, the audit does not compare the roots.
 				settled := protocol.Commitment{Batch: tail[i].BatchRef(), Clock: 1}
-				apply(&ordering.Step{Plan: next(), Header: &protocol.Header{Settled: settled}})
-				expect(fmt.Sprintf("with batch %d final", i+1), ordering.Confirmation{Dropped: protocol.InsufficientFunds, Provisional: provisional})
+				machine.must(&ordering.Step{Plan: machine.plan(2), Header: &protocol.Header{Settled: settled}})
+				machine.expect(id, ordering.Confirmation{Dropped: protocol.InsufficientFunds, Provisional: provisional})
 			}
 		})
 	}
@@ -155,7 +138,7 @@ func TestADropStaysProvisionalWhileItsAbandonedBatchCanBeMined(t *testing.T) {
 
 	// dropped returns a machine that has abandoned two batches, with doomed in the second.
 	dropped := func(t *testing.T) (m steered, abandoned []*protocol.Tx) {
-		m = steered{t, ordering.New(genesis, scenario.Operator, parallel.Serial, ordering.Audit{Later: func(job func()) { job() }, Run: parallel.Serial})}
+		m = steer(t, genesis)
 		for _, request := range []protocol.Request{first, doomed} {
 			m.Apply(ordering.Order([]ordering.Tap{{Request: request}}, 0))
 			m.must(&ordering.Step{Plan: m.plan(0), Header: new(protocol.Header)})
@@ -190,6 +173,10 @@ func TestADropStaysProvisionalWhileItsAbandonedBatchCanBeMined(t *testing.T) {
 type steered struct {
 	t *testing.T
 	*ordering.Machine
+}
+
+func steer(t *testing.T, genesis *account.Genesis) steered {
+	return steered{t, ordering.New(genesis, scenario.Operator, parallel.Serial, ordering.Audit{Later: func(job func()) { job() }, Run: parallel.Serial})}
 }
 
 func (m steered) plan(clock protocol.Height) ordering.Plan {
