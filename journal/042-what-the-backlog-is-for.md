@@ -1,4 +1,4 @@
-# 042: What the backlog is for
+# What the backlog is for
 
 ## The problem
 

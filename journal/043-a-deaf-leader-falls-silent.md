@@ -1,4 +1,4 @@
-# 043: A deaf leader falls silent
+# A deaf leader falls silent
 
 ## The problem
 

@@ -45,5 +45,7 @@ numbers, and what went wrong. Entries describe the code as it was then.
 | [038](038-three-slow-recoveries.md) | Three slow recoveries, from the audit's logs |
 | [039](039-the-first-write-to-a-page.md) | The first write to a page |
 | [040](040-a-forced-payment-can-be-dropped-too.md) | A forced payment can be dropped too |
+| [041](041-a-crowd-at-the-door.md) | A crowd at the door |
 | [042](042-what-the-backlog-is-for.md) | What the backlog is for |
 | [043](043-a-deaf-leader-falls-silent.md) | A deaf leader falls silent |
+| [044](044-when-a-drop-is-certain.md) | When a drop is certain |
