@@ -60,6 +60,9 @@ Left alone, 420,000 a second for 150 s had a p99 of 16 ms.
 With CUBIC on our connections it still happened, twice in 100 s against three to seven times, so we dropped the change. The tunnels have connections of their own, which we leave alone.
 The other standby makes the majority meanwhile, so taps notice only if that one is slow as well.
 
+**The forced collection.** Single slow seconds came back exactly 120 s apart, which is also how often Go collects an idle heap. But with `GODEBUG=gctrace=1` at 30,000/s, no process had such a collection under load.
+So we stopped Kestrel, and ran only a loop of echoes and one of syncs on the same 11 machines. Most still stalled for 20 to 55 ms at a moment of their own, again 120 s apart. It is the rented machines.
+
 **Settlement's lag** needed no new design either. The same code took 24 µs a payment on each base node in the bad round, and 15 on these hosts, where it kept up with 420,000 a second on 6.1 to 6.8 cores.
 An eighth worker made no difference that we could see, since seven were enough. Most of the time is inside the signature library.
 
