@@ -10,6 +10,7 @@ import (
 // confirmations is the observer's book of what the sequencer has promised (P7).
 type confirmations struct {
 	open []*confirmation // not final yet, oldest first
+	void []*confirmation // dropped for certain
 }
 
 type confirmation struct {
@@ -18,6 +19,7 @@ type confirmation struct {
 	position protocol.Position
 	height   protocol.Height // of the base chain when it was given
 	dropped  bool
+	clock    protocol.Height // how far the sequencer had taken the queue when it dropped this
 }
 
 // confirm records a confirmation as it leaves a replica, whether or not it arrives.
@@ -78,15 +80,37 @@ func (w *world) checkConfirmations(machine *ordering.Machine) {
 		if !c.dropped {
 			w.tell("%v is dropped: %s", c.id, string(status.Dropped))
 			w.reach("confirmation dropped")
+			c.dropped, c.clock = true, machine.Outlook().Clock
 		}
-		c.dropped = true
+		if !status.Provisional {
+			w.reach("drop made certain")
+			w.confirmations.void = append(w.confirmations.void, c)
+		}
 		return !status.Provisional
+	})
+	w.checkVoid()
+}
+
+// checkVoid requires that no fork holds a request whose drop was certain. Its bytes stay
+// valid, so a queue entry that the sequencer had yet to reach may still carry it out.
+func (w *world) checkVoid() {
+	for _, c := range w.confirmations.void {
+		effect, took := w.fork.effects[c.request.Signature]
+		w.require(!took || effect.queuedAt > c.clock, "P7: %v was dropped for certain, and has taken effect in block %d", c.id, effect.height)
+	}
+}
+
+// excuseTappedAgain follows a command of taps. What that has brought back was presented again.
+func (w *world) excuseTappedAgain(machine *ordering.Machine, verdicts ordering.Verdicts) {
+	w.confirmations.void = slices.DeleteFunc(w.confirmations.void, func(c *confirmation) bool {
+		status, err := machine.Confirmation(c.id)
+		return err == nil && status.Dropped == "" && slices.Contains(verdicts.Each, ordering.Verdict{Position: status.Position})
 	})
 }
 
 // forgive closes the book when most of the sequencer's disks are lost. That is
 // P7's first exception; and a batch from before may yet overtake those made after.
 func (w *world) forgive() {
-	w.confirmations.open = nil
+	w.confirmations = confirmations{}
 	w.fork.troubled = max(w.fork.troubled, w.fork.height()+w.params.Depths.Reorg+protocol.Height(maxDelay/blockTime))
 }

@@ -37,6 +37,7 @@ type frame struct {
 type effect struct {
 	height   protocol.Height
 	position protocol.Position
+	queuedAt protocol.Height // 0 if it came in a batch
 }
 
 func (f *fork) tip() *frame             { return f.frames[len(f.frames)-1] }
@@ -131,6 +132,7 @@ func (w *world) extend(block *protocol.Block) {
 	}
 	w.require(!next.waitsSince(block.Height.Minus(w.params.Deadline)), "P3: entry %d has missed its deadline", next.processed)
 	w.checkSolvency(next)
+	w.checkVoid()
 }
 
 // waitsSince reports whether an entry of that block or an earlier one is unprocessed.
@@ -150,7 +152,7 @@ func (w *world) enter(f *frame, tx *protocol.Tx) {
 			if op.Kind == protocol.KindAdvance {
 				w.advance(f, op.Clock)
 			} else {
-				w.execute(f, w.signedAs(op.Signature))
+				w.execute(f, w.signedAs(op.Signature), 0)
 			}
 		}
 		w.require(!f.waitsSince(height.Minus(w.params.Deadline-w.params.Depths.FallbackLead)), "P3: a batch in block %d skips an overdue entry", height)
@@ -167,7 +169,7 @@ func (w *world) advance(f *frame, clock protocol.Height) {
 	for ; f.waitsSince(clock); f.processed++ {
 		entry := &f.model.Queue[f.processed]
 		w.require(f.block.Height >= entry.Height+w.params.Depths.Finality, "P2: an entry of block %d is processed in block %d", entry.Height, f.block.Height)
-		credited := w.execute(f, &entry.Request)
+		credited := w.execute(f, &entry.Request, entry.Height)
 		w.require(credited || entry.Request.Kind != protocol.KindDeposit, "P2: deposit %d was not credited", f.processed)
 		if f.processed == len(w.fork.executed) {
 			w.fork.executed = append(w.fork.executed, *entry)
@@ -176,14 +178,14 @@ func (w *world) advance(f *frame, clock protocol.Height) {
 }
 
 // execute enters the next operation in the books, and reports whether it succeeded.
-func (w *world) execute(f *frame, r *protocol.Request) bool {
+func (w *world) execute(f *frame, r *protocol.Request, queuedAt protocol.Height) bool {
 	outcome := f.model.Rollup.Outcomes[f.position]
 	if f.position++; outcome.Failure != "" {
 		return false
 	}
 	_, again := w.fork.effects[r.Signature]
 	w.require(!again, "P1: one signed %v took effect twice", r.Kind)
-	w.fork.effects[r.Signature], f.took = effect{f.block.Height, f.position - 1}, append(f.took, r.Signature)
+	w.fork.effects[r.Signature], f.took = effect{f.block.Height, f.position - 1, queuedAt}, append(f.took, r.Signature)
 	if r.Kind != protocol.KindDeposit {
 		w.require(f.balances[r.From] >= outcome.Moved, "P1: a %v overdraws its account", r.Kind)
 		f.balances[r.From] -= outcome.Moved

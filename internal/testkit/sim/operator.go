@@ -76,7 +76,9 @@ func (c whileLeading) Err() error {
 
 func (n *sequencerNode) applied(index uint64, result any, first bool) uint32 {
 	machine := n.inline.Machine()
-	if _, tap := result.(ordering.Verdicts); !tap && first {
+	if verdicts, tap := result.(ordering.Verdicts); tap && first {
+		n.excuseTappedAgain(machine, verdicts)
+	} else if first {
 		clock := machine.Outlook().Clock
 		n.require(clock <= n.params.Eligible(n.fork.height()), "P2: %s has softly processed the queue up to block %d", n.name, clock)
 		n.checkConfirmations(machine)
