@@ -68,7 +68,7 @@ An eighth worker made no difference that we could see, since seven were enough. 
 
 ## What is left
 
-The [runs of record](../docs/performance.md#rate-against-machines) then met the aim three times in four. In the one that missed, a host took over two cores from the leader for 20 s. While its heap was not growing, the median such second had a p99 of 72 ms,
+The [runs of record](045-another-days-machines.md#the-figures-of-cd9b925) then met the aim three times in four. In the one that missed, a host took over two cores from the leader for 20 s. While its heap was not growing, the median such second had a p99 of 72 ms,
 and while it was, 367. So faults still cost something, since commands and verdicts are made in new memory too. And the one goroutine that executes cannot outrun a host that stops it for a quarter of the time.
 The lead does not move away from a machine that is merely slow.
 

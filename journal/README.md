@@ -49,3 +49,4 @@ numbers, and what went wrong. Entries describe the code as it was then.
 | [042](042-what-the-backlog-is-for.md) | What the backlog is for |
 | [043](043-a-deaf-leader-falls-silent.md) | A deaf leader falls silent |
 | [044](044-when-a-drop-is-certain.md) | When a drop is certain |
+| [045](045-another-days-machines.md) | Another day's machines |
