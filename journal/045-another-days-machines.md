@@ -9,6 +9,7 @@ On the one large machine the first p99 was 8.3 ms, where it had been 4.2. Two of
 
 - **Work whose code had not changed took longer.** Base nodes spent 71 µs a payment at 301,000/s, against 49 to 54, and followers 47 against 36.
 - **The large machine recovered by itself.** An hour later the same program spent 70, 119, 85 and 46 µs a payment in the four roles. `cd9b925` had spent 71, 122, 85 and 48.
+- **A second large machine agreed.** On an EPYC, three runs had a p99 of 4.6, 4.2 and 4.4 ms.
 - **The old code was slow too.** On the slow host its outage drill had a live p99 of 1,587 ms, where it had had 4.1 and the new code had 15.6. On the crowded machines it missed 5 faults of 24, by up to 3.1 s.
 - **Through the same narrow link they do not differ.** This is `review/narrow.py KESTREL 42000` with seeds 51 to 54, old and new in turn on one 8-core machine: the longest wait, in seconds.
 
@@ -30,7 +31,7 @@ Five minutes each, with 9,000 gates. [The data](../docs/plots/rate-against-machi
 
 | | p99 ms |
 | --- | --- |
-| One Xeon, 30,000/s, in turn with the baseline | 5.1, 4.2, 4.2 |
+| One Xeon, 30,000/s, in turn with the baseline | 5.1, 4.2, 4.2, against its 736, 726, 870 |
 | The same at 120,000/s with `--taps-first` | 30.3, and settlement's lag grew by a block |
 | One EPYC, the three uneven shapes, at `5210831` | 9.7, 9.8, 8.7 |
 | 11 machines, 30,000/s, gates 2 ms away | 14.5, 14.2; 31.1 over 30 minutes at `5210831`, with a busy host |
