@@ -50,3 +50,4 @@ numbers, and what went wrong. Entries describe the code as it was then.
 | [043](043-a-deaf-leader-falls-silent.md) | A deaf leader falls silent |
 | [044](044-when-a-drop-is-certain.md) | When a drop is certain |
 | [045](045-another-days-machines.md) | Another day's machines |
+| [046](046-timing-the-race-detector.md) | Timing the race detector |

@@ -23,6 +23,9 @@ func TestEveryDrillKeepsItsPromises(t *testing.T) {
 	for _, drill := range All {
 		t.Run(drill.Name, func(t *testing.T) {
 			config := small(t)
+			if drill.Name == "overload" { // TestOverloadUnderTheRaceDetector has the other build, and says why
+				config.Local.Binary = devnettest.ShippedBinary(t)
+			}
 			verdict, err := drill.Run(t.Context(), config)
 			if err != nil {
 				t.Fatal(err)

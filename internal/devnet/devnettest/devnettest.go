@@ -29,14 +29,30 @@ const (
 // with the race detector, if the test has it.
 func Binary(t testing.TB) string {
 	t.Helper()
-	path, err := build()
+	return binary(t, RaceDetector())
+}
+
+// ShippedBinary is Binary, but never with the race detector.
+func ShippedBinary(t testing.TB) string {
+	t.Helper()
+	return binary(t, false)
+}
+
+func binary(t testing.TB, race bool) string {
+	t.Helper()
+	path, err := builds[race]()
 	if err != nil {
 		t.Fatal(err)
 	}
 	return path
 }
 
-var build = sync.OnceValues(func() (string, error) {
+var builds = map[bool]func() (string, error){
+	false: sync.OnceValues(func() (string, error) { return build(false) }),
+	true:  sync.OnceValues(func() (string, error) { return build(true) }),
+}
+
+func build(race bool) (string, error) {
 	test, testErr := os.Executable()
 	module, moduleErr := exec.Command("go", "env", "GOMOD").Output()
 	if err := errors.Join(testErr, moduleErr); err != nil {
@@ -49,14 +65,14 @@ var build = sync.OnceValues(func() (string, error) {
 			return "", err
 		}
 	}
-	path := filepath.Join(filepath.Dir(test), "kestrel-under-test") // `go test` removes that directory
-	command := exec.Command("go", "build", "-buildvcs=false", fmt.Sprint("-race=", RaceDetector()), "-o", path, "./cmd/kestrel")
+	path := filepath.Join(filepath.Dir(test), fmt.Sprint("kestrel-race-", race)) // `go test` removes that directory
+	command := exec.Command("go", "build", "-buildvcs=false", fmt.Sprint("-race=", race), "-o", path, "./cmd/kestrel")
 	command.Dir = root
 	if output, err := command.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building kestrel: %w\n%s", err, output)
 	}
 	return path, nil
-})
+}
 
 // RaceDetector reports whether the test, and so each node, runs under the race detector.
 func RaceDetector() bool {
