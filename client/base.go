@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"crypto/rand"
-	"math"
 	"slices"
 	"sync/atomic"
 
@@ -127,7 +126,7 @@ func (b *Base) Block(ctx context.Context, height protocol.Height) (*protocol.Blo
 // The caller goes on from through+1.
 func (b *Base) Queue(ctx context.Context, from, to protocol.Height, limit int) (entries []protocol.Entry, through protocol.Height, err error) {
 	response, err := call(withSilenceLimit(ctx, longSilence), b.nodes, 0, baseStub.GetQueue,
-		&kestrelv1.GetQueueRequest{FromHeight: uint64(from), ToHeight: uint64(to), Limit: uint32(min(max(limit, 0), math.MaxInt32))})
+		&kestrelv1.GetQueueRequest{FromHeight: uint64(from), ToHeight: uint64(to), Limit: wireLimit(limit)})
 	if err != nil {
 		return nil, 0, err
 	}

@@ -101,3 +101,13 @@ func decodeClaim(d *decoder) (*PostedClaim, error) {
 	c.Index, c.Size, c.Root = BurnIndex(proof.Index), BurnIndex(proof.Size), root
 	return c, nil
 }
+
+// DecodeBurns reads burns that were appended one after another.
+func DecodeBurns(encoded []byte) ([]Burn, error) {
+	burns := make([]Burn, 0, len(encoded)/burnSize)
+	d := decoder{rest: encoded}
+	for len(d.rest) > 0 && !d.failed {
+		burns = append(burns, Burn{d.key(), d.amount(), d.hash()})
+	}
+	return burns, d.finish("list of burns")
+}

@@ -50,6 +50,15 @@ const (
 	BaseServiceFindRequestProcedure = "/kestrel.v1.BaseService/FindRequest"
 	// BaseServiceGetPayoutsProcedure is the fully-qualified name of the BaseService's GetPayouts RPC.
 	BaseServiceGetPayoutsProcedure = "/kestrel.v1.BaseService/GetPayouts"
+	// BaseServiceGetExitProcedure is the fully-qualified name of the BaseService's GetExit RPC.
+	BaseServiceGetExitProcedure = "/kestrel.v1.BaseService/GetExit"
+	// BaseServiceGetRollupAccountProcedure is the fully-qualified name of the BaseService's
+	// GetRollupAccount RPC.
+	BaseServiceGetRollupAccountProcedure = "/kestrel.v1.BaseService/GetRollupAccount"
+	// BaseServiceGetBurnsProcedure is the fully-qualified name of the BaseService's GetBurns RPC.
+	BaseServiceGetBurnsProcedure = "/kestrel.v1.BaseService/GetBurns"
+	// BaseServiceGetBurnLogProcedure is the fully-qualified name of the BaseService's GetBurnLog RPC.
+	BaseServiceGetBurnLogProcedure = "/kestrel.v1.BaseService/GetBurnLog"
 	// BaseServiceSubmitProcedure is the fully-qualified name of the BaseService's Submit RPC.
 	BaseServiceSubmitProcedure = "/kestrel.v1.BaseService/Submit"
 	// BaseServiceSubscribeProcedure is the fully-qualified name of the BaseService's Subscribe RPC.
@@ -79,6 +88,17 @@ type BaseServiceClient interface {
 	FindRequest(context.Context, *FindRequestRequest) (*FindRequestResponse, error)
 	// GetPayouts says which burns have been claimed.
 	GetPayouts(context.Context, *GetPayoutsRequest) (*GetPayoutsResponse, error)
+	// GetExit returns all that an exit needs to know at one tip: the account's turn,
+	// its latest exit, and a claim for each exit's burn that is not yet paid for good.
+	GetExit(context.Context, *GetExitRequest) (*GetExitResponse, error)
+	// GetRollupAccount returns a rollup account with a proof, as it was after the
+	// newest block that this node has executed. No reorg can reach that block.
+	GetRollupAccount(context.Context, *GetRollupAccountRequest) (*GetRollupAccountResponse, error)
+	// GetBurns pages through the final burns that pay a key and are not yet paid for
+	// good, those of its exits included, with a claim for each.
+	GetBurns(context.Context, *GetBurnsRequest) (*GetBurnsResponse, error)
+	// GetBurnLog pages through the whole burn log, as far as this node has executed.
+	GetBurnLog(context.Context, *GetBurnLogRequest) (*GetBurnLogResponse, error)
 	// Submit posts transactions, and answers once a block has taken or refused
 	// each. Sending a request, a claim or a batch that is less than 40 blocks deep
 	// again gives its first answer. A call holds up to 32,768 of them, in 16 MiB.
@@ -157,6 +177,34 @@ func NewBaseServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		getExit: connect.NewClient[GetExitRequest, GetExitResponse](
+			httpClient,
+			baseURL+BaseServiceGetExitProcedure,
+			connect.WithSchema(baseServiceMethods.ByName("GetExit")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		getRollupAccount: connect.NewClient[GetRollupAccountRequest, GetRollupAccountResponse](
+			httpClient,
+			baseURL+BaseServiceGetRollupAccountProcedure,
+			connect.WithSchema(baseServiceMethods.ByName("GetRollupAccount")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		getBurns: connect.NewClient[GetBurnsRequest, GetBurnsResponse](
+			httpClient,
+			baseURL+BaseServiceGetBurnsProcedure,
+			connect.WithSchema(baseServiceMethods.ByName("GetBurns")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		getBurnLog: connect.NewClient[GetBurnLogRequest, GetBurnLogResponse](
+			httpClient,
+			baseURL+BaseServiceGetBurnLogProcedure,
+			connect.WithSchema(baseServiceMethods.ByName("GetBurnLog")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		submit: connect.NewClient[SubmitRequest, SubmitResponse](
 			httpClient,
 			baseURL+BaseServiceSubmitProcedure,
@@ -186,18 +234,22 @@ func NewBaseServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 
 // baseServiceClient implements BaseServiceClient.
 type baseServiceClient struct {
-	getChain        *connect.Client[GetChainRequest, GetChainResponse]
-	getGenesis      *connect.Client[GetGenesisRequest, GetGenesisResponse]
-	getCheckpoint   *connect.Client[GetCheckpointRequest, GetCheckpointResponse]
-	getBlock        *connect.Client[GetBlockRequest, GetBlockResponse]
-	getQueue        *connect.Client[GetQueueRequest, GetQueueResponse]
-	getBaseAccounts *connect.Client[GetBaseAccountsRequest, GetBaseAccountsResponse]
-	findRequest     *connect.Client[FindRequestRequest, FindRequestResponse]
-	getPayouts      *connect.Client[GetPayoutsRequest, GetPayoutsResponse]
-	submit          *connect.Client[SubmitRequest, SubmitResponse]
-	subscribe       *connect.Client[SubscribeRequest, SubscribeResponse]
-	reorg           *connect.Client[ReorgRequest, ReorgResponse]
-	hurry           *connect.Client[HurryRequest, HurryResponse]
+	getChain         *connect.Client[GetChainRequest, GetChainResponse]
+	getGenesis       *connect.Client[GetGenesisRequest, GetGenesisResponse]
+	getCheckpoint    *connect.Client[GetCheckpointRequest, GetCheckpointResponse]
+	getBlock         *connect.Client[GetBlockRequest, GetBlockResponse]
+	getQueue         *connect.Client[GetQueueRequest, GetQueueResponse]
+	getBaseAccounts  *connect.Client[GetBaseAccountsRequest, GetBaseAccountsResponse]
+	findRequest      *connect.Client[FindRequestRequest, FindRequestResponse]
+	getPayouts       *connect.Client[GetPayoutsRequest, GetPayoutsResponse]
+	getExit          *connect.Client[GetExitRequest, GetExitResponse]
+	getRollupAccount *connect.Client[GetRollupAccountRequest, GetRollupAccountResponse]
+	getBurns         *connect.Client[GetBurnsRequest, GetBurnsResponse]
+	getBurnLog       *connect.Client[GetBurnLogRequest, GetBurnLogResponse]
+	submit           *connect.Client[SubmitRequest, SubmitResponse]
+	subscribe        *connect.Client[SubscribeRequest, SubscribeResponse]
+	reorg            *connect.Client[ReorgRequest, ReorgResponse]
+	hurry            *connect.Client[HurryRequest, HurryResponse]
 }
 
 // GetChain calls kestrel.v1.BaseService.GetChain.
@@ -264,6 +316,42 @@ func (c *baseServiceClient) GetPayouts(ctx context.Context, req *GetPayoutsReque
 	return nil, err
 }
 
+// GetExit calls kestrel.v1.BaseService.GetExit.
+func (c *baseServiceClient) GetExit(ctx context.Context, req *GetExitRequest) (*GetExitResponse, error) {
+	response, err := c.getExit.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetRollupAccount calls kestrel.v1.BaseService.GetRollupAccount.
+func (c *baseServiceClient) GetRollupAccount(ctx context.Context, req *GetRollupAccountRequest) (*GetRollupAccountResponse, error) {
+	response, err := c.getRollupAccount.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetBurns calls kestrel.v1.BaseService.GetBurns.
+func (c *baseServiceClient) GetBurns(ctx context.Context, req *GetBurnsRequest) (*GetBurnsResponse, error) {
+	response, err := c.getBurns.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetBurnLog calls kestrel.v1.BaseService.GetBurnLog.
+func (c *baseServiceClient) GetBurnLog(ctx context.Context, req *GetBurnLogRequest) (*GetBurnLogResponse, error) {
+	response, err := c.getBurnLog.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Submit calls kestrel.v1.BaseService.Submit.
 func (c *baseServiceClient) Submit(ctx context.Context, req *SubmitRequest) (*SubmitResponse, error) {
 	response, err := c.submit.CallUnary(ctx, connect.NewRequest(req))
@@ -315,6 +403,17 @@ type BaseServiceHandler interface {
 	FindRequest(context.Context, *FindRequestRequest) (*FindRequestResponse, error)
 	// GetPayouts says which burns have been claimed.
 	GetPayouts(context.Context, *GetPayoutsRequest) (*GetPayoutsResponse, error)
+	// GetExit returns all that an exit needs to know at one tip: the account's turn,
+	// its latest exit, and a claim for each exit's burn that is not yet paid for good.
+	GetExit(context.Context, *GetExitRequest) (*GetExitResponse, error)
+	// GetRollupAccount returns a rollup account with a proof, as it was after the
+	// newest block that this node has executed. No reorg can reach that block.
+	GetRollupAccount(context.Context, *GetRollupAccountRequest) (*GetRollupAccountResponse, error)
+	// GetBurns pages through the final burns that pay a key and are not yet paid for
+	// good, those of its exits included, with a claim for each.
+	GetBurns(context.Context, *GetBurnsRequest) (*GetBurnsResponse, error)
+	// GetBurnLog pages through the whole burn log, as far as this node has executed.
+	GetBurnLog(context.Context, *GetBurnLogRequest) (*GetBurnLogResponse, error)
 	// Submit posts transactions, and answers once a block has taken or refused
 	// each. Sending a request, a claim or a batch that is less than 40 blocks deep
 	// again gives its first answer. A call holds up to 32,768 of them, in 16 MiB.
@@ -389,6 +488,34 @@ func NewBaseServiceHandler(svc BaseServiceHandler, opts ...connect.HandlerOption
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	baseServiceGetExitHandler := connect.NewUnaryHandlerSimple(
+		BaseServiceGetExitProcedure,
+		svc.GetExit,
+		connect.WithSchema(baseServiceMethods.ByName("GetExit")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	baseServiceGetRollupAccountHandler := connect.NewUnaryHandlerSimple(
+		BaseServiceGetRollupAccountProcedure,
+		svc.GetRollupAccount,
+		connect.WithSchema(baseServiceMethods.ByName("GetRollupAccount")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	baseServiceGetBurnsHandler := connect.NewUnaryHandlerSimple(
+		BaseServiceGetBurnsProcedure,
+		svc.GetBurns,
+		connect.WithSchema(baseServiceMethods.ByName("GetBurns")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	baseServiceGetBurnLogHandler := connect.NewUnaryHandlerSimple(
+		BaseServiceGetBurnLogProcedure,
+		svc.GetBurnLog,
+		connect.WithSchema(baseServiceMethods.ByName("GetBurnLog")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	baseServiceSubmitHandler := connect.NewUnaryHandlerSimple(
 		BaseServiceSubmitProcedure,
 		svc.Submit,
@@ -431,6 +558,14 @@ func NewBaseServiceHandler(svc BaseServiceHandler, opts ...connect.HandlerOption
 			baseServiceFindRequestHandler.ServeHTTP(w, r)
 		case BaseServiceGetPayoutsProcedure:
 			baseServiceGetPayoutsHandler.ServeHTTP(w, r)
+		case BaseServiceGetExitProcedure:
+			baseServiceGetExitHandler.ServeHTTP(w, r)
+		case BaseServiceGetRollupAccountProcedure:
+			baseServiceGetRollupAccountHandler.ServeHTTP(w, r)
+		case BaseServiceGetBurnsProcedure:
+			baseServiceGetBurnsHandler.ServeHTTP(w, r)
+		case BaseServiceGetBurnLogProcedure:
+			baseServiceGetBurnLogHandler.ServeHTTP(w, r)
 		case BaseServiceSubmitProcedure:
 			baseServiceSubmitHandler.ServeHTTP(w, r)
 		case BaseServiceSubscribeProcedure:
@@ -478,6 +613,22 @@ func (UnimplementedBaseServiceHandler) FindRequest(context.Context, *FindRequest
 
 func (UnimplementedBaseServiceHandler) GetPayouts(context.Context, *GetPayoutsRequest) (*GetPayoutsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.BaseService.GetPayouts is not implemented"))
+}
+
+func (UnimplementedBaseServiceHandler) GetExit(context.Context, *GetExitRequest) (*GetExitResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.BaseService.GetExit is not implemented"))
+}
+
+func (UnimplementedBaseServiceHandler) GetRollupAccount(context.Context, *GetRollupAccountRequest) (*GetRollupAccountResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.BaseService.GetRollupAccount is not implemented"))
+}
+
+func (UnimplementedBaseServiceHandler) GetBurns(context.Context, *GetBurnsRequest) (*GetBurnsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.BaseService.GetBurns is not implemented"))
+}
+
+func (UnimplementedBaseServiceHandler) GetBurnLog(context.Context, *GetBurnLogRequest) (*GetBurnLogResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.BaseService.GetBurnLog is not implemented"))
 }
 
 func (UnimplementedBaseServiceHandler) Submit(context.Context, *SubmitRequest) (*SubmitResponse, error) {

@@ -885,6 +885,550 @@ func (x *GetPayoutsResponse) GetHeights() []uint64 {
 	return nil
 }
 
+type GetExitRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetExitRequest) Reset() {
+	*x = GetExitRequest{}
+	mi := &file_kestrel_v1_base_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetExitRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetExitRequest) ProtoMessage() {}
+
+func (x *GetExitRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_base_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetExitRequest.ProtoReflect.Descriptor instead.
+func (*GetExitRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *GetExitRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+type GetExitResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tip           *Header                `protobuf:"bytes,1,opt,name=tip,proto3" json:"tip,omitempty"`                                           // all else is as of this block, and the claims are against its burn root
+	Opened        bool                   `protobuf:"varint,2,opt,name=opened,proto3" json:"opened,omitempty"`                                    // the key has a rollup account, or a queued deposit that opens one
+	Turn          uint64                 `protobuf:"varint,3,opt,name=turn,proto3" json:"turn,omitempty"`                                        // an exit must sign this height or a later one
+	ExitHeight    uint64                 `protobuf:"varint,4,opt,name=exit_height,json=exitHeight,proto3" json:"exit_height,omitempty"`          // of the block that queued its latest exit; 0 if none has
+	DepositHeight uint64                 `protobuf:"varint,5,opt,name=deposit_height,json=depositHeight,proto3" json:"deposit_height,omitempty"` // of the block that queued the latest deposit to it; 0 if none has
+	BaseBalance   uint64                 `protobuf:"varint,6,opt,name=base_balance,json=baseBalance,proto3" json:"base_balance,omitempty"`
+	Burns         []*FinalBurn           `protobuf:"bytes,7,rep,name=burns,proto3" json:"burns,omitempty"` // of its exits only, oldest first; at most 64
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetExitResponse) Reset() {
+	*x = GetExitResponse{}
+	mi := &file_kestrel_v1_base_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetExitResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetExitResponse) ProtoMessage() {}
+
+func (x *GetExitResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_base_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetExitResponse.ProtoReflect.Descriptor instead.
+func (*GetExitResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *GetExitResponse) GetTip() *Header {
+	if x != nil {
+		return x.Tip
+	}
+	return nil
+}
+
+func (x *GetExitResponse) GetOpened() bool {
+	if x != nil {
+		return x.Opened
+	}
+	return false
+}
+
+func (x *GetExitResponse) GetTurn() uint64 {
+	if x != nil {
+		return x.Turn
+	}
+	return 0
+}
+
+func (x *GetExitResponse) GetExitHeight() uint64 {
+	if x != nil {
+		return x.ExitHeight
+	}
+	return 0
+}
+
+func (x *GetExitResponse) GetDepositHeight() uint64 {
+	if x != nil {
+		return x.DepositHeight
+	}
+	return 0
+}
+
+func (x *GetExitResponse) GetBaseBalance() uint64 {
+	if x != nil {
+		return x.BaseBalance
+	}
+	return 0
+}
+
+func (x *GetExitResponse) GetBurns() []*FinalBurn {
+	if x != nil {
+		return x.Burns
+	}
+	return nil
+}
+
+// FinalBurn is a burn that is unpaid, or whose payout a reorg could still undo. One
+// whose payout has only just got out of a reorg's reach may still be listed.
+type FinalBurn struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Claim         []byte                 `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`                              // ready to submit, with a tag of 0
+	PaidHeight    uint64                 `protobuf:"varint,2,opt,name=paid_height,json=paidHeight,proto3" json:"paid_height,omitempty"` // of the block that paid it; 0 if none has
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinalBurn) Reset() {
+	*x = FinalBurn{}
+	mi := &file_kestrel_v1_base_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalBurn) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalBurn) ProtoMessage() {}
+
+func (x *FinalBurn) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_base_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalBurn.ProtoReflect.Descriptor instead.
+func (*FinalBurn) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *FinalBurn) GetClaim() []byte {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
+func (x *FinalBurn) GetPaidHeight() uint64 {
+	if x != nil {
+		return x.PaidHeight
+	}
+	return 0
+}
+
+type GetRollupAccountRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetRollupAccountRequest) Reset() {
+	*x = GetRollupAccountRequest{}
+	mi := &file_kestrel_v1_base_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetRollupAccountRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetRollupAccountRequest) ProtoMessage() {}
+
+func (x *GetRollupAccountRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_base_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetRollupAccountRequest.ProtoReflect.Descriptor instead.
+func (*GetRollupAccountRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *GetRollupAccountRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+type GetRollupAccountResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The rollup after this block. The header 64 blocks above it records the same
+	// clock and state root, so the proof can be checked against that within 24 blocks.
+	Height        uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Clock         uint64 `protobuf:"varint,2,opt,name=clock,proto3" json:"clock,omitempty"`
+	StateRoot     string `protobuf:"bytes,3,opt,name=state_root,json=stateRoot,proto3" json:"state_root,omitempty"`
+	Proof         *Proof `protobuf:"bytes,4,opt,name=proof,proto3" json:"proof,omitempty"` // absent, like the rest, if the account is not open
+	Balance       uint64 `protobuf:"varint,5,opt,name=balance,proto3" json:"balance,omitempty"`
+	NextNonce     uint64 `protobuf:"varint,6,opt,name=next_nonce,json=nextNonce,proto3" json:"next_nonce,omitempty"`
+	GapsHash      string `protobuf:"bytes,7,opt,name=gaps_hash,json=gapsHash,proto3" json:"gaps_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetRollupAccountResponse) Reset() {
+	*x = GetRollupAccountResponse{}
+	mi := &file_kestrel_v1_base_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetRollupAccountResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetRollupAccountResponse) ProtoMessage() {}
+
+func (x *GetRollupAccountResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_base_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetRollupAccountResponse.ProtoReflect.Descriptor instead.
+func (*GetRollupAccountResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *GetRollupAccountResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *GetRollupAccountResponse) GetClock() uint64 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
+}
+
+func (x *GetRollupAccountResponse) GetStateRoot() string {
+	if x != nil {
+		return x.StateRoot
+	}
+	return ""
+}
+
+func (x *GetRollupAccountResponse) GetProof() *Proof {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
+func (x *GetRollupAccountResponse) GetBalance() uint64 {
+	if x != nil {
+		return x.Balance
+	}
+	return 0
+}
+
+func (x *GetRollupAccountResponse) GetNextNonce() uint64 {
+	if x != nil {
+		return x.NextNonce
+	}
+	return 0
+}
+
+func (x *GetRollupAccountResponse) GetGapsHash() string {
+	if x != nil {
+		return x.GapsHash
+	}
+	return ""
+}
+
+type GetBurnsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Recipient     string                 `protobuf:"bytes,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
+	FromIndex     uint64                 `protobuf:"varint,2,opt,name=from_index,json=fromIndex,proto3" json:"from_index,omitempty"` // the first burn to look at
+	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`                          // 0 for 64; at most 1,024
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetBurnsRequest) Reset() {
+	*x = GetBurnsRequest{}
+	mi := &file_kestrel_v1_base_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetBurnsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetBurnsRequest) ProtoMessage() {}
+
+func (x *GetBurnsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_base_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetBurnsRequest.ProtoReflect.Descriptor instead.
+func (*GetBurnsRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *GetBurnsRequest) GetRecipient() string {
+	if x != nil {
+		return x.Recipient
+	}
+	return ""
+}
+
+func (x *GetBurnsRequest) GetFromIndex() uint64 {
+	if x != nil {
+		return x.FromIndex
+	}
+	return 0
+}
+
+func (x *GetBurnsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type GetBurnsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tip           *Header                `protobuf:"bytes,1,opt,name=tip,proto3" json:"tip,omitempty"`                                     // the claims are against its burn root
+	Burns         []*FinalBurn           `protobuf:"bytes,2,rep,name=burns,proto3" json:"burns,omitempty"`                                 // by ascending index
+	NextIndex     *uint64                `protobuf:"varint,3,opt,name=next_index,json=nextIndex,proto3,oneof" json:"next_index,omitempty"` // there may be more, from this burn on
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetBurnsResponse) Reset() {
+	*x = GetBurnsResponse{}
+	mi := &file_kestrel_v1_base_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetBurnsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetBurnsResponse) ProtoMessage() {}
+
+func (x *GetBurnsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_base_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetBurnsResponse.ProtoReflect.Descriptor instead.
+func (*GetBurnsResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *GetBurnsResponse) GetTip() *Header {
+	if x != nil {
+		return x.Tip
+	}
+	return nil
+}
+
+func (x *GetBurnsResponse) GetBurns() []*FinalBurn {
+	if x != nil {
+		return x.Burns
+	}
+	return nil
+}
+
+func (x *GetBurnsResponse) GetNextIndex() uint64 {
+	if x != nil && x.NextIndex != nil {
+		return *x.NextIndex
+	}
+	return 0
+}
+
+type GetBurnLogRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FromIndex     uint64                 `protobuf:"varint,1,opt,name=from_index,json=fromIndex,proto3" json:"from_index,omitempty"`
+	Limit         uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"` // 0 for the most, which is 16,384
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetBurnLogRequest) Reset() {
+	*x = GetBurnLogRequest{}
+	mi := &file_kestrel_v1_base_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetBurnLogRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetBurnLogRequest) ProtoMessage() {}
+
+func (x *GetBurnLogRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_base_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetBurnLogRequest.ProtoReflect.Descriptor instead.
+func (*GetBurnLogRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *GetBurnLogRequest) GetFromIndex() uint64 {
+	if x != nil {
+		return x.FromIndex
+	}
+	return 0
+}
+
+func (x *GetBurnLogRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type GetBurnLogResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Burns         []byte                 `protobuf:"bytes,1,opt,name=burns,proto3" json:"burns,omitempty"` // one after another; none beyond the end of the log
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetBurnLogResponse) Reset() {
+	*x = GetBurnLogResponse{}
+	mi := &file_kestrel_v1_base_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetBurnLogResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetBurnLogResponse) ProtoMessage() {}
+
+func (x *GetBurnLogResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_base_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetBurnLogResponse.ProtoReflect.Descriptor instead.
+func (*GetBurnLogResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *GetBurnLogResponse) GetBurns() []byte {
+	if x != nil {
+		return x.Burns
+	}
+	return nil
+}
+
 type SubmitRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Transactions [][]byte               `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
@@ -899,7 +1443,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[17]
+	mi := &file_kestrel_v1_base_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +1455,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[17]
+	mi := &file_kestrel_v1_base_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +1468,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{17}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SubmitRequest) GetTransactions() [][]byte {
@@ -964,7 +1508,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[18]
+	mi := &file_kestrel_v1_base_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1520,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[18]
+	mi := &file_kestrel_v1_base_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1533,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{18}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SubmitResponse) GetResults() []*SubmitResult {
@@ -1011,7 +1555,7 @@ type SubmitResult struct {
 
 func (x *SubmitResult) Reset() {
 	*x = SubmitResult{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[19]
+	mi := &file_kestrel_v1_base_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1567,7 @@ func (x *SubmitResult) String() string {
 func (*SubmitResult) ProtoMessage() {}
 
 func (x *SubmitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[19]
+	mi := &file_kestrel_v1_base_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1580,7 @@ func (x *SubmitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResult.ProtoReflect.Descriptor instead.
 func (*SubmitResult) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{19}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SubmitResult) GetId() string {
@@ -1082,7 +1626,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[20]
+	mi := &file_kestrel_v1_base_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1638,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[20]
+	mi := &file_kestrel_v1_base_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1651,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{20}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SubscribeRequest) GetNextHeight() uint64 {
@@ -1148,7 +1692,7 @@ type SubscribeResponse struct {
 
 func (x *SubscribeResponse) Reset() {
 	*x = SubscribeResponse{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[21]
+	mi := &file_kestrel_v1_base_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1704,7 @@ func (x *SubscribeResponse) String() string {
 func (*SubscribeResponse) ProtoMessage() {}
 
 func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[21]
+	mi := &file_kestrel_v1_base_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1717,7 @@ func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{21}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SubscribeResponse) GetEvent() isSubscribeResponse_Event {
@@ -1241,7 +1785,7 @@ type ReorgRequest struct {
 
 func (x *ReorgRequest) Reset() {
 	*x = ReorgRequest{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[22]
+	mi := &file_kestrel_v1_base_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1797,7 @@ func (x *ReorgRequest) String() string {
 func (*ReorgRequest) ProtoMessage() {}
 
 func (x *ReorgRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[22]
+	mi := &file_kestrel_v1_base_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1810,7 @@ func (x *ReorgRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReorgRequest.ProtoReflect.Descriptor instead.
 func (*ReorgRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{22}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReorgRequest) GetDepth() uint64 {
@@ -1331,7 +1875,7 @@ type ReorgResponse struct {
 
 func (x *ReorgResponse) Reset() {
 	*x = ReorgResponse{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[23]
+	mi := &file_kestrel_v1_base_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1343,7 +1887,7 @@ func (x *ReorgResponse) String() string {
 func (*ReorgResponse) ProtoMessage() {}
 
 func (x *ReorgResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[23]
+	mi := &file_kestrel_v1_base_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1356,7 +1900,7 @@ func (x *ReorgResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReorgResponse.ProtoReflect.Descriptor instead.
 func (*ReorgResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{23}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ReorgResponse) GetOldTip() *Header {
@@ -1405,7 +1949,7 @@ type HurryRequest struct {
 
 func (x *HurryRequest) Reset() {
 	*x = HurryRequest{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[24]
+	mi := &file_kestrel_v1_base_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1961,7 @@ func (x *HurryRequest) String() string {
 func (*HurryRequest) ProtoMessage() {}
 
 func (x *HurryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[24]
+	mi := &file_kestrel_v1_base_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1974,7 @@ func (x *HurryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HurryRequest.ProtoReflect.Descriptor instead.
 func (*HurryRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{24}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *HurryRequest) GetHeight() uint64 {
@@ -1449,7 +1993,7 @@ type HurryResponse struct {
 
 func (x *HurryResponse) Reset() {
 	*x = HurryResponse{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[25]
+	mi := &file_kestrel_v1_base_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1461,7 +2005,7 @@ func (x *HurryResponse) String() string {
 func (*HurryResponse) ProtoMessage() {}
 
 func (x *HurryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[25]
+	mi := &file_kestrel_v1_base_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1474,7 +2018,7 @@ func (x *HurryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HurryResponse.ProtoReflect.Descriptor instead.
 func (*HurryResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{25}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *HurryResponse) GetTipHeight() uint64 {
@@ -1535,7 +2079,51 @@ const file_kestrel_v1_base_proto_rawDesc = "" +
 	"\x11GetPayoutsRequest\x12!\n" +
 	"\fburn_indexes\x18\x01 \x03(\x04R\vburnIndexes\".\n" +
 	"\x12GetPayoutsResponse\x12\x18\n" +
-	"\aheights\x18\x01 \x03(\x04R\aheights\"v\n" +
+	"\aheights\x18\x01 \x03(\x04R\aheights\"\"\n" +
+	"\x0eGetExitRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\"\xfb\x01\n" +
+	"\x0fGetExitResponse\x12$\n" +
+	"\x03tip\x18\x01 \x01(\v2\x12.kestrel.v1.HeaderR\x03tip\x12\x16\n" +
+	"\x06opened\x18\x02 \x01(\bR\x06opened\x12\x12\n" +
+	"\x04turn\x18\x03 \x01(\x04R\x04turn\x12\x1f\n" +
+	"\vexit_height\x18\x04 \x01(\x04R\n" +
+	"exitHeight\x12%\n" +
+	"\x0edeposit_height\x18\x05 \x01(\x04R\rdepositHeight\x12!\n" +
+	"\fbase_balance\x18\x06 \x01(\x04R\vbaseBalance\x12+\n" +
+	"\x05burns\x18\a \x03(\v2\x15.kestrel.v1.FinalBurnR\x05burns\"B\n" +
+	"\tFinalBurn\x12\x14\n" +
+	"\x05claim\x18\x01 \x01(\fR\x05claim\x12\x1f\n" +
+	"\vpaid_height\x18\x02 \x01(\x04R\n" +
+	"paidHeight\"+\n" +
+	"\x17GetRollupAccountRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\"\xe6\x01\n" +
+	"\x18GetRollupAccountResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
+	"\x05clock\x18\x02 \x01(\x04R\x05clock\x12\x1d\n" +
+	"\n" +
+	"state_root\x18\x03 \x01(\tR\tstateRoot\x12'\n" +
+	"\x05proof\x18\x04 \x01(\v2\x11.kestrel.v1.ProofR\x05proof\x12\x18\n" +
+	"\abalance\x18\x05 \x01(\x04R\abalance\x12\x1d\n" +
+	"\n" +
+	"next_nonce\x18\x06 \x01(\x04R\tnextNonce\x12\x1b\n" +
+	"\tgaps_hash\x18\a \x01(\tR\bgapsHash\"d\n" +
+	"\x0fGetBurnsRequest\x12\x1c\n" +
+	"\trecipient\x18\x01 \x01(\tR\trecipient\x12\x1d\n" +
+	"\n" +
+	"from_index\x18\x02 \x01(\x04R\tfromIndex\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"\x98\x01\n" +
+	"\x10GetBurnsResponse\x12$\n" +
+	"\x03tip\x18\x01 \x01(\v2\x12.kestrel.v1.HeaderR\x03tip\x12+\n" +
+	"\x05burns\x18\x02 \x03(\v2\x15.kestrel.v1.FinalBurnR\x05burns\x12\"\n" +
+	"\n" +
+	"next_index\x18\x03 \x01(\x04H\x00R\tnextIndex\x88\x01\x01B\r\n" +
+	"\v_next_index\"H\n" +
+	"\x11GetBurnLogRequest\x12\x1d\n" +
+	"\n" +
+	"from_index\x18\x01 \x01(\x04R\tfromIndex\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"*\n" +
+	"\x12GetBurnLogResponse\x12\x14\n" +
+	"\x05burns\x18\x01 \x01(\fR\x05burns\"v\n" +
 	"\rSubmitRequest\x12\"\n" +
 	"\ftransactions\x18\x01 \x03(\fR\ftransactions\x12\x17\n" +
 	"\ano_wait\x18\x02 \x01(\bR\x06noWait\x12\x16\n" +
@@ -1584,7 +2172,7 @@ const file_kestrel_v1_base_proto_rawDesc = "" +
 	"\x13ORPHANS_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eORPHANS_REMINE\x10\x01\x12\x13\n" +
 	"\x0fORPHANS_SHUFFLE\x10\x02\x12\x10\n" +
-	"\fORPHANS_DROP\x10\x032\xa9\a\n" +
+	"\fORPHANS_DROP\x10\x032\xf4\t\n" +
 	"\vBaseService\x12J\n" +
 	"\bGetChain\x12\x1b.kestrel.v1.GetChainRequest\x1a\x1c.kestrel.v1.GetChainResponse\"\x03\x90\x02\x01\x12M\n" +
 	"\n" +
@@ -1595,7 +2183,12 @@ const file_kestrel_v1_base_proto_rawDesc = "" +
 	"\x0fGetBaseAccounts\x12\".kestrel.v1.GetBaseAccountsRequest\x1a#.kestrel.v1.GetBaseAccountsResponse\"\x03\x90\x02\x01\x12S\n" +
 	"\vFindRequest\x12\x1e.kestrel.v1.FindRequestRequest\x1a\x1f.kestrel.v1.FindRequestResponse\"\x03\x90\x02\x01\x12P\n" +
 	"\n" +
-	"GetPayouts\x12\x1d.kestrel.v1.GetPayoutsRequest\x1a\x1e.kestrel.v1.GetPayoutsResponse\"\x03\x90\x02\x01\x12?\n" +
+	"GetPayouts\x12\x1d.kestrel.v1.GetPayoutsRequest\x1a\x1e.kestrel.v1.GetPayoutsResponse\"\x03\x90\x02\x01\x12G\n" +
+	"\aGetExit\x12\x1a.kestrel.v1.GetExitRequest\x1a\x1b.kestrel.v1.GetExitResponse\"\x03\x90\x02\x01\x12b\n" +
+	"\x10GetRollupAccount\x12#.kestrel.v1.GetRollupAccountRequest\x1a$.kestrel.v1.GetRollupAccountResponse\"\x03\x90\x02\x01\x12J\n" +
+	"\bGetBurns\x12\x1b.kestrel.v1.GetBurnsRequest\x1a\x1c.kestrel.v1.GetBurnsResponse\"\x03\x90\x02\x01\x12P\n" +
+	"\n" +
+	"GetBurnLog\x12\x1d.kestrel.v1.GetBurnLogRequest\x1a\x1e.kestrel.v1.GetBurnLogResponse\"\x03\x90\x02\x01\x12?\n" +
 	"\x06Submit\x12\x19.kestrel.v1.SubmitRequest\x1a\x1a.kestrel.v1.SubmitResponse\x12J\n" +
 	"\tSubscribe\x12\x1c.kestrel.v1.SubscribeRequest\x1a\x1d.kestrel.v1.SubscribeResponse0\x01\x12<\n" +
 	"\x05Reorg\x12\x18.kestrel.v1.ReorgRequest\x1a\x19.kestrel.v1.ReorgResponse\x12<\n" +
@@ -1614,78 +2207,101 @@ func file_kestrel_v1_base_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_base_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_kestrel_v1_base_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_kestrel_v1_base_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_kestrel_v1_base_proto_goTypes = []any{
-	(Orphans)(0),                    // 0: kestrel.v1.Orphans
-	(*GetChainRequest)(nil),         // 1: kestrel.v1.GetChainRequest
-	(*GetChainResponse)(nil),        // 2: kestrel.v1.GetChainResponse
-	(*GetGenesisRequest)(nil),       // 3: kestrel.v1.GetGenesisRequest
-	(*GetGenesisResponse)(nil),      // 4: kestrel.v1.GetGenesisResponse
-	(*GetCheckpointRequest)(nil),    // 5: kestrel.v1.GetCheckpointRequest
-	(*GetCheckpointResponse)(nil),   // 6: kestrel.v1.GetCheckpointResponse
-	(*GetBlockRequest)(nil),         // 7: kestrel.v1.GetBlockRequest
-	(*GetBlockResponse)(nil),        // 8: kestrel.v1.GetBlockResponse
-	(*GetQueueRequest)(nil),         // 9: kestrel.v1.GetQueueRequest
-	(*GetQueueResponse)(nil),        // 10: kestrel.v1.GetQueueResponse
-	(*GetBaseAccountsRequest)(nil),  // 11: kestrel.v1.GetBaseAccountsRequest
-	(*GetBaseAccountsResponse)(nil), // 12: kestrel.v1.GetBaseAccountsResponse
-	(*BaseAccount)(nil),             // 13: kestrel.v1.BaseAccount
-	(*FindRequestRequest)(nil),      // 14: kestrel.v1.FindRequestRequest
-	(*FindRequestResponse)(nil),     // 15: kestrel.v1.FindRequestResponse
-	(*GetPayoutsRequest)(nil),       // 16: kestrel.v1.GetPayoutsRequest
-	(*GetPayoutsResponse)(nil),      // 17: kestrel.v1.GetPayoutsResponse
-	(*SubmitRequest)(nil),           // 18: kestrel.v1.SubmitRequest
-	(*SubmitResponse)(nil),          // 19: kestrel.v1.SubmitResponse
-	(*SubmitResult)(nil),            // 20: kestrel.v1.SubmitResult
-	(*SubscribeRequest)(nil),        // 21: kestrel.v1.SubscribeRequest
-	(*SubscribeResponse)(nil),       // 22: kestrel.v1.SubscribeResponse
-	(*ReorgRequest)(nil),            // 23: kestrel.v1.ReorgRequest
-	(*ReorgResponse)(nil),           // 24: kestrel.v1.ReorgResponse
-	(*HurryRequest)(nil),            // 25: kestrel.v1.HurryRequest
-	(*HurryResponse)(nil),           // 26: kestrel.v1.HurryResponse
-	(*Header)(nil),                  // 27: kestrel.v1.Header
-	(*Failure)(nil),                 // 28: kestrel.v1.Failure
+	(Orphans)(0),                     // 0: kestrel.v1.Orphans
+	(*GetChainRequest)(nil),          // 1: kestrel.v1.GetChainRequest
+	(*GetChainResponse)(nil),         // 2: kestrel.v1.GetChainResponse
+	(*GetGenesisRequest)(nil),        // 3: kestrel.v1.GetGenesisRequest
+	(*GetGenesisResponse)(nil),       // 4: kestrel.v1.GetGenesisResponse
+	(*GetCheckpointRequest)(nil),     // 5: kestrel.v1.GetCheckpointRequest
+	(*GetCheckpointResponse)(nil),    // 6: kestrel.v1.GetCheckpointResponse
+	(*GetBlockRequest)(nil),          // 7: kestrel.v1.GetBlockRequest
+	(*GetBlockResponse)(nil),         // 8: kestrel.v1.GetBlockResponse
+	(*GetQueueRequest)(nil),          // 9: kestrel.v1.GetQueueRequest
+	(*GetQueueResponse)(nil),         // 10: kestrel.v1.GetQueueResponse
+	(*GetBaseAccountsRequest)(nil),   // 11: kestrel.v1.GetBaseAccountsRequest
+	(*GetBaseAccountsResponse)(nil),  // 12: kestrel.v1.GetBaseAccountsResponse
+	(*BaseAccount)(nil),              // 13: kestrel.v1.BaseAccount
+	(*FindRequestRequest)(nil),       // 14: kestrel.v1.FindRequestRequest
+	(*FindRequestResponse)(nil),      // 15: kestrel.v1.FindRequestResponse
+	(*GetPayoutsRequest)(nil),        // 16: kestrel.v1.GetPayoutsRequest
+	(*GetPayoutsResponse)(nil),       // 17: kestrel.v1.GetPayoutsResponse
+	(*GetExitRequest)(nil),           // 18: kestrel.v1.GetExitRequest
+	(*GetExitResponse)(nil),          // 19: kestrel.v1.GetExitResponse
+	(*FinalBurn)(nil),                // 20: kestrel.v1.FinalBurn
+	(*GetRollupAccountRequest)(nil),  // 21: kestrel.v1.GetRollupAccountRequest
+	(*GetRollupAccountResponse)(nil), // 22: kestrel.v1.GetRollupAccountResponse
+	(*GetBurnsRequest)(nil),          // 23: kestrel.v1.GetBurnsRequest
+	(*GetBurnsResponse)(nil),         // 24: kestrel.v1.GetBurnsResponse
+	(*GetBurnLogRequest)(nil),        // 25: kestrel.v1.GetBurnLogRequest
+	(*GetBurnLogResponse)(nil),       // 26: kestrel.v1.GetBurnLogResponse
+	(*SubmitRequest)(nil),            // 27: kestrel.v1.SubmitRequest
+	(*SubmitResponse)(nil),           // 28: kestrel.v1.SubmitResponse
+	(*SubmitResult)(nil),             // 29: kestrel.v1.SubmitResult
+	(*SubscribeRequest)(nil),         // 30: kestrel.v1.SubscribeRequest
+	(*SubscribeResponse)(nil),        // 31: kestrel.v1.SubscribeResponse
+	(*ReorgRequest)(nil),             // 32: kestrel.v1.ReorgRequest
+	(*ReorgResponse)(nil),            // 33: kestrel.v1.ReorgResponse
+	(*HurryRequest)(nil),             // 34: kestrel.v1.HurryRequest
+	(*HurryResponse)(nil),            // 35: kestrel.v1.HurryResponse
+	(*Header)(nil),                   // 36: kestrel.v1.Header
+	(*Proof)(nil),                    // 37: kestrel.v1.Proof
+	(*Failure)(nil),                  // 38: kestrel.v1.Failure
 }
 var file_kestrel_v1_base_proto_depIdxs = []int32{
-	27, // 0: kestrel.v1.GetChainResponse.tip:type_name -> kestrel.v1.Header
-	27, // 1: kestrel.v1.GetBlockResponse.header:type_name -> kestrel.v1.Header
+	36, // 0: kestrel.v1.GetChainResponse.tip:type_name -> kestrel.v1.Header
+	36, // 1: kestrel.v1.GetBlockResponse.header:type_name -> kestrel.v1.Header
 	13, // 2: kestrel.v1.GetBaseAccountsResponse.accounts:type_name -> kestrel.v1.BaseAccount
-	20, // 3: kestrel.v1.SubmitResponse.results:type_name -> kestrel.v1.SubmitResult
-	28, // 4: kestrel.v1.SubmitResult.failure:type_name -> kestrel.v1.Failure
-	8,  // 5: kestrel.v1.SubscribeResponse.block:type_name -> kestrel.v1.GetBlockResponse
-	0,  // 6: kestrel.v1.ReorgRequest.orphans:type_name -> kestrel.v1.Orphans
-	27, // 7: kestrel.v1.ReorgResponse.old_tip:type_name -> kestrel.v1.Header
-	27, // 8: kestrel.v1.ReorgResponse.new_tip:type_name -> kestrel.v1.Header
-	27, // 9: kestrel.v1.ReorgResponse.removed:type_name -> kestrel.v1.Header
-	1,  // 10: kestrel.v1.BaseService.GetChain:input_type -> kestrel.v1.GetChainRequest
-	3,  // 11: kestrel.v1.BaseService.GetGenesis:input_type -> kestrel.v1.GetGenesisRequest
-	5,  // 12: kestrel.v1.BaseService.GetCheckpoint:input_type -> kestrel.v1.GetCheckpointRequest
-	7,  // 13: kestrel.v1.BaseService.GetBlock:input_type -> kestrel.v1.GetBlockRequest
-	9,  // 14: kestrel.v1.BaseService.GetQueue:input_type -> kestrel.v1.GetQueueRequest
-	11, // 15: kestrel.v1.BaseService.GetBaseAccounts:input_type -> kestrel.v1.GetBaseAccountsRequest
-	14, // 16: kestrel.v1.BaseService.FindRequest:input_type -> kestrel.v1.FindRequestRequest
-	16, // 17: kestrel.v1.BaseService.GetPayouts:input_type -> kestrel.v1.GetPayoutsRequest
-	18, // 18: kestrel.v1.BaseService.Submit:input_type -> kestrel.v1.SubmitRequest
-	21, // 19: kestrel.v1.BaseService.Subscribe:input_type -> kestrel.v1.SubscribeRequest
-	23, // 20: kestrel.v1.BaseService.Reorg:input_type -> kestrel.v1.ReorgRequest
-	25, // 21: kestrel.v1.BaseService.Hurry:input_type -> kestrel.v1.HurryRequest
-	2,  // 22: kestrel.v1.BaseService.GetChain:output_type -> kestrel.v1.GetChainResponse
-	4,  // 23: kestrel.v1.BaseService.GetGenesis:output_type -> kestrel.v1.GetGenesisResponse
-	6,  // 24: kestrel.v1.BaseService.GetCheckpoint:output_type -> kestrel.v1.GetCheckpointResponse
-	8,  // 25: kestrel.v1.BaseService.GetBlock:output_type -> kestrel.v1.GetBlockResponse
-	10, // 26: kestrel.v1.BaseService.GetQueue:output_type -> kestrel.v1.GetQueueResponse
-	12, // 27: kestrel.v1.BaseService.GetBaseAccounts:output_type -> kestrel.v1.GetBaseAccountsResponse
-	15, // 28: kestrel.v1.BaseService.FindRequest:output_type -> kestrel.v1.FindRequestResponse
-	17, // 29: kestrel.v1.BaseService.GetPayouts:output_type -> kestrel.v1.GetPayoutsResponse
-	19, // 30: kestrel.v1.BaseService.Submit:output_type -> kestrel.v1.SubmitResponse
-	22, // 31: kestrel.v1.BaseService.Subscribe:output_type -> kestrel.v1.SubscribeResponse
-	24, // 32: kestrel.v1.BaseService.Reorg:output_type -> kestrel.v1.ReorgResponse
-	26, // 33: kestrel.v1.BaseService.Hurry:output_type -> kestrel.v1.HurryResponse
-	22, // [22:34] is the sub-list for method output_type
-	10, // [10:22] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	36, // 3: kestrel.v1.GetExitResponse.tip:type_name -> kestrel.v1.Header
+	20, // 4: kestrel.v1.GetExitResponse.burns:type_name -> kestrel.v1.FinalBurn
+	37, // 5: kestrel.v1.GetRollupAccountResponse.proof:type_name -> kestrel.v1.Proof
+	36, // 6: kestrel.v1.GetBurnsResponse.tip:type_name -> kestrel.v1.Header
+	20, // 7: kestrel.v1.GetBurnsResponse.burns:type_name -> kestrel.v1.FinalBurn
+	29, // 8: kestrel.v1.SubmitResponse.results:type_name -> kestrel.v1.SubmitResult
+	38, // 9: kestrel.v1.SubmitResult.failure:type_name -> kestrel.v1.Failure
+	8,  // 10: kestrel.v1.SubscribeResponse.block:type_name -> kestrel.v1.GetBlockResponse
+	0,  // 11: kestrel.v1.ReorgRequest.orphans:type_name -> kestrel.v1.Orphans
+	36, // 12: kestrel.v1.ReorgResponse.old_tip:type_name -> kestrel.v1.Header
+	36, // 13: kestrel.v1.ReorgResponse.new_tip:type_name -> kestrel.v1.Header
+	36, // 14: kestrel.v1.ReorgResponse.removed:type_name -> kestrel.v1.Header
+	1,  // 15: kestrel.v1.BaseService.GetChain:input_type -> kestrel.v1.GetChainRequest
+	3,  // 16: kestrel.v1.BaseService.GetGenesis:input_type -> kestrel.v1.GetGenesisRequest
+	5,  // 17: kestrel.v1.BaseService.GetCheckpoint:input_type -> kestrel.v1.GetCheckpointRequest
+	7,  // 18: kestrel.v1.BaseService.GetBlock:input_type -> kestrel.v1.GetBlockRequest
+	9,  // 19: kestrel.v1.BaseService.GetQueue:input_type -> kestrel.v1.GetQueueRequest
+	11, // 20: kestrel.v1.BaseService.GetBaseAccounts:input_type -> kestrel.v1.GetBaseAccountsRequest
+	14, // 21: kestrel.v1.BaseService.FindRequest:input_type -> kestrel.v1.FindRequestRequest
+	16, // 22: kestrel.v1.BaseService.GetPayouts:input_type -> kestrel.v1.GetPayoutsRequest
+	18, // 23: kestrel.v1.BaseService.GetExit:input_type -> kestrel.v1.GetExitRequest
+	21, // 24: kestrel.v1.BaseService.GetRollupAccount:input_type -> kestrel.v1.GetRollupAccountRequest
+	23, // 25: kestrel.v1.BaseService.GetBurns:input_type -> kestrel.v1.GetBurnsRequest
+	25, // 26: kestrel.v1.BaseService.GetBurnLog:input_type -> kestrel.v1.GetBurnLogRequest
+	27, // 27: kestrel.v1.BaseService.Submit:input_type -> kestrel.v1.SubmitRequest
+	30, // 28: kestrel.v1.BaseService.Subscribe:input_type -> kestrel.v1.SubscribeRequest
+	32, // 29: kestrel.v1.BaseService.Reorg:input_type -> kestrel.v1.ReorgRequest
+	34, // 30: kestrel.v1.BaseService.Hurry:input_type -> kestrel.v1.HurryRequest
+	2,  // 31: kestrel.v1.BaseService.GetChain:output_type -> kestrel.v1.GetChainResponse
+	4,  // 32: kestrel.v1.BaseService.GetGenesis:output_type -> kestrel.v1.GetGenesisResponse
+	6,  // 33: kestrel.v1.BaseService.GetCheckpoint:output_type -> kestrel.v1.GetCheckpointResponse
+	8,  // 34: kestrel.v1.BaseService.GetBlock:output_type -> kestrel.v1.GetBlockResponse
+	10, // 35: kestrel.v1.BaseService.GetQueue:output_type -> kestrel.v1.GetQueueResponse
+	12, // 36: kestrel.v1.BaseService.GetBaseAccounts:output_type -> kestrel.v1.GetBaseAccountsResponse
+	15, // 37: kestrel.v1.BaseService.FindRequest:output_type -> kestrel.v1.FindRequestResponse
+	17, // 38: kestrel.v1.BaseService.GetPayouts:output_type -> kestrel.v1.GetPayoutsResponse
+	19, // 39: kestrel.v1.BaseService.GetExit:output_type -> kestrel.v1.GetExitResponse
+	22, // 40: kestrel.v1.BaseService.GetRollupAccount:output_type -> kestrel.v1.GetRollupAccountResponse
+	24, // 41: kestrel.v1.BaseService.GetBurns:output_type -> kestrel.v1.GetBurnsResponse
+	26, // 42: kestrel.v1.BaseService.GetBurnLog:output_type -> kestrel.v1.GetBurnLogResponse
+	28, // 43: kestrel.v1.BaseService.Submit:output_type -> kestrel.v1.SubmitResponse
+	31, // 44: kestrel.v1.BaseService.Subscribe:output_type -> kestrel.v1.SubscribeResponse
+	33, // 45: kestrel.v1.BaseService.Reorg:output_type -> kestrel.v1.ReorgResponse
+	35, // 46: kestrel.v1.BaseService.Hurry:output_type -> kestrel.v1.HurryResponse
+	31, // [31:47] is the sub-list for method output_type
+	15, // [15:31] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_base_proto_init() }
@@ -1694,8 +2310,9 @@ func file_kestrel_v1_base_proto_init() {
 		return
 	}
 	file_kestrel_v1_common_proto_init()
-	file_kestrel_v1_base_proto_msgTypes[20].OneofWrappers = []any{}
-	file_kestrel_v1_base_proto_msgTypes[21].OneofWrappers = []any{
+	file_kestrel_v1_base_proto_msgTypes[23].OneofWrappers = []any{}
+	file_kestrel_v1_base_proto_msgTypes[29].OneofWrappers = []any{}
+	file_kestrel_v1_base_proto_msgTypes[30].OneofWrappers = []any{
 		(*SubscribeResponse_Block)(nil),
 		(*SubscribeResponse_ReorgTo)(nil),
 	}
@@ -1705,7 +2322,7 @@ func file_kestrel_v1_base_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_base_proto_rawDesc), len(file_kestrel_v1_base_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

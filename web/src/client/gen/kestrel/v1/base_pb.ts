@@ -4,7 +4,7 @@
 
 import type { GenEnum, GenFile, GenMessage, GenService } from "@bufbuild/protobuf/codegenv2";
 import { enumDesc, fileDesc, messageDesc, serviceDesc } from "@bufbuild/protobuf/codegenv2";
-import type { Failure, Header } from "./common_pb";
+import type { Failure, Header, Proof } from "./common_pb";
 import { file_kestrel_v1_common } from "./common_pb";
 import type { Message } from "@bufbuild/protobuf";
 
@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file kestrel/v1/base.proto.
  */
 export const file_kestrel_v1_base: GenFile = /*@__PURE__*/
-  fileDesc("ChVrZXN0cmVsL3YxL2Jhc2UucHJvdG8SCmtlc3RyZWwudjEiEQoPR2V0Q2hhaW5SZXF1ZXN0IlIKEEdldENoYWluUmVzcG9uc2USDQoFY2hhaW4YASABKAkSDgoGcGFyYW1zGAIgASgMEh8KA3RpcBgDIAEoCzISLmtlc3RyZWwudjEuSGVhZGVyIhMKEUdldEdlbmVzaXNSZXF1ZXN0IiMKEkdldEdlbmVzaXNSZXNwb25zZRINCgVjaHVuaxgBIAEoDCIWChRHZXRDaGVja3BvaW50UmVxdWVzdCImChVHZXRDaGVja3BvaW50UmVzcG9uc2USDQoFY2h1bmsYASABKAwiNgoPR2V0QmxvY2tSZXF1ZXN0Eg4KBmhlaWdodBgBIAEoBBITCgtoZWFkZXJfb25seRgCIAEoCCJFChBHZXRCbG9ja1Jlc3BvbnNlEiIKBmhlYWRlchgBIAEoCzISLmtlc3RyZWwudjEuSGVhZGVyEg0KBWJsb2NrGAIgASgMIkgKD0dldFF1ZXVlUmVxdWVzdBITCgtmcm9tX2hlaWdodBgBIAEoBBIRCgl0b19oZWlnaHQYAiABKAQSDQoFbGltaXQYAyABKA0iNgoQR2V0UXVldWVSZXNwb25zZRIPCgdlbnRyaWVzGAEgASgMEhEKCXRvX2hlaWdodBgCIAEoBCImChZHZXRCYXNlQWNjb3VudHNSZXF1ZXN0EgwKBGtleXMYASADKAkiVAoXR2V0QmFzZUFjY291bnRzUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEikKCGFjY291bnRzGAIgAygLMhcua2VzdHJlbC52MS5CYXNlQWNjb3VudCJCCgtCYXNlQWNjb3VudBIPCgdiYWxhbmNlGAEgASgEEhIKCm5leHRfbm9uY2UYAiABKAQSDgoGb3BlbmVkGAMgASgIIiAKEkZpbmRSZXF1ZXN0UmVxdWVzdBIKCgJpZBgBIAEoCSI6ChNGaW5kUmVxdWVzdFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBITCgtxdWV1ZV9pbmRleBgCIAEoBCIpChFHZXRQYXlvdXRzUmVxdWVzdBIUCgxidXJuX2luZGV4ZXMYASADKAQiJQoSR2V0UGF5b3V0c1Jlc3BvbnNlEg8KB2hlaWdodHMYASADKAQiUwoNU3VibWl0UmVxdWVzdBIUCgx0cmFuc2FjdGlvbnMYASADKAwSDwoHbm9fd2FpdBgCIAEoCBIOCgZzZXJpZXMYAyABKAYSCwoDdHJ5GAQgASgEIjsKDlN1Ym1pdFJlc3BvbnNlEikKB3Jlc3VsdHMYASADKAsyGC5rZXN0cmVsLnYxLlN1Ym1pdFJlc3VsdCJlCgxTdWJtaXRSZXN1bHQSCgoCaWQYASABKAkSJAoHZmFpbHVyZRgCIAEoCzITLmtlc3RyZWwudjEuRmFpbHVyZRIOCgZoZWlnaHQYAyABKAQSEwoLcXVldWVfaW5kZXgYBCABKAQiYQoQU3Vic2NyaWJlUmVxdWVzdBIYCgtuZXh0X2hlaWdodBgBIAEoBEgAiAEBEg0KBWtub3duGAIgAygJEhQKDGhlYWRlcnNfb25seRgDIAEoCEIOCgxfbmV4dF9oZWlnaHQicwoRU3Vic2NyaWJlUmVzcG9uc2USLQoFYmxvY2sYASABKAsyHC5rZXN0cmVsLnYxLkdldEJsb2NrUmVzcG9uc2VIABISCghyZW9yZ190bxgCIAEoBEgAEhIKCnRpcF9oZWlnaHQYAyABKARCBwoFZXZlbnQijQEKDFJlb3JnUmVxdWVzdBINCgVkZXB0aBgBIAEoBBIOCgZncm93dGgYAiABKAQSJAoHb3JwaGFucxgDIAEoDjITLmtlc3RyZWwudjEuT3JwaGFucxIMCgRzZWVkGAQgASgEEg4KBmZvcmdldBgFIAMoCRIOCgZpbmplY3QYBiADKAwSCgoCaWQYByABKAkinwEKDVJlb3JnUmVzcG9uc2USIwoHb2xkX3RpcBgBIAEoCzISLmtlc3RyZWwudjEuSGVhZGVyEiMKB25ld190aXAYAiABKAsyEi5rZXN0cmVsLnYxLkhlYWRlchIQCghvcnBoYW5lZBgDIAEoBBINCgVtaW5lZBgEIAEoBBIjCgdyZW1vdmVkGAUgAygLMhIua2VzdHJlbC52MS5IZWFkZXIiHgoMSHVycnlSZXF1ZXN0Eg4KBmhlaWdodBgBIAEoBCIjCg1IdXJyeVJlc3BvbnNlEhIKCnRpcF9oZWlnaHQYASABKAQqXQoHT3JwaGFucxIXChNPUlBIQU5TX1VOU1BFQ0lGSUVEEAASEgoOT1JQSEFOU19SRU1JTkUQARITCg9PUlBIQU5TX1NIVUZGTEUQAhIQCgxPUlBIQU5TX0RST1AQAzKpBwoLQmFzZVNlcnZpY2USSgoIR2V0Q2hhaW4SGy5rZXN0cmVsLnYxLkdldENoYWluUmVxdWVzdBocLmtlc3RyZWwudjEuR2V0Q2hhaW5SZXNwb25zZSIDkAIBEk0KCkdldEdlbmVzaXMSHS5rZXN0cmVsLnYxLkdldEdlbmVzaXNSZXF1ZXN0Gh4ua2VzdHJlbC52MS5HZXRHZW5lc2lzUmVzcG9uc2UwARJWCg1HZXRDaGVja3BvaW50EiAua2VzdHJlbC52MS5HZXRDaGVja3BvaW50UmVxdWVzdBohLmtlc3RyZWwudjEuR2V0Q2hlY2twb2ludFJlc3BvbnNlMAESSgoIR2V0QmxvY2sSGy5rZXN0cmVsLnYxLkdldEJsb2NrUmVxdWVzdBocLmtlc3RyZWwudjEuR2V0QmxvY2tSZXNwb25zZSIDkAIBEkoKCEdldFF1ZXVlEhsua2VzdHJlbC52MS5HZXRRdWV1ZVJlcXVlc3QaHC5rZXN0cmVsLnYxLkdldFF1ZXVlUmVzcG9uc2UiA5ACARJfCg9HZXRCYXNlQWNjb3VudHMSIi5rZXN0cmVsLnYxLkdldEJhc2VBY2NvdW50c1JlcXVlc3QaIy5rZXN0cmVsLnYxLkdldEJhc2VBY2NvdW50c1Jlc3BvbnNlIgOQAgESUwoLRmluZFJlcXVlc3QSHi5rZXN0cmVsLnYxLkZpbmRSZXF1ZXN0UmVxdWVzdBofLmtlc3RyZWwudjEuRmluZFJlcXVlc3RSZXNwb25zZSIDkAIBElAKCkdldFBheW91dHMSHS5rZXN0cmVsLnYxLkdldFBheW91dHNSZXF1ZXN0Gh4ua2VzdHJlbC52MS5HZXRQYXlvdXRzUmVzcG9uc2UiA5ACARI/CgZTdWJtaXQSGS5rZXN0cmVsLnYxLlN1Ym1pdFJlcXVlc3QaGi5rZXN0cmVsLnYxLlN1Ym1pdFJlc3BvbnNlEkoKCVN1YnNjcmliZRIcLmtlc3RyZWwudjEuU3Vic2NyaWJlUmVxdWVzdBodLmtlc3RyZWwudjEuU3Vic2NyaWJlUmVzcG9uc2UwARI8CgVSZW9yZxIYLmtlc3RyZWwudjEuUmVvcmdSZXF1ZXN0Ghkua2VzdHJlbC52MS5SZW9yZ1Jlc3BvbnNlEjwKBUh1cnJ5Ehgua2VzdHJlbC52MS5IdXJyeVJlcXVlc3QaGS5rZXN0cmVsLnYxLkh1cnJ5UmVzcG9uc2VCP1o9Z2l0aHViLmNvbS9rZXN0cmVsLXRyYW5zaXQva2VzdHJlbC9wcm90by9rZXN0cmVsL3YxO2tlc3RyZWx2MWIGcHJvdG8z", [file_kestrel_v1_common]);
+  fileDesc("ChVrZXN0cmVsL3YxL2Jhc2UucHJvdG8SCmtlc3RyZWwudjEiEQoPR2V0Q2hhaW5SZXF1ZXN0IlIKEEdldENoYWluUmVzcG9uc2USDQoFY2hhaW4YASABKAkSDgoGcGFyYW1zGAIgASgMEh8KA3RpcBgDIAEoCzISLmtlc3RyZWwudjEuSGVhZGVyIhMKEUdldEdlbmVzaXNSZXF1ZXN0IiMKEkdldEdlbmVzaXNSZXNwb25zZRINCgVjaHVuaxgBIAEoDCIWChRHZXRDaGVja3BvaW50UmVxdWVzdCImChVHZXRDaGVja3BvaW50UmVzcG9uc2USDQoFY2h1bmsYASABKAwiNgoPR2V0QmxvY2tSZXF1ZXN0Eg4KBmhlaWdodBgBIAEoBBITCgtoZWFkZXJfb25seRgCIAEoCCJFChBHZXRCbG9ja1Jlc3BvbnNlEiIKBmhlYWRlchgBIAEoCzISLmtlc3RyZWwudjEuSGVhZGVyEg0KBWJsb2NrGAIgASgMIkgKD0dldFF1ZXVlUmVxdWVzdBITCgtmcm9tX2hlaWdodBgBIAEoBBIRCgl0b19oZWlnaHQYAiABKAQSDQoFbGltaXQYAyABKA0iNgoQR2V0UXVldWVSZXNwb25zZRIPCgdlbnRyaWVzGAEgASgMEhEKCXRvX2hlaWdodBgCIAEoBCImChZHZXRCYXNlQWNjb3VudHNSZXF1ZXN0EgwKBGtleXMYASADKAkiVAoXR2V0QmFzZUFjY291bnRzUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEikKCGFjY291bnRzGAIgAygLMhcua2VzdHJlbC52MS5CYXNlQWNjb3VudCJCCgtCYXNlQWNjb3VudBIPCgdiYWxhbmNlGAEgASgEEhIKCm5leHRfbm9uY2UYAiABKAQSDgoGb3BlbmVkGAMgASgIIiAKEkZpbmRSZXF1ZXN0UmVxdWVzdBIKCgJpZBgBIAEoCSI6ChNGaW5kUmVxdWVzdFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBITCgtxdWV1ZV9pbmRleBgCIAEoBCIpChFHZXRQYXlvdXRzUmVxdWVzdBIUCgxidXJuX2luZGV4ZXMYASADKAQiJQoSR2V0UGF5b3V0c1Jlc3BvbnNlEg8KB2hlaWdodHMYASADKAQiHQoOR2V0RXhpdFJlcXVlc3QSCwoDa2V5GAEgASgJIrkBCg9HZXRFeGl0UmVzcG9uc2USHwoDdGlwGAEgASgLMhIua2VzdHJlbC52MS5IZWFkZXISDgoGb3BlbmVkGAIgASgIEgwKBHR1cm4YAyABKAQSEwoLZXhpdF9oZWlnaHQYBCABKAQSFgoOZGVwb3NpdF9oZWlnaHQYBSABKAQSFAoMYmFzZV9iYWxhbmNlGAYgASgEEiQKBWJ1cm5zGAcgAygLMhUua2VzdHJlbC52MS5GaW5hbEJ1cm4iLwoJRmluYWxCdXJuEg0KBWNsYWltGAEgASgMEhMKC3BhaWRfaGVpZ2h0GAIgASgEIiYKF0dldFJvbGx1cEFjY291bnRSZXF1ZXN0EgsKA2tleRgBIAEoCSKnAQoYR2V0Um9sbHVwQWNjb3VudFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBINCgVjbG9jaxgCIAEoBBISCgpzdGF0ZV9yb290GAMgASgJEiAKBXByb29mGAQgASgLMhEua2VzdHJlbC52MS5Qcm9vZhIPCgdiYWxhbmNlGAUgASgEEhIKCm5leHRfbm9uY2UYBiABKAQSEQoJZ2Fwc19oYXNoGAcgASgJIkcKD0dldEJ1cm5zUmVxdWVzdBIRCglyZWNpcGllbnQYASABKAkSEgoKZnJvbV9pbmRleBgCIAEoBBINCgVsaW1pdBgDIAEoDSKBAQoQR2V0QnVybnNSZXNwb25zZRIfCgN0aXAYASABKAsyEi5rZXN0cmVsLnYxLkhlYWRlchIkCgVidXJucxgCIAMoCzIVLmtlc3RyZWwudjEuRmluYWxCdXJuEhcKCm5leHRfaW5kZXgYAyABKARIAIgBAUINCgtfbmV4dF9pbmRleCI2ChFHZXRCdXJuTG9nUmVxdWVzdBISCgpmcm9tX2luZGV4GAEgASgEEg0KBWxpbWl0GAIgASgNIiMKEkdldEJ1cm5Mb2dSZXNwb25zZRINCgVidXJucxgBIAEoDCJTCg1TdWJtaXRSZXF1ZXN0EhQKDHRyYW5zYWN0aW9ucxgBIAMoDBIPCgdub193YWl0GAIgASgIEg4KBnNlcmllcxgDIAEoBhILCgN0cnkYBCABKAQiOwoOU3VibWl0UmVzcG9uc2USKQoHcmVzdWx0cxgBIAMoCzIYLmtlc3RyZWwudjEuU3VibWl0UmVzdWx0ImUKDFN1Ym1pdFJlc3VsdBIKCgJpZBgBIAEoCRIkCgdmYWlsdXJlGAIgASgLMhMua2VzdHJlbC52MS5GYWlsdXJlEg4KBmhlaWdodBgDIAEoBBITCgtxdWV1ZV9pbmRleBgEIAEoBCJhChBTdWJzY3JpYmVSZXF1ZXN0EhgKC25leHRfaGVpZ2h0GAEgASgESACIAQESDQoFa25vd24YAiADKAkSFAoMaGVhZGVyc19vbmx5GAMgASgIQg4KDF9uZXh0X2hlaWdodCJzChFTdWJzY3JpYmVSZXNwb25zZRItCgVibG9jaxgBIAEoCzIcLmtlc3RyZWwudjEuR2V0QmxvY2tSZXNwb25zZUgAEhIKCHJlb3JnX3RvGAIgASgESAASEgoKdGlwX2hlaWdodBgDIAEoBEIHCgVldmVudCKNAQoMUmVvcmdSZXF1ZXN0Eg0KBWRlcHRoGAEgASgEEg4KBmdyb3d0aBgCIAEoBBIkCgdvcnBoYW5zGAMgASgOMhMua2VzdHJlbC52MS5PcnBoYW5zEgwKBHNlZWQYBCABKAQSDgoGZm9yZ2V0GAUgAygJEg4KBmluamVjdBgGIAMoDBIKCgJpZBgHIAEoCSKfAQoNUmVvcmdSZXNwb25zZRIjCgdvbGRfdGlwGAEgASgLMhIua2VzdHJlbC52MS5IZWFkZXISIwoHbmV3X3RpcBgCIAEoCzISLmtlc3RyZWwudjEuSGVhZGVyEhAKCG9ycGhhbmVkGAMgASgEEg0KBW1pbmVkGAQgASgEEiMKB3JlbW92ZWQYBSADKAsyEi5rZXN0cmVsLnYxLkhlYWRlciIeCgxIdXJyeVJlcXVlc3QSDgoGaGVpZ2h0GAEgASgEIiMKDUh1cnJ5UmVzcG9uc2USEgoKdGlwX2hlaWdodBgBIAEoBCpdCgdPcnBoYW5zEhcKE09SUEhBTlNfVU5TUEVDSUZJRUQQABISCg5PUlBIQU5TX1JFTUlORRABEhMKD09SUEhBTlNfU0hVRkZMRRACEhAKDE9SUEhBTlNfRFJPUBADMvQJCgtCYXNlU2VydmljZRJKCghHZXRDaGFpbhIbLmtlc3RyZWwudjEuR2V0Q2hhaW5SZXF1ZXN0Ghwua2VzdHJlbC52MS5HZXRDaGFpblJlc3BvbnNlIgOQAgESTQoKR2V0R2VuZXNpcxIdLmtlc3RyZWwudjEuR2V0R2VuZXNpc1JlcXVlc3QaHi5rZXN0cmVsLnYxLkdldEdlbmVzaXNSZXNwb25zZTABElYKDUdldENoZWNrcG9pbnQSIC5rZXN0cmVsLnYxLkdldENoZWNrcG9pbnRSZXF1ZXN0GiEua2VzdHJlbC52MS5HZXRDaGVja3BvaW50UmVzcG9uc2UwARJKCghHZXRCbG9jaxIbLmtlc3RyZWwudjEuR2V0QmxvY2tSZXF1ZXN0Ghwua2VzdHJlbC52MS5HZXRCbG9ja1Jlc3BvbnNlIgOQAgESSgoIR2V0UXVldWUSGy5rZXN0cmVsLnYxLkdldFF1ZXVlUmVxdWVzdBocLmtlc3RyZWwudjEuR2V0UXVldWVSZXNwb25zZSIDkAIBEl8KD0dldEJhc2VBY2NvdW50cxIiLmtlc3RyZWwudjEuR2V0QmFzZUFjY291bnRzUmVxdWVzdBojLmtlc3RyZWwudjEuR2V0QmFzZUFjY291bnRzUmVzcG9uc2UiA5ACARJTCgtGaW5kUmVxdWVzdBIeLmtlc3RyZWwudjEuRmluZFJlcXVlc3RSZXF1ZXN0Gh8ua2VzdHJlbC52MS5GaW5kUmVxdWVzdFJlc3BvbnNlIgOQAgESUAoKR2V0UGF5b3V0cxIdLmtlc3RyZWwudjEuR2V0UGF5b3V0c1JlcXVlc3QaHi5rZXN0cmVsLnYxLkdldFBheW91dHNSZXNwb25zZSIDkAIBEkcKB0dldEV4aXQSGi5rZXN0cmVsLnYxLkdldEV4aXRSZXF1ZXN0Ghsua2VzdHJlbC52MS5HZXRFeGl0UmVzcG9uc2UiA5ACARJiChBHZXRSb2xsdXBBY2NvdW50EiMua2VzdHJlbC52MS5HZXRSb2xsdXBBY2NvdW50UmVxdWVzdBokLmtlc3RyZWwudjEuR2V0Um9sbHVwQWNjb3VudFJlc3BvbnNlIgOQAgESSgoIR2V0QnVybnMSGy5rZXN0cmVsLnYxLkdldEJ1cm5zUmVxdWVzdBocLmtlc3RyZWwudjEuR2V0QnVybnNSZXNwb25zZSIDkAIBElAKCkdldEJ1cm5Mb2cSHS5rZXN0cmVsLnYxLkdldEJ1cm5Mb2dSZXF1ZXN0Gh4ua2VzdHJlbC52MS5HZXRCdXJuTG9nUmVzcG9uc2UiA5ACARI/CgZTdWJtaXQSGS5rZXN0cmVsLnYxLlN1Ym1pdFJlcXVlc3QaGi5rZXN0cmVsLnYxLlN1Ym1pdFJlc3BvbnNlEkoKCVN1YnNjcmliZRIcLmtlc3RyZWwudjEuU3Vic2NyaWJlUmVxdWVzdBodLmtlc3RyZWwudjEuU3Vic2NyaWJlUmVzcG9uc2UwARI8CgVSZW9yZxIYLmtlc3RyZWwudjEuUmVvcmdSZXF1ZXN0Ghkua2VzdHJlbC52MS5SZW9yZ1Jlc3BvbnNlEjwKBUh1cnJ5Ehgua2VzdHJlbC52MS5IdXJyeVJlcXVlc3QaGS5rZXN0cmVsLnYxLkh1cnJ5UmVzcG9uc2VCP1o9Z2l0aHViLmNvbS9rZXN0cmVsLXRyYW5zaXQva2VzdHJlbC9wcm90by9rZXN0cmVsL3YxO2tlc3RyZWx2MWIGcHJvdG8z", [file_kestrel_v1_common]);
 
 /**
  * @generated from message kestrel.v1.GetChainRequest
@@ -359,6 +359,287 @@ export const GetPayoutsResponseSchema: GenMessage<GetPayoutsResponse> = /*@__PUR
   messageDesc(file_kestrel_v1_base, 16);
 
 /**
+ * @generated from message kestrel.v1.GetExitRequest
+ */
+export type GetExitRequest = Message<"kestrel.v1.GetExitRequest"> & {
+  /**
+   * @generated from field: string key = 1;
+   */
+  key: string;
+};
+
+/**
+ * Describes the message kestrel.v1.GetExitRequest.
+ * Use `create(GetExitRequestSchema)` to create a new message.
+ */
+export const GetExitRequestSchema: GenMessage<GetExitRequest> = /*@__PURE__*/
+  messageDesc(file_kestrel_v1_base, 17);
+
+/**
+ * @generated from message kestrel.v1.GetExitResponse
+ */
+export type GetExitResponse = Message<"kestrel.v1.GetExitResponse"> & {
+  /**
+   * all else is as of this block, and the claims are against its burn root
+   *
+   * @generated from field: kestrel.v1.Header tip = 1;
+   */
+  tip?: Header | undefined;
+
+  /**
+   * the key has a rollup account, or a queued deposit that opens one
+   *
+   * @generated from field: bool opened = 2;
+   */
+  opened: boolean;
+
+  /**
+   * an exit must sign this height or a later one
+   *
+   * @generated from field: uint64 turn = 3;
+   */
+  turn: bigint;
+
+  /**
+   * of the block that queued its latest exit; 0 if none has
+   *
+   * @generated from field: uint64 exit_height = 4;
+   */
+  exitHeight: bigint;
+
+  /**
+   * of the block that queued the latest deposit to it; 0 if none has
+   *
+   * @generated from field: uint64 deposit_height = 5;
+   */
+  depositHeight: bigint;
+
+  /**
+   * @generated from field: uint64 base_balance = 6;
+   */
+  baseBalance: bigint;
+
+  /**
+   * of its exits only, oldest first; at most 64
+   *
+   * @generated from field: repeated kestrel.v1.FinalBurn burns = 7;
+   */
+  burns: FinalBurn[];
+};
+
+/**
+ * Describes the message kestrel.v1.GetExitResponse.
+ * Use `create(GetExitResponseSchema)` to create a new message.
+ */
+export const GetExitResponseSchema: GenMessage<GetExitResponse> = /*@__PURE__*/
+  messageDesc(file_kestrel_v1_base, 18);
+
+/**
+ * FinalBurn is a burn that is unpaid, or whose payout a reorg could still undo. One
+ * whose payout has only just got out of a reorg's reach may still be listed.
+ *
+ * @generated from message kestrel.v1.FinalBurn
+ */
+export type FinalBurn = Message<"kestrel.v1.FinalBurn"> & {
+  /**
+   * ready to submit, with a tag of 0
+   *
+   * @generated from field: bytes claim = 1;
+   */
+  claim: Uint8Array;
+
+  /**
+   * of the block that paid it; 0 if none has
+   *
+   * @generated from field: uint64 paid_height = 2;
+   */
+  paidHeight: bigint;
+};
+
+/**
+ * Describes the message kestrel.v1.FinalBurn.
+ * Use `create(FinalBurnSchema)` to create a new message.
+ */
+export const FinalBurnSchema: GenMessage<FinalBurn> = /*@__PURE__*/
+  messageDesc(file_kestrel_v1_base, 19);
+
+/**
+ * @generated from message kestrel.v1.GetRollupAccountRequest
+ */
+export type GetRollupAccountRequest = Message<"kestrel.v1.GetRollupAccountRequest"> & {
+  /**
+   * @generated from field: string key = 1;
+   */
+  key: string;
+};
+
+/**
+ * Describes the message kestrel.v1.GetRollupAccountRequest.
+ * Use `create(GetRollupAccountRequestSchema)` to create a new message.
+ */
+export const GetRollupAccountRequestSchema: GenMessage<GetRollupAccountRequest> = /*@__PURE__*/
+  messageDesc(file_kestrel_v1_base, 20);
+
+/**
+ * @generated from message kestrel.v1.GetRollupAccountResponse
+ */
+export type GetRollupAccountResponse = Message<"kestrel.v1.GetRollupAccountResponse"> & {
+  /**
+   * The rollup after this block. The header 64 blocks above it records the same
+   * clock and state root, so the proof can be checked against that within 24 blocks.
+   *
+   * @generated from field: uint64 height = 1;
+   */
+  height: bigint;
+
+  /**
+   * @generated from field: uint64 clock = 2;
+   */
+  clock: bigint;
+
+  /**
+   * @generated from field: string state_root = 3;
+   */
+  stateRoot: string;
+
+  /**
+   * absent, like the rest, if the account is not open
+   *
+   * @generated from field: kestrel.v1.Proof proof = 4;
+   */
+  proof?: Proof | undefined;
+
+  /**
+   * @generated from field: uint64 balance = 5;
+   */
+  balance: bigint;
+
+  /**
+   * @generated from field: uint64 next_nonce = 6;
+   */
+  nextNonce: bigint;
+
+  /**
+   * @generated from field: string gaps_hash = 7;
+   */
+  gapsHash: string;
+};
+
+/**
+ * Describes the message kestrel.v1.GetRollupAccountResponse.
+ * Use `create(GetRollupAccountResponseSchema)` to create a new message.
+ */
+export const GetRollupAccountResponseSchema: GenMessage<GetRollupAccountResponse> = /*@__PURE__*/
+  messageDesc(file_kestrel_v1_base, 21);
+
+/**
+ * @generated from message kestrel.v1.GetBurnsRequest
+ */
+export type GetBurnsRequest = Message<"kestrel.v1.GetBurnsRequest"> & {
+  /**
+   * @generated from field: string recipient = 1;
+   */
+  recipient: string;
+
+  /**
+   * the first burn to look at
+   *
+   * @generated from field: uint64 from_index = 2;
+   */
+  fromIndex: bigint;
+
+  /**
+   * 0 for 64; at most 1,024
+   *
+   * @generated from field: uint32 limit = 3;
+   */
+  limit: number;
+};
+
+/**
+ * Describes the message kestrel.v1.GetBurnsRequest.
+ * Use `create(GetBurnsRequestSchema)` to create a new message.
+ */
+export const GetBurnsRequestSchema: GenMessage<GetBurnsRequest> = /*@__PURE__*/
+  messageDesc(file_kestrel_v1_base, 22);
+
+/**
+ * @generated from message kestrel.v1.GetBurnsResponse
+ */
+export type GetBurnsResponse = Message<"kestrel.v1.GetBurnsResponse"> & {
+  /**
+   * the claims are against its burn root
+   *
+   * @generated from field: kestrel.v1.Header tip = 1;
+   */
+  tip?: Header | undefined;
+
+  /**
+   * by ascending index
+   *
+   * @generated from field: repeated kestrel.v1.FinalBurn burns = 2;
+   */
+  burns: FinalBurn[];
+
+  /**
+   * there may be more, from this burn on
+   *
+   * @generated from field: optional uint64 next_index = 3;
+   */
+  nextIndex?: bigint | undefined;
+};
+
+/**
+ * Describes the message kestrel.v1.GetBurnsResponse.
+ * Use `create(GetBurnsResponseSchema)` to create a new message.
+ */
+export const GetBurnsResponseSchema: GenMessage<GetBurnsResponse> = /*@__PURE__*/
+  messageDesc(file_kestrel_v1_base, 23);
+
+/**
+ * @generated from message kestrel.v1.GetBurnLogRequest
+ */
+export type GetBurnLogRequest = Message<"kestrel.v1.GetBurnLogRequest"> & {
+  /**
+   * @generated from field: uint64 from_index = 1;
+   */
+  fromIndex: bigint;
+
+  /**
+   * 0 for the most, which is 16,384
+   *
+   * @generated from field: uint32 limit = 2;
+   */
+  limit: number;
+};
+
+/**
+ * Describes the message kestrel.v1.GetBurnLogRequest.
+ * Use `create(GetBurnLogRequestSchema)` to create a new message.
+ */
+export const GetBurnLogRequestSchema: GenMessage<GetBurnLogRequest> = /*@__PURE__*/
+  messageDesc(file_kestrel_v1_base, 24);
+
+/**
+ * @generated from message kestrel.v1.GetBurnLogResponse
+ */
+export type GetBurnLogResponse = Message<"kestrel.v1.GetBurnLogResponse"> & {
+  /**
+   * one after another; none beyond the end of the log
+   *
+   * @generated from field: bytes burns = 1;
+   */
+  burns: Uint8Array;
+};
+
+/**
+ * Describes the message kestrel.v1.GetBurnLogResponse.
+ * Use `create(GetBurnLogResponseSchema)` to create a new message.
+ */
+export const GetBurnLogResponseSchema: GenMessage<GetBurnLogResponse> = /*@__PURE__*/
+  messageDesc(file_kestrel_v1_base, 25);
+
+/**
  * @generated from message kestrel.v1.SubmitRequest
  */
 export type SubmitRequest = Message<"kestrel.v1.SubmitRequest"> & {
@@ -393,7 +674,7 @@ export type SubmitRequest = Message<"kestrel.v1.SubmitRequest"> & {
  * Use `create(SubmitRequestSchema)` to create a new message.
  */
 export const SubmitRequestSchema: GenMessage<SubmitRequest> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 17);
+  messageDesc(file_kestrel_v1_base, 26);
 
 /**
  * @generated from message kestrel.v1.SubmitResponse
@@ -412,7 +693,7 @@ export type SubmitResponse = Message<"kestrel.v1.SubmitResponse"> & {
  * Use `create(SubmitResponseSchema)` to create a new message.
  */
 export const SubmitResponseSchema: GenMessage<SubmitResponse> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 18);
+  messageDesc(file_kestrel_v1_base, 27);
 
 /**
  * @generated from message kestrel.v1.SubmitResult
@@ -448,7 +729,7 @@ export type SubmitResult = Message<"kestrel.v1.SubmitResult"> & {
  * Use `create(SubmitResultSchema)` to create a new message.
  */
 export const SubmitResultSchema: GenMessage<SubmitResult> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 19);
+  messageDesc(file_kestrel_v1_base, 28);
 
 /**
  * @generated from message kestrel.v1.SubscribeRequest
@@ -481,7 +762,7 @@ export type SubscribeRequest = Message<"kestrel.v1.SubscribeRequest"> & {
  * Use `create(SubscribeRequestSchema)` to create a new message.
  */
 export const SubscribeRequestSchema: GenMessage<SubscribeRequest> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 20);
+  messageDesc(file_kestrel_v1_base, 29);
 
 /**
  * @generated from message kestrel.v1.SubscribeResponse
@@ -520,7 +801,7 @@ export type SubscribeResponse = Message<"kestrel.v1.SubscribeResponse"> & {
  * Use `create(SubscribeResponseSchema)` to create a new message.
  */
 export const SubscribeResponseSchema: GenMessage<SubscribeResponse> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 21);
+  messageDesc(file_kestrel_v1_base, 30);
 
 /**
  * @generated from message kestrel.v1.ReorgRequest
@@ -580,7 +861,7 @@ export type ReorgRequest = Message<"kestrel.v1.ReorgRequest"> & {
  * Use `create(ReorgRequestSchema)` to create a new message.
  */
 export const ReorgRequestSchema: GenMessage<ReorgRequest> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 22);
+  messageDesc(file_kestrel_v1_base, 31);
 
 /**
  * @generated from message kestrel.v1.ReorgResponse
@@ -623,7 +904,7 @@ export type ReorgResponse = Message<"kestrel.v1.ReorgResponse"> & {
  * Use `create(ReorgResponseSchema)` to create a new message.
  */
 export const ReorgResponseSchema: GenMessage<ReorgResponse> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 23);
+  messageDesc(file_kestrel_v1_base, 32);
 
 /**
  * @generated from message kestrel.v1.HurryRequest
@@ -643,7 +924,7 @@ export type HurryRequest = Message<"kestrel.v1.HurryRequest"> & {
  * Use `create(HurryRequestSchema)` to create a new message.
  */
 export const HurryRequestSchema: GenMessage<HurryRequest> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 24);
+  messageDesc(file_kestrel_v1_base, 33);
 
 /**
  * @generated from message kestrel.v1.HurryResponse
@@ -660,7 +941,7 @@ export type HurryResponse = Message<"kestrel.v1.HurryResponse"> & {
  * Use `create(HurryResponseSchema)` to create a new message.
  */
 export const HurryResponseSchema: GenMessage<HurryResponse> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 25);
+  messageDesc(file_kestrel_v1_base, 34);
 
 /**
  * @generated from enum kestrel.v1.Orphans
@@ -782,6 +1063,49 @@ export const BaseService: GenService<{
     methodKind: "unary";
     input: typeof GetPayoutsRequestSchema;
     output: typeof GetPayoutsResponseSchema;
+  },
+  /**
+   * GetExit returns all that an exit needs to know at one tip: the account's turn,
+   * its latest exit, and a claim for each exit's burn that is not yet paid for good.
+   *
+   * @generated from rpc kestrel.v1.BaseService.GetExit
+   */
+  getExit: {
+    methodKind: "unary";
+    input: typeof GetExitRequestSchema;
+    output: typeof GetExitResponseSchema;
+  },
+  /**
+   * GetRollupAccount returns a rollup account with a proof, as it was after the
+   * newest block that this node has executed. No reorg can reach that block.
+   *
+   * @generated from rpc kestrel.v1.BaseService.GetRollupAccount
+   */
+  getRollupAccount: {
+    methodKind: "unary";
+    input: typeof GetRollupAccountRequestSchema;
+    output: typeof GetRollupAccountResponseSchema;
+  },
+  /**
+   * GetBurns pages through the final burns that pay a key and are not yet paid for
+   * good, those of its exits included, with a claim for each.
+   *
+   * @generated from rpc kestrel.v1.BaseService.GetBurns
+   */
+  getBurns: {
+    methodKind: "unary";
+    input: typeof GetBurnsRequestSchema;
+    output: typeof GetBurnsResponseSchema;
+  },
+  /**
+   * GetBurnLog pages through the whole burn log, as far as this node has executed.
+   *
+   * @generated from rpc kestrel.v1.BaseService.GetBurnLog
+   */
+  getBurnLog: {
+    methodKind: "unary";
+    input: typeof GetBurnLogRequestSchema;
+    output: typeof GetBurnLogResponseSchema;
   },
   /**
    * Submit posts transactions, and answers once a block has taken or refused
