@@ -5,9 +5,14 @@ import (
 	"sort"
 )
 
-// MaxGaps is the width of the nonce window, counted in gaps rather than in
-// nonces: a wallet that jumps far ahead spends one gap, not the whole window.
-const MaxGaps = 1024
+// The width of a nonce window is counted in gaps rather than in nonces: a wallet
+// that jumps far ahead spends one gap, not the whole window. See [Fees.Window].
+const (
+	// FreeGaps is the width that every account has, whatever its balance.
+	FreeGaps = 8
+	// MaxGaps is the width that no account exceeds.
+	MaxGaps = 1024
+)
 
 // Gap is a run of unused nonces, From included and To excluded.
 type Gap struct{ From, To Nonce }
@@ -42,6 +47,14 @@ func (n Nonces) Spend(nonce Nonce) (Nonces, bool) {
 		n.Gaps = n.Gaps[1:]
 	}
 	return n, true
+}
+
+// Narrow returns the window with only its highest gaps, at most width of them.
+func (n Nonces) Narrow(width int) Nonces {
+	if len(n.Gaps) > width {
+		n.Gaps = slices.Clone(n.Gaps[len(n.Gaps)-width:]) // a copy, so that the rest can be freed
+	}
+	return n
 }
 
 // GapsHash commits to the gaps. It is the zero hash when there are none.

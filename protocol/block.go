@@ -106,7 +106,16 @@ func TxHash(txs []*Tx) Hash {
 
 // Entries returns what the block added to the queue.
 func (b *Block) Entries() []Entry {
-	var entries []Entry
+	count := 0
+	for _, tx := range b.Txs {
+		if tx.Kind.Queued() {
+			count++
+		}
+	}
+	if count == 0 {
+		return nil
+	}
+	entries := make([]Entry, 0, count) // exactly, since they may wait for a long time
 	for _, tx := range b.Txs {
 		if tx.Kind.Queued() {
 			entries = append(entries, Entry{b.Height, *tx.Request})

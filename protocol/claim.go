@@ -1,10 +1,15 @@
 package protocol
 
-const burnSize = KeySize + 8 + len(Hash{})
+import "encoding/binary"
+
+// BurnSize is the size of an encoded [Burn].
+const BurnSize = 1 + 4 + KeySize + 8 + len(Hash{})
 
 // Burn is an entry of the burn log: money that left the rollup and waits in
 // the bridge for its claim.
 type Burn struct {
+	Exit      bool         // an exit burned it, so its claim goes before others
+	Sender    AccountIndex // the rollup account that it left
 	Recipient Key
 	Amount    Amount
 	Request   Hash // the ID of the request that burned it
@@ -12,11 +17,30 @@ type Burn struct {
 
 // Hash returns the burn's leaf in the log.
 func (b *Burn) Hash() Hash {
-	return hashOf(b.append(append(make([]byte, 0, 1+burnSize), tagBurnLeaf)))
+	return hashOf(b.Append(append(make([]byte, 0, 1+BurnSize), tagBurnLeaf)))
 }
 
-func (b *Burn) append(out []byte) []byte {
-	return append(appendUint64(append(out, b.Recipient[:]...), b.Amount), b.Request[:]...)
+// Kind returns the kind of the request that burned it.
+func (b *Burn) Kind() Kind {
+	if b.Exit {
+		return KindExit
+	}
+	return KindBurn
+}
+
+// Append appends the encoding of b.
+func (b *Burn) Append(out []byte) []byte {
+	out = append(out, byte(b.Kind()))
+	out = binary.BigEndian.AppendUint32(out, uint32(b.Sender))
+	out = append(out, b.Recipient[:]...)
+	out = appendUint64(out, b.Amount)
+	return append(out, b.Request[:]...)
+}
+
+func (d *decoder) burn() Burn {
+	kind := Kind(d.byte())
+	d.failed = d.failed || !kind.Burns()
+	return Burn{Exit: kind == KindExit, Sender: AccountIndex(d.uint32()), Recipient: d.key(), Amount: d.amount(), Request: d.hash()}
 }
 
 // Claim asks the bridge to pay out a burn. It needs no signature, because it
@@ -25,8 +49,8 @@ type Claim struct {
 	Burn  Burn
 	Proof Proof // Index is the nullifier; Size picks one of the recorded burn roots
 
-	// Tag is any number that the sender likes. The bridge remembers the tag of
-	// the claim that it paid, so a sender who lost the answer can tell its own
+	// Tag is any number that the sender likes. Base nodes remember the tag of
+	// the claim that was paid, so a sender who lost the answer can tell its own
 	// success from somebody else's.
 	Tag uint64
 }
@@ -45,8 +69,8 @@ func (c *Claim) Verify(settled *Commitment) error {
 
 // Encode returns the base transaction that makes the claim.
 func (c *Claim) Encode(chain Hash) []byte {
-	b := make([]byte, 0, 32+1+burnSize+3*8+32*len(c.Proof.Path))
-	b = c.Burn.append(append(append(b, chain[:]...), byte(KindClaim)))
+	b := make([]byte, 0, 32+1+BurnSize+3*8+32*len(c.Proof.Path))
+	b = c.Burn.Append(append(append(b, chain[:]...), byte(KindClaim)))
 	b = appendUint64(appendUint64(appendUint64(b, c.Tag), c.Proof.Index), c.Proof.Size)
 	for i := range c.Proof.Path {
 		b = append(b, c.Proof.Path[i][:]...)
@@ -70,7 +94,10 @@ func DecodeClaim(chain Hash, encoded []byte) (Claim, error) {
 
 // claim reads a claim, and appends its path to the given slice.
 func (d *decoder) claim(path []Hash) Claim {
-	burn, tag, index, size := Burn{d.key(), d.amount(), d.hash()}, d.uint64(), d.uint64(), d.uint64()
+	burn := d.burn()
+	tag := d.uint64()
+	index := d.uint64()
+	size := d.uint64()
 	for len(d.rest) > 0 && len(path) < MaxPathLength && !d.failed {
 		path = append(path, d.hash())
 	}
@@ -104,10 +131,10 @@ func decodeClaim(d *decoder) (*PostedClaim, error) {
 
 // DecodeBurns reads burns that were appended one after another.
 func DecodeBurns(encoded []byte) ([]Burn, error) {
-	burns := make([]Burn, 0, len(encoded)/burnSize)
+	burns := make([]Burn, 0, len(encoded)/BurnSize)
 	d := decoder{rest: encoded}
 	for len(d.rest) > 0 && !d.failed {
-		burns = append(burns, Burn{d.key(), d.amount(), d.hash()})
+		burns = append(burns, d.burn())
 	}
 	return burns, d.finish("list of burns")
 }

@@ -25,13 +25,17 @@ const (
 	UnknownAccount    Code = "unknown_account"
 	UnknownPayee      Code = "unknown_payee"
 	AccountLimit      Code = "account_limit"
-	AlreadyQueued     Code = "already_queued"
+	BelowFee          Code = "below_fee"
+	ExitPending       Code = "exit_pending"
+	TurnPassed        Code = "turn_passed"
+	Superseded        Code = "superseded"
 	WrongParent       Code = "wrong_parent"
 	WrongQueueHash    Code = "wrong_queue_hash"
 	SkipsOverdue      Code = "skips_overdue"
 	BehindFallback    Code = "behind_fallback"
 	NothingToProcess  Code = "nothing_to_process"
 	BadProof          Code = "bad_proof"
+	StaleProof        Code = "stale_proof"
 	AlreadyClaimed    Code = "already_claimed"
 	Insolvent         Code = "insolvent"
 	BadReorg          Code = "bad_reorg"
@@ -45,6 +49,7 @@ const (
 const (
 	NotEligible     Code = "not_eligible"
 	NotOverdue      Code = "not_overdue"
+	NotYetValid     Code = "not_yet_valid"
 	UnknownParent   Code = "unknown_parent"
 	UnknownBurnRoot Code = "unknown_burn_root"
 )
@@ -84,7 +89,7 @@ func (c Code) Class() Class {
 
 // Early reports whether the only fault is that the chain has not got far enough.
 func (c Code) Early() bool {
-	return c == NotEligible || c == NotOverdue || c == UnknownParent || c == UnknownBurnRoot
+	return c == NotEligible || c == NotOverdue || c == NotYetValid || c == UnknownParent || c == UnknownBurnRoot
 }
 
 func (c Code) Error() string { return string(c) }

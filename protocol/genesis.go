@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	genesisMagic   = "kestrel genesis 1\n"
+	genesisMagic   = "kestrel genesis 2\n"
 	allocationSize = KeySize + 8 + 8
 
 	allocationsPerPiece = 1 << 12
@@ -55,9 +55,9 @@ func (g *Genesis) Validate() error {
 	if err := g.Params.Validate(); err != nil {
 		return err
 	}
-	if len(g.BaseBalances) != len(g.Keys) || len(g.Balances) > len(g.Keys) || uint64(len(g.Keys)) > MaxAccounts {
-		return Malformed.With("the genesis has %d keys, %d base balances and %d rollup balances",
-			len(g.Keys), len(g.BaseBalances), len(g.Balances))
+	if len(g.BaseBalances) != len(g.Keys) || len(g.Balances) > len(g.Keys) || uint64(len(g.Keys)) > uint64(g.Params.Space.Accounts) {
+		return Malformed.With("the genesis has %d keys, %d base balances and %d rollup balances, and room for %d accounts",
+			len(g.Keys), len(g.BaseBalances), len(g.Balances), g.Params.Space.Accounts)
 	}
 	for _, key := range g.Keys {
 		if !key.Usable() {
@@ -119,7 +119,7 @@ const GenesisHeadSize = len(genesisMagic) + ParamsSize
 // those who have no use for the accounts.
 func DecodeGenesisParams(encoded []byte) (Params, error) {
 	if len(encoded) < GenesisHeadSize || !bytes.HasPrefix(encoded, []byte(genesisMagic)) {
-		return Params{}, Malformed.With("this is not a genesis file")
+		return Params{}, Malformed.With("this is not a genesis file of protocol 2")
 	}
 	return DecodeParams(encoded[len(genesisMagic):GenesisHeadSize])
 }

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 )
 
@@ -16,6 +17,9 @@ const (
 	FinalityDepth Height = 64
 	// FallbackLead is how long before its deadline an entry becomes overdue.
 	FallbackLead Height = 48
+	// ProofLifetime is how long after the last header that recorded a burn root a
+	// claim may still use it. The burn itself can be proved again at any time.
+	ProofLifetime Height = 43_200
 
 	MinDeadline     Height = 192
 	DefaultDeadline Height = 900
@@ -36,14 +40,16 @@ const (
 // Depths carries the constants above into the rules. Every real chain uses
 // [StandardDepths]; smaller ones let a test search every interleaving.
 type Depths struct {
-	Reorg, Growth, Finality, FallbackLead Height
+	Reorg, Growth, Finality, FallbackLead, ProofLifetime Height
 }
 
 // StandardDepths are the only depths that a genesis may have.
-var StandardDepths = Depths{MaxReorgDepth, MaxReorgGrowth, FinalityDepth, FallbackLead}
+var StandardDepths = Depths{
+	Reorg: MaxReorgDepth, Growth: MaxReorgGrowth, Finality: FinalityDepth, FallbackLead: FallbackLead, ProofLifetime: ProofLifetime,
+}
 
-// Space is what one block has room for. Each kind of transaction has a share
-// of its own, so that a flood of one kind cannot starve another.
+// Space is what the base chain has room for. Each kind of transaction has a share
+// of its own in each block, so that a flood of one kind cannot starve another.
 type Space struct {
 	BatchBytes uint32
 	Batches    uint32
@@ -51,26 +57,38 @@ type Space struct {
 	Transfers  uint32
 	Deposits   uint32
 	Forced     uint32
+	Exits      uint32
 	Claims     uint32
 
 	// ForcedPerAccount bounds one account's forced payments in a block, and
 	// separately its forced burns.
 	ForcedPerAccount uint32
+
+	// Backlog is how many deposits and forced requests may wait unprocessed before
+	// their shares narrow. Exits are never counted, and their share never narrows.
+	Backlog uint32
+	// Accounts bounds the base accounts. Every rollup account has one.
+	Accounts uint32
 }
 
 // DefaultSpace takes 400,000 payments a second, and a million exits a minute.
 var DefaultSpace = Space{
 	BatchBytes: 64 << 20, Batches: 256, Fallbacks: 256,
-	Transfers: 32 << 10, Deposits: 32 << 10, Forced: 40 << 10, Claims: 64 << 10,
-	ForcedPerAccount: 64,
+	Transfers: 32 << 10, Deposits: 32 << 10, Forced: 40 << 10, Exits: 40 << 10, Claims: 64 << 10,
+	ForcedPerAccount: 64, Backlog: 4 << 20, Accounts: MaxAccounts,
 }
 
+func (s *Space) shares() []*uint32 {
+	return []*uint32{&s.Batches, &s.Fallbacks, &s.Transfers, &s.Deposits, &s.Forced, &s.Exits, &s.Claims, &s.ForcedPerAccount}
+}
+
+// fields lists them in the order of their encoding.
 func (s *Space) fields() []*uint32 {
-	return []*uint32{&s.BatchBytes, &s.Batches, &s.Fallbacks, &s.Transfers, &s.Deposits, &s.Forced, &s.Claims, &s.ForcedPerAccount}
+	return slices.Concat([]*uint32{&s.BatchBytes}, s.shares(), []*uint32{&s.Backlog, &s.Accounts})
 }
 
 // ParamsSize is the size of encoded [Params].
-const ParamsSize = 32 + 1 + KeySize + 8 + 8 + 8*4 + 32
+const ParamsSize = 32 + 1 + KeySize + 8 + 8 + 11*4 + feesSize + 32
 
 // Params are a chain's rules. They are fixed at genesis, and nobody can change them.
 type Params struct {
@@ -80,6 +98,7 @@ type Params struct {
 	BlockTime   time.Duration
 	Deadline    Height // D: a queue entry is processed at most this many blocks after its own
 	Space       Space
+	Fees        Fees
 	Allocations Hash // commits to the genesis accounts
 	Depths      Depths
 }
@@ -98,6 +117,13 @@ func (p *Params) Overdue(block Height) Height {
 
 // OverdueAt returns the first block that takes a fallback for an entry.
 func (p *Params) OverdueAt(entry Height) Height { return entry + p.Deadline - p.Depths.FallbackLead }
+
+// NarrowShare is the most deposits, and the most forced requests, that a block takes
+// while the backlog is full. No entry waits longer than Deadline blocks, so the two
+// together add at most another Backlog, and neither lane is ever shut.
+func (p *Params) NarrowShare() uint32 {
+	return max(1, uint32(Height(p.Space.Backlog)/(2*p.Deadline)))
+}
 
 // PostingLag returns how many blocks before tip the newest sequencer batch on the chain
 // was planned. A healthy sequencer plans one at every block, so this is 1 or 2.
@@ -121,13 +147,15 @@ func (p *Params) Validate() error {
 			MinDeadline, maxDeadline, p.Deadline)
 	case p.Space.BatchBytes < MaxBatchSize || p.Space.BatchBytes > maxBatchBytes:
 		return Malformed.With("a block must have room for %d to %d bytes of batches", MaxBatchSize, maxBatchBytes)
+	case p.Space.Backlog == 0 || p.Space.Accounts == 0:
+		return Malformed.With("there must be room for a backlog and for accounts")
 	}
-	for _, share := range p.Space.fields()[1:] {
+	for _, share := range p.Space.shares() {
 		if *share == 0 || *share > maxShare {
 			return Malformed.With("a block must have room for 1 to %d transactions of each kind", maxShare)
 		}
 	}
-	return nil
+	return p.Fees.validate(p.Sequencer)
 }
 
 // Append appends the encoding of p. Depths is left out, being constant.
@@ -141,6 +169,7 @@ func (p *Params) Append(b []byte) []byte {
 	for _, share := range p.Space.fields() {
 		b = binary.BigEndian.AppendUint32(b, *share)
 	}
+	b = p.Fees.append(b)
 	return append(b, p.Allocations[:]...)
 }
 
@@ -155,6 +184,7 @@ func DecodeParams(encoded []byte) (Params, error) {
 	for _, share := range p.Space.fields() {
 		*share = d.uint32()
 	}
+	p.Fees = d.fees()
 	p.Allocations = d.hash()
 	if err := d.finish("list of parameters"); err != nil {
 		return Params{}, err

@@ -3,7 +3,7 @@ package protocol
 // EntrySize is the size of an encoded [Entry].
 const EntrySize = 8 + RequestBodySize
 
-// Entry is a deposit or a forced request in the base chain's queue.
+// Entry is a deposit, a forced request or an exit in the base chain's queue.
 type Entry struct {
 	Height  Height // of the block that took it; its deadline counts from here
 	Request Request

@@ -14,15 +14,17 @@ const (
 	KindFallback                 // a Fallback that someone posted
 	KindLastCall                 // a Fallback that a block's producer had to add
 	KindClaim                    // a Claim
+	KindExit                     // a Request: burn all that an account holds, through the queue only
 )
 
 var kindNames = [...]string{
 	KindPay: "pay", KindBurn: "burn", KindTransfer: "transfer", KindDeposit: "deposit",
 	KindBatch: "batch", KindFallback: "fallback", KindLastCall: "last-call", KindClaim: "claim",
+	KindExit: "exit",
 }
 
 func (k Kind) String() string {
-	if k < KindPay || k > KindClaim {
+	if k < KindPay || k > KindExit {
 		return "kind " + strconv.Itoa(int(k))
 	}
 	return kindNames[k]
@@ -33,7 +35,10 @@ func (k Kind) String() string {
 func (k Kind) OnRollup() bool { return k == KindPay || k == KindBurn }
 
 // Queued reports whether a base transaction of this kind joins the queue.
-func (k Kind) Queued() bool { return k.OnRollup() || k == KindDeposit }
+func (k Kind) Queued() bool { return k.OnRollup() || k == KindDeposit || k == KindExit }
+
+// Burns reports whether a request of this kind adds to the burn log if it succeeds.
+func (k Kind) Burns() bool { return k == KindBurn || k == KindExit }
 
 const (
 	// RequestBodySize is the size of a request without the chain's identity,
@@ -49,7 +54,8 @@ const (
 )
 
 // Request is a signed order to move money. Payments and burns spend the
-// signer's rollup nonces; transfers and deposits spend its base nonces.
+// signer's rollup nonces; transfers and deposits spend its base nonces. An exit
+// spends none: see [NewExit].
 type Request struct {
 	Kind      Kind
 	From      Key
@@ -85,7 +91,7 @@ func (r *Request) Check() Code {
 	switch {
 	case r.Amount > MaxAmount || r.Nonce > MaxNonce:
 		return Overflow
-	case r.Amount == 0 && r.Kind != KindBurn:
+	case r.Amount == 0 && !r.Kind.Burns():
 		return ZeroAmount
 	case r.Kind != KindPay && !r.To.Usable(): // a payee must be open, which says more
 		return BadKey
@@ -141,10 +147,16 @@ func DecodeRequestBody(body []byte) (Request, error) {
 	if err := d.finish("request"); err != nil {
 		return Request{}, err
 	}
-	if r.Kind < KindPay || r.Kind > KindDeposit {
-		return Request{}, WrongKind.With("%v is not a request", r.Kind)
+	switch r.Kind {
+	case KindPay, KindBurn, KindTransfer, KindDeposit:
+		return r, nil
+	case KindExit:
+		if !r.isWellFormedExit() {
+			return Request{}, errMalformedExit
+		}
+		return r, nil
 	}
-	return r, nil
+	return Request{}, WrongKind.With("%v is not a request", r.Kind)
 }
 
 func stripChain(chain Hash, encoded []byte) (body []byte, err error) {

@@ -10,7 +10,7 @@ type Tx struct {
 	ID      Hash
 	Encoded []byte
 
-	Request *Request     // a forced payment or burn, a transfer or a deposit
+	Request *Request     // a forced payment or burn, an exit, a transfer or a deposit
 	Batch   *Batch       // a sequencer batch
 	Claim   *PostedClaim // a claim
 	Clock   Height       // a fallback or last call: the whole batch is advance(Clock)
@@ -48,7 +48,7 @@ func DecodeTx(chain Hash, encoded []byte) (*Tx, error) {
 	tx := &Tx{Kind: Kind(d.byte()), Encoded: encoded}
 	named := encoded
 	switch tx.Kind {
-	case KindPay, KindBurn, KindTransfer, KindDeposit:
+	case KindPay, KindBurn, KindTransfer, KindDeposit, KindExit:
 		tx.Request = new(Request)
 		*tx.Request, err = DecodeRequestBody(body)
 	case KindBatch:

@@ -14,6 +14,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/kestrel-transit/kestrel/internal/kit/codec"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/merkle"
 	"github.com/kestrel-transit/kestrel/internal/testkit/scenario"
@@ -24,6 +25,8 @@ const (
 	vectorsPath  = "../docs/protocol-vectors.json"
 	documentPath = "../docs/protocol.md"
 )
+
+var names = []string{"alice", "bob", "carol", "dave", "erin", "frank", "grace", "operator", "treasury"}
 
 var rewrite = flag.Bool("rewrite", false, "write the test vectors afresh, which changes the protocol")
 
@@ -48,11 +51,13 @@ func (s *tale) block(height protocol.Height, txs ...*protocol.Tx) {
 	for s.Height() < height-1 {
 		must(s.Mine())
 	}
-	trial := s.Chain.Tip().Clone().Open(0, 0, s.Fork[s.Genesis.Params.Eligible(height)].Commitment)
+	trial := s.Bridge().Open(0, 0, s.Fork[s.Genesis.Params.Eligible(height)].Commitment)
 	for _, tx := range txs {
 		code := protocol.CodeOf(trial.Add(tx))
 		if s.offers[height] = append(s.offers[height], offer{hex.EncodeToString(tx.Encoded), code}); code == "" {
-			s.Chain.Submit(tx)
+			if result, waiting, _ := s.Chain.Submit(tx); !waiting {
+				panic(fmt.Sprintf("block %d takes a %v that the pool refuses: %v", height, tx.Kind, result.Err))
+			}
 		}
 	}
 	must(s.Mine())
@@ -65,11 +70,11 @@ var story = sync.OnceValue(func() *tale {
 	op := func(tx *protocol.Tx) protocol.Op { return s.Op(tx.Request) }
 	fallback := func(clock protocol.Height) *protocol.Tx { return protocol.NewFallback(testChain, clock) }
 
-	exit := request(dave, burn, dave.Key(), protocol.Everything, 9, 2)
-	s.block(1, exit, request(carol, deposit, dave.Key(), 300, 0, day), request(carol, protocol.KindTransfer, bob.Key(), 50, 4, day),
+	withdrawal := request(dave, burn, dave.Key(), protocol.Everything, 9, 2)
+	s.block(1, withdrawal, request(carol, deposit, dave.Key(), 300, 0, day), request(carol, protocol.KindTransfer, bob.Key(), 50, 4, day),
 		request(carol, deposit, dave.Key(), 1, 4, 0), request(carol, deposit, dave.Key(), 651, 1, 0), request(carol, deposit, dave.Key(), 651, 1, day),
 		request(dave, deposit, scenario.Weak, 1, 0, day), request(dave, deposit, scenario.Weak, 0, 0, day), request(dave, deposit, dave.Key(), 1, 0, 0))
-	s.block(2, exit, exit, request(bob, pay, carol.Key(), 0, 1, day), request(bob, pay, alice.Key(), 1, 1, 1))
+	s.block(2, withdrawal, request(bob, pay, carol.Key(), 0, 1, day), request(bob, pay, alice.Key(), 1, 1, 1))
 	s.block(3, request(bob, pay, alice.Key(), 20, 1, 3))
 
 	tap := request(alice, pay, bob.Key(), 275, 0, day)
@@ -92,12 +97,52 @@ var story = sync.OnceValue(func() *tale {
 	return s
 })
 
+// feesAndExits is a second chain, with fees, room for seven accounts, and a backlog of five.
+var feesAndExits = sync.OnceValue(func() *tale {
+	const day = protocol.DefaultLifetime
+	const pay, burn, transfer, deposit = protocol.KindPay, protocol.KindBurn, protocol.KindTransfer, protocol.KindDeposit
+	alice, bob, carol, dave := scenario.Alice, scenario.Bob, scenario.Carol, scenario.Dave
+	erin, frank, grace := scenario.Signer("erin"), scenario.Signer("frank"), scenario.Signer("grace")
+	genesis := scenario.Genesis(func(g *protocol.Genesis) {
+		g.Params.Fees = protocol.Fees{Account: scenario.Signer("treasury").Key(), Flat: 2, Opening: 50, GapBond: 200}
+		g.Params.Space.Accounts = 7
+		g.Params.Space.Backlog = 5
+	})
+	s := &tale{World: scenario.NewWorld(genesis), offers: map[protocol.Height][]offer{}}
+	sign := func(from protocol.Signer, kind protocol.Kind, to protocol.Signer, amount protocol.Amount, nonce protocol.Nonce) *protocol.Tx {
+		return scenario.Sign(genesis.Chain, from, protocol.Request{Kind: kind, To: to.Key(), Amount: amount, Nonce: nonce, Expiry: day})
+	}
+	exit := func(from protocol.Signer, height protocol.Height) *protocol.Tx {
+		request := protocol.NewExit(genesis.Chain, from, height)
+		return must(protocol.DecodeTx(genesis.Chain, request.Encode(genesis.Chain)))
+	}
+
+	s.block(1, exit(dave, 0), exit(bob, 1), sign(carol, deposit, dave, 949, 0), sign(carol, deposit, dave, 300, 0),
+		sign(carol, transfer, bob, 10, 1), sign(carol, deposit, carol, 1, 2), sign(carol, transfer, erin, 1, 3))
+	s.block(2, exit(dave, 0), exit(dave, 1), exit(dave, 1), sign(alice, burn, frank, 49, 0), sign(alice, burn, frank, 60, 0),
+		sign(alice, burn, grace, 70, 1), sign(carol, pay, bob, 1, 0))
+	s.block(3, sign(bob, pay, alice, 1, 0), sign(bob, pay, alice, 1, 1), exit(carol, 2))
+
+	// Ten gaps fit a balance of 400 or more, and nine one of 200.
+	ops := []protocol.Op{protocol.Advance(3)}
+	for i := range protocol.Nonce(11) {
+		ops = append(ops, s.Op(sign(alice, pay, bob, 1, 3+2*i).Request))
+	}
+	ops = append(ops, s.Op(sign(alice, pay, bob, 500, 24).Request), s.Op(sign(alice, pay, bob, 1, 4).Request), s.Op(sign(alice, pay, bob, 1, 6).Request))
+	s.block(67, s.Batch(protocol.BatchRef{}, s.Mark(3), ops...))
+	s.block(130, exit(dave, 129))
+	s.block(132, exit(dave, 1), exit(dave, 130), exit(bob, 0), s.Claim(0, 3, 1), s.Claim(1, 3, 1), s.Claim(2, 3, 1), sign(carol, transfer, grace, 1, 4))
+	s.block(276, protocol.NewFallback(genesis.Chain, 132))
+	s.block(341, s.Claim(3, 4, 1))
+	return s
+})
+
 type object = map[string]any
 
-func chainVectors() object {
+func chainVectors(s *tale) object {
 	var blocks, receipts, accounts []object
-	for _, frame := range story().Fork {
-		if offers := story().offers[frame.Block.Height]; len(offers)+len(frame.Block.Txs) > 0 || frame.Block.Height == 0 {
+	for _, frame := range s.Fork {
+		if offers := s.offers[frame.Block.Height]; len(offers)+len(frame.Block.Txs) > 0 || frame.Block.Height == 0 {
 			blocks = append(blocks, object{"height": frame.Block.Height, "offers": offers, "block": hex.EncodeToString(frame.Block.Encode()), "hash": frame.Block.Hash()})
 		}
 		for _, r := range frame.Receipts {
@@ -106,13 +151,23 @@ func chainVectors() object {
 	}
 	for _, rider := range []protocol.Signer{scenario.Alice, scenario.Bob, scenario.Dave} {
 		key := rider.Key()
-		leaf, proof, _ := story().Tip().Engine.ProveAccount(&key)
+		leaf, proof, _ := s.Tip().Engine.ProveAccount(&key)
 		accounts = append(accounts, object{
 			"key": key, "balance": uint64(leaf.Balance), "next_nonce": leaf.NextNonce, "gaps_hash": leaf.GapsHash, "leaf": leaf.Hash(), "path": proof.Path,
 		})
 	}
-	settled := story().Tip().Block.Settled
-	return object{"blocks": blocks, "receipts": receipts, "accounts": accounts, "state_root": settled.StateRoot, "burn_root": settled.BurnRoot}
+	settled := s.Tip().Block.Settled
+	base := object{}
+	for _, name := range names {
+		key := scenario.Signer(name).Key()
+		balance, _ := s.Chain.Tip().Account(&key)
+		base[name] = uint64(balance)
+	}
+	final := s.Fork[settled.Height].Engine.Checkpoint
+	return object{
+		"genesis": hex.EncodeToString(s.Genesis.Encode()), "blocks": blocks, "receipts": receipts, "accounts": accounts, "base_balances": base,
+		"state_root": settled.StateRoot, "burn_root": settled.BurnRoot, "checkpoint": hex.EncodeToString(codec.Encode(final.Write)),
+	}
 }
 
 func treeVectors() (trees []object) {
@@ -153,8 +208,17 @@ func formVectors() (offers []offer) {
 		digest := sha256.Sum256(append([]byte{5}, ops...))
 		return slices.Concat(batch[:113], digest[:], batch[145:209], ops)
 	}
+	exitWith := func(change func(*protocol.Request)) []byte {
+		exit := protocol.NewExit(testChain, scenario.Alice, 0)
+		change(&exit)
+		exit.Sign(testChain, scenario.Alice)
+		return exit.Encode(testChain)
+	}
 	for _, encoded := range [][]byte{
-		testChain[:], tap.Encode(protocol.Hash{}), append(testChain[:], 9), tap.Encode(testChain)[1:], append(tap.Encode(testChain), 0),
+		exitWith(func(r *protocol.Request) { r.To = scenario.Bob.Key() }), exitWith(func(r *protocol.Request) { r.Amount = 1 }),
+		exitWith(func(r *protocol.Request) { r.Nonce = 1 }), exitWith(func(r *protocol.Request) { r.Expiry-- }),
+		slices.Concat(claim[:33], []byte{byte(protocol.KindPay)}, claim[34:]),
+		testChain[:], tap.Encode(protocol.Hash{}), append(testChain[:], 10), tap.Encode(testChain)[1:], append(tap.Encode(testChain), 0),
 		withOps(0, 0x80, 0), withOps(3), withOps(slices.Concat([]byte{1, 0x80, 0x80, 0x80, 0x80, 0x10}, make([]byte, 68))...),
 		withOps(0, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 2), slices.Concat(batch[:209], []byte{0, 1}),
 		claim[:len(claim)-1], claim[:len(claim)-32], slices.Concat(claim, make([]byte, 64*32)),
@@ -173,15 +237,17 @@ func vectors() []byte {
 		}
 	}
 	keys := object{}
-	for _, name := range []string{"alice", "bob", "carol", "dave", "operator"} {
+	for _, name := range names {
 		keys[name] = scenario.Signer(name).Key()
 	}
 	tap := fare()
 	op := story().Op(&tap)
+	exit := protocol.NewExit(testChain, scenario.Alice, 7)
 	return append(must(json.MarshalIndent(object{
 		"keys": keys, "genesis": hex.EncodeToString(scenario.Genesis().Encode()), "chain_id": testChain,
 		"payment":    object{"request": hex.EncodeToString(tap.Encode(testChain)), "id": tap.ID(testChain), "operation": hex.EncodeToString(op.Append(nil))},
-		"signatures": signatures, "trees": treeVectors(), "nonces": nonceVectors(), "undecodable": formVectors(), "chain": chainVectors(),
+		"signatures": signatures, "trees": treeVectors(), "nonces": nonceVectors(), "undecodable": formVectors(), "chain": chainVectors(story()),
+		"exit": object{"request": hex.EncodeToString(exit.Encode(testChain)), "id": exit.ID(testChain)}, "chain_with_fees": chainVectors(feesAndExits()),
 	}, "", " ")), '\n')
 }
 

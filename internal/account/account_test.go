@@ -41,7 +41,7 @@ func (s *shadowed) spend(t *rapid.T) {
 	i := rapid.SampledFrom([]int{0, 1, account.PageSize - 3, len(s.balances) - 1}).Draw(t, "account")
 	nonce, amount := protocol.Nonce(rapid.IntRange(0, 9).Draw(t, "nonce")), protocol.Amount(rapid.IntRange(1, 60).Draw(t, "amount"))
 	possible := s.windows[i].Fresh(nonce) && amount <= s.balances[i]
-	if failure := s.table.Spend(protocol.AccountIndex(i), nonce, amount, false); (failure == "") != possible {
+	if failure := s.table.Spend(protocol.AccountIndex(i), nonce, amount, false, &protocol.Fees{}); (failure == "") != possible {
 		t.Fatalf("spending gives %q", failure)
 	}
 	if possible {

@@ -84,11 +84,8 @@ func (d *Directory) Find(key *protocol.Key) (protocol.AccountIndex, bool) {
 	return protocol.AccountIndex(d.fromGenesis + i), found
 }
 
-// HasRoomFor reports whether Add may be called with key.
-func (d *Directory) HasRoomFor(key *protocol.Key) bool {
-	if uint64(d.Len()) < protocol.MaxAccounts {
-		return true
-	}
+// Has reports whether key has an index.
+func (d *Directory) Has(key *protocol.Key) bool {
 	_, found := d.Find(key)
 	return found
 }

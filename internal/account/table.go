@@ -106,15 +106,29 @@ func (t *Table) Nonces(i protocol.AccountIndex) protocol.Nonces {
 // Spend takes amount from account i and uses up nonce, or else changes nothing.
 // The caller says whether the request has expired, which ranks between the
 // other two failures: a resent request must hear that its nonce was used.
-func (t *Table) Spend(i protocol.AccountIndex, nonce protocol.Nonce, amount protocol.Amount, expired bool) protocol.Code {
+func (t *Table) Spend(i protocol.AccountIndex, nonce protocol.Nonce, amount protocol.Amount, expired bool, fees *protocol.Fees) protocol.Code {
 	nonces, fault := t.CheckSpend(i, nonce, amount, expired)
 	if fault == "" {
-		t.set(i, t.Balance(i)-amount, nonces)
+		t.lower(i, t.Balance(i)-amount, nonces, fees)
 	}
 	return fault
 }
 
-// CheckSpend returns the window that Spend would leave, or why it would fail.
+// Empty takes all the money from account i, and uses no nonce.
+func (t *Table) Empty(i protocol.AccountIndex, fees *protocol.Fees) {
+	t.lower(i, 0, t.Nonces(i), fees)
+}
+
+// lower is the only way in which a balance falls or a gap appears. So every window
+// fits its balance at all times, and the money that there is bounds all gaps (P10).
+func (t *Table) lower(i protocol.AccountIndex, balance protocol.Amount, nonces protocol.Nonces, fees *protocol.Fees) {
+	if len(nonces.Gaps) > protocol.FreeGaps {
+		nonces = nonces.Narrow(fees.Window(balance))
+	}
+	t.set(i, balance, nonces)
+}
+
+// CheckSpend returns the window with nonce used, or why Spend would fail.
 func (t *Table) CheckSpend(i protocol.AccountIndex, nonce protocol.Nonce, amount protocol.Amount, expired bool) (protocol.Nonces, protocol.Code) {
 	nonces, fresh := t.Nonces(i).Spend(nonce)
 	switch {

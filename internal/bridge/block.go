@@ -16,25 +16,41 @@ const (
 	LaneTransfers
 	LaneDeposits
 	LaneForced
+	LaneExits
 	LaneClaims
 	Lanes // how many there are
 )
 
-// LaneOf returns the lane of a transaction, and how many of its kind a block takes.
-func LaneOf(tx *protocol.Tx, space *protocol.Space) (Lane, int) {
-	switch tx.Kind {
+// LaneOf returns the lane of a kind of transaction.
+func LaneOf(kind protocol.Kind) Lane {
+	switch kind {
 	case protocol.KindBatch:
-		return LaneBatches, int(space.Batches)
+		return LaneBatches
 	case protocol.KindTransfer:
-		return LaneTransfers, int(space.Transfers)
+		return LaneTransfers
 	case protocol.KindDeposit:
-		return LaneDeposits, int(space.Deposits)
+		return LaneDeposits
 	case protocol.KindPay, protocol.KindBurn:
-		return LaneForced, int(space.Forced)
+		return LaneForced
+	case protocol.KindExit:
+		return LaneExits
 	case protocol.KindClaim:
-		return LaneClaims, int(space.Claims)
+		return LaneClaims
 	default:
-		return LaneFallbacks, int(space.Fallbacks)
+		return LaneFallbacks
+	}
+}
+
+// Shares returns how many transactions of each lane a block takes, while none is narrowed.
+func Shares(space *protocol.Space) [Lanes]int {
+	return [Lanes]int{
+		LaneBatches:   int(space.Batches),
+		LaneFallbacks: int(space.Fallbacks),
+		LaneTransfers: int(space.Transfers),
+		LaneDeposits:  int(space.Deposits),
+		LaneForced:    int(space.Forced),
+		LaneExits:     int(space.Exits),
+		LaneClaims:    int(space.Claims),
 	}
 }
 
@@ -44,13 +60,14 @@ var errLastCall = protocol.WrongKind.With("only a block's producer adds a last c
 type Draft struct {
 	bridge     *Bridge
 	txs        []*protocol.Tx
-	used       [Lanes]int
-	batchBytes int
+	room       [Lanes]int // what is left of each share
+	batchBytes int        // used so far,
+	batchLimit int        // of so many
 	forced     map[quota]uint32
 }
 
 // quota keeps an account's burns apart from its payments, or the operator could
-// crowd out a victim's exit with the victim's own old payments.
+// crowd out a victim's forced burn with the victim's own old payments.
 type quota struct {
 	account protocol.AccountIndex
 	kind    protocol.Kind
@@ -62,21 +79,41 @@ func (b *Bridge) Open(fork, timeMs uint64, settled protocol.Commitment) *Draft {
 	h := &b.head
 	h.Parent = h.Hash()
 	h.Height, h.Fork, h.TimeMs = h.Height+1, fork, timeMs
-	if settled.Burns > h.Settled.Burns {
-		b.roots = append(b.roots, burnRoot{settled.Burns, settled.BurnRoot})
-	}
 	h.Settled = settled
+	b.recordRoot()
 	b.marks = b.marks[b.markAt(settled.Clock):]
-	return &Draft{bridge: b, forced: map[quota]uint32{}}
+	space := &b.params.Space
+	d := &Draft{bridge: b, room: Shares(space), batchLimit: int(space.BatchBytes), forced: map[quota]uint32{}}
+	if b.Backlog() >= protocol.QueueIndex(space.Backlog) { // P10
+		narrow := int(b.params.NarrowShare())
+		d.room[LaneDeposits] = min(d.room[LaneDeposits], narrow)
+		d.room[LaneForced] = min(d.room[LaneForced], narrow)
+	}
+	return d
 }
+
+// Head returns the block's header as it stands so far.
+func (d *Draft) Head() *protocol.Header { return &d.bridge.head }
+
+// Room returns how many more transactions of a lane the block takes.
+func (d *Draft) Room(lane Lane) int { return d.room[lane] }
+
+// LimitBatches gives batches fewer bytes than the rules would, though always enough for
+// the largest one. That is the producer's choice, and no part of the block's validity.
+func (d *Draft) LimitBatches(bytes int) {
+	d.batchLimit = min(d.batchLimit, max(bytes, protocol.MaxBatchSize))
+}
+
+// Screen is Bridge.Screen for this block, as it stands so far.
+func (d *Draft) Screen(tx *protocol.Tx) error { return d.bridge.screen(tx, d.bridge.head.Height) }
 
 // Add puts a transaction in the block, or refuses it and changes nothing. The
 // caller has checked its signature. protocol.Busy and protocol.QuotaExceeded
 // mean only that this block has no more room for it.
 func (d *Draft) Add(tx *protocol.Tx) error {
 	b := d.bridge
-	lane, share := LaneOf(tx, &b.params.Space)
-	if d.used[lane] == share {
+	lane := LaneOf(tx.Kind)
+	if d.room[lane] == 0 {
 		return protocol.Busy
 	}
 	var err error
@@ -86,11 +123,13 @@ func (d *Draft) Add(tx *protocol.Tx) error {
 	case protocol.KindFallback:
 		err = b.postFallback(tx.Clock)
 	case protocol.KindTransfer:
-		err = b.transfer(tx)
+		err = b.transfer(tx.Request)
 	case protocol.KindDeposit:
 		err = b.deposit(tx)
 	case protocol.KindPay, protocol.KindBurn:
 		err = d.force(tx)
+	case protocol.KindExit:
+		err = b.exit(tx)
 	case protocol.KindClaim:
 		err = b.claim(tx.Claim)
 	default:
@@ -99,7 +138,7 @@ func (d *Draft) Add(tx *protocol.Tx) error {
 	if err != nil {
 		return err
 	}
-	d.used[lane]++
+	d.room[lane]--
 	d.txs = append(d.txs, tx)
 	return nil
 }
@@ -113,7 +152,11 @@ func (d *Draft) Close() (*protocol.Block, error) {
 		d.txs = append(d.txs, protocol.NewLastCall(b.chain, due.height))
 	}
 	b.head.TxHash = protocol.TxHash(d.txs)
-	return &protocol.Block{Header: b.head, Txs: d.txs}, b.checkSolvency()
+	block := &protocol.Block{Header: b.head, Txs: d.txs}
+	if err := b.paid.Err(); err != nil {
+		return block, fmt.Errorf("keeping the nullifiers of block %d: %w", block.Height, err)
+	}
+	return block, b.checkSolvency()
 }
 
 // checkSolvency asserts P1. The two sides are found independently: one by

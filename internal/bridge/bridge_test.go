@@ -30,7 +30,7 @@ func TestASettlementThatBreaksP1HaltsTheBridge(t *testing.T) {
 	} {
 		settled := w.Tip().Commitment
 		change(&settled)
-		if _, err := w.Chain.Tip().Clone().Open(0, 0, settled).Close(); !errors.Is(err, bridge.ErrBroken) {
+		if _, err := w.Bridge().Open(0, 0, settled).Close(); !errors.Is(err, bridge.ErrBroken) {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}
@@ -45,19 +45,19 @@ func TestTheBridgeNeverPaysMoreThanItHolds(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if err := w.Chain.Tip().Clone().Open(0, 0, settled).Add(tx); !errors.Is(err, protocol.Insolvent) {
+	if err := w.Bridge().Open(0, 0, settled).Add(tx); !errors.Is(err, protocol.Insolvent) {
 		t.Errorf("got %v", err)
 	}
 }
 
 func TestReplayRefusesABlockThatTheRulesWouldNotMake(t *testing.T) {
 	w := scenario.NewWorld(scenario.Genesis())
-	parent := w.Chain.Tip().Clone()
+	parent := w.Bridge()
 	w.Chain.Submit(deposit(w, 0))
 	if _, err := w.Mine(); err != nil {
 		t.Fatal(err)
 	}
-	if err := parent.Clone().Replay(w.Tip().Block); err != nil {
+	if err := parent.Clone(&bridge.Bits{}).Replay(w.Tip().Block); err != nil {
 		t.Fatal(err)
 	}
 	for name, change := range map[string]func(*protocol.Block){
@@ -69,7 +69,7 @@ func TestReplayRefusesABlockThatTheRulesWouldNotMake(t *testing.T) {
 		block := *w.Tip().Block
 		change(&block)
 		block.TxHash = protocol.TxHash(block.Txs)
-		if err := parent.Clone().Replay(&block); !errors.Is(err, bridge.ErrBroken) {
+		if err := parent.Clone(&bridge.Bits{}).Replay(&block); !errors.Is(err, bridge.ErrBroken) {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}
@@ -80,7 +80,7 @@ func TestBatchesShareTheBytesOfABlock(t *testing.T) {
 	ops := slices.Repeat([]protocol.Op{{Kind: protocol.KindBurn}}, 50_000) // over half of the room
 	first := w.Batch(protocol.BatchRef{}, protocol.QueueMark{}, ops...)
 	second := w.Batch(first.BatchRef(), protocol.QueueMark{}, ops...)
-	base := w.Chain.Tip().Clone()
+	base := w.Bridge()
 	draft := base.Open(0, 0, w.Tip().Commitment)
 	if errFirst, errSecond := draft.Add(first), draft.Add(second); errFirst != nil || !errors.Is(errSecond, protocol.Busy) {
 		t.Fatalf("one block answers %v and %v", errFirst, errSecond)
@@ -100,7 +100,7 @@ func BenchmarkBlockOfAThousandDeposits(b *testing.B) {
 		txs = append(txs, deposit(w, nonce))
 	}
 	for b.Loop() {
-		draft := w.Chain.Tip().Clone().Open(0, 0, w.Tip().Commitment)
+		draft := w.Bridge().Open(0, 0, w.Tip().Commitment)
 		for _, tx := range txs {
 			if err := draft.Add(tx); err != nil {
 				b.Fatal(err)

@@ -32,7 +32,7 @@ func (d *Draft) postBatch(tx *protocol.Tx) error {
 	if queue := b.marks[b.markAt(clock)].queue; batch.Queue != queue {
 		return protocol.WrongQueueHash.With("at height %d the queue has %d entries and hash %v", clock, queue.Length, queue.Hash)
 	}
-	if d.batchBytes+len(tx.Encoded) > int(b.params.Space.BatchBytes) {
+	if d.batchBytes+len(tx.Encoded) > d.batchLimit {
 		return protocol.Busy
 	}
 	d.batchBytes += len(tx.Encoded)

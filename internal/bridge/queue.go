@@ -2,16 +2,11 @@ package bridge
 
 import "github.com/kestrel-transit/kestrel/protocol"
 
-func (b *Bridge) transfer(tx *protocol.Tx) error {
-	r := tx.Request
-	if !b.keys.HasRoomFor(&r.To) {
-		return protocol.AccountLimit
-	}
+func (b *Bridge) transfer(r *protocol.Request) error {
 	if err := b.debit(r); err != nil {
 		return err
 	}
 	b.credit(&r.To, r.Amount)
-	b.included[tx.ID] = Inclusion{Height: b.head.Height}
 	return nil
 }
 
@@ -19,71 +14,83 @@ func (b *Bridge) transfer(tx *protocol.Tx) error {
 // is refused here, first, because there is no way back out of the queue.
 func (b *Bridge) deposit(tx *protocol.Tx) error {
 	r := tx.Request
-	locked, ok := b.head.Locked.Plus(r.Amount)
-	if !ok {
-		return protocol.Overflow.With("the bridge's total of deposits would overflow")
-	}
-	if !b.opened.HasRoomFor(&r.To) {
-		return protocol.AccountLimit
-	}
 	if err := b.debit(r); err != nil {
 		return err
 	}
-	b.head.Locked = locked
-	b.opened.Add(&r.To)
+	height := b.head.Height
+	b.head.Locked += r.Amount
+	if !b.opened.Has(&r.To) {
+		b.credit(&r.To, 0) // so that the claim of its exit never needs a new account
+		*b.standings.edit(b.opened.Add(&r.To)) = Standing{Turn: height, ForcedTurn: height, ClaimTurn: height}
+	}
+	to, _ := b.opened.Find(&r.To)
+	b.standings.edit(to).LastDeposit = height
 	b.enqueue(tx)
 	return nil
 }
 
+// debit takes a transfer's or deposit's amount and its fee from the sender.
 func (b *Bridge) debit(r *protocol.Request) error {
-	from, err := b.checkDebit(r, b.head.Height)
-	if err == nil {
-		b.funds.Spend(from, r.Nonce, r.Amount, false)
-	}
-	return err
-}
-
-// checkDebit returns the sender of a transfer or deposit, if it can pay in the given block.
-func (b *Bridge) checkDebit(r *protocol.Request, block protocol.Height) (protocol.AccountIndex, error) {
-	if fault := r.Check(); fault != "" {
-		return 0, fault
-	}
-	from, found := b.keys.Find(&r.From)
-	if !found {
-		return 0, protocol.InsufficientFunds
-	}
-	if _, fault := b.funds.CheckSpend(from, r.Nonce, r.Amount, r.Expiry < block); fault != "" {
-		return 0, fault
-	}
-	return from, nil
-}
-
-// force queues a payment or burn. It asks for no fee and no base account, and
-// does not judge whether the request will succeed.
-func (d *Draft) force(tx *protocol.Tx) error {
-	b := d.bridge
-	from, err := b.checkForced(tx, b.head.Height)
+	from, fee, err := b.checkDebit(r, b.head.Height)
 	if err != nil {
 		return err
 	}
-	if d.forced[quota{from, tx.Kind}] == b.params.Space.ForcedPerAccount {
+	b.funds.Spend(from, r.Nonce, r.Amount+fee, false, &b.params.Fees)
+	b.collect(fee)
+	return nil
+}
+
+// checkDebit returns the sender and the fee of a transfer or deposit that the given block may take.
+func (b *Bridge) checkDebit(r *protocol.Request, block protocol.Height) (from protocol.AccountIndex, fee protocol.Amount, err error) {
+	isDeposit := r.Kind == protocol.KindDeposit
+	if _, fits := b.head.Locked.Plus(r.Amount); isDeposit && !fits {
+		return 0, 0, protocol.Overflow.With("the bridge's total of deposits would overflow")
+	}
+	opensBase := !b.keys.Has(&r.To)
+	if opensBase && !b.hasRoom() {
+		return 0, 0, protocol.AccountLimit
+	}
+	if fault := r.Check(); fault != "" {
+		return 0, 0, fault
+	}
+	from, found := b.keys.Find(&r.From)
+	if !found {
+		return 0, 0, protocol.InsufficientFunds
+	}
+	fee = b.params.Fees.Of(opensBase || isDeposit && !b.opened.Has(&r.To))
+	if _, fault := b.funds.CheckSpend(from, r.Nonce, r.Amount+fee, r.Expiry < block); fault != "" {
+		return 0, 0, fault
+	}
+	return from, fee, nil
+}
+
+// force queues a payment or burn. It asks for no fee, and does not judge whether
+// the request will succeed.
+func (d *Draft) force(tx *protocol.Tx) error {
+	b := d.bridge
+	from, err := b.checkForced(tx.Request, b.head.Height)
+	if err != nil {
+		return err
+	}
+	sender := quota{account: from, kind: tx.Kind}
+	if d.forced[sender] == b.params.Space.ForcedPerAccount {
 		return protocol.QuotaExceeded
 	}
-	d.forced[quota{from, tx.Kind}]++
+	d.forced[sender]++
+	b.standings.edit(from).ForcedTurn = b.head.Height
 	b.enqueue(tx)
 	return nil
 }
 
-// checkForced returns the sender of a request that the given block may queue.
-func (b *Bridge) checkForced(tx *protocol.Tx, block protocol.Height) (protocol.AccountIndex, error) {
-	from, opened := b.opened.Find(&tx.Request.From)
-	_, queued := b.included[tx.ID]
+// checkForced returns the sender of a request that the given block may queue. No rule
+// stops a request from being queued twice, since that would take the set of all IDs, and
+// its nonce already stops a second effect. Base nodes decline to: see package chain.
+func (b *Bridge) checkForced(r *protocol.Request, block protocol.Height) (protocol.AccountIndex, error) {
+	from, opened := b.opened.Find(&r.From)
 	switch {
 	case !opened:
 		return 0, protocol.UnknownAccount
-	case queued:
-		return 0, protocol.AlreadyQueued
-	case tx.Request.Expiry < block:
+	case r.Expiry < block:
 		return 0, protocol.Expired
 	}
 	return from, nil
@@ -91,10 +98,13 @@ func (b *Bridge) checkForced(tx *protocol.Tx, block protocol.Height) (protocol.A
 
 func (b *Bridge) enqueue(tx *protocol.Tx) {
 	h := &b.head
-	b.included[tx.ID] = Inclusion{h.Height, h.Queue.Length}
 	h.Queue = h.Queue.Extend(h.Height, tx.ID)
-	if b.marks[len(b.marks)-1].height != h.Height {
+	last := b.marks[len(b.marks)-1]
+	if last.height != h.Height {
 		b.marks = append(b.marks, mark{})
 	}
-	b.marks[len(b.marks)-1] = mark{h.Height, h.Queue, h.Locked}
+	if tx.Kind == protocol.KindExit {
+		last.exits++
+	}
+	b.marks[len(b.marks)-1] = mark{height: h.Height, queue: h.Queue, exits: last.exits, locked: h.Locked}
 }

@@ -8,61 +8,49 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// Write writes everything that the genesis does not already say. The included
-// requests come in no fixed order, so equal bridges may give different bytes.
+// Write writes everything that the genesis does not already say, but for the nullifiers.
 func (b *Bridge) Write(w *codec.Writer) {
 	w.Header(&b.head)
 	b.keys.Write(w)
 	b.funds.Write(w)
 	b.opened.Write(w)
+	b.standings.write(w)
 	w.Len(len(b.marks))
 	for _, m := range b.marks {
 		w.Uint(uint64(m.height))
 		w.QueueMark(m.queue)
+		w.Uint(uint64(m.exits))
 		w.Uint(uint64(m.locked))
-	}
-	w.Len(len(b.included))
-	for id, inclusion := range b.included {
-		w.Fixed(id[:])
-		w.Uint(uint64(inclusion.Height))
-		w.Uint(uint64(inclusion.QueueIndex))
 	}
 	w.Len(len(b.roots))
 	for _, root := range b.roots {
 		w.Uint(uint64(root.size))
 		w.Fixed(root.root[:])
-	}
-	w.Len(len(b.payouts))
-	for _, payout := range b.payouts {
-		w.Uint(uint64(payout.Height))
-		w.Uint(payout.Tag)
+		w.Uint(uint64(root.since))
 	}
 }
 
-// Read reads what Write wrote.
-func Read(r *codec.Reader, genesis *account.Genesis) *Bridge {
+// Read reads what Write wrote, given the nullifiers as they were then.
+func Read(r *codec.Reader, genesis *account.Genesis, paid Nullifiers) *Bridge {
 	b := &Bridge{
-		params: &genesis.Params, chain: genesis.Chain, head: r.Header(),
-		keys: genesis.BaseDirectory(), opened: genesis.RollupDirectory(),
-		included: map[protocol.Hash]Inclusion{},
+		params: &genesis.Params,
+		chain:  genesis.Chain,
+		head:   r.Header(),
+		keys:   genesis.BaseDirectory(),
+		opened: genesis.RollupDirectory(),
+		paid:   paid,
 	}
 	b.keys.Read(r)
 	b.funds = account.ReadTable(r)
 	b.opened.Read(r)
+	b.standings = readStandings(r, b.opened.Len())
 	for range r.Each {
-		b.marks = append(b.marks, mark{r.Height(), r.QueueMark(), r.Amount()})
+		b.marks = append(b.marks, mark{height: r.Height(), queue: r.QueueMark(), exits: protocol.QueueIndex(r.Uint()), locked: r.Amount()})
 	}
 	for range r.Each {
-		id := r.Hash()
-		b.included[id] = Inclusion{r.Height(), protocol.QueueIndex(r.Uint())}
+		b.roots = append(b.roots, burnRoot{size: protocol.BurnIndex(r.Uint()), root: r.Hash(), since: r.Height()})
 	}
-	for range r.Each {
-		b.roots = append(b.roots, burnRoot{protocol.BurnIndex(r.Uint()), r.Hash()})
-	}
-	for range r.Each {
-		b.payouts = append(b.payouts, Payout{r.Height(), r.Uint()})
-	}
-	if b.funds.Len() != b.keys.Len() || len(b.marks) == 0 {
+	if b.funds.Len() != b.keys.Len() || len(b.marks) == 0 || len(b.roots) == 0 {
 		r.Fail(errors.New("the bridge's parts do not fit together"))
 	}
 	return b

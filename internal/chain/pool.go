@@ -12,154 +12,282 @@ import (
 const (
 	// poolBlocks bounds each lane of the pool, in blocks' worth of transactions.
 	poolBlocks = 8
-	// firstBlocks is further room, open only to each account's first waiting burn
-	// or deposit. The operator holds every rider's old payments, and could otherwise
-	// keep the lane full of them so that no exit got in (P5). And one cent is enough
-	// to sign any number of deposits, of which a block will refuse all but one.
-	firstBlocks = 8
-	// claimsPerBurn bounds the rival claims that may wait for one burn.
-	claimsPerBurn = 4
-	// patience is how many blocks a transaction that came too early may wait.
-	// It outlasts a full pool, so a batch is not dropped while its parent waits.
-	patience protocol.Height = 2 * poolBlocks
+	// earlyBlocks is how long a transaction that came too early may wait. It
+	// outlasts a full pool, so a batch is not dropped while its parent waits.
+	earlyBlocks protocol.Height = 2 * poolBlocks
 )
 
-// pool holds waiting transactions, oldest first.
+var (
+	errLaneFull   = protocol.Busy.With("%d blocks' worth of this kind of transaction are ahead of it", poolBlocks)
+	errLineFull   = protocol.QuotaExceeded.With("this account has %d blocks' quota waiting", poolBlocks)
+	errRivalClaim = protocol.QuotaExceeded.With("another claim of this burn is waiting")
+	errSuperseded = protocol.Superseded.With("another exit of this account, signed no earlier, is waiting")
+)
+
+// pool holds the transactions that wait for a block, and decides who goes next.
+//
+// Each lane serves its owners round-robin, and in each round by their turns (see
+// bridge.Standing). A full lane evicts what it would serve last, and refuses only what
+// would come later still. So how long a rider waits depends on how many accounts there
+// are, and not on how fast they send (P9). journal/048 has the argument.
 type pool struct {
-	space *protocol.Space
-	items []item
+	space  *protocol.Space
+	shares [bridge.Lanes]int
+	lanes  [bridge.Lanes]lane
 
-	ids        map[protocol.Hash]bool
-	lanes      [bridge.Lanes]int
+	ids        map[protocol.Hash]struct{}
+	burns      map[protocol.BurnIndex]struct{} // that have a claim waiting
 	batchBytes int
-	owners     map[owner]int
-}
-
-type item struct {
-	tx    *protocol.Tx
-	until protocol.Height // the last block after which it may wait on, if it is early
-}
-
-// owner is whom a forced request, a deposit or a claim counts against.
-type owner struct {
-	kind protocol.Kind
-	key  protocol.Key
-	burn protocol.BurnIndex
+	arrivals   uint64
 }
 
 func newPool(space *protocol.Space) *pool {
-	return &pool{space: space, ids: map[protocol.Hash]bool{}, owners: map[owner]int{}}
+	p := &pool{space: space, shares: bridge.Shares(space), ids: map[protocol.Hash]struct{}{}, burns: map[protocol.BurnIndex]struct{}{}}
+	for i := range p.lanes {
+		p.lanes[i].lines = map[owner]*line{}
+	}
+	return p
 }
 
-// ownerOf returns a transaction's owner and that owner's limit, or 0 for none.
-func (p *pool) ownerOf(tx *protocol.Tx) (owner, int) {
+func (p *pool) has(id protocol.Hash) bool {
+	_, waiting := p.ids[id]
+	return waiting
+}
+
+// placement is where a new item would go.
+type placement struct {
+	lane *lane
+	line *line // not yet in the lane, if it is empty
+	// The last item of displaced, if that is not nil, must make way, and be told why.
+	displaced *line
+	why       error
+}
+
+// place finds room for a new transaction within the limits, and changes nothing.
+func (p *pool) place(tx *protocol.Tx, tip *bridge.Bridge) (placement, error) {
+	kind := bridge.LaneOf(tx.Kind)
+	at := placement{lane: &p.lanes[kind], line: p.lineOf(tx, tip)}
+	waiting := len(at.line.items)
 	switch {
-	case tx.Kind.OnRollup():
-		return owner{kind: tx.Kind, key: tx.Request.From}, poolBlocks * int(p.space.ForcedPerAccount)
-	case tx.Kind == protocol.KindDeposit: // a bank may fill its lane, but not the room for first ones
-		return owner{kind: tx.Kind, key: tx.Request.From}, math.MaxInt
-	case tx.Claim != nil:
-		return owner{kind: tx.Kind, burn: tx.Claim.Index}, claimsPerBurn
-	}
-	return owner{}, 0
-}
-
-// admit adds a new transaction, within the limits.
-func (p *pool) admit(tx *protocol.Tx, tip protocol.Height) error {
-	lane, share := bridge.LaneOf(tx, p.space)
-	owner, limit := p.ownerOf(tx)
-	room := poolBlocks
-	if (tx.Kind == protocol.KindBurn || tx.Kind == protocol.KindDeposit) && p.owners[owner] == 0 {
-		room += firstBlocks
-	}
-	switch {
-	case p.lanes[lane] >= room*share, tx.Batch != nil && p.batchBytes >= poolBlocks*int(p.space.BatchBytes):
-		return protocol.Busy.With("%d blocks' worth of this kind of transaction are waiting", room)
-	case limit > 0 && p.owners[owner] >= limit:
-		return protocol.QuotaExceeded.With("%d like it are waiting", limit)
-	}
-	var until protocol.Height
-	if tx.Batch != nil { // it may have overtaken its parent on the way here
-		until = tip + patience
-	}
-	p.add(item{tx, until})
-	return nil
-}
-
-func (p *pool) add(items ...item) {
-	for _, it := range items {
-		if !p.ids[it.tx.ID] {
-			p.items = append(p.items, it)
-			p.ids[it.tx.ID] = true
-			p.count(it.tx, 1)
+	case tx.Kind == protocol.KindExit && waiting > 0:
+		if tx.Request.SignedAt() <= at.line.items[0].tx.Request.SignedAt() {
+			return at, errSuperseded
 		}
-	}
-}
-
-// putFirst adds items ahead of those that wait, and in place of any copies among them.
-func (p *pool) putFirst(items []item) {
-	if len(items) > 0 {
-		waiting := p.items
-		*p = *newPool(p.space)
-		p.add(items...)
-		p.add(waiting...)
-	}
-}
-
-func (p *pool) count(tx *protocol.Tx, change int) {
-	lane, _ := bridge.LaneOf(tx, p.space)
-	p.lanes[lane] += change
-	if tx.Batch != nil {
-		p.batchBytes += change * len(tx.Encoded)
-	}
-	if owner, limit := p.ownerOf(tx); limit > 0 {
-		if p.owners[owner] += change; p.owners[owner] == 0 {
-			delete(p.owners, owner)
+		at.displaced = at.line
+		at.why = errSuperseded
+	case tx.Kind.OnRollup() && waiting >= poolBlocks*int(p.space.ForcedPerAccount):
+		return at, errLineFull
+	case tx.Claim != nil && p.isClaimed(tx.Claim.Index):
+		return at, errRivalClaim
+	case tx.Batch != nil && p.batchBytes >= poolBlocks*int(p.space.BatchBytes):
+		return at, errLaneFull
+	case at.lane.count >= poolBlocks*p.shares[kind]:
+		worst := at.lane.worst[0]
+		if !at.line.priorityOf(&item{arrival: p.arrivals}, waiting).before(worst.last()) {
+			return at, errLaneFull
 		}
+		at.displaced = worst
+		at.why = errLaneFull
+	}
+	return at, nil
+}
+
+func (p *pool) isClaimed(burn protocol.BurnIndex) bool {
+	_, waiting := p.burns[burn]
+	return waiting
+}
+
+// lineOf returns the line of a transaction's owner, or a new one that is in no lane.
+func (p *pool) lineOf(tx *protocol.Tx, tip *bridge.Bridge) *line {
+	owner := ownerOf(tx)
+	found := p.lanes[bridge.LaneOf(tx.Kind)].lines[owner]
+	if found == nil {
+		found = &line{owner: owner}
+		found.locate(tip)
+	}
+	return found
+}
+
+// admit adds a new transaction, which may wait on through block until if it is early.
+// It returns the result of the one that had to make way, if any did.
+func (p *pool) admit(tx *protocol.Tx, until protocol.Height, tip *bridge.Bridge) (evicted []Result, err error) {
+	at, err := p.place(tx, tip)
+	if err != nil {
+		return nil, err
+	}
+	if at.displaced != nil {
+		out := at.lane.popLast(at.displaced)
+		p.release(out)
+		evicted = []Result{{ID: out.tx.ID, Err: at.why}}
+	}
+	p.add(at.line, item{tx: tx, expiry: tip.Expiry(tx), until: until})
+	return evicted, nil
+}
+
+func (p *pool) add(to *line, it item) {
+	it.arrival = p.arrivals
+	p.arrivals++
+	p.lanes[bridge.LaneOf(it.tx.Kind)].push(to, &it)
+	p.ids[it.tx.ID] = struct{}{}
+	if it.tx.Claim != nil {
+		p.burns[it.tx.Claim.Index] = struct{}{}
+	}
+	if it.tx.Batch != nil {
+		p.batchBytes += len(it.tx.Encoded)
 	}
 }
 
-// drain offers the draft every transaction, keeps those that a later block may
-// take, and returns the results of the rest.
-func (p *pool) drain(tip *bridge.Bridge, draft *bridge.Draft) (results []Result) {
-	p.items = offer(p.items, tip, draft, func(tx *protocol.Tx, result Result) {
+// release stops counting an item.
+func (p *pool) release(it *item) {
+	it.gone = true
+	delete(p.ids, it.tx.ID)
+	if it.tx.Claim != nil {
+		delete(p.burns, it.tx.Claim.Index)
+	}
+	if it.tx.Batch != nil {
+		p.batchBytes -= len(it.tx.Encoded)
+	}
+}
+
+// drain fills a draft, and returns the results of all that leaves the pool.
+func (p *pool) drain(c *Chain, draft *bridge.Draft) (results []Result) {
+	answer := func(it *item, result Result) {
 		results = append(results, result)
-		delete(p.ids, tx.ID)
-		p.count(tx, -1)
-	})
+		p.release(it)
+	}
+	c.offer(p.choose(c, draft, answer), draft, answer)
+	for kind := range p.lanes {
+		lane := &p.lanes[kind]
+		p.expire(lane, draft.Head().Height, answer)
+		lane.tidy(c.tip)
+	}
 	return results
 }
 
-// offer gives the draft every item, and returns those that a later block may take.
-func offer(items []item, tip *bridge.Bridge, draft *bridge.Draft, answer func(*protocol.Tx, Result)) (kept []item) {
-	height := tip.Head().Height
-	for _, it := range inMiningOrder(items) {
-		// A reorg may have mined it from among the orphans while it waited here.
-		if inclusion, found := tip.Find(it.tx); found {
-			answer(it.tx, Result{ID: it.tx.ID, Inclusion: inclusion})
+// choose returns what a block is to be offered. Priority decides only who gets a place:
+// within the block, transactions keep the order in which they came. One that the block
+// would refuse is answered at once, so that it takes nobody's place.
+func (p *pool) choose(c *Chain, draft *bridge.Draft, answer func(*item, Result)) (chosen []*item) {
+	for kind := range bridge.Lanes {
+		if kind == bridge.LaneBatches { // which of them fit depends on their parents
+			chosen = slices.AppendSeq(chosen, p.lanes[kind].all)
 			continue
 		}
-		err := draft.Add(it.tx)
-		switch code := protocol.CodeOf(err); {
-		case err == nil:
-			inclusion, _ := tip.Find(it.tx) // for its place in the queue, if it has one
-			inclusion.Height = height
-			answer(it.tx, Result{ID: it.tx.ID, Inclusion: inclusion})
-		case code.Class() == protocol.TryAgain || code.Early() && height <= it.until:
-			kept = append(kept, it)
-		default:
-			answer(it.tx, Result{ID: it.tx.ID, Err: err})
+		perLine := math.MaxInt
+		if kind == bridge.LaneForced {
+			perLine = int(p.space.ForcedPerAccount)
 		}
+		room := draft.Room(kind)
+		for it := range p.lanes[kind].byPriority(perLine) {
+			if room == 0 {
+				break
+			}
+			result, waits := c.judge(it, draft, draft.Screen)
+			switch {
+			case waits:
+			case result.Err != nil || result.Inclusion.Height != 0:
+				answer(it, result)
+			default:
+				chosen = append(chosen, it)
+				room--
+			}
+		}
+	}
+	slices.SortFunc(chosen, byArrival)
+	return chosen
+}
+
+// expire answers what no block after this one can take. Otherwise a lane could be
+// kept full of transactions that go ahead of a rider's and never use up their turns.
+func (p *pool) expire(lane *lane, height protocol.Height, answer func(*item, Result)) {
+	if lane.soonest > height {
+		return
+	}
+	lane.soonest = math.MaxUint64
+	var expired []*item
+	for it := range lane.all {
+		switch {
+		case it.gone:
+		case it.expiry <= height:
+			expired = append(expired, it)
+		default:
+			lane.soonest = min(lane.soonest, it.expiry)
+		}
+	}
+	slices.SortFunc(expired, byArrival)
+	for _, it := range expired {
+		code := protocol.Expired
+		if it.tx.Claim != nil {
+			code = protocol.StaleProof
+		}
+		answer(it, Result{ID: it.tx.ID, Err: code})
+	}
+}
+
+// relocate follows a reorg, which may have changed any account's index or turn.
+func (p *pool) relocate(tip *bridge.Bridge) {
+	for kind := range p.lanes {
+		for _, line := range p.lanes[kind].worst {
+			line.locate(tip)
+		}
+		p.lanes[kind].tidy(tip)
+	}
+}
+
+// items returns a copy of every item, in no particular order.
+func (p *pool) items() []item {
+	items := make([]item, 0, len(p.ids))
+	for kind := range p.lanes {
+		for it := range p.lanes[kind].all {
+			items = append(items, *it)
+		}
+	}
+	return items
+}
+
+func sortByArrival(items []item) []item {
+	slices.SortFunc(items, func(a, b item) int { return byArrival(&a, &b) })
+	return items
+}
+
+// judge puts an item to a check, unless it is on the chain already: a reorg may have mined
+// it from among the orphans while it waited. It reports whether a later block may take it.
+func (c *Chain) judge(it *item, draft *bridge.Draft, check func(*protocol.Tx) error) (result Result, waits bool) {
+	if inclusion, found := c.Find(it.tx); found {
+		return Result{ID: it.tx.ID, Inclusion: inclusion}, false
+	}
+	err := check(it.tx)
+	code := protocol.CodeOf(err)
+	waits = err != nil && (code.Class() == protocol.TryAgain || code.Early() && draft.Head().Height <= it.until)
+	return Result{ID: it.tx.ID, Err: err}, waits
+}
+
+// offer gives the draft every item, and returns those that a later block may take.
+func (c *Chain) offer(items []*item, draft *bridge.Draft, answer func(*item, Result)) (kept []*item) {
+	head := draft.Head()
+	for _, it := range inMiningOrder(items) {
+		result, waits := c.judge(it, draft, draft.Add)
+		if waits {
+			kept = append(kept, it)
+			continue
+		}
+		if result.Err == nil && result.Inclusion.Height == 0 {
+			result.Inclusion.Height = head.Height
+			if it.tx.Kind.Queued() {
+				result.Inclusion.QueueIndex = head.Queue.Length - 1
+			}
+		}
+		answer(it, result)
 	}
 	return kept
 }
 
 // inMiningOrder puts sequencer batches first, parents before children, so that
 // a fallback does not needlessly void a batch that is ready for the same block.
-// Everything else stays oldest first.
-func inMiningOrder(items []item) []item {
-	var batches []item
-	ordered := make([]item, 0, len(items))
+// Everything else keeps its order.
+func inMiningOrder(items []*item) []*item {
+	var batches []*item
+	ordered := make([]*item, 0, len(items))
 	for _, it := range items {
 		if it.tx.Batch != nil {
 			batches = append(batches, it)
@@ -167,7 +295,7 @@ func inMiningOrder(items []item) []item {
 			ordered = append(ordered, it)
 		}
 	}
-	slices.SortStableFunc(batches, func(a, b item) int {
+	slices.SortStableFunc(batches, func(a, b *item) int {
 		return cmp.Compare(a.tx.Batch.Parent.Number, b.tx.Batch.Parent.Number)
 	})
 	return slices.Insert(ordered, 0, batches...)

@@ -61,21 +61,25 @@ func (c *Chain) Reorg(r *Reorg, timeMs uint64, settled Settled) (Update, error) 
 	old := c.tip.Head()
 	shared := len(c.recent) - int(r.Depth)
 	update := Update{Removed: c.recent[shared:]}
-	c.recent, c.tip = slices.Clone(c.recent[:shared]), c.fixed.Clone()
+	for _, block := range update.Removed {
+		c.memory.forget(DigestOf(block))
+	}
+	c.recent = slices.Clone(c.recent[:shared])
+	c.rewindTip(c.paid.fixed)
 	if err := replay(c.tip, c.recent); err != nil {
 		return update, err
 	}
 
 	offers := r.offers(update.Removed)
 	update.Results = make([]Result, 0, count(offers))
-	answer := func(_ *protocol.Tx, result Result) { update.Results = append(update.Results, result) }
+	answer := func(_ *item, result Result) { update.Results = append(update.Results, result) }
 	// A plain list and not a pool, whose limits do not apply to orphans: counting a
 	// million of them in and out again would take longer than mining them.
-	var orphans []item
+	var orphans []*item
 	for i := range offers {
 		orphans = slices.Grow(orphans, len(offers[i]))
 		for _, tx := range offers[i] {
-			orphans = append(orphans, item{tx, old.Height + r.Growth + patience})
+			orphans = append(orphans, &item{tx: tx, until: old.Height + r.Growth + earlyBlocks})
 		}
 		// What a block settles lies below every fork, so the old header still holds it.
 		var commitment protocol.Commitment
@@ -86,13 +90,30 @@ func (c *Chain) Reorg(r *Reorg, timeMs uint64, settled Settled) (Update, error) 
 			return update, err
 		}
 		draft := c.tip.Open(old.Fork+1, timeMs, commitment)
-		orphans = offer(orphans, c.tip, draft, answer)
+		orphans = c.offer(orphans, draft, answer)
 		if err := c.extend(draft, &update); err != nil {
 			return update, err
 		}
 	}
-	c.pool.putFirst(orphans) // those that found no place are the oldest that wait
+	c.pool.relocate(c.tip)
+	update.Results = append(update.Results, c.readmit(orphans)...)
 	return update, c.fix(&update)
+}
+
+// readmit puts in the pool the orphans that found no place in the new blocks, and
+// returns the results of whatever the pool has no room for.
+func (c *Chain) readmit(orphans []*item) (results []Result) {
+	for _, orphan := range orphans {
+		if c.pool.has(orphan.tx.ID) {
+			continue
+		}
+		evicted, err := c.pool.admit(orphan.tx, orphan.until, c.tip)
+		results = append(results, evicted...)
+		if err != nil {
+			results = append(results, Result{ID: orphan.tx.ID, Err: err})
+		}
+	}
+	return results
 }
 
 func count(offers [][]*protocol.Tx) (total int) {

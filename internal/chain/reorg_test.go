@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/internal/account"
+	"github.com/kestrel-transit/kestrel/internal/bridge"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -26,9 +27,9 @@ func exodus(b *testing.B, riders int) (*Chain, Settled) {
 	settled := func(height protocol.Height) (protocol.Commitment, error) {
 		return protocol.Commitment{Height: height, Burns: burns, Burned: protocol.Amount(riders)}, nil
 	}
-	c := New(genesis, protocol.Commitment{Supply: protocol.Amount(riders)})
+	c := New(genesis, protocol.Commitment{Supply: protocol.Amount(riders)}, &bridge.Bits{})
 	mine := func() {
-		if _, err := c.Mine(0, settled); err != nil {
+		if _, err := c.Mine(0, 0, settled); err != nil {
 			b.Fatal(err)
 		}
 	}
@@ -40,7 +41,7 @@ func exodus(b *testing.B, riders int) (*Chain, Settled) {
 		}}
 		for n, tx := range []*protocol.Tx{burn, claim} {
 			binary.BigEndian.PutUint64(tx.ID[:], uint64(2*i+n))
-			if result, waiting := c.Submit(tx); !waiting {
+			if result, waiting, _ := c.Submit(tx); !waiting {
 				b.Fatal(result.Err)
 			}
 		}
@@ -61,7 +62,7 @@ func BenchmarkReorg(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				b.StopTimer()
-				c := before.Clone()
+				c := before.Clone(&bridge.Bits{})
 				b.StartTimer()
 				if _, err := c.Reorg(&Reorg{Depth: protocol.MaxReorgDepth, Orphans: Orphans(orphans)}, 0, settled); err != nil {
 					b.Fatal(err)

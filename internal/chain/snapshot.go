@@ -1,6 +1,8 @@
 package chain
 
 import (
+	"errors"
+	"maps"
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/account"
@@ -9,20 +11,38 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// Clone returns a chain that is independent of c from now on. It counts as a
-// change to c.
-func (c *Chain) Clone() *Chain {
-	clone := &Chain{c.params, c.fixed.Clone(), c.Recent(), c.tip.Clone(), newPool(&c.params.Space)}
-	clone.pool.add(c.pool.items...)
+// Clone returns a chain that is independent of c from now on, given a copy of its
+// nullifiers. It counts as a change to c.
+func (c *Chain) Clone(paid bridge.Nullifiers) *Chain {
+	tipPaid := &overlay{fixed: paid, recent: maps.Clone(c.paid.recent)}
+	clone := &Chain{
+		params: c.params,
+		fixed:  c.fixed.Clone(paid),
+		recent: c.Recent(),
+		tip:    c.tip.Clone(tipPaid),
+		paid:   tipPaid,
+		memory: memory{requests: maps.Clone(c.memory.requests), payouts: maps.Clone(c.memory.payouts), fixed: slices.Clone(c.memory.fixed)},
+		pool:   newPool(&c.params.Space),
+	}
+	for _, it := range sortByArrival(c.pool.items()) {
+		clone.pool.add(clone.pool.lineOf(it.tx, clone.tip), it)
+	}
 	return clone
 }
 
-// Snapshot captures the chain, and counts as a change to it. The function that
-// it returns may be called later, from any goroutine.
+// Snapshot captures the chain, all but its nullifiers, and counts as a change to it.
+// The function that it returns may be called later, from any goroutine.
 func (c *Chain) Snapshot() func(*codec.Writer) {
-	fixed, recent, waiting := c.fixed.Clone(), c.Recent(), slices.Clone(c.pool.items)
+	fixed := c.fixed.Clone(nil)
+	digests := slices.Clone(c.memory.fixed)
+	recent := c.Recent()
+	waiting := c.pool.items()
 	return func(w *codec.Writer) {
 		fixed.Write(w)
+		w.Len(len(digests))
+		for i := range digests {
+			digests[i].write(w)
+		}
 		w.Len(len(recent))
 		var encoded []byte // one buffer for all, or a mass exit would make a gigabyte of garbage
 		for _, block := range recent {
@@ -30,29 +50,44 @@ func (c *Chain) Snapshot() func(*codec.Writer) {
 			w.Bytes(encoded)
 		}
 		w.Len(len(waiting))
-		for _, it := range waiting {
+		for _, it := range sortByArrival(waiting) {
 			w.Bytes(it.tx.Encoded)
+			w.Uint(uint64(it.expiry))
 			w.Uint(uint64(it.until))
 		}
 	}
 }
 
-// Read reads what a Snapshot wrote. The tip is not stored: it is replayed.
-func Read(r *codec.Reader, genesis *account.Genesis) *Chain {
-	c := &Chain{params: &genesis.Params, fixed: bridge.Read(r, genesis), pool: newPool(&genesis.Params.Space)}
+// Read reads what a Snapshot wrote, given the nullifiers as they were then. The tip is
+// not stored: it is replayed.
+func Read(r *codec.Reader, genesis *account.Genesis, paid bridge.Nullifiers) *Chain {
+	c := &Chain{params: &genesis.Params, fixed: bridge.Read(r, genesis, paid), memory: newMemory(), pool: newPool(&genesis.Params.Space)}
+	for range r.Each {
+		digest := readDigest(r)
+		c.memory.remember(digest)
+		c.memory.fixed = append(c.memory.fixed, digest)
+	}
 	for range r.Each {
 		block, err := protocol.DecodeBlock(genesis.Chain, r.Bytes())
 		r.Fail(err)
-		c.recent = append(c.recent, block)
-	}
-	for range r.Each {
-		if it := (item{r.Tx(genesis.Chain), r.Height()}); r.OK() {
-			c.pool.add(it)
+		if r.OK() {
+			c.memory.remember(DigestOf(block))
+			c.recent = append(c.recent, block)
 		}
 	}
-	if r.OK() {
-		c.tip = c.fixed.Clone()
-		r.Fail(replay(c.tip, c.recent))
+	if !r.OK() {
+		return c
+	}
+	c.rewindTip(paid)
+	r.Fail(replay(c.tip, c.recent))
+	for range r.Each {
+		it := item{tx: r.Tx(genesis.Chain), expiry: r.Height(), until: r.Height()}
+		if r.OK() && c.pool.has(it.tx.ID) {
+			r.Fail(errors.New("a transaction is in the pool twice"))
+		}
+		if r.OK() {
+			c.pool.add(c.pool.lineOf(it.tx, c.tip), it)
+		}
 	}
 	return c
 }

@@ -64,7 +64,7 @@ func (r *run) findBurns(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	burns := r.snapshot.State.Burns()
+	burns := r.snapshot.Burns()
 	var found protocol.Amount
 	for i, index := range indexes {
 		if r.payouts[index] == nil && !isSafe(heights[i], &r.tip) {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sort"
 	"sync"
 	"sync/atomic"
 
@@ -76,9 +75,9 @@ func NewCore(genesis *account.Genesis, from *Checkpoint, past *history.History, 
 		}
 		return c, c.start(from.tip, from.position)
 	}
-	c.final = settlement.NewEngine(settlement.Genesis(genesis), run)
+	c.final = settlement.NewEngine(settlement.Genesis(genesis), run).KeepBurns()
 	c.settled = c.final.Commit()
-	c.anchor = bridge.New(genesis, c.settled).Head()
+	c.anchor = bridge.New(genesis, c.settled, &bridge.Bits{}).Head()
 	draft, err := past.Begin(&c.anchor)
 	if err == nil {
 		err = draft.Commit()
@@ -143,7 +142,7 @@ func (c *Core) Rewind(height protocol.Height) error {
 		tip = block.Header
 	}
 	incoming := map[protocol.Key]protocol.Amount{}
-	for _, entry := range posted.Waiting() {
+	for entry := range posted.Waiting() {
 		if entry.Request.Kind == protocol.KindDeposit {
 			incoming[entry.Request.To] += entry.Request.Amount
 		}
@@ -227,10 +226,9 @@ func executable(block *protocol.Block) *protocol.Block {
 func (c *Core) Fallback() *protocol.Tx {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	waiting, overdue := c.posted.Waiting(), c.genesis.Params.Overdue(c.tip.Height+1)
-	due := sort.Search(len(waiting), func(i int) bool { return waiting[i].Height > overdue })
-	if due == 0 || c.Progress().Replaying {
+	clock, due := c.posted.NewestWaiting(c.genesis.Params.Overdue(c.tip.Height + 1))
+	if !due || c.Progress().Replaying {
 		return nil
 	}
-	return protocol.NewFallback(c.genesis.Chain, waiting[due-1].Height)
+	return protocol.NewFallback(c.genesis.Chain, clock)
 }

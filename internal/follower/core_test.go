@@ -42,7 +42,7 @@ func request(chain protocol.Hash, kind protocol.Kind, from, to protocol.Signer, 
 // mine puts txs in the next block, and mines up to height.
 func (s *stage) mine(height protocol.Height, txs ...*protocol.Tx) {
 	for _, tx := range txs {
-		result, _ := s.world.Chain.Submit(tx)
+		result, _, _ := s.world.Chain.Submit(tx)
 		check(result.Err)
 	}
 	for s.world.Height() < height {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/follower/overview"
+	"github.com/kestrel-transit/kestrel/internal/rollup"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -36,5 +37,12 @@ func (c *Core) extendInView(block *protocol.Block, tracker *overview.Tracker) er
 func (c *Core) books() overview.Books {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	return overview.Books{Waiting: c.posted.Waiting(), FinalWaiting: c.final.State.Waiting(), Burned: c.posted.Burned(), Position: c.posted.Position()}
+	return overview.Books{Waiting: listWaiting(c.posted), FinalWaiting: listWaiting(c.final.State), Burned: c.posted.Burned(), Position: c.posted.Position()}
+}
+
+func listWaiting(state *rollup.State) (entries []protocol.Entry) {
+	for entry := range state.Waiting() {
+		entries = append(entries, *entry)
+	}
+	return entries
 }

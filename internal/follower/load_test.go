@@ -46,7 +46,7 @@ func follow(b *testing.B, genesis *account.Genesis, contents iter.Seq[[]*protoco
 	engine := settlement.NewEngine(settlement.Genesis(genesis), run)
 	roots := []protocol.Commitment{engine.Commit()}
 	blocks := func(yield func(*protocol.Block) bool) {
-		tip := bridge.New(genesis, roots[0]).Head()
+		tip := bridge.New(genesis, roots[0], &bridge.Bits{}).Head()
 		for txs := range contents {
 			block := after(tip, 0, txs...)
 			if block.Settled = roots[genesis.Params.Eligible(block.Height)]; len(txs) > 0 && txs[0].Batch != nil {

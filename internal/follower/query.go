@@ -212,7 +212,7 @@ func (c *Core) ClaimsFor(recipient *protocol.Key, from protocol.BurnIndex, limit
 			return nil, err
 		}
 		var ids []protocol.Hash
-		burns := c.final.State.Burns()
+		burns := c.final.Burns()
 		for _, i := range candidates {
 			if i < c.settled.Burns && burns[i].Recipient == *recipient {
 				ids = append(ids, burns[i].Request)

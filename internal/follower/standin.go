@@ -71,7 +71,7 @@ func newStandIn(genesis *account.Genesis, from inheritance, past *history.Histor
 	state, settled := from.snapshot.State, from.snapshot.Commitment
 	// No root covers the entries that are waiting, but the queue's own hash does.
 	queue := state.Processed()
-	for _, entry := range state.Waiting() {
+	for entry := range state.Waiting() {
 		queue = queue.Extend(entry.Height, entry.Request.ID(genesis.Chain))
 	}
 	if queue != from.anchor.Queue || state.Processed().Length != from.anchor.Inbox.Processed {
@@ -82,7 +82,7 @@ func newStandIn(genesis *account.Genesis, from inheritance, past *history.Histor
 	if err != nil {
 		return nil, err
 	}
-	for i, burn := range state.Burns() {
+	for i, burn := range from.snapshot.Burns() {
 		record := history.Record{Step: history.Inherited, ID: burn.Request, Kind: protocol.KindBurn, To: burn.Recipient, Amount: burn.Amount, Burn: protocol.BurnIndex(i)}
 		draft.Add(record)
 		if paid := from.payouts[i]; paid != 0 && paid <= settled.Height { // later ones will be replayed, and may be reorged

@@ -26,7 +26,7 @@ func inherit(w *scenario.World, height protocol.Height) inheritance {
 	check(codec.Decode(codec.Encode(w.Fork[height].Engine.Checkpoint.Write), func(r *codec.Reader) { checkpoint = settlement.ReadCheckpoint(r, w.Genesis) }))
 	from := inheritance{snapshot: light.NewSnapshot(settlement.NewEngine(checkpoint, parallel.Serial)), anchor: w.Fork[height].Block.Header}
 	paid := paidBurns(w)
-	for _, burn := range checkpoint.State.Burns() {
+	for _, burn := range from.snapshot.Burns() {
 		from.payouts = append(from.payouts, protocol.Height(paid[burn.Request]))
 	}
 	return from

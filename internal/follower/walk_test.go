@@ -126,7 +126,7 @@ func auditClaims(t *rapid.T, w *scenario.World, core *Core) {
 	for _, rider := range scenario.Riders {
 		key := rider.Key()
 		var owed, offered []protocol.Hash
-		for _, burn := range w.Fork[header.Settled.Height].Engine.State.Burns() {
+		for _, burn := range w.Fork[header.Settled.Height].Engine.Burns() {
 			if _, isPaid := paid[burn.Request]; burn.Recipient == key && !isPaid {
 				owed = append(owed, burn.Request)
 			}

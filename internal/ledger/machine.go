@@ -43,6 +43,7 @@ type machine struct {
 	// goroutine. Blocks and headers need no lock: they are read from the view.
 	tipLock sync.RWMutex
 	chain   *chain.Chain
+	paid    *bridge.Bits
 	reorgs  []reorgAnswer               // oldest first
 	retries bounded.Map[uint64, uint64] // the latest try of each series that has had more than one
 }
@@ -60,9 +61,11 @@ func newMachine(life context.Context, halt context.CancelCauseFunc, genesis *acc
 	blocks Archive, log *slog.Logger, metrics *metrics,
 ) *machine {
 	settler, origin := newSettler(genesis, workers, metrics)
+	paid := &bridge.Bits{}
 	m := &machine{
+		paid: paid,
 		life: life, halt: halt, genesis: genesis, workers: workers, log: log, metrics: metrics,
-		settler: settler, chain: chain.New(genesis, origin), retries: bounded.NewMap[uint64, uint64](rememberedRetries),
+		settler: settler, chain: chain.New(genesis, origin, paid), retries: bounded.NewMap[uint64, uint64](rememberedRetries),
 	}
 	m.history = newHistory(genesis.Chain, m.chain.Fixed(), blocks)
 	m.publish(time.Now())
@@ -103,6 +106,7 @@ type outcome struct {
 
 // submit returns an outcome for each transaction, call after call.
 func (m *machine) submit(calls submitCommand) (outcomes []outcome) {
+	left := map[protocol.Hash]eviction{}
 	for _, call := range calls {
 		overtaken := call.number < m.retries.Get(call.series)
 		if !overtaken && call.series != 0 {
@@ -113,14 +117,31 @@ func (m *machine) submit(calls submitCommand) (outcomes []outcome) {
 			if overtaken {
 				o.Result = chain.Result{ID: tx.ID, Err: protocol.OutcomeUnknown}
 			} else if height, found := m.findBatch(tx); found {
-				o.Result = chain.Result{ID: tx.ID, Inclusion: bridge.Inclusion{Height: height}}
+				o.Result = chain.Result{ID: tx.ID, Inclusion: chain.Inclusion{Height: height}}
 			} else {
-				o.Result, o.waiting = m.chain.Submit(tx)
+				var evicted []chain.Result
+				o.Result, o.waiting, evicted = m.chain.Submit(tx)
+				for _, result := range evicted {
+					left[result.ID] = eviction{result: result, after: len(outcomes)}
+				}
+				m.waiters.answer(evicted)
 			}
 			outcomes = append(outcomes, o)
 		}
 	}
+	// The calls of this command are not among the waiters yet.
+	for i := 0; i < len(outcomes) && len(left) > 0; i++ {
+		if e, evicted := left[outcomes[i].ID]; evicted && outcomes[i].waiting && i < e.after {
+			outcomes[i] = outcome{Result: e.result}
+		}
+	}
 	return outcomes
+}
+
+// eviction is a transaction that made way for another, after so many outcomes of a command.
+type eviction struct {
+	result chain.Result
+	after  int
 }
 
 // findBatch spares a sequencer that lost its answer from hearing that its own
@@ -142,7 +163,7 @@ func (m *machine) mine(c mineCommand) (bool, error) {
 	if c.height != before.tip.Height || c.fork != before.tip.Fork {
 		return false, nil
 	}
-	update, err := m.grow(1, func(settled chain.Settled) (chain.Update, error) { return m.chain.Mine(c.timeMs, settled) })
+	update, err := m.grow(1, func(settled chain.Settled) (chain.Update, error) { return m.chain.Mine(c.timeMs, 0, settled) })
 	if err != nil {
 		return false, err
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/api"
 	"github.com/kestrel-transit/kestrel/internal/bridge"
+	"github.com/kestrel-transit/kestrel/internal/chain"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -143,9 +144,9 @@ func (s *service) FindRequest(ctx context.Context, request *kestrelv1.FindReques
 	if err != nil {
 		return nil, err
 	}
-	var at bridge.Inclusion
+	var at chain.Inclusion
 	var found bool
-	if err := s.lookUp(ctx, 1, func(tip *bridge.Bridge) { at, found = tip.FindRequest(id) }); err != nil {
+	if err := s.lookUp(ctx, 1, func(tip *bridge.Bridge) { at, found = s.chain.FindRequest(id) }); err != nil {
 		return nil, err
 	}
 	if !found {
@@ -159,7 +160,7 @@ func (s *service) GetPayouts(ctx context.Context, request *kestrelv1.GetPayoutsR
 	response := &kestrelv1.GetPayoutsResponse{}
 	return response, s.lookUp(ctx, len(request.BurnIndexes), func(tip *bridge.Bridge) {
 		for _, index := range request.BurnIndexes {
-			payout, _ := tip.Payout(protocol.BurnIndex(index))
+			payout, _ := s.chain.Payout(protocol.BurnIndex(index))
 			response.Heights = append(response.Heights, uint64(payout.Height))
 		}
 	})

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/account"
+	"github.com/kestrel-transit/kestrel/internal/bridge"
 	"github.com/kestrel-transit/kestrel/internal/chain"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/internal/kit/bounded"
@@ -15,7 +16,7 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-const snapshotVersion = 4
+const snapshotVersion = 5
 
 // Snapshot captures the chain at once. Settlement and the archive lag behind it,
 // so each gets a marker in its queue, and the writer waits for those.
@@ -23,6 +24,7 @@ func (m *machine) Snapshot() func(io.Writer) error {
 	if err := m.life.Err(); err != nil {
 		return func(io.Writer) error { return err }
 	}
+	paid := m.paid.Clone()
 	writeChain, reorgs, retries := m.chain.Snapshot(), slices.Clone(m.reorgs), m.retries.History()
 	settledSoFar, settlerErr := m.settler.mark(m.life)
 	archived, historyErr := m.history.mark(m.life)
@@ -40,6 +42,7 @@ func (m *machine) Snapshot() func(io.Writer) error {
 		}
 		return codec.Write(out, func(w *codec.Writer) {
 			w.Uint(snapshotVersion)
+			paid.Write(w)
 			writeChain(w)
 			s.write(w)
 			w.Len(len(reorgs))
@@ -65,6 +68,7 @@ func (m *machine) Restore(in io.Reader) error {
 		return err
 	}
 	m.tipLock.Lock()
+	m.paid = s.paid
 	m.chain, m.reorgs, m.retries = s.chain, s.reorgs, s.retries
 	m.tipLock.Unlock()
 	m.publish(time.Now())
@@ -75,6 +79,7 @@ func (m *machine) Restore(in io.Reader) error {
 
 type snapshot struct {
 	chain   *chain.Chain
+	paid    *bridge.Bits
 	settled settled
 	reorgs  []reorgAnswer
 	retries bounded.Map[uint64, uint64]
@@ -86,7 +91,8 @@ func readSnapshot(in io.Reader, genesis *account.Genesis) (s snapshot, err error
 			r.Fail(fmt.Errorf("the snapshot has format %d, not %d", version, snapshotVersion))
 			return
 		}
-		s.chain, s.settled = chain.Read(r, genesis), readSettled(r, genesis)
+		s.paid = bridge.ReadBits(r)
+		s.chain, s.settled = chain.Read(r, genesis, s.paid), readSettled(r, genesis)
 		for range r.Each {
 			s.reorgs = append(s.reorgs, readReorgAnswer(r))
 		}

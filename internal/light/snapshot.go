@@ -84,7 +84,7 @@ func (s *Snapshot) Claim(index protocol.BurnIndex, settled *protocol.Commitment)
 // FindBurns returns the index of each burn that matches, final or not.
 func (s *Snapshot) FindBurns(match func(*protocol.Burn) bool) []protocol.BurnIndex {
 	var found []protocol.BurnIndex
-	burns := s.State.Burns()
+	burns := s.Burns()
 	for i := range burns {
 		if match(&burns[i]) {
 			found = append(found, protocol.BurnIndex(i))

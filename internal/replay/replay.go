@@ -54,7 +54,7 @@ func New(genesis *account.Genesis, workers int) *Replayer {
 	r := &Replayer{genesis: genesis, run: parallel.Workers(workers)}
 	r.engine = settlement.NewEngine(settlement.Genesis(genesis), r.run)
 	r.commitments[0] = r.engine.Commit()
-	r.bridge = bridge.New(genesis, r.commitments[0])
+	r.bridge = bridge.New(genesis, r.commitments[0], &bridge.Bits{})
 	r.keys = r.engine.State.Clone()
 	head := r.bridge.Head()
 	r.hashes[0] = head.Hash()

@@ -1,6 +1,8 @@
 package rollup
 
 import (
+	"cmp"
+
 	"github.com/kestrel-transit/kestrel/internal/account"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -11,9 +13,9 @@ type Receipt struct {
 	Request  protocol.Request   // a key is zero if a batch named an index that has none
 	Failure  protocol.Code      // empty if it took effect
 	Moved    protocol.Amount    // 0 if it failed
-	Burn     protocol.BurnIndex // if it is a burn that took effect
+	Burn     protocol.BurnIndex // if it is a burn or exit that took effect
 
-	Sender protocol.AccountIndex // of a payment or burn, unless that is an UnknownAccount
+	Sender protocol.AccountIndex // of a payment, burn or exit, unless that is an UnknownAccount
 	Payee  protocol.AccountIndex // of a payment or deposit that took effect
 
 	Queued     bool // it came through the base chain's queue, and the next two are set
@@ -26,14 +28,15 @@ type Observer func(Receipt)
 
 // Enqueue hands over the next entries of the base chain's queue, to wait for an
 // advance. The bridge has checked their signatures and their expiry. Every entry
-// up to a height must be handed over before the clock is advanced to it.
+// up to a height must be handed over before the clock is advanced to it. The state
+// keeps the slice, which the caller must not change afterwards.
 func (s *State) Enqueue(entries []protocol.Entry) {
 	for i := range entries {
 		if r := &entries[i].Request; r.Kind == protocol.KindDeposit {
 			s.keys.Add(&r.To)
 		}
 	}
-	s.waiting = append(s.waiting, entries...)
+	s.waiting.push(entries)
 }
 
 // Apply executes one posted operation. The caller has checked the signature of
@@ -80,26 +83,30 @@ func (s *State) Warm(keys []*protocol.Key) { account.Warm(&s.keys, &s.accounts, 
 
 // Advance processes every queue entry up to clock, in order.
 func (s *State) Advance(clock protocol.Height, observe Observer) {
-	for ; len(s.waiting) > 0 && s.waiting[0].Height <= clock; s.waiting = s.waiting[1:] {
-		entry := &s.waiting[0]
+	for {
+		entry := s.waiting.popUpTo(clock)
+		if entry == nil {
+			break
+		}
+		id := entry.Request.ID(s.chain)
 		receipt := Receipt{
 			Position: s.position, Request: entry.Request,
 			Queued: true, QueueIndex: s.processed.Length, QueuedAt: entry.Height,
 		}
 		s.position++
-		s.processed = s.processed.Extend(entry.Height, entry.Request.ID(s.chain))
-		if entry.Request.Kind == protocol.KindDeposit {
+		s.processed = s.processed.Extend(entry.Height, id)
+		switch entry.Request.Kind {
+		case protocol.KindDeposit:
 			s.deposit(&entry.Request, &receipt)
-		} else {
+		case protocol.KindExit:
+			s.exit(&entry.Request, id, &receipt)
+		default:
 			// Judged at its own height, so that no delay can make it expire.
 			s.spendRequest(&entry.Request, entry.Height, &receipt)
 		}
 		if observe != nil {
 			observe(receipt)
 		}
-	}
-	if len(s.waiting) == 0 {
-		s.waiting = nil // let go of a drained backlog
 	}
 	s.clock = max(s.clock, clock)
 }
@@ -112,6 +119,35 @@ func (s *State) deposit(r *protocol.Request, receipt *Receipt) {
 	}
 	s.accounts.Credit(to, r.Amount)
 	receipt.Moved, receipt.Payee = r.Amount, to
+}
+
+// exit burns all that an account holds. It asks for no nonce and has no expiry, so
+// it fails only if there is nothing to burn (P9).
+func (s *State) exit(r *protocol.Request, id protocol.Hash, receipt *Receipt) {
+	from, open := s.Find(&r.From)
+	if !open {
+		receipt.Failure = protocol.UnknownAccount // the bridge queues no such exit
+		return
+	}
+	receipt.Sender = from
+	receipt.Moved = s.accounts.Balance(from)
+	if receipt.Moved == 0 {
+		receipt.Failure = protocol.InsufficientFunds
+		return
+	}
+	s.accounts.Empty(from, s.fees)
+	receipt.Burn = s.burn(protocol.Burn{Exit: true, Sender: from, Recipient: r.From, Amount: receipt.Moved, Request: id})
+}
+
+// burn appends to the log money that has left an account, and returns its index.
+func (s *State) burn(burn protocol.Burn) protocol.BurnIndex {
+	index := s.BurnCount()
+	s.burns.Append(burn.Hash())
+	s.burned += burn.Amount // at most what was ever locked, which the bridge keeps in range
+	if s.onBurn != nil {
+		s.onBurn(burn)
+	}
+	return index
 }
 
 // spendRequest finds the accounts that r names, then spends.
@@ -142,7 +178,12 @@ func (s *State) spend(op *protocol.Op, now protocol.Height, receipt *Receipt) {
 	if op.Kind == protocol.KindBurn && amount == protocol.Everything {
 		amount = s.accounts.Balance(op.From)
 	}
-	if receipt.Failure = s.accounts.Spend(op.From, op.Nonce, amount, op.Expiry < now); receipt.Failure != "" {
+	if s.isBelowFee(op, amount) {
+		receipt.Failure = s.refuseBelowFee(op, amount, now)
+		return
+	}
+	receipt.Failure = s.accounts.Spend(op.From, op.Nonce, amount, op.Expiry < now, s.fees)
+	if receipt.Failure != "" {
 		return
 	}
 	receipt.Moved = amount
@@ -152,7 +193,18 @@ func (s *State) spend(op *protocol.Op, now protocol.Height, receipt *Receipt) {
 		return
 	}
 	request := s.Request(op)
-	receipt.Burn = protocol.BurnIndex(len(s.burns))
-	s.burns = append(s.burns, protocol.Burn{Recipient: op.Recipient, Amount: amount, Request: request.ID(s.chain)})
-	s.burned += amount // at most what was ever locked, which the bridge keeps in range
+	receipt.Burn = s.burn(protocol.Burn{Sender: op.From, Recipient: op.Recipient, Amount: amount, Request: request.ID(s.chain)})
+}
+
+// isBelowFee reports whether op is a burn whose claim might have to open a base
+// account and could not pay for it. The sender's own is always open.
+func (s *State) isBelowFee(op *protocol.Op, amount protocol.Amount) bool {
+	return op.Kind == protocol.KindBurn && amount < s.fees.Opening && op.Recipient != *s.keys.Key(op.From)
+}
+
+// refuseBelowFee lets the debit's own failures rank first: a burn of everything that
+// is sent again finds the account empty, and must hear that its nonce was used.
+func (s *State) refuseBelowFee(op *protocol.Op, amount protocol.Amount, now protocol.Height) protocol.Code {
+	_, fault := s.accounts.CheckSpend(op.From, op.Nonce, amount, op.Expiry < now)
+	return cmp.Or(fault, protocol.BelowFee)
 }

@@ -8,10 +8,11 @@ package rollup
 
 import (
 	"errors"
-	"slices"
+	"iter"
 
 	"github.com/kestrel-transit/kestrel/internal/account"
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
+	"github.com/kestrel-transit/kestrel/internal/merkle"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -19,6 +20,7 @@ import (
 // may read a State that nobody is changing or cloning.
 type State struct {
 	chain protocol.Hash
+	fees  *protocol.Fees
 
 	// keys runs ahead of accounts: it also numbers the accounts that waiting
 	// deposits will open. That lets all of a batch's signatures be checked in
@@ -29,15 +31,23 @@ type State struct {
 	clock     protocol.Height
 	position  protocol.Position
 	processed protocol.QueueMark
-	waiting   []protocol.Entry
+	waiting   waiting
 
-	burns  []protocol.Burn
+	// The burn log grows for ever, so the state holds only what it takes to extend
+	// it (P10). Whoever has to prove burns keeps them, as onBurn hands them over.
+	burns  merkle.Frontier
 	burned protocol.Amount
+	onBurn func(protocol.Burn)
 }
 
 // New returns the state at genesis.
 func New(genesis *account.Genesis) *State {
-	return &State{chain: genesis.Chain, keys: genesis.RollupDirectory(), accounts: account.NewTable(genesis.Balances)}
+	return &State{
+		chain:    genesis.Chain,
+		fees:     &genesis.Params.Fees,
+		keys:     genesis.RollupDirectory(),
+		accounts: account.NewTable(genesis.Balances),
+	}
 }
 
 // Chain returns the chain's identity.
@@ -52,9 +62,17 @@ func (s *State) Position() protocol.Position { return s.position }
 // Processed returns the mark of the queue entries processed so far.
 func (s *State) Processed() protocol.QueueMark { return s.processed }
 
-// Waiting returns the entries that no advance has reached yet, oldest first.
-// Its elements never change.
-func (s *State) Waiting() []protocol.Entry { return slices.Clip(s.waiting) }
+// Waiting yields the entries that no advance has reached yet, oldest first. They
+// never change, and the state must not while they are being yielded.
+func (s *State) Waiting() iter.Seq[*protocol.Entry] { return s.waiting.all }
+
+// WaitingCount returns how many entries Waiting yields.
+func (s *State) WaitingCount() int { return s.waiting.count }
+
+// NewestWaiting returns the height of the last entry that an advance to clock would process.
+func (s *State) NewestWaiting(clock protocol.Height) (height protocol.Height, found bool) {
+	return s.waiting.newestUpTo(clock)
+}
 
 // Accounts returns the number of open accounts.
 func (s *State) Accounts() int { return s.accounts.Len() }
@@ -68,6 +86,9 @@ func (s *State) Find(key *protocol.Key) (protocol.AccountIndex, bool) {
 // Balance returns the money in an open account.
 func (s *State) Balance(i protocol.AccountIndex) protocol.Amount { return s.accounts.Balance(i) }
 
+// Nonces returns the nonce window of an open account.
+func (s *State) Nonces(i protocol.AccountIndex) protocol.Nonces { return s.accounts.Nonces(i) }
+
 // SumOfPage adds up the balances in a run of account.PageSize accounts.
 func (s *State) SumOfPage(n int) protocol.Amount { return s.accounts.SumOfPage(n) }
 
@@ -80,8 +101,14 @@ func (s *State) Leaf(i protocol.AccountIndex) protocol.AccountLeaf {
 // TakeChanged returns the accounts changed since it was last called, ascending.
 func (s *State) TakeChanged() []int { return s.accounts.TakeChanged() }
 
-// Burns returns the burn log. Its elements never change.
-func (s *State) Burns() []protocol.Burn { return slices.Clip(s.burns) }
+// BurnCount returns the size of the burn log.
+func (s *State) BurnCount() protocol.BurnIndex { return protocol.BurnIndex(s.burns.Size()) }
+
+// BurnRoot returns the root of the burn log.
+func (s *State) BurnRoot() protocol.Hash { return s.burns.Root() }
+
+// OnBurn has each burn from now on handed to keep, which may be nil. Clones do not inherit it.
+func (s *State) OnBurn(keep func(protocol.Burn)) { s.onBurn = keep }
 
 // Burned returns the sum of all burns.
 func (s *State) Burned() protocol.Amount { return s.burned }
@@ -91,7 +118,8 @@ func (s *State) Burned() protocol.Amount { return s.burned }
 func (s *State) Clone() *State {
 	clone := *s
 	clone.keys, clone.accounts = s.keys.Clone(), s.accounts.Clone()
-	clone.waiting, clone.burns = slices.Clip(s.waiting), slices.Clip(s.burns)
+	clone.waiting = s.waiting.clone()
+	clone.onBurn = nil
 	return &clone
 }
 
@@ -105,30 +133,23 @@ func (s *State) Write(w *codec.Writer) {
 	w.Uint(uint64(s.clock))
 	w.Uint(uint64(s.position))
 	w.QueueMark(s.processed)
-	w.Entries(s.waiting)
-	w.Len(len(s.burns))
-	for i := range s.burns {
-		burn := &s.burns[i]
-		w.Fixed(burn.Recipient[:])
-		w.Uint(uint64(burn.Amount))
-		w.Fixed(burn.Request[:])
-	}
+	s.waiting.write(w)
+	s.burns.Write(w)
+	w.Uint(uint64(s.burned))
 }
 
 // Read reads what Write wrote.
 func Read(r *codec.Reader, genesis *account.Genesis) *State {
-	s := &State{chain: genesis.Chain, keys: genesis.RollupDirectory()}
+	s := &State{chain: genesis.Chain, fees: &genesis.Params.Fees, keys: genesis.RollupDirectory()}
 	s.keys.Read(r)
 	s.accounts = account.ReadTable(r)
 	if s.accounts.Len() > s.keys.Len() || s.accounts.Len() < len(genesis.Balances) {
 		r.Fail(errors.New("the accounts do not match their keys"))
 	}
 	s.clock, s.position, s.processed = r.Height(), protocol.Position(r.Uint()), r.QueueMark()
-	s.waiting = r.Entries()
-	for range r.Each {
-		burn := protocol.Burn{Recipient: r.Key(), Amount: r.Amount(), Request: r.Hash()}
-		s.burns, s.burned = append(s.burns, burn), s.burned+burn.Amount
-	}
+	s.waiting = readWaiting(r)
+	s.burns = merkle.ReadFrontier(r)
+	s.burned = r.Amount()
 	if !s.canCreditWaiting() {
 		r.Fail(errors.New("a waiting deposit could not be credited"))
 	}
@@ -143,8 +164,8 @@ func (s *State) canCreditWaiting() bool {
 		supply += s.Balance(i) // ReadTable has checked this sum
 	}
 	open := s.accounts.Len()
-	for i := range s.waiting {
-		r := &s.waiting[i].Request
+	for entry := range s.waiting.all {
+		r := &entry.Request
 		if r.Kind != protocol.KindDeposit {
 			continue
 		}

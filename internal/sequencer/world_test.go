@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/account"
+	"github.com/kestrel-transit/kestrel/internal/bridge"
 	"github.com/kestrel-transit/kestrel/internal/chain"
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
@@ -68,7 +69,7 @@ func newWorld(t *testing.T) *world {
 	w.must(err)
 	w.engine = settlement.NewEngine(settlement.Genesis(w.genesis), parallel.Serial)
 	w.settled = []protocol.Commitment{w.engine.Commit()}
-	w.chain = chain.New(w.genesis, w.settled[0])
+	w.chain = chain.New(w.genesis, w.settled[0], &bridge.Bits{})
 	w.fixed = []*protocol.Block{{Header: w.chain.Fixed()}}
 	w.restart(nil)
 	return w
@@ -167,7 +168,7 @@ func (w *world) run(blocks int) {
 // mine mines blocks with the sequencer away.
 func (w *world) mine(blocks int) {
 	for range blocks {
-		w.settle(w.chain.Mine(0, w.commitment))
+		w.settle(w.chain.Mine(0, 0, w.commitment))
 	}
 }
 
@@ -224,7 +225,7 @@ func (w *world) Post(_ context.Context, txs ...[]byte) (results []client.Result)
 		if tx.Batch != nil {
 			w.everPosted = append(w.everPosted, tx)
 		}
-		result, _ := w.chain.Submit(tx)
+		result, _, _ := w.chain.Submit(tx)
 		results = append(results, client.Result{ID: tx.ID, Err: result.Err})
 	}
 	return results

@@ -47,17 +47,20 @@ func ReadCheckpoint(r *codec.Reader, genesis *account.Genesis) Checkpoint {
 	return Checkpoint{r.Height(), r.BatchRef(), rollup.Read(r, genesis)}
 }
 
-// Engine carries a checkpoint forward and keeps the Merkle trees over it. It
+// Engine carries a checkpoint forward and keeps the state tree over it. It
 // has no undo, so it is given only blocks that no reorg can reach. Any number
 // of goroutines may ask for proofs while nobody settles, commits or clones.
 type Engine struct {
 	Checkpoint
 	// Run lends cores for hashing. It may be replaced between calls.
 	Run parallel.Runner
+	// NewBurns is what the latest Settle added to the burn log, of which the state
+	// keeps only the root. The caller may keep the slice.
+	NewBurns []protocol.Burn
 
 	accounts merkle.Tree
-	burns    merkle.Tree
 	supplies []protocol.Amount // the money in each page of accounts
+	kept     *burnLog          // nil unless KeepBurns was called
 }
 
 // NewEngine takes over a checkpoint. The first Commit hashes all of it.
@@ -70,25 +73,30 @@ func (e *Engine) Settle(block *protocol.Block, judge Judge, observe Observer) (p
 	if block.Height != e.Height+1 {
 		return protocol.Commitment{}, fmt.Errorf("settlement is at height %d and was given block %d", e.Height, block.Height)
 	}
+	e.NewBurns = nil
+	e.State.OnBurn(func(burn protocol.Burn) { e.NewBurns = append(e.NewBurns, burn) })
 	ExecuteBlock(e.State, block, judge, observe)
+	e.State.OnBurn(nil)
+	if e.kept != nil {
+		e.kept.add(e.NewBurns, e.Run)
+	}
 	e.Height, e.Batch = block.Height, block.Inbox.Batch
 	return e.Commit(), nil
 }
 
-// Commit brings the trees up to date with the state, and returns their roots.
+// Commit brings the tree up to date with the state, and returns the roots.
 func (e *Engine) Commit() protocol.Commitment {
-	state, burns := e.State, e.State.Burns()
+	state := e.State
 	changed := state.TakeChanged()
 	supply := e.recount(changed)
 	e.accounts.Update(state.Accounts(), changed, func(i int) protocol.Hash {
 		leaf := state.Leaf(protocol.AccountIndex(i))
 		return leaf.Hash()
 	}, e.Run)
-	e.burns.Update(len(burns), nil, func(i int) protocol.Hash { return burns[i].Hash() }, e.Run)
 	return protocol.Commitment{
 		Height: e.Height, Batch: e.Batch, Clock: state.Clock(), Position: state.Position(),
 		Accounts: uint64(state.Accounts()), StateRoot: e.accounts.Root(state.Accounts()),
-		Burns: protocol.BurnIndex(len(burns)), BurnRoot: e.burns.Root(len(burns)),
+		Burns: state.BurnCount(), BurnRoot: state.BurnRoot(),
 		Supply: supply, Burned: state.Burned(),
 	}
 }
@@ -125,12 +133,4 @@ func (e *Engine) ProveAccount(key *protocol.Key) (protocol.AccountLeaf, protocol
 		return protocol.AccountLeaf{}, protocol.Proof{}, protocol.UnknownAccount.With("%v is not open at height %d", key, e.Height)
 	}
 	return e.State.Leaf(i), e.accounts.Prove(int(i), e.accounts.Size()), nil
-}
-
-// ProveBurn returns a claim against the burn log as it was with size burns.
-func (e *Engine) ProveBurn(index, size protocol.BurnIndex) (protocol.Claim, error) {
-	if index >= size || size > protocol.BurnIndex(e.burns.Size()) {
-		return protocol.Claim{}, protocol.NotFound.With("burn %d is not among %d settled burns", index, min(size, protocol.BurnIndex(e.burns.Size())))
-	}
-	return protocol.Claim{Burn: e.State.Burns()[index], Proof: e.burns.Prove(int(index), int(size))}, nil
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/account"
 	"github.com/kestrel-transit/kestrel/internal/bench/workload"
+	"github.com/kestrel-transit/kestrel/internal/bridge"
 	"github.com/kestrel-transit/kestrel/internal/chain"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
@@ -125,9 +126,9 @@ func (s *story) batch(tip *protocol.Header, clock protocol.Height, rows ...int) 
 }
 
 func (s *story) mine() {
-	engine := settlement.NewEngine(settlement.Genesis(s.Genesis), parallel.Serial)
+	engine := settlement.NewEngine(settlement.Genesis(s.Genesis), parallel.Serial).KeepBurns()
 	commitments := []protocol.Commitment{engine.Commit()}
-	base := chain.New(s.Genesis, commitments[0])
+	base := chain.New(s.Genesis, commitments[0], &bridge.Bits{})
 	s.blocks = []*protocol.Block{{Header: base.Tip().Head()}}
 	for height := protocol.Height(1); height <= lastHeight; height++ {
 		switch tip := base.Tip().Head(); {
@@ -145,7 +146,7 @@ func (s *story) mine() {
 		case height > postedAt && height%20 == 1:
 			base.Submit(s.batch(&tip, height-protocol.FinalityDepth))
 		}
-		update, err := base.Mine(uint64(height)*blockUs/1000, func(h protocol.Height) (protocol.Commitment, error) { return commitments[h], nil })
+		update, err := base.Mine(uint64(height)*blockUs/1000, 0, func(h protocol.Height) (protocol.Commitment, error) { return commitments[h], nil })
 		s.must(err)
 		s.blocks = append(s.blocks, update.Added...)
 		for _, block := range update.Fixed {

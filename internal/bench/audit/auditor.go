@@ -60,7 +60,7 @@ type Posted struct{ Bytes, Requests int }
 
 // New returns an auditor that awaits block 0.
 func New(history *History, run parallel.Runner) *Auditor {
-	engine := settlement.NewEngine(settlement.Genesis(history.Genesis), run)
+	engine := settlement.NewEngine(settlement.Genesis(history.Genesis), run).KeepBurns()
 	return &Auditor{
 		history: history, params: &history.Genesis.Params, paid: map[protocol.BurnIndex]struct{}{},
 		engine: engine, commitments: []protocol.Commitment{engine.Commit()}, model: newModel(history.Genesis),

@@ -21,7 +21,7 @@ type replay struct {
 
 func newReplay(genesis *account.Genesis, run parallel.Runner) *replay {
 	return &replay{
-		Engine: settlement.NewEngine(settlement.Genesis(genesis), run), verify: settlement.CheckSignatures(run),
+		Engine: settlement.NewEngine(settlement.Genesis(genesis), run).KeepBurns(), verify: settlement.CheckSignatures(run),
 		verdicts: map[protocol.Hash][]bool{}, queued: map[protocol.Hash]*Attack{},
 	}
 }
@@ -83,5 +83,5 @@ func (h *heist) prove(burn, size protocol.BurnIndex) protocol.Claim {
 }
 
 func (h *heist) finalBurns() protocol.BurnIndex {
-	return protocol.BurnIndex(len(h.replay.State.Burns()))
+	return protocol.BurnIndex(len(h.replay.Burns()))
 }

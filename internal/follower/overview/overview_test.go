@@ -17,7 +17,7 @@ import (
 func booksAt(w *scenario.World, height protocol.Height) Books {
 	frame := w.Fork[height]
 	state := frame.Engine.State
-	return Books{state.Waiting(), w.Fork[frame.Block.Settled.Height].Engine.State.Waiting(), state.Burned(), state.Position()}
+	return Books{w.Queue()[state.Processed().Length:frame.Block.Queue.Length], w.Queue()[w.Fork[frame.Block.Settled.Height].Block.Inbox.Processed:w.Fork[frame.Block.Settled.Height].Block.Queue.Length], state.Burned(), state.Position()}
 }
 
 // A page that asks now and then, and joins the answers up, sees the chain as it is.

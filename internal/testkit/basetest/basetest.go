@@ -12,6 +12,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/account"
+	"github.com/kestrel-transit/kestrel/internal/bridge"
 	"github.com/kestrel-transit/kestrel/internal/chain"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
@@ -48,9 +49,9 @@ func New(t testing.TB, genesis *protocol.Genesis) *Base {
 	indexed, err := account.IndexGenesis(genesis)
 	b.must(err)
 	b.Params, b.ID = *params, indexed.Chain
-	b.engine = settlement.NewEngine(settlement.Genesis(indexed), parallel.Workers(8))
+	b.engine = settlement.NewEngine(settlement.Genesis(indexed), parallel.Workers(8)).KeepBurns()
 	b.commitments = append(b.commitments, b.engine.Commit())
-	b.chain = chain.New(indexed, b.commitments[0])
+	b.chain = chain.New(indexed, b.commitments[0], &bridge.Bits{})
 	b.fixed = append(b.fixed, &protocol.Block{Header: b.chain.Fixed()})
 	return b
 }
@@ -82,7 +83,7 @@ func (b *Base) Tip() protocol.Header {
 // Mine makes blocks, and returns the results of the last.
 func (b *Base) Mine(blocks protocol.Height) (results []chain.Result) {
 	for range blocks {
-		results = b.update(func() (chain.Update, error) { return b.chain.Mine(0, b.settled) })
+		results = b.update(func() (chain.Update, error) { return b.chain.Mine(0, 0, b.settled) })
 	}
 	return results
 }
@@ -160,7 +161,7 @@ func (b *Base) Submit(_ context.Context, txs ...[]byte) []client.Result {
 	for i, encoded := range txs {
 		tx, err := protocol.DecodeTx(b.ID, encoded)
 		b.must(err)
-		if result, waits := b.chain.Submit(tx); waits {
+		if result, waits, _ := b.chain.Submit(tx); waits {
 			waiting[tx.ID] = i
 		} else {
 			record(i, result)
@@ -240,7 +241,7 @@ func (b *Base) Payouts(_ context.Context, indexes ...protocol.BurnIndex) ([]prot
 	defer b.mu.Unlock()
 	heights := make([]protocol.Height, len(indexes))
 	for i, index := range indexes {
-		payout, _ := b.chain.Tip().Payout(index)
+		payout, _ := b.chain.Payout(index)
 		heights[i] = payout.Height
 	}
 	return heights, nil

@@ -216,7 +216,7 @@ func (l *Ledger) force(r protocol.Request) protocol.Code {
 	case !opened:
 		return protocol.UnknownAccount
 	case queued:
-		return protocol.AlreadyQueued
+		return protocol.Code("already_queued")
 	case l.height > r.Expiry:
 		return protocol.Expired
 	case alike >= l.genesis.Params.Space.ForcedPerAccount:

@@ -70,7 +70,7 @@ func (w *World) auditSolvency(queue []protocol.Entry, processed int) error {
 	for i := range state.Accounts() {
 		add(held, state.Balance(protocol.AccountIndex(i)))
 	}
-	for _, burn := range state.Burns() {
+	for _, burn := range w.Tip().Engine.Burns() {
 		add(held, burn.Amount)
 	}
 	for _, balance := range w.Genesis.Balances {
@@ -102,7 +102,7 @@ func (w *World) auditClaims() error {
 		for _, tx := range frame.Block.Txs {
 			switch {
 			case tx.Claim == nil:
-			case !slices.Contains(w.final(frame.Block.Height).Engine.State.Burns(), tx.Claim.Burn):
+			case !slices.Contains(w.final(frame.Block.Height).Engine.Burns(), tx.Claim.Burn):
 				return errors.New("P5: a claim was paid for no final burn")
 			case slices.Contains(paid, tx.Claim.Burn):
 				return errors.New("P5: a burn was paid twice")

@@ -64,7 +64,7 @@ func Crowd(riders int) func(*protocol.Genesis) {
 func Scaled(reorg, growth protocol.Height) func(*protocol.Genesis) {
 	return func(g *protocol.Genesis) {
 		span := reorg + max(growth, 1) // plain mining grows the chain too
-		g.Params.Depths = protocol.Depths{Reorg: reorg, Growth: growth, Finality: span, FallbackLead: span}
+		g.Params.Depths = protocol.Depths{Reorg: reorg, Growth: growth, Finality: span, FallbackLead: span, ProofLifetime: protocol.ProofLifetime}
 		g.Params.Deadline = 3 * span
 	}
 }

@@ -253,7 +253,7 @@ func (s *script) send(name string) {
 			err = protocol.BadSignature
 		}
 		if err == nil {
-			result, waiting := s.Chain.Submit(tx)
+			result, waiting, _ := s.Chain.Submit(tx)
 			if err = result.Err; err == nil && !waiting {
 				s.say("%s is already in block %d", name, result.Inclusion.Height)
 			}

@@ -198,7 +198,7 @@ func (s *search) step(from node, m move) node {
 	var err error
 	switch {
 	case m.tx != nil:
-		result, _ := n.Chain.Submit(m.tx)
+		result, _, _ := n.Chain.Submit(m.tx)
 		update.Results = append(update.Results, result)
 	case m.reorg != nil:
 		update, err = n.Reorg(m.reorg)

@@ -7,6 +7,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/kestrel-transit/kestrel/internal/bridge"
 	"github.com/kestrel-transit/kestrel/internal/chain"
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
@@ -47,7 +48,7 @@ func drawRound(t *rapid.T, worlds ...*World) {
 	answers := make([][]any, len(worlds))
 	for i, w := range worlds {
 		for _, tx := range txs {
-			result, waiting := w.Chain.Submit(tx)
+			result, waiting, _ := w.Chain.Submit(tx)
 			answers[i] = append(answers[i], result, waiting)
 		}
 		update, err := next(w)
@@ -85,7 +86,7 @@ func TestBridgeAnswersAsTheModelDoes(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		w := drawWorld(t)
 		for range 25 {
-			draft := w.Chain.Tip().Clone().Open(0, 0, w.final(w.Height()+1).Commitment)
+			draft := w.Bridge().Open(0, 0, w.final(w.Height()+1).Commitment)
 			ledger := w.Tip().Model.Next()
 			txs := rapid.SliceOfN(rapid.Custom(w.DrawTx), 0, 6).Draw(t, "probes")
 			for _, tx := range slices.Concat(txs, txs) {
@@ -110,7 +111,7 @@ func TestCopiesOfAChainAreIndependentAndAgree(t *testing.T) {
 		for range 5 { // none of which the snapshot or the others may notice
 			drawRound(t, stray)
 		}
-		if err := codec.Decode(codec.Encode(snapshot), func(r *codec.Reader) { restored.Chain = chain.Read(r, original.Genesis) }); err != nil {
+		if err := codec.Decode(codec.Encode(snapshot), func(r *codec.Reader) { restored.Chain = chain.Read(r, original.Genesis, &bridge.Bits{}) }); err != nil {
 			t.Fatal(err)
 		}
 		for range 8 {
@@ -178,7 +179,7 @@ func FuzzReplayedBlocks(f *testing.F) {
 	f.Add(block.Encode())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if block, err := protocol.DecodeBlock(start.Genesis.Chain, encoded); err == nil {
-			_ = start.Chain.Tip().Clone().Replay(block) // any answer will do, but no panic
+			_ = start.Bridge().Replay(block) // any answer will do, but no panic
 			settlement.ExecuteBlock(start.Tip().Engine.State.Clone(), block, settlement.CheckSignatures(parallel.Serial), nil)
 		}
 	})
@@ -190,15 +191,15 @@ func FuzzChainSnapshot(f *testing.F) {
 	f.Add(codec.Encode(start.Chain.Snapshot()))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		var first, second *chain.Chain
-		if codec.Decode(encoded, func(r *codec.Reader) { first = chain.Read(r, start.Genesis) }) != nil {
+		if codec.Decode(encoded, func(r *codec.Reader) { first = chain.Read(r, start.Genesis, &bridge.Bits{}) }) != nil {
 			return
 		}
-		err := codec.Decode(codec.Encode(first.Snapshot()), func(r *codec.Reader) { second = chain.Read(r, start.Genesis) })
+		err := codec.Decode(codec.Encode(first.Snapshot()), func(r *codec.Reader) { second = chain.Read(r, start.Genesis, &bridge.Bits{}) })
 		if err != nil || first.Tip().Head() != second.Tip().Head() || first.Waiting() != second.Waiting() {
 			t.Fatalf("a snapshot that was read does not survive being written again: %v", err)
 		}
 		// It may halt with an error, but not panic.
-		_, _ = first.Mine(0, func(protocol.Height) (protocol.Commitment, error) { return first.Tip().Head().Settled, nil })
+		_, _ = first.Mine(0, 0, func(protocol.Height) (protocol.Commitment, error) { return first.Tip().Head().Settled, nil })
 	})
 }
 

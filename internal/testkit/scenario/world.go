@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/account"
+	"github.com/kestrel-transit/kestrel/internal/bridge"
 	"github.com/kestrel-transit/kestrel/internal/chain"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/rollup"
@@ -21,7 +22,8 @@ import (
 type World struct {
 	Genesis *account.Genesis
 	Chain   *chain.Chain
-	Fork    []*Frame // by height
+	Paid    *bridge.Bits // the nullifiers of its fixed blocks
+	Fork    []*Frame     // by height
 
 	executed []protocol.Entry         // the longest run of the queue that any fork processed
 	verdicts map[protocol.Hash][]bool // by batch, across forks and clones, as a Judge allows
@@ -44,18 +46,32 @@ type Receipt struct {
 
 // NewWorld starts at block 0.
 func NewWorld(genesis *account.Genesis) *World {
-	engine := settlement.NewEngine(settlement.Genesis(genesis), parallel.Serial)
+	engine := settlement.NewEngine(settlement.Genesis(genesis), parallel.Serial).KeepBurns()
 	start := &Frame{Engine: engine, Commitment: engine.Commit(), Model: model.NewLedger(genesis.Genesis, genesis.Chain)}
-	base := chain.New(genesis, start.Commitment)
+	paid := &bridge.Bits{}
+	base := chain.New(genesis, start.Commitment, paid)
 	start.Block = &protocol.Block{Header: base.Tip().Head()}
-	return &World{Genesis: genesis, Chain: base, Fork: []*Frame{start}, verdicts: map[protocol.Hash][]bool{}}
+	return &World{Genesis: genesis, Chain: base, Paid: paid, Fork: []*Frame{start}, verdicts: map[protocol.Hash][]bool{}}
 }
 
 // Clone returns a world whose future is its own.
 func (w *World) Clone() *World {
 	clone := *w
-	clone.Chain, clone.Fork = w.Chain.Clone(), slices.Clip(w.Fork)
+	clone.Paid = w.Paid.Clone()
+	clone.Chain = w.Chain.Clone(clone.Paid)
+	clone.Fork = slices.Clip(w.Fork)
 	return &clone
+}
+
+// Bridge returns a copy of the bridge at the tip, to try things on.
+func (w *World) Bridge() *bridge.Bridge {
+	paid := w.Paid.Clone()
+	for _, block := range w.Chain.Recent() {
+		for _, claim := range chain.DigestOf(block).Claims {
+			paid.Add(claim.Burn)
+		}
+	}
+	return w.Chain.Tip().Clone(paid)
 }
 
 // Tip returns the latest frame.
@@ -65,7 +81,7 @@ func (w *World) Tip() *Frame { return w.Fork[len(w.Fork)-1] }
 func (w *World) Height() protocol.Height { return w.Tip().Block.Height }
 
 // Mine makes a block. An error means that a promise or a rule is broken.
-func (w *World) Mine() (chain.Update, error) { return w.follow(w.Chain.Mine(0, w.settled)) }
+func (w *World) Mine() (chain.Update, error) { return w.follow(w.Chain.Mine(0, 0, w.settled)) }
 
 // Reorg replaces blocks. Any error but protocol.BadReorg is as bad as Mine's.
 func (w *World) Reorg(r *chain.Reorg) (chain.Update, error) {
@@ -95,7 +111,7 @@ func (w *World) follow(update chain.Update, err error) (chain.Update, error) {
 
 func (w *World) extend(block *protocol.Block) (err error) {
 	parent := w.Tip()
-	frame := &Frame{Block: block, Engine: settlement.NewEngine(parent.Engine.Clone(), parallel.Serial), Model: parent.Model.Next()}
+	frame := &Frame{Block: block, Engine: settlement.NewEngine(parent.Engine.Clone(), parallel.Serial).KeepBurns(parent.Engine.Burns()...), Model: parent.Model.Next()}
 	frame.Commitment, err = frame.Engine.Settle(block, w.judge, func(batch *protocol.Tx, receipt rollup.Receipt) {
 		frame.Receipts = append(frame.Receipts, Receipt{receipt, batch})
 	})

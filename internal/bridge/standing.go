@@ -1,0 +1,106 @@
+package bridge
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/kestrel-transit/kestrel/internal/kit/codec"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// Standing is what the bridge knows of a rollup account.
+//
+// A turn is the height at which the account last used one of the lanes that cost
+// nothing, or else the height of the deposit that opened it. The lowest turn goes first,
+// so whoever goes ahead of a rider goes to the back, where new accounts start too (P9).
+type Standing struct {
+	Turn       protocol.Height // of exits; the only one that a rule reads
+	ForcedTurn protocol.Height // of forced payments and burns
+	ClaimTurn  protocol.Height // of the claims of its exits
+
+	LastExit    protocol.Height // the block that queued its latest exit, or 0
+	LastDeposit protocol.Height // the block that queued the latest deposit to it, or 0
+}
+
+func (s *Standing) fields() [5]*protocol.Height {
+	return [...]*protocol.Height{&s.Turn, &s.ForcedTurn, &s.ClaimTurn, &s.LastExit, &s.LastDeposit}
+}
+
+const standingsPerPage = 256
+
+type standingsPage [standingsPerPage]Standing
+
+// standings holds a Standing for each rollup account. A page is made when it is first
+// written, and clones share it until one of them writes.
+type standings struct {
+	pages []*standingsPage
+	owned []bool // whether no clone can see the page
+}
+
+func (t *standings) get(i protocol.AccountIndex) Standing {
+	n := int(i / standingsPerPage)
+	if n >= len(t.pages) || t.pages[n] == nil {
+		return Standing{}
+	}
+	return t.pages[n][i%standingsPerPage]
+}
+
+// edit returns an account's Standing, for changing at once.
+func (t *standings) edit(i protocol.AccountIndex) *Standing {
+	n := int(i / standingsPerPage)
+	for len(t.pages) <= n {
+		t.pages = append(t.pages, nil)
+		t.owned = append(t.owned, false)
+	}
+	if !t.owned[n] {
+		page := new(standingsPage)
+		if t.pages[n] != nil {
+			*page = *t.pages[n]
+		}
+		t.pages[n] = page
+		t.owned[n] = true
+	}
+	return &t.pages[n][i%standingsPerPage]
+}
+
+// clone counts as a change to t.
+func (t *standings) clone() standings {
+	clear(t.owned)
+	return standings{pages: slices.Clone(t.pages), owned: slices.Clone(t.owned)}
+}
+
+// write writes the pages that exist, each after its number.
+func (t *standings) write(w *codec.Writer) {
+	var made []int
+	for n, page := range t.pages {
+		if page != nil {
+			made = append(made, n)
+		}
+	}
+	w.Len(len(made))
+	for _, n := range made {
+		w.Len(n)
+		for i := range t.pages[n] {
+			for _, height := range t.pages[n][i].fields() {
+				w.Uint(uint64(*height))
+			}
+		}
+	}
+}
+
+func readStandings(r *codec.Reader, accounts int) standings {
+	var t standings
+	for range r.Each {
+		n := r.Uint()
+		if n > uint64(accounts/standingsPerPage) {
+			r.Fail(errors.New("a standing belongs to no account"))
+			break
+		}
+		for i := range protocol.AccountIndex(standingsPerPage) {
+			for _, height := range t.edit(protocol.AccountIndex(n)*standingsPerPage + i).fields() {
+				*height = r.Height()
+			}
+		}
+	}
+	return t
+}
