@@ -39,6 +39,10 @@ No node needs an authority.pem or an admin.token. Those in secrets/base are for
 whoever runs the base chain, and the operator must not keep a copy. Publish
 base-ca.crt and operator-ca.crt, for riders and gates to check the nodes by.
 
+Transfers, deposits and new accounts pay fees, which only a development chain may
+set to 0. The operator must not get them, or a flood would cost it nothing. So
+unless --fee-account names an address, its key is made as secrets/base/fees.key.
+
 Base nodes and sequencer replicas also listen for their peers, 100 ports above
 their API.
 
@@ -48,6 +52,7 @@ balances, such as 2.75. An empty rollup cell leaves the account unopened.`
 func (a *app) initCommand() *cobra.Command {
 	var (
 		params                 protocol.Params
+		fees                   cluster.FeeSettings
 		layout                 cluster.Layout
 		base, sequencers       []string
 		accounts, topologyPath string
@@ -73,15 +78,22 @@ func (a *app) initCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			params.Fees, err = fees.Parse(params.Development)
+			if err != nil {
+				return err
+			}
+			if params.Space.Exits == 0 || params.Space.Backlog == 0 || params.Space.Accounts == 0 { // further down, zero would mean the default
+				return usagef("none of --exits-per-block, --max-waiting and --max-accounts can be 0")
+			}
 			genesis.Params = params
 			layout.Base, layout.Sequencers = withPeers(base), withPeers(sequencers)
 			file, err := cluster.Init(a.dir, layout, genesis)
 			if err != nil {
 				return err
 			}
-			return a.print(file, "Wrote chain %v, with %d accounts, to %s.\n"+
+			return a.print(file, "Wrote chain %v, with %d accounts, to %s.\n%s\n"+
 				"Start each node by its role and number, as in: kestrel base 0 --dir %[3]s\n"+
-				"`kestrel init --help` says which files go to which machine.", file.Chain, len(genesis.Keys), a.dir)
+				"`kestrel init --help` says which files go to which machine.", file.Chain, len(genesis.Keys), a.dir, describeFees(genesis.Params.Fees))
 		},
 	}
 	flags := command.Flags()
@@ -92,9 +104,17 @@ func (a *app) initCommand() *cobra.Command {
 	flags.StringVar(&accounts, "accounts", "", "a CSV `file` of the first accounts")
 	flags.BoolVar(&params.Development, "development", false, "allow drills and well-known keys; without --accounts, fund alice, bob and the rest")
 	timingFlags(command, &params)
+	feeFlags(command, &fees)
+	flags.Uint32Var(&params.Space.Exits, "exits-per-block", protocol.DefaultSpace.Exits, "how many exits a block has room for")
+	flags.Uint32Var(&params.Space.Backlog, "max-waiting", protocol.DefaultSpace.Backlog, "how many deposits and forced requests may wait in the queue before blocks take only a few more")
+	flags.Uint32Var(&params.Space.Accounts, "max-accounts", protocol.DefaultSpace.Accounts, "the most accounts that the base chain will ever have")
 	flags.StringVar(&topologyPath, "topology", "", "a `file` that describes the chain and its machines, in place of the flags")
 	flags.BoolVar(&update, "update", false, "keep the chain in --dir, and write its machines' folders again")
-	for _, name := range []string{"base", "gateways", "followers", "sequencers", "accounts", "development", "block-time", "deadline"} {
+	inTopology := []string{
+		"base", "gateways", "followers", "sequencers", "accounts", "development", "block-time", "deadline",
+		"fee", "opening-fee", "gap-bond", "fee-account", "exits-per-block", "max-waiting", "max-accounts",
+	}
+	for _, name := range inTopology {
 		command.MarkFlagsMutuallyExclusive("topology", name)
 	}
 	return command
@@ -143,6 +163,25 @@ func timingFlags(command *cobra.Command, params *protocol.Params) {
 		}
 		return nil
 	}
+}
+
+// feeFlags adds the flags for what a new chain charges.
+func feeFlags(command *cobra.Command, fees *cluster.FeeSettings) {
+	usual := func(amount protocol.Amount) string {
+		return fmt.Sprintf(" (default: %v, or 0 on a development chain)", amount)
+	}
+	flags := command.Flags()
+	flags.StringVar(&fees.Fee, "fee", "", "the `amount` that a transfer or a deposit costs"+usual(cluster.ProductionFees.Flat))
+	flags.StringVar(&fees.OpeningFee, "opening-fee", "", "the `amount` that opening an account costs"+usual(cluster.ProductionFees.Opening))
+	flags.StringVar(&fees.GapBond, "gap-bond", "", "the `amount` of balance that keeps one more skipped nonce usable"+usual(cluster.ProductionFees.GapBond))
+	flags.StringVar(&fees.Account, "fee-account", "", "the `address` that gets the fees, never the operator's (default: a new key, in secrets/base/fees.key)")
+}
+
+func describeFees(fees protocol.Fees) string {
+	if !fees.Charged() {
+		return "It charges no fees."
+	}
+	return fmt.Sprintf("A transfer or a deposit costs %v, and %v more if it opens an account. Fees go to %v.", fees.Flat, fees.Opening, fees.Account)
 }
 
 func readAccounts(path string, development bool) (*protocol.Genesis, error) {

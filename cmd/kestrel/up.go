@@ -45,6 +45,7 @@ type upReport struct {
 // upFlags is what `up` was asked for.
 type upFlags struct {
 	params        protocol.Params
+	fees          cluster.FeeSettings
 	port, webPort int
 	demo          bool
 	noFallbacks   bool
@@ -87,6 +88,7 @@ censor a rider and kill the operator.`,
 		},
 	}
 	timingFlags(command, &u.params)
+	feeFlags(command, &u.fees)
 	flags := command.Flags()
 	u.given = flags.Changed
 	flags.IntVar(&u.port, "port", upFirstPort, "a new cluster takes the first free ports from here on; 0 for anywhere")
@@ -125,6 +127,10 @@ func (u *upFlags) create(dir string) (local *devnet.Net, resumed bool, err error
 	if u.demo && !u.given("deadline") {
 		u.params.Deadline = protocol.MinDeadline
 	}
+	u.params.Fees, err = u.fees.Parse(true)
+	if err != nil {
+		return nil, false, err
+	}
 	config := devnet.Config{Dir: dir, FirstPort: u.port, NoFallbacks: u.noFallbacks}
 	if _, err := cluster.Load(dir); errors.Is(err, protocol.NotFound) {
 		config.Genesis = devkeys.Genesis(namedRollupBalance, namedBaseBalance)
@@ -140,7 +146,20 @@ func (u *upFlags) create(dir string) (local *devnet.Net, resumed bool, err error
 			"the chain in %s has --block-time %v and --deadline %d for good: use another --dir, or delete that one",
 			dir, has.BlockTime, has.Deadline), local.Close())
 	}
+	if u.asksForOtherFees(has.Fees) {
+		return nil, false, errors.Join(protocol.WrongGenesis.With(
+			"the chain in %s has --fee %v, --opening-fee %v, --gap-bond %v and its --fee-account for good: use another --dir, or delete that one",
+			dir, has.Fees.Flat, has.Fees.Opening, has.Fees.GapBond), local.Close())
+	}
 	return local, config.Genesis == nil, nil
+}
+
+func (u *upFlags) asksForOtherFees(has protocol.Fees) bool {
+	want := u.params.Fees
+	return u.given("fee") && has.Flat != want.Flat ||
+		u.given("opening-fee") && has.Opening != want.Opening ||
+		u.given("gap-bond") && has.GapBond != want.GapBond ||
+		u.given("fee-account") && has.Account != want.Account
 }
 
 // bringUp starts the nodes and the console, which runs until life ends.

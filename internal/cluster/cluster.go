@@ -4,8 +4,8 @@
 //	cluster.json         who listens where, and whom to believe; public
 //	genesis.bin          the chain's rules and first accounts; public
 //	PARTY-ca.crt         a party's authority again, for curl and browsers; public
-//	secrets/base/        the base chain's authority, administrator's token and nodes' keys
-//	secrets/operator/    the same for the operator, and the key that signs batches
+//	secrets/base/        the base chain's authority, administrator's token, nodes' keys and fee account's key
+//	secrets/operator/    the first three for the operator, and the key that signs batches
 //	data/                a directory for each node that has a disk
 //
 // Each secret is a file of its own and is read only when needed, so a machine

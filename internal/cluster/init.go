@@ -26,15 +26,27 @@ const (
 	dataDir     = "data"
 )
 
+// seeds are the private keys that Init makes.
+type seeds struct {
+	sequencer protocol.Hash
+	fees      *protocol.Hash // nil unless Init made the fee account
+}
+
 // Init starts a new chain in dir. It completes genesis in place, with a salt, a
-// new sequencer key and a default for each parameter left at zero, and seals
-// it. It writes nothing unless all is safe, and never touches an earlier chain.
+// new sequencer key, a new fee account if one is needed, and a default for each
+// parameter left at zero, and seals it.
+//
+// It writes nothing unless all is safe, and never touches an earlier chain.
 func Init(dir string, layout Layout, genesis *protocol.Genesis) (*File, error) {
 	if err := cmp.Or(layout.checkGroups(), layout.checkAddresses()); err != nil {
 		return nil, err
 	}
-	sequencerSeed := random()
-	if err := complete(genesis, protocol.NewSigner(sequencerSeed).Key()); err != nil {
+	feeSeed, err := completeFees(&genesis.Params)
+	if err != nil {
+		return nil, err
+	}
+	keys := seeds{sequencer: random(), fees: feeSeed}
+	if err := complete(genesis, protocol.NewSigner(keys.sequencer).Key()); err != nil {
 		return nil, err
 	}
 	if err := claim(dir); err != nil {
@@ -42,7 +54,7 @@ func Init(dir string, layout Layout, genesis *protocol.Genesis) (*File, error) {
 	}
 	file := &File{Chain: genesis.Params.Chain(), Layout: layout, dir: dir, Paths: Paths{genesisFile, secretsDir}}
 	file.path, file.newest = filepath.Join(dir, FileName), new(atomic.Pointer[Layout])
-	if err := file.write(genesis, sequencerSeed); err != nil {
+	if err := file.write(genesis, keys); err != nil {
 		for _, name := range ownNames {
 			err = errors.Join(err, os.RemoveAll(filepath.Join(dir, name)))
 		}
@@ -82,7 +94,7 @@ func complete(genesis *protocol.Genesis, sequencer protocol.Key) error {
 	p.Salt, p.Sequencer, p.Depths = random(), sequencer, protocol.StandardDepths
 	p.BlockTime = cmp.Or(p.BlockTime, protocol.DefaultBlockTime)
 	p.Deadline = cmp.Or(p.Deadline, protocol.DefaultDeadline)
-	p.Space = cmp.Or(p.Space, protocol.DefaultSpace)
+	p.Space = CompleteSpace(p.Space)
 	if err := genesis.Validate(); err != nil {
 		return err
 	}
@@ -92,6 +104,24 @@ func complete(genesis *protocol.Genesis, sequencer protocol.Key) error {
 	genesis.Seal()
 	_, err := account.IndexGenesisOn(genesis, parallel.EveryCore()) // finds a key that is listed twice
 	return err
+}
+
+// CompleteSpace gives each share and cap that is 0 its default.
+func CompleteSpace(space protocol.Space) protocol.Space {
+	usual := protocol.DefaultSpace
+	return protocol.Space{
+		BatchBytes:       cmp.Or(space.BatchBytes, usual.BatchBytes),
+		Batches:          cmp.Or(space.Batches, usual.Batches),
+		Fallbacks:        cmp.Or(space.Fallbacks, usual.Fallbacks),
+		Transfers:        cmp.Or(space.Transfers, usual.Transfers),
+		Deposits:         cmp.Or(space.Deposits, usual.Deposits),
+		Forced:           cmp.Or(space.Forced, usual.Forced),
+		Exits:            cmp.Or(space.Exits, usual.Exits),
+		Claims:           cmp.Or(space.Claims, usual.Claims),
+		ForcedPerAccount: cmp.Or(space.ForcedPerAccount, usual.ForcedPerAccount),
+		Backlog:          cmp.Or(space.Backlog, usual.Backlog),
+		Accounts:         cmp.Or(space.Accounts, usual.Accounts),
+	}
 }
 
 // ownNames is everything that Init puts in a directory.
@@ -111,8 +141,8 @@ func claim(dir string) error {
 }
 
 // write leaves the cluster file for last, so that Load finds only whole chains.
-func (f *File) write(genesis *protocol.Genesis, sequencerSeed protocol.Hash) error {
-	if err := f.writeSecrets(sequencerSeed); err != nil {
+func (f *File) write(genesis *protocol.Genesis, keys seeds) error {
+	if err := f.writeSecrets(keys); err != nil {
 		return err
 	}
 	if err := datadir.WriteBytes(f.GenesisPath(), genesis.Encode(), 0o644); err != nil {

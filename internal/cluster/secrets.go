@@ -27,6 +27,7 @@ const (
 	authorityKeyFile = "authority.pem"
 	adminTokenFile   = "admin.token"
 	sequencerKeyFile = "sequencer.key"
+	feeKeyFile       = "fees.key"
 )
 
 // Party is the public half of one party's secrets.
@@ -55,6 +56,10 @@ func (f *File) CertificatePath(name pki.Name) string {
 
 // AdminTokenPath returns where the token of a role's administrator is.
 func (f *File) AdminTokenPath(role string) string { return f.secretPath(role, adminTokenFile) }
+
+// FeeKeyPath returns where the fee account's private key is, if Init made that account.
+// It is among the base chain's secrets, since fees that went to the operator would cost it nothing.
+func (f *File) FeeKeyPath() string { return f.secretPath(Base, feeKeyFile) }
 
 // AdminToken reads the token that allows reorgs, membership changes and
 // profiles at the nodes of a role.
@@ -120,7 +125,7 @@ func (f *File) Certify(name pki.Name, hosts ...string) error {
 	return datadir.WriteBytes(f.CertificatePath(name), issued, 0o600)
 }
 
-func (f *File) writeSecrets(sequencerSeed protocol.Hash) error {
+func (f *File) writeSecrets(keys seeds) error {
 	f.Parties = map[string]Party{}
 	for _, party := range []string{Base, Operator} {
 		if err := f.foundParty(party); err != nil {
@@ -134,8 +139,13 @@ func (f *File) writeSecrets(sequencerSeed protocol.Hash) error {
 			}
 		}
 	}
-	if err := datadir.WriteBytes(f.secretPath(Sequencer, sequencerKeyFile), []byte(sequencerSeed.String()+"\n"), 0o600); err != nil {
+	if err := datadir.WriteBytes(f.secretPath(Sequencer, sequencerKeyFile), []byte(keys.sequencer.String()+"\n"), 0o600); err != nil {
 		return err
+	}
+	if keys.fees != nil {
+		if err := datadir.WriteBytes(f.FeeKeyPath(), []byte(keys.fees.String()+"\n"), 0o600); err != nil {
+			return err
+		}
 	}
 	return datadir.Sync(f.resolve(f.Paths.Secrets))
 }

@@ -55,7 +55,7 @@ func Check(genesis *protocol.Genesis) error {
 	for number := range uint64(checkedNumbers) {
 		known[Numbered(number).Key()] = fmt.Sprint("a workload's account ", number)
 	}
-	for _, keys := range [][]protocol.Key{{genesis.Params.Sequencer}, genesis.Keys} {
+	for _, keys := range [][]protocol.Key{{genesis.Params.Sequencer, genesis.Params.Fees.Account}, genesis.Keys} {
 		for _, key := range keys {
 			if name, found := known[key]; found {
 				return protocol.BadKey.With("everyone knows the key of %s, so only a development chain may use it", name)

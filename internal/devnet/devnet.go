@@ -38,10 +38,13 @@ type Config struct {
 	Dir    string
 	Binary string // the kestrel program; by default, this executable
 
-	// Genesis starts a new development chain, and is completed in place as
+	// Genesis starts a new chain, and is completed in place as
 	// cluster.Init describes. If it is nil, the chain in Dir is resumed, and the
 	// sizes and FirstPort are ignored.
 	Genesis *protocol.Genesis
+	// Production makes the new chain one for real money: it charges fees, has no
+	// well-known keys, and its nodes cannot be hurried, isolated or told to censor.
+	Production bool
 	// How many nodes of each role there are; by default 3, 3, 2 and 2.
 	Base, Sequencers, Gateways, Followers int
 	// FirstPort is where the search for free ports begins; by default, anywhere.
@@ -148,7 +151,7 @@ func (n *Net) create() error {
 	}
 	genesis := c.Genesis
 	c.Genesis = nil // it may be large, and has no use after this
-	genesis.Params.Development = true
+	genesis.Params.Development = !c.Production
 	n.file, err = cluster.Init(c.Dir, sizes.Layout(addresses), genesis)
 	return err
 }

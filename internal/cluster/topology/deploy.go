@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"maps"
@@ -73,6 +74,16 @@ func (t *Topology) Update(dir string) (*Deployment, error) {
 	}
 	if want := &t.Params; has.BlockTime != want.BlockTime || has.Deadline != want.Deadline || has.Development != want.Development {
 		return nil, protocol.WrongGenesis.With("the chain in %s has block-time %v, deadline %d and development %t for good", dir, has.BlockTime, has.Deadline, has.Development)
+	}
+	wantFees := t.Params.Fees
+	wantFees.Account = cmp.Or(wantFees.Account, has.Fees.Account) // if the topology names none, it was made with the chain
+	if has.Fees != wantFees {
+		return nil, protocol.WrongGenesis.With("the chain in %s has fee %v, opening-fee %v, gap-bond %v and fee-account %v for good",
+			dir, has.Fees.Flat, has.Fees.Opening, has.Fees.GapBond, has.Fees.Account)
+	}
+	if has.Space != t.Params.Space {
+		return nil, protocol.WrongGenesis.With("the chain in %s has exits-per-block %d, max-waiting %d and max-accounts %d for good",
+			dir, has.Space.Exits, has.Space.Backlog, has.Space.Accounts)
 	}
 	for _, n := range t.Nodes {
 		if revoked := slices.Contains(file.Revoked, n.Name.String()); revoked && !n.Retired {

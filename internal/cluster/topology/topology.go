@@ -9,6 +9,7 @@ package topology
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"maps"
 	"net"
 	"os"
@@ -56,6 +57,10 @@ type document struct {
 		BlockTime   string          `toml:"block-time"`
 		Deadline    protocol.Height `toml:"deadline"`
 		Development bool            `toml:"development"`
+		cluster.FeeSettings
+		ExitsPerBlock uint32 `toml:"exits-per-block"`
+		MaxWaiting    uint32 `toml:"max-waiting"`
+		MaxAccounts   uint32 `toml:"max-accounts"`
 	} `toml:"chain"`
 	Settings  settings.Config `toml:"settings"`
 	Base      []Node          `toml:"base"`
@@ -76,6 +81,14 @@ func Read(path string, checkSettings func(role string, table settings.Table) err
 	if t.Params.BlockTime, err = time.ParseDuration(chain.BlockTime); err != nil || t.Params.BlockTime <= 0 || chain.Deadline == 0 {
 		return nil, protocol.Malformed.With(`%s: block-time must be a time such as "2s", and deadline a number of blocks above 0`, path)
 	}
+	t.Params.Fees, err = chain.FeeSettings.Parse(chain.Development)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if chain.ExitsPerBlock == 0 || chain.MaxWaiting == 0 || chain.MaxAccounts == 0 {
+		return nil, protocol.Malformed.With("%s: none of exits-per-block, max-waiting and max-accounts can be 0", path)
+	}
+	t.Params.Space = cluster.CompleteSpace(protocol.Space{Exits: chain.ExitsPerBlock, Backlog: chain.MaxWaiting, Accounts: chain.MaxAccounts})
 	if t.Accounts != "" && !filepath.IsAbs(t.Accounts) {
 		t.Accounts = filepath.Join(filepath.Dir(path), t.Accounts)
 	}
@@ -107,6 +120,9 @@ func decode(path string) (*document, error) {
 	defer file.Close()
 	var written document
 	written.Chain.BlockTime, written.Chain.Deadline = protocol.DefaultBlockTime.String(), protocol.DefaultDeadline
+	written.Chain.ExitsPerBlock = protocol.DefaultSpace.Exits
+	written.Chain.MaxWaiting = protocol.DefaultSpace.Backlog
+	written.Chain.MaxAccounts = protocol.DefaultSpace.Accounts
 	err = toml.NewDecoder(file).DisallowUnknownFields().Decode(&written)
 	if located, ok := errors.AsType[*toml.DecodeError](err); ok {
 		return nil, protocol.Malformed.With("%s:\n%s", path, located.String()) // quotes the line

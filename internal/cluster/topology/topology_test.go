@@ -117,6 +117,12 @@ func TestWhatIsUnsafeIsRefusedWithItsReason(t *testing.T) {
 		{`"base-b.example.org"`, `"b"` + "\nmachine = '../b'", protocol.Malformed, "cannot name a folder"},
 		{`"base-b.example.org"`, `"b"` + "\nport = 70000", protocol.Malformed, "not an address"},
 		{"[settings.gateway]", "[settings.gateways]", protocol.Malformed, "names no role"},
+		{`fee = "0.01"`, `fee = "0"`, protocol.Malformed, "a fee of 0"},
+		{`opening-fee = "1.00"`, `opening-fee = "0.00"`, protocol.Malformed, "an opening-fee of 0"},
+		{`gap-bond = "1.00"`, `gap-bond = "0"`, protocol.Malformed, "a gap-bond of 0"},
+		{`fee = "0.01"`, `fee = "0.001"`, protocol.Malformed, "fee: "},
+		{`fee = "0.01"`, `fee-account = "metro"`, protocol.BadKey, "everyone knows"},
+		{"exits-per-block = 40_960", "exits-per-block = 0", protocol.Malformed, "can be 0"},
 		{"workers = 8", "node = 1", protocol.Malformed, "its place in the list"},
 	} {
 		dir := t.TempDir()
@@ -138,6 +144,9 @@ func TestAnUpdateOnlyAppendsAndRetires(t *testing.T) {
 		code     protocol.Code
 	}{
 		{"deadline = 900", "deadline = 901", protocol.WrongGenesis},
+		{`fee = "0.01"`, `fee = "0.02"`, protocol.WrongGenesis},
+		{`fee = "0.01"`, `fee-account = "metro"`, protocol.WrongGenesis},
+		{"exits-per-block = 40_960", "exits-per-block = 1", protocol.WrongGenesis},
 		{"sequencer-a", "sequencer-d", protocol.Malformed},
 		{`"base-a.example.org"`, `"base-a.example.org"` + "\npeer-port = 1", protocol.Malformed},
 	} {
