@@ -1,6 +1,8 @@
 package model
 
 import (
+	"bytes"
+	"fmt"
 	"maps"
 	"math/big"
 	"slices"
@@ -23,6 +25,7 @@ type Ledger struct {
 	paid            []protocol.BurnIndex
 	history         []*protocol.Commitment // after each block
 	block           []*protocol.Tx         // the block being made
+	narrowed        bool                   // it began with too many entries waiting
 }
 
 // NewLedger returns the chain after block 0.
@@ -30,6 +33,9 @@ func NewLedger(genesis *protocol.Genesis, chain protocol.Hash) *Ledger {
 	l := &Ledger{Rollup: NewRollup(genesis, chain), genesis: genesis, purses: purses{}, claimed: new(big.Int)}
 	for i, key := range genesis.Keys {
 		l.purses.credit(key, genesis.BaseBalances[i])
+	}
+	if fees := genesis.Params.Fees; fees.Flat+fees.Opening > 0 {
+		l.purses.credit(fees.Account, 0)
 	}
 	start := l.Rollup.Commitment()
 	l.history, l.locked = []*protocol.Commitment{&start}, number(start.Supply)
@@ -42,8 +48,42 @@ func (l *Ledger) Next() *Ledger {
 	next.height, next.block = l.height+1, nil
 	next.Rollup, next.Queue, next.purses = l.Rollup.Clone(), slices.Clone(l.Queue), maps.Clone(l.purses)
 	next.paid, next.history = slices.Clone(l.paid), slices.Clone(l.history)
+	next.narrowed = l.Backlog() >= int(l.genesis.Params.Space.Backlog)
 	return &next
 }
+
+// Backlog returns how many entries other than exits no batch has processed.
+func (l *Ledger) Backlog() (count int) {
+	for _, entry := range l.Queue[l.Rollup.processed:] {
+		if entry.Request.Kind != protocol.KindExit {
+			count++
+		}
+	}
+	return count
+}
+
+// CheckBacklog holds the waiting entries to P10. Lanes narrow in the block after the
+// one that reaches the limit, and nothing that they take after that outlives the deadline.
+func (l *Ledger) CheckBacklog() error {
+	params := &l.genesis.Params
+	limit := int(params.Space.Backlog)
+	most := limit + int(params.Space.Deposits) + int(params.Space.Forced) + max(limit, 2*int(params.Deadline))
+	if l.Backlog() > most {
+		return fmt.Errorf("P10: %d deposits and forced requests are waiting, and the bound is %d", l.Backlog(), most)
+	}
+	if exits := len(l.Queue) - l.Rollup.processed - l.Backlog(); exits > 0 && exits > len(l.Accounts()) {
+		return fmt.Errorf("P10: %d exits are waiting, of %d accounts", exits, len(l.Accounts()))
+	}
+	return nil
+}
+
+// PoolBound returns the most transactions that a pool may hold: 8 blocks' worth of each lane (P10).
+func PoolBound(space *protocol.Space) int {
+	return 8 * int(space.Batches+space.Fallbacks+space.Transfers+space.Deposits+space.Forced+space.Exits+space.Claims)
+}
+
+// Narrowed reports whether the latest block had narrow lanes for deposits and forced requests.
+func (l *Ledger) Narrowed() bool { return l.narrowed }
 
 // Balance returns the money in a base account.
 func (l *Ledger) Balance(key protocol.Key) protocol.Amount { return l.purses.balance(key) }
@@ -62,6 +102,8 @@ func (l *Ledger) Add(tx *protocol.Tx) protocol.Code {
 		failure = l.postFallback(tx.Clock)
 	case tx.Kind == protocol.KindClaim:
 		failure = l.claim(tx.Claim)
+	case tx.Kind == protocol.KindExit:
+		failure = l.exit(*tx.Request)
 	case tx.Kind == protocol.KindPay || tx.Kind == protocol.KindBurn:
 		failure = l.force(*tx.Request)
 	default:
@@ -96,7 +138,7 @@ func (l *Ledger) Header() protocol.Header {
 			Batch: l.batch, BatchClock: l.batchClock,
 			Clock: l.Rollup.clock, Processed: protocol.QueueIndex(l.Rollup.processed),
 		},
-		Settled: *l.history[l.ago(l.genesis.Params.Depths.Finality)],
+		Settled: *l.settled(),
 	}
 }
 
@@ -119,12 +161,18 @@ func (l *Ledger) mark(clock protocol.Height) (mark protocol.QueueMark) {
 }
 
 func (l *Ledger) full(tx *protocol.Tx) bool {
-	space := &l.genesis.Params.Space
+	space := l.genesis.Params.Space
+	if l.narrowed {
+		narrow := max(1, uint32(protocol.Height(space.Backlog)/(2*l.genesis.Params.Deadline)))
+		space.Deposits = min(space.Deposits, narrow)
+		space.Forced = min(space.Forced, narrow)
+	}
 	share := map[protocol.Kind]*uint32{
 		protocol.KindPay: &space.Forced, protocol.KindBurn: &space.Forced,
 		protocol.KindTransfer: &space.Transfers, protocol.KindDeposit: &space.Deposits,
 		protocol.KindFallback: &space.Fallbacks, protocol.KindLastCall: &space.Fallbacks,
 		protocol.KindBatch: &space.Batches, protocol.KindClaim: &space.Claims,
+		protocol.KindExit: &space.Exits,
 	}
 	var used uint32
 	for _, earlier := range l.block {
@@ -186,37 +234,137 @@ func (l *Ledger) postFallback(clock protocol.Height) protocol.Code {
 
 // claim looks the burn up in the log itself, which the real bridge never sees.
 func (l *Ledger) claim(c *protocol.PostedClaim) protocol.Code {
-	final := l.history[:l.ago(l.genesis.Params.Depths.Finality)+1]
-	recorded := slices.ContainsFunc(final, func(s *protocol.Commitment) bool { return s.Burns == c.Size && s.BurnRoot == c.Root })
+	// What this header has recorded, and those of the ProofLifetime blocks before it.
+	var recent []*protocol.Commitment
+	depths := l.genesis.Params.Depths
+	for age := range min(depths.ProofLifetime, l.height) + 1 {
+		recent = append(recent, l.history[l.ago(age+depths.Finality)])
+	}
+	recorded := slices.ContainsFunc(recent, func(s *protocol.Commitment) bool { return s.Burns == c.Size && s.BurnRoot == c.Root })
 	switch {
-	case c.Size > final[len(final)-1].Burns:
+	case c.Size > recent[0].Burns:
 		return protocol.UnknownBurnRoot
+	case c.Size < recent[len(recent)-1].Burns:
+		return protocol.StaleProof
 	case !recorded || l.Rollup.Burns[c.Index] != c.Burn:
 		return protocol.BadProof
-	case slices.Contains(l.paid, c.Index):
+	case l.Paid(c.Index):
 		return protocol.AlreadyClaimed
 	}
-	l.paid, l.claimed = append(l.paid, c.Index), plus(l.claimed, c.Burn.Amount)
-	l.purses.credit(c.Burn.Recipient, c.Burn.Amount)
+	l.paid = append(l.paid, c.Index)
+	l.claimed = plus(l.claimed, c.Burn.Amount)
+
+	switch {
+	case l.HasBaseAccount(c.Burn.Recipient):
+		l.purses.credit(c.Burn.Recipient, c.Burn.Amount)
+	case l.hasRoom():
+		fee := l.genesis.Params.Fees.Opening
+		l.purses.credit(c.Burn.Recipient, cents(new(big.Int).Sub(number(c.Burn.Amount), number(fee))))
+		l.collect(number(fee))
+	default:
+		l.purses.credit(l.Rollup.keys[c.Burn.Sender], c.Burn.Amount)
+	}
 	return ""
 }
 
-func (l *Ledger) force(r protocol.Request) protocol.Code {
-	opened := slices.Contains(l.genesis.Keys[:len(l.genesis.Balances)], r.From)
-	var queued bool
-	var alike uint32
+// Paid reports whether a burn has been claimed.
+func (l *Ledger) Paid(index protocol.BurnIndex) bool { return slices.Contains(l.paid, index) }
+
+// FinalBurns returns the burns that the latest header covers.
+func (l *Ledger) FinalBurns() []protocol.Burn { return l.Rollup.Burns[:l.settled().Burns] }
+
+func (l *Ledger) settled() *protocol.Commitment {
+	return l.history[l.ago(l.genesis.Params.Depths.Finality)]
+}
+
+// BaseAccounts returns the keys of all base accounts, in ascending order.
+func (l *Ledger) BaseAccounts() []protocol.Key {
+	return slices.SortedFunc(maps.Keys(l.purses), func(a, b protocol.Key) int { return bytes.Compare(a[:], b[:]) })
+}
+
+// HasBaseAccount reports whether a key has an account on the base chain.
+func (l *Ledger) HasBaseAccount(key protocol.Key) bool {
+	_, open := l.purses[key]
+	return open
+}
+
+func (l *Ledger) hasRoom() bool { return len(l.purses) < int(l.genesis.Params.Space.Accounts) }
+
+func (l *Ledger) collect(fee *big.Int) {
+	if fee.Sign() > 0 {
+		l.purses.credit(l.genesis.Params.Fees.Account, cents(fee))
+	}
+}
+
+// Accounts returns the keys of the rollup's accounts in order of index, with
+// those that a queued deposit will open.
+func (l *Ledger) Accounts() []protocol.Key {
+	keys := slices.Clone(l.genesis.Keys[:len(l.genesis.Balances)])
+	for i := range l.Queue {
+		if r := &l.Queue[i].Request; r.Kind == protocol.KindDeposit && !slices.Contains(keys, r.To) {
+			keys = append(keys, r.To)
+		}
+	}
+	return keys
+}
+
+// LastExit returns the height of an account's last queued exit, or 0.
+func (l *Ledger) LastExit(key protocol.Key) protocol.Height {
+	for i := len(l.Queue) - 1; i >= 0; i-- {
+		if r := &l.Queue[i].Request; r.Kind == protocol.KindExit && r.From == key {
+			return l.Queue[i].Height
+		}
+	}
+	return 0
+}
+
+// Turn returns the height of an account's last queued exit, or else of the
+// deposit that opened it, or else 0.
+func (l *Ledger) Turn(key protocol.Key) protocol.Height {
+	turn := l.LastExit(key)
+	if turn > 0 || slices.Contains(l.genesis.Keys[:len(l.genesis.Balances)], key) {
+		return turn
+	}
 	for _, entry := range l.Queue {
-		opened = opened || entry.Request.Kind == protocol.KindDeposit && entry.Request.To == r.From
-		queued = queued || entry.Request == r
-		if entry.Height == l.height && entry.Request.From == r.From && entry.Request.Kind == r.Kind {
+		if entry.Request.Kind == protocol.KindDeposit && entry.Request.To == key {
+			return entry.Height
+		}
+	}
+	return 0
+}
+
+// ExitPending reports whether the latest header has yet to settle an exit of an account.
+func (l *Ledger) ExitPending(key protocol.Key) bool { return l.LastExit(key) > l.settled().Clock }
+
+func (l *Ledger) exit(r protocol.Request) protocol.Code {
+	signedAt := r.Expiry - protocol.ExitLifetime
+	switch {
+	case !slices.Contains(l.Accounts(), r.From):
+		return protocol.UnknownAccount
+	case l.height > r.Expiry:
+		return protocol.Expired
+	case signedAt >= l.height:
+		return protocol.NotYetValid
+	case l.ExitPending(r.From):
+		return protocol.ExitPending
+	case l.Turn(r.From) > signedAt:
+		return protocol.TurnPassed
+	}
+	l.Queue = append(l.Queue, protocol.Entry{Height: l.height, Request: r})
+	return ""
+}
+
+// force does not ask whether r has been queued before: that is for a node to know.
+func (l *Ledger) force(r protocol.Request) protocol.Code {
+	var alike uint32
+	for _, tx := range l.block {
+		if tx.Kind == r.Kind && tx.Request.From == r.From {
 			alike++
 		}
 	}
 	switch {
-	case !opened:
+	case !slices.Contains(l.Accounts(), r.From):
 		return protocol.UnknownAccount
-	case queued:
-		return protocol.Code("already_queued")
 	case l.height > r.Expiry:
 		return protocol.Expired
 	case alike >= l.genesis.Params.Space.ForcedPerAccount:
@@ -228,22 +376,33 @@ func (l *Ledger) force(r protocol.Request) protocol.Code {
 
 // move executes a transfer or a deposit.
 func (l *Ledger) move(r protocol.Request) protocol.Code {
-	_, known := l.purses[r.From]
+	fees := l.genesis.Params.Fees
+	_, senderKnown := l.purses[r.From]
+	_, recipientKnown := l.purses[r.To]
+	fee := number(fees.Flat)
+	if !recipientKnown || r.Kind == protocol.KindDeposit && !slices.Contains(l.Accounts(), r.To) {
+		fee = plus(fee, fees.Opening)
+	}
 	switch {
 	case r.Kind == protocol.KindDeposit && !plus(l.locked, r.Amount).IsUint64():
 		return protocol.Overflow
+	case !recipientKnown && !l.hasRoom():
+		return protocol.AccountLimit
 	case flaw(r) != "":
 		return flaw(r)
-	case !known:
+	case !senderKnown:
 		return protocol.InsufficientFunds
 	}
-	if failure := l.purses.debit(r, r.Amount, l.height); failure != "" {
+	if failure := l.purses.checkDebit(r, plus(fee, r.Amount), l.height); failure != "" {
 		return failure
 	}
+	l.purses.debit(r, plus(fee, r.Amount), fees.GapBond)
+	l.collect(fee)
 	if r.Kind == protocol.KindTransfer {
 		l.purses.credit(r.To, r.Amount)
 		return ""
 	}
+	l.purses.credit(r.To, 0)
 	l.locked = plus(l.locked, r.Amount)
 	l.Queue = append(l.Queue, protocol.Entry{Height: l.height, Request: r})
 	return ""

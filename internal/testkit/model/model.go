@@ -15,13 +15,15 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// join concatenates fields, with numbers in eight big-endian bytes.
+// join concatenates fields, with numbers in big-endian bytes.
 func join(fields ...any) []byte {
 	var b []byte
 	for _, field := range fields {
 		switch field := field.(type) {
 		case byte:
 			b = append(b, field)
+		case uint32:
+			b = binary.BigEndian.AppendUint32(b, field)
 		case uint64:
 			b = binary.BigEndian.AppendUint64(b, field)
 		case []byte:
@@ -77,8 +79,14 @@ func (w Window) Fresh(nonce protocol.Nonce) bool {
 func (w Window) Use(nonce protocol.Nonce) Window {
 	w.used = append(slices.Clone(w.used), nonce)
 	slices.Sort(w.used)
-	if _, gaps := w.Summary(); len(gaps) > protocol.MaxGaps {
-		w.floor = gaps[0].To
+	return w.Keep(protocol.MaxGaps)
+}
+
+// Keep returns the window after it has slid past all but its highest count gaps.
+func (w Window) Keep(count int) Window {
+	_, gaps := w.Summary()
+	if len(gaps) > count {
+		w.floor = gaps[len(gaps)-count-1].To
 	}
 	return w
 }
@@ -124,19 +132,33 @@ func (p purses) credit(key protocol.Key, amount protocol.Amount) {
 	p[key] = purse{plus(number(p.balance(key)), amount), p[key].window}
 }
 
-// debit takes amount from the sender of r, unless it returns a failure.
-func (p purses) debit(r protocol.Request, amount protocol.Amount, now protocol.Height) protocol.Code {
+// checkDebit says why the sender of r cannot pay amount, if it cannot.
+func (p purses) checkDebit(r protocol.Request, amount *big.Int, now protocol.Height) protocol.Code {
 	holder := p[r.From]
 	switch {
 	case !holder.window.Fresh(r.Nonce):
 		return protocol.NonceUsed
 	case now > r.Expiry:
 		return protocol.Expired
-	case amount == 0 || holder.balance.Cmp(number(amount)) < 0:
+	case amount.Sign() == 0 || holder.balance.Cmp(amount) < 0:
 		return protocol.InsufficientFunds
 	}
-	p[r.From] = purse{new(big.Int).Sub(holder.balance, number(amount)), holder.window.Use(r.Nonce)}
 	return ""
+}
+
+// debit takes amount from the sender of r, and forgets the gaps that the rest no longer pays for.
+func (p purses) debit(r protocol.Request, amount *big.Int, gapBond protocol.Amount) {
+	const freeGaps = 8
+	holder := p[r.From]
+	holder.balance = new(big.Int).Sub(holder.balance, amount)
+	if r.Kind != protocol.KindExit {
+		holder.window = holder.window.Use(r.Nonce)
+	}
+	if gapBond > 0 {
+		bonded := min(cents(holder.balance)/gapBond, protocol.MaxGaps)
+		holder.window = holder.window.Keep(freeGaps + int(bonded))
+	}
+	p[r.From] = holder
 }
 
 // flaw returns what is wrong with a request in any state.

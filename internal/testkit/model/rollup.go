@@ -21,6 +21,7 @@ type Rollup struct {
 	Burns    []protocol.Burn
 
 	chain     protocol.Hash
+	fees      protocol.Fees
 	keys      []protocol.Key
 	purses    purses
 	clock     protocol.Height
@@ -30,7 +31,7 @@ type Rollup struct {
 
 // NewRollup returns the rollup at genesis.
 func NewRollup(genesis *protocol.Genesis, chain protocol.Hash) *Rollup {
-	r := &Rollup{chain: chain, purses: purses{}, authentic: map[protocol.Request]bool{}}
+	r := &Rollup{chain: chain, fees: genesis.Params.Fees, purses: purses{}, authentic: map[protocol.Request]bool{}}
 	for i, balance := range genesis.Balances {
 		r.credit(genesis.Keys[i], balance)
 	}
@@ -93,21 +94,51 @@ func (r *Rollup) execute(request protocol.Request, now protocol.Height) Outcome 
 		return Outcome{Failure: protocol.UnknownAccount}
 	case request.Kind == protocol.KindPay && !slices.Contains(r.keys, request.To):
 		return Outcome{Failure: protocol.UnknownPayee}
+	case request.Kind == protocol.KindExit:
+		return r.exit(request)
 	case flaw(request) != "":
 		return Outcome{Failure: flaw(request)}
 	case amount == 0:
 		amount = r.purses.balance(request.From)
 	}
-	if failure := r.purses.debit(request, amount, now); failure != "" {
+	if failure := r.purses.checkDebit(request, number(amount), now); failure != "" {
 		return Outcome{Failure: failure}
 	}
+	if request.Kind == protocol.KindBurn && request.To != request.From && amount < r.fees.Opening {
+		return Outcome{Failure: protocol.BelowFee}
+	}
+	r.purses.debit(request, number(amount), r.fees.GapBond)
 	if request.Kind == protocol.KindPay {
 		r.credit(request.To, amount)
 	} else {
-		r.Burns = append(r.Burns, protocol.Burn{Recipient: request.To, Amount: amount, Request: requestID(r.chain, request)})
+		r.burn(request, amount)
 	}
 	return Outcome{Moved: amount}
 }
+
+// exit looks at no nonce and no expiry, so only an empty account can make it fail.
+func (r *Rollup) exit(request protocol.Request) Outcome {
+	amount := r.purses.balance(request.From)
+	if amount == 0 {
+		return Outcome{Failure: protocol.InsufficientFunds}
+	}
+	r.purses.debit(request, number(amount), r.fees.GapBond)
+	r.burn(request, amount)
+	return Outcome{Moved: amount}
+}
+
+func (r *Rollup) burn(request protocol.Request, amount protocol.Amount) {
+	r.Burns = append(r.Burns, protocol.Burn{
+		Exit:      request.Kind == protocol.KindExit,
+		Sender:    protocol.AccountIndex(slices.Index(r.keys, request.From)),
+		Recipient: request.To,
+		Amount:    amount,
+		Request:   requestID(r.chain, request),
+	})
+}
+
+// Balance returns the money in a rollup account.
+func (r *Rollup) Balance(key protocol.Key) protocol.Amount { return r.purses.balance(key) }
 
 func (r *Rollup) credit(key protocol.Key, amount protocol.Amount) {
 	if _, open := r.purses[key]; !open {
@@ -135,7 +166,11 @@ func (r *Rollup) Commitment() protocol.Commitment {
 		supply.Add(supply, holder.balance)
 	}
 	for _, burn := range r.Burns {
-		burns = append(burns, digest(2, burn.Recipient[:], uint64(burn.Amount), burn.Request[:]))
+		kind := protocol.KindBurn
+		if burn.Exit {
+			kind = protocol.KindExit
+		}
+		burns = append(burns, digest(2, byte(kind), uint32(burn.Sender), burn.Recipient[:], uint64(burn.Amount), burn.Request[:]))
 		burned = plus(burned, burn.Amount)
 	}
 	return protocol.Commitment{

@@ -23,7 +23,49 @@ func (w *World) auditPromises() error {
 	if len(w.executed) < processed {
 		w.executed = queue[:processed]
 	}
-	return cmp.Or(w.auditSolvency(queue, processed), w.auditClaims())
+	return cmp.Or(w.auditSolvency(queue, processed), w.auditClaims(), w.auditQueuedExits(queue), w.auditGaps())
+}
+
+// auditQueuedExits checks that an exit's bytes work once on a fork, that no account has
+// two exits unsettled (P10), and that only an empty account makes one fail (P9).
+func (w *World) auditQueuedExits(queue []protocol.Entry) error {
+	tip := w.Tip()
+	for i := len(queue) - len(tip.Block.Entries()); i < len(queue); i++ {
+		exit := &queue[i].Request
+		if exit.Kind != protocol.KindExit {
+			continue
+		}
+		for _, earlier := range queue[:i] {
+			switch {
+			case earlier.Request.Kind != protocol.KindExit || earlier.Request.From != exit.From:
+			case earlier.Request == *exit:
+				return fmt.Errorf("P9: the exit of block %d is queued again", earlier.Height)
+			case earlier.Height > tip.Block.Settled.Clock:
+				return fmt.Errorf("P10: an exit is queued while that of block %d is not settled", earlier.Height)
+			}
+		}
+	}
+	for _, receipt := range tip.Receipts {
+		if receipt.Request.Kind == protocol.KindExit && receipt.Failure != "" && receipt.Failure != protocol.InsufficientFunds {
+			return fmt.Errorf("P9: an exit fails with %s", string(receipt.Failure))
+		}
+	}
+	return nil
+}
+
+// auditGaps checks that each account's balance pays for its nonce gaps (P10).
+func (w *World) auditGaps() error {
+	state, bond := w.Tip().Engine.State, w.Genesis.Params.Fees.GapBond
+	if bond == 0 {
+		return nil
+	}
+	for i := range protocol.AccountIndex(state.Accounts()) {
+		gaps := protocol.Amount(len(state.Nonces(i).Gaps))
+		if gaps > protocol.FreeGaps+state.Balance(i)/bond {
+			return fmt.Errorf("P10: account %d has %d nonce gaps and %d cents", i, gaps, state.Balance(i))
+		}
+	}
+	return nil
 }
 
 // auditQueue checks P2 and P3, and returns how many entries have been processed.
@@ -126,18 +168,53 @@ func (w *World) auditTip(old []*Frame) error {
 	case len(queue) < len(w.executed) || !slices.Equal(queue[:len(w.executed)], w.executed):
 		return errors.New("P2: a reorg took an entry that had been processed")
 	}
-	for _, rider := range Riders {
-		key := rider.Key()
-		if balance, _ := tip.Account(&key); balance != w.Tip().Model.Balance(key) {
-			return fmt.Errorf("%v has %d on the base chain, and %d in the model", key, balance, w.Tip().Model.Balance(key))
-		}
-	}
-	return w.auditExits()
+	return cmp.Or(w.auditBaseMoney(), w.auditAccounts(), w.auditPool(), w.auditUnpaidBurns())
 }
 
-// auditExits checks the other half of P5: the bridge would take a claim for
+// auditBaseMoney checks that fees and claims neither make nor lose a cent: base
+// accounts and the bridge together hold what they did at genesis (P1).
+func (w *World) auditBaseMoney() error {
+	issued, held := new(big.Int), new(big.Int)
+	for _, balance := range slices.Concat(w.Genesis.BaseBalances, w.Genesis.Balances) {
+		add(issued, balance)
+	}
+	for _, key := range w.Tip().Model.BaseAccounts() {
+		balance, _ := w.Chain.Tip().Account(&key)
+		add(held, balance)
+	}
+	add(held, w.Tip().Block.Locked-w.Tip().Block.Claimed)
+	if held.Cmp(issued) != 0 {
+		return fmt.Errorf("P1: base accounts and the bridge hold %v, of %v at genesis", held, issued)
+	}
+	return nil
+}
+
+// auditAccounts compares with the model what no header covers: base balances and turns.
+func (w *World) auditAccounts() error {
+	tip, ledger := w.Chain.Tip(), w.Tip().Model
+	for _, key := range ledger.BaseAccounts() {
+		balance, _ := tip.Account(&key)
+		standing, _ := tip.Standing(&key)
+		switch {
+		case balance != ledger.Balance(key):
+			return fmt.Errorf("%v has %d on the base chain, and %d in the model", key, balance, ledger.Balance(key))
+		case standing.Turn != ledger.Turn(key):
+			return fmt.Errorf("P9: an account has turn %d, and on this fork should have %d", standing.Turn, ledger.Turn(key))
+		}
+	}
+	return nil
+}
+
+func (w *World) auditPool() error {
+	if most := model.PoolBound(&w.Genesis.Params.Space); w.Chain.Waiting() > most {
+		return fmt.Errorf("P10: the pool holds %d transactions, and its bound is %d", w.Chain.Waiting(), most)
+	}
+	return nil
+}
+
+// auditUnpaidBurns checks the other half of P5: the bridge would take a claim for
 // exactly those final burns that this fork has not paid.
-func (w *World) auditExits() error {
+func (w *World) auditUnpaidBurns() error {
 	paid := map[protocol.BurnIndex]bool{}
 	for _, frame := range w.Fork {
 		for _, tx := range frame.Block.Txs {
@@ -185,5 +262,5 @@ func auditRules(parent, frame *Frame) error {
 	case frame.Commitment != commitment:
 		return fmt.Errorf("it settles to\n%+v\nand in the model to\n%+v", frame.Commitment, commitment)
 	}
-	return nil
+	return ledger.CheckBacklog()
 }

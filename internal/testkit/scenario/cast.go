@@ -19,6 +19,7 @@ var (
 	Carol    = Signer("carol") // has 1000 on the base chain, and no rollup account
 	Dave     = Signer("dave")  // is not in the genesis
 	Operator = Signer("operator")
+	Treasury = Signer("treasury") // gets the fees, if there are any
 
 	Riders = []protocol.Signer{Alice, Bob, Carol, Dave}
 
@@ -69,10 +70,22 @@ func Scaled(reorg, growth protocol.Height) func(*protocol.Genesis) {
 	}
 }
 
+// WithFees sets the fees.
+func WithFees(flat, opening, gapBond protocol.Amount) func(*protocol.Genesis) {
+	return func(g *protocol.Genesis) {
+		g.Params.Fees = protocol.Fees{Account: Treasury.Key(), Flat: flat, Opening: opening, GapBond: gapBond}
+	}
+}
+
 // Sign returns a request as a transaction.
 func Sign(chain protocol.Hash, from protocol.Signer, r protocol.Request) *protocol.Tx {
 	r.Sign(chain, from)
 	return must(protocol.DecodeTx(chain, r.Encode(chain)))
+}
+
+// Exit returns the exit that signs a height, as a transaction.
+func Exit(chain protocol.Hash, from protocol.Signer, height protocol.Height) *protocol.Tx {
+	return Sign(chain, from, protocol.Request{Kind: protocol.KindExit, To: from.Key(), Expiry: height + protocol.ExitLifetime})
 }
 
 // must is for steps that only a mistake in a test can make fail.

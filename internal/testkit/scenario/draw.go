@@ -41,15 +41,17 @@ func (w *World) DrawOp(t *rapid.T, now protocol.Height) protocol.Op {
 // DrawTx draws a transaction of any kind, which the next block will often take.
 func (w *World) DrawTx(t *rapid.T) *protocol.Tx {
 	chain, next, burns := w.Genesis.Chain, w.Height()+1, w.Tip().Commitment.Burns
-	switch kind := rapid.SampledFrom([]string{"batch", "claim", "fallback", "forced", "base"}).Draw(t, "kind"); {
+	switch kind := rapid.SampledFrom([]string{"batch", "claim", "fallback", "forced", "exit", "base"}).Draw(t, "kind"); {
 	case kind == "batch":
 		return w.drawBatch(t)
 	case kind == "claim" && burns > 0:
-		size := mostly(t, "log", rapid.Just(max(1, w.final(next).Commitment.Burns)), 1, burns)
+		size := mostly(t, "log", rapid.Just(max(1, w.final(next).Commitment.Burns)), 1, burns, max(1, w.final(next.Minus(3)).Commitment.Burns))
 		return w.Claim(between(0, size-1).Draw(t, "burn"), size, rapid.Uint64Range(0, 2).Draw(t, "tag"))
 	case kind == "fallback":
 		overdue := w.Genesis.Params.Overdue(next)
 		return protocol.NewFallback(chain, between(overdue.Minus(2), overdue+1).Draw(t, "clock"))
+	case kind == "exit":
+		return Exit(chain, rapid.SampledFrom(Riders).Draw(t, "from"), mostly(t, "signed at", between(next.Minus(3), next), 0, next+1))
 	case kind == "forced":
 		return DrawRequest(t, chain, next, protocol.KindPay, protocol.KindBurn)
 	default:

@@ -31,16 +31,16 @@ type opening struct {
 // overdue after 4 blocks and the last call after 6.
 var shallowOpenings = []opening{
 	{"genesis", "", 4, []string{"deposit credited", "claim paid", "early batch held back", "nonce_used"}},
-	{"overdue", "deposit . exit . . .", 3, []string{"fallback", "last-call", "skips_overdue", "behind_fallback", "not_overdue"}},
-	{"last call", "exit . . . . . . .", 3, []string{"last-call", "claim paid after a reorg", "unknown_burn_root"}},
-	{"claims", "batch-exit . .", 3, []string{"claim unwound and paid again", "already_claimed"}},
+	{"overdue", "deposit . burn . . .", 3, []string{"fallback", "last-call", "skips_overdue", "behind_fallback", "not_overdue"}},
+	{"last call", "burn . . . . . . .", 3, []string{"last-call", "claim paid after a reorg", "unknown_burn_root"}},
+	{"claims", "batch-burn . .", 3, []string{"claim unwound and paid again", "already_claimed"}},
 }
 
 // These are for reorgs of 2 with growth 1: finality 3, overdue 6, last call 9.
 var deepOpenings = []opening{
-	{"eligible", "deposit . exit . .", 2, []string{"deposit credited", "early batch held back"}},
-	{"overdue", "deposit . exit . . . . . . .", 2, []string{"fallback", "last-call", "skips_overdue"}},
-	{"claims", "batch-exit . . .", 3, []string{"claim unwound and paid again", "already_claimed"}},
+	{"eligible", "deposit . burn . .", 2, []string{"deposit credited", "early batch held back"}},
+	{"overdue", "deposit . burn . . . . . . .", 2, []string{"fallback", "last-call", "skips_overdue"}},
+	{"claims", "batch-burn . . .", 3, []string{"claim unwound and paid again", "already_claimed"}},
 }
 
 // TestEveryInterleaving checks P1 to P5 in every state within reach of each opening.
@@ -100,7 +100,7 @@ func newSearch(t *testing.T, reorg protocol.Height, script string) (*search, nod
 		"deposit":      sign(Carol, protocol.KindDeposit, Dave, 300, 0),
 		"double-spend": sign(Carol, protocol.KindTransfer, Alice, 900, 0),
 		"fare":         sign(Alice, protocol.KindPay, Bob, 100, 0),
-		"exit":         sign(Alice, protocol.KindBurn, Dave, protocol.Everything, 1),
+		"burn":         sign(Alice, protocol.KindBurn, Dave, protocol.Everything, 1),
 		"theft":        sign(Operator, protocol.KindBurn, Operator, protocol.Everything, 0),
 	}
 	n := node{World: world}
@@ -133,7 +133,7 @@ func (s *search) explore(n node, left int) {
 
 func (s *search) moves(n node) []move {
 	var moves []move
-	for _, name := range []string{"deposit", "fare", "exit"} {
+	for _, name := range []string{"deposit", "fare", "burn"} {
 		moves = append(moves, move{name: name, tx: s.requests[name]})
 	}
 	if queue, processed := n.Queue(), int(n.Tip().Block.Inbox.Processed); processed < len(queue) {
@@ -151,13 +151,13 @@ func (s *search) moves(n node) []move {
 			moves = append(moves, move{name: "post-again", tx: tx})
 		}
 	}
-	return slices.Concat(moves, s.batches(n), s.reorgs(n))
+	return slices.Concat(moves, s.batches(n), reorgMoves(n.World, s.requests["double-spend"]))
 }
 
 func (s *search) batches(n node) []move {
 	inbox, next := n.Tip().Block.Inbox, n.Height()+1
 	eligible, overdue := n.Genesis.Params.Eligible(next), n.Genesis.Params.Overdue(next)
-	fare, exit, theft := n.Op(s.requests["fare"].Request), n.Op(s.requests["exit"].Request), n.Op(s.requests["theft"].Request)
+	fare, burn, theft := n.Op(s.requests["fare"].Request), n.Op(s.requests["burn"].Request), n.Op(s.requests["theft"].Request)
 	theft.From = 1 // bob
 	batch := func(name string, clock protocol.Height, ops ...protocol.Op) move {
 		mark := n.Mark(max(clock, inbox.BatchClock))
@@ -168,21 +168,22 @@ func (s *search) batches(n node) []move {
 		return move{name: name, tx: s.sealed[key]}
 	}
 	return []move{
-		batch("batch-exit", eligible, protocol.Advance(eligible), exit),
+		batch("batch-burn", eligible, protocol.Advance(eligible), burn),
 		batch("batch-slow-thief", overdue, fare, theft, protocol.Advance(overdue)),
 		batch("batch-censors", overdue.Minus(1), protocol.Advance(overdue.Minus(1))),
 		batch("batch-early", eligible+1, protocol.Advance(eligible+1)),
 	}
 }
 
-func (s *search) reorgs(n node) (moves []move) {
-	depths := n.Genesis.Params.Depths
-	for depth := range min(depths.Reorg, n.Height()) {
+// reorgMoves returns every kind of reorg. Those that "replace" put rival ahead of the orphans.
+func reorgMoves(w *World, rival *protocol.Tx) (moves []move) {
+	depths := w.Genesis.Params.Depths
+	for depth := range min(depths.Reorg, w.Height()) {
 		for growth := range depths.Growth + 1 {
 			for i, mode := range []string{"remine", "shuffle", "drop", "replace"} {
 				r := &chain.Reorg{Depth: depth + 1, Growth: growth, Orphans: chain.Orphans(i % 3)}
 				if mode == "replace" {
-					r.Inject = []*protocol.Tx{s.requests["double-spend"]}
+					r.Inject = []*protocol.Tx{rival}
 				}
 				moves = append(moves, move{name: fmt.Sprintf("%s-%d+%d", mode, r.Depth, growth), reorg: r})
 			}

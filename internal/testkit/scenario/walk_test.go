@@ -18,13 +18,18 @@ import (
 // cramped makes every share of a block small enough for a test to fill.
 func cramped(g *protocol.Genesis) {
 	g.Params.Space = protocol.Space{
-		BatchBytes: protocol.MaxBatchSize, Batches: 2, Fallbacks: 1, Transfers: 2, Deposits: 2, Forced: 3, Claims: 2, ForcedPerAccount: 1,
+		BatchBytes: protocol.MaxBatchSize, Batches: 2, Fallbacks: 1, Transfers: 2, Deposits: 2, Forced: 3, Exits: 1, Claims: 2,
+		ForcedPerAccount: 1, Backlog: 4, Accounts: protocol.MaxAccounts,
 	}
 }
 
 func drawWorld(t *rapid.T) *World {
 	reorg, growth := between[protocol.Height](1, 4).Draw(t, "reorg"), between[protocol.Height](0, 2).Draw(t, "growth")
-	return NewWorld(Genesis(Scaled(reorg, growth), cramped))
+	fees := rapid.SampledFrom([]protocol.Fees{{}, {Flat: 1, Opening: 100, GapBond: 300}, {Opening: 300}}).Draw(t, "fees")
+	return NewWorld(Genesis(Scaled(reorg, growth), cramped, WithFees(fees.Flat, fees.Opening, fees.GapBond), func(g *protocol.Genesis) {
+		g.Params.Depths.ProofLifetime = between[protocol.Height](1, 6).Draw(t, "proof lifetime")
+		g.Params.Space.Accounts = rapid.SampledFrom([]uint32{protocol.MaxAccounts, 4, 3}).Draw(t, "accounts")
+	}))
 }
 
 func drawReorg(t *rapid.T, w *World) *chain.Reorg {
@@ -111,7 +116,7 @@ func TestCopiesOfAChainAreIndependentAndAgree(t *testing.T) {
 		for range 5 { // none of which the snapshot or the others may notice
 			drawRound(t, stray)
 		}
-		if err := codec.Decode(codec.Encode(snapshot), func(r *codec.Reader) { restored.Chain = chain.Read(r, original.Genesis, &bridge.Bits{}) }); err != nil {
+		if err := codec.Decode(codec.Encode(snapshot), func(r *codec.Reader) { restored.Chain = chain.Read(r, original.Genesis, restored.Paid) }); err != nil {
 			t.Fatal(err)
 		}
 		for range 8 {
