@@ -1,0 +1,178 @@
+package burnlog
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	hashSize = len(protocol.Hash{})
+	// writeBackAfter is the size from which a write is sent on to the disk at once.
+	// Left to the next Sync, such writes would add up and delay every other sync.
+	writeBackAfter = 256 << 10
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// tier is one file of equal records, each followed by its checksum.
+type tier struct {
+	number int
+	file   vfs.File // nil once the log is closed
+	cache  [cachedTiles]atomic.Pointer[tile]
+}
+
+// checksum depends on where a record belongs, so that one in the wrong place is caught.
+func (t *tier) checksum(index uint64, record []byte) uint32 {
+	place := uint32(index)*tierCount + uint32(t.number)
+	return crc32.Update(place, castagnoli, record)
+}
+
+func (t *tier) writeBurns(first uint64, burns []protocol.Burn) error {
+	return t.write(first, len(burns), protocol.BurnSize, func(out []byte, i int) []byte {
+		return burns[i].Append(out)
+	})
+}
+
+func (t *tier) writeHashes(first uint64, hashes []protocol.Hash) error {
+	return t.write(first, len(hashes), hashSize, func(out []byte, i int) []byte {
+		return append(out, hashes[i][:]...)
+	})
+}
+
+// write writes count records of the given size, starting with record first.
+func (t *tier) write(first uint64, count, size int, appendRecord func(out []byte, i int) []byte) error {
+	if t.file == nil {
+		return ErrClosed
+	}
+	stride := size + crc32.Size
+	out := make([]byte, 0, count*stride)
+	for i := range count {
+		out = appendRecord(out, i)
+		out = binary.BigEndian.AppendUint32(out, t.checksum(first+uint64(i), out[i*stride:]))
+	}
+	offset := int64(first) * int64(stride)
+	_, err := t.file.WriteAt(out, offset)
+	if err == nil && len(out) >= writeBackAfter {
+		_, err = t.file.SyncTo(offset + int64(len(out)))
+	}
+	if err != nil {
+		return fmt.Errorf("writing tier %d of the burn log: %w", t.number, err)
+	}
+	return nil
+}
+
+func (t *tier) readBurns(first uint64, count int) ([]protocol.Burn, error) {
+	encoded, err := t.read(first, count, protocol.BurnSize)
+	if err != nil {
+		return nil, err
+	}
+	burns, err := protocol.DecodeBurns(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("%w: decoding from burn %d: %v", ErrDamaged, first, err)
+	}
+	return burns, nil
+}
+
+func (t *tier) readHashes(first uint64, into []protocol.Hash) error {
+	encoded, err := t.read(first, len(into), hashSize)
+	if err != nil {
+		return err
+	}
+	for i := range into {
+		into[i] = protocol.Hash(encoded[i*hashSize:])
+	}
+	return nil
+}
+
+// read returns count records of the given size, checked and without their checksums.
+func (t *tier) read(first uint64, count, size int) ([]byte, error) {
+	if t.file == nil {
+		return nil, ErrClosed
+	}
+	stride := size + crc32.Size
+	in := make([]byte, count*stride)
+	n, err := t.file.ReadAt(in, int64(first)*int64(stride))
+	if n < len(in) {
+		return nil, fmt.Errorf("%w: reading tier %d from record %d: %v", ErrDamaged, t.number, first, err)
+	}
+	for i := range count {
+		index := first + uint64(i)
+		record := in[i*stride:][:size]
+		if binary.BigEndian.Uint32(in[i*stride+size:]) != t.checksum(index, record) {
+			return nil, fmt.Errorf("%w: record %d of tier %d does not match its checksum", ErrDamaged, index, t.number)
+		}
+		copy(in[i*size:], record)
+	}
+	return in[:count*size], nil
+}
+
+// head says how much of the tiers is synced. The root ties it to their content.
+type head struct {
+	size uint64
+	root protocol.Hash
+}
+
+const (
+	headFile = "head"
+	headSize = 8 + hashSize
+)
+
+// readHead returns the head of an empty log if there is no file.
+func readHead(files vfs.FS, dir string) (head, error) {
+	file, err := files.Open(files.PathJoin(dir, headFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return head{}, nil
+	}
+	if err != nil {
+		return head{}, fmt.Errorf("opening the burn log's head: %w", err)
+	}
+	defer file.Close()
+	encoded := make([]byte, headSize+crc32.Size)
+	if _, err := io.ReadFull(file, encoded); err != nil {
+		return head{}, fmt.Errorf("%w: reading its head: %v", ErrDamaged, err)
+	}
+	saved := head{size: binary.BigEndian.Uint64(encoded), root: protocol.Hash(encoded[8:])}
+	if binary.BigEndian.Uint32(encoded[headSize:]) != crc32.Checksum(encoded[:headSize], castagnoli) || saved.size > maxSize {
+		return head{}, fmt.Errorf("%w: its head does not match its checksum", ErrDamaged)
+	}
+	return saved, nil
+}
+
+// writeHead replaces the head in one step, and durably.
+func writeHead(files vfs.FS, dir string, h head) error {
+	encoded := binary.BigEndian.AppendUint64(nil, h.size)
+	encoded = append(encoded, h.root[:]...)
+	encoded = binary.BigEndian.AppendUint32(encoded, crc32.Checksum(encoded, castagnoli))
+
+	path := files.PathJoin(dir, headFile)
+	draft := path + ".tmp"
+	file, err := files.Create(draft, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(encoded)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := files.Rename(draft, path); err != nil {
+		return err
+	}
+	return syncDir(files, dir)
+}
+
+func syncDir(files vfs.FS, dir string) error {
+	handle, err := files.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(handle.Sync(), handle.Close())
+}
