@@ -1,0 +1,213 @@
+package fair
+
+import (
+	"container/heap"
+	"container/list"
+	"sync"
+	"time"
+)
+
+// Quota bounds something that callers hold, such as bytes, calls or connections. One
+// source may use all of it. But when it is full, room is taken from the source that
+// holds most, so each of n sources can always have an nth.
+type Quota struct {
+	Limit int
+	// Tenure is how long a hold is safe from a source that has no other. Without that
+	// rule, enough sources with a little each would keep a newcomer out for ever.
+	Tenure time.Duration
+
+	mutex   sync.Mutex
+	used    int
+	holders map[Source]*holder
+	order   holderHeap
+	serial  uint64
+}
+
+type holder struct {
+	source Source
+	size   int
+	holds  list.List // of *Hold, oldest first; never empty
+	index  int       // in order
+}
+
+func (h *holder) oldest() *Hold { return h.holds.Front().Value.(*Hold) }
+
+// Hold is a part of a Quota, until it is released or evicted.
+type Hold struct {
+	quota  *Quota
+	holder *holder
+	place  *list.Element // nil once it has ended
+	size   int
+	since  time.Time
+	serial uint64
+	evict  func()
+}
+
+// Take returns a hold of some size, or nil if the source already has its share of a
+// full quota. If the hold is evicted later, evict is called once, with no lock held.
+// It must not block, and may come just after Release.
+func (q *Quota) Take(source Source, size int, evict func()) *Hold {
+	hold := q.Add(source, 0, evict)
+	if !hold.Grow(size) {
+		hold.Release()
+		return nil
+	}
+	return hold
+}
+
+// Add is like Take, but ignores the limit. It is for what exists already, and goes with [Hold.Displace].
+func (q *Quota) Add(source Source, size int, evict func()) *Hold {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.serial++
+	hold := &Hold{quota: q, holder: q.holders[source], since: time.Now(), serial: q.serial, evict: evict}
+	if hold.holder != nil {
+		hold.place = hold.holder.holds.PushBack(hold)
+	} else {
+		if q.holders == nil {
+			q.holders = map[Source]*holder{}
+		}
+		hold.holder = &holder{source: source}
+		hold.place = hold.holder.holds.PushBack(hold)
+		q.holders[source] = hold.holder
+		heap.Push(&q.order, hold.holder)
+	}
+	q.resize(hold, size)
+	return hold
+}
+
+// Used returns the size of all holds together.
+func (q *Quota) Used() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.used
+}
+
+// Grow adds to a hold, and reports whether there was room or it could be made.
+func (h *Hold) Grow(size int) bool {
+	q := h.quota
+	var evicted []*Hold
+	defer func() { notify(evicted) }()
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if h.place == nil || h.size+size > q.Limit {
+		return false
+	}
+	for q.used+size > q.Limit {
+		rival := q.order.largestExcept(h.holder)
+		if rival == nil {
+			return false
+		}
+		holdsMore := rival.size > h.holder.size+size
+		hadItsTime := h.holder.holds.Len() == 1 && time.Since(rival.oldest().since) >= q.Tenure
+		if !holdsMore && !hadItsTime {
+			return false
+		}
+		evicted = append(evicted, rival.oldest())
+		q.remove(rival.oldest())
+	}
+	q.resize(h, size)
+	return true
+}
+
+// Displace evicts other holds until no more than limit is used: each time the oldest
+// of the source that holds most, even if that is h's own.
+func (h *Hold) Displace(limit int) {
+	q := h.quota
+	var evicted []*Hold
+	defer func() { notify(evicted) }()
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for q.used > limit && len(q.order) > 0 {
+		rival := q.order[0]
+		if rival.oldest() == h {
+			rival = q.order.largestExcept(h.holder)
+		}
+		if rival == nil {
+			return
+		}
+		evicted = append(evicted, rival.oldest())
+		q.remove(rival.oldest())
+	}
+}
+
+// Release gives the room back. It may be called more than once, and on nil.
+func (h *Hold) Release() {
+	if h == nil {
+		return
+	}
+	h.quota.mutex.Lock()
+	defer h.quota.mutex.Unlock()
+	if h.place != nil {
+		h.quota.remove(h)
+	}
+}
+
+func notify(evicted []*Hold) {
+	for _, hold := range evicted {
+		hold.evict()
+	}
+}
+
+func (q *Quota) resize(h *Hold, change int) {
+	q.used += change
+	h.size += change
+	h.holder.size += change
+	heap.Fix(&q.order, h.holder.index)
+}
+
+func (q *Quota) remove(h *Hold) {
+	q.resize(h, -h.size)
+	if h.holder.holds.Len() == 1 {
+		heap.Remove(&q.order, h.holder.index)
+		delete(q.holders, h.holder.source)
+	} else {
+		h.holder.holds.Remove(h.place)
+		heap.Fix(&q.order, h.holder.index)
+	}
+	h.place = nil
+}
+
+// holderHeap has the largest holder at its top, and of equal ones that with the oldest hold.
+type holderHeap []*holder
+
+func (h holderHeap) largestExcept(except *holder) *holder {
+	switch {
+	case h[0] != except:
+		return h[0]
+	case len(h) == 1:
+		return nil
+	case len(h) > 2 && h.Less(2, 1):
+		return h[2]
+	}
+	return h[1]
+}
+
+func (h holderHeap) Len() int { return len(h) }
+
+func (h holderHeap) Less(i, j int) bool {
+	if h[i].size != h[j].size {
+		return h[i].size > h[j].size
+	}
+	return h[i].oldest().serial < h[j].oldest().serial
+}
+
+func (h holderHeap) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].index = i
+	h[j].index = j
+}
+
+func (h *holderHeap) Push(element any) {
+	added := element.(*holder)
+	added.index = len(*h)
+	*h = append(*h, added)
+}
+
+func (h *holderHeap) Pop() any {
+	last := len(*h) - 1
+	removed := (*h)[last]
+	(*h)[last] = nil
+	*h = (*h)[:last]
+	return removed
+}
