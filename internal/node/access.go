@@ -6,7 +6,6 @@ import (
 	"net"
 	"net/http"
 	"strings"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -14,9 +13,6 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/node/door"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
-
-// bodyTimeout bounds the reading of a request that is not a stream.
-const bodyTimeout = time.Minute
 
 type callerKey struct{}
 
@@ -55,36 +51,6 @@ func RequireRole(role string, next http.Handler) http.Handler {
 		return nil
 	})
 }
-
-// limitCalls bounds how often one address may call, how long a request may take to
-// arrive, and how much of the answers may be left unread.
-func limitCalls(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !callerOf(r).MayCall() {
-			refuse(w, r, protocol.Busy.With("too many calls from your address"))
-			return
-		}
-		// Over HTTP/2, a body of no stated length may be a stream that lasts for days.
-		if r.ContentLength > 0 || r.ContentLength < 0 && r.ProtoMajor == 1 {
-			_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout)) // both protocols have deadlines
-		}
-		next.ServeHTTP(countedWriter{w, callerOf(r)}, r)
-	})
-}
-
-// countedWriter tells the door what a call holds while it waits for its caller to read.
-type countedWriter struct {
-	http.ResponseWriter
-	caller *door.Caller
-}
-
-func (w countedWriter) Write(p []byte) (int, error) {
-	defer w.caller.Owed(len(p))()
-	return w.ResponseWriter.Write(p)
-}
-
-func (w countedWriter) Flush()                      { w.ResponseWriter.(http.Flusher).Flush() }
-func (w countedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 func guard(next http.Handler, check func(*http.Request) error) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

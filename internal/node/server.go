@@ -25,6 +25,8 @@ const (
 	idleTimeout    = 5 * time.Minute
 	maxHeaderBytes = 16 << 10
 	maxStreams     = 128 // calls at once on one connection
+	// maxFrameSize is the most that a connection keeps as a buffer, for as long as it is open.
+	maxFrameSize = 64 << 10
 	// A client that has gone silent, or takes no bytes, loses its connection.
 	pingAfter    = time.Minute
 	writeTimeout = time.Minute
@@ -60,6 +62,9 @@ func Options(maxMessageSize int) connect.HandlerOption {
 	return connect.WithHandlerOptions(
 		connect.WithReadMaxBytes(maxMessageSize),
 		connect.WithCompression("gzip", nil, nil),
+		connect.WithCodec(binaryCodec{}),
+		connect.WithCodec(jsonCodec{name: "json"}),
+		connect.WithCodec(jsonCodec{name: "json; charset=utf-8"}),
 		connect.WithInterceptors(stableCodes{}),
 	)
 }
@@ -103,9 +108,12 @@ func (s *Server) Run(ctx context.Context) error {
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
 	server := &http.Server{
-		Handler: allowBrowsers(limitCalls(s.mux)), Protocols: &protocols, ConnContext: withCaller,
+		Handler: allowBrowsers(limitCalls(addMissingCodes(s.mux))), Protocols: &protocols, ConnContext: withCaller,
 		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
-		HTTP2:       &http.HTTP2Config{MaxConcurrentStreams: maxStreams, SendPingTimeout: pingAfter, WriteByteTimeout: writeTimeout},
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: maxStreams, MaxReadFrameSize: maxFrameSize,
+			SendPingTimeout: pingAfter, WriteByteTimeout: writeTimeout,
+		},
 		BaseContext: func(net.Listener) context.Context { return ctx },
 		ErrorLog:    slog.NewLogLogger(s.env.Log.Handler(), slog.LevelDebug),
 	}
@@ -166,7 +174,7 @@ func (stableCodes) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 
 func (stableCodes) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
 	return func(ctx context.Context, stream connect.StreamingHandlerConn) error {
-		return api.ToWire(next(ctx, stream))
+		return api.ToWire(withCode(next(ctx, stream)))
 	}
 }
 

@@ -7,7 +7,6 @@
 package door
 
 import (
-	"container/list"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -19,6 +18,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/internal/node/fair"
 	"github.com/kestrel-transit/kestrel/internal/pki"
 )
 
@@ -41,6 +41,7 @@ const (
 	Full        Reason = "full"
 	AddressFull Reason = "address_full"
 	SlowReader  Reason = "slow_reader"
+	Displaced   Reason = "displaced" // by an address with fewer connections, when all were taken
 )
 
 func (r Reason) Error() string { return string(r) }
@@ -64,24 +65,27 @@ type Listener struct {
 	ctx      context.Context
 	stop     context.CancelFunc
 	admitted chan net.Conn
-	turns    chan struct{} // an element for each handshake that is computing
-	next     chan struct{} // an element for the one newcomer that may wait for a turn
+	turns    chan struct{}   // an element for each handshake that is computing
+	next     *fair.Scheduler // picks the one newcomer that may wait for a turn
 
-	mu        sync.Mutex
-	open      map[*socket]struct{}
-	halfOpen  list.List // of *socket, oldest first
-	strangers int       // admitted, and not nodes
-	sources   map[netip.Prefix]*source
-	answers   list.List // of *answer, oldest first
-	unread    int       // their bytes
+	halfOpen  fair.Quota // connections that are being greeted
+	strangers fair.Quota // connections that were admitted, and are not of nodes
+	calls     fair.Quota // in progress
+	unread    fair.Quota // bytes of answers
+
+	mu      sync.Mutex
+	open    map[*socket]struct{}
+	sources map[fair.Source]*source
 }
 
 // New puts a door in front of inner, and begins to greet its connections.
 func New(inner net.Listener, config Config) *Listener {
 	l := &Listener{
 		Listener: inner, config: config, admitted: make(chan net.Conn),
-		turns: make(chan struct{}, config.Limits.HandshakeCores), next: make(chan struct{}, 1),
-		open: map[*socket]struct{}{}, sources: map[netip.Prefix]*source{},
+		turns: make(chan struct{}, config.Limits.HandshakeCores), next: fair.NewScheduler(1),
+		open: map[*socket]struct{}{}, sources: map[fair.Source]*source{},
+		strangers: fair.Quota{Limit: config.Limits.Connections, Tenure: connectionTenure},
+		calls:     fair.Quota{Limit: config.Limits.Calls, Tenure: callTenure},
 	}
 	l.ctx, l.stop = context.WithCancel(context.Background())
 	go l.acceptAll()

@@ -124,12 +124,20 @@ func TestConnectionsAreCounted(t *testing.T) {
 	p.enter("2001:db8::1")
 	p.wantEnded(p.knock("2001:db8::2", "GET"), AddressFull)
 	p.enter("127.0.0.1")
-	p.enter("127.0.0.1")
+	p.enter("::1")
 	p.wantEnded(p.knock("192.0.2.2", "GET"), Full)
 	first.Close()
 	first.Close()
 	p.enter("192.0.2.1")
 	p.wantEnded(p.knock("192.0.2.2", "GET"), Full)
+}
+
+func TestOnlyTheNodesOwnAddressHasNoLimit(t *testing.T) {
+	p := newPorch(t, func(c *Config) { c.Limits.PerAddress = 1 })
+	p.enter("127.0.0.1")
+	p.enter("127.0.0.1")
+	p.enter("127.1.0.1")
+	p.wantEnded(p.knock("127.1.0.1", "GET"), AddressFull)
 }
 
 func TestTheOldestHalfOpenConnectionMakesWay(t *testing.T) {
@@ -180,4 +188,49 @@ func allowed(caller Caller, calls int) (count int) {
 		}
 	}
 	return count
+}
+
+func TestAFullDoorTakesFromTheAddressWithMostConnections(t *testing.T) {
+	p := newPorch(t, func(c *Config) { c.Limits.Connections = 3 })
+	modest := p.enter("192.0.2.1")
+	oldest := p.knock("192.0.2.2", "GET")
+	if _, err := p.door.Accept(); err != nil {
+		t.Fatal(err)
+	}
+	p.enter("192.0.2.2")
+	p.wantEnded(p.knock("192.0.2.2", "GET"), Full)
+	p.enter("192.0.2.3")
+	p.wantEnded(oldest, Displaced)
+	if _, err := modest.Write([]byte("still there")); err != nil {
+		t.Errorf("an address with one connection lost it: %v", err)
+	}
+}
+
+func TestAFloodOfHalfOpenConnectionsDisplacesOnlyItsOwn(t *testing.T) {
+	p := newPorch(t, func(c *Config) { c.Limits.Connections, c.Limits.HalfOpen = 1, 2 })
+	slow := p.knock("192.0.2.1", "")
+	oldest := p.knock("192.0.2.2", "")
+	p.knock("192.0.2.2", "")
+	p.knock("192.0.2.2", "")
+	p.wantEnded(oldest, NotGreeted)
+	io.WriteString(slow, "GET")
+	if conn, err := p.door.Accept(); err != nil || CallerOf(conn).Address.String() != "192.0.2.1" {
+		t.Errorf("the slow caller was not let in: %v", err)
+	}
+}
+
+func TestUnreadAnswersCostTheAddressThatHasMost(t *testing.T) {
+	const size = 1 << 20
+	p := newPorch(t, func(c *Config) { c.Limits.Unread = 3 * size })
+	modest, hog := p.enter("192.0.2.1"), p.enter("192.0.2.2")
+	CallerOf(modest).Owed(size)
+	for range 3 {
+		CallerOf(hog).Owed(size)
+	}
+	if _, err := modest.Write([]byte("x")); err != nil {
+		t.Errorf("the oldest answer was cut off, though its address had no other: %v", err)
+	}
+	if _, err := hog.Write([]byte("x")); err == nil {
+		t.Error("nobody was cut off")
+	}
 }

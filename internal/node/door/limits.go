@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/kestrel-transit/kestrel/internal/node/fair"
 )
 
 const (
@@ -14,21 +16,25 @@ const (
 	mostHalfOpen    = 4 << 10
 	// usualFileLimit is assumed if the system will not say.
 	usualFileLimit = 1024
-	// siteBits is the part of an IPv6 address that one subscriber cannot vary.
-	siteBits = 64
+	// Once connections or calls are full, and no address has more than one, a newcomer
+	// takes the place of the oldest, if that has lasted this long.
+	connectionTenure = 10 * time.Second
+	callTenure       = 10 * time.Second
 	// patrolsPerStall is how many patrols in a row must find a write stuck.
 	patrolsPerStall = 4
 )
 
 // Limits bounds what strangers can make a node hold or do. A caller that proves
-// to be a node is not counted, so a crowd cannot keep it out.
+// to be a node is not counted, so a crowd cannot keep it out. Whatever is full makes
+// room at the cost of the address that holds most of it.
 type Limits struct {
 	Connections int
+	// Calls is how many may be in progress, streams included.
+	Calls int
 	// HalfOpen is the further room for connections that are still being greeted.
-	// When that is full too, the oldest of those makes way for the newest.
 	HalfOpen int
-	// PerAddress and CallRate, in calls a second, apply to each remote address
-	// other than loopback. 0 means no limit.
+	// PerAddress and CallRate, in calls a second, apply to each address other
+	// than 127.0.0.1 and ::1. 0 means no limit.
 	PerAddress, CallRate int
 	// HandshakeCores is how many handshakes may be computing at one moment.
 	HandshakeCores int
@@ -47,7 +53,7 @@ func DefaultLimits() Limits {
 	eighth := int(min(files.Cur/8, mostConnections))
 	return Limits{
 		Connections: min(6*eighth, mostConnections), HalfOpen: min(eighth, mostHalfOpen),
-		PerAddress: 1024, CallRate: 2000,
+		Calls: mostConnections, PerAddress: 1024, CallRate: 2000,
 		HandshakeCores: max(1, runtime.GOMAXPROCS(0)/2), HandshakeTime: 10 * time.Second,
 		StallTime: 30 * time.Second, Unread: 1 << 30,
 	}
@@ -62,70 +68,79 @@ func PeerLimits() Limits {
 
 // source is what the connections from one address share.
 type source struct {
-	prefix      netip.Prefix
 	connections int
 	calls       *rate.Limiter // nil for no limit
 }
 
-func prefixOf(address netip.Addr) netip.Prefix {
-	prefix, _ := address.Prefix(min(address.BitLen(), siteBits)) // the length is in range
-	return prefix
+// isOwnMachine leaves out the rest of 127.0.0.0/8, from which a drill plays strangers.
+func isOwnMachine(address netip.Addr) bool {
+	return address == netip.AddrFrom4([4]byte{127, 0, 0, 1}) || address == netip.IPv6Loopback()
 }
 
 // arrive counts a new connection as half open, at the cost of an older one if need be.
 func (l *Listener) arrive(s *socket) error {
 	remote, _ := netip.ParseAddrPort(s.RemoteAddr().String()) // one that is not IP is not loopback either
 	s.caller.Address = remote.Addr().Unmap()
-	oldest, err := l.count(s)
-	if oldest != nil {
-		_ = oldest.Close() // its greeting fails, and reports that
+	if err := l.count(s); err != nil {
+		return err
 	}
-	return err
+	// One that is closed here fails its greeting, which reports that.
+	hold := l.halfOpen.Add(s.caller.Source(), 1, func() { _ = s.Close() })
+	l.keep(s, hold)
+	limits := &l.config.Limits
+	hold.Displace(limits.Connections + limits.HalfOpen - l.strangers.Used())
+	return nil
 }
 
-func (l *Listener) count(s *socket) (oldest *socket, err error) {
+func (l *Listener) count(s *socket) error {
 	limits := &l.config.Limits
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !s.caller.Address.IsLoopback() {
-		prefix := prefixOf(s.caller.Address)
-		from := l.sources[prefix]
+	if !isOwnMachine(s.caller.Address) {
+		from := l.sources[s.caller.Source()]
 		if from == nil {
-			from = &source{prefix: prefix}
+			from = &source{}
 			if limits.CallRate > 0 {
 				from.calls = rate.NewLimiter(rate.Limit(limits.CallRate), limits.CallRate)
 			}
-			l.sources[prefix] = from
+			l.sources[s.caller.Source()] = from
 		}
 		if limits.PerAddress > 0 && from.connections >= limits.PerAddress {
-			return nil, AddressFull
+			return AddressFull
 		}
 		from.connections++
 		s.caller.source = from
 	}
-	if front := l.halfOpen.Front(); front != nil && l.strangers+l.halfOpen.Len() >= limits.Connections+limits.HalfOpen {
-		oldest = front.Value.(*socket)
-	}
-	l.open[s], s.halfOpen = struct{}{}, l.halfOpen.PushBack(s)
-	return oldest, nil
+	l.open[s] = struct{}{}
+	return nil
 }
 
 // admit counts a connection that has been greeted.
 func (l *Listener) admit(s *socket) error {
+	var hold *fair.Hold
+	if !s.caller.isNode() {
+		hold = l.strangers.Take(s.caller.Source(), 1, func() { l.refuse(s, Displaced) })
+		if hold == nil {
+			return Full
+		}
+	}
+	if !l.keep(s, hold) {
+		return NotGreeted
+	}
+	return nil
+}
+
+// keep replaces a connection's hold, and reports whether the connection is still open.
+func (l *Listener) keep(s *socket, hold *fair.Hold) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if _, open := l.open[s]; !open {
-		return NotGreeted
+		hold.Release()
+		return false
 	}
-	if !s.caller.isNode() {
-		if l.strangers >= l.config.Limits.Connections {
-			return Full
-		}
-		l.strangers++
-	}
-	l.halfOpen.Remove(s.halfOpen)
-	s.halfOpen = nil
-	return nil
+	s.hold.Release()
+	s.hold = hold
+	return true
 }
 
 // leave undoes arrive and admit, however often it is called.
@@ -136,14 +151,11 @@ func (l *Listener) leave(s *socket) {
 		return
 	}
 	delete(l.open, s)
-	if s.halfOpen != nil {
-		l.halfOpen.Remove(s.halfOpen)
-	} else if !s.caller.isNode() {
-		l.strangers--
-	}
+	s.hold.Release()
 	if from := s.caller.source; from != nil {
-		if from.connections--; from.connections == 0 {
-			delete(l.sources, from.prefix)
+		from.connections--
+		if from.connections == 0 {
+			delete(l.sources, s.caller.Source())
 		}
 	}
 }

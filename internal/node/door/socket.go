@@ -1,7 +1,6 @@
 package door
 
 import (
-	"container/list"
 	"crypto/tls"
 	"io"
 	"net"
@@ -9,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/internal/node/fair"
 	"github.com/kestrel-transit/kestrel/internal/pki"
 )
 
@@ -19,7 +19,7 @@ type Caller struct {
 	Node      pki.Name // zero, unless it showed a certificate from this node's own authority
 
 	socket *socket
-	source *source // nil for loopback
+	source *source // nil for the node's own machine
 }
 
 // CallerOf takes a connection that a Listener accepted.
@@ -35,6 +35,9 @@ func CallerOf(conn net.Conn) Caller {
 	return Caller{}
 }
 
+// Source returns the address by which the caller takes turns and shares room.
+func (c Caller) Source() fair.Source { return fair.SourceOf(c.Address) }
+
 // Private reports whether what the caller sends is safe from those on the network.
 func (c Caller) Private() bool { return c.Encrypted || c.Address.IsLoopback() }
 
@@ -43,14 +46,24 @@ func (c Caller) MayCall() bool {
 	return c.isNode() || c.source == nil || c.source.calls == nil || c.source.calls.Allow()
 }
 
+// OpenCall counts a call as in progress until end is called, and reports whether there
+// was room for it. If it later has to make way for another address's, abort is called.
+func (c Caller) OpenCall(abort func()) (end func(), admitted bool) {
+	if c.isNode() {
+		return func() {}, true
+	}
+	hold := c.socket.door.calls.Take(c.Source(), 1, abort)
+	return hold.Release, hold != nil
+}
+
 func (c Caller) isNode() bool { return c.Node != pki.Name{} }
 
 // socket is a connection as it came from the network.
 type socket struct {
 	net.Conn
-	door     *Listener
-	caller   Caller
-	halfOpen *list.Element // nil once admitted; the door's lock guards it
+	door   *Listener
+	caller Caller
+	hold   *fair.Hold // as half open, and then as a stranger's; the door's lock guards it
 
 	peeked      []byte
 	handshaking bool
@@ -69,9 +82,10 @@ func (s *socket) peek() (byte, error) {
 func (s *socket) takingTurns(handshake func() error) error {
 	// Newcomers ask for a turn one at a time, and so cannot hold up those who have begun. In
 	// one queue a crowd would all finish last, when their callers may have run out of patience.
-	s.door.next <- struct{}{}
-	s.takeTurn()
-	<-s.door.next
+	// Among newcomers, each address has its turn.
+	if err := s.door.next.Do(s.door.ctx, s.caller.Source(), s.takeTurn); err != nil {
+		return err
+	}
 	s.handshaking = true
 	defer func() { s.handshaking = false; s.endTurn() }()
 	// One that has reset its connection can still be read, but an empty write tells.

@@ -1,0 +1,111 @@
+package node
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/node/door"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// bodyTimeout bounds the reading of a request that is not a stream.
+const bodyTimeout = time.Minute
+
+// ErrDisplaced is the cause with which a call's context ends if it was aborted.
+var ErrDisplaced = protocol.Busy.With("the node is full, and your address holds more of it than another that is waiting")
+
+// limitCalls bounds how often one address may call, how many calls are in progress, how
+// long a request may take to arrive, and how much of the answers may be left unread.
+func limitCalls(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		caller := callerOf(r)
+		if !caller.MayCall() {
+			refuse(w, r, protocol.Busy.With("too many calls from your address"))
+			return
+		}
+		ctx, cancel := context.WithCancelCause(r.Context())
+		c := &call{ResponseWriter: w, caller: caller, cancel: cancel}
+		defer c.end()
+		// Over HTTP/2, a body of no stated length may be a stream that lasts for days.
+		if r.ContentLength > 0 || r.ContentLength < 0 && r.ProtoMajor == 1 {
+			_ = c.SetReadDeadline(time.Now().Add(bodyTimeout)) // both protocols have deadlines
+		}
+		end, admitted := caller.OpenCall(c.abort)
+		if !admitted {
+			refuse(w, r, protocol.Busy.With("too many calls from your address are in progress"))
+			return
+		}
+		defer end()
+		next.ServeHTTP(c, r.WithContext(context.WithValue(ctx, callKey{}, c)))
+	})
+}
+
+type callKey struct{}
+
+// Aborter returns a function that ends a call which a Server is serving, even while that
+// waits to read or write. It does not block, and may be called from any goroutine at any time.
+func Aborter(ctx context.Context) func() { return ctx.Value(callKey{}).(*call).abort }
+
+// call is the ResponseWriter of a call in progress.
+type call struct {
+	http.ResponseWriter
+	caller *door.Caller
+	cancel context.CancelCauseFunc
+
+	mutex sync.Mutex
+	over  bool // it was aborted, or its handler has returned: deadlines may not be set
+}
+
+func (c *call) abort() {
+	c.cancel(ErrDisplaced)
+	go func() { // over HTTP/2, setting a deadline may wait for the connection
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if c.over {
+			return
+		}
+		c.over = true
+		// A call that is not stuck in a write has time to tell its caller why it ends.
+		const farewell = 100 * time.Millisecond
+		control := http.NewResponseController(c.ResponseWriter)
+		_ = control.SetReadDeadline(time.Now()) // either fails only if the connection is gone
+		_ = control.SetWriteDeadline(time.Now().Add(farewell))
+	}()
+}
+
+func (c *call) end() {
+	c.cancel(nil)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.over = true
+}
+
+// SetReadDeadline is for http.ResponseController. It does not undo an abort.
+func (c *call) SetReadDeadline(deadline time.Time) error {
+	return c.setDeadline(http.NewResponseController(c.ResponseWriter).SetReadDeadline, deadline)
+}
+
+// SetWriteDeadline is like SetReadDeadline.
+func (c *call) SetWriteDeadline(deadline time.Time) error {
+	return c.setDeadline(http.NewResponseController(c.ResponseWriter).SetWriteDeadline, deadline)
+}
+
+func (c *call) setDeadline(set func(time.Time) error, deadline time.Time) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.over {
+		return ErrDisplaced
+	}
+	return set(deadline)
+}
+
+// Write tells the door what a call holds while it waits for its caller to read.
+func (c *call) Write(p []byte) (int, error) {
+	defer c.caller.Owed(len(p))()
+	return c.ResponseWriter.Write(p)
+}
+
+func (c *call) Flush()                      { c.ResponseWriter.(http.Flusher).Flush() }
+func (c *call) Unwrap() http.ResponseWriter { return c.ResponseWriter }
