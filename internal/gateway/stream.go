@@ -59,6 +59,11 @@ func (s *stream) take(message *kestrelv1.TapRequest) {
 		s.deliver(answer{err: s.gateway.uplink.health()})
 		return
 	}
+	if tag == 0 {
+		s.credit.junk.Add(1)
+		s.deliver(answer{err: protocol.Malformed.With("tag 0 is a ping, and carries no request")})
+		return
+	}
 	s.gateway.admit(s.caller, message.GetRequest(), message.GetAttempt(), func(a answer) {
 		a.tag = tag
 		s.deliver(a)
