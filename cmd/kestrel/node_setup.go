@@ -12,6 +12,7 @@ import (
 	"runtime/debug"
 	"strconv"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-transit/kestrel/internal/account"
@@ -81,11 +82,32 @@ func (a *app) roleCommand(role, short string, serve func(context.Context, *nodeS
 				return err
 			}
 			n.turns().Take()
+			heedMemoryLimit(n.env.Log, memlimit.FromCgroup)
 			return markHalt(serve(command.Context(), n))
 		},
 	}
 	n.addFlags(command)
 	return command
+}
+
+// heapShare is the part of a memory limit that the Go runtime is told to keep within. The
+// rest is for what it does not see: sockets' buffers, Pebble's cache and pages not yet written.
+const heapShare = 0.85
+
+// heedMemoryLimit has the collector work harder as the process nears the limit of its
+// container or service, instead of growing until it is killed. GOMEMLIMIT overrides it.
+func heedMemoryLimit(log *slog.Logger, hardLimit func() (uint64, error)) {
+	if os.Getenv("GOMEMLIMIT") != "" {
+		return
+	}
+	limit, err := hardLimit()
+	if err != nil || limit == 0 {
+		log.Debug("found no memory limit", "reason", err)
+		return
+	}
+	soft := int64(heapShare * float64(limit))
+	debug.SetMemoryLimit(soft)
+	log.Info("keeping within the memory limit", "limit_mib", limit>>20, "heap_mib", soft>>20)
 }
 
 // markHalt tells a service manager which failures a restart would only repeat.

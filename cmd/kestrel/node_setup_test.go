@@ -1,0 +1,31 @@
+package main
+
+import (
+	"log/slog"
+	"math"
+	"runtime/debug"
+	"testing"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+)
+
+func TestANodeKeepsItsHeapWithinItsCgroupsLimit(t *testing.T) {
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(-1))
+	const hard = 1000 << 30
+	for _, c := range []struct {
+		name, variable string
+		err            error
+		want           int64
+	}{
+		{name: "a limit", want: 850 << 30},
+		{name: "no limit", err: memlimit.ErrNoLimit, want: math.MaxInt64},
+		{name: "GOMEMLIMIT", variable: "off", want: math.MaxInt64},
+	} {
+		debug.SetMemoryLimit(math.MaxInt64)
+		t.Setenv("GOMEMLIMIT", c.variable)
+		heedMemoryLimit(slog.New(slog.DiscardHandler), func() (uint64, error) { return hard, c.err })
+		if got := debug.SetMemoryLimit(-1); got != c.want {
+			t.Errorf("with %s the soft limit is %d, want %d", c.name, got, c.want)
+		}
+	}
+}
