@@ -224,6 +224,26 @@ func (p *pool) expire(lane *lane, height protocol.Height, answer func(*item, Res
 	}
 }
 
+// releaseMined answers the waiting transactions that a reorg has mined. One that waited
+// on until the chain had forgotten its block would be mined again. Lanes must be tidied next.
+func (p *pool) releaseMined(c *Chain) (results []Result) {
+	var mined []*item
+	for kind := range p.lanes {
+		for it := range p.lanes[kind].all {
+			if _, found := c.Find(it.tx); found {
+				mined = append(mined, it)
+			}
+		}
+	}
+	slices.SortFunc(mined, byArrival)
+	for _, it := range mined {
+		inclusion, _ := c.Find(it.tx)
+		results = append(results, Result{ID: it.tx.ID, Inclusion: inclusion})
+		p.release(it)
+	}
+	return results
+}
+
 // relocate follows a reorg, which may have changed any account's index or turn.
 func (p *pool) relocate(tip *bridge.Bridge) {
 	for kind := range p.lanes {
@@ -250,8 +270,8 @@ func sortByArrival(items []item) []item {
 	return items
 }
 
-// judge puts an item to a check, unless it is on the chain already: a reorg may have mined
-// it from among the orphans while it waited. It reports whether a later block may take it.
+// judge puts an item to a check, unless it is on the chain already: a reorg may be told
+// to inject what an earlier block holds. It reports whether a later block may take it.
 func (c *Chain) judge(it *item, draft *bridge.Draft, check func(*protocol.Tx) error) (result Result, waits bool) {
 	if inclusion, found := c.Find(it.tx); found {
 		return Result{ID: it.tx.ID, Inclusion: inclusion}, false

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -56,7 +57,7 @@ func transcribe(t *testing.T, lines []string) (transcript []string) {
 		if line == "" || line[0] == '#' {
 			continue
 		}
-		s.run(parse(line))
+		s.run(line)
 		for len(s.output) > 0 {
 			text, repeats := s.output[0], 0
 			for ; len(s.output) > 0 && s.output[0] == text; s.output = s.output[1:] {
@@ -106,14 +107,19 @@ type script struct {
 	messages map[string][][]byte      // by name; a flood has many
 	names    map[protocol.Hash]string // by transaction
 	nonces   map[string]protocol.Nonce
+	crowd    []string
+	always   []string // commands to run before each block
 }
 
 func (s *script) say(format string, args ...any) {
 	s.output = append(s.output, fmt.Sprintf(format, args...))
 }
 
-func (s *script) run(c command) {
+func (s *script) run(line string) {
+	c := parse(line)
 	switch verb := c.words[0]; {
+	case verb == "always":
+		s.always = append(s.always, strings.TrimPrefix(line, "always "))
 	case len(c.words) > 2 && c.words[1] == "=":
 		c.words = c.words[2:]
 		s.define(verb, c)
@@ -123,9 +129,11 @@ func (s *script) run(c command) {
 		for _, name := range c.words[1:] {
 			s.send(name)
 		}
+	case verb == "mine" && c.options["until"] != "":
+		s.mineUntil(c.options["until"])
 	case verb == "mine":
 		for height := option(c, "to", s.Height()+1); s.Height() < height; {
-			s.report(s.Mine())
+			s.report(s.mine())
 		}
 	case verb == "reorg":
 		s.reorg(c)
@@ -138,21 +146,67 @@ func (s *script) run(c command) {
 	}
 }
 
+// mine makes a block, after the commands that come before each. What those print is dropped.
+func (s *script) mine() (chain.Update, error) {
+	printed := len(s.output)
+	for _, line := range s.always {
+		s.run(line)
+	}
+	s.output = s.output[:printed]
+	return s.Mine()
+}
+
+// mineUntil reports only the block that takes the named transaction, and how many of its kind went first.
+func (s *script) mineUntil(name string) {
+	const mostBlocks = 100
+	wanted, ahead := s.tx(name), 0
+	for range mostBlocks {
+		if _, err := s.mine(); err != nil {
+			s.t.Fatal(err)
+		}
+		for _, tx := range s.Tip().Block.Txs {
+			if tx.ID == wanted.ID {
+				s.say("block %d takes %s, after %d others of its kind", s.Height(), name, ahead)
+				return
+			}
+			if tx.Kind == wanted.Kind {
+				ahead++
+			}
+		}
+	}
+	s.say("%d blocks do not take %s", mostBlocks, name)
+}
+
 func (s *script) start(c command) {
-	genesis := Genesis(func(g *protocol.Genesis) {
+	s.crowd = nil
+	s.always = nil
+	fees := WithFees(option(c, "flat", protocol.Amount(0)), option(c, "opening", protocol.Amount(0)), option(c, "bond", protocol.Amount(0)))
+	genesis := Genesis(fees, func(g *protocol.Genesis) {
 		g.Params.Deadline = option(c, "deadline", g.Params.Deadline)
 		g.BaseBalances[2] = option(c, "carol", g.BaseBalances[2])
 		space := &g.Params.Space
 		for name, share := range map[string]*uint32{
 			"batches": &space.Batches, "transfers": &space.Transfers, "deposits": &space.Deposits,
 			"forced": &space.Forced, "claims": &space.Claims, "quota": &space.ForcedPerAccount,
+			"exits": &space.Exits, "backlog": &space.Backlog, "accounts": &space.Accounts,
 		} {
 			*share = option(c, name, *share)
+		}
+		for i := range int(option(c, "crowd", uint32(0))) { // ahead of the cast, so that it wins every tie
+			s.crowd = append(s.crowd, fmt.Sprint("crowd", i))
+			g.Keys = slices.Insert(g.Keys, i, key(s.crowd[i]))
+			g.BaseBalances = slices.Insert(g.BaseBalances, i, 100)
+			g.Balances = slices.Insert(g.Balances, i, 100)
 		}
 	})
 	if err := genesis.Validate(); err != nil {
 		s.say("refused: %s", protocol.CodeOf(err))
 	}
+	// No genesis file can have these two, so they come after its validation.
+	if slices.Contains(c.words, "scaled") {
+		Scaled(1, 1)(genesis.Genesis)
+	}
+	genesis.Params.Depths.ProofLifetime = option(c, "proofs", protocol.ProofLifetime)
 	s.World = NewWorld(genesis)
 	s.messages, s.names, s.nonces = map[string][][]byte{}, map[protocol.Hash]string{}, map[string]protocol.Nonce{}
 }
@@ -170,7 +224,7 @@ func (s *script) tx(name string) *protocol.Tx {
 
 func (s *script) define(name string, c command) {
 	s.messages[name] = nil
-	for range option(c, "count", uint64(1)) {
+	for _, c := range s.expand(c) {
 		var encoded []byte
 		switch c.words[0] {
 		case "batch":
@@ -181,6 +235,8 @@ func (s *script) define(name string, c command) {
 			encoded = protocol.NewFallback(s.Genesis.Chain, protocol.Height(number(c.words[1]))).Encoded
 		case "last-call":
 			encoded = protocol.NewLastCall(s.Genesis.Chain, protocol.Height(number(c.words[1]))).Encoded
+		case "exit":
+			encoded = s.exit(c)
 		default:
 			encoded = s.request(c)
 		}
@@ -189,6 +245,41 @@ func (s *script) define(name string, c command) {
 			s.names[tx.ID] = name
 		}
 	}
+}
+
+// expand returns a definition once for each message that it stands for.
+func (s *script) expand(c command) (each []command) {
+	with := func(word, replacement string) command {
+		words := strings.Fields(strings.ReplaceAll(strings.Join(c.words, " "), word, replacement))
+		return command{words: words, options: c.options}
+	}
+	switch {
+	case slices.Contains(c.words, "crowd"):
+		for _, member := range s.crowd {
+			each = append(each, with("crowd", member))
+		}
+	case slices.Contains(c.words, "crowd's"):
+		for i, burn := range s.Tip().Model.FinalBurns() {
+			if int(burn.Sender) < len(s.crowd) && !s.Tip().Model.Paid(protocol.BurnIndex(i)) {
+				each = append(each, with("crowd's", fmt.Sprint(i)))
+			}
+		}
+	default:
+		each = append(each, c)
+	}
+	return slices.Repeat(each, int(option(c, "count", uint64(1))))
+}
+
+func (s *script) exit(c command) []byte {
+	exit := protocol.NewExit(s.Genesis.Chain, Signer(c.words[1]), option(c, "at", s.Height()))
+	exit.Amount = option(c, "amount", exit.Amount)
+	exit.Nonce = option(c, "nonce", exit.Nonce)
+	if name, given := c.options["to"]; given {
+		exit.To = key(name)
+	}
+	exit.Sign(s.Genesis.Chain, Signer(cmp.Or(c.options["signer"], c.words[1])))
+	exit.From = key(c.words[1])
+	return exit.Encode(s.Genesis.Chain)
 }
 
 func (s *script) request(c command) []byte {
@@ -219,6 +310,9 @@ func (s *script) batch(c command) []byte {
 	}
 	builder := protocol.NewBatchBuilder(0)
 	for _, word := range c.words[1:] {
+		if word == "advance" {
+			word = fmt.Sprint("advance:", s.Genesis.Params.Eligible(s.Height()+1))
+		}
 		if text, isAdvance := strings.CutPrefix(word, "advance:"); isAdvance {
 			op := protocol.Advance(protocol.Height(number(text)))
 			builder.Add(&op)
@@ -235,7 +329,11 @@ func (s *script) batch(c command) []byte {
 }
 
 func (s *script) claim(c command) []byte {
-	claim := must(s.Tip().Engine.ProveBurn(protocol.BurnIndex(number(c.words[1])), option(c, "log", s.Tip().Commitment.Burns)))
+	size := s.Tip().Commitment.Burns
+	if slices.Contains(c.words, "final") {
+		size = s.Tip().Block.Settled.Burns
+	}
+	claim := must(s.Tip().Engine.ProveBurn(s.burnIndex(c.words[1]), option(c, "log", size)))
 	claim.Tag = uint64(len(s.messages))
 	claim.Burn.Amount = option(c, "amount", claim.Burn.Amount)
 	claim.Proof.Index, claim.Proof.Size = option(c, "index", claim.Proof.Index), option(c, "size", claim.Proof.Size)
@@ -243,6 +341,15 @@ func (s *script) claim(c command) []byte {
 		claim.Burn.Recipient = key(name)
 	}
 	return append(claim.Encode(s.Genesis.Chain), make([]byte, option(c, "pad", uint64(0)))...)
+}
+
+// burnIndex takes a burn's number, or the name of the request that made it.
+func (s *script) burnIndex(word string) protocol.BurnIndex {
+	if s.messages[word] == nil {
+		return protocol.BurnIndex(number(word))
+	}
+	id := s.tx(word).ID
+	return protocol.BurnIndex(slices.IndexFunc(s.Tip().Engine.Burns(), func(burn protocol.Burn) bool { return burn.Request == id }))
 }
 
 // send does what a base node does with bytes from the network.
@@ -253,7 +360,10 @@ func (s *script) send(name string) {
 			err = protocol.BadSignature
 		}
 		if err == nil {
-			result, waiting, _ := s.Chain.Submit(tx)
+			result, waiting, evicted := s.Chain.Submit(tx)
+			for _, out := range evicted {
+				s.say("%s makes way for %s: %s", s.names[out.ID], name, protocol.CodeOf(out.Err))
+			}
 			if err = result.Err; err == nil && !waiting {
 				s.say("%s is already in block %d", name, result.Inclusion.Height)
 			}
@@ -270,7 +380,9 @@ func (s *script) reorg(c command) {
 		Orphans: map[string]chain.Orphans{"remine": chain.Remine, "shuffle": chain.Shuffle, "drop": chain.Drop}[c.words[2]],
 	}
 	if name, given := c.options["inject"]; given {
-		r.Inject = append(r.Inject, s.tx(name))
+		for _, encoded := range s.messages[name] {
+			r.Inject = append(r.Inject, must(protocol.DecodeTx(s.Genesis.Chain, encoded)))
+		}
 	}
 	if name, given := c.options["forget"]; given {
 		r.Forget = append(r.Forget, s.tx(name).ID)
@@ -317,7 +429,7 @@ func (s *script) reportReceipts(frame *Frame, batch *protocol.Tx) {
 		case receipt.Batch != batch:
 		case receipt.Failure != "":
 			s.say("  %s fails: %s", name, receipt.Failure)
-		case receipt.Request.Kind == protocol.KindBurn:
+		case receipt.Request.Kind.Burns():
 			s.say("  %s burns %d, as burn %d", name, receipt.Moved, receipt.Burn)
 		default:
 			s.say("  %s moves %d", name, receipt.Moved)

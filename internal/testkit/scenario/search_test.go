@@ -175,15 +175,15 @@ func (s *search) batches(n node) []move {
 	}
 }
 
-// reorgMoves returns every kind of reorg. Those that "replace" put rival ahead of the orphans.
-func reorgMoves(w *World, rival *protocol.Tx) (moves []move) {
+// reorgMoves returns every kind of reorg. Those that "replace" put the rivals ahead of the orphans.
+func reorgMoves(w *World, rivals ...*protocol.Tx) (moves []move) {
 	depths := w.Genesis.Params.Depths
 	for depth := range min(depths.Reorg, w.Height()) {
 		for growth := range depths.Growth + 1 {
 			for i, mode := range []string{"remine", "shuffle", "drop", "replace"} {
 				r := &chain.Reorg{Depth: depth + 1, Growth: growth, Orphans: chain.Orphans(i % 3)}
 				if mode == "replace" {
-					r.Inject = []*protocol.Tx{rival}
+					r.Inject = rivals
 				}
 				moves = append(moves, move{name: fmt.Sprintf("%s-%d+%d", mode, r.Depth, growth), reorg: r})
 			}

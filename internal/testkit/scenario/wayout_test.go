@@ -252,7 +252,8 @@ func (s *siegeSearch) moves(n *siegeNode) []siegeMove {
 	if len(n.Tip().Model.FinalBurns()) > 0 {
 		moves = append(moves, siegeMove{"claim-all", s.claimAll})
 	}
-	for _, m := range reorgMoves(n.World, n.exits[len(n.exits)-1]) {
+	// A reorg may start with the latest exit of any fork, or with one of hers that no block will take for a while.
+	for _, m := range reorgMoves(n.World, n.exits[len(n.exits)-1], s.exit(s.rider, postdated)) {
 		if n.Height()+m.reorg.Growth <= s.horizon {
 			moves = append(moves, siegeMove{m.name, func(n *siegeNode) { s.reorg(n, m.reorg) }})
 		}
@@ -305,6 +306,9 @@ func (s *siegeSearch) claimAll(n *siegeNode) {
 		}
 	}
 }
+
+// postdated is a height beyond any search, which a lying follower once had her sign.
+const postdated = 1000
 
 const (
 	ridersTag = iota
