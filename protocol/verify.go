@@ -46,3 +46,12 @@ func (v *Verifier) Verify() []bool {
 	v.group.Reset()
 	return valid
 }
+
+// VerifyEach is Verify for signatures among which a forgery is likely. It saves the attempt
+// to check them together, after which each would have to be checked alone anyway.
+func (v *Verifier) VerifyEach() []bool {
+	// The library makes no such attempt once it holds a key that cannot be valid.
+	v.add(&Key{}, nil, &Signature{})
+	valid := v.Verify()
+	return valid[:len(valid)-1]
+}

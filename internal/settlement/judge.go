@@ -2,6 +2,7 @@ package settlement
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/rollup"
@@ -54,7 +55,14 @@ func FindForgeries(run parallel.Runner, keys rollup.Keys, batches []*protocol.Tx
 		cuts[i] = cut(batches[i].Batch.Ops, verdicts[i])
 	})
 	groups := slices.Concat(cuts...)
-	run(len(groups), func(i int) { groups[i].verify(&keys) })
+	// Only a hostile sequencer posts a forgery, and after one the other groups will have some too.
+	var hostile atomic.Bool
+	run(len(groups), func(i int) {
+		groups[i].verify(&keys, hostile.Load())
+		if slices.Contains(groups[i].forged, true) {
+			hostile.Store(true)
+		}
+	})
 	return verdicts
 }
 
@@ -82,7 +90,7 @@ func cut(ops protocol.Ops, forged []bool) (groups []group) {
 	return append(groups, group{ops[start:], forged})
 }
 
-func (g group) verify(keys *rollup.Keys) {
+func (g group) verify(keys *rollup.Keys, oneByOne bool) {
 	// Each sender's key misses the cache. Fetched in a loop of their own, the misses overlap.
 	requests := make([]protocol.Request, 0, len(g.forged))
 	for _, op := range g.ops.All() {
@@ -90,11 +98,15 @@ func (g group) verify(keys *rollup.Keys) {
 			requests = append(requests, keys.Request(op))
 		}
 	}
-	verifier := protocol.NewVerifier(len(requests))
+	verifier := protocol.NewVerifier(len(requests) + 1)
 	for i := range requests {
 		verifier.AddRequest(keys.Chain, &requests[i])
 	}
-	for i, valid := range verifier.Verify() {
+	verify := verifier.Verify
+	if oneByOne {
+		verify = verifier.VerifyEach
+	}
+	for i, valid := range verify() {
 		g.forged[i] = !valid
 	}
 }
