@@ -98,10 +98,10 @@ func (d *Draft) Head() *protocol.Header { return &d.bridge.head }
 // Room returns how many more transactions of a lane the block takes.
 func (d *Draft) Room(lane Lane) int { return d.room[lane] }
 
-// LimitBatches gives batches fewer bytes than the rules would, though always enough for
-// the largest one. That is the producer's choice, and no part of the block's validity.
+// LimitBatches gives batches fewer bytes than the rules would, or none at all. That is
+// the producer's choice, and no part of the block's validity.
 func (d *Draft) LimitBatches(bytes int) {
-	d.batchLimit = min(d.batchLimit, max(bytes, protocol.MaxBatchSize))
+	d.batchLimit = min(d.batchLimit, bytes)
 }
 
 // Screen is Bridge.Screen for this block, as it stands so far.

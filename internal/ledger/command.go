@@ -41,6 +41,8 @@ type mineCommand struct {
 	height protocol.Height
 	fork   uint64
 	timeMs uint64
+	// batchBytes is the room that its producer gives to batches, or 0 for all that the rules allow.
+	batchBytes uint64
 }
 
 // reorgCommand replaces blocks, unless one with the same id already has.
@@ -65,6 +67,7 @@ func (c mineCommand) write(w *codec.Writer) {
 	w.Uint(uint64(c.height))
 	w.Uint(c.fork)
 	w.Uint(c.timeMs)
+	w.Uint(c.batchBytes)
 }
 
 func (c reorgCommand) write(w *codec.Writer) {
@@ -101,7 +104,7 @@ func decodeCommand(encoded []byte, identity protocol.Hash, run parallel.Runner) 
 			}
 			c = calls
 		case kindMine:
-			c = mineCommand{r.Height(), r.Uint(), r.Uint()}
+			c = mineCommand{height: r.Height(), fork: r.Uint(), timeMs: r.Uint(), batchBytes: r.Uint()}
 		case kindReorg:
 			reorg := reorgCommand{r.Hash(), r.Uint(), chain.Reorg{
 				Depth: r.Height(), Growth: r.Height(), Orphans: chain.Orphans(r.Uint()), Seed: r.Uint(),

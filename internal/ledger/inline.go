@@ -38,7 +38,7 @@ func Refusal(result any) error { return result.([]outcome)[0].Err }
 
 // MineCommand makes a block, if tip is still the tip.
 func MineCommand(tip *protocol.Header, timeMs uint64) []byte {
-	return codec.Encode(mineCommand{tip.Height, tip.Fork, timeMs}.write)
+	return codec.Encode(mineCommand{height: tip.Height, fork: tip.Fork, timeMs: timeMs}.write)
 }
 
 // ReorgCommand replaces blocks, once for each id.

@@ -98,7 +98,7 @@ func run(ctx context.Context, env *node.Env, cfg Config, mine func(*miner, conte
 
 	var parts sync.WaitGroup
 	for _, part := range []func(context.Context) error{
-		group.Run, m.settler.run, m.settler.lookAhead(), m.history.run, s.intake.run, s.catchUp, newServer(env, s).Run,
+		group.Run, m.settler.run, m.verifyPosted(), m.history.run, s.intake.run, s.catchUp, newServer(env, s).Run,
 		(&filler{m, peers}).run, m.scrub, func(ctx context.Context) error { return mine(&miner{m, group}, ctx) },
 	} {
 		parts.Go(func() {

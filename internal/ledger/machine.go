@@ -1,9 +1,11 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -38,6 +40,7 @@ type machine struct {
 	history *history
 	waiters waiters
 	view    atomic.Pointer[view]
+	growth  growthDebt
 
 	// tipLock is held to change the chain's tip, and to read it from another
 	// goroutine. Blocks and headers need no lock: they are read from the view.
@@ -163,7 +166,9 @@ func (m *machine) mine(c mineCommand) (bool, error) {
 	if c.height != before.tip.Height || c.fork != before.tip.Fork {
 		return false, nil
 	}
-	update, err := m.grow(1, func(settled chain.Settled) (chain.Update, error) { return m.chain.Mine(c.timeMs, 0, settled) })
+	update, err := m.grow(1, func(settled chain.Settled) (chain.Update, error) {
+		return m.chain.Mine(c.timeMs, int(min(c.batchBytes, math.MaxInt32)), settled)
+	})
 	if err != nil {
 		return false, err
 	}
@@ -181,7 +186,7 @@ func (m *machine) reorg(c reorgCommand) (reorgAnswer, error) {
 	}
 	before := m.view.Load()
 	answer := reorgAnswer{id: c.id, oldTip: before.tip}
-	if err := m.chain.CheckReorg(&c.order); err != nil {
+	if err := cmp.Or(m.chain.CheckReorg(&c.order), m.growth.check(before.tip.Height, c.order.Growth)); err != nil {
 		answer.refusal = detailOf(err)
 	} else {
 		update, err := m.grow(c.order.Growth, func(settled chain.Settled) (chain.Update, error) {
@@ -189,6 +194,9 @@ func (m *machine) reorg(c reorgCommand) (reorgAnswer, error) {
 		})
 		if err != nil {
 			return answer, err
+		}
+		if !m.genesis.Params.Development {
+			m.growth.add(before.tip.Height, c.order.Growth)
 		}
 		m.publish(before.minedAt)
 		m.waiters.answer(update.Results)

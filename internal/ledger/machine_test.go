@@ -15,6 +15,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/kestrel-transit/kestrel/internal/account"
 	"github.com/kestrel-transit/kestrel/internal/bridge"
 	"github.com/kestrel-transit/kestrel/internal/chain"
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
@@ -30,9 +31,11 @@ type loneMachine struct {
 	workers sync.WaitGroup
 }
 
-func newLoneMachine(t testing.TB) *loneMachine {
+func newLoneMachine(t testing.TB) *loneMachine { return loneMachineOf(t, testGenesis(t, time.Second)) }
+
+func loneMachineOf(t testing.TB, genesis *account.Genesis) *loneMachine {
 	life, halt := context.WithCancelCause(context.Background())
-	m := &loneMachine{machine: newMachine(life, halt, testGenesis(t, time.Second), parallel.Serial,
+	m := &loneMachine{machine: newMachine(life, halt, genesis, parallel.Serial,
 		must(archive.Open(t.TempDir()))(t), slog.New(slog.DiscardHandler), newMetrics(prometheus.NewRegistry()))}
 	t.Cleanup(func() {
 		halt(nil)
@@ -228,7 +231,7 @@ func FuzzCommand(f *testing.F) {
 	identity := testGenesis(f, time.Second).Chain
 	txs := []*protocol.Tx{sampleTx(f, identity), protocol.NewFallback(identity, 3)}
 	for _, c := range []command{
-		submitCommand{{try{1, 2}, txs}}, mineCommand{1, 2, 3},
+		submitCommand{{try{1, 2}, txs}}, mineCommand{1, 2, 3, 4},
 		reorgCommand{protocol.Hash{1}, 2, chain.Reorg{Depth: 3, Growth: 4, Orphans: chain.Drop, Seed: 5, Forget: []protocol.Hash{{6}}, Inject: txs}},
 	} {
 		encoded := codec.Encode(c.write)
@@ -271,7 +274,7 @@ func FuzzSnapshot(f *testing.F) {
 func TestLookingAheadKnowsAnAccountAsSoonAsABatchCanUseIt(t *testing.T) {
 	const first = 1 + protocol.FinalityDepth // the first block that can credit a deposit in block 1
 	m := newLoneMachine(t)
-	m.start(m.settler.run, m.settler.lookAhead(), m.history.run)
+	m.start(m.settler.run, m.verifyPosted(), m.history.run)
 	identity := m.genesis.Chain
 	deposit := protocol.Request{Kind: protocol.KindDeposit, To: stranger.Key(), Amount: 9, Expiry: 1000}
 	m.apply(submitCommand{{txs: []*protocol.Tx{scenario.Sign(identity, alice, deposit)}}})

@@ -13,6 +13,9 @@ type metrics struct {
 	blockTime, deadline, blocksLeft, postingLag, executed         prometheus.Gauge
 	locked, supply, burned, claimed                               prometheus.Gauge
 	blockInterval, buildSeconds, settleSeconds                    prometheus.Histogram
+
+	unverifiedBytes prometheus.Gauge
+	throttledBlocks prometheus.Counter
 }
 
 func newMetrics(registry prometheus.Registerer) *metrics {
@@ -45,6 +48,12 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		blockInterval: histogram("block_interval_seconds", "Time between blocks, as this node saw them."),
 		buildSeconds:  histogram("build_seconds", "Time to make a block or carry out a reorg."),
 		settleSeconds: histogram("settle_seconds", "Time to settle a block."),
+
+		unverifiedBytes: gauge("unverified_batch_bytes", "Posted batches whose signatures this node had yet to check, when it last proposed a block."),
+		throttledBlocks: factory.NewCounter(prometheus.CounterOpts{
+			Namespace: "kestrel", Subsystem: role, Name: "throttled_blocks_total",
+			Help: "Blocks in which this node gave batches less than their share, because it was behind with them.",
+		}),
 	}
 }
 

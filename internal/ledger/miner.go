@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
@@ -34,7 +35,9 @@ func (m *miner) run(ctx context.Context) error {
 // the last block that this node saw, whoever proposed it.
 func (m *miner) lead(ctx context.Context, term uint64) {
 	params := &m.genesis.Params
-	for due := m.view.Load().minedAt.Add(params.BlockTime); await.Sleep(ctx, time.Until(due)); {
+	last := m.view.Load()
+	due := last.minedAt.Add(m.growth.interval(last.tip.Height, params.BlockTime))
+	for await.Sleep(ctx, time.Until(due)) {
 		tip := m.view.Load().tip
 		// Waiting here rather than in Apply keeps the pool and all reads going.
 		if m.settler.await(ctx, params.Eligible(tip.Height+1)) != nil {
@@ -49,16 +52,27 @@ func (m *miner) lead(ctx context.Context, term uint64) {
 			return
 		}
 		if mined { // otherwise a reorg came between, and the block is still due
-			due = nextDue(due, now, time.Now(), params.BlockTime)
+			due = nextDue(due, now, time.Now(), m.growth.interval(tip.Height+1, params.BlockTime))
 		}
 	}
 }
 
 // propose reports whether it made a block on tip.
 func (m *miner) propose(ctx context.Context, tip *protocol.Header, now time.Time) (bool, error) {
-	result, err := m.group.Commit(ctx, codec.Encode(mineCommand{tip.Height, tip.Fork, uint64(now.UnixMilli())}.write))
+	result, err := m.group.Commit(ctx, codec.Encode(m.nextBlock(tip, now).write))
 	mined, _ := result.(bool)
 	return mined, err
+}
+
+// nextBlock returns the command for a block on tip, with as many batches as this node can keep up with.
+func (m *machine) nextBlock(tip *protocol.Header, now time.Time) mineCommand {
+	owed := m.settler.verifier.backlog(m.view.Load())
+	batchBytes := owed.batchBytes(&m.genesis.Params)
+	m.metrics.unverifiedBytes.Set(float64(owed.unverified))
+	if batchBytes != 0 {
+		m.metrics.throttledBlocks.Inc()
+	}
+	return mineCommand{height: tip.Height, fork: tip.Fork, timeMs: uint64(now.UnixMilli()), batchBytes: uint64(batchBytes)}
 }
 
 // nextDue counts from when a block was due, so that small delays do not add up.
@@ -69,4 +83,41 @@ func nextDue(due, proposed, made time.Time, blockTime time.Duration) time.Time {
 		due = proposed
 	}
 	return made.Add(max(due.Add(blockTime).Sub(made), blockTime/4))
+}
+
+// repayBlocks is how many slightly longer intervals make up for one block of growth.
+const repayBlocks = 16
+
+// growthDebt keeps reorgs from making deadlines pass faster than the clock. A reorg's growth
+// takes no time, so the intervals after it are longer until that is made up, and the chain is
+// never more than one reorg's growth ahead. It is replicated, so a new leader owes it too.
+type growthDebt struct {
+	repaidAt atomic.Uint64 // the last block after which the interval is longer; 0 if none ever was
+}
+
+// owed returns how many longer intervals come after the next block.
+func (d *growthDebt) owed(tip protocol.Height) protocol.Height {
+	return protocol.Height(d.repaidAt.Load()).Minus(tip)
+}
+
+func (d *growthDebt) check(tip, growth protocol.Height) error {
+	const most = repayBlocks * protocol.MaxReorgGrowth
+	if excess := (d.owed(tip) + repayBlocks*growth).Minus(most); excess > 0 {
+		return protocol.BadReorg.With("earlier reorgs have put the chain ahead of the clock: it can grow by %d again from block %d", growth, tip+excess)
+	}
+	return nil
+}
+
+func (d *growthDebt) add(oldTip, growth protocol.Height) {
+	if growth > 0 {
+		d.repaidAt.Store(uint64(oldTip + growth + d.owed(oldTip) + repayBlocks*growth))
+	}
+}
+
+// interval returns the time from a block to the next.
+func (d *growthDebt) interval(after protocol.Height, blockTime time.Duration) time.Duration {
+	if after > 0 && uint64(after) <= d.repaidAt.Load() {
+		return blockTime + blockTime/repayBlocks
+	}
+	return blockTime
 }

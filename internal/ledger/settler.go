@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,9 +24,7 @@ const (
 
 // settler re-executes fixed blocks beside block production. A block is fixed 24
 // blocks before its roots are due, which is the slack that absorbs a burst.
-//
-// Executing a block takes one core. So that the others are not idle meanwhile,
-// a second goroutine checks the signatures of the blocks that wait behind it.
+// By then the verifier has usually been through its signatures.
 type settler struct {
 	engine  *settlement.Engine // only run touches it
 	checked checked            // likewise
@@ -38,16 +35,10 @@ type settler struct {
 
 	jobs     chan func() error                         // in the order of the log
 	later    func(context.Context, func() error) error // queues one of them
-	ahead    chan inspection                           // nil if nobody looks ahead
+	verifier *verifier
 	clones   chan chan settlement.Checkpoint
 	keys     atomic.Pointer[rollup.Keys] // of the newest block settled
 	progress atomic.Pointer[progress]
-}
-
-// inspection checks a block's signatures once, for whichever goroutine asks first.
-type inspection struct {
-	height protocol.Height
-	judge  func() settlement.Judge
 }
 
 // progress is the newest commitments, for consecutive heights. It never changes.
@@ -64,6 +55,7 @@ func newSettler(genesis *account.Genesis, workers parallel.Runner, metrics *metr
 		metrics: metrics, unpaced: workers, jobs: make(chan func() error, maxSettlerJobs), clones: make(chan chan settlement.Checkpoint),
 	}
 	s.later = func(ctx context.Context, job func() error) error { return send(ctx, s.jobs, job) }
+	s.verifier = newVerifier(func() rollup.Keys { return *s.keys.Load() })
 	s.paced = workers.Paced(func() int { return len(s.jobs) })
 	// The block whose signatures are being checked may itself be among the jobs.
 	s.spread = workers.Spread(genesis.Params.BlockTime, func() int { return len(s.jobs) - 1 })
@@ -97,24 +89,6 @@ func (s *settler) run(ctx context.Context) error {
 	return nil
 }
 
-// lookAhead returns the part that checks signatures before run needs them. It must
-// be called before any block is added.
-func (s *settler) lookAhead() func(context.Context) error {
-	s.ahead = make(chan inspection, maxSettlerJobs)
-	already := s.checked
-	return func(ctx context.Context) error {
-		for {
-			next, stopped := receive(ctx, s.ahead)
-			if stopped != nil || ctx.Err() != nil {
-				return nil
-			}
-			if !already.has(next.height) {
-				next.judge()
-			}
-		}
-	}
-}
-
 func (s *settler) publish(commitments []protocol.Commitment) {
 	kept := commitments[max(0, len(commitments)-keptCommitments):]
 	if old := s.progress.Swap(&progress{kept, make(chan struct{})}); old != nil {
@@ -124,21 +98,15 @@ func (s *settler) publish(commitments []protocol.Commitment) {
 
 // add queues the next fixed block.
 func (s *settler) add(ctx context.Context, block *protocol.Block) error {
-	// The keys are new enough: the block could not be made until the one that it makes final was settled.
-	judge := sync.OnceValue(func() settlement.Judge { return settlement.CheckAhead(s.spread, *s.keys.Load(), block.Txs) })
-	select {
-	case s.ahead <- inspection{block.Height, judge}:
-	default:
-	}
+	judge := s.verifier.fix(block, s.spread)
 	return s.later(ctx, func() error {
 		start := time.Now()
-		commitment, err := s.checked.settle(s.engine, block, func(state *rollup.State, batch *protocol.Tx) []bool {
-			return judge()(state, batch)
-		})
+		commitment, err := s.checked.settle(s.engine, block, judge)
 		if err != nil {
 			return err
 		}
 		s.keys.Store(new(s.engine.State.Keys()))
+		s.verifier.settled(block.Height)
 		s.metrics.settleSeconds.Observe(time.Since(start).Seconds())
 		s.publish(append(s.progress.Load().commitments, commitment))
 		return nil

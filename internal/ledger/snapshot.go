@@ -26,6 +26,7 @@ func (m *machine) Snapshot() func(io.Writer) error {
 	}
 	paid := m.paid.Clone()
 	writeChain, reorgs, retries := m.chain.Snapshot(), slices.Clone(m.reorgs), m.retries.History()
+	repaidAt := m.growth.repaidAt.Load()
 	settledSoFar, settlerErr := m.settler.mark(m.life)
 	archived, historyErr := m.history.mark(m.life)
 	return func(out io.Writer) error {
@@ -45,6 +46,7 @@ func (m *machine) Snapshot() func(io.Writer) error {
 			paid.Write(w)
 			writeChain(w)
 			s.write(w)
+			w.Uint(repaidAt)
 			w.Len(len(reorgs))
 			for i := range reorgs {
 				reorgs[i].write(w)
@@ -71,6 +73,7 @@ func (m *machine) Restore(in io.Reader) error {
 	m.paid = s.paid
 	m.chain, m.reorgs, m.retries = s.chain, s.reorgs, s.retries
 	m.tipLock.Unlock()
+	m.growth.repaidAt.Store(s.repaidAt)
 	m.publish(time.Now())
 	m.waiters.abandon() // their answers may have been in the commands that were skipped
 	await.Wake(m.history.damaged)
@@ -78,11 +81,12 @@ func (m *machine) Restore(in io.Reader) error {
 }
 
 type snapshot struct {
-	chain   *chain.Chain
-	paid    *bridge.Bits
-	settled settled
-	reorgs  []reorgAnswer
-	retries bounded.Map[uint64, uint64]
+	chain    *chain.Chain
+	paid     *bridge.Bits
+	settled  settled
+	repaidAt uint64
+	reorgs   []reorgAnswer
+	retries  bounded.Map[uint64, uint64]
 }
 
 func readSnapshot(in io.Reader, genesis *account.Genesis) (s snapshot, err error) {
@@ -93,6 +97,7 @@ func readSnapshot(in io.Reader, genesis *account.Genesis) (s snapshot, err error
 		}
 		s.paid = bridge.ReadBits(r)
 		s.chain, s.settled = chain.Read(r, genesis, s.paid), readSettled(r, genesis)
+		s.repaidAt = r.Uint()
 		for range r.Each {
 			s.reorgs = append(s.reorgs, readReorgAnswer(r))
 		}
