@@ -23,8 +23,8 @@ func (a *app) exitCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1), ValidArgsFunction: completeNames(1),
 	}
 	var options exit.Options
-	command.Flags().IntVar(&options.Rounds, "rounds", exit.DefaultRounds, "the most burns to make, if money keeps arriving")
-	command.Flags().BoolVar(&options.Replay, "replay", false, "replay the whole chain instead of starting from a checkpoint")
+	command.Flags().IntVar(&options.Rounds, "rounds", exit.DefaultRounds, "the most exits to make, if money keeps arriving")
+	command.Flags().BoolVar(&options.Replay, "replay", false, "build the proofs by replaying the whole chain, instead of asking a base node for them")
 	return a.riderCommand(command, func(ctx context.Context, r *rider, args []string) error {
 		if options.Rounds < 1 {
 			return usagef("--rounds must be at least 1")
@@ -103,11 +103,14 @@ func (a *app) printExit(result exit.Result) error {
 	if result.Complete {
 		text += fmt.Sprintf(" At block %d this key has nothing on the rollup, and %v on the base chain.", result.Height, result.BaseBalance)
 	}
+	if result.MoreBurns {
+		text += " More withdrawals may pay this key: `kestrel claim` collects them."
+	}
 	if err := a.print(result, "%s", text); err != nil || result.Complete {
 		return err
 	}
 	if result.Left == 0 {
-		return protocol.Busy.With("a payment has arrived since the last burn; run the same command again to take it out")
+		return protocol.Busy.With("a deposit or forced payment has been queued since the last exit; run the same command again to take it out")
 	}
 	return protocol.Busy.With("at least %v has arrived since the last burn; run the same command again to take it out", result.Left)
 }

@@ -78,6 +78,11 @@ func (d *Draft) force(tx *protocol.Tx) error {
 	}
 	d.forced[sender]++
 	b.standings.edit(from).ForcedTurn = b.head.Height
+	if tx.Kind == protocol.KindPay {
+		if to, opened := b.opened.Find(&tx.Request.To); opened && to != from {
+			b.standings.edit(to).LastDeposit = b.head.Height
+		}
+	}
 	b.enqueue(tx)
 	return nil
 }

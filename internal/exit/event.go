@@ -34,7 +34,7 @@ type Event struct {
 	Step       Step            `json:"step"`
 	Text       string          `json:"text"`
 	Height     protocol.Height `json:"height"`
-	ID         protocol.Hash   `json:"id,omitzero"`           // of a burn that was just sent
+	ID         protocol.Hash   `json:"id,omitzero"`           // of an exit that was just sent
 	Blocks     protocol.Height `json:"blocks,omitempty"`      // the whole of a wait; 0 if this is none
 	BlocksLeft protocol.Height `json:"blocks_left,omitempty"` // at most
 }
@@ -49,7 +49,7 @@ type Stage struct {
 // Timeline returns the stages of one round, if no reorg sets it back.
 func Timeline(params *protocol.Params) []Stage {
 	return []Stage{
-		{"force a burn of everything", 1, 1},
+		{"send an exit, which burns everything", 1, 1},
 		{"the operator takes it, or else a fallback batch", protocol.FinalityDepth, params.OverdueAt(0)},
 		{"the burn becomes final", protocol.FinalityDepth, protocol.FinalityDepth},
 		{"claim it: the money is on the base chain", 1, 1},

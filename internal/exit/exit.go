@@ -1,34 +1,42 @@
 // Package exit gets all of a rider's money out of the rollup with nothing but a
-// key and the base chain (P5).
+// key and the base chain (P5, P9).
 //
-// It keeps no state of its own. At each block it works out from the chain what
-// is missing, and supplies that: a burn, a fallback batch, a claim. So a first
-// run, a run after a crash, a run on another machine and a run that has just
-// seen a reorg are all the same code, and none starts a wait again.
+// It keeps no state of its own. It looks at how the key stands on the chain, and
+// supplies whatever is missing: an exit, a fallback batch, a claim. So a first run,
+// a run after a crash, a run on another machine and a run that has just seen a reorg
+// are all the same code, and none starts a wait again.
+//
+// Every answer that it asks for is about one key, and it looks only as often as it
+// has to, so what it downloads does not depend on the chain or the queue (P10).
 package exit
 
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"runtime"
+	"time"
 
-	"github.com/kestrel-transit/kestrel/internal/account"
-	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
+	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/internal/light"
-	"github.com/kestrel-transit/kestrel/internal/replay"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// DefaultRounds bounds the burns of one run, because anyone can keep an account
+// DefaultRounds bounds the exits of one run, because anyone can keep an account
 // from staying empty by paying it a cent.
 const DefaultRounds = 3
 
+const (
+	// A wait that nothing but time can end is looked in on every shortestStride blocks,
+	// or less often if the deadline would otherwise take more than looksPerDeadline.
+	shortestStride   protocol.Height = 4
+	looksPerDeadline protocol.Height = 200
+)
+
 // Options adjust a run. The zero value is the usual one.
 type Options struct {
-	Rounds int  // the most burns to sign; 0 means DefaultRounds
-	Replay bool // replay the chain from its genesis instead of taking a checkpoint
+	Rounds int  // the most exits to see through; 0 means DefaultRounds
+	Replay bool // build the proofs from the posted data, instead of asking base nodes for them
 	Report func(Event)
 }
 
@@ -39,30 +47,40 @@ type Result struct {
 	Claimed     protocol.Amount `json:"claimed"`
 	Payouts     []Payout        `json:"payouts"`
 	BaseBalance protocol.Amount `json:"base_balance"`
-	// Complete is false if money kept arriving until the rounds ran out. Left is
-	// then the least that remains on the rollup.
+	// Complete is false if money kept arriving until the rounds ran out. Left is then
+	// the least that remains on the rollup. A payment that reaches the account in the
+	// last 40 blocks of a run, or later, is left for the next one.
 	Complete bool            `json:"complete"`
 	Left     protocol.Amount `json:"left"`
+	// MoreBurns says that more withdrawals pay this key than one run claims.
+	MoreBurns bool `json:"more_burns"`
 }
 
 type run struct {
 	Options
-	base    light.Base
-	signer  protocol.Signer
-	key     protocol.Key
-	params  protocol.Params
-	genesis *account.Genesis
-	tip     protocol.Header
+	base   light.Base
+	signer protocol.Signer
+	key    protocol.Key
+	params protocol.Params
+	chain  protocol.Hash
 
-	replayer *replay.Replayer // under Options.Replay
-	snapshot *light.Snapshot
-	holdings *holdings
-	payouts  payouts
+	status  client.ExitStatus // as last seen
+	tip     *protocol.Header  // that of status
+	payouts payouts
 
-	burn   *protocol.Request // the newest exit burn, to send again if a reorg drops it
-	signed int
-	burned bool // this run has signed or adopted a burn
-	sent   bool // something may have reached the chain
+	following protocol.Height // the block of the exit that it is waiting for; 0 if there is none
+	processed processed
+	rounds    int             // exits that it has seen become final
+	since     protocol.Height // the tip at its start, or when the last of them did
+	looked    bool            // since then it has found the account empty, and listed its burns
+	moreBurns bool
+	sent      bool // something may have reached the chain
+}
+
+// processed is the block that processed an exit, as found on one fork.
+type processed struct {
+	fork   uint64
+	height protocol.Height
 }
 
 // Run returns once the rider's money is on the base chain for good. If ctx ends
@@ -70,6 +88,10 @@ type run struct {
 func Run(ctx context.Context, base light.Base, signer protocol.Signer, options Options) (Result, error) {
 	options.Rounds = cmp.Or(options.Rounds, DefaultRounds)
 	r := &run{Options: options, base: base, signer: signer, key: signer.Key(), payouts: payouts{}}
+	r.tip = &r.status.Tip
+	if options.Replay {
+		r.base = &replayed{Base: base, key: r.key, report: r.report}
+	}
 	result, err := r.run(ctx)
 	if err == nil || protocol.CodeOf(err).Class() == protocol.Refused {
 		return result, err
@@ -81,203 +103,209 @@ func Run(ctx context.Context, base light.Base, signer protocol.Signer, options O
 	return result, code.With("the exit is unfinished (%v); run the same command again, on any machine, and it carries on", cmp.Or(ctx.Err(), err))
 }
 
-func (r *run) run(ctx context.Context) (_ Result, err error) {
-	if r.params, r.tip, err = r.base.Chain(ctx); err != nil {
-		return Result{}, err
+func (r *run) run(ctx context.Context) (Result, error) {
+	params, tip, err := r.base.Chain(ctx)
+	if err != nil {
+		return Result{}, fmt.Errorf("asking for the chain's parameters: %w", err)
 	}
-	r.tell(StepFetch, "fetching the genesis from the base chain")
-	if r.genesis, err = light.FetchGenesis(ctx, r.base, r.params.Chain()); err != nil {
-		return Result{}, err
-	}
-	if err := r.look(ctx); err != nil {
-		return Result{}, err
-	}
+	r.params = params
+	r.chain = params.Chain()
+	r.since = tip.Height
 	for {
-		if _, r.tip, err = r.base.Chain(ctx); err != nil {
+		r.status, err = r.base.Exit(ctx, r.key)
+		if err != nil {
+			return Result{}, fmt.Errorf("asking how the exit stands: %w", err)
+		}
+		next, err := r.step(ctx)
+		if err != nil {
 			return Result{}, err
 		}
-		if done, err := r.step(ctx); err != nil {
-			return Result{}, err
-		} else if done {
-			return r.result(ctx)
+		if next.result != nil {
+			return *next.result, nil
 		}
-		if err := light.Pause(ctx, r.params.BlockTime); err != nil {
-			return Result{}, err
+		if !await.Sleep(ctx, time.Duration(next.blocks)*params.BlockTime) {
+			return Result{}, ctx.Err()
 		}
 	}
 }
 
-// look takes a new snapshot, and starts afresh from it.
-func (r *run) look(ctx context.Context) (err error) {
-	r.snapshot, r.holdings, r.burn = nil, nil, nil // never hold two states at once
-	if r.Replay {
-		r.snapshot, err = r.replay(ctx)
-	} else {
-		r.tell(StepFetch, "fetching a checkpoint")
-		r.snapshot, err = light.FetchSnapshot(ctx, r.base, r.genesis, parallel.EveryCore())
-	}
-	if err != nil {
-		return err
-	}
-	r.holdings = newHoldings(r.snapshot, r.key)
-	r.tell(StepFetch, "after block %d the rollup held %v for this key", r.snapshot.Height, r.holdings.balance)
-	return r.findBurns(ctx)
+// next is what follows a step: the end of the run, or another look after so many blocks.
+type next struct {
+	result *Result
+	blocks protocol.Height
 }
 
-// replay carries the rider's own settlement forward to the newest fixed block.
-func (r *run) replay(ctx context.Context) (*light.Snapshot, error) {
-	if r.replayer == nil {
-		r.replayer = replay.New(r.genesis, runtime.GOMAXPROCS(0))
+// step does whatever the chain lacks at this tip.
+func (r *run) step(ctx context.Context) (next, error) {
+	status := &r.status
+	r.payouts.add(status.Burns, r.tip)
+	if r.following != 0 && !status.Pending() {
+		// A reorg moves an exit by less than its depth, and the exit before it is far older.
+		if status.LastExit+protocol.MaxReorgDepth < r.following || status.LastExit == 0 {
+			r.tell(StepResend, "a reorg dropped the exit; sending it again")
+			r.following = 0
+			return r.sendExit(ctx)
+		}
+		r.tell(StepFinal, "the exit is final")
+		r.following = 0
+		r.rounds++
+		r.since = r.tip.Height
+		r.looked = false
 	}
-	from, to := r.replayer.Head().Height, r.tip.Height.Minus(protocol.MaxReorgDepth)
-	err := r.replayer.Run(ctx, replay.Fixed(r.base, from+1, to), func(block *protocol.Block) error {
-		r.report(Event{Step: StepReplay, Text: "replaying the chain", Height: block.Height, BlocksLeft: to - block.Height, Blocks: to - from})
-		return nil
-	})
-	if err != nil {
-		return nil, err
+	if status.Opened && status.LastExit == 0 { // it costs nothing, so there is no need to ask first
+		return r.sendExit(ctx)
 	}
-	return light.NewSnapshot(r.replayer.Engine()), nil
-}
-
-// step does whatever the chain lacks at this tip, and reports whether all is done.
-func (r *run) step(ctx context.Context) (done bool, err error) {
-	if err := r.holdings.readQueue(ctx, r.base, &r.tip); err != nil {
-		return false, err
-	}
-	burns, uncovered := r.holdings.assess()
-	if len(burns) > 0 && burns[0].Height <= r.tip.Settled.Clock {
-		r.tell(StepFinal, "the burn is final")
-		return false, r.look(ctx)
-	}
-	if len(burns) > 0 {
-		r.adopt(&burns[len(burns)-1])
-	}
-	if uncovered && (r.dropped(burns) || r.signed < r.Rounds) {
-		return false, r.sendBurn(ctx, burns)
-	}
-	settled, err := r.snapshot.Anchor(ctx, r.base, &r.tip)
-	if err != nil {
-		return false, err
-	}
-	if err := r.claim(ctx, &settled); err != nil {
-		return false, err
-	}
-	switch safeAt := r.payouts.safeAt(&r.tip); {
-	case len(burns) > 0:
-		return false, r.follow(ctx, burns)
-	case settled.Height < r.snapshot.Height && r.payouts.waitFor(&settled):
-		r.await(StepFinality, r.snapshot.CommittedAt(), protocol.FinalityDepth, "waiting to be final")
-	case safeAt > r.tip.Height:
-		r.await(StepDeepen, safeAt, protocol.MaxReorgDepth, "waiting out any reorg")
-	case settled.Height < r.snapshot.Height:
-		r.await(StepCheck, r.snapshot.CommittedAt(), protocol.FinalityDepth-protocol.MaxReorgDepth, "checking the checkpoint")
-	case uncovered:
-		return true, nil
-	default:
-		err := r.holdings.readBatches(ctx, r.base, &r.tip)
-		return err == nil && !r.holdings.paid, err
-	}
-	return false, nil
-}
-
-// adopt takes a burn in the queue as this run's own, unless a newer one of its
-// own has yet to be put back.
-func (r *run) adopt(entry *protocol.Entry) {
-	if r.burn == nil {
-		r.burn, r.burned = &entry.Request, true
-		r.tell(StepBurn, "carrying on with burn %v, which is in block %d", r.burn.ID(r.genesis.Chain), entry.Height)
-	}
-}
-
-// dropped reports whether a reorg has taken this run's burn out of the queue.
-func (r *run) dropped(queued []protocol.Entry) bool {
-	for i := range queued {
-		if r.burn != nil && queued[i].Request == *r.burn {
-			return false
+	if !r.looked {
+		if err := r.listBurns(ctx); err != nil {
+			return next{}, err
 		}
 	}
-	return r.burn != nil
+	if err := r.claim(ctx); err != nil {
+		return next{}, err
+	}
+	if status.Pending() {
+		r.looked = true
+		return r.follow(ctx)
+	}
+	return r.finish(ctx)
 }
 
-func (r *run) sendBurn(ctx context.Context, queued []protocol.Entry) error {
-	if r.dropped(queued) {
-		r.tell(StepResend, "a reorg dropped the burn; sending it again")
-	} else {
-		if r.burned {
-			r.tell(StepRound, "there is money that no earlier burn covers; burning that too")
-		}
-		r.burn = &protocol.Request{
-			Kind: protocol.KindBurn, To: r.key, Amount: protocol.Everything,
-			Nonce: exitNonce(r.holdings.nextNonce, queued), Expiry: r.tip.Height + protocol.DefaultLifetime,
-		}
-		r.burn.Sign(r.genesis.Chain, r.signer)
-		r.signed, r.burned = r.signed+1, true
-	}
+// sendExit returns once a block has taken or refused the exit. While the pool is full of
+// lower turns the client sends the same bytes again, and they stay good for a day.
+func (r *run) sendExit(ctx context.Context) (next, error) {
+	exit := protocol.NewExit(r.chain, r.signer, r.tip.Height)
 	r.sent = true
-	result := r.base.Submit(ctx, r.burn.Encode(r.genesis.Chain))[0]
-	if errors.Is(result.Err, protocol.UnknownAccount) {
-		return nil // a reorg has just taken the deposit that opened the account
-	}
-	if result.Err == nil {
+	result := r.base.Submit(ctx, exit.Encode(r.chain))[0]
+	switch protocol.CodeOf(result.Err) {
+	case "":
+		r.start(result.Height)
 		r.report(Event{
 			Step: StepBurn, Height: result.Height, ID: result.ID,
-			Text: fmt.Sprintf("forced a burn of everything: %v is in block %d", result.ID, result.Height),
+			Text: fmt.Sprintf("sent an exit, which burns everything: %v is in block %d", result.ID, result.Height),
 		})
+		return next{}, nil
+	case protocol.ExitPending, protocol.TurnPassed, protocol.Superseded:
+		// Another exit of this key got there first, which is as good. The next look finds it.
+	case protocol.UnknownAccount, protocol.Expired, protocol.NotYetValid:
+		// A reorg took the deposit that opened the account, or the wait was very long.
+	default:
+		return next{}, fmt.Errorf("sending the exit: %w", result.Err)
 	}
-	return result.Err
+	return next{blocks: 1}, nil
 }
 
-// follow posts the fallback for any burn that is overdue, and says what the
-// oldest is waiting for.
-func (r *run) follow(ctx context.Context, burns []protocol.Entry) error {
-	var due protocol.Height
-	for i := range burns {
-		if height := burns[i].Height; height > r.tip.Inbox.Clock && height <= r.params.Overdue(r.tip.Height+1) {
-			due = height
+// start makes the exit in a block the one that the run waits for.
+func (r *run) start(height protocol.Height) {
+	r.following = height
+	r.processed = processed{}
+}
+
+// follow posts the fallback if the exit is overdue, and otherwise says what it is waiting for.
+func (r *run) follow(ctx context.Context) (next, error) {
+	queued := r.status.LastExit
+	if queued != r.following {
+		r.start(queued)
+		r.tell(StepBurn, "carrying on with the exit in block %d", queued)
+	}
+	if queued > r.tip.Inbox.Clock {
+		overdue := r.params.OverdueAt(queued)
+		if r.tip.Height+1 >= overdue {
+			return next{blocks: 1}, r.postFallback(ctx, queued)
 		}
+		r.await(StepQueue, overdue, overdue-queued, "waiting in the queue")
+		return r.waitUntil(overdue-1, queued), nil
 	}
-	if due != 0 {
-		return r.postFallback(ctx, due)
+	if r.processed.height == 0 || r.processed.fork != r.tip.Fork {
+		height, err := light.ProcessedAt(ctx, r.base, r.tip, queued)
+		if err != nil {
+			return next{}, fmt.Errorf("looking for the block that processed the exit: %w", err)
+		}
+		r.processed = processed{fork: r.tip.Fork, height: height}
 	}
-	height := burns[0].Height
-	if height > r.tip.Inbox.Clock {
-		overdue := r.params.OverdueAt(height)
-		r.await(StepQueue, overdue, overdue-height, "waiting in the queue")
-		return nil
+	final := r.processed.height + protocol.FinalityDepth
+	r.await(StepFinality, final, protocol.FinalityDepth, "waiting to be final")
+	return r.waitUntil(final, queued), nil
+}
+
+// waitUntil looks at every block while a reorg could drop what was sent in block sent,
+// since only the rider can send that again, and otherwise in strides.
+func (r *run) waitUntil(height, sent protocol.Height) next {
+	if r.tip.Height < sent+protocol.MaxReorgDepth || r.payouts.safeAt(r.tip) > r.tip.Height {
+		return next{blocks: 1}
 	}
-	processed, err := r.holdings.processedAt(ctx, r.base, &r.tip, height)
-	if err == nil {
-		r.await(StepFinality, processed+protocol.FinalityDepth, protocol.FinalityDepth, "waiting to be final")
-	}
-	return err
+	stride := max(shortestStride, r.params.Deadline/looksPerDeadline)
+	return next{blocks: min(max(height.Minus(r.tip.Height), 1), stride)}
 }
 
 func (r *run) postFallback(ctx context.Context, clock protocol.Height) error {
 	r.sent = true
-	result := r.base.Submit(ctx, protocol.NewFallback(r.genesis.Chain, clock).Encoded)[0]
-	switch code := protocol.CodeOf(result.Err); code {
+	result := r.base.Submit(ctx, protocol.NewFallback(r.chain, clock).Encoded)[0]
+	switch protocol.CodeOf(result.Err) {
 	case "":
-		r.tell(StepFallback, "the burn was overdue, so a fallback batch was posted, in block %d", result.Height)
-	case protocol.NothingToProcess, protocol.NotOverdue: // somebody was quicker, or a reorg moved the burn
+		r.tell(StepFallback, "the exit was overdue, so a fallback batch was posted, in block %d", result.Height)
+	case protocol.NothingToProcess, protocol.NotOverdue: // somebody was quicker, or a reorg moved the exit
 	default:
-		return result.Err
+		return fmt.Errorf("posting a fallback batch: %w", result.Err)
 	}
 	return nil
 }
 
-func (r *run) result(ctx context.Context) (Result, error) {
-	accounts, err := r.base.Accounts(ctx, r.key)
-	if err != nil {
-		return Result{}, err
+// finish runs while no exit is pending. It sends another if money has come since the
+// last, and otherwise waits until no reorg can undo a claim.
+func (r *run) finish(ctx context.Context) (next, error) {
+	safeAt := r.payouts.safeAt(r.tip)
+	if r.looked && safeAt > r.tip.Height {
+		r.await(StepDeepen, safeAt, protocol.MaxReorgDepth, "waiting out any reorg")
+		return next{blocks: 1}, nil
 	}
-	_, uncovered := r.holdings.assess()
-	result := Result{
-		Key: r.key, Height: r.tip.Height, Payouts: r.payouts.sorted(), BaseBalance: accounts[0].Balance,
-		Complete: !uncovered, Left: r.holdings.certain(),
+	account, err := r.base.RollupAccount(ctx, r.key)
+	if err != nil {
+		return next{}, fmt.Errorf("asking what the account holds: %w", err)
+	}
+	r.looked = true
+	holdsMoney := account.Leaf.Balance > 0 || r.status.LastDeposit > account.Clock
+	if holdsMoney && r.rounds < r.Rounds {
+		r.tell(StepRound, "there is money that no earlier exit covers; taking that out too")
+		return r.sendExit(ctx)
+	}
+	if safeAt > r.tip.Height {
+		return next{}, nil
+	}
+	if !holdsMoney && r.status.Opened && account.Height < r.since {
+		quiet, err := r.isQuietSince(ctx, account.Height)
+		if err != nil {
+			return next{}, err
+		}
+		if !quiet {
+			until := r.since + protocol.MaxReorgDepth
+			r.await(StepCheck, until, protocol.MaxReorgDepth, "making sure that nothing has just been paid in")
+			return r.waitUntil(until, 0), nil
+		}
+	}
+	return next{result: r.result(!holdsMoney, account.Leaf.Balance)}, nil
+}
+
+// isQuietSince reports whether no batch has been posted after a block, so that no balance has changed.
+func (r *run) isQuietSince(ctx context.Context, height protocol.Height) (bool, error) {
+	header, err := r.base.Header(ctx, height)
+	if err != nil {
+		return false, fmt.Errorf("asking for header %d: %w", height, err)
+	}
+	return header.Inbox == r.tip.Inbox, nil
+}
+
+func (r *run) result(complete bool, left protocol.Amount) *Result {
+	result := &Result{
+		Key:         r.key,
+		Height:      r.tip.Height,
+		Payouts:     r.payouts.sorted(),
+		BaseBalance: r.status.BaseBalance,
+		Complete:    complete,
+		Left:        left,
+		MoreBurns:   r.moreBurns,
 	}
 	for _, payout := range result.Payouts {
 		result.Claimed += payout.Amount
 	}
-	return result, nil
+	return result
 }

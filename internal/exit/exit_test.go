@@ -2,17 +2,13 @@ package exit
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"testing"
 
-	"github.com/kestrel-transit/kestrel/internal/account"
+	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/chain"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
-	"github.com/kestrel-transit/kestrel/internal/kit/codec"
-	"github.com/kestrel-transit/kestrel/internal/settlement"
 	"github.com/kestrel-transit/kestrel/internal/testkit/basetest"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -27,12 +23,12 @@ const (
 // world is a chain that makes a block each time that the exit looks at it.
 type world struct {
 	*basetest.Base
-	t          *testing.T
-	eachBlock  func(tip protocol.Height)
-	eachEvent  func(Event)
-	checkpoint func() ([]byte, error)
-	events     []Event
-	downloads  int
+	t         *testing.T
+	eachBlock func(tip protocol.Height)
+	eachEvent func(Event)
+	noProofs  bool // its base nodes serve none
+	events    []Event
+	downloads int
 }
 
 func newWorld(t *testing.T) *world {
@@ -42,21 +38,32 @@ func newWorld(t *testing.T) *world {
 	return w
 }
 
-func (w *world) Chain(ctx context.Context) (protocol.Params, protocol.Header, error) {
+func (w *world) Exit(ctx context.Context, key protocol.Key) (client.ExitStatus, error) {
 	if w.Mine(1); w.Tip().Height > 5000 {
 		w.t.Fatalf("the exit does not end; its last event was %+v", w.events[len(w.events)-1])
 	}
 	if w.eachBlock != nil {
 		w.eachBlock(w.Tip().Height)
 	}
-	return w.Base.Chain(ctx)
+	status, err := w.Base.Exit(ctx, key)
+	if w.noProofs {
+		status.Burns = nil
+	}
+	return status, err
 }
 
-func (w *world) Checkpoint(ctx context.Context) ([]byte, error) {
-	if w.checkpoint != nil {
-		return w.checkpoint()
+func (w *world) Burns(ctx context.Context, key protocol.Key, from protocol.BurnIndex, limit int) (client.BurnPage, error) {
+	if w.noProofs {
+		return client.BurnPage{}, protocol.Forbidden
 	}
-	return w.Base.Checkpoint(ctx)
+	return w.Base.Burns(ctx, key, from, limit)
+}
+
+func (w *world) RollupAccount(ctx context.Context, key protocol.Key) (client.RollupAccount, error) {
+	if w.noProofs {
+		return client.RollupAccount{}, protocol.Forbidden
+	}
+	return w.Base.RollupAccount(ctx, key)
 }
 
 func (w *world) run(ctx context.Context, name string, options Options) (Result, error) {
@@ -68,12 +75,27 @@ func (w *world) run(ctx context.Context, name string, options Options) (Result, 
 	return Run(ctx, counting{w}, basetest.Signer(name), options)
 }
 
-// counting counts the blocks that an exit downloads.
+// counting counts the downloads that grow with the chain, the queue or the accounts.
 type counting struct{ *world }
 
 func (c counting) Block(ctx context.Context, height protocol.Height) (*protocol.Block, error) {
 	c.downloads++
 	return c.world.Block(ctx, height)
+}
+
+func (c counting) Queue(ctx context.Context, from, to protocol.Height, limit int) ([]protocol.Entry, protocol.Height, error) {
+	c.downloads++
+	return c.world.Queue(ctx, from, to, limit)
+}
+
+func (c counting) Genesis(ctx context.Context) (*protocol.Genesis, error) {
+	c.downloads++
+	return c.world.Genesis(ctx)
+}
+
+func (c counting) Checkpoint(ctx context.Context) ([]byte, error) {
+	c.downloads++
+	return c.world.Checkpoint(ctx)
 }
 
 // exit runs to the end, and checks that the deepest reorg leaves the rider with want on the base chain.
@@ -115,7 +137,7 @@ func TestWithNoOperator(t *testing.T) {
 	start := w.Tip().Height
 	result := w.exit("alice", onRollup+onBase)
 	if result.Claimed != onRollup || len(result.Payouts) != 1 || w.count(StepFallback) != 1 || w.downloads != 0 {
-		t.Errorf("got %+v, with %d fallbacks and %d blocks downloaded", result, w.count(StepFallback), w.downloads)
+		t.Errorf("got %+v, with %d fallbacks and %d large downloads", result, w.count(StepFallback), w.downloads)
 	}
 	if took := result.Height - start; took > noOperator {
 		t.Errorf("it took %d blocks", took)
@@ -138,7 +160,7 @@ func TestWithAnOperator(t *testing.T) {
 
 func TestByReplay(t *testing.T) {
 	w := newWorld(t)
-	w.checkpoint = func() ([]byte, error) { return nil, protocol.Forbidden }
+	w.noProofs = true
 	w.PostBatch(w.Op(w.Sign(protocol.KindPay, "bob", "alice", 1_00)))
 	result, err := Run(t.Context(), w, basetest.Signer("alice"), Options{Replay: true})
 	if err != nil || result.Claimed != onRollup+1_00 {
@@ -241,12 +263,28 @@ func TestMoneyOnItsWay(t *testing.T) {
 			}
 		})
 		for _, step := range []Step{StepQueue, StepFinality, StepDeepen} {
+			if name == "payment" && step == StepDeepen {
+				continue // see TestAPaymentInItsLastBlocksIsLeftForTheNextRun
+			}
 			t.Run(fmt.Sprint(name, " during ", step), func(t *testing.T) {
 				w := newWorld(t)
 				w.eachEvent = once(step, func() { send(w) })
 				w.exit("alice", onRollup+onBase+7_00)
 			})
 		}
+	}
+}
+
+// Only the blocks themselves show a payment that a reorg could still undo, and they are too large to download.
+func TestAPaymentInItsLastBlocksIsLeftForTheNextRun(t *testing.T) {
+	w := newWorld(t)
+	w.eachEvent = once(StepDeepen, func() { w.PostBatch(w.Op(w.Sign(protocol.KindPay, "bob", "alice", 7_00))) })
+	first, err := w.run(t.Context(), "alice", Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if second := w.exit("alice", onRollup+onBase+7_00); first.Claimed != onRollup || second.Claimed != 7_00 {
+		t.Errorf("the two runs took out %v and %v", first.Claimed, second.Claimed)
 	}
 }
 
@@ -312,19 +350,59 @@ func TestRoundsRunOut(t *testing.T) {
 	}
 }
 
-func TestFalseCheckpointIsCaught(t *testing.T) {
+// The operator knows the nonce of nothing in an exit, so no fare that it gets signed can void one.
+func TestAFareSignedMeanwhileCannotVoidIt(t *testing.T) {
 	w := newWorld(t)
-	w.checkpoint = func() ([]byte, error) {
-		genesis, _ := w.Genesis(t.Context())
-		emptied := *genesis
-		emptied.Balances = slices.Clone(genesis.Balances)
-		emptied.Balances[0], emptied.Balances[1] = 0, 2*onRollup // alice's money is bob's
-		indexed, err := account.IndexGenesis(&emptied)
-		lie := settlement.Genesis(indexed)
-		lie.Height = w.Tip().Height - protocol.MaxReorgDepth
-		return codec.Encode(lie.Write), err
+	w.eachEvent = once(StepQueue, func() {
+		block, _ := w.Block(t.Context(), w.Tip().Height-1)
+		queued := block.Entries()[0].Request
+		fare := &protocol.Request{Kind: protocol.KindPay, To: basetest.Signer("metro").Key(), Amount: 1, Nonce: queued.Nonce, Expiry: queued.Expiry}
+		fare.Sign(w.ID, basetest.Signer("alice"))
+		w.PostBatch(w.Op(fare))
+	})
+	start := w.Tip().Height
+	if result := w.exit("alice", onRollup+onBase-1); result.Height-start > noOperator || w.Tip().Queue.Length != 1 {
+		t.Errorf("it took %d blocks and %d exits", result.Height-start, w.Tip().Queue.Length)
 	}
-	if result, err := w.run(t.Context(), "alice", Options{}); !errors.Is(err, protocol.BadProof) {
+}
+
+func TestAnOlderExitThatGetsThereFirstIsAsGood(t *testing.T) {
+	w := newWorld(t)
+	old := protocol.NewExit(w.ID, basetest.Signer("alice"), 3)
+	looks := 0
+	racing := racingWorld{world: w, afterLook: func() {
+		if looks++; looks == 1 {
+			w.Send(&old)
+		}
+	}}
+	result, err := Run(t.Context(), racing, basetest.Signer("alice"), Options{})
+	if err != nil || len(result.Payouts) != 1 || result.Payouts[0].Burn != old.ID(w.ID) || w.Tip().Queue.Length != 1 {
 		t.Fatalf("got %+v, %v", result, err)
+	}
+}
+
+// racingWorld lets something happen between a look and what the exit does about it.
+type racingWorld struct {
+	*world
+	afterLook func()
+}
+
+func (w racingWorld) Exit(ctx context.Context, key protocol.Key) (client.ExitStatus, error) {
+	defer w.afterLook()
+	return w.world.Exit(ctx, key)
+}
+
+func TestDustBurnsToTheKeyDoNotHoldItUp(t *testing.T) {
+	w := newWorld(t)
+	var dust []protocol.Op
+	for range 10 * burnsPerListing {
+		dust = append(dust, w.Op(w.Sign(protocol.KindBurn, "bob", "alice", 1)))
+	}
+	w.PostBatch(dust...)
+	w.Mine(64)
+	start := w.Tip().Height
+	result := w.exit("alice", onRollup+onBase+2*burnsPerListing) // one listing at the start, and one when the exit is final
+	if !result.MoreBurns || result.Height-start > noOperator {
+		t.Errorf("after %d blocks, more burns is %v", result.Height-start, result.MoreBurns)
 	}
 }

@@ -2,12 +2,23 @@ package exit
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"time"
 
+	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	// burnsPerListing bounds the withdrawals that a run claims beside its exits.
+	// Anyone can burn a little to the rider's key, any number of times.
+	burnsPerListing = 64
+	// Their claims have no turn, so a step waits only this long for them.
+	withdrawalBlocks = 2
+	withdrawalSlack  = time.Second
 )
 
 // Payout is a burn that pays the rider.
@@ -17,12 +28,29 @@ type Payout struct {
 	Amount protocol.Amount    `json:"amount"`
 	Height protocol.Height    `json:"claim_height"` // 0 while it is unclaimed
 
-	safe bool // no reorg can reach its claim
+	claim protocol.Claim
+	safe  bool // no reorg can reach its claim
 }
 
-// payouts are the burns that a run answers for: all that pay the rider, but for
-// those whose claim was already out of a reorg's reach when the run began.
+// payouts are the burns that a run answers for: those that pay the rider, but for
+// any whose claim was already out of a reorg's reach when the run first saw it.
 type payouts map[protocol.BurnIndex]*Payout
+
+// add takes in new burns, and newer proofs of those that it has.
+func (p payouts) add(burns []client.FinalBurn, tip *protocol.Header) {
+	for _, burn := range burns {
+		index := burn.Claim.Index()
+		if p[index] == nil {
+			if isSafe(burn.Paid, tip) {
+				continue
+			}
+			p[index] = &Payout{Burn: burn.Claim.Burn.Request, Index: index, Amount: burn.Claim.Burn.Amount, Height: burn.Paid}
+			p[index].claim.Tag = rand.Uint64()
+		}
+		p[index].claim.Burn = burn.Claim.Burn
+		p[index].claim.Proof = burn.Claim.Proof
+	}
+}
 
 func (p payouts) indexes() []protocol.BurnIndex { return slices.Sorted(maps.Keys(p)) }
 
@@ -32,11 +60,6 @@ func (p payouts) sorted() []Payout {
 		list = append(list, *p[index])
 	}
 	return list
-}
-
-// waitFor reports whether some burn is not among those that settled makes final.
-func (p payouts) waitFor(settled *protocol.Commitment) bool {
-	return slices.ContainsFunc(p.indexes(), func(index protocol.BurnIndex) bool { return index >= settled.Burns })
 }
 
 // safeAt returns the height at which every claim should be safe. It is above tip
@@ -51,67 +74,78 @@ func (p payouts) safeAt(tip *protocol.Header) protocol.Height {
 	return height
 }
 
-// isSafe judges a payout that was read after tip. Height never falls, so it is
+// isSafe judges a payout that was read no earlier than tip. Height never falls, so it is
 // at least as deep as it looks.
 func isSafe(paid protocol.Height, tip *protocol.Header) bool {
 	return paid != 0 && paid+protocol.MaxReorgDepth <= tip.Height
 }
 
-// findBurns adds the snapshot's burns that pay the rider.
-func (r *run) findBurns(ctx context.Context) error {
-	indexes := r.snapshot.FindBurns(func(burn *protocol.Burn) bool { return burn.Recipient == r.key })
-	heights, err := r.base.Payouts(ctx, indexes...)
+// listBurns adds the oldest of the burns that pay the rider, whoever made them.
+func (r *run) listBurns(ctx context.Context) error {
+	page, err := r.base.Burns(ctx, r.key, 0, burnsPerListing)
 	if err != nil {
-		return err
+		return fmt.Errorf("asking for the burns that pay this key: %w", err)
 	}
-	burns := r.snapshot.Burns()
-	var found protocol.Amount
-	for i, index := range indexes {
-		if r.payouts[index] == nil && !isSafe(heights[i], &r.tip) {
-			r.payouts[index] = &Payout{Burn: burns[index].Request, Index: index, Amount: burns[index].Amount, Height: heights[i]}
-			found += burns[index].Amount
-		}
-	}
-	if found > 0 {
-		r.tell(StepFetch, "burns of %v pay this key, and are not yet claimed for good", found)
-	}
+	r.payouts.add(page.Burns, &page.Tip)
+	r.moreBurns = page.More
 	return nil
 }
 
-// claim claims every final burn that the chain does not show as paid.
-func (r *run) claim(ctx context.Context, settled *protocol.Commitment) error {
-	open := slices.DeleteFunc(r.payouts.indexes(), func(index protocol.BurnIndex) bool {
-		return r.payouts[index].safe || index >= settled.Burns
-	})
+// claim claims every burn that the chain does not show as paid, those of exits first.
+func (r *run) claim(ctx context.Context) error {
+	open := slices.DeleteFunc(r.payouts.indexes(), func(index protocol.BurnIndex) bool { return r.payouts[index].safe })
 	heights, err := r.base.Payouts(ctx, open...)
 	if err != nil {
-		return err
+		return fmt.Errorf("asking which burns are paid: %w", err)
 	}
-	var unpaid []*Payout
-	var claims [][]byte
+	var exits, withdrawals []*Payout
 	for i, index := range open {
 		payout := r.payouts[index]
 		if heights[i] == 0 && payout.Height != 0 {
 			r.tell(StepResend, "a reorg dropped the claim of %v; sending it again", payout.Amount)
 		}
-		if payout.Height, payout.safe = heights[i], isSafe(heights[i], &r.tip); payout.Height != 0 {
-			continue
+		payout.Height = heights[i]
+		payout.safe = isSafe(heights[i], r.tip)
+		switch {
+		case payout.Height != 0:
+		case payout.claim.Burn.Exit:
+			exits = append(exits, payout)
+		default:
+			withdrawals = append(withdrawals, payout)
 		}
-		claim, err := r.snapshot.Claim(index, settled)
-		if err != nil {
-			return err
-		}
-		claim.Tag = rand.Uint64()
-		unpaid, claims, r.sent = append(unpaid, payout), append(claims, claim.Encode(r.genesis.Chain)), true
 	}
+	if err := r.sendClaims(ctx, exits); err != nil {
+		return err
+	}
+	briefly, cancel := context.WithTimeout(ctx, withdrawalBlocks*r.params.BlockTime+withdrawalSlack)
+	defer cancel()
+	err = r.sendClaims(briefly, withdrawals)
+	if ctx.Err() == nil && briefly.Err() != nil {
+		return nil // they wait in the pool, or the next step sends them again
+	}
+	return err
+}
+
+func (r *run) sendClaims(ctx context.Context, unpaid []*Payout) error {
+	if len(unpaid) == 0 {
+		return nil
+	}
+	claims := make([][]byte, len(unpaid))
+	for i, payout := range unpaid {
+		claims[i] = payout.claim.Encode(r.chain)
+	}
+	r.sent = true
 	for i, result := range r.base.Submit(ctx, claims...) {
-		if errors.Is(result.Err, protocol.AlreadyClaimed) {
-			continue // whoever sent that claim, it paid the rider
-		} else if result.Err != nil {
-			return result.Err
+		switch protocol.CodeOf(result.Err) {
+		case "":
+			unpaid[i].Height = result.Height
+			r.tell(StepClaim, "claimed %v, in block %d", unpaid[i].Amount, result.Height)
+		case protocol.AlreadyClaimed: // whoever sent that claim, it paid the rider
+		case protocol.StaleProof:
+			return r.listBurns(ctx) // for new proofs; those of exits come with every look
+		default:
+			return fmt.Errorf("claiming burn %d: %w", unpaid[i].Index, result.Err)
 		}
-		unpaid[i].Height = result.Height
-		r.tell(StepClaim, "claimed %v, in block %d", unpaid[i].Amount, result.Height)
 	}
 	return nil
 }

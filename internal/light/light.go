@@ -1,7 +1,6 @@
 // Package light answers a rider's questions from the base chain alone, with no
 // operator, no follower and no replay. Headers say how far the queue and the
-// batches have got, and a checkpoint stands in for all the posted data before
-// it, once a header has vouched for it.
+// batches have got, and base nodes prove what one key holds.
 package light
 
 import (
@@ -23,6 +22,9 @@ type Base interface {
 	Queue(ctx context.Context, from, to protocol.Height, limit int) ([]protocol.Entry, protocol.Height, error)
 	Accounts(context.Context, ...protocol.Key) ([]client.BaseAccount, error)
 	Payouts(context.Context, ...protocol.BurnIndex) ([]protocol.Height, error)
+	Exit(context.Context, protocol.Key) (client.ExitStatus, error)
+	RollupAccount(context.Context, protocol.Key) (client.RollupAccount, error)
+	Burns(ctx context.Context, recipient protocol.Key, from protocol.BurnIndex, limit int) (client.BurnPage, error)
 	Submit(context.Context, ...[]byte) []client.Result
 }
 

@@ -4,6 +4,7 @@
 package basetest
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -36,12 +37,13 @@ type Base struct {
 	engine      *settlement.Engine
 	fixed       []*protocol.Block
 	commitments []protocol.Commitment
+	paid        map[protocol.BurnIndex]protocol.Height // in fixed blocks
 	nonce       protocol.Nonce
 }
 
 // New starts a chain with the shortest deadline and the given accounts.
 func New(t testing.TB, genesis *protocol.Genesis) *Base {
-	b := &Base{t: t, genesis: genesis, sequencer: protocol.NewSigner([32]byte{1})}
+	b := &Base{t: t, genesis: genesis, paid: map[protocol.BurnIndex]protocol.Height{}, sequencer: protocol.NewSigner([32]byte{1})}
 	params := &genesis.Params
 	params.Sequencer, params.BlockTime, params.Deadline = b.sequencer.Key(), time.Millisecond, protocol.MinDeadline
 	params.Space, params.Depths = protocol.DefaultSpace, protocol.StandardDepths
@@ -106,6 +108,9 @@ func (b *Base) update(command func() (chain.Update, error)) []chain.Result {
 		commitment, err := b.engine.Settle(block, settlement.CheckSignatures(parallel.Workers(8)), nil)
 		b.must(err)
 		b.fixed, b.commitments = append(b.fixed, block), append(b.commitments, commitment)
+		for _, claim := range chain.DigestOf(block).Claims {
+			b.paid[claim.Burn] = block.Height
+		}
 	}
 	return update.Results
 }
@@ -241,8 +246,67 @@ func (b *Base) Payouts(_ context.Context, indexes ...protocol.BurnIndex) ([]prot
 	defer b.mu.Unlock()
 	heights := make([]protocol.Height, len(indexes))
 	for i, index := range indexes {
-		payout, _ := b.chain.Payout(index)
-		heights[i] = payout.Height
+		heights[i] = b.paidAt(index)
 	}
 	return heights, nil
+}
+
+func (b *Base) paidAt(index protocol.BurnIndex) protocol.Height {
+	if payout, recent := b.chain.Payout(index); recent {
+		return payout.Height
+	}
+	return b.paid[index]
+}
+
+// Exit says how a key's exits stand.
+func (b *Base) Exit(ctx context.Context, key protocol.Key) (client.ExitStatus, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	tip := b.chain.Tip()
+	standing, opened := tip.Standing(&key)
+	balance, _ := tip.Account(&key)
+	return client.ExitStatus{
+		Tip: tip.Head(), Opened: opened, Turn: standing.Turn, LastExit: standing.LastExit, LastDeposit: standing.LastDeposit, BaseBalance: balance,
+		Burns: slices.DeleteFunc(b.finalBurns(key, 0), func(burn client.FinalBurn) bool { return !burn.Claim.Burn.Exit }),
+	}, ctx.Err()
+}
+
+// Burns returns the final burns that pay a key and are not paid for good.
+func (b *Base) Burns(_ context.Context, recipient protocol.Key, from protocol.BurnIndex, limit int) (client.BurnPage, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	page := client.BurnPage{Tip: b.chain.Tip().Head(), Burns: b.finalBurns(recipient, from)}
+	limit = cmp.Or(limit, 64)
+	if len(page.Burns) > limit {
+		page.More = true
+		page.Next = page.Burns[limit].Claim.Index()
+		page.Burns = page.Burns[:limit]
+	}
+	return page, nil
+}
+
+func (b *Base) finalBurns(recipient protocol.Key, from protocol.BurnIndex) (burns []client.FinalBurn) {
+	size := b.chain.Tip().Head().Settled.Burns
+	for index := from; index < size; index++ {
+		if b.engine.Burns()[index].Recipient == recipient && b.paid[index] == 0 {
+			claim, err := b.engine.ProveBurn(index, size)
+			b.must(err)
+			burns = append(burns, client.FinalBurn{Claim: claim, Paid: b.paidAt(index)})
+		}
+	}
+	return burns
+}
+
+// RollupAccount returns an account after the newest fixed block.
+func (b *Base) RollupAccount(_ context.Context, key protocol.Key) (client.RollupAccount, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	state := b.commitments[len(b.commitments)-1]
+	account := client.RollupAccount{Height: state.Height, Clock: state.Clock, StateRoot: state.StateRoot}
+	if leaf, proof, err := b.engine.ProveAccount(&key); err == nil {
+		account.Open = true
+		account.Leaf = leaf
+		account.Proof = proof
+	}
+	return account, nil
 }
