@@ -13,20 +13,24 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/bench"
 	"github.com/kestrel-transit/kestrel/internal/bench/workload"
+	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/internal/devnet/devnettest"
 	"github.com/kestrel-transit/kestrel/internal/replay"
+	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // script is a small workload, written as its files are. A row may be followed by
 // what its line of the history must match, from the answer onwards.
 type script struct {
-	faults  string
-	cluster string
-	rows    []string
-	traffic time.Duration // of fares among accounts 10 to 99, after the rows
+	faults          string
+	cluster         string
+	fee, openingFee int
+	rows            []string
+	traffic         time.Duration // of fares among accounts 10 to 99, after the rows
 	// patience is for scripts in which some tap is never answered.
 	patience time.Duration
 	export   bool
@@ -35,7 +39,8 @@ type script struct {
 func (s script) write(t *testing.T) string {
 	t.Helper()
 	spec := fmt.Sprintf(`{"name": %q, "accounts": 100, "balance": 1000000, "base_balance": 5000, "gates": 4,
-		"block_ms": 20, "deadline": 192, "cluster": {%s}, "faults": [%s]}`, t.Name(), s.cluster, s.faults)
+		"block_ms": 20, "deadline": 192, "cluster": {%s}, "faults": [%s], "fee": %d, "opening_fee": %d}`,
+		t.Name(), s.cluster, s.faults, s.fee, s.openingFee)
 	events := "at_us,kind,gate,from,to,amount\n"
 	var last int64
 	for _, row := range s.rows {
@@ -176,6 +181,54 @@ func TestEveryKindOfRow(t *testing.T) {
 	}
 }
 
+func TestExitsAndFees(t *testing.T) {
+	t.Parallel()
+	const queued = `,\d+,\d+,\d+,\d+,[a-z-]+,,$`
+	result, out := script{fee: 10, openingFee: 100, rows: []string{
+		`0,exit,0,1,0,0           accepted,applied,1000000` + queued,
+		`0,exit,0,1,0,0           accepted,failed:insufficient_funds,0` + queued,
+		`0,exit,0,777,0,0         refused:unknown_account,absent`,
+		`0,claim,0,0,0,0          accepted,applied,1000000|refused:already_claimed,absent`,
+		`0,claim,0,0,0,0          accepted,applied,1000000|refused:already_claimed,absent`,
+		`0,claim,0,1,0,0          refused:not_found,absent`,
+		`0,claim,0,2,0,0          refused:not_found,absent`,
+		`0,deposit,0,2,2,4990     accepted,applied,4990`,
+		`0,deposit,0,3,3,4991     refused:insufficient_funds,absent`,
+		`0,deposit,0,4,800,4891   refused:insufficient_funds,absent`,
+		`0,deposit,0,5,900,40     accepted,applied,40`,
+		`0,deposit,0,5,900,2      accepted,applied,2`,
+		`0,burn,0,6,0,1           confirmed,applied,1`, // to its own key, so below the opening fee or not
+		`0,claim,0,12,0,0         accepted,applied,1,`,
+		`3000000,exit,0,900,0,0   accepted,applied,42` + queued,
+		`3000000,claim,0,14,0,0   accepted,applied,42`,
+	}}.play(t)
+	wantLines(t, out, "balances.csv", "1,0,1005000", "2,1004990,0", "3,1000000,5000", "5,1000000,4838", "6,999999,5001", "900,0,5042")
+	if lines := readLines(t, out, "balances.csv"); len(lines) != 103 || result.Report.Fees != 130 {
+		t.Errorf("balances.csv has %d accounts, and the fees came to %d", len(lines), result.Report.Fees)
+	}
+}
+
+// Somebody else with the key gets an exit in first. The row's own is refused while
+// that one is pending, and then the height that it first signed is behind the turn.
+func TestExitOutlastsAnEarlierOne(t *testing.T) {
+	t.Parallel()
+	options := script{rows: []string{"1000,exit,0,1,0,0"}}.options(t)
+	options.Cues = []time.Duration{time.Millisecond}
+	var earlier client.Result
+	options.Hook = func(ctx context.Context, stage *bench.Stage) error {
+		chain := stage.History.Genesis.Chain
+		exit := protocol.NewExit(chain, devkeys.Numbered(1), 0)
+		earlier = stage.Base.Submit(ctx, exit.Encode(chain))[0]
+		stage.Cue()
+		return earlier.Err
+	}
+	result := mustRun(t, options)
+	wantLines(t, options.Out, "history.csv", `0,\d+,accepted,failed:insufficient_funds,0,.*`)
+	if height := protocol.Height(result.History.Outcomes[0].Height); height < earlier.Height+2*protocol.FinalityDepth {
+		t.Errorf("the exits are in blocks %d and %d", earlier.Height, height)
+	}
+}
+
 func TestRefusedRowIsJudgedAfreshWhenResent(t *testing.T) {
 	t.Parallel()
 	script{rows: []string{
@@ -198,6 +251,8 @@ var baseRows = []string{
 	`0,claim,0,0,0,0       accepted,applied,1000000`,
 	`0,force-pay,0,2,3,7   accepted,applied,7`,
 	`0,deposit,0,4,4,9     accepted`,
+	`0,exit,0,5,0,0        accepted,applied,1000000`,
+	`0,claim,0,4,0,0       accepted,applied,1000000`,
 }
 
 func TestFaultsCostOnlyTime(t *testing.T) {
@@ -270,10 +325,12 @@ func TestNobodyButTheBaseChain(t *testing.T) {
 	result, out := script{faults: faults(fault(0, "wipe", "operator"), fault(0, "kill", "follower")), rows: []string{
 		`500000,force-burn,0,2,0,0   accepted,applied,1000000,.*,last-call,,$`,
 		`500000,claim,0,0,0,0        accepted,applied,1000000`,
+		`500000,exit,0,3,0,0         accepted,applied,1000000,.*,last-call,,$`,
+		`500000,claim,0,2,0,0        accepted,applied,1000000`,
 	}}.play(t)
 	wantLines(t, out, "faults.csv", `\d+,start,follower:0`)
-	wantLines(t, out, "balances.csv", "2,0,1005000")
-	if result.Report.OwnProofs != 1 {
+	wantLines(t, out, "balances.csv", "2,0,1005000", "3,0,1005000")
+	if result.Report.OwnProofs != 2 {
 		t.Errorf("the player made %d proofs itself", result.Report.OwnProofs)
 	}
 }

@@ -96,15 +96,32 @@ func (c *claimer) flush(ctx context.Context) {
 	})
 	for page := range slices.Chunk(ready, claimsPerPage) {
 		for i, claim := range c.prove(ctx, page) {
-			claim.Tag = audit.ClaimTag(page[i])
-			c.player.poster.add(page[i], claim.Encode(history.Genesis.Chain))
+			c.player.poster.add(page[i], c.encode(page[i], &claim))
 		}
 	}
 }
 
+// proveAgain gives claims new proofs, for the bridge has forgotten the root that theirs lead to.
+func (c *claimer) proveAgain(ctx context.Context, posts []post) {
+	c.work.Lock()
+	defer c.work.Unlock()
+	rows := make([]int, len(posts))
+	for i := range posts {
+		rows[i] = posts[i].row
+	}
+	for i, claim := range c.prove(ctx, rows) {
+		posts[i].tx = c.encode(rows[i], &claim)
+	}
+}
+
+func (c *claimer) encode(row int, claim *protocol.Claim) []byte {
+	claim.Tag = audit.ClaimTag(row)
+	return claim.Encode(c.player.History.Genesis.Chain)
+}
+
 // prove prefers a follower's proofs to its own, since riders would use those.
 func (c *claimer) prove(ctx context.Context, rows []int) []protocol.Claim {
-	claims := c.player.Auditor.Prove(rows, c.burns)
+	claims := c.player.Auditor.Prove(rows)
 	ids := make([]protocol.Hash, len(rows))
 	for i := range claims {
 		ids[i] = claims[i].Burn.Request

@@ -107,6 +107,11 @@ func (r *run) adopt(ctx context.Context, genesis *protocol.Genesis) error {
 	if want := &genesis.Params; params.Allocations != want.Allocations || params.BlockTime != want.BlockTime || params.Deadline != want.Deadline {
 		return protocol.WrongGenesis.With("the cluster's accounts, block time or deadline are not the workload's: `kestrel bench --prepare` says how to make one")
 	}
+	fees := r.workload.Fees()
+	fees.Account = params.Fees.Account // whoever made the chain chose it
+	if params.Fees != fees {
+		return protocol.WrongGenesis.With("the cluster's fees are not the workload's: `kestrel bench --prepare` says how to make one")
+	}
 	if tip.Queue.Length > 0 || tip.Settled.Position > 0 {
 		return protocol.NonceUsed.With("money has moved on this chain: a workload needs a new one")
 	}

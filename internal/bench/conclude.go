@@ -42,6 +42,7 @@ type findings struct {
 	complete      bool // the chain came to rest with every answer in
 	circumstances audit.Circumstances
 	rollup, base  []protocol.Amount
+	fees          protocol.Amount // the fee account's base balance
 	rootsHeight   protocol.Height
 	roots         map[string]string
 	retired       []string
@@ -75,7 +76,7 @@ func (r *run) conclude(ctx context.Context) (found findings, err error) {
 			return found, err
 		}
 		if r.Auditor.Status().Busy == rest.Busy {
-			r.Auditor.CheckBalances(found.rollup, found.base)
+			r.Auditor.CheckBalances(found.rollup, found.base, found.fees)
 			return found, nil
 		}
 	}
@@ -324,6 +325,17 @@ func (r *run) readBase(ctx context.Context, found *findings) error {
 			return err
 		})
 	}
+	readers.Go(func() error {
+		fees := &r.History.Genesis.Params.Fees
+		if !fees.Charged() { // so there may be no such account
+			return nil
+		}
+		accounts, err := r.Base.Accounts(ctx, fees.Account)
+		for _, account := range accounts {
+			found.fees = account.Balance
+		}
+		return err
+	})
 	if err := readers.Wait(); err != nil {
 		return fmt.Errorf("reading balances from the base chain: %w", err)
 	}

@@ -82,7 +82,7 @@ func (r *run) dispatchLane(ctx context.Context, signed *signatures) {
 			continue
 		}
 		var encoded []byte
-		if row.Kind != workload.Claim {
+		if row.Kind.Presigned() {
 			encoded = signed.encode(i)
 		}
 		late, ok := r.awaitTime(ctx, row.At())
@@ -100,6 +100,8 @@ func (r *run) dispatchLane(ctx context.Context, signed *signatures) {
 			})
 		case row.Kind == workload.Claim:
 			r.claimer.add(i)
+		case row.Kind == workload.Exit:
+			r.poster.addExit(i)
 		default:
 			r.poster.add(i, encoded)
 		}

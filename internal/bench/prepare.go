@@ -32,5 +32,9 @@ func Prepare(dir, out string) (arguments string, err error) {
 			fmt.Fprintf(out, "%v,%s,%v\n", key, rollup, w.BaseBalance)
 		}
 	})
-	return fmt.Sprintf("--development --accounts %s --block-time %v --deadline %d", filepath.Join(out, accountsFile), w.BlockTime(), w.Deadline), err
+	arguments = fmt.Sprintf("--development --accounts %s --block-time %v --deadline %d", filepath.Join(out, accountsFile), w.BlockTime(), w.Deadline)
+	if fees := w.Fees(); fees.Charged() {
+		arguments += fmt.Sprintf(" --fee %v --opening-fee %v --fee-account %v", fees.Flat, fees.Opening, fees.Account)
+	}
+	return arguments, err
 }

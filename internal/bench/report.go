@@ -52,6 +52,7 @@ type Report struct {
 
 	Locked      protocol.Amount   `json:"locked"`
 	Claimed     protocol.Amount   `json:"claimed"`
+	Fees        protocol.Amount   `json:"fees"`
 	StateHeight protocol.Height   `json:"state_height"`
 	StateRoots  map[string]string `json:"state_roots"`
 	Retired     []string          `json:"retired,omitempty"`
@@ -72,7 +73,7 @@ func (r *run) result(found findings) *Result {
 	status, report := r.Auditor.Status(), &result.Report
 	*report = Report{
 		Name: r.workload.Name, ConfirmedNotFinal: len(r.History.Unkept()), OwnProofs: r.claimer.ownProofs,
-		CauseToRebase: status.Rebases, Locked: status.Tip.Locked, Claimed: status.Tip.Claimed,
+		CauseToRebase: status.Rebases, Locked: status.Tip.Locked, Claimed: status.Tip.Claimed, Fees: found.fees,
 		StateHeight: found.rootsHeight, StateRoots: map[string]string{}, Retired: found.retired, Floors: r.floors,
 	}
 	if found.roots != nil {

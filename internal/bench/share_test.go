@@ -22,6 +22,7 @@ func TestPlayersShareARunningCluster(t *testing.T) {
 	t.Parallel()
 	s := script{faults: fault(500, "reorg", "base", `"depth": 10`), traffic: time.Second, rows: []string{
 		"0,burn,1,5,0,30", "0,resend,0,0,0,0", "0,claim,0,0,0,0", "0,deposit,0,3,400,9", "0,force-pay,0,2,3,7",
+		"0,exit,0,6,0,0", "0,exit,0,7,0,0",
 	}}
 	dir := s.write(t)
 	running := startClusterFor(t, dir).File().Dir()
@@ -46,13 +47,20 @@ func TestPlayersShareARunningCluster(t *testing.T) {
 		t.Fatal(err)
 	}
 	played := map[string]int{}
+	exited := 0
 	for i, result := range results {
 		if r := result.Report; !r.OK || r.Rows == 0 || r.Claimed != 30 {
 			t.Error(r.Summary())
 		}
 		for _, line := range readLines(t, outs[i], "history.csv") {
+			if cells := strings.Split(line, ","); cells[0] == "5" || cells[0] == "6" {
+				exited += strings.Count(line, ",accepted,applied,1000000,")
+			}
 			played[strings.Split(line, ",")[0]]++
 		}
+	}
+	if exited != 2 {
+		t.Errorf("each player sent an exit, and %d are on record as applied", exited)
 	}
 	if rows := len(results[0].History.Rows); len(played) != rows || results[0].Report.Rows+results[1].Report.Rows != rows {
 		t.Errorf("the players did not play each of %d rows once: %v", rows, played)

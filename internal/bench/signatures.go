@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/kestrel-transit/kestrel/internal/bench/audit"
-	"github.com/kestrel-transit/kestrel/internal/bench/workload"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -18,7 +17,7 @@ const (
 	chunksAhead = 2048
 )
 
-// signatures makes the signatures of a lane's rows, claims aside, in row order
+// signatures makes the signatures of a lane's rows, claims and exits aside, in row order
 // and ahead of need. A private key is derived again for each row, which doubles
 // the work but spares the collector millions of live objects.
 type signatures struct {
@@ -39,7 +38,7 @@ func (s *signatures) make(ctx context.Context, run parallel.Runner) {
 	for next := 0; next < len(h.Rows); {
 		var rows []int
 		for ; next < len(h.Rows) && len(rows) < signaturesPerChunk; next++ {
-			if h.Rows[next].Kind != workload.Claim && s.lane.has(next) {
+			if h.Rows[next].Kind.Presigned() && s.lane.has(next) {
 				rows = append(rows, next)
 			}
 		}

@@ -38,6 +38,11 @@ func Numbered(account uint64) protocol.Signer {
 	return protocol.NewSigner(sha256.Sum256(binary.BigEndian.AppendUint64([]byte("kestrel development account "), account)))
 }
 
+// Fees returns the key that a workload's fees go to. It is no account's number or name.
+func Fees() protocol.Signer {
+	return protocol.NewSigner(sha256.Sum256([]byte("kestrel development fees")))
+}
+
 // checkedNumbers is how many of the numbered keys Check knows. They are endless,
 // but a workload's accounts start from 0.
 const checkedNumbers = 1024
@@ -47,7 +52,7 @@ func Check(genesis *protocol.Genesis) error {
 	if genesis.Params.Development {
 		return nil
 	}
-	known := map[protocol.Key]string{}
+	known := map[protocol.Key]string{Fees().Key(): "a workload's fee account"}
 	for _, name := range Names {
 		signer, _ := Named(name)
 		known[signer.Key()] = name

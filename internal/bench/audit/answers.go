@@ -45,8 +45,11 @@ func (a *Auditor) CheckAnswers(c Circumstances) Unkept {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	h := a.history
-	check := answerCheck{Auditor: a, Circumstances: c, retried: map[int]bool{}, confirmedAt: map[int]int64{}, solvent: map[uint32]bool{}}
+	check := answerCheck{Auditor: a, Circumstances: c, retried: map[int]bool{}, confirmedAt: map[int]int64{}, solvent: map[solvency]bool{}, exiting: map[uint32]bool{}}
 	for row, r := range h.Rows {
+		if r.Kind == workload.Exit {
+			check.exiting[r.From] = true
+		}
 		if answer := &h.Answers[row]; r.Kind == workload.Resend && answer.Reply != Refused {
 			check.retried[int(r.From)] = true
 			if at, known := check.confirmedAt[int(r.From)]; answer.Reply == Confirmed && (!known || answer.AtUs < at) {
@@ -73,9 +76,16 @@ func (a *Auditor) CheckAnswers(c Circumstances) Unkept {
 type answerCheck struct {
 	*Auditor
 	Circumstances
-	retried     map[int]bool    // rows with a resend that was not refused
-	confirmedAt map[int]int64   // when a resend of a row was first confirmed
-	solvent     map[uint32]bool // remembers what alwaysSolvent found
+	retried     map[int]bool      // rows with a resend that was not refused
+	confirmedAt map[int]int64     // when a resend of a row was first confirmed
+	exiting     map[uint32]bool   // accounts with an exit row
+	solvent     map[solvency]bool // remembers what alwaysSolvent found
+}
+
+// solvency is a question about one account, on one layer.
+type solvency struct {
+	slot uint32
+	base bool
 }
 
 // reordered reports whether the sequencer may have changed the order that it confirmed.
@@ -150,6 +160,9 @@ func (c *answerCheck) firstConfirmed(row int) (atUs int64, confirmed bool) {
 func (c *answerCheck) couldBe(row int, code protocol.Code) bool {
 	h := c.history
 	r := &h.Rows[row]
+	if r.Kind == workload.Exit { // after any other refusal it is sent again
+		return code == protocol.UnknownAccount && uint64(r.From) >= h.Accounts
+	}
 	deposit := r.Kind == workload.Deposit
 	switch code {
 	case protocol.BadSignature:
@@ -161,7 +174,7 @@ func (c *answerCheck) couldBe(row int, code protocol.Code) bool {
 	case protocol.UnknownPayee:
 		return uint64(r.To) >= h.Accounts
 	case protocol.InsufficientFunds:
-		return deposit || !c.alwaysSolvent(r.From)
+		return !c.alwaysSolvent(solvency{slot: r.From, base: deposit})
 	case protocol.NonceUsed: // the window can slide past a nonce only if many come after it
 		return len(h.sentBy(r.From, deposit))-int(h.nonces[row]) > protocol.MaxGaps && h.Outcomes[row].Effect != Applied
 	case protocol.Overflow: // the total of all deposits ever made
@@ -173,36 +186,69 @@ func (c *answerCheck) couldBe(row int, code protocol.Code) bool {
 }
 
 // alwaysSolvent reports whether an account's genesis balance covers all that it ever sends.
-func (c *answerCheck) alwaysSolvent(slot uint32) bool {
-	h := c.history
-	solvent, known := c.solvent[slot]
-	if known || uint64(slot) >= h.Accounts {
+func (c *answerCheck) alwaysSolvent(of solvency) bool {
+	solvent, known := c.solvent[of]
+	if known {
 		return solvent
 	}
+	if of.base {
+		solvent = c.coversDeposits(of.slot)
+	} else {
+		solvent = c.coversRequests(of.slot)
+	}
+	c.solvent[of] = solvent
+	return solvent
+}
+
+func (c *answerCheck) coversRequests(slot uint32) bool {
+	h := c.history
+	if uint64(slot) >= h.Accounts || c.exiting[slot] {
+		return false
+	}
 	left := h.Balance
-	solvent = !slices.ContainsFunc(h.sentBy(slot, false), func(row uint32) bool {
+	return !slices.ContainsFunc(h.sentBy(slot, false), func(row uint32) bool {
 		amount := h.Rows[row].Amount
 		short := amount > left || amount == protocol.Everything && h.Rows[row].Kind.Burns()
 		left -= amount
 		return short
 	})
-	c.solvent[slot] = solvent
-	return solvent
 }
 
-// queued checks a deposit or a forced request.
+// coversDeposits takes each deposit to an account beyond the genesis for the one that opens it.
+func (c *answerCheck) coversDeposits(slot uint32) bool {
+	h := c.history
+	left := h.BaseBalance
+	for _, row := range h.sentBy(slot, true) {
+		costs := []protocol.Amount{h.Rows[row].Amount, h.Fee}
+		if uint64(h.Rows[row].To) >= h.Accounts {
+			costs = append(costs, h.OpeningFee)
+		}
+		for _, cost := range costs {
+			if cost > left {
+				return false
+			}
+			left -= cost
+		}
+	}
+	return true
+}
+
+// queued checks a deposit, a forced request or an exit.
 func (c *answerCheck) queued(row int) {
 	h := c.history
 	answer, included, promise := &h.Answers[row], h.Outcomes[row].Effect != Absent, Forced
-	if h.Rows[row].Kind == workload.Deposit {
+	switch h.Rows[row].Kind {
+	case workload.Deposit:
 		promise = Deposits
+	case workload.Exit:
+		promise = WayOut
 	}
 	switch code := h.Code(answer.Reason); {
 	case answer.Reply == Refused && included:
 		c.violations.add(Faults, "row %d was refused with %s, and is on the chain", row, code)
 	case answer.Reply == Refused && !c.couldBe(row, code):
 		c.violations.add(promise, "row %d was refused with %s, which cannot be true of it", row, code)
-	case answer.Reply != Refused && !included && (promise == Forced || !c.reorgs):
+	case answer.Reply != Refused && !included && (promise != Deposits || !c.reorgs):
 		c.violations.add(promise, "row %d, a %v, was not refused and was never processed", row, h.Rows[row].Kind)
 	}
 }
@@ -250,9 +296,9 @@ func (c *answerCheck) unkept() (counts Unkept) {
 	return counts
 }
 
-// CheckBalances compares the balances that nodes gave, by slot, with the
-// model's. Call it once the chain is at rest. Either list may be nil.
-func (a *Auditor) CheckBalances(rollup, base []protocol.Amount) {
+// CheckBalances compares the balances that nodes gave, by slot and for the fee account,
+// with the model's. Call it once the chain is at rest. Either list may be nil.
+func (a *Auditor) CheckBalances(rollup, base []protocol.Amount, fees protocol.Amount) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for slot, balance := range rollup {
@@ -264,5 +310,36 @@ func (a *Auditor) CheckBalances(rollup, base []protocol.Amount) {
 		if want := a.model.wallets[slot].base; balance != want {
 			a.violations.add(Solvency, "account %d has %d on the base chain, and %d in the model", a.history.Account(uint32(slot)), balance, want)
 		}
+	}
+	if base == nil {
+		return
+	}
+	if want := a.model.wallets[a.model.collector].base; fees != want {
+		a.violations.add(Solvency, "the fee account has %d on the base chain, and %d in the model", fees, want)
+	}
+	a.checkBaseMoney(base, fees)
+}
+
+// checkBaseMoney adds up what the nodes gave, and so holds even if the model has the fees
+// wrong in the same way as they do. Only strangers' balances come from the model.
+func (a *Auditor) checkBaseMoney(base []protocol.Amount, fees protocol.Amount) {
+	genesis := a.history.Genesis
+	began := genesis.Locked()
+	for _, balance := range genesis.BaseBalances {
+		began += balance
+	}
+	tip := a.tip()
+	held := tip.Locked - tip.Claimed + fees
+	for slot := range a.model.wallets {
+		switch {
+		case slot == int(a.model.collector):
+		case slot < len(base):
+			held += base[slot]
+		default:
+			held += a.model.wallets[slot].base
+		}
+	}
+	if held != began {
+		a.violations.add(Solvency, "base accounts and the bridge hold %d cents in all, and began with %d", held, began)
 	}
 }

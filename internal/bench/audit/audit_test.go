@@ -45,6 +45,7 @@ type story struct {
 	blocks        []*protocol.Block
 	circumstances Circumstances
 	rollup, base  []protocol.Amount
+	fees          protocol.Amount
 	// before is called ahead of each block, to interfere with the audit.
 	before func(*Auditor, protocol.Height)
 }
@@ -66,20 +67,13 @@ func newStory(t *testing.T) *story {
 			unposted:  {Kind: workload.Pay, From: 0, To: 1, Amount: 1},
 		},
 	}
-	g := w.Genesis(parallel.Serial)
-	g.Params.Sequencer, g.Params.Depths = operator.Key(), protocol.StandardDepths
-	g.Seal()
-	genesis, err := account.IndexGenesis(g)
-	if err != nil {
-		t.Fatal(err)
-	}
 	s := &story{
-		T: t, History: NewHistory(w, genesis, 1000), circumstances: Circumstances{
+		T: t, History: newHistory(t, w, protocol.DefaultSpace), circumstances: Circumstances{
 			Clock: func(unixUs int64) time.Duration { return time.Duration(unixUs-1) * time.Microsecond },
 		},
 		rollup: []protocol.Amount{90, 135, 0}, base: []protocol.Amount{20, 50, 155},
 	}
-	s.mine()
+	s.mine(lastHeight, s.firstStory)
 	for _, row := range []int{deposit, forced, claim} {
 		s.Record(row, 0, 0, nil)
 	}
@@ -90,6 +84,19 @@ func newStory(t *testing.T) *story {
 	s.Record(resend, 101*blockUs, 4, nil)
 	s.Record(unposted, 0, 0, protocol.OutcomeUnknown)
 	return s
+}
+
+func newHistory(t *testing.T, w *workload.Workload, space protocol.Space) *History {
+	g := w.Genesis(parallel.Serial)
+	g.Params.Sequencer = operator.Key()
+	g.Params.Depths = protocol.StandardDepths
+	g.Params.Space = space
+	g.Seal()
+	genesis, err := account.IndexGenesis(g)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return NewHistory(w, genesis, 1000)
 }
 
 func (s *story) must(err error) {
@@ -125,26 +132,40 @@ func (s *story) batch(tip *protocol.Header, clock protocol.Height, rows ...int) 
 	return builder.Seal(s.Genesis.Chain, operator, tip.Inbox.Batch, tip.Queue)
 }
 
-func (s *story) mine() {
+// firstStory returns what the base chain is sent after a tip.
+func (s *story) firstStory(tip *protocol.Header, engine *settlement.Engine) []*protocol.Tx {
+	switch height := tip.Height + 1; {
+	case height == queuedAt:
+		return []*protocol.Tx{s.tx(s.signed(deposit)), s.tx(s.signed(forced))}
+	case height == postedAt: // the forgery and the second copy of the payment fail
+		return []*protocol.Tx{s.batch(tip, queuedAt, burn, forge, pay, pay)}
+	case height == claimedAt:
+		return []*protocol.Tx{s.claim(engine, tip, 0, ClaimTag(claim))}
+	case height > postedAt && height%20 == 1:
+		return []*protocol.Tx{s.batch(tip, height-protocol.FinalityDepth)}
+	}
+	return nil
+}
+
+func (s *story) tx(r protocol.Request) *protocol.Tx { return s.decode(r.Encode(s.Genesis.Chain)) }
+
+func (s *story) claim(engine *settlement.Engine, tip *protocol.Header, burn protocol.BurnIndex, tag uint64) *protocol.Tx {
+	proof, err := engine.ProveBurn(burn, tip.Settled.Burns)
+	s.must(err)
+	proof.Tag = tag
+	return s.decode(proof.Encode(s.Genesis.Chain))
+}
+
+// mine makes the story's blocks, up to a height, from what a script sends after each tip.
+func (s *story) mine(last protocol.Height, script func(*protocol.Header, *settlement.Engine) []*protocol.Tx) {
 	engine := settlement.NewEngine(settlement.Genesis(s.Genesis), parallel.Serial).KeepBurns()
 	commitments := []protocol.Commitment{engine.Commit()}
 	base := chain.New(s.Genesis, commitments[0], &bridge.Bits{})
 	s.blocks = []*protocol.Block{{Header: base.Tip().Head()}}
-	for height := protocol.Height(1); height <= lastHeight; height++ {
-		switch tip := base.Tip().Head(); {
-		case height == queuedAt:
-			for _, row := range []int{deposit, forced} {
-				base.Submit(s.decode(new(s.signed(row)).Encode(s.Genesis.Chain)))
-			}
-		case height == postedAt: // the forgery and the second copy of the payment fail
-			base.Submit(s.batch(&tip, queuedAt, burn, forge, pay, pay))
-		case height == claimedAt:
-			proof, err := engine.ProveBurn(0, 1)
-			s.must(err)
-			proof.Tag = ClaimTag(claim)
-			base.Submit(s.decode(proof.Encode(s.Genesis.Chain)))
-		case height > postedAt && height%20 == 1:
-			base.Submit(s.batch(&tip, height-protocol.FinalityDepth))
+	for height := protocol.Height(1); height <= last; height++ {
+		for _, tx := range script(new(base.Tip().Head()), engine) {
+			result, _, _ := base.Submit(tx)
+			s.must(result.Err)
 		}
 		update, err := base.Mine(uint64(height)*blockUs/1000, 0, func(h protocol.Height) (protocol.Commitment, error) { return commitments[h], nil })
 		s.must(err)
@@ -171,8 +192,17 @@ func (s *story) audit() (*Auditor, Unkept) {
 			return auditor, Unkept{}
 		}
 	}
-	auditor.CheckBalances(s.rollup, s.base)
+	auditor.CheckBalances(s.rollup, s.base, s.fees)
 	return auditor, auditor.CheckAnswers(s.circumstances)
+}
+
+// mustViolate takes a promise, and some words of the violation.
+func (s *story) mustViolate(want string) {
+	auditor, _ := s.audit()
+	promise, words, _ := strings.Cut(want, " ")
+	if !slices.ContainsFunc(auditor.Violations(), func(v string) bool { return strings.HasPrefix(v, promise) && strings.Contains(v, words) }) {
+		s.Errorf("the audit found only %q", auditor.Violations())
+	}
 }
 
 // sideFork has the auditor see a rival to one block, which is then abandoned.
@@ -278,11 +308,7 @@ func TestDoctoredRunsAreCaught(t *testing.T) {
 		t.Run(c.want, func(t *testing.T) {
 			s := newStory(t)
 			c.doctor(s)
-			auditor, _ := s.audit()
-			promise, words, _ := strings.Cut(c.want, " ")
-			if !slices.ContainsFunc(auditor.Violations(), func(v string) bool { return strings.HasPrefix(v, promise) && strings.Contains(v, words) }) {
-				t.Errorf("the audit found only %q", auditor.Violations())
-			}
+			s.mustViolate(c.want)
 		})
 	}
 }

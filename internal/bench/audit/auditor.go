@@ -60,7 +60,7 @@ type Posted struct{ Bytes, Requests int }
 
 // New returns an auditor that awaits block 0.
 func New(history *History, run parallel.Runner) *Auditor {
-	engine := settlement.NewEngine(settlement.Genesis(history.Genesis), run).KeepBurns()
+	engine := settlement.NewEngine(settlement.Genesis(history.Genesis), run).KeepBurns() // for the proofs that no follower gives
 	return &Auditor{
 		history: history, params: &history.Genesis.Params, paid: map[protocol.BurnIndex]struct{}{},
 		engine: engine, commitments: []protocol.Commitment{engine.Commit()}, model: newModel(history.Genesis),
@@ -132,11 +132,12 @@ func (a *Auditor) Posted() Posted {
 	return a.posted
 }
 
-// Prove makes the claims of claim rows from the auditor's own replay, against
-// the burn log as it was with size burns. Their burns must be among those.
-func (a *Auditor) Prove(rows []int, size protocol.BurnIndex) []protocol.Claim {
+// Prove makes the claims of burn rows, or of claim rows, from the auditor's own replay, against
+// the burn root of the tip. Their burns must be final.
+func (a *Auditor) Prove(rows []int) []protocol.Claim {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	size := a.tip().Settled.Burns
 	claims := make([]protocol.Claim, len(rows))
 	for i, row := range rows {
 		burn := protocol.BurnIndex(a.history.Outcomes[a.history.Original(row)].Burn)

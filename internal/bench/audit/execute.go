@@ -26,8 +26,11 @@ type author struct {
 
 func (a *Auditor) execute(block *protocol.Block) error {
 	for _, tx := range block.Txs {
-		if !a.model.post(tx) {
-			a.violations.add(Solvency, "block %d takes a %v of %d cents that its sender does not have", block.Height, tx.Kind, tx.Request.Amount)
+		if !a.model.post(tx, block.Height) {
+			a.violations.add(Solvency, "block %d takes a %v of %d cents, and its sender does not have that and the fees", block.Height, tx.Kind, tx.Request.Amount)
+		}
+		if tx.Kind == protocol.KindExit {
+			a.checkExit(&block.Header, tx.Request)
 		}
 		if tx.Claim != nil {
 			if row, found := a.findBaseRow(tx); found {
@@ -47,6 +50,14 @@ func (a *Auditor) execute(block *protocol.Block) error {
 		a.violations.add(Forced, "after block %d, %d queue entries have no receipt, and the header says %d", block.Height, len(a.queue), waiting)
 	}
 	return err
+}
+
+// checkExit holds an exit that a block took against the account's turn.
+func (a *Auditor) checkExit(block *protocol.Header, exit *protocol.Request) {
+	faults := a.model.queueExit(exit, block)
+	if len(faults) > 0 {
+		a.violations.add(Exits, "block %d takes an exit signed at height %d, in which the model finds the faults %q", block.Height, exit.SignedAt(), faults)
+	}
 }
 
 // judge is a settlement.Judge that verifies only the signatures of strangers.

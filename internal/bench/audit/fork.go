@@ -94,9 +94,15 @@ func (a *Auditor) addTx(block *protocol.Block, tx *protocol.Tx) {
 	if tx.Batch == nil || tx.Batch.Shape.Requests > 0 || a.fork[now.clock].queue.Length > processed {
 		now.busy = block.Height
 	}
-	if row, found := a.findBaseRow(tx); found {
-		a.history.Outcomes[row].Height = uint32(block.Height)
+	row, found := a.findBaseRow(tx)
+	if !found {
+		return
 	}
+	outcome := &a.history.Outcomes[row]
+	if tx.Kind == protocol.KindExit && outcome.Height > 0 {
+		a.violations.add(Exits, "the exit in row %d is in block %d, and again in block %d", row, outcome.Height, block.Height)
+	}
+	outcome.Height = uint32(block.Height)
 }
 
 func (a *Auditor) advance(height, clock protocol.Height) {

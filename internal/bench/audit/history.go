@@ -1,4 +1,5 @@
-// Package audit checks a run of a workload against the promises P1 to P8. It
+// Package audit checks a run of a workload against the promises P1 to P8, and
+// that no exit is shut out (P9). It
 // believes two sources and no others: what clients were told, and the blocks of
 // the base chain, those of abandoned forks included.
 //
@@ -38,6 +39,20 @@ type History struct {
 
 	mu    sync.Mutex
 	codes []protocol.Code // by Reason
+
+	exitsMu sync.RWMutex
+	exits   map[exitName]signedExit // every exit signed here
+}
+
+// exitName is all that tells one exit from another, since it has no nonce.
+type exitName struct {
+	slot     uint32
+	signedAt protocol.Height
+}
+
+type signedExit struct {
+	row         int
+	fingerprint uint64
 }
 
 // Reply is the kind of answer that a sender got.
@@ -74,7 +89,7 @@ const (
 type Outcome struct {
 	Position    protocol.Position
 	Moved       protocol.Amount
-	Height      uint32 // of the block that holds a deposit, forced request or claim; else 0
+	Height      uint32 // of the block that holds a deposit, forced request, exit or claim; else 0
 	BatchHeight uint32
 	QueueIndex  uint32
 	Burn        uint32 // its place in the burn log
@@ -93,9 +108,10 @@ func NewHistory(w *workload.Workload, genesis *account.Genesis, expiry protocol.
 		Workload: w, Genesis: genesis, Answers: make([]Answer, rows), Outcomes: make([]Outcome, rows),
 		expiry: expiry, nonces: make([]uint32, rows), bySender: make([]uint32, rows),
 		series: make([]uint32, 2*w.Slots()+1), fingerprints: make([]atomic.Uint64, rows), codes: []protocol.Code{""},
+		exits: map[exitName]signedExit{},
 	}
 	for i, row := range w.Rows {
-		if !row.Kind.Refers() {
+		if row.Kind.TakesNonce() {
 			count := &h.series[seriesOf(row.From, row.Kind == workload.Deposit)+1]
 			h.nonces[i] = *count
 			*count++
@@ -105,7 +121,7 @@ func NewHistory(w *workload.Workload, genesis *account.Genesis, expiry protocol.
 		h.series[s] += h.series[s-1]
 	}
 	for i, row := range w.Rows {
-		if !row.Kind.Refers() {
+		if row.Kind.TakesNonce() {
 			h.bySender[h.series[seriesOf(row.From, row.Kind == workload.Deposit)]+h.nonces[i]] = uint32(i)
 		}
 	}
@@ -127,6 +143,7 @@ func (h *History) sentBy(slot uint32, base bool) []uint32 {
 }
 
 // Request returns what a row asks for, unsigned. A resend asks what its original did.
+// It is not for exits: see [History.SignExit].
 func (h *History) Request(row int) protocol.Request {
 	row = h.Original(row)
 	r, kind := &h.Rows[row], protocol.KindPay
@@ -156,6 +173,24 @@ func (h *History) Sign(row int, signer protocol.Signer) protocol.Request {
 	return request
 }
 
+// SignExit returns the exit of a row, signed at a height, and remembers whose it is.
+// A row may be signed at several heights. It is safe for concurrent use.
+func (h *History) SignExit(row int, signer protocol.Signer, at protocol.Height) protocol.Request {
+	exit := protocol.NewExit(h.Genesis.Chain, signer, at)
+	h.exitsMu.Lock()
+	defer h.exitsMu.Unlock()
+	h.exits[exitName{slot: h.Rows[row].From, signedAt: at}] = signedExit{row: row, fingerprint: fingerprint(&exit.Signature)}
+	return exit
+}
+
+// findExit knows only this player's exits, since another's do not follow from the workload.
+func (h *History) findExit(slot uint32, r *protocol.Request) (row int, found bool) {
+	h.exitsMu.RLock()
+	defer h.exitsMu.RUnlock()
+	exit, found := h.exits[exitName{slot: slot, signedAt: r.SignedAt()}]
+	return exit.row, found && exit.fingerprint == fingerprint(&r.Signature)
+}
+
 var fingerprintSeed = maphash.MakeSeed()
 
 func fingerprint(s *protocol.Signature) uint64 { return maphash.Bytes(fingerprintSeed, s[:]) | 1 }
@@ -166,6 +201,9 @@ func fingerprint(s *protocol.Signature) uint64 { return maphash.Bytes(fingerprin
 func (h *History) find(slot uint32, r *protocol.Request) (row int, found bool) {
 	if int(slot) >= h.Slots() {
 		return 0, false
+	}
+	if r.Kind == protocol.KindExit {
+		return h.findExit(slot, r)
 	}
 	sent := h.sentBy(slot, r.Kind == protocol.KindDeposit)
 	if r.Nonce >= protocol.Nonce(len(sent)) {

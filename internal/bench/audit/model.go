@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/account"
@@ -10,19 +11,28 @@ import (
 // model is the money on both layers, kept as plainly as possible. It shares
 // nothing with the real rules but the numbering of keys.
 type model struct {
+	fees      protocol.Fees
+	collector uint32 // the fee account's slot
+	baseRoom  uint64 // how many more base accounts there may be
+
 	slots   account.Directory // genesis order, then any stranger's key
 	wallets []wallet
 	spent   map[spentNonce]struct{} // those above their wallet's first unused one
 	burns   []protocol.Burn
+	opened  []uint32 // the slots of the rollup's accounts, by index
 
 	supply, burned protocol.Amount
 }
 
 type wallet struct {
-	rollup, base protocol.Amount
-	unused       protocol.Nonce // the lowest nonce that is not spent
-	spentAbove   uint32
-	open         bool
+	rollup, base   protocol.Amount
+	unused         protocol.Nonce // the lowest nonce that is not spent
+	spentAbove     uint32
+	index          protocol.AccountIndex // on the rollup, once it is open
+	turn, lastExit uint32                // heights
+	open           bool                  // on the rollup
+	announced      bool                  // it is open, or a queued deposit will open it
+	onBase         bool                  // it has a base account
 }
 
 type spentNonce struct {
@@ -32,51 +42,46 @@ type spentNonce struct {
 
 func newModel(genesis *account.Genesis) *model {
 	m := &model{slots: genesis.BaseDirectory(), wallets: make([]wallet, len(genesis.Keys)), spent: map[spentNonce]struct{}{}}
+	m.fees = genesis.Params.Fees
+	m.collector = m.slot(&m.fees.Account)
+	m.baseRoom = uint64(genesis.Params.Space.Accounts)
+	if m.fees.Flat > 0 || m.fees.Opening > 0 {
+		m.creditBase(m.collector, 0)
+	}
 	for i, balance := range genesis.BaseBalances {
-		m.wallets[i].base = balance
+		m.creditBase(uint32(i), balance)
 	}
 	for i, balance := range genesis.Balances {
-		m.wallets[i].rollup, m.wallets[i].open = balance, true
-		m.supply += balance
+		m.wallets[i].announced = true
+		m.creditRollup(uint32(i), balance)
 	}
 	return m
 }
 
 func (m *model) slot(key *protocol.Key) uint32 {
 	slot := m.slots.Add(key)
-	if int(slot) == len(m.wallets) {
+	for int(slot) >= len(m.wallets) {
 		m.wallets = append(m.wallets, wallet{})
 	}
 	return uint32(slot)
 }
 
-// post moves base money for a transaction, and reports whether the sender had it.
-func (m *model) post(tx *protocol.Tx) bool {
-	switch tx.Kind {
-	case protocol.KindClaim:
-		to := m.slot(&tx.Claim.Burn.Recipient)
-		m.wallets[to].base += tx.Claim.Burn.Amount
-	case protocol.KindDeposit, protocol.KindTransfer:
-		from, to := m.slot(&tx.Request.From), m.slot(&tx.Request.To)
-		if m.wallets[from].base < tx.Request.Amount {
-			return false
-		}
-		m.wallets[from].base -= tx.Request.Amount
-		if tx.Kind == protocol.KindTransfer {
-			m.wallets[to].base += tx.Request.Amount
-		}
-	}
-	return true
-}
-
 func (m *model) credit(deposit *protocol.Request) {
-	to := m.slot(&deposit.To)
-	m.wallets[to].rollup += deposit.Amount
-	m.wallets[to].open = true
-	m.supply += deposit.Amount
+	m.creditRollup(m.slot(&deposit.To), deposit.Amount)
 }
 
-// spending is a payment or burn, with what the model needs to judge it.
+func (m *model) creditRollup(slot uint32, amount protocol.Amount) {
+	w := &m.wallets[slot]
+	if !w.open {
+		w.open = true
+		w.index = protocol.AccountIndex(len(m.opened))
+		m.opened = append(m.opened, slot)
+	}
+	w.rollup += amount
+	m.supply += amount
+}
+
+// spending is a payment, burn or exit, with what the model needs to judge it.
 type spending struct {
 	*protocol.Request
 	from, to uint32
@@ -93,16 +98,20 @@ func (m *model) faults(s spending) []protocol.Code {
 		}
 	}
 	sender, pay := &m.wallets[s.from], s.Kind == protocol.KindPay
-	_, spent := m.spent[spentNonce{uint64(s.from), s.Nonce}]
 	note(protocol.BadSignature, s.forged)
 	note(protocol.UnknownAccount, !sender.open)
+	note(protocol.InsufficientFunds, s.Amount > sender.rollup || sender.rollup == 0)
+	if s.Kind == protocol.KindExit { // nothing else may stop one that is in the queue
+		return faults
+	}
+	_, spent := m.spent[spentNonce{uint64(s.from), s.Nonce}]
 	note(protocol.UnknownPayee, pay && !m.wallets[s.to].open)
 	note(protocol.BadKey, !pay && !s.To.Usable())
 	note(protocol.ZeroAmount, pay && s.Amount == 0)
 	note(protocol.Overflow, s.Amount > protocol.MaxAmount || s.Nonce > protocol.MaxNonce)
 	note(protocol.Expired, s.Expiry < s.now)
 	note(protocol.NonceUsed, spent || s.Nonce < sender.unused)
-	note(protocol.InsufficientFunds, s.Amount > sender.rollup || sender.rollup == 0)
+	note(protocol.BelowFee, !pay && s.to != s.from && cmp.Or(s.Amount, sender.rollup) < m.fees.Opening)
 	return faults
 }
 
@@ -114,7 +123,7 @@ func (m *model) allows(s spending, failure protocol.Code) bool {
 	}
 	// The model remembers every nonce. The real window forgets its lowest gap
 	// when it has too many, and each gap takes a spent nonce above it.
-	slid := failure == protocol.NonceUsed && m.wallets[s.from].spentAbove > protocol.MaxGaps
+	slid := failure == protocol.NonceUsed && s.Kind != protocol.KindExit && m.wallets[s.from].spentAbove > protocol.MaxGaps
 	return slid || slices.Contains(faults, failure)
 }
 
@@ -125,12 +134,16 @@ func (m *model) spend(s spending, chain protocol.Hash) protocol.Amount {
 		amount = sender.rollup
 	}
 	sender.rollup -= amount
-	m.useNonce(s.from, s.Nonce)
+	if s.Kind != protocol.KindExit {
+		m.useNonce(s.from, s.Nonce)
+	}
 	if s.Kind == protocol.KindPay {
 		m.wallets[s.to].rollup += amount
 		return amount
 	}
-	m.burns = append(m.burns, protocol.Burn{Recipient: s.To, Amount: amount, Request: s.ID(chain)})
+	m.burns = append(m.burns, protocol.Burn{
+		Exit: s.Kind == protocol.KindExit, Sender: sender.index, Recipient: s.To, Amount: amount, Request: s.ID(chain),
+	})
 	m.supply, m.burned = m.supply-amount, m.burned+amount
 	return amount
 }

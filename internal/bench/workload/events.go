@@ -32,9 +32,10 @@ const (
 	ForcePay
 	ForceBurn
 	Claim
+	Exit
 )
 
-var kindNames = [...]string{"pay", "burn", "resend", "forge", "deposit", "force-pay", "force-burn", "claim"}
+var kindNames = [...]string{"pay", "burn", "resend", "forge", "deposit", "force-pay", "force-burn", "claim", "exit"}
 
 func (k Kind) String() string { return kindNames[k] }
 
@@ -45,7 +46,13 @@ func (k Kind) AtGate() bool { return k <= Forge }
 func (k Kind) Refers() bool { return k == Resend || k == Claim }
 
 // Burns reports whether such a row withdraws money.
-func (k Kind) Burns() bool { return k == Burn || k == ForceBurn }
+func (k Kind) Burns() bool { return k == Burn || k == ForceBurn || k == Exit }
+
+// TakesNonce reports whether such a row uses up one of its sender's nonces.
+func (k Kind) TakesNonce() bool { return !k.Refers() && k != Exit }
+
+// Presigned reports whether the bytes of such a row follow from the workload alone.
+func (k Kind) Presigned() bool { return k != Claim && k != Exit }
 
 // Event is a line of events.csv.
 type Event struct {

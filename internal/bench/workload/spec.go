@@ -16,6 +16,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -46,6 +47,8 @@ type Spec struct {
 	Gates       uint32          `json:"gates"`
 	BlockMs     uint32          `json:"block_ms"`
 	Deadline    protocol.Height `json:"deadline"`
+	Fee         protocol.Amount `json:"fee,omitempty"`
+	OpeningFee  protocol.Amount `json:"opening_fee,omitempty"`
 	Cluster     Cluster         `json:"cluster,omitzero"`
 	Faults      []Fault         `json:"faults,omitempty"`
 }
@@ -110,6 +113,12 @@ func (f *Fault) String() string { return fmt.Sprintf("%s %s at %v", f.Do, f.Targ
 // BlockTime returns the base chain's block interval.
 func (s *Spec) BlockTime() time.Duration { return time.Duration(s.BlockMs) * time.Millisecond }
 
+// Fees returns the base chain's fees. They go to a key that no account number
+// has, and nonce gaps are free.
+func (s *Spec) Fees() protocol.Fees {
+	return protocol.Fees{Account: devkeys.Fees().Key(), Flat: s.Fee, Opening: s.OpeningFee}
+}
+
 // ReadSpec reads and checks the workload.json in dir, and sorts its faults by time.
 func ReadSpec(dir string) (Spec, error) {
 	text, err := os.ReadFile(filepath.Join(dir, specFile))
@@ -137,6 +146,8 @@ func (s *Spec) check() error {
 		return errors.New("block_ms is at least 1")
 	case s.Deadline < protocol.MinDeadline:
 		return fmt.Errorf("deadline is at least %d", protocol.MinDeadline)
+	case max(s.Fee, s.OpeningFee) > protocol.MaxFee:
+		return fmt.Errorf("fee and opening_fee are at most %d", protocol.MaxFee)
 	case min(c.Base, c.Sequencers, c.Gateways, c.Followers) < 0:
 		return errors.New("cluster holds a negative count")
 	}

@@ -172,7 +172,7 @@ func (w *Workload) GenesisFrom(keys []protocol.Key, run parallel.Runner) *protoc
 		})
 	}
 	return &protocol.Genesis{
-		Params:       protocol.Params{BlockTime: w.BlockTime(), Deadline: w.Deadline, Space: protocol.DefaultSpace},
+		Params:       protocol.Params{BlockTime: w.BlockTime(), Deadline: w.Deadline, Space: protocol.DefaultSpace, Fees: w.Fees()},
 		Keys:         keys,
 		BaseBalances: slices.Repeat([]protocol.Amount{w.BaseBalance}, w.Slots()),
 		Balances:     slices.Repeat([]protocol.Amount{w.Balance}, int(w.Accounts)),

@@ -43,6 +43,20 @@ func TestLoadTakesWhatOtherProgramsWrite(t *testing.T) {
 	}
 }
 
+func TestLoadTakesExitsAndFees(t *testing.T) {
+	w, err := load(t, `{"accounts": 10, "fee": 2, "opening_fee": 30}`, eventsHeader+"\n0,exit,0,12,0,0\n0,claim,0,0,0,0\n")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if want := []Row{{Kind: Exit, From: 10, To: 10}, {Kind: Claim}}; !slices.Equal(w.Rows, want) {
+		t.Errorf("loaded %+v", w.Rows)
+	}
+	g := w.Genesis(parallel.Serial)
+	if fees := g.Params.Fees; fees.Flat != 2 || fees.Opening != 30 || fees.GapBond != 0 || slices.Contains(g.Keys, fees.Account) {
+		t.Errorf("the fees are %+v", fees)
+	}
+}
+
 func TestLoadSaysWhatIsWrong(t *testing.T) {
 	refuses := func(spec, events, want string) {
 		t.Helper()
@@ -66,9 +80,10 @@ func TestLoadSaysWhatIsWrong(t *testing.T) {
 		refuses(plainSpec, eventsHeader+"\n"+rows, want)
 	}
 	for spec, want := range map[string]string{
-		`{"accounts": -1}`:  "accounts",
-		`{"deadline": 191}`: "deadline is at least 192",
-		`{"block_ms": 0}`:   "block_ms",
+		`{"accounts": -1}`:                                                            "accounts",
+		`{"deadline": 191}`:                                                           "deadline is at least 192",
+		`{"fee": 9223372036854775807}`:                                                "fee and opening_fee are at most",
+		`{"block_ms": 0}`:                                                             "block_ms",
 		`{"accounts": 3, "balance": 9223372036854775807}`:                             "add up to 2^64",
 		`{"faults": [{"do": "melt", "target": "base"}]}`:                              "not a fault",
 		`{"faults": [{"do": "kill", "target": "gateway:2"}]}`:                         `no "gateway:2"`,
