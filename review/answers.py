@@ -288,7 +288,7 @@ def check_deposit_refusals(r, verdict):
     spent, last_nonce = Counter(), {}
     deposits = r.rows("deposit")
     for row in deposits:
-        spent[r.sender[row]] += r.amount[row]
+        spent[r.sender[row]] += r.amount[row] + r.fee + (r.opening_fee if r.to[row] >= r.open_at_genesis else 0)
         last_nonce[r.sender[row]] = r.nonce[row]
     for row in deposits:
         if r.answer[row].startswith("refused"):

@@ -8,13 +8,19 @@ from collections import Counter, deque, namedtuple
 from struct import Struct, pack, unpack_from
 
 import signature
-from model import FINALITY, GRACE, ZERO_HASH, Accounts, follow_path, merkle_root, tagged_hash
+from model import EXIT_LIFETIME, FINALITY, GRACE, ZERO_HASH, Accounts, follow_path, merkle_root, tagged_hash
 from record import BURNS, EMPTY
 
-PAY, BURN, TRANSFER, DEPOSIT, BATCH, FALLBACK, LAST_CALL, CLAIM = range(1, 9)
+PAY, BURN, TRANSFER, DEPOSIT, BATCH, FALLBACK, LAST_CALL, CLAIM, EXIT = range(1, 10)
 LEAF_BUDGET = 1_000_000
 SIGNATURE_BUDGET = 200
 
+MAGIC = b"kestrel genesis 2\n"
+PARAMETERS = Struct(">32s?33sQQ44s33sQQQ32s")
+Parameters = namedtuple("Parameters", """salt development sequencer block_time deadline space
+    fee_account fee opening_fee gap_bond allocations""")
+ACCOUNTS_AT = len(MAGIC) + PARAMETERS.size
+BURN_LEAF = Struct(">BI33sQ32s")  # kind, sender, recipient, amount, request
 HEADER = Struct(">Q32sQQ32sQQQ32sQ32sQQQQQ32sQQQ32sQ32sQQ")
 Header = namedtuple("Header", """height parent fork time transactions locked claimed queue_length queue_hash
     batch_number batch_id batch_clock clock processed settled_height settled_number settled_id settled_clock
@@ -41,7 +47,7 @@ def read_varint(data, at):
 
 def read_accounts(genesis):
     """The columns of keys, base balances and rollup balances."""
-    return tuple(zip(*Struct(">33sQQ").iter_unpack(genesis[172:])))
+    return tuple(zip(*Struct(">33sQQ").iter_unpack(genesis[ACCOUNTS_AT + 8:])))
 
 
 class Chain:
@@ -49,17 +55,22 @@ class Chain:
 
     def __init__(self, genesis, record, verdict):
         self.record, self.verdict = record, verdict
-        parameters, accounts = genesis[18:164], genesis[164:]
-        self.id, self.sequencer = tagged_hash(10, parameters), parameters[33:66]
+        encoded, accounts = genesis[len(MAGIC):ACCOUNTS_AT], genesis[ACCOUNTS_AT:]
+        parameters = Parameters(*PARAMETERS.unpack(encoded))
+        self.id, self.sequencer = tagged_hash(10, encoded), parameters.sequencer
         count, opened = unpack_from(">II", accounts)
         self.keys, base, rollup = read_accounts(genesis)
         self.number = {key: number for number, key in enumerate(self.keys)}
-        self.deadline, = unpack_from(">Q", parameters, 74)
-        verdict.equal(parameters[114:], tagged_hash(9, accounts), "chain.genesis", "the allocations hash")
+        self.deadline = parameters.deadline
+        verdict.equal((parameters.fee, parameters.opening_fee, parameters.gap_bond), (record.fee, record.opening_fee, 0),
+                      "chain.genesis", "(fee, opening fee, gap bond)")
+        verdict.equal(parameters.allocations, tagged_hash(9, accounts), "chain.genesis", "the allocations hash")
         verdict.equal((count, opened, self.deadline), (len(record.accounts), record.open_at_genesis, record.deadline),
                       "chain.genesis", "(accounts, open, D)")
         self.base, self.rollup = Accounts(base, count), Accounts(rollup[:opened], count)
         self.locked, self.claimed, self.height = self.rollup.supply, 0, 0
+        self.index = list(range(opened)) + [None] * (count - opened)  # on the rollup, from when a deposit is queued
+        self.announced, self.turn, self.last_exit = opened, Counter(), Counter()
         self.queue, self.waiting, self.marks = [], deque(), [(0, ZERO_HASH)]
         self.batch, self.batch_clock, self.clock, self.position = (0, ZERO_HASH), 0, 0, 0
         self.burns, self.burn_rows, self.burn_roots, self.paid = [], [], {0: ZERO_HASH}, {}
@@ -131,12 +142,34 @@ class Chain:
         self.rule(kind != TRANSFER, "chain.record", "a transfer, which no row sends")
         self.rule(expiry >= self.height, "chain.rules", "an expired request")
         if kind == DEPOSIT:
-            outcome, _ = self.base.spend(entry.sender, None, amount, nonce)
-            self.rule(amount > 0 and outcome == "applied", "P1.funded", f"a deposit that {outcome}")
-            self.locked += amount
+            self.take_deposit(entry)
+        else:
+            self.rule(self.index[entry.sender] is not None, "chain.rules", "a request from no account")
+        if kind == EXIT:
+            self.take_exit(entry)
         self.queue.append(entry)
         self.waiting.append(entry)
         self.mark = len(self.queue), tagged_hash(6, self.mark[1] + pack(">Q", self.height) + request_id)
+
+    def take_deposit(self, entry):
+        """Every account of a workload has a base account from the genesis, so only the rollup's is ever opened."""
+        fee = self.record.fee
+        if self.index[entry.to] is None:
+            fee += self.record.opening_fee
+            self.index[entry.to] = self.announced
+            self.announced += 1
+            self.turn[entry.to] = self.height
+        outcome, _ = self.base.spend(entry.sender, None, entry.amount + fee, entry.nonce)
+        self.rule(entry.amount > 0 and outcome == "applied", "P1.funded", f"a deposit that {outcome}")
+        self.locked += entry.amount
+
+    def take_exit(self, entry):
+        account, signed_at, settled_clock = entry.sender, entry.expiry - EXIT_LIFETIME, self.settled()[3]
+        self.rule((entry.to, entry.amount, entry.nonce) == (account, 0, 0), "chain.rules", "a malformed exit")
+        self.rule(self.turn[account] <= signed_at < self.height, "P5.turn",
+                  f"an exit signed at {signed_at}, with its turn at {self.turn[account]}")
+        self.rule(self.last_exit[account] <= settled_clock, "P5.turn", "an exit while the last one is pending")
+        self.turn[account] = self.last_exit[account] = self.height
 
     def take_fallback(self, transaction, _):
         clock, = unpack_from(">Q", transaction, 33)
@@ -193,7 +226,7 @@ class Chain:
         self.clock = max(self.clock, clock)
         while self.waiting and self.waiting[0].height <= clock:
             index, entry = len(self.queue) - len(self.waiting), self.waiting.popleft()
-            kind = {PAY: "force-pay", BURN: "force-burn", DEPOSIT: "deposit"}[entry.kind]
+            kind = {PAY: "force-pay", BURN: "force-burn", DEPOSIT: "deposit", EXIT: "exit"}[entry.kind]
             self.execute(kind, entry.sender, entry.to, entry.amount, entry.nonce, entry.expiry < entry.height,
                          entry.id, (poster, entry.height, index))
 
@@ -201,12 +234,15 @@ class Chain:
         r, is_burn = self.record, kind in BURNS
         if kind == "deposit":
             result = self.rollup.deposit(to, amount)
+        elif kind == "exit":
+            result, nonce = self.rollup.exit(sender), EMPTY
         else:
             result = self.rollup.spend(sender, None if is_burn else to, amount, nonce, expired)
         row = r.by_position[self.position] if self.position < len(r.by_position) else EMPTY
         self.position += 1
         if is_burn and result[1]:
-            self.burns.append(tagged_hash(2, self.keys[to] + pack(">Q", result[1]) + request_id))
+            leaf = BURN_LEAF.pack(EXIT if kind == "exit" else BURN, self.index[sender], self.keys[to], result[1], request_id)
+            self.burns.append(tagged_hash(2, leaf))
             self.burn_rows.append(row)
         if row == EMPTY:
             self.rule(not result[1], "chain.record", f"money moved at position {self.position - 1}, which no row has")
@@ -219,9 +255,11 @@ class Chain:
             self.verdict.equal(found, truth, "chain.record", "the row", row)
 
     def take_claim(self, claim, _):
-        recipient, amount, _, _, index, size = unpack_from(">33sQ32sQQQ", claim, 33)
-        path = [claim[at:at + 32] for at in range(130, len(claim), 32)]
-        root = follow_path(tagged_hash(2, claim[33:106]), index, size, path)
+        leaf, proof = claim[33:33 + BURN_LEAF.size], claim[33 + BURN_LEAF.size:]
+        _, _, recipient, amount, _ = BURN_LEAF.unpack(leaf)
+        _, index, size = unpack_from(">QQQ", proof)
+        path = [proof[at:at + 32] for at in range(24, len(proof), 32)]
+        root = follow_path(tagged_hash(2, leaf), index, size, path)
         self.rule(size <= self.settled()[7], "P5.final", "a claim on a burn that is not final")
         self.rule(root is not None and root == self.burn_roots.get(size), "P5.proof", "a claim with a bad proof")
         self.rule(index not in self.paid, "P5.once", f"burn {index} is paid again")

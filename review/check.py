@@ -39,6 +39,7 @@ def check(record, export=None, keys=None, skew_ms=0, base_skew_ms=0):
     accounts, timeline = money.execute(record, verdict)
     money.check_bridge(record, verdict)
     money.check_queue(record, verdict)
+    money.check_exits(record, verdict)
     money.check_forks(record, verdict)
     money.check_claims(record, verdict)
     money.check_final_state(record, verdict, accounts, keys)

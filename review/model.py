@@ -6,7 +6,8 @@ from struct import pack
 FINALITY = 64
 DEEPEST_REORG = 40
 GRACE = 48  # an entry is overdue this long before its deadline
-MOST_GAPS = 1024
+MOST_GAPS = 1024  # a workload's chain has no gap bond, so every account may keep so many
+EXIT_LIFETIME = 43_200
 ZERO_HASH = bytes(32)
 
 
@@ -84,6 +85,18 @@ class Accounts:
         else:
             balance[to] += amount
         return "applied", amount
+
+    def exit(self, sender):
+        """Burn all that an account has. It takes no nonce."""
+        held = self.balance[sender]
+        if held is None:
+            return "failed:unknown_account", 0
+        if held == 0:
+            return "failed:insufficient_funds", 0
+        self.balance[sender] = 0
+        self.supply -= held
+        self.burned += held
+        return "applied", held
 
     def gap_of(self, account, nonce):
         gaps = self.gaps.get(account, ())

@@ -1,9 +1,9 @@
-"""P1 to P6, from the record alone: runs the rows in their recorded order, and compares."""
+"""P1 to P6 and P9, from the record alone: runs the rows in their recorded order, and compares."""
 
 from bisect import bisect_left
 from collections import Counter, defaultdict
 
-from model import DEEPEST_REORG, FINALITY, GRACE, Accounts
+from model import DEEPEST_REORG, FINALITY, GRACE, MOST_GAPS, Accounts
 from record import BURNS, EMPTY, FORCED
 
 
@@ -37,6 +37,8 @@ def execute(record, verdict):
         kind, sender, to = r.kind[row], r.sender[row], r.to[row]
         if kind == "deposit":
             result = accounts.deposit(to, r.amount[row])
+        elif kind == "exit":
+            result = accounts.exit(sender)
         elif kind == "forge":
             result = "failed:bad_signature", 0
         else:
@@ -64,21 +66,30 @@ def check_bridge(record, verdict):
             moves[r.height[row]].append(row)
     locked, claimed = r.settings["balance"] * r.open_at_genesis, 0
     base = [r.settings.get("base_balance", 0)] * len(r.accounts)
+    began = locked + sum(base)
+    fees, opened = 0, set()
     for block in r.chain:
-        # The order within a block is not recorded, so let its claims fund its deposits.
-        for row in sorted(moves[block.height], key=r.kind.__getitem__):
+        # A claim's place within a block is not recorded, so let its claims fund its deposits.
+        for row in sorted(moves[block.height], key=r.queue_index.__getitem__):
             if r.kind[row] == "claim":
                 claimed += r.moved[row]
                 base[r.sender[r.sender[row]]] += r.moved[row]
             else:
+                opens = r.to[row] >= r.open_at_genesis and r.to[row] not in opened
+                opened.add(r.to[row])
+                fee = r.fee + (r.opening_fee if opens else 0)
+                fees += fee
                 locked += r.amount[row]
-                base[r.sender[row]] -= r.amount[row]
+                base[r.sender[row]] -= r.amount[row] + fee
                 verdict.require(base[r.sender[row]] >= 0, "P1.funded", "locked money it lacked", row)
         verdict.equal((block.locked, block.claimed), (locked, claimed), "P1.totals",
                       f"(locked, claimed) in block {block.height}")
     for number, found in zip(r.listed, r.base_balance):
         if found != (expected := base[r.place(number)]):
             verdict.equal(found, expected, "P1.base", f"the base balance of {number}")
+    verdict.equal(r.report["fees"], fees, "P1.fees", "the fee account's balance")
+    held = sum(r.base_balance) + r.report["fees"] + r.chain[-1].locked - r.chain[-1].claimed
+    verdict.equal(held, began, "P1.conserved", "the money in base accounts and the bridge")
 
 
 def check_queue(record, verdict):
@@ -107,12 +118,27 @@ def check_queue(record, verdict):
         if r.kind[row] == "deposit":
             deposited.setdefault(r.to[row], r.answered[row])
     reorgs = any(fault.do == "reorg" for fault in r.faults)
-    for row in r.rows(*FORCED):
+    for row in r.rows(*FORCED, "exit"):
         if r.height[row] == EMPTY:
-            sender = r.sender[row]
+            sender, is_exit = r.sender[row], r.kind[row] == "exit"
             known = sender < r.open_at_genesis or (not reorgs and deposited.get(sender, r.at[row]) < r.at[row])
-            verdict.require(r.answer[row] == "refused:unknown_account" and not known,
-                            "P3.admitted", "was validly signed, and is not in the queue", row)
+            possible = {
+                "refused:unknown_account": not known,
+                "refused:nonce_used": not is_exit and r.last_nonce[sender] - r.nonce[row] >= 2 * MOST_GAPS,
+            }
+            verdict.require(possible.get(r.answer[row]), "P9.admitted" if is_exit else "P3.admitted",
+                            "was validly signed, and is not in the queue", row)
+
+
+def check_exits(record, verdict):
+    """An account's exit is queued only once its last one is final."""
+    r, last = record, {}
+    for row in r.queue:
+        if r.kind[row] == "exit":
+            earlier = last.get(r.sender[row])
+            verdict.require(earlier is None or r.height[row] >= r.batch_height[earlier] + FINALITY, "P5.turn",
+                            f"was queued while the exit in row {earlier} was pending", row)
+            last[r.sender[row]] = row
 
 
 def check_forks(record, verdict):

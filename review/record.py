@@ -14,8 +14,8 @@ from sys import intern
 EMPTY = -1  # a cell that does not apply
 TAPS = frozenset(("pay", "burn", "forge", "resend"))
 FORCED = frozenset(("force-pay", "force-burn"))
-BURNS = frozenset(("burn", "force-burn"))
-QUEUED = FORCED | {"deposit"}
+BURNS = frozenset(("burn", "force-burn", "exit"))
+QUEUED = FORCED | {"deposit", "exit"}
 NAMES_A_ROW = frozenset(("resend", "claim"))
 NO_VERDICT = ("unknown", "refused:unavailable", "refused:busy", "refused:backlog_full")  # patience ran out
 # What ends a payment's wait: a confirmation, or a refusal that is the payment's own fault. `nonce_used` is not, since
@@ -76,6 +76,8 @@ class Record:
         self.settings = json.loads((workload / "workload.json").read_text())
         self.open_at_genesis = self.settings["accounts"]
         self.deadline = self.settings.get("deadline", 900)
+        self.fee = self.settings.get("fee", 0)
+        self.opening_fee = self.settings.get("opening_fee", 0)
         self.at, self.kind, self.sender, self.to, self.amount = read_columns(
             workload / "events.csv", at_us="q", kind=str, **{"from": "Q"}, to="Q", amount="Q")
         self.number_accounts()
@@ -109,17 +111,20 @@ class Record:
         return self.places.get(number, number)
 
     def number_nonces(self):
-        """Fill in `nonce`, and the resends and claims of each row."""
+        """Fill in `nonce`, each account's `last_nonce` on the rollup, and the resends and claims of each row."""
         rollup, base = [0] * len(self.accounts), Counter()
         self.nonce = array("q", [EMPTY]) * len(self.kind)
         self.resends, self.claims = defaultdict(list), defaultdict(list)
         for row, (kind, sender) in enumerate(zip(self.kind, self.sender)):
             if kind in NAMES_A_ROW:
                 (self.resends if kind == "resend" else self.claims)[sender].append(row)
+            elif kind == "exit":
+                self.amount[row] = 0  # it has no nonce and no amount, whatever the row says
             else:
                 series = base if kind == "deposit" else rollup
                 self.nonce[row] = series[sender]
                 series[sender] += 1
+        self.last_nonce = array("q", (count - 1 for count in rollup))
 
     def index(self):
         """Derive the views that the checks share."""

@@ -184,12 +184,21 @@ def drop_in_silence(r):
     erase(r, row, dropped=0)
 
 
+def exit_twice_at_once(r):
+    change(r, find(r, "exit"), sender=r.sender[r.queue[-1]])
+    change(r, r.queue[-1], kind="exit")
+
+
 RECORD_CASES = [
     ("P1.solvent", lambda r: change_block(r, abandoned(r), claimed=abandoned(r).locked)),
     ("P1.totals", lambda r: change_block(r, r.chain[90], locked=r.chain[90].locked + 1)),
     ("P1.supply", lambda r: change_block(r, r.chain[150], supply=r.chain[150].supply - 1)),
     ("P1.base", lambda r: add(r.base_balance, 7, 1)),
     ("P1.funded", lambda r: change(r, find(r, "deposit"), amount=10**9)),
+    ("P1.base", lambda r: setattr(r, "opening_fee", 0)),
+    ("P1.funded", lambda r: setattr(r, "fee", r.settings["base_balance"])),
+    ("P1.fees", lambda r: r.report.update(fees=r.report["fees"] + 1)),
+    ("P1.conserved", lambda r: add(r.base_balance, 7, 1)),
     ("P2.depth", lambda r: delay(r, find(r, "deposit"), 63)),
     ("P2.spendable", confirm_early),
     ("P2.spendable", confirm_just_early),
@@ -200,6 +209,7 @@ RECORD_CASES = [
     ("P3.skip", lambda r: delay(r, r.queue[0], r.deadline - 1)),
     ("P3.poster", lambda r: change(r, r.queue[3], poster="fallback")),
     ("P3.admitted", lambda r: erase(r, find(r, "force-pay"), answer="refused:busy")),
+    ("P3.admitted", lambda r: erase(r, find(r, "force-pay"), answer="refused:nonce_used")),
     ("P4.reorg", fork_too_deep),
     ("P4.settled", lambda r: change_block(r, abandoned(r), state_root="00")),
     ("P4.final", lambda r: change(r, r.by_position[-1], batch_height=r.tip - 63)),
@@ -209,6 +219,8 @@ RECORD_CASES = [
     ("P5.amount", lambda r: add(r.moved, find(r, "claim"), 1)),
     ("P5.final", lambda r: change(r, row := find(r, "claim"), height=r.batch_height[r.sender[row]] + 63)),
     ("P5.answer", lambda r: change(r, find(r, "claim", "absent"), answer="accepted")),
+    ("P5.turn", exit_twice_at_once),
+    ("P6.receipt", lambda r: add(r.moved, find(r, "exit"), -1)),
     ("P6.receipt", lambda r: change(r, find(r, "force-pay"), outcome="failed:insufficient_funds", moved=0)),
     ("P6.order", lambda r: change(r, find(r, "pay"), position=0)),
     ("P6.balance", lambda r: add(r.rollup_balance, 7, 1)),
@@ -236,6 +248,7 @@ RECORD_CASES = [
     ("P8.refused", lambda r: change(r, find(r, "pay"), answer="refused:busy")),
     ("P8.accepted", lambda r: erase(r, find(r, "deposit"))),
     ("P8.caught-up", lambda r: r.report["state_roots"].pop("base:2")),
+    ("P9.admitted", lambda r: erase(r, find(r, "exit"), answer="refused:turn_passed")),
     ("run.format", lambda r: r.row.pop()),
     ("run.report", lambda r: r.report["wait_ms"].update(p99=0.001)),
     ("run.faults", lambda r: r.faults.clear()),
@@ -261,14 +274,17 @@ def flip_in_transaction(export, height, kind, offset):
 
 
 CHAIN_CASES = [
-    ("chain.genesis", lambda r, export: flip(export, 0, 164 + 8 + 40)),
+    ("chain.genesis", lambda r, export: flip(export, 0, chain.ACCOUNTS_AT + 8 + 40)),
     ("chain.header", lambda r, export: flip(export, min(r.tip, len(export) - 1), chain.HEADER.size - 60)),
     ("chain.record", lambda r, export: add(r.batch_height, r.by_position[-1], 1)),
     ("chain.rules", lambda r, export: flip_in_transaction(export, r.batch_height[find(r, "pay")], chain.BATCH, 45)),
     ("chain.signature", lambda r, export: flip_in_transaction(
-        export, r.height[r.queue[0]], {"deposit": 4, "force-pay": 1, "force-burn": 2}[r.kind[r.queue[0]]], 160)),
+        export, r.height[r.queue[0]], {"deposit": 4, "force-pay": 1, "force-burn": 2, "exit": 9}[r.kind[r.queue[0]]], 160)),
     ("P5.once", repeat_last_transaction),
-    ("P5.proof", lambda r, export: flip_in_transaction(export, r.height[find(r, "claim")], chain.CLAIM, 73)),
+    ("P5.proof", lambda r, export: flip_in_transaction(export, r.height[find(r, "claim")], chain.CLAIM, 78)),
+    ("P5.proof", lambda r, export: flip_in_transaction(export, r.height[find(r, "claim")], chain.CLAIM, 37)),
+    ("P5.turn", lambda r, export: flip_in_transaction(export, r.height[find(r, "exit")], chain.EXIT, 115)),
+    ("chain.genesis", lambda r, export: setattr(r, "fee", 0)),
     ("P6.root", lambda r, export: change_block(r, r.chain[-1], state_root="00")),
 ]
 

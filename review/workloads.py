@@ -81,6 +81,16 @@ class Plan:
                 for _ in range(self.random.choice((0, 1, 1, 2, 7))):
                     self.row(at + (seconds - at) * draw() * (draw() < 0.3), "claim", row)
 
+    def exits(self, seconds, count):
+        """Exits by any account, and fees. A third of the riders leave twice, so the second has to wait."""
+        self.settings.update(fee=7, opening_fee=900)
+        for account in sorted({self.account() for _ in range(count)}):
+            for _ in range(self.random.choice((1, 1, 2))):
+                at = self.random.uniform(0, seconds)
+                row = self.row(at, "exit", account)
+                for _ in range(self.random.choice((0, 1, 1, 3))):
+                    self.row(at, "claim", row)
+
     def write(self, directory):
         directory.mkdir(parents=True, exist_ok=True)
         self.settings["faults"].sort(key=lambda fault: fault["at_ms"])
@@ -105,6 +115,7 @@ def specimen(plan):
     plan.settings.update(accounts=100)
     plan.traffic(8, 300)
     plan.reorg(2, 10, 2, "remine")
+    plan.exits(8, 12)
 
 
 @scenario
@@ -178,6 +189,35 @@ def vanished(plan):
         burn = plan.row(6 + account / 1000, "force-burn", account)
         for _ in range(3):
             plan.row(8, "claim", burn)
+    for at in (4.1, 7.5, 13, 16, 17, 18):
+        plan.reorg(at)
+
+
+@scenario
+def exits_in_a_storm(plan):
+    """Exits and fees under reorgs, some of which move or drop the deposit that opened the account."""
+    plan.traffic(12, 1000)
+    plan.exits(12, 600)
+    for step in range(300):
+        at, newcomer = step / 30, 100_000 + step
+        plan.row(at, "deposit", step, newcomer, 50)
+        plan.row(at, "claim", plan.row(at + plan.random.uniform(0, 0.5), "exit", newcomer))
+    for step in range(30):
+        plan.reorg(1 + step * 0.7, plan.random.choice((1, 7, 39, 40, 40)))
+
+
+@scenario
+def exits_alone(plan):
+    """The sequencer censors, then the operator and followers go for good. Everyone exits, through floods."""
+    plan.traffic(6, 1000)
+    plan.exits(6, 300)
+    plan.fault(1, "censor", "sequencer", accounts=[0, 500], queue=True)
+    plan.fault(4, "wipe", "operator")
+    plan.fault(5, "kill", "follower")
+    for step in range(20_000):
+        plan.row(5, "force-burn" if step % 2 else "force-pay", step % 5, 6, 1)
+    for account in range(plan.settings["accounts"]):
+        plan.row(8, "claim", plan.row(6 + account / 1000, "exit", account))
     for at in (4.1, 7.5, 13, 16, 17, 18):
         plan.reorg(at)
 
@@ -493,6 +533,8 @@ def chaos(plan):
     if choice((False, True)):
         plan.fault(1, "censor", "sequencer", accounts=[0, 10], queue=choice((False, True)))
         plan.fault(uniform(5, seconds), "relent", "sequencer")
+    if not plan.rich:  # where no payment may fail, no account may be emptied
+        plan.exits(seconds, plan.settings["accounts"] // 10)
 
 
 def write(name, directory):
