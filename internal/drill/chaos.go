@@ -64,11 +64,12 @@ func judgeChaos(o *outcome) {
 	o.promise(exactly("Confirmations that vanished", 0, o.Report.NotFinalBecause.Vanished))
 	o.promise(exactly("Confirmations that the operator was not there to post", 0, o.Report.NotFinalBecause.OperatorGone))
 	o.happened(atLeast("Faults and repairs, counted by node", 10, len(o.Faults)))
-	for _, kind := range []workload.Kind{workload.Pay, workload.Burn, workload.Deposit, workload.ForcePay, workload.ForceBurn, workload.Claim} {
+	for _, kind := range []workload.Kind{workload.Pay, workload.Burn, workload.Deposit, workload.ForcePay, workload.ForceBurn, workload.Exit, workload.Claim} {
 		o.happened(atLeast(fmt.Sprintf("Rows of kind %v that took effect", kind), 1, o.count(kind, applied)))
 	}
+	o.happened(atLeast("Cents paid in fees", 1, int(o.Report.Fees)))
 	overdue := 0
-	for _, kind := range []workload.Kind{workload.Deposit, workload.ForcePay, workload.ForceBurn} {
+	for _, kind := range []workload.Kind{workload.Deposit, workload.ForcePay, workload.ForceBurn, workload.Exit} {
 		overdue += o.count(kind, func(outcome *audit.Outcome) bool {
 			return outcome.Poster == protocol.KindFallback || outcome.Poster == protocol.KindLastCall
 		})

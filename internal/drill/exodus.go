@@ -22,7 +22,7 @@ const (
 	exodusForgeries                 = 10_000
 	duplicateOneIn                  = 10
 	exodusBalance   protocol.Amount = 5000
-	// stampede is the blocks in which the burns arrive, and later the claims: at
+	// stampede is the blocks in which the exits arrive, and later the claims: at
 	// full size, about twice as fast as the chain can take them.
 	stampede protocol.Height = 10
 
@@ -61,7 +61,7 @@ func newExodus(c Config, faults bool, twist string) (*exodus, *script) {
 	spec := c.city(protocol.MinDeadline)
 	spec.Balance = exodusBalance
 	// These only keep the clock close to the chain: both are cues.
-	queueing := max(stampede, protocol.Height(len(e.riders)/int(protocol.DefaultSpace.Forced)))
+	queueing := max(stampede, protocol.Height(len(e.riders)/int(protocol.DefaultSpace.Exits)))
 	e.burns = e.lull + c.blocks(postingTime+1)
 	e.claims = e.burns + c.blocks(queueing+spec.Deadline-protocol.FallbackLead+protocol.FinalityDepth+stampede)
 
@@ -69,10 +69,10 @@ func newExodus(c Config, faults bool, twist string) (*exodus, *script) {
 		e.firstBurn++
 	}
 	burns := evenly(len(e.riders), e.burns, e.burns+c.blocks(stampede), func(i int) workload.Event {
-		return workload.Event{Kind: workload.ForceBurn, From: e.riders[i], Amount: protocol.Everything}
+		return workload.Event{Kind: workload.Exit, From: e.riders[i]}
 	})
 	return e, &script{
-		story: fmt.Sprintf("The operator's machines and disks are destroyed. %s riders each force a burn of all that they have, with D = %d, and fallback "+
+		story: fmt.Sprintf("The operator's machines and disks are destroyed. %s riders each send an exit, with D = %d, and fallback "+
 			"batches make those final. The followers are wiped too, and rebuilt from the base chain to serve the proofs. Every rider then sends a claim, "+
 			"one in %d sends a second through another base node, and a thief sends %s forged ones.%s",
 			commas(len(e.riders)), spec.Deadline, duplicateOneIn, commas(c.scaled(exodusForgeries)), twist),
@@ -118,7 +118,7 @@ func (e *exodus) destroy(ctx context.Context, s *stage) error {
 func (e *exodus) burn(ctx context.Context, s *stage) error {
 	e.burnsFrom = s.tip().Height
 	s.Cue()
-	if err := s.await(ctx, "the burns to be queued", e.queued); err != nil {
+	if err := s.await(ctx, "the exits to be queued", e.queued); err != nil {
 		return err
 	}
 	return s.idle(ctx, "fallback batches, and their finality", func(tip *protocol.Header) bool {
@@ -173,11 +173,13 @@ func (e *exodus) claim(ctx context.Context, s *stage) error {
 // forge doctors true claims of the last riders in line, which nobody has sent yet.
 func (e *exodus) forge(ctx context.Context, s *stage) ([][]byte, error) {
 	h := s.History
-	ids := make([]protocol.Hash, e.scaled(exodusForgeries))
-	for i := range ids {
-		row := e.firstBurn + len(e.riders) - 1 - i
-		request := h.Sign(row, signerOf(h, row))
-		ids[i] = request.ID(h.Genesis.Chain)
+	rows := make([]int, e.scaled(exodusForgeries))
+	for i := range rows {
+		rows[i] = e.firstBurn + len(e.riders) - 1 - i
+	}
+	var ids []protocol.Hash
+	for _, claim := range s.Auditor.Prove(rows) { // an exit's ID depends on when it was signed
+		ids = append(ids, claim.Burn.Request)
 	}
 	follower := client.NewFollower(s.File.Followers)
 	defer follower.Close()
@@ -187,6 +189,8 @@ func (e *exodus) forge(ctx context.Context, s *stage) ([][]byte, error) {
 	tricks := []func(*protocol.Claim){
 		func(c *protocol.Claim) { c.Burn.Amount++ },
 		func(c *protocol.Claim) { c.Burn.Recipient = h.Genesis.Keys[0] },
+		func(c *protocol.Claim) { c.Burn.Exit = false },
+		func(c *protocol.Claim) { c.Burn.Sender ^= 1 },
 		func(c *protocol.Claim) { c.Proof.Path[0][0] ^= 1 },
 		func(c *protocol.Claim) { c.Proof.Index ^= 1 },
 		func(c *protocol.Claim) { c.Proof.Size++ },
@@ -235,7 +239,7 @@ func (e *exodus) judge(out *outcome) {
 	riders, total := len(e.riders), out.chain[len(out.chain)-1].Settled.Burned
 	journeys := e.judgePayouts(out)
 	out.promise(exactly("Forged claims refused for their proofs", e.scaled(exodusForgeries), e.refusedForgeries))
-	out.happened(exactly("Burns that fallback batches processed", riders, out.count(workload.ForceBurn, func(o *audit.Outcome) bool {
+	out.happened(exactly("Exits that fallback batches processed", riders, out.count(workload.Exit, func(o *audit.Outcome) bool {
 		return applied(o) && o.Poster != protocol.KindBatch
 	})))
 	out.happened(exactly("Claims whose proof did not come from a rebuilt follower", 0, out.Report.OwnProofs))
@@ -246,14 +250,14 @@ func (e *exodus) judge(out *outcome) {
 		out.happened(atLeast("Percent of the money that the reorg took back", 50, int((100*e.unwound+total-1)/total)))
 		out.happened(atLeast("Percent of the money still to be paid when the leader died", 1, int(100*e.unpaidAtKill(out)/total)))
 	}
-	out.speed(within("From the first forced burn until all were queued", queuedTarget, out.blocksUntil(e.burnsFrom, e.queued)))
-	out.figure("Burns left to the last call", commas(out.count(workload.ForceBurn, func(o *audit.Outcome) bool { return o.Poster == protocol.KindLastCall })))
+	out.speed(within("From the first exit until all were queued", queuedTarget, out.blocksUntil(e.burnsFrom, e.queued)))
+	out.figure("Exits left to the last call", commas(out.count(workload.Exit, func(o *audit.Outcome) bool { return o.Poster == protocol.KindLastCall })))
 	out.figure("Rebuilding the followers from nothing", fmt.Sprintf("%.1f s", e.rebuilding.Seconds()))
 	out.speed(within("From the first claim until all were paid", limit, out.blocksUntil(e.claimsFrom, paid)))
 	out.judgeBlockGaps()
-	out.figure("From the first forced burn to the last cash", atUsualPace(out.blocksUntil(e.burnsFrom, paid)))
+	out.figure("From the first exit to the last cash", atUsualPace(out.blocksUntil(e.burnsFrom, paid)))
 	if slices.Sort(journeys); len(journeys) > 0 {
-		out.figure("From a rider's own burn in a block to their cash: the median", atUsualPace(journeys[len(journeys)/2]))
+		out.figure("From a rider's own exit in a block to their cash: the median", atUsualPace(journeys[len(journeys)/2]))
 	}
 }
 
@@ -282,7 +286,7 @@ func (e *exodus) judgePayouts(out *outcome) (journeys []protocol.Height) {
 	}
 	out.promise(exactly("Riders paid exactly once, with their whole balance now on the base chain", len(e.riders), once))
 	out.promise(exactly(`Second claims refused as "already claimed"`, (len(e.riders)+duplicateOneIn-1)/duplicateOneIn, turnedAway))
-	out.promise(within("The longest that a burn waited for its batch", h.Deadline, longest))
+	out.promise(within("The longest that an exit waited for its batch", h.Deadline, longest))
 	return journeys
 }
 

@@ -23,11 +23,15 @@ const (
 	balance     protocol.Amount = 2000
 	baseBalance protocol.Amount = 5000
 	largestFare                 = 400
+	// The fees are large enough to decide whether some deposits can be afforded.
+	fee, openingFee protocol.Amount = 25, 500
 	// One row in crowding is between the first crowd accounts, whose requests
 	// then compete for the same money at gates and in the queue.
 	crowd, crowding = 40, 8
 	// newcomers is how many accounts beyond the genesis the rows name.
 	newcomers = 50
+	// exitsPerAccount keeps a run short: each exit waits until the last is settled, for 128 blocks or more.
+	exitsPerAccount = 2
 	// remembered is how many recent rows a resend or claim chooses from.
 	remembered = 4096
 )
@@ -51,7 +55,7 @@ func (p Plan) Duration() time.Duration { return p.pace(30 * time.Second) }
 func (p Plan) Spec() workload.Spec {
 	return workload.Spec{
 		Name: fmt.Sprint("chaos-", p.Seed), Accounts: p.Accounts, Balance: balance, BaseBalance: baseBalance,
-		Gates: p.Gates, BlockMs: uint32(p.BlockTime.Milliseconds()), Deadline: protocol.MinDeadline,
+		Gates: p.Gates, BlockMs: uint32(p.BlockTime.Milliseconds()), Deadline: protocol.MinDeadline, Fee: fee, OpeningFee: openingFee,
 		Cluster: workload.Cluster{NoFallbacks: p.Seed%3 == 0}, Faults: p.Schedule().Faults,
 	}
 }
@@ -59,13 +63,13 @@ func (p Plan) Spec() workload.Spec {
 // mix gives each kind's share of a thousand rows. The rest are payments.
 var mix = [...]int{
 	workload.Burn: 10, workload.Resend: 40, workload.Forge: 10, workload.Deposit: 20,
-	workload.ForcePay: 15, workload.ForceBurn: 5, workload.Claim: 20,
+	workload.ForcePay: 15, workload.ForceBurn: 5, workload.Claim: 20, workload.Exit: 5,
 }
 
 // Events yields the rows.
 func (p Plan) Events() iter.Seq[workload.Event] {
 	return func(yield func(workload.Event) bool) {
-		r := rows{Plan: p, Rand: rand.New(rand.NewPCG(p.Seed, 1))}
+		r := rows{Plan: p, Rand: rand.New(rand.NewPCG(p.Seed, 1)), exits: map[uint64]int{}}
 		end := p.Schedule().End.Seconds()
 		for row, at := uint64(0), 0.0; at < end; row, at = row+1, at+r.ExpFloat64()/p.Rate {
 			event := r.draw(row)
@@ -80,7 +84,8 @@ func (p Plan) Events() iter.Seq[workload.Event] {
 type rows struct {
 	Plan
 	*rand.Rand
-	tapped, burned []uint64 // the rows that may be resent, and claimed
+	tapped, burned []uint64       // the rows that may be resent, and claimed
+	exits          map[uint64]int // how many each account has drawn
 }
 
 func (r *rows) draw(row uint64) workload.Event {
@@ -99,6 +104,9 @@ func (r *rows) draw(row uint64) workload.Event {
 		among = min(among, crowd)
 	}
 	e.From, e.Amount = r.account(among), r.amount(e.Kind)
+	if e.Kind == workload.Exit {
+		r.limitExits(&e)
+	}
 	if e.Kind.Burns() {
 		r.burned = remember(r.burned, row)
 	} else {
@@ -108,6 +116,15 @@ func (r *rows) draw(row uint64) workload.Event {
 		r.tapped = remember(r.tapped, row)
 	}
 	return e
+}
+
+// limitExits turns an account's exits beyond the first few into forced burns.
+func (r *rows) limitExits(e *workload.Event) {
+	e.Amount = protocol.Everything
+	r.exits[e.From]++
+	if r.exits[e.From] > exitsPerAccount {
+		e.Kind = workload.ForceBurn
+	}
 }
 
 func (r *rows) kind() workload.Kind {

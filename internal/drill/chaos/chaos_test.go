@@ -26,7 +26,7 @@ func TestAPlanIsAValidWorkloadWithEveryKindOfRow(t *testing.T) {
 	for _, row := range w.Rows {
 		kinds[row.Kind] = true
 	}
-	if len(kinds) != int(workload.Claim)+1 {
+	if len(kinds) != int(workload.Exit)+1 {
 		t.Errorf("the rows are only of the kinds %v", kinds)
 	}
 	if !reflect.DeepEqual(plan(1).Schedule().Faults, plan(1).Schedule().Faults) || reflect.DeepEqual(plan(1).Schedule().Faults, plan(2).Schedule().Faults) {
