@@ -1,0 +1,45 @@
+package index
+
+import (
+	"github.com/kestrel-transit/kestrel/internal/chain"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// Memory is an index of requests and payouts with no disk, goroutine or bound, for
+// a simulation. It lists no burns. The zero value is empty.
+type Memory struct {
+	height   protocol.Height
+	requests map[protocol.Hash]chain.Inclusion
+	payouts  map[protocol.BurnIndex]Payout
+}
+
+// Reach is like Index.Reach.
+func (m *Memory) Reach() Reach { return Reach{Height: m.height} }
+
+// AddBlock is like Index.AddBlock.
+func (m *Memory) AddBlock(block *Block) error {
+	if m.requests == nil {
+		m.requests = map[protocol.Hash]chain.Inclusion{}
+		m.payouts = map[protocol.BurnIndex]Payout{}
+	}
+	for _, request := range block.Requests {
+		m.requests[request.ID] = request.Inclusion
+	}
+	for _, claim := range block.Claims {
+		m.payouts[claim.Burn.Index] = claim.Payout
+	}
+	m.height = block.Height
+	return nil
+}
+
+// FindRequest is like Index.FindRequest.
+func (m *Memory) FindRequest(id protocol.Hash) (at chain.Inclusion, found bool, through protocol.Height, err error) {
+	at, found = m.requests[id]
+	return at, found, m.height, nil
+}
+
+// FindPayout is like Index.FindPayout.
+func (m *Memory) FindPayout(burn protocol.BurnIndex) (payout Payout, found bool, through protocol.Height, err error) {
+	payout, found = m.payouts[burn]
+	return payout, found, m.height, nil
+}
