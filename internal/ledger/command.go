@@ -24,7 +24,8 @@ type submitCommand []offering
 // offering is the transactions of one call.
 type offering struct {
 	try
-	txs []*protocol.Tx
+	txs     []*protocol.Tx
+	checked protocol.Height // the proposer found none of them in a block up to this one
 }
 
 // try places a call among a client's retries. One that a paused node proposes
@@ -47,9 +48,10 @@ type mineCommand struct {
 
 // reorgCommand replaces blocks, unless one with the same id already has.
 type reorgCommand struct {
-	id     protocol.Hash
-	timeMs uint64
-	order  chain.Reorg
+	id      protocol.Hash
+	timeMs  uint64
+	order   chain.Reorg
+	checked protocol.Height // the proposer found nothing that it injects in a block up to this one
 }
 
 func (c submitCommand) write(w *codec.Writer) {
@@ -59,6 +61,7 @@ func (c submitCommand) write(w *codec.Writer) {
 		w.Uint(call.series)
 		w.Uint(call.number)
 		writeTxs(w, call.txs)
+		w.Uint(uint64(call.checked))
 	}
 }
 
@@ -83,6 +86,7 @@ func (c reorgCommand) write(w *codec.Writer) {
 		w.Fixed(id[:])
 	}
 	writeTxs(w, c.order.Inject)
+	w.Uint(uint64(c.checked))
 }
 
 func writeTxs(w *codec.Writer, txs []*protocol.Tx) {
@@ -100,19 +104,20 @@ func decodeCommand(encoded []byte, identity protocol.Hash, run parallel.Runner) 
 		case kindSubmit:
 			var calls submitCommand
 			for range r.Each {
-				calls = append(calls, offering{try{r.Uint(), r.Uint()}, readTxs(r, identity, run)})
+				calls = append(calls, offering{try: try{r.Uint(), r.Uint()}, txs: readTxs(r, identity, run), checked: r.Height()})
 			}
 			c = calls
 		case kindMine:
 			c = mineCommand{height: r.Height(), fork: r.Uint(), timeMs: r.Uint(), batchBytes: r.Uint()}
 		case kindReorg:
-			reorg := reorgCommand{r.Hash(), r.Uint(), chain.Reorg{
+			reorg := reorgCommand{id: r.Hash(), timeMs: r.Uint(), order: chain.Reorg{
 				Depth: r.Height(), Growth: r.Height(), Orphans: chain.Orphans(r.Uint()), Seed: r.Uint(),
 			}}
 			for range r.Each {
 				reorg.order.Forget = append(reorg.order.Forget, r.Hash())
 			}
 			reorg.order.Inject = readTxs(r, identity, run)
+			reorg.checked = r.Height()
 			c = reorg
 		default:
 			r.Fail(fmt.Errorf("this version knows no command of kind %d", kind))

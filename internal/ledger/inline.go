@@ -14,23 +14,29 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// Inline is a base node's machine with no goroutines, for a simulation: it settles
-// and archives each block inside the command that fixes it. It implements
-// replica.Machine. Its reads are of the local state, so the caller needs a
-// barrier before any that reaches above the fixed block.
+// Inline is a base node's machine with no goroutines, for a simulation: it settles,
+// archives and indexes each block inside the command that fixes it. Its index is in
+// memory, and it keeps no burn log. It implements replica.Machine. Its reads are of the
+// local state, so the caller needs a barrier before any that reaches above the fixed block.
 type Inline struct{ service *service }
 
 // NewInline returns the machine at genesis.
 func NewInline(genesis *account.Genesis, blocks Archive, log *slog.Logger) *Inline {
 	life, halt := context.WithCancelCause(context.Background())
-	m := newMachine(life, halt, genesis, parallel.Serial, blocks, log, newMetrics(nil))
+	m := newMachine(life, halt, genesis, parallel.Serial, stores{blocks: blocks}, log, newMetrics(nil))
 	m.settler.later = func(_ context.Context, job func() error) error { return job() }
 	return &Inline{&service{machine: m}}
 }
 
-// SubmitCommand offers the pool a transaction whose signature has been checked.
-func SubmitCommand(tx *protocol.Tx) []byte {
-	return codec.Encode(submitCommand{{txs: []*protocol.Tx{tx}}}.write)
+// SubmitCommand offers the pool a transaction whose signature has been checked. If the
+// node has an answer already, as for a request in an old block, there is no command.
+func (in *Inline) SubmitCommand(tx *protocol.Tx) (command []byte, answer *chain.Result) {
+	txs := []*protocol.Tx{tx}
+	answers, checked := in.service.recall(txs)
+	if answers[0] != nil {
+		return nil, answers[0]
+	}
+	return codec.Encode(submitCommand{{txs: txs, checked: checked}}.write), nil
 }
 
 // Refusal reads the result of a SubmitCommand.
@@ -41,9 +47,14 @@ func MineCommand(tip *protocol.Header, timeMs uint64) []byte {
 	return codec.Encode(mineCommand{height: tip.Height, fork: tip.Fork, timeMs: timeMs}.write)
 }
 
-// ReorgCommand replaces blocks, once for each id.
-func ReorgCommand(id protocol.Hash, timeMs uint64, order chain.Reorg) []byte {
-	return codec.Encode(reorgCommand{id, timeMs, order}.write)
+// ReorgCommand replaces blocks, once for each id. It fails if the node cannot tell
+// whether what the order injects is in an old block.
+func (in *Inline) ReorgCommand(id protocol.Hash, timeMs uint64, order chain.Reorg) ([]byte, error) {
+	c := reorgCommand{id: id, timeMs: timeMs, order: order}
+	if err := in.service.recallInjected(&c); err != nil {
+		return nil, err
+	}
+	return codec.Encode(c.write), nil
 }
 
 // Err says why the machine has halted, if it has.
@@ -62,7 +73,10 @@ func (in *Inline) Snapshot() func(io.Writer) error {
 }
 
 // Restore implements replica.Machine.
-func (in *Inline) Restore(r io.Reader) error { return in.service.Restore(r) }
+func (in *Inline) Restore(r io.Reader) error {
+	defer in.index()
+	return in.service.Restore(r)
+}
 
 func (in *Inline) archive() {
 	for h := in.service.history; len(h.writes) > 0; {
@@ -75,10 +89,23 @@ func (in *Inline) archive() {
 			in.service.halt(err)
 		}
 	}
+	in.index()
+}
+
+// index takes the index as far as the blocks at hand allow.
+func (in *Inline) index() {
+	for added := true; added; {
+		var err error
+		added, err = in.service.indexer.addBlock()
+		if err != nil {
+			in.service.halt(err)
+		}
+	}
 }
 
 // Fill fetches from peers what the archive lacks, and returns how much that was and how much is left.
 func (in *Inline) Fill(ctx context.Context, peers Peers) (filled, left int, err error) {
+	defer in.index()
 	return (&filler{in.service.machine, peers}).fill(ctx)
 }
 

@@ -30,6 +30,7 @@ type intake struct {
 type submission struct {
 	txs     []*protocol.Tx // nil once they are proposed
 	try     try
+	checked protocol.Height
 	count   int
 	wait    bool          // for a block, not only for the pool
 	pooled  chan struct{} // closed once the proposal has had its outcome
@@ -66,9 +67,9 @@ func (in *intake) check(encoded [][]byte) (txs []*protocol.Tx, faults []error) {
 }
 
 // offer queues checked transactions for a proposal.
-func (in *intake) offer(txs []*protocol.Tx, try try, wait bool) (*submission, error) {
+func (in *intake) offer(txs []*protocol.Tx, try try, checked protocol.Height, wait bool) (*submission, error) {
 	s := &submission{
-		txs: txs, try: try, count: len(txs), wait: wait,
+		txs: txs, try: try, checked: checked, count: len(txs), wait: wait,
 		pooled: make(chan struct{}), done: make(chan struct{}), results: make([]chain.Result, len(txs)),
 	}
 	for i, tx := range txs {
@@ -121,7 +122,7 @@ func (in *intake) gather(ctx context.Context) (calls []*submission, command subm
 		for _, tx := range s.txs {
 			size += len(tx.Encoded)
 		}
-		calls, command, s.txs = append(calls, s), append(command, offering{s.try, s.txs}), nil
+		calls, command, s.txs = append(calls, s), append(command, offering{try: s.try, txs: s.txs, checked: s.checked}), nil
 	}
 	return calls, command
 }

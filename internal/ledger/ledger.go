@@ -8,8 +8,9 @@
 //	calls -> intake --Submit--+
 //	         miner  --Mine----+-> replica -> machine -> view -> reads, subscribers
 //	         admin  --Reorg---+                 |
-//	                                 fixed blocks +-> settler (roots, 24 blocks later)
-//	                                              +-> history (the archive, and its holes)
+//	                                 fixed blocks +-> settler (roots, 24 blocks later) -> burn log
+//	                                              +-> history (the archive, and its holes)    |
+//	                                              +-> indexer (old answers, unpaid burns) <---+
 //
 // Each box has a goroutine of its own, and only the machine's changes the chain.
 package ledger
@@ -26,7 +27,6 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/account"
 	"github.com/kestrel-transit/kestrel/internal/kit/datadir"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
-	"github.com/kestrel-transit/kestrel/internal/ledger/archive"
 	"github.com/kestrel-transit/kestrel/internal/node"
 	"github.com/kestrel-transit/kestrel/internal/node/membership"
 	"github.com/kestrel-transit/kestrel/internal/replica"
@@ -79,14 +79,16 @@ func run(ctx context.Context, env *node.Env, cfg Config, mine func(*miner, conte
 	if cfg.Workers <= 0 {
 		cfg.Workers = runtime.GOMAXPROCS(0)
 	}
-	blocks, err := archive.Open(filepath.Join(cfg.Dir, "archive"))
+	disk, err := openStores(cfg.Dir, env.Log)
 	if err != nil {
 		return err
 	}
+	defer disk.close(env.Log)
 	life, halt := context.WithCancelCause(ctx)
 	defer halt(nil)
 	metrics := newMetrics(env.Metrics)
-	m := newMachine(life, halt, cfg.Genesis, parallel.Workers(cfg.Workers), blocks, env.Log, metrics)
+	m := newMachine(life, halt, cfg.Genesis, parallel.Workers(cfg.Workers), disk, env.Log, metrics)
+	defer func() { m.paid.Close() }() // whichever set it has by then
 	m.settler.checked = loadChecked(filepath.Join(cfg.Dir, checkedFile))
 	group, err := openGroup(env, cfg, m)
 	if err != nil {
@@ -99,6 +101,7 @@ func run(ctx context.Context, env *node.Env, cfg Config, mine func(*miner, conte
 	var parts sync.WaitGroup
 	for _, part := range []func(context.Context) error{
 		group.Run, m.settler.run, m.verifyPosted(), m.history.run, s.intake.run, s.catchUp, newServer(env, s).Run,
+		m.indexer.run, (&burnFetcher{machine: m, peers: peers}).run,
 		(&filler{m, peers}).run, m.scrub, func(ctx context.Context) error { return mine(&miner{m, group}, ctx) },
 	} {
 		parts.Go(func() {

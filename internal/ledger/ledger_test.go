@@ -135,7 +135,7 @@ func TestABurnIsFinalAt64BlocksAndIsClaimedOnce(t *testing.T) {
 		}
 	}
 
-	engine, commitment := n.checkpoint(1)
+	_, commitment := n.checkpoint(1)
 	n.reach(commitment.Height + protocol.FinalityDepth)
 	if recorded := must(n.base.Header(n.ctx, commitment.Height+protocol.FinalityDepth))(t).Settled; recorded != commitment {
 		t.Errorf("P6: the checkpoint gives %+v, and the chain records %+v", commitment, recorded)
@@ -148,7 +148,7 @@ func TestABurnIsFinalAt64BlocksAndIsClaimedOnce(t *testing.T) {
 		}
 	}
 
-	claim := must(engine.ProveBurn(0, 1))(t)
+	claim := must(n.base.Burns(n.ctx, stranger.Key(), 0, 0))(t).Burns[0].Claim
 	paid := n.mine(claim.Encode(n.genesis.Chain))[0]
 	claim.Tag++
 	expectCode(t, "P5: a second claim", n.base.Submit(n.ctx, claim.Encode(n.genesis.Chain))[0].Err, protocol.AlreadyClaimed)

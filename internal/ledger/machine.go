@@ -16,6 +16,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/chain"
 	"github.com/kestrel-transit/kestrel/internal/kit/bounded"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
+	"github.com/kestrel-transit/kestrel/internal/ledger/nullifiers"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -35,9 +36,12 @@ type machine struct {
 	workers parallel.Runner
 	log     *slog.Logger
 	metrics *metrics
+	scratch nullifiers.Config
 
 	settler *settler
 	history *history
+	indexer *indexer
+	burns   *burnKeeper // nil in a simulation
 	waiters waiters
 	view    atomic.Pointer[view]
 	growth  growthDebt
@@ -46,7 +50,7 @@ type machine struct {
 	// goroutine. Blocks and headers need no lock: they are read from the view.
 	tipLock sync.RWMutex
 	chain   *chain.Chain
-	paid    *bridge.Bits
+	paid    *nullifiers.Set
 	reorgs  []reorgAnswer               // oldest first
 	retries bounded.Map[uint64, uint64] // the latest try of each series that has had more than one
 }
@@ -54,6 +58,7 @@ type machine struct {
 // reorgAnswer is what came of an order.
 type reorgAnswer struct {
 	id              protocol.Hash
+	late            bool   // nothing happened, and the order may be given again
 	refusal         string // empty if it was carried out
 	oldTip, newTip  protocol.Header
 	orphaned, mined uint64
@@ -61,16 +66,23 @@ type reorgAnswer struct {
 }
 
 func newMachine(life context.Context, halt context.CancelCauseFunc, genesis *account.Genesis, workers parallel.Runner,
-	blocks Archive, log *slog.Logger, metrics *metrics,
+	disk stores, log *slog.Logger, metrics *metrics,
 ) *machine {
 	settler, origin := newSettler(genesis, workers, metrics)
-	paid := &bridge.Bits{}
 	m := &machine{
-		paid: paid,
 		life: life, halt: halt, genesis: genesis, workers: workers, log: log, metrics: metrics,
-		settler: settler, chain: chain.New(genesis, origin, paid), retries: bounded.NewMap[uint64, uint64](rememberedRetries),
+		scratch: disk.nullifiers,
+		settler: settler,
+		paid:    nullifiers.New(disk.nullifiers),
+		retries: bounded.NewMap[uint64, uint64](rememberedRetries),
 	}
-	m.history = newHistory(genesis.Chain, m.chain.Fixed(), blocks)
+	m.chain = chain.New(genesis, origin, m.paid)
+	m.history = newHistory(genesis.Chain, m.chain.Fixed(), disk.blocks)
+	m.indexer = newIndexer(m, disk.index)
+	if disk.burns != nil {
+		m.burns = newBurnKeeper(disk.burns, m.indexer.wake, log)
+		settler.keepBurns = m.burns.add
+	}
 	m.publish(time.Now())
 	return m
 }
@@ -93,7 +105,8 @@ func (m *machine) Apply(encoded []byte) any {
 			result, err = m.reorg(c)
 		}
 	}
-	if err != nil {
+	// A damaged page of nullifiers may show as any other error, or as none.
+	if err := cmp.Or(m.paid.Err(), err); err != nil {
 		m.halt(fmt.Errorf("applying a command after block %d: %w", m.view.Load().tip.Height, err))
 		return nil
 	}
@@ -109,6 +122,8 @@ type outcome struct {
 
 // submit returns an outcome for each transaction, call after call.
 func (m *machine) submit(calls submitCommand) (outcomes []outcome) {
+	m.tipLock.Lock()
+	defer m.tipLock.Unlock()
 	left := map[protocol.Hash]eviction{}
 	for _, call := range calls {
 		overtaken := call.number < m.retries.Get(call.series)
@@ -121,6 +136,8 @@ func (m *machine) submit(calls submitCommand) (outcomes []outcome) {
 				o.Result = chain.Result{ID: tx.ID, Err: protocol.OutcomeUnknown}
 			} else if height, found := m.findBatch(tx); found {
 				o.Result = chain.Result{ID: tx.ID, Inclusion: chain.Inclusion{Height: height}}
+			} else if m.checkedTooLongAgo(tx, call.checked) {
+				o.Result = chain.Result{ID: tx.ID, Err: errCheckedLongAgo}
 			} else {
 				var evicted []chain.Result
 				o.Result, o.waiting, evicted = m.chain.Submit(tx)
@@ -184,6 +201,9 @@ func (m *machine) reorg(c reorgCommand) (reorgAnswer, error) {
 	if i := slices.IndexFunc(m.reorgs, func(a reorgAnswer) bool { return a.id == c.id }); i >= 0 {
 		return m.reorgs[i], nil
 	}
+	if m.injectedTooLongAgo(&c) {
+		return reorgAnswer{late: true}, nil
+	}
 	before := m.view.Load()
 	answer := reorgAnswer{id: c.id, oldTip: before.tip}
 	if err := cmp.Or(m.chain.CheckReorg(&c.order), m.growth.check(before.tip.Height, c.order.Growth)); err != nil {
@@ -226,6 +246,7 @@ func (m *machine) grow(growth protocol.Height, change func(chain.Settled) (chain
 	start := time.Now()
 	m.tipLock.Lock()
 	update, err := change(m.settler.commitment)
+	err = cmp.Or(m.paid.Err(), err)
 	if err != nil {
 		m.halt(err) // before any reader can see the broken tip
 	}
@@ -241,6 +262,9 @@ func (m *machine) grow(growth protocol.Height, change func(chain.Settled) (chain
 		if err := m.history.add(m.life, block); err != nil {
 			return update, err
 		}
+		if err := m.indexer.add(m.life, block); err != nil {
+			return update, err
+		}
 	}
 	return update, nil
 }
@@ -253,6 +277,10 @@ func (m *machine) readTip(read func(*bridge.Bridge)) error {
 		return errStopping
 	}
 	read(m.chain.Tip())
+	if err := m.paid.Err(); err != nil {
+		m.halt(err)
+		return errStopping
+	}
 	return nil
 }
 

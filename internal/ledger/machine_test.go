@@ -36,11 +36,12 @@ func newLoneMachine(t testing.TB) *loneMachine { return loneMachineOf(t, testGen
 func loneMachineOf(t testing.TB, genesis *account.Genesis) *loneMachine {
 	life, halt := context.WithCancelCause(context.Background())
 	m := &loneMachine{machine: newMachine(life, halt, genesis, parallel.Serial,
-		must(archive.Open(t.TempDir()))(t), slog.New(slog.DiscardHandler), newMetrics(prometheus.NewRegistry()))}
+		stores{blocks: must(archive.Open(t.TempDir()))(t)}, slog.New(slog.DiscardHandler), newMetrics(prometheus.NewRegistry()))}
 	t.Cleanup(func() {
 		halt(nil)
 		m.workers.Wait()
 	})
+	m.start(m.indexer.run)
 	return m
 }
 
@@ -148,10 +149,10 @@ func TestATryThatComesAfterALaterOneDoesNothing(t *testing.T) {
 		t.Fatal(err)
 	}
 	txs := []*protocol.Tx{sampleTx(t, m.genesis.Chain)}
-	if restored.apply(submitCommand{{try{7, 0}, txs}}); restored.chain.Waiting() != 0 {
+	if restored.apply(submitCommand{{try: try{7, 0}, txs: txs}}); restored.chain.Waiting() != 0 {
 		t.Fatal("P8: a try that its client had given up on reached the pool")
 	}
-	if restored.apply(submitCommand{{try{8, 0}, txs}}); restored.chain.Waiting() != 1 {
+	if restored.apply(submitCommand{{try: try{8, 0}, txs: txs}}); restored.chain.Waiting() != 1 {
 		t.Fatal("the same bytes, sent afresh, were shut out too")
 	}
 }
@@ -231,8 +232,8 @@ func FuzzCommand(f *testing.F) {
 	identity := testGenesis(f, time.Second).Chain
 	txs := []*protocol.Tx{sampleTx(f, identity), protocol.NewFallback(identity, 3)}
 	for _, c := range []command{
-		submitCommand{{try{1, 2}, txs}}, mineCommand{1, 2, 3, 4},
-		reorgCommand{protocol.Hash{1}, 2, chain.Reorg{Depth: 3, Growth: 4, Orphans: chain.Drop, Seed: 5, Forget: []protocol.Hash{{6}}, Inject: txs}},
+		submitCommand{{try: try{1, 2}, txs: txs, checked: 3}}, mineCommand{1, 2, 3, 4},
+		reorgCommand{id: protocol.Hash{1}, timeMs: 2, checked: 7, order: chain.Reorg{Depth: 3, Growth: 4, Orphans: chain.Drop, Seed: 5, Forget: []protocol.Hash{{6}}, Inject: txs}},
 	} {
 		encoded := codec.Encode(c.write)
 		if decoded := must(decodeCommand(encoded, identity, parallel.Serial))(f); !bytes.Equal(codec.Encode(decoded.write), encoded) {
@@ -256,15 +257,15 @@ func FuzzSnapshot(f *testing.F) {
 	m.start(m.settler.run, m.history.run)
 	m.mineTo(2)
 	m.apply(reorgCommand{order: chain.Reorg{Depth: 1}})
-	m.apply(submitCommand{{try{1, 2}, []*protocol.Tx{sampleTx(f, m.genesis.Chain)}}})
+	m.apply(submitCommand{{try: try{1, 2}, txs: []*protocol.Tx{sampleTx(f, m.genesis.Chain)}}})
 	var saved bytes.Buffer
 	if err := m.Snapshot()(&saved); err != nil {
 		f.Fatal(err)
 	}
-	must(readSnapshot(bytes.NewReader(saved.Bytes()), m.genesis))(f)
+	must(readSnapshot(bytes.NewReader(saved.Bytes()), m.genesis, m.scratch))(f)
 	f.Add(saved.Bytes())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		if _, err := readSnapshot(bytes.NewReader(encoded), m.genesis); err != nil {
+		if _, err := readSnapshot(bytes.NewReader(encoded), m.genesis, m.scratch); err != nil {
 			expectCode(t, "a damaged snapshot", err, protocol.Malformed)
 		}
 	})

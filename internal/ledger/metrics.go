@@ -12,6 +12,7 @@ type metrics struct {
 	height, forks, pool, queueDepth, settlementLag, missingBlocks prometheus.Gauge
 	blockTime, deadline, blocksLeft, postingLag, executed         prometheus.Gauge
 	locked, supply, burned, claimed                               prometheus.Gauge
+	unindexedBlocks, unindexedBurns                               prometheus.Gauge
 	blockInterval, buildSeconds, settleSeconds                    prometheus.Histogram
 
 	unverifiedBytes prometheus.Gauge
@@ -54,6 +55,8 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 			Namespace: "kestrel", Subsystem: role, Name: "throttled_blocks_total",
 			Help: "Blocks in which this node gave batches less than their share, because it was behind with them.",
 		}),
+		unindexedBlocks: gauge("index_missing_blocks", "Fixed blocks whose requests and payouts this node has yet to index."),
+		unindexedBurns:  gauge("index_missing_burns", "Final burns that this node cannot yet list and prove."),
 	}
 }
 

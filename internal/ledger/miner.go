@@ -43,6 +43,9 @@ func (m *miner) lead(ctx context.Context, term uint64) {
 		if m.settler.await(ctx, params.Eligible(tip.Height+1)) != nil {
 			return
 		}
+		if m.indexer.awaitRoom(ctx) != nil {
+			return
+		}
 		if status := m.group.Status(); !status.Leading || status.Term != term {
 			return
 		}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/api"
 	"github.com/kestrel-transit/kestrel/internal/bridge"
-	"github.com/kestrel-transit/kestrel/internal/chain"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -134,34 +133,6 @@ func (s *service) GetBaseAccounts(ctx context.Context, request *kestrelv1.GetBas
 			balance, next := tip.Account(&keys[i])
 			response.Accounts = append(response.Accounts,
 				&kestrelv1.BaseAccount{Balance: uint64(balance), NextNonce: uint64(next), Opened: tip.Opened(&keys[i])})
-		}
-	})
-}
-
-// FindRequest implements kestrelv1.BaseServiceHandler.
-func (s *service) FindRequest(ctx context.Context, request *kestrelv1.FindRequestRequest) (*kestrelv1.FindRequestResponse, error) {
-	id, err := protocol.ParseHash(request.Id)
-	if err != nil {
-		return nil, err
-	}
-	var at chain.Inclusion
-	var found bool
-	if err := s.lookUp(ctx, 1, func(tip *bridge.Bridge) { at, found = s.chain.FindRequest(id) }); err != nil {
-		return nil, err
-	}
-	if !found {
-		return nil, protocol.NotFound.With("no block of this fork holds request %v", id)
-	}
-	return &kestrelv1.FindRequestResponse{Height: uint64(at.Height), QueueIndex: uint64(at.QueueIndex)}, nil
-}
-
-// GetPayouts implements kestrelv1.BaseServiceHandler.
-func (s *service) GetPayouts(ctx context.Context, request *kestrelv1.GetPayoutsRequest) (*kestrelv1.GetPayoutsResponse, error) {
-	response := &kestrelv1.GetPayoutsResponse{}
-	return response, s.lookUp(ctx, len(request.BurnIndexes), func(tip *bridge.Bridge) {
-		for _, index := range request.BurnIndexes {
-			payout, _ := s.chain.Payout(protocol.BurnIndex(index))
-			response.Heights = append(response.Heights, uint64(payout.Height))
 		}
 	})
 }

@@ -91,6 +91,8 @@ func (s *service) describe() *kestrelv1.GetNodeResponse {
 		response.NotReady = "no leader is known"
 	case !s.caughtUp.Load():
 		response.NotReady = "catching up"
+	default:
+		response.NotReady = s.indexer.lacks()
 	}
 	if final, err := s.settler.commitment(s.genesis.Params.Eligible(tip.Height)); err == nil {
 		response.FinalHeight, response.StateRoot = uint64(final.Height), final.StateRoot.String()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,14 +21,17 @@ const (
 	keptCommitments = int(protocol.FinalityDepth)
 	// maxSettlerJobs is more than can wait: the chain stops 24 blocks ahead of settlement.
 	maxSettlerJobs = int(protocol.FinalityDepth)
+	// spentEvery is the blocks between copies of the state for Submit, which must not wait
+	// for settlement. Each copy costs the pages that change next, and is newer than the final state.
+	spentEvery = 8
 )
 
 // settler re-executes fixed blocks beside block production. A block is fixed 24
 // blocks before its roots are due, which is the slack that absorbs a burst.
 // By then the verifier has usually been through its signatures.
 type settler struct {
-	engine  *settlement.Engine // only run touches it
-	checked checked            // likewise
+	engine  *settlement.Engine // only run changes it, and holds changing meanwhile
+	checked checked            // only run touches it
 	metrics *metrics
 	// Signatures are checked evenly and the rest is done at a pace, but a node that is
 	// starting has nothing else to do.
@@ -39,6 +43,11 @@ type settler struct {
 	clones   chan chan settlement.Checkpoint
 	keys     atomic.Pointer[rollup.Keys] // of the newest block settled
 	progress atomic.Pointer[progress]
+
+	changing  sync.RWMutex                                      // is held for reading to prove an account
+	committed protocol.Commitment                               // to the engine's state; guarded likewise
+	spent     atomic.Pointer[rollup.State]                      // a recent copy of the state, for its nonces
+	keepBurns func(*protocol.Commitment, []protocol.Burn) error // is given each block's, before its commitment is published
 }
 
 // progress is the newest commitments, for consecutive heights. It never changes.
@@ -54,6 +63,7 @@ func newSettler(genesis *account.Genesis, workers parallel.Runner, metrics *metr
 	s := &settler{
 		metrics: metrics, unpaced: workers, jobs: make(chan func() error, maxSettlerJobs), clones: make(chan chan settlement.Checkpoint),
 	}
+	s.keepBurns = func(*protocol.Commitment, []protocol.Burn) error { return nil }
 	s.later = func(ctx context.Context, job func() error) error { return send(ctx, s.jobs, job) }
 	s.verifier = newVerifier(func() rollup.Keys { return *s.keys.Load() })
 	s.paced = workers.Paced(func() int { return len(s.jobs) })
@@ -66,8 +76,12 @@ func newSettler(genesis *account.Genesis, workers parallel.Runner, metrics *metr
 
 // startFrom hashes a whole state, and makes it the one that is carried forward.
 func (s *settler) startFrom(checkpoint settlement.Checkpoint) protocol.Commitment {
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	s.spent.Store(checkpoint.State.Clone())
 	s.engine = settlement.NewEngine(checkpoint, s.unpaced)
 	commitment := s.engine.Commit()
+	s.committed = commitment
 	s.engine.Run = s.paced
 	s.keys.Store(new(s.engine.State.Keys()))
 	return commitment
@@ -78,7 +92,7 @@ func (s *settler) run(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 		case reply := <-s.clones:
-			reply <- s.engine.Checkpoint.Clone()
+			reply <- s.clone()
 		case job := <-s.jobs:
 			if err := job(); err != nil {
 				return err
@@ -101,7 +115,7 @@ func (s *settler) add(ctx context.Context, block *protocol.Block) error {
 	judge := s.verifier.fix(block, s.spread)
 	return s.later(ctx, func() error {
 		start := time.Now()
-		commitment, err := s.checked.settle(s.engine, block, judge)
+		commitment, err := s.settle(block, judge)
 		if err != nil {
 			return err
 		}
@@ -111,6 +125,35 @@ func (s *settler) add(ctx context.Context, block *protocol.Block) error {
 		s.publish(append(s.progress.Load().commitments, commitment))
 		return nil
 	})
+}
+
+// settle executes a block, and hands on its burns.
+func (s *settler) settle(block *protocol.Block, judge settlement.Judge) (protocol.Commitment, error) {
+	// The verdicts come first, so that nobody waits for signatures to prove an account.
+	verdicts := map[*protocol.Tx][]bool{}
+	for _, tx := range block.Txs {
+		if tx.Batch != nil && !s.checked.has(block.Height) {
+			verdicts[tx] = judge(s.engine.State, tx)
+		}
+	}
+	s.changing.Lock()
+	commitment, err := s.checked.settle(s.engine, block, func(_ *rollup.State, batch *protocol.Tx) []bool { return verdicts[batch] })
+	s.committed = commitment
+	s.changing.Unlock()
+	if err != nil {
+		return commitment, err
+	}
+	if block.Height%spentEvery == 0 {
+		s.spent.Store(s.clone().State)
+	}
+	return commitment, s.keepBurns(&commitment, s.engine.NewBurns)
+}
+
+// clone copies the state, which counts as a change to it.
+func (s *settler) clone() settlement.Checkpoint {
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	return s.engine.Checkpoint.Clone()
 }
 
 // await returns once a block has been settled.
@@ -152,7 +195,7 @@ type settled struct {
 func (s *settler) mark(ctx context.Context) (<-chan settled, error) {
 	reached := make(chan settled, 1)
 	return reached, s.later(ctx, func() error {
-		reached <- settled{s.engine.Checkpoint.Clone(), s.progress.Load().commitments}
+		reached <- settled{s.clone(), s.progress.Load().commitments}
 		return nil
 	})
 }
@@ -163,6 +206,9 @@ func (s *settler) restore(ctx context.Context, from settled) error {
 	err := s.later(ctx, func() error {
 		if s.startFrom(from.checkpoint) != from.commitments[len(from.commitments)-1] {
 			return fmt.Errorf("the snapshot's state does not have the roots that it claims for block %d", from.checkpoint.Height)
+		}
+		if err := s.keepBurns(&from.commitments[len(from.commitments)-1], nil); err != nil {
+			return err
 		}
 		s.publish(from.commitments)
 		close(done)

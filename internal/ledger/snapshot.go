@@ -8,15 +8,15 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/account"
-	"github.com/kestrel-transit/kestrel/internal/bridge"
 	"github.com/kestrel-transit/kestrel/internal/chain"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/internal/kit/bounded"
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
+	"github.com/kestrel-transit/kestrel/internal/ledger/nullifiers"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-const snapshotVersion = 5
+const snapshotVersion = 6
 
 // Snapshot captures the chain at once. Settlement and the archive lag behind it,
 // so each gets a marker in its queue, and the writer waits for those.
@@ -24,12 +24,13 @@ func (m *machine) Snapshot() func(io.Writer) error {
 	if err := m.life.Err(); err != nil {
 		return func(io.Writer) error { return err }
 	}
-	paid := m.paid.Clone()
+	paid := m.paid.Capture()
 	writeChain, reorgs, retries := m.chain.Snapshot(), slices.Clone(m.reorgs), m.retries.History()
 	repaidAt := m.growth.repaidAt.Load()
 	settledSoFar, settlerErr := m.settler.mark(m.life)
 	archived, historyErr := m.history.mark(m.life)
 	return func(out io.Writer) error {
+		defer paid.Close()
 		if err := cmp.Or(settlerErr, historyErr); err != nil {
 			return err
 		}
@@ -41,9 +42,17 @@ func (m *machine) Snapshot() func(io.Writer) error {
 		if err != nil {
 			return err
 		}
-		return codec.Write(out, func(w *codec.Writer) {
+		// Likewise for the burns of those blocks.
+		if err := m.syncIndexes(); err != nil {
+			return err
+		}
+		var paidErr error
+		err = codec.Write(out, func(w *codec.Writer) {
 			w.Uint(snapshotVersion)
-			paid.Write(w)
+			paidErr = paid.Write(w)
+			if paidErr != nil {
+				return
+			}
 			writeChain(w)
 			s.write(w)
 			w.Uint(repaidAt)
@@ -57,19 +66,23 @@ func (m *machine) Snapshot() func(io.Writer) error {
 				w.Uint(retry.Value)
 			}
 		})
+		return cmp.Or(paidErr, err)
 	}
 }
 
-// Restore replaces all state. If that skips blocks, the archive now has a hole.
+// Restore replaces all state. If that skips blocks, the archive now has a hole, and
+// the index and the burn log are behind.
 func (m *machine) Restore(in io.Reader) error {
-	s, err := readSnapshot(in, m.genesis)
+	s, err := readSnapshot(in, m.genesis, m.scratch)
 	if err != nil {
 		return err
 	}
 	if err := m.settler.restore(m.life, s.settled); err != nil {
+		s.paid.Close()
 		return err
 	}
 	m.tipLock.Lock()
+	m.paid.Close()
 	m.paid = s.paid
 	m.chain, m.reorgs, m.retries = s.chain, s.reorgs, s.retries
 	m.tipLock.Unlock()
@@ -77,25 +90,26 @@ func (m *machine) Restore(in io.Reader) error {
 	m.publish(time.Now())
 	m.waiters.abandon() // their answers may have been in the commands that were skipped
 	await.Wake(m.history.damaged)
+	await.Wake(m.indexer.wake)
 	return nil
 }
 
 type snapshot struct {
 	chain    *chain.Chain
-	paid     *bridge.Bits
+	paid     *nullifiers.Set
 	settled  settled
 	repaidAt uint64
 	reorgs   []reorgAnswer
 	retries  bounded.Map[uint64, uint64]
 }
 
-func readSnapshot(in io.Reader, genesis *account.Genesis) (s snapshot, err error) {
+func readSnapshot(in io.Reader, genesis *account.Genesis, scratch nullifiers.Config) (s snapshot, err error) {
 	err = codec.Read(in, func(r *codec.Reader) {
 		if version := r.Uint(); version != snapshotVersion {
 			r.Fail(fmt.Errorf("the snapshot has format %d, not %d", version, snapshotVersion))
 			return
 		}
-		s.paid = bridge.ReadBits(r)
+		s.paid = nullifiers.Read(r, scratch)
 		s.chain, s.settled = chain.Read(r, genesis, s.paid), readSettled(r, genesis)
 		s.repaidAt = r.Uint()
 		for range r.Each {
@@ -109,6 +123,13 @@ func readSnapshot(in io.Reader, genesis *account.Genesis) (s snapshot, err error
 			r.Fail(fmt.Errorf("block %d is fixed, but settlement is at %d", fixed, s.settled.checkpoint.Height))
 		}
 	})
+	if s.paid == nil {
+		return s, err
+	}
+	err = cmp.Or(s.paid.Err(), err)
+	if err != nil {
+		s.paid.Close()
+	}
 	return s, err
 }
 

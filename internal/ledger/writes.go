@@ -41,7 +41,19 @@ func (s *service) Submit(ctx context.Context, request *kestrelv1.SubmitRequest) 
 	if _, err := s.current(ctx); cmp.Or(err, ctx.Err()) != nil {
 		return nil, cmp.Or(err, ctx.Err())
 	}
-	call, err := s.intake.offer(sound, try{request.Series, request.Try}, !request.NoWait)
+	answers, checked := s.recall(sound)
+	unanswered := 0
+	for n, answer := range answers {
+		if answer != nil {
+			response.Results[places[n]] = describeResult(answer)
+			continue
+		}
+		sound[unanswered] = sound[n]
+		places[unanswered] = places[n]
+		unanswered++
+	}
+	// Even with nothing left the try is proposed, so that it shuts out the earlier ones.
+	call, err := s.intake.offer(sound[:unanswered], try{request.Series, request.Try}, checked, !request.NoWait)
 	if err != nil {
 		return nil, err
 	}
@@ -50,12 +62,16 @@ func (s *service) Submit(ctx context.Context, request *kestrelv1.SubmitRequest) 
 	releaseRequest(ctx)
 	s.awaitWhileLed(ctx, call.done)
 	for n, result := range s.waiters.results(call) {
-		response.Results[places[n]] = &kestrelv1.SubmitResult{
-			Id: result.ID.String(), Failure: api.Failure(result.Err),
-			Height: uint64(result.Inclusion.Height), QueueIndex: uint64(result.Inclusion.QueueIndex),
-		}
+		response.Results[places[n]] = describeResult(&result)
 	}
 	return response, nil
+}
+
+func describeResult(result *chain.Result) *kestrelv1.SubmitResult {
+	return &kestrelv1.SubmitResult{
+		Id: result.ID.String(), Failure: api.Failure(result.Err),
+		Height: uint64(result.Inclusion.Height), QueueIndex: uint64(result.Inclusion.QueueIndex),
+	}
 }
 
 // awaitWhileLed gives up if this node stays without a leader for longer than an
@@ -85,6 +101,9 @@ func (s *service) Reorg(ctx context.Context, request *kestrelv1.ReorgRequest) (*
 	if err != nil {
 		return nil, err
 	}
+	if err := s.recallInjected(&c); err != nil {
+		return nil, err
+	}
 	result, err := s.group.Commit(ctx, codec.Encode(c.write))
 	if err != nil {
 		return nil, membership.Err(err)
@@ -93,6 +112,8 @@ func (s *service) Reorg(ctx context.Context, request *kestrelv1.ReorgRequest) (*
 	switch {
 	case !applied:
 		return nil, protocol.OutcomeUnknown.With("the node is stopping")
+	case answer.late:
+		return nil, errCheckedLongAgo
 	case answer.refusal != "":
 		return nil, protocol.BadReorg.With("%s", answer.refusal)
 	}

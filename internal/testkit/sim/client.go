@@ -113,7 +113,11 @@ func (c *baseClient) Post(ctx context.Context, txs ...[]byte) (results []client.
 			c.fork.everPosted = append(c.fork.everPosted, tx)
 		}
 		_, err = ask(ctx, c, func(n *baseNode) (any, error) {
-			result, err := n.Commit(ctx, ledger.SubmitCommand(tx))
+			command, answer := n.inline.SubmitCommand(tx)
+			if answer != nil {
+				return nil, answer.Err
+			}
+			result, err := n.Commit(ctx, command)
 			if err != nil {
 				return nil, membership.Err(err)
 			}

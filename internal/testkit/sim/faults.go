@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/chain"
-	"github.com/kestrel-transit/kestrel/internal/ledger"
 	"github.com/kestrel-transit/kestrel/internal/node/membership"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -332,10 +331,14 @@ func (w *world) reorg() {
 	var id protocol.Hash
 	w.reach("reorg ordered")
 	id[0], id[1] = byte(w.reached["reorg ordered"]), byte(w.reached["reorg ordered"]>>8)
-	command := ledger.ReorgCommand(id, uint64(w.now.Milliseconds()), order)
+	timeMs := uint64(w.now.Milliseconds())
 	w.city.spawn(func() {
 		_, _ = ask(w.city.within(gatePatience), w.newClient(), func(n *baseNode) (any, error) {
-			_, err := n.Commit(context.Background(), command)
+			command, err := n.inline.ReorgCommand(id, timeMs, order)
+			if err != nil {
+				return nil, err
+			}
+			_, err = n.Commit(context.Background(), command)
 			return nil, membership.Err(err)
 		})
 	})

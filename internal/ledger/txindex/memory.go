@@ -1,4 +1,4 @@
-package index
+package txindex
 
 import (
 	"github.com/kestrel-transit/kestrel/internal/chain"

@@ -1,4 +1,4 @@
-// Package index is what a base node remembers of its fixed blocks for the sake of
+// Package txindex is what a base node remembers of its fixed blocks for the sake of
 // its callers: where each request is, who paid each burn, and which burns are unpaid.
 //
 // No rule depends on it, and all of it can be made again from the archive and the
@@ -6,7 +6,7 @@
 // and its Reach says how far that was. Damage is mended by starting again.
 //
 // journal/059 has the measurements behind the choice of Pebble and its settings.
-package index
+package txindex
 
 import (
 	"errors"

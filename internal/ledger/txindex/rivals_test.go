@@ -1,4 +1,4 @@
-package index
+package txindex
 
 import (
 	"encoding/binary"
