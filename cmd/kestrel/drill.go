@@ -51,6 +51,12 @@ reported apart, and judged only at full size, which needs a large machine: try
 	flags.BoolVar(&config.RealTime, "real-time", false, "sit through idle stretches, such as an outage's hour, without hurrying the chain")
 	flags.StringVar(&config.Out, "out", "", "the `directory` for the workload, the results and the report (default: drill-NAME)")
 	flags.BoolVar(&config.Keep, "keep", false, "keep the cluster's disks and logs even if the audit finds nothing")
+	production := &config.Production
+	flags.IntVar(&production.Replicas, "replicas", 3, "for lockout, the soaks and outage-backlog: base nodes, and sequencers, 1 or 3")
+	flags.Uint64Var((*uint64)(&production.Deadline), "deadline", uint64(protocol.MinDeadline), "for the same: D, in blocks")
+	flags.IntVar(&production.Addresses, "addresses", 0, "for the same: how many addresses the attackers call from (default: 256 at full size)")
+	flags.DurationVar(&production.Duration, "duration", 0, "for soak-lanes: how long the lanes stay full (default: 20m)")
+	flags.IntVar(&production.Count, "count", 0, "for soak-honest and outage-backlog: how many requests (default: 50 and 10 million at full size)")
 	return command
 }
 

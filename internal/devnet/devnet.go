@@ -56,6 +56,8 @@ type Config struct {
 	// Cores, if set, is how many cores all the nodes have to share. macOS cannot enforce
 	// that, so there it only limits the threads of each.
 	Cores int
+	// MemoryLimits gives the nodes of some roles a GOMEMLIMIT, in bytes.
+	MemoryLimits map[string]uint64
 	// TapsFirst leaves base nodes and followers only the processor time that the
 	// rest do not want. In a real network they are on other people's machines.
 	TapsFirst bool
@@ -170,6 +172,9 @@ func (n *Net) reopen() (err error) {
 
 // File returns the cluster file.
 func (n *Net) File() *cluster.File { return n.file }
+
+// Binary returns the path of the program that the nodes run.
+func (n *Net) Binary() string { return n.config.Binary }
 
 // Params returns the chain's rules.
 func (n *Net) Params() protocol.Params { return n.params }

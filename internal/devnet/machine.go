@@ -71,7 +71,11 @@ func (n *Net) start(_ context.Context, m *machine) error {
 	if n.config.NoFallbacks && m.role == cluster.Follower {
 		args = append(args, "--no-fallbacks")
 	}
-	p, err := startProcess(args, m.log, &n.config)
+	var env []string
+	if limit, limited := n.config.MemoryLimits[m.role]; limited {
+		env = append(env, fmt.Sprint("GOMEMLIMIT=", limit))
+	}
+	p, err := startProcess(args, env, m.log, &n.config)
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -42,7 +43,7 @@ type process struct {
 	lastOrder          chan struct{}
 }
 
-func startProcess(args []string, logPath string, config *Config) (*process, error) {
+func startProcess(args, env []string, logPath string, config *Config) (*process, error) {
 	log, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return nil, err
@@ -76,7 +77,7 @@ func startProcess(args []string, logPath string, config *Config) (*process, erro
 			Files: []*os.File{stdin, stdout, log}, Sys: processAttributes(),
 			// Of two settings the first counts. In a program built with -race, GORACE
 			// turns a race into a crash that we see.
-			Env: append([]string{fmt.Sprint("GOMAXPROCS=", config.coresPerNode()), "GORACE=halt_on_error=1 atexit_sleep_ms=0"}, os.Environ()...),
+			Env: slices.Concat(env, []string{fmt.Sprint("GOMAXPROCS=", config.coresPerNode()), "GORACE=halt_on_error=1 atexit_sleep_ms=0"}, os.Environ()),
 		})
 		if err != nil {
 			started <- err

@@ -50,6 +50,10 @@ var All = []Drill{
 	{"chaos", "random faults of every kind, on top of each other, under every kind of row", chaosScript},
 	{"siege", "10,000 forgeries a second, slow readers and half-open connections in the rush hour", siegeScript},
 	{"overload", "a cluster on two cores is offered over three times what it can take", overloadScript},
+	{"lockout", "every known attack at once, on a production chain, while 10,000 riders leave", lockoutScript},
+	{"soak-lanes", "the lanes of requests and claims are full for 20 minutes, and no node may grow", soakLanesScript},
+	{"soak-honest", "50 million honest top-ups and withdrawals, and no node may grow", soakHonestScript},
+	{"outage-backlog", "the operator returns to 10 million forced requests, and then a 40-block reorg", backlogScript},
 }
 
 // Drill is one disaster.
@@ -74,6 +78,8 @@ type Config struct {
 	BlockTime time.Duration
 	RealTime  bool   // sit through the idle stretches, which are otherwise hurried
 	Out       string // the directory for the workload, the results and the report
+
+	Production Production
 
 	Local    devnet.Config // as in bench.Options, like the next two
 	Keep     bool

@@ -3,6 +3,7 @@ package drill
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -25,6 +26,10 @@ func TestEveryDrillKeepsItsPromises(t *testing.T) {
 			config := small(t)
 			if drill.Name == "overload" { // TestOverloadUnderTheRaceDetector has the other build, and says why
 				config.Local.Binary = devnettest.ShippedBinary(t)
+			}
+			if slices.Contains(onProduction, drill.Name) {
+				t.Parallel() // they mostly wait for blocks, which cannot be hurried
+				config = tiny(t)
 			}
 			verdict, err := drill.Run(t.Context(), config)
 			if err != nil {

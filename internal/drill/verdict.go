@@ -53,11 +53,15 @@ var sections = []struct {
 }
 
 func (o *outcome) verdict(name string, took time.Duration) *Verdict {
-	v := &Verdict{
-		Drill: name, OK: true, SpeedJudged: o.config.fullSize(), Targets: o.targets,
-		Violations: o.Report.Violations, Seconds: took.Round(time.Second).Seconds(), ClusterDir: o.Report.ClusterDir,
-	}
-	for _, target := range o.targets {
+	v := verdictOf(name, o.targets, o.config.fullSize(), took)
+	v.Violations = o.Report.Violations
+	v.ClusterDir = o.Report.ClusterDir
+	return v
+}
+
+func verdictOf(name string, targets []Target, fullSize bool, took time.Duration) *Verdict {
+	v := &Verdict{Drill: name, OK: true, SpeedJudged: fullSize, Targets: targets, Seconds: took.Round(time.Second).Seconds()}
+	for _, target := range targets {
 		switch {
 		case target.Met:
 		case target.Class != Speed:

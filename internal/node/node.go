@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"regexp"
 	"syscall"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -43,7 +44,9 @@ type Env struct {
 // NewEnv returns surroundings with no certificate, in which only loopback is served.
 func NewEnv(address string, log *slog.Logger) *Env {
 	metrics := prometheus.NewRegistry()
-	metrics.MustRegister(collectors.NewBuildInfoCollector(), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	// The live heap shows a leak long before resident memory does.
+	liveHeap := collectors.WithGoCollectorRuntimeMetrics(collectors.GoRuntimeMetricsRule{Matcher: regexp.MustCompile("^/gc/heap/live:bytes$")})
+	metrics.MustRegister(collectors.NewBuildInfoCollector(), collectors.NewGoCollector(liveHeap), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	refusals := promauto.With(metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "kestrel_connections_refused_total", Help: "Connections that were turned away or cut off.",
 	}, []string{"reason"})
