@@ -26,8 +26,9 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // tier is one file of equal records, each followed by its checksum.
 type tier struct {
 	number int
-	file   vfs.File // nil once the log is closed
-	cache  [cachedTiles]atomic.Pointer[tile]
+	file   vfs.File                          // nil once the log is closed
+	cache  [cachedTiles]atomic.Pointer[tile] // of complete tiles
+	last   atomic.Pointer[tile]              // the incomplete one at the end, as it was when last read
 }
 
 // checksum depends on where a record belongs, so that one in the wrong place is caught.

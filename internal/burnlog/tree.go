@@ -59,9 +59,11 @@ func (l *Log) tileWith(number int, record uint64) (*tile, error) {
 	tier := &l.tiers[number]
 	index := record / tileWidth
 	slot := &tier.cache[index%cachedTiles]
-	cached := slot.Load()
-	if cached != nil && cached.index == index && int(record%tileWidth) < cached.width {
+	if cached := slot.Load(); cached != nil && cached.index == index {
 		return cached, nil
+	}
+	if last := tier.last.Load(); last != nil && last.index == index && int(record%tileWidth) < last.width {
+		return last, nil
 	}
 
 	first := index * tileWidth
@@ -80,12 +82,17 @@ func (l *Log) tileWith(number int, record uint64) (*tile, error) {
 		return nil, err
 	}
 	t.hashUp()
-	slot.Store(t)
+	if t.width == tileWidth {
+		slot.Store(t)
+	} else {
+		tier.last.Store(t)
+	}
 	return t, nil
 }
 
 func (l *Log) forgetTiles() {
 	for number := range l.tiers {
+		l.tiers[number].last.Store(nil)
 		for i := range l.tiers[number].cache {
 			l.tiers[number].cache[i].Store(nil)
 		}
