@@ -16,7 +16,6 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/chain"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
-	"github.com/kestrel-transit/kestrel/internal/light"
 	"github.com/kestrel-transit/kestrel/internal/settlement"
 	"github.com/kestrel-transit/kestrel/internal/testkit/basetest"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -24,10 +23,12 @@ import (
 
 const everything = protocol.Height(math.MaxUint64)
 
-// busyChain has every kind of transaction, a forged payment, and a payment from
-// an account that a deposit opened.
+// busyChain has fees, every kind of transaction, a forged payment, and a payment and an
+// exit from an account that a deposit opened.
 func busyChain(t *testing.T) *basetest.Base {
-	base := basetest.New(t, devkeys.Genesis(100_00, 100_00))
+	genesis := devkeys.Genesis(100_00, 100_00)
+	genesis.Params.Fees = protocol.Fees{Account: basetest.Signer("treasury").Key(), Flat: 1, Opening: 100, GapBond: 100}
+	base := basetest.New(t, genesis)
 	base.Send(base.Sign(protocol.KindTransfer, "alice", "bob", 1_00))
 	base.Send(base.Sign(protocol.KindDeposit, "alice", "newcomer", 9_00))
 	base.Mine(64)
@@ -38,19 +39,16 @@ func busyChain(t *testing.T) *basetest.Base {
 	base.PostBatch(base.Op(base.Sign(protocol.KindPay, "newcomer", "metro", 2_75)))
 	first := base.Send(base.Sign(protocol.KindBurn, "dave", "dave", protocol.Everything))
 	base.Send(base.Sign(protocol.KindPay, "erin", "metro", 1_00))
+	base.Send(new(protocol.NewExit(base.ID, basetest.Signer("newcomer"), base.Tip().Height)))
 	base.Mine(144)
 	base.Submit(t.Context(), protocol.NewFallback(base.ID, first.Height).Encoded)
 	base.Reorg(chain.Reorg{Depth: 20, Growth: 3})
 	base.Mine(120) // past the last call, and its finality
 
-	genesis, err := light.FetchGenesis(t.Context(), base, base.ID)
+	exit, err := base.Exit(t.Context(), basetest.Signer("newcomer").Key())
 	must(t, err)
-	snapshot, err := light.FetchSnapshot(t.Context(), base, genesis, parallel.Serial)
-	must(t, err)
-	claim, err := snapshot.Claim(1, new(base.Tip().Settled))
-	must(t, err)
-	must(t, base.Submit(t.Context(), claim.Encode(base.ID))[0].Err)
-	base.Mine(3)
+	must(t, base.Submit(t.Context(), exit.Burns[0].Claim.Encode(base.ID))[0].Err)
+	base.Mine(50) // until its nullifier is fixed
 	return base
 }
 
@@ -70,7 +68,7 @@ func TestLedgerAndFileGiveTheHeadersRoots(t *testing.T) {
 		audit.To = everything
 		report, err := audit.Run(t.Context())
 		must(t, err)
-		if report.Hash != tip.Hash() || report.Final != rootsOf(tip.Settled) || report.Posted.Burns != 2 || report.Signatures != 9 {
+		if report.Hash != tip.Hash() || report.Final != rootsOf(tip.Settled) || report.Posted.Burns != 3 || report.Signatures != 10 {
 			t.Errorf("%+v gave %+v", audit, report)
 		}
 		if anchored := report.Anchored != nil && *report.Anchored == tip.Height; anchored != (audit.Base != nil) {
@@ -149,6 +147,26 @@ func (l *liar) Block(_ context.Context, height protocol.Height) (*protocol.Block
 	return l.blocks[height], nil
 }
 
+// heightOf returns the first block that begins with a transaction of some kind.
+func heightOf(t *testing.T, base *basetest.Base, kind protocol.Kind) protocol.Height {
+	for height := range base.Tip().Height {
+		block, err := base.Block(t.Context(), height)
+		must(t, err)
+		if len(block.Txs) > 0 && block.Txs[0].Kind == kind {
+			return height
+		}
+	}
+	t.Fatalf("the chain has no %v", kind)
+	return 0
+}
+
+// repeat returns the change that adds the chain's first transaction of a kind to a block.
+func repeat(t *testing.T, base *basetest.Base, kind protocol.Kind) func(*protocol.Block) {
+	first, err := base.Block(t.Context(), heightOf(t, base, kind))
+	must(t, err)
+	return func(b *protocol.Block) { b.Txs = append(b.Txs, first.Txs[0]) }
+}
+
 func TestLiesWithGoodHashesAreCaught(t *testing.T) {
 	base := busyChain(t)
 	for _, test := range []struct {
@@ -161,6 +179,14 @@ func TestLiesWithGoodHashesAreCaught(t *testing.T) {
 			stolen.Amount++
 			b.Txs[0], _ = protocol.DecodeTx(base.ID, stolen.Encode(base.ID))
 		}},
+		{"signature is false", heightOf(t, base, protocol.KindExit), func(b *protocol.Block) {
+			forced := *b.Txs[0].Request
+			forced.From = basetest.Signer("alice").Key()
+			forced.To = forced.From
+			b.Txs[0], _ = protocol.DecodeTx(base.ID, forced.Encode(base.ID))
+		}},
+		{"the rules refuse", base.Tip().Height, repeat(t, base, protocol.KindExit)},
+		{"the rules refuse", base.Tip().Height, repeat(t, base, protocol.KindClaim)},
 		{"the rules refuse", 1, func(b *protocol.Block) { b.Txs = append(b.Txs, b.Txs[0]) }},
 		{"does not follow from its parent", 5, func(b *protocol.Block) { b.Locked++ }},
 		{"does not follow block", 5, func(b *protocol.Block) { b.Parent[0]++ }},
