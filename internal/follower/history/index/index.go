@@ -30,6 +30,9 @@ const (
 	// fanout runs are merged at a time. A pair is written once for each power of
 	// it, and a search reads up to one page fewer than it for each.
 	fanout = 4
+	// maxRuns is how many runs there may be before Add waits for a merge. Each is an
+	// open file and a read in every search. Merged, a million flushes leave at most 30.
+	maxRuns = 96
 )
 
 // Pair is a value under a name. Names should be spread evenly: those that are
@@ -48,8 +51,9 @@ type Index struct {
 	flushing sync.Mutex
 
 	mu      sync.RWMutex
-	runs    []*run // oldest first
-	leaving memory // being written
+	merged  *sync.Cond // on mu; signalled when a merge has ended
+	runs    []*run     // oldest first
+	leaving memory     // being written
 	fresh   memory
 	reach   uint64
 	failure error // of a flush or a merge
@@ -71,6 +75,7 @@ func Open(fs vfs.FS, dir string) (*Index, error) {
 		return cmp.Or(cmp.Compare(x.first, y.first), cmp.Compare(y.flushes, x.flushes))
 	})
 	x := &Index{fs: fs, dir: dir, closing: make(chan struct{})}
+	x.merged = sync.NewCond(&x.mu)
 	for _, name := range names {
 		var r *run
 		if l := parseLabel(name); l.flushes == 0 || l.first != x.nextFlush() {
@@ -108,6 +113,9 @@ func (x *Index) Reach() uint64 {
 func (x *Index) Add(pairs []Pair, reach uint64) error {
 	pairs = sorted(pairs)
 	x.mu.Lock()
+	for len(x.runs) >= maxRuns && x.failure == nil && slices.ContainsFunc(x.runs, (*run).isMerging) {
+		x.merged.Wait()
+	}
 	x.fresh.add(pairs)
 	x.reach = reach
 	size, failure := x.fresh.size(), x.failure
@@ -167,6 +175,7 @@ func (x *Index) startMerges() {
 			part.merging = true
 		}
 		x.workers.Go(func() {
+			defer x.merged.Broadcast()
 			if err := x.merge(parts); err != nil {
 				x.mu.Lock()
 				defer x.mu.Unlock()

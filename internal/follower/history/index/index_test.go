@@ -6,7 +6,11 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -146,4 +150,43 @@ func TestDamageIsNeverTakenForAbsence(t *testing.T) {
 		}
 		check(x.Close())
 	}
+}
+
+// slowMerges holds up the writing of every merged run until release is closed.
+type slowMerges struct {
+	vfs.FS
+	release chan struct{}
+}
+
+func (s slowMerges) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if parseLabel(strings.TrimSuffix(s.PathBase(name), ".tmp")).flushes > 1 {
+		<-s.release
+	}
+	return s.FS.Create(name, category)
+}
+
+// P10: each run is an open file, and each merge holds buffers.
+func TestRunsDoNotPileUpBehindSlowMerges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := slowMerges{FS: vfs.NewMem(), release: make(chan struct{})}
+		x := must(Open(disk, "/"))
+		var added atomic.Int64
+		var writer sync.WaitGroup
+		writer.Go(func() {
+			for i := range uint64(2 * maxRuns) {
+				check(errors.Join(x.Add([]Pair{{Name: 7, Value: i}}, i), x.Flush()))
+				added.Add(1)
+			}
+		})
+		synctest.Wait()
+		if added.Load() != maxRuns {
+			t.Errorf("%d runs were written while no merge could end", added.Load())
+		}
+		close(disk.release)
+		writer.Wait()
+		if found := must(values(x, 7, 0)); len(found) != 2*maxRuns {
+			t.Errorf("%d values are left", len(found))
+		}
+		check(x.Close())
+	})
 }

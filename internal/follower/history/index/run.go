@@ -105,6 +105,8 @@ type run struct {
 	merging bool
 }
 
+func (r *run) isMerging() bool { return r.merging }
+
 func (x *Index) path(l label) string { return x.fs.PathJoin(x.dir, l.String()) }
 
 func (x *Index) openRun(l label) (*run, error) {
