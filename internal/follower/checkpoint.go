@@ -1,6 +1,7 @@
 package follower
 
 import (
+	"bufio"
 	"bytes"
 	"crypto/sha256"
 	"errors"
@@ -13,6 +14,8 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/settlement"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
+
+const readBufferSize = 256 << 10
 
 // Checkpoint is what a Core needs to start again from its final block. It holds
 // no unfinal state: a restart is a reorg of everything above that block.
@@ -34,7 +37,7 @@ func (c *Core) Checkpoint() *Checkpoint {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	progress := c.Progress()
-	return &Checkpoint{c.history.Snapshot(), c.final.Clone(), c.anchor, progress.Tip, progress.Position, c.verdicts.clone(), c.inherited}
+	return &Checkpoint{c.history.Snapshot(), c.final.Clone(), c.anchor, progress.Tip, progress.Position, c.verdicts.saved(), c.inherited}
 }
 
 // Write writes the checkpoint, followed by its checksum.
@@ -59,14 +62,27 @@ func (c *Checkpoint) Write(out io.Writer) error {
 	return err
 }
 
-// DecodeCheckpoint reverses Write, or fails with history.ErrDamaged.
+// DecodeCheckpoint is ReadCheckpoint for one that is in memory.
 func DecodeCheckpoint(encoded []byte, genesis *account.Genesis) (*Checkpoint, error) {
-	body := encoded[:max(0, len(encoded)-sha256.Size)]
-	if sum := sha256.Sum256(body); !bytes.Equal(sum[:], encoded[len(body):]) {
+	return ReadCheckpoint(bytes.NewReader(encoded), int64(len(encoded)), genesis)
+}
+
+// ReadCheckpoint reverses Write, or fails with history.ErrDamaged. It reads the
+// file twice, so as neither to hold all its bytes nor to decode any unchecked.
+func ReadCheckpoint(file io.ReaderAt, size int64, genesis *account.Genesis) (*Checkpoint, error) {
+	bodySize := max(0, size-sha256.Size)
+	sum := sha256.New()
+	_, bodyErr := io.Copy(sum, io.NewSectionReader(file, 0, bodySize))
+	recorded, sumErr := io.ReadAll(io.NewSectionReader(file, bodySize, sha256.Size))
+	if err := errors.Join(bodyErr, sumErr); err != nil {
+		return nil, fmt.Errorf("%w: reading the checkpoint: %v", history.ErrDamaged, err)
+	}
+	if !bytes.Equal(sum.Sum(nil), recorded) {
 		return nil, fmt.Errorf("%w: the checkpoint does not match its checksum", history.ErrDamaged)
 	}
 	var c Checkpoint
-	err := codec.Decode(body, func(r *codec.Reader) {
+	body := bufio.NewReaderSize(io.NewSectionReader(file, 0, bodySize), readBufferSize)
+	err := codec.Read(body, func(r *codec.Reader) {
 		c = Checkpoint{
 			History: history.ReadSnapshot(r), final: settlement.ReadCheckpoint(r, genesis),
 			anchor: r.Header(), tip: r.Header(), position: protocol.Position(r.Uint()), verdicts: readVerdicts(r),
@@ -76,7 +92,7 @@ func DecodeCheckpoint(encoded []byte, genesis *account.Genesis) (*Checkpoint, er
 			c.inherited = &origin{r.Height(), protocol.Position(r.Uint()), r.Uint()}
 			first = c.inherited.Height
 		}
-		if c.anchor.Height != c.final.Height || c.anchor.Height < first || c.anchor.Height-first >= protocol.Height(c.History.Blocks()) {
+		if c.anchor.Height != c.final.Height || c.anchor.Height < first || !c.History.CanRewindTo(uint64(c.anchor.Height-first)) {
 			r.Fail(errors.New("its parts are of different heights"))
 		}
 	})

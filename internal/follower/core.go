@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/account"
 	"github.com/kestrel-transit/kestrel/internal/bridge"
 	"github.com/kestrel-transit/kestrel/internal/follower/history"
+	"github.com/kestrel-transit/kestrel/internal/follower/overview"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/rollup"
 	"github.com/kestrel-transit/kestrel/internal/settlement"
@@ -35,10 +36,10 @@ type Core struct {
 	inherited *origin
 
 	// Only the goroutine that feeds the Core uses these.
-	anchor   protocol.Header   // of the final block
-	recent   []*protocol.Block // the blocks above it
-	receipts []pending         // on their way into the history,
-	records  []history.Record  // and room for what they become
+	anchor   protocol.Header  // of the final block
+	recent   []keptBlock      // the blocks above it
+	receipts []pending        // on their way into the history,
+	records  []history.Record // and room for what they become
 
 	mu       sync.RWMutex
 	history  *history.History // nil once the Core is closed or has failed
@@ -46,7 +47,59 @@ type Core struct {
 	settled  protocol.Commitment // of final
 	posted   *rollup.State       // after tip
 	tip      protocol.Header
-	incoming map[protocol.Key]protocol.Amount // the deposits that wait in posted
+	incoming incoming       // the deposits that wait in posted
+	queue    overview.Queue // the entries that wait in final, and those of the recent blocks
+}
+
+// keptBlock is what execution needs of a block. The original is one buffer, which
+// when full of claims is over 50 MB, and too much to hold until it is final.
+type keptBlock struct {
+	batches *protocol.Block  // the header, with no transactions but the batches
+	entries []protocol.Entry // both states wait on this one slice
+}
+
+func keep(block *protocol.Block) keptBlock {
+	kept := keptBlock{batches: &protocol.Block{Header: block.Header}, entries: block.Entries()}
+	for _, tx := range block.Txs {
+		if tx.Batch == nil && !tx.IsFallback() {
+			continue
+		}
+		bare := *tx
+		bare.Encoded = nil
+		if tx.Batch != nil {
+			batch := *tx.Batch
+			batch.Ops = slices.Clone(batch.Ops)
+			bare.Batch = &batch
+		}
+		kept.batches.Txs = append(kept.batches.Txs, &bare)
+	}
+	return kept
+}
+
+func (b keptBlock) execute(state *rollup.State, judge settlement.Judge, observe settlement.Observer) {
+	state.Enqueue(b.entries)
+	settlement.ExecuteBlock(state, b.batches, judge, observe)
+}
+
+// incoming is the sum of the waiting deposits to each key that has any.
+type incoming map[protocol.Key]protocol.Amount
+
+// add counts a request, if it is a deposit.
+func (in incoming) add(r *protocol.Request) {
+	if r.Kind == protocol.KindDeposit {
+		in[r.To] += r.Amount
+	}
+}
+
+// remove reverses add.
+func (in incoming) remove(r *protocol.Request) {
+	if r.Kind != protocol.KindDeposit {
+		return
+	}
+	in[r.To] -= r.Amount
+	if in[r.To] == 0 {
+		delete(in, r.To)
+	}
 }
 
 // Progress is how far a Core has got. Its tip never gets lower: after a reorg or
@@ -66,16 +119,21 @@ func NewCore(genesis *account.Genesis, from *Checkpoint, past *history.History, 
 	c := emptyCore(genesis, past, run)
 	if from != nil {
 		c.final = settlement.NewEngine(from.final, run)
-		c.settled, c.anchor, c.verdicts.forged = c.final.Commit(), from.anchor, from.verdicts
+		c.settled = c.final.Commit()
+		c.anchor = from.anchor
+		c.verdicts.restore(from.verdicts, from.tip.Height)
 		if from.tip.Settled != c.settled {
 			return nil, fmt.Errorf("%w: the checkpoint's state does not have its header's roots", history.ErrDamaged)
+		}
+		if err := past.CheckBurns(&c.settled); err != nil {
+			return nil, err
 		}
 		if c.inherited = from.inherited; c.inherited != nil {
 			past.StartAt(c.inherited.Height, c.inherited.Position)
 		}
 		return c, c.start(from.tip, from.position)
 	}
-	c.final = settlement.NewEngine(settlement.Genesis(genesis), run).KeepBurns()
+	c.final = settlement.NewEngine(settlement.Genesis(genesis), run)
 	c.settled = c.final.Commit()
 	c.anchor = bridge.New(genesis, c.settled, &bridge.Bits{}).Head()
 	draft, err := past.Begin(&c.anchor)
@@ -89,13 +147,20 @@ func NewCore(genesis *account.Genesis, from *Checkpoint, past *history.History, 
 }
 
 func emptyCore(genesis *account.Genesis, past *history.History, run parallel.Runner) *Core {
-	return &Core{genesis: genesis, run: run, checking: run, history: past, verdicts: verdicts{forged: map[protocol.BatchRef][]bool{}}}
+	return &Core{genesis: genesis, run: run, checking: run, history: past, incoming: incoming{}}
 }
 
 // start puts the Core at its final block, replaying until it is as high as tip.
 func (c *Core) start(tip protocol.Header, position protocol.Position) error {
 	c.progress.Store(&Progress{Tip: tip, Position: position, Outdated: make(chan struct{})})
-	return c.Rewind(c.anchor.Height)
+	// This is the only pass over all the waiting entries. Blocks and reorgs adjust its sums.
+	c.posted = c.final.State.Clone()
+	c.tip = c.anchor
+	for entry := range c.posted.Waiting() {
+		c.queue.Add(entry)
+		c.incoming.add(&entry.Request)
+	}
+	return c.change(func() error { return c.history.Rewind(c.anchor.Height) })
 }
 
 // Progress answers at once, whatever the Core is busy with.
@@ -105,7 +170,7 @@ func (c *Core) Progress() *Progress { return c.progress.Load() }
 // below it, newest first. Only the goroutine that feeds the Core may call it.
 func (c *Core) Resume() (next protocol.Height, known []protocol.Hash) {
 	for _, block := range slices.Backward(c.recent) {
-		known = append(known, block.Hash())
+		known = append(known, block.batches.Hash())
 	}
 	known = append(known, c.anchor.Hash())
 	return c.tip.Height + 1, known[:min(len(known), int(c.genesis.Params.Depths.Reorg)+1)]
@@ -118,13 +183,21 @@ func (c *Core) Extend(block *protocol.Block) error {
 		return fmt.Errorf("%w: block %d does not follow block %d, %v", ErrDiverged, block.Height, c.tip.Height, c.tip.Hash())
 	}
 	c.Check(block) // readers need not wait for this
-	c.recent = append(c.recent, executable(block))
+	kept := keep(block)
+	c.recent = append(c.recent, kept)
 	return c.change(func() error {
 		// The two tiers share nothing that changes, and each has steps that take only one core.
-		tiers := [...]func(*protocol.Block) error{c.post, c.settle}
+		tiers := [...]func() error{
+			func() error { return c.post(block, kept) },
+			func() error { return c.settle(block) },
+		}
 		var failures [len(tiers)]error
-		c.run(len(tiers), func(i int) { failures[i] = tiers[i](block) })
-		return cmp.Or(failures[1], failures[0])
+		c.run(len(tiers), func(i int) { failures[i] = tiers[i]() })
+		if err := cmp.Or(failures[1], failures[0]); err != nil {
+			return err
+		}
+		c.queue = c.queue.After(c.settled.Clock)
+		return c.history.Finalize(c.anchor.Height)
 	})
 }
 
@@ -133,24 +206,43 @@ func (c *Core) Rewind(height protocol.Height) error {
 	if height < c.anchor.Height {
 		return fmt.Errorf("%w: a reorg to height %d reaches below the final block %d (P4)", ErrDiverged, height, c.anchor.Height)
 	}
-	c.recent = slices.Clone(c.recent[:min(protocol.Height(len(c.recent)), height-c.anchor.Height)])
+	staying := min(len(c.recent), int(height-c.anchor.Height))
+	orphans := c.recent[staying:]
+	c.verdicts.keepOnly(c.recent)
+	c.recent = slices.Clone(c.recent[:staying])
+
 	c.mu.Lock()
-	posted, tip := c.final.State.Clone(), c.anchor
+	posted := c.final.State.Clone()
 	c.mu.Unlock()
+	tip := c.anchor
 	for _, block := range c.recent {
-		settlement.ExecuteBlock(posted, block, c.judge, nil)
-		tip = block.Header
-	}
-	incoming := map[protocol.Key]protocol.Amount{}
-	for entry := range posted.Waiting() {
-		if entry.Request.Kind == protocol.KindDeposit {
-			incoming[entry.Request.To] += entry.Request.Amount
-		}
+		block.execute(posted, c.judge, nil)
+		tip = block.batches.Header
 	}
 	return c.change(func() error {
-		c.posted, c.tip, c.incoming = posted, tip, incoming
+		c.rewindIncoming(posted, orphans)
+		c.queue = c.queue.UpTo(tip.Height)
+		c.posted = posted
+		c.tip = tip
 		return c.history.Rewind(tip.Height)
 	})
+}
+
+// rewindIncoming takes back what the orphans did to the waiting deposits, at a
+// cost that depends on them and not on the length of the queue. No orphan's own
+// entries were processed, since an entry waits longer than a reorg is deep.
+func (c *Core) rewindIncoming(rewound *rollup.State, orphans []keptBlock) {
+	for entry := range rewound.Waiting() {
+		if entry.Height > c.posted.Clock() {
+			break
+		}
+		c.incoming.add(&entry.Request)
+	}
+	for _, block := range orphans {
+		for i := range block.entries {
+			c.incoming.remove(&block.entries[i].Request)
+		}
+	}
 }
 
 // Close waits for the readers, and turns later ones away. The caller then
@@ -184,18 +276,15 @@ func (c *Core) change(update func() error) error {
 }
 
 // settle brings the final state up to what the tip records, and compares the two.
-func (c *Core) settle(tip *protocol.Block) (err error) {
+func (c *Core) settle(tip *protocol.Block) error {
 	recorded := tip.Settled
 	if recorded.Height != c.genesis.Params.Eligible(tip.Height) {
 		return fmt.Errorf("%w: block %d records the settlement of block %d", ErrDiverged, tip.Height, recorded.Height)
 	}
 	if recorded.Height > c.anchor.Height {
-		block := c.recent[0]
-		if c.settled, err = c.final.Settle(block, c.judge, nil); err != nil {
+		if err := c.settleOldest(); err != nil {
 			return err
 		}
-		c.anchor, c.recent = block.Header, slices.Delete(c.recent, 0, 1)
-		c.verdicts.forgetUpTo(c.settled.Batch)
 	}
 	if recorded.Height == c.anchor.Height && recorded != c.settled {
 		return fmt.Errorf("%w (P6): block %d records %+v, and the follower computed %+v", ErrDiverged, tip.Height, recorded, c.settled)
@@ -203,22 +292,26 @@ func (c *Core) settle(tip *protocol.Block) (err error) {
 	return nil
 }
 
-// executable copies what execution needs of a block. The original is one buffer,
-// which when full of claims is over 50 MB, and too much to hold for 64 blocks.
-func executable(block *protocol.Block) *protocol.Block {
-	kept := &protocol.Block{Header: block.Header}
-	for _, tx := range block.Txs {
-		if tx.Kind == protocol.KindClaim || tx.Kind == protocol.KindTransfer {
-			continue
-		}
-		bare := *tx
-		if bare.Encoded = nil; tx.Batch != nil {
-			batch := *tx.Batch
-			batch.Ops, bare.Batch = slices.Clone(batch.Ops), &batch
-		}
-		kept.Txs = append(kept.Txs, &bare)
+// settleOldest makes the oldest of the recent blocks final.
+func (c *Core) settleOldest() error {
+	block := c.recent[0]
+	firstBurn := c.settled.Burns
+	c.final.State.Enqueue(block.entries)
+	settled, err := c.final.Settle(block.batches, c.judge, nil)
+	if err != nil {
+		return err
 	}
-	return kept
+	c.settled = settled
+	c.anchor = block.batches.Header
+	c.recent = slices.Delete(c.recent, 0, 1)
+	c.verdicts.forgetUpTo(settled.Height)
+	if settled.Burns == firstBurn {
+		return nil
+	}
+	if err := c.history.AddBurns(firstBurn, c.final.NewBurns); err != nil {
+		return err
+	}
+	return c.history.CheckBurns(&settled)
 }
 
 // Fallback returns the fallback batch that the next block would take, or nil. It

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"math"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -72,7 +73,7 @@ func (s *stage) expect(tx *protocol.Tx, stage kestrelv1.Stage, depth uint64) *ke
 	return receipt
 }
 
-func TestAnExitGoesThroughEveryStageAtItsHeight(t *testing.T) {
+func TestAForcedBurnGoesThroughEveryStageAtItsHeight(t *testing.T) {
 	s := newStage(t)
 	burn := request(s.genesis.Chain, protocol.KindBurn, scenario.Bob, scenario.Dave, protocol.Everything, 0)
 	s.expect(burn, kestrelv1.Stage_STAGE_UNSPECIFIED, 0)
@@ -95,6 +96,78 @@ func TestAnExitGoesThroughEveryStageAtItsHeight(t *testing.T) {
 	must(s.world.Reorg(&chain.Reorg{Depth: 1, Orphans: chain.Drop}))
 	s.mine(210)
 	s.expect(burn, final, 64)
+}
+
+func TestAnExitIsKnownAsOneAtEveryStage(t *testing.T) {
+	s := newStage(t)
+	bob := scenario.Bob.Key()
+	cursor := must(s.Events("", nil, 1)).Cursor
+	exit := scenario.Exit(s.genesis.Chain, scenario.Bob, 0)
+	s.mine(64, exit)
+	s.mine(129, s.batch())
+	s.save()
+	s.boot(s.disk.CrashClone(vfs.CrashCloneCfg{}))
+	s.mine(129)
+
+	byID := must(s.Claims([]protocol.Hash{exit.ID})).Claims[0]
+	byRecipient := must(s.ClaimsFor(&bob, 0, 10)).Claims
+	if byID.Amount != 500 || len(byRecipient) != 1 || !bytes.Equal(byRecipient[0].Transaction, byID.Transaction) {
+		t.Fatalf("the claim by ID is %v, and those by recipient are %v", byID, byRecipient)
+	}
+	s.mine(130, must(protocol.DecodeTx(s.genesis.Chain, byID.Transaction)))
+	if receipt := s.expect(exit, claimed, 64); receipt.Kind != "exit" || receipt.Amount != 500 || receipt.BurnIndex == nil {
+		t.Fatalf("the receipt is %v", receipt)
+	}
+	if past := must(s.History(&bob, "", 10)).Receipts; len(past) != 1 || past[0].Id != exit.ID.String() {
+		t.Fatalf("the history is %v", past)
+	}
+	var stages []kestrelv1.Stage
+	for _, event := range must(s.Events(cursor, nil, maxEvents)).Events {
+		if event.Kind != "exit" {
+			t.Fatalf("the stream tells of %v", event)
+		}
+		stages = append(stages, event.Stage)
+	}
+	if !slices.Equal(stages, []kestrelv1.Stage{observed, posted, final, claimed}) {
+		t.Fatalf("the stream tells of the stages %v", stages)
+	}
+
+	again := scenario.Exit(s.genesis.Chain, scenario.Bob, 130)
+	s.mine(194, again)
+	s.mine(195, s.batch())
+	if receipt := s.expect(again, posted, 0); receipt.Failure != string(protocol.InsufficientFunds) {
+		t.Fatalf("the exit of an empty account is %v", receipt)
+	}
+}
+
+func TestABurnBelowTheFeeSaysSo(t *testing.T) {
+	world := scenario.NewWorld(scenario.Genesis(func(g *protocol.Genesis) {
+		g.Params.Fees = protocol.Fees{Account: scenario.Carol.Key(), Opening: 100}
+	}))
+	s := &stage{machine: newMachine(world.Genesis), world: world, t: t}
+	defer s.stop()
+	dust := request(s.genesis.Chain, protocol.KindBurn, scenario.Bob, scenario.Dave, 1, 0)
+	s.mine(1, s.batch(dust))
+	if receipt := s.expect(dust, posted, 0); receipt.Failure != string(protocol.BelowFee) {
+		t.Fatalf("the receipt is %v", receipt)
+	}
+}
+
+// P10: the operator never lets a batch become final, so their numbers never rise.
+func TestVerdictsOfOrphanedBatchesAreForgotten(t *testing.T) {
+	s := newStage(t)
+	for nonce := range protocol.Nonce(20) {
+		s.mine(s.world.Height()+1, s.batch(request(s.genesis.Chain, protocol.KindPay, scenario.Alice, scenario.Bob, 1, nonce)))
+		must(s.world.Reorg(&chain.Reorg{Depth: 1, Orphans: chain.Drop}))
+		s.feed(s.world, math.MaxInt)
+		if kept := len(s.Checkpoint().verdicts); kept != 1 {
+			t.Fatalf("after %d reorgs of one batch each, %d verdicts are kept", nonce+1, kept)
+		}
+	}
+	s.mine(s.world.Height() + protocol.FinalityDepth)
+	if kept := len(s.Checkpoint().verdicts); kept != 0 {
+		t.Fatalf("%d verdicts outlive the finality of their heights", kept)
+	}
 }
 
 func TestTheOccurrenceThatTookEffectWins(t *testing.T) {

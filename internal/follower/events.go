@@ -91,9 +91,12 @@ type pager struct {
 	page  Page
 }
 
-func (p *pager) step(tip protocol.Height) (err error) {
+func (p *pager) step(tip protocol.Height) error {
+	onBranch, err := p.history.OnBranch(&p.block)
 	switch {
-	case !p.history.OnBranch(&p.block):
+	case err != nil:
+		return err
+	case !onBranch:
 		return p.retract()
 	case p.at.told < p.block.Records:
 		return p.tell(&p.block, &p.at.told, func(*history.Record) bool { return true })

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/follower/overview"
-	"github.com/kestrel-transit/kestrel/internal/rollup"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -37,12 +36,10 @@ func (c *Core) extendInView(block *protocol.Block, tracker *overview.Tracker) er
 func (c *Core) books() overview.Books {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	return overview.Books{Waiting: listWaiting(c.posted), FinalWaiting: listWaiting(c.final.State), Burned: c.posted.Burned(), Position: c.posted.Position()}
-}
-
-func listWaiting(state *rollup.State) (entries []protocol.Entry) {
-	for entry := range state.Waiting() {
-		entries = append(entries, *entry)
+	return overview.Books{
+		Waiting:      c.queue.After(c.posted.Clock()),
+		FinalWaiting: c.queue.UpTo(c.anchor.Height),
+		Burned:       c.posted.Burned(),
+		Position:     c.posted.Position(),
 	}
-	return entries
 }

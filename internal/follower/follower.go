@@ -38,6 +38,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/kit/datadir"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/node"
+	"github.com/kestrel-transit/kestrel/internal/node/fair"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -73,8 +74,10 @@ type follower struct {
 	whole     atomic.Pointer[feeder] // nil until the first Core has been loaded
 	standIn   atomic.Pointer[feeder] // nil unless there is one
 
-	turns     chan struct{} // one element for each query in progress
-	watchers  atomic.Int64
+	turns    *fair.Scheduler // for queries
+	waiting  fair.Quota      // queries, until they have had their turn
+	watchers fair.Quota
+
 	reorgs    prometheus.Counter
 	rebuilds  prometheus.Counter
 	fallbacks prometheus.Counter
@@ -90,7 +93,10 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	cfg.Workers = cmp.Or(cfg.Workers, runtime.GOMAXPROCS(0))
 	f := &follower{
 		Config: cfg, log: env.Log, base: client.NewBase(cfg.Base, client.WithDial(env.Dial), client.WithRoots(cfg.Roots), env.Discover("base")),
-		freshness: NewFreshness(cfg.Genesis.Params.BlockTime), turns: make(chan struct{}, maxQueries), overview: overview.New(cfg.Genesis.Params),
+		freshness: NewFreshness(cfg.Genesis.Params.BlockTime), overview: overview.New(cfg.Genesis.Params),
+		turns:    fair.NewScheduler(maxQueries),
+		waiting:  fair.Quota{Limit: maxWaiting, Tenure: tenure},
+		watchers: fair.Quota{Limit: maxWatchers, Tenure: tenure},
 	}
 	defer f.base.Close()
 	f.registerMetrics(env.Metrics)

@@ -245,13 +245,21 @@ func TestAReorgIsRetractedWhoeverWasAway(t *testing.T) {
 func TestOldAndDamagedDisksCostOnlyTime(t *testing.T) {
 	n := newNetwork(t, 10*time.Millisecond)
 	first := n.submit(protocol.KindPay, scenario.Alice, scenario.Bob, 1, 0)
+	burn := n.submit(protocol.KindBurn, scenario.Alice, scenario.Alice, 5, 7)
 	n.await(first, final)
+	n.await(burn, final)
 	n.followerNode.stop()
 	old := t.TempDir()
 	check(os.CopyFS(old, os.DirFS(n.cfg.Dir)))
 	n.startFollower()
 	second := n.submit(protocol.KindPay, scenario.Alice, scenario.Bob, 2, 1)
+	laterBurn := n.submit(protocol.KindBurn, scenario.Alice, scenario.Alice, 5, 8)
 	n.await(second, final)
+	n.await(laterBurn, final)
+
+	_, tip, err := n.base.Chain(n.ctx)
+	check(err)
+	settled := tip.Settled
 
 	// spoil flips a bit every 100 bytes of the first half of each file that matches.
 	spoil := func(pattern string) {
@@ -279,6 +287,11 @@ func TestOldAndDamagedDisksCostOnlyTime(t *testing.T) {
 		{"a damaged checkpoint", func() { spoil(checkpointFile) }, "1"},
 		{"a damaged index", func() { spoil("index/*.run") }, "1"},
 		{"a damaged log", func() { spoil("receipts") }, "1"},
+		{"damaged burns", func() { spoil("burns/tier-0") }, "1"},
+		{"old burns", func() { replace("burns") }, "1"},
+		{"no burns", func() { check(os.RemoveAll(filepath.Join(n.cfg.Dir, "burns"))) }, "1"},
+		{"no branch", func() { check(os.Remove(filepath.Join(n.cfg.Dir, "branch"))) }, "1"},
+		{"a damaged branch", func() { spoil("branch") }, "1"},
 		{"a short log", func() { check(os.Truncate(filepath.Join(n.cfg.Dir, "receipts"), 1000)) }, "1"},
 	} {
 		height := must(n.follower.Progress(n.ctx)).Tip.Height
@@ -291,6 +304,10 @@ func TestOldAndDamagedDisksCostOnlyTime(t *testing.T) {
 		past := must(n.follower.History(n.ctx, scenario.Bob.Key(), "", 0))
 		if status.Receipts[0].Stage != final || status.Receipts[1].Stage != final || answer.Final.Balance != 503 || answer.Height < height || len(past.Receipts) != 2 {
 			t.Fatalf("after %s at block %d, the follower says %v, %v and %v", fault.name, height, status, answer, past)
+		}
+		claims := must(n.follower.ClaimsFor(n.ctx, scenario.Alice.Key()))
+		if len(claims) != 2 || claims[1].Claim.Verify(&settled) != nil {
+			t.Fatalf("after %s, the claims are %v", fault.name, claims)
 		}
 		if rebuilds := n.metric("rebuilds_total"); rebuilds != fault.rebuilds {
 			t.Fatalf("%s caused %s rebuilds", fault.name, rebuilds)

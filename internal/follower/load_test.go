@@ -5,6 +5,7 @@ import (
 	"errors"
 	"iter"
 	"math/rand/v2"
+	"reflect"
 	"runtime"
 	"runtime/debug"
 	"runtime/pprof"
@@ -37,20 +38,18 @@ type load struct {
 	wall, cpu time.Duration
 }
 
-// follow plays blocks to a follower, which takes their signatures as checked:
-// nobody holds the keys. It calls checkInstead beside each block, to do that much work.
-// contents is played twice, first to learn the roots for the headers, so that the
-// follower has the process to itself.
-func follow(b *testing.B, genesis *account.Genesis, contents iter.Seq[[]*protocol.Tx], checkInstead func(height protocol.Height)) *load {
-	run := parallel.Workers(loadWorkers)
+// withRoots makes blocks of contents. That is played twice, first to learn the roots
+// for the headers, so that whoever takes the blocks has the process to itself.
+func withRoots(genesis *account.Genesis, contents iter.Seq[[]*protocol.Tx], run parallel.Runner) iter.Seq[*protocol.Block] {
 	engine := settlement.NewEngine(settlement.Genesis(genesis), run)
 	roots := []protocol.Commitment{engine.Commit()}
+	first := bridge.New(genesis, roots[0], &bridge.Bits{}).Head()
 	blocks := func(yield func(*protocol.Block) bool) {
-		tip := bridge.New(genesis, roots[0], &bridge.Bits{}).Head()
+		tip := first
 		for txs := range contents {
 			block := after(tip, 0, txs...)
 			if block.Settled = roots[genesis.Params.Eligible(block.Height)]; len(txs) > 0 && txs[0].Batch != nil {
-				block.Inbox.Batch = txs[len(txs)-1].BatchRef()
+				block.Inbox.Batch = lastBatch(txs)
 			}
 			if tip = block.Header; !yield(block) {
 				return
@@ -60,7 +59,32 @@ func follow(b *testing.B, genesis *account.Genesis, contents iter.Seq[[]*protoco
 	for block := range blocks {
 		roots = append(roots, must(engine.Settle(block, func(*rollup.State, *protocol.Tx) []bool { return nil }, nil)))
 	}
-	engine = nil
+	return blocks
+}
+
+func lastBatch(txs []*protocol.Tx) (last protocol.BatchRef) {
+	for _, tx := range txs {
+		if tx.Batch != nil {
+			last = tx.BatchRef()
+		}
+	}
+	return last
+}
+
+// takeAsChecked counts all of a block's signatures as true, for nobody holds the keys.
+func (c *Core) takeAsChecked(block *protocol.Block) {
+	for _, tx := range block.Txs {
+		if tx.Batch != nil {
+			c.verdicts.set(tx.BatchRef(), nil, block.Height)
+		}
+	}
+}
+
+// follow plays blocks to a follower, which takes their signatures as checked. It
+// calls checkInstead beside each block, to do that much work.
+func follow(b *testing.B, genesis *account.Genesis, contents iter.Seq[[]*protocol.Tx], checkInstead func(height protocol.Height)) *load {
+	run := parallel.Workers(loadWorkers)
+	blocks := withRoots(genesis, contents, run)
 	debug.FreeOSMemory()
 
 	l := &load{store: must(openStore(b.TempDir(), genesis, false, run, quiet))}
@@ -90,11 +114,7 @@ func (l *load) play(blocks iter.Seq[*protocol.Block], checkInstead func(protocol
 	go func() {
 		defer close(checked)
 		for block := range made {
-			for _, tx := range block.Txs {
-				if tx.Batch != nil {
-					l.core.verdicts.set(tx, nil)
-				}
-			}
+			l.core.takeAsChecked(block)
 			checkInstead(block.Height)
 			checked <- block
 		}
@@ -195,7 +215,8 @@ func signedBatch() (rollup.Keys, []*protocol.Tx) {
 	return rollup.New(w.Genesis).Keys(), []*protocol.Tx{w.Batch(protocol.BatchRef{}, protocol.QueueMark{}, ops...)}
 }
 
-// BenchmarkMillionExits carries a million forced burns, and proves them all.
+// BenchmarkMillionExits carries a million exits, and proves them all: in the order of
+// the burn log, and then in none.
 func BenchmarkMillionExits(b *testing.B) {
 	const blocks, burns = 25, 40_000
 	genesis := scenario.Genesis(scenario.Crowd(loadRiders))
@@ -204,8 +225,8 @@ func BenchmarkMillionExits(b *testing.B) {
 		for height := protocol.Height(1); height <= genesis.Params.OverdueAt(blocks)+protocol.FinalityDepth; height++ {
 			var txs []*protocol.Tx
 			for i := int(height-1) * burns; i < min(int(height)*burns, len(ids)); i++ {
-				burn := protocol.Request{Kind: protocol.KindBurn, From: genesis.Keys[i], To: genesis.Keys[i], Expiry: scenario.Never}
-				tx := must(protocol.DecodeTx(genesis.Chain, burn.Encode(genesis.Chain)))
+				exit := protocol.Request{Kind: protocol.KindExit, From: genesis.Keys[i], To: genesis.Keys[i], Expiry: protocol.ExitLifetime}
+				tx := must(protocol.DecodeTx(genesis.Chain, exit.Encode(genesis.Chain)))
 				txs, ids[i] = append(txs, tx), tx.ID
 			}
 			if overdue := genesis.Params.Overdue(height); overdue >= 1 && overdue <= blocks {
@@ -216,11 +237,14 @@ func BenchmarkMillionExits(b *testing.B) {
 			}
 		}
 	}, func(protocol.Height) {})
-	b.ReportMetric(timed(func() {
+	prove := func() {
 		for page := range slices.Chunk(ids, maxNames) {
 			if last := must(l.core.Claims(page)).Claims[len(page)-1]; last.Failure != nil {
 				b.Fatal(last)
 			}
 		}
-	}), "prove-ms")
+	}
+	b.ReportMetric(timed(prove), "prove-ms")
+	rand.Shuffle(len(ids), reflect.Swapper(ids))
+	b.ReportMetric(timed(prove), "shuffled-ms")
 }

@@ -32,5 +32,5 @@ func (f *follower) registerMetrics(registry *prometheus.Registry) {
 		}
 		return 0
 	})
-	gauge("watchers", "Open event streams.", func(*Progress) uint64 { return uint64(f.watchers.Load()) })
+	gauge("watchers", "Open event streams.", func(*Progress) uint64 { return uint64(f.watchers.Used()) })
 }

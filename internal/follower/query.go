@@ -1,6 +1,7 @@
 package follower
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -198,7 +199,7 @@ func (c *Core) historyFrom(account protocol.AccountIndex, cursor string) (*histo
 	return nil, protocol.NotFound.With("the cursor is not in this account's history, or a reorg has moved it: start from the newest")
 }
 
-// Claims returns a claim for each burn request.
+// Claims returns a claim for each burn or exit.
 func (c *Core) Claims(ids []protocol.Hash) (*kestrelv1.GetClaimsResponse, error) {
 	return readTip(c, func() (*kestrelv1.GetClaimsResponse, error) { return c.claims(ids) })
 }
@@ -212,10 +213,16 @@ func (c *Core) ClaimsFor(recipient *protocol.Key, from protocol.BurnIndex, limit
 			return nil, err
 		}
 		var ids []protocol.Hash
-		burns := c.final.Burns()
-		for _, i := range candidates {
-			if i < c.settled.Burns && burns[i].Recipient == *recipient {
-				ids = append(ids, burns[i].Request)
+		for _, index := range candidates {
+			if index >= c.settled.Burns {
+				break
+			}
+			burn, err := c.history.Burn(index)
+			if err != nil {
+				return nil, err
+			}
+			if burn.Recipient == *recipient {
+				ids = append(ids, burn.Request)
 			}
 		}
 		response, err := c.claims(ids)
@@ -236,24 +243,37 @@ func (c *Core) claims(ids []protocol.Hash) (*kestrelv1.GetClaimsResponse, error)
 		return nil, err
 	}
 	proofs := make([]*kestrelv1.ClaimProof, len(ids))
+	failures := make([]error, len(ids))
 	c.run.Chunks(len(ids), idsPerJob, func(from, to int) {
 		for i := from; i < to; i++ {
-			proofs[i] = c.proveBurn(ids[i], traces[i])
+			proofs[i], failures[i] = c.proveBurn(ids[i], traces[i])
 		}
 	})
+	if err := cmp.Or(failures...); err != nil {
+		return nil, err
+	}
 	return &kestrelv1.GetClaimsResponse{Height: uint64(c.tip.Height), Chain: c.genesis.Chain.String(), Claims: proofs}, nil
 }
 
-func (c *Core) proveBurn(id protocol.Hash, trace history.Trace) *kestrelv1.ClaimProof {
+// proveBurn fails only if the disk does. That a request has no claim is part of the answer.
+func (c *Core) proveBurn(id protocol.Hash, trace history.Trace) (*kestrelv1.ClaimProof, error) {
 	proof := &kestrelv1.ClaimProof{Id: id.String()}
 	if trace.Burn == nil {
 		proof.Failure = api.Failure(protocol.NotFound.With("no batch has burned anything for this request"))
-		return proof
+		return proof, nil
 	}
-	claim, err := c.final.ProveBurn(trace.Burn.Burn, c.settled.Burns)
-	if proof.Failure = api.Failure(err); err == nil {
-		proof.Transaction, proof.Claimed = claim.Encode(c.genesis.Chain), trace.Claim != nil
-		proof.BurnIndex, proof.Amount = uint64(claim.Index()), uint64(claim.Burn.Amount)
+	index := trace.Burn.Burn
+	if index >= c.settled.Burns {
+		proof.Failure = api.Failure(protocol.NotFound.With("burn %d is not among %d settled burns", index, c.settled.Burns))
+		return proof, nil
 	}
-	return proof
+	claim, err := c.history.ProveBurn(index, c.settled.Burns)
+	if err != nil {
+		return nil, err
+	}
+	proof.Transaction = claim.Encode(c.genesis.Chain)
+	proof.Claimed = trace.Claim != nil
+	proof.BurnIndex = uint64(index)
+	proof.Amount = uint64(claim.Burn.Amount)
+	return proof, nil
 }

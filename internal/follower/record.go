@@ -6,7 +6,6 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/follower/history"
 	"github.com/kestrel-transit/kestrel/internal/follower/overview"
 	"github.com/kestrel-transit/kestrel/internal/rollup"
-	"github.com/kestrel-transit/kestrel/internal/settlement"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -24,22 +23,22 @@ type pending struct {
 }
 
 // post executes a block at the tip, and records all that it did.
-func (c *Core) post(block *protocol.Block) error {
+func (c *Core) post(block *protocol.Block, kept keptBlock) error {
 	draft, err := c.history.Begin(&block.Header)
 	if err != nil {
 		return err
 	}
-	settlement.ExecuteBlock(c.posted, block, c.judge, func(batch *protocol.Tx, receipt rollup.Receipt) {
+	kept.execute(c.posted, c.judge, func(batch *protocol.Tx, receipt rollup.Receipt) {
 		if c.receipts = append(c.receipts, pending{batch.Kind, receipt}); len(c.receipts) == receiptsPerRound {
 			c.record(draft)
 		}
-		if r := &receipt.Request; r.Kind == protocol.KindDeposit {
-			if c.incoming[r.To] -= r.Amount; c.incoming[r.To] == 0 {
-				delete(c.incoming, r.To)
-			}
-		}
+		c.incoming.remove(&receipt.Request)
 	})
 	c.record(draft)
+	for i := range kept.entries {
+		c.queue.Add(&kept.entries[i])
+		c.incoming.add(&kept.entries[i].Request)
+	}
 	var record history.Record
 	next := c.tip.Queue.Length
 	for _, tx := range block.Txs {
@@ -49,12 +48,10 @@ func (c *Core) post(block *protocol.Block) error {
 				Queued: true, QueueIndex: next, QueuedAt: block.Height,
 			}
 			draft.Add(record)
-			if next++; r.Kind == protocol.KindDeposit {
-				c.incoming[r.To] += r.Amount
-			}
+			next++
 		} else if claim := tx.Claim; claim != nil {
 			record = history.Record{
-				Step: history.Claimed, ID: claim.Burn.Request, Kind: protocol.KindBurn,
+				Step: history.Claimed, ID: claim.Burn.Request, Kind: kindOf(&claim.Burn),
 				To: claim.Burn.Recipient, Amount: claim.Burn.Amount, Burn: claim.Index,
 			}
 			draft.Add(record)
@@ -62,6 +59,14 @@ func (c *Core) post(block *protocol.Block) error {
 	}
 	c.tip = block.Header
 	return draft.Commit()
+}
+
+// kindOf returns the kind of the request that made a burn.
+func kindOf(burn *protocol.Burn) protocol.Kind {
+	if burn.Exit {
+		return protocol.KindExit
+	}
+	return protocol.KindBurn
 }
 
 // record moves the pending receipts into the history.
@@ -90,10 +95,10 @@ func (c *Core) executed(poster protocol.Kind, receipt *rollup.Receipt) history.R
 	}
 	// A batch's request to an unopened payee fails before its signature counts.
 	signed := receipt.Queued || receipt.Failure != protocol.BadSignature && receipt.Failure != protocol.UnknownPayee
-	if r.Kind.OnRollup() && signed && receipt.Failure != protocol.UnknownAccount {
+	if r.Kind != protocol.KindDeposit && signed && receipt.Failure != protocol.UnknownAccount {
 		record.Parties[0] = history.Party{Listed: true, Account: receipt.Sender}
 	}
-	if r.Kind != protocol.KindBurn && receipt.Failure == "" && !(record.Parties[0].Listed && r.From == r.To) {
+	if !r.Kind.Burns() && receipt.Failure == "" && !(record.Parties[0].Listed && r.From == r.To) {
 		record.Parties[1] = history.Party{Listed: true, Account: receipt.Payee}
 	}
 	return record

@@ -9,6 +9,8 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/node"
+	"github.com/kestrel-transit/kestrel/internal/node/fair"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -22,10 +24,16 @@ const (
 	maxEvents      = 2048 // in one message, which makes it less than 1 MB
 
 	// maxQueries bounds the calls being worked on, and so the memory of their
-	// answers and how long a block waits for them. Others wait their turn.
+	// answers and how long a block waits for them. Others wait, and take turns by address.
 	maxQueries = 16
+	// maxWaiting bounds the calls that wait for a turn, by the IDs that they hold. Each
+	// call counts as callWeight more, so there is room for 16,384 small ones or 252 large.
+	maxWaiting = 1 << 20
+	callWeight = 64
 	// maxWatchers bounds the streams, each of which reads every record.
 	maxWatchers = 1024
+	// tenure is how long an address's only call or stream is safe from a newcomer, when there is no room for both.
+	tenure = time.Minute
 	// A stream sits out a reorg or a hiccup for this long before it gives up, and
 	// sends its subscriber to another follower.
 	watchPatience = 5 * time.Second
@@ -47,13 +55,13 @@ func (f *follower) GetAccount(ctx context.Context, request *kestrelv1.GetAccount
 	if err != nil {
 		return nil, err
 	}
-	return askCurrent(ctx, f, func(core *Core) (*kestrelv1.GetAccountResponse, error) { return core.Account(&key) })
+	return askCurrent(ctx, f, 0, func(core *Core) (*kestrelv1.GetAccountResponse, error) { return core.Account(&key) })
 }
 
 // ListAccounts implements kestrelv1.FollowerServiceHandler.
 func (f *follower) ListAccounts(ctx context.Context, request *kestrelv1.ListAccountsRequest) (*kestrelv1.ListAccountsResponse, error) {
 	limit := int(min(cmp.Or(request.Limit, maxAccounts), maxAccounts))
-	return askCurrent(ctx, f, func(core *Core) (*kestrelv1.ListAccountsResponse, error) {
+	return askCurrent(ctx, f, 0, func(core *Core) (*kestrelv1.ListAccountsResponse, error) {
 		return core.Accounts(request.FromIndex, limit)
 	})
 }
@@ -64,7 +72,7 @@ func (f *follower) GetStatus(ctx context.Context, request *kestrelv1.GetStatusRe
 	if err != nil {
 		return nil, err
 	}
-	return ask(ctx, f, func(core *Core, behind string) (*kestrelv1.GetStatusResponse, error) { return core.Status(ids, behind) })
+	return ask(ctx, f, len(ids), func(core *Core, behind string) (*kestrelv1.GetStatusResponse, error) { return core.Status(ids, behind) })
 }
 
 // GetHistory implements kestrelv1.FollowerServiceHandler.
@@ -74,7 +82,7 @@ func (f *follower) GetHistory(ctx context.Context, request *kestrelv1.GetHistory
 		return nil, err
 	}
 	limit := int(min(cmp.Or(request.Limit, usualReceipts), maxReceipts))
-	return askCurrent(ctx, f, func(core *Core) (*kestrelv1.GetHistoryResponse, error) {
+	return askCurrent(ctx, f, 0, func(core *Core) (*kestrelv1.GetHistoryResponse, error) {
 		return core.History(&key, request.Cursor, limit)
 	})
 }
@@ -86,7 +94,7 @@ func (f *follower) GetClaims(ctx context.Context, request *kestrelv1.GetClaimsRe
 		return nil, err
 	}
 	if request.Recipient == "" {
-		return askCurrent(ctx, f, func(core *Core) (*kestrelv1.GetClaimsResponse, error) { return core.Claims(ids) })
+		return askCurrent(ctx, f, len(ids), func(core *Core) (*kestrelv1.GetClaimsResponse, error) { return core.Claims(ids) })
 	}
 	if len(ids) > 0 {
 		return nil, protocol.Malformed.With("give either IDs or a recipient")
@@ -95,7 +103,7 @@ func (f *follower) GetClaims(ctx context.Context, request *kestrelv1.GetClaimsRe
 	if err != nil {
 		return nil, err
 	}
-	return askCurrent(ctx, f, func(core *Core) (*kestrelv1.GetClaimsResponse, error) {
+	return askCurrent(ctx, f, 0, func(core *Core) (*kestrelv1.GetClaimsResponse, error) {
 		return core.ClaimsFor(&recipient, protocol.BurnIndex(request.FromIndex), maxNames)
 	})
 }
@@ -111,10 +119,11 @@ func (f *follower) Watch(ctx context.Context, request *kestrelv1.WatchRequest, s
 	for _, key := range keys {
 		filter[key] = true
 	}
-	defer f.watchers.Add(-1)
-	if f.watchers.Add(1) > maxWatchers {
-		return protocol.Busy.With("this follower has %d subscribers", maxWatchers)
+	ctx, leave, err := occupy(ctx, &f.watchers, 1)
+	if err != nil {
+		return err
 	}
+	defer leave()
 	for cursor, sent := request.Cursor, ""; ctx.Err() == nil; {
 		outdated := f.progress().Outdated
 		page, err := f.nextPage(ctx, cursor, filter)
@@ -132,12 +141,12 @@ func (f *follower) Watch(ctx context.Context, request *kestrelv1.WatchRequest, s
 			pause(ctx, outdated, silenceLimit) // and then check that the silence is the chain's
 		}
 	}
-	return protocol.Unavailable.With("the stream was ended")
+	return whyEnded(ctx)
 }
 
 func (f *follower) nextPage(ctx context.Context, cursor string, filter Filter) (Page, error) {
 	for deadline := time.Now().Add(watchPatience); ; pause(ctx, nil, watchRetry) {
-		page, err := askCurrent(ctx, f, func(core *Core) (Page, error) { return core.Events(cursor, filter, maxEvents) })
+		page, err := askCurrent(ctx, f, 0, func(core *Core) (Page, error) { return core.Events(cursor, filter, maxEvents) })
 		if !errors.Is(err, protocol.Unavailable) || ctx.Err() != nil || time.Now().After(deadline) {
 			return page, err
 		}
@@ -153,14 +162,43 @@ func pause(ctx context.Context, wake <-chan struct{}, atMost time.Duration) {
 	}
 }
 
-// ask gives a query its turn, and tells it why the follower is behind, if it is.
-func ask[Answer any](ctx context.Context, f *follower, query func(core *Core, behind string) (Answer, error)) (answer Answer, err error) {
-	select {
-	case f.turns <- struct{}{}:
-		defer func() { <-f.turns }()
-	case <-ctx.Done():
-		return answer, protocol.Unavailable.With("the call ended before its turn came")
+var errNoRoom = protocol.Busy.With("this follower is full, and your address has had its share")
+
+// occupy takes room for a call until leave is called. The context that it returns ends
+// if the room is taken away again, for an address that has less.
+func occupy(call context.Context, room *fair.Quota, size int) (ctx context.Context, leave func(), err error) {
+	ctx, cancel := context.WithCancelCause(call)
+	hold := room.Take(node.Caller(call).Source(), size, func() { cancel(errNoRoom) })
+	if hold == nil {
+		cancel(nil)
+		return nil, nil, errNoRoom
 	}
+	return ctx, func() {
+		hold.Release()
+		cancel(nil)
+	}, nil
+}
+
+// whyEnded is the answer to a call whose context has ended.
+func whyEnded(ctx context.Context) error {
+	if context.Cause(ctx) == errNoRoom {
+		return errNoRoom
+	}
+	return protocol.Unavailable.With("the call was ended")
+}
+
+// ask gives a query about so many IDs its turn, and tells it why the follower is behind, if it is.
+func ask[Answer any](call context.Context, f *follower, ids int, query func(core *Core, behind string) (Answer, error)) (answer Answer, err error) {
+	ctx, leave, err := occupy(call, &f.waiting, callWeight+ids)
+	if err != nil {
+		return answer, err
+	}
+	defer leave()
+	endTurn, err := f.turns.Begin(ctx, node.Caller(ctx).Source())
+	if err != nil {
+		return answer, whyEnded(ctx)
+	}
+	defer endTurn()
 	core := f.answering()
 	if core == nil {
 		return answer, errRebuilding
@@ -169,8 +207,8 @@ func ask[Answer any](ctx context.Context, f *follower, query func(core *Core, be
 }
 
 // askCurrent is ask for a query whose answer would mislead if it were old.
-func askCurrent[Answer any](ctx context.Context, f *follower, query func(*Core) (Answer, error)) (Answer, error) {
-	return ask(ctx, f, func(core *Core, behind string) (answer Answer, err error) {
+func askCurrent[Answer any](ctx context.Context, f *follower, ids int, query func(*Core) (Answer, error)) (Answer, error) {
+	return ask(ctx, f, ids, func(core *Core, behind string) (answer Answer, err error) {
 		if behind != "" {
 			return answer, protocol.Unavailable.With("%s", behind)
 		}

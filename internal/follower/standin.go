@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/account"
 	"github.com/kestrel-transit/kestrel/internal/follower/history"
 	"github.com/kestrel-transit/kestrel/internal/follower/overview"
@@ -31,6 +33,8 @@ const (
 	replayPerWorker = 2_000_000
 	// blockWeight is how many requests an empty block counts as.
 	blockWeight = 10
+	// burnsPerPage is the most burns that a stand-in asks for, and holds, at once.
+	burnsPerPage = 16 << 10
 )
 
 var errRelieved = errors.New("the follower has caught up with its stand-in")
@@ -45,29 +49,91 @@ type origin struct {
 // inheritance is what a stand-in takes from the base chain in place of its past.
 type inheritance struct {
 	snapshot *light.Snapshot
-	anchor   protocol.Header   // of the snapshot's block
-	payouts  []protocol.Height // for each of its burns
+	anchor   protocol.Header // of the snapshot's block
+	burns    burnSource
 }
 
-func fetchInheritance(ctx context.Context, base light.Base, genesis *account.Genesis, run parallel.Runner) (from inheritance, err error) {
-	if from.snapshot, err = light.FetchSnapshot(ctx, base, genesis, run); err != nil {
-		return from, err
+// burnSource is the part of a [client.Base] that tells of old burns.
+type burnSource interface {
+	BurnLog(ctx context.Context, from protocol.BurnIndex, limit int) ([]protocol.Burn, error)
+	Payouts(context.Context, ...protocol.BurnIndex) ([]protocol.Height, error)
+}
+
+func fetchInheritance(ctx context.Context, base *client.Base, genesis *account.Genesis, run parallel.Runner) (inheritance, error) {
+	snapshot, err := light.FetchSnapshot(ctx, base, genesis, run)
+	if err != nil {
+		return inheritance{}, fmt.Errorf("fetching a checkpoint: %w", err)
 	}
-	if from.anchor, err = base.Header(ctx, from.snapshot.Height); err != nil {
-		return from, err
+	anchor, err := base.Header(ctx, snapshot.Height)
+	if err != nil {
+		return inheritance{}, fmt.Errorf("fetching the checkpoint's header: %w", err)
 	}
-	burns := make([]protocol.BurnIndex, from.snapshot.Commitment.Burns)
-	for i := range burns {
-		burns[i] = protocol.BurnIndex(i)
+	return inheritance{snapshot: snapshot, anchor: anchor, burns: base}, nil
+}
+
+// fetchBurns returns one page of the burns that the snapshot counts.
+func (from *inheritance) fetchBurns(ctx context.Context, first protocol.BurnIndex) ([]protocol.Burn, error) {
+	limit := int(min(from.snapshot.Commitment.Burns-first, burnsPerPage))
+	for deadline := time.Now().Add(silenceLimit); ; pause(ctx, nil, pollInterval) {
+		burns, err := from.burns.BurnLog(ctx, first, limit)
+		if err != nil {
+			return nil, fmt.Errorf("fetching the burns from %d: %w", first, err)
+		}
+		if len(burns) > 0 {
+			return burns[:min(len(burns), limit)], nil
+		}
+		// The node that answers now may trail the one that gave the checkpoint.
+		if time.Now().After(deadline) {
+			return nil, protocol.Unavailable.With("the base chain does not have burn %d of its own checkpoint", first)
+		}
 	}
-	from.payouts, err = base.Payouts(ctx, burns...)
-	return from, err
+}
+
+// copyBurns makes the snapshot's burns and their payouts the first block of an
+// empty history. It holds one page of them at a time.
+func (from *inheritance) copyBurns(ctx context.Context, past *history.History) error {
+	settled := &from.snapshot.Commitment
+	draft, err := past.Begin(&from.anchor)
+	if err != nil {
+		return err
+	}
+	for first := protocol.BurnIndex(0); first < settled.Burns; {
+		burns, err := from.fetchBurns(ctx, first)
+		if err != nil {
+			return err
+		}
+		if err := past.AddBurns(first, burns); err != nil {
+			return err
+		}
+		indexes := make([]protocol.BurnIndex, len(burns))
+		for i := range indexes {
+			indexes[i] = first + protocol.BurnIndex(i)
+		}
+		payouts, err := from.burns.Payouts(ctx, indexes...)
+		if err != nil {
+			return fmt.Errorf("fetching the payouts from burn %d: %w", first, err)
+		}
+		for i := range burns {
+			burn := &burns[i]
+			record := history.Record{Step: history.Inherited, ID: burn.Request, Kind: kindOf(burn), To: burn.Recipient, Amount: burn.Amount, Burn: indexes[i]}
+			draft.Add(record)
+			if paid := payouts[i]; paid != 0 && paid <= settled.Height { // later ones will be replayed, and may be reorged
+				record.Step = history.Claimed
+				draft.Add(record)
+			}
+		}
+		first += protocol.BurnIndex(len(burns))
+	}
+	if err := past.CheckBurns(settled); err != nil {
+		return protocol.BadProof.With("the burns that came with the checkpoint of block %d are not its own: %v", settled.Height, err)
+	}
+	return draft.Commit()
 }
 
 // newStandIn returns a Core that starts from a checkpoint, with an empty history.
 // It counts as replaying, and so answers nothing, until it has come to the header
 // that records the checkpoint's roots. There it halts unless they are the same.
-func newStandIn(genesis *account.Genesis, from inheritance, past *history.History, run parallel.Runner) (*Core, error) {
+func newStandIn(ctx context.Context, genesis *account.Genesis, from inheritance, past *history.History, run parallel.Runner) (*Core, error) {
 	state, settled := from.snapshot.State, from.snapshot.Commitment
 	// No root covers the entries that are waiting, but the queue's own hash does.
 	queue := state.Processed()
@@ -78,19 +144,7 @@ func newStandIn(genesis *account.Genesis, from inheritance, past *history.Histor
 		return nil, protocol.BadProof.With("the checkpoint of block %d does not hold that block's queue", settled.Height)
 	}
 	past.StartAt(settled.Height, settled.Position)
-	draft, err := past.Begin(&from.anchor)
-	if err != nil {
-		return nil, err
-	}
-	for i, burn := range from.snapshot.Burns() {
-		record := history.Record{Step: history.Inherited, ID: burn.Request, Kind: protocol.KindBurn, To: burn.Recipient, Amount: burn.Amount, Burn: protocol.BurnIndex(i)}
-		draft.Add(record)
-		if paid := from.payouts[i]; paid != 0 && paid <= settled.Height { // later ones will be replayed, and may be reorged
-			record.Step = history.Claimed
-			draft.Add(record)
-		}
-	}
-	if err := draft.Commit(); err != nil {
+	if err := from.copyBurns(ctx, past); err != nil {
 		return nil, err
 	}
 	c := emptyCore(genesis, past, run)
@@ -105,12 +159,13 @@ func (c *Core) incomplete() error {
 }
 
 // mayPredate reports whether a stand-in could lack the record that says how a
-// request stands. A request takes effect only once, and a deposit is mined only once.
+// request stands. A request takes effect only once, and a deposit or an exit is mined only once.
 func mayPredate(trace history.Trace) bool {
 	if found := trace.Standing; found != nil {
-		return !found.TookEffect() && found.Kind != protocol.KindDeposit
+		return !found.TookEffect() && found.Kind.OnRollup()
 	}
-	return trace.Orphaned == nil || trace.Orphaned.Kind != protocol.KindDeposit
+	orphaned := trace.Orphaned
+	return orphaned == nil || orphaned.Kind.OnRollup() || orphaned.Step == history.Claimed
 }
 
 // cover runs a stand-in for as long as core needs one, if it does. A failure
@@ -171,7 +226,7 @@ func (f *follower) fetchStandIn(ctx context.Context, dir string) (*store, error)
 	if fresh.history, err = history.Open(vfs.Default, dir, nil); err != nil {
 		return nil, err
 	}
-	if fresh.core, err = newStandIn(f.Genesis, from, fresh.history, run); err != nil {
+	if fresh.core, err = newStandIn(ctx, f.Genesis, from, fresh.history, run); err != nil {
 		return nil, errors.Join(err, fresh.history.Close())
 	}
 	return fresh, nil

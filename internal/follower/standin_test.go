@@ -1,6 +1,7 @@
 package follower
 
 import (
+	"context"
 	"errors"
 	"math"
 	"slices"
@@ -24,18 +25,38 @@ import (
 func inherit(w *scenario.World, height protocol.Height) inheritance {
 	var checkpoint settlement.Checkpoint
 	check(codec.Decode(codec.Encode(w.Fork[height].Engine.Checkpoint.Write), func(r *codec.Reader) { checkpoint = settlement.ReadCheckpoint(r, w.Genesis) }))
-	from := inheritance{snapshot: light.NewSnapshot(settlement.NewEngine(checkpoint, parallel.Serial)), anchor: w.Fork[height].Block.Header}
-	paid := paidBurns(w)
-	for _, burn := range from.snapshot.Burns() {
-		from.payouts = append(from.payouts, protocol.Height(paid[burn.Request]))
+	return inheritance{
+		snapshot: light.NewSnapshot(settlement.NewEngine(checkpoint, parallel.Serial)),
+		anchor:   w.Fork[height].Block.Header,
+		burns:    &pagedBurns{burns: slices.Clone(w.Tip().Engine.Burns()), paid: paidBurns(w)},
 	}
-	return from
+}
+
+// pagedBurns is a base node that gives two burns at a time, and may have more than a checkpoint.
+type pagedBurns struct {
+	burns []protocol.Burn
+	paid  map[protocol.Hash]uint64
+}
+
+func (p *pagedBurns) BurnLog(_ context.Context, from protocol.BurnIndex, limit int) ([]protocol.Burn, error) {
+	rest := p.burns[from:]
+	return rest[:min(len(rest), limit, 2)], nil
+}
+
+func (p *pagedBurns) Payouts(_ context.Context, indexes ...protocol.BurnIndex) (heights []protocol.Height, err error) {
+	if len(indexes) > 2 {
+		return nil, errors.New("asked for the payouts of more than a page")
+	}
+	for _, index := range indexes {
+		heights = append(heights, protocol.Height(p.paid[p.burns[index].Request]))
+	}
+	return heights, nil
 }
 
 func standInFrom(w *scenario.World, from inheritance) (m *machine, err error) {
 	m = &machine{genesis: w.Genesis, disk: vfs.NewCrashableMem()}
 	m.past = must(history.Open(m.disk, "/", nil))
-	m.Core, err = newStandIn(w.Genesis, from, m.past, parallel.Workers(2))
+	m.Core, err = newStandIn(context.Background(), w.Genesis, from, m.past, parallel.Workers(2))
 	return m, err
 }
 
@@ -180,6 +201,22 @@ func TestAStandInBelievesNoCheckpointThatAHeaderHasNotVouchedFor(t *testing.T) {
 	}
 	if err := robbed.Extend(s.world.Tip().Block); !errors.Is(err, ErrDiverged) {
 		t.Fatalf("P6: at the header, it says %v", err)
+	}
+}
+
+func TestAStandInBelievesNoBurnThatItsCheckpointDoesNotCover(t *testing.T) {
+	s := newStage(t)
+	var burns []*protocol.Tx
+	for nonce := range protocol.Nonce(5) {
+		burns = append(burns, request(s.genesis.Chain, protocol.KindBurn, scenario.Bob, scenario.Bob, 1, nonce))
+	}
+	s.mine(74, s.batch(burns...))
+	for i := range burns {
+		from := inherit(s.world, 10)
+		from.burns.(*pagedBurns).burns[i].Recipient = scenario.Carol.Key()
+		if _, err := standInFrom(s.world, from); !errors.Is(err, protocol.BadProof) {
+			t.Fatalf("burn %d with another recipient gives %v", i, err)
+		}
 	}
 }
 

@@ -51,17 +51,15 @@ func openStore(dir string, genesis *account.Genesis, rebuild bool, run parallel.
 			return nil, err
 		}
 	}
-	var from *Checkpoint
-	var snapshot *history.Snapshot
-	if encoded, err := os.ReadFile(s.path); err == nil {
-		if from, err = DecodeCheckpoint(encoded, genesis); err != nil {
-			return nil, err
-		}
-		snapshot, s.restorable = from.History, true
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return nil, errors.Join(history.ErrDamaged, err)
+	from, err := loadCheckpoint(s.path, genesis)
+	if err != nil {
+		return nil, err
 	}
-	var err error
+	var snapshot *history.Snapshot
+	if from != nil {
+		snapshot = from.History
+		s.restorable = true
+	}
 	if s.history, err = history.Open(vfs.Default, dir, snapshot); err != nil {
 		return nil, err
 	}
@@ -69,6 +67,23 @@ func openStore(dir string, genesis *account.Genesis, rebuild bool, run parallel.
 		return nil, errors.Join(err, s.history.Close())
 	}
 	return s, nil
+}
+
+// loadCheckpoint returns nil if there is no such file.
+func loadCheckpoint(path string, genesis *account.Genesis) (*Checkpoint, error) {
+	file, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, errors.Join(history.ErrDamaged, err)
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, errors.Join(history.ErrDamaged, err)
+	}
+	return ReadCheckpoint(file, info.Size(), genesis)
 }
 
 // saveIfDue starts a save in the background, and reports the failure of an earlier one.

@@ -12,39 +12,88 @@ import (
 )
 
 // verdicts remembers which signatures of each batch are forged, so that it is
-// checked once however often it is run: at the tip, after each reorg or restart,
-// and when it becomes final.
+// checked once however often it is run: at the tip, after a reorg or restart, and
+// when it becomes final. It holds the batches of the blocks that are not final, and
+// those that the latest reorg orphaned, which are likely to be posted again.
 type verdicts struct {
-	mu     sync.Mutex
-	forged map[protocol.BatchRef][]bool // nil for a batch without forgeries
+	mu    sync.Mutex
+	known map[protocol.BatchRef]verdict
+}
+
+type verdict struct {
+	forged []bool          // nil for a batch without forgeries
+	height protocol.Height // of the highest block that has held the batch, on any fork
 }
 
 func (v *verdicts) get(batch *protocol.Tx) (forged []bool, known bool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	forged, known = v.forged[batch.BatchRef()]
-	return forged, known
+	found, known := v.known[batch.BatchRef()]
+	return found.forged, known
 }
 
-func (v *verdicts) set(batch *protocol.Tx, forged []bool) {
+// renew reports whether a batch has a verdict, and if so keeps it until height is final.
+func (v *verdicts) renew(batch *protocol.Tx, height protocol.Height) bool {
+	forged, known := v.get(batch)
+	if known {
+		v.set(batch.BatchRef(), forged, height)
+	}
+	return known
+}
+
+func (v *verdicts) set(batch protocol.BatchRef, forged []bool, height protocol.Height) {
 	if !slices.Contains(forged, true) {
 		forged = nil
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.forged[batch.BatchRef()] = forged
+	if v.known == nil {
+		v.known = map[protocol.BatchRef]verdict{}
+	}
+	v.known[batch] = verdict{forged: forged, height: max(height, v.known[batch].height)}
 }
 
-func (v *verdicts) forgetUpTo(final protocol.BatchRef) {
+// forgetUpTo forgets the batches that no block above a height has held.
+func (v *verdicts) forgetUpTo(final protocol.Height) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	maps.DeleteFunc(v.forged, func(batch protocol.BatchRef, _ []bool) bool { return batch.Number <= final.Number })
+	maps.DeleteFunc(v.known, func(_ protocol.BatchRef, found verdict) bool { return found.height <= final })
 }
 
-func (v *verdicts) clone() map[protocol.BatchRef][]bool {
+// keepOnly forgets the batches that are in none of the blocks.
+func (v *verdicts) keepOnly(blocks []keptBlock) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return maps.Clone(v.forged)
+	kept := map[protocol.BatchRef]verdict{}
+	for _, block := range blocks {
+		for _, tx := range block.batches.Txs {
+			if tx.Batch == nil {
+				continue
+			}
+			if found, known := v.known[tx.BatchRef()]; known {
+				kept[tx.BatchRef()] = found
+			}
+		}
+	}
+	v.known = kept
+}
+
+// saved returns the verdicts as a checkpoint holds them.
+func (v *verdicts) saved() map[protocol.BatchRef][]bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	saved := make(map[protocol.BatchRef][]bool, len(v.known))
+	for batch, found := range v.known {
+		saved[batch] = found.forged
+	}
+	return saved
+}
+
+// restore reverses saved, given the tip of the checkpoint.
+func (v *verdicts) restore(saved map[protocol.BatchRef][]bool, tip protocol.Height) {
+	for batch, forged := range saved {
+		v.set(batch, forged, tip)
+	}
 }
 
 // numbered is the keys that had an index at the tip.
@@ -64,14 +113,12 @@ func (c *Core) Check(block *protocol.Block) {
 	}
 	var batches []*protocol.Tx
 	for _, tx := range block.Txs {
-		if tx.Batch != nil {
-			if _, known := c.verdicts.get(tx); !known {
-				batches = append(batches, tx)
-			}
+		if tx.Batch != nil && !c.verdicts.renew(tx, block.Height) {
+			batches = append(batches, tx)
 		}
 	}
 	for i, forged := range settlement.FindForgeries(c.checking, at.keys, batches) {
-		c.verdicts.set(batches[i], forged)
+		c.verdicts.set(batches[i].BatchRef(), forged, block.Height)
 	}
 }
 
@@ -79,8 +126,7 @@ func (c *Core) Check(block *protocol.Block) {
 func (c *Core) judge(state *rollup.State, batch *protocol.Tx) []bool {
 	forged, known := c.verdicts.get(batch)
 	if !known {
-		forged = settlement.CheckSignatures(c.run)(state, batch)
-		c.verdicts.set(batch, forged)
+		return settlement.CheckSignatures(c.run)(state, batch)
 	}
 	return forged
 }

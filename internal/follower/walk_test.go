@@ -226,7 +226,7 @@ func auditAccount(t *rapid.T, w *scenario.World, core *Core, key protocol.Key) {
 			if r.GetPosition() >= above {
 				t.Fatalf("position %d follows %d in a history", r.GetPosition(), above)
 			}
-			if above = r.GetPosition(); r.Failure == "" && r.Kind != "burn" && r.To == key.String() {
+			if above = r.GetPosition(); r.Failure == "" && r.Kind != "burn" && r.Kind != "exit" && r.To == key.String() {
 				balance += r.Amount
 			}
 			if r.Failure == "" && r.Kind != "deposit" && r.From == key.String() {

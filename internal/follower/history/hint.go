@@ -30,7 +30,12 @@ func hint[N ~uint64](table uint64, name []byte, rank uint64, counter N) index.Pa
 	return index.Pair{Name: binary.BigEndian.Uint64(name[len(name)-8:]), Value: table<<tableShift | rank<<rankShift | uint64(counter)}
 }
 
-func (h *History) hintRecord(r *Record, at address) {
+// hintsPerAdd is how many hints of one block gather before the index gets them. The
+// first block of a follower that starts from a checkpoint holds every burn ever made.
+const hintsPerAdd = 256 << 10
+
+// hintRecord indexes a record of the block that begins at first.
+func (h *History) hintRecord(r *Record, at, first address) error {
 	rank := uint64(rankDecisive)
 	if r.Failure != "" && !r.Queued {
 		rank = rankFailedAtGate
@@ -39,6 +44,13 @@ func (h *History) hintRecord(r *Record, at address) {
 	if r.Burned() {
 		h.hints = append(h.hints, hint(tableRecipients, r.To[:], rankDecisive, r.Burn))
 	}
+	if len(h.hints) < hintsPerAdd {
+		return nil
+	}
+	// The index reaches no further yet, so a crash has the whole block indexed again.
+	hints := h.hints
+	h.hints = hints[:0]
+	return h.indexed(h.index.Add(hints, uint64(first)))
 }
 
 // indexBlock hands the index a block's hints, and the address that they reach to.

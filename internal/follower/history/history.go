@@ -1,14 +1,17 @@
 // Package history is a follower's memory of what every block did, on every fork
 // that it has seen.
 //
-// It has three parts. The log is one file of equal slots: a block's records,
+// It has four parts. The log is one file of equal slots: a block's records,
 // then its seal. Nothing is ever taken out of it, so a block that a reorg
 // orphaned can still be read, and taken back record by record. The branch says
 // which of the log's blocks are the current chain, and where each account's
 // newest record is; records link back to the account's earlier ones. The index
 // leads from a request's ID to its records, with one pair for each. It only gives
 // hints, which are checked against the log and the branch, so a reorg or a crash
-// never has to delete from it.
+// never has to delete from it. The burn log holds the final burns and their tree.
+//
+// Memory holds eight bytes for each account, the blocks that are not final, and
+// buffers and caches of fixed size. All that grows with the chain is in files.
 //
 // Nothing is synced until a snapshot is taken. Whatever a crash loses after that
 // is computed again from the base chain.
@@ -23,6 +26,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/kestrel-transit/kestrel/internal/burnlog"
 	"github.com/kestrel-transit/kestrel/internal/follower/history/index"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -35,10 +39,12 @@ var ErrDamaged = errors.New("the history is damaged")
 const slotsPerAccess = 1024
 
 // History is the log, its index and the current branch. Any number of goroutines
-// may read it while nobody is in Rewind or between Begin and Commit.
+// may read it while nobody is in Rewind or Finalize, or between Begin and Commit.
+// AddBurns and CheckBurns may run beside anything but Close.
 type History struct {
 	log    vfs.File
 	index  *index.Index
+	burns  *burnlog.Log
 	damage atomic.Pointer[error]
 	buffer []byte       // for the open Draft
 	hints  []index.Pair // likewise
@@ -46,7 +52,7 @@ type History struct {
 	tail   tail
 	base   protocol.Height
 	origin protocol.Position // the first after the block at base
-	branch []span            // by height, from base
+	branch branch            // from base
 	heads  heads             // by account: its newest record on the branch
 }
 
@@ -55,15 +61,6 @@ type tail struct {
 	next address
 	sum  uint32
 }
-
-// span places one block of the branch. Its Executed records come first.
-type span struct {
-	first    address
-	records  uint64
-	position protocol.Position // the next after this block
-}
-
-func (s span) seal() address { return s.first + address(s.records) }
 
 // Draft is a block being added to the branch.
 type Draft struct {
@@ -80,7 +77,7 @@ func (h *History) StartAt(height protocol.Height, position protocol.Position) {
 	h.base, h.origin = height, position
 }
 
-func (h *History) next() protocol.Height { return h.base + protocol.Height(len(h.branch)) }
+func (h *History) next() protocol.Height { return h.base + protocol.Height(h.branch.len()) }
 
 // Begin starts the block that follows the branch, which starts with block 0. A
 // block that the log already has, from before a restart, is not written twice:
@@ -93,8 +90,8 @@ func (h *History) Begin(header *protocol.Header) (*Draft, error) {
 		return nil, fmt.Errorf("the history needs block %d and was given block %d", h.next(), header.Height)
 	}
 	d := &Draft{history: h, block: Block{Height: header.Height, Hash: header.Hash(), Parent: header.Parent}, position: h.origin}
-	if len(h.branch) > 0 {
-		d.position = h.branch[len(h.branch)-1].position
+	if recent := h.branch.recent; len(recent) > 0 {
+		d.position = recent[len(recent)-1].position
 	}
 	known, found, err := h.FindBlock(d.block.Hash)
 	if err != nil {
@@ -126,7 +123,10 @@ func (d *Draft) Add(records ...Record) {
 			d.position++
 		}
 		if d.known == nil {
-			h.hintRecord(r, first+address(n))
+			r.height = d.block.Height
+			if d.err == nil {
+				d.err = h.hintRecord(r, first+address(n), d.block.first)
+			}
 			if h.buffer = r.appendSlot(h.buffer); len(h.buffer) >= slotsPerAccess*slotSize {
 				d.write()
 			}
@@ -149,7 +149,7 @@ func (d *Draft) Commit() error {
 		d.err = h.damaged(fmt.Errorf("block %d had %d records, and now has %d", d.block.Height, d.known.Records, added.records))
 	}
 	if d.err == nil {
-		h.branch = append(h.branch, added)
+		h.branch.recent = append(h.branch.recent, added)
 	}
 	return d.err
 }
@@ -170,10 +170,19 @@ func (d *Draft) write() {
 	h.buffer = h.buffer[:0]
 }
 
+// Finalize promises that no Rewind will go below a height on the branch, and so
+// lets the blocks below it leave memory. After an error the History can only be closed.
+func (h *History) Finalize(height protocol.Height) error {
+	return h.branch.store(uint64(height - h.base))
+}
+
 // Rewind takes the blocks above height off the branch. They stay in the log.
 func (h *History) Rewind(height protocol.Height) error {
+	if final := h.base + protocol.Height(h.branch.stored); height < final {
+		return fmt.Errorf("the history cannot go back to block %d, since block %d is final", height, final)
+	}
 	for h.next() > height+1 {
-		last := h.branch[len(h.branch)-1]
+		last := h.branch.recent[len(h.branch.recent)-1]
 		for left := last.records; left > 0; {
 			count := min(left, slotsPerAccess)
 			left -= count
@@ -189,13 +198,24 @@ func (h *History) Rewind(height protocol.Height) error {
 				}
 			}
 		}
-		h.branch = h.branch[:len(h.branch)-1]
+		h.branch.recent = h.branch.recent[:len(h.branch.recent)-1]
 	}
 	return nil
 }
 
-// Close closes the files, and syncs nothing.
-func (h *History) Close() error { return errors.Join(h.index.Close(), h.log.Close()) }
+// Close closes the files. It is no substitute for Sync.
+func (h *History) Close() (err error) {
+	if h.index != nil {
+		err = h.index.Close()
+	}
+	if h.burns != nil {
+		err = errors.Join(err, h.fromBurnLog(h.burns.Close()))
+	}
+	if h.branch.file != nil {
+		err = errors.Join(err, h.branch.file.Close())
+	}
+	return errors.Join(err, h.log.Close())
+}
 
 // damaged remembers that the disk cannot be trusted, and returns the error to report.
 func (h *History) damaged(cause error) error {
@@ -226,6 +246,18 @@ func (h *History) read(from address, count uint64) ([]Record, error) {
 		}
 	}
 	return records, nil
+}
+
+// spanAt returns the span of the branch's block at a height. It reports false if there is none.
+func (h *History) spanAt(height protocol.Height) (span, bool, error) {
+	if height < h.base || height >= h.next() {
+		return span{}, false, nil
+	}
+	s, err := h.branch.at(uint64(height - h.base))
+	if err != nil {
+		return span{}, false, h.damaged(err)
+	}
+	return s, true, nil
 }
 
 func (h *History) readSeal(at address) (Block, error) {

@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"testing"
 
@@ -30,7 +31,7 @@ func open(disk vfs.FS, from *Snapshot) (*History, error) {
 
 // add appends a block that observes the given IDs, and returns its hash.
 func add(h *History, fork uint64, ids ...protocol.Hash) protocol.Hash {
-	header := protocol.Header{Height: protocol.Height(len(h.branch)), Fork: fork}
+	header := protocol.Header{Height: h.next(), Fork: fork}
 	draft := must(h.Begin(&header))
 	for _, id := range ids {
 		draft.Add(Record{Step: Observed, ID: id, Queued: true})
@@ -112,7 +113,7 @@ func FuzzSlot(f *testing.F) {
 	record := Record{
 		Step: Executed, ID: protocol.Hash{1}, Kind: protocol.KindBurn, From: protocol.Key{2}, To: protocol.Key{3}, Amount: 1 << 63,
 		Failure: protocol.Expired, Poster: protocol.KindLastCall, Position: 1 << 47, Burn: 5, Queued: true, QueueIndex: 6, QueuedAt: 7,
-		Parties: [2]Party{{true, 8, 9}, {true, 1 << 31, 1 << 40}},
+		Parties: [2]Party{{true, 8, 9}, {true, 1 << 31, 1 << 40}}, height: 10,
 	}
 	block := Block{Height: 1, Hash: protocol.Hash{2}, Parent: protocol.Hash{3}, Records: 4, first: 5, sum: 6}
 	if must(decodeRecord(record.appendSlot(nil))) != record || must(decodeSeal(block.appendSlot(nil))) != block {
@@ -131,4 +132,36 @@ func FuzzSlot(f *testing.F) {
 			}
 		}
 	})
+}
+
+// P10: the first block of a follower that starts from a checkpoint has a record for every burn.
+func TestAHugeBlockIsIndexedAsItIsWritten(t *testing.T) {
+	dir := t.TempDir()
+	idOf := func(i int) (id protocol.Hash) {
+		binary.BigEndian.PutUint64(id[24:], uint64(i)*0x9e3779b97f4a7c15)
+		return id
+	}
+	const records = hintsPerAdd * 3 / 4 // each has two hints
+	h := must(Open(vfs.Default, dir, nil))
+	draft := must(h.Begin(&protocol.Header{}))
+	for i := range records {
+		id := idOf(i)
+		record := Record{Step: Inherited, ID: id, Burn: protocol.BurnIndex(i)}
+		copy(record.To[1:], id[:])
+		draft.Add(record)
+		if len(h.hints) > hintsPerAdd {
+			t.Fatalf("%d hints are waiting for the end of the block", len(h.hints))
+		}
+	}
+	check(errors.Join(draft.Commit(), h.log.Sync()))
+	snapshot := h.Snapshot()
+	check(h.Close()) // the index loses what it had not flushed
+
+	h = must(Open(vfs.Default, dir, snapshot))
+	defer h.Close()
+	for _, i := range []int{0, hintsPerAdd/2 - 1, hintsPerAdd / 2, records - 1} {
+		if burn := must(h.Trace([]protocol.Hash{idOf(i)}))[0].Burn; burn == nil || burn.Burn != protocol.BurnIndex(i) {
+			t.Errorf("burn %d is traced to %+v", i, burn)
+		}
+	}
 }

@@ -2,7 +2,6 @@ package history
 
 import (
 	"errors"
-	"sort"
 
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -61,9 +60,12 @@ func (h *History) trace(id *protocol.Hash, trace *Trace) error {
 		if record.ID != *id {
 			return true, nil
 		}
-		height, onBranch := h.heightOf(address(at))
+		onBranch, err := h.recordOnBranch(&record, address(at))
+		if err != nil {
+			return false, err
+		}
 		if onBranch {
-			trace.add(&Found{record, height})
+			trace.add(&Found{record, record.height})
 		} else if trace.Orphaned == nil {
 			trace.Orphaned = &record
 		}
@@ -72,11 +74,10 @@ func (h *History) trace(id *protocol.Hash, trace *Trace) error {
 	})
 }
 
-// heightOf finds the block of the branch that holds a record. A block is always
-// written after its parent, so addresses rise along the branch.
-func (h *History) heightOf(at address) (protocol.Height, bool) {
-	height := sort.Search(len(h.branch), func(i int) bool { return h.branch[i].seal() > at })
-	return h.base + protocol.Height(height), height < len(h.branch) && h.branch[height].first <= at
+// recordOnBranch reports whether the record at an address is part of the current chain.
+func (h *History) recordOnBranch(r *Record, at address) (bool, error) {
+	s, reached, err := h.spanAt(r.height)
+	return reached && s.holds(at), err
 }
 
 // BurnsFor returns up to limit places in the burn log, ascending from the given
@@ -107,12 +108,20 @@ func (h *History) FindBlock(hash protocol.Hash) (block Block, found bool, err er
 
 // BlockAt returns the block at a height that the branch has reached.
 func (h *History) BlockAt(height protocol.Height) (Block, error) {
-	return h.readSeal(h.branch[height-h.base].seal())
+	s, reached, err := h.spanAt(height)
+	if err != nil {
+		return Block{}, err
+	}
+	if !reached {
+		return Block{}, protocol.NotFound.With("the history has no block %d", height)
+	}
+	return h.readSeal(s.seal())
 }
 
 // OnBranch reports whether a block is part of the current chain.
-func (h *History) OnBranch(block *Block) bool {
-	return block.Height >= h.base && block.Height < h.next() && h.branch[block.Height-h.base].first == block.first
+func (h *History) OnBranch(block *Block) (bool, error) {
+	s, reached, err := h.spanAt(block.Height)
+	return reached && s.first == block.first, err
 }
 
 // Records returns count of a block's records, starting with number from.
@@ -122,11 +131,19 @@ func (h *History) Records(block *Block, from, count uint64) ([]Record, error) {
 
 // At returns the record on the branch that was executed at a position, or nil.
 func (h *History) At(position protocol.Position) (*Found, error) {
-	height := sort.Search(len(h.branch), func(i int) bool { return h.branch[i].position > position })
-	if height == 0 || height == len(h.branch) {
+	number, err := h.branch.executing(position)
+	if err != nil {
+		return nil, h.damaged(err)
+	}
+	if number == 0 || number == h.branch.len() {
 		return nil, nil
 	}
-	return h.found(h.branch[height].first + address(position-h.branch[height-1].position))
+	parent, parentErr := h.branch.at(number - 1)
+	block, blockErr := h.branch.at(number)
+	if err := errors.Join(parentErr, blockErr); err != nil {
+		return nil, h.damaged(err)
+	}
+	return h.found(block.first + address(position-parent.position))
 }
 
 // Newest returns the last record in an account's history, or nil.
@@ -154,13 +171,17 @@ func (h *History) found(at address) (*Found, error) {
 	if at == 0 {
 		return nil, nil
 	}
-	height, onBranch := h.heightOf(at)
-	if !onBranch {
-		return nil, h.damaged(errors.New("a link leads off the branch"))
-	}
 	records, err := h.read(at, 1)
 	if err != nil {
 		return nil, err
 	}
-	return &Found{records[0], height}, nil
+	record := &records[0]
+	onBranch, err := h.recordOnBranch(record, at)
+	if err != nil {
+		return nil, err
+	}
+	if !onBranch {
+		return nil, h.damaged(errors.New("a link leads off the branch"))
+	}
+	return &Found{*record, record.height}, nil
 }

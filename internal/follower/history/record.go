@@ -38,6 +38,8 @@ type Record struct {
 	QueuedAt   protocol.Height
 
 	Parties [2]Party // two different accounts, or fewer
+
+	height protocol.Height // of its block
 }
 
 // Party lists a record in an account's history.
@@ -52,7 +54,7 @@ func (r *Record) TookEffect() bool { return r.Step == Executed && r.Failure == "
 
 // Burned reports whether the request added to the burn log here, or is Inherited.
 func (r *Record) Burned() bool {
-	return r.TookEffect() && r.Kind == protocol.KindBurn || r.Step == Inherited
+	return r.TookEffect() && r.Kind.Burns() || r.Step == Inherited
 }
 
 // Block is a block that the log holds, on any fork. It is stored as a seal
@@ -74,7 +76,7 @@ type address uint64
 const (
 	// Counters take 6 bytes, which at 400,000 records a second last 22 years.
 	counterSize = 6
-	bodySize    = 5 + len(protocol.Hash{}) + 2*protocol.KeySize + 8 + 4*counterSize + 2*(4+counterSize)
+	bodySize    = 5 + len(protocol.Hash{}) + 2*protocol.KeySize + 8 + 5*counterSize + 2*(4+counterSize)
 	slotSize    = bodySize + crc32.Size
 )
 
@@ -89,6 +91,7 @@ const (
 var failures = []protocol.Code{
 	"", protocol.OutcomeUnknown, protocol.BadSignature, protocol.BadKey, protocol.ZeroAmount, protocol.Overflow,
 	protocol.Expired, protocol.NonceUsed, protocol.InsufficientFunds, protocol.UnknownAccount, protocol.UnknownPayee,
+	protocol.BelowFee,
 }
 
 var (
@@ -111,6 +114,7 @@ func (r *Record) appendSlot(b []byte) []byte {
 	b = append(append(append(b, r.ID[:]...), r.From[:]...), r.To[:]...)
 	b = binary.BigEndian.AppendUint64(b, uint64(r.Amount))
 	b = appendCounter(appendCounter(appendCounter(appendCounter(b, r.Position), r.Burn), r.QueueIndex), r.QueuedAt)
+	b = appendCounter(b, r.height)
 	for _, party := range r.Parties {
 		b = appendCounter(binary.BigEndian.AppendUint32(b, uint32(party.Account)), party.previous)
 	}
@@ -133,6 +137,7 @@ func decodeRecord(slot []byte) (Record, error) {
 	r.Amount = protocol.Amount(binary.BigEndian.Uint64(f.take(8)))
 	r.Position, r.Burn = protocol.Position(f.counter()), protocol.BurnIndex(f.counter())
 	r.QueueIndex, r.QueuedAt = protocol.QueueIndex(f.counter()), protocol.Height(f.counter())
+	r.height = protocol.Height(f.counter())
 	r.Parties[0] = Party{flags&flagFirstParty != 0, protocol.AccountIndex(f.uint32()), address(f.counter())}
 	r.Parties[1] = Party{flags&flagSecondParty != 0, protocol.AccountIndex(f.uint32()), address(f.counter())}
 	return r, nil

@@ -11,42 +11,58 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/kestrel-transit/kestrel/internal/burnlog"
 	"github.com/kestrel-transit/kestrel/internal/follower/history/index"
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
 	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// The files and directories of a History.
+const (
+	logFile    = "receipts"
+	branchFile = "branch"
+	indexDir   = "index"
+	burnsDir   = "burns"
 )
 
 // Snapshot is the part of a History that lives in memory. The owner stores it,
 // once a Sync that began after it was taken has returned.
 type Snapshot struct {
 	tail   tail
-	branch []span
+	stored uint64 // as in branch
+	recent []span
 	heads  heads
 }
 
 // Snapshot copies the branch. Only whoever adds blocks may call it, between two of them.
 func (h *History) Snapshot() *Snapshot {
-	return &Snapshot{h.tail, slices.Clone(h.branch), h.heads.clone()}
+	return &Snapshot{tail: h.tail, stored: h.branch.stored, recent: slices.Clone(h.branch.recent), heads: h.heads.clone()}
 }
 
 // Sync makes every committed block survive a power cut. Unlike the other
 // methods, it may run while blocks are being added.
 func (h *History) Sync() error {
-	if err := h.log.Sync(); err != nil {
-		return err
+	if err := errors.Join(h.log.Sync(), h.branch.file.Sync()); err != nil {
+		return fmt.Errorf("syncing the history: %w", err)
+	}
+	if err := h.burns.Sync(); err != nil {
+		return h.fromBurnLog(err)
 	}
 	return h.indexed(h.index.Flush())
 }
 
-// Blocks returns the length of the branch.
-func (s *Snapshot) Blocks() int { return len(s.branch) }
+// CanRewindTo reports whether the branch has a block so far above its first, and has not finalized the next.
+func (s *Snapshot) CanRewindTo(number uint64) bool {
+	return number >= s.stored && number-s.stored < uint64(len(s.recent))
+}
 
 // Write writes the snapshot.
 func (s *Snapshot) Write(w *codec.Writer) {
 	w.Uint(uint64(s.tail.next))
 	w.Uint(uint64(s.tail.sum))
-	w.Len(len(s.branch))
-	for _, block := range s.branch {
+	w.Uint(s.stored)
+	w.Len(len(s.recent))
+	for _, block := range s.recent {
 		w.Uint(uint64(block.first))
 		w.Uint(block.records)
 		w.Uint(uint64(block.position))
@@ -60,9 +76,9 @@ func (s *Snapshot) Write(w *codec.Writer) {
 
 // ReadSnapshot reads what Write wrote.
 func ReadSnapshot(r *codec.Reader) *Snapshot {
-	s := &Snapshot{tail: tail{address(r.Uint()), uint32(r.Uint())}}
+	s := &Snapshot{tail: tail{address(r.Uint()), uint32(r.Uint())}, stored: r.Uint()}
 	for range r.Each {
-		s.branch = append(s.branch, span{address(r.Uint()), r.Uint(), protocol.Position(r.Uint())})
+		s.recent = append(s.recent, span{address(r.Uint()), r.Uint(), protocol.Position(r.Uint())})
 	}
 	var account protocol.AccountIndex
 	for range r.Each {
@@ -75,28 +91,50 @@ func ReadSnapshot(r *codec.Reader) *Snapshot {
 // Open opens the history in dir, with the branch of a snapshot, which it takes
 // over. It fails with ErrDamaged if the files do not bear the snapshot out.
 //
-// Without a snapshot the branch is empty, and the index is built anew from as
-// much of the log as is sound, so that the orphans in that part are still known.
+// Without a snapshot the branch and the burn log are empty, and the index is built
+// anew from as much of the log as is sound, so that the orphans in that part are still known.
 func Open(fs vfs.FS, dir string, from *Snapshot) (*History, error) {
-	indexDir := fs.PathJoin(dir, "index")
 	if from == nil {
 		from = &Snapshot{tail: tail{next: 1}}
-		if err := fs.RemoveAll(indexDir); err != nil {
-			return nil, err
+		if err := errors.Join(fs.RemoveAll(fs.PathJoin(dir, indexDir)), fs.RemoveAll(fs.PathJoin(dir, burnsDir))); err != nil {
+			return nil, fmt.Errorf("clearing the history: %w", err)
 		}
 	}
-	log, err := fs.OpenReadWrite(fs.PathJoin(dir, "receipts"), vfs.WriteCategoryUnspecified)
+	log, err := fs.OpenReadWrite(fs.PathJoin(dir, logFile), vfs.WriteCategoryUnspecified)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("opening the receipts: %w", err)
 	}
-	h := &History{log: log, branch: from.branch, heads: from.heads}
-	if h.index, err = index.Open(fs, indexDir); err != nil {
-		return nil, errors.Join(h.damaged(err), log.Close())
-	}
-	if err := errors.Join(h.recover(from.tail), index.SyncDir(fs, dir)); err != nil {
+	h := &History{log: log, heads: from.heads}
+	h.branch.stored = from.stored
+	h.branch.recent = from.recent
+	if err := h.load(fs, dir, from.tail); err != nil {
 		return nil, errors.Join(err, h.Close())
 	}
 	return h, nil
+}
+
+// load opens all that belongs with the log.
+func (h *History) load(fs vfs.FS, dir string, synced tail) error {
+	spans, err := fs.OpenReadWrite(fs.PathJoin(dir, branchFile), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return fmt.Errorf("opening the branch: %w", err)
+	}
+	h.branch.file = spans
+	if stored := h.branch.stored; stored > 0 {
+		// A file that is missing, or is an older copy, lacks the last of them.
+		if _, err := h.branch.at(stored - 1); err != nil {
+			return h.damaged(err)
+		}
+	}
+	h.burns, err = burnlog.Open(fs, fs.PathJoin(dir, burnsDir))
+	if err != nil {
+		return h.fromBurnLog(err)
+	}
+	h.index, err = index.Open(fs, fs.PathJoin(dir, indexDir))
+	if err != nil {
+		return h.damaged(err)
+	}
+	return errors.Join(h.recover(synced), index.SyncDir(fs, dir))
 }
 
 // recover finds the end of the log, and indexes what the index may have lost.
@@ -149,7 +187,9 @@ func (h *History) recoverBlock(slots io.Reader) error {
 			if err != nil {
 				return err
 			}
-			h.hintRecord(&record, at)
+			if err := h.hintRecord(&record, at, h.tail.next); err != nil {
+				return err
+			}
 			continue
 		}
 		block, err := decodeSeal(slot)

@@ -3,9 +3,9 @@
 // queue, and where the locked money is.
 //
 // The follower pays one pass over each block's list of transactions for it, and
-// never looks inside a batch. The queue, which may hold a million entries, is
-// added up only if somebody asks, and then once for each tip. Readers share an
-// immutable picture, so no number of them holds up a block.
+// never looks inside a batch. The queue, which may hold millions of entries, is
+// known by one tally for each block. Readers share an immutable picture, so no
+// number of them holds up a block.
 package overview
 
 import (
@@ -24,10 +24,10 @@ const (
 )
 
 // Books is what a follower knows at one block that the header does not say.
-// The entries are oldest first, and never change.
+// Its tallies never change.
 type Books struct {
-	Waiting      []protocol.Entry  // after the posted batches
-	FinalWaiting []protocol.Entry  // after the final ones
+	Waiting      Queue             // after the posted batches
+	FinalWaiting Queue             // after the final ones
 	Burned       protocol.Amount   // by the posted batches
 	Position     protocol.Position // after them
 }

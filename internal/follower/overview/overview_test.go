@@ -17,7 +17,14 @@ import (
 func booksAt(w *scenario.World, height protocol.Height) Books {
 	frame := w.Fork[height]
 	state := frame.Engine.State
-	return Books{w.Queue()[state.Processed().Length:frame.Block.Queue.Length], w.Queue()[w.Fork[frame.Block.Settled.Height].Block.Inbox.Processed:w.Fork[frame.Block.Settled.Height].Block.Queue.Length], state.Burned(), state.Position()}
+	books := Books{Burned: state.Burned(), Position: state.Position()}
+	for entry := range state.Waiting() {
+		books.Waiting.Add(entry)
+	}
+	for entry := range w.Fork[frame.Block.Settled.Height].Engine.State.Waiting() {
+		books.FinalWaiting.Add(entry)
+	}
+	return books
 }
 
 // A page that asks now and then, and joins the answers up, sees the chain as it is.
@@ -87,13 +94,27 @@ func auditTotals(t *rapid.T, w *scenario.World, answer *kestrelv1.GetOverviewRes
 	if !proto.Equal(answer.Money, want) {
 		t.Fatalf("P1: the money is %v, not %v", answer.Money, want)
 	}
-	waiting, counted := w.Queue()[tip.Inbox.Processed:], uint64(0)
+	waiting := w.Queue()[tip.Inbox.Processed:]
+	var counted, exits uint64
 	for _, slice := range answer.Queue.Slices {
 		counted += slice.Deposits + slice.Forced
+		exits += slice.Exits
+	}
+	if exits != countExits(waiting) {
+		t.Fatalf("the queue shows %d exits, and holds %v", exits, waiting)
 	}
 	if counted != uint64(len(waiting)) || counted > 0 && answer.Queue.OldestHeight != uint64(waiting[0].Height) {
 		t.Fatalf("the queue is %v, and holds %v", answer.Queue, waiting)
 	}
+}
+
+func countExits(entries []protocol.Entry) (exits uint64) {
+	for _, entry := range entries {
+		if entry.Request.Kind == protocol.KindExit {
+			exits++
+		}
+	}
+	return exits
 }
 
 // auditBlocks counts from receipts, which the overview never sees.
@@ -106,6 +127,9 @@ func auditBlocks(t *rapid.T, w *scenario.World, answer *kestrelv1.GetOverviewRes
 		frame := w.Fork[i+1]
 		if queued := int(block.Deposits + block.Forced); block.Height != uint64(i+1) || queued != len(frame.Block.Entries()) {
 			t.Fatalf("block %d is shown as %v", i+1, block)
+		}
+		if uint64(block.Exits) != countExits(frame.Block.Entries()) {
+			t.Fatalf("block %d is shown with %d exits", i+1, block.Exits)
 		}
 		receipts := 0
 		for _, got := range block.Postings {
@@ -153,9 +177,10 @@ func TestARebuildIsNoFork(t *testing.T) {
 // crowded returns a tracker of a chain at peak load, with a million entries waiting.
 func crowded() (*Tracker, *protocol.Block, Books) {
 	const tip = 1000
-	books, block := Books{Waiting: make([]protocol.Entry, 1_000_000)}, &protocol.Block{}
-	for i := range books.Waiting {
-		books.Waiting[i].Height = tip - 899 + protocol.Height(i*900/len(books.Waiting))
+	const entries = 1_000_000
+	books, block := Books{}, &protocol.Block{}
+	for i := range entries {
+		books.Waiting.Add(&protocol.Entry{Height: tip - 899 + protocol.Height(i*900/entries)})
 	}
 	for range 10 {
 		block.Txs = append(block.Txs, &protocol.Tx{Kind: protocol.KindBatch, Batch: &protocol.Batch{Shape: protocol.Shape{Requests: 6000}}})

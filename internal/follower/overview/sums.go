@@ -2,7 +2,6 @@ package overview
 
 import (
 	"slices"
-	"sort"
 
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -18,7 +17,7 @@ var Posters = map[protocol.Kind]string{
 
 // summarize counts a block, given the entries that waited before it. Its own
 // are too young for any batch to process.
-func summarize(block *protocol.Block, waiting []protocol.Entry, position protocol.Position) *kestrelv1.BlockSummary {
+func summarize(block *protocol.Block, waiting Queue, position protocol.Position) *kestrelv1.BlockSummary {
 	summary := &kestrelv1.BlockSummary{
 		Height: uint64(block.Height), TimeMs: block.TimeMs, RequestsSoFar: uint64(position) - uint64(block.Inbox.Processed),
 	}
@@ -28,6 +27,9 @@ func summarize(block *protocol.Block, waiting []protocol.Entry, position protoco
 			summary.Deposits++
 		case protocol.KindPay, protocol.KindBurn:
 			summary.Forced++
+		case protocol.KindExit:
+			summary.Forced++
+			summary.Exits++
 		case protocol.KindClaim:
 			summary.Claims++
 		case protocol.KindBatch, protocol.KindFallback, protocol.KindLastCall:
@@ -36,8 +38,8 @@ func summarize(block *protocol.Block, waiting []protocol.Entry, position protoco
 			if tx.Batch != nil {
 				posting.Requests, clock = posting.Requests+uint32(tx.Batch.Shape.Requests), tx.Batch.Shape.ClosingClock
 			}
-			if processed := upTo(waiting, clock); len(processed) > 0 {
-				posting.Entries += uint64(len(processed))
+			if processed := waiting.UpTo(clock); len(processed) > 0 {
+				posting.Entries += processed.entries()
 				posting.LongestWait = max(posting.LongestWait, uint64(block.Height-processed[0].Height))
 				posting.ShortestWait = uint64(block.Height - processed[len(processed)-1].Height)
 				waiting = waiting[len(processed):]
@@ -55,29 +57,21 @@ func postingOf(summary *kestrelv1.BlockSummary, poster string) *kestrelv1.Postin
 	return summary.Postings[at]
 }
 
-// upTo returns the entries that an advance to clock processes.
-func upTo(entries []protocol.Entry, clock protocol.Height) []protocol.Entry {
-	return entries[:sort.Search(len(entries), func(i int) bool { return entries[i].Height > clock })]
-}
-
-func summarizeQueue(waiting []protocol.Entry, deadline protocol.Height) *kestrelv1.QueueSummary {
+func summarizeQueue(waiting Queue, deadline protocol.Height) *kestrelv1.QueueSummary {
 	width := (deadline + queueSlices - 1) / queueSlices
 	summary := &kestrelv1.QueueSummary{SliceBlocks: uint64(width)}
 	var slice *kestrelv1.QueueSlice
-	for i := range waiting {
-		entry := &waiting[i]
+	for _, tally := range waiting {
 		if slice == nil {
-			summary.OldestHeight = uint64(entry.Height)
+			summary.OldestHeight = uint64(tally.Height)
 		}
-		if slice == nil || uint64(entry.Height) >= slice.FromHeight+summary.SliceBlocks {
-			slice = &kestrelv1.QueueSlice{FromHeight: uint64(entry.Height - entry.Height%width)}
+		if slice == nil || uint64(tally.Height) >= slice.FromHeight+summary.SliceBlocks {
+			slice = &kestrelv1.QueueSlice{FromHeight: uint64(tally.Height - tally.Height%width)}
 			summary.Slices = append(summary.Slices, slice)
 		}
-		if entry.Request.Kind == protocol.KindDeposit {
-			slice.Deposits++
-		} else {
-			slice.Forced++
-		}
+		slice.Deposits += tally.Deposits
+		slice.Forced += tally.Forced
+		slice.Exits += tally.Exits
 	}
 	return summary
 }
@@ -85,18 +79,9 @@ func summarizeQueue(waiting []protocol.Entry, deadline protocol.Height) *kestrel
 // countMoney starts from the final supply, which is a recount of every account,
 // and brings it up to the tip. It takes no part from the header's Locked.
 func countMoney(tip *protocol.Header, books Books) *kestrelv1.Money {
-	credited, burned := deposited(upTo(books.FinalWaiting, tip.Inbox.Clock)), books.Burned-tip.Settled.Burned
+	credited, burned := books.FinalWaiting.UpTo(tip.Inbox.Clock).deposited(), books.Burned-tip.Settled.Burned
 	return &kestrelv1.Money{
-		Locked: uint64(tip.Locked), Uncredited: uint64(deposited(books.Waiting)), Balances: uint64(tip.Settled.Supply + credited - burned),
+		Locked: uint64(tip.Locked), Uncredited: uint64(books.Waiting.deposited()), Balances: uint64(tip.Settled.Supply + credited - burned),
 		Unclaimed: uint64(books.Burned - tip.Claimed), Claimed: uint64(tip.Claimed),
 	}
-}
-
-func deposited(entries []protocol.Entry) (sum protocol.Amount) {
-	for i := range entries {
-		if request := &entries[i].Request; request.Kind == protocol.KindDeposit {
-			sum += request.Amount
-		}
-	}
-	return sum
 }

@@ -165,7 +165,8 @@ type BlockSummary struct {
 	TimeMs        uint64                 `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	RequestsSoFar uint64                 `protobuf:"varint,3,opt,name=requests_so_far,json=requestsSoFar,proto3" json:"requests_so_far,omitempty"` // the `requests` of every posting up to here, on this fork
 	Deposits      uint32                 `protobuf:"varint,4,opt,name=deposits,proto3" json:"deposits,omitempty"`
-	Forced        uint32                 `protobuf:"varint,5,opt,name=forced,proto3" json:"forced,omitempty"`
+	Forced        uint32                 `protobuf:"varint,5,opt,name=forced,proto3" json:"forced,omitempty"` // payments, burns and exits
+	Exits         uint32                 `protobuf:"varint,8,opt,name=exits,proto3" json:"exits,omitempty"`   // how many of `forced` are exits
 	Claims        uint32                 `protobuf:"varint,6,opt,name=claims,proto3" json:"claims,omitempty"`
 	Postings      []*Posting             `protobuf:"bytes,7,rep,name=postings,proto3" json:"postings,omitempty"` // one for each kind of poster that has a batch in it
 	unknownFields protoimpl.UnknownFields
@@ -233,6 +234,13 @@ func (x *BlockSummary) GetDeposits() uint32 {
 func (x *BlockSummary) GetForced() uint32 {
 	if x != nil {
 		return x.Forced
+	}
+	return 0
+}
+
+func (x *BlockSummary) GetExits() uint32 {
+	if x != nil {
+		return x.Exits
 	}
 	return 0
 }
@@ -455,7 +463,8 @@ type QueueSlice struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FromHeight    uint64                 `protobuf:"varint,1,opt,name=from_height,json=fromHeight,proto3" json:"from_height,omitempty"` // it covers slice_blocks blocks from here
 	Deposits      uint64                 `protobuf:"varint,2,opt,name=deposits,proto3" json:"deposits,omitempty"`
-	Forced        uint64                 `protobuf:"varint,3,opt,name=forced,proto3" json:"forced,omitempty"`
+	Forced        uint64                 `protobuf:"varint,3,opt,name=forced,proto3" json:"forced,omitempty"` // payments, burns and exits
+	Exits         uint64                 `protobuf:"varint,4,opt,name=exits,proto3" json:"exits,omitempty"`   // how many of `forced` are exits
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -507,6 +516,13 @@ func (x *QueueSlice) GetDeposits() uint64 {
 func (x *QueueSlice) GetForced() uint64 {
 	if x != nil {
 		return x.Forced
+	}
+	return 0
+}
+
+func (x *QueueSlice) GetExits() uint64 {
+	if x != nil {
+		return x.Exits
 	}
 	return 0
 }
@@ -604,13 +620,14 @@ const file_kestrel_v1_explorer_proto_rawDesc = "" +
 	"\x05forks\x18\x04 \x03(\v2\x10.kestrel.v1.ForkR\x05forks\x12.\n" +
 	"\x05queue\x18\x05 \x01(\v2\x18.kestrel.v1.QueueSummaryR\x05queue\x12'\n" +
 	"\x05money\x18\x06 \x01(\v2\x11.kestrel.v1.MoneyR\x05money\x12\x16\n" +
-	"\x06behind\x18\a \x01(\tR\x06behind\"\xe4\x01\n" +
+	"\x06behind\x18\a \x01(\tR\x06behind\"\xfa\x01\n" +
 	"\fBlockSummary\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x12&\n" +
 	"\x0frequests_so_far\x18\x03 \x01(\x04R\rrequestsSoFar\x12\x1a\n" +
 	"\bdeposits\x18\x04 \x01(\rR\bdeposits\x12\x16\n" +
-	"\x06forced\x18\x05 \x01(\rR\x06forced\x12\x16\n" +
+	"\x06forced\x18\x05 \x01(\rR\x06forced\x12\x14\n" +
+	"\x05exits\x18\b \x01(\rR\x05exits\x12\x16\n" +
 	"\x06claims\x18\x06 \x01(\rR\x06claims\x12/\n" +
 	"\bpostings\x18\a \x03(\v2\x13.kestrel.v1.PostingR\bpostings\"\xb9\x01\n" +
 	"\aPosting\x12\x16\n" +
@@ -626,13 +643,14 @@ const file_kestrel_v1_explorer_proto_rawDesc = "" +
 	"\fQueueSummary\x12#\n" +
 	"\roldest_height\x18\x01 \x01(\x04R\foldestHeight\x12!\n" +
 	"\fslice_blocks\x18\x02 \x01(\x04R\vsliceBlocks\x12.\n" +
-	"\x06slices\x18\x03 \x03(\v2\x16.kestrel.v1.QueueSliceR\x06slices\"a\n" +
+	"\x06slices\x18\x03 \x03(\v2\x16.kestrel.v1.QueueSliceR\x06slices\"w\n" +
 	"\n" +
 	"QueueSlice\x12\x1f\n" +
 	"\vfrom_height\x18\x01 \x01(\x04R\n" +
 	"fromHeight\x12\x1a\n" +
 	"\bdeposits\x18\x02 \x01(\x04R\bdeposits\x12\x16\n" +
-	"\x06forced\x18\x03 \x01(\x04R\x06forced\"\x93\x01\n" +
+	"\x06forced\x18\x03 \x01(\x04R\x06forced\x12\x14\n" +
+	"\x05exits\x18\x04 \x01(\x04R\x05exits\"\x93\x01\n" +
 	"\x05Money\x12\x16\n" +
 	"\x06locked\x18\x01 \x01(\x04R\x06locked\x12\x1e\n" +
 	"\n" +

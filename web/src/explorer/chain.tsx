@@ -116,7 +116,8 @@ function describe(block: BlockSummary): string {
     ...block.postings.map(({ poster, batches }) => `${counted(batches, "batch", "batches")}: ${posters[poster]?.name}`),
     counted(paymentsIn(block), "payment"),
     counted(block.deposits, "deposit"),
-    counted(block.forced, "forced request"),
+    counted(block.forced - block.exits, "forced request"),
+    counted(block.exits, "exit"),
     counted(block.claims, "claim"),
   ].join("\n");
 }

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file kestrel/v1/explorer.proto.
  */
 export const file_kestrel_v1_explorer: GenFile = /*@__PURE__*/
-  fileDesc("ChlrZXN0cmVsL3YxL2V4cGxvcmVyLnByb3RvEgprZXN0cmVsLnYxIiMKEkdldE92ZXJ2aWV3UmVxdWVzdBINCgVhZnRlchgBIAEoCSLvAQoTR2V0T3ZlcnZpZXdSZXNwb25zZRIfCgN0aXAYASABKAsyEi5rZXN0cmVsLnYxLkhlYWRlchIRCgljb250aW51ZWQYAiABKAgSKAoGYmxvY2tzGAMgAygLMhgua2VzdHJlbC52MS5CbG9ja1N1bW1hcnkSHwoFZm9ya3MYBCADKAsyEC5rZXN0cmVsLnYxLkZvcmsSJwoFcXVldWUYBSABKAsyGC5rZXN0cmVsLnYxLlF1ZXVlU3VtbWFyeRIgCgVtb25leRgGIAEoCzIRLmtlc3RyZWwudjEuTW9uZXkSDgoGYmVoaW5kGAcgASgJIqEBCgxCbG9ja1N1bW1hcnkSDgoGaGVpZ2h0GAEgASgEEg8KB3RpbWVfbXMYAiABKAQSFwoPcmVxdWVzdHNfc29fZmFyGAMgASgEEhAKCGRlcG9zaXRzGAQgASgNEg4KBmZvcmNlZBgFIAEoDRIOCgZjbGFpbXMYBiABKA0SJQoIcG9zdGluZ3MYByADKAsyEy5rZXN0cmVsLnYxLlBvc3RpbmciegoHUG9zdGluZxIOCgZwb3N0ZXIYASABKAkSDwoHYmF0Y2hlcxgCIAEoDRIQCghyZXF1ZXN0cxgDIAEoDRIPCgdlbnRyaWVzGAQgASgEEhUKDXNob3J0ZXN0X3dhaXQYBSABKAQSFAoMbG9uZ2VzdF93YWl0GAYgASgEIkAKBEZvcmsSDgoGbnVtYmVyGAEgASgEEigKBmJsb2NrcxgCIAMoCzIYLmtlc3RyZWwudjEuQmxvY2tTdW1tYXJ5ImMKDFF1ZXVlU3VtbWFyeRIVCg1vbGRlc3RfaGVpZ2h0GAEgASgEEhQKDHNsaWNlX2Jsb2NrcxgCIAEoBBImCgZzbGljZXMYAyADKAsyFi5rZXN0cmVsLnYxLlF1ZXVlU2xpY2UiQwoKUXVldWVTbGljZRITCgtmcm9tX2hlaWdodBgBIAEoBBIQCghkZXBvc2l0cxgCIAEoBBIOCgZmb3JjZWQYAyABKAQiYQoFTW9uZXkSDgoGbG9ja2VkGAEgASgEEhIKCnVuY3JlZGl0ZWQYAiABKAQSEAoIYmFsYW5jZXMYAyABKAQSEQoJdW5jbGFpbWVkGAQgASgEEg8KB2NsYWltZWQYBSABKAQyZgoPRXhwbG9yZXJTZXJ2aWNlElMKC0dldE92ZXJ2aWV3Eh4ua2VzdHJlbC52MS5HZXRPdmVydmlld1JlcXVlc3QaHy5rZXN0cmVsLnYxLkdldE92ZXJ2aWV3UmVzcG9uc2UiA5ACAUI/Wj1naXRodWIuY29tL2tlc3RyZWwtdHJhbnNpdC9rZXN0cmVsL3Byb3RvL2tlc3RyZWwvdjE7a2VzdHJlbHYxYgZwcm90bzM", [file_kestrel_v1_common]);
+  fileDesc("ChlrZXN0cmVsL3YxL2V4cGxvcmVyLnByb3RvEgprZXN0cmVsLnYxIiMKEkdldE92ZXJ2aWV3UmVxdWVzdBINCgVhZnRlchgBIAEoCSLvAQoTR2V0T3ZlcnZpZXdSZXNwb25zZRIfCgN0aXAYASABKAsyEi5rZXN0cmVsLnYxLkhlYWRlchIRCgljb250aW51ZWQYAiABKAgSKAoGYmxvY2tzGAMgAygLMhgua2VzdHJlbC52MS5CbG9ja1N1bW1hcnkSHwoFZm9ya3MYBCADKAsyEC5rZXN0cmVsLnYxLkZvcmsSJwoFcXVldWUYBSABKAsyGC5rZXN0cmVsLnYxLlF1ZXVlU3VtbWFyeRIgCgVtb25leRgGIAEoCzIRLmtlc3RyZWwudjEuTW9uZXkSDgoGYmVoaW5kGAcgASgJIrABCgxCbG9ja1N1bW1hcnkSDgoGaGVpZ2h0GAEgASgEEg8KB3RpbWVfbXMYAiABKAQSFwoPcmVxdWVzdHNfc29fZmFyGAMgASgEEhAKCGRlcG9zaXRzGAQgASgNEg4KBmZvcmNlZBgFIAEoDRINCgVleGl0cxgIIAEoDRIOCgZjbGFpbXMYBiABKA0SJQoIcG9zdGluZ3MYByADKAsyEy5rZXN0cmVsLnYxLlBvc3RpbmciegoHUG9zdGluZxIOCgZwb3N0ZXIYASABKAkSDwoHYmF0Y2hlcxgCIAEoDRIQCghyZXF1ZXN0cxgDIAEoDRIPCgdlbnRyaWVzGAQgASgEEhUKDXNob3J0ZXN0X3dhaXQYBSABKAQSFAoMbG9uZ2VzdF93YWl0GAYgASgEIkAKBEZvcmsSDgoGbnVtYmVyGAEgASgEEigKBmJsb2NrcxgCIAMoCzIYLmtlc3RyZWwudjEuQmxvY2tTdW1tYXJ5ImMKDFF1ZXVlU3VtbWFyeRIVCg1vbGRlc3RfaGVpZ2h0GAEgASgEEhQKDHNsaWNlX2Jsb2NrcxgCIAEoBBImCgZzbGljZXMYAyADKAsyFi5rZXN0cmVsLnYxLlF1ZXVlU2xpY2UiUgoKUXVldWVTbGljZRITCgtmcm9tX2hlaWdodBgBIAEoBBIQCghkZXBvc2l0cxgCIAEoBBIOCgZmb3JjZWQYAyABKAQSDQoFZXhpdHMYBCABKAQiYQoFTW9uZXkSDgoGbG9ja2VkGAEgASgEEhIKCnVuY3JlZGl0ZWQYAiABKAQSEAoIYmFsYW5jZXMYAyABKAQSEQoJdW5jbGFpbWVkGAQgASgEEg8KB2NsYWltZWQYBSABKAQyZgoPRXhwbG9yZXJTZXJ2aWNlElMKC0dldE92ZXJ2aWV3Eh4ua2VzdHJlbC52MS5HZXRPdmVydmlld1JlcXVlc3QaHy5rZXN0cmVsLnYxLkdldE92ZXJ2aWV3UmVzcG9uc2UiA5ACAUI/Wj1naXRodWIuY29tL2tlc3RyZWwtdHJhbnNpdC9rZXN0cmVsL3Byb3RvL2tlc3RyZWwvdjE7a2VzdHJlbHYxYgZwcm90bzM", [file_kestrel_v1_common]);
 
 /**
  * @generated from message kestrel.v1.GetOverviewRequest
@@ -116,9 +116,18 @@ export type BlockSummary = Message<"kestrel.v1.BlockSummary"> & {
   deposits: number;
 
   /**
+   * payments, burns and exits
+   *
    * @generated from field: uint32 forced = 5;
    */
   forced: number;
+
+  /**
+   * how many of `forced` are exits
+   *
+   * @generated from field: uint32 exits = 8;
+   */
+  exits: number;
 
   /**
    * @generated from field: uint32 claims = 6;
@@ -268,9 +277,18 @@ export type QueueSlice = Message<"kestrel.v1.QueueSlice"> & {
   deposits: bigint;
 
   /**
+   * payments, burns and exits
+   *
    * @generated from field: uint64 forced = 3;
    */
   forced: bigint;
+
+  /**
+   * how many of `forced` are exits
+   *
+   * @generated from field: uint64 exits = 4;
+   */
+  exits: bigint;
 };
 
 /**

@@ -1,0 +1,201 @@
+package follower
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"iter"
+	"runtime"
+	"testing"
+
+	"github.com/kestrel-transit/kestrel/internal/account"
+	"github.com/kestrel-transit/kestrel/internal/follower/overview"
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
+	"github.com/kestrel-transit/kestrel/internal/testkit/scenario"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// traffic makes up the transactions of a long chain. Nothing in it is signed.
+type traffic struct {
+	riders int
+	blocks protocol.Height
+	early  protocol.Height // by when every pipeline and window is full
+
+	// In each block:
+	deposits, forced, exits int
+	burns                   int  // in a batch, and as many claims once they are final
+	operator                bool // a batch processes all that is eligible
+}
+
+func (tr traffic) contents(genesis *account.Genesis) iter.Seq[[]*protocol.Tx] {
+	return func(yield func([]*protocol.Tx) bool) {
+		maker := &blockMaker{traffic: tr, genesis: genesis}
+		for height := protocol.Height(1); height <= tr.blocks; height++ {
+			if !yield(maker.block(height)) {
+				return
+			}
+		}
+	}
+}
+
+type blockMaker struct {
+	traffic
+	genesis *account.Genesis
+	parent  protocol.BatchRef
+	spends  int // so far; riders take turns, so this gives the next rider and her nonce
+	queued  int
+	claims  protocol.BurnIndex
+}
+
+func (m *blockMaker) block(height protocol.Height) (txs []*protocol.Tx) {
+	if m.operator {
+		txs = append(txs, m.batch(height))
+	}
+	queue := func(r protocol.Request) {
+		txs = append(txs, must(protocol.DecodeTx(m.genesis.Chain, r.Encode(m.genesis.Chain))))
+	}
+	for range m.deposits {
+		key := m.nextKey()
+		queue(protocol.Request{Kind: protocol.KindDeposit, From: key, To: key, Amount: 100, Nonce: protocol.Nonce(m.queued)})
+	}
+	for range m.forced { // each fails, and so leaves the nonces to the batches
+		key := m.nextKey()
+		queue(protocol.Request{Kind: protocol.KindPay, From: key, To: key, Amount: protocol.MaxAmount, Nonce: protocol.Nonce(m.queued), Expiry: scenario.Never})
+	}
+	for range m.exits {
+		m.queued++
+		key := m.genesis.Keys[m.burners()+m.queued%(m.riders-m.burners())]
+		queue(protocol.Request{Kind: protocol.KindExit, From: key, To: key, Expiry: height - 1 + protocol.ExitLifetime})
+	}
+	if height <= protocol.FinalityDepth {
+		return txs
+	}
+	for range m.burns {
+		id := sha256.Sum256(binary.BigEndian.AppendUint64(nil, uint64(m.claims)))
+		txs = append(txs, &protocol.Tx{Kind: protocol.KindClaim, Claim: &protocol.PostedClaim{Burn: protocol.Burn{Request: id}, Index: m.claims}})
+		m.claims++
+	}
+	return txs
+}
+
+// burners is how many riders burn at gates. The others exit. A rider who did both would
+// fail now and then, and the nonce gaps that she left are state, with a bound of their own.
+func (m *blockMaker) burners() int { return m.riders / 2 }
+
+func (m *blockMaker) nextKey() protocol.Key {
+	m.queued++
+	return m.genesis.Keys[m.queued%m.riders]
+}
+
+func (m *blockMaker) batch(height protocol.Height) *protocol.Tx {
+	builder := protocol.NewBatchBuilder(0)
+	builder.Add(new(protocol.Advance(m.genesis.Params.Eligible(height))))
+	for range m.burns {
+		rider := m.spends % m.burners()
+		builder.Add(&protocol.Op{
+			Kind:      protocol.KindBurn,
+			From:      protocol.AccountIndex(rider),
+			Recipient: m.genesis.Keys[rider],
+			Amount:    1,
+			Nonce:     protocol.Nonce(m.spends / m.burners()),
+			Expiry:    scenario.Never,
+		})
+		m.spends++
+	}
+	batch := builder.Seal(m.genesis.Chain, scenario.Operator, m.parent, protocol.QueueMark{})
+	m.parent = batch.BatchRef()
+	return batch
+}
+
+func liveHeap() int64 {
+	var memory runtime.MemStats
+	runtime.GC()
+	runtime.GC() // pools are emptied in two steps
+	runtime.ReadMemStats(&memory)
+	return int64(memory.HeapAlloc)
+}
+
+// heaps returns what a follower on a real disk holds after the early block and after
+// the last, beside the genesis. It saves first, which empties the index's buffer.
+func (tr traffic) heaps(t testing.TB) (early, late int64) {
+	genesis := scenario.Genesis(scenario.Crowd(tr.riders))
+	run := parallel.Workers(2)
+	blocks := withRoots(genesis, tr.contents(genesis), run)
+	baseline := liveHeap()
+	store := must(openStore(t.TempDir(), genesis, false, run, quiet))
+	defer store.close()
+	tracker := overview.New(genesis.Params)
+	for block := range blocks {
+		store.core.takeAsChecked(block)
+		check(store.core.extendInView(block, tracker))
+		height := block.Height // so that the block itself is not counted
+		if height == tr.early {
+			check(store.saveNow())
+			early = liveHeap() - baseline
+		}
+		if height == tr.blocks {
+			check(store.saveNow())
+			late = liveHeap() - baseline
+		}
+	}
+	if burned := store.core.settled.Burns; tr.burns > 0 && int(burned) < tr.burns*int(tr.blocks-protocol.FinalityDepth)/2 {
+		t.Fatalf("only %d burns were made", burned)
+	}
+	runtime.KeepAlive(tracker)
+	runtime.KeepAlive(blocks) // their roots are part of the baseline
+	return early, late
+}
+
+// P10. These tests measure the whole process, so they are not parallel.
+func TestMemoryDoesNotGrowWithTheChain(t *testing.T) {
+	for name, tr := range map[string]traffic{
+		"top-ups and withdrawals": {riders: 10_000, early: 150, blocks: 400, deposits: 300, burns: 300, operator: true},
+		"every lane":              {riders: 10_000, early: 150, blocks: 400, deposits: 100, forced: 120, exits: 60, burns: 200, operator: true},
+		"empty blocks":            {riders: 10, early: 1000, blocks: 12_000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			early, late := tr.heaps(t)
+			t.Logf("%d KiB after block %d, and %d KiB after block %d", early>>10, tr.early, late>>10, tr.blocks)
+			if late > early+early/10 {
+				t.Error("the heap grew by more than a tenth")
+			}
+		})
+	}
+}
+
+// An entry is in both states, and for 64 blocks in a recent block as well.
+func TestAWaitingEntryIsHeldOnce(t *testing.T) {
+	tr := traffic{riders: 10, early: 1, blocks: 101, forced: 1000}
+	early, late := tr.heaps(t)
+	if each := (late - early) / 100_000; each > 230 {
+		t.Errorf("a waiting entry of 176 bytes takes %d", each)
+	}
+}
+
+// BenchmarkAging is the same at a larger scale. Run it with -benchtime 1x; it takes 5 GB of disk.
+func BenchmarkAging(b *testing.B) {
+	space := protocol.DefaultSpace
+	const scale = 32
+	for _, c := range []struct {
+		name string
+		traffic
+	}{
+		{"two million blocks", traffic{riders: 100_000, early: 150, blocks: 2_000_000}},
+		{"five million top-ups and withdrawals", traffic{riders: 100_000, early: 150, blocks: 2500, deposits: 2000, burns: 2000, operator: true}},
+		{"a 32nd of every lane", traffic{
+			riders:   loadRiders / scale,
+			early:    150,
+			blocks:   600,
+			deposits: int(space.Deposits / scale),
+			forced:   int(space.Forced / scale),
+			exits:    int(space.Exits / scale),
+			burns:    int(space.Claims / scale),
+			operator: true,
+		}},
+	} {
+		b.Run(c.name, func(b *testing.B) {
+			early, late := c.heaps(b)
+			b.ReportMetric(float64(early)/(1<<20), "early-MiB")
+			b.ReportMetric(float64(late)/(1<<20), "late-MiB")
+		})
+	}
+}
