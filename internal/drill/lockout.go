@@ -27,6 +27,11 @@ type Production struct {
 	Addresses int             // that the attackers call from: 256 at full size
 	Duration  time.Duration   // of soak-lanes: 20 minutes
 	Count     int             // of soak-honest's top-ups and withdrawals, or outage-backlog's requests
+
+	// These try out other sizes than the advised ones.
+	BaseMemoryGiB uint   // a base node's hard limit
+	ClaimsShare   uint32 // of a block, at full size
+	Cores         int    // that all the nodes share
 }
 
 const fullAttackerAddresses = 256
@@ -73,20 +78,26 @@ func production(name, story string, play func(context.Context, lockout.Config, *
 
 func (c Config) productionConfig() (lockout.Config, error) {
 	config := lockout.Config{
-		Binary:    c.Local.Binary,
-		Scale:     c.Scale,
-		BlockTime: c.BlockTime,
-		Deadline:  cmp.Or(c.Production.Deadline, protocol.MinDeadline),
-		Replicas:  cmp.Or(c.Production.Replicas, 3),
-		Addresses: cmp.Or(c.Production.Addresses, max(lockout.MinAddresses, c.scaled(fullAttackerAddresses))),
+		Binary:      c.Local.Binary,
+		Scale:       c.Scale,
+		BlockTime:   c.BlockTime,
+		Deadline:    cmp.Or(c.Production.Deadline, protocol.MinDeadline),
+		Replicas:    cmp.Or(c.Production.Replicas, 3),
+		Addresses:   cmp.Or(c.Production.Addresses, max(lockout.MinAddresses, c.scaled(fullAttackerAddresses))),
+		ClaimsShare: c.Production.ClaimsShare,
+		Memory:      lockout.AdvisedMemory(),
+		Cores:       c.Production.Cores,
+	}
+	if c.Production.BaseMemoryGiB > 0 {
+		config.Memory[cluster.Base] = uint64(c.Production.BaseMemoryGiB) << 30
 	}
 	switch {
 	case config.Replicas != 1 && config.Replicas != 3:
 		return config, protocol.Malformed.With("there are 1 or 3 replicas, not %d", config.Replicas)
 	case config.Addresses < lockout.MinAddresses || config.Addresses > lockout.MaxAddresses:
 		return config, protocol.Malformed.With("the attackers have from %d to %d addresses", lockout.MinAddresses, lockout.MaxAddresses)
-	case c.Production.Duration < 0 || c.Production.Count < 0:
-		return config, protocol.Malformed.With("the duration and the count cannot be negative")
+	case c.Production.Duration < 0 || c.Production.Count < 0 || config.Cores < 0:
+		return config, protocol.Malformed.With("the duration, the count and the cores cannot be negative")
 	}
 	if c.Progress != nil {
 		config.Progress = func(line string) { c.Progress(bench.Progress{Phase: line}) }
@@ -125,12 +136,15 @@ func (f *findings) judgeRun(run *lockout.Run) {
 	f.promise(exactly("Nodes that died, and other failures that ended the run", 0, len(run.Failures)))
 	for _, role := range cluster.Roles {
 		if used, ran := run.Usage[role]; ran {
-			limit := lockout.AdvisedMemory[role]
+			limit := run.Limits[role]
 			f.promise(fmt.Sprintf("The most resident memory in a %s node, under a watchdog", role),
 				"at most "+mebibytes(limit), mebibytes(used.PeakRSS), used.PeakRSS <= limit)
 			f.figure(fmt.Sprintf("Processor time of the %s nodes", role), fmt.Sprintf("%.0f s", used.CPU.Seconds()))
 		}
 	}
+	space := &run.Params.Space
+	f.figure("A block's shares", fmt.Sprintf("%d exits, %d forced, %d transfers, %d deposits, %d claims",
+		space.Exits, space.Forced, space.Transfers, space.Deposits, space.Claims))
 	for _, flood := range run.Floods {
 		f.figure("Answers to the flood of "+flood.Name, listAnswers(flood.Answers, "pooled"))
 	}

@@ -13,8 +13,7 @@ const (
 	fullRiders  = 4_000_000
 	fullVictims = 10_000
 	fullDusters = 4096
-	// mobBlocks is how many blocks the mob's exits fill: it has 655,360 accounts.
-	mobBlocks = 16
+	fullMob     = 655_360
 
 	// reorgAfter leaves the mob's exits and the victims' among the 40 blocks that go.
 	reorgAfter protocol.Height = 32
@@ -45,7 +44,7 @@ type LockoutReport struct {
 
 func (c *Config) cast() cast {
 	return cast{
-		mob:     mobBlocks * int(c.space().Exits),
+		mob:     c.scaled(fullMob, 16*leastShare),
 		dusters: c.scaled(fullDusters, leastShare),
 		riders:  c.scaled(fullRiders, 100*leastShare),
 	}

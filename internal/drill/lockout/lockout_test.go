@@ -54,10 +54,6 @@ func TestANodeThatPassesItsMemoryLimitFailsTheRun(t *testing.T) {
 	if err := CheckAddresses(); err != nil || testing.Short() {
 		t.Skip("it runs a node, and needs many loopback addresses")
 	}
-	advised := AdvisedMemory[cluster.Base]
-	defer func() { AdvisedMemory[cluster.Base] = advised }()
-	AdvisedMemory[cluster.Base] = 8 << 20
-
 	report, err := Lockout(t.Context(), Config{
 		Dir:       t.TempDir(),
 		Binary:    devnettest.Binary(t),
@@ -66,6 +62,7 @@ func TestANodeThatPassesItsMemoryLimitFailsTheRun(t *testing.T) {
 		Deadline:  protocol.MinDeadline,
 		Replicas:  1,
 		Addresses: MinAddresses,
+		Memory:    map[string]uint64{cluster.Base: 8 << 20},
 	})
 	if err != nil {
 		t.Fatal(err)

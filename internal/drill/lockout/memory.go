@@ -21,20 +21,22 @@ const (
 	scrapeTimeout    = 10 * time.Second
 )
 
-// AdvisedMemory is what docs/performance.md advises for each role's machine, in bytes.
-var AdvisedMemory = map[string]uint64{
-	cluster.Base:      8 << 30,
-	cluster.Sequencer: 16 << 30,
-	cluster.Gateway:   2 << 30,
-	cluster.Follower:  8 << 30,
+// AdvisedMemory returns what docs/performance.md advises for each role's machine, in bytes.
+func AdvisedMemory() map[string]uint64 {
+	return map[string]uint64{
+		cluster.Base:      8 << 30,
+		cluster.Sequencer: 16 << 30,
+		cluster.Gateway:   2 << 30,
+		cluster.Follower:  8 << 30,
+	}
 }
 
 // softMemoryLimits returns each role's GOMEMLIMIT: the 85% that a node
 // takes for itself when a container or a service gives it that much memory.
-func softMemoryLimits() map[string]uint64 {
+func softMemoryLimits(hard map[string]uint64) map[string]uint64 {
 	limits := map[string]uint64{}
-	for role, advised := range AdvisedMemory {
-		limits[role] = advised * 85 / 100
+	for role, limit := range hard {
+		limits[role] = limit * 85 / 100
 	}
 	return limits
 }
@@ -87,8 +89,8 @@ func (d *watchdog) enforce() {
 	w := d.w
 	for await.Sleep(w.ctx, watchdogInterval) {
 		for role, used := range w.net.Usage() {
-			if used.PeakRSS > AdvisedMemory[role] {
-				w.fail("a %s node took %d MiB, over its limit of %d, and was killed", role, used.PeakRSS>>20, AdvisedMemory[role]>>20)
+			if used.PeakRSS > w.Memory[role] {
+				w.fail("a %s node took %d MiB, over its limit of %d, and was killed", role, used.PeakRSS>>20, w.Memory[role]>>20)
 				_, _ = w.net.Do(w.ctx, "kill", role) // it fails only if they are gone already
 			}
 		}

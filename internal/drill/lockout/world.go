@@ -53,7 +53,13 @@ type Config struct {
 	Deadline  protocol.Height // D
 	Replicas  int             // base nodes, and sequencers too if any run
 	Addresses int             // that the attackers call from
-	Progress  func(line string)
+	// ClaimsShare replaces the usual share of claims at full size, unless it is 0.
+	ClaimsShare uint32
+	// Memory is each role's hard limit, in bytes.
+	Memory map[string]uint64
+	Cores  int // as in devnet.Config
+
+	Progress func(line string)
 }
 
 // scaled returns what becomes of a count at this scale.
@@ -63,6 +69,7 @@ func (c *Config) scaled(full, least int) int {
 
 func (c *Config) space() protocol.Space {
 	space := protocol.DefaultSpace
+	space.Claims = cmp.Or(c.ClaimsShare, space.Claims)
 	for _, share := range []*uint32{&space.Transfers, &space.Deposits, &space.Forced, &space.Exits, &space.Claims} {
 		*share = uint32(c.scaled(int(*share), leastShare))
 	}
@@ -74,6 +81,7 @@ func (c *Config) space() protocol.Space {
 type Run struct {
 	Params   protocol.Params
 	Accounts int
+	Limits   map[string]uint64 // on memory, by role
 	// Failures are whatever ended the run early, and every node that died.
 	Failures []string
 	Blocks   []Block // the final fork, by height
@@ -141,7 +149,8 @@ func newWorld(ctx context.Context, config Config, cast cast, diskBytes float64) 
 		Sequencers:   config.Replicas,
 		Gateways:     1,
 		Followers:    cmp.Or(cast.followers, 1),
-		MemoryLimits: softMemoryLimits(),
+		MemoryLimits: softMemoryLimits(config.Memory),
+		Cores:        config.Cores,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("making the cluster: %w", err)
@@ -186,6 +195,7 @@ func (w *world) finish() Run {
 	run := Run{
 		Params:   w.params,
 		Accounts: w.people.total(),
+		Limits:   w.Memory,
 		Blocks:   w.record.blocks,
 		Gaps:     w.pace.gaps,
 		Memory:   w.memory.nodes,
