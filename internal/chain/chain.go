@@ -83,14 +83,12 @@ func (c *Chain) Forgotten() protocol.Height { return c.params.Eligible(c.tip.Hea
 
 // FindRequest says where a request is, if that is above Forgotten.
 func (c *Chain) FindRequest(id protocol.Hash) (Inclusion, bool) {
-	inclusion, found := c.memory.requests[id]
-	return inclusion, found
+	return c.memory.request(id)
 }
 
 // Payout returns the payout of a burn, if it was claimed above Forgotten.
 func (c *Chain) Payout(index protocol.BurnIndex) (Payout, bool) {
-	payout, paid := c.memory.payouts[index]
-	return payout, paid
+	return c.memory.payout(index)
 }
 
 // IsPaid reports whether a burn has been claimed, however long ago.
@@ -187,11 +185,9 @@ func (c *Chain) fix(update *Update) error {
 		return err
 	}
 	for _, block := range update.Fixed {
-		digest := DigestOf(block)
-		for _, claim := range digest.Claims {
+		for _, claim := range c.memory.blocks[c.memory.below(block.Height)-1].Claims {
 			delete(c.paid.recent, claim.Burn)
 		}
-		c.memory.fixed = append(c.memory.fixed, digest)
 	}
 	c.memory.forgetThrough(c.Forgotten())
 	return nil

@@ -16,6 +16,7 @@ type item struct {
 	arrival uint64          // orders all the items of a pool
 	expiry  protocol.Height // the last block that could take it
 	until   protocol.Height // the last block after which it may wait on, if it is early
+	orphan  bool            // it is offered by a reorg, and may be in one of the blocks that stay
 	gone    bool            // it has had its answer, and its line has yet to drop it
 }
 

@@ -1,7 +1,9 @@
 package chain
 
 import (
+	"maps"
 	"slices"
+	"sort"
 
 	"github.com/kestrel-transit/kestrel/internal/bridge"
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
@@ -95,39 +97,131 @@ func readDigest(r *codec.Reader) Digest {
 
 // memory holds the first answers of the blocks that are not yet final. That is 24
 // blocks more than a reorg can reach, in which a node's index on disk takes them over.
+//
+// The maps only point into the digests. So a reorg just takes its orphans' digests away,
+// and their millions of keys are swept out later, a block's worth at a time.
 type memory struct {
-	requests map[protocol.Hash]Inclusion
-	payouts  map[protocol.BurnIndex]Payout
-	fixed    []Digest // of the blocks that the chain itself no longer holds, oldest first
+	requests map[protocol.Hash]pointer
+	payouts  map[protocol.BurnIndex]pointer
+
+	blocks []remembered // by height, and so by serial
+	stale  []remembered // those of orphans
+	serial uint32       // of the next block remembered
 }
+
+type remembered struct {
+	Digest
+	serial uint32
+}
+
+// pointer names an element of a digest.
+type pointer struct{ serial, element uint32 }
 
 func newMemory() memory {
-	return memory{requests: map[protocol.Hash]Inclusion{}, payouts: map[protocol.BurnIndex]Payout{}}
+	return memory{requests: map[protocol.Hash]pointer{}, payouts: map[protocol.BurnIndex]pointer{}}
 }
 
+func (m *memory) clone() memory {
+	return memory{
+		requests: maps.Clone(m.requests),
+		payouts:  maps.Clone(m.payouts),
+		blocks:   slices.Clone(m.blocks),
+		stale:    slices.Clone(m.stale),
+		serial:   m.serial,
+	}
+}
+
+// follow returns the digest that a pointer leads into, or nil if that was an orphan's.
+func (m *memory) follow(p pointer) *Digest {
+	i, found := slices.BinarySearchFunc(m.blocks, p.serial, func(block remembered, serial uint32) int {
+		return int(int32(block.serial - serial)) // serials may wrap around
+	})
+	if !found {
+		return nil
+	}
+	return &m.blocks[i].Digest
+}
+
+func (m *memory) request(id protocol.Hash) (Inclusion, bool) {
+	if p, found := m.requests[id]; found {
+		if d := m.follow(p); d != nil {
+			return Inclusion{Height: d.Height, QueueIndex: d.Requests[p.element].QueueIndex}, true
+		}
+	}
+	return Inclusion{}, false
+}
+
+func (m *memory) payout(burn protocol.BurnIndex) (Payout, bool) {
+	if p, found := m.payouts[burn]; found {
+		if d := m.follow(p); d != nil {
+			return Payout{Height: d.Height, Tag: d.Claims[p.element].Tag}, true
+		}
+	}
+	return Payout{}, false
+}
+
+// remember adds the next block.
 func (m *memory) remember(d Digest) {
-	for _, request := range d.Requests {
-		m.requests[request.ID] = Inclusion{Height: d.Height, QueueIndex: request.QueueIndex}
+	for i := range d.Requests {
+		m.requests[d.Requests[i].ID] = pointer{serial: m.serial, element: uint32(i)}
 	}
-	for _, claim := range d.Claims {
-		m.payouts[claim.Burn] = Payout{Height: d.Height, Tag: claim.Tag}
+	for i, claim := range d.Claims {
+		m.payouts[claim.Burn] = pointer{serial: m.serial, element: uint32(i)}
 	}
+	m.blocks = append(m.blocks, remembered{Digest: d, serial: m.serial})
+	m.serial++
 }
 
-func (m *memory) forget(d Digest) {
-	for _, request := range d.Requests {
-		delete(m.requests, request.ID)
-	}
-	for _, claim := range d.Claims {
-		delete(m.payouts, claim.Burn)
-	}
+// below returns how many of the blocks are at or below a height.
+func (m *memory) below(height protocol.Height) int {
+	return sort.Search(len(m.blocks), func(i int) bool { return m.blocks[i].Height > height })
 }
 
+// orphanAbove forgets the blocks above a height. What an earlier reorg left is swept
+// now, so that no series of reorgs can make it pile up.
+func (m *memory) orphanAbove(height protocol.Height) {
+	for _, block := range m.stale {
+		m.sweep(block)
+	}
+	kept := m.below(height)
+	m.stale = slices.Clone(m.blocks[kept:])
+	m.blocks = slices.Delete(m.blocks, kept, len(m.blocks))
+}
+
+// forgetThrough forgets the blocks up to a height, and sweeps out one orphan.
 func (m *memory) forgetThrough(height protocol.Height) {
-	for len(m.fixed) > 0 && m.fixed[0].Height <= height {
-		m.forget(m.fixed[0])
-		m.fixed = slices.Delete(m.fixed, 0, 1)
+	old := m.below(height)
+	for _, block := range m.blocks[:old] {
+		m.sweep(block)
 	}
+	m.blocks = slices.Delete(m.blocks, 0, old)
+	if len(m.stale) > 0 {
+		m.sweep(m.stale[0])
+		m.stale = slices.Delete(m.stale, 0, 1)
+	}
+}
+
+// sweep deletes the keys that point into a block. A later block may have taken some over.
+func (m *memory) sweep(block remembered) {
+	for i := range block.Requests {
+		if id := block.Requests[i].ID; m.requests[id].serial == block.serial {
+			delete(m.requests, id)
+		}
+	}
+	for _, claim := range block.Claims {
+		if m.payouts[claim.Burn].serial == block.serial {
+			delete(m.payouts, claim.Burn)
+		}
+	}
+}
+
+// digestsThrough returns those of the blocks up to a height, which never change.
+func (m *memory) digestsThrough(height protocol.Height) []Digest {
+	digests := make([]Digest, m.below(height))
+	for i := range digests {
+		digests[i] = m.blocks[i].Digest
+	}
+	return digests
 }
 
 // overlay is the nullifiers at the tip: those of the fixed blocks, which may be on

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"slices"
 
@@ -12,13 +13,18 @@ import (
 const (
 	// poolBlocks bounds each lane of the pool, in blocks' worth of transactions.
 	poolBlocks = 8
+	// A wide lane holds only wideLaneBlocks, or wideLane transactions if that is more.
+	// Making a block takes time for all that waits, and nobody's wait depends on how
+	// much can: whoever is turned away sends again, and is as far ahead as before.
+	wideLaneBlocks = 2
+	wideLane       = 64 << 10
 	// earlyBlocks is how long a transaction that came too early may wait. It
 	// outlasts a full pool, so a batch is not dropped while its parent waits.
 	earlyBlocks protocol.Height = 2 * poolBlocks
 )
 
 var (
-	errLaneFull   = protocol.Busy.With("%d blocks' worth of this kind of transaction are ahead of it", poolBlocks)
+	errLaneFull   = protocol.Busy.With("the pool is full of transactions that go ahead of it")
 	errLineFull   = protocol.QuotaExceeded.With("this account has %d blocks' quota waiting", poolBlocks)
 	errRivalClaim = protocol.QuotaExceeded.With("another claim of this burn is waiting")
 	errSuperseded = protocol.Superseded.With("another exit of this account, signed no earlier, is waiting")
@@ -31,9 +37,9 @@ var (
 // would come later still. So how long a rider waits depends on how many accounts there
 // are, and not on how fast they send (P9). journal/048 has the argument.
 type pool struct {
-	space  *protocol.Space
-	shares [bridge.Lanes]int
-	lanes  [bridge.Lanes]lane
+	space *protocol.Space
+	room  [bridge.Lanes]int
+	lanes [bridge.Lanes]lane
 
 	ids        map[protocol.Hash]struct{}
 	burns      map[protocol.BurnIndex]struct{} // that have a claim waiting
@@ -42,8 +48,9 @@ type pool struct {
 }
 
 func newPool(space *protocol.Space) *pool {
-	p := &pool{space: space, shares: bridge.Shares(space), ids: map[protocol.Hash]struct{}{}, burns: map[protocol.BurnIndex]struct{}{}}
-	for i := range p.lanes {
+	p := &pool{space: space, ids: map[protocol.Hash]struct{}{}, burns: map[protocol.BurnIndex]struct{}{}}
+	for i, share := range bridge.Shares(space) {
+		p.room[i] = min(poolBlocks*share, max(wideLaneBlocks*share, wideLane))
 		p.lanes[i].lines = map[owner]*line{}
 	}
 	return p
@@ -81,7 +88,7 @@ func (p *pool) place(tx *protocol.Tx, tip *bridge.Bridge) (placement, error) {
 		return at, errRivalClaim
 	case tx.Batch != nil && p.batchBytes >= poolBlocks*int(p.space.BatchBytes):
 		return at, errLaneFull
-	case at.lane.count >= poolBlocks*p.shares[kind]:
+	case at.lane.count >= p.room[kind]:
 		worst := at.lane.worst[0]
 		if !at.line.priorityOf(&item{arrival: p.arrivals}, waiting).before(worst.last()) {
 			return at, errLaneFull
@@ -185,7 +192,7 @@ func (p *pool) choose(c *Chain, draft *bridge.Draft, answer func(*item, Result))
 			result, waits := c.judge(it, draft, draft.Screen)
 			switch {
 			case waits:
-			case result.Err != nil || result.Inclusion.Height != 0:
+			case result.Err != nil:
 				answer(it, result)
 			default:
 				chosen = append(chosen, it)
@@ -204,17 +211,12 @@ func (p *pool) expire(lane *lane, height protocol.Height, answer func(*item, Res
 		return
 	}
 	lane.soonest = math.MaxUint64
-	var expired []*item
-	for it := range lane.all {
-		switch {
-		case it.gone:
-		case it.expiry <= height:
-			expired = append(expired, it)
-		default:
+	expired := inArrivalOrder(lane.all, func(it *item) bool {
+		if it.expiry > height {
 			lane.soonest = min(lane.soonest, it.expiry)
 		}
-	}
-	slices.SortFunc(expired, byArrival)
+		return it.expiry <= height && !it.gone
+	})
 	for _, it := range expired {
 		code := protocol.Expired
 		if it.tx.Claim != nil {
@@ -244,14 +246,33 @@ func (p *pool) releaseMined(c *Chain) (results []Result) {
 	return results
 }
 
-// relocate follows a reorg, which may have changed any account's index or turn.
-func (p *pool) relocate(tip *bridge.Bridge) {
+// relocate follows a reorg, which may have changed any account's index or turn. It
+// answers what was waiting here and has been mined from among the orphans.
+func (p *pool) relocate(c *Chain) (results []Result) {
 	for kind := range p.lanes {
-		for _, line := range p.lanes[kind].worst {
-			line.locate(tip)
+		lane := &p.lanes[kind]
+		for _, line := range lane.worst {
+			line.locate(c.tip)
 		}
-		p.lanes[kind].tidy(tip)
+		for _, it := range inArrivalOrder(lane.all, func(it *item) bool { _, mined := c.Find(it.tx); return mined }) {
+			inclusion, _ := c.Find(it.tx)
+			results = append(results, Result{ID: it.tx.ID, Inclusion: inclusion})
+			p.release(it)
+		}
+		lane.tidy(c.tip)
 	}
+	return results
+}
+
+// inArrivalOrder returns the items that match, in an order that all replicas agree on.
+func inArrivalOrder(items iter.Seq[*item], match func(*item) bool) (matched []*item) {
+	for it := range items {
+		if match(it) {
+			matched = append(matched, it)
+		}
+	}
+	slices.SortFunc(matched, byArrival)
+	return matched
 }
 
 // items returns a copy of every item, in no particular order.
@@ -270,11 +291,13 @@ func sortByArrival(items []item) []item {
 	return items
 }
 
-// judge puts an item to a check, unless it is on the chain already: a reorg may be told
-// to inject what an earlier block holds. It reports whether a later block may take it.
+// judge puts an item to a check, unless it is on the chain already, which nothing in the
+// pool is. It reports whether a later block may take it.
 func (c *Chain) judge(it *item, draft *bridge.Draft, check func(*protocol.Tx) error) (result Result, waits bool) {
-	if inclusion, found := c.Find(it.tx); found {
-		return Result{ID: it.tx.ID, Inclusion: inclusion}, false
+	if it.orphan {
+		if inclusion, found := c.Find(it.tx); found {
+			return Result{ID: it.tx.ID, Inclusion: inclusion}, false
+		}
 	}
 	err := check(it.tx)
 	code := protocol.CodeOf(err)

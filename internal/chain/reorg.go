@@ -61,9 +61,7 @@ func (c *Chain) Reorg(r *Reorg, timeMs uint64, settled Settled) (Update, error) 
 	old := c.tip.Head()
 	shared := len(c.recent) - int(r.Depth)
 	update := Update{Removed: c.recent[shared:]}
-	for _, block := range update.Removed {
-		c.memory.forget(DigestOf(block))
-	}
+	c.memory.orphanAbove(old.Height - r.Depth)
 	c.recent = slices.Clone(c.recent[:shared])
 	c.rewindTip(c.paid.fixed)
 	if err := replay(c.tip, c.recent); err != nil {
@@ -79,7 +77,7 @@ func (c *Chain) Reorg(r *Reorg, timeMs uint64, settled Settled) (Update, error) 
 	for i := range offers {
 		orphans = slices.Grow(orphans, len(offers[i]))
 		for _, tx := range offers[i] {
-			orphans = append(orphans, &item{tx: tx, until: old.Height + r.Growth + earlyBlocks})
+			orphans = append(orphans, &item{tx: tx, orphan: true, until: old.Height + r.Growth + earlyBlocks})
 		}
 		// What a block settles lies below every fork, so the old header still holds it.
 		var commitment protocol.Commitment
@@ -96,7 +94,7 @@ func (c *Chain) Reorg(r *Reorg, timeMs uint64, settled Settled) (Update, error) 
 		}
 	}
 	update.Results = append(update.Results, c.pool.releaseMined(c)...)
-	c.pool.relocate(c.tip)
+	update.Results = append(update.Results, c.pool.relocate(c)...)
 	update.Results = append(update.Results, c.readmit(orphans)...)
 	return update, c.fix(&update)
 }

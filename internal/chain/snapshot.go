@@ -3,7 +3,6 @@ package chain
 import (
 	"errors"
 	"maps"
-	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/account"
 	"github.com/kestrel-transit/kestrel/internal/bridge"
@@ -21,7 +20,7 @@ func (c *Chain) Clone(paid bridge.Nullifiers) *Chain {
 		recent: c.Recent(),
 		tip:    c.tip.Clone(tipPaid),
 		paid:   tipPaid,
-		memory: memory{requests: maps.Clone(c.memory.requests), payouts: maps.Clone(c.memory.payouts), fixed: slices.Clone(c.memory.fixed)},
+		memory: c.memory.clone(),
 		pool:   newPool(&c.params.Space),
 	}
 	for _, it := range sortByArrival(c.pool.items()) {
@@ -34,7 +33,7 @@ func (c *Chain) Clone(paid bridge.Nullifiers) *Chain {
 // The function that it returns may be called later, from any goroutine.
 func (c *Chain) Snapshot() func(*codec.Writer) {
 	fixed := c.fixed.Clone(nil)
-	digests := slices.Clone(c.memory.fixed)
+	digests := c.memory.digestsThrough(c.Fixed().Height)
 	recent := c.Recent()
 	waiting := c.pool.items()
 	return func(w *codec.Writer) {
@@ -63,9 +62,7 @@ func (c *Chain) Snapshot() func(*codec.Writer) {
 func Read(r *codec.Reader, genesis *account.Genesis, paid bridge.Nullifiers) *Chain {
 	c := &Chain{params: &genesis.Params, fixed: bridge.Read(r, genesis, paid), memory: newMemory(), pool: newPool(&genesis.Params.Space)}
 	for range r.Each {
-		digest := readDigest(r)
-		c.memory.remember(digest)
-		c.memory.fixed = append(c.memory.fixed, digest)
+		c.memory.remember(readDigest(r))
 	}
 	for range r.Each {
 		block, err := protocol.DecodeBlock(genesis.Chain, r.Bytes())
