@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/datadir"
@@ -100,9 +101,9 @@ func (x *Index) options() *pebble.Options {
 
 		// Keys are hashes, so every flush overlaps all that is below it. Letting more
 		// gather before a compaction rewrites the rest less often.
-		L0CompactionThreshold:      8,
-		L0StopWritesThreshold:      24,
-		LBaseMaxBytes:              256 << 20,
+		L0CompactionThreshold:      16,
+		L0StopWritesThreshold:      40,
+		LBaseMaxBytes:              512 << 20,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 2 },
 
 		EventListener: &pebble.EventListener{
@@ -115,6 +116,11 @@ func (x *Index) options() *pebble.Options {
 	for level := range options.Levels {
 		options.TargetFileSizes[level] = min(int64(8<<20)<<level, maxFileBytes)
 	}
+	// Filters spare a lookup the many small files at the top. A lower level's would not fit in the cache.
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	options.Levels[1].FilterPolicy = bloom.FilterPolicy(10)
+	options.Levels[2].FilterPolicy = pebble.NoFilterPolicy
+	options.Experimental.EnableColumnarBlocks = func() bool { return false } // rows are quicker to compact
 	return options
 }
 

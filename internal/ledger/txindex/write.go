@@ -1,7 +1,7 @@
 package txindex
 
 import (
-	"bytes"
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -81,17 +81,28 @@ func withoutPaid(db *pebble.DB, burns []Burn, reach *Reach) ([]Burn, error) {
 	return unpaid, payouts.Close()
 }
 
+// nearlySorted orders changes by the first four bytes of their keys, and returns their
+// places in the low half of each number. A memtable takes keys several times faster when
+// they come about in order, and sorting whole keys would cost as much as that saves.
+func nearlySorted(changes []change) []uint64 {
+	order := make([]uint64, len(changes))
+	for i := range changes {
+		order[i] = uint64(binary.BigEndian.Uint32(changes[i].key.bytes[:]))<<32 | uint64(i)
+	}
+	slices.Sort(order)
+	return order
+}
+
 // commit writes changes together with the reach that they lead to, so that no crash parts them.
 func (x *Index) commit(db *pebble.DB, changes []change, reach Reach) error {
-	// A memtable takes keys several times faster when they come in order.
-	slices.SortFunc(changes, func(a, b change) int { return bytes.Compare(a.key.bytes[:], b.key.bytes[:]) })
 	batch := db.NewBatch()
 	defer batch.Close()
 	reachKey := newKey(prefixReach)
 	err := batch.Set(reachKey.slice(), reach.encode(), nil)
 	var value []byte
-	for i := 0; i < len(changes) && err == nil; i++ {
-		c := &changes[i]
+	order := nearlySorted(changes)
+	for i := 0; i < len(order) && err == nil; i++ {
+		c := &changes[uint32(order[i])]
 		if c.delete {
 			// A burn is listed once and paid once. That allows the kind of tombstone
 			// which goes with the record that it meets, and not only at the last level.
