@@ -3,6 +3,7 @@ package chain
 import (
 	"errors"
 	"maps"
+	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/account"
 	"github.com/kestrel-transit/kestrel/internal/bridge"
@@ -30,21 +31,24 @@ func (c *Chain) Clone(paid bridge.Nullifiers) *Chain {
 }
 
 // Snapshot captures the chain, all but its nullifiers, and counts as a change to it.
-// The function that it returns may be called later, from any goroutine.
+// The function that it returns may be called once, later, from any goroutine. It lets go
+// of each block as it writes it, so that a slow disk does not hold 40 more of them in memory.
 func (c *Chain) Snapshot() func(*codec.Writer) {
 	fixed := c.fixed.Clone(nil)
 	digests := c.memory.digestsThrough(c.Fixed().Height)
-	recent := c.Recent()
+	recent := slices.Clone(c.recent)
 	waiting := c.pool.items()
 	return func(w *codec.Writer) {
 		fixed.Write(w)
 		w.Len(len(digests))
 		for i := range digests {
 			digests[i].write(w)
+			digests[i] = Digest{}
 		}
 		w.Len(len(recent))
 		var encoded []byte // one buffer for all, or a mass exit would make a gigabyte of garbage
-		for _, block := range recent {
+		for i, block := range recent {
+			recent[i] = nil
 			encoded = protocol.AppendTxs(block.Header.Append(encoded[:0]), block.Txs)
 			w.Bytes(encoded)
 		}

@@ -7,13 +7,18 @@ import (
 	"iter"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/internal/ledger/archive"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// maxUnwritten is how many fixed blocks may wait for the disk before the chain does.
-const maxUnwritten = 64
+// So many fixed blocks, or bytes of them, may wait for the disk before the chain does.
+const (
+	maxUnwritten      = 64
+	maxUnwrittenBytes = 256 << 20
+)
 
 // Archive is where fixed blocks are kept. *archive.Archive provides it.
 type Archive interface {
@@ -31,7 +36,8 @@ type history struct {
 	origin  *protocol.Block // block 0, which follows from the genesis
 	archive Archive
 	writes  chan write
-	damaged chan struct{} // wakes the filler
+	room    *semaphore.Weighted // for the bytes of the unwritten blocks
+	damaged chan struct{}       // wakes the filler
 
 	mutex     sync.Mutex
 	unwritten map[protocol.Height]*protocol.Block
@@ -45,16 +51,28 @@ type write struct {
 
 func newHistory(chain protocol.Hash, origin protocol.Header, blocks Archive) *history {
 	return &history{
-		chain: chain, origin: &protocol.Block{Header: origin}, archive: blocks,
+		chain: chain, origin: &protocol.Block{Header: origin}, archive: blocks, room: semaphore.NewWeighted(maxUnwrittenBytes),
 		writes: make(chan write, maxUnwritten), damaged: make(chan struct{}, 1), unwritten: map[protocol.Height]*protocol.Block{},
 	}
 }
 
 func (h *history) add(ctx context.Context, block *protocol.Block) error {
+	if err := h.room.Acquire(ctx, roomFor(block)); err != nil {
+		return err
+	}
 	h.mutex.Lock()
 	h.unwritten[block.Height] = block
 	h.mutex.Unlock()
 	return send(ctx, h.writes, write{block: block})
+}
+
+// roomFor lets a block that is larger than all the room have it alone.
+func roomFor(block *protocol.Block) int64 {
+	var size int64
+	for _, tx := range block.Txs {
+		size += int64(len(tx.Encoded))
+	}
+	return min(size, maxUnwrittenBytes)
 }
 
 // mark returns a channel that is closed once every block added so far is safe on disk.
@@ -92,6 +110,9 @@ func (h *history) store(blocks []*protocol.Block, synced chan struct{}) error {
 		delete(h.unwritten, block.Height)
 	}
 	h.mutex.Unlock()
+	for _, block := range blocks {
+		h.room.Release(roomFor(block))
+	}
 	if synced == nil {
 		return nil
 	}

@@ -112,6 +112,7 @@ func (s *settler) publish(commitments []protocol.Commitment) {
 
 // add queues the next fixed block.
 func (s *settler) add(ctx context.Context, block *protocol.Block) error {
+	block = executablePart(block)
 	judge := s.verifier.fix(block, s.spread)
 	return s.later(ctx, func() error {
 		start := time.Now()
@@ -125,6 +126,18 @@ func (s *settler) add(ctx context.Context, block *protocol.Block) error {
 		s.publish(append(s.progress.Load().commitments, commitment))
 		return nil
 	})
+}
+
+// executablePart leaves out the claims and transfers, which settlement does not look at.
+// They can be two thirds of a block, and up to 24 blocks may wait to be settled.
+func executablePart(block *protocol.Block) *protocol.Block {
+	part := &protocol.Block{Header: block.Header}
+	for _, tx := range block.Txs {
+		if tx.Kind != protocol.KindClaim && tx.Kind != protocol.KindTransfer {
+			part.Txs = append(part.Txs, tx)
+		}
+	}
+	return part
 }
 
 // settle executes a block, and hands on its burns.

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"slices"
@@ -24,50 +25,66 @@ func (m *machine) Snapshot() func(io.Writer) error {
 	if err := m.life.Err(); err != nil {
 		return func(io.Writer) error { return err }
 	}
-	paid := m.paid.Capture()
-	writeChain, reorgs, retries := m.chain.Snapshot(), slices.Clone(m.reorgs), m.retries.History()
-	repaidAt := m.growth.repaidAt.Load()
+	c := &capture{
+		paid:       m.paid.Capture(),
+		writeChain: m.chain.Snapshot(),
+		repaidAt:   m.growth.repaidAt.Load(),
+		reorgs:     slices.Clone(m.reorgs),
+		retries:    m.retries.History(),
+	}
 	settledSoFar, settlerErr := m.settler.mark(m.life)
 	archived, historyErr := m.history.mark(m.life)
 	return func(out io.Writer) error {
-		defer paid.Close()
+		defer c.paid.Close()
 		if err := cmp.Or(settlerErr, historyErr); err != nil {
 			return err
 		}
-		// The log that this snapshot replaces is the only other copy of those blocks.
+		var failure error
+		err := codec.Write(out, func(w *codec.Writer) { failure = c.write(m.life, w, settledSoFar) })
+		if err := cmp.Or(failure, err); err != nil {
+			return err
+		}
+		// The log that this snapshot replaces is the only other copy of the fixed blocks, and of their burns.
 		if _, err := receive(m.life, archived); err != nil {
 			return err
 		}
-		s, err := receive(m.life, settledSoFar)
-		if err != nil {
-			return err
-		}
-		// Likewise for the burns of those blocks.
-		if err := m.syncIndexes(); err != nil {
-			return err
-		}
-		var paidErr error
-		err = codec.Write(out, func(w *codec.Writer) {
-			w.Uint(snapshotVersion)
-			paidErr = paid.Write(w)
-			if paidErr != nil {
-				return
-			}
-			writeChain(w)
-			s.write(w)
-			w.Uint(repaidAt)
-			w.Len(len(reorgs))
-			for i := range reorgs {
-				reorgs[i].write(w)
-			}
-			w.Len(len(retries))
-			for _, retry := range retries {
-				w.Uint(retry.Key)
-				w.Uint(retry.Value)
-			}
-		})
-		return cmp.Or(paidErr, err)
+		return m.syncIndexes()
 	}
+}
+
+// capture is the machine at one moment, apart from settlement.
+type capture struct {
+	paid       *nullifiers.Capture
+	writeChain func(*codec.Writer)
+	repaidAt   uint64
+	reorgs     []reorgAnswer
+	retries    []bounded.Write[uint64, uint64]
+}
+
+// write waits for nothing until the chain is written, since until then it keeps 40 blocks in memory.
+func (c *capture) write(ctx context.Context, w *codec.Writer, settledSoFar <-chan settled) error {
+	w.Uint(snapshotVersion)
+	if err := c.paid.Write(w); err != nil {
+		return err
+	}
+	c.writeChain(w)
+	c.writeChain = nil
+	s, err := receive(ctx, settledSoFar)
+	if err != nil {
+		return err
+	}
+	s.write(w)
+	w.Uint(c.repaidAt)
+	w.Len(len(c.reorgs))
+	for i := range c.reorgs {
+		c.reorgs[i].write(w)
+	}
+	w.Len(len(c.retries))
+	for _, retry := range c.retries {
+		w.Uint(retry.Key)
+		w.Uint(retry.Value)
+	}
+	return nil
 }
 
 // Restore replaces all state. If that skips blocks, the archive now has a hole, and
