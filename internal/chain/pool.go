@@ -226,28 +226,9 @@ func (p *pool) expire(lane *lane, height protocol.Height, answer func(*item, Res
 	}
 }
 
-// releaseMined answers the waiting transactions that a reorg has mined. One that waited
-// on until the chain had forgotten its block would be mined again. Lanes must be tidied next.
-func (p *pool) releaseMined(c *Chain) (results []Result) {
-	var mined []*item
-	for kind := range p.lanes {
-		for it := range p.lanes[kind].all {
-			if _, found := c.Find(it.tx); found {
-				mined = append(mined, it)
-			}
-		}
-	}
-	slices.SortFunc(mined, byArrival)
-	for _, it := range mined {
-		inclusion, _ := c.Find(it.tx)
-		results = append(results, Result{ID: it.tx.ID, Inclusion: inclusion})
-		p.release(it)
-	}
-	return results
-}
-
 // relocate follows a reorg, which may have changed any account's index or turn. It
-// answers what was waiting here and has been mined from among the orphans.
+// answers what was waiting here and has been mined from among the orphans, which would
+// otherwise be mined again once the chain had forgotten its block.
 func (p *pool) relocate(c *Chain) (results []Result) {
 	for kind := range p.lanes {
 		lane := &p.lanes[kind]

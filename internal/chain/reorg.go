@@ -93,7 +93,6 @@ func (c *Chain) Reorg(r *Reorg, timeMs uint64, settled Settled) (Update, error) 
 			return update, err
 		}
 	}
-	update.Results = append(update.Results, c.pool.releaseMined(c)...)
 	update.Results = append(update.Results, c.pool.relocate(c)...)
 	update.Results = append(update.Results, c.readmit(orphans)...)
 	return update, c.fix(&update)
