@@ -112,6 +112,9 @@ func (in *Inline) Fill(ctx context.Context, peers Peers) (filled, left int, err 
 // Bridge returns the state at the tip, for looking at between commands.
 func (in *Inline) Bridge() *bridge.Bridge { return in.service.chain.Tip() }
 
+// Waiting returns how many transactions are in the pool.
+func (in *Inline) Waiting() int { return in.service.chain.Waiting() }
+
 // Fixed returns the height of the newest block that no reorg can reach.
 func (in *Inline) Fixed() protocol.Height { return in.service.view.Load().fixed.Height }
 

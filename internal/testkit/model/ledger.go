@@ -77,9 +77,12 @@ func (l *Ledger) CheckBacklog() error {
 	return nil
 }
 
-// PoolBound returns the most transactions that a pool may hold: 8 blocks' worth of each lane (P10).
+// PoolBlocks is how many blocks' worth of each lane a pool may hold (P10).
+const PoolBlocks = 8
+
+// PoolBound returns the most transactions that a pool may hold.
 func PoolBound(space *protocol.Space) int {
-	return 8 * int(space.Batches+space.Fallbacks+space.Transfers+space.Deposits+space.Forced+space.Exits+space.Claims)
+	return PoolBlocks * int(space.Batches+space.Fallbacks+space.Transfers+space.Deposits+space.Forced+space.Exits+space.Claims)
 }
 
 // Narrowed reports whether the latest block had narrow lanes for deposits and forced requests.

@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/ledger/archive"
 	"github.com/kestrel-transit/kestrel/internal/replica"
 	"github.com/kestrel-transit/kestrel/internal/replica/wire"
+	"github.com/kestrel-transit/kestrel/internal/testkit/model"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -60,6 +61,7 @@ func (n *baseNode) applied(_ uint64, _ any, first bool) uint32 {
 	n.must(n.inline.Err())
 	if first {
 		n.follow(n.inline)
+		n.require(n.inline.Waiting() <= model.PoolBound(&n.params.Space), "P10: the pool holds %d transactions", n.inline.Waiting())
 	}
 	tip := n.tip()
 	return wire.Checksum(0, tip.Append(nil))

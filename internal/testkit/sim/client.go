@@ -117,6 +117,7 @@ func (c *baseClient) Post(ctx context.Context, txs ...[]byte) (results []client.
 			if answer != nil {
 				return nil, answer.Err
 			}
+			c.submissions[string(command)] = tx
 			result, err := n.Commit(ctx, command)
 			if err != nil {
 				return nil, membership.Err(err)

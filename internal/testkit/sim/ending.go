@@ -58,29 +58,33 @@ func (w *world) awaitOperator() {
 	}
 }
 
-// exit has every rider force out and claim all that it has, with only a follower
-// and the base chain. A payment that was still on its way calls for a second burn.
+// exit has every rider exit and claim all that she has, with only a follower and the
+// base chain. A payment that was still on its way calls for a second exit. A crowd
+// keeps the lanes full until the riders are out, and then has to get out too.
 func (w *world) exit() {
 	for _, r := range w.riders {
 		w.city.spawn(func() {
-			for burn := (*protocol.Request)(nil); ; w.sleep(blocks(w.params.Depths.Finality / 4)) {
-				if !w.claim(r) {
-					continue
+			for ; ; w.sleep(blocks(w.params.Depths.Finality / 4)) {
+				if w.claim(r) {
+					w.leave(r)
 				}
-				if burn == nil || w.processed(burn) {
-					burn = w.sign(r, protocol.KindBurn, r, protocol.Everything)
-				}
-				w.post(burn.Encode(w.genesis.Chain))
 			}
 		})
 	}
-	w.eventually(recoveryTime+blocks(2*w.params.Deadline+w.params.Depths.Finality), "P5: some money is still locked in", func() bool {
+	// Each exit may wait for the whole crowd twice, once to be queued and once to be paid.
+	turns := blocks(protocol.Height(2 * len(w.crowd.members)))
+	round := blocks(w.params.Deadline+w.params.Depths.Finality) + turns
+	if w.crowd.members != nil {
+		w.eventually(recoveryTime+3*round, "P9: a rider is still locked in", func() bool {
+			return !slices.ContainsFunc(w.riders, func(r *rider) bool { return w.fork.tip().balances[r.key] > 0 || w.owedForAnExit(r) })
+		})
+		w.crowd.dispersed = true
+	}
+	tip := w.fork.tip()
+	claims := len(tip.model.Rollup.Burns) - len(tip.claimed) + tip.model.Backlog()
+	w.eventually(recoveryTime+3*round+blocks(protocol.Height(claims)), "P5: some money is still locked in", func() bool {
 		return w.fork.tip().block.Claimed == w.fork.tip().block.Locked
 	})
-}
-
-func (w *world) processed(request *protocol.Request) bool {
-	return slices.ContainsFunc(w.fork.executed, func(e protocol.Entry) bool { return e.Request == *request })
 }
 
 // caughtUp returns a test of whether every node that should run has all that there is now.

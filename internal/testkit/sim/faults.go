@@ -304,11 +304,12 @@ func (w *world) raceFallback() {
 	}
 	entry := tip.model.Queue[tip.processed].Height
 	w.undo(w.upTo(blocks(3))+blocks(w.params.OverdueAt(entry).Minus(w.fork.height()+2)), func() {
-		w.city.spawn(func() { w.post(protocol.NewFallback(w.genesis.Chain, entry).Encoded) })
+		w.postAside(protocol.NewFallback(w.genesis.Chain, entry).Encoded)
 	})
 }
 
-// reorg may put first in the new fork some batches that were abandoned, a fallback, or a double spend.
+// reorg may put first in the new fork some batches that were abandoned, a fallback, a double
+// spend, or an exit that is not yet valid.
 func (w *world) reorg() {
 	depths := w.params.Depths
 	order := chain.Reorg{
@@ -328,6 +329,9 @@ func (w *world) reorg() {
 		w.must(err)
 		order.Inject = append(order.Inject, rival)
 	}
+	if len(w.waits) > 0 && w.chance(0.5) {
+		order.Inject = append(order.Inject, w.postdatedExit(pick(w, w.waits...).rider))
+	}
 	var id protocol.Hash
 	w.reach("reorg ordered")
 	id[0], id[1] = byte(w.reached["reorg ordered"]), byte(w.reached["reorg ordered"]>>8)
@@ -342,6 +346,14 @@ func (w *world) reorg() {
 			return nil, membership.Err(err)
 		})
 	})
+}
+
+// postdatedExit returns what a rider signs when she is told too high a block.
+func (w *world) postdatedExit(key protocol.Key) *protocol.Tx {
+	exit := w.signExit(w.riderOf(key), w.fork.height()+w.params.Deadline)
+	tx, err := protocol.DecodeTx(w.genesis.Chain, exit.Encode(w.genesis.Chain))
+	w.must(err)
+	return tx
 }
 
 // oldBatchesAfter returns the first line of batches that was ever posted on a parent.

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/kestrel-transit/kestrel/internal/bridge"
 	"github.com/kestrel-transit/kestrel/internal/ledger"
 	"github.com/kestrel-transit/kestrel/internal/testkit/model"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -87,12 +88,36 @@ func (w *world) follow(node *ledger.Inline) {
 	}
 	queue := f.tip().model.Queue
 	w.require(len(queue) >= len(f.executed) && slices.Equal(queue[:len(f.executed)], f.executed), "P2: a reorg took an entry that had been processed")
-	for _, r := range w.riders {
-		balance, _ := node.Bridge().Account(&r.key)
-		w.require(balance == f.tip().model.Balance(r.key), "P1: %s has the wrong base balance", r.name)
+	w.checkAccounts(node.Bridge())
+	if w.crowd.members != nil {
+		w.city.spawn(w.besiege)
 	}
 	if tip.Inbox.Clock > tip.Inbox.BatchClock || tip.Inbox.BatchClock < w.params.Overdue(tip.Height+1) {
 		f.troubled = max(f.troubled, tip.Height)
+	}
+}
+
+// checkAccounts compares what no header covers: base balances and turns.
+func (w *world) checkAccounts(tip *bridge.Bridge) {
+	ledger, head := w.fork.tip().model, tip.Head()
+	keys := ledger.BaseAccounts()
+	money := head.Locked - head.Claimed
+	for _, key := range keys {
+		balance, _ := tip.Account(&key)
+		money += balance
+	}
+	issued := w.genesis.Locked()
+	for _, balance := range w.genesis.BaseBalances {
+		issued += balance
+	}
+	w.require(money == issued, "P1: base accounts and the bridge hold %d, of %d at genesis", money, issued)
+
+	for _, key := range keys {
+		balance, _ := tip.Account(&key)
+		w.require(balance == ledger.Balance(key), "P1: an account has %d on the base chain, and not %d", balance, ledger.Balance(key))
+		standing, _ := tip.Standing(&key)
+		turn := ledger.Turn(key)
+		w.require(standing.Turn == turn, "P9: an account has turn %d, and on this fork should have %d", standing.Turn, turn)
 	}
 }
 
@@ -101,6 +126,7 @@ func (w *world) unwind(to protocol.Height) {
 	if to < f.height() {
 		w.tell("a reorg goes back to block %d", to)
 		w.reach("reorg")
+		w.restartWaits()
 	}
 	for _, orphan := range f.frames[to+1:] {
 		for _, signature := range orphan.took {
@@ -132,7 +158,29 @@ func (w *world) extend(block *protocol.Block) {
 	}
 	w.require(!next.waitsSince(block.Height.Minus(w.params.Deadline)), "P3: entry %d has missed its deadline", next.processed)
 	w.checkSolvency(next)
+	w.checkQueue(next, len(parent.model.Queue))
+	w.checkWaits(parent.model, next.model)
 	w.checkVoid()
+}
+
+// checkQueue looks at the entries from first on, which are new.
+func (w *world) checkQueue(f *frame, first int) {
+	queue := f.model.Queue
+	for i := first; i < len(queue); i++ {
+		request := &queue[i].Request
+		for earlier := range i {
+			if queue[earlier].Request.Signature == request.Signature {
+				w.require(false, "P9: the %v of block %d is queued again in block %d", request.Kind, queue[earlier].Height, f.block.Height)
+			}
+		}
+		if request.Kind == protocol.KindExit {
+			w.reach("exit queued")
+		}
+	}
+	if f.model.Narrowed() {
+		w.reach("lanes narrowed")
+	}
+	w.must(f.model.CheckBacklog())
 }
 
 // waitsSince reports whether an entry of that block or an earlier one is unprocessed.
@@ -162,6 +210,18 @@ func (w *world) enter(f *frame, tx *protocol.Tx) {
 		w.require(!slices.Contains(f.claimed, index), "P5: burn %d is paid twice", index)
 		f.claimed = append(f.claimed, index)
 		w.reach("claim paid")
+		w.noteClaim(f, &tx.Claim.Burn)
+	}
+}
+
+func (w *world) noteClaim(f *frame, burn *protocol.Burn) {
+	switch {
+	case burn.Exit:
+		w.reach("claim of an exit paid")
+	case !f.model.HasBaseAccount(burn.Recipient):
+		w.reach("claim paid to the burner")
+	case !w.fork.frames[f.block.Height-1].model.HasBaseAccount(burn.Recipient):
+		w.reach("claim opened an account")
 	}
 }
 
@@ -180,7 +240,11 @@ func (w *world) advance(f *frame, clock protocol.Height) {
 // execute enters the next operation in the books, and reports whether it succeeded.
 func (w *world) execute(f *frame, r *protocol.Request, queuedAt protocol.Height) bool {
 	outcome := f.model.Rollup.Outcomes[f.position]
-	if f.position++; outcome.Failure != "" {
+	f.position++
+	if r.Kind == protocol.KindExit {
+		w.require(outcome.Moved == f.balances[r.From], "P9: an exit takes %d of %d: %s", outcome.Moved, f.balances[r.From], string(outcome.Failure))
+	}
+	if outcome.Failure != "" {
 		return false
 	}
 	_, again := w.fork.effects[r.Signature]
@@ -190,7 +254,7 @@ func (w *world) execute(f *frame, r *protocol.Request, queuedAt protocol.Height)
 		w.require(f.balances[r.From] >= outcome.Moved, "P1: a %v overdraws its account", r.Kind)
 		f.balances[r.From] -= outcome.Moved
 	}
-	if r.Kind != protocol.KindBurn {
+	if !r.Kind.Burns() {
 		f.balances[r.To] += outcome.Moved
 	}
 	return true

@@ -57,6 +57,9 @@ func (g *group) apply(m *member, entry *wire.Entry) (result any) {
 		"P8: a committed entry was lost: %s applies another at index %d", m.name, entry.Index)
 	if entry.Kind == wire.EntryCommand {
 		result = m.machine.Apply(entry.Data)
+		if tx := g.submissions[string(entry.Data)]; tx != nil && first {
+			g.offered(tx)
+		}
 		ours.state = m.role.applied(entry.Index, result, first)
 	}
 	g.require(unseen || ours == *theirs, "P6: %s differs from the others after entry %d", m.name, entry.Index)

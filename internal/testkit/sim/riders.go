@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/internal/bridge"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -24,13 +25,31 @@ type rider struct {
 	signer protocol.Signer
 	key    protocol.Key
 	nonce  protocol.Nonce
-	signed []*protocol.Request
+	signed []*protocol.Request // all but her exits
+	exits  []*protocol.Request
+	// leaving is set while she follows an exit, since a wallet follows one at a time.
+	leaving bool
+}
+
+func newRider(name string, seed [32]byte) *rider {
+	signer := protocol.NewSigner(seed)
+	return &rider{name: name, signer: signer, key: signer.Key()}
+}
+
+// riderOf returns the honest rider who has a key, or nil.
+func (w *world) riderOf(key protocol.Key) *rider {
+	for _, r := range w.riders {
+		if r.key == key {
+			return r
+		}
+	}
+	return nil
 }
 
 func (w *world) castRiders(g *protocol.Genesis) {
 	for i := range riderCount {
-		r := &rider{name: fmt.Sprint("rider", i+1), signer: protocol.NewSigner([32]byte{byte(i)})}
-		r.key, w.riders = r.signer.Key(), append(w.riders, r)
+		r := newRider(fmt.Sprint("rider", i+1), [32]byte{byte(i)})
+		w.riders = append(w.riders, r)
 		// The first has nothing on the base chain, and must be able to leave all the same.
 		g.Keys, g.BaseBalances = append(g.Keys, r.key), append(g.BaseBalances, protocol.Amount(i*1000))
 		if i < riderCount-unopenedRiders {
@@ -47,19 +66,20 @@ func (w *world) sign(from *rider, kind protocol.Kind, to *rider, amount protocol
 func (w *world) signAs(from *rider, request protocol.Request) *protocol.Request {
 	request.Sign(w.genesis.Chain, from.signer)
 	from.signed = append(from.signed, &request)
+	w.signed[request.Signature] = &request
 	return &request
+}
+
+func (w *world) signExit(r *rider, height protocol.Height) *protocol.Request {
+	exit := protocol.NewExit(w.genesis.Chain, r.signer, height)
+	r.exits = append(r.exits, &exit)
+	return &exit
 }
 
 // signedAs finds a request by its signature. A batch names accounts only by index.
 func (w *world) signedAs(signature protocol.Signature) *protocol.Request {
-	for _, r := range w.riders {
-		for _, request := range r.signed {
-			if request.Signature == signature {
-				return request
-			}
-		}
-	}
-	panic(broken{errors.New("P1: a batch holds a request that nobody signed")})
+	w.require(w.signed[signature] != nil, "P1: a batch holds a request that nobody signed")
+	return w.signed[signature]
 }
 
 func (w *world) cents(limit int) protocol.Amount { return protocol.Amount(1 + w.random.IntN(limit)) }
@@ -77,6 +97,7 @@ func (w *world) commute() {
 	every(deadline/30, w.ride)
 	every(deadline/pick[time.Duration](w, 2, 5, 12), w.useQueue)
 	every(deadline/4, func(r *rider) { w.claim(r) })
+	every(deadline/pick[time.Duration](w, 1, 3), w.leave)
 }
 
 func (w *world) ride(r *rider) {
@@ -152,7 +173,7 @@ func (w *world) useQueue(r *rider) {
 	default:
 		request = w.rival(r)
 	}
-	w.post(request.Encode(w.genesis.Chain))
+	w.postAside(request.Encode(w.genesis.Chain))
 }
 
 // rival signs another request with the nonce of a rider's latest.
@@ -162,7 +183,72 @@ func (w *world) rival(r *rider) *protocol.Request {
 	return w.signAs(r, request)
 }
 
-func (w *world) post(tx []byte) { w.newClient().Post(w.city.within(gatePatience), tx) }
+func (w *world) post(tx []byte) error {
+	return w.newClient().Post(w.city.within(gatePatience), tx)[0].Err
+}
+
+// standing is what a base node tells a wallet that is leaving.
+type standing struct {
+	bridge.Standing
+	opened bool
+	tip    protocol.Header
+}
+
+func (w *world) standingOf(r *rider) standing {
+	answer, err := read(context.Background(), w.newClient(), current, func(n *baseNode) (s standing, _ error) {
+		s.Standing, s.opened = n.inline.Bridge().Standing(&r.key)
+		s.tip = n.tip()
+		return s, nil
+	})
+	w.must(err)
+	return answer
+}
+
+// leave follows the wallet's recipe. It sends an exit for every block until one of
+// hers is queued, again if a reorg takes that, and signs anew if her turn has passed
+// it. Once that is settled, it sends its claim for every block.
+func (w *world) leave(r *rider) {
+	if r.leaving {
+		return
+	}
+	r.leaving = true
+	defer func() { r.leaving = false }()
+
+	now := w.standingOf(r)
+	begun := now.tip.Height
+	exit := w.signExit(r, begun)
+	for ; now.opened; now = w.standingOf(r) {
+		switch {
+		case now.LastExit <= begun:
+			if now.Turn > exit.SignedAt() {
+				w.reach("exit signed anew")
+				exit = w.signExit(r, now.tip.Height)
+			}
+			w.postAside(exit.Encode(w.genesis.Chain))
+		case now.LastExit > now.tip.Settled.Clock:
+			if !w.calm && w.chance(0.02) { // she starts again on another phone
+				begun = now.tip.Height
+				exit = w.signExit(r, begun)
+			}
+		case w.owedForAnExit(r):
+			w.city.spawn(func() { w.claim(r) })
+		default:
+			return
+		}
+		w.sleep(blockTime * 3 / 4)
+	}
+}
+
+// owedForAnExit reports whether an exit of hers has burned money that has not been claimed.
+func (w *world) owedForAnExit(r *rider) bool {
+	ledger := w.fork.tip().model
+	for i, burn := range ledger.Rollup.Burns {
+		if burn.Exit && burn.Recipient == r.key && !ledger.Paid(protocol.BurnIndex(i)) {
+			return true
+		}
+	}
+	return false
+}
 
 // claim posts a rider's claims, as some follower proves them. It returns what the
 // follower says that the rider has on the rollup, or is about to.
@@ -183,7 +269,7 @@ func (w *world) claim(r *rider) (holds bool) {
 	})
 	for _, claim := range found.claims.GetClaims() {
 		w.require(claim.Failure == nil, "P5: %s cannot prove final burn %s", f.name, claim.Id)
-		w.city.spawn(func() { w.post(claim.Transaction) })
+		w.postAside(claim.Transaction)
 	}
 	return found.account.GetPosted().GetBalance()+found.account.GetObservedDeposits() > 0
 }

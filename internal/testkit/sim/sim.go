@@ -1,5 +1,5 @@
 // Package sim runs the whole system on a simulated clock, network and disks, hurts
-// it at random, and checks promises P1 to P8 after every step. Everything follows
+// it at random, and checks promises P1 to P10 after every step. Everything follows
 // from one seed, so a failure can be repeated and stepped through.
 //
 // The logic is the product's own: replica's core and store, the ledger's machine,
@@ -12,7 +12,9 @@
 //	base, client         a base node, and how the others reach it
 //	operator, watcher    a sequencer replica, and a follower
 //	riders, faults       what happens in a run
+//	crowd                hostile accounts, which keep the lanes full
 //	fork, confirmations  the observer's own books, against which the promises are checked
+//	waits                its count of the blocks that each rider's exit and claim wait
 //	ending               faults stop, and everyone must get out
 package sim
 
@@ -36,6 +38,10 @@ const (
 	// One run in realDepthsEvery has the real depths. The others are scaled down, and
 	// get through a reorg, a deadline and finality in a fifth of the blocks.
 	realDepthsEvery = 16
+	// One run in crowdEvery has small lanes and a crowd. It is never one at the real depths.
+	crowdEvery = 8
+
+	openingFee = 5
 )
 
 // Config describes a run.
@@ -73,11 +79,15 @@ type world struct {
 	sequencers         []*sequencerNode
 	watchers           []*watcher
 	riders             []*rider
+	crowd              crowd
+	signed             map[protocol.Signature]*protocol.Request
+	submissions        map[string]*protocol.Tx // by command
 	traps              [moments]func(*member)
 	calm, operatorGone bool
 
 	fork          fork
 	confirmations confirmations
+	waits         []*wait
 }
 
 // broken is a broken promise, on its way up to Run as a panic.
@@ -117,13 +127,21 @@ func (w *world) build() {
 	w.signer = protocol.NewSigner([32]byte{0xff})
 	g := &protocol.Genesis{Params: protocol.Params{
 		Sequencer: w.signer.Key(), BlockTime: blockTime, Space: protocol.DefaultSpace,
-		Deadline: 40, Depths: protocol.Depths{Reorg: 8, Growth: 2, Finality: 12, FallbackLead: 10},
+		Deadline: 40, Depths: protocol.Depths{Reorg: 8, Growth: 2, Finality: 12, FallbackLead: 10, ProofLifetime: 60},
 	}}
 	if w.Seed%realDepthsEvery == 0 {
 		g.Params.Deadline, g.Params.Depths = protocol.MinDeadline, protocol.StandardDepths
 		w.reach("run at the real depths")
 	}
+	w.signed = map[protocol.Signature]*protocol.Request{}
+	w.submissions = map[string]*protocol.Tx{}
+	if w.Seed%crowdEvery == 1 {
+		w.castCrowd(g)
+	}
 	w.castRiders(g)
+	if w.chance(0.5) {
+		w.chargeFees(g)
+	}
 	g.Seal()
 	var err error
 	w.genesis, err = account.IndexGenesis(g)
@@ -145,6 +163,12 @@ func (w *world) build() {
 	for _, h := range w.hosts {
 		h.start()
 	}
+}
+
+func (w *world) chargeFees(g *protocol.Genesis) {
+	w.reach("run with fees")
+	collector := protocol.NewSigner([32]byte{0xfe}).Key()
+	g.Params.Fees = protocol.Fees{Account: collector, Flat: 1, Opening: openingFee, GapBond: 100}
 }
 
 // require ends the run unless a promise holds.

@@ -31,6 +31,9 @@ var rare = []string{
 	"old disk of a base", "empty disk of a base", "old disk of a sequencer", "empty disk of a sequencer",
 	"power cut of all", "write cut short", "disk failed", "pause", "one-way partition", "reply lost",
 	"follower resumed from a checkpoint", "exit without the operator", "exit past a censor",
+	"run with fees", "run with a crowd", "lanes narrowed", "claim opened an account", "claim paid to the burner",
+	"exit queued", "claim of an exit paid", "rider's exit passed over", "rider's claim passed over",
+	"exit waits for an earlier one", "wait cut by a reorg",
 }
 
 func TestSeeds(t *testing.T) {
