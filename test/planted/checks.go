@@ -12,9 +12,11 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// check is a command of kestrel's. Its prepare writes any input, and returns the arguments.
+// check is a command of kestrel's, whose prepare writes any input and returns the
+// arguments. Or else it is a test, which has the arguments of `go test`.
 type check struct {
 	name    string
+	test    []string
 	prepare func(dir string) ([]string, error)
 	running bool // the workload's cluster is started beforehand, so bench knows nothing of its clocks
 }
@@ -22,6 +24,9 @@ type check struct {
 const quickBlocks = 25 * time.Millisecond
 
 var (
+	search     = check{name: "the exhaustive search", test: []string{"./internal/testkit/scenario", "-run", "TestTheWayOutStaysOpen"}}
+	simulation = check{name: "the simulation", test: []string{"./internal/testkit/sim", "-run", "TestSeeds", "-seeds", "100"}}
+
 	hostile = check{name: "the hostile drill", prepare: func(string) ([]string, error) {
 		return []string{"drill", "hostile", "--scale", "0.002", "--block-time", "200ms"}, nil
 	}}

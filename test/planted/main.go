@@ -2,7 +2,8 @@
 // bugs in this directory, runs that program's own bench or drill against its own
 // nodes, and requires the run to fail with the right promise named. The checker
 // is thus built from the same broken code as the nodes, as it would be if the bug
-// were real. Each check also runs without a bug, and must pass.
+// were real. Other bugs are for the exhaustive search and the simulation, which
+// are built with them in the same way. Each check also runs without a bug, and must pass.
 //
 //	go run ./test/planted [PATTERN]    from the repository's root; `make planted` runs all
 package main
@@ -40,6 +41,12 @@ type trial struct {
 	caught  string // a pattern that one of the violations must match
 }
 
+const (
+	wrongTurn   = `^P9: .* has turn \d+`
+	passedOver  = `^P9: block \d+ passes over`
+	beyondBound = `^P9: .* beyond its bound`
+)
+
 var trials = []trial{
 	{nil, calm, ""}, {nil, apart, ""}, {nil, stormy, ""}, {nil, hostile, ""},
 	{[]string{"inbox-credits-at-63"}, hostile, `^P2: .* at depth 63$`},
@@ -53,6 +60,36 @@ var trials = []trial{
 	{[]string{"minted-cent", "no-solvency-check"}, calm, `^P1: `},
 	{[]string{"minted-cent", "no-solvency-check"}, hostile, `^P1: account \d+ has`},
 	{[]string{"root-in-map-order"}, calm, `^P6: `},
+
+	{nil, search, ""}, {nil, simulation, ""},
+	{[]string{"exit-keeps-its-turn"}, search, wrongTurn},
+	{[]string{"exit-keeps-its-turn"}, simulation, wrongTurn},
+	{[]string{"new-account-goes-first"}, search, wrongTurn},
+	{[]string{"new-account-goes-first"}, simulation, wrongTurn},
+	{[]string{"turns-survive-a-reorg"}, search, wrongTurn},
+	{[]string{"turns-survive-a-reorg"}, simulation, wrongTurn},
+	{[]string{"exits-go-by-arrival"}, search, passedOver},
+	{[]string{"exits-go-by-arrival"}, simulation, passedOver},
+	{[]string{"exits-go-by-arrival", "only-the-bound"}, search, beyondBound},
+	{[]string{"exits-go-by-arrival", "only-the-bound"}, simulation, beyondBound},
+	{[]string{"full-pool-refuses"}, search, passedOver},
+	{[]string{"full-pool-refuses"}, simulation, passedOver},
+	{[]string{"full-pool-refuses", "only-the-bound"}, search, beyondBound},
+	{[]string{"full-pool-refuses", "only-the-bound"}, simulation, beyondBound},
+	{[]string{"exit-claims-wait-for-dust"}, search, passedOver},
+	{[]string{"exit-claims-wait-for-dust"}, simulation, passedOver},
+	{[]string{"exit-claims-wait-for-dust", "only-the-bound"}, search, beyondBound},
+	{[]string{"exit-claims-wait-for-dust", "only-the-bound"}, simulation, beyondBound},
+	{[]string{"claim-keeps-its-turn"}, search, passedOver},
+	{[]string{"claim-keeps-its-turn"}, simulation, passedOver},
+	{[]string{"early-orphans-wait"}, search, passedOver},
+	{[]string{"early-orphans-wait"}, simulation, passedOver},
+	{[]string{"exits-pile-up"}, search, `^P10: an exit is queued while`},
+	{[]string{"exits-pile-up"}, simulation, `^P6: .* exit that the rules refuse: exit_pending`},
+	{[]string{"fee-is-not-debited"}, search, `^P1: base accounts`},
+	{[]string{"fee-is-not-debited"}, simulation, `^P1: base accounts`},
+	{[]string{"old-requests-are-forgotten"}, simulation, `^P9: the (pay|burn) of block \d+ is queued again`},
+	{[]string{"lanes-never-narrow"}, simulation, `^P6: .* that the rules refuse: busy`},
 }
 
 func (t *trial) String() string {
@@ -112,6 +149,9 @@ func (t *trial) run(ctx context.Context) (finding string, err error) {
 			err = os.RemoveAll(dir)
 		}
 	}()
+	if t.check.test != nil {
+		return t.runTest(ctx, dir)
+	}
 	program, out := filepath.Join(dir, "kestrel"), filepath.Join(dir, "run")
 	if err := goWith(ctx, ".", dir, t.patches, "build", "-o", program, "./cmd/kestrel"); err != nil {
 		return "", err
@@ -137,6 +177,21 @@ func (t *trial) run(ctx context.Context) (finding string, err error) {
 		return "", fmt.Errorf("the check gave no report: %w\n%s%s", errors.Join(failure, err), output, &log)
 	}
 	return t.judge(report.Violations, failure)
+}
+
+// brokenPromise finds the complaints in a test's output.
+var brokenPromise = regexp.MustCompile(`\bP\d+: .*`)
+
+func (t *trial) runTest(ctx context.Context, dir string) (finding string, err error) {
+	failure := goWith(ctx, ".", dir, t.patches, "test", append([]string{"-count=1"}, t.check.test...)...)
+	if failure == nil {
+		return t.judge(nil, nil)
+	}
+	violations := brokenPromise.FindAllString(failure.Error(), -1)
+	if len(violations) == 0 {
+		return "", fmt.Errorf("the check names no promise: %w", failure)
+	}
+	return t.judge(violations, failure)
 }
 
 func (t *trial) judge(violations []string, failure error) (string, error) {
