@@ -52,10 +52,10 @@ func (f *findings) judgeBacklog(found *lockout.BacklogReport, requests int) {
 	f.happened(atLeast("Taps declined because a forced burn had taken the money", 1, found.Taps[protocol.InsufficientFunds]))
 	f.happened(exactly("Blocks that the reorg replaced", int(protocol.MaxReorgDepth), found.Reorg.Depth))
 	f.happened(atLeast("Batches that it dropped", 1, found.Reorg.Batches))
+	f.happened(atLeast("Fallbacks that overtook them on the new fork", 1, afterReorg))
 
 	f.figure("The outage", blockCount(returned.Height.Minus(found.Died.Height)))
 	f.figure("From starting the operator's processes to the first confirmation", fmt.Sprintf("%.1f s", found.FirstConfirmation.Seconds()))
 	f.figure("To the first batch of taps on the chain", blockCount(found.FirstBatch.Minus(returned.Height)))
-	f.figure("Fallbacks posted after the reorg", commas(afterReorg))
 	f.figure("Taps", listAnswers(found.Taps, "confirmed"))
 }

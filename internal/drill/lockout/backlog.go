@@ -154,7 +154,7 @@ func (b *backlog) recovery() {
 	b.mu.Lock()
 	report.ConfirmedBeforeReorg = len(b.confirmed)
 	b.mu.Unlock()
-	reorg := b.reorg()
+	reorg := b.reorgBehindItsBack()
 	b.mu.Lock()
 	report.Reorg = reorg
 	b.mu.Unlock()
@@ -162,6 +162,20 @@ func (b *backlog) recovery() {
 		return slices.ContainsFunc(r.blocks[reorg.Height:], func(b Block) bool { return b.BatchOps > 0 })
 	})
 	b.awaitHeight(b.pace.tip().Height + tapsAfterReorg)
+}
+
+// reorgBehindItsBack keeps the sequencer still until a fallback is on the new fork. The two
+// would otherwise race, and if the sequencer won, nothing would have overtaken its batches.
+func (b *backlog) reorgBehindItsBack() Reorg {
+	_, err := b.net.Do(b.ctx, "pause", cluster.Sequencer)
+	b.check("pausing the sequencer", err)
+	reorg := b.reorg()
+	b.awaitRecord("a fallback on the new fork", reorg.Height+patience, func(r *record) bool {
+		return slices.ContainsFunc(r.blocks[reorg.Height:], func(b Block) bool { return b.Fallbacks > 0 })
+	})
+	_, err = b.net.Do(b.ctx, "resume", cluster.Sequencer)
+	b.check("resuming the sequencer", err)
+	return reorg
 }
 
 // fare returns the nth tap. The stride takes in cheats of every age from the first moment.
