@@ -139,12 +139,15 @@ func (a *app) claimCommand() *cobra.Command {
 }
 
 func (r *rider) claim(ctx context.Context, burns wallet.Burns, tier wallet.Tier) error {
-	claims, err := r.Prove(ctx, burns) // without a follower, a long download
+	promptly, cancel := r.promptly(ctx)
+	defer cancel()
+	claims, more, err := r.Prove(promptly, burns)
 	if err != nil {
 		return err
 	}
-	promptly, cancel := r.promptly(ctx)
-	defer cancel()
+	if more {
+		defer r.note("There may be more burns than one command claims. Run it again in %d blocks.", protocol.MaxReorgDepth)
+	}
 	payouts, err := r.Claim(promptly, claims)
 	if len(payouts) == 0 {
 		return err

@@ -76,6 +76,9 @@ func (a *app) orderCommand(group, use, short string, order wallet.Order) *cobra.
 		if err != nil {
 			return err
 		}
+		if signed.Fee > 0 {
+			r.note("The fee is %v, so this takes %v from the base account.", signed.Fee, signed.Amount+signed.Fee)
+		}
 		if *signOnly {
 			return r.print(sealedOf(signed), "%s", base64.StdEncoding.EncodeToString(signed.Encoded))
 		}
@@ -93,7 +96,7 @@ func (r *rider) sendAndClaim(ctx context.Context, burn *wallet.Signed) error {
 	if err := r.NeedBase(); err != nil {
 		return err
 	}
-	// With no follower to judge a forced burn, the claim will.
+	// If a forced burn could not be judged, the claim will show how it went.
 	if err := r.send(ctx, burn, wallet.TierFinal); err != nil && !errors.Is(err, wallet.ErrUnjudged) {
 		return err
 	}
@@ -157,11 +160,12 @@ type sealed struct {
 	ID      protocol.Hash   `json:"id"`
 	Nonce   protocol.Nonce  `json:"nonce"`
 	Expiry  protocol.Height `json:"expiry"`
+	Fee     protocol.Amount `json:"fee,omitempty"`
 	Request []byte          `json:"request"`
 }
 
 func sealedOf(signed *wallet.Signed) sealed {
-	return sealed{signed.ID, signed.Nonce, signed.Expiry, signed.Encoded}
+	return sealed{ID: signed.ID, Nonce: signed.Nonce, Expiry: signed.Expiry, Fee: signed.Fee, Request: signed.Encoded}
 }
 
 func (r *rider) send(ctx context.Context, signed *wallet.Signed, tier wallet.Tier) error {
@@ -211,5 +215,8 @@ func (r *rider) await(ctx context.Context, status *wallet.Status, signed *wallet
 		}
 	})
 	progress.end()
+	if signed != nil {
+		status.Fee = signed.Fee
+	}
 	return cmp.Or(r.printStatus(status), err)
 }

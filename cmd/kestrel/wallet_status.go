@@ -61,16 +61,33 @@ func (a *app) balanceCommand() *cobra.Command {
 		}
 		row("confirmed", b.Confirmed, "spendable at a gate, on the operator's word", "the operator")
 		row("posted", b.Posted, "in batches on the base chain", "a follower")
-		row("final", b.Final, map[bool]string{true: "proved against a base header", false: "on the follower's word"}[b.Proved], "a follower")
+		row("final", b.Final, describeFinal(b), "the base chain or a follower")
 		if b.Observed != nil && *b.Observed > 0 {
 			rows.add("observed", *b.Observed, "deposited, and not spendable yet")
 		}
+		if b.ExitHeight != 0 {
+			rows.add("exit", "all", fmt.Sprintf("queued in block %d, and not yet final: kestrel exit %s", b.ExitHeight, args[0]))
+		}
 		if b.Unclaimed != nil && *b.Unclaimed > 0 {
-			rows.add("unclaimed", *b.Unclaimed, "burned and final: kestrel claim "+args[0])
+			meaning := "burned and final: kestrel claim " + args[0]
+			if b.MoreUnclaimed {
+				meaning = "or more, " + meaning
+			}
+			rows.add("unclaimed", *b.Unclaimed, meaning)
 		}
 		row("base", b.Base, "off the rollup, at the base chain's tip", "the base chain")
 		return r.print(b, "%s", rows)
 	})
+}
+
+func describeFinal(b *wallet.Balance) string {
+	switch {
+	case b.FinalHeight == nil:
+		return "on the follower's word"
+	case b.Proved:
+		return fmt.Sprintf("after block %d, which no reorg can reach; proved by a base node", *b.FinalHeight)
+	}
+	return fmt.Sprintf("the account was not open after block %d, says a base node", *b.FinalHeight)
 }
 
 func (a *app) historyCommand() *cobra.Command {
@@ -189,6 +206,9 @@ func (r *rider) printStatus(s *wallet.Status) error {
 	if s.Kind != "" {
 		rows.add("what", whatMoves(s, r.Names()))
 	}
+	if s.Fee > 0 {
+		rows.add("fee", s.Fee)
+	}
 	rows.add("state", whereItStands(s))
 	if s.Poster != "" && s.QueueHeight != 0 {
 		rows.add("queue", fmt.Sprintf("entered in block %d, processed in block %d by a %s batch", s.QueueHeight, s.BatchHeight, s.Poster))
@@ -201,7 +221,8 @@ func (r *rider) printStatus(s *wallet.Status) error {
 
 func whatMoves(s *wallet.Status, name func(protocol.Key) string) string {
 	amount := s.Amount.String()
-	if s.Amount == protocol.Everything && s.Kind == protocol.KindBurn.String() && s.Failure == "" {
+	burns := s.Kind == protocol.KindBurn.String() || s.Kind == protocol.KindExit.String()
+	if burns && s.Amount == protocol.Everything && s.Failure == "" {
 		amount = "everything"
 	}
 	if s.From == s.To {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"sync"
 
-	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -16,71 +15,90 @@ type Balance struct {
 	Confirmed *protocol.Amount `json:"confirmed"`
 	Posted    *protocol.Amount `json:"posted"`
 	Final     *protocol.Amount `json:"final"`
-	Proved    bool             `json:"proved"` // Final was checked against a header from the base chain
+	// FinalHeight is the block, out of any reorg's reach, after which a base node found
+	// Final. It is nil if no base node answered, and Final is a follower's word.
+	FinalHeight *protocol.Height `json:"final_height"`
+	Proved      bool             `json:"proved"` // it came with a proof, as it does if the account is open
 
-	Observed  *protocol.Amount `json:"observed"`  // deposits on their way, and not spendable
-	Unclaimed *protocol.Amount `json:"unclaimed"` // final burns
-	Base      *protocol.Amount `json:"base"`      // at the tip of the base chain
+	Observed      *protocol.Amount `json:"observed"`                 // deposits on their way, and not spendable
+	ExitHeight    protocol.Height  `json:"exit_height,omitempty"`    // of the block that queued an exit that is not yet final
+	Unclaimed     *protocol.Amount `json:"unclaimed"`                // final burns
+	MoreUnclaimed bool             `json:"more_unclaimed,omitempty"` // there were too many to add them all up
+	Base          *protocol.Amount `json:"base"`                     // at the tip of the base chain
 }
 
-// Balance asks every party at once. It fails if none answers, or if one lies.
+// Balance asks every party at once. It fails if none answers, or if a proof is false.
 func (w *Wallet) Balance(ctx context.Context, key protocol.Key) (*Balance, error) {
 	ctx, cancel := optional(ctx, true)
 	defer cancel()
 	balance := &Balance{Key: key}
 	var baseErr, gateErr, followerErr error
+	var followersFinal *protocol.Amount
 	var questions sync.WaitGroup
 	if w.Base != nil {
-		questions.Go(func() {
-			var accounts []client.BaseAccount
-			if accounts, baseErr = w.Base.Accounts(ctx, key); baseErr == nil {
-				balance.Base = &accounts[0].Balance
-			}
-		})
+		questions.Go(func() { baseErr = w.provedBalance(ctx, balance) })
 	}
 	if w.Gate != nil {
 		questions.Go(func() {
 			var confirmed protocol.Amount
-			if confirmed, _, gateErr = w.Gate.Account(ctx, key); gateErr == nil || errors.Is(gateErr, protocol.UnknownAccount) {
+			confirmed, _, gateErr = w.Gate.Account(ctx, key)
+			if gateErr == nil || errors.Is(gateErr, protocol.UnknownAccount) {
 				balance.Confirmed = &confirmed
 			}
 		})
 	}
 	if w.Follower != nil {
-		questions.Go(func() { followerErr = w.postedBalance(ctx, balance) })
+		questions.Go(func() {
+			account, err := w.Follower.Account(ctx, key, nil)
+			if err != nil {
+				followerErr = err
+				return
+			}
+			balance.Posted = new(protocol.Amount(account.GetPosted().GetBalance()))
+			balance.Observed = new(protocol.Amount(account.ObservedDeposits))
+			followersFinal = new(protocol.Amount(account.GetFinal().GetBalance()))
+		})
 	}
 	questions.Wait()
-	if errors.Is(followerErr, protocol.BadProof) {
-		return nil, followerErr
+	if errors.Is(baseErr, protocol.BadProof) {
+		return nil, baseErr
 	}
 	if balance.Base == nil && balance.Confirmed == nil && balance.Posted == nil {
 		return nil, Unanswered("any node", cmp.Or(baseErr, followerErr, gateErr))
 	}
+	balance.Final = cmp.Or(balance.Final, followersFinal)
 	return balance, nil
 }
 
-// postedBalance fills in what a follower knows.
-func (w *Wallet) postedBalance(ctx context.Context, balance *Balance) error {
-	account, err := w.Follower.Account(ctx, balance.Key, nil)
+// provedBalance fills in what a base node knows, as far as it answers.
+func (w *Wallet) provedBalance(ctx context.Context, balance *Balance) error {
+	exits, err := w.Base.Exit(ctx, balance.Key)
 	if err != nil {
 		return err
 	}
-	balance.Posted = new(protocol.Amount(account.GetPosted().GetBalance()))
-	balance.Final = new(protocol.Amount(account.GetFinal().GetBalance()))
-	balance.Observed = new(protocol.Amount(account.ObservedDeposits))
-	if claims, err := w.Follower.ClaimsFor(ctx, balance.Key); err == nil {
-		balance.Unclaimed = new(protocol.Amount)
-		for i := range claims {
-			*balance.Unclaimed += claims[i].Burn.Amount
+	balance.Base = &exits.BaseBalance
+	if exits.Pending() {
+		balance.ExitHeight = exits.LastExit
+	}
+
+	account, err := w.Base.RollupAccount(ctx, balance.Key)
+	if err != nil {
+		return err
+	}
+	balance.Final = &account.Leaf.Balance
+	balance.FinalHeight = &account.Height
+	balance.Proved = account.Open
+
+	burns, more, err := w.listBurns(ctx, balance.Key, exits.Burns, burnsShown)
+	if err != nil {
+		return err
+	}
+	balance.Unclaimed = new(protocol.Amount)
+	balance.MoreUnclaimed = more
+	for _, burn := range burns {
+		if burn.Paid == 0 {
+			*balance.Unclaimed += burn.Claim.Burn.Amount
 		}
 	}
-	if w.Base == nil || account.Final == nil {
-		return nil
-	}
-	header, err := w.Base.Header(ctx, protocol.Height(account.Height))
-	if err == nil {
-		err = client.VerifyAccount(balance.Key, account, &header)
-	}
-	balance.Proved = err == nil
-	return err
+	return nil
 }

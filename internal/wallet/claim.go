@@ -5,10 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"slices"
 
-	"github.com/kestrel-transit/kestrel/client"
-	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/light"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -18,15 +15,6 @@ import (
 type Burns struct {
 	ID        protocol.Hash
 	Recipient protocol.Key
-}
-
-func (b Burns) byID() bool { return b.ID != protocol.Hash{} }
-
-func (b Burns) match(burn *protocol.Burn) bool {
-	if b.byID() {
-		return burn.Request == b.ID
-	}
-	return burn.Recipient == b.Recipient
 }
 
 // Payout is the answer to one claim.
@@ -41,86 +29,64 @@ type Payout struct {
 	claim []byte
 }
 
-// Prove returns claims that have been checked against the base chain's headers.
-// It asks the follower, and if none answers, builds them from a checkpoint.
-func (w *Wallet) Prove(ctx context.Context, burns Burns) (claims []protocol.Claim, err error) {
+// Prove gets claims from a base node, each checked against its tip. It also says
+// whether the recipient may have more burns than one command takes.
+func (w *Wallet) Prove(ctx context.Context, burns Burns) (claims []protocol.Claim, more bool, err error) {
 	if err := w.NeedBase(); err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	if w.Follower != nil {
-		claims, err = w.proveByFollower(ctx, burns)
+	if burns.ID != (protocol.Hash{}) {
+		claim, err := w.proveRequest(ctx, burns.ID)
+		if err != nil {
+			return nil, false, err
+		}
+		return []protocol.Claim{claim}, false, nil
 	}
-	if w.Follower == nil || err != nil && protocol.CodeOf(err).Class() != protocol.Refused {
-		claims, err = w.proveByCheckpoint(ctx, burns)
+	exits, err := w.Base.Exit(ctx, burns.Recipient)
+	if err != nil {
+		return nil, false, Unanswered("the base chain", err)
+	}
+	listed, more, err := w.listBurns(ctx, burns.Recipient, exits.Burns, burnsClaimed)
+	if err != nil {
+		return nil, false, Unanswered("the base chain", err)
+	}
+	for _, burn := range listed {
+		if burn.Paid == 0 {
+			claims = append(claims, burn.Claim)
+		}
 	}
 	switch {
-	case err != nil && !errors.Is(err, protocol.NotFound):
-		return nil, Unanswered("the base chain", err)
 	case len(claims) > 0:
-		return claims, nil
-	case burns.byID():
-		return nil, protocol.NotFound.With("%v is not a final burn; see `kestrel status %[1]v`", burns.ID)
+		return claims, more, nil
+	case more:
+		return nil, false, protocol.Busy.With("the first %d burns have just been paid; any others can be claimed in %d blocks", len(listed), protocol.MaxReorgDepth)
 	}
-	return nil, protocol.NotFound.With("no final burn is waiting to be claimed")
+	return nil, false, protocol.NotFound.With("no final burn is waiting to be claimed")
 }
 
-func (w *Wallet) proveByFollower(ctx context.Context, burns Burns) (claims []protocol.Claim, err error) {
-	briefly, cancel := optional(ctx, true)
-	defer cancel()
-	var offers []client.Claim
-	if burns.byID() {
-		offers, err = w.Follower.Claims(briefly, burns.ID)
-	} else {
-		offers, err = w.Follower.ClaimsFor(briefly, burns.Recipient)
+// proveRequest needs to be told whom a request pays and which block processed it. The
+// base chain knows that of a forced one, and only a follower of one that went to the operator.
+func (w *Wallet) proveRequest(ctx context.Context, id protocol.Hash) (protocol.Claim, error) {
+	notFinal := protocol.NotFound.With("%v is not a final burn; see `kestrel status %[1]v`", id)
+	status, err := w.Status(ctx, id)
+	switch {
+	case errors.Is(err, protocol.NotFound) && w.Follower == nil:
+		return protocol.Claim{}, protocol.NotFound.With("%v was not forced, so finding it by its ID takes a follower; `kestrel claim WHO` needs none", id)
+	case err != nil:
+		return protocol.Claim{}, err
+	case !status.burns() || status.Failure != "" || status.Tier != TierFinal && status.Reverts != StateClaimed:
+		return protocol.Claim{}, notFinal
 	}
-	if err != nil {
-		return nil, err
+	burn, err := w.findBurn(ctx, status)
+	switch {
+	case errors.Is(err, protocol.NotFound):
+		return protocol.Claim{}, notFinal
+	case err != nil:
+		return protocol.Claim{}, Unanswered("the base chain", err)
+	case burn.paid != 0:
+		return protocol.Claim{}, protocol.AlreadyClaimed.With("block %d paid %v to %v", burn.paid, burn.Amount, burn.Recipient)
 	}
-	for _, offer := range offers {
-		if offer.Err == nil && !burns.match(&offer.Burn) {
-			return nil, protocol.BadProof.With("the follower offered a claim on another burn")
-		}
-		if offer.Err != nil {
-			return nil, offer.Err
-		}
-		claims = append(claims, offer.Claim)
-	}
-	return claims, light.CheckClaims(ctx, w.Base, claims)
-}
-
-func (w *Wallet) proveByCheckpoint(ctx context.Context, burns Burns) ([]protocol.Claim, error) {
-	params, tip, err := w.Base.Chain(ctx)
-	if err != nil {
-		return nil, err
-	}
-	genesis, err := light.FetchGenesis(ctx, w.Base, params.Chain())
-	if err != nil {
-		return nil, err
-	}
-	snapshot, err := light.FetchSnapshot(ctx, w.Base, genesis, parallel.EveryCore())
-	if err != nil {
-		return nil, err
-	}
-	settled, err := snapshot.Anchor(ctx, w.Base, &tip)
-	if err != nil {
-		return nil, err
-	}
-	indexes := slices.DeleteFunc(snapshot.FindBurns(burns.match), func(i protocol.BurnIndex) bool { return i >= settled.Burns })
-	paid, err := w.Base.Payouts(ctx, indexes...)
-	if err != nil {
-		return nil, err
-	}
-	var claims []protocol.Claim
-	for i, index := range indexes {
-		if burns.byID() || paid[i] == 0 {
-			claim, err := snapshot.Claim(index, &settled)
-			if err != nil {
-				return nil, err
-			}
-			claims = append(claims, claim)
-		}
-	}
-	return claims, nil
+	return *burn.claim, nil
 }
 
 // Claim sends claims, and returns those that were paid, with the first failure.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"sync"
@@ -15,13 +14,9 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// blindNonces is where a forced request's nonce is drawn from when nobody can say
-// which are used: far above where counting gets, with room left for exits.
-const blindNonces protocol.Nonce = 1 << 36
-
 // mostBelieved is the highest nonce that a wallet takes on the word of the operator or a
 // follower. One who could choose any would have the rider use up the last ones, and let
-// the window slide past all below: then no burn could ever be valid (P5).
+// the window slide past all below: then she could never force a payment again.
 const mostBelieved protocol.Nonce = 1 << 62
 
 // Reserve hands out the greater of reported and the next nonce that this store
@@ -72,26 +67,33 @@ func (w *Wallet) reportedNonce(ctx context.Context, key protocol.Key, order *Ord
 		return min(nonce, mostBelieved), Unanswered("the operator; `kestrel force` works without it", err)
 	}
 
-	// Forcing must work with both of these dead.
-	ctx, cancel := optional(ctx, true)
+	// Forcing must work with the operator and the followers dead. They are asked all the
+	// same, since what a base node has executed is 40 blocks old.
+	briefly, cancel := optional(ctx, true)
 	defer cancel()
 	var confirmed, posted protocol.Nonce
-	var fromGate, fromFollower bool
 	var questions sync.WaitGroup
 	if w.Gate != nil {
 		questions.Go(func() {
-			_, nonce, err := w.Gate.Account(ctx, key)
-			confirmed, fromGate = nonce, err == nil
+			_, nonce, err := w.Gate.Account(briefly, key)
+			if err == nil {
+				confirmed = nonce
+			}
 		})
 	}
 	if w.Follower != nil {
 		questions.Go(func() {
-			account, err := w.Follower.Account(ctx, key, nil)
-			posted, fromFollower = protocol.Nonce(account.GetPosted().GetNextNonce()), err == nil
+			account, err := w.Follower.Account(briefly, key, nil)
+			if err == nil {
+				posted = protocol.Nonce(account.GetPosted().GetNextNonce())
+			}
 		})
 	}
-	if questions.Wait(); !fromGate && !fromFollower {
-		return blindNonces + rand.N(blindNonces), nil
+	executed, err := w.Base.RollupAccount(ctx, key)
+	questions.Wait()
+	if err != nil {
+		return 0, Unanswered("the base chain", err)
 	}
-	return min(max(confirmed, posted), mostBelieved), nil
+	hearsay := min(max(confirmed, posted), mostBelieved)
+	return max(executed.Leaf.NextNonce, hearsay), nil
 }

@@ -24,6 +24,7 @@ type Signed struct {
 	ID      protocol.Hash
 	Encoded []byte
 	ToBase  bool
+	Fee     protocol.Amount // what it will cost on top of its amount, unless its payee's account is opened meanwhile
 }
 
 // Sign completes and signs an order.
@@ -33,7 +34,7 @@ func (w *Wallet) Sign(ctx context.Context, signer protocol.Signer, order Order) 
 		request.Nonce = *order.Nonce
 	}
 	if fault := request.Check(); fault != "" {
-		return nil, explain(fault, &request)
+		return nil, explain(fault, &Signed{Request: request})
 	}
 	toBase := order.Force || !order.Kind.OnRollup()
 	if err := w.needRoute(toBase); err != nil {
@@ -46,11 +47,20 @@ func (w *Wallet) Sign(ctx context.Context, signer protocol.Signer, order Order) 
 	if err := w.allow(ctx, order.To); err != nil {
 		return nil, err
 	}
+	opening := terms.Params.Fees.Opening
+	toAnother := order.Kind == protocol.KindBurn && order.To != signer.Key()
+	if toAnother && order.Amount != protocol.Everything && order.Amount < opening {
+		return nil, protocol.BelowFee.With("a burn to another key must be at least %v, which is the fee for opening an account", opening)
+	}
+	fee, err := w.fee(ctx, &terms.Params.Fees, &request)
+	if err != nil {
+		return nil, err
+	}
 	chain := terms.Params.Chain()
 	if order.Nonce == nil {
 		reported, err := w.reportedNonce(ctx, signer.Key(), &order)
 		if err != nil {
-			return nil, explain(err, &request)
+			return nil, explain(err, &Signed{Request: request})
 		}
 		if request.Nonce, err = w.Store.Reserve(chain, signer.Key(), order.Kind, reported); err != nil {
 			return nil, err
@@ -60,7 +70,28 @@ func (w *Wallet) Sign(ctx context.Context, signer protocol.Signer, order Order) 
 		request.Expiry = *order.Expiry
 	}
 	request.Sign(chain, signer)
-	return &Signed{request, request.ID(chain), request.Encode(chain), toBase}, nil
+	return &Signed{Request: request, ID: request.ID(chain), Encoded: request.Encode(chain), ToBase: toBase, Fee: fee}, nil
+}
+
+// fee works out what the base chain will charge for a request, as its payee's accounts stand now.
+func (w *Wallet) fee(ctx context.Context, fees *protocol.Fees, request *protocol.Request) (protocol.Amount, error) {
+	if request.Kind != protocol.KindTransfer && request.Kind != protocol.KindDeposit {
+		return 0, nil
+	}
+	if fees.Opening == 0 {
+		return fees.Flat, nil
+	}
+	accounts, err := w.Base.Accounts(ctx, request.To)
+	if err != nil {
+		return 0, Unanswered("the base chain", err)
+	}
+	payee := accounts[0]
+	open := payee.Opened
+	if request.Kind == protocol.KindTransfer {
+		// A base account that has never held money is taken for a new one, so this can only overstate.
+		open = open || payee.Balance > 0 || payee.NextNonce > 0
+	}
+	return fees.Of(!open), nil
 }
 
 // Decode reads a request that was signed earlier, perhaps elsewhere.
@@ -75,7 +106,14 @@ func (w *Wallet) Decode(ctx context.Context, encoded []byte, force bool) (*Signe
 		return nil, err
 	}
 	toBase := force || !request.Kind.OnRollup()
-	return &Signed{request, request.ID(chain), encoded, toBase}, w.needRoute(toBase)
+	if err := w.needRoute(toBase); err != nil {
+		return nil, err
+	}
+	fee, err := w.fee(ctx, &terms.Params.Fees, &request)
+	if err != nil {
+		return nil, err
+	}
+	return &Signed{Request: request, ID: request.ID(chain), Encoded: encoded, ToBase: toBase, Fee: fee}, nil
 }
 
 func (w *Wallet) needRoute(toBase bool) error {
@@ -95,16 +133,16 @@ func (w *Wallet) Send(ctx context.Context, signed *Signed) (*Status, error) {
 	if !signed.ToBase {
 		position, err := w.Gate.Tap(ctx, signed.Encoded)
 		status.State, status.Position = StateConfirmed, &position
-		return status.advise(), explain(err, &signed.Request)
+		return status.advise(), explain(err, signed)
 	}
 	result := w.Base.Submit(ctx, signed.Encoded)[0]
 	status.Height = max(terms.Height, result.Height)
 	status.includedAt(result.Inclusion, &terms.Params)
-	return status.advise(), explain(result.Err, &signed.Request)
+	return status.advise(), explain(result.Err, signed)
 }
 
 // explain adds a remedy to a refusal that came as a bare code.
-func explain(err error, r *protocol.Request) error {
+func explain(err error, r *Signed) error {
 	code, bare := err.(protocol.Code)
 	if !bare {
 		return err
@@ -114,7 +152,14 @@ func explain(err error, r *protocol.Request) error {
 		layer = "the rollup"
 	}
 	switch code {
+	case protocol.BelowFee:
+		return code.With("a burn to another key must be at least the fee for opening an account")
+	case protocol.AccountLimit:
+		return code.With("the chain has no room for another account")
 	case protocol.InsufficientFunds:
+		if r.Fee > 0 {
+			return code.With("with its fee of %v this takes %v, and the account has less on %s; see `kestrel balance`", r.Fee, r.Amount+r.Fee, layer)
+		}
 		return code.With("the account has too little on %s; see `kestrel balance`", layer)
 	case protocol.NonceUsed:
 		return code.With("another request has used nonce %d", r.Nonce)

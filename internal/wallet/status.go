@@ -49,7 +49,8 @@ type Status struct {
 	Kind   string          `json:"kind,omitempty"`
 	From   protocol.Key    `json:"from,omitzero"`
 	To     protocol.Key    `json:"to,omitzero"`
-	Amount protocol.Amount `json:"amount,omitempty"` // 0 for a burn of everything, until it is posted
+	Amount protocol.Amount `json:"amount,omitempty"` // 0 for an exit or a burn of everything, until it is posted
+	Fee    protocol.Amount `json:"fee,omitempty"`    // known only to the command that sent it
 
 	State       State           `json:"state"`
 	Tier        Tier            `json:"tier"`
@@ -60,7 +61,8 @@ type Status struct {
 	Reverts     State           `json:"reverts,omitempty"`     // the state that a reorg took back; the one before it holds
 	Provisional bool            `json:"provisional,omitempty"` // a reorg could yet undo the drop
 	// Unjudged marks a forced request that is known, from the base chain alone, to
-	// have been processed. Only a follower can say whether it succeeded.
+	// have been processed. Only a follower can say whether it succeeded,
+	// unless it is a burn or an exit, and final.
 	Unjudged bool `json:"unjudged,omitempty"`
 
 	Height      protocol.Height    `json:"height,omitempty"` // of the base chain, when this was so
@@ -92,6 +94,8 @@ func fromReceipt(r *kestrelv1.Receipt, height uint64) *Status {
 }
 
 func (s *Status) is(kind protocol.Kind) bool { return s.Kind == kind.String() }
+
+func (s *Status) burns() bool { return s.is(protocol.KindBurn) || s.is(protocol.KindExit) }
 
 // includedAt records the block that took a transfer, a deposit or a forced request.
 func (s *Status) includedAt(at client.Inclusion, params *protocol.Params) {
@@ -126,7 +130,9 @@ func (s *Status) advise() *Status {
 			s.State = StateCredited
 		}
 	case StateFinal:
-		if s.Tier, s.Depth = TierFinal, full; s.is(protocol.KindBurn) && s.Failure == "" {
+		s.Tier = TierFinal
+		s.Depth = full
+		if s.burns() && s.Failure == "" {
 			s.Next = fmt.Sprintf("claim it: kestrel claim %v", s.ID)
 		}
 	case StateClaimed:

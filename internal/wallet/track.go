@@ -96,9 +96,34 @@ func (w *Wallet) askBase(ctx context.Context, id protocol.Hash, known *Signed) (
 			return nil, err
 		}
 		status.postedAt(processed)
-		status.Unjudged = known.Kind.OnRollup()
+		status.Unjudged = known.Kind != protocol.KindDeposit
+	}
+	if status.burns() && status.State == StateFinal {
+		return status, w.judgeBurn(ctx, status)
 	}
 	return status, nil
+}
+
+// judgeBurn tells from the base chain alone how a final burn or exit went.
+func (w *Wallet) judgeBurn(ctx context.Context, status *Status) error {
+	burn, err := w.findBurn(ctx, status)
+	switch {
+	case errors.Is(err, protocol.TooLarge):
+		return nil // it stays unjudged
+	case errors.Is(err, protocol.NotFound) && status.is(protocol.KindExit):
+		status.Failure = protocol.InsufficientFunds // the only way for one to fail
+	case errors.Is(err, protocol.NotFound):
+		status.Failure = NoEffect
+	case err != nil:
+		return err
+	}
+	status.Unjudged = false
+	status.Amount = cmp.Or(burn.Amount, status.Amount)
+	if burn.paid != 0 {
+		status.State = StateClaimed
+		status.ClaimHeight = burn.paid
+	}
+	return nil
 }
 
 func (w *Wallet) askOperator(ctx context.Context, id protocol.Hash, known *Signed) (*Status, error) {
@@ -180,7 +205,7 @@ func (w *Wallet) History(ctx context.Context, key protocol.Key, cursor string, l
 	var burns []protocol.Hash
 	var places []int
 	for i, status := range fromReceipts(page.Receipts, 0) {
-		if status.is(protocol.KindBurn) && status.State == StateFinal && status.Failure == "" {
+		if status.burns() && status.State == StateFinal && status.Failure == "" {
 			burns, places = append(burns, status.ID), append(places, i)
 		}
 	}

@@ -2,8 +2,8 @@
 // send, and say honestly how far a request or a balance can be relied on.
 //
 // A wallet works with whichever of the three parties it can reach. The base chain
-// is believed; a follower's proofs are checked against it; and the operator is
-// needed only to confirm.
+// is believed, and supplies every proof; a follower is needed only for receipts and
+// history; and the operator only to confirm.
 package wallet
 
 import (
@@ -25,6 +25,8 @@ const (
 	KeyExposed     protocol.Code = pki.KeyExposed
 	BadPassphrase  protocol.Code = "bad_passphrase"
 	DevelopmentKey protocol.Code = "development_key"
+	// NoEffect stands for the failure of a forced burn, whose own code only a follower knows.
+	NoEffect protocol.Code = "no_effect"
 )
 
 // patience is how long a party gets to answer when the wallet can do without it.

@@ -1,0 +1,119 @@
+package wallet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// Anyone can burn money to any key, without end. These bound what a wallet downloads for it.
+const (
+	// burnsShown is how many burns a balance adds up, beside those of exits.
+	burnsShown = 256
+	// burnsClaimed is how many one command claims, or looks through for an ID.
+	burnsClaimed = 16 << 10
+	// burnsScanned is how much of the log is read to judge one request: 5 MB.
+	burnsScanned = 64 << 10
+)
+
+// errTooManyBurns says that a search was given up.
+var errTooManyBurns = protocol.TooLarge.With("its block made too many burns to look through; `kestrel claim WHO` claims all that pay an account")
+
+// listBurns returns the final burns that pay a key and are not yet paid for good, and
+// whether there may be more. Those of its exits come first, and are never left out.
+func (w *Wallet) listBurns(ctx context.Context, key protocol.Key, exits []client.FinalBurn, limit int) (burns []client.FinalBurn, more bool, err error) {
+	burns = slices.Clone(exits)
+	page := client.BurnPage{More: true}
+	for seen := 0; page.More && seen < limit; seen += max(1, len(page.Burns)) {
+		page, err = w.Base.Burns(ctx, key, page.Next, limit-seen)
+		if err != nil {
+			return nil, false, err
+		}
+		for _, burn := range page.Burns {
+			listed := slices.ContainsFunc(exits, func(exit client.FinalBurn) bool { return exit.Claim.Index() == burn.Claim.Index() })
+			if !listed {
+				burns = append(burns, burn)
+			}
+		}
+	}
+	return burns, page.More, nil
+}
+
+// foundBurn is the burn that a request made.
+type foundBurn struct {
+	protocol.Burn
+	paid  protocol.Height // the block that paid it; 0 if none has
+	claim *protocol.Claim // nil if it is paid for good
+}
+
+// findBurn looks for the burn of a request that is final, among those that its block made.
+// It returns protocol.NotFound if the request made none.
+func (w *Wallet) findBurn(ctx context.Context, request *Status) (foundBurn, error) {
+	recordedAt := request.BatchHeight + protocol.FinalityDepth
+	before, beforeErr := w.Base.Header(ctx, recordedAt-1)
+	after, afterErr := w.Base.Header(ctx, recordedAt)
+	err := cmp.Or(beforeErr, afterErr)
+	if errors.Is(err, protocol.NotFound) {
+		return foundBurn{}, protocol.Unavailable.With("a base node has not reached block %d", recordedAt)
+	}
+	if err != nil {
+		return foundBurn{}, err
+	}
+	first := before.Settled.Burns
+	end := after.Settled.Burns
+
+	// The recipient's own list is short, and has the proof.
+	page := client.BurnPage{More: true, Next: first}
+	for seen := 0; page.More && page.Next < end; seen += max(1, len(page.Burns)) {
+		if seen >= burnsClaimed {
+			return foundBurn{}, errTooManyBurns
+		}
+		page, err = w.Base.Burns(ctx, request.To, page.Next, 0)
+		if err != nil {
+			return foundBurn{}, err
+		}
+		if page.Tip.Height < recordedAt {
+			return foundBurn{}, protocol.Unavailable.With("a base node is behind")
+		}
+		for _, burn := range page.Burns {
+			if burn.Claim.Burn.Request == request.ID {
+				return foundBurn{Burn: burn.Claim.Burn, paid: burn.Paid, claim: &burn.Claim}, nil
+			}
+		}
+	}
+	return w.findPaidBurn(ctx, request.ID, first, end)
+}
+
+// findPaidBurn reads a part of the log, which is the only place that has a burn once it is paid for good.
+func (w *Wallet) findPaidBurn(ctx context.Context, id protocol.Hash, first, end protocol.BurnIndex) (foundBurn, error) {
+	for next := first; next < end; {
+		if next-first >= burnsScanned {
+			return foundBurn{}, errTooManyBurns
+		}
+		burns, err := w.Base.BurnLog(ctx, next, int(min(end-next, burnsScanned)))
+		if err != nil {
+			return foundBurn{}, err
+		}
+		if len(burns) == 0 {
+			return foundBurn{}, protocol.Unavailable.With("a base node is behind")
+		}
+		at := slices.IndexFunc(burns, func(burn protocol.Burn) bool { return burn.Request == id })
+		if at < 0 {
+			next += protocol.BurnIndex(len(burns))
+			continue
+		}
+		paid, err := w.Base.Payouts(ctx, next+protocol.BurnIndex(at))
+		if err != nil {
+			return foundBurn{}, err
+		}
+		if paid[0] == 0 {
+			return foundBurn{}, protocol.Unavailable.With("the burn is neither paid nor listed for its recipient")
+		}
+		return foundBurn{Burn: burns[at], paid: paid[0]}, nil
+	}
+	return foundBurn{}, protocol.NotFound
+}
