@@ -5,7 +5,7 @@ import type { Header } from "./chain";
 import { codeOf, unless } from "./errors";
 import { type Receipt, Stage } from "./gen/kestrel/v1/follower_pb";
 import { briefly, type Network } from "./network";
-import type { Request } from "./transactions";
+import { burns, type Request } from "./transactions";
 
 export interface Balances {
   /** The operator's word, and what a gate lets you spend. Absent while the operator does not answer. */
@@ -18,6 +18,8 @@ export interface Balances {
   base: bigint;
   /** Whether the account can be paid yet. */
   open: boolean;
+  /** What a top-up costs now, on top of its amount. */
+  topUpFee: bigint;
 }
 
 /** Where a request stands. */
@@ -58,6 +60,7 @@ export async function readBalances(network: Network, key: Key, tip: Header): Pro
     final: final?.balance ?? 0n,
     base: base.balance,
     open: confirmed?.open ?? posted !== undefined,
+    topUpFee: network.params.fees.flat + (base.opened ? 0n : network.params.fees.opening),
   };
 }
 
@@ -67,9 +70,9 @@ export async function readHistory(network: Network, key: Key, limit: number, tip
   const page = await unless("unknown_account", follower.getHistory({ key, limit }));
   const receipts = page?.receipts.filter((receipt) => !receipt.failure) ?? [];
   // A history does not say which burns have been claimed.
-  const ids = receipts.filter((receipt) => receipt.kind === "burn").map((receipt) => receipt.id);
-  const burns = ids.length > 0 ? (await follower.getStatus({ ids })).receipts.filter(isProcessed) : [];
-  const latest = receipts.map((receipt) => burns.find((burn) => burn.id === receipt.id) ?? receipt);
+  const ids = receipts.filter((receipt) => burns(receipt.kind)).map((receipt) => receipt.id);
+  const burned = ids.length > 0 ? (await follower.getStatus({ ids })).receipts.filter(isProcessed) : [];
+  const latest = receipts.map((receipt) => burned.find((burn) => burn.id === receipt.id) ?? receipt);
   const times = await network.timesOf(latest.map((receipt) => receipt.batchHeight!));
   const activity = latest.map((receipt) => describe(receipt, tip, times.get(receipt.batchHeight!)!));
   return { activity, more: Boolean(page?.cursor) };
@@ -100,5 +103,5 @@ export function depthOf(height: bigint, tip: Header): bigint {
 
 /** What a request that took effect did to a key's balance on the rollup. */
 export function change(key: Key, { kind, from, to, amount }: Pick<Receipt, "kind" | "from" | "to" | "amount">): bigint {
-  return (to === key && kind !== "burn" ? amount : 0n) - (from === key && kind !== "deposit" ? amount : 0n);
+  return (to === key && !burns(kind) ? amount : 0n) - (from === key && kind !== "deposit" ? amount : 0n);
 }

@@ -25,6 +25,11 @@ export function u64(value: bigint): Uint8Array {
   return hexToBytes(value.toString(16).padStart(16, "0"));
 }
 
+export function u32(value: number): Uint8Array {
+  if (value >>> 0 !== value) throw new KestrelError("overflow", `${value} does not fit in 32 bits`);
+  return u64(BigInt(value)).subarray(4);
+}
+
 export function randomU64(): bigint {
   return new Reader(randomBytes(8)).u64();
 }

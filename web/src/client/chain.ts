@@ -16,6 +16,8 @@ export interface Params {
   deadline: bigint;
   /** The blocks after which anyone may process it. */
   overdueAfter: bigint;
+  /** What a transfer or a deposit costs, and how much more if it opens an account. */
+  fees: { flat: bigint; opening: bigint };
 }
 
 export function decodeParams(encoded: Uint8Array): Params {
@@ -25,9 +27,13 @@ export function decodeParams(encoded: Uint8Array): Params {
   read.bytes(keySize); // the sequencer
   const blockMs = Number(read.u64()) / 1e6;
   const deadline = read.u64();
-  read.bytes(8 * 4 + hashSize); // the limits of a block, and the hash of the first accounts
+  read.bytes(11 * 4); // the limits of a block, of the backlog and of the accounts
+  read.bytes(keySize); // the fee account
+  const fees = { flat: read.u64(), opening: read.u64() };
+  read.u64(); // the gap bond
+  read.bytes(hashSize); // the hash of the first accounts
   const chain = hash(tags.params, encoded);
-  return read.end({ chain, development, blockMs, deadline, overdueAfter: deadline - fallbackWindow });
+  return read.end({ chain, development, blockMs, deadline, overdueAfter: deadline - fallbackWindow, fees });
 }
 
 export type Header = ReturnType<typeof decodeHeader>;

@@ -1,63 +1,67 @@
-// Gets all of a rider's money out with no help from the operator (P5).
+// Gets all of a rider's money out with no help from the operator (P5, P9).
 //
-// Only what the chain cannot say is stored: the signed burns and the proved claims. Each step reads the
-// base chain, and supplies whatever is missing there: a burn, a fallback batch, a claim. So carrying on
-// after the page was closed, or after a reorg, is the same code as the first run.
-//
-// The follower supplies proofs, and hints of money that is not yet final. It can delay an exit by keeping a
-// proof back, but not pass that off as an empty account: the proved nonce shows that the burn took effect.
+// It calls only the base chain. An exit has no nonce, so nothing that she signs or is told meanwhile can void it.
+// Each step reads how her exits stand, and supplies whatever is missing: an exit, a fallback batch, a claim. So
+// carrying on after the page was closed, or after a reorg, is the same code as the first run. No proof is stored,
+// so none can go stale here. journal/064 has the reasons.
 
-import { fromHex, type Hash, max, randomU64, sum, toHex } from "./bytes";
+import { max, sum } from "./bytes";
 import { deepestReorg, finalityDepth, type Header } from "./chain";
-import { KestrelError, unless } from "./errors";
+import { KestrelError } from "./errors";
 import type { Signer } from "./keys";
-import type { Network } from "./network";
+import { claimSetbacks, type ExitStatus, type FinalBurn, type Network } from "./network";
 import { Saved, type Store } from "./store";
-import { type Claim, everything, idOf, largest, lifetime, signRequest } from "./transactions";
+import { checkClaim, encodeClaim, exitLifetime, signExit } from "./transactions";
 
-/** The most burns of one exit, because anyone can keep an account from staying empty by paying it a cent. */
+/** The most exits that one press makes, because anyone can keep an account from staying empty by paying it a cent. */
 const maxRounds = 3;
-/** The most burns of other origin that one exit claims, largest first, for the like reason. */
-const maxOtherClaims = 32;
-/** A burn's nonce lies this far ahead or more, where no payment that the operator holds back can have taken it. */
-const nonceLeap = 1n << 40n;
-/** Wallets count on from a burn's nonce, so an account whose next nonce is this near above it has used it. */
-const nonceWake = 1n << 20n;
+/** The most pages of other burns that it claims in a round, because anyone can burn money to any key. */
+const maxBurnPages = 4;
 
-export const exitStages = ["burn", "queue", "finality", "claim", "deepen"] as const;
+/** What a block may say of a sound exit. The next step sees why, and waits or signs anew. */
+const exitSetbacks = [
+  "busy",
+  "superseded",
+  "exit_pending",
+  "turn_passed",
+  "not_yet_valid",
+  "expired",
+  "unknown_account",
+];
+
+export const exitStages = ["send", "queue", "finality", "claim", "deepen"] as const;
 
 export interface ExitProgress {
   stage: (typeof exitStages)[number] | "done";
-  /** How many burns it has taken so far. More than one means that money arrived meanwhile. */
+  /** How many exits it has taken so far. More than one means that money arrived meanwhile. */
   round: number;
   /** The blocks that this stage has left, at most. */
   blocksLeft: bigint;
   /** Whether this wallet had to post a fallback batch. */
   fellBack: boolean;
-  /** What the proved claims add up to. */
+  /** What the final burns that it has seen add up to. One that somebody else claimed long ago is not among them. */
   amount: bigint;
-  /** Once done: what was still in the account or on its way there when the rounds ran out. */
-  left: bigint;
-}
-
-interface Burn {
-  id: Hash;
-  encoded: string;
-  nonce: bigint;
-  expiry: bigint;
+  /** Roughly what this round's exit will add to that. See `estimate`. */
+  expected: bigint;
+  /** Once done: whether it stopped with money still in the account, on its way there, or unclaimed. */
+  more: boolean;
 }
 
 interface ExitRecord {
-  burns: Burn[];
-  claims: Claim[];
+  /** The settled clock when this round began. Any exit of hers above it will do, whoever sent it. */
+  floor?: bigint;
+  /** The height that this round's exit signs. The same height gives the same bytes. */
+  signedAt?: bigint;
+  /** The burns that must be paid for good before it is done. */
+  burns: { index: bigint; amount: bigint }[];
+  /** Whether this round has listed her other burns, and whether that found the end of them. */
+  listed?: "all" | "some";
   progress: ExitProgress;
 }
 
 export class Exit {
   readonly #saved: Saved<ExitRecord | null>;
   #processed?: { entry: bigint; fork: bigint; height: bigint };
-  /** The burn whose finality set off the last search for proofs. */
-  #gatheredFor?: Hash;
 
   constructor(
     private readonly network: Network,
@@ -67,10 +71,10 @@ export class Exit {
     this.#saved = new Saved(store, `kestrel.exit.${network.params.chain}.${signer.key}`, null);
   }
 
-  /** The blocks that each stage takes with an operator that cooperates, and with none. */
+  /** The blocks that each stage takes with an operator that cooperates, and with none, if blocks have room. */
   timeline(): Record<(typeof exitStages)[number], [shortest: bigint, longest: bigint]> {
     return {
-      burn: [1n, 1n],
+      send: [1n, 1n],
       queue: [finalityDepth, this.network.params.overdueAfter],
       finality: [finalityDepth, finalityDepth],
       claim: [1n, 1n],
@@ -86,8 +90,16 @@ export class Exit {
   /** Starts an exit, unless one is under way. Nothing is sent until the first step. */
   begin(): void {
     if ((this.progress()?.stage ?? "done") !== "done") return;
-    const progress: ExitProgress = { stage: "burn", round: 1, blocksLeft: 1n, fellBack: false, amount: 0n, left: 0n };
-    this.#saved.set({ burns: [], claims: [], progress });
+    const progress: ExitProgress = {
+      stage: "send",
+      round: 1,
+      blocksLeft: 1n,
+      fellBack: false,
+      amount: 0n,
+      expected: 0n,
+      more: false,
+    };
+    this.#saved.set({ burns: [], progress });
   }
 
   /** Forgets an exit that is done. */
@@ -95,61 +107,66 @@ export class Exit {
     if (this.progress()?.stage === "done") this.#saved.set(null);
   }
 
+  /** The balance some 40 blocks ago, which is the newest that a base node knows. It is only for showing. */
+  async estimate(): Promise<bigint> {
+    const { balance } = await this.network.rollupAccount(this.signer.key);
+    const stage = this.progress()?.stage;
+    if (stage === "send" || stage === "queue") this.#report({ expected: balance });
+    return balance;
+  }
+
   /** Does what the chain lacks. Call it about once a block until the stage is "done", whatever it throws. */
   async step(): Promise<ExitProgress | undefined> {
-    const record = this.#saved.get();
-    if (!record || record.progress.stage === "done") return record?.progress;
-    const tip = await this.network.tip();
-    const burn = record.burns.at(-1);
-    const entry = burn && (await this.network.find(burn.id));
-    if (entry === undefined) {
-      await this.#force(burn, tip);
-    } else if (tip.settled.clock < entry) {
-      await this.#follow(entry, tip);
-      await this.network.collect(record.claims); // earlier rounds need not wait for this one
+    if ((this.progress()?.stage ?? "done") === "done") return this.progress();
+    const status = await this.network.exitStatus(this.signer.key);
+    const { tip, opened, exitHeight } = status;
+    const record = this.#update(({ floor }) => ({ floor: floor ?? tip.settled.clock }));
+    if (!record) return this.progress();
+
+    if (opened && exitHeight <= record.floor!) {
+      await this.#send(status, record.signedAt);
+    } else if (exitHeight > tip.settled.clock) {
+      await this.#follow(exitHeight, tip);
     } else {
-      await this.#finish(entry, tip);
+      await this.#finish(status, record);
+      return this.progress();
     }
+    await this.#claim(status.burns, tip); // earlier exits need not wait for this one
     return this.progress();
   }
 
-  #update(change: (record: ExitRecord) => Partial<ExitRecord>): void {
-    this.#saved.update((record) => record && { ...record, ...change(record) });
+  /**
+   * Changes the record and returns it, unless the exit is over. Another tab may have finished it meanwhile,
+   * and a finished exit must never wake up and take new money.
+   */
+  #update(change: (record: ExitRecord) => Partial<ExitRecord>): ExitRecord | undefined {
+    const record = this.#saved.get();
+    if (!record || record.progress.stage === "done") return undefined;
+    const changed = { ...record, ...change(record) };
+    this.#saved.set(changed);
+    return changed;
   }
 
-  /** Another tab may have finished meanwhile, and a finished exit must never wake up and burn new money. */
   #report(news: Partial<ExitProgress>): void {
-    this.#update(({ progress }) => (progress.stage === "done" ? {} : { progress: { ...progress, ...news } }));
+    this.#update(({ progress }) => ({ progress: { ...progress, ...news } }));
   }
 
-  /** Gets a burn into the queue: for the first time, or again after a reorg. */
-  async #force(burn: Burn | undefined, tip: Header): Promise<void> {
-    this.#report({ stage: "burn", blocksLeft: 1n });
-    if (!(await this.network.baseAccount(this.signer.key)).opened) return this.#conclude(0n, tip);
-    if (!burn || burn.expiry <= tip.height) {
-      // Any nonce far ahead will do, so the follower's silence is no reason to wait.
-      const account = await this.network.account(this.signer.key, tip).catch(() => undefined);
-      const fresh = this.#sign(account?.final?.nextNonce ?? 0n, tip);
-      this.#update(({ burns }) => ({ burns: [...burns.filter(({ id }) => id !== burn?.id), fresh] }));
-      burn = fresh;
-    }
-    await unless("unknown_account", this.network.submit(fromHex(burn.encoded)));
+  /** Offers an exit to the pool. A full pool may evict it, and a reorg may drop it, so every step offers it again. */
+  async #send({ tip, turn }: ExitStatus, signedBefore: bigint | undefined): Promise<void> {
+    const nextBlockTakes = (height: bigint) =>
+      turn <= height && height <= tip.height && tip.height < height + exitLifetime;
+    const signedAt = signedBefore !== undefined && nextBlockTakes(signedBefore) ? signedBefore : tip.height;
+    this.#update(() => ({ signedAt }));
+    this.#report({ stage: "send", blocksLeft: 1n });
+    await this.network.post([signExit(this.network.params.chain, this.signer, signedAt)], exitSetbacks);
   }
 
-  #sign(next: bigint, tip: Header): Burn {
-    // Only a jump can have taken an account near the last nonce, and that jump left a gap.
-    const floor = next > largest - 2n * nonceLeap ? 0n : next;
-    const [nonce, expiry] = [floor + nonceLeap + (randomU64() % nonceLeap), tip.height + lifetime];
-    const request = { kind: "burn", to: this.signer.key, amount: everything, nonce, expiry } as const;
-    const encoded = signRequest(this.network.params.chain, this.signer, request);
-    return { id: idOf(encoded), encoded: toHex(encoded), nonce, expiry };
-  }
-
-  /** Sees a queued burn through to finality, by headers alone. */
+  /** Sees a queued exit through to finality, by headers alone. */
   async #follow(entry: bigint, tip: Header): Promise<void> {
     if (tip.clock < entry) {
       this.#report({ stage: "queue", blocksLeft: until(entry + this.network.params.overdueAfter, tip) });
-      if (await this.network.fallBack(entry, tip)) this.#report({ fellBack: true });
+      const fellBack = await this.network.fallBack(entry, tip);
+      if (fellBack) this.#report({ fellBack });
       return;
     }
     if (this.#processed?.entry !== entry || this.#processed.fork !== tip.fork) {
@@ -158,45 +175,82 @@ export class Exit {
     this.#report({ stage: "finality", blocksLeft: until(this.#processed.height + finalityDepth, tip) });
   }
 
-  /** With the newest burn final: burns again if money has arrived since, or else sees the claims through. */
-  async #finish(entry: bigint, tip: Header): Promise<void> {
-    if (this.progress()?.stage !== "deepen") this.#report({ stage: "claim", blocksLeft: 1n });
-    const { header, final, posted, observedDeposits } = await this.network.account(this.signer.key, tip);
-    if (header.settled.clock < entry) return; // the follower is a block or two behind
-    if (!final) throw new KestrelError("bad_proof", "the follower denies an account that the base chain knows");
-    await this.#gather(final.nextNonce);
-    const left = (posted?.balance || final.balance) + observedDeposits;
-    const { burns } = this.#saved.get()!;
-    if (left === 0n || burns.length >= maxRounds) return this.#conclude(left, tip);
-    this.#update(() => ({ burns: [...burns, this.#sign(final.nextNonce, tip)] }));
-    this.#report({ stage: "burn", round: burns.length + 1, fellBack: false });
-  }
-
-  /** Ends the exit once no reorg can reach any of its claims. */
-  async #conclude(left: bigint, tip: Header): Promise<void> {
-    const paid = await this.network.collect(this.#saved.get()!.claims);
-    if (paid.includes(0n)) return this.#report({ stage: "claim", blocksLeft: 1n });
-    const blocksLeft = until(max(0n, ...paid.map((height) => height + deepestReorg)), tip);
-    this.#report(blocksLeft > 0n ? { stage: "deepen", blocksLeft } : { stage: "done", blocksLeft, left });
-  }
-
-  /** Stores the proofs of the newest burn, and of any others that pay the rider. A proof stays valid for good. */
-  async #gather(provedNextNonce: bigint): Promise<void> {
-    const { burns, claims } = this.#saved.get()!;
-    const { id, nonce } = burns.at(-1)!;
-    if (this.#gatheredFor === id) return;
-    const found = [...claims, ...(await this.network.claimsOf([id]))];
-    const tookEffect = nonce < provedNextNonce && provedNextNonce <= nonce + nonceWake;
-    if (tookEffect && !found.some((claim) => claim.burn === id)) {
-      throw new KestrelError("bad_proof", "the follower is keeping back the proof of a final burn");
+  /** With the round's exit final: claims, goes round again if money has arrived since, or else waits out reorgs. */
+  async #finish(status: ExitStatus, record: ExitRecord): Promise<void> {
+    const { tip } = status;
+    this.#report({ expected: 0n });
+    if (record.progress.stage !== "deepen") this.#report({ stage: "claim", blocksLeft: 1n });
+    await this.#claim(status.burns, tip);
+    if (!record.listed) {
+      const listed = await this.#claimOthers(0n, status);
+      this.#update(() => ({ listed }));
     }
-    const others = await this.network.claimsFor(this.signer.key);
-    others.sort((a, b) => Number(b.amount - a.amount)).splice(Math.max(0, maxOtherClaims - claims.length));
-    const all = [...new Map([...found, ...others].map((claim) => [claim.proof.index, claim])).values()];
-    this.#update(() => ({ claims: all }));
-    this.#report({ amount: sum(all.map((claim) => claim.amount)) });
-    this.#gatheredFor = id;
+
+    const account = await this.network.rollupAccount(this.signer.key);
+    if (account.clock < status.exitHeight) throw new KestrelError("unavailable", "a base node is behind");
+    const arrived = account.balance > 0n || status.depositHeight > account.clock;
+    if (arrived && record.progress.round < maxRounds) return this.#goRoundAgain(record, account.balance, tip);
+    await this.#awaitPayouts(status, arrived);
   }
+
+  #goRoundAgain({ progress }: ExitRecord, expected: bigint, tip: Header): void {
+    this.#update(() => ({ floor: tip.settled.clock, signedAt: undefined, listed: undefined }));
+    this.#report({ stage: "send", blocksLeft: 1n, round: progress.round + 1, fellBack: false, expected });
+  }
+
+  /** Ends the exit once no reorg can reach the payout of any burn that it has seen. */
+  async #awaitPayouts(status: ExitStatus, arrived: boolean): Promise<void> {
+    const { burns = [], listed } = this.#saved.get() ?? {};
+    const paid = await this.network.payouts(burns.map(({ index }) => index));
+    const unpaid = burns.filter((_, i) => paid[i] === 0n);
+    if (unpaid.length > 0) {
+      this.#report({ stage: "claim", blocksLeft: 1n });
+      const other = unpaid.find(({ index }) => !lists(status, index));
+      if (other) await this.#claimOthers(other.index, status, unpaid);
+      return;
+    }
+    const blocksLeft = until(max(0n, ...paid.map((height) => height + deepestReorg)), status.tip);
+    if (blocksLeft > 0n) return this.#report({ stage: "deepen", blocksLeft });
+    this.#report({ stage: "done", blocksLeft, more: arrived || listed === "some" });
+  }
+
+  /** Claims the burns that pay her and are not of her exits, from an index on: all of them, or only some. */
+  async #claimOthers(from: bigint, status: ExitStatus, only?: ExitRecord["burns"]): Promise<"all" | "some"> {
+    const wanted = (index: bigint) => !lists(status, index) && (only?.some((burn) => burn.index === index) ?? true);
+    for (let pages = 0; pages < maxBurnPages; pages++) {
+      const { tip, burns, next } = await this.network.burnsFor(this.signer.key, from);
+      await this.#claim(
+        burns.filter(({ claim }) => wanted(claim.proof.index)),
+        tip,
+      );
+      if (next === undefined) return "all";
+      if (only && next > only.at(-1)!.index) break;
+      from = next;
+    }
+    return "some";
+  }
+
+  /** Notes some burns, and offers a claim for each that is unpaid. */
+  async #claim(listed: FinalBurn[], tip: Header): Promise<void> {
+    // One that an earlier exit has only just seen paid for good may still be listed, and must not count twice.
+    const burns = listed.filter(({ paidHeight }) => paidHeight === 0n || tip.height < paidHeight + deepestReorg);
+    if (burns.length === 0) return;
+    burns.forEach(({ claim }) => checkClaim(claim, tip));
+    this.#update((record) => {
+      const seen = burns.map(({ claim }) => ({ index: claim.proof.index, amount: claim.amount }));
+      const byIndex = new Map([...record.burns, ...seen].map((burn) => [burn.index, burn]));
+      const all = [...byIndex.values()].sort((a, b) => Number(a.index - b.index));
+      return { burns: all, progress: { ...record.progress, amount: sum(all.map(({ amount }) => amount)) } };
+    });
+    const unpaid = burns.filter(({ paidHeight }) => paidHeight === 0n);
+    const claims = unpaid.map(({ claim }) => encodeClaim(this.network.params.chain, claim));
+    await this.network.post(claims, claimSetbacks);
+  }
+}
+
+/** Whether a burn is among those of her exits. */
+function lists(status: ExitStatus, index: bigint): boolean {
+  return status.burns.some(({ claim }) => claim.proof.index === index);
 }
 
 function until(height: bigint, tip: Header): bigint {

@@ -1,19 +1,22 @@
 // One chain, as a wallet sees it. The base chain is believed. What a follower says of final balances
 // and burns is checked here against a header, so that no caller can forget to.
 
-import { type Hash, type Key, randomU64 } from "./bytes";
+import { type Hash, type Key } from "./bytes";
 import { decodeHeader, decodeParams, deepestReorg, type Header, type Params } from "./chain";
 import { codeOf, KestrelError, unless } from "./errors";
+import type { FinalBurn as ListedBurn } from "./gen/kestrel/v1/base_pb";
 import type { GetClaimsResponse } from "./gen/kestrel/v1/follower_pb";
 import { accountLeaf, checkProof } from "./proofs";
 import { patiently, type Services } from "./rpc";
-import { burnLeaf, type Claim, decodeClaim, encodeClaim, encodeFallback } from "./transactions";
+import { checkClaim, type Claim, decodeClaim, encodeClaim, encodeFallback } from "./transactions";
 
 /** For calls to the operator, which a wallet can do without. */
 export const briefly = { timeoutMs: 3000 };
-/** Pages of 4,096 burns looked at for one recipient. Anyone can burn a cent to any key, without end. */
-const maxClaimPages = 16;
+/** The most transactions, or burns to ask about, that a follower relays in one call. */
+const itemsPerCall = 64;
 const maxRememberedTimes = 4096;
+/** What a block may say of a sound claim, to be proved and sent again. Whoever claims a burn, its recipient is paid. */
+export const claimSetbacks = ["busy", "quota_exceeded", "already_claimed", "stale_proof", "unknown_burn_root"];
 
 export interface ProvedAccount {
   /** The header that the proof was checked against. */
@@ -23,6 +26,27 @@ export interface ProvedAccount {
   /** These two are the follower's word alone. */
   posted?: { balance: bigint; nextNonce: bigint };
   observedDeposits: bigint;
+}
+
+/** A burn that is unpaid, or whose payout a reorg could still undo. Check its claim against the tip that it came with. */
+export interface FinalBurn {
+  claim: Claim;
+  /** The block that paid it, or 0. */
+  paidHeight: bigint;
+}
+
+/** All that an exit needs to know, at one tip. */
+export interface ExitStatus {
+  tip: Header;
+  /** Whether the key has a rollup account, or a queued deposit that opens one. */
+  opened: boolean;
+  /** An exit must sign this height or a later one. */
+  turn: bigint;
+  /** The blocks that queued the account's latest exit and the latest deposit to it, or 0. */
+  exitHeight: bigint;
+  depositHeight: bigint;
+  /** Those of its exits only. */
+  burns: FinalBurn[];
 }
 
 export class Network {
@@ -79,6 +103,42 @@ export class Network {
     return (await this.services.base.getBaseAccounts({ keys: [key] })).accounts[0]!;
   }
 
+  /** Its claims are not checked here, so that a bad one cannot keep an exit from being sent. */
+  async exitStatus(key: Key): Promise<ExitStatus> {
+    const { tip, opened, turn, exitHeight, depositHeight, burns } = await this.services.base.getExit({ key });
+    const header = decodeHeader(tip?.encoded ?? new Uint8Array());
+    return { tip: header, opened, turn, exitHeight, depositHeight, burns: this.#decodeBurns(burns) };
+  }
+
+  /** A page of the final burns that pay a key and are not yet paid for good, and where the next page starts. */
+  async burnsFor(recipient: Key, fromIndex: bigint): Promise<{ tip: Header; burns: FinalBurn[]; next?: bigint }> {
+    const { tip, burns, nextIndex } = await this.services.base.getBurns({ recipient, fromIndex });
+    return { tip: decodeHeader(tip?.encoded ?? new Uint8Array()), burns: this.#decodeBurns(burns), next: nextIndex };
+  }
+
+  #decodeBurns(listed: ListedBurn[]): FinalBurn[] {
+    return listed.map(({ claim, paidHeight }) => ({ claim: decodeClaim(this.params.chain, claim), paidHeight }));
+  }
+
+  /** A rollup account as a base node has executed it, some 40 blocks below the tip, and the clock at that time. */
+  async rollupAccount(key: Key): Promise<{ clock: bigint; balance: bigint; nextNonce: bigint }> {
+    const account = await this.services.base.getRollupAccount({ key });
+    const { clock, proof, stateRoot, balance, nextNonce } = account;
+    if (!proof) return { clock, balance: 0n, nextNonce: 0n };
+    checkProof(accountLeaf(key, account), proof, proof.size, stateRoot);
+    return { clock, balance, nextNonce };
+  }
+
+  /** The height of the block that paid each burn, or 0. */
+  async payouts(indexes: bigint[]): Promise<bigint[]> {
+    const heights: bigint[] = [];
+    for (const burnIndexes of inCalls(indexes)) {
+      const page = await this.services.base.getPayouts({ burnIndexes });
+      heights.push(...page.heights);
+    }
+    return heights;
+  }
+
   /** The height of the block that holds a deposit or a forced request, if one on this fork does. */
   async find(id: Hash): Promise<bigint | undefined> {
     return (await unless("not_found", this.services.base.findRequest({ id })))?.height;
@@ -90,6 +150,15 @@ export class Network {
     if (result?.failure) throw new KestrelError(result.failure.code, result.failure.detail);
     if (!result?.height) throw new KestrelError("outcome_unknown", "no block has taken it yet");
     return result.height;
+  }
+
+  /** Offers transactions to the pool, and waits for no block. It throws any failure but the expected ones. */
+  async post(transactions: Uint8Array[], expected: string[]): Promise<void> {
+    for (const some of inCalls(transactions)) {
+      const { results } = await this.services.base.submit({ transactions: some, noWait: true });
+      const failure = results.find(({ failure }) => failure && !expected.includes(failure.code))?.failure;
+      if (failure) throw new KestrelError(failure.code, failure.detail);
+    }
   }
 
   /** Processes the queue up to an entry's height, if the operator has left that overdue. Says whether it did. */
@@ -135,40 +204,26 @@ export class Network {
     return claims.filter((claim) => ids.includes(claim.burn));
   }
 
-  /** Proved claims for the final burns that pay a key, less those that the follower says are paid. */
-  async claimsFor(recipient: Key): Promise<Claim[]> {
-    const claims: Claim[] = [];
-    let fromIndex: bigint | undefined = 0n;
-    for (let page = 0; page < maxClaimPages && fromIndex !== undefined; page++) {
-      const response: GetClaimsResponse = await this.services.follower.getClaims({ recipient, fromIndex });
-      claims.push(...(await this.#prove(response)));
-      fromIndex = response.nextIndex;
-    }
-    return claims.filter((claim) => claim.recipient === recipient);
-  }
-
   async #prove(response: GetClaimsResponse): Promise<Claim[]> {
     const offered = response.claims.filter((offer) => !offer.failure);
     if (offered.length === 0) return [];
-    const { settled } = await this.header(response.height);
+    const header = await this.header(response.height);
     return offered.map((offer) => {
       const claim = decodeClaim(this.params.chain, offer.transaction);
-      checkProof(burnLeaf(claim), claim.proof, settled.burns, settled.burnRoot);
+      checkClaim(claim, header);
       return claim;
     });
   }
 
-  /** Claims whichever of these the base chain has not paid. Returns the height that had paid each before, or 0. */
-  async collect(claims: Claim[]): Promise<bigint[]> {
-    if (claims.length === 0) return [];
-    const { heights } = await this.services.base.getPayouts({ burnIndexes: claims.map((claim) => claim.proof.index) });
-    const unpaid = claims.filter((_, i) => !heights[i]);
-    if (unpaid.length === 0) return heights;
-    const transactions = unpaid.map((claim) => encodeClaim(this.params.chain, { ...claim, tag: randomU64() }));
-    const { results } = await this.services.base.submit({ transactions });
-    // Whoever else claimed it, the money went to the burn's recipient.
-    const failure = results.find(({ failure }) => failure && failure.code !== "already_claimed")?.failure;
-    if (failure) throw new KestrelError(failure.code, failure.detail);
-    return heights;
+  /** Offers the claims of those burns that the base chain has not paid. Call it, with new proofs, until it has. */
+  async collect(claims: Claim[]): Promise<void> {
+    const paid = await this.payouts(claims.map((claim) => claim.proof.index));
+    const unpaid = claims.filter((_, i) => !paid[i]).map((claim) => encodeClaim(this.params.chain, claim));
+    await this.post(unpaid, claimSetbacks);
   }
+}
+
+function inCalls<Item>(items: Item[]): Item[][] {
+  const calls = Math.ceil(items.length / itemsPerCall);
+  return Array.from({ length: calls }, (_, i) => items.slice(i * itemsPerCall, (i + 1) * itemsPerCall));
 }

@@ -1,11 +1,12 @@
 // What a wallet sends: docs/protocol.md, section 5.
 
-import { concat, fromHex, type Hash, hash, type Key, Reader, tags, u64 } from "./bytes";
+import { concat, fromHex, type Hash, hash, type Key, Reader, tags, u32, u64 } from "./bytes";
+import type { Header } from "./chain";
 import { KestrelError } from "./errors";
 import { isUsableKey, type Signer, verify } from "./keys";
-import { followPath, type Proof } from "./proofs";
+import { checkProof, followPath, type Proof } from "./proofs";
 
-const kinds = { pay: 1, burn: 2, transfer: 3, deposit: 4, fallback: 6, claim: 8 } as const;
+const kinds = { pay: 1, burn: 2, transfer: 3, deposit: 4, fallback: 6, claim: 8, exit: 9 } as const;
 const signatureSize = 64;
 const longestPath = 64;
 
@@ -15,9 +16,11 @@ export const everything = 0n;
 export const largest = 2n ** 63n - 1n;
 /** How many blocks ahead a wallet sets the expiry. */
 export const lifetime = 43_200n;
+/** How many blocks after the height that it signs a block may still take an exit. This one is a rule. */
+export const exitLifetime = 43_200n;
 
 export interface Request {
-  kind: "pay" | "burn" | "transfer" | "deposit";
+  kind: "pay" | "burn" | "transfer" | "deposit" | "exit";
   from: Key;
   to: Key;
   amount: bigint;
@@ -26,12 +29,21 @@ export interface Request {
 }
 
 export interface Claim {
+  /** Whether an exit made the burn. */
+  exit: boolean;
+  /** The index of the account that burned it. */
+  sender: number;
   recipient: Key;
   amount: bigint;
   /** The ID of the request that burned it. */
   burn: Hash;
   tag: bigint;
   proof: Proof;
+}
+
+/** Whether requests of a kind take money off the rollup, to be claimed on the base chain. */
+export function burns(kind: string): boolean {
+  return kind === "burn" || kind === "exit";
 }
 
 export function idOf(transaction: Uint8Array): Hash {
@@ -55,17 +67,31 @@ function open<Kind extends keyof typeof kinds>(chain: Hash, encoded: Uint8Array,
 export function signRequest(chain: Hash, signer: Signer, request: Omit<Request, "from">): Uint8Array {
   const { kind, to, amount, nonce, expiry } = request;
   if (amount > largest || nonce > largest) throw new KestrelError("overflow");
-  if (amount === 0n && kind !== "burn") throw new KestrelError("zero_amount");
+  if (amount === 0n && !burns(kind)) throw new KestrelError("zero_amount");
   if (!isUsableKey(to)) throw new KestrelError("bad_key");
   const message = encode(chain, kind, fromHex(signer.key), fromHex(to), u64(amount), u64(nonce), u64(expiry));
   return concat(message, signer.sign(message));
 }
 
+/** An exit burns all that the account holds, for the base account of the same key. It signs a height, and no nonce. */
+export function signExit(chain: Hash, signer: Signer, height: bigint): Uint8Array {
+  const expiry = height + exitLifetime;
+  return signRequest(chain, signer, { kind: "exit", to: signer.key, amount: everything, nonce: 0n, expiry });
+}
+
 export function decodeRequest(chain: Hash, encoded: Uint8Array): Request {
-  const [kind, read] = open(chain, encoded, "pay", "burn", "transfer", "deposit");
+  const [kind, read] = open(chain, encoded, "pay", "burn", "transfer", "deposit", "exit");
   const request = { kind, from: read.key(), to: read.key(), amount: read.u64(), nonce: read.u64(), expiry: read.u64() };
   read.bytes(signatureSize);
-  return read.end(request);
+  read.end(request);
+  if (kind === "exit" && !isWellFormedExit(request)) {
+    throw new KestrelError("malformed", "an exit pays its signer, and has amount 0 and nonce 0");
+  }
+  return request;
+}
+
+function isWellFormedExit({ from, to, amount, nonce, expiry }: Request): boolean {
+  return to === from && amount === everything && nonce === 0n && expiry >= exitLifetime;
 }
 
 export function isSigned(chain: Hash, request: Uint8Array): boolean {
@@ -79,7 +105,8 @@ export function encodeFallback(chain: Hash, clock: bigint): Uint8Array {
 }
 
 function encodeBurn(claim: Claim): Uint8Array {
-  return concat(fromHex(claim.recipient), u64(claim.amount), fromHex(claim.burn));
+  const origin = concat(Uint8Array.of(claim.exit ? kinds.exit : kinds.burn), u32(claim.sender));
+  return concat(origin, fromHex(claim.recipient), u64(claim.amount), fromHex(claim.burn));
 }
 
 export function encodeClaim(chain: Hash, claim: Claim): Uint8Array {
@@ -89,12 +116,20 @@ export function encodeClaim(chain: Hash, claim: Claim): Uint8Array {
 
 export function decodeClaim(chain: Hash, encoded: Uint8Array): Claim {
   const [, read] = open(chain, encoded, "claim");
-  const burn = { recipient: read.key(), amount: read.u64(), burn: read.hash(), tag: read.u64() };
+  const kind = read.u8();
+  if (kind !== kinds.burn && kind !== kinds.exit) throw new KestrelError("malformed", "only a burn or an exit burns");
+  const origin = { exit: kind === kinds.exit, sender: read.u32() };
+  const burn = { ...origin, recipient: read.key(), amount: read.u64(), burn: read.hash(), tag: read.u64() };
   const proof: Proof = { index: read.u64(), size: read.u64(), path: [] };
   while (read.left > 0 && proof.path.length < longestPath) proof.path.push(read.hash());
   const claim = read.end({ ...burn, proof });
   followPath(burnLeaf(claim), proof); // only to see that the path fits
   return claim;
+}
+
+/** Checks a claim against the burn root of one header. */
+export function checkClaim(claim: Claim, { settled }: Header): void {
+  checkProof(burnLeaf(claim), claim.proof, settled.burns, settled.burnRoot);
 }
 
 export function burnLeaf(claim: Claim): Hash {

@@ -12,14 +12,14 @@ import type { Signer } from "./keys";
 import { briefly, type Network } from "./network";
 import { sleep } from "./rpc";
 import { Saved, type Store } from "./store";
-import { idOf, lifetime, type Request, signRequest } from "./transactions";
+import { burns, idOf, lifetime, type Request, signRequest } from "./transactions";
 
 const maxOutbox = 256;
 /** A sequencer's failover is over well within these pauses between tries. */
 const retryPausesMs = [200, 500, 1000];
 /**
  * The highest nonce that is taken without proof. An operator that could choose any would have the rider
- * use up the last ones, and let the window slide past all below: then no burn could ever be valid (P5).
+ * use up the last ones, and let the window slide past all below: then she could never force a payment again.
  */
 const mostBelieved = 1n << 62n;
 
@@ -54,7 +54,7 @@ export class Wallet {
     return this.#order("pay", to, amount);
   }
 
-  /** Moves money from the key's base account to its rollup account, which takes 64 blocks. */
+  /** Moves money from the key's base account to its rollup account, which takes 64 blocks and costs the fees. */
   topUp(amount: bigint): Promise<Activity> {
     return this.#order("deposit", this.signer.key, amount);
   }
@@ -87,7 +87,7 @@ export class Wallet {
 
   /** Claims those of the listed burns that are final. */
   async collect(activity: Activity[]): Promise<void> {
-    const due = activity.filter(({ kind, state }) => kind === "burn" && state === "final");
+    const due = activity.filter(({ kind, state }) => burns(kind) && state === "final");
     await this.network.collect(await this.network.claimsOf(due.map(({ id }) => id)));
   }
 

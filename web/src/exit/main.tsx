@@ -1,17 +1,17 @@
 // "Get my money out": the timeline, one button, and then the same timeline as it goes by.
+// All that it shows comes from the base chain, so it works the same with no operator and no follower's data.
 
 import { type Signal, signal } from "@preact/signals";
-import { Exit, type ExitProgress, exitStages } from "../client";
-import { max, sum } from "../client/bytes";
+import { deepestReorg, Exit, type ExitProgress, exitStages, type Params } from "../client";
+import { sum } from "../client/bytes";
 import { useFocus } from "../ui/controls";
 import { money, wait } from "../ui/format";
 import { Icon } from "../ui/icons";
-import { LiveAccount } from "../ui/live";
 import { Poll, savedSigner, start, Trouble } from "../ui/session";
 import "../ui/account.css";
 
 const words = {
-  burn: ["Ask the base chain", "Your request goes straight there."],
+  send: ["Ask the base chain", "It goes straight there. If many are leaving, they take turns."],
   queue: ["Wait your turn", "If the operator ignores it, this page processes it instead."],
   finality: ["Let it become final", "After that, nobody can undo it."],
   claim: ["Check the proof and collect", "The money arrives in your base account."],
@@ -20,7 +20,9 @@ const words = {
 
 interface Props {
   exit: Exit;
-  account: LiveAccount;
+  params: Params;
+  /** What the account held some 40 blocks ago, once that is known. */
+  balance: Signal<bigint | undefined>;
   progress: Signal<ExitProgress | undefined>;
   poll: Poll;
 }
@@ -30,10 +32,17 @@ start("exit", (network) => {
   if (!signer) return <NoWallet />;
   const exit = new Exit(network, signer, localStorage);
   const progress = signal(exit.progress());
+  const balance = signal<bigint | undefined>(undefined);
   const poll = new Poll(network, async () => {
-    await exit.step().finally(() => (progress.value = exit.progress()));
+    try {
+      await exit.step();
+      progress.value = exit.progress();
+      balance.value = await exit.estimate();
+    } finally {
+      progress.value = exit.progress();
+    }
   });
-  return <Page {...{ exit, progress, poll }} account={new LiveAccount(network, signer.key)} />;
+  return <Page {...{ exit, progress, balance, poll }} params={network.params} />;
 });
 
 function NoWallet() {
@@ -49,7 +58,7 @@ function NoWallet() {
 }
 
 function Page(props: Props) {
-  const { exit, account, poll } = props;
+  const { exit, params, balance, poll } = props;
   const progress = props.progress.value;
   const done = progress?.stage === "done";
   const begin = () => {
@@ -58,16 +67,16 @@ function Page(props: Props) {
     poll.hurry();
   };
   const [shortest, longest] = [0, 1].map((end) => sum(exitStages.map((stage) => exit.timeline()[stage][end]!)));
-  const time = (blocks = 0n) => wait(blocks, account.network.params.blockMs);
+  const time = (blocks = 0n) => wait(blocks, params.blockMs);
   return (
     <div class="narrow stack">
-      <Trouble poll={progress ? poll : account.poll} />
+      <Trouble poll={poll} />
       <Summary {...props} />
       <Timeline {...props} />
-      {(!progress || (done && Boolean(account.spendable))) && (
+      {(!progress || (done && (progress.more || Boolean(balance.value)))) && (
         <>
           <p class="small muted">
-            {done && `You have another ${money(account.spendable!)}. `}
+            {done && balance.value ? `You have another ${money(balance.value)}. ` : ""}
             It takes {time(shortest)} to {time(longest)}, costs nothing, and cannot be called off.
           </p>
           <button class="primary large" onClick={begin}>
@@ -87,38 +96,36 @@ function Page(props: Props) {
   );
 }
 
-function Summary({ exit, account, progress: { value: progress } }: Props) {
-  const burned = (account.activity.value ?? []).filter(({ kind, state }) => kind === "burn" && state !== "claimed");
-  const waiting = (account.spendable ?? 0n) + sum(burned.map(({ amount }) => amount));
-  const amount = progress?.stage === "done" ? progress.amount : max(waiting, progress?.amount ?? 0n);
-  const known = account.balances.value || progress?.stage === "done" || amount > 0n;
-  let [title, note] = ["Get my money out", "All of it goes to your base account. The operator is not needed."];
+function Summary({ exit, params, balance, progress: { value: progress } }: Props) {
+  let title = "Get my money out";
+  let note = `That was your balance ${wait(deepestReorg, params.blockMs)} ago. All that you have goes to your base account, and the operator is not needed.`;
+  let amount = balance.value;
   if (progress?.stage === "done") {
-    [title, note] =
-      amount > 0n
-        ? ["Your money is out", "It is in your base account, for good."]
-        : ["Nothing to take out", "Your account was empty."];
-    if (progress.left > 0n) note += ` Another ${money(progress.left)} came in too late for it.`;
+    amount = progress.amount;
+    title = amount > 0n ? "Your money is out" : "Nothing left to take out";
+    note = amount > 0n ? "It is in your base account, for good." : "Anything that you had is in your base account.";
+    if (progress.more) note += " More came in than one go could take.";
   } else if (progress) {
     const later = exitStages.slice(exitStages.indexOf(progress.stage) + 1);
     const blocks = progress.blocksLeft + sum(later.map((stage) => exit.timeline()[stage][1]));
+    amount = progress.amount + progress.expected || balance.value || undefined;
     title = "On its way out";
-    note = `About ${wait(blocks, account.network.params.blockMs)} to go${progress.stage === "queue" ? ", or less" : ""}.`;
+    note = `About ${wait(blocks, params.blockMs)} to go${progress.stage === "queue" ? ", or less" : ""}.`;
     if (progress.round > 1) note += " More money came in, so this goes round again.";
   }
   return (
     <section class="card hero" tabIndex={-1} ref={useFocus(progress !== undefined)}>
       <div>
         <h1 aria-live="polite">{title}</h1>
-        <p class="figure">{known ? money(amount) : "–"}</p>
+        <p class="figure">{amount === undefined ? "–" : money(amount)}</p>
         <p class="small">{note}</p>
       </div>
     </section>
   );
 }
 
-function Timeline({ exit, account, progress: { value: progress } }: Props) {
-  const time = (blocks: bigint) => wait(blocks, account.network.params.blockMs);
+function Timeline({ exit, params, progress: { value: progress } }: Props) {
+  const time = (blocks: bigint) => wait(blocks, params.blockMs);
   const reached = progress ? [...exitStages, "done"].indexOf(progress.stage) : -1;
   return (
     <ol class="card timeline" aria-label="Steps">

@@ -1,5 +1,6 @@
 import { finalityDepth } from "../client/chain";
 import { type Receipt, Stage } from "../client/gen/kestrel/v1/follower_pb";
+import { burns } from "../client/transactions";
 import { time } from "./parts";
 import { params } from "./settings";
 
@@ -33,7 +34,7 @@ export function standing(receipt: Receipt): { word: string; tone: string; next: 
       return {
         word: "final",
         tone: "good",
-        next: kind === "burn" ? "Anyone can now claim it for its recipient." : "Nothing can undo it.",
+        next: burns(kind) ? "Anyone can now claim it for its recipient." : "Nothing can undo it.",
       };
   }
 }

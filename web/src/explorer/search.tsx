@@ -17,7 +17,7 @@ import { standing } from "./receipt";
 import { settings } from "./settings";
 
 const shownHistory = 8;
-const kinds: Record<string, string> = { pay: "Payment", burn: "Withdrawal", deposit: "Deposit" };
+const kinds: Record<string, string> = { pay: "Payment", burn: "Withdrawal", exit: "Exit", deposit: "Deposit" };
 const keys = new Map(Object.entries(settings.accounts));
 const names = new Map([...keys].map(([name, key]) => [key, name]));
 

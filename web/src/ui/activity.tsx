@@ -16,6 +16,7 @@ const clock = new Intl.DateTimeFormat(undefined, { hour: "numeric", minute: "2-d
 export function titleOf({ kind, from, to }: Activity, key: Key): [title: string, icon: IconName] {
   if (kind === "deposit") return ["Top-up", "plus"];
   if (kind === "burn") return ["Withdrawal", "down"];
+  if (kind === "exit") return ["Exit", "exit"];
   return from === key ? [`To ${nameOf(to)}`, "send"] : [`From ${nameOf(from)}`, "receive"];
 }
 

@@ -16,20 +16,26 @@ interface SendProps {
   /** How much there is to send, and where. */
   available?: bigint;
   source: string;
+  /** What it costs on top of the amount, from the same source. */
+  fee?: bigint;
   amount?: bigint;
   send: (wallet: Wallet, amount: bigint) => Promise<Activity>;
   before?: ComponentChildren;
   children?: ComponentChildren;
 }
 
-export function SendForm({ account, verb, available, source, amount, send, before, children }: SendProps) {
+export function SendForm(props: SendProps) {
+  const { account, verb, available, source, fee = 0n, amount, send, before, children } = props;
   const sent = useSignal<Activity | undefined>(undefined);
   const text = useSignal(amount ? decimal(amount) : "");
   const field = useFocus<HTMLInputElement>(!amount);
   const cents = parseMoney(text.value);
   async function act() {
     if (!cents) throw new Mistake("Enter an amount, such as 2.75.");
-    if (available !== undefined && cents > available) throw new Mistake(`You have only ${money(available)} ${source}.`);
+    if (available !== undefined && cents + fee > available) {
+      const total = fee > 0n ? `With the fee that comes to ${money(cents + fee)}. ` : "";
+      throw new Mistake(`${total}You have only ${money(available)} ${source}.`);
+    }
     sent.value = await send(account.wallet!, cents);
     account.poll.hurry();
   }
@@ -53,6 +59,7 @@ export function SendForm({ account, verb, available, source, amount, send, befor
         </div>
         <p id="available" class="small muted">
           {available !== undefined && `You have ${money(available)} ${source}.`}
+          {fee > 0n && cents ? ` With the fee, this takes ${money(cents + fee)} of it.` : ""}
         </p>
       </div>
       {children}

@@ -1,6 +1,7 @@
 // Everything that the pages say about a request or a failure, in one place and in plain words.
 
 import { type Activity, codeOf, finalityDepth, KestrelError, type Params } from "../client";
+import { burns } from "../client/transactions";
 import { wait } from "./format";
 
 const reasons: Record<string, string> = {
@@ -9,6 +10,8 @@ const reasons: Record<string, string> = {
   unknown_payee: "That account is not open yet. A first top-up opens it.",
   nonce_used: "Another request from this key got there first.",
   expired: "It was not sent in time.",
+  below_fee: "A withdrawal to somebody else’s address must be at least the fee for opening an account.",
+  account_limit: "The chain has no room for another account.",
   bad_key: "That is not a usable address.",
   bad_proof: "This site gave an answer that the base chain does not back up. Consider using another.",
   wrong_chain: "Another chain now answers at this address. Reload the page.",
@@ -36,7 +39,7 @@ export interface Status {
 
 export function statusOf({ kind, state, depth, failure }: Activity, { blockMs, overdueAfter }: Params): Status {
   const after = (blocks: bigint) => (blocks > depth ? `in ${wait(blocks - depth, blockMs)}` : "any moment now");
-  const toBase = kind === "burn" ? ", then paid to your base account" : "";
+  const toBase = burns(kind) ? ", then paid to your base account" : "";
   switch (state) {
     case "sending":
       return {
@@ -76,7 +79,7 @@ export function statusOf({ kind, state, depth, failure }: Activity, { blockMs, o
       return { label: "Posted", tone: "info", next, count: depth };
     }
     case "final":
-      return { label: "Final", tone: "good", next: kind === "burn" ? "Ready to be paid to the base account." : "" };
+      return { label: "Final", tone: "good", next: burns(kind) ? "Ready to be paid to the base account." : "" };
     case "claimed":
       return { label: "Paid out", tone: "good", next: "" };
   }

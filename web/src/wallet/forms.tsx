@@ -4,27 +4,37 @@ import { finalityDepth } from "../client";
 import { ConsoleService } from "../client/gen/kestrel/v1/console_pb";
 import { dial } from "../client/rpc";
 import { CopyButton, Form, Mistake, QrCode, useAction } from "../ui/controls";
-import { wait } from "../ui/format";
+import { money, wait } from "../ui/format";
 import { type Bill, linkOf, parseBill, rememberName } from "../ui/links";
 import type { LiveAccount } from "../ui/live";
 import { SendForm } from "../ui/send";
 
 export function TopUp({ account }: { account: LiveAccount }) {
+  const { fees, blockMs } = account.network.params;
+  // Until the base chain has said that the account is open, the higher fee is the honest one to show.
+  const fee = account.balances.value?.topUpFee ?? fees.flat + fees.opening;
   return (
     <SendForm
       account={account}
       verb="Top up"
       available={account.balances.value?.base}
       source="in your base account"
+      fee={fee}
       send={(wallet, amount) => wallet.topUp(amount)}
     >
       <Funding account={account} />
       <p class="notice">
-        You can spend it in {wait(finalityDepth, account.network.params.blockMs)}, once the base chain can no longer
-        take it back. There is no fee.
+        You can spend it in {wait(finalityDepth, blockMs)}, once the base chain can no longer take it back.{" "}
+        {describeFee(fee, fees.flat)}
       </p>
     </SendForm>
   );
+}
+
+function describeFee(fee: bigint, flat: bigint): string {
+  if (fee === 0n) return "There is no fee.";
+  if (fee === flat) return `The fee is ${money(fee)}.`;
+  return `The fee is ${money(fee)}, of which ${money(fee - flat)} opens your account and is paid only once.`;
 }
 
 /** Where base money comes from: the faucet of a local cluster, or else whoever sends some. */
