@@ -1,71 +1,67 @@
 package portal
 
 import (
+	"context"
 	"net/netip"
-	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
+	"github.com/kestrel-transit/kestrel/internal/node/fair"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
+// To a node, all that the relay passes on comes from one address, which the follower
+// also needs for following. So the relay limits the total, and shares it out itself.
 const (
-	// To a node, all that the relay passes on comes from one address. This is half
-	// of what a node takes from one, which leaves the follower room to follow.
-	maxCallsPerSecond = 1000
-	maxCallsAtOnce    = 256
-	// One address gets an eighth of each, so that a stranger cannot use up
-	// everyone's. Loopback may be a proxy for many, and is exempt.
-	addressShares = 8
-	// siteBits is the part of an IPv6 address that one subscriber cannot vary.
-	siteBits = 64
+	// costPerSecond is how fast calls are passed on. A plain one costs 1.
+	costPerSecond = 1000
+	costBurst     = 100
+	// maxCallsAtOnce counts those that wait for their turn, and those that wait for a node.
+	maxCallsAtOnce = 1024
+	// callTenure is how long a call is safe from a newcomer while every address holds just one.
+	callTenure = time.Second
 )
 
-// allowance counts the calls to one party, by where they come from.
+var errCrowdedOut = protocol.Busy.With("this follower is relaying all that it can, and your address has had its share")
+
+// allowance shares the calls to one party among the addresses that they come from.
+// An address alone may use all of it. Each of n addresses can always have an nth.
 type allowance struct {
-	mu               sync.Mutex
-	second           int64
-	thisSecond, open tally
+	open  fair.Quota
+	turns *fair.Scheduler // at the limiter
+	rate  *rate.Limiter
 }
 
-// tally holds only the addresses with a call to their name, so its limit bounds its size.
-type tally struct {
-	total int
-	from  map[netip.Prefix]int
-}
-
-func (t *tally) full(site netip.Prefix, exempt bool, limit int) bool {
-	return t.total >= limit || !exempt && t.from[site] >= limit/addressShares
-}
-
-func (t *tally) add(site netip.Prefix, calls int) {
-	if t.from == nil {
-		t.from = map[netip.Prefix]int{}
-	}
-	t.total += calls
-	if t.from[site] += calls; t.from[site] == 0 {
-		delete(t.from, site)
+func newAllowance() *allowance {
+	return &allowance{
+		open:  fair.Quota{Limit: maxCallsAtOnce, Tenure: callTenure},
+		turns: fair.NewScheduler(1),
+		rate:  rate.NewLimiter(costPerSecond, costBurst),
 	}
 }
 
-// take admits a call from host:port, until it is released.
-func (a *allowance) take(caller string, now time.Time) (release func(), err error) {
-	remote, _ := netip.ParseAddrPort(caller) // those that are not IP share the zero prefix
-	address := remote.Addr().Unmap()
-	site, _ := address.Prefix(min(address.BitLen(), siteBits))
+// do runs a call from host:port in that address's turn. If the call has to make room for
+// an address that holds fewer, its context ends, with the cause errCrowdedOut.
+func (a *allowance) do(ctx context.Context, caller string, cost int, call func(context.Context) error) error {
+	remote, _ := netip.ParseAddrPort(caller) // those that are not IP share the zero source
+	source := fair.SourceOf(remote.Addr())
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	hold := a.open.Take(source, 1, func() { cancel(errCrowdedOut) })
+	if hold == nil {
+		return errCrowdedOut
+	}
+	defer hold.Release()
 
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if a.second != now.Unix() {
-		a.second, a.thisSecond = now.Unix(), tally{}
+	endTurn, err := a.turns.Begin(ctx, source)
+	if err != nil {
+		return errCrowdedOut
 	}
-	if exempt := address.IsLoopback(); a.thisSecond.full(site, exempt, maxCallsPerSecond) || a.open.full(site, exempt, maxCallsAtOnce) {
-		return nil, protocol.Busy.With("this follower is relaying all that it can, or all that it will for your address")
+	err = a.rate.WaitN(ctx, cost)
+	endTurn()
+	if err != nil {
+		return errCrowdedOut
 	}
-	a.thisSecond.add(site, 1)
-	a.open.add(site, 1)
-	return func() {
-		a.mu.Lock()
-		defer a.mu.Unlock()
-		a.open.add(site, -1)
-	}, nil
+	return call(ctx)
 }

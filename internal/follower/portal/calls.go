@@ -7,13 +7,17 @@ import (
 	"time"
 
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 const (
-	// maxBaseRequest is room for a hundred claims. Batches go to a base node itself.
-	maxBaseRequest    = 256 << 10
+	// maxBaseRequest is room for maxItems claims. Batches go to a base node itself.
+	maxBaseRequest    = 128 << 10
 	maxGatewayRequest = 1 << 10
-	maxQueueEntries   = 1024
+	// maxItems is the most transactions, accounts or burns in one call.
+	maxItems = 64
+	// itemsPerCost is how many of them cost as much as a call does.
+	itemsPerCost = 4
 
 	// readPatience and writePatience are how long one node may take to answer.
 	readPatience  = 3 * time.Second
@@ -33,10 +37,12 @@ func relayBase(mux *http.ServeMux, nodes Nodes, blockTime time.Duration) {
 	base := newParty("base node", nodes, maxBaseRequest, kestrelv1.NewBaseServiceClient)
 	relay(mux, base, kestrelv1.BaseServiceGetChainProcedure, baseStub.GetChain, question)
 	relay(mux, base, kestrelv1.BaseServiceGetBlockProcedure, getHeader, question)
-	relay(mux, base, kestrelv1.BaseServiceGetQueueProcedure, getSomeQueue, question)
 	relay(mux, base, kestrelv1.BaseServiceGetBaseAccountsProcedure, baseStub.GetBaseAccounts, question)
 	relay(mux, base, kestrelv1.BaseServiceFindRequestProcedure, baseStub.FindRequest, question)
 	relay(mux, base, kestrelv1.BaseServiceGetPayoutsProcedure, baseStub.GetPayouts, question)
+	relay(mux, base, kestrelv1.BaseServiceGetExitProcedure, baseStub.GetExit, question)
+	relay(mux, base, kestrelv1.BaseServiceGetRollupAccountProcedure, baseStub.GetRollupAccount, question)
+	relay(mux, base, kestrelv1.BaseServiceGetBurnsProcedure, baseStub.GetBurns, question)
 	relay(mux, base, kestrelv1.BaseServiceSubmitProcedure, baseStub.Submit, manner{patience: writePatience + blockTime})
 }
 
@@ -55,7 +61,23 @@ func getHeader(base baseStub, ctx context.Context, request *kestrelv1.GetBlockRe
 	return base.GetBlock(ctx, request)
 }
 
-func getSomeQueue(base baseStub, ctx context.Context, request *kestrelv1.GetQueueRequest) (*kestrelv1.GetQueueResponse, error) {
-	request.Limit = min(cmp.Or(request.Limit, maxQueueEntries), maxQueueEntries)
-	return base.GetQueue(ctx, request)
+// limitCall returns what a request costs. It refuses one that has too many items, and
+// shortens a page that would, so that no call keeps the others waiting for long.
+func limitCall(request any) (cost int, err error) {
+	items := 0
+	switch request := request.(type) {
+	case *kestrelv1.SubmitRequest:
+		items = len(request.Transactions)
+	case *kestrelv1.GetBaseAccountsRequest:
+		items = len(request.Keys)
+	case *kestrelv1.GetPayoutsRequest:
+		items = len(request.BurnIndexes)
+	case *kestrelv1.GetBurnsRequest:
+		request.Limit = min(cmp.Or(request.Limit, maxItems), maxItems)
+		items = int(request.Limit)
+	}
+	if items > maxItems {
+		return 0, protocol.TooLarge.With("a follower relays at most %d items in a call, not %d: ask a base node itself", maxItems, items)
+	}
+	return 1 + items/itemsPerCost, nil
 }

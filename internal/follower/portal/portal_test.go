@@ -2,12 +2,12 @@ package portal
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/fstest"
@@ -26,6 +26,7 @@ type fakeBase struct {
 	kestrelv1.UnimplementedBaseServiceHandler
 	address   string
 	behaviour func(context.Context) error
+	onSubmit  func(context.Context) error // if it is nil, behaviour
 	calls     atomic.Int64
 	lastCall  atomic.Pointer[http.Request]
 }
@@ -58,11 +59,16 @@ func (f *fakeBase) GetBlock(ctx context.Context, r *kestrelv1.GetBlockRequest) (
 	return &kestrelv1.GetBlockResponse{Block: []byte("a body")}, f.behaviour(ctx)
 }
 
-func (f *fakeBase) GetQueue(_ context.Context, r *kestrelv1.GetQueueRequest) (*kestrelv1.GetQueueResponse, error) {
-	return &kestrelv1.GetQueueResponse{Entries: make([]byte, r.FromHeight), ToHeight: uint64(r.Limit)}, nil
+// GetBurns answers with as many bytes as the first index, and with the limit that it was given.
+func (f *fakeBase) GetBurns(_ context.Context, r *kestrelv1.GetBurnsRequest) (*kestrelv1.GetBurnsResponse, error) {
+	burn := &kestrelv1.FinalBurn{Claim: make([]byte, r.FromIndex)}
+	return &kestrelv1.GetBurnsResponse{Burns: []*kestrelv1.FinalBurn{burn}, NextIndex: new(uint64(r.Limit))}, nil
 }
 
 func (f *fakeBase) Submit(ctx context.Context, _ *kestrelv1.SubmitRequest) (*kestrelv1.SubmitResponse, error) {
+	if f.onSubmit != nil {
+		return &kestrelv1.SubmitResponse{}, f.onSubmit(ctx)
+	}
 	return &kestrelv1.SubmitResponse{}, f.behaviour(ctx)
 }
 
@@ -132,6 +138,7 @@ func TestOnlyListedCallsAreRelayedAndNoHeader(t *testing.T) {
 	url, _ := serve(t, Nodes{Addresses: []string{base.address}})
 	for _, path := range []string{
 		kestrelv1.BaseServiceReorgProcedure, kestrelv1.BaseServiceHurryProcedure, kestrelv1.BaseServiceSubscribeProcedure,
+		kestrelv1.BaseServiceGetQueueProcedure, kestrelv1.BaseServiceGetBurnLogProcedure,
 		kestrelv1.BaseServiceGetCheckpointProcedure, kestrelv1.MembershipServiceRemoveMemberProcedure, kestrelv1.CensorServiceCensorProcedure,
 		kestrelv1.SequencerServiceQueryProcedure, kestrelv1.ConsoleServiceFaucetProcedure, kestrelv1.BaseServiceGetBlockProcedure + "/../Reorg",
 	} {
@@ -149,10 +156,13 @@ func TestSizesAreBounded(t *testing.T) {
 	_, stub := serve(t, Nodes{Addresses: []string{newFakeBase(t, answers).address}})
 	_, err := stub.Submit(t.Context(), &kestrelv1.SubmitRequest{Transactions: [][]byte{make([]byte, maxBaseRequest)}})
 	wantCode(t, err, protocol.TooLarge)
-	_, err = stub.GetQueue(t.Context(), &kestrelv1.GetQueueRequest{FromHeight: maxAnswer + 1})
+	_, err = stub.Submit(t.Context(), &kestrelv1.SubmitRequest{Transactions: make([][]byte, maxItems+1)})
 	wantCode(t, err, protocol.TooLarge)
-	if answer, err := stub.GetQueue(t.Context(), &kestrelv1.GetQueueRequest{}); answer.GetToHeight() != maxQueueEntries {
-		t.Errorf("with no limit named, the base node got %v, %v", answer, err)
+	_, err = stub.GetBurns(t.Context(), &kestrelv1.GetBurnsRequest{FromIndex: maxAnswer + 1})
+	wantCode(t, err, protocol.TooLarge)
+	answer, err := stub.GetBurns(t.Context(), &kestrelv1.GetBurnsRequest{Limit: 1024})
+	if answer.GetNextIndex() != maxItems {
+		t.Errorf("asked for a long page, the base node got %v, %v", answer, err)
 	}
 }
 
@@ -207,34 +217,56 @@ func TestANewcomerStandsIn(t *testing.T) {
 	wantCode(t, err, "")
 }
 
-func TestAllowance(t *testing.T) {
-	var a allowance
-	now := time.Unix(1, 0)
-	admitted := func(tries int, caller func(int) string, hold bool) (count int) {
-		for i := range tries {
-			if release, err := a.take(caller(i), now); err == nil {
-				if count++; !hold {
-					release()
-				}
-			} else if !errors.Is(err, protocol.Busy) {
+// callFrom makes a call as if from an address, and returns the HTTP status.
+func callFrom(ctx context.Context, portal http.Handler, address, procedure string) int {
+	request := httptest.NewRequestWithContext(ctx, http.MethodPost, procedure, strings.NewReader("{}"))
+	request.Header.Set("Content-Type", "application/json")
+	request.RemoteAddr = address
+	response := httptest.NewRecorder()
+	portal.ServeHTTP(response, request)
+	return response.Code
+}
+
+// Each flood sends more calls than the relay holds, of a kind that waits for a block that never comes.
+func TestNoCallersCanShutOthersOut(t *testing.T) {
+	for name, addressOf := range map[string]func(call int) string{
+		"one address":     func(int) string { return "192.0.2.1:1" },
+		"one on loopback": func(int) string { return "127.0.0.1:1" },
+		"one IPv6 site":   func(call int) string { return fmt.Sprintf("[2001:db8::%x]:1", call) },
+		"many addresses":  func(call int) string { return fmt.Sprintf("192.0.2.%d:1", call%32) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			const floodCalls = 1200
+			var atNode, ended atomic.Int64
+			base := newFakeBase(t, answers)
+			base.onSubmit = func(ctx context.Context) error {
+				atNode.Add(1)
+				defer atNode.Add(-1)
+				return hangs(ctx)
+			}
+			nodes := Nodes{Addresses: []string{base.address}, Dial: api.DialTCP}
+			portal, err := New(Config{Params: protocol.Params{BlockTime: time.Hour}, Base: nodes, Pages: fstest.MapFS{}})
+			if err != nil {
 				t.Fatal(err)
 			}
-		}
-		return count
-	}
-	oneSite := func(i int) string { return fmt.Sprintf("[2001:db8::%x]:1", i) }
-	loopback := func(int) string { return "127.0.0.1:1" }
-	if got := admitted(5000, oneSite, false); got != maxCallsPerSecond/addressShares {
-		t.Errorf("one site made %d calls in a second", got)
-	}
-	if got := admitted(5000, loopback, false); got != maxCallsPerSecond-maxCallsPerSecond/addressShares {
-		t.Errorf("%d calls were left for the others", got)
-	}
-	now = now.Add(time.Second)
-	if got := admitted(5000, oneSite, true); got != maxCallsAtOnce/addressShares {
-		t.Errorf("one site had %d calls in progress", got)
-	}
-	if got := admitted(5000, loopback, true); got != maxCallsAtOnce-maxCallsAtOnce/addressShares {
-		t.Errorf("the others had room for %d calls in progress", got)
+			ctx, stop := context.WithCancel(t.Context())
+			var flood sync.WaitGroup
+			defer flood.Wait()
+			defer stop()
+			for call := range floodCalls {
+				flood.Go(func() {
+					callFrom(ctx, portal, addressOf(call), kestrelv1.BaseServiceSubmitProcedure)
+					ended.Add(1)
+				})
+			}
+			for atNode.Load()+ended.Load() < floodCalls {
+				time.Sleep(time.Millisecond)
+			}
+			for range 20 {
+				if status := callFrom(ctx, portal, "198.51.100.1:1", kestrelv1.BaseServiceGetBlockProcedure); status != http.StatusOK {
+					t.Fatalf("a rider got status %d", status)
+				}
+			}
+		})
 	}
 }

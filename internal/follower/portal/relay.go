@@ -3,6 +3,7 @@ package portal
 import (
 	"context"
 	"crypto/x509"
+	"errors"
 	"net"
 	"net/http"
 	"slices"
@@ -35,7 +36,7 @@ type party[Stub any] struct {
 	name       string
 	maxRequest int
 	stubFor    func(address string) Stub
-	allowance  allowance
+	allowance  *allowance
 	order      atomic.Pointer[[]string] // in which the nodes are tried
 }
 
@@ -57,7 +58,7 @@ func newParty[Stub any](name string, nodes Nodes, maxRequest int, newStub func(c
 		return conn, nil
 	}
 	client := &http.Client{Transport: api.Trusting(nodes.Roots, api.NewTransport(dial))}
-	p := &party[Stub]{Nodes: nodes, name: name, maxRequest: maxRequest, stubFor: func(address string) Stub {
+	p := &party[Stub]{Nodes: nodes, name: name, maxRequest: maxRequest, allowance: newAllowance(), stubFor: func(address string) Stub {
 		return newStub(client, api.URL(address), connect.WithReadMaxBytes(maxAnswer))
 	}}
 	p.order.Store(&nodes.Addresses)
@@ -69,16 +70,16 @@ func relay[Stub, Request, Response any](mux *http.ServeMux, p *party[Stub], proc
 	method func(Stub, context.Context, *Request) (*Response, error), how manner,
 ) {
 	serve := func(ctx context.Context, request *connect.Request[Request]) (*connect.Response[Response], error) {
-		release, err := p.allowance.take(request.Peer().Addr, time.Now())
+		cost, err := limitCall(request.Msg)
 		if err != nil {
 			return nil, err
 		}
-		defer release()
 		var response *Response
-		err = p.each(ctx, how, func(ctx context.Context, stub Stub) (err error) {
+		call := func(ctx context.Context, stub Stub) (err error) {
 			response, err = method(stub, ctx, request.Msg)
 			return err
-		})
+		}
+		err = p.allowance.do(ctx, request.Peer().Addr, cost, func(ctx context.Context) error { return p.each(ctx, how, call) })
 		return connect.NewResponse(response), err
 	}
 	mux.Handle("POST "+procedure, connect.NewUnaryHandler(procedure, serve, node.Options(p.maxRequest)))
@@ -93,6 +94,9 @@ func (p *party[Stub]) each(ctx context.Context, how manner, call func(context.Co
 		cancel()
 		class := protocol.CodeOf(err).Class()
 		if class == protocol.Refused { // or answered
+			return err
+		}
+		if errors.Is(context.Cause(ctx), errCrowdedOut) { // which is not the node's fault
 			return err
 		}
 		p.sendToBack(address)
