@@ -1,10 +1,13 @@
 // The client from Node.js, with an honest base chain, and a follower or an operator that cannot be trusted.
 
+import { create } from "@bufbuild/protobuf";
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { after, before, test } from "node:test";
 import { promisify } from "node:util";
 import { Exit, memoryStore, Network, readStatement, type Services, Signer, Wallet } from "../src/client";
+import { toHex } from "../src/client/bytes";
+import { SubmitResponseSchema } from "../src/client/gen/kestrel/v1/base_pb";
 import { Cluster, eventually, named, repository } from "./harness";
 
 type Follower = Services["follower"];
@@ -37,31 +40,109 @@ test("the example pays a fare through a follower", async () => {
   assert.match((await example).stdout, /^confirmed \nfinal \n$/);
 });
 
-test("no lie about a burn or an account ends an exit, and an honest follower then does (P5)", async () => {
+/** The cluster with no gateway and no follower, and with some of the base chain's calls replaced. */
+function baseAlone(calls: Partial<Services["base"]> = {}): Promise<Network> {
+  const absent = new Proxy({}, { get: (_, call) => assert.fail(`an exit called ${String(call)}`) }) as never;
+  return Network.open({ base: { ...cluster.network.services.base, ...calls }, gateway: absent, follower: absent });
+}
+
+/** A pool that gives one answer to everything, and keeps nothing. */
+function refusing(code: string, seen: string[] = []): Promise<Network> {
+  return baseAlone({
+    submit: async ({ transactions = [] }) => {
+      seen.push(...transactions.map(toHex));
+      return create(SubmitResponseSchema, { results: transactions.map(() => ({ failure: { code } })) });
+    },
+  });
+}
+
+const stepTo = (exit: Exit, stage: string) =>
+  cluster.hurryUntil(async () => assert.equal((await exit.step())!.stage, stage));
+
+test("an exit needs only the base chain, outlasts a full pool and bad proofs, and claims her other burns", async () => {
   const [carol, store] = [named("carol"), memoryStore()];
-  const exit = new Exit(cluster.network, carol, store);
-  exit.begin();
-  await cluster.hurryUntil(async () => assert.equal((await exit.step())!.stage, "finality"));
+  const withdrawal = await new Wallet(cluster.network, carol, memoryStore()).withdraw(3_00n);
+  const offered: string[] = [];
+  const crowdedOut = new Exit(await refusing("busy", offered), carol, store);
+  crowdedOut.begin();
+  for (let block = 0; block < 3; block++) {
+    assert.equal((await crowdedOut.step())!.stage, "send");
+    await cluster.hurry(1n);
+  }
+  assert.deepEqual(offered, [offered[0], offered[0], offered[0]]);
+
+  const exit = new Exit(await baseAlone(), carol, store);
+  await stepTo(exit, "finality");
   await cluster.hurry(70n);
 
-  const amountAt = 33 + 33 + 7;
-  const liars = [
-    lying("getClaims", (answer) => (answer.claims = [])),
-    lying("getClaims", ({ claims }) => claims.forEach((claim) => (claim.transaction[amountAt]! ^= 1))),
-    lying("getClaims", (answer) => (answer.height = 1n)),
-    lying("getAccount", (answer) => (answer.final = undefined)),
-    lying("getAccount", (answer) => (answer.proof = undefined)),
-    lying("getAccount", ({ final }) => (final!.nextNonce = 0n)),
-    lying("getAccount", ({ final }) => (final!.balance += 1n)),
-  ];
-  for (const liar of await Promise.all(liars)) await catches(() => new Exit(liar, carol, store).step());
+  const { base } = cluster.network.services;
+  const amountAt = 33 + 5 + 33 + 7;
+  const corrupting = await baseAlone({
+    getExit: async (call) => {
+      const answer = await base.getExit(call);
+      answer.burns.forEach(({ claim }) => (claim[amountAt]! ^= 1));
+      return answer;
+    },
+  });
+  for (const liar of [corrupting, await refusing("bad_proof")])
+    await catches(() => new Exit(liar, carol, store).step());
+  assert.equal((await new Exit(await refusing("stale_proof"), carol, store).step())!.stage, "claim");
   assert.equal((await cluster.network.tip()).claimed, 0n);
 
-  // Whether a burn has been paid is the base chain's to say.
-  const boastful = await lying("getClaims", ({ claims }) => claims.forEach((claim) => (claim.claimed = true)));
-  const resumed = new Exit(boastful, carol, store);
-  await cluster.hurryUntil(async () => assert.equal((await resumed.step())!.stage, "done"));
+  // The wallet's own withdrawals and balances still come from a follower, whose lies are caught.
+  for (const liar of [
+    await lying("getClaims", ({ claims }) => claims.forEach((claim) => (claim.transaction[amountAt]! ^= 1))),
+    await lying("getClaims", (answer) => (answer.height = 1n)),
+  ]) {
+    await catches(() => liar.claimsOf([withdrawal.id]));
+  }
+  for (const liar of [
+    await lying("getAccount", (answer) => (answer.proof = undefined)),
+    await lying("getAccount", ({ final }) => (final!.nextNonce = 0n)),
+    await lying("getAccount", ({ final }) => (final!.balance += 1n)),
+  ]) {
+    await catches(async () => liar.account(carol.key, await liar.tip()));
+  }
+
+  await stepTo(exit, "done");
+  assert.deepEqual([exit.progress()!.amount, exit.progress()!.round], [100_00n, 1]);
   assert.equal((await cluster.network.baseAccount(carol.key)).balance, 1100_00n);
+});
+
+test("an exit is signed anew once its turn has passed, and another device adopts it", async () => {
+  const { network } = cluster;
+  const [newcomer, store] = [new Signer(), memoryStore()];
+  await cluster.console.faucet({ key: newcomer.key });
+  await cluster.hurry(41n);
+  const wallet = new Wallet(network, newcomer, memoryStore());
+  const deposit = await wallet.topUp(5_00n);
+  const crowdedOut = new Exit(await refusing("busy"), newcomer, store);
+  crowdedOut.begin();
+  await crowdedOut.step();
+
+  // The deposit that opens her account, and so her turn, moves above the height that she signed.
+  await cluster.console.reorg({ depth: 20n, drop: true });
+  await cluster.hurry(2n);
+  await wallet.sendAgain(deposit.id);
+  const exit = new Exit(await baseAlone(), newcomer, store);
+  await stepTo(exit, "queue");
+
+  const offered: string[] = [];
+  const elsewhere = new Exit(await refusing("busy", offered), newcomer, memoryStore());
+  elsewhere.begin();
+  assert.equal((await elsewhere.step())!.stage, "queue");
+  assert.deepEqual(offered, []);
+
+  // A deposit that is still in the queue when the exit is final sends it round again.
+  await stepTo(exit, "finality");
+  await cluster.hurry(40n);
+  await wallet.topUp(2_00n);
+  await cluster.hurryUntil(async () => assert.equal((await exit.step())!.round, 2));
+  assert.equal((await network.rollupAccount(newcomer.key)).balance, 0n);
+  await stepTo(exit, "finality");
+  await stepTo(exit, "done");
+  assert.equal(exit.progress()!.amount, 7_00n);
+  assert.equal((await network.baseAccount(newcomer.key)).balance, 100_00n);
 });
 
 test("a statement that does not add up is refused", async () => {
@@ -89,7 +170,7 @@ test("the next payment takes a declined one's nonce, so the operator cannot cash
   await assert.rejects(services.gateway.pay({ request: kept[0], attempt: 1n }), { code: "nonce_used" });
 });
 
-test("the operator cannot have the wallet spend the nonces that an exit needs (P5)", async () => {
+test("the operator cannot have the wallet spend the nonces that a forced payment needs", async () => {
   const { services } = cluster.network;
   const getConfirmedAccount: typeof services.gateway.getConfirmedAccount = async (call) => ({
     ...(await services.gateway.getConfirmedAccount(call)),
@@ -111,6 +192,6 @@ test("an exit under censorship takes money that arrives behind its burn, too", a
   await cluster.hurryUntil(async () => assert.equal((await exit.step())!.round, 2));
   await cluster.hurryUntil(async () => assert.equal((await exit.step())!.stage, "finality"));
   await cluster.hurryUntil(async () => assert.equal((await exit.step())!.stage, "done"));
-  assert.deepEqual([exit.progress()!.amount, exit.progress()!.left], [100_07n, 0n]);
+  assert.deepEqual([exit.progress()!.amount, exit.progress()!.more], [100_07n, false]);
   assert.equal((await cluster.network.baseAccount(bob.key)).balance, 1100_07n);
 });

@@ -40,6 +40,11 @@ test("all the money comes out with the operator killed, through closed pages and
   await cluster.console.setOperator({ running: false });
 
   await rider.open("/exit.html");
+  const services = new Set<string>();
+  rider.context.on("request", (request) => {
+    const service = /kestrel\.v1\.(\w+)/.exec(request.url())?.[1];
+    if (service && request.frame().url().endsWith("exit.html")) services.add(service);
+  });
   await rider.see("$100.00");
   await rider.see(/It takes 6\smin to 8\smin/);
   await rider.check("exit-before");
@@ -98,4 +103,45 @@ test("all the money comes out with the operator killed, through closed pages and
   assert.equal(await baseBalance(), before + 100_00n);
   assert.deepEqual([tip.queueLength, tip.claimed], [1n, 100_00n]);
   assert.equal((await eventually(() => network.account(bob.key, tip))).final!.balance, 0n);
+  assert.deepEqual([...services], ["BaseService"]);
+  await rider.context.close();
+});
+
+// Whatever is in the queue is public. While an exit had a nonce, a gateway could name it as her next one.
+test("a gateway's lie and one fare cannot void an exit (P9)", async () => {
+  const { network } = cluster;
+  const carol = named("carol");
+  await cluster.console.setOperator({ running: true });
+  await cluster.hurryUntil(() => network.services.gateway.getConfirmedAccount({ key: carol.key }));
+  const rider = await Visitor.at(browser, cluster.report.web);
+  await rider.restore(carol);
+  const fromHeight = await cluster.height();
+  await rider.open("/exit.html");
+  await rider.press("Get my money out");
+  await rider.page.locator("[aria-current=step]", { hasText: "Wait your turn" }).waitFor();
+
+  const { entries } = await network.services.base.getQueue({ fromHeight, toHeight: await cluster.height() });
+  const nextNonce = Buffer.from(entries).readBigUInt64BE(8 + 1 + 33 + 33 + 8);
+  await rider.context.route("**/GetConfirmedAccount", (route) =>
+    route.fulfill({ json: { balance: "10000", nextNonce: `${nextNonce}` } }),
+  );
+  await rider.open(`/#pay=${named("metro").key}&amount=2.75&name=Metro`);
+  await rider.press("Pay $2.75");
+  await rider.see(/To Metro · (Confirmed|Posted)/);
+  await rider.context.unrouteAll();
+
+  await rider.open("/exit.html");
+  await cluster.hurryUntil(() => rider.sees("Your money is out"));
+  await rider.sees("$97.25");
+  assert.equal((await network.baseAccount(carol.key)).balance, 1000_00n + 97_25n);
+
+  await rider.open("/");
+  const row = rider.page.locator(".activity li", { hasText: "Exit" });
+  await eventually(async () => assert.match(await row.innerText(), /97\.25[^]*Paid out/));
+  await rider.check("wallet-after-exit");
+  await rider.open("/explorer.html#carol");
+  await rider.page.getByRole("link", { name: "Exit", exact: true }).click();
+  await rider.see("The money is on the base chain");
+  await rider.sees("$97.25");
+  await rider.check("explorer-exit");
 });

@@ -27,7 +27,7 @@ test("keys come from their seeds", () => {
 });
 
 test("the parameters give the chain ID", () => {
-  const params = decodeParams(fromHex(vectors.genesis).subarray(18, 18 + 146));
+  const params = decodeParams(fromHex(vectors.genesis).subarray(18, 18 + 215));
   assert.deepEqual([params.chain, params.deadline, params.overdueAfter], [chain, 192n, 144n]);
 });
 
@@ -37,6 +37,18 @@ test("the payment is signed to the byte", () => {
   assert.equal(toHex(encoded), vectors.payment.request);
   assert.equal(transactions.idOf(encoded), vectors.payment.id);
   assert.deepEqual(transactions.decodeRequest(chain, encoded), { ...request, from: vectors.keys.alice });
+});
+
+test("the fees are read", () => {
+  const params = decodeParams(fromHex(vectors.chain_with_fees.genesis).subarray(18, 18 + 215));
+  assert.deepEqual(params.fees, { flat: 2n, opening: 50n });
+});
+
+test("the exit is signed to the byte", () => {
+  const encoded = transactions.signExit(chain, new Signer(sha256("alice")), 7n);
+  assert.equal(toHex(encoded), vectors.exit.request);
+  assert.equal(transactions.idOf(encoded), vectors.exit.id);
+  assert.equal(transactions.decodeRequest(chain, encoded).kind, "exit");
 });
 
 test("signatures are judged by ZIP-215", () => {
