@@ -39,7 +39,7 @@ type answer struct {
 
 	Request                                       []byte
 	Nonce, Clock, Height, Orphaned                uint64
-	Amount, Claimed                               protocol.Amount
+	Amount, Claimed, Fee                          protocol.Amount
 	Confirmed, Posted, Final, Base, Observed      json.RawMessage
 	Proved, Complete, Encrypted, Unjudged         bool
 	History, Events, Payouts, Keys, Nodes, Stages []json.RawMessage
@@ -344,7 +344,8 @@ func TestKeyCommands(t *testing.T) {
 func TestForceFallbackAndClaimCommands(t *testing.T) {
 	w := newWorld(t, roomy(), "base")
 	s, base := w.laptop(), "--base "+w.net.File().Base[2].API
-	s.run("force pay alice bob 3 %s", base)
+	paid := s.run("force pay alice bob 3 %s", base)
+	overdraft := s.run("force burn carol 1000000 %s", base)
 	burn := s.run("force burn bob all %s", base)
 	s.fails(1, protocol.NotOverdue, "fallback %s", base)
 	params := s.net.Params()
@@ -354,11 +355,21 @@ func TestForceFallbackAndClaimCommands(t *testing.T) {
 	s.fails(1, protocol.NotFound, "claim %s %s", burn.ID, base)
 
 	s.skipTo(protocol.Height(posted.Height) + protocol.FinalityDepth)
-	status := s.run("status %s %s", burn.ID, base)
+	status := s.run("status %s %s", paid.ID, base)
 	s.check(status.Tier == "final" && status.Unjudged, status)
-	s.fails(4, protocol.OutcomeUnknown, "status %s --wait=final %s", burn.ID, base)
+	s.fails(4, protocol.OutcomeUnknown, "status %s --wait=final %s", paid.ID, base)
+
+	// A burn needs no follower to judge it, since it leaves a leaf in the log.
+	status = s.run("status %s --wait=final %s", burn.ID, base)
+	s.check(status.State == "final" && status.Amount == startRollup+3_00 && !status.Unjudged, status)
+	s.fails(1, "no_effect", "status %s --wait=final %s", overdraft.ID, base)
+	s.fails(1, protocol.NotFound, "claim %s %s", overdraft.ID, base)
+	s.says("balance bob "+base, "proved by a base node", "unclaimed", "10003.00")
 	s.check(s.run("claim bob %s", base).Claimed == startRollup+3_00, "another amount")
 	s.fails(1, protocol.AlreadyClaimed, "claim %s %s", burn.ID, base)
+	s.skipTo(s.tip().Height + 2*protocol.FinalityDepth) // by when base nodes no longer list it
+	s.fails(1, protocol.AlreadyClaimed, "claim %s %s", burn.ID, base)
+	s.says("status "+burn.ID+" "+base, "claimed in block")
 }
 
 func TestWatchAndReorgCommands(t *testing.T) {

@@ -22,17 +22,28 @@ func (l liar) GetConfirmedAccount(context.Context, *kestrelv1.GetConfirmedAccoun
 	return &kestrelv1.GetConfirmedAccountResponse{NextNonce: uint64(<-l.reports)}, nil
 }
 
+// newChain is a base node that has executed nothing.
+type newChain struct {
+	kestrelv1.UnimplementedBaseServiceHandler
+}
+
+func (newChain) GetRollupAccount(context.Context, *kestrelv1.GetRollupAccountRequest) (*kestrelv1.GetRollupAccountResponse, error) {
+	return &kestrelv1.GetRollupAccountResponse{StateRoot: protocol.Hash{}.String()}, nil
+}
+
 // An operator that could choose a rider's nonces would use up the last ones, and let
-// the window slide past the rest. No burn could be valid after that (P5).
-func TestTheOperatorCannotSpendTheNoncesThatAnExitNeeds(t *testing.T) {
+// the window slide past the rest. She could never force a payment after that.
+func TestTheOperatorCannotSpendTheNoncesThatAForcedPaymentNeeds(t *testing.T) {
 	operator := liar{reports: make(chan protocol.Nonce, 1)}
-	_, handler := kestrelv1.NewGatewayServiceHandler(operator)
+	handler := http.NewServeMux()
+	handler.Handle(kestrelv1.NewGatewayServiceHandler(operator))
+	handler.Handle(kestrelv1.NewBaseServiceHandler(newChain{}))
 	server := httptest.NewUnstartedServer(handler)
 	server.Config.Protocols = new(http.Protocols)
 	server.Config.Protocols.SetUnencryptedHTTP2(true)
 	server.Start()
 	defer server.Close()
-	w := &Wallet{Store: Store{Dir: t.TempDir()}, Gate: client.NewGate([]string{server.URL}), Base: client.NewBase(nil), terms: new(Terms)}
+	w := &Wallet{Store: Store{Dir: t.TempDir()}, Gate: client.NewGate([]string{server.URL}), Base: client.NewBase([]string{server.URL}), terms: new(Terms)}
 	defer w.Close()
 
 	var window protocol.Nonces
