@@ -183,7 +183,7 @@ func TestTheGateGuideExplainsEveryCode(t *testing.T) {
 	} {
 		provoke(code, request)
 	}
-	w.curl(w.net.File().Gateways[0], "/kestrel.v1.GatewayService/Pay", `{"request": "`+strings.Repeat("A", 1<<10)+`"}`, http.StatusTooManyRequests, "")
+	w.curl(w.net.File().Gateways[0], "/kestrel.v1.GatewayService/Pay", `{"request": "`+strings.Repeat("A", 1<<10)+`"}`, http.StatusBadRequest, `"too_large`)
 	w.do("kill", cluster.Sequencer)
 	w.untilSays("gateway:0", "no sequencer")
 	provoke(protocol.Unavailable, good.bytes)
