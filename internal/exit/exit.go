@@ -68,7 +68,8 @@ type run struct {
 	tip     *protocol.Header  // that of status
 	payouts payouts
 
-	following protocol.Height // the block of the exit that it is waiting for; 0 if there is none
+	signed    *protocol.Request // the last exit that it signed
+	following protocol.Height   // the block of the exit that it is waiting for; 0 if there is none
 	processed processed
 	rounds    int             // exits that it has seen become final
 	since     protocol.Height // the tip at its start, or when the last of them did
@@ -173,9 +174,14 @@ func (r *run) step(ctx context.Context) (next, error) {
 // sendExit returns once a block has taken or refused the exit. While the pool is full of
 // lower turns the client sends the same bytes again, and they stay good for a day.
 func (r *run) sendExit(ctx context.Context) (next, error) {
-	exit := protocol.NewExit(r.chain, r.signer, r.tip.Height)
+	// After a reorg it sends the same bytes. If it signed anew and the old exit came back
+	// first, the new one would stay valid, and anyone could empty the account again with it.
+	usable := r.signed != nil && r.status.Turn <= r.signed.SignedAt() && r.tip.Height < r.signed.Expiry
+	if !usable {
+		r.signed = new(protocol.NewExit(r.chain, r.signer, r.tip.Height))
+	}
 	r.sent = true
-	result := r.base.Submit(ctx, exit.Encode(r.chain))[0]
+	result := r.base.Submit(ctx, r.signed.Encode(r.chain))[0]
 	switch protocol.CodeOf(result.Err) {
 	case "":
 		r.start(result.Height)
