@@ -11,7 +11,7 @@ import { Poll, savedSigner, start, Trouble } from "../ui/session";
 import "../ui/account.css";
 
 const words = {
-  send: ["Ask the base chain", "It goes straight there. If many are leaving, they take turns."],
+  send: ["Ask the base chain", "Your request goes straight there."],
   queue: ["Wait your turn", "If the operator ignores it, this page processes it instead."],
   finality: ["Let it become final", "After that, nobody can undo it."],
   claim: ["Check the proof and collect", "The money arrives in your base account."],
@@ -89,7 +89,10 @@ function Page(props: Props) {
           Back to the wallet
         </a>
       )}
-      {progress && !done && (
+      {progress?.stage === "send" && (
+        <p class="notice info">Keep this page open until the first step is done. If many are leaving, they take turns.</p>
+      )}
+      {progress && progress.stage !== "send" && !done && (
         <p class="notice">You can close this page. Your place is kept, and it carries on when you open it again.</p>
       )}
     </div>
@@ -98,7 +101,7 @@ function Page(props: Props) {
 
 function Summary({ exit, params, balance, progress: { value: progress } }: Props) {
   let title = "Get my money out";
-  let note = `That was your balance ${wait(deepestReorg, params.blockMs)} ago. All that you have goes to your base account, and the operator is not needed.`;
+  let note = `As of ${wait(deepestReorg, params.blockMs)} ago. All of it goes to your base account, with no operator.`;
   let amount = balance.value;
   if (progress?.stage === "done") {
     amount = progress.amount;
