@@ -90,7 +90,9 @@ function Page(props: Props) {
         </a>
       )}
       {progress?.stage === "send" && (
-        <p class="notice info">Keep this page open until the first step is done. If many are leaving, they take turns.</p>
+        <p class="notice info">
+          Keep this page open until the first step is done. If many are leaving, they take turns.
+        </p>
       )}
       {progress && progress.stage !== "send" && !done && (
         <p class="notice">You can close this page. Your place is kept, and it carries on when you open it again.</p>
