@@ -1,9 +1,10 @@
 // Package archive keeps on disk the blocks that no reorg can reach.
 //
 // Each run of 1,024 heights is a segment of two files. NNN.bodies holds the
-// blocks' transactions, and is only ever appended to. NNN.index has a slot at a
-// fixed place for each height, with the block's header, where its body is, and
-// a checksum of each. So a header costs one small read, blocks can be added in
+// blocks' transactions, each block's followed by a copy of its queue entries, and
+// is only ever appended to. NNN.index has a slot at a fixed place for each height,
+// with the block's header, where its body and entries are, and a checksum of each.
+// So a header or the entries cost one read of just their size, blocks can be added in
 // any order, and opening an archive reads nothing, however long the chain.
 //
 // Every block can be had again, from the replicated log or from a peer, so there
@@ -76,12 +77,31 @@ func (a *Archive) Header(height protocol.Height) (protocol.Header, error) {
 
 // Block returns a block as protocol.Block.Encode does. If it finds the body
 // damaged, the block is a hole from then on.
-func (a *Archive) Block(height protocol.Height) ([]byte, error) {
+func (a *Archive) Block(height protocol.Height) ([]byte, error) { return a.read(height, a.load) }
+
+// Entries returns what a block added to the queue, as EncodeEntries does, and reads nothing
+// else of it. If it finds them damaged, the block is a hole from then on.
+func (a *Archive) Entries(height protocol.Height) ([]byte, error) {
+	return a.read(height, a.loadEntries)
+}
+
+// EncodeEntries returns the encodings of a block's entries, one after another.
+func EncodeEntries(block *protocol.Block) (encoded []byte) {
+	for _, tx := range block.Txs {
+		if tx.Kind.Queued() {
+			entry := protocol.Entry{Height: block.Height, Request: *tx.Request}
+			encoded = entry.Append(encoded)
+		}
+	}
+	return encoded
+}
+
+func (a *Archive) read(height protocol.Height, load func(*slot) ([]byte, error)) ([]byte, error) {
 	s, err := a.slot(height)
 	if err != nil {
 		return nil, err
 	}
-	encoded, err := a.load(&s)
+	encoded, err := load(&s)
 	if errors.Is(err, ErrMissing) {
 		err = errors.Join(err, a.erase(&s))
 	}
@@ -108,6 +128,20 @@ func (a *Archive) load(s *slot) ([]byte, error) {
 	}
 	if checksum(body) != s.checksum {
 		return nil, fmt.Errorf("%w: its body is damaged", ErrMissing)
+	}
+	return encoded, nil
+}
+
+func (a *Archive) loadEntries(s *slot) ([]byte, error) {
+	if s.entriesSize == 0 {
+		return nil, nil
+	}
+	encoded := make([]byte, s.entriesSize)
+	if err := readAt(a.bodiesPath(segmentOf(s.header.Height)), encoded, s.offset+int64(s.size)); err != nil {
+		return nil, err
+	}
+	if checksum(encoded) != s.entriesChecksum {
+		return nil, fmt.Errorf("%w: its entries are damaged", ErrMissing)
 	}
 	return encoded, nil
 }
@@ -190,7 +224,10 @@ func (a *Archive) check(block *protocol.Block) error {
 	if s.header != block.Header {
 		return fmt.Errorf("%w at height %d: %v and %v", ErrConflict, block.Height, s.header.Hash(), block.Hash())
 	}
-	_, err = a.load(&s)
+	if _, err := a.load(&s); err != nil {
+		return err
+	}
+	_, err = a.loadEntries(&s)
 	return err
 }
 
@@ -223,11 +260,17 @@ func appendBodies(file *os.File, blocks []*protocol.Block) ([]slot, error) {
 	out := &datadir.Trickle{To: file, Sync: file.Sync, Stride: datadir.Stride}
 	for i, block := range blocks {
 		body := block.Encode()[protocol.HeaderSize:]
-		slots[i] = slot{header: block.Header, offset: end, size: uint32(len(body)), checksum: checksum(body)}
-		if _, err := out.Write(body); err != nil {
-			return nil, err
+		entries := EncodeEntries(block)
+		slots[i] = slot{
+			header: block.Header, offset: end, size: uint32(len(body)), checksum: checksum(body),
+			entriesSize: uint32(len(entries)), entriesChecksum: checksum(entries),
 		}
-		end += int64(len(body))
+		for _, part := range [][]byte{body, entries} {
+			if _, err := out.Write(part); err != nil {
+				return nil, err
+			}
+			end += int64(len(part))
+		}
 	}
 	return slots, out.Flush()
 }

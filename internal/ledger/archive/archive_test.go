@@ -179,3 +179,26 @@ func FuzzSlot(f *testing.F) {
 		}
 	})
 }
+
+func TestEntriesAreReadApartFromTheirBlockAndMendedLikeIt(t *testing.T) {
+	b := block(1, 100)
+	b.Txs = append(b.Txs, &protocol.Tx{Kind: protocol.KindExit, Encoded: []byte{1}, Request: &protocol.Request{Kind: protocol.KindExit}})
+	a := open(t, t.TempDir(), block(0, 100), b)
+	expectEntries := func() {
+		t.Helper()
+		if entries, err := a.Entries(1); err != nil || len(entries) != protocol.EntrySize || !bytes.Equal(entries, EncodeEntries(b)) {
+			t.Fatalf("got %d bytes of entries: %v", len(entries), err)
+		}
+	}
+	expectEntries()
+	edit(t, a.bodiesPath(0), func(bodies []byte) []byte {
+		bodies[len(bodies)-1] ^= 1
+		return bodies
+	})
+	if _, err := a.Entries(1); !errors.Is(err, ErrMissing) {
+		t.Errorf("damaged entries gave %v", err)
+	}
+	expectHoles(t, a, 1, 1)
+	check(t, a.Put(b))
+	expectEntries()
+}
