@@ -17,9 +17,17 @@ import (
 const chunkSize = 256 << 10
 
 // GetGenesis implements kestrelv1.BaseServiceHandler.
-func (s *service) GetGenesis(_ context.Context, _ *kestrelv1.GetGenesisRequest, stream *connect.ServerStream[kestrelv1.GetGenesisResponse]) error {
+func (s *service) GetGenesis(ctx context.Context, _ *kestrelv1.GetGenesisRequest, stream *connect.ServerStream[kestrelv1.GetGenesisResponse]) error {
+	seat, err := hold(ctx, &s.shares.downloads, 1, "downloads")
+	if err != nil {
+		return err
+	}
+	defer seat.Release()
 	for piece := range s.genesis.Pieces {
 		if err := stream.Send(&kestrelv1.GetGenesisResponse{Chunk: piece}); err != nil {
+			return err
+		}
+		if err := takeTurn(ctx); err != nil { // for encoding the next
 			return err
 		}
 	}
@@ -28,15 +36,23 @@ func (s *service) GetGenesis(_ context.Context, _ *kestrelv1.GetGenesisRequest, 
 
 // GetCheckpoint implements kestrelv1.BaseServiceHandler.
 func (s *service) GetCheckpoint(ctx context.Context, _ *kestrelv1.GetCheckpointRequest, stream *connect.ServerStream[kestrelv1.GetCheckpointResponse]) error {
+	seat, err := hold(ctx, &s.shares.downloads, 1, "downloads")
+	if err != nil {
+		return err
+	}
+	defer seat.Release()
 	if _, err := s.current(ctx); err != nil {
 		return err
 	}
-	checkpoint, err := s.checkpoints.borrow(time.Now(), func() (settlement.Checkpoint, error) { return s.settler.checkpoint(ctx) })
+	checkpoint, err := s.checkpoints.borrow(func() (settlement.Checkpoint, error) { return s.settler.checkpoint(ctx) })
 	if err != nil {
-		return errStopping
+		return whyEnded(ctx)
 	}
 	defer s.checkpoints.giveBack(checkpoint)
-	out := bufio.NewWriterSize(checkpointWriter{stream, checkpoint}, chunkSize)
+	if err := takeTurn(ctx); err != nil {
+		return err
+	}
+	out := bufio.NewWriterSize(&checkpointWriter{ctx: ctx, stream: stream, loan: checkpoint, start: time.Now()}, chunkSize)
 	if err := codec.Write(out, checkpoint.Write); err != nil {
 		return err
 	}
@@ -44,16 +60,23 @@ func (s *service) GetCheckpoint(ctx context.Context, _ *kestrelv1.GetCheckpointR
 }
 
 type checkpointWriter struct {
+	ctx    context.Context
 	stream *connect.ServerStream[kestrelv1.GetCheckpointResponse]
 	loan   *loan
+	start  time.Time
+	sent   int
 }
 
-func (w checkpointWriter) Write(p []byte) (int, error) {
+func (w *checkpointWriter) Write(p []byte) (int, error) {
 	for chunk := range slices.Chunk(p, chunkSize) {
-		if w.loan.recalled.Load() {
-			return 0, protocol.Busy.With("the download has taken over %v, and others are waiting", loanTime)
+		if w.loan.recalls(w.sent, time.Since(w.start)) {
+			return 0, protocol.Busy.With("the download is slower than %d KiB a second, and others are waiting", minDownloadRate>>10)
 		}
 		if err := w.stream.Send(&kestrelv1.GetCheckpointResponse{Chunk: chunk}); err != nil {
+			return 0, err
+		}
+		w.sent += len(chunk)
+		if err := takeTurn(w.ctx); err != nil { // for encoding the next
 			return 0, err
 		}
 	}

@@ -24,6 +24,7 @@ const (
 type Archive interface {
 	Header(protocol.Height) (protocol.Header, error)
 	Block(protocol.Height) ([]byte, error)
+	Entries(protocol.Height) ([]byte, error)
 	Holes(top protocol.Height) iter.Seq[protocol.Height]
 	Put(...*protocol.Block) error
 	Sync() error

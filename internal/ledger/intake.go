@@ -2,92 +2,121 @@ package ledger
 
 import (
 	"context"
+	"time"
 
-	"github.com/kestrel-transit/kestrel/internal/chain"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/kestrel-transit/kestrel/internal/bridge"
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
+	"github.com/kestrel-transit/kestrel/internal/node/fair"
 	"github.com/kestrel-transit/kestrel/internal/node/membership"
 	"github.com/kestrel-transit/kestrel/internal/replica"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 const (
-	maxQueuedCalls = 16 << 10
-	// Calls are gathered while maxProposals are under way, so an idle node adds no
+	// Pieces are gathered while maxProposals are under way, so an idle node adds no
 	// delay and a busy one makes few, large proposals.
 	maxProposals  = 4
 	proposalBytes = 1 << 20 // gathering stops at this size
+
+	// A node has at most this much on its way through the log. That is all that a Mine
+	// command can find ahead of it, and five nodes' worth is well within the group's backlog.
+	batchBytesProposed = protocol.MaxTxSize + 4<<20
+	otherBytesProposed = 4 << 20
+	// Applying takes time by the transaction and by the piece, so each counts as at least this.
+	minTxBytes    = 400
+	minPieceBytes = 1 << 10
+
+	// rationBlocks is how many blocks' worth a node may propose in a burst: as many as the pool holds.
+	rationBlocks = 8
+	// minTxRation keeps a genesis with tiny shares from slowing callers down.
+	minTxRation = 16 << 10
 )
 
-// intake checks transactions and gets them into the replicated pool.
+// intake gets screened transactions into the replicated pool. It rations the log: over time
+// a node proposes no more than blocks could take, and addresses take turns at that.
 type intake struct {
 	*machine
-	group    *replica.Node
-	checkers chan struct{} // a token for each core that is checking signatures
-	queue    chan *submission
+	group *replica.Node
+	// The sequencer has a ration of its own, since nobody else can sign a batch.
+	batches *ration // of bytes
+	others  *ration // of transactions
+	queue   chan *piece
 }
 
-// submission is the transactions of one call that passed the checks.
-type submission struct {
-	txs     []*protocol.Tx // nil once they are proposed
-	try     try
-	checked protocol.Height
-	count   int
-	wait    bool          // for a block, not only for the pool
-	pooled  chan struct{} // closed once the proposal has had its outcome
-	done    chan struct{} // closed once no more results will come
-	results []chain.Result
-	pending int // results to come; like them, guarded by the waiters' mutex
+type ration struct {
+	line     *fair.Scheduler
+	rate     *rate.Limiter
+	proposed *semaphore.Weighted // bytes whose proposal has not had its outcome
 }
 
-func newIntake(m *machine, group *replica.Node, workers int) *intake {
-	return &intake{m, group, make(chan struct{}, workers), make(chan *submission, maxQueuedCalls)}
-}
-
-// check decodes transactions and verifies their signatures, which no other node
-// will do. One that is forged gets a Tx as well as its fault.
-func (in *intake) check(encoded [][]byte) (txs []*protocol.Tx, faults []error) {
-	txs, faults = make([]*protocol.Tx, len(encoded)), make([]error, len(encoded))
-	in.workers.Chunks(len(encoded), protocol.VerifyGroupSize, func(from, to int) {
-		in.checkers <- struct{}{}
-		defer func() { <-in.checkers }()
-		var group []*protocol.Tx
-		var places []int
-		for i := from; i < to; i++ {
-			if txs[i], faults[i] = protocol.DecodeTx(in.genesis.Chain, encoded[i]); faults[i] == nil {
-				group, places = append(group, txs[i]), append(places, i)
-			}
-		}
-		for n, valid := range protocol.VerifyTxs(in.genesis.Chain, in.genesis.Params.Sequencer, group) {
-			if !valid {
-				faults[places[n]] = protocol.BadSignature
-			}
-		}
-	})
-	return txs, faults
-}
-
-// offer queues checked transactions for a proposal.
-func (in *intake) offer(txs []*protocol.Tx, try try, checked protocol.Height, wait bool) (*submission, error) {
-	s := &submission{
-		txs: txs, try: try, checked: checked, count: len(txs), wait: wait,
-		pooled: make(chan struct{}), done: make(chan struct{}), results: make([]chain.Result, len(txs)),
+func newRation(perBlock int, blockTime time.Duration, bytesProposed int64) *ration {
+	// A chain of slow blocks is usually made by hand, and faster.
+	period := min(blockTime, protocol.DefaultBlockTime)
+	return &ration{
+		line:     fair.NewScheduler(1),
+		rate:     rate.NewLimiter(rate.Limit(float64(perBlock)/period.Seconds()), rationBlocks*perBlock),
+		proposed: semaphore.NewWeighted(bytesProposed),
 	}
-	for i, tx := range txs {
-		s.results[i] = chain.Result{ID: tx.ID, Err: protocol.OutcomeUnknown}
+}
+
+// piece is a part of one call: one batch, some other transactions, or only the call's try.
+type piece struct {
+	offering
+	call   *submission
+	places []int // of its transactions in the call
+	// The intake sets these.
+	ration *ration
+	size   int
+}
+
+func newIntake(m *machine, group *replica.Node) *intake {
+	params := &m.genesis.Params
+	txsPerBlock := 0
+	for _, share := range bridge.Shares(&params.Space) {
+		txsPerBlock += share
 	}
-	select {
-	case in.queue <- s:
-		return s, nil
-	default:
-		return nil, protocol.Busy.With("too many calls are waiting for the pool")
+	return &intake{
+		machine: m,
+		group:   group,
+		batches: newRation(int(params.Space.BatchBytes), params.BlockTime, batchBytesProposed),
+		others:  newRation(max(txsPerBlock, minTxRation), params.BlockTime, otherBytesProposed),
+		queue:   make(chan *piece, (batchBytesProposed+otherBytesProposed)/minPieceBytes),
 	}
+}
+
+// offer waits for source's turn at the ration, and queues a piece for a proposal.
+func (in *intake) offer(ctx context.Context, source fair.Source, p *piece) error {
+	for _, tx := range p.txs {
+		p.size += max(len(tx.Encoded), minTxBytes)
+	}
+	p.size = max(p.size, minPieceBytes)
+	p.ration = in.others
+	cost := max(len(p.txs), 1)
+	if len(p.txs) > 0 && p.txs[0].Batch != nil {
+		p.ration = in.batches
+		cost = p.size
+	}
+	end, err := p.ration.line.Begin(ctx, source)
+	if err != nil {
+		return errNoTurn
+	}
+	defer end()
+	if p.ration.rate.WaitN(ctx, cost) != nil || p.ration.proposed.Acquire(ctx, int64(p.size)) != nil {
+		return errNoTurn
+	}
+	in.waiters.expect(p.call)
+	in.queue <- p // it has room for all that the semaphores allow
+	return nil
 }
 
 func (in *intake) run(ctx context.Context) error {
 	underWay := make(chan struct{}, maxProposals)
 	for send(ctx, underWay, struct{}{}) == nil {
-		calls, command := in.gather(ctx)
-		if len(calls) == 0 {
+		pieces, command := in.gather(ctx)
+		if len(pieces) == 0 {
 			break
 		}
 		// A result comes on the apply goroutine, before the next command. So the
@@ -95,34 +124,34 @@ func (in *intake) run(ctx context.Context) error {
 		in.group.Propose(codec.Encode(command.write), func(result any, err error) {
 			<-underWay
 			outcomes, applied := result.([]outcome)
-			for _, s := range calls {
+			for _, p := range pieces {
 				switch {
 				case applied:
-					in.waiters.admit(s, outcomes[:s.count])
-					outcomes = outcomes[s.count:]
+					in.waiters.admit(p, outcomes[:len(p.places)])
+					outcomes = outcomes[len(p.places):]
 				case err != nil:
-					in.waiters.fail(s, membership.Err(err))
+					in.waiters.fail(p, membership.Err(err))
 				default:
-					in.waiters.fail(s, protocol.OutcomeUnknown)
+					in.waiters.fail(p, protocol.OutcomeUnknown)
 				}
-				close(s.pooled)
+				p.ration.proposed.Release(int64(p.size))
 			}
 		})
 	}
 	return nil
 }
 
-// gather waits for one call, and takes along those that are queued behind it.
-func (in *intake) gather(ctx context.Context) (calls []*submission, command submitCommand) {
-	for size := 0; len(calls) == 0 || size < proposalBytes && len(in.queue) > 0; {
-		s, stopped := receive(ctx, in.queue)
+// gather waits for one piece, and takes along those that are queued behind it.
+func (in *intake) gather(ctx context.Context) (pieces []*piece, command submitCommand) {
+	for size := 0; len(pieces) == 0 || size < proposalBytes && len(in.queue) > 0; {
+		p, stopped := receive(ctx, in.queue)
 		if stopped != nil {
 			return nil, nil
 		}
-		for _, tx := range s.txs {
-			size += len(tx.Encoded)
-		}
-		calls, command, s.txs = append(calls, s), append(command, offering{try: s.try, txs: s.txs, checked: s.checked}), nil
+		size += p.size
+		pieces = append(pieces, p)
+		command = append(command, p.offering)
+		p.txs = nil // the command's encoding replaces them
 	}
-	return calls, command
+	return pieces, command
 }

@@ -4,80 +4,203 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"net/netip"
+	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/node/fair"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// Copies of one waiting transaction cost a stranger nothing, and each is a waiter.
-func TestAnExitReachesThePoolWhenNobodyMoreCanWait(t *testing.T) {
-	n := startStill(t, 1, 0)
-	n.reach(1)
-	waiters := &n.inside(0).waiters
-	waiters.mutex.Lock()
-	waiters.count = maxWaiters
-	waiters.mutex.Unlock()
+func (n *network) exit(signer protocol.Signer) []byte {
+	exit := protocol.NewExit(n.genesis.Chain, signer, n.tip().Height)
+	return exit.Encode(n.genesis.Chain)
+}
 
-	exit := n.request(protocol.KindBurn, alice, alice, protocol.Everything)
-	response := must(n.stub(0).Submit(n.ctx, &kestrelv1.SubmitRequest{Transactions: [][]byte{exit}}))(t)
-	if code := response.Results[0].GetFailure().GetCode(); code != string(protocol.OutcomeUnknown) {
-		t.Errorf("a call that could not wait was answered with %q", code)
+// Copies of one waiting transaction cost a stranger nothing, and each is held until the next block.
+func TestAnExitGetsItsAnswerWhileAStrangerHoldsAllTheRoomForWaiting(t *testing.T) {
+	const calls, each = 4, 100
+	n, small := startSharing(t, func(s *shares) { s.transactions.Limit = calls * each })
+	stranger := n.caller(1)
+	copies := &kestrelv1.SubmitRequest{Transactions: slices.Repeat([][]byte{n.transfer(1)}, each)}
+	ctx, leave := context.WithCancel(n.ctx)
+	defer leave()
+	for range calls {
+		go stranger.Submit(ctx, copies)
 	}
-	tip := n.reach(n.tip().Height + 1)
-	if result := n.base.Submit(n.ctx, exit)[0]; result.Err != nil || result.Height != tip.Height {
-		t.Errorf("P5: the exit is not in block %d: %+v", tip.Height, result)
+	n.eventually("the room is full", func() bool { return small.transactions.Used() == calls*each })
+	_, err := stranger.Submit(ctx, copies)
+	expectCode(t, "one more call of the stranger's", err, protocol.Busy)
+
+	answers := make(chan *kestrelv1.SubmitResponse)
+	exit := n.exit(bob)
+	go func() {
+		response, _ := n.caller(2).Submit(n.ctx, &kestrelv1.SubmitRequest{Transactions: [][]byte{exit}})
+		answers <- response
+	}()
+	m := n.inside(0)
+	waiting := func() int {
+		m.waiters.mutex.Lock()
+		defer m.waiters.mutex.Unlock()
+		return len(m.waiters.byID)
+	}
+	n.eventually("both wait for a block", func() bool { return waiting() == 2 })
+	leave()
+	n.eventually("the calls that left have taken their entries along", func() bool { return waiting() == 1 })
+	tip := n.reach(2)
+	if results := (<-answers).GetResults(); len(results) != 1 || results[0].Height != uint64(tip.Height) {
+		t.Errorf("P9: the exit was answered with %v", results)
 	}
 }
 
-// A stranger sends most of a few large requests, and then nothing.
-func TestStalledUploadsGiveWayToABatch(t *testing.T) {
-	n := startStill(t, 1, 0)
-	n.reach(1)
-	caller := &http.Client{Transport: api.NewTransport(n.dialer(outside))}
-	defer caller.CloseIdleConnections()
-	large := &kestrelv1.SubmitRequest{Transactions: [][]byte{make([]byte, protocol.MaxTxSize)}}
-	const size = protocol.MaxTxSize / 2
-	for stalled, shutOut := 0, false; !shutOut; stalled += size {
-		if stalled > 2*maxBytesInFlight {
-			t.Fatal("the stalled uploads keep nothing out")
-		}
+// A stranger sends most of some large requests, and starts more as fast as it may.
+func TestUploadsGiveWayToABatchFromAnotherAddress(t *testing.T) {
+	const room, size = 4 << 20, 1 << 20
+	n, small := startSharing(t, func(s *shares) { s.uploads.Limit = room })
+	stranger := &http.Client{Transport: api.NewTransport(n.from(1))}
+	defer stranger.CloseIdleConnections()
+	for stalled := range room / size {
 		body, upload := io.Pipe()
 		defer upload.Close()
 		request := must(http.NewRequestWithContext(n.ctx, http.MethodPost, api.URL(n.apis[0])+kestrelv1.BaseServiceSubmitProcedure, body))(t)
 		request.Header.Set("Content-Type", "application/proto")
 		go func() {
-			if response, err := caller.Do(request); err == nil {
+			if response, err := stranger.Do(request); err == nil {
 				response.Body.Close()
 			}
 		}()
-		_, _ = io.CopyN(upload, zeros{}, size) // the node may turn it away
-		if stalled >= maxBytesInFlight-4*size {
-			_, err := n.stub(0).Submit(n.ctx, large)
-			shutOut = protocol.CodeOf(api.FromWire(err)) == protocol.Busy
-		}
+		must(io.CopyN(upload, zeros{}, size))(t)
+		n.eventually("the upload counts", func() bool { return small.uploads.Used() >= (stalled+1)*(size-freeBytes) })
 	}
-	ctx, cancel := context.WithTimeout(n.ctx, stallTimeout*3/4) // so that the ordinary timeout is no help
-	defer cancel()
-	expectCode(t, "a large transaction", n.base.Submit(ctx, large.Transactions...)[0].Err, protocol.WrongChain)
+	batch := batchOf(n.genesis.Chain, protocol.BatchRef{}, protocol.Advance(0), size/2)
+	post := &kestrelv1.SubmitRequest{Transactions: [][]byte{batch.Encoded}, NoWait: true}
+	_, err := n.caller(1).Submit(n.ctx, post)
+	expectCode(t, "a large request of the stranger's", err, protocol.Busy)
+	must(n.caller(1).Submit(n.ctx, &kestrelv1.SubmitRequest{Transactions: [][]byte{n.exit(bob)}, NoWait: true}))(t)
+
+	if failure := must(n.caller(2).Submit(n.ctx, post))(t).Results[0].Failure; failure != nil {
+		t.Fatal(failure)
+	}
+	if tip := n.reach(2); tip.Inbox.Batch != batch.BatchRef() || tip.Queue.Length != 1 {
+		t.Errorf("the next block has batch %d and %d entries", tip.Inbox.Batch.Number, tip.Queue.Length)
+	}
 }
 
-// A stream lasts for as long as its caller likes, and its request may be as large as any.
-func TestSubscribersCannotHoldTheRoomForBatches(t *testing.T) {
-	n := startStill(t, 1, 0)
-	n.reach(1)
+// A stream lasts for as long as its caller likes.
+func TestSubscribersHoldNoneOfTheRoomForBatches(t *testing.T) {
+	n, small := startSharing(t, func(*shares) {})
 	padded := &kestrelv1.SubscribeRequest{HeadersOnly: true}
-	padded.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, 99, protowire.BytesType), make([]byte, protocol.MaxTxSize/2)))
-	for range 2 * maxBytesInFlight / protocol.MaxTxSize {
-		if stream, err := n.stub(0).Subscribe(n.ctx, padded); err == nil {
-			defer stream.Close()
-			stream.Receive()
+	padded.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, 99, protowire.BytesType), make([]byte, 3*freeBytes)))
+	stream := must(n.stub(0).Subscribe(n.ctx, padded))(t)
+	defer stream.Close()
+	if !stream.Receive() || small.uploads.Used() != 0 {
+		t.Errorf("a subscriber holds %d bytes: %v", small.uploads.Used(), stream.Err())
+	}
+}
+
+func TestWhatWouldNotChangeThePoolIsNotReplicated(t *testing.T) {
+	t.Parallel()
+	g := testGenesis(t, time.Hour).Genesis
+	g.Params.Space.Transfers = 1
+	n := startChain(t, index(t, g), 1, 0)
+	mined := n.exit(bob)
+	n.mine(mined)
+	var pooled [][]byte
+	for range 8 {
+		pooled = append(pooled, n.transfer(1))
+	}
+	n.base.Post(n.ctx, pooled...)
+	claim := protocol.Claim{Burn: protocol.Burn{Recipient: stranger.Key(), Amount: 1}, Proof: protocol.Proof{Size: 1}}
+
+	before := n.inside(0).group.Status().Committed
+	for name, c := range map[string]struct {
+		tx   []byte
+		want protocol.Code
+	}{
+		"a claim of no burn":         {claim.Encode(n.genesis.Chain), protocol.UnknownBurnRoot},
+		"a fallback for nothing":     {protocol.NewFallback(n.genesis.Chain, 7).Encoded, protocol.NothingToProcess},
+		"an exit of no account":      {n.exit(stranger), protocol.UnknownAccount},
+		"an exit that is in a block": {mined, ""},
+		"a transfer that waits":      {pooled[0], ""},
+		"one more for a full lane":   {n.transfer(1), protocol.Busy},
+	} {
+		response := must(n.stub(0).Submit(n.ctx, &kestrelv1.SubmitRequest{Transactions: [][]byte{c.tx}, NoWait: true}))(t)
+		if got := response.Results[0].GetFailure().GetCode(); got != string(c.want) {
+			t.Errorf("%s was answered with %q, want %q", name, got, c.want)
+		}
+		if after := n.inside(0).group.Status().Committed; after != before {
+			t.Errorf("%s was written to the log", name)
+			before = after
 		}
 	}
-	ctx, cancel := context.WithTimeout(n.ctx, stallTimeout*3/4)
-	defer cancel()
-	expectCode(t, "a large transaction", n.base.Submit(ctx, make([]byte, protocol.MaxTxSize))[0].Err, protocol.WrongChain)
+}
+
+// P8: the first try was held up at a paused node, and arrives once the transfer would succeed.
+func TestARetryThatIsRefusedShutsOutTheTriesBeforeIt(t *testing.T) {
+	n := startStill(t, 1, 0)
+	n.reach(1)
+	submit := &kestrelv1.SubmitRequest{Transactions: [][]byte{n.request(protocol.KindTransfer, stranger, bob, 5)}, Series: 7, Try: 1, NoWait: true}
+	if code := must(n.stub(0).Submit(n.ctx, submit))(t).Results[0].GetFailure().GetCode(); code != string(protocol.InsufficientFunds) {
+		t.Fatalf("the retry was answered with %q", code)
+	}
+	n.mine(n.request(protocol.KindTransfer, alice, stranger, 5))
+	submit.Try = 0
+	must(n.stub(0).Submit(n.ctx, submit))(t)
+	n.reach(n.tip().Height + 1)
+	n.expectBalance(n.base, stranger, 5)
+}
+
+// Each transaction here would be taken by the pool. The clock is synctest's.
+func TestTheLogIsRationedAndEachAddressHasItsTurn(t *testing.T) {
+	genesis := testGenesis(t, protocol.DefaultBlockTime)
+	txs := slices.Repeat([]*protocol.Tx{sampleTx(t, genesis.Chain)}, pieceTxs)
+	synctest.Test(t, func(t *testing.T) {
+		const floods = 50
+		in := newIntake(&machine{genesis: genesis}, nil)
+		offer := func(host byte, txs []*protocol.Tx) error {
+			source := fair.SourceOf(netip.AddrFrom4([4]byte{192, 0, 2, host}))
+			return in.offer(t.Context(), source, &piece{offering: offering{txs: txs}, call: newSubmission(0, try{}, false)})
+		}
+		for range floods {
+			go func() {
+				for offer(1, txs) == nil {
+				}
+			}()
+		}
+		synctest.Wait()
+		if waiting := len(in.queue) * pieceTxs * protocol.RequestSize; waiting > otherBytesProposed {
+			t.Errorf("a Mine command would find %d bytes ahead of it", waiting)
+		}
+
+		// apply stands in for a group that applies a piece in no time.
+		apply := func() int {
+			p := <-in.queue
+			p.ration.proposed.Release(int64(p.size))
+			return len(p.txs)
+		}
+		perBlock := in.others.rate.Burst() / rationBlocks
+		start := time.Now()
+		for total := 0; total < (rationBlocks+3)*perBlock; {
+			total += apply()
+		}
+		if blocks := time.Since(start).Seconds() / genesis.Params.BlockTime.Seconds(); blocks < 2.99 {
+			t.Errorf("three blocks' worth beyond the burst were proposed in the time of %.1f", blocks)
+		}
+		synctest.Wait()
+		ahead := -len(in.queue)
+		go offer(2, txs[:1])
+		synctest.Wait()
+		for apply() != 1 {
+			ahead++
+		}
+		if ahead > 2 {
+			t.Errorf("an exit waited for %d of another address's %d calls", ahead, floods)
+		}
+	})
 }

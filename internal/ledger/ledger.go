@@ -16,6 +16,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"path/filepath"
@@ -50,6 +51,8 @@ type Config struct {
 	Peers              []string // API addresses of the other base nodes, to fill in old blocks
 	Workers            int      // cores for signatures and hashing; 0 means all
 	SnapshotAfterBytes int64    // 0 means the default
+
+	shares *shares // nil, but a test may want small ones
 }
 
 func groupName(chain protocol.Hash) string { return role + " " + chain.String() }
@@ -96,7 +99,7 @@ func run(ctx context.Context, env *node.Env, cfg Config, mine func(*miner, conte
 	}
 	peers := client.NewBase(cfg.Peers, client.WithDial(env.Dial), env.Discover(role))
 	defer peers.Close()
-	s := newService(m, group, cfg.Workers)
+	s := newService(m, group, cmp.Or(cfg.shares, newShares(cfg.Workers)))
 
 	var parts sync.WaitGroup
 	for _, part := range []func(context.Context) error{
@@ -132,9 +135,12 @@ func openGroup(env *node.Env, cfg Config, m *machine) (*replica.Node, error) {
 }
 
 func newServer(env *node.Env, s *service) *node.Server {
+	limits := &env.Door.Limits
+	limits.Connections = min(limits.Connections, maxConnections)
+	limits.Calls = min(limits.Calls, maxCalls)
 	server := node.NewServer(env, s.describe)
 	path, handler := kestrelv1.NewBaseServiceHandler(s, node.Options(maxMessageSize))
-	server.Handle(path, limitTraffic(handler))
+	server.Handle(path, s.shares.meter(handler))
 	server.RestrictToAdmin(kestrelv1.BaseServiceReorgProcedure, handler)
 	server.RestrictToAdmin(kestrelv1.BaseServiceHurryProcedure, handler)
 	server.HandleAdmin(membership.Handler(s.group))

@@ -2,145 +2,278 @@ package ledger
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"io"
 	"net/http"
 	"os"
-	"sync"
-	"sync/atomic"
+	"slices"
+	"strings"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/node"
+	"github.com/kestrel-transit/kestrel/internal/node/door"
+	"github.com/kestrel-transit/kestrel/internal/node/fair"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// What strangers can make a node hold.
+// What strangers can make a node hold. docs/bounds.md adds it up.
 const (
 	maxMessageSize    = 2 * protocol.MaxTxSize
 	maxTxsPerCall     = 32 << 10
 	maxLookupsPerCall = 16 << 10 // few enough that a block is not kept waiting for the tip
 
 	// maxBytesInFlight bounds requests from their first byte until they are in the
-	// pool. The first freeBytes of each are not counted, so reads work under a flood.
+	// pool. The first freeBytes of each are not counted, and an exit needs no more.
 	maxBytesInFlight = 256 << 20
 	freeBytes        = 4 << 10
+	// maxTxsInFlight bounds the transactions of Submit calls, until they are answered.
+	maxTxsInFlight = 1 << 20
 
-	maxLoads         = 8 // calls that read or encode whole blocks at once
-	maxCheckpoints   = 4
-	maxBlockStreams  = 256 // each holds one block at a time
-	maxHeaderStreams = 16 << 10
+	maxConnections   = 16 << 10
+	maxCalls         = 32 << 10
+	maxSubscriptions = 16 << 10
+	maxDownloads     = 256
 
-	// stallTimeout is how long a request, or one message of an answer, may take to cross.
+	// stallTimeout is how long a request, or one piece of an answer, may take to cross.
 	stallTimeout = time.Minute
-	// crowdedTimeout replaces it for requests once maxBytesInFlight is reached. Or a few
-	// uploads that never finish would keep every batch out, for a trickle of bandwidth.
-	crowdedTimeout = 2 * time.Second
 )
 
-// limitTraffic counts requests' bytes as they arrive, which a handler could do
-// only once they were all in memory, and cuts off callers who hold them up.
-func limitTraffic(next http.Handler) http.Handler {
-	all := &uploads{budget: semaphore.NewWeighted(maxBytesInFlight), crossing: map[*countedBody]time.Time{}}
+// What is done in one turn.
+const (
+	// smallMessage is decoded or written without a turn: taking one would cost as much.
+	smallMessage = 32 << 10
+	// An answer is written in pieces. Waiting for a slow reader is not work, so a piece
+	// keeps its turn only for as long as a fast one would need.
+	answerPiece     = 1 << 20
+	answerPieceTime = 2 * time.Millisecond
+)
+
+// maxRequestSize returns the limit for a procedure. Decoding is work, so only calls with lists may be large.
+func maxRequestSize(procedure string) int {
+	switch procedure {
+	case kestrelv1.BaseServiceSubmitProcedure:
+		return maxMessageSize
+	case kestrelv1.BaseServiceGetBaseAccountsProcedure:
+		return 2 << 20
+	case kestrelv1.BaseServiceGetPayoutsProcedure:
+		return 512 << 10
+	}
+	return 16 << 10
+}
+
+// shares is all that a node's callers compete for. Each is shared by address.
+type shares struct {
+	// turns is for work whose cost the caller chooses: signatures, lists and blocks.
+	turns *fair.Scheduler
+
+	uploads       fair.Quota // bytes
+	transactions  fair.Quota
+	subscriptions fair.Quota
+	downloads     fair.Quota
+}
+
+// newShares leaves a third of the workers, and the core that they never had, to making blocks.
+func newShares(workers int) *shares {
+	const tenure = 2 * time.Second
+	return &shares{
+		turns:         fair.NewScheduler(max(1, workers*2/3)),
+		uploads:       fair.Quota{Limit: maxBytesInFlight, Tenure: tenure},
+		transactions:  fair.Quota{Limit: maxTxsInFlight, Tenure: tenure},
+		subscriptions: fair.Quota{Limit: maxSubscriptions, Tenure: tenure},
+		downloads:     fair.Quota{Limit: maxDownloads, Tenure: 10 * time.Minute}, // one that is cut off starts again
+	}
+}
+
+func sourceOf(ctx context.Context) fair.Source { return node.Caller(ctx).Source() }
+
+// hold takes a part of a quota for a call, which is aborted if it has to make way.
+func hold(ctx context.Context, quota *fair.Quota, size int, what string) (*fair.Hold, error) {
+	taken := quota.Take(sourceOf(ctx), size, node.Aborter(ctx))
+	if taken == nil {
+		return nil, protocol.Busy.With("this node has too many %s, and your address has its share", what)
+	}
+	return taken, nil
+}
+
+// meter counts requests' bytes as they arrive, which a handler could do only once they
+// were all in memory, and has large messages decoded and written in their caller's turns.
+func (s *shares) meter(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		control := http.NewResponseController(w)
-		body := &countedBody{ReadCloser: r.Body, uploads: all, control: control}
-		defer body.release()
-		defer all.end(body)
-		r = r.WithContext(context.WithValue(r.Context(), bodyKey{}, body))
-		r.Body = body
-		next.ServeHTTP(impatientWriter{w, control, body}, r)
+		contentType := r.Header.Get("Content-Type")
+		call := &meteredCall{
+			ResponseWriter: w,
+			control:        http.NewResponseController(w),
+			shares:         s,
+			ctx:            r.Context(),
+			caller:         node.Caller(r.Context()),
+			body:           r.Body,
+			limit:          maxRequestSize(r.URL.Path),
+			enveloped:      strings.HasPrefix(contentType, "application/grpc") || strings.HasPrefix(contentType, "application/connect"),
+		}
+		defer call.releaseRequest()
+		defer call.endTurn()
+		r = r.WithContext(context.WithValue(r.Context(), meteredKey{}, call))
+		r.Body = call
+		next.ServeHTTP(call, r)
 	})
 }
 
-type bodyKey struct{}
+type meteredKey struct{}
+
+// envelopeSize is the flags and the length that gRPC and streams put before a message.
+const envelopeSize = 5
+
+// meteredCall is a call's request body and its ResponseWriter. Only its handler's goroutine uses it.
+type meteredCall struct {
+	http.ResponseWriter
+	control *http.ResponseController
+	shares  *shares
+	ctx     context.Context
+	caller  *door.Caller
+	turn    func() // ends the turn that it has; nil if it has none
+
+	body      io.ReadCloser
+	limit     int
+	enveloped bool
+	envelope  [envelopeSize]byte
+	read      int
+	complete  bool
+	upload    *fair.Hold
+}
+
+// takeTurn waits for the turn of a call's address. That lasts until the call next writes,
+// takes a turn or waits for a barrier, so it covers the encoding of the answer too.
+func takeTurn(ctx context.Context) error {
+	if call, metered := ctx.Value(meteredKey{}).(*meteredCall); metered {
+		return call.takeTurn(ctx)
+	}
+	return nil
+}
+
+// endTurn must come before a call waits for anything.
+func endTurn(ctx context.Context) {
+	if call, metered := ctx.Value(meteredKey{}).(*meteredCall); metered {
+		call.endTurn()
+	}
+}
 
 // releaseRequest stops counting a request's bytes before its call has ended.
 func releaseRequest(ctx context.Context) {
-	if body, counted := ctx.Value(bodyKey{}).(*countedBody); counted {
-		body.release()
+	if call, metered := ctx.Value(meteredKey{}).(*meteredCall); metered {
+		call.releaseRequest()
 	}
 }
 
-// uploads is the large requests that a node holds.
-type uploads struct {
-	budget   *semaphore.Weighted
-	mutex    sync.Mutex
-	crossing map[*countedBody]time.Time // those that are still arriving, and since when
+var errNoTurn = protocol.Busy.With("the call ended while it waited for its turn")
+
+func (c *meteredCall) takeTurn(ctx context.Context) error {
+	c.endTurn()
+	end, err := c.shares.turns.Begin(ctx, c.caller.Source())
+	if err != nil {
+		return errNoTurn
+	}
+	c.turn = end
+	return nil
 }
 
-// A deadline that cannot be set, here or below, means a connection that is gone.
-func (u *uploads) begin(b *countedBody) {
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	u.crossing[b] = time.Now()
-	_ = b.control.SetReadDeadline(time.Now().Add(stallTimeout))
-}
-
-// end must come before b's handler returns, after which its deadline may not be set.
-func (u *uploads) end(b *countedBody) {
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	delete(u.crossing, b)
-}
-
-func (u *uploads) cutOffSlow() {
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	for b, since := range u.crossing {
-		if time.Since(since) > crowdedTimeout {
-			_ = b.control.SetReadDeadline(since)
-			delete(u.crossing, b)
-		}
+func (c *meteredCall) endTurn() {
+	if c.turn != nil {
+		c.turn()
+		c.turn = nil
 	}
 }
 
-var errCrowded = protocol.Busy.With("too many bytes are on their way to the pool")
+func (c *meteredCall) releaseRequest() { c.upload.Release() }
 
-type countedBody struct {
-	io.ReadCloser
-	uploads *uploads
-	control *http.ResponseController
-	read    int
-	held    atomic.Int64
-}
+var errCrowded = protocol.Busy.With("too many bytes are on their way to the pool, and your address has its share")
 
-func (b *countedBody) Read(p []byte) (int, error) {
-	n, err := b.ReadCloser.Read(p)
-	if b.read += n; b.read <= freeBytes {
+// Read fails with errors that Connect passes on as they are.
+func (c *meteredCall) Read(p []byte) (int, error) {
+	c.endTurn() // if its message was complete, that has been decoded
+	n, err := c.body.Read(p)
+	copy(c.envelope[min(c.read, envelopeSize):], p[:n])
+	c.read += n
+	switch {
+	case c.read > c.limit+envelopeSize:
+		return 0, api.ToWire(protocol.TooLarge.With("a request of this kind has at most %d bytes", c.limit))
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return 0, api.ToWire(protocol.Busy.With("the request was too slow, or had to make way for another"))
+	case c.read <= freeBytes || c.complete && n == 0:
 		return n, err
 	}
-	if errors.Is(err, os.ErrDeadlineExceeded) {
+	if c.upload == nil {
+		c.upload = c.shares.uploads.Add(c.caller.Source(), 0, node.Aborter(c.ctx))
+		if err == nil { // over HTTP/1.1, a deadline set after the end would cut the call short
+			_ = c.control.SetReadDeadline(time.Now().Add(stallTimeout)) // it fails only for a call that is over
+		}
+	}
+	if !c.upload.Grow(n) {
 		return 0, api.ToWire(errCrowded)
 	}
-	if !b.uploads.budget.TryAcquire(int64(n)) {
-		b.uploads.cutOffSlow()
-		return 0, api.ToWire(errCrowded)
+	if c.complete || !c.hasMessage(err) {
+		return n, err
 	}
-	if first := b.held.Add(int64(n)) == int64(n); err != nil {
-		b.uploads.end(b)
-		_ = b.control.SetReadDeadline(time.Time{})
-	} else if first {
-		b.uploads.begin(b)
+	c.complete = true
+	if c.read > smallMessage {
+		if err := c.takeTurn(c.ctx); err != nil { // Connect decodes it next
+			return 0, api.ToWire(err)
+		}
 	}
 	return n, err
 }
 
-func (b *countedBody) release() { b.uploads.budget.Release(b.held.Swap(0)) }
-
-type impatientWriter struct {
-	http.ResponseWriter
-	control *http.ResponseController
-	request *countedBody
+// hasMessage reports whether the request's message has arrived, given the last read's error.
+func (c *meteredCall) hasMessage(err error) bool {
+	if c.enveloped {
+		return c.read-envelopeSize >= int(binary.BigEndian.Uint32(c.envelope[1:]))
+	}
+	return errors.Is(err, io.EOF)
 }
 
-// Write ends the count of the request, which has served its purpose. An answer can last
-// as long as the caller likes, and a few padded subscriptions would keep every batch out.
-func (w impatientWriter) Write(p []byte) (int, error) {
-	w.request.release()
-	_ = w.control.SetWriteDeadline(time.Now().Add(stallTimeout))
-	return w.ResponseWriter.Write(p)
+// Close may wait for the rest of the request.
+func (c *meteredCall) Close() error {
+	c.endTurn()
+	return c.body.Close()
 }
 
-func (w impatientWriter) Flush() { _ = w.control.Flush() } // the next Write reports a failure
+// Write ends the count of the request, which has served its purpose.
+func (c *meteredCall) Write(p []byte) (written int, err error) {
+	c.endTurn()
+	c.releaseRequest()
+	if len(p) <= smallMessage {
+		return c.write(p)
+	}
+	defer c.caller.Owed(len(p))()
+	for piece := range slices.Chunk(p, answerPiece) {
+		n, err := c.writeInTurn(piece)
+		written += n
+		if err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}
+
+func (c *meteredCall) writeInTurn(piece []byte) (int, error) {
+	end, err := c.shares.turns.Begin(c.ctx, c.caller.Source())
+	if err != nil {
+		return 0, err
+	}
+	defer end()
+	slow := time.AfterFunc(answerPieceTime, end)
+	defer slow.Stop()
+	return c.write(piece)
+}
+
+func (c *meteredCall) write(p []byte) (int, error) {
+	_ = c.control.SetWriteDeadline(time.Now().Add(stallTimeout)) // it fails only for a call that is over
+	return c.ResponseWriter.Write(p)
+}
+
+func (c *meteredCall) Flush() {
+	c.endTurn()
+	_ = c.control.Flush() // the next Write reports a failure
+}

@@ -7,8 +7,6 @@ import (
 	"errors"
 	"io"
 	"log/slog"
-	"net/http"
-	"net/http/httptest"
 	"sync"
 	"testing"
 	"time"
@@ -200,33 +198,6 @@ func TestTheCadenceNeitherDriftsNorBursts(t *testing.T) {
 type zeros struct{}
 
 func (zeros) Read(p []byte) (int, error) { return len(p), nil }
-
-func TestBytesInFlightAreBounded(t *testing.T) {
-	var handler http.Handler
-	upload := func(size int64, meanwhile func(context.Context)) (err error) {
-		request := httptest.NewRequest(http.MethodPost, "/", io.LimitReader(zeros{}, size))
-		handler.ServeHTTP(httptest.NewRecorder(), request.WithContext(context.WithValue(t.Context(), t, func(r *http.Request) {
-			_, err = io.Copy(io.Discard, r.Body)
-			meanwhile(r.Context())
-		})))
-		return err
-	}
-	handler = limitTraffic(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { r.Context().Value(t).(func(*http.Request))(r) }))
-	nothing := func(context.Context) {}
-	for range 2 { // the second round finds the budget whole again
-		err := upload(maxBytesInFlight, func(first context.Context) {
-			expectCode(t, "a second large request", upload(1<<20, nothing), protocol.Busy)
-			small := upload(freeBytes, nothing)
-			releaseRequest(first)
-			if err := errors.Join(small, upload(1<<20, nothing)); err != nil {
-				t.Error(err)
-			}
-		})
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
-}
 
 func FuzzCommand(f *testing.F) {
 	identity := testGenesis(f, time.Second).Chain

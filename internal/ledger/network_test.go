@@ -103,7 +103,7 @@ func startStill(t *testing.T, size int, snapshotAfterBytes int64) *network {
 	return startChain(t, testGenesis(t, time.Hour), size, snapshotAfterBytes)
 }
 
-func startChain(t *testing.T, genesis *account.Genesis, size int, snapshotAfterBytes int64) *network {
+func startChain(t *testing.T, genesis *account.Genesis, size int, snapshotAfterBytes int64, adjust ...func(*Config)) *network {
 	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
 	t.Cleanup(cancel)
 	n := &network{
@@ -120,6 +120,9 @@ func startChain(t *testing.T, genesis *account.Genesis, size int, snapshotAfterB
 			Genesis: genesis, Dir: t.TempDir(), ID: member.ID, Members: members, PeerListen: member.Address,
 			Peers: slices.Delete(slices.Clone(n.apis), i, i+1), SnapshotAfterBytes: snapshotAfterBytes,
 		})
+		for _, adjust := range adjust {
+			adjust(&n.configs[i])
+		}
 		n.check(Create(n.configs[i].Dir, genesis.Chain, member.ID, members))
 	}
 	for i := range size {

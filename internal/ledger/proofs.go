@@ -97,6 +97,9 @@ type listing struct {
 // every burn that the tip makes final.
 func (s *service) listBurns(ctx context.Context, list func() (txindex.Page, error), read func(*bridge.Bridge)) (*listing, error) {
 	for deadline := time.Now().Add(indexPatience); ; {
+		if err := takeTurn(ctx); err != nil { // it lasts through the proofs that follow
+			return nil, err
+		}
 		moved := s.indexer.nextMove()
 		page, err := list()
 		if err != nil {
@@ -125,6 +128,7 @@ func (s *service) listBurns(ctx context.Context, list func() (txindex.Page, erro
 		if s.indexer.lacks() != "" {
 			return nil, errIndexBehind
 		}
+		endTurn(ctx)
 		select {
 		case <-moved:
 		case <-time.After(time.Until(deadline)):
@@ -189,6 +193,9 @@ func (s *service) GetBurnLog(ctx context.Context, request *kestrelv1.GetBurnLogR
 		if _, err := s.current(ctx); err != nil {
 			return nil, err
 		}
+	}
+	if err := takeTurn(ctx); err != nil {
+		return nil, err
 	}
 	final := s.view.Load().tip.Settled.Burns
 	burns, err := s.burns.read(from, int(limit))

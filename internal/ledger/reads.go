@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"context"
 
 	"github.com/kestrel-transit/kestrel/internal/api"
@@ -10,12 +9,8 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// One GetQueue stops after the block that takes it to any of these.
-const (
-	maxQueueEntries = 128 << 10
-	maxQueueBlocks  = 16 << 10
-	maxQueueReading = 128 << 20 // bytes of blocks
-)
+// newestEncoded is how many blocks at the tip, which every subscriber wants, are encoded once for all.
+const newestEncoded = 2
 
 // GetChain implements kestrelv1.BaseServiceHandler.
 func (s *service) GetChain(ctx context.Context, _ *kestrelv1.GetChainRequest) (*kestrelv1.GetChainResponse, error) {
@@ -29,18 +24,16 @@ func (s *service) GetChain(ctx context.Context, _ *kestrelv1.GetChainRequest) (*
 // GetBlock implements kestrelv1.BaseServiceHandler.
 func (s *service) GetBlock(ctx context.Context, request *kestrelv1.GetBlockRequest) (*kestrelv1.GetBlockResponse, error) {
 	height := protocol.Height(request.Height)
-	v, err := s.viewOf(ctx, height)
+	viewOf := s.viewInTurn
+	if request.HeaderOnly {
+		viewOf = s.viewOf
+	}
+	v, err := viewOf(ctx, height)
 	if err != nil {
 		return nil, err
 	}
 	if height > v.tip.Height {
 		return nil, protocol.NotFound.With("the tip is block %d", v.tip.Height)
-	}
-	if !request.HeaderOnly {
-		if err := s.loads.Acquire(ctx, 1); err != nil {
-			return nil, protocol.Busy.With("too many blocks are being read")
-		}
-		defer s.loads.Release(1)
 	}
 	response, _, err := s.describeBlock(v, height, request.HeaderOnly)
 	return response, err
@@ -52,61 +45,18 @@ func (s *service) describeBlock(v *view, height protocol.Height, headerOnly bool
 		return nil, protocol.Hash{}, err
 	}
 	response := &kestrelv1.GetBlockResponse{Header: api.Header(&header)}
-	if !headerOnly {
+	switch {
+	case headerOnly:
+	case height > v.fixed.Height && height+newestEncoded > v.tip.Height:
+		response.Block = s.encoded.get(s.history.inMemory(v, height), newestEncoded, (*protocol.Block).Encode)
+	default:
 		response.Block, err = s.history.encoded(v, height)
 	}
 	return response, header.Hash(), err
 }
 
-// GetQueue implements kestrelv1.BaseServiceHandler.
-func (s *service) GetQueue(ctx context.Context, request *kestrelv1.GetQueueRequest) (*kestrelv1.GetQueueResponse, error) {
-	from, to := protocol.Height(request.FromHeight), protocol.Height(request.ToHeight)
-	if from > to {
-		return &kestrelv1.GetQueueResponse{ToHeight: request.ToHeight}, nil
-	}
-	v, err := s.viewOf(ctx, to)
-	if err != nil {
-		return nil, err
-	}
-	if from > v.tip.Height {
-		return nil, protocol.NotFound.With("the tip is block %d", v.tip.Height)
-	}
-	if err := s.loads.Acquire(ctx, 1); err != nil {
-		return nil, protocol.Busy.With("too many blocks are being read")
-	}
-	defer s.loads.Release(1)
-	limit := min(cmp.Or(request.Limit, maxQueueEntries), maxQueueEntries)
-	return s.readQueue(v, from, min(to, v.tip.Height, from+maxQueueBlocks-1), int(limit))
-}
-
-// readQueue opens only the blocks whose headers show that the queue grew.
-func (s *service) readQueue(v *view, from, to protocol.Height, limit int) (*kestrelv1.GetQueueResponse, error) {
-	previous, err := s.history.header(v, from.Minus(1))
-	if err != nil {
-		return nil, err
-	}
-	response := &kestrelv1.GetQueueResponse{}
-	for height, read := from, 0; height <= to && len(response.Entries) < limit*protocol.EntrySize && read < maxQueueReading; height++ {
-		header, err := s.history.header(v, height)
-		if err != nil {
-			return nil, err
-		}
-		if header.Queue.Length > previous.Queue.Length {
-			block, err := s.history.block(v, height)
-			if err != nil {
-				return nil, err
-			}
-			for _, entry := range block.Entries() {
-				response.Entries = entry.Append(response.Entries)
-			}
-			for _, tx := range block.Txs {
-				read += len(tx.Encoded)
-			}
-		}
-		previous, response.ToHeight = header, uint64(height)
-	}
-	return response, nil
-}
+// freeLookups are cheap enough to need no turn.
+const freeLookups = 16
 
 // lookUp runs a number of lookups against the current tip.
 func (s *service) lookUp(ctx context.Context, lookups int, read func(*bridge.Bridge)) error {
@@ -115,6 +65,11 @@ func (s *service) lookUp(ctx context.Context, lookups int, read func(*bridge.Bri
 	}
 	if _, err := s.current(ctx); err != nil {
 		return err
+	}
+	if lookups > freeLookups {
+		if err := takeTurn(ctx); err != nil {
+			return err
+		}
 	}
 	return s.readTip(read)
 }

@@ -242,13 +242,15 @@ func (s *service) GetPayouts(ctx context.Context, request *kestrelv1.GetPayoutsR
 	if err != nil {
 		return nil, err
 	}
-	for _, i := range old {
+	for n, i := range old {
+		if n%pieceTxs == pieceTxs-1 { // each is a read of the disk
+			if err := takeTurn(ctx); err != nil {
+				return nil, err
+			}
+		}
 		payout, found, err := s.findOldPayout(protocol.BurnIndex(request.BurnIndexes[i]), forgotten)
 		if err != nil || !found {
 			return nil, errIndexBehind
-		}
-		if ctx.Err() != nil {
-			return nil, ctx.Err()
 		}
 		response.Heights[i] = uint64(payout.Height)
 	}

@@ -270,5 +270,5 @@ func (n *network) hasWaiters(i int) bool {
 	}
 	m.waiters.mutex.Lock()
 	defer m.waiters.mutex.Unlock()
-	return m.waiters.count > 0
+	return len(m.waiters.byID) > 0
 }

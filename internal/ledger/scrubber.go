@@ -26,10 +26,22 @@ func (m *machine) scrub(ctx context.Context) error {
 		first := rand.N(blocks)
 		for i := protocol.Height(0); i < blocks && await.Sleep(ctx, blockTime/scrubsPerBlock); i++ {
 			height := (first + i) % blocks
-			if _, err := m.history.encoded(m.view.Load(), height); err != nil {
+			if err := m.history.inspect(m.view.Load(), height); err != nil {
 				m.log.Warn("the archive has no sound copy of a block", "height", height, "error", err)
 			}
 		}
 	}
 	return nil
+}
+
+// inspect reads all that the archive has of a block.
+func (h *history) inspect(v *view, height protocol.Height) error {
+	if h.inMemory(v, height) != nil {
+		return nil
+	}
+	if _, err := h.archive.Block(height); err != nil {
+		return h.explain(height, err)
+	}
+	_, err := h.archive.Entries(height)
+	return h.explain(height, err)
 }

@@ -6,11 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/kestrel-transit/kestrel/internal/api"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
-	"github.com/kestrel-transit/kestrel/internal/node/door"
 	"github.com/kestrel-transit/kestrel/internal/node/membership"
 	"github.com/kestrel-transit/kestrel/internal/replica"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
@@ -29,21 +26,19 @@ type service struct {
 	intake   *intake
 	caughtUp atomic.Bool // at least once since the start
 
-	loads                       *semaphore.Weighted
-	checkpoints                 checkpoints
-	blockStreams, headerStreams *door.Seats
+	shares      *shares
+	checkpoints checkpoints
+	encoded     blockMemo[[]byte]
+	queued      blockMemo[[]int32]
 }
 
-func newService(m *machine, group *replica.Node, workers int) *service {
-	return &service{
-		machine: m, group: group, intake: newIntake(m, group, workers),
-		loads:        semaphore.NewWeighted(maxLoads),
-		blockStreams: &door.Seats{Count: maxBlockStreams}, headerStreams: &door.Seats{Count: maxHeaderStreams},
-	}
+func newService(m *machine, group *replica.Node, shares *shares) *service {
+	return &service{machine: m, group: group, intake: newIntake(m, group), shares: shares}
 }
 
 // current returns a view that has everything committed before the call (P8).
 func (s *service) current(ctx context.Context) (*view, error) {
+	endTurn(ctx)
 	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
 	defer cancel()
 	err := s.group.Barrier(ctx)
@@ -65,6 +60,18 @@ func (s *service) viewOf(ctx context.Context, height protocol.Height) (*view, er
 		return v, nil
 	}
 	return s.current(ctx)
+}
+
+// viewInTurn is viewOf for a read that takes work. It returns in the caller's turn.
+func (s *service) viewInTurn(ctx context.Context, height protocol.Height) (*view, error) {
+	// A later view is as right, and one that was kept during the wait would pin its blocks.
+	if _, err := s.viewOf(ctx, height); err != nil {
+		return nil, err
+	}
+	if err := takeTurn(ctx); err != nil {
+		return nil, err
+	}
+	return s.view.Load(), nil
 }
 
 // catchUp keeps the node from looking healthy while it still replays its log.

@@ -2,14 +2,17 @@ package ledger
 
 import (
 	"context"
-	"errors"
 	"net"
 	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/node/fair"
 	"github.com/kestrel-transit/kestrel/internal/settlement"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -60,11 +63,27 @@ func (n *network) deaf(host byte) kestrelv1.BaseServiceClient {
 	return kestrelv1.NewBaseServiceClient(&http.Client{Transport: transport}, api.URL(n.apis[0]))
 }
 
-// An exit begins with a checkpoint (P5).
+// caller returns a client of node 0 that makes single calls from one address.
+func (n *network) caller(host byte) kestrelv1.BaseServiceClient {
+	transport := api.NewTransport(n.from(host))
+	n.Cleanup(transport.CloseIdleConnections)
+	return kestrelv1.NewBaseServiceClient(&http.Client{Transport: transport}, api.URL(n.apis[0]))
+}
+
+// startSharing starts a node with one core for its callers, whose shares the test may shrink and look at.
+func startSharing(t *testing.T, shrink func(*shares)) (*network, *shares) {
+	t.Parallel()
+	small := newShares(1)
+	shrink(small)
+	n := startChain(t, testGenesis(t, time.Hour), 1, 0, func(c *Config) { c.shares = small })
+	n.reach(1)
+	return n, small
+}
+
 func TestThoseWhoNeverReadACheckpointKeepNobodyFromOne(t *testing.T) {
 	n := startStill(t, 1, 0)
-	n.reach(1)
 	for host := range byte(4 * maxCheckpoints) {
+		n.reach(protocol.MaxReorgDepth + protocol.Height(host))
 		stream := must(n.deaf(host).GetCheckpoint(n.ctx, &kestrelv1.GetCheckpointRequest{}))(t)
 		stream.ResponseHeader()
 		defer stream.Close()
@@ -74,45 +93,120 @@ func TestThoseWhoNeverReadACheckpointKeepNobodyFromOne(t *testing.T) {
 	must(n.base.Checkpoint(ctx))(t)
 }
 
-func TestSlowReadersKeepACheckpointOldOnlyForAWhile(t *testing.T) {
+func TestACheckpointIsRecalledOnlyFromAReaderThatTrickles(t *testing.T) {
 	var lender checkpoints
-	var height protocol.Height
-	start := time.Now()
-	borrow := func(after time.Duration) *loan {
-		height++
-		return must(lender.borrow(start.Add(after), func() (settlement.Checkpoint, error) { return settlement.Checkpoint{Height: height}, nil }))(t)
+	borrow := func(height protocol.Height) *loan {
+		return must(lender.borrow(func() (settlement.Checkpoint, error) { return settlement.Checkpoint{Height: height}, nil }))(t)
 	}
-	oldest := borrow(0)
-	for range maxCheckpoints {
-		borrow(time.Second)
+	const day = 24 * time.Hour
+	oldest := borrow(1)
+	if borrow(1) != oldest {
+		t.Error("two readers of one block have a copy each")
 	}
-	if shared := borrow(loanTime); shared.Height != maxCheckpoints || oldest.recalled.Load() {
-		t.Errorf("with no room, a caller got the checkpoint of block %d", shared.Height)
+	newer := borrow(2)
+	if oldest.recalls(0, day) {
+		t.Error("a reader was cut off though nobody wanted its room")
 	}
-	fresh := borrow(loanTime + time.Millisecond)
-	if fresh.Height != height || !oldest.recalled.Load() {
-		t.Errorf("after %v, a caller still got the checkpoint of block %d", loanTime, fresh.Height)
+	for height := range protocol.Height(100) {
+		if borrow(3+height) != newer || len(lender.loans) > maxCheckpoints {
+			t.Fatalf("%d copies are on loan", len(lender.loans))
+		}
 	}
-	if lender.giveBack(fresh); borrow(loanTime).Height != height {
+	if oldest.recalls(minDownloadRate*int(day/time.Second), day) {
+		t.Error("a long download that keeps its pace was cut off, and so could never end")
+	}
+	if !oldest.recalls(minDownloadRate, 2*stallTimeout) || newer.recalls(0, day) {
+		t.Error("a trickle must lose the copy that is in the way, and only that")
+	}
+	lender.giveBack(oldest)
+	lender.giveBack(oldest)
+	if borrow(200).Height != 200 {
 		t.Error("a checkpoint that nobody reads still takes up room")
 	}
 }
 
-func TestOneAddressCannotTakeEverySubscription(t *testing.T) {
-	n := startStill(t, 1, 0)
-	n.reach(1)
-	stranger := n.deaf(1)
-	for range maxBlockStreams {
-		stream := must(stranger.Subscribe(n.ctx, &kestrelv1.SubscribeRequest{}))(t)
-		stream.ResponseHeader()
+func TestEightAddressesCannotTakeEverySubscription(t *testing.T) {
+	const seats, strangers = 256, 8
+	n, small := startSharing(t, func(s *shares) { s.subscriptions.Limit = seats })
+	for host := range byte(strangers) {
+		stranger := n.caller(host)
+		for range seats / strangers {
+			stream := must(stranger.Subscribe(n.ctx, &kestrelv1.SubscribeRequest{}))(t)
+			stream.Receive()
+			defer stream.Close()
+		}
+	}
+	if used := small.subscriptions.Used(); used != seats {
+		t.Fatalf("the strangers have %d seats", used)
+	}
+	sequencer := must(n.caller(100).Subscribe(n.ctx, &kestrelv1.SubscribeRequest{}))(t)
+	defer sequencer.Close()
+	if !sequencer.Receive() {
+		t.Fatalf("another address could not subscribe: %v", sequencer.Err())
+	}
+	for host := range byte(strangers) { // and they cannot take its seat back
+		stream := must(n.caller(host).Subscribe(n.ctx, &kestrelv1.SubscribeRequest{}))(t)
+		stream.Receive()
 		defer stream.Close()
 	}
-	ctx, cancel := context.WithTimeout(n.ctx, stallTimeout/2)
-	defer cancel()
-	served := errors.New("served")
-	follower := client.NewBase(n.apis, client.WithDial(n.from(2)))
-	defer follower.Close()
-	if err := follower.Subscribe(ctx, client.Subscription{FromTip: true}, func(client.Event) error { return served }); !errors.Is(err, served) {
-		t.Errorf("a follower could not subscribe: %v", err)
+	next := uint64(n.reach(2).Height)
+	for sequencer.Msg().GetBlock().GetHeader().GetHeight() != next {
+		if !sequencer.Receive() {
+			t.Fatalf("it lost its subscription: %v", sequencer.Err())
+		}
 	}
+}
+
+// The test holds the node's one turn, so that all of a flood is waiting when another address calls.
+func TestACallDoesNotWaitInAFloodsLine(t *testing.T) {
+	const calls, forgeries = 100, 128
+	n, small := startSharing(t, func(*shares) {})
+	n.mine(n.request(protocol.KindPay, bob, alice, 5))
+	n.fixedNow()
+	forged := n.transfer(1)
+	forged[len(forged)-40]++
+	release := must(small.turns.Begin(n.ctx, fair.Source{}))(t)
+	var served atomic.Int32
+	var flood sync.WaitGroup
+	stranger := n.caller(1)
+	must(stranger.GetChain(n.ctx, &kestrelv1.GetChainRequest{}))(t) // cheap calls need no turn
+	ctx, stop := context.WithCancel(n.ctx)
+	for range calls {
+		flood.Go(func() {
+			_, _ = stranger.Submit(ctx, &kestrelv1.SubmitRequest{Transactions: slices.Repeat([][]byte{forged}, forgeries)})
+			served.Add(1)
+		})
+	}
+	n.eventually("the flood is waiting", func() bool { return small.transactions.Used() == calls*forgeries })
+	rider := n.caller(2)
+	must(rider.GetExit(n.ctx, &kestrelv1.GetExitRequest{Key: alice.Key().String()}))(t)
+	var others sync.WaitGroup
+	for name, call := range map[string]func() error{
+		"a signature check": func() error {
+			_, err := rider.Submit(n.ctx, &kestrelv1.SubmitRequest{Transactions: [][]byte{forged}})
+			return err
+		},
+		"a read of the queue": func() error {
+			_, err := rider.GetQueue(n.ctx, &kestrelv1.GetQueueRequest{FromHeight: 1, ToHeight: 2})
+			return err
+		},
+	} {
+		others.Go(func() {
+			if err := call(); err != nil || served.Load() > calls*3/4 {
+				t.Errorf("%s came after %d of the flood's %d calls: %v", name, served.Load(), calls, err)
+			}
+		})
+	}
+	n.eventually("the rider is waiting", func() bool { return small.transactions.Used() > calls*forgeries })
+	release()
+	others.Wait()
+	stop()
+	flood.Wait()
+}
+
+func TestOnlyCallsWithListsMayBeLarge(t *testing.T) {
+	n := startStill(t, 1, 0)
+	n.reach(1)
+	_, err := n.stub(0).GetExit(n.ctx, &kestrelv1.GetExitRequest{Key: strings.Repeat("k", 1<<20)})
+	expectCode(t, "a key of a mebibyte", err, protocol.TooLarge)
 }

@@ -2,13 +2,13 @@ package ledger
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/kestrel-transit/kestrel/internal/api"
-	"github.com/kestrel-transit/kestrel/internal/node"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -30,20 +30,21 @@ type cursor struct {
 
 // Subscribe implements kestrelv1.BaseServiceHandler.
 func (s *service) Subscribe(ctx context.Context, request *kestrelv1.SubscribeRequest, stream *connect.ServerStream[kestrelv1.SubscribeResponse]) error {
-	streams := s.blockStreams
-	if request.HeadersOnly {
-		streams = s.headerStreams
+	seat, err := hold(ctx, &s.shares.subscriptions, 1, "subscribers")
+	if err != nil {
+		return err
 	}
-	leave, seated := streams.Take(node.Caller(ctx))
-	if !seated {
-		return protocol.Busy.With("this node has too many subscribers, or too many from your address")
-	}
-	defer leave()
+	defer seat.Release()
 	c, err := s.openCursor(ctx, request)
 	if err != nil {
 		return err
 	}
 	for sure := true; ; { // that the view is current: a heartbeat needs that, and uses it up
+		if c.next <= s.view.Load().tip.Height { // so there is a message, whose sending ends the turn
+			if err := takeTurn(ctx); err != nil {
+				return err
+			}
+		}
 		v := s.view.Load()
 		replaced, tip := v.replaced, v.tip.Height // a wait must not pin the view's blocks
 		message, err := s.advance(c, v)
@@ -72,7 +73,7 @@ func (s *service) awaitNews(ctx context.Context, replaced <-chan struct{}) (sure
 	case <-replaced:
 		return false, nil
 	case <-ctx.Done():
-		return false, errStopping
+		return false, whyEnded(ctx)
 	case <-time.After(heartbeatEvery):
 		_, err = s.current(ctx)
 		return err == nil, err
@@ -143,4 +144,12 @@ func (s *service) countOrphans(c *cursor, v *view) (int, error) {
 		return 0, protocol.WrongGenesis.With("the caller's block %d is not this chain's, and no reorg could have replaced it", newest-protocol.Height(deepest))
 	}
 	return deepest, nil
+}
+
+// whyEnded explains the end of a call's context to a caller that is still there.
+func whyEnded(ctx context.Context) error {
+	if cause := context.Cause(ctx); errors.Is(cause, protocol.Busy) {
+		return cause
+	}
+	return errStopping
 }

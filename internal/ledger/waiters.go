@@ -1,59 +1,132 @@
 package ledger
 
 import (
-	"slices"
 	"sync"
 
 	"github.com/kestrel-transit/kestrel/internal/chain"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// maxWaiters is more than the default pool holds.
-const maxWaiters = 2 << 20
+// submission is a Submit call. Once it is among the waiters, their mutex guards it.
+type submission struct {
+	try     try
+	wait    bool           // for a block, not only for the pool
+	results []chain.Result // one for each transaction of the call
+	waiters []waiter       // likewise; nil until one waits
+	// pending counts what is still to come: the handler's own work, proposals and blocks' answers.
+	pending int
+	done    chan struct{} // closed once that is 0
+	left    bool          // its handler wants no more results
+	failure error         // of a proposal that failed
+}
 
-// waiters is the calls on this node that wait for a block. A call that gives up
-// is not looked for: its entries go when its transactions leave the pool.
+func newSubmission(transactions int, try try, wait bool) *submission {
+	return &submission{try: try, wait: wait, results: make([]chain.Result, transactions), pending: 1, done: make(chan struct{})}
+}
+
+// waiters is the calls on this node that wait for a block. A call takes its
+// entries along when it leaves, so maxTxsInFlight bounds them.
 type waiters struct {
 	mutex sync.Mutex
-	byID  map[protocol.Hash][]waiter
-	count int
+	byID  map[protocol.Hash]*waiter // the first of a list
 }
 
+// waiter is one transaction of one call. Any number of calls may hold the same, and each leaves at no cost to the rest.
 type waiter struct {
-	call  *submission
-	index int
+	call           *submission // nil unless it is in a list
+	place          int
+	previous, next *waiter
 }
 
-// admit gives a call the pool's answers, and notes those that a block has yet to
-// give. Beyond the limit it leaves them unknown, and the caller asks again. It must
-// not turn transactions away: copies of one are enough to reach the limit (P5).
-func (w *waiters) admit(call *submission, outcomes []outcome) {
+// expect notes that a proposal will have an outcome for a call.
+func (w *waiters) expect(call *submission) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.byID == nil {
-		w.byID = map[protocol.Hash][]waiter{}
+	call.pending++
+}
+
+// admit gives a call the pool's answers to a piece that was proposed.
+func (w *waiters) admit(p *piece, outcomes []outcome) {
+	w.note(p.call, p.places, outcomes)
+	w.finish(p.call)
+}
+
+// note records outcomes, and waits for those that a block has yet to give. The caller must
+// keep blocks from being made since it found them, or their answers could be missed.
+func (w *waiters) note(call *submission, places []int, outcomes []outcome) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if call.left {
+		return
 	}
 	for i, o := range outcomes {
-		if !o.waiting || !call.wait {
-			call.results[i] = o.Result
-		} else if w.count+call.pending < maxWaiters {
-			w.byID[o.ID] = append(w.byID[o.ID], waiter{call, i})
-			call.pending++
+		if o.waiting && call.wait {
+			w.link(call, places[i])
+		} else {
+			call.results[places[i]] = o.Result
 		}
 	}
-	if w.count += call.pending; call.pending == 0 {
+}
+
+func (w *waiters) link(call *submission, place int) {
+	if w.byID == nil {
+		w.byID = map[protocol.Hash]*waiter{}
+	}
+	if call.waiters == nil {
+		call.waiters = make([]waiter, len(call.results))
+	}
+	id := call.results[place].ID
+	added := &call.waiters[place]
+	*added = waiter{call: call, place: place, next: w.byID[id]}
+	if added.next != nil {
+		added.next.previous = added
+	}
+	w.byID[id] = added
+	call.pending++
+}
+
+func (w *waiters) unlink(gone *waiter) {
+	id := gone.call.results[gone.place].ID
+	switch {
+	case gone.previous != nil:
+		gone.previous.next = gone.next
+	case gone.next != nil:
+		w.byID[id] = gone.next
+	default:
+		delete(w.byID, id)
+	}
+	if gone.next != nil {
+		gone.next.previous = gone.previous
+	}
+	gone.call.release()
+	*gone = waiter{}
+}
+
+func (call *submission) release() {
+	call.pending--
+	if call.pending == 0 {
 		close(call.done)
 	}
 }
 
-// fail ends a call whose proposal failed.
-func (w *waiters) fail(call *submission, err error) {
+// finish ends one of the things that a call waits for.
+func (w *waiters) finish(call *submission) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for i := range call.results {
-		call.results[i].Err = err
+	call.release()
+}
+
+// fail ends a piece whose proposal failed.
+func (w *waiters) fail(p *piece, err error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if !p.call.left {
+		p.call.failure = err
+		for _, place := range p.places {
+			p.call.results[place].Err = err
+		}
 	}
-	close(call.done)
+	p.call.release()
 }
 
 // answer passes on the results of a block or a reorg.
@@ -61,11 +134,12 @@ func (w *waiters) answer(results []chain.Result) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for _, result := range results {
-		for _, waiter := range w.byID[result.ID] {
-			waiter.call.results[waiter.index] = result
-			w.release(waiter.call)
+		for first := w.byID[result.ID]; first != nil; {
+			next := first.next
+			first.call.results[first.place] = result
+			w.unlink(first)
+			first = next
 		}
-		delete(w.byID, result.ID)
 	}
 }
 
@@ -73,24 +147,21 @@ func (w *waiters) answer(results []chain.Result) {
 func (w *waiters) abandon() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for _, waiting := range w.byID {
-		for _, waiter := range waiting {
-			w.release(waiter.call)
+	for id := range w.byID {
+		for w.byID[id] != nil {
+			w.unlink(w.byID[id])
 		}
 	}
-	w.byID = nil
 }
 
-func (w *waiters) release(call *submission) {
-	w.count--
-	if call.pending--; call.pending == 0 {
-		close(call.done)
-	}
-}
-
-// results returns what a call has been told so far.
-func (w *waiters) results(call *submission) []chain.Result {
+// leave ends a call's waiting. Nothing changes it afterwards but its handler.
+func (w *waiters) leave(call *submission) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return slices.Clone(call.results)
+	call.left = true
+	for i := range call.waiters {
+		if call.waiters[i].call != nil {
+			w.unlink(&call.waiters[i])
+		}
+	}
 }

@@ -105,6 +105,13 @@ func (s *shelf) Block(height protocol.Height) ([]byte, error) {
 	return nil, archive.ErrMissing
 }
 
+func (s *shelf) Entries(height protocol.Height) ([]byte, error) {
+	if block := s.blocks[height]; block != nil {
+		return archive.EncodeEntries(block), nil
+	}
+	return nil, archive.ErrMissing
+}
+
 func (s *shelf) Holes(top protocol.Height) iter.Seq[protocol.Height] {
 	return func(yield func(protocol.Height) bool) {
 		for above := top + 1; above > 0; above-- {
