@@ -37,7 +37,7 @@ func TestReadingTheQueueCostsWhatItReturns(t *testing.T) {
 	heights := []protocol.Height{1, 2, 3, 130, 512, 513, 700, tip - 20, tip}
 	n := startStill(t, 1, 0) // for its signing
 	m := loneMachineOf(t, n.genesis)
-	m.start(m.settler.run, m.history.run, m.indexer.run)
+	m.start(m.settler.run, m.history.run)
 	var parent protocol.BatchRef
 	entries := map[protocol.Height][]byte{}
 	for _, height := range heights {

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
@@ -47,6 +48,8 @@ type verifier struct {
 	verdicts map[protocol.Hash]*verdict
 	// trusted are blocks that an earlier run of this node verified.
 	trusted checked
+	// Only a hostile sequencer posts a forgery, so for a while after one more are expected.
+	suspectUntil atomic.Uint64 // a height
 }
 
 type verdict struct {
@@ -137,10 +140,15 @@ func (v *verifier) verify(run parallel.Runner, height protocol.Height, batches [
 	if len(fresh) == 0 {
 		return verdicts
 	}
-	for i, forged := range settlement.FindForgeries(run, v.keys(), fresh) {
+	find := settlement.FindForgeries
+	if uint64(height) < v.suspectUntil.Load() {
+		find = settlement.FindLikelyForgeries
+	}
+	for i, forged := range find(run, v.keys(), fresh) {
 		begun[i].weight = weigh(fresh[i], forged)
 		if slices.Contains(forged, true) {
 			begun[i].forged = forged
+			v.suspectUntil.Store(uint64(height + protocol.FinalityDepth))
 		}
 		close(begun[i].done)
 	}

@@ -2,7 +2,6 @@ package settlement
 
 import (
 	"slices"
-	"sync/atomic"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/rollup"
@@ -49,20 +48,23 @@ func CheckAhead(run parallel.Runner, keys rollup.Keys, txs []*protocol.Tx) Judge
 
 // FindForgeries returns a verdict for each batch, as a Judge would.
 func FindForgeries(run parallel.Runner, keys rollup.Keys, batches []*protocol.Tx) [][]bool {
+	return findForgeries(run, keys, batches, false)
+}
+
+// FindLikelyForgeries gives the same verdicts, at less cost if most groups hold a forgery.
+// Trying a group as a whole is then wasted.
+func FindLikelyForgeries(run parallel.Runner, keys rollup.Keys, batches []*protocol.Tx) [][]bool {
+	return findForgeries(run, keys, batches, true)
+}
+
+func findForgeries(run parallel.Runner, keys rollup.Keys, batches []*protocol.Tx, oneByOne bool) [][]bool {
 	verdicts, cuts := make([][]bool, len(batches)), make([][]group, len(batches))
 	run(len(batches), func(i int) {
 		verdicts[i] = make([]bool, batches[i].Batch.Shape.Requests)
 		cuts[i] = cut(batches[i].Batch.Ops, verdicts[i])
 	})
 	groups := slices.Concat(cuts...)
-	// Only a hostile sequencer posts a forgery, and after one the other groups will have some too.
-	var hostile atomic.Bool
-	run(len(groups), func(i int) {
-		groups[i].verify(&keys, hostile.Load())
-		if slices.Contains(groups[i].forged, true) {
-			hostile.Store(true)
-		}
-	})
+	run(len(groups), func(i int) { groups[i].verify(&keys, oneByOne) })
 	return verdicts
 }
 

@@ -43,5 +43,8 @@ func TestEveryForgeryIsFoundWhereverGroupsAreCut(t *testing.T) {
 		if !slices.Equal(judge(state, txs[i]), want[i]) {
 			t.Errorf("batch %d has the wrong verdict", i)
 		}
+		if !slices.Equal(settlement.FindLikelyForgeries(parallel.Workers(3), state.Keys(), txs[i:i+1])[0], want[i]) {
+			t.Errorf("checked one by one, batch %d has the wrong verdict", i)
+		}
 	}
 }
