@@ -29,7 +29,9 @@ type noArchive struct{}
 func (noArchive) Header(protocol.Height) (protocol.Header, error) {
 	return protocol.Header{}, archive.ErrMissing
 }
-func (noArchive) Block(protocol.Height) ([]byte, error) { return nil, archive.ErrMissing }
+func (noArchive) Block(protocol.Height) ([]byte, error)   { return nil, archive.ErrMissing }
+func (noArchive) Entries(protocol.Height) ([]byte, error) { return nil, archive.ErrMissing }
+
 func (noArchive) Holes(protocol.Height) iter.Seq[protocol.Height] {
 	return func(func(protocol.Height) bool) {}
 }
