@@ -272,8 +272,8 @@ func sortByArrival(items []item) []item {
 	return items
 }
 
-// judge puts an item to a check, unless it is on the chain already, which nothing in the
-// pool is. It reports whether a later block may take it.
+// judge puts an item to a check, unless it is on the chain already: a reorg may be told
+// to inject what an earlier block holds. It reports whether a later block may take it.
 func (c *Chain) judge(it *item, draft *bridge.Draft, check func(*protocol.Tx) error) (result Result, waits bool) {
 	if it.orphan {
 		if inclusion, found := c.Find(it.tx); found {
