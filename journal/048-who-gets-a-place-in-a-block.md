@@ -1,0 +1,35 @@
+# 048: Who gets a place in a block?
+
+## The problem
+
+The pool was first come, first served, and refused newcomers when full. Accounts were free, so 368,640 of them could keep the forced lane full for ever, and a rider
+got in only by winning a race against a machine (finding S5). Each patch so far, such as extra room for an account's first burn, had only raised the number of accounts needed.
+
+## The rule
+
+Each lane has a line for each owner, serves the lines round-robin, and orders a round by *turn*: the height at which the account was last served. A full lane
+evicts what it would serve last. Whoever goes ahead of a rider gets a turn above hers, so each account does so at most once, however fast it sends.
+
+Three details each broke that bound while we were writing it.
+
+- **Whole quotas.** If an account's turn bought it its quota of 64, a round of 655,360 accounts would take 1,024 blocks. One each takes 16.
+- **Transactions that never use their turn.** One that expires in the pool goes ahead of a rider, is refused, and leaves its sender at the front. So the pool checks each
+  candidate before giving it a place, and drops whatever has expired after every block.
+- **A reorg's leftovers.** Orphans went back into the pool unchecked, so postdated exits that a reorg injected held places for 16 blocks. The exhaustive search found this.
+
+Priority decides only who gets a place. Within a block we keep the order of arrival, so that a payment which depends on an earlier one still finds it done.
+
+## What it costs
+
+`go test ./internal/chain -run xxx -bench FullLanes -benchtime 70x` keeps every lane full from 655,360 accounts, at the default shares. One run each, on a Xeon that was busy with
+other work, and busier for the second:
+
+| | Making a block | Refilling the pool | A reorg of 40 full blocks | Heap |
+| --- | --- | --- | --- | --- |
+| 8 blocks' worth in each lane, and a reorg that deletes its orphans' IDs at once (60 blocks) | 1,537 ms | 710 ms | 4,153 ms | 3.9 GiB |
+| 2 blocks' worth in wide lanes, and IDs that are swept later (70 blocks) | 804 ms | 699 ms | 650 ms | 3.1 GiB |
+
+The first is the code of "protocol, rules: protocol 2, with exits, turns and fees", and "chain: a smaller pool for wide lanes, and a reorg that forgets lazily" replaced it.
+
+We had guessed that the heaps' comparisons would be the cost, and thought of a B-tree. It was cache misses, in visiting 1.7 million waiting transactions once a block. The pool had been
+large so that newcomers would seldom be refused. Now that it evicts, its size buys a rider nothing: she sends again, and is as far ahead as before.
