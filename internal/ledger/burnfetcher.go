@@ -19,6 +19,8 @@ const (
 	burnFetchTimeout = 5 * time.Second
 	// rebuildStint is how long the archive is executed, before peers are tried again.
 	rebuildStint = 30 * time.Second
+	// maxRejected is when peers are no longer asked. The first time, the fault may have been in this node's own files.
+	maxRejected = 3
 )
 
 // BurnPeers are the other base nodes. *client.Base provides it.
@@ -36,8 +38,8 @@ type burnFetcher struct {
 	// The rollup after some block, while the archive is being executed.
 	state  *rollup.State
 	height protocol.Height
-	// suspect is set once what peers sent has failed to lead to the root.
-	suspect bool
+	// rejected counts the times that what peers sent has failed to lead to the root.
+	rejected int
 }
 
 func (f *burnFetcher) run(ctx context.Context) error {
@@ -48,7 +50,7 @@ func (f *burnFetcher) run(ctx context.Context) error {
 		from, to := f.burns.gap()
 		if from == to {
 			f.state = nil
-			f.suspect = false
+			f.rejected = 0
 			_, _ = receive(ctx, f.burns.wake) // the loop's condition sees the end of ctx
 			continue
 		}
@@ -79,7 +81,7 @@ func (f *burnFetcher) tend() error {
 
 // fetch asks peers for the next page of a gap. It fails only if the disk does.
 func (f *burnFetcher) fetch(ctx context.Context, from, to protocol.BurnIndex) (fetched bool, err error) {
-	if f.suspect {
+	if f.rejected == maxRejected {
 		return false, nil
 	}
 	patient, cancel := context.WithTimeout(ctx, burnFetchTimeout)
@@ -96,7 +98,9 @@ func (f *burnFetcher) fetch(ctx context.Context, from, to protocol.BurnIndex) (f
 		return false, nil
 	}
 	err = f.burns.fill(from, burns[:min(count, len(burns))])
-	f.suspect = f.burns.burns.Len() <= from
+	if f.burns.burns.Len() <= from {
+		f.rejected++
+	}
 	return true, err
 }
 

@@ -282,3 +282,24 @@ func TestANodeWhoseIndexIsBehindStillTakesExitsAndClaims(t *testing.T) {
 		t.Errorf("a burn that was paid while the index was behind is listed as %+v", burns)
 	}
 }
+
+// A copy of a running node's directory lacks what the index and the burn log have not flushed.
+func TestAfterACrashTheIndexAndTheBurnLogCatchUp(t *testing.T) {
+	for name, snapshotAfterBytes := range map[string]int64{"from the log": 0, "from a snapshot": 1 << 10} {
+		t.Run(name, func(t *testing.T) {
+			p := startPast(t, 1, snapshotAfterBytes)
+			crashed := filepath.Join(t.TempDir(), "copy")
+			var before []string
+			p.eventually("the directory has been copied at rest", func() bool {
+				before = slices.Concat(p.files(0, "*"), p.files(0, "*/*"))
+				p.check(os.RemoveAll(crashed))
+				err := os.CopyFS(crashed, os.DirFS(p.configs[0].Dir))
+				return err == nil && slices.Equal(before, slices.Concat(p.files(0, "*"), p.files(0, "*/*")))
+			})
+			p.stop(0)
+			p.configs[0].Dir = crashed
+			p.start(0)
+			p.expectRecovery(0)
+		})
+	}
+}
