@@ -63,7 +63,7 @@ func (b *Base) identity(ctx context.Context) (protocol.Hash, error) {
 
 // Genesis downloads the genesis, and checks its accounts against its parameters.
 func (b *Base) Genesis(ctx context.Context) (*protocol.Genesis, error) {
-	encoded, err := downloadChunks(ctx, b.nodes, baseStub.GetGenesis, (*kestrelv1.GetGenesisResponse).GetChunk)
+	encoded, err := downloadChunks(ctx, b.nodes, baseStub.GetGenesis, &kestrelv1.GetGenesisRequest{}, (*kestrelv1.GetGenesisResponse).GetChunk)
 	if err != nil {
 		return nil, err
 	}
@@ -72,16 +72,24 @@ func (b *Base) Genesis(ctx context.Context) (*protocol.Genesis, error) {
 
 // Checkpoint downloads the rollup's state at a recent block that no reorg can reach.
 func (b *Base) Checkpoint(ctx context.Context) ([]byte, error) {
-	return downloadChunks(ctx, b.nodes, baseStub.GetCheckpoint, (*kestrelv1.GetCheckpointResponse).GetChunk)
+	return downloadChunks(ctx, b.nodes, baseStub.GetCheckpoint, &kestrelv1.GetCheckpointRequest{}, (*kestrelv1.GetCheckpointResponse).GetChunk)
+}
+
+// CheckpointWithoutQueue is Checkpoint less the entries that wait in the queue, so that
+// its size depends only on the accounts. Those entries are the ones above its clock.
+func (b *Base) CheckpointWithoutQueue(ctx context.Context) ([]byte, error) {
+	request := &kestrelv1.GetCheckpointRequest{WithoutQueue: true}
+	return downloadChunks(ctx, b.nodes, baseStub.GetCheckpoint, request, (*kestrelv1.GetCheckpointResponse).GetChunk)
 }
 
 // downloadChunks joins the chunks of a stream, all from one node.
 func downloadChunks[Request, Response any](ctx context.Context, nodes *endpoints[baseStub],
-	open func(baseStub, context.Context, *Request) (*connect.ServerStreamForClient[Response], error), chunk func(*Response) []byte,
+	open func(baseStub, context.Context, *Request) (*connect.ServerStreamForClient[Response], error),
+	request *Request, chunk func(*Response) []byte,
 ) ([]byte, error) {
 	var chunks [][]byte
 	err := nodes.retry(withSilenceLimit(ctx, longSilence), 0, func(ctx context.Context, stub baseStub) error {
-		stream, err := open(stub, ctx, new(Request))
+		stream, err := open(stub, ctx, request)
 		if err != nil {
 			return err
 		}

@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/api"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
@@ -37,26 +39,32 @@ type Subscription struct {
 func (b *Base) Subscribe(ctx context.Context, from Subscription, handle func(Event) error) error {
 	s := &blockStream{Subscription: from, handle: handle}
 	s.Known = slices.Clone(from.Known[:min(len(from.Known), knownHashes)])
-	var err error
 	if !from.HeadersOnly {
+		var err error
 		s.chain, err = b.identity(ctx)
+		if err != nil {
+			return cmp.Or(ctx.Err(), err)
+		}
 	}
+	return b.keepFollowing(ctx, briefSilence, s.follow, func() error { return s.stopped })
+}
+
+// keepFollowing has follow read a stream from one node after another, until stopped
+// returns an error, a node refuses, or ctx ends.
+func (b *Base) keepFollowing(
+	ctx context.Context, silence time.Duration, follow func(context.Context, baseStub) (progressed bool, err error), stopped func() error,
+) error {
+	var err error
 	// A stream that got anywhere counts as a success, so that pauses start short again.
-	for err == nil && s.stopped == nil && ctx.Err() == nil {
-		err = b.nodes.retry(withSilenceLimit(ctx, briefSilence), 0, func(ctx context.Context, stub baseStub) error {
-			if progressed, err := s.follow(ctx, stub); !progressed {
+	for err == nil && stopped() == nil && ctx.Err() == nil {
+		err = b.nodes.retry(withSilenceLimit(ctx, silence), 0, func(ctx context.Context, stub baseStub) error {
+			if progressed, err := follow(ctx, stub); !progressed {
 				return err
 			}
 			return nil
 		})
 	}
-	switch {
-	case s.stopped != nil:
-		return s.stopped
-	case ctx.Err() != nil:
-		return ctx.Err()
-	}
-	return err
+	return cmp.Or(stopped(), ctx.Err(), err)
 }
 
 // blockStream is a subscription that moves forward as events arrive.

@@ -35,7 +35,7 @@ func (s *service) GetGenesis(ctx context.Context, _ *kestrelv1.GetGenesisRequest
 }
 
 // GetCheckpoint implements kestrelv1.BaseServiceHandler.
-func (s *service) GetCheckpoint(ctx context.Context, _ *kestrelv1.GetCheckpointRequest, stream *connect.ServerStream[kestrelv1.GetCheckpointResponse]) error {
+func (s *service) GetCheckpoint(ctx context.Context, request *kestrelv1.GetCheckpointRequest, stream *connect.ServerStream[kestrelv1.GetCheckpointResponse]) error {
 	seat, err := hold(ctx, &s.shares.downloads, 1, "downloads")
 	if err != nil {
 		return err
@@ -53,7 +53,11 @@ func (s *service) GetCheckpoint(ctx context.Context, _ *kestrelv1.GetCheckpointR
 		return err
 	}
 	out := bufio.NewWriterSize(&checkpointWriter{ctx: ctx, stream: stream, loan: checkpoint, start: time.Now()}, chunkSize)
-	if err := codec.Write(out, checkpoint.Write); err != nil {
+	wanted := checkpoint.Checkpoint
+	if request.WithoutQueue {
+		wanted = wanted.WithoutQueue()
+	}
+	if err := codec.Write(out, wanted.Write); err != nil {
 		return err
 	}
 	return out.Flush()

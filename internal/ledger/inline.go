@@ -128,14 +128,9 @@ func (in *Inline) Block(height protocol.Height) (*protocol.Block, error) {
 	return in.service.history.block(in.service.view.Load(), height)
 }
 
-// Queue returns the entries of some blocks up to the tip, as GetQueue does.
-func (in *Inline) Queue(from, to protocol.Height, limit int) (*kestrelv1.GetQueueResponse, error) {
-	return in.service.readQueue(in.service.view.Load(), from, to, limit)
-}
-
-// Checkpoint returns the rollup after the fixed block, as GetCheckpoint does.
+// Checkpoint returns the rollup after the fixed block, as GetCheckpoint does without the queue.
 func (in *Inline) Checkpoint() []byte {
-	return codec.Encode(in.service.settler.engine.Checkpoint.Clone().Write)
+	return codec.Encode(in.service.settler.engine.Checkpoint.Clone().WithoutQueue().Write)
 }
 
 // Catchup returns up to limit messages that Subscribe would send from a cursor, and the cursor after them.

@@ -74,6 +74,14 @@ func (s *State) NewestWaiting(clock protocol.Height) (height protocol.Height, fo
 	return s.waiting.newestUpTo(clock)
 }
 
+// WithoutWaiting returns s as it would be if it had not been handed its waiting entries, except
+// that their keys are numbered. The result is only for writing, and shares all its memory with s.
+func (s *State) WithoutWaiting() *State {
+	view := *s
+	view.waiting = waiting{}
+	return &view
+}
+
 // Accounts returns the number of open accounts.
 func (s *State) Accounts() int { return s.accounts.Len() }
 

@@ -20,9 +20,19 @@ type Inline struct {
 	service *service
 }
 
-// NewInline returns a replica at genesis. It calls halt if the audit fails.
-func NewInline(cfg Config, group Group, base Base, log *slog.Logger, halt func(error)) *Inline {
+// NewInline returns a replica at genesis. It calls nap to let a little time pass, and halt if the audit fails.
+func NewInline(cfg Config, group Group, base Base, log *slog.Logger, nap func(), halt func(error)) *Inline {
 	s := &sequencer{Config: cfg, env: &node.Env{Log: log}, params: &cfg.Genesis.Params, group: group, base: base}
+	s.await = func(ctx context.Context, changed <-chan struct{}) {
+		for ctx.Err() == nil {
+			select {
+			case <-changed:
+				return
+			default:
+				nap()
+			}
+		}
+	}
 	s.metrics = newMetrics(nil, s)
 	s.machine = ordering.New(cfg.Genesis, cfg.Signer, parallel.Serial, ordering.Audit{
 		Later: func(job func()) { job() }, Run: parallel.Serial,
@@ -42,16 +52,17 @@ func NewInline(cfg Config, group Group, base Base, log *slog.Logger, halt func(e
 // WatchBase keeps Tip current until ctx ends.
 func (in *Inline) WatchBase(ctx context.Context) error { return in.watchBase(ctx) }
 
+// WatchQueue reads the queue's entries ahead of the machine until ctx ends.
+func (in *Inline) WatchQueue(ctx context.Context) { in.watchQueue(ctx) }
+
 // Tip returns the base chain's tip as last heard, or nil.
 func (in *Inline) Tip() *protocol.Header {
 	tip, _ := in.tip.get()
 	return tip
 }
 
-// Round is what the leader of a term does about each new tip.
-func (in *Inline) Round(ctx context.Context, term uint64, tip *protocol.Header) error {
-	return in.steward.round(ctx, term, tip)
-}
+// Round is what the leader of a term does whenever it has heard from the base chain. Tip must not be nil.
+func (in *Inline) Round(ctx context.Context, term uint64) error { return in.steward.rounds(ctx, term) }
 
 // Order takes a group of taps as a gateway sends it.
 func (in *Inline) Order(encoded []byte, done func(ordering.Verdicts, error)) {

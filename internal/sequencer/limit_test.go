@@ -30,13 +30,13 @@ func (g promptGroup) Propose(command []byte, done func(any, error)) {
 // fillBacklog follows the tip, taps until it is told that the backlog is full, and returns what was confirmed.
 func (w *world) fillBacklog() (confirmed []protocol.Hash) {
 	w.t.Helper()
-	w.steward.MaxBacklog, w.steward.group = smallBacklog, promptGroup{world: w}
+	w.steward.MaxBacklog = smallBacklog
 	w.round()
 	for len(confirmed) <= mostInBacklog {
 		payment := w.request(pay, int(w.nonce%2), int(1-w.nonce%2), 1)
 		var refusal error
 		w.steward.order([]ordering.Tap{{Request: *payment}}, func(_ ordering.Verdicts, err error) { refusal = err })
-		if refusal == protocol.BacklogFull {
+		if protocol.CodeOf(refusal) == protocol.BacklogFull {
 			return confirmed
 		}
 		w.must(refusal)

@@ -21,6 +21,12 @@ func newMetrics(registry prometheus.Registerer, s *sequencer) *metrics {
 	gauge("backlog_bytes", "Bytes confirmed and never yet seen on the base chain.", func() float64 { return float64(s.backlog.Load()) })
 	gauge("base_height", "The base chain's height, as last heard.", func() float64 { return float64(s.height()) })
 	gauge("backlog_limit_bytes", "The backlog beyond which gates are asked to try again.", func() float64 { return float64(s.backlogLimit()) })
+	gauge("paused", "1 while this leader confirms nothing because a confirmation could be dropped.", func() float64 {
+		if s.group.Status().Leading && s.heed(s.objection()) != nil {
+			return 1
+		}
+		return 0
+	})
 	m := &metrics{
 		commit: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "kestrel_sequencer_commit_seconds", Help: "From proposing a group of requests to their verdicts.",

@@ -1,14 +1,15 @@
 package sequencer
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
-	"github.com/kestrel-transit/kestrel/internal/rollup"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
 	"github.com/kestrel-transit/kestrel/internal/settlement"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -24,92 +25,188 @@ const (
 
 var errMoved = errors.New("the base chain moved while it was being read")
 
-// rebase plans and commits a Rebase. The one path serves a batch that went stale,
-// a fallback that got ahead, the return from an outage, and empty disks. It
-// returns false if the queue cannot be read as far as the inbox demands.
-func (w *steward) rebase(ctx context.Context, outlook *ordering.Outlook, why ordering.Standing, tip *protocol.Header) (bool, error) {
-	plan := ordering.Rebase{
-		Plan: ordering.Plan{Revision: outlook.Revision, Tip: ordering.TipOf(tip), Through: outlook.Known},
-		Keep: tip.Inbox.Batch,
-	}
-	if why == ordering.Diverged {
-		if err := w.planAdoption(ctx, outlook, tip, &plan); err != nil {
-			return false, err
-		}
-	}
-	least, wanted := ordering.RebaseClocks(w.params, tip, w.margin(outlook, plan.Keep))
-	for needed := max(wanted, outlook.Clock); plan.Through < needed; {
-		entries, through, err := w.base.Queue(ctx, plan.Through+1, needed, 0)
+// rebase makes the tail postable again, or finishes doing so. The one path serves a batch that went
+// stale, a fallback that got ahead, the return from an outage, and empty disks. Each of its commands
+// is small, and whoever leads next can carry on after any of them.
+func (w *steward) rebase(ctx context.Context, outlook *ordering.Outlook, why ordering.Standing, tip *protocol.Header) error {
+	if why != ordering.Unfinished || tip.Settled.Clock > outlook.Clock && w.backlogIsLong(outlook, tip) {
+		err := w.rewind(ctx, outlook, why, tip)
 		if err != nil {
-			return false, err
+			return fmt.Errorf("going back to the posted order: %w", err)
 		}
-		if through == plan.Through {
-			break
+	}
+	if !outlook.Rerunning {
+		ready, err := w.advanceFirst(ctx, outlook, tip)
+		if err != nil {
+			return fmt.Errorf("processing the entries that come first: %w", err)
 		}
-		plan.Entries, plan.Through = append(plan.Entries, entries...), through
+		if !ready {
+			return nil
+		}
 	}
-	if plan.Clock = min(wanted, plan.Through); plan.Clock < least {
-		return false, nil
+	for outlook.Rebasing {
+		err := w.replicate(ctx, outlook, tip, &ordering.Rerun{Limit: w.stepEntries()})
+		if err != nil {
+			return fmt.Errorf("running confirmed requests again: %w", err)
+		}
 	}
-	w.judgeAdopted(&plan)
-	w.env.Log.Warn("rebasing", "why", why.String(), "height", tip.Height, "keep", plan.Keep.Number,
-		"from_checkpoint", plan.Checkpoint != nil, "adopt", len(plan.Adopt), "entries", len(plan.Entries), "clock", plan.Clock)
-	w.misses++
-	w.metrics.rebases.WithLabelValues(why.String()).Inc()
-	return true, w.commit(ctx, plan.Encode())
+	return nil
 }
 
-// margin returns the blocks to allow for posting all that follows keep. The rebased
-// batches share one clock, so they go stale together, and the last has to be in by
-// then. It doubles whenever not even the first was.
-func (w *steward) margin(outlook *ordering.Outlook, keep protocol.BatchRef) protocol.Height {
-	var work time.Duration
-	for _, batch := range outlook.After(keep) {
-		work += time.Duration(len(batch.Encoded)) * time.Second / rebaseRate
-	}
-	return (firstMargin + protocol.Height(work/w.params.BlockTime)) << min(w.misses, 8)
+// backlogIsLong reports whether a checkpoint is the way to catch up with the fallbacks. Nothing limits
+// how many entries they process in an outage, and the anchor would hold them all until a batch is final.
+func (w *steward) backlogIsLong(outlook *ordering.Outlook, tip *protocol.Header) bool {
+	return outlook.FinalByFallbacks(tip) > cmp.Or(w.CheckpointAfter, defaultCheckpointAfter)
 }
 
-// planAdoption finds where the posted order left ours, and what came after.
-func (w *steward) planAdoption(ctx context.Context, outlook *ordering.Outlook, tip *protocol.Header, plan *ordering.Rebase) (err error) {
-	if plan.Keep, err = w.lastShared(ctx, outlook, tip); err != nil {
+// rewind abandons the batches that are not posted, and adopts the posted ones that the machine lacks.
+func (w *steward) rewind(ctx context.Context, outlook *ordering.Outlook, why ordering.Standing, tip *protocol.Header) error {
+	rewind := ordering.Rewind{Keep: tip.Inbox.Batch, Queued: tip.Queue.Length}
+	if why == ordering.Diverged {
+		var err error
+		rewind.Keep, err = w.lastShared(ctx, outlook, tip)
+		if err != nil {
+			return err
+		}
+		// If they parted before the final batch, there may be any amount of history to
+		// catch up on. The base chain's checkpoint costs the same however much it is.
+		rewind.ToCheckpoint = rewind.Keep.Number < tip.Settled.Batch.Number
+	} else {
+		rewind.ToCheckpoint = w.backlogIsLong(outlook, tip)
+	}
+	from := rewind.Keep
+	var checkpoint []byte
+	if rewind.ToCheckpoint {
+		var err error
+		checkpoint, from, err = w.fetchCheckpoint(ctx, rewind.Keep)
+		if err != nil {
+			return err
+		}
+	}
+	adopt, err := w.postedAfter(ctx, from, tip)
+	if err != nil {
 		return err
 	}
-	from := plan.Keep
-	// If they parted before the final batch, there may be any amount of history to
-	// catch up on. The base chain's checkpoint costs the same however much it is.
-	if from.Number < tip.Settled.Batch.Number {
-		encoded, err := w.base.Checkpoint(ctx)
+	w.env.Log.Warn("rebasing", "why", why.String(), "height", tip.Height, "keep", rewind.Keep.Number,
+		"from_checkpoint", rewind.ToCheckpoint, "adopt", len(adopt))
+	w.misses++
+	w.metrics.rebases.WithLabelValues(why.String()).Inc()
+
+	first := true
+	for piece := range slices.Chunk(checkpoint, w.stepEntries()*protocol.EntrySize) {
+		err := w.replicate(ctx, outlook, tip, &ordering.Stage{First: first, Piece: piece})
 		if err != nil {
 			return err
 		}
-		plan.Checkpoint = new(settlement.Checkpoint)
-		if err := codec.Decode(encoded, func(r *codec.Reader) { *plan.Checkpoint = settlement.ReadCheckpoint(r, w.Genesis) }); err != nil {
-			return err
-		}
-		if plan.Checkpoint.Height > tip.Height || plan.Checkpoint.Batch.Number < from.Number {
-			return errMoved
-		}
-		from, plan.Through = plan.Checkpoint.Batch, plan.Checkpoint.Height
+		first = false
 	}
+	err = w.replicate(ctx, outlook, tip, &rewind)
+	for i := 0; i < len(adopt) && err == nil; i++ {
+		err = w.adopt(ctx, outlook, tip, adopt[i])
+	}
+	return err
+}
+
+// fetchCheckpoint returns a checkpoint that includes the batch to keep, and its latest batch.
+func (w *steward) fetchCheckpoint(ctx context.Context, keep protocol.BatchRef) ([]byte, protocol.BatchRef, error) {
+	encoded, err := w.base.CheckpointWithoutQueue(ctx)
+	if err != nil {
+		return nil, protocol.BatchRef{}, fmt.Errorf("fetching a checkpoint: %w", err)
+	}
+	var checkpoint settlement.Checkpoint
+	err = codec.Decode(encoded, func(r *codec.Reader) { checkpoint = settlement.ReadCheckpoint(r, w.Genesis) })
+	if err != nil {
+		return nil, protocol.BatchRef{}, fmt.Errorf("decoding a checkpoint: %w", err)
+	}
+	if checkpoint.Batch.Number < keep.Number {
+		return nil, protocol.BatchRef{}, errMoved
+	}
+	return encoded, checkpoint.Batch, nil
+}
+
+// postedAfter returns the batches that follow one in the inbox, oldest first.
+func (w *steward) postedAfter(ctx context.Context, from protocol.BatchRef, tip *protocol.Header) ([]*protocol.Tx, error) {
+	if from.Number > tip.Inbox.Batch.Number {
+		return nil, errMoved
+	}
+	var posted []*protocol.Tx
 	next := tip.Inbox.Batch
 	for height := tip.Height; next != from; height-- {
 		batches, err := w.batchesIn(ctx, height)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		for _, batch := range slices.Backward(batches) {
 			if next == from {
 				break
 			}
-			if batch.BatchRef() != next {
-				return errMoved
+			if batch.BatchRef() != next || next.Number <= from.Number {
+				return nil, errMoved
 			}
-			plan.Adopt, next = append(plan.Adopt, ordering.Adopted{Tx: batch}), batch.Batch.Parent
+			posted = append(posted, batch)
+			next = batch.Batch.Parent
 		}
 	}
-	slices.Reverse(plan.Adopt)
-	return nil
+	slices.Reverse(posted)
+	return posted, nil
+}
+
+// adopt gives the machine a posted batch, after the entries that it needs. It checks
+// the signatures inside, as settlement will.
+func (w *steward) adopt(ctx context.Context, outlook *ordering.Outlook, tip *protocol.Header, batch *protocol.Tx) error {
+	for closing := batch.Batch.Shape.ClosingClock; outlook.Known.Through < closing; {
+		_, fed := w.feed.changes.get()
+		step, progresses := w.planStep(outlook, closing, 0)
+		err := w.replicateOrAwait(ctx, outlook, tip, &step, progresses, fed)
+		if err != nil {
+			return err
+		}
+	}
+	w.mu.Lock()
+	keys := w.machine.Keys()
+	w.mu.Unlock()
+	forged := settlement.FindForgeries(parallel.Workers(w.Workers), keys, []*protocol.Tx{batch})[0]
+	return w.replicate(ctx, outlook, tip, &ordering.Adopt{Tx: batch, Forged: forged})
+}
+
+// advanceFirst takes a step through the entries that go ahead of the abandoned requests, and reports whether
+// that was the last. A long backlog takes many blocks, so each step is for the newest tip and a later clock.
+func (w *steward) advanceFirst(ctx context.Context, outlook *ordering.Outlook, tip *protocol.Header) (ready bool, err error) {
+	_, wanted := ordering.RebaseClocks(w.params, tip, w.margin(outlook))
+	needed := max(wanted, outlook.RerunClock)
+	arrived := func() bool { return outlook.Clock >= wanted && outlook.Known.Through >= needed }
+	if arrived() {
+		return true, nil
+	}
+	_, fed := w.feed.changes.get()
+	step, progresses := w.planStep(outlook, needed, wanted)
+	if !progresses && w.feed.endsBelow(wanted) && outlook.Known.Through >= outlook.RerunClock {
+		return true, nil // this is as far as the queue can be read
+	}
+	err = w.replicateOrAwait(ctx, outlook, tip, &step, progresses, fed)
+	return arrived(), err
+}
+
+// replicateOrAwait commits a Step if it gets any further, and otherwise waits for more entries.
+func (w *steward) replicateOrAwait(
+	ctx context.Context, outlook *ordering.Outlook, tip *protocol.Header, step *ordering.Step, progresses bool, fed <-chan struct{},
+) error {
+	if progresses {
+		return w.replicate(ctx, outlook, tip, step)
+	}
+	w.await(ctx, fed)
+	if w.outlook().Revision != outlook.Revision {
+		return ordering.ErrOvertaken
+	}
+	return ctx.Err()
+}
+
+// margin returns the blocks to allow for running again and posting what was abandoned. The rebased
+// batches share one clock, so they go stale together, and the last has to be in by
+// then. It doubles whenever not even the first was.
+func (w *steward) margin(outlook *ordering.Outlook) protocol.Height {
+	work := time.Duration(outlook.RerunBytes) * time.Second / rebaseRate
+	return (firstMargin + protocol.Height(work/w.params.BlockTime)) << min(max(w.misses-1, 0), 8)
 }
 
 // lastShared returns the newest batch of ours that is posted.
@@ -157,24 +254,4 @@ func (w *steward) batchesIn(ctx context.Context, height protocol.Height) ([]*pro
 		return nil, err
 	}
 	return slices.DeleteFunc(block.Txs, func(tx *protocol.Tx) bool { return tx.Batch == nil }), nil
-}
-
-// judgeAdopted checks the signatures in the batches to adopt, as settlement will.
-func (w *steward) judgeAdopted(plan *ordering.Rebase) {
-	if len(plan.Adopt) == 0 {
-		return
-	}
-	var keys *rollup.State
-	if plan.Checkpoint != nil {
-		keys = plan.Checkpoint.State.Clone()
-	} else {
-		w.mu.Lock()
-		keys = w.machine.CloneState()
-		w.mu.Unlock()
-	}
-	keys.Enqueue(plan.Entries)
-	judge := settlement.CheckSignatures(parallel.Workers(w.Workers))
-	for i := range plan.Adopt {
-		plan.Adopt[i].Forged = judge(keys, plan.Adopt[i].Tx)
-	}
 }

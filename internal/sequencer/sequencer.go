@@ -48,6 +48,10 @@ const (
 	// must take well under the 2 s that a gateway waits, or each is sent again before
 	// its answer comes, and the queue that caused this never gets shorter.
 	maxUnanswered = 64 << 10
+	// defaultStepEntries is the most queue entries in one command, which makes it 2.6 MiB.
+	defaultStepEntries = 16 << 10
+	// defaultCheckpointAfter entries take about as long to process as a checkpoint takes to load.
+	defaultCheckpointAfter = 1 << 20
 	// maxAuditJobs is how far the audit may fall behind before it holds up taps.
 	maxAuditJobs = 1024
 )
@@ -67,7 +71,13 @@ type Config struct {
 	SnapshotAfterBytes int64   // 0 for the default
 	MaxBacklog         int     // bytes confirmed and never posted, beyond which taps are asked to try again; 0 for the default
 	Conduct            Conduct // nil for an honest sequencer
+
+	// Tests lower these two, so that a short queue takes the paths of a long one. Each is 0 for the default.
+	StepEntries     int    // the most queue entries in one command, and about the most work
+	CheckpointAfter uint64 // a rebase starts from a checkpoint once fallbacks have made more entries than this final
 }
+
+func (c *Config) stepEntries() int { return cmp.Or(c.StepEntries, defaultStepEntries) }
 
 func (c *Config) backlogLimit() int64 { return int64(cmp.Or(c.MaxBacklog, DefaultMaxBacklog)) }
 
@@ -75,10 +85,10 @@ func (c *Config) backlogLimit() int64 { return int64(cmp.Or(c.MaxBacklog, Defaul
 type Base interface {
 	Chain(ctx context.Context) (protocol.Params, protocol.Header, error)
 	Subscribe(ctx context.Context, from client.Subscription, handle func(client.Event) error) error
-	Queue(ctx context.Context, from, to protocol.Height, limit int) ([]protocol.Entry, protocol.Height, error)
+	SubscribeQueue(ctx context.Context, from protocol.Height, next protocol.QueueIndex, handle client.QueueHandler) error
 	Header(ctx context.Context, height protocol.Height) (protocol.Header, error)
 	Block(ctx context.Context, height protocol.Height) (*protocol.Block, error)
-	Checkpoint(ctx context.Context) ([]byte, error)
+	CheckpointWithoutQueue(ctx context.Context) ([]byte, error)
 	Post(ctx context.Context, txs ...[]byte) []client.Result
 }
 
@@ -99,6 +109,7 @@ type Order func(taps []ordering.Tap, done func(ordering.Verdicts, error))
 type Conduct interface {
 	WrapOrder(Order) Order
 	WrapBase(Base) Base
+	WrapObjection(error) error // to confirming taps; nil overrules it
 	Serve(*node.Server)
 }
 
@@ -110,15 +121,19 @@ type sequencer struct {
 	group   Group // the same, as far as confirming and answering need it
 	base    Base
 	metrics *metrics
+	feed    feed
+	// await returns once changed is closed or ctx has ended. A simulation has its own.
+	await func(ctx context.Context, changed <-chan struct{})
 
 	mu      sync.Mutex // taken once for each command, not for each payment
 	machine *ordering.Machine
 	posted  protocol.BatchRef // the machine's newest batch that this replica has seen on any fork
 
 	tip        watched[*protocol.Header]  // nil until the base chain has been heard from
-	inStep     watched[uint64]            // the term in which this replica last found itself in step with it
+	inStep     watched[uint64]            // the term in which this replica has caught up with it, or 0
 	sealed     watched[protocol.BatchRef] // the newest batch
-	replayed   atomic.Bool                // it has caught up with its group since the start
+	progress   watched[ordering.Progress]
+	replayed   atomic.Bool // it has caught up with its group since the start
 	backlog    atomic.Int64
 	unanswered atomic.Int64
 	audited    atomic.Pointer[protocol.Commitment]
@@ -139,7 +154,7 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	ctx, halt := context.WithCancelCause(ctx)
 	defer halt(nil)
 
-	s := &sequencer{Config: cfg, env: env, params: &cfg.Genesis.Params, base: base}
+	s := &sequencer{Config: cfg, env: env, params: &cfg.Genesis.Params, base: base, await: awaitChange}
 	audit, stopAudit := s.startAudit(halt)
 	defer stopAudit()
 	s.machine = ordering.New(cfg.Genesis, cfg.Signer, parallel.Workers(cfg.Workers), audit)
@@ -155,6 +170,7 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	tasks.Go(func() error { return s.replica.Run(ctx) })
 	tasks.Go(func() error { return server.Run(ctx) })
 	tasks.Go(func() error { return s.watchBase(ctx) })
+	tasks.Go(func() error { s.watchQueue(ctx); return nil })
 	tasks.Go(func() error { s.awaitReplay(ctx); return nil })
 	tasks.Go(func() error { return (&steward{sequencer: s, commit: s.commit}).run(ctx) })
 	if err := tasks.Wait(); err != nil {
@@ -229,8 +245,12 @@ func (s *sequencer) newServer() *node.Server {
 // has nothing to ask the base chain before it confirms.
 func (s *sequencer) watchBase(ctx context.Context) error {
 	err := s.base.Subscribe(ctx, client.Subscription{FromTip: true, HeadersOnly: true}, func(event client.Event) error {
+		// After a break the blocks that were missed come first. To have caught up with one of those means nothing.
+		if event.Block == nil || event.Block.Height+s.params.Depths.Growth < event.Tip {
+			return nil
+		}
 		// A reorg's blocks come one by one, and those below the old tip were never a tip.
-		if old, _ := s.tip.get(); event.Block != nil && (old == nil || event.Block.Height >= old.Height) {
+		if old, _ := s.tip.get(); old == nil || event.Block.Height >= old.Height {
 			s.tip.set(&event.Block.Header)
 		}
 		return nil
@@ -258,11 +278,20 @@ func (s *sequencer) Apply(command []byte) any {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	result := s.machine.Apply(command)
+	if _, taps := result.(ordering.Verdicts); !taps {
+		s.feed.follow(s.machine.Known())
+	}
+	s.publish()
+	return result
+}
+
+// publish tells other goroutines what they need to know of the machine. The caller holds the lock.
+func (s *sequencer) publish() {
 	s.sealed.set(s.machine.Head())
 	if tip, _ := s.tip.get(); tip != nil {
 		s.measureBacklog(tip.Inbox.Batch)
 	}
-	return result
+	s.progress.set(s.machine.Progress(s.posted))
 }
 
 // measureBacklog counts what has never been posted. Batches that a reorg drops were being
@@ -288,10 +317,16 @@ func (s *sequencer) Snapshot() func(io.Writer) error {
 func (s *sequencer) Restore(r io.Reader) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.machine.Restore(r)
+	err := s.machine.Restore(r)
+	if err != nil {
+		return err
+	}
+	s.feed.follow(s.machine.Known())
+	s.publish()
+	return nil
 }
 
-// commit replicates a Step or a Rebase.
+// commit replicates an encoded ordering.Command.
 func (s *sequencer) commit(ctx context.Context, command []byte) error {
 	result, err := s.group.Commit(ctx, command)
 	if refused, ok := result.(error); ok {
@@ -307,7 +342,7 @@ func (s *sequencer) outlook() ordering.Outlook {
 }
 
 // accepting reports whether this replica confirms requests. A new leader first
-// has to compare its tail with the base chain, or after a long outage it would
+// has to process every eligible entry, or after an outage it would
 // confirm payments against balances that forced requests have since spent.
 func (s *sequencer) accepting() (term uint64, accepting bool) {
 	status := s.group.Status()
@@ -326,6 +361,11 @@ func (s *sequencer) height() protocol.Height {
 func (s *sequencer) order(taps []ordering.Tap, done func(ordering.Verdicts, error)) {
 	if _, accepting := s.accepting(); !accepting {
 		done(ordering.Verdicts{}, protocol.Unavailable)
+		return
+	}
+	objection := s.heed(s.objection())
+	if objection != nil {
+		done(ordering.Verdicts{}, objection)
 		return
 	}
 	if s.backlog.Load() > s.backlogLimit() {

@@ -14,12 +14,15 @@ type stuckGroup struct {
 	waiting []func(any, error)
 }
 
-func (*stuckGroup) Status() replica.Status { return replica.Status{Leading: true} }
+func (*stuckGroup) Status() replica.Status { return replica.Status{Leading: true, Term: 1} }
 
 func (g *stuckGroup) Propose(_ []byte, done func(any, error)) { g.waiting = append(g.waiting, done) }
 
 func TestALeaderThatIsBehindTakesOnNoMore(t *testing.T) {
-	s, group := newWorld(t).steward.sequencer, new(stuckGroup)
+	w := newWorld(t)
+	w.round()
+	s := w.steward.sequencer
+	group := new(stuckGroup)
 	s.group = group
 	taps := make([]ordering.Tap, 1024)
 	offer := func() (refusal error) {

@@ -261,19 +261,35 @@ func TestAnAdoptedForgeryIsNotRunAgain(t *testing.T) {
 
 // TestRandomHistories mixes taps, queue entries, outages, fallbacks, reorgs and
 // restarts. Every confirmation must end up final or be reported as dropped.
-func TestRandomHistories(t *testing.T) {
+func TestRandomHistories(t *testing.T) { playRandomHistories(t, false) }
+
+// The leader also crashes in the middle of its rounds, so that the chain moves on under unfinished rebases.
+func TestRandomHistoriesWithInterruptedRebases(t *testing.T) { playRandomHistories(t, true) }
+
+func playRandomHistories(t *testing.T, interrupted bool) {
 	reached := map[string]int{}
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			w, random := newWorld(t), rand.New(rand.NewPCG(seed, 0))
+			if interrupted {
+				w.limits.CheckpointAfter = seed % 2
+				w.restart(nil)
+			}
 			var confirmed []protocol.Hash
 			for range 150 {
+				if interrupted && random.IntN(2) == 0 {
+					w.crashAfter(1 + random.IntN(6))
+				}
 				confirmed = append(confirmed, w.randomMove(random)...)
 			}
 			w.run(untilFinal)
 			for _, id := range confirmed {
 				status, _ := w.steward.machine.Confirmation(id)
-				if _, final := w.outcomes[id]; final == (status.Dropped != "") || status.Provisional {
+				_, final := w.outcomes[id]
+				if final && interrupted && w.checkpoints > 0 && status.Dropped == protocol.NonceUsed && !status.Provisional {
+					continue // it lies inside a checkpoint, and a gateway asks a follower about such a drop
+				}
+				if final == (status.Dropped != "") || status.Provisional {
 					t.Fatalf("P7: request %v: final %v, status %+v", id, final, status)
 				}
 				if status.Dropped != "" {
@@ -285,7 +301,7 @@ func TestRandomHistories(t *testing.T) {
 			}
 		})
 	}
-	if reached["stale"] == 0 || reached["diverged"] == 0 || reached["dropped"] == 0 {
+	if reached["stale"] == 0 || reached["diverged"] == 0 || reached["dropped"] == 0 || interrupted && reached["unfinished"] == 0 {
 		t.Fatalf("the histories were too tame: %v", reached)
 	}
 }
@@ -298,7 +314,7 @@ func (w *world) randomMove(random *rand.Rand) (confirmed []protocol.Hash) {
 	case 0, 1, 2:
 		for range 4 {
 			r := request(pay, pay, pay, burn)
-			if w.tap(r).Failure == "" {
+			if !w.steward.outlook().Rebasing && w.tap(r).Failure == "" {
 				confirmed = append(confirmed, r.ID(w.genesis.Chain))
 			}
 			if random.IntN(8) == 0 {

@@ -1,6 +1,9 @@
 package sequencer
 
-import "sync"
+import (
+	"context"
+	"sync"
+)
 
 // watched is a value whose changes can be waited for. The zero value is ready for use.
 type watched[T comparable] struct {
@@ -17,6 +20,13 @@ func (w *watched[T]) get() (T, <-chan struct{}) {
 		w.changed = make(chan struct{})
 	}
 	return w.value, w.changed
+}
+
+func awaitChange(ctx context.Context, changed <-chan struct{}) {
+	select {
+	case <-changed:
+	case <-ctx.Done():
+	}
 }
 
 func (w *watched[T]) set(value T) {

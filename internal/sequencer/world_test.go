@@ -3,6 +3,7 @@ package sequencer
 import (
 	"bytes"
 	"context"
+	"errors"
 	"log/slog"
 	"testing"
 
@@ -48,12 +49,21 @@ type world struct {
 	standby   *ordering.Machine
 	auditErr  error
 	standings map[string]int
+
+	limits       Config                     // for each sequencer that is started
+	unreadable   bool                       // no entry can be read from the base chain
+	endRound     context.CancelFunc         // for a round that waits for entries in vain
+	checkpoints  int                        // how many were fetched
+	afterCommand func(command []byte) error // if set, runs after each of the steward's; an error ends the round
 }
 
-func newWorld(t *testing.T) *world {
+func newWorld(t *testing.T) *world { return newWorldWithDeadline(t, protocol.MinDeadline) }
+
+func newWorldWithDeadline(t *testing.T, deadline protocol.Height) *world {
 	w := &world{t: t, signer: protocol.NewSigner([32]byte{99}), outcomes: map[protocol.Hash]protocol.Position{}, standings: map[string]int{}}
+	w.limits.StepEntries = 2 // so that a few entries take many steps
 	g := &protocol.Genesis{Params: protocol.Params{
-		Sequencer: w.signer.Key(), BlockTime: protocol.DefaultBlockTime, Deadline: protocol.MinDeadline,
+		Sequencer: w.signer.Key(), BlockTime: protocol.DefaultBlockTime, Deadline: deadline,
 		Space: protocol.DefaultSpace, Depths: protocol.StandardDepths,
 	}}
 	for i := range riders {
@@ -90,7 +100,13 @@ func (w *world) restart(snapshot []byte) {
 		}
 	}}
 	env := node.NewEnv("", slog.New(slog.DiscardHandler))
-	s := &sequencer{Config: Config{Genesis: w.genesis}, env: env, params: &w.genesis.Params, base: w}
+	s := &sequencer{Config: w.limits, env: env, params: &w.genesis.Params, base: w, group: promptGroup{world: w}}
+	s.Genesis = w.genesis
+	s.await = func(context.Context, <-chan struct{}) {
+		if !w.fillFeed() {
+			w.endRound()
+		}
+	}
 	s.machine, w.standby = ordering.New(w.genesis, w.signer, parallel.Workers(3), audit), ordering.New(w.genesis, w.signer, parallel.Serial, audit)
 	s.metrics = newMetrics(env.Metrics, s)
 	if snapshot != nil {
@@ -99,6 +115,9 @@ func (w *world) restart(snapshot []byte) {
 	}
 	w.steward = &steward{sequencer: s, commit: func(_ context.Context, command []byte) error {
 		err, _ := w.apply(command).(error)
+		if err == nil && w.afterCommand != nil {
+			return w.afterCommand(command)
+		}
 		return err
 	}}
 }
@@ -149,10 +168,78 @@ func (w *world) submit(r *protocol.Request) { w.Post(w.t.Context(), r.Encode(w.g
 // round lets the sequencer react to the tip.
 func (w *world) round() {
 	w.t.Helper()
+	w.must(w.tryRound())
+}
+
+func (w *world) tryRound() error {
 	tip, before := w.tip(), w.steward.outlook()
 	w.steward.tip.set(&tip)
 	w.standings[before.Standing(&w.genesis.Params, &tip).String()]++
-	w.must(w.steward.round(w.t.Context(), 1, &tip))
+	var ctx context.Context
+	ctx, w.endRound = context.WithCancel(w.t.Context())
+	defer w.endRound()
+	for {
+		w.fillFeed()
+		err := w.steward.rounds(ctx, 1)
+		if err != nil || w.tip() != tip || !w.fillFeed() {
+			return err
+		}
+	}
+}
+
+// fillFeed does the work of the subscription, and reports whether it brought anything.
+func (w *world) fillFeed() (brought bool) {
+	if w.unreadable {
+		return false
+	}
+	for {
+		end, moves := w.steward.feed.place()
+		if int(end.Through)+1 >= len(w.fixed) {
+			return brought
+		}
+		block := w.fixed[end.Through+1]
+		entries := block.Entries()
+		taken, err := w.steward.feed.add(moves, entries[len(entries)-int(block.Queue.Length-end.Next):], block.Height)
+		w.must(err)
+		if !taken {
+			return brought
+		}
+		brought = true
+	}
+}
+
+// offer taps as a gateway does, so that the leader may turn the tap away.
+func (w *world) offer(r *protocol.Request) (refusal error) {
+	w.attempts++
+	w.steward.order([]ordering.Tap{{Request: *r, Attempt: w.attempts}}, func(verdicts ordering.Verdicts, err error) {
+		refusal = err
+		if err == nil && verdicts.Each[0].Failure != "" {
+			refusal = verdicts.Each[0].Failure
+		}
+	})
+	return refusal
+}
+
+var errCrash = errors.New("the leader has crashed")
+
+// crashAfter lets the sequencer commit so many commands in a round, and then restarts
+// it from a snapshot. It reports whether the round had that many.
+func (w *world) crashAfter(commands int) (crashed bool) {
+	w.afterCommand = func([]byte) error {
+		commands--
+		if commands == 0 {
+			return errCrash
+		}
+		return nil
+	}
+	err := w.tryRound()
+	w.afterCommand = nil
+	if !errors.Is(err, errCrash) {
+		w.must(err)
+		return false
+	}
+	w.restart(w.snapshot())
+	return true
 }
 
 // run mines blocks with the sequencer following.
@@ -204,18 +291,9 @@ func (w *world) Block(_ context.Context, height protocol.Height) (*protocol.Bloc
 	return protocol.DecodeBlock(w.genesis.Chain, w.block(height).Encode())
 }
 
-func (w *world) Queue(_ context.Context, from, to protocol.Height, _ int) ([]protocol.Entry, protocol.Height, error) {
-	var entries []protocol.Entry
-	for height := from; height <= to; height++ {
-		if entries = append(entries, w.block(height).Entries()...); len(entries) >= 2 {
-			return entries, height, nil // tiny pages, to exercise the paging
-		}
-	}
-	return entries, to, nil
-}
-
-func (w *world) Checkpoint(context.Context) ([]byte, error) {
-	return codec.Encode(w.engine.Checkpoint.Write), nil
+func (w *world) CheckpointWithoutQueue(context.Context) ([]byte, error) {
+	w.checkpoints++
+	return codec.Encode(w.engine.WithoutQueue().Write), nil
 }
 
 func (w *world) Post(_ context.Context, txs ...[]byte) (results []client.Result) {

@@ -35,6 +35,13 @@ func (c Checkpoint) Clone() Checkpoint {
 	return c
 }
 
+// WithoutQueue returns the checkpoint less its waiting entries, for writing. Whoever
+// reads it has to Enqueue the entries above its clock.
+func (c Checkpoint) WithoutQueue() Checkpoint {
+	c.State = c.State.WithoutWaiting()
+	return c
+}
+
 // Write writes the checkpoint.
 func (c Checkpoint) Write(w *codec.Writer) {
 	w.Uint(uint64(c.Height))

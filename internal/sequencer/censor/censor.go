@@ -4,10 +4,13 @@
 package censor
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 
+	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/node"
 	"github.com/kestrel-transit/kestrel/internal/sequencer"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
@@ -79,6 +82,15 @@ func (s *Switch) WrapOrder(honest sequencer.Order) sequencer.Order {
 	}
 }
 
+// WrapObjection implements sequencer.Conduct. An honest sequencer stops confirming once it
+// is far behind the queue. One that is behind on purpose does not.
+func (s *Switch) WrapObjection(objection error) error {
+	if s.order.Load().queue {
+		return nil
+	}
+	return objection
+}
+
 // WrapBase implements sequencer.Conduct.
 func (s *Switch) WrapBase(honest sequencer.Base) sequencer.Base { return blinkered{honest, s} }
 
@@ -87,16 +99,23 @@ type blinkered struct {
 	censor *Switch
 }
 
-// Queue ends the queue before the first entry that nobody else has processed.
+var errWithheld = errors.New("the next entry is withheld")
+
+// SubscribeQueue ends the queue before the first entry that nobody else has processed.
 // That is the most that a censor can do and still get its batches accepted.
-func (b blinkered) Queue(ctx context.Context, from, to protocol.Height, limit int) ([]protocol.Entry, protocol.Height, error) {
-	entries, through, err := b.Base.Queue(ctx, from, to, limit)
-	if err != nil || len(entries) == 0 || !b.censor.order.Load().queue {
-		return entries, through, err
-	}
-	_, tip, err := b.Chain(ctx)
-	if first := slices.IndexFunc(entries, func(e protocol.Entry) bool { return e.Height > tip.Inbox.Clock }); first >= 0 {
-		return entries[:first], entries[first].Height - 1, err
-	}
-	return entries, through, err
+func (b blinkered) SubscribeQueue(ctx context.Context, from protocol.Height, next protocol.QueueIndex, handle client.QueueHandler) error {
+	return b.Base.SubscribeQueue(ctx, from, next, func(entries []protocol.Entry, through protocol.Height) error {
+		if len(entries) == 0 || !b.censor.order.Load().queue {
+			return handle(entries, through)
+		}
+		_, tip, err := b.Chain(ctx)
+		if err != nil {
+			return err
+		}
+		first := slices.IndexFunc(entries, func(e protocol.Entry) bool { return e.Height > tip.Inbox.Clock })
+		if first < 0 {
+			return handle(entries, through)
+		}
+		return cmp.Or(handle(entries[:first], entries[first].Height-1), errWithheld)
+	})
 }

@@ -13,37 +13,90 @@ import (
 const (
 	commandOrder byte = iota + 1
 	commandStep
-	commandRebase
+	commandStage
+	commandRewind
+	commandAdopt
+	commandRerun
 )
 
-// ErrOvertaken is the result of a Step or Rebase that was planned from an
-// Outlook which another has since changed. It had no effect.
+// ErrOvertaken is the result of a Command that was planned from an Outlook which
+// another has since changed. It had no effect.
 var ErrOvertaken = errors.New("the plan was overtaken by another")
 
-// Apply executes a command. The result of an Order is its Verdicts; that of any
-// other is nil, or an error if it had no effect.
-func (m *Machine) Apply(command []byte) any {
-	switch {
-	case len(command) >= 9 && command[0] == commandOrder:
-		var err error
-		if m.taps, err = DecodeTaps(m.taps[:0], command[9:]); err != nil {
-			return err
-		}
-		return m.order(m.taps, protocol.Height(binary.BigEndian.Uint64(command[1:])))
-	case len(command) > 0 && command[0] == commandStep:
-		var step Step
-		if err := codec.Decode(command[1:], step.read); err != nil {
-			return err
-		}
-		return m.step(&step)
-	case len(command) > 0 && command[0] == commandRebase:
-		var rebase Rebase
-		if err := codec.Decode(command[1:], func(r *codec.Reader) { rebase.read(r, m) }); err != nil {
-			return err
-		}
-		return m.rebase(&rebase)
+// errRebasing answers taps and questions while the soft state is not the confirmed one.
+var errRebasing = protocol.Unavailable.With("the sequencer is rebasing")
+
+// Command is a [Step], or one of the parts of a rebase: [Stage], [Rewind], [Adopt] and [Rerun].
+// The size of each is bounded, however far behind the machine is.
+type Command interface {
+	kind() byte
+	write(*codec.Writer)
+	read(r *codec.Reader, chain protocol.Hash)
+	// apply changes nothing if it returns an error.
+	apply(*Machine) error
+}
+
+// Encode returns a command that was planned from the Outlook of a revision, for a base tip.
+func Encode(revision uint64, tip Tip, command Command) []byte {
+	return codec.Encode(func(w *codec.Writer) {
+		w.Fixed([]byte{command.kind()})
+		w.Uint(revision)
+		tip.write(w)
+		command.write(w)
+	})
+}
+
+// Apply executes a command. The result of an Order is its Verdicts, and that of any
+// other is nil. Either is an error instead if the command had no effect.
+func (m *Machine) Apply(encoded []byte) any {
+	if len(encoded) >= 9 && encoded[0] == commandOrder {
+		return m.applyOrder(encoded)
 	}
-	return protocol.Malformed.With("not a sequencer command")
+	command := newCommand(encoded)
+	if command == nil {
+		return protocol.Malformed.With("not a sequencer command")
+	}
+	var revision uint64
+	var tip Tip
+	err := codec.Decode(encoded[1:], func(r *codec.Reader) {
+		revision = r.Uint()
+		tip = readTip(r)
+		command.read(r, m.genesis.Chain)
+	})
+	if err != nil {
+		return err
+	}
+	if revision != m.revision {
+		return ErrOvertaken
+	}
+	seenBefore := m.seen
+	m.seen = tip // the batches that the command seals are dated by it
+	err = command.apply(m)
+	if err != nil {
+		m.seen = seenBefore
+		return err
+	}
+	m.revision++
+	return nil
+}
+
+func newCommand(encoded []byte) Command {
+	if len(encoded) == 0 {
+		return nil
+	}
+	switch encoded[0] {
+	case commandStep:
+		return new(Step)
+	case commandStage:
+		return new(Stage)
+	case commandRewind:
+		return new(Rewind)
+	case commandAdopt:
+		return new(Adopt)
+	case commandRerun:
+		return new(Rerun)
+	}
+	return nil
 }
 
 // Order returns the command that executes taps, at base height now.
@@ -56,85 +109,79 @@ func Order(taps []Tap, now protocol.Height) []byte {
 	return command
 }
 
-// Plan is what a Step and a Rebase have in common.
-type Plan struct {
-	Revision uint64 // of the Outlook that it was made from
-	Tip      Tip
-	Entries  []protocol.Entry // the queue's entries above the known height,
-	Through  protocol.Height  // up to this one
-	Clock    protocol.Height  // to advance to
-}
-
-func (p *Plan) write(w *codec.Writer) {
-	w.Uint(p.Revision)
-	w.Uint(p.Tip.Fork)
-	w.Uint(uint64(p.Tip.Height))
-	w.Entries(p.Entries)
-	w.Uint(uint64(p.Through))
-	w.Uint(uint64(p.Clock))
-}
-
-func (p *Plan) read(r *codec.Reader) {
-	*p = Plan{r.Uint(), Tip{r.Uint(), r.Height()}, r.Entries(), r.Height(), r.Height()}
-}
-
-// check refuses a plan that does not fit a machine whose queue is known up to known.
-func (p *Plan) check(m *Machine, known protocol.Height) error {
-	if p.Revision != m.revision {
-		return ErrOvertaken
+func (m *Machine) applyOrder(encoded []byte) any {
+	if m.rebase != nil {
+		return errRebasing
 	}
-	misplaced := slices.ContainsFunc(p.Entries, func(e protocol.Entry) bool { return e.Height <= known || e.Height > p.Through })
-	if misplaced || p.Clock > max(known, p.Through) {
-		return fmt.Errorf("the plan does not continue the queue from height %d to its clock %d", known, p.Clock)
-	}
-	return nil
-}
-
-// Step is the command that follows the base chain while all is well: take in the
-// entries that have become eligible, end the batch, let go of what is final.
-type Step struct {
-	Plan
-	// Header is the tip. It is nil if more Steps follow for the same tip: a
-	// backlog of entries is taken a little at a time, with taps in between.
-	Header *protocol.Header
-}
-
-// Encode returns the command.
-func (s *Step) Encode() []byte {
-	return codec.Encode(func(w *codec.Writer) {
-		w.Fixed([]byte{commandStep})
-		s.Plan.write(w)
-		if s.Header == nil {
-			w.Len(0)
-			return
-		}
-		w.Len(1)
-		w.Header(s.Header)
-	})
-}
-
-func (s *Step) read(r *codec.Reader) {
-	s.Plan.read(r)
-	for range r.Each {
-		s.Header = new(r.Header())
-	}
-}
-
-func (m *Machine) step(s *Step) error {
-	if err := s.check(m, m.known); err != nil {
+	var err error
+	m.taps, err = DecodeTaps(m.taps[:0], encoded[9:])
+	if err != nil {
 		return err
 	}
-	m.revision, m.seen = m.revision+1, s.Tip
-	m.learn(s.Entries, s.Through)
+	return m.order(m.taps, protocol.Height(binary.BigEndian.Uint64(encoded[1:])))
+}
+
+// Cursor is a place in the base chain's queue. It may lie inside block Through+1,
+// since one block can hold more entries than a command should.
+type Cursor struct {
+	Through protocol.Height     // every entry up to this height lies before the cursor
+	Next    protocol.QueueIndex // the entry after it
+}
+
+// Step is the command that follows the base chain: it takes in some queue entries,
+// processes those up to a clock, may end the batch, and lets go of what is final.
+type Step struct {
+	Entries []protocol.Entry // those that follow the machine's Cursor
+	Through protocol.Height  // the Cursor's height after them
+	Clock   protocol.Height  // to advance to
+
+	// The rest is ignored during a rebase.
+	Seal   bool
+	Header protocol.Header   // the tip
+	Posted protocol.BatchRef // the newest batch that has been seen on any fork
+}
+
+func (*Step) kind() byte { return commandStep }
+
+func (s *Step) write(w *codec.Writer) {
+	w.Entries(s.Entries)
+	w.Uint(uint64(s.Through))
+	w.Uint(uint64(s.Clock))
+	writeBool(w, s.Seal)
+	w.Header(&s.Header)
+	w.BatchRef(s.Posted)
+}
+
+func (s *Step) read(r *codec.Reader, _ protocol.Hash) {
+	s.Entries = slices.Clone(r.Entries()) // they may be kept for long, and so without spare room
+	s.Through = r.Height()
+	s.Clock = r.Height()
+	s.Seal = readBool(r)
+	s.Header = r.Header()
+	s.Posted = r.BatchRef()
+}
+
+func (s *Step) apply(m *Machine) error {
+	through := max(m.known.Through, s.Through)
+	misplaced := slices.ContainsFunc(s.Entries, func(e protocol.Entry) bool {
+		return e.Height <= m.known.Through || e.Height > through+1
+	})
+	if misplaced || s.Clock > through {
+		return fmt.Errorf("the step does not continue the queue from height %d to its clock %d", m.known.Through, s.Clock)
+	}
+	m.staged = nil // what a deposed leader left unfinished
+	m.learn(s.Entries, through)
 	if s.Clock > m.soft.Clock() {
-		m.advance(s.Clock, m.record)
+		m.advance(s.Clock)
 	}
-	if s.Header != nil {
-		if len(m.open.Ops()) > 0 {
-			m.seal()
-		}
-		m.finalize(s.Header.Settled)
+	if m.rebase != nil {
+		return nil
 	}
+	if s.Seal && len(m.open.Ops()) > 0 {
+		m.seal()
+	}
+	m.finalize(s.Header.Settled)
+	m.holdIfPostedLate(&s.Header, s.Posted)
 	return nil
 }
 
@@ -146,7 +193,23 @@ func (m *Machine) finalize(settled protocol.Commitment) {
 	}
 	done := m.tail[:count]
 	m.anchor.finalize(done, settled)
-	m.final, m.forgotten, m.tail = settled.Batch, done[count-1].end, slices.Clone(m.tail[count:])
+	m.final = settled.Batch
+	m.forgotten = done[count-1].end
+	m.tail = slices.Clone(m.tail[count:])
 	m.took.forgetBelow(m.forgotten)
-	m.forced = m.forced[countBelow(m.forced, m.forgotten):]
+	if final := countForcedBelow(m.forced, m.forgotten); 2*final > len(m.forced) {
+		m.forced = slices.Clone(m.forced[final:]) // or the array of a backlog would be kept for ever
+	} else {
+		m.forced = m.forced[final:]
+	}
 }
+
+func writeBool(w *codec.Writer, value bool) {
+	if value {
+		w.Uint(1)
+	} else {
+		w.Uint(0)
+	}
+}
+
+func readBool(r *codec.Reader) bool { return r.Uint() != 0 }

@@ -14,6 +14,9 @@
 package ordering
 
 import (
+	"cmp"
+	"sort"
+
 	"github.com/kestrel-transit/kestrel/internal/account"
 	"github.com/kestrel-transit/kestrel/internal/kit/bounded"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
@@ -43,19 +46,30 @@ type Machine struct {
 
 	tail     []batch
 	open     *protocol.BatchBuilder
+	openedAt queuePlace
 	took     positions // of the tail and the open batch
-	forced   []applied // those of them that came through the queue
+	forced   []forced  // those of them that came through the queue
 	soft     *rollup.State
 	dropped  bounded.Map[protocol.Hash, drop]
 	declined bounded.Map[attempt, protocol.Code]
 
-	known    protocol.Height // the queue has been handed to both states up to here
-	seen     Tip             // the base tip that the last Step or Rebase was made for
-	revision uint64          // how many of those there have been
+	marks
+	staged [][]byte // the pieces of a checkpoint, until a Rewind takes it
+	rebase *rebase  // nil unless one is under way
 
 	taps []Tap // room for those of one command
 
 	fullBatches *stock[*protocol.BatchBuilder]
+}
+
+// marks is how far the machine has followed the base chain.
+type marks struct {
+	known     Cursor          // the queue has been handed to both states up to here
+	seen      Tip             // the base tip that the last Command was made for
+	revision  uint64          // how many of those there have been
+	heldUntil protocol.Height // as in Progress
+	// inheritedPostBy is the postBy of an abandoned batch, for the next one that is sealed, or 0.
+	inheritedPostBy protocol.Height
 }
 
 // batch is a sealed batch of the tail.
@@ -63,7 +77,26 @@ type batch struct {
 	tx     *protocol.Tx
 	forged []bool // only in one adopted from the base chain,
 	failed []int  // as are requests that had no effect; these are their places
+	start  queuePlace
 	end    protocol.Position
+	postBy protocol.Height // as in Progress
+}
+
+// queuePlace is how far a state has processed the queue.
+type queuePlace struct {
+	clock     protocol.Height
+	processed protocol.QueueIndex
+}
+
+// forced is a request that took effect through the queue.
+type forced struct {
+	id       protocol.Hash
+	position protocol.Position
+	index    protocol.QueueIndex
+}
+
+func countForcedBelow(entries []forced, position protocol.Position) int {
+	return sort.Search(len(entries), func(i int) bool { return entries[i].position >= position })
 }
 
 // New returns the machine at genesis. A rebase takes its cores from urgent.
@@ -151,15 +184,15 @@ func (m *Machine) offer(request *protocol.Request, id protocol.Hash, now protoco
 }
 
 // advance processes the queue up to clock, which must be known.
-func (m *Machine) advance(clock protocol.Height, record rollup.Observer) {
-	m.soft.Advance(clock, record)
+func (m *Machine) advance(clock protocol.Height) {
+	m.soft.Advance(clock, m.record)
 	op := protocol.Advance(clock)
 	m.add(&op)
 }
 
-// learn hands both states the queue's entries above known, up to through.
+// learn hands both states the queue's next entries. They share the slice.
 func (m *Machine) learn(entries []protocol.Entry, through protocol.Height) {
-	m.known = max(m.known, through)
+	m.known = Cursor{Through: through, Next: m.known.Next + protocol.QueueIndex(len(entries))}
 	if len(entries) > 0 {
 		m.soft.Enqueue(entries)
 		m.anchor.enqueue(entries)
@@ -178,7 +211,9 @@ func (m *Machine) seal() {
 	if n := len(m.tail); n > 0 { // a block cuts one batch short, and says nothing about the next
 		size = max(size, len(m.tail[n-1].tx.Encoded))
 	}
-	m.tail = append(m.tail, batch{tx: tx, end: m.soft.Position()})
+	postBy := cmp.Or(m.inheritedPostBy, m.seen.Height+m.genesis.Params.Depths.Finality)
+	m.inheritedPostBy = 0
+	m.tail = append(m.tail, batch{tx: tx, start: m.openedAt, end: m.soft.Position(), postBy: postBy})
 	m.openBatch(size)
 }
 
@@ -188,14 +223,20 @@ func (m *Machine) openBatch(lastSize int) {
 	const full = sealAtBytes + protocol.MaxOpSize
 	size := min(lastSize+lastSize/8, full)
 	m.open = m.fullBatches.take(size == full, func() *protocol.BatchBuilder { return protocol.NewBatchBuilder(size) })
+	m.openedAt = m.queuePlace()
 }
 
-// replay executes a sealed batch on the soft state, and adds it to the tail.
-func (m *Machine) replay(tx *protocol.Tx, forged []bool, record rollup.Observer) {
+func (m *Machine) queuePlace() queuePlace {
+	return queuePlace{clock: m.soft.Clock(), processed: m.soft.Processed().Length}
+}
+
+// replay executes a sealed batch on the soft state, and adds it to the tail. The open batch must be empty.
+func (m *Machine) replay(tx *protocol.Tx, forged []bool, postBy protocol.Height) {
 	var failed []int
 	place := 0
 	settlement.ExecuteOps(m.soft, tx.Batch.Ops, forged, func(r rollup.Receipt) {
-		if record(r); r.Queued {
+		m.record(r)
+		if r.Queued {
 			return
 		}
 		if r.Failure != "" {
@@ -203,7 +244,8 @@ func (m *Machine) replay(tx *protocol.Tx, forged []bool, record rollup.Observer)
 		}
 		place++
 	})
-	m.tail = append(m.tail, batch{tx, forged, failed, m.soft.Position()})
+	m.tail = append(m.tail, batch{tx: tx, forged: forged, failed: failed, start: m.openedAt, end: m.soft.Position(), postBy: postBy})
+	m.openedAt = m.queuePlace()
 }
 
 // Head names the newest sealed batch.
@@ -217,12 +259,16 @@ func (m *Machine) Head() protocol.BatchRef {
 // record remembers forced requests too, since the same bytes may yet come
 // through a gate, and be confirmed there.
 func (m *Machine) record(r rollup.Receipt) {
+	if m.rebase != nil && r.Queued {
+		m.recordEntryAgain(&r)
+	}
 	if r.Failure != "" || !r.Request.Kind.OnRollup() {
 		return
 	}
 	id := r.Request.ID(m.genesis.Chain)
-	if m.remember(id, r.Position); r.Queued {
-		m.forced = append(m.forced, applied{id, r.Position})
+	m.remember(id, r.Position)
+	if r.Queued {
+		m.forced = append(m.forced, forced{id: id, position: r.Position, index: r.QueueIndex})
 	}
 }
 
@@ -233,6 +279,9 @@ func (m *Machine) remember(id protocol.Hash, position protocol.Position) {
 
 // Account returns an account's confirmed state.
 func (m *Machine) Account(key *protocol.Key) (protocol.AccountLeaf, error) {
+	if m.rebase != nil {
+		return protocol.AccountLeaf{}, errRebasing
+	}
 	i, open := m.soft.Find(key)
 	if !open {
 		return protocol.AccountLeaf{}, protocol.UnknownAccount.With("%v has no account yet", key)
@@ -249,6 +298,9 @@ type Confirmation struct {
 
 // Confirmation looks up a request that is not yet final.
 func (m *Machine) Confirmation(id protocol.Hash) (Confirmation, error) {
+	if m.rebase != nil {
+		return Confirmation{}, errRebasing
+	}
 	if position, found := m.took.find(id); found {
 		return Confirmation{Position: position}, nil
 	}
@@ -262,11 +314,29 @@ func (m *Machine) Confirmation(id protocol.Hash) (Confirmation, error) {
 // If that is no batch of the tail, it is all that is not final.
 func (m *Machine) Backlog(posted protocol.BatchRef) int {
 	backlog := len(m.open.Ops())
-	for i := len(m.tail) - 1; i >= 0 && m.tail[i].tx.BatchRef() != posted; i-- {
-		backlog += len(m.tail[i].tx.Encoded)
+	for _, b := range m.after(posted) {
+		backlog += len(b.tx.Encoded)
 	}
 	return backlog
 }
 
-// CloneState returns a copy of the confirmed state.
-func (m *Machine) CloneState() *rollup.State { return m.soft.Clone() }
+// Keys returns the keys that the queue has numbered, as far as it is known.
+func (m *Machine) Keys() rollup.Keys { return m.soft.Keys() }
+
+// Known returns how far the machine has been given the queue.
+func (m *Machine) Known() Cursor { return m.known }
+
+// Reach returns the highest clock up to want that can be reached by processing count
+// of the known entries, and the rest of the block that holds the last of those.
+func (m *Machine) Reach(want protocol.Height, count int) protocol.Height {
+	if m.soft.WaitingCount() <= count {
+		return want
+	}
+	for entry := range m.soft.Waiting() {
+		count--
+		if count <= 0 {
+			return min(want, entry.Height)
+		}
+	}
+	return want
+}

@@ -2,6 +2,7 @@ package ordering
 
 import (
 	"github.com/kestrel-transit/kestrel/internal/bridge"
+	"github.com/kestrel-transit/kestrel/internal/kit/codec"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -19,8 +20,15 @@ func (t Tip) Before(other Tip) bool {
 	return t.Fork < other.Fork || t.Fork == other.Fork && t.Height < other.Height
 }
 
+func (t Tip) write(w *codec.Writer) {
+	w.Uint(t.Fork)
+	w.Uint(uint64(t.Height))
+}
+
+func readTip(r *codec.Reader) Tip { return Tip{Fork: r.Uint(), Height: r.Height()} }
+
 // Outlook is what the leader needs to know of the machine in order to plan its
-// next Step or Rebase. It does not change when the machine does.
+// next Command. It does not change when the machine does.
 type Outlook struct {
 	Revision uint64
 	Seen     Tip
@@ -28,16 +36,45 @@ type Outlook struct {
 	Tail     []*protocol.Tx
 	Open     protocol.Shape
 	Clock    protocol.Height
-	Known    protocol.Height
+	Known    Cursor
+
+	Rebasing   bool
+	Rerunning  bool            // the rebase has got as far as a Rerun
+	RerunClock protocol.Height // the queue must be known up to here for that
+	RerunBytes int             // what is still to be run again
+
+	ends []protocol.Position // the positions after Final and after each batch of Tail
 }
 
 // Outlook describes the machine as it is now.
 func (m *Machine) Outlook() Outlook {
-	tail := make([]*protocol.Tx, len(m.tail))
-	for i, b := range m.tail {
-		tail[i] = b.tx
+	o := Outlook{
+		Revision: m.revision, Seen: m.seen, Final: m.final, Open: m.open.Shape(), Clock: m.soft.Clock(), Known: m.known,
+		ends: []protocol.Position{m.forgotten},
 	}
-	return Outlook{m.revision, m.seen, m.final, tail, m.open.Shape(), m.soft.Clock(), m.known}
+	for _, b := range m.tail {
+		o.Tail = append(o.Tail, b.tx)
+		o.ends = append(o.ends, b.end)
+	}
+	if r := m.rebase; r != nil {
+		o.Rebasing = true
+		o.Rerunning = r.rerunning
+		o.RerunClock = r.clock
+		for _, old := range r.abandoned {
+			o.RerunBytes += len(old.ops)
+		}
+	}
+	return o
+}
+
+// FinalByFallbacks returns how many entries fallbacks have processed since the inbox's latest
+// batch, which the outlook must Hold, in blocks that are final. The anchor has yet to process those.
+func (o *Outlook) FinalByFallbacks(tip *protocol.Header) uint64 {
+	end := o.ends[tip.Inbox.Batch.Number-o.Final.Number]
+	if tip.Settled.Batch != tip.Inbox.Batch || tip.Settled.Position < end {
+		return 0
+	}
+	return uint64(tip.Settled.Position - end)
 }
 
 // Holds reports whether ref is the last final batch or one of the tail.
@@ -68,11 +105,15 @@ const (
 	// Diverged: the inbox holds a batch that the tail does not. It was abandoned
 	// in a rebase and mined after all, or the replicas have lost their disks.
 	Diverged
+	// Unfinished: a rebase is under way, and what it has done so far is good.
+	Unfinished
 )
 
-func (s Standing) String() string { return [...]string{"in step", "ahead", "stale", "diverged"}[s] }
+func (s Standing) String() string {
+	return [...]string{"in step", "ahead", "stale", "diverged", "unfinished"}[s]
+}
 
-// Standing judges the tail against a tip. Stale and Diverged call for a Rebase.
+// Standing judges the tail against a tip. Stale and Diverged call for a Rewind.
 func (o *Outlook) Standing(params *protocol.Params, tip *protocol.Header) Standing {
 	if TipOf(tip).Before(o.Seen) {
 		return Ahead
@@ -84,18 +125,24 @@ func (o *Outlook) Standing(params *protocol.Params, tip *protocol.Header) Standi
 	next := o.Open
 	if unposted := o.After(tip.Inbox.Batch); len(unposted) > 0 {
 		next = unposted[0].Batch.Shape
+	} else if o.Rebasing && !o.Rerunning {
+		return Unfinished // the next batch holds no request yet, so it can still get any clock
 	}
 	if bridge.CheckClocks(params, &tip.Inbox, next, tip.Height+1) != nil {
 		return Stale
 	}
+	if o.Rebasing {
+		return Unfinished
+	}
 	return InStep
 }
 
-// RebaseClocks returns the clock that a rebase has to start from, and the one
-// that it should, so that its batches are still valid margin blocks from now.
-// Each entry put ahead of the confirmed payments could make one fail, so the
-// second is no higher than that takes.
+// RebaseClocks returns the clock that a rebase has to start from, and the one that it
+// should, so that batches which take margin blocks to post are still valid after the
+// deepest reorg. Each entry put ahead of the confirmed payments could make one fail,
+// so the second is no higher than that takes.
 func RebaseClocks(params *protocol.Params, tip *protocol.Header, margin protocol.Height) (least, wanted protocol.Height) {
 	least = max(tip.Inbox.Clock, params.Overdue(tip.Height+1))
-	return least, max(least, min(params.Overdue(tip.Height+1+margin), params.Eligible(tip.Height)))
+	lasting := params.Overdue(tip.Height + 1 + margin + ReorgSpan(params))
+	return least, max(least, min(lasting, params.Eligible(tip.Height)))
 }

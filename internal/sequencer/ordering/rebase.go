@@ -1,8 +1,10 @@
 package ordering
 
 import (
-	"cmp"
+	"bytes"
+	"errors"
 	"fmt"
+	"io"
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
@@ -11,120 +13,268 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// Rebase is the command that makes the tail postable again. It adopts the order
-// that the base chain has, advances to Clock, and then runs again every confirmed
-// request that is not in that order.
-type Rebase struct {
-	Plan
+// rebase is what is left to do of a rebase, which makes the tail postable again:
+//
+//	Stage …   a checkpoint of the base chain, piece by piece, if one is needed
+//	Rewind    to the newest batch of ours that is posted, or to that checkpoint
+//	Adopt …   each posted batch that follows, after the Steps that bring its entries
+//	Step …    through the entries that have to come first
+//	Rerun …   the confirmed requests that are not in that order
+//
+// All of it is replicated, so a new leader or a restarted replica carries on from any
+// command. A further Rewind may come at any point, and loses nothing that was confirmed.
+// Journal entry 053 has the reasons.
+type rebase struct {
+	abandoned []abandoned     // what has yet to be run again, oldest first
+	undone    []forced        // forced requests that had taken effect, and have yet to be processed again
+	clock     protocol.Height // that the abandoned batches had reached
+	instead   uint64          // the number of the first batch that takes their place
+	rerunning bool            // a Rerun has come since the Rewind
+}
+
+// abandoned is the operations of a batch that will not be posted.
+type abandoned struct {
+	ops    protocol.Ops
+	failed []int // as in batch
+}
+
+var errOutOfTurn = errors.New("the command does not fit this stage of a rebase")
+
+// Stage is the command that carries a piece of a checkpoint, for a Rewind to come.
+type Stage struct {
+	First bool
+	Piece []byte
+}
+
+func (*Stage) kind() byte { return commandStage }
+
+func (s *Stage) write(w *codec.Writer) {
+	writeBool(w, s.First)
+	w.Bytes(s.Piece)
+}
+
+func (s *Stage) read(r *codec.Reader, _ protocol.Hash) {
+	s.First = readBool(r)
+	s.Piece = r.Bytes()
+}
+
+func (s *Stage) apply(m *Machine) error {
+	if s.First {
+		m.staged = nil
+	}
+	m.staged = append(m.staged, s.Piece)
+	return nil
+}
+
+// Rewind is the command that begins a rebase. It abandons whatever follows Keep.
+type Rewind struct {
 	Keep protocol.BatchRef // the newest batch of ours that is posted
-	// Checkpoint replaces the anchor and the kept batches, if the posted order
-	// left ours too long ago to follow batch by batch. Entries then continue from
-	// its height.
-	Checkpoint *settlement.Checkpoint
-	Adopt      []Adopted // the posted batches after Keep, or after Checkpoint
+	// ToCheckpoint replaces the anchor and the kept batches by the checkpoint that has been
+	// staged. That must be without its waiting entries: Steps bring those, from its clock on.
+	ToCheckpoint bool
+	Queued       protocol.QueueIndex // the length of the queue at the tip
 }
 
-// Adopted is a batch taken from the base chain. It bears the sequencer's
-// signature, which says nothing about the signatures inside it.
-type Adopted struct {
-	Tx     *protocol.Tx
-	Forged []bool
+func (*Rewind) kind() byte { return commandRewind }
+
+func (c *Rewind) write(w *codec.Writer) {
+	w.BatchRef(c.Keep)
+	writeBool(w, c.ToCheckpoint)
+	w.Uint(uint64(c.Queued))
 }
 
-// Encode returns the command.
-func (b *Rebase) Encode() []byte {
-	return codec.Encode(func(w *codec.Writer) {
-		w.Fixed([]byte{commandRebase})
-		b.Plan.write(w)
-		w.BatchRef(b.Keep)
-		w.Len(len(b.Adopt))
-		for _, adopted := range b.Adopt {
-			writeBatch(w, adopted.Tx, adopted.Forged)
+func (c *Rewind) read(r *codec.Reader, _ protocol.Hash) {
+	c.Keep = r.BatchRef()
+	c.ToCheckpoint = readBool(r)
+	c.Queued = protocol.QueueIndex(r.Uint())
+}
+
+func (c *Rewind) apply(m *Machine) error {
+	outlook := m.Outlook()
+	if !outlook.Holds(c.Keep) {
+		return fmt.Errorf("the rebase keeps batch %d, which is not in the tail", c.Keep.Number)
+	}
+	var checkpoint settlement.Checkpoint
+	if c.ToCheckpoint {
+		var err error
+		checkpoint, err = m.readStaged()
+		if err != nil {
+			return fmt.Errorf("reading the staged checkpoint: %w", err)
 		}
-		if b.Checkpoint == nil {
-			w.Len(0)
-			return
-		}
-		w.Len(1)
-		b.Checkpoint.Write(w)
-	})
+	}
+	m.staged = nil
+	keep := int(c.Keep.Number - m.final.Number)
+	if keep < len(m.tail) {
+		m.holdWhileMinable(&m.tail[keep], c.Queued)
+		// A rebase must not make a sequencer that cannot post look as if it could.
+		m.inheritedPostBy = m.tail[keep].postBy
+	}
+	m.abandonAfter(keep)
+	if c.ToCheckpoint {
+		m.rewindToCheckpoint(checkpoint)
+	} else {
+		m.rewindToTail()
+	}
+	m.rebase.instead = m.Head().Number + 1
+	return nil
 }
 
-func (b *Rebase) read(r *codec.Reader, m *Machine) {
-	b.Plan.read(r)
-	b.Keep = r.BatchRef()
-	for range r.Each {
-		b.Adopt = append(b.Adopt, readBatch(r, m.genesis.Chain))
+func (m *Machine) readStaged() (settlement.Checkpoint, error) {
+	pieces := make([]io.Reader, len(m.staged))
+	for i, piece := range m.staged {
+		pieces[i] = bytes.NewReader(piece)
 	}
-	for range r.Each {
-		b.Checkpoint = new(settlement.ReadCheckpoint(r, m.genesis))
+	var checkpoint settlement.Checkpoint
+	err := codec.Read(io.MultiReader(pieces...), func(r *codec.Reader) { checkpoint = settlement.ReadCheckpoint(r, m.genesis) })
+	if err != nil {
+		return checkpoint, err
 	}
+	if checkpoint.State.WaitingCount() > 0 {
+		return checkpoint, errors.New("it holds waiting entries")
+	}
+	return checkpoint, nil
 }
 
-func (m *Machine) rebase(b *Rebase) error {
-	if err := b.fits(m); err != nil {
-		return err
-	}
-	m.revision, m.seen = m.revision+1, b.Tip
-	wasFinal := m.final.Number
-	keep := b.Keep.Number - wasFinal
-	names := m.soft.Keys() // only to turn the indexes of abandoned operations back into keys
-	abandoned, open := m.tail[keep:], m.open.Ops()
+// abandonAfter cuts the tail down to its first few batches, and sets the rest aside to be run again.
+func (m *Machine) abandonAfter(keep int) {
 	keptEnd := m.forgotten
 	if keep > 0 {
 		keptEnd = m.tail[keep-1].end
 	}
+	keptForced := countForcedBelow(m.forced, keptEnd)
+	next := &rebase{undone: slices.Clip(m.forced[keptForced:]), clock: m.soft.Clock()}
+	for _, b := range m.tail[keep:] {
+		next.abandoned = append(next.abandoned, abandoned{ops: b.tx.Batch.Ops, failed: b.failed})
+	}
+	next.abandoned = append(next.abandoned, abandoned{ops: m.open.Ops()})
+	if unfinished := m.rebase; unfinished != nil { // what that had not reached came later
+		next.abandoned = append(next.abandoned, unfinished.abandoned...)
+		next.undone = append(next.undone, unfinished.undone...)
+		next.clock = max(next.clock, unfinished.clock)
+	}
+	m.rebase = next
+	m.tail = slices.Clone(m.tail[:keep])
+	m.forced = slices.Clone(m.forced[:keptForced])
 	m.took.cut(keptEnd)
-	keptForced := countBelow(m.forced, keptEnd)
-	undone := m.forced[keptForced:]
-	m.forced = slices.Clip(m.forced[:keptForced])
+}
 
-	if b.Checkpoint != nil {
-		m.startFrom(*b.Checkpoint)
-		m.known = b.Checkpoint.Height
-	} else {
-		m.soft, m.tail = m.anchor.clone()().State, slices.Clone(m.tail[:keep])
-		for _, kept := range m.tail {
-			settlement.ExecuteOps(m.soft, kept.tx.Batch.Ops, kept.forged, nil)
+func (m *Machine) rewindToTail() {
+	m.soft = m.anchor.clone()().State
+	for _, kept := range m.tail {
+		settlement.ExecuteOps(m.soft, kept.tx.Batch.Ops, kept.forged, nil)
+	}
+	m.openBatch(0)
+}
+
+// rewindToCheckpoint cannot see what became of a request inside the checkpoint. So it gives
+// NonceUsed as the reason for each drop that may lie there, about which a gateway asks a follower.
+func (m *Machine) rewindToCheckpoint(checkpoint settlement.Checkpoint) {
+	inside := drop{failure: protocol.NonceUsed, instead: checkpoint.Batch.Number + 1}
+	m.amendProvisionalDrops(func(d drop) drop {
+		return drop{failure: inside.failure, instead: max(d.instead, inside.instead)}
+	})
+	m.known = Cursor{Through: checkpoint.State.Clock(), Next: checkpoint.State.Processed().Length}
+	m.startFrom(checkpoint)
+	for r := m.rebase; len(r.undone) > 0 && r.undone[0].index < m.known.Next; r.undone = r.undone[1:] {
+		m.dropped.Set(r.undone[0].id, inside)
+	}
+}
+
+func (m *Machine) amendProvisionalDrops(amend func(drop) drop) {
+	for _, write := range m.dropped.History() {
+		d := m.dropped.Get(write.Key)
+		if d == write.Value && d.failure != "" && d.instead > m.final.Number {
+			m.dropped.Set(write.Key, amend(d))
 		}
-		m.openBatch(0)
 	}
-	m.learn(b.Entries, b.Through)
-	again := &rerun{Machine: m, names: names, failedEntries: map[protocol.Hash]drop{}}
-	for _, adopted := range b.Adopt {
-		m.replay(adopted.Tx, adopted.Forged, again.observe)
+}
+
+// Adopt is the command that takes a batch from the base chain. The batch bears the
+// sequencer's signature, which says nothing about the signatures inside it.
+type Adopt struct {
+	Tx     *protocol.Tx
+	Forged []bool
+}
+
+func (*Adopt) kind() byte { return commandAdopt }
+
+func (a *Adopt) write(w *codec.Writer) { writeBatch(w, a.Tx, a.Forged) }
+
+func (a *Adopt) read(r *codec.Reader, chain protocol.Hash) { a.Tx, a.Forged = readBatch(r, chain) }
+
+func (a *Adopt) apply(m *Machine) error {
+	if m.rebase == nil || m.rebase.rerunning || len(m.open.Ops()) > 0 {
+		return errOutOfTurn
 	}
-	again.instead = m.Head().Number + 1
-	again.prolongDrops(wasFinal, b.Checkpoint != nil)
-	m.advance(max(b.Clock, m.soft.Clock()), again.observe)
-	for _, old := range abandoned {
-		again.runAgain(old.tx.Batch.Ops, old.failed)
+	if batch := a.Tx.Batch; batch.Parent != m.Head() || batch.Shape.ClosingClock > m.known.Through {
+		return fmt.Errorf("the batch to adopt does not follow batch %d and the queue up to height %d", m.Head().Number, m.known.Through)
 	}
-	again.runAgain(open, nil)
-	again.dropForced(undone)
+	m.replay(a.Tx, a.Forged, 0)
+	m.rebase.instead = m.Head().Number + 1
 	return nil
 }
 
-// fits checks everything that rebase relies on, before it changes anything.
-func (b *Rebase) fits(m *Machine) error {
-	known, parent := m.known, b.Keep
-	if b.Checkpoint != nil {
-		known, parent = b.Checkpoint.Height, b.Checkpoint.Batch
+// Rerun is the command that offers abandoned requests to the machine again, whole batches of
+// them, until it has gone through Limit requests and entries. After the last one the rebase is over.
+type Rerun struct {
+	Limit int
+}
+
+func (*Rerun) kind() byte { return commandRerun }
+
+func (c *Rerun) write(w *codec.Writer) { w.Len(c.Limit) }
+
+func (c *Rerun) read(r *codec.Reader, _ protocol.Hash) { c.Limit = int(r.Uint()) }
+
+func (c *Rerun) apply(m *Machine) error {
+	r := m.rebase
+	if r == nil || m.known.Through < r.clock {
+		return errOutOfTurn
 	}
-	if err := b.check(m, known); err != nil {
-		return err
+	if len(m.open.Ops()) == 0 && !r.rerunning {
+		// A checkpoint's clock may be a fallback's, which the next batch has to make up for.
+		m.advance(m.soft.Clock())
 	}
-	known = max(known, b.Through)
-	if outlook := m.Outlook(); !outlook.Holds(b.Keep) || m.soft.Clock() > known {
-		return fmt.Errorf("the rebase keeps batch %d and knows the queue to %d, which does not fit the tail", b.Keep.Number, known)
+	r.rerunning = true
+	// The queue alone numbers the keys, and it is known as far as when the operations were made.
+	again := &rerun{Machine: m, names: m.soft.Keys()}
+	for work := 0; len(r.abandoned) > 0 && work < max(c.Limit, 1); r.abandoned = r.abandoned[1:] {
+		processed := m.soft.Processed().Length
+		work += again.runAgain(r.abandoned[0])
+		work += int(m.soft.Processed().Length - processed)
 	}
-	for _, adopted := range b.Adopt {
-		if batch := adopted.Tx.Batch; batch.Parent != parent || batch.Shape.ClosingClock > known {
-			return fmt.Errorf("the batch to adopt after %d does not follow it", parent.Number)
-		}
-		parent = adopted.Tx.BatchRef()
+	if len(r.abandoned) > 0 {
+		return nil
 	}
+	// The batch that was to make an earlier drop certain may now be the abandoned
+	// one, whose successors can still be mined.
+	m.amendProvisionalDrops(func(d drop) drop {
+		return drop{failure: d.failure, instead: max(d.instead, r.instead)}
+	})
+	m.rebase = nil
 	return nil
+}
+
+// recordEntryAgain takes the receipt of a queue entry during a rebase. Every rebase runs an entry
+// again, failed or not, so one that is dropped is provisional until the batch that it fails in is final.
+func (m *Machine) recordEntryAgain(receipt *rollup.Receipt) {
+	r := m.rebase
+	hadEffect := len(r.undone) > 0 && r.undone[0].index == receipt.QueueIndex
+	if hadEffect {
+		r.undone = r.undone[1:]
+	}
+	if receipt.Failure == "" || !receipt.Request.Kind.OnRollup() {
+		return
+	}
+	id := receipt.Request.ID(m.genesis.Chain)
+	failedIn := m.Head().Number + 1
+	if hadEffect {
+		if _, found := m.took.find(id); !found { // an adopted batch may hold the same bytes
+			m.dropped.Set(id, drop{failure: receipt.Failure, instead: failedIn})
+		}
+	} else if d := m.dropped.Get(id); d.failure != "" {
+		m.dropped.Set(id, drop{failure: d.failure, instead: max(d.instead, failedIn)})
+	}
 }
 
 const (
@@ -137,76 +287,43 @@ const (
 // their keys and IDs was over a third of that work and needs no order, so other cores do it.
 type rerun struct {
 	*Machine
-	names   rollup.Keys // as they were when the operations were made
-	instead uint64      // the batch that takes their place
-
-	failedEntries map[protocol.Hash]drop // those of the queue that have failed in this rebase
+	names rollup.Keys
 
 	ops      []protocol.Op   // waiting to be offered
 	requests []Tap           // room for what they stand for,
 	ids      []protocol.Hash // and for the IDs of those
 }
 
-// runAgain offers those of some abandoned operations that had taken effect.
-func (r *rerun) runAgain(ops protocol.Ops, failed []int) {
+// runAgain offers those of a batch's requests that had taken effect, and returns how many it holds in all.
+func (r *rerun) runAgain(old abandoned) int {
 	place := 0
-	for _, op := range ops.All() {
+	for _, op := range old.ops.All() {
 		if op.Kind == protocol.KindAdvance {
-			if r.flush(); op.Clock > r.soft.Clock() { // a payment after it may spend a deposit that it credits
-				r.advance(op.Clock, r.observe)
+			r.flush()
+			if op.Clock > r.soft.Clock() { // a payment after it may spend a deposit that it credits
+				r.advance(op.Clock)
 			}
 			continue
 		}
-		if len(failed) > 0 && failed[0] == place {
-			failed = failed[1:] // it failed in an adopted batch, and may well be forged
-		} else if r.ops = append(r.ops, *op); len(r.ops) == opsPerRound {
+		if len(old.failed) > 0 && old.failed[0] == place {
+			old.failed = old.failed[1:] // it failed in an adopted batch, and may well be forged
+		} else {
+			r.ops = append(r.ops, *op)
+		}
+		if len(r.ops) == opsPerRound {
 			r.flush()
 		}
 		place++
 	}
 	r.flush()
-}
-
-// observe records a receipt and, of a queue entry that fails, the batch that it fails in. Every rebase
-// runs an entry again, failed or not, so one that is dropped is provisional until that batch is final.
-func (r *rerun) observe(receipt rollup.Receipt) {
-	if r.record(receipt); !receipt.Queued || receipt.Failure == "" {
-		return
-	}
-	id, batch := receipt.Request.ID(r.genesis.Chain), r.Head().Number+1
-	r.failedEntries[id] = drop{receipt.Failure, batch}
-	if d := r.dropped.Get(id); d.failure != "" {
-		r.dropped.Set(id, drop{d.failure, max(d.instead, batch)})
-	}
-}
-
-// prolongDrops keeps earlier drops provisional. The batch that was to make them certain may now be
-// the abandoned one, whose successors can still be mined, or may lie with them inside a checkpoint.
-func (r *rerun) prolongDrops(wasFinal uint64, fromCheckpoint bool) {
-	for _, write := range r.dropped.History() {
-		if d := r.dropped.Get(write.Key); d == write.Value && d.failure != "" && d.instead > wasFinal {
-			if d.instead = max(d.instead, r.instead); fromCheckpoint {
-				d.failure = protocol.NonceUsed // as in dropForced
-			}
-			r.dropped.Set(write.Key, d)
-		}
-	}
-}
-
-// dropForced records which forced requests no longer take effect. One that was not run again
-// lies inside the checkpoint. It is called NonceUsed, about which a gateway asks a follower.
-func (r *rerun) dropForced(undone []applied) {
-	for _, entry := range undone {
-		if _, found := r.took.find(entry.id); !found {
-			failed := r.failedEntries[entry.id]
-			r.dropped.Set(entry.id, drop{cmp.Or(failed.failure, protocol.NonceUsed), max(failed.instead, r.instead)})
-		}
-	}
+	return place
 }
 
 func (r *rerun) flush() {
-	r.requests, r.ids = slices.Grow(r.requests, len(r.ops)), slices.Grow(r.ids, len(r.ops))
-	taps, ids := r.requests[:len(r.ops)], r.ids[:len(r.ops)]
+	r.requests = slices.Grow(r.requests, len(r.ops))
+	r.ids = slices.Grow(r.ids, len(r.ops))
+	taps := r.requests[:len(r.ops)]
+	ids := r.ids[:len(r.ops)]
 	r.urgent.Chunks(len(taps), opsPerJob, func(from, to int) {
 		r.names.Touch(r.ops[from:to])
 		for i := from; i < to; i++ {
@@ -218,8 +335,9 @@ func (r *rerun) flush() {
 		if i%tapsPerWarming == 0 {
 			r.warm(taps[i:min(i+tapsPerWarming, len(taps))])
 		}
-		if verdict := r.offer(&taps[i].Request, ids[i], 0); verdict.Failure != "" {
-			r.dropped.Set(ids[i], drop{verdict.Failure, r.instead})
+		verdict := r.offer(&taps[i].Request, ids[i], 0)
+		if verdict.Failure != "" {
+			r.dropped.Set(ids[i], drop{failure: verdict.Failure, instead: r.rebase.instead})
 		}
 	}
 	r.ops = r.ops[:0]

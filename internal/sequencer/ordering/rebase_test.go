@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/internal/account"
+	"github.com/kestrel-transit/kestrel/internal/kit/codec"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
 	"github.com/kestrel-transit/kestrel/internal/settlement"
@@ -28,9 +29,7 @@ func TestALongRebaseKeepsEveryPaymentInItsPlaceOnAnyNumberOfCores(t *testing.T) 
 	for _, run := range []parallel.Runner{parallel.Serial, parallel.Workers(5)} {
 		machine := ordering.New(genesis, scenario.Operator, run, ordering.Audit{Later: func(job func()) { job() }, Run: parallel.Serial})
 		machine.Apply(ordering.Order(taps, 0))
-		if err := machine.Apply(new(ordering.Rebase).Encode()); err != nil {
-			t.Fatal(err)
-		}
+		steered{t, machine}.rebase(plan{})
 		for i := range taps {
 			got, err := machine.Confirmation(taps[i].Request.ID(genesis.Chain))
 			if err != nil || got != (ordering.Confirmation{Position: protocol.Position(i)}) {
@@ -54,10 +53,7 @@ func TestAForcedPaymentThatARebaseUndoesIsReportedDropped(t *testing.T) {
 	}
 	funding, needy, modest := pay(1, 0, 1), pay(0, 1, held.Balance+1), pay(2, 1, 1)
 	machine.Apply(ordering.Order([]ordering.Tap{{Request: funding}}, 0))
-	step := ordering.Step{Plan: ordering.Plan{Entries: []protocol.Entry{{Height: 1, Request: needy}, {Height: 1, Request: modest}}, Through: 1, Clock: 1}}
-	if err := machine.Apply(step.Encode()); err != nil {
-		t.Fatal(err)
-	}
+	machine.must(&ordering.Step{Entries: []protocol.Entry{{Height: 1, Request: needy}, {Height: 1, Request: modest}}, Through: 1, Clock: 1})
 	if told := machine.Apply(ordering.Order([]ordering.Tap{{Request: needy}}, 0)).(ordering.Verdicts).Each[0]; told.Failure != "" {
 		t.Fatalf("the gate was told %+v", told)
 	}
@@ -68,10 +64,7 @@ func TestAForcedPaymentThatARebaseUndoesIsReportedDropped(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, m := range []steered{machine, restored} {
-		rebase := ordering.Rebase{Plan: ordering.Plan{Revision: 1, Clock: 1}} // which puts the queue before the funding
-		if err := m.Apply(rebase.Encode()); err != nil {
-			t.Fatal(err)
-		}
+		m.rebase(plan{clock: 1}) // which puts the queue before the funding
 		for request, want := range map[protocol.Request]ordering.Confirmation{
 			needy: {Dropped: protocol.InsufficientFunds, Provisional: true}, modest: {Position: 1}, funding: {Position: 2},
 		} {
@@ -91,11 +84,11 @@ func TestAForcedPaymentsDropIsProvisionalUntilTheBatchInWhichItFailedIsFinal(t *
 	empty := protocol.NewBatchBuilder(0).Seal(genesis.Chain, scenario.Operator, protocol.BatchRef{}, protocol.QueueMark{})
 
 	for name, c := range map[string]struct {
-		ahead   int                  // payments that were confirmed before it
-		adopted [][]ordering.Adopted // by each rebase
+		ahead   int              // payments that were confirmed before it
+		adopted [][]*protocol.Tx // by each rebase
 	}{
-		"payments that are run again fill the first batch": {10_000, [][]ordering.Adopted{nil}},
-		"a second rebase adopts another first batch":       {0, [][]ordering.Adopted{nil, {{Tx: empty}}}},
+		"payments that are run again fill the first batch": {10_000, [][]*protocol.Tx{nil}},
+		"a second rebase adopts another first batch":       {0, [][]*protocol.Tx{nil, {empty}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			machine, id := steer(t, genesis), needy.ID(genesis.Chain)
@@ -106,13 +99,13 @@ func TestAForcedPaymentsDropIsProvisionalUntilTheBatchInWhichItFailedIsFinal(t *
 				}})
 			}
 			machine.Apply(ordering.Order(taps, 0))
-			machine.must(&ordering.Step{Plan: ordering.Plan{Entries: []protocol.Entry{{Height: 3, Request: needy}}, Through: 3, Clock: 3}})
+			machine.must(&ordering.Step{Entries: []protocol.Entry{{Height: 3, Request: needy}}, Through: 3, Clock: 3})
 			machine.expect(id, ordering.Confirmation{Position: protocol.Position(len(taps))})
 
 			for _, adopted := range c.adopted { // at clock 2 the funding has expired, and the entry is still to come
-				machine.must(&ordering.Rebase{Plan: machine.plan(2), Adopt: adopted})
+				machine.rebase(plan{clock: 2, adopt: adopted})
 			}
-			machine.must(&ordering.Step{Plan: machine.plan(2), Header: new(protocol.Header)})
+			machine.must(&ordering.Step{Seal: true})
 			tail := machine.Outlook().Tail
 			if len(tail) != 2 || tail[0].Batch.Shape.ClosingClock >= 3 {
 				t.Fatalf("the entry is not in the second of two batches: there are %d", len(tail))
@@ -120,7 +113,7 @@ func TestAForcedPaymentsDropIsProvisionalUntilTheBatchInWhichItFailedIsFinal(t *
 			for i, provisional := range []bool{true, false} {
 				// With a clock that no batch has, the audit does not compare the roots.
 				settled := protocol.Commitment{Batch: tail[i].BatchRef(), Clock: 1}
-				machine.must(&ordering.Step{Plan: machine.plan(2), Header: &protocol.Header{Settled: settled}})
+				machine.must(&ordering.Step{Seal: true, Header: protocol.Header{Settled: settled}})
 				machine.expect(id, ordering.Confirmation{Dropped: protocol.InsufficientFunds, Provisional: provisional})
 			}
 		})
@@ -141,22 +134,21 @@ func TestADropStaysProvisionalWhileItsAbandonedBatchCanBeMined(t *testing.T) {
 		m = steer(t, genesis)
 		for _, request := range []protocol.Request{first, doomed} {
 			m.Apply(ordering.Order([]ordering.Tap{{Request: request}}, 0))
-			m.must(&ordering.Step{Plan: m.plan(0), Header: new(protocol.Header)})
+			m.must(&ordering.Step{Seal: true})
 		}
-		abandoned, plan := m.Outlook().Tail, m.plan(1)
-		plan.Entries, plan.Through = []protocol.Entry{{Height: 1, Request: forced}}, 1
-		m.must(&ordering.Rebase{Plan: plan})
+		abandoned = m.Outlook().Tail
+		m.rebase(plan{clock: 1, entries: []protocol.Entry{{Height: 1, Request: forced}}})
 		m.expect(doomed.ID(genesis.Chain), ordering.Confirmation{Dropped: protocol.InsufficientFunds, Provisional: true})
 		return m, abandoned
 	}
 
 	t.Run("the first is mined, and becomes final", func(t *testing.T) {
 		m, abandoned := dropped(t)
-		m.must(&ordering.Rebase{Plan: m.plan(1), Adopt: []ordering.Adopted{{Tx: abandoned[0]}}})
-		m.must(&ordering.Step{Plan: m.plan(1), Header: new(protocol.Header)})
+		m.rebase(plan{clock: 1, adopt: abandoned[:1]})
+		m.must(&ordering.Step{Seal: true})
 		for i, batch := range m.Outlook().Tail {
 			// With a clock that no batch has, the audit does not compare the roots.
-			m.must(&ordering.Step{Plan: m.plan(1), Header: &protocol.Header{Settled: protocol.Commitment{Batch: batch.BatchRef(), Clock: 2}}})
+			m.must(&ordering.Step{Seal: true, Header: protocol.Header{Settled: protocol.Commitment{Batch: batch.BatchRef(), Clock: 2}}})
 			m.expect(doomed.ID(genesis.Chain), ordering.Confirmation{Dropped: protocol.InsufficientFunds, Provisional: i == 0})
 		}
 	})
@@ -164,7 +156,7 @@ func TestADropStaysProvisionalWhileItsAbandonedBatchCanBeMined(t *testing.T) {
 		m, abandoned := dropped(t)
 		checkpoint := settlement.Genesis(genesis)
 		checkpoint.Batch, checkpoint.Height = abandoned[1].BatchRef(), 1
-		m.must(&ordering.Rebase{Plan: m.plan(1), Checkpoint: &checkpoint})
+		m.rebase(plan{clock: 1, checkpoint: &checkpoint})
 		m.expect(doomed.ID(genesis.Chain), ordering.Confirmation{Dropped: protocol.NonceUsed, Provisional: true}) // so a follower is asked
 	})
 }
@@ -179,13 +171,32 @@ func steer(t *testing.T, genesis *account.Genesis) steered {
 	return steered{t, ordering.New(genesis, scenario.Operator, parallel.Serial, ordering.Audit{Later: func(job func()) { job() }, Run: parallel.Serial})}
 }
 
-func (m steered) plan(clock protocol.Height) ordering.Plan {
-	return ordering.Plan{Revision: m.Outlook().Revision, Clock: clock}
+// plan describes a rebase that keeps no batch.
+type plan struct {
+	checkpoint *settlement.Checkpoint
+	adopt      []*protocol.Tx
+	entries    []protocol.Entry
+	clock      protocol.Height
 }
 
-func (m steered) must(command interface{ Encode() []byte }) {
+func (m steered) rebase(p plan) {
 	m.t.Helper()
-	if err := m.Apply(command.Encode()); err != nil {
+	if p.checkpoint != nil {
+		m.must(&ordering.Stage{First: true, Piece: codec.Encode(p.checkpoint.Write)})
+	}
+	m.must(&ordering.Rewind{ToCheckpoint: p.checkpoint != nil})
+	for _, batch := range p.adopt {
+		m.must(&ordering.Adopt{Tx: batch})
+	}
+	m.must(&ordering.Step{Entries: p.entries, Through: p.clock, Clock: p.clock})
+	for m.Outlook().Rebasing {
+		m.must(&ordering.Rerun{Limit: 1})
+	}
+}
+
+func (m steered) must(command ordering.Command) {
+	m.t.Helper()
+	if err := m.Apply(ordering.Encode(m.Outlook().Revision, ordering.Tip{}, command)); err != nil {
 		m.t.Fatal(err)
 	}
 }

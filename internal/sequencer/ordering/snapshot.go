@@ -13,21 +13,27 @@ import (
 // Snapshot captures the machine. The function that it returns may be called
 // later, from any goroutine. The soft state is left out: it follows from the rest.
 func (m *Machine) Snapshot() func(io.Writer) error {
-	anchor, tail, open := m.anchor.clone(), slices.Clone(m.tail), m.open.Ops()
-	dropped, declined := m.dropped.History(), m.declined.History()
-	known, seen, revision := m.known, m.seen, m.revision
+	anchor := m.anchor.clone()
+	tail := slices.Clone(m.tail)
+	open := m.open.Ops()
+	dropped := m.dropped.History()
+	declined := m.declined.History()
+	marks := m.marks
+	staged := m.staged
+	var unfinished *rebase
+	if m.rebase != nil {
+		unfinished = new(*m.rebase) // the elements of its lists never change
+	}
 	return func(out io.Writer) error {
 		return codec.Write(out, func(w *codec.Writer) {
 			anchor().Write(w)
-			w.Uint(uint64(known))
-			w.Uint(seen.Fork)
-			w.Uint(uint64(seen.Height))
-			w.Uint(revision)
 			w.Len(len(tail))
 			for _, b := range tail {
 				writeBatch(w, b.tx, b.forged)
+				w.Uint(uint64(b.postBy))
 			}
 			w.Bytes(open)
+			marks.write(w)
 			w.Len(len(dropped))
 			for _, d := range dropped {
 				w.Fixed(d.Key[:])
@@ -40,6 +46,14 @@ func (m *Machine) Snapshot() func(io.Writer) error {
 				w.Uint(d.Key.number)
 				w.Bytes([]byte(d.Value))
 			}
+			w.Len(len(staged))
+			for _, piece := range staged {
+				w.Bytes(piece)
+			}
+			writeBool(w, unfinished != nil)
+			if unfinished != nil {
+				unfinished.write(w)
+			}
 		})
 	}
 }
@@ -48,15 +62,18 @@ func (m *Machine) Snapshot() func(io.Writer) error {
 func (m *Machine) Restore(in io.Reader) error {
 	return codec.Read(in, func(r *codec.Reader) {
 		anchor := settlement.ReadCheckpoint(r, m.genesis)
-		m.known, m.seen, m.revision = r.Height(), Tip{r.Uint(), r.Height()}, r.Uint()
 		if !r.OK() {
 			return
 		}
+		m.rebase = nil
+		m.staged = nil
 		m.forgetFailures()
 		m.startFrom(anchor)
 		for range r.Each {
-			if b := readBatch(r, m.genesis.Chain); r.OK() {
-				m.replay(b.Tx, b.Forged, m.record)
+			tx, forged := readBatch(r, m.genesis.Chain)
+			postBy := r.Height()
+			if r.OK() {
+				m.replay(tx, forged, postBy)
 			}
 		}
 		open := protocol.Ops(r.Bytes())
@@ -64,13 +81,73 @@ func (m *Machine) Restore(in io.Reader) error {
 		for _, op := range open.All() {
 			m.open.Add(op)
 		}
+		m.marks = readMarks(r)
 		for range r.Each {
 			m.dropped.Push(r.Hash(), drop{protocol.Code(r.Bytes()), r.Uint()})
 		}
 		for range r.Each {
 			m.declined.Push(attempt{r.Hash(), r.Uint()}, protocol.Code(r.Bytes()))
 		}
+		for range r.Each {
+			m.staged = append(m.staged, r.Bytes())
+		}
+		if readBool(r) {
+			m.rebase = readRebase(r)
+		}
 	})
+}
+
+func (k *marks) write(w *codec.Writer) {
+	w.Uint(uint64(k.known.Through))
+	w.Uint(uint64(k.known.Next))
+	k.seen.write(w)
+	w.Uint(k.revision)
+	w.Uint(uint64(k.heldUntil))
+	w.Uint(uint64(k.inheritedPostBy))
+}
+
+func readMarks(r *codec.Reader) marks {
+	return marks{
+		known:           Cursor{Through: r.Height(), Next: protocol.QueueIndex(r.Uint())},
+		seen:            readTip(r),
+		revision:        r.Uint(),
+		heldUntil:       r.Height(),
+		inheritedPostBy: r.Height(),
+	}
+}
+
+func (b *rebase) write(w *codec.Writer) {
+	w.Uint(uint64(b.clock))
+	w.Uint(b.instead)
+	writeBool(w, b.rerunning)
+	w.Len(len(b.abandoned))
+	for _, old := range b.abandoned {
+		w.Bytes(old.ops)
+		w.Len(len(old.failed))
+		for _, place := range old.failed {
+			w.Len(place)
+		}
+	}
+	w.Len(len(b.undone))
+	for i := range b.undone { // their positions no longer mean anything
+		w.Fixed(b.undone[i].id[:])
+		w.Uint(uint64(b.undone[i].index))
+	}
+}
+
+func readRebase(r *codec.Reader) *rebase {
+	b := &rebase{clock: r.Height(), instead: r.Uint(), rerunning: readBool(r)}
+	for range r.Each {
+		old := abandoned{ops: r.Bytes()}
+		for range r.Each {
+			old.failed = append(old.failed, int(r.Uint()))
+		}
+		b.abandoned = append(b.abandoned, old)
+	}
+	for range r.Each {
+		b.undone = append(b.undone, forced{id: r.Hash(), index: protocol.QueueIndex(r.Uint())})
+	}
+	return b
 }
 
 func writeBatch(w *codec.Writer, tx *protocol.Tx, forged []bool) {
@@ -87,20 +164,20 @@ func writeBatch(w *codec.Writer, tx *protocol.Tx, forged []bool) {
 	}
 }
 
-func readBatch(r *codec.Reader, chain protocol.Hash) Adopted {
-	b := Adopted{Tx: r.Tx(chain)}
-	if r.OK() && b.Tx.Batch == nil {
+func readBatch(r *codec.Reader, chain protocol.Hash) (tx *protocol.Tx, forged []bool) {
+	tx = r.Tx(chain)
+	if r.OK() && tx.Batch == nil {
 		r.Fail(errors.New("a batch was expected"))
 	}
 	for range r.Each {
-		if b.Forged == nil {
-			b.Forged = make([]bool, b.Tx.Batch.Shape.Requests)
+		if forged == nil {
+			forged = make([]bool, tx.Batch.Shape.Requests)
 		}
-		if i := r.Uint(); i < uint64(len(b.Forged)) {
-			b.Forged[i] = true
+		if i := r.Uint(); i < uint64(len(forged)) {
+			forged[i] = true
 		} else {
 			r.Fail(errors.New("a forgery lies outside its batch"))
 		}
 	}
-	return b
+	return tx, forged
 }

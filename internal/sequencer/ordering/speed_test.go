@@ -62,9 +62,12 @@ func BenchmarkRebase(b *testing.B) {
 		c.Apply(c.command())
 	}
 	for b.Loop() {
-		rebase := ordering.Rebase{Plan: ordering.Plan{Revision: c.Outlook().Revision}}
-		if err := c.Apply(rebase.Encode()); err != nil {
-			b.Fatal(err)
+		var next ordering.Command = new(ordering.Rewind)
+		for rebasing := true; rebasing; rebasing = c.Outlook().Rebasing {
+			if err := c.Apply(ordering.Encode(c.Outlook().Revision, ordering.Tip{}, next)); err != nil {
+				b.Fatal(err)
+			}
+			next = &ordering.Rerun{Limit: 16 << 10}
 		}
 	}
 }

@@ -87,19 +87,36 @@ func (c *baseClient) Block(ctx context.Context, height protocol.Height) (*protoc
 	})
 }
 
-// Queue asks for small pages, so that even a few entries take several.
-func (c *baseClient) Queue(ctx context.Context, from, to protocol.Height, _ int) ([]protocol.Entry, protocol.Height, error) {
-	page, err := read(ctx, c, to, func(n *baseNode) (*kestrelv1.GetQueueResponse, error) {
-		return n.inline.Queue(from, to, pick(c.world, 1, 4, 100))
-	})
-	if err != nil {
-		return nil, 0, err
+// SubscribeQueue polls as Subscribe does, for pages so small that they split blocks.
+func (c *baseClient) SubscribeQueue(ctx context.Context, from protocol.Height, next protocol.QueueIndex, handle client.QueueHandler) error {
+	for {
+		askFrom, askNext := from, next // a call that has timed out may still be served
+		pages, err := read(ctx, c, current, func(n *baseNode) ([]*kestrelv1.SubscribeQueueResponse, error) {
+			return n.inline.QueuePages(askFrom, askNext, pick(c.world, 1, 4, 100, 100))
+		})
+		if err != nil {
+			return err
+		}
+		caughtUp := true
+		for _, page := range pages {
+			entries, err := protocol.DecodeEntries(page.Entries)
+			c.must(err)
+			c.require(len(entries) == 0 || protocol.QueueIndex(page.FirstIndex) == next, "P8: entry %d is sent in place of %d", page.FirstIndex, next)
+			from = protocol.Height(page.ThroughHeight) + 1
+			next += protocol.QueueIndex(len(entries))
+			caughtUp = caughtUp && len(entries) == 0
+			err = handle(entries, from-1)
+			if err != nil {
+				return err
+			}
+		}
+		if caughtUp {
+			c.sleep(pollPause)
+		}
 	}
-	entries, err := protocol.DecodeEntries(page.Entries)
-	return entries, protocol.Height(page.ToHeight), err
 }
 
-func (c *baseClient) Checkpoint(ctx context.Context) ([]byte, error) {
+func (c *baseClient) CheckpointWithoutQueue(ctx context.Context) ([]byte, error) {
 	c.reach("checkpoint fetched")
 	return read(ctx, c, current, func(n *baseNode) ([]byte, error) { return n.inline.Checkpoint(), nil })
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/replica/wire"
 	"github.com/kestrel-transit/kestrel/internal/sequencer"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
-	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 const (
@@ -33,29 +32,36 @@ func newSequencerNode(m *member) *sequencerNode {
 }
 
 func (n *sequencerNode) begin() replica.Machine {
-	config := sequencer.Config{Genesis: n.genesis, Signer: n.signer, Conduct: n.censor}
-	n.inline = sequencer.NewInline(config, n.member, n.newClient(), slog.New(rebaseLog{silent.Handler(), n}), func(err error) {
+	// Small limits make a few entries take many steps, between any two of which a fault may come.
+	config := sequencer.Config{
+		Genesis: n.genesis, Signer: n.signer, Conduct: n.censor,
+		StepEntries: pick(n.world, 2, 8, 0), CheckpointAfter: pick[uint64](n.world, 1, 0),
+	}
+	nap := func() { n.sleep(retryPause) }
+	n.inline = sequencer.NewInline(config, n.member, n.newClient(), slog.New(rebaseLog{silent.Handler(), n}), nap, func(err error) {
 		n.must(fmt.Errorf("P6: %s halts: %w", n.name, err))
 	})
 	n.spawn(func() { n.must(n.inline.WatchBase(context.Background())) })
+	n.spawn(func() { n.inline.WatchQueue(context.Background()) })
 	n.spawn(n.steward)
 	return n.inline
 }
 
-// steward does a round for each new tip or term, and again after one that fails.
+// steward looks for work every little while.
 func (n *sequencerNode) steward() {
-	var doneTip *protocol.Header
-	for doneTerm := uint64(0); ; n.sleep(retryPause) {
-		tip, status := n.inline.Tip(), n.Status()
-		if !status.Leading || tip == nil || tip == doneTip && status.Term == doneTerm {
+	for ; ; n.sleep(retryPause) {
+		status := n.Status()
+		if !status.Leading || n.inline.Tip() == nil {
 			continue
 		}
 		ctx := whileLeading{context.Background(), n, status.Term, n.now + roundTime}
-		if err := n.inline.Round(ctx, status.Term, tip); err != nil {
-			n.tell("%s fails a round at block %d: %v", n.name, tip.Height, err)
-			continue
+		if n.inline.Machine().Outlook().Rebasing {
+			n.reach("rebase resumed")
 		}
-		doneTip, doneTerm = tip, status.Term
+		err := n.inline.Round(ctx, status.Term)
+		if err != nil {
+			n.tell("%s fails a round at block %d: %v", n.name, n.inline.Tip().Height, err)
+		}
 	}
 }
 
@@ -79,9 +85,11 @@ func (n *sequencerNode) applied(index uint64, result any, first bool) uint32 {
 	if verdicts, tap := result.(ordering.Verdicts); tap && first {
 		n.excuseTappedAgain(machine, verdicts)
 	} else if first {
-		clock := machine.Outlook().Clock
-		n.require(clock <= n.params.Eligible(n.fork.height()), "P2: %s has softly processed the queue up to block %d", n.name, clock)
-		n.checkConfirmations(machine)
+		outlook := machine.Outlook()
+		n.require(outlook.Clock <= n.params.Eligible(n.fork.height()), "P2: %s has softly processed the queue up to block %d", n.name, outlook.Clock)
+		if !outlook.Rebasing { // until it ends, the machine answers no question
+			n.checkConfirmations(machine)
+		}
 	}
 	state := bytes.NewBuffer(fmt.Append(nil, result))
 	if index%compareEvery == 0 {
@@ -102,7 +110,7 @@ type rebaseLog struct {
 	node *sequencerNode
 }
 
-func (rebaseLog) Enabled(context.Context, slog.Level) bool { return true }
+func (rebaseLog) Enabled(_ context.Context, level slog.Level) bool { return level > slog.LevelDebug }
 
 func (l rebaseLog) Handle(_ context.Context, record slog.Record) error {
 	line := record.Message

@@ -25,7 +25,7 @@ var (
 // rare is what the runs must reach between them, or their passing would mean little.
 var rare = []string{
 	"run at the real depths", "confirmed", "confirmed again", "confirmation dropped", "drop made certain", "confirmation held to its position",
-	"ambush", "rebase: stale", "rebase: diverged", "checkpoint fetched", "all sequencer disks lost",
+	"ambush", "rebase: stale", "rebase: diverged", "rebase resumed", "checkpoint fetched", "all sequencer disks lost",
 	"reorg", "fallback mined", "last-call mined", "claim paid", "censorship",
 	"snapshot sent to a base", "snapshot sent to a sequencer", "old block filled in", "held back by a floor",
 	"old disk of a base", "empty disk of a base", "old disk of a sequencer", "empty disk of a sequencer",

@@ -43,6 +43,9 @@ const (
 	BaseServiceGetBlockProcedure = "/kestrel.v1.BaseService/GetBlock"
 	// BaseServiceGetQueueProcedure is the fully-qualified name of the BaseService's GetQueue RPC.
 	BaseServiceGetQueueProcedure = "/kestrel.v1.BaseService/GetQueue"
+	// BaseServiceSubscribeQueueProcedure is the fully-qualified name of the BaseService's
+	// SubscribeQueue RPC.
+	BaseServiceSubscribeQueueProcedure = "/kestrel.v1.BaseService/SubscribeQueue"
 	// BaseServiceGetBaseAccountsProcedure is the fully-qualified name of the BaseService's
 	// GetBaseAccounts RPC.
 	BaseServiceGetBaseAccountsProcedure = "/kestrel.v1.BaseService/GetBaseAccounts"
@@ -82,6 +85,9 @@ type BaseServiceClient interface {
 	GetBlock(context.Context, *GetBlockRequest) (*GetBlockResponse, error)
 	// GetQueue returns the queue entries of a range of blocks.
 	GetQueue(context.Context, *GetQueueRequest) (*GetQueueResponse, error)
+	// SubscribeQueue streams the queue's entries, once no reorg can reach their blocks.
+	// It has no end. A node that has nothing new sends an empty page twice a second.
+	SubscribeQueue(context.Context, *SubscribeQueueRequest) (*connect.ServerStreamForClient[SubscribeQueueResponse], error)
 	// GetBaseAccounts returns base balances at the tip.
 	GetBaseAccounts(context.Context, *GetBaseAccountsRequest) (*GetBaseAccountsResponse, error)
 	// FindRequest says which block holds a transfer, deposit or forced request.
@@ -154,6 +160,12 @@ func NewBaseServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			baseURL+BaseServiceGetQueueProcedure,
 			connect.WithSchema(baseServiceMethods.ByName("GetQueue")),
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		subscribeQueue: connect.NewClient[SubscribeQueueRequest, SubscribeQueueResponse](
+			httpClient,
+			baseURL+BaseServiceSubscribeQueueProcedure,
+			connect.WithSchema(baseServiceMethods.ByName("SubscribeQueue")),
 			connect.WithClientOptions(opts...),
 		),
 		getBaseAccounts: connect.NewClient[GetBaseAccountsRequest, GetBaseAccountsResponse](
@@ -239,6 +251,7 @@ type baseServiceClient struct {
 	getCheckpoint    *connect.Client[GetCheckpointRequest, GetCheckpointResponse]
 	getBlock         *connect.Client[GetBlockRequest, GetBlockResponse]
 	getQueue         *connect.Client[GetQueueRequest, GetQueueResponse]
+	subscribeQueue   *connect.Client[SubscribeQueueRequest, SubscribeQueueResponse]
 	getBaseAccounts  *connect.Client[GetBaseAccountsRequest, GetBaseAccountsResponse]
 	findRequest      *connect.Client[FindRequestRequest, FindRequestResponse]
 	getPayouts       *connect.Client[GetPayoutsRequest, GetPayoutsResponse]
@@ -287,6 +300,11 @@ func (c *baseServiceClient) GetQueue(ctx context.Context, req *GetQueueRequest) 
 		return response.Msg, err
 	}
 	return nil, err
+}
+
+// SubscribeQueue calls kestrel.v1.BaseService.SubscribeQueue.
+func (c *baseServiceClient) SubscribeQueue(ctx context.Context, req *SubscribeQueueRequest) (*connect.ServerStreamForClient[SubscribeQueueResponse], error) {
+	return c.subscribeQueue.CallServerStream(ctx, connect.NewRequest(req))
 }
 
 // GetBaseAccounts calls kestrel.v1.BaseService.GetBaseAccounts.
@@ -397,6 +415,9 @@ type BaseServiceHandler interface {
 	GetBlock(context.Context, *GetBlockRequest) (*GetBlockResponse, error)
 	// GetQueue returns the queue entries of a range of blocks.
 	GetQueue(context.Context, *GetQueueRequest) (*GetQueueResponse, error)
+	// SubscribeQueue streams the queue's entries, once no reorg can reach their blocks.
+	// It has no end. A node that has nothing new sends an empty page twice a second.
+	SubscribeQueue(context.Context, *SubscribeQueueRequest, *connect.ServerStream[SubscribeQueueResponse]) error
 	// GetBaseAccounts returns base balances at the tip.
 	GetBaseAccounts(context.Context, *GetBaseAccountsRequest) (*GetBaseAccountsResponse, error)
 	// FindRequest says which block holds a transfer, deposit or forced request.
@@ -465,6 +486,12 @@ func NewBaseServiceHandler(svc BaseServiceHandler, opts ...connect.HandlerOption
 		svc.GetQueue,
 		connect.WithSchema(baseServiceMethods.ByName("GetQueue")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	baseServiceSubscribeQueueHandler := connect.NewServerStreamHandlerSimple(
+		BaseServiceSubscribeQueueProcedure,
+		svc.SubscribeQueue,
+		connect.WithSchema(baseServiceMethods.ByName("SubscribeQueue")),
 		connect.WithHandlerOptions(opts...),
 	)
 	baseServiceGetBaseAccountsHandler := connect.NewUnaryHandlerSimple(
@@ -552,6 +579,8 @@ func NewBaseServiceHandler(svc BaseServiceHandler, opts ...connect.HandlerOption
 			baseServiceGetBlockHandler.ServeHTTP(w, r)
 		case BaseServiceGetQueueProcedure:
 			baseServiceGetQueueHandler.ServeHTTP(w, r)
+		case BaseServiceSubscribeQueueProcedure:
+			baseServiceSubscribeQueueHandler.ServeHTTP(w, r)
 		case BaseServiceGetBaseAccountsProcedure:
 			baseServiceGetBaseAccountsHandler.ServeHTTP(w, r)
 		case BaseServiceFindRequestProcedure:
@@ -601,6 +630,10 @@ func (UnimplementedBaseServiceHandler) GetBlock(context.Context, *GetBlockReques
 
 func (UnimplementedBaseServiceHandler) GetQueue(context.Context, *GetQueueRequest) (*GetQueueResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.BaseService.GetQueue is not implemented"))
+}
+
+func (UnimplementedBaseServiceHandler) SubscribeQueue(context.Context, *SubscribeQueueRequest, *connect.ServerStream[SubscribeQueueResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.BaseService.SubscribeQueue is not implemented"))
 }
 
 func (UnimplementedBaseServiceHandler) GetBaseAccounts(context.Context, *GetBaseAccountsRequest) (*GetBaseAccountsResponse, error) {

@@ -250,7 +250,9 @@ func (x *GetGenesisResponse) GetChunk() []byte {
 }
 
 type GetCheckpointRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Leave out the waiting entries, which are those above the checkpoint's clock.
+	WithoutQueue  bool `protobuf:"varint,1,opt,name=without_queue,json=withoutQueue,proto3" json:"without_queue,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -283,6 +285,13 @@ func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*GetCheckpointRequest) Descriptor() ([]byte, []int) {
 	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *GetCheckpointRequest) GetWithoutQueue() bool {
+	if x != nil {
+		return x.WithoutQueue
+	}
+	return false
 }
 
 type GetCheckpointResponse struct {
@@ -545,6 +554,118 @@ func (x *GetQueueResponse) GetToHeight() uint64 {
 	return 0
 }
 
+type SubscribeQueueRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FromHeight    uint64                 `protobuf:"varint,1,opt,name=from_height,json=fromHeight,proto3" json:"from_height,omitempty"`
+	FromIndex     uint64                 `protobuf:"varint,2,opt,name=from_index,json=fromIndex,proto3" json:"from_index,omitempty"` // leave out the entries before this one, to resume inside a block
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SubscribeQueueRequest) Reset() {
+	*x = SubscribeQueueRequest{}
+	mi := &file_kestrel_v1_base_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubscribeQueueRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubscribeQueueRequest) ProtoMessage() {}
+
+func (x *SubscribeQueueRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_base_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubscribeQueueRequest.ProtoReflect.Descriptor instead.
+func (*SubscribeQueueRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *SubscribeQueueRequest) GetFromHeight() uint64 {
+	if x != nil {
+		return x.FromHeight
+	}
+	return 0
+}
+
+func (x *SubscribeQueueRequest) GetFromIndex() uint64 {
+	if x != nil {
+		return x.FromIndex
+	}
+	return 0
+}
+
+type SubscribeQueueResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Entries       []byte                 `protobuf:"bytes,1,opt,name=entries,proto3" json:"entries,omitempty"`                                   // as in GetQueueResponse; at most 8,192, so a block may take several pages
+	FirstIndex    uint64                 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`          // in the queue, of the first of them
+	ThroughHeight uint64                 `protobuf:"varint,3,opt,name=through_height,json=throughHeight,proto3" json:"through_height,omitempty"` // the last block whose entries have all been sent or left out
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SubscribeQueueResponse) Reset() {
+	*x = SubscribeQueueResponse{}
+	mi := &file_kestrel_v1_base_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubscribeQueueResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubscribeQueueResponse) ProtoMessage() {}
+
+func (x *SubscribeQueueResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_base_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubscribeQueueResponse.ProtoReflect.Descriptor instead.
+func (*SubscribeQueueResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *SubscribeQueueResponse) GetEntries() []byte {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *SubscribeQueueResponse) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *SubscribeQueueResponse) GetThroughHeight() uint64 {
+	if x != nil {
+		return x.ThroughHeight
+	}
+	return 0
+}
+
 type GetBaseAccountsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Keys          []string               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
@@ -554,7 +675,7 @@ type GetBaseAccountsRequest struct {
 
 func (x *GetBaseAccountsRequest) Reset() {
 	*x = GetBaseAccountsRequest{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[10]
+	mi := &file_kestrel_v1_base_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +687,7 @@ func (x *GetBaseAccountsRequest) String() string {
 func (*GetBaseAccountsRequest) ProtoMessage() {}
 
 func (x *GetBaseAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[10]
+	mi := &file_kestrel_v1_base_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +700,7 @@ func (x *GetBaseAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBaseAccountsRequest.ProtoReflect.Descriptor instead.
 func (*GetBaseAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{10}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetBaseAccountsRequest) GetKeys() []string {
@@ -599,7 +720,7 @@ type GetBaseAccountsResponse struct {
 
 func (x *GetBaseAccountsResponse) Reset() {
 	*x = GetBaseAccountsResponse{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[11]
+	mi := &file_kestrel_v1_base_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -611,7 +732,7 @@ func (x *GetBaseAccountsResponse) String() string {
 func (*GetBaseAccountsResponse) ProtoMessage() {}
 
 func (x *GetBaseAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[11]
+	mi := &file_kestrel_v1_base_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -624,7 +745,7 @@ func (x *GetBaseAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBaseAccountsResponse.ProtoReflect.Descriptor instead.
 func (*GetBaseAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{11}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetBaseAccountsResponse) GetHeight() uint64 {
@@ -652,7 +773,7 @@ type BaseAccount struct {
 
 func (x *BaseAccount) Reset() {
 	*x = BaseAccount{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[12]
+	mi := &file_kestrel_v1_base_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +785,7 @@ func (x *BaseAccount) String() string {
 func (*BaseAccount) ProtoMessage() {}
 
 func (x *BaseAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[12]
+	mi := &file_kestrel_v1_base_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +798,7 @@ func (x *BaseAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BaseAccount.ProtoReflect.Descriptor instead.
 func (*BaseAccount) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{12}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BaseAccount) GetBalance() uint64 {
@@ -710,7 +831,7 @@ type FindRequestRequest struct {
 
 func (x *FindRequestRequest) Reset() {
 	*x = FindRequestRequest{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[13]
+	mi := &file_kestrel_v1_base_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +843,7 @@ func (x *FindRequestRequest) String() string {
 func (*FindRequestRequest) ProtoMessage() {}
 
 func (x *FindRequestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[13]
+	mi := &file_kestrel_v1_base_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +856,7 @@ func (x *FindRequestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindRequestRequest.ProtoReflect.Descriptor instead.
 func (*FindRequestRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{13}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FindRequestRequest) GetId() string {
@@ -755,7 +876,7 @@ type FindRequestResponse struct {
 
 func (x *FindRequestResponse) Reset() {
 	*x = FindRequestResponse{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[14]
+	mi := &file_kestrel_v1_base_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +888,7 @@ func (x *FindRequestResponse) String() string {
 func (*FindRequestResponse) ProtoMessage() {}
 
 func (x *FindRequestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[14]
+	mi := &file_kestrel_v1_base_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +901,7 @@ func (x *FindRequestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindRequestResponse.ProtoReflect.Descriptor instead.
 func (*FindRequestResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{14}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FindRequestResponse) GetHeight() uint64 {
@@ -806,7 +927,7 @@ type GetPayoutsRequest struct {
 
 func (x *GetPayoutsRequest) Reset() {
 	*x = GetPayoutsRequest{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[15]
+	mi := &file_kestrel_v1_base_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +939,7 @@ func (x *GetPayoutsRequest) String() string {
 func (*GetPayoutsRequest) ProtoMessage() {}
 
 func (x *GetPayoutsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[15]
+	mi := &file_kestrel_v1_base_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +952,7 @@ func (x *GetPayoutsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPayoutsRequest.ProtoReflect.Descriptor instead.
 func (*GetPayoutsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{15}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetPayoutsRequest) GetBurnIndexes() []uint64 {
@@ -850,7 +971,7 @@ type GetPayoutsResponse struct {
 
 func (x *GetPayoutsResponse) Reset() {
 	*x = GetPayoutsResponse{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[16]
+	mi := &file_kestrel_v1_base_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -862,7 +983,7 @@ func (x *GetPayoutsResponse) String() string {
 func (*GetPayoutsResponse) ProtoMessage() {}
 
 func (x *GetPayoutsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[16]
+	mi := &file_kestrel_v1_base_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -875,7 +996,7 @@ func (x *GetPayoutsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPayoutsResponse.ProtoReflect.Descriptor instead.
 func (*GetPayoutsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{16}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetPayoutsResponse) GetHeights() []uint64 {
@@ -894,7 +1015,7 @@ type GetExitRequest struct {
 
 func (x *GetExitRequest) Reset() {
 	*x = GetExitRequest{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[17]
+	mi := &file_kestrel_v1_base_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +1027,7 @@ func (x *GetExitRequest) String() string {
 func (*GetExitRequest) ProtoMessage() {}
 
 func (x *GetExitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[17]
+	mi := &file_kestrel_v1_base_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +1040,7 @@ func (x *GetExitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetExitRequest.ProtoReflect.Descriptor instead.
 func (*GetExitRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{17}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetExitRequest) GetKey() string {
@@ -944,7 +1065,7 @@ type GetExitResponse struct {
 
 func (x *GetExitResponse) Reset() {
 	*x = GetExitResponse{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[18]
+	mi := &file_kestrel_v1_base_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1077,7 @@ func (x *GetExitResponse) String() string {
 func (*GetExitResponse) ProtoMessage() {}
 
 func (x *GetExitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[18]
+	mi := &file_kestrel_v1_base_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1090,7 @@ func (x *GetExitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetExitResponse.ProtoReflect.Descriptor instead.
 func (*GetExitResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{18}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetExitResponse) GetTip() *Header {
@@ -1033,7 +1154,7 @@ type FinalBurn struct {
 
 func (x *FinalBurn) Reset() {
 	*x = FinalBurn{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[19]
+	mi := &file_kestrel_v1_base_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1166,7 @@ func (x *FinalBurn) String() string {
 func (*FinalBurn) ProtoMessage() {}
 
 func (x *FinalBurn) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[19]
+	mi := &file_kestrel_v1_base_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1179,7 @@ func (x *FinalBurn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalBurn.ProtoReflect.Descriptor instead.
 func (*FinalBurn) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{19}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FinalBurn) GetClaim() []byte {
@@ -1084,7 +1205,7 @@ type GetRollupAccountRequest struct {
 
 func (x *GetRollupAccountRequest) Reset() {
 	*x = GetRollupAccountRequest{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[20]
+	mi := &file_kestrel_v1_base_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1217,7 @@ func (x *GetRollupAccountRequest) String() string {
 func (*GetRollupAccountRequest) ProtoMessage() {}
 
 func (x *GetRollupAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[20]
+	mi := &file_kestrel_v1_base_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1230,7 @@ func (x *GetRollupAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRollupAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetRollupAccountRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{20}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetRollupAccountRequest) GetKey() string {
@@ -1136,7 +1257,7 @@ type GetRollupAccountResponse struct {
 
 func (x *GetRollupAccountResponse) Reset() {
 	*x = GetRollupAccountResponse{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[21]
+	mi := &file_kestrel_v1_base_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1269,7 @@ func (x *GetRollupAccountResponse) String() string {
 func (*GetRollupAccountResponse) ProtoMessage() {}
 
 func (x *GetRollupAccountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[21]
+	mi := &file_kestrel_v1_base_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1282,7 @@ func (x *GetRollupAccountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRollupAccountResponse.ProtoReflect.Descriptor instead.
 func (*GetRollupAccountResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{21}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetRollupAccountResponse) GetHeight() uint64 {
@@ -1224,7 +1345,7 @@ type GetBurnsRequest struct {
 
 func (x *GetBurnsRequest) Reset() {
 	*x = GetBurnsRequest{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[22]
+	mi := &file_kestrel_v1_base_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1357,7 @@ func (x *GetBurnsRequest) String() string {
 func (*GetBurnsRequest) ProtoMessage() {}
 
 func (x *GetBurnsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[22]
+	mi := &file_kestrel_v1_base_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1370,7 @@ func (x *GetBurnsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBurnsRequest.ProtoReflect.Descriptor instead.
 func (*GetBurnsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{22}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetBurnsRequest) GetRecipient() string {
@@ -1284,7 +1405,7 @@ type GetBurnsResponse struct {
 
 func (x *GetBurnsResponse) Reset() {
 	*x = GetBurnsResponse{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[23]
+	mi := &file_kestrel_v1_base_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1417,7 @@ func (x *GetBurnsResponse) String() string {
 func (*GetBurnsResponse) ProtoMessage() {}
 
 func (x *GetBurnsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[23]
+	mi := &file_kestrel_v1_base_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1430,7 @@ func (x *GetBurnsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBurnsResponse.ProtoReflect.Descriptor instead.
 func (*GetBurnsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{23}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetBurnsResponse) GetTip() *Header {
@@ -1343,7 +1464,7 @@ type GetBurnLogRequest struct {
 
 func (x *GetBurnLogRequest) Reset() {
 	*x = GetBurnLogRequest{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[24]
+	mi := &file_kestrel_v1_base_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1355,7 +1476,7 @@ func (x *GetBurnLogRequest) String() string {
 func (*GetBurnLogRequest) ProtoMessage() {}
 
 func (x *GetBurnLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[24]
+	mi := &file_kestrel_v1_base_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1368,7 +1489,7 @@ func (x *GetBurnLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBurnLogRequest.ProtoReflect.Descriptor instead.
 func (*GetBurnLogRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{24}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetBurnLogRequest) GetFromIndex() uint64 {
@@ -1394,7 +1515,7 @@ type GetBurnLogResponse struct {
 
 func (x *GetBurnLogResponse) Reset() {
 	*x = GetBurnLogResponse{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[25]
+	mi := &file_kestrel_v1_base_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1527,7 @@ func (x *GetBurnLogResponse) String() string {
 func (*GetBurnLogResponse) ProtoMessage() {}
 
 func (x *GetBurnLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[25]
+	mi := &file_kestrel_v1_base_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +1540,7 @@ func (x *GetBurnLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBurnLogResponse.ProtoReflect.Descriptor instead.
 func (*GetBurnLogResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{25}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetBurnLogResponse) GetBurns() []byte {
@@ -1443,7 +1564,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[26]
+	mi := &file_kestrel_v1_base_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1455,7 +1576,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[26]
+	mi := &file_kestrel_v1_base_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1468,7 +1589,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{26}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SubmitRequest) GetTransactions() [][]byte {
@@ -1508,7 +1629,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[27]
+	mi := &file_kestrel_v1_base_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1641,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[27]
+	mi := &file_kestrel_v1_base_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1654,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{27}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SubmitResponse) GetResults() []*SubmitResult {
@@ -1555,7 +1676,7 @@ type SubmitResult struct {
 
 func (x *SubmitResult) Reset() {
 	*x = SubmitResult{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[28]
+	mi := &file_kestrel_v1_base_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1567,7 +1688,7 @@ func (x *SubmitResult) String() string {
 func (*SubmitResult) ProtoMessage() {}
 
 func (x *SubmitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[28]
+	mi := &file_kestrel_v1_base_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1580,7 +1701,7 @@ func (x *SubmitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResult.ProtoReflect.Descriptor instead.
 func (*SubmitResult) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{28}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SubmitResult) GetId() string {
@@ -1626,7 +1747,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[29]
+	mi := &file_kestrel_v1_base_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1638,7 +1759,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[29]
+	mi := &file_kestrel_v1_base_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1651,7 +1772,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{29}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SubscribeRequest) GetNextHeight() uint64 {
@@ -1692,7 +1813,7 @@ type SubscribeResponse struct {
 
 func (x *SubscribeResponse) Reset() {
 	*x = SubscribeResponse{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[30]
+	mi := &file_kestrel_v1_base_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1704,7 +1825,7 @@ func (x *SubscribeResponse) String() string {
 func (*SubscribeResponse) ProtoMessage() {}
 
 func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[30]
+	mi := &file_kestrel_v1_base_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1717,7 +1838,7 @@ func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{30}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SubscribeResponse) GetEvent() isSubscribeResponse_Event {
@@ -1785,7 +1906,7 @@ type ReorgRequest struct {
 
 func (x *ReorgRequest) Reset() {
 	*x = ReorgRequest{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[31]
+	mi := &file_kestrel_v1_base_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1797,7 +1918,7 @@ func (x *ReorgRequest) String() string {
 func (*ReorgRequest) ProtoMessage() {}
 
 func (x *ReorgRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[31]
+	mi := &file_kestrel_v1_base_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1810,7 +1931,7 @@ func (x *ReorgRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReorgRequest.ProtoReflect.Descriptor instead.
 func (*ReorgRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{31}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ReorgRequest) GetDepth() uint64 {
@@ -1875,7 +1996,7 @@ type ReorgResponse struct {
 
 func (x *ReorgResponse) Reset() {
 	*x = ReorgResponse{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[32]
+	mi := &file_kestrel_v1_base_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1887,7 +2008,7 @@ func (x *ReorgResponse) String() string {
 func (*ReorgResponse) ProtoMessage() {}
 
 func (x *ReorgResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[32]
+	mi := &file_kestrel_v1_base_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1900,7 +2021,7 @@ func (x *ReorgResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReorgResponse.ProtoReflect.Descriptor instead.
 func (*ReorgResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{32}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ReorgResponse) GetOldTip() *Header {
@@ -1949,7 +2070,7 @@ type HurryRequest struct {
 
 func (x *HurryRequest) Reset() {
 	*x = HurryRequest{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[33]
+	mi := &file_kestrel_v1_base_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1961,7 +2082,7 @@ func (x *HurryRequest) String() string {
 func (*HurryRequest) ProtoMessage() {}
 
 func (x *HurryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[33]
+	mi := &file_kestrel_v1_base_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1974,7 +2095,7 @@ func (x *HurryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HurryRequest.ProtoReflect.Descriptor instead.
 func (*HurryRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{33}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *HurryRequest) GetHeight() uint64 {
@@ -1993,7 +2114,7 @@ type HurryResponse struct {
 
 func (x *HurryResponse) Reset() {
 	*x = HurryResponse{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[34]
+	mi := &file_kestrel_v1_base_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2005,7 +2126,7 @@ func (x *HurryResponse) String() string {
 func (*HurryResponse) ProtoMessage() {}
 
 func (x *HurryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[34]
+	mi := &file_kestrel_v1_base_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2018,7 +2139,7 @@ func (x *HurryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HurryResponse.ProtoReflect.Descriptor instead.
 func (*HurryResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{34}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *HurryResponse) GetTipHeight() uint64 {
@@ -2041,8 +2162,9 @@ const file_kestrel_v1_base_proto_rawDesc = "" +
 	"\x03tip\x18\x03 \x01(\v2\x12.kestrel.v1.HeaderR\x03tip\"\x13\n" +
 	"\x11GetGenesisRequest\"*\n" +
 	"\x12GetGenesisResponse\x12\x14\n" +
-	"\x05chunk\x18\x01 \x01(\fR\x05chunk\"\x16\n" +
-	"\x14GetCheckpointRequest\"-\n" +
+	"\x05chunk\x18\x01 \x01(\fR\x05chunk\";\n" +
+	"\x14GetCheckpointRequest\x12#\n" +
+	"\rwithout_queue\x18\x01 \x01(\bR\fwithoutQueue\"-\n" +
 	"\x15GetCheckpointResponse\x12\x14\n" +
 	"\x05chunk\x18\x01 \x01(\fR\x05chunk\"J\n" +
 	"\x0fGetBlockRequest\x12\x16\n" +
@@ -2059,7 +2181,17 @@ const file_kestrel_v1_base_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\"I\n" +
 	"\x10GetQueueResponse\x12\x18\n" +
 	"\aentries\x18\x01 \x01(\fR\aentries\x12\x1b\n" +
-	"\tto_height\x18\x02 \x01(\x04R\btoHeight\",\n" +
+	"\tto_height\x18\x02 \x01(\x04R\btoHeight\"W\n" +
+	"\x15SubscribeQueueRequest\x12\x1f\n" +
+	"\vfrom_height\x18\x01 \x01(\x04R\n" +
+	"fromHeight\x12\x1d\n" +
+	"\n" +
+	"from_index\x18\x02 \x01(\x04R\tfromIndex\"z\n" +
+	"\x16SubscribeQueueResponse\x12\x18\n" +
+	"\aentries\x18\x01 \x01(\fR\aentries\x12\x1f\n" +
+	"\vfirst_index\x18\x02 \x01(\x04R\n" +
+	"firstIndex\x12%\n" +
+	"\x0ethrough_height\x18\x03 \x01(\x04R\rthroughHeight\",\n" +
 	"\x16GetBaseAccountsRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\"f\n" +
 	"\x17GetBaseAccountsResponse\x12\x16\n" +
@@ -2172,14 +2304,16 @@ const file_kestrel_v1_base_proto_rawDesc = "" +
 	"\x13ORPHANS_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eORPHANS_REMINE\x10\x01\x12\x13\n" +
 	"\x0fORPHANS_SHUFFLE\x10\x02\x12\x10\n" +
-	"\fORPHANS_DROP\x10\x032\xf4\t\n" +
+	"\fORPHANS_DROP\x10\x032\xcf\n" +
+	"\n" +
 	"\vBaseService\x12J\n" +
 	"\bGetChain\x12\x1b.kestrel.v1.GetChainRequest\x1a\x1c.kestrel.v1.GetChainResponse\"\x03\x90\x02\x01\x12M\n" +
 	"\n" +
 	"GetGenesis\x12\x1d.kestrel.v1.GetGenesisRequest\x1a\x1e.kestrel.v1.GetGenesisResponse0\x01\x12V\n" +
 	"\rGetCheckpoint\x12 .kestrel.v1.GetCheckpointRequest\x1a!.kestrel.v1.GetCheckpointResponse0\x01\x12J\n" +
 	"\bGetBlock\x12\x1b.kestrel.v1.GetBlockRequest\x1a\x1c.kestrel.v1.GetBlockResponse\"\x03\x90\x02\x01\x12J\n" +
-	"\bGetQueue\x12\x1b.kestrel.v1.GetQueueRequest\x1a\x1c.kestrel.v1.GetQueueResponse\"\x03\x90\x02\x01\x12_\n" +
+	"\bGetQueue\x12\x1b.kestrel.v1.GetQueueRequest\x1a\x1c.kestrel.v1.GetQueueResponse\"\x03\x90\x02\x01\x12Y\n" +
+	"\x0eSubscribeQueue\x12!.kestrel.v1.SubscribeQueueRequest\x1a\".kestrel.v1.SubscribeQueueResponse0\x01\x12_\n" +
 	"\x0fGetBaseAccounts\x12\".kestrel.v1.GetBaseAccountsRequest\x1a#.kestrel.v1.GetBaseAccountsResponse\"\x03\x90\x02\x01\x12S\n" +
 	"\vFindRequest\x12\x1e.kestrel.v1.FindRequestRequest\x1a\x1f.kestrel.v1.FindRequestResponse\"\x03\x90\x02\x01\x12P\n" +
 	"\n" +
@@ -2207,7 +2341,7 @@ func file_kestrel_v1_base_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_base_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_kestrel_v1_base_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_kestrel_v1_base_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_kestrel_v1_base_proto_goTypes = []any{
 	(Orphans)(0),                     // 0: kestrel.v1.Orphans
 	(*GetChainRequest)(nil),          // 1: kestrel.v1.GetChainRequest
@@ -2220,85 +2354,89 @@ var file_kestrel_v1_base_proto_goTypes = []any{
 	(*GetBlockResponse)(nil),         // 8: kestrel.v1.GetBlockResponse
 	(*GetQueueRequest)(nil),          // 9: kestrel.v1.GetQueueRequest
 	(*GetQueueResponse)(nil),         // 10: kestrel.v1.GetQueueResponse
-	(*GetBaseAccountsRequest)(nil),   // 11: kestrel.v1.GetBaseAccountsRequest
-	(*GetBaseAccountsResponse)(nil),  // 12: kestrel.v1.GetBaseAccountsResponse
-	(*BaseAccount)(nil),              // 13: kestrel.v1.BaseAccount
-	(*FindRequestRequest)(nil),       // 14: kestrel.v1.FindRequestRequest
-	(*FindRequestResponse)(nil),      // 15: kestrel.v1.FindRequestResponse
-	(*GetPayoutsRequest)(nil),        // 16: kestrel.v1.GetPayoutsRequest
-	(*GetPayoutsResponse)(nil),       // 17: kestrel.v1.GetPayoutsResponse
-	(*GetExitRequest)(nil),           // 18: kestrel.v1.GetExitRequest
-	(*GetExitResponse)(nil),          // 19: kestrel.v1.GetExitResponse
-	(*FinalBurn)(nil),                // 20: kestrel.v1.FinalBurn
-	(*GetRollupAccountRequest)(nil),  // 21: kestrel.v1.GetRollupAccountRequest
-	(*GetRollupAccountResponse)(nil), // 22: kestrel.v1.GetRollupAccountResponse
-	(*GetBurnsRequest)(nil),          // 23: kestrel.v1.GetBurnsRequest
-	(*GetBurnsResponse)(nil),         // 24: kestrel.v1.GetBurnsResponse
-	(*GetBurnLogRequest)(nil),        // 25: kestrel.v1.GetBurnLogRequest
-	(*GetBurnLogResponse)(nil),       // 26: kestrel.v1.GetBurnLogResponse
-	(*SubmitRequest)(nil),            // 27: kestrel.v1.SubmitRequest
-	(*SubmitResponse)(nil),           // 28: kestrel.v1.SubmitResponse
-	(*SubmitResult)(nil),             // 29: kestrel.v1.SubmitResult
-	(*SubscribeRequest)(nil),         // 30: kestrel.v1.SubscribeRequest
-	(*SubscribeResponse)(nil),        // 31: kestrel.v1.SubscribeResponse
-	(*ReorgRequest)(nil),             // 32: kestrel.v1.ReorgRequest
-	(*ReorgResponse)(nil),            // 33: kestrel.v1.ReorgResponse
-	(*HurryRequest)(nil),             // 34: kestrel.v1.HurryRequest
-	(*HurryResponse)(nil),            // 35: kestrel.v1.HurryResponse
-	(*Header)(nil),                   // 36: kestrel.v1.Header
-	(*Proof)(nil),                    // 37: kestrel.v1.Proof
-	(*Failure)(nil),                  // 38: kestrel.v1.Failure
+	(*SubscribeQueueRequest)(nil),    // 11: kestrel.v1.SubscribeQueueRequest
+	(*SubscribeQueueResponse)(nil),   // 12: kestrel.v1.SubscribeQueueResponse
+	(*GetBaseAccountsRequest)(nil),   // 13: kestrel.v1.GetBaseAccountsRequest
+	(*GetBaseAccountsResponse)(nil),  // 14: kestrel.v1.GetBaseAccountsResponse
+	(*BaseAccount)(nil),              // 15: kestrel.v1.BaseAccount
+	(*FindRequestRequest)(nil),       // 16: kestrel.v1.FindRequestRequest
+	(*FindRequestResponse)(nil),      // 17: kestrel.v1.FindRequestResponse
+	(*GetPayoutsRequest)(nil),        // 18: kestrel.v1.GetPayoutsRequest
+	(*GetPayoutsResponse)(nil),       // 19: kestrel.v1.GetPayoutsResponse
+	(*GetExitRequest)(nil),           // 20: kestrel.v1.GetExitRequest
+	(*GetExitResponse)(nil),          // 21: kestrel.v1.GetExitResponse
+	(*FinalBurn)(nil),                // 22: kestrel.v1.FinalBurn
+	(*GetRollupAccountRequest)(nil),  // 23: kestrel.v1.GetRollupAccountRequest
+	(*GetRollupAccountResponse)(nil), // 24: kestrel.v1.GetRollupAccountResponse
+	(*GetBurnsRequest)(nil),          // 25: kestrel.v1.GetBurnsRequest
+	(*GetBurnsResponse)(nil),         // 26: kestrel.v1.GetBurnsResponse
+	(*GetBurnLogRequest)(nil),        // 27: kestrel.v1.GetBurnLogRequest
+	(*GetBurnLogResponse)(nil),       // 28: kestrel.v1.GetBurnLogResponse
+	(*SubmitRequest)(nil),            // 29: kestrel.v1.SubmitRequest
+	(*SubmitResponse)(nil),           // 30: kestrel.v1.SubmitResponse
+	(*SubmitResult)(nil),             // 31: kestrel.v1.SubmitResult
+	(*SubscribeRequest)(nil),         // 32: kestrel.v1.SubscribeRequest
+	(*SubscribeResponse)(nil),        // 33: kestrel.v1.SubscribeResponse
+	(*ReorgRequest)(nil),             // 34: kestrel.v1.ReorgRequest
+	(*ReorgResponse)(nil),            // 35: kestrel.v1.ReorgResponse
+	(*HurryRequest)(nil),             // 36: kestrel.v1.HurryRequest
+	(*HurryResponse)(nil),            // 37: kestrel.v1.HurryResponse
+	(*Header)(nil),                   // 38: kestrel.v1.Header
+	(*Proof)(nil),                    // 39: kestrel.v1.Proof
+	(*Failure)(nil),                  // 40: kestrel.v1.Failure
 }
 var file_kestrel_v1_base_proto_depIdxs = []int32{
-	36, // 0: kestrel.v1.GetChainResponse.tip:type_name -> kestrel.v1.Header
-	36, // 1: kestrel.v1.GetBlockResponse.header:type_name -> kestrel.v1.Header
-	13, // 2: kestrel.v1.GetBaseAccountsResponse.accounts:type_name -> kestrel.v1.BaseAccount
-	36, // 3: kestrel.v1.GetExitResponse.tip:type_name -> kestrel.v1.Header
-	20, // 4: kestrel.v1.GetExitResponse.burns:type_name -> kestrel.v1.FinalBurn
-	37, // 5: kestrel.v1.GetRollupAccountResponse.proof:type_name -> kestrel.v1.Proof
-	36, // 6: kestrel.v1.GetBurnsResponse.tip:type_name -> kestrel.v1.Header
-	20, // 7: kestrel.v1.GetBurnsResponse.burns:type_name -> kestrel.v1.FinalBurn
-	29, // 8: kestrel.v1.SubmitResponse.results:type_name -> kestrel.v1.SubmitResult
-	38, // 9: kestrel.v1.SubmitResult.failure:type_name -> kestrel.v1.Failure
+	38, // 0: kestrel.v1.GetChainResponse.tip:type_name -> kestrel.v1.Header
+	38, // 1: kestrel.v1.GetBlockResponse.header:type_name -> kestrel.v1.Header
+	15, // 2: kestrel.v1.GetBaseAccountsResponse.accounts:type_name -> kestrel.v1.BaseAccount
+	38, // 3: kestrel.v1.GetExitResponse.tip:type_name -> kestrel.v1.Header
+	22, // 4: kestrel.v1.GetExitResponse.burns:type_name -> kestrel.v1.FinalBurn
+	39, // 5: kestrel.v1.GetRollupAccountResponse.proof:type_name -> kestrel.v1.Proof
+	38, // 6: kestrel.v1.GetBurnsResponse.tip:type_name -> kestrel.v1.Header
+	22, // 7: kestrel.v1.GetBurnsResponse.burns:type_name -> kestrel.v1.FinalBurn
+	31, // 8: kestrel.v1.SubmitResponse.results:type_name -> kestrel.v1.SubmitResult
+	40, // 9: kestrel.v1.SubmitResult.failure:type_name -> kestrel.v1.Failure
 	8,  // 10: kestrel.v1.SubscribeResponse.block:type_name -> kestrel.v1.GetBlockResponse
 	0,  // 11: kestrel.v1.ReorgRequest.orphans:type_name -> kestrel.v1.Orphans
-	36, // 12: kestrel.v1.ReorgResponse.old_tip:type_name -> kestrel.v1.Header
-	36, // 13: kestrel.v1.ReorgResponse.new_tip:type_name -> kestrel.v1.Header
-	36, // 14: kestrel.v1.ReorgResponse.removed:type_name -> kestrel.v1.Header
+	38, // 12: kestrel.v1.ReorgResponse.old_tip:type_name -> kestrel.v1.Header
+	38, // 13: kestrel.v1.ReorgResponse.new_tip:type_name -> kestrel.v1.Header
+	38, // 14: kestrel.v1.ReorgResponse.removed:type_name -> kestrel.v1.Header
 	1,  // 15: kestrel.v1.BaseService.GetChain:input_type -> kestrel.v1.GetChainRequest
 	3,  // 16: kestrel.v1.BaseService.GetGenesis:input_type -> kestrel.v1.GetGenesisRequest
 	5,  // 17: kestrel.v1.BaseService.GetCheckpoint:input_type -> kestrel.v1.GetCheckpointRequest
 	7,  // 18: kestrel.v1.BaseService.GetBlock:input_type -> kestrel.v1.GetBlockRequest
 	9,  // 19: kestrel.v1.BaseService.GetQueue:input_type -> kestrel.v1.GetQueueRequest
-	11, // 20: kestrel.v1.BaseService.GetBaseAccounts:input_type -> kestrel.v1.GetBaseAccountsRequest
-	14, // 21: kestrel.v1.BaseService.FindRequest:input_type -> kestrel.v1.FindRequestRequest
-	16, // 22: kestrel.v1.BaseService.GetPayouts:input_type -> kestrel.v1.GetPayoutsRequest
-	18, // 23: kestrel.v1.BaseService.GetExit:input_type -> kestrel.v1.GetExitRequest
-	21, // 24: kestrel.v1.BaseService.GetRollupAccount:input_type -> kestrel.v1.GetRollupAccountRequest
-	23, // 25: kestrel.v1.BaseService.GetBurns:input_type -> kestrel.v1.GetBurnsRequest
-	25, // 26: kestrel.v1.BaseService.GetBurnLog:input_type -> kestrel.v1.GetBurnLogRequest
-	27, // 27: kestrel.v1.BaseService.Submit:input_type -> kestrel.v1.SubmitRequest
-	30, // 28: kestrel.v1.BaseService.Subscribe:input_type -> kestrel.v1.SubscribeRequest
-	32, // 29: kestrel.v1.BaseService.Reorg:input_type -> kestrel.v1.ReorgRequest
-	34, // 30: kestrel.v1.BaseService.Hurry:input_type -> kestrel.v1.HurryRequest
-	2,  // 31: kestrel.v1.BaseService.GetChain:output_type -> kestrel.v1.GetChainResponse
-	4,  // 32: kestrel.v1.BaseService.GetGenesis:output_type -> kestrel.v1.GetGenesisResponse
-	6,  // 33: kestrel.v1.BaseService.GetCheckpoint:output_type -> kestrel.v1.GetCheckpointResponse
-	8,  // 34: kestrel.v1.BaseService.GetBlock:output_type -> kestrel.v1.GetBlockResponse
-	10, // 35: kestrel.v1.BaseService.GetQueue:output_type -> kestrel.v1.GetQueueResponse
-	12, // 36: kestrel.v1.BaseService.GetBaseAccounts:output_type -> kestrel.v1.GetBaseAccountsResponse
-	15, // 37: kestrel.v1.BaseService.FindRequest:output_type -> kestrel.v1.FindRequestResponse
-	17, // 38: kestrel.v1.BaseService.GetPayouts:output_type -> kestrel.v1.GetPayoutsResponse
-	19, // 39: kestrel.v1.BaseService.GetExit:output_type -> kestrel.v1.GetExitResponse
-	22, // 40: kestrel.v1.BaseService.GetRollupAccount:output_type -> kestrel.v1.GetRollupAccountResponse
-	24, // 41: kestrel.v1.BaseService.GetBurns:output_type -> kestrel.v1.GetBurnsResponse
-	26, // 42: kestrel.v1.BaseService.GetBurnLog:output_type -> kestrel.v1.GetBurnLogResponse
-	28, // 43: kestrel.v1.BaseService.Submit:output_type -> kestrel.v1.SubmitResponse
-	31, // 44: kestrel.v1.BaseService.Subscribe:output_type -> kestrel.v1.SubscribeResponse
-	33, // 45: kestrel.v1.BaseService.Reorg:output_type -> kestrel.v1.ReorgResponse
-	35, // 46: kestrel.v1.BaseService.Hurry:output_type -> kestrel.v1.HurryResponse
-	31, // [31:47] is the sub-list for method output_type
-	15, // [15:31] is the sub-list for method input_type
+	11, // 20: kestrel.v1.BaseService.SubscribeQueue:input_type -> kestrel.v1.SubscribeQueueRequest
+	13, // 21: kestrel.v1.BaseService.GetBaseAccounts:input_type -> kestrel.v1.GetBaseAccountsRequest
+	16, // 22: kestrel.v1.BaseService.FindRequest:input_type -> kestrel.v1.FindRequestRequest
+	18, // 23: kestrel.v1.BaseService.GetPayouts:input_type -> kestrel.v1.GetPayoutsRequest
+	20, // 24: kestrel.v1.BaseService.GetExit:input_type -> kestrel.v1.GetExitRequest
+	23, // 25: kestrel.v1.BaseService.GetRollupAccount:input_type -> kestrel.v1.GetRollupAccountRequest
+	25, // 26: kestrel.v1.BaseService.GetBurns:input_type -> kestrel.v1.GetBurnsRequest
+	27, // 27: kestrel.v1.BaseService.GetBurnLog:input_type -> kestrel.v1.GetBurnLogRequest
+	29, // 28: kestrel.v1.BaseService.Submit:input_type -> kestrel.v1.SubmitRequest
+	32, // 29: kestrel.v1.BaseService.Subscribe:input_type -> kestrel.v1.SubscribeRequest
+	34, // 30: kestrel.v1.BaseService.Reorg:input_type -> kestrel.v1.ReorgRequest
+	36, // 31: kestrel.v1.BaseService.Hurry:input_type -> kestrel.v1.HurryRequest
+	2,  // 32: kestrel.v1.BaseService.GetChain:output_type -> kestrel.v1.GetChainResponse
+	4,  // 33: kestrel.v1.BaseService.GetGenesis:output_type -> kestrel.v1.GetGenesisResponse
+	6,  // 34: kestrel.v1.BaseService.GetCheckpoint:output_type -> kestrel.v1.GetCheckpointResponse
+	8,  // 35: kestrel.v1.BaseService.GetBlock:output_type -> kestrel.v1.GetBlockResponse
+	10, // 36: kestrel.v1.BaseService.GetQueue:output_type -> kestrel.v1.GetQueueResponse
+	12, // 37: kestrel.v1.BaseService.SubscribeQueue:output_type -> kestrel.v1.SubscribeQueueResponse
+	14, // 38: kestrel.v1.BaseService.GetBaseAccounts:output_type -> kestrel.v1.GetBaseAccountsResponse
+	17, // 39: kestrel.v1.BaseService.FindRequest:output_type -> kestrel.v1.FindRequestResponse
+	19, // 40: kestrel.v1.BaseService.GetPayouts:output_type -> kestrel.v1.GetPayoutsResponse
+	21, // 41: kestrel.v1.BaseService.GetExit:output_type -> kestrel.v1.GetExitResponse
+	24, // 42: kestrel.v1.BaseService.GetRollupAccount:output_type -> kestrel.v1.GetRollupAccountResponse
+	26, // 43: kestrel.v1.BaseService.GetBurns:output_type -> kestrel.v1.GetBurnsResponse
+	28, // 44: kestrel.v1.BaseService.GetBurnLog:output_type -> kestrel.v1.GetBurnLogResponse
+	30, // 45: kestrel.v1.BaseService.Submit:output_type -> kestrel.v1.SubmitResponse
+	33, // 46: kestrel.v1.BaseService.Subscribe:output_type -> kestrel.v1.SubscribeResponse
+	35, // 47: kestrel.v1.BaseService.Reorg:output_type -> kestrel.v1.ReorgResponse
+	37, // 48: kestrel.v1.BaseService.Hurry:output_type -> kestrel.v1.HurryResponse
+	32, // [32:49] is the sub-list for method output_type
+	15, // [15:32] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name
 	15, // [15:15] is the sub-list for extension extendee
 	0,  // [0:15] is the sub-list for field type_name
@@ -2310,9 +2448,9 @@ func file_kestrel_v1_base_proto_init() {
 		return
 	}
 	file_kestrel_v1_common_proto_init()
-	file_kestrel_v1_base_proto_msgTypes[23].OneofWrappers = []any{}
-	file_kestrel_v1_base_proto_msgTypes[29].OneofWrappers = []any{}
-	file_kestrel_v1_base_proto_msgTypes[30].OneofWrappers = []any{
+	file_kestrel_v1_base_proto_msgTypes[25].OneofWrappers = []any{}
+	file_kestrel_v1_base_proto_msgTypes[31].OneofWrappers = []any{}
+	file_kestrel_v1_base_proto_msgTypes[32].OneofWrappers = []any{
 		(*SubscribeResponse_Block)(nil),
 		(*SubscribeResponse_ReorgTo)(nil),
 	}
@@ -2322,7 +2460,7 @@ func file_kestrel_v1_base_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_base_proto_rawDesc), len(file_kestrel_v1_base_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   35,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

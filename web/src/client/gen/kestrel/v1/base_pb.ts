@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file kestrel/v1/base.proto.
  */
 export const file_kestrel_v1_base: GenFile = /*@__PURE__*/
-  fileDesc("ChVrZXN0cmVsL3YxL2Jhc2UucHJvdG8SCmtlc3RyZWwudjEiEQoPR2V0Q2hhaW5SZXF1ZXN0IlIKEEdldENoYWluUmVzcG9uc2USDQoFY2hhaW4YASABKAkSDgoGcGFyYW1zGAIgASgMEh8KA3RpcBgDIAEoCzISLmtlc3RyZWwudjEuSGVhZGVyIhMKEUdldEdlbmVzaXNSZXF1ZXN0IiMKEkdldEdlbmVzaXNSZXNwb25zZRINCgVjaHVuaxgBIAEoDCIWChRHZXRDaGVja3BvaW50UmVxdWVzdCImChVHZXRDaGVja3BvaW50UmVzcG9uc2USDQoFY2h1bmsYASABKAwiNgoPR2V0QmxvY2tSZXF1ZXN0Eg4KBmhlaWdodBgBIAEoBBITCgtoZWFkZXJfb25seRgCIAEoCCJFChBHZXRCbG9ja1Jlc3BvbnNlEiIKBmhlYWRlchgBIAEoCzISLmtlc3RyZWwudjEuSGVhZGVyEg0KBWJsb2NrGAIgASgMIkgKD0dldFF1ZXVlUmVxdWVzdBITCgtmcm9tX2hlaWdodBgBIAEoBBIRCgl0b19oZWlnaHQYAiABKAQSDQoFbGltaXQYAyABKA0iNgoQR2V0UXVldWVSZXNwb25zZRIPCgdlbnRyaWVzGAEgASgMEhEKCXRvX2hlaWdodBgCIAEoBCImChZHZXRCYXNlQWNjb3VudHNSZXF1ZXN0EgwKBGtleXMYASADKAkiVAoXR2V0QmFzZUFjY291bnRzUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEikKCGFjY291bnRzGAIgAygLMhcua2VzdHJlbC52MS5CYXNlQWNjb3VudCJCCgtCYXNlQWNjb3VudBIPCgdiYWxhbmNlGAEgASgEEhIKCm5leHRfbm9uY2UYAiABKAQSDgoGb3BlbmVkGAMgASgIIiAKEkZpbmRSZXF1ZXN0UmVxdWVzdBIKCgJpZBgBIAEoCSI6ChNGaW5kUmVxdWVzdFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBITCgtxdWV1ZV9pbmRleBgCIAEoBCIpChFHZXRQYXlvdXRzUmVxdWVzdBIUCgxidXJuX2luZGV4ZXMYASADKAQiJQoSR2V0UGF5b3V0c1Jlc3BvbnNlEg8KB2hlaWdodHMYASADKAQiHQoOR2V0RXhpdFJlcXVlc3QSCwoDa2V5GAEgASgJIrkBCg9HZXRFeGl0UmVzcG9uc2USHwoDdGlwGAEgASgLMhIua2VzdHJlbC52MS5IZWFkZXISDgoGb3BlbmVkGAIgASgIEgwKBHR1cm4YAyABKAQSEwoLZXhpdF9oZWlnaHQYBCABKAQSFgoOZGVwb3NpdF9oZWlnaHQYBSABKAQSFAoMYmFzZV9iYWxhbmNlGAYgASgEEiQKBWJ1cm5zGAcgAygLMhUua2VzdHJlbC52MS5GaW5hbEJ1cm4iLwoJRmluYWxCdXJuEg0KBWNsYWltGAEgASgMEhMKC3BhaWRfaGVpZ2h0GAIgASgEIiYKF0dldFJvbGx1cEFjY291bnRSZXF1ZXN0EgsKA2tleRgBIAEoCSKnAQoYR2V0Um9sbHVwQWNjb3VudFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBINCgVjbG9jaxgCIAEoBBISCgpzdGF0ZV9yb290GAMgASgJEiAKBXByb29mGAQgASgLMhEua2VzdHJlbC52MS5Qcm9vZhIPCgdiYWxhbmNlGAUgASgEEhIKCm5leHRfbm9uY2UYBiABKAQSEQoJZ2Fwc19oYXNoGAcgASgJIkcKD0dldEJ1cm5zUmVxdWVzdBIRCglyZWNpcGllbnQYASABKAkSEgoKZnJvbV9pbmRleBgCIAEoBBINCgVsaW1pdBgDIAEoDSKBAQoQR2V0QnVybnNSZXNwb25zZRIfCgN0aXAYASABKAsyEi5rZXN0cmVsLnYxLkhlYWRlchIkCgVidXJucxgCIAMoCzIVLmtlc3RyZWwudjEuRmluYWxCdXJuEhcKCm5leHRfaW5kZXgYAyABKARIAIgBAUINCgtfbmV4dF9pbmRleCI2ChFHZXRCdXJuTG9nUmVxdWVzdBISCgpmcm9tX2luZGV4GAEgASgEEg0KBWxpbWl0GAIgASgNIiMKEkdldEJ1cm5Mb2dSZXNwb25zZRINCgVidXJucxgBIAEoDCJTCg1TdWJtaXRSZXF1ZXN0EhQKDHRyYW5zYWN0aW9ucxgBIAMoDBIPCgdub193YWl0GAIgASgIEg4KBnNlcmllcxgDIAEoBhILCgN0cnkYBCABKAQiOwoOU3VibWl0UmVzcG9uc2USKQoHcmVzdWx0cxgBIAMoCzIYLmtlc3RyZWwudjEuU3VibWl0UmVzdWx0ImUKDFN1Ym1pdFJlc3VsdBIKCgJpZBgBIAEoCRIkCgdmYWlsdXJlGAIgASgLMhMua2VzdHJlbC52MS5GYWlsdXJlEg4KBmhlaWdodBgDIAEoBBITCgtxdWV1ZV9pbmRleBgEIAEoBCJhChBTdWJzY3JpYmVSZXF1ZXN0EhgKC25leHRfaGVpZ2h0GAEgASgESACIAQESDQoFa25vd24YAiADKAkSFAoMaGVhZGVyc19vbmx5GAMgASgIQg4KDF9uZXh0X2hlaWdodCJzChFTdWJzY3JpYmVSZXNwb25zZRItCgVibG9jaxgBIAEoCzIcLmtlc3RyZWwudjEuR2V0QmxvY2tSZXNwb25zZUgAEhIKCHJlb3JnX3RvGAIgASgESAASEgoKdGlwX2hlaWdodBgDIAEoBEIHCgVldmVudCKNAQoMUmVvcmdSZXF1ZXN0Eg0KBWRlcHRoGAEgASgEEg4KBmdyb3d0aBgCIAEoBBIkCgdvcnBoYW5zGAMgASgOMhMua2VzdHJlbC52MS5PcnBoYW5zEgwKBHNlZWQYBCABKAQSDgoGZm9yZ2V0GAUgAygJEg4KBmluamVjdBgGIAMoDBIKCgJpZBgHIAEoCSKfAQoNUmVvcmdSZXNwb25zZRIjCgdvbGRfdGlwGAEgASgLMhIua2VzdHJlbC52MS5IZWFkZXISIwoHbmV3X3RpcBgCIAEoCzISLmtlc3RyZWwudjEuSGVhZGVyEhAKCG9ycGhhbmVkGAMgASgEEg0KBW1pbmVkGAQgASgEEiMKB3JlbW92ZWQYBSADKAsyEi5rZXN0cmVsLnYxLkhlYWRlciIeCgxIdXJyeVJlcXVlc3QSDgoGaGVpZ2h0GAEgASgEIiMKDUh1cnJ5UmVzcG9uc2USEgoKdGlwX2hlaWdodBgBIAEoBCpdCgdPcnBoYW5zEhcKE09SUEhBTlNfVU5TUEVDSUZJRUQQABISCg5PUlBIQU5TX1JFTUlORRABEhMKD09SUEhBTlNfU0hVRkZMRRACEhAKDE9SUEhBTlNfRFJPUBADMvQJCgtCYXNlU2VydmljZRJKCghHZXRDaGFpbhIbLmtlc3RyZWwudjEuR2V0Q2hhaW5SZXF1ZXN0Ghwua2VzdHJlbC52MS5HZXRDaGFpblJlc3BvbnNlIgOQAgESTQoKR2V0R2VuZXNpcxIdLmtlc3RyZWwudjEuR2V0R2VuZXNpc1JlcXVlc3QaHi5rZXN0cmVsLnYxLkdldEdlbmVzaXNSZXNwb25zZTABElYKDUdldENoZWNrcG9pbnQSIC5rZXN0cmVsLnYxLkdldENoZWNrcG9pbnRSZXF1ZXN0GiEua2VzdHJlbC52MS5HZXRDaGVja3BvaW50UmVzcG9uc2UwARJKCghHZXRCbG9jaxIbLmtlc3RyZWwudjEuR2V0QmxvY2tSZXF1ZXN0Ghwua2VzdHJlbC52MS5HZXRCbG9ja1Jlc3BvbnNlIgOQAgESSgoIR2V0UXVldWUSGy5rZXN0cmVsLnYxLkdldFF1ZXVlUmVxdWVzdBocLmtlc3RyZWwudjEuR2V0UXVldWVSZXNwb25zZSIDkAIBEl8KD0dldEJhc2VBY2NvdW50cxIiLmtlc3RyZWwudjEuR2V0QmFzZUFjY291bnRzUmVxdWVzdBojLmtlc3RyZWwudjEuR2V0QmFzZUFjY291bnRzUmVzcG9uc2UiA5ACARJTCgtGaW5kUmVxdWVzdBIeLmtlc3RyZWwudjEuRmluZFJlcXVlc3RSZXF1ZXN0Gh8ua2VzdHJlbC52MS5GaW5kUmVxdWVzdFJlc3BvbnNlIgOQAgESUAoKR2V0UGF5b3V0cxIdLmtlc3RyZWwudjEuR2V0UGF5b3V0c1JlcXVlc3QaHi5rZXN0cmVsLnYxLkdldFBheW91dHNSZXNwb25zZSIDkAIBEkcKB0dldEV4aXQSGi5rZXN0cmVsLnYxLkdldEV4aXRSZXF1ZXN0Ghsua2VzdHJlbC52MS5HZXRFeGl0UmVzcG9uc2UiA5ACARJiChBHZXRSb2xsdXBBY2NvdW50EiMua2VzdHJlbC52MS5HZXRSb2xsdXBBY2NvdW50UmVxdWVzdBokLmtlc3RyZWwudjEuR2V0Um9sbHVwQWNjb3VudFJlc3BvbnNlIgOQAgESSgoIR2V0QnVybnMSGy5rZXN0cmVsLnYxLkdldEJ1cm5zUmVxdWVzdBocLmtlc3RyZWwudjEuR2V0QnVybnNSZXNwb25zZSIDkAIBElAKCkdldEJ1cm5Mb2cSHS5rZXN0cmVsLnYxLkdldEJ1cm5Mb2dSZXF1ZXN0Gh4ua2VzdHJlbC52MS5HZXRCdXJuTG9nUmVzcG9uc2UiA5ACARI/CgZTdWJtaXQSGS5rZXN0cmVsLnYxLlN1Ym1pdFJlcXVlc3QaGi5rZXN0cmVsLnYxLlN1Ym1pdFJlc3BvbnNlEkoKCVN1YnNjcmliZRIcLmtlc3RyZWwudjEuU3Vic2NyaWJlUmVxdWVzdBodLmtlc3RyZWwudjEuU3Vic2NyaWJlUmVzcG9uc2UwARI8CgVSZW9yZxIYLmtlc3RyZWwudjEuUmVvcmdSZXF1ZXN0Ghkua2VzdHJlbC52MS5SZW9yZ1Jlc3BvbnNlEjwKBUh1cnJ5Ehgua2VzdHJlbC52MS5IdXJyeVJlcXVlc3QaGS5rZXN0cmVsLnYxLkh1cnJ5UmVzcG9uc2VCP1o9Z2l0aHViLmNvbS9rZXN0cmVsLXRyYW5zaXQva2VzdHJlbC9wcm90by9rZXN0cmVsL3YxO2tlc3RyZWx2MWIGcHJvdG8z", [file_kestrel_v1_common]);
+  fileDesc("ChVrZXN0cmVsL3YxL2Jhc2UucHJvdG8SCmtlc3RyZWwudjEiEQoPR2V0Q2hhaW5SZXF1ZXN0IlIKEEdldENoYWluUmVzcG9uc2USDQoFY2hhaW4YASABKAkSDgoGcGFyYW1zGAIgASgMEh8KA3RpcBgDIAEoCzISLmtlc3RyZWwudjEuSGVhZGVyIhMKEUdldEdlbmVzaXNSZXF1ZXN0IiMKEkdldEdlbmVzaXNSZXNwb25zZRINCgVjaHVuaxgBIAEoDCItChRHZXRDaGVja3BvaW50UmVxdWVzdBIVCg13aXRob3V0X3F1ZXVlGAEgASgIIiYKFUdldENoZWNrcG9pbnRSZXNwb25zZRINCgVjaHVuaxgBIAEoDCI2Cg9HZXRCbG9ja1JlcXVlc3QSDgoGaGVpZ2h0GAEgASgEEhMKC2hlYWRlcl9vbmx5GAIgASgIIkUKEEdldEJsb2NrUmVzcG9uc2USIgoGaGVhZGVyGAEgASgLMhIua2VzdHJlbC52MS5IZWFkZXISDQoFYmxvY2sYAiABKAwiSAoPR2V0UXVldWVSZXF1ZXN0EhMKC2Zyb21faGVpZ2h0GAEgASgEEhEKCXRvX2hlaWdodBgCIAEoBBINCgVsaW1pdBgDIAEoDSI2ChBHZXRRdWV1ZVJlc3BvbnNlEg8KB2VudHJpZXMYASABKAwSEQoJdG9faGVpZ2h0GAIgASgEIkAKFVN1YnNjcmliZVF1ZXVlUmVxdWVzdBITCgtmcm9tX2hlaWdodBgBIAEoBBISCgpmcm9tX2luZGV4GAIgASgEIlYKFlN1YnNjcmliZVF1ZXVlUmVzcG9uc2USDwoHZW50cmllcxgBIAEoDBITCgtmaXJzdF9pbmRleBgCIAEoBBIWCg50aHJvdWdoX2hlaWdodBgDIAEoBCImChZHZXRCYXNlQWNjb3VudHNSZXF1ZXN0EgwKBGtleXMYASADKAkiVAoXR2V0QmFzZUFjY291bnRzUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEikKCGFjY291bnRzGAIgAygLMhcua2VzdHJlbC52MS5CYXNlQWNjb3VudCJCCgtCYXNlQWNjb3VudBIPCgdiYWxhbmNlGAEgASgEEhIKCm5leHRfbm9uY2UYAiABKAQSDgoGb3BlbmVkGAMgASgIIiAKEkZpbmRSZXF1ZXN0UmVxdWVzdBIKCgJpZBgBIAEoCSI6ChNGaW5kUmVxdWVzdFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBITCgtxdWV1ZV9pbmRleBgCIAEoBCIpChFHZXRQYXlvdXRzUmVxdWVzdBIUCgxidXJuX2luZGV4ZXMYASADKAQiJQoSR2V0UGF5b3V0c1Jlc3BvbnNlEg8KB2hlaWdodHMYASADKAQiHQoOR2V0RXhpdFJlcXVlc3QSCwoDa2V5GAEgASgJIrkBCg9HZXRFeGl0UmVzcG9uc2USHwoDdGlwGAEgASgLMhIua2VzdHJlbC52MS5IZWFkZXISDgoGb3BlbmVkGAIgASgIEgwKBHR1cm4YAyABKAQSEwoLZXhpdF9oZWlnaHQYBCABKAQSFgoOZGVwb3NpdF9oZWlnaHQYBSABKAQSFAoMYmFzZV9iYWxhbmNlGAYgASgEEiQKBWJ1cm5zGAcgAygLMhUua2VzdHJlbC52MS5GaW5hbEJ1cm4iLwoJRmluYWxCdXJuEg0KBWNsYWltGAEgASgMEhMKC3BhaWRfaGVpZ2h0GAIgASgEIiYKF0dldFJvbGx1cEFjY291bnRSZXF1ZXN0EgsKA2tleRgBIAEoCSKnAQoYR2V0Um9sbHVwQWNjb3VudFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBINCgVjbG9jaxgCIAEoBBISCgpzdGF0ZV9yb290GAMgASgJEiAKBXByb29mGAQgASgLMhEua2VzdHJlbC52MS5Qcm9vZhIPCgdiYWxhbmNlGAUgASgEEhIKCm5leHRfbm9uY2UYBiABKAQSEQoJZ2Fwc19oYXNoGAcgASgJIkcKD0dldEJ1cm5zUmVxdWVzdBIRCglyZWNpcGllbnQYASABKAkSEgoKZnJvbV9pbmRleBgCIAEoBBINCgVsaW1pdBgDIAEoDSKBAQoQR2V0QnVybnNSZXNwb25zZRIfCgN0aXAYASABKAsyEi5rZXN0cmVsLnYxLkhlYWRlchIkCgVidXJucxgCIAMoCzIVLmtlc3RyZWwudjEuRmluYWxCdXJuEhcKCm5leHRfaW5kZXgYAyABKARIAIgBAUINCgtfbmV4dF9pbmRleCI2ChFHZXRCdXJuTG9nUmVxdWVzdBISCgpmcm9tX2luZGV4GAEgASgEEg0KBWxpbWl0GAIgASgNIiMKEkdldEJ1cm5Mb2dSZXNwb25zZRINCgVidXJucxgBIAEoDCJTCg1TdWJtaXRSZXF1ZXN0EhQKDHRyYW5zYWN0aW9ucxgBIAMoDBIPCgdub193YWl0GAIgASgIEg4KBnNlcmllcxgDIAEoBhILCgN0cnkYBCABKAQiOwoOU3VibWl0UmVzcG9uc2USKQoHcmVzdWx0cxgBIAMoCzIYLmtlc3RyZWwudjEuU3VibWl0UmVzdWx0ImUKDFN1Ym1pdFJlc3VsdBIKCgJpZBgBIAEoCRIkCgdmYWlsdXJlGAIgASgLMhMua2VzdHJlbC52MS5GYWlsdXJlEg4KBmhlaWdodBgDIAEoBBITCgtxdWV1ZV9pbmRleBgEIAEoBCJhChBTdWJzY3JpYmVSZXF1ZXN0EhgKC25leHRfaGVpZ2h0GAEgASgESACIAQESDQoFa25vd24YAiADKAkSFAoMaGVhZGVyc19vbmx5GAMgASgIQg4KDF9uZXh0X2hlaWdodCJzChFTdWJzY3JpYmVSZXNwb25zZRItCgVibG9jaxgBIAEoCzIcLmtlc3RyZWwudjEuR2V0QmxvY2tSZXNwb25zZUgAEhIKCHJlb3JnX3RvGAIgASgESAASEgoKdGlwX2hlaWdodBgDIAEoBEIHCgVldmVudCKNAQoMUmVvcmdSZXF1ZXN0Eg0KBWRlcHRoGAEgASgEEg4KBmdyb3d0aBgCIAEoBBIkCgdvcnBoYW5zGAMgASgOMhMua2VzdHJlbC52MS5PcnBoYW5zEgwKBHNlZWQYBCABKAQSDgoGZm9yZ2V0GAUgAygJEg4KBmluamVjdBgGIAMoDBIKCgJpZBgHIAEoCSKfAQoNUmVvcmdSZXNwb25zZRIjCgdvbGRfdGlwGAEgASgLMhIua2VzdHJlbC52MS5IZWFkZXISIwoHbmV3X3RpcBgCIAEoCzISLmtlc3RyZWwudjEuSGVhZGVyEhAKCG9ycGhhbmVkGAMgASgEEg0KBW1pbmVkGAQgASgEEiMKB3JlbW92ZWQYBSADKAsyEi5rZXN0cmVsLnYxLkhlYWRlciIeCgxIdXJyeVJlcXVlc3QSDgoGaGVpZ2h0GAEgASgEIiMKDUh1cnJ5UmVzcG9uc2USEgoKdGlwX2hlaWdodBgBIAEoBCpdCgdPcnBoYW5zEhcKE09SUEhBTlNfVU5TUEVDSUZJRUQQABISCg5PUlBIQU5TX1JFTUlORRABEhMKD09SUEhBTlNfU0hVRkZMRRACEhAKDE9SUEhBTlNfRFJPUBADMs8KCgtCYXNlU2VydmljZRJKCghHZXRDaGFpbhIbLmtlc3RyZWwudjEuR2V0Q2hhaW5SZXF1ZXN0Ghwua2VzdHJlbC52MS5HZXRDaGFpblJlc3BvbnNlIgOQAgESTQoKR2V0R2VuZXNpcxIdLmtlc3RyZWwudjEuR2V0R2VuZXNpc1JlcXVlc3QaHi5rZXN0cmVsLnYxLkdldEdlbmVzaXNSZXNwb25zZTABElYKDUdldENoZWNrcG9pbnQSIC5rZXN0cmVsLnYxLkdldENoZWNrcG9pbnRSZXF1ZXN0GiEua2VzdHJlbC52MS5HZXRDaGVja3BvaW50UmVzcG9uc2UwARJKCghHZXRCbG9jaxIbLmtlc3RyZWwudjEuR2V0QmxvY2tSZXF1ZXN0Ghwua2VzdHJlbC52MS5HZXRCbG9ja1Jlc3BvbnNlIgOQAgESSgoIR2V0UXVldWUSGy5rZXN0cmVsLnYxLkdldFF1ZXVlUmVxdWVzdBocLmtlc3RyZWwudjEuR2V0UXVldWVSZXNwb25zZSIDkAIBElkKDlN1YnNjcmliZVF1ZXVlEiEua2VzdHJlbC52MS5TdWJzY3JpYmVRdWV1ZVJlcXVlc3QaIi5rZXN0cmVsLnYxLlN1YnNjcmliZVF1ZXVlUmVzcG9uc2UwARJfCg9HZXRCYXNlQWNjb3VudHMSIi5rZXN0cmVsLnYxLkdldEJhc2VBY2NvdW50c1JlcXVlc3QaIy5rZXN0cmVsLnYxLkdldEJhc2VBY2NvdW50c1Jlc3BvbnNlIgOQAgESUwoLRmluZFJlcXVlc3QSHi5rZXN0cmVsLnYxLkZpbmRSZXF1ZXN0UmVxdWVzdBofLmtlc3RyZWwudjEuRmluZFJlcXVlc3RSZXNwb25zZSIDkAIBElAKCkdldFBheW91dHMSHS5rZXN0cmVsLnYxLkdldFBheW91dHNSZXF1ZXN0Gh4ua2VzdHJlbC52MS5HZXRQYXlvdXRzUmVzcG9uc2UiA5ACARJHCgdHZXRFeGl0Ehoua2VzdHJlbC52MS5HZXRFeGl0UmVxdWVzdBobLmtlc3RyZWwudjEuR2V0RXhpdFJlc3BvbnNlIgOQAgESYgoQR2V0Um9sbHVwQWNjb3VudBIjLmtlc3RyZWwudjEuR2V0Um9sbHVwQWNjb3VudFJlcXVlc3QaJC5rZXN0cmVsLnYxLkdldFJvbGx1cEFjY291bnRSZXNwb25zZSIDkAIBEkoKCEdldEJ1cm5zEhsua2VzdHJlbC52MS5HZXRCdXJuc1JlcXVlc3QaHC5rZXN0cmVsLnYxLkdldEJ1cm5zUmVzcG9uc2UiA5ACARJQCgpHZXRCdXJuTG9nEh0ua2VzdHJlbC52MS5HZXRCdXJuTG9nUmVxdWVzdBoeLmtlc3RyZWwudjEuR2V0QnVybkxvZ1Jlc3BvbnNlIgOQAgESPwoGU3VibWl0Ehkua2VzdHJlbC52MS5TdWJtaXRSZXF1ZXN0Ghoua2VzdHJlbC52MS5TdWJtaXRSZXNwb25zZRJKCglTdWJzY3JpYmUSHC5rZXN0cmVsLnYxLlN1YnNjcmliZVJlcXVlc3QaHS5rZXN0cmVsLnYxLlN1YnNjcmliZVJlc3BvbnNlMAESPAoFUmVvcmcSGC5rZXN0cmVsLnYxLlJlb3JnUmVxdWVzdBoZLmtlc3RyZWwudjEuUmVvcmdSZXNwb25zZRI8CgVIdXJyeRIYLmtlc3RyZWwudjEuSHVycnlSZXF1ZXN0Ghkua2VzdHJlbC52MS5IdXJyeVJlc3BvbnNlQj9aPWdpdGh1Yi5jb20va2VzdHJlbC10cmFuc2l0L2tlc3RyZWwvcHJvdG8va2VzdHJlbC92MTtrZXN0cmVsdjFiBnByb3RvMw", [file_kestrel_v1_common]);
 
 /**
  * @generated from message kestrel.v1.GetChainRequest
@@ -90,6 +90,12 @@ export const GetGenesisResponseSchema: GenMessage<GetGenesisResponse> = /*@__PUR
  * @generated from message kestrel.v1.GetCheckpointRequest
  */
 export type GetCheckpointRequest = Message<"kestrel.v1.GetCheckpointRequest"> & {
+  /**
+   * Leave out the waiting entries, which are those above the checkpoint's clock.
+   *
+   * @generated from field: bool without_queue = 1;
+   */
+  withoutQueue: boolean;
 };
 
 /**
@@ -216,6 +222,63 @@ export const GetQueueResponseSchema: GenMessage<GetQueueResponse> = /*@__PURE__*
   messageDesc(file_kestrel_v1_base, 9);
 
 /**
+ * @generated from message kestrel.v1.SubscribeQueueRequest
+ */
+export type SubscribeQueueRequest = Message<"kestrel.v1.SubscribeQueueRequest"> & {
+  /**
+   * @generated from field: uint64 from_height = 1;
+   */
+  fromHeight: bigint;
+
+  /**
+   * leave out the entries before this one, to resume inside a block
+   *
+   * @generated from field: uint64 from_index = 2;
+   */
+  fromIndex: bigint;
+};
+
+/**
+ * Describes the message kestrel.v1.SubscribeQueueRequest.
+ * Use `create(SubscribeQueueRequestSchema)` to create a new message.
+ */
+export const SubscribeQueueRequestSchema: GenMessage<SubscribeQueueRequest> = /*@__PURE__*/
+  messageDesc(file_kestrel_v1_base, 10);
+
+/**
+ * @generated from message kestrel.v1.SubscribeQueueResponse
+ */
+export type SubscribeQueueResponse = Message<"kestrel.v1.SubscribeQueueResponse"> & {
+  /**
+   * as in GetQueueResponse; at most 8,192, so a block may take several pages
+   *
+   * @generated from field: bytes entries = 1;
+   */
+  entries: Uint8Array;
+
+  /**
+   * in the queue, of the first of them
+   *
+   * @generated from field: uint64 first_index = 2;
+   */
+  firstIndex: bigint;
+
+  /**
+   * the last block whose entries have all been sent or left out
+   *
+   * @generated from field: uint64 through_height = 3;
+   */
+  throughHeight: bigint;
+};
+
+/**
+ * Describes the message kestrel.v1.SubscribeQueueResponse.
+ * Use `create(SubscribeQueueResponseSchema)` to create a new message.
+ */
+export const SubscribeQueueResponseSchema: GenMessage<SubscribeQueueResponse> = /*@__PURE__*/
+  messageDesc(file_kestrel_v1_base, 11);
+
+/**
  * @generated from message kestrel.v1.GetBaseAccountsRequest
  */
 export type GetBaseAccountsRequest = Message<"kestrel.v1.GetBaseAccountsRequest"> & {
@@ -230,7 +293,7 @@ export type GetBaseAccountsRequest = Message<"kestrel.v1.GetBaseAccountsRequest"
  * Use `create(GetBaseAccountsRequestSchema)` to create a new message.
  */
 export const GetBaseAccountsRequestSchema: GenMessage<GetBaseAccountsRequest> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 10);
+  messageDesc(file_kestrel_v1_base, 12);
 
 /**
  * @generated from message kestrel.v1.GetBaseAccountsResponse
@@ -252,7 +315,7 @@ export type GetBaseAccountsResponse = Message<"kestrel.v1.GetBaseAccountsRespons
  * Use `create(GetBaseAccountsResponseSchema)` to create a new message.
  */
 export const GetBaseAccountsResponseSchema: GenMessage<GetBaseAccountsResponse> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 11);
+  messageDesc(file_kestrel_v1_base, 13);
 
 /**
  * @generated from message kestrel.v1.BaseAccount
@@ -281,7 +344,7 @@ export type BaseAccount = Message<"kestrel.v1.BaseAccount"> & {
  * Use `create(BaseAccountSchema)` to create a new message.
  */
 export const BaseAccountSchema: GenMessage<BaseAccount> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 12);
+  messageDesc(file_kestrel_v1_base, 14);
 
 /**
  * @generated from message kestrel.v1.FindRequestRequest
@@ -298,7 +361,7 @@ export type FindRequestRequest = Message<"kestrel.v1.FindRequestRequest"> & {
  * Use `create(FindRequestRequestSchema)` to create a new message.
  */
 export const FindRequestRequestSchema: GenMessage<FindRequestRequest> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 13);
+  messageDesc(file_kestrel_v1_base, 15);
 
 /**
  * @generated from message kestrel.v1.FindRequestResponse
@@ -320,7 +383,7 @@ export type FindRequestResponse = Message<"kestrel.v1.FindRequestResponse"> & {
  * Use `create(FindRequestResponseSchema)` to create a new message.
  */
 export const FindRequestResponseSchema: GenMessage<FindRequestResponse> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 14);
+  messageDesc(file_kestrel_v1_base, 16);
 
 /**
  * @generated from message kestrel.v1.GetPayoutsRequest
@@ -337,7 +400,7 @@ export type GetPayoutsRequest = Message<"kestrel.v1.GetPayoutsRequest"> & {
  * Use `create(GetPayoutsRequestSchema)` to create a new message.
  */
 export const GetPayoutsRequestSchema: GenMessage<GetPayoutsRequest> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 15);
+  messageDesc(file_kestrel_v1_base, 17);
 
 /**
  * @generated from message kestrel.v1.GetPayoutsResponse
@@ -356,7 +419,7 @@ export type GetPayoutsResponse = Message<"kestrel.v1.GetPayoutsResponse"> & {
  * Use `create(GetPayoutsResponseSchema)` to create a new message.
  */
 export const GetPayoutsResponseSchema: GenMessage<GetPayoutsResponse> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 16);
+  messageDesc(file_kestrel_v1_base, 18);
 
 /**
  * @generated from message kestrel.v1.GetExitRequest
@@ -373,7 +436,7 @@ export type GetExitRequest = Message<"kestrel.v1.GetExitRequest"> & {
  * Use `create(GetExitRequestSchema)` to create a new message.
  */
 export const GetExitRequestSchema: GenMessage<GetExitRequest> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 17);
+  messageDesc(file_kestrel_v1_base, 19);
 
 /**
  * @generated from message kestrel.v1.GetExitResponse
@@ -432,7 +495,7 @@ export type GetExitResponse = Message<"kestrel.v1.GetExitResponse"> & {
  * Use `create(GetExitResponseSchema)` to create a new message.
  */
 export const GetExitResponseSchema: GenMessage<GetExitResponse> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 18);
+  messageDesc(file_kestrel_v1_base, 20);
 
 /**
  * FinalBurn is a burn that is unpaid, or whose payout a reorg could still undo. One
@@ -461,7 +524,7 @@ export type FinalBurn = Message<"kestrel.v1.FinalBurn"> & {
  * Use `create(FinalBurnSchema)` to create a new message.
  */
 export const FinalBurnSchema: GenMessage<FinalBurn> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 19);
+  messageDesc(file_kestrel_v1_base, 21);
 
 /**
  * @generated from message kestrel.v1.GetRollupAccountRequest
@@ -478,7 +541,7 @@ export type GetRollupAccountRequest = Message<"kestrel.v1.GetRollupAccountReques
  * Use `create(GetRollupAccountRequestSchema)` to create a new message.
  */
 export const GetRollupAccountRequestSchema: GenMessage<GetRollupAccountRequest> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 20);
+  messageDesc(file_kestrel_v1_base, 22);
 
 /**
  * @generated from message kestrel.v1.GetRollupAccountResponse
@@ -530,7 +593,7 @@ export type GetRollupAccountResponse = Message<"kestrel.v1.GetRollupAccountRespo
  * Use `create(GetRollupAccountResponseSchema)` to create a new message.
  */
 export const GetRollupAccountResponseSchema: GenMessage<GetRollupAccountResponse> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 21);
+  messageDesc(file_kestrel_v1_base, 23);
 
 /**
  * @generated from message kestrel.v1.GetBurnsRequest
@@ -561,7 +624,7 @@ export type GetBurnsRequest = Message<"kestrel.v1.GetBurnsRequest"> & {
  * Use `create(GetBurnsRequestSchema)` to create a new message.
  */
 export const GetBurnsRequestSchema: GenMessage<GetBurnsRequest> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 22);
+  messageDesc(file_kestrel_v1_base, 24);
 
 /**
  * @generated from message kestrel.v1.GetBurnsResponse
@@ -594,7 +657,7 @@ export type GetBurnsResponse = Message<"kestrel.v1.GetBurnsResponse"> & {
  * Use `create(GetBurnsResponseSchema)` to create a new message.
  */
 export const GetBurnsResponseSchema: GenMessage<GetBurnsResponse> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 23);
+  messageDesc(file_kestrel_v1_base, 25);
 
 /**
  * @generated from message kestrel.v1.GetBurnLogRequest
@@ -618,7 +681,7 @@ export type GetBurnLogRequest = Message<"kestrel.v1.GetBurnLogRequest"> & {
  * Use `create(GetBurnLogRequestSchema)` to create a new message.
  */
 export const GetBurnLogRequestSchema: GenMessage<GetBurnLogRequest> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 24);
+  messageDesc(file_kestrel_v1_base, 26);
 
 /**
  * @generated from message kestrel.v1.GetBurnLogResponse
@@ -637,7 +700,7 @@ export type GetBurnLogResponse = Message<"kestrel.v1.GetBurnLogResponse"> & {
  * Use `create(GetBurnLogResponseSchema)` to create a new message.
  */
 export const GetBurnLogResponseSchema: GenMessage<GetBurnLogResponse> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 25);
+  messageDesc(file_kestrel_v1_base, 27);
 
 /**
  * @generated from message kestrel.v1.SubmitRequest
@@ -674,7 +737,7 @@ export type SubmitRequest = Message<"kestrel.v1.SubmitRequest"> & {
  * Use `create(SubmitRequestSchema)` to create a new message.
  */
 export const SubmitRequestSchema: GenMessage<SubmitRequest> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 26);
+  messageDesc(file_kestrel_v1_base, 28);
 
 /**
  * @generated from message kestrel.v1.SubmitResponse
@@ -693,7 +756,7 @@ export type SubmitResponse = Message<"kestrel.v1.SubmitResponse"> & {
  * Use `create(SubmitResponseSchema)` to create a new message.
  */
 export const SubmitResponseSchema: GenMessage<SubmitResponse> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 27);
+  messageDesc(file_kestrel_v1_base, 29);
 
 /**
  * @generated from message kestrel.v1.SubmitResult
@@ -729,7 +792,7 @@ export type SubmitResult = Message<"kestrel.v1.SubmitResult"> & {
  * Use `create(SubmitResultSchema)` to create a new message.
  */
 export const SubmitResultSchema: GenMessage<SubmitResult> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 28);
+  messageDesc(file_kestrel_v1_base, 30);
 
 /**
  * @generated from message kestrel.v1.SubscribeRequest
@@ -762,7 +825,7 @@ export type SubscribeRequest = Message<"kestrel.v1.SubscribeRequest"> & {
  * Use `create(SubscribeRequestSchema)` to create a new message.
  */
 export const SubscribeRequestSchema: GenMessage<SubscribeRequest> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 29);
+  messageDesc(file_kestrel_v1_base, 31);
 
 /**
  * @generated from message kestrel.v1.SubscribeResponse
@@ -801,7 +864,7 @@ export type SubscribeResponse = Message<"kestrel.v1.SubscribeResponse"> & {
  * Use `create(SubscribeResponseSchema)` to create a new message.
  */
 export const SubscribeResponseSchema: GenMessage<SubscribeResponse> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 30);
+  messageDesc(file_kestrel_v1_base, 32);
 
 /**
  * @generated from message kestrel.v1.ReorgRequest
@@ -861,7 +924,7 @@ export type ReorgRequest = Message<"kestrel.v1.ReorgRequest"> & {
  * Use `create(ReorgRequestSchema)` to create a new message.
  */
 export const ReorgRequestSchema: GenMessage<ReorgRequest> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 31);
+  messageDesc(file_kestrel_v1_base, 33);
 
 /**
  * @generated from message kestrel.v1.ReorgResponse
@@ -904,7 +967,7 @@ export type ReorgResponse = Message<"kestrel.v1.ReorgResponse"> & {
  * Use `create(ReorgResponseSchema)` to create a new message.
  */
 export const ReorgResponseSchema: GenMessage<ReorgResponse> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 32);
+  messageDesc(file_kestrel_v1_base, 34);
 
 /**
  * @generated from message kestrel.v1.HurryRequest
@@ -924,7 +987,7 @@ export type HurryRequest = Message<"kestrel.v1.HurryRequest"> & {
  * Use `create(HurryRequestSchema)` to create a new message.
  */
 export const HurryRequestSchema: GenMessage<HurryRequest> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 33);
+  messageDesc(file_kestrel_v1_base, 35);
 
 /**
  * @generated from message kestrel.v1.HurryResponse
@@ -941,7 +1004,7 @@ export type HurryResponse = Message<"kestrel.v1.HurryResponse"> & {
  * Use `create(HurryResponseSchema)` to create a new message.
  */
 export const HurryResponseSchema: GenMessage<HurryResponse> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 34);
+  messageDesc(file_kestrel_v1_base, 36);
 
 /**
  * @generated from enum kestrel.v1.Orphans
@@ -1033,6 +1096,17 @@ export const BaseService: GenService<{
     methodKind: "unary";
     input: typeof GetQueueRequestSchema;
     output: typeof GetQueueResponseSchema;
+  },
+  /**
+   * SubscribeQueue streams the queue's entries, once no reorg can reach their blocks.
+   * It has no end. A node that has nothing new sends an empty page twice a second.
+   *
+   * @generated from rpc kestrel.v1.BaseService.SubscribeQueue
+   */
+  subscribeQueue: {
+    methodKind: "server_streaming";
+    input: typeof SubscribeQueueRequestSchema;
+    output: typeof SubscribeQueueResponseSchema;
   },
   /**
    * GetBaseAccounts returns base balances at the tip.

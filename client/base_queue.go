@@ -1,0 +1,62 @@
+package client
+
+import (
+	"context"
+
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// QueueHandler takes the queue's next entries, which it may keep. With them it has had every
+// entry up to the height through, and perhaps some of the next block's. There may be none.
+type QueueHandler func(entries []protocol.Entry, through protocol.Height) error
+
+// SubscribeQueue calls handle with the queue's entries in order, once no reorg can reach their blocks.
+// It starts at the block from, leaves out the entries whose index is below next, and moves to another
+// node whenever one fails. While handle waits, nothing is read. It returns handle's error or ctx's, or a refusal.
+func (b *Base) SubscribeQueue(ctx context.Context, from protocol.Height, next protocol.QueueIndex, handle QueueHandler) error {
+	s := &queueStream{through: from.Minus(1), next: next, handle: handle}
+	return b.keepFollowing(ctx, briefSilence, s.follow, func() error { return s.stopped })
+}
+
+// queueStream is a subscription that moves forward as pages arrive.
+type queueStream struct {
+	through protocol.Height
+	next    protocol.QueueIndex
+	handle  QueueHandler
+	stopped error // what handle returned
+}
+
+// follow reads from one node until it fails or handle stops.
+func (s *queueStream) follow(ctx context.Context, stub baseStub) (progressed bool, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := stub.SubscribeQueue(ctx, &kestrelv1.SubscribeQueueRequest{FromHeight: uint64(s.through + 1), FromIndex: uint64(s.next)})
+	if err != nil {
+		return false, err
+	}
+	defer func() {
+		cancel() // first, or Close would wait to drain a stream that never ends
+		_ = stream.Close()
+	}()
+	for s.stopped == nil && ctx.Err() == nil && stream.Receive() {
+		page := stream.Msg()
+		entries, err := protocol.DecodeEntries(page.Entries)
+		if err != nil {
+			return progressed, protocol.Unavailable.With("a base node broke the stream of entries: %v", err)
+		}
+		if len(entries) > 0 {
+			if protocol.QueueIndex(page.FirstIndex) < s.next {
+				return progressed, protocol.Unavailable.With("a base node sent entry %d again", page.FirstIndex)
+			}
+			s.next = protocol.QueueIndex(page.FirstIndex) + protocol.QueueIndex(len(entries))
+		}
+		s.through = max(s.through, protocol.Height(page.ThroughHeight))
+		progressed = true
+		s.stopped = s.handle(entries, s.through)
+	}
+	if err := stream.Err(); err != nil {
+		return progressed, err
+	}
+	return progressed, protocol.Unavailable.With("the stream of entries ended")
+}

@@ -1,0 +1,144 @@
+package sequencer
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// feedEntries is how far a replica reads ahead of its machine, give or take a page: 11 MiB.
+const feedEntries = 64 << 10
+
+var errFeedMoved = errors.New("the machine has moved to another place in the queue")
+
+// feed holds the queue's next entries, which the machine has yet to be given. They come
+// from fixed blocks, and so 24 blocks before they are eligible. Standbys read them too,
+// so that one which is elected has nothing to ask the base chain before it confirms.
+//
+// Invariant: entries are those from index end.Next−len(entries) up to end.Next.
+type feed struct {
+	mu      sync.Mutex
+	entries []protocol.Entry // the elements never change
+	end     ordering.Cursor
+	moves   uint64 // how often end has been moved other than by a page
+	ended   bool   // the subscription has ended, and no page has come since
+
+	changes watched[uint64]
+	version uint64
+}
+
+// changed must be called, with the lock held, after every change.
+func (f *feed) changed() {
+	f.version++
+	f.changes.set(f.version)
+}
+
+func (f *feed) start() protocol.QueueIndex { return f.end.Next - protocol.QueueIndex(len(f.entries)) }
+
+// follow lets go of what the machine has. It starts afresh if the machine has got ahead,
+// as a standby's may, or has gone back, as one does that rewinds to a checkpoint.
+func (f *feed) follow(known ordering.Cursor) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	defer f.changed()
+	if known.Next < f.start() || known.Next > f.end.Next || known.Through > f.end.Through {
+		f.entries = nil
+		f.end = known
+		f.moves++
+		return
+	}
+	f.entries = f.entries[known.Next-f.start():]
+	if len(f.entries) == 0 {
+		f.entries = nil
+	}
+}
+
+// peek returns at most limit entries after a cursor, none of them above a height,
+// and the height up to which the queue is complete with them.
+func (f *feed) peek(from ordering.Cursor, upTo protocol.Height, limit int) ([]protocol.Entry, protocol.Height) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if from.Next != f.start() {
+		return nil, from.Through
+	}
+	count := min(limit, sort.Search(len(f.entries), func(i int) bool { return f.entries[i].Height > upTo }))
+	through := min(upTo, f.end.Through)
+	if count < len(f.entries) {
+		through = min(through, f.entries[count].Height-1)
+	}
+	return slices.Clip(f.entries[:count]), max(through, from.Through)
+}
+
+// endsBelow reports whether there is no use in waiting for the entries up to a height.
+func (f *feed) endsBelow(height protocol.Height) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.ended && f.end.Through < height
+}
+
+func (f *feed) place() (end ordering.Cursor, moves uint64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.end, f.moves
+}
+
+// add takes the next page of a subscription that began after so many moves, unless the feed is full.
+func (f *feed) add(moves uint64, entries []protocol.Entry, through protocol.Height) (taken bool, err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if moves != f.moves {
+		return false, errFeedMoved
+	}
+	if len(f.entries) >= feedEntries {
+		return false, nil
+	}
+	f.entries = append(f.entries, entries...)
+	f.end = ordering.Cursor{Through: max(f.end.Through, through), Next: f.end.Next + protocol.QueueIndex(len(entries))}
+	f.ended = false
+	f.changed()
+	return true, nil
+}
+
+func (f *feed) markEnded() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.ended = true
+	f.changed()
+}
+
+// watchQueue keeps the feed full until ctx ends.
+func (s *sequencer) watchQueue(ctx context.Context) {
+	for ctx.Err() == nil {
+		_, tipChanged := s.tip.get()
+		err := s.readQueue(ctx)
+		if errors.Is(err, errFeedMoved) {
+			continue
+		}
+		// The client outlasts every failure of a node. So this is a refusal, which only a new block may cure.
+		s.env.Log.Debug("the subscription to the queue has ended", "error", err)
+		s.feed.markEnded()
+		s.await(ctx, tipChanged)
+	}
+}
+
+// readQueue fills the feed from one subscription. While the feed is full it reads
+// nothing, and so the base node sends nothing.
+func (s *sequencer) readQueue(ctx context.Context) error {
+	from, moves := s.feed.place()
+	return s.base.SubscribeQueue(ctx, from.Through+1, from.Next, func(entries []protocol.Entry, through protocol.Height) error {
+		for ctx.Err() == nil {
+			_, changed := s.feed.changes.get()
+			taken, err := s.feed.add(moves, entries, through)
+			if taken || err != nil {
+				return err
+			}
+			s.await(ctx, changed)
+		}
+		return ctx.Err()
+	})
+}

@@ -1,0 +1,78 @@
+package ordering
+
+import "github.com/kestrel-transit/kestrel/protocol"
+
+// A tap that is confirmed now must survive the deepest reorg (P7). It does if the state
+// before it is the same on every fork. That is in doubt in two cases, both of which
+// follow an outage of about D−112 blocks, and the machine then names a height until which
+// no tap should be confirmed. Journal entry 054 has the argument.
+//
+// Only queue entries can change what a batch does when it is run again, so in
+// neither case is there a hold if no entry has been queued since the batch began.
+
+// holdIfPostedLate looks at the oldest batch that has never been posted. If that is now so old
+// that it could be dropped by a reorg and then not be taken again, taps wait until it is out of reach.
+func (m *Machine) holdIfPostedLate(tip *protocol.Header, posted protocol.BatchRef) {
+	unposted := m.after(posted)
+	if len(unposted) == 0 || tip.Queue.Length <= unposted[0].start.processed {
+		return
+	}
+	params := &m.genesis.Params
+	first := &unposted[0]
+	leading := max(first.start.clock, first.tx.Batch.Shape.LeadingClock)
+	fixedAt := tip.Height + 1 + params.Depths.Reorg
+	if leading < params.Overdue(tip.Height+1+ReorgSpan(params)) {
+		m.heldUntil = max(m.heldUntil, fixedAt)
+	}
+}
+
+// holdWhileMinable takes the first batch that a rebase abandons. Its bytes are out in the world, and
+// taps wait for as long as a reorg can reach a block that would take them.
+func (m *Machine) holdWhileMinable(abandoned *batch, queued protocol.QueueIndex) {
+	if queued <= abandoned.start.processed {
+		return
+	}
+	params := &m.genesis.Params
+	closing := max(abandoned.start.clock, abandoned.tx.Batch.Shape.ClosingClock)
+	lastChance := min(params.OverdueAt(closing), m.seen.Height)
+	m.heldUntil = max(m.heldUntil, lastChance+params.Depths.Reorg)
+}
+
+// ReorgSpan returns how many blocks after the one that first held it a batch may have to be
+// taken again: the deepest reorg, its growth, and half as long again as that to send the batch.
+func ReorgSpan(params *protocol.Params) protocol.Height {
+	return params.Depths.Reorg + params.Depths.Growth + params.Depths.Growth/2
+}
+
+// Progress is what decides whether taps may be confirmed.
+type Progress struct {
+	Clock     protocol.Height
+	Processed protocol.QueueIndex
+	// PostBy is the height by which the oldest batch that was never posted should have been, or 0.
+	PostBy protocol.Height
+	// HeldUntil is the height below which a reorg could change what a new tap rests on.
+	HeldUntil protocol.Height
+}
+
+// Progress describes the machine, given the newest batch that has been seen on any fork.
+func (m *Machine) Progress(posted protocol.BatchRef) Progress {
+	progress := Progress{Clock: m.soft.Clock(), Processed: m.soft.Processed().Length, PostBy: m.inheritedPostBy, HeldUntil: m.heldUntil}
+	if unposted := m.after(posted); len(unposted) > 0 {
+		progress.PostBy = unposted[0].postBy
+	}
+	return progress
+}
+
+// MayLack reports whether an entry of at most a height may be unprocessed, as far as a header shows.
+func (p Progress) MayLack(height protocol.Height, tip *protocol.Header) bool {
+	return p.Clock < height && p.Processed < tip.Queue.Length
+}
+
+// after returns the batches that follow one of the tail, or else all of them.
+func (m *Machine) after(ref protocol.BatchRef) []batch {
+	count := ref.Number - m.final.Number
+	if ref.Number <= m.final.Number || count > uint64(len(m.tail)) || m.tail[count-1].tx.ID != ref.ID {
+		return m.tail
+	}
+	return m.tail[count:]
+}
