@@ -43,6 +43,7 @@ type Log struct {
 	fs    vfs.FS
 	dir   string
 	tiers [tierCount]tier
+	edge  atomic.Pointer[edge] // the one last used
 
 	// size is raised only after the records below it are in every tier.
 	size atomic.Uint64
@@ -88,7 +89,7 @@ func (l *Log) load() error {
 	}
 	l.size.Store(saved.size)
 	l.synced = saved.size
-	root, err := l.subtree(0, saved.size)
+	root, err := l.root(saved.size)
 	if err != nil {
 		return err
 	}
@@ -173,7 +174,7 @@ func (l *Log) Root(size protocol.BurnIndex) (protocol.Hash, error) {
 	if size > l.Len() {
 		return protocol.Hash{}, protocol.NotFound.With("the burn log has %d burns, not %d", l.Len(), size)
 	}
-	return l.subtree(0, uint64(size))
+	return l.root(uint64(size))
 }
 
 // Prove returns the claim of a burn, against the root of the first size burns.
@@ -244,7 +245,7 @@ func (l *Log) Sync() error {
 
 // saveHead records that the first size burns are synced. The caller holds syncing.
 func (l *Log) saveHead(size uint64) error {
-	root, err := l.subtree(0, size)
+	root, err := l.root(size)
 	if err != nil {
 		return err
 	}

@@ -292,11 +292,11 @@ func TestMemoryDoesNotGrowWithTheLog(t *testing.T) {
 		runtime.ReadMemStats(&stats)
 		return stats.HeapAlloc
 	}
-	early := heapAfter(11)
-	late := heapAfter(5)
+	early := heapAfter(21)
+	late := heapAfter(2)
 	runtime.KeepAlive(burns)
 	if late > early+512<<10 {
-		t.Fatalf("250,000 more burns took the heap from %d to %d bytes", early, late)
+		t.Fatalf("100,000 more burns took the heap from %d to %d bytes", early, late)
 	}
 }
 

@@ -10,11 +10,13 @@ const (
 	tileHeight = 4
 	tileWidth  = 1 << tileHeight
 	tierCount  = 12
+	maxLevels  = tierCount * tileHeight
 	// maxSize keeps the top tier from ever completing a tile.
-	maxSize = 1<<(tierCount*tileHeight) - 1
-	// cachedTiles is the size of each tier's cache: 5 MB for the burns, and 2 MB for
-	// each higher tier that has so many tiles. A log of a billion burns has four such.
-	cachedTiles = 2048
+	maxSize = 1<<maxLevels - 1
+	// cachedTiles is the size of each tier's cache: 10 MB for the burns, which holds a block's
+	// worth of claims, and 4 MB for each higher tier that has so many tiles. A log of a
+	// billion burns has three such.
+	cachedTiles = 4096
 )
 
 // tile is up to tileWidth neighbours in a tier, with the complete subtrees above
@@ -91,6 +93,7 @@ func (l *Log) tileWith(number int, record uint64) (*tile, error) {
 }
 
 func (l *Log) forgetTiles() {
+	l.edge.Store(nil)
 	for number := range l.tiers {
 		l.tiers[number].last.Store(nil)
 		for i := range l.tiers[number].cache {
@@ -110,24 +113,46 @@ func (l *Log) node(level int, index uint64) (protocol.Hash, error) {
 	return t.level(height)[index%(tileWidth>>height)], nil
 }
 
-// subtree returns the root over count burns, starting at a multiple of a power
-// of two no smaller than count. Each set bit of count is one complete subtree.
-func (l *Log) subtree(start, count uint64) (protocol.Hash, error) {
-	var root protocol.Hash
-	end := start + count
-	for rest := count; rest != 0; rest &= rest - 1 {
-		level := bits.TrailingZeros64(rest)
-		peak, err := l.node(level, end>>level-1)
-		if err != nil {
-			return protocol.Hash{}, err
+// edge is the right edge of the tree over the first size burns. Nearly every proof
+// has one of its nodes, and nearly all are asked for in the newest size.
+type edge struct {
+	size uint64
+	// roots[k] is the root over the burns that follow the last complete subtree of level k.
+	roots [maxLevels + 1]protocol.Hash
+}
+
+func (l *Log) edgeOf(size uint64) (*edge, error) {
+	if cached := l.edge.Load(); cached != nil && cached.size == size {
+		return cached, nil
+	}
+	// Each set bit of size is one complete subtree, and the smallest is the last.
+	e := &edge{size: size}
+	for level := range maxLevels {
+		e.roots[level+1] = e.roots[level]
+		if size>>level&1 == 0 {
+			continue
 		}
-		if rest == count {
-			root = peak
+		peak, err := l.node(level, size>>level-1)
+		if err != nil {
+			return nil, err
+		}
+		if level == bits.TrailingZeros64(size) {
+			e.roots[level+1] = peak
 		} else {
-			root = protocol.NodeHash(&peak, &root)
+			e.roots[level+1] = protocol.NodeHash(&peak, &e.roots[level])
 		}
 	}
-	return root, nil
+	l.edge.Store(e)
+	return e, nil
+}
+
+// root returns the root of the first size burns.
+func (l *Log) root(size uint64) (protocol.Hash, error) {
+	e, err := l.edgeOf(size)
+	if err != nil {
+		return protocol.Hash{}, err
+	}
+	return e.roots[maxLevels], nil
 }
 
 // prove places a burn among the first size burns, of which it must be one.
@@ -137,16 +162,22 @@ func (l *Log) prove(index, size uint64) (protocol.Proof, error) {
 	if levels > 0 {
 		proof.Path = make([]protocol.Hash, 0, levels)
 	}
+	edge, err := l.edgeOf(size)
+	if err != nil {
+		return protocol.Proof{}, err
+	}
 	for level := range levels {
-		start := (index>>level ^ 1) << level
-		if start >= size {
-			continue
+		sibling := index>>level ^ 1
+		switch {
+		case sibling < size>>level:
+			complete, err := l.node(level, sibling)
+			if err != nil {
+				return protocol.Proof{}, err
+			}
+			proof.Path = append(proof.Path, complete)
+		case sibling<<level < size:
+			proof.Path = append(proof.Path, edge.roots[level])
 		}
-		sibling, err := l.subtree(start, min(1<<level, size-start))
-		if err != nil {
-			return protocol.Proof{}, err
-		}
-		proof.Path = append(proof.Path, sibling)
 	}
 	return proof, nil
 }
