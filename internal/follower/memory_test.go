@@ -22,8 +22,9 @@ type traffic struct {
 
 	// In each block:
 	deposits, forced, exits int
-	burns                   int  // in a batch, and as many claims once they are final
-	operator                bool // a batch processes all that is eligible
+	burns                   int    // in a batch, and as many claims once they are final
+	operator                bool   // a batch processes all that is eligible
+	backlog                 uint32 // if there is no operator and this is not 0, the shares narrow as the bridge's do
 }
 
 func (tr traffic) contents(genesis *account.Genesis) iter.Seq[[]*protocol.Tx] {
@@ -43,6 +44,7 @@ type blockMaker struct {
 	parent  protocol.BatchRef
 	spends  int // so far; riders take turns, so this gives the next rider and her nonce
 	queued  int
+	waiting int // deposits and forced requests, if there is no operator
 	claims  protocol.BurnIndex
 }
 
@@ -53,6 +55,7 @@ func (m *blockMaker) block(height protocol.Height) (txs []*protocol.Tx) {
 	queue := func(r protocol.Request) {
 		txs = append(txs, must(protocol.DecodeTx(m.genesis.Chain, r.Encode(m.genesis.Chain))))
 	}
+	m.narrow(height)
 	for range m.deposits {
 		key := m.nextKey()
 		queue(protocol.Request{Kind: protocol.KindDeposit, From: key, To: key, Amount: 100, Nonce: protocol.Nonce(m.queued)})
@@ -75,6 +78,23 @@ func (m *blockMaker) block(height protocol.Height) (txs []*protocol.Tx) {
 		m.claims++
 	}
 	return txs
+}
+
+// narrow applies the bridge's limits to a queue that nobody processes.
+func (m *blockMaker) narrow(height protocol.Height) {
+	if m.backlog == 0 {
+		return
+	}
+	params := m.genesis.Params
+	params.Space.Backlog = m.backlog
+	if m.waiting >= int(m.backlog) {
+		m.deposits = int(params.NarrowShare())
+		m.forced = m.deposits
+	}
+	m.waiting += m.deposits + m.forced
+	if m.exits*int(height) > m.riders { // each account has one pending
+		m.exits = 0
+	}
 }
 
 // burners is how many riders burn at gates. The others exit. A rider who did both would
@@ -117,7 +137,7 @@ func liveHeap() int64 {
 // heaps returns what a follower on a real disk holds after the early block and after
 // the last, beside the genesis. It saves first, which empties the index's buffer.
 func (tr traffic) heaps(t testing.TB) (early, late int64) {
-	genesis := scenario.Genesis(scenario.Crowd(tr.riders))
+	genesis := scenario.Genesis(scenario.Crowd(tr.riders), func(g *protocol.Genesis) { g.Params.Deadline = protocol.DefaultDeadline })
 	run := parallel.Workers(2)
 	blocks := withRoots(genesis, tr.contents(genesis), run)
 	baseline := liveHeap()
@@ -150,7 +170,7 @@ func TestMemoryDoesNotGrowWithTheChain(t *testing.T) {
 	for name, tr := range map[string]traffic{
 		"top-ups and withdrawals": {riders: 10_000, early: 150, blocks: 400, deposits: 300, burns: 300, operator: true},
 		"every lane":              {riders: 10_000, early: 150, blocks: 400, deposits: 100, forced: 120, exits: 60, burns: 200, operator: true},
-		"empty blocks":            {riders: 10, early: 1000, blocks: 12_000},
+		"empty blocks":            {riders: 4000, early: 1000, blocks: 12_000},
 	} {
 		t.Run(name, func(t *testing.T) {
 			early, late := tr.heaps(t)
@@ -167,7 +187,7 @@ func TestAWaitingEntryIsHeldOnce(t *testing.T) {
 	tr := traffic{riders: 10, early: 1, blocks: 101, forced: 1000}
 	early, late := tr.heaps(t)
 	if each := (late - early) / 100_000; each > 230 {
-		t.Errorf("a waiting entry of 176 bytes takes %d", each)
+		t.Errorf("a waiting entry of 168 bytes takes %d", each)
 	}
 }
 
@@ -190,6 +210,15 @@ func BenchmarkAging(b *testing.B) {
 			exits:    int(space.Exits / scale),
 			burns:    int(space.Claims / scale),
 			operator: true,
+		}},
+		{"the same with no operator", traffic{
+			riders:   loadRiders / scale,
+			early:    150,
+			blocks:   600,
+			deposits: int(space.Deposits / scale),
+			forced:   int(space.Forced / scale),
+			exits:    int(space.Exits / scale),
+			backlog:  space.Backlog / scale,
 		}},
 	} {
 		b.Run(c.name, func(b *testing.B) {
