@@ -186,8 +186,10 @@ func TestMemoryDoesNotGrowWithTheChain(t *testing.T) {
 func TestAWaitingEntryIsHeldOnce(t *testing.T) {
 	tr := traffic{riders: 10, early: 1, blocks: 101, forced: 1000}
 	early, late := tr.heaps(t)
-	if each := (late - early) / 100_000; each > 230 {
-		t.Errorf("a waiting entry of 168 bytes takes %d", each)
+	each := (late - early) / 100_000
+	t.Logf("a waiting entry of 168 bytes takes %d", each)
+	if each > 230 {
+		t.Error("it is held more than once")
 	}
 }
 

@@ -498,7 +498,7 @@ type Receipt struct {
 	Id          string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Stage       Stage                  `protobuf:"varint,2,opt,name=stage,proto3,enum=kestrel.v1.Stage" json:"stage,omitempty"`
 	Depth       uint64                 `protobuf:"varint,3,opt,name=depth,proto3" json:"depth,omitempty"` // n of 64: of its queue entry while OBSERVED, then of its batch
-	Kind        string                 `protobuf:"bytes,4,opt,name=kind,proto3" json:"kind,omitempty"`    // pay, burn or deposit
+	Kind        string                 `protobuf:"bytes,4,opt,name=kind,proto3" json:"kind,omitempty"`    // pay, burn, exit or deposit
 	From        string                 `protobuf:"bytes,5,opt,name=from,proto3" json:"from,omitempty"`
 	To          string                 `protobuf:"bytes,6,opt,name=to,proto3" json:"to,omitempty"`
 	Amount      uint64                 `protobuf:"varint,7,opt,name=amount,proto3" json:"amount,omitempty"`  // as requested; once processed, the cents that moved
@@ -885,7 +885,7 @@ func (x *GetHistoryResponse) GetCursor() string {
 
 type GetClaimsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ids           []string               `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`                               // of burn requests, at most 4,096; or else
+	Ids           []string               `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`                               // of burns or exits, at most 4,096; or else
 	Recipient     string                 `protobuf:"bytes,2,opt,name=recipient,proto3" json:"recipient,omitempty"`                   // every unclaimed final burn that pays this key
 	FromIndex     uint64                 `protobuf:"varint,3,opt,name=from_index,json=fromIndex,proto3" json:"from_index,omitempty"` // with a recipient: the first burn to look at
 	unknownFields protoimpl.UnknownFields

@@ -245,7 +245,7 @@ export type Receipt = Message<"kestrel.v1.Receipt"> & {
   depth: bigint;
 
   /**
-   * pay, burn or deposit
+   * pay, burn, exit or deposit
    *
    * @generated from field: string kind = 4;
    */
@@ -445,7 +445,7 @@ export const GetHistoryResponseSchema: GenMessage<GetHistoryResponse> = /*@__PUR
  */
 export type GetClaimsRequest = Message<"kestrel.v1.GetClaimsRequest"> & {
   /**
-   * of burn requests, at most 4,096; or else
+   * of burns or exits, at most 4,096; or else
    *
    * @generated from field: repeated string ids = 1;
    */
