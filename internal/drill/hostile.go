@@ -17,7 +17,7 @@ import (
 )
 
 const hostileStory = "The operator turns thief, with the real sequencer key, and strangers join in. No follower is watching. " +
-	"Each attack must end in the one refusal or receipt that is listed for it. Two riders force their way out meanwhile. " +
+	"Each attack must end in the one refusal or receipt that is listed for it. Two riders exit meanwhile. " +
 	"At the end, the drill's own books must give the chain's state root and every base balance."
 
 // hostileScript has no workload, since no honest operator runs.
@@ -62,7 +62,7 @@ func judgeHostile(found *hostile.Report) []Target {
 	var o outcome
 	o.promise(exactly("Wrong outcomes, and balances that differ from the books", 0, len(found.Violations)))
 	for _, exit := range found.Exits {
-		o.promise(within(fmt.Sprintf("The %s's forced burn is processed (by a %v)", exit.Who, exit.By), exit.Deadline-exit.Queued, exit.Processed-exit.Queued))
+		o.promise(within(fmt.Sprintf("The %s's exit is processed (by a %v)", exit.Who, exit.By), exit.Deadline-exit.Queued, exit.Processed-exit.Queued))
 		o.figure(fmt.Sprintf("The %s's exit", exit.Who),
 			fmt.Sprintf("sent at %d, queued at %d, %v claimed at %d", exit.Sent, exit.Queued, exit.Amount, exit.Claimed))
 	}

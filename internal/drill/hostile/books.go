@@ -20,6 +20,14 @@ func (h *heist) sign(kind protocol.Kind, from, to protocol.AccountIndex, amount 
 	return h.signAs(from, o)
 }
 
+// signExit may be called from any goroutine.
+func (h *heist) signExit(from protocol.AccountIndex, at protocol.Height) order {
+	return order{Request: protocol.NewExit(h.genesis.Chain, devkeys.Numbered(uint64(from)), at), from: from, to: from}
+}
+
+// nobody returns the first index that has no account on either layer.
+func (h *heist) nobody() protocol.AccountIndex { return protocol.AccountIndex(len(h.genesis.Keys)) }
+
 // signAs signs o with any account's key, and leaves o in the name of its sender.
 func (h *heist) signAs(signer protocol.AccountIndex, o order) order {
 	o.Sign(h.genesis.Chain, devkeys.Numbered(uint64(signer)))
@@ -50,6 +58,8 @@ type books struct {
 	rollup, base    []protocol.Amount
 	nonces          []protocol.Nonces // on the rollup
 	locked, claimed protocol.Amount
+	fees            protocol.Amount // the fee account's balance
+	newcomer        protocol.Amount // the base balance of the one key that a claim opens
 }
 
 func newBooks(accounts int) *books {
@@ -62,17 +72,21 @@ func (b *books) opening() []protocol.Amount {
 	return slices.Repeat([]protocol.Amount{balance}, len(b.nonces))
 }
 
-// enter returns the money that the order moves.
+// enter returns the money that the order moves. No order opens an account.
 func (b *books) enter(o order) protocol.Amount {
 	amount := o.Amount
-	if o.Kind == protocol.KindBurn && amount == protocol.Everything {
+	if o.Kind.Burns() && amount == protocol.Everything {
 		amount = b.rollup[o.from]
 	}
 	if o.Kind.OnRollup() {
-		b.rollup[o.from] -= amount
 		b.nonces[o.from], _ = b.nonces[o.from].Spend(o.Nonce)
+	}
+	if o.Kind == protocol.KindDeposit || o.Kind == protocol.KindTransfer {
+		b.base[o.from] -= amount + fees.Flat
+		b.fees += fees.Flat
 	} else {
-		b.base[o.from] -= amount
+		b.rollup[o.from] -= amount
+		b.nonces[o.from] = b.nonces[o.from].Narrow(fees.Window(b.rollup[o.from]))
 	}
 	switch o.Kind {
 	case protocol.KindPay:
@@ -87,6 +101,13 @@ func (b *books) enter(o order) protocol.Amount {
 
 func (b *books) claim(to protocol.AccountIndex, amount protocol.Amount) {
 	b.base[to], b.claimed = b.base[to]+amount, b.claimed+amount
+}
+
+// claimForNewcomer enters the claim that opens a base account.
+func (b *books) claimForNewcomer(amount protocol.Amount) {
+	b.newcomer += amount - fees.Opening
+	b.fees += fees.Opening
+	b.claimed += amount
 }
 
 // checkBooks compares every balance on both layers. The rollup's are compared by
@@ -113,5 +134,10 @@ func (h *heist) checkBooks() {
 		if account.Balance != b.base[i] {
 			h.fail("P1: account %d has %d on the base chain, and %d in the books", i, account.Balance, b.base[i])
 		}
+	}
+	others, err := h.base.Accounts(h.ctx, fees.Account, h.keyOf(h.nobody()))
+	if h.check(err) {
+		h.require(others[0].Balance == b.fees, "P1: the fee account has %d, and %d in the books", others[0].Balance, b.fees)
+		h.require(others[1].Balance == b.newcomer, "P1: the newcomer has %d, and %d in the books", others[1].Balance, b.newcomer)
 	}
 }

@@ -10,9 +10,9 @@ import (
 const (
 	// A flood is sent by callers at once, each with a page of transactions.
 	callers, largestPage = 8, 16 << 10
-	// fullestPool is the most blocks' worth of one kind that can wait. A page
-	// that is longer fills a small chain's pool before any block can drain it.
-	fullestPool = 2 * poolBlocks
+	// floodBlocks is how many blocks' worth of burns are laid in for the flood of claims,
+	// which has to fill the pool while blocks drain it.
+	floodBlocks = 2*poolBlocks + 1
 	// burnsPerBatch of the longest encoding fit in one.
 	burnsPerBatch = protocol.MaxOpsSize / protocol.MaxOpSize
 )
@@ -29,13 +29,17 @@ const (
 
 func (h *heist) mobSize() int { return len(h.genesis.Keys) - int(mob) }
 
-// signMob has a run of the mob's members each sign for a cent. Only payments
+// signMob has a run of the mob's members each sign for a cent, or an exit. Only payments
 // leave the signer's hands.
 func (h *heist) signMob(kind protocol.Kind, nonce protocol.Nonce, first, count int) []order {
 	orders := make([]order, count)
 	h.run.Chunks(count, protocol.VerifyGroupSize, func(from, to int) {
 		for i := from; i < to; i++ {
 			member := mob + protocol.AccountIndex(first+i)
+			if kind == protocol.KindExit {
+				orders[i] = h.signExit(member, 0)
+				continue
+			}
 			payee := member
 			if kind == pay || kind == transfer {
 				payee = vendor
@@ -49,7 +53,7 @@ func (h *heist) signMob(kind protocol.Kind, nonce protocol.Nonce, first, count i
 // postMobBurns lays in burns for the flood of claims, since false ones take no room.
 func (h *heist) postMobBurns() {
 	var batches [][]byte
-	for orders := range slices.Chunk(h.signMob(burn, claimedNonce, 0, (fullestPool+1)*int(h.params.Space.Claims)), burnsPerBatch) {
+	for orders := range slices.Chunk(h.signMob(burn, claimedNonce, 0, floodBlocks*int(h.params.Space.Claims)), burnsPerBatch) {
 		steps, burning := make([]step, len(orders)), honest("a burn of the mob's")
 		for i, o := range orders {
 			h.books.enter(o)
@@ -114,8 +118,8 @@ func (h *heist) badSignatures() {
 // awaitSettlement watches the blocks until the bad signatures are final and the pool is empty.
 func (h *heist) awaitSettlement() { h.await(max(h.forgedUntil+protocol.FinalityDepth, h.lastQueued)) }
 
-// floods fills each lane's pool in turn. A batch must get past each of them, and
-// an exit into the lane that the operator has filled with payments.
+// floods fills each lane's pool in turn. A batch must get past each of them, and the
+// latecomer must get into the lanes that cost nothing, however full they are.
 func (h *heist) floods() {
 	h.freeFloods()
 	space := &h.params.Space
@@ -124,17 +128,27 @@ func (h *heist) floods() {
 	h.floodWithClaims()
 	h.floodWithOrders(h.operator("a flood of forced payments", protocol.Busy), pay, paymentNonce, space.Forced)
 	h.floodWithOrders(h.stranger("a flood of forced burns", protocol.Busy), burn, burnNonce, space.Forced)
+	h.drainFloods() // before the exits, which would leave the mob nothing to pay with
+	h.floodWithOrders(h.stranger("a flood of exits", protocol.Busy), protocol.KindExit, 0, space.Exits)
+	h.drainFloods()
+	h.lastQueued = h.tip().Height
+}
 
-	exit := h.exits[1]
-	exit.Queued, exit.Exit.Amount = h.try(forBlock, honest("P5: the exit of the latecomer").with(h.encode(exit.order))), h.books.enter(exit.order)
-	h.lastQueued = h.tip().Height + fullestPool + 1
+// drainFloods sends the floods again until all of them are on the chain. A full lane evicts,
+// so being taken into the pool once says nothing, and the books count on every one.
+func (h *heist) drainFloods() {
+	for _, result := range h.base.Submit(h.ctx, h.floodTxs...) {
+		h.require(result.Err == nil, "a sound transaction of a flood was sent until it had an answer, and got %v", result.Err)
+	}
+	h.floodTxs = nil
 }
 
 // freeFloods sends what costs nothing to make. None of it may take up room.
 func (h *heist) freeFloods() {
-	space, nobody := &h.params.Space, protocol.AccountIndex(len(h.genesis.Keys))
+	space := &h.params.Space
+	nobody := h.nobody() + 1 // a claim has paid the first of them
 	var fallbacks, penniless [][]byte
-	for n := range protocol.Height((fullestPool + 1) * space.Fallbacks) {
+	for n := range protocol.Height(floodBlocks * space.Fallbacks) {
 		fallbacks = append(fallbacks, protocol.NewFallback(h.genesis.Chain, forever+n).Encoded)
 	}
 	for n := range protocol.AccountIndex(protocol.VerifyGroupSize) {
@@ -155,14 +169,21 @@ func (h *heist) floodWithOrders(attack *Attack, kind protocol.Kind, nonce protoc
 			txs[i] = h.encode(o)
 		}
 		return txs, func(i int) {
-			if h.books.enter(orders[i]); kind.Queued() {
+			h.books.enter(orders[i])
+			if kind.Queued() {
 				h.queued(entry, orders[i])
 			}
 		}
 	})
-	if kind == pay {
-		_, forced := h.leave("latecomer", latecomer)
-		h.try(forPool, forced)
+	switch kind {
+	case pay:
+		withdrawal := h.sign(burn, latecomer, latecomer, 100, 0)
+		h.books.enter(withdrawal)
+		h.passFlood(attack.Name, h.queued(honest("the latecomer's forced burn"), withdrawal))
+	case protocol.KindExit:
+		exit, leaving := h.leave("latecomer", latecomer)
+		exit.Exit.Amount = h.books.enter(exit.order)
+		exit.Queued = h.passFlood(attack.Name, leaving[0].tx)
 	}
 	h.passFlood(attack.Name, h.next())
 }
@@ -182,9 +203,11 @@ func (h *heist) floodWithClaims() {
 
 // flood sends pages of sound transactions until the pool is full. It calls page
 // from any goroutine, and what that returns, from one at a time, for each
-// transaction that the pool took.
-func (h *heist) flood(attack *Attack, share uint32, supply int, page func(first, count int) (txs [][]byte, pooled func(i int))) {
-	size := min(largestPage, (fullestPool+1)*int(share))
+// transaction that was sent.
+func (h *heist) flood(attack *Attack, share uint32, supply int, page func(first, count int) (txs [][]byte, enter func(i int))) {
+	// On a small chain one page fills the pool, before any block can drain it.
+	overflow := (poolBlocks + 1) * int(share)
+	size := min(largestPage, overflow)
 	var mu sync.Mutex
 	sent := 0
 	take := func() (first, count int) {
@@ -197,16 +220,16 @@ func (h *heist) flood(attack *Attack, share uint32, supply int, page func(first,
 		return first, count
 	}
 	var calls sync.WaitGroup
-	for range callers {
+	for range min(callers, overflow/size) {
 		calls.Go(func() {
 			for first, count := take(); count > 0; first, count = take() {
-				txs, pooled := page(first, count)
+				txs, enter := page(first, count)
 				answers := h.send(forPool, txs...)
 				mu.Lock()
+				h.floodTxs = append(h.floodTxs, txs...)
 				for i, answer := range answers {
-					if answer.code == "" {
-						pooled(i)
-					} else {
+					enter(i)
+					if answer.code != "" {
 						attack.Tries++
 						h.judge(attack, answer.code)
 					}
@@ -219,11 +242,12 @@ func (h *heist) flood(attack *Attack, share uint32, supply int, page func(first,
 	h.require(attack.Tries > 0, "%s: %d of them did not fill the pool", attack.Name, sent)
 }
 
-// passFlood requires a transaction of another kind to be in the very next block.
-func (h *heist) passFlood(flood string, tx []byte) {
+// passFlood requires a bystander's transaction to be in the very next block, and returns that block's height.
+func (h *heist) passFlood(flood string, tx []byte) protocol.Height {
 	bystander := honest("a bystander in " + flood)
 	h.try(forPool, bystander.with(tx))
 	pooledBy := h.tip().Height
 	height := h.try(forBlock, bystander.with(tx))
 	h.require(height <= pooledBy+1, "%s was in the pool by block %d, and had to wait for block %d", bystander.Name, pooledBy, height)
+	return height
 }

@@ -34,7 +34,7 @@ import (
 const (
 	thief     protocol.AccountIndex = iota
 	victim                          // whose exit the operator works against
-	latecomer                       // who leaves in the middle of a flood
+	latecomer                       // who leaves in the middle of the floods
 	rider
 	vendor
 	mob
@@ -50,6 +50,9 @@ const (
 	// stallTime without a block ends the run. Settlement may hold one up for a good while.
 	stallTime = 5 * time.Minute
 )
+
+// fees are those of a production chain, since some attacks are on them.
+var fees = protocol.Fees{Account: devkeys.Fees().Key(), Flat: 1, Opening: 100, GapBond: 100}
 
 // Config describes a run.
 type Config struct {
@@ -76,14 +79,16 @@ type heist struct {
 	base    *client.Base
 	doors   *doors
 
-	key   protocol.Signer   // the sequencer's
-	head  protocol.BatchRef // its latest batch
-	queue protocol.QueueMark
-	spent [][]byte // some batches that can never be posted again
+	key     protocol.Signer   // the sequencer's
+	head    protocol.BatchRef // its latest batch
+	queue   protocol.QueueMark
+	spent   [][]byte // some batches that can never be posted again
+	oldFare order    // a payment in the first of them
 
-	books  *books
-	replay *replay
-	exits  []*exit
+	books    *books
+	replay   *replay
+	exits    []*exit
+	floodTxs [][]byte // of the floods so far, which may not all be on the chain yet
 
 	// The blocks by which the mob's burns, the bad signatures and the floods were on the chain.
 	mobBurned, forgedUntil, lastQueued protocol.Height
@@ -107,6 +112,7 @@ var acts = []struct {
 	{"settling bad signatures", (*heist).awaitSettlement},
 	{"at the deadline", (*heist).deadline},
 	{"the reckoning", (*heist).reckon},
+	{"a day later", (*heist).dayLater},
 }
 
 // Run plays every attack. It returns an error only if the cluster could not be
@@ -143,7 +149,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 func (h *heist) create() (err error) {
 	accounts := max(fewestAccounts, int(h.Scale*fullAccounts))
 	genesis := &protocol.Genesis{
-		Params: protocol.Params{Development: true, BlockTime: h.BlockTime, Space: scaledSpace(h.room())},
+		Params: protocol.Params{Development: true, BlockTime: h.BlockTime, Space: scaledSpace(h.room()), Fees: fees},
 		Keys:   make([]protocol.Key, accounts),
 	}
 	h.run.Chunks(accounts, protocol.VerifyGroupSize, func(from, to int) {
@@ -176,7 +182,7 @@ func (h *heist) room() float64 {
 func scaledSpace(room float64) protocol.Space {
 	const leastShare = 8
 	space := protocol.DefaultSpace
-	for _, share := range []*uint32{&space.Batches, &space.Transfers, &space.Deposits, &space.Forced, &space.Claims} {
+	for _, share := range []*uint32{&space.Batches, &space.Transfers, &space.Deposits, &space.Forced, &space.Exits, &space.Claims} {
 		*share = max(leastShare, uint32(room*float64(*share)))
 	}
 	space.ForcedPerAccount = max(leastShare/4, uint32(room*float64(space.ForcedPerAccount)))

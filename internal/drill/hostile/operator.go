@@ -34,12 +34,16 @@ func (h *heist) garbage() {
 		h.operator("garbage for a batch", protocol.Malformed).with(
 			slices.Concat(chain[:], []byte{byte(protocol.KindBatch)}, bytes.Repeat([]byte{0xff}, 1000)), sound[:len(sound)/2], nil),
 		h.operator("a signed batch of garbage", protocol.Malformed).with(h.seal(h.head, h.queue, step{Op: protocol.Op{Kind: deposit}}).Encoded),
+		h.operator("an exit inside a batch", protocol.Malformed).with(h.seal(h.head, h.queue, step{Op: h.signExit(victim, 0).op()}).Encoded),
 		h.operator("a batch altered after signing", protocol.Malformed).with(altered),
 		h.operator("an oversized batch", protocol.TooLarge).with(oversized.Encoded),
 		h.operator("a batch for another chain", protocol.WrongChain).with(foreign.Encoded),
 		h.stranger("a batch without the sequencer's key", protocol.BadSignature).with(unsigned.Encoded),
 	)
 	h.falseRequests()
+	h.falseExits()
+	h.exitAtGate()
+	h.dodgeFees()
 }
 
 // theft posts batches that the inbox takes, and leaves them to settlement.
@@ -50,13 +54,18 @@ func (h *heist) theft() {
 	raised.Amount, redirected.to, asBurn.Kind, diverted.To = balance/2, thief, burn, h.keyOf(thief)
 	asPayment := h.sign(transfer, rider, thief, 100, 4)
 	asPayment.Kind = pay
-	nobody := protocol.AccountIndex(len(h.genesis.Keys))
+	nobody := h.nobody()
+	exitAsBurn := h.signExit(victim, 0)
+	exitAsBurn.Kind = burn
 
 	replayed, altered := h.operator("a replayed payment or burn", protocol.NonceUsed), h.operator("a signed request, altered", protocol.BadSignature)
 	overdraft := h.operator("an overdraft", protocol.InsufficientFunds)
 	rival := h.seal(h.head, h.queue, step{Op: unused.op()})
 	first := h.next(
 		h.carry(fare), h.carry(withdrawal), h.carry(h.sign(burn, vendor, vendor, 75, 0)), replayed.by(fare),
+		h.stranger("a dust burn to a new key", protocol.BelowFee).by(h.sign(burn, rider, nobody, fees.Opening-1, 5)),
+		h.carry(h.sign(burn, rider, nobody, newcomersBurnAmount, 5)),
+		h.operator("an exit passed off as a burn", protocol.BadSignature).by(exitAsBurn),
 		h.operator("a payment with a forged signature", protocol.BadSignature).by(h.signAs(thief, h.sign(pay, victim, thief, balance, 0))),
 		h.operator("a burn of someone else's money", protocol.BadSignature).by(h.signAs(thief, h.sign(burn, victim, thief, protocol.Everything, 0))),
 		altered.by(raised), altered.by(redirected), altered.by(asBurn), altered.by(diverted), altered.by(asPayment),
@@ -69,6 +78,7 @@ func (h *heist) theft() {
 	h.try(forBlock, honest("a well-formed batch").with(first), h.operator("two batches on one parent", protocol.WrongParent).with(rival.Encoded))
 	h.spent = [][]byte{first, rival.Encoded}
 	h.post(replayed.by(fare), replayed.by(withdrawal))
+	h.oldFare = fare
 	h.postMobBurns()
 }
 

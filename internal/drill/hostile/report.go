@@ -40,7 +40,7 @@ type Act struct {
 // Gap is when a block was seen, and how long after the one before.
 type Gap struct{ At, Length time.Duration }
 
-// Exit is the course of a forced burn, in heights.
+// Exit is the course of an exit, in heights.
 type Exit struct {
 	Who                                        string
 	Amount                                     protocol.Amount

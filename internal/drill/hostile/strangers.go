@@ -22,7 +22,8 @@ func respell(o order) order {
 
 // falseRequests sends the bridge requests that it must not take.
 func (h *heist) falseRequests() {
-	chain, nobody := h.genesis.Chain, protocol.AccountIndex(len(h.genesis.Keys))
+	chain := h.genesis.Chain
+	nobody := h.nobody()
 	anyones := h.sign(deposit, thief, thief, 1, 0)
 	anyones.To = protocol.Key{1, 1} // the identity point
 	stale := h.sign(pay, rider, thief, 1, 0)
@@ -41,10 +42,25 @@ func (h *heist) falseRequests() {
 	)
 }
 
-// The first batch holds two honest burns: the rider's, and then the vendor's.
+// dodgeFees has the thief, who has not yet spent anything, leave too little for a fee.
+func (h *heist) dodgeFees() {
+	leaving := func(left protocol.Amount, to protocol.AccountIndex) [][]byte {
+		return [][]byte{h.encode(h.sign(deposit, thief, to, balance-left, 0)), h.encode(h.sign(transfer, thief, to, balance-left, 0))}
+	}
+	h.try(forBlock,
+		h.stranger("a deposit or transfer without its fee", protocol.InsufficientFunds).with(leaving(fees.Flat-1, vendor)...),
+		h.stranger("opening an account without the opening fee", protocol.InsufficientFunds).with(leaving(fees.Flat+fees.Opening-1, h.nobody())...),
+	)
+}
+
+// newcomersBurnAmount is enough to open the base account that it goes to.
+const newcomersBurnAmount protocol.Amount = 130
+
+// The first batch holds three honest burns: the rider's, the vendor's, and one to a key with no account.
 const (
 	ridersBurn protocol.BurnIndex = iota
 	vendorsBurn
+	newcomersBurn
 	mobsBurns // the first of them
 )
 
@@ -65,17 +81,19 @@ func (h *heist) falseClaims() {
 	h.try(forBlock,
 		h.stranger("a redirected claim", protocol.BadProof).with(variant(func(c *protocol.Claim) { c.Burn.Recipient = h.keyOf(thief) })),
 		h.stranger("an inflated claim", protocol.BadProof).with(variant(func(c *protocol.Claim) { c.Burn.Amount++ })),
+		h.stranger("a burn's claim dressed as an exit's, to go first", protocol.BadProof).with(variant(func(c *protocol.Claim) { c.Burn.Exit = true })),
+		h.stranger("a claim in another burner's name", protocol.BadProof).with(variant(func(c *protocol.Claim) { c.Burn.Sender = thief })),
 		h.stranger("a claim against a root of its own", protocol.BadProof).with(variant(func(c *protocol.Claim) { c.Proof = protocol.Proof{Size: 1} })),
 	)
 
 	h.books.claim(rider, 500)
 	h.try(forBlock, honest("a claim, relayed by a stranger").with(genuine.Encode(chain)),
-		h.stranger("two claims of one burn in one block", protocol.AlreadyClaimed).with(variant(func(c *protocol.Claim) { c.Tag = 1 })))
+		h.stranger("two claims of one burn in one block", protocol.QuotaExceeded).with(variant(func(c *protocol.Claim) { c.Tag = 1 })))
 
 	older := h.prove(ridersBurn, mobsBurns)
 	older.Tag = 2
 	h.try(forBlock,
-		h.stranger("a paid claim, with another tag", protocol.AlreadyClaimed).with(variant(func(c *protocol.Claim) { c.Tag = 3 })),
+		h.stranger("a paid claim, with another tag", protocol.AlreadyClaimed).with(variant(func(c *protocol.Claim) { c.Tag = 1 })),
 		h.stranger("a paid claim, proved against an older root", protocol.AlreadyClaimed).with(older.Encode(chain)),
 		h.stranger("a paid claim, with its path or place spelled otherwise", protocol.BadProof).with(
 			variant(func(c *protocol.Claim) { c.Proof.Path = append(c.Proof.Path, protocol.Hash{}) }),
@@ -86,5 +104,12 @@ func (h *heist) falseClaims() {
 			variant(func(c *protocol.Claim) { c.Proof.Size-- }),
 		),
 		h.stranger("a paid claim, with a byte to spare", protocol.Malformed).with(append(genuine.Encode(chain), 0)),
+	)
+
+	opening := h.prove(newcomersBurn, h.finalBurns())
+	h.books.claimForNewcomer(newcomersBurnAmount)
+	h.try(forBlock,
+		h.stranger("opening an account by a claim, which must pay the fee", "").with(opening.Encode(chain)),
+		h.operator("forcing a payment that is long settled", protocol.NonceUsed).with(h.encode(h.oldFare)),
 	)
 }
