@@ -29,9 +29,9 @@ type Production struct {
 	Count     int             // of soak-honest's top-ups and withdrawals, or outage-backlog's requests
 
 	// These try out other sizes than the advised ones.
-	BaseMemoryGiB uint   // a base node's hard limit
-	ClaimsShare   uint32 // of a block, at full size
-	Cores         int    // that all the nodes share
+	BaseMemoryGiB uint    // a base node's hard limit
+	Shares        float64 // multiplies the share of each lane
+	Cores         int     // that all the nodes share
 }
 
 const fullAttackerAddresses = 256
@@ -78,15 +78,15 @@ func production(name, story string, play func(context.Context, lockout.Config, *
 
 func (c Config) productionConfig() (lockout.Config, error) {
 	config := lockout.Config{
-		Binary:      c.Local.Binary,
-		Scale:       c.Scale,
-		BlockTime:   c.BlockTime,
-		Deadline:    cmp.Or(c.Production.Deadline, protocol.MinDeadline),
-		Replicas:    cmp.Or(c.Production.Replicas, 3),
-		Addresses:   cmp.Or(c.Production.Addresses, max(lockout.MinAddresses, c.scaled(fullAttackerAddresses))),
-		ClaimsShare: c.Production.ClaimsShare,
-		Memory:      lockout.AdvisedMemory(),
-		Cores:       c.Production.Cores,
+		Binary:    c.Local.Binary,
+		Scale:     c.Scale,
+		BlockTime: c.BlockTime,
+		Deadline:  cmp.Or(c.Production.Deadline, protocol.MinDeadline),
+		Replicas:  cmp.Or(c.Production.Replicas, 3),
+		Addresses: cmp.Or(c.Production.Addresses, max(lockout.MinAddresses, c.scaled(fullAttackerAddresses))),
+		Shares:    c.Production.Shares,
+		Memory:    lockout.AdvisedMemory(),
+		Cores:     c.Production.Cores,
 	}
 	if c.Production.BaseMemoryGiB > 0 {
 		config.Memory[cluster.Base] = uint64(c.Production.BaseMemoryGiB) << 30
@@ -96,6 +96,8 @@ func (c Config) productionConfig() (lockout.Config, error) {
 		return config, protocol.Malformed.With("there are 1 or 3 replicas, not %d", config.Replicas)
 	case config.Addresses < lockout.MinAddresses || config.Addresses > lockout.MaxAddresses:
 		return config, protocol.Malformed.With("the attackers have from %d to %d addresses", lockout.MinAddresses, lockout.MaxAddresses)
+	case !(0 <= config.Shares && config.Shares <= 1):
+		return config, protocol.Malformed.With("the shares are a fraction of the usual ones, up to 1")
 	case c.Production.Duration < 0 || c.Production.Count < 0 || config.Cores < 0:
 		return config, protocol.Malformed.With("the duration, the count and the cores cannot be negative")
 	}

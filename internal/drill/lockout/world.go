@@ -53,8 +53,8 @@ type Config struct {
 	Deadline  protocol.Height // D
 	Replicas  int             // base nodes, and sequencers too if any run
 	Addresses int             // that the attackers call from
-	// ClaimsShare replaces the usual share of claims at full size, unless it is 0.
-	ClaimsShare uint32
+	// Shares multiplies the shares once more, but no number of accounts. 0 means 1.
+	Shares float64
 	// Memory is each role's hard limit, in bytes.
 	Memory map[string]uint64
 	Cores  int // as in devnet.Config
@@ -69,10 +69,10 @@ func (c *Config) scaled(full, least int) int {
 
 func (c *Config) space() protocol.Space {
 	space := protocol.DefaultSpace
-	space.Claims = cmp.Or(c.ClaimsShare, space.Claims)
 	for _, share := range []*uint32{&space.Transfers, &space.Deposits, &space.Forced, &space.Exits, &space.Claims} {
-		*share = uint32(c.scaled(int(*share), leastShare))
+		*share = uint32(c.scaled(int(float64(*share)*cmp.Or(c.Shares, 1)), leastShare))
 	}
+	space.Claims = max(space.Claims, space.Exits+1) // as a production genesis must have it
 	space.Backlog = uint32(c.scaled(int(space.Backlog), 100*leastShare))
 	return space
 }
