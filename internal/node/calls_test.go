@@ -11,10 +11,15 @@ import (
 	"net/http"
 	"net/netip"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
+	"connectrpc.com/grpcreflect"
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/kestrel-transit/kestrel/internal/api"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
@@ -169,4 +174,46 @@ func TestOpenCallsAreBoundedAndMakeWayForAnotherAddress(t *testing.T) {
 	if cause := <-ended; !errors.Is(cause, protocol.Busy) {
 		t.Errorf("a call ended because of %v", cause)
 	}
+}
+
+func TestReflectionWorksAndItsRequestsAreBounded(t *testing.T) {
+	url := serve(t, func(*Env, *Server) {})
+	stream := grpcreflect.NewClient(&http.Client{Transport: api.NewTransport(nil)}, url).NewStream(t.Context())
+	defer stream.Close()
+	if files, err := stream.FileContainingSymbol(kestrelv1.BaseServiceName); err != nil || len(files) == 0 {
+		t.Fatalf("got %d files: %v", len(files), err)
+	}
+	_, err := stream.FileContainingSymbol(protoreflect.FullName(strings.Repeat("a", 2*maxChoreSize)))
+	if codeOnTheWire(err) != protocol.TooLarge {
+		t.Errorf("a long request got %.100v", err)
+	}
+}
+
+func TestMetricsAreGatheredOneAtATime(t *testing.T) {
+	var gathering atomic.Int32
+	url := serve(t, func(env *Env, _ *Server) {
+		env.Gauge("slow", "It takes a while.", func() float64 {
+			if at := gathering.Add(1); at > 1 {
+				t.Errorf("%d calls are taking a core each", at)
+			}
+			defer gathering.Add(-1)
+			time.Sleep(10 * time.Millisecond)
+			return 7
+		})
+	})
+	var calls sync.WaitGroup
+	for range 8 {
+		calls.Go(func() {
+			response, err := http.Get(url + "/metrics")
+			if err != nil {
+				t.Error(err)
+				return
+			}
+			defer response.Body.Close()
+			if text, _ := io.ReadAll(response.Body); !bytes.Contains(text, []byte("slow 7")) {
+				t.Errorf("the metrics are %.100q", text)
+			}
+		})
+	}
+	calls.Wait()
 }
