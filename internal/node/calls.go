@@ -10,8 +10,12 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// bodyTimeout bounds the reading of a request that is not a stream.
-const bodyTimeout = time.Minute
+const (
+	// bodyTimeout bounds the reading of a request that is not a stream.
+	bodyTimeout = time.Minute
+	// farewell is how long a call that is refused or aborted has to tell its caller why.
+	farewell = 250 * time.Millisecond
+)
 
 // ErrDisplaced is the cause with which a call's context ends if it was aborted.
 var ErrDisplaced = protocol.Busy.With("the node is full, and your address holds more of it than another that is waiting")
@@ -20,9 +24,12 @@ var ErrDisplaced = protocol.Busy.With("the node is full, and your address holds 
 // long a request may take to arrive, and how much of the answers may be left unread.
 func limitCalls(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.ProtoMajor == 2 {
+			defer r.Body.Close() // or what the caller goes on sending is kept while the answer waits
+		}
 		caller := callerOf(r)
 		if !caller.MayCall() {
-			refuse(w, r, protocol.Busy.With("too many calls from your address"))
+			turnAway(w, r, protocol.Busy.With("too many calls from your address"))
 			return
 		}
 		ctx, cancel := context.WithCancelCause(r.Context())
@@ -34,12 +41,25 @@ func limitCalls(next http.Handler) http.Handler {
 		}
 		end, admitted := caller.OpenCall(c.abort)
 		if !admitted {
-			refuse(w, r, protocol.Busy.With("too many calls from your address are in progress"))
+			turnAway(w, r, protocol.Busy.With("too many calls from your address are in progress"))
 			return
 		}
 		defer end()
 		next.ServeHTTP(c, r.WithContext(context.WithValue(ctx, callKey{}, c)))
+		if r.ProtoMajor == 2 {
+			// A caller can hold up even the shortest answer, and its call must count meanwhile.
+			_ = r.Body.Close()
+			c.Flush()
+		}
 	})
+}
+
+// turnAway refuses a call that nothing counts, and so must not linger.
+func turnAway(w http.ResponseWriter, r *http.Request, err error) {
+	if r.ProtoMajor == 2 {
+		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(farewell)) // it fails only if the connection is gone
+	}
+	refuse(w, r, err)
 }
 
 type callKey struct{}
@@ -67,8 +87,6 @@ func (c *call) abort() {
 			return
 		}
 		c.over = true
-		// A call that is not stuck in a write has time to tell its caller why it ends.
-		const farewell = 100 * time.Millisecond
 		control := http.NewResponseController(c.ResponseWriter)
 		_ = control.SetReadDeadline(time.Now()) // either fails only if the connection is gone
 		_ = control.SetWriteDeadline(time.Now().Add(farewell))

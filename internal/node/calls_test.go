@@ -217,3 +217,19 @@ func TestMetricsAreGatheredOneAtATime(t *testing.T) {
 	}
 	calls.Wait()
 }
+
+func TestACallCountsUntilItsShortAnswerIsRead(t *testing.T) {
+	const room = 4
+	url := serve(t, func(env *Env, _ *Server) { env.Door.Limits.Calls = room })
+	deaf := api.NewTransport(nil)
+	deaf.HTTP2.MaxReceiveBufferPerStream = 1
+	for call := range room + 1 {
+		response, err := (&http.Client{Transport: deaf}).Get(url + "/healthz")
+		if err == nil {
+			defer response.Body.Close()
+		}
+		if served := err == nil && response.StatusCode == http.StatusOK; served != (call < room) {
+			t.Errorf("call %d, with room for %d: served is %v", call+1, room, served)
+		}
+	}
+}

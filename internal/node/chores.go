@@ -9,13 +9,40 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/kestrel-transit/kestrel/internal/node/fair"
+	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // Metrics and reflection are open to all, and a small request for either takes real work.
 // So addresses take turns at them, on one core at most.
 
-// maxChoreSize bounds a request for reflection or a health check.
-const maxChoreSize = 1 << 10
+const (
+	// maxChoreSize bounds a request for reflection or a health check.
+	maxChoreSize = 1 << 10
+	// maxChores may be in progress. While one waits, its connection may fill with unread bytes.
+	maxChores = 64
+)
+
+type chores struct {
+	turns *fair.Scheduler
+	calls fair.Quota
+}
+
+func newChores() *chores {
+	return &chores{turns: fair.NewScheduler(1), calls: fair.Quota{Limit: maxChores, Tenure: time.Second}}
+}
+
+// limit counts a handler's calls as chores.
+func (c *chores) limit(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		hold := c.calls.Take(callerOf(r).Source(), 1, Aborter(r.Context()))
+		if hold == nil {
+			turnAway(w, r, protocol.Busy.With("too many calls for metrics or reflection from your address"))
+			return
+		}
+		defer hold.Release()
+		next.ServeHTTP(w, r)
+	})
+}
 
 // inTurns makes a whole answer in one turn, and sends it afterwards, so a slow reader keeps nobody waiting.
 func inTurns(turns *fair.Scheduler, next http.Handler) http.Handler {

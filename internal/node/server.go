@@ -17,7 +17,6 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/api"
 	"github.com/kestrel-transit/kestrel/internal/node/door"
-	"github.com/kestrel-transit/kestrel/internal/node/fair"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 )
 
@@ -39,18 +38,18 @@ type Server struct {
 	describe func() *kestrelv1.GetNodeResponse
 	mux      *http.ServeMux
 	services []string
-	chores   *fair.Scheduler
+	chores   *chores
 }
 
 // NewServer returns a server with the endpoints that every node has. describe
 // must answer at once; the node counts as healthy while NotReady is empty.
 func NewServer(env *Env, describe func() *kestrelv1.GetNodeResponse) *Server {
-	s := &Server{env: env, describe: describe, mux: http.NewServeMux(), chores: fair.NewScheduler(1)}
+	s := &Server{env: env, describe: describe, mux: http.NewServeMux(), chores: newChores()}
 	env.Gauge("kestrel_node_ready", "1 while the node can serve; /healthz says why not.", s.readiness)
 	s.Handle(kestrelv1.NewNodeServiceHandler(s, Options(1<<10)))
 	s.mux.Handle(grpchealth.NewHandler(s, Options(maxChoreSize)))
 	s.mux.HandleFunc("GET /healthz", s.healthz)
-	s.mux.Handle("GET /metrics", inTurns(s.chores, promhttp.HandlerFor(env.Metrics, promhttp.HandlerOpts{})))
+	s.mux.Handle("GET /metrics", s.chores.limit(inTurns(s.chores.turns, promhttp.HandlerFor(env.Metrics, promhttp.HandlerOpts{}))))
 	s.mux.Handle("/debug/pprof/", requireAdmin(env.Admin, http.HandlerFunc(pprof.Index)))
 	s.mux.Handle("/debug/pprof/profile", requireAdmin(env.Admin, http.HandlerFunc(pprof.Profile)))
 	s.mux.Handle("/debug/pprof/trace", requireAdmin(env.Admin, http.HandlerFunc(pprof.Trace)))
@@ -98,9 +97,11 @@ func (s *Server) RestrictToAdmin(procedure string, service http.Handler) {
 // Run serves until ctx ends, which also ends every call in progress.
 func (s *Server) Run(ctx context.Context) error {
 	reflector := grpcreflect.NewStaticReflector(s.services...)
-	options := connect.WithHandlerOptions(Options(maxChoreSize), connect.WithInterceptors(pacedStreams{turns: s.chores}))
-	s.mux.Handle(grpcreflect.NewHandlerV1(reflector, options))
-	s.mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, options))
+	options := connect.WithHandlerOptions(Options(maxChoreSize), connect.WithInterceptors(pacedStreams{turns: s.chores.turns}))
+	path, handler := grpcreflect.NewHandlerV1(reflector, options)
+	s.mux.Handle(path, s.chores.limit(handler))
+	path, handler = grpcreflect.NewHandlerV1Alpha(reflector, options)
+	s.mux.Handle(path, s.chores.limit(handler))
 
 	listener, err := s.env.Listen(s.env.Address)
 	if err != nil {
