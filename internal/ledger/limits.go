@@ -11,6 +11,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/kestrel-transit/kestrel/internal/api"
 	"github.com/kestrel-transit/kestrel/internal/node"
 	"github.com/kestrel-transit/kestrel/internal/node/door"
@@ -49,6 +51,8 @@ const (
 	// keeps its turn only for as long as a fast one would need.
 	answerPiece     = 1 << 20
 	answerPieceTime = 2 * time.Millisecond
+	// callsPerWorker, in a second, takes about a quarter of a core if the calls are cheap.
+	callsPerWorker = 4000
 )
 
 // maxRequestSize returns the limit for a procedure. Decoding is work, so only calls with lists may be large.
@@ -68,6 +72,10 @@ func maxRequestSize(procedure string) int {
 type shares struct {
 	// turns is for work whose cost the caller chooses: signatures, lists and blocks.
 	turns *fair.Scheduler
+	// Any call costs something. While there are more than the node should serve, their
+	// answers are held back by turns, which slows down whoever calls most.
+	answerLine *fair.Scheduler
+	answerRate *rate.Limiter
 
 	uploads       fair.Quota // bytes
 	transactions  fair.Quota
@@ -80,6 +88,8 @@ func newShares(workers int) *shares {
 	const tenure = 2 * time.Second
 	return &shares{
 		turns:         fair.NewScheduler(max(1, workers*2/3)),
+		answerLine:    fair.NewScheduler(1),
+		answerRate:    rate.NewLimiter(rate.Limit(workers*callsPerWorker), workers*callsPerWorker),
 		uploads:       fair.Quota{Limit: maxBytesInFlight, Tenure: tenure},
 		transactions:  fair.Quota{Limit: maxTxsInFlight, Tenure: tenure},
 		subscriptions: fair.Quota{Limit: maxSubscriptions, Tenure: tenure},
@@ -110,6 +120,7 @@ func (s *shares) meter(next http.Handler) http.Handler {
 			ctx:            r.Context(),
 			caller:         node.Caller(r.Context()),
 			body:           r.Body,
+			multiplexed:    r.ProtoMajor == 2,
 			limit:          maxRequestSize(r.URL.Path),
 			enveloped:      strings.HasPrefix(contentType, "application/grpc") || strings.HasPrefix(contentType, "application/connect"),
 		}
@@ -123,8 +134,12 @@ func (s *shares) meter(next http.Handler) http.Handler {
 
 type meteredKey struct{}
 
-// envelopeSize is the flags and the length that gRPC and streams put before a message.
-const envelopeSize = 5
+const (
+	// envelopeSize is the flags and the length that gRPC and streams put before a message.
+	envelopeSize = 5
+	// receiveWindow is how much net/http accepts on an HTTP/2 connection ahead of its handlers.
+	receiveWindow = 1 << 20
+)
 
 // meteredCall is a call's request body and its ResponseWriter. Only its handler's goroutine uses it.
 type meteredCall struct {
@@ -135,13 +150,16 @@ type meteredCall struct {
 	caller  *door.Caller
 	turn    func() // ends the turn that it has; nil if it has none
 
-	body      io.ReadCloser
-	limit     int
-	enveloped bool
-	envelope  [envelopeSize]byte
-	read      int
-	complete  bool
-	upload    *fair.Hold
+	answering bool
+
+	multiplexed bool // it is over HTTP/2
+	body        io.ReadCloser
+	limit       int
+	enveloped   bool
+	envelope    [envelopeSize]byte
+	read        int
+	complete    bool
+	upload      *fair.Hold
 }
 
 // takeTurn waits for the turn of a call's address. That lasts until the call next writes,
@@ -218,6 +236,10 @@ func (c *meteredCall) Read(p []byte) (int, error) {
 	}
 	c.complete = true
 	if c.read > smallMessage {
+		// More may follow the envelope, and pile up in the connection meanwhile.
+		if c.enveloped && !c.upload.Grow(receiveWindow) {
+			return 0, api.ToWire(errCrowded)
+		}
 		if err := c.takeTurn(c.ctx); err != nil { // Connect decodes it next
 			return 0, api.ToWire(err)
 		}
@@ -243,10 +265,18 @@ func (c *meteredCall) Close() error {
 func (c *meteredCall) Write(p []byte) (written int, err error) {
 	c.endTurn()
 	c.releaseRequest()
+	defer c.caller.Owed(len(p))()
+	if !c.answering {
+		c.answering = true
+		if c.multiplexed {
+			_ = c.body.Close() // which discards whatever else the caller sends
+		}
+		// If the call has ended, the write fails or says why.
+		_ = c.shares.answerLine.Do(c.ctx, c.caller.Source(), func() { _ = c.shares.answerRate.Wait(c.ctx) })
+	}
 	if len(p) <= smallMessage {
 		return c.write(p)
 	}
-	defer c.caller.Owed(len(p))()
 	for piece := range slices.Chunk(p, answerPiece) {
 		n, err := c.writeInTurn(piece)
 		written += n

@@ -204,6 +204,31 @@ func TestACallDoesNotWaitInAFloodsLine(t *testing.T) {
 	flood.Wait()
 }
 
+// Cheap calls take no turn at the cores, so this is all that slows a flood of them.
+func TestAnswersBeyondTheNodesRateGoByTurns(t *testing.T) {
+	const calls = 100
+	n, small := startSharing(t, func(*shares) {})
+	small.answerRate.SetBurst(1)
+	small.answerRate.SetLimit(10)
+	ctx, stop := context.WithCancel(n.ctx)
+	var served atomic.Int32
+	var flood sync.WaitGroup
+	stranger := n.caller(1)
+	for range calls {
+		flood.Go(func() {
+			_, _ = stranger.GetChain(ctx, &kestrelv1.GetChainRequest{})
+			served.Add(1)
+		})
+	}
+	n.eventually("the flood is being answered", func() bool { return served.Load() >= 5 })
+	must(n.caller(2).GetChain(n.ctx, &kestrelv1.GetChainRequest{}))(t)
+	if served.Load() == calls {
+		t.Error("another address was answered only after all of the flood")
+	}
+	stop()
+	flood.Wait()
+}
+
 func TestOnlyCallsWithListsMayBeLarge(t *testing.T) {
 	n := startStill(t, 1, 0)
 	n.reach(1)
