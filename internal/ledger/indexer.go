@@ -26,6 +26,8 @@ const (
 	maxBurnsBehind = 32 * burnsPerBatch
 	// indexPoll is how often an idle indexer looks for damage, and for blocks that the filler has fetched.
 	indexPoll = 250 * time.Millisecond
+	// flushPause keeps frequent snapshots from making as many small files in the index.
+	flushPause = 30 * time.Second
 )
 
 // firstAnswers is the part of the index that Submit needs. *txindex.Index and *txindex.Memory provide it.
@@ -47,9 +49,10 @@ type indexer struct {
 	disk    *txindex.Index // the same, but nil in a simulation
 	wake    chan struct{}
 
-	mutex sync.Mutex
-	held  []*txindex.Block // the newest fixed blocks that the index lacks; consecutive
-	moved chan struct{}    // closed, and replaced, whenever the index's reach changes
+	mutex   sync.Mutex
+	held    []*txindex.Block // the newest fixed blocks that the index lacks; consecutive
+	moved   chan struct{}    // closed, and replaced, whenever the index's reach changes
+	flushed time.Time
 }
 
 func newIndexer(m *machine, disk *txindex.Index) *indexer {
@@ -211,6 +214,20 @@ func (x *indexer) addBurns() (added bool, err error) {
 		added = true
 	}
 	return added, nil
+}
+
+// flush shortens the catching up after a crash. The index can be made again from the
+// archive, so nothing waits for it.
+func (x *indexer) flush() {
+	x.mutex.Lock()
+	due := time.Since(x.flushed) > flushPause
+	if due {
+		x.flushed = time.Now()
+	}
+	x.mutex.Unlock()
+	if due {
+		_ = x.disk.Flush() // the index notes its own failures, and step deals with them
+	}
 }
 
 // provable returns how many burns the node can both list and prove.

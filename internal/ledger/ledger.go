@@ -28,6 +28,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/account"
 	"github.com/kestrel-transit/kestrel/internal/kit/datadir"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
+	"github.com/kestrel-transit/kestrel/internal/ledger/txindex"
 	"github.com/kestrel-transit/kestrel/internal/node"
 	"github.com/kestrel-transit/kestrel/internal/node/membership"
 	"github.com/kestrel-transit/kestrel/internal/replica"
@@ -82,7 +83,7 @@ func run(ctx context.Context, env *node.Env, cfg Config, mine func(*miner, conte
 	if cfg.Workers <= 0 {
 		cfg.Workers = runtime.GOMAXPROCS(0)
 	}
-	disk, err := openStores(cfg.Dir, env.Log)
+	disk, err := openStores(cfg.Dir, txindex.DefaultCacheBytes, env.Log)
 	if err != nil {
 		return err
 	}

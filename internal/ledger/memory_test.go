@@ -20,6 +20,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/chain"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/ledger/archive"
+	"github.com/kestrel-transit/kestrel/internal/ledger/txindex"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -58,7 +59,8 @@ func numberedKey(i int) protocol.Key {
 	return key
 }
 
-// startFullLanes starts a chain whose shares are the default ones divided by scale.
+// startFullLanes starts a chain whose shares are the default ones divided by scale. So is the
+// cache of its index, which some builds of Pebble keep on the heap.
 func startFullLanes(t testing.TB, accounts int, scale uint32, workers parallel.Runner) *fullLanes {
 	g := testGenesis(t, protocol.DefaultBlockTime).Genesis
 	space := &g.Params.Space
@@ -73,7 +75,7 @@ func startFullLanes(t testing.TB, accounts int, scale uint32, workers parallel.R
 	g.BaseBalances = g.Balances
 
 	log := slog.New(slog.DiscardHandler)
-	disk := must(openStores(t.TempDir(), log))(t)
+	disk := must(openStores(t.TempDir(), txindex.DefaultCacheBytes/int64(min(scale, 128)), log))(t)
 	disk.blocks = noArchive{}
 	life, halt := context.WithCancelCause(context.Background())
 	m := &loneMachine{machine: newMachine(life, halt, index(t, g), workers, disk, log, newMetrics(nil))}
@@ -186,10 +188,6 @@ func (f *fullLanes) liveBytes() uint64 {
 
 // P10: one cent used to be enough to run a node out of memory.
 func TestFullLanesLeaveNothingInMemory(t *testing.T) {
-	build, _ := debug.ReadBuildInfo()
-	if slices.Contains(build.Settings, debug.BuildSetting{Key: "CGO_ENABLED", Value: "0"}) {
-		t.Skip("without cgo the index's cache is on the heap, and takes longer than this test to fill")
-	}
 	// An ID alone has 32 bytes. Caches of a fixed size are still filling, with a few for each transaction.
 	const scale, warmUp, blocks, maxBytesPerTx = 512, 400, 400, 24
 	f := startFullLanes(t, 20_000, scale, parallel.Serial)
@@ -204,8 +202,10 @@ func TestFullLanesLeaveNothingInMemory(t *testing.T) {
 			t.Fatalf("block %d has only %d transactions", block.Height, len(block.Txs))
 		}
 	}
-	if after := f.liveBytes(); after > before+uint64(blocks*full*maxBytesPerTx) {
-		t.Errorf("the heap grew from %d bytes to %d", before, after)
+	after := f.liveBytes()
+	t.Logf("the heap went from %d bytes to %d, in %d transactions", before, after, blocks*full)
+	if after > before+uint64(blocks*full*maxBytesPerTx) {
+		t.Error("the heap grows with the chain")
 	}
 }
 

@@ -31,7 +31,7 @@ type stores struct {
 	burns      *burnlog.Log
 }
 
-func openStores(dir string, log *slog.Logger) (stores, error) {
+func openStores(dir string, indexCacheBytes int64, log *slog.Logger) (stores, error) {
 	blocks, err := archive.Open(filepath.Join(dir, archiveDir))
 	if err != nil {
 		return stores{}, fmt.Errorf("opening the archive: %w", err)
@@ -40,7 +40,7 @@ func openStores(dir string, log *slog.Logger) (stores, error) {
 	if err != nil {
 		return stores{}, err
 	}
-	records, err := txindex.Open(vfs.Default, filepath.Join(dir, indexDir), log)
+	records, err := txindex.Open(vfs.Default, filepath.Join(dir, indexDir), indexCacheBytes, log)
 	if err != nil {
 		return stores{}, errors.Join(err, burns.Close())
 	}
@@ -72,7 +72,6 @@ func (m *machine) syncIndexes() error {
 	if m.burns == nil {
 		return nil
 	}
-	// The index can be made again from the archive, so nothing waits for it. It notes its own failures.
-	_ = m.indexer.disk.Flush()
+	m.indexer.flush()
 	return m.burns.sync()
 }

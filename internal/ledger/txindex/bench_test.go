@@ -5,6 +5,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -89,7 +90,9 @@ func timeLookups(look func(random int)) time.Duration {
 // BenchmarkFullLanes gives the figures of journal/059, for each hundred blocks.
 func BenchmarkFullLanes(b *testing.B) {
 	const every = 100
-	x := open(b, vfs.Default, b.TempDir())
+	x, err := Open(vfs.Default, b.TempDir(), DefaultCacheBytes, slog.Default())
+	check(b, err)
+	defer x.Close()
 	before := readUsage(b)
 	var slowest time.Duration
 	for height := 1; height <= *laneBlocks; height++ {

@@ -24,13 +24,13 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// The index's memory is the cache, in which Pebble also counts its memtables, and
-// some 2 KB for each file.
 const (
-	cacheBytes    = 128 << 20
-	memtableBytes = 32 << 20
-	maxOpenFiles  = 1000
-	maxFileBytes  = 64 << 20
+	// DefaultCacheBytes holds the filters of the upper levels, and two memtables, which Pebble
+	// counts in its cache. Beside it an index takes some 2 KB of memory for each file.
+	DefaultCacheBytes = 128 << 20
+
+	maxOpenFiles = 1000
+	maxFileBytes = 64 << 20
 )
 
 var (
@@ -56,6 +56,8 @@ type Index struct {
 	dir string
 	log *slog.Logger
 
+	cacheBytes int64
+
 	damaged atomic.Bool
 	reach   atomic.Pointer[Reach] // never ahead of db
 
@@ -64,8 +66,8 @@ type Index struct {
 }
 
 // Open opens the index in dir. If there is none, or it cannot be read, it starts an empty one.
-func Open(fs vfs.FS, dir string, log *slog.Logger) (*Index, error) {
-	x := &Index{fs: fs, dir: dir, log: log}
+func Open(fs vfs.FS, dir string, cacheBytes int64, log *slog.Logger) (*Index, error) {
+	x := &Index{fs: fs, dir: dir, log: log, cacheBytes: cacheBytes}
 	err := x.open()
 	if err != nil {
 		log.Warn("the index cannot be opened, and will be made again", "error", err)
@@ -94,8 +96,8 @@ func (x *Index) options() *pebble.Options {
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		Logger:             pebbleLogger{x.log},
 		DisableWAL:         true,
-		CacheSize:          cacheBytes,
-		MemTableSize:       memtableBytes,
+		CacheSize:          x.cacheBytes,
+		MemTableSize:       uint64(x.cacheBytes / 4),
 		MaxOpenFiles:       maxOpenFiles,
 		BytesPerSync:       datadir.Stride, // so that a log on the same disk finds little ahead of it
 
