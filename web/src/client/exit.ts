@@ -17,6 +17,8 @@ import { checkClaim, encodeClaim, exitLifetime, signExit } from "./transactions"
 const maxRounds = 3;
 /** The most pages of other burns that it claims in a round, because anyone can burn money to any key. */
 const maxBurnPages = 4;
+/** About how often it looks at the chain while it waits for a whole deadline. */
+const stepsPerDeadline = 200n;
 
 /** What a block may say of a sound exit. The next step sees why, and waits or signs anew. */
 const exitSetbacks = [
@@ -85,6 +87,19 @@ export class Exit {
   /** How the exit stood at its last step, if there is one. */
   progress(): ExitProgress | undefined {
     return this.#saved.get()?.progress;
+  }
+
+  /**
+   * How many blocks a caller may let pass before the next step, to download less. It is 0 but in the long wait
+   * for an operator who is away, when no reorg can drop the exit and it is not yet time for a fallback.
+   */
+  idleBlocks(): bigint {
+    const progress = this.progress();
+    if (progress?.stage !== "queue") return 0n;
+    const { deadline, overdueAfter } = this.network.params;
+    const stride = deadline / stepsPerDeadline;
+    const waited = overdueAfter - progress.blocksLeft;
+    return waited > deepestReorg && progress.blocksLeft > 2n * stride ? stride : 0n;
   }
 
   /** Starts an exit, unless one is under way. Nothing is sent until the first step. */

@@ -2,13 +2,16 @@
 // All that it shows comes from the base chain, so it works the same with no operator and no follower's data.
 
 import { type Signal, signal } from "@preact/signals";
-import { deepestReorg, Exit, type ExitProgress, exitStages, type Params } from "../client";
+import { deepestReorg, Exit, type ExitProgress, exitStages, type Params, sleep } from "../client";
 import { sum } from "../client/bytes";
 import { useFocus } from "../ui/controls";
 import { money, wait } from "../ui/format";
 import { Icon } from "../ui/icons";
 import { Poll, savedSigner, start, Trouble } from "../ui/session";
 import "../ui/account.css";
+
+/** How often the amount is read again while an exit is under way. */
+const estimateEveryMs = 60_000;
 
 const words = {
   send: ["Ask the base chain", "Your request goes straight there."],
@@ -33,14 +36,18 @@ start("exit", (network) => {
   const exit = new Exit(network, signer, localStorage);
   const progress = signal(exit.progress());
   const balance = signal<bigint | undefined>(undefined);
+  let estimatedAtMs = 0;
   const poll = new Poll(network, async () => {
-    try {
-      await exit.step();
-      progress.value = exit.progress();
+    const before = progress.value?.stage;
+    await exit.step().finally(() => (progress.value = exit.progress()));
+    const stage = progress.value?.stage;
+    const underWay = stage !== undefined && stage !== "done";
+    if (!underWay || stage !== before || Date.now() > estimatedAtMs + estimateEveryMs) {
       balance.value = await exit.estimate();
-    } finally {
       progress.value = exit.progress();
+      estimatedAtMs = Date.now();
     }
+    await sleep(Number(exit.idleBlocks()) * network.params.blockMs);
   });
   return <Page {...{ exit, progress, balance, poll }} params={network.params} />;
 });

@@ -30,18 +30,18 @@ export function useAction() {
       {fault.value}
     </p>
   );
-  return { busy: busy.value, fault: notice, run };
+  return { busy: busy.value, fault: notice, run, clear: () => (fault.value = "") };
 }
 
 export function Form(props: { verb: string; act: (fields: FormData) => unknown; children: ComponentChildren }) {
-  const { busy, fault, run } = useAction();
+  const { busy, fault, run, clear } = useAction();
   function submit(event: SubmitEvent) {
     event.preventDefault();
     const fields = new FormData(event.currentTarget as HTMLFormElement);
     run(() => props.act(fields));
   }
   return (
-    <form class="stack" onSubmit={submit}>
+    <form class="stack" onSubmit={submit} onInput={clear}>
       {props.children}
       {fault}
       <button class="primary large" aria-disabled={busy}>
