@@ -12,6 +12,10 @@
 //	                                              +-> history (the archive, and its holes)    |
 //	                                              +-> indexer (old answers, unpaid burns) <---+
 //
+// Callers take turns by address (limits.go), and a transaction reaches the intake only if
+// this node's own pool would take it (submit.go). The verifier checks the signatures in
+// batches as the view shows them, and the miner gives batches less room while it is behind.
+//
 // Each box has a goroutine of its own, and only the machine's changes the chain.
 package ledger
 
