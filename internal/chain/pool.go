@@ -3,6 +3,7 @@ package chain
 import (
 	"cmp"
 	"iter"
+	"errors"
 	"math"
 	"slices"
 
@@ -289,8 +290,15 @@ func (c *Chain) judge(it *item, draft *bridge.Draft, check func(*protocol.Tx) er
 // offer gives the draft every item, and returns those that a later block may take.
 func (c *Chain) offer(items []*item, draft *bridge.Draft, answer func(*item, Result)) (kept []*item) {
 	head := draft.Head()
+	// A batch that waits only for room keeps its descendants waiting, however long that
+	// takes: a producer that gives batches little room must not break their chain.
+	needRoom := map[protocol.Hash]bool{}
 	for _, it := range inMiningOrder(items) {
 		result, waits := c.judge(it, draft, draft.Add)
+		if batch := it.tx.Batch; batch != nil && result.Err != nil && (errors.Is(result.Err, protocol.Busy) || needRoom[batch.Parent.ID]) {
+			needRoom[it.tx.ID] = true
+			waits = true
+		}
 		if waits {
 			kept = append(kept, it)
 			continue

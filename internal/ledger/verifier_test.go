@@ -83,6 +83,14 @@ func TestAProducerThatIsBehindGivesBatchesLessRoom(t *testing.T) {
 	if want := []int{share, share, share, 8, 8, 0}; !slices.Equal(taken, want) {
 		t.Errorf("the blocks took %v MiB of batches, want %v", taken, want)
 	}
+	// The rest wait, for longer than a batch whose parent is missing may.
+	for range 20 {
+		m.apply(m.nextBlock(&m.view.Load().tip, time.Now()))
+	}
+	m.mineTo(m.view.Load().tip.Height + 1)
+	if latest := m.view.Load().tip.Inbox.Batch; latest != parent {
+		t.Errorf("once there was room again, the inbox reached batch %d of %d", latest.Number, parent.Number)
+	}
 }
 
 // Verifying keeps up here. What is left is the work of executing them, 40 blocks later.
