@@ -83,18 +83,3 @@ func DueFallback(ctx context.Context, base Base, params *protocol.Params, tip *p
 	due := params.OverdueAt(oldest)
 	return 0, protocol.NotOverdue.With("the oldest waiting entry is overdue from block %d, in %d blocks", due, due.Minus(tip.Height))
 }
-
-// CheckClaims checks each proof against the header that recorded its burn root.
-func CheckClaims(ctx context.Context, base Base, claims []protocol.Claim) error {
-	_, tip, err := base.Chain(ctx)
-	header := tip
-	for i := 0; i < len(claims) && err == nil; i++ {
-		if size := protocol.BurnIndex(claims[i].Proof.Size); size != header.Settled.Burns {
-			header, err = firstHeader(ctx, base, 0, tip, func(h *protocol.Header) bool { return h.Settled.Burns >= size })
-		}
-		if err == nil {
-			err = claims[i].Verify(&header.Settled)
-		}
-	}
-	return err
-}

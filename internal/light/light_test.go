@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
-	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/testkit/basetest"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -35,34 +34,5 @@ func TestDueFallbackAtEveryHeight(t *testing.T) {
 	base.Mine(17)
 	if at, err := ProcessedAt(t.Context(), base, new(base.Tip()), first); err != nil || posted.Err != nil || at != posted.Height {
 		t.Errorf("processed at %d, %v; the fallback got %+v", at, err, posted)
-	}
-}
-
-func TestClaimsAreCheckedAgainstTheirOwnHeaders(t *testing.T) {
-	base := basetest.New(t, devkeys.Genesis(100, 100))
-	genesis, err := FetchGenesis(t.Context(), base, base.ID)
-	if err != nil {
-		t.Fatal(err)
-	}
-	var claims []protocol.Claim
-	for index := range protocol.BurnIndex(3) {
-		base.PostBatch(base.Op(base.Sign(protocol.KindBurn, "alice", "alice", 1)))
-		base.Mine(protocol.FinalityDepth)
-		snapshot, err := FetchSnapshot(t.Context(), base, genesis, parallel.Serial)
-		if err != nil {
-			t.Fatal(err)
-		}
-		claim, err := snapshot.Claim(index, new(base.Tip().Settled))
-		if err != nil {
-			t.Fatal(err)
-		}
-		claims = append(claims, claim)
-	}
-	if err := CheckClaims(t.Context(), base, claims); err != nil {
-		t.Fatal(err)
-	}
-	claims[1].Burn.Amount++
-	if err := CheckClaims(t.Context(), base, claims); !errors.Is(err, protocol.BadProof) {
-		t.Errorf("a false claim gave %v", err)
 	}
 }
