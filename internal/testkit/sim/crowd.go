@@ -16,7 +16,7 @@ const (
 	crowdSize = 36
 	// newcomers are hostile keys that are in no genesis.
 	newcomers = 6
-	// sendsPerLane is how many exits, and how many claims, the crowd sends for each block.
+	// sendsPerLane is how many exits, and how many claims of each sort, the crowd sends for each block.
 	sendsPerLane = 3
 )
 
@@ -100,23 +100,28 @@ func (w *world) floodExits() {
 	}
 }
 
-// floodClaims claims any burn that is not a rider's, often against a root that is about to go stale.
+// floodClaims claims those of the crowd's burns that could go ahead of a rider's: the oldest,
+// and those of exits. It often proves them against a root that is about to go stale.
 func (w *world) floodClaims() {
 	ledger := w.fork.tip().model
 	burns := ledger.FinalBurns()
-	var unpaid []int
+	var oldest, ofExits []int
 	for i := range burns {
-		if !ledger.Paid(protocol.BurnIndex(i)) && w.riderOf(burns[i].Recipient) == nil {
-			unpaid = append(unpaid, i)
+		switch {
+		case ledger.Paid(protocol.BurnIndex(i)) || w.riderOf(burns[i].Recipient) != nil:
+		case len(oldest) < model.PoolBlocks:
+			oldest = append(oldest, i)
+		case burns[i].Exit:
+			ofExits = append(ofExits, i)
 		}
 	}
-	if len(unpaid) == 0 {
+	if len(oldest) == 0 {
 		return
 	}
 	var tree merkle.Tree
 	tree.Update(len(burns), nil, func(i int) protocol.Hash { return burns[i].Hash() }, parallel.Serial)
 	old := w.fork.frames[w.fork.height().Minus(w.params.Depths.ProofLifetime-pick[protocol.Height](w, 0, 1, 2))].block.Settled.Burns
-	for _, index := range some(w, unpaid) {
+	for _, index := range slices.Concat(some(w, oldest), some(w, ofExits)) {
 		size := len(burns)
 		if index < int(old) && !w.crowd.dispersed && w.chance(0.3) {
 			size = int(old)
