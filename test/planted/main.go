@@ -79,7 +79,7 @@ var trials = []trial{
 	{[]string{"exit-claims-wait-for-dust"}, search, passedOver},
 	{[]string{"exit-claims-wait-for-dust"}, simulation, passedOver},
 	{[]string{"exit-claims-wait-for-dust", "only-the-bound"}, search, beyondBound},
-	{[]string{"exit-claims-go-last", "only-the-bound"}, simulation, beyondBound},
+	{[]string{"exit-claims-wait-for-dust", "only-the-bound"}, simulation, beyondBound},
 	{[]string{"claim-keeps-its-turn"}, search, passedOver},
 	{[]string{"claim-keeps-its-turn"}, simulation, passedOver},
 	{[]string{"early-orphans-wait"}, search, passedOver},

@@ -13,9 +13,12 @@ import (
 const (
 	// crowdSize accounts can exit faster than a share of 1 takes them, though each
 	// has to wait for its last exit to be settled.
-	crowdSize = 36
+	crowdSize = 38
 	// newcomers are hostile keys that are in no genesis.
 	newcomers = 6
+	// The first few of the crowd stay, and keep so many burns of dust unpaid. That is more than any bound of P9 here.
+	burners = 2
+	dust    = 64
 	// sendsPerLane is how many exits, and how many claims of each sort, the crowd sends for each block.
 	sendsPerLane = 3
 )
@@ -57,6 +60,9 @@ func (w *world) castCrowd(g *protocol.Genesis) {
 			g.Balances = append(g.Balances, 30)
 		}
 	}
+	for i := range burners {
+		g.Balances[i] = 1000
+	}
 }
 
 // besiege is what the crowd does the moment that there is a new tip, so that it
@@ -83,10 +89,13 @@ func (w *world) floodExits() {
 	ledger := w.fork.tip().model
 	accounts := ledger.Accounts()
 	var ready []*rider
-	for _, r := range w.crowd.members {
-		done := w.crowd.dispersed && ledger.Rollup.Balance(r.key) == 0
+	for i, r := range w.crowd.members {
+		stays := i < burners
+		if w.crowd.dispersed {
+			stays = ledger.Rollup.Balance(r.key) == 0
+		}
 		resting := w.fork.height() < w.crowd.restUntil[r]
-		if !done && !resting && slices.Contains(accounts, r.key) && !ledger.ExitPending(r.key) {
+		if !stays && !resting && slices.Contains(accounts, r.key) && !ledger.ExitPending(r.key) {
 			ready = append(ready, r)
 		}
 	}
@@ -134,10 +143,11 @@ func (w *world) floodClaims() {
 // floodQueue burns dust, opens accounts, and gives those that have left a cent to leave with again.
 func (w *world) floodQueue() {
 	anyone := func() *rider { return pick(w, w.crowd.members...) }
-	burner := anyone()
-	requests := []*protocol.Request{
-		w.sign(anyone(), protocol.KindDeposit, anyone(), 1),
-		w.sign(burner, protocol.KindBurn, burner, 1),
+	requests := []*protocol.Request{w.sign(anyone(), protocol.KindDeposit, anyone(), 1)}
+	if tip := w.fork.tip(); len(tip.model.Rollup.Burns)-len(tip.claimed) < dust {
+		for _, burner := range w.crowd.members[:burners] {
+			requests = append(requests, w.sign(burner, protocol.KindBurn, burner, 1))
+		}
 	}
 	if w.chance(0.5) {
 		requests = append(requests, w.sign(anyone(), pick(w, protocol.KindPay, protocol.KindTransfer), anyone(), 1))

@@ -292,6 +292,7 @@ func (w *world) startCensoring() {
 
 func (w *world) orderCensor(order *kestrelv1.CensorRequest) {
 	w.tell("the operator censors %d riders (the queue: %v)", len(order.Keys)/protocol.KeySize, order.Queue)
+	w.noteCensor(order.Queue)
 	_, err := w.censor.Censor(context.Background(), order)
 	w.must(err)
 }

@@ -60,6 +60,7 @@ func (w *world) openBooks() {
 		frames: []*frame{origin}, known: map[protocol.Hash]*frame{origin.block.Hash(): origin},
 		effects: map[protocol.Signature]effect{},
 	}
+	w.readiness = readiness{sealedAt: map[protocol.Hash]protocol.Height{}, mined: map[protocol.Hash]bool{}}
 }
 
 // follow brings the books up to a node's tip.
@@ -196,6 +197,7 @@ func (w *world) enter(f *frame, tx *protocol.Tx) {
 		w.reach(tx.Kind.String() + " mined")
 		w.advance(f, tx.Clock)
 	case tx.Batch != nil:
+		w.readiness.mined[tx.ID] = true
 		for _, op := range tx.Batch.Ops.All() {
 			if op.Kind == protocol.KindAdvance {
 				w.advance(f, op.Clock)

@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/replica/wire"
 	"github.com/kestrel-transit/kestrel/internal/sequencer"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
+	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 const (
@@ -23,6 +24,7 @@ const (
 type sequencerNode struct {
 	*member
 	inline *sequencer.Inline
+	bornAt protocol.Height
 }
 
 func newSequencerNode(m *member) *sequencerNode {
@@ -32,6 +34,7 @@ func newSequencerNode(m *member) *sequencerNode {
 }
 
 func (n *sequencerNode) begin() replica.Machine {
+	n.bornAt = n.fork.height()
 	// Small limits make a few entries take many steps, between any two of which a fault may come.
 	config := sequencer.Config{
 		Genesis: n.genesis, Signer: n.signer, Conduct: n.censor,
@@ -87,6 +90,7 @@ func (n *sequencerNode) applied(index uint64, result any, first bool) uint32 {
 	} else if first {
 		outlook := machine.Outlook()
 		n.require(outlook.Clock <= n.params.Eligible(n.fork.height()), "P2: %s has softly processed the queue up to block %d", n.name, outlook.Clock)
+		n.noteOutlook(&outlook)
 		if !outlook.Rebasing { // until it ends, the machine answers no question
 			n.checkConfirmations(machine)
 		}

@@ -124,10 +124,12 @@ func (w *world) tap(request *protocol.Request) (answered bool) {
 		n := w.sequencers[turn%len(w.sequencers)]
 		_, err := call(n.host, func() (any, error) {
 			return await(w, proposalPatience, func(done func(any, error)) {
+				check := n.watchTap()
 				n.inline.Order(encoded, func(verdicts ordering.Verdicts, err error) {
 					if err == nil && verdicts.Each[0].Failure != "" {
 						err = verdicts.Each[0].Failure
 					} else if err == nil {
+						check()
 						w.confirm(request, verdicts.Each[0].Position)
 						n.reaches(confirming)
 					}

@@ -14,6 +14,7 @@
 //	riders, faults       what happens in a run
 //	crowd                hostile accounts, which keep the lanes full
 //	fork, confirmations  the observer's own books, against which the promises are checked
+//	readiness            its book of when the sequencer may confirm nothing
 //	waits                its count of the blocks that each rider's exit and claim wait
 //	ending               faults stop, and everyone must get out
 package sim
@@ -87,6 +88,7 @@ type world struct {
 
 	fork          fork
 	confirmations confirmations
+	readiness     readiness
 	waits         []*wait
 }
 
