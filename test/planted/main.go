@@ -89,6 +89,9 @@ var trials = []trial{
 	{[]string{"fee-is-not-debited"}, search, `^P1: base accounts`},
 	{[]string{"fee-is-not-debited"}, simulation, `^P1: base accounts`},
 	{[]string{"old-requests-are-forgotten"}, simulation, `^P9: the (pay|burn) of block \d+ is queued again`},
+	{[]string{"sequencer-confirms-at-once"}, simulation, `^P7: .* eligible since`},
+	{[]string{"sequencer-never-stops"}, simulation, `^P7: .* eligible for \d+ blocks`},
+	{[]string{"sequencer-confirms-unposted"}, simulation, `^P7: .* without being posted`},
 	{[]string{"lanes-never-narrow"}, simulation, `^P6: .* that the rules refuse: busy`},
 }
 

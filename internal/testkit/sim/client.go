@@ -92,6 +92,9 @@ func (c *baseClient) SubscribeQueue(ctx context.Context, from protocol.Height, n
 	for {
 		askFrom, askNext := from, next // a call that has timed out may still be served
 		pages, err := read(ctx, c, current, func(n *baseNode) ([]*kestrelv1.SubscribeQueueResponse, error) {
+			if c.queueIsBusy {
+				return nil, protocol.Busy
+			}
 			return n.inline.QueuePages(askFrom, askNext, pick(c.world, 1, 4, 100, 100))
 		})
 		if err != nil {
@@ -130,6 +133,9 @@ func (c *baseClient) Post(ctx context.Context, txs ...[]byte) (results []client.
 			c.fork.everPosted = append(c.fork.everPosted, tx)
 		}
 		_, err = ask(ctx, c, func(n *baseNode) (any, error) {
+			if tx.Batch != nil && c.inboxIsBusy {
+				return nil, protocol.Busy
+			}
 			command, answer := n.inline.SubmitCommand(tx)
 			if answer != nil {
 				return nil, answer.Err

@@ -25,7 +25,7 @@ func (w *world) hurt() {
 		{6, w.kill}, {2, w.cutAllPower}, {4, w.pause}, {5, w.partition}, {3, w.spoilNetwork}, {2, w.breakDisk},
 		{5, w.swapDisk}, {1, w.handOver}, {8, w.reorg}, {2, w.raceFallback}, {1, w.startCensoring},
 		{1, w.operatorOutage}, {1, w.cutOffOperator}, {1, w.loseOperatorDisks}, {2, w.swapFollowerDisk},
-		{3, w.slowDisk}, {8, w.ambush},
+		{3, w.slowDisk}, {8, w.ambush}, {2, w.crowdOutOperator},
 	} {
 		menu = append(menu, slices.Repeat([]func(){f.do}, f.weight*pick(w, 0, 1, 1, 3))...)
 	}
@@ -282,6 +282,20 @@ func (w *world) cutOffOperator() {
 		bases = append(bases, n.host)
 	}
 	w.cut(sequencers, bases, w.long())
+}
+
+// crowdOutOperator lets it hear of every block, but not read the queue, or not post.
+func (w *world) crowdOutOperator() {
+	call, busy := "read the queue", &w.queueIsBusy
+	if w.chance(0.5) {
+		call = "post"
+		busy = &w.inboxIsBusy
+	}
+	duration := w.long()
+	w.tell("the operator cannot %s for %v", call, duration)
+	w.reach("operator cannot " + call)
+	*busy = true
+	w.undo(duration, func() { *busy = false })
 }
 
 func (w *world) startCensoring() {

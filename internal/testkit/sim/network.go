@@ -14,6 +14,9 @@ type network struct {
 	cuts                  map[link]int // how many partitions each link is part of
 	loss, delays, repeats float64
 	lostReplies           float64 // on top of loss
+
+	// Base nodes answer busy to these calls of the sequencer's, and still send it headers.
+	queueIsBusy, inboxIsBusy bool
 }
 
 type link struct{ from, to int }

@@ -34,7 +34,7 @@ var rare = []string{
 	"run with fees", "run with a crowd", "lanes narrowed", "claim opened an account", "claim paid to the burner",
 	"exit queued", "claim of an exit paid", "rider's exit passed over", "rider's claim passed over",
 	"exit waits for an earlier one", "wait cut by a reorg",
-	"tap while an old entry waits", "tap while a batch is long unposted",
+	"operator cannot read the queue", "operator cannot post", "tap while an old entry waits", "tap while a batch is long unposted",
 }
 
 func TestSeeds(t *testing.T) {
