@@ -170,7 +170,7 @@ func TestMemoryDoesNotGrowWithTheChain(t *testing.T) {
 	for name, tr := range map[string]traffic{
 		"top-ups and withdrawals": {riders: 10_000, early: 150, blocks: 400, deposits: 300, burns: 300, operator: true},
 		"every lane":              {riders: 10_000, early: 150, blocks: 400, deposits: 100, forced: 120, exits: 60, burns: 200, operator: true},
-		"empty blocks":            {riders: 4000, early: 1000, blocks: 12_000},
+		"empty blocks":            {riders: 40_000, early: 1000, blocks: 25_000},
 	} {
 		t.Run(name, func(t *testing.T) {
 			early, late := tr.heaps(t)
