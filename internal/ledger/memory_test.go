@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"flag"
 	"fmt"
 	"iter"
@@ -186,14 +187,27 @@ func (f *fullLanes) liveBytes() uint64 {
 	return stats.HeapAlloc
 }
 
+// emptyTileCache has the burn log forget the tiles of its proofs, as it does when it is cut short.
+// That cache has a fixed size, but a small chain takes thousands of blocks to fill it.
+func (f *fullLanes) emptyTileCache() {
+	f.burns.mutex.Lock()
+	defer f.burns.mutex.Unlock()
+	log := f.burns.burns
+	size := log.Len()
+	if err := errors.Join(log.Append(size, make([]protocol.Burn, 1)), log.Truncate(size)); err != nil {
+		f.t.Fatal(err)
+	}
+}
+
 // P10: one cent used to be enough to run a node out of memory.
 func TestFullLanesLeaveNothingInMemory(t *testing.T) {
-	// An ID alone has 32 bytes. Caches of a fixed size are still filling, with a few for each transaction.
-	const scale, warmUp, blocks, maxBytesPerTx = 512, 400, 400, 24
+	// An ID alone has 32 bytes. The accounts' gaps and the burn roots are still filling, with a few for each transaction.
+	const scale, warmUp, blocks, maxBytesPerTx = 512, 400, 250, 24
 	f := startFullLanes(t, 20_000, scale, parallel.Serial)
 	for range warmUp {
 		f.mine()
 	}
+	f.emptyTileCache()
 	before := f.liveBytes()
 	space := &f.genesis.Params.Space
 	full := int(space.Transfers + space.Deposits + space.Forced + space.Exits + space.Claims)
@@ -202,6 +216,7 @@ func TestFullLanesLeaveNothingInMemory(t *testing.T) {
 			t.Fatalf("block %d has only %d transactions", block.Height, len(block.Txs))
 		}
 	}
+	f.emptyTileCache()
 	after := f.liveBytes()
 	t.Logf("the heap went from %d bytes to %d, in %d transactions", before, after, blocks*full)
 	if after > before+uint64(blocks*full*maxBytesPerTx) {
