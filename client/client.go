@@ -17,6 +17,7 @@ import (
 	"net/http"
 
 	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/pki"
 )
 
 // Option configures a client.
@@ -28,6 +29,7 @@ type options struct {
 	token    string
 	discover func() []string
 	standbys int
+	role     string // that a node's own certificate must name; any, if empty
 }
 
 // WithDial replaces the way that connections are opened.
@@ -61,6 +63,18 @@ func WithStandby() Option {
 	return func(o *options) { o.standbys = 1 }
 }
 
+func withRole(role string) Option {
+	return func(o *options) { o.role = role }
+}
+
+// secure makes a transport check certificates as the options say, and returns it.
+func (o *options) secure(transport *http.Transport) *http.Transport {
+	if o.role != "" {
+		transport.TLSClientConfig.VerifyConnection = pki.RequireRole(o.role)
+	}
+	return api.Trusting(o.roots, transport)
+}
+
 func gatherOptions(opts []Option) (o options) {
 	for _, apply := range opts {
 		apply(&o)
@@ -71,7 +85,7 @@ func gatherOptions(opts []Option) (o options) {
 // newHTTPClient returns a client with connections of its own, and a function that closes them.
 func newHTTPClient(opts []Option) (*http.Client, func()) {
 	o := gatherOptions(opts)
-	transport := api.Trusting(o.roots, api.NewTransport(o.dial))
+	transport := o.secure(api.NewTransport(o.dial))
 	if o.token == "" {
 		return &http.Client{Transport: transport}, transport.CloseIdleConnections
 	}

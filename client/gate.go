@@ -43,10 +43,12 @@ type Gate struct {
 
 // NewGate returns a gate that tries the gateways in the order given.
 func NewGate(addresses []string, opts ...Option) *Gate {
+	// A confirmation is believed on the gateway's word, so a follower's or sequencer's key must not do.
+	opts = append([]Option{withRole("gateway")}, opts...)
 	o := gatherOptions(opts)
 	g := &Gate{
 		gateways:  newEndpoints(addresses, opts, kestrelv1.NewGatewayServiceClient),
-		transport: api.Trusting(o.roots, api.NewLineTransport(o.dial)), lines: newLines(addresses, 1+o.standbys),
+		transport: o.secure(api.NewLineTransport(o.dial)), lines: newLines(addresses, 1+o.standbys),
 	}
 	g.life, g.stop = context.WithCancel(context.Background())
 	g.connected, g.connect = context.WithCancel(context.Background())

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"fmt"
 	"net"
 	"slices"
 	"strings"
@@ -50,6 +51,23 @@ func NameOf(state tls.ConnectionState) Name {
 	}
 	name, _ := ParseName(state.VerifiedChains[0][0].Subject.CommonName)
 	return name
+}
+
+// RequireRole returns a check for tls.Config.VerifyConnection, for a member of the public that means
+// to reach a node of one role. Nodes of several roles may share a host, and so each has a certificate
+// for it. One that names no role, such as a public authority's, is judged by its host alone.
+func RequireRole(role string) func(tls.ConnectionState) error {
+	return func(state tls.ConnectionState) error {
+		for _, host := range state.PeerCertificates[0].DNSNames {
+			if named, isRole := strings.CutSuffix(host, roleDomain); isRole && named != role {
+				return &tls.CertificateVerificationError{
+					UnverifiedCertificates: state.PeerCertificates,
+					Err:                    fmt.Errorf("the certificate is for a %s, and not for a %s", named, role),
+				}
+			}
+		}
+		return nil
+	}
 }
 
 // Call runs the dialler's side of a handshake with a node of a role, whose
