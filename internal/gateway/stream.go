@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/api"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
+	"github.com/kestrel-transit/kestrel/internal/node"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -92,25 +93,68 @@ func (s *stream) awaitAnswers() bool {
 // and not a channel because 9,000 gates cannot each have the largest buffer.
 type outbox struct {
 	ready chan struct{}
+	// owe counts bytes as waiting for the gate, until the function that it returns is
+	// called. When all gates together have left too much unread, the worst is cut off.
+	owe func(size int) (taken func())
 
 	mu      sync.Mutex
 	answers []answer
+	owed    []func()
+	closed  bool
 }
+
+const (
+	// An outbox counts its answers so many at a time, and keeps no room for more than that once it is empty.
+	answersPerCount = 64
+	// answerSize is an answer and its error, generously.
+	answerSize = 160
+)
 
 func (o *outbox) put(a answer) {
 	o.mu.Lock()
-	o.answers = append(o.answers, a)
+	if !o.closed {
+		o.answers = append(o.answers, a)
+		if len(o.answers)%answersPerCount == 0 {
+			o.owed = append(o.owed, o.owe(answersPerCount*answerSize))
+		}
+	}
 	o.mu.Unlock()
 	await.Wake(o.ready)
 }
 
-// swap returns the waiting answers, and keeps spare to hold the next.
-func (o *outbox) swap(spare []answer) []answer {
+// flush calls send with each waiting answer, as far as the first error. It may keep
+// spare to hold the next answers, and returns another for the next call.
+func (o *outbox) flush(spare []answer, send func(answer) error) ([]answer, error) {
+	o.mu.Lock()
+	answers := o.answers
+	owed := o.owed
+	o.answers = spare[:0]
+	o.owed = nil
+	o.mu.Unlock()
+	defer release(owed)
+	for _, a := range answers {
+		if err := send(a); err != nil {
+			return nil, err
+		}
+	}
+	if cap(answers) > answersPerCount {
+		return nil, nil
+	}
+	return answers, nil
+}
+
+func (o *outbox) close() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	answers := o.answers
-	o.answers = spare[:0]
-	return answers
+	o.closed = true
+	o.answers = nil
+	release(o.owed)
+}
+
+func release(owed []func()) {
+	for _, taken := range owed {
+		taken()
+	}
 }
 
 type connectStream = connect.BidiStream[kestrelv1.TapRequest, kestrelv1.TapResponse]
@@ -119,13 +163,19 @@ type connectStream = connect.BidiStream[kestrelv1.TapRequest, kestrelv1.TapRespo
 func (g *gateway) Tap(ctx context.Context, wire *connectStream) error {
 	g.streams.Inc()
 	defer g.streams.Dec()
-	out := &outbox{ready: make(chan struct{}, 1)}
+	out := &outbox{ready: make(chan struct{}, 1), owe: node.Caller(ctx).Owed}
+	defer out.close()
 	s := g.newStream(ctx, nil, out.put)
 	ended := make(chan error, 1)
 	go func() { ended <- s.receiveFrom(wire) }()
 
-	var answers []answer
+	var spare []answer
 	var response kestrelv1.TapResponse
+	send := func(a answer) error {
+		err := wire.Send(a.describe(&response))
+		<-s.open
+		return err
+	}
 	var result error
 	// A gate that has closed its side, or sent something unreadable, is still owed its answers.
 	for receiving := true; receiving || len(s.open) > 0; {
@@ -136,12 +186,10 @@ func (g *gateway) Tap(ctx context.Context, wire *connectStream) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		answers = out.swap(answers)
-		for _, a := range answers {
-			if err := wire.Send(a.describe(&response)); err != nil {
-				return err
-			}
-			<-s.open
+		var err error
+		spare, err = out.flush(spare, send)
+		if err != nil {
+			return err
 		}
 	}
 	return result

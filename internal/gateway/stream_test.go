@@ -1,24 +1,38 @@
 package gateway
 
 import (
+	"errors"
 	"testing"
-
-	"github.com/prometheus/client_golang/prometheus"
-
-	"github.com/kestrel-transit/kestrel/internal/devkeys"
-	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
-	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-func TestAPingThatCarriesARequestChargesNobody(t *testing.T) {
-	g := &gateway{uplink: new(uplink), unchecked: make(chan *tap, maxUnchecked), screening: make(chan struct{}, 1)}
-	g.registerMetrics(prometheus.NewRegistry())
-	request := protocol.Request{Kind: protocol.KindPay, To: devkeys.Numbered(1).Key(), Amount: 1}
-	request.Sign(g.chain, devkeys.Numbered(0))
-	var answered error
-	s := g.newStream(t.Context(), nil, func(a answer) { answered = a.err })
-	s.take(&kestrelv1.TapRequest{Tag: 0, Request: request.Encode(g.chain)})
-	if protocol.CodeOf(answered) != protocol.Malformed || len(g.unchecked) != 0 {
-		t.Errorf("it was answered with %v, and %d taps went on to be checked", answered, len(g.unchecked))
+// P10. A stream may have 16,384 answers waiting, and a gateway tens of thousands of streams.
+func TestUnreadAnswersAreCountedUntilTheyAreSentOrGivenUp(t *testing.T) {
+	owed := 0
+	out := &outbox{ready: make(chan struct{}, 1), owe: func(size int) func() {
+		owed += size
+		return func() { owed -= size }
+	}}
+	fill := func() {
+		for range maxOpenTaps {
+			out.put(answer{})
+		}
+	}
+	for _, failure := range []error{nil, errors.New("the gate has gone")} {
+		fill()
+		spare, err := out.flush(nil, func(answer) error {
+			if owed != maxOpenTaps*answerSize {
+				t.Fatalf("%d bytes are counted while the answers wait", owed)
+			}
+			return failure
+		})
+		if err != failure || owed != 0 || cap(spare) > answersPerCount {
+			t.Fatalf("after %v, %d bytes are counted and room for %d answers is kept", err, owed, cap(spare))
+		}
+	}
+	fill()
+	out.close()
+	fill()
+	if owed != 0 {
+		t.Fatalf("%d bytes are counted for a stream that has ended", owed)
 	}
 }

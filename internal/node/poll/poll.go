@@ -46,6 +46,8 @@ type Poller struct {
 	bell      [2]int // a pipe, which ends a Sweep that waits
 	rung      atomic.Bool
 	ready     []int
+	unsent    atomic.Int64 // the bytes that all sockets keep
+	maxUnsent int64
 
 	mu      sync.Mutex
 	sockets map[int]*Socket // nil once closed
@@ -53,7 +55,7 @@ type Poller struct {
 
 // New returns a Poller that gives up on a connection which takes no bytes for stallTime.
 func New(stallTime time.Duration) (_ *Poller, err error) {
-	p := &Poller{stallTime: stallTime, run: parallel.EveryCore(), sockets: map[int]*Socket{}}
+	p := &Poller{stallTime: stallTime, maxUnsent: maxUnsent, run: parallel.EveryCore(), sockets: map[int]*Socket{}}
 	if err := unix.Pipe(p.bell[:]); err != nil {
 		return nil, os.NewSyscallError("pipe", err)
 	}

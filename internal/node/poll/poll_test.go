@@ -100,6 +100,26 @@ func TestOneWhoNeverReadsIsReported(t *testing.T) {
 	}
 }
 
+// Answers that were asked for earlier go on coming, however little their reader takes.
+func TestWhatAllSocketsKeepIsBounded(t *testing.T) {
+	const limit = 1 << 20
+	e, _ := connect(t, time.Hour)
+	poller := e.socket.poller
+	poller.maxUnsent = limit
+	answers := make([]byte, 64<<10)
+	for written := 0; ; written += len(answers) {
+		if _, err := e.socket.Write(answers); err != nil {
+			break
+		}
+		if written > 64*limit {
+			t.Fatalf("it took %d bytes for one who reads nothing", written)
+		}
+	}
+	if err := <-e.ended; err != errStalled || poller.unsent.Load() != 0 {
+		t.Fatalf("it ended with %v, and %d bytes are still counted", err, poller.unsent.Load())
+	}
+}
+
 func TestAMutedSocketKeepsItsInput(t *testing.T) {
 	e, far := connect(t, time.Hour)
 	_, err := far.Write([]byte("early"))

@@ -18,11 +18,18 @@ const (
 	bytesPerSweep = 1 << 10
 	// bytesAside is the share of a muted socket, which keeps nobody waiting.
 	bytesAside = 16 << 10
+
+	// maxUnsent is what all sockets together may keep. Beyond it, one that needs more
+	// than smallUnsent is given up on, so those who do not read cannot hurt those who do.
+	maxUnsent   = 256 << 20
+	smallUnsent = 4 << 10
 )
 
 // ErrNoInput is what a watched socket says in place of waiting. It is a timeout,
 // because that is the one error after which a TLS connection can be read again.
 var ErrNoInput = os.ErrDeadlineExceeded
+
+var errTooMuchUnsent = errors.New("too much is waiting for callers who do not read")
 
 // Listener accepts connections that a Poller can watch. It wraps a TCP listener.
 type Listener struct{ net.Listener }
@@ -175,8 +182,14 @@ func (s *Socket) Write(p []byte) (int, error) {
 		return 0, net.ErrClosed
 	} else if len(s.unsent) > 0 {
 		s.unsent = append(s.unsent, p...)
+		s.poller.unsent.Add(int64(len(p)))
 	} else if err := s.send(p); err != nil {
 		return 0, err
+	}
+	if len(s.unsent) > smallUnsent && s.poller.unsent.Load() > s.poller.maxUnsent {
+		s.keep(nil)
+		go s.handler.Stalled()
+		return 0, errTooMuchUnsent
 	}
 	return len(p), nil
 }
@@ -201,7 +214,12 @@ func (s *Socket) keep(unsent []byte) {
 	if s.stall != nil {
 		s.stall.Stop()
 	}
-	if s.unsent, s.stall = unsent, nil; len(unsent) > 0 {
+	if len(unsent) != len(s.unsent) {
+		s.poller.unsent.Add(int64(len(unsent) - len(s.unsent)))
+	}
+	s.unsent = unsent
+	s.stall = nil
+	if len(unsent) > 0 {
 		s.stall = time.AfterFunc(s.poller.stallTime, s.handler.Stalled)
 	}
 	s.register()
