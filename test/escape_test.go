@@ -87,3 +87,19 @@ func TestExitWithNoSequencerEverStarted(t *testing.T) {
 		})
 	}
 }
+
+// An honest sequencer would stop, once it was this far behind the queue.
+func TestACensorOfTheQueueGoesOnConfirmingOthers(t *testing.T) {
+	genesis := testGenesis()
+	genesis.Params.Deadline = 100_000 // so that nobody else processes the entry
+	w := newWorld(t, devnet.Config{Genesis: genesis})
+	w.must(w.net.Censor(w.ctx, []protocol.Key{w.carol.Key()}, true))
+	burn := w.sign(protocol.KindBurn, w.carol, w.carol, protocol.Everything)
+	w.skipTo(w.post(burn.bytes) + 3*protocol.FinalityDepth)
+	w.final(w.tapped(w.sign(protocol.KindPay, w.alice, w.metro, 1)))
+	if processed := w.tip().Inbox.Processed; processed > 0 {
+		t.Fatalf("the sequencer has processed %d entries", processed)
+	}
+	w.must(w.net.Censor(w.ctx, nil, false))
+	w.final(burn)
+}

@@ -49,8 +49,10 @@ func TestGateRefusesBadInputAndNothingChanges(t *testing.T) {
 	used := w.tapped(w.sign(protocol.KindPay, w.alice, w.bob, 1))
 	w.final(used)
 	before := w.tip().Settled
+	exit := protocol.NewExit(w.chain, w.alice.Signer, w.tip().Height)
 
 	for _, bad := range append(w.badRequests(protocol.KindPay, used),
+		badInput{"an exit", exit.Encode(w.chain), protocol.WrongKind},
 		badInput{"an unopened payee", w.sign(protocol.KindPay, w.alice, stranger(0), 1).bytes, protocol.UnknownPayee},
 		badInput{"an unopened payer", w.sign(protocol.KindPay, stranger(0), w.bob, 1).bytes, protocol.UnknownAccount},
 		badInput{"a deposit", w.sign(protocol.KindDeposit, w.alice, w.bob, 1).bytes, protocol.WrongKind},

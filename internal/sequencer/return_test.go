@@ -268,6 +268,26 @@ func TestNoTapAfterAnOutageIsDroppedByAReorg(t *testing.T) {
 	}
 }
 
+// Only an outage of about D−112 blocks makes taps wait for a reorg to be out of reach.
+func TestAfterALongOutageTapsNeitherWaitNorAreRunAgain(t *testing.T) {
+	w := newWorld(t)
+	w.run(100)
+	w.confirm(w.request(pay, alice, bob, 1))
+	for range 300 {
+		w.force(1)
+	}
+	for range protocol.MaxReorgDepth - 1 {
+		w.round()
+		w.must(w.offer(w.request(pay, alice, bob, 1)))
+		w.force(1)
+	}
+	w.worstReorg()
+	w.run(untilFinal)
+	if w.standings["stale"] != 1 {
+		t.Fatalf("the reorg cost another rebase: %v", w.standings)
+	}
+}
+
 func tapAfterOutage(t *testing.T, outage, burnAt, reorgAfter int) {
 	w := newWorld(t)
 	w.run(100)

@@ -2,7 +2,9 @@ package ordering_test
 
 import (
 	"math/rand/v2"
+	"runtime"
 	"testing"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/account"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
@@ -27,14 +29,18 @@ func newCrowd() *crowd {
 	return &crowd{ordering.New(genesis, scenario.Operator, parallel.Workers(4), audit), genesis, rand.New(rand.NewPCG(1, 2)), make([]protocol.Nonce, len(genesis.Keys))}
 }
 
+func (c *crowd) payment() protocol.Request {
+	keys := c.genesis.Keys
+	from := c.random.IntN(len(keys))
+	nonce := c.nonces[from]
+	c.nonces[from]++
+	return protocol.Request{Kind: protocol.KindPay, From: keys[from], To: keys[c.random.IntN(9000)], Amount: 1, Nonce: nonce, Expiry: scenario.Never}
+}
+
 func (c *crowd) command() []byte {
-	taps, keys := make([]ordering.Tap, tapsPerCommand), c.genesis.Keys
+	taps := make([]ordering.Tap, tapsPerCommand)
 	for i := range taps {
-		from := c.random.IntN(len(keys))
-		taps[i].Request = protocol.Request{
-			Kind: protocol.KindPay, From: keys[from], To: keys[c.random.IntN(9000)], Amount: 1, Nonce: c.nonces[from], Expiry: scenario.Never,
-		}
-		c.nonces[from]++
+		taps[i].Request = c.payment()
 	}
 	return ordering.Order(taps, 0)
 }
@@ -69,5 +75,48 @@ func BenchmarkRebase(b *testing.B) {
 			}
 			next = &ordering.Rerun{Limit: 16 << 10}
 		}
+	}
+}
+
+// The return to ten million forced payments, all of which succeed and none of which is final. That is
+// the most that a replica keeps of them. Run it with -benchtime 1x.
+func BenchmarkBacklog(b *testing.B) {
+	const entries, perStep = 10_000_000, 16 << 10
+	liveMiB := func() float64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return float64(stats.HeapAlloc) / (1 << 20)
+	}
+	for b.Loop() {
+		c := newCrowd()
+		before := liveMiB()
+		var largest int
+		var longest, total time.Duration
+		apply := func(command ordering.Command) {
+			encoded := ordering.Encode(c.Outlook().Revision, ordering.Tip{}, command)
+			start := time.Now()
+			if err := c.Apply(encoded); err != nil {
+				b.Fatal(err)
+			}
+			largest = max(largest, len(encoded))
+			longest = max(longest, time.Since(start))
+			total += time.Since(start)
+		}
+		apply(new(ordering.Rewind))
+		for height := protocol.Height(1); height <= entries/perStep+1; height++ {
+			step := &ordering.Step{Through: height, Clock: height}
+			for range perStep {
+				step.Entries = append(step.Entries, protocol.Entry{Height: height, Request: c.payment()})
+			}
+			apply(step)
+		}
+		apply(new(ordering.Rerun))
+		b.ReportMetric(before, "MiB-before")
+		b.ReportMetric(liveMiB(), "MiB-after")
+		b.ReportMetric(float64(largest)/(1<<20), "MiB-largest-command")
+		b.ReportMetric(longest.Seconds(), "s-longest-command")
+		b.ReportMetric(total.Seconds(), "s-applying")
+		runtime.KeepAlive(c)
 	}
 }
