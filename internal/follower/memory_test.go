@@ -138,7 +138,7 @@ func liveHeap() int64 {
 // the last, beside the genesis. It saves first, which empties the index's buffer.
 func (tr traffic) heaps(t testing.TB) (early, late int64) {
 	genesis := scenario.Genesis(scenario.Crowd(tr.riders), func(g *protocol.Genesis) { g.Params.Deadline = protocol.DefaultDeadline })
-	run := parallel.Workers(2)
+	run := parallel.Serial // the runtime keeps ended goroutines on the heap, up to 64 for each core
 	blocks := withRoots(genesis, tr.contents(genesis), run)
 	baseline := liveHeap()
 	store := must(openStore(t.TempDir(), genesis, false, run, quiet))
