@@ -38,3 +38,8 @@ settled, as the bridge would make it, and so does not spend 128 blocks or more b
 The audit's, though the base nodes may be ahead of it. Before a row is signed anew, the audit is asked whether its earlier bytes are on the chain. If those
 are in a block that the audit has yet to see, the turn is above the audit's tip, and the new bytes can never be taken. With a node's tip they could be,
 128 blocks later. The audit reports any row that is queued twice.
+
+## What went wrong
+
+To prove a stale claim again we first made every proof against the audit's tip. In the middle of a reorg that tip is up to 40 blocks back, and may
+not yet have settled the burn. Two of the review's workloads each sent one empty proof and left a burn unpaid, and both checkers said so.

@@ -23,6 +23,8 @@ type Auditor struct {
 	paid    map[protocol.BurnIndex]struct{} // the burns claimed on this fork
 	reorgs  bool                            // some block came after a reorg
 	rebases bool
+	// finalBurns is the most that any header has settled. In the middle of a reorg the tip has fewer.
+	finalBurns protocol.BurnIndex
 
 	engine      *settlement.Engine
 	commitments []protocol.Commitment // the engine's, by height
@@ -133,15 +135,14 @@ func (a *Auditor) Posted() Posted {
 }
 
 // Prove makes the claims of burn rows, or of claim rows, from the auditor's own replay, against
-// the burn root of the tip. Their burns must be final.
+// the newest burn root of any header. Their burns must be final.
 func (a *Auditor) Prove(rows []int) []protocol.Claim {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	size := a.tip().Settled.Burns
 	claims := make([]protocol.Claim, len(rows))
 	for i, row := range rows {
 		burn := protocol.BurnIndex(a.history.Outcomes[a.history.Original(row)].Burn)
-		claims[i], _ = a.engine.ProveBurn(burn, size) // only a false header gives a bad size, and that has been reported
+		claims[i], _ = a.engine.ProveBurn(burn, a.finalBurns) // only a false header gives a bad size, and that has been reported
 	}
 	return claims
 }

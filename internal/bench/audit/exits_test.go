@@ -186,3 +186,13 @@ func TestDoctoredExitsAndFeesAreCaught(t *testing.T) {
 		})
 	}
 }
+
+// The audit hears of a reorg before it has the new blocks. What was final stays so meanwhile.
+func TestProofsDoNotFollowAReorgBack(t *testing.T) {
+	s := newExitStory(t)
+	s.blocks = s.blocks[:claimedAt]
+	auditor, _ := s.audit()
+	s.must(auditor.Rewind(claimedAt - 1 - protocol.MaxReorgDepth))
+	claim := auditor.Prove([]int{exitClaim})[0]
+	s.must(claim.Verify(&s.blocks[claimedAt-1].Settled))
+}

@@ -28,6 +28,7 @@ func (a *Auditor) Add(block *protocol.Block, seenUs int64) error {
 		a.addTx(block, tx)
 	}
 	a.checkHeader(&block.Header)
+	a.finalBurns = max(a.finalBurns, block.Settled.Burns)
 	a.reorgs = a.reorgs || block.Fork > 0
 	a.rebases = a.rebases || block.Inbox.BatchClock < a.params.Overdue(block.Height+1)
 
