@@ -13,10 +13,11 @@ These were reckoned, not built.
 | --- | --- | --- | --- |
 | On disk, read back from the blocks | None | A hostile operator releases 58 million entries with one `advance`: a minute or so, and the chain waits for it | Stop blocks |
 | A hard cap | The cap | The cap | Shut two lanes for most of each deadline, then refill them |
-| Shares that narrow at the cap | Twice the cap | Twice the cap | Slow two lanes, while the operator is not processing |
+| Shares that narrow at the cap | A little over the cap | The same | Slow two lanes, while the operator is not processing |
 
 We took the third. The disk bounds memory but not the burst of work, and it would have made settlement wait for an archive that may have holes.
-With 4,194,304 waiting, each of the two lanes narrows to 2,330 a block, which over a whole deadline adds at most as many again.
+With 4,194,304 waiting, each of the two lanes narrows to 582 a block, which over a whole deadline adds at most a quarter as many again.
+We first chose 2,330, which doubles the backlog. A follower's heap then grew by 26% after its first five minutes when no operator ran ([063](063-what-grows-in-a-follower.md)).
 
 Exits are not counted and never narrowed. An account has one waiting at most, so the accounts bound them.
 
@@ -24,6 +25,6 @@ A healthy operator processes entries after 64 blocks. A full forced lane, which 
 
 ## What it costs
 
-While the operator is down and the backlog is full, a forced payment behind 655,360 hostile accounts may wait 282 blocks for its turn, where it would have waited 16.
+While the operator is down and the backlog is full, a forced payment behind 655,360 hostile accounts may wait until fallbacks open the lane again, up to D blocks, where it would have waited 16.
 
 The entries used to be one slice, which a clone copied at its next append. They are now the runs in which they came, shared by all clones.

@@ -26,7 +26,7 @@ P10 says that neither age nor traffic raises a node's memory. We listed all that
 ## What still grows for a while
 
 With no operator and every lane full, the heap went from 53 to 68 MiB between blocks 150 and 600. That is the queue itself: narrowed shares of Backlog / 2D add up to another Backlog
-before the first entry is overdue. It is bounded, but it is more than a tenth, and only a narrower share or entries on disk would change it.
+before the first entry is overdue. That is bounded, but it is more than a tenth. So the narrowed share became Backlog / 8D ([049](049-waiting-entries-capped-or-on-disk.md)), and the same run goes from 52 to 54 MiB.
 
 ## Two mistakes in the test
 

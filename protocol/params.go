@@ -120,9 +120,9 @@ func (p *Params) OverdueAt(entry Height) Height { return entry + p.Deadline - p.
 
 // NarrowShare is the most deposits, and the most forced requests, that a block takes
 // while the backlog is full. No entry waits longer than Deadline blocks, so the two
-// together add at most another Backlog, and neither lane is ever shut.
+// together add at most a quarter of Backlog, and neither lane is ever shut.
 func (p *Params) NarrowShare() uint32 {
-	return max(1, uint32(Height(p.Space.Backlog)/(2*p.Deadline)))
+	return max(1, uint32(Height(p.Space.Backlog)/(8*p.Deadline)))
 }
 
 // PostingLag returns how many blocks before tip the newest sequencer batch on the chain

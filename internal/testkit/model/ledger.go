@@ -166,7 +166,7 @@ func (l *Ledger) mark(clock protocol.Height) (mark protocol.QueueMark) {
 func (l *Ledger) full(tx *protocol.Tx) bool {
 	space := l.genesis.Params.Space
 	if l.narrowed {
-		narrow := max(1, uint32(protocol.Height(space.Backlog)/(2*l.genesis.Params.Deadline)))
+		narrow := max(1, uint32(protocol.Height(space.Backlog)/(8*l.genesis.Params.Deadline)))
 		space.Deposits = min(space.Deposits, narrow)
 		space.Forced = min(space.Forced, narrow)
 	}
