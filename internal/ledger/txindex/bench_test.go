@@ -109,10 +109,11 @@ func BenchmarkFullLanes(b *testing.B) {
 		fmt.Printf("block %d: each took %v (at most %v), %.2f s of CPU and %d MB of writes; %d MiB resident, %d MB on disk;", height,
 			(now.at.Sub(before.at) / every).Round(time.Millisecond), slowest.Round(time.Millisecond), (now.cpu-before.cpu)/every,
 			(now.written-before.written)/every/1e6, now.rss>>20, x.db.Metrics().DiskSpaceUsage()/1e6)
-		fmt.Printf(" a new ID %v, an old ID %v, a key's exits %v\n",
+		fmt.Printf(" a new ID %v, an old ID %v, a key's exits %v, all its burns %v\n",
 			timeLookups(func(n int) { _, _, _, _ = x.FindRequest(numberedHash(n)) }),
 			timeLookups(func(n int) { _, _, _, _ = x.FindRequest(numberedHash(n % (height * laneRequests))) }),
-			timeLookups(func(n int) { _, _ = x.Exits(numberedKey(n%recipients), 64) }))
+			timeLookups(func(n int) { _, _ = x.Exits(numberedKey(n%recipients), 64) }),
+			timeLookups(func(n int) { _, _ = x.Burns(numberedKey(n%recipients), 0, 64) }))
 		before = readUsage(b)
 		slowest = 0
 	}

@@ -54,11 +54,17 @@ type Page struct {
 // Exits lists the oldest of a key's unpaid exits. It stops at no number of
 // tombstones, since an account cannot exit twice in a hundred blocks.
 func (x *Index) Exits(recipient protocol.Key, limit int) (page Page, err error) {
-	err = x.use(func(db *pebble.DB) (err error) {
-		reach := x.Reach()
-		page, err = scan(db, listKey(recipient, true), 0, limit, math.MaxInt)
-		page.Reach = reach
-		return err
+	err = x.use(func(db *pebble.DB) error {
+		page.Reach = x.Reach()
+		exits, err := db.NewIter(nil)
+		if err != nil {
+			return err
+		}
+		list := listKey(recipient, true)
+		for exits.SeekPrefixGE(list.slice()); exits.Valid() && len(page.Burns) < limit; exits.Next() {
+			page.Burns = append(page.Burns, burnIndexOf(exits.Key()))
+		}
+		return exits.Close()
 	})
 	return page, err
 }

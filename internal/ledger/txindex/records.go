@@ -123,6 +123,20 @@ func listKey(recipient protocol.Key, exits bool) key {
 	return newKey(prefixBurn).named(recipient[:])
 }
 
+// comparer has Pebble's filters hold the list of an exit instead of its whole key, so
+// that the look which every leaving rider takes skips the files that have nothing of hers.
+var comparer = func() *pebble.Comparer {
+	c := *pebble.DefaultComparer
+	c.Name = "kestrel.txindex"
+	c.Split = func(key []byte) int {
+		if len(key) > 1+nameSize && key[0] == prefixExit {
+			return 1 + nameSize
+		}
+		return len(key)
+	}
+	return &c
+}()
+
 func (b *Burn) key() key { return listKey(b.Recipient, b.Exit).numbered(b.Index) }
 
 // burnIndexOf reads the end of a key that was numbered.

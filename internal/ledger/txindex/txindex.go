@@ -93,6 +93,7 @@ func (x *Index) open() error {
 func (x *Index) options() *pebble.Options {
 	options := &pebble.Options{
 		FS:                 x.fs,
+		Comparer:           comparer,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		Logger:             pebbleLogger{x.log},
 		DisableWAL:         true,
