@@ -14,8 +14,9 @@ FUZZTIME ?= 10s
 
 .PHONY: build check-deploy web test test-go test-web lint generate fuzz planted
 
+# Without cgo the cache of a base node's index is on Go's heap, where the memory limit counts it (journal/059).
 build:
-	go build -o bin/kestrel ./cmd/kestrel
+	CGO_ENABLED=0 go build -o bin/kestrel ./cmd/kestrel
 
 # The built pages are committed. Run this after changing anything under web/src.
 web: $(WEB_TOOLS)
