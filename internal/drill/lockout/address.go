@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// MinAddresses gives each attack an address of its own.
+	// MinAddresses gives each of the larger attacks an address of its own.
 	MinAddresses = 16
 	// MaxAddresses is all of 127.1.0.0/16.
 	MaxAddresses = 1<<16 - 1

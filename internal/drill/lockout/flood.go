@@ -7,13 +7,15 @@ import (
 	"sync"
 
 	"github.com/kestrel-transit/kestrel/internal/api"
-	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 const (
-	largestPage = 1024
+	// A node takes a call through many turns, one after another, so an address gets
+	// its whole share only with several short calls at a time.
+	largestPage     = 512
+	callsPerAddress = 8
 	// poolBlocks is how many blocks' worth of a lane a flood sends at once when it
 	// starts, which is enough to fill the pool.
 	poolBlocks = 8
@@ -64,7 +66,7 @@ func each(tx func(n int) []byte) func(n, count int) [][]byte {
 	}
 }
 
-// launch starts a flood with two calls at a time from each address. It lasts as long as ctx.
+// launch starts a flood, which lasts as long as ctx.
 func (w *world) launch(ctx context.Context, f *flood, addresses []netip.Addr) {
 	f.answers = map[protocol.Code]int{}
 	f.allowance = f.burst
@@ -74,7 +76,7 @@ func (w *world) launch(ctx context.Context, f *flood, addresses []netip.Addr) {
 		caller := w.callerAt(address, i)
 		context.AfterFunc(w.ctx, caller.CloseIdleConnections)
 		stub := kestrelv1.NewBaseServiceClient(caller, caller.url)
-		for range 2 {
+		for range callsPerAddress {
 			w.background.Go(func() { w.pour(ctx, f, stub) })
 		}
 	}
@@ -93,9 +95,8 @@ func (w *world) pour(ctx context.Context, f *flood, stub kestrelv1.BaseServiceCl
 			continue
 		}
 		for txs = f.send(ctx, stub, txs); len(txs) > 0; txs = f.send(ctx, stub, txs) {
-			if !await.Sleep(ctx, w.BlockTime/4) {
-				return
-			}
+			tip = w.pace.tip()
+			w.pace.next(ctx, &tip) // only a block makes room
 		}
 	}
 }

@@ -2,6 +2,7 @@ package lockout
 
 import (
 	"context"
+	"net/netip"
 
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -33,7 +34,7 @@ func (w *world) fillLanes(ctx context.Context) {
 	deposits := overfill(Deposits, space.Deposits, func(n int) []byte {
 		return w.encode(order{kind: protocol.KindDeposit, from: n % mob, to: n % mob, amount: topUp, nonce: 2*(n/mob) + 1})
 	})
-	w.launch(ctx, transfers, w.takeAddresses(1))
+	w.launch(ctx, transfers, w.takeAddresses(2))
 	w.launch(ctx, deposits, w.takeAddresses(1))
 	w.launch(ctx, overfill(Forced, space.Forced, w.forcedRequest), w.takeAddresses(2))
 }
@@ -86,7 +87,7 @@ func (w *world) floodForgedExits(ctx context.Context) {
 
 // floodFallbacks crowds the fallbacks' pool with ones for blocks that are not overdue
 // yet. Those that are would help the victims.
-func (w *world) floodFallbacks(ctx context.Context) {
+func (w *world) floodFallbacks(ctx context.Context, addresses []netip.Addr) {
 	const margin = 8 // blocks that a call may take, without its fallbacks coming due
 	share := w.scaled(int(w.params.Space.Fallbacks), leastShare)
 	waiting := int(w.params.OverdueAt(0)) - margin
@@ -98,5 +99,5 @@ func (w *world) floodFallbacks(ctx context.Context) {
 			clock := w.params.Overdue(w.pace.tip().Height) + margin + protocol.Height(n%waiting)
 			return protocol.NewFallback(w.chain, clock).Encoded
 		}),
-	}, w.takeAddresses(1))
+	}, addresses)
 }

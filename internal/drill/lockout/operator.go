@@ -2,6 +2,7 @@ package lockout
 
 import (
 	"context"
+	"net/netip"
 	"slices"
 	"sync"
 
@@ -49,10 +50,9 @@ type operator struct {
 // Posted counts what the operator's batches held.
 type Posted struct{ Forgeries, Dust, Replays int }
 
-func (w *world) startOperator(ctx context.Context, victims *victims) *operator {
+func (w *world) startOperator(ctx context.Context, victims *victims, addresses []netip.Addr) *operator {
 	key, err := w.net.File().SequencerSigner()
 	w.check("reading the key of the "+cluster.Sequencer, err)
-	addresses := w.takeAddresses(1)
 	o := &operator{
 		w:         w,
 		victims:   victims,
