@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
@@ -18,6 +19,8 @@ const (
 	MinAddresses = 16
 	// MaxAddresses is all of 127.1.0.0/16.
 	MaxAddresses = 1<<16 - 1
+
+	observersPerGroup = 16
 
 	dialTimeout = 10 * time.Second
 )
@@ -62,6 +65,34 @@ func (w *world) urls(role string, n int) []string {
 // clientAt returns an honest client, which tries the nth base node first.
 func (w *world) clientAt(source netip.Addr, n int) *client.Base {
 	return client.NewBase(w.urls(cluster.Base, n), client.WithDial(dialFrom(source)), client.WithRoots(w.baseRoots))
+}
+
+// clients takes turns among several addresses. Under a flood a node gives each address
+// a small share of its time, which is too little to read or post full blocks with.
+type clients struct {
+	all  []*client.Base
+	turn atomic.Uint64
+}
+
+func (w *world) clientsAt(addresses []netip.Addr) *clients {
+	c := &clients{}
+	for n, address := range addresses {
+		base := w.clientAt(address, n)
+		context.AfterFunc(w.ctx, base.Close)
+		c.all = append(c.all, base)
+	}
+	return c
+}
+
+func (c *clients) next() *client.Base { return c.all[c.turn.Add(1)%uint64(len(c.all))] }
+
+// observerAddresses returns the nth group of them.
+func observerAddresses(n int) []netip.Addr {
+	addresses := make([]netip.Addr, observersPerGroup)
+	for i := range addresses {
+		addresses[i] = observerAddress(n*observersPerGroup + i)
+	}
+	return addresses
 }
 
 // caller is a connection to one base node without the client library, which would

@@ -52,13 +52,12 @@ func (c *claimer) releaseExits() {
 
 func (c *claimer) follow(ctx context.Context) {
 	w := c.w
-	base := w.clientAt(observerAddress(2), 0)
-	defer base.Close()
+	bases := w.clientsAt(observerAddresses(2))
 	for {
 		tip := w.pace.await(ctx, func(tip *protocol.Header) bool { return int(tip.Settled.Burns) > c.size })
 		var fresh []protocol.Burn
 		for missing := int(tip.Settled.Burns) - c.size; len(fresh) < missing; {
-			burns, err := base.BurnLog(ctx, protocol.BurnIndex(c.size+len(fresh)), missing-len(fresh))
+			burns, err := bases.next().BurnLog(ctx, protocol.BurnIndex(c.size+len(fresh)), missing-len(fresh))
 			if err != nil {
 				if ctx.Err() == nil {
 					w.check("reading the burn log", err)

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/cluster"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -31,7 +30,7 @@ const (
 type operator struct {
 	w       *world
 	victims *victims
-	base    *client.Base
+	bases   *clients
 	key     protocol.Signer
 
 	batchSize int
@@ -56,7 +55,7 @@ func (w *world) startOperator(ctx context.Context, victims *victims, addresses [
 	o := &operator{
 		w:         w,
 		victims:   victims,
-		base:      w.clientAt(addresses[0], 0),
+		bases:     w.clientsAt(addresses),
 		key:       key,
 		batchSize: w.scaled(protocol.MaxOpsSize, 4*leastShare*protocol.MaxOpSize),
 		line:      []protocol.BatchRef{{}},
@@ -73,7 +72,6 @@ func (w *world) startOperator(ctx context.Context, victims *victims, addresses [
 
 func (o *operator) run(ctx context.Context) {
 	w := o.w
-	defer o.base.Close()
 	// A tenth more than can be claimed, so that claims wait in the pool.
 	dustPerBlock := int(w.params.Space.Claims + w.params.Space.Claims/10)
 	for tip := w.pace.tip(); ctx.Err() == nil; {
@@ -111,7 +109,7 @@ func (o *operator) clock(tip *protocol.Header) (protocol.Height, bool) {
 }
 
 func (o *operator) post(ctx context.Context, clock protocol.Height) {
-	header, err := o.base.Header(ctx, clock)
+	header, err := o.bases.next().Header(ctx, clock)
 	if err != nil {
 		return
 	}
@@ -121,7 +119,7 @@ func (o *operator) post(ctx context.Context, clock protocol.Height) {
 		o.mu.Lock()
 		o.contents[batch.ID] = contents
 		o.mu.Unlock()
-		if o.base.Post(ctx, batch.Encoded)[0].Err != nil {
+		if o.bases.next().Post(ctx, batch.Encoded)[0].Err != nil {
 			return
 		}
 		o.line = append(o.line, batch.BatchRef())

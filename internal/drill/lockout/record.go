@@ -94,18 +94,45 @@ func Total(blocks []Block, lane Lane) int {
 	return total
 }
 
+// followBlocks downloads several blocks at a time, and enters them in order.
 func (w *world) followBlocks() {
-	base := w.clientAt(observerAddress(1), 0)
-	defer base.Close()
-	err := base.Subscribe(w.ctx, client.Subscription{Next: 1}, func(event client.Event) error {
-		if event.Reorg {
-			w.record.unwind(event.ReorgTo)
-		} else if event.Block != nil {
-			w.record.add(event.Block)
+	bases := w.clientsAt(observerAddresses(1))
+	steps := make(chan func(), observersPerGroup)
+	defer close(steps)
+	w.background.Go(func() {
+		for step := range steps {
+			step()
 		}
+	})
+	subscriber := w.clientAt(observerAddress(1), 0)
+	defer subscriber.Close()
+	err := subscriber.Subscribe(w.ctx, client.Subscription{Next: 1, HeadersOnly: true}, func(event client.Event) error {
+		if event.Reorg {
+			steps <- func() { w.record.unwind(event.ReorgTo) }
+		}
+		if event.Block == nil {
+			return nil
+		}
+		download := sync.OnceValue(func() *Block { return w.download(bases.next(), &event.Block.Header) })
+		w.background.Go(func() { download() })
+		steps <- func() { w.record.add(download()) }
 		return nil
 	})
 	w.check("following the blocks", err)
+}
+
+// download returns nil if a reorg has taken the block meanwhile, or the run has ended.
+func (w *world) download(base *client.Base, header *protocol.Header) *Block {
+	block, err := base.Block(w.ctx, header.Height)
+	w.check("downloading a block", err)
+	if err != nil || block.Header != *header {
+		return nil
+	}
+	b := &Block{Header: block.Header}
+	for _, tx := range block.Txs {
+		w.record.count(b, tx)
+	}
+	return b
 }
 
 func (r *record) unwind(to protocol.Height) {
@@ -115,18 +142,17 @@ func (r *record) unwind(to protocol.Height) {
 	r.blocks = slices.Clone(r.blocks[:to+1])
 }
 
-func (r *record) add(block *protocol.Block) {
-	b := Block{Header: block.Header}
-	for _, tx := range block.Txs {
-		r.count(&b, tx)
-	}
-
+// add passes over a block that was lost to a reorg, and those on top of it.
+func (r *record) add(b *Block) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if b == nil || b.Height != r.height()+1 {
+		return
+	}
 	parent := &r.blocks[r.height()]
 	b.queued = parent.queued + b.Taken[Forced] + b.Taken[Deposits]
 	b.Share = shares(r.params, parent.queued-r.blocks[parent.Inbox.Clock].queued)
-	r.blocks = append(r.blocks, b)
+	r.blocks = append(r.blocks, *b)
 	r.fork = b.Fork
 }
 
