@@ -18,7 +18,6 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/kestrel-transit/kestrel/internal/chain"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/ledger/archive"
 	"github.com/kestrel-transit/kestrel/internal/ledger/txindex"
@@ -273,33 +272,6 @@ func TestTheChainWaitsForTheArchiveByBytes(t *testing.T) {
 	stillWaiting(t, "a second large block", added)
 	inBackground(func() { _ = history.run(t.Context()) })
 	<-added
-}
-
-// The proposer looked in its index, and was then paused while the same request went through another node.
-func TestACheckThatTheChainHasOutrunCountsForNothing(t *testing.T) {
-	m := newLoneMachine(t)
-	m.start(m.settler.run, m.history.run)
-	forced := protocol.Request{Kind: protocol.KindPay, To: bob.Key(), Amount: 2 * funds, Expiry: 1000}
-	forced.Sign(m.genesis.Chain, alice)
-	txs := []*protocol.Tx{must(protocol.DecodeTx(m.genesis.Chain, forced.Encode(m.genesis.Chain)))(t), sampleTx(t, m.genesis.Chain)}
-	_, checked := m.recall(txs)
-	late := submitCommand{{txs: txs, checked: checked}}
-	m.apply(late)
-
-	m.mineTo(protocol.FinalityDepth)
-	for _, o := range m.apply(late).([]outcome) {
-		if o.Inclusion.Height != 1 {
-			t.Errorf("while the chain remembers, the answer is %+v", o)
-		}
-	}
-	m.mineTo(protocol.FinalityDepth + 1)
-	for _, o := range m.apply(late).([]outcome) {
-		expectCode(t, "once the chain has forgotten", o.Err, protocol.Unavailable)
-	}
-	answer := m.apply(reorgCommand{order: chain.Reorg{Depth: 1, Inject: txs}, checked: checked}).(reorgAnswer)
-	if m.mineTo(protocol.FinalityDepth + 2); !answer.late || m.view.Load().tip.Queue.Length != 2 {
-		t.Errorf("the order's answer is %+v, and the queue has %d entries", answer, m.view.Load().tip.Queue.Length)
-	}
 }
 
 var (

@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -59,6 +60,7 @@ type Index struct {
 	cacheBytes int64
 
 	damaged atomic.Bool
+	full    atomic.Pointer[error] // set once a flush or a compaction has found the disk full
 	reach   atomic.Pointer[Reach] // never ahead of db
 
 	mutex sync.RWMutex // held for reading to use db, and for writing to replace it
@@ -110,7 +112,8 @@ func (x *Index) options() *pebble.Options {
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 2 },
 
 		EventListener: &pebble.EventListener{
-			DataCorruption: func(info pebble.DataCorruptionInfo) { _ = x.fail(info.Details) },
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = x.fail(info.Details) },
+			BackgroundError: x.noteFailure,
 		},
 	}
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
@@ -140,6 +143,24 @@ func (x *Index) fail(cause error) error {
 		x.log.Warn("the index is damaged, and will be made again", "error", cause)
 	}
 	return fmt.Errorf("%w: %w", ErrDamaged, cause)
+}
+
+// noteFailure hears of a flush or a compaction that failed, which Pebble then tries again.
+func (x *Index) noteFailure(cause error) {
+	if !errors.Is(cause, syscall.ENOSPC) && !errors.Is(cause, syscall.EDQUOT) {
+		x.log.Warn("the index cannot write a file, and will try again", "error", cause)
+		return
+	}
+	err := fmt.Errorf("writing the index: %w (the disk is full: free some space and start the node again)", cause)
+	x.full.CompareAndSwap(nil, &err)
+}
+
+// write is use for the writer. On a full disk it fails, where Pebble would make it wait for ever.
+func (x *Index) write(work func(*pebble.DB) error) error {
+	if err := x.full.Load(); err != nil {
+		return *err
+	}
+	return x.use(work)
 }
 
 // use runs work on the database, which no Reset replaces meanwhile.
@@ -193,7 +214,7 @@ func (x *Index) Close() error {
 	db := x.db
 	x.db = nil
 	flushed, err := db.AsyncFlush()
-	if err == nil {
+	if err == nil && x.full.Load() == nil {
 		awaitFlush(flushed)
 	}
 	return errors.Join(err, db.Close())

@@ -7,7 +7,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -236,5 +239,27 @@ func TestAPageStepsOverOnlySoManyTombstones(t *testing.T) {
 	}
 	if !slices.Equal(got, []protocol.BurnIndex{paid}) {
 		t.Errorf("the unpaid burns are %v", got)
+	}
+}
+
+// fullDisk has no room for a table.
+type fullDisk struct{ vfs.FS }
+
+func (d fullDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if strings.HasSuffix(name, ".sst") {
+		return nil, syscall.ENOSPC
+	}
+	return d.FS.Create(name, category)
+}
+
+func TestAFullDiskIsAnErrorAndNotAWait(t *testing.T) {
+	x := open(t, fullDisk{vfs.NewMem()}, "index")
+	check(t, errors.Join(x.AddBlock(&Block{Height: 1}), x.Flush()))
+	var err error
+	for deadline := time.Now().Add(time.Minute); err == nil && time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		err = x.AddBlock(&Block{Height: x.Reach().Height + 1})
+	}
+	if !errors.Is(err, syscall.ENOSPC) || x.Damaged() {
+		t.Errorf("adding a block gave %v", err)
 	}
 }

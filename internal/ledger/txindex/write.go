@@ -36,7 +36,7 @@ func (x *Index) AddBlock(block *Block) error {
 		}
 		reach.paidBelow = max(reach.paidBelow, claim.Burn.Index+1)
 	}
-	return x.use(func(db *pebble.DB) error { return x.commit(db, changes, reach) })
+	return x.write(func(db *pebble.DB) error { return x.commit(db, changes, reach) })
 }
 
 // AddBurns lists the burns that follow Reach().Burns, apart from those that are paid already.
@@ -48,7 +48,7 @@ func (x *Index) AddBurns(burns []Burn) error {
 		}
 		reach.Burns++
 	}
-	return x.use(func(db *pebble.DB) error {
+	return x.write(func(db *pebble.DB) error {
 		unpaid, err := withoutPaid(db, burns, &reach)
 		if err != nil {
 			return err
