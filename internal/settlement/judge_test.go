@@ -48,3 +48,29 @@ func TestEveryForgeryIsFoundWhereverGroupsAreCut(t *testing.T) {
 		}
 	}
 }
+
+// BenchmarkForgeries checks a group in which every signature is well formed and wrong.
+func BenchmarkForgeries(b *testing.B) {
+	w := scenario.NewWorld(scenario.Genesis())
+	payment := protocol.Request{Kind: protocol.KindPay, To: scenario.Bob.Key(), Amount: 1, Expiry: scenario.Never}
+	sound := w.Op(scenario.Sign(w.Genesis.Chain, scenario.Alice, payment).Request)
+	forged := sound
+	forged.Amount++
+	keys := rollup.New(w.Genesis).Keys()
+	for name, c := range map[string]struct {
+		op   protocol.Op
+		find func(parallel.Runner, rollup.Keys, []*protocol.Tx) [][]bool
+	}{
+		"none":       {sound, settlement.FindForgeries},
+		"unexpected": {forged, settlement.FindForgeries},
+		"expected":   {forged, settlement.FindLikelyForgeries},
+	} {
+		batch := w.Batch(protocol.BatchRef{}, protocol.QueueMark{}, slices.Repeat([]protocol.Op{c.op}, settlement.GroupSize)...)
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				c.find(parallel.Serial, keys, []*protocol.Tx{batch})
+			}
+			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*settlement.GroupSize), "µs/signature")
+		})
+	}
+}
