@@ -2,6 +2,7 @@ package bench_test
 
 import (
 	"errors"
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
@@ -73,6 +74,11 @@ func TestPlayersShareARunningCluster(t *testing.T) {
 
 // startClusterFor returns a new cluster that fits a workload.
 func startClusterFor(t *testing.T, dir string) *devnet.Net {
+	return devnettest.Start(t, devnet.Config{Genesis: genesisFor(t, dir)})
+}
+
+// genesisFor returns a genesis that fits a workload with no fees.
+func genesisFor(t *testing.T, dir string) *protocol.Genesis {
 	prepared := t.TempDir()
 	if _, err := bench.Prepare(dir, prepared); err != nil {
 		t.Fatal(err)
@@ -87,7 +93,36 @@ func startClusterFor(t *testing.T, dir string) *devnet.Net {
 		t.Fatal(err)
 	}
 	genesis.Params.BlockTime, genesis.Params.Deadline = 20*time.Millisecond, 192
-	return devnettest.Start(t, devnet.Config{Genesis: genesis})
+	return genesis
+}
+
+// Every lane overflows, and the backlog narrows two of them. That costs the rows only time.
+func TestRowsOutlastFullLanes(t *testing.T) {
+	t.Parallel()
+	s := script{fee: 3, faults: fault(600, "reorg", "base", `"depth": 20`, `"orphans": "shuffle"`)}
+	for account := 99; account >= 40; account-- { // each has a better turn than the last, and evicts it
+		s.rows = append(s.rows, fmt.Sprintf("0,exit,0,%d,0,0", account), fmt.Sprintf("0,claim,0,%d,0,0", len(s.rows)))
+	}
+	for account := range 40 {
+		s.rows = append(s.rows, fmt.Sprintf("0,force-pay,0,%d,0,1", 39-account))
+	}
+	dir := s.write(t)
+	genesis := genesisFor(t, dir)
+	genesis.Params.Space = protocol.Space{Exits: 2, Claims: 1, Forced: 2, Backlog: 8}
+	genesis.Params.Fees.Flat = 4
+	options := bench.Options{Workload: dir, Out: t.TempDir(), Cluster: devnettest.Start(t, devnet.Config{Genesis: genesis}).File().Dir()}
+	if _, err := bench.Run(t.Context(), options); !errors.Is(err, protocol.WrongGenesis) {
+		t.Errorf("a cluster with another fee gave %v", err)
+	}
+
+	s.fee = 4
+	options.Workload = s.write(t)
+	mustRun(t, options)
+	for _, line := range readLines(t, options.Out, "history.csv") {
+		if !strings.Contains(line, ",accepted,applied,") {
+			t.Errorf("a row ended as %s", line)
+		}
+	}
 }
 
 func TestRefereeHasEveryAnswerOfItsDeputies(t *testing.T) {
