@@ -58,7 +58,7 @@ reported apart, and judged only at full size, which needs a large machine: try
 	flags.DurationVar(&production.Duration, "duration", 0, "for soak-lanes: how long the lanes stay full (default: 20m)")
 	flags.IntVar(&production.Count, "count", 0, "for soak-honest and outage-backlog: how many requests (default: 50 and 10 million at full size)")
 	flags.UintVar(&production.BaseMemoryGiB, "base-memory", 0, "for those four: a base node's hard limit, in `GiB` (default: the advised memory)")
-	flags.Float64Var(&production.Shares, "shares", 1, "for those four: multiplies the share of each lane, and no number of accounts")
+	flags.Float64Var(&production.Shares, "shares", 1, "for those four: multiplies the share of each lane and the backlog, but no number of accounts")
 	flags.IntVar(&production.Cores, "cores", 0, "for those four: confine all the nodes together to so many cores (default: a quarter of the machine each)")
 	return command
 }

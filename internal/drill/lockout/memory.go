@@ -24,7 +24,7 @@ const (
 // AdvisedMemory returns what docs/performance.md advises for each role's machine, in bytes.
 func AdvisedMemory() map[string]uint64 {
 	return map[string]uint64{
-		cluster.Base:      8 << 30,
+		cluster.Base:      24 << 30,
 		cluster.Sequencer: 16 << 30,
 		cluster.Gateway:   2 << 30,
 		cluster.Follower:  8 << 30,

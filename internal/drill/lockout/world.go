@@ -53,7 +53,7 @@ type Config struct {
 	Deadline  protocol.Height // D
 	Replicas  int             // base nodes, and sequencers too if any run
 	Addresses int             // that the attackers call from
-	// Shares multiplies the shares once more, but no number of accounts. 0 means 1.
+	// Shares multiplies the shares and the backlog once more, but no number of accounts. 0 means 1.
 	Shares float64
 	// Memory is each role's hard limit, in bytes.
 	Memory map[string]uint64
@@ -73,7 +73,7 @@ func (c *Config) space() protocol.Space {
 		*share = uint32(c.scaled(int(float64(*share)*cmp.Or(c.Shares, 1)), leastShare))
 	}
 	space.Claims = max(space.Claims, space.Exits+1) // as a production genesis must have it
-	space.Backlog = uint32(c.scaled(int(space.Backlog), 100*leastShare))
+	space.Backlog = uint32(c.scaled(int(float64(space.Backlog)*cmp.Or(c.Shares, 1)), 100*leastShare))
 	return space
 }
 
