@@ -92,7 +92,8 @@ test("all the money comes out with the operator killed, through closed pages and
   await rider.open("/exit.html");
   const claimed = await eventually(async () => {
     const [height] = (await network.services.base.getPayouts({ burnIndexes: [0n] })).heights;
-    assert(height);
+    // Without a message, Node.js parses the source to make one, which under tsx has taken over a minute.
+    assert(height, "the burn is unpaid");
     return height;
   });
   await cluster.hurryUntil(() => rider.sees("Your money is out"));
