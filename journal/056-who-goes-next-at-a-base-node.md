@@ -47,3 +47,8 @@ first writes its number, and is then screened again (`TestARetryThatIsRefusedShu
 
 The oldest of four copies was recalled after five minutes, however well its reader was doing, and so again at each attempt. Spooling to a file would pin no memory, but
 lets a stranger write the whole state to the log's disk at will. There are now two copies, newcomers join the newer, and the older is recalled only from readers below 128 KiB a second.
+
+## Did the honest crowd get slower?
+
+`kestrel drill exodus-calm --scale 0.5 --block-time 1s` sends from one address at the full rate. One run each, on a machine with a load of 60 to 70: all exits were queued in 14 blocks before
+and 15 after, and all claims paid in 13 both times. The longest interval was 1.4 s before and 1.5 s after.

@@ -37,5 +37,5 @@ One node at the default shares and an operator that offers 64 MiB a block, toget
 
 The genesis has two accounts, so there are no cache misses, and the burns' heap includes the operator's 150 MiB.
 
-`MeasureOperators/honest` offers the 600,000 signatures a block of 300,000 payments a second. Free to use any core, it was not throttled in 100 s. Confined to ten cores
+`MeasureOperators/honest` offers the 600,000 signatures a block of 300,000 payments a second. Free to use any core, it was not throttled in the 40 blocks that were logged. Confined to ten cores
 that the other work shared, it was throttled between blocks 30 and 40, when it took 36 MB a block of the 43 offered. The backlog was not logged, so that checking had fallen behind is a guess.
