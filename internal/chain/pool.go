@@ -2,8 +2,8 @@ package chain
 
 import (
 	"cmp"
-	"iter"
 	"errors"
+	"iter"
 	"math"
 	"slices"
 
