@@ -471,7 +471,7 @@ export type GetExitResponse = Message<"kestrel.v1.GetExitResponse"> & {
   exitHeight: bigint;
 
   /**
-   * of the block that queued the latest deposit to it; 0 if none has
+   * of the block that queued the latest deposit or forced payment to it; 0 if none has
    *
    * @generated from field: uint64 deposit_height = 5;
    */
