@@ -21,7 +21,7 @@ var siegeMoves = flag.Int("siege.moves", 0, "how many moves more than usual the 
 // has been paid.
 type siege struct {
 	name     string
-	hostile  int             // accounts in the genesis
+	hostile  int             // accounts in the genesis, besides one that pays for what they do
 	share    uint32          // of exits, and of claims
 	reorg    protocol.Height // the deepest
 	newcomer bool            // her account is opened by the move "open-hers", and not in the genesis
@@ -36,7 +36,7 @@ type siege struct {
 // keep both a share of 1 and its pool full for ever.
 var sieges = []siege{
 	{
-		name: "exits", hostile: 2, share: 1, reorg: 1, script: "operator . begin", blocks: 3, moves: 3,
+		name: "exits", hostile: 2, share: 1, reorg: 1, script: "operator . begin", blocks: 1, moves: 3,
 		reach: []string{"exit passed over", "an old exit of hers came first", "her exit unwound", "exit_pending"},
 	},
 	{
@@ -56,7 +56,7 @@ var sieges = []siege{
 		reach: []string{"exit passed over", "signed anew"},
 	},
 	{
-		name: "claims", hostile: 2, share: 1, reorg: 1, script: "operator dust exits . . begin . . . .", blocks: 3, moves: 3,
+		name: "claims", hostile: 2, share: 1, reorg: 1, script: "operator dust exits . . begin . . . .", blocks: 4, moves: 2,
 		reach: []string{"claim passed over", "her claim unwound", "a stranger claimed for her"},
 	},
 	{
@@ -103,10 +103,10 @@ type siegeSearch struct {
 
 // habits say what the rider's enemies do before each block.
 type habits struct {
-	operator bool // posts a batch, which settles all that it may and gives each hostile account a cent
-	dust     bool // that batch burns two cents as well
-	exits    bool // every hostile account sends an exit
-	claims   bool // every hostile burn is claimed
+	operator bool // posts a batch, which processes all that it may
+	dust     bool // that batch burns two cents, and gives two empty hostile accounts a cent to exit with
+	exiting  bool // every hostile account sends an exit
+	claiming bool // every hostile burn is claimed
 }
 
 // wallet is what the rider remembers, and the observer's count of her wait.
@@ -236,15 +236,15 @@ func (s *siegeSearch) moves(n *siegeNode) []siegeMove {
 	newcomer := s.hostile[len(s.hostile)-1]
 	moves := []siegeMove{
 		{"operator", func(n *siegeNode) { n.operator = !n.operator }},
-		{"exits", func(n *siegeNode) { n.habits.exits = !n.habits.exits }},
-		{"claims", func(n *siegeNode) { n.claims = !n.claims }},
+		{"exits", func(n *siegeNode) { n.exiting = !n.exiting }},
+		{"claims", func(n *siegeNode) { n.claiming = !n.claiming }},
 		{"open", func(n *siegeNode) { s.submit(n, s.request(protocol.KindDeposit, newcomer, 1, 0)) }},
 		{"replay", func(n *siegeNode) { s.submit(n, n.exits...) }},
 	}
 	if n.begun && !n.sent { // otherwise she is the last to reach the pool
 		moves = append(moves, siegeMove{"she-is-early", s.send})
 	}
-	if !n.habits.exits {
+	if !n.exiting {
 		for i, signer := range s.hostile[1:min(3, len(s.hostile))] {
 			moves = append(moves, siegeMove{fmt.Sprint("exit-", i), func(n *siegeNode) { s.submit(n, s.exit(signer, n.Height())) }})
 		}
@@ -320,12 +320,12 @@ func (s *siegeSearch) keepHabits(n *siegeNode) {
 	if n.operator {
 		s.submit(n, s.batch(n))
 	}
-	if n.habits.exits {
+	if n.exiting {
 		for _, signer := range s.hostile[1:] {
 			s.submit(n, s.exit(signer, n.Height()))
 		}
 	}
-	if n.claims {
+	if n.claiming {
 		burns := ledger.FinalBurns()
 		for i, burn := range burns {
 			if index := protocol.BurnIndex(i); burn.Recipient != s.rider.Key() && !ledger.Paid(index) {
