@@ -28,21 +28,21 @@ Every block is also audited for P1 to P5 and P10, and against the model, whose n
 
 | Siege | Moves | States | Longest wait of an exit, of a claim | States with one more move |
 | --- | ---: | ---: | --- | ---: |
-| exits | 3 | 12,499 | 9, 3 | DEEP_exits |
-| exits and deeper reorgs | 2 | 7,145 | 2, 2 | DEEP_exits_and_deeper_reorgs |
-| second round | 2 | 4,496 | 8, 2 | DEEP_second_round |
-| an earlier exit and no operator | 1 | 638 | 8, 1 | DEEP_an_earlier_exit_and_no_operator |
-| newcomer | 2 | 6,850 | 3, 1 | DEEP_newcomer |
-| claims | 2 | 1,957 | 1, 3 | DEEP_claims |
-| hoarded claims | 1 | 138 | 1, 3 | DEEP_hoarded_claims |
+| exits | 3 | 12,499 | 9, 3 | 119,860 |
+| exits and deeper reorgs | 2 | 7,145 | 2, 2 | 81,588 |
+| second round | 2 | 4,496 | 8, 2 | 46,991 |
+| an earlier exit and no operator | 1 | 638 | 8, 1 | 13,071 |
+| newcomer | 2 | 6,850 | 3, 1 | 96,272 |
+| claims | 2 | 1,957 | 1, 3 | 41,965 |
+| hoarded claims | 1 | 138 | 1, 3 | 3,466 |
 | a crowd | 1 | 5,189 | 21, 2 | not run |
 
 The waits of 8 and 9 are behind an earlier exit. The crowd's 21 is of a bound of 23. The last column is `-siege.moves 1`.
 
 ## What was wrong
 
-The model and the code agreed on every rule but two details that the description had left open: a root is good for 43,200 blocks *after* the last header
-that recorded it, and the fee account is opened at genesis. The model was changed to match. Reading the pool against P9 found three faults, all in what a
+The model and the code agreed on every rule but details that the description had left open: the bytes of a burn, that a root is good for 43,200 blocks *after* the last header
+that recorded it, and that the fee account is opened at genesis. The model was changed to match. Reading the pool against P9 found three faults, all in what a
 reorg leaves behind. Each was first shown by a script at the end of `testdata/turns.txt`, and mended in "chain: a reorg leaves nothing in the pool that no block will take".
 
 - An orphan that was merely early went back into the pool unscreened, for 16 blocks. Eight postdated exits with low turns kept a rider out
