@@ -67,7 +67,7 @@ func (l *Ledger) Backlog() (count int) {
 func (l *Ledger) CheckBacklog() error {
 	params := &l.genesis.Params
 	limit := int(params.Space.Backlog)
-	most := limit + int(params.Space.Deposits) + int(params.Space.Forced) + max(limit, 2*int(params.Deadline))
+	most := limit + int(params.Space.Deposits) + int(params.Space.Forced) + max(limit/4, 2*int(params.Deadline))
 	if l.Backlog() > most {
 		return fmt.Errorf("P10: %d deposits and forced requests are waiting, and the bound is %d", l.Backlog(), most)
 	}
