@@ -50,7 +50,7 @@ reorg leaves behind. Each was first shown by a script at the end of `testdata/tu
 - A claim against a root that was not yet recorded has no proof to check, and held its burn's one place for as long.
 - A request that waited in the pool and was also mined by a reorg went on waiting. Behind a crowd it outlived the chain's memory of it, and was queued twice.
 
-The search as first written missed all three, because its reorgs injected only what had once been valid. It now finds the first in five blocks, and so does the simulation.
+The search as first written missed all three, because its reorgs injected only what had once been valid. It now finds the first, and so does the simulation.
 
 ## Limits
 
