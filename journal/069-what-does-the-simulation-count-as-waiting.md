@@ -33,4 +33,6 @@ Planted bugs showed three times that a check which passed could not have failed.
 
 ## Result
 
-LONG_RESULT
+Seeds 1,000 to 3,999 passed, on the code of "sim, planted: an operator that hears of blocks but cannot read the queue, or post". In them 135,478 exits were queued,
+a block passed over a rider's exit 24,668 times and her claim 5,594 times, and reorgs cut waits short 5,356 times. A tap reached a leader 53,546 times while an old entry waited,
+and 17,448 times while a batch was long unposted. A rider had to sign anew in only 2 runs, so that is left to the search, and is not among the events that the test requires.
