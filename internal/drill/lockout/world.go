@@ -256,6 +256,9 @@ func (w *world) awaitRecord(what string, limit protocol.Height, done func(*recor
 		if height > limit {
 			w.fail("by block %d, the drill was still waiting for %s", height, what)
 		}
+		if w.pace.tip().Height > height+patience {
+			w.fail("the drill could not read the blocks after %d", height)
+		}
 		await.Sleep(w.ctx, w.BlockTime/10)
 	}
 }
