@@ -243,7 +243,7 @@ func (f *findings) judgeAttack(found *lockout.LockoutReport) {
 		exitClaims += siege[i].ExitClaims
 	}
 	f.happened(atLeast("Blocks that were full of exits", mobBlocks/2, fullOfExits))
-	f.happened(atLeast("Claims of the mob's exits, paid before the last rider's", found.Mob/4, exitClaims-len(found.Journeys)))
+	f.happened(atLeast("Claims of other exits, paid before the last rider's", found.Mob/4, exitClaims-len(found.Journeys)))
 
 	perBlock := f.config.scaled(fullRate) // half of what a block holds at the peak
 	f.happened(atLeast("Forgeries in the operator's batches", len(siege)*perBlock/4, found.Posted.Forgeries))

@@ -89,12 +89,14 @@ func (l *lockout) play() {
 	l.operator = l.startOperator(attack, l.victims, operators)
 	l.readers = l.floodReads(attack)
 	l.fillLanes(attack)
+	exiters := l.takeAddresses(3)
+	l.exitEarly(attack, exiters)
 	l.floodForgedExits(attack)
 	l.floodFallbacks(attack, operators)
 	claimer := l.floodClaims(attack, 2*int(l.params.Space.Claims), true)
 	l.awaitFull(Claims)
 
-	l.floodExits(attack)
+	l.floodExits(attack, exiters)
 	l.awaitFull(Exits)
 	if !l.going() {
 		return
@@ -117,7 +119,7 @@ func (l *lockout) play() {
 		settling := r.blocks[r.height().Minus(protocol.FinalityDepth-lead)].Inbox.Clock
 		return slices.ContainsFunc(r.blocks[:settling+1], func(b Block) bool { return len(b.exits) > 0 })
 	})
-	l.say("the victims' burns are about to be final, and the mob claims its own exits")
+	l.say("the victims' burns are about to be final, and the mob claims every other exit")
 	claimer.releaseExits()
 	l.awaitRecord("every victim to be paid", limit, func(r *record) bool { return r.victimsPaid() == l.people.victims })
 
@@ -137,10 +139,11 @@ func (l *lockout) play() {
 	}
 }
 
-// awaitFull waits for a block in which a lane is full.
+// awaitFull waits for a new block in which a lane is full.
 func (w *world) awaitFull(lane Lane) {
-	w.awaitRecord("a block full of "+lane.String(), w.pace.tip().Height+patience, func(r *record) bool {
-		return slices.ContainsFunc(r.blocks[1:], func(b Block) bool { return b.Full(lane) })
+	tip := w.pace.tip().Height
+	w.awaitRecord("a block full of "+lane.String(), tip+patience, func(r *record) bool {
+		return slices.ContainsFunc(r.blocks, func(b Block) bool { return b.Height > tip && b.Full(lane) })
 	})
 }
 

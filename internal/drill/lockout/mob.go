@@ -52,13 +52,26 @@ func (w *world) forcedRequest(n int) []byte {
 
 // floodExits has each member of the mob in turn send an exit, over and over. An
 // account can have only one on its way, so this lane cannot be kept full for ever.
-func (w *world) floodExits(ctx context.Context) {
+func (w *world) floodExits(ctx context.Context, addresses []netip.Addr) {
 	exits := overfill(Exits, w.params.Space.Exits, func(n int) []byte {
 		exit := protocol.NewExit(w.chain, w.people.signer(n%w.people.mob), w.pace.tip().Height)
 		return exit.Encode(w.chain)
 	})
 	exits.persistent = true
-	w.launch(ctx, exits, w.takeAddresses(3))
+	w.launch(ctx, exits, addresses)
+}
+
+// exitEarly has some other riders exit at once, and leave their burns unclaimed. So the mob
+// has claims of exits to set against the victims', even if its own lose the race to the queue.
+func (w *world) exitEarly(ctx context.Context, addresses []netip.Addr) {
+	exits := overfill(Exits, w.params.Space.Exits, func(n int) []byte {
+		exit := protocol.NewExit(w.chain, w.people.signer(w.people.firstRider()+n), 0)
+		return exit.Encode(w.chain)
+	})
+	exits.name = "early exits"
+	exits.limit = w.people.mob / 2
+	exits.persistent = true
+	w.launch(ctx, exits, addresses)
 }
 
 // floodForgedExits sends exits in the victims' names. Each bears a real signature of
