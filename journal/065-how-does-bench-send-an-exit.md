@@ -43,3 +43,8 @@ are in a block that the audit has yet to see, the turn is above the audit's tip,
 
 To prove a stale claim again we first made every proof against the audit's tip. In the middle of a reorg that tip is up to 40 blocks back, and may
 not yet have settled the burn. Two of the review's workloads each sent one empty proof and left a burn unpaid, and both checkers said so.
+
+`drill chaos --scale 0.002 --block-time 30ms --seed 4` reported four vanished confirmations, which had nothing to do with exits. The taps were
+sent at 17.77 to 17.79 s and given positions that follow those of their neighbours. Both gateways were cut off at 17.80 s, every sequencer disk was put back at
+18.01 s, and the answers arrived with the heal at 19.56 s. That is P7's exception, but the audit went by when the answer arrived. It now also
+excuses a tap that was sent before the loss and answered as such a gateway came back, and no other. The Python checker had always gone by the sending.

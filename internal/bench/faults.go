@@ -187,3 +187,29 @@ func (r *run) disksLostUs() (atUs int64) {
 
 // answerInFlight is how long after a replica's end a confirmation that it gave may still arrive.
 const answerInFlight = time.Second
+
+// heldBackUntilUs returns until when a gateway may have been delivering answers that it had
+// before some time, because it was paused or cut off then. It is 0 if none was.
+func heldBackUntilUs(faults []Inflicted, atUs int64) (untilUs int64) {
+	type hindrance struct {
+		node   string
+		mendBy workload.Action
+	}
+	hindered := map[hindrance]bool{}
+	for _, fault := range faults {
+		switch {
+		case !strings.HasPrefix(fault.Node, cluster.Gateway):
+		case fault.Do == workload.Pause && fault.AtUs < atUs:
+			hindered[hindrance{node: fault.Node, mendBy: workload.Resume}] = true
+		case fault.Do == workload.Isolate && fault.AtUs < atUs:
+			hindered[hindrance{node: fault.Node, mendBy: workload.Heal}] = true
+		case hindered[hindrance{node: fault.Node, mendBy: fault.Do}]:
+			delete(hindered, hindrance{node: fault.Node, mendBy: fault.Do})
+			untilUs = fault.AtUs + answerInFlight.Microseconds()
+		}
+	}
+	if untilUs <= atUs {
+		return 0
+	}
+	return untilUs
+}

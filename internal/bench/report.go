@@ -89,6 +89,7 @@ func (r *run) result(found findings) *Result {
 
 	if c := found.circumstances; found.complete {
 		c.DisksLostUs, c.Soundings = r.disksLostUs(), r.soundings
+		c.HeldBackUntilUs = heldBackUntilUs(result.Faults, c.DisksLostUs)
 		if r.Net != nil {
 			c.Clock = r.clockAt
 		}

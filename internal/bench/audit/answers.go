@@ -15,6 +15,9 @@ type Circumstances struct {
 	Dropped map[int]bool
 	// DisksLostUs is the last time when most sequencer disks were lost, if they ever were.
 	DisksLostUs int64
+	// HeldBackUntilUs is when a gateway that was paused or cut off at that time had
+	// delivered the answers that it was holding.
+	HeldBackUntilUs int64
 	// OperatorGone says that faults left no sequencer to post batches or to ask.
 	OperatorGone bool
 	// Clock gives the time on the clock for a Unix time, if the base nodes read the same wall clock.
@@ -281,7 +284,7 @@ func (c *answerCheck) unkept() (counts Unkept) {
 			c.violations.add(Confirmations, "row %d is forged, and was confirmed", row)
 		case c.Dropped[row] && c.rebases:
 			counts.Dropped++
-		case at < c.DisksLostUs:
+		case at < c.DisksLostUs, h.Rows[row].AtUs < c.DisksLostUs && at < c.HeldBackUntilUs:
 			counts.DisksLost++
 		case c.OperatorGone && !overwritten:
 			counts.OperatorGone++

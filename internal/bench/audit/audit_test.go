@@ -350,3 +350,24 @@ func TestExceptionsToConfirmations(t *testing.T) {
 		}
 	}
 }
+
+// A gateway that is cut off keeps the sequencer's answers, and delivers them when it is healed.
+func TestALateConfirmationFromLostDisks(t *testing.T) {
+	const lostUs, healedUs = 10, 20
+	for name, c := range map[string]struct {
+		sentUs, answeredUs int64
+		want               Unkept
+	}{
+		"held back":               {sentUs: lostUs - 1, answeredUs: healedUs - 1, want: Unkept{DisksLost: 1}},
+		"sent after the loss":     {sentUs: lostUs, answeredUs: healedUs - 1, want: Unkept{Vanished: 1}},
+		"answered after the heal": {sentUs: lostUs - 1, answeredUs: healedUs, want: Unkept{Vanished: 1}},
+	} {
+		s := newStory(t)
+		s.Rows[unposted].AtUs = c.sentUs
+		s.Record(unposted, c.answeredUs, 6, nil)
+		s.circumstances = Circumstances{DisksLostUs: lostUs, HeldBackUntilUs: healedUs}
+		if _, unkept := s.audit(); unkept != c.want {
+			t.Errorf("%s: got %+v, and not %+v", name, unkept, c.want)
+		}
+	}
+}
