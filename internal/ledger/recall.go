@@ -20,6 +20,7 @@ import (
 var (
 	errIndexBehind    = protocol.Unavailable.With("this node is still indexing old blocks")
 	errCheckedLongAgo = protocol.Unavailable.With("too many blocks were made while this was on its way to the pool; send it again")
+	errPaidLately     = protocol.Unavailable.With("this claim may be the one that was paid, but its proof has expired since; prove it again, or ask once the payout is final")
 	errNonceSettled   = protocol.NonceUsed.With("the account has used this nonce on the rollup")
 )
 
@@ -120,6 +121,13 @@ func (m *machine) mayBeForgotten(tx *protocol.Tx) bool {
 		return !remembered && m.paid.Has(tx.Claim.Index)
 	}
 	return false
+}
+
+// isPaidLately reports whether a block that the chain remembers paid a claim's burn, with
+// its tag. If the proof has expired since, only the index can tell that it was this claim.
+func (m *machine) isPaidLately(claim *protocol.PostedClaim) bool {
+	payout, remembered := m.chain.Payout(claim.Index)
+	return remembered && payout.Tag == claim.Tag
 }
 
 // isPooled reports whether a block may yet take a transaction, which must then not be refused.

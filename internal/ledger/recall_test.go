@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -63,5 +64,79 @@ func TestAPaidClaimKeepsItsFirstAnswerAfterItsProofHasExpired(t *testing.T) {
 	}
 	if answers[2] != nil {
 		t.Errorf("a forgery gets %+v", answers[2])
+	}
+}
+
+// slowIndex calls meanwhile in every lookup of a request.
+type slowIndex struct {
+	firstAnswers
+	meanwhile func()
+}
+
+func (x slowIndex) FindRequest(id protocol.Hash) (chain.Inclusion, bool, protocol.Height, error) {
+	x.meanwhile()
+	return x.firstAnswers.FindRequest(id)
+}
+
+// screenNow returns what a node answers from its own state, to transactions that it does not propose.
+func screenNow(t *testing.T, m *machine, txs ...*protocol.Tx) []chain.Result {
+	t.Helper()
+	call := newSubmission(len(txs), try{}, true)
+	var places []int
+	for place := range txs {
+		places = append(places, place)
+	}
+	s := &service{machine: m}
+	rest := must(s.screen(t.Context(), call, txs, places, true))(t)
+	if len(rest.txs) > 0 {
+		t.Fatalf("transactions %v would be proposed", rest.places)
+	}
+	return call.results
+}
+
+// A wallet that is told nonce_used of a deposit that took effect might well sign another.
+func TestARequestThatIsForgottenDuringASlowLookupIsNotRefused(t *testing.T) {
+	m := machineWith(t, stores{})
+	const depositHeight = protocol.FinalityDepth + 2
+	m.indexer.answers = slowIndex{
+		firstAnswers: m.indexer.answers,
+		meanwhile:    func() { m.mineTo(depositHeight + protocol.FinalityDepth) },
+	}
+	m.start(m.indexer.run)
+
+	request := protocol.Request{Kind: protocol.KindPay, To: bob.Key(), Amount: 1, Expiry: 1000}
+	request.Sign(m.genesis.Chain, alice)
+	forced := must(protocol.DecodeTx(m.genesis.Chain, request.Encode(m.genesis.Chain)))(t)
+	deposit := sampleTx(t, m.genesis.Chain)
+	m.apply(submitCommand{{txs: []*protocol.Tx{forced}}})
+	m.mineTo(depositHeight - 1)
+	m.apply(submitCommand{{txs: []*protocol.Tx{deposit}}})
+	m.mineTo(depositHeight)
+
+	// The forced request needs the index, and the deposit is in the newest block when the call begins.
+	expectCode(t, "the deposit", screenNow(t, m.machine, forced, deposit)[1].Err, protocol.Unavailable)
+	again := screenNow(t, m.machine, deposit)[0]
+	if again.Err != nil || again.Inclusion.Height != depositHeight {
+		t.Errorf("the next try gets %+v", again)
+	}
+}
+
+func TestAPaidClaimIsNotRefusedWhenItsProofExpiresBeforeItsBlockIsFinal(t *testing.T) {
+	f := startFullLanes(t, 2000, 4096, parallel.Serial)
+	f.genesis.Params.Depths.ProofLifetime = 5
+	isClaim := func(tx *protocol.Tx) bool { return tx.Claim != nil }
+	block := f.mine()
+	for !slices.ContainsFunc(block.Txs, isClaim) {
+		block = f.mine()
+	}
+	paid := block.Txs[slices.IndexFunc(block.Txs, isClaim)]
+	for depth := range protocol.FinalityDepth + 1 {
+		answer := screenNow(t, f.machine, paid)[0]
+		first := answer.Err == nil && answer.Inclusion.Height == block.Height
+		later := errors.Is(answer.Err, protocol.Unavailable) && depth < protocol.FinalityDepth
+		if !first && !later {
+			t.Fatalf("%d blocks after it was paid, the claim gets %+v", depth, answer)
+		}
+		f.mine()
 	}
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/api"
@@ -197,7 +198,7 @@ func (s *service) screen(ctx context.Context, call *submission, all []*protocol.
 		var answered []int
 		var outcomes []outcome
 		for i, tx := range txs {
-			o, admissible := s.screenTx(tx, recalled[i])
+			o, admissible := s.screenTx(tx, recalled[i], checked)
 			if admissible {
 				rest.txs = append(rest.txs, tx)
 				rest.places = append(rest.places, places[i])
@@ -215,15 +216,21 @@ func (s *service) screen(ctx context.Context, call *submission, all []*protocol.
 	return rest, err
 }
 
-// screenTx needs the tip to stand still.
-func (m *machine) screenTx(tx *protocol.Tx, recalled *chain.Result) (o outcome, admissible bool) {
+// screenTx takes what recall returned, and needs the tip to stand still.
+func (m *machine) screenTx(tx *protocol.Tx, recalled *chain.Result, checked protocol.Height) (o outcome, admissible bool) {
 	if recalled != nil {
 		return outcome{Result: *recalled}, false
 	}
 	if height, found := m.findBatch(tx); found {
 		return outcome{Result: chain.Result{ID: tx.ID, Inclusion: chain.Inclusion{Height: height}}}, false
 	}
+	if m.checkedTooLongAgo(tx, checked) { // blocks go on while recall waits for the disk
+		return outcome{Result: chain.Result{ID: tx.ID, Err: errCheckedLongAgo}}, false
+	}
 	o.Result, o.waiting, admissible = m.chain.Screen(tx)
+	if errors.Is(o.Err, protocol.StaleProof) && m.isPaidLately(tx.Claim) {
+		o.Err = errPaidLately
+	}
 	return o, admissible
 }
 
