@@ -11,6 +11,8 @@ import (
 const (
 	// unstoredLevels makes the tree take 4 bytes a burn, and a proof some 50 hashes.
 	unstoredLevels = 4
+	// claimsPerPage keeps these large transactions from taking all of a node's room for uploads.
+	claimsPerPage = 192
 	// burnsPerPage is the unit in which old burns are let go.
 	burnsPerPage = 1 << 10
 	// replayBlocks covers the claims that a reorg drops, and those in the pool then.
@@ -40,6 +42,7 @@ func (w *world) floodClaims(ctx context.Context, perBlock int, holdExits bool) *
 	c := &claimer{w: w, tree: merkle.Tree{Unstored: unstoredLevels}, holdExits: holdExits}
 	w.background.Go(func() { c.follow(ctx) })
 	claims := &flood{name: Claims.String(), perBlock: perBlock, burst: poolBlocks * perBlock, persistent: true, page: c.page}
+	claims.pageSize = claimsPerPage
 	w.launch(ctx, claims, w.takeAddresses(3))
 	return c
 }

@@ -1,6 +1,7 @@
 package lockout
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"net/netip"
@@ -29,6 +30,8 @@ type flood struct {
 	// perBlock is the most that it makes for each block, and burst the most that it
 	// may save up. Signing more than a lane can take would only slow the attackers.
 	perBlock, burst int
+	// pageSize replaces largestPage, unless it is 0.
+	pageSize int
 	// limit is the most that it makes in all, or 0 for no end.
 	limit int
 	// persistent floods send a transaction until its answer is not "try again".
@@ -111,7 +114,7 @@ func (f *flood) take(tip protocol.Height) (n, count int) {
 		f.allowance = min(f.burst, f.allowance+f.perBlock*int(tip-f.height))
 		f.height = tip
 	}
-	count = min(max(f.allowance, 0), largestPage, f.perBlock)
+	count = min(max(f.allowance, 0), cmp.Or(f.pageSize, largestPage), f.perBlock)
 	if f.limit > 0 {
 		count = min(count, f.limit-f.made)
 	}

@@ -11,8 +11,12 @@ import (
 )
 
 const (
-	// batchesInFlight fill a block's room for batches, at full size.
-	batchesInFlight = 8
+	// batchesInFlight of fullBatchSize fill a block's room for batches. A crowded node
+	// gives an address about that much room for uploads, and turns larger batches away.
+	batchesInFlight = 64
+	fullBatchSize   = 1 << 20
+	// leastBatchSize holds a few operations of each kind.
+	leastBatchSize = 16 * forgeryOpSize
 	// clockMargin is how far the operator's clock is ahead of the least that it may be,
 	// so that a batch can wait its turn in the pool and still be valid.
 	clockMargin protocol.Height = 12
@@ -33,7 +37,7 @@ type operator struct {
 	bases   *clients
 	key     protocol.Signer
 
-	batchSize int
+	batchSize, inFlight int
 	// line is the inbox's latest batch, and then those that were posted on top of it.
 	line     []protocol.BatchRef
 	movedAt  protocol.Height // when the inbox last took one of them
@@ -57,11 +61,12 @@ func (w *world) startOperator(ctx context.Context, victims *victims, addresses [
 		victims:   victims,
 		bases:     w.clientsAt(addresses),
 		key:       key,
-		batchSize: w.scaled(protocol.MaxOpsSize, 4*leastShare*protocol.MaxOpSize),
+		batchSize: w.scaled(fullBatchSize, leastBatchSize),
 		line:      []protocol.BatchRef{{}},
 		forgery:   w.sign(w.people.dust(0)).Signature,
 		contents:  map[protocol.Hash]Posted{},
 	}
+	o.inFlight = max(leastShare, w.scaled(batchesInFlight*fullBatchSize, 0)/o.batchSize)
 	if w.going() {
 		w.background.Go(func() { o.run(ctx) })
 	}
@@ -113,15 +118,16 @@ func (o *operator) post(ctx context.Context, clock protocol.Height) {
 	if err != nil {
 		return
 	}
-	for len(o.line) <= batchesInFlight && ctx.Err() == nil {
+	// A batch that overtakes its parent waits for it in the pool.
+	var posts sync.WaitGroup
+	defer posts.Wait()
+	for len(o.line) <= o.inFlight && ctx.Err() == nil {
 		builder, contents := o.fill(clock)
 		batch := builder.Seal(o.w.chain, o.key, o.line[len(o.line)-1], header.Queue)
 		o.mu.Lock()
 		o.contents[batch.ID] = contents
 		o.mu.Unlock()
-		if o.bases.next().Post(ctx, batch.Encoded)[0].Err != nil {
-			return
-		}
+		posts.Go(func() { o.bases.next().Post(ctx, batch.Encoded) }) // followInbox sees if it was refused
 		o.line = append(o.line, batch.BatchRef())
 	}
 }
