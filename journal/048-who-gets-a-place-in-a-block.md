@@ -33,3 +33,10 @@ The first is the code of "protocol, rules: protocol 2, with exits, turns and fee
 
 We had guessed that the heaps' comparisons would be the cost, and thought of a B-tree. It was cache misses, in visiting 1.7 million waiting transactions once a block. The pool had been
 large so that newcomers would seldom be refused. Now that it evicts, its size buys a rider nothing: she sends again, and is as far ahead as before.
+
+## A full block is begun early
+
+Fairness makes a block dearer. In `drill exodus` the longest interval rose from 2.29-2.35 s to 2.72-2.87 s, in three runs of each. A block was begun when it was due, so the first full one
+after an empty one was late by all of its making, and so was a new leader's first. The producer now begins a block 6 µs early for each transaction that it expects, and at most a fifth of the block time.
+
+We first measured that time from the last large block. But a block that is early makes the next interval as much longer, so one slow measurement would have done the harm that it was meant to prevent.

@@ -82,14 +82,18 @@ func (b *Bridge) Open(fork, timeMs uint64, settled protocol.Commitment) *Draft {
 	h.Settled = settled
 	b.recordRoot()
 	b.marks = b.marks[b.markAt(settled.Clock):]
-	space := &b.params.Space
-	d := &Draft{bridge: b, room: Shares(space), batchLimit: int(space.BatchBytes), forced: map[quota]uint32{}}
-	if b.Backlog() >= protocol.QueueIndex(space.Backlog) { // P10
+	return &Draft{bridge: b, room: b.NextShares(), batchLimit: int(b.params.Space.BatchBytes), forced: map[quota]uint32{}}
+}
+
+// NextShares returns how many transactions of each lane the next block takes.
+func (b *Bridge) NextShares() [Lanes]int {
+	shares := Shares(&b.params.Space)
+	if b.Backlog() >= protocol.QueueIndex(b.params.Space.Backlog) { // P10
 		narrow := int(b.params.NarrowShare())
-		d.room[LaneDeposits] = min(d.room[LaneDeposits], narrow)
-		d.room[LaneForced] = min(d.room[LaneForced], narrow)
+		shares[LaneDeposits] = min(shares[LaneDeposits], narrow)
+		shares[LaneForced] = min(shares[LaneForced], narrow)
 	}
-	return d
+	return shares
 }
 
 // Head returns the block's header as it stands so far.

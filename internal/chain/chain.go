@@ -78,6 +78,14 @@ func (c *Chain) Recent() []*protocol.Block { return slices.Clip(c.recent) }
 // Waiting returns how many transactions are in the pool.
 func (c *Chain) Waiting() int { return len(c.pool.ids) }
 
+// NextBlockTxs returns about how many of them the next block would take.
+func (c *Chain) NextBlockTxs() (count int) {
+	for lane, share := range c.tip.NextShares() {
+		count += min(c.pool.lanes[lane].count, share)
+	}
+	return count
+}
+
 // Forgotten returns the highest block whose requests and payouts the chain no longer remembers.
 func (c *Chain) Forgotten() protocol.Height { return c.params.Eligible(c.tip.Head().Height) }
 

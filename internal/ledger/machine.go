@@ -44,7 +44,9 @@ type machine struct {
 	burns   *burnKeeper // nil in a simulation
 	waiters waiters
 	view    atomic.Pointer[view]
-	growth  growthDebt
+
+	nextBlockTxs atomic.Int64 // about how many the pool has for it; only the miner's timing depends on this
+	growth       growthDebt
 
 	// tipLock is held to change the chain's tip, and to read it from another
 	// goroutine. Blocks and headers need no lock: they are read from the view.
@@ -111,6 +113,7 @@ func (m *machine) Apply(encoded []byte) any {
 		return nil
 	}
 	m.metrics.pool.Set(float64(m.chain.Waiting()))
+	m.nextBlockTxs.Store(int64(m.chain.NextBlockTxs()))
 	return result
 }
 

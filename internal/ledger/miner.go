@@ -37,7 +37,7 @@ func (m *miner) lead(ctx context.Context, term uint64) {
 	params := &m.genesis.Params
 	last := m.view.Load()
 	due := last.minedAt.Add(m.growth.interval(last.tip.Height, params.BlockTime))
-	for await.Sleep(ctx, time.Until(due)) {
+	for m.awaitStart(ctx, due) {
 		tip := m.view.Load().tip
 		// Waiting here rather than in Apply keeps the pool and all reads going.
 		if m.settler.await(ctx, params.Eligible(tip.Height+1)) != nil {
@@ -58,6 +58,29 @@ func (m *miner) lead(ctx context.Context, term uint64) {
 			due = nextDue(due, now, time.Now(), m.growth.interval(tip.Height+1, params.BlockTime))
 		}
 	}
+}
+
+const (
+	// txBuildTime is about what each transaction adds to the making of a block.
+	txBuildTime = 6 * time.Microsecond
+	// A block is begun at most a fifth of its time early. Strangers can make the pool look fuller
+	// than the block will be, and a block that is early makes the next interval as much longer.
+	leadShare = 5
+)
+
+// awaitStart waits until a block has to be begun if it is to be ready when it is due. A full one
+// takes half a second or more, so the first after an empty one would otherwise be that late.
+func (m *miner) awaitStart(ctx context.Context, due time.Time) bool {
+	longestLead := m.genesis.Params.BlockTime / leadShare
+	left := time.Until(due) - longestLead
+	for await.Sleep(ctx, left) {
+		lead := min(time.Duration(m.nextBlockTxs.Load())*txBuildTime, longestLead)
+		left = min(time.Until(due)-lead, raftHeartbeat) // the pool may fill meanwhile
+		if left <= 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // propose reports whether it made a block on tip.
