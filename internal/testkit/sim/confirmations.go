@@ -91,6 +91,15 @@ func (w *world) checkConfirmations(machine *ordering.Machine) {
 	w.checkVoid()
 }
 
+// checkSilence requires a sequencer in the middle of a rebase to say nothing about any
+// confirmation, for checkConfirmations cannot judge its answers until the rebase ends.
+func (w *world) checkSilence(machine *ordering.Machine) {
+	for _, c := range w.confirmations.open {
+		status, err := machine.Confirmation(c.id)
+		w.require(protocol.CodeOf(err) == protocol.Unavailable, "P7: in the middle of a rebase, %v is reported as %+v, %v", c.id, status, err)
+	}
+}
+
 // checkVoid requires that no fork holds a request whose drop was certain. Its bytes stay
 // valid, so a queue entry that the sequencer had yet to reach may still carry it out.
 func (w *world) checkVoid() {

@@ -74,15 +74,17 @@ func (w *world) exit() {
 	// Each exit may wait for the whole crowd twice, once to be queued and once to be paid.
 	turns := blocks(protocol.Height(2 * len(w.crowd.members)))
 	round := blocks(w.params.Deadline+w.params.Depths.Finality) + turns
+	limit := blocks(2*w.params.Deadline + w.params.Depths.Finality)
 	if w.crowd.members != nil {
 		w.eventually(recoveryTime+3*round, "P9: a rider is still locked in", func() bool {
 			return !slices.ContainsFunc(w.riders, func(r *rider) bool { return w.fork.tip().balances[r.key] > 0 || w.owedForAnExit(r) })
 		})
 		w.crowd.dispersed = true
+		tip := w.fork.tip()
+		claims := len(tip.model.Rollup.Burns) - len(tip.claimed) + tip.model.Backlog()
+		limit = 3*round + blocks(protocol.Height(claims))
 	}
-	tip := w.fork.tip()
-	claims := len(tip.model.Rollup.Burns) - len(tip.claimed) + tip.model.Backlog()
-	w.eventually(recoveryTime+3*round+blocks(protocol.Height(claims)), "P5: some money is still locked in", func() bool {
+	w.eventually(recoveryTime+limit, "P5: some money is still locked in", func() bool {
 		return w.fork.tip().block.Claimed == w.fork.tip().block.Locked
 	})
 }

@@ -91,7 +91,9 @@ func (n *sequencerNode) applied(index uint64, result any, first bool) uint32 {
 		outlook := machine.Outlook()
 		n.require(outlook.Clock <= n.params.Eligible(n.fork.height()), "P2: %s has softly processed the queue up to block %d", n.name, outlook.Clock)
 		n.noteOutlook(&outlook)
-		if !outlook.Rebasing { // until it ends, the machine answers no question
+		if outlook.Rebasing {
+			n.checkSilence(machine)
+		} else {
 			n.checkConfirmations(machine)
 		}
 	}
