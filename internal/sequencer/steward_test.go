@@ -281,12 +281,15 @@ func playRandomHistories(t *testing.T, interrupted bool) {
 					w.crashAfter(1 + random.IntN(6))
 				}
 				confirmed = append(confirmed, w.randomMove(random)...)
+				if !interrupted && w.steward.outlook().Rebasing {
+					t.Fatal("a rebase that nothing interrupted is unfinished, and taps would be turned away")
+				}
 			}
 			w.run(untilFinal)
 			for _, id := range confirmed {
 				status, _ := w.steward.machine.Confirmation(id)
-				_, final := w.outcomes[id]
-				if final && interrupted && w.checkpoints > 0 && status.Dropped == protocol.NonceUsed && !status.Provisional {
+				position, final := w.outcomes[id]
+				if final && interrupted && position < w.unseenBelow && status.Dropped == protocol.NonceUsed && !status.Provisional {
 					continue // it lies inside a checkpoint, and a gateway asks a follower about such a drop
 				}
 				if final == (status.Dropped != "") || status.Provisional {

@@ -54,6 +54,7 @@ type world struct {
 	unreadable   bool                       // no entry can be read from the base chain
 	endRound     context.CancelFunc         // for a round that waits for entries in vain
 	checkpoints  int                        // how many were fetched
+	unseenBelow  protocol.Position          // that of the last of them
 	afterCommand func(command []byte) error // if set, runs after each of the steward's; an error ends the round
 }
 
@@ -293,6 +294,7 @@ func (w *world) Block(_ context.Context, height protocol.Height) (*protocol.Bloc
 
 func (w *world) CheckpointWithoutQueue(context.Context) ([]byte, error) {
 	w.checkpoints++
+	w.unseenBelow = w.engine.State.Position()
 	return codec.Encode(w.engine.WithoutQueue().Write), nil
 }
 
