@@ -92,6 +92,37 @@ func TestUploadsGiveWayToABatchFromAnotherAddress(t *testing.T) {
 	}
 }
 
+// Room that a call did not give back would be lost for good.
+func TestBytesInFlightAreBoundedAndGivenBack(t *testing.T) {
+	const room = 4 << 20
+	n, small := startSharing(t, func(s *shares) {
+		if s.uploads.Limit != maxBytesInFlight {
+			t.Errorf("a node has room for %d bytes", s.uploads.Limit)
+		}
+		s.uploads.Limit = room
+	})
+	caller := n.caller(1)
+	garbage := func(size int) *kestrelv1.SubmitRequest {
+		return &kestrelv1.SubmitRequest{Transactions: [][]byte{make([]byte, size)}}
+	}
+	isWhole := func() bool { return small.uploads.Used() == 0 }
+	for range 2 { // the second round finds the room whole again
+		_, err := caller.Submit(n.ctx, garbage(2*room))
+		expectCode(t, "a request that is larger than the room", err, protocol.Busy)
+		n.eventually("a refused request has given its room back", isWhole)
+		must(caller.Submit(n.ctx, garbage(room/2)))(t)
+		n.eventually("an answered request has given its room back", isWhole)
+	}
+
+	waiting := garbage(room / 2)
+	waiting.Transactions = append(waiting.Transactions, n.transfer(1))
+	ctx, leave := context.WithCancel(n.ctx)
+	defer leave()
+	go caller.Submit(ctx, waiting)
+	n.eventually("a call waits for a block", func() bool { return n.hasWaiters(0) })
+	n.eventually("a request that is in the pool has given its room back", isWhole)
+}
+
 // A stream lasts for as long as its caller likes.
 func TestSubscribersHoldNoneOfTheRoomForBatches(t *testing.T) {
 	n, small := startSharing(t, func(*shares) {})

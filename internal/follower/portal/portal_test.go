@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/fstest"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
@@ -269,4 +270,29 @@ func TestNoCallersCanShutOthersOut(t *testing.T) {
 			}
 		})
 	}
+}
+
+// To a base node all of it comes from one address, which the follower needs for following.
+func TestTheRelaysTotalIsBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const calls = 5000
+		a := newAllowance()
+		var passed atomic.Int64
+		hold := func(ctx context.Context) error {
+			passed.Add(1)
+			return hangs(ctx)
+		}
+		for range calls {
+			go a.do(t.Context(), "192.0.2.1:1", 1, hold)
+		}
+		time.Sleep(time.Second / 2)
+		synctest.Wait()
+		if got := passed.Load(); got > costBurst+costPerSecond/2 {
+			t.Errorf("%d calls were passed on in half a second", got)
+		}
+		time.Sleep(time.Minute)
+		if got := passed.Load(); got != maxCallsAtOnce {
+			t.Errorf("%d calls are in progress", got)
+		}
+	})
 }
