@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/account"
 	"github.com/kestrel-transit/kestrel/internal/follower/overview"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
+	"github.com/kestrel-transit/kestrel/internal/rollup"
 	"github.com/kestrel-transit/kestrel/internal/testkit/scenario"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -23,6 +24,7 @@ type traffic struct {
 	// In each block:
 	deposits, forced, exits int
 	burns                   int    // in a batch, and as many claims once they are final
+	overlap                 bool   // the riders who burn also exit, so that some burns fail and leave nonce gaps
 	operator                bool   // a batch processes all that is eligible
 	backlog                 uint32 // if there is no operator and this is not 0, the shares narrow as the bridge's do
 }
@@ -66,7 +68,7 @@ func (m *blockMaker) block(height protocol.Height) (txs []*protocol.Tx) {
 	}
 	for range m.exits {
 		m.queued++
-		key := m.genesis.Keys[m.burners()+m.queued%(m.riders-m.burners())]
+		key := m.genesis.Keys[m.firstExiter()+m.queued%(m.riders-m.firstExiter())]
 		queue(protocol.Request{Kind: protocol.KindExit, From: key, To: key, Expiry: height - 1 + protocol.ExitLifetime})
 	}
 	if height <= protocol.FinalityDepth {
@@ -97,9 +99,15 @@ func (m *blockMaker) narrow(height protocol.Height) {
 	}
 }
 
-// burners is how many riders burn at gates. The others exit. A rider who did both would
-// fail now and then, and the nonce gaps that she left are state, with a bound of their own.
-func (m *blockMaker) burners() int { return m.riders / 2 }
+// burners is how many riders burn at gates. Unless they overlap, the others exit.
+func (m *blockMaker) burners() int {
+	if m.overlap {
+		return m.riders
+	}
+	return m.riders / 2
+}
+
+func (m *blockMaker) firstExiter() int { return m.burners() % m.riders }
 
 func (m *blockMaker) nextKey() protocol.Key {
 	m.queued++
@@ -134,8 +142,20 @@ func liveHeap() int64 {
 	return int64(memory.HeapAlloc)
 }
 
+// gapBytes is what docs/bounds.md allows for the nonce gaps of a follower's two states.
+func (c *Core) gapBytes() (bytes int64) {
+	for _, state := range []*rollup.State{c.final.State, c.posted} {
+		for i := range protocol.AccountIndex(state.Accounts()) {
+			if gaps := len(state.Nonces(i).Gaps); gaps > 0 {
+				bytes += int64(gaps)*16 + 64
+			}
+		}
+	}
+	return bytes
+}
+
 // heaps returns what a follower on a real disk holds after the early block and after
-// the last, beside the genesis. It saves first, which empties the index's buffer.
+// the last, beside the genesis and the nonce gaps, which have a bound of their own. It saves first, which empties the index's buffer.
 func (tr traffic) heaps(t testing.TB) (early, late int64) {
 	genesis := scenario.Genesis(scenario.Crowd(tr.riders), func(g *protocol.Genesis) { g.Params.Deadline = protocol.DefaultDeadline })
 	run := parallel.Serial // the runtime keeps ended goroutines on the heap, up to 64 for each core
@@ -150,11 +170,11 @@ func (tr traffic) heaps(t testing.TB) (early, late int64) {
 		height := block.Height // so that the block itself is not counted
 		if height == tr.early {
 			check(store.saveNow())
-			early = liveHeap() - baseline
+			early = liveHeap() - baseline - store.core.gapBytes()
 		}
 		if height == tr.blocks {
 			check(store.saveNow())
-			late = liveHeap() - baseline
+			late = liveHeap() - baseline - store.core.gapBytes()
 		}
 	}
 	if burned := store.core.settled.Burns; tr.burns > 0 && int(burned) < tr.burns*int(tr.blocks-protocol.FinalityDepth)/2 {
@@ -170,6 +190,7 @@ func TestMemoryDoesNotGrowWithTheChain(t *testing.T) {
 	for name, tr := range map[string]traffic{
 		"top-ups and withdrawals": {riders: 10_000, early: 150, blocks: 400, deposits: 300, burns: 300, operator: true},
 		"every lane":              {riders: 10_000, early: 150, blocks: 400, deposits: 100, forced: 120, exits: 60, burns: 200, operator: true},
+		"exits among burns":       {riders: 10_000, early: 150, blocks: 400, deposits: 100, forced: 120, exits: 60, burns: 200, operator: true, overlap: true},
 		"empty blocks":            {riders: 40_000, early: 1000, blocks: 25_000},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -177,6 +198,11 @@ func TestMemoryDoesNotGrowWithTheChain(t *testing.T) {
 			t.Logf("%d KiB after block %d, and %d KiB after block %d", early>>10, tr.early, late>>10, tr.blocks)
 			if late > early+early/10 {
 				t.Error("the heap grew by more than a tenth")
+			}
+			// A tenth of so many accounts would hide a small table with a row for each block.
+			const maxBytesPerEmptyBlock = 6
+			if !tr.operator && late-early > maxBytesPerEmptyBlock*int64(tr.blocks-tr.early) {
+				t.Errorf("the heap grew by more than %d bytes a block", maxBytesPerEmptyBlock)
 			}
 		})
 	}
