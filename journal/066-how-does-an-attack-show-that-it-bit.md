@@ -45,3 +45,12 @@ shows that the drill works, and is no test of that rule.
 - That the drill could read blocks as any stranger does. At full size the flood of reads keeps the room for unread answers full, and the node then hangs up on whoever is owed most.
   A reader of a 27 MB block was among those however fast it read, and the drill's record stood still for three minutes. It now shows a base node's certificate.
   An exit's answers are small and were not hurt, but a follower has no such certificate.
+
+## At full size, on 16 cores
+
+With 12 cores for one base node and 4 for the drill, on a shared machine, all 10,000 riders were paid, after waits of at most 5, 144, 64 and 4 blocks. The node peaked at 16.2 GiB.
+**The run failed.** A subscriber waited up to 3.1 s for a header, though the blocks' timestamps were at most 2.16 s apart, and the lanes were full in only 43 to 65% of the blocks.
+The node's turns were all taken, the drill used all of its cores, and few of the operator's batches landed while claims were flowing.
+
+Batches of 1 MiB landed about three times as much for each block, in a second run that we stopped at block 214. That run also let forced requests and deposits share the exits' addresses,
+and then no block was full of exits, so we took that back. The combination that remains has not been run at full size.

@@ -25,8 +25,7 @@ func overfill(lane Lane, share uint32, tx func(n int) []byte) *flood {
 
 // fillLanes has the mob keep the lanes of transfers, deposits and forced requests full.
 // Its members take turns. Whatever the pool evicts leaves a gap in their nonces.
-// The two lanes that join the queue also use the addresses of the exits, which are mostly idle.
-func (w *world) fillLanes(ctx context.Context, exiters []netip.Addr) {
+func (w *world) fillLanes(ctx context.Context) {
 	space := &w.params.Space
 	mob := w.people.mob
 	transfers := overfill(Transfers, space.Transfers, func(n int) []byte {
@@ -36,8 +35,8 @@ func (w *world) fillLanes(ctx context.Context, exiters []netip.Addr) {
 		return w.encode(order{kind: protocol.KindDeposit, from: n % mob, to: n % mob, amount: topUp, nonce: 2*(n/mob) + 1})
 	})
 	w.launch(ctx, transfers, w.takeAddresses(2))
-	w.launch(ctx, deposits, append(w.takeAddresses(1), exiters...))
-	w.launch(ctx, overfill(Forced, space.Forced, w.forcedRequest), append(w.takeAddresses(2), exiters...))
+	w.launch(ctx, deposits, w.takeAddresses(1))
+	w.launch(ctx, overfill(Forced, space.Forced, w.forcedRequest), w.takeAddresses(2))
 }
 
 // forcedRequest returns the mob's nth: a payment or a burn of a cent, in turn.

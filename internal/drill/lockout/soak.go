@@ -43,9 +43,8 @@ func SoakLanes(ctx context.Context, config Config, duration time.Duration) (*Soa
 	}
 	s := &soak{world: w}
 	s.play(func(load context.Context) {
-		exiters := w.takeAddresses(3)
-		w.fillLanes(load, exiters)
-		w.floodExits(load, exiters)
+		w.fillLanes(load)
+		w.floodExits(load, w.takeAddresses(3))
 		w.floodClaims(load, 2*int(space.Claims), false)
 		// The mob's forced burns give the rest of the claims, once they are final.
 		s.withdraw(load, int(space.Claims), func(n int) []byte { return w.encode(w.people.dust(n)) })
