@@ -77,20 +77,6 @@ func (h *heist) landing(batch []byte) protocol.Height {
 	return h.try(forBlock, honest("a well-formed batch").with(batch))
 }
 
-// landAll returns the height of the block that takes the last of the operator's newest batches.
-// A producer that has much to verify makes little room for them, and the pool drops one that
-// has waited long for its parent. So each is sent again when its turn has come.
-func (h *heist) landAll(batches [][]byte) protocol.Height {
-	for h.going() {
-		missing := int(h.head.Number - h.tip().Inbox.Batch.Number)
-		if missing <= 1 || missing > len(batches) {
-			break
-		}
-		h.landing(batches[len(batches)-missing])
-	}
-	return h.landing(batches[len(batches)-1])
-}
-
 // badSignatures fills as many blocks as the pool holds with the dearest work
 // there is for settlement: payments that would succeed but for a signature that
 // is well formed and wrong.
@@ -116,7 +102,7 @@ func (h *heist) badSignatures() {
 	// Until the first comes the others must wait, and then they fill blocks.
 	h.pool(batches[1 : 2*perBlock])
 	h.pool(slices.Concat(batches[:1], batches[2*perBlock:]))
-	h.forgedUntil = h.landAll(batches)
+	h.forgedUntil = h.landing(batches[len(batches)-1])
 	for height := h.forgedUntil; h.going(); height-- {
 		block, parent := h.header(height), h.header(height-1)
 		if block.Inbox.Batch.Number+uint64(len(batches)) <= h.head.Number {
