@@ -54,7 +54,17 @@ func limitCalls(next http.Handler) http.Handler {
 	})
 }
 
-// turnAway refuses a call that nothing counts, and so must not linger.
+// payForCalls slows down the calls of HTTP/1.1, refused or not, as the door does those of HTTP/2.
+func payForCalls(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.ProtoMajor == 1 && !callerOf(r).PayForCall(len(r.Header)) {
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// turnAway refuses a call, whose stream must not linger.
 func turnAway(w http.ResponseWriter, r *http.Request, err error) {
 	if r.ProtoMajor == 2 {
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(farewell)) // it fails only if the connection is gone

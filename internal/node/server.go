@@ -112,7 +112,7 @@ func (s *Server) Run(ctx context.Context) error {
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
 	server := &http.Server{
-		Handler: allowBrowsers(limitCalls(addMissingCodes(s.mux))), Protocols: &protocols, ConnContext: withCaller,
+		Handler: payForCalls(allowBrowsers(limitCalls(addMissingCodes(s.mux)))), Protocols: &protocols, ConnContext: withCaller,
 		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams: maxStreams, MaxReadFrameSize: maxFrameSize,

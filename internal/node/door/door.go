@@ -3,7 +3,8 @@
 // those that are secure, within the limits, and of a known [Caller]. So a stranger
 // who connects and says nothing holds a socket for a while, and nothing else.
 //
-// Once a connection is in, the door costs it two atomic stores for each write.
+// Once a connection is in, the door costs it two atomic stores for each write. But it
+// follows the frames of a stranger's HTTP/2, to bound what those make the node hold and do.
 package door
 
 import (
@@ -42,6 +43,8 @@ const (
 	AddressFull Reason = "address_full"
 	SlowReader  Reason = "slow_reader"
 	Displaced   Reason = "displaced" // by an address with fewer connections, when all were taken
+	// TooManyStreams is for the address that has most of them open, when there is no room for more.
+	TooManyStreams Reason = "too_many_streams"
 )
 
 func (r Reason) Error() string { return string(r) }
@@ -72,6 +75,8 @@ type Listener struct {
 	strangers fair.Quota // connections that were admitted, and are not of nodes
 	calls     fair.Quota // in progress
 	unread    fair.Quota // bytes of answers
+	streams   fair.Quota // bytes that HTTP/2 holds for streams, whether or not they became calls
+	effort    effort
 
 	mu      sync.Mutex
 	open    map[*socket]struct{}
@@ -86,6 +91,8 @@ func New(inner net.Listener, config Config) *Listener {
 		open: map[*socket]struct{}{}, sources: map[fair.Source]*source{},
 		strangers: fair.Quota{Limit: config.Limits.Connections, Tenure: connectionTenure},
 		calls:     fair.Quota{Limit: config.Limits.Calls, Tenure: callTenure},
+		streams:   fair.Quota{Limit: (config.Limits.Calls + spareStreams) * streamBytes, Tenure: callTenure},
+		effort:    newEffort(),
 	}
 	l.ctx, l.stop = context.WithCancel(context.Background())
 	go l.acceptAll()
@@ -120,6 +127,7 @@ func (l *Listener) acceptAll() {
 			continue
 		}
 		s := &socket{Conn: conn, door: l}
+		s.ctx, s.cancel = context.WithCancel(context.Background())
 		s.caller.socket = s
 		if err := l.arrive(s); err != nil {
 			l.refuse(s, err)
@@ -160,7 +168,7 @@ func (l *Listener) greet(s *socket) (net.Conn, error) {
 			s.explainPlaintext()
 			return nil, Plaintext
 		}
-		return s, s.SetDeadline(time.Time{})
+		return s.watch(s, &s.peeked)
 	}
 
 	secured := tls.Server(s, l.config.TLS)
@@ -169,7 +177,8 @@ func (l *Listener) greet(s *socket) (net.Conn, error) {
 	}
 	state := secured.ConnectionState()
 	s.caller.Encrypted, s.caller.Node = true, pki.NameOf(state)
-	if state.NegotiatedProtocol != "" {
+	watched := state.NegotiatedProtocol == "h2" && s.caller.isStranger()
+	if state.NegotiatedProtocol != "" && !watched {
 		return secured, s.SetDeadline(time.Time{}) // net/http looks for this very type
 	}
 	inside := &tunnel{Conn: secured, socket: s}
@@ -178,7 +187,7 @@ func (l *Listener) greet(s *socket) (net.Conn, error) {
 			return nil, err
 		}
 	}
-	return inside, s.SetDeadline(time.Time{})
+	return s.watch(inside, &inside.peeked)
 }
 
 // refuse logs below the usual level, or any stranger could fill the disk.

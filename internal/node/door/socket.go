@@ -1,10 +1,12 @@
 package door
 
 import (
+	"context"
 	"crypto/tls"
 	"io"
 	"net"
 	"net/netip"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -29,6 +31,8 @@ func CallerOf(conn net.Conn) Caller {
 		return CallerOf(conn.NetConn())
 	case *tunnel:
 		return conn.socket.caller
+	case *multiplexed:
+		return conn.socket.caller
 	case *socket:
 		return conn.caller
 	}
@@ -43,8 +47,13 @@ func (c Caller) Private() bool { return c.Encrypted || c.Address.IsLoopback() }
 
 // MayCall counts one call against the caller's address, and reports whether it is within the rate.
 func (c Caller) MayCall() bool {
-	return c.isNode() || c.source == nil || c.source.calls == nil || c.source.calls.Allow()
+	return !c.isRated() || c.source.calls.Allow()
 }
+
+func (c Caller) isRated() bool { return c.isStranger() && c.source.calls != nil }
+
+// isStranger reports whether the caller is neither a node nor on this one's machine.
+func (c Caller) isStranger() bool { return !c.isNode() && c.source != nil }
 
 // OpenCall counts a call as in progress until end is called, and reports whether there
 // was room for it. If it later has to make way for another address's, abort is called.
@@ -63,7 +72,10 @@ type socket struct {
 	net.Conn
 	door   *Listener
 	caller Caller
-	hold   *fair.Hold // as half open, and then as a stranger's; the door's lock guards it
+	hold   *fair.Hold      // as half open, and then as a stranger's; the door's lock guards it
+	ctx    context.Context // ends when it is closed
+	cancel context.CancelFunc
+	owed   atomic.Int64 // nanoseconds of work that no turn has paid for
 
 	peeked      []byte
 	handshaking bool
@@ -74,6 +86,23 @@ func (s *socket) peek() (byte, error) {
 	s.peeked = make([]byte, 1)
 	_, err := io.ReadFull(s.Conn, s.peeked)
 	return s.peeked[0], err
+}
+
+// watch ends the greeting of conn, which reads peeked again before anything new. If it is a
+// stranger's and begins as HTTP/2 does, it comes back as a connection whose frames are followed.
+func (s *socket) watch(conn net.Conn, peeked *[]byte) (net.Conn, error) {
+	if !s.caller.isStranger() {
+		return conn, s.SetDeadline(time.Time{})
+	}
+	start := make([]byte, len("PRI")) // no request of HTTP/1.1 is shorter
+	if _, err := io.ReadFull(conn, start); err != nil {
+		return nil, err
+	}
+	*peeked = append(start, *peeked...)
+	if strings.HasPrefix(preface, string(start)) {
+		conn = newMultiplexed(conn, s)
+	}
+	return conn, s.SetDeadline(time.Time{})
 }
 
 // takingTurns runs a handshake, which holds one of the door's turns except while
@@ -124,6 +153,7 @@ func (s *socket) NetConn() net.Conn { return s.Conn }
 
 func (s *socket) Close() error {
 	s.door.leave(s)
+	s.cancel()
 	return s.Conn.Close()
 }
 
@@ -134,7 +164,7 @@ func (s *socket) explainPlaintext() {
 	}
 }
 
-// tunnel is TLS with no protocol negotiated. Not being a *tls.Conn, it leaves
+// tunnel is TLS with no protocol negotiated, or a stranger's HTTP/2. Not being a *tls.Conn, it leaves
 // net/http to tell HTTP/1.1 from HTTP/2 by the first bytes, as for plaintext.
 type tunnel struct {
 	net.Conn
