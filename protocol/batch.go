@@ -9,9 +9,10 @@ const (
 	// MaxBatchSize bounds an encoded sequencer batch: some 100,000 payments.
 	MaxBatchSize = 8 << 20
 	// MaxOpsSize bounds the operations of one batch.
-	MaxOpsSize = MaxBatchSize - batchHeadSize
+	MaxOpsSize = MaxBatchSize - BatchHeadSize
 
-	batchHeadSize = 32 + 1 + (8 + 32) + (8 + 32) + 32 + len(Signature{})
+	// BatchHeadSize is the size of all that comes before the operations, the signature included.
+	BatchHeadSize = 32 + 1 + (8 + 32) + (8 + 32) + 32 + len(Signature{})
 )
 
 // BatchRef names a sequencer batch. They are numbered from 1, and the zero
@@ -44,7 +45,7 @@ func (b *Batch) appendMessage(out []byte, chain Hash) []byte {
 }
 
 func decodeBatch(d *decoder) (*Batch, error) {
-	b := &Batch{Parent: d.batchRef(), Queue: d.queueMark(), OpsHash: d.hash(), Signature: d.signature()}
+	b := d.batchHead()
 	b.Ops, d.rest = d.rest, nil
 	err := d.finish("batch")
 	if err != nil {
@@ -59,6 +60,28 @@ func decodeBatch(d *decoder) (*Batch, error) {
 		return nil, Malformed.With("the batch's operations do not match their hash")
 	}
 	return b, nil
+}
+
+// VerifyBatchHead returns the parent of a batch of which only the head is at hand, and
+// whether the sequencer signed that head for this chain.
+func VerifyBatchHead(chain Hash, sequencer Key, head []byte) (parent BatchRef, signed bool) {
+	body, err := stripChain(chain, head)
+	if err != nil {
+		return BatchRef{}, false
+	}
+	d := decoder{rest: body}
+	kind := Kind(d.byte())
+	b := d.batchHead()
+	if kind != KindBatch || d.finish("batch's head") != nil {
+		return BatchRef{}, false
+	}
+	var v Verifier
+	v.AddBatch(chain, sequencer, b)
+	return b.Parent, v.Verify()[0]
+}
+
+func (d *decoder) batchHead() *Batch {
+	return &Batch{Parent: d.batchRef(), Queue: d.queueMark(), OpsHash: d.hash(), Signature: d.signature()}
 }
 
 func newOpsDigest() hash.Hash {
@@ -77,7 +100,7 @@ type BatchBuilder struct {
 
 // NewBatchBuilder starts a batch, with room for expectedSize bytes of operations. It grows if it must.
 func NewBatchBuilder(expectedSize int) *BatchBuilder {
-	return &BatchBuilder{encoded: make([]byte, batchHeadSize, batchHeadSize+expectedSize), digest: newOpsDigest()}
+	return &BatchBuilder{encoded: make([]byte, BatchHeadSize, BatchHeadSize+expectedSize), digest: newOpsDigest()}
 }
 
 // Add appends an operation. The caller seals the batch once it is Full.
@@ -92,7 +115,7 @@ func (b *BatchBuilder) Add(op *Op) {
 func (b *BatchBuilder) Full() bool { return len(b.encoded)+MaxOpSize > MaxBatchSize }
 
 // Ops returns the operations so far. Later calls to Add do not change them.
-func (b *BatchBuilder) Ops() Ops { return b.encoded[batchHeadSize:] }
+func (b *BatchBuilder) Ops() Ops { return b.encoded[BatchHeadSize:] }
 
 // Shape describes the operations so far.
 func (b *BatchBuilder) Shape() Shape { return b.shape }
@@ -104,5 +127,5 @@ func (b *BatchBuilder) Seal(chain Hash, sequencer Signer, parent BatchRef, queue
 	message := batch.appendMessage(b.encoded[:0], chain)
 	batch.Signature = sequencer.sign(message)
 	copy(b.encoded[len(message):], batch.Signature[:])
-	return &Tx{Kind: KindBatch, ID: txID(b.encoded[:batchHeadSize]), Encoded: b.encoded, Batch: batch}
+	return &Tx{Kind: KindBatch, ID: txID(b.encoded[:BatchHeadSize]), Encoded: b.encoded, Batch: batch}
 }

@@ -53,7 +53,7 @@ func DecodeTx(chain Hash, encoded []byte) (*Tx, error) {
 		*tx.Request, err = DecodeRequestBody(body)
 	case KindBatch:
 		tx.Batch, err = decodeBatch(&d)
-		named = encoded[:min(len(encoded), batchHeadSize)]
+		named = encoded[:min(len(encoded), BatchHeadSize)]
 	case KindFallback, KindLastCall:
 		tx.Clock = d.height()
 		err = d.finish("fallback")

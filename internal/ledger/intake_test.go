@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/kestrel-transit/kestrel/internal/api"
@@ -90,6 +91,35 @@ func TestUploadsGiveWayToABatchFromAnotherAddress(t *testing.T) {
 	if tip := n.reach(2); tip.Inbox.Batch != batch.BatchRef() || tip.Queue.Length != 1 {
 		t.Errorf("the next block has batch %d and %d entries", tip.Inbox.Batch.Number, tip.Queue.Length)
 	}
+}
+
+// Hundreds of addresses each hold less than a batch, so none of them has to make way for one.
+func TestACrowdOfUploadsCannotKeepOutTheSequencer(t *testing.T) {
+	const room, crowd = 4 << 20, 256
+	n, small := startSharing(t, func(s *shares) {
+		s.uploads.Limit = room
+		s.uploads.Tenure = time.Hour // they come and go too quickly for that to help
+	})
+	for host := range crowd {
+		small.uploads.Add(fair.SourceOf(netip.AddrFrom4([4]byte{192, 0, 2, byte(host)})), room/crowd, func() {})
+	}
+	post := func(head []byte, tx []byte) error {
+		ctx, call := connect.NewClientContext(n.ctx)
+		api.ShowBatchHead(call.RequestHeader(), head)
+		_, err := n.caller(1).Submit(ctx, &kestrelv1.SubmitRequest{Transactions: [][]byte{tx}, NoWait: true})
+		return err
+	}
+	batch := batchOf(n.genesis.Chain, protocol.BatchRef{}, protocol.Advance(0), room/4)
+	forged := slices.Clone(batch.Encoded)
+	forged[protocol.BatchHeadSize-1] ^= 1
+	expectCode(t, "a large request that shows no head", post(nil, batch.Encoded), protocol.Busy)
+	expectCode(t, "one that shows a forged head", post(forged, batch.Encoded), protocol.Busy)
+
+	n.check(n.only(0).Post(n.ctx, batch.Encoded)[0].Err)
+	if tip := n.reach(2); tip.Inbox.Batch != batch.BatchRef() {
+		t.Fatalf("the next block has batch %d", tip.Inbox.Batch.Number)
+	}
+	expectCode(t, "one that shows a head copied from a block", post(batch.Encoded, forged), protocol.Busy)
 }
 
 // Room that a call did not give back would be lost for good.

@@ -145,7 +145,7 @@ func newServer(env *node.Env, s *service) *node.Server {
 	limits.Calls = min(limits.Calls, maxCalls)
 	server := node.NewServer(env, s.describe)
 	path, handler := kestrelv1.NewBaseServiceHandler(s, node.Options(maxMessageSize))
-	server.Handle(path, s.shares.meter(handler))
+	server.Handle(path, s.meter(handler))
 	server.RestrictToAdmin(kestrelv1.BaseServiceReorgProcedure, handler)
 	server.RestrictToAdmin(kestrelv1.BaseServiceHurryProcedure, handler)
 	server.HandleAdmin(membership.Handler(s.group))

@@ -31,6 +31,8 @@ const (
 	// pool. The first freeBytes of each are not counted, and an exit needs no more.
 	maxBytesInFlight = 256 << 20
 	freeBytes        = 4 << 10
+	// maxSequencerBytes is further room for the sequencer alone: a block's worth of batches.
+	maxSequencerBytes = 64 << 20
 	// maxTxsInFlight bounds the transactions of Submit calls, until they are answered.
 	maxTxsInFlight = 1 << 20
 
@@ -97,6 +99,39 @@ func newShares(workers int) *shares {
 	}
 }
 
+// newSequencerShares returns the room that calls with a new batch have to themselves. A
+// sequencer has one address and megabytes to post, so an even share with some hundreds of
+// others would not hold one batch, and a stranger could stop every gate.
+func newSequencerShares() *shares {
+	const workers = 3 // which gives two turns
+	s := newShares(workers)
+	s.uploads.Limit = maxSequencerBytes
+	s.transactions.Limit = 2 * maxTxsPerCall
+	return s
+}
+
+// sharesFor returns the shares that a call competes for. Only the sequencer can show the head
+// of a batch that is not on the chain, unless a reorg has just dropped it.
+func (s *service) sharesFor(r *http.Request) *shares {
+	head := api.ShownBatchHead(r.Header)
+	if head == nil || r.URL.Path != kestrelv1.BaseServiceSubmitProcedure {
+		return s.shares
+	}
+	parent, signed := protocol.VerifyBatchHead(s.genesis.Chain, s.genesis.Params.Sequencer, head)
+	if !signed || parent.Number < s.view.Load().tip.Inbox.Batch.Number {
+		return s.shares
+	}
+	return s.sequencerShares
+}
+
+// sharesOf returns the shares that a call was given.
+func (s *service) sharesOf(ctx context.Context) *shares {
+	if call, metered := ctx.Value(meteredKey{}).(*meteredCall); metered {
+		return call.shares
+	}
+	return s.shares
+}
+
 func sourceOf(ctx context.Context) fair.Source { return node.Caller(ctx).Source() }
 
 // hold takes a part of a quota for a call, which is aborted if it has to make way.
@@ -110,13 +145,13 @@ func hold(ctx context.Context, quota *fair.Quota, size int, what string) (*fair.
 
 // meter counts requests' bytes as they arrive, which a handler could do only once they
 // were all in memory, and has large messages decoded and written in their caller's turns.
-func (s *shares) meter(next http.Handler) http.Handler {
+func (s *service) meter(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		contentType := r.Header.Get("Content-Type")
 		call := &meteredCall{
 			ResponseWriter: w,
 			control:        http.NewResponseController(w),
-			shares:         s,
+			shares:         s.sharesFor(r),
 			ctx:            r.Context(),
 			caller:         node.Caller(r.Context()),
 			body:           r.Body,

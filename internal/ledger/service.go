@@ -26,14 +26,16 @@ type service struct {
 	intake   *intake
 	caughtUp atomic.Bool // at least once since the start
 
-	shares      *shares
+	shares          *shares
+	sequencerShares *shares // for calls that show a new batch
+
 	checkpoints checkpoints
 	encoded     blockMemo[[]byte]
 	queued      blockMemo[[]int32]
 }
 
 func newService(m *machine, group *replica.Node, shares *shares) *service {
-	return &service{machine: m, group: group, intake: newIntake(m, group), shares: shares}
+	return &service{machine: m, group: group, intake: newIntake(m, group), shares: shares, sequencerShares: newSequencerShares()}
 }
 
 // current returns a view that has everything committed before the call (P8).

@@ -25,7 +25,7 @@ func (s *service) Submit(ctx context.Context, request *kestrelv1.SubmitRequest) 
 	if len(request.Transactions) > maxTxsPerCall {
 		return nil, protocol.TooLarge.With("a call holds at most %d transactions", maxTxsPerCall)
 	}
-	room, err := hold(ctx, &s.shares.transactions, len(request.Transactions), "transactions waiting for an answer")
+	room, err := hold(ctx, &s.sharesOf(ctx).transactions, len(request.Transactions), "transactions waiting for an answer")
 	if err != nil {
 		return nil, err
 	}
@@ -106,7 +106,7 @@ func (s *service) check(ctx context.Context, encoded [][]byte) (txs []*protocol.
 	s.workers(len(bounds)-1, func(i int) {
 		from, to := bounds[i], bounds[i+1]
 		// A piece goes unchecked only if ctx has ended, which is seen below.
-		_ = s.shares.turns.Do(ctx, sourceOf(ctx), func() { s.checkGroup(encoded[from:to], txs[from:to], faults[from:to]) })
+		_ = s.sharesOf(ctx).turns.Do(ctx, sourceOf(ctx), func() { s.checkGroup(encoded[from:to], txs[from:to], faults[from:to]) })
 	})
 	if ctx.Err() != nil {
 		return nil, nil, errNoTurn

@@ -11,10 +11,9 @@ import (
 )
 
 const (
-	// batchesInFlight of fullBatchSize fill a block's room for batches. A crowded node
-	// gives an address about that much room for uploads, and turns larger batches away.
-	batchesInFlight = 64
-	fullBatchSize   = 1 << 20
+	// batchesInFlight of fullBatchSize fill a block's room for batches.
+	batchesInFlight = 8
+	fullBatchSize   = protocol.MaxOpsSize
 	// leastBatchSize holds a few operations of each kind.
 	leastBatchSize = 16 * forgeryOpSize
 	// clockMargin is how far the operator's clock is ahead of the least that it may be,
