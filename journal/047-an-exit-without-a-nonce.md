@@ -1,4 +1,4 @@
-# 047: What guards an exit, if not a nonce?
+# What guards an exit, if not a nonce?
 
 ## The problem
 

@@ -1,4 +1,4 @@
-# 048: Who gets a place in a block?
+# Who gets a place in a block?
 
 ## The problem
 

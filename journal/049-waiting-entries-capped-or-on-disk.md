@@ -1,4 +1,4 @@
-# 049: Should waiting entries be capped, or kept on disk?
+# Should waiting entries be capped, or kept on disk?
 
 ## The problem
 

@@ -1,4 +1,4 @@
-# 050: What can the rules forget?
+# What can the rules forget?
 
 ## The problem
 

@@ -1,4 +1,4 @@
-# 068: How do you search for a broken bound on waiting?
+# How do you search for a broken bound on waiting?
 
 ## The problem
 

@@ -1,4 +1,4 @@
-# 069: What does the simulation count as waiting, or as knowing?
+# What does the simulation count as waiting, or as knowing?
 
 ## The problem
 

@@ -51,3 +51,25 @@ numbers, and what went wrong. Entries describe the code as it was then.
 | [044](044-when-a-drop-is-certain.md) | When a drop is certain |
 | [045](045-another-days-machines.md) | Another day's machines |
 | [046](046-timing-the-race-detector.md) | Timing the race detector |
+| [047](047-an-exit-without-a-nonce.md) | What guards an exit, if not a nonce? |
+| [048](048-who-gets-a-place-in-a-block.md) | Who gets a place in a block? |
+| [049](049-waiting-entries-capped-or-on-disk.md) | Should waiting entries be capped, or kept on disk? |
+| [050](050-what-the-rules-forget.md) | What can the rules forget? |
+| [053](053-one-rebase-command-or-many.md) | One command for a rebase, or many? |
+| [054](054-when-is-a-tap-safe-after-an-outage.md) | When is a tap safe after an outage? |
+| [055](055-where-does-the-sequencer-get-its-entries.md) | Where does the sequencer get its entries? |
+| [056](056-who-goes-next-at-a-base-node.md) | Who goes next at a base node? |
+| [057](057-how-much-room-for-batches.md) | How much room should a block give to batches? |
+| [058](058-how-does-a-reorg-pay-for-its-growth.md) | How does a reorg pay for its growth? |
+| [059](059-pebble-or-sorted-runs-for-a-base-nodes-index.md) | Pebble or sorted runs for a base node's index? |
+| [060](060-how-does-a-node-know-that-a-request-is-new.md) | How does a node know that a request is new? |
+| [061](061-how-much-memory-does-a-base-node-need.md) | How much memory does a base node need? |
+| [062](062-how-to-keep-the-burn-log-on-disk.md) | How to keep the burn log on disk |
+| [063](063-what-grows-in-a-follower.md) | What grows in a follower |
+| [064](064-what-may-an-exit-page-remember.md) | What may an exit page remember, and whom may it ask? |
+| [065](065-how-does-bench-send-an-exit.md) | How does bench send an exit? |
+| [066](066-how-does-an-attack-show-that-it-bit.md) | How does an attack show that it bit? |
+| [067](067-a-cgroup-or-a-watchdog.md) | A cgroup or a watchdog? |
+| [068](068-how-is-a-bound-on-waiting-searched.md) | How do you search for a broken bound on waiting? |
+| [069](069-what-does-the-simulation-count-as-waiting.md) | What does the simulation count as waiting, or as knowing? |
+| [072](072-room-for-the-sequencer.md) | How does a batch get into a crowded base node? |
