@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"slices"
 	"sync/atomic"
 
@@ -15,6 +16,9 @@ import (
 
 // lookupsPerCall is how many accounts or burns one call asks about.
 const lookupsPerCall = 8 << 10
+
+// entriesPerQueue bounds what Queue gathers, but for the rest of the last block.
+const entriesPerQueue = 128 << 10
 
 type baseStub = kestrelv1.BaseServiceClient
 
@@ -121,25 +125,94 @@ func (b *Base) Block(ctx context.Context, height protocol.Height) (*protocol.Blo
 	if err != nil {
 		return nil, err
 	}
-	response, err := call(withSilenceLimit(ctx, longSilence), b.nodes, 0, baseStub.GetBlock, &kestrelv1.GetBlockRequest{Height: uint64(height)})
+	ctx = withSilenceLimit(ctx, longSilence)
+	first, err := call(ctx, b.nodes, 0, baseStub.GetBlock, &kestrelv1.GetBlockRequest{Height: uint64(height)})
 	if err != nil {
 		return nil, err
 	}
-	return protocol.DecodeBlock(chain, response.Block)
+	var pieces api.BlockJoiner // it outlives an attempt, so the next goes on where that one broke off
+	encoded, complete, err := pieces.Add(first)
+	if err != nil {
+		return nil, err
+	}
+	if complete {
+		return protocol.DecodeBlock(chain, encoded)
+	}
+	var block *protocol.Block
+	err = b.nodes.retry(ctx, 0, func(ctx context.Context, stub baseStub) error {
+		encoded, err := finishBlock(ctx, stub, height, &pieces)
+		if err != nil {
+			return err
+		}
+		block, err = protocol.DecodeBlock(chain, encoded)
+		if err != nil { // the pieces may be from several nodes, so this need not be the one that lied
+			return protocol.Unavailable.With("the pieces of block %d do not make a block: %v", height, err)
+		}
+		return nil
+	})
+	return block, err
 }
 
-// Queue returns the queue entries of whole blocks, from one height through
+// finishBlock reads from one node until pieces has a whole block. After a reorg, that is the new one.
+func finishBlock(ctx context.Context, stub baseStub, height protocol.Height, pieces *api.BlockJoiner) ([]byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := stub.StreamBlock(ctx, &kestrelv1.StreamBlockRequest{Height: uint64(height), Resume: pieces.Partial()})
+	if err != nil {
+		return nil, err
+	}
+	defer func() {
+		cancel() // first, or Close would wait to drain the stream
+		_ = stream.Close()
+	}()
+	for stream.Receive() {
+		encoded, complete, err := pieces.Add(stream.Msg().Piece)
+		if err != nil {
+			return nil, protocol.Unavailable.With("a base node broke the stream of block %d: %v", height, err)
+		}
+		if complete {
+			return encoded, nil
+		}
+	}
+	if err := stream.Err(); err != nil {
+		return nil, err
+	}
+	return nil, protocol.Unavailable.With("the stream of block %d ended early", height)
+}
+
+// Queue returns the queue entries of whole blocks of one fork, from one height through
 // another. It stops early at the tip, at the block that brings the count to
-// limit, or at the node's own limits, which are all that apply if limit is 0.
+// limit or to 131,072, or at the node's own limits. A limit of 0 is no limit.
 // The caller goes on from through+1.
 func (b *Base) Queue(ctx context.Context, from, to protocol.Height, limit int) (entries []protocol.Entry, through protocol.Height, err error) {
-	response, err := call(withSilenceLimit(ctx, longSilence), b.nodes, 0, baseStub.GetQueue,
-		&kestrelv1.GetQueueRequest{FromHeight: uint64(from), ToHeight: uint64(to), Limit: wireLimit(limit)})
-	if err != nil {
-		return nil, 0, err
+	if limit <= 0 || limit > entriesPerQueue {
+		limit = entriesPerQueue
 	}
-	entries, err = protocol.DecodeEntries(response.Entries)
-	return entries, protocol.Height(response.ToHeight), err
+	request := &kestrelv1.GetQueueRequest{FromHeight: uint64(from), ToHeight: uint64(to)}
+	for {
+		request.Limit = wireLimit(max(1, limit-len(entries))) // 1 finishes the block
+		response, err := call(withSilenceLimit(ctx, longSilence), b.nodes, 0, baseStub.GetQueue, request)
+		if request.Resume != nil && errors.Is(err, protocol.NotFound) { // a reorg took what has come so far
+			entries = nil
+			request = &kestrelv1.GetQueueRequest{FromHeight: uint64(from), ToHeight: uint64(to)}
+			continue
+		}
+		if err != nil {
+			return nil, 0, err
+		}
+		page, err := protocol.DecodeEntries(response.Entries)
+		if err != nil {
+			return nil, 0, err
+		}
+		entries = append(entries, page...)
+		if response.Cut == nil {
+			return entries, protocol.Height(response.ToHeight), nil
+		}
+		if len(page) == 0 {
+			return nil, 0, protocol.Malformed.With("an answer with no entries says that it is full")
+		}
+		request = &kestrelv1.GetQueueRequest{FromHeight: response.ToHeight + 1, ToHeight: uint64(to), Resume: response.Cut}
+	}
 }
 
 // BaseAccount is an account on the base chain, at the tip.

@@ -135,16 +135,33 @@ func (b *Base) RollupAccount(ctx context.Context, key protocol.Key) (RollupAccou
 	return account, account.Leaf.Verify(account.Proof, &state)
 }
 
-// BurnLog returns up to limit burns of the log, starting with burn from, or as many
-// as a node gives at once if limit is 0. It returns none beyond the end of what that
+// BurnLog returns up to limit burns of the log, starting with burn from, and at most
+// 16,384, which a limit of 0 asks for. It returns none beyond the end of what that
 // node has executed. The caller checks them against a header's burn root.
 func (b *Base) BurnLog(ctx context.Context, from protocol.BurnIndex, limit int) ([]protocol.Burn, error) {
-	request := &kestrelv1.GetBurnLogRequest{FromIndex: uint64(from), Limit: wireLimit(limit)}
-	response, err := call(withSilenceLimit(ctx, longSilence), b.nodes, 0, baseStub.GetBurnLog, request)
-	if err != nil {
-		return nil, err
+	if limit <= 0 || limit > burnsPerBurnLog {
+		limit = burnsPerBurnLog
 	}
-	return protocol.DecodeBurns(response.Burns)
+	var burns []protocol.Burn
+	for len(burns) < limit {
+		request := &kestrelv1.GetBurnLogRequest{FromIndex: uint64(from) + uint64(len(burns)), Limit: wireLimit(limit - len(burns))}
+		response, err := call(withSilenceLimit(ctx, longSilence), b.nodes, 0, baseStub.GetBurnLog, request)
+		if err != nil {
+			return nil, err
+		}
+		page, err := protocol.DecodeBurns(response.Burns)
+		if err != nil {
+			return nil, err
+		}
+		if len(page) == 0 {
+			break
+		}
+		burns = append(burns, page...)
+	}
+	return burns, nil
 }
+
+// burnsPerBurnLog bounds what BurnLog gathers from a node's smaller pages.
+const burnsPerBurnLog = 16 << 10
 
 func wireLimit(limit int) uint32 { return uint32(min(max(limit, 0), math.MaxInt32)) }

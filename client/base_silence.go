@@ -13,7 +13,7 @@ import (
 )
 
 // A base node that is paused or cut off sends no error, and no deadline suits
-// both a heartbeat and a block of 100 MB. So calls give up on silence instead.
+// both a heartbeat and a download of 100 MB. So calls give up on silence instead.
 const (
 	briefSilence = 3 * time.Second  // six heartbeats
 	longSilence  = 10 * time.Second // for answers that take work to put together

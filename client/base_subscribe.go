@@ -71,13 +71,14 @@ func (b *Base) keepFollowing(
 type blockStream struct {
 	Subscription
 	chain   protocol.Hash
+	pieces  api.BlockJoiner // of the next block
 	handle  func(Event) error
 	stopped error // what handle returned
 }
 
 // follow reads from one node until it fails or handle stops.
 func (s *blockStream) follow(ctx context.Context, stub baseStub) (progressed bool, err error) {
-	request := &kestrelv1.SubscribeRequest{HeadersOnly: s.HeadersOnly}
+	request := &kestrelv1.SubscribeRequest{HeadersOnly: s.HeadersOnly, Resume: s.pieces.Partial()}
 	if !s.FromTip {
 		request.NextHeight = new(uint64(s.Next))
 		for _, hash := range s.Known {
@@ -95,11 +96,14 @@ func (s *blockStream) follow(ctx context.Context, stub baseStub) (progressed boo
 		_ = stream.Close()
 	}()
 	for s.stopped == nil && ctx.Err() == nil && stream.Receive() {
-		event, err := s.advance(stream.Msg())
+		event, complete, err := s.advance(stream.Msg())
 		if err != nil {
 			return progressed, protocol.Unavailable.With("a base node broke the stream of blocks: %v", err)
 		}
-		progressed, s.stopped = true, s.handle(event)
+		if complete { // a piece is no progress, or a node that never finishes a block would never be left
+			progressed = true
+			s.stopped = s.handle(event)
+		}
 	}
 	if err := stream.Err(); err != nil {
 		return progressed, err
@@ -107,27 +111,28 @@ func (s *blockStream) follow(ctx context.Context, stub baseStub) (progressed boo
 	return progressed, protocol.Unavailable.With("the stream of blocks ended")
 }
 
-// advance checks a message against what came before, and moves past it.
-func (s *blockStream) advance(message *kestrelv1.SubscribeResponse) (Event, error) {
-	event := Event{Tip: protocol.Height(message.TipHeight)}
+// advance checks a message against what came before, and moves past it. There is no
+// event unless the message completes one.
+func (s *blockStream) advance(message *kestrelv1.SubscribeResponse) (event Event, complete bool, err error) {
+	event = Event{Tip: protocol.Height(message.TipHeight)}
 	switch m := message.Event.(type) {
 	case *kestrelv1.SubscribeResponse_ReorgTo:
 		event.Reorg, event.ReorgTo = true, protocol.Height(m.ReorgTo)
 		if s.FromTip || event.ReorgTo >= s.Next {
-			return event, protocol.Malformed.With("a reorg to block %d, which has not come yet", event.ReorgTo)
+			return event, false, protocol.Malformed.With("a reorg to block %d, which has not come yet", event.ReorgTo)
 		}
 		gone := min(s.Next-1-event.ReorgTo, protocol.Height(len(s.Known)))
 		s.Next, s.Known = event.ReorgTo+1, s.Known[gone:]
 	case *kestrelv1.SubscribeResponse_Block:
 		block, err := s.decode(m.Block)
-		if err != nil {
-			return event, err
+		if err != nil || block == nil {
+			return event, false, err
 		}
 		if s.FromTip {
 			s.FromTip, s.Next, s.Known = false, block.Height, nil
 		}
 		if block.Height != s.Next || len(s.Known) > 0 && block.Parent != s.Known[0] {
-			return event, protocol.Malformed.With("block %d is not the block %d that comes next", block.Height, s.Next)
+			return event, false, protocol.Malformed.With("block %d is not the block %d that comes next", block.Height, s.Next)
 		}
 		if len(s.Known) == 0 && block.Height > 0 {
 			s.Known = []protocol.Hash{block.Parent}
@@ -135,13 +140,18 @@ func (s *blockStream) advance(message *kestrelv1.SubscribeResponse) (Event, erro
 		s.Next, s.Known = s.Next+1, slices.Insert(s.Known[:min(len(s.Known), knownHashes-1)], 0, block.Hash())
 		event.Block = block
 	}
-	return event, nil
+	return event, true, nil
 }
 
-func (s *blockStream) decode(message *kestrelv1.GetBlockResponse) (*protocol.Block, error) {
-	if !s.HeadersOnly {
-		return protocol.DecodeBlock(s.chain, message.GetBlock())
+// decode returns nil if more pieces of the block are to come.
+func (s *blockStream) decode(piece *kestrelv1.GetBlockResponse) (*protocol.Block, error) {
+	if s.HeadersOnly {
+		header, err := api.ParseHeader(piece.GetHeader())
+		return &protocol.Block{Header: header}, err
 	}
-	header, err := api.ParseHeader(message.GetHeader())
-	return &protocol.Block{Header: header}, err
+	encoded, complete, err := s.pieces.Add(piece)
+	if !complete {
+		return nil, err
+	}
+	return protocol.DecodeBlock(s.chain, encoded)
 }

@@ -21,6 +21,8 @@ const (
 	rebuildStint = 30 * time.Second
 	// maxRejected is when peers are no longer asked. The first time, the fault may have been in this node's own files.
 	maxRejected = 3
+	// burnsPerFetch is how many burns are asked for, and then written, at once.
+	burnsPerFetch = 16 << 10
 )
 
 // BurnPeers are the other base nodes. *client.Base provides it.
@@ -86,7 +88,7 @@ func (f *burnFetcher) fetch(ctx context.Context, from, to protocol.BurnIndex) (f
 	}
 	patient, cancel := context.WithTimeout(ctx, burnFetchTimeout)
 	defer cancel()
-	count := int(min(to-from, maxBurnLogPage))
+	count := int(min(to-from, burnsPerFetch))
 	burns, err := f.peers.BurnLog(patient, from, count)
 	for err == nil && len(burns) == 0 && await.Sleep(patient, raftHeartbeat) { // the peer has yet to settle them
 		burns, err = f.peers.BurnLog(patient, from, count)

@@ -14,8 +14,6 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-const chunkSize = 256 << 10
-
 // GetGenesis implements kestrelv1.BaseServiceHandler.
 func (s *service) GetGenesis(ctx context.Context, _ *kestrelv1.GetGenesisRequest, stream *connect.ServerStream[kestrelv1.GetGenesisResponse]) error {
 	seat, err := hold(ctx, &s.shares.downloads, 1, "downloads")
@@ -52,7 +50,7 @@ func (s *service) GetCheckpoint(ctx context.Context, request *kestrelv1.GetCheck
 	if err := takeTurn(ctx); err != nil {
 		return err
 	}
-	out := bufio.NewWriterSize(&checkpointWriter{ctx: ctx, stream: stream, loan: checkpoint, start: time.Now()}, chunkSize)
+	out := bufio.NewWriterSize(&checkpointWriter{ctx: ctx, stream: stream, loan: checkpoint, start: time.Now()}, pieceSize)
 	wanted := checkpoint.Checkpoint
 	if request.WithoutQueue {
 		wanted = wanted.WithoutQueue()
@@ -72,7 +70,7 @@ type checkpointWriter struct {
 }
 
 func (w *checkpointWriter) Write(p []byte) (int, error) {
-	for chunk := range slices.Chunk(p, chunkSize) {
+	for chunk := range slices.Chunk(p, pieceSize) {
 		if w.loan.recalls(w.sent, time.Since(w.start)) {
 			return 0, protocol.Busy.With("the download is slower than %d KiB a second, and others are waiting", minDownloadRate>>10)
 		}

@@ -24,7 +24,8 @@ const (
 type Archive interface {
 	Header(protocol.Height) (protocol.Header, error)
 	Block(protocol.Height) ([]byte, error)
-	Entries(protocol.Height) ([]byte, error)
+	Piece(height protocol.Height, offset, limit int) (piece []byte, size int, err error)
+	Entries(height protocol.Height, offset, limit int) ([]byte, error)
 	Holes(top protocol.Height) iter.Seq[protocol.Height]
 	Put(...*protocol.Block) error
 	Sync() error
@@ -147,15 +148,6 @@ func (h *history) header(v *view, height protocol.Height) (protocol.Header, erro
 	}
 	header, err := h.archive.Header(height)
 	return header, h.explain(height, err)
-}
-
-// encoded returns the encoding of a block up to v's tip.
-func (h *history) encoded(v *view, height protocol.Height) ([]byte, error) {
-	if block := h.inMemory(v, height); block != nil {
-		return block.Encode(), nil
-	}
-	encoded, err := h.archive.Block(height)
-	return encoded, h.explain(height, err)
 }
 
 // block returns a block up to v's tip.

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 
 	"github.com/kestrel-transit/kestrel/internal/account"
+	"github.com/kestrel-transit/kestrel/internal/api"
 	"github.com/kestrel-transit/kestrel/internal/bridge"
 	"github.com/kestrel-transit/kestrel/internal/chain"
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
@@ -133,16 +134,32 @@ func (in *Inline) Checkpoint() []byte {
 	return codec.Encode(in.service.settler.engine.Checkpoint.Clone().WithoutQueue().Write)
 }
 
-// Catchup returns up to limit messages that Subscribe would send from a cursor, and the cursor after them.
+// inlinePieceSize is small enough to split a simulation's blocks.
+const inlinePieceSize = 4 << 10
+
+// Catchup returns up to limit messages that Subscribe would send from a cursor, with
+// the pieces of each block joined into one, and the cursor after them.
 func (in *Inline) Catchup(next protocol.Height, known []protocol.Hash, limit int) (
 	[]*kestrelv1.SubscribeResponse, protocol.Height, []protocol.Hash, error,
 ) {
 	var messages []*kestrelv1.SubscribeResponse
-	c := &cursor{next: next, known: append([]protocol.Hash(nil), known...)}
+	c := &cursor{next: next, known: append([]protocol.Hash(nil), known...), download: download{pieceSize: inlinePieceSize}}
+	var joiner api.BlockJoiner
 	for len(messages) < limit {
 		message, err := in.service.advance(c, in.service.view.Load())
 		if message == nil {
 			return messages, c.next, c.known, err
+		}
+		if piece := message.GetBlock(); piece != nil {
+			whole, complete, err := joiner.Add(piece)
+			if err != nil {
+				return messages, c.next, c.known, err
+			}
+			if !complete {
+				continue
+			}
+			piece.Block = whole
+			piece.Offset = 0
 		}
 		messages = append(messages, message)
 	}

@@ -30,8 +30,12 @@ type noArchive struct{}
 func (noArchive) Header(protocol.Height) (protocol.Header, error) {
 	return protocol.Header{}, archive.ErrMissing
 }
-func (noArchive) Block(protocol.Height) ([]byte, error)   { return nil, archive.ErrMissing }
-func (noArchive) Entries(protocol.Height) ([]byte, error) { return nil, archive.ErrMissing }
+func (noArchive) Block(protocol.Height) ([]byte, error) { return nil, archive.ErrMissing }
+func (noArchive) Piece(protocol.Height, int, int) ([]byte, int, error) {
+	return nil, 0, archive.ErrMissing
+}
+
+func (noArchive) Entries(protocol.Height, int, int) ([]byte, error) { return nil, archive.ErrMissing }
 
 func (noArchive) Holes(protocol.Height) iter.Seq[protocol.Height] {
 	return func(func(protocol.Height) bool) {}

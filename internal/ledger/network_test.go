@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -77,6 +78,7 @@ type network struct {
 	base    *client.Base // of all nodes, with the token
 	nonce   protocol.Nonce
 	byHand  bool // blocks are made only by reach and mine
+	unread  int  // the room for unread answers of a node that starts; 0 for the default
 
 	mutex    sync.Mutex
 	ports    map[string]string
@@ -142,6 +144,7 @@ func (n *network) check(err error) {
 func (n *network) env(i int) *node.Env {
 	env := node.NewEnv(n.apis[i], slog.New(slog.NewTextHandler(n.Output(), nil)).With("node", i))
 	env.Admin, env.Dial = node.TokenDigest(adminToken), n.dialer(i)
+	env.Door.Limits.Unread = cmp.Or(n.unread, env.Door.Limits.Unread)
 	env.Door.Plaintext = func(netip.Addr) bool { return true }
 	env.Listen = func(address string) (net.Listener, error) {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")

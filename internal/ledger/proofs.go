@@ -15,8 +15,9 @@ import (
 const (
 	maxExitBurns     = 64
 	defaultBurnsPage = 64
-	maxBurnsPage     = 1024
-	maxBurnLogPage   = 16 << 10
+	// A page of either kind is within pieceSize, or little above it.
+	maxBurnsPage   = 256
+	maxBurnLogPage = 3 << 10
 
 	// indexPatience is how long a read waits for an index that is a step behind.
 	indexPatience = time.Second

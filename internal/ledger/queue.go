@@ -3,16 +3,19 @@ package ledger
 import (
 	"cmp"
 	"context"
+	"math"
+	"slices"
 	"sync"
 
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// One GetQueue stops after the block that takes it to either of these.
 const (
-	maxQueueEntries = 128 << 10
-	maxQueueBlocks  = 256 // that have entries
+	// queuePageEntries is the most entries in one message, which keeps it within pieceSize.
+	queuePageEntries = 1600
+	// maxQueueBlocks is the most blocks with entries that are read for one message.
+	maxQueueBlocks = 256
 )
 
 // GetQueue implements kestrelv1.BaseServiceHandler.
@@ -29,32 +32,93 @@ func (s *service) GetQueue(ctx context.Context, request *kestrelv1.GetQueueReque
 	if from > v.tip.Height {
 		return nil, protocol.NotFound.With("the tip is block %d", v.tip.Height)
 	}
-	limit := min(cmp.Or(request.Limit, maxQueueEntries), maxQueueEntries)
-	return s.readQueue(v, from, min(to, v.tip.Height), int(limit))
-}
-
-// readQueue costs what it returns: it reads no other transactions, and few headers.
-func (s *service) readQueue(v *view, from, to protocol.Height, limit int) (*kestrelv1.GetQueueResponse, error) {
-	last, err := s.history.header(v, from.Minus(1))
+	if request.Resume != nil {
+		if err := s.checkCut(v, from, request.Resume); err != nil {
+			return nil, err
+		}
+	}
+	page, err := s.readQueue(v, queueRange{
+		from:      from,
+		to:        min(to, v.tip.Height),
+		fromIndex: protocol.QueueIndex(request.Resume.GetNextIndex()),
+		enough:    int(min(cmp.Or(request.Limit, math.MaxInt32), math.MaxInt32)),
+		room:      queuePageEntries,
+	})
 	if err != nil {
 		return nil, err
 	}
-	response := &kestrelv1.GetQueueResponse{}
-	for blocks := 0; last.Height < to && blocks < maxQueueBlocks && len(response.Entries) < limit*protocol.EntrySize; blocks++ {
-		length := last.Queue.Length
-		last, err = s.findQueueGrowth(v, last, to)
+	response := &kestrelv1.GetQueueResponse{Entries: page.entries, ToHeight: uint64(page.through)}
+	if page.cutIn != nil {
+		response.Cut = &kestrelv1.QueueCut{BlockHash: page.cutIn.Hash().String(), NextIndex: uint64(page.next())}
+	}
+	return response, nil
+}
+
+// checkCut makes sure that v has the block in which an earlier answer ended, and so all that it held.
+func (s *service) checkCut(v *view, height protocol.Height, cut *kestrelv1.QueueCut) error {
+	hash, err := protocol.ParseHash(cut.BlockHash)
+	if err != nil {
+		return err
+	}
+	header, err := s.history.header(v, height)
+	if err != nil {
+		return err
+	}
+	if header.Hash() != hash {
+		return protocol.NotFound.With("a reorg has replaced block %d", height)
+	}
+	return nil
+}
+
+// queueRange says which entries to read.
+type queueRange struct {
+	from, to  protocol.Height
+	fromIndex protocol.QueueIndex // those before it are left out
+	enough    int                 // stop after the block that brings the count to this
+	room      int                 // stop at this count, even inside a block
+}
+
+// queuePage is some consecutive entries.
+type queuePage struct {
+	entries []byte
+	first   protocol.QueueIndex
+	through protocol.Height  // the last block that has no entries after these
+	cutIn   *protocol.Header // the block after that, if the room ran out there
+}
+
+func (p *queuePage) count() int { return len(p.entries) / protocol.EntrySize }
+
+func (p *queuePage) next() protocol.QueueIndex { return p.first + protocol.QueueIndex(p.count()) }
+
+// readQueue costs what it returns: it reads no other transactions, and few headers.
+func (s *service) readQueue(v *view, r queueRange) (*queuePage, error) {
+	last, err := s.history.header(v, r.from.Minus(1))
+	if err != nil {
+		return nil, err
+	}
+	page := &queuePage{first: max(last.Queue.Length, r.fromIndex)}
+	for blocks := 0; last.Height < r.to && blocks < maxQueueBlocks && page.count() < r.enough; blocks++ {
+		start := last.Queue.Length
+		last, err = s.findQueueGrowth(v, last, r.to)
 		if err != nil {
 			return nil, err
 		}
-		if last.Queue.Length > length {
-			response.Entries, err = s.appendEntries(response.Entries, v, last.Height)
-			if err != nil {
-				return nil, err
-			}
+		if last.Queue.Length <= page.next() {
+			continue
+		}
+		count := min(int(last.Queue.Length-page.next()), r.room-page.count())
+		page.entries, err = s.appendEntries(page.entries, v, last.Height, int(page.next()-start), count)
+		if err != nil {
+			return nil, err
+		}
+		if page.next() < last.Queue.Length {
+			page.through = last.Height - 1
+			page.cutIn = &last
+			return page, nil
 		}
 	}
-	response.ToHeight = uint64(last.Height)
-	return response, nil
+	page.through = last.Height
+	return page, nil
 }
 
 // findQueueGrowth returns the header of the first block above after that added to the
@@ -82,14 +146,15 @@ func (s *service) findQueueGrowth(v *view, after protocol.Header, to protocol.He
 	return *grown, nil
 }
 
-// appendEntries appends the encoded entries of a block up to v's tip.
-func (s *service) appendEntries(encoded []byte, v *view, height protocol.Height) ([]byte, error) {
+// appendEntries appends count of the entries of a block up to v's tip, after skipping some.
+func (s *service) appendEntries(encoded []byte, v *view, height protocol.Height, skip, count int) ([]byte, error) {
 	block := s.history.inMemory(v, height)
 	if block == nil {
-		entries, err := s.history.archive.Entries(height)
+		entries, err := s.history.archive.Entries(height, skip*protocol.EntrySize, count*protocol.EntrySize)
 		return append(encoded, entries...), s.history.explain(height, err)
 	}
-	for _, place := range s.queued.get(block, blocksInMemory, queuedPlaces) {
+	encoded = slices.Grow(encoded, count*protocol.EntrySize)
+	for _, place := range s.queued.get(block, blocksInMemory, queuedPlaces)[skip:][:count] {
 		entry := protocol.Entry{Height: height, Request: *block.Txs[place].Request}
 		encoded = entry.Append(encoded)
 	}

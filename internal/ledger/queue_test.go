@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/kestrel-transit/kestrel/internal/chain"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -26,8 +25,8 @@ func (a *meteredArchive) Block(height protocol.Height) ([]byte, error) {
 	return encoded, err
 }
 
-func (a *meteredArchive) Entries(height protocol.Height) ([]byte, error) {
-	encoded, err := a.Archive.Entries(height)
+func (a *meteredArchive) Entries(height protocol.Height, offset, limit int) ([]byte, error) {
+	encoded, err := a.Archive.Entries(height, offset, limit)
 	a.bytes += len(encoded)
 	return encoded, err
 }
@@ -56,9 +55,9 @@ func TestReadingTheQueueCostsWhatItReturns(t *testing.T) {
 	m.history.archive = disk
 	s := &service{machine: m.machine}
 
-	whole := must(s.readQueue(m.view.Load(), 0, tip, maxQueueEntries))(t)
-	if disk.bytes > len(whole.Entries) || disk.headers > 20*len(heights) {
-		t.Errorf("returning %d bytes took reading %d, and %d headers", len(whole.Entries), disk.bytes, disk.headers)
+	whole := must(s.readQueue(m.view.Load(), queueRange{to: tip, enough: queuePageEntries, room: queuePageEntries}))(t)
+	if disk.bytes > len(whole.entries) || disk.headers > 20*len(heights) {
+		t.Errorf("returning %d bytes took reading %d, and %d headers", len(whole.entries), disk.bytes, disk.headers)
 	}
 	edges := []protocol.Height{0, 1, 2, 4, 129, 130, 131, 511, 513, 699, 959, 960, 961, tip - 1, tip}
 	for _, from := range edges {
@@ -67,28 +66,10 @@ func TestReadingTheQueueCostsWhatItReturns(t *testing.T) {
 			for height := from; height <= to; height++ {
 				want = append(want, entries[height]...)
 			}
-			got := must(s.readQueue(m.view.Load(), from, to, maxQueueEntries))(t)
-			if !bytes.Equal(got.Entries, want) || got.ToHeight != uint64(to) {
-				t.Errorf("blocks %d to %d gave %d bytes through block %d, want %d", from, to, len(got.Entries), got.ToHeight, len(want))
+			got := must(s.readQueue(m.view.Load(), queueRange{from: from, to: to, enough: queuePageEntries, room: queuePageEntries}))(t)
+			if !bytes.Equal(got.entries, want) || got.through != to {
+				t.Errorf("blocks %d to %d gave %d bytes through block %d, want %d", from, to, len(got.entries), got.through, len(want))
 			}
 		}
-	}
-}
-
-func TestTheTipIsEncodedOnceForAllItsReaders(t *testing.T) {
-	m := newLoneMachine(t)
-	m.mineTo(3)
-	s := &service{machine: m.machine}
-	read := func() []byte {
-		response, _, err := s.describeBlock(m.view.Load(), 3, false)
-		return must(response, err)(t).Block
-	}
-	first, second := read(), read()
-	if &first[0] != &second[0] {
-		t.Error("each reader has its own encoding")
-	}
-	m.apply(reorgCommand{order: chain.Reorg{Depth: 1}})
-	if !bytes.Equal(read(), m.view.Load().recent[2].Encode()) {
-		t.Error("after a reorg, a reader got the block that is gone")
 	}
 }

@@ -2,20 +2,15 @@ package ledger
 
 import (
 	"context"
-	"slices"
 
 	"connectrpc.com/connect"
 
-	"github.com/kestrel-transit/kestrel/internal/node"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// queuePageEntries is the most entries in one message of SubscribeQueue, which makes it 1.3 MiB.
-const queuePageEntries = 8 << 10
-
 // SubscribeQueue implements kestrelv1.BaseServiceHandler. It sends only fixed blocks, so it has no
-// reorg to report. It holds one page and the rest of a block, and reads on only once those are sent.
+// reorg to report. It holds one page, and reads on only once that is sent.
 func (s *service) SubscribeQueue(
 	ctx context.Context, request *kestrelv1.SubscribeQueueRequest, stream *connect.ServerStream[kestrelv1.SubscribeQueueResponse],
 ) error {
@@ -26,12 +21,13 @@ func (s *service) SubscribeQueue(
 	defer seat.Release()
 	_, err = s.current(ctx)
 	through := protocol.Height(request.FromHeight).Minus(1) // block 0 has no entries
-	sure := true                                            // as in Subscribe
+	next := protocol.QueueIndex(request.FromIndex)
+	sure := true // as in Subscribe
 	for err == nil {
 		v := s.view.Load()
 		switch {
 		case through < v.fixed.Height:
-			through, err = s.sendQueue(ctx, stream, through+1, protocol.QueueIndex(request.FromIndex))
+			through, next, err = s.sendQueue(ctx, stream, through+1, next)
 			sure = false
 		case sure:
 			err = stream.Send(&kestrelv1.SubscribeQueueResponse{ThroughHeight: uint64(through)})
@@ -43,68 +39,45 @@ func (s *service) SubscribeQueue(
 	return err
 }
 
-// sendQueue sends the entries of some fixed blocks, and returns the height of the last.
+// sendQueue sends a page of the entries of fixed blocks, and returns where it ends.
 func (s *service) sendQueue(
 	ctx context.Context, stream *connect.ServerStream[kestrelv1.SubscribeQueueResponse], from protocol.Height, fromIndex protocol.QueueIndex,
-) (protocol.Height, error) {
-	err := takeTurn(ctx)
+) (through protocol.Height, next protocol.QueueIndex, err error) {
+	if err := takeTurn(ctx); err != nil {
+		return 0, 0, err
+	}
+	v := s.view.Load()
+	page, err := s.readQueue(v, queueRange{from: from, to: v.fixed.Height, fromIndex: fromIndex, enough: queuePageEntries, room: queuePageEntries})
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
-	pages, err := s.queuePages(s.view.Load(), from, fromIndex, queuePageEntries)
-	if err != nil {
-		return 0, err
-	}
-	if len(pages) > 1 { // the page that is being written is counted anyway
-		defer node.Caller(ctx).Owed(len(pages) * queuePageEntries * protocol.EntrySize)()
-	}
-	for _, page := range pages {
-		err = stream.Send(page)
-		if err != nil {
-			return 0, err
-		}
-	}
-	return protocol.Height(pages[len(pages)-1].ThroughHeight), nil
+	return page.through, page.next(), stream.Send(page.message())
 }
 
-// queuePages reads some fixed blocks, from one of them on. It returns their entries from
-// an index on, in at least one page and with at most limit of them in each.
-func (s *service) queuePages(v *view, from protocol.Height, fromIndex protocol.QueueIndex, limit int) ([]*kestrelv1.SubscribeQueueResponse, error) {
-	before, err := s.history.header(v, from-1)
-	if err != nil {
-		return nil, err
-	}
-	read, err := s.readQueue(v, from, v.fixed.Height, limit)
-	if err != nil {
-		return nil, err
-	}
-	index := before.Queue.Length
-	entries := read.Entries
-	if fromIndex > index {
-		skipped := min(fromIndex-index, protocol.QueueIndex(len(entries)/protocol.EntrySize))
-		index += skipped
-		entries = entries[int(skipped)*protocol.EntrySize:]
-	}
-	if len(entries) < len(read.Entries) {
-		entries = slices.Clone(entries) // or a slow reader would pin what was left out
-	}
-	var pages []*kestrelv1.SubscribeQueueResponse
-	for size := limit * protocol.EntrySize; len(entries) > size; entries = entries[size:] {
-		next, err := protocol.DecodeEntries(entries[size : size+protocol.EntrySize])
-		if err != nil {
-			return nil, err
-		}
-		pages = append(pages, &kestrelv1.SubscribeQueueResponse{Entries: entries[:size], FirstIndex: uint64(index), ThroughHeight: uint64(next[0].Height - 1)})
-		index += protocol.QueueIndex(limit)
-	}
-	return append(pages, &kestrelv1.SubscribeQueueResponse{Entries: entries, FirstIndex: uint64(index), ThroughHeight: read.ToHeight}), nil
+func (p *queuePage) message() *kestrelv1.SubscribeQueueResponse {
+	return &kestrelv1.SubscribeQueueResponse{Entries: p.entries, FirstIndex: uint64(p.first), ThroughHeight: uint64(p.through)}
 }
 
-// QueuePages returns the next messages that SubscribeQueue would send, with at most limit entries in each.
+// QueuePages returns the next messages that SubscribeQueue would send, up to the end of a
+// block, with at most limit entries in each.
 func (in *Inline) QueuePages(from protocol.Height, fromIndex protocol.QueueIndex, limit int) ([]*kestrelv1.SubscribeQueueResponse, error) {
 	v := in.service.view.Load()
 	if from > v.fixed.Height {
 		return nil, nil
 	}
-	return in.service.queuePages(v, from, fromIndex, limit)
+	var pages []*kestrelv1.SubscribeQueueResponse
+	r := queueRange{from: from, to: v.fixed.Height, fromIndex: fromIndex, enough: limit, room: limit}
+	for {
+		page, err := in.service.readQueue(v, r)
+		if err != nil {
+			return nil, err
+		}
+		pages = append(pages, page.message())
+		if page.cutIn == nil {
+			return pages, nil
+		}
+		r.from = page.cutIn.Height
+		r.to = page.cutIn.Height
+		r.fromIndex = page.next()
+	}
 }

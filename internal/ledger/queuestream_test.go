@@ -18,9 +18,9 @@ func TestTheQueueIsStreamedOnceItIsFixedAndResumesInsideABlock(t *testing.T) {
 	n.check(err)
 
 	// Pages of two, so that the first block takes several.
-	s := &service{machine: n.inside(0).machine}
+	inline := &Inline{service: &service{machine: n.inside(0).machine}}
 	var throughs, indexes []uint64
-	for _, page := range must(s.queuePages(s.view.Load(), 1, 0, 2))(t) {
+	for _, page := range must(inline.QueuePages(1, 0, 2))(t) {
 		throughs = append(throughs, page.ThroughHeight)
 		indexes = append(indexes, page.FirstIndex)
 	}

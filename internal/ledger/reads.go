@@ -9,9 +9,6 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// newestEncoded is how many blocks at the tip, which every subscriber wants, are encoded once for all.
-const newestEncoded = 2
-
 // GetChain implements kestrelv1.BaseServiceHandler.
 func (s *service) GetChain(ctx context.Context, _ *kestrelv1.GetChainRequest) (*kestrelv1.GetChainResponse, error) {
 	v, err := s.current(ctx)
@@ -19,40 +16,6 @@ func (s *service) GetChain(ctx context.Context, _ *kestrelv1.GetChainRequest) (*
 		return nil, err
 	}
 	return &kestrelv1.GetChainResponse{Chain: s.genesis.Chain.String(), Params: s.genesis.Params.Append(nil), Tip: api.Header(&v.tip)}, nil
-}
-
-// GetBlock implements kestrelv1.BaseServiceHandler.
-func (s *service) GetBlock(ctx context.Context, request *kestrelv1.GetBlockRequest) (*kestrelv1.GetBlockResponse, error) {
-	height := protocol.Height(request.Height)
-	viewOf := s.viewInTurn
-	if request.HeaderOnly {
-		viewOf = s.viewOf
-	}
-	v, err := viewOf(ctx, height)
-	if err != nil {
-		return nil, err
-	}
-	if height > v.tip.Height {
-		return nil, protocol.NotFound.With("the tip is block %d", v.tip.Height)
-	}
-	response, _, err := s.describeBlock(v, height, request.HeaderOnly)
-	return response, err
-}
-
-func (s *service) describeBlock(v *view, height protocol.Height, headerOnly bool) (*kestrelv1.GetBlockResponse, protocol.Hash, error) {
-	header, err := s.history.header(v, height)
-	if err != nil {
-		return nil, protocol.Hash{}, err
-	}
-	response := &kestrelv1.GetBlockResponse{Header: api.Header(&header)}
-	switch {
-	case headerOnly:
-	case height > v.fixed.Height && height+newestEncoded > v.tip.Height:
-		response.Block = s.encoded.get(s.history.inMemory(v, height), newestEncoded, (*protocol.Block).Encode)
-	default:
-		response.Block, err = s.history.encoded(v, height)
-	}
-	return response, header.Hash(), err
 }
 
 // freeLookups are cheap enough to need no turn.

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
@@ -42,6 +43,6 @@ func (h *history) inspect(v *view, height protocol.Height) error {
 	if _, err := h.archive.Block(height); err != nil {
 		return h.explain(height, err)
 	}
-	_, err := h.archive.Entries(height)
+	_, err := h.archive.Entries(height, 0, math.MaxInt)
 	return h.explain(height, err)
 }

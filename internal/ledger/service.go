@@ -30,7 +30,7 @@ type service struct {
 	sequencerShares *shares // for calls that show a new batch
 
 	checkpoints checkpoints
-	encoded     blockMemo[[]byte]
+	layouts     blockMemo[layout]
 	queued      blockMemo[[]int32]
 }
 

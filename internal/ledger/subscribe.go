@@ -21,11 +21,11 @@ const (
 
 // cursor is what a subscriber has. Nothing is queued for it: each message comes
 // from comparing its cursor with the newest view. So a slow subscriber costs one
-// block of memory, and one that was away is no different from one that stayed.
+// piece of a block, and one that was away is no different from one that stayed.
 type cursor struct {
-	next        protocol.Height
-	known       []protocol.Hash // of the blocks below next, newest first
-	headersOnly bool
+	next     protocol.Height
+	known    []protocol.Hash // of the blocks below next, newest first
+	download download        // of the block at next
 }
 
 // Subscribe implements kestrelv1.BaseServiceHandler.
@@ -85,11 +85,16 @@ func (s *service) openCursor(ctx context.Context, request *kestrelv1.SubscribeRe
 	if err != nil {
 		return nil, err
 	}
+	d, err := resumeDownload(request.Resume)
+	if err != nil {
+		return nil, err
+	}
+	d.headerOnly = request.HeadersOnly
 	v, err := s.current(ctx)
 	if err != nil {
 		return nil, err
 	}
-	c := &cursor{protocol.Height(request.GetNextHeight()), known, request.HeadersOnly}
+	c := &cursor{next: protocol.Height(request.GetNextHeight()), known: known, download: d}
 	switch {
 	case request.NextHeight == nil:
 		c.next, c.known = v.tip.Height, nil
@@ -113,17 +118,21 @@ func (s *service) advance(c *cursor, v *view) (*kestrelv1.SubscribeResponse, err
 	case c.next > v.tip.Height:
 		return nil, nil
 	}
-	block, hash, err := s.describeBlock(v, c.next, c.headersOnly)
+	piece, last, err := s.nextPiece(&c.download, v, c.next)
 	if err != nil {
 		return nil, err
+	}
+	message := &kestrelv1.SubscribeResponse{Event: &kestrelv1.SubscribeResponse_Block{Block: piece}}
+	if !last {
+		return message, nil
 	}
 	if len(c.known) == 0 { // its first block stands for its ancestors too
 		for height := c.next; height > v.fixed.Height; height-- {
 			c.known = append(c.known, v.recent[height-v.fixed.Height-1].Parent)
 		}
 	}
-	c.next, c.known = c.next+1, slices.Insert(c.known[:min(len(c.known), knownHashes-1)], 0, hash)
-	return &kestrelv1.SubscribeResponse{Event: &kestrelv1.SubscribeResponse_Block{Block: block}}, nil
+	c.next, c.known = c.next+1, slices.Insert(c.known[:min(len(c.known), knownHashes-1)], 0, c.download.block)
+	return message, nil
 }
 
 // countOrphans returns how many of the subscriber's blocks are not on v's fork.

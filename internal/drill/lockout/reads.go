@@ -50,6 +50,9 @@ var reads = []read{
 	{name: "GetBlock", procedure: kestrelv1.BaseServiceGetBlockProcedure, large: true, request: func(_ *world, tip *protocol.Header) proto.Message {
 		return &kestrelv1.GetBlockRequest{Height: anyHeight(tip)}
 	}},
+	{name: "StreamBlock", procedure: kestrelv1.BaseServiceStreamBlockProcedure, stream: true, large: true, request: func(_ *world, tip *protocol.Header) proto.Message {
+		return &kestrelv1.StreamBlockRequest{Height: anyHeight(tip)}
+	}},
 	{name: "GetCheckpoint", procedure: kestrelv1.BaseServiceGetCheckpointProcedure, stream: true, large: true, request: func(*world, *protocol.Header) proto.Message {
 		return &kestrelv1.GetCheckpointRequest{}
 	}},

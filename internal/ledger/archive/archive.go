@@ -3,9 +3,10 @@
 // Each run of 1,024 heights is a segment of two files. NNN.bodies holds the
 // blocks' transactions, each block's followed by a copy of its queue entries, and
 // is only ever appended to. NNN.index has a slot at a fixed place for each height,
-// with the block's header, where its body and entries are, and a checksum of each.
-// So a header or the entries cost one read of just their size, blocks can be added in
-// any order, and opening an archive reads nothing, however long the chain.
+// with the block's header and where its body and entries are. Those have a checksum for
+// each page. So a header, or any range of a body or of the entries, costs about its own
+// size to read, blocks can be added in any order, and opening an archive reads nothing,
+// however long the chain.
 //
 // Every block can be had again, from the replicated log or from a peer, so there
 // is no recovery. A block that was never written, was torn by a power cut or has
@@ -18,6 +19,7 @@ import (
 	"io"
 	"io/fs"
 	"iter"
+	"math"
 	"os"
 	"path/filepath"
 	"sync"
@@ -77,12 +79,34 @@ func (a *Archive) Header(height protocol.Height) (protocol.Header, error) {
 
 // Block returns a block as protocol.Block.Encode does. If it finds the body
 // damaged, the block is a hole from then on.
-func (a *Archive) Block(height protocol.Height) ([]byte, error) { return a.read(height, a.load) }
+func (a *Archive) Block(height protocol.Height) ([]byte, error) {
+	encoded, _, err := a.Piece(height, 0, math.MaxInt)
+	return encoded, err
+}
 
-// Entries returns what a block added to the queue, as EncodeEntries does, and reads nothing
-// else of it. If it finds them damaged, the block is a hole from then on.
-func (a *Archive) Entries(height protocol.Height) ([]byte, error) {
-	return a.read(height, a.loadEntries)
+// Piece returns up to limit bytes of a block's encoding from an offset on, and the size of
+// the whole. If it finds them damaged, the block is a hole from then on.
+func (a *Archive) Piece(height protocol.Height, offset, limit int) (piece []byte, size int, err error) {
+	s, err := a.slot(height)
+	if err != nil {
+		return nil, 0, err
+	}
+	if offset < protocol.HeaderSize {
+		piece = s.header.Append(nil)[offset:]
+		piece = piece[:min(len(piece), limit)]
+	}
+	piece, err = a.read(piece, &s, s.body(), max(0, offset-protocol.HeaderSize), limit-len(piece))
+	return piece, protocol.HeaderSize + int(s.size), err
+}
+
+// Entries returns up to limit bytes, from an offset on, of what EncodeEntries gives for a
+// block. If it finds them damaged, the block is a hole from then on.
+func (a *Archive) Entries(height protocol.Height, offset, limit int) ([]byte, error) {
+	s, err := a.slot(height)
+	if err != nil {
+		return nil, err
+	}
+	return a.read(nil, &s, s.entries(), offset, limit)
 }
 
 // EncodeEntries returns the encodings of a block's entries, one after another.
@@ -96,16 +120,13 @@ func EncodeEntries(block *protocol.Block) (encoded []byte) {
 	return encoded
 }
 
-func (a *Archive) read(height protocol.Height, load func(*slot) ([]byte, error)) ([]byte, error) {
-	s, err := a.slot(height)
-	if err != nil {
-		return nil, err
-	}
-	encoded, err := load(&s)
+// read appends a range of one of a slot's extents, and erases the slot if that is damaged.
+func (a *Archive) read(b []byte, s *slot, e extent, offset, limit int) ([]byte, error) {
+	b, err := e.appendRange(b, a.bodiesPath(segmentOf(s.header.Height)), offset, limit)
 	if errors.Is(err, ErrMissing) {
-		err = errors.Join(err, a.erase(&s))
+		err = errors.Join(err, a.erase(s))
 	}
-	return encoded, err
+	return b, err
 }
 
 func (a *Archive) slot(height protocol.Height) (slot, error) {
@@ -114,36 +135,6 @@ func (a *Archive) slot(height protocol.Height) (slot, error) {
 		return slot{}, err
 	}
 	return decodeSlot(encoded, height)
-}
-
-func (a *Archive) load(s *slot) ([]byte, error) {
-	encoded := make([]byte, protocol.HeaderSize+int(s.size))
-	s.header.Append(encoded[:0])
-	if s.size == 0 {
-		return encoded, nil
-	}
-	body := encoded[protocol.HeaderSize:]
-	if err := readAt(a.bodiesPath(segmentOf(s.header.Height)), body, s.offset); err != nil {
-		return nil, err
-	}
-	if checksum(body) != s.checksum {
-		return nil, fmt.Errorf("%w: its body is damaged", ErrMissing)
-	}
-	return encoded, nil
-}
-
-func (a *Archive) loadEntries(s *slot) ([]byte, error) {
-	if s.entriesSize == 0 {
-		return nil, nil
-	}
-	encoded := make([]byte, s.entriesSize)
-	if err := readAt(a.bodiesPath(segmentOf(s.header.Height)), encoded, s.offset+int64(s.size)); err != nil {
-		return nil, err
-	}
-	if checksum(encoded) != s.entriesChecksum {
-		return nil, fmt.Errorf("%w: its entries are damaged", ErrMissing)
-	}
-	return encoded, nil
 }
 
 // readAt fills b, or says ErrMissing if the file does not reach that far.
@@ -224,11 +215,12 @@ func (a *Archive) check(block *protocol.Block) error {
 	if s.header != block.Header {
 		return fmt.Errorf("%w at height %d: %v and %v", ErrConflict, block.Height, s.header.Hash(), block.Hash())
 	}
-	if _, err := a.load(&s); err != nil {
-		return err
+	for _, e := range []extent{s.body(), s.entries()} {
+		if _, err := e.appendRange(nil, a.bodiesPath(segmentOf(block.Height)), 0, e.size); err != nil {
+			return err
+		}
 	}
-	_, err = a.loadEntries(&s)
-	return err
+	return nil
 }
 
 func (a *Archive) write(s segment, blocks []*protocol.Block) error {
@@ -261,16 +253,15 @@ func appendBodies(file *os.File, blocks []*protocol.Block) ([]slot, error) {
 	for i, block := range blocks {
 		body := block.Encode()[protocol.HeaderSize:]
 		entries := EncodeEntries(block)
-		slots[i] = slot{
-			header: block.Header, offset: end, size: uint32(len(body)), checksum: checksum(body),
-			entriesSize: uint32(len(entries)), entriesChecksum: checksum(entries),
+		s := slot{header: block.Header, offset: end, size: uint32(len(body)), entriesSize: uint32(len(entries))}
+		if err := s.body().write(out, body); err != nil {
+			return nil, err
 		}
-		for _, part := range [][]byte{body, entries} {
-			if _, err := out.Write(part); err != nil {
-				return nil, err
-			}
-			end += int64(len(part))
+		if err := s.entries().write(out, entries); err != nil {
+			return nil, err
 		}
+		slots[i] = s
+		end = s.entries().end()
 	}
 	return slots, out.Flush()
 }

@@ -90,7 +90,7 @@ func TestBlocksComeInAnyOrderAndOutliveTheProcess(t *testing.T) {
 func TestPuttingABlockAgainWritesNothing(t *testing.T) {
 	a := open(t, t.TempDir(), block(0, 100))
 	check(t, a.Put(block(0, 100)))
-	if info, err := os.Stat(a.bodiesPath(0)); err != nil || info.Size() != 4+100 {
+	if info, err := os.Stat(a.bodiesPath(0)); err != nil || info.Size() != checksumSize+4+100 {
 		t.Errorf("the bodies are now %v: %v", info, err)
 	}
 	if err := a.Put(block(0, 101)); !errors.Is(err, ErrConflict) {
@@ -170,7 +170,7 @@ func TestAnotherFormatIsNotOverwritten(t *testing.T) {
 }
 
 func FuzzSlot(f *testing.F) {
-	f.Add((&slot{header: protocol.Header{Height: 7}, offset: 8, size: 9, checksum: 10}).encode())
+	f.Add((&slot{header: protocol.Header{Height: 7}, offset: 8, size: 9, entriesSize: 10}).encode())
 	f.Fuzz(func(t *testing.T, input []byte) {
 		encoded := make([]byte, slotSize)
 		copy(encoded[:headerAt+protocol.HeaderSize], input)
@@ -186,7 +186,7 @@ func TestEntriesAreReadApartFromTheirBlockAndMendedLikeIt(t *testing.T) {
 	a := open(t, t.TempDir(), block(0, 100), b)
 	expectEntries := func() {
 		t.Helper()
-		if entries, err := a.Entries(1); err != nil || len(entries) != protocol.EntrySize || !bytes.Equal(entries, EncodeEntries(b)) {
+		if entries, err := a.Entries(1, 0, pageSize); err != nil || len(entries) != protocol.EntrySize || !bytes.Equal(entries, EncodeEntries(b)) {
 			t.Fatalf("got %d bytes of entries: %v", len(entries), err)
 		}
 	}
@@ -195,10 +195,50 @@ func TestEntriesAreReadApartFromTheirBlockAndMendedLikeIt(t *testing.T) {
 		bodies[len(bodies)-1] ^= 1
 		return bodies
 	})
-	if _, err := a.Entries(1); !errors.Is(err, ErrMissing) {
+	if _, err := a.Entries(1, 0, pageSize); !errors.Is(err, ErrMissing) {
 		t.Errorf("damaged entries gave %v", err)
 	}
 	expectHoles(t, a, 1, 1)
 	check(t, a.Put(b))
 	expectEntries()
+}
+
+func TestAPieceReadsOnlyItsOwnPages(t *testing.T) {
+	b := block(1, 3*pageSize)
+	for i := range b.Txs[0].Encoded {
+		b.Txs[0].Encoded[i] = byte(i % 251)
+	}
+	whole := b.Encode()
+	a := open(t, t.TempDir(), block(0, 100), b)
+	expectPiece := func(offset, limit int) {
+		t.Helper()
+		piece, size, err := a.Piece(1, offset, limit)
+		if err != nil || size != len(whole) || !bytes.Equal(piece, whole[min(offset, size):min(offset+limit, size)]) {
+			t.Fatalf("%d bytes from %d came back changed: %v", limit, offset, err)
+		}
+	}
+	const second = protocol.HeaderSize + pageSize
+	for _, offset := range []int{0, 1, protocol.HeaderSize, second - 1, second, second + 1, len(whole) - 1, len(whole), 1 << 30} {
+		for _, limit := range []int{1, pageSize, pageSize + 1, 1 << 20} {
+			expectPiece(offset, limit)
+		}
+	}
+	edit(t, a.bodiesPath(0), func(bodies []byte) []byte {
+		bodies[len(bodies)-1] ^= 1
+		return bodies
+	})
+	expectPiece(0, second)
+	if _, _, err := a.Piece(1, len(whole)-2, 1); !errors.Is(err, ErrMissing) {
+		t.Errorf("a damaged page gave %v", err)
+	}
+	expectHoles(t, a, 1, 1)
+}
+
+func TestAnotherBlocksSoundPagesAreNotTakenForALostOnes(t *testing.T) {
+	a := open(t, t.TempDir(), block(0, 100))
+	check(t, os.Truncate(a.bodiesPath(0), 0))
+	check(t, a.Put(block(1, 100)))
+	if _, err := a.Block(0); !errors.Is(err, ErrMissing) {
+		t.Errorf("got %v", err)
+	}
 }

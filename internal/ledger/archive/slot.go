@@ -12,16 +12,14 @@ import (
 // Every version of the format keeps its first two fields where they are.
 const (
 	slotSize = 512
-	version  = 2
+	version  = 3
 
-	slotChecksumAt    = 0 // of the rest of the slot
-	versionAt         = 4
-	offsetAt          = 8
-	sizeAt            = 16
-	bodyChecksumAt    = 20
-	entriesSizeAt     = 24
-	entriesChecksumAt = 28
-	headerAt          = 32
+	slotChecksumAt = 0 // of the rest of the slot
+	versionAt      = 4
+	offsetAt       = 8
+	sizeAt         = 16
+	entriesSizeAt  = 20
+	headerAt       = 24
 
 	// maxBodySize is above the largest block that any genesis allows.
 	maxBodySize = 1 << 30
@@ -29,14 +27,10 @@ const (
 
 // slot is one block's entry in an index.
 type slot struct {
-	header   protocol.Header
-	offset   int64
-	size     uint32
-	checksum uint32
-
-	// The entries come right after the body.
-	entriesSize     uint32
-	entriesChecksum uint32
+	header      protocol.Header
+	offset      int64 // of its body, which its entries follow
+	size        uint32
+	entriesSize uint32
 }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -50,9 +44,7 @@ func (s *slot) encode() []byte {
 	binary.BigEndian.PutUint32(b[versionAt:], version)
 	binary.BigEndian.PutUint64(b[offsetAt:], uint64(s.offset))
 	binary.BigEndian.PutUint32(b[sizeAt:], s.size)
-	binary.BigEndian.PutUint32(b[bodyChecksumAt:], s.checksum)
 	binary.BigEndian.PutUint32(b[entriesSizeAt:], s.entriesSize)
-	binary.BigEndian.PutUint32(b[entriesChecksumAt:], s.entriesChecksum)
 	copy(b[headerAt:headerAt+protocol.HeaderSize], s.header.Append(nil))
 	binary.BigEndian.PutUint32(b[slotChecksumAt:], checksum(b[versionAt:]))
 	return b
@@ -68,9 +60,10 @@ func decodeSlot(b []byte, height protocol.Height) (slot, error) {
 	}
 	header, err := protocol.DecodeHeader(b[headerAt : headerAt+protocol.HeaderSize])
 	s := slot{
-		header: header, offset: int64(binary.BigEndian.Uint64(b[offsetAt:])),
-		size: binary.BigEndian.Uint32(b[sizeAt:]), checksum: binary.BigEndian.Uint32(b[bodyChecksumAt:]),
-		entriesSize: binary.BigEndian.Uint32(b[entriesSizeAt:]), entriesChecksum: binary.BigEndian.Uint32(b[entriesChecksumAt:]),
+		header:      header,
+		offset:      int64(binary.BigEndian.Uint64(b[offsetAt:])),
+		size:        binary.BigEndian.Uint32(b[sizeAt:]),
+		entriesSize: binary.BigEndian.Uint32(b[entriesSizeAt:]),
 	}
 	if err != nil || header.Height != height || s.offset < 0 || max(s.size, s.entriesSize) > maxBodySize {
 		return slot{}, fmt.Errorf("%w: its slot makes no sense", ErrMissing)

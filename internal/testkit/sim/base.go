@@ -105,11 +105,21 @@ func (s *shelf) Block(height protocol.Height) ([]byte, error) {
 	return nil, archive.ErrMissing
 }
 
-func (s *shelf) Entries(height protocol.Height) ([]byte, error) {
+func (s *shelf) Piece(height protocol.Height, offset, limit int) ([]byte, int, error) {
+	encoded, err := s.Block(height)
+	return rangeOf(encoded, offset, limit), len(encoded), err
+}
+
+func (s *shelf) Entries(height protocol.Height, offset, limit int) ([]byte, error) {
 	if block := s.blocks[height]; block != nil {
-		return archive.EncodeEntries(block), nil
+		return rangeOf(archive.EncodeEntries(block), offset, limit), nil
 	}
 	return nil, archive.ErrMissing
+}
+
+func rangeOf(encoded []byte, offset, limit int) []byte {
+	rest := encoded[min(offset, len(encoded)):]
+	return rest[:min(limit, len(rest))]
 }
 
 func (s *shelf) Holes(top protocol.Height) iter.Seq[protocol.Height] {

@@ -41,6 +41,8 @@ const (
 	BaseServiceGetCheckpointProcedure = "/kestrel.v1.BaseService/GetCheckpoint"
 	// BaseServiceGetBlockProcedure is the fully-qualified name of the BaseService's GetBlock RPC.
 	BaseServiceGetBlockProcedure = "/kestrel.v1.BaseService/GetBlock"
+	// BaseServiceStreamBlockProcedure is the fully-qualified name of the BaseService's StreamBlock RPC.
+	BaseServiceStreamBlockProcedure = "/kestrel.v1.BaseService/StreamBlock"
 	// BaseServiceGetQueueProcedure is the fully-qualified name of the BaseService's GetQueue RPC.
 	BaseServiceGetQueueProcedure = "/kestrel.v1.BaseService/GetQueue"
 	// BaseServiceSubscribeQueueProcedure is the fully-qualified name of the BaseService's
@@ -81,8 +83,10 @@ type BaseServiceClient interface {
 	// GetCheckpoint streams the rollup's state at a recent block that no reorg can
 	// reach, which spares the caller a replay from genesis.
 	GetCheckpoint(context.Context, *GetCheckpointRequest) (*connect.ServerStreamForClient[GetCheckpointResponse], error)
-	// GetBlock returns any block of the current fork.
+	// GetBlock returns any block of the current fork, or its first piece if it is over 256 KiB.
 	GetBlock(context.Context, *GetBlockRequest) (*GetBlockResponse, error)
+	// StreamBlock streams the pieces of a block of the current fork.
+	StreamBlock(context.Context, *StreamBlockRequest) (*connect.ServerStreamForClient[StreamBlockResponse], error)
 	// GetQueue returns the queue entries of a range of blocks.
 	GetQueue(context.Context, *GetQueueRequest) (*GetQueueResponse, error)
 	// SubscribeQueue streams the queue's entries, once no reorg can reach their blocks.
@@ -153,6 +157,12 @@ func NewBaseServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			baseURL+BaseServiceGetBlockProcedure,
 			connect.WithSchema(baseServiceMethods.ByName("GetBlock")),
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		streamBlock: connect.NewClient[StreamBlockRequest, StreamBlockResponse](
+			httpClient,
+			baseURL+BaseServiceStreamBlockProcedure,
+			connect.WithSchema(baseServiceMethods.ByName("StreamBlock")),
 			connect.WithClientOptions(opts...),
 		),
 		getQueue: connect.NewClient[GetQueueRequest, GetQueueResponse](
@@ -250,6 +260,7 @@ type baseServiceClient struct {
 	getGenesis       *connect.Client[GetGenesisRequest, GetGenesisResponse]
 	getCheckpoint    *connect.Client[GetCheckpointRequest, GetCheckpointResponse]
 	getBlock         *connect.Client[GetBlockRequest, GetBlockResponse]
+	streamBlock      *connect.Client[StreamBlockRequest, StreamBlockResponse]
 	getQueue         *connect.Client[GetQueueRequest, GetQueueResponse]
 	subscribeQueue   *connect.Client[SubscribeQueueRequest, SubscribeQueueResponse]
 	getBaseAccounts  *connect.Client[GetBaseAccountsRequest, GetBaseAccountsResponse]
@@ -291,6 +302,11 @@ func (c *baseServiceClient) GetBlock(ctx context.Context, req *GetBlockRequest) 
 		return response.Msg, err
 	}
 	return nil, err
+}
+
+// StreamBlock calls kestrel.v1.BaseService.StreamBlock.
+func (c *baseServiceClient) StreamBlock(ctx context.Context, req *StreamBlockRequest) (*connect.ServerStreamForClient[StreamBlockResponse], error) {
+	return c.streamBlock.CallServerStream(ctx, connect.NewRequest(req))
 }
 
 // GetQueue calls kestrel.v1.BaseService.GetQueue.
@@ -411,8 +427,10 @@ type BaseServiceHandler interface {
 	// GetCheckpoint streams the rollup's state at a recent block that no reorg can
 	// reach, which spares the caller a replay from genesis.
 	GetCheckpoint(context.Context, *GetCheckpointRequest, *connect.ServerStream[GetCheckpointResponse]) error
-	// GetBlock returns any block of the current fork.
+	// GetBlock returns any block of the current fork, or its first piece if it is over 256 KiB.
 	GetBlock(context.Context, *GetBlockRequest) (*GetBlockResponse, error)
+	// StreamBlock streams the pieces of a block of the current fork.
+	StreamBlock(context.Context, *StreamBlockRequest, *connect.ServerStream[StreamBlockResponse]) error
 	// GetQueue returns the queue entries of a range of blocks.
 	GetQueue(context.Context, *GetQueueRequest) (*GetQueueResponse, error)
 	// SubscribeQueue streams the queue's entries, once no reorg can reach their blocks.
@@ -479,6 +497,12 @@ func NewBaseServiceHandler(svc BaseServiceHandler, opts ...connect.HandlerOption
 		svc.GetBlock,
 		connect.WithSchema(baseServiceMethods.ByName("GetBlock")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	baseServiceStreamBlockHandler := connect.NewServerStreamHandlerSimple(
+		BaseServiceStreamBlockProcedure,
+		svc.StreamBlock,
+		connect.WithSchema(baseServiceMethods.ByName("StreamBlock")),
 		connect.WithHandlerOptions(opts...),
 	)
 	baseServiceGetQueueHandler := connect.NewUnaryHandlerSimple(
@@ -577,6 +601,8 @@ func NewBaseServiceHandler(svc BaseServiceHandler, opts ...connect.HandlerOption
 			baseServiceGetCheckpointHandler.ServeHTTP(w, r)
 		case BaseServiceGetBlockProcedure:
 			baseServiceGetBlockHandler.ServeHTTP(w, r)
+		case BaseServiceStreamBlockProcedure:
+			baseServiceStreamBlockHandler.ServeHTTP(w, r)
 		case BaseServiceGetQueueProcedure:
 			baseServiceGetQueueHandler.ServeHTTP(w, r)
 		case BaseServiceSubscribeQueueProcedure:
@@ -626,6 +652,10 @@ func (UnimplementedBaseServiceHandler) GetCheckpoint(context.Context, *GetCheckp
 
 func (UnimplementedBaseServiceHandler) GetBlock(context.Context, *GetBlockRequest) (*GetBlockResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.BaseService.GetBlock is not implemented"))
+}
+
+func (UnimplementedBaseServiceHandler) StreamBlock(context.Context, *StreamBlockRequest, *connect.ServerStream[StreamBlockResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.BaseService.StreamBlock is not implemented"))
 }
 
 func (UnimplementedBaseServiceHandler) GetQueue(context.Context, *GetQueueRequest) (*GetQueueResponse, error) {

@@ -390,10 +390,14 @@ func (x *GetBlockRequest) GetHeaderOnly() bool {
 	return false
 }
 
+// GetBlockResponse is a block, or a piece of one. In a stream, each piece follows on from the
+// last, or else has offset 0 and starts a block. If the one before is unfinished, a reorg took it.
 type GetBlockResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
-	Block         []byte                 `protobuf:"bytes,2,opt,name=block,proto3" json:"block,omitempty"`
+	Block         []byte                 `protobuf:"bytes,2,opt,name=block,proto3" json:"block,omitempty"`    // at most 256 KiB of its encoding
+	Offset        uint64                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"` // where in the encoding those start
+	Size          uint64                 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`     // of the whole encoding; 0 if only the header was asked for
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -442,18 +446,183 @@ func (x *GetBlockResponse) GetBlock() []byte {
 	return nil
 }
 
+func (x *GetBlockResponse) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *GetBlockResponse) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+// PartialBlock is the start of a block, which the caller has already. If the block
+// at that height is now another, or is no longer than that, the node sends it from its start.
+type PartialBlock struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hash          string                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	Offset        uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"` // how many bytes the caller has
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartialBlock) Reset() {
+	*x = PartialBlock{}
+	mi := &file_kestrel_v1_base_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartialBlock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartialBlock) ProtoMessage() {}
+
+func (x *PartialBlock) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_base_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartialBlock.ProtoReflect.Descriptor instead.
+func (*PartialBlock) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *PartialBlock) GetHash() string {
+	if x != nil {
+		return x.Hash
+	}
+	return ""
+}
+
+func (x *PartialBlock) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+type StreamBlockRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Resume        *PartialBlock          `protobuf:"bytes,2,opt,name=resume,proto3" json:"resume,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamBlockRequest) Reset() {
+	*x = StreamBlockRequest{}
+	mi := &file_kestrel_v1_base_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamBlockRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamBlockRequest) ProtoMessage() {}
+
+func (x *StreamBlockRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_base_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamBlockRequest.ProtoReflect.Descriptor instead.
+func (*StreamBlockRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *StreamBlockRequest) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *StreamBlockRequest) GetResume() *PartialBlock {
+	if x != nil {
+		return x.Resume
+	}
+	return nil
+}
+
+type StreamBlockResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Piece         *GetBlockResponse      `protobuf:"bytes,1,opt,name=piece,proto3" json:"piece,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamBlockResponse) Reset() {
+	*x = StreamBlockResponse{}
+	mi := &file_kestrel_v1_base_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamBlockResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamBlockResponse) ProtoMessage() {}
+
+func (x *StreamBlockResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_base_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamBlockResponse.ProtoReflect.Descriptor instead.
+func (*StreamBlockResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *StreamBlockResponse) GetPiece() *GetBlockResponse {
+	if x != nil {
+		return x.Piece
+	}
+	return nil
+}
+
 type GetQueueRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FromHeight    uint64                 `protobuf:"varint,1,opt,name=from_height,json=fromHeight,proto3" json:"from_height,omitempty"`
 	ToHeight      uint64                 `protobuf:"varint,2,opt,name=to_height,json=toHeight,proto3" json:"to_height,omitempty"` // included
 	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`                       // stop after the block that brings the count to this
+	Resume        *QueueCut              `protobuf:"bytes,4,opt,name=resume,proto3" json:"resume,omitempty"`                      // from the last answer, whose to_height is just below this from_height
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetQueueRequest) Reset() {
 	*x = GetQueueRequest{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[8]
+	mi := &file_kestrel_v1_base_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +634,7 @@ func (x *GetQueueRequest) String() string {
 func (*GetQueueRequest) ProtoMessage() {}
 
 func (x *GetQueueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[8]
+	mi := &file_kestrel_v1_base_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +647,7 @@ func (x *GetQueueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetQueueRequest.ProtoReflect.Descriptor instead.
 func (*GetQueueRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{8}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetQueueRequest) GetFromHeight() uint64 {
@@ -502,17 +671,25 @@ func (x *GetQueueRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *GetQueueRequest) GetResume() *QueueCut {
+	if x != nil {
+		return x.Resume
+	}
+	return nil
+}
+
 type GetQueueResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Entries       []byte                 `protobuf:"bytes,1,opt,name=entries,proto3" json:"entries,omitempty"`
+	Entries       []byte                 `protobuf:"bytes,1,opt,name=entries,proto3" json:"entries,omitempty"`                    // at most 1,600
 	ToHeight      uint64                 `protobuf:"varint,2,opt,name=to_height,json=toHeight,proto3" json:"to_height,omitempty"` // the last block that `entries` covers, in full
+	Cut           *QueueCut              `protobuf:"bytes,3,opt,name=cut,proto3" json:"cut,omitempty"`                            // present if the answer filled up in the block after to_height
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetQueueResponse) Reset() {
 	*x = GetQueueResponse{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[9]
+	mi := &file_kestrel_v1_base_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -524,7 +701,7 @@ func (x *GetQueueResponse) String() string {
 func (*GetQueueResponse) ProtoMessage() {}
 
 func (x *GetQueueResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[9]
+	mi := &file_kestrel_v1_base_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -537,7 +714,7 @@ func (x *GetQueueResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetQueueResponse.ProtoReflect.Descriptor instead.
 func (*GetQueueResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{9}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetQueueResponse) GetEntries() []byte {
@@ -554,6 +731,67 @@ func (x *GetQueueResponse) GetToHeight() uint64 {
 	return 0
 }
 
+func (x *GetQueueResponse) GetCut() *QueueCut {
+	if x != nil {
+		return x.Cut
+	}
+	return nil
+}
+
+// QueueCut is a place inside a block's entries. Resuming there is `not_found` once a
+// reorg has taken the block, and the entries that came before are then void too.
+type QueueCut struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BlockHash     string                 `protobuf:"bytes,1,opt,name=block_hash,json=blockHash,proto3" json:"block_hash,omitempty"`
+	NextIndex     uint64                 `protobuf:"varint,2,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"` // in the queue, of the first entry that was not sent
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QueueCut) Reset() {
+	*x = QueueCut{}
+	mi := &file_kestrel_v1_base_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QueueCut) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QueueCut) ProtoMessage() {}
+
+func (x *QueueCut) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_base_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QueueCut.ProtoReflect.Descriptor instead.
+func (*QueueCut) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *QueueCut) GetBlockHash() string {
+	if x != nil {
+		return x.BlockHash
+	}
+	return ""
+}
+
+func (x *QueueCut) GetNextIndex() uint64 {
+	if x != nil {
+		return x.NextIndex
+	}
+	return 0
+}
+
 type SubscribeQueueRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FromHeight    uint64                 `protobuf:"varint,1,opt,name=from_height,json=fromHeight,proto3" json:"from_height,omitempty"`
@@ -564,7 +802,7 @@ type SubscribeQueueRequest struct {
 
 func (x *SubscribeQueueRequest) Reset() {
 	*x = SubscribeQueueRequest{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[10]
+	mi := &file_kestrel_v1_base_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +814,7 @@ func (x *SubscribeQueueRequest) String() string {
 func (*SubscribeQueueRequest) ProtoMessage() {}
 
 func (x *SubscribeQueueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[10]
+	mi := &file_kestrel_v1_base_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +827,7 @@ func (x *SubscribeQueueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeQueueRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeQueueRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{10}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SubscribeQueueRequest) GetFromHeight() uint64 {
@@ -608,7 +846,7 @@ func (x *SubscribeQueueRequest) GetFromIndex() uint64 {
 
 type SubscribeQueueResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Entries       []byte                 `protobuf:"bytes,1,opt,name=entries,proto3" json:"entries,omitempty"`                                   // as in GetQueueResponse; at most 8,192, so a block may take several pages
+	Entries       []byte                 `protobuf:"bytes,1,opt,name=entries,proto3" json:"entries,omitempty"`                                   // as in GetQueueResponse; at most 1,600, so a block may take several pages
 	FirstIndex    uint64                 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`          // in the queue, of the first of them
 	ThroughHeight uint64                 `protobuf:"varint,3,opt,name=through_height,json=throughHeight,proto3" json:"through_height,omitempty"` // the last block whose entries have all been sent or left out
 	unknownFields protoimpl.UnknownFields
@@ -617,7 +855,7 @@ type SubscribeQueueResponse struct {
 
 func (x *SubscribeQueueResponse) Reset() {
 	*x = SubscribeQueueResponse{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[11]
+	mi := &file_kestrel_v1_base_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -629,7 +867,7 @@ func (x *SubscribeQueueResponse) String() string {
 func (*SubscribeQueueResponse) ProtoMessage() {}
 
 func (x *SubscribeQueueResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[11]
+	mi := &file_kestrel_v1_base_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -642,7 +880,7 @@ func (x *SubscribeQueueResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeQueueResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeQueueResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{11}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SubscribeQueueResponse) GetEntries() []byte {
@@ -675,7 +913,7 @@ type GetBaseAccountsRequest struct {
 
 func (x *GetBaseAccountsRequest) Reset() {
 	*x = GetBaseAccountsRequest{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[12]
+	mi := &file_kestrel_v1_base_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +925,7 @@ func (x *GetBaseAccountsRequest) String() string {
 func (*GetBaseAccountsRequest) ProtoMessage() {}
 
 func (x *GetBaseAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[12]
+	mi := &file_kestrel_v1_base_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +938,7 @@ func (x *GetBaseAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBaseAccountsRequest.ProtoReflect.Descriptor instead.
 func (*GetBaseAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{12}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetBaseAccountsRequest) GetKeys() []string {
@@ -720,7 +958,7 @@ type GetBaseAccountsResponse struct {
 
 func (x *GetBaseAccountsResponse) Reset() {
 	*x = GetBaseAccountsResponse{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[13]
+	mi := &file_kestrel_v1_base_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +970,7 @@ func (x *GetBaseAccountsResponse) String() string {
 func (*GetBaseAccountsResponse) ProtoMessage() {}
 
 func (x *GetBaseAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[13]
+	mi := &file_kestrel_v1_base_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +983,7 @@ func (x *GetBaseAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBaseAccountsResponse.ProtoReflect.Descriptor instead.
 func (*GetBaseAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{13}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetBaseAccountsResponse) GetHeight() uint64 {
@@ -773,7 +1011,7 @@ type BaseAccount struct {
 
 func (x *BaseAccount) Reset() {
 	*x = BaseAccount{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[14]
+	mi := &file_kestrel_v1_base_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +1023,7 @@ func (x *BaseAccount) String() string {
 func (*BaseAccount) ProtoMessage() {}
 
 func (x *BaseAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[14]
+	mi := &file_kestrel_v1_base_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +1036,7 @@ func (x *BaseAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BaseAccount.ProtoReflect.Descriptor instead.
 func (*BaseAccount) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{14}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BaseAccount) GetBalance() uint64 {
@@ -831,7 +1069,7 @@ type FindRequestRequest struct {
 
 func (x *FindRequestRequest) Reset() {
 	*x = FindRequestRequest{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[15]
+	mi := &file_kestrel_v1_base_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +1081,7 @@ func (x *FindRequestRequest) String() string {
 func (*FindRequestRequest) ProtoMessage() {}
 
 func (x *FindRequestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[15]
+	mi := &file_kestrel_v1_base_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +1094,7 @@ func (x *FindRequestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindRequestRequest.ProtoReflect.Descriptor instead.
 func (*FindRequestRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{15}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FindRequestRequest) GetId() string {
@@ -876,7 +1114,7 @@ type FindRequestResponse struct {
 
 func (x *FindRequestResponse) Reset() {
 	*x = FindRequestResponse{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[16]
+	mi := &file_kestrel_v1_base_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +1126,7 @@ func (x *FindRequestResponse) String() string {
 func (*FindRequestResponse) ProtoMessage() {}
 
 func (x *FindRequestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[16]
+	mi := &file_kestrel_v1_base_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +1139,7 @@ func (x *FindRequestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindRequestResponse.ProtoReflect.Descriptor instead.
 func (*FindRequestResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{16}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FindRequestResponse) GetHeight() uint64 {
@@ -927,7 +1165,7 @@ type GetPayoutsRequest struct {
 
 func (x *GetPayoutsRequest) Reset() {
 	*x = GetPayoutsRequest{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[17]
+	mi := &file_kestrel_v1_base_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1177,7 @@ func (x *GetPayoutsRequest) String() string {
 func (*GetPayoutsRequest) ProtoMessage() {}
 
 func (x *GetPayoutsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[17]
+	mi := &file_kestrel_v1_base_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1190,7 @@ func (x *GetPayoutsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPayoutsRequest.ProtoReflect.Descriptor instead.
 func (*GetPayoutsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{17}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetPayoutsRequest) GetBurnIndexes() []uint64 {
@@ -971,7 +1209,7 @@ type GetPayoutsResponse struct {
 
 func (x *GetPayoutsResponse) Reset() {
 	*x = GetPayoutsResponse{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[18]
+	mi := &file_kestrel_v1_base_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1221,7 @@ func (x *GetPayoutsResponse) String() string {
 func (*GetPayoutsResponse) ProtoMessage() {}
 
 func (x *GetPayoutsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[18]
+	mi := &file_kestrel_v1_base_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1234,7 @@ func (x *GetPayoutsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPayoutsResponse.ProtoReflect.Descriptor instead.
 func (*GetPayoutsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{18}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetPayoutsResponse) GetHeights() []uint64 {
@@ -1015,7 +1253,7 @@ type GetExitRequest struct {
 
 func (x *GetExitRequest) Reset() {
 	*x = GetExitRequest{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[19]
+	mi := &file_kestrel_v1_base_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1027,7 +1265,7 @@ func (x *GetExitRequest) String() string {
 func (*GetExitRequest) ProtoMessage() {}
 
 func (x *GetExitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[19]
+	mi := &file_kestrel_v1_base_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1040,7 +1278,7 @@ func (x *GetExitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetExitRequest.ProtoReflect.Descriptor instead.
 func (*GetExitRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{19}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetExitRequest) GetKey() string {
@@ -1065,7 +1303,7 @@ type GetExitResponse struct {
 
 func (x *GetExitResponse) Reset() {
 	*x = GetExitResponse{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[20]
+	mi := &file_kestrel_v1_base_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1315,7 @@ func (x *GetExitResponse) String() string {
 func (*GetExitResponse) ProtoMessage() {}
 
 func (x *GetExitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[20]
+	mi := &file_kestrel_v1_base_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1328,7 @@ func (x *GetExitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetExitResponse.ProtoReflect.Descriptor instead.
 func (*GetExitResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{20}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetExitResponse) GetTip() *Header {
@@ -1154,7 +1392,7 @@ type FinalBurn struct {
 
 func (x *FinalBurn) Reset() {
 	*x = FinalBurn{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[21]
+	mi := &file_kestrel_v1_base_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1404,7 @@ func (x *FinalBurn) String() string {
 func (*FinalBurn) ProtoMessage() {}
 
 func (x *FinalBurn) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[21]
+	mi := &file_kestrel_v1_base_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1417,7 @@ func (x *FinalBurn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalBurn.ProtoReflect.Descriptor instead.
 func (*FinalBurn) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{21}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FinalBurn) GetClaim() []byte {
@@ -1205,7 +1443,7 @@ type GetRollupAccountRequest struct {
 
 func (x *GetRollupAccountRequest) Reset() {
 	*x = GetRollupAccountRequest{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[22]
+	mi := &file_kestrel_v1_base_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1217,7 +1455,7 @@ func (x *GetRollupAccountRequest) String() string {
 func (*GetRollupAccountRequest) ProtoMessage() {}
 
 func (x *GetRollupAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[22]
+	mi := &file_kestrel_v1_base_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1230,7 +1468,7 @@ func (x *GetRollupAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRollupAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetRollupAccountRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{22}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetRollupAccountRequest) GetKey() string {
@@ -1257,7 +1495,7 @@ type GetRollupAccountResponse struct {
 
 func (x *GetRollupAccountResponse) Reset() {
 	*x = GetRollupAccountResponse{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[23]
+	mi := &file_kestrel_v1_base_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1507,7 @@ func (x *GetRollupAccountResponse) String() string {
 func (*GetRollupAccountResponse) ProtoMessage() {}
 
 func (x *GetRollupAccountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[23]
+	mi := &file_kestrel_v1_base_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1520,7 @@ func (x *GetRollupAccountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRollupAccountResponse.ProtoReflect.Descriptor instead.
 func (*GetRollupAccountResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{23}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetRollupAccountResponse) GetHeight() uint64 {
@@ -1338,14 +1576,14 @@ type GetBurnsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Recipient     string                 `protobuf:"bytes,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
 	FromIndex     uint64                 `protobuf:"varint,2,opt,name=from_index,json=fromIndex,proto3" json:"from_index,omitempty"` // the first burn to look at
-	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`                          // 0 for 64; at most 1,024
+	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`                          // 0 for 64; at most 256
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetBurnsRequest) Reset() {
 	*x = GetBurnsRequest{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[24]
+	mi := &file_kestrel_v1_base_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1595,7 @@ func (x *GetBurnsRequest) String() string {
 func (*GetBurnsRequest) ProtoMessage() {}
 
 func (x *GetBurnsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[24]
+	mi := &file_kestrel_v1_base_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1608,7 @@ func (x *GetBurnsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBurnsRequest.ProtoReflect.Descriptor instead.
 func (*GetBurnsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{24}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetBurnsRequest) GetRecipient() string {
@@ -1405,7 +1643,7 @@ type GetBurnsResponse struct {
 
 func (x *GetBurnsResponse) Reset() {
 	*x = GetBurnsResponse{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[25]
+	mi := &file_kestrel_v1_base_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1655,7 @@ func (x *GetBurnsResponse) String() string {
 func (*GetBurnsResponse) ProtoMessage() {}
 
 func (x *GetBurnsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[25]
+	mi := &file_kestrel_v1_base_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1668,7 @@ func (x *GetBurnsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBurnsResponse.ProtoReflect.Descriptor instead.
 func (*GetBurnsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{25}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetBurnsResponse) GetTip() *Header {
@@ -1457,14 +1695,14 @@ func (x *GetBurnsResponse) GetNextIndex() uint64 {
 type GetBurnLogRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FromIndex     uint64                 `protobuf:"varint,1,opt,name=from_index,json=fromIndex,proto3" json:"from_index,omitempty"`
-	Limit         uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"` // 0 for the most, which is 16,384
+	Limit         uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"` // 0 for the most, which is 3,072
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetBurnLogRequest) Reset() {
 	*x = GetBurnLogRequest{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[26]
+	mi := &file_kestrel_v1_base_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1476,7 +1714,7 @@ func (x *GetBurnLogRequest) String() string {
 func (*GetBurnLogRequest) ProtoMessage() {}
 
 func (x *GetBurnLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[26]
+	mi := &file_kestrel_v1_base_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1489,7 +1727,7 @@ func (x *GetBurnLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBurnLogRequest.ProtoReflect.Descriptor instead.
 func (*GetBurnLogRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{26}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetBurnLogRequest) GetFromIndex() uint64 {
@@ -1515,7 +1753,7 @@ type GetBurnLogResponse struct {
 
 func (x *GetBurnLogResponse) Reset() {
 	*x = GetBurnLogResponse{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[27]
+	mi := &file_kestrel_v1_base_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1527,7 +1765,7 @@ func (x *GetBurnLogResponse) String() string {
 func (*GetBurnLogResponse) ProtoMessage() {}
 
 func (x *GetBurnLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[27]
+	mi := &file_kestrel_v1_base_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1540,7 +1778,7 @@ func (x *GetBurnLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBurnLogResponse.ProtoReflect.Descriptor instead.
 func (*GetBurnLogResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{27}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetBurnLogResponse) GetBurns() []byte {
@@ -1564,7 +1802,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[28]
+	mi := &file_kestrel_v1_base_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1576,7 +1814,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[28]
+	mi := &file_kestrel_v1_base_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1589,7 +1827,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{28}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SubmitRequest) GetTransactions() [][]byte {
@@ -1629,7 +1867,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[29]
+	mi := &file_kestrel_v1_base_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1641,7 +1879,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[29]
+	mi := &file_kestrel_v1_base_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,7 +1892,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{29}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SubmitResponse) GetResults() []*SubmitResult {
@@ -1676,7 +1914,7 @@ type SubmitResult struct {
 
 func (x *SubmitResult) Reset() {
 	*x = SubmitResult{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[30]
+	mi := &file_kestrel_v1_base_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1688,7 +1926,7 @@ func (x *SubmitResult) String() string {
 func (*SubmitResult) ProtoMessage() {}
 
 func (x *SubmitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[30]
+	mi := &file_kestrel_v1_base_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1701,7 +1939,7 @@ func (x *SubmitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResult.ProtoReflect.Descriptor instead.
 func (*SubmitResult) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{30}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SubmitResult) GetId() string {
@@ -1739,15 +1977,16 @@ type SubscribeRequest struct {
 	// The hashes of the blocks that the caller has below next_height, newest
 	// first. 41 are enough to find the fork after any series of reorgs. If fewer
 	// are given and all are gone, the reorg is reported as deep as it could be.
-	Known         []string `protobuf:"bytes,2,rep,name=known,proto3" json:"known,omitempty"`
-	HeadersOnly   bool     `protobuf:"varint,3,opt,name=headers_only,json=headersOnly,proto3" json:"headers_only,omitempty"`
+	Known         []string      `protobuf:"bytes,2,rep,name=known,proto3" json:"known,omitempty"`
+	HeadersOnly   bool          `protobuf:"varint,3,opt,name=headers_only,json=headersOnly,proto3" json:"headers_only,omitempty"`
+	Resume        *PartialBlock `protobuf:"bytes,4,opt,name=resume,proto3" json:"resume,omitempty"` // of the first block wanted
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[31]
+	mi := &file_kestrel_v1_base_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +1998,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[31]
+	mi := &file_kestrel_v1_base_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +2011,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{31}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SubscribeRequest) GetNextHeight() uint64 {
@@ -1796,6 +2035,13 @@ func (x *SubscribeRequest) GetHeadersOnly() bool {
 	return false
 }
 
+func (x *SubscribeRequest) GetResume() *PartialBlock {
+	if x != nil {
+		return x.Resume
+	}
+	return nil
+}
+
 type SubscribeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A message with neither is a heartbeat: the node has just made sure that the
@@ -1813,7 +2059,7 @@ type SubscribeResponse struct {
 
 func (x *SubscribeResponse) Reset() {
 	*x = SubscribeResponse{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[32]
+	mi := &file_kestrel_v1_base_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1825,7 +2071,7 @@ func (x *SubscribeResponse) String() string {
 func (*SubscribeResponse) ProtoMessage() {}
 
 func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[32]
+	mi := &file_kestrel_v1_base_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1838,7 +2084,7 @@ func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{32}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SubscribeResponse) GetEvent() isSubscribeResponse_Event {
@@ -1878,7 +2124,7 @@ type isSubscribeResponse_Event interface {
 }
 
 type SubscribeResponse_Block struct {
-	Block *GetBlockResponse `protobuf:"bytes,1,opt,name=block,proto3,oneof"`
+	Block *GetBlockResponse `protobuf:"bytes,1,opt,name=block,proto3,oneof"` // a large block takes several messages
 }
 
 type SubscribeResponse_ReorgTo struct {
@@ -1906,7 +2152,7 @@ type ReorgRequest struct {
 
 func (x *ReorgRequest) Reset() {
 	*x = ReorgRequest{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[33]
+	mi := &file_kestrel_v1_base_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1918,7 +2164,7 @@ func (x *ReorgRequest) String() string {
 func (*ReorgRequest) ProtoMessage() {}
 
 func (x *ReorgRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[33]
+	mi := &file_kestrel_v1_base_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1931,7 +2177,7 @@ func (x *ReorgRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReorgRequest.ProtoReflect.Descriptor instead.
 func (*ReorgRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{33}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ReorgRequest) GetDepth() uint64 {
@@ -1996,7 +2242,7 @@ type ReorgResponse struct {
 
 func (x *ReorgResponse) Reset() {
 	*x = ReorgResponse{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[34]
+	mi := &file_kestrel_v1_base_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2008,7 +2254,7 @@ func (x *ReorgResponse) String() string {
 func (*ReorgResponse) ProtoMessage() {}
 
 func (x *ReorgResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[34]
+	mi := &file_kestrel_v1_base_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2021,7 +2267,7 @@ func (x *ReorgResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReorgResponse.ProtoReflect.Descriptor instead.
 func (*ReorgResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{34}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ReorgResponse) GetOldTip() *Header {
@@ -2070,7 +2316,7 @@ type HurryRequest struct {
 
 func (x *HurryRequest) Reset() {
 	*x = HurryRequest{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[35]
+	mi := &file_kestrel_v1_base_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2082,7 +2328,7 @@ func (x *HurryRequest) String() string {
 func (*HurryRequest) ProtoMessage() {}
 
 func (x *HurryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[35]
+	mi := &file_kestrel_v1_base_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2095,7 +2341,7 @@ func (x *HurryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HurryRequest.ProtoReflect.Descriptor instead.
 func (*HurryRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{35}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *HurryRequest) GetHeight() uint64 {
@@ -2114,7 +2360,7 @@ type HurryResponse struct {
 
 func (x *HurryResponse) Reset() {
 	*x = HurryResponse{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[36]
+	mi := &file_kestrel_v1_base_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2126,7 +2372,7 @@ func (x *HurryResponse) String() string {
 func (*HurryResponse) ProtoMessage() {}
 
 func (x *HurryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[36]
+	mi := &file_kestrel_v1_base_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2139,7 +2385,7 @@ func (x *HurryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HurryResponse.ProtoReflect.Descriptor instead.
 func (*HurryResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{36}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *HurryResponse) GetTipHeight() uint64 {
@@ -2170,18 +2416,35 @@ const file_kestrel_v1_base_proto_rawDesc = "" +
 	"\x0fGetBlockRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1f\n" +
 	"\vheader_only\x18\x02 \x01(\bR\n" +
-	"headerOnly\"T\n" +
+	"headerOnly\"\x80\x01\n" +
 	"\x10GetBlockResponse\x12*\n" +
 	"\x06header\x18\x01 \x01(\v2\x12.kestrel.v1.HeaderR\x06header\x12\x14\n" +
-	"\x05block\x18\x02 \x01(\fR\x05block\"e\n" +
+	"\x05block\x18\x02 \x01(\fR\x05block\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x12\n" +
+	"\x04size\x18\x04 \x01(\x04R\x04size\":\n" +
+	"\fPartialBlock\x12\x12\n" +
+	"\x04hash\x18\x01 \x01(\tR\x04hash\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\"^\n" +
+	"\x12StreamBlockRequest\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x120\n" +
+	"\x06resume\x18\x02 \x01(\v2\x18.kestrel.v1.PartialBlockR\x06resume\"I\n" +
+	"\x13StreamBlockResponse\x122\n" +
+	"\x05piece\x18\x01 \x01(\v2\x1c.kestrel.v1.GetBlockResponseR\x05piece\"\x93\x01\n" +
 	"\x0fGetQueueRequest\x12\x1f\n" +
 	"\vfrom_height\x18\x01 \x01(\x04R\n" +
 	"fromHeight\x12\x1b\n" +
 	"\tto_height\x18\x02 \x01(\x04R\btoHeight\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"I\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12,\n" +
+	"\x06resume\x18\x04 \x01(\v2\x14.kestrel.v1.QueueCutR\x06resume\"q\n" +
 	"\x10GetQueueResponse\x12\x18\n" +
 	"\aentries\x18\x01 \x01(\fR\aentries\x12\x1b\n" +
-	"\tto_height\x18\x02 \x01(\x04R\btoHeight\"W\n" +
+	"\tto_height\x18\x02 \x01(\x04R\btoHeight\x12&\n" +
+	"\x03cut\x18\x03 \x01(\v2\x14.kestrel.v1.QueueCutR\x03cut\"H\n" +
+	"\bQueueCut\x12\x1d\n" +
+	"\n" +
+	"block_hash\x18\x01 \x01(\tR\tblockHash\x12\x1d\n" +
+	"\n" +
+	"next_index\x18\x02 \x01(\x04R\tnextIndex\"W\n" +
 	"\x15SubscribeQueueRequest\x12\x1f\n" +
 	"\vfrom_height\x18\x01 \x01(\x04R\n" +
 	"fromHeight\x12\x1d\n" +
@@ -2268,12 +2531,13 @@ const file_kestrel_v1_base_proto_rawDesc = "" +
 	"\afailure\x18\x02 \x01(\v2\x13.kestrel.v1.FailureR\afailure\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x1f\n" +
 	"\vqueue_index\x18\x04 \x01(\x04R\n" +
-	"queueIndex\"\x81\x01\n" +
+	"queueIndex\"\xb3\x01\n" +
 	"\x10SubscribeRequest\x12$\n" +
 	"\vnext_height\x18\x01 \x01(\x04H\x00R\n" +
 	"nextHeight\x88\x01\x01\x12\x14\n" +
 	"\x05known\x18\x02 \x03(\tR\x05known\x12!\n" +
-	"\fheaders_only\x18\x03 \x01(\bR\vheadersOnlyB\x0e\n" +
+	"\fheaders_only\x18\x03 \x01(\bR\vheadersOnly\x120\n" +
+	"\x06resume\x18\x04 \x01(\v2\x18.kestrel.v1.PartialBlockR\x06resumeB\x0e\n" +
 	"\f_next_height\"\x8e\x01\n" +
 	"\x11SubscribeResponse\x124\n" +
 	"\x05block\x18\x01 \x01(\v2\x1c.kestrel.v1.GetBlockResponseH\x00R\x05block\x12\x1b\n" +
@@ -2304,14 +2568,14 @@ const file_kestrel_v1_base_proto_rawDesc = "" +
 	"\x13ORPHANS_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eORPHANS_REMINE\x10\x01\x12\x13\n" +
 	"\x0fORPHANS_SHUFFLE\x10\x02\x12\x10\n" +
-	"\fORPHANS_DROP\x10\x032\xcf\n" +
-	"\n" +
+	"\fORPHANS_DROP\x10\x032\xa1\v\n" +
 	"\vBaseService\x12J\n" +
 	"\bGetChain\x12\x1b.kestrel.v1.GetChainRequest\x1a\x1c.kestrel.v1.GetChainResponse\"\x03\x90\x02\x01\x12M\n" +
 	"\n" +
 	"GetGenesis\x12\x1d.kestrel.v1.GetGenesisRequest\x1a\x1e.kestrel.v1.GetGenesisResponse0\x01\x12V\n" +
 	"\rGetCheckpoint\x12 .kestrel.v1.GetCheckpointRequest\x1a!.kestrel.v1.GetCheckpointResponse0\x01\x12J\n" +
-	"\bGetBlock\x12\x1b.kestrel.v1.GetBlockRequest\x1a\x1c.kestrel.v1.GetBlockResponse\"\x03\x90\x02\x01\x12J\n" +
+	"\bGetBlock\x12\x1b.kestrel.v1.GetBlockRequest\x1a\x1c.kestrel.v1.GetBlockResponse\"\x03\x90\x02\x01\x12P\n" +
+	"\vStreamBlock\x12\x1e.kestrel.v1.StreamBlockRequest\x1a\x1f.kestrel.v1.StreamBlockResponse0\x01\x12J\n" +
 	"\bGetQueue\x12\x1b.kestrel.v1.GetQueueRequest\x1a\x1c.kestrel.v1.GetQueueResponse\"\x03\x90\x02\x01\x12Y\n" +
 	"\x0eSubscribeQueue\x12!.kestrel.v1.SubscribeQueueRequest\x1a\".kestrel.v1.SubscribeQueueResponse0\x01\x12_\n" +
 	"\x0fGetBaseAccounts\x12\".kestrel.v1.GetBaseAccountsRequest\x1a#.kestrel.v1.GetBaseAccountsResponse\"\x03\x90\x02\x01\x12S\n" +
@@ -2341,7 +2605,7 @@ func file_kestrel_v1_base_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_base_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_kestrel_v1_base_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_kestrel_v1_base_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_kestrel_v1_base_proto_goTypes = []any{
 	(Orphans)(0),                     // 0: kestrel.v1.Orphans
 	(*GetChainRequest)(nil),          // 1: kestrel.v1.GetChainRequest
@@ -2352,94 +2616,105 @@ var file_kestrel_v1_base_proto_goTypes = []any{
 	(*GetCheckpointResponse)(nil),    // 6: kestrel.v1.GetCheckpointResponse
 	(*GetBlockRequest)(nil),          // 7: kestrel.v1.GetBlockRequest
 	(*GetBlockResponse)(nil),         // 8: kestrel.v1.GetBlockResponse
-	(*GetQueueRequest)(nil),          // 9: kestrel.v1.GetQueueRequest
-	(*GetQueueResponse)(nil),         // 10: kestrel.v1.GetQueueResponse
-	(*SubscribeQueueRequest)(nil),    // 11: kestrel.v1.SubscribeQueueRequest
-	(*SubscribeQueueResponse)(nil),   // 12: kestrel.v1.SubscribeQueueResponse
-	(*GetBaseAccountsRequest)(nil),   // 13: kestrel.v1.GetBaseAccountsRequest
-	(*GetBaseAccountsResponse)(nil),  // 14: kestrel.v1.GetBaseAccountsResponse
-	(*BaseAccount)(nil),              // 15: kestrel.v1.BaseAccount
-	(*FindRequestRequest)(nil),       // 16: kestrel.v1.FindRequestRequest
-	(*FindRequestResponse)(nil),      // 17: kestrel.v1.FindRequestResponse
-	(*GetPayoutsRequest)(nil),        // 18: kestrel.v1.GetPayoutsRequest
-	(*GetPayoutsResponse)(nil),       // 19: kestrel.v1.GetPayoutsResponse
-	(*GetExitRequest)(nil),           // 20: kestrel.v1.GetExitRequest
-	(*GetExitResponse)(nil),          // 21: kestrel.v1.GetExitResponse
-	(*FinalBurn)(nil),                // 22: kestrel.v1.FinalBurn
-	(*GetRollupAccountRequest)(nil),  // 23: kestrel.v1.GetRollupAccountRequest
-	(*GetRollupAccountResponse)(nil), // 24: kestrel.v1.GetRollupAccountResponse
-	(*GetBurnsRequest)(nil),          // 25: kestrel.v1.GetBurnsRequest
-	(*GetBurnsResponse)(nil),         // 26: kestrel.v1.GetBurnsResponse
-	(*GetBurnLogRequest)(nil),        // 27: kestrel.v1.GetBurnLogRequest
-	(*GetBurnLogResponse)(nil),       // 28: kestrel.v1.GetBurnLogResponse
-	(*SubmitRequest)(nil),            // 29: kestrel.v1.SubmitRequest
-	(*SubmitResponse)(nil),           // 30: kestrel.v1.SubmitResponse
-	(*SubmitResult)(nil),             // 31: kestrel.v1.SubmitResult
-	(*SubscribeRequest)(nil),         // 32: kestrel.v1.SubscribeRequest
-	(*SubscribeResponse)(nil),        // 33: kestrel.v1.SubscribeResponse
-	(*ReorgRequest)(nil),             // 34: kestrel.v1.ReorgRequest
-	(*ReorgResponse)(nil),            // 35: kestrel.v1.ReorgResponse
-	(*HurryRequest)(nil),             // 36: kestrel.v1.HurryRequest
-	(*HurryResponse)(nil),            // 37: kestrel.v1.HurryResponse
-	(*Header)(nil),                   // 38: kestrel.v1.Header
-	(*Proof)(nil),                    // 39: kestrel.v1.Proof
-	(*Failure)(nil),                  // 40: kestrel.v1.Failure
+	(*PartialBlock)(nil),             // 9: kestrel.v1.PartialBlock
+	(*StreamBlockRequest)(nil),       // 10: kestrel.v1.StreamBlockRequest
+	(*StreamBlockResponse)(nil),      // 11: kestrel.v1.StreamBlockResponse
+	(*GetQueueRequest)(nil),          // 12: kestrel.v1.GetQueueRequest
+	(*GetQueueResponse)(nil),         // 13: kestrel.v1.GetQueueResponse
+	(*QueueCut)(nil),                 // 14: kestrel.v1.QueueCut
+	(*SubscribeQueueRequest)(nil),    // 15: kestrel.v1.SubscribeQueueRequest
+	(*SubscribeQueueResponse)(nil),   // 16: kestrel.v1.SubscribeQueueResponse
+	(*GetBaseAccountsRequest)(nil),   // 17: kestrel.v1.GetBaseAccountsRequest
+	(*GetBaseAccountsResponse)(nil),  // 18: kestrel.v1.GetBaseAccountsResponse
+	(*BaseAccount)(nil),              // 19: kestrel.v1.BaseAccount
+	(*FindRequestRequest)(nil),       // 20: kestrel.v1.FindRequestRequest
+	(*FindRequestResponse)(nil),      // 21: kestrel.v1.FindRequestResponse
+	(*GetPayoutsRequest)(nil),        // 22: kestrel.v1.GetPayoutsRequest
+	(*GetPayoutsResponse)(nil),       // 23: kestrel.v1.GetPayoutsResponse
+	(*GetExitRequest)(nil),           // 24: kestrel.v1.GetExitRequest
+	(*GetExitResponse)(nil),          // 25: kestrel.v1.GetExitResponse
+	(*FinalBurn)(nil),                // 26: kestrel.v1.FinalBurn
+	(*GetRollupAccountRequest)(nil),  // 27: kestrel.v1.GetRollupAccountRequest
+	(*GetRollupAccountResponse)(nil), // 28: kestrel.v1.GetRollupAccountResponse
+	(*GetBurnsRequest)(nil),          // 29: kestrel.v1.GetBurnsRequest
+	(*GetBurnsResponse)(nil),         // 30: kestrel.v1.GetBurnsResponse
+	(*GetBurnLogRequest)(nil),        // 31: kestrel.v1.GetBurnLogRequest
+	(*GetBurnLogResponse)(nil),       // 32: kestrel.v1.GetBurnLogResponse
+	(*SubmitRequest)(nil),            // 33: kestrel.v1.SubmitRequest
+	(*SubmitResponse)(nil),           // 34: kestrel.v1.SubmitResponse
+	(*SubmitResult)(nil),             // 35: kestrel.v1.SubmitResult
+	(*SubscribeRequest)(nil),         // 36: kestrel.v1.SubscribeRequest
+	(*SubscribeResponse)(nil),        // 37: kestrel.v1.SubscribeResponse
+	(*ReorgRequest)(nil),             // 38: kestrel.v1.ReorgRequest
+	(*ReorgResponse)(nil),            // 39: kestrel.v1.ReorgResponse
+	(*HurryRequest)(nil),             // 40: kestrel.v1.HurryRequest
+	(*HurryResponse)(nil),            // 41: kestrel.v1.HurryResponse
+	(*Header)(nil),                   // 42: kestrel.v1.Header
+	(*Proof)(nil),                    // 43: kestrel.v1.Proof
+	(*Failure)(nil),                  // 44: kestrel.v1.Failure
 }
 var file_kestrel_v1_base_proto_depIdxs = []int32{
-	38, // 0: kestrel.v1.GetChainResponse.tip:type_name -> kestrel.v1.Header
-	38, // 1: kestrel.v1.GetBlockResponse.header:type_name -> kestrel.v1.Header
-	15, // 2: kestrel.v1.GetBaseAccountsResponse.accounts:type_name -> kestrel.v1.BaseAccount
-	38, // 3: kestrel.v1.GetExitResponse.tip:type_name -> kestrel.v1.Header
-	22, // 4: kestrel.v1.GetExitResponse.burns:type_name -> kestrel.v1.FinalBurn
-	39, // 5: kestrel.v1.GetRollupAccountResponse.proof:type_name -> kestrel.v1.Proof
-	38, // 6: kestrel.v1.GetBurnsResponse.tip:type_name -> kestrel.v1.Header
-	22, // 7: kestrel.v1.GetBurnsResponse.burns:type_name -> kestrel.v1.FinalBurn
-	31, // 8: kestrel.v1.SubmitResponse.results:type_name -> kestrel.v1.SubmitResult
-	40, // 9: kestrel.v1.SubmitResult.failure:type_name -> kestrel.v1.Failure
-	8,  // 10: kestrel.v1.SubscribeResponse.block:type_name -> kestrel.v1.GetBlockResponse
-	0,  // 11: kestrel.v1.ReorgRequest.orphans:type_name -> kestrel.v1.Orphans
-	38, // 12: kestrel.v1.ReorgResponse.old_tip:type_name -> kestrel.v1.Header
-	38, // 13: kestrel.v1.ReorgResponse.new_tip:type_name -> kestrel.v1.Header
-	38, // 14: kestrel.v1.ReorgResponse.removed:type_name -> kestrel.v1.Header
-	1,  // 15: kestrel.v1.BaseService.GetChain:input_type -> kestrel.v1.GetChainRequest
-	3,  // 16: kestrel.v1.BaseService.GetGenesis:input_type -> kestrel.v1.GetGenesisRequest
-	5,  // 17: kestrel.v1.BaseService.GetCheckpoint:input_type -> kestrel.v1.GetCheckpointRequest
-	7,  // 18: kestrel.v1.BaseService.GetBlock:input_type -> kestrel.v1.GetBlockRequest
-	9,  // 19: kestrel.v1.BaseService.GetQueue:input_type -> kestrel.v1.GetQueueRequest
-	11, // 20: kestrel.v1.BaseService.SubscribeQueue:input_type -> kestrel.v1.SubscribeQueueRequest
-	13, // 21: kestrel.v1.BaseService.GetBaseAccounts:input_type -> kestrel.v1.GetBaseAccountsRequest
-	16, // 22: kestrel.v1.BaseService.FindRequest:input_type -> kestrel.v1.FindRequestRequest
-	18, // 23: kestrel.v1.BaseService.GetPayouts:input_type -> kestrel.v1.GetPayoutsRequest
-	20, // 24: kestrel.v1.BaseService.GetExit:input_type -> kestrel.v1.GetExitRequest
-	23, // 25: kestrel.v1.BaseService.GetRollupAccount:input_type -> kestrel.v1.GetRollupAccountRequest
-	25, // 26: kestrel.v1.BaseService.GetBurns:input_type -> kestrel.v1.GetBurnsRequest
-	27, // 27: kestrel.v1.BaseService.GetBurnLog:input_type -> kestrel.v1.GetBurnLogRequest
-	29, // 28: kestrel.v1.BaseService.Submit:input_type -> kestrel.v1.SubmitRequest
-	32, // 29: kestrel.v1.BaseService.Subscribe:input_type -> kestrel.v1.SubscribeRequest
-	34, // 30: kestrel.v1.BaseService.Reorg:input_type -> kestrel.v1.ReorgRequest
-	36, // 31: kestrel.v1.BaseService.Hurry:input_type -> kestrel.v1.HurryRequest
-	2,  // 32: kestrel.v1.BaseService.GetChain:output_type -> kestrel.v1.GetChainResponse
-	4,  // 33: kestrel.v1.BaseService.GetGenesis:output_type -> kestrel.v1.GetGenesisResponse
-	6,  // 34: kestrel.v1.BaseService.GetCheckpoint:output_type -> kestrel.v1.GetCheckpointResponse
-	8,  // 35: kestrel.v1.BaseService.GetBlock:output_type -> kestrel.v1.GetBlockResponse
-	10, // 36: kestrel.v1.BaseService.GetQueue:output_type -> kestrel.v1.GetQueueResponse
-	12, // 37: kestrel.v1.BaseService.SubscribeQueue:output_type -> kestrel.v1.SubscribeQueueResponse
-	14, // 38: kestrel.v1.BaseService.GetBaseAccounts:output_type -> kestrel.v1.GetBaseAccountsResponse
-	17, // 39: kestrel.v1.BaseService.FindRequest:output_type -> kestrel.v1.FindRequestResponse
-	19, // 40: kestrel.v1.BaseService.GetPayouts:output_type -> kestrel.v1.GetPayoutsResponse
-	21, // 41: kestrel.v1.BaseService.GetExit:output_type -> kestrel.v1.GetExitResponse
-	24, // 42: kestrel.v1.BaseService.GetRollupAccount:output_type -> kestrel.v1.GetRollupAccountResponse
-	26, // 43: kestrel.v1.BaseService.GetBurns:output_type -> kestrel.v1.GetBurnsResponse
-	28, // 44: kestrel.v1.BaseService.GetBurnLog:output_type -> kestrel.v1.GetBurnLogResponse
-	30, // 45: kestrel.v1.BaseService.Submit:output_type -> kestrel.v1.SubmitResponse
-	33, // 46: kestrel.v1.BaseService.Subscribe:output_type -> kestrel.v1.SubscribeResponse
-	35, // 47: kestrel.v1.BaseService.Reorg:output_type -> kestrel.v1.ReorgResponse
-	37, // 48: kestrel.v1.BaseService.Hurry:output_type -> kestrel.v1.HurryResponse
-	32, // [32:49] is the sub-list for method output_type
-	15, // [15:32] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	42, // 0: kestrel.v1.GetChainResponse.tip:type_name -> kestrel.v1.Header
+	42, // 1: kestrel.v1.GetBlockResponse.header:type_name -> kestrel.v1.Header
+	9,  // 2: kestrel.v1.StreamBlockRequest.resume:type_name -> kestrel.v1.PartialBlock
+	8,  // 3: kestrel.v1.StreamBlockResponse.piece:type_name -> kestrel.v1.GetBlockResponse
+	14, // 4: kestrel.v1.GetQueueRequest.resume:type_name -> kestrel.v1.QueueCut
+	14, // 5: kestrel.v1.GetQueueResponse.cut:type_name -> kestrel.v1.QueueCut
+	19, // 6: kestrel.v1.GetBaseAccountsResponse.accounts:type_name -> kestrel.v1.BaseAccount
+	42, // 7: kestrel.v1.GetExitResponse.tip:type_name -> kestrel.v1.Header
+	26, // 8: kestrel.v1.GetExitResponse.burns:type_name -> kestrel.v1.FinalBurn
+	43, // 9: kestrel.v1.GetRollupAccountResponse.proof:type_name -> kestrel.v1.Proof
+	42, // 10: kestrel.v1.GetBurnsResponse.tip:type_name -> kestrel.v1.Header
+	26, // 11: kestrel.v1.GetBurnsResponse.burns:type_name -> kestrel.v1.FinalBurn
+	35, // 12: kestrel.v1.SubmitResponse.results:type_name -> kestrel.v1.SubmitResult
+	44, // 13: kestrel.v1.SubmitResult.failure:type_name -> kestrel.v1.Failure
+	9,  // 14: kestrel.v1.SubscribeRequest.resume:type_name -> kestrel.v1.PartialBlock
+	8,  // 15: kestrel.v1.SubscribeResponse.block:type_name -> kestrel.v1.GetBlockResponse
+	0,  // 16: kestrel.v1.ReorgRequest.orphans:type_name -> kestrel.v1.Orphans
+	42, // 17: kestrel.v1.ReorgResponse.old_tip:type_name -> kestrel.v1.Header
+	42, // 18: kestrel.v1.ReorgResponse.new_tip:type_name -> kestrel.v1.Header
+	42, // 19: kestrel.v1.ReorgResponse.removed:type_name -> kestrel.v1.Header
+	1,  // 20: kestrel.v1.BaseService.GetChain:input_type -> kestrel.v1.GetChainRequest
+	3,  // 21: kestrel.v1.BaseService.GetGenesis:input_type -> kestrel.v1.GetGenesisRequest
+	5,  // 22: kestrel.v1.BaseService.GetCheckpoint:input_type -> kestrel.v1.GetCheckpointRequest
+	7,  // 23: kestrel.v1.BaseService.GetBlock:input_type -> kestrel.v1.GetBlockRequest
+	10, // 24: kestrel.v1.BaseService.StreamBlock:input_type -> kestrel.v1.StreamBlockRequest
+	12, // 25: kestrel.v1.BaseService.GetQueue:input_type -> kestrel.v1.GetQueueRequest
+	15, // 26: kestrel.v1.BaseService.SubscribeQueue:input_type -> kestrel.v1.SubscribeQueueRequest
+	17, // 27: kestrel.v1.BaseService.GetBaseAccounts:input_type -> kestrel.v1.GetBaseAccountsRequest
+	20, // 28: kestrel.v1.BaseService.FindRequest:input_type -> kestrel.v1.FindRequestRequest
+	22, // 29: kestrel.v1.BaseService.GetPayouts:input_type -> kestrel.v1.GetPayoutsRequest
+	24, // 30: kestrel.v1.BaseService.GetExit:input_type -> kestrel.v1.GetExitRequest
+	27, // 31: kestrel.v1.BaseService.GetRollupAccount:input_type -> kestrel.v1.GetRollupAccountRequest
+	29, // 32: kestrel.v1.BaseService.GetBurns:input_type -> kestrel.v1.GetBurnsRequest
+	31, // 33: kestrel.v1.BaseService.GetBurnLog:input_type -> kestrel.v1.GetBurnLogRequest
+	33, // 34: kestrel.v1.BaseService.Submit:input_type -> kestrel.v1.SubmitRequest
+	36, // 35: kestrel.v1.BaseService.Subscribe:input_type -> kestrel.v1.SubscribeRequest
+	38, // 36: kestrel.v1.BaseService.Reorg:input_type -> kestrel.v1.ReorgRequest
+	40, // 37: kestrel.v1.BaseService.Hurry:input_type -> kestrel.v1.HurryRequest
+	2,  // 38: kestrel.v1.BaseService.GetChain:output_type -> kestrel.v1.GetChainResponse
+	4,  // 39: kestrel.v1.BaseService.GetGenesis:output_type -> kestrel.v1.GetGenesisResponse
+	6,  // 40: kestrel.v1.BaseService.GetCheckpoint:output_type -> kestrel.v1.GetCheckpointResponse
+	8,  // 41: kestrel.v1.BaseService.GetBlock:output_type -> kestrel.v1.GetBlockResponse
+	11, // 42: kestrel.v1.BaseService.StreamBlock:output_type -> kestrel.v1.StreamBlockResponse
+	13, // 43: kestrel.v1.BaseService.GetQueue:output_type -> kestrel.v1.GetQueueResponse
+	16, // 44: kestrel.v1.BaseService.SubscribeQueue:output_type -> kestrel.v1.SubscribeQueueResponse
+	18, // 45: kestrel.v1.BaseService.GetBaseAccounts:output_type -> kestrel.v1.GetBaseAccountsResponse
+	21, // 46: kestrel.v1.BaseService.FindRequest:output_type -> kestrel.v1.FindRequestResponse
+	23, // 47: kestrel.v1.BaseService.GetPayouts:output_type -> kestrel.v1.GetPayoutsResponse
+	25, // 48: kestrel.v1.BaseService.GetExit:output_type -> kestrel.v1.GetExitResponse
+	28, // 49: kestrel.v1.BaseService.GetRollupAccount:output_type -> kestrel.v1.GetRollupAccountResponse
+	30, // 50: kestrel.v1.BaseService.GetBurns:output_type -> kestrel.v1.GetBurnsResponse
+	32, // 51: kestrel.v1.BaseService.GetBurnLog:output_type -> kestrel.v1.GetBurnLogResponse
+	34, // 52: kestrel.v1.BaseService.Submit:output_type -> kestrel.v1.SubmitResponse
+	37, // 53: kestrel.v1.BaseService.Subscribe:output_type -> kestrel.v1.SubscribeResponse
+	39, // 54: kestrel.v1.BaseService.Reorg:output_type -> kestrel.v1.ReorgResponse
+	41, // 55: kestrel.v1.BaseService.Hurry:output_type -> kestrel.v1.HurryResponse
+	38, // [38:56] is the sub-list for method output_type
+	20, // [20:38] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_base_proto_init() }
@@ -2448,9 +2723,9 @@ func file_kestrel_v1_base_proto_init() {
 		return
 	}
 	file_kestrel_v1_common_proto_init()
-	file_kestrel_v1_base_proto_msgTypes[25].OneofWrappers = []any{}
-	file_kestrel_v1_base_proto_msgTypes[31].OneofWrappers = []any{}
-	file_kestrel_v1_base_proto_msgTypes[32].OneofWrappers = []any{
+	file_kestrel_v1_base_proto_msgTypes[29].OneofWrappers = []any{}
+	file_kestrel_v1_base_proto_msgTypes[35].OneofWrappers = []any{}
+	file_kestrel_v1_base_proto_msgTypes[36].OneofWrappers = []any{
 		(*SubscribeResponse_Block)(nil),
 		(*SubscribeResponse_ReorgTo)(nil),
 	}
@@ -2460,7 +2735,7 @@ func file_kestrel_v1_base_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_base_proto_rawDesc), len(file_kestrel_v1_base_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   37,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
