@@ -12,7 +12,6 @@ import (
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/api"
 	"github.com/kestrel-transit/kestrel/internal/cluster"
-	"github.com/kestrel-transit/kestrel/internal/pki"
 )
 
 const (
@@ -83,23 +82,6 @@ func (w *world) clientsAt(addresses []netip.Addr) *clients {
 		c.all = append(c.all, base)
 	}
 	return c
-}
-
-// clientsAsNode shows a base node's certificate. A node that has too many answers unread
-// hangs up on the strangers with the largest, and a full block is among the largest.
-func (w *world) clientsAsNode(addresses []netip.Addr) (*clients, error) {
-	file := w.net.File()
-	identity, err := file.Identity(pki.Name{Role: cluster.Base})
-	if err != nil {
-		return nil, err
-	}
-	c := &clients{}
-	for _, address := range addresses {
-		base := client.NewBase(file.Tunnelled(file.BaseAPIs()), client.WithDial(file.Dial(identity, dialFrom(address))))
-		context.AfterFunc(w.ctx, base.Close)
-		c.all = append(c.all, base)
-	}
-	return c, nil
 }
 
 func (c *clients) next() *client.Base { return c.all[c.turn.Add(1)%uint64(len(c.all))] }

@@ -96,11 +96,7 @@ func Total(blocks []Block, lane Lane) int {
 
 // followBlocks downloads several blocks at a time, and enters them in order.
 func (w *world) followBlocks() {
-	bases, err := w.clientsAsNode(observerAddresses(1))
-	if err != nil {
-		w.check("reading a base node's certificate", err)
-		return
-	}
+	bases := w.clientsAt(observerAddresses(1))
 	steps := make(chan func(), observersPerGroup)
 	defer close(steps)
 	w.background.Go(func() {
@@ -110,7 +106,7 @@ func (w *world) followBlocks() {
 	})
 	subscriber := w.clientAt(observerAddress(1), 0)
 	defer subscriber.Close()
-	err = subscriber.Subscribe(w.ctx, client.Subscription{Next: 1, HeadersOnly: true}, func(event client.Event) error {
+	err := subscriber.Subscribe(w.ctx, client.Subscription{Next: 1, HeadersOnly: true}, func(event client.Event) error {
 		if event.Reorg {
 			steps <- func() { w.record.unwind(event.ReorgTo) }
 		}
