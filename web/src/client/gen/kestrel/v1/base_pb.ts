@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file kestrel/v1/base.proto.
  */
 export const file_kestrel_v1_base: GenFile = /*@__PURE__*/
-  fileDesc("ChVrZXN0cmVsL3YxL2Jhc2UucHJvdG8SCmtlc3RyZWwudjEiEQoPR2V0Q2hhaW5SZXF1ZXN0IlIKEEdldENoYWluUmVzcG9uc2USDQoFY2hhaW4YASABKAkSDgoGcGFyYW1zGAIgASgMEh8KA3RpcBgDIAEoCzISLmtlc3RyZWwudjEuSGVhZGVyIhMKEUdldEdlbmVzaXNSZXF1ZXN0IiMKEkdldEdlbmVzaXNSZXNwb25zZRINCgVjaHVuaxgBIAEoDCItChRHZXRDaGVja3BvaW50UmVxdWVzdBIVCg13aXRob3V0X3F1ZXVlGAEgASgIIiYKFUdldENoZWNrcG9pbnRSZXNwb25zZRINCgVjaHVuaxgBIAEoDCI2Cg9HZXRCbG9ja1JlcXVlc3QSDgoGaGVpZ2h0GAEgASgEEhMKC2hlYWRlcl9vbmx5GAIgASgIIkUKEEdldEJsb2NrUmVzcG9uc2USIgoGaGVhZGVyGAEgASgLMhIua2VzdHJlbC52MS5IZWFkZXISDQoFYmxvY2sYAiABKAwiSAoPR2V0UXVldWVSZXF1ZXN0EhMKC2Zyb21faGVpZ2h0GAEgASgEEhEKCXRvX2hlaWdodBgCIAEoBBINCgVsaW1pdBgDIAEoDSI2ChBHZXRRdWV1ZVJlc3BvbnNlEg8KB2VudHJpZXMYASABKAwSEQoJdG9faGVpZ2h0GAIgASgEIkAKFVN1YnNjcmliZVF1ZXVlUmVxdWVzdBITCgtmcm9tX2hlaWdodBgBIAEoBBISCgpmcm9tX2luZGV4GAIgASgEIlYKFlN1YnNjcmliZVF1ZXVlUmVzcG9uc2USDwoHZW50cmllcxgBIAEoDBITCgtmaXJzdF9pbmRleBgCIAEoBBIWCg50aHJvdWdoX2hlaWdodBgDIAEoBCImChZHZXRCYXNlQWNjb3VudHNSZXF1ZXN0EgwKBGtleXMYASADKAkiVAoXR2V0QmFzZUFjY291bnRzUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEikKCGFjY291bnRzGAIgAygLMhcua2VzdHJlbC52MS5CYXNlQWNjb3VudCJCCgtCYXNlQWNjb3VudBIPCgdiYWxhbmNlGAEgASgEEhIKCm5leHRfbm9uY2UYAiABKAQSDgoGb3BlbmVkGAMgASgIIiAKEkZpbmRSZXF1ZXN0UmVxdWVzdBIKCgJpZBgBIAEoCSI6ChNGaW5kUmVxdWVzdFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBITCgtxdWV1ZV9pbmRleBgCIAEoBCIpChFHZXRQYXlvdXRzUmVxdWVzdBIUCgxidXJuX2luZGV4ZXMYASADKAQiJQoSR2V0UGF5b3V0c1Jlc3BvbnNlEg8KB2hlaWdodHMYASADKAQiHQoOR2V0RXhpdFJlcXVlc3QSCwoDa2V5GAEgASgJIrkBCg9HZXRFeGl0UmVzcG9uc2USHwoDdGlwGAEgASgLMhIua2VzdHJlbC52MS5IZWFkZXISDgoGb3BlbmVkGAIgASgIEgwKBHR1cm4YAyABKAQSEwoLZXhpdF9oZWlnaHQYBCABKAQSFgoOZGVwb3NpdF9oZWlnaHQYBSABKAQSFAoMYmFzZV9iYWxhbmNlGAYgASgEEiQKBWJ1cm5zGAcgAygLMhUua2VzdHJlbC52MS5GaW5hbEJ1cm4iLwoJRmluYWxCdXJuEg0KBWNsYWltGAEgASgMEhMKC3BhaWRfaGVpZ2h0GAIgASgEIiYKF0dldFJvbGx1cEFjY291bnRSZXF1ZXN0EgsKA2tleRgBIAEoCSKnAQoYR2V0Um9sbHVwQWNjb3VudFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBINCgVjbG9jaxgCIAEoBBISCgpzdGF0ZV9yb290GAMgASgJEiAKBXByb29mGAQgASgLMhEua2VzdHJlbC52MS5Qcm9vZhIPCgdiYWxhbmNlGAUgASgEEhIKCm5leHRfbm9uY2UYBiABKAQSEQoJZ2Fwc19oYXNoGAcgASgJIkcKD0dldEJ1cm5zUmVxdWVzdBIRCglyZWNpcGllbnQYASABKAkSEgoKZnJvbV9pbmRleBgCIAEoBBINCgVsaW1pdBgDIAEoDSKBAQoQR2V0QnVybnNSZXNwb25zZRIfCgN0aXAYASABKAsyEi5rZXN0cmVsLnYxLkhlYWRlchIkCgVidXJucxgCIAMoCzIVLmtlc3RyZWwudjEuRmluYWxCdXJuEhcKCm5leHRfaW5kZXgYAyABKARIAIgBAUINCgtfbmV4dF9pbmRleCI2ChFHZXRCdXJuTG9nUmVxdWVzdBISCgpmcm9tX2luZGV4GAEgASgEEg0KBWxpbWl0GAIgASgNIiMKEkdldEJ1cm5Mb2dSZXNwb25zZRINCgVidXJucxgBIAEoDCJTCg1TdWJtaXRSZXF1ZXN0EhQKDHRyYW5zYWN0aW9ucxgBIAMoDBIPCgdub193YWl0GAIgASgIEg4KBnNlcmllcxgDIAEoBhILCgN0cnkYBCABKAQiOwoOU3VibWl0UmVzcG9uc2USKQoHcmVzdWx0cxgBIAMoCzIYLmtlc3RyZWwudjEuU3VibWl0UmVzdWx0ImUKDFN1Ym1pdFJlc3VsdBIKCgJpZBgBIAEoCRIkCgdmYWlsdXJlGAIgASgLMhMua2VzdHJlbC52MS5GYWlsdXJlEg4KBmhlaWdodBgDIAEoBBITCgtxdWV1ZV9pbmRleBgEIAEoBCJhChBTdWJzY3JpYmVSZXF1ZXN0EhgKC25leHRfaGVpZ2h0GAEgASgESACIAQESDQoFa25vd24YAiADKAkSFAoMaGVhZGVyc19vbmx5GAMgASgIQg4KDF9uZXh0X2hlaWdodCJzChFTdWJzY3JpYmVSZXNwb25zZRItCgVibG9jaxgBIAEoCzIcLmtlc3RyZWwudjEuR2V0QmxvY2tSZXNwb25zZUgAEhIKCHJlb3JnX3RvGAIgASgESAASEgoKdGlwX2hlaWdodBgDIAEoBEIHCgVldmVudCKNAQoMUmVvcmdSZXF1ZXN0Eg0KBWRlcHRoGAEgASgEEg4KBmdyb3d0aBgCIAEoBBIkCgdvcnBoYW5zGAMgASgOMhMua2VzdHJlbC52MS5PcnBoYW5zEgwKBHNlZWQYBCABKAQSDgoGZm9yZ2V0GAUgAygJEg4KBmluamVjdBgGIAMoDBIKCgJpZBgHIAEoCSKfAQoNUmVvcmdSZXNwb25zZRIjCgdvbGRfdGlwGAEgASgLMhIua2VzdHJlbC52MS5IZWFkZXISIwoHbmV3X3RpcBgCIAEoCzISLmtlc3RyZWwudjEuSGVhZGVyEhAKCG9ycGhhbmVkGAMgASgEEg0KBW1pbmVkGAQgASgEEiMKB3JlbW92ZWQYBSADKAsyEi5rZXN0cmVsLnYxLkhlYWRlciIeCgxIdXJyeVJlcXVlc3QSDgoGaGVpZ2h0GAEgASgEIiMKDUh1cnJ5UmVzcG9uc2USEgoKdGlwX2hlaWdodBgBIAEoBCpdCgdPcnBoYW5zEhcKE09SUEhBTlNfVU5TUEVDSUZJRUQQABISCg5PUlBIQU5TX1JFTUlORRABEhMKD09SUEhBTlNfU0hVRkZMRRACEhAKDE9SUEhBTlNfRFJPUBADMs8KCgtCYXNlU2VydmljZRJKCghHZXRDaGFpbhIbLmtlc3RyZWwudjEuR2V0Q2hhaW5SZXF1ZXN0Ghwua2VzdHJlbC52MS5HZXRDaGFpblJlc3BvbnNlIgOQAgESTQoKR2V0R2VuZXNpcxIdLmtlc3RyZWwudjEuR2V0R2VuZXNpc1JlcXVlc3QaHi5rZXN0cmVsLnYxLkdldEdlbmVzaXNSZXNwb25zZTABElYKDUdldENoZWNrcG9pbnQSIC5rZXN0cmVsLnYxLkdldENoZWNrcG9pbnRSZXF1ZXN0GiEua2VzdHJlbC52MS5HZXRDaGVja3BvaW50UmVzcG9uc2UwARJKCghHZXRCbG9jaxIbLmtlc3RyZWwudjEuR2V0QmxvY2tSZXF1ZXN0Ghwua2VzdHJlbC52MS5HZXRCbG9ja1Jlc3BvbnNlIgOQAgESSgoIR2V0UXVldWUSGy5rZXN0cmVsLnYxLkdldFF1ZXVlUmVxdWVzdBocLmtlc3RyZWwudjEuR2V0UXVldWVSZXNwb25zZSIDkAIBElkKDlN1YnNjcmliZVF1ZXVlEiEua2VzdHJlbC52MS5TdWJzY3JpYmVRdWV1ZVJlcXVlc3QaIi5rZXN0cmVsLnYxLlN1YnNjcmliZVF1ZXVlUmVzcG9uc2UwARJfCg9HZXRCYXNlQWNjb3VudHMSIi5rZXN0cmVsLnYxLkdldEJhc2VBY2NvdW50c1JlcXVlc3QaIy5rZXN0cmVsLnYxLkdldEJhc2VBY2NvdW50c1Jlc3BvbnNlIgOQAgESUwoLRmluZFJlcXVlc3QSHi5rZXN0cmVsLnYxLkZpbmRSZXF1ZXN0UmVxdWVzdBofLmtlc3RyZWwudjEuRmluZFJlcXVlc3RSZXNwb25zZSIDkAIBElAKCkdldFBheW91dHMSHS5rZXN0cmVsLnYxLkdldFBheW91dHNSZXF1ZXN0Gh4ua2VzdHJlbC52MS5HZXRQYXlvdXRzUmVzcG9uc2UiA5ACARJHCgdHZXRFeGl0Ehoua2VzdHJlbC52MS5HZXRFeGl0UmVxdWVzdBobLmtlc3RyZWwudjEuR2V0RXhpdFJlc3BvbnNlIgOQAgESYgoQR2V0Um9sbHVwQWNjb3VudBIjLmtlc3RyZWwudjEuR2V0Um9sbHVwQWNjb3VudFJlcXVlc3QaJC5rZXN0cmVsLnYxLkdldFJvbGx1cEFjY291bnRSZXNwb25zZSIDkAIBEkoKCEdldEJ1cm5zEhsua2VzdHJlbC52MS5HZXRCdXJuc1JlcXVlc3QaHC5rZXN0cmVsLnYxLkdldEJ1cm5zUmVzcG9uc2UiA5ACARJQCgpHZXRCdXJuTG9nEh0ua2VzdHJlbC52MS5HZXRCdXJuTG9nUmVxdWVzdBoeLmtlc3RyZWwudjEuR2V0QnVybkxvZ1Jlc3BvbnNlIgOQAgESPwoGU3VibWl0Ehkua2VzdHJlbC52MS5TdWJtaXRSZXF1ZXN0Ghoua2VzdHJlbC52MS5TdWJtaXRSZXNwb25zZRJKCglTdWJzY3JpYmUSHC5rZXN0cmVsLnYxLlN1YnNjcmliZVJlcXVlc3QaHS5rZXN0cmVsLnYxLlN1YnNjcmliZVJlc3BvbnNlMAESPAoFUmVvcmcSGC5rZXN0cmVsLnYxLlJlb3JnUmVxdWVzdBoZLmtlc3RyZWwudjEuUmVvcmdSZXNwb25zZRI8CgVIdXJyeRIYLmtlc3RyZWwudjEuSHVycnlSZXF1ZXN0Ghkua2VzdHJlbC52MS5IdXJyeVJlc3BvbnNlQj9aPWdpdGh1Yi5jb20va2VzdHJlbC10cmFuc2l0L2tlc3RyZWwvcHJvdG8va2VzdHJlbC92MTtrZXN0cmVsdjFiBnByb3RvMw", [file_kestrel_v1_common]);
+  fileDesc("ChVrZXN0cmVsL3YxL2Jhc2UucHJvdG8SCmtlc3RyZWwudjEiEQoPR2V0Q2hhaW5SZXF1ZXN0IlIKEEdldENoYWluUmVzcG9uc2USDQoFY2hhaW4YASABKAkSDgoGcGFyYW1zGAIgASgMEh8KA3RpcBgDIAEoCzISLmtlc3RyZWwudjEuSGVhZGVyIhMKEUdldEdlbmVzaXNSZXF1ZXN0IiMKEkdldEdlbmVzaXNSZXNwb25zZRINCgVjaHVuaxgBIAEoDCItChRHZXRDaGVja3BvaW50UmVxdWVzdBIVCg13aXRob3V0X3F1ZXVlGAEgASgIIiYKFUdldENoZWNrcG9pbnRSZXNwb25zZRINCgVjaHVuaxgBIAEoDCI2Cg9HZXRCbG9ja1JlcXVlc3QSDgoGaGVpZ2h0GAEgASgEEhMKC2hlYWRlcl9vbmx5GAIgASgIImMKEEdldEJsb2NrUmVzcG9uc2USIgoGaGVhZGVyGAEgASgLMhIua2VzdHJlbC52MS5IZWFkZXISDQoFYmxvY2sYAiABKAwSDgoGb2Zmc2V0GAMgASgEEgwKBHNpemUYBCABKAQiLAoMUGFydGlhbEJsb2NrEgwKBGhhc2gYASABKAkSDgoGb2Zmc2V0GAIgASgEIk4KElN0cmVhbUJsb2NrUmVxdWVzdBIOCgZoZWlnaHQYASABKAQSKAoGcmVzdW1lGAIgASgLMhgua2VzdHJlbC52MS5QYXJ0aWFsQmxvY2siQgoTU3RyZWFtQmxvY2tSZXNwb25zZRIrCgVwaWVjZRgBIAEoCzIcLmtlc3RyZWwudjEuR2V0QmxvY2tSZXNwb25zZSJuCg9HZXRRdWV1ZVJlcXVlc3QSEwoLZnJvbV9oZWlnaHQYASABKAQSEQoJdG9faGVpZ2h0GAIgASgEEg0KBWxpbWl0GAMgASgNEiQKBnJlc3VtZRgEIAEoCzIULmtlc3RyZWwudjEuUXVldWVDdXQiWQoQR2V0UXVldWVSZXNwb25zZRIPCgdlbnRyaWVzGAEgASgMEhEKCXRvX2hlaWdodBgCIAEoBBIhCgNjdXQYAyABKAsyFC5rZXN0cmVsLnYxLlF1ZXVlQ3V0IjIKCFF1ZXVlQ3V0EhIKCmJsb2NrX2hhc2gYASABKAkSEgoKbmV4dF9pbmRleBgCIAEoBCJAChVTdWJzY3JpYmVRdWV1ZVJlcXVlc3QSEwoLZnJvbV9oZWlnaHQYASABKAQSEgoKZnJvbV9pbmRleBgCIAEoBCJWChZTdWJzY3JpYmVRdWV1ZVJlc3BvbnNlEg8KB2VudHJpZXMYASABKAwSEwoLZmlyc3RfaW5kZXgYAiABKAQSFgoOdGhyb3VnaF9oZWlnaHQYAyABKAQiJgoWR2V0QmFzZUFjY291bnRzUmVxdWVzdBIMCgRrZXlzGAEgAygJIlQKF0dldEJhc2VBY2NvdW50c1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIpCghhY2NvdW50cxgCIAMoCzIXLmtlc3RyZWwudjEuQmFzZUFjY291bnQiQgoLQmFzZUFjY291bnQSDwoHYmFsYW5jZRgBIAEoBBISCgpuZXh0X25vbmNlGAIgASgEEg4KBm9wZW5lZBgDIAEoCCIgChJGaW5kUmVxdWVzdFJlcXVlc3QSCgoCaWQYASABKAkiOgoTRmluZFJlcXVlc3RSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSEwoLcXVldWVfaW5kZXgYAiABKAQiKQoRR2V0UGF5b3V0c1JlcXVlc3QSFAoMYnVybl9pbmRleGVzGAEgAygEIiUKEkdldFBheW91dHNSZXNwb25zZRIPCgdoZWlnaHRzGAEgAygEIh0KDkdldEV4aXRSZXF1ZXN0EgsKA2tleRgBIAEoCSK5AQoPR2V0RXhpdFJlc3BvbnNlEh8KA3RpcBgBIAEoCzISLmtlc3RyZWwudjEuSGVhZGVyEg4KBm9wZW5lZBgCIAEoCBIMCgR0dXJuGAMgASgEEhMKC2V4aXRfaGVpZ2h0GAQgASgEEhYKDmRlcG9zaXRfaGVpZ2h0GAUgASgEEhQKDGJhc2VfYmFsYW5jZRgGIAEoBBIkCgVidXJucxgHIAMoCzIVLmtlc3RyZWwudjEuRmluYWxCdXJuIi8KCUZpbmFsQnVybhINCgVjbGFpbRgBIAEoDBITCgtwYWlkX2hlaWdodBgCIAEoBCImChdHZXRSb2xsdXBBY2NvdW50UmVxdWVzdBILCgNrZXkYASABKAkipwEKGEdldFJvbGx1cEFjY291bnRSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSDQoFY2xvY2sYAiABKAQSEgoKc3RhdGVfcm9vdBgDIAEoCRIgCgVwcm9vZhgEIAEoCzIRLmtlc3RyZWwudjEuUHJvb2YSDwoHYmFsYW5jZRgFIAEoBBISCgpuZXh0X25vbmNlGAYgASgEEhEKCWdhcHNfaGFzaBgHIAEoCSJHCg9HZXRCdXJuc1JlcXVlc3QSEQoJcmVjaXBpZW50GAEgASgJEhIKCmZyb21faW5kZXgYAiABKAQSDQoFbGltaXQYAyABKA0igQEKEEdldEJ1cm5zUmVzcG9uc2USHwoDdGlwGAEgASgLMhIua2VzdHJlbC52MS5IZWFkZXISJAoFYnVybnMYAiADKAsyFS5rZXN0cmVsLnYxLkZpbmFsQnVybhIXCgpuZXh0X2luZGV4GAMgASgESACIAQFCDQoLX25leHRfaW5kZXgiNgoRR2V0QnVybkxvZ1JlcXVlc3QSEgoKZnJvbV9pbmRleBgBIAEoBBINCgVsaW1pdBgCIAEoDSIjChJHZXRCdXJuTG9nUmVzcG9uc2USDQoFYnVybnMYASABKAwiUwoNU3VibWl0UmVxdWVzdBIUCgx0cmFuc2FjdGlvbnMYASADKAwSDwoHbm9fd2FpdBgCIAEoCBIOCgZzZXJpZXMYAyABKAYSCwoDdHJ5GAQgASgEIjsKDlN1Ym1pdFJlc3BvbnNlEikKB3Jlc3VsdHMYASADKAsyGC5rZXN0cmVsLnYxLlN1Ym1pdFJlc3VsdCJlCgxTdWJtaXRSZXN1bHQSCgoCaWQYASABKAkSJAoHZmFpbHVyZRgCIAEoCzITLmtlc3RyZWwudjEuRmFpbHVyZRIOCgZoZWlnaHQYAyABKAQSEwoLcXVldWVfaW5kZXgYBCABKAQiiwEKEFN1YnNjcmliZVJlcXVlc3QSGAoLbmV4dF9oZWlnaHQYASABKARIAIgBARINCgVrbm93bhgCIAMoCRIUCgxoZWFkZXJzX29ubHkYAyABKAgSKAoGcmVzdW1lGAQgASgLMhgua2VzdHJlbC52MS5QYXJ0aWFsQmxvY2tCDgoMX25leHRfaGVpZ2h0InMKEVN1YnNjcmliZVJlc3BvbnNlEi0KBWJsb2NrGAEgASgLMhwua2VzdHJlbC52MS5HZXRCbG9ja1Jlc3BvbnNlSAASEgoIcmVvcmdfdG8YAiABKARIABISCgp0aXBfaGVpZ2h0GAMgASgEQgcKBWV2ZW50Io0BCgxSZW9yZ1JlcXVlc3QSDQoFZGVwdGgYASABKAQSDgoGZ3Jvd3RoGAIgASgEEiQKB29ycGhhbnMYAyABKA4yEy5rZXN0cmVsLnYxLk9ycGhhbnMSDAoEc2VlZBgEIAEoBBIOCgZmb3JnZXQYBSADKAkSDgoGaW5qZWN0GAYgAygMEgoKAmlkGAcgASgJIp8BCg1SZW9yZ1Jlc3BvbnNlEiMKB29sZF90aXAYASABKAsyEi5rZXN0cmVsLnYxLkhlYWRlchIjCgduZXdfdGlwGAIgASgLMhIua2VzdHJlbC52MS5IZWFkZXISEAoIb3JwaGFuZWQYAyABKAQSDQoFbWluZWQYBCABKAQSIwoHcmVtb3ZlZBgFIAMoCzISLmtlc3RyZWwudjEuSGVhZGVyIh4KDEh1cnJ5UmVxdWVzdBIOCgZoZWlnaHQYASABKAQiIwoNSHVycnlSZXNwb25zZRISCgp0aXBfaGVpZ2h0GAEgASgEKl0KB09ycGhhbnMSFwoTT1JQSEFOU19VTlNQRUNJRklFRBAAEhIKDk9SUEhBTlNfUkVNSU5FEAESEwoPT1JQSEFOU19TSFVGRkxFEAISEAoMT1JQSEFOU19EUk9QEAMyoQsKC0Jhc2VTZXJ2aWNlEkoKCEdldENoYWluEhsua2VzdHJlbC52MS5HZXRDaGFpblJlcXVlc3QaHC5rZXN0cmVsLnYxLkdldENoYWluUmVzcG9uc2UiA5ACARJNCgpHZXRHZW5lc2lzEh0ua2VzdHJlbC52MS5HZXRHZW5lc2lzUmVxdWVzdBoeLmtlc3RyZWwudjEuR2V0R2VuZXNpc1Jlc3BvbnNlMAESVgoNR2V0Q2hlY2twb2ludBIgLmtlc3RyZWwudjEuR2V0Q2hlY2twb2ludFJlcXVlc3QaIS5rZXN0cmVsLnYxLkdldENoZWNrcG9pbnRSZXNwb25zZTABEkoKCEdldEJsb2NrEhsua2VzdHJlbC52MS5HZXRCbG9ja1JlcXVlc3QaHC5rZXN0cmVsLnYxLkdldEJsb2NrUmVzcG9uc2UiA5ACARJQCgtTdHJlYW1CbG9jaxIeLmtlc3RyZWwudjEuU3RyZWFtQmxvY2tSZXF1ZXN0Gh8ua2VzdHJlbC52MS5TdHJlYW1CbG9ja1Jlc3BvbnNlMAESSgoIR2V0UXVldWUSGy5rZXN0cmVsLnYxLkdldFF1ZXVlUmVxdWVzdBocLmtlc3RyZWwudjEuR2V0UXVldWVSZXNwb25zZSIDkAIBElkKDlN1YnNjcmliZVF1ZXVlEiEua2VzdHJlbC52MS5TdWJzY3JpYmVRdWV1ZVJlcXVlc3QaIi5rZXN0cmVsLnYxLlN1YnNjcmliZVF1ZXVlUmVzcG9uc2UwARJfCg9HZXRCYXNlQWNjb3VudHMSIi5rZXN0cmVsLnYxLkdldEJhc2VBY2NvdW50c1JlcXVlc3QaIy5rZXN0cmVsLnYxLkdldEJhc2VBY2NvdW50c1Jlc3BvbnNlIgOQAgESUwoLRmluZFJlcXVlc3QSHi5rZXN0cmVsLnYxLkZpbmRSZXF1ZXN0UmVxdWVzdBofLmtlc3RyZWwudjEuRmluZFJlcXVlc3RSZXNwb25zZSIDkAIBElAKCkdldFBheW91dHMSHS5rZXN0cmVsLnYxLkdldFBheW91dHNSZXF1ZXN0Gh4ua2VzdHJlbC52MS5HZXRQYXlvdXRzUmVzcG9uc2UiA5ACARJHCgdHZXRFeGl0Ehoua2VzdHJlbC52MS5HZXRFeGl0UmVxdWVzdBobLmtlc3RyZWwudjEuR2V0RXhpdFJlc3BvbnNlIgOQAgESYgoQR2V0Um9sbHVwQWNjb3VudBIjLmtlc3RyZWwudjEuR2V0Um9sbHVwQWNjb3VudFJlcXVlc3QaJC5rZXN0cmVsLnYxLkdldFJvbGx1cEFjY291bnRSZXNwb25zZSIDkAIBEkoKCEdldEJ1cm5zEhsua2VzdHJlbC52MS5HZXRCdXJuc1JlcXVlc3QaHC5rZXN0cmVsLnYxLkdldEJ1cm5zUmVzcG9uc2UiA5ACARJQCgpHZXRCdXJuTG9nEh0ua2VzdHJlbC52MS5HZXRCdXJuTG9nUmVxdWVzdBoeLmtlc3RyZWwudjEuR2V0QnVybkxvZ1Jlc3BvbnNlIgOQAgESPwoGU3VibWl0Ehkua2VzdHJlbC52MS5TdWJtaXRSZXF1ZXN0Ghoua2VzdHJlbC52MS5TdWJtaXRSZXNwb25zZRJKCglTdWJzY3JpYmUSHC5rZXN0cmVsLnYxLlN1YnNjcmliZVJlcXVlc3QaHS5rZXN0cmVsLnYxLlN1YnNjcmliZVJlc3BvbnNlMAESPAoFUmVvcmcSGC5rZXN0cmVsLnYxLlJlb3JnUmVxdWVzdBoZLmtlc3RyZWwudjEuUmVvcmdSZXNwb25zZRI8CgVIdXJyeRIYLmtlc3RyZWwudjEuSHVycnlSZXF1ZXN0Ghkua2VzdHJlbC52MS5IdXJyeVJlc3BvbnNlQj9aPWdpdGh1Yi5jb20va2VzdHJlbC10cmFuc2l0L2tlc3RyZWwvcHJvdG8va2VzdHJlbC92MTtrZXN0cmVsdjFiBnByb3RvMw", [file_kestrel_v1_common]);
 
 /**
  * @generated from message kestrel.v1.GetChainRequest
@@ -145,6 +145,9 @@ export const GetBlockRequestSchema: GenMessage<GetBlockRequest> = /*@__PURE__*/
   messageDesc(file_kestrel_v1_base, 6);
 
 /**
+ * GetBlockResponse is a block, or a piece of one. In a stream, each piece follows on from the
+ * last, or else has offset 0 and starts a block. If the one before is unfinished, a reorg took it.
+ *
  * @generated from message kestrel.v1.GetBlockResponse
  */
 export type GetBlockResponse = Message<"kestrel.v1.GetBlockResponse"> & {
@@ -154,9 +157,25 @@ export type GetBlockResponse = Message<"kestrel.v1.GetBlockResponse"> & {
   header?: Header | undefined;
 
   /**
+   * at most 256 KiB of its encoding
+   *
    * @generated from field: bytes block = 2;
    */
   block: Uint8Array;
+
+  /**
+   * where in the encoding those start
+   *
+   * @generated from field: uint64 offset = 3;
+   */
+  offset: bigint;
+
+  /**
+   * of the whole encoding; 0 if only the header was asked for
+   *
+   * @generated from field: uint64 size = 4;
+   */
+  size: bigint;
 };
 
 /**
@@ -165,6 +184,72 @@ export type GetBlockResponse = Message<"kestrel.v1.GetBlockResponse"> & {
  */
 export const GetBlockResponseSchema: GenMessage<GetBlockResponse> = /*@__PURE__*/
   messageDesc(file_kestrel_v1_base, 7);
+
+/**
+ * PartialBlock is the start of a block, which the caller has already. If the block
+ * at that height is now another, or is no longer than that, the node sends it from its start.
+ *
+ * @generated from message kestrel.v1.PartialBlock
+ */
+export type PartialBlock = Message<"kestrel.v1.PartialBlock"> & {
+  /**
+   * @generated from field: string hash = 1;
+   */
+  hash: string;
+
+  /**
+   * how many bytes the caller has
+   *
+   * @generated from field: uint64 offset = 2;
+   */
+  offset: bigint;
+};
+
+/**
+ * Describes the message kestrel.v1.PartialBlock.
+ * Use `create(PartialBlockSchema)` to create a new message.
+ */
+export const PartialBlockSchema: GenMessage<PartialBlock> = /*@__PURE__*/
+  messageDesc(file_kestrel_v1_base, 8);
+
+/**
+ * @generated from message kestrel.v1.StreamBlockRequest
+ */
+export type StreamBlockRequest = Message<"kestrel.v1.StreamBlockRequest"> & {
+  /**
+   * @generated from field: uint64 height = 1;
+   */
+  height: bigint;
+
+  /**
+   * @generated from field: kestrel.v1.PartialBlock resume = 2;
+   */
+  resume?: PartialBlock | undefined;
+};
+
+/**
+ * Describes the message kestrel.v1.StreamBlockRequest.
+ * Use `create(StreamBlockRequestSchema)` to create a new message.
+ */
+export const StreamBlockRequestSchema: GenMessage<StreamBlockRequest> = /*@__PURE__*/
+  messageDesc(file_kestrel_v1_base, 9);
+
+/**
+ * @generated from message kestrel.v1.StreamBlockResponse
+ */
+export type StreamBlockResponse = Message<"kestrel.v1.StreamBlockResponse"> & {
+  /**
+   * @generated from field: kestrel.v1.GetBlockResponse piece = 1;
+   */
+  piece?: GetBlockResponse | undefined;
+};
+
+/**
+ * Describes the message kestrel.v1.StreamBlockResponse.
+ * Use `create(StreamBlockResponseSchema)` to create a new message.
+ */
+export const StreamBlockResponseSchema: GenMessage<StreamBlockResponse> = /*@__PURE__*/
+  messageDesc(file_kestrel_v1_base, 10);
 
 /**
  * @generated from message kestrel.v1.GetQueueRequest
@@ -188,6 +273,13 @@ export type GetQueueRequest = Message<"kestrel.v1.GetQueueRequest"> & {
    * @generated from field: uint32 limit = 3;
    */
   limit: number;
+
+  /**
+   * from the last answer, whose to_height is just below this from_height
+   *
+   * @generated from field: kestrel.v1.QueueCut resume = 4;
+   */
+  resume?: QueueCut | undefined;
 };
 
 /**
@@ -195,13 +287,15 @@ export type GetQueueRequest = Message<"kestrel.v1.GetQueueRequest"> & {
  * Use `create(GetQueueRequestSchema)` to create a new message.
  */
 export const GetQueueRequestSchema: GenMessage<GetQueueRequest> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 8);
+  messageDesc(file_kestrel_v1_base, 11);
 
 /**
  * @generated from message kestrel.v1.GetQueueResponse
  */
 export type GetQueueResponse = Message<"kestrel.v1.GetQueueResponse"> & {
   /**
+   * at most 1,600
+   *
    * @generated from field: bytes entries = 1;
    */
   entries: Uint8Array;
@@ -212,6 +306,13 @@ export type GetQueueResponse = Message<"kestrel.v1.GetQueueResponse"> & {
    * @generated from field: uint64 to_height = 2;
    */
   toHeight: bigint;
+
+  /**
+   * present if the answer filled up in the block after to_height
+   *
+   * @generated from field: kestrel.v1.QueueCut cut = 3;
+   */
+  cut?: QueueCut | undefined;
 };
 
 /**
@@ -219,7 +320,34 @@ export type GetQueueResponse = Message<"kestrel.v1.GetQueueResponse"> & {
  * Use `create(GetQueueResponseSchema)` to create a new message.
  */
 export const GetQueueResponseSchema: GenMessage<GetQueueResponse> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 9);
+  messageDesc(file_kestrel_v1_base, 12);
+
+/**
+ * QueueCut is a place inside a block's entries. Resuming there is `not_found` once a
+ * reorg has taken the block, and the entries that came before are then void too.
+ *
+ * @generated from message kestrel.v1.QueueCut
+ */
+export type QueueCut = Message<"kestrel.v1.QueueCut"> & {
+  /**
+   * @generated from field: string block_hash = 1;
+   */
+  blockHash: string;
+
+  /**
+   * in the queue, of the first entry that was not sent
+   *
+   * @generated from field: uint64 next_index = 2;
+   */
+  nextIndex: bigint;
+};
+
+/**
+ * Describes the message kestrel.v1.QueueCut.
+ * Use `create(QueueCutSchema)` to create a new message.
+ */
+export const QueueCutSchema: GenMessage<QueueCut> = /*@__PURE__*/
+  messageDesc(file_kestrel_v1_base, 13);
 
 /**
  * @generated from message kestrel.v1.SubscribeQueueRequest
@@ -243,14 +371,14 @@ export type SubscribeQueueRequest = Message<"kestrel.v1.SubscribeQueueRequest"> 
  * Use `create(SubscribeQueueRequestSchema)` to create a new message.
  */
 export const SubscribeQueueRequestSchema: GenMessage<SubscribeQueueRequest> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 10);
+  messageDesc(file_kestrel_v1_base, 14);
 
 /**
  * @generated from message kestrel.v1.SubscribeQueueResponse
  */
 export type SubscribeQueueResponse = Message<"kestrel.v1.SubscribeQueueResponse"> & {
   /**
-   * as in GetQueueResponse; at most 8,192, so a block may take several pages
+   * as in GetQueueResponse; at most 1,600, so a block may take several pages
    *
    * @generated from field: bytes entries = 1;
    */
@@ -276,7 +404,7 @@ export type SubscribeQueueResponse = Message<"kestrel.v1.SubscribeQueueResponse"
  * Use `create(SubscribeQueueResponseSchema)` to create a new message.
  */
 export const SubscribeQueueResponseSchema: GenMessage<SubscribeQueueResponse> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 11);
+  messageDesc(file_kestrel_v1_base, 15);
 
 /**
  * @generated from message kestrel.v1.GetBaseAccountsRequest
@@ -293,7 +421,7 @@ export type GetBaseAccountsRequest = Message<"kestrel.v1.GetBaseAccountsRequest"
  * Use `create(GetBaseAccountsRequestSchema)` to create a new message.
  */
 export const GetBaseAccountsRequestSchema: GenMessage<GetBaseAccountsRequest> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 12);
+  messageDesc(file_kestrel_v1_base, 16);
 
 /**
  * @generated from message kestrel.v1.GetBaseAccountsResponse
@@ -315,7 +443,7 @@ export type GetBaseAccountsResponse = Message<"kestrel.v1.GetBaseAccountsRespons
  * Use `create(GetBaseAccountsResponseSchema)` to create a new message.
  */
 export const GetBaseAccountsResponseSchema: GenMessage<GetBaseAccountsResponse> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 13);
+  messageDesc(file_kestrel_v1_base, 17);
 
 /**
  * @generated from message kestrel.v1.BaseAccount
@@ -344,7 +472,7 @@ export type BaseAccount = Message<"kestrel.v1.BaseAccount"> & {
  * Use `create(BaseAccountSchema)` to create a new message.
  */
 export const BaseAccountSchema: GenMessage<BaseAccount> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 14);
+  messageDesc(file_kestrel_v1_base, 18);
 
 /**
  * @generated from message kestrel.v1.FindRequestRequest
@@ -361,7 +489,7 @@ export type FindRequestRequest = Message<"kestrel.v1.FindRequestRequest"> & {
  * Use `create(FindRequestRequestSchema)` to create a new message.
  */
 export const FindRequestRequestSchema: GenMessage<FindRequestRequest> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 15);
+  messageDesc(file_kestrel_v1_base, 19);
 
 /**
  * @generated from message kestrel.v1.FindRequestResponse
@@ -383,7 +511,7 @@ export type FindRequestResponse = Message<"kestrel.v1.FindRequestResponse"> & {
  * Use `create(FindRequestResponseSchema)` to create a new message.
  */
 export const FindRequestResponseSchema: GenMessage<FindRequestResponse> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 16);
+  messageDesc(file_kestrel_v1_base, 20);
 
 /**
  * @generated from message kestrel.v1.GetPayoutsRequest
@@ -400,7 +528,7 @@ export type GetPayoutsRequest = Message<"kestrel.v1.GetPayoutsRequest"> & {
  * Use `create(GetPayoutsRequestSchema)` to create a new message.
  */
 export const GetPayoutsRequestSchema: GenMessage<GetPayoutsRequest> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 17);
+  messageDesc(file_kestrel_v1_base, 21);
 
 /**
  * @generated from message kestrel.v1.GetPayoutsResponse
@@ -419,7 +547,7 @@ export type GetPayoutsResponse = Message<"kestrel.v1.GetPayoutsResponse"> & {
  * Use `create(GetPayoutsResponseSchema)` to create a new message.
  */
 export const GetPayoutsResponseSchema: GenMessage<GetPayoutsResponse> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 18);
+  messageDesc(file_kestrel_v1_base, 22);
 
 /**
  * @generated from message kestrel.v1.GetExitRequest
@@ -436,7 +564,7 @@ export type GetExitRequest = Message<"kestrel.v1.GetExitRequest"> & {
  * Use `create(GetExitRequestSchema)` to create a new message.
  */
 export const GetExitRequestSchema: GenMessage<GetExitRequest> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 19);
+  messageDesc(file_kestrel_v1_base, 23);
 
 /**
  * @generated from message kestrel.v1.GetExitResponse
@@ -495,7 +623,7 @@ export type GetExitResponse = Message<"kestrel.v1.GetExitResponse"> & {
  * Use `create(GetExitResponseSchema)` to create a new message.
  */
 export const GetExitResponseSchema: GenMessage<GetExitResponse> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 20);
+  messageDesc(file_kestrel_v1_base, 24);
 
 /**
  * FinalBurn is a burn that is unpaid, or whose payout a reorg could still undo. One
@@ -524,7 +652,7 @@ export type FinalBurn = Message<"kestrel.v1.FinalBurn"> & {
  * Use `create(FinalBurnSchema)` to create a new message.
  */
 export const FinalBurnSchema: GenMessage<FinalBurn> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 21);
+  messageDesc(file_kestrel_v1_base, 25);
 
 /**
  * @generated from message kestrel.v1.GetRollupAccountRequest
@@ -541,7 +669,7 @@ export type GetRollupAccountRequest = Message<"kestrel.v1.GetRollupAccountReques
  * Use `create(GetRollupAccountRequestSchema)` to create a new message.
  */
 export const GetRollupAccountRequestSchema: GenMessage<GetRollupAccountRequest> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 22);
+  messageDesc(file_kestrel_v1_base, 26);
 
 /**
  * @generated from message kestrel.v1.GetRollupAccountResponse
@@ -593,7 +721,7 @@ export type GetRollupAccountResponse = Message<"kestrel.v1.GetRollupAccountRespo
  * Use `create(GetRollupAccountResponseSchema)` to create a new message.
  */
 export const GetRollupAccountResponseSchema: GenMessage<GetRollupAccountResponse> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 23);
+  messageDesc(file_kestrel_v1_base, 27);
 
 /**
  * @generated from message kestrel.v1.GetBurnsRequest
@@ -612,7 +740,7 @@ export type GetBurnsRequest = Message<"kestrel.v1.GetBurnsRequest"> & {
   fromIndex: bigint;
 
   /**
-   * 0 for 64; at most 1,024
+   * 0 for 64; at most 256
    *
    * @generated from field: uint32 limit = 3;
    */
@@ -624,7 +752,7 @@ export type GetBurnsRequest = Message<"kestrel.v1.GetBurnsRequest"> & {
  * Use `create(GetBurnsRequestSchema)` to create a new message.
  */
 export const GetBurnsRequestSchema: GenMessage<GetBurnsRequest> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 24);
+  messageDesc(file_kestrel_v1_base, 28);
 
 /**
  * @generated from message kestrel.v1.GetBurnsResponse
@@ -657,7 +785,7 @@ export type GetBurnsResponse = Message<"kestrel.v1.GetBurnsResponse"> & {
  * Use `create(GetBurnsResponseSchema)` to create a new message.
  */
 export const GetBurnsResponseSchema: GenMessage<GetBurnsResponse> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 25);
+  messageDesc(file_kestrel_v1_base, 29);
 
 /**
  * @generated from message kestrel.v1.GetBurnLogRequest
@@ -669,7 +797,7 @@ export type GetBurnLogRequest = Message<"kestrel.v1.GetBurnLogRequest"> & {
   fromIndex: bigint;
 
   /**
-   * 0 for the most, which is 16,384
+   * 0 for the most, which is 3,072
    *
    * @generated from field: uint32 limit = 2;
    */
@@ -681,7 +809,7 @@ export type GetBurnLogRequest = Message<"kestrel.v1.GetBurnLogRequest"> & {
  * Use `create(GetBurnLogRequestSchema)` to create a new message.
  */
 export const GetBurnLogRequestSchema: GenMessage<GetBurnLogRequest> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 26);
+  messageDesc(file_kestrel_v1_base, 30);
 
 /**
  * @generated from message kestrel.v1.GetBurnLogResponse
@@ -700,7 +828,7 @@ export type GetBurnLogResponse = Message<"kestrel.v1.GetBurnLogResponse"> & {
  * Use `create(GetBurnLogResponseSchema)` to create a new message.
  */
 export const GetBurnLogResponseSchema: GenMessage<GetBurnLogResponse> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 27);
+  messageDesc(file_kestrel_v1_base, 31);
 
 /**
  * @generated from message kestrel.v1.SubmitRequest
@@ -737,7 +865,7 @@ export type SubmitRequest = Message<"kestrel.v1.SubmitRequest"> & {
  * Use `create(SubmitRequestSchema)` to create a new message.
  */
 export const SubmitRequestSchema: GenMessage<SubmitRequest> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 28);
+  messageDesc(file_kestrel_v1_base, 32);
 
 /**
  * @generated from message kestrel.v1.SubmitResponse
@@ -756,7 +884,7 @@ export type SubmitResponse = Message<"kestrel.v1.SubmitResponse"> & {
  * Use `create(SubmitResponseSchema)` to create a new message.
  */
 export const SubmitResponseSchema: GenMessage<SubmitResponse> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 29);
+  messageDesc(file_kestrel_v1_base, 33);
 
 /**
  * @generated from message kestrel.v1.SubmitResult
@@ -792,7 +920,7 @@ export type SubmitResult = Message<"kestrel.v1.SubmitResult"> & {
  * Use `create(SubmitResultSchema)` to create a new message.
  */
 export const SubmitResultSchema: GenMessage<SubmitResult> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 30);
+  messageDesc(file_kestrel_v1_base, 34);
 
 /**
  * @generated from message kestrel.v1.SubscribeRequest
@@ -818,6 +946,13 @@ export type SubscribeRequest = Message<"kestrel.v1.SubscribeRequest"> & {
    * @generated from field: bool headers_only = 3;
    */
   headersOnly: boolean;
+
+  /**
+   * of the first block wanted
+   *
+   * @generated from field: kestrel.v1.PartialBlock resume = 4;
+   */
+  resume?: PartialBlock | undefined;
 };
 
 /**
@@ -825,7 +960,7 @@ export type SubscribeRequest = Message<"kestrel.v1.SubscribeRequest"> & {
  * Use `create(SubscribeRequestSchema)` to create a new message.
  */
 export const SubscribeRequestSchema: GenMessage<SubscribeRequest> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 31);
+  messageDesc(file_kestrel_v1_base, 35);
 
 /**
  * @generated from message kestrel.v1.SubscribeResponse
@@ -839,6 +974,8 @@ export type SubscribeResponse = Message<"kestrel.v1.SubscribeResponse"> & {
    */
   event: {
     /**
+     * a large block takes several messages
+     *
      * @generated from field: kestrel.v1.GetBlockResponse block = 1;
      */
     value: GetBlockResponse;
@@ -864,7 +1001,7 @@ export type SubscribeResponse = Message<"kestrel.v1.SubscribeResponse"> & {
  * Use `create(SubscribeResponseSchema)` to create a new message.
  */
 export const SubscribeResponseSchema: GenMessage<SubscribeResponse> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 32);
+  messageDesc(file_kestrel_v1_base, 36);
 
 /**
  * @generated from message kestrel.v1.ReorgRequest
@@ -924,7 +1061,7 @@ export type ReorgRequest = Message<"kestrel.v1.ReorgRequest"> & {
  * Use `create(ReorgRequestSchema)` to create a new message.
  */
 export const ReorgRequestSchema: GenMessage<ReorgRequest> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 33);
+  messageDesc(file_kestrel_v1_base, 37);
 
 /**
  * @generated from message kestrel.v1.ReorgResponse
@@ -967,7 +1104,7 @@ export type ReorgResponse = Message<"kestrel.v1.ReorgResponse"> & {
  * Use `create(ReorgResponseSchema)` to create a new message.
  */
 export const ReorgResponseSchema: GenMessage<ReorgResponse> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 34);
+  messageDesc(file_kestrel_v1_base, 38);
 
 /**
  * @generated from message kestrel.v1.HurryRequest
@@ -987,7 +1124,7 @@ export type HurryRequest = Message<"kestrel.v1.HurryRequest"> & {
  * Use `create(HurryRequestSchema)` to create a new message.
  */
 export const HurryRequestSchema: GenMessage<HurryRequest> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 35);
+  messageDesc(file_kestrel_v1_base, 39);
 
 /**
  * @generated from message kestrel.v1.HurryResponse
@@ -1004,7 +1141,7 @@ export type HurryResponse = Message<"kestrel.v1.HurryResponse"> & {
  * Use `create(HurryResponseSchema)` to create a new message.
  */
 export const HurryResponseSchema: GenMessage<HurryResponse> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 36);
+  messageDesc(file_kestrel_v1_base, 40);
 
 /**
  * @generated from enum kestrel.v1.Orphans
@@ -1078,7 +1215,7 @@ export const BaseService: GenService<{
     output: typeof GetCheckpointResponseSchema;
   },
   /**
-   * GetBlock returns any block of the current fork.
+   * GetBlock returns any block of the current fork, or its first piece if it is over 256 KiB.
    *
    * @generated from rpc kestrel.v1.BaseService.GetBlock
    */
@@ -1086,6 +1223,16 @@ export const BaseService: GenService<{
     methodKind: "unary";
     input: typeof GetBlockRequestSchema;
     output: typeof GetBlockResponseSchema;
+  },
+  /**
+   * StreamBlock streams the pieces of a block of the current fork.
+   *
+   * @generated from rpc kestrel.v1.BaseService.StreamBlock
+   */
+  streamBlock: {
+    methodKind: "server_streaming";
+    input: typeof StreamBlockRequestSchema;
+    output: typeof StreamBlockResponseSchema;
   },
   /**
    * GetQueue returns the queue entries of a range of blocks.
