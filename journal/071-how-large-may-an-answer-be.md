@@ -36,6 +36,7 @@ decoding is most of it.
 | 55 MiB, archived, `Block` | 595, 592, 498 | 611, 498, 468 |
 
 `TestThoseWhoNeverReadKeepNobodyFromALargeBlock` has 48 addresses overfill 36 MiB of room. Before, the honest reader did not get a block of 8 MiB in a minute.
+That minute was itself a test of speed, and once ran out under the race detector. The test now demands that the reader is never hung up on.
 
 ## A wrong guess, and what is left
 

@@ -2,9 +2,9 @@ package ledger
 
 import (
 	"context"
-	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -40,17 +40,15 @@ func TestThoseWhoNeverReadKeepNobodyFromALargeBlock(t *testing.T) {
 		patience  = time.Second // of a stranger
 	)
 	n := startStill(t, 1, 0)
-	n.reach(1)
-	bait := n.mineLarge(512 << 10)
-	archived := n.mineLarge(8 << 20)
-	n.fixedNow()
-	recent := n.mineLarge(8 << 20)
 	n.stop(0)
 	n.unread = strangers * (768 << 10)
 	n.start(0)
-	n.tip()
+	n.reach(1)
+	bait := n.mineLarge(512 << 10)
+	height := n.mineLarge(8 << 20)
+	want := n.tip()
 
-	ctx, cancel := context.WithTimeout(n.ctx, time.Minute)
+	ctx, cancel := context.WithCancel(n.ctx)
 	var flood, begun sync.WaitGroup
 	defer flood.Wait()
 	defer cancel()
@@ -76,23 +74,24 @@ func TestThoseWhoNeverReadKeepNobodyFromALargeBlock(t *testing.T) {
 	}
 	begun.Wait()
 
-	honest := client.NewBase(n.apis, client.WithDial(n.throttled(200)))
-	defer honest.Close()
-	for _, height := range []protocol.Height{archived, recent} {
-		want := must(n.base.Header(n.ctx, height))(t)
-		block, err := honest.Block(ctx, height)
-		if err != nil || block.Header != want {
-			t.Fatalf("asking for block %d: %v", height, err)
-		}
-		done := errors.New("done")
-		err = honest.Subscribe(ctx, client.Subscription{Next: height}, func(event client.Event) error {
-			if event.Block != nil && event.Block.Header == want {
-				return done
+	host := byte(strangers)
+	for name, download := range downloads {
+		host++
+		dial := n.throttled(host)
+		var dials atomic.Int32
+		honest := client.NewBase(n.apis, client.WithDial(func(ctx context.Context, address string) (net.Conn, error) {
+			if dials.Add(1) > 1 {
+				cancel()
 			}
-			return nil
-		})
-		if !errors.Is(err, done) {
-			t.Fatalf("subscribing from block %d: %v", height, err)
+			return dial(ctx, address)
+		}))
+		defer honest.Close()
+		block, err := download(ctx, honest, height)
+		if dials.Load() > 1 {
+			t.Fatalf("the node hung up on the reader that %s the block", name)
+		}
+		if err != nil || block.Header != want {
+			t.Fatalf("the block that was %s did not come: %v", name, err)
 		}
 	}
 }
