@@ -99,7 +99,9 @@ func (o *outcome) line(label string, value func(tip *protocol.Header, fork []aud
 }
 
 func (o *outcome) plotQueue(p report.Plot) report.Plot {
-	p.Name, p.Title, p.Steps = "queue", "Deposits, forced requests and exits in the queue, not yet processed", true
+	p.Name = "queue"
+	p.Title = "Deposits, forced requests and exits in the queue, not yet processed"
+	p.Steps = true
 	params := &o.History.Genesis.Params
 	upTo := func(last func(protocol.Height) protocol.Height) func(*protocol.Header, []audit.Block) float64 {
 		return func(tip *protocol.Header, fork []audit.Block) float64 {

@@ -226,7 +226,8 @@ func (f *follower) fetchStandIn(ctx context.Context, dir string) (*store, error)
 	if fresh.history, err = history.Open(vfs.Default, dir, nil); err != nil {
 		return nil, err
 	}
-	if fresh.core, err = newStandIn(ctx, f.Genesis, from, fresh.history, run); err != nil {
+	fresh.core, err = newStandIn(ctx, f.Genesis, from, fresh.history, run)
+	if err != nil {
 		return nil, errors.Join(err, fresh.history.Close())
 	}
 	return fresh, nil

@@ -221,7 +221,9 @@ func (w *steward) post(ctx context.Context, tip *protocol.Header) error {
 	outlook := w.outlook()
 	lost := tip.Fork != w.fork || tip.Height >= w.movedAt+repostAfter
 	if lost || w.sent.Number <= tip.Inbox.Batch.Number || !outlook.Holds(w.sent) {
-		w.sent, w.fork, w.movedAt = tip.Inbox.Batch, tip.Fork, tip.Height
+		w.sent = tip.Inbox.Batch
+		w.fork = tip.Fork
+		w.movedAt = tip.Height
 	}
 	if !outlook.Holds(w.sent) {
 		return ordering.ErrOvertaken
