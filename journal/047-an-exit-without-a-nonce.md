@@ -4,7 +4,7 @@
 
 An exit was a forced burn of everything. Like any request it had a nonce, which the wallet drew at random from far above any in use.
 Once the burn was in the queue its nonce was public. A gateway then told the rider that this was her next nonce, she paid one fare with it,
-the fare was executed first, and the exit failed with `nonce_used`. That worked in every round (finding S3). Anything that shares a
+the fare was executed first, and the exit failed with `nonce_used`. That worked in every round. Anything that shares a
 sequence with her payments can be voided by a payment, so the mend had to be in the rule.
 
 ## Options

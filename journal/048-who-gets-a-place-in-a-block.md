@@ -3,7 +3,7 @@
 ## The problem
 
 The pool was first come, first served, and refused newcomers when full. Accounts were free, so 368,640 of them could keep the forced lane full for ever, and a rider
-got in only by winning a race against a machine (finding S5). Each patch so far, such as extra room for an account's first burn, had only raised the number of accounts needed.
+got in only by winning a race against a machine. Each patch so far, such as extra room for an account's first burn, had only raised the number of accounts needed.
 
 ## The rule
 

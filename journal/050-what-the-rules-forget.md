@@ -2,7 +2,7 @@
 
 ## The problem
 
-One cent, sent round in full lanes, ran a base node out of memory in 8 minutes, and honest top-ups would have in a month (finding S1). The rules held five things that only ever grew.
+One cent, sent round in full lanes, ran a base node out of memory in 8 minutes, and honest top-ups would have in a month. The rules held five things that only ever grew.
 
 | | Why the rules had it | Now |
 | --- | --- | --- |

@@ -3,7 +3,7 @@
 ## The problem
 
 A rebase was one replicated command that held every entry, every adopted batch and perhaps a checkpoint. A command has at most 1 GiB, so after 6.7 million
-forced requests the sequencer never came back (S4). Two maps and the anchor also grew with the length of the outage, which nothing limits.
+forced requests the sequencer never came back. Two maps and the anchor also grew with the length of the outage, which nothing limits.
 
 ## The options
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Back from an outage, the sequencer confirmed taps while it worked through the queue, and a reorg let fallbacks overtake its first batches. 164 taps were dropped (S15).
+Back from an outage, the sequencer confirmed taps while it worked through the queue, and a reorg let fallbacks overtake its first batches. 164 taps were dropped.
 Processing every eligible entry first is the obvious cure, and it is not enough. The order after a return is
 
     entries up to clock L ── old confirmations ── the other eligible entries ── new taps

@@ -3,7 +3,7 @@
 ## The problem
 
 The leader called `GetQueue` at each block, in one line with every stranger, and sealed and posted nothing until it had the answer. 33 small reads a second stopped all batches while
-taps were still confirmed (S2).
+taps were still confirmed.
 
 ## The options
 

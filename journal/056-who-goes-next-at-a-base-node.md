@@ -3,7 +3,7 @@
 ## The problem
 
 All heavy reads waited in one line of eight, and a `GetQueue` loaded and decoded whole blocks for a few entries. So 33 small reads a second stopped every
-batch and exit (S2). Signature checks had one line too. Uploads, waiters, subscriptions, connections and unread answers each had a total, which a few
+batch and exit. Signature checks had one line too. Uploads, waiters, subscriptions, connections and unread answers each had a total, which a few
 addresses could fill, and open calls had none. Anything with a good signature, or with none, was replicated before the pool looked at it.
 
 ## Time

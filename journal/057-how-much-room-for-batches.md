@@ -3,7 +3,7 @@
 ## The problem
 
 A batch's signatures were checked 40 blocks after it was posted, and its roots are due after 64. A hostile operator could post 40 blocks of forgeries before any node had looked at one.
-At an eighth of the share, blocks slowed fivefold (S6). A full block of forgeries is 840,000 signatures, or half a minute of one core.
+At an eighth of the share, blocks slowed fivefold. A full block of forgeries is 840,000 signatures, or half a minute of one core.
 
 ## What was done
 

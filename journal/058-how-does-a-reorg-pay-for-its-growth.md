@@ -2,7 +2,7 @@
 
 ## The problem
 
-Riders count on deadlines taking time, so a production chain refuses `Hurry`. But a reorg may add 8 blocks, and nothing limited reorgs: the administrator passed 900 blocks in 220 ms (S11).
+Riders count on deadlines taking time, so a production chain refuses `Hurry`. But a reorg may add 8 blocks, and nothing limited reorgs: the administrator passed 900 blocks in 220 ms.
 
 ## The options
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A base node kept every request ID and payout in memory (S1). They now go to disk, with a list of each key's unpaid burns, so that base nodes can serve an exit's proofs.
+A base node kept every request ID and payout in memory. They now go to disk, with a list of each key's unpaid burns, so that base nodes can serve an exit's proofs.
 Anyone can fill the lanes, so the index must take 146,000 IDs, 65,000 payouts and 90,000 burns every 2 s, for ever, in flat memory. Each payout deletes a burn from a list.
 Every forced request costs a lookup that finds nothing, and every rider who is leaving reads her list at each block.
 

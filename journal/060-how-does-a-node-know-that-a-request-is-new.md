@@ -12,7 +12,7 @@ None of these was a matter of speed, so only the last was built.
 
 - **Look in the index inside Apply.** Simple, and wrong: a node whose index is behind would have to stop applying, for hours after an empty start, or make other blocks.
   It also puts 41,000 reads of the disk a block on the one goroutine that everything waits for.
-- **Put the index in the snapshot.** Then it is never behind. But the snapshot grows by 7 MB a block for ever, which was half of S1.
+- **Put the index in the snapshot.** Then it is never behind. But the snapshot grows by 7 MB a block for ever, which was half of the growth that we set out to end.
 - **Look before proposing, and trust that.** There is a race. A node looks, and is paused; the same request goes through another node and is mined; 64 blocks later the chain
   forgets it; the first node wakes and proposes it.
 - **Look before proposing, and say how far the look went.** The command carries the proposer's fixed height. If the chain has forgotten any block above that by the time the

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The advice was 8 GiB, from an honest peak that uses 1.2. With the IDs, payouts and burns on disk (S1), memory no longer grows with age. The question was whether it
+The advice was 8 GiB, from an honest peak that uses 1.2. With the IDs, payouts and burns on disk, memory no longer grows with age. The question was whether it
 stops growing below 8 GiB when every lane is full.
 
 ## What was measured
