@@ -74,6 +74,9 @@ func maxRequestSize(procedure string) int {
 type shares struct {
 	// turns is for work whose cost the caller chooses: signatures, lists and blocks.
 	turns *fair.Scheduler
+	// briefTurns is for calls as small as an exit's. A new address waits for one turn of every
+	// other new one, and if each of those read a block, that would outlast a rider's patience.
+	briefTurns *fair.Scheduler
 	// Any call costs something. While there are more than the node should serve, their
 	// answers are held back by turns, which slows down whoever calls most.
 	answerLine *fair.Scheduler
@@ -85,11 +88,13 @@ type shares struct {
 	downloads     fair.Quota
 }
 
-// newShares leaves a third of the workers, and the core that they never had, to making blocks.
+// newShares leaves to making blocks the core that the workers never had, and a third
+// of them unless brief calls need it.
 func newShares(workers int) *shares {
 	const tenure = 2 * time.Second
 	return &shares{
 		turns:         fair.NewScheduler(max(1, workers*2/3)),
+		briefTurns:    fair.NewScheduler(max(1, workers/3)),
 		answerLine:    fair.NewScheduler(1),
 		answerRate:    rate.NewLimiter(rate.Limit(workers*callsPerWorker), workers*callsPerWorker),
 		uploads:       fair.Quota{Limit: maxBytesInFlight, Tenure: tenure},
@@ -148,10 +153,12 @@ func hold(ctx context.Context, quota *fair.Quota, size int, what string) (*fair.
 func (s *service) meter(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		contentType := r.Header.Get("Content-Type")
+		shares := s.sharesFor(r)
 		call := &meteredCall{
 			ResponseWriter: w,
 			control:        http.NewResponseController(w),
-			shares:         s.sharesFor(r),
+			shares:         shares,
+			turns:          shares.turns,
 			ctx:            r.Context(),
 			caller:         node.Caller(r.Context()),
 			body:           r.Body,
@@ -183,7 +190,8 @@ type meteredCall struct {
 	shares  *shares
 	ctx     context.Context
 	caller  *door.Caller
-	turn    func() // ends the turn that it has; nil if it has none
+	turns   *fair.Scheduler // where it takes its turns
+	turn    func()          // ends the turn that it has; nil if it has none
 
 	answering bool
 
@@ -206,6 +214,13 @@ func takeTurn(ctx context.Context) error {
 	return nil
 }
 
+// markBrief has a call take its further turns among the brief ones.
+func markBrief(ctx context.Context) {
+	if call, metered := ctx.Value(meteredKey{}).(*meteredCall); metered {
+		call.turns = call.shares.briefTurns
+	}
+}
+
 // endTurn must come before a call waits for anything.
 func endTurn(ctx context.Context) {
 	if call, metered := ctx.Value(meteredKey{}).(*meteredCall); metered {
@@ -224,7 +239,7 @@ var errNoTurn = protocol.Busy.With("the call ended while it waited for its turn"
 
 func (c *meteredCall) takeTurn(ctx context.Context) error {
 	c.endTurn()
-	end, err := c.shares.turns.Begin(ctx, c.caller.Source())
+	end, err := c.turns.Begin(ctx, c.caller.Source())
 	if err != nil {
 		return errNoTurn
 	}
@@ -323,7 +338,7 @@ func (c *meteredCall) Write(p []byte) (written int, err error) {
 }
 
 func (c *meteredCall) writeInTurn(piece []byte) (int, error) {
-	end, err := c.shares.turns.Begin(c.ctx, c.caller.Source())
+	end, err := c.turns.Begin(c.ctx, c.caller.Source())
 	if err != nil {
 		return 0, err
 	}

@@ -175,7 +175,7 @@ func (m *machine) findBatch(tx *protocol.Tx) (protocol.Height, bool) {
 	}
 	for _, block := range m.chain.Recent() {
 		if block.Inbox.Batch.Number > tx.Batch.Parent.Number {
-			return block.Height, slices.ContainsFunc(block.Txs, func(posted *protocol.Tx) bool { return posted.ID == tx.ID })
+			return block.Height, slices.ContainsFunc(leadingBatches(block), func(posted *protocol.Tx) bool { return posted.ID == tx.ID })
 		}
 	}
 	return 0, false

@@ -29,6 +29,7 @@ func (s *service) GetExit(ctx context.Context, request *kestrelv1.GetExitRequest
 	if err != nil {
 		return nil, err
 	}
+	markBrief(ctx)
 	response := &kestrelv1.GetExitResponse{}
 	var tip protocol.Header
 	readAccount := func(state *bridge.Bridge) {
@@ -69,6 +70,9 @@ func (s *service) GetBurns(ctx context.Context, request *kestrelv1.GetBurnsReque
 		return nil, err
 	}
 	limit := int(min(cmp.Or(request.Limit, defaultBurnsPage), maxBurnsPage))
+	if limit <= defaultBurnsPage {
+		markBrief(ctx)
+	}
 	list := func() (txindex.Page, error) {
 		return s.indexer.disk.Burns(recipient, protocol.BurnIndex(request.FromIndex), limit)
 	}

@@ -234,6 +234,9 @@ func (s *service) FindRequest(ctx context.Context, request *kestrelv1.FindReques
 
 // GetPayouts implements kestrelv1.BaseServiceHandler.
 func (s *service) GetPayouts(ctx context.Context, request *kestrelv1.GetPayoutsRequest) (*kestrelv1.GetPayoutsResponse, error) {
+	if len(request.BurnIndexes) <= pieceTxs {
+		markBrief(ctx)
+	}
 	response := &kestrelv1.GetPayoutsResponse{}
 	var old []int // the places of the burns that were paid in blocks which the chain has forgotten
 	var forgotten protocol.Height

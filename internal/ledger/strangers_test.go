@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/node/door"
 	"github.com/kestrel-transit/kestrel/internal/node/fair"
 	"github.com/kestrel-transit/kestrel/internal/settlement"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
@@ -183,7 +185,8 @@ func TestACallDoesNotWaitInAFloodsLine(t *testing.T) {
 	var others sync.WaitGroup
 	for name, call := range map[string]func() error{
 		"a signature check": func() error {
-			_, err := rider.Submit(n.ctx, &kestrelv1.SubmitRequest{Transactions: [][]byte{forged}})
+			tooManyToBeBrief := slices.Repeat([][]byte{forged}, freeLookups+1)
+			_, err := rider.Submit(n.ctx, &kestrelv1.SubmitRequest{Transactions: tooManyToBeBrief})
 			return err
 		},
 		"a read of the queue": func() error {
@@ -202,6 +205,39 @@ func TestACallDoesNotWaitInAFloodsLine(t *testing.T) {
 	others.Wait()
 	stop()
 	flood.Wait()
+}
+
+// The test holds the node's one turn for good, as a long enough line of new addresses would.
+func TestAnExitsCallsWaitForNobodyWhoReadsBlocks(t *testing.T) {
+	n, small := startSharing(t, func(*shares) {})
+	exit := n.exit(alice)
+	n.mine(exit)
+	release := must(small.turns.Begin(n.ctx, fair.Source{}))(t)
+	defer release()
+	rider := n.caller(2)
+	key := alice.Key().String()
+	must(rider.Submit(n.ctx, &kestrelv1.SubmitRequest{Transactions: [][]byte{exit}}))(t)
+	must(rider.GetExit(n.ctx, &kestrelv1.GetExitRequest{Key: key}))(t)
+	must(rider.GetBurns(n.ctx, &kestrelv1.GetBurnsRequest{Recipient: key}))(t)
+	must(rider.GetPayouts(n.ctx, &kestrelv1.GetPayoutsRequest{BurnIndexes: make([]uint64, maxExitBurns+2*defaultBurnsPage)}))(t)
+	must(rider.GetRollupAccount(n.ctx, &kestrelv1.GetRollupAccountRequest{Key: key}))(t)
+}
+
+// Each batch is a piece by itself, and anyone can send the chain's old ones again.
+func TestTheSmallPiecesOfALargeCallNeedTurns(t *testing.T) {
+	n, small := startSharing(t, func(*shares) {})
+	tx := must(protocol.DecodeTx(n.inside(0).genesis.Chain, n.transfer(1)))(t)
+	all := slices.Repeat([]*protocol.Tx{tx}, freeLookups+1)
+	release := must(small.turns.Begin(n.ctx, fair.Source{}))(t)
+	defer release()
+	ended, end := context.WithCancel(n.ctx)
+	end()
+	ctx := context.WithValue(ended, meteredKey{}, &meteredCall{shares: small, turns: small.turns, caller: new(door.Caller)})
+	s := &service{machine: n.inside(0).machine, shares: small}
+	_, err := s.screen(ctx, newSubmission(len(all), try{}, false), all, []int{0}, true)
+	if !errors.Is(err, errNoTurn) {
+		t.Errorf("a piece was screened with no turn, for a caller that had left: %v", err)
+	}
 }
 
 // Cheap calls take no turn at the cores, so this is all that slows a flood of them.

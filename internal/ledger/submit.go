@@ -103,15 +103,28 @@ func (s *service) check(ctx context.Context, encoded [][]byte) (txs []*protocol.
 			size = 0
 		}
 	}
+	turns := s.sharesOf(ctx).turns
+	if isBrief(encoded) {
+		turns = s.sharesOf(ctx).briefTurns
+	}
 	s.workers(len(bounds)-1, func(i int) {
 		from, to := bounds[i], bounds[i+1]
 		// A piece goes unchecked only if ctx has ended, which is seen below.
-		_ = s.sharesOf(ctx).turns.Do(ctx, sourceOf(ctx), func() { s.checkGroup(encoded[from:to], txs[from:to], faults[from:to]) })
+		_ = turns.Do(ctx, sourceOf(ctx), func() { s.checkGroup(encoded[from:to], txs[from:to], faults[from:to]) })
 	})
 	if ctx.Err() != nil {
 		return nil, nil, errNoTurn
 	}
 	return txs, faults, nil
+}
+
+// isBrief reports whether a call is as small as those that an exit depends on.
+func isBrief(encoded [][]byte) bool {
+	size := 0
+	for _, tx := range encoded {
+		size += len(tx)
+	}
+	return len(encoded) <= freeLookups && size <= smallMessage
 }
 
 func (s *service) checkGroup(encoded [][]byte, txs []*protocol.Tx, faults []error) {
@@ -182,7 +195,7 @@ func (s *service) giveUp(call *submission, places []int, err error) {
 // But a refusal, now or from a block, must not be overtaken by an earlier try of the same
 // call. If one is possible and the call is not yet fenced, it does nothing and returns nil.
 func (s *service) screen(ctx context.Context, call *submission, all []*protocol.Tx, places []int, fenced bool) (*piece, error) {
-	if len(places) > freeLookups {
+	if len(all) > freeLookups { // not of the piece: a caller can make every piece small
 		if err := takeTurn(ctx); err != nil {
 			return nil, err
 		}
