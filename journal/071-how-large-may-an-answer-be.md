@@ -35,6 +35,9 @@ decoding is most of it.
 | 5 MiB, archived, `Block` | 58, 54, 47 | 56, 57, 51 |
 | 55 MiB, archived, `Block` | 595, 592, 498 | 611, 498, 468 |
 
+With batches of payments, which decode faster, the same four rows were 19 to 30, 223 to 237, 23 to 28 and 271 to 274 before (two runs), and 18 to 19, 186 to 215, 23 to 27 and 228 to 301 after (four runs).
+`kestrel drill exodus-calm --scale 0.07 --block-time 500ms` on four cores, once each, took 11 blocks to queue, 11 to pay and 0.9 s to rebuild the followers, both before and after. It was not run at full size.
+
 `TestThoseWhoNeverReadKeepNobodyFromALargeBlock` has 48 addresses overfill 36 MiB of room. Before, the honest reader did not get a block of 8 MiB in a minute.
 That minute was itself a test of speed, and once ran out under the race detector. The test now demands that the reader is never hung up on.
 
