@@ -32,6 +32,10 @@ func limitCalls(next http.Handler) http.Handler {
 			turnAway(w, r, protocol.Busy.With("too many calls from your address"))
 			return
 		}
+		if len(r.Header) > door.MaxFields {
+			turnAway(w, r, protocol.TooLarge.With("a request has at most %d header fields", door.MaxFields))
+			return
+		}
 		ctx, cancel := context.WithCancelCause(r.Context())
 		c := &call{ResponseWriter: w, caller: caller, cancel: cancel}
 		defer c.end()

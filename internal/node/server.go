@@ -118,6 +118,7 @@ func (s *Server) Run(ctx context.Context) error {
 			MaxConcurrentStreams: maxStreams, MaxReadFrameSize: maxFrameSize,
 			SendPingTimeout: pingAfter, WriteByteTimeout: writeTimeout,
 		},
+		ConnState:   door.NoteState,
 		BaseContext: func(net.Listener) context.Context { return ctx },
 		ErrorLog:    slog.NewLogLogger(s.env.Log.Handler(), slog.LevelDebug),
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/binary"
 	"io"
@@ -152,4 +153,31 @@ func TestStreamsThatHaveEndedAreNotCounted(t *testing.T) {
 	if len(s.refused) > 0 {
 		t.Errorf("the connection was ended as %s", <-s.refused)
 	}
+}
+
+func TestAnUnfinishedHeadOfManyFieldsIsNotKept(t *testing.T) {
+	s := serveStrangers(t)
+	s.hosts <- 1
+	conn, err := net.Dial("tcp", strings.TrimPrefix(s.url, "http://"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	conn.SetDeadline(time.Now().Add(streamsPatience))
+	answers := bufio.NewReader(conn)
+	wantStatus := func(request string, want int) {
+		t.Helper()
+		_, _ = io.WriteString(conn, request)
+		response, err := http.ReadResponse(answers, nil)
+		if err != nil || response.StatusCode != want {
+			t.Fatalf("got %v and %v, want status %d", response, err, want)
+		}
+		_, _ = io.Copy(io.Discard, response.Body)
+	}
+	// The lines of bodies and of earlier calls do not count.
+	for range door.MaxFields {
+		wantStatus("POST /sink HTTP/1.1\r\nHost: a\r\nContent-Length: 9000\r\n\r\n"+strings.Repeat("\n", 9000), http.StatusOK)
+	}
+	// A head that merely times out gets no answer.
+	wantStatus("POST /sink HTTP/1.1\r\nHost: a\r\n"+strings.Repeat("b:\n", 2*door.MaxFields), http.StatusBadRequest)
 }

@@ -177,8 +177,7 @@ func (l *Listener) greet(s *socket) (net.Conn, error) {
 	}
 	state := secured.ConnectionState()
 	s.caller.Encrypted, s.caller.Node = true, pki.NameOf(state)
-	watched := state.NegotiatedProtocol == "h2" && s.caller.isStranger()
-	if state.NegotiatedProtocol != "" && !watched {
+	if state.NegotiatedProtocol != "" && !s.caller.isStranger() {
 		return secured, s.SetDeadline(time.Time{}) // net/http looks for this very type
 	}
 	inside := &tunnel{Conn: secured, socket: s}

@@ -33,6 +33,8 @@ func CallerOf(conn net.Conn) Caller {
 		return conn.socket.caller
 	case *multiplexed:
 		return conn.socket.caller
+	case *sequential:
+		return conn.socket.caller
 	case *socket:
 		return conn.caller
 	}
@@ -89,7 +91,7 @@ func (s *socket) peek() (byte, error) {
 }
 
 // watch ends the greeting of conn, which reads peeked again before anything new. If it is a
-// stranger's and begins as HTTP/2 does, it comes back as a connection whose frames are followed.
+// stranger's, it comes back as a connection whose frames or heads are followed.
 func (s *socket) watch(conn net.Conn, peeked *[]byte) (net.Conn, error) {
 	if !s.caller.isStranger() {
 		return conn, s.SetDeadline(time.Time{})
@@ -100,9 +102,9 @@ func (s *socket) watch(conn net.Conn, peeked *[]byte) (net.Conn, error) {
 	}
 	*peeked = append(start, *peeked...)
 	if strings.HasPrefix(preface, string(start)) {
-		conn = newMultiplexed(conn, s)
+		return newMultiplexed(conn, s), s.SetDeadline(time.Time{})
 	}
-	return conn, s.SetDeadline(time.Time{})
+	return &sequential{Conn: conn, socket: s}, s.SetDeadline(time.Time{})
 }
 
 // takingTurns runs a handshake, which holds one of the door's turns except while
@@ -164,7 +166,7 @@ func (s *socket) explainPlaintext() {
 	}
 }
 
-// tunnel is TLS with no protocol negotiated, or a stranger's HTTP/2. Not being a *tls.Conn, it leaves
+// tunnel is TLS with no protocol negotiated, or a stranger's. Not being a *tls.Conn, it leaves
 // net/http to tell HTTP/1.1 from HTTP/2 by the first bytes, as for plaintext.
 type tunnel struct {
 	net.Conn
