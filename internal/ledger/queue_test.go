@@ -73,3 +73,22 @@ func TestReadingTheQueueCostsWhatItReturns(t *testing.T) {
 		}
 	}
 }
+
+func TestAMemoComputesOnceForAllReadersAndAgainAfterAReorg(t *testing.T) {
+	var memo blockMemo[protocol.Hash]
+	computed := 0
+	compute := func(block *protocol.Block) protocol.Hash {
+		computed++
+		return block.Hash()
+	}
+	old := &protocol.Block{Header: protocol.Header{Height: 3}}
+	replacement := &protocol.Block{Header: protocol.Header{Height: 3, Fork: 1}}
+	for _, block := range []*protocol.Block{old, old, replacement, replacement} {
+		if memo.get(block, blocksInMemory, compute) != block.Hash() {
+			t.Errorf("a reader of fork %d got another block's value", block.Fork)
+		}
+	}
+	if computed != 2 {
+		t.Errorf("two blocks took %d computations", computed)
+	}
+}

@@ -45,8 +45,14 @@ func TestThoseWhoNeverReadKeepNobodyFromALargeBlock(t *testing.T) {
 	n.start(0)
 	n.reach(1)
 	bait := n.mineLarge(512 << 10)
-	height := n.mineLarge(8 << 20)
-	want := n.tip()
+	n.mineLarge(8 << 20)
+	archived := n.fixedNow()
+	n.eventually("the block is only on disk", func() bool {
+		m := n.inside(0)
+		return m.history.inMemory(m.view.Load(), archived.Height) == nil
+	})
+	n.mineLarge(8 << 20)
+	recent := n.tip()
 
 	ctx, cancel := context.WithCancel(n.ctx)
 	var flood, begun sync.WaitGroup
@@ -75,23 +81,25 @@ func TestThoseWhoNeverReadKeepNobodyFromALargeBlock(t *testing.T) {
 	begun.Wait()
 
 	host := byte(strangers)
-	for name, download := range downloads {
-		host++
-		dial := n.throttled(host)
-		var dials atomic.Int32
-		honest := client.NewBase(n.apis, client.WithDial(func(ctx context.Context, address string) (net.Conn, error) {
-			if dials.Add(1) > 1 {
-				cancel()
+	for age, want := range map[string]protocol.Header{"archived": archived, "recent": recent} {
+		for name, download := range downloads {
+			host++
+			dial := n.throttled(host)
+			var dials atomic.Int32
+			honest := client.NewBase(n.apis, client.WithDial(func(ctx context.Context, address string) (net.Conn, error) {
+				if dials.Add(1) > 1 {
+					cancel()
+				}
+				return dial(ctx, address)
+			}))
+			defer honest.Close()
+			block, err := download(ctx, honest, want.Height)
+			if dials.Load() > 1 {
+				t.Fatalf("the node hung up on the reader that %s the %s block", name, age)
 			}
-			return dial(ctx, address)
-		}))
-		defer honest.Close()
-		block, err := download(ctx, honest, height)
-		if dials.Load() > 1 {
-			t.Fatalf("the node hung up on the reader that %s the block", name)
-		}
-		if err != nil || block.Header != want {
-			t.Fatalf("the block that was %s did not come: %v", name, err)
+			if err != nil || block.Header != want {
+				t.Fatalf("the %s block that was %s did not come: %v", age, name, err)
+			}
 		}
 	}
 }
