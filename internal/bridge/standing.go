@@ -19,7 +19,7 @@ type Standing struct {
 	ClaimTurn  protocol.Height // of the claims of its exits
 
 	LastExit    protocol.Height // the block that queued its latest exit, or 0
-	LastDeposit protocol.Height // the block that queued the latest deposit or forced payment to it, or 0
+	LastDeposit protocol.Height // the block that queued the latest deposit, or another key's forced payment, to it, or 0
 }
 
 func (s *Standing) fields() [5]*protocol.Height {

@@ -599,7 +599,8 @@ export type GetExitResponse = Message<"kestrel.v1.GetExitResponse"> & {
   exitHeight: bigint;
 
   /**
-   * of the block that queued the latest deposit or forced payment to it; 0 if none has
+   * Of the block that queued the latest deposit or forced payment to it; 0 if none has.
+   * A forced payment to oneself does not count, since it brings no money.
    *
    * @generated from field: uint64 deposit_height = 5;
    */
