@@ -102,11 +102,7 @@ func decodeCommand(encoded []byte, identity protocol.Hash, run parallel.Runner) 
 	err = codec.Decode(encoded, func(r *codec.Reader) {
 		switch kind := r.Uint(); kind {
 		case kindSubmit:
-			var calls submitCommand
-			for range r.Each {
-				calls = append(calls, offering{try: try{r.Uint(), r.Uint()}, txs: readTxs(r, identity, run), checked: r.Height()})
-			}
-			c = calls
+			c = readSubmit(r, identity, run)
 		case kindMine:
 			c = mineCommand{height: r.Height(), fork: r.Uint(), timeMs: r.Uint(), batchBytes: r.Uint()}
 		case kindReorg:
@@ -116,7 +112,7 @@ func decodeCommand(encoded []byte, identity protocol.Hash, run parallel.Runner) 
 			for range r.Each {
 				reorg.order.Forget = append(reorg.order.Forget, r.Hash())
 			}
-			reorg.order.Inject = readTxs(r, identity, run)
+			reorg.order.Inject = decodeTxs(r, readTxs(r, nil), identity, run)
 			reorg.checked = r.Height()
 			c = reorg
 		default:
@@ -126,13 +122,36 @@ func decodeCommand(encoded []byte, identity protocol.Hash, run parallel.Runner) 
 	return c, err
 }
 
-// readTxs gives each transaction memory of its own. Otherwise one that stays in
-// the pool or in a block would keep its whole command alive.
-func readTxs(r *codec.Reader, identity protocol.Hash, run parallel.Runner) []*protocol.Tx {
+// readSubmit decodes the transactions of all its pieces together. One piece is too
+// small to share among the workers, and the next block waits until this is done.
+func readSubmit(r *codec.Reader, identity protocol.Hash, run parallel.Runner) (pieces submitCommand) {
 	var encoded [][]byte
+	bounds := []int{0}
+	for range r.Each {
+		piece := offering{try: try{r.Uint(), r.Uint()}}
+		encoded = readTxs(r, encoded)
+		piece.checked = r.Height()
+		pieces = append(pieces, piece)
+		bounds = append(bounds, len(encoded))
+	}
+	txs := decodeTxs(r, encoded, identity, run)
+	for i := range pieces {
+		pieces[i].txs = txs[bounds[i]:bounds[i+1]]
+	}
+	return pieces
+}
+
+// readTxs appends transactions, each in memory of its own. Otherwise one that
+// stays in the pool or in a block would keep its whole command alive.
+func readTxs(r *codec.Reader, encoded [][]byte) [][]byte {
 	for range r.Each {
 		encoded = append(encoded, r.Bytes())
 	}
+	return encoded
+}
+
+// decodeTxs fails r if any is malformed.
+func decodeTxs(r *codec.Reader, encoded [][]byte, identity protocol.Hash, run parallel.Runner) []*protocol.Tx {
 	txs, faults := make([]*protocol.Tx, len(encoded)), make([]error, len(encoded))
 	run.Chunks(len(encoded), protocol.VerifyGroupSize, func(from, to int) {
 		for i := from; i < to; i++ {
