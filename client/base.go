@@ -265,7 +265,7 @@ func (b *Base) Payouts(ctx context.Context, indexes ...protocol.BurnIndex) ([]pr
 		for _, index := range page {
 			request.BurnIndexes = append(request.BurnIndexes, uint64(index))
 		}
-		response, err := call(withSilenceLimit(ctx, briefSilence), b.nodes, 0, baseStub.GetPayouts, request)
+		response, err := call(withGrowingSilenceLimit(ctx, briefSilence), b.nodes, 0, baseStub.GetPayouts, request)
 		if err != nil {
 			return nil, err
 		}

@@ -33,7 +33,7 @@ func (s *ExitStatus) Pending() bool { return s.LastExit > s.Tip.Settled.Clock }
 // Exit says how a key's exits stand. It checks each claim against the tip.
 func (b *Base) Exit(ctx context.Context, key protocol.Key) (ExitStatus, error) {
 	request := &kestrelv1.GetExitRequest{Key: key.String()}
-	response, err := call(withSilenceLimit(ctx, briefSilence), b.nodes, 0, baseStub.GetExit, request)
+	response, err := call(withGrowingSilenceLimit(ctx, briefSilence), b.nodes, 0, baseStub.GetExit, request)
 	if err != nil {
 		return ExitStatus{}, err
 	}
@@ -64,7 +64,7 @@ type BurnPage struct {
 // for good, starting with burn from. A limit of 0 is 64. It checks each claim against the tip.
 func (b *Base) Burns(ctx context.Context, recipient protocol.Key, from protocol.BurnIndex, limit int) (BurnPage, error) {
 	request := &kestrelv1.GetBurnsRequest{Recipient: recipient.String(), FromIndex: uint64(from), Limit: wireLimit(limit)}
-	response, err := call(withSilenceLimit(ctx, briefSilence), b.nodes, 0, baseStub.GetBurns, request)
+	response, err := call(withGrowingSilenceLimit(ctx, briefSilence), b.nodes, 0, baseStub.GetBurns, request)
 	if err != nil {
 		return BurnPage{}, err
 	}
@@ -113,7 +113,7 @@ type RollupAccount struct {
 // below the tip. It checks that the proof leads to StateRoot.
 func (b *Base) RollupAccount(ctx context.Context, key protocol.Key) (RollupAccount, error) {
 	request := &kestrelv1.GetRollupAccountRequest{Key: key.String()}
-	response, err := call(withSilenceLimit(ctx, briefSilence), b.nodes, 0, baseStub.GetRollupAccount, request)
+	response, err := call(withGrowingSilenceLimit(ctx, briefSilence), b.nodes, 0, baseStub.GetRollupAccount, request)
 	if err != nil {
 		return RollupAccount{}, err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -18,26 +19,54 @@ const (
 	briefSilence = 3 * time.Second  // six heartbeats
 	longSilence  = 10 * time.Second // for answers that take work to put together
 	probeEvery   = time.Second
+
+	// A growing limit doubles after so many silences, one for each of the usual three nodes.
+	silencesPerDoubling = 3
+	maxDoublings        = 5
 )
 
 type silenceKey struct{}
 
+// silenceLimit is how long the calls under one context wait for a byte.
+type silenceLimit struct {
+	first   time.Duration
+	grows   bool
+	reached atomic.Int64 // how many of them have waited that long
+}
+
+func (s *silenceLimit) current() time.Duration {
+	if !s.grows {
+		return s.first
+	}
+	return s.first << min(s.reached.Load()/silencesPerDoubling, maxDoublings)
+}
+
 // withSilenceLimit makes each call under ctx fail once it has waited for limit
 // without receiving a byte. Time that the caller spends not reading is not counted.
 func withSilenceLimit(ctx context.Context, limit time.Duration) context.Context {
-	return context.WithValue(ctx, silenceKey{}, limit)
+	return context.WithValue(ctx, silenceKey{}, &silenceLimit{first: limit})
+}
+
+// withGrowingSilenceLimit is for the calls that an exit depends on. Each waits for a turn at
+// the node, and giving up loses its place, so a long enough line would keep it out for good.
+func withGrowingSilenceLimit(ctx context.Context, first time.Duration) context.Context {
+	return context.WithValue(ctx, silenceKey{}, &silenceLimit{first: first, grows: true})
 }
 
 // silenceWatcher is the HTTP client that enforces withSilenceLimit.
 type silenceWatcher struct{ next connect.HTTPClient }
 
 func (w silenceWatcher) Do(request *http.Request) (*http.Response, error) {
-	limit, limited := request.Context().Value(silenceKey{}).(time.Duration)
+	allowed, limited := request.Context().Value(silenceKey{}).(*silenceLimit)
 	if !limited {
 		return w.next.Do(request)
 	}
 	ctx, cancel := context.WithCancel(request.Context())
-	alarm := time.AfterFunc(limit, cancel)
+	limit := allowed.current()
+	alarm := time.AfterFunc(limit, func() {
+		allowed.reached.Add(1)
+		cancel()
+	})
 	response, err := w.next.Do(request.WithContext(ctx))
 	alarm.Stop()
 	if err != nil {

@@ -42,6 +42,6 @@ with a rider, so she waits for one turn of each. Calls as small as an exit's now
   writing snapshots. A second run had no slow block, and nothing had been changed for it, so the cause is not known.
 - While 8,000 addresses read a block, their downloads were cut off. A later change to how large blocks are sent was not attacked again.
 - By reading: rotation still works against the brief turns, with more addresses and keys that have 64 unclaimed burns, and a client that gives up after 3 s goes to
-  the back of the line. The cost of a frame is an estimate, and TLS key updates are not charged for.
+  the back of the line. So the Go client now doubles its patience with an exit's calls after every three silences, up to 96 s; that has a test, but was not attacked. The cost of a frame is an estimate, and TLS key updates are not charged for.
 - Not tried: over 15,000 connections, tombstones and dust aimed at one key, churn of nonce gaps, a full disk, reorgs, the stricter P7, and any of the above with all lanes full
   at 4.66 million accounts.

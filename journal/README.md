@@ -72,4 +72,6 @@ numbers, and what went wrong. Entries describe the code as it was then.
 | [067](067-a-cgroup-or-a-watchdog.md) | A cgroup or a watchdog? |
 | [068](068-how-is-a-bound-on-waiting-searched.md) | How do you search for a broken bound on waiting? |
 | [069](069-what-does-the-simulation-count-as-waiting.md) | What does the simulation count as waiting, or as knowing? |
+| [070](070-an-attack-on-the-way-out.md) | What did the lockout drill miss? |
+| [071](071-how-large-may-an-answer-be.md) | How large may one answer be? |
 | [072](072-room-for-the-sequencer.md) | How does a batch get into a crowded base node? |
