@@ -261,16 +261,17 @@ func TestOldAndDamagedDisksCostOnlyTime(t *testing.T) {
 	check(err)
 	settled := tip.Settled
 
-	// spoil flips a bit every 100 bytes of the first half of each file that matches.
-	spoil := func(pattern string) {
+	// spoilEvery flips a bit every so many bytes of the first half of each file that matches.
+	spoilEvery := func(step int, pattern string) {
 		for _, path := range must(filepath.Glob(filepath.Join(n.cfg.Dir, pattern))) {
 			data := must(os.ReadFile(path))
-			for i := 0; i < len(data)/2; i += 100 {
+			for i := 0; i < len(data)/2; i += step {
 				data[i] ^= 1
 			}
 			check(os.WriteFile(path, data, 0o600))
 		}
 	}
+	spoil := func(pattern string) { spoilEvery(100, pattern) }
 	replace := func(name string) {
 		check(os.RemoveAll(filepath.Join(n.cfg.Dir, name)))
 		check(os.CopyFS(filepath.Join(n.cfg.Dir, name), os.DirFS(filepath.Join(old, name))))
@@ -291,7 +292,8 @@ func TestOldAndDamagedDisksCostOnlyTime(t *testing.T) {
 		{"old burns", func() { replace("burns") }, "1"},
 		{"no burns", func() { check(os.RemoveAll(filepath.Join(n.cfg.Dir, "burns"))) }, "1"},
 		{"no branch", func() { check(os.Remove(filepath.Join(n.cfg.Dir, "branch"))) }, "1"},
-		{"a damaged branch", func() { spoil("branch") }, "1"},
+		// Each span has its own checksum, and which ones a search reads depends on the chain's length.
+		{"a damaged branch", func() { spoilEvery(10, "branch") }, "1"},
 		{"a short log", func() { check(os.Truncate(filepath.Join(n.cfg.Dir, "receipts"), 1000)) }, "1"},
 	} {
 		height := must(n.follower.Progress(n.ctx)).Tip.Height
