@@ -295,6 +295,7 @@ func TestOldAndDamagedDisksCostOnlyTime(t *testing.T) {
 		// Each span has its own checksum, and which ones a search reads depends on the chain's length.
 		{"a damaged branch", func() { spoilEvery(10, "branch") }, "1"},
 		{"a short log", func() { check(os.Truncate(filepath.Join(n.cfg.Dir, "receipts"), 1000)) }, "1"},
+		{"a branch with a few damaged spans", func() { spoil("branch") }, "0 or 1"},
 	} {
 		height := must(n.follower.Progress(n.ctx)).Tip.Height
 		n.followerNode.stop()
@@ -311,7 +312,7 @@ func TestOldAndDamagedDisksCostOnlyTime(t *testing.T) {
 		if len(claims) != 2 || claims[1].Claim.Verify(&settled) != nil {
 			t.Fatalf("after %s, the claims are %v", fault.name, claims)
 		}
-		if rebuilds := n.metric("rebuilds_total"); rebuilds != fault.rebuilds {
+		if rebuilds := n.metric("rebuilds_total"); !slices.Contains(strings.Split(fault.rebuilds, " or "), rebuilds) {
 			t.Fatalf("%s caused %s rebuilds", fault.name, rebuilds)
 		}
 	}
