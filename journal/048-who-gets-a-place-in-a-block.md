@@ -40,3 +40,12 @@ Fairness makes a block dearer. In `drill exodus` the longest interval rose from 
 after an empty one was late by all of its making, and so was a new leader's first. The producer now begins a block 6 µs early for each transaction that it expects, and at most a fifth of the block time.
 
 We first measured that time from the last large block. But a block that is early makes the next interval as much longer, so one slow measurement would have done the harm that it was meant to prevent.
+
+## That was not the cause
+
+On 8-core machines the longest interval was still 2.37 to 2.92 s in six runs, against 2.46 to 2.70 for the old pool. We had blamed the heaps. A profile showed the goroutine that makes blocks
+busy for 7.7 s of 14, against 3.3, and 2.3 s of that was decoding claims. Calls had come to be proposed in pieces of 256, which is exactly one chunk of work, so the workers never shared any. A proposal's
+pieces are now decoded together. The interval is then 2.42 to 2.77 s on 8 cores, and on 32 it is 2.24 to 2.39 s against 2.25 to 2.29.
+
+Queueing still takes 27 blocks and not 25, and 28 to 30 on 8 cores. Some blocks are not full. Our guess is the player: ties go by index, so each of its calls holds some rider who goes last, the calls all end together,
+and the next wave is late. Allowing it 1,024 calls at once and not 256 gave 30, 27 and 25 blocks, with longer intervals, so we left it. That was a change of one constant, and was not committed.
