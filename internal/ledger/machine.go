@@ -142,8 +142,8 @@ func (m *machine) submit(calls submitCommand) (outcomes []outcome) {
 			} else if m.checkedTooLongAgo(tx, call.checked) {
 				o.Result = chain.Result{ID: tx.ID, Err: errCheckedLongAgo}
 			} else {
-				var evicted []chain.Result
-				o.Result, o.waiting, evicted = m.chain.Submit(tx)
+				submitted, waiting, evicted := m.chain.Submit(tx)
+				o = outcome{Result: submitted, waiting: waiting}
 				for _, result := range evicted {
 					left[result.ID] = eviction{result: result, after: len(outcomes)}
 				}
