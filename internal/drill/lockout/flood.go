@@ -20,8 +20,6 @@ const (
 	// poolBlocks is how many blocks' worth of a lane a flood sends at once when it
 	// starts, which is enough to fill the pool.
 	poolBlocks = 8
-	// refusalCost is how many fewer a flood sends for each that found no room.
-	refusalCost = 2
 )
 
 // flood keeps sending transactions of one kind, a page in each call.
@@ -114,7 +112,7 @@ func (f *flood) take(tip protocol.Height) (n, count int) {
 		f.allowance = min(f.burst, f.allowance+f.perBlock*int(tip-f.height))
 		f.height = tip
 	}
-	count = min(max(f.allowance, 0), cmp.Or(f.pageSize, largestPage), f.perBlock)
+	count = min(f.allowance, cmp.Or(f.pageSize, largestPage), f.perBlock)
 	if f.limit > 0 {
 		count = min(count, f.limit-f.made)
 	}
@@ -146,10 +144,6 @@ func (f *flood) send(ctx context.Context, stub kestrelv1.BaseServiceClient, txs 
 	for i, result := range response.Results {
 		code := protocol.CodeOf(api.Err(result.Failure))
 		f.answers[code]++
-		if !f.persistent && code == protocol.Busy || code == protocol.ExitPending {
-			// The node's time is better spent on a lane that has room.
-			f.allowance = max(-f.perBlock, f.allowance-refusalCost)
-		}
 		if f.persistent && code != "" && code.Class() != protocol.Refused {
 			again = append(again, txs[i])
 		}
