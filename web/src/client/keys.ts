@@ -1,11 +1,13 @@
-// Keys and signatures: docs/protocol.md, section 3.
+// Keys, their addresses and signatures: docs/protocol.md, section 3.
 
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { sha256 } from "@noble/hashes/sha2.js";
-import { fromHex, type Key, toHex } from "./bytes";
+import { bech32m } from "@scure/base";
+import { fromHex, type Key, keySize, toHex } from "./bytes";
 import { KestrelError } from "./errors";
 
 const ed25519Prefix = "01";
+const addressPrefix = "kes";
 
 /** The points of small order, for which anyone can sign. */
 const smallOrder = [
@@ -25,11 +27,33 @@ export function isUsableKey(text: string): text is Key {
   return !smallOrder.includes(toHex(point));
 }
 
+/** A key as people see it: bech32m, which catches any four mistyped characters. */
+export function addressOf(key: Key): string {
+  return bech32m.encode(addressPrefix, bech32m.toWords(fromHex(key).subarray(1)));
+}
+
+/** The key of an address, in lower or upper case. It does not ask whether the key is usable. */
+export function decodeAddress(text: string): Key | undefined {
+  const decoded = bech32m.decodeUnsafe(text);
+  if (!decoded || decoded.prefix !== addressPrefix) return undefined;
+  const point = bech32m.fromWordsUnsafe(decoded.words);
+  if (!point || point.length !== keySize - 1) return undefined;
+  return ed25519Prefix + toHex(point);
+}
+
+/** Reads an address that a person gave. A typo, or a key in hexadecimal, is `bad_address`. */
+export function parseAddress(text: string): Key {
+  const key = decodeAddress(text.trim());
+  if (!key) throw new KestrelError("bad_address", "this is not an address, or it has a typo");
+  if (!isUsableKey(key)) throw new KestrelError("bad_key", "anyone can sign for this address");
+  return key;
+}
+
 export class Signer {
   readonly key: Key;
   readonly #seed: Uint8Array;
 
-  /** Takes a private key in the form that `kestrel key export` prints, or else makes a new one. */
+  /** Takes an Ed25519 private key in hexadecimal, or else makes a new one. A rider's comes from `Seed.phone`. */
   constructor(secret = toHex(ed25519.utils.randomSecretKey())) {
     const digits = secret.replace(/\s/g, "");
     if (!/^[0-9a-f]{64}$/i.test(digits)) throw new KestrelError("malformed", "a private key is 64 hexadecimal digits");

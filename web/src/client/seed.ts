@@ -1,0 +1,121 @@
+// A rider's backup is a seed, written as BIP-39 words. Each of her phones has a key of its own that is derived from it.
+
+import { hkdf } from "@noble/hashes/hkdf.js";
+import { sha256 } from "@noble/hashes/sha2.js";
+import { generateMnemonic, mnemonicToSeed, validateMnemonic } from "@scure/bip39";
+import { wordlist } from "@scure/bip39/wordlists/english.js";
+import { randomU64, toHex } from "./bytes";
+import { KestrelError } from "./errors";
+import { Signer } from "./keys";
+import type { Network } from "./network";
+import { patiently } from "./rpc";
+
+const wordCounts = [12, 24];
+const privateKeySize = 32;
+/** A search for a seed's phones ends after this many unused numbers in a row, as in BIP-44. */
+const gapLimit = 20;
+/** Ends the search even if a base node says that every key is in use. */
+const maxPhones = 2000;
+
+/** Twelve new words. */
+export function newWords(): string {
+  return generateMnemonic(wordlist);
+}
+
+/** The words in a text, whatever its case, spacing, commas and numbering. It checks nothing. */
+export function splitWords(text: string): string[] {
+  return text.toLowerCase().match(/\p{L}+/gu) ?? [];
+}
+
+/**
+ * Reads a backup that a person gave, or throws `bad_words` with a detail that can be shown to her.
+ * The checksum of twelve words lets one wrong word in 16 through, so also ask `findPhones` whether they were ever used.
+ */
+export function parseWords(text: string): string {
+  const words = splitWords(text);
+  if (!wordCounts.includes(words.length)) {
+    throw new KestrelError("bad_words", `A backup has 12 words, or 24, and this has ${words.length}.`);
+  }
+  const unknown = words.findIndex((word) => !wordlist.includes(word));
+  if (unknown >= 0) {
+    throw new KestrelError("bad_words", `Word ${unknown + 1} is not one that a backup can have. Check its spelling.`);
+  }
+  const phrase = words.join(" ");
+  if (!validateMnemonic(phrase, wordlist)) {
+    throw new KestrelError("bad_words", "One of the words is wrong, or they are out of order.");
+  }
+  return phrase;
+}
+
+export class Seed {
+  readonly #secret: Uint8Array<ArrayBuffer>;
+
+  private constructor(secret: Uint8Array) {
+    this.#secret = Uint8Array.from(secret);
+  }
+
+  static async fromWords(text: string): Promise<Seed> {
+    return new Seed(await mnemonicToSeed(parseWords(text)));
+  }
+
+  /** The key of phone 0, 1, 2 and so on. It gives away neither the seed nor another phone's key. */
+  async phone(number: number): Promise<Signer> {
+    const info = new TextEncoder().encode(`kestrel phone ${number}`);
+    const salt = new Uint8Array();
+    // Browsers withhold WebCrypto from a page that came over plain HTTP, and a rider must get out from there too.
+    if (!crypto.subtle) return new Signer(toHex(hkdf(sha256, this.#secret, salt, info, privateKeySize)));
+    const secret = await crypto.subtle.importKey("raw", this.#secret, "HKDF", false, ["deriveBits"]);
+    const algorithm = { name: "HKDF", hash: "SHA-256", salt, info };
+    const bits = await crypto.subtle.deriveBits(algorithm, secret, 8 * privateKeySize);
+    return new Signer(toHex(new Uint8Array(bits)));
+  }
+}
+
+/** One of a seed's keys that the chain has seen. */
+export interface Phone {
+  number: number;
+  signer: Signer;
+  /** Whether it has a rollup account, or a queued deposit that opens one. */
+  opened: boolean;
+  /** On the rollup, some 40 blocks ago, which is the newest that a base node knows. */
+  balance: bigint;
+  /** On the base chain. */
+  base: bigint;
+}
+
+/** The phones of a seed that have ever held money, in order. It calls only the base chain. */
+export async function findPhones(network: Network, seed: Seed): Promise<Phone[]> {
+  const phones: Phone[] = [];
+  let first = 0;
+  while (first < searchEnd(phones)) {
+    if (first >= maxPhones) throw new KestrelError("unavailable", "a base node says that every key is in use");
+    const end = searchEnd(phones);
+    const signers = await Promise.all(Array.from({ length: end - first }, (_, i) => seed.phone(first + i)));
+    const keys = signers.map(({ key }) => key);
+    const { accounts } = await patiently(() => network.services.base.getBaseAccounts({ keys }));
+    if (accounts.length !== keys.length) throw new KestrelError("unavailable", "a base node left out some accounts");
+    for (const [i, { opened, balance: base, nextNonce }] of accounts.entries()) {
+      if (!opened && base === 0n && nextNonce === 0n) continue;
+      const signer = signers[i]!;
+      const balance = opened ? (await patiently(() => network.rollupAccount(signer.key))).balance : 0n;
+      phones.push({ number: first + i, signer, opened, balance, base });
+    }
+    first = end;
+  }
+  return phones;
+}
+
+/** The first number that a search need not look at, given the phones that it has found. */
+function searchEnd(phones: Phone[]): number {
+  return (phones.at(-1)?.number ?? -1) + 1 + gapLimit;
+}
+
+/**
+ * A number for a new phone, which a later search will reach. The chain cannot show a phone that has yet to hold money,
+ * so this is drawn at random: two such phones would otherwise always share a key. It is never 0, the first phone's.
+ */
+export function unusedPhone(phones: Phone[]): number {
+  const lowest = (phones.at(-1)?.number ?? 0) + 1;
+  const choices = searchEnd(phones) - lowest;
+  return lowest + Number(randomU64() % BigInt(choices));
+}
