@@ -70,9 +70,12 @@ func alive(pid int) bool {
 
 func TestUpStartsResumesAndLeavesNoProcess(t *testing.T) {
 	ctx, dir := takeTurn(t), t.TempDir()
+	// Nothing holds the cluster's ports while it is stopped, so they
+	// must lie below those that other tests' clusters draw from.
+	const ownPorts = "--port=8400"
 	var chain protocol.Hash
 	for life, signal := range []os.Signal{os.Interrupt, os.Kill, syscall.SIGTERM} {
-		command, output := background(ctx, t, "up", "--dir", dir, "--port=0", "--block-time", testBlockTime.String(), "--deadline=192")
+		command, output := background(ctx, t, "up", "--dir", dir, ownPorts, "--block-time", testBlockTime.String(), "--deadline=192")
 		var report struct {
 			cluster.File
 			Resumed bool
