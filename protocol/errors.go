@@ -15,6 +15,7 @@ const (
 	TooLarge          Code = "too_large"
 	WrongChain        Code = "wrong_chain"
 	WrongKind         Code = "wrong_kind"
+	BadAddress        Code = "bad_address"
 	BadKey            Code = "bad_key"
 	BadSignature      Code = "bad_signature"
 	ZeroAmount        Code = "zero_amount"

@@ -153,7 +153,7 @@ func chainVectors(s *tale) object {
 		key := rider.Key()
 		leaf, proof, _ := s.Tip().Engine.ProveAccount(&key)
 		accounts = append(accounts, object{
-			"key": key, "balance": uint64(leaf.Balance), "next_nonce": leaf.NextNonce, "gaps_hash": leaf.GapsHash, "leaf": leaf.Hash(), "path": proof.Path,
+			"key": key.Hex(), "balance": uint64(leaf.Balance), "next_nonce": leaf.NextNonce, "gaps_hash": leaf.GapsHash, "leaf": leaf.Hash(), "path": proof.Path,
 		})
 	}
 	settled := s.Tip().Block.Settled
@@ -238,7 +238,7 @@ func vectors() []byte {
 	}
 	keys := object{}
 	for _, name := range names {
-		keys[name] = scenario.Signer(name).Key()
+		keys[name] = scenario.Signer(name).Key().Hex()
 	}
 	tap := fare()
 	op := story().Op(&tap)
@@ -248,6 +248,7 @@ func vectors() []byte {
 		"payment":    object{"request": hex.EncodeToString(tap.Encode(testChain)), "id": tap.ID(testChain), "operation": hex.EncodeToString(op.Append(nil))},
 		"signatures": signatures, "trees": treeVectors(), "nonces": nonceVectors(), "undecodable": formVectors(), "chain": chainVectors(story()),
 		"exit": object{"request": hex.EncodeToString(exit.Encode(testChain)), "id": exit.ID(testChain)}, "chain_with_fees": chainVectors(feesAndExits()),
+		"addresses": addressVectors(), "seeds": seedVectors(),
 	}, "", " ")), '\n')
 }
 
