@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"math/rand/v2"
 	"net/http"
 	"sync"
 	"time"
@@ -75,27 +74,58 @@ func (g *Gate) Connect(ctx context.Context) error {
 	}
 }
 
-// Send asks for an encoded request to be confirmed, and returns at once. It
+// Send collects an encoded request: it asks for it to be confirmed, and returns at once. It
 // sends the same bytes again as often as need be until deadline. It calls done
 // exactly once, and done must be quick, as it holds up the answers behind it.
 // The caller must never change request again, not even after done.
+//
+// A confirmation says that the request has been paid, now or long ago, whoever
+// sent it first. To decide whether to let a rider through, use [Gate.SendAdmit].
 func (g *Gate) Send(request []byte, deadline time.Time, done func(protocol.Position, error)) {
-	if len(request) > protocol.RequestSize { // a gateway would hang up on it, and on the taps around it
-		done(0, protocol.TooLarge.With("a request has %d bytes, not %d", protocol.RequestSize, len(request)))
+	g.enqueue(&tap{
+		purpose:  kestrelv1.Purpose_PURPOSE_COLLECT,
+		attempt:  NewAttempt(),
+		request:  request,
+		deadline: deadline,
+		done:     done,
+	})
+}
+
+// SendAdmit is Send for a gate that opens on a confirmation. Of all the attempts
+// to admit one payment, at any gates, only the one that executed it is confirmed,
+// and that as often as it is sent until the payment is final. Any other fails with
+// [protocol.AlreadyUsed]. Afterwards all fail with [protocol.Spent].
+//
+// Keep the attempt until the gate has opened or the payment is refused, and use it if the
+// same payment is shown again: one whose outcome was unknown may have been paid.
+// After a refusal take a new one, since a declined attempt stays declined.
+func (g *Gate) SendAdmit(request []byte, attempt Attempt, deadline time.Time, done func(protocol.Position, error)) {
+	g.enqueue(&tap{
+		purpose:  kestrelv1.Purpose_PURPOSE_ADMIT,
+		attempt:  attempt,
+		request:  request,
+		deadline: deadline,
+		done:     done,
+	})
+}
+
+func (g *Gate) enqueue(t *tap) {
+	if len(t.request) > protocol.RequestSize { // a gateway would hang up on it, and on the taps around it
+		t.done(0, protocol.TooLarge.With("a request has %d bytes, not %d", protocol.RequestSize, len(t.request)))
 		return
 	}
 	g.start.Do(g.openLines)
 	g.mu.Lock()
 	if g.life.Err() != nil || len(g.taps.pending) >= maxPendingTaps {
 		g.mu.Unlock()
-		done(0, protocol.Unavailable.With("the gate is closed, or has too many taps pending"))
+		t.done(0, protocol.Unavailable.With("the gate is closed, or has too many taps pending"))
 		return
 	}
 	if len(g.taps.pending) == 0 {
 		g.timer.Reset(tickInterval)
 	}
 	g.askToReturn()
-	g.taps.add(&tap{attempt: rand.Uint64(), request: request, deadline: deadline, done: done})
+	g.taps.add(t)
 	g.flush()
 	g.mu.Unlock()
 }
@@ -103,13 +133,26 @@ func (g *Gate) Send(request []byte, deadline time.Time, done func(protocol.Posit
 // Tap is Send for callers that want to wait. It too keeps request. It returns the
 // request's position in the rollup's order of execution.
 func (g *Gate) Tap(ctx context.Context, request []byte) (protocol.Position, error) {
+	return awaitVerdict(ctx, func(deadline time.Time, done func(protocol.Position, error)) {
+		g.Send(request, deadline, done)
+	})
+}
+
+// Admit is SendAdmit for callers that want to wait. Open the gate only if it returns no error.
+func (g *Gate) Admit(ctx context.Context, request []byte, attempt Attempt) (protocol.Position, error) {
+	return awaitVerdict(ctx, func(deadline time.Time, done func(protocol.Position, error)) {
+		g.SendAdmit(request, attempt, deadline, done)
+	})
+}
+
+func awaitVerdict(ctx context.Context, send func(deadline time.Time, done func(protocol.Position, error))) (protocol.Position, error) {
 	deadline, bounded := ctx.Deadline()
 	if !bounded {
 		deadline = time.Now().Add(defaultTapTime)
 	}
 	var position protocol.Position
 	answered := make(chan error, 1)
-	g.Send(request, deadline, func(p protocol.Position, err error) {
+	send(deadline, func(p protocol.Position, err error) {
 		position = p
 		answered <- err
 	})

@@ -175,7 +175,10 @@ func (g *Gate) send(ctx context.Context, stream *api.Line, l *line) {
 		}
 		g.mu.Unlock()
 		for _, t := range taps {
-			message.Tag, message.Attempt, message.Request = t.tag, t.attempt, t.request
+			message.Tag = t.tag
+			message.Purpose = t.purpose
+			message.Attempt = uint64(t.attempt)
+			message.Request = t.request
 			if stream.Send(&message) != nil {
 				return
 			}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -21,7 +22,8 @@ const (
 // tap is a request that has no final answer yet.
 type tap struct {
 	tag      uint64
-	attempt  uint64
+	purpose  kestrelv1.Purpose
+	attempt  Attempt
 	request  []byte
 	deadline time.Time
 	lastTry  time.Time

@@ -22,6 +22,8 @@ const (
 	Overflow          Code = "overflow"
 	Expired           Code = "expired"
 	NonceUsed         Code = "nonce_used"
+	AlreadyUsed       Code = "already_used"
+	Spent             Code = "spent"
 	InsufficientFunds Code = "insufficient_funds"
 	UnknownAccount    Code = "unknown_account"
 	UnknownPayee      Code = "unknown_payee"

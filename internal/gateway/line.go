@@ -16,7 +16,7 @@ import (
 
 const (
 	// wrappingSize is the most that Protocol Buffers and a TLS record add to a request.
-	wrappingSize = 50
+	wrappingSize = 52
 	// A flush is a system call, so a crowd of them is shared among the cores.
 	flushesPerCore = 16
 )

@@ -21,13 +21,66 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Purpose is what the sender of a request wants to know.
+type Purpose int32
+
+const (
+	// Has it been paid? Whoever sends the bytes gets their first confirmation, at
+	// any time. Anyone can copy them from a block, so never open a gate on this.
+	Purpose_PURPOSE_COLLECT Purpose = 0
+	// May this gate open? Only the attempt that executed the payment is confirmed.
+	// Any other gets already_used, or spent once the payment is final.
+	Purpose_PURPOSE_ADMIT Purpose = 1
+)
+
+// Enum value maps for Purpose.
+var (
+	Purpose_name = map[int32]string{
+		0: "PURPOSE_COLLECT",
+		1: "PURPOSE_ADMIT",
+	}
+	Purpose_value = map[string]int32{
+		"PURPOSE_COLLECT": 0,
+		"PURPOSE_ADMIT":   1,
+	}
+)
+
+func (x Purpose) Enum() *Purpose {
+	p := new(Purpose)
+	*p = x
+	return p
+}
+
+func (x Purpose) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Purpose) Descriptor() protoreflect.EnumDescriptor {
+	return file_kestrel_v1_gateway_proto_enumTypes[0].Descriptor()
+}
+
+func (Purpose) Type() protoreflect.EnumType {
+	return &file_kestrel_v1_gateway_proto_enumTypes[0]
+}
+
+func (x Purpose) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Purpose.Descriptor instead.
+func (Purpose) EnumDescriptor() ([]byte, []int) {
+	return file_kestrel_v1_gateway_proto_rawDescGZIP(), []int{0}
+}
+
 type TapRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Tag     uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"` // the gate's own number for it, repeated in the answer; 0 is a ping
 	Request []byte                 `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
 	// A random number, the same in every retry of one tap. Once a tap is declined,
 	// so is any copy of it that turns up later. A new number is a new tap.
-	Attempt       uint64 `protobuf:"fixed64,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// An admit must have one, other than 0.
+	Attempt       uint64  `protobuf:"fixed64,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Purpose       Purpose `protobuf:"varint,4,opt,name=purpose,proto3,enum=kestrel.v1.Purpose" json:"purpose,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -81,6 +134,13 @@ func (x *TapRequest) GetAttempt() uint64 {
 		return x.Attempt
 	}
 	return 0
+}
+
+func (x *TapRequest) GetPurpose() Purpose {
+	if x != nil {
+		return x.Purpose
+	}
+	return Purpose_PURPOSE_COLLECT
 }
 
 type TapResponse struct {
@@ -156,6 +216,7 @@ type PayRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Request       []byte                 `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
 	Attempt       uint64                 `protobuf:"fixed64,2,opt,name=attempt,proto3" json:"attempt,omitempty"` // as in TapRequest
+	Purpose       Purpose                `protobuf:"varint,3,opt,name=purpose,proto3,enum=kestrel.v1.Purpose" json:"purpose,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -202,6 +263,13 @@ func (x *PayRequest) GetAttempt() uint64 {
 		return x.Attempt
 	}
 	return 0
+}
+
+func (x *PayRequest) GetPurpose() Purpose {
+	if x != nil {
+		return x.Purpose
+	}
+	return Purpose_PURPOSE_COLLECT
 }
 
 type PayResponse struct {
@@ -576,21 +644,23 @@ var File_kestrel_v1_gateway_proto protoreflect.FileDescriptor
 const file_kestrel_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"\x18kestrel/v1/gateway.proto\x12\n" +
-	"kestrel.v1\x1a\x17kestrel/v1/common.proto\"R\n" +
+	"kestrel.v1\x1a\x17kestrel/v1/common.proto\"\x81\x01\n" +
 	"\n" +
 	"TapRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12\x18\n" +
-	"\aattempt\x18\x03 \x01(\x06R\aattempt\"\x87\x01\n" +
+	"\aattempt\x18\x03 \x01(\x06R\aattempt\x12-\n" +
+	"\apurpose\x18\x04 \x01(\x0e2\x13.kestrel.v1.PurposeR\apurpose\"\x87\x01\n" +
 	"\vTapResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12-\n" +
 	"\afailure\x18\x03 \x01(\v2\x13.kestrel.v1.FailureR\afailure\x12\x1b\n" +
-	"\tlooked_up\x18\x04 \x01(\bR\blookedUp\"@\n" +
+	"\tlooked_up\x18\x04 \x01(\bR\blookedUp\"o\n" +
 	"\n" +
 	"PayRequest\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\fR\arequest\x12\x18\n" +
-	"\aattempt\x18\x02 \x01(\x06R\aattempt\"_\n" +
+	"\aattempt\x18\x02 \x01(\x06R\aattempt\x12-\n" +
+	"\apurpose\x18\x03 \x01(\x0e2\x13.kestrel.v1.PurposeR\apurpose\"_\n" +
 	"\vPayResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12$\n" +
@@ -612,7 +682,10 @@ const file_kestrel_v1_gateway_proto_rawDesc = "" +
 	"\x17GetConfirmationResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x18\n" +
 	"\adropped\x18\x02 \x01(\tR\adropped\x12 \n" +
-	"\vprovisional\x18\x03 \x01(\bR\vprovisional2\x9e\x03\n" +
+	"\vprovisional\x18\x03 \x01(\bR\vprovisional*1\n" +
+	"\aPurpose\x12\x13\n" +
+	"\x0fPURPOSE_COLLECT\x10\x00\x12\x11\n" +
+	"\rPURPOSE_ADMIT\x10\x012\x9e\x03\n" +
 	"\x0eGatewayService\x12:\n" +
 	"\x03Tap\x12\x16.kestrel.v1.TapRequest\x1a\x17.kestrel.v1.TapResponse(\x010\x01\x126\n" +
 	"\x03Pay\x12\x16.kestrel.v1.PayRequest\x1a\x17.kestrel.v1.PayResponse\x12J\n" +
@@ -632,40 +705,44 @@ func file_kestrel_v1_gateway_proto_rawDescGZIP() []byte {
 	return file_kestrel_v1_gateway_proto_rawDescData
 }
 
+var file_kestrel_v1_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_kestrel_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_kestrel_v1_gateway_proto_goTypes = []any{
-	(*TapRequest)(nil),                  // 0: kestrel.v1.TapRequest
-	(*TapResponse)(nil),                 // 1: kestrel.v1.TapResponse
-	(*PayRequest)(nil),                  // 2: kestrel.v1.PayRequest
-	(*PayResponse)(nil),                 // 3: kestrel.v1.PayResponse
-	(*GetTermsRequest)(nil),             // 4: kestrel.v1.GetTermsRequest
-	(*GetTermsResponse)(nil),            // 5: kestrel.v1.GetTermsResponse
-	(*GetConfirmedAccountRequest)(nil),  // 6: kestrel.v1.GetConfirmedAccountRequest
-	(*GetConfirmedAccountResponse)(nil), // 7: kestrel.v1.GetConfirmedAccountResponse
-	(*GetConfirmationRequest)(nil),      // 8: kestrel.v1.GetConfirmationRequest
-	(*GetConfirmationResponse)(nil),     // 9: kestrel.v1.GetConfirmationResponse
-	(*Failure)(nil),                     // 10: kestrel.v1.Failure
-	(Tier)(0),                           // 11: kestrel.v1.Tier
+	(Purpose)(0),                        // 0: kestrel.v1.Purpose
+	(*TapRequest)(nil),                  // 1: kestrel.v1.TapRequest
+	(*TapResponse)(nil),                 // 2: kestrel.v1.TapResponse
+	(*PayRequest)(nil),                  // 3: kestrel.v1.PayRequest
+	(*PayResponse)(nil),                 // 4: kestrel.v1.PayResponse
+	(*GetTermsRequest)(nil),             // 5: kestrel.v1.GetTermsRequest
+	(*GetTermsResponse)(nil),            // 6: kestrel.v1.GetTermsResponse
+	(*GetConfirmedAccountRequest)(nil),  // 7: kestrel.v1.GetConfirmedAccountRequest
+	(*GetConfirmedAccountResponse)(nil), // 8: kestrel.v1.GetConfirmedAccountResponse
+	(*GetConfirmationRequest)(nil),      // 9: kestrel.v1.GetConfirmationRequest
+	(*GetConfirmationResponse)(nil),     // 10: kestrel.v1.GetConfirmationResponse
+	(*Failure)(nil),                     // 11: kestrel.v1.Failure
+	(Tier)(0),                           // 12: kestrel.v1.Tier
 }
 var file_kestrel_v1_gateway_proto_depIdxs = []int32{
-	10, // 0: kestrel.v1.TapResponse.failure:type_name -> kestrel.v1.Failure
-	11, // 1: kestrel.v1.PayResponse.tier:type_name -> kestrel.v1.Tier
-	11, // 2: kestrel.v1.GetConfirmedAccountResponse.tier:type_name -> kestrel.v1.Tier
-	0,  // 3: kestrel.v1.GatewayService.Tap:input_type -> kestrel.v1.TapRequest
-	2,  // 4: kestrel.v1.GatewayService.Pay:input_type -> kestrel.v1.PayRequest
-	4,  // 5: kestrel.v1.GatewayService.GetTerms:input_type -> kestrel.v1.GetTermsRequest
-	6,  // 6: kestrel.v1.GatewayService.GetConfirmedAccount:input_type -> kestrel.v1.GetConfirmedAccountRequest
-	8,  // 7: kestrel.v1.GatewayService.GetConfirmation:input_type -> kestrel.v1.GetConfirmationRequest
-	1,  // 8: kestrel.v1.GatewayService.Tap:output_type -> kestrel.v1.TapResponse
-	3,  // 9: kestrel.v1.GatewayService.Pay:output_type -> kestrel.v1.PayResponse
-	5,  // 10: kestrel.v1.GatewayService.GetTerms:output_type -> kestrel.v1.GetTermsResponse
-	7,  // 11: kestrel.v1.GatewayService.GetConfirmedAccount:output_type -> kestrel.v1.GetConfirmedAccountResponse
-	9,  // 12: kestrel.v1.GatewayService.GetConfirmation:output_type -> kestrel.v1.GetConfirmationResponse
-	8,  // [8:13] is the sub-list for method output_type
-	3,  // [3:8] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	0,  // 0: kestrel.v1.TapRequest.purpose:type_name -> kestrel.v1.Purpose
+	11, // 1: kestrel.v1.TapResponse.failure:type_name -> kestrel.v1.Failure
+	0,  // 2: kestrel.v1.PayRequest.purpose:type_name -> kestrel.v1.Purpose
+	12, // 3: kestrel.v1.PayResponse.tier:type_name -> kestrel.v1.Tier
+	12, // 4: kestrel.v1.GetConfirmedAccountResponse.tier:type_name -> kestrel.v1.Tier
+	1,  // 5: kestrel.v1.GatewayService.Tap:input_type -> kestrel.v1.TapRequest
+	3,  // 6: kestrel.v1.GatewayService.Pay:input_type -> kestrel.v1.PayRequest
+	5,  // 7: kestrel.v1.GatewayService.GetTerms:input_type -> kestrel.v1.GetTermsRequest
+	7,  // 8: kestrel.v1.GatewayService.GetConfirmedAccount:input_type -> kestrel.v1.GetConfirmedAccountRequest
+	9,  // 9: kestrel.v1.GatewayService.GetConfirmation:input_type -> kestrel.v1.GetConfirmationRequest
+	2,  // 10: kestrel.v1.GatewayService.Tap:output_type -> kestrel.v1.TapResponse
+	4,  // 11: kestrel.v1.GatewayService.Pay:output_type -> kestrel.v1.PayResponse
+	6,  // 12: kestrel.v1.GatewayService.GetTerms:output_type -> kestrel.v1.GetTermsResponse
+	8,  // 13: kestrel.v1.GatewayService.GetConfirmedAccount:output_type -> kestrel.v1.GetConfirmedAccountResponse
+	10, // 14: kestrel.v1.GatewayService.GetConfirmation:output_type -> kestrel.v1.GetConfirmationResponse
+	10, // [10:15] is the sub-list for method output_type
+	5,  // [5:10] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_gateway_proto_init() }
@@ -679,13 +756,14 @@ func file_kestrel_v1_gateway_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_gateway_proto_rawDesc), len(file_kestrel_v1_gateway_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_kestrel_v1_gateway_proto_goTypes,
 		DependencyIndexes: file_kestrel_v1_gateway_proto_depIdxs,
+		EnumInfos:         file_kestrel_v1_gateway_proto_enumTypes,
 		MessageInfos:      file_kestrel_v1_gateway_proto_msgTypes,
 	}.Build()
 	File_kestrel_v1_gateway_proto = out.File

@@ -2,8 +2,8 @@
 // @generated from file kestrel/v1/gateway.proto (package kestrel.v1, syntax proto3)
 /* eslint-disable */
 
-import type { GenFile, GenMessage, GenService } from "@bufbuild/protobuf/codegenv2";
-import { fileDesc, messageDesc, serviceDesc } from "@bufbuild/protobuf/codegenv2";
+import type { GenEnum, GenFile, GenMessage, GenService } from "@bufbuild/protobuf/codegenv2";
+import { enumDesc, fileDesc, messageDesc, serviceDesc } from "@bufbuild/protobuf/codegenv2";
 import type { Failure, Tier } from "./common_pb";
 import { file_kestrel_v1_common } from "./common_pb";
 import type { Message } from "@bufbuild/protobuf";
@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file kestrel/v1/gateway.proto.
  */
 export const file_kestrel_v1_gateway: GenFile = /*@__PURE__*/
-  fileDesc("ChhrZXN0cmVsL3YxL2dhdGV3YXkucHJvdG8SCmtlc3RyZWwudjEiOwoKVGFwUmVxdWVzdBILCgN0YWcYASABKAQSDwoHcmVxdWVzdBgCIAEoDBIPCgdhdHRlbXB0GAMgASgGImUKC1RhcFJlc3BvbnNlEgsKA3RhZxgBIAEoBBIQCghwb3NpdGlvbhgCIAEoBBIkCgdmYWlsdXJlGAMgASgLMhMua2VzdHJlbC52MS5GYWlsdXJlEhEKCWxvb2tlZF91cBgEIAEoCCIuCgpQYXlSZXF1ZXN0Eg8KB3JlcXVlc3QYASABKAwSDwoHYXR0ZW1wdBgCIAEoBiJLCgtQYXlSZXNwb25zZRIKCgJpZBgBIAEoCRIQCghwb3NpdGlvbhgCIAEoBBIeCgR0aWVyGAMgASgOMhAua2VzdHJlbC52MS5UaWVyIhEKD0dldFRlcm1zUmVxdWVzdCJBChBHZXRUZXJtc1Jlc3BvbnNlEg0KBWNoYWluGAEgASgJEg4KBnBhcmFtcxgCIAEoDBIOCgZoZWlnaHQYAyABKAQiKQoaR2V0Q29uZmlybWVkQWNjb3VudFJlcXVlc3QSCwoDa2V5GAEgASgJImIKG0dldENvbmZpcm1lZEFjY291bnRSZXNwb25zZRIPCgdiYWxhbmNlGAEgASgEEhIKCm5leHRfbm9uY2UYAiABKAQSHgoEdGllchgDIAEoDjIQLmtlc3RyZWwudjEuVGllciIkChZHZXRDb25maXJtYXRpb25SZXF1ZXN0EgoKAmlkGAEgASgJIlEKF0dldENvbmZpcm1hdGlvblJlc3BvbnNlEhAKCHBvc2l0aW9uGAEgASgEEg8KB2Ryb3BwZWQYAiABKAkSEwoLcHJvdmlzaW9uYWwYAyABKAgyngMKDkdhdGV3YXlTZXJ2aWNlEjoKA1RhcBIWLmtlc3RyZWwudjEuVGFwUmVxdWVzdBoXLmtlc3RyZWwudjEuVGFwUmVzcG9uc2UoATABEjYKA1BheRIWLmtlc3RyZWwudjEuUGF5UmVxdWVzdBoXLmtlc3RyZWwudjEuUGF5UmVzcG9uc2USSgoIR2V0VGVybXMSGy5rZXN0cmVsLnYxLkdldFRlcm1zUmVxdWVzdBocLmtlc3RyZWwudjEuR2V0VGVybXNSZXNwb25zZSIDkAIBEmsKE0dldENvbmZpcm1lZEFjY291bnQSJi5rZXN0cmVsLnYxLkdldENvbmZpcm1lZEFjY291bnRSZXF1ZXN0Gicua2VzdHJlbC52MS5HZXRDb25maXJtZWRBY2NvdW50UmVzcG9uc2UiA5ACARJfCg9HZXRDb25maXJtYXRpb24SIi5rZXN0cmVsLnYxLkdldENvbmZpcm1hdGlvblJlcXVlc3QaIy5rZXN0cmVsLnYxLkdldENvbmZpcm1hdGlvblJlc3BvbnNlIgOQAgFCP1o9Z2l0aHViLmNvbS9rZXN0cmVsLXRyYW5zaXQva2VzdHJlbC9wcm90by9rZXN0cmVsL3YxO2tlc3RyZWx2MWIGcHJvdG8z", [file_kestrel_v1_common]);
+  fileDesc("ChhrZXN0cmVsL3YxL2dhdGV3YXkucHJvdG8SCmtlc3RyZWwudjEiYQoKVGFwUmVxdWVzdBILCgN0YWcYASABKAQSDwoHcmVxdWVzdBgCIAEoDBIPCgdhdHRlbXB0GAMgASgGEiQKB3B1cnBvc2UYBCABKA4yEy5rZXN0cmVsLnYxLlB1cnBvc2UiZQoLVGFwUmVzcG9uc2USCwoDdGFnGAEgASgEEhAKCHBvc2l0aW9uGAIgASgEEiQKB2ZhaWx1cmUYAyABKAsyEy5rZXN0cmVsLnYxLkZhaWx1cmUSEQoJbG9va2VkX3VwGAQgASgIIlQKClBheVJlcXVlc3QSDwoHcmVxdWVzdBgBIAEoDBIPCgdhdHRlbXB0GAIgASgGEiQKB3B1cnBvc2UYAyABKA4yEy5rZXN0cmVsLnYxLlB1cnBvc2UiSwoLUGF5UmVzcG9uc2USCgoCaWQYASABKAkSEAoIcG9zaXRpb24YAiABKAQSHgoEdGllchgDIAEoDjIQLmtlc3RyZWwudjEuVGllciIRCg9HZXRUZXJtc1JlcXVlc3QiQQoQR2V0VGVybXNSZXNwb25zZRINCgVjaGFpbhgBIAEoCRIOCgZwYXJhbXMYAiABKAwSDgoGaGVpZ2h0GAMgASgEIikKGkdldENvbmZpcm1lZEFjY291bnRSZXF1ZXN0EgsKA2tleRgBIAEoCSJiChtHZXRDb25maXJtZWRBY2NvdW50UmVzcG9uc2USDwoHYmFsYW5jZRgBIAEoBBISCgpuZXh0X25vbmNlGAIgASgEEh4KBHRpZXIYAyABKA4yEC5rZXN0cmVsLnYxLlRpZXIiJAoWR2V0Q29uZmlybWF0aW9uUmVxdWVzdBIKCgJpZBgBIAEoCSJRChdHZXRDb25maXJtYXRpb25SZXNwb25zZRIQCghwb3NpdGlvbhgBIAEoBBIPCgdkcm9wcGVkGAIgASgJEhMKC3Byb3Zpc2lvbmFsGAMgASgIKjEKB1B1cnBvc2USEwoPUFVSUE9TRV9DT0xMRUNUEAASEQoNUFVSUE9TRV9BRE1JVBABMp4DCg5HYXRld2F5U2VydmljZRI6CgNUYXASFi5rZXN0cmVsLnYxLlRhcFJlcXVlc3QaFy5rZXN0cmVsLnYxLlRhcFJlc3BvbnNlKAEwARI2CgNQYXkSFi5rZXN0cmVsLnYxLlBheVJlcXVlc3QaFy5rZXN0cmVsLnYxLlBheVJlc3BvbnNlEkoKCEdldFRlcm1zEhsua2VzdHJlbC52MS5HZXRUZXJtc1JlcXVlc3QaHC5rZXN0cmVsLnYxLkdldFRlcm1zUmVzcG9uc2UiA5ACARJrChNHZXRDb25maXJtZWRBY2NvdW50EiYua2VzdHJlbC52MS5HZXRDb25maXJtZWRBY2NvdW50UmVxdWVzdBonLmtlc3RyZWwudjEuR2V0Q29uZmlybWVkQWNjb3VudFJlc3BvbnNlIgOQAgESXwoPR2V0Q29uZmlybWF0aW9uEiIua2VzdHJlbC52MS5HZXRDb25maXJtYXRpb25SZXF1ZXN0GiMua2VzdHJlbC52MS5HZXRDb25maXJtYXRpb25SZXNwb25zZSIDkAIBQj9aPWdpdGh1Yi5jb20va2VzdHJlbC10cmFuc2l0L2tlc3RyZWwvcHJvdG8va2VzdHJlbC92MTtrZXN0cmVsdjFiBnByb3RvMw", [file_kestrel_v1_common]);
 
 /**
  * @generated from message kestrel.v1.TapRequest
@@ -33,10 +33,16 @@ export type TapRequest = Message<"kestrel.v1.TapRequest"> & {
   /**
    * A random number, the same in every retry of one tap. Once a tap is declined,
    * so is any copy of it that turns up later. A new number is a new tap.
+   * An admit must have one, other than 0.
    *
    * @generated from field: fixed64 attempt = 3;
    */
   attempt: bigint;
+
+  /**
+   * @generated from field: kestrel.v1.Purpose purpose = 4;
+   */
+  purpose: Purpose;
 };
 
 /**
@@ -97,6 +103,11 @@ export type PayRequest = Message<"kestrel.v1.PayRequest"> & {
    * @generated from field: fixed64 attempt = 2;
    */
   attempt: bigint;
+
+  /**
+   * @generated from field: kestrel.v1.Purpose purpose = 3;
+   */
+  purpose: Purpose;
 };
 
 /**
@@ -269,9 +280,38 @@ export const GetConfirmationResponseSchema: GenMessage<GetConfirmationResponse> 
   messageDesc(file_kestrel_v1_gateway, 9);
 
 /**
+ * Purpose is what the sender of a request wants to know.
+ *
+ * @generated from enum kestrel.v1.Purpose
+ */
+export enum Purpose {
+  /**
+   * Has it been paid? Whoever sends the bytes gets their first confirmation, at
+   * any time. Anyone can copy them from a block, so never open a gate on this.
+   *
+   * @generated from enum value: PURPOSE_COLLECT = 0;
+   */
+  COLLECT = 0,
+
+  /**
+   * May this gate open? Only the attempt that executed the payment is confirmed.
+   * Any other gets already_used, or spent once the payment is final.
+   *
+   * @generated from enum value: PURPOSE_ADMIT = 1;
+   */
+  ADMIT = 1,
+}
+
+/**
+ * Describes the enum kestrel.v1.Purpose.
+ */
+export const PurposeSchema: GenEnum<Purpose> = /*@__PURE__*/
+  enumDesc(file_kestrel_v1_gateway, 0);
+
+/**
  * GatewayService is the operator's public face: where gates send payments and
  * burns to be confirmed. Sending the same bytes again, through any gateway, is
- * always safe and gives the first confirmation.
+ * always safe: they take effect at most once.
  *
  * @generated from service kestrel.v1.GatewayService
  */
