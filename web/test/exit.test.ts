@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import type { Browser } from "playwright-core";
 import { deepestReorg, finalityDepth } from "../src/client";
+import { addressOf } from "../src/client";
 import { launch, Visitor } from "./browser";
 import { Cluster, eventually, named } from "./harness";
 
@@ -126,7 +127,7 @@ test("a gateway's lie and one fare cannot void an exit (P9)", async () => {
   await rider.context.route("**/GetConfirmedAccount", (route) =>
     route.fulfill({ json: { balance: "10000", nextNonce: `${nextNonce}` } }),
   );
-  await rider.open(`/#pay=${named("metro").key}&amount=2.75&name=Metro`);
+  await rider.open(`/#pay=${addressOf(named("metro").key)}&amount=2.75&name=Metro`);
   await rider.press("Pay $2.75");
   await rider.see(/To Metro · (Confirmed|Posted)/);
   await rider.context.unrouteAll();

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { after, before, describe, test } from "node:test";
 import type { Browser } from "playwright-core";
 import { finalityDepth } from "../src/client";
+import { addressOf } from "../src/client";
 import { launch, Visitor } from "./browser";
 import { Cluster, eventually, named } from "./harness";
 
@@ -94,12 +95,12 @@ describe("on a quiet chain", () => {
     await seeFigure(visitor, "From", "dave");
     await visitor.see("Nothing can undo it");
 
-    await search(named("dave").key);
+    await search(addressOf(named("dave").key));
     await visitor.see("−$12.34");
     await search("ab".repeat(32));
     await visitor.see("knows nothing of it, nor does the operator");
     await search("<img src=x>");
-    await visitor.see("neither an account");
+    await visitor.see("neither an address");
     await visitor.check("explorer-nothing");
   });
 

@@ -4,7 +4,7 @@ import jsQR from "jsqr";
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import type { Browser } from "playwright-core";
-import { type Key, memoryStore, Signer, Wallet } from "../src/client";
+import { addressOf, type Key, memoryStore, Signer, Wallet } from "../src/client";
 import { sum } from "../src/client/bytes";
 import { money, parseMoney } from "../src/ui/format";
 import { launch, Visitor } from "./browser";
@@ -48,8 +48,8 @@ async function statement(visitor: Visitor) {
   const [head, ...lines] = (await visitor.download("Statement")).trimEnd().split("\r\n");
   assert.equal(head, "time,block,kind,counterparty,id,amount,balance");
   const rows = lines.map((line) => {
-    const [time, , kind, , id, amount, balance] = line.split(",");
-    return { time: Date.parse(time!), kind, id, amount: cents(amount), balance: cents(balance) };
+    const [time, , kind, counterparty, id, amount, balance] = line.split(",");
+    return { time: Date.parse(time!), kind, counterparty, id, amount: cents(amount), balance: cents(balance) };
   });
   rows.slice(1).forEach((row, i) => assert.equal(row.balance, rows[i]!.balance + row.amount));
   return { opening: rows[0]!.balance, entries: rows.slice(1, -1), closing: rows.at(-1)!.balance };
@@ -74,7 +74,9 @@ test("a rider pays by the vendor's QR code, and the vendor sees it arrive", asyn
 
   const rider = await Visitor.at(browser, cluster.report.web);
   await rider.restore(named("frank"));
-  await rider.open(await scan(vendor));
+  const link = await scan(vendor);
+  assert(link.includes(`#pay=${addressOf(shop.key)}&`), link);
+  await rider.open(link);
   await rider.press("Pay $3.20");
   await rider.see(/To Café Falco · (Confirmed|Posted)/);
   await rider.context.close();
@@ -121,6 +123,7 @@ test("after a rush, a reorg and a cash-out, the statement reconciles with the fi
   assert.equal(entries.length, paid.size + 3);
   assert.deepEqual(new Map(entries.filter(({ id }) => paid.has(id!)).map(({ id, amount }) => [id, amount])), paid);
   assert.deepEqual([entries[0]!.kind, entries.at(-1)!.kind], ["top-up", "withdrawal"]);
+  assert.equal(entries[1]!.counterparty, addressOf(named("frank").key));
   assert(entries.every(({ time }) => Math.abs(time - Date.now()) < 3_600_000));
   await vendor.page.evaluate("scrollTo(0, 0)");
   await vendor.check("vendor");
@@ -130,7 +133,7 @@ test("a till watches an account without its key", async () => {
   const { key } = named("metro");
   const till = await Visitor.at(browser, cluster.report.web);
   await till.open("/vendor.html");
-  await till.page.getByLabel("Address").fill(key);
+  await till.page.getByLabel("Address").fill(addressOf(key));
   await till.press("Watch this account");
   await till.seeAmount("Final", "$102.75");
   assert.equal(await till.page.getByRole("button", { name: "Cash out" }).count(), 0);

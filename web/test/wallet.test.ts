@@ -3,11 +3,11 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import type { Browser } from "playwright-core";
-import { Signer } from "../src/client";
+import { addressOf, Signer } from "../src/client";
 import { launch, Visitor } from "./browser";
 import { Cluster, eventually, named } from "./harness";
 
-const metro = named("metro").key;
+const metro = addressOf(named("metro").key);
 const payCall = "**/kestrel.v1.GatewayService/Pay";
 
 let cluster: Cluster;
@@ -122,7 +122,7 @@ test("what cannot be paid is said in plain words", async () => {
   await rider.see("You have $51.15 to spend");
   await rider.press("Pay $900.00");
   await rider.see("You have only $51.15");
-  await rider.open(`/#pay=${new Signer().key}&amount=3`);
+  await rider.open(`/#pay=${addressOf(new Signer().key)}&amount=3`);
   await rider.press("Pay $3.00");
   await rider.see("That account is not open yet");
   await rider.check("declined");
@@ -168,7 +168,7 @@ test("a backup restores the wallet in another browser, and on the command line",
   await other.seeAmount("Spendable", "$41.15");
   await other.see("Paid out");
   await other.press("Receive");
-  await other.see(new Signer(backup).key);
+  await other.see(addressOf(new Signer(backup).key));
   await other.check("receive");
   await other.context.close();
 

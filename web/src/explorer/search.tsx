@@ -6,9 +6,10 @@ import { useEffect } from "preact/hooks";
 import { change, readBalances } from "../client/account";
 import { codeOf, unless } from "../client/errors";
 import { type Receipt, Stage } from "../client/gen/kestrel/v1/follower_pb";
+import { addressOf, decodeAddress } from "../client/keys";
 import { briefly, Network } from "../client/network";
 import { useFocus } from "../ui/controls";
-import { money, short } from "../ui/format";
+import { money, shortAddress } from "../ui/format";
 import { Icon } from "../ui/icons";
 import { services } from "../ui/page";
 import { repeat, slowPollMs } from "./live";
@@ -18,7 +19,7 @@ import { settings } from "./settings";
 
 const shownHistory = 8;
 const kinds: Record<string, string> = { pay: "Payment", burn: "Withdrawal", exit: "Exit", deposit: "Deposit" };
-const keys = new Map(Object.entries(settings.accounts));
+const keys = new Map(Object.entries(settings.accounts).map(([name, text]) => [name, decodeAddress(text) ?? text]));
 const names = new Map([...keys].map(([name, key]) => [key, name]));
 
 const sought = signal(location.hash.slice(1));
@@ -53,7 +54,7 @@ export function SearchResult() {
 function Result({ text }: { text: string }) {
   const content = useSignal<ComponentChildren>(<p class="muted">Looking…</p>);
   const card = useFocus<HTMLElement>();
-  const key = keys.get(text) ?? (/^[0-9a-f]{66}$/.test(text) ? text : undefined);
+  const key = keys.get(text) ?? decodeAddress(text);
   useEffect(() => {
     let shown = true;
     const refresh = async () => {
@@ -69,7 +70,7 @@ function Result({ text }: { text: string }) {
       <div class="heading">
         <div>
           <h2>{key ? `Account ${names.get(key) ?? ""}` : "Request"}</h2>
-          <code class="muted">{key ?? text}</code>
+          <code class="muted">{key ? addressOf(key) : text}</code>
         </div>
         <a class="button" href="#" aria-label="Close the result">
           <Icon name="close" />
@@ -144,13 +145,16 @@ function History({ account, receipts }: { account: string; receipts: Receipt[] }
   );
 }
 
-const link = (key: string) => <a href={`#${key}`}>{names.get(key) ?? <code>{short(key)}</code>}</a>;
+const link = (key: string) => <a href={`#${addressOf(key)}`}>{names.get(key) ?? <code>{shortAddress(key)}</code>}</a>;
 
 /** Asks the follower, then the base chain, then the operator, since each knows of things that the others do not. */
 async function request(id: string): Promise<ComponentChildren> {
+  if (id.startsWith("kes")) return <p class="notice warn">That address has a typo. Check it, or copy it again.</p>;
   if (!/^[0-9a-f]{64}$/.test(id)) {
     return (
-      <p class="notice warn">That is neither an account, which has 66 hexadecimal digits, nor an ID, which has 64.</p>
+      <p class="notice warn">
+        That is neither an address, which starts with kes1, nor an ID, which has 64 hexadecimal digits.
+      </p>
     );
   }
   const [receipt] = (await services.follower.getStatus({ ids: [id] })).receipts;

@@ -12,6 +12,21 @@ const copiedMs = 2000;
 /** Something that a person got wrong, to be shown as it is. */
 export class Mistake extends Error {}
 
+/** Reads something that came with the page, such as its link. It gives the value, or else the mistake to show. */
+export function attempt<Value>(read: () => Value): { value?: Value; fault?: ComponentChildren } {
+  try {
+    return { value: read() };
+  } catch (error) {
+    if (!(error instanceof Mistake)) throw error;
+    const fault = (
+      <p class="notice bad" role="alert">
+        {error.message}
+      </p>
+    );
+    return { fault };
+  }
+}
+
 /** Runs one piece of work at a time, so that a double tap cannot pay twice, and keeps its failure to show. */
 export function useAction() {
   const [busy, fault] = [useSignal(false), useSignal("")];

@@ -1,4 +1,7 @@
-// Amounts as money, and waits as time.
+// Amounts as money, waits as time, and keys as addresses.
+
+import type { Key } from "../client/bytes";
+import { addressOf } from "../client/keys";
 
 /** Cents as a plain decimal, such as 1234.50: for files, links and input fields. */
 export function decimal(cents: bigint): string {
@@ -34,7 +37,13 @@ export function wait(blocks: bigint | number, blockMs: number): string {
   return duration(Number(blocks) * blockMs);
 }
 
-/** Enough of a key or an ID to tell it from others at a glance. */
+/** Enough of an address to tell it from others at a glance. It ends with the whole checksum. */
+export function shortAddress(key: Key): string {
+  const address = addressOf(key);
+  return `${address.slice(0, 8)}…${address.slice(-6)}`;
+}
+
+/** Enough of a hash or an ID to tell it from others at a glance. */
 export function short(hex: string): string {
   return `${hex.slice(0, 6)}…${hex.slice(-4)}`;
 }

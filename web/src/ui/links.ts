@@ -1,8 +1,9 @@
-// A payment link is the wallet's address with #pay=KEY, and perhaps &amount=2.75 and &name=Kiosk.
+// A payment link is the wallet's URL with #pay=ADDRESS, and perhaps &amount=2.75 and &name=Kiosk.
 // A browser keeps what follows # to itself, so the site does not see it.
 
-import { isUsableKey, type Key, Saved } from "../client";
-import { decimal, parseMoney, short } from "./format";
+import { addressOf, codeOf, type Key, parseAddress, Saved } from "../client";
+import { Mistake } from "./controls";
+import { decimal, parseMoney, shortAddress } from "./format";
 
 const longestName = 40;
 const maxNames = 200;
@@ -15,20 +16,32 @@ export interface Bill {
 }
 
 export function linkOf({ to, amount, name }: Bill): string {
-  const fields = new URLSearchParams({ pay: to });
+  const fields = new URLSearchParams({ pay: addressOf(to) });
   if (amount) fields.set("amount", decimal(amount));
   if (name) fields.set("name", name);
   return new URL(`./#${fields}`, location.href).href;
 }
 
-/** Reads a payment link, from this site or any other, or a bare address. */
-export function parseBill(text: string): Bill | undefined {
+/** Reads a payment link, from this site or any other, or a bare address. It throws a Mistake that says what is wrong. */
+export function parseBill(text: string): Bill {
   const fields = new URLSearchParams(text.trim().split("#")[1]);
-  const to = (fields.get("pay") ?? text).trim().toLowerCase();
+  const to = readAddress(fields.get("pay") ?? text);
   const amount = parseMoney(fields.get("amount") ?? "0");
+  if (amount === undefined) throw new Mistake("The amount in that link cannot be read. Ask for a new link.");
   // Invisible characters could turn the text that follows a name back to front.
   const name = fields.get("name")?.replace(/\p{C}/gu, "").trim().slice(0, longestName);
-  return isUsableKey(to) && amount !== undefined ? { to, amount: amount || undefined, name } : undefined;
+  return { to, amount: amount || undefined, name };
+}
+
+/** Reads an address that a person gave. It throws a Mistake that says what is wrong. */
+export function readAddress(text: string): Key {
+  try {
+    return parseAddress(text);
+  } catch (error) {
+    if (codeOf(error) === "bad_key") throw new Mistake("Anyone could spend what is sent to that address.");
+    if (/^\s*kes/i.test(text)) throw new Mistake("That address has a typo. Check it, or copy it again.");
+    throw new Mistake("That is not a Kestrel payment link or address. An address starts with kes1.");
+  }
 }
 
 const names = new Saved<[Key, string][]>(localStorage, "kestrel.names", []);
@@ -38,7 +51,7 @@ export function rememberName({ to, name }: Bill): void {
     names.update((all) => [[to, name] as [Key, string], ...all.filter(([key]) => key !== to)].slice(0, maxNames));
 }
 
-/** The name on the last link by which this browser paid a key, or else the key in short. */
+/** The name on the last link by which this browser paid a key, or else its address in short. */
 export function nameOf(key: Key): string {
-  return new Map(names.get()).get(key) ?? short(key);
+  return new Map(names.get()).get(key) ?? shortAddress(key);
 }

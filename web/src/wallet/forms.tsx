@@ -1,11 +1,11 @@
 import { type Signal, useSignal } from "@preact/signals";
 import { useEffect } from "preact/hooks";
-import { finalityDepth } from "../client";
+import { addressOf, finalityDepth } from "../client";
 import { ConsoleService } from "../client/gen/kestrel/v1/console_pb";
 import { dial } from "../client/rpc";
-import { CopyButton, Form, Mistake, QrCode, useAction } from "../ui/controls";
+import { attempt, CopyButton, Form, QrCode, useAction } from "../ui/controls";
 import { money, wait } from "../ui/format";
-import { type Bill, linkOf, parseBill, rememberName } from "../ui/links";
+import { linkOf, parseBill, rememberName } from "../ui/links";
 import type { LiveAccount } from "../ui/live";
 import { SendForm } from "../ui/send";
 
@@ -64,20 +64,24 @@ function Funding({ account }: { account: LiveAccount }) {
   }
   return hasFaucet.value === false && account.balances.value?.base === 0n ? (
     <p class="small muted">
-      First have money sent to your address on the base chain: <code class="selectable">{account.key}</code>
+      First have money sent to your address on the base chain: <code class="selectable">{addressOf(account.key)}</code>
     </p>
   ) : null;
 }
 
-export function Pay({ account, bill }: { account: LiveAccount; bill: Signal<Bill | undefined> }) {
-  const asked = bill.value;
+/** `link` is the payment link or address as it was given, or empty until there is one. */
+export function Pay({ account, link }: { account: LiveAccount; link: Signal<string> }) {
+  const { value: asked, fault } = attempt(() => (link.value ? parseBill(link.value) : undefined));
   function read(fields: FormData) {
-    bill.value = parseBill(`${fields.get("link")}`);
-    if (!bill.value) throw new Mistake("That is not a Kestrel payment link or address.");
+    const text = `${fields.get("link")}`;
+    link.value = "";
+    parseBill(text); // so that the form shows a mistake, and keeps what was typed
+    link.value = text;
   }
   if (!asked) {
     return (
       <Form verb="Continue" act={read}>
+        {fault}
         <p class="muted">Point your phone’s camera at the vendor’s code, or paste their link here.</p>
         <label class="stack tight">
           Payment link or address
@@ -90,7 +94,7 @@ export function Pay({ account, bill }: { account: LiveAccount; bill: Signal<Bill
   const payee = (
     <div class="payee" tabIndex={-1} autofocus>
       <b>{asked.name || "To this address"}</b>
-      <code class="muted">{asked.to}</code>
+      <code class="muted">{addressOf(asked.to)}</code>
     </div>
   );
   return (
@@ -117,11 +121,11 @@ export function Receive({ account }: { account: LiveAccount }) {
       <QrCode text={link} label="A QR code that pays you" />
       <div class="payee">
         <b>Your address</b>
-        <code class="muted selectable">{account.key}</code>
+        <code class="muted selectable">{addressOf(account.key)}</code>
       </div>
       <div class="row even">
         <CopyButton text={link} label="Copy link" />
-        <CopyButton text={account.key} label="Copy address" />
+        <CopyButton text={addressOf(account.key)} label="Copy address" />
       </div>
     </>
   );

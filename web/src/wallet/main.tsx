@@ -7,7 +7,6 @@ import { ActivityCard } from "../ui/activity";
 import { Dialog } from "../ui/controls";
 import { money } from "../ui/format";
 import { Icon, type IconName } from "../ui/icons";
-import { type Bill, parseBill } from "../ui/links";
 import { LiveAccount } from "../ui/live";
 import { WithdrawForm } from "../ui/send";
 import { Poll, savedSigner, start, Trouble } from "../ui/session";
@@ -26,7 +25,7 @@ const titles = {
 };
 
 const dialog = signal<keyof typeof titles | undefined>(undefined);
-const bill = signal<Bill | undefined>(undefined);
+const link = signal("");
 const exiting = signal(false);
 
 start("wallet", (network) => {
@@ -42,7 +41,8 @@ start("wallet", (network) => {
 /** Takes the bill out of the address bar, so that going back or reloading does not ask for it again. */
 function followLink(): void {
   if (!location.hash.includes("pay=")) return;
-  [bill.value, dialog.value] = [parseBill(location.hash), "pay"];
+  link.value = location.hash;
+  dialog.value = "pay";
   history.replaceState(null, "", location.pathname);
 }
 
@@ -146,10 +146,14 @@ function Action({ opens, icon }: { opens: keyof typeof titles; icon: IconName })
 function Dialogs({ account, signer }: { account: LiveAccount; signer: Signer }) {
   const open = dialog.value;
   if (!open) return null;
+  function close() {
+    dialog.value = undefined;
+    link.value = "";
+  }
   return (
-    <Dialog key={open} title={titles[open]} close={() => (dialog.value = bill.value = undefined)}>
+    <Dialog key={open} title={titles[open]} close={close}>
       {open === "topUp" && <TopUp account={account} />}
-      {open === "pay" && <Pay account={account} bill={bill} />}
+      {open === "pay" && <Pay account={account} link={link} />}
       {open === "receive" && <Receive account={account} />}
       {open === "withdraw" && <WithdrawForm account={account} verb="Withdraw" />}
       {open === "backup" && <Backup signer={signer} />}
