@@ -6,8 +6,9 @@ import { test } from "node:test";
 import vectors from "../../docs/protocol-vectors.json";
 import { fromHex, toHex } from "../src/client/bytes";
 import { decodeHeader, decodeParams } from "../src/client/chain";
-import { isUsableKey, Signer } from "../src/client/keys";
+import { addressOf, isUsableKey, parseAddress, Signer } from "../src/client/keys";
 import { accountLeaf, checkProof, followPath } from "../src/client/proofs";
+import { Seed } from "../src/client/seed";
 import * as transactions from "../src/client/transactions";
 
 const chain = vectors.chain_id;
@@ -23,6 +24,33 @@ test("keys come from their seeds", () => {
   }
   for (const key of [`01${"00".repeat(32)}`, `01${"00".repeat(31)}80`, `02${vectors.keys.bob.slice(2)}`, "01ab"]) {
     assert(!isUsableKey(key), key);
+  }
+});
+
+test("addresses are written and read, and a damaged one is refused", () => {
+  for (const { key, address } of vectors.addresses.valid) {
+    assert.equal(addressOf(key), address);
+    assert.equal(parseAddress(address), key);
+    assert.equal(parseAddress(address.toUpperCase()), key);
+  }
+  for (const vector of vectors.addresses.invalid) {
+    assert.throws(() => parseAddress(vector.text), { code: "bad_address" }, vector.case);
+  }
+});
+
+test("words give each phone its key, with WebCrypto or without, and wrong words are refused", async (t) => {
+  async function checkPhones() {
+    for (const { words, phones } of vectors.seeds.valid) {
+      const seed = await Seed.fromWords(words);
+      for (const { phone, key } of phones) assert.equal((await seed.phone(phone)).key, key);
+    }
+  }
+  await checkPhones();
+  t.mock.getter(Object.getPrototypeOf(crypto), "subtle", () => undefined);
+  assert.equal(crypto.subtle, undefined);
+  await checkPhones();
+  for (const { words, result } of vectors.seeds.invalid) {
+    await assert.rejects(Seed.fromWords(words), { code: result }, words);
   }
 });
 

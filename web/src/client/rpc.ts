@@ -1,13 +1,14 @@
 // Calls to nodes, unary and streamed. Every failure comes out as a KestrelError.
 
-import type { DescService } from "@bufbuild/protobuf";
+import { type DescService, isMessage } from "@bufbuild/protobuf";
 import { type Client, ConnectError, createClient, type Transport } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
 import { classOf, KestrelError } from "./errors";
 import { BaseService } from "./gen/kestrel/v1/base_pb";
 import { FailureSchema } from "./gen/kestrel/v1/common_pb";
-import { FollowerService } from "./gen/kestrel/v1/follower_pb";
+import { FollowerService, ReceiptSchema } from "./gen/kestrel/v1/follower_pb";
 import { GatewayService } from "./gen/kestrel/v1/gateway_pb";
+import { decodeAddress } from "./keys";
 
 /** How long a unary call gets, unless its caller says otherwise. Streams last until they are aborted. */
 const callTimeoutMs = 10_000;
@@ -38,8 +39,11 @@ export function connect(endpoints: Endpoints): Services {
 export function dial<Service extends DescService>(service: Service, baseUrl: string): Client<Service> {
   const wire = createConnectTransport({ baseUrl });
   const transport: Transport = {
-    unary: (method, signal, timeoutMs, ...rest) =>
-      wire.unary(method, signal, timeoutMs ?? callTimeoutMs, ...rest).catch(rethrow),
+    async unary(method, signal, timeoutMs, ...rest) {
+      const response = await wire.unary(method, signal, timeoutMs ?? callTimeoutMs, ...rest).catch(rethrow);
+      decodeAddresses(response.message);
+      return response;
+    },
     async stream(...call) {
       const response = await wire.stream(...call).catch(rethrow);
       return { ...response, message: withCodes(response.message) };
@@ -50,9 +54,22 @@ export function dial<Service extends DescService>(service: Service, baseUrl: str
 
 async function* withCodes<Message>(messages: AsyncIterable<Message>): AsyncIterable<Message> {
   try {
-    yield* messages;
+    for await (const message of messages) {
+      decodeAddresses(message);
+      yield message;
+    }
   } catch (error) {
     rethrow(error);
+  }
+}
+
+/** Receipts name their parties by address. This turns those into keys, wherever in an answer they are. */
+function decodeAddresses(value: unknown): void {
+  if (isMessage(value, ReceiptSchema)) {
+    value.from = decodeAddress(value.from) ?? value.from;
+    value.to = decodeAddress(value.to) ?? value.to;
+  } else if (Array.isArray(value) || isMessage(value)) {
+    Object.values(value).forEach(decodeAddresses);
   }
 }
 

@@ -19,7 +19,7 @@ import { settings } from "./settings";
 
 const shownHistory = 8;
 const kinds: Record<string, string> = { pay: "Payment", burn: "Withdrawal", exit: "Exit", deposit: "Deposit" };
-const keys = new Map(Object.entries(settings.accounts).map(([name, text]) => [name, decodeAddress(text) ?? text]));
+const keys = new Map(Object.entries(settings.accounts));
 const names = new Map([...keys].map(([name, key]) => [key, name]));
 
 const sought = signal(location.hash.slice(1));
