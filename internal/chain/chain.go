@@ -159,6 +159,13 @@ func (c *Chain) Submit(tx *protocol.Tx) (result Result, waiting bool, evicted []
 // Mine makes the next block from the pool, with at most batchBytes of batches, or with
 // all that the rules allow if that is 0. After an error the node must halt.
 func (c *Chain) Mine(timeMs uint64, batchBytes int, settled Settled) (Update, error) {
+	return c.MineAndAnnounce(timeMs, batchBytes, settled, func() {})
+}
+
+// MineAndAnnounce is Mine, and calls announce as soon as the block is the tip. With full lanes
+// nearly half the work comes after that, and nobody need wait for it (journal/073). During the
+// call, Fixed is one block behind and Recent one longer, and only those and Tip may be read.
+func (c *Chain) MineAndAnnounce(timeMs uint64, batchBytes int, settled Settled, announce func()) (Update, error) {
 	var update Update
 	head := c.tip.Head()
 	commitment, err := settled(c.params.Eligible(head.Height + 1))
@@ -173,6 +180,8 @@ func (c *Chain) Mine(timeMs uint64, batchBytes int, settled Settled) (Update, er
 	if err := c.extend(draft, &update); err != nil {
 		return update, err
 	}
+	announce()
+	update.Results = append(update.Results, c.pool.tidy(c.tip)...)
 	return update, c.fix(&update)
 }
 

@@ -157,19 +157,30 @@ func (p *pool) release(it *item) {
 	}
 }
 
-// drain fills a draft, and returns the results of all that leaves the pool.
+// drain fills a draft, and returns the results of all that leaves the pool. The pool needs tidying afterwards.
 func (p *pool) drain(c *Chain, draft *bridge.Draft) (results []Result) {
-	answer := func(it *item, result Result) {
-		results = append(results, result)
-		p.release(it)
-	}
+	answer := p.answerInto(&results)
 	c.offer(p.choose(c, draft, answer), draft, answer)
+	return results
+}
+
+// tidy readies the pool for the block after the tip, and returns the results of what has expired.
+func (p *pool) tidy(tip *bridge.Bridge) (results []Result) {
+	answer := p.answerInto(&results)
 	for kind := range p.lanes {
 		lane := &p.lanes[kind]
-		p.expire(lane, draft.Head().Height, answer)
-		lane.tidy(c.tip)
+		p.expire(lane, tip.Head().Height, answer)
+		lane.tidy(tip)
 	}
 	return results
+}
+
+// answerInto returns a function that lets an item go, and adds its result to results.
+func (p *pool) answerInto(results *[]Result) func(*item, Result) {
+	return func(it *item, result Result) {
+		*results = append(*results, result)
+		p.release(it)
+	}
 }
 
 // choose returns what a block is to be offered. Priority decides only who gets a place:

@@ -186,15 +186,19 @@ func (m *machine) mine(c mineCommand) (bool, error) {
 	if c.height != before.tip.Height || c.fork != before.tip.Fork {
 		return false, nil
 	}
+	var minedAt time.Time
+	announce := func() {
+		minedAt = time.Now()
+		m.publish(minedAt)
+	}
 	update, err := m.grow(1, func(settled chain.Settled) (chain.Update, error) {
-		return m.chain.Mine(c.timeMs, int(min(c.batchBytes, math.MaxInt32)), settled)
+		return m.chain.MineAndAnnounce(c.timeMs, int(min(c.batchBytes, math.MaxInt32)), settled, announce)
 	})
 	if err != nil {
 		return false, err
 	}
-	now := time.Now()
-	m.metrics.blockInterval.Observe(now.Sub(before.minedAt).Seconds())
-	m.publish(now)
+	m.metrics.blockInterval.Observe(minedAt.Sub(before.minedAt).Seconds())
+	m.publish(minedAt) // again, now that history has the block that this one has fixed
 	m.waiters.answer(update.Results)
 	m.log.Debug("block", "height", c.height+1, "transactions", len(update.Added[0].Txs))
 	return true, nil

@@ -61,15 +61,15 @@ func (m *miner) lead(ctx context.Context, term uint64) {
 }
 
 const (
-	// txBuildTime is about what each transaction adds to the making of a block.
-	txBuildTime = 6 * time.Microsecond
+	// txBuildTime is about what each transaction adds to the time until a block is announced.
+	txBuildTime = 4 * time.Microsecond
 	// A block is begun at most a fifth of its time early. Strangers can make the pool look fuller
 	// than the block will be, and a block that is early makes the next interval as much longer.
 	leadShare = 5
 )
 
 // awaitStart waits until a block has to be begun if it is to be ready when it is due. A full one
-// takes half a second or more, so the first after an empty one would otherwise be that late.
+// takes up to half a second, so the first after an empty one would otherwise be that late.
 func (m *miner) awaitStart(ctx context.Context, due time.Time) bool {
 	longestLead := m.genesis.Params.BlockTime / leadShare
 	left := time.Until(due) - longestLead
