@@ -109,6 +109,28 @@ type RollupAccount struct {
 	Proof protocol.Proof
 }
 
+// Nonces returns an account's nonce window, as of the same block as RollupAccount.
+// It checks the gaps against the account's leaf.
+func (b *Base) Nonces(ctx context.Context, key protocol.Key) (protocol.Nonces, error) {
+	request := &kestrelv1.GetRollupAccountRequest{Key: key.String(), WithGaps: true}
+	response, err := call(withGrowingSilenceLimit(ctx, briefSilence), b.nodes, 0, baseStub.GetRollupAccount, request)
+	if err != nil {
+		return protocol.Nonces{}, err
+	}
+	account, err := parseRollupAccount(key, response)
+	if err != nil {
+		return protocol.Nonces{}, err
+	}
+	nonces := protocol.Nonces{Next: account.Leaf.NextNonce}
+	for _, gap := range response.Gaps {
+		nonces.Gaps = append(nonces.Gaps, protocol.Gap{From: protocol.Nonce(gap.From), To: protocol.Nonce(gap.To)})
+	}
+	if nonces.GapsHash() != account.Leaf.GapsHash {
+		return protocol.Nonces{}, protocol.BadProof.With("the gaps are not those of the account")
+	}
+	return nonces, nil
+}
+
 // RollupAccount returns an account as a base node has executed it, some 40 blocks
 // below the tip. It checks that the proof leads to StateRoot.
 func (b *Base) RollupAccount(ctx context.Context, key protocol.Key) (RollupAccount, error) {
@@ -117,7 +139,11 @@ func (b *Base) RollupAccount(ctx context.Context, key protocol.Key) (RollupAccou
 	if err != nil {
 		return RollupAccount{}, err
 	}
-	account := RollupAccount{Height: protocol.Height(response.Height), Clock: protocol.Height(response.Clock), Open: response.Proof != nil}
+	return parseRollupAccount(key, response)
+}
+
+func parseRollupAccount(key protocol.Key, response *kestrelv1.GetRollupAccountResponse) (account RollupAccount, err error) {
+	account = RollupAccount{Height: protocol.Height(response.Height), Clock: protocol.Height(response.Clock), Open: response.Proof != nil}
 	account.StateRoot, err = protocol.ParseHash(response.StateRoot)
 	if err != nil || !account.Open {
 		return account, err

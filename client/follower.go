@@ -38,6 +38,16 @@ func NewFollower(addresses []string, opts ...Option) *Follower {
 // Close closes the connections that are idle.
 func (f *Follower) Close() { f.nodes.close() }
 
+// Each returns a client for each follower alone, for a caller who will not take the first
+// answer. They share f's connections, and need no closing.
+func (f *Follower) Each() []*Follower {
+	var each []*Follower
+	for _, stub := range f.nodes.lookAround() {
+		each = append(each, &Follower{nodes: &endpoints[followerStub]{stubs: []followerStub{stub}, close: func() {}}})
+	}
+	return each
+}
+
 // Progress says how far a follower has got, even one that is behind.
 func (f *Follower) Progress(ctx context.Context) (*kestrelv1.GetProgressResponse, error) {
 	return call(ctx, f.nodes, followerPatience, followerStub.GetProgress, &kestrelv1.GetProgressRequest{})

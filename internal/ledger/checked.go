@@ -47,7 +47,7 @@ func (c *checked) encode() []byte {
 func (c *checked) has(height protocol.Height) bool { return c.from <= height && height < c.to }
 
 // settle is engine.Settle, which asks judge only about a block outside the run.
-func (c *checked) settle(engine *settlement.Engine, block *protocol.Block, judge settlement.Judge) (protocol.Commitment, error) {
+func (c *checked) settle(engine *settlement.Engine, block *protocol.Block, judge settlement.Judge, observe settlement.Observer) (protocol.Commitment, error) {
 	known, clean := c.has(block.Height), true
 	commitment, err := engine.Settle(block, func(state *rollup.State, batch *protocol.Tx) (forged []bool) {
 		if !known {
@@ -55,7 +55,7 @@ func (c *checked) settle(engine *settlement.Engine, block *protocol.Block, judge
 			clean = clean && !slices.Contains(forged, true)
 		}
 		return forged
-	}, nil)
+	}, observe)
 	if err == nil && clean && block.Height >= c.to {
 		c.add(block.Height)
 	}

@@ -30,7 +30,7 @@ func TestARestartSkipsOnlySignaturesThatWereFoundGood(t *testing.T) {
 			last = must(memory.settle(engine, block, func(state *rollup.State, batch *protocol.Tx) []bool {
 				judged = append(judged, height)
 				return settlement.CheckSignatures(parallel.Serial)(state, batch)
-			}))(t)
+			}, nil))(t)
 		}
 		return judged, last
 	}

@@ -38,12 +38,13 @@ type machine struct {
 	metrics *metrics
 	scratch nullifiers.Config
 
-	settler *settler
-	history *history
-	indexer *indexer
-	burns   *burnKeeper // nil in a simulation
-	waiters waiters
-	view    atomic.Pointer[view]
+	settler  *settler
+	history  *history
+	indexer  *indexer
+	burns    *burnKeeper    // nil in a simulation
+	receipts *receiptTables // nil in a simulation
+	waiters  waiters
+	view     atomic.Pointer[view]
 
 	nextBlockTxs atomic.Int64 // about how many the pool has for it; only the miner's timing depends on this
 	growth       growthDebt
@@ -84,6 +85,10 @@ func newMachine(life context.Context, halt context.CancelCauseFunc, genesis *acc
 	if disk.burns != nil {
 		m.burns = newBurnKeeper(disk.burns, m.indexer.wake, log)
 		settler.keepBurns = m.burns.add
+	}
+	if disk.receipts != nil {
+		m.receipts = disk.receipts
+		settler.keepReceipts = m.receipts.add
 	}
 	m.publish(time.Now())
 	return m

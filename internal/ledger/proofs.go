@@ -165,28 +165,44 @@ func (s *service) GetRollupAccount(ctx context.Context, request *kestrelv1.GetRo
 	if _, err := s.current(ctx); err != nil {
 		return nil, err
 	}
-	settled, leaf, proof, open := s.settler.proveAccount(&key)
+	settled, account, open := s.settler.proveAccount(&key)
 	response := &kestrelv1.GetRollupAccountResponse{
 		Height:    uint64(settled.Height),
 		Clock:     uint64(settled.Clock),
 		StateRoot: settled.StateRoot.String(),
 	}
 	if open {
-		response.Proof = api.Proof(proof)
-		response.Balance = uint64(leaf.Balance)
-		response.NextNonce = uint64(leaf.NextNonce)
-		response.GapsHash = leaf.GapsHash.String()
+		response.Proof = api.Proof(account.proof)
+		response.Balance = uint64(account.leaf.Balance)
+		response.NextNonce = uint64(account.leaf.NextNonce)
+		response.GapsHash = account.leaf.GapsHash.String()
+	}
+	if request.WithGaps {
+		for _, gap := range account.gaps {
+			response.Gaps = append(response.Gaps, &kestrelv1.NonceGap{From: uint64(gap.From), To: uint64(gap.To)})
+		}
 	}
 	return response, nil
 }
 
+// provedAccount is an account, its place in the state tree, and the gaps that its leaf has the hash of.
+type provedAccount struct {
+	leaf  protocol.AccountLeaf
+	proof protocol.Proof
+	gaps  []protocol.Gap
+}
+
 // proveAccount places an account in the state after the newest block settled. It waits
 // for at most one block's execution, and never for its signatures or for the queue.
-func (s *settler) proveAccount(key *protocol.Key) (settled protocol.Commitment, leaf protocol.AccountLeaf, proof protocol.Proof, open bool) {
+func (s *settler) proveAccount(key *protocol.Key) (settled protocol.Commitment, account provedAccount, open bool) {
 	s.changing.RLock()
 	defer s.changing.RUnlock()
 	leaf, proof, err := s.engine.ProveAccount(key)
-	return s.committed, leaf, proof, err == nil
+	if err != nil {
+		return s.committed, provedAccount{}, false
+	}
+	nonces := s.engine.State.Nonces(protocol.AccountIndex(proof.Index))
+	return s.committed, provedAccount{leaf: leaf, proof: proof, gaps: nonces.Gaps}, true
 }
 
 // GetBurnLog implements kestrelv1.BaseServiceHandler.

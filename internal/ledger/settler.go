@@ -48,6 +48,8 @@ type settler struct {
 	committed protocol.Commitment                               // to the engine's state; guarded likewise
 	spent     atomic.Pointer[rollup.State]                      // a recent copy of the state, for its nonces
 	keepBurns func(*protocol.Commitment, []protocol.Burn) error // is given each block's, before its commitment is published
+
+	keepReceipts func(*blockReceipts) // likewise
 }
 
 // progress is the newest commitments, for consecutive heights. It never changes.
@@ -64,6 +66,7 @@ func newSettler(genesis *account.Genesis, workers parallel.Runner, metrics *metr
 		metrics: metrics, unpaced: workers, jobs: make(chan func() error, maxSettlerJobs), clones: make(chan chan settlement.Checkpoint),
 	}
 	s.keepBurns = func(*protocol.Commitment, []protocol.Burn) error { return nil }
+	s.keepReceipts = func(*blockReceipts) {}
 	s.later = func(ctx context.Context, job func() error) error { return send(ctx, s.jobs, job) }
 	s.verifier = newVerifier(func() rollup.Keys { return *s.keys.Load() })
 	s.paced = workers.Paced(func() int { return len(s.jobs) })
@@ -112,11 +115,12 @@ func (s *settler) publish(commitments []protocol.Commitment) {
 
 // add queues the next fixed block.
 func (s *settler) add(ctx context.Context, block *protocol.Block) error {
+	receipts := newBlockReceipts(block)
 	block = executablePart(block)
 	judge := s.verifier.fix(block, s.spread)
 	return s.later(ctx, func() error {
 		start := time.Now()
-		commitment, err := s.settle(block, judge)
+		commitment, err := s.settle(block, judge, receipts)
 		if err != nil {
 			return err
 		}
@@ -140,8 +144,8 @@ func executablePart(block *protocol.Block) *protocol.Block {
 	return part
 }
 
-// settle executes a block, and hands on its burns.
-func (s *settler) settle(block *protocol.Block, judge settlement.Judge) (protocol.Commitment, error) {
+// settle executes a block, and hands on its receipts and burns.
+func (s *settler) settle(block *protocol.Block, judge settlement.Judge, receipts *blockReceipts) (protocol.Commitment, error) {
 	// The verdicts come first, so that nobody waits for signatures to prove an account.
 	verdicts := map[*protocol.Tx][]bool{}
 	for _, tx := range block.Txs {
@@ -149,8 +153,9 @@ func (s *settler) settle(block *protocol.Block, judge settlement.Judge) (protoco
 			verdicts[tx] = judge(s.engine.State, tx)
 		}
 	}
+	judged := func(_ *rollup.State, batch *protocol.Tx) []bool { return verdicts[batch] }
 	s.changing.Lock()
-	commitment, err := s.checked.settle(s.engine, block, func(_ *rollup.State, batch *protocol.Tx) []bool { return verdicts[batch] })
+	commitment, err := s.checked.settle(s.engine, block, judged, receipts.observe)
 	s.committed = commitment
 	s.changing.Unlock()
 	if err != nil {
@@ -159,6 +164,7 @@ func (s *settler) settle(block *protocol.Block, judge settlement.Judge) (protoco
 	if block.Height%spentEvery == 0 {
 		s.spent.Store(s.clone().State)
 	}
+	s.keepReceipts(receipts)
 	return commitment, s.keepBurns(&commitment, s.engine.NewBurns)
 }
 

@@ -23,12 +23,13 @@ const (
 )
 
 // stores is where a node keeps all that grows with the chain's age. A simulation
-// gives only blocks, and gets nullifiers and an index in memory, and no burn log.
+// gives only blocks, and gets nullifiers and an index in memory, and no burn log or receipts.
 type stores struct {
 	blocks     Archive
 	nullifiers nullifiers.Config
 	index      *txindex.Index
 	burns      *burnlog.Log
+	receipts   *receiptTables
 }
 
 func openStores(dir string, indexCacheBytes int64, log *slog.Logger) (stores, error) {
@@ -44,8 +45,12 @@ func openStores(dir string, indexCacheBytes int64, log *slog.Logger) (stores, er
 	if err != nil {
 		return stores{}, errors.Join(err, burns.Close())
 	}
+	receipts, err := openReceiptTables(dir, log)
+	if err != nil {
+		return stores{}, errors.Join(err, burns.Close(), records.Close())
+	}
 	scratch := nullifiers.Config{Scratch: nullifiers.TempFiles(dir)}
-	return stores{blocks: blocks, nullifiers: scratch, index: records, burns: burns}, nil
+	return stores{blocks: blocks, nullifiers: scratch, index: records, burns: burns, receipts: receipts}, nil
 }
 
 func openBurnLog(dir string, log *slog.Logger) (*burnlog.Log, error) {
@@ -62,8 +67,8 @@ func openBurnLog(dir string, log *slog.Logger) (*burnlog.Log, error) {
 
 // close only spares the next start some work, so a failure is no reason to stop differently.
 func (s *stores) close(log *slog.Logger) {
-	if err := errors.Join(s.index.Close(), s.burns.Close()); err != nil {
-		log.Warn("cannot close the index or the burn log", "error", err)
+	if err := errors.Join(s.index.Close(), s.burns.Close(), s.receipts.close()); err != nil {
+		log.Warn("cannot close the index, the burn log or the receipts", "error", err)
 	}
 }
 
@@ -73,5 +78,6 @@ func (m *machine) syncIndexes() error {
 		return nil
 	}
 	m.indexer.flush()
+	m.receipts.sync()
 	return m.burns.sync()
 }

@@ -42,6 +42,7 @@ func relayBase(mux *http.ServeMux, nodes Nodes, blockTime time.Duration) {
 	relay(mux, base, kestrelv1.BaseServiceGetPayoutsProcedure, baseStub.GetPayouts, question)
 	relay(mux, base, kestrelv1.BaseServiceGetExitProcedure, baseStub.GetExit, question)
 	relay(mux, base, kestrelv1.BaseServiceGetRollupAccountProcedure, baseStub.GetRollupAccount, question)
+	relay(mux, base, kestrelv1.BaseServiceGetReceiptsProcedure, baseStub.GetReceipts, question)
 	relay(mux, base, kestrelv1.BaseServiceGetBurnsProcedure, baseStub.GetBurns, question)
 	relay(mux, base, kestrelv1.BaseServiceSubmitProcedure, baseStub.Submit, manner{patience: writePatience + blockTime})
 }
@@ -72,6 +73,8 @@ func limitCall(request any) (cost int, err error) {
 		items = len(request.Keys)
 	case *kestrelv1.GetPayoutsRequest:
 		items = len(request.BurnIndexes)
+	case *kestrelv1.GetReceiptsRequest:
+		items = len(request.Positions) + len(request.QueueIndexes)
 	case *kestrelv1.GetBurnsRequest:
 		request.Limit = min(cmp.Or(request.Limit, maxItems), maxItems)
 		items = int(request.Limit)

@@ -60,6 +60,8 @@ const (
 	// BaseServiceGetRollupAccountProcedure is the fully-qualified name of the BaseService's
 	// GetRollupAccount RPC.
 	BaseServiceGetRollupAccountProcedure = "/kestrel.v1.BaseService/GetRollupAccount"
+	// BaseServiceGetReceiptsProcedure is the fully-qualified name of the BaseService's GetReceipts RPC.
+	BaseServiceGetReceiptsProcedure = "/kestrel.v1.BaseService/GetReceipts"
 	// BaseServiceGetBurnsProcedure is the fully-qualified name of the BaseService's GetBurns RPC.
 	BaseServiceGetBurnsProcedure = "/kestrel.v1.BaseService/GetBurns"
 	// BaseServiceGetBurnLogProcedure is the fully-qualified name of the BaseService's GetBurnLog RPC.
@@ -104,6 +106,10 @@ type BaseServiceClient interface {
 	// GetRollupAccount returns a rollup account with a proof, as it was after the
 	// newest block that this node has executed. No reorg can reach that block.
 	GetRollupAccount(context.Context, *GetRollupAccountRequest) (*GetRollupAccountResponse, error)
+	// GetReceipts says which request this node executed at a place in the rollup, and
+	// whether it took effect. Whoever names the place need not be believed: compare the
+	// request's ID with the one that you were looking for.
+	GetReceipts(context.Context, *GetReceiptsRequest) (*GetReceiptsResponse, error)
 	// GetBurns pages through the final burns that pay a key and are not yet paid for
 	// good, those of its exits included, with a claim for each.
 	GetBurns(context.Context, *GetBurnsRequest) (*GetBurnsResponse, error)
@@ -213,6 +219,13 @@ func NewBaseServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		getReceipts: connect.NewClient[GetReceiptsRequest, GetReceiptsResponse](
+			httpClient,
+			baseURL+BaseServiceGetReceiptsProcedure,
+			connect.WithSchema(baseServiceMethods.ByName("GetReceipts")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		getBurns: connect.NewClient[GetBurnsRequest, GetBurnsResponse](
 			httpClient,
 			baseURL+BaseServiceGetBurnsProcedure,
@@ -268,6 +281,7 @@ type baseServiceClient struct {
 	getPayouts       *connect.Client[GetPayoutsRequest, GetPayoutsResponse]
 	getExit          *connect.Client[GetExitRequest, GetExitResponse]
 	getRollupAccount *connect.Client[GetRollupAccountRequest, GetRollupAccountResponse]
+	getReceipts      *connect.Client[GetReceiptsRequest, GetReceiptsResponse]
 	getBurns         *connect.Client[GetBurnsRequest, GetBurnsResponse]
 	getBurnLog       *connect.Client[GetBurnLogRequest, GetBurnLogResponse]
 	submit           *connect.Client[SubmitRequest, SubmitResponse]
@@ -368,6 +382,15 @@ func (c *baseServiceClient) GetRollupAccount(ctx context.Context, req *GetRollup
 	return nil, err
 }
 
+// GetReceipts calls kestrel.v1.BaseService.GetReceipts.
+func (c *baseServiceClient) GetReceipts(ctx context.Context, req *GetReceiptsRequest) (*GetReceiptsResponse, error) {
+	response, err := c.getReceipts.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetBurns calls kestrel.v1.BaseService.GetBurns.
 func (c *baseServiceClient) GetBurns(ctx context.Context, req *GetBurnsRequest) (*GetBurnsResponse, error) {
 	response, err := c.getBurns.CallUnary(ctx, connect.NewRequest(req))
@@ -448,6 +471,10 @@ type BaseServiceHandler interface {
 	// GetRollupAccount returns a rollup account with a proof, as it was after the
 	// newest block that this node has executed. No reorg can reach that block.
 	GetRollupAccount(context.Context, *GetRollupAccountRequest) (*GetRollupAccountResponse, error)
+	// GetReceipts says which request this node executed at a place in the rollup, and
+	// whether it took effect. Whoever names the place need not be believed: compare the
+	// request's ID with the one that you were looking for.
+	GetReceipts(context.Context, *GetReceiptsRequest) (*GetReceiptsResponse, error)
 	// GetBurns pages through the final burns that pay a key and are not yet paid for
 	// good, those of its exits included, with a claim for each.
 	GetBurns(context.Context, *GetBurnsRequest) (*GetBurnsResponse, error)
@@ -553,6 +580,13 @@ func NewBaseServiceHandler(svc BaseServiceHandler, opts ...connect.HandlerOption
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	baseServiceGetReceiptsHandler := connect.NewUnaryHandlerSimple(
+		BaseServiceGetReceiptsProcedure,
+		svc.GetReceipts,
+		connect.WithSchema(baseServiceMethods.ByName("GetReceipts")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	baseServiceGetBurnsHandler := connect.NewUnaryHandlerSimple(
 		BaseServiceGetBurnsProcedure,
 		svc.GetBurns,
@@ -617,6 +651,8 @@ func NewBaseServiceHandler(svc BaseServiceHandler, opts ...connect.HandlerOption
 			baseServiceGetExitHandler.ServeHTTP(w, r)
 		case BaseServiceGetRollupAccountProcedure:
 			baseServiceGetRollupAccountHandler.ServeHTTP(w, r)
+		case BaseServiceGetReceiptsProcedure:
+			baseServiceGetReceiptsHandler.ServeHTTP(w, r)
 		case BaseServiceGetBurnsProcedure:
 			baseServiceGetBurnsHandler.ServeHTTP(w, r)
 		case BaseServiceGetBurnLogProcedure:
@@ -684,6 +720,10 @@ func (UnimplementedBaseServiceHandler) GetExit(context.Context, *GetExitRequest)
 
 func (UnimplementedBaseServiceHandler) GetRollupAccount(context.Context, *GetRollupAccountRequest) (*GetRollupAccountResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.BaseService.GetRollupAccount is not implemented"))
+}
+
+func (UnimplementedBaseServiceHandler) GetReceipts(context.Context, *GetReceiptsRequest) (*GetReceiptsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.BaseService.GetReceipts is not implemented"))
 }
 
 func (UnimplementedBaseServiceHandler) GetBurns(context.Context, *GetBurnsRequest) (*GetBurnsResponse, error) {

@@ -1439,6 +1439,7 @@ func (x *FinalBurn) GetPaidHeight() uint64 {
 type GetRollupAccountRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	WithGaps      bool                   `protobuf:"varint,2,opt,name=with_gaps,json=withGaps,proto3" json:"with_gaps,omitempty"` // also list the unused nonces below next_nonce
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1480,17 +1481,25 @@ func (x *GetRollupAccountRequest) GetKey() string {
 	return ""
 }
 
+func (x *GetRollupAccountRequest) GetWithGaps() bool {
+	if x != nil {
+		return x.WithGaps
+	}
+	return false
+}
+
 type GetRollupAccountResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The rollup after this block. The header 64 blocks above it records the same
 	// clock and state root, so the proof can be checked against that within 24 blocks.
-	Height        uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	Clock         uint64 `protobuf:"varint,2,opt,name=clock,proto3" json:"clock,omitempty"`
-	StateRoot     string `protobuf:"bytes,3,opt,name=state_root,json=stateRoot,proto3" json:"state_root,omitempty"`
-	Proof         *Proof `protobuf:"bytes,4,opt,name=proof,proto3" json:"proof,omitempty"` // absent, like the rest, if the account is not open
-	Balance       uint64 `protobuf:"varint,5,opt,name=balance,proto3" json:"balance,omitempty"`
-	NextNonce     uint64 `protobuf:"varint,6,opt,name=next_nonce,json=nextNonce,proto3" json:"next_nonce,omitempty"`
-	GapsHash      string `protobuf:"bytes,7,opt,name=gaps_hash,json=gapsHash,proto3" json:"gaps_hash,omitempty"`
+	Height        uint64      `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Clock         uint64      `protobuf:"varint,2,opt,name=clock,proto3" json:"clock,omitempty"`
+	StateRoot     string      `protobuf:"bytes,3,opt,name=state_root,json=stateRoot,proto3" json:"state_root,omitempty"`
+	Proof         *Proof      `protobuf:"bytes,4,opt,name=proof,proto3" json:"proof,omitempty"` // absent, like the rest, if the account is not open
+	Balance       uint64      `protobuf:"varint,5,opt,name=balance,proto3" json:"balance,omitempty"`
+	NextNonce     uint64      `protobuf:"varint,6,opt,name=next_nonce,json=nextNonce,proto3" json:"next_nonce,omitempty"`
+	GapsHash      string      `protobuf:"bytes,7,opt,name=gaps_hash,json=gapsHash,proto3" json:"gaps_hash,omitempty"`
+	Gaps          []*NonceGap `protobuf:"bytes,8,rep,name=gaps,proto3" json:"gaps,omitempty"` // if they were asked for; ascending, and at most 1,024
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1574,6 +1583,252 @@ func (x *GetRollupAccountResponse) GetGapsHash() string {
 	return ""
 }
 
+func (x *GetRollupAccountResponse) GetGaps() []*NonceGap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
+// NonceGap is a run of unused nonces.
+type NonceGap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            uint64                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"` // excluded
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NonceGap) Reset() {
+	*x = NonceGap{}
+	mi := &file_kestrel_v1_base_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NonceGap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NonceGap) ProtoMessage() {}
+
+func (x *NonceGap) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_base_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NonceGap.ProtoReflect.Descriptor instead.
+func (*NonceGap) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *NonceGap) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *NonceGap) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+// GetReceiptsRequest names at most 256 places in all.
+type GetReceiptsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Positions     []uint64               `protobuf:"varint,1,rep,packed,name=positions,proto3" json:"positions,omitempty"`                           // from a confirmation, or a follower's receipt
+	QueueIndexes  []uint64               `protobuf:"varint,2,rep,packed,name=queue_indexes,json=queueIndexes,proto3" json:"queue_indexes,omitempty"` // from FindRequest
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetReceiptsRequest) Reset() {
+	*x = GetReceiptsRequest{}
+	mi := &file_kestrel_v1_base_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetReceiptsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetReceiptsRequest) ProtoMessage() {}
+
+func (x *GetReceiptsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_base_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetReceiptsRequest.ProtoReflect.Descriptor instead.
+func (*GetReceiptsRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *GetReceiptsRequest) GetPositions() []uint64 {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+func (x *GetReceiptsRequest) GetQueueIndexes() []uint64 {
+	if x != nil {
+		return x.QueueIndexes
+	}
+	return nil
+}
+
+type GetReceiptsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tip           *Header                `protobuf:"bytes,1,opt,name=tip,proto3" json:"tip,omitempty"`           // a receipt is final if its batch_height is at most this header's final_height
+	Receipts      []*BaseReceipt         `protobuf:"bytes,2,rep,name=receipts,proto3" json:"receipts,omitempty"` // one for each position, then one for each queue index
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetReceiptsResponse) Reset() {
+	*x = GetReceiptsResponse{}
+	mi := &file_kestrel_v1_base_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetReceiptsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetReceiptsResponse) ProtoMessage() {}
+
+func (x *GetReceiptsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_base_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetReceiptsResponse.ProtoReflect.Descriptor instead.
+func (*GetReceiptsResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *GetReceiptsResponse) GetTip() *Header {
+	if x != nil {
+		return x.Tip
+	}
+	return nil
+}
+
+func (x *GetReceiptsResponse) GetReceipts() []*BaseReceipt {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
+}
+
+// BaseReceipt is what a base node found when it executed a block that no reorg can
+// reach. That is some 40 blocks after the batch was posted, and always before it is final.
+type BaseReceipt struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Request []byte                 `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"` // as signed; empty if nothing has been executed at this place, or it is missing
+	// The code, if it had no effect here. The same bytes can be run at several places,
+	// and take effect at one of them at most.
+	Failure     string `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
+	BatchHeight uint64 `protobuf:"varint,3,opt,name=batch_height,json=batchHeight,proto3" json:"batch_height,omitempty"`
+	QueueHeight uint64 `protobuf:"varint,4,opt,name=queue_height,json=queueHeight,proto3" json:"queue_height,omitempty"` // 0 unless it came through the queue
+	// This node took that block's result from another's snapshot, or its record is damaged. Ask another.
+	Missing       bool `protobuf:"varint,5,opt,name=missing,proto3" json:"missing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BaseReceipt) Reset() {
+	*x = BaseReceipt{}
+	mi := &file_kestrel_v1_base_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BaseReceipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BaseReceipt) ProtoMessage() {}
+
+func (x *BaseReceipt) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_base_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BaseReceipt.ProtoReflect.Descriptor instead.
+func (*BaseReceipt) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *BaseReceipt) GetRequest() []byte {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *BaseReceipt) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
+func (x *BaseReceipt) GetBatchHeight() uint64 {
+	if x != nil {
+		return x.BatchHeight
+	}
+	return 0
+}
+
+func (x *BaseReceipt) GetQueueHeight() uint64 {
+	if x != nil {
+		return x.QueueHeight
+	}
+	return 0
+}
+
+func (x *BaseReceipt) GetMissing() bool {
+	if x != nil {
+		return x.Missing
+	}
+	return false
+}
+
 type GetBurnsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Recipient     string                 `protobuf:"bytes,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
@@ -1585,7 +1840,7 @@ type GetBurnsRequest struct {
 
 func (x *GetBurnsRequest) Reset() {
 	*x = GetBurnsRequest{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[28]
+	mi := &file_kestrel_v1_base_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1597,7 +1852,7 @@ func (x *GetBurnsRequest) String() string {
 func (*GetBurnsRequest) ProtoMessage() {}
 
 func (x *GetBurnsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[28]
+	mi := &file_kestrel_v1_base_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1610,7 +1865,7 @@ func (x *GetBurnsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBurnsRequest.ProtoReflect.Descriptor instead.
 func (*GetBurnsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{28}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetBurnsRequest) GetRecipient() string {
@@ -1645,7 +1900,7 @@ type GetBurnsResponse struct {
 
 func (x *GetBurnsResponse) Reset() {
 	*x = GetBurnsResponse{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[29]
+	mi := &file_kestrel_v1_base_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1912,7 @@ func (x *GetBurnsResponse) String() string {
 func (*GetBurnsResponse) ProtoMessage() {}
 
 func (x *GetBurnsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[29]
+	mi := &file_kestrel_v1_base_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1925,7 @@ func (x *GetBurnsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBurnsResponse.ProtoReflect.Descriptor instead.
 func (*GetBurnsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{29}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetBurnsResponse) GetTip() *Header {
@@ -1704,7 +1959,7 @@ type GetBurnLogRequest struct {
 
 func (x *GetBurnLogRequest) Reset() {
 	*x = GetBurnLogRequest{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[30]
+	mi := &file_kestrel_v1_base_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1971,7 @@ func (x *GetBurnLogRequest) String() string {
 func (*GetBurnLogRequest) ProtoMessage() {}
 
 func (x *GetBurnLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[30]
+	mi := &file_kestrel_v1_base_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1984,7 @@ func (x *GetBurnLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBurnLogRequest.ProtoReflect.Descriptor instead.
 func (*GetBurnLogRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{30}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetBurnLogRequest) GetFromIndex() uint64 {
@@ -1755,7 +2010,7 @@ type GetBurnLogResponse struct {
 
 func (x *GetBurnLogResponse) Reset() {
 	*x = GetBurnLogResponse{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[31]
+	mi := &file_kestrel_v1_base_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1767,7 +2022,7 @@ func (x *GetBurnLogResponse) String() string {
 func (*GetBurnLogResponse) ProtoMessage() {}
 
 func (x *GetBurnLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[31]
+	mi := &file_kestrel_v1_base_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1780,7 +2035,7 @@ func (x *GetBurnLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBurnLogResponse.ProtoReflect.Descriptor instead.
 func (*GetBurnLogResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{31}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetBurnLogResponse) GetBurns() []byte {
@@ -1804,7 +2059,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[32]
+	mi := &file_kestrel_v1_base_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1816,7 +2071,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[32]
+	mi := &file_kestrel_v1_base_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1829,7 +2084,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{32}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SubmitRequest) GetTransactions() [][]byte {
@@ -1869,7 +2124,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[33]
+	mi := &file_kestrel_v1_base_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1881,7 +2136,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[33]
+	mi := &file_kestrel_v1_base_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1894,7 +2149,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{33}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SubmitResponse) GetResults() []*SubmitResult {
@@ -1916,7 +2171,7 @@ type SubmitResult struct {
 
 func (x *SubmitResult) Reset() {
 	*x = SubmitResult{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[34]
+	mi := &file_kestrel_v1_base_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +2183,7 @@ func (x *SubmitResult) String() string {
 func (*SubmitResult) ProtoMessage() {}
 
 func (x *SubmitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[34]
+	mi := &file_kestrel_v1_base_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +2196,7 @@ func (x *SubmitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResult.ProtoReflect.Descriptor instead.
 func (*SubmitResult) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{34}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SubmitResult) GetId() string {
@@ -1988,7 +2243,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[35]
+	mi := &file_kestrel_v1_base_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2000,7 +2255,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[35]
+	mi := &file_kestrel_v1_base_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2013,7 +2268,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{35}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SubscribeRequest) GetNextHeight() uint64 {
@@ -2061,7 +2316,7 @@ type SubscribeResponse struct {
 
 func (x *SubscribeResponse) Reset() {
 	*x = SubscribeResponse{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[36]
+	mi := &file_kestrel_v1_base_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2073,7 +2328,7 @@ func (x *SubscribeResponse) String() string {
 func (*SubscribeResponse) ProtoMessage() {}
 
 func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[36]
+	mi := &file_kestrel_v1_base_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2086,7 +2341,7 @@ func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{36}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SubscribeResponse) GetEvent() isSubscribeResponse_Event {
@@ -2154,7 +2409,7 @@ type ReorgRequest struct {
 
 func (x *ReorgRequest) Reset() {
 	*x = ReorgRequest{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[37]
+	mi := &file_kestrel_v1_base_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2166,7 +2421,7 @@ func (x *ReorgRequest) String() string {
 func (*ReorgRequest) ProtoMessage() {}
 
 func (x *ReorgRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[37]
+	mi := &file_kestrel_v1_base_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2179,7 +2434,7 @@ func (x *ReorgRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReorgRequest.ProtoReflect.Descriptor instead.
 func (*ReorgRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{37}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ReorgRequest) GetDepth() uint64 {
@@ -2244,7 +2499,7 @@ type ReorgResponse struct {
 
 func (x *ReorgResponse) Reset() {
 	*x = ReorgResponse{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[38]
+	mi := &file_kestrel_v1_base_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2256,7 +2511,7 @@ func (x *ReorgResponse) String() string {
 func (*ReorgResponse) ProtoMessage() {}
 
 func (x *ReorgResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[38]
+	mi := &file_kestrel_v1_base_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2269,7 +2524,7 @@ func (x *ReorgResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReorgResponse.ProtoReflect.Descriptor instead.
 func (*ReorgResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{38}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ReorgResponse) GetOldTip() *Header {
@@ -2318,7 +2573,7 @@ type HurryRequest struct {
 
 func (x *HurryRequest) Reset() {
 	*x = HurryRequest{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[39]
+	mi := &file_kestrel_v1_base_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2330,7 +2585,7 @@ func (x *HurryRequest) String() string {
 func (*HurryRequest) ProtoMessage() {}
 
 func (x *HurryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[39]
+	mi := &file_kestrel_v1_base_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2343,7 +2598,7 @@ func (x *HurryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HurryRequest.ProtoReflect.Descriptor instead.
 func (*HurryRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{39}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *HurryRequest) GetHeight() uint64 {
@@ -2362,7 +2617,7 @@ type HurryResponse struct {
 
 func (x *HurryResponse) Reset() {
 	*x = HurryResponse{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[40]
+	mi := &file_kestrel_v1_base_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2374,7 +2629,7 @@ func (x *HurryResponse) String() string {
 func (*HurryResponse) ProtoMessage() {}
 
 func (x *HurryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[40]
+	mi := &file_kestrel_v1_base_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2387,7 +2642,7 @@ func (x *HurryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HurryResponse.ProtoReflect.Descriptor instead.
 func (*HurryResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{40}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *HurryResponse) GetTipHeight() uint64 {
@@ -2491,9 +2746,10 @@ const file_kestrel_v1_base_proto_rawDesc = "" +
 	"\tFinalBurn\x12\x14\n" +
 	"\x05claim\x18\x01 \x01(\fR\x05claim\x12\x1f\n" +
 	"\vpaid_height\x18\x02 \x01(\x04R\n" +
-	"paidHeight\"+\n" +
+	"paidHeight\"H\n" +
 	"\x17GetRollupAccountRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\"\xe6\x01\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
+	"\twith_gaps\x18\x02 \x01(\bR\bwithGaps\"\x90\x02\n" +
 	"\x18GetRollupAccountResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x04R\x05clock\x12\x1d\n" +
@@ -2503,7 +2759,23 @@ const file_kestrel_v1_base_proto_rawDesc = "" +
 	"\abalance\x18\x05 \x01(\x04R\abalance\x12\x1d\n" +
 	"\n" +
 	"next_nonce\x18\x06 \x01(\x04R\tnextNonce\x12\x1b\n" +
-	"\tgaps_hash\x18\a \x01(\tR\bgapsHash\"d\n" +
+	"\tgaps_hash\x18\a \x01(\tR\bgapsHash\x12(\n" +
+	"\x04gaps\x18\b \x03(\v2\x14.kestrel.v1.NonceGapR\x04gaps\".\n" +
+	"\bNonceGap\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\x04R\x02to\"W\n" +
+	"\x12GetReceiptsRequest\x12\x1c\n" +
+	"\tpositions\x18\x01 \x03(\x04R\tpositions\x12#\n" +
+	"\rqueue_indexes\x18\x02 \x03(\x04R\fqueueIndexes\"p\n" +
+	"\x13GetReceiptsResponse\x12$\n" +
+	"\x03tip\x18\x01 \x01(\v2\x12.kestrel.v1.HeaderR\x03tip\x123\n" +
+	"\breceipts\x18\x02 \x03(\v2\x17.kestrel.v1.BaseReceiptR\breceipts\"\xa1\x01\n" +
+	"\vBaseReceipt\x12\x18\n" +
+	"\arequest\x18\x01 \x01(\fR\arequest\x12\x18\n" +
+	"\afailure\x18\x02 \x01(\tR\afailure\x12!\n" +
+	"\fbatch_height\x18\x03 \x01(\x04R\vbatchHeight\x12!\n" +
+	"\fqueue_height\x18\x04 \x01(\x04R\vqueueHeight\x12\x18\n" +
+	"\amissing\x18\x05 \x01(\bR\amissing\"d\n" +
 	"\x0fGetBurnsRequest\x12\x1c\n" +
 	"\trecipient\x18\x01 \x01(\tR\trecipient\x12\x1d\n" +
 	"\n" +
@@ -2570,7 +2842,7 @@ const file_kestrel_v1_base_proto_rawDesc = "" +
 	"\x13ORPHANS_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eORPHANS_REMINE\x10\x01\x12\x13\n" +
 	"\x0fORPHANS_SHUFFLE\x10\x02\x12\x10\n" +
-	"\fORPHANS_DROP\x10\x032\xa1\v\n" +
+	"\fORPHANS_DROP\x10\x032\xf6\v\n" +
 	"\vBaseService\x12J\n" +
 	"\bGetChain\x12\x1b.kestrel.v1.GetChainRequest\x1a\x1c.kestrel.v1.GetChainResponse\"\x03\x90\x02\x01\x12M\n" +
 	"\n" +
@@ -2585,7 +2857,8 @@ const file_kestrel_v1_base_proto_rawDesc = "" +
 	"\n" +
 	"GetPayouts\x12\x1d.kestrel.v1.GetPayoutsRequest\x1a\x1e.kestrel.v1.GetPayoutsResponse\"\x03\x90\x02\x01\x12G\n" +
 	"\aGetExit\x12\x1a.kestrel.v1.GetExitRequest\x1a\x1b.kestrel.v1.GetExitResponse\"\x03\x90\x02\x01\x12b\n" +
-	"\x10GetRollupAccount\x12#.kestrel.v1.GetRollupAccountRequest\x1a$.kestrel.v1.GetRollupAccountResponse\"\x03\x90\x02\x01\x12J\n" +
+	"\x10GetRollupAccount\x12#.kestrel.v1.GetRollupAccountRequest\x1a$.kestrel.v1.GetRollupAccountResponse\"\x03\x90\x02\x01\x12S\n" +
+	"\vGetReceipts\x12\x1e.kestrel.v1.GetReceiptsRequest\x1a\x1f.kestrel.v1.GetReceiptsResponse\"\x03\x90\x02\x01\x12J\n" +
 	"\bGetBurns\x12\x1b.kestrel.v1.GetBurnsRequest\x1a\x1c.kestrel.v1.GetBurnsResponse\"\x03\x90\x02\x01\x12P\n" +
 	"\n" +
 	"GetBurnLog\x12\x1d.kestrel.v1.GetBurnLogRequest\x1a\x1e.kestrel.v1.GetBurnLogResponse\"\x03\x90\x02\x01\x12?\n" +
@@ -2607,7 +2880,7 @@ func file_kestrel_v1_base_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_base_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_kestrel_v1_base_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_kestrel_v1_base_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_kestrel_v1_base_proto_goTypes = []any{
 	(Orphans)(0),                     // 0: kestrel.v1.Orphans
 	(*GetChainRequest)(nil),          // 1: kestrel.v1.GetChainRequest
@@ -2638,85 +2911,94 @@ var file_kestrel_v1_base_proto_goTypes = []any{
 	(*FinalBurn)(nil),                // 26: kestrel.v1.FinalBurn
 	(*GetRollupAccountRequest)(nil),  // 27: kestrel.v1.GetRollupAccountRequest
 	(*GetRollupAccountResponse)(nil), // 28: kestrel.v1.GetRollupAccountResponse
-	(*GetBurnsRequest)(nil),          // 29: kestrel.v1.GetBurnsRequest
-	(*GetBurnsResponse)(nil),         // 30: kestrel.v1.GetBurnsResponse
-	(*GetBurnLogRequest)(nil),        // 31: kestrel.v1.GetBurnLogRequest
-	(*GetBurnLogResponse)(nil),       // 32: kestrel.v1.GetBurnLogResponse
-	(*SubmitRequest)(nil),            // 33: kestrel.v1.SubmitRequest
-	(*SubmitResponse)(nil),           // 34: kestrel.v1.SubmitResponse
-	(*SubmitResult)(nil),             // 35: kestrel.v1.SubmitResult
-	(*SubscribeRequest)(nil),         // 36: kestrel.v1.SubscribeRequest
-	(*SubscribeResponse)(nil),        // 37: kestrel.v1.SubscribeResponse
-	(*ReorgRequest)(nil),             // 38: kestrel.v1.ReorgRequest
-	(*ReorgResponse)(nil),            // 39: kestrel.v1.ReorgResponse
-	(*HurryRequest)(nil),             // 40: kestrel.v1.HurryRequest
-	(*HurryResponse)(nil),            // 41: kestrel.v1.HurryResponse
-	(*Header)(nil),                   // 42: kestrel.v1.Header
-	(*Proof)(nil),                    // 43: kestrel.v1.Proof
-	(*Failure)(nil),                  // 44: kestrel.v1.Failure
+	(*NonceGap)(nil),                 // 29: kestrel.v1.NonceGap
+	(*GetReceiptsRequest)(nil),       // 30: kestrel.v1.GetReceiptsRequest
+	(*GetReceiptsResponse)(nil),      // 31: kestrel.v1.GetReceiptsResponse
+	(*BaseReceipt)(nil),              // 32: kestrel.v1.BaseReceipt
+	(*GetBurnsRequest)(nil),          // 33: kestrel.v1.GetBurnsRequest
+	(*GetBurnsResponse)(nil),         // 34: kestrel.v1.GetBurnsResponse
+	(*GetBurnLogRequest)(nil),        // 35: kestrel.v1.GetBurnLogRequest
+	(*GetBurnLogResponse)(nil),       // 36: kestrel.v1.GetBurnLogResponse
+	(*SubmitRequest)(nil),            // 37: kestrel.v1.SubmitRequest
+	(*SubmitResponse)(nil),           // 38: kestrel.v1.SubmitResponse
+	(*SubmitResult)(nil),             // 39: kestrel.v1.SubmitResult
+	(*SubscribeRequest)(nil),         // 40: kestrel.v1.SubscribeRequest
+	(*SubscribeResponse)(nil),        // 41: kestrel.v1.SubscribeResponse
+	(*ReorgRequest)(nil),             // 42: kestrel.v1.ReorgRequest
+	(*ReorgResponse)(nil),            // 43: kestrel.v1.ReorgResponse
+	(*HurryRequest)(nil),             // 44: kestrel.v1.HurryRequest
+	(*HurryResponse)(nil),            // 45: kestrel.v1.HurryResponse
+	(*Header)(nil),                   // 46: kestrel.v1.Header
+	(*Proof)(nil),                    // 47: kestrel.v1.Proof
+	(*Failure)(nil),                  // 48: kestrel.v1.Failure
 }
 var file_kestrel_v1_base_proto_depIdxs = []int32{
-	42, // 0: kestrel.v1.GetChainResponse.tip:type_name -> kestrel.v1.Header
-	42, // 1: kestrel.v1.GetBlockResponse.header:type_name -> kestrel.v1.Header
+	46, // 0: kestrel.v1.GetChainResponse.tip:type_name -> kestrel.v1.Header
+	46, // 1: kestrel.v1.GetBlockResponse.header:type_name -> kestrel.v1.Header
 	9,  // 2: kestrel.v1.StreamBlockRequest.resume:type_name -> kestrel.v1.PartialBlock
 	8,  // 3: kestrel.v1.StreamBlockResponse.piece:type_name -> kestrel.v1.GetBlockResponse
 	14, // 4: kestrel.v1.GetQueueRequest.resume:type_name -> kestrel.v1.QueueCut
 	14, // 5: kestrel.v1.GetQueueResponse.cut:type_name -> kestrel.v1.QueueCut
 	19, // 6: kestrel.v1.GetBaseAccountsResponse.accounts:type_name -> kestrel.v1.BaseAccount
-	42, // 7: kestrel.v1.GetExitResponse.tip:type_name -> kestrel.v1.Header
+	46, // 7: kestrel.v1.GetExitResponse.tip:type_name -> kestrel.v1.Header
 	26, // 8: kestrel.v1.GetExitResponse.burns:type_name -> kestrel.v1.FinalBurn
-	43, // 9: kestrel.v1.GetRollupAccountResponse.proof:type_name -> kestrel.v1.Proof
-	42, // 10: kestrel.v1.GetBurnsResponse.tip:type_name -> kestrel.v1.Header
-	26, // 11: kestrel.v1.GetBurnsResponse.burns:type_name -> kestrel.v1.FinalBurn
-	35, // 12: kestrel.v1.SubmitResponse.results:type_name -> kestrel.v1.SubmitResult
-	44, // 13: kestrel.v1.SubmitResult.failure:type_name -> kestrel.v1.Failure
-	9,  // 14: kestrel.v1.SubscribeRequest.resume:type_name -> kestrel.v1.PartialBlock
-	8,  // 15: kestrel.v1.SubscribeResponse.block:type_name -> kestrel.v1.GetBlockResponse
-	0,  // 16: kestrel.v1.ReorgRequest.orphans:type_name -> kestrel.v1.Orphans
-	42, // 17: kestrel.v1.ReorgResponse.old_tip:type_name -> kestrel.v1.Header
-	42, // 18: kestrel.v1.ReorgResponse.new_tip:type_name -> kestrel.v1.Header
-	42, // 19: kestrel.v1.ReorgResponse.removed:type_name -> kestrel.v1.Header
-	1,  // 20: kestrel.v1.BaseService.GetChain:input_type -> kestrel.v1.GetChainRequest
-	3,  // 21: kestrel.v1.BaseService.GetGenesis:input_type -> kestrel.v1.GetGenesisRequest
-	5,  // 22: kestrel.v1.BaseService.GetCheckpoint:input_type -> kestrel.v1.GetCheckpointRequest
-	7,  // 23: kestrel.v1.BaseService.GetBlock:input_type -> kestrel.v1.GetBlockRequest
-	10, // 24: kestrel.v1.BaseService.StreamBlock:input_type -> kestrel.v1.StreamBlockRequest
-	12, // 25: kestrel.v1.BaseService.GetQueue:input_type -> kestrel.v1.GetQueueRequest
-	15, // 26: kestrel.v1.BaseService.SubscribeQueue:input_type -> kestrel.v1.SubscribeQueueRequest
-	17, // 27: kestrel.v1.BaseService.GetBaseAccounts:input_type -> kestrel.v1.GetBaseAccountsRequest
-	20, // 28: kestrel.v1.BaseService.FindRequest:input_type -> kestrel.v1.FindRequestRequest
-	22, // 29: kestrel.v1.BaseService.GetPayouts:input_type -> kestrel.v1.GetPayoutsRequest
-	24, // 30: kestrel.v1.BaseService.GetExit:input_type -> kestrel.v1.GetExitRequest
-	27, // 31: kestrel.v1.BaseService.GetRollupAccount:input_type -> kestrel.v1.GetRollupAccountRequest
-	29, // 32: kestrel.v1.BaseService.GetBurns:input_type -> kestrel.v1.GetBurnsRequest
-	31, // 33: kestrel.v1.BaseService.GetBurnLog:input_type -> kestrel.v1.GetBurnLogRequest
-	33, // 34: kestrel.v1.BaseService.Submit:input_type -> kestrel.v1.SubmitRequest
-	36, // 35: kestrel.v1.BaseService.Subscribe:input_type -> kestrel.v1.SubscribeRequest
-	38, // 36: kestrel.v1.BaseService.Reorg:input_type -> kestrel.v1.ReorgRequest
-	40, // 37: kestrel.v1.BaseService.Hurry:input_type -> kestrel.v1.HurryRequest
-	2,  // 38: kestrel.v1.BaseService.GetChain:output_type -> kestrel.v1.GetChainResponse
-	4,  // 39: kestrel.v1.BaseService.GetGenesis:output_type -> kestrel.v1.GetGenesisResponse
-	6,  // 40: kestrel.v1.BaseService.GetCheckpoint:output_type -> kestrel.v1.GetCheckpointResponse
-	8,  // 41: kestrel.v1.BaseService.GetBlock:output_type -> kestrel.v1.GetBlockResponse
-	11, // 42: kestrel.v1.BaseService.StreamBlock:output_type -> kestrel.v1.StreamBlockResponse
-	13, // 43: kestrel.v1.BaseService.GetQueue:output_type -> kestrel.v1.GetQueueResponse
-	16, // 44: kestrel.v1.BaseService.SubscribeQueue:output_type -> kestrel.v1.SubscribeQueueResponse
-	18, // 45: kestrel.v1.BaseService.GetBaseAccounts:output_type -> kestrel.v1.GetBaseAccountsResponse
-	21, // 46: kestrel.v1.BaseService.FindRequest:output_type -> kestrel.v1.FindRequestResponse
-	23, // 47: kestrel.v1.BaseService.GetPayouts:output_type -> kestrel.v1.GetPayoutsResponse
-	25, // 48: kestrel.v1.BaseService.GetExit:output_type -> kestrel.v1.GetExitResponse
-	28, // 49: kestrel.v1.BaseService.GetRollupAccount:output_type -> kestrel.v1.GetRollupAccountResponse
-	30, // 50: kestrel.v1.BaseService.GetBurns:output_type -> kestrel.v1.GetBurnsResponse
-	32, // 51: kestrel.v1.BaseService.GetBurnLog:output_type -> kestrel.v1.GetBurnLogResponse
-	34, // 52: kestrel.v1.BaseService.Submit:output_type -> kestrel.v1.SubmitResponse
-	37, // 53: kestrel.v1.BaseService.Subscribe:output_type -> kestrel.v1.SubscribeResponse
-	39, // 54: kestrel.v1.BaseService.Reorg:output_type -> kestrel.v1.ReorgResponse
-	41, // 55: kestrel.v1.BaseService.Hurry:output_type -> kestrel.v1.HurryResponse
-	38, // [38:56] is the sub-list for method output_type
-	20, // [20:38] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	47, // 9: kestrel.v1.GetRollupAccountResponse.proof:type_name -> kestrel.v1.Proof
+	29, // 10: kestrel.v1.GetRollupAccountResponse.gaps:type_name -> kestrel.v1.NonceGap
+	46, // 11: kestrel.v1.GetReceiptsResponse.tip:type_name -> kestrel.v1.Header
+	32, // 12: kestrel.v1.GetReceiptsResponse.receipts:type_name -> kestrel.v1.BaseReceipt
+	46, // 13: kestrel.v1.GetBurnsResponse.tip:type_name -> kestrel.v1.Header
+	26, // 14: kestrel.v1.GetBurnsResponse.burns:type_name -> kestrel.v1.FinalBurn
+	39, // 15: kestrel.v1.SubmitResponse.results:type_name -> kestrel.v1.SubmitResult
+	48, // 16: kestrel.v1.SubmitResult.failure:type_name -> kestrel.v1.Failure
+	9,  // 17: kestrel.v1.SubscribeRequest.resume:type_name -> kestrel.v1.PartialBlock
+	8,  // 18: kestrel.v1.SubscribeResponse.block:type_name -> kestrel.v1.GetBlockResponse
+	0,  // 19: kestrel.v1.ReorgRequest.orphans:type_name -> kestrel.v1.Orphans
+	46, // 20: kestrel.v1.ReorgResponse.old_tip:type_name -> kestrel.v1.Header
+	46, // 21: kestrel.v1.ReorgResponse.new_tip:type_name -> kestrel.v1.Header
+	46, // 22: kestrel.v1.ReorgResponse.removed:type_name -> kestrel.v1.Header
+	1,  // 23: kestrel.v1.BaseService.GetChain:input_type -> kestrel.v1.GetChainRequest
+	3,  // 24: kestrel.v1.BaseService.GetGenesis:input_type -> kestrel.v1.GetGenesisRequest
+	5,  // 25: kestrel.v1.BaseService.GetCheckpoint:input_type -> kestrel.v1.GetCheckpointRequest
+	7,  // 26: kestrel.v1.BaseService.GetBlock:input_type -> kestrel.v1.GetBlockRequest
+	10, // 27: kestrel.v1.BaseService.StreamBlock:input_type -> kestrel.v1.StreamBlockRequest
+	12, // 28: kestrel.v1.BaseService.GetQueue:input_type -> kestrel.v1.GetQueueRequest
+	15, // 29: kestrel.v1.BaseService.SubscribeQueue:input_type -> kestrel.v1.SubscribeQueueRequest
+	17, // 30: kestrel.v1.BaseService.GetBaseAccounts:input_type -> kestrel.v1.GetBaseAccountsRequest
+	20, // 31: kestrel.v1.BaseService.FindRequest:input_type -> kestrel.v1.FindRequestRequest
+	22, // 32: kestrel.v1.BaseService.GetPayouts:input_type -> kestrel.v1.GetPayoutsRequest
+	24, // 33: kestrel.v1.BaseService.GetExit:input_type -> kestrel.v1.GetExitRequest
+	27, // 34: kestrel.v1.BaseService.GetRollupAccount:input_type -> kestrel.v1.GetRollupAccountRequest
+	30, // 35: kestrel.v1.BaseService.GetReceipts:input_type -> kestrel.v1.GetReceiptsRequest
+	33, // 36: kestrel.v1.BaseService.GetBurns:input_type -> kestrel.v1.GetBurnsRequest
+	35, // 37: kestrel.v1.BaseService.GetBurnLog:input_type -> kestrel.v1.GetBurnLogRequest
+	37, // 38: kestrel.v1.BaseService.Submit:input_type -> kestrel.v1.SubmitRequest
+	40, // 39: kestrel.v1.BaseService.Subscribe:input_type -> kestrel.v1.SubscribeRequest
+	42, // 40: kestrel.v1.BaseService.Reorg:input_type -> kestrel.v1.ReorgRequest
+	44, // 41: kestrel.v1.BaseService.Hurry:input_type -> kestrel.v1.HurryRequest
+	2,  // 42: kestrel.v1.BaseService.GetChain:output_type -> kestrel.v1.GetChainResponse
+	4,  // 43: kestrel.v1.BaseService.GetGenesis:output_type -> kestrel.v1.GetGenesisResponse
+	6,  // 44: kestrel.v1.BaseService.GetCheckpoint:output_type -> kestrel.v1.GetCheckpointResponse
+	8,  // 45: kestrel.v1.BaseService.GetBlock:output_type -> kestrel.v1.GetBlockResponse
+	11, // 46: kestrel.v1.BaseService.StreamBlock:output_type -> kestrel.v1.StreamBlockResponse
+	13, // 47: kestrel.v1.BaseService.GetQueue:output_type -> kestrel.v1.GetQueueResponse
+	16, // 48: kestrel.v1.BaseService.SubscribeQueue:output_type -> kestrel.v1.SubscribeQueueResponse
+	18, // 49: kestrel.v1.BaseService.GetBaseAccounts:output_type -> kestrel.v1.GetBaseAccountsResponse
+	21, // 50: kestrel.v1.BaseService.FindRequest:output_type -> kestrel.v1.FindRequestResponse
+	23, // 51: kestrel.v1.BaseService.GetPayouts:output_type -> kestrel.v1.GetPayoutsResponse
+	25, // 52: kestrel.v1.BaseService.GetExit:output_type -> kestrel.v1.GetExitResponse
+	28, // 53: kestrel.v1.BaseService.GetRollupAccount:output_type -> kestrel.v1.GetRollupAccountResponse
+	31, // 54: kestrel.v1.BaseService.GetReceipts:output_type -> kestrel.v1.GetReceiptsResponse
+	34, // 55: kestrel.v1.BaseService.GetBurns:output_type -> kestrel.v1.GetBurnsResponse
+	36, // 56: kestrel.v1.BaseService.GetBurnLog:output_type -> kestrel.v1.GetBurnLogResponse
+	38, // 57: kestrel.v1.BaseService.Submit:output_type -> kestrel.v1.SubmitResponse
+	41, // 58: kestrel.v1.BaseService.Subscribe:output_type -> kestrel.v1.SubscribeResponse
+	43, // 59: kestrel.v1.BaseService.Reorg:output_type -> kestrel.v1.ReorgResponse
+	45, // 60: kestrel.v1.BaseService.Hurry:output_type -> kestrel.v1.HurryResponse
+	42, // [42:61] is the sub-list for method output_type
+	23, // [23:42] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_base_proto_init() }
@@ -2725,9 +3007,9 @@ func file_kestrel_v1_base_proto_init() {
 		return
 	}
 	file_kestrel_v1_common_proto_init()
-	file_kestrel_v1_base_proto_msgTypes[29].OneofWrappers = []any{}
-	file_kestrel_v1_base_proto_msgTypes[35].OneofWrappers = []any{}
-	file_kestrel_v1_base_proto_msgTypes[36].OneofWrappers = []any{
+	file_kestrel_v1_base_proto_msgTypes[33].OneofWrappers = []any{}
+	file_kestrel_v1_base_proto_msgTypes[39].OneofWrappers = []any{}
+	file_kestrel_v1_base_proto_msgTypes[40].OneofWrappers = []any{
 		(*SubscribeResponse_Block)(nil),
 		(*SubscribeResponse_ReorgTo)(nil),
 	}
@@ -2737,7 +3019,7 @@ func file_kestrel_v1_base_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_base_proto_rawDesc), len(file_kestrel_v1_base_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   41,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file kestrel/v1/base.proto.
  */
 export const file_kestrel_v1_base: GenFile = /*@__PURE__*/
-  fileDesc("ChVrZXN0cmVsL3YxL2Jhc2UucHJvdG8SCmtlc3RyZWwudjEiEQoPR2V0Q2hhaW5SZXF1ZXN0IlIKEEdldENoYWluUmVzcG9uc2USDQoFY2hhaW4YASABKAkSDgoGcGFyYW1zGAIgASgMEh8KA3RpcBgDIAEoCzISLmtlc3RyZWwudjEuSGVhZGVyIhMKEUdldEdlbmVzaXNSZXF1ZXN0IiMKEkdldEdlbmVzaXNSZXNwb25zZRINCgVjaHVuaxgBIAEoDCItChRHZXRDaGVja3BvaW50UmVxdWVzdBIVCg13aXRob3V0X3F1ZXVlGAEgASgIIiYKFUdldENoZWNrcG9pbnRSZXNwb25zZRINCgVjaHVuaxgBIAEoDCI2Cg9HZXRCbG9ja1JlcXVlc3QSDgoGaGVpZ2h0GAEgASgEEhMKC2hlYWRlcl9vbmx5GAIgASgIImMKEEdldEJsb2NrUmVzcG9uc2USIgoGaGVhZGVyGAEgASgLMhIua2VzdHJlbC52MS5IZWFkZXISDQoFYmxvY2sYAiABKAwSDgoGb2Zmc2V0GAMgASgEEgwKBHNpemUYBCABKAQiLAoMUGFydGlhbEJsb2NrEgwKBGhhc2gYASABKAkSDgoGb2Zmc2V0GAIgASgEIk4KElN0cmVhbUJsb2NrUmVxdWVzdBIOCgZoZWlnaHQYASABKAQSKAoGcmVzdW1lGAIgASgLMhgua2VzdHJlbC52MS5QYXJ0aWFsQmxvY2siQgoTU3RyZWFtQmxvY2tSZXNwb25zZRIrCgVwaWVjZRgBIAEoCzIcLmtlc3RyZWwudjEuR2V0QmxvY2tSZXNwb25zZSJuCg9HZXRRdWV1ZVJlcXVlc3QSEwoLZnJvbV9oZWlnaHQYASABKAQSEQoJdG9faGVpZ2h0GAIgASgEEg0KBWxpbWl0GAMgASgNEiQKBnJlc3VtZRgEIAEoCzIULmtlc3RyZWwudjEuUXVldWVDdXQiWQoQR2V0UXVldWVSZXNwb25zZRIPCgdlbnRyaWVzGAEgASgMEhEKCXRvX2hlaWdodBgCIAEoBBIhCgNjdXQYAyABKAsyFC5rZXN0cmVsLnYxLlF1ZXVlQ3V0IjIKCFF1ZXVlQ3V0EhIKCmJsb2NrX2hhc2gYASABKAkSEgoKbmV4dF9pbmRleBgCIAEoBCJAChVTdWJzY3JpYmVRdWV1ZVJlcXVlc3QSEwoLZnJvbV9oZWlnaHQYASABKAQSEgoKZnJvbV9pbmRleBgCIAEoBCJWChZTdWJzY3JpYmVRdWV1ZVJlc3BvbnNlEg8KB2VudHJpZXMYASABKAwSEwoLZmlyc3RfaW5kZXgYAiABKAQSFgoOdGhyb3VnaF9oZWlnaHQYAyABKAQiJgoWR2V0QmFzZUFjY291bnRzUmVxdWVzdBIMCgRrZXlzGAEgAygJIlQKF0dldEJhc2VBY2NvdW50c1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIpCghhY2NvdW50cxgCIAMoCzIXLmtlc3RyZWwudjEuQmFzZUFjY291bnQiQgoLQmFzZUFjY291bnQSDwoHYmFsYW5jZRgBIAEoBBISCgpuZXh0X25vbmNlGAIgASgEEg4KBm9wZW5lZBgDIAEoCCIgChJGaW5kUmVxdWVzdFJlcXVlc3QSCgoCaWQYASABKAkiOgoTRmluZFJlcXVlc3RSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSEwoLcXVldWVfaW5kZXgYAiABKAQiKQoRR2V0UGF5b3V0c1JlcXVlc3QSFAoMYnVybl9pbmRleGVzGAEgAygEIiUKEkdldFBheW91dHNSZXNwb25zZRIPCgdoZWlnaHRzGAEgAygEIh0KDkdldEV4aXRSZXF1ZXN0EgsKA2tleRgBIAEoCSK5AQoPR2V0RXhpdFJlc3BvbnNlEh8KA3RpcBgBIAEoCzISLmtlc3RyZWwudjEuSGVhZGVyEg4KBm9wZW5lZBgCIAEoCBIMCgR0dXJuGAMgASgEEhMKC2V4aXRfaGVpZ2h0GAQgASgEEhYKDmRlcG9zaXRfaGVpZ2h0GAUgASgEEhQKDGJhc2VfYmFsYW5jZRgGIAEoBBIkCgVidXJucxgHIAMoCzIVLmtlc3RyZWwudjEuRmluYWxCdXJuIi8KCUZpbmFsQnVybhINCgVjbGFpbRgBIAEoDBITCgtwYWlkX2hlaWdodBgCIAEoBCImChdHZXRSb2xsdXBBY2NvdW50UmVxdWVzdBILCgNrZXkYASABKAkipwEKGEdldFJvbGx1cEFjY291bnRSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSDQoFY2xvY2sYAiABKAQSEgoKc3RhdGVfcm9vdBgDIAEoCRIgCgVwcm9vZhgEIAEoCzIRLmtlc3RyZWwudjEuUHJvb2YSDwoHYmFsYW5jZRgFIAEoBBISCgpuZXh0X25vbmNlGAYgASgEEhEKCWdhcHNfaGFzaBgHIAEoCSJHCg9HZXRCdXJuc1JlcXVlc3QSEQoJcmVjaXBpZW50GAEgASgJEhIKCmZyb21faW5kZXgYAiABKAQSDQoFbGltaXQYAyABKA0igQEKEEdldEJ1cm5zUmVzcG9uc2USHwoDdGlwGAEgASgLMhIua2VzdHJlbC52MS5IZWFkZXISJAoFYnVybnMYAiADKAsyFS5rZXN0cmVsLnYxLkZpbmFsQnVybhIXCgpuZXh0X2luZGV4GAMgASgESACIAQFCDQoLX25leHRfaW5kZXgiNgoRR2V0QnVybkxvZ1JlcXVlc3QSEgoKZnJvbV9pbmRleBgBIAEoBBINCgVsaW1pdBgCIAEoDSIjChJHZXRCdXJuTG9nUmVzcG9uc2USDQoFYnVybnMYASABKAwiUwoNU3VibWl0UmVxdWVzdBIUCgx0cmFuc2FjdGlvbnMYASADKAwSDwoHbm9fd2FpdBgCIAEoCBIOCgZzZXJpZXMYAyABKAYSCwoDdHJ5GAQgASgEIjsKDlN1Ym1pdFJlc3BvbnNlEikKB3Jlc3VsdHMYASADKAsyGC5rZXN0cmVsLnYxLlN1Ym1pdFJlc3VsdCJlCgxTdWJtaXRSZXN1bHQSCgoCaWQYASABKAkSJAoHZmFpbHVyZRgCIAEoCzITLmtlc3RyZWwudjEuRmFpbHVyZRIOCgZoZWlnaHQYAyABKAQSEwoLcXVldWVfaW5kZXgYBCABKAQiiwEKEFN1YnNjcmliZVJlcXVlc3QSGAoLbmV4dF9oZWlnaHQYASABKARIAIgBARINCgVrbm93bhgCIAMoCRIUCgxoZWFkZXJzX29ubHkYAyABKAgSKAoGcmVzdW1lGAQgASgLMhgua2VzdHJlbC52MS5QYXJ0aWFsQmxvY2tCDgoMX25leHRfaGVpZ2h0InMKEVN1YnNjcmliZVJlc3BvbnNlEi0KBWJsb2NrGAEgASgLMhwua2VzdHJlbC52MS5HZXRCbG9ja1Jlc3BvbnNlSAASEgoIcmVvcmdfdG8YAiABKARIABISCgp0aXBfaGVpZ2h0GAMgASgEQgcKBWV2ZW50Io0BCgxSZW9yZ1JlcXVlc3QSDQoFZGVwdGgYASABKAQSDgoGZ3Jvd3RoGAIgASgEEiQKB29ycGhhbnMYAyABKA4yEy5rZXN0cmVsLnYxLk9ycGhhbnMSDAoEc2VlZBgEIAEoBBIOCgZmb3JnZXQYBSADKAkSDgoGaW5qZWN0GAYgAygMEgoKAmlkGAcgASgJIp8BCg1SZW9yZ1Jlc3BvbnNlEiMKB29sZF90aXAYASABKAsyEi5rZXN0cmVsLnYxLkhlYWRlchIjCgduZXdfdGlwGAIgASgLMhIua2VzdHJlbC52MS5IZWFkZXISEAoIb3JwaGFuZWQYAyABKAQSDQoFbWluZWQYBCABKAQSIwoHcmVtb3ZlZBgFIAMoCzISLmtlc3RyZWwudjEuSGVhZGVyIh4KDEh1cnJ5UmVxdWVzdBIOCgZoZWlnaHQYASABKAQiIwoNSHVycnlSZXNwb25zZRISCgp0aXBfaGVpZ2h0GAEgASgEKl0KB09ycGhhbnMSFwoTT1JQSEFOU19VTlNQRUNJRklFRBAAEhIKDk9SUEhBTlNfUkVNSU5FEAESEwoPT1JQSEFOU19TSFVGRkxFEAISEAoMT1JQSEFOU19EUk9QEAMyoQsKC0Jhc2VTZXJ2aWNlEkoKCEdldENoYWluEhsua2VzdHJlbC52MS5HZXRDaGFpblJlcXVlc3QaHC5rZXN0cmVsLnYxLkdldENoYWluUmVzcG9uc2UiA5ACARJNCgpHZXRHZW5lc2lzEh0ua2VzdHJlbC52MS5HZXRHZW5lc2lzUmVxdWVzdBoeLmtlc3RyZWwudjEuR2V0R2VuZXNpc1Jlc3BvbnNlMAESVgoNR2V0Q2hlY2twb2ludBIgLmtlc3RyZWwudjEuR2V0Q2hlY2twb2ludFJlcXVlc3QaIS5rZXN0cmVsLnYxLkdldENoZWNrcG9pbnRSZXNwb25zZTABEkoKCEdldEJsb2NrEhsua2VzdHJlbC52MS5HZXRCbG9ja1JlcXVlc3QaHC5rZXN0cmVsLnYxLkdldEJsb2NrUmVzcG9uc2UiA5ACARJQCgtTdHJlYW1CbG9jaxIeLmtlc3RyZWwudjEuU3RyZWFtQmxvY2tSZXF1ZXN0Gh8ua2VzdHJlbC52MS5TdHJlYW1CbG9ja1Jlc3BvbnNlMAESSgoIR2V0UXVldWUSGy5rZXN0cmVsLnYxLkdldFF1ZXVlUmVxdWVzdBocLmtlc3RyZWwudjEuR2V0UXVldWVSZXNwb25zZSIDkAIBElkKDlN1YnNjcmliZVF1ZXVlEiEua2VzdHJlbC52MS5TdWJzY3JpYmVRdWV1ZVJlcXVlc3QaIi5rZXN0cmVsLnYxLlN1YnNjcmliZVF1ZXVlUmVzcG9uc2UwARJfCg9HZXRCYXNlQWNjb3VudHMSIi5rZXN0cmVsLnYxLkdldEJhc2VBY2NvdW50c1JlcXVlc3QaIy5rZXN0cmVsLnYxLkdldEJhc2VBY2NvdW50c1Jlc3BvbnNlIgOQAgESUwoLRmluZFJlcXVlc3QSHi5rZXN0cmVsLnYxLkZpbmRSZXF1ZXN0UmVxdWVzdBofLmtlc3RyZWwudjEuRmluZFJlcXVlc3RSZXNwb25zZSIDkAIBElAKCkdldFBheW91dHMSHS5rZXN0cmVsLnYxLkdldFBheW91dHNSZXF1ZXN0Gh4ua2VzdHJlbC52MS5HZXRQYXlvdXRzUmVzcG9uc2UiA5ACARJHCgdHZXRFeGl0Ehoua2VzdHJlbC52MS5HZXRFeGl0UmVxdWVzdBobLmtlc3RyZWwudjEuR2V0RXhpdFJlc3BvbnNlIgOQAgESYgoQR2V0Um9sbHVwQWNjb3VudBIjLmtlc3RyZWwudjEuR2V0Um9sbHVwQWNjb3VudFJlcXVlc3QaJC5rZXN0cmVsLnYxLkdldFJvbGx1cEFjY291bnRSZXNwb25zZSIDkAIBEkoKCEdldEJ1cm5zEhsua2VzdHJlbC52MS5HZXRCdXJuc1JlcXVlc3QaHC5rZXN0cmVsLnYxLkdldEJ1cm5zUmVzcG9uc2UiA5ACARJQCgpHZXRCdXJuTG9nEh0ua2VzdHJlbC52MS5HZXRCdXJuTG9nUmVxdWVzdBoeLmtlc3RyZWwudjEuR2V0QnVybkxvZ1Jlc3BvbnNlIgOQAgESPwoGU3VibWl0Ehkua2VzdHJlbC52MS5TdWJtaXRSZXF1ZXN0Ghoua2VzdHJlbC52MS5TdWJtaXRSZXNwb25zZRJKCglTdWJzY3JpYmUSHC5rZXN0cmVsLnYxLlN1YnNjcmliZVJlcXVlc3QaHS5rZXN0cmVsLnYxLlN1YnNjcmliZVJlc3BvbnNlMAESPAoFUmVvcmcSGC5rZXN0cmVsLnYxLlJlb3JnUmVxdWVzdBoZLmtlc3RyZWwudjEuUmVvcmdSZXNwb25zZRI8CgVIdXJyeRIYLmtlc3RyZWwudjEuSHVycnlSZXF1ZXN0Ghkua2VzdHJlbC52MS5IdXJyeVJlc3BvbnNlQj9aPWdpdGh1Yi5jb20va2VzdHJlbC10cmFuc2l0L2tlc3RyZWwvcHJvdG8va2VzdHJlbC92MTtrZXN0cmVsdjFiBnByb3RvMw", [file_kestrel_v1_common]);
+  fileDesc("ChVrZXN0cmVsL3YxL2Jhc2UucHJvdG8SCmtlc3RyZWwudjEiEQoPR2V0Q2hhaW5SZXF1ZXN0IlIKEEdldENoYWluUmVzcG9uc2USDQoFY2hhaW4YASABKAkSDgoGcGFyYW1zGAIgASgMEh8KA3RpcBgDIAEoCzISLmtlc3RyZWwudjEuSGVhZGVyIhMKEUdldEdlbmVzaXNSZXF1ZXN0IiMKEkdldEdlbmVzaXNSZXNwb25zZRINCgVjaHVuaxgBIAEoDCItChRHZXRDaGVja3BvaW50UmVxdWVzdBIVCg13aXRob3V0X3F1ZXVlGAEgASgIIiYKFUdldENoZWNrcG9pbnRSZXNwb25zZRINCgVjaHVuaxgBIAEoDCI2Cg9HZXRCbG9ja1JlcXVlc3QSDgoGaGVpZ2h0GAEgASgEEhMKC2hlYWRlcl9vbmx5GAIgASgIImMKEEdldEJsb2NrUmVzcG9uc2USIgoGaGVhZGVyGAEgASgLMhIua2VzdHJlbC52MS5IZWFkZXISDQoFYmxvY2sYAiABKAwSDgoGb2Zmc2V0GAMgASgEEgwKBHNpemUYBCABKAQiLAoMUGFydGlhbEJsb2NrEgwKBGhhc2gYASABKAkSDgoGb2Zmc2V0GAIgASgEIk4KElN0cmVhbUJsb2NrUmVxdWVzdBIOCgZoZWlnaHQYASABKAQSKAoGcmVzdW1lGAIgASgLMhgua2VzdHJlbC52MS5QYXJ0aWFsQmxvY2siQgoTU3RyZWFtQmxvY2tSZXNwb25zZRIrCgVwaWVjZRgBIAEoCzIcLmtlc3RyZWwudjEuR2V0QmxvY2tSZXNwb25zZSJuCg9HZXRRdWV1ZVJlcXVlc3QSEwoLZnJvbV9oZWlnaHQYASABKAQSEQoJdG9faGVpZ2h0GAIgASgEEg0KBWxpbWl0GAMgASgNEiQKBnJlc3VtZRgEIAEoCzIULmtlc3RyZWwudjEuUXVldWVDdXQiWQoQR2V0UXVldWVSZXNwb25zZRIPCgdlbnRyaWVzGAEgASgMEhEKCXRvX2hlaWdodBgCIAEoBBIhCgNjdXQYAyABKAsyFC5rZXN0cmVsLnYxLlF1ZXVlQ3V0IjIKCFF1ZXVlQ3V0EhIKCmJsb2NrX2hhc2gYASABKAkSEgoKbmV4dF9pbmRleBgCIAEoBCJAChVTdWJzY3JpYmVRdWV1ZVJlcXVlc3QSEwoLZnJvbV9oZWlnaHQYASABKAQSEgoKZnJvbV9pbmRleBgCIAEoBCJWChZTdWJzY3JpYmVRdWV1ZVJlc3BvbnNlEg8KB2VudHJpZXMYASABKAwSEwoLZmlyc3RfaW5kZXgYAiABKAQSFgoOdGhyb3VnaF9oZWlnaHQYAyABKAQiJgoWR2V0QmFzZUFjY291bnRzUmVxdWVzdBIMCgRrZXlzGAEgAygJIlQKF0dldEJhc2VBY2NvdW50c1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIpCghhY2NvdW50cxgCIAMoCzIXLmtlc3RyZWwudjEuQmFzZUFjY291bnQiQgoLQmFzZUFjY291bnQSDwoHYmFsYW5jZRgBIAEoBBISCgpuZXh0X25vbmNlGAIgASgEEg4KBm9wZW5lZBgDIAEoCCIgChJGaW5kUmVxdWVzdFJlcXVlc3QSCgoCaWQYASABKAkiOgoTRmluZFJlcXVlc3RSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSEwoLcXVldWVfaW5kZXgYAiABKAQiKQoRR2V0UGF5b3V0c1JlcXVlc3QSFAoMYnVybl9pbmRleGVzGAEgAygEIiUKEkdldFBheW91dHNSZXNwb25zZRIPCgdoZWlnaHRzGAEgAygEIh0KDkdldEV4aXRSZXF1ZXN0EgsKA2tleRgBIAEoCSK5AQoPR2V0RXhpdFJlc3BvbnNlEh8KA3RpcBgBIAEoCzISLmtlc3RyZWwudjEuSGVhZGVyEg4KBm9wZW5lZBgCIAEoCBIMCgR0dXJuGAMgASgEEhMKC2V4aXRfaGVpZ2h0GAQgASgEEhYKDmRlcG9zaXRfaGVpZ2h0GAUgASgEEhQKDGJhc2VfYmFsYW5jZRgGIAEoBBIkCgVidXJucxgHIAMoCzIVLmtlc3RyZWwudjEuRmluYWxCdXJuIi8KCUZpbmFsQnVybhINCgVjbGFpbRgBIAEoDBITCgtwYWlkX2hlaWdodBgCIAEoBCI5ChdHZXRSb2xsdXBBY2NvdW50UmVxdWVzdBILCgNrZXkYASABKAkSEQoJd2l0aF9nYXBzGAIgASgIIssBChhHZXRSb2xsdXBBY2NvdW50UmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEg0KBWNsb2NrGAIgASgEEhIKCnN0YXRlX3Jvb3QYAyABKAkSIAoFcHJvb2YYBCABKAsyES5rZXN0cmVsLnYxLlByb29mEg8KB2JhbGFuY2UYBSABKAQSEgoKbmV4dF9ub25jZRgGIAEoBBIRCglnYXBzX2hhc2gYByABKAkSIgoEZ2FwcxgIIAMoCzIULmtlc3RyZWwudjEuTm9uY2VHYXAiJAoITm9uY2VHYXASDAoEZnJvbRgBIAEoBBIKCgJ0bxgCIAEoBCI+ChJHZXRSZWNlaXB0c1JlcXVlc3QSEQoJcG9zaXRpb25zGAEgAygEEhUKDXF1ZXVlX2luZGV4ZXMYAiADKAQiYQoTR2V0UmVjZWlwdHNSZXNwb25zZRIfCgN0aXAYASABKAsyEi5rZXN0cmVsLnYxLkhlYWRlchIpCghyZWNlaXB0cxgCIAMoCzIXLmtlc3RyZWwudjEuQmFzZVJlY2VpcHQibAoLQmFzZVJlY2VpcHQSDwoHcmVxdWVzdBgBIAEoDBIPCgdmYWlsdXJlGAIgASgJEhQKDGJhdGNoX2hlaWdodBgDIAEoBBIUCgxxdWV1ZV9oZWlnaHQYBCABKAQSDwoHbWlzc2luZxgFIAEoCCJHCg9HZXRCdXJuc1JlcXVlc3QSEQoJcmVjaXBpZW50GAEgASgJEhIKCmZyb21faW5kZXgYAiABKAQSDQoFbGltaXQYAyABKA0igQEKEEdldEJ1cm5zUmVzcG9uc2USHwoDdGlwGAEgASgLMhIua2VzdHJlbC52MS5IZWFkZXISJAoFYnVybnMYAiADKAsyFS5rZXN0cmVsLnYxLkZpbmFsQnVybhIXCgpuZXh0X2luZGV4GAMgASgESACIAQFCDQoLX25leHRfaW5kZXgiNgoRR2V0QnVybkxvZ1JlcXVlc3QSEgoKZnJvbV9pbmRleBgBIAEoBBINCgVsaW1pdBgCIAEoDSIjChJHZXRCdXJuTG9nUmVzcG9uc2USDQoFYnVybnMYASABKAwiUwoNU3VibWl0UmVxdWVzdBIUCgx0cmFuc2FjdGlvbnMYASADKAwSDwoHbm9fd2FpdBgCIAEoCBIOCgZzZXJpZXMYAyABKAYSCwoDdHJ5GAQgASgEIjsKDlN1Ym1pdFJlc3BvbnNlEikKB3Jlc3VsdHMYASADKAsyGC5rZXN0cmVsLnYxLlN1Ym1pdFJlc3VsdCJlCgxTdWJtaXRSZXN1bHQSCgoCaWQYASABKAkSJAoHZmFpbHVyZRgCIAEoCzITLmtlc3RyZWwudjEuRmFpbHVyZRIOCgZoZWlnaHQYAyABKAQSEwoLcXVldWVfaW5kZXgYBCABKAQiiwEKEFN1YnNjcmliZVJlcXVlc3QSGAoLbmV4dF9oZWlnaHQYASABKARIAIgBARINCgVrbm93bhgCIAMoCRIUCgxoZWFkZXJzX29ubHkYAyABKAgSKAoGcmVzdW1lGAQgASgLMhgua2VzdHJlbC52MS5QYXJ0aWFsQmxvY2tCDgoMX25leHRfaGVpZ2h0InMKEVN1YnNjcmliZVJlc3BvbnNlEi0KBWJsb2NrGAEgASgLMhwua2VzdHJlbC52MS5HZXRCbG9ja1Jlc3BvbnNlSAASEgoIcmVvcmdfdG8YAiABKARIABISCgp0aXBfaGVpZ2h0GAMgASgEQgcKBWV2ZW50Io0BCgxSZW9yZ1JlcXVlc3QSDQoFZGVwdGgYASABKAQSDgoGZ3Jvd3RoGAIgASgEEiQKB29ycGhhbnMYAyABKA4yEy5rZXN0cmVsLnYxLk9ycGhhbnMSDAoEc2VlZBgEIAEoBBIOCgZmb3JnZXQYBSADKAkSDgoGaW5qZWN0GAYgAygMEgoKAmlkGAcgASgJIp8BCg1SZW9yZ1Jlc3BvbnNlEiMKB29sZF90aXAYASABKAsyEi5rZXN0cmVsLnYxLkhlYWRlchIjCgduZXdfdGlwGAIgASgLMhIua2VzdHJlbC52MS5IZWFkZXISEAoIb3JwaGFuZWQYAyABKAQSDQoFbWluZWQYBCABKAQSIwoHcmVtb3ZlZBgFIAMoCzISLmtlc3RyZWwudjEuSGVhZGVyIh4KDEh1cnJ5UmVxdWVzdBIOCgZoZWlnaHQYASABKAQiIwoNSHVycnlSZXNwb25zZRISCgp0aXBfaGVpZ2h0GAEgASgEKl0KB09ycGhhbnMSFwoTT1JQSEFOU19VTlNQRUNJRklFRBAAEhIKDk9SUEhBTlNfUkVNSU5FEAESEwoPT1JQSEFOU19TSFVGRkxFEAISEAoMT1JQSEFOU19EUk9QEAMy9gsKC0Jhc2VTZXJ2aWNlEkoKCEdldENoYWluEhsua2VzdHJlbC52MS5HZXRDaGFpblJlcXVlc3QaHC5rZXN0cmVsLnYxLkdldENoYWluUmVzcG9uc2UiA5ACARJNCgpHZXRHZW5lc2lzEh0ua2VzdHJlbC52MS5HZXRHZW5lc2lzUmVxdWVzdBoeLmtlc3RyZWwudjEuR2V0R2VuZXNpc1Jlc3BvbnNlMAESVgoNR2V0Q2hlY2twb2ludBIgLmtlc3RyZWwudjEuR2V0Q2hlY2twb2ludFJlcXVlc3QaIS5rZXN0cmVsLnYxLkdldENoZWNrcG9pbnRSZXNwb25zZTABEkoKCEdldEJsb2NrEhsua2VzdHJlbC52MS5HZXRCbG9ja1JlcXVlc3QaHC5rZXN0cmVsLnYxLkdldEJsb2NrUmVzcG9uc2UiA5ACARJQCgtTdHJlYW1CbG9jaxIeLmtlc3RyZWwudjEuU3RyZWFtQmxvY2tSZXF1ZXN0Gh8ua2VzdHJlbC52MS5TdHJlYW1CbG9ja1Jlc3BvbnNlMAESSgoIR2V0UXVldWUSGy5rZXN0cmVsLnYxLkdldFF1ZXVlUmVxdWVzdBocLmtlc3RyZWwudjEuR2V0UXVldWVSZXNwb25zZSIDkAIBElkKDlN1YnNjcmliZVF1ZXVlEiEua2VzdHJlbC52MS5TdWJzY3JpYmVRdWV1ZVJlcXVlc3QaIi5rZXN0cmVsLnYxLlN1YnNjcmliZVF1ZXVlUmVzcG9uc2UwARJfCg9HZXRCYXNlQWNjb3VudHMSIi5rZXN0cmVsLnYxLkdldEJhc2VBY2NvdW50c1JlcXVlc3QaIy5rZXN0cmVsLnYxLkdldEJhc2VBY2NvdW50c1Jlc3BvbnNlIgOQAgESUwoLRmluZFJlcXVlc3QSHi5rZXN0cmVsLnYxLkZpbmRSZXF1ZXN0UmVxdWVzdBofLmtlc3RyZWwudjEuRmluZFJlcXVlc3RSZXNwb25zZSIDkAIBElAKCkdldFBheW91dHMSHS5rZXN0cmVsLnYxLkdldFBheW91dHNSZXF1ZXN0Gh4ua2VzdHJlbC52MS5HZXRQYXlvdXRzUmVzcG9uc2UiA5ACARJHCgdHZXRFeGl0Ehoua2VzdHJlbC52MS5HZXRFeGl0UmVxdWVzdBobLmtlc3RyZWwudjEuR2V0RXhpdFJlc3BvbnNlIgOQAgESYgoQR2V0Um9sbHVwQWNjb3VudBIjLmtlc3RyZWwudjEuR2V0Um9sbHVwQWNjb3VudFJlcXVlc3QaJC5rZXN0cmVsLnYxLkdldFJvbGx1cEFjY291bnRSZXNwb25zZSIDkAIBElMKC0dldFJlY2VpcHRzEh4ua2VzdHJlbC52MS5HZXRSZWNlaXB0c1JlcXVlc3QaHy5rZXN0cmVsLnYxLkdldFJlY2VpcHRzUmVzcG9uc2UiA5ACARJKCghHZXRCdXJucxIbLmtlc3RyZWwudjEuR2V0QnVybnNSZXF1ZXN0Ghwua2VzdHJlbC52MS5HZXRCdXJuc1Jlc3BvbnNlIgOQAgESUAoKR2V0QnVybkxvZxIdLmtlc3RyZWwudjEuR2V0QnVybkxvZ1JlcXVlc3QaHi5rZXN0cmVsLnYxLkdldEJ1cm5Mb2dSZXNwb25zZSIDkAIBEj8KBlN1Ym1pdBIZLmtlc3RyZWwudjEuU3VibWl0UmVxdWVzdBoaLmtlc3RyZWwudjEuU3VibWl0UmVzcG9uc2USSgoJU3Vic2NyaWJlEhwua2VzdHJlbC52MS5TdWJzY3JpYmVSZXF1ZXN0Gh0ua2VzdHJlbC52MS5TdWJzY3JpYmVSZXNwb25zZTABEjwKBVJlb3JnEhgua2VzdHJlbC52MS5SZW9yZ1JlcXVlc3QaGS5rZXN0cmVsLnYxLlJlb3JnUmVzcG9uc2USPAoFSHVycnkSGC5rZXN0cmVsLnYxLkh1cnJ5UmVxdWVzdBoZLmtlc3RyZWwudjEuSHVycnlSZXNwb25zZUI/Wj1naXRodWIuY29tL2tlc3RyZWwtdHJhbnNpdC9rZXN0cmVsL3Byb3RvL2tlc3RyZWwvdjE7a2VzdHJlbHYxYgZwcm90bzM", [file_kestrel_v1_common]);
 
 /**
  * @generated from message kestrel.v1.GetChainRequest
@@ -663,6 +663,13 @@ export type GetRollupAccountRequest = Message<"kestrel.v1.GetRollupAccountReques
    * @generated from field: string key = 1;
    */
   key: string;
+
+  /**
+   * also list the unused nonces below next_nonce
+   *
+   * @generated from field: bool with_gaps = 2;
+   */
+  withGaps: boolean;
 };
 
 /**
@@ -715,6 +722,13 @@ export type GetRollupAccountResponse = Message<"kestrel.v1.GetRollupAccountRespo
    * @generated from field: string gaps_hash = 7;
    */
   gapsHash: string;
+
+  /**
+   * if they were asked for; ascending, and at most 1,024
+   *
+   * @generated from field: repeated kestrel.v1.NonceGap gaps = 8;
+   */
+  gaps: NonceGap[];
 };
 
 /**
@@ -723,6 +737,135 @@ export type GetRollupAccountResponse = Message<"kestrel.v1.GetRollupAccountRespo
  */
 export const GetRollupAccountResponseSchema: GenMessage<GetRollupAccountResponse> = /*@__PURE__*/
   messageDesc(file_kestrel_v1_base, 27);
+
+/**
+ * NonceGap is a run of unused nonces.
+ *
+ * @generated from message kestrel.v1.NonceGap
+ */
+export type NonceGap = Message<"kestrel.v1.NonceGap"> & {
+  /**
+   * @generated from field: uint64 from = 1;
+   */
+  from: bigint;
+
+  /**
+   * excluded
+   *
+   * @generated from field: uint64 to = 2;
+   */
+  to: bigint;
+};
+
+/**
+ * Describes the message kestrel.v1.NonceGap.
+ * Use `create(NonceGapSchema)` to create a new message.
+ */
+export const NonceGapSchema: GenMessage<NonceGap> = /*@__PURE__*/
+  messageDesc(file_kestrel_v1_base, 28);
+
+/**
+ * GetReceiptsRequest names at most 256 places in all.
+ *
+ * @generated from message kestrel.v1.GetReceiptsRequest
+ */
+export type GetReceiptsRequest = Message<"kestrel.v1.GetReceiptsRequest"> & {
+  /**
+   * from a confirmation, or a follower's receipt
+   *
+   * @generated from field: repeated uint64 positions = 1;
+   */
+  positions: bigint[];
+
+  /**
+   * from FindRequest
+   *
+   * @generated from field: repeated uint64 queue_indexes = 2;
+   */
+  queueIndexes: bigint[];
+};
+
+/**
+ * Describes the message kestrel.v1.GetReceiptsRequest.
+ * Use `create(GetReceiptsRequestSchema)` to create a new message.
+ */
+export const GetReceiptsRequestSchema: GenMessage<GetReceiptsRequest> = /*@__PURE__*/
+  messageDesc(file_kestrel_v1_base, 29);
+
+/**
+ * @generated from message kestrel.v1.GetReceiptsResponse
+ */
+export type GetReceiptsResponse = Message<"kestrel.v1.GetReceiptsResponse"> & {
+  /**
+   * a receipt is final if its batch_height is at most this header's final_height
+   *
+   * @generated from field: kestrel.v1.Header tip = 1;
+   */
+  tip?: Header | undefined;
+
+  /**
+   * one for each position, then one for each queue index
+   *
+   * @generated from field: repeated kestrel.v1.BaseReceipt receipts = 2;
+   */
+  receipts: BaseReceipt[];
+};
+
+/**
+ * Describes the message kestrel.v1.GetReceiptsResponse.
+ * Use `create(GetReceiptsResponseSchema)` to create a new message.
+ */
+export const GetReceiptsResponseSchema: GenMessage<GetReceiptsResponse> = /*@__PURE__*/
+  messageDesc(file_kestrel_v1_base, 30);
+
+/**
+ * BaseReceipt is what a base node found when it executed a block that no reorg can
+ * reach. That is some 40 blocks after the batch was posted, and always before it is final.
+ *
+ * @generated from message kestrel.v1.BaseReceipt
+ */
+export type BaseReceipt = Message<"kestrel.v1.BaseReceipt"> & {
+  /**
+   * as signed; empty if nothing has been executed at this place, or it is missing
+   *
+   * @generated from field: bytes request = 1;
+   */
+  request: Uint8Array;
+
+  /**
+   * The code, if it had no effect here. The same bytes can be run at several places,
+   * and take effect at one of them at most.
+   *
+   * @generated from field: string failure = 2;
+   */
+  failure: string;
+
+  /**
+   * @generated from field: uint64 batch_height = 3;
+   */
+  batchHeight: bigint;
+
+  /**
+   * 0 unless it came through the queue
+   *
+   * @generated from field: uint64 queue_height = 4;
+   */
+  queueHeight: bigint;
+
+  /**
+   * This node took that block's result from another's snapshot, or its record is damaged. Ask another.
+   *
+   * @generated from field: bool missing = 5;
+   */
+  missing: boolean;
+};
+
+/**
+ * Describes the message kestrel.v1.BaseReceipt.
+ * Use `create(BaseReceiptSchema)` to create a new message.
+ */
+export const BaseReceiptSchema: GenMessage<BaseReceipt> = /*@__PURE__*/
+  messageDesc(file_kestrel_v1_base, 31);
 
 /**
  * @generated from message kestrel.v1.GetBurnsRequest
@@ -753,7 +896,7 @@ export type GetBurnsRequest = Message<"kestrel.v1.GetBurnsRequest"> & {
  * Use `create(GetBurnsRequestSchema)` to create a new message.
  */
 export const GetBurnsRequestSchema: GenMessage<GetBurnsRequest> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 28);
+  messageDesc(file_kestrel_v1_base, 32);
 
 /**
  * @generated from message kestrel.v1.GetBurnsResponse
@@ -786,7 +929,7 @@ export type GetBurnsResponse = Message<"kestrel.v1.GetBurnsResponse"> & {
  * Use `create(GetBurnsResponseSchema)` to create a new message.
  */
 export const GetBurnsResponseSchema: GenMessage<GetBurnsResponse> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 29);
+  messageDesc(file_kestrel_v1_base, 33);
 
 /**
  * @generated from message kestrel.v1.GetBurnLogRequest
@@ -810,7 +953,7 @@ export type GetBurnLogRequest = Message<"kestrel.v1.GetBurnLogRequest"> & {
  * Use `create(GetBurnLogRequestSchema)` to create a new message.
  */
 export const GetBurnLogRequestSchema: GenMessage<GetBurnLogRequest> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 30);
+  messageDesc(file_kestrel_v1_base, 34);
 
 /**
  * @generated from message kestrel.v1.GetBurnLogResponse
@@ -829,7 +972,7 @@ export type GetBurnLogResponse = Message<"kestrel.v1.GetBurnLogResponse"> & {
  * Use `create(GetBurnLogResponseSchema)` to create a new message.
  */
 export const GetBurnLogResponseSchema: GenMessage<GetBurnLogResponse> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 31);
+  messageDesc(file_kestrel_v1_base, 35);
 
 /**
  * @generated from message kestrel.v1.SubmitRequest
@@ -866,7 +1009,7 @@ export type SubmitRequest = Message<"kestrel.v1.SubmitRequest"> & {
  * Use `create(SubmitRequestSchema)` to create a new message.
  */
 export const SubmitRequestSchema: GenMessage<SubmitRequest> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 32);
+  messageDesc(file_kestrel_v1_base, 36);
 
 /**
  * @generated from message kestrel.v1.SubmitResponse
@@ -885,7 +1028,7 @@ export type SubmitResponse = Message<"kestrel.v1.SubmitResponse"> & {
  * Use `create(SubmitResponseSchema)` to create a new message.
  */
 export const SubmitResponseSchema: GenMessage<SubmitResponse> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 33);
+  messageDesc(file_kestrel_v1_base, 37);
 
 /**
  * @generated from message kestrel.v1.SubmitResult
@@ -921,7 +1064,7 @@ export type SubmitResult = Message<"kestrel.v1.SubmitResult"> & {
  * Use `create(SubmitResultSchema)` to create a new message.
  */
 export const SubmitResultSchema: GenMessage<SubmitResult> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 34);
+  messageDesc(file_kestrel_v1_base, 38);
 
 /**
  * @generated from message kestrel.v1.SubscribeRequest
@@ -961,7 +1104,7 @@ export type SubscribeRequest = Message<"kestrel.v1.SubscribeRequest"> & {
  * Use `create(SubscribeRequestSchema)` to create a new message.
  */
 export const SubscribeRequestSchema: GenMessage<SubscribeRequest> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 35);
+  messageDesc(file_kestrel_v1_base, 39);
 
 /**
  * @generated from message kestrel.v1.SubscribeResponse
@@ -1002,7 +1145,7 @@ export type SubscribeResponse = Message<"kestrel.v1.SubscribeResponse"> & {
  * Use `create(SubscribeResponseSchema)` to create a new message.
  */
 export const SubscribeResponseSchema: GenMessage<SubscribeResponse> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 36);
+  messageDesc(file_kestrel_v1_base, 40);
 
 /**
  * @generated from message kestrel.v1.ReorgRequest
@@ -1062,7 +1205,7 @@ export type ReorgRequest = Message<"kestrel.v1.ReorgRequest"> & {
  * Use `create(ReorgRequestSchema)` to create a new message.
  */
 export const ReorgRequestSchema: GenMessage<ReorgRequest> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 37);
+  messageDesc(file_kestrel_v1_base, 41);
 
 /**
  * @generated from message kestrel.v1.ReorgResponse
@@ -1105,7 +1248,7 @@ export type ReorgResponse = Message<"kestrel.v1.ReorgResponse"> & {
  * Use `create(ReorgResponseSchema)` to create a new message.
  */
 export const ReorgResponseSchema: GenMessage<ReorgResponse> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 38);
+  messageDesc(file_kestrel_v1_base, 42);
 
 /**
  * @generated from message kestrel.v1.HurryRequest
@@ -1125,7 +1268,7 @@ export type HurryRequest = Message<"kestrel.v1.HurryRequest"> & {
  * Use `create(HurryRequestSchema)` to create a new message.
  */
 export const HurryRequestSchema: GenMessage<HurryRequest> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 39);
+  messageDesc(file_kestrel_v1_base, 43);
 
 /**
  * @generated from message kestrel.v1.HurryResponse
@@ -1142,7 +1285,7 @@ export type HurryResponse = Message<"kestrel.v1.HurryResponse"> & {
  * Use `create(HurryResponseSchema)` to create a new message.
  */
 export const HurryResponseSchema: GenMessage<HurryResponse> = /*@__PURE__*/
-  messageDesc(file_kestrel_v1_base, 40);
+  messageDesc(file_kestrel_v1_base, 44);
 
 /**
  * @generated from enum kestrel.v1.Orphans
@@ -1307,6 +1450,18 @@ export const BaseService: GenService<{
     methodKind: "unary";
     input: typeof GetRollupAccountRequestSchema;
     output: typeof GetRollupAccountResponseSchema;
+  },
+  /**
+   * GetReceipts says which request this node executed at a place in the rollup, and
+   * whether it took effect. Whoever names the place need not be believed: compare the
+   * request's ID with the one that you were looking for.
+   *
+   * @generated from rpc kestrel.v1.BaseService.GetReceipts
+   */
+  getReceipts: {
+    methodKind: "unary";
+    input: typeof GetReceiptsRequestSchema;
+    output: typeof GetReceiptsResponseSchema;
   },
   /**
    * GetBurns pages through the final burns that pay a key and are not yet paid for
