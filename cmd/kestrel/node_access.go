@@ -53,6 +53,7 @@ func (n *nodeSetup) secure() (err error) {
 			return err
 		}
 	}
+	n.untunnelledBase = n.base
 	switch {
 	case n.file != nil:
 		n.base = n.file.Tunnelled(n.base)

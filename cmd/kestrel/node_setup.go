@@ -55,10 +55,11 @@ type nodeSetup struct {
 
 	access nodeAccess
 
-	file   *cluster.File // nil for a follower outside the cluster
-	number int
-	params protocol.Params
-	env    *node.Env
+	file            *cluster.File // nil for a follower outside the cluster
+	untunnelledBase []string      // base, as a client outside the cluster would write it
+	number          int
+	params          protocol.Params
+	env             *node.Env
 }
 
 // roleCommand returns the command that prepares a node of one role, and calls serve.

@@ -21,13 +21,15 @@ import (
 
 // portalFlags says where a follower's pages send payments.
 type portalFlags struct {
-	gateways  []string
-	authority string
+	gateways   []string
+	authority  string
+	publicBase []string
 }
 
 func (p *portalFlags) addFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringSliceVar(&p.gateways, "gateway", nil, "the `addresses` of gateways, for the wallet page to pay through (default: as in the cluster file)")
+	flags.StringSliceVar(&p.publicBase, "public-base", nil, "the `addresses` at which browsers reach base nodes, for the wallet page to call (default: those that this follower uses)")
 	flags.StringVar(&p.authority, "operator-ca", "", "a `file` with their authority (default: the cluster file's, or the system's)")
 }
 
@@ -46,7 +48,11 @@ func (p *portalFlags) open(n *nodeSetup, baseRoots *x509.CertPool) (_ http.Handl
 			return nil, err
 		}
 	}
-	return portal.New(portal.Config{Params: n.params, Pages: web.Pages(), Base: base, Gateways: gateways})
+	publicBase := p.publicBase
+	if publicBase == nil {
+		publicBase = n.untunnelledBase
+	}
+	return portal.New(portal.Config{Params: n.params, Pages: web.Pages(), Base: base, Gateways: gateways, PublicBase: publicBase})
 }
 
 // openConsole serves the pages and the buttons of a local cluster until ctx

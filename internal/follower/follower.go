@@ -104,7 +104,7 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	server.Handle(kestrelv1.NewFollowerServiceHandler(f, node.Options(maxRequestSize)))
 	server.Handle(kestrelv1.NewExplorerServiceHandler(f, node.Options(maxRequestSize)))
 	if cfg.Portal != nil {
-		server.HandleFunc("/", cfg.Portal.ServeHTTP)
+		server.HandlePublic("/", cfg.Portal)
 	}
 
 	tasks, running := errgroup.WithContext(ctx)

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"net/netip"
 	"testing"
 
@@ -54,4 +55,36 @@ func TestPlaintextFromAfarHasNoAdministratorAndARate(t *testing.T) {
 		}
 	}
 	t.Error("a thousand calls in a row were all served")
+}
+
+func TestOtherSitesMayCallOnlyThePublicServices(t *testing.T) {
+	env := NewEnv("", slog.New(slog.DiscardHandler))
+	server := NewServer(env, func() *kestrelv1.GetNodeResponse { return new(kestrelv1.GetNodeResponse) })
+	service := http.NotFoundHandler()
+	server.Handle("/public/", service)
+	server.RestrictToAdmin("/public/Reorg", service)
+	server.HandleAdmin("/members/", service)
+	server.HandleForRole("gateway", "/uplink/", service)
+	handler := server.allowBrowsers(service)
+
+	allowed := map[string]bool{
+		"/public/GetChain": true,
+		"/public/Reorg":    false,
+		"/members/Add":     false,
+		"/uplink/Taps":     false,
+		"/debug/pprof/":    false,
+		"/metrics":         false,
+	}
+	for path, want := range allowed {
+		for _, method := range []string{http.MethodOptions, http.MethodGet, http.MethodPost} {
+			request := httptest.NewRequest(method, path, nil)
+			request.Header.Set("Origin", "null") // as from a saved file
+			response := httptest.NewRecorder()
+			handler.ServeHTTP(response, request)
+			got := response.Header().Get("Access-Control-Allow-Origin") == "*"
+			if got != want {
+				t.Errorf("%s %s: allowed to other sites is %v, want %v", method, path, got, want)
+			}
+		}
+	}
 }

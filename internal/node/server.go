@@ -38,13 +38,14 @@ type Server struct {
 	describe func() *kestrelv1.GetNodeResponse
 	mux      *http.ServeMux
 	services []string
+	public   map[string]bool // the patterns of mux that pages of any site may call
 	chores   *chores
 }
 
 // NewServer returns a server with the endpoints that every node has. describe
 // must answer at once; the node counts as healthy while NotReady is empty.
 func NewServer(env *Env, describe func() *kestrelv1.GetNodeResponse) *Server {
-	s := &Server{env: env, describe: describe, mux: http.NewServeMux(), chores: newChores()}
+	s := &Server{env: env, describe: describe, mux: http.NewServeMux(), public: map[string]bool{}, chores: newChores()}
 	env.Gauge("kestrel_node_ready", "1 while the node can serve; /healthz says why not.", s.readiness)
 	s.Handle(kestrelv1.NewNodeServiceHandler(s, Options(1<<10)))
 	s.mux.Handle(grpchealth.NewHandler(s, Options(maxChoreSize)))
@@ -70,8 +71,13 @@ func Options(maxMessageSize int) connect.HandlerOption {
 	)
 }
 
-// Handle adds a service, given what its generated constructor returns.
+// Handle adds a service for the public, given what its generated constructor returns.
 func (s *Server) Handle(path string, handler http.Handler) {
+	s.addService(path, handler)
+	s.public[path] = true
+}
+
+func (s *Server) addService(path string, handler http.Handler) {
 	s.mux.Handle(path, handler)
 	s.services = append(s.services, strings.Trim(path, "/"))
 }
@@ -79,14 +85,20 @@ func (s *Server) Handle(path string, handler http.Handler) {
 // HandleFunc adds an endpoint that is not a service.
 func (s *Server) HandleFunc(pattern string, handler http.HandlerFunc) { s.mux.Handle(pattern, handler) }
 
+// HandlePublic adds an endpoint that is not a service, and that pages of any site may call.
+func (s *Server) HandlePublic(pattern string, handler http.Handler) {
+	s.mux.Handle(pattern, handler)
+	s.public[pattern] = true
+}
+
 // HandleAdmin adds a service that only the administrator may call.
 func (s *Server) HandleAdmin(path string, handler http.Handler) {
-	s.Handle(path, requireAdmin(s.env.Admin, handler))
+	s.addService(path, requireAdmin(s.env.Admin, handler))
 }
 
 // HandleForRole adds a service that only nodes of a role may call.
 func (s *Server) HandleForRole(role, path string, handler http.Handler) {
-	s.Handle(path, RequireRole(role, handler))
+	s.addService(path, RequireRole(role, handler))
 }
 
 // RestrictToAdmin lets only the administrator call one procedure of a service.
@@ -112,7 +124,7 @@ func (s *Server) Run(ctx context.Context) error {
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
 	server := &http.Server{
-		Handler: payForCalls(allowBrowsers(limitCalls(addMissingCodes(s.mux)))), Protocols: &protocols, ConnContext: withCaller,
+		Handler: payForCalls(s.allowBrowsers(limitCalls(addMissingCodes(s.mux)))), Protocols: &protocols, ConnContext: withCaller,
 		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams: maxStreams, MaxReadFrameSize: maxFrameSize,
@@ -151,20 +163,27 @@ func (s *Server) healthz(w http.ResponseWriter, _ *http.Request) {
 	_, _ = w.Write([]byte("ok\n"))
 }
 
-// allowBrowsers lets a page from any site call the API. That gives it nothing
-// that curl lacks: there are no cookies, and it cannot send a token.
-func allowBrowsers(next http.Handler) http.Handler {
+// allowBrowsers lets a page from any site, or from a file, call the public services.
+// That gives it nothing that curl lacks: there are no cookies, and it cannot send a token.
+func (s *Server) allowBrowsers(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Header.Get("Origin") != "" {
+		if r.Header.Get("Origin") != "" && s.isPublic(r) {
 			w.Header().Set("Access-Control-Allow-Origin", "*")
 			w.Header().Set("Access-Control-Allow-Headers", "Content-Type, Connect-Protocol-Version, Connect-Timeout-Ms, Grpc-Timeout, X-Grpc-Web, X-User-Agent")
 			w.Header().Set("Access-Control-Expose-Headers", "Grpc-Status, Grpc-Message, Grpc-Status-Details-Bin")
 			if r.Method == http.MethodOptions {
+				// Or a browser asks again every five seconds, which doubles the calls of a page that polls.
+				w.Header().Set("Access-Control-Max-Age", "7200")
 				return
 			}
 		}
 		next.ServeHTTP(w, r)
 	})
+}
+
+func (s *Server) isPublic(r *http.Request) bool {
+	_, pattern := s.mux.Handler(r)
+	return s.public[pattern]
 }
 
 // stableCodes lets handlers return plain protocol errors.

@@ -36,7 +36,10 @@ export async function launch(): Promise<Browser> {
   return chromium.launch({ executablePath: await findChromium(), args: ["--disable-gpu"], timeout: patienceMs });
 }
 
-/** One person's browser profile. It fails `check` after any script error, broken policy or request to another site. */
+/**
+ * One person's browser profile. It fails `check` after any script error or broken policy, and after any request to
+ * another site but a call to a base node.
+ */
 export class Visitor {
   page!: Page;
   readonly #faults: string[] = [];
@@ -49,14 +52,17 @@ export class Visitor {
     context.on("weberror", (error) => this.#faults.push(`${error.error().stack}`));
     context.on("console", (line) => /Content.Security.Policy/.test(line.text()) && this.#faults.push(line.text()));
     context.on("request", (request) => {
-      if (new URL(request.url()).origin !== origin) this.#faults.push(`a request to ${request.url()}`);
+      const url = new URL(request.url());
+      const expected = url.origin === origin || url.protocol === "file:" || url.pathname.includes(".BaseService/");
+      if (!expected) this.#faults.push(`a request to ${url}`);
     });
   }
 
   static async at(browser: Browser, origin: string): Promise<Visitor> {
     const deviceScaleFactor = process.env.KESTREL_SCREENSHOTS ? 2 : 1;
     const options = { baseURL: origin, viewport: phone, deviceScaleFactor, reducedMotion: "reduce" } as const;
-    return new Visitor(await browser.newContext(options), origin);
+    // A service worker would hide a page's requests from tests that answer them with lies.
+    return new Visitor(await browser.newContext({ ...options, serviceWorkers: "block" }), origin);
   }
 
   /** Closes the tab, if there is one, and opens another. */

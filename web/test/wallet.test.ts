@@ -192,7 +192,7 @@ test("a false balance is not shown, and a silent network is said to be", async (
 
   await rider.context.route("**/kestrel.v1.*/*", (route) => route.abort());
   await rider.open("/");
-  await rider.see("cannot be reached just now");
+  await rider.see("The network is not answering");
   await rider.check("connecting");
   await rider.context.unrouteAll();
   await rider.seeAmount("Spendable", "$38.65");

@@ -58,7 +58,7 @@ func New(local *devnet.Net) (*Console, error) {
 // Serve answers on a loopback listener until ctx ends.
 func (c *Console) Serve(ctx context.Context, listener net.Listener) error {
 	defer c.base.Close()
-	settings := portal.SettingsOf(c.local.Params(), true)
+	settings := portal.SettingsOf(c.local.Params(), c.local.File().BaseAPIs(), true)
 	settings.Controls = true
 	mux := http.NewServeMux()
 	mux.Handle(kestrelv1.NewConsoleServiceHandler(c, node.Options(maxRequestSize)))

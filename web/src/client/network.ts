@@ -52,7 +52,7 @@ export interface ExitStatus {
 export class Network {
   readonly #times = new Map<bigint, number>();
 
-  private constructor(
+  constructor(
     readonly services: Services,
     readonly params: Params,
   ) {}

@@ -37,8 +37,12 @@ export function connect(endpoints: Endpoints): Services {
 
 /** Makes a client of any one service. */
 export function dial<Service extends DescService>(service: Service, baseUrl: string): Client<Service> {
+  return createClient(service, transportTo(baseUrl));
+}
+
+export function transportTo(baseUrl: string): Transport {
   const wire = createConnectTransport({ baseUrl });
-  const transport: Transport = {
+  return {
     async unary(method, signal, timeoutMs, ...rest) {
       const response = await wire.unary(method, signal, timeoutMs ?? callTimeoutMs, ...rest).catch(rethrow);
       decodeAddresses(response.message);
@@ -49,7 +53,6 @@ export function dial<Service extends DescService>(service: Service, baseUrl: str
       return { ...response, message: withCodes(response.message) };
     },
   };
-  return createClient(service, transport);
 }
 
 async function* withCodes<Message>(messages: AsyncIterable<Message>): AsyncIterable<Message> {

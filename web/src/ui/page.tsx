@@ -4,7 +4,7 @@ import { type ComponentChildren, render } from "preact";
 import { connect } from "../client/rpc";
 import { Icon } from "./icons";
 
-/** The follower that served this page passes on calls to the base chain and the gateways. */
+/** For the explorer, which shows its follower's word. Pages that hold a key call base nodes directly: connection.ts. */
 export const services = connect({ base: location.origin, gateway: location.origin, follower: location.origin });
 
 const pages = [

@@ -2,8 +2,9 @@
 
 import { signal } from "@preact/signals";
 import type { ComponentChildren } from "preact";
-import { codeOf, Network, Saved, Signer, sleep } from "../client";
-import { mount, services } from "./page";
+import { codeOf, type Network, Saved, Signer, sleep } from "../client";
+import { openNetwork } from "./connection";
+import { mount } from "./page";
 import { explain } from "./words";
 
 const fastestPollMs = 400;
@@ -19,7 +20,7 @@ export function savedSigner(): Signer | undefined {
   return saved ? new Signer(saved.secret) : undefined;
 }
 
-/** Shows a page once the base chain has answered. */
+/** Shows a page once its chain is known, which after the first visit needs no network. */
 export async function start(name: Parameters<typeof mount>[0], page: (network: Network) => ComponentChildren) {
   const content = signal<ComponentChildren>(<Connecting />);
   const Content = () => <>{content.value}</>;
@@ -30,7 +31,7 @@ export async function start(name: Parameters<typeof mount>[0], page: (network: N
     if (event.key === "kestrel.key" && secret(event.oldValue) !== secret(event.newValue)) location.reload();
   });
   let network: Network | undefined;
-  while (!(network = await Network.open(services).catch(() => undefined))) {
+  while (!(network = await openNetwork())) {
     content.value = <Connecting failing />;
     await sleep(slowestPollMs);
   }
@@ -41,7 +42,7 @@ function Connecting({ failing = false }) {
   return (
     <div class="narrow stack" role="status">
       <h1>Connecting…</h1>
-      {failing && <p class="notice warn">The base chain cannot be reached just now. This page keeps trying.</p>}
+      {failing && <p class="notice warn">This site cannot be reached just now. This page keeps trying.</p>}
     </div>
   );
 }
