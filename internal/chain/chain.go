@@ -54,7 +54,7 @@ type Update struct {
 // New returns a chain of block 0 alone, given settlement's commitment to the genesis.
 // The nullifiers must be empty. Only fixed blocks add to them.
 func New(genesis *account.Genesis, settled protocol.Commitment, paid bridge.Nullifiers) *Chain {
-	c := &Chain{params: &genesis.Params, fixed: bridge.New(genesis, settled, paid), memory: newMemory(), pool: newPool(&genesis.Params.Space)}
+	c := &Chain{params: &genesis.Params, fixed: bridge.New(genesis, settled, paid), pool: newPool(&genesis.Params.Space)}
 	c.rewindTip(paid)
 	return c
 }

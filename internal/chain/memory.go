@@ -1,7 +1,6 @@
 package chain
 
 import (
-	"maps"
 	"slices"
 	"sort"
 
@@ -98,11 +97,11 @@ func readDigest(r *codec.Reader) Digest {
 // memory holds the first answers of the blocks that are not yet final. That is 24
 // blocks more than a reorg can reach, in which a node's index on disk takes them over.
 //
-// The maps only point into the digests. So a reorg just takes its orphans' digests away,
+// The tables only point into the digests. So a reorg just takes its orphans' digests away,
 // and their millions of keys are swept out later, a block's worth at a time.
 type memory struct {
-	requests map[protocol.Hash]pointer
-	payouts  map[protocol.BurnIndex]pointer
+	requests pointerTable // by ID
+	payouts  pointerTable // by burn
 
 	blocks []remembered // by height, and so by serial
 	stale  []remembered // those of orphans
@@ -117,14 +116,10 @@ type remembered struct {
 // pointer names an element of a digest.
 type pointer struct{ serial, element uint32 }
 
-func newMemory() memory {
-	return memory{requests: map[protocol.Hash]pointer{}, payouts: map[protocol.BurnIndex]pointer{}}
-}
-
 func (m *memory) clone() memory {
 	return memory{
-		requests: maps.Clone(m.requests),
-		payouts:  maps.Clone(m.payouts),
+		requests: m.requests.clone(),
+		payouts:  m.payouts.clone(),
 		blocks:   slices.Clone(m.blocks),
 		stale:    slices.Clone(m.stale),
 		serial:   m.serial,
@@ -142,18 +137,22 @@ func (m *memory) follow(p pointer) *Digest {
 	return &m.blocks[i].Digest
 }
 
-func (m *memory) request(id protocol.Hash) (Inclusion, bool) {
-	if p, found := m.requests[id]; found {
-		if d := m.follow(p); d != nil {
-			return Inclusion{Height: d.Height, QueueIndex: d.Requests[p.element].QueueIndex}, true
+// request finds a request. Should it be in two blocks, every replica finds the later.
+func (m *memory) request(id protocol.Hash) (inclusion Inclusion, found bool) {
+	for p := range m.requests.candidates(hashOf(id)) {
+		d := m.follow(p)
+		if d != nil && d.Requests[p.element].ID == id && d.Height > inclusion.Height {
+			inclusion = Inclusion{Height: d.Height, QueueIndex: d.Requests[p.element].QueueIndex}
+			found = true
 		}
 	}
-	return Inclusion{}, false
+	return inclusion, found
 }
 
 func (m *memory) payout(burn protocol.BurnIndex) (Payout, bool) {
-	if p, found := m.payouts[burn]; found {
-		if d := m.follow(p); d != nil {
+	for p := range m.payouts.candidates(hashOf(burn)) {
+		d := m.follow(p)
+		if d != nil && d.Claims[p.element].Burn == burn {
 			return Payout{Height: d.Height, Tag: d.Claims[p.element].Tag}, true
 		}
 	}
@@ -163,10 +162,10 @@ func (m *memory) payout(burn protocol.BurnIndex) (Payout, bool) {
 // remember adds the next block.
 func (m *memory) remember(d Digest) {
 	for i := range d.Requests {
-		m.requests[d.Requests[i].ID] = pointer{serial: m.serial, element: uint32(i)}
+		m.requests.add(hashOf(d.Requests[i].ID), pointer{serial: m.serial, element: uint32(i)})
 	}
 	for i, claim := range d.Claims {
-		m.payouts[claim.Burn] = pointer{serial: m.serial, element: uint32(i)}
+		m.payouts.add(hashOf(claim.Burn), pointer{serial: m.serial, element: uint32(i)})
 	}
 	m.blocks = append(m.blocks, remembered{Digest: d, serial: m.serial})
 	m.serial++
@@ -201,17 +200,13 @@ func (m *memory) forgetThrough(height protocol.Height) {
 	}
 }
 
-// sweep deletes the keys that point into a block. A later block may have taken some over.
+// sweep removes the pointers into a block.
 func (m *memory) sweep(block remembered) {
 	for i := range block.Requests {
-		if id := block.Requests[i].ID; m.requests[id].serial == block.serial {
-			delete(m.requests, id)
-		}
+		m.requests.remove(hashOf(block.Requests[i].ID), pointer{serial: block.serial, element: uint32(i)})
 	}
-	for _, claim := range block.Claims {
-		if m.payouts[claim.Burn].serial == block.serial {
-			delete(m.payouts, claim.Burn)
-		}
+	for i, claim := range block.Claims {
+		m.payouts.remove(hashOf(claim.Burn), pointer{serial: block.serial, element: uint32(i)})
 	}
 }
 

@@ -64,7 +64,7 @@ func (c *Chain) Snapshot() func(*codec.Writer) {
 // Read reads what a Snapshot wrote, given the nullifiers as they were then. The tip is
 // not stored: it is replayed.
 func Read(r *codec.Reader, genesis *account.Genesis, paid bridge.Nullifiers) *Chain {
-	c := &Chain{params: &genesis.Params, fixed: bridge.Read(r, genesis, paid), memory: newMemory(), pool: newPool(&genesis.Params.Space)}
+	c := &Chain{params: &genesis.Params, fixed: bridge.Read(r, genesis, paid), pool: newPool(&genesis.Params.Space)}
 	for range r.Each {
 		c.memory.remember(readDigest(r))
 	}
