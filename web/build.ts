@@ -1,7 +1,8 @@
 // Builds the pages into dist/, which is committed so that the binary can embed it with nothing but Go.
 // With --check it writes nothing, and fails if dist/ is not what the sources give.
 
-import { build } from "esbuild";
+import { build, type BuildOptions } from "esbuild";
+import { createHash } from "node:crypto";
 import { existsSync, mkdirSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { basename, join } from "node:path";
 
@@ -17,52 +18,121 @@ const pages = [
   { name: "explorer", file: "explorer.html", title: "Explorer" },
 ];
 
-function html(name: string, title: string, stylesheets: string[]): string {
-  return `<!doctype html>
-<!-- ${generated} -->
-<html lang="en">
-<meta charset="utf-8">
-<meta name="viewport" content="width=device-width, initial-scale=1, viewport-fit=cover">
-<meta name="color-scheme" content="light dark">
-<title>${title} · Kestrel</title>
-<link rel="icon" href="icon.svg">
-${stylesheets.map((sheet) => `<link rel="stylesheet" href="${sheet}">`).join("\n")}
-<script type="module" src="${name}.js"></script>
-<body><noscript>This page needs JavaScript, because it signs and checks everything on your own device.</noscript></body>
-</html>
-`;
+/** What makes the wallet installable. The PNGs are icon.svg, with a margin for phones that cut their own shape. */
+const copied = ["manifest.json", "icon-192.png", "icon-512.png"];
+
+const common = {
+  absWorkingDir: root,
+  outdir: dist,
+  banner: { js: `// ${generated}`, css: `/* ${generated} */` },
+  target: ["es2022", "safari16"],
+  bundle: true,
+  minify: true,
+  write: false,
+} satisfies BuildOptions;
+
+function html(title: string, head: string[], scripts: string[] = []): string {
+  const lines = [
+    "<!doctype html>",
+    `<!-- ${generated} -->`,
+    '<html lang="en">',
+    '<meta charset="utf-8">',
+    '<meta name="viewport" content="width=device-width, initial-scale=1, viewport-fit=cover">',
+    '<meta name="color-scheme" content="light dark">',
+    `<title>${title} · Kestrel</title>`,
+    ...head,
+    "<body><noscript>This page needs JavaScript, because it signs and checks everything on your own device.</noscript>",
+    ...scripts,
+    "</body>",
+    "</html>",
+  ];
+  return lines.join("\n") + "\n";
 }
 
-async function bundle(): Promise<Map<string, string>> {
+/** A hash as Content-Security-Policy and Subresource Integrity write it. */
+function digest(content: string | Buffer): string {
+  return `sha256-${createHash("sha256").update(content).digest("base64")}`;
+}
+
+/** The exit page that needs no other file. It carries its own policy, which so holds for a saved copy too. */
+async function standalonePage(): Promise<string> {
   const { outputFiles } = await build({
-    absWorkingDir: root,
+    ...common,
+    entryPoints: ["src/recover/main.tsx"],
+    loader: { ".svg": "dataurl" },
+    format: "iife",
+  });
+  const script = outputFiles.find(({ path }) => path.endsWith(".js"))!.text;
+  const style = outputFiles.find(({ path }) => path.endsWith(".css"))!.text;
+  if (/<!--|<\/script/i.test(script)) throw new Error("the script has text that cannot stand inside an HTML element");
+  const policy = [
+    "default-src 'none'",
+    `script-src '${digest(script)}'`,
+    `style-src '${digest(style)}'`,
+    "connect-src 'self' https: http://127.0.0.1:* http://localhost:*",
+    "img-src data:",
+    "base-uri 'none'",
+    "form-action 'none'",
+  ];
+  const icon = readFileSync(join(root, "src/ui/icon.svg"), "base64");
+  const head = [
+    '<meta name="kestrel-page" content="recover">', // src/ui/backup.ts puts a backup after this line
+    `<meta http-equiv="Content-Security-Policy" content="${policy.join("; ")}">`,
+    `<link rel="icon" href="data:image/svg+xml;base64,${icon}">`,
+    `<style>${style}</style>`,
+  ];
+  return html("Get my money out", head, [`<script>${script}</script>`]);
+}
+
+/** It names every file by its hash, so that a change to any of them makes browsers fetch the new build. */
+async function serviceWorker(files: Map<string, Buffer>): Promise<string> {
+  // The explorer is of no use without its follower.
+  const kept = [...files].filter(([name]) => !name.startsWith("explorer."));
+  const hashes = Object.fromEntries(kept.map(([name, content]) => [name, digest(content)]));
+  const { outputFiles } = await build({
+    ...common,
+    entryPoints: ["src/offline/worker.ts"],
+    define: { build: JSON.stringify({ version: digest(JSON.stringify(hashes)), files: hashes }) },
+    format: "iife",
+  });
+  return outputFiles[0]!.text;
+}
+
+async function bundle(): Promise<Map<string, Buffer>> {
+  const { outputFiles } = await build({
+    ...common,
     entryPoints: [
       ...pages.map(({ name }) => ({ in: `src/${name}/main.tsx`, out: name })),
       { in: "src/ui/style.css", out: "style" },
       { in: "src/ui/icon.svg", out: "icon" },
     ],
     loader: { ".svg": "copy" },
-    banner: { js: `// ${generated}`, css: `/* ${generated} */` },
-    outdir: dist,
     chunkNames: "shared-[hash]",
     format: "esm",
-    target: ["es2022", "safari16"],
-    bundle: true,
     splitting: true,
-    minify: true,
-    write: false,
   });
-  const files = new Map(outputFiles.map((file) => [basename(file.path), file.text]));
+  const files = new Map<string, Buffer>(outputFiles.map((file) => [basename(file.path), Buffer.from(file.contents)]));
   for (const { name, file, title } of pages) {
     const stylesheets = ["style.css", `${name}.css`].filter((sheet) => files.has(sheet));
-    files.set(file, html(name, title, stylesheets));
+    const head = [
+      '<link rel="icon" href="icon.svg">',
+      '<link rel="apple-touch-icon" href="icon-192.png">',
+      '<link rel="manifest" href="manifest.json">',
+      ...stylesheets.map((sheet) => `<link rel="stylesheet" href="${sheet}">`),
+      `<script type="module" src="${name}.js"></script>`,
+    ];
+    files.set(file, Buffer.from(html(title, head)));
   }
+  for (const name of copied) files.set(name, readFileSync(join(root, "src/offline", name)));
+  files.set("recover.html", Buffer.from(await standalonePage()));
+  files.set("worker.js", Buffer.from(await serviceWorker(files)));
   return files;
 }
 
-function staleFiles(files: Map<string, string>): string[] {
-  const committed = (name: string) => (existsSync(join(dist, name)) ? readFileSync(join(dist, name), "utf8") : null);
-  return [...new Set([...files.keys(), ...readdirSync(dist)])].filter((name) => committed(name) !== files.get(name));
+function staleFiles(files: Map<string, Buffer>): string[] {
+  const isFresh = (name: string) =>
+    existsSync(join(dist, name)) && files.get(name)?.equals(readFileSync(join(dist, name)));
+  return [...new Set([...files.keys(), ...readdirSync(dist)])].filter((name) => !isFresh(name));
 }
 
 const files = await bundle();
@@ -75,5 +145,5 @@ if (process.argv.includes("--check")) {
 } else {
   rmSync(dist, { recursive: true, force: true });
   mkdirSync(dist);
-  for (const [name, text] of files) writeFileSync(join(dist, name), text);
+  for (const [name, content] of files) writeFileSync(join(dist, name), content);
 }

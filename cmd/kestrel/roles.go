@@ -10,8 +10,10 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/follower"
 	"github.com/kestrel-transit/kestrel/internal/gateway"
 	"github.com/kestrel-transit/kestrel/internal/ledger"
+	"github.com/kestrel-transit/kestrel/internal/node/pages"
 	"github.com/kestrel-transit/kestrel/internal/sequencer"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/censor"
+	"github.com/kestrel-transit/kestrel/web"
 )
 
 func (a *app) baseCommand() *cobra.Command {
@@ -26,10 +28,15 @@ func (a *app) baseCommand() *cobra.Command {
 				peers = append(peers, address)
 			}
 		}
+		exitPage, err := pages.LoadFile(web.Pages(), pages.StandaloneExit)
+		if err != nil {
+			return err
+		}
 		return ledger.Run(ctx, n.env, ledger.Config{
 			Genesis: genesis, Dir: n.data, Peers: peers, Workers: n.workers,
 			ID: cluster.MemberID(n.number), Members: n.file.Members(cluster.Base),
 			PeerListen: n.peerListen, SnapshotAfterBytes: n.snapshotAfterBytes,
+			ExitPage: exitPage,
 		})
 	})
 }

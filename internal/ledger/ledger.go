@@ -23,6 +23,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net/http"
 	"path/filepath"
 	"runtime"
 	"sync"
@@ -52,10 +53,11 @@ type Config struct {
 	Dir                string
 	ID                 replica.ID
 	Members            []replica.Member
-	PeerListen         string   // host:port for the other members
-	Peers              []string // API addresses of the other base nodes, to fill in old blocks
-	Workers            int      // cores for signatures and hashing; 0 means all
-	SnapshotAfterBytes int64    // 0 means the default
+	PeerListen         string       // host:port for the other members
+	Peers              []string     // API addresses of the other base nodes, to fill in old blocks
+	ExitPage           http.Handler // served to browsers, so that a rider needs none of the operator's pages; may be nil
+	Workers            int          // cores for signatures and hashing; 0 means all
+	SnapshotAfterBytes int64        // 0 means the default
 
 	shares *shares // nil, but a test may want small ones
 }
@@ -108,7 +110,7 @@ func run(ctx context.Context, env *node.Env, cfg Config, mine func(*miner, conte
 
 	var parts sync.WaitGroup
 	for _, part := range []func(context.Context) error{
-		group.Run, m.settler.run, m.verifyPosted(), m.history.run, s.intake.run, s.catchUp, newServer(env, s).Run,
+		group.Run, m.settler.run, m.verifyPosted(), m.history.run, s.intake.run, s.catchUp, newServer(env, s, cfg.ExitPage).Run,
 		m.indexer.run, (&burnFetcher{machine: m, peers: peers}).run,
 		(&filler{m, peers}).run, m.scrub, func(ctx context.Context) error { return mine(&miner{m, group}, ctx) },
 	} {
@@ -139,7 +141,7 @@ func openGroup(env *node.Env, cfg Config, m *machine) (*replica.Node, error) {
 	}, m)
 }
 
-func newServer(env *node.Env, s *service) *node.Server {
+func newServer(env *node.Env, s *service, exitPage http.Handler) *node.Server {
 	limits := &env.Door.Limits
 	limits.Connections = min(limits.Connections, maxConnections)
 	limits.Calls = min(limits.Calls, maxCalls)
@@ -149,6 +151,11 @@ func newServer(env *node.Env, s *service) *node.Server {
 	server.RestrictToAdmin(kestrelv1.BaseServiceReorgProcedure, handler)
 	server.RestrictToAdmin(kestrelv1.BaseServiceHurryProcedure, handler)
 	server.HandleAdmin(membership.Handler(s.group))
+	if exitPage != nil {
+		for _, pattern := range []string{"GET /{$}", "GET /exit", "GET /exit.html"} {
+			server.HandleFunc(pattern, s.meter(exitPage).ServeHTTP)
+		}
+	}
 	return server
 }
 

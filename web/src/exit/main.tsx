@@ -1,171 +1,42 @@
-// "Get my money out": the timeline, one button, and then the same timeline as it goes by.
-// All that it shows comes from the base chain, so it works the same with no operator and no follower's data.
+// "Get my money out", for the key that is in this browser.
 
-import { type Signal, signal } from "@preact/signals";
-import { deepestReorg, Exit, type ExitProgress, exitStages, type Params, sleep } from "../client";
-import { sum } from "../client/bytes";
-import { useFocus } from "../ui/controls";
-import { money, wait } from "../ui/format";
-import { Icon } from "../ui/icons";
-import { Poll, savedSigner, start, Trouble } from "../ui/session";
+import { BaseAccount, LiveBase } from "../ui/base";
+import { savedSigner, start } from "../ui/session";
+import { LiveExit } from "./live";
+import { ExitPanel } from "./panel";
 import "../ui/account.css";
-
-/** How often the amount is read again while an exit is under way. */
-const estimateEveryMs = 60_000;
-
-const words = {
-  send: ["Ask the base chain", "Your request goes straight there."],
-  queue: ["Wait your turn", "If the operator ignores it, this page processes it instead."],
-  finality: ["Let it become final", "After that, nobody can undo it."],
-  claim: ["Check the proof and collect", "The money arrives in your base account."],
-  deepen: ["Make sure that it stays", "If the base chain reshuffles, this page collects again."],
-};
-
-interface Props {
-  exit: Exit;
-  params: Params;
-  /** What the account held some 40 blocks ago, once that is known. */
-  balance: Signal<bigint | undefined>;
-  progress: Signal<ExitProgress | undefined>;
-  poll: Poll;
-}
 
 start("exit", (network) => {
   const signer = savedSigner();
   if (!signer) return <NoWallet />;
-  const exit = new Exit(network, signer, localStorage);
-  const progress = signal(exit.progress());
-  const balance = signal<bigint | undefined>(undefined);
-  let estimatedAtMs = 0;
-  const poll = new Poll(network, async () => {
-    const before = progress.value?.stage;
-    await exit.step().finally(() => (progress.value = exit.progress()));
-    const stage = progress.value?.stage;
-    const underWay = stage !== undefined && stage !== "done";
-    if (!underWay || stage !== before || Date.now() > estimatedAtMs + estimateEveryMs) {
-      balance.value = await exit.estimate();
-      progress.value = exit.progress();
-      estimatedAtMs = Date.now();
-    }
-    await sleep(Number(exit.idleBlocks()) * network.params.blockMs);
-  });
-  return <Page {...{ exit, progress, balance, poll }} params={network.params} />;
+  return <Page exit={new LiveExit(network, [signer])} base={new LiveBase(network, signer)} />;
 });
+
+function Page({ exit, base }: { exit: LiveExit; base: LiveBase }) {
+  return (
+    <div class="narrow stack">
+      <ExitPanel exit={exit} />
+      <BaseAccount base={base} title="Base account" note="Your money arrives here, and you can send it on." />
+      {exit.progress?.stage === "done" && (
+        <a class="button large" href="./" onClick={() => exit.dismiss()}>
+          Back to the wallet
+        </a>
+      )}
+    </div>
+  );
+}
 
 function NoWallet() {
   return (
     <div class="narrow stack">
       <h1>Get my money out</h1>
-      <p class="muted">There is no key in this browser. Restore yours from its backup, and come back here.</p>
-      <a class="button primary large" href="./">
+      <p class="muted">There is no key in this browser. Your backup is all that you need.</p>
+      <a class="button primary large" href="recover.html">
+        Use my backup
+      </a>
+      <a class="button large" href="./">
         Go to the wallet
       </a>
     </div>
-  );
-}
-
-function Page(props: Props) {
-  const { exit, params, balance, poll } = props;
-  const progress = props.progress.value;
-  const done = progress?.stage === "done";
-  const begin = () => {
-    exit.begin();
-    props.progress.value = exit.progress();
-    poll.hurry();
-  };
-  const [shortest, longest] = [0, 1].map((end) => sum(exitStages.map((stage) => exit.timeline()[stage][end]!)));
-  const time = (blocks = 0n) => wait(blocks, params.blockMs);
-  return (
-    <div class="narrow stack">
-      <Trouble poll={poll} />
-      <Summary {...props} />
-      <Timeline {...props} />
-      {(!progress || (done && (progress.more || Boolean(balance.value)))) && (
-        <>
-          <p class="small muted">
-            {done && balance.value ? `You have another ${money(balance.value)}. ` : ""}
-            It takes {time(shortest)} to {time(longest)}, costs nothing, and cannot be called off.
-          </p>
-          <button class="primary large" onClick={begin}>
-            Get my money out
-          </button>
-        </>
-      )}
-      {done && (
-        <a class="button large" href="./" onClick={() => exit.dismiss()}>
-          Back to the wallet
-        </a>
-      )}
-      {progress?.stage === "send" && (
-        <p class="notice info">
-          Keep this page open until the first step is done. If many are leaving, they take turns.
-        </p>
-      )}
-      {progress && progress.stage !== "send" && !done && (
-        <p class="notice">You can close this page. Your place is kept, and it carries on when you open it again.</p>
-      )}
-    </div>
-  );
-}
-
-function Summary({ exit, params, balance, progress: { value: progress } }: Props) {
-  let title = "Get my money out";
-  let note = `As of ${wait(deepestReorg, params.blockMs)} ago. All of it goes to your base account, with no operator.`;
-  let amount = balance.value;
-  if (progress?.stage === "done") {
-    amount = progress.amount;
-    title = amount > 0n ? "Your money is out" : "Nothing left to take out";
-    note = amount > 0n ? "It is in your base account, for good." : "Anything that you had is in your base account.";
-    if (progress.more) note += " More came in than one go could take.";
-  } else if (progress) {
-    const later = exitStages.slice(exitStages.indexOf(progress.stage) + 1);
-    const blocks = progress.blocksLeft + sum(later.map((stage) => exit.timeline()[stage][1]));
-    amount = progress.amount + progress.expected || balance.value || undefined;
-    title = "On its way out";
-    note = `About ${wait(blocks, params.blockMs)} to go${progress.stage === "queue" ? ", or less" : ""}.`;
-    if (progress.round > 1) note += " More money came in, so this goes round again.";
-  }
-  return (
-    <section class="card hero" tabIndex={-1} ref={useFocus(progress !== undefined)}>
-      <div>
-        <h1 aria-live="polite">{title}</h1>
-        <p class="figure">{amount === undefined ? "–" : money(amount)}</p>
-        <p class="small">{note}</p>
-      </div>
-    </section>
-  );
-}
-
-function Timeline({ exit, params, progress: { value: progress } }: Props) {
-  const time = (blocks: bigint) => wait(blocks, params.blockMs);
-  const reached = progress ? [...exitStages, "done"].indexOf(progress.stage) : -1;
-  return (
-    <ol class="card timeline" aria-label="Steps">
-      {exitStages.map((stage, i) => {
-        const [shortest, longest] = exit.timeline()[stage];
-        const [title, meaning] = words[stage];
-        const left = progress?.blocksLeft ?? 0n;
-        const now = left > 1n ? `${time(left)} left` : "now";
-        const planned = shortest === longest ? time(longest) : `up to ${time(longest)}`;
-        const fellBack = stage === "queue" && i < reached && progress?.fellBack;
-        return (
-          <li aria-current={i === reached ? "step" : undefined} class={i < reached ? "passed" : undefined}>
-            <span class="disc" aria-hidden="true">
-              {i < reached ? <Icon name="check" /> : i + 1}
-            </span>
-            <div class="stack tight">
-              <div class="line">
-                <b>{title}</b>
-                <span class="small muted number">{i < reached ? "done" : i === reached ? now : planned}</span>
-              </div>
-              <p class="small muted">{fellBack ? "The operator did not act, so this page processed it." : meaning}</p>
-              {i === reached && longest > 1n && (
-                <progress max={Number(longest)} value={Number(longest - left)} aria-hidden="true" />
-              )}
-            </div>
-          </li>
-        );
-      })}
-    </ol>
   );
 }

@@ -38,8 +38,8 @@ export async function siteConnection(): Promise<Connection | undefined> {
   }
 }
 
-/** Opens the remembered chain, without waiting for any node. Only a first visit can fail, if the site is silent. */
-export async function openNetwork(): Promise<Network | undefined> {
+/** The remembered chain. Only on a first visit can there be none, if the site is silent. */
+export async function loadConnection(): Promise<Connection | undefined> {
   let connection = savedConnection.get();
   // A development chain is often thrown away, and another started at the same address.
   if (!connection || paramsOf(connection).development) {
@@ -49,7 +49,11 @@ export async function openNetwork(): Promise<Network | undefined> {
       savedConnection.set(connection);
     }
   }
-  if (!connection) return undefined;
+  return connection ?? undefined;
+}
+
+/** It waits for no node. */
+export function networkOf(connection: Connection): Network {
   const params = paramsOf(connection);
   // The follower that served this page passes on calls to the gateways.
   const site = connect({ base: location.origin, gateway: location.origin, follower: location.origin });

@@ -3,7 +3,9 @@
 import { signal } from "@preact/signals";
 import type { ComponentChildren } from "preact";
 import { codeOf, type Network, Saved, Signer, sleep } from "../client";
-import { openNetwork } from "./connection";
+import { keepOffline } from "../offline/install";
+import { BaseNodes } from "./basenodes";
+import { loadConnection, networkOf, savedConnection } from "./connection";
 import { mount } from "./page";
 import { explain } from "./words";
 
@@ -30,12 +32,20 @@ export async function start(name: Parameters<typeof mount>[0], page: (network: N
   addEventListener("storage", (event) => {
     if (event.key === "kestrel.key" && secret(event.oldValue) !== secret(event.newValue)) location.reload();
   });
-  let network: Network | undefined;
-  while (!(network = await openNetwork())) {
+  keepOffline();
+  let connection = await loadConnection();
+  while (!connection) {
     content.value = <Connecting failing />;
     await sleep(slowestPollMs);
+    connection = await loadConnection();
   }
-  content.value = page(network);
+  const network = networkOf(connection);
+  content.value = (
+    <>
+      {page(network)}
+      <BaseNodes network={network} connection={connection} save={(chosen) => savedConnection.set(chosen)} />
+    </>
+  );
 }
 
 function Connecting({ failing = false }) {

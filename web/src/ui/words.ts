@@ -21,7 +21,7 @@ const reasons: Record<string, string> = {
   outcome_unknown: "The network is not answering.",
 };
 
-function reason(code = ""): string {
+export function reason(code = ""): string {
   return reasons[code] ?? `It was refused (${code}).`;
 }
 

@@ -3,7 +3,9 @@
 import { signal } from "@preact/signals";
 import { Exit, finalityDepth, type Network, type Signer, Wallet } from "../client";
 import { sum } from "../client/bytes";
+import { Install } from "../offline/install";
 import { ActivityCard } from "../ui/activity";
+import { BaseAccount, LiveBase } from "../ui/base";
 import { Dialog } from "../ui/controls";
 import { money } from "../ui/format";
 import { Icon, type IconName } from "../ui/icons";
@@ -35,7 +37,7 @@ start("wallet", (network) => {
   carryOnExit(network, signer);
   followLink();
   addEventListener("hashchange", followLink);
-  return <Home account={account} signer={signer} />;
+  return <Home account={account} base={new LiveBase(network, signer)} signer={signer} />;
 });
 
 /** Takes the bill out of the address bar, so that going back or reloading does not ask for it again. */
@@ -55,7 +57,7 @@ function carryOnExit(network: Network, signer: Signer): void {
   });
 }
 
-function Home({ account, signer }: { account: LiveAccount; signer: Signer }) {
+function Home({ account, base, signer }: { account: LiveAccount; base: LiveBase; signer: Signer }) {
   return (
     <div class="columns">
       <div class="stack">
@@ -82,25 +84,20 @@ function Home({ account, signer }: { account: LiveAccount; signer: Signer }) {
         )}
       </div>
       <ActivityCard account={account} title="Activity" empty="Nothing yet. Top up to open your account." />
-      <Belongings account={account} />
+      <Belongings base={base} />
       <Dialogs account={account} signer={signer} />
     </div>
   );
 }
 
-function Belongings({ account }: { account: LiveAccount }) {
-  const base = account.balances.value?.base;
+function Belongings({ base }: { base: LiveBase }) {
   return (
     <div class="stack">
-      <section class="card stack tight">
-        <div class="line">
-          <h2>Base account</h2>
-          <b class="number" data-tier="Base">
-            {base === undefined ? "–" : money(base)}
-          </b>
-        </div>
-        <p class="small muted">Your money outside Kestrel. Top-ups come from here, and withdrawals arrive here.</p>
-      </section>
+      <BaseAccount
+        base={base}
+        title="Base account"
+        note="Your money outside Kestrel. Top-ups come from here, and withdrawals arrive here."
+      />
       <section class="card">
         <div class="row spread">
           <h2>Your key</h2>
@@ -110,6 +107,7 @@ function Belongings({ account }: { account: LiveAccount }) {
           </div>
         </div>
       </section>
+      <Install />
     </div>
   );
 }

@@ -1,0 +1,118 @@
+// "Get my money out": the timeline, one button, and then the same timeline as it goes by.
+// All that it shows comes from the base chain, so it works the same with no operator and no follower's data.
+
+import { deepestReorg, exitStages } from "../client";
+import { sum } from "../client/bytes";
+import { useFocus } from "../ui/controls";
+import { money, wait } from "../ui/format";
+import { Icon } from "../ui/icons";
+import { Trouble } from "../ui/session";
+import type { LiveExit } from "./live";
+
+const words = {
+  send: ["Ask the base chain", "Your request goes straight there."],
+  queue: ["Wait your turn", "If the operator ignores it, this page processes it instead."],
+  finality: ["Let it become final", "After that, nobody can undo it."],
+  claim: ["Check the proof and collect", "The money arrives in your base account."],
+  deepen: ["Make sure that it stays", "If the base chain reshuffles, this page collects again."],
+};
+
+export function ExitPanel({ exit }: { exit: LiveExit }) {
+  const { progress, balance, poll } = exit;
+  const { params } = exit.network;
+  const done = progress?.stage === "done";
+  const [shortest, longest] = [0, 1].map((end) => sum(exitStages.map((stage) => exit.timeline()[stage][end]!)));
+  const time = (blocks = 0n) => wait(blocks, params.blockMs);
+  return (
+    <>
+      <Trouble poll={poll} />
+      <Summary exit={exit} />
+      <Timeline exit={exit} />
+      {(!progress || (done && (progress.more || Boolean(balance)))) && (
+        <>
+          <p class="small muted">
+            {done && balance ? `You have another ${money(balance)}. ` : ""}
+            It takes {time(shortest)} to {time(longest)}, costs nothing, and cannot be called off.
+          </p>
+          <button class="primary large" onClick={() => exit.begin()}>
+            Get my money out
+          </button>
+        </>
+      )}
+      {progress?.stage === "send" && (
+        <p class="notice info">
+          Keep this page open until the first step is done. If many are leaving, they take turns.
+        </p>
+      )}
+      {progress && progress.stage !== "send" && !done && (
+        <p class="notice">You can close this page. Your place is kept, and it carries on when you open it again.</p>
+      )}
+    </>
+  );
+}
+
+function Summary({ exit }: { exit: LiveExit }) {
+  const { progress, balance } = exit;
+  const { params } = exit.network;
+  let title = "Get my money out";
+  let note = `As of ${wait(deepestReorg, params.blockMs)} ago. All of it goes to your base account, with no operator.`;
+  let amount = balance;
+  if (progress?.stage === "done") {
+    amount = progress.amount;
+    title = amount > 0n ? "Your money is out" : "Nothing left to take out";
+    note = amount > 0n ? "It is in your base account, for good." : "Anything that you had is in your base account.";
+    if (progress.more) note += " More came in than one go could take.";
+  } else if (progress) {
+    const later = exitStages.slice(exitStages.indexOf(progress.stage) + 1);
+    const blocks = progress.blocksLeft + sum(later.map((stage) => exit.timeline()[stage][1]));
+    amount = progress.amount + progress.expected || balance || undefined;
+    title = "On its way out";
+    note = `About ${wait(blocks, params.blockMs)} to go${progress.stage === "queue" ? ", or less" : ""}.`;
+    if (progress.round > 1) note += " More money came in, so this goes round again.";
+  }
+  return (
+    <section class="card hero" tabIndex={-1} ref={useFocus(progress !== undefined)}>
+      <div>
+        <h1 aria-live="polite">{title}</h1>
+        <p class="figure">{amount === undefined ? "–" : money(amount)}</p>
+        <p class="small">{note}</p>
+      </div>
+    </section>
+  );
+}
+
+function Timeline({ exit }: { exit: LiveExit }) {
+  const { progress } = exit;
+  const { params } = exit.network;
+  const time = (blocks: bigint) => wait(blocks, params.blockMs);
+  const reached = progress ? [...exitStages, "done"].indexOf(progress.stage) : -1;
+  return (
+    <ol class="card timeline" aria-label="Steps">
+      {exitStages.map((stage, i) => {
+        const [shortest, longest] = exit.timeline()[stage];
+        const [title, meaning] = words[stage];
+        const left = progress?.blocksLeft ?? 0n;
+        const now = left > 1n ? `${time(left)} left` : "now";
+        const planned = shortest === longest ? time(longest) : `up to ${time(longest)}`;
+        const fellBack = stage === "queue" && i < reached && progress?.fellBack;
+        return (
+          <li aria-current={i === reached ? "step" : undefined} class={i < reached ? "passed" : undefined}>
+            <span class="disc" aria-hidden="true">
+              {i < reached ? <Icon name="check" /> : i + 1}
+            </span>
+            <div class="stack tight">
+              <div class="line">
+                <b>{title}</b>
+                <span class="small muted number">{i < reached ? "done" : i === reached ? now : planned}</span>
+              </div>
+              <p class="small muted">{fellBack ? "The operator did not act, so this page processed it." : meaning}</p>
+              {i === reached && longest > 1n && (
+                <progress max={Number(longest)} value={Number(longest - left)} aria-hidden="true" />
+              )}
+            </div>
+          </li>
+        );
+      })}
+    </ol>
+  );
+}

@@ -1,0 +1,55 @@
+// The service worker. It keeps one whole build of the pages on the device, so that they start when their site is gone.
+//
+// The copy is used first, and never expires. A site that is down, or a domain that now shows an error or somebody
+// else's page, therefore changes nothing. A new build replaces it only once all its files have arrived intact.
+
+/** Set by web/build.ts: a name for the build, and each file's hash in the form of Subresource Integrity. */
+declare const build: { version: string; files: Record<string, string> };
+
+interface WorkerEvent extends Event {
+  request: Request;
+  waitUntil(work: Promise<unknown>): void;
+  respondWith(response: Promise<Response>): void;
+}
+
+const cachePrefix = "kestrel-pages-";
+const cacheName = cachePrefix + build.version;
+const root = new URL("./", location.href).href;
+
+function on(type: string, handle: (event: WorkerEvent) => void): void {
+  addEventListener(type, (event) => handle(event as WorkerEvent));
+}
+
+async function install(): Promise<void> {
+  const requests = Object.entries(build.files).map(([name, integrity]) => new Request(root + name, { integrity }));
+  const cache = await caches.open(cacheName);
+  await cache.addAll(requests);
+}
+
+/** This runs once no open page uses the earlier build. */
+async function deleteEarlierBuilds(): Promise<void> {
+  for (const name of await caches.keys()) {
+    if (name.startsWith(cachePrefix) && name !== cacheName) await caches.delete(name);
+  }
+}
+
+/** The file that a request is for, if it is one of the build's. A page may be named without ".html". */
+function fileFor(request: Request): string | undefined {
+  if (request.method !== "GET" || !request.url.startsWith(root)) return undefined;
+  const path = request.url.slice(root.length).replace(/[?#].*/, "") || "index.html";
+  return [path, `${path}.html`].find((name) => Object.hasOwn(build.files, name));
+}
+
+async function serve(name: string, request: Request): Promise<Response> {
+  const kept = await caches.match(root + name, { cacheName, ignoreVary: true });
+  return kept ?? fetch(request);
+}
+
+on("install", (event) => event.waitUntil(install()));
+on("activate", (event) => event.waitUntil(deleteEarlierBuilds()));
+on("fetch", (event) => {
+  const name = fileFor(event.request);
+  if (name) event.respondWith(serve(name, event.request));
+});
+
+export {};

@@ -1,0 +1,42 @@
+// The backup file: the exit page that needs no other file (src/recover), with a rider's words written into it.
+
+import { KestrelError } from "../client";
+import { type Connection, savedConnection } from "./connection";
+
+export const backupFileName = "kestrel-backup.html";
+export const backupElementId = "kestrel-backup";
+/** The backup goes right after this line, which web/build.ts writes into that page alone. */
+const anchor = '<meta name="kestrel-page" content="recover">\n';
+
+/** The command line reads this too. The chain and its base nodes are there to spare the rider from knowing them. */
+export interface Backup extends Partial<Connection> {
+  version: 1;
+  words: string;
+}
+
+export async function backupFile(words: string): Promise<Blob> {
+  const page = await fetch("recover.html")
+    .then((response) => response.text())
+    .catch(() => "");
+  if (!page.includes(anchor)) throw new KestrelError("unavailable", "the site did not send its exit page");
+  const backup: Backup = { version: 1, words, ...savedConnection.get() };
+  // No text in it may end the element.
+  const json = JSON.stringify(backup).replaceAll("<", "\\u003c");
+  const element = `<script type="application/json" id="${backupElementId}">${json}</script>\n`;
+  return new Blob([page.replace(anchor, () => anchor + element)], { type: "text/html" });
+}
+
+/** Finds the backup in the text of a file, without running any of that. */
+export function readBackup(text: string): Backup | undefined {
+  const json = new RegExp(`id="${backupElementId}">([^<]*)<`).exec(text)?.[1];
+  return parseBackup(json ?? "");
+}
+
+export function parseBackup(json: string): Backup | undefined {
+  try {
+    const backup = JSON.parse(json);
+    return backup.version === 1 && typeof backup.words === "string" ? backup : undefined;
+  } catch {
+    return undefined;
+  }
+}

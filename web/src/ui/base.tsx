@@ -1,0 +1,167 @@
+// A key's money on the base chain, and sending it on. None of it needs the operator or a follower.
+
+import { signal, useSignal } from "@preact/signals";
+import { addressOf, deepestReorg, type Network, type Signer } from "../client";
+import { max } from "../client/bytes";
+import { type Transfer, Transfers } from "../client/transfers";
+import { Dialog, Form, Mistake } from "./controls";
+import { decimal, money, parseMoney, shortAddress, wait } from "./format";
+import { type Bill, parseBill } from "./links";
+import { Poll } from "./session";
+import { reason } from "./words";
+
+const transfersShown = 3;
+
+/** A base account, kept up to date. */
+export class LiveBase {
+  readonly balance = signal<bigint | undefined>(undefined);
+  readonly recent = signal<Transfer[]>([]);
+  readonly transfers: Transfers;
+  readonly poll: Poll;
+
+  constructor(
+    readonly network: Network,
+    readonly signer: Signer,
+  ) {
+    this.transfers = new Transfers(network, signer, localStorage);
+    this.poll = new Poll(network, async () => {
+      if (document.hidden) return;
+      this.recent.value = this.transfers.list();
+      this.balance.value = (await network.baseAccount(signer.key)).balance;
+      await this.transfers.tend();
+      this.recent.value = this.transfers.list();
+    });
+    document.addEventListener("visibilitychange", () => this.poll.hurry());
+  }
+}
+
+export function BaseAccount({ base, title, note }: { base: LiveBase; title: string; note: string }) {
+  const sending = useSignal(false);
+  const balance = base.balance.value;
+  // One that may still go through is never hidden, or she might send it twice.
+  const shown = base.recent.value.filter(({ state }, i) => i < transfersShown || state === "sending");
+  return (
+    <section class="card stack tight">
+      <div class="line">
+        <h2>{title}</h2>
+        <b class="number" data-tier="Base">
+          {balance === undefined ? "–" : money(balance)}
+        </b>
+      </div>
+      <p class="small muted">{note}</p>
+      {shown.map((transfer) => (
+        <TransferRow key={transfer.id} transfer={transfer} base={base} />
+      ))}
+      {Boolean(balance) && <button onClick={() => (sending.value = true)}>Send base money</button>}
+      {sending.value && (
+        <Dialog title="Send base money" close={() => (sending.value = false)}>
+          <Send base={base} />
+        </Dialog>
+      )}
+    </section>
+  );
+}
+
+function TransferRow({ transfer, base }: { transfer: Transfer; base: LiveBase }) {
+  const { label, tone, next } = statusOf(transfer, base.network);
+  return (
+    <div class="small">
+      <p class="line">
+        <span>
+          {money(transfer.amount)} to {shortAddress(transfer.to)}
+        </span>
+        <span class={`badge ${tone}`}>{label}</span>
+      </p>
+      <p class="muted">{next}</p>
+    </div>
+  );
+}
+
+function statusOf({ state, failure }: Transfer, { params }: Network) {
+  switch (state) {
+    case "sending":
+      return {
+        label: "Sending",
+        tone: "warn",
+        next: "No answer yet. It may have gone through, so don’t send another.",
+      };
+    case "sent": {
+      const next = `It is in a block, and final within ${wait(deepestReorg, params.blockMs)}.`;
+      return { label: "Sent", tone: "info", next };
+    }
+    case "final":
+      return { label: "Final", tone: "good", next: "" };
+    case "declined":
+      return { label: "Declined", tone: "bad", next: `${reason(failure)} No money moved.` };
+  }
+}
+
+/** Asks whom to pay, and then how much, since the fee depends on the payee. */
+function Send({ base }: { base: LiveBase }) {
+  const payee = useSignal<{ bill: Bill; fee: bigint } | undefined>(undefined);
+  async function choosePayee(fields: FormData) {
+    const bill = parseBill(`${fields.get("to")}`);
+    if (bill.to === base.signer.key) throw new Mistake("That is this account’s own address.");
+    payee.value = { bill, fee: await base.transfers.feeTo(bill.to) };
+  }
+  if (payee.value) return <SendAmount base={base} {...payee.value} />;
+  return (
+    <Form verb="Continue" act={choosePayee}>
+      <p class="muted">It goes to their base account, and needs no operator.</p>
+      <label class="stack tight">
+        Their address or payment link
+        <input name="to" autocomplete="off" autocapitalize="none" spellcheck={false} />
+      </label>
+    </Form>
+  );
+}
+
+function SendAmount({ base, bill, fee }: { base: LiveBase; bill: Bill; fee: bigint }) {
+  const text = useSignal(bill.amount ? decimal(bill.amount) : "");
+  const sent = useSignal<Transfer | undefined>(undefined);
+  const cents = parseMoney(text.value);
+  const most = max(0n, (base.balance.value ?? 0n) - fee);
+  async function send() {
+    if (!cents) throw new Mistake("Enter an amount, such as 2.75.");
+    if (cents > most) throw new Mistake(`You can send at most ${money(most)}.`);
+    sent.value = await base.transfers.send(bill.to, cents);
+    base.recent.value = base.transfers.list();
+    base.poll.hurry();
+  }
+  if (sent.value) {
+    const latest = base.recent.value.find(({ id }) => id === sent.value!.id);
+    return (
+      <form method="dialog" class="stack">
+        <div role="status">
+          <TransferRow transfer={latest ?? sent.value} base={base} />
+        </div>
+        <button class="large">Done</button>
+      </form>
+    );
+  }
+  return (
+    <Form verb={cents ? `Send ${money(cents)}` : "Send"} act={send}>
+      <div class="payee">
+        <b>To this address</b>
+        <code class="muted">{addressOf(bill.to)}</code>
+      </div>
+      <div class="stack tight">
+        <label for="amount">Amount</label>
+        <div class="amount">
+          <input
+            id="amount"
+            inputMode="decimal"
+            autocomplete="off"
+            placeholder="0.00"
+            value={text.value}
+            onInput={(event) => (text.value = event.currentTarget.value)}
+          />
+        </div>
+        <p class="small muted">{fee > 0n ? `The fee is ${money(fee)}, on top.` : "There is no fee."}</p>
+      </div>
+      <button type="button" onClick={() => (text.value = decimal(most))}>
+        All of it: {money(most)}
+      </button>
+    </Form>
+  );
+}
