@@ -96,11 +96,47 @@ export class Visitor {
     assert(await this.page.getByText(text).first().isVisible(), `no ${text} in: ${await this.page.innerText("main")}`);
   }
 
-  /** Restores a key into a profile that has none, as its owner would. */
+  /** Begins to make a wallet in a profile that has none, and returns the words that it shows. */
+  async seeNewWords(): Promise<string> {
+    await this.open("/");
+    await this.press("Create my wallet");
+    const words = this.page.getByRole("list", { name: "Your words" }).getByRole("listitem");
+    await words.first().waitFor();
+    return (await words.allTextContents()).join(" ");
+  }
+
+  /** Makes a wallet as a rider would, and returns its words. */
+  async create(): Promise<string> {
+    const words = await this.seeNewWords();
+    await this.press("I have my backup");
+    await this.page.getByLabel("Type your words").fill(words);
+    await this.press("Open my wallet");
+    await this.see("Ready to spend");
+    return words;
+  }
+
+  /** Makes a wallet whose backup is a file, and returns the text of that. */
+  async createWithFile(): Promise<string> {
+    await this.seeNewWords();
+    const html = await this.download("Save a backup file");
+    await this.press("I have my backup");
+    await this.chooseBackupFile(html);
+    await this.press("Open my wallet");
+    await this.see("Ready to spend");
+    return html;
+  }
+
+  chooseBackupFile(html: string): Promise<void> {
+    const file = { name: "kestrel-backup.html", mimeType: "text/html", buffer: Buffer.from(html) };
+    return this.page.getByLabel("Or choose your backup file").setInputFiles(file);
+  }
+
+  /** Restores a key that has held money into a profile that has none, as its owner would. */
   async restore(signer: Signer): Promise<void> {
     await this.open("/");
     await this.press("Restore from a backup");
-    await this.page.getByLabel("Or type the key").fill(signer.secret());
+    await this.page.getByLabel("Type your words").fill(signer.secret());
+    await this.press("Continue");
     await this.press("Restore");
     await this.see("Ready to spend");
   }

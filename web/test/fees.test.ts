@@ -20,8 +20,7 @@ after(() => Promise.all([browser?.close(), cluster?.stop()]));
 
 test("a top-up shows its fee first, and costs just that", async () => {
   const rider = await Visitor.at(browser, cluster.report.web);
-  await rider.open("/");
-  await rider.press("Create my wallet");
+  await rider.create();
   await rider.press("Top up");
   await rider.press("Get some test money");
   await rider.see("You have $100.00 in your base account");

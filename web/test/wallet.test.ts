@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import type { Browser } from "playwright-core";
-import { addressOf, Signer } from "../src/client";
+import { addressOf, Seed, Signer } from "../src/client";
 import { launch, Visitor } from "./browser";
 import { Cluster, eventually, named } from "./harness";
 
@@ -13,6 +13,7 @@ const payCall = "**/kestrel.v1.GatewayService/Pay";
 let cluster: Cluster;
 let browser: Browser;
 let rider: Visitor;
+let words: string;
 
 before(async () => {
   browser = await launch();
@@ -40,7 +41,7 @@ test("a top-up counts up to 64, and is not spendable before (P2)", async () => {
   await rider.open("/");
   await rider.see("Create my wallet");
   await rider.check("welcome");
-  await rider.press("Create my wallet");
+  words = await rider.create();
   await rider.seeAmount("Spendable", "$0.00");
   await rider.check("wallet-empty");
   await rider.press("Top up");
@@ -146,29 +147,28 @@ test("a withdrawal is claimed once it is final", async () => {
 });
 
 test("a backup restores the wallet in another browser, and on the command line", async () => {
-  await rider.press("Back it up");
-  await rider.press("Show it, to write down");
-  await rider.check("backup");
-  const backup = await rider.download("Save it as a file");
-  assert.equal((await cluster.kestrel("key import rider", backup)).key, new Signer(backup).key);
+  const address = addressOf((await (await Seed.fromWords(words)).phone(0)).key);
 
   const other = await Visitor.at(browser, cluster.report.web);
   await other.restore(named("alice"));
   await other.press("Restore");
-  await other.page.getByLabel("Or type the key").fill("not a key");
+  await other.page.getByLabel("Type your words").fill("not a key");
+  await other.press("Continue");
+  await other.see("A backup has 12 words");
+  await other.page.getByLabel("Type your words").clear();
+  const file = { name: "words.txt", mimeType: "text/plain", buffer: Buffer.from(words) };
+  await other.page.getByLabel("Or choose your backup file").setInputFiles(file);
+  await other.press("Continue");
+  await other.page.getByLabel("It is this phone").check();
   await other.press("Restore");
-  await other.see("That is not a key");
-  const file = { name: "key.txt", mimeType: "text/plain", buffer: Buffer.from(backup) };
-  await other.page.getByLabel("Choose your backup file").setInputFiles(file);
-  await other.press("Restore");
-  await other.see("First back up the key that you have now");
+  await other.see("First make sure that you have the backup");
   await other.check("restore");
   await other.page.getByRole("checkbox").check();
   await other.press("Restore");
   await other.seeAmount("Spendable", "$41.15");
   await other.see("Paid out");
   await other.press("Receive");
-  await other.see(addressOf(new Signer(backup).key));
+  await other.see(address);
   await other.check("receive");
   await other.context.close();
 

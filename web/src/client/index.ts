@@ -6,6 +6,7 @@ export { deepestReorg, finalityDepth, type Header, type Params } from "./chain";
 export { classOf, codeOf, KestrelError } from "./errors";
 export { Exit, type ExitProgress, exitStages } from "./exit";
 export { addressOf, isUsableKey, parseAddress, Signer } from "./keys";
+export { Move } from "./move";
 export { Network } from "./network";
 export { connect, type Endpoints, type Services, sleep } from "./rpc";
 export { findPhones, newWords, parseWords, type Phone, Seed, unusedPhone } from "./seed";

@@ -2,36 +2,32 @@
 
 import { signal } from "@preact/signals";
 import type { ComponentChildren } from "preact";
-import { codeOf, type Network, Saved, Signer, sleep } from "../client";
+import { codeOf, type Network, sleep } from "../client";
 import { keepOffline } from "../offline/install";
 import { BaseNodes } from "./basenodes";
 import { loadConnection, networkOf, savedConnection } from "./connection";
 import { mount } from "./page";
+import { Unlock } from "./unlock";
+import { isLocked, reloadOnNewKey } from "./vault";
 import { explain } from "./words";
+
+export { savedSigner } from "./vault";
 
 const fastestPollMs = 400;
 const slowestPollMs = 1500;
 /** A follower says `unavailable` for a moment after each reorg, which is not worth alarming anyone with. */
 const failuresToShrugOff = 3;
 
-/** The key of this browser, for this site. */
-export const savedKey = new Saved<{ secret: string; backedUp: boolean } | null>(localStorage, "kestrel.key", null);
-
-export function savedSigner(): Signer | undefined {
-  const saved = savedKey.get();
-  return saved ? new Signer(saved.secret) : undefined;
-}
-
 /** Shows a page once its chain is known, which after the first visit needs no network. */
-export async function start(name: Parameters<typeof mount>[0], page: (network: Network) => ComponentChildren) {
+export async function start(
+  name: Parameters<typeof mount>[0],
+  page: (network: Network) => ComponentChildren,
+  { needsKey = true } = {},
+) {
   const content = signal<ComponentChildren>(<Connecting />);
   const Content = () => <>{content.value}</>;
   mount(name, <Content />);
-  // A tab must not go on with a key that another tab has replaced.
-  const secret = (text: string | null) => JSON.parse(text ?? "null")?.secret;
-  addEventListener("storage", (event) => {
-    if (event.key === "kestrel.key" && secret(event.oldValue) !== secret(event.newValue)) location.reload();
-  });
+  reloadOnNewKey();
   keepOffline();
   let connection = await loadConnection();
   while (!connection) {
@@ -40,12 +36,15 @@ export async function start(name: Parameters<typeof mount>[0], page: (network: N
     connection = await loadConnection();
   }
   const network = networkOf(connection);
-  content.value = (
-    <>
-      {page(network)}
-      <BaseNodes network={network} connection={connection} save={(chosen) => savedConnection.set(chosen)} />
-    </>
+  const baseNodes = (
+    <BaseNodes network={network} connection={connection} save={(chosen) => savedConnection.set(chosen)} />
   );
+  if (needsKey && isLocked()) {
+    await new Promise<void>((resolve) => {
+      content.value = [<Unlock network={network} done={resolve} />, baseNodes];
+    });
+  }
+  content.value = [page(network), baseNodes];
 }
 
 function Connecting({ failing = false }) {

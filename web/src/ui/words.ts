@@ -26,6 +26,7 @@ export function reason(code = ""): string {
 }
 
 export function explain(error: unknown): string {
+  if (error instanceof KestrelError && error.code === "bad_words") return error.detail;
   return error instanceof KestrelError ? reason(codeOf(error)) : `Something went wrong (${error}).`;
 }
 

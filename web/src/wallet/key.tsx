@@ -1,23 +1,22 @@
-// Making, backing up and restoring the key. A backup is what `kestrel key export` prints and `kestrel key import` reads.
+// Making a wallet, and looking after its key.
 
 import { signal, useSignal } from "@preact/signals";
-import { Signer } from "../client";
-import { CopyButton, Dialog, download, Form, Mistake, useAction } from "../ui/controls";
+import { useMemo } from "preact/hooks";
+import { addressOf, type Key, Move, type Network, newWords, parseWords, Seed, type Signer } from "../client";
+import { splitWords } from "../client/seed";
+import { Dialog, download, Form, Mistake, useAction, useFocus } from "../ui/controls";
+import { shortAddress } from "../ui/format";
 import { Icon } from "../ui/icons";
-import { savedKey } from "../ui/session";
+import { canUsePasskeys } from "../ui/passkey";
+import { BackupFields, readFields, Restore, SaveBackupFile } from "../ui/restore";
+import { Poll, Trouble } from "../ui/session";
+import * as vault from "../ui/vault";
 
-const largestBackup = 1024;
-
-export const backedUp = signal(savedKey.get()?.backedUp ?? false);
-
-function adopt(signer: Signer, backedUp: boolean): void {
-  savedKey.set({ secret: signer.secret(), backedUp });
-  location.reload();
-}
-
-export function Welcome() {
-  const restoring = useSignal(false);
-  const { fault, run } = useAction();
+export function Welcome({ network }: { network: Network }) {
+  const dialog = useSignal<"create" | "restore" | undefined>(undefined);
+  // They outlast the dialog, so that closing it by mistake does not void what she has written down.
+  const words = useMemo(newWords, []);
+  const close = () => (dialog.value = undefined);
   return (
     <div class="narrow welcome stack">
       <h1>Your fare money, and nobody else’s</h1>
@@ -47,88 +46,172 @@ export function Welcome() {
           </p>
         </li>
       </ul>
-      {fault}
-      <button
-        class="primary large"
-        onClick={() => run(() => (savedKey.get() ? location.reload() : adopt(new Signer(), false)))}
-      >
+      <button class="primary large" onClick={() => (dialog.value = "create")}>
         Create my wallet
       </button>
-      <button class="large" onClick={() => (restoring.value = true)}>
+      <button class="large" onClick={() => (dialog.value = "restore")}>
         Restore from a backup
       </button>
-      {restoring.value && (
-        <Dialog title="Restore from a backup" close={() => (restoring.value = false)}>
-          <Restore />
+      {dialog.value === "create" && (
+        <Dialog title="First, your backup" close={close}>
+          <Create words={words} />
+        </Dialog>
+      )}
+      {dialog.value === "restore" && (
+        <Dialog title="Restore from a backup" close={close}>
+          <Restore network={network} />
         </Dialog>
       )}
     </div>
   );
 }
 
-export function Backup({ signer }: { signer: Signer }) {
-  const shown = useSignal(false);
-  function markBackedUp() {
-    savedKey.update((saved) => saved && { ...saved, backedUp: true });
-    backedUp.value = true;
+/** There is no key, and so no address and no top-up, until she has given back the whole of her backup. */
+function Create({ words }: { words: string }) {
+  const checking = useSignal(false);
+  async function check(fields: FormData) {
+    const { text, typed } = await readFields(fields);
+    if (!typed && text !== words) throw new Mistake("That file is the backup of another wallet.");
+    const given = splitWords(text);
+    const wrong = words.split(" ").findIndex((word, i) => word !== given[i]);
+    if (wrong >= 0) {
+      const fault = wrong < given.length ? "wrong" : "missing";
+      throw new Mistake(`Word ${wrong + 1} is ${fault}. Look at the words again, and correct your copy.`);
+    }
+    const seed = await Seed.fromWords(parseWords(text));
+    const signer = await seed.phone(0);
+    if (vault.hasWallet()) throw new Mistake("Another tab has just made a wallet. Reload this page.");
+    vault.adopt(signer, 0);
+    location.reload();
   }
-  function save() {
-    download(`kestrel-key-${signer.key.slice(0, 8)}.txt`, "text/plain", `${signer.secret()}\n`);
-    markBackedUp();
-  }
+  if (!checking.value) return <ShowWords words={words} done={() => (checking.value = true)} />;
   return (
     <>
-      <p>If this browser’s data is cleared or the device is lost, only a backup brings your money back.</p>
-      <p class="notice warn">Whoever has your key can spend your money. Nobody from Kestrel will ever ask for it.</p>
-      <button class="primary large" onClick={save}>
-        Save it as a file
-      </button>
-      <button aria-expanded={shown.value} onClick={() => (shown.value = !shown.value)}>
-        {shown.value ? "Hide it" : "Show it, to write down"}
-      </button>
-      {shown.value && (
-        <>
-          <code class="secret selectable">{signer.secret().match(/.{4}/g)!.join(" ")}</code>
-          <form method="dialog" class="row even">
-            <CopyButton text={signer.secret()} label="Copy" />
-            <button onClick={markBackedUp}>I have kept it</button>
-          </form>
-        </>
-      )}
+      <Form verb="Open my wallet" act={check}>
+        <p>Show that your backup works. This phone then forgets the words, and cannot show them again.</p>
+        <BackupFields />
+      </Form>
+      <button onClick={() => (checking.value = false)}>See the words again</button>
     </>
   );
 }
 
-export function Restore() {
-  const replacing = savedKey.get() !== null;
-  async function restore(fields: FormData) {
-    const file = fields.get("file") as File;
-    const text = file.size > 0 ? await file.slice(0, largestBackup).text() : `${fields.get("secret")}`;
-    let signer: Signer;
-    try {
-      signer = new Signer(text);
-    } catch {
-      throw new Mistake("That is not a key. A key is 64 characters: digits, and the letters a to f.");
-    }
-    if (savedKey.get() && !fields.has("replace")) throw new Mistake("First back up the key that you have now.");
-    adopt(signer, true);
+function ShowWords({ words, done }: { words: string; done: () => void }) {
+  return (
+    <>
+      <p tabIndex={-1} autofocus ref={useFocus<HTMLParagraphElement>()}>
+        If this phone is lost or its browser is cleared, only these words bring your money back. Write them down, in
+        order.
+      </p>
+      <ol class="words" aria-label="Your words" translate={false}>
+        {words.split(" ").map((word) => (
+          <li>{word}</li>
+        ))}
+      </ol>
+      <p class="notice warn">
+        Whoever has them can spend your money. Keep them away from this phone, and give them to nobody.
+      </p>
+      <SaveBackupFile words={words} label="Save a backup file" />
+      <button class="primary large" onClick={done}>
+        I have my backup
+      </button>
+    </>
+  );
+}
+
+export function KeyCard({ network, signer }: { network: Network; signer: Signer }) {
+  const dialog = useSignal<"phones" | "restore" | undefined>(undefined);
+  const close = () => (dialog.value = undefined);
+  const hasSeed = vault.savedPhone() !== undefined;
+  function saveKey() {
+    download(`kestrel-key-${addressOf(signer.key).slice(0, 12)}.txt`, "text/plain", `${signer.secret()}\n`);
   }
   return (
-    <Form verb="Restore" act={restore}>
-      <label class="stack tight">
-        Choose your backup file
-        <input type="file" name="file" />
-      </label>
-      <label class="stack tight">
-        Or type the key
-        <textarea name="secret" rows={3} autocomplete="off" autocapitalize="none" spellcheck={false} />
-      </label>
-      {replacing && (
-        <label class="notice warn consent">
-          <input type="checkbox" name="replace" />
-          This replaces the key that is in this browser now. I have a backup of that one.
-        </label>
+    <section class="card stack">
+      <div class="stack tight">
+        <h2>Your key</h2>
+        <p class="small muted">
+          {hasSeed
+            ? "This phone holds only its own key. Your backup opens all your phones."
+            : "This key has no words. Only a copy of it brings your money back."}
+        </p>
+      </div>
+      <div class="row even">
+        {hasSeed ? (
+          <button onClick={() => (dialog.value = "phones")}>Other phones</button>
+        ) : (
+          <button onClick={saveKey}>Save a copy</button>
+        )}
+        <button onClick={() => (dialog.value = "restore")}>Restore</button>
+      </div>
+      {hasSeed && canUsePasskeys() && <Lock />}
+      {dialog.value && (
+        <Dialog title={dialog.value === "phones" ? "Your other phones" : "Restore from a backup"} close={close}>
+          <Restore network={network} ownOnly={dialog.value === "phones"} />
+        </Dialog>
       )}
-    </Form>
+    </section>
+  );
+}
+
+function Lock() {
+  const { busy, fault, run } = useAction();
+  const locked = vault.hasLock();
+  return (
+    <>
+      <button aria-disabled={busy} onClick={() => run(locked ? vault.removeLock : vault.addLock)}>
+        {locked ? "Remove the lock" : "Lock with a passkey"}
+      </button>
+      <p class="small muted" role="status">
+        {locked
+          ? "The wallet asks for your passkey each time it opens. Your backup works without it."
+          : "Anyone who can open this browser can spend from it."}
+      </p>
+      {fault}
+    </>
+  );
+}
+
+/** Carries on moving other phones’ money here, and forgets each one’s key when it is empty. */
+export class Moves {
+  readonly underWay = signal<Key[]>([]);
+  readonly finished = signal<Key[]>([]);
+  readonly poll: Poll;
+
+  constructor(network: Network, to: Key) {
+    this.poll = new Poll(network, async () => {
+      const signers = await vault.phonesBeingEmptied();
+      this.underWay.value = signers.map(({ key }) => key);
+      const steps = signers.map(async (signer) => {
+        const done = await new Move(network, signer, to, localStorage).step();
+        if (!done) return;
+        vault.forgetEmptied(signer.key);
+        this.underWay.value = this.underWay.value.filter((key) => key !== signer.key);
+        this.finished.value = [...this.finished.value, signer.key];
+      });
+      for (const step of await Promise.allSettled(steps)) {
+        if (step.status === "rejected") throw step.reason;
+      }
+    });
+  }
+}
+
+export function MoveNotices({ moves }: { moves: Moves }) {
+  return (
+    <>
+      <Trouble poll={moves.poll} />
+      {moves.underWay.value.map((key) => (
+        <p class="notice info" role="status">
+          Moving the money of <code>{shortAddress(key)}</code> here. What does not arrive at once comes to your base
+          account, while this page is open.
+        </p>
+      ))}
+      {moves.finished.value.map((key) => (
+        <p class="notice good" role="status">
+          The money of <code>{shortAddress(key)}</code> has been moved here. Top up to spend what is in your base
+          account.
+        </p>
+      ))}
+    </>
   );
 }

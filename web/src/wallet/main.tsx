@@ -14,7 +14,7 @@ import { WithdrawForm } from "../ui/send";
 import { Poll, savedSigner, start, Trouble } from "../ui/session";
 import { OperatorAway, Tiers } from "../ui/tiers";
 import { Pay, Receive, TopUp } from "./forms";
-import { backedUp, Backup, Restore, Welcome } from "./key";
+import { KeyCard, MoveNotices, Moves, Welcome } from "./key";
 import "../ui/account.css";
 
 const titles = {
@@ -22,8 +22,6 @@ const titles = {
   pay: "Pay",
   receive: "Receive",
   withdraw: "Withdraw",
-  backup: "Back up your key",
-  restore: "Restore from a backup",
 };
 
 const dialog = signal<keyof typeof titles | undefined>(undefined);
@@ -32,12 +30,13 @@ const exiting = signal(false);
 
 start("wallet", (network) => {
   const signer = savedSigner();
-  if (!signer) return <Welcome />;
+  if (!signer) return <Welcome network={network} />;
   const account = new LiveAccount(network, signer.key, new Wallet(network, signer, localStorage));
   carryOnExit(network, signer);
   followLink();
   addEventListener("hashchange", followLink);
-  return <Home account={account} base={new LiveBase(network, signer)} signer={signer} />;
+  const moves = new Moves(network, signer.key);
+  return <Home account={account} base={new LiveBase(network, signer)} signer={signer} moves={moves} />;
 });
 
 /** Takes the bill out of the address bar, so that going back or reloading does not ask for it again. */
@@ -57,7 +56,17 @@ function carryOnExit(network: Network, signer: Signer): void {
   });
 }
 
-function Home({ account, base, signer }: { account: LiveAccount; base: LiveBase; signer: Signer }) {
+function Home({
+  account,
+  base,
+  signer,
+  moves,
+}: {
+  account: LiveAccount;
+  base: LiveBase;
+  signer: Signer;
+  moves: Moves;
+}) {
   return (
     <div class="columns">
       <div class="stack">
@@ -76,21 +85,16 @@ function Home({ account, base, signer }: { account: LiveAccount; base: LiveBase;
         ) : (
           <OperatorAway account={account} />
         )}
-        {!backedUp.value && (
-          <div class="notice warn line">
-            <span>Your key has no backup yet.</span>
-            <button onClick={() => (dialog.value = "backup")}>Back it up</button>
-          </div>
-        )}
+        <MoveNotices moves={moves} />
       </div>
       <ActivityCard account={account} title="Activity" empty="Nothing yet. Top up to open your account." />
-      <Belongings base={base} />
-      <Dialogs account={account} signer={signer} />
+      <Belongings network={account.network} base={base} signer={signer} />
+      <Dialogs account={account} />
     </div>
   );
 }
 
-function Belongings({ base }: { base: LiveBase }) {
+function Belongings({ network, base, signer }: { network: Network; base: LiveBase; signer: Signer }) {
   return (
     <div class="stack">
       <BaseAccount
@@ -98,15 +102,7 @@ function Belongings({ base }: { base: LiveBase }) {
         title="Base account"
         note="Your money outside Kestrel. Top-ups come from here, and withdrawals arrive here."
       />
-      <section class="card">
-        <div class="row spread">
-          <h2>Your key</h2>
-          <div class="row">
-            <button onClick={() => (dialog.value = "backup")}>Back up</button>
-            <button onClick={() => (dialog.value = "restore")}>Restore</button>
-          </div>
-        </div>
-      </section>
+      <KeyCard network={network} signer={signer} />
       <Install />
     </div>
   );
@@ -141,7 +137,7 @@ function Action({ opens, icon }: { opens: keyof typeof titles; icon: IconName })
   );
 }
 
-function Dialogs({ account, signer }: { account: LiveAccount; signer: Signer }) {
+function Dialogs({ account }: { account: LiveAccount }) {
   const open = dialog.value;
   if (!open) return null;
   function close() {
@@ -154,8 +150,6 @@ function Dialogs({ account, signer }: { account: LiveAccount; signer: Signer }) 
       {open === "pay" && <Pay account={account} link={link} />}
       {open === "receive" && <Receive account={account} />}
       {open === "withdraw" && <WithdrawForm account={account} verb="Withdraw" />}
-      {open === "backup" && <Backup signer={signer} />}
-      {open === "restore" && <Restore />}
     </Dialog>
   );
 }

@@ -1,0 +1,102 @@
+// Encrypts secrets under a key that only a passkey can produce: WebAuthn's PRF extension, then HKDF and AES-GCM.
+// No server takes part, so the passkey's signatures are never looked at, and its challenges are only random.
+
+import { concat, fromHex, toHex } from "../client/bytes";
+import { Mistake } from "./controls";
+
+const nonceSize = 12;
+const es256 = -7;
+const ed25519 = -8;
+const rs256 = -257;
+
+/** What is needed to ask a passkey for the same key again, in hexadecimal. Neither is a secret. */
+export interface Passkey {
+  credential: string;
+  salt: string;
+}
+
+/** Browsers make passkeys only for a host name, not for an IP address, and only over HTTPS or on localhost. */
+export function canUsePasskeys(): boolean {
+  return "PublicKeyCredential" in globalThis && /[a-z]$/.test(location.hostname);
+}
+
+export async function createPasskey(name: string): Promise<{ passkey: Passkey; cipher: Cipher }> {
+  const salt = random(32);
+  const credential = await prompt(
+    navigator.credentials.create({
+      publicKey: {
+        rp: { name: "Kestrel" },
+        user: { id: random(16), name, displayName: name },
+        challenge: random(32),
+        pubKeyCredParams: [ed25519, es256, rs256].map((alg) => ({ type: "public-key", alg })),
+        authenticatorSelection: { residentKey: "preferred", userVerification: "required" },
+        extensions: { prf: { eval: { first: salt } } },
+      },
+    }),
+  );
+  const { prf } = credential.getClientExtensionResults();
+  if (!prf?.enabled) throw new Mistake("That kind of passkey cannot lock a wallet, so nothing has changed.");
+  const passkey = { credential: toHex(new Uint8Array(credential.rawId)), salt: toHex(salt) };
+  // Some authenticators give the secret only when the passkey is used, and not when it is made.
+  const cipher = prf.results ? await Cipher.from(prf.results.first) : await askPasskey(passkey);
+  return { passkey, cipher };
+}
+
+export async function askPasskey({ credential, salt }: Passkey): Promise<Cipher> {
+  const answer = await prompt(
+    navigator.credentials.get({
+      publicKey: {
+        challenge: random(32),
+        allowCredentials: [{ type: "public-key", id: bytes(credential) }],
+        userVerification: "required",
+        extensions: { prf: { eval: { first: bytes(salt) } } },
+      },
+    }),
+  );
+  const results = answer.getClientExtensionResults().prf?.results;
+  if (!results) throw new Mistake("This browser cannot unlock a wallet with that passkey.");
+  return Cipher.from(results.first);
+}
+
+/** Turns hexadecimal secrets into hexadecimal ciphertexts, and back. */
+export class Cipher {
+  private constructor(private readonly key: CryptoKey) {}
+
+  static async from(secret: BufferSource): Promise<Cipher> {
+    const material = await crypto.subtle.importKey("raw", secret, "HKDF", false, ["deriveKey"]);
+    const info = new TextEncoder().encode("kestrel wallet lock");
+    const hkdf = { name: "HKDF", hash: "SHA-256", salt: new Uint8Array(), info };
+    const aes = { name: "AES-GCM", length: 256 };
+    return new Cipher(await crypto.subtle.deriveKey(hkdf, material, aes, false, ["encrypt", "decrypt"]));
+  }
+
+  async encrypt(secret: string): Promise<string> {
+    const iv = random(nonceSize);
+    const ciphertext = await crypto.subtle.encrypt({ name: "AES-GCM", iv }, this.key, bytes(secret));
+    return toHex(concat(iv, new Uint8Array(ciphertext)));
+  }
+
+  async decrypt(text: string): Promise<string> {
+    const stored = bytes(text);
+    const algorithm = { name: "AES-GCM", iv: stored.subarray(0, nonceSize) };
+    const secret = await crypto.subtle.decrypt(algorithm, this.key, stored.subarray(nonceSize)).catch(() => {
+      throw new Mistake("That passkey does not unlock this wallet.");
+    });
+    return toHex(new Uint8Array(secret));
+  }
+}
+
+/** For privacy, a browser does not say whether a prompt was dismissed, timed out or found no passkey. */
+async function prompt(request: Promise<Credential | null>): Promise<PublicKeyCredential> {
+  const credential = await request.catch(() => null);
+  if (!credential) throw new Mistake("The passkey was not given.");
+  return credential as PublicKeyCredential;
+}
+
+function random(size: number): Uint8Array<ArrayBuffer> {
+  return crypto.getRandomValues(new Uint8Array(size));
+}
+
+function bytes(hex: string): Uint8Array<ArrayBuffer> {
+  return Uint8Array.from(fromHex(hex));
+}

@@ -1,0 +1,223 @@
+// Opening a backup: to restore a wallet, to get past a lost passkey, or to empty another phone.
+
+import { useSignal } from "@preact/signals";
+import { findPhones, Move, type Network, parseWords, type Phone, Seed, Signer, unusedPhone } from "../client";
+import { deepestReorg } from "../client/chain";
+import { backupFile, backupFileName, readBackup } from "./backup";
+import { download, Form, Mistake, useAction, useFocus } from "./controls";
+import { money, shortAddress, wait } from "./format";
+import { adopt, hasWallet, isBeingEmptied, isLocked, keepUntilEmptied, savedPhone } from "./vault";
+
+const largestBackup = 4 << 20;
+
+/** The two ways to give a backup. `readFields` reads them. */
+export function BackupFields() {
+  return (
+    <>
+      <label class="stack tight">
+        Type your words, in order
+        <textarea
+          name="words"
+          rows={4}
+          autocomplete="off"
+          autocapitalize="none"
+          autocorrect="off"
+          spellcheck={false}
+          ref={useFocus<HTMLTextAreaElement>()}
+        />
+      </label>
+      <label class="stack tight">
+        Or choose your backup file
+        <input type="file" name="file" />
+      </label>
+    </>
+  );
+}
+
+/** The text that was typed, or else what the chosen file holds. */
+export async function readFields(fields: FormData): Promise<{ text: string; typed: boolean }> {
+  const typed = `${fields.get("words")}`.trim();
+  const file = fields.get("file") as File;
+  if (typed || file.size === 0) return { text: typed, typed: true };
+  const content = await file.slice(0, largestBackup).text();
+  // A plain text file holds what somebody typed.
+  if (!content.includes("<")) return { text: content, typed: true };
+  const backup = readBackup(content);
+  if (!backup) throw new Mistake("That file is not a Kestrel backup, or it is damaged.");
+  return { text: backup.words, typed: false };
+}
+
+export function SaveBackupFile({ words, label }: { words: string; label: string }) {
+  const saved = useSignal(false);
+  const { busy, fault, run } = useAction();
+  async function save() {
+    const file = await backupFile(words);
+    download(backupFileName, file.type, await file.text());
+    saved.value = true;
+  }
+  return (
+    <>
+      <button type="button" aria-disabled={busy} onClick={() => run(save)}>
+        {label}
+      </button>
+      {fault}
+      {saved.value && (
+        <p class="notice" role="status">
+          The file holds your words, and gets your money out by itself. Copy it somewhere safe, and then delete it from
+          this phone.
+        </p>
+      )}
+    </>
+  );
+}
+
+interface Opened {
+  words: string;
+  seed: Seed;
+  /** Those that the chain has seen, other than this one. */
+  phones: Phone[];
+  /** This phone, if it is one of the seed's. */
+  own?: { number: number; signer: Signer };
+}
+
+/** With `ownOnly`, it takes no backup but that of the wallet which is in this browser. */
+export function Restore({ network, ownOnly = false }: { network: Network; ownOnly?: boolean }) {
+  const opened = useSignal<Opened | undefined>(undefined);
+  const loneKey = useSignal<Signer | undefined>(undefined);
+  async function open(fields: FormData) {
+    const { text, typed } = await readFields(fields);
+    if (!ownOnly && /^[0-9a-f]{64}$/i.test(text.replace(/\s/g, ""))) {
+      loneKey.value = await openLoneKey(network, text);
+      return;
+    }
+    const words = parseWords(text);
+    const seed = await Seed.fromWords(words);
+    const own = await findOwn(seed);
+    if (ownOnly && !own) throw new Mistake("Those are not this wallet’s words. Check each of them.");
+    const phones = await findPhones(network, seed);
+    // The checksum lets one wrong word in 16 through, and the seed that it gives has never been used.
+    if (typed && !own && phones.length === 0) {
+      throw new Mistake(
+        "No money has ever been held under those words. Check each of them. If you never topped up, create a new wallet.",
+      );
+    }
+    opened.value = { words, seed, own, phones: phones.filter(({ number }) => number !== own?.number) };
+  }
+  if (opened.value) return <ChoosePhones network={network} opened={opened.value} />;
+  if (loneKey.value) return <UseLoneKey signer={loneKey.value} />;
+  return (
+    <Form verb="Continue" act={open}>
+      {ownOnly && <p class="muted">This phone cannot see your other phones without your backup.</p>}
+      <BackupFields />
+    </Form>
+  );
+}
+
+async function findOwn(seed: Seed): Promise<Opened["own"]> {
+  const phone = savedPhone();
+  if (!phone) return undefined;
+  const signer = await seed.phone(phone.number);
+  return signer.key === phone.key ? { number: phone.number, signer } : undefined;
+}
+
+/** A private key in hexadecimal has no checksum, so only the chain can show that it has no typo. */
+async function openLoneKey(network: Network, text: string): Promise<Signer> {
+  const signer = new Signer(text);
+  const { opened, balance, nextNonce } = await network.baseAccount(signer.key);
+  if (!opened && balance === 0n && nextNonce === 0n) {
+    throw new Mistake("No money has ever been held under that key. Check each of its characters.");
+  }
+  return signer;
+}
+
+function UseLoneKey({ signer }: { signer: Signer }) {
+  function use(fields: FormData) {
+    checkConsent(fields);
+    adopt(signer);
+    location.reload();
+  }
+  return (
+    <Form verb="Restore" act={use}>
+      <p tabIndex={-1} ref={useFocus<HTMLParagraphElement>()}>
+        This is the key of <code>{shortAddress(signer.key)}</code>. It has no words, so keep it as your backup.
+      </p>
+      {hasWallet() && <Consent />}
+    </Form>
+  );
+}
+
+function ChoosePhones({ network, opened }: { network: Network; opened: Opened }) {
+  const { words, seed, phones, own } = opened;
+  const { blockMs, fees } = network.params;
+  async function act(fields: FormData) {
+    const chosen = (choice: string) => phones.filter(({ number }) => fields.get(`phone-${number}`) === choice);
+    if (chosen("keep").length > 1) throw new Mistake("Only one of them can be this phone.");
+    const number = own?.number ?? chosen("keep")[0]?.number ?? unusedPhone(phones);
+    const signer = await seed.phone(number);
+    if (!own) checkConsent(fields);
+    if (!own || isLocked()) adopt(signer, number);
+    for (const lost of chosen("empty")) {
+      new Move(network, lost.signer, signer.key, localStorage).begin();
+      await keepUntilEmptied(lost.signer);
+    }
+    location.reload();
+  }
+  return (
+    <Form verb={own ? "Done" : "Restore"} act={act}>
+      <p tabIndex={-1} ref={useFocus<HTMLParagraphElement>()}>
+        {own ? "That is this wallet’s backup. " : "This phone gets a key of its own. "}
+        {phones.length > 0
+          ? `These phones have used your backup. Their balances are those of ${wait(deepestReorg, blockMs)} ago.`
+          : "No other phone has held money."}
+      </p>
+      {phones.map((phone) => (
+        <PhoneChoice key={phone.number} phone={phone} keepable={!own} />
+      ))}
+      {phones.length > 0 && fees.flat + fees.opening > 0n && (
+        <p class="small muted">
+          A move costs up to {money(2n * fees.flat)}, and {money(fees.opening)} more if this phone has never held money.
+        </p>
+      )}
+      {own && <SaveBackupFile words={words} label="Save the backup file again" />}
+      {!own && hasWallet() && <Consent />}
+    </Form>
+  );
+}
+
+function PhoneChoice({ phone, keepable }: { phone: Phone; keepable: boolean }) {
+  const usual = isBeingEmptied(phone.signer.key) ? "empty" : "leave";
+  const choice = (value: string, label: string) => (
+    <label class="consent">
+      <input type="radio" name={`phone-${phone.number}`} value={value} defaultChecked={value === usual} />
+      {label}
+    </label>
+  );
+  return (
+    <fieldset class="phone stack tight">
+      <legend>
+        <code>{shortAddress(phone.signer.key)}</code>
+      </legend>
+      <p>
+        <b class="number">{money(phone.balance)}</b> to spend, and {money(phone.base)} in its base account
+      </p>
+      {usual === "leave" && choice("leave", "I still use it: leave it alone")}
+      {choice("empty", "It is lost: move its money here")}
+      {keepable && choice("keep", "It is this phone: go on with its key")}
+    </fieldset>
+  );
+}
+
+function Consent() {
+  return (
+    <label class="notice warn consent">
+      <input type="checkbox" name="replace" />
+      This replaces the wallet that is in this browser now. I have a backup of that one.
+    </label>
+  );
+}
+
+function checkConsent(fields: FormData): void {
+  if (hasWallet() && !fields.has("replace")) {
+    throw new Mistake("First make sure that you have the backup of the wallet that is here now.");
+  }
+}

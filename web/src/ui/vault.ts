@@ -1,0 +1,117 @@
+// The keys that this browser keeps, for this site. The seed is never among them, so a stolen phone gives away only
+// its own balance: journal/081.
+
+import { type Key, Saved, Signer } from "../client";
+import { Mistake } from "./controls";
+import { shortAddress } from "./format";
+import { askPasskey, type Cipher, createPasskey, type Passkey } from "./passkey";
+
+const storageName = "kestrel.key";
+
+interface Vault {
+  /** This phone's private key. With a lock, this and the other secrets are encrypted. */
+  secret: string;
+  /** Which of its seed's phones this is. A key that was imported by itself has no seed. */
+  phone?: { number: number; key: Key };
+  /** Other phones of the seed, each only for as long as its money is being moved here. */
+  emptying?: { key: Key; secret: string }[];
+  lock?: Passkey;
+}
+
+const saved = new Saved<Vault | null>(localStorage, storageName, null);
+
+/** What a passkey has opened, until the page is closed. */
+let unlocked: { cipher: Cipher; signer: Signer } | undefined;
+
+export function hasWallet(): boolean {
+  return saved.get() !== null;
+}
+
+export function savedPhone(): Vault["phone"] {
+  return saved.get()?.phone;
+}
+
+/** This phone's key, if there is one and it is not locked away. */
+export function savedSigner(): Signer | undefined {
+  const vault = saved.get();
+  if (!vault) return undefined;
+  return vault.lock ? unlocked?.signer : new Signer(vault.secret);
+}
+
+/** Makes a key this browser's own, in place of any other, and with no lock. Reload the page afterwards. */
+export function adopt(signer: Signer, number?: number): void {
+  const phone = number === undefined ? undefined : { number, key: signer.key };
+  saved.set({ secret: signer.secret(), phone });
+  unlocked = undefined;
+}
+
+/** A tab must not go on with a key that another tab has replaced, locked or unlocked. */
+export function reloadOnNewKey(): void {
+  const secret = (text: string | null) => JSON.parse(text ?? "null")?.secret;
+  addEventListener("storage", (event) => {
+    if (event.key === storageName && secret(event.oldValue) !== secret(event.newValue)) location.reload();
+  });
+}
+
+/** The other phones whose money is being moved here. */
+export async function phonesBeingEmptied(): Promise<Signer[]> {
+  const vault = saved.get();
+  const cipher = vault?.lock && unlocked!.cipher;
+  const secrets = (vault?.emptying ?? []).map(({ secret }) => cipher?.decrypt(secret) ?? secret);
+  return (await Promise.all(secrets)).map((secret) => new Signer(secret));
+}
+
+export function isBeingEmptied(key: Key): boolean {
+  return saved.get()?.emptying?.some((other) => other.key === key) ?? false;
+}
+
+export async function keepUntilEmptied(signer: Signer): Promise<void> {
+  const secret = hasLock() ? await unlocked!.cipher.encrypt(signer.secret()) : signer.secret();
+  forgetEmptied(signer.key);
+  saved.update((vault) => vault && { ...vault, emptying: [...(vault.emptying ?? []), { key: signer.key, secret }] });
+}
+
+export function forgetEmptied(key: Key): void {
+  saved.update((vault) => vault && { ...vault, emptying: vault.emptying?.filter((other) => other.key !== key) });
+}
+
+export function hasLock(): boolean {
+  return saved.get()?.lock !== undefined;
+}
+
+export function isLocked(): boolean {
+  return hasLock() && !unlocked;
+}
+
+export async function unlock(): Promise<void> {
+  const vault = saved.get()!;
+  const cipher = await askPasskey(vault.lock!);
+  unlocked = { cipher, signer: new Signer(await cipher.decrypt(vault.secret)) };
+}
+
+/** Locks the keys with a new passkey. */
+export async function addLock(): Promise<void> {
+  const signer = savedSigner()!;
+  const { passkey, cipher } = await createPasskey(shortAddress(signer.key));
+  await rewrite((secret) => cipher.encrypt(secret), passkey);
+  unlocked = { cipher, signer };
+}
+
+export async function removeLock(): Promise<void> {
+  const { cipher } = unlocked!;
+  await rewrite((secret) => cipher.decrypt(secret), undefined);
+  unlocked = undefined;
+}
+
+/** Stores every secret anew, in one write, so that they are never under different locks. */
+async function rewrite(convert: (secret: string) => Promise<string>, lock: Passkey | undefined): Promise<void> {
+  const before = saved.get()!;
+  const secret = await convert(before.secret);
+  const emptying = await Promise.all(
+    (before.emptying ?? []).map(async (other) => ({ key: other.key, secret: await convert(other.secret) })),
+  );
+  const changedMeanwhile = JSON.stringify(saved.get()) !== JSON.stringify(before);
+  const alreadyDone = Boolean(before.lock) === Boolean(lock);
+  if (changedMeanwhile || alreadyDone) throw new Mistake("The wallet changed meanwhile. Reload, and try again.");
+  saved.set({ ...before, secret, emptying, lock });
+}
