@@ -44,7 +44,8 @@ import (
 )
 
 const (
-	role = "follower"
+	role       = "follower"
+	diskFormat = 1
 	// pollInterval is how often the base chain is asked for its tip.
 	pollInterval = 250 * time.Millisecond
 	// postPatience bounds one attempt to post a fallback, after which a newer one may be due.
@@ -85,7 +86,7 @@ type follower struct {
 
 // Run follows the base chain and serves until ctx ends, or until it must halt.
 func Run(ctx context.Context, env *node.Env, cfg Config) error {
-	lock, err := datadir.Open(cfg.Dir, role, cfg.Genesis.Chain)
+	lock, err := datadir.Open(cfg.Dir, role, diskFormat, cfg.Genesis.Chain)
 	if err != nil {
 		return err
 	}

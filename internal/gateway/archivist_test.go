@@ -98,7 +98,8 @@ func TestTheGateIsToldThatAFollowerWasAsked(t *testing.T) {
 	request := protocol.Request{Kind: protocol.KindPay, To: devkeys.Numbered(1).Key(), Amount: 1}
 	request.Sign(g.chain, devkeys.Numbered(0))
 	answered := make(chan answer, 1)
-	g.admit(caller{ctx: t.Context(), credit: newCredit()}, request.Encode(g.chain), 0, func(a answer) { answered <- a })
+	message := &kestrelv1.TapRequest{Request: request.Encode(g.chain)}
+	g.accept(caller{ctx: t.Context(), credit: newCredit()}, message, func(a answer) { answered <- a })
 
 	startArchivist(t, []string{serveFollower(t, well)}, nil).consult(<-g.unchecked, finalAt+1)
 	if told := (<-answered).describe(new(kestrelv1.TapResponse)); !told.LookedUp || told.Position != finalAt {

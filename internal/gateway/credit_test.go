@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -27,7 +28,7 @@ func forgeriesStayOutOfTheGroups(t *testing.T) {
 	// send stands in for the sequencer, and returns how many requests reached the checkers.
 	send := func(encoded []byte, count int, verdict error) (grouped int) {
 		for range count {
-			g.admit(caller{ctx: t.Context(), credit: gate}, encoded, 0, func(a answer) {
+			g.accept(caller{ctx: t.Context(), credit: gate}, &kestrelv1.TapRequest{Request: encoded}, func(a answer) {
 				if protocol.CodeOf(a.err) == protocol.BadSignature {
 					refused++
 				}
@@ -73,7 +74,7 @@ func TestAStreamThatScreeningHoldsUpIsToldToTryAgain(t *testing.T) {
 		request := protocol.Request{Kind: protocol.KindPay, To: devkeys.Numbered(1).Key(), Amount: 1}
 		request.Sign(g.chain, devkeys.Numbered(0))
 		screen := func() (refusal error) {
-			g.admit(caller{ctx: t.Context(), credit: gate}, request.Encode(g.chain), 0, func(a answer) { refusal = a.err })
+			g.accept(caller{ctx: t.Context(), credit: gate}, &kestrelv1.TapRequest{Request: request.Encode(g.chain)}, func(a answer) { refusal = a.err })
 			return refusal
 		}
 		g.screening <- struct{}{}

@@ -5,7 +5,7 @@
 //
 //	gates ─▶ sweep ─▶ checkers ─▶ uplink ─▶ the sequencer's leader
 //	  ▲                             │
-//	  └────────── answers ◀─────────┴─▶ archivist ─▶ a follower (old resends only)
+//	  └────────── answers ◀─────────┴─▶ archivist ─▶ a follower (old collects only)
 package gateway
 
 import (
@@ -123,11 +123,37 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	return tasks.Wait()
 }
 
-// admit takes in an encoded request. It calls reply once, perhaps before it returns.
+// tapMessage is a TapRequest or a PayRequest.
+type tapMessage interface {
+	GetRequest() []byte
+	GetAttempt() uint64
+	GetPurpose() kestrelv1.Purpose
+}
+
+// decode returns a tap that the sequencer can take, if its signature proves good.
+func (g *gateway) decode(message tapMessage) (ordering.Tap, error) {
+	request, err := protocol.DecodeRequest(g.chain, message.GetRequest())
+	if err != nil {
+		return ordering.Tap{}, err
+	}
+	decoded := ordering.Tap{Request: request, Attempt: message.GetAttempt()}
+	switch message.GetPurpose() {
+	case kestrelv1.Purpose_PURPOSE_COLLECT:
+		decoded.Purpose = ordering.Collect
+		decoded.Attempt = cmp.Or(decoded.Attempt, rand.Uint64()) // a gateway makes copies too, across a failover
+	case kestrelv1.Purpose_PURPOSE_ADMIT:
+		// The gateway draws no attempt for it. The gate's own retry would then be turned away, with the fare paid.
+		decoded.Purpose = ordering.Admit
+	default:
+		return ordering.Tap{}, protocol.Malformed.With("purpose %d is neither collect nor admit", message.GetPurpose())
+	}
+	return decoded, decoded.Check()
+}
+
+// accept takes in a tap. It calls reply once, perhaps before it returns.
 // It holds up a caller that has no credit.
-func (g *gateway) admit(from caller, encoded []byte, attempt uint64, reply func(answer)) {
+func (g *gateway) accept(from caller, message tapMessage, reply func(answer)) {
 	t := &tap{caller: from, arrived: time.Now()}
-	t.Attempt = cmp.Or(attempt, rand.Uint64()) // a gateway makes copies too, across a failover
 	t.reply = func(position protocol.Position, err error) {
 		t.credit.settle(err)
 		if err == nil {
@@ -138,12 +164,9 @@ func (g *gateway) admit(from caller, encoded []byte, attempt uint64, reply func(
 		reply(answer{position: position, err: err, lookedUp: t.lookedUp})
 	}
 	var err error
-	if t.Request, err = protocol.DecodeRequest(g.chain, encoded); err != nil {
+	t.Tap, err = g.decode(message)
+	if err != nil {
 		t.reply(0, err)
-		return
-	}
-	if !t.Request.Kind.OnRollup() {
-		t.reply(0, protocol.WrongKind.With("a %v goes to the base chain, not to a gate", t.Request.Kind))
 		return
 	}
 	if !g.uplink.admission.admits(len(g.unchecked) + int(g.uplink.held.Load())) {

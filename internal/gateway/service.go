@@ -14,7 +14,7 @@ const queryTime = 2 * time.Second
 // Pay implements kestrelv1.GatewayServiceHandler.
 func (g *gateway) Pay(ctx context.Context, r *kestrelv1.PayRequest) (*kestrelv1.PayResponse, error) {
 	answered := make(chan answer, 1)
-	g.admit(caller{ctx: ctx, credit: new(credit)}, r.GetRequest(), r.GetAttempt(), func(a answer) { answered <- a })
+	g.accept(caller{ctx: ctx, credit: new(credit)}, r, func(a answer) { answered <- a })
 	g.poller.Wake()
 	select {
 	case a := <-answered:

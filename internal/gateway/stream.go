@@ -65,7 +65,7 @@ func (s *stream) take(message *kestrelv1.TapRequest) {
 		s.deliver(answer{err: protocol.Malformed.With("tag 0 is a ping, and carries no request")})
 		return
 	}
-	s.gateway.admit(s.caller, message.GetRequest(), message.GetAttempt(), func(a answer) {
+	s.gateway.accept(s.caller, message, func(a answer) {
 		a.tag = tag
 		s.deliver(a)
 	})

@@ -43,6 +43,7 @@ import (
 
 const (
 	role            = "base"
+	diskFormat      = 1
 	raftHeartbeat   = 50 * time.Millisecond
 	electionTimeout = 500 * time.Millisecond
 )
@@ -67,7 +68,7 @@ func groupName(chain protocol.Hash) string { return role + " " + chain.String() 
 // Create makes dir one of the first members of a new chain. Run never does that
 // by itself, or nodes that had lost their disks would start a second history.
 func Create(dir string, chain protocol.Hash, id replica.ID, members []replica.Member) error {
-	lock, err := datadir.Open(dir, role, chain)
+	lock, err := datadir.Open(dir, role, diskFormat, chain)
 	if err != nil {
 		return err
 	}
@@ -81,7 +82,7 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 
 // run leaves it to the caller when blocks are made, so that a test can make them by hand.
 func run(ctx context.Context, env *node.Env, cfg Config, mine func(*miner, context.Context) error) error {
-	lock, err := datadir.Open(cfg.Dir, role, cfg.Genesis.Chain)
+	lock, err := datadir.Open(cfg.Dir, role, diskFormat, cfg.Genesis.Chain)
 	if err != nil {
 		return err
 	}

@@ -42,6 +42,9 @@ const (
 	// defaultSnapshotAfter is about a minute of log at 30,000 payments a second. A restart
 	// executes all of it again, and with twice as much would not be done in 30 s.
 	defaultSnapshotAfter = 256 << 20
+	// diskFormat numbers the encoding of commands and snapshots. A log in an older one
+	// must be refused: replaying it would skip its taps as malformed, and say nothing.
+	diskFormat = 2
 	// DefaultMaxBacklog is some six million payments, or three minutes at peak.
 	DefaultMaxBacklog = 512 << 20
 	// maxUnanswered bounds the requests that are proposed and not yet executed. They
@@ -144,7 +147,7 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	if cfg.Signer.Key() != cfg.Genesis.Params.Sequencer {
 		return protocol.WrongGenesis.With("the genesis names sequencer %v, and this is %v", cfg.Genesis.Params.Sequencer, cfg.Signer.Key())
 	}
-	lock, err := datadir.Open(cfg.Dir, "sequencer", cfg.Genesis.Chain)
+	lock, err := datadir.Open(cfg.Dir, "sequencer", diskFormat, cfg.Genesis.Chain)
 	if err != nil {
 		return err
 	}

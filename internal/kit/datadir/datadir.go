@@ -16,8 +16,9 @@ import (
 )
 
 // Open creates dir if need be, locks it, and checks that it belongs to this role
-// on this chain. Closing the result, or the end of the process, unlocks it.
-func Open(dir, role string, chain protocol.Hash) (io.Closer, error) {
+// on this chain, in the format that the role now writes. Closing the result,
+// or the end of the process, unlocks it.
+func Open(dir, role string, format int, chain protocol.Hash) (io.Closer, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -27,7 +28,7 @@ func Open(dir, role string, chain protocol.Hash) (io.Closer, error) {
 	} else if !locked {
 		return nil, protocol.DirectoryInUse.With("another process is using %s", dir)
 	}
-	if err := stamp(dir, fmt.Sprintf("%s of chain %v, format 1", role, chain)); err != nil {
+	if err := stamp(dir, fmt.Sprintf("%s of chain %v, format %d", role, chain, format)); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
 	return lock, nil

@@ -9,11 +9,13 @@ const (
 	maxDeclined = 1 << 18
 )
 
-// drop is why a confirmed request failed when a rebase ran it again (P7). The
-// zero value says that it has since succeeded after all.
+// drop is why a confirmed request failed when a rebase ran it again (P7). With
+// no failure, it has since succeeded after all.
 type drop struct {
 	failure protocol.Code
 	instead uint64 // it is provisional until the batch of this number is final
+	// admittedBy is as in applied. It outlasts the drop, for the gate has opened.
+	admittedBy uint64
 }
 
 // attempt is one presentation of a request, however many copies retries make of it.

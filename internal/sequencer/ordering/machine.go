@@ -142,18 +142,31 @@ func (m *Machine) order(taps []Tap, now protocol.Height) Verdicts {
 		if i%tapsPerWarming == 0 {
 			m.warm(taps[i:min(i+tapsPerWarming, len(taps))])
 		}
-		request := &taps[i].Request
-		this := attempt{request.ID(m.genesis.Chain), taps[i].Attempt}
-		if verdicts[i].Failure = m.declined.Get(this); verdicts[i].Failure != "" {
-			continue
-		}
-		switch verdicts[i] = m.offer(request, this.request, now); verdicts[i].Failure {
-		// Short of a rebase no other refusal can change. Expired can, for a new leader may be a block behind the old.
-		case protocol.Expired, protocol.InsufficientFunds, protocol.UnknownAccount, protocol.UnknownPayee:
-			m.declined.Set(this, verdicts[i].Failure)
-		}
+		verdicts[i] = m.decide(&taps[i], now)
 	}
 	return Verdicts{verdicts, m.forgotten}
+}
+
+// decide answers one tap, and gives a copy of a declined one the same answer.
+func (m *Machine) decide(tap *Tap, now protocol.Height) Verdict {
+	id := tap.Request.ID(m.genesis.Chain)
+	this := attempt{request: id, number: tap.Attempt}
+	declined := m.declined.Get(this)
+	if declined != "" {
+		return Verdict{Failure: declined}
+	}
+	var verdict Verdict
+	if tap.Purpose == Admit {
+		verdict = m.admit(tap, id, now)
+	} else {
+		verdict = m.collect(&tap.Request, id, now)
+	}
+	switch verdict.Failure {
+	// Short of a rebase no other refusal can change. Expired can, for a new leader may be a block behind the old.
+	case protocol.Expired, protocol.InsufficientFunds, protocol.UnknownAccount, protocol.UnknownPayee:
+		m.declined.Set(this, verdict.Failure)
+	}
+	return verdict
 }
 
 const tapsPerWarming = account.WarmAtOnce / 2
@@ -168,19 +181,27 @@ func (m *Machine) warm(taps []Tap) {
 	m.soft.Warm(keys[:2*len(taps)])
 }
 
-func (m *Machine) offer(request *protocol.Request, id protocol.Hash, now protocol.Height) Verdict {
+// collect confirms a request that takes effect now, or has done so before.
+func (m *Machine) collect(request *protocol.Request, id protocol.Hash, now protocol.Height) Verdict {
+	entry, failure := m.execute(request, id, noAttempt, now)
+	return Verdict{Position: entry.position, Failure: failure}
+}
+
+// execute returns the entry of a request that takes effect now, or has done so and is not yet final.
+func (m *Machine) execute(request *protocol.Request, id protocol.Hash, admittedBy uint64, now protocol.Height) (applied, protocol.Code) {
 	op, receipt := m.soft.Offer(request, now)
 	if receipt.Failure == "" {
-		m.remember(id, receipt.Position)
+		entry := m.remember(applied{id: id, position: receipt.Position, admittedBy: admittedBy})
 		m.add(&op)
-		return Verdict{Position: receipt.Position}
+		return entry, ""
 	}
 	if receipt.Failure == protocol.NonceUsed {
-		if position, found := m.took.find(id); found { // by this very request
-			return Verdict{Position: position}
+		entry, found := m.took.find(id)
+		if found { // by this very request
+			return entry, ""
 		}
 	}
-	return Verdict{Failure: receipt.Failure}
+	return applied{}, receipt.Failure
 }
 
 // advance processes the queue up to clock, which must be known.
@@ -266,15 +287,22 @@ func (m *Machine) record(r rollup.Receipt) {
 		return
 	}
 	id := r.Request.ID(m.genesis.Chain)
-	m.remember(id, r.Position)
+	m.remember(applied{id: id, position: r.Position, admittedBy: noAttempt})
 	if r.Queued {
 		m.forced = append(m.forced, forced{id: id, position: r.Position, index: r.QueueIndex})
 	}
 }
 
-func (m *Machine) remember(id protocol.Hash, position protocol.Position) {
-	m.took.add(id, position)
-	m.dropped.Set(id, drop{})
+// remember records a request that has just taken effect, and returns what it recorded. One that
+// a rebase had undone keeps its attempt, whether a Rerun, a batch, the queue or a tap brings it back.
+func (m *Machine) remember(entry applied) applied {
+	dropped := m.dropped.Get(entry.id)
+	if dropped.failure != "" {
+		m.dropped.Set(entry.id, drop{admittedBy: dropped.admittedBy})
+	}
+	entry.admittedBy = cmp.Or(m.earlierAdmission(entry.id, dropped), entry.admittedBy)
+	m.took.add(entry)
+	return entry
 }
 
 // Account returns an account's confirmed state.
@@ -301,8 +329,8 @@ func (m *Machine) Confirmation(id protocol.Hash) (Confirmation, error) {
 	if m.rebase != nil {
 		return Confirmation{}, errRebasing
 	}
-	if position, found := m.took.find(id); found {
-		return Confirmation{Position: position}, nil
+	if entry, found := m.took.find(id); found {
+		return Confirmation{Position: entry.position}, nil
 	}
 	if d := m.dropped.Get(id); d.failure != "" {
 		return Confirmation{Dropped: d.failure, Provisional: m.final.Number < d.instead}, nil

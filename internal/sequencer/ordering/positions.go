@@ -37,7 +37,7 @@ type positions struct {
 }
 
 type generation struct {
-	entries []applied // ascending, and never beyond their first capacity
+	entries []applied // ascending, and never beyond their first capacity; none is ever overwritten
 	slots   []uint32  // twice that capacity
 	indexed int       // the entries that have a slot
 }
@@ -45,6 +45,8 @@ type generation struct {
 type applied struct {
 	id       protocol.Hash
 	position protocol.Position
+	// admittedBy is the one attempt whose admits are confirmed, or noAttempt if there is none.
+	admittedBy uint64
 }
 
 // countBelow counts those of some ascending entries that come before a position.
@@ -61,13 +63,14 @@ func hashID(id *protocol.Hash) (home, tag uint32) {
 }
 
 // add takes positions in ascending order.
-func (p *positions) add(id protocol.Hash, position protocol.Position) {
+func (p *positions) add(entry applied) {
 	n := len(p.generations)
 	if n == 0 || len(p.generations[n-1].entries) == cap(p.generations[n-1].entries) {
 		p.begin()
 	}
 	g := &p.generations[len(p.generations)-1]
-	if g.entries = append(g.entries, applied{id, position}); len(g.entries)%indexEvery == 0 {
+	g.entries = append(g.entries, entry)
+	if len(g.entries)%indexEvery == 0 {
 		g.index()
 	}
 }
@@ -78,25 +81,73 @@ func (p *positions) begin() {
 		size = min(2*cap(p.generations[n-1].entries), generationSize)
 	}
 	p.generations = append(p.generations, p.stock.take(size == generationSize, func() generation {
-		return generation{entries: make([]applied, 0, size), slots: make([]uint32, 2*size)}
+		return newGeneration(size)
 	}))
 }
 
-func (p *positions) find(id protocol.Hash) (protocol.Position, bool) {
+func newGeneration(size int) generation {
+	return generation{entries: make([]applied, 0, size), slots: make([]uint32, 2*size)}
+}
+
+func (p *positions) find(id protocol.Hash) (applied, bool) {
+	from := p.findFrom(id)
+	if from == nil {
+		return applied{}, false
+	}
+	return from[0], true
+}
+
+// findFrom returns a request's entry and those after it in its generation, or nil.
+func (p *positions) findFrom(id protocol.Hash) []applied {
 	if n := len(p.generations); n > 0 {
 		p.generations[n-1].index()
 	}
 	home, tag := hashID(&id)
 	for _, g := range slices.Backward(p.generations) {
 		for at := home; *g.slot(at) != 0; at++ {
-			if slot := *g.slot(at); slot&^placeMask == tag && g.entries[slot&placeMask].id == id {
-				// A replica that came from a snapshot has nothing below the floor, and all must agree.
-				position := g.entries[slot&placeMask].position
-				return position, position >= p.floor
+			slot := *g.slot(at)
+			if slot&^placeMask != tag || g.entries[slot&placeMask].id != id {
+				continue
+			}
+			from := g.entries[slot&placeMask:]
+			// A replica that came from a snapshot has nothing below the floor, and all must agree.
+			if from[0].position < p.floor {
+				return nil
+			}
+			return from
+		}
+	}
+	return nil
+}
+
+// entries returns those from the floor on. Whatever p does later leaves them as they are.
+func (p *positions) entries() entryRuns {
+	runs := make(entryRuns, len(p.generations))
+	for i, g := range p.generations {
+		runs[i] = g.entries[countBelow(g.entries, p.floor):]
+	}
+	return runs
+}
+
+// entryRuns is a list of entries, in as many pieces as it has generations.
+type entryRuns [][]applied
+
+func (runs entryRuns) count() int {
+	count := 0
+	for _, run := range runs {
+		count += len(run)
+	}
+	return count
+}
+
+func (runs entryRuns) all(yield func(*applied) bool) {
+	for _, run := range runs {
+		for i := range run {
+			if !yield(&run[i]) {
+				return
 			}
 		}
 	}
-	return 0, false
 }
 
 func (p *positions) forgetBelow(floor protocol.Position) {
@@ -106,12 +157,18 @@ func (p *positions) forgetBelow(floor protocol.Position) {
 	}
 }
 
-// cut removes everything from a position on.
-func (p *positions) cut(from protocol.Position) {
-	p.generations = slices.DeleteFunc(p.generations, func(g generation) bool { return countBelow(g.entries, from) == 0 })
-	if n := len(p.generations); n > 0 {
-		p.generations[n-1].cut(from)
+// below returns the entries that come before a position. Adding to the result does not change p.
+func (p *positions) below(end protocol.Position) positions {
+	kept := positions{floor: p.floor, stock: p.stock}
+	for _, g := range p.generations {
+		if countBelow(g.entries, end) > 0 {
+			kept.generations = append(kept.generations, g)
+		}
 	}
+	if n := len(kept.generations); n > 0 { // the others are full, and can be shared
+		kept.generations[n-1] = kept.generations[n-1].copyBelow(end)
+	}
+	return kept
 }
 
 func (g *generation) slot(at uint32) *uint32 { return &g.slots[at&uint32(len(g.slots)-1)] }
@@ -126,8 +183,9 @@ func (g *generation) index() {
 	}
 }
 
-func (g *generation) cut(from protocol.Position) {
-	g.entries, g.indexed = g.entries[:countBelow(g.entries, from)], 0
-	clear(g.slots)
-	g.index()
+func (g *generation) copyBelow(end protocol.Position) generation {
+	copied := newGeneration(cap(g.entries))
+	copied.entries = append(copied.entries, g.entries[:countBelow(g.entries, end)]...)
+	copied.index()
+	return copied
 }

@@ -15,31 +15,38 @@ func TestPositionsAreFoundUntilFinalOrCut(t *testing.T) {
 	const floor, cut, end = generationSize + 10, 2*generationSize - 10, 2*generationSize + 10
 	p := positions{stock: newStock(func(job func()) { go job() }, touchGeneration)}
 	for position := range protocol.Position(end) {
-		p.add(id(position), position)
+		p.add(applied{id: id(position), position: position})
 	}
 	p.forgetBelow(floor)
 	if len(p.generations) != 2 {
 		t.Errorf("%d generations are kept, not 2", len(p.generations))
 	}
-	p.cut(cut)
-	p.add(id(end-1), cut) // run again, and now earlier
+	before := p
+	p = p.below(cut)
+	p.add(applied{id: id(end - 1), position: cut}) // run again, and now earlier
 	for position := range protocol.Position(end - 1) {
-		if got, found := p.find(id(position)); found != (floor <= position && position < cut) || found && got != position {
-			t.Fatalf("position %d is found (%v) at %d", position, found, got)
+		if got, found := p.find(id(position)); found != (floor <= position && position < cut) || found && got.position != position {
+			t.Fatalf("position %d is found (%v) at %d", position, found, got.position)
 		}
 	}
-	if got, found := p.find(id(end - 1)); !found || got != cut {
-		t.Errorf("a request that was run again is found (%v) at %d", found, got)
+	if got, found := p.find(id(end - 1)); !found || got.position != cut {
+		t.Errorf("a request that was run again is found (%v) at %d", found, got.position)
+	}
+	for position := protocol.Position(floor); position < end; position++ {
+		got, found := before.find(id(position))
+		if !found || got.position != position {
+			t.Fatalf("in the table from before the cut, position %d is found (%v) at %d", position, found, got.position)
+		}
 	}
 
 	// Generations that come after a cut know nothing of what came before.
 	p.forgetBelow(cut)
 	for position := protocol.Position(end); position < end+2*generationSize; position++ {
-		p.add(id(position), position)
+		p.add(applied{id: id(position), position: position})
 	}
 	for position := range protocol.Position(end + 2*generationSize) {
-		if got, found := p.find(id(position)); position != end-1 && (found != (position >= end) || found && got != position) {
-			t.Fatalf("position %d is later found (%v) at %d", position, found, got)
+		if got, found := p.find(id(position)); position != end-1 && (found != (position >= end) || found && got.position != position) {
+			t.Fatalf("position %d is later found (%v) at %d", position, found, got.position)
 		}
 	}
 }

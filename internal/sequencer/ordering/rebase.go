@@ -30,6 +30,7 @@ type rebase struct {
 	clock     protocol.Height // that the abandoned batches had reached
 	instead   uint64          // the number of the first batch that takes their place
 	rerunning bool            // a Rerun has come since the Rewind
+	before    admissions      // the attempts of all that is undone
 }
 
 // abandoned is the operations of a batch that will not be posted.
@@ -143,6 +144,7 @@ func (m *Machine) abandonAfter(keep int) {
 	}
 	keptForced := countForcedBelow(m.forced, keptEnd)
 	next := &rebase{undone: slices.Clip(m.forced[keptForced:]), clock: m.soft.Clock()}
+	next.before = admissions{positions: m.took}
 	for _, b := range m.tail[keep:] {
 		next.abandoned = append(next.abandoned, abandoned{ops: b.tx.Batch.Ops, failed: b.failed})
 	}
@@ -151,11 +153,12 @@ func (m *Machine) abandonAfter(keep int) {
 		next.abandoned = append(next.abandoned, unfinished.abandoned...)
 		next.undone = append(next.undone, unfinished.undone...)
 		next.clock = max(next.clock, unfinished.clock)
+		next.before = unfinished.before // no tap has been answered since
 	}
 	m.rebase = next
 	m.tail = slices.Clone(m.tail[:keep])
 	m.forced = slices.Clone(m.forced[:keptForced])
-	m.took.cut(keptEnd)
+	m.took = m.took.below(keptEnd)
 }
 
 func (m *Machine) rewindToTail() {
@@ -176,15 +179,21 @@ func (m *Machine) rewindToCheckpoint(checkpoint settlement.Checkpoint) {
 	m.known = Cursor{Through: checkpoint.State.Clock(), Next: checkpoint.State.Processed().Length}
 	m.startFrom(checkpoint)
 	for r := m.rebase; len(r.undone) > 0 && r.undone[0].index < m.known.Next; r.undone = r.undone[1:] {
-		m.dropped.Set(r.undone[0].id, inside)
+		m.markDropped(r.undone[0].id, inside)
 	}
+}
+
+// markDropped records why a request has failed in a rebase, and keeps the attempt that admitted it.
+func (m *Machine) markDropped(id protocol.Hash, d drop) {
+	d.admittedBy = m.earlierAdmission(id, m.dropped.Get(id))
+	m.dropped.Set(id, d)
 }
 
 func (m *Machine) amendProvisionalDrops(amend func(drop) drop) {
 	for _, write := range m.dropped.History() {
 		d := m.dropped.Get(write.Key)
 		if d == write.Value && d.failure != "" && d.instead > m.final.Number {
-			m.dropped.Set(write.Key, amend(d))
+			m.markDropped(write.Key, amend(d))
 		}
 	}
 }
@@ -270,10 +279,10 @@ func (m *Machine) recordEntryAgain(receipt *rollup.Receipt) {
 	failedIn := m.Head().Number + 1
 	if hadEffect {
 		if _, found := m.took.find(id); !found { // an adopted batch may hold the same bytes
-			m.dropped.Set(id, drop{failure: receipt.Failure, instead: failedIn})
+			m.markDropped(id, drop{failure: receipt.Failure, instead: failedIn})
 		}
 	} else if d := m.dropped.Get(id); d.failure != "" {
-		m.dropped.Set(id, drop{failure: d.failure, instead: max(d.instead, failedIn)})
+		m.markDropped(id, drop{failure: d.failure, instead: max(d.instead, failedIn)})
 	}
 }
 
@@ -335,9 +344,9 @@ func (r *rerun) flush() {
 		if i%tapsPerWarming == 0 {
 			r.warm(taps[i:min(i+tapsPerWarming, len(taps))])
 		}
-		verdict := r.offer(&taps[i].Request, ids[i], 0)
+		verdict := r.collect(&taps[i].Request, ids[i], 0)
 		if verdict.Failure != "" {
-			r.dropped.Set(ids[i], drop{failure: verdict.Failure, instead: r.rebase.instead})
+			r.markDropped(ids[i], drop{failure: verdict.Failure, instead: r.rebase.instead})
 		}
 	}
 	r.ops = r.ops[:0]

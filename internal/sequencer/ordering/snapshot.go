@@ -2,6 +2,7 @@ package ordering
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 
@@ -16,13 +17,16 @@ func (m *Machine) Snapshot() func(io.Writer) error {
 	anchor := m.anchor.clone()
 	tail := slices.Clone(m.tail)
 	open := m.open.Ops()
+	took := m.took.entries()
 	dropped := m.dropped.History()
 	declined := m.declined.History()
 	marks := m.marks
 	staged := m.staged
 	var unfinished *rebase
+	var before entryRuns
 	if m.rebase != nil {
 		unfinished = new(*m.rebase) // the elements of its lists never change
+		before = m.rebase.before.entries()
 	}
 	return func(out io.Writer) error {
 		return codec.Write(out, func(w *codec.Writer) {
@@ -33,12 +37,14 @@ func (m *Machine) Snapshot() func(io.Writer) error {
 				w.Uint(uint64(b.postBy))
 			}
 			w.Bytes(open)
+			writeAttempts(w, took)
 			marks.write(w)
 			w.Len(len(dropped))
 			for _, d := range dropped {
 				w.Fixed(d.Key[:])
 				w.Bytes([]byte(d.Value.failure))
 				w.Uint(d.Value.instead)
+				w.Uint(d.Value.admittedBy)
 			}
 			w.Len(len(declined))
 			for _, d := range declined {
@@ -53,6 +59,7 @@ func (m *Machine) Snapshot() func(io.Writer) error {
 			writeBool(w, unfinished != nil)
 			if unfinished != nil {
 				unfinished.write(w)
+				writeAdmissions(w, before)
 			}
 		})
 	}
@@ -81,9 +88,10 @@ func (m *Machine) Restore(in io.Reader) error {
 		for _, op := range open.All() {
 			m.open.Add(op)
 		}
+		readAttempts(r, m.took.entries())
 		m.marks = readMarks(r)
 		for range r.Each {
-			m.dropped.Push(r.Hash(), drop{protocol.Code(r.Bytes()), r.Uint()})
+			m.dropped.Push(r.Hash(), drop{failure: protocol.Code(r.Bytes()), instead: r.Uint(), admittedBy: r.Uint()})
 		}
 		for range r.Each {
 			m.declined.Push(attempt{r.Hash(), r.Uint()}, protocol.Code(r.Bytes()))
@@ -93,8 +101,44 @@ func (m *Machine) Restore(in io.Reader) error {
 		}
 		if readBool(r) {
 			m.rebase = readRebase(r)
+			m.rebase.before = readAdmissions(r)
 		}
 	})
+}
+
+// writeAttempts leaves out the IDs and positions, which follow from the tail.
+func writeAttempts(w *codec.Writer, took entryRuns) {
+	w.Len(took.count())
+	for entry := range took.all {
+		w.Uint(entry.admittedBy)
+	}
+}
+
+// readAttempts fills in the entries that replaying the tail has just made, and that nothing shares yet.
+func readAttempts(r *codec.Reader, took entryRuns) {
+	count := r.Uint()
+	if count != uint64(took.count()) {
+		r.Fail(fmt.Errorf("there are %d attempts for %d requests", count, took.count()))
+	}
+	for entry := range took.all {
+		entry.admittedBy = r.Uint()
+	}
+}
+
+func writeAdmissions(w *codec.Writer, before entryRuns) {
+	w.Len(before.count())
+	for entry := range before.all { // their positions no longer mean anything
+		w.Fixed(entry.id[:])
+		w.Uint(entry.admittedBy)
+	}
+}
+
+func readAdmissions(r *codec.Reader) admissions {
+	var before admissions
+	for range r.Each {
+		before.add(applied{id: r.Hash(), admittedBy: r.Uint()})
+	}
+	return before
 }
 
 func (k *marks) write(w *codec.Writer) {

@@ -7,8 +7,27 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// TapSize is the size of an encoded Tap.
-const TapSize = 8 + protocol.RequestBodySize
+// An encoded Tap is its attempt, its purpose, and the request's body.
+const (
+	purposeOffset = 8
+	bodyOffset    = purposeOffset + 1
+
+	// TapSize is the size of an encoded Tap.
+	TapSize = bodyOffset + protocol.RequestBodySize
+)
+
+// Purpose is what the sender of a tap wants to know.
+type Purpose uint8
+
+const (
+	// Collect asks whether a request has been paid, whoever presented it first.
+	Collect Purpose = iota
+	// Admit asks whether a gate may open. Only the attempt that executed the payment is confirmed.
+	Admit
+)
+
+// noAttempt stands for the attempt of a request that no admit executed.
+const noAttempt = 0
 
 // Tap is a request whose signature a gateway has checked.
 type Tap struct {
@@ -18,11 +37,31 @@ type Tap struct {
 	// then there may be money: the copy must be declined too, or a rider who was
 	// turned away would be charged. Presenting the request afresh takes a new number.
 	Attempt uint64
+	Purpose Purpose
+}
+
+// Check returns an error if the sequencer cannot take t, whatever its state.
+func (t *Tap) Check() error {
+	switch {
+	case !t.Request.Kind.OnRollup():
+		return protocol.WrongKind.With("a %v goes to the base chain, not to a gate", t.Request.Kind)
+	case t.Purpose == Collect:
+		return nil
+	case t.Purpose != Admit:
+		return protocol.Malformed.With("purpose %d is neither collect nor admit", t.Purpose)
+	case t.Request.Kind != protocol.KindPay:
+		return protocol.WrongKind.With("a %v pays no fare, so it admits nobody", t.Request.Kind)
+	case t.Attempt == noAttempt:
+		return protocol.Malformed.With("an admit needs a random attempt other than 0")
+	}
+	return nil
 }
 
 // Append appends the encoding of t.
 func (t *Tap) Append(b []byte) []byte {
-	return t.Request.AppendBody(binary.BigEndian.AppendUint64(b, t.Attempt))
+	b = binary.BigEndian.AppendUint64(b, t.Attempt)
+	b = append(b, byte(t.Purpose))
+	return t.Request.AppendBody(b)
 }
 
 // DecodeTaps appends to taps the payments and burns that were encoded one after another.
@@ -32,14 +71,19 @@ func DecodeTaps(taps []Tap, encoded []byte) ([]Tap, error) {
 	}
 	taps = slices.Grow(taps, len(encoded)/TapSize)
 	for one := range slices.Chunk(encoded, TapSize) {
-		request, err := protocol.DecodeRequestBody(one[8:])
+		request, err := protocol.DecodeRequestBody(one[bodyOffset:])
 		if err != nil {
 			return nil, err
 		}
-		if !request.Kind.OnRollup() {
-			return nil, protocol.WrongKind.With("a %v is not for the sequencer", request.Kind)
+		taps = append(taps, Tap{
+			Request: request,
+			Attempt: binary.BigEndian.Uint64(one),
+			Purpose: Purpose(one[purposeOffset]),
+		})
+		err = taps[len(taps)-1].Check()
+		if err != nil {
+			return nil, err
 		}
-		taps = append(taps, Tap{request, binary.BigEndian.Uint64(one)})
 	}
 	return taps, nil
 }

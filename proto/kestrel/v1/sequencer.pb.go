@@ -26,7 +26,7 @@ const (
 type OrderRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`      // the gateway's own number, repeated in the answer
-	Requests      []byte                 `protobuf:"bytes,2,opt,name=requests,proto3" json:"requests,omitempty"` // checked requests, each after its attempt's number, and without the chain's identity
+	Requests      []byte                 `protobuf:"bytes,2,opt,name=requests,proto3" json:"requests,omitempty"` // checked requests, each after its attempt and purpose, and without the chain's identity
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

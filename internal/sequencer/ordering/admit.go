@@ -1,0 +1,65 @@
+package ordering
+
+import "github.com/kestrel-transit/kestrel/protocol"
+
+// Of all the admits of one payment, at most one attempt is confirmed (P11). From the time that
+// a payment first takes effect, one of these holds, and each says which attempt that is:
+//
+//   - it is in Machine.took, with the attempt;
+//   - a rebase has undone it and not yet reached it. It is in rebase.before, and no tap is answered;
+//   - a rebase dropped it. It is in Machine.dropped, with the attempt;
+//   - it is final. Its nonce is used for ever, and no admit is confirmed.
+//
+// The attempts are in the replicated log and in snapshots, and nowhere else: no batch or answer
+// holds one. Where one is lost, as with the disks, the payment has noAttempt and opens no gate.
+// Journal entry 075 has the reasons.
+
+// admit confirms a payment only to the attempt that executes it, or did.
+func (m *Machine) admit(tap *Tap, id protocol.Hash, now protocol.Height) Verdict {
+	dropped := m.dropped.Get(id)
+	if dropped.failure != "" && dropped.admittedBy != tap.Attempt {
+		// It could be executed again, but it has had its passage, or its bytes have been posted.
+		return Verdict{Failure: protocol.AlreadyUsed}
+	}
+	entry, failure := m.execute(&tap.Request, id, tap.Attempt, now)
+	switch {
+	case failure == protocol.NonceUsed:
+		// A follower could say whether this payment used it, but no answer would open the gate.
+		return Verdict{Failure: protocol.Spent}
+	case failure != "":
+		return Verdict{Failure: failure}
+	case entry.admittedBy != tap.Attempt:
+		return Verdict{Failure: protocol.AlreadyUsed}
+	}
+	return Verdict{Position: entry.position}
+}
+
+// earlierAdmission returns the attempt that admitted a request before a rebase
+// undid it, or noAttempt. It takes what Machine.dropped holds for the request.
+func (m *Machine) earlierAdmission(id protocol.Hash, dropped drop) uint64 {
+	if dropped.admittedBy != noAttempt || m.rebase == nil {
+		return dropped.admittedBy
+	}
+	return m.rebase.before.admittedBy(id)
+}
+
+// admissions is the requests that were not final when a rebase began. It is the machine's
+// own table of that moment, so setting it aside costs nothing however long the tail is.
+type admissions struct {
+	positions
+	// next is the entries after the last that was found. Requests mostly come back in their
+	// old order, so this spares a search of every generation. No result depends on it.
+	next []applied
+}
+
+func (a *admissions) admittedBy(id protocol.Hash) uint64 {
+	from := a.next
+	if len(from) == 0 || from[0].id != id {
+		from = a.findFrom(id)
+	}
+	if from == nil {
+		return noAttempt
+	}
+	a.next = from[1:]
+	return from[0].admittedBy
+}
