@@ -93,6 +93,10 @@ var trials = []trial{
 	{[]string{"sequencer-never-stops"}, simulation, `^P7: .* eligible for \d+ blocks`},
 	{[]string{"sequencer-confirms-unposted"}, simulation, `^P7: .* without being posted`},
 	{[]string{"lanes-never-narrow"}, simulation, `^P6: .* that the rules refuse: busy`},
+	{[]string{"any-attempt-is-admitted"}, simulation, `^P11: .* now opens another`},
+	{[]string{"collected-fare-is-admitted"}, simulation, `^P11: .* after it had taken effect`},
+	{[]string{"dropped-fare-starts-afresh"}, simulation, `^P11: .* now opens another`},
+	{[]string{"rebase-forgets-attempts"}, simulation, `^P11: .* already used, .* the attempt that it confirmed`},
 }
 
 func (t *trial) String() string {

@@ -121,5 +121,6 @@ func (w *world) excuseTappedAgain(machine *ordering.Machine, verdicts ordering.V
 // P7's first exception; and a batch from before may yet overtake those made after.
 func (w *world) forgive() {
 	w.confirmations = confirmations{}
+	w.fares.excuse()
 	w.fork.troubled = max(w.fork.troubled, w.fork.height()+w.params.Depths.Reorg+protocol.Height(maxDelay/blockTime))
 }

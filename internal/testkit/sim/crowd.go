@@ -164,6 +164,6 @@ func (w *world) floodQueue() {
 func (w *world) replay() {
 	r := pick(w, w.riders...)
 	if old := pick(w, r.signed, r.exits); len(old) > 0 {
-		w.postAside(pick(w, old...).Encode(w.genesis.Chain))
+		w.postAside(w.encodeForQueue(pick(w, old...)))
 	}
 }

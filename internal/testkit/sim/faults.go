@@ -340,7 +340,7 @@ func (w *world) reorg() {
 		order.Inject = slices.Insert(order.Inject, 0, protocol.NewFallback(w.genesis.Chain, queue[shared.processed].Height))
 	}
 	if r := pick(w, w.riders...); len(r.signed) > 0 && w.chance(0.3) {
-		rival, err := protocol.DecodeTx(w.genesis.Chain, w.rival(r).Encode(w.genesis.Chain))
+		rival, err := protocol.DecodeTx(w.genesis.Chain, w.encodeForQueue(w.rival(r)))
 		w.must(err)
 		order.Inject = append(order.Inject, rival)
 	}

@@ -95,6 +95,7 @@ func (w *world) commute() {
 	}
 	deadline := blocks(w.params.Deadline)
 	every(deadline/30, w.ride)
+	every(deadline/15, func(*rider) { w.readmit() })
 	every(deadline/pick[time.Duration](w, 2, 5, 12), w.useQueue)
 	every(deadline/4, func(r *rider) { w.claim(r) })
 	every(deadline/pick[time.Duration](w, 1, 3), w.leave)
@@ -106,8 +107,14 @@ func (w *world) ride(r *rider) {
 		w.tap(w.sign(r, protocol.KindBurn, r, w.cents(20)))
 	case choice == 1 && len(r.signed) > 0:
 		w.tap(pick(w, r.signed[max(0, len(r.signed)-4):]...))
-	default:
+	case choice < 6:
 		w.tap(w.sign(r, protocol.KindPay, pick(w, w.riders...), w.cents(80)))
+	default:
+		payment := w.sign(r, protocol.KindPay, pick(w, w.riders...), w.cents(80))
+		if choice < 9 { // two gates at once
+			w.city.spawn(func() { w.admit(payment) })
+		}
+		w.admit(payment)
 	}
 	for _, n := range w.sequencers {
 		if n.paused || w.chance(0.1) {
@@ -116,16 +123,25 @@ func (w *world) ride(r *rider) {
 	}
 }
 
-// tap does a gate's part and a gateway's: it sends the same bytes to one replica
-// after another. It reports whether they were confirmed or refused.
+// tap collects a request, and reports whether it was confirmed or refused.
 func (w *world) tap(request *protocol.Request) (answered bool) {
-	encoded := (&ordering.Tap{Request: *request, Attempt: w.random.Uint64()}).Append(nil)
+	w.present(request)
+	return w.send(ordering.Collect, request, w.random.Uint64())
+}
+
+// send does a gate's part and a gateway's: it sends the same bytes to one replica
+// after another. It reports whether they were confirmed or refused.
+func (w *world) send(purpose ordering.Purpose, request *protocol.Request, attempt uint64) (answered bool) {
+	encoded := (&ordering.Tap{Request: *request, Attempt: attempt, Purpose: purpose}).Append(nil)
 	for until, turn := w.now+gatePatience, w.random.IntN(3); w.now < until && !answered; turn++ {
 		n := w.sequencers[turn%len(w.sequencers)]
 		_, err := call(n.host, func() (any, error) {
 			return await(w, proposalPatience, func(done func(any, error)) {
 				check := n.watchTap()
 				n.inline.Order(encoded, func(verdicts ordering.Verdicts, err error) {
+					if err == nil && purpose == ordering.Admit {
+						w.checkAdmit(request, attempt, verdicts.Each[0].Failure)
+					}
 					if err == nil && verdicts.Each[0].Failure != "" {
 						err = verdicts.Each[0].Failure
 					} else if err == nil {
@@ -175,7 +191,7 @@ func (w *world) useQueue(r *rider) {
 	default:
 		request = w.rival(r)
 	}
-	w.postAside(request.Encode(w.genesis.Chain))
+	w.postAside(w.encodeForQueue(request))
 }
 
 // rival signs another request with the nonce of a rider's latest.

@@ -1,5 +1,5 @@
 // Package sim runs the whole system on a simulated clock, network and disks, hurts
-// it at random, and checks promises P1 to P10 after every step. Everything follows
+// it at random, and checks promises P1 to P11 after every step. Everything follows
 // from one seed, so a failure can be repeated and stepped through.
 //
 // The logic is the product's own: replica's core and store, the ledger's machine,
@@ -15,6 +15,7 @@
 //	crowd                hostile accounts, which keep the lanes full
 //	fork, confirmations  the observer's own books, against which the promises are checked
 //	readiness            its book of when the sequencer may confirm nothing
+//	admits               gates that are shown a payment again, and its book of which opened
 //	waits                its count of the blocks that each rider's exit and claim wait
 //	ending               faults stop, and everyone must get out
 package sim
@@ -88,6 +89,7 @@ type world struct {
 
 	fork          fork
 	confirmations confirmations
+	fares         fares
 	readiness     readiness
 	waits         []*wait
 }
@@ -136,6 +138,7 @@ func (w *world) build() {
 		w.reach("run at the real depths")
 	}
 	w.signed = map[protocol.Signature]*protocol.Request{}
+	w.fares.byRequest = map[*protocol.Request]*fare{}
 	w.submissions = map[string]*protocol.Tx{}
 	if w.Seed%crowdEvery == 1 {
 		w.castCrowd(g)

@@ -35,6 +35,8 @@ var rare = []string{
 	"exit queued", "claim of an exit paid", "rider's exit passed over", "rider's claim passed over",
 	"exit waits for an earlier one", "wait cut by a reorg",
 	"operator cannot read the queue", "operator cannot post", "tap while an old entry waits", "tap while a batch is long unposted",
+	"gate opened", "admit confirmed again", "admit confirmed again after a rebase", "admit of a spent payment",
+	"second gate stays shut", "gate stays shut for a forced payment", "gate stays shut for a dropped payment",
 }
 
 func TestSeeds(t *testing.T) {

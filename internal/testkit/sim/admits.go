@@ -1,0 +1,169 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// fares is the observer's book of the payments that have been presented, and of the gates that opened (P11).
+type fares struct {
+	all       []*fare // oldest first
+	byRequest map[*protocol.Request]*fare
+}
+
+type fare struct {
+	request *protocol.Request
+	// presentations counts the admits with a new attempt, the collects, and the posts to the queue.
+	presentations int
+	forced        bool
+	attempts      []uint64 // of its admits
+	tooLate       []uint64 // those that were drawn when it had already taken effect
+	opened        uint64   // the attempt that was confirmed, or 0
+	openedAt      protocol.Height
+	// excused is set once the sequencer's disks are lost, and its attempt with them.
+	excused bool
+}
+
+// present counts a presentation of a request. It returns nil unless that is a payment.
+func (w *world) present(request *protocol.Request) *fare {
+	if request.Kind != protocol.KindPay {
+		return nil
+	}
+	f := w.fares.byRequest[request]
+	if f == nil {
+		f = &fare{request: request}
+		w.fares.byRequest[request] = f
+		w.fares.all = append(w.fares.all, f)
+	}
+	f.presentations++
+	return f
+}
+
+// encodeForQueue counts a rider's request as presented to the base chain, and returns its bytes.
+func (w *world) encodeForQueue(request *protocol.Request) []byte {
+	f := w.present(request)
+	if f != nil {
+		f.forced = true
+	}
+	return request.Encode(w.genesis.Chain)
+}
+
+// admit shows a payment at a gate that has not seen it.
+func (w *world) admit(request *protocol.Request) {
+	f := w.present(request)
+	attempt := max(w.random.Uint64(), 1)
+	f.attempts = append(f.attempts, attempt)
+	if w.hasTakenEffect(request) {
+		f.tooLate = append(f.tooLate, attempt)
+	}
+	w.send(ordering.Admit, request, attempt)
+}
+
+// hasTakenEffect reports whether a leader has executed a request, even if a rebase has dropped it since.
+func (w *world) hasTakenEffect(request *protocol.Request) bool {
+	return slices.ContainsFunc(w.sequencers, func(n *sequencerNode) bool {
+		if !n.up || !n.Status().Leading {
+			return false
+		}
+		_, err := n.inline.Machine().Confirmation(request.ID(w.genesis.Chain))
+		return err == nil
+	})
+}
+
+// readmit shows an earlier payment again: at a gate that has kept its attempt, or at another.
+func (w *world) readmit() {
+	f := w.earlierFare()
+	switch {
+	case f == nil:
+	case len(f.attempts) > 0 && w.chance(0.5):
+		w.send(ordering.Admit, f.request, pick(w, f.attempts...))
+	default:
+		w.admit(f.request)
+	}
+}
+
+// earlierFare favours the payments of which the sequencer has most to remember. It may return nil.
+func (w *world) earlierFare() *fare {
+	var candidates []*fare
+	switch w.random.IntN(4) {
+	case 0:
+		candidates = w.droppedFares()
+	case 1:
+		candidates = w.fares.all
+	}
+	if len(candidates) == 0 {
+		candidates = w.fares.all[max(0, len(w.fares.all)-24):]
+	}
+	if len(candidates) == 0 {
+		return nil
+	}
+	return pick(w, candidates...)
+}
+
+func (w *world) droppedFares() []*fare {
+	var dropped []*fare
+	for _, c := range slices.Concat(w.confirmations.open, w.confirmations.void) {
+		f := w.fares.byRequest[c.request]
+		if c.dropped && f != nil {
+			dropped = append(dropped, f)
+		}
+	}
+	return dropped
+}
+
+// checkAdmit takes the verdict on an admit as it leaves a replica, whether or not it arrives.
+func (w *world) checkAdmit(request *protocol.Request, attempt uint64, failure protocol.Code) {
+	f := w.fares.byRequest[request]
+	id := request.ID(w.genesis.Chain)
+	switch failure {
+	case "":
+		w.require(f.opened == 0 || f.opened == attempt, "P11: %v opened a gate in block %d, and now opens another", id, f.openedAt)
+		w.require(!slices.Contains(f.tooLate, attempt), "P11: %v opens a gate that was shown it after it had taken effect", id)
+		w.noteOpening(f, attempt)
+	case protocol.AlreadyUsed:
+		w.require(f.opened != attempt, "P11: %v is already used, says the sequencer to the attempt that it confirmed", id)
+		w.require(f.presentations > 1 || f.excused, "P11: %v is already used, says the sequencer to its only attempt", id)
+		w.noteTurningAway(f)
+	case protocol.Spent:
+		rebased := w.readiness.rebasedAt >= f.openedAt // a rival may have its nonce now
+		w.require(f.opened != attempt || w.fixed(request) || rebased, "P11: %v is spent, says the sequencer to the attempt that it confirmed", id)
+		w.reach("admit of a spent payment")
+	case protocol.NonceUsed:
+		w.require(false, "P11: an admit of %v has an answer that sends a gateway to a follower", id)
+	}
+}
+
+func (w *world) noteOpening(f *fare, attempt uint64) {
+	if f.opened == 0 {
+		w.reach("gate opened")
+		f.opened = attempt
+		f.openedAt = w.fork.height()
+		return
+	}
+	w.reach("admit confirmed again")
+	if w.readiness.rebasedAt > f.openedAt {
+		w.reach("admit confirmed again after a rebase")
+	}
+}
+
+func (w *world) noteTurningAway(f *fare) {
+	if f.opened != 0 {
+		w.reach("second gate stays shut")
+	} else if f.forced {
+		w.reach("gate stays shut for a forced payment")
+	}
+	if slices.Contains(w.droppedFares(), f) {
+		w.reach("gate stays shut for a dropped payment")
+	}
+}
+
+// excuse follows the loss of most of the sequencer's disks, to which P11 makes the exception that P7 does.
+func (book *fares) excuse() {
+	for _, f := range book.all {
+		f.excused = true
+		f.opened = 0
+		f.tooLate = nil
+	}
+}
