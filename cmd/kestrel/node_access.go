@@ -25,7 +25,7 @@ type nodeAccess struct {
 func (a *nodeAccess) addFlags(command *cobra.Command, role string) {
 	flags, limits := command.Flags(), door.DefaultLimits()
 	a.given = flags.Changed
-	flags.StringVar(&a.certificate, "tls-cert", "", "a `file` with the certificate to show the public (default: the node's own)")
+	flags.StringVar(&a.certificate, "tls-cert", "", "a `file` with the certificate to show the public, read again every minute (default: the node's own)")
 	flags.StringVar(&a.key, "tls-key", "", "the `file` with its private key")
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	flags.BoolVar(&a.plaintext, "allow-plaintext", false, "serve the public without TLS from other machines too, such as a proxy")
@@ -37,7 +37,7 @@ func (a *nodeAccess) addFlags(command *cobra.Command, role string) {
 }
 
 // secure sets up the node's TLS and limits.
-func (n *nodeSetup) secure() (err error) {
+func (n *nodeSetup) secure() error {
 	access, entrance := &n.access, &n.env.Door
 	if access.perAddress < 0 || access.callRate < 0 {
 		return usagef("--address-connections and --address-rate cannot be negative")
@@ -47,20 +47,32 @@ func (n *nodeSetup) secure() (err error) {
 	if access.plaintext {
 		entrance.Plaintext = func(netip.Addr) bool { return true }
 	}
-	var public *tls.Certificate
-	if access.certificate != "" {
-		if public, err = pki.ReadCertificate(access.certificate, access.key); err != nil {
-			return err
-		}
+	if access.certificate == "" {
+		return n.useTLS(nil)
 	}
+	public, err := pki.OpenRenewable(access.certificate, access.key, n.env.Log)
+	if err != nil {
+		return err
+	}
+	if err := n.useTLS(public.Current()); err != nil {
+		return err
+	}
+	public.ShowIn(entrance.TLS)
+	n.env.Gauge("kestrel_public_certificate_expiry_timestamp_seconds", "When the certificate in --tls-cert expires.",
+		func() float64 { return float64(public.Current().Leaf.NotAfter.Unix()) })
+	return nil
+}
+
+// useTLS shows strangers the public certificate, unless that is nil.
+func (n *nodeSetup) useTLS(public *tls.Certificate) error {
 	n.untunnelledBase = n.base
 	switch {
 	case n.file != nil:
 		n.base = n.file.Tunnelled(n.base)
 		return n.file.Secure(n.env, pki.Name{Role: n.role, Number: n.number}, public)
 	case public != nil:
-		entrance.TLS = pki.PublicConfig(public)
-	case !access.plaintext && !api.IsLoopback(n.listen):
+		n.env.Door.TLS = pki.PublicConfig(public)
+	case !n.access.plaintext && !api.IsLoopback(n.listen):
 		return usagef("to serve other machines, give --tls-cert and --tls-key, or --allow-plaintext")
 	}
 	return nil
