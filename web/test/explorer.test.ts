@@ -150,6 +150,8 @@ test("in the demo, a newcomer presses the three buttons and every step is ticked
   await seeFigure(visitor, "Operator", "Up");
   await visitor.press("Kill the operator");
   await seeFigure(visitor, "Operator", "Down");
+  await visitor.see("No follower answers");
+  for (const follower of cluster.report.followers) await assert.rejects(fetch(`http://${follower}/healthz`));
   await visitor.check("explorer-dead");
   await ticked("Shut a rider out", 5);
   await ticked("Pull the plug", 5);
@@ -160,6 +162,9 @@ test("in the demo, a newcomer presses the three buttons and every step is ticked
   );
   await pledgesHold(visitor);
 
+  // With no follower to serve it, the page still loads, and can bring them back.
+  await page.reload();
+  await visitor.see("Waiting for the first block");
   await visitor.press("Stop censoring");
   await visitor.press("Restart the operator");
   await seeFigure(visitor, "Operator", "Up");

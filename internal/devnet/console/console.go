@@ -1,7 +1,8 @@
 // Package console is the front of a local cluster: the address that `kestrel up`
-// prints. It passes every request to a follower, except those of ConsoleService,
+// prints. It passes every call to a follower, except those of ConsoleService,
 // which it answers by reaching into the cluster from outside, with the
-// administrators' tokens and the power to kill.
+// administrators' tokens and the power to kill. It serves the pages itself, so
+// that the one which has killed the followers can start them again.
 //
 // It runs in the `up` process and in no node, so no flag or setting can make a
 // deployed follower offer it.
@@ -23,8 +24,10 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/internal/follower/portal"
 	"github.com/kestrel-transit/kestrel/internal/node"
+	"github.com/kestrel-transit/kestrel/internal/node/pages"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
+	"github.com/kestrel-transit/kestrel/web"
 )
 
 const (
@@ -60,7 +63,17 @@ func (c *Console) Serve(ctx context.Context, listener net.Listener) error {
 	defer c.base.Close()
 	settings := portal.SettingsOf(c.local.Params(), c.local.File().BaseAPIs(), true)
 	settings.Controls = true
+	site, err := pages.Load(web.Pages())
+	if err != nil {
+		return err
+	}
 	mux := http.NewServeMux()
+	for path, file := range site {
+		if path == "/" {
+			path = "/{$}" // or the pattern would match every path
+		}
+		mux.Handle("GET "+path, file)
+	}
 	mux.Handle(kestrelv1.NewConsoleServiceHandler(c, node.Options(maxRequestSize)))
 	mux.Handle("GET "+portal.ConfigPath, settings)
 	mux.Handle("/", c.followerProxy())

@@ -73,6 +73,12 @@ func (c *Console) SetOperator(ctx context.Context, request *kestrelv1.SetOperato
 	}
 	return c.change(func() error {
 		_, err := c.local.Do(ctx, action, "operator")
+		if err != nil {
+			return err
+		}
+		if len(c.local.File().Followers) > 0 && (request.Running || request.Followers) {
+			_, err = c.local.Do(ctx, action, cluster.Follower)
+		}
 		return err
 	})
 }

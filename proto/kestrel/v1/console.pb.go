@@ -59,7 +59,7 @@ func (*GetConsoleRequest) Descriptor() ([]byte, []int) {
 
 type GetConsoleResponse struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
-	OperatorRunning bool                   `protobuf:"varint,1,opt,name=operator_running,json=operatorRunning,proto3" json:"operator_running,omitempty"` // any of its processes is
+	OperatorRunning bool                   `protobuf:"varint,1,opt,name=operator_running,json=operatorRunning,proto3" json:"operator_running,omitempty"` // a sequencer replica or a gateway is
 	CensoredKeys    []string               `protobuf:"bytes,2,rep,name=censored_keys,json=censoredKeys,proto3" json:"censored_keys,omitempty"`
 	CensoringQueue  bool                   `protobuf:"varint,3,opt,name=censoring_queue,json=censoringQueue,proto3" json:"censoring_queue,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -328,6 +328,7 @@ func (x *ConsoleCensorRequest) GetQueue() bool {
 type SetOperatorRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Running       bool                   `protobuf:"varint,1,opt,name=running,proto3" json:"running,omitempty"`
+	Followers     bool                   `protobuf:"varint,2,opt,name=followers,proto3" json:"followers,omitempty"` // kill every follower too; any that are dead are always started again
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -369,6 +370,13 @@ func (x *SetOperatorRequest) GetRunning() bool {
 	return false
 }
 
+func (x *SetOperatorRequest) GetFollowers() bool {
+	if x != nil {
+		return x.Followers
+	}
+	return false
+}
+
 var File_kestrel_v1_console_proto protoreflect.FileDescriptor
 
 const file_kestrel_v1_console_proto_rawDesc = "" +
@@ -391,9 +399,10 @@ const file_kestrel_v1_console_proto_rawDesc = "" +
 	"\x04drop\x18\x02 \x01(\bR\x04drop\"@\n" +
 	"\x14ConsoleCensorRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x14\n" +
-	"\x05queue\x18\x02 \x01(\bR\x05queue\".\n" +
+	"\x05queue\x18\x02 \x01(\bR\x05queue\"L\n" +
 	"\x12SetOperatorRequest\x12\x18\n" +
-	"\arunning\x18\x01 \x01(\bR\arunning2\xfe\x02\n" +
+	"\arunning\x18\x01 \x01(\bR\arunning\x12\x1c\n" +
+	"\tfollowers\x18\x02 \x01(\bR\tfollowers2\xfe\x02\n" +
 	"\x0eConsoleService\x12K\n" +
 	"\n" +
 	"GetConsole\x12\x1d.kestrel.v1.GetConsoleRequest\x1a\x1e.kestrel.v1.GetConsoleResponse\x12?\n" +

@@ -3,17 +3,16 @@
 import { type Signal, signal } from "@preact/signals";
 import type { ComponentChildren } from "preact";
 import { useEffect } from "preact/hooks";
-import { decodeHeader, deepestReorg, finalityDepth } from "../client/chain";
-import { ConsoleService, type GetConsoleResponse } from "../client/gen/kestrel/v1/console_pb";
+import { decodeHeader, deepestReorg } from "../client/chain";
+import { ConsoleService } from "../client/gen/kestrel/v1/console_pb";
 import { Stage } from "../client/gen/kestrel/v1/follower_pb";
 import { dial } from "../client/rpc";
 import { useAction } from "../ui/controls";
 import { money } from "../ui/format";
 import { Icon } from "../ui/icons";
 import { type Errand, errandAmount, startErrand } from "./errand";
-import { repeat, slowPollMs } from "./live";
+import { repeat, slowPollMs, switches } from "./live";
 import { counted, time } from "./parts";
-import { stageOf } from "./receipt";
 import { params, settings } from "./settings";
 import { paymentsIn, type View } from "./view";
 
@@ -21,7 +20,6 @@ const controls = dial(ConsoleService, location.origin);
 /** A chain whose fallbacks take longer than this is too slow to watch. */
 const watchableMs = 60_000;
 
-const switches = signal<GetConsoleResponse>();
 const reorgNumber = signal<bigint>();
 const censored = signal<Errand>();
 const stranded = signal<Errand>();
@@ -33,7 +31,8 @@ interface Step {
   left?: string;
 }
 
-export function Demo({ view }: { view: View }) {
+/** It works with no view too, or the followers that it has killed could not be started again. */
+export function Demo({ view }: { view?: View }) {
   useEffect(() => void repeat(slowPollMs, async () => (switches.value = await controls.getConsole({}))), []);
   const slow = Number(params.overdueAfter) * params.blockMs > watchableMs;
   return (
@@ -41,15 +40,17 @@ export function Demo({ view }: { view: View }) {
       <div class="row">
         <h2 id="demo">Try to break it</h2>
         <p class="muted small">
-          {slow
-            ? "These take minutes on this chain: kestrel up --demo starts a faster one."
-            : "Press all three, and watch the ticks hold. It takes under a minute."}
+          {switches.value?.operatorRunning === false
+            ? "Its followers are dead too, so the rest of this page stands still. These ticks come from base nodes."
+            : slow
+              ? "These take minutes on this chain: kestrel up --demo starts a faster one."
+              : "Press all three, and watch the ticks hold. It takes under a minute."}
         </p>
       </div>
       <div class="attacks">
-        <Reorg view={view} />
-        <Censor view={view} />
-        <Kill view={view} />
+        {view && <Reorg view={view} />}
+        <Censor />
+        <Kill />
       </div>
     </section>
   );
@@ -86,7 +87,7 @@ function Reorg({ view }: { view: View }) {
   );
 }
 
-function Censor({ view }: { view: View }) {
+function Censor() {
   const on = !!switches.value?.censoringQueue;
   const act = async () => {
     switches.value = await controls.censor(on ? {} : { keys: [settings.accounts.alice!], queue: true });
@@ -99,15 +100,15 @@ function Censor({ view }: { view: View }) {
       button={button}
       undoes={on}
       act={act}
-      {...story("Alice", "is ignored", censored, view)}
+      {...story("Alice", "is ignored", censored)}
     />
   );
 }
 
-function Kill({ view }: { view: View }) {
+function Kill() {
   const dead = switches.value?.operatorRunning === false;
   const act = async () => {
-    switches.value = await controls.setOperator({ running: dead });
+    switches.value = await controls.setOperator({ running: dead, followers: true });
     if (!dead) await startErrand("bob", stranded);
   };
   const button = dead ? "Restart the operator" : "Kill the operator";
@@ -117,17 +118,15 @@ function Kill({ view }: { view: View }) {
       button={button}
       undoes={dead}
       act={act}
-      {...story("Bob", "nobody answers", stranded, view)}
+      {...story("Bob", "nobody answers", stranded)}
     />
   );
 }
 
 /** The steps of a withdrawal through the queue: as they are foreseen, and then as they went. */
-function story(rider: string, snub: string, errand: Signal<Errand | undefined>, { tip }: View) {
-  const { id, refusal, receipt } = errand.value ?? {};
-  const stage = receipt ? stageOf(receipt) : Stage.UNSPECIFIED;
-  const until = (height?: bigint, blocks = 0n) => (height === undefined ? "" : time(height + blocks - tip.height));
-  const byOperator = stage >= Stage.POSTED && receipt?.poster === "sequencer";
+function story(rider: string, snub: string, errand: Signal<Errand | undefined>) {
+  const { id, refusal, stage = Stage.UNSPECIFIED, blocksLeft, byOperator, failure: code } = errand.value ?? {};
+  const left = blocksLeft === undefined ? "" : time(blocksLeft);
   const answer = refusal === "" ? "it is confirmed" : refusal === "insufficient_funds" ? "has too little" : snub;
   const steps = [
     { text: `${rider} asks for ${money(errandAmount)}, and ${answer}`, done: !!id },
@@ -135,13 +134,15 @@ function story(rider: string, snub: string, errand: Signal<Errand | undefined>, 
     {
       text: byOperator ? "The operator posts it after all" : "Someone else posts it",
       done: stage >= Stage.POSTED,
-      left: until(receipt?.queueHeight, params.overdueAfter),
+      left,
     },
-    { text: "It becomes final", done: stage >= Stage.FINAL, left: until(receipt?.batchHeight, finalityDepth) },
+    { text: "It becomes final", done: stage >= Stage.FINAL, left },
     { text: `${rider} has the money`, done: stage === Stage.CLAIMED },
   ];
-  const failure = receipt?.failure && `It was processed, but ${rider} could not withdraw (${receipt.failure}).`;
-  return { begun: !!id, steps, failure, proof: stage === Stage.CLAIMED && <a href={`#${id}`}>see the receipt</a> };
+  const failure = code && `It was processed, but ${rider} could not withdraw (${code}).`;
+  // A receipt comes from a follower.
+  const hasReceipt = stage === Stage.CLAIMED && switches.value?.operatorRunning;
+  return { begun: !!id, steps, failure, proof: hasReceipt && <a href={`#${id}`}>see the receipt</a> };
 }
 
 interface AttackProps {

@@ -1,57 +1,108 @@
 // The demo's rider: a well-known account that withdraws a little, whatever has been done to the operator.
-// It is an ordinary client, and each step that the page ticks off is read back from a follower.
+// It is an ordinary client. It asks the operator once, and does all the rest with base nodes, so it needs no follower.
 
 import type { Signal } from "@preact/signals";
-import { deepestReorg } from "../client/chain";
-import { codeOf } from "../client/errors";
-import { type Receipt, Stage } from "../client/gen/kestrel/v1/follower_pb";
+import { dialBaseNodes } from "../client/basenodes";
+import type { Hash, Key } from "../client/bytes";
+import { deepestReorg, finalityDepth, type Header } from "../client/chain";
+import { codeOf, unless } from "../client/errors";
+import { Stage } from "../client/gen/kestrel/v1/follower_pb";
 import { named } from "../client/keys";
-import { briefly, Network } from "../client/network";
+import { briefly, type FinalBurn, Network } from "../client/network";
 import { idOf, lifetime, signRequest } from "../client/transactions";
 import { services } from "../ui/page";
 import { repeat } from "./live";
-import { stageOf } from "./receipt";
+import { params, settings } from "./settings";
 
 export const errandAmount = 5_00n;
 const stepMs = 400;
 
-export interface Errand {
+export interface Errand extends Standing {
   id: string;
   /** The code that asking the operator ended in, or nothing if it confirmed. */
   refusal: string;
-  receipt?: Receipt;
+}
+
+interface Standing {
+  stage: Stage;
+  /** Until the next stage, where that is known. */
+  blocksLeft?: bigint;
+  /** Whether the operator's own batch processed it. */
+  byOperator?: boolean;
+  failure?: string;
+  /** Nothing can change it any more. */
+  over?: boolean;
 }
 
 /** Starts a withdrawal, which goes on until its claim is beyond a reorg or another errand takes its place. */
 export async function startErrand(rider: string, errand: Signal<Errand | undefined>): Promise<void> {
-  const network = await Network.open(services);
+  const network = new Network({ ...services, base: dialBaseNodes(params.chain, settings.baseNodes) }, params);
   const signer = named(rider);
   const tip = await network.tip();
-  const { posted } = await services.follower.getAccount({ key: signer.key });
-  // The time keeps it clear of any nonce that is confirmed or queued, and not posted yet.
-  const [nonce, expiry] = [(posted?.nextNonce ?? 0n) + BigInt(Date.now()), tip.height + lifetime];
-  const request = signRequest(network.params.chain, signer, {
+  const { nextNonce } = await network.rollupAccount(signer.key);
+  const request = signRequest(params.chain, signer, {
     kind: "burn",
     to: signer.key,
     amount: errandAmount,
-    nonce,
-    expiry,
+    // The time keeps it clear of any nonce that is used, and not yet executed by base nodes.
+    nonce: nextNonce + BigInt(Date.now()),
+    expiry: tip.height + lifetime,
   });
   const id = idOf(request);
   const refusal = await services.gateway.pay({ request }, briefly).then(() => "", codeOf);
-  errand.value = { id, refusal };
+  errand.value = { id, refusal, stage: Stage.UNSPECIFIED };
 
-  let over = false;
-  const step = async () => {
-    const { receipts, height } = await services.follower.getStatus({ ids: [id] });
-    const receipt = receipts[0]!;
-    if (errand.value?.id !== id) return;
-    errand.value = { id, refusal, receipt };
-    const stage = stageOf(receipt);
-    if (stage === Stage.UNSPECIFIED) await network.submit(request);
-    else if (stage === Stage.FINAL && receipt.failure) over = true;
-    else if (stage === Stage.FINAL) await network.collect(await network.claimsOf([id]));
-    else if (stage === Stage.CLAIMED) over = height >= receipt.claimHeight! + deepestReorg;
-  };
-  void repeat(stepMs, step, () => !over && errand.value?.id === id);
+  const isCurrent = () => errand.value?.id === id && !errand.value.over;
+  async function step() {
+    const standing = await advance(network, signer.key, request);
+    if (isCurrent()) errand.value = { id, refusal, ...standing };
+  }
+  void repeat(stepMs, step, isCurrent);
+}
+
+/** Sends whatever the withdrawal lacks, and says how it stood before that. */
+async function advance(network: Network, key: Key, request: Uint8Array): Promise<Standing> {
+  const id = idOf(request);
+  const tip = await network.tip();
+  const entry = await unless("not_found", network.services.base.findRequest({ id }));
+  if (!entry) {
+    await network.submit(request);
+    return { stage: Stage.UNSPECIFIED };
+  }
+  if (tip.clock < entry.height) {
+    await network.fallBack(entry.height, tip);
+    return { stage: Stage.OBSERVED, blocksLeft: entry.height + params.overdueAfter - tip.height };
+  }
+
+  const processed = await network.header(await network.processedAt(entry.height, tip));
+  const byOperator = processed.batchClock >= entry.height;
+  if (tip.settled.clock < entry.height) {
+    return { stage: Stage.POSTED, byOperator, blocksLeft: processed.height + finalityDepth - tip.height };
+  }
+
+  const burn = await findBurn(network, key, id);
+  if (burn) return { ...(await claim(network, burn, tip)), byOperator };
+  // A burn is not listed if it failed, or if it was paid for good while this tab was hidden.
+  const { receipts } = await network.services.base.getReceipts({ queueIndexes: [entry.queueIndex] });
+  const [receipt] = receipts;
+  if (!receipt?.request.length) return { stage: Stage.FINAL, byOperator };
+  if (receipt.failure) return { stage: Stage.FINAL, byOperator, failure: receipt.failure, over: true };
+  return { stage: Stage.CLAIMED, byOperator, over: true };
+}
+
+async function findBurn(network: Network, key: Key, id: Hash): Promise<FinalBurn | undefined> {
+  let from: bigint | undefined = 0n;
+  while (from !== undefined) {
+    const { burns, next }: Awaited<ReturnType<Network["burnsFor"]>> = await network.burnsFor(key, from);
+    const burn = burns.find(({ claim }) => claim.burn === id);
+    if (burn) return burn;
+    from = next;
+  }
+  return undefined;
+}
+
+async function claim(network: Network, burn: FinalBurn, tip: Header): Promise<Standing> {
+  if (burn.paidHeight > 0n) return { stage: Stage.CLAIMED, over: tip.height >= burn.paidHeight + deepestReorg };
+  await network.collect([burn.claim]);
+  return { stage: Stage.FINAL };
 }

@@ -3,6 +3,7 @@
 
 import { signal } from "@preact/signals";
 import { codeOf } from "../client/errors";
+import type { GetConsoleResponse } from "../client/gen/kestrel/v1/console_pb";
 import { ExplorerService } from "../client/gen/kestrel/v1/explorer_pb";
 import { briefly } from "../client/network";
 import { dial, sleep } from "../client/rpc";
@@ -21,6 +22,9 @@ export const paused = signal(false);
 export const trouble = signal("");
 /** Undefined while it is not known, and so for good on a follower that knows of no gateway. */
 export const operatorAnswers = signal<boolean>();
+
+/** How the demo's switches stand, on a local cluster. */
+export const switches = signal<GetConsoleResponse>();
 
 /** Repeats some work for as long as it is wanted, whatever it throws. */
 export async function repeat(everyMs: number, work: () => Promise<unknown>, wanted = () => true): Promise<void> {
@@ -43,6 +47,10 @@ export function goLive(): void {
   if (!settings.operator) return;
   void repeat(slowPollMs, async () => {
     const failure = await services.gateway.getTerms({}, briefly).then(() => "", codeOf);
+    if (failure && switches.value?.operatorRunning === false) {
+      operatorAnswers.value = false;
+      return;
+    }
     // A follower that is gone or busy says nothing of the operator.
     operatorAnswers.value = failure && (!followerAnswers || failure === "busy") ? undefined : !failure;
   });

@@ -33,16 +33,19 @@ function Explorer() {
 }
 
 function Cards() {
-  if (!view.value) return <p class="muted">Waiting for the first block…</p>;
   return (
     <>
-      <Chain view={view.value} />
+      {view.value ? <Chain view={view.value} /> : <p class="muted">Waiting for the first block…</p>}
       {settings.controls && <Demo view={view.value} />}
-      <div class="pair">
-        <Queue view={view.value} />
-        <Money view={view.value} />
-      </div>
-      <Batches view={view.value} />
+      {view.value && (
+        <>
+          <div class="pair">
+            <Queue view={view.value} />
+            <Money view={view.value} />
+          </div>
+          <Batches view={view.value} />
+        </>
+      )}
     </>
   );
 }

@@ -1,5 +1,10 @@
 import { decodeParams } from "../client/chain";
 
-export const settings: { params: string; operator: boolean; controls: boolean; accounts: Record<string, string> } =
-  await (await fetch("config.json")).json();
+export const settings: {
+  params: string;
+  baseNodes: string[];
+  operator: boolean;
+  controls: boolean;
+  accounts: Record<string, string>;
+} = await (await fetch("config.json")).json();
 export const params = decodeParams(Uint8Array.from(atob(settings.params), (c) => c.charCodeAt(0)));

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file kestrel/v1/console.proto.
  */
 export const file_kestrel_v1_console: GenFile = /*@__PURE__*/
-  fileDesc("ChhrZXN0cmVsL3YxL2NvbnNvbGUucHJvdG8SCmtlc3RyZWwudjEiEwoRR2V0Q29uc29sZVJlcXVlc3QiXgoSR2V0Q29uc29sZVJlc3BvbnNlEhgKEG9wZXJhdG9yX3J1bm5pbmcYASABKAgSFQoNY2Vuc29yZWRfa2V5cxgCIAMoCRIXCg9jZW5zb3JpbmdfcXVldWUYAyABKAgiHAoNRmF1Y2V0UmVxdWVzdBILCgNrZXkYASABKAkiPAoORmF1Y2V0UmVzcG9uc2USCgoCaWQYASABKAkSDgoGYW1vdW50GAIgASgEEg4KBmhlaWdodBgDIAEoBCIyChNDb25zb2xlUmVvcmdSZXF1ZXN0Eg0KBWRlcHRoGAEgASgEEgwKBGRyb3AYAiABKAgiMwoUQ29uc29sZUNlbnNvclJlcXVlc3QSDAoEa2V5cxgBIAMoCRINCgVxdWV1ZRgCIAEoCCIlChJTZXRPcGVyYXRvclJlcXVlc3QSDwoHcnVubmluZxgBIAEoCDL+AgoOQ29uc29sZVNlcnZpY2USSwoKR2V0Q29uc29sZRIdLmtlc3RyZWwudjEuR2V0Q29uc29sZVJlcXVlc3QaHi5rZXN0cmVsLnYxLkdldENvbnNvbGVSZXNwb25zZRI/CgZGYXVjZXQSGS5rZXN0cmVsLnYxLkZhdWNldFJlcXVlc3QaGi5rZXN0cmVsLnYxLkZhdWNldFJlc3BvbnNlEkMKBVJlb3JnEh8ua2VzdHJlbC52MS5Db25zb2xlUmVvcmdSZXF1ZXN0Ghkua2VzdHJlbC52MS5SZW9yZ1Jlc3BvbnNlEkoKBkNlbnNvchIgLmtlc3RyZWwudjEuQ29uc29sZUNlbnNvclJlcXVlc3QaHi5rZXN0cmVsLnYxLkdldENvbnNvbGVSZXNwb25zZRJNCgtTZXRPcGVyYXRvchIeLmtlc3RyZWwudjEuU2V0T3BlcmF0b3JSZXF1ZXN0Gh4ua2VzdHJlbC52MS5HZXRDb25zb2xlUmVzcG9uc2VCP1o9Z2l0aHViLmNvbS9rZXN0cmVsLXRyYW5zaXQva2VzdHJlbC9wcm90by9rZXN0cmVsL3YxO2tlc3RyZWx2MWIGcHJvdG8z", [file_kestrel_v1_base]);
+  fileDesc("ChhrZXN0cmVsL3YxL2NvbnNvbGUucHJvdG8SCmtlc3RyZWwudjEiEwoRR2V0Q29uc29sZVJlcXVlc3QiXgoSR2V0Q29uc29sZVJlc3BvbnNlEhgKEG9wZXJhdG9yX3J1bm5pbmcYASABKAgSFQoNY2Vuc29yZWRfa2V5cxgCIAMoCRIXCg9jZW5zb3JpbmdfcXVldWUYAyABKAgiHAoNRmF1Y2V0UmVxdWVzdBILCgNrZXkYASABKAkiPAoORmF1Y2V0UmVzcG9uc2USCgoCaWQYASABKAkSDgoGYW1vdW50GAIgASgEEg4KBmhlaWdodBgDIAEoBCIyChNDb25zb2xlUmVvcmdSZXF1ZXN0Eg0KBWRlcHRoGAEgASgEEgwKBGRyb3AYAiABKAgiMwoUQ29uc29sZUNlbnNvclJlcXVlc3QSDAoEa2V5cxgBIAMoCRINCgVxdWV1ZRgCIAEoCCI4ChJTZXRPcGVyYXRvclJlcXVlc3QSDwoHcnVubmluZxgBIAEoCBIRCglmb2xsb3dlcnMYAiABKAgy/gIKDkNvbnNvbGVTZXJ2aWNlEksKCkdldENvbnNvbGUSHS5rZXN0cmVsLnYxLkdldENvbnNvbGVSZXF1ZXN0Gh4ua2VzdHJlbC52MS5HZXRDb25zb2xlUmVzcG9uc2USPwoGRmF1Y2V0Ehkua2VzdHJlbC52MS5GYXVjZXRSZXF1ZXN0Ghoua2VzdHJlbC52MS5GYXVjZXRSZXNwb25zZRJDCgVSZW9yZxIfLmtlc3RyZWwudjEuQ29uc29sZVJlb3JnUmVxdWVzdBoZLmtlc3RyZWwudjEuUmVvcmdSZXNwb25zZRJKCgZDZW5zb3ISIC5rZXN0cmVsLnYxLkNvbnNvbGVDZW5zb3JSZXF1ZXN0Gh4ua2VzdHJlbC52MS5HZXRDb25zb2xlUmVzcG9uc2USTQoLU2V0T3BlcmF0b3ISHi5rZXN0cmVsLnYxLlNldE9wZXJhdG9yUmVxdWVzdBoeLmtlc3RyZWwudjEuR2V0Q29uc29sZVJlc3BvbnNlQj9aPWdpdGh1Yi5jb20va2VzdHJlbC10cmFuc2l0L2tlc3RyZWwvcHJvdG8va2VzdHJlbC92MTtrZXN0cmVsdjFiBnByb3RvMw", [file_kestrel_v1_base]);
 
 /**
  * @generated from message kestrel.v1.GetConsoleRequest
@@ -32,7 +32,7 @@ export const GetConsoleRequestSchema: GenMessage<GetConsoleRequest> = /*@__PURE_
  */
 export type GetConsoleResponse = Message<"kestrel.v1.GetConsoleResponse"> & {
   /**
-   * any of its processes is
+   * a sequencer replica or a gateway is
    *
    * @generated from field: bool operator_running = 1;
    */
@@ -160,6 +160,13 @@ export type SetOperatorRequest = Message<"kestrel.v1.SetOperatorRequest"> & {
    * @generated from field: bool running = 1;
    */
   running: boolean;
+
+  /**
+   * kill every follower too; any that are dead are always started again
+   *
+   * @generated from field: bool followers = 2;
+   */
+  followers: boolean;
 };
 
 /**
