@@ -1,0 +1,51 @@
+package ledger
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/node/fair"
+	"github.com/kestrel-transit/kestrel/internal/node/pages"
+	"github.com/kestrel-transit/kestrel/web"
+)
+
+// The page is as large as a piece of a block, so those who ask for it wait in the same line, and not in an exit's.
+func TestTheExitPageIsServedInItsCallersTurn(t *testing.T) {
+	t.Parallel()
+	page := must(pages.LoadFile(web.Pages(), pages.StandaloneExit))(t)
+	small := newShares(1)
+	n := startChain(t, testGenesis(t, time.Hour), 1, 0, func(c *Config) {
+		c.shares = small
+		c.ExitPage = page
+	})
+	n.reach(1)
+	transport := api.NewTransport(n.from(2))
+	defer transport.CloseIdleConnections()
+	get := func(ctx context.Context) ([]byte, error) {
+		request := must(http.NewRequestWithContext(ctx, http.MethodGet, api.URL(n.apis[0]), nil))(t)
+		response, err := transport.RoundTrip(request)
+		if err != nil {
+			return nil, err
+		}
+		defer response.Body.Close()
+		return io.ReadAll(response.Body)
+	}
+
+	body := must(get(n.ctx))(t)
+	if !bytes.Contains(body, []byte("<title>Get my money out")) {
+		t.Fatalf("the node's front page begins %.200q", body)
+	}
+
+	release := must(small.turns.Begin(n.ctx, fair.Source{}))(t)
+	defer release()
+	briefly, cancel := context.WithTimeout(n.ctx, 300*time.Millisecond)
+	defer cancel()
+	if _, err := get(briefly); err == nil {
+		t.Error("the page was written while another caller had the only turn")
+	}
+}
