@@ -6,7 +6,14 @@ import assert from "node:assert/strict";
 import { existsSync, mkdirSync, readFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { delimiter, join } from "node:path";
-import { type Browser, type BrowserContext, chromium, type Page } from "playwright-core";
+import {
+  type Browser,
+  type BrowserContext,
+  type BrowserContextOptions,
+  chromium,
+  type LaunchOptions,
+  type Page,
+} from "playwright-core";
 import type { Signer } from "../src/client";
 import { eventually, patienceMs } from "./harness";
 
@@ -32,8 +39,17 @@ async function findChromium(): Promise<string> {
   return packaged.executablePath().finally(() => (process.env.TMPDIR = usual));
 }
 
+async function launchOptions(): Promise<LaunchOptions> {
+  return { executablePath: await findChromium(), args: ["--disable-gpu"], timeout: patienceMs };
+}
+
+function contextOptions(origin: string): BrowserContextOptions {
+  const deviceScaleFactor = process.env.KESTREL_SCREENSHOTS ? 2 : 1;
+  return { baseURL: origin, viewport: phone, deviceScaleFactor, reducedMotion: "reduce" };
+}
+
 export async function launch(): Promise<Browser> {
-  return chromium.launch({ executablePath: await findChromium(), args: ["--disable-gpu"], timeout: patienceMs });
+  return chromium.launch(await launchOptions());
 }
 
 /**
@@ -58,11 +74,18 @@ export class Visitor {
     });
   }
 
-  static async at(browser: Browser, origin: string): Promise<Visitor> {
-    const deviceScaleFactor = process.env.KESTREL_SCREENSHOTS ? 2 : 1;
-    const options = { baseURL: origin, viewport: phone, deviceScaleFactor, reducedMotion: "reduce" } as const;
+  static async at(browser: Browser, origin: string, more: BrowserContextOptions = {}): Promise<Visitor> {
     // A service worker would hide a page's requests from tests that answer them with lies.
-    return new Visitor(await browser.newContext({ ...options, serviceWorkers: "block" }), origin);
+    return new Visitor(
+      await browser.newContext({ ...contextOptions(origin), serviceWorkers: "block", ...more }),
+      origin,
+    );
+  }
+
+  /** Starts a browser of its own, whose profile is a folder and outlasts it. Closing the context ends the browser. */
+  static async withProfile(folder: string, origin: string): Promise<Visitor> {
+    const options = { ...(await launchOptions()), ...contextOptions(origin) };
+    return new Visitor(await chromium.launchPersistentContext(folder, options), origin);
   }
 
   /** Closes the tab, if there is one, and opens another. */

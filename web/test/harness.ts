@@ -6,7 +6,7 @@
 import assert from "node:assert/strict";
 import { type ChildProcess, execFile, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { mkdtempSync, readdirSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { promisify } from "node:util";
@@ -35,6 +35,7 @@ interface Report {
 export class Cluster {
   /** The faucet, and the switches that reorg, censor and kill. */
   readonly console;
+  #operatorDestroyed = false;
 
   private constructor(
     private readonly up: ChildProcess,
@@ -73,6 +74,20 @@ export class Cluster {
     return JSON.parse(stdout.slice(Math.max(0, stdout.lastIndexOf("\n{"))));
   }
 
+  /** Kills every sequencer replica, gateway and follower, and erases their disks and their secrets. */
+  async destroyOperator(): Promise<void> {
+    await this.console.setOperator({ running: false, followers: true });
+    this.#operatorDestroyed = true;
+    for (const [name, pid] of Object.entries(this.report.pids)) {
+      if (!name.startsWith("base")) assert.throws(() => process.kill(pid, 0), /ESRCH/, `${name} is alive`);
+    }
+    const data = join(this.scratch, ".kestrel/data");
+    const disks = readdirSync(data).filter((name) => /^(sequencer|gateway|follower)-/.test(name));
+    assert(disks.includes("sequencer-0") && disks.includes("follower-0"), `the disks are ${disks}`);
+    for (const disk of disks) rmSync(join(data, disk), { recursive: true });
+    rmSync(join(this.scratch, ".kestrel/secrets/operator"), { recursive: true });
+  }
+
   async height(): Promise<bigint> {
     return (await eventually(() => this.network.tip())).height;
   }
@@ -85,6 +100,7 @@ export class Cluster {
     const { follower, gateway } = this.network.services;
     for (let tip = await this.height(); tip < height;) {
       tip = (await eventually(() => base.hurry({ height: tip + 1n }, { headers }))).tipHeight;
+      if (this.#operatorDestroyed) continue;
       await eventually(async () => {
         assert((await follower.getProgress({})).tip!.height >= tip);
         const terms = await gateway.getTerms({}, { timeoutMs: 500 }).catch(() => undefined);
