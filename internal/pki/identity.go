@@ -44,12 +44,13 @@ func LoadIdentity(path string, name Name, authority *x509.CertPool, revoked []st
 // Expires returns when others will stop accepting the certificate.
 func (id *Identity) Expires() time.Time { return id.certificate.Leaf.NotAfter }
 
-// NameOf returns the node at the other end of a connection, if it proved to be one.
+// NameOf returns the node at the other end of a connection, if it proved to be one. The
+// handshake must have used a config from this package, all of which check any certificate.
 func NameOf(state tls.ConnectionState) Name {
-	if len(state.VerifiedChains) == 0 {
+	if len(state.PeerCertificates) == 0 {
 		return Name{}
 	}
-	name, _ := ParseName(state.VerifiedChains[0][0].Subject.CommonName)
+	name, _ := ParseName(state.PeerCertificates[0].Subject.CommonName)
 	return name
 }
 
@@ -78,6 +79,7 @@ func RequireRole(role string) func(tls.ConnectionState) error {
 func (id *Identity) Call(ctx context.Context, conn net.Conn, role string, roots *x509.CertPool) (net.Conn, error) {
 	config := id.betweenNodes()
 	config.ServerName, config.RootCAs = role+roleDomain, roots
+	config.VerifyConnection = id.checkRevoked // TLS has checked a server's certificate by then
 	ctx, cancel := context.WithTimeout(ctx, handshakeTime)
 	defer cancel()
 	secured := tls.Client(conn, config)
@@ -91,12 +93,16 @@ func (id *Identity) Call(ctx context.Context, conn net.Conn, role string, roots 
 // PeerConfig is for a port that only the node's own group may use.
 func (id *Identity) PeerConfig() *tls.Config {
 	config := id.betweenNodes()
-	config.ClientAuth = tls.RequireAndVerifyClientCert
+	config.ClientAuth = tls.RequireAnyClientCert
 	config.VerifyConnection = func(state tls.ConnectionState) error {
+		err := id.checkCaller(state)
+		if err != nil {
+			return err
+		}
 		if name := NameOf(state); name.Role != id.Name.Role {
 			return protocol.Forbidden.With("%v is not of the group %s", name, id.Name.Role)
 		}
-		return id.checkRevoked(state)
+		return nil
 	}
 	return config
 }
@@ -123,6 +129,8 @@ func PublicConfig(certificate *tls.Certificate) *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{*certificate},
 		NextProtos: []string{"h2", "http/1.1"},
+		// The caller picks the curve, and P-521 would cost twenty times as much.
+		CurvePreferences: []tls.CurveID{tls.X25519MLKEM768, tls.X25519, tls.CurveP256},
 		// Connections last for days, and a ticket would be good at one gateway only.
 		SessionTicketsDisabled: true,
 	}
@@ -132,9 +140,25 @@ func (id *Identity) betweenNodes() *tls.Config {
 	config := PublicConfig(id.certificate)
 	config.NextProtos, config.DynamicRecordSizingDisabled = nil, true
 	// Another party's node offers no certificate, and is served as the public is.
-	config.ClientAuth, config.ClientCAs = tls.VerifyClientCertIfGiven, id.authority
-	config.VerifyConnection = id.checkRevoked
+	config.ClientAuth = tls.RequestClientCert
+	config.ClientCAs = id.authority
+	config.VerifyConnection = id.checkCaller
 	return config
+}
+
+// checkCaller requires that a caller's certificate, if it shows one, is signed by the authority
+// itself. Left to TLS, the check would try up to 100 intermediates of the caller's choosing,
+// which takes a thousand times as long as a handshake.
+func (id *Identity) checkCaller(state tls.ConnectionState) error {
+	if len(state.PeerCertificates) == 0 {
+		return nil
+	}
+	options := x509.VerifyOptions{Roots: id.authority, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
+	_, err := state.PeerCertificates[0].Verify(options)
+	if err != nil {
+		return fmt.Errorf("checking the caller's certificate: %w", err)
+	}
+	return id.checkRevoked(state)
 }
 
 func (id *Identity) checkRevoked(state tls.ConnectionState) error {
