@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -71,6 +72,9 @@ type Index struct {
 func Open(fs vfs.FS, dir string, cacheBytes int64, log *slog.Logger) (*Index, error) {
 	x := &Index{fs: fs, dir: dir, log: log, cacheBytes: cacheBytes}
 	err := x.open()
+	if isFull(err) { // the index is sound, and making it again could take hours
+		return nil, explainFull(err)
+	}
 	if err != nil {
 		log.Warn("the index cannot be opened, and will be made again", "error", err)
 		err = x.Reset()
@@ -147,12 +151,17 @@ func (x *Index) fail(cause error) error {
 
 // noteFailure hears of a flush or a compaction that failed, which Pebble then tries again.
 func (x *Index) noteFailure(cause error) {
-	if !errors.Is(cause, syscall.ENOSPC) && !errors.Is(cause, syscall.EDQUOT) {
+	if !isFull(cause) {
 		x.log.Warn("the index cannot write a file, and will try again", "error", cause)
 		return
 	}
-	err := fmt.Errorf("writing the index: %w (the disk is full: free some space and start the node again)", cause)
-	x.full.CompareAndSwap(nil, &err)
+	x.full.CompareAndSwap(nil, new(explainFull(cause)))
+}
+
+func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+
+func explainFull(cause error) error {
+	return fmt.Errorf("writing the index: %w (the disk is full: free some space and start the node again)", cause)
 }
 
 // write is use for the writer. On a full disk it fails, where Pebble would make it wait for ever.
@@ -238,7 +247,15 @@ func (l pebbleLogger) Errorf(format string, args ...any) {
 	l.log.Warn("the index's database reports a failure", "error", fmt.Sprintf(format, args...))
 }
 
-// Fatalf must not return. Pebble calls it when it cannot write its manifest.
+// Fatalf must not return. Pebble calls it when it cannot write its manifest, and holds locks that
+// an orderly stop would wait for. So a full disk ends the process here, which loses nothing.
 func (l pebbleLogger) Fatalf(format string, args ...any) {
+	for _, arg := range args {
+		cause, isError := arg.(error)
+		if isError && isFull(cause) {
+			l.log.Error("the base node has halted", "error", explainFull(cause))
+			os.Exit(1)
+		}
+	}
 	panic("the index's database cannot go on: " + fmt.Sprintf(format, args...))
 }
