@@ -16,3 +16,13 @@ func (c Caller) Owed(size int) (taken func()) {
 	owed.Displace(l.config.Limits.Unread)
 	return owed.Release
 }
+
+// Room returns how many more bytes of answers may wait for the caller without any risk that it is
+// cut off: what is left of its address's share, were every address that is connected to use its own.
+func (c Caller) Room() int {
+	l := c.socket.door
+	l.mu.Lock()
+	addresses := len(l.sources) + 1 // the node's own machine is not listed
+	l.mu.Unlock()
+	return l.config.Limits.Unread/addresses - l.unread.UsedBy(c.Source())
+}

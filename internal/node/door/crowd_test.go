@@ -17,8 +17,8 @@ import (
 	"time"
 )
 
-// secureDoor returns a door with TLS. It calls computing in each handshake, during a turn.
-func secureDoor(t testing.TB, cores int, computing func()) *Listener {
+// selfSigned returns a server's config that calls computing in each handshake, during a turn.
+func selfSigned(t testing.TB, computing func()) *tls.Config {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		t.Fatal(err)
@@ -28,17 +28,22 @@ func secureDoor(t testing.TB, cores int, computing func()) *Listener {
 	if err != nil {
 		t.Fatal(err)
 	}
-	inner, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	config := Config{Limits: DefaultLimits(), Log: slog.New(slog.DiscardHandler), TLS: &tls.Config{
+	return &tls.Config{
 		SessionTicketsDisabled: true,
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 			computing()
 			return &tls.Certificate{Certificate: [][]byte{certificate}, PrivateKey: key}, nil
 		},
-	}}
+	}
+}
+
+// secureDoor returns a door with the TLS of selfSigned.
+func secureDoor(t testing.TB, cores int, computing func()) *Listener {
+	inner, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	config := Config{Limits: DefaultLimits(), Log: slog.New(slog.DiscardHandler), TLS: selfSigned(t, computing)}
 	config.Limits.HandshakeCores, config.Limits.HandshakeTime = cores, patience
 	door := New(inner, config)
 	t.Cleanup(func() { door.Close() })

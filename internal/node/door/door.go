@@ -4,7 +4,7 @@
 // who connects and says nothing holds a socket for a while, and nothing else.
 //
 // Once a connection is in, the door costs it two atomic stores for each write. But it
-// follows the frames of a stranger's HTTP/2, to bound what those make the node hold and do.
+// follows a stranger's TLS records and HTTP/2 frames, to bound what those make the node hold and do.
 package door
 
 import (
@@ -45,6 +45,8 @@ const (
 	Displaced   Reason = "displaced" // by an address with fewer connections, when all were taken
 	// TooManyStreams is for the address that has most of them open, when there is no room for more.
 	TooManyStreams Reason = "too_many_streams"
+	// WastefulTLS is for too many records that deliver nothing, or a handshake that is too long.
+	WastefulTLS Reason = "wasteful_tls"
 )
 
 func (r Reason) Error() string { return string(r) }
@@ -171,12 +173,19 @@ func (l *Listener) greet(s *socket) (net.Conn, error) {
 		return s.watch(s, &s.peeked)
 	}
 
+	if s.caller.isStranger() {
+		s.records = &recordWatch{}
+	}
 	secured := tls.Server(s, l.config.TLS)
 	if err := s.takingTurns(secured.Handshake); err != nil {
 		return nil, err
 	}
 	state := secured.ConnectionState()
 	s.caller.Encrypted, s.caller.Node = true, pki.NameOf(state)
+	s.records.delivered()
+	if s.caller.isNode() {
+		s.records = nil
+	}
 	if state.NegotiatedProtocol != "" && !s.caller.isStranger() {
 		return secured, s.SetDeadline(time.Time{}) // net/http looks for this very type
 	}

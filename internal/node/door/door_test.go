@@ -25,6 +25,8 @@ type visitor struct {
 	origin netip.Addr
 }
 
+func (v visitor) NetConn() net.Conn { return v.Conn }
+
 func (v visitor) RemoteAddr() net.Addr {
 	return net.TCPAddrFromAddrPort(netip.AddrPortFrom(v.origin, 1))
 }

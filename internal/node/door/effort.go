@@ -20,6 +20,8 @@ const (
 	frameCost = 2 * time.Microsecond
 	callCost  = 80 * time.Microsecond
 	fieldCost = 500 * time.Nanosecond
+	// lineCost is for a line of HTTP/1.1. Each chunk of a body takes two.
+	lineCost = 40 * time.Nanosecond
 
 	// installment is paid in one turn. Less than that is owed until more comes.
 	installment = 250 * time.Microsecond

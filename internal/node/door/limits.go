@@ -84,12 +84,17 @@ func (l *Listener) arrive(s *socket) error {
 	if err := l.count(s); err != nil {
 		return err
 	}
+	limits := &l.config.Limits
+	l.holdHalfOpen(s).Displace(limits.Connections + limits.HalfOpen - l.strangers.Used())
+	return nil
+}
+
+// holdHalfOpen counts a connection as the newest of those that are half open.
+func (l *Listener) holdHalfOpen(s *socket) *fair.Hold {
 	// One that is closed here fails its greeting, which reports that.
 	hold := l.halfOpen.Add(s.caller.Source(), 1, func() { _ = s.Close() })
 	l.keep(s, hold)
-	limits := &l.config.Limits
-	hold.Displace(limits.Connections + limits.HalfOpen - l.strangers.Used())
-	return nil
+	return hold
 }
 
 func (l *Listener) count(s *socket) error {

@@ -81,6 +81,7 @@ type socket struct {
 
 	peeked      []byte
 	handshaking bool
+	records     *recordWatch // nil, unless it carries the TLS of someone who may be a stranger
 	writing     atomic.Int32 // 0, or 1 more than the patrols that the write in progress has seen
 }
 
@@ -96,6 +97,7 @@ func (s *socket) watch(conn net.Conn, peeked *[]byte) (net.Conn, error) {
 	if !s.caller.isStranger() {
 		return conn, s.SetDeadline(time.Time{})
 	}
+	s.limitUnsent()
 	start := make([]byte, len("PRI")) // no request of HTTP/1.1 is shorter
 	if _, err := io.ReadFull(conn, start); err != nil {
 		return nil, err
@@ -114,9 +116,12 @@ func (s *socket) takingTurns(handshake func() error) error {
 	// Newcomers ask for a turn one at a time, and so cannot hold up those who have begun. In
 	// one queue a crowd would all finish last, when their callers may have run out of patience.
 	// Among newcomers, each address has its turn.
-	if err := s.door.next.Do(s.door.ctx, s.caller.Source(), s.takeTurn); err != nil {
+	if err := s.door.next.Do(s.ctx, s.caller.Source(), s.takeTurn); err != nil {
 		return err
 	}
+	// In a crowd, the one whose turn comes has waited longest, and would be the next to be
+	// displaced. Then every handshake would be computed, and none finished.
+	s.door.holdHalfOpen(s)
 	s.handshaking = true
 	defer func() { s.handshaking = false; s.endTurn() }()
 	// One that has reset its connection can still be read, but an empty write tells.
@@ -130,9 +135,16 @@ func (s *socket) takeTurn() { s.door.turns <- struct{}{} }
 func (s *socket) endTurn()  { <-s.door.turns }
 
 func (s *socket) Read(p []byte) (int, error) {
+	if s.records != nil {
+		return s.readRecord(p)
+	}
 	if len(s.peeked) > 0 {
 		return replay(p, &s.peeked), nil
 	}
+	return s.readNetwork(p)
+}
+
+func (s *socket) readNetwork(p []byte) (int, error) {
 	if s.handshaking {
 		s.endTurn()
 		defer s.takeTurn()
@@ -156,6 +168,9 @@ func (s *socket) NetConn() net.Conn { return s.Conn }
 func (s *socket) Close() error {
 	s.door.leave(s)
 	s.cancel()
+	if s.writing.Load() > 0 {
+		s.dropUnsent()
+	}
 	return s.Conn.Close()
 }
 
@@ -178,7 +193,15 @@ func (t *tunnel) Read(p []byte) (int, error) {
 	if len(t.peeked) > 0 {
 		return replay(p, &t.peeked), nil
 	}
-	return t.Conn.Read(p)
+	return t.readTLS(p)
+}
+
+func (t *tunnel) readTLS(p []byte) (int, error) {
+	n, err := t.Conn.Read(p)
+	if n > 0 {
+		t.socket.records.delivered()
+	}
+	return n, err
 }
 
 // NetConn returns the connection underneath, which closes without a farewell.
@@ -188,7 +211,7 @@ func (t *tunnel) NetConn() net.Conn { return t.socket }
 type peeker struct{ tunnel *tunnel }
 
 func (r peeker) Read(p []byte) (int, error) {
-	n, err := r.tunnel.Conn.Read(p)
+	n, err := r.tunnel.readTLS(p)
 	r.tunnel.peeked = append(r.tunnel.peeked, p[:n]...)
 	return n, err
 }

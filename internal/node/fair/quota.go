@@ -83,6 +83,16 @@ func (q *Quota) Used() int {
 	return q.used
 }
 
+// UsedBy returns the size of one source's holds together.
+func (q *Quota) UsedBy(source Source) int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if holder := q.holders[source]; holder != nil {
+		return holder.size
+	}
+	return 0
+}
+
 // Grow adds to a hold, and reports whether there was room or it could be made.
 func (h *Hold) Grow(size int) bool {
 	q := h.quota
