@@ -11,7 +11,7 @@ const (
 	genesisMagic   = "kestrel genesis 2\n"
 	allocationSize = KeySize + 8 + 8
 
-	allocationsPerPiece = 1 << 12
+	allocationsPerPiece = 1 << 7 // a base node holds a piece for each of thousands of downloads
 	allocationsPerJob   = 1 << 16
 )
 

@@ -18,17 +18,32 @@ import (
 // that would be whoever reads the largest, however fast.
 const pieceSize = 256 << 10
 
+// leastPiece is too small to be counted as unread, even with a block's header.
+const leastPiece = 3 << 10
+
+// pieceSizeFor returns the size of a call's next piece. Among thousands of addresses it is smaller,
+// so that one who reads is never over her share. A piece is counted twice, as a message and
+// encoded, and half of the room is left for her other downloads.
+func pieceSizeFor(ctx context.Context) int {
+	call, metered := ctx.Value(meteredKey{}).(*meteredCall)
+	if !metered {
+		return pieceSize
+	}
+	return min(max(call.caller.Room()/4, leastPiece), pieceSize)
+}
+
 // GetBlock implements kestrelv1.BaseServiceHandler.
 func (s *service) GetBlock(ctx context.Context, request *kestrelv1.GetBlockRequest) (*kestrelv1.GetBlockResponse, error) {
 	height := protocol.Height(request.Height)
 	if err := s.checkHeight(ctx, height); err != nil {
 		return nil, err
 	}
-	d := &download{pieceSize: pieceSize, headerOnly: request.HeaderOnly}
+	d := &download{headerOnly: request.HeaderOnly}
 	if !d.headerOnly {
 		if err := takeTurn(ctx); err != nil {
 			return nil, err
 		}
+		d.pieceSize = pieceSizeFor(ctx)
 	}
 	piece, _, err := s.nextPiece(d, s.view.Load(), height)
 	return piece, err
@@ -48,6 +63,7 @@ func (s *service) StreamBlock(ctx context.Context, request *kestrelv1.StreamBloc
 		if err := takeTurn(ctx); err != nil {
 			return err
 		}
+		d.pieceSize = pieceSizeFor(ctx)
 		piece, last, err := s.nextPiece(&d, s.view.Load(), height)
 		if err != nil {
 			return err
@@ -74,7 +90,7 @@ func (s *service) checkHeight(ctx context.Context, height protocol.Height) error
 // download is how much of a block a caller has. It names the block and does not point
 // to it, so a slow caller keeps no block in memory.
 type download struct {
-	pieceSize  int
+	pieceSize  int // of the next piece
 	headerOnly bool
 
 	block  protocol.Hash
@@ -84,10 +100,10 @@ type download struct {
 // resumeDownload starts from nothing if partial is nil.
 func resumeDownload(partial *kestrelv1.PartialBlock) (download, error) {
 	if partial == nil {
-		return download{pieceSize: pieceSize}, nil
+		return download{}, nil
 	}
 	block, err := protocol.ParseHash(partial.Hash)
-	return download{pieceSize: pieceSize, block: block, offset: int(min(partial.Offset, math.MaxInt32))}, err
+	return download{block: block, offset: int(min(partial.Offset, math.MaxInt32))}, err
 }
 
 // nextPiece moves a download on, and says whether it is complete. If v has another

@@ -1,9 +1,7 @@
 package ledger
 
 import (
-	"bufio"
 	"context"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -21,15 +19,16 @@ func (s *service) GetGenesis(ctx context.Context, _ *kestrelv1.GetGenesisRequest
 		return err
 	}
 	defer seat.Release()
+	out := &chunkWriter{ctx: ctx, send: func(chunk []byte) error {
+		return stream.Send(&kestrelv1.GetGenesisResponse{Chunk: chunk})
+	}}
 	for piece := range s.genesis.Pieces {
-		if err := stream.Send(&kestrelv1.GetGenesisResponse{Chunk: piece}); err != nil {
-			return err
-		}
-		if err := takeTurn(ctx); err != nil { // for encoding the next
+		_, err := out.Write(piece)
+		if err != nil {
 			return err
 		}
 	}
-	return nil
+	return out.Flush()
 }
 
 // GetCheckpoint implements kestrelv1.BaseServiceHandler.
@@ -47,10 +46,15 @@ func (s *service) GetCheckpoint(ctx context.Context, request *kestrelv1.GetCheck
 		return whyEnded(ctx)
 	}
 	defer s.checkpoints.giveBack(checkpoint)
-	if err := takeTurn(ctx); err != nil {
-		return err
-	}
-	out := bufio.NewWriterSize(&checkpointWriter{ctx: ctx, stream: stream, loan: checkpoint, start: time.Now()}, pieceSize)
+	start := time.Now()
+	sent := 0
+	out := &chunkWriter{ctx: ctx, send: func(chunk []byte) error {
+		if checkpoint.recalls(sent, time.Since(start)) {
+			return protocol.Busy.With("the download is slower than %d KiB a second, and others are waiting", minDownloadRate>>10)
+		}
+		sent += len(chunk)
+		return stream.Send(&kestrelv1.GetCheckpointResponse{Chunk: chunk})
+	}}
 	wanted := checkpoint.Checkpoint
 	if request.WithoutQueue {
 		wanted = wanted.WithoutQueue()
@@ -61,26 +65,42 @@ func (s *service) GetCheckpoint(ctx context.Context, request *kestrelv1.GetCheck
 	return out.Flush()
 }
 
-type checkpointWriter struct {
-	ctx    context.Context
-	stream *connect.ServerStream[kestrelv1.GetCheckpointResponse]
-	loan   *loan
-	start  time.Time
-	sent   int
+// chunkWriter cuts a download into messages, each gathered in a turn of the caller's. While
+// it waits for one it holds no bytes, so all that a download holds is counted as unread.
+type chunkWriter struct {
+	ctx   context.Context
+	send  func(chunk []byte) error
+	chunk []byte // nil between turns; its capacity is the size of the message
 }
 
-func (w *checkpointWriter) Write(p []byte) (int, error) {
-	for chunk := range slices.Chunk(p, pieceSize) {
-		if w.loan.recalls(w.sent, time.Since(w.start)) {
-			return 0, protocol.Busy.With("the download is slower than %d KiB a second, and others are waiting", minDownloadRate>>10)
+func (w *chunkWriter) Write(p []byte) (int, error) {
+	for rest := p; len(rest) > 0; {
+		if w.chunk == nil {
+			err := takeTurn(w.ctx)
+			if err != nil {
+				return 0, err
+			}
+			w.chunk = make([]byte, 0, pieceSizeFor(w.ctx))
 		}
-		if err := w.stream.Send(&kestrelv1.GetCheckpointResponse{Chunk: chunk}); err != nil {
-			return 0, err
-		}
-		w.sent += len(chunk)
-		if err := takeTurn(w.ctx); err != nil { // for encoding the next
-			return 0, err
+		fits := min(len(rest), cap(w.chunk)-len(w.chunk))
+		w.chunk = append(w.chunk, rest[:fits]...)
+		rest = rest[fits:]
+		if len(w.chunk) == cap(w.chunk) {
+			err := w.Flush()
+			if err != nil {
+				return 0, err
+			}
 		}
 	}
 	return len(p), nil
+}
+
+// Flush sends what has been gathered.
+func (w *chunkWriter) Flush() error {
+	chunk := w.chunk
+	w.chunk = nil
+	if len(chunk) == 0 {
+		return nil
+	}
+	return w.send(chunk)
 }

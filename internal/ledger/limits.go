@@ -39,7 +39,7 @@ const (
 	maxConnections   = 16 << 10
 	maxCalls         = 32 << 10
 	maxSubscriptions = 16 << 10
-	maxDownloads     = 256
+	maxDownloads     = maxConnections // so that every address can have one
 
 	// stallTimeout is how long a request, or one piece of an answer, may take to cross.
 	stallTimeout = time.Minute
@@ -343,7 +343,7 @@ func (c *meteredCall) writeInTurn(piece []byte) (int, error) {
 		return 0, err
 	}
 	defer end()
-	slow := time.AfterFunc(answerPieceTime, end)
+	slow := time.AfterFunc(answerPieceTime*time.Duration(len(piece))/answerPiece, end)
 	defer slow.Stop()
 	return c.write(piece)
 }

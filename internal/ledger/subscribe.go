@@ -45,6 +45,7 @@ func (s *service) Subscribe(ctx context.Context, request *kestrelv1.SubscribeReq
 				return err
 			}
 		}
+		c.download.pieceSize = pieceSizeFor(ctx)
 		v := s.view.Load()
 		replaced, tip := v.replaced, v.tip.Height // a wait must not pin the view's blocks
 		message, err := s.advance(c, v)

@@ -1,15 +1,22 @@
 package ledger
 
 import (
+	"bytes"
 	"context"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/devkeys"
+	"github.com/kestrel-transit/kestrel/internal/node/fair"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -118,4 +125,70 @@ func (c throttledConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	time.Sleep(time.Duration(n) * time.Second / 32e6)
 	return n, err
+}
+
+// An equal share of the room is here far less than a piece of the usual size, as it is among
+// thousands of addresses. Whoever is within her share is never the one to be cut off.
+func TestAmongManyAddressesEachPieceFitsTheReadersShare(t *testing.T) {
+	const (
+		strangers = 63
+		share     = 64 << 10
+		accounts  = 20_000
+	)
+	t.Parallel()
+	genesis := testGenesis(t, time.Hour).Genesis
+	for number := range uint64(accounts) {
+		genesis.Keys = append(genesis.Keys, devkeys.Numbered(number).Key())
+		genesis.BaseBalances = append(genesis.BaseBalances, 1<<30)
+		genesis.Balances = append(genesis.Balances, 1<<30)
+	}
+	n := startChain(t, index(t, genesis), 1, 0, func(*Config) {})
+	n.stop(0)
+	n.unread = (strangers + 1) * share
+	n.start(0)
+	n.reach(1)
+	height := n.mineLarge(1 << 20)
+	for host := range byte(strangers) {
+		must(n.caller(host).GetChain(n.ctx, &kestrelv1.GetChainRequest{}))(t) // and it stays connected
+	}
+
+	reader := n.caller(strangers)
+	blocks := must(reader.StreamBlock(n.ctx, &kestrelv1.StreamBlockRequest{Height: uint64(height)}))(t)
+	events := must(reader.Subscribe(n.ctx, &kestrelv1.SubscribeRequest{NextHeight: new(uint64(height))}))(t)
+	for call, size := range map[string]int{
+		"GetBlock":      proto.Size(must(reader.GetBlock(n.ctx, &kestrelv1.GetBlockRequest{Height: uint64(height)}))(t)),
+		"StreamBlock":   firstSize(t, blocks),
+		"Subscribe":     firstSize(t, events),
+		"GetGenesis":    firstSize(t, must(reader.GetGenesis(n.ctx, &kestrelv1.GetGenesisRequest{}))(t)),
+		"GetCheckpoint": firstSize(t, must(reader.GetCheckpoint(n.ctx, &kestrelv1.GetCheckpointRequest{}))(t)),
+	} {
+		if counted := 2 * size; counted > share {
+			t.Errorf("a message of %s counts as %d bytes, and a share is %d", call, counted, share)
+		}
+	}
+
+	honest := client.NewBase(n.apis, client.WithDial(n.from(strangers)))
+	defer honest.Close()
+	must(honest.Block(n.ctx, height))(t)
+	must(honest.Genesis(n.ctx))(t)
+	if !bytes.Equal(must(honest.Checkpoint(n.ctx))(t), must(n.base.Checkpoint(n.ctx))(t)) {
+		t.Error("the checkpoint differs from one reader to the next")
+	}
+}
+
+func firstSize[Message any](t *testing.T, stream *connect.ServerStreamForClient[Message]) int {
+	if !stream.Receive() {
+		t.Fatal(stream.Err())
+	}
+	return proto.Size(any(stream.Msg()).(proto.Message))
+}
+
+func TestStalledDownloadsFromManyAddressesLeaveRoomForAnother(t *testing.T) {
+	downloads := &newShares(1).downloads
+	for host := range maxConnections {
+		address := netip.AddrFrom4([4]byte{10, 0, byte(host >> 8), byte(host)})
+		if downloads.Take(fair.SourceOf(address), 1, func() {}) == nil {
+			t.Fatalf("%d addresses keep the next from the genesis", host)
+		}
+	}
 }
