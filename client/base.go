@@ -229,7 +229,7 @@ func (b *Base) Accounts(ctx context.Context, keys ...protocol.Key) ([]BaseAccoun
 	for page := range slices.Chunk(keys, lookupsPerCall) {
 		request := &kestrelv1.GetBaseAccountsRequest{}
 		for _, key := range page {
-			request.Keys = append(request.Keys, key.String())
+			request.Keys = append(request.Keys, key.Hex())
 		}
 		response, err := call(withSilenceLimit(ctx, briefSilence), b.nodes, 0, baseStub.GetBaseAccounts, request)
 		if err != nil {

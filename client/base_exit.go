@@ -32,7 +32,7 @@ func (s *ExitStatus) Pending() bool { return s.LastExit > s.Tip.Settled.Clock }
 
 // Exit says how a key's exits stand. It checks each claim against the tip.
 func (b *Base) Exit(ctx context.Context, key protocol.Key) (ExitStatus, error) {
-	request := &kestrelv1.GetExitRequest{Key: key.String()}
+	request := &kestrelv1.GetExitRequest{Key: key.Hex()}
 	response, err := call(withGrowingSilenceLimit(ctx, briefSilence), b.nodes, 0, baseStub.GetExit, request)
 	if err != nil {
 		return ExitStatus{}, err
@@ -63,7 +63,7 @@ type BurnPage struct {
 // Burns returns up to limit of the final burns that pay recipient and are not yet paid
 // for good, starting with burn from. A limit of 0 is 64. It checks each claim against the tip.
 func (b *Base) Burns(ctx context.Context, recipient protocol.Key, from protocol.BurnIndex, limit int) (BurnPage, error) {
-	request := &kestrelv1.GetBurnsRequest{Recipient: recipient.String(), FromIndex: uint64(from), Limit: wireLimit(limit)}
+	request := &kestrelv1.GetBurnsRequest{Recipient: recipient.Hex(), FromIndex: uint64(from), Limit: wireLimit(limit)}
 	response, err := call(withGrowingSilenceLimit(ctx, briefSilence), b.nodes, 0, baseStub.GetBurns, request)
 	if err != nil {
 		return BurnPage{}, err
@@ -134,7 +134,7 @@ func (b *Base) Nonces(ctx context.Context, key protocol.Key) (protocol.Nonces, e
 // RollupAccount returns an account as a base node has executed it, some 40 blocks
 // below the tip. It checks that the proof leads to StateRoot.
 func (b *Base) RollupAccount(ctx context.Context, key protocol.Key) (RollupAccount, error) {
-	request := &kestrelv1.GetRollupAccountRequest{Key: key.String()}
+	request := &kestrelv1.GetRollupAccountRequest{Key: key.Hex()}
 	response, err := call(withGrowingSilenceLimit(ctx, briefSilence), b.nodes, 0, baseStub.GetRollupAccount, request)
 	if err != nil {
 		return RollupAccount{}, err

@@ -57,7 +57,7 @@ func (f *Follower) Progress(ctx context.Context) (*kestrelv1.GetProgressResponse
 // final state has been proved against base's header at the response's height,
 // and a lie fails with protocol.BadProof. The rest is the follower's word.
 func (f *Follower) Account(ctx context.Context, key protocol.Key, base *Base) (*kestrelv1.GetAccountResponse, error) {
-	account, err := call(ctx, f.nodes, followerPatience, followerStub.GetAccount, &kestrelv1.GetAccountRequest{Key: key.String()})
+	account, err := call(ctx, f.nodes, followerPatience, followerStub.GetAccount, &kestrelv1.GetAccountRequest{Key: key.Hex()})
 	if err != nil || base == nil || account.Final == nil {
 		return account, err
 	}
@@ -140,7 +140,7 @@ func gatherStatus(ctx context.Context, ids []protocol.Hash, ask func(context.Con
 // History returns a page of what an account sent and received, newest first. An
 // empty cursor means the newest, and a limit of 0 leaves it to the follower.
 func (f *Follower) History(ctx context.Context, key protocol.Key, cursor string, limit int) (*kestrelv1.GetHistoryResponse, error) {
-	request := &kestrelv1.GetHistoryRequest{Key: key.String(), Cursor: cursor, Limit: uint32(min(max(limit, 0), math.MaxInt32))}
+	request := &kestrelv1.GetHistoryRequest{Key: key.Hex(), Cursor: cursor, Limit: uint32(min(max(limit, 0), math.MaxInt32))}
 	return call(ctx, f.nodes, followerPatience, followerStub.GetHistory, request)
 }
 
@@ -174,7 +174,7 @@ func (f *Follower) Claims(ctx context.Context, ids ...protocol.Hash) ([]Claim, e
 // ClaimsFor returns a claim for every final burn that recipient is still owed.
 func (f *Follower) ClaimsFor(ctx context.Context, recipient protocol.Key) ([]Claim, error) {
 	var all []Claim
-	for request := (&kestrelv1.GetClaimsRequest{Recipient: recipient.String()}); ; {
+	for request := (&kestrelv1.GetClaimsRequest{Recipient: recipient.Hex()}); ; {
 		page, err := call(ctx, f.nodes, followerPatience, followerStub.GetClaims, request)
 		if err != nil {
 			return nil, err
@@ -235,7 +235,7 @@ func askFollowerInPages[Page any](ctx context.Context, ids []protocol.Hash, ask 
 func (f *Follower) Watch(ctx context.Context, cursor string, keys []protocol.Key, handle func(*kestrelv1.WatchResponse) error) error {
 	request := &kestrelv1.WatchRequest{Cursor: cursor}
 	for _, key := range keys {
-		request.Keys = append(request.Keys, key.String())
+		request.Keys = append(request.Keys, key.Hex())
 	}
 	var stopped error
 	err := f.nodes.retry(ctx, 0, func(ctx context.Context, stub followerStub) error {

@@ -182,7 +182,7 @@ func (g *Gate) Terms(ctx context.Context) (protocol.Params, protocol.Height, err
 // Account returns a confirmed balance, and the lowest nonce above all used ones.
 func (g *Gate) Account(ctx context.Context, key protocol.Key) (protocol.Amount, protocol.Nonce, error) {
 	account, err := call(ctx, g.gateways, gatewayPatience, kestrelv1.GatewayServiceClient.GetConfirmedAccount,
-		&kestrelv1.GetConfirmedAccountRequest{Key: key.String()})
+		&kestrelv1.GetConfirmedAccountRequest{Key: key.Hex()})
 	return protocol.Amount(account.GetBalance()), protocol.Nonce(account.GetNextNonce()), err
 }
 

@@ -17,9 +17,10 @@ const (
 // Hex returns all 33 bytes in hexadecimal. It has no checksum, so it is for programs only.
 func (k Key) Hex() string { return hex.EncodeToString(k[:]) }
 
-// Address returns the key's address, such as kes1…. A key of an unknown scheme has
+// String returns the key's address, such as kes1…. A key of an unknown scheme has
 // none, and can hold no money; it is shown in hexadecimal.
-func (k Key) Address() string {
+// Encoding takes about a microsecond, so hot paths should keep the bytes.
+func (k Key) String() string {
 	if k[0] != schemeEd25519 {
 		return k.Hex()
 	}
@@ -28,9 +29,9 @@ func (k Key) Address() string {
 	return address
 }
 
-// ParseAddress reads an address, in lower or upper case, and fails with [BadAddress].
+// ParseKey reads an address, in lower or upper case, and fails with [BadAddress].
 // The error never repeats the text, which may be a secret pasted in the wrong place.
-func ParseAddress(text string) (Key, error) {
+func ParseKey(text string) (Key, error) {
 	const start = addressPrefix + "1"
 	if len(text) < len(start) || !strings.EqualFold(text[:len(start)], start) {
 		return Key{}, BadAddress.With("an address starts with %s", start)
@@ -50,4 +51,28 @@ func ParseAddress(text string) (Key, error) {
 	key := Key{schemeEd25519}
 	copy(key[1:], public)
 	return key, nil
+}
+
+// MarshalText implements [encoding.TextMarshaler].
+func (k Key) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
+
+// UnmarshalText reverses MarshalText. So it takes hexadecimal only for a key that has
+// no address, such as the zero Key, to which no money can be sent.
+func (k *Key) UnmarshalText(text []byte) error {
+	key, err := ParseKeyHex(string(text))
+	if err != nil || key[0] == schemeEd25519 {
+		key, err = ParseKey(string(text))
+	}
+	if err != nil {
+		return err
+	}
+	*k = key
+	return nil
+}
+
+// ParseKeyHex reverses [Key.Hex]. It cannot notice a typo, so never give it what a person typed.
+func ParseKeyHex(text string) (Key, error) {
+	var key Key
+	err := decodeHex(key[:], []byte(text), "key")
+	return key, err
 }

@@ -162,13 +162,15 @@ func FuzzParseText(f *testing.F) {
 	f.Add(testChain.String())
 	f.Add("2.75")
 	f.Fuzz(func(t *testing.T, text string) {
-		check := func(value encoding.TextMarshaler, err error) {
-			if err == nil && string(must(value.MarshalText())) != strings.ToLower(text) || err != nil && !errors.Is(err, protocol.Malformed) {
+		check := func(value encoding.TextMarshaler, err error, refusal protocol.Code) {
+			if err == nil && string(must(value.MarshalText())) != strings.ToLower(text) || err != nil && !errors.Is(err, refusal) {
 				t.Fatalf("%q is read as %v, %v", text, value, err)
 			}
 		}
-		check(protocol.ParseKey(text))
-		check(protocol.ParseHash(text))
+		key, err := protocol.ParseKey(text)
+		check(key, err, protocol.BadAddress)
+		hash, err := protocol.ParseHash(text)
+		check(hash, err, protocol.Malformed)
 		if amount, err := protocol.ParseAmount(text); err == nil && must(protocol.ParseAmount(amount.String())) != amount {
 			t.Fatalf("%q is read as %v, which does not read back", text, amount)
 		}

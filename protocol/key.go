@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"encoding/hex"
 	"slices"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
@@ -14,26 +13,12 @@ const KeySize = 33
 
 const schemeEd25519 = 1
 
-// Key is a public key, and the address of an account on both layers. Its text
-// form is hexadecimal.
+// Key is a public key, which names an account on both layers. Its text form is its
+// address: see [Key.String] and [ParseKey].
 type Key [KeySize]byte
 
 // Signature is an Ed25519 signature.
 type Signature [64]byte
-
-func (k Key) String() string { return hex.EncodeToString(k[:]) }
-
-// MarshalText implements [encoding.TextMarshaler].
-func (k Key) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
-
-// UnmarshalText implements [encoding.TextUnmarshaler].
-func (k *Key) UnmarshalText(text []byte) error { return decodeHex(k[:], text, "key") }
-
-// ParseKey reads the text form of a key.
-func ParseKey(text string) (k Key, err error) {
-	err = k.UnmarshalText([]byte(text))
-	return k, err
-}
 
 // Usable reports whether money may be sent to k: its scheme is known, and it
 // is not a point of small order, for which anyone could sign.

@@ -19,7 +19,7 @@ type badAddress struct {
 
 func badAddresses() []badAddress {
 	key := scenario.Alice.Key()
-	address := key.Address()
+	address := key.String()
 	groupsOf := func(data []byte) []byte { return must(bech32.ConvertBits(data, 8, 5, true)) }
 	padded := groupsOf(key[1:])
 	padded[len(padded)-1] |= 1
@@ -45,7 +45,7 @@ func addressVectors() object {
 	var valid []object
 	for _, name := range names {
 		key := scenario.Signer(name).Key()
-		valid = append(valid, object{"key": key.Hex(), "address": key.Address()})
+		valid = append(valid, object{"key": key.Hex(), "address": key.String()})
 	}
 	return object{"valid": valid, "invalid": badAddresses()}
 }
@@ -65,7 +65,7 @@ func seedVectors() object {
 		for _, phone := range []seed.Phone{0, 1, 10} {
 			private := parsed.PrivateKey(phone)
 			key := parsed.Signer(phone).Key()
-			phones = append(phones, object{"phone": phone, "private_key": hex.EncodeToString(private[:]), "key": key.Hex(), "address": key.Address()})
+			phones = append(phones, object{"phone": phone, "private_key": hex.EncodeToString(private[:]), "key": key.Hex(), "address": key.String()})
 		}
 		valid = append(valid, object{"words": words, "phones": phones})
 	}

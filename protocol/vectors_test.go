@@ -268,7 +268,7 @@ func TestTheDocumentShowsTrueVectorsAndEveryCode(t *testing.T) {
 	for _, encoding := range torsionEncodings() {
 		known += hex.EncodeToString(encoding[:])
 	}
-	for _, shown := range regexp.MustCompile(`\b[0-9a-f]{64,}\b`).FindAllString(document, -1) {
+	for _, shown := range regexp.MustCompile(`\b([0-9a-f]{64,}|kes1\w+)\b`).FindAllString(document, -1) {
 		if !strings.Contains(known, shown) {
 			t.Errorf("%s is in no vector", shown)
 		}

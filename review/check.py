@@ -14,6 +14,7 @@ import answers
 import chain
 import money
 import output
+from address import key_of
 from record import Record, Verdict, read_rows
 
 
@@ -64,7 +65,7 @@ def main():
 
     record = Record(arguments.workload, arguments.output or arguments.workload)
     export = arguments.chain and chain.read_export(arguments.chain)
-    keys = arguments.accounts and [bytes.fromhex(cells[0]) for cells in read_rows(arguments.accounts)]
+    keys = arguments.accounts and [key_of(cells[0]) for cells in read_rows(arguments.accounts)]
     verdict = check(record, export, keys, arguments.skew_ms, arguments.base_skew_ms)
 
     print(f"{len(record.kind)} rows, {len(record.blocks)} blocks, {len(record.faults)} faults")

@@ -6,6 +6,7 @@ from itertools import accumulate
 from math import inf
 from struct import pack
 
+from address import key_of
 from chain import HEADER, Header
 from model import FINALITY, follow_path, tagged_hash
 from record import EMPTY
@@ -75,7 +76,7 @@ def check_follower(r, verdict, tips, read, who):
     behind = tips.before(read["asked_us"] - NEWS_US)[1] - height
     verdict.require(behind <= MAY_TRAIL, "read.behind", f"{who} answered from {behind} blocks behind")
     numbers = pack(">QQ", int(final.get("balance", 0)), int(final.get("nextNonce", 0)))
-    leaf = tagged_hash(0, bytes.fromhex(read["key"]) + numbers + bytes.fromhex(final["gapsHash"]))
+    leaf = tagged_hash(0, key_of(read["key"]) + numbers + bytes.fromhex(final["gapsHash"]))
     root = follow_path(leaf, int(proof.get("index", 0)), int(proof["size"]), map(bytes.fromhex, proof["path"]))
     verdict.require(height > r.tip or root and root.hex() == r.chain[height].state_root, "read.proof",
                     f"{who} gave a final balance that block {height} does not bear out")

@@ -12,6 +12,7 @@ from pathlib import Path
 
 import chain
 import signature
+from address import key_of
 from check import check
 from model import FINALITY
 from reads import clock_start
@@ -345,6 +346,11 @@ def signatures_agree_with_vectors():
     return [signature.is_valid(r[33:66], r[:123], r[123:]) for r in requests] == [c["valid"] for c in cases]
 
 
+def addresses_agree_with_vectors():
+    cases = json.loads(VECTORS.read_text())["addresses"]["valid"]
+    return all(key_of(case["address"]).hex() == case["key"] for case in cases)
+
+
 def main(directory):
     def load():
         record = Record(directory, directory)
@@ -353,7 +359,8 @@ def main(directory):
 
     record, export = load()
     results = [("the honest record passes", not check(record, iter(export)).counts),
-               ("the signature vectors agree", signatures_agree_with_vectors())]
+               ("the signature vectors agree", signatures_agree_with_vectors()),
+               ("the address vectors agree", addresses_agree_with_vectors())]
     has_reads = bool(record.reads)
     for rule, doctor in READER_CASES if has_reads else RECORD_CASES:
         record, _ = load()

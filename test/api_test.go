@@ -87,7 +87,7 @@ func TestPayingWithCurl(t *testing.T) {
 
 	overdraft := w.sign(protocol.KindPay, w.alice, w.metro, startRollup)
 	w.curl(file.Gateways[0], kestrelv1.GatewayServicePayProcedure, asJSON("request", overdraft.bytes), http.StatusBadRequest, string(protocol.InsufficientFunds))
-	w.curl(file.Followers[0], kestrelv1.FollowerServiceGetAccountProcedure, asJSON("key", "alice"), http.StatusBadRequest, string(protocol.Malformed))
+	w.curl(file.Followers[0], kestrelv1.FollowerServiceGetAccountProcedure, asJSON("key", "alice"), http.StatusBadRequest, string(protocol.BadAddress))
 	w.curl(file.Base[0].API, kestrelv1.BaseServiceSubmitProcedure, "{not json", http.StatusBadRequest, "invalid_argument")
 	w.curl(file.Sequencers[0].API, kestrelv1.SequencerServiceQueryProcedure, "{}", http.StatusForbidden, string(protocol.Forbidden))
 	w.curl(file.Base[0].API, kestrelv1.MembershipServiceRemoveMemberProcedure, asJSON("id", 1), http.StatusForbidden, string(protocol.Forbidden))

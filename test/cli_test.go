@@ -35,7 +35,9 @@ type shell struct {
 
 // answer has the fields of every command's JSON, under the names that the docs give.
 type answer struct {
-	ID, Key, Kind, State, Tier, Step, Next, Poster, Failure, Seed, Path string
+	ID, Key, Kind, State, Tier, Step, Next, Poster, Failure, Path, Words string
+
+	PrivateKey string `json:"private_key"`
 
 	Request                                       []byte
 	Nonce, Clock, Height, Orphaned                uint64
@@ -324,7 +326,7 @@ func TestKeyCommands(t *testing.T) {
 	s := newWorld(t, devnet.Config{}, "base").shell()
 	made := s.run("key new me")
 	s.fails(1, "name_taken", "key new me")
-	s.input = s.run("key export me").Seed
+	s.input = s.run("key export me").PrivateKey
 	locked := s.with("KESTREL_PASSPHRASE=open-sesame")
 	copied := locked.run("key import copy --passphrase")
 	s.check(copied.Key == made.Key && copied.Encrypted && s.run("key show copy").Key == made.Key, copied)

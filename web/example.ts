@@ -1,15 +1,15 @@
 // Pays a fare from Node.js, and waits until it is final.
 //
-//   kestrel key export NAME | npx tsx example.ts FOLLOWER_URL PAYEE_KEY
+//   kestrel key export NAME | npx tsx example.ts FOLLOWER_URL PAYEE_ADDRESS
 
 import { text } from "node:stream/consumers";
-import { connect, memoryStore, Network, Signer, sleep, Wallet } from "./src/client";
+import { connect, memoryStore, Network, parseAddress, Signer, sleep, Wallet } from "./src/client";
 
 const [url, payee] = process.argv.slice(2) as [string, string];
 const network = await Network.open(connect({ base: url, gateway: url, follower: url }));
 const wallet = new Wallet(network, new Signer(await text(process.stdin)), memoryStore());
 
-let fare = await wallet.pay(payee, 2_75n);
+let fare = await wallet.pay(parseAddress(payee), 2_75n);
 console.log(fare.state, fare.failure ?? "");
 
 while (["sending", "confirmed", "posted"].includes(fare.state)) {

@@ -94,6 +94,7 @@ func (a *app) root() *cobra.Command {
 		a.withdrawCommand(),
 		a.claimCommand(),
 		a.exitCommand(),
+		a.sweepCommand(),
 		a.forceCommand(),
 		a.fallbackCommand(),
 		a.transferCommand(),

@@ -158,7 +158,19 @@ func (a *app) storeFlag(command *cobra.Command, store *wallet.Store) {
 	command.PersistentFlags().StringVar(&store.Dir, "wallet", dir, "where keys and nonce counters are kept (or set KESTREL_WALLET)")
 	_ = command.MarkPersistentFlagDirname("wallet") // fails only for a flag that does not exist
 	settings.Offer(command.PersistentFlags(), "wallet")
-	store.Passphrase = func(name string) (string, error) { return a.passphrase("Passphrase for " + name) }
+	given := map[string]string{} // a command that uses two phones of one seed asks once
+	store.Passphrase = func(name string) (string, error) {
+		passphrase, asked := given[name]
+		if asked {
+			return passphrase, nil
+		}
+		passphrase, err := a.passphrase("Passphrase for " + name)
+		if err != nil {
+			return "", err
+		}
+		given[name] = passphrase
+		return passphrase, nil
+	}
 }
 
 func (a *app) passphrase(prompt string) (string, error) {

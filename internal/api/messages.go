@@ -35,6 +35,18 @@ func ParseProof(p *kestrelv1.Proof) (protocol.Proof, error) {
 	return protocol.Proof{Index: p.GetIndex(), Size: p.GetSize(), Path: path}, err
 }
 
+// ParseKey reads a key field of the API. People give an address. Programs may give
+// hexadecimal, which is far cheaper for a node that is asked about thousands of keys at once.
+func ParseKey(text string) (protocol.Key, error) {
+	if len(text) == 2*protocol.KeySize {
+		key, err := protocol.ParseKeyHex(text)
+		if err == nil {
+			return key, nil
+		}
+	}
+	return protocol.ParseKey(text)
+}
+
 // ParseEach parses a list of keys or hashes, and stops at the first bad one.
 func ParseEach[T any](texts []string, parse func(string) (T, error)) ([]T, error) {
 	values := make([]T, len(texts))

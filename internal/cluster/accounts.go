@@ -17,10 +17,10 @@ var accountColumns = []string{"account", "rollup", "base"}
 // ReadAccounts reads a genesis's accounts from CSV:
 //
 //	account,rollup,base
-//	01d75a98…,20.00,5.00
+//	kes16kl55…,20.00,5.00
 //	alice,,100
 //
-// An account is a key or a well-known name. An empty rollup cell leaves the
+// An account is an address or a well-known name. An empty rollup cell leaves the
 // account unopened until its first deposit.
 func ReadAccounts(r io.Reader) (*protocol.Genesis, error) {
 	rows := csv.NewReader(r)

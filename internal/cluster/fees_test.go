@@ -23,7 +23,7 @@ func TestFeeSettings(t *testing.T) {
 		"one is changed":      {settings: FeeSettings{OpeningFee: "2.50"}, want: protocol.Fees{Flat: 1, Opening: 250, GapBond: 100}},
 		"development charges": {settings: FeeSettings{Fee: "0.03", Account: treasury.String()}, development: true, want: protocol.Fees{Flat: 3, Account: treasury}},
 		"all are 0":           {settings: FeeSettings{Fee: "0", OpeningFee: "0", GapBond: "0"}, code: protocol.Malformed},
-		"no address":          {settings: FeeSettings{Account: "nobody"}, code: protocol.Malformed},
+		"no address":          {settings: FeeSettings{Account: "nobody"}, code: protocol.BadAddress},
 	} {
 		got, err := c.settings.Parse(c.development)
 		if protocol.CodeOf(err) != c.code || err == nil && got != c.want {

@@ -462,7 +462,7 @@ func TestBadInputGetsAStableCode(t *testing.T) {
 		err  error
 		want protocol.Code
 	}{
-		"a short key":              {errorOf(stub.GetAccount(ctx, &kestrelv1.GetAccountRequest{Key: "01"})), protocol.Malformed},
+		"a short key":              {errorOf(stub.GetAccount(ctx, &kestrelv1.GetAccountRequest{Key: "01"})), protocol.BadAddress},
 		"a bad ID":                 {errorOf(stub.GetStatus(ctx, &kestrelv1.GetStatusRequest{Ids: []string{"x"}})), protocol.Malformed},
 		"too many IDs":             {errorOf(stub.GetStatus(ctx, &kestrelv1.GetStatusRequest{Ids: slices.Repeat([]string{id}, maxNames+1)})), protocol.TooLarge},
 		"a huge message":           {errorOf(stub.GetAccount(ctx, &kestrelv1.GetAccountRequest{Key: strings.Repeat("0", maxRequestSize)})), protocol.TooLarge},

@@ -51,7 +51,7 @@ func (f *follower) GetProgress(context.Context, *kestrelv1.GetProgressRequest) (
 
 // GetAccount implements kestrelv1.FollowerServiceHandler.
 func (f *follower) GetAccount(ctx context.Context, request *kestrelv1.GetAccountRequest) (*kestrelv1.GetAccountResponse, error) {
-	key, err := protocol.ParseKey(request.Key)
+	key, err := api.ParseKey(request.Key)
 	if err != nil {
 		return nil, err
 	}
@@ -77,7 +77,7 @@ func (f *follower) GetStatus(ctx context.Context, request *kestrelv1.GetStatusRe
 
 // GetHistory implements kestrelv1.FollowerServiceHandler.
 func (f *follower) GetHistory(ctx context.Context, request *kestrelv1.GetHistoryRequest) (*kestrelv1.GetHistoryResponse, error) {
-	key, err := protocol.ParseKey(request.Key)
+	key, err := api.ParseKey(request.Key)
 	if err != nil {
 		return nil, err
 	}
@@ -99,7 +99,7 @@ func (f *follower) GetClaims(ctx context.Context, request *kestrelv1.GetClaimsRe
 	if len(ids) > 0 {
 		return nil, protocol.Malformed.With("give either IDs or a recipient")
 	}
-	recipient, err := protocol.ParseKey(request.Recipient)
+	recipient, err := api.ParseKey(request.Recipient)
 	if err != nil {
 		return nil, err
 	}
@@ -111,7 +111,7 @@ func (f *follower) GetClaims(ctx context.Context, request *kestrelv1.GetClaimsRe
 // Watch implements kestrelv1.FollowerServiceHandler. While it waits for a slow
 // subscriber it holds one page and no lock.
 func (f *follower) Watch(ctx context.Context, request *kestrelv1.WatchRequest, stream *connect.ServerStream[kestrelv1.WatchResponse]) error {
-	keys, err := parseNames(request.Keys, protocol.ParseKey)
+	keys, err := parseNames(request.Keys, api.ParseKey)
 	if err != nil {
 		return err
 	}

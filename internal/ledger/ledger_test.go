@@ -90,7 +90,7 @@ func TestBadInputsGetTheirCodesAndChangeNothing(t *testing.T) {
 	_, err = stub.GetPayouts(n.ctx, &kestrelv1.GetPayoutsRequest{BurnIndexes: make([]uint64, maxLookupsPerCall+1)})
 	expectCode(t, "too many lookups", err, protocol.TooLarge)
 	_, err = stub.GetBaseAccounts(n.ctx, &kestrelv1.GetBaseAccountsRequest{Keys: []string{"alice"}})
-	expectCode(t, "not a key", err, protocol.Malformed)
+	expectCode(t, "not a key", err, protocol.BadAddress)
 	_, err = n.base.Header(n.ctx, 1<<40)
 	expectCode(t, "a block above the tip", err, protocol.NotFound)
 	_, err = n.base.FindRequest(n.ctx, protocol.Hash{1})

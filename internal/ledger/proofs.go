@@ -25,7 +25,7 @@ const (
 
 // GetExit implements kestrelv1.BaseServiceHandler.
 func (s *service) GetExit(ctx context.Context, request *kestrelv1.GetExitRequest) (*kestrelv1.GetExitResponse, error) {
-	key, err := protocol.ParseKey(request.Key)
+	key, err := api.ParseKey(request.Key)
 	if err != nil {
 		return nil, err
 	}
@@ -62,7 +62,7 @@ func (s *service) GetExit(ctx context.Context, request *kestrelv1.GetExitRequest
 
 // GetBurns implements kestrelv1.BaseServiceHandler.
 func (s *service) GetBurns(ctx context.Context, request *kestrelv1.GetBurnsRequest) (*kestrelv1.GetBurnsResponse, error) {
-	recipient, err := protocol.ParseKey(request.Recipient)
+	recipient, err := api.ParseKey(request.Recipient)
 	if err != nil {
 		return nil, err
 	}
@@ -158,7 +158,7 @@ func (s *service) proveBurns(listed *listing) ([]*kestrelv1.FinalBurn, error) {
 
 // GetRollupAccount implements kestrelv1.BaseServiceHandler.
 func (s *service) GetRollupAccount(ctx context.Context, request *kestrelv1.GetRollupAccountRequest) (*kestrelv1.GetRollupAccountResponse, error) {
-	key, err := protocol.ParseKey(request.Key)
+	key, err := api.ParseKey(request.Key)
 	if err != nil {
 		return nil, err
 	}

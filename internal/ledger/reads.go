@@ -40,7 +40,7 @@ func (s *service) lookUp(ctx context.Context, lookups int, read func(*bridge.Bri
 // GetBaseAccounts implements kestrelv1.BaseServiceHandler.
 func (s *service) GetBaseAccounts(ctx context.Context, request *kestrelv1.GetBaseAccountsRequest) (*kestrelv1.GetBaseAccountsResponse, error) {
 	// One key too many is enough for lookUp to refuse the call.
-	keys, err := api.ParseEach(request.Keys[:min(len(request.Keys), maxLookupsPerCall+1)], protocol.ParseKey)
+	keys, err := api.ParseEach(request.Keys[:min(len(request.Keys), maxLookupsPerCall+1)], api.ParseKey)
 	if err != nil {
 		return nil, err
 	}

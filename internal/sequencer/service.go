@@ -149,7 +149,7 @@ func (s *service) Query(ctx context.Context, query *kestrelv1.QueryRequest) (*ke
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if asked := query.GetAccount(); asked != nil {
-		key, err := protocol.ParseKey(asked.GetKey())
+		key, err := api.ParseKey(asked.GetKey())
 		if err != nil {
 			return nil, err
 		}

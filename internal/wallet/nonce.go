@@ -28,7 +28,7 @@ func (s *Store) Reserve(chain protocol.Hash, key protocol.Key, kind protocol.Kin
 		layer = "rollup"
 	}
 	dir := filepath.Join(s.Dir, "nonces", chain.String())
-	path := filepath.Join(dir, fmt.Sprintf("%v.%s", key, layer))
+	path := filepath.Join(dir, fmt.Sprintf("%s.%s", key.Hex(), layer))
 	var nonce protocol.Nonce
 	err := locked(dir, func() error {
 		text, err := os.ReadFile(path)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/api"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -88,8 +89,8 @@ func fromReceipt(r *kestrelv1.Receipt, height uint64) *Status {
 		BatchHeight: protocol.Height(r.GetBatchHeight()), Poster: r.Poster, ClaimHeight: protocol.Height(r.GetClaimHeight()),
 	}
 	s.ID, _ = protocol.ParseHash(r.Id)
-	s.From, _ = protocol.ParseKey(r.From)
-	s.To, _ = protocol.ParseKey(r.To)
+	s.From, _ = api.ParseKey(r.From)
+	s.To, _ = api.ParseKey(r.To)
 	return s
 }
 

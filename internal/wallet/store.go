@@ -6,81 +6,119 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 
 	"filippo.io/age"
 	"github.com/gofrs/flock"
 
+	"github.com/kestrel-transit/kestrel/internal/api"
 	"github.com/kestrel-transit/kestrel/internal/kit/datadir"
 	"github.com/kestrel-transit/kestrel/internal/pki"
+	"github.com/kestrel-transit/kestrel/internal/wallet/seed"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 const keySuffix = ".key"
 
-// validName keeps a name from being taken for a path or a key.
-var validName = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9_-]{0,39}$`)
+var (
+	// validName keeps a name from being taken for a path or a whole address.
+	validName = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9_-]{0,39}$`)
+	// phoneSuffix picks another phone of a stored key's seed, as in savings:2.
+	phoneSuffix = regexp.MustCompile(`^(.+):([0-9]{1,9})$`)
+	// addressLike matches what was meant for an address or a key in hexadecimal, rather than a name or a path.
+	addressLike = regexp.MustCompile(`^(?i:kes1)|^[^/]{41,}$`)
+)
 
 // Store is a directory of keys and nonce counters, private to its owner. Any
 // number of processes may use it at once.
+//
+// Its methods take a key as who: a name or the path of a key file, and perhaps
+// a colon and the number of another phone of the same seed.
 type Store struct {
 	Dir string
-	// Passphrase is called when an encrypted key has to sign.
+	// Passphrase is called when an encrypted key has to be opened.
 	Passphrase func(name string) (string, error)
 }
 
-// Seed is a private key.
-type Seed = [32]byte
+// PrivateKey is an Ed25519 private key, as RFC 8032 defines it.
+type PrivateKey = [32]byte
 
-// ParseSeed reads a seed in hexadecimal. Its error never repeats the text.
-func ParseSeed(text string) (Seed, error) {
-	seed, err := hex.DecodeString(strings.TrimSpace(text))
-	if err != nil || len(seed) != len(Seed{}) {
-		return Seed{}, protocol.Malformed.With("a private key is 64 hexadecimal digits")
+// ParsePrivateKey reads a private key in hexadecimal. Its error never repeats the text.
+func ParsePrivateKey(text string) (PrivateKey, error) {
+	private, err := hex.DecodeString(strings.TrimSpace(text))
+	if err != nil || len(private) != len(PrivateKey{}) {
+		return PrivateKey{}, protocol.Malformed.With("a private key is 64 hexadecimal digits; for a backup's words, use `kestrel key restore`")
 	}
-	return Seed(seed), nil
+	return PrivateKey(private), nil
 }
 
 // Stored describes a key without giving it away.
 type Stored struct {
 	Name      string       `json:"name"`
 	Key       protocol.Key `json:"key"`
+	Phone     *seed.Phone  `json:"phone,omitempty"` // nil for a lone private key, which has no seed
 	Encrypted bool         `json:"encrypted"`
 	Path      string       `json:"path"`
 }
 
 // keyFile holds the address in the clear, so that looking needs no passphrase.
+// Its secret is a seed's words if Phone is set, and otherwise a private key in hexadecimal.
 type keyFile struct {
-	Key    protocol.Key `json:"key"`
-	Seed   string       `json:"seed,omitempty"`
-	Sealed []byte       `json:"sealed_seed,omitempty"` // an age file, encrypted to a passphrase
+	Key    string      `json:"key"` // an address; older files have hexadecimal
+	Phone  *seed.Phone `json:"phone,omitempty"`
+	Secret string      `json:"seed,omitempty"`
+	Sealed []byte      `json:"sealed_seed,omitempty"` // the secret as an age file, encrypted to a passphrase
+
+	address protocol.Key // Key, parsed
 }
 
-// Add stores a key under a new name, encrypted unless passphrase is empty.
-func (s *Store) Add(name string, seed Seed, passphrase string) (Stored, error) {
-	if !validName.MatchString(name) {
-		return Stored{}, protocol.Malformed.With("a name is a letter and then up to 39 letters, digits, - and _, not %q", name)
+func fileOfPrivateKey(private PrivateKey) keyFile {
+	return keyFile{address: protocol.NewSigner(private).Key(), Secret: hex.EncodeToString(private[:])}
+}
+
+func fileOfPhone(root *seed.Seed, phone seed.Phone) keyFile {
+	return keyFile{address: root.Signer(phone).Key(), Phone: &phone, Secret: root.Words()}
+}
+
+// Add stores a lone private key under a new name, encrypted unless passphrase is empty.
+func (s *Store) Add(name string, private PrivateKey, passphrase string) (Stored, error) {
+	return s.add(name, fileOfPrivateKey(private), passphrase)
+}
+
+// AddPhone stores a seed under a new name, which then stands for one of its phones.
+// It is encrypted unless passphrase is empty.
+func (s *Store) AddPhone(name string, root *seed.Seed, phone seed.Phone, passphrase string) (Stored, error) {
+	return s.add(name, fileOfPhone(root, phone), passphrase)
+}
+
+func (s *Store) add(name string, file keyFile, passphrase string) (Stored, error) {
+	if !validName.MatchString(name) || addressLike.MatchString(name) {
+		return Stored{}, protocol.Malformed.With("a name is a letter and then up to 39 letters, digits, - and _, and does not start as an address does")
 	}
-	file := keyFile{Key: protocol.NewSigner(seed).Key()}
-	var err error
-	if passphrase == "" {
-		file.Seed = hex.EncodeToString(seed[:])
-	} else if file.Sealed, err = seal(seed, passphrase); err != nil {
-		return Stored{}, err
+	file.Key = file.address.String()
+	if passphrase != "" {
+		sealed, err := seal(file.Secret, passphrase)
+		if err != nil {
+			return Stored{}, fmt.Errorf("encrypting the key: %w", err)
+		}
+		file.Sealed = sealed
+		file.Secret = ""
 	}
 	path := s.path(name)
-	err = locked(filepath.Dir(path), func() error {
+	err := locked(filepath.Dir(path), func() error {
 		if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
 			return cmp.Or(err, NameTaken.With("there is already a key called %s, and a key is never overwritten", name))
 		}
 		return datadir.WriteFile(path, func(w io.Writer) error { return json.NewEncoder(w).Encode(file) })
 	})
-	return Stored{name, file.Key, file.Sealed != nil, path}, err
+	return Stored{Name: name, Key: file.address, Phone: file.Phone, Encrypted: file.Sealed != nil, Path: path}, err
 }
 
 // List returns the stored keys, by name.
@@ -101,73 +139,169 @@ func (s *Store) List() ([]Stored, error) {
 	return list, err
 }
 
-// Show describes the key with a name, or at a path.
+// Show describes a key. Only for another phone of an encrypted seed does it need the passphrase.
 func (s *Store) Show(who string) (Stored, error) {
-	file, err := s.read(who)
-	return Stored{who, file.Key, file.Sealed != nil, s.path(who)}, err
-}
-
-// Address returns the public key with a name, or at a path.
-func (s *Store) Address(who string) (protocol.Key, error) {
-	file, err := s.read(who)
-	return file.Key, err
-}
-
-// Seed returns the private key with a name, or at a path.
-func (s *Store) Seed(who string) (seed Seed, err error) {
-	file, err := s.read(who)
+	name, phone := splitPhone(who)
+	file, err := s.read(name)
 	if err != nil {
-		return seed, err
+		return Stored{}, err
 	}
+	stored := Stored{Name: who, Key: file.address, Phone: file.Phone, Encrypted: file.Sealed != nil, Path: s.path(name)}
+	if phone == nil {
+		return stored, nil
+	}
+	root, err := s.openSeed(name, &file)
+	if err != nil {
+		return Stored{}, err
+	}
+	stored.Key = root.Signer(*phone).Key()
+	stored.Phone = phone
+	return stored, nil
+}
+
+// Address returns a public key.
+func (s *Store) Address(who string) (protocol.Key, error) {
+	stored, err := s.Show(who)
+	return stored.Key, err
+}
+
+// Seed returns the seed that a key comes from.
+func (s *Store) Seed(who string) (*seed.Seed, error) {
+	name, _ := splitPhone(who)
+	file, err := s.read(name)
+	if err != nil {
+		return nil, err
+	}
+	return s.openSeed(name, &file)
+}
+
+// PrivateKey returns a private key.
+func (s *Store) PrivateKey(who string) (PrivateKey, error) {
+	name, phone := splitPhone(who)
+	file, err := s.read(name)
+	if err != nil {
+		return PrivateKey{}, err
+	}
+	phone = cmp.Or(phone, file.Phone)
+	if phone == nil {
+		return s.openPrivateKey(name, &file)
+	}
+	root, err := s.openSeed(name, &file)
+	if err != nil {
+		return PrivateKey{}, err
+	}
+	return root.PrivateKey(*phone), nil
+}
+
+// splitPhone takes the phone's number, if there is one, off a name or a path.
+func splitPhone(who string) (string, *seed.Phone) {
+	parts := phoneSuffix.FindStringSubmatch(who)
+	if parts == nil {
+		return who, nil
+	}
+	number, _ := strconv.Atoi(parts[2]) // nine digits always fit
+	return parts[1], new(seed.Phone(number))
+}
+
+func (s *Store) openSeed(name string, file *keyFile) (*seed.Seed, error) {
+	if file.Phone == nil {
+		return nil, NoSeed.With("%s is a lone private key, with no words and no other phones; `kestrel key export` prints it", name)
+	}
+	secret, err := s.secret(name, file)
+	if err != nil {
+		return nil, err
+	}
+	root, err := seed.Parse(secret)
+	if err != nil {
+		return nil, fmt.Errorf("reading %s: %w", s.path(name), err)
+	}
+	if root.Signer(*file.Phone).Key() != file.address {
+		return nil, protocol.Malformed.With("the address in %s is not that of its seed", s.path(name))
+	}
+	return root, nil
+}
+
+func (s *Store) openPrivateKey(name string, file *keyFile) (PrivateKey, error) {
+	secret, err := s.secret(name, file)
+	if err != nil {
+		return PrivateKey{}, err
+	}
+	private, err := ParsePrivateKey(secret)
+	if err != nil || protocol.NewSigner(private).Key() != file.address {
+		return PrivateKey{}, protocol.Malformed.With("the address in %s is not that of its private key", s.path(name))
+	}
+	return private, nil
+}
+
+func (s *Store) secret(name string, file *keyFile) (string, error) {
 	if file.Sealed == nil {
-		seed, err = ParseSeed(file.Seed)
-	} else if passphrase, askErr := s.Passphrase(who); askErr != nil {
-		return seed, askErr
-	} else {
-		seed, err = unseal(file.Sealed, passphrase)
+		return file.Secret, nil
 	}
-	if err == nil && protocol.NewSigner(seed).Key() != file.Key {
-		return Seed{}, protocol.Malformed.With("the address in %s is not that of its private key", s.path(who))
+	passphrase, err := s.Passphrase(name)
+	if err != nil {
+		return "", err
 	}
-	return seed, err
+	return unseal(file.Sealed, passphrase)
 }
 
-func (s *Store) path(who string) string {
-	if validName.MatchString(who) {
-		return filepath.Join(s.Dir, "keys", who+keySuffix)
+func (s *Store) path(name string) string {
+	if validName.MatchString(name) {
+		return filepath.Join(s.Dir, "keys", name+keySuffix)
 	}
-	return who
+	return name
 }
 
-// read reads a key file, or a file with nothing in it but a seed.
-func (s *Store) read(who string) (file keyFile, err error) {
-	path := s.path(who)
+// read reads a key file, or a file with nothing in it but a private key or a seed's words.
+func (s *Store) read(name string) (keyFile, error) {
+	path := s.path(name)
 	text, err := pki.ReadSecret(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return file, unknownName(who)
-	} else if err != nil {
-		return file, err
+		return keyFile{}, unknownName(name)
 	}
-	if seed, err := ParseSeed(string(text)); err == nil {
-		return keyFile{Key: protocol.NewSigner(seed).Key(), Seed: string(text)}, nil
+	if err != nil {
+		return keyFile{}, err
 	}
-	if json.Unmarshal(text, &file) != nil || !file.Key.Usable() {
-		return keyFile{}, protocol.Malformed.With("%s is not a key file", path)
+	notKeyFile := protocol.Malformed.With("%s is not a key file; if it is a backup file, see `kestrel key restore`", path)
+
+	switch {
+	case bytes.HasPrefix(bytes.TrimSpace(text), []byte("{")):
+		var file keyFile
+		err := json.Unmarshal(text, &file)
+		if err != nil {
+			return keyFile{}, notKeyFile
+		}
+		file.address, err = api.ParseKey(file.Key)
+		if err != nil || !file.address.Usable() {
+			return keyFile{}, notKeyFile
+		}
+		return file, nil
+	case len(bytes.Fields(text)) > 1 && !bytes.Contains(text, []byte("<")):
+		root, err := seed.Parse(string(text))
+		if err != nil {
+			return keyFile{}, fmt.Errorf("reading %s: %w", path, err)
+		}
+		return fileOfPhone(root, 0), nil
 	}
-	return file, nil
+	private, err := ParsePrivateKey(string(text))
+	if err != nil {
+		return keyFile{}, notKeyFile
+	}
+	return fileOfPrivateKey(private), nil
 }
 
-func unknownName(who string) error {
-	if _, err := ParseSeed(who); err == nil {
-		return UnknownName.With("an address has 66 digits; if that was a private key, give the path of a file that holds it instead")
-	}
-	if _, err := protocol.ParseKey(who); err == nil {
+// unknownName never repeats what could be a secret.
+func unknownName(name string) error {
+	_, err := protocol.ParseKey(name)
+	if err == nil {
 		return UnknownName.With("an address cannot sign; give the name or the path of its key")
 	}
-	return UnknownName.With("there is no key called %s; see `kestrel key list`", who)
+	if addressLike.MatchString(name) || strings.Contains(name, " ") {
+		return UnknownName.With("there is no such key or file; a private key or a backup's words go in a file, never in an argument")
+	}
+	return UnknownName.With("there is no key called %s; see `kestrel key list`", name)
 }
 
-func seal(seed Seed, passphrase string) ([]byte, error) {
+func seal(secret, passphrase string) ([]byte, error) {
 	recipient, err := age.NewScryptRecipient(passphrase)
 	if err != nil {
 		return nil, err
@@ -177,28 +311,28 @@ func seal(seed Seed, passphrase string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	_, err = io.WriteString(w, hex.EncodeToString(seed[:]))
+	_, err = io.WriteString(w, secret)
 	if err := errors.Join(err, w.Close()); err != nil {
 		return nil, err
 	}
 	return sealed.Bytes(), nil
 }
 
-func unseal(sealed []byte, passphrase string) (Seed, error) {
+func unseal(sealed []byte, passphrase string) (string, error) {
 	wrong := BadPassphrase.With("the passphrase is wrong, or the key file is damaged")
 	identity, err := age.NewScryptIdentity(passphrase)
 	if err != nil {
-		return Seed{}, wrong
+		return "", wrong
 	}
 	r, err := age.Decrypt(bytes.NewReader(sealed), identity)
 	if err != nil {
-		return Seed{}, wrong
+		return "", wrong
 	}
 	text, err := io.ReadAll(r)
 	if err != nil {
-		return Seed{}, wrong
+		return "", wrong
 	}
-	return ParseSeed(string(text))
+	return string(text), nil
 }
 
 // locked creates dir if need be, and runs work while no other process does so there.

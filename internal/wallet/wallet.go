@@ -22,6 +22,7 @@ const (
 	NoEndpoint     protocol.Code = "no_endpoint"
 	UnknownName    protocol.Code = "unknown_name"
 	NameTaken      protocol.Code = "name_taken"
+	NoSeed         protocol.Code = "no_seed"
 	KeyExposed     protocol.Code = pki.KeyExposed
 	BadPassphrase  protocol.Code = "bad_passphrase"
 	DevelopmentKey protocol.Code = "development_key"
@@ -104,19 +105,26 @@ func (w *Wallet) Terms(ctx context.Context) (*Terms, error) {
 	return w.terms, nil
 }
 
-// Address resolves a key in hexadecimal, or anything that Signer does.
+// Address resolves an address, or anything that Signer does.
 func (w *Wallet) Address(ctx context.Context, who string) (protocol.Key, error) {
-	if key, err := protocol.ParseKey(who); err == nil {
+	key, parseErr := protocol.ParseKey(who)
+	if parseErr == nil {
 		return key, w.allow(ctx, key)
 	}
 	key, err := w.Store.Address(who)
 	if errors.Is(err, UnknownName) {
+		if addressLike.MatchString(who) {
+			return protocol.Key{}, parseErr
+		}
 		if signer, known := devkeys.Named(who); known {
-			key, err = signer.Key(), nil
+			return signer.Key(), w.allow(ctx, signer.Key())
 		}
 	}
 	if err != nil {
-		return key, err
+		return protocol.Key{}, err
+	}
+	if err := w.checkFindable(ctx, who); err != nil {
+		return protocol.Key{}, err
 	}
 	return key, w.allow(ctx, key)
 }
@@ -125,13 +133,13 @@ func (w *Wallet) Address(ctx context.Context, who string) (protocol.Key, error) 
 // well-known name such as alice.
 func (w *Wallet) Signer(ctx context.Context, who string) (protocol.Signer, error) {
 	var signer protocol.Signer
-	seed, err := w.Store.Seed(who)
+	private, err := w.Store.PrivateKey(who)
 	if named, known := devkeys.Named(who); known && errors.Is(err, UnknownName) {
 		signer = named
 	} else if err != nil {
 		return signer, err
 	} else {
-		signer = protocol.NewSigner(seed)
+		signer = protocol.NewSigner(private)
 	}
 	return signer, w.allow(ctx, signer.Key())
 }

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
+	"github.com/kestrel-transit/kestrel/internal/wallet/seed"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -24,52 +25,52 @@ func wantCode(t *testing.T, err error, want protocol.Code) {
 }
 
 func TestKeysArePrivateAndNeverOverwritten(t *testing.T) {
-	store, seed := Store{Dir: filepath.Join(t.TempDir(), "wallet")}, Seed{7}
-	stored, err := store.Add("mine", seed, "")
+	store, private := Store{Dir: filepath.Join(t.TempDir(), "wallet")}, PrivateKey{7}
+	stored, err := store.Add("mine", private, "")
 	wantCode(t, err, "")
 	for _, path := range []string{store.Dir, stored.Path} {
 		if info, err := os.Stat(path); err != nil || info.Mode().Perm()&0o077 != 0 {
 			t.Errorf("%s: %v, %v", path, info.Mode(), err)
 		}
 	}
-	_, err = store.Add("mine", Seed{8}, "")
+	_, err = store.Add("mine", PrivateKey{8}, "")
 	wantCode(t, err, NameTaken)
-	_, err = store.Add("../escape", seed, "")
+	_, err = store.Add("../escape", private, "")
 	wantCode(t, err, protocol.Malformed)
 
-	bare := filepath.Join(t.TempDir(), "seed")
-	wantCode(t, os.WriteFile(bare, []byte(hex.EncodeToString(seed[:])+"\n"), 0o600), "")
+	bare := filepath.Join(t.TempDir(), "key")
+	wantCode(t, os.WriteFile(bare, []byte(hex.EncodeToString(private[:])+"\n"), 0o600), "")
 	for _, who := range []string{"mine", stored.Path, bare} {
-		if got, err := store.Seed(who); err != nil || got != seed {
+		if got, err := store.PrivateKey(who); err != nil || got != private {
 			t.Errorf("%s gave %x, %v", who, got, err)
 		}
 	}
 	wantCode(t, os.Chmod(stored.Path, 0o644), "")
-	_, err = store.Seed("mine")
+	_, err = store.PrivateKey("mine")
 	wantCode(t, err, KeyExposed)
 
-	secret := hex.EncodeToString(seed[:])
-	if _, err := store.Seed(secret); !errors.Is(err, UnknownName) || strings.Contains(err.Error(), secret) {
+	secret := hex.EncodeToString(private[:])
+	if _, err := store.PrivateKey(secret); !errors.Is(err, UnknownName) || strings.Contains(err.Error(), secret) {
 		t.Errorf("a private key given as a name gave %v", err)
 	}
 }
 
 func TestPassphrase(t *testing.T) {
 	t.Parallel()
-	typed, seed := "wrong", Seed{7, 7, 7}
+	typed, private := "wrong", PrivateKey{7, 7, 7}
 	store := Store{Dir: t.TempDir(), Passphrase: func(string) (string, error) { return typed, nil }}
-	stored, err := store.Add("mine", seed, "right")
+	stored, err := store.Add("mine", private, "right")
 	wantCode(t, err, "")
-	if text, _ := os.ReadFile(stored.Path); bytes.Contains(text, []byte(hex.EncodeToString(seed[:]))) {
-		t.Error("the file holds the seed in the clear")
+	if text, _ := os.ReadFile(stored.Path); bytes.Contains(text, []byte(hex.EncodeToString(private[:]))) {
+		t.Error("the file holds the key in the clear")
 	}
-	if key, err := store.Address("mine"); err != nil || key != protocol.NewSigner(seed).Key() {
+	if key, err := store.Address("mine"); err != nil || key != protocol.NewSigner(private).Key() {
 		t.Errorf("the address is %v, %v", key, err)
 	}
-	_, err = store.Seed("mine")
+	_, err = store.PrivateKey("mine")
 	wantCode(t, err, BadPassphrase)
 	typed = "right"
-	if got, err := store.Seed("mine"); err != nil || got != seed {
+	if got, err := store.PrivateKey("mine"); err != nil || got != private {
 		t.Errorf("got %x, %v", got, err)
 	}
 }
@@ -86,7 +87,7 @@ func TestWellKnownKeysNeedADevelopmentChain(t *testing.T) {
 		_, err = w.Address(t.Context(), alice.Key().String())
 		wantCode(t, err, want)
 
-		own, err := w.Store.Add("alice", Seed{9}, "")
+		own, err := w.Store.Add("alice", PrivateKey{9}, "")
 		wantCode(t, err, "")
 		if signer, err := w.Signer(t.Context(), "alice"); err != nil || signer.Key() != own.Key {
 			t.Errorf("a rider's own alice gave %v, %v", signer, err)
@@ -161,4 +162,47 @@ func TestAQuestionHasNoUnknownOutcome(t *testing.T) {
 	wantCode(t, Unanswered("x", errors.Join(errors.New("connection refused"), context.DeadlineExceeded)), protocol.Unavailable)
 	wantCode(t, Unanswered("x", protocol.NotFound), protocol.NotFound)
 	wantCode(t, Unanswered("x", nil), "")
+}
+
+func TestASeedStandsForEachOfItsPhones(t *testing.T) {
+	t.Parallel()
+	root, err := seed.New()
+	wantCode(t, err, "")
+	store := Store{Dir: t.TempDir(), Passphrase: func(string) (string, error) { return "right", nil }}
+	_, err = store.AddPhone("plain", root, 2, "")
+	wantCode(t, err, "")
+	sealed, err := store.AddPhone("sealed", root, 2, "right")
+	wantCode(t, err, "")
+	text, err := os.ReadFile(sealed.Path)
+	if err != nil || bytes.Contains(text, []byte(root.Words())) {
+		t.Errorf("the file holds the words in the clear, or %v", err)
+	}
+	words := filepath.Join(t.TempDir(), "words")
+	wantCode(t, os.WriteFile(words, []byte(root.Words()+"\n"), 0o600), "")
+
+	for who, phone := range map[string]seed.Phone{"plain": 2, "plain:0": 0, "sealed:7": 7, words: 0, words + ":3": 3} {
+		got, err := store.PrivateKey(who)
+		if err != nil || got != root.PrivateKey(phone) {
+			t.Errorf("%s is not phone %d: %v", who, phone, err)
+		}
+	}
+	_, err = store.Add("lone", PrivateKey{1}, "")
+	wantCode(t, err, "")
+	_, err = store.Address("lone:1")
+	wantCode(t, err, NoSeed)
+	_, err = store.PrivateKey(root.Words())
+	if !errors.Is(err, UnknownName) || strings.Contains(err.Error(), root.Words()) {
+		t.Errorf("words given as a name gave %v", err)
+	}
+}
+
+func TestAKeyFileFromBeforeAddressesStillOpens(t *testing.T) {
+	private := PrivateKey{7}
+	path := filepath.Join(t.TempDir(), "old.key")
+	content := `{"key":"` + protocol.NewSigner(private).Key().Hex() + `","seed":"` + hex.EncodeToString(private[:]) + `"}`
+	wantCode(t, os.WriteFile(path, []byte(content), 0o600), "")
+	got, err := new(Store).PrivateKey(path)
+	if err != nil || got != private {
+		t.Errorf("got %x, %v", got, err)
+	}
 }

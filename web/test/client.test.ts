@@ -5,7 +5,7 @@ import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { after, before, test } from "node:test";
 import { promisify } from "node:util";
-import { Exit, memoryStore, Network, readStatement, type Services, Signer, Wallet } from "../src/client";
+import { addressOf, Exit, memoryStore, Network, readStatement, type Services, Signer, Wallet } from "../src/client";
 import { toHex } from "../src/client/bytes";
 import { SubmitResponseSchema } from "../src/client/gen/kestrel/v1/base_pb";
 import { Cluster, eventually, named, repository } from "./harness";
@@ -33,7 +33,8 @@ function lying<Call extends keyof Follower>(call: Call, alter: (answer: Answer<C
 const catches = (attempt: () => Promise<unknown>) => eventually(() => assert.rejects(attempt, { code: "bad_proof" }));
 
 test("the example pays a fare through a follower", async () => {
-  const command = ["--import=tsx", "example.ts", `http://${cluster.report.followers[1]}`, named("kiosk").key];
+  const payee = addressOf(named("kiosk").key);
+  const command = ["--import=tsx", "example.ts", `http://${cluster.report.followers[1]}`, payee];
   const example = promisify(execFile)(process.execPath, command, { cwd: `${repository}/web` });
   example.child.stdin!.end(named("ferry").secret());
   await cluster.hurryUntil(async () => assert.notEqual(example.child.exitCode, null));

@@ -56,7 +56,7 @@ async function statement(visitor: Visitor) {
 }
 
 async function finalBalance(key: Key): Promise<bigint> {
-  return BigInt((await cluster.kestrel(`balance ${key}`)).final);
+  return BigInt((await cluster.kestrel(`balance ${addressOf(key)}`)).final);
 }
 
 test("a rider pays by the vendor's QR code, and the vendor sees it arrive", async () => {

@@ -27,7 +27,7 @@ func (c *Console) GetConsole(context.Context, *kestrelv1.GetConsoleRequest) (*ke
 
 // Faucet implements kestrelv1.ConsoleServiceHandler.
 func (c *Console) Faucet(ctx context.Context, request *kestrelv1.FaucetRequest) (*kestrelv1.FaucetResponse, error) {
-	key, err := protocol.ParseKey(request.Key)
+	key, err := api.ParseKey(request.Key)
 	if err != nil {
 		return nil, err
 	}
@@ -53,7 +53,7 @@ func (c *Console) Reorg(ctx context.Context, request *kestrelv1.ConsoleReorgRequ
 
 // Censor implements kestrelv1.ConsoleServiceHandler.
 func (c *Console) Censor(ctx context.Context, request *kestrelv1.ConsoleCensorRequest) (*kestrelv1.GetConsoleResponse, error) {
-	keys, err := api.ParseEach(request.Keys, protocol.ParseKey)
+	keys, err := api.ParseEach(request.Keys, api.ParseKey)
 	if err != nil {
 		return nil, err
 	}

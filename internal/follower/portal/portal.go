@@ -58,7 +58,7 @@ func SettingsOf(params protocol.Params, publicBase []string, operator bool) Sett
 	if params.Development {
 		for _, name := range devkeys.Names {
 			signer, _ := devkeys.Named(name)
-			settings.Accounts[name] = signer.Key().String()
+			settings.Accounts[name] = signer.Key().Hex()
 		}
 	}
 	return settings

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"github.com/blinklabs-io/go-bip39"
 
@@ -23,6 +24,13 @@ const entropyBits = 128 // which makes 12 words
 
 // Phone numbers one of a seed's keys, from 0.
 type Phone uint32
+
+const (
+	// GapLimit is how many unused phones in a row end a search for a seed's phones, as in BIP-44.
+	GapLimit Phone = 20
+	// MaxPhones ends a search even if a base node says that every key is in use.
+	MaxPhones Phone = 2000
+)
 
 // Seed is the secret from which all of a rider's keys come. Make one with [New] or [Parse].
 type Seed struct {
@@ -43,10 +51,10 @@ func New() (*Seed, error) {
 	return Parse(words)
 }
 
-// Parse reads 12 or 24 words, in any case and with any white space between them.
+// Parse reads 12 or 24 words, in any case and with any spacing, commas or numbering.
 // Its errors name a word only by its place, since they may end up in a log.
 func Parse(text string) (*Seed, error) {
-	list := strings.Fields(strings.ToLower(text))
+	list := strings.FieldsFunc(strings.ToLower(text), func(r rune) bool { return !unicode.IsLetter(r) })
 	if len(list) != 12 && len(list) != 24 {
 		return nil, BadWords.With("a backup has 12 or 24 words, and this has %d", len(list))
 	}
