@@ -23,7 +23,7 @@ var pure = []string{
 var harmless = []string{
 	"bufio", "bytes", "cmp", "container/heap", "crypto/sha256", "encoding/binary", "encoding/hex", "errors", "fmt", "hash", "hash/maphash", "io",
 	"iter", "maps", "math", "math/bits", "slices", "sort", "strconv", "strings", "time",
-	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519", module + "internal/kit/parallel",
+	"github.com/btcsuite/btcd/btcutil/bech32", "github.com/oasisprotocol/curve25519-voi/primitives/ed25519", module + "internal/kit/parallel",
 }
 
 // partlyHarmless lists all that they may use of the packages that can also do harm.
