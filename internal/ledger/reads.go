@@ -23,6 +23,14 @@ const freeLookups = 16
 
 // lookUp runs a number of lookups against the current tip.
 func (s *service) lookUp(ctx context.Context, lookups int, read func(*bridge.Bridge)) error {
+	if err := s.admitLookups(ctx, lookups); err != nil {
+		return err
+	}
+	return s.readTip(read)
+}
+
+// admitLookups returns once the node is up to date and the caller may have a core for so many lookups.
+func (s *service) admitLookups(ctx context.Context, lookups int) error {
 	if lookups > maxLookupsPerCall {
 		return protocol.TooLarge.With("a call asks about at most %d things, not %d", maxLookupsPerCall, lookups)
 	}
@@ -30,22 +38,23 @@ func (s *service) lookUp(ctx context.Context, lookups int, read func(*bridge.Bri
 		return err
 	}
 	if lookups > freeLookups {
-		if err := takeTurn(ctx); err != nil {
-			return err
-		}
+		return takeTurn(ctx)
 	}
-	return s.readTip(read)
+	return nil
 }
 
 // GetBaseAccounts implements kestrelv1.BaseServiceHandler.
 func (s *service) GetBaseAccounts(ctx context.Context, request *kestrelv1.GetBaseAccountsRequest) (*kestrelv1.GetBaseAccountsResponse, error) {
-	// One key too many is enough for lookUp to refuse the call.
-	keys, err := api.ParseEach(request.Keys[:min(len(request.Keys), maxLookupsPerCall+1)], api.ParseKey)
+	// Checking the addresses costs more than looking them up, so it waits for the turn too.
+	if err := s.admitLookups(ctx, len(request.Keys)); err != nil {
+		return nil, err
+	}
+	keys, err := api.ParseEach(request.Keys, api.ParseKey)
 	if err != nil {
 		return nil, err
 	}
 	response := &kestrelv1.GetBaseAccountsResponse{}
-	return response, s.lookUp(ctx, len(request.Keys), func(tip *bridge.Bridge) {
+	return response, s.readTip(func(tip *bridge.Bridge) {
 		response.Height = uint64(tip.Head().Height)
 		for i := range keys {
 			balance, next := tip.Account(&keys[i])
