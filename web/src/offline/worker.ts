@@ -49,7 +49,12 @@ on("install", (event) => event.waitUntil(install()));
 on("activate", (event) => event.waitUntil(deleteEarlierBuilds()));
 on("fetch", (event) => {
   const name = fileFor(event.request);
-  if (name) event.respondWith(serve(name, event.request));
+  if (name) {
+    event.respondWith(serve(name, event.request));
+  } else if (event.request.mode === "navigate") {
+    // An installed wallet may have no back button, so a link to the explorer must not end at the browser's error page.
+    event.respondWith(fetch(event.request).catch(() => Response.redirect(root)));
+  }
 });
 
 export {};

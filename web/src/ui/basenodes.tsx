@@ -25,9 +25,11 @@ export function BaseNodes({ network, connection, save }: Props) {
     save({ ...connection, baseNodes });
   }
   return (
-    <div class="base-nodes small muted">
-      <span>Base nodes: {urls.value.map((url) => url.replace(/^\w+:\/\//, "")).join(", ")}</span>
-      <button onClick={() => (changing.value = true)}>Change base nodes</button>
+    <div class="base-nodes">
+      <span class="small muted">Base nodes: {urls.value.map((url) => url.replace(/^\w+:\/\//, "")).join(", ")}</span>
+      <button class="small" onClick={() => (changing.value = true)}>
+        Change base nodes
+      </button>
       {changing.value && (
         <Dialog title="Base nodes" close={() => (changing.value = false)}>
           <Choose network={network} urls={urls.value} use={use} />
