@@ -41,8 +41,6 @@ function fileFor(request: Request): string | undefined {
 }
 
 async function serve(name: string, request: Request): Promise<Response> {
-  const fresh = await fetch(request).catch(() => undefined);
-  if (fresh?.ok) return fresh;
   const kept = await caches.match(root + name, { cacheName, ignoreVary: true });
   return kept ?? fetch(request);
 }
