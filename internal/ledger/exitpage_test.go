@@ -49,3 +49,27 @@ func TestTheExitPageIsServedInItsCallersTurn(t *testing.T) {
 		t.Error("the page was written while another caller had the only turn")
 	}
 }
+
+func TestARiderWhoLoadsTheExitPageIsNotCutOffForItsSize(t *testing.T) {
+	t.Parallel()
+	page := must(pages.LoadFile(web.Pages(), pages.StandaloneExit))(t)
+	n := startChain(t, testGenesis(t, time.Hour), 1, 0, func(c *Config) { c.ExitPage = page })
+	n.stop(0)
+	n.unread = 2 * 64 << 10 // two riders' shares, as they are among 16,384 addresses
+	n.start(0)
+	n.reach(1)
+	begin := func(host byte) *http.Response {
+		transport := api.NewTransport(n.from(host))
+		transport.HTTP2.MaxReceiveBufferPerStream = 1 << 10 // so the page waits at the node until she reads
+		t.Cleanup(transport.CloseIdleConnections)
+		request := must(http.NewRequestWithContext(n.ctx, http.MethodGet, api.URL(n.apis[0]), nil))(t)
+		return must(transport.RoundTrip(request))(t)
+	}
+	for _, response := range []*http.Response{begin(1), begin(2)} {
+		defer response.Body.Close()
+		size, err := io.Copy(io.Discard, response.Body)
+		if err != nil || size != response.ContentLength {
+			t.Errorf("%d of %d bytes came: %v", size, response.ContentLength, err)
+		}
+	}
+}

@@ -154,7 +154,7 @@ func newServer(env *node.Env, s *service, exitPage http.Handler) *node.Server {
 	server.HandleAdmin(membership.Handler(s.group))
 	if exitPage != nil {
 		for _, pattern := range []string{"GET /{$}", "GET /exit", "GET /exit.html"} {
-			server.HandleFunc(pattern, s.meter(exitPage).ServeHTTP)
+			server.HandleFunc(pattern, s.meter(inPieces(exitPage)).ServeHTTP)
 		}
 	}
 	return server

@@ -107,7 +107,7 @@ func LoadFile(files fs.FS, name string) (*File, error) {
 	return file, nil
 }
 
-// ServeHTTP answers with one write, so that a node which shares its writes among callers sees the whole size.
+// ServeHTTP answers with one write, which a base node cuts into pieces that fit the caller's share.
 func (f *File) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	header := w.Header()
 	Harden(header)
