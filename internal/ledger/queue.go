@@ -18,6 +18,11 @@ const (
 	maxQueueBlocks = 256
 )
 
+// queueRoomFor returns how many entries a call's next message may have.
+func queueRoomFor(ctx context.Context) int {
+	return min(queuePageEntries, pieceSizeFor(ctx)/protocol.EntrySize)
+}
+
 // GetQueue implements kestrelv1.BaseServiceHandler.
 func (s *service) GetQueue(ctx context.Context, request *kestrelv1.GetQueueRequest) (*kestrelv1.GetQueueResponse, error) {
 	from := protocol.Height(request.FromHeight)
@@ -42,7 +47,7 @@ func (s *service) GetQueue(ctx context.Context, request *kestrelv1.GetQueueReque
 		to:        min(to, v.tip.Height),
 		fromIndex: protocol.QueueIndex(request.Resume.GetNextIndex()),
 		enough:    int(min(cmp.Or(request.Limit, math.MaxInt32), math.MaxInt32)),
-		room:      queuePageEntries,
+		room:      queueRoomFor(ctx),
 	})
 	if err != nil {
 		return nil, err

@@ -47,7 +47,8 @@ func (s *service) sendQueue(
 		return 0, 0, err
 	}
 	v := s.view.Load()
-	page, err := s.readQueue(v, queueRange{from: from, to: v.fixed.Height, fromIndex: fromIndex, enough: queuePageEntries, room: queuePageEntries})
+	room := queueRoomFor(ctx)
+	page, err := s.readQueue(v, queueRange{from: from, to: v.fixed.Height, fromIndex: fromIndex, enough: room, room: room})
 	if err != nil {
 		return 0, 0, err
 	}

@@ -15,8 +15,9 @@ import (
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/api"
-	"github.com/kestrel-transit/kestrel/internal/devkeys"
+	"github.com/kestrel-transit/kestrel/internal/kit/codec"
 	"github.com/kestrel-transit/kestrel/internal/node/fair"
+	"github.com/kestrel-transit/kestrel/internal/settlement"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -137,8 +138,8 @@ func TestAmongManyAddressesEachPieceFitsTheReadersShare(t *testing.T) {
 	)
 	t.Parallel()
 	genesis := testGenesis(t, time.Hour).Genesis
-	for number := range uint64(accounts) {
-		genesis.Keys = append(genesis.Keys, devkeys.Numbered(number).Key())
+	for number := range accounts {
+		genesis.Keys = append(genesis.Keys, protocol.Key{1, byte(number >> 8), byte(number)})
 		genesis.BaseBalances = append(genesis.BaseBalances, 1<<30)
 		genesis.Balances = append(genesis.Balances, 1<<30)
 	}
@@ -147,6 +148,12 @@ func TestAmongManyAddressesEachPieceFitsTheReadersShare(t *testing.T) {
 	n.unread = (strangers + 1) * share
 	n.start(0)
 	n.reach(1)
+	var deposits [][]byte
+	for range 500 {
+		deposits = append(deposits, n.request(protocol.KindDeposit, alice, bob, 1))
+	}
+	queued := uint64(n.mine(deposits...)[0].Height)
+	n.fixedNow()
 	height := n.mineLarge(1 << 20)
 	for host := range byte(strangers) {
 		must(n.caller(host).GetChain(n.ctx, &kestrelv1.GetChainRequest{}))(t) // and it stays connected
@@ -156,11 +163,13 @@ func TestAmongManyAddressesEachPieceFitsTheReadersShare(t *testing.T) {
 	blocks := must(reader.StreamBlock(n.ctx, &kestrelv1.StreamBlockRequest{Height: uint64(height)}))(t)
 	events := must(reader.Subscribe(n.ctx, &kestrelv1.SubscribeRequest{NextHeight: new(uint64(height))}))(t)
 	for call, size := range map[string]int{
-		"GetBlock":      proto.Size(must(reader.GetBlock(n.ctx, &kestrelv1.GetBlockRequest{Height: uint64(height)}))(t)),
-		"StreamBlock":   firstSize(t, blocks),
-		"Subscribe":     firstSize(t, events),
-		"GetGenesis":    firstSize(t, must(reader.GetGenesis(n.ctx, &kestrelv1.GetGenesisRequest{}))(t)),
-		"GetCheckpoint": firstSize(t, must(reader.GetCheckpoint(n.ctx, &kestrelv1.GetCheckpointRequest{}))(t)),
+		"GetBlock":       proto.Size(must(reader.GetBlock(n.ctx, &kestrelv1.GetBlockRequest{Height: uint64(height)}))(t)),
+		"StreamBlock":    firstSize(t, blocks),
+		"Subscribe":      firstSize(t, events),
+		"GetQueue":       proto.Size(must(reader.GetQueue(n.ctx, &kestrelv1.GetQueueRequest{FromHeight: queued, ToHeight: queued}))(t)),
+		"SubscribeQueue": firstSize(t, must(reader.SubscribeQueue(n.ctx, &kestrelv1.SubscribeQueueRequest{FromHeight: queued}))(t)),
+		"GetGenesis":     firstSize(t, must(reader.GetGenesis(n.ctx, &kestrelv1.GetGenesisRequest{}))(t)),
+		"GetCheckpoint":  firstSize(t, must(reader.GetCheckpoint(n.ctx, &kestrelv1.GetCheckpointRequest{}))(t)),
 	} {
 		if counted := 2 * size; counted > share {
 			t.Errorf("a message of %s counts as %d bytes, and a share is %d", call, counted, share)
@@ -171,9 +180,11 @@ func TestAmongManyAddressesEachPieceFitsTheReadersShare(t *testing.T) {
 	defer honest.Close()
 	must(honest.Block(n.ctx, height))(t)
 	must(honest.Genesis(n.ctx))(t)
-	if !bytes.Equal(must(honest.Checkpoint(n.ctx))(t), must(n.base.Checkpoint(n.ctx))(t)) {
-		t.Error("the checkpoint differs from one reader to the next")
+	entries, _, err := honest.Queue(n.ctx, 1, height, 0)
+	if err != nil || len(entries) != len(deposits) {
+		t.Errorf("%d of %d entries came: %v", len(entries), len(deposits), err)
 	}
+	n.check(codec.Read(bytes.NewReader(must(honest.Checkpoint(n.ctx))(t)), func(r *codec.Reader) { settlement.ReadCheckpoint(r, n.genesis) }))
 }
 
 func firstSize[Message any](t *testing.T, stream *connect.ServerStreamForClient[Message]) int {

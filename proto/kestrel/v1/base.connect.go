@@ -85,7 +85,7 @@ type BaseServiceClient interface {
 	// GetCheckpoint streams the rollup's state at a recent block that no reorg can
 	// reach, which spares the caller a replay from genesis.
 	GetCheckpoint(context.Context, *GetCheckpointRequest) (*connect.ServerStreamForClient[GetCheckpointResponse], error)
-	// GetBlock returns any block of the current fork, or its first piece if it is over 256 KiB.
+	// GetBlock returns the first piece of any block of the current fork, which may be all of it.
 	GetBlock(context.Context, *GetBlockRequest) (*GetBlockResponse, error)
 	// StreamBlock streams the pieces of a block of the current fork.
 	StreamBlock(context.Context, *StreamBlockRequest) (*connect.ServerStreamForClient[StreamBlockResponse], error)
@@ -450,7 +450,7 @@ type BaseServiceHandler interface {
 	// GetCheckpoint streams the rollup's state at a recent block that no reorg can
 	// reach, which spares the caller a replay from genesis.
 	GetCheckpoint(context.Context, *GetCheckpointRequest, *connect.ServerStream[GetCheckpointResponse]) error
-	// GetBlock returns any block of the current fork, or its first piece if it is over 256 KiB.
+	// GetBlock returns the first piece of any block of the current fork, which may be all of it.
 	GetBlock(context.Context, *GetBlockRequest) (*GetBlockResponse, error)
 	// StreamBlock streams the pieces of a block of the current fork.
 	StreamBlock(context.Context, *StreamBlockRequest, *connect.ServerStream[StreamBlockResponse]) error

@@ -1359,7 +1359,7 @@ export const BaseService: GenService<{
     output: typeof GetCheckpointResponseSchema;
   },
   /**
-   * GetBlock returns any block of the current fork, or its first piece if it is over 256 KiB.
+   * GetBlock returns the first piece of any block of the current fork, which may be all of it.
    *
    * @generated from rpc kestrel.v1.BaseService.GetBlock
    */
