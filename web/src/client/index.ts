@@ -1,6 +1,7 @@
 // Kestrel's client for browsers and Node.js, written from docs/protocol.md. web/README.md has an example.
 
 export { type Activity, type Balances, readBalances, readHistory, type State } from "./account";
+export { dialBaseNodes } from "./basenodes";
 export type { Hash, Key } from "./bytes";
 export { deepestReorg, finalityDepth, type Header, type Params } from "./chain";
 export { classOf, codeOf, KestrelError } from "./errors";
@@ -12,4 +13,5 @@ export { connect, type Endpoints, type Services, sleep } from "./rpc";
 export { findPhones, newWords, parseWords, type Phone, Seed, unusedPhone } from "./seed";
 export { readStatement, type Statement } from "./statement";
 export { memoryStore, Saved, type Store } from "./store";
+export { type Transfer, Transfers } from "./transfers";
 export { Wallet } from "./wallet";
