@@ -6,7 +6,8 @@ import type { Hash } from "./bytes";
 import { decodeParams } from "./chain";
 import { classOf, codeOf, KestrelError } from "./errors";
 import { BaseService } from "./gen/kestrel/v1/base_pb";
-import { dial, transportTo } from "./rpc";
+import { callTimeoutMs, dial, transportTo } from "./rpc";
+import { GrowingTimeout } from "./timeouts";
 
 const chainCheckTimeoutMs = 5000;
 /** How long a node is believed to serve the same chain. After a failed call it is checked again at once. */
@@ -30,16 +31,16 @@ export function parseNodeUrl(text: string): string {
 }
 
 /** Returns the encoded parameters of the chain that a node serves. They hash to the chain's ID. */
-export async function fetchParams(url: string): Promise<Uint8Array> {
-  const { params } = await dial(BaseService, url).getChain({}, { timeoutMs: chainCheckTimeoutMs });
+export async function fetchParams(url: string, timeoutMs = chainCheckTimeoutMs): Promise<Uint8Array> {
+  const { params } = await dial(BaseService, url).getChain({}, { timeoutMs });
   return params;
 }
 
 /** Throws `wrong_chain` if a node serves another chain, and `unavailable` if it does not say which it serves. */
-export async function checkChain(url: string, chain: Hash): Promise<void> {
+export async function checkChain(url: string, chain: Hash, timeoutMs = chainCheckTimeoutMs): Promise<void> {
   let served: Hash;
   try {
-    served = decodeParams(await fetchParams(url)).chain;
+    served = decodeParams(await fetchParams(url, timeoutMs)).chain;
   } catch {
     throw new KestrelError("unavailable", `no base node answers at ${url}`);
   }
@@ -47,10 +48,13 @@ export async function checkChain(url: string, chain: Hash): Promise<void> {
 }
 
 /** Makes a client of a chain's base nodes. It stays with one node until that fails. It has no streams. */
-export function dialBaseNodes(chain: Hash, urls: string[]): Client<typeof BaseService> {
+export function dialBaseNodes(chain: Hash, urls: string[], firstTimeoutMs = callTimeoutMs): Client<typeof BaseService> {
+  const checkTimeout = new GrowingTimeout(Math.min(firstTimeoutMs, chainCheckTimeoutMs));
+  // Each kind of call has its own, so that quick answers to cheap calls do not cut the slow ones short.
+  const timeouts = new Map(BaseService.methods.map(({ name }) => [name, new GrowingTimeout(firstTimeoutMs)]));
   // Riders start at different nodes, so that the first in the list does not get them all.
   const start = Math.floor(Math.random() * urls.length);
-  let nodes = [...urls.slice(start), ...urls.slice(0, start)].map((url) => new BaseNode(url, chain));
+  let nodes = [...urls.slice(start), ...urls.slice(0, start)].map((url) => new BaseNode(url, chain, checkTimeout));
 
   function tryLast(failed: BaseNode): void {
     failed.forgetCheck();
@@ -58,7 +62,7 @@ export function dialBaseNodes(chain: Hash, urls: string[]): Client<typeof BaseSe
   }
 
   const transport: Transport = {
-    async unary(method, ...rest) {
+    async unary(method, signal, timeoutMs, ...rest) {
       const submits = method.name === BaseService.method.submit.name;
       let failure: unknown = new KestrelError("unavailable", "no base node is known");
       for (const node of nodes) {
@@ -71,7 +75,8 @@ export function dialBaseNodes(chain: Hash, urls: string[]): Client<typeof BaseSe
           continue;
         }
         try {
-          return await node.transport.unary(method, ...rest);
+          const call = (timeoutMs: number) => node.transport.unary(method, signal, timeoutMs, ...rest);
+          return await (timeoutMs ? call(timeoutMs) : timeouts.get(method.name)!.run(call));
         } catch (error) {
           if (classOf(error) === "refused") throw error;
           tryLast(node);
@@ -94,6 +99,7 @@ class BaseNode {
   constructor(
     readonly url: string,
     private readonly chain: Hash,
+    private readonly checkTimeout: GrowingTimeout,
   ) {
     this.transport = transportTo(url);
   }
@@ -101,7 +107,8 @@ class BaseNode {
   /** Calls that are made together share one check. */
   check(): Promise<void> {
     if (!this.#check || Date.now() > this.#check.atMs + chainCheckLifetimeMs) {
-      this.#check = { passed: checkChain(this.url, this.chain), atMs: Date.now() };
+      const passed = this.checkTimeout.run((timeoutMs) => checkChain(this.url, this.chain, timeoutMs));
+      this.#check = { passed, atMs: Date.now() };
     }
     return this.#check.passed;
   }

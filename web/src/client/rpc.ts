@@ -11,7 +11,7 @@ import { GatewayService } from "./gen/kestrel/v1/gateway_pb";
 import { decodeAddress } from "./keys";
 
 /** How long a unary call gets, unless its caller says otherwise. Streams last until they are aborted. */
-const callTimeoutMs = 10_000;
+export const callTimeoutMs = 10_000;
 const patientPausesMs = [250, 500, 1000, 2000];
 
 /** The URL at which each of the three parties answers. */
