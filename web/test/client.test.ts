@@ -62,7 +62,7 @@ const stepTo = (exit: Exit, stage: string) =>
 
 test("an exit needs only the base chain, outlasts a full pool and bad proofs, and claims her other burns", async () => {
   const [carol, store] = [named("carol"), memoryStore()];
-  const withdrawal = await new Wallet(cluster.network, carol, memoryStore()).withdraw(3_00n);
+  await new Wallet(cluster.network, carol, memoryStore()).withdraw(3_00n);
   const offered: string[] = [];
   const crowdedOut = new Exit(await refusing("busy", offered), carol, store);
   crowdedOut.begin();
@@ -90,13 +90,7 @@ test("an exit needs only the base chain, outlasts a full pool and bad proofs, an
   assert.equal((await new Exit(await refusing("stale_proof"), carol, store).step())!.stage, "claim");
   assert.equal((await cluster.network.tip()).claimed, 0n);
 
-  // The wallet's own withdrawals and balances still come from a follower, whose lies are caught.
-  for (const liar of [
-    await lying("getClaims", ({ claims }) => claims.forEach((claim) => (claim.transaction[amountAt]! ^= 1))),
-    await lying("getClaims", (answer) => (answer.height = 1n)),
-  ]) {
-    await catches(() => liar.claimsOf([withdrawal.id]));
-  }
+  // Balances come from a follower, whose lies are caught.
   for (const liar of [
     await lying("getAccount", (answer) => (answer.proof = undefined)),
     await lying("getAccount", ({ final }) => (final!.nextNonce = 0n)),

@@ -3,17 +3,26 @@
 import type { Hash, Key } from "./bytes";
 import type { Header } from "./chain";
 import { codeOf, unless } from "./errors";
-import { type Receipt, Stage } from "./gen/kestrel/v1/follower_pb";
+import type { Receipt } from "./gen/kestrel/v1/follower_pb";
 import { briefly, type Network } from "./network";
+import { checkReceipts, isWellFormed } from "./receipts";
+import { patiently } from "./rpc";
 import { burns, type Request } from "./transactions";
 
 export interface Balances {
   /** The operator's word, and what a gate lets you spend. Absent while the operator does not answer. */
   confirmed?: bigint;
-  /** The follower's word, from the batches on the base chain. */
-  posted: bigint;
-  /** Proved against a header. */
+  /** The follower's word, from the batches on the base chain. Absent if the follower failed. */
+  posted?: bigint;
+  /**
+   * Proved against a recent header. If the follower failed, it is what a base node has executed instead:
+   * that is some 24 blocks newer, but also out of any reorg's reach.
+   */
   final: bigint;
+  /** The code, if the follower gave no answer that the base chain backs up. */
+  followerFailure?: string;
+  /** Deposits that are not yet spendable, by the follower's word. */
+  arriving: bigint;
   /** On the base chain, outside the rollup. */
   base: bigint;
   /** Whether the account can be paid yet. */
@@ -26,74 +35,77 @@ export interface Balances {
 export type State =
   | "sending" // it may or may not have arrived, and the same bytes are being sent again
   | "unsent" // nobody could take it
-  | "declined"
+  | "declined" // by the word of where it was sent
   | "confirmed"
   | "dropped" // confirmed, but then run again after an outage, and failed
   | "queued" // in the base chain's queue
   | "reverted" // a reorg took it out of the queue
+  | "processed" // the queue has got past it, and nobody has said yet how it went
   | "posted"
-  | "final"
-  | "claimed";
+  | "failed" // a base node shows that it had no effect
+  | "unknown" // its nonce is used, and nobody has shown by which request
+  | "unchecked" // a follower calls it final, and the base node has no record to check that by
+  | "disputed" // a follower calls it final, and the base chain does not bear that out
+  | "final" // a base node executed these very bytes with effect, 64 or more blocks ago
+  | "claimed"; // and the base chain has paid the burn
 
 export interface Activity extends Pick<Request, "kind" | "from" | "to" | "amount"> {
   id: Hash;
   state: State;
   /** Blocks on top of its queue entry while queued, of its batch while posted, and of its claim once claimed. */
   depth: bigint;
-  /** The code, if it was declined or dropped. */
+  /** The code, if it was declined, was dropped or failed. */
   failure?: string;
+  /** Whether this wallet sent it to the base chain, and not to the operator. */
+  forced?: boolean;
+  /** Its place in the burn log, once a base node shows it there as final. */
+  burnIndex?: bigint;
   timeMs: number;
 }
 
 export async function readBalances(network: Network, key: Key, tip: Header): Promise<Balances> {
-  const [confirmed, { posted, final }, base] = await Promise.all([
+  const [confirmed, { opened, ...tiers }, base] = await Promise.all([
     network.services.gateway.getConfirmedAccount({ key }, briefly).then(
       (account) => ({ balance: account.balance, open: true }),
       (error) => (codeOf(error) === "unknown_account" ? { balance: 0n, open: false } : undefined),
     ),
-    network.account(key, tip),
+    readPostedAndFinal(network, key, tip),
     network.baseAccount(key),
   ]);
   return {
     confirmed: confirmed?.balance,
-    posted: posted?.balance ?? 0n,
-    final: final?.balance ?? 0n,
+    ...tiers,
     base: base.balance,
-    open: confirmed?.open ?? posted !== undefined,
+    open: confirmed?.open ?? opened ?? base.opened,
     topUpFee: network.params.fees.flat + (base.opened ? 0n : network.params.fees.opening),
   };
 }
 
-/** The newest of an account's posted requests that moved money, and whether there are older ones. */
+/** Asks the follower, and goes to a base node if that is silent, refuses, is behind or lies. */
+async function readPostedAndFinal(network: Network, key: Key, tip: Header) {
+  try {
+    const { posted, final, observedDeposits } = await patiently(() => network.account(key, tip));
+    const opened = posted !== undefined;
+    return { posted: posted?.balance ?? 0n, final: final?.balance ?? 0n, arriving: observedDeposits, opened };
+  } catch (error) {
+    const { balance } = await network.rollupAccount(key);
+    return { final: balance, arriving: 0n, followerFailure: codeOf(error), opened: undefined };
+  }
+}
+
+/**
+ * The newest of an account's posted requests that moved money, and whether there are older ones.
+ * Each one that is final has been checked, but only a statement can show that the follower left none out.
+ */
 export async function readHistory(network: Network, key: Key, limit: number, tip: Header) {
-  const { follower } = network.services;
-  const page = await unless("unknown_account", follower.getHistory({ key, limit }));
-  const receipts = page?.receipts.filter((receipt) => !receipt.failure) ?? [];
-  // A history does not say which burns have been claimed.
-  const ids = receipts.filter((receipt) => burns(receipt.kind)).map((receipt) => receipt.id);
-  const burned = ids.length > 0 ? (await follower.getStatus({ ids })).receipts.filter(isProcessed) : [];
-  const latest = receipts.map((receipt) => burned.find((burn) => burn.id === receipt.id) ?? receipt);
-  const times = await network.timesOf(latest.map((receipt) => receipt.batchHeight!));
-  const activity = latest.map((receipt) => describe(receipt, tip, times.get(receipt.batchHeight!)!));
+  const page = await unless("unknown_account", network.services.follower.getHistory({ key, limit }));
+  const listed = page?.receipts.slice(0, limit).filter((receipt) => isWellFormed(receipt) && !receipt.failure) ?? [];
+  const distinct = [...new Map(listed.map((receipt) => [receipt.id, receipt])).values()];
+  const checked = await checkReceipts(network, distinct, tip);
+  const outcomes = checked.filter(({ from, to, failure }) => !failure && (from === key || to === key));
+  const times = await network.timesOf(outcomes.map(({ batchHeight }) => batchHeight));
+  const activity: Activity[] = outcomes.map((outcome) => ({ ...outcome, timeMs: times.get(outcome.batchHeight)! }));
   return { activity, more: Boolean(page?.cursor) };
-}
-
-const processedStates = new Map<Stage, State>([
-  [Stage.POSTED, "posted"],
-  [Stage.FINAL, "final"],
-  [Stage.CLAIMED, "claimed"],
-]);
-
-export function isProcessed(receipt: Receipt): boolean {
-  return processedStates.has(receipt.stage);
-}
-
-/** Restates the receipt of a request that a batch has processed. */
-export function describe(receipt: Receipt, tip: Header, timeMs: number): Activity {
-  const { id, from, to, amount, failure, claimHeight } = receipt;
-  const state = failure ? "declined" : processedStates.get(receipt.stage)!;
-  const depth = claimHeight === undefined ? receipt.depth : depthOf(claimHeight, tip);
-  return { id, kind: receipt.kind as Request["kind"], from, to, amount, state, depth, failure, timeMs };
 }
 
 /** Two answers may be a block apart, so a height can lie above the tip. */

@@ -10,7 +10,7 @@ import { deepestReorg, finalityDepth, type Header } from "./chain";
 import { KestrelError } from "./errors";
 import type { Signer } from "./keys";
 import { claimSetbacks, type ExitStatus, type FinalBurn, type Network } from "./network";
-import { Saved, type Store } from "./store";
+import { forgiving, Saved, type Store } from "./store";
 import { checkClaim, encodeClaim, exitLifetime, signExit } from "./transactions";
 
 /** The most exits that one press makes, because anyone can keep an account from staying empty by paying it a cent. */
@@ -70,7 +70,8 @@ export class Exit {
     private readonly signer: Signer,
     store: Store,
   ) {
-    this.#saved = new Saved(store, `kestrel.exit.${network.params.chain}.${signer.key}`, null);
+    // All that is stored can be read from the chain again, so a full store must not shut the way out.
+    this.#saved = new Saved(forgiving(store), `kestrel.exit.${network.params.chain}.${signer.key}`, null);
   }
 
   /** The blocks that each stage takes with an operator that cooperates, and with none, if blocks have room. */

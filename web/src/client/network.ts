@@ -1,31 +1,62 @@
 // One chain, as a wallet sees it. The base chain is believed. What a follower says of final balances
 // and burns is checked here against a header, so that no caller can forget to.
 
-import { type Hash, type Key } from "./bytes";
-import { decodeHeader, decodeParams, deepestReorg, type Header, type Params } from "./chain";
+import { type Hash, type Key, Reader } from "./bytes";
+import { decodeHeader, decodeParams, type Header, type Params } from "./chain";
 import { codeOf, KestrelError, unless } from "./errors";
 import type { FinalBurn as ListedBurn } from "./gen/kestrel/v1/base_pb";
-import type { GetClaimsResponse } from "./gen/kestrel/v1/follower_pb";
+import type { NonceWindow } from "./nonces";
 import { accountLeaf, checkProof } from "./proofs";
 import { patiently, type Services } from "./rpc";
-import { checkClaim, type Claim, decodeClaim, encodeClaim, encodeFallback } from "./transactions";
+import {
+  type Burn,
+  checkClaim,
+  type Claim,
+  decodeClaim,
+  decodeRequest,
+  encodeClaim,
+  encodeFallback,
+  idOf,
+  readBurn,
+  type Request,
+} from "./transactions";
 
 /** For calls to the operator, which a wallet can do without. */
 export const briefly = { timeoutMs: 3000 };
 /** The most transactions, or burns to ask about, that a follower relays in one call. */
 const itemsPerCall = 64;
-const maxRememberedTimes = 4096;
+/** The most block times, executions or burns that are kept, of each. */
+const maxRemembered = 4096;
+/** How far below the tip a follower's proof may be. A true proof of an old balance is a lie too. */
+const stalestProof = 8n;
 /** What a block may say of a sound claim, to be proved and sent again. Whoever claims a burn, its recipient is paid. */
 export const claimSetbacks = ["busy", "quota_exceeded", "already_claimed", "stale_proof", "unknown_burn_root"];
 
 export interface ProvedAccount {
   /** The header that the proof was checked against. */
   header: Header;
-  /** Absent if the follower says that the account is not open at that tier, which no proof can show. */
+  /** Absent if the account was not yet open, which a base node has confirmed. */
   final?: { index: bigint; balance: bigint; nextNonce: bigint };
   /** These two are the follower's word alone. */
   posted?: { balance: bigint; nextNonce: bigint };
   observedDeposits: bigint;
+}
+
+/** What a base node found when it executed a request, in a block that no reorg can reach. */
+export interface Execution {
+  id: Hash;
+  request: Request;
+  /** The code, if it had no effect. */
+  failure?: string;
+  batchHeight: bigint;
+}
+
+/** Executions by their places. A place is absent if nothing has run there, and "missing" if the node has no record. */
+export type Executions = Map<bigint, Execution | "missing">;
+
+export interface QueueEntry {
+  height: bigint;
+  index: bigint;
 }
 
 /** A burn that is unpaid, or whose payout a reorg could still undo. Check its claim against the tip that it came with. */
@@ -51,6 +82,8 @@ export interface ExitStatus {
 
 export class Network {
   readonly #times = new Map<bigint, number>();
+  readonly #executions = { positions: new Map<bigint, Execution>(), queueIndexes: new Map<bigint, Execution>() };
+  readonly #burns = new Map<bigint, Burn>();
 
   constructor(
     readonly services: Services,
@@ -94,8 +127,7 @@ export class Network {
 
   async #timeOf(height: bigint): Promise<number> {
     const time = this.#times.get(height) ?? (await patiently(() => this.header(height))).timeMs;
-    if (this.#times.size >= maxRememberedTimes) this.#times.clear();
-    this.#times.set(height, time);
+    remember(this.#times, height, time);
     return time;
   }
 
@@ -129,6 +161,54 @@ export class Network {
     return { clock, balance, nextNonce };
   }
 
+  async nonceWindow(key: Key): Promise<NonceWindow> {
+    return this.services.base.getRollupAccount({ key, withGaps: true });
+  }
+
+  /** What a base node executed at some positions of the rollup. */
+  executedAt(positions: bigint[]): Promise<Executions> {
+    return this.#executed("positions", positions);
+  }
+
+  /** What a base node made of some entries of the queue. */
+  executedFromQueue(indexes: bigint[]): Promise<Executions> {
+    return this.#executed("queueIndexes", indexes);
+  }
+
+  async #executed(by: "positions" | "queueIndexes", places: bigint[]): Promise<Executions> {
+    const known = this.#executions[by];
+    const found: Executions = new Map();
+    const unknown: bigint[] = [];
+    for (const place of new Set(places)) {
+      const execution = known.get(place);
+      if (execution) found.set(place, execution);
+      else unknown.push(place);
+    }
+    for (const some of inCalls(unknown)) {
+      const { receipts } = await this.services.base.getReceipts({ [by]: some });
+      for (const [i, { request, failure, batchHeight, missing }] of receipts.entries()) {
+        if (missing) found.set(some[i]!, "missing");
+        if (request.length === 0) continue;
+        const decoded = decodeRequest(this.params.chain, request);
+        const execution = { id: idOf(request), request: decoded, failure: failure || undefined, batchHeight };
+        found.set(some[i]!, execution);
+        remember(known, some[i]!, execution);
+      }
+    }
+    return found;
+  }
+
+  /** An entry of the burn log, if a base node has got that far. */
+  async burnAt(index: bigint): Promise<Burn | undefined> {
+    const known = this.#burns.get(index);
+    if (known) return known;
+    const { burns } = await this.services.base.getBurnLog({ fromIndex: index, limit: 1 });
+    if (burns.length === 0) return undefined;
+    const burn = readBurn(new Reader(burns));
+    remember(this.#burns, index, burn);
+    return burn;
+  }
+
   /** The height of the block that paid each burn, or 0. */
   async payouts(indexes: bigint[]): Promise<bigint[]> {
     const heights: bigint[] = [];
@@ -141,7 +221,12 @@ export class Network {
 
   /** The height of the block that holds a deposit or a forced request, if one on this fork does. */
   async find(id: Hash): Promise<bigint | undefined> {
-    return (await unless("not_found", this.services.base.findRequest({ id })))?.height;
+    return (await this.queueEntry(id))?.height;
+  }
+
+  async queueEntry(id: Hash): Promise<QueueEntry | undefined> {
+    const found = await unless("not_found", this.services.base.findRequest({ id }));
+    return found && { height: found.height, index: found.queueIndex };
   }
 
   /** Returns the height of the block that took a transaction. Sending the same bytes again is always safe. */
@@ -188,31 +273,29 @@ export class Network {
   /** An account, with its final state proved against a header that is not much older than the tip. */
   async account(key: Key, tip: Header): Promise<ProvedAccount> {
     const { height, posted, final, proof, observedDeposits } = await this.services.follower.getAccount({ key });
-    if (height + deepestReorg < tip.height) throw new KestrelError("unavailable", "the follower is behind");
+    if (height + stalestProof < tip.height) throw new KestrelError("unavailable", "the follower is behind");
     const header = await this.header(height);
-    if (!final) return { header, posted, observedDeposits };
+    if (!final) {
+      // No proof shows that an account is absent. But accounts are numbered as they open, and a base node is further on.
+      const { proof } = await this.services.base.getRollupAccount({ key });
+      if (proof && proof.index < header.settled.accounts) {
+        throw new KestrelError("bad_proof", "the follower denies an account that is open");
+      }
+      return { header, posted, observedDeposits };
+    }
     if (!proof) throw new KestrelError("bad_proof", "the follower sent no proof");
     checkProof(accountLeaf(key, final), proof, header.settled.accounts, header.settled.stateRoot);
     const { balance, nextNonce } = final;
     return { header, posted, observedDeposits, final: { index: proof.index, balance, nextNonce } };
   }
 
-  /** Proved claims for those of these burns that are final. */
-  async claimsOf(ids: Hash[]): Promise<Claim[]> {
-    if (ids.length === 0) return [];
-    const claims = await this.#prove(await this.services.follower.getClaims({ ids }));
-    return claims.filter((claim) => ids.includes(claim.burn));
-  }
-
-  async #prove(response: GetClaimsResponse): Promise<Claim[]> {
-    const offered = response.claims.filter((offer) => !offer.failure);
-    if (offered.length === 0) return [];
-    const header = await this.header(response.height);
-    return offered.map((offer) => {
-      const claim = decodeClaim(this.params.chain, offer.transaction);
-      checkClaim(claim, header);
-      return claim;
-    });
+  /** Claims one final burn with a base node's proof, unless it is paid. Call it until it is. */
+  async claim(recipient: Key, index: bigint): Promise<void> {
+    const { tip, burns } = await this.burnsFor(recipient, index);
+    const unpaid = burns.find(({ claim, paidHeight }) => claim.proof.index === index && paidHeight === 0n);
+    if (!unpaid) return;
+    checkClaim(unpaid.claim, tip);
+    await this.post([encodeClaim(this.params.chain, unpaid.claim)], claimSetbacks);
   }
 
   /** Offers the claims of those burns that the base chain has not paid. Call it, with new proofs, until it has. */
@@ -221,6 +304,11 @@ export class Network {
     const unpaid = claims.filter((_, i) => !paid[i]).map((claim) => encodeClaim(this.params.chain, claim));
     await this.post(unpaid, claimSetbacks);
   }
+}
+
+function remember<Value>(known: Map<bigint, Value>, key: bigint, value: Value): void {
+  if (known.size >= maxRemembered) known.clear();
+  known.set(key, value);
 }
 
 function inCalls<Item>(items: Item[]): Item[][] {

@@ -2,15 +2,32 @@
 export interface Store {
   getItem(name: string): string | null;
   setItem(name: string, text: string): void;
+  removeItem(name: string): void;
+  /** The name of the item at an index, or null past the last. */
+  key(index: number): string | null;
 }
 
 /** A store that lasts as long as the program. */
 export function memoryStore(): Store {
   const items = new Map<string, string>();
-  return { getItem: (name) => items.get(name) ?? null, setItem: (name, text) => items.set(name, text) };
+  return {
+    getItem: (name) => items.get(name) ?? null,
+    setItem: (name, text) => items.set(name, text),
+    removeItem: (name) => items.delete(name),
+    key: (index) => [...items.keys()][index] ?? null,
+  };
 }
 
-/** One stored value, which may hold bigints. It is read afresh each time, since another tab may have changed it. */
+/** JSON that may hold bigints. */
+export function toText(value: unknown): string {
+  return JSON.stringify(value, (_, value) => (typeof value === "bigint" ? { bigint: `${value}` } : value));
+}
+
+export function fromText<Value>(text: string): Value {
+  return JSON.parse(text, (_, value) => (value?.bigint === undefined ? value : BigInt(value.bigint)));
+}
+
+/** One stored value. It is read afresh each time, since another tab may have changed it. */
 export class Saved<Value> {
   constructor(
     private readonly store: Store,
@@ -20,16 +37,34 @@ export class Saved<Value> {
 
   get(): Value {
     const text = this.store.getItem(this.name);
-    if (text === null) return this.initial;
-    return JSON.parse(text, (_, value) => (value?.bigint === undefined ? value : BigInt(value.bigint)));
+    return text === null ? this.initial : fromText(text);
   }
 
   set(value: Value): void {
-    const text = JSON.stringify(value, (_, value) => (typeof value === "bigint" ? { bigint: `${value}` } : value));
-    this.store.setItem(this.name, text);
+    this.store.setItem(this.name, toText(value));
   }
 
   update(change: (value: Value) => Value): void {
     this.set(change(this.get()));
   }
+}
+
+/** Keeps in memory what a store fails to write, for work that must go on when the store is full. */
+export function forgiving(store: Store): Store {
+  const unsaved = new Map<string, string | null>();
+  function write(name: string, text: string | null): void {
+    try {
+      if (text === null) store.removeItem(name);
+      else store.setItem(name, text);
+      unsaved.delete(name);
+    } catch {
+      unsaved.set(name, text);
+    }
+  }
+  return {
+    getItem: (name) => (unsaved.has(name) ? (unsaved.get(name) ?? null) : store.getItem(name)),
+    setItem: write,
+    removeItem: (name) => write(name, null),
+    key: (index) => store.key(index),
+  };
 }

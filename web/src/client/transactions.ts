@@ -28,7 +28,7 @@ export interface Request {
   expiry: bigint;
 }
 
-export interface Claim {
+export interface Burn {
   /** Whether an exit made the burn. */
   exit: boolean;
   /** The index of the account that burned it. */
@@ -37,6 +37,9 @@ export interface Claim {
   amount: bigint;
   /** The ID of the request that burned it. */
   burn: Hash;
+}
+
+export interface Claim extends Burn {
   tag: bigint;
   proof: Proof;
 }
@@ -114,12 +117,22 @@ export function encodeClaim(chain: Hash, claim: Claim): Uint8Array {
   return encode(chain, "claim", encodeBurn(claim), u64(claim.tag), u64(index), u64(size), ...path.map(fromHex));
 }
 
-export function decodeClaim(chain: Hash, encoded: Uint8Array): Claim {
-  const [, read] = open(chain, encoded, "claim");
+/** Reads one entry of the burn log. */
+export function readBurn(read: Reader): Burn {
   const kind = read.u8();
   if (kind !== kinds.burn && kind !== kinds.exit) throw new KestrelError("malformed", "only a burn or an exit burns");
-  const origin = { exit: kind === kinds.exit, sender: read.u32() };
-  const burn = { ...origin, recipient: read.key(), amount: read.u64(), burn: read.hash(), tag: read.u64() };
+  return {
+    exit: kind === kinds.exit,
+    sender: read.u32(),
+    recipient: read.key(),
+    amount: read.u64(),
+    burn: read.hash(),
+  };
+}
+
+export function decodeClaim(chain: Hash, encoded: Uint8Array): Claim {
+  const [, read] = open(chain, encoded, "claim");
+  const burn = { ...readBurn(read), tag: read.u64() };
   const proof: Proof = { index: read.u64(), size: read.u64(), path: [] };
   while (read.left > 0 && proof.path.length < longestPath) proof.path.push(read.hash());
   const claim = read.end({ ...burn, proof });

@@ -1,43 +1,47 @@
 // Pays, tops up and withdraws for one key.
 //
 // A request is stored before it is sent, and from then on only those bytes are ever sent for it. So a lost
-// answer or a closed page cannot charge anyone twice. It stays in the outbox until nothing can change it.
+// answer or a closed page cannot charge anyone twice. It stays in the outbox until nothing can change it, and
+// only the base chain can say so: gateways and followers give earlier news, and hints of where to look.
 
-import { type Activity, depthOf, describe, isProcessed, type State } from "./account";
+import { type Activity, depthOf, type State } from "./account";
 import { fromHex, type Hash, type Key, max, randomU64, toHex } from "./bytes";
-import { deepestReorg, type Header } from "./chain";
+import { deepestReorg, finalityDepth, type Header } from "./chain";
 import { classOf, codeOf, KestrelError, unless } from "./errors";
 import type { Receipt } from "./gen/kestrel/v1/follower_pb";
 import type { Signer } from "./keys";
-import { briefly, type Network } from "./network";
+import { briefly, type Execution, type Network, type QueueEntry } from "./network";
+import { chooseNonce, isUsed, type NonceWindow, unreplaced } from "./nonces";
+import { Outbox, type Outgoing } from "./outbox";
+import { describeExecution, isProcessed } from "./receipts";
 import { sleep } from "./rpc";
-import { Saved, type Store } from "./store";
+import type { Store } from "./store";
 import { burns, idOf, lifetime, type Request, signRequest } from "./transactions";
 
 const maxOutbox = 256;
 /** A sequencer's failover is over well within these pauses between tries. */
 const retryPausesMs = [200, 500, 1000];
-/**
- * The highest nonce that is taken without proof. An operator that could choose any would have the rider
- * use up the last ones, and let the window slide past all below: then she could never force a payment again.
- */
-const mostBelieved = 1n << 62n;
+/** The states that tell a rider that a request did not go through. */
+const setbacks: State[] = ["unsent", "declined", "dropped", "reverted", "failed"];
 
-interface Outgoing extends Request {
-  id: Hash;
-  encoded: string;
-  timeMs: number;
-  /** It goes to the base chain's queue, not to the operator. */
-  forced: boolean;
-  /** Tells the retries of one sending from a new one: docs/protocol.md, sections 11 and 14.1. */
-  attempt: bigint;
-  tries: bigint;
-  state: State;
-  failure?: string;
+/** What one poll has learnt about one request. */
+interface Evidence {
+  /** The follower's, if it says that a batch has processed the request. */
+  receipt?: Receipt;
+  /** Where the base chain has queued it. */
+  entry?: QueueEntry;
+  /** Whether a base node shows its nonce as used on the rollup, by this request or another. */
+  nonceUsed: boolean;
+  /** Whether a base node shows that it is too late for it to be sent. */
+  expired: boolean;
+  /** Where a base node executed these very bytes: with effect, if it ever did. */
+  execution?: Execution;
+  /** Whether a base node had no record of a place where it may have run. */
+  missing?: boolean;
 }
 
 export class Wallet {
-  readonly #outbox: Saved<Outgoing[]>;
+  readonly #outbox: Outbox;
   readonly #sending = new Set<Hash>();
 
   constructor(
@@ -45,173 +49,330 @@ export class Wallet {
     private readonly signer: Signer,
     store: Store,
   ) {
-    this.#outbox = new Saved(store, `kestrel.outbox.${network.params.chain}.${signer.key}`, []);
+    this.#outbox = new Outbox(store, `kestrel.outbox.${network.params.chain}.${signer.key}.`);
   }
 
-  // These three throw only if nothing was signed. Otherwise the answer says how far the request got.
+  // These three throw only if nothing was sent. Otherwise the answer says how far the request got.
 
   pay(to: Key, amount: bigint): Promise<Activity> {
     return this.#order("pay", to, amount);
   }
 
-  /** Moves money from the key's base account to its rollup account, which takes 64 blocks and costs the fees. */
-  topUp(amount: bigint): Promise<Activity> {
-    return this.#order("deposit", this.signer.key, amount);
+  /** Moves money from the key's base account to a rollup account, which takes 64 blocks and costs the fees. */
+  topUp(amount: bigint, to = this.signer.key): Promise<Activity> {
+    return this.#order("deposit", to, amount);
   }
 
-  /** Burns money, which `tend` claims for the key's base account once the burn is final. */
-  withdraw(amount: bigint): Promise<Activity> {
-    return this.#order("burn", this.signer.key, amount);
+  /** Burns money, which `collect` claims for a base account once the burn is final. */
+  withdraw(amount: bigint, to = this.signer.key): Promise<Activity> {
+    return this.#order("burn", to, amount);
   }
 
   /** Sends the same bytes again: if `forced`, through the base chain, where the operator cannot ignore them. */
   async sendAgain(id: Hash, forced = false): Promise<Activity> {
-    const item = this.#find(id);
-    const renewed = item.state === "sending" ? {} : { attempt: randomU64(), tries: 0n };
-    this.#change(id, { ...renewed, state: "sending", failure: undefined, forced: item.forced || forced });
-    return this.#send(id, item.state === "sending");
+    const item = this.#outbox.get(id);
+    if (!item) throw new KestrelError("not_in_outbox", "another tab has finished with this request");
+    const inDoubt = item.state === "sending";
+    const attempt = inDoubt ? { resent: true } : { attempt: randomU64(), tries: 0n, resent: false };
+    const renewed = { state: "sending", failure: undefined, replaceable: false } as const;
+    return this.#send(this.#outbox.update(item, { ...attempt, ...renewed, forced: item.forced || forced }));
   }
 
-  /** Forgets a request. If it takes effect after all, it shows in the account's history. */
+  /** Stops listing a request. If it takes effect after all, it shows in the account's history. */
   forget(id: Hash): void {
-    this.#outbox.update((items) => items.filter((item) => item.id !== id));
+    const item = this.#outbox.get(id);
+    if (!item) return;
+    if (item.kind === "deposit" || !item.replaceable) return this.#outbox.remove(id);
+    // The one that expires last is enough to remember a nonce by, so dismissed requests cannot fill the outbox.
+    const twins = this.#outbox.list().filter((other) => other.dismissed && other.nonce === item.nonce);
+    if (twins.some((twin) => twin.id !== id && twin.expiry >= item.expiry)) return this.#outbox.remove(id);
+    this.#outbox.update(item, { dismissed: true });
+    for (const twin of twins.filter((twin) => twin.id !== id)) this.#outbox.remove(twin.id);
   }
 
   /** Says where each request in the outbox stands, newest first, and sends whatever they need next. */
   async tend(tip: Header): Promise<Activity[]> {
-    const items = this.#outbox.get();
+    const items = this.#outbox.list();
     if (items.length === 0) return [];
-    const { receipts } = await this.network.services.follower.getStatus({ ids: items.map((item) => item.id) });
-    return Promise.all(items.map((item, i) => this.#tend(item, receipts[i]!, tip)));
+    const evidence = await this.#gather(items, tip);
+    const winners = items.filter((item) => item.kind !== "deposit" && tookEffect(evidence.get(item)!));
+    const activity = await Promise.all(
+      items.map((item) => {
+        const winner = item.kind === "deposit" ? undefined : winners.find(({ nonce }) => nonce === item.nonce);
+        if (winner && winner !== item) return this.#cancel(item);
+        return this.#tend(item, evidence.get(item)!, tip);
+      }),
+    );
+    return activity.filter((_, i) => !items[i]!.dismissed);
   }
 
-  /** Claims those of the listed burns that are final. */
+  /** Claims those of the listed burns that are final. Call it again until they are listed as claimed. */
   async collect(activity: Activity[]): Promise<void> {
-    const due = activity.filter(({ kind, state }) => burns(kind) && state === "final");
-    await this.network.collect(await this.network.claimsOf(due.map(({ id }) => id)));
+    for (const { to, state, burnIndex } of activity) {
+      if (state === "final" && burnIndex !== undefined) await this.network.claim(to, burnIndex);
+    }
   }
 
   async #order(kind: Request["kind"], to: Key, amount: bigint): Promise<Activity> {
-    const tip = await this.network.tip();
-    const onBase = kind === "deposit";
-    const reported = await this.#reportedNonce(onBase, tip);
-    const items = this.#outbox.get();
-    if (items.length >= maxOutbox) throw new KestrelError("busy", "too many requests are not yet final");
-    // A declined request stays valid until its nonce is used, so the next one takes that nonce on purpose.
-    const live = items.filter((item) => (item.kind === "deposit") === onBase && item.state !== "declined");
-    const nonce = max(reported, ...live.map((item) => item.nonce + 1n));
-    const request = { kind, from: this.signer.key, to, amount, nonce, expiry: tip.height + lifetime };
-    const encoded = signRequest(this.network.params.chain, this.signer, request);
-    const id = idOf(encoded);
-    const sending = { forced: onBase, attempt: randomU64(), tries: 0n, state: "sending" } as const;
-    const item = { ...request, ...sending, id, encoded: toHex(encoded), timeMs: Date.now() };
-    this.#outbox.set([item, ...items.filter((other) => other.id !== id)]);
-    return this.#send(id, false);
-  }
-
-  async #reportedNonce(onBase: boolean, tip: Header): Promise<bigint> {
-    const { key } = this.signer;
-    if (onBase) return (await this.network.baseAccount(key)).nextNonce;
-    const confirmed = await this.network.services.gateway.getConfirmedAccount({ key }, briefly).catch(() => undefined);
-    const reported = (confirmed ?? (await this.network.account(key, tip)).posted)?.nextNonce ?? 0n;
-    if (reported <= mostBelieved) return reported;
-    return max(mostBelieved, (await this.network.account(key, tip)).final?.nextNonce ?? 0n);
-  }
-
-  /** Tries a few times. A request is called unsent only if no try, now or before, can have arrived. */
-  async #send(id: Hash, mayHaveArrived: boolean): Promise<Activity> {
-    this.#sending.add(id);
+    const unlock = await this.#outbox.lock();
     try {
-      for (const pauseMs of [0, ...retryPausesMs]) {
-        await sleep(pauseMs);
-        try {
-          return this.#change(id, { state: await this.#deliver(this.#find(id)) });
-        } catch (error) {
-          if (classOf(error) === "refused") return this.#change(id, { state: "declined", failure: codeOf(error) });
-          mayHaveArrived ||= classOf(error) === "unknown";
-        }
-      }
-      return this.#change(id, { state: mayHaveArrived ? "sending" : "unsent" });
+      return await this.#send(await this.#sign(kind, to, amount));
     } finally {
-      this.#sending.delete(id);
+      unlock();
     }
   }
 
-  async #deliver({ id, encoded, forced, attempt, tries }: Outgoing): Promise<State> {
-    if (!forced) {
-      await this.network.services.gateway.pay({ request: fromHex(encoded), attempt }, briefly);
-      return "confirmed";
-    }
-    this.#change(id, { tries: tries + 1n });
-    await this.network.submit(fromHex(encoded), { series: attempt, try: tries });
-    return "queued";
-  }
+  /** Signs a request and stores it. From the choice of its nonce to the storing, nothing else runs. */
+  async #sign(kind: Request["kind"], to: Key, amount: bigint): Promise<Outgoing> {
+    const { key } = this.signer;
+    const onBase = kind === "deposit";
+    const [tip, reported, window] = await Promise.all([
+      this.network.tip(),
+      this.#reportedNonce(onBase),
+      onBase ? undefined : this.network.nonceWindow(key),
+    ]);
+    const all = this.#outbox.list();
+    if (all.length >= maxOutbox) throw new KestrelError("busy", "too many requests are not yet final");
+    const items = all.filter((item) => (item.kind === "deposit") === onBase);
+    if (window) this.#warnOfLateCharges(items, window);
+    const nonce = window ? chooseNonce({ to, amount }, items, window, reported) : depositNonce(items, reported);
 
-  async #tend(item: Outgoing, receipt: Receipt, tip: Header): Promise<Activity> {
-    // A failure at a gate does not decide a request that has since been forced.
-    if (isProcessed(receipt) && !(receipt.failure && item.forced && receipt.queueHeight === undefined)) {
-      return this.#processed(item, describe(receipt, tip, item.timeMs));
-    }
-    if (this.#sending.has(item.id)) return summarize(item);
-    if (item.state !== "queued" && item.expiry < tip.settled.clock) {
-      this.forget(item.id); // it can never take effect now
-      return { ...summarize(item), state: "declined", failure: "expired" };
-    }
-    if (item.state === "sending") {
-      // Not awaited, so that a silent operator does not hold up news of the rest.
-      this.#send(item.id, true).catch(() => {});
-      return summarize(item);
-    }
-    return item.forced ? this.#followQueue(item, tip) : this.#followOperator(item);
-  }
-
-  #processed(item: Outgoing, activity: Activity): Activity {
-    const { state, depth, failure } = activity;
-    const settled = item.kind === "burn" ? state === "claimed" && depth >= deepestReorg : state === "final";
-    if (settled) this.forget(item.id);
-    // If a reorg takes the batch, the request is back where it was just before.
-    else this.#news(item, item.forced ? "queued" : failure ? "declined" : "confirmed", failure);
-    return activity;
-  }
-
-  async #followQueue(item: Outgoing, tip: Header): Promise<Activity> {
-    const entry = await this.network.find(item.id);
-    if (entry === undefined) return item.state === "queued" ? this.#news(item, "reverted") : summarize(item);
-    await this.network.fallBack(entry, tip);
-    return { ...this.#news(item, "queued"), depth: depthOf(entry, tip) };
-  }
-
-  async #followOperator(item: Outgoing): Promise<Activity> {
-    if (item.state !== "confirmed" && item.state !== "dropped") return summarize(item);
-    const question = this.network.services.gateway.getConfirmation({ id: item.id }, briefly);
-    const answer = await unless("not_found", question).catch(() => "silence" as const);
-    if (answer === "silence") return summarize(item);
-    if (answer) return this.#news(item, answer.dropped ? "dropped" : "confirmed", answer.dropped);
-    // The operator has lost a confirmation (P7), and the payee was told that it holds. Send it again.
-    return item.state === "confirmed" ? this.#news(item, "sending") : summarize(item);
-  }
-
-  /** Records what was learnt about an item, unless it has been sent again while the question was out. */
-  #news(item: Outgoing, state: State, failure?: string): Activity {
-    // Most polls bring no news, and touching the store for each item would cost the square of their number.
-    if (state === item.state && (failure || "") === (item.failure || "")) return summarize(item);
-    const now = this.#outbox.get().find(({ id }) => id === item.id);
-    const unchanged = now?.state === item.state && now.attempt === item.attempt;
-    return unchanged ? this.#change(item.id, { state, failure }) : summarize(now ?? item);
-  }
-
-  #find(id: Hash): Outgoing {
-    const item = this.#outbox.get().find((item) => item.id === id);
-    if (!item) throw new KestrelError("not_found", "the request is no longer in the outbox");
+    const request = { kind, from: key, to, amount, nonce, expiry: tip.height + lifetime };
+    const encoded = signRequest(this.network.params.chain, this.signer, request);
+    const item: Outgoing = {
+      ...request,
+      id: idOf(encoded),
+      encoded: toHex(encoded),
+      timeMs: Date.now(),
+      forced: onBase,
+      attempt: randomU64(),
+      tries: 0n,
+      state: "sending",
+      burnsFrom: tip.settled.burns,
+    };
+    this.#outbox.add(item);
     return item;
   }
 
-  #change(id: Hash, news: Partial<Outgoing>): Activity {
-    this.#outbox.update((items) => items.map((item) => (item.id === id ? { ...item, ...news } : item)));
-    return summarize(this.#find(id));
+  async #reportedNonce(onBase: boolean): Promise<bigint> {
+    const { key } = this.signer;
+    if (onBase) return (await this.network.baseAccount(key)).nextNonce;
+    const { gateway, follower } = this.network.services;
+    const confirmed = await gateway.getConfirmedAccount({ key }, briefly).catch(() => undefined);
+    if (confirmed) return confirmed.nextNonce;
+    const account = await follower.getAccount({ key }, briefly).catch(() => undefined);
+    return account?.posted?.nextNonce ?? 0n;
+  }
+
+  /** Throws, once, if a request that was turned away has lost its nonce: a new one could no longer cancel it. */
+  #warnOfLateCharges(items: Outgoing[], window: NonceWindow): void {
+    const late = unreplaced(items).filter(({ nonce }) => isUsed(window, nonce));
+    if (late.length === 0) return;
+    for (const item of late) this.#outbox.update(item, { replaceable: false, dismissed: false });
+    throw new KestrelError("maybe_charged", "a request that was turned away may have been charged after all");
+  }
+
+  /** Tries a few times, and never throws. A request is called unsent only if no try, by any tab, can have arrived. */
+  async #send(item: Outgoing): Promise<Activity> {
+    this.#sending.add(item.id);
+    let answer: Partial<Outgoing> = { state: "unsent" };
+    for (const pauseMs of [0, ...retryPausesMs]) {
+      await sleep(pauseMs);
+      item = this.#outbox.get(item.id) ?? item;
+      if (item.forced) item = this.#outbox.update(item, { tries: item.tries + 1n });
+      try {
+        answer = await this.#deliver(item);
+        break;
+      } catch (error) {
+        if (classOf(error) === "unknown") answer = { state: "sending" };
+        if (classOf(error) !== "refused") continue;
+        answer = { state: "declined", failure: codeOf(error) };
+        break;
+      }
+    }
+    this.#sending.delete(item.id);
+    return summarize(this.#recordAnswer(item, answer));
+  }
+
+  async #deliver({ encoded, forced, attempt, tries }: Outgoing): Promise<Partial<Outgoing>> {
+    const request = fromHex(encoded);
+    if (forced) {
+      await this.network.submit(request, { series: attempt, try: tries - 1n });
+      return { state: "queued", failure: undefined };
+    }
+    const { position } = await this.network.services.gateway.pay({ request, attempt }, briefly);
+    return { state: "confirmed", failure: undefined, position };
+  }
+
+  /** Weighs this tab's answer against what other tabs have heard meanwhile. Good news wins. */
+  #recordAnswer(sent: Outgoing, answer: Partial<Outgoing>): Outgoing {
+    const item = this.#outbox.get(sent.id) ?? sent;
+    if (answer.state === "confirmed" || answer.state === "queued") return this.#outbox.update(item, answer);
+    if (item.state !== "sending" || item.attempt !== sent.attempt) return item;
+    if (answer.state === "sending" || (answer.state === "unsent" && item.resent)) return item;
+    // The base chain also says this of a request that took effect at the operator, and whose answer was lost.
+    const maybeItself = item.forced && item.resent && answer.failure === "nonce_used";
+    const setback: Partial<Outgoing> = maybeItself ? { state: "unknown" } : answer;
+    return this.#outbox.update(item, { ...setback, replaceable: true });
+  }
+
+  /** Asks the follower for hints, and the base chain for facts. It needs no answer from the follower. */
+  async #gather(items: Outgoing[], tip: Header): Promise<Map<Outgoing, Evidence>> {
+    const ids = items.map(({ id }) => id);
+    const [status, window, entries] = await Promise.all([
+      this.network.services.follower.getStatus({ ids }, briefly).catch(() => undefined),
+      this.network.nonceWindow(this.signer.key),
+      Promise.all(items.map(({ id, forced }) => (forced ? this.network.queueEntry(id) : undefined))),
+    ]);
+
+    const evidence = new Map<Outgoing, Evidence>();
+    const positions = new Map<Outgoing, bigint[]>();
+    for (const [i, item] of items.entries()) {
+      const said = status?.receipts[i];
+      const receipt = said && isProcessed(said) ? said : undefined;
+      const nonceUsed = item.kind !== "deposit" && isUsed(window, item.nonce);
+      evidence.set(item, { receipt, entry: entries[i], nonceUsed, expired: item.expiry < window.clock });
+      // Until its nonce is used, all that a base node could have found is a failure.
+      const hints = nonceUsed || receipt?.failure ? [item.position, receipt?.position] : [];
+      positions.set(
+        item,
+        hints.filter((position) => position !== undefined),
+      );
+    }
+
+    const processed = entries.filter((entry) => entry !== undefined && entry.height <= tip.clock);
+    const [atPosition, inQueue] = await Promise.all([
+      this.network.executedAt([...positions.values()].flat()),
+      this.network.executedFromQueue(processed.map((entry) => entry!.index)),
+    ]);
+    for (const [item, known] of evidence) {
+      const found = positions.get(item)!.map((position) => atPosition.get(position));
+      const queued = known.entry && inQueue.get(known.entry.index);
+      const own = (execution: typeof queued) =>
+        execution !== "missing" && execution?.id === item.id ? execution : undefined;
+      const success = [queued, ...found].map(own).find((execution) => execution && !execution.failure);
+      known.missing = [queued, ...found].includes("missing");
+      // A failure at the operator does not decide a request that has since been forced.
+      known.execution = success ?? (item.forced ? own(queued) : found.map(own).find(Boolean));
+    }
+    return evidence;
+  }
+
+  /** Ends a request whose nonce another has used. It stays listed only if that is news to the rider. */
+  #cancel(item: Outgoing): Activity {
+    if (item.replaceable) this.#outbox.remove(item.id);
+    if (item.replaceable || item.cancelled) return summarize(item);
+    return summarize(this.#outbox.update(item, { state: "failed", failure: "nonce_used", cancelled: true }));
+  }
+
+  /** Goes by the best evidence there is: a base node's, then the follower's, then the operator's. */
+  async #tend(item: Outgoing, evidence: Evidence, tip: Header): Promise<Activity> {
+    const { execution, receipt, entry, nonceUsed, expired, missing } = evidence;
+    if (execution && !execution.failure) return this.#followExecution(item, execution, tip);
+
+    const waitsInQueue = entry !== undefined && !execution && !missing && !nonceUsed;
+    if (expired && !waitsInQueue) this.#outbox.remove(item.id);
+    if (item.cancelled) return summarize(item);
+    if (expired && !nonceUsed && !entry) return { ...summarize(item), state: "failed", failure: "expired" };
+
+    const saidToHavePaid = receipt !== undefined && !receipt.failure;
+    const depth = depthOf(receipt?.batchHeight ?? tip.height, tip);
+    const posted: Activity = { ...summarize(item), state: "posted", failure: undefined, depth };
+    // The same bytes can fail in one place and take effect in another, so a failure counts only with the nonce unused.
+    if (execution && !nonceUsed) {
+      const failed = this.#news(item, { state: "failed", failure: execution.failure });
+      const ranAgain = saidToHavePaid && depth < deepestReorg;
+      return ranAgain ? posted : summarize(failed);
+    }
+
+    // These go on whatever the follower says, or a false receipt could keep a request from ever arriving.
+    if (item.state === "sending" && !nonceUsed) this.#resend(item);
+    const queued = item.forced && !nonceUsed ? await this.#followQueue(item, entry, tip) : undefined;
+    if (saidToHavePaid && depth < finalityDepth && queued?.state !== "queued") return posted;
+
+    const activity = queued ?? (await this.#followOperator(item, nonceUsed));
+    if (saidToHavePaid && missing) return { ...activity, state: "unchecked", failure: undefined };
+    if (nonceUsed) return { ...activity, state: "unknown", failure: undefined };
+    if (saidToHavePaid && activity.state === "confirmed") return { ...activity, state: "disputed" };
+    return activity;
+  }
+
+  /** Takes up a request that is in doubt. It is not awaited, so that a silent operator holds up no news of the rest. */
+  #resend(item: Outgoing): void {
+    if (this.#sending.has(item.id) || this.#outbox.get(item.id)?.state !== "sending") return;
+    void this.#send(this.#outbox.update(item, { resent: true }));
+  }
+
+  /** Follows a request that took effect, until it is final and, if it is a burn, paid for good. */
+  async #followExecution(item: Outgoing, execution: Execution, tip: Header): Promise<Activity> {
+    let activity: Activity = { ...describeExecution(execution, tip), timeMs: item.timeMs };
+    if (activity.state === "final" && burns(item.kind)) {
+      activity = { ...activity, ...(await this.#followBurn(item, execution)) };
+    }
+    const { state, depth } = activity;
+    const settled = burns(item.kind) ? state === "claimed" && depth >= deepestReorg : state === "final";
+    // One that was turned away is kept until the rider has been warned, or it has expired.
+    const warningDue = item.kind !== "deposit" && item.replaceable && item.expiry >= tip.height;
+    if (settled && !warningDue) this.#outbox.remove(item.id);
+    return activity;
+  }
+
+  /** Looks through one more page of the recipient's final burns. All are listed until they are paid for good. */
+  async #followBurn(item: Outgoing, execution: Execution): Promise<Partial<Activity>> {
+    const { tip, burns, next } = await this.network.burnsFor(item.to, item.burnsFrom);
+    const listed = burns.find(({ claim }) => claim.burn === item.id);
+    const burnsFrom = listed?.claim.proof.index ?? next;
+    if (burnsFrom === undefined) {
+      const covered = execution.batchHeight <= tip.settled.height;
+      return covered ? { state: "claimed", depth: deepestReorg } : {};
+    }
+    if (burnsFrom !== item.burnsFrom) this.#outbox.update(item, { burnsFrom });
+    if (!listed) return {};
+    const burn = { burnIndex: burnsFrom, amount: listed.claim.amount };
+    return listed.paidHeight ? { ...burn, state: "claimed", depth: depthOf(listed.paidHeight, tip) } : burn;
+  }
+
+  async #followQueue(item: Outgoing, entry: QueueEntry | undefined, tip: Header): Promise<Activity> {
+    if (!entry) return summarize(item.state === "queued" ? this.#news(item, { state: "reverted" }) : item);
+    await this.network.fallBack(entry.height, tip);
+    const queued = summarize(this.#news(item, { state: "queued", replaceable: false }));
+    if (entry.height <= tip.clock) return { ...queued, state: "processed" };
+    return { ...queued, depth: depthOf(entry.height, tip) };
+  }
+
+  async #followOperator(item: Outgoing, nonceUsed: boolean): Promise<Activity> {
+    if (item.state !== "confirmed" && item.state !== "dropped" && !nonceUsed) return summarize(item);
+    const question = this.network.services.gateway.getConfirmation({ id: item.id }, briefly);
+    const answer = await unless("not_found", question).catch(() => "silence" as const);
+    if (answer === "silence") return summarize(item);
+    if (answer?.dropped) return summarize(this.#news(item, { state: "dropped", failure: answer.dropped }));
+    if (answer) return summarize(this.#news(item, { state: "confirmed", position: answer.position }));
+    // The operator has lost a confirmation (P7), and the payee was told that it holds. Send it again.
+    const lost = item.state === "confirmed" && !nonceUsed;
+    return summarize(lost ? this.#news(item, { state: "sending", resent: true }) : item);
+  }
+
+  /** Records what was learnt about an item, unless it has been sent again while the question was out. */
+  #news(item: Outgoing, news: Partial<Outgoing> & { state: State }): Outgoing {
+    const { state, failure, position = item.position } = news;
+    if (state === item.state && failure === item.failure && position === item.position) return item;
+    const now = this.#outbox.get(item.id) ?? item;
+    if (now.state !== item.state || now.attempt !== item.attempt) return now;
+    const replaceable = item.replaceable || setbacks.includes(state);
+    return this.#outbox.update(now, { replaceable, ...news, failure });
   }
 }
 
-function summarize({ id, kind, from, to, amount, state, failure, timeMs }: Outgoing): Activity {
-  return { id, kind, from, to, amount, state, failure, timeMs, depth: 0n };
+function tookEffect({ execution }: Evidence): boolean {
+  return execution !== undefined && !execution.failure;
+}
+
+/** A deposit goes to the base chain alone, whose next nonce is believed. */
+function depositNonce(deposits: Outgoing[], next: bigint): bigint {
+  const live = deposits.filter(({ state }) => state !== "declined" && state !== "unsent");
+  return max(next, ...live.map(({ nonce }) => nonce + 1n));
+}
+
+function summarize({ id, kind, from, to, amount, state, failure, forced, timeMs }: Outgoing): Activity {
+  return { id, kind, from, to, amount, state, failure, forced, timeMs, depth: 0n };
 }

@@ -44,6 +44,9 @@ function Cards() {
             <Money view={view.value} />
           </div>
           <Batches view={view.value} />
+          <p class="small muted">
+            These cards are the word of the follower that serves this page. A search checks what it can with base nodes.
+          </p>
         </>
       )}
     </>

@@ -1,40 +1,47 @@
 import { finalityDepth } from "../client/chain";
 import { type Receipt, Stage } from "../client/gen/kestrel/v1/follower_pb";
+import type { Outcome } from "../client/receipts";
 import { burns } from "../client/transactions";
 import { time } from "./parts";
 import { params } from "./settings";
 
-/** The stage that still holds. A reorg takes back one, and leaves the one before it. */
-export function stageOf({ stage, reverts, queueHeight }: Receipt): Stage {
-  if (stage !== Stage.REVERTED) return stage;
-  return reverts === Stage.POSTED && queueHeight === undefined ? Stage.UNSPECIFIED : reverts - 1;
+export interface Standing {
+  word: string;
+  tone: string;
+  /** What happens to it next. */
+  next: string;
 }
 
-/** Where a request stands, and what happens to it next. */
-export function standing(receipt: Receipt): { word: string; tone: string; next: string } {
-  const { stage, kind, depth, failure } = receipt;
-  const left = time(finalityDepth - depth);
+/** Where a request stands that no batch has processed, by the follower's word. */
+export function waiting({ stage, depth }: Receipt): Standing {
   if (stage === Stage.REVERTED) {
-    return { word: "reverted", tone: "bad", next: "A reorg took the block that it was in. It may be posted again." };
+    const next = "The follower says that a reorg took the block that it was in. It may be posted again.";
+    return { word: "reverted", tone: "bad", next };
   }
-  if (failure) return { word: "failed", tone: "bad", next: `It was processed, and moved nothing: ${failure}.` };
-  switch (stage) {
-    case Stage.OBSERVED: {
-      const soonest = depth < finalityDepth ? `in ${left} at the soonest, and ` : "";
-      const next = `It will be processed ${soonest}within ${time(params.deadline)} of joining the queue.`;
-      return { word: `in the queue, ${depth} of ${finalityDepth}`, tone: "warn", next };
-    }
-    case Stage.POSTED: {
-      const word = `${kind === "deposit" ? "credited" : "posted"}, ${depth} of ${finalityDepth}`;
-      return { word, tone: "info", next: `It will be final in ${left}.` };
-    }
-    case Stage.CLAIMED:
+  const soonest = depth < finalityDepth ? `in ${time(finalityDepth - depth)} at the soonest, and ` : "";
+  const next = `Says the follower. It will be processed ${soonest}within ${time(params.deadline)} of joining the queue.`;
+  return { word: `in the queue, ${depth} of ${finalityDepth}`, tone: "warn", next };
+}
+
+/** Where a processed request stands, once it has been checked against the base chain as far as it can be. */
+export function standing({ state, kind, depth, failure }: Outcome): Standing {
+  switch (state) {
+    case "failed":
+      return { word: "failed", tone: "bad", next: `A base node ran it here, and it moved nothing: ${failure}.` };
+    case "claimed":
       return { word: "claimed", tone: "good", next: "The money is on the base chain." };
-    default:
-      return {
-        word: "final",
-        tone: "good",
-        next: burns(kind) ? "Anyone can now claim it for its recipient." : "Nothing can undo it.",
-      };
+    case "final": {
+      const next = burns(kind) ? "Anyone can now claim it for its recipient." : "Nothing can undo it.";
+      return { word: "final", tone: "good", next: `Checked with a base node. ${next}` };
+    }
+    case "unchecked":
+      return { word: "unchecked", tone: "warn", next: "This is the follower’s word alone: a base node had no record." };
+    case "disputed": {
+      const next = "This is the follower’s word alone, and the base chain does not back it up.";
+      return { word: "disputed", tone: "bad", next };
+    }
   }
+  if (failure) return { word: "failed", tone: "bad", next: `The follower says that it moved nothing: ${failure}.` };
+  const word = `${kind === "deposit" ? "credited" : "posted"}, ${depth} of ${finalityDepth}`;
+  return { word, tone: "info", next: `Says the follower. It will be final in ${time(finalityDepth - depth)}.` };
 }

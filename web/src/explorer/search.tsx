@@ -4,17 +4,18 @@ import { signal, useSignal } from "@preact/signals";
 import type { ComponentChildren } from "preact";
 import { useEffect } from "preact/hooks";
 import { change, readBalances } from "../client/account";
-import { codeOf, unless } from "../client/errors";
+import { codeOf, KestrelError } from "../client/errors";
 import { type Receipt, Stage } from "../client/gen/kestrel/v1/follower_pb";
 import { addressOf, decodeAddress } from "../client/keys";
-import { briefly, Network } from "../client/network";
+import { briefly, type Network } from "../client/network";
+import { checkReceipts, describeExecution, isProcessed, isWellFormed, type Outcome } from "../client/receipts";
+import { loadConnection, networkOf } from "../ui/connection";
 import { useFocus } from "../ui/controls";
 import { money, shortAddress } from "../ui/format";
 import { Icon } from "../ui/icons";
-import { services } from "../ui/page";
 import { repeat, slowPollMs } from "./live";
 import { count, posters, Stat } from "./parts";
-import { standing } from "./receipt";
+import { standing, waiting } from "./receipt";
 import { settings } from "./settings";
 
 const shownHistory = 8;
@@ -58,7 +59,7 @@ function Result({ text }: { text: string }) {
   useEffect(() => {
     let shown = true;
     const refresh = async () => {
-      content.value = await (key ? account(key) : request(text)).catch((error) => (
+      content.value = await lookUp(key, text).catch((error) => (
         <p class="notice warn">There is no answer just now ({codeOf(error)}). Still trying.</p>
       ));
     };
@@ -81,23 +82,39 @@ function Result({ text }: { text: string }) {
   );
 }
 
-async function account(key: string): Promise<ComponentChildren> {
-  const network = await Network.open(services);
-  const [{ confirmed, posted, final, base, open }, { observedDeposits }, history] = await Promise.all([
-    network.tip().then((tip) => readBalances(network, key, tip)),
-    services.follower.getAccount({ key }),
-    unless("unknown_account", services.follower.getHistory({ key, limit: shownHistory })),
+let opened: Network | undefined;
+
+/** The rest of the explorer is its follower's word, but a search checks what it can with base nodes. */
+async function lookUp(key: string | undefined, text: string): Promise<ComponentChildren> {
+  if (!opened) {
+    const connection = await loadConnection();
+    if (!connection) throw new KestrelError("unavailable", "the site does not say where base nodes are");
+    opened = networkOf(connection);
+  }
+  return key ? account(opened, key) : request(opened, text);
+}
+
+async function account(network: Network, key: string): Promise<ComponentChildren> {
+  const tip = await network.tip();
+  const [{ confirmed, posted, final, followerFailure, arriving, base, open }, history] = await Promise.all([
+    readBalances(network, key, tip),
+    network.services.follower.getHistory({ key, limit: shownHistory }, briefly).catch(() => undefined),
   ]);
+  const outcomes = await checkReceipts(
+    network,
+    history?.receipts.slice(0, shownHistory).filter(isWellFormed) ?? [],
+    tip,
+  );
   return (
     <>
       <dl class="stats">
         <Stat label="Confirmed" note={confirmed === undefined ? "no answer" : "says the operator"}>
           {confirmed === undefined ? "–" : money(confirmed)}
         </Stat>
-        <Stat label="Posted" note="in batches">
-          {money(posted)}
+        <Stat label="Posted" note={followerFailure ? "no sound answer" : "says the follower"}>
+          {posted === undefined ? "–" : money(posted)}
         </Stat>
-        <Stat label="Final" note={final > 0n ? "by a checked proof" : "says the follower"}>
+        <Stat label="Final" note={followerFailure || final === 0n ? "says a base node" : "by a checked proof"}>
           {money(final)}
         </Stat>
         <Stat label="On the base chain" note="off the rollup">
@@ -105,15 +122,18 @@ async function account(key: string): Promise<ComponentChildren> {
         </Stat>
       </dl>
       {!open && <p class="notice">This account is not open on the rollup. Its first deposit opens it.</p>}
-      {observedDeposits > 0n && (
-        <p class="notice info">{money(observedDeposits)} is on its way, and cannot be spent yet.</p>
+      {arriving > 0n && (
+        <p class="notice info">{money(arriving)} is on its way, says the follower, and cannot be spent yet.</p>
       )}
-      {!!history?.receipts.length && <History account={key} receipts={history.receipts} />}
+      {outcomes.length > 0 && <History account={key} outcomes={outcomes} />}
+      {outcomes.some(({ state }) => state !== "final" && state !== "claimed") && (
+        <p class="small muted">“Final” and “claimed” are checked with a base node. The rest is the follower’s word.</p>
+      )}
     </>
   );
 }
 
-function History({ account, receipts }: { account: string; receipts: Receipt[] }) {
+function History({ account, outcomes }: { account: string; outcomes: Outcome[] }) {
   return (
     <table>
       <thead>
@@ -125,10 +145,10 @@ function History({ account, receipts }: { account: string; receipts: Receipt[] }
         </tr>
       </thead>
       <tbody>
-        {receipts.map((receipt) => {
+        {outcomes.map((receipt) => {
           const { word, tone } = standing(receipt);
           return (
-            <tr key={receipt.position}>
+            <tr>
               <td>
                 <a href={`#${receipt.id}`}>{kinds[receipt.kind]}</a>
               </td>
@@ -147,8 +167,8 @@ function History({ account, receipts }: { account: string; receipts: Receipt[] }
 
 const link = (key: string) => <a href={`#${addressOf(key)}`}>{names.get(key) ?? <code>{shortAddress(key)}</code>}</a>;
 
-/** Asks the follower, then the base chain, then the operator, since each knows of things that the others do not. */
-async function request(id: string): Promise<ComponentChildren> {
+/** Asks the follower, the base chain and the operator in turn, until one has an answer that is not known to be false. */
+async function request(network: Network, id: string): Promise<ComponentChildren> {
   if (id.startsWith("kes")) return <p class="notice warn">That address has a typo. Check it, or copy it again.</p>;
   if (!/^[0-9a-f]{64}$/.test(id)) {
     return (
@@ -157,35 +177,52 @@ async function request(id: string): Promise<ComponentChildren> {
       </p>
     );
   }
-  const [receipt] = (await services.follower.getStatus({ ids: [id] })).receipts;
-  if (receipt && receipt.stage !== Stage.UNSPECIFIED) return <Details receipt={receipt} />;
-  const mined = await unless("not_found", services.base.findRequest({ id }));
-  if (mined) return <p class="notice info">It is in block {count(mined.height)} of the base chain.</p>;
+  const tip = await network.tip();
+  const status = await network.services.follower.getStatus({ ids: [id] }, briefly).catch(() => undefined);
+  const receipt = status?.receipts.find((said) => said.id === id && isWellFormed(said));
+  const [outcome] = receipt && isProcessed(receipt) ? await checkReceipts(network, [receipt], tip) : [];
+  const doubted = outcome?.state === "disputed" || outcome?.state === "unchecked";
+  if (outcome && !doubted) return <Details outcome={outcome} receipt={receipt} />;
+
+  const entry = await network.queueEntry(id);
+  const fromQueue = entry && (await network.executedFromQueue([entry.index])).get(entry.index);
+  if (typeof fromQueue === "object" && fromQueue.id === id)
+    return <Details outcome={describeExecution(fromQueue, tip)} />;
+  if (receipt && receipt.stage !== Stage.UNSPECIFIED) return <Details outcome={outcome} receipt={receipt} />;
+  if (entry) return <p class="notice info">It is in block {count(entry.height)} of the base chain.</p>;
   try {
-    const { dropped, provisional } = await services.gateway.getConfirmation({ id }, briefly);
+    const { dropped, provisional } = await network.services.gateway.getConfirmation({ id }, briefly);
     if (!dropped) return <p class="notice info">The operator has confirmed it, and not posted it yet.</p>;
     const hope = provisional ? " A reorg could still bring it back." : "";
     return (
-      <p class="notice bad">{`Dropped: it was confirmed, but failed when it had to be run again (${dropped}).${hope}`}</p>
+      <p class="notice bad">{`Dropped, says the operator: it was confirmed, but failed when it had to be run again (${dropped}).${hope}`}</p>
     );
   } catch (error) {
-    const operator = codeOf(error) === "not_found" ? "nor does the operator" : "and the operator does not answer";
-    return <p class="notice">The base chain knows nothing of it, {operator}.</p>;
+    const follower = status ? "The follower knows nothing of it" : "The follower does not answer";
+    const operator = status ? "nor does the operator" : "and the operator knows nothing of it";
+    return (
+      <p class="notice">
+        {follower}, {codeOf(error) === "not_found" ? operator : "and the operator does not answer"}. That is their word:
+        base nodes cannot look up a payment by its ID alone.
+      </p>
+    );
   }
 }
 
-function Details({ receipt }: { receipt: Receipt }) {
-  const { word, tone, next } = standing(receipt);
+/** Shows what has been checked in place of what the follower said, where there is both. It needs one of the two. */
+function Details({ outcome, receipt }: { outcome?: Outcome; receipt?: Receipt }) {
+  const { word, tone, next } = outcome ? standing(outcome) : waiting(receipt!);
+  const { kind, from, to, amount, batchHeight } = outcome ?? receipt!;
   const block = (height?: bigint) => height !== undefined && `block ${count(height)}`;
   const facts: [string, ComponentChildren][] = [
-    [kinds[receipt.kind] ?? receipt.kind, receipt.amount > 0n ? money(receipt.amount) : "everything"],
-    ["From", receipt.from && link(receipt.from)],
-    ["To", link(receipt.to)],
-    ["Joined the queue in", block(receipt.queueHeight)],
-    ["Due by", block(receipt.deadline)],
-    ["Posted in", block(receipt.batchHeight)],
-    ["Posted by", posters[receipt.poster]?.name],
-    ["Claimed in", block(receipt.claimHeight)],
+    [kinds[kind] ?? kind, amount > 0n ? money(amount) : "everything"],
+    ["From", from && link(from)],
+    ["To", link(to)],
+    ["Joined the queue in", block(receipt?.queueHeight)],
+    ["Due by", block(receipt?.deadline)],
+    ["Posted in", block(batchHeight)],
+    ["Posted by", receipt && posters[receipt.poster]?.name],
+    ["Claimed in", outcome?.state === "claimed" && block(receipt?.claimHeight)],
   ];
   return (
     <>

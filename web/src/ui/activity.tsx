@@ -10,6 +10,15 @@ import { nameOf } from "./links";
 import type { LiveAccount } from "./live";
 import { statusOf } from "./words";
 
+const dismissable: Activity["state"][] = [
+  "unsent",
+  "reverted",
+  "declined",
+  "dropped",
+  "failed",
+  "unknown",
+  "unchecked",
+];
 const day = new Intl.DateTimeFormat(undefined, { month: "short", day: "numeric" });
 const clock = new Intl.DateTimeFormat(undefined, { hour: "numeric", minute: "2-digit" });
 
@@ -89,7 +98,7 @@ export function Remedies(props: { item: Activity; account: LiveAccount; dismissa
       {offer("Send again", ["unsent", "reverted"], () => wallet.sendAgain(id))}
       {kind !== "deposit" &&
         offer("Send without the operator", ["unsent", "sending"], () => wallet.sendAgain(id, true))}
-      {props.dismissable && offer("Dismiss", ["unsent", "reverted", "declined", "dropped"], () => wallet.forget(id))}
+      {props.dismissable && props.item.forced !== undefined && offer("Dismiss", dismissable, () => wallet.forget(id))}
       {fault}
     </div>
   );

@@ -2,13 +2,16 @@ import { signal } from "@preact/signals";
 import {
   type Activity,
   type Balances,
+  codeOf,
   type Header,
+  KestrelError,
   type Key,
   type Network,
   readBalances,
   readHistory,
   type Wallet,
 } from "../client";
+import { burns } from "../client/transactions";
 import { Poll } from "./session";
 
 const rowsAtOnce = 10;
@@ -21,6 +24,7 @@ export class LiveAccount {
   readonly hasMore = signal(false);
   readonly poll: Poll;
   #rows = rowsAtOnce;
+  #history: Activity[] = [];
 
   constructor(
     readonly network: Network,
@@ -31,9 +35,10 @@ export class LiveAccount {
     document.addEventListener("visibilitychange", () => this.poll.hurry());
   }
 
-  /** The most that a gate would take: by the operator's word, or else by what it last posted. */
+  /** The most that a gate would take: by the operator's word, or else by what it last posted, or else by a base node. */
   get spendable(): bigint | undefined {
-    return this.balances.value?.confirmed ?? this.balances.value?.posted;
+    const balances = this.balances.value;
+    return balances?.confirmed ?? balances?.posted ?? balances?.final;
   }
 
   showMore(): void {
@@ -48,15 +53,39 @@ export class LiveAccount {
     for (const half of await Promise.allSettled([balances, this.#refreshActivity(tip)])) {
       if (half.status === "rejected") throw half.reason;
     }
+    const failure = this.balances.value?.followerFailure;
+    if (failure) throw followerTrouble(failure);
   }
 
+  /** The wallet's own requests are shown, and its withdrawals claimed, whatever becomes of the follower's history. */
   async #refreshActivity(tip: Header): Promise<void> {
     // The history is read second, so that it has whatever has just left the outbox.
     const outbox = (await this.wallet?.tend(tip)) ?? [];
-    const history = await readHistory(this.network, this.key, this.#rows, tip);
-    const older = history.activity.filter(({ id }) => !outbox.some((item) => item.id === id));
-    this.activity.value = [...outbox, ...older].sort((a, b) => b.timeMs - a.timeMs);
-    this.hasMore.value = history.more && this.#rows < maxRows;
+    if (outbox.length > 0) this.activity.value = merge(outbox, this.#history);
+    let failure: string | undefined;
+    try {
+      const { activity, more } = await readHistory(this.network, this.key, this.#rows, tip);
+      this.#history = activity;
+      this.hasMore.value = more && this.#rows < maxRows;
+    } catch (error) {
+      failure = codeOf(error);
+      // What the base chain has settled stays in sight when it leaves the outbox.
+      const settled = outbox.filter(({ kind, state }) => state === (burns(kind) ? "claimed" : "final"));
+      this.#history = merge(settled, this.#history).slice(0, maxRows);
+    }
+    this.activity.value = merge(outbox, this.#history);
     await this.wallet?.collect(this.activity.value);
+    if (failure) throw followerTrouble(failure);
   }
+}
+
+/** Joins two lists, newest first. The first has the better news of a request that is in both. */
+function merge(first: Activity[], second: Activity[]): Activity[] {
+  const rest = second.filter(({ id }) => !first.some((item) => item.id === id));
+  return [...first, ...rest].sort((a, b) => b.timeMs - a.timeMs);
+}
+
+/** A follower's refusal is no verdict on anything, so its code is not passed on. */
+function followerTrouble(code: string): KestrelError {
+  return new KestrelError(code === "bad_proof" ? code : "follower_failed", code);
 }

@@ -8,10 +8,10 @@ export function Tiers({ account }: { account: LiveAccount }) {
     [
       "Confirmed",
       balances?.confirmed,
-      balances && balances.confirmed === undefined ? "Operator away" : "By the operator",
+      balances && balances.confirmed === undefined ? "Operator away" : "Says the operator",
     ],
-    ["Posted", balances?.posted, "On the base chain"],
-    ["Final", balances?.final, "Proved, for good"],
+    ["Posted", balances?.posted, balances?.followerFailure ? "No answer" : "Says this site"],
+    ["Final", balances?.final, balances?.followerFailure ? "Says a base node" : "Proved, for good"],
   ] as const;
   return (
     <dl class="tiers">

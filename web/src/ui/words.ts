@@ -9,6 +9,12 @@ const reasons: Record<string, string> = {
   unknown_account: "Your account is not open yet. A first top-up opens it.",
   unknown_payee: "That account is not open yet. A first top-up opens it.",
   nonce_used: "Another request from this key got there first.",
+  maybe_charged:
+    "Nothing was sent. A payment that was turned away earlier may have been charged after all. " +
+    "Look at your activity, and press again if you still want to send this.",
+  storage_failed: "Nothing was sent, because this browser’s storage is full or switched off.",
+  not_in_outbox: "Another tab has finished with this request.",
+  follower_failed: "This site is not answering, so this page asks base nodes instead.",
   expired: "It was not sent in time.",
   below_fee: "A withdrawal to somebody else’s address must be at least the fee for opening an account.",
   account_limit: "The chain has no room for another account.",
@@ -39,9 +45,11 @@ export interface Status {
   count?: bigint;
 }
 
-export function statusOf({ kind, state, depth, failure }: Activity, { blockMs, overdueAfter }: Params): Status {
+export function statusOf({ kind, state, depth, failure, forced }: Activity, { blockMs, overdueAfter }: Params): Status {
   const after = (blocks: bigint) => (blocks > depth ? `in ${wait(blocks - depth, blockMs)}` : "any moment now");
   const toBase = burns(kind) ? ", then paid to your base account" : "";
+  const party = forced ? "base chain" : "operator";
+  const replace = kind === "deposit" ? "" : " Your next payment replaces it, so only one can be charged.";
   switch (state) {
     case "sending":
       return {
@@ -49,18 +57,42 @@ export function statusOf({ kind, state, depth, failure }: Activity, { blockMs, o
         tone: "warn",
         next: "No answer yet. It may have gone through, so don’t send another.",
       };
-    case "unsent": {
-      const party = kind === "deposit" ? "base chain" : "operator";
-      return { label: "Not sent", tone: "bad", next: `The ${party} could not be reached.` };
-    }
+    case "unsent":
+      return { label: "Not sent", tone: "bad", next: `The ${party} could not be reached.${replace}` };
     case "declined":
-      return { label: "Declined", tone: "bad", next: `${reason(failure)} No money moved.` };
+      return { label: "Declined", tone: "bad", next: `${reason(failure)} The ${party} says no money moved.${replace}` };
     case "dropped":
-      return { label: "Dropped", tone: "bad", next: `It had to be run again after an outage. ${reason(failure)}` };
+      return {
+        label: "Dropped",
+        tone: "bad",
+        next: `The operator says that it failed when run again after an outage. ${reason(failure)}${replace}`,
+      };
+    case "failed":
+      return { label: "Failed", tone: "bad", next: `${reason(failure)} The base chain shows that no money moved.` };
+    case "unknown":
+      return {
+        label: "Unknown",
+        tone: "warn",
+        next: "It may have been charged, and nobody can show whether. Check your balance before you pay again.",
+      };
+    case "unchecked":
+      return { label: "Unchecked", tone: "warn", next: "This is the site’s word alone: a base node had no record." };
+    case "disputed":
+      return {
+        label: "Disputed",
+        tone: "bad",
+        next: "This is the site’s word alone, and the base chain does not back it up. Do not rely on it.",
+      };
+    case "processed":
+      return { label: "Processed", tone: "info", next: "Its turn has come. The base chain shows the outcome shortly." };
     case "reverted":
       return { label: "Reverted", tone: "bad", next: "The base chain undid the block it was in. No money moved." };
     case "confirmed":
-      return { label: "Confirmed", tone: "info", next: `Final in about ${wait(finalityDepth, blockMs)}${toBase}.` };
+      return {
+        label: "Confirmed",
+        tone: "info",
+        next: `Says the operator. Final in about ${wait(finalityDepth, blockMs)}${toBase}.`,
+      };
     case "queued": {
       const label = kind === "deposit" ? "Arriving" : "Queued";
       if (depth >= finalityDepth) {
@@ -77,7 +109,7 @@ export function statusOf({ kind, state, depth, failure }: Activity, { blockMs, o
       return { label, tone: "warn", next, count: depth };
     }
     case "posted": {
-      const next = `${kind === "deposit" ? "Ready to spend. " : ""}Final ${after(finalityDepth)}${toBase}.`;
+      const next = `Says this site. ${kind === "deposit" ? "Ready to spend. " : ""}Final ${after(finalityDepth)}${toBase}.`;
       return { label: "Posted", tone: "info", next, count: depth };
     }
     case "final":

@@ -1,0 +1,74 @@
+// Checks a follower's receipts against the base chain. A follower only says where to look: whatever is
+// called final or paid out here is what a base node executed at that place, in a batch that is deep enough.
+
+import { type Activity, depthOf } from "./account";
+import { finalityDepth, type Header } from "./chain";
+import { type Receipt, Stage } from "./gen/kestrel/v1/follower_pb";
+import type { Execution, Network } from "./network";
+import { burns, type Request } from "./transactions";
+
+/** Whether a follower says that a batch has processed a request. */
+export function isProcessed({ stage }: Receipt): boolean {
+  return stage === Stage.POSTED || stage === Stage.FINAL || stage === Stage.CLAIMED;
+}
+
+/** Whether a receipt can be shown at all. */
+export function isWellFormed({ kind, from, to }: Receipt): boolean {
+  const isKey = (text: string) => /^[0-9a-f]{66}$/.test(text);
+  return ["pay", "burn", "exit", "deposit"].includes(kind) && isKey(to) && (from === "" || isKey(from));
+}
+
+/** Restates what a base node executed. */
+export function describeExecution({ id, request, failure, batchHeight }: Execution, tip: Header): Outcome {
+  const { kind, from, to, amount } = request;
+  const depth = depthOf(batchHeight, tip);
+  const progress = depth >= finalityDepth ? "final" : "posted";
+  return { id, kind, from, to, amount, depth, failure, batchHeight, state: failure ? "failed" : progress };
+}
+
+/** What became of a request that a batch has processed, and that batch's block. */
+export type Outcome = Omit<Activity, "timeMs"> & { batchHeight: bigint };
+
+/** Restates receipts of processed requests, in order. Those that are said to be final are checked. */
+export async function checkReceipts(network: Network, receipts: Receipt[], tip: Header): Promise<Outcome[]> {
+  const isRecent = ({ stage, batchHeight = 0n }: Receipt) => stage === Stage.POSTED && batchHeight > tip.settled.height;
+  const due = receipts.filter((receipt) => !isRecent(receipt) && receipt.position !== undefined);
+  const executions = await network.executedAt(due.map(({ position }) => position!));
+  const outcomes = receipts.map((receipt) => {
+    if (isRecent(receipt)) return restate(receipt, "posted", tip);
+    const execution = receipt.position === undefined ? undefined : executions.get(receipt.position);
+    if (execution === "missing") return restate(receipt, "unchecked", tip);
+    if (execution?.id !== receipt.id) return restate(receipt, "disputed", tip);
+    return describeExecution(execution, tip);
+  });
+
+  const checked: Outcome[] = [];
+  for (const [i, outcome] of outcomes.entries()) {
+    const isBurn = burns(outcome.kind) && outcome.state === "final";
+    checked.push(isBurn ? await checkBurn(network, outcome, receipts[i]!.burnIndex) : outcome);
+  }
+  return withPayouts(network, checked, tip);
+}
+
+function restate(receipt: Receipt, state: Activity["state"], tip: Header): Outcome {
+  const { id, from, to, amount, failure, batchHeight = tip.height } = receipt;
+  const kind = receipt.kind as Request["kind"];
+  return { id, kind, from, to, amount, state, failure, batchHeight, depth: depthOf(batchHeight, tip) };
+}
+
+/** An exit signs no amount, so a burn's is read from the base chain's burn log. */
+async function checkBurn(network: Network, outcome: Outcome, burnIndex: bigint | undefined): Promise<Outcome> {
+  const logged = burnIndex === undefined ? undefined : await network.burnAt(burnIndex).catch(() => "missing" as const);
+  if (logged === "missing") return { ...outcome, state: "unchecked" };
+  if (logged?.burn !== outcome.id) return { ...outcome, state: "disputed" };
+  return { ...outcome, amount: logged.amount, burnIndex };
+}
+
+async function withPayouts(network: Network, outcomes: Outcome[], tip: Header): Promise<Outcome[]> {
+  const burned = outcomes.filter(({ burnIndex }) => burnIndex !== undefined);
+  const heights = await network.payouts(burned.map(({ burnIndex }) => burnIndex!));
+  return outcomes.map((outcome) => {
+    const paidHeight = heights[burned.indexOf(outcome)];
+    return paidHeight ? { ...outcome, state: "claimed", depth: depthOf(paidHeight, tip) } : outcome;
+  });
+}
