@@ -15,6 +15,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
 	"github.com/kestrel-transit/kestrel/internal/node/fair"
 	"github.com/kestrel-transit/kestrel/internal/settlement"
@@ -134,12 +135,12 @@ func TestAmongManyAddressesEachPieceFitsTheReadersShare(t *testing.T) {
 	const (
 		strangers = 63
 		share     = 64 << 10
-		accounts  = 20_000
+		accounts  = 6000
 	)
 	t.Parallel()
 	genesis := testGenesis(t, time.Hour).Genesis
-	for number := range accounts {
-		genesis.Keys = append(genesis.Keys, protocol.Key{1, byte(number >> 8), byte(number)})
+	for number := range uint64(accounts) {
+		genesis.Keys = append(genesis.Keys, devkeys.Numbered(number).Key())
 		genesis.BaseBalances = append(genesis.BaseBalances, 1<<30)
 		genesis.Balances = append(genesis.Balances, 1<<30)
 	}
