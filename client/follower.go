@@ -48,6 +48,9 @@ func (f *Follower) Each() []*Follower {
 	return each
 }
 
+// Skip makes the next call begin with another follower, for a caller who distrusts the last.
+func (f *Follower) Skip() { f.nodes.current.Add(1) }
+
 // Progress says how far a follower has got, even one that is behind.
 func (f *Follower) Progress(ctx context.Context) (*kestrelv1.GetProgressResponse, error) {
 	return call(ctx, f.nodes, followerPatience, followerStub.GetProgress, &kestrelv1.GetProgressRequest{})
@@ -55,7 +58,8 @@ func (f *Follower) Progress(ctx context.Context) (*kestrelv1.GetProgressResponse
 
 // Account returns an account's posted and final state. Unless base is nil, the
 // final state has been proved against base's header at the response's height,
-// and a lie fails with protocol.BadProof. The rest is the follower's word.
+// and a lie fails with protocol.BadProof. The rest is the follower's word, and so is
+// that height: a proof can be true and old, so compare it with the tip.
 func (f *Follower) Account(ctx context.Context, key protocol.Key, base *Base) (*kestrelv1.GetAccountResponse, error) {
 	account, err := call(ctx, f.nodes, followerPatience, followerStub.GetAccount, &kestrelv1.GetAccountRequest{Key: key.Hex()})
 	if err != nil || base == nil || account.Final == nil {

@@ -35,7 +35,7 @@ type shell struct {
 
 // answer has the fields of every command's JSON, under the names that the docs give.
 type answer struct {
-	ID, Key, Kind, State, Tier, Step, Next, Poster, Failure, Path, Words string
+	ID, Key, Kind, State, Tier, Step, Next, Poster, Failure, Path, Words, Source string
 
 	PrivateKey string `json:"private_key"`
 
@@ -358,15 +358,14 @@ func TestForceFallbackAndClaimCommands(t *testing.T) {
 
 	s.skipTo(protocol.Height(posted.Height) + protocol.FinalityDepth)
 	status := s.run("status %s %s", paid.ID, base)
-	s.check(status.Tier == "final" && status.Unjudged, status)
-	s.fails(4, protocol.OutcomeUnknown, "status %s --wait=final %s", paid.ID, base)
+	s.check(status.Tier == "final" && status.Amount == 3_00 && !status.Unjudged, status)
+	s.run("status %s --wait=final %s", paid.ID, base)
 
-	// A burn needs no follower to judge it, since it leaves a leaf in the log.
 	status = s.run("status %s --wait=final %s", burn.ID, base)
 	s.check(status.State == "final" && status.Amount == startRollup+3_00 && !status.Unjudged, status)
-	s.fails(1, "no_effect", "status %s --wait=final %s", overdraft.ID, base)
+	s.fails(1, protocol.InsufficientFunds, "status %s --wait=final %s", overdraft.ID, base)
 	s.fails(1, protocol.NotFound, "claim %s %s", overdraft.ID, base)
-	s.says("balance bob "+base, "proved by a base node", "unclaimed", "10003.00")
+	s.says("balance bob "+base, "proved against", "unclaimed", "10003.00")
 	s.check(s.run("claim bob %s", base).Claimed == startRollup+3_00, "another amount")
 	s.fails(1, protocol.AlreadyClaimed, "claim %s %s", burn.ID, base)
 	s.skipTo(s.tip().Height + 2*protocol.FinalityDepth) // by when base nodes no longer list it

@@ -5,18 +5,12 @@ import (
 	"flag"
 	"io"
 	"net"
-	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
@@ -27,21 +21,8 @@ var floodAccounts = flag.Int("flood-accounts", 128, "how many accounts flood the
 
 // lyingGateway passes everything on to an honest gateway, but names its own choice as any account's next nonce.
 func (w *world) lyingGateway(nonce protocol.Nonce) string {
-	lie, err := proto.Marshal(&kestrelv1.GetConfirmedAccountResponse{Balance: uint64(startRollup), NextNonce: uint64(nonce)})
-	w.must(err)
-	mux := http.NewServeMux()
-	mux.Handle("/", httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: w.net.File().Gateways[0]}))
-	mux.HandleFunc(kestrelv1.GatewayServiceGetConfirmedAccountProcedure, func(out http.ResponseWriter, _ *http.Request) {
-		out.Header().Set("Content-Type", "application/proto")
-		_, _ = out.Write(lie) // the command may have gone
-	})
-	server := httptest.NewUnstartedServer(mux)
-	server.Config.Protocols = new(http.Protocols)
-	server.Config.Protocols.SetHTTP1(true)
-	server.Config.Protocols.SetUnencryptedHTTP2(true)
-	server.Start()
-	w.Cleanup(server.Close)
-	return server.Listener.Addr().String()
+	lie := &kestrelv1.GetConfirmedAccountResponse{Balance: uint64(startRollup), NextNonce: uint64(nonce)}
+	return w.liar(w.net.File().Gateways[0], lies{kestrelv1.GatewayServiceGetConfirmedAccountProcedure: always(lie)})
 }
 
 // Whatever is in the queue is public. While an exit had a nonce, a gateway could name it as the rider's next one.

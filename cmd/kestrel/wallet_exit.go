@@ -103,11 +103,14 @@ func (a *app) printExit(result exit.Result) error {
 	if result.Complete {
 		text += fmt.Sprintf(" At block %d this key has nothing on the rollup, and %v on the base chain.", result.Height, result.BaseBalance)
 	}
+	if result.BaseBalance > 0 {
+		defer a.note("`kestrel transfer` sends base money on, and needs only a base node. `kestrel deposit` puts it back on the rollup.")
+	}
 	if result.MoreBurns {
 		text += " More withdrawals may pay this key: `kestrel claim` collects them."
 	}
 	if err := a.print(result, "%s", text); err != nil || result.Complete {
-		return err
+		return unreported(err, "the exit took out %v", result.Claimed)
 	}
 	if result.Left == 0 {
 		return protocol.Busy.With("a deposit or forced payment has been queued since the last exit; run the same command again to take it out")
@@ -159,7 +162,8 @@ func (r *rider) claim(ctx context.Context, burns wallet.Burns, tier wallet.Tier)
 		}), err)
 		progress.end()
 	}
-	return cmp.Or(r.printPayouts(payouts), err)
+	printErr := r.printPayouts(payouts)
+	return cmp.Or(err, unreported(printErr, "the claim was paid"))
 }
 
 func (r *rider) printPayouts(payouts []wallet.Payout) error {

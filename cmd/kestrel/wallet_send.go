@@ -18,7 +18,7 @@ func (a *app) payCommand() *cobra.Command {
 }
 
 func (a *app) depositCommand() *cobra.Command {
-	return a.orderCommand(groupWallet, "deposit FROM AMOUNT", "Move money from the base chain onto the rollup", wallet.Order{Kind: protocol.KindDeposit})
+	return a.orderCommand(groupWallet, "deposit FROM AMOUNT|all", "Move money from the base chain onto the rollup", wallet.Order{Kind: protocol.KindDeposit})
 }
 
 func (a *app) withdrawCommand() *cobra.Command {
@@ -26,7 +26,7 @@ func (a *app) withdrawCommand() *cobra.Command {
 }
 
 func (a *app) transferCommand() *cobra.Command {
-	return a.orderCommand(groupWallet, "transfer FROM TO AMOUNT", "Pay on the base chain", wallet.Order{Kind: protocol.KindTransfer})
+	return a.orderCommand(groupWallet, "transfer FROM TO AMOUNT|all", "Pay on the base chain, which needs no operator", wallet.Order{Kind: protocol.KindTransfer})
 }
 
 func (a *app) forceCommand() *cobra.Command {
@@ -72,6 +72,13 @@ func (a *app) orderCommand(group, use, short string, order wallet.Order) *cobra.
 		if flags.Changed("expiry") {
 			order.Expiry = (*protocol.Height)(expiry)
 		}
+		tier := wallet.Tier(wait.value)
+		if claim {
+			tier = wallet.TierFinal
+		}
+		if err := r.CanAwait(tier); err != nil && !*signOnly {
+			return err
+		}
 		signed, err := r.sign(ctx, args[0], cmp.Or(to, args[names-1]), order)
 		if err != nil {
 			return err
@@ -88,23 +95,30 @@ func (a *app) orderCommand(group, use, short string, order wallet.Order) *cobra.
 		if claim {
 			return r.sendAndClaim(ctx, signed)
 		}
-		return r.send(ctx, signed, wallet.Tier(wait.value))
+		return r.send(ctx, signed, tier)
 	})
 }
 
 func (r *rider) sendAndClaim(ctx context.Context, burn *wallet.Signed) error {
-	if err := r.NeedBase(); err != nil {
-		return err
-	}
 	// If a forced burn could not be judged, the claim will show how it went.
 	if err := r.send(ctx, burn, wallet.TierFinal); err != nil && !errors.Is(err, wallet.ErrUnjudged) {
 		return err
 	}
-	return r.claim(ctx, wallet.Burns{ID: burn.ID}, wallet.TierPosted)
+	// The burn has happened, so nothing that goes wrong from here on is a refusal of it.
+	err := r.claim(ctx, wallet.Burns{ID: burn.ID}, wallet.TierPosted)
+	switch {
+	case errors.Is(err, protocol.AlreadyClaimed):
+		r.note("Somebody else sent the claim: %v", err)
+	case err != nil && !errors.Is(err, protocol.NotFound):
+		return protocol.OutcomeUnknown.With("the burn is final, but may not be claimed yet (%v); run `kestrel claim %v`", wallet.Cause(err), burn.ID)
+	case err != nil:
+		return err
+	}
+	return nil
 }
 
 func parseOrderAmount(text string, kind protocol.Kind) (protocol.Amount, error) {
-	if text == "all" && kind == protocol.KindBurn {
+	if text == "all" && kind != protocol.KindPay {
 		return protocol.Everything, nil
 	}
 	amount, err := protocol.ParseAmount(text)
@@ -129,6 +143,12 @@ func (r *rider) sign(ctx context.Context, from, to string, order wallet.Order) (
 			return nil, err
 		}
 	}
+	if order.Amount == protocol.Everything && !order.Kind.OnRollup() {
+		order.Amount, err = r.AllBaseMoney(ctx, signer.Key(), order)
+		if err != nil {
+			return nil, err
+		}
+	}
 	return r.Sign(ctx, signer, order)
 }
 
@@ -144,6 +164,9 @@ func (a *app) sendCommand() *cobra.Command {
 		encoded, err := base64.StdEncoding.DecodeString(args[0])
 		if err != nil {
 			return usagef("the bytes are not base64: %v", err)
+		}
+		if err := r.CanAwait(wallet.Tier(wait.value)); err != nil {
+			return err
 		}
 		promptly, cancel := r.promptly(ctx)
 		defer cancel()
@@ -169,9 +192,6 @@ func sealedOf(signed *wallet.Signed) sealed {
 }
 
 func (r *rider) send(ctx context.Context, signed *wallet.Signed, tier wallet.Tier) error {
-	if err := r.CanAwait(signed.ToBase, tier); err != nil {
-		return err
-	}
 	promptly, cancel := r.promptly(ctx)
 	defer cancel()
 	status, err := r.Send(promptly, signed)
@@ -180,6 +200,9 @@ func (r *rider) send(ctx context.Context, signed *wallet.Signed, tier wallet.Tie
 	}
 	code := protocol.CodeOf(err)
 	if code.Class() == protocol.Refused {
+		if !signed.ToBase {
+			r.note("The operator declined %v. The next payment or withdrawal takes its nonce, so only one of the two can be charged.", signed.ID)
+		}
 		return err
 	}
 	resend := "kestrel send " + base64.StdEncoding.EncodeToString(signed.Encoded)
@@ -207,7 +230,7 @@ func (r *rider) await(ctx context.Context, status *wallet.Status, signed *wallet
 		case s.BlocksLeft == 0:
 			progress.show(fmt.Sprintf("%s: %s", s.State, s.Next), 0, 0)
 		case s.State != wallet.StateObserved:
-			progress.show(fmt.Sprintf("%s, not yet final", s.State), s.BlocksLeft, protocol.FinalityDepth)
+			progress.show(fmt.Sprintf("%s%s, not yet final", s.State, whoseWord(s)), s.BlocksLeft, protocol.FinalityDepth)
 		case s.Depth < protocol.FinalityDepth:
 			progress.show("observed, not yet eligible", s.BlocksLeft, protocol.FinalityDepth)
 		default:
@@ -218,5 +241,15 @@ func (r *rider) await(ctx context.Context, status *wallet.Status, signed *wallet
 	if signed != nil {
 		status.Fee = signed.Fee
 	}
-	return cmp.Or(r.printStatus(status), err)
+	printErr := r.printStatus(status)
+	return cmp.Or(err, unreported(printErr, "%v is %s", status.ID, status.State))
+}
+
+// unreported restates a failure to print the result of something that has been done. Its exit
+// status must not be that of a refusal, or a script would do the thing again.
+func unreported(err error, format string, args ...any) error {
+	if err == nil {
+		return nil
+	}
+	return protocol.OutcomeUnknown.With("%s, but that could not be printed (%v)", fmt.Sprintf(format, args...), err)
 }

@@ -60,10 +60,16 @@ func (a *app) balanceCommand() *cobra.Command {
 			}
 		}
 		row("confirmed", b.Confirmed, "spendable at a gate, on the operator's word", "the operator")
-		row("posted", b.Posted, "in batches on the base chain", "a follower")
-		row("final", b.Final, describeFinal(b), "the base chain or a follower")
+		row("posted", b.Posted, "in batches on the base chain, on a follower's word", "a follower")
+		if b.Final != nil {
+			rows.add("final", *b.Final, describeFinal(b))
+		} else if b.ReportedFinal != nil {
+			rows.add("final", "?", fmt.Sprintf("no answer from the base chain; a follower says %v, which is only its word", *b.ReportedFinal))
+		} else {
+			rows.add("final", "?", "no answer from the base chain")
+		}
 		if b.Observed != nil && *b.Observed > 0 {
-			rows.add("observed", *b.Observed, "deposited, and not spendable yet")
+			rows.add("observed", *b.Observed, "deposited, and not spendable yet, on a follower's word")
 		}
 		if b.ExitHeight != 0 {
 			rows.add("exit", "all", fmt.Sprintf("queued in block %d, and not yet final: kestrel exit %s", b.ExitHeight, args[0]))
@@ -81,13 +87,10 @@ func (a *app) balanceCommand() *cobra.Command {
 }
 
 func describeFinal(b *wallet.Balance) string {
-	switch {
-	case b.FinalHeight == nil:
-		return "on the follower's word"
-	case b.Proved:
-		return fmt.Sprintf("after block %d, which no reorg can reach; proved by a base node", *b.FinalHeight)
+	if b.Proved {
+		return fmt.Sprintf("after block %d; proved against the base chain's newest header", *b.FinalHeight)
 	}
-	return fmt.Sprintf("the account was not open after block %d, says a base node", *b.FinalHeight)
+	return fmt.Sprintf("after block %d, which no reorg can reach, says a base node", *b.FinalHeight)
 }
 
 func (a *app) historyCommand() *cobra.Command {
@@ -191,7 +194,7 @@ func (a *app) statusCommand() *cobra.Command {
 		if wait.value == "" {
 			return r.printStatus(status)
 		}
-		if err := r.CanAwait(status.State != wallet.StateConfirmed, wallet.Tier(wait.value)); err != nil {
+		if err := r.CanAwait(wallet.Tier(wait.value)); err != nil {
 			return err
 		}
 		if r.Base != nil || r.Gate != nil {
@@ -240,6 +243,8 @@ func whereItStands(s *wallet.Status) string {
 		text += fmt.Sprintf(", posted (%d of %d)", s.Depth, protocol.FinalityDepth)
 	case wallet.StateClaimed:
 		text = fmt.Sprintf("final, claimed in block %d", s.ClaimHeight)
+	case wallet.StateUnverified:
+		text += fmt.Sprintf(": said to be %s", s.Reported)
 	case wallet.StateReverted:
 		if s.Reverts != "" {
 			text += fmt.Sprintf(", no longer %s", s.Reverts)
@@ -249,7 +254,18 @@ func whereItStands(s *wallet.Status) string {
 		text += fmt.Sprintf(", failed: %s", s.Failure)
 	}
 	if s.Unjudged {
-		text += ", success unknown without a follower"
+		text += ", success not yet known"
 	}
-	return text
+	return text + whoseWord(s)
+}
+
+// whoseWord marks whatever did not come from the base chain.
+func whoseWord(s *wallet.Status) string {
+	switch s.Source {
+	case wallet.SourceFollower:
+		return ", on a follower's word"
+	case wallet.SourceOperator:
+		return ", on the operator's word"
+	}
+	return ""
 }

@@ -4,78 +4,135 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
+	"github.com/kestrel-transit/kestrel/client"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // Balance is an account's money at each tier. A tier is nil if nobody answered for it.
 type Balance struct {
 	Key       protocol.Key     `json:"key"`
-	Confirmed *protocol.Amount `json:"confirmed"`
-	Posted    *protocol.Amount `json:"posted"`
-	Final     *protocol.Amount `json:"final"`
-	// FinalHeight is the block, out of any reorg's reach, after which a base node found
-	// Final. It is nil if no base node answered, and Final is a follower's word.
+	Confirmed *protocol.Amount `json:"confirmed"` // the operator's word
+	Posted    *protocol.Amount `json:"posted"`    // a follower's word
+	// Final is the balance after block FinalHeight, which no reorg can reach. It takes a base node.
+	Final       *protocol.Amount `json:"final"`
 	FinalHeight *protocol.Height `json:"final_height"`
-	Proved      bool             `json:"proved"` // it came with a proof, as it does if the account is open
+	// Proved says that Final has a proof against the base chain's newest header. If not, it is
+	// what a base node has executed, which a header will record within 24 blocks.
+	Proved bool `json:"proved"`
+	// ReportedFinal is a follower's word, given only if no base node answered.
+	ReportedFinal *protocol.Amount `json:"reported_final,omitempty"`
 
-	Observed      *protocol.Amount `json:"observed"`                 // deposits on their way, and not spendable
+	Observed      *protocol.Amount `json:"observed"`                 // deposits on their way, and not spendable; a follower's word
 	ExitHeight    protocol.Height  `json:"exit_height,omitempty"`    // of the block that queued an exit that is not yet final
 	Unclaimed     *protocol.Amount `json:"unclaimed"`                // final burns
 	MoreUnclaimed bool             `json:"more_unclaimed,omitempty"` // there were too many to add them all up
 	Base          *protocol.Amount `json:"base"`                     // at the tip of the base chain
 }
 
-// Balance asks every party at once. It fails if none answers, or if a proof is false.
+// Balance asks every party. It fails if none answers, or if a base node's proof is false.
 func (w *Wallet) Balance(ctx context.Context, key protocol.Key) (*Balance, error) {
-	ctx, cancel := optional(ctx, true)
-	defer cancel()
 	balance := &Balance{Key: key}
-	var baseErr, gateErr, followerErr error
-	var followersFinal *protocol.Amount
-	var questions sync.WaitGroup
-	if w.Base != nil {
-		questions.Go(func() { baseErr = w.provedBalance(ctx, balance) })
-	}
+	var baseErr, gateErr error
+	var tip *protocol.Header
+	var operator sync.WaitGroup
+	briefly, cancel := optional(ctx, true)
+	defer cancel()
 	if w.Gate != nil {
-		questions.Go(func() {
+		operator.Go(func() {
 			var confirmed protocol.Amount
-			confirmed, _, gateErr = w.Gate.Account(ctx, key)
+			confirmed, _, gateErr = w.Gate.Account(briefly, key)
 			if gateErr == nil || errors.Is(gateErr, protocol.UnknownAccount) {
 				balance.Confirmed = &confirmed
 			}
 		})
 	}
-	if w.Follower != nil {
-		questions.Go(func() {
-			account, err := w.Follower.Account(ctx, key, nil)
-			if err != nil {
-				followerErr = err
-				return
-			}
-			balance.Posted = new(protocol.Amount(account.GetPosted().GetBalance()))
-			balance.Observed = new(protocol.Amount(account.ObservedDeposits))
-			followersFinal = new(protocol.Amount(account.GetFinal().GetBalance()))
-		})
+	// The followers come after the base chain, so that an honest one has usually seen its tip.
+	if w.Base != nil {
+		tip, baseErr = w.baseBalance(briefly, balance)
 	}
-	questions.Wait()
+	followerErr := w.followersBalance(ctx, balance, tip)
+	operator.Wait()
 	if errors.Is(baseErr, protocol.BadProof) {
 		return nil, baseErr
 	}
 	if balance.Base == nil && balance.Confirmed == nil && balance.Posted == nil {
 		return nil, Unanswered("any node", cmp.Or(baseErr, followerErr, gateErr))
 	}
-	balance.Final = cmp.Or(balance.Final, followersFinal)
 	return balance, nil
 }
 
-// provedBalance fills in what a base node knows, as far as it answers.
-func (w *Wallet) provedBalance(ctx context.Context, balance *Balance) error {
+// reportedAccount is one follower's answer.
+type reportedAccount struct {
+	*kestrelv1.GetAccountResponse
+	provedAt *protocol.Header // nil unless its final state fits the tip, or a later header
+}
+
+// followersBalance fills in what followers say, and prefers one whose proof is good. The tip may be nil.
+func (w *Wallet) followersBalance(ctx context.Context, balance *Balance, tip *protocol.Header) error {
+	ctx, cancel := optional(ctx, true)
+	defer cancel()
+	var questions []question[reportedAccount]
+	for _, follower := range w.followers() {
+		questions = append(questions, func(ctx context.Context) (reportedAccount, error) {
+			return w.askAccount(ctx, follower, balance.Key, tip)
+		})
+	}
+	isProved := func(account reportedAccount) bool { return account.provedAt != nil }
+	accounts, failures := askAll(ctx, questions, isProved)
+	if len(accounts) == 0 {
+		return cmp.Or(failures...)
+	}
+	account := accounts[max(0, slices.IndexFunc(accounts, isProved))]
+	balance.Posted = new(protocol.Amount(account.GetPosted().GetBalance()))
+	balance.Observed = new(protocol.Amount(account.ObservedDeposits))
+	final := new(protocol.Amount(account.GetFinal().GetBalance()))
+	switch {
+	case isProved(account) && !balance.Proved:
+		balance.Final = final
+		balance.FinalHeight = &account.provedAt.Settled.Height
+		balance.Proved = true
+	case balance.Final == nil:
+		balance.ReportedFinal = final
+	}
+	return nil
+}
+
+// askAccount checks a follower's proof against the tip or a later header, never an older one
+// of the follower's choosing: the account may have been emptied since.
+func (w *Wallet) askAccount(ctx context.Context, follower *client.Follower, key protocol.Key, tip *protocol.Header) (reportedAccount, error) {
+	response, err := follower.Account(ctx, key, nil)
+	if err != nil {
+		return reportedAccount{}, silence("a follower", err)
+	}
+	account := reportedAccount{GetAccountResponse: response}
+	if tip == nil {
+		return account, nil
+	}
+	height := protocol.Height(response.Height)
+	if height < tip.Settled.Height {
+		return reportedAccount{}, protocol.Unavailable.With("a follower answers for block %d, and the tip is block %d", height, tip.Height)
+	}
+	header := *tip
+	if height > tip.Height {
+		header, err = w.Base.Header(ctx, height)
+	}
+	if err == nil && client.VerifyAccount(key, response, &header) == nil {
+		account.provedAt = &header
+	}
+	return account, nil
+}
+
+// baseBalance fills in what a base node knows, as far as it answers, and returns its tip if it gave one.
+func (w *Wallet) baseBalance(ctx context.Context, balance *Balance) (*protocol.Header, error) {
 	exits, err := w.Base.Exit(ctx, balance.Key)
 	if err != nil {
-		return err
+		return nil, err
 	}
+	tip := &exits.Tip
 	balance.Base = &exits.BaseBalance
 	if exits.Pending() {
 		balance.ExitHeight = exits.LastExit
@@ -83,15 +140,19 @@ func (w *Wallet) provedBalance(ctx context.Context, balance *Balance) error {
 
 	account, err := w.Base.RollupAccount(ctx, balance.Key)
 	if err != nil {
-		return err
+		return tip, err
+	}
+	recorded := account.StateRoot == tip.Settled.StateRoot
+	if account.Height <= tip.Settled.Height && !recorded {
+		return tip, protocol.BadProof.With("a base node's proof is of block %d, and does not fit the header of block %d", account.Height, tip.Height)
 	}
 	balance.Final = &account.Leaf.Balance
 	balance.FinalHeight = &account.Height
-	balance.Proved = account.Open
+	balance.Proved = account.Open && recorded
 
 	burns, more, err := w.listBurns(ctx, balance.Key, exits.Burns, burnsShown)
 	if err != nil {
-		return err
+		return tip, err
 	}
 	balance.Unclaimed = new(protocol.Amount)
 	balance.MoreUnclaimed = more
@@ -100,5 +161,5 @@ func (w *Wallet) provedBalance(ctx context.Context, balance *Balance) error {
 			*balance.Unclaimed += burn.Claim.Burn.Amount
 		}
 	}
-	return nil
+	return tip, nil
 }

@@ -53,6 +53,12 @@ type foundBurn struct {
 // findBurn looks for the burn of a request that is final, among those that its block made.
 // It returns protocol.NotFound if the request made none.
 func (w *Wallet) findBurn(ctx context.Context, request *Status) (foundBurn, error) {
+	if request.burnIndex != nil { // a follower's hint, which spares the search if it is true
+		burns, err := w.Base.BurnLog(ctx, *request.burnIndex, 1)
+		if err == nil && len(burns) == 1 && burns[0].Request == request.ID {
+			return w.lookUpBurn(ctx, *request.burnIndex, burns[0])
+		}
+	}
 	recordedAt := request.BatchHeight + protocol.FinalityDepth
 	before, beforeErr := w.Base.Header(ctx, recordedAt-1)
 	after, afterErr := w.Base.Header(ctx, recordedAt)
@@ -85,11 +91,11 @@ func (w *Wallet) findBurn(ctx context.Context, request *Status) (foundBurn, erro
 			}
 		}
 	}
-	return w.findPaidBurn(ctx, request.ID, first, end)
+	return w.readBurnLog(ctx, request.ID, first, end)
 }
 
-// findPaidBurn reads a part of the log, which is the only place that has a burn once it is paid for good.
-func (w *Wallet) findPaidBurn(ctx context.Context, id protocol.Hash, first, end protocol.BurnIndex) (foundBurn, error) {
+// readBurnLog looks in a part of the log, which is the only place that has a burn once it is paid for good.
+func (w *Wallet) readBurnLog(ctx context.Context, id protocol.Hash, first, end protocol.BurnIndex) (foundBurn, error) {
 	for next := first; next < end; {
 		if next-first >= burnsScanned {
 			return foundBurn{}, errTooManyBurns
@@ -106,14 +112,44 @@ func (w *Wallet) findPaidBurn(ctx context.Context, id protocol.Hash, first, end 
 			next += protocol.BurnIndex(len(burns))
 			continue
 		}
-		paid, err := w.Base.Payouts(ctx, next+protocol.BurnIndex(at))
-		if err != nil {
-			return foundBurn{}, err
+		return w.lookUpBurn(ctx, next+protocol.BurnIndex(at), burns[at])
+	}
+	return foundBurn{}, protocol.NotFound
+}
+
+// lookUpBurn finds out whether a final burn of the log is paid, and gets its claim if not.
+func (w *Wallet) lookUpBurn(ctx context.Context, index protocol.BurnIndex, burn protocol.Burn) (foundBurn, error) {
+	page, err := w.Base.Burns(ctx, burn.Recipient, index, 1)
+	if err != nil {
+		return foundBurn{}, err
+	}
+	if len(page.Burns) > 0 && page.Burns[0].Claim.Index() == index {
+		return foundBurn{Burn: burn, paid: page.Burns[0].Paid, claim: &page.Burns[0].Claim}, nil
+	}
+	paid, err := w.Base.Payouts(ctx, index)
+	if err != nil {
+		return foundBurn{}, err
+	}
+	if paid[0] == 0 {
+		return foundBurn{}, protocol.Unavailable.With("the burn is neither paid nor listed for its recipient")
+	}
+	return foundBurn{Burn: burn, paid: paid[0]}, nil
+}
+
+// searchBurnLog looks through every final burn for that of a request, newest first. It
+// needs no hint from anybody, and holds one page at a time.
+func (w *Wallet) searchBurnLog(ctx context.Context, id protocol.Hash) (foundBurn, error) {
+	_, tip, err := w.Base.Chain(ctx)
+	if err != nil {
+		return foundBurn{}, err
+	}
+	for end := tip.Settled.Burns; end > 0; {
+		first := end - min(end, burnsScanned)
+		burn, err := w.readBurnLog(ctx, id, first, end)
+		if !errors.Is(err, protocol.NotFound) {
+			return burn, err
 		}
-		if paid[0] == 0 {
-			return foundBurn{}, protocol.Unavailable.With("the burn is neither paid nor listed for its recipient")
-		}
-		return foundBurn{Burn: burns[at], paid: paid[0]}, nil
+		end = first
 	}
 	return foundBurn{}, protocol.NotFound
 }

@@ -64,23 +64,27 @@ func (w *Wallet) Prove(ctx context.Context, burns Burns) (claims []protocol.Clai
 	return nil, false, protocol.NotFound.With("no final burn is waiting to be claimed")
 }
 
-// proveRequest needs to be told whom a request pays and which block processed it. The
-// base chain knows that of a forced one, and only a follower of one that went to the operator.
+// proveRequest finds a request's burn. Its status says where to look, but only the base
+// chain may say that there is none.
 func (w *Wallet) proveRequest(ctx context.Context, id protocol.Hash) (protocol.Claim, error) {
 	notFinal := protocol.NotFound.With("%v is not a final burn; see `kestrel status %[1]v`", id)
-	status, err := w.Status(ctx, id)
-	switch {
-	case errors.Is(err, protocol.NotFound) && w.Follower == nil:
-		return protocol.Claim{}, protocol.NotFound.With("%v was not forced, so finding it by its ID takes a follower; `kestrel claim WHO` needs none", id)
-	case err != nil:
-		return protocol.Claim{}, err
-	case !status.burns() || status.Failure != "" || status.Tier != TierFinal && status.Reverts != StateClaimed:
+	status, err := w.status(ctx, id, nil)
+	succeeded := err == nil && status.rank() == rankSuccess
+	if succeeded && (!status.burns() || status.Tier != TierFinal) {
 		return protocol.Claim{}, notFinal
 	}
-	burn, err := w.findBurn(ctx, status)
+	var burn foundBurn
+	if succeeded {
+		burn, err = w.findBurn(ctx, status)
+	}
+	if !succeeded || errors.Is(err, protocol.TooLarge) {
+		burn, err = w.searchBurnLog(ctx, id)
+	}
 	switch {
 	case errors.Is(err, protocol.NotFound):
 		return protocol.Claim{}, notFinal
+	case err != nil && ctx.Err() != nil:
+		return protocol.Claim{}, protocol.Unavailable.With("the search for %v did not finish (%v); give it a longer --timeout, or run `kestrel claim WHO`, which needs no search", id, Cause(err))
 	case err != nil:
 		return protocol.Claim{}, Unanswered("the base chain", err)
 	case burn.paid != 0:

@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/datadir"
@@ -48,6 +51,118 @@ func (s *Store) Reserve(chain protocol.Hash, key protocol.Key, kind protocol.Kin
 		})
 	})
 	return nonce, err
+}
+
+// signWithNextNonce chooses a nonce and signs. A payment or burn takes the nonce of a declined
+// one if there is any, whatever the operator reports, and is in the outbox when this returns.
+func (w *Wallet) signWithNextNonce(ctx context.Context, chain protocol.Hash, signer protocol.Signer, order *Order, request *protocol.Request) error {
+	key := signer.Key()
+	if order.Kind.OnRollup() {
+		if err := w.checkDeclined(ctx, chain, key); err != nil {
+			return err
+		}
+	}
+	reported, err := w.reportedNonce(ctx, key, order)
+	if err != nil {
+		return explain(err, &Signed{Request: *request})
+	}
+	if !order.Kind.OnRollup() {
+		request.Nonce, err = w.Store.Reserve(chain, key, order.Kind, reported)
+		request.Sign(chain, signer)
+		return err
+	}
+	err = w.Store.updateOutbox(func(box *outbox) error {
+		request.Nonce, err = w.Store.chooseNonce(*box, chain, key, order, reported)
+		if err != nil {
+			return err
+		}
+		request.Sign(chain, signer)
+		return box.put(&outgoing{Encoded: request.Encode(chain)})
+	})
+	if err != nil {
+		return fmt.Errorf("nothing was sent: %w", err)
+	}
+	return nil
+}
+
+// chooseNonce returns the nonce of the declined request that an order most likely replaces, or else a new one.
+func (s *Store) chooseNonce(box outbox, chain protocol.Hash, key protocol.Key, order *Order, reported protocol.Nonce) (protocol.Nonce, error) {
+	likeness := func(item *outgoing) int {
+		switch {
+		case item.request.Kind != order.Kind || item.request.To != order.To:
+			return 0
+		case item.request.Amount != order.Amount:
+			return 1
+		}
+		return 2
+	}
+	if declined := box.declined(chain, key); len(declined) > 0 {
+		replaced := slices.MaxFunc(declined, func(a, b *outgoing) int { return cmp.Compare(likeness(a), likeness(b)) })
+		return replaced.slot.nonce, nil
+	}
+	for { // the counter knows nothing of nonces that were chosen by hand
+		nonce, err := s.Reserve(chain, key, order.Kind, reported)
+		if err != nil || len(box.inSlot(slot{chain: chain, key: key, nonce: nonce})) == 0 {
+			return nonce, err
+		}
+	}
+}
+
+// checkDeclined lets go of the declined nonces that a base node shows to be used. Each may
+// have been used by the very payment that the rider is about to replace, so it then fails, once.
+func (w *Wallet) checkDeclined(ctx context.Context, chain protocol.Hash, key protocol.Key) error {
+	box, _ := w.Store.readOutbox() // signing reads it again, and reports a failure
+	declined := box.declined(chain, key)
+	if len(declined) == 0 || w.Base == nil {
+		return nil
+	}
+	briefly, cancel := optional(ctx, true)
+	defer cancel()
+	nonces, err := w.Base.Nonces(briefly, key)
+	if err != nil {
+		return nil // nothing is proved, so the nonces are used again
+	}
+	declined.remove(func(item *outgoing) bool {
+		_, fresh := nonces.Spend(min(item.slot.nonce, protocol.MaxNonce))
+		return fresh && item.slot.nonce <= protocol.MaxNonce
+	})
+	if len(declined) == 0 {
+		return nil
+	}
+	warning := w.warnOf(ctx, declined)
+	err = w.Store.updateOutbox(func(box *outbox) error {
+		for _, item := range declined {
+			box.forget(item.slot)
+		}
+		return nil
+	})
+	if err != nil {
+		return fmt.Errorf("%w (and the outbox cannot be written: %v)", warning, err)
+	}
+	return warning
+}
+
+// warnOf says which of some declined requests, whose nonces are used, were charged.
+func (w *Wallet) warnOf(ctx context.Context, declined outbox) error {
+	name := w.Names()
+	var questions []question[string]
+	for _, item := range declined {
+		questions = append(questions, func(ctx context.Context) (string, error) {
+			status, err := w.status(ctx, item.id, &Signed{Request: item.request})
+			if err != nil || status.rank() != rankSuccess {
+				return "", protocol.NotFound
+			}
+			return fmt.Sprintf("%s %v to %s (%v)", status.Kind, status.Amount, name(status.To), item.id), nil
+		})
+	}
+	charged, _ := askAll(ctx, questions, func(string) bool { return false })
+	const remedy = "Nothing was signed. If this is a new payment, and not the same one again, run the command once more"
+	if len(charged) > 0 {
+		return CheckDeclined.With("a request that was declined has been charged after all: %s. %s", strings.Join(charged, ", "), remedy)
+	}
+	last := declined[len(declined)-1]
+	return CheckDeclined.With("%s %v to %s (%v) was declined, but its nonce has been used. Unless that was by another device with this key, it was charged after all; see `kestrel balance`. %s",
+		last.request.Kind, last.request.Amount, name(last.request.To), last.id, remedy)
 }
 
 // reportedNonce returns the lowest nonce above all that the network knows to be used.

@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -57,20 +58,39 @@ func (w *Wallet) Sign(ctx context.Context, signer protocol.Signer, order Order) 
 		return nil, err
 	}
 	chain := terms.Params.Chain()
-	if order.Nonce == nil {
-		reported, err := w.reportedNonce(ctx, signer.Key(), &order)
-		if err != nil {
-			return nil, explain(err, &Signed{Request: request})
-		}
-		if request.Nonce, err = w.Store.Reserve(chain, signer.Key(), order.Kind, reported); err != nil {
-			return nil, err
-		}
-	}
-	if request.Expiry = terms.Height + protocol.DefaultLifetime; order.Expiry != nil {
+	request.Expiry = terms.Height + protocol.DefaultLifetime
+	if order.Expiry != nil {
 		request.Expiry = *order.Expiry
 	}
-	request.Sign(chain, signer)
+	if order.Nonce != nil {
+		request.Sign(chain, signer)
+	} else if err := w.signWithNextNonce(ctx, chain, signer, &order, &request); err != nil {
+		return nil, err
+	}
 	return &Signed{Request: request, ID: request.ID(chain), Encoded: request.Encode(chain), ToBase: toBase, Fee: fee}, nil
+}
+
+// AllBaseMoney returns the most that a key can transfer or deposit to another, given the fee.
+func (w *Wallet) AllBaseMoney(ctx context.Context, from protocol.Key, order Order) (protocol.Amount, error) {
+	if err := w.NeedBase(); err != nil {
+		return 0, err
+	}
+	terms, err := w.Terms(ctx)
+	if err != nil {
+		return 0, err
+	}
+	fee, err := w.fee(ctx, &terms.Params.Fees, &protocol.Request{Kind: order.Kind, To: order.To})
+	if err != nil {
+		return 0, err
+	}
+	accounts, err := w.Base.Accounts(ctx, from)
+	if err != nil {
+		return 0, Unanswered("the base chain", err)
+	}
+	if accounts[0].Balance <= fee {
+		return 0, protocol.InsufficientFunds.With("the base account holds %v, and the fee is %v", accounts[0].Balance, fee)
+	}
+	return min(accounts[0].Balance-fee, protocol.MaxAmount), nil
 }
 
 // fee works out what the base chain will charge for a request, as its payee's accounts stand now.
@@ -130,15 +150,54 @@ func (w *Wallet) Send(ctx context.Context, signed *Signed) (*Status, error) {
 		return nil, err
 	}
 	status := describe(signed.ID, &signed.Request)
-	if !signed.ToBase {
-		position, err := w.Gate.Tap(ctx, signed.Encoded)
-		status.State, status.Position = StateConfirmed, &position
-		return status.advise(), explain(err, signed)
+	if signed.ToBase {
+		result := w.Base.Submit(ctx, signed.Encoded)[0]
+		err = result.Err
+		status.Source = SourceBase
+		status.Height = result.Height
+		if terms.fromBase { // the operator could name a height that made it look final
+			status.Height = max(terms.Height, result.Height)
+		}
+		status.includedAt(result.Inclusion, &terms.Params)
+	} else {
+		status.Source = SourceOperator
+		status.State = StateConfirmed
+		status.Position = new(protocol.Position)
+		*status.Position, err = w.Gate.Tap(ctx, signed.Encoded)
 	}
-	result := w.Base.Submit(ctx, signed.Encoded)[0]
-	status.Height = max(terms.Height, result.Height)
-	status.includedAt(result.Inclusion, &terms.Params)
-	return status.advise(), explain(result.Err, signed)
+	if signed.Kind.OnRollup() {
+		return status.advise(), w.noteAnswer(signed, status, explain(err, signed))
+	}
+	return status.advise(), explain(err, signed)
+}
+
+// noteAnswer puts the answer to a payment or burn in the outbox, and returns the error to show for it.
+func (w *Wallet) noteAnswer(signed *Signed, status *Status, answer error) error {
+	code := protocol.CodeOf(answer)
+	if answer != nil && code.Class() == protocol.Unknown {
+		return answer
+	}
+	item := &outgoing{Encoded: signed.Encoded, Declined: answer != nil}
+	if answer == nil {
+		item.Position = status.Position
+	}
+	err := w.Store.updateOutbox(func(box *outbox) error {
+		if earlier := box.find(signed.ID); earlier != nil {
+			item.Position = cmp.Or(item.Position, earlier.Position)
+		}
+		return box.put(item)
+	})
+	switch {
+	case answer == nil:
+		return nil // it has been taken, whatever the disk did; the position would only have saved asking a follower
+	case err != nil:
+		return errUnrecorded(signed.ID, err)
+	case code == protocol.NonceUsed && !signed.ToBase:
+		return code.With("the operator says that another request has used nonce %d. That could be a payment which it declined, "+
+			"so the wallet keeps this nonce until a base node shows that it is used, in some %d blocks. "+
+			"Then try again, or use `kestrel force`", signed.Nonce, protocol.MaxReorgDepth)
+	}
+	return answer
 }
 
 // explain adds a remedy to a refusal that came as a bare code.

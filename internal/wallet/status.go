@@ -29,8 +29,19 @@ const (
 	StateCredited  State = "credited" // posted, said of a deposit
 	StateFinal     State = "final"
 	StateClaimed   State = "claimed"
-	StateReverted  State = "reverted" // a reorg took its block
-	StateDropped   State = "dropped"  // confirmed, but it failed when it had to be run again
+	// StateUnverified is a follower's word that it is final, which no base node has checked.
+	StateUnverified State = "unverified"
+	StateReverted   State = "reverted" // a reorg took its block
+	StateDropped    State = "dropped"  // confirmed, but it failed when it had to be run again
+)
+
+// Source is whose word a status is.
+type Source string
+
+const (
+	SourceBase     Source = "base"
+	SourceFollower Source = "follower"
+	SourceOperator Source = "operator"
 )
 
 var stateOfStage = map[kestrelv1.Stage]State{
@@ -42,7 +53,7 @@ var stateOfStage = map[kestrelv1.Stage]State{
 }
 
 // ErrUnjudged is the error of a [Status] that is Unjudged.
-var ErrUnjudged = protocol.OutcomeUnknown.With("the request was processed, but only a follower can say whether it succeeded")
+var ErrUnjudged = protocol.OutcomeUnknown.With("the request was processed, but nobody who answered knows whether it succeeded")
 
 // Status is what became of a request, and what happens next.
 type Status struct {
@@ -55,15 +66,16 @@ type Status struct {
 
 	State       State           `json:"state"`
 	Tier        Tier            `json:"tier"`
-	Depth       protocol.Height `json:"depth"`       // n of 64
-	BlocksLeft  protocol.Height `json:"blocks_left"` // until the next thing can happen
+	Source      Source          `json:"source"`
+	Reported    State           `json:"reported,omitempty"` // what the follower called a request that is unverified
+	Depth       protocol.Height `json:"depth"`              // n of 64
+	BlocksLeft  protocol.Height `json:"blocks_left"`        // until the next thing can happen
 	Next        string          `json:"next,omitempty"`
 	Failure     protocol.Code   `json:"failure,omitempty"`     // it was processed, and had no effect
 	Reverts     State           `json:"reverts,omitempty"`     // the state that a reorg took back; the one before it holds
 	Provisional bool            `json:"provisional,omitempty"` // a reorg could yet undo the drop
 	// Unjudged marks a forced request that is known, from the base chain alone, to
-	// have been processed. Only a follower can say whether it succeeded,
-	// unless it is a burn or an exit, and final.
+	// have been processed. A base node knows whether it succeeded 40 blocks later.
 	Unjudged bool `json:"unjudged,omitempty"`
 
 	Height      protocol.Height    `json:"height,omitempty"` // of the base chain, when this was so
@@ -73,13 +85,16 @@ type Status struct {
 	BatchHeight protocol.Height    `json:"batch_height,omitempty"`
 	Poster      string             `json:"poster,omitempty"`
 	ClaimHeight protocol.Height    `json:"claim_height,omitempty"`
+
+	burnIndex  *protocol.BurnIndex // where a follower says that its burn is
+	unprovable bool                // the base nodes have no record of its position
 }
 
 func describe(id protocol.Hash, r *protocol.Request) *Status {
 	return &Status{ID: id, Kind: r.Kind.String(), From: r.From, To: r.To, Amount: r.Amount}
 }
 
-// fromReceipt restates a follower's receipt. What cannot be read is left out.
+// fromReceipt restates a follower's receipt, which by itself is never final. What cannot be read is left out.
 func fromReceipt(r *kestrelv1.Receipt, height uint64) *Status {
 	s := &Status{
 		Kind: r.Kind, Amount: protocol.Amount(r.Amount), State: stateOfStage[r.Stage], Depth: protocol.Height(r.Depth),
@@ -91,7 +106,22 @@ func fromReceipt(r *kestrelv1.Receipt, height uint64) *Status {
 	s.ID, _ = protocol.ParseHash(r.Id)
 	s.From, _ = api.ParseKey(r.From)
 	s.To, _ = api.ParseKey(r.To)
+	s.Source = SourceFollower
+	s.burnIndex = (*protocol.BurnIndex)(r.BurnIndex)
+	if s.State == StateFinal || s.State == StateClaimed {
+		s.Reported = s.State
+		s.State = StateUnverified
+	}
 	return s
+}
+
+// takeBurn records what a final burn moved, and whether it has been paid.
+func (s *Status) takeBurn(burn foundBurn) {
+	s.Amount = burn.Amount
+	if burn.paid != 0 {
+		s.State = StateClaimed
+		s.ClaimHeight = burn.paid
+	}
 }
 
 func (s *Status) is(kind protocol.Kind) bool { return s.Kind == kind.String() }
@@ -141,6 +171,12 @@ func (s *Status) advise() *Status {
 		if s.BlocksLeft = (s.ClaimHeight + protocol.MaxReorgDepth).Minus(s.Height); s.BlocksLeft > 0 {
 			s.Next = fmt.Sprintf("the claim is out of a reorg's reach in %d blocks", s.BlocksLeft)
 		}
+	case StateUnverified:
+		s.Tier = TierPosted
+		s.Next = "no base node has checked this; ask one with `kestrel status ID --base ADDRESS`"
+		if s.unprovable {
+			s.Next = "the base nodes that answered have no record to check this against"
+		}
 	case StateReverted:
 		s.Next = "a reorg took its block; unless it is mined again, it has had no effect"
 		if s.Reverts == StateClaimed {
@@ -186,6 +222,8 @@ func (s *Status) Err() error {
 	switch {
 	case s.State == StateDropped:
 		return s.Failure.With("%v was confirmed, then dropped: it failed when it had to be run again", s.ID)
+	case s.Failure != "" && s.Source == SourceFollower:
+		return s.Failure.With("%v had no effect, says a follower", s.ID)
 	case s.Failure != "":
 		return s.Failure.With("%v was processed, and had no effect", s.ID)
 	case s.Unjudged:

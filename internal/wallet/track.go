@@ -7,75 +7,190 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/light"
-	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// Status asks the follower about a request, then the base chain, then the
-// operator, until one knows it. It says protocol.NotFound only if all answered.
+// Status asks every follower, the base chain and the operator about a request, and returns
+// the best answer. It says protocol.NotFound only if all answered.
 func (w *Wallet) Status(ctx context.Context, id protocol.Hash) (*Status, error) {
-	return w.status(ctx, id, nil)
-}
-
-// status is Status, spared from downloading a block if the request is known.
-func (w *Wallet) status(ctx context.Context, id protocol.Hash, known *Signed) (*Status, error) {
-	type source struct {
-		party   string
-		present bool
-		ask     func(context.Context, protocol.Hash, *Signed) (*Status, error)
+	status, err := w.status(ctx, id, nil)
+	if errors.Is(err, protocol.NotFound) {
+		return nil, cmp.Or(w.Store.noteDeclined(id), err)
 	}
-	sources := slices.DeleteFunc([]source{
-		{"the follower", w.Follower != nil, w.askFollower},
-		{"the base chain", w.Base != nil && (known == nil || known.ToBase), w.askBase},
-		{"the operator", w.Gate != nil && (known == nil || !known.ToBase), w.askOperator},
-	}, func(s source) bool { return !s.present })
-
-	var reverted *Status
-	var silence error
-	for _, source := range sources {
-		ctx, cancel := optional(ctx, len(sources) > 1)
-		status, err := source.ask(ctx, id, known)
-		cancel()
-		switch {
-		case err == nil && status.State == StateReverted:
-			reverted = status // it may be back on the chain already, or still confirmed
-		case err == nil:
-			return status.advise(), nil
-		case !errors.Is(err, protocol.NotFound):
-			silence = cmp.Or(silence, Unanswered(source.party, err))
-		}
-	}
-	if reverted != nil {
-		return reverted.advise(), nil
-	}
-	if w.Follower == nil {
-		return nil, cmp.Or(silence, protocol.NotFound.With("%v was not found, but only a follower (--follower) knows of final payments", id))
-	}
-	return nil, cmp.Or(silence, protocol.NotFound.With("nothing is known of %v", id))
-}
-
-func (w *Wallet) askFollower(ctx context.Context, id protocol.Hash, _ *Signed) (*Status, error) {
-	response, err := w.Follower.Status(ctx, id)
 	if err != nil {
 		return nil, err
 	}
-	status := fromReceipt(response.Receipts[0], response.Height)
-	if status.State == "" {
-		return nil, protocol.NotFound
+	if err := w.Store.noteFailures(status); err != nil {
+		return nil, err
 	}
 	return status, nil
 }
 
+// errNotOnBase is the base chain's word that none of its blocks holds a request.
+var errNotOnBase = protocol.NotFound.With("no block holds it")
+
+// status is Status, spared from downloading a block if the request is known.
+func (w *Wallet) status(ctx context.Context, id protocol.Hash, known *Signed) (*Status, error) {
+	toBase := known != nil && known.ToBase
+	var questions []question[*Status]
+	if w.Base != nil {
+		questions = append(questions,
+			func(ctx context.Context) (*Status, error) { return w.askBase(ctx, id, known) },
+			func(ctx context.Context) (*Status, error) { return w.askOutbox(ctx, id) },
+		)
+	}
+	for _, follower := range w.followers() {
+		questions = append(questions, func(ctx context.Context) (*Status, error) { return w.askFollower(ctx, follower, id) })
+	}
+	if w.Gate != nil && !toBase {
+		questions = append(questions, func(ctx context.Context) (*Status, error) { return w.askOperator(ctx, id, known) })
+	}
+	reports, failures := askAll(ctx, questions, func(report *Status) bool {
+		return report.rank() >= rankReportedSuccess || report.rank() == rankQueued
+	})
+
+	// Only the base chain says what is in its queue.
+	notOnBase := slices.Contains(failures, errNotOnBase)
+	reports = slices.DeleteFunc(reports, func(report *Status) bool {
+		hearsay := report.Source != SourceBase && report.State != StateReverted
+		return notOnBase && hearsay && (toBase || report.QueueHeight != 0)
+	})
+	if len(reports) > 0 {
+		return best(reports).advise(), nil
+	}
+	silent := slices.IndexFunc(failures, func(err error) bool { return !isDenial(err) })
+	switch {
+	case toBase && notOnBase:
+		return nil, errNotOnBase
+	case silent >= 0:
+		return nil, failures[silent]
+	case slices.Contains(failures, errContradicted):
+		return nil, protocol.NotFound.With("a follower says that it knows %v, but the base chain contradicts it; nobody else knows of it", id)
+	case w.Follower == nil:
+		return nil, protocol.NotFound.With("%v was not found, but it takes a follower (--follower) to find another wallet's final payment", id)
+	}
+	return nil, protocol.NotFound.With("nothing is known of %v; for a payment or burn made at a gate, that is the followers' word", id)
+}
+
+// The ranks of reports about one request, from the least telling. The same bytes can fail
+// at one place and succeed at another, so even a proved failure gives way to word of a success.
+const (
+	rankReverted = iota
+	rankReportedDecline
+	rankConfirmed
+	rankReportedQueued
+	rankQueued
+	rankReportedFailure
+	rankFailure
+	rankReportedSuccess
+	rankSuccess
+)
+
+func (s *Status) rank() int {
+	processed := s.State != StateObserved && !s.Unjudged
+	switch {
+	case s.State == StateReverted:
+		return rankReverted // it may be back on the chain already, or still confirmed
+	case s.Source == SourceBase && s.is(protocol.KindDeposit):
+		return rankSuccess // it cannot fail, and there is no other way for it to go
+	case s.Source == SourceBase && !processed:
+		return rankQueued
+	case s.Source == SourceBase && s.Failure != "":
+		return rankFailure
+	case s.Source == SourceBase:
+		return rankSuccess
+	case s.Failure != "" && s.QueueHeight == 0:
+		return rankReportedDecline
+	case s.Source == SourceOperator:
+		return rankConfirmed
+	case !processed:
+		return rankReportedQueued
+	case s.Failure != "":
+		return rankReportedFailure
+	}
+	return rankReportedSuccess
+}
+
+// best returns the most telling report, with the details that only others have.
+func best(reports []*Status) *Status {
+	chosen := slices.MaxFunc(reports, func(a, b *Status) int {
+		return cmp.Or(cmp.Compare(a.rank(), b.rank()), cmp.Compare(a.ClaimHeight, b.ClaimHeight))
+	})
+	for _, other := range reports {
+		if other.BatchHeight != 0 && other.BatchHeight == chosen.BatchHeight {
+			chosen.Poster = cmp.Or(chosen.Poster, other.Poster)
+			chosen.Position = cmp.Or(chosen.Position, other.Position)
+		}
+	}
+	return chosen
+}
+
+// silence restates a party's failure to answer. Not even its refusal is the last word.
+func silence(party string, err error) error {
+	if errors.Is(err, protocol.NotFound) {
+		return err
+	}
+	return protocol.Unavailable.With("no answer from %s (%v)", party, Cause(err))
+}
+
+func (w *Wallet) askFollower(ctx context.Context, follower *client.Follower, id protocol.Hash) (*Status, error) {
+	briefly, cancel := optional(ctx, true)
+	defer cancel()
+	response, err := follower.Status(briefly, id)
+	if err != nil {
+		return nil, silence("a follower", err)
+	}
+	status := fromReceipt(response.Receipts[0], response.Height)
+	if status.State == "" || status.ID != id {
+		return nil, protocol.NotFound
+	}
+	return status, w.verify(ctx, status)
+}
+
+// askOutbox looks where the operator once confirmed a request of this wallet's, which takes no follower.
+func (w *Wallet) askOutbox(ctx context.Context, id protocol.Hash) (*Status, error) {
+	box, _ := w.Store.readOutbox() // it only says where to look
+	sent := box.find(id)
+	if sent == nil || sent.Position == nil {
+		return nil, protocol.NotFound
+	}
+	briefly, cancel := optional(ctx, true)
+	defer cancel()
+	receipts, err := w.Base.Receipts(briefly, *sent.Position)
+	if err != nil {
+		return nil, silence("the base chain", err)
+	}
+	if receipts[0].ID != id {
+		return nil, protocol.NotFound
+	}
+	status := &Status{Position: sent.Position}
+	w.adopt(ctx, status, &receipts[0])
+	return status, nil
+}
+
 func (w *Wallet) askBase(ctx context.Context, id protocol.Hash, known *Signed) (*Status, error) {
+	ctx, cancel := optional(ctx, w.Follower != nil || w.Gate != nil)
+	defer cancel()
+	// The tip comes first: height never falls, so the request is at least as deep as it then looks.
 	params, tip, err := w.Base.Chain(ctx)
 	if err != nil {
-		return nil, err
+		return nil, Unanswered("the base chain", err)
 	}
 	at, err := w.Base.FindRequest(ctx, id)
-	if err != nil {
-		return nil, err
+	if errors.Is(err, protocol.NotFound) {
+		return nil, errNotOnBase
 	}
+	if err != nil {
+		return nil, Unanswered("the base chain", err)
+	}
+	status, err := w.followIncluded(ctx, &params, &tip, id, at, known)
+	return status, Unanswered("the base chain", err)
+}
+
+// followIncluded says what became of a request that a block holds.
+func (w *Wallet) followIncluded(ctx context.Context, params *protocol.Params, tip *protocol.Header, id protocol.Hash, at client.Inclusion, known *Signed) (*Status, error) {
 	if known == nil {
 		block, err := w.Base.Block(ctx, at.Height)
 		if err != nil {
@@ -88,23 +203,35 @@ func (w *Wallet) askBase(ctx context.Context, id protocol.Hash, known *Signed) (
 		known = &Signed{Request: *block.Txs[i].Request}
 	}
 	status := describe(id, &known.Request)
+	status.Source = SourceBase
 	status.Height = max(tip.Height, at.Height)
-	status.includedAt(at, &params)
-	if known.Kind.Queued() && at.Height <= tip.Inbox.Clock {
-		processed, err := light.ProcessedAt(ctx, w.Base, &tip, at.Height)
-		if err != nil {
-			return nil, err
-		}
-		status.postedAt(processed)
-		status.Unjudged = known.Kind != protocol.KindDeposit
+	status.includedAt(at, params)
+	if !known.Kind.Queued() || at.Height > tip.Inbox.Clock {
+		return status, nil
 	}
+	receipt, err := w.Base.QueueReceipt(ctx, at.QueueIndex)
+	if err != nil {
+		return nil, err
+	}
+	if receipt.ID == id {
+		w.adopt(ctx, status, &receipt)
+		return status, nil
+	}
+
+	// No base node has executed its batch yet, or none has kept the receipt.
+	processed, err := light.ProcessedAt(ctx, w.Base, tip, at.Height)
+	if err != nil {
+		return nil, err
+	}
+	status.postedAt(processed)
+	status.Unjudged = known.Kind != protocol.KindDeposit
 	if status.burns() && status.State == StateFinal {
 		return status, w.judgeBurn(ctx, status)
 	}
 	return status, nil
 }
 
-// judgeBurn tells from the base chain alone how a final burn or exit went.
+// judgeBurn tells from the burn log alone how a final burn or exit went.
 func (w *Wallet) judgeBurn(ctx context.Context, status *Status) error {
 	burn, err := w.findBurn(ctx, status)
 	switch {
@@ -116,39 +243,57 @@ func (w *Wallet) judgeBurn(ctx context.Context, status *Status) error {
 		status.Failure = NoEffect
 	case err != nil:
 		return err
+	default:
+		status.takeBurn(burn)
 	}
 	status.Unjudged = false
-	status.Amount = cmp.Or(burn.Amount, status.Amount)
-	if burn.paid != 0 {
-		status.State = StateClaimed
-		status.ClaimHeight = burn.paid
-	}
 	return nil
 }
 
 func (w *Wallet) askOperator(ctx context.Context, id protocol.Hash, known *Signed) (*Status, error) {
-	response, err := w.Gate.Confirmation(ctx, id)
+	briefly, cancel := optional(ctx, w.Follower != nil || w.Base != nil)
+	defer cancel()
+	response, err := w.Gate.Confirmation(briefly, id)
 	if err != nil {
-		return nil, err
+		return nil, silence("the operator", err)
 	}
 	status := &Status{ID: id}
 	if known != nil {
 		status = describe(id, &known.Request)
 	}
-	if response.Dropped == "" {
-		status.State, status.Position = StateConfirmed, new(protocol.Position(response.Position))
-	} else {
-		status.State, status.Failure, status.Provisional = StateDropped, protocol.Code(response.Dropped), response.Provisional
+	status.Source = SourceOperator
+	if response.Dropped != "" {
+		status.State = StateDropped
+		status.Failure = protocol.Code(response.Dropped)
+		status.Provisional = response.Provisional
+		return status, nil
 	}
+	status.State = StateConfirmed
+	status.Position = new(protocol.Position(response.Position))
+	_ = w.verify(ctx, status) // a rebase can move a request, so the wrong position leaves it confirmed
 	return status, nil
 }
 
 // CanAwait fails if the wallet could never see a request get as far as a tier.
-func (w *Wallet) CanAwait(toBase bool, tier Tier) error {
-	if toBase || tier == TierConfirmed {
+func (w *Wallet) CanAwait(tier Tier) error {
+	if tier == TierConfirmed || tier == TierPosted && w.Follower != nil {
 		return nil
 	}
-	return w.NeedFollower()
+	return w.NeedBase()
+}
+
+// isAnswer reports whether a wait for a tier is over. While there is a base node to
+// settle the matter, it does not end in a follower's word of a failure, or in doubt.
+func (w *Wallet) isAnswer(status *Status, tier Tier) bool {
+	switch {
+	case status.State == StateDropped:
+		return !status.Provisional
+	case status.Unjudged && tier != TierConfirmed:
+		return status.Tier == TierFinal
+	case status.Failure != "" && status.Source == SourceFollower && w.Base != nil:
+		return false
+	}
+	return status.Reached(tier)
 }
 
 // revertedPatience is how many blocks a reverted request gets to come back, from
@@ -160,7 +305,10 @@ const revertedPatience = 16
 // base chain. Without it, it gives up on one that stays reverted. The last status
 // seen comes with any error.
 func (w *Wallet) Await(ctx context.Context, last *Status, signed *Signed, tier Tier, report func(*Status)) (*Status, error) {
-	for unreverted := time.Now(); !last.Reached(tier) && (last.State != StateDropped || last.Provisional); {
+	for unreverted := time.Now(); !w.isAnswer(last, tier); {
+		if last.State == StateUnverified && last.unprovable {
+			return last, protocol.OutcomeUnknown.With("a follower says that %v is final, but no base node has a record to check that against", last.ID)
+		}
 		if last.State != StateReverted || signed != nil {
 			unreverted = time.Now()
 		} else if time.Since(unreverted) > revertedPatience*w.BlockTime() {
@@ -174,10 +322,14 @@ func (w *Wallet) Await(ctx context.Context, last *Status, signed *Signed, tier T
 		if errors.Is(err, protocol.NotFound) && (last.QueueHeight != 0 || last.is(protocol.KindTransfer)) {
 			gone := *last
 			gone.State, gone.Depth, gone.BlocksLeft = StateReverted, 0, 0
+			gone.Source = SourceBase
 			status, err = gone.advise(), nil
 		}
 		if err != nil {
 			continue // silence costs only time
+		}
+		if err := w.Store.noteFailures(status); err != nil {
+			return last, err
 		}
 		if last = status; last.State == StateReverted && signed != nil && signed.ToBase {
 			report(last)
@@ -189,59 +341,4 @@ func (w *Wallet) Await(ctx context.Context, last *Status, signed *Signed, tier T
 		}
 	}
 	return last, last.Err()
-}
-
-// History returns a page of an account's requests, newest first, and the cursor
-// of the next page if there is one.
-func (w *Wallet) History(ctx context.Context, key protocol.Key, cursor string, limit int) ([]*Status, string, error) {
-	if err := w.NeedFollower(); err != nil {
-		return nil, "", err
-	}
-	page, err := w.Follower.History(ctx, key, cursor, limit)
-	if err != nil {
-		return nil, "", Unanswered("the follower", err)
-	}
-	// A history is of the rollup alone, and does not say which burns were claimed.
-	var burns []protocol.Hash
-	var places []int
-	for i, status := range fromReceipts(page.Receipts, 0) {
-		if status.burns() && status.State == StateFinal && status.Failure == "" {
-			burns, places = append(burns, status.ID), append(places, i)
-		}
-	}
-	latest, err := w.Follower.Status(ctx, burns...)
-	if err != nil {
-		return nil, "", Unanswered("the follower", err)
-	}
-	for n, receipt := range latest.Receipts {
-		page.Receipts[places[n]] = receipt
-	}
-	return fromReceipts(page.Receipts, latest.Height), page.Cursor, nil
-}
-
-// Update is one message of a follower's stream.
-type Update struct {
-	Height protocol.Height `json:"height"`
-	// VoidAbove, if set, takes back all that was said of the blocks above it, except that something is final.
-	VoidAbove *uint64   `json:"void_above,omitempty"`
-	Events    []*Status `json:"events"`
-	Cursor    string    `json:"cursor"`
-}
-
-// Watch hands over the events of some accounts, or everyone's, after a cursor.
-func (w *Wallet) Watch(ctx context.Context, cursor string, keys []protocol.Key, handle func(Update) error) error {
-	if err := w.NeedFollower(); err != nil {
-		return err
-	}
-	return w.Follower.Watch(ctx, cursor, keys, func(m *kestrelv1.WatchResponse) error {
-		return handle(Update{protocol.Height(m.Height), m.VoidAbove, fromReceipts(m.Events, m.Height), m.Cursor})
-	})
-}
-
-func fromReceipts(receipts []*kestrelv1.Receipt, height uint64) []*Status {
-	list := make([]*Status, len(receipts))
-	for i, receipt := range receipts {
-		list[i] = fromReceipt(receipt, height).advise()
-	}
-	return list
 }

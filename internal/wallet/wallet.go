@@ -2,8 +2,8 @@
 // send, and say honestly how far a request or a balance can be relied on.
 //
 // A wallet works with whichever of the three parties it can reach. The base chain
-// is believed, and supplies every proof; a follower is needed only for receipts and
-// history; and the operator only to confirm.
+// is believed, and nothing is final unless it says so. Followers and the operator say
+// where to look, and whatever else they say is passed on under their name.
 package wallet
 
 import (
@@ -26,8 +26,10 @@ const (
 	KeyExposed     protocol.Code = pki.KeyExposed
 	BadPassphrase  protocol.Code = "bad_passphrase"
 	DevelopmentKey protocol.Code = "development_key"
-	// NoEffect stands for the failure of a forced burn, whose own code only a follower knows.
+	// NoEffect stands for the failure of a forced burn, whose own code the base nodes have lost.
 	NoEffect protocol.Code = "no_effect"
+	// CheckDeclined stops one payment, because an earlier one that was declined may have been charged.
+	CheckDeclined protocol.Code = "check_declined"
 )
 
 // patience is how long a party gets to answer when the wallet can do without it.
@@ -48,6 +50,8 @@ type Wallet struct {
 type Terms struct {
 	Params protocol.Params
 	Height protocol.Height
+
+	fromBase bool // or else they are the operator's word
 }
 
 // Close closes the connections.
@@ -91,6 +95,7 @@ func (w *Wallet) Terms(ctx context.Context) (*Terms, error) {
 		var tip protocol.Header
 		terms.Params, tip, err = w.Base.Chain(ctx)
 		terms.Height = tip.Height
+		terms.fromBase = err == nil
 	}
 	if err != nil && w.Gate != nil {
 		terms.Params, terms.Height, err = w.Gate.Terms(ctx)
