@@ -40,7 +40,7 @@ func (c *crowd) payment() protocol.Request {
 func (c *crowd) command() []byte {
 	taps := make([]ordering.Tap, tapsPerCommand)
 	for i := range taps {
-		taps[i].Request = c.payment()
+		taps[i] = ordering.Tap{Request: c.payment(), Attempt: c.random.Uint64(), Purpose: ordering.Admit}
 	}
 	return ordering.Order(taps, 0)
 }
