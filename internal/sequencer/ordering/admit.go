@@ -43,23 +43,19 @@ func (m *Machine) earlierAdmission(id protocol.Hash, dropped drop) uint64 {
 	return m.rebase.before.admittedBy(id)
 }
 
-// admissions is the requests that were not final when a rebase began. It is the machine's
-// own table of that moment, so setting it aside costs nothing however long the tail is.
+// admissions is the requests that were not final when a rebase began, copied into a map.
 type admissions struct {
 	positions
-	// next is the entries after the last that was found. Requests mostly come back in their
-	// old order, so this spares a search of every generation. No result depends on it.
-	next []applied
+	byID map[protocol.Hash]uint64
 }
 
 func (a *admissions) admittedBy(id protocol.Hash) uint64 {
-	from := a.next
-	if len(from) == 0 || from[0].id != id {
-		from = a.findFrom(id)
+	if a.byID == nil {
+		entries := a.entries()
+		a.byID = make(map[protocol.Hash]uint64, entries.count())
+		for entry := range entries.all {
+			a.byID[entry.id] = entry.admittedBy
+		}
 	}
-	if from == nil {
-		return noAttempt
-	}
-	a.next = from[1:]
-	return from[0].admittedBy
+	return a.byID[id]
 }
