@@ -43,19 +43,23 @@ func (m *Machine) earlierAdmission(id protocol.Hash, dropped drop) uint64 {
 	return m.rebase.before.admittedBy(id)
 }
 
-// admissions is the requests that were not final when a rebase began, copied into a map.
+// admissions is the requests that were not final when a rebase began. It is the machine's
+// own table of that moment, so setting it aside costs nothing however long the tail is.
 type admissions struct {
 	positions
-	byID map[protocol.Hash]uint64
+	// next is the entries after the last that was found. Requests mostly come back in their
+	// old order, so this spares a search of every generation. No result depends on it.
+	next []applied
 }
 
 func (a *admissions) admittedBy(id protocol.Hash) uint64 {
-	if a.byID == nil {
-		entries := a.entries()
-		a.byID = make(map[protocol.Hash]uint64, entries.count())
-		for entry := range entries.all {
-			a.byID[entry.id] = entry.admittedBy
-		}
+	from := a.next
+	if len(from) == 0 || from[0].id != id {
+		from = a.findFrom(id)
 	}
-	return a.byID[id]
+	if from == nil {
+		return noAttempt
+	}
+	a.next = from[1:]
+	return from[0].admittedBy
 }
