@@ -4,13 +4,13 @@ import assert from "node:assert/strict";
 import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { after, before, test } from "node:test";
+import { after, before, mock, test } from "node:test";
 import { pathToFileURL } from "node:url";
 import type { Browser } from "playwright-core";
 import { addressOf, deepestReorg, type Key, memoryStore, newWords, Seed, Signer, Wallet } from "../src/client";
-import { parseNodeUrl } from "../src/client/basenodes";
+import { dialBaseNodes, parseNodeUrl } from "../src/client/basenodes";
 import { launch, Visitor } from "./browser";
-import { Cluster, eventually } from "./harness";
+import { Cluster, eventually, patienceMs } from "./harness";
 
 const scratch = mkdtempSync(join(tmpdir(), "kestrel-orphaned-"));
 const profile = join(scratch, "profile");
@@ -36,7 +36,7 @@ const baseBalance = async (key: Key) => (await eventually(() => cluster.network.
 const phoneOf = async (words: string, number: number) => (await Seed.fromWords(words)).phone(number);
 
 async function topUpInPage(rider: Visitor, key: Key, amount: string): Promise<void> {
-  await cluster.console.faucet({ key });
+  await cluster.console.faucet({ key }, { timeoutMs: patienceMs });
   await rider.seeAmount("Base", "$100.00");
   await rider.press("Top up");
   await rider.see("You have $100.00 in your base account");
@@ -47,7 +47,7 @@ async function topUpInPage(rider: Visitor, key: Key, amount: string): Promise<vo
 }
 
 async function topUp(signer: Signer, amount: bigint): Promise<Key> {
-  await cluster.console.faucet({ key: signer.key });
+  await cluster.console.faucet({ key: signer.key }, { timeoutMs: patienceMs });
   await new Wallet(cluster.network, signer, memoryStore()).topUp(amount);
   await eventually(async () => assert((await cluster.network.baseAccount(signer.key)).opened, "not yet opened"));
   return signer.key;
@@ -223,6 +223,21 @@ test("and from the backup file, to the last cent", async () => {
   await bea.press("Send $98.98");
   await eventually(async () => assert.equal(await baseBalance(catKey), 98_99n + 98_98n));
   assert.equal(await baseBalance(beaKeys[1]!), 0n);
+});
+
+test("calls pass over a dead base node, and go to none of another chain", async () => {
+  const { chain } = cluster.network.params;
+  const live = `http://${cluster.report.base[0]!.api}`;
+  // Every try starts afresh at a dead node, so only failing over can make one succeed.
+  const random = mock.method(Math, "random", () => 0);
+  const answer = await eventually(() => dialBaseNodes(chain, [site, live]).getChain({}));
+  random.mock.restore();
+  assert.equal(answer.chain, chain);
+
+  const foreign = dialBaseNodes("00".repeat(32), [live]);
+  await eventually(() => assert.rejects(foreign.getExit({ key: annKey }), { code: "wrong_chain" }));
+  // A transaction that went nowhere has not been refused.
+  await assert.rejects(foreign.submit({ transactions: [new Uint8Array()] }), { code: "unavailable" });
 });
 
 test("a typed address means HTTPS, unless it is loopback", () => {
