@@ -76,7 +76,7 @@ export class Cluster {
 
   /** Kills every sequencer replica, gateway and follower, and erases their disks and their secrets. */
   async destroyOperator(): Promise<void> {
-    await this.console.setOperator({ running: false, followers: true });
+    await this.console.setOperator({ running: false, followers: true }, { timeoutMs: patienceMs });
     this.#operatorDestroyed = true;
     for (const [name, pid] of Object.entries(this.report.pids)) {
       if (!name.startsWith("base")) assert.throws(() => process.kill(pid, 0), /ESRCH/, `${name} is alive`);

@@ -48,7 +48,8 @@ async function topUpInPage(rider: Visitor, key: Key, amount: string): Promise<vo
 
 async function topUp(signer: Signer, amount: bigint): Promise<Key> {
   await cluster.console.faucet({ key: signer.key }, { timeoutMs: patienceMs });
-  await new Wallet(cluster.network, signer, memoryStore()).topUp(amount);
+  const wallet = new Wallet(cluster.network, signer, memoryStore());
+  await eventually(() => wallet.topUp(amount)); // it throws only if it has signed nothing
   await eventually(async () => assert((await cluster.network.baseAccount(signer.key)).opened, "not yet opened"));
   return signer.key;
 }
@@ -205,7 +206,7 @@ test("base money is sent on from the wallet, once, through a lost answer and a r
   await eventually(async () => assert.equal(await baseBalance(shop), 20_00n));
 
   await ann.page.close();
-  await cluster.console.reorg({ depth: deepestReorg, drop: true });
+  await cluster.console.reorg({ depth: deepestReorg, drop: true }, { timeoutMs: patienceMs });
   assert.equal(await baseBalance(shop), 0n);
   await ann.open("/");
   const row = ann.page.locator(".line", { hasText: "$20.00 to" });
