@@ -124,6 +124,7 @@ test("there is no wallet until the whole backup is given back, and then the phon
 test("the backup file counts as a backup and restores the wallet, but another wallet's does not", async () => {
   const [rider, other] = await Promise.all([Visitor.at(browser, site), Visitor.at(browser, site)]);
   const html = await rider.createWithFile();
+  assert.equal((await cluster.kestrel("key restore from-file", html)).key, addressOf(await keyOf(rider)));
   await other.seeNewWords();
   await other.download("Save a backup file");
   await other.check("backup-saved");
