@@ -2,7 +2,7 @@
 
 ## The problem
 
-Findings S8, S10 and S14 all held for the pages. `web/test/lies.test.ts` was written first, and all 11 of its tests failed on the old code.
+Findings S8, S10 and S14 all held for the pages. `web/test/lies.test.ts` was written first, and all 11 tests that it then had failed on the old code.
 A gateway that turned a fare away and raised the reported nonce could charge every try. "Declined" was not the only way to do so: `busy`, which the page showed as
 "Not sent", a confirmation followed by a drop, and the Dismiss button each worked too. A follower's receipt alone made a payment "Final" and took it out of the outbox.
 Two tabs that paid at once were told "Confirmed" 16 times and charged 10 times, because both signed the same bytes. In another run one was told "It was refused (not_found)".
@@ -16,7 +16,7 @@ Headers commit to accounts and burns, and not to receipts. The options were argu
 | Call everything the follower's word | No new read | A vendor could never see a checked payment |
 | A proof that the nonce is used | No new read | It does not say by which request, and a replacement shares its nonce on purpose. A window also forgets gaps. It is no help to the payee |
 | Download the batch's block | No new read | 5 MB at peak, on a phone, and a payment in a batch can still have failed |
-| **Ask a base node what it executed at a position** | Little more than the 187 signed bytes, for payer and payee alike. The answer never changes, so it is asked once | A new read, and a node that started from a snapshot has no record of older blocks |
+| **Ask a base node what it executed at a position** | Little more than the 187 signed bytes, for payer and payee alike. The answer never changes, so it is asked once | A new read, and a node that started from a snapshot has no record of older blocks, so the page asks the others |
 
 The position comes from the gateway or the follower, and is only a hint: the page compares the ID of the bytes, and shows the payer, the payee and the amount from them.
 A withdrawal is then found among the base node's unpaid burns, so it is claimed with no follower at all. A page has one follower, the site that served it,

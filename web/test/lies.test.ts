@@ -6,6 +6,7 @@ import { after, before, test } from "node:test";
 import type { Browser, Page } from "playwright-core";
 import {
   type Activity,
+  Exit,
   addressOf,
   KestrelError,
   memoryStore,
@@ -18,6 +19,7 @@ import {
   type Store,
   Wallet,
 } from "../src/client";
+import { GetReceiptsResponseSchema } from "../src/client/gen/kestrel/v1/base_pb";
 import { GetStatusResponseSchema, ReceiptSchema, Stage } from "../src/client/gen/kestrel/v1/follower_pb";
 import { GetConfirmationResponseSchema, PayResponseSchema } from "../src/client/gen/kestrel/v1/gateway_pb";
 import { launch, Visitor } from "./browser";
@@ -185,6 +187,42 @@ test("a payment that never happened is not called final, whatever the gateway an
   assert(activity.every(({ state }) => state !== "final"));
 });
 
+test("a false receipt does not stop a payment that is in doubt from being sent, nor pass for a failure", async () => {
+  const frank = named("frank");
+  const balance = await confirmedBalance(frank);
+  const store = memoryStore();
+  const cutOff = await among({ gateway: { pay: refuse("outcome_unknown") } });
+  const { id } = await new Wallet(cutOff, frank, store).pay(metro, fare);
+  const lie = { id, stage: Stage.FINAL, failure: "expired", position: 2n ** 64n - 1n, batchHeight: 1n };
+  const getStatus = async () => create(GetStatusResponseSchema, { receipts: [lie] });
+  const wallet = new Wallet(await among({ follower: { getStatus } }), frank, store);
+  const heard = new Set<string | undefined>();
+  await cluster.hurryUntil(async () => {
+    heard.add((await tend(wallet))[0]?.state);
+    assert(heard.has("final") || heard.has("declined") || heard.has("failed"));
+  });
+  assert(!heard.has("declined") && !heard.has("failed"), `she heard ${[...heard]}`);
+  assert.equal(await confirmedBalance(frank), balance - fare);
+});
+
+test("a final payment is shown as the base chain has it, or as unchecked if a base node has no record", async () => {
+  const getHistory: Services["follower"]["getHistory"] = async (call) => {
+    const page = await honest.follower.getHistory(call);
+    const inflated = page.receipts.map((receipt) => ({ ...receipt, amount: 999_00n }));
+    return { ...page, receipts: [...inflated, ...inflated] };
+  };
+  const historyOf = async (network: Network) => {
+    const { activity } = await readHistory(network, named("frank").key, 10, await network.tip());
+    return activity.map(({ state, amount }) => [state, amount]);
+  };
+  const inflating = await among({ follower: { getHistory } });
+  assert.deepEqual(await eventually(() => historyOf(inflating)), [["final", fare]]);
+
+  const getReceipts = async () => create(GetReceiptsResponseSchema, { receipts: [{ missing: true }] });
+  const forgetful = await Network.open({ ...honest, base: { ...honest.base, getReceipts } });
+  assert.deepEqual(await eventually(() => historyOf(forgetful)), [["unchecked", fare]]);
+});
+
 test("a follower's old proof, denial or refusal does not set the final balance", async () => {
   const carol = named("carol");
   const wallet = new Wallet(cluster.network, carol, memoryStore());
@@ -196,11 +234,13 @@ test("a follower's old proof, denial or refusal does not set the final balance",
   const denial = async () => ({ ...old, height: await cluster.height(), final: undefined, proof: undefined });
   for (const getAccount of [async () => old, denial, refuse("unknown_account")]) {
     const network = await among({ follower: { getAccount } });
-    const { final } = await readBalances(network, carol.key, await network.tip());
-    assert.equal(final, 40_00n);
+    await eventually(async () => {
+      const { final } = await readBalances(network, carol.key, await network.tip());
+      assert.equal(final, 40_00n);
+    });
   }
   const denied = await among({ follower: { getAccount: denial } });
-  await assert.rejects(readStatement(denied, carol.key), { code: "bad_proof" });
+  await eventually(() => assert.rejects(readStatement(denied, carol.key), { code: "bad_proof" }));
 });
 
 test("a withdrawal is paid though the follower denies it", async () => {
@@ -211,11 +251,12 @@ test("a withdrawal is paid though the follower denies it", async () => {
   };
   const wallet = new Wallet(await among({ follower }), bob, memoryStore());
   await wallet.withdraw(7_00n);
-  await cluster.hurry(70n);
-  await wallet.collect(await eventually(() => tend(wallet)));
-  await cluster.hurry(2n);
+  await cluster.hurryUntil(async () => {
+    const activity = await tend(wallet);
+    await wallet.collect(activity);
+    assert.equal(activity[0]!.state, "claimed");
+  });
   assert.equal((await cluster.network.baseAccount(bob.key)).balance, 1007_00n);
-  assert.equal((await tend(wallet))[0]!.state, "claimed");
 });
 
 test("once a request has left, trouble with storage does not change its answer", async (t) => {
@@ -245,6 +286,13 @@ test("a request that cannot be stored is not sent", async () => {
   const wallet = new Wallet(await among({ gateway }), named("ferry"), store);
   await assert.rejects(wallet.pay(metro, 1n), { code: "storage_failed" });
   assert.deepEqual([kept, await tend(wallet)], [[], []]);
+});
+
+test("a full store does not shut the way out", async () => {
+  const store = Object.assign(memoryStore(), { setItem: () => assert.fail("the storage is full") });
+  const exit = new Exit(cluster.network, named("carol"), store);
+  exit.begin();
+  await cluster.hurryUntil(async () => assert.equal((await exit.step())!.stage, "finality"));
 });
 
 test("a payment that another tab got through is not called unsent", async () => {

@@ -1,11 +1,12 @@
 // Calls to the base chain that pass through nothing of the operator's. They go to one base node after another,
 // and to none that has not first shown that it serves the expected chain.
 
+import { isMessage } from "@bufbuild/protobuf";
 import { type Client, createClient, type Transport } from "@connectrpc/connect";
 import type { Hash } from "./bytes";
 import { decodeParams } from "./chain";
 import { classOf, codeOf, KestrelError } from "./errors";
-import { BaseService } from "./gen/kestrel/v1/base_pb";
+import { BaseService, GetReceiptsResponseSchema } from "./gen/kestrel/v1/base_pb";
 import { callTimeoutMs, dial, transportTo } from "./rpc";
 import { GrowingTimeout } from "./timeouts";
 
@@ -65,6 +66,7 @@ export function dialBaseNodes(chain: Hash, urls: string[], firstTimeoutMs = call
     async unary(method, signal, timeoutMs, ...rest) {
       const submits = method.name === BaseService.method.submit.name;
       let failure: unknown = new KestrelError("unavailable", "no base node is known");
+      let incomplete;
       for (const node of nodes) {
         try {
           await node.check();
@@ -76,7 +78,9 @@ export function dialBaseNodes(chain: Hash, urls: string[], firstTimeoutMs = call
         }
         try {
           const call = (timeoutMs: number) => node.transport.unary(method, signal, timeoutMs, ...rest);
-          return await (timeoutMs ? call(timeoutMs) : timeouts.get(method.name)!.run(call));
+          const response = await (timeoutMs ? call(timeoutMs) : timeouts.get(method.name)!.run(call));
+          if (!lacksRecords(response.message)) return response;
+          incomplete = response;
         } catch (error) {
           if (classOf(error) === "refused") throw error;
           tryLast(node);
@@ -85,11 +89,17 @@ export function dialBaseNodes(chain: Hash, urls: string[], firstTimeoutMs = call
           failure = error;
         }
       }
+      if (incomplete) return incomplete;
       throw failure;
     },
     stream: () => Promise.reject(new KestrelError("malformed", "dial one base node for a stream")),
   };
   return createClient(BaseService, transport);
+}
+
+/** A node that caught up from a snapshot has no receipts for the blocks that it skipped, but another may. */
+function lacksRecords(answer: unknown): boolean {
+  return isMessage(answer, GetReceiptsResponseSchema) && answer.receipts.some(({ missing }) => missing);
 }
 
 class BaseNode {

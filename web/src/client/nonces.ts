@@ -39,12 +39,12 @@ export function unreplaced(items: Outgoing[]): Outgoing[] {
 export function chooseNonce(
   wanted: Pick<Request, "to" | "amount">,
   items: Outgoing[],
-  window: NonceWindow,
+  nonces: NonceWindow,
   reported: bigint,
 ): bigint {
-  const spare = unreplaced(items).filter(({ nonce }) => !isUsed(window, nonce));
+  const spare = unreplaced(items).filter(({ nonce }) => !isUsed(nonces, nonce));
   const replaced = spare.find(({ to, amount }) => to === wanted.to && amount === wanted.amount) ?? spare[0];
   if (replaced) return replaced.nonce;
   const believed = reported < mostBelieved ? reported : mostBelieved;
-  return max(believed, window.nextNonce, ...items.map(({ nonce }) => nonce + 1n));
+  return max(believed, nonces.nextNonce, ...items.map(({ nonce }) => nonce + 1n));
 }

@@ -126,7 +126,7 @@ export class Wallet {
   async #sign(kind: Request["kind"], to: Key, amount: bigint): Promise<Outgoing> {
     const { key } = this.signer;
     const onBase = kind === "deposit";
-    const [tip, reported, window] = await Promise.all([
+    const [tip, reported, nonces] = await Promise.all([
       this.network.tip(),
       this.#reportedNonce(onBase),
       onBase ? undefined : this.network.nonceWindow(key),
@@ -134,8 +134,8 @@ export class Wallet {
     const all = this.#outbox.list();
     if (all.length >= maxOutbox) throw new KestrelError("busy", "too many requests are not yet final");
     const items = all.filter((item) => (item.kind === "deposit") === onBase);
-    if (window) this.#warnOfLateCharges(items, window);
-    const nonce = window ? chooseNonce({ to, amount }, items, window, reported) : depositNonce(items, reported);
+    if (nonces) this.#warnOfLateCharges(items, nonces);
+    const nonce = nonces ? chooseNonce({ to, amount }, items, nonces, reported) : depositNonce(items, reported);
 
     const request = { kind, from: key, to, amount, nonce, expiry: tip.height + lifetime };
     const encoded = signRequest(this.network.params.chain, this.signer, request);
@@ -165,8 +165,8 @@ export class Wallet {
   }
 
   /** Throws, once, if a request that was turned away has lost its nonce: a new one could no longer cancel it. */
-  #warnOfLateCharges(items: Outgoing[], window: NonceWindow): void {
-    const late = unreplaced(items).filter(({ nonce }) => isUsed(window, nonce));
+  #warnOfLateCharges(items: Outgoing[], nonces: NonceWindow): void {
+    const late = unreplaced(items).filter(({ nonce }) => isUsed(nonces, nonce));
     if (late.length === 0) return;
     for (const item of late) this.#outbox.update(item, { replaceable: false, dismissed: false });
     throw new KestrelError("maybe_charged", "a request that was turned away may have been charged after all");
@@ -219,7 +219,7 @@ export class Wallet {
   /** Asks the follower for hints, and the base chain for facts. It needs no answer from the follower. */
   async #gather(items: Outgoing[], tip: Header): Promise<Map<Outgoing, Evidence>> {
     const ids = items.map(({ id }) => id);
-    const [status, window, entries] = await Promise.all([
+    const [status, nonces, entries] = await Promise.all([
       this.network.services.follower.getStatus({ ids }, briefly).catch(() => undefined),
       this.network.nonceWindow(this.signer.key),
       Promise.all(items.map(({ id, forced }) => (forced ? this.network.queueEntry(id) : undefined))),
@@ -230,8 +230,8 @@ export class Wallet {
     for (const [i, item] of items.entries()) {
       const said = status?.receipts[i];
       const receipt = said && isProcessed(said) ? said : undefined;
-      const nonceUsed = item.kind !== "deposit" && isUsed(window, item.nonce);
-      evidence.set(item, { receipt, entry: entries[i], nonceUsed, expired: item.expiry < window.clock });
+      const nonceUsed = item.kind !== "deposit" && isUsed(nonces, item.nonce);
+      evidence.set(item, { receipt, entry: entries[i], nonceUsed, expired: item.expiry < nonces.clock });
       // Until its nonce is used, all that a base node could have found is a failure.
       const hints = nonceUsed || receipt?.failure ? [item.position, receipt?.position] : [];
       positions.set(
