@@ -28,7 +28,7 @@ A request that the rider was told had not gone through is *replaceable*, and the
 The mark is sticky. Without that, a follower could call the declined fare posted just before she pays again, and win a fresh nonce for the second.
 For the same reason nothing that a follower says is stored.
 
-The price: if the declined fare is charged after all, or another device takes its nonce, payments fail with `nonce_used` for some 40 blocks. Then one is stopped, unsigned, with `maybe_charged`.
+The price: if the declined fare is charged after all, or another device takes its nonce, payments fail with `nonce_used` for some 40 blocks. Then one is stopped, unsigned, with `check_declined`.
 
 One nonce can cancel only for the next payment. If she buys something else first, and later pays the fare again, a hostile operator can run both fares in place of the
 other purchase, which it had confirmed. The wallet shows that purchase as failed.

@@ -167,7 +167,7 @@ test("a declined fare that is charged after all holds up its replacement until t
     assert.equal((await tend(wallet)).find(({ id }) => id === declined.id)?.state, "final");
   });
   assert.equal(await confirmedBalance(dave), 100_00n - fare);
-  await assert.rejects(wallet.pay(metro, fare), { code: "maybe_charged" });
+  await assert.rejects(wallet.pay(metro, fare), { code: "check_declined" });
   assert.equal((await wallet.pay(metro, fare)).state, "confirmed");
 });
 

@@ -169,7 +169,7 @@ export class Wallet {
     const late = unreplaced(items).filter(({ nonce }) => isUsed(nonces, nonce));
     if (late.length === 0) return;
     for (const item of late) this.#outbox.update(item, { replaceable: false, dismissed: false });
-    throw new KestrelError("maybe_charged", "a request that was turned away may have been charged after all");
+    throw new KestrelError("check_declined", "a request that was turned away may have been charged after all");
   }
 
   /** Tries a few times, and never throws. A request is called unsent only if no try, by any tab, can have arrived. */

@@ -9,7 +9,7 @@ const reasons: Record<string, string> = {
   unknown_account: "Your account is not open yet. A first top-up opens it.",
   unknown_payee: "That account is not open yet. A first top-up opens it.",
   nonce_used: "Another request from this key got there first.",
-  maybe_charged:
+  check_declined:
     "Nothing was sent. A payment that was turned away earlier may have been charged after all. " +
     "Look at your activity, and press again if you still want to send this.",
   storage_failed: "Nothing was sent, because this browser’s storage is full or switched off.",
