@@ -49,7 +49,11 @@ func (a *app) phonesCommand() *cobra.Command {
 				return err
 			}
 			list = append(list, phoneRow{Phone: phone, Balance: balance})
-			rows.add(phone.Number, phone.Key, orUnknown(balance.Confirmed), orUnknown(balance.Final), orUnknown(balance.Unclaimed), orUnknown(balance.Base))
+			final := orUnknown(balance.Final)
+			if balance.Final != nil && !balance.Proved {
+				final += " (not proved)"
+			}
+			rows.add(phone.Number, phone.Key, orUnknown(balance.Confirmed), final, orUnknown(balance.Unclaimed), orUnknown(balance.Base))
 		}
 		return r.print(map[string]any{"phones": list}, "%s", rows)
 	})
