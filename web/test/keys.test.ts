@@ -5,7 +5,17 @@ import { wordlist } from "@scure/bip39/wordlists/english.js";
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import type { Browser } from "playwright-core";
-import { addressOf, finalityDepth, findPhones, type Key, memoryStore, parseAddress, Seed, Wallet } from "../src/client";
+import {
+  addressOf,
+  finalityDepth,
+  findPhones,
+  type Key,
+  memoryStore,
+  Move,
+  parseAddress,
+  Seed,
+  Wallet,
+} from "../src/client";
 import { unusedPhone } from "../src/client/seed";
 import { launch, Visitor } from "./browser";
 import { Cluster, eventually, named } from "./harness";
@@ -185,6 +195,10 @@ test("a new phone takes an unused key, and moves all of a lost phone's money", a
   const { gateway, follower } = cluster.network.services;
   await eventually(async () => assert.equal((await gateway.getConfirmedAccount({ key: lost.key })).balance, 0n));
   await secondPhone.check("wallet-moving");
+  // A reorg takes back the transfer of its base money, and the page is closed meanwhile.
+  await eventually(async () => assert.equal((await cluster.network.baseAccount(lost.key)).balance, 0n));
+  await secondPhone.open("about:blank");
+  await cluster.console.reorg({ depth: 40n, drop: true });
   await secondPhone.open("/");
   await hurryUntilExited(lost.key);
   await cluster.hurryUntil(() => secondPhone.sees("has been moved here"));
@@ -195,6 +209,16 @@ test("a new phone takes an unused key, and moves all of a lost phone's money", a
   const { receipts } = await eventually(() => follower.getHistory({ key: lost.key }));
   assert(receipts.some(({ kind, amount, failure }) => kind === "burn" && amount === 40_00n && !failure));
   assert(!(await stored(secondPhone)).includes(lost.secret()), "the lost phone's key is still kept");
+});
+
+test("a phone whose account is open is paid a lost phone's balance at once", async () => {
+  const [lost, { key }] = [named("dave"), named("erin")];
+  const move = new Move(cluster.network, lost, key, memoryStore());
+  move.begin();
+  await eventually(async () => {
+    await move.step();
+    assert.equal((await cluster.network.services.gateway.getConfirmedAccount({ key })).balance, 200_00n);
+  });
 });
 
 test("every number that a new phone may take is unused, and within reach of a later search", async () => {

@@ -136,7 +136,7 @@ export function KeyCard({ network, signer }: { network: Network; signer: Signer 
             : "This key has no words. Only a copy of it brings your money back."}
         </p>
       </div>
-      <div class="row even">
+      <div class="row">
         {hasSeed ? (
           <button onClick={() => (dialog.value = "phones")}>Other phones</button>
         ) : (
