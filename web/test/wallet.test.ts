@@ -148,6 +148,7 @@ test("a withdrawal is claimed once it is final", async () => {
 
 test("a backup restores the wallet in another browser, and on the command line", async () => {
   const address = addressOf((await (await Seed.fromWords(words)).phone(0)).key);
+  assert.equal((await cluster.kestrel("key restore rider --phone 0", words)).key, address);
 
   const other = await Visitor.at(browser, cluster.report.web);
   await other.restore(named("alice"));
