@@ -64,9 +64,9 @@ func readWorkload(dir string, limit int) (*workload, error) {
 	return w, nil
 }
 
-// add takes a row of at_us,kind,gate,from,to,amount.
+// add takes a row of at_us,kind,gate,from,to,amount. To a peer an admit is a payment like any other.
 func (w *workload) add(row []string) error {
-	if len(row) < 6 || row[1] != "pay" {
+	if len(row) < 6 || row[1] != "pay" && row[1] != "admit" {
 		return errors.New("a peer can only play payments")
 	}
 	var cells [4]int64

@@ -100,7 +100,7 @@ const (
 )
 
 // Plays reports whether a row is in the share. Gates are dealt out in turn, rows
-// for the base chain go by sender, and a resend or claim stays with its original.
+// for the base chain go by sender, and a resend, readmit or claim stays with its original.
 func (s Share) Plays(w *workload.Workload, row int) bool {
 	if s.part != 0 && w.Rows[row].Kind.AtGate() != (s.part == onlyTaps) {
 		return false

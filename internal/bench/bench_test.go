@@ -1,6 +1,7 @@
 package bench_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/csv"
 	"fmt"
@@ -34,13 +35,16 @@ type script struct {
 	// patience is for scripts in which some tap is never answered.
 	patience time.Duration
 	export   bool
+	blockMs  int // 20 if it is not set
+	cues     []time.Duration
+	hook     func(context.Context, *bench.Stage) error
 }
 
 func (s script) write(t *testing.T) string {
 	t.Helper()
 	spec := fmt.Sprintf(`{"name": %q, "accounts": 100, "balance": 1000000, "base_balance": 5000, "gates": 4,
-		"block_ms": 20, "deadline": 192, "cluster": {%s}, "faults": [%s], "fee": %d, "opening_fee": %d}`,
-		t.Name(), s.cluster, s.faults, s.fee, s.openingFee)
+		"block_ms": %d, "deadline": 192, "cluster": {%s}, "faults": [%s], "fee": %d, "opening_fee": %d}`,
+		t.Name(), cmp.Or(s.blockMs, 20), s.cluster, s.faults, s.fee, s.openingFee)
 	events := "at_us,kind,gate,from,to,amount\n"
 	var last int64
 	for _, row := range s.rows {
@@ -69,6 +73,8 @@ func (s script) play(t *testing.T) (*bench.Result, string) {
 	t.Helper()
 	options := s.options(t)
 	options.Export = s.export
+	options.Cues = s.cues
+	options.Hook = s.hook
 	result := mustRun(t, options)
 	history := readLines(t, options.Out, "history.csv")
 	if len(history) != len(result.History.Rows) {
@@ -451,7 +457,18 @@ func TestRecordHasTheBlocksThatAFrozenNodeMissed(t *testing.T) {
 // So many fares in one second take two lanes, and the audit then waits until they are sent.
 func TestAnAuditThatWaitsStillJudgesEveryRow(t *testing.T) {
 	dir := t.TempDir()
-	if err := (workload.Traffic{Accounts: 5000, Gates: 8, Rate: 42_000, Duration: time.Second, Seed: 1}).Generate(dir, 100*time.Millisecond); err != nil {
+	traffic := workload.Traffic{Accounts: 5000, Gates: 8, Rate: 42_000, Duration: time.Second, Seed: 1}
+	spec := workload.Spec{Accounts: traffic.Accounts, Balance: workload.Riches, Gates: traffic.Gates, BlockMs: 100, Deadline: protocol.DefaultDeadline}
+	// The fares collect, since a slow machine may retry one after it is final, when an admit would be spent.
+	err := workload.Write(dir, spec, func(yield func(workload.Event) bool) {
+		for fare := range traffic.Payments() {
+			fare.Kind = workload.Pay
+			if !yield(fare) {
+				return
+			}
+		}
+	})
+	if err != nil {
 		t.Fatal(err)
 	}
 	options := bench.Options{Workload: dir, Out: t.TempDir(), Local: devnet.Config{Binary: devnettest.Binary(t)}, Patience: 5 * time.Minute}

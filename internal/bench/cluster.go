@@ -145,7 +145,7 @@ func (r *run) connectGates(ctx context.Context) error {
 		wanted[gate] = true
 	}
 	for i := range w.Rows {
-		if w.Rows[i].Kind == workload.Resend && r.Share.Plays(w, i) {
+		if w.Rows[i].Kind.Repeats() && r.Share.Plays(w, i) {
 			wanted[w.Rows[i].Gate] = true
 		}
 	}

@@ -173,7 +173,8 @@ func (r *run) inquire(ctx context.Context, rows []int, c *audit.Circumstances) b
 	gate := client.NewGate(r.File.Gateways, r.File.Trust(cluster.Gateway))
 	defer gate.Close()
 	var mu sync.Mutex
-	explained, lostUs := true, r.disksLostUs()
+	explained := true
+	_, lostUs := r.disksLostUs()
 	questions, ctx := errgroup.WithContext(ctx)
 	questions.SetLimit(questionsAtOnce)
 	for _, row := range rows {

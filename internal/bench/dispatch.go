@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/bench/audit"
 	"github.com/kestrel-transit/kestrel/internal/bench/workload"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
@@ -93,11 +94,7 @@ func (r *run) dispatchLane(ctx context.Context, signed *signatures) {
 		r.sent.Add(1)
 		switch {
 		case row.Kind.AtGate():
-			r.tapping.Add(1)
-			r.gates[row.Gate].Send(encoded, r.wallTime(deadlines.of(row.At())), func(position protocol.Position, err error) {
-				r.answer(i, position, err)
-				r.tapping.Add(-1)
-			})
+			r.tap(i, encoded, r.wallTime(deadlines.of(row.At())))
 		case row.Kind == workload.Claim:
 			r.claimer.add(i)
 		case row.Kind == workload.Exit:
@@ -105,6 +102,22 @@ func (r *run) dispatchLane(ctx context.Context, signed *signatures) {
 		default:
 			r.poster.add(i, encoded)
 		}
+	}
+}
+
+// tap sends a row through its gate. Each row is an attempt of its own.
+func (r *run) tap(i int, encoded []byte, deadline time.Time) {
+	row := &r.workload.Rows[i]
+	gate := r.gates[row.Gate]
+	done := func(position protocol.Position, err error) {
+		r.answer(i, position, err)
+		r.tapping.Add(-1)
+	}
+	r.tapping.Add(1)
+	if row.Kind.Admits() {
+		gate.SendAdmit(encoded, client.NewAttempt(), deadline, done)
+	} else {
+		gate.Send(encoded, deadline, done)
 	}
 }
 

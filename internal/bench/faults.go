@@ -158,10 +158,10 @@ func (r *run) mend(ctx context.Context, role string) {
 	}
 }
 
-// disksLostUs returns the last time at which most of the sequencer's disks were
-// empty or old, or 0 if they never were. A replica that has been started again
+// disksLostUs returns the first and the last time at which most of the sequencer's disks
+// were empty or old, or zeros if they never were. A replica that has been started again
 // counts as lost for as long as it might still be catching up.
-func (r *run) disksLostUs() (atUs int64) {
+func (r *run) disksLostUs() (firstUs, lastUs int64) {
 	const never = 1<<63 - 1
 	lostUntil := map[string]int64{}
 	for _, fault := range r.inflicted() {
@@ -178,11 +178,12 @@ func (r *run) disksLostUs() (atUs int64) {
 				}
 			}
 			if 2*lost > len(r.File.Sequencers) {
-				atUs = fault.AtUs + answerInFlight.Microseconds()
+				firstUs = cmp.Or(firstUs, fault.AtUs)
+				lastUs = fault.AtUs + answerInFlight.Microseconds()
 			}
 		}
 	}
-	return atUs
+	return firstUs, lastUs
 }
 
 // answerInFlight is how long after a replica's end a confirmation that it gave may still arrive.

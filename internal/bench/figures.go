@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/bench/audit"
-	"github.com/kestrel-transit/kestrel/internal/bench/workload"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -77,7 +76,7 @@ type Second struct {
 	FollowerLag   protocol.Height     // blocks that the slowest follower has not executed
 }
 
-// waits holds the times of a share's pay rows, in row order.
+// waits holds the times of a share's pay and admit rows, in row order.
 type waits struct {
 	wait, late []int64
 	ends       []int // where each second's rows end
@@ -86,7 +85,7 @@ type waits struct {
 func (r *run) waits() (w waits) {
 	h := r.History
 	for i, row := range h.Rows {
-		if row.Kind != workload.Pay || !r.Share.Plays(h.Workload, i) {
+		if !row.Kind.IsFare() || !r.Share.Plays(h.Workload, i) {
 			continue
 		}
 		for len(w.ends) <= int(row.At()/time.Second) {
@@ -177,7 +176,7 @@ func (r *run) measureBlocks(report *Report, blocks []audit.Block) {
 	var lags []uint32
 	h := r.History
 	for i, row := range h.Rows {
-		if outcome := &h.Outcomes[i]; row.Kind == workload.Pay && outcome.Effect == audit.Applied && h.Answers[i].Reply == audit.Confirmed {
+		if outcome := &h.Outcomes[i]; row.Kind.IsFare() && outcome.Effect == audit.Applied && h.Answers[i].Reply == audit.Confirmed {
 			tip := sort.Search(len(reached), func(height int) bool { return reached[height] > row.AtUs }) - 1
 			lags = append(lags, uint32(max(int(outcome.BatchHeight)-tip, 0)))
 		}

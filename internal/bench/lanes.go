@@ -14,7 +14,7 @@ const (
 )
 
 // lane is the rows of a share that one goroutine sends, in their order. Gates are dealt
-// out in turn, a resend stays with its original, and all other rows are in the first lane.
+// out in turn, a resend or readmit stays with its original, and all other rows are in the first lane.
 type lane struct {
 	workload  *workload.Workload
 	share     Share

@@ -7,7 +7,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-transit/kestrel/internal/bench/audit"
-	"github.com/kestrel-transit/kestrel/internal/bench/workload"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -88,7 +87,8 @@ func (r *run) result(found findings) *Result {
 	r.measureCosts(report, &found)
 
 	if c := found.circumstances; found.complete {
-		c.DisksLostUs, c.Soundings = r.disksLostUs(), r.soundings
+		c.DisksFirstLostUs, c.DisksLostUs = r.disksLostUs()
+		c.Soundings = r.soundings
 		c.HeldBackUntilUs = heldBackUntilUs(result.Faults, c.DisksLostUs)
 		if r.Net != nil {
 			c.Clock = r.clockAt
@@ -113,7 +113,7 @@ func (r *run) countRows(report *Report) {
 		if h.Outcomes[i].Effect == audit.Applied {
 			report.Applied++
 		}
-		if row.Kind == workload.Pay && !h.Judged(i) {
+		if row.Kind.IsFare() && !h.Judged(i) {
 			report.Unjudged++
 		}
 	}

@@ -23,7 +23,7 @@ func TestPlayersShareARunningCluster(t *testing.T) {
 	t.Parallel()
 	s := script{faults: fault(500, "reorg", "base", `"depth": 10`), traffic: time.Second, rows: []string{
 		"0,burn,1,5,0,30", "0,resend,0,0,0,0", "0,claim,0,0,0,0", "0,deposit,0,3,400,9", "0,force-pay,0,2,3,7",
-		"0,exit,0,6,0,0", "0,exit,0,7,0,0",
+		"0,exit,0,6,0,0", "0,exit,0,7,0,0", "0,admit,0,8,9,1", "0,readmit,1,7,0,0", "0,admit,1,9,8,1", "0,readmit,2,9,0,0",
 	}}
 	dir := s.write(t)
 	running := startClusterFor(t, dir).File().Dir()

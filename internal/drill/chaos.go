@@ -60,13 +60,26 @@ func outlastQueue(ctx context.Context, s *stage, schedule *chaos.Schedule) error
 	return nil
 }
 
+// readmitsTurnedAway counts the times that P11 kept a gate shut.
+func (o *outcome) readmitsTurnedAway() (count int) {
+	h := o.History
+	for i, row := range h.Rows {
+		code := h.Code(h.Answers[i].Reason)
+		if row.Kind == workload.Readmit && (code == protocol.AlreadyUsed || code == protocol.Spent) {
+			count++
+		}
+	}
+	return count
+}
+
 func judgeChaos(o *outcome) {
 	o.promise(exactly("Confirmations that vanished", 0, o.Report.NotFinalBecause.Vanished))
 	o.promise(exactly("Confirmations that the operator was not there to post", 0, o.Report.NotFinalBecause.OperatorGone))
 	o.happened(atLeast("Faults and repairs, counted by node", 10, len(o.Faults)))
-	for _, kind := range []workload.Kind{workload.Pay, workload.Burn, workload.Deposit, workload.ForcePay, workload.ForceBurn, workload.Exit, workload.Claim} {
+	for _, kind := range []workload.Kind{workload.Pay, workload.Admit, workload.Burn, workload.Deposit, workload.ForcePay, workload.ForceBurn, workload.Exit, workload.Claim} {
 		o.happened(atLeast(fmt.Sprintf("Rows of kind %v that took effect", kind), 1, o.count(kind, applied)))
 	}
+	o.happened(atLeast("Readmits that were turned away as used", 1, o.readmitsTurnedAway()))
 	o.happened(atLeast("Cents paid in fees", 1, int(o.Report.Fees)))
 	overdue := 0
 	for _, kind := range []workload.Kind{workload.Deposit, workload.ForcePay, workload.ForceBurn, workload.Exit} {

@@ -108,7 +108,7 @@ func (o *outcome) p99(from, to time.Duration) float64 {
 	var waits []float64
 	for i := firstRowAt(h.Rows, from); i < len(h.Rows) && h.Rows[i].At() < to; i++ {
 		switch {
-		case h.Rows[i].Kind != workload.Pay:
+		case !h.Rows[i].Kind.IsFare():
 		case h.Judged(i):
 			waits = append(waits, float64(h.Answers[i].AtUs-h.Rows[i].AtUs)/1000)
 		default:

@@ -24,7 +24,7 @@ func (o *outcome) plots() (plots []report.Plot) {
 	focused := frame
 	focused.From, focused.To = o.focus[0].Seconds(), o.focus[1].Seconds()
 	rows := o.History.Rows[firstRowAt(o.History.Rows, o.focus[0]):]
-	if slices.ContainsFunc(rows, func(row workload.Row) bool { return row.Kind == workload.Pay }) {
+	if slices.ContainsFunc(rows, func(row workload.Row) bool { return row.Kind.IsFare() }) {
 		plots = append(plots, o.plotWaits(focused))
 	}
 	return append(plots, o.plotQueue(frame), o.plotMoney(frame), o.plotGaps(focused))

@@ -15,6 +15,8 @@ type Circumstances struct {
 	Dropped map[int]bool
 	// DisksLostUs is the last time when most sequencer disks were lost, if they ever were.
 	DisksLostUs int64
+	// DisksFirstLostUs is the first such time.
+	DisksFirstLostUs int64
 	// HeldBackUntilUs is when a gateway that was paused or cut off at that time had
 	// delivered the answers that it was holding.
 	HeldBackUntilUs int64
@@ -48,18 +50,13 @@ func (a *Auditor) CheckAnswers(c Circumstances) Unkept {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	h := a.history
-	check := answerCheck{Auditor: a, Circumstances: c, retried: map[int]bool{}, confirmedAt: map[int]int64{}, solvent: map[solvency]bool{}, exiting: map[uint32]bool{}}
-	for row, r := range h.Rows {
+	check := answerCheck{Auditor: a, Circumstances: c, solvent: map[solvency]bool{}, exiting: map[uint32]bool{}}
+	for _, r := range h.Rows {
 		if r.Kind == workload.Exit {
 			check.exiting[r.From] = true
 		}
-		if answer := &h.Answers[row]; r.Kind == workload.Resend && answer.Reply != Refused {
-			check.retried[int(r.From)] = true
-			if at, known := check.confirmedAt[int(r.From)]; answer.Reply == Confirmed && (!known || answer.AtUs < at) {
-				check.confirmedAt[int(r.From)] = answer.AtUs
-			}
-		}
 	}
+	check.summarizeRepeats()
 	for row, r := range h.Rows {
 		switch reply := h.Answers[row].Reply; {
 		case reply == Unsent:
@@ -69,6 +66,7 @@ func (a *Auditor) CheckAnswers(c Circumstances) Unkept {
 			check.queued(row)
 		case reply == Confirmed:
 			check.confirmed(row)
+			check.admitted(row)
 		case reply == Refused:
 			check.refused(row)
 		}
@@ -79,10 +77,35 @@ func (a *Auditor) CheckAnswers(c Circumstances) Unkept {
 type answerCheck struct {
 	*Auditor
 	Circumstances
-	retried     map[int]bool      // rows with a resend that was not refused
-	confirmedAt map[int]int64     // when a resend of a row was first confirmed
-	exiting     map[uint32]bool   // accounts with an exit row
-	solvent     map[solvency]bool // remembers what alwaysSolvent found
+	repeated map[int]repeatSummary // for each row that has resends or readmits
+	exiting  map[uint32]bool       // accounts with an exit row
+	solvent  map[solvency]bool     // remembers what alwaysSolvent found
+}
+
+// repeatSummary is what the rows that repeat one row were told.
+type repeatSummary struct {
+	confirmed     bool
+	confirmedAtUs int64 // the first time
+	executors     int   // how many of them may have executed the request
+}
+
+func (c *answerCheck) summarizeRepeats() {
+	h := c.history
+	c.repeated = make(map[int]repeatSummary, len(h.repeats))
+	for original, repeats := range h.repeats {
+		var summary repeatSummary
+		for _, row := range repeats {
+			answer := &h.Answers[row]
+			if answer.Reply == Confirmed && (!summary.confirmed || answer.AtUs < summary.confirmedAtUs) {
+				summary.confirmed = true
+				summary.confirmedAtUs = answer.AtUs
+			}
+			if c.mayHaveExecuted(row) {
+				summary.executors++
+			}
+		}
+		c.repeated[original] = summary
+	}
 }
 
 // solvency is a question about one account, on one layer.
@@ -138,7 +161,11 @@ func (c *answerCheck) refused(row int) {
 	h := c.history
 	original, code := h.Original(row), h.Code(h.Answers[row].Reason)
 	applied := h.Outcomes[original].Effect == Applied
-	if row == original && applied && !c.retried[row] {
+	if c.refusedAsUsed(row) {
+		c.used(row, code)
+		return
+	}
+	if row == original && applied && c.repeated[row].executors == 0 {
 		c.violations.add(Faults, "row %d was refused with %s, and took effect", row, code)
 	}
 	if code.Class() != protocol.Refused {
@@ -151,12 +178,19 @@ func (c *answerCheck) refused(row int) {
 	}
 }
 
-func (c *answerCheck) firstConfirmed(row int) (atUs int64, confirmed bool) {
-	atUs, confirmed = c.confirmedAt[row]
-	if answer := &c.history.Answers[row]; answer.Reply == Confirmed && (!confirmed || answer.AtUs < atUs) {
+// firstConfirmed returns when a row, or any that repeats it, was first confirmed.
+func (c *answerCheck) firstConfirmed(original int) (atUs int64, confirmed bool) {
+	answer := &c.history.Answers[original]
+	repeats := c.repeated[original]
+	if answer.Reply == Confirmed && (!repeats.confirmed || answer.AtUs < repeats.confirmedAtUs) {
 		return answer.AtUs, true
 	}
-	return atUs, confirmed
+	return repeats.confirmedAtUs, repeats.confirmed
+}
+
+// lostWithDisks reports whether a row's confirmation at some time may have come from disks that were then lost.
+func (c *answerCheck) lostWithDisks(row int, atUs int64) bool {
+	return atUs < c.DisksLostUs || c.history.Rows[row].AtUs < c.DisksLostUs && atUs < c.HeldBackUntilUs
 }
 
 // couldBe reports whether any order of the rows makes code the truth about a request.
@@ -284,7 +318,7 @@ func (c *answerCheck) unkept() (counts Unkept) {
 			c.violations.add(Confirmations, "row %d is forged, and was confirmed", row)
 		case c.Dropped[row] && c.rebases:
 			counts.Dropped++
-		case at < c.DisksLostUs, h.Rows[row].AtUs < c.DisksLostUs && at < c.HeldBackUntilUs:
+		case c.lostWithDisks(row, at):
 			counts.DisksLost++
 		case c.OperatorGone && !overwritten:
 			counts.OperatorGone++

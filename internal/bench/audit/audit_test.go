@@ -52,6 +52,8 @@ type story struct {
 
 var operator = devkeys.Numbered(1000)
 
+func storyClock(unixUs int64) time.Duration { return time.Duration(unixUs-1) * time.Microsecond }
+
 func newStory(t *testing.T) *story {
 	w := &workload.Workload{
 		Spec: workload.Spec{Accounts: 3, Balance: 100, BaseBalance: 50, BlockMs: 1000, Deadline: protocol.MinDeadline},
@@ -68,9 +70,7 @@ func newStory(t *testing.T) *story {
 		},
 	}
 	s := &story{
-		T: t, History: newHistory(t, w, protocol.DefaultSpace), circumstances: Circumstances{
-			Clock: func(unixUs int64) time.Duration { return time.Duration(unixUs-1) * time.Microsecond },
-		},
+		T: t, History: newHistory(t, w, protocol.DefaultSpace), circumstances: Circumstances{Clock: storyClock},
 		rollup: []protocol.Amount{90, 135, 0}, base: []protocol.Amount{20, 50, 155},
 	}
 	s.mine(lastHeight, s.firstStory)
@@ -188,7 +188,7 @@ func (s *story) audit() (*Auditor, Unkept) {
 		if s.before != nil {
 			s.before(auditor, block.Height)
 		}
-		if auditor.Add(block, 0) != nil {
+		if auditor.Add(block, int64(block.TimeMs)*1000) != nil {
 			return auditor, Unkept{}
 		}
 	}

@@ -1,5 +1,5 @@
-// Package audit checks a run of a workload against the promises P1 to P8, and
-// that no exit is shut out (P9). It
+// Package audit checks a run of a workload against the promises P1 to P8, that no
+// exit is shut out (P9), and that a fare opens one gate (P11). It
 // believes two sources and no others: what clients were told, and the blocks of
 // the base chain, those of abandoned forks included.
 //
@@ -36,6 +36,8 @@ type History struct {
 	// where each starts. So a sender and a nonce find their row without a hash.
 	bySender, series []uint32
 	fingerprints     []atomic.Uint64 // of the signatures made here; 0 for another player's row
+	// repeats lists the resends and readmits of each row that has any.
+	repeats map[int][]int
 
 	mu    sync.Mutex
 	codes []protocol.Code // by Reason
@@ -108,9 +110,12 @@ func NewHistory(w *workload.Workload, genesis *account.Genesis, expiry protocol.
 		Workload: w, Genesis: genesis, Answers: make([]Answer, rows), Outcomes: make([]Outcome, rows),
 		expiry: expiry, nonces: make([]uint32, rows), bySender: make([]uint32, rows),
 		series: make([]uint32, 2*w.Slots()+1), fingerprints: make([]atomic.Uint64, rows), codes: []protocol.Code{""},
-		exits: map[exitName]signedExit{},
+		exits: map[exitName]signedExit{}, repeats: map[int][]int{},
 	}
 	for i, row := range w.Rows {
+		if row.Kind.Repeats() {
+			h.repeats[int(row.From)] = append(h.repeats[int(row.From)], i)
+		}
 		if row.Kind.TakesNonce() {
 			count := &h.series[seriesOf(row.From, row.Kind == workload.Deposit)+1]
 			h.nonces[i] = *count
@@ -142,7 +147,7 @@ func (h *History) sentBy(slot uint32, base bool) []uint32 {
 	return h.bySender[h.series[s]:h.series[s+1]]
 }
 
-// Request returns what a row asks for, unsigned. A resend asks what its original did.
+// Request returns what a row asks for, unsigned. A resend or readmit asks what its original did.
 // It is not for exits: see [History.SignExit].
 func (h *History) Request(row int) protocol.Request {
 	row = h.Original(row)
@@ -271,11 +276,14 @@ func (h *History) Judged(row int) bool {
 		return true
 	case protocol.BadSignature:
 		return h.Rows[row].Kind == workload.Forge
+	case protocol.AlreadyUsed, protocol.Spent:
+		// If no other row shows the bytes, the rider has paid and her own answer was lost.
+		return len(h.repeats[h.Original(row)]) > 0
 	}
 	return false
 }
 
-// Unkept returns the rows that were confirmed, themselves or in a resend, and
+// Unkept returns the rows that were confirmed, themselves or in a resend or readmit, and
 // have not taken effect. Nobody may be writing the history.
 func (h *History) Unkept() []int {
 	var rows []int

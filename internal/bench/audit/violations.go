@@ -19,6 +19,7 @@ const (
 	Confirmations Promise = "P7"
 	Faults        Promise = "P8"
 	WayOut        Promise = "P9"
+	OnePassage    Promise = "P11"
 	// Run is not a promise of the system's: the run was not the one asked for,
 	// or ended before everything could be checked.
 	Run Promise = "run"

@@ -25,8 +25,10 @@ type Kind uint8
 
 const (
 	Pay Kind = iota
+	Admit
 	Burn
 	Resend
+	Readmit
 	Forge
 	Deposit
 	ForcePay
@@ -35,15 +37,27 @@ const (
 	Exit
 )
 
-var kindNames = [...]string{"pay", "burn", "resend", "forge", "deposit", "force-pay", "force-burn", "claim", "exit"}
+var kindNames = [...]string{"pay", "admit", "burn", "resend", "readmit", "forge", "deposit", "force-pay", "force-burn", "claim", "exit"}
 
 func (k Kind) String() string { return kindNames[k] }
 
 // AtGate reports whether such a row goes through a gate, and not to the base chain.
 func (k Kind) AtGate() bool { return k <= Forge }
 
+// IsFare reports whether such a row is a rider's payment at a gate, whose wait is measured.
+func (k Kind) IsFare() bool { return k == Pay || k == Admit }
+
+// Admits reports whether such a row asks to open its gate. Other rows at a gate collect.
+func (k Kind) Admits() bool { return k == Admit || k == Readmit }
+
+// Repeats reports whether such a row sends the bytes of an earlier one.
+func (k Kind) Repeats() bool { return k == Resend || k == Readmit }
+
+// Resendable reports whether a resend may refer to such a row.
+func (k Kind) Resendable() bool { return k.IsFare() || k == Burn }
+
 // Refers reports whether From is the number of another row, and not an account.
-func (k Kind) Refers() bool { return k == Resend || k == Claim }
+func (k Kind) Refers() bool { return k.Repeats() || k == Claim }
 
 // Burns reports whether such a row withdraws money.
 func (k Kind) Burns() bool { return k == Burn || k == ForceBurn || k == Exit }

@@ -85,7 +85,7 @@ func (t Traffic) faults() (faults []Fault) {
 	return faults
 }
 
-// Payments yields the fares, the same ones for the same Traffic. They arrive as
+// Payments yields the fares as admits, the same ones for the same Traffic. They arrive as
 // a Poisson process, at any gate alike. The lowest accounts are the vendors,
 // the next few are the hot senders, and all but the vendors ride.
 func (t Traffic) Payments() iter.Seq[Event] {
@@ -105,7 +105,7 @@ func (t Traffic) Payments() iter.Seq[Event] {
 				senders = min(senders, hotSenders)
 			}
 			fare := Event{
-				AtUs: int64(at * 1e6), Kind: Pay, Gate: random.Uint32N(t.Gates),
+				AtUs: int64(at * 1e6), Kind: Admit, Gate: random.Uint32N(t.Gates),
 				From: vendors + random.Uint64N(senders), To: vendor.Uint64(),
 				Amount: protocol.Amount(lowestFare + random.Uint64N(highestFare-lowestFare+1)),
 			}

@@ -83,8 +83,10 @@ func (l *loader) add(line []byte) error {
 		return errors.New("rows must be sorted by at_us")
 	case e.Kind.AtGate() && e.Gate >= l.Gates:
 		return fmt.Errorf("there are %d gates, so no gate %d", l.Gates, e.Gate)
-	case e.Kind == Resend && (e.From >= uint64(n) || l.Rows[e.From].Kind > Burn):
-		return fmt.Errorf("it resends row %d, which is not an earlier pay or burn", e.From)
+	case e.Kind == Resend && (e.From >= uint64(n) || !l.Rows[e.From].Kind.Resendable()):
+		return fmt.Errorf("it resends row %d, which is not an earlier pay, admit or burn", e.From)
+	case e.Kind == Readmit && (e.From >= uint64(n) || l.Rows[e.From].Kind != Admit):
+		return fmt.Errorf("it readmits row %d, which is not an earlier admit", e.From)
 	case e.Kind == Claim && e.From >= uint64(l.count):
 		return fmt.Errorf("it claims row %d, and there are only %d", e.From, l.count)
 	case l.Slots()+2 > protocol.MaxAccounts:
@@ -136,7 +138,7 @@ func (w *Workload) Account(slot uint32) uint64 {
 	return w.later[uint64(slot)-w.Accounts]
 }
 
-// Original returns the row that a resend or claim refers to, or else row itself.
+// Original returns the row that a resend, readmit or claim refers to, or else row itself.
 func (w *Workload) Original(row int) int {
 	if r := &w.Rows[row]; r.Kind.Refers() {
 		return int(r.From)

@@ -72,8 +72,11 @@ func TestLoadSaysWhatIsWrong(t *testing.T) {
 		"-1,pay,0,1,2,3":                      "at_us is a whole number",
 		"2,pay,0,1,2,3\n1,pay,0,1,2,3":        "row 1: rows must be sorted",
 		"0,pay,2,1,2,3":                       "no gate 2",
-		"0,resend,0,0,0,0":                    "not an earlier pay or burn",
-		"0,deposit,0,1,2,3\n0,resend,0,0,0,0": "not an earlier pay or burn",
+		"0,resend,0,0,0,0":                    "not an earlier pay, admit or burn",
+		"0,readmit,0,0,0,0":                   "not an earlier admit",
+		"0,pay,0,1,2,3\n0,readmit,0,0,0,0":    "not an earlier admit",
+		"0,admit,0,1,2,3\n0,readmit,2,0,0,0":  "no gate 2",
+		"0,deposit,0,1,2,3\n0,resend,0,0,0,0": "not an earlier pay, admit or burn",
 		"0,claim,0,4294967296,0,0":            "there are only 1",
 		"0,pay,0,1,2,3\n0,claim,0,0,0,0":      "not a burn",
 	} {
@@ -123,7 +126,7 @@ func TestGeneratedTraffic(t *testing.T) {
 		t.Error("another seed gave the same traffic")
 	}
 	for event := range (Traffic{Accounts: 2, Gates: 1, Rate: 100, Duration: time.Second}).Payments() {
-		if event.From != 1 || event.To != 0 {
+		if event.Kind != Admit || event.From != 1 || event.To != 0 {
 			t.Fatalf("with two accounts: %+v", event)
 		}
 	}
@@ -131,6 +134,7 @@ func TestGeneratedTraffic(t *testing.T) {
 
 func FuzzLoad(f *testing.F) {
 	f.Add(plainSpec, "0,burn,0,1,0,0\n1,resend,1,0,0,0\n2,claim,0,0,0,0\n")
+	f.Add(plainSpec, "0,admit,0,1,2,3\n0,readmit,1,0,0,0\n1,resend,1,0,0,0\n")
 	f.Fuzz(func(t *testing.T, spec, rows string) {
 		w, err := load(t, spec, eventsHeader+"\n"+rows)
 		if err != nil {

@@ -32,7 +32,7 @@ const (
 	newcomers = 50
 	// exitsPerAccount keeps a run short: each exit waits until the last is settled, for 128 blocks or more.
 	exitsPerAccount = 2
-	// remembered is how many recent rows a resend or claim chooses from.
+	// remembered is how many recent rows a resend, readmit or claim chooses from.
 	remembered = 4096
 )
 
@@ -60,8 +60,9 @@ func (p Plan) Spec() workload.Spec {
 	}
 }
 
-// mix gives each kind's share of a thousand rows. The rest are payments.
+// mix gives each kind's share of a thousand rows. The rest are payments that collect.
 var mix = [...]int{
+	workload.Admit: 600, workload.Readmit: 40,
 	workload.Burn: 10, workload.Resend: 40, workload.Forge: 10, workload.Deposit: 20,
 	workload.ForcePay: 15, workload.ForceBurn: 5, workload.Claim: 20, workload.Exit: 5,
 }
@@ -85,6 +86,7 @@ type rows struct {
 	Plan
 	*rand.Rand
 	tapped, burned []uint64       // the rows that may be resent, and claimed
+	admitted       []uint64       // and those that may be readmitted
 	exits          map[uint64]int // how many each account has drawn
 }
 
@@ -112,8 +114,11 @@ func (r *rows) draw(row uint64) workload.Event {
 	} else {
 		e.To = r.account(among)
 	}
-	if e.Kind == workload.Pay || e.Kind == workload.Burn {
+	if e.Kind.Resendable() {
 		r.tapped = remember(r.tapped, row)
+	}
+	if e.Kind == workload.Admit {
+		r.admitted = remember(r.admitted, row)
 	}
 	return e
 }
@@ -142,6 +147,11 @@ func (r *rows) earlier(kind workload.Kind) []uint64 {
 	switch kind {
 	case workload.Resend:
 		return r.tapped
+	case workload.Readmit:
+		if r.IntN(2) == 0 { // the newest, so that it races with its original
+			return r.admitted[max(0, len(r.admitted)-1):]
+		}
+		return r.admitted
 	case workload.Claim:
 		return r.burned
 	}
