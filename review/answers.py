@@ -4,9 +4,10 @@ from collections import Counter
 from itertools import accumulate
 from math import inf
 
+import passages
 import reads
 from model import FINALITY, MOST_GAPS
-from record import BURNS, EMPTY, NO_VERDICT, TAPS, proposed_at
+from record import ADMITS, BURNS, EMPTY, FARES, NO_VERDICT, REPEATS, TAPS, USED, proposed_at
 
 HARMS = {"kill": "start", "wipe": "start", "restore": "start", "pause": "resume", "isolate": "heal"}
 MENDINGS = ("start", "resume", "heal", "relent")
@@ -20,7 +21,7 @@ def rebased_span(r):
     for row, answer in enumerate(r.answer):
         if answer == "confirmed":
             stayed = r.confirmed_position[row] == r.position[r.original(row)]
-            if not stayed or r.kind[row] != "resend":
+            if not stayed or r.kind[row] not in REPEATS:
                 (kept if stayed else moved).append(row)
     if not moved:
         return -inf, inf  # so nothing shows when the order differed
@@ -61,6 +62,7 @@ class Circumstances:
         self.troubles = []  # [start, end] of each spell in which a tap may go without a verdict
         self.no_follower = list(spells_without_followers(r.faults, self.sizes["follower"]))
         self.down, self.censoring, self.disks_lost_at, lost = {}, False, -inf, set()
+        self.disks_first_lost_at = inf
         for at, do, node in r.faults:
             if do in HARMS:
                 self.down.setdefault(node, set()).add(HARMS[do])
@@ -77,6 +79,7 @@ class Circumstances:
                           and at - 3_000_000 <= f.at_us <= at} | {n for n in lost if self.down.get(n)}
                 if 2 * len(recent) > self.sizes["sequencer"]:
                     self.disks_lost_at = at
+                    self.disks_first_lost_at = min(self.disks_first_lost_at, at)
             if do != "reorg":  # those excuse nothing, and nor do faults from outside bench
                 self.add_trouble(at)
         self.operator_gone = not self.has_quorum("sequencer") or self.censoring
@@ -141,14 +144,14 @@ class Reasons:
         # The most that each sender can have spent, and skipped, in any order that ever existed.
         self.spent, self.skipped = [0] * len(r.accounts), [0] * len(r.accounts)
         for row, (kind, sender, answer) in enumerate(zip(r.kind, r.sender, r.answer)):
-            if kind not in ("resend", "claim", "deposit"):
-                if not answer.startswith("refused") or row in r.resends:
+            if kind not in ("resend", "readmit", "claim", "deposit"):
+                if not answer.startswith("refused") or answer in USED or row in r.resends:
                     self.spent[sender] += r.amount[row] or (inf if kind in BURNS else 0)
                 self.skipped[sender] = max(self.skipped[sender], r.nonce[row])
 
     def ever(self, row, code):
         r = self.record
-        sender, is_payment = r.sender[row], r.kind[row] == "pay"
+        sender, is_payment = r.sender[row], r.kind[row] in FARES
         if r.kind[row] == "forge":
             return code == "bad_signature"
         if code == "insufficient_funds":
@@ -178,25 +181,29 @@ def check(record, verdict, timeline, skew_ms=0, base_skew_ms=0):
     r, facts = record, Circumstances(record)
     clock = RealTime(r, facts, skew_ms)
     reasons = Reasons(r, timeline, clock)
+    allowance_us = 1000 * max(skew_ms, base_skew_ms)
     lost = {}
     for row, (kind, answer) in enumerate(zip(r.kind, r.answer)):
         if answer == "confirmed":
+            if kind in ADMITS:
+                passages.check_opened(r, verdict, facts, reasons, row)
             original = r.original(row)
             if r.outcome[original] != "applied":
                 lost[original] = row
                 continue
             if facts.one_order and r.confirmed_position[row] != r.position[original]:
                 verdict.broken("P7.position", f"was given position {r.confirmed_position[row]}", row)
-            if kind != "resend" and row not in r.resends and r.position[row] <= clock.last_before(r.at[row]):
+            if kind not in REPEATS and row not in r.resends and r.position[row] <= clock.last_before(r.at[row]):
                 if facts.steady(r.at[row], r.answered[row]):
                     verdict.broken("P7.order", "ran before a tap that was confirmed before it was sent", row)
+        elif kind in ADMITS and answer in USED:
+            passages.check_used(r, verdict, facts, reasons, row, allowance_us)
         elif kind in TAPS:
-            check_unconfirmed(r, verdict, facts, reasons, row)
+            check_unconfirmed(r, verdict, facts, reasons, row, allowance_us)
         else:
             check_base_answer(r, verdict, facts, row)
     check_lost(r, verdict, facts, reasons, lost)
     check_deposit_refusals(r, verdict)
-    allowance_us = 1000 * max(skew_ms, base_skew_ms)
     check_young_deposits(r, verdict, facts, allowance_us)
     reads.check(r, verdict, facts, clock, timeline, allowance_us)
     for role in ("base", "sequencer", "follower"):
@@ -241,14 +248,14 @@ def may_lack_a_verdict(r, facts, row):
     Only the resend of a final payment needs a follower too, and is told `outcome_unknown` without one.
     """
     start, end, original = r.at[row], end_of_wait(r, row), r.original(row)
-    if original != row and (r.answer[row], r.outcome[original]) == ("unknown", "applied"):
+    if r.kind[row] == "resend" and (r.answer[row], r.outcome[original]) == ("unknown", "applied"):
         final = r.reached.get(r.batch_height[original] + FINALITY, inf)
         if within(facts.no_follower, start, end):
             return final <= start + UNDER_WAY_US or within(facts.troubles, start, min(final, end))
     return within(facts.troubles, start, end)
 
 
-def check_unconfirmed(r, verdict, facts, reasons, row):
+def check_unconfirmed(r, verdict, facts, reasons, row, allowance_us):
     original, answer = r.original(row), r.answer[row]
     code = answer.removeprefix("refused:")
     if answer in NO_VERDICT:
@@ -264,8 +271,8 @@ def check_unconfirmed(r, verdict, facts, reasons, row):
 
     if answer == "unknown" or r.outcome[original] != "applied":
         return
-    attempts = [original, *r.resends.get(original, ())]
-    if all(r.answer[attempt].startswith("refused") for attempt in attempts):
+    attempts = r.attempts(row)
+    if not any(passages.may_have_executed(r, facts, attempt, allowance_us) for attempt in attempts):
         verdict.broken("P8.refused", "took effect, though every attempt was refused", row)
     elif facts.one_order and answer not in NO_VERDICT and code != "nonce_used":
         if any(r.answer[a] == "confirmed" and r.answered[a] < r.at[row] - 1000 * reasons.clock.margin for a in attempts):

@@ -248,7 +248,7 @@ class Chain:
             self.rule(not result[1], "chain.record", f"money moved at position {self.position - 1}, which no row has")
             self.unlisted.append((kind, sender, nonce))
             return
-        found = (r.kind[row], r.sender[row], r.sender[row] if is_burn else r.to[row], r.amount[row], r.nonce[row],
+        found = (r.signed_kind(row), r.sender[row], r.sender[row] if is_burn else r.to[row], r.amount[row], r.nonce[row],
                  (r.outcome[row], r.moved[row]), r.batch_height[row], (r.poster[row], r.height[row], r.queue_index[row]))
         truth = (kind, sender, to, amount, nonce, result, self.height, origin)
         if found != truth:
@@ -279,7 +279,7 @@ class Chain:
         verdict.require(recorded == paid, "chain.record", "the claims in the blocks are not those in the history")
         if strangers := set(self.unlisted):
             verdict.notes["second inclusions, which failed"] = len(self.unlisted)
-            strangers -= {(r.kind[row], r.sender[row], r.nonce[row]) for row in r.by_position if row != EMPTY}
+            strangers -= {(r.signed_kind(row), r.sender[row], r.nonce[row]) for row in r.by_position if row != EMPTY}
             verdict.require(not strangers, "chain.record", f"{len(strangers)} requests ran that no row shows")
 
 

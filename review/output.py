@@ -2,7 +2,7 @@
 
 from math import ceil, inf
 
-from record import EMPTY, JUDGED, QUEUED, TAPS
+from record import EMPTY, FARES, JUDGED, QUEUED, REPEATS, TAPS, USED
 
 
 def check_shape(record, verdict):
@@ -31,8 +31,8 @@ def misfit(r, row, kind, answer, outcome, executed):
         return "no such answer"
     if answer != "unknown" and r.answered[row] < r.at[row]:
         return "answered before it was sent"
-    if kind == "resend" and outcome != "absent":
-        return "a resend has an effect of its own"
+    if kind in REPEATS and outcome != "absent":
+        return "a resend or readmit has an effect of its own"
     if executed != (outcome != "absent" and kind != "claim"):
         return "its position and outcome disagree"
     if executed != (r.batch_height[row] != EMPTY) or executed != bool(r.poster[row]):
@@ -46,10 +46,15 @@ def misfit(r, row, kind, answer, outcome, executed):
     return None
 
 
+def wait_ms(r, row):
+    """Being used is a payment's own fault only if another row shows its bytes."""
+    judged = r.answer[row] in JUDGED or (r.answer[row] in USED and row in r.resends)
+    return (r.answered[row] - r.at[row]) / 1000 if judged else inf
+
+
 def check_report(record, verdict):
     r, report = record, record.report
-    waits = sorted((answered - at) / 1000 if answer in JUDGED else inf
-                   for kind, at, answered, answer in zip(r.kind, r.at, r.answered, r.answer) if kind == "pay")
+    waits = sorted(wait_ms(r, row) for row, kind in enumerate(r.kind) if kind in FARES)
     figures = dict(rows=len(r.kind), applied=r.outcome.count("applied"), unjudged=waits.count(inf),
                    locked=r.chain[-1].locked, claimed=r.chain[-1].claimed)
     for key, expected in figures.items():

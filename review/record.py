@@ -12,16 +12,20 @@ from itertools import islice
 from sys import intern
 
 EMPTY = -1  # a cell that does not apply
-TAPS = frozenset(("pay", "burn", "forge", "resend"))
+FARES = frozenset(("pay", "admit"))
+ADMITS = frozenset(("admit", "readmit"))
+REPEATS = frozenset(("resend", "readmit"))
+TAPS = FARES | REPEATS | {"burn", "forge"}
 FORCED = frozenset(("force-pay", "force-burn"))
 BURNS = frozenset(("burn", "force-burn", "exit"))
 QUEUED = FORCED | {"deposit", "exit"}
-NAMES_A_ROW = frozenset(("resend", "claim"))
+NAMES_A_ROW = REPEATS | {"claim"}
 NO_VERDICT = ("unknown", "refused:unavailable", "refused:busy", "refused:backlog_full")  # patience ran out
 # What ends a payment's wait: a confirmation, or a refusal that is the payment's own fault. `nonce_used` is not, since
 # each row has a nonce of its own: the window slid past it while the system kept it waiting.
 JUDGED = frozenset(("confirmed", "refused:insufficient_funds", "refused:unknown_account", "refused:unknown_payee",
                     "refused:zero_amount", "refused:overflow"))
+USED = frozenset(("refused:already_used", "refused:spent"))  # only an admit is told so
 CHUNK = 1 << 16
 HOUR_US = 3_600_000_000
 
@@ -111,13 +115,13 @@ class Record:
         return self.places.get(number, number)
 
     def number_nonces(self):
-        """Fill in `nonce`, each account's `last_nonce` on the rollup, and the resends and claims of each row."""
+        """Fill in `nonce`, each account's `last_nonce` on the rollup, and each row's `claims` and `resends`, readmits among them."""
         rollup, base = [0] * len(self.accounts), Counter()
         self.nonce = array("q", [EMPTY]) * len(self.kind)
         self.resends, self.claims = defaultdict(list), defaultdict(list)
         for row, (kind, sender) in enumerate(zip(self.kind, self.sender)):
             if kind in NAMES_A_ROW:
-                (self.resends if kind == "resend" else self.claims)[sender].append(row)
+                (self.resends if kind in REPEATS else self.claims)[sender].append(row)
             elif kind == "exit":
                 self.amount[row] = 0  # it has no nonce and no amount, whatever the row says
             else:
@@ -132,7 +136,7 @@ class Record:
         self.tip = len(self.chain) - 1
         # When each height was first reached, on any fork.
         self.reached = {b.height: proposed_at(b) for b in sorted(self.blocks, key=proposed_at, reverse=True)}
-        self.rare = [row for row, kind in enumerate(self.kind) if kind != "pay"]
+        self.rare = [row for row, kind in enumerate(self.kind) if kind not in FARES]
         self.queue = sorted((row for row in self.rows(*QUEUED) if self.height[row] != EMPTY),
                             key=self.queue_index.__getitem__)
         self.by_position = array("q", [EMPTY]) * (max(self.position, default=EMPTY) + 1)
@@ -141,11 +145,20 @@ class Record:
                 self.by_position[position] = row
 
     def rows(self, *kinds):
-        """The rows of the given kinds, other than pay."""
+        """The rows of the given kinds, other than pay and admit."""
         return [row for row in self.rare if self.kind[row] in kinds]
 
     def original(self, row):
-        return self.sender[row] if self.kind[row] == "resend" else row
+        return self.sender[row] if self.kind[row] in REPEATS else row
+
+    def attempts(self, row):
+        """All the rows that send the same bytes as this one."""
+        original = self.original(row)
+        return [original, *self.resends.get(original, ())]
+
+    def signed_kind(self, row):
+        """The chain does not show a payment's purpose."""
+        return "pay" if self.kind[row] == "admit" else self.kind[row]
 
     def describe(self, row):
         return (f"row {row} ({self.kind[row]} at {self.at[row]} us, {self.answer[row]} "

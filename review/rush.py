@@ -36,7 +36,7 @@ class Rush:
     def emit(self, at, kind, sender, to=0, amount=0):
         """Eight gates carry a tenth of the taps."""
         draw, gate = self.random.random, 0
-        if kind in ("pay", "burn", "forge", "resend"):
+        if kind in ("pay", "admit", "burn", "forge", "resend", "readmit"):
             gate = int(draw() * (8 if draw() < 0.1 else self.options.gates))
         self.file.write(f"{int(at * 1e6)},{kind},{gate},{sender},{to},{amount}\n")
         return next(self.rows)
@@ -54,9 +54,9 @@ class Rush:
     def any_poor(self):
         return self.random.randrange(self.first_poor, self.first_rider)
 
-    def resend(self, at, row):
+    def resend(self, at, row, kind="resend"):
         """While the first is in flight, soon after, or once it is final."""
-        self.defer(at + self.random.choice((0.002, 5, 3 * self.finality_s)) * self.random.random(), "resend", row)
+        self.defer(at + self.random.choice((0.002, 5, 3 * self.finality_s)) * self.random.random(), kind, row)
 
     def claim(self, at, row):
         for _ in range(self.random.choice((0, 1, 1, 1, 2, 4))):
@@ -64,9 +64,9 @@ class Rush:
 
     def fare(self, at):
         draw = self.random.random
-        row = self.emit(at, "pay", self.any_rider(), self.any_vendor(), 100 + int(draw() * 400))
+        row = self.emit(at, "admit", self.any_rider(), self.any_vendor(), 100 + int(draw() * 400))
         if draw() < 0.006:
-            self.resend(at, row)
+            self.resend(at, row, "readmit" if row % 2 else "resend")
 
     def hot(self, at):
         self.emit(at, "pay", self.random.randrange(HOT), self.any_vendor(), 1)

@@ -190,6 +190,39 @@ def exit_twice_at_once(r):
     change(r, r.queue[-1], kind="exit")
 
 
+def open_again(r, where=lambda row: True):
+    """For a readmit of a fare that its own gate opened for."""
+    row = find(r, "readmit", "absent", "refused:already_used",
+               lambda row: r.answer[r.sender[row]] == "confirmed" and where(row))
+    change(r, row, answer="confirmed", confirmed_position=r.position[r.sender[row]])
+    return row
+
+
+def open_again_after_a_rebase(r):
+    """For a rider whose payment no rebase could drop."""
+    r.report["cause_to_rebase"] = True
+    r.settings["balance"] = 2**64
+    open_again(r, lambda row: max(r.sender[r.sender[row]], r.to[r.sender[row]]) < r.open_at_genesis
+               and r.sender[r.sender[row]] not in {r.sender[burn] for burn in r.rows("burn", "force-burn", "exit")})
+
+
+def open_again_before_the_disks_are_lost(r):
+    r.faults += [Fault(100_000_000, "wipe", f"sequencer:{n}") for n in range(3)]
+    open_again(r)
+
+
+def open_for_a_collected_fare(r):
+    row = open_again(r, lambda row: r.answered[r.sender[row]] < r.at[row])
+    change(r, r.sender[row], kind="pay")
+
+
+def open_for_a_fare_from_a_block(r):
+    row = find(r, "readmit", "absent", "refused:spent", lambda row: r.outcome[r.sender[row]] == "applied")
+    for attempt in r.attempts(row):
+        change(r, attempt, answer="unknown", answered=EMPTY)
+    change(r, row, answer="confirmed", answered=r.at[row], confirmed_position=r.position[r.sender[row]])
+
+
 RECORD_CASES = [
     ("P1.solvent", lambda r: change_block(r, abandoned(r), claimed=abandoned(r).locked)),
     ("P1.totals", lambda r: change_block(r, r.chain[90], locked=r.chain[90].locked + 1)),
@@ -250,6 +283,15 @@ RECORD_CASES = [
     ("P8.accepted", lambda r: erase(r, find(r, "deposit"))),
     ("P8.caught-up", lambda r: r.report["state_roots"].pop("base:2")),
     ("P9.admitted", lambda r: erase(r, find(r, "exit"), answer="refused:turn_passed")),
+    ("P11.once", open_again),
+    ("P11.once", open_again_after_a_rebase),
+    ("P11.once", open_again_before_the_disks_are_lost),
+    ("P11.once", open_for_a_collected_fare),
+    ("P11.copied", open_for_a_fare_from_a_block),
+    ("P11.used", lambda r: change(r, find(r, "admit"), answer="refused:already_used")),
+    ("P11.used", lambda r: change(r, find(r, "admit"), answer="refused:spent")),
+    ("P11.used", lambda r: change(r, find(r, "admit", "absent"), answer="refused:spent")),
+    ("P8.reason", lambda r: change(r, find(r, "resend", "absent", "confirmed"), answer="refused:already_used")),
     ("run.format", lambda r: r.row.pop()),
     ("run.report", lambda r: r.report["wait_ms"].update(p99=0.001)),
     ("run.faults", lambda r: r.faults.clear()),

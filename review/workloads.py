@@ -19,7 +19,7 @@ SCENARIOS = {}
 
 
 class Plan:
-    """A workload in the making. Times are seconds. A resend or claim holds its original row."""
+    """A workload in the making. Times are seconds. A resend, readmit or claim holds its original row."""
 
     def __init__(self, name):
         self.random = random.Random(name)
@@ -29,7 +29,7 @@ class Plan:
                              gates=16, block_ms=40, deadline=192, faults=[])
 
     def row(self, at, kind, sender, to=0, amount=0):
-        at_gate = kind in ("pay", "burn", "forge", "resend")
+        at_gate = kind in ("pay", "admit", "burn", "forge", "resend", "readmit")
         gate = self.random.randrange(self.settings["gates"]) if at_gate else 0
         self.rows.append((round(at * 1e6), kind, gate, sender, to, amount))
         return self.rows[-1]
@@ -81,6 +81,15 @@ class Plan:
                 for _ in range(self.random.choice((0, 1, 1, 2, 7))):
                     self.row(at + (seconds - at) * draw() * (draw() < 0.3), "claim", row)
 
+    def admits(self, seconds, rate=500):
+        """Admits, of which half are shown again or resent: at once, soon after, or at any later time."""
+        draw, at = self.random.random, 0
+        while (at := at + self.random.expovariate(rate)) < seconds:
+            row = self.row(at, "admit", self.account(), self.account(), 1 if self.rich else self.amount())
+            for _ in range(self.random.choice((0, 0, 0, 1, 2, 4))):
+                delay = self.random.choice((0, 0.3, seconds - at)) * draw()
+                self.row(at + delay, self.random.choice(("readmit", "readmit", "resend")), row)
+
     def exits(self, seconds, count):
         """Exits by any account, and fees. A third of the riders leave twice, so the second has to wait."""
         self.settings.update(fee=7, opening_fee=900)
@@ -100,7 +109,7 @@ class Plan:
         with open(directory / "events.csv", "w") as file:
             file.write("at_us,kind,gate,from,to,amount\n")
             for at, kind, gate, sender, to, amount in self.rows:
-                sender = numbers[id(sender)] if kind in ("resend", "claim") else sender
+                sender = numbers[id(sender)] if kind in ("resend", "readmit", "claim") else sender
                 file.write(f"{at},{kind},{gate},{sender},{to},{amount}\n")
 
 
@@ -116,12 +125,27 @@ def specimen(plan):
     plan.traffic(8, 300)
     plan.reorg(2, 10, 2, "remine")
     plan.exits(8, 12)
+    plan.admits(8, 60)
 
 
 @scenario
 def calm(plan):
     """Hostile rows and no faults."""
     plan.traffic(15, 5000)
+
+
+@scenario
+def fare_dodgers(plan):
+    """Fares are shown again through failovers, a restart of the operator, a lost disk and a time without followers."""
+    plan.traffic(24, 500)
+    plan.admits(24, 1000)
+    plan.outage(2, 3, "kill", "sequencer:leader")
+    plan.outage(5, 9, "pause", "gateway:0")
+    plan.outage(7, 8, "isolate", "sequencer:leader")
+    plan.reorg(10)
+    plan.outage(12, 13, "kill", "operator")
+    plan.outage(16, 16.5, "wipe", "sequencer:1")
+    plan.outage(18, 22, "pause", "follower")
 
 
 @scenario
@@ -535,6 +559,7 @@ def chaos(plan):
         plan.fault(uniform(5, seconds), "relent", "sequencer")
     if not plan.rich:  # where no payment may fail, no account may be emptied
         plan.exits(seconds, plan.settings["accounts"] // 10)
+    plan.admits(seconds)
 
 
 def write(name, directory):
