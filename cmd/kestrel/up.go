@@ -199,7 +199,7 @@ func payFirstFare(ctx context.Context, file *cluster.File) (protocol.Hash, error
 	metro, _ := devkeys.Named("metro")
 	fare := protocol.Request{Kind: protocol.KindPay, To: metro.Key(), Amount: firstFare, Expiry: protocol.DefaultLifetime}
 	fare.Sign(file.Chain, alice)
-	_, err := gate.Tap(ctx, fare.Encode(file.Chain))
+	_, err := gate.Admit(ctx, fare.Encode(file.Chain), client.NewAttempt())
 	return fare.ID(file.Chain), err
 }
 

@@ -78,7 +78,9 @@ func (c *crowd) tap(ctx context.Context, request []byte) error {
 }
 
 func (c *crowd) payFare(ctx context.Context, rider *purse, height protocol.Height) {
-	_ = c.tap(ctx, signFare(rider, height))
+	ctx, cancel := context.WithTimeout(ctx, actPatience)
+	defer cancel()
+	_, _ = c.gate.Admit(ctx, signFare(rider, height), client.NewAttempt())
 }
 
 func (c *crowd) forceFare(ctx context.Context, rider *purse, height protocol.Height) {
