@@ -1,7 +1,6 @@
 package test
 
 import (
-	"bufio"
 	"encoding/base64"
 	"fmt"
 	"net/http"
@@ -94,42 +93,6 @@ func TestTheGateGuidesExamplesWork(t *testing.T) {
 			t.Errorf("the example no longer has:\n%s", block.text)
 		}
 	}
-}
-
-func TestTheExampleGateCollectsWhatItTookOnTrust(t *testing.T) {
-	w := newWorld(t, devnet.Config{})
-	program := filepath.Join(t.TempDir(), "gate")
-	w.shell().paste("..", "go build -o "+program+" ./examples/gate")
-	gate := exec.CommandContext(w.ctx, program, "--vendor", w.metro.Key().String(), "--gateways", strings.Join(w.net.File().Gateways, ","))
-	phone, err := gate.StdinPipe()
-	w.must(err)
-	stdout, err := gate.StdoutPipe()
-	w.must(err)
-	w.must(gate.Start())
-	display := bufio.NewScanner(stdout)
-	shows := func(want string) {
-		t.Helper()
-		if display.Scan(); !strings.HasPrefix(display.Text(), want) {
-			t.Fatalf("the gate shows %q, want %q", display.Text(), want)
-		}
-	}
-	tap := func(request []byte) { fmt.Fprintln(phone, base64.StdEncoding.EncodeToString(request)) }
-	tap(nil)
-	shows("shut: malformed")
-
-	w.do("kill", cluster.Sequencer)
-	fare := w.sign(protocol.KindPay, w.alice, w.metro, 2_75)
-	forgery := fare.Request
-	forgery.Amount++
-	tap(forgery.Encode(w.chain))
-	shows("shut: bad_signature")
-	tap(fare.bytes)
-	shows("open: on trust")
-	w.do("start", cluster.Sequencer)
-	shows("settled: " + fare.id.String())
-	w.must(phone.Close())
-	w.must(gate.Wait())
-	w.wantConfirmed(w.metro, startRollup+2_75)
 }
 
 // The guide's table is held to the code's classes, and to what a real gateway answers.

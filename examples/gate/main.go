@@ -1,5 +1,6 @@
 // Gate is a fare gate in miniature, and the example of docs/gates.md. Each line of
-// its input is what a phone hands over: a signed payment, in base64.
+// its input is what a phone hands over: a signed payment, in base64. It opens only
+// when the operator admits that payment, so with no verdict it stays shut.
 package main
 
 import (
@@ -7,21 +8,20 @@ import (
 	"context"
 	"crypto/x509"
 	"encoding/base64"
-	"errors"
 	"flag"
 	"fmt"
 	"log"
 	"os"
+	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// settleTime is how long a tap that got no verdict is pursued, after the rider has gone.
-const settleTime = time.Minute
+// maxUnanswered bounds the taps that a gate remembers in an outage. The oldest goes first.
+const maxUnanswered = 10_000
 
 type turnstile struct {
 	gate     *client.Gate
@@ -29,35 +29,48 @@ type turnstile struct {
 	vendor   protocol.Key
 	fare     protocol.Amount
 	patience time.Duration
-	admitted map[protocol.Hash]bool
-	settling sync.WaitGroup
+	// unanswered holds the taps that got no verdict, oldest first. Each may have been paid,
+	// and then only its own attempt can open a gate. A real gate would keep them on its disk.
+	unanswered []tap
+}
+
+// tap is one attempt to admit a payment.
+type tap struct {
+	id      protocol.Hash
+	attempt client.Attempt
 }
 
 func main() {
 	gateways := flag.String("gateways", "127.0.0.1:7403,127.0.0.1:7404", "the gateways' addresses")
 	authority := flag.String("ca", "", "the operator's authority (default: the system's)")
-	vendor := flag.String("vendor", "", "the key that fares are paid to")
+	vendor := flag.String("vendor", "", "the address that fares are paid to, the same for every gate of the network")
 	fare := flag.String("fare", "2.75", "the least that opens the gate")
 	patience := flag.Duration("patience", 500*time.Millisecond, "how long a rider is kept waiting")
 	flag.Parse()
 
-	t := &turnstile{patience: *patience, admitted: map[protocol.Hash]bool{}}
-	t.vendor, t.fare = must(protocol.ParseKey(*vendor)), must(protocol.ParseAmount(*fare))
 	options := []client.Option{client.WithStandby()}
 	if *authority != "" {
 		roots := x509.NewCertPool()
 		roots.AppendCertsFromPEM(must(os.ReadFile(*authority)))
 		options = append(options, client.WithRoots(roots))
 	}
-	t.gate = client.NewGate(strings.Split(*gateways, ","), options...)
+	t := &turnstile{
+		gate:     client.NewGate(strings.Split(*gateways, ","), options...),
+		vendor:   must(protocol.ParseKey(*vendor)),
+		fare:     must(protocol.ParseAmount(*fare)),
+		patience: *patience,
+	}
 	defer t.gate.Close()
 	t.chain = must(t.connect())
 
-	for phone := bufio.NewScanner(os.Stdin); phone.Scan(); {
+	phone := bufio.NewScanner(os.Stdin)
+	for phone.Scan() {
 		signed, _ := base64.StdEncoding.DecodeString(phone.Text()) // what is not base64 will not be a request either
-		fmt.Println(t.tap(signed))
+		fmt.Println(t.decide(signed))
 	}
-	t.settling.Wait()
+	if phone.Err() != nil {
+		log.Fatalf("reading the phone: %v", phone.Err())
+	}
 }
 
 // connect opens the line before the first rider comes, and learns which chain this is.
@@ -65,11 +78,14 @@ func (t *turnstile) connect() (protocol.Hash, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
 	params, _, err := t.gate.Terms(ctx)
-	return params.Chain(), errors.Join(err, t.gate.Connect(ctx))
+	if err != nil {
+		return protocol.Hash{}, fmt.Errorf("asking a gateway for the chain: %w", err)
+	}
+	return params.Chain(), t.gate.Connect(ctx)
 }
 
-// tap decides what the rider sees.
-func (t *turnstile) tap(signed []byte) string {
+// decide returns what the rider sees.
+func (t *turnstile) decide(signed []byte) string {
 	request, err := protocol.DecodeRequest(t.chain, signed)
 	if err != nil {
 		return "shut: " + string(protocol.CodeOf(err))
@@ -78,40 +94,43 @@ func (t *turnstile) tap(signed []byte) string {
 	if request.Kind != protocol.KindPay || request.To != t.vendor || request.Amount < t.fare {
 		return "shut: that is not the fare"
 	}
-	// The same bytes are confirmed again, but paid only once.
-	id := request.ID(t.chain)
-	if t.admitted[id] {
-		return "shut: that payment has been used"
-	}
 
 	ctx, cancel := context.WithTimeout(context.Background(), t.patience)
 	defer cancel()
-	_, err = t.gate.Tap(ctx, signed) // retries, and changes gateway, by itself
-	switch code := protocol.CodeOf(err); {
+	current := t.takeTap(request.ID(t.chain))
+	_, err = t.gate.Admit(ctx, signed, current.attempt) // retries, and changes gateway, by itself
+	code := protocol.CodeOf(err)
+	switch {
 	case err == nil:
-		t.admitted[id] = true
-		return "open: confirmed"
+		return "open"
+	case code == protocol.AlreadyUsed, code == protocol.Spent:
+		return "shut: that payment has been used"
 	case code.Class() == protocol.Refused:
 		return "shut: " + string(code)
-	case !request.Verify(t.chain):
-		return "shut: " + string(protocol.BadSignature)
-	default: // no verdict in time: risk one fare rather than hold up the queue
-		t.admitted[id] = true
-		t.settling.Go(func() { t.settle(id, signed) })
-		return "open: on trust"
+	default:
+		t.keep(current)
+		return "shut: no answer, show it again"
 	}
 }
 
-// settle sends the same bytes until they have a verdict. A real gate would first
-// write them to its disk, and keep trying until they expire.
-func (t *turnstile) settle(id protocol.Hash, signed []byte) {
-	ctx, cancel := context.WithTimeout(context.Background(), settleTime)
-	defer cancel()
-	if _, err := t.gate.Tap(ctx, signed); err != nil {
-		fmt.Printf("unpaid: %v: %v\n", id, err)
-		return
+// takeTap resumes a payment's unanswered tap, or else begins a new one. The gate forgets it
+// unless it is kept again: an attempt that has opened the gate must never be sent a second time.
+func (t *turnstile) takeTap(id protocol.Hash) tap {
+	i := slices.IndexFunc(t.unanswered, func(earlier tap) bool { return earlier.id == id })
+	if i < 0 {
+		return tap{id: id, attempt: client.NewAttempt()}
 	}
-	fmt.Printf("settled: %v\n", id)
+	earlier := t.unanswered[i]
+	t.unanswered = slices.Delete(t.unanswered, i, i+1)
+	return earlier
+}
+
+// keep remembers a tap that got no verdict, for when its payment is shown again.
+func (t *turnstile) keep(unanswered tap) {
+	if len(t.unanswered) == maxUnanswered {
+		t.unanswered = t.unanswered[1:]
+	}
+	t.unanswered = append(t.unanswered, unanswered)
 }
 
 func must[T any](value T, err error) T {

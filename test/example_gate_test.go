@@ -1,0 +1,253 @@
+package test
+
+import (
+	"bufio"
+	"encoding/base64"
+	"fmt"
+	"io"
+	"net"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/cluster"
+	"github.com/kestrel-transit/kestrel/internal/devnet"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// What examples/gate displays.
+const (
+	gateOpens    = "open"
+	gateUsed     = "shut: that payment has been used"
+	gateNotAFare = "shut: that is not the fare"
+	gateNoAnswer = "shut: no answer, show it again"
+
+	gateFare protocol.Amount = 2_75
+)
+
+// exampleGate is a running examples/gate, whose fares go to metro.
+type exampleGate struct {
+	*world
+	phone   io.Writer
+	display *bufio.Scanner
+}
+
+func (w *world) buildExampleGate() (program string) {
+	program = filepath.Join(w.TempDir(), "gate")
+	w.shell().paste("..", "go build -o "+program+" ./examples/gate")
+	return program
+}
+
+// startExampleGate returns once the gate has its line.
+func (w *world) startExampleGate(program string, gateways ...string) *exampleGate {
+	w.Helper()
+	process := exec.CommandContext(w.ctx, program, "--vendor", w.metro.Key().String(), "--gateways", strings.Join(gateways, ","))
+	process.Stderr = w.Output()
+	phone, err := process.StdinPipe()
+	w.must(err)
+	stdout, err := process.StdoutPipe()
+	w.must(err)
+	w.must(process.Start())
+	w.Cleanup(func() {
+		phone.Close()
+		_ = process.Wait() // the test's context may have ended it first
+	})
+	gate := &exampleGate{world: w, phone: phone, display: bufio.NewScanner(stdout)}
+	gate.wantVerdict("no bytes", nil, "shut: malformed")
+	return gate
+}
+
+// show hands the gate a request, and returns what it then displays.
+func (g *exampleGate) show(request []byte) string {
+	g.Helper()
+	_, err := fmt.Fprintln(g.phone, base64.StdEncoding.EncodeToString(request))
+	g.must(err)
+	if !g.display.Scan() {
+		g.Fatal("the gate has stopped")
+	}
+	return g.display.Text()
+}
+
+// wantVerdict shows a request as often as the gate asks for it, as a rider would.
+func (g *exampleGate) wantVerdict(what string, request []byte, want string) {
+	g.Helper()
+	var displayed string
+	g.until("a verdict on "+what, func() bool {
+		displayed = g.show(request)
+		return displayed != gateNoAnswer
+	})
+	if displayed != want {
+		g.Errorf("%s: the gate displays %q, want %q", what, displayed, want)
+	}
+}
+
+// copyFromBlock does what a fare dodger can: it rebuilds a block's first payment from public data.
+func (w *world) copyFromBlock(height protocol.Height) []byte {
+	w.Helper()
+	genesis, err := w.base.Genesis(w.ctx)
+	w.must(err)
+	block, err := w.base.Block(w.ctx, height)
+	w.must(err)
+	for _, tx := range block.Txs {
+		if tx.Batch == nil {
+			continue
+		}
+		for _, op := range tx.Batch.Ops.All() {
+			if op.Kind != protocol.KindPay {
+				continue
+			}
+			request := protocol.Request{
+				Kind:      op.Kind,
+				From:      genesis.Keys[op.From],
+				To:        genesis.Keys[op.To],
+				Amount:    op.Amount,
+				Nonce:     op.Nonce,
+				Expiry:    op.Expiry,
+				Signature: op.Signature,
+			}
+			return request.Encode(w.chain)
+		}
+	}
+	w.Fatalf("block %d has no payment", height)
+	return nil
+}
+
+func TestTheExampleGateOpensForNoStranger(t *testing.T) {
+	w := newWorld(t, devnet.Config{})
+	program := w.buildExampleGate()
+	gate := w.startExampleGate(program, w.net.File().Gateways...)
+
+	paid := w.sign(protocol.KindPay, w.alice, w.metro, gateFare)
+	w.tap(paid)
+	gate.wantVerdict("a fare that was paid elsewhere", paid.bytes, gateUsed)
+	copied := w.copyFromBlock(protocol.Height(w.final(paid)[0].GetBatchHeight()))
+
+	forged := w.sign(protocol.KindPay, w.bob, w.metro, gateFare).Request
+	forged.Amount++
+	strangers := []struct {
+		what    string
+		request []byte
+		want    string
+	}{
+		{what: "a fare copied from a block", request: copied, want: gateUsed},
+		{what: "a forgery", request: forged.Encode(w.chain), want: "shut: bad_signature"},
+		{what: "an unknown key", request: w.sign(protocol.KindPay, stranger(0), w.metro, gateFare).bytes, want: "shut: unknown_account"},
+		{what: "another payee's fare", request: w.sign(protocol.KindPay, w.bob, w.carol, gateFare).bytes, want: gateNotAFare},
+		{what: "a cent too little", request: w.sign(protocol.KindPay, w.bob, w.metro, gateFare-1).bytes, want: gateNotAFare},
+		{what: "a withdrawal", request: w.sign(protocol.KindBurn, w.bob, w.metro, gateFare).bytes, want: gateNotAFare},
+		{
+			what:    "an expired fare",
+			request: w.sign(protocol.KindPay, w.bob, w.metro, gateFare, func(r *protocol.Request) { r.Expiry = 1 }).bytes,
+			want:    "shut: expired",
+		},
+	}
+	// Each gate is new, so that nothing rests on what one remembers.
+	wantAllShut := func(when string) {
+		gate := w.startExampleGate(program, w.net.File().Gateways...)
+		for _, s := range strangers {
+			gate.wantVerdict(s.what+", "+when, s.request, s.want)
+		}
+	}
+	wantAllShut("with every node up")
+	w.do("pause", cluster.Follower)
+	wantAllShut("with the followers paused")
+	w.do("resume", cluster.Follower)
+
+	gate = w.startExampleGate(program, w.net.File().Gateways...)
+	w.do("kill", cluster.Sequencer)
+	for _, s := range strangers {
+		displayed := gate.show(s.request)
+		if displayed != s.want && displayed != gateNoAnswer {
+			t.Errorf("%s, with no sequencer: the gate displays %q", s.what, displayed)
+		}
+	}
+}
+
+func TestTheExampleGateOpensOnceForATornTap(t *testing.T) {
+	// A torn tap can be shown again only until its payment is final, which here is beyond the test's end.
+	genesis := testGenesis()
+	genesis.Params.BlockTime = 5 * time.Second
+	w := newWorld(t, devnet.Config{Genesis: genesis})
+	program := w.buildExampleGate()
+	gateways := w.net.File().Gateways
+	link := w.newLossyLink(gateways[0])
+	gate := w.startExampleGate(program, link.address)
+	neighbor := w.startExampleGate(program, gateways[1])
+
+	fare := w.sign(protocol.KindPay, w.alice, w.metro, gateFare)
+	link.losing.Store(true)
+	w.until("the fare to be paid", func() bool {
+		displayed := gate.show(fare.bytes)
+		if displayed != gateNoAnswer {
+			t.Fatalf("with no verdict the gate displays %q", displayed)
+		}
+		_, err := w.gate.Confirmation(w.ctx, fare.id)
+		return err == nil
+	})
+	link.losing.Store(false)
+
+	neighbor.wantVerdict("the torn tap at another gate", fare.bytes, gateUsed)
+	gate.wantVerdict("the torn tap at its own gate", fare.bytes, gateOpens)
+	gate.wantVerdict("the same once more", fare.bytes, gateUsed)
+	w.wantConfirmed(w.metro, startRollup+gateFare)
+
+	// A gate that kept the declined attempt would decline her for ever.
+	dear := w.sign(protocol.KindPay, w.bob, w.metro, startRollup+1)
+	neighbor.wantVerdict("a fare beyond the balance", dear.bytes, "shut: insufficient_funds")
+	w.tap(w.sign(protocol.KindPay, w.carol, w.bob, 1))
+	neighbor.wantVerdict("the same after a top-up", dear.bytes, gateOpens)
+}
+
+// lossyLink is a TCP proxy to a gateway. While it is losing, a gate can open
+// a line and send taps, but the line breaks in place of the first answer.
+type lossyLink struct {
+	address string
+	losing  atomic.Bool
+}
+
+func (w *world) newLossyLink(gateway string) *lossyLink {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	w.must(err)
+	w.Cleanup(func() { listener.Close() })
+	link := &lossyLink{address: listener.Addr().String()}
+	go func() {
+		for {
+			gate, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go link.carry(gate, gateway)
+		}
+	}()
+	return link
+}
+
+func (l *lossyLink) carry(gate net.Conn, address string) {
+	defer gate.Close()
+	gateway, err := net.Dial("tcp", address)
+	if err != nil {
+		return
+	}
+	defer gateway.Close()
+	go func() {
+		_, _ = io.Copy(gateway, gate)
+		gateway.Close()
+	}()
+	buffer := make([]byte, 4096)
+	for handshake := true; ; handshake = false {
+		n, err := gateway.Read(buffer)
+		if err != nil {
+			return
+		}
+		if !handshake && l.losing.Load() {
+			return
+		}
+		_, err = gate.Write(buffer[:n])
+		if err != nil {
+			return
+		}
+	}
+}
