@@ -38,7 +38,7 @@ func (a *app) benchCommand() *cobra.Command {
 		GroupID: groupInspect,
 		Long: `Bench starts a cluster, sends each row of a workload at its time, inflicts the
 workload's faults, and waits until every row has its final outcome. It replays
-the base chain itself to check the promises P1-P8, and exits with 0 only if they
+the base chain itself to check the promises P1-P9 and P11, and exits with 0 only if they
 held. Without --workload it generates one, of fares alone.
 
 docs/workloads.md describes the input and the results.`,

@@ -47,7 +47,7 @@ func (r *Report) Summary() string {
 	_ = table.Flush() // a strings.Builder takes everything
 
 	if r.OK {
-		fmt.Fprintf(&text, "ok: P1-P8 held, and %d nodes agree with the replay at height %d", len(r.StateRoots), r.StateHeight)
+		fmt.Fprintf(&text, "ok: P1-P9 and P11 held, and %d nodes agree with the replay at height %d", len(r.StateRoots), r.StateHeight)
 		return text.String()
 	}
 	return text.String() + "NOT OK:\n  " + strings.Join(r.Violations, "\n  ")

@@ -1,7 +1,7 @@
 // Package drill stages disasters on real processes, for anyone to run and watch.
 //
 // A drill is a workload made from a seed, a director that inflicts the faults while
-// package bench plays it, and a judge. Bench audits P1-P8 in every run. The judge
+// package bench plays it, and a judge. Bench audits P1-P9 and P11 in every run. The judge
 // adds what is particular to the drill, in three classes that are kept apart:
 // promises, proof that the disaster really happened, and speed. A drill passes on
 // the first two, at any size. Speed is judged only at full size with 2 s blocks.

@@ -36,7 +36,7 @@ func newOutcome(c Config, result *bench.Result) *outcome {
 		}
 	}
 	problems := len(result.Report.Violations)
-	o.promise("Violations that the audit of P1-P8 found, on any fork", "0", commas(problems), problems == 0)
+	o.promise("Violations that the audit of P1-P9 and P11 found, on any fork", "0", commas(problems), problems == 0)
 	return o
 }
 
