@@ -102,9 +102,10 @@ export class Cluster {
       tip = (await eventually(() => base.hurry({ height: tip + 1n }, { headers }))).tipHeight;
       if (this.#operatorDestroyed) continue;
       await eventually(async () => {
-        assert((await follower.getProgress({})).tip!.height >= tip);
+        // Without a message, Node.js parses the source to make one, which under tsx can take over a minute.
+        assert((await follower.getProgress({})).tip!.height >= tip, "the follower is behind");
         const terms = await gateway.getTerms({}, { timeoutMs: 500 }).catch(() => undefined);
-        assert(!terms || terms.height + 2n >= tip);
+        assert(!terms || terms.height + 2n >= tip, "the operator is behind");
       });
     }
   }

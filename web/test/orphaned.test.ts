@@ -7,7 +7,17 @@ import { join } from "node:path";
 import { after, before, mock, test } from "node:test";
 import { pathToFileURL } from "node:url";
 import type { Browser } from "playwright-core";
-import { addressOf, deepestReorg, type Key, memoryStore, newWords, Seed, Signer, Wallet } from "../src/client";
+import {
+  addressOf,
+  deepestReorg,
+  finalityDepth,
+  type Key,
+  memoryStore,
+  newWords,
+  Seed,
+  Signer,
+  Wallet,
+} from "../src/client";
 import { dialBaseNodes, parseNodeUrl } from "../src/client/basenodes";
 import { launch, Visitor } from "./browser";
 import { Cluster, eventually, patienceMs } from "./harness";
@@ -79,6 +89,7 @@ before(async () => {
   beaKeys = [first, await topUp(await phoneOf(words, 17), 5_00n)];
 
   catKey = await topUp(await phoneOf(catWords, 0), 7_00n);
+  await cluster.hurry(finalityDepth + deepestReorg);
   await cluster.hurryUntil(async () => assert.equal((await cluster.network.rollupAccount(catKey)).balance, 7_00n));
   await ann.seeAmount("Spendable", "$40.00");
 });
@@ -170,7 +181,7 @@ test("all their money comes out (P5)", async () => {
   for (const key of keys) {
     await eventually(async () => assert((await cluster.network.exitStatus(key)).exitHeight > 0n, "no exit is queued"));
   }
-  await cluster.hurry(cluster.network.params.deadline);
+  await cluster.hurry(cluster.network.params.deadline + finalityDepth);
   for (const rider of [ann, bea, cat]) await cluster.hurryUntil(() => rider.sees("Your money is out"));
   for (const key of keys) {
     assert.equal(await baseBalance(key), 100_00n - fees);
