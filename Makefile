@@ -59,9 +59,9 @@ check-deploy:
 	mkdir -p bin && sed 's|/usr/local/bin/kestrel|/bin/true|' deploy/systemd/kestrel@.service >bin/kestrel@.service && \
 	systemd-analyze verify --recursive-errors=no bin/kestrel@.service && echo "the systemd unit is valid"
 
-# Builds kestrel with each bug in test/planted, and shows what catches it. Needs git.
+# Builds kestrel with each bug in lab/planted, and shows what catches it. Needs git.
 planted:
-	go run ./test/planted
+	go run ./lab/planted
 
 # Go fuzzes one target at a time.
 fuzz:

@@ -9,7 +9,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -51,7 +51,7 @@ func (b *Base) Chain(ctx context.Context) (protocol.Params, protocol.Header, err
 	}
 	chain := params.Chain()
 	b.chain.CompareAndSwap(nil, &chain)
-	tip, err := api.ParseHeader(response.Tip)
+	tip, err := rpc.ParseHeader(response.Tip)
 	return params, tip, err
 }
 
@@ -116,7 +116,7 @@ func (b *Base) Header(ctx context.Context, height protocol.Height) (protocol.Hea
 	if err != nil {
 		return protocol.Header{}, err
 	}
-	return api.ParseHeader(response.Header)
+	return rpc.ParseHeader(response.Header)
 }
 
 // Block returns a block of the current fork, or protocol.NotFound above the tip.
@@ -130,7 +130,7 @@ func (b *Base) Block(ctx context.Context, height protocol.Height) (*protocol.Blo
 	if err != nil {
 		return nil, err
 	}
-	var pieces api.BlockJoiner // it outlives an attempt, so the next goes on where that one broke off
+	var pieces rpc.BlockJoiner // it outlives an attempt, so the next goes on where that one broke off
 	encoded, complete, err := pieces.Add(first)
 	if err != nil {
 		return nil, err
@@ -154,7 +154,7 @@ func (b *Base) Block(ctx context.Context, height protocol.Height) (*protocol.Blo
 }
 
 // finishBlock reads from one node until pieces has a whole block. After a reorg, that is the new one.
-func finishBlock(ctx context.Context, stub baseStub, height protocol.Height, pieces *api.BlockJoiner) ([]byte, error) {
+func finishBlock(ctx context.Context, stub baseStub, height protocol.Height, pieces *rpc.BlockJoiner) ([]byte, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream, err := stub.StreamBlock(ctx, &kestrelv1.StreamBlockRequest{Height: uint64(height), Resume: pieces.Partial()})

@@ -4,7 +4,7 @@ import (
 	"context"
 	"math"
 
-	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -80,7 +80,7 @@ func (b *Base) parseBurns(ctx context.Context, header *kestrelv1.Header, listed 
 	if err != nil {
 		return protocol.Header{}, nil, err
 	}
-	tip, err := api.ParseHeader(header)
+	tip, err := rpc.ParseHeader(header)
 	if err != nil {
 		return protocol.Header{}, nil, err
 	}
@@ -153,7 +153,7 @@ func parseRollupAccount(key protocol.Key, response *kestrelv1.GetRollupAccountRe
 	if err != nil {
 		return RollupAccount{}, err
 	}
-	account.Proof, err = api.ParseProof(response.Proof)
+	account.Proof, err = rpc.ParseProof(response.Proof)
 	if err != nil {
 		return RollupAccount{}, err
 	}

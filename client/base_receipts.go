@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -85,7 +85,7 @@ func mergeReceipts(chain protocol.Hash, earlier []Receipt, response *kestrelv1.G
 	if len(response.Receipts) != count {
 		return earlier, protocol.Malformed.With("%d receipts came back for %d places", len(response.Receipts), count)
 	}
-	tip, err := api.ParseHeader(response.Tip)
+	tip, err := rpc.ParseHeader(response.Tip)
 	if err != nil {
 		return earlier, err
 	}

@@ -8,7 +8,7 @@ import (
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -82,13 +82,13 @@ func (b *Base) submitPage(ctx context.Context, txs [][]byte, pending []int, noWa
 		ctx, cancel := whileAnswering(ctx, stub)
 		defer cancel()
 		ctx, call := connect.NewClientContext(ctx)
-		api.ShowBatchHead(call.RequestHeader(), txs[pending[len(pending)-1]]) // the last is the likeliest to be new
+		rpc.ShowBatchHead(call.RequestHeader(), txs[pending[len(pending)-1]]) // the last is the likeliest to be new
 		response, err := stub.Submit(ctx, request)
 		if err == nil && len(response.Results) != len(pending) {
 			err = protocol.OutcomeUnknown.With("%d results came back for %d transactions", len(response.Results), len(pending))
 		}
 		if err != nil {
-			callFailure = lessCertain(callFailure, api.FromWire(err))
+			callFailure = lessCertain(callFailure, rpc.FromWire(err))
 			return err
 		}
 		if pending = recordResults(response.Results, pending, results); len(pending) > 0 {
@@ -113,7 +113,7 @@ func (b *Base) submitPage(ctx context.Context, txs [][]byte, pending []int, noWa
 // recordResults files a node's answers, and returns the indexes to send again.
 func recordResults(answers []*kestrelv1.SubmitResult, sent []int, results []Result) (again []int) {
 	for n, answer := range answers {
-		i, err := sent[n], api.Err(answer.Failure)
+		i, err := sent[n], rpc.Err(answer.Failure)
 		if err != nil && protocol.CodeOf(err).Class() != protocol.Refused {
 			again, err = append(again, i), lessCertain(results[i].Err, err)
 		}

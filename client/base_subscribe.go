@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -71,7 +71,7 @@ func (b *Base) keepFollowing(
 type blockStream struct {
 	Subscription
 	chain   protocol.Hash
-	pieces  api.BlockJoiner // of the next block
+	pieces  rpc.BlockJoiner // of the next block
 	handle  func(Event) error
 	stopped error // what handle returned
 }
@@ -146,7 +146,7 @@ func (s *blockStream) advance(message *kestrelv1.SubscribeResponse) (event Event
 // decode returns nil if more pieces of the block are to come.
 func (s *blockStream) decode(piece *kestrelv1.GetBlockResponse) (*protocol.Block, error) {
 	if s.HeadersOnly {
-		header, err := api.ParseHeader(piece.GetHeader())
+		header, err := rpc.ParseHeader(piece.GetHeader())
 		return &protocol.Block{Header: header}, err
 	}
 	encoded, complete, err := s.pieces.Add(piece)

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -43,7 +43,7 @@ func (s stubBase) GetBlock(context.Context, *kestrelv1.GetBlockRequest) (*kestre
 
 func (s stubBase) GetChain(context.Context, *kestrelv1.GetChainRequest) (*kestrelv1.GetChainResponse, error) {
 	if s.stuck {
-		return nil, api.ToWire(protocol.Unavailable)
+		return nil, rpc.ToWire(protocol.Unavailable)
 	}
 	return &kestrelv1.GetChainResponse{}, nil
 }

@@ -16,15 +16,15 @@ import (
 	"net"
 	"net/http"
 
-	"github.com/kestrel-transit/kestrel/internal/api"
-	"github.com/kestrel-transit/kestrel/internal/pki"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
+	"github.com/kestrel-transit/kestrel/internal/rpc/pki"
 )
 
 // Option configures a client.
 type Option func(*options)
 
 type options struct {
-	dial     api.Dial
+	dial     rpc.Dial
 	roots    *x509.CertPool
 	token    string
 	discover func() []string
@@ -72,7 +72,7 @@ func (o *options) secure(transport *http.Transport) *http.Transport {
 	if o.role != "" {
 		transport.TLSClientConfig.VerifyConnection = pki.RequireRole(o.role)
 	}
-	return api.Trusting(o.roots, transport)
+	return rpc.Trusting(o.roots, transport)
 }
 
 func gatherOptions(opts []Option) (o options) {
@@ -85,9 +85,9 @@ func gatherOptions(opts []Option) (o options) {
 // newHTTPClient returns a client with connections of its own, and a function that closes them.
 func newHTTPClient(opts []Option) (*http.Client, func()) {
 	o := gatherOptions(opts)
-	transport := o.secure(api.NewTransport(o.dial))
+	transport := o.secure(rpc.NewTransport(o.dial))
 	if o.token == "" {
 		return &http.Client{Transport: transport}, transport.CloseIdleConnections
 	}
-	return &http.Client{Transport: api.WithToken(transport, o.token)}, transport.CloseIdleConnections
+	return &http.Client{Transport: rpc.WithToken(transport, o.token)}, transport.CloseIdleConnections
 }

@@ -12,8 +12,8 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/kestrel-transit/kestrel/internal/api"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -42,7 +42,7 @@ type endpoints[Stub any] struct {
 func newEndpoints[Stub any](addresses []string, opts []Option, newStub func(connect.HTTPClient, string, ...connect.ClientOption) Stub) *endpoints[Stub] {
 	httpClient, closeIdle := newHTTPClient(opts)
 	e := &endpoints[Stub]{close: closeIdle, discover: gatherOptions(opts).discover, newStub: func(address string) Stub {
-		return newStub(httpClient, api.URL(address), connect.WithReadMaxBytes(maxResponseSize))
+		return newStub(httpClient, rpc.URL(address), connect.WithReadMaxBytes(maxResponseSize))
 	}}
 	e.learn(addresses)
 	return e
@@ -79,7 +79,7 @@ func (e *endpoints[Stub]) retry(ctx context.Context, patience time.Duration, att
 	var worst error
 	for attempts, distrusted := 1, 0; ; attempts++ {
 		current := e.current.Load()
-		err := api.FromWire(withPatience(ctx, patience, stubs[current%uint64(len(stubs))], attempt))
+		err := rpc.FromWire(withPatience(ctx, patience, stubs[current%uint64(len(stubs))], attempt))
 		if err == nil || protocol.CodeOf(err).Class() == protocol.Refused {
 			return err
 		}

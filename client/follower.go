@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -81,7 +81,7 @@ func (f *Follower) Account(ctx context.Context, key protocol.Key, base *Base) (*
 func VerifyAccount(key protocol.Key, account *kestrelv1.GetAccountResponse, header *protocol.Header) error {
 	final := account.GetFinal()
 	gaps, gapsErr := protocol.ParseHash(final.GetGapsHash())
-	proof, proofErr := api.ParseProof(account.GetProof())
+	proof, proofErr := rpc.ParseProof(account.GetProof())
 	if err := errors.Join(gapsErr, proofErr); err != nil {
 		return protocol.BadProof.With("the follower's answer cannot be read: %v", err)
 	}
@@ -201,7 +201,7 @@ func parseClaims(page *kestrelv1.GetClaimsResponse) ([]Claim, error) {
 	}
 	claims := make([]Claim, len(page.Claims))
 	for i, proof := range page.Claims {
-		claims[i] = Claim{Claimed: proof.Claimed, Err: api.Err(proof.Failure)}
+		claims[i] = Claim{Claimed: proof.Claimed, Err: rpc.Err(proof.Failure)}
 		if proof.Failure == nil {
 			if claims[i].Claim, err = protocol.DecodeClaim(chain, proof.Transaction); err != nil {
 				return nil, err

@@ -11,8 +11,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/kestrel-transit/kestrel/internal/api"
-	"github.com/kestrel-transit/kestrel/internal/pki"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
+	"github.com/kestrel-transit/kestrel/internal/rpc/pki"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -47,7 +47,7 @@ func TestAGateBelievesOnlyAGatewaysCertificate(t *testing.T) {
 
 		gate := NewGate([]string{server.URL}, WithRoots(roots))
 		defer gate.Close()
-		_, _ = api.DialLine(t.Context(), gate.transport, server.URL+api.TapLinePath, maxAnswerSize) // the stub has no line to give
+		_, _ = rpc.DialLine(t.Context(), gate.transport, server.URL+rpc.TapLinePath, maxAnswerSize) // the stub has no line to give
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		err = gate.gateways.retry(ctx, 0, func(ctx context.Context, stub kestrelv1.GatewayServiceClient) error {

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/internal/api"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -83,7 +83,7 @@ func (g *Gate) runStream(l *line, address string) bool {
 	ctx, hangUp := context.WithCancel(g.life)
 	defer hangUp()
 	impatient := time.AfterFunc(helloTime, hangUp)
-	stream, err := api.DialLine(ctx, g.transport, api.URL(address)+api.TapLinePath, maxAnswerSize)
+	stream, err := rpc.DialLine(ctx, g.transport, rpc.URL(address)+rpc.TapLinePath, maxAnswerSize)
 	if err != nil || !impatient.Stop() {
 		return false
 	}
@@ -161,7 +161,7 @@ func (g *Gate) flush() {
 	}
 }
 
-func (g *Gate) send(ctx context.Context, stream *api.Line, l *line) {
+func (g *Gate) send(ctx context.Context, stream *rpc.Line, l *line) {
 	var taps []*tap
 	var message kestrelv1.TapRequest
 	for {
@@ -194,9 +194,9 @@ func (g *Gate) send(ctx context.Context, stream *api.Line, l *line) {
 	}
 }
 
-func (g *Gate) receive(stream *api.Line, l *line) {
+func (g *Gate) receive(stream *rpc.Line, l *line) {
 	for answer := new(kestrelv1.TapResponse); stream.Receive(answer) == nil; {
-		failure := api.Err(answer.GetFailure())
+		failure := rpc.Err(answer.GetFailure())
 		if settled := g.heard(l, answer, failure); settled != nil {
 			settled.done(protocol.Position(answer.GetPosition()), failure)
 		} else if answer.GetTag() == 0 {

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -28,7 +28,7 @@ func newStubGatewayFor(t *testing.T, answer func(*kestrelv1.TapRequest) *kestrel
 	stub := &stubGateway{}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		stub.streams.Add(1)
-		line, err := api.AcceptLine(w, r, 1<<10)
+		line, err := rpc.AcceptLine(w, r, 1<<10)
 		if err != nil {
 			return
 		}
@@ -52,7 +52,7 @@ func silence() *kestrelv1.TapResponse { return nil }
 func confirm() *kestrelv1.TapResponse { return &kestrelv1.TapResponse{Position: 7} }
 
 func fail(code protocol.Code) func() *kestrelv1.TapResponse {
-	return func() *kestrelv1.TapResponse { return &kestrelv1.TapResponse{Failure: api.Failure(code)} }
+	return func() *kestrelv1.TapResponse { return &kestrelv1.TapResponse{Failure: rpc.Failure(code)} }
 }
 
 func connectGate(t *testing.T, addresses []string, opts ...Option) *Gate {

@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 
-	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 )
 
@@ -12,6 +12,6 @@ import (
 func Describe(ctx context.Context, address string, opts ...Option) (*kestrelv1.GetNodeResponse, error) {
 	httpClient, closeIdle := newHTTPClient(opts)
 	defer closeIdle()
-	response, err := kestrelv1.NewNodeServiceClient(httpClient, api.URL(address)).GetNode(ctx, &kestrelv1.GetNodeRequest{})
-	return response, api.FromWire(err)
+	response, err := kestrelv1.NewNodeServiceClient(httpClient, rpc.URL(address)).GetNode(ctx, &kestrelv1.GetNodeRequest{})
+	return response, rpc.FromWire(err)
 }

@@ -6,21 +6,21 @@ import (
 
 	"pgregory.net/rapid"
 
-	"github.com/kestrel-transit/kestrel/internal/testkit/model"
+	"github.com/kestrel-transit/kestrel/lab/oracle"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 func TestNoncesAgreeWithTheModel(t *testing.T) {
 	// Half of the runs start just short of a full window, so that they make it slide.
 	var crowded protocol.Nonces
-	var crowdedModel model.Window
+	var crowdedModel oracle.Window
 	for i := range protocol.Nonce(protocol.MaxGaps - 3) {
 		crowded, _ = crowded.Spend(4*i + 3)
 		crowdedModel = crowdedModel.Use(4*i + 3)
 	}
 	slides := 0
 	rapid.Check(t, func(t *rapid.T) {
-		nonces, window := protocol.Nonces{}, model.Window{}
+		nonces, window := protocol.Nonces{}, oracle.Window{}
 		if rapid.Bool().Draw(t, "crowded") {
 			nonces, window = crowded, crowdedModel
 		}

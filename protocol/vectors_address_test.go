@@ -6,8 +6,8 @@ import (
 
 	"github.com/btcsuite/btcd/btcutil/bech32"
 
-	"github.com/kestrel-transit/kestrel/internal/testkit/scenario"
 	"github.com/kestrel-transit/kestrel/internal/wallet/seed"
+	"github.com/kestrel-transit/kestrel/lab/scenario"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 

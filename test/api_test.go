@@ -12,9 +12,9 @@ import (
 	"connectrpc.com/grpcreflect"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"github.com/kestrel-transit/kestrel/internal/api"
-	"github.com/kestrel-transit/kestrel/internal/cluster"
+	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -26,7 +26,7 @@ func (w *world) curl(address, path, body string, wantStatus int, wantText string
 	if body != "" {
 		method = http.MethodPost
 	}
-	request, err := http.NewRequestWithContext(w.ctx, method, api.URL(address)+path, strings.NewReader(body))
+	request, err := http.NewRequestWithContext(w.ctx, method, rpc.URL(address)+path, strings.NewReader(body))
 	w.must(err)
 	request.Header.Set("Content-Type", "application/json")
 	response, err := http.DefaultClient.Do(request)
@@ -41,14 +41,14 @@ func (w *world) curl(address, path, body string, wantStatus int, wantText string
 
 func TestEveryNodeSpeaksEveryProtocol(t *testing.T) {
 	w := newWorld(t, devnet.Config{})
-	http2 := &http.Client{Transport: api.NewTransport(nil)}
+	http2 := &http.Client{Transport: rpc.NewTransport(nil)}
 	defer http2.CloseIdleConnections()
 	services := map[string]protoreflect.FullName{
-		cluster.Base: kestrelv1.BaseServiceName, cluster.Sequencer: kestrelv1.SequencerServiceName,
-		cluster.Gateway: kestrelv1.GatewayServiceName, cluster.Follower: kestrelv1.FollowerServiceName,
+		deploy.Base: kestrelv1.BaseServiceName, deploy.Sequencer: kestrelv1.SequencerServiceName,
+		deploy.Gateway: kestrelv1.GatewayServiceName, deploy.Follower: kestrelv1.FollowerServiceName,
 	}
 	for _, node := range w.net.Nodes() {
-		described, err := kestrelv1.NewNodeServiceClient(http2, api.URL(node.API), connect.WithGRPC()).GetNode(w.ctx, &kestrelv1.GetNodeRequest{})
+		described, err := kestrelv1.NewNodeServiceClient(http2, rpc.URL(node.API), connect.WithGRPC()).GetNode(w.ctx, &kestrelv1.GetNodeRequest{})
 		if err != nil || described.Role != node.Role || described.Chain != w.chain.String() {
 			t.Errorf("%s answered gRPC with %v, %v", node.Name, described, err)
 		}
@@ -58,7 +58,7 @@ func TestEveryNodeSpeaksEveryProtocol(t *testing.T) {
 		w.curl(node.API, "/metrics", "", http.StatusOK, "\nkestrel_")
 		w.curl(node.API, "/debug/pprof/", "", http.StatusForbidden, string(protocol.Forbidden))
 
-		reflection := grpcreflect.NewClient(http2, api.URL(node.API), connect.WithGRPC()).NewStream(w.ctx)
+		reflection := grpcreflect.NewClient(http2, rpc.URL(node.API), connect.WithGRPC()).NewStream(w.ctx)
 		if names, err := reflection.ListServices(); !slices.Contains(names, services[node.Role]) {
 			t.Errorf("%s reflects %v, %v", node.Name, names, err)
 		}

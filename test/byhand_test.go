@@ -13,10 +13,10 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
-	"github.com/kestrel-transit/kestrel/internal/api"
-	"github.com/kestrel-transit/kestrel/internal/cluster"
-	"github.com/kestrel-transit/kestrel/internal/devnet/devnettest"
-	"github.com/kestrel-transit/kestrel/internal/pki"
+	"github.com/kestrel-transit/kestrel/internal/deploy"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
+	"github.com/kestrel-transit/kestrel/internal/rpc/pki"
+	"github.com/kestrel-transit/kestrel/lab/devnettest"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 )
 
@@ -101,7 +101,7 @@ func splitName(name string) (role string, number int) {
 // api returns a node's address, as the cluster file has it now.
 func (w *world) api(name string) string {
 	w.Helper()
-	file, err := cluster.Load(w.net.File().Dir())
+	file, err := deploy.Load(w.net.File().Dir())
 	w.must(err)
 	role, number := splitName(name)
 	return file.APIs(role)[number]
@@ -146,9 +146,9 @@ func (w *world) members(args ...string) {
 // asGateway returns a client of one sequencer replica, with a gateway's credential.
 func (w *world) asGateway(name string) kestrelv1.SequencerServiceClient {
 	w.Helper()
-	identity, err := w.net.File().Identity(pki.Name{Role: cluster.Gateway})
+	identity, err := w.net.File().Identity(pki.Name{Role: deploy.Gateway})
 	w.must(err)
-	transport := api.NewTransport(w.net.File().Dial(identity, api.DialTCP))
+	transport := rpc.NewTransport(w.net.File().Dial(identity, rpc.DialTCP))
 	w.Cleanup(transport.CloseIdleConnections)
-	return kestrelv1.NewSequencerServiceClient(&http.Client{Transport: transport}, api.URL(w.api(name)))
+	return kestrelv1.NewSequencerServiceClient(&http.Client{Transport: transport}, rpc.URL(w.api(name)))
 }

@@ -19,9 +19,9 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
-	"github.com/kestrel-transit/kestrel/internal/api"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
-	"github.com/kestrel-transit/kestrel/internal/devnet/devnettest"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
+	"github.com/kestrel-transit/kestrel/lab/devnettest"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -280,10 +280,10 @@ func TestCommandsAtOnceNeverCollide(t *testing.T) {
 
 // deafBase passes calls on to a base node, but holds back its answers to Submit.
 func (w *world) deafBase(submitted chan<- struct{}) string {
-	target, err := url.Parse(api.URL(w.net.File().Base[0].API))
+	target, err := url.Parse(rpc.URL(w.net.File().Base[0].API))
 	w.must(err)
 	proxy := httputil.NewSingleHostReverseProxy(target)
-	proxy.Transport = api.NewTransport(nil)
+	proxy.Transport = rpc.NewTransport(nil)
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
 		if !strings.HasSuffix(r.URL.Path, "/Submit") {
 			proxy.ServeHTTP(out, r)

@@ -16,12 +16,12 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/kestrel-transit/kestrel/internal/api"
-	"github.com/kestrel-transit/kestrel/internal/cluster"
-	"github.com/kestrel-transit/kestrel/internal/cluster/checkup"
+	"github.com/kestrel-transit/kestrel/internal/deploy"
+	"github.com/kestrel-transit/kestrel/internal/deploy/health"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
-	"github.com/kestrel-transit/kestrel/internal/devnet/devnettest"
-	"github.com/kestrel-transit/kestrel/internal/kit/datadir"
+	"github.com/kestrel-transit/kestrel/internal/disk"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
+	"github.com/kestrel-transit/kestrel/lab/devnettest"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -55,7 +55,7 @@ func newSite(t *testing.T) *site {
 		s.must(os.Rename(filepath.Join(s.office, "chain", "machines", machineOf(name)), s.folder(name)))
 	}
 	s.boot(s.listed...)
-	s.untilHealth(checkup.Healthy)
+	s.untilHealth(health.Healthy)
 	return s
 }
 
@@ -79,7 +79,7 @@ func (s *site) list(name string) {
 	role, _ := splitName(name)
 	host, port, _ := net.SplitHostPort(addresses[0])
 	s.entries[name] = fmt.Sprintf("[[%s]]\nmachine = %q\nhost = %q\nport = %s\nsettings = { workers = 2 }\n", role, machineOf(name), host, port)
-	if _, peerPort, _ := net.SplitHostPort(addresses[1]); role == cluster.Base || role == cluster.Sequencer {
+	if _, peerPort, _ := net.SplitHostPort(addresses[1]); role == deploy.Base || role == deploy.Sequencer {
 		s.entries[name] += "peer-port = " + peerPort + "\n"
 	}
 	s.listed = append(s.listed, name)
@@ -97,7 +97,7 @@ func (s *site) init(flags string) {
 	path := filepath.Join(s.office, "topology.toml")
 	s.must(os.WriteFile(path, []byte(text), 0o644))
 	s.says("init --topology "+path+" "+flags, "MACHINE")
-	file, err := cluster.Load(filepath.Join(s.office, "chain"))
+	file, err := deploy.Load(filepath.Join(s.office, "chain"))
 	s.must(err)
 	*s.net.File() = *file
 	s.connect()
@@ -114,7 +114,7 @@ func (s *site) sendOut() {
 		} else if entry.IsDir() {
 			return os.MkdirAll(filepath.Join(s.machines, path), 0o700)
 		}
-		return datadir.WriteBytes(filepath.Join(s.machines, path), []byte(readFile(s.T, filepath.Join(written, path))), 0o600)
+		return disk.WriteBytes(filepath.Join(s.machines, path), []byte(readFile(s.T, filepath.Join(written, path))), 0o600)
 	}))
 }
 
@@ -146,14 +146,14 @@ func (s *site) empty(names ...string) {
 }
 
 // untilStatus runs `kestrel status --check` until what it shows holds. Every time, the exit status must match.
-func (s *site) untilStatus(what string, holds func(*checkup.Report) bool) (o checkup.Report) {
+func (s *site) untilStatus(what string, holds func(*health.Report) bool) (o health.Report) {
 	s.Helper()
 	s.until("kestrel status to show "+what, func() bool {
 		command := s.command("status --check --json")
 		output, _ := command.Output()
-		o = checkup.Report{}
+		o = health.Report{}
 		s.must(json.Unmarshal(output, &o))
-		want := map[checkup.Health]int{checkup.Healthy: 0, checkup.Degraded: 1, checkup.Failing: 3}[o.Health]
+		want := map[health.Health]int{health.Healthy: 0, health.Degraded: 1, health.Failing: 3}[o.Health]
 		if got := command.ProcessState.ExitCode(); got != want {
 			s.Fatalf("kestrel status ended with %d, for %s", got, output)
 		}
@@ -162,20 +162,20 @@ func (s *site) untilStatus(what string, holds func(*checkup.Report) bool) (o che
 	return o
 }
 
-func (s *site) untilHealth(health checkup.Health) checkup.Report {
+func (s *site) untilHealth(report health.Health) health.Report {
 	s.Helper()
-	return s.untilStatus(string(health), func(o *checkup.Report) bool { return o.Health == health })
+	return s.untilStatus(string(report), func(o *health.Report) bool { return o.Health == report })
 }
 
-func stateOf(o *checkup.Report, name string) checkup.State {
-	return o.Nodes[slices.IndexFunc(o.Nodes, func(node checkup.Node) bool { return node.Name == name })].State
+func stateOf(o *health.Report, name string) health.State {
+	return o.Nodes[slices.IndexFunc(o.Nodes, func(node health.Node) bool { return node.Name == name })].State
 }
 
 // scrape reads a node's metrics as Prometheus would: over TLS, by its party's authority.
 func (s *site) scrape(name string) string {
 	s.Helper()
 	role, _ := splitName(name)
-	transport := api.Trusting(s.net.File().Authority(role), api.NewTransport(nil))
+	transport := rpc.Trusting(s.net.File().Authority(role), rpc.NewTransport(nil))
 	defer transport.CloseIdleConnections()
 	response, err := (&http.Client{Transport: transport}).Get("https://" + s.api(name) + "/metrics")
 	s.must(err)
@@ -201,8 +201,8 @@ func (s *site) finish(load *traffic) {
 	s.Helper()
 	load.carriesOn()
 	load.finish()
-	s.untilHealth(checkup.Healthy)
-	for _, name := range s.named(cluster.Base, cluster.Sequencer, cluster.Follower) {
+	s.untilHealth(health.Healthy)
+	for _, name := range s.named(deploy.Base, deploy.Sequencer, deploy.Follower) {
 		s.wantRoot(s.api(name))
 	}
 }
@@ -245,21 +245,21 @@ func TestStatusTellsFrozenFromDownAndDegradedFromFailing(t *testing.T) {
 	s := newSite(t)
 	s.signal(syscall.SIGSTOP, "base:0", "sequencer:0")
 	s.kill("gateway:0")
-	s.untilStatus("two frozen nodes and a dead one", func(o *checkup.Report) bool {
-		return o.Health == checkup.Degraded && len(o.Problems) == 3 && o.Chain != nil &&
-			stateOf(o, "base:0") == checkup.Silent && stateOf(o, "sequencer:0") == checkup.Silent && stateOf(o, "gateway:0") == checkup.Down
+	s.untilStatus("two frozen nodes and a dead one", func(o *health.Report) bool {
+		return o.Health == health.Degraded && len(o.Problems) == 3 && o.Chain != nil &&
+			stateOf(o, "base:0") == health.Silent && stateOf(o, "sequencer:0") == health.Silent && stateOf(o, "gateway:0") == health.Down
 	})
 	s.signal(syscall.SIGSTOP, "sequencer:1")
-	s.untilStatus("no sequencer", func(o *checkup.Report) bool {
-		return o.Health == checkup.Failing && o.Chain != nil && stateOf(o, "gateway:1") == checkup.Waiting
+	s.untilStatus("no sequencer", func(o *health.Report) bool {
+		return o.Health == health.Failing && o.Chain != nil && stateOf(o, "gateway:1") == health.Waiting
 	})
 	s.signal(syscall.SIGSTOP, "base:1", "base:2")
-	s.untilStatus("no base chain", func(o *checkup.Report) bool { return o.Health == checkup.Failing && o.Chain == nil })
+	s.untilStatus("no base chain", func(o *health.Report) bool { return o.Health == health.Failing && o.Chain == nil })
 	s.fails(3, protocol.Unavailable, "status")
 
 	s.signal(syscall.SIGCONT, "base:0", "base:1", "base:2", "sequencer:0", "sequencer:1")
 	s.boot("gateway:0")
-	s.untilHealth(checkup.Healthy)
+	s.untilHealth(health.Healthy)
 }
 
 func TestHurrySkipsAWait(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/client"
-	"github.com/kestrel-transit/kestrel/internal/cluster"
+	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -138,6 +138,6 @@ func TestARottenBlockIsMendedBeforeAnyoneReadsIt(t *testing.T) {
 	_, err = file.WriteAt([]byte(strings.Repeat("rot", 4)), int64(bytes.Index(content, payment.Signature[:])))
 	w.must(err)
 	w.until("a sound copy to be fetched", holdsPayment)
-	w.do("pause", cluster.Base+":0")
+	w.do("pause", deploy.Base+":0")
 	w.wantWholeArchive(victim)
 }

@@ -12,9 +12,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kestrel-transit/kestrel/internal/cluster"
+	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
-	"github.com/kestrel-transit/kestrel/internal/devnet/devnettest"
+	"github.com/kestrel-transit/kestrel/lab/devnettest"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -147,7 +147,7 @@ func TestTheGateGuideExplainsEveryCode(t *testing.T) {
 		provoke(code, request)
 	}
 	w.curl(w.net.File().Gateways[0], "/kestrel.v1.GatewayService/Pay", `{"request": "`+strings.Repeat("A", 1<<10)+`"}`, http.StatusBadRequest, `"too_large`)
-	w.do("kill", cluster.Sequencer)
+	w.do("kill", deploy.Sequencer)
 	w.untilSays("gateway:0", "no sequencer")
 	provoke(protocol.Unavailable, good.bytes)
 }

@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/internal/cluster"
+	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -152,12 +152,12 @@ func TestTheExampleGateOpensForNoStranger(t *testing.T) {
 		}
 	}
 	wantAllShut("with every node up")
-	w.do("pause", cluster.Follower)
+	w.do("pause", deploy.Follower)
 	wantAllShut("with the followers paused")
-	w.do("resume", cluster.Follower)
+	w.do("resume", deploy.Follower)
 
 	gate = w.startExampleGate(program, w.net.File().Gateways...)
-	w.do("kill", cluster.Sequencer)
+	w.do("kill", deploy.Sequencer)
 	for _, s := range strangers {
 		displayed := gate.show(s.request)
 		if displayed != s.want && displayed != gateNoAnswer {

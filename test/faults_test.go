@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
-	"github.com/kestrel-transit/kestrel/internal/cluster"
+	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -40,7 +40,7 @@ func TestDeepestReorgLosesNoConfirmation(t *testing.T) {
 // on only if the one that came back really takes part (P7, P8).
 func TestLosingALeaderLosesNothing(t *testing.T) {
 	t.Parallel()
-	for _, role := range []string{cluster.Base, cluster.Sequencer} {
+	for _, role := range []string{deploy.Base, deploy.Sequencer} {
 		for _, drill := range [][2]string{{"kill", "start"}, {"pause", "resume"}, {"isolate", "heal"}, {"wipe", "start"}, {"restore", "start"}} {
 			t.Run(role+" "+drill[0], func(t *testing.T) {
 				w := newWorld(t, devnet.Config{SnapshotAfterBytes: frequentSnapshots})
@@ -126,7 +126,7 @@ func TestFaultsTakeEffect(t *testing.T) {
 	if started := w.do("start", "base"); len(started) != 1 || started[0] != victim {
 		t.Errorf("starting the role started %v", started)
 	}
-	if used := w.net.Usage()[cluster.Base]; used.CPU == 0 || used.PeakRSS == 0 {
+	if used := w.net.Usage()[deploy.Base]; used.CPU == 0 || used.PeakRSS == 0 {
 		t.Errorf("the base nodes used %+v", used)
 	}
 }

@@ -11,8 +11,8 @@ import (
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/client"
-	"github.com/kestrel-transit/kestrel/internal/api"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -41,7 +41,7 @@ func (s shell) writeFile(name, content string) string {
 	return path
 }
 
-// Package protocol tries every typo. This shows that each way in goes through that check.
+// Package test tries every typo. This shows that each way in goes through that check.
 func TestATypoInAnAddressMovesNoMoney(t *testing.T) {
 	s := newWorld(t, devnet.Config{}, "base").shell()
 	bob := s.run("key show bob").Key
@@ -57,7 +57,7 @@ func TestATypoInAnAddressMovesNoMoney(t *testing.T) {
 	s.laptop().fails(1, "bad_address", "init --development --accounts %s", accounts)
 	s.laptop().fails(1, "bad_address", "init --development --fee 0.01 --fee-account %s", mistype(bob, 20))
 
-	url := api.URL(s.net.File().Base[0].API) + "/kestrel.v1.BaseService/GetExit"
+	url := rpc.URL(s.net.File().Base[0].API) + "/kestrel.v1.BaseService/GetExit"
 	response, err := http.Post(url, "application/json", strings.NewReader(`{"key": "`+mistype(bob, 20)+`"}`))
 	s.must(err)
 	defer response.Body.Close()

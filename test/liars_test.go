@@ -18,8 +18,8 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/kestrel-transit/kestrel/internal/api"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -29,7 +29,7 @@ type lies map[string]http.Handler
 
 // liar stands for a node. It passes every other call on to an honest one, and returns its own address.
 func (w *world) liar(honest string, told lies) string {
-	target, err := url.Parse(api.URL(honest))
+	target, err := url.Parse(rpc.URL(honest))
 	w.must(err)
 	proxy := httputil.NewSingleHostReverseProxy(target)
 	proxy.ErrorHandler = func(out http.ResponseWriter, _ *http.Request, _ error) { out.WriteHeader(http.StatusBadGateway) }
@@ -59,7 +59,7 @@ func always(answer proto.Message) http.HandlerFunc {
 
 func refuses(code protocol.Code) http.HandlerFunc {
 	return func(out http.ResponseWriter, r *http.Request) {
-		_ = connect.NewErrorWriter().Write(out, r, api.ToWire(code))
+		_ = connect.NewErrorWriter().Write(out, r, rpc.ToWire(code))
 	}
 }
 
@@ -252,7 +252,7 @@ func (w *world) holdingGateway() (string, <-chan heldTap) {
 		always(&kestrelv1.GetConfirmedAccountResponse{NextNonce: reported.Add(10)})(out, r)
 	}
 	line := func(out http.ResponseWriter, r *http.Request) {
-		line, err := api.AcceptLine(out, r, 1<<10)
+		line, err := rpc.AcceptLine(out, r, 1<<10)
 		if err != nil {
 			return
 		}
@@ -265,7 +265,7 @@ func (w *world) holdingGateway() (string, <-chan heldTap) {
 				taps <- heldTap{bytes: tap.Request, answer: answer}
 				select {
 				case err := <-answer:
-					response.Failure = api.Failure(err)
+					response.Failure = rpc.Failure(err)
 				case <-w.ctx.Done():
 					return
 				}
@@ -276,7 +276,7 @@ func (w *world) holdingGateway() (string, <-chan heldTap) {
 	}
 	address := w.liar(w.net.File().Gateways[0], lies{
 		kestrelv1.GatewayServiceGetConfirmedAccountProcedure: http.HandlerFunc(account),
-		api.TapLinePath: http.HandlerFunc(line),
+		rpc.TapLinePath: http.HandlerFunc(line),
 	})
 	return address, taps
 }

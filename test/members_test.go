@@ -8,22 +8,22 @@ import (
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/client"
-	"github.com/kestrel-transit/kestrel/internal/cluster"
-	"github.com/kestrel-transit/kestrel/internal/pki"
+	"github.com/kestrel-transit/kestrel/internal/deploy"
+	"github.com/kestrel-transit/kestrel/internal/rpc/pki"
 )
 
 // enlist appends a machine at new addresses to the cluster file, and returns its name.
 func (w *world) enlist(role string) string {
 	w.Helper()
-	file, err := cluster.Load(w.net.File().Dir())
+	file, err := deploy.Load(w.net.File().Dir())
 	w.must(err)
 	addresses, err := w.net.SpareAddresses(2)
 	w.must(err)
-	group := map[string]*[]cluster.Replica{cluster.Base: &file.Base, cluster.Sequencer: &file.Sequencers}[role]
-	*group = append(*group, cluster.Replica{API: addresses[0], Peer: addresses[1]})
+	group := map[string]*[]deploy.Replica{deploy.Base: &file.Base, deploy.Sequencer: &file.Sequencers}[role]
+	*group = append(*group, deploy.Replica{API: addresses[0], Peer: addresses[1]})
 	encoded, err := json.Marshal(file)
 	w.must(err)
-	w.must(os.WriteFile(filepath.Join(file.Dir(), cluster.FileName), encoded, 0o644))
+	w.must(os.WriteFile(filepath.Join(file.Dir(), deploy.FileName), encoded, 0o644))
 	w.must(file.Certify(pki.Name{Role: role, Number: len(*group) - 1}))
 	name := fmt.Sprint(role, ":", len(*group)-1)
 	wantExit(w.ctx, w.T, 0, "", "certify", name, "--dir", file.Dir())
@@ -38,7 +38,7 @@ func TestEveryMemberIsReplacedByAMachineAtANewAddress(t *testing.T) {
 			newcomers = append(newcomers, w.enlist(role))
 			addresses = append(addresses, w.api(newcomers[len(newcomers)-1]))
 		}
-		if role == cluster.Base {
+		if role == deploy.Base {
 			known := client.NewBase(append(w.net.File().BaseAPIs(), addresses...))
 			w.Cleanup(known.Close)
 			w.base = known
@@ -52,7 +52,7 @@ func TestEveryMemberIsReplacedByAMachineAtANewAddress(t *testing.T) {
 			w.untilReady(newcomer)
 			w.members("lead", newcomer)
 			load.carriesOn()
-			if role == cluster.Base {
+			if role == deploy.Base {
 				w.wantWholeArchive(newcomer)
 			}
 		}

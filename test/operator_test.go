@@ -14,11 +14,11 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/kestrel-transit/kestrel/client"
-	"github.com/kestrel-transit/kestrel/internal/cluster"
+	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
-	"github.com/kestrel-transit/kestrel/internal/devnet/devnettest"
 	"github.com/kestrel-transit/kestrel/internal/node"
 	"github.com/kestrel-transit/kestrel/internal/replay"
+	"github.com/kestrel-transit/kestrel/lab/devnettest"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -77,7 +77,7 @@ func TestUpStartsResumesAndLeavesNoProcess(t *testing.T) {
 	for life, signal := range []os.Signal{os.Interrupt, os.Kill, syscall.SIGTERM} {
 		command, output := background(ctx, t, "up", "--dir", dir, ownPorts, "--block-time", testBlockTime.String(), "--deadline=192")
 		var report struct {
-			cluster.File
+			deploy.File
 			Resumed bool
 			PIDs    map[string]int
 			Error   any
@@ -117,7 +117,7 @@ func TestNodesRefuseTheWrongDirectory(t *testing.T) {
 	file, other := w.net.File(), t.TempDir()
 	wantExit(w.ctx, t, 0, "", "init", "--development", "--dir", other)
 	load := w.startTraffic()
-	for _, role := range []string{cluster.Base, cluster.Sequencer, cluster.Follower} {
+	for _, role := range []string{deploy.Base, deploy.Sequencer, deploy.Follower} {
 		wantExit(w.ctx, t, 1, protocol.DirectoryInUse, role, "1", "--dir", file.Dir())
 		w.do("kill", role+":1")
 		wantExit(w.ctx, t, 1, protocol.WrongGenesis, role, "1", "--dir", other, "--data", file.DataDir(role, 1))
@@ -194,7 +194,7 @@ func TestNewFollowerAndReplayReachTheSameRoots(t *testing.T) {
 // With one member dead, a restarted one has to wait. This is the way out.
 func TestReplacingADeadMember(t *testing.T) {
 	t.Parallel()
-	for _, role := range []string{cluster.Base, cluster.Sequencer} {
+	for _, role := range []string{deploy.Base, deploy.Sequencer} {
 		t.Run(role, func(t *testing.T) {
 			w := newWorld(t, devnet.Config{})
 			members := func(verb, number string) {

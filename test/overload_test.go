@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/internal/api"
-	"github.com/kestrel-transit/kestrel/internal/cluster"
+	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
-	"github.com/kestrel-transit/kestrel/internal/devnet/devnettest"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
+	"github.com/kestrel-transit/kestrel/lab/devnettest"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -22,13 +22,13 @@ func TestWithTheBaseChainStoppedTheSequencerConfirmsUpToItsBacklog(t *testing.T)
 		fewest, most = backlog / 128, backlog / 64
 	)
 	w := newWorld(t, devnet.Config{})
-	w.do("kill", cluster.Sequencer)
+	w.do("kill", deploy.Sequencer)
 	replicas := []string{"sequencer:0", "sequencer:1", "sequencer:2"}
 	for _, name := range replicas {
 		w.startByHand(name, "--max-backlog=16384")
 	}
 	w.untilReady(replicas...)
-	w.do("kill", cluster.Base)
+	w.do("kill", deploy.Base)
 
 	var confirmed []signed
 	var next signed
@@ -48,7 +48,7 @@ func TestWithTheBaseChainStoppedTheSequencerConfirmsUpToItsBacklog(t *testing.T)
 	if len(confirmed) < fewest {
 		t.Fatalf("the backlog was full after only %d payments", len(confirmed))
 	}
-	w.do("start", cluster.Base)
+	w.do("start", deploy.Base)
 	w.tap(next)
 	w.final(confirmed...)
 	w.wantFinal(w.metro, startRollup+protocol.Amount(len(confirmed)))
@@ -59,7 +59,7 @@ type flood struct{ confirmed, shed atomic.Int64 }
 
 // Sending bytes again costs the gateway as much as new ones, and the test far less.
 func (f *flood) pour(ctx context.Context, w *world, request signed) {
-	line, err := api.DialLine(ctx, api.NewLineTransport(nil), api.URL(w.api("gateway:0"))+api.TapLinePath, 1<<10)
+	line, err := rpc.DialLine(ctx, rpc.NewLineTransport(nil), rpc.URL(w.api("gateway:0"))+rpc.TapLinePath, 1<<10)
 	if err != nil {
 		w.Error(err)
 		return
@@ -72,7 +72,7 @@ func (f *flood) pour(ctx context.Context, w *world, request signed) {
 		}
 	}()
 	for answer := new(kestrelv1.TapResponse); line.Receive(answer) == nil; {
-		switch err := api.Err(answer.GetFailure()); {
+		switch err := rpc.Err(answer.GetFailure()); {
 		case err == nil:
 			f.confirmed.Add(1)
 		case protocol.CodeOf(err).Class() == protocol.TryAgain:

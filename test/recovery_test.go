@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
-	"github.com/kestrel-transit/kestrel/internal/cluster"
+	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -20,7 +20,7 @@ const manyElections = 3 * time.Second
 // forEachGroup runs a drill on the base nodes and on the sequencer's replicas, under payments.
 func forEachGroup(t *testing.T, drill func(w *world, load *traffic, role string)) {
 	t.Parallel()
-	for _, role := range []string{cluster.Base, cluster.Sequencer} {
+	for _, role := range []string{deploy.Base, deploy.Sequencer} {
 		t.Run(role, func(t *testing.T) {
 			w := newWorld(t, devnet.Config{SnapshotAfterBytes: frequentSnapshots})
 			load := w.startTraffic()
@@ -124,7 +124,7 @@ func TestADeposedLeaderServesNothingStale(t *testing.T) {
 // askOnly returns two ways to learn a number that only grows: from one node alone,
 // with 0 for no answer, and from the cluster.
 func (w *world) askOnly(name string) (ask func(context.Context) uint64, current func() uint64) {
-	if role, _ := splitName(name); role == cluster.Base {
+	if role, _ := splitName(name); role == deploy.Base {
 		only := client.NewBase([]string{w.api(name)})
 		w.Cleanup(only.Close)
 		return func(ctx context.Context) uint64 {
@@ -148,7 +148,7 @@ func (w *world) askOnly(name string) (ask func(context.Context) uint64, current 
 func TestALeaderWithoutItsPeersConfirmsNothing(t *testing.T) {
 	w := newWorld(t, devnet.Config{})
 	w.tap(w.sign(protocol.KindPay, w.alice, w.metro, 1))
-	_, second, third := w.group(cluster.Sequencer)
+	_, second, third := w.group(deploy.Sequencer)
 	w.do("pause", second)
 	w.do("pause", third)
 	payment := w.sign(protocol.KindPay, w.alice, w.metro, 2)
@@ -157,7 +157,7 @@ func TestALeaderWithoutItsPeersConfirmsNothing(t *testing.T) {
 	if _, err := w.gate.Tap(ctx, payment.bytes); err == nil || protocol.CodeOf(err).Class() == protocol.Refused {
 		t.Fatalf("P7: with one replica of three, a tap got %v", err)
 	}
-	w.do("resume", cluster.Sequencer)
+	w.do("resume", deploy.Sequencer)
 	w.tap(payment)
 	w.final(payment)
 	w.wantFinal(w.metro, startRollup+3)
@@ -173,7 +173,7 @@ func TestTheSequencerRebuildsFromTheBaseChain(t *testing.T) {
 			w := newWorld(t, devnet.Config{SnapshotAfterBytes: frequentSnapshots})
 			final := w.sign(protocol.KindPay, w.alice, w.metro, 1)
 			w.tap(final)
-			w.do("backup", cluster.Sequencer)
+			w.do("backup", deploy.Sequencer)
 			forgotten := w.sign(protocol.KindPay, w.alice, w.metro, 10)
 			w.tap(forgotten)
 			w.final(final, forgotten)
@@ -184,11 +184,11 @@ func TestTheSequencerRebuildsFromTheBaseChain(t *testing.T) {
 				return err == nil && status.Receipts[0].Stage >= kestrelv1.Stage_STAGE_POSTED
 			})
 
-			w.do("kill", cluster.Sequencer)
+			w.do("kill", deploy.Sequencer)
 			for number, loss := range losses {
 				w.do(loss, fmt.Sprint("sequencer:", number))
 			}
-			w.do("start", cluster.Sequencer)
+			w.do("start", deploy.Sequencer)
 			_, err := w.gate.Tap(w.ctx, w.sign(protocol.KindPay, w.bob, w.metro, 1).bytes)
 			w.wantCode("spending again what a posted batch has spent", err, protocol.InsufficientFunds)
 			if again := w.tap(posted); again != position {
@@ -215,7 +215,7 @@ func TestAFollowerWithAnOldDiskSaysThatItIsBehind(t *testing.T) {
 	w.final(w.tapped(w.sign(protocol.KindPay, w.alice, w.metro, 7)))
 
 	w.do("restore", name)
-	w.do("pause", cluster.Base)
+	w.do("pause", deploy.Base)
 	w.do("start", name)
 	w.untilSays(name, "has not reached the base chain")
 	ctx, cancel := context.WithTimeout(w.ctx, time.Second)
@@ -223,7 +223,7 @@ func TestAFollowerWithAnOldDiskSaysThatItIsBehind(t *testing.T) {
 	if account, err := w.follower.Account(ctx, w.metro.Key(), nil); err == nil {
 		t.Fatalf("P8: a follower that cannot know how old it is answered %v", account)
 	}
-	w.do("resume", cluster.Base)
+	w.do("resume", deploy.Base)
 	account, err := w.follower.Account(w.ctx, w.metro.Key(), nil)
 	if w.must(err); protocol.Amount(account.GetFinal().GetBalance()) != startRollup+7 {
 		t.Fatalf("P8: its first answer is stale: %v", account)

@@ -7,10 +7,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kestrel-transit/kestrel/internal/api"
-	"github.com/kestrel-transit/kestrel/internal/cluster"
-	"github.com/kestrel-transit/kestrel/internal/cluster/checkup"
-	"github.com/kestrel-transit/kestrel/internal/pki"
+	"github.com/kestrel-transit/kestrel/internal/deploy"
+	"github.com/kestrel-transit/kestrel/internal/deploy/health"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
+	"github.com/kestrel-transit/kestrel/internal/rpc/pki"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -20,7 +20,7 @@ import (
 
 func TestRunbookReplaceAMachine(t *testing.T) {
 	t.Parallel()
-	for _, role := range []string{cluster.Base, cluster.Sequencer} {
+	for _, role := range []string{deploy.Base, deploy.Sequencer} {
 		t.Run(role, func(t *testing.T) {
 			s := newSite(t)
 			load := s.startTraffic()
@@ -29,8 +29,8 @@ func TestRunbookReplaceAMachine(t *testing.T) {
 			s.must(os.RemoveAll(s.folder(rebuilt)))
 			s.sendOut()
 			s.boot(rebuilt)
-			s.untilHealth(checkup.Healthy)
-			if role == cluster.Base {
+			s.untilHealth(health.Healthy)
+			if role == deploy.Base {
 				s.wantWholeArchive(rebuilt)
 			}
 
@@ -41,8 +41,8 @@ func TestRunbookReplaceAMachine(t *testing.T) {
 			s.boot(newcomer)
 			s.untilSays(newcomer, "to answer the restart poll")
 			s.members("replace", dead, newcomer)
-			o := s.untilHealth(checkup.Healthy)
-			s.check(stateOf(&o, dead) == checkup.Retired, o)
+			o := s.untilHealth(health.Healthy)
+			s.check(stateOf(&o, dead) == health.Retired, o)
 			s.members("lead", newcomer)
 			s.kill(rebuilt) // so the newcomer has to count
 			load.carriesOn()
@@ -65,7 +65,7 @@ func TestRunbookUpgradeAndRenewCertificates(t *testing.T) {
 		}
 		s.nodes[name].stop()
 		s.boot(name)
-		s.untilHealth(checkup.Healthy)
+		s.untilHealth(health.Healthy)
 		load.flows()
 	}
 	s.check(s.metric("base:0", expiry) > before, "the old certificate")
@@ -76,13 +76,13 @@ func TestRunbookAfterALongOutage(t *testing.T) {
 	s := newSite(t)
 	paid := s.sign(protocol.KindPay, s.alice, s.metro, 1)
 	s.tap(paid)
-	operator := s.named(cluster.Sequencer, cluster.Gateway)
-	s.kill(slices.Concat(operator, s.named(cluster.Follower))...)
+	operator := s.named(deploy.Sequencer, deploy.Gateway)
+	s.kill(slices.Concat(operator, s.named(deploy.Follower))...)
 	dave := namedRider("dave")
 	forced := s.sign(protocol.KindPay, dave, dave, 5)
 	queuedAt := s.post(forced.bytes)
-	s.untilStatus("the deadline", func(o *checkup.Report) bool {
-		return o.Health == checkup.Failing && o.Chain != nil && o.Chain.DueAt == queuedAt+protocol.MinDeadline
+	s.untilStatus("the deadline", func(o *health.Report) bool {
+		return o.Health == health.Failing && o.Chain != nil && o.Chain.DueAt == queuedAt+protocol.MinDeadline
 	})
 	s.until("the alerts' metrics to show it", func() bool {
 		return s.metric("base:0", "kestrel_base_queue_blocks_left") < float64(protocol.MinDeadline/2) && s.metric("base:0", "kestrel_base_posting_lag_blocks") > 15
@@ -91,13 +91,13 @@ func TestRunbookAfterALongOutage(t *testing.T) {
 		return s.metric("base:0", "kestrel_base_queue_blocks_left") == float64(protocol.MinDeadline)
 	})
 
-	s.boot(slices.Concat(operator, s.named(cluster.Follower))...)
-	s.untilHealth(checkup.Healthy)
+	s.boot(slices.Concat(operator, s.named(deploy.Follower))...)
+	s.untilHealth(health.Healthy)
 	s.final(paid, forced)
 	s.tap(s.sign(protocol.KindPay, s.metro, s.alice, 1)) // which puts the balances back, for the traffic's books
 	s.finish(s.startTraffic())
 	var rebases float64
-	for _, name := range s.named(cluster.Sequencer) {
+	for _, name := range s.named(deploy.Sequencer) {
 		rebases += s.metric(name, `kestrel_sequencer_rebases_total{why="stale"}`) + s.metric(name, `kestrel_sequencer_rebases_total{why="diverged"}`)
 	}
 	s.check(rebases > 0, "no rebase")
@@ -115,7 +115,7 @@ func TestRunbookBackUpAndRestore(t *testing.T) {
 	s.nodes["base:2"].stop()
 	s.must(os.CopyFS(backup, os.DirFS(s.data("base:2"))))
 	s.boot("base:2")
-	s.untilHealth(checkup.Healthy)
+	s.untilHealth(health.Healthy)
 	s.run("replay --export %s", export)
 	s.laptop().run("replay %s", export)
 
@@ -128,11 +128,11 @@ func TestRunbookBackUpAndRestore(t *testing.T) {
 	s.kill(s.listed...)
 	s.empty(s.listed...)
 	restore()
-	s.boot(s.named(cluster.Base)...)
-	s.untilStatus("base:2 waiting", func(o *checkup.Report) bool { return stateOf(o, "base:2") == checkup.Waiting })
+	s.boot(s.named(deploy.Base)...)
+	s.untilStatus("base:2 waiting", func(o *health.Report) bool { return stateOf(o, "base:2") == health.Waiting })
 	s.members("vouch", "base:2")
-	s.boot(s.named(cluster.Sequencer, cluster.Gateway, cluster.Follower)...)
-	s.untilHealth(checkup.Healthy)
+	s.boot(s.named(deploy.Sequencer, deploy.Gateway, deploy.Follower)...)
+	s.untilHealth(health.Healthy)
 	s.run("pay dave dave 3 --wait=final")
 	s.check(s.run("status %s", kept.ID).State == "final", "a payment from before the backup is gone")
 	s.fails(1, protocol.NotFound, "status %s", lost.ID)
@@ -141,12 +141,12 @@ func TestRunbookBackUpAndRestore(t *testing.T) {
 
 // forge has the sequencer confirm a request, as only the thief of a gateway's key could.
 func (s *site) forge(request protocol.Request) {
-	identity, err := s.net.File().Identity(pki.Name{Role: cluster.Gateway})
+	identity, err := s.net.File().Identity(pki.Name{Role: deploy.Gateway})
 	s.must(err)
-	transport := api.NewLineTransport(s.net.File().Dial(identity, api.DialTCP))
+	transport := rpc.NewLineTransport(s.net.File().Dial(identity, rpc.DialTCP))
 	s.until("a replica to confirm the forgery", func() bool {
-		return slices.ContainsFunc(s.named(cluster.Sequencer), func(name string) bool {
-			line, err := api.DialLine(s.ctx, transport, "http://"+s.api(name)+api.OrderLinePath, 1<<10)
+		return slices.ContainsFunc(s.named(deploy.Sequencer), func(name string) bool {
+			line, err := rpc.DialLine(s.ctx, transport, "http://"+s.api(name)+rpc.OrderLinePath, 1<<10)
 			s.must(err)
 			defer line.Close()
 			s.must(line.Send(&kestrelv1.OrderRequest{Group: 1, Requests: (&ordering.Tap{Request: request, Attempt: 1}).Append(nil)}))
@@ -165,11 +165,11 @@ func TestRunbookANodeHasHalted(t *testing.T) {
 	forgery := s.sign(protocol.KindPay, s.alice, s.bob, 1)
 	forgery.Amount = startRollup
 	s.forge(forgery.Request)
-	replicas := s.named(cluster.Sequencer)
+	replicas := s.named(deploy.Sequencer)
 	halts := func() { // the last replica may be left without a leader before it gets that far
 		halted := func(name string) bool { return strings.Contains(s.nodes[name].said(), "kestrel: halted") }
 		s.until("a replica to halt", func() bool { return slices.ContainsFunc(replicas, halted) })
-		s.untilHealth(checkup.Failing)
+		s.untilHealth(health.Failing)
 		for _, name := range replicas {
 			if halted(name) {
 				s.nodes[name].wantExit(5, "differs from settlement's")
@@ -182,17 +182,17 @@ func TestRunbookANodeHasHalted(t *testing.T) {
 	halts()
 	s.run("replay")
 
-	s.kill(s.named(cluster.Gateway, cluster.Sequencer)...)
+	s.kill(s.named(deploy.Gateway, deploy.Sequencer)...)
 	s.retire("gateway:0")
 	s.retire("gateway:1")
 	s.list("gateway:2")
 	s.sendOut()
 	s.empty(replicas...)
-	s.boot(s.named(cluster.Sequencer, cluster.Gateway)...)
-	s.untilHealth(checkup.Healthy)
+	s.boot(s.named(deploy.Sequencer, deploy.Gateway)...)
+	s.untilHealth(health.Healthy)
 	s.finish(s.startTraffic()) // which finds alice's money where it was
 
-	identity, err := s.net.File().Identity(pki.Name{Role: cluster.Gateway})
+	identity, err := s.net.File().Identity(pki.Name{Role: deploy.Gateway})
 	s.must(err)
-	s.check(s.orderVia(s.net.File().Dial(identity, api.DialTCP), s.api("sequencer:0")) != nil, "the stolen key still works")
+	s.check(s.orderVia(s.net.File().Dial(identity, rpc.DialTCP), s.api("sequencer:0")) != nil, "the stolen key still works")
 }

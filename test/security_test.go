@@ -21,27 +21,27 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/kestrel-transit/kestrel/client"
-	"github.com/kestrel-transit/kestrel/internal/api"
-	"github.com/kestrel-transit/kestrel/internal/cluster"
+	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
-	"github.com/kestrel-transit/kestrel/internal/devnet/devnettest"
-	"github.com/kestrel-transit/kestrel/internal/pki"
-	"github.com/kestrel-transit/kestrel/internal/replica/wire"
+	"github.com/kestrel-transit/kestrel/internal/raft/wire"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
+	"github.com/kestrel-transit/kestrel/internal/rpc/pki"
+	"github.com/kestrel-transit/kestrel/lab/devnettest"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // foreignCluster has the same roles as the world's, and other authorities.
-func (w *world) foreignCluster() *cluster.File {
+func (w *world) foreignCluster() *deploy.File {
 	w.Helper()
-	file, err := cluster.Init(w.TempDir(), w.net.File().Layout, testGenesis())
+	file, err := deploy.Init(w.TempDir(), w.net.File().Layout, testGenesis())
 	w.must(err)
 	return file
 }
 
 // showing returns a Dial that asks for a role, and shows the certificate of a
 // node of holder's whether or not it is wanted. With no holder it shows none.
-func (w *world) showing(holder *cluster.File, node, role string) api.Dial {
+func (w *world) showing(holder *deploy.File, node, role string) rpc.Dial {
 	w.Helper()
 	certificate := new(tls.Certificate)
 	if name, _ := pki.ParseName(node); holder != nil {
@@ -59,10 +59,10 @@ func (w *world) showing(holder *cluster.File, node, role string) api.Dial {
 }
 
 // orderVia opens the stream on which a gateway hands over payments, and waits for a word on it.
-func (w *world) orderVia(dial api.Dial, address string) error {
+func (w *world) orderVia(dial rpc.Dial, address string) error {
 	ctx, hangUp := context.WithCancel(w.ctx)
 	defer hangUp()
-	line, err := api.DialLine(ctx, api.NewLineTransport(dial), "http://"+address+api.OrderLinePath, 1<<10)
+	line, err := rpc.DialLine(ctx, rpc.NewLineTransport(dial), "http://"+address+rpc.OrderLinePath, 1<<10)
 	if err != nil {
 		return err
 	}
@@ -73,8 +73,8 @@ func (w *world) orderVia(dial api.Dial, address string) error {
 func TestOnlyAGatewayMayOrder(t *testing.T) {
 	w := newWorld(t, devnet.Config{})
 	file := w.net.File()
-	order := func(holder *cluster.File, node string) error {
-		return w.orderVia(w.showing(holder, node, cluster.Sequencer), file.Sequencers[0].API)
+	order := func(holder *deploy.File, node string) error {
+		return w.orderVia(w.showing(holder, node, deploy.Sequencer), file.Sequencers[0].API)
 	}
 	w.must(order(file, "gateway:0"))
 	w.wantCode("plaintext", w.orderVia(nil, file.Sequencers[0].API), protocol.Forbidden)
@@ -85,12 +85,12 @@ func TestOnlyAGatewayMayOrder(t *testing.T) {
 		t.Error("a certificate from another authority was accepted")
 	}
 
-	revoking, err := cluster.Load(file.Dir())
+	revoking, err := deploy.Load(file.Dir())
 	w.must(err)
 	revoking.Revoked = []string{"gateway:1"}
 	encoded, err := json.Marshal(revoking)
 	w.must(err)
-	w.must(os.WriteFile(filepath.Join(file.Dir(), cluster.FileName), encoded, 0o644))
+	w.must(os.WriteFile(filepath.Join(file.Dir(), deploy.FileName), encoded, 0o644))
 	w.do("kill", "sequencer:0")
 	w.do("start", "sequencer:0")
 	w.until("the replica to be back", func() bool { return order(file, "gateway:0") == nil })
@@ -100,14 +100,14 @@ func TestOnlyAGatewayMayOrder(t *testing.T) {
 }
 
 // isHeardAs greets member 0 of a group, and reports whether the replica itself answers.
-func (w *world) isHeardAs(dial api.Dial, role string, number int) bool {
+func (w *world) isHeardAs(dial rpc.Dial, role string, number int) bool {
 	w.Helper()
 	file := w.net.File()
 	conn, err := dial(w.ctx, file.Replicas(role)[0].Peer)
 	w.must(err) // in TLS 1.3 a caller hears of its refusal only afterwards
 	defer conn.Close()
 	// The group's name is wrong, so a replica answers "refused", and has not been lied to.
-	_ = wire.WriteHello(conn, wire.Hello{Group: "none", From: file.Members(role)[number], To: cluster.MemberID(0)})
+	_ = wire.WriteHello(conn, wire.Hello{Group: "none", From: file.Members(role)[number], To: deploy.MemberID(0)})
 	reply := make([]byte, 1)
 	_, err = io.ReadFull(conn, reply)
 	return err == nil && reply[0] != 'H' // which begins the word that plaintext gets
@@ -116,12 +116,12 @@ func (w *world) isHeardAs(dial api.Dial, role string, number int) bool {
 func TestOnlyAMemberMaySpeakRaftAndOnlyForItself(t *testing.T) {
 	w := newWorld(t, devnet.Config{})
 	file, foreign := w.net.File(), w.foreignCluster()
-	for role, otherGroup := range map[string]string{cluster.Base: cluster.Sequencer, cluster.Sequencer: cluster.Base} {
+	for role, otherGroup := range map[string]string{deploy.Base: deploy.Sequencer, deploy.Sequencer: deploy.Base} {
 		if !w.isHeardAs(w.showing(file, role+":1", role), role, 1) {
 			t.Fatalf("%s:1 is not heard", role)
 		}
-		for who, dial := range map[string]api.Dial{
-			"plaintext":                api.DialTCP,
+		for who, dial := range map[string]rpc.Dial{
+			"plaintext":                rpc.DialTCP,
 			"no certificate":           w.showing(nil, "", role),
 			"a gateway":                w.showing(file, "gateway:1", role),
 			"the other group's member": w.showing(file, otherGroup+":1", role),
@@ -138,7 +138,7 @@ func TestOnlyAMemberMaySpeakRaftAndOnlyForItself(t *testing.T) {
 func TestANodeTalksOnlyToTheRoleThatItDialled(t *testing.T) {
 	w := newWorld(t, devnet.Config{})
 	file := w.net.File()
-	gateway, err := file.Identity(pki.Name{Role: cluster.Gateway})
+	gateway, err := file.Identity(pki.Name{Role: deploy.Gateway})
 	w.must(err)
 	for _, c := range []struct {
 		wanted, found string
@@ -148,7 +148,7 @@ func TestANodeTalksOnlyToTheRoleThatItDialled(t *testing.T) {
 		{file.Sequencers[0].API, file.Followers[0], false},
 		{file.Base[0].API, file.Sequencers[0].API, false},
 	} {
-		diverted := func(ctx context.Context, _ string) (net.Conn, error) { return api.DialTCP(ctx, c.found) }
+		diverted := func(ctx context.Context, _ string) (net.Conn, error) { return rpc.DialTCP(ctx, c.found) }
 		conn, err := file.Dial(gateway, diverted)(w.ctx, c.wanted)
 		if _, distrusted := errors.AsType[*tls.CertificateVerificationError](err); distrusted == c.trusted {
 			t.Errorf("%+v: %v", c, err)
@@ -161,7 +161,7 @@ func TestANodeTalksOnlyToTheRoleThatItDialled(t *testing.T) {
 // httpStatus makes a call in JSON over TLS, with a token if there is one.
 func (w *world) httpStatus(role, path, token string) int {
 	w.Helper()
-	transport := api.Trusting(w.net.File().Authority(role), api.NewTransport(nil))
+	transport := rpc.Trusting(w.net.File().Authority(role), rpc.NewTransport(nil))
 	defer transport.CloseIdleConnections()
 	request, err := http.NewRequestWithContext(w.ctx, http.MethodPost, "https://"+w.net.File().APIs(role)[0]+path, strings.NewReader("{}"))
 	w.must(err)
@@ -179,17 +179,17 @@ func TestOnlyAPartysAdministratorMayAdminister(t *testing.T) {
 	w := newWorld(t, devnet.Config{})
 	file := w.net.File()
 	for role, paths := range map[string][]string{
-		cluster.Base:      {kestrelv1.BaseServiceReorgProcedure, kestrelv1.MembershipServiceRemoveMemberProcedure},
-		cluster.Sequencer: {kestrelv1.CensorServiceCensorProcedure, kestrelv1.MembershipServiceRemoveMemberProcedure},
-		cluster.Gateway:   {"/debug/pprof/heap"},
-		cluster.Follower:  {"/debug/pprof/"},
+		deploy.Base:      {kestrelv1.BaseServiceReorgProcedure, kestrelv1.MembershipServiceRemoveMemberProcedure},
+		deploy.Sequencer: {kestrelv1.CensorServiceCensorProcedure, kestrelv1.MembershipServiceRemoveMemberProcedure},
+		deploy.Gateway:   {"/debug/pprof/heap"},
+		deploy.Follower:  {"/debug/pprof/"},
 	} {
 		right, err := file.AdminToken(role)
 		w.must(err)
-		otherParty, err := file.AdminToken(map[bool]string{true: cluster.Operator, false: cluster.Base}[role == cluster.Base])
+		otherParty, err := file.AdminToken(map[bool]string{true: deploy.Operator, false: deploy.Base}[role == deploy.Base])
 		w.must(err)
 		for _, path := range paths {
-			for _, wrong := range []string{"", "guess", otherParty, file.Parties[cluster.PartyOf(role)].Admin.String()} {
+			for _, wrong := range []string{"", "guess", otherParty, file.Parties[deploy.PartyOf(role)].Admin.String()} {
 				if status := w.httpStatus(role, path, wrong); status != http.StatusForbidden {
 					t.Errorf("%s of a %s, with the token %q: %d", path, role, wrong, status)
 				}
@@ -227,7 +227,7 @@ func TestThePublicHasTLSOnEveryPort(t *testing.T) {
 				t.Errorf("%s, offered %v: %s in %s", node.Name, c.offered, response.Status, response.Proto)
 			}
 		}
-		http2 := &http.Client{Transport: api.Trusting(roots, api.NewTransport(nil))}
+		http2 := &http.Client{Transport: rpc.Trusting(roots, rpc.NewTransport(nil))}
 		_, err = kestrelv1.NewNodeServiceClient(http2, "https://"+node.API, connect.WithGRPC()).GetNode(w.ctx, &kestrelv1.GetNodeRequest{})
 		w.must(err)
 		if _, err := tls.Dial("tcp", node.API, &tls.Config{RootCAs: roots, MaxVersion: tls.VersionTLS12}); err == nil {
@@ -236,7 +236,7 @@ func TestThePublicHasTLSOnEveryPort(t *testing.T) {
 	}
 
 	base, gateway := "https://"+file.Base[0].API, "https://"+file.Gateways[0]
-	gate := client.NewGate([]string{gateway}, file.Trust(cluster.Gateway))
+	gate := client.NewGate([]string{gateway}, file.Trust(deploy.Gateway))
 	defer gate.Close()
 	_, err := gate.Tap(w.ctx, w.sign(protocol.KindPay, w.alice, w.metro, 275).bytes)
 	w.must(err)
@@ -246,23 +246,23 @@ func TestThePublicHasTLSOnEveryPort(t *testing.T) {
 		wantExit(w.ctx, t, status, code, append([]string{"transfer", "bob", "carol", "1", "--wallet", t.TempDir(), "--base", base}, flags...)...)
 	}
 	rider(0, "", "--dir", file.Dir())
-	rider(0, "", "--ca", file.AuthorityPath(cluster.Base))
+	rider(0, "", "--ca", file.AuthorityPath(deploy.Base))
 	rider(1, protocol.BadKey)
-	rider(1, protocol.BadKey, "--ca", file.AuthorityPath(cluster.Operator))
-	rider(1, protocol.BadKey, "--operator-ca", file.AuthorityPath(cluster.Base))
+	rider(1, protocol.BadKey, "--ca", file.AuthorityPath(deploy.Operator))
+	rider(1, protocol.BadKey, "--operator-ca", file.AuthorityPath(deploy.Base))
 }
 
 func TestAPublicCertificateIsShownOnlyToThePublic(t *testing.T) {
 	w := newWorld(t, devnet.Config{})
 	file, foreign := w.net.File(), w.foreignCluster()
-	public := foreign.CertificatePath(pki.Name{Role: cluster.Sequencer})
+	public := foreign.CertificatePath(pki.Name{Role: deploy.Sequencer})
 	w.do("kill", "sequencer:0")
 	node, _ := background(w.ctx, t, "sequencer", "0", "--dir", file.Dir(), "--tls-cert", public, "--tls-key", public)
 	w.until("the public certificate", func() bool {
-		_, err := client.Describe(w.ctx, "https://"+file.Sequencers[0].API, foreign.Trust(cluster.Sequencer))
+		_, err := client.Describe(w.ctx, "https://"+file.Sequencers[0].API, foreign.Trust(deploy.Sequencer))
 		return err == nil
 	})
-	w.must(w.orderVia(w.showing(file, "gateway:0", cluster.Sequencer), file.Sequencers[0].API))
+	w.must(w.orderVia(w.showing(file, "gateway:0", deploy.Sequencer), file.Sequencers[0].API))
 	stopWith(t, node, syscall.SIGTERM)
 }
 
@@ -302,15 +302,15 @@ func TestNodesRefuseKeysThatAreExposedOrNotTheirs(t *testing.T) {
 	try(1, protocol.NotFound, "certify gateway:2")
 	try(1, protocol.Malformed, "certify gateway:0 --host sequencer.kestrel.internal")
 	try(0, "", "certify gateway:0")
-	file, err := cluster.Load(dir)
+	file, err := deploy.Load(dir)
 	must(err)
-	_, err = file.Identity(pki.Name{Role: cluster.Gateway})
+	_, err = file.Identity(pki.Name{Role: deploy.Gateway})
 	must(err)
 	try(2, "usage", "follower --listen 0.0.0.0:0 --base 127.0.0.1:1 --genesis "+file.GenesisPath())
 
 	// A genesis that did not come from init is held to the same rule.
 	handmade := testGenesis()
-	_, err = cluster.Init(t.TempDir(), file.Layout, handmade)
+	_, err = deploy.Init(t.TempDir(), file.Layout, handmade)
 	must(err)
 	handmade.Params.Development = false
 	must(os.WriteFile(file.GenesisPath(), handmade.Encode(), 0o644))
@@ -322,7 +322,7 @@ func TestNoSecretReachesALog(t *testing.T) {
 	file := w.net.File()
 	// One node of each role says all that it can.
 	var talkers []*exec.Cmd
-	for _, role := range cluster.Roles {
+	for _, role := range deploy.Roles {
 		w.do("kill", role+":0")
 		log, err := os.Create(filepath.Join(w.net.LogDir(), role+"-debug.log"))
 		w.must(err)
@@ -336,15 +336,15 @@ func TestNoSecretReachesALog(t *testing.T) {
 			return err == nil && node.NotReady == ""
 		})
 	}
-	for _, role := range cluster.Roles {
-		for _, party := range []string{cluster.Base, cluster.Operator} {
+	for _, role := range deploy.Roles {
+		for _, party := range []string{deploy.Base, deploy.Operator} {
 			token, err := file.AdminToken(party)
 			w.must(err)
 			w.httpStatus(role, "/debug/pprof/", token)
 			w.httpStatus(role, kestrelv1.BaseServiceReorgProcedure, token)
 		}
 	}
-	w.isHeardAs(w.showing(file, "sequencer:2", cluster.Sequencer), cluster.Sequencer, 1)
+	w.isHeardAs(w.showing(file, "sequencer:2", deploy.Sequencer), deploy.Sequencer, 1)
 	w.final(w.tapped(w.sign(protocol.KindPay, w.alice, w.metro, 275)))
 	for _, talker := range talkers {
 		stopWith(t, talker, syscall.SIGTERM)
@@ -352,7 +352,7 @@ func TestNoSecretReachesALog(t *testing.T) {
 
 	var public []byte
 	logs, _ := filepath.Glob(filepath.Join(w.net.LogDir(), "*"))
-	for _, path := range append(logs, filepath.Join(file.Dir(), cluster.FileName)) {
+	for _, path := range append(logs, filepath.Join(file.Dir(), deploy.FileName)) {
 		text, err := os.ReadFile(path)
 		w.must(err)
 		public = append(public, text...)

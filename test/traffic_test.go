@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
-	"github.com/kestrel-transit/kestrel/internal/cluster"
+	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -93,7 +93,7 @@ func (load *traffic) finish() {
 	}
 	w.wantFinal(w.metro, startRollup+earned)
 	for _, node := range w.net.Nodes() {
-		if node.Reachable() && (node.Role == cluster.Base || node.Role == cluster.Follower) {
+		if node.Reachable() && (node.Role == deploy.Base || node.Role == deploy.Follower) {
 			w.wantRoot(node.API)
 		}
 	}

@@ -14,10 +14,10 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/kestrel-transit/kestrel/client"
-	"github.com/kestrel-transit/kestrel/internal/api"
-	"github.com/kestrel-transit/kestrel/internal/cluster"
+	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
-	"github.com/kestrel-transit/kestrel/internal/follower/portal"
+	"github.com/kestrel-transit/kestrel/internal/follower/webproxy"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -39,8 +39,8 @@ func visit(origin string) browser {
 	}
 }
 
-func (b browser) settings(w *world) (settings portal.Settings) {
-	response, err := http.Get(b.origin + portal.ConfigPath)
+func (b browser) settings(w *world) (settings webproxy.Settings) {
+	response, err := http.Get(b.origin + webproxy.ConfigPath)
 	w.must(err)
 	defer response.Body.Close()
 	w.must(json.NewDecoder(response.Body).Decode(&settings))
@@ -85,7 +85,7 @@ func TestAFollowerHasNoButtons(t *testing.T) {
 	for i := range service.Methods().Len() {
 		forbidden = append(forbidden, "/"+string(service.FullName())+"/"+string(service.Methods().Get(i).Name()))
 	}
-	for _, party := range []string{cluster.Base, cluster.Operator} {
+	for _, party := range []string{deploy.Base, deploy.Operator} {
 		token, err := w.net.File().AdminToken(party)
 		w.must(err)
 		for _, procedure := range forbidden {
@@ -102,7 +102,7 @@ func TestAPageOutlivesNodesAndTheOperator(t *testing.T) {
 	// answered sends again, as a page must, for as long as the failure is not a refusal.
 	answered := func(what string, call func() error) {
 		w.until(what, func() bool {
-			err := api.FromWire(call())
+			err := rpc.FromWire(call())
 			if err != nil && protocol.CodeOf(err).Class() == protocol.Refused {
 				t.Fatalf("%s: %v", what, err)
 			}
@@ -123,7 +123,7 @@ func TestAPageOutlivesNodesAndTheOperator(t *testing.T) {
 	w.do("pause", "base:0")
 	w.until("word that the operator is gone", func() bool {
 		_, err := page.gateway.Pay(w.ctx, &kestrelv1.PayRequest{Request: fare.bytes, Attempt: 1})
-		return protocol.CodeOf(api.FromWire(err)) == protocol.Unavailable
+		return protocol.CodeOf(rpc.FromWire(err)) == protocol.Unavailable
 	})
 	burn, try := w.sign(protocol.KindBurn, w.alice, w.alice, 0), uint64(0)
 	answered("a forced burn", func() error {
@@ -132,7 +132,7 @@ func TestAPageOutlivesNodesAndTheOperator(t *testing.T) {
 		if err != nil {
 			return err
 		}
-		return api.Err(answer.Results[0].Failure)
+		return rpc.Err(answer.Results[0].Failure)
 	})
 	page.untilSolvent(w, "the burn", func(o *kestrelv1.GetOverviewResponse) bool { return o.Money.Unclaimed == uint64(startRollup-2_75) })
 }
@@ -152,7 +152,7 @@ func TestRelayedAnswersAreTrueUnderFaults(t *testing.T) {
 			for ; running.Err() == nil; time.Sleep(4 * tapGap) {
 				fare := w.sign(protocol.KindPay, w.alice, w.metro, 1)
 				_, err := page.gateway.Pay(w.ctx, &kestrelv1.PayRequest{Request: fare.bytes})
-				code := protocol.CodeOf(api.FromWire(err))
+				code := protocol.CodeOf(rpc.FromWire(err))
 				mu.Lock()
 				told[code] = append(told[code], fare)
 				mu.Unlock()
@@ -206,7 +206,7 @@ func upWorld(ctx context.Context, t *testing.T, flags ...string) (*world, browse
 	command, output := background(context.WithoutCancel(ctx), t, append([]string{"up"}, flags...)...)
 	t.Cleanup(func() { stopWith(t, command, os.Interrupt) }) // so that no node outlives its directory
 	var report struct {
-		cluster.File
+		deploy.File
 		Web string
 	}
 	if err := output.Decode(&report); err != nil || report.Web == "" {
@@ -265,7 +265,7 @@ func TestDemoHasEveryKindOfTrafficAndAFaucet(t *testing.T) {
 		return min(payments, deposits, forced, claims) > 0
 	})
 	_, err = page.console.Reorg(w.ctx, &kestrelv1.ConsoleReorgRequest{Depth: 41})
-	w.wantCode("a reorg of 41 blocks", api.FromWire(err), protocol.BadReorg)
+	w.wantCode("a reorg of 41 blocks", rpc.FromWire(err), protocol.BadReorg)
 	_, err = page.console.Reorg(w.ctx, &kestrelv1.ConsoleReorgRequest{Depth: 40, Drop: true})
 	w.must(err)
 	page.untilSolvent(w, "the abandoned fork", func(o *kestrelv1.GetOverviewResponse) bool { return len(o.Forks) == 1 })

@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
-	"github.com/kestrel-transit/kestrel/internal/cluster"
+	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
-	"github.com/kestrel-transit/kestrel/internal/devnet/devnettest"
+	"github.com/kestrel-transit/kestrel/lab/devnettest"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -101,7 +101,7 @@ func emptyWorld(t *testing.T) *world {
 // connect makes clients for the nodes that the cluster file lists now.
 func (w *world) connect() {
 	file := w.net.File()
-	token, err := file.AdminToken(cluster.Base)
+	token, err := file.AdminToken(deploy.Base)
 	w.must(err)
 	w.base, w.gate, w.follower = client.NewBase(file.BaseAPIs(), client.WithToken(token)), client.NewGate(file.Gateways), client.NewFollower(file.Followers)
 	w.Cleanup(w.base.Close)

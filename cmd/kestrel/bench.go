@@ -9,15 +9,15 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kestrel-transit/kestrel/internal/bench"
-	"github.com/kestrel-transit/kestrel/internal/bench/workload"
+	"github.com/kestrel-transit/kestrel/lab/bench"
+	"github.com/kestrel-transit/kestrel/lab/bench/workload"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // benchNoteInterval is how often a run says how far it has got.
 const benchNoteInterval = 10 * time.Second
 
-// benchFlags is the command line of `kestrel bench`.
+// benchFlags is the command line of `kestrel-lab bench`.
 type benchFlags struct {
 	bench.Options
 	traffic   workload.Traffic
@@ -42,9 +42,9 @@ the base chain itself to check the promises P1-P9 and P11, and exits with 0 only
 held. Without --workload it generates one, of fares alone.
 
 docs/workloads.md describes the input and the results.`,
-		Example: `  kestrel bench --accounts 10000 --gates 50 --rate 2000 --duration 10s --block-time 100ms
-  kestrel bench --workload day/ --out run/
-  kestrel bench --workload day/ --out run/ --cluster cluster.json --share 0/2 --start-at 1800000000`,
+		Example: `  kestrel-lab bench --accounts 10000 --gates 50 --rate 2000 --duration 10s --block-time 100ms
+  kestrel-lab bench --workload day/ --out run/
+  kestrel-lab bench --workload day/ --out run/ --cluster cluster.json --share 0/2 --start-at 1800000000`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return a.runBench(command, &f) },
 	}

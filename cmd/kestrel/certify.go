@@ -3,8 +3,8 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/kestrel-transit/kestrel/internal/cluster"
-	"github.com/kestrel-transit/kestrel/internal/pki"
+	"github.com/kestrel-transit/kestrel/internal/deploy"
+	"github.com/kestrel-transit/kestrel/internal/rpc/pki"
 )
 
 func (a *app) certifyCommand() *cobra.Command {
@@ -23,7 +23,7 @@ Copy the file to the node's machine, and start or restart the node.`,
 			if !valid {
 				return usagef("%q is not a node such as sequencer:3", args[0])
 			}
-			file, err := cluster.Load(a.dir)
+			file, err := deploy.Load(a.dir)
 			if err != nil {
 				return err
 			}

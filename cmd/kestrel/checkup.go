@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/internal/cluster/checkup"
+	"github.com/kestrel-transit/kestrel/internal/deploy/health"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -17,15 +17,15 @@ const checkupPatience = 3 * time.Second
 func (r *rider) showCheckup(ctx context.Context, check bool) error {
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(r.timeout, checkupPatience))
 	defer cancel()
-	o := checkup.Take(ctx, checkup.Cluster{Layout: &r.layout, Chain: r.Chain, Retired: r.retired, Trust: r.trust})
+	o := health.Take(ctx, health.Cluster{Layout: &r.layout, Chain: r.Chain, Retired: r.retired, Trust: r.trust})
 	verdict := strings.Join(append([]string{string(o.Health)}, o.Problems...), "\n  - ")
 	if err := r.print(o, "%s\n\n%s\n\n%s", chainFacts(o.Chain), nodeRows(o.Nodes), verdict); err != nil {
 		return err
 	}
 	switch {
-	case check && o.Health == checkup.Failing:
+	case check && o.Health == health.Failing:
 		return exitStatus(exitTryAgain)
-	case check && o.Health == checkup.Degraded:
+	case check && o.Health == health.Degraded:
 		return exitStatus(exitFailed)
 	case o.Chain == nil && r.Base != nil:
 		return protocol.Unavailable.With("no answer from the base chain")
@@ -33,7 +33,7 @@ func (r *rider) showCheckup(ctx context.Context, check bool) error {
 	return nil
 }
 
-func chainFacts(c *checkup.Chain) (facts table) {
+func chainFacts(c *health.Chain) (facts table) {
 	if c == nil {
 		return table{{"chain", "no answer from the base chain"}}
 	}
@@ -51,11 +51,11 @@ func chainFacts(c *checkup.Chain) (facts table) {
 	return facts
 }
 
-func nodeRows(nodes []checkup.Node) table {
+func nodeRows(nodes []health.Node) table {
 	rows := table{{"NODE", "ADDRESS", "STATE", "BLOCK", ""}}
 	for _, node := range nodes {
 		var height any = "-"
-		if node.Serves() || node.State == checkup.Waiting {
+		if node.Serves() || node.State == health.Waiting {
 			height = node.Height
 		}
 		rows.add(node.Name, node.Address, node.State, height, node.Reason)

@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/pflag"
 )
 
-// Package test runs the examples that it can. This covers the others too, such as those
+// Package main runs the examples that it can. This covers the others too, such as those
 // that take an hour or need other machines: each must name a command and flags that exist.
 func TestEveryCommandInTheDocsExists(t *testing.T) {
 	pages, _ := filepath.Glob("../../docs/*.md")

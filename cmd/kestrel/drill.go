@@ -11,9 +11,9 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"github.com/kestrel-transit/kestrel/internal/bench"
-	"github.com/kestrel-transit/kestrel/internal/drill"
-	"github.com/kestrel-transit/kestrel/internal/drill/report"
+	"github.com/kestrel-transit/kestrel/lab/bench"
+	"github.com/kestrel-transit/kestrel/lab/drill"
+	"github.com/kestrel-transit/kestrel/lab/drill/report"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -29,12 +29,12 @@ func (a *app) drillCommand() *cobra.Command {
 		Use:     "drill NAME",
 		Short:   "Stage a disaster on real processes, and leave a report with plots",
 		GroupID: groupInspect,
-		Long: "A drill makes a workload from a seed, plays it as `kestrel bench` does, and inflicts one disaster:\n\n" + list.String() + `
+		Long: "A drill makes a workload from a seed, plays it as `kestrel-lab bench` does, and inflicts one disaster:\n\n" + list.String() + `
 It exits with 0 if every promise held and the disaster really happened. Speed is
 reported apart, and judged only at full size, which needs a large machine: try
 --scale first. docs/drills.md has the details.`,
-		Example: `  kestrel drill reorg --scale 0.01 --block-time 200ms
-  kestrel drill outage-fallback --real-time --out hour/`,
+		Example: `  kestrel-lab drill reorg --scale 0.01 --block-time 200ms
+  kestrel-lab drill outage-fallback --real-time --out hour/`,
 		Args: cobra.ExactArgs(1), ValidArgs: names,
 		RunE: func(command *cobra.Command, args []string) error {
 			d, found := drill.Find(args[0])

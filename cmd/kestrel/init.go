@@ -12,8 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kestrel-transit/kestrel/internal/cluster"
-	"github.com/kestrel-transit/kestrel/internal/cluster/topology"
+	"github.com/kestrel-transit/kestrel/internal/deploy"
+	"github.com/kestrel-transit/kestrel/internal/deploy/topology"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -52,8 +52,8 @@ balances, such as 2.75. An empty rollup cell leaves the account unopened.`
 func (a *app) initCommand() *cobra.Command {
 	var (
 		params                 protocol.Params
-		fees                   cluster.FeeSettings
-		layout                 cluster.Layout
+		fees                   deploy.FeeSettings
+		layout                 deploy.Layout
 		base, sequencers       []string
 		accounts, topologyPath string
 		update                 bool
@@ -87,7 +87,7 @@ func (a *app) initCommand() *cobra.Command {
 			}
 			genesis.Params = params
 			layout.Base, layout.Sequencers = withPeers(base), withPeers(sequencers)
-			file, err := cluster.Init(a.dir, layout, genesis)
+			file, err := deploy.Init(a.dir, layout, genesis)
 			if err != nil {
 				return err
 			}
@@ -130,7 +130,7 @@ func (a *app) initTopology(path string, update bool) error {
 		rows.add(machine.Name, strings.Join(machine.Nodes, " "), cmp.Or(machine.Folder, "none: its party's secrets are not here"))
 	}
 	next := "Move each folder to its machine, and start each role there, as in: kestrel base --dir FOLDER\n" +
-		"Hand " + filepath.Join(a.dir, deployment.Paths.Secrets, cluster.Base) + " to whoever runs the base chain, and keep no copy."
+		"Hand " + filepath.Join(a.dir, deployment.Paths.Secrets, deploy.Base) + " to whoever runs the base chain, and keep no copy."
 	if update {
 		next = "Copy each folder over the one on its machine, leaving out data/.\n" +
 			"Running nodes find newcomers by themselves, and take up the rest when they next start."
@@ -166,14 +166,14 @@ func timingFlags(command *cobra.Command, params *protocol.Params) {
 }
 
 // feeFlags adds the flags for what a new chain charges.
-func feeFlags(command *cobra.Command, fees *cluster.FeeSettings) {
+func feeFlags(command *cobra.Command, fees *deploy.FeeSettings) {
 	usual := func(amount protocol.Amount) string {
 		return fmt.Sprintf(" (default: %v, or 0 on a development chain)", amount)
 	}
 	flags := command.Flags()
-	flags.StringVar(&fees.Fee, "fee", "", "the `amount` that a transfer or a deposit costs"+usual(cluster.ProductionFees.Flat))
-	flags.StringVar(&fees.OpeningFee, "opening-fee", "", "the `amount` that opening an account costs"+usual(cluster.ProductionFees.Opening))
-	flags.StringVar(&fees.GapBond, "gap-bond", "", "the `amount` of balance that keeps one more skipped nonce usable"+usual(cluster.ProductionFees.GapBond))
+	flags.StringVar(&fees.Fee, "fee", "", "the `amount` that a transfer or a deposit costs"+usual(deploy.ProductionFees.Flat))
+	flags.StringVar(&fees.OpeningFee, "opening-fee", "", "the `amount` that opening an account costs"+usual(deploy.ProductionFees.Opening))
+	flags.StringVar(&fees.GapBond, "gap-bond", "", "the `amount` of balance that keeps one more skipped nonce usable"+usual(deploy.ProductionFees.GapBond))
 	flags.StringVar(&fees.Account, "fee-account", "", "the `address` that gets the fees, never the operator's (default: a new key, in secrets/base/fees.key)")
 }
 
@@ -195,7 +195,7 @@ func readAccounts(path string, development bool) (*protocol.Genesis, error) {
 		return nil, err
 	}
 	defer file.Close()
-	genesis, err := cluster.ReadAccounts(file)
+	genesis, err := deploy.ReadAccounts(file)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -204,12 +204,12 @@ func readAccounts(path string, development bool) (*protocol.Genesis, error) {
 
 // withPeers gives each API address its peer address. It lets a malformed one
 // through, for cluster.Init to explain.
-func withPeers(addresses []string) []cluster.Replica {
-	var replicas []cluster.Replica
+func withPeers(addresses []string) []deploy.Replica {
+	var replicas []deploy.Replica
 	for _, address := range addresses {
 		host, port, _ := net.SplitHostPort(address)
 		number, _ := strconv.Atoi(port)
-		replicas = append(replicas, cluster.Replica{API: address, Peer: net.JoinHostPort(host, strconv.Itoa(number+cluster.PeerPortOffset))})
+		replicas = append(replicas, deploy.Replica{API: address, Peer: net.JoinHostPort(host, strconv.Itoa(number+deploy.PeerPortOffset))})
 	}
 	return replicas
 }

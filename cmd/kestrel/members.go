@@ -15,9 +15,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-transit/kestrel/client"
-	"github.com/kestrel-transit/kestrel/internal/api"
-	"github.com/kestrel-transit/kestrel/internal/cluster"
-	"github.com/kestrel-transit/kestrel/internal/replica"
+	"github.com/kestrel-transit/kestrel/internal/deploy"
+	"github.com/kestrel-transit/kestrel/internal/raft"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -119,7 +119,7 @@ type memberStatus struct {
 	Members  []string `json:"members,omitempty"` // of its group, as far as it knows
 }
 
-func describeRole(ctx context.Context, file *cluster.File, role string) []memberStatus {
+func describeRole(ctx context.Context, file *deploy.File, role string) []memberStatus {
 	ctx, cancel := context.WithTimeout(ctx, describePatience)
 	defer cancel()
 	nodes := make([]memberStatus, len(file.APIs(role)))
@@ -132,7 +132,7 @@ func describeRole(ctx context.Context, file *cluster.File, role string) []member
 				Leads: said.GetReplica().GetLeading(), Height: said.GetHeight(), Term: said.GetReplica().GetTerm(),
 			}
 			for _, member := range said.GetReplica().GetMembers() {
-				node.Members = append(node.Members, strconv.Itoa(cluster.MemberNumber(replica.ID(member.Id))))
+				node.Members = append(node.Members, strconv.Itoa(deploy.MemberNumber(raft.ID(member.Id))))
 			}
 			nodes[number] = node
 		})
@@ -142,12 +142,12 @@ func describeRole(ctx context.Context, file *cluster.File, role string) []member
 }
 
 func (a *app) listMembers(ctx context.Context) error {
-	file, err := cluster.Load(a.dir)
+	file, err := deploy.Load(a.dir)
 	if err != nil {
 		return err
 	}
 	var nodes []memberStatus
-	for _, role := range cluster.Roles {
+	for _, role := range deploy.Roles {
 		nodes = append(nodes, describeRole(ctx, file, role)...)
 	}
 	var text strings.Builder
@@ -171,7 +171,7 @@ func (a *app) listMembers(ctx context.Context) error {
 
 // replaceMember removes before it adds, so that the majority never has to include the newcomer.
 func (a *app) replaceMember(ctx context.Context, dead, newcomer string) error {
-	file, err := cluster.Load(a.dir)
+	file, err := deploy.Load(a.dir)
 	if err != nil {
 		return err
 	}
@@ -196,7 +196,7 @@ func (a *app) replaceMember(ctx context.Context, dead, newcomer string) error {
 
 // changeMember returns the nodes that it told.
 func (a *app) changeMember(ctx context.Context, change memberChange, name string) (told []string, err error) {
-	file, err := cluster.Load(a.dir)
+	file, err := deploy.Load(a.dir)
 	if err != nil {
 		return nil, err
 	}
@@ -210,15 +210,15 @@ func (a *app) changeMember(ctx context.Context, change memberChange, name string
 	if number < 0 || file.Replicas(role) == nil {
 		return nil, usagef("the cluster file lists no base node or sequencer replica %q", name)
 	}
-	member := &kestrelv1.Member{Id: uint64(cluster.MemberID(number)), Address: file.Replicas(role)[number].Peer}
+	member := &kestrelv1.Member{Id: uint64(deploy.MemberID(number)), Address: file.Replicas(role)[number].Peer}
 
 	ctx, cancel := context.WithTimeout(ctx, changePatience)
 	defer cancel()
-	admin := &http.Client{Transport: api.WithToken(api.Trusting(file.Roots(role), api.NewTransport(nil)), token)}
+	admin := &http.Client{Transport: rpc.WithToken(rpc.Trusting(file.Roots(role), rpc.NewTransport(nil)), token)}
 	for _, node := range nodes {
 		if change.ask(node, nodes[number]) {
 			told = append(told, node.Name)
-			err = errors.Join(err, api.FromWire(change.call(ctx, kestrelv1.NewMembershipServiceClient(admin, api.URL(node.API)), member)))
+			err = errors.Join(err, rpc.FromWire(change.call(ctx, kestrelv1.NewMembershipServiceClient(admin, rpc.URL(node.API)), member)))
 		}
 	}
 	if err != nil {

@@ -7,10 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kestrel-transit/kestrel/internal/api"
-	"github.com/kestrel-transit/kestrel/internal/cluster"
-	"github.com/kestrel-transit/kestrel/internal/node/door"
-	"github.com/kestrel-transit/kestrel/internal/pki"
+	"github.com/kestrel-transit/kestrel/internal/deploy"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
+	"github.com/kestrel-transit/kestrel/internal/rpc/listener"
+	"github.com/kestrel-transit/kestrel/internal/rpc/pki"
 )
 
 // nodeAccess is the flags that say who may reach a node, and how.
@@ -23,7 +23,7 @@ type nodeAccess struct {
 }
 
 func (a *nodeAccess) addFlags(command *cobra.Command, role string) {
-	flags, limits := command.Flags(), door.DefaultLimits()
+	flags, limits := command.Flags(), listener.DefaultLimits()
 	a.given = flags.Changed
 	flags.StringVar(&a.certificate, "tls-cert", "", "a `file` with the certificate to show the public, read again every minute (default: the node's own)")
 	flags.StringVar(&a.key, "tls-key", "", "the `file` with its private key")
@@ -31,7 +31,7 @@ func (a *nodeAccess) addFlags(command *cobra.Command, role string) {
 	flags.BoolVar(&a.plaintext, "allow-plaintext", false, "serve the public without TLS from other machines too, such as a proxy")
 	flags.IntVar(&a.perAddress, "address-connections", limits.PerAddress, "the most connections from one remote address; 0, the default on a development chain, for any number")
 	flags.IntVar(&a.callRate, "address-rate", limits.CallRate, "the most calls a second from one remote address; 0 likewise")
-	if role == cluster.Follower {
+	if role == deploy.Follower {
 		flags.StringVar(&a.authority, "ca", "", "a `file` with the authority of the base nodes in --base (default: the cluster file's, or the system's)")
 	}
 }
@@ -72,7 +72,7 @@ func (n *nodeSetup) useTLS(public *tls.Certificate) error {
 		return n.file.Secure(n.env, pki.Name{Role: n.role, Number: n.number}, public)
 	case public != nil:
 		n.env.Door.TLS = pki.PublicConfig(public)
-	case !n.access.plaintext && !api.IsLoopback(n.listen):
+	case !n.access.plaintext && !rpc.IsLoopback(n.listen):
 		return usagef("to serve other machines, give --tls-cert and --tls-key, or --allow-plaintext")
 	}
 	return nil
@@ -92,7 +92,7 @@ func (n *nodeSetup) baseRoots() (*x509.CertPool, error) {
 	if n.access.authority != "" {
 		return pki.ReadRoots(n.access.authority)
 	} else if n.file != nil {
-		return n.file.Roots(cluster.Base), nil
+		return n.file.Roots(deploy.Base), nil
 	}
 	return nil, nil
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/kestrel-transit/kestrel/internal/cluster"
+	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/kit/settings"
 )
 
@@ -54,7 +54,7 @@ func (a *app) configurable(command *cobra.Command) *cobra.Command {
 
 func (a *app) readConfig(command *cobra.Command, given string) error {
 	path := cmp.Or(given, filepath.Join(a.dir, settings.FileName))
-	config, err := settings.Read(path, cluster.Roles)
+	config, err := settings.Read(path, deploy.Roles)
 	if errors.Is(err, fs.ErrNotExist) && given == "" {
 		return nil
 	} else if err != nil {

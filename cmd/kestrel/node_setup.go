@@ -15,15 +15,15 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/spf13/cobra"
 
-	"github.com/kestrel-transit/kestrel/internal/account"
-	"github.com/kestrel-transit/kestrel/internal/bridge"
-	"github.com/kestrel-transit/kestrel/internal/cluster"
+	"github.com/kestrel-transit/kestrel/internal/base/archive"
+	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/internal/devnet/isolate"
 	"github.com/kestrel-transit/kestrel/internal/follower"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
-	"github.com/kestrel-transit/kestrel/internal/ledger/archive"
 	"github.com/kestrel-transit/kestrel/internal/node"
+	"github.com/kestrel-transit/kestrel/internal/rules/account"
+	"github.com/kestrel-transit/kestrel/internal/rules/bridge"
 	"github.com/kestrel-transit/kestrel/internal/sequencer"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -55,8 +55,8 @@ type nodeSetup struct {
 
 	access nodeAccess
 
-	file            *cluster.File // nil for a follower outside the cluster
-	untunnelledBase []string      // base, as a client outside the cluster would write it
+	file            *deploy.File // nil for a follower outside the cluster
+	untunnelledBase []string     // base, as a client outside the cluster would write it
 	number          int
 	params          protocol.Params
 	env             *node.Env
@@ -127,7 +127,7 @@ func (n *nodeSetup) addFlags(command *cobra.Command) {
 	flags.StringVar(&n.clusterPath, "cluster", "", "the cluster `file` (default: the one in --dir)")
 	flags.StringVar(&n.listen, "listen", "", "the `address` to serve on (default: as in the cluster file)")
 	flags.IntVar(&n.workers, "workers", defaultWorkers(n.role), "the most cores for signatures and hashing")
-	if n.role == cluster.Base || n.role == cluster.Follower {
+	if n.role == deploy.Base || n.role == deploy.Follower {
 		flags.BoolVar(&n.spareCores, "spare-cores", false, "use only the processor time that nothing else on this machine wants")
 	}
 	flags.TextVar(&n.logLevel, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
@@ -136,14 +136,14 @@ func (n *nodeSetup) addFlags(command *cobra.Command) {
 	flags.BoolVar(&n.startCutOff, "isolated", false, "with --allow-faults: start cut off")
 	flags.Lookup("supervised").Hidden, flags.Lookup("isolated").Hidden = true, true
 	n.access.addFlags(command, n.role)
-	if n.role != cluster.Gateway {
+	if n.role != deploy.Gateway {
 		flags.StringVar(&n.data, "data", "", "the node's data `directory` (default: data/"+n.role+"-N beside the cluster file)")
 	}
-	if n.role == cluster.Base || n.role == cluster.Sequencer {
+	if n.role == deploy.Base || n.role == deploy.Sequencer {
 		flags.StringVar(&n.peerListen, "peer-listen", "", "the `address` to accept peers on (default: as in the cluster file)")
 		flags.Int64Var(&n.snapshotAfterBytes, "snapshot-after-bytes", 0, "how much log lies between snapshots (default 256 MiB)")
 	}
-	if n.role == cluster.Follower {
+	if n.role == deploy.Follower {
 		flags.StringVar(&n.genesis, "genesis", "", "the genesis `file`, in place of a cluster file and N")
 		flags.StringSliceVar(&n.base, "base", nil, "the `addresses` of base nodes (default: as in the cluster file)")
 		command.Example += "\n  kestrel follower --genesis genesis.bin --base 127.0.0.1:7400"
@@ -153,10 +153,10 @@ func (n *nodeSetup) addFlags(command *cobra.Command) {
 // defaultWorkers lets settlement, which takes cores only while it is behind, have
 // all but one. The other roles keep most of theirs for taps.
 func defaultWorkers(role string) int {
-	if role == cluster.Base || role == cluster.Follower {
+	if role == deploy.Base || role == deploy.Follower {
 		return max(2, runtime.GOMAXPROCS(0)-1)
 	}
-	if role == cluster.Sequencer { // its audit is paced too
+	if role == deploy.Sequencer { // its audit is paced too
 		return max(2, runtime.GOMAXPROCS(0)/2)
 	}
 	return max(2, runtime.GOMAXPROCS(0)/4)
@@ -167,12 +167,12 @@ func (n *nodeSetup) locate(dir string) (err error) {
 	if n.workers < 1 || n.snapshotAfterBytes < 0 {
 		return usagef("--workers must be at least 1, and --snapshot-after-bytes cannot be negative")
 	}
-	if n.node == "" && n.role == cluster.Follower {
+	if n.node == "" && n.role == deploy.Follower {
 		return n.locateAlone(dir)
 	} else if n.node == "" {
 		return usagef("give the node's number, or a --dir whose config file has a table [%s]", n.role)
 	}
-	if n.file, err = cluster.Load(cmp.Or(n.clusterPath, dir)); err != nil {
+	if n.file, err = deploy.Load(cmp.Or(n.clusterPath, dir)); err != nil {
 		return err
 	}
 	addresses := n.file.APIs(n.role)
@@ -207,7 +207,7 @@ func (n *nodeSetup) locateAlone(dir string) (err error) {
 // surround builds the node's surroundings.
 func (n *nodeSetup) surround(log *slog.Logger) error {
 	n.env = node.NewEnv(n.listen, log)
-	if n.role != cluster.Gateway {
+	if n.role != deploy.Gateway {
 		n.env.WatchDisk(n.data)
 	}
 	if !n.allowFaults {
@@ -251,7 +251,7 @@ func (n *nodeSetup) turns() await.Turns {
 	switch {
 	case n.spareCores:
 		return await.SpareTurns
-	case n.role == cluster.Gateway || n.role == cluster.Sequencer:
+	case n.role == deploy.Gateway || n.role == deploy.Sequencer:
 		return await.ShortTurns
 	}
 	return await.OrdinaryTurns // and not what it inherited from a player

@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-transit/kestrel/client"
-	"github.com/kestrel-transit/kestrel/internal/api"
-	"github.com/kestrel-transit/kestrel/internal/cluster"
+	"github.com/kestrel-transit/kestrel/internal/deploy"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -33,10 +33,10 @@ func (a *app) reorgCommand() *cobra.Command {
 
 	return a.adminCommand(command, func(ctx context.Context, r *rider, base *client.Base, _ []string) (err error) {
 		order.Orphans = kestrelv1.Orphans(kestrelv1.Orphans_value["ORPHANS_"+strings.ToUpper(orphans.value)])
-		if order.Forget, err = api.ParseEach(*forget, protocol.ParseHash); err != nil {
+		if order.Forget, err = rpc.ParseEach(*forget, protocol.ParseHash); err != nil {
 			return usagef("--forget takes IDs of 64 hexadecimal digits")
 		}
-		if order.Inject, err = api.ParseEach(*inject, base64.StdEncoding.DecodeString); err != nil {
+		if order.Inject, err = rpc.ParseEach(*inject, base64.StdEncoding.DecodeString); err != nil {
 			return usagef("--inject takes base64: %v", err)
 		}
 		ctx, cancel := r.promptly(ctx)
@@ -68,7 +68,7 @@ func (a *app) adminCommand(command *cobra.Command, body func(context.Context, *r
 		if err != nil {
 			return err
 		}
-		base := client.NewBase(r.layout.BaseAPIs(), client.WithToken(token), r.trust(cluster.Base))
+		base := client.NewBase(r.layout.BaseAPIs(), client.WithToken(token), r.trust(deploy.Base))
 		defer base.Close()
 		return body(ctx, r, base, args)
 	})
@@ -76,11 +76,11 @@ func (a *app) adminCommand(command *cobra.Command, body func(context.Context, *r
 
 func (a *app) adminToken(path string) (string, error) {
 	if path != "" {
-		return cluster.ReadToken(path)
+		return deploy.ReadToken(path)
 	}
-	file, err := cluster.Load(a.dir)
+	file, err := deploy.Load(a.dir)
 	if err != nil {
 		return "", usagef("this needs the administrator's token: give --token-file, or the cluster's --dir")
 	}
-	return file.AdminToken(cluster.Base)
+	return file.AdminToken(deploy.Base)
 }

@@ -6,10 +6,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kestrel-transit/kestrel/internal/cluster"
+	"github.com/kestrel-transit/kestrel/internal/base"
+	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/follower"
 	"github.com/kestrel-transit/kestrel/internal/gateway"
-	"github.com/kestrel-transit/kestrel/internal/ledger"
 	"github.com/kestrel-transit/kestrel/internal/node/pages"
 	"github.com/kestrel-transit/kestrel/internal/sequencer"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/censor"
@@ -17,7 +17,7 @@ import (
 )
 
 func (a *app) baseCommand() *cobra.Command {
-	return a.roleCommand(cluster.Base, "Run a node of the base chain", func(ctx context.Context, n *nodeSetup) error {
+	return a.roleCommand(deploy.Base, "Run a node of the base chain", func(ctx context.Context, n *nodeSetup) error {
 		genesis, err := n.loadGenesis()
 		if err != nil {
 			return err
@@ -32,9 +32,9 @@ func (a *app) baseCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return ledger.Run(ctx, n.env, ledger.Config{
+		return base.Run(ctx, n.env, base.Config{
 			Genesis: genesis, Dir: n.data, Peers: peers, Workers: n.workers,
-			ID: cluster.MemberID(n.number), Members: n.file.Members(cluster.Base),
+			ID: deploy.MemberID(n.number), Members: n.file.Members(deploy.Base),
 			PeerListen: n.peerListen, SnapshotAfterBytes: n.snapshotAfterBytes,
 			ExitPage: exitPage,
 		})
@@ -43,7 +43,7 @@ func (a *app) baseCommand() *cobra.Command {
 
 func (a *app) sequencerCommand() *cobra.Command {
 	var maxBacklog uint32
-	command := a.roleCommand(cluster.Sequencer, "Run a replica of the sequencer", func(ctx context.Context, n *nodeSetup) error {
+	command := a.roleCommand(deploy.Sequencer, "Run a replica of the sequencer", func(ctx context.Context, n *nodeSetup) error {
 		signer, signerErr := n.file.SequencerSigner()
 		genesis, genesisErr := n.loadGenesis()
 		if err := cmp.Or(signerErr, genesisErr); err != nil {
@@ -51,7 +51,7 @@ func (a *app) sequencerCommand() *cobra.Command {
 		}
 		config := sequencer.Config{
 			Genesis: genesis, Dir: n.data, Signer: signer, Base: n.base, Workers: n.workers,
-			ID: cluster.MemberID(n.number), Members: n.file.Members(cluster.Sequencer),
+			ID: deploy.MemberID(n.number), Members: n.file.Members(deploy.Sequencer),
 			PeerListen: n.peerListen, SnapshotAfterBytes: n.snapshotAfterBytes, MaxBacklog: int(maxBacklog),
 		}
 		if n.allowFaults {
@@ -64,7 +64,7 @@ func (a *app) sequencerCommand() *cobra.Command {
 }
 
 func (a *app) gatewayCommand() *cobra.Command {
-	return a.roleCommand(cluster.Gateway, "Run a gateway, where gates connect", func(ctx context.Context, n *nodeSetup) error {
+	return a.roleCommand(deploy.Gateway, "Run a gateway, where gates connect", func(ctx context.Context, n *nodeSetup) error {
 		return gateway.Run(ctx, n.env, gateway.Config{
 			Params: n.params, Sequencers: n.file.Tunnelled(n.file.SequencerAPIs()), Followers: n.file.Tunnelled(n.file.Followers), Workers: n.workers,
 		})
@@ -75,7 +75,7 @@ func (a *app) followerCommand() *cobra.Command {
 	var noFallbacks bool
 	var maxReplay uint64
 	var pages portalFlags
-	command := a.roleCommand(cluster.Follower, "Run a follower, which replays the posted data; anyone can", func(ctx context.Context, n *nodeSetup) error {
+	command := a.roleCommand(deploy.Follower, "Run a follower, which replays the posted data; anyone can", func(ctx context.Context, n *nodeSetup) error {
 		roots, rootsErr := n.baseRoots()
 		genesis, genesisErr := n.loadGenesis()
 		portal, portalErr := pages.open(n, roots)

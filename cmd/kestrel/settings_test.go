@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/kestrel-transit/kestrel/internal/cluster"
+	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/kit/settings"
 )
 
@@ -42,7 +42,7 @@ func sample(flag *pflag.Flag) string {
 }
 
 func TestEveryFlagOfANodeIsAlsoAVariableAndALineOfTheFile(t *testing.T) {
-	for _, role := range cluster.Roles {
+	for _, role := range deploy.Roles {
 		command, _, _ := new(app).root().Find([]string{role})
 		command.Flags().VisitAll(func(flag *pflag.Flag) {
 			if flag.Hidden || flag.Name == "config" || flag.Name == "show-settings" {

@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-transit/kestrel/client"
-	"github.com/kestrel-transit/kestrel/internal/cluster"
+	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/internal/devnet/console"
@@ -34,7 +34,7 @@ const (
 
 // upReport is what `up` prints once the cluster is ready.
 type upReport struct {
-	*cluster.File
+	*deploy.File
 	Resumed      bool                    `json:"resumed"`
 	FirstPayment protocol.Hash           `json:"first_payment,omitzero"`
 	PIDs         map[string]int          `json:"pids"`
@@ -45,7 +45,7 @@ type upReport struct {
 // upFlags is what `up` was asked for.
 type upFlags struct {
 	params        protocol.Params
-	fees          cluster.FeeSettings
+	fees          deploy.FeeSettings
 	port, webPort int
 	demo          bool
 	noFallbacks   bool
@@ -101,7 +101,7 @@ censor a rider and kill the operator.`,
 // findRoomForDemo keeps the demo out of a chain that was begun without it, since
 // its riders have to be in the genesis.
 func (a *app) findRoomForDemo() error {
-	file, err := cluster.Load(a.dir)
+	file, err := deploy.Load(a.dir)
 	if errors.Is(err, protocol.NotFound) {
 		return nil
 	} else if err != nil {
@@ -132,7 +132,7 @@ func (u *upFlags) create(dir string) (local *devnet.Net, resumed bool, err error
 		return nil, false, err
 	}
 	config := devnet.Config{Dir: dir, FirstPort: u.port, NoFallbacks: u.noFallbacks}
-	if _, err := cluster.Load(dir); errors.Is(err, protocol.NotFound) {
+	if _, err := deploy.Load(dir); errors.Is(err, protocol.NotFound) {
 		config.Genesis = devkeys.Genesis(namedRollupBalance, namedBaseBalance)
 		config.Genesis.Params = u.params
 		console.Endow(config.Genesis, u.demo)
@@ -192,7 +192,7 @@ func (a *app) bringUp(life context.Context, local *devnet.Net, resumed bool, u *
 	return a.print(report, "%s", a.welcome(report, local.Params()))
 }
 
-func payFirstFare(ctx context.Context, file *cluster.File) (protocol.Hash, error) {
+func payFirstFare(ctx context.Context, file *deploy.File) (protocol.Hash, error) {
 	gate := client.NewGate(file.Gateways)
 	defer gate.Close()
 	alice, _ := devkeys.Named("alice")
@@ -208,7 +208,7 @@ func (a *app) welcome(report upReport, params protocol.Params) string {
 	table := tabwriter.NewWriter(&text, 0, 0, 3, ' ', 0)
 	fmt.Fprintf(table, "\nChain %.8s is up: a block every %v, so a payment is final after %v.\n\n",
 		report.Chain.String(), params.BlockTime, time.Duration(protocol.FinalityDepth)*params.BlockTime)
-	for _, role := range cluster.Roles {
+	for _, role := range deploy.Roles {
 		fmt.Fprintf(table, "  %s\thttp://%s\n", role, strings.Join(report.APIs(role), "  http://"))
 	}
 	fmt.Fprintf(table, "\nAccounts: %s.\n", strings.Join(devkeys.Names, ", "))

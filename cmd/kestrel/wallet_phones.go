@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kestrel-transit/kestrel/internal/exit"
 	"github.com/kestrel-transit/kestrel/internal/wallet"
+	"github.com/kestrel-transit/kestrel/internal/wallet/exit"
 	"github.com/kestrel-transit/kestrel/internal/wallet/seed"
 	"github.com/kestrel-transit/kestrel/protocol"
 )

@@ -16,10 +16,10 @@ import (
 	"golang.org/x/term"
 
 	"github.com/kestrel-transit/kestrel/client"
-	"github.com/kestrel-transit/kestrel/internal/cluster"
+	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/internal/kit/settings"
-	"github.com/kestrel-transit/kestrel/internal/pki"
+	"github.com/kestrel-transit/kestrel/internal/rpc/pki"
 	"github.com/kestrel-transit/kestrel/internal/wallet"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -32,7 +32,7 @@ const answerTimeout = 30 * time.Second
 type rider struct {
 	*app
 	wallet.Wallet
-	layout  cluster.Layout
+	layout  deploy.Layout
 	retired []string // nodes of the layout
 	timeout time.Duration
 	// authorities are the files that --ca and --operator-ca name.
@@ -55,7 +55,7 @@ func (a *app) riderCommand(command *cobra.Command, body func(ctx context.Context
 	a.storeFlag(command, &r.Store)
 	command.RunE = func(command *cobra.Command, args []string) error {
 		for _, address := range bases {
-			r.layout.Base = append(r.layout.Base, cluster.Replica{API: address})
+			r.layout.Base = append(r.layout.Base, deploy.Replica{API: address})
 		}
 		origin := func(name string) settings.Origin { return settings.OriginOf(command.Flag(name)) }
 		if err := r.connect(origin("dir") >= max(origin("base"), origin("gateway"), origin("follower"))); err != nil {
@@ -84,13 +84,13 @@ func (r *rider) connect(useDir bool) error {
 	given := &r.layout
 	r.roots = map[string]*x509.CertPool{}
 	if useDir {
-		file, err := cluster.Load(r.dir)
+		file, err := deploy.Load(r.dir)
 		if errors.Is(err, protocol.NotFound) {
 			return usagef("there is no cluster in %s; start one with `kestrel up`, or give --dir or --base", r.dir)
 		} else if err != nil {
 			return err
 		}
-		r.roots[cluster.Base], r.roots[cluster.Operator] = file.Roots(cluster.Base), file.Roots(cluster.Gateway)
+		r.roots[deploy.Base], r.roots[deploy.Operator] = file.Roots(deploy.Base), file.Roots(deploy.Gateway)
 		r.Chain, given.Sequencers = file.Chain, file.Sequencers
 		if given.Base == nil && given.Gateways == nil && given.Followers == nil { // or else the numbers are not the file's
 			r.retired = file.Revoked
@@ -102,20 +102,20 @@ func (r *rider) connect(useDir bool) error {
 		return err
 	}
 	if len(given.Base) > 0 {
-		r.Base = client.NewBase(given.BaseAPIs(), r.trust(cluster.Base))
+		r.Base = client.NewBase(given.BaseAPIs(), r.trust(deploy.Base))
 	}
 	if len(given.Gateways) > 0 {
-		r.Gate = client.NewGate(given.Gateways, r.trust(cluster.Gateway))
+		r.Gate = client.NewGate(given.Gateways, r.trust(deploy.Gateway))
 	}
 	if len(given.Followers) > 0 {
-		r.Follower = client.NewFollower(given.Followers, r.trust(cluster.Follower))
+		r.Follower = client.NewFollower(given.Followers, r.trust(deploy.Follower))
 	}
 	return nil
 }
 
 func (r *rider) readAuthorities() (err error) {
 	given := &r.authorities
-	for party, path := range map[string]string{cluster.Base: given.any, cluster.Operator: cmp.Or(given.operator, given.any)} {
+	for party, path := range map[string]string{deploy.Base: given.any, deploy.Operator: cmp.Or(given.operator, given.any)} {
 		if path != "" && err == nil {
 			r.roots[party], err = pki.ReadRoots(path)
 		}
@@ -124,7 +124,7 @@ func (r *rider) readAuthorities() (err error) {
 }
 
 func (r *rider) trust(role string) client.Option {
-	return client.WithRoots(r.roots[cluster.PartyOf(role)])
+	return client.WithRoots(r.roots[deploy.PartyOf(role)])
 }
 
 func orElse[T any](first, second []T) []T {

@@ -11,11 +11,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kestrel-transit/kestrel/internal/cluster"
+	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/internal/devnet/console"
-	"github.com/kestrel-transit/kestrel/internal/follower/portal"
-	"github.com/kestrel-transit/kestrel/internal/pki"
+	"github.com/kestrel-transit/kestrel/internal/follower/webproxy"
+	"github.com/kestrel-transit/kestrel/internal/rpc/pki"
 	"github.com/kestrel-transit/kestrel/web"
 )
 
@@ -35,13 +35,13 @@ func (p *portalFlags) addFlags(command *cobra.Command) {
 
 // open returns what the follower serves to browsers.
 func (p *portalFlags) open(n *nodeSetup, baseRoots *x509.CertPool) (_ http.Handler, err error) {
-	base := portal.Nodes{Addresses: n.base, Roots: baseRoots, Dial: n.env.Dial, Newcomers: func() []string { return n.env.Newcomers(cluster.Base) }}
-	gateways := portal.Nodes{Addresses: p.gateways, Dial: n.env.Dial, Newcomers: func() []string { return n.env.Newcomers(cluster.Gateway) }}
+	base := webproxy.Nodes{Addresses: n.base, Roots: baseRoots, Dial: n.env.Dial, Newcomers: func() []string { return n.env.Newcomers(deploy.Base) }}
+	gateways := webproxy.Nodes{Addresses: p.gateways, Dial: n.env.Dial, Newcomers: func() []string { return n.env.Newcomers(deploy.Gateway) }}
 	if n.file != nil {
 		if p.gateways == nil {
 			gateways.Addresses = n.file.Gateways
 		}
-		gateways.Addresses, gateways.Roots = n.file.Tunnelled(gateways.Addresses), n.file.Roots(cluster.Gateway)
+		gateways.Addresses, gateways.Roots = n.file.Tunnelled(gateways.Addresses), n.file.Roots(deploy.Gateway)
 	}
 	if p.authority != "" {
 		if gateways.Roots, err = pki.ReadRoots(p.authority); err != nil {
@@ -52,7 +52,7 @@ func (p *portalFlags) open(n *nodeSetup, baseRoots *x509.CertPool) (_ http.Handl
 	if publicBase == nil {
 		publicBase = n.untunnelledBase
 	}
-	return portal.New(portal.Config{Params: n.params, Pages: web.Pages(), Base: base, Gateways: gateways, PublicBase: publicBase})
+	return webproxy.New(webproxy.Config{Params: n.params, Pages: web.Pages(), Base: base, Gateways: gateways, PublicBase: publicBase})
 }
 
 // openConsole serves the pages and the buttons of a local cluster until ctx

@@ -16,7 +16,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/burnlog"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
-	"github.com/kestrel-transit/kestrel/internal/merkle"
+	"github.com/kestrel-transit/kestrel/internal/rules/merkle"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"net/http"
 
-	"github.com/kestrel-transit/kestrel/internal/api"
-	"github.com/kestrel-transit/kestrel/internal/cluster"
+	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -24,7 +24,7 @@ func (n *Net) Censor(ctx context.Context, keys []protocol.Key, queue bool) error
 	n.mu.Lock()
 	n.order = order
 	for _, m := range n.machines {
-		if node := m.describe(); node.Role == cluster.Sequencer && node.Running {
+		if node := m.describe(); node.Role == deploy.Sequencer && node.Running {
 			if delivered := n.sendOrder(m); node.Reachable() {
 				awaited[node.Name] = delivered
 			}
@@ -52,9 +52,9 @@ func (n *Net) sendOrder(m *machine) <-chan struct{} {
 		if earlier != nil {
 			<-earlier
 		}
-		transport := api.Trusting(n.file.Roots(m.role), api.NewTransport(nil))
+		transport := rpc.Trusting(n.file.Roots(m.role), rpc.NewTransport(nil))
 		defer transport.CloseIdleConnections()
-		censor := kestrelv1.NewCensorServiceClient(&http.Client{Transport: api.WithToken(transport, n.adminToken)}, api.URL(m.api))
+		censor := kestrelv1.NewCensorServiceClient(&http.Client{Transport: rpc.WithToken(transport, n.adminToken)}, rpc.URL(m.api))
 		for {
 			if _, err := censor.Censor(p.life, order); err == nil || !await.Sleep(p.life, pollInterval) {
 				return

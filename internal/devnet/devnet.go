@@ -1,6 +1,6 @@
 // Package devnet runs a whole cluster on one machine, each node a process with
 // its own sockets and directory, and hurts those processes on request.
-// `kestrel up`, `kestrel bench` and the tests in test/ are all built on it.
+// `kestrel up`, `kestrel-lab bench` and the tests in test/ are all built on it.
 //
 // No node outlives its Net, however the owning process ends. Each reads a pipe
 // whose other end only the owner holds, and exits when that closes. A paused
@@ -21,7 +21,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/kestrel-transit/kestrel/client"
-	"github.com/kestrel-transit/kestrel/internal/cluster"
+	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/internal/node"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
@@ -66,7 +66,7 @@ type Config struct {
 // Net is a local cluster. Its methods may be called from any goroutine.
 type Net struct {
 	config     Config
-	file       *cluster.File
+	file       *deploy.File
 	params     protocol.Params
 	adminToken string      // the operator's
 	held       []io.Closer // the directory's lock, and the ports
@@ -101,7 +101,7 @@ func Create(config Config) (*Net, error) {
 	if err := n.open(); err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
-	for _, role := range cluster.Roles {
+	for _, role := range deploy.Roles {
 		for number, address := range n.file.APIs(role) {
 			name := fmt.Sprintf("%s-%d", role, number)
 			n.machines = append(n.machines, &machine{
@@ -140,13 +140,13 @@ func (n *Net) open() (err error) {
 	if n.params, err = node.LoadParams(n.file.GenesisPath()); err != nil {
 		return err
 	}
-	n.adminToken, err = n.file.AdminToken(cluster.Operator)
+	n.adminToken, err = n.file.AdminToken(deploy.Operator)
 	return err
 }
 
 func (n *Net) create() error {
 	c := &n.config
-	sizes := cluster.Sizes{Base: cmp.Or(c.Base, 3), Sequencers: cmp.Or(c.Sequencers, 3), Gateways: cmp.Or(c.Gateways, 2), Followers: cmp.Or(c.Followers, 2)}
+	sizes := deploy.Sizes{Base: cmp.Or(c.Base, 3), Sequencers: cmp.Or(c.Sequencers, 3), Gateways: cmp.Or(c.Gateways, 2), Followers: cmp.Or(c.Followers, 2)}
 	addresses, err := n.reserveFree(sizes.Listeners(), c.FirstPort)
 	if err != nil {
 		return err
@@ -154,12 +154,12 @@ func (n *Net) create() error {
 	genesis := c.Genesis
 	c.Genesis = nil // it may be large, and has no use after this
 	genesis.Params.Development = !c.Production
-	n.file, err = cluster.Init(c.Dir, sizes.Layout(addresses), genesis)
+	n.file, err = deploy.Init(c.Dir, sizes.Layout(addresses), genesis)
 	return err
 }
 
 func (n *Net) reopen() (err error) {
-	if n.file, err = cluster.Load(n.config.Dir); err != nil {
+	if n.file, err = deploy.Load(n.config.Dir); err != nil {
 		return err
 	}
 	for _, address := range n.file.Addresses() {
@@ -171,7 +171,7 @@ func (n *Net) reopen() (err error) {
 }
 
 // File returns the cluster file.
-func (n *Net) File() *cluster.File { return n.file }
+func (n *Net) File() *deploy.File { return n.file }
 
 // Binary returns the path of the program that the nodes run.
 func (n *Net) Binary() string { return n.config.Binary }

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/kestrel-transit/kestrel/internal/cluster"
+	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -92,7 +92,7 @@ func (n *Net) Do(ctx context.Context, name, target string) ([]string, error) {
 }
 
 func (m *machine) matches(target string) bool {
-	operated := m.role == cluster.Sequencer || m.role == cluster.Gateway
+	operated := m.role == deploy.Sequencer || m.role == deploy.Gateway
 	return target == m.name() || target == m.role || target == "all" || target == "operator" && operated
 }
 

@@ -9,7 +9,7 @@ import (
 	"runtime"
 	"strconv"
 
-	"github.com/kestrel-transit/kestrel/internal/cluster"
+	"github.com/kestrel-transit/kestrel/internal/deploy"
 )
 
 // machine is a node's place in the cluster: what lasts from one of its
@@ -58,7 +58,7 @@ func (n *Net) start(_ context.Context, m *machine) error {
 	if n.params.Development {
 		args = append(args, "--allow-faults")
 	}
-	if n.config.TapsFirst && (m.role == cluster.Base || m.role == cluster.Follower) {
+	if n.config.TapsFirst && (m.role == deploy.Base || m.role == deploy.Follower) {
 		args = append(args, "--spare-cores")
 	}
 	if m.isolated {
@@ -68,7 +68,7 @@ func (n *Net) start(_ context.Context, m *machine) error {
 	if n.config.SnapshotAfterBytes != 0 && n.file.Replicas(m.role) != nil {
 		args = append(args, fmt.Sprint("--snapshot-after-bytes=", n.config.SnapshotAfterBytes))
 	}
-	if n.config.NoFallbacks && m.role == cluster.Follower {
+	if n.config.NoFallbacks && m.role == deploy.Follower {
 		args = append(args, "--no-fallbacks")
 	}
 	var env []string
@@ -81,7 +81,7 @@ func (n *Net) start(_ context.Context, m *machine) error {
 	}
 	p.cut = m.isolated
 	m.lives = append(m.lives, p)
-	if m.role == cluster.Sequencer && n.order != nil {
+	if m.role == deploy.Sequencer && n.order != nil {
 		n.sendOrder(m)
 	}
 	return nil

@@ -10,10 +10,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/internal/api"
 	"github.com/kestrel-transit/kestrel/internal/node"
-	"github.com/kestrel-transit/kestrel/internal/node/fair"
-	"github.com/kestrel-transit/kestrel/internal/testkit/scenario"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
+	"github.com/kestrel-transit/kestrel/internal/rpc/fair"
+	"github.com/kestrel-transit/kestrel/lab/scenario"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -32,7 +32,7 @@ func clientAt(t *testing.T, address netip.Addr, to *process) *http.Client {
 		t.Skipf("this machine has no address %v: %v", address, err)
 	}
 	check(probe.Close())
-	transport := api.NewTransport(func(ctx context.Context, _ string) (net.Conn, error) {
+	transport := rpc.NewTransport(func(ctx context.Context, _ string) (net.Conn, error) {
 		return (&net.Dialer{LocalAddr: local}).DialContext(ctx, "tcp", to.bound.Load().(string))
 	})
 	t.Cleanup(transport.CloseIdleConnections)
@@ -47,14 +47,14 @@ func TestOneAddressCannotTakeEveryStream(t *testing.T) {
 	ended := make(chan error, maxWatchers+1)
 	// watch returns once the stream has begun, or has been refused.
 	watch := func(caller *http.Client) error {
-		stream := must(kestrelv1.NewFollowerServiceClient(caller, api.URL(n.followerNode.address)).Watch(ctx, &kestrelv1.WatchRequest{}))
+		stream := must(kestrelv1.NewFollowerServiceClient(caller, rpc.URL(n.followerNode.address)).Watch(ctx, &kestrelv1.WatchRequest{}))
 		if !stream.Receive() {
-			return api.FromWire(stream.Err())
+			return rpc.FromWire(stream.Err())
 		}
 		go func() {
 			for stream.Receive() {
 			}
-			ended <- api.FromWire(stream.Err())
+			ended <- rpc.FromWire(stream.Err())
 		}()
 		return nil
 	}
@@ -104,7 +104,7 @@ func TestAQueryDoesNotWaitBehindAnotherAddressesLine(t *testing.T) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	call := func(caller *http.Client) {
-		calls.Go(func() { check(must(caller.Get(api.URL(server.address))).Body.Close()) })
+		calls.Go(func() { check(must(caller.Get(rpc.URL(server.address))).Body.Close()) })
 	}
 	flood := clientAt(t, flooder, server)
 	other := clientAt(t, rider, server)

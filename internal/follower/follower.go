@@ -32,13 +32,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-transit/kestrel/client"
-	"github.com/kestrel-transit/kestrel/internal/account"
+	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/internal/follower/history"
 	"github.com/kestrel-transit/kestrel/internal/follower/overview"
-	"github.com/kestrel-transit/kestrel/internal/kit/datadir"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/node"
-	"github.com/kestrel-transit/kestrel/internal/node/fair"
+	"github.com/kestrel-transit/kestrel/internal/rpc/fair"
+	"github.com/kestrel-transit/kestrel/internal/rules/account"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -86,7 +86,7 @@ type follower struct {
 
 // Run follows the base chain and serves until ctx ends, or until it must halt.
 func Run(ctx context.Context, env *node.Env, cfg Config) error {
-	lock, err := datadir.Open(cfg.Dir, role, diskFormat, cfg.Genesis.Chain)
+	lock, err := disk.Open(cfg.Dir, role, diskFormat, cfg.Genesis.Chain)
 	if err != nil {
 		return err
 	}

@@ -25,12 +25,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kestrel-transit/kestrel/client"
-	"github.com/kestrel-transit/kestrel/internal/account"
-	"github.com/kestrel-transit/kestrel/internal/api"
-	"github.com/kestrel-transit/kestrel/internal/ledger"
+	"github.com/kestrel-transit/kestrel/internal/base"
 	"github.com/kestrel-transit/kestrel/internal/node"
-	"github.com/kestrel-transit/kestrel/internal/replica"
-	"github.com/kestrel-transit/kestrel/internal/testkit/scenario"
+	"github.com/kestrel-transit/kestrel/internal/raft"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
+	"github.com/kestrel-transit/kestrel/internal/rules/account"
+	"github.com/kestrel-transit/kestrel/lab/scenario"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -45,7 +45,7 @@ type process struct {
 }
 
 func (p *process) dial(ctx context.Context, _ string) (net.Conn, error) {
-	return api.DialTCP(ctx, p.bound.Load().(string))
+	return rpc.DialTCP(ctx, p.bound.Load().(string))
 }
 
 func (p *process) start(t *testing.T, peer *process, run func(context.Context, *node.Env) error) {
@@ -90,9 +90,9 @@ func newNetwork(t *testing.T, blockTime time.Duration) *network {
 	genesis := scenario.Genesis(func(g *protocol.Genesis) { g.Params.BlockTime = blockTime })
 	n := &network{t: t, ctx: ctx, baseNode: process{address: "127.0.1.1:1"}, followerNode: process{address: "127.0.1.2:1"}}
 	n.cfg = Config{Genesis: genesis, Dir: t.TempDir(), Base: []string{n.baseNode.address}, PostFallbacks: true, Workers: 2}
-	base := ledger.Config{Genesis: genesis, Dir: t.TempDir(), ID: 1, Members: []replica.Member{{ID: 1, Address: "127.0.0.1:1"}}, PeerListen: "127.0.0.1:0", Workers: 2}
-	check(ledger.Create(base.Dir, genesis.Chain, base.ID, base.Members))
-	n.baseNode.start(t, &n.baseNode, func(ctx context.Context, env *node.Env) error { return ledger.Run(ctx, env, base) })
+	baseNode := base.Config{Genesis: genesis, Dir: t.TempDir(), ID: 1, Members: []raft.Member{{ID: 1, Address: "127.0.0.1:1"}}, PeerListen: "127.0.0.1:0", Workers: 2}
+	check(base.Create(baseNode.Dir, genesis.Chain, baseNode.ID, baseNode.Members))
+	n.baseNode.start(t, &n.baseNode, func(ctx context.Context, env *node.Env) error { return base.Run(ctx, env, baseNode) })
 	n.startFollower()
 	n.base = client.NewBase(n.cfg.Base, client.WithDial(n.baseNode.dial), client.WithToken(adminToken))
 	n.follower = client.NewFollower([]string{n.followerNode.address}, client.WithDial(n.followerNode.dial))
@@ -131,7 +131,7 @@ func (n *network) await(id protocol.Hash, stage kestrelv1.Stage) (receipt *kestr
 }
 
 func (n *network) metric(name string) string {
-	response := must(http.Get(api.URL(n.followerNode.bound.Load().(string)) + "/metrics"))
+	response := must(http.Get(rpc.URL(n.followerNode.bound.Load().(string)) + "/metrics"))
 	defer response.Body.Close()
 	_, rest, _ := strings.Cut(string(must(io.ReadAll(response.Body))), "\nkestrel_follower_"+name+" ")
 	value, _, _ := strings.Cut(rest, "\n")
@@ -140,9 +140,9 @@ func (n *network) metric(name string) string {
 
 // stub makes single attempts, where the client would try again.
 func (n *network) stub() kestrelv1.FollowerServiceClient {
-	transport := api.NewTransport(n.followerNode.dial)
+	transport := rpc.NewTransport(n.followerNode.dial)
 	n.t.Cleanup(transport.CloseIdleConnections)
-	return kestrelv1.NewFollowerServiceClient(&http.Client{Transport: transport}, api.URL(n.followerNode.address))
+	return kestrelv1.NewFollowerServiceClient(&http.Client{Transport: transport}, rpc.URL(n.followerNode.address))
 }
 
 var errEnough = errors.New("enough")
@@ -340,7 +340,7 @@ func TestAnEmptyFollowerAnswersFromACheckpointUntilItsHistoryIsWhole(t *testing.
 	n.until("the history to be called incomplete", func() bool {
 		_, statusErr := stub.GetStatus(n.ctx, &kestrelv1.GetStatusRequest{Ids: []string{pay.String()}})
 		_, historyErr := stub.GetHistory(n.ctx, &kestrelv1.GetHistoryRequest{Key: bob.String()})
-		if !errors.Is(api.FromWire(statusErr), protocol.Unavailable) || !errors.Is(api.FromWire(historyErr), protocol.Unavailable) {
+		if !errors.Is(rpc.FromWire(statusErr), protocol.Unavailable) || !errors.Is(rpc.FromWire(historyErr), protocol.Unavailable) {
 			t.Fatalf("without its history, the follower says %v and %v", statusErr, historyErr)
 		}
 		return strings.Contains(statusErr.Error(), "incomplete") && strings.Contains(historyErr.Error(), "incomplete")
@@ -387,7 +387,7 @@ func TestAFollowerThatAnsweredFromACheckpointNeedsNoOtherAfterACrash(t *testing.
 	for _, after := range []string{"a crash", "a plain restart"} {
 		answer := startIn(crashed, neverFetch)
 		_, err := stub.GetStatus(n.ctx, &kestrelv1.GetStatusRequest{Ids: []string{pay.String()}})
-		if answer.Final.GetBalance() != 507 || answer.Height < before.Height || !errors.Is(api.FromWire(err), protocol.Unavailable) {
+		if answer.Final.GetBalance() != 507 || answer.Height < before.Height || !errors.Is(rpc.FromWire(err), protocol.Unavailable) {
 			t.Fatalf("after %s at block %d, the account is %v, and a receipt that it lacks gives %v", after, before.Height, answer, err)
 		}
 		before = answer
@@ -399,9 +399,9 @@ func TestAFollowerThatAnsweredFromACheckpointNeedsNoOtherAfterACrash(t *testing.
 // withholdGenesis returns the base node behind a proxy, which gives a subscriber
 // that starts from block 1 nothing until release is closed.
 func (n *network) withholdGenesis(release <-chan struct{}) *process {
-	transport := api.NewTransport(n.baseNode.dial)
+	transport := rpc.NewTransport(n.baseNode.dial)
 	n.t.Cleanup(transport.CloseIdleConnections)
-	relay := httputil.NewSingleHostReverseProxy(must(url.Parse(api.URL(n.baseNode.address))))
+	relay := httputil.NewSingleHostReverseProxy(must(url.Parse(rpc.URL(n.baseNode.address))))
 	relay.Transport, relay.FlushInterval, relay.ErrorLog = transport, -1, log.New(io.Discard, "", 0)
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == kestrelv1.BaseServiceSubscribeProcedure {
@@ -437,7 +437,7 @@ func TestWithoutTheBaseChainOnlyWhatIsFinalIsAnswered(t *testing.T) {
 	})
 	_, accountErr := stub.GetAccount(n.ctx, &kestrelv1.GetAccountRequest{Key: scenario.Bob.Key().String()})
 	_, statusErr := stub.GetStatus(n.ctx, &kestrelv1.GetStatusRequest{Ids: []string{protocol.Hash{}.String()}})
-	if !errors.Is(api.FromWire(accountErr), protocol.Unavailable) || !errors.Is(api.FromWire(statusErr), protocol.Unavailable) {
+	if !errors.Is(rpc.FromWire(accountErr), protocol.Unavailable) || !errors.Is(rpc.FromWire(statusErr), protocol.Unavailable) {
 		t.Fatalf("a follower that is cut off says %v and %v", accountErr, statusErr)
 	}
 	if n.await(pay, final); must(n.follower.Progress(n.ctx)).FinalHeight == 0 {
@@ -448,7 +448,7 @@ func TestWithoutTheBaseChainOnlyWhatIsFinalIsAnswered(t *testing.T) {
 func TestBadInputGetsAStableCode(t *testing.T) {
 	n := newNetwork(t, 20*time.Millisecond)
 	ctx, stub, alice, id := n.ctx, n.stub(), scenario.Alice.Key(), protocol.Hash{}.String()
-	errorOf := func(_ any, err error) error { return api.FromWire(err) }
+	errorOf := func(_ any, err error) error { return rpc.FromWire(err) }
 	watch := func(cursor string) error {
 		return n.follower.Watch(ctx, cursor, nil, func(*kestrelv1.WatchResponse) error { return errEnough })
 	}

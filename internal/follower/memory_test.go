@@ -7,11 +7,11 @@ import (
 	"runtime"
 	"testing"
 
-	"github.com/kestrel-transit/kestrel/internal/account"
 	"github.com/kestrel-transit/kestrel/internal/follower/overview"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
-	"github.com/kestrel-transit/kestrel/internal/rollup"
-	"github.com/kestrel-transit/kestrel/internal/testkit/scenario"
+	"github.com/kestrel-transit/kestrel/internal/rules/account"
+	"github.com/kestrel-transit/kestrel/internal/rules/rollup"
+	"github.com/kestrel-transit/kestrel/lab/scenario"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 

@@ -8,8 +8,8 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/kestrel-transit/kestrel/internal/api"
 	"github.com/kestrel-transit/kestrel/internal/follower/history"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -54,7 +54,7 @@ func (c *Core) Account(key *protocol.Key) (*kestrelv1.GetAccountResponse, error)
 			response.Posted = accountState(c.posted.Leaf(i), kestrelv1.Tier_TIER_POSTED)
 		}
 		if leaf, proof, err := c.final.ProveAccount(key); err == nil {
-			response.Final, response.Proof = accountState(leaf, kestrelv1.Tier_TIER_FINAL), api.Proof(proof)
+			response.Final, response.Proof = accountState(leaf, kestrelv1.Tier_TIER_FINAL), rpc.Proof(proof)
 		}
 		return response, nil
 	})
@@ -259,12 +259,12 @@ func (c *Core) claims(ids []protocol.Hash) (*kestrelv1.GetClaimsResponse, error)
 func (c *Core) proveBurn(id protocol.Hash, trace history.Trace) (*kestrelv1.ClaimProof, error) {
 	proof := &kestrelv1.ClaimProof{Id: id.String()}
 	if trace.Burn == nil {
-		proof.Failure = api.Failure(protocol.NotFound.With("no batch has burned anything for this request"))
+		proof.Failure = rpc.Failure(protocol.NotFound.With("no batch has burned anything for this request"))
 		return proof, nil
 	}
 	index := trace.Burn.Burn
 	if index >= c.settled.Burns {
-		proof.Failure = api.Failure(protocol.NotFound.With("burn %d is not among %d settled burns", index, c.settled.Burns))
+		proof.Failure = rpc.Failure(protocol.NotFound.With("burn %d is not among %d settled burns", index, c.settled.Burns))
 		return proof, nil
 	}
 	claim, err := c.history.ProveBurn(index, c.settled.Burns)

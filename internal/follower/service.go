@@ -8,9 +8,9 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/kestrel-transit/kestrel/internal/api"
 	"github.com/kestrel-transit/kestrel/internal/node"
-	"github.com/kestrel-transit/kestrel/internal/node/fair"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
+	"github.com/kestrel-transit/kestrel/internal/rpc/fair"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -44,14 +44,14 @@ const (
 func (f *follower) GetProgress(context.Context, *kestrelv1.GetProgressRequest) (*kestrelv1.GetProgressResponse, error) {
 	progress := f.progress()
 	return &kestrelv1.GetProgressResponse{
-		Tip: api.Header(&progress.Tip), BaseHeight: uint64(f.freshness.baseHeight(progress)), PostedPosition: uint64(progress.Position),
+		Tip: rpc.Header(&progress.Tip), BaseHeight: uint64(f.freshness.baseHeight(progress)), PostedPosition: uint64(progress.Position),
 		FinalHeight: uint64(progress.Tip.Settled.Height), StateRoot: progress.Tip.Settled.StateRoot.String(),
 	}, nil
 }
 
 // GetAccount implements kestrelv1.FollowerServiceHandler.
 func (f *follower) GetAccount(ctx context.Context, request *kestrelv1.GetAccountRequest) (*kestrelv1.GetAccountResponse, error) {
-	key, err := api.ParseKey(request.Key)
+	key, err := rpc.ParseKey(request.Key)
 	if err != nil {
 		return nil, err
 	}
@@ -77,7 +77,7 @@ func (f *follower) GetStatus(ctx context.Context, request *kestrelv1.GetStatusRe
 
 // GetHistory implements kestrelv1.FollowerServiceHandler.
 func (f *follower) GetHistory(ctx context.Context, request *kestrelv1.GetHistoryRequest) (*kestrelv1.GetHistoryResponse, error) {
-	key, err := api.ParseKey(request.Key)
+	key, err := rpc.ParseKey(request.Key)
 	if err != nil {
 		return nil, err
 	}
@@ -99,7 +99,7 @@ func (f *follower) GetClaims(ctx context.Context, request *kestrelv1.GetClaimsRe
 	if len(ids) > 0 {
 		return nil, protocol.Malformed.With("give either IDs or a recipient")
 	}
-	recipient, err := api.ParseKey(request.Recipient)
+	recipient, err := rpc.ParseKey(request.Recipient)
 	if err != nil {
 		return nil, err
 	}
@@ -111,7 +111,7 @@ func (f *follower) GetClaims(ctx context.Context, request *kestrelv1.GetClaimsRe
 // Watch implements kestrelv1.FollowerServiceHandler. While it waits for a slow
 // subscriber it holds one page and no lock.
 func (f *follower) Watch(ctx context.Context, request *kestrelv1.WatchRequest, stream *connect.ServerStream[kestrelv1.WatchResponse]) error {
-	keys, err := parseNames(request.Keys, api.ParseKey)
+	keys, err := parseNames(request.Keys, rpc.ParseKey)
 	if err != nil {
 		return err
 	}
@@ -220,5 +220,5 @@ func parseNames[Name any](texts []string, parse func(string) (Name, error)) ([]N
 	if len(texts) > maxNames {
 		return nil, protocol.TooLarge.With("a request lists at most %d IDs or keys, not %d", maxNames, len(texts))
 	}
-	return api.ParseEach(texts, parse)
+	return rpc.ParseEach(texts, parse)
 }

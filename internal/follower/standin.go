@@ -12,12 +12,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-transit/kestrel/client"
-	"github.com/kestrel-transit/kestrel/internal/account"
+	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/internal/follower/history"
 	"github.com/kestrel-transit/kestrel/internal/follower/overview"
-	"github.com/kestrel-transit/kestrel/internal/kit/datadir"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/light"
+	"github.com/kestrel-transit/kestrel/internal/rules/account"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -219,7 +219,7 @@ func (f *follower) fetchStandIn(ctx context.Context, dir string) (*store, error)
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(os.Mkdir(dir, 0o700), datadir.Sync(f.Dir)); err != nil {
+	if err := errors.Join(os.Mkdir(dir, 0o700), disk.Sync(f.Dir)); err != nil {
 		return nil, err
 	}
 	fresh := newStore(dir, f.log)

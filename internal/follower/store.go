@@ -11,10 +11,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/kestrel-transit/kestrel/internal/account"
+	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/internal/follower/history"
-	"github.com/kestrel-transit/kestrel/internal/kit/datadir"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
+	"github.com/kestrel-transit/kestrel/internal/rules/account"
 )
 
 const (
@@ -47,7 +47,7 @@ func newStore(dir string, log *slog.Logger) *store {
 func openStore(dir string, genesis *account.Genesis, rebuild bool, run parallel.Runner, log *slog.Logger) (*store, error) {
 	s := newStore(dir, log)
 	if rebuild {
-		if err := errors.Join(os.RemoveAll(s.path), datadir.Sync(dir)); err != nil {
+		if err := errors.Join(os.RemoveAll(s.path), disk.Sync(dir)); err != nil {
 			return nil, err
 		}
 	}
@@ -128,7 +128,7 @@ func (s *store) save(checkpoint *Checkpoint, hurry <-chan struct{}) error {
 		return err
 	}
 	s.log.Debug("saving a checkpoint", "height", checkpoint.anchor.Height)
-	return datadir.WriteFile(s.path, func(file io.Writer) error { return checkpoint.Write(datadir.Unhurried(file, hurry)) })
+	return disk.WriteFile(s.path, func(file io.Writer) error { return checkpoint.Write(disk.Unhurried(file, hurry)) })
 }
 
 func (s *store) wait() (err error) {

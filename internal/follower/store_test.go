@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
-	"github.com/kestrel-transit/kestrel/internal/testkit/scenario"
+	"github.com/kestrel-transit/kestrel/lab/scenario"
 )
 
 func TestACheckpointFollowsCatchingUpAndThenKeepsItsInterval(t *testing.T) {

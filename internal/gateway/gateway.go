@@ -20,11 +20,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/kestrel-transit/kestrel/internal/api"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/internal/node"
-	"github.com/kestrel-transit/kestrel/internal/node/door"
-	"github.com/kestrel-transit/kestrel/internal/node/poll"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
+	"github.com/kestrel-transit/kestrel/internal/rpc/listener"
+	"github.com/kestrel-transit/kestrel/internal/rpc/poll"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -82,7 +82,7 @@ type gateway struct {
 	unchecked chan *tap
 	poller    *poll.Poller
 	due       chan struct{} // what is unchecked should be made a group now
-	refused   func(door.Reason)
+	refused   func(listener.Reason)
 	screening chan struct{} // an element for each request that is being checked alone
 	uplink    *uplink
 	archivist *archivist
@@ -111,7 +111,7 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	server := node.NewServer(env, g.describe)
 	server.Handle(kestrelv1.NewGatewayServiceHandler(g, node.Options(maxMessageSize)))
-	server.HandleFunc("GET "+api.TapLinePath, func(w http.ResponseWriter, r *http.Request) { g.tapLine(ctx, w, r) })
+	server.HandleFunc("GET "+rpc.TapLinePath, func(w http.ResponseWriter, r *http.Request) { g.tapLine(ctx, w, r) })
 
 	tasks.Go(func() error { return g.sweep(ctx) })
 	tasks.Go(func() error { return server.Run(ctx) })

@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/internal/api"
-	"github.com/kestrel-transit/kestrel/internal/node/door"
-	"github.com/kestrel-transit/kestrel/internal/node/poll"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
+	"github.com/kestrel-transit/kestrel/internal/rpc/listener"
+	"github.com/kestrel-transit/kestrel/internal/rpc/poll"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -26,7 +26,7 @@ const (
 // has to be held up is it muted and given a goroutine, to do the waiting on.
 type line struct {
 	stream
-	wire    *api.Line
+	wire    *rpc.Line
 	socket  *poll.Socket
 	hangUp  context.CancelFunc
 	message kestrelv1.TapRequest
@@ -45,7 +45,7 @@ type line struct {
 // tapLine serves GatewayService.Tap as an api.Line. The line outlives the request,
 // whose buffers are larger than all that it needs.
 func (g *gateway) tapLine(life context.Context, w http.ResponseWriter, r *http.Request) {
-	wire, err := api.AcceptLine(w, r, maxMessageSize)
+	wire, err := rpc.AcceptLine(w, r, maxMessageSize)
 	if err != nil {
 		return
 	}
@@ -130,7 +130,7 @@ func (l *line) end(err error) {
 
 // Stalled implements poll.Handler.
 func (l *line) Stalled() {
-	l.gateway.refused(door.SlowReader)
+	l.gateway.refused(listener.SlowReader)
 	l.hangUp()
 }
 

@@ -12,8 +12,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/kestrel-transit/kestrel/internal/api"
-	"github.com/kestrel-transit/kestrel/internal/node/poll"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
+	"github.com/kestrel-transit/kestrel/internal/rpc/poll"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -78,11 +78,11 @@ func TestBytesThatCarryNoTapsDoNotHoldUpTheSweep(t *testing.T) {
 			address := serveLines(t, life, laboured{life: life, stuck: stuck})
 			var attacker net.Conn
 			dial := func(ctx context.Context, address string) (conn net.Conn, err error) {
-				attacker, err = api.DialTCP(ctx, address)
+				attacker, err = rpc.DialTCP(ctx, address)
 				return attacker, err
 			}
-			hostile := must(api.DialLine(life, api.NewLineTransport(dial), address, maxMessageSize))(t)
-			honest := must(api.DialLine(life, api.NewLineTransport(nil), address, maxMessageSize))(t)
+			hostile := must(rpc.DialLine(life, rpc.NewLineTransport(dial), address, maxMessageSize))(t)
+			honest := must(rpc.DialLine(life, rpc.NewLineTransport(nil), address, maxMessageSize))(t)
 			if err := ping(hostile); err != nil { // until then the HTTP server may be reading, and would use up cheapFiller
 				t.Fatal(err)
 			}
@@ -98,7 +98,7 @@ func TestBytesThatCarryNoTapsDoNotHoldUpTheSweep(t *testing.T) {
 	}
 }
 
-func ping(line *api.Line) error {
+func ping(line *rpc.Line) error {
 	return errors.Join(line.Send(new(kestrelv1.TapRequest)), line.Flush(), line.Receive(new(kestrelv1.TapResponse)))
 }
 
@@ -146,13 +146,13 @@ func TestAGroupsAnswersToOneGateTakeOneWrite(t *testing.T) {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))(t)
 	defer listener.Close()
 	go http.Serve(tallied{listener, &writes}, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		wire, _ := api.AcceptLine(w, r, maxMessageSize) // the dial fails too
+		wire, _ := rpc.AcceptLine(w, r, maxMessageSize) // the dial fails too
 		accepted <- &line{wire: wire}
 	}))
-	var ends []*api.Line
+	var ends []*rpc.Line
 	group, verdicts := make([]*tap, gates*tapsEach), new(kestrelv1.Verdicts)
 	for gate := range gates {
-		ends = append(ends, must(api.DialLine(t.Context(), api.NewLineTransport(nil), "http://"+listener.Addr().String(), maxMessageSize))(t))
+		ends = append(ends, must(rpc.DialLine(t.Context(), rpc.NewLineTransport(nil), "http://"+listener.Addr().String(), maxMessageSize))(t))
 		l := <-accepted
 		defer l.wire.Close()
 		for place := gate; place < len(group); place += gates {

@@ -8,9 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/internal/api"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/internal/node"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -44,11 +44,11 @@ type link struct {
 }
 
 func newLink(env *node.Env, u *uplink, address string) *link {
-	queries := api.NewTransport(env.Dial)
+	queries := rpc.NewTransport(env.Dial)
 	return &link{
 		uplink: u, log: env.Log.With("sequencer", address), wake: make(chan struct{}, 1),
-		url: api.URL(address) + api.OrderLinePath, lines: api.NewLineTransport(env.Dial), queries: queries,
-		sequencer: kestrelv1.NewSequencerServiceClient(&http.Client{Transport: queries}, api.URL(address)),
+		url: rpc.URL(address) + rpc.OrderLinePath, lines: rpc.NewLineTransport(env.Dial), queries: queries,
+		sequencer: kestrelv1.NewSequencerServiceClient(&http.Client{Transport: queries}, rpc.URL(address)),
 	}
 }
 
@@ -61,7 +61,7 @@ func (l *link) run(ctx context.Context) {
 			return
 		}
 		if heard || !complained {
-			l.log.Warn("no stream to a sequencer replica", "error", api.FromWire(err))
+			l.log.Warn("no stream to a sequencer replica", "error", rpc.FromWire(err))
 		}
 		complained = true
 		await.Sleep(ctx, redialPause)
@@ -74,7 +74,7 @@ func (l *link) stream(ctx context.Context) (heard bool, err error) {
 	defer hangUp(nil)
 	silence := time.AfterFunc(linkSilence, func() { hangUp(protocol.Unavailable.With("it has gone silent")) })
 	defer silence.Stop()
-	line, err := api.DialLine(ctx, l.lines, l.url, maxVerdictsSize)
+	line, err := rpc.DialLine(ctx, l.lines, l.url, maxVerdictsSize)
 	if err != nil {
 		return false, err
 	}
@@ -97,7 +97,7 @@ func (l *link) stream(ctx context.Context) (heard bool, err error) {
 	}
 }
 
-func (l *link) sendGroups(ctx context.Context, line *api.Line) {
+func (l *link) sendGroups(ctx context.Context, line *rpc.Line) {
 	var request kestrelv1.OrderRequest
 	for pulses := time.Tick(pulseInterval); ; {
 		for l.uplink.nextGroup(l, &request) {

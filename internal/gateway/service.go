@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -57,7 +57,7 @@ func (g *gateway) query(ctx context.Context, query *kestrelv1.QueryRequest) (*ke
 	ctx, cancel := context.WithTimeout(ctx, queryTime)
 	defer cancel()
 	answer, err := leader.Query(ctx, query)
-	if err = api.FromWire(err); protocol.CodeOf(err) == protocol.OutcomeUnknown {
+	if err = rpc.FromWire(err); protocol.CodeOf(err) == protocol.OutcomeUnknown {
 		return nil, protocol.Unavailable.With("the sequencer did not answer")
 	}
 	return answer, err

@@ -8,9 +8,9 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/kestrel-transit/kestrel/internal/api"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/internal/node"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -36,7 +36,7 @@ type answer struct {
 }
 
 func (a answer) describe(into *kestrelv1.TapResponse) *kestrelv1.TapResponse {
-	into.Tag, into.Position, into.Failure, into.LookedUp = a.tag, uint64(a.position), api.Failure(a.err), a.lookedUp
+	into.Tag, into.Position, into.Failure, into.LookedUp = a.tag, uint64(a.position), rpc.Failure(a.err), a.lookedUp
 	return into
 }
 

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
-	"github.com/kestrel-transit/kestrel/internal/testkit/basetest"
+	"github.com/kestrel-transit/kestrel/lab/basetest"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 

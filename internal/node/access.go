@@ -9,21 +9,21 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/kestrel-transit/kestrel/internal/api"
-	"github.com/kestrel-transit/kestrel/internal/node/door"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
+	"github.com/kestrel-transit/kestrel/internal/rpc/listener"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 type callerKey struct{}
 
 func withCaller(ctx context.Context, conn net.Conn) context.Context {
-	return context.WithValue(ctx, callerKey{}, new(door.CallerOf(conn)))
+	return context.WithValue(ctx, callerKey{}, new(listener.CallerOf(conn)))
 }
 
 // Caller says who made a call that a Server is serving.
-func Caller(call context.Context) *door.Caller { return call.Value(callerKey{}).(*door.Caller) }
+func Caller(call context.Context) *listener.Caller { return call.Value(callerKey{}).(*listener.Caller) }
 
-func callerOf(r *http.Request) *door.Caller { return Caller(r.Context()) }
+func callerOf(r *http.Request) *listener.Caller { return Caller(r.Context()) }
 
 // TokenDigest is all that a node knows of a token, so its disk gives none away.
 // Tokens are 256 random bits: there is nothing for a slow hash to protect.
@@ -63,5 +63,5 @@ func guard(next http.Handler, check func(*http.Request) error) http.Handler {
 }
 
 func refuse(w http.ResponseWriter, r *http.Request, err error) {
-	_ = connect.NewErrorWriter().Write(w, r, api.ToWire(err)) // the caller may have gone
+	_ = connect.NewErrorWriter().Write(w, r, rpc.ToWire(err)) // the caller may have gone
 }

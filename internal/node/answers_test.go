@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 )
 
@@ -31,7 +31,7 @@ func TestUnreadAnswersAreBounded(t *testing.T) {
 
 	var newest *http.Response
 	for range calls {
-		if newest, err = (&http.Client{Transport: api.NewTransport(nil)}).Get("http://" + listener.Addr().String() + "/block"); err != nil {
+		if newest, err = (&http.Client{Transport: rpc.NewTransport(nil)}).Get("http://" + listener.Addr().String() + "/block"); err != nil {
 			t.Fatal(err)
 		}
 		defer newest.Body.Close()

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/internal/node/door"
+	"github.com/kestrel-transit/kestrel/internal/rpc/listener"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -32,8 +32,8 @@ func limitCalls(next http.Handler) http.Handler {
 			turnAway(w, r, protocol.Busy.With("too many calls from your address"))
 			return
 		}
-		if len(r.Header) > door.MaxFields {
-			turnAway(w, r, protocol.TooLarge.With("a request has at most %d header fields", door.MaxFields))
+		if len(r.Header) > listener.MaxFields {
+			turnAway(w, r, protocol.TooLarge.With("a request has at most %d header fields", listener.MaxFields))
 			return
 		}
 		ctx, cancel := context.WithCancelCause(r.Context())
@@ -85,7 +85,7 @@ func Aborter(ctx context.Context) func() { return ctx.Value(callKey{}).(*call).a
 // call is the ResponseWriter of a call in progress.
 type call struct {
 	http.ResponseWriter
-	caller *door.Caller
+	caller *listener.Caller
 	cancel context.CancelCauseFunc
 
 	mutex sync.Mutex

@@ -21,7 +21,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -48,7 +48,7 @@ func codeOnTheWire(err error) protocol.Code {
 	if wire, ok := errors.AsType[*connect.Error](err); !ok || len(wire.Details()) == 0 {
 		return ""
 	}
-	return protocol.CodeOf(api.FromWire(err))
+	return protocol.CodeOf(rpc.FromWire(err))
 }
 
 // rawCodec sends the same bytes, whatever the message.
@@ -80,7 +80,7 @@ func TestAMessageThatCannotBeReadGetsAStableCode(t *testing.T) {
 		for dialect, option := range map[string]connect.ClientOption{
 			"Connect": connect.WithClientOptions(), "gRPC": connect.WithGRPC(), "gRPC-Web": connect.WithGRPCWeb(),
 		} {
-			stub := kestrelv1.NewBaseServiceClient(&http.Client{Transport: api.NewTransport(nil)}, url, option, connect.WithCodec(c.codec))
+			stub := kestrelv1.NewBaseServiceClient(&http.Client{Transport: rpc.NewTransport(nil)}, url, option, connect.WithCodec(c.codec))
 			_, err := stub.Submit(t.Context(), &kestrelv1.SubmitRequest{})
 			if codeOnTheWire(err) != c.want {
 				t.Errorf("%s over %s: %v has the code %q", name, dialect, err, codeOnTheWire(err))
@@ -160,7 +160,7 @@ func TestOpenCallsAreBoundedAndMakeWayForAnotherAddress(t *testing.T) {
 		return response.StatusCode
 	}
 	hosts <- 1
-	hog := &http.Client{Transport: api.NewTransport(nil)}
+	hog := &http.Client{Transport: rpc.NewTransport(nil)}
 	for range room {
 		open(hog)
 	}
@@ -168,7 +168,7 @@ func TestOpenCallsAreBoundedAndMakeWayForAnotherAddress(t *testing.T) {
 		t.Fatalf("one call too many got status %d", status)
 	}
 	hosts <- 2
-	if status := open(&http.Client{Transport: api.NewTransport(nil)}); status != http.StatusOK {
+	if status := open(&http.Client{Transport: rpc.NewTransport(nil)}); status != http.StatusOK {
 		t.Fatalf("another address got status %d", status)
 	}
 	if cause := <-ended; !errors.Is(cause, protocol.Busy) {
@@ -178,7 +178,7 @@ func TestOpenCallsAreBoundedAndMakeWayForAnotherAddress(t *testing.T) {
 
 func TestReflectionWorksAndItsRequestsAreBounded(t *testing.T) {
 	url := serve(t, func(*Env, *Server) {})
-	stream := grpcreflect.NewClient(&http.Client{Transport: api.NewTransport(nil)}, url).NewStream(t.Context())
+	stream := grpcreflect.NewClient(&http.Client{Transport: rpc.NewTransport(nil)}, url).NewStream(t.Context())
 	defer stream.Close()
 	if files, err := stream.FileContainingSymbol(kestrelv1.BaseServiceName); err != nil || len(files) == 0 {
 		t.Fatalf("got %d files: %v", len(files), err)
@@ -221,7 +221,7 @@ func TestMetricsAreGatheredOneAtATime(t *testing.T) {
 func TestACallCountsUntilItsShortAnswerIsRead(t *testing.T) {
 	const room = 4
 	url := serve(t, func(env *Env, _ *Server) { env.Door.Limits.Calls = room })
-	deaf := api.NewTransport(nil)
+	deaf := rpc.NewTransport(nil)
 	deaf.HTTP2.MaxReceiveBufferPerStream = 1
 	for call := range room + 1 {
 		response, err := (&http.Client{Transport: deaf}).Get(url + "/healthz")

@@ -11,7 +11,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -130,7 +130,7 @@ func (w *codeWriter) mendStatus(prefix string) {
 		return
 	}
 	mended := headersOnly{}
-	_ = connect.NewErrorWriter().Write(mended, w.request, api.ToWire(coded)) // it writes no body for gRPC
+	_ = connect.NewErrorWriter().Write(mended, w.request, rpc.ToWire(coded)) // it writes no body for gRPC
 	for _, key := range [...]string{statusKey, messageKey, detailsKey} {
 		header.Set(prefix+key, mended.Header().Get(key))
 	}

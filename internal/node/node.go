@@ -17,12 +17,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/kestrel-transit/kestrel/client"
-	"github.com/kestrel-transit/kestrel/internal/account"
-	"github.com/kestrel-transit/kestrel/internal/api"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
-	"github.com/kestrel-transit/kestrel/internal/node/door"
-	"github.com/kestrel-transit/kestrel/internal/node/poll"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
+	"github.com/kestrel-transit/kestrel/internal/rpc/listener"
+	"github.com/kestrel-transit/kestrel/internal/rpc/poll"
+	"github.com/kestrel-transit/kestrel/internal/rules/account"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -31,10 +31,10 @@ import (
 type Env struct {
 	Address  string        // host:port for the API
 	Admin    protocol.Hash // the TokenDigest of the administrator's token; if zero, there is none
-	Dial     api.Dial
+	Dial     rpc.Dial
 	Listen   func(address string) (net.Listener, error)
-	Door     door.Config  // guards the API
-	PeerDoor *door.Config // guards the peers' port, once the node has a certificate
+	Door     listener.Config  // guards the API
+	PeerDoor *listener.Config // guards the peers' port, once the node has a certificate
 	Log      *slog.Logger
 	Metrics  *prometheus.Registry
 	// Newcomers lists the nodes of a role that have joined the cluster since this one started.
@@ -51,18 +51,18 @@ func NewEnv(address string, log *slog.Logger) *Env {
 		Name: "kestrel_connections_refused_total", Help: "Connections that were turned away or cut off.",
 	}, []string{"reason"})
 	return &Env{
-		Address: address, Dial: api.DialTCP, Log: log, Metrics: metrics,
+		Address: address, Dial: rpc.DialTCP, Log: log, Metrics: metrics,
 		Newcomers: func(string) []string { return nil },
-		Door: door.Config{
-			Plaintext: netip.Addr.IsLoopback, Limits: door.DefaultLimits(), Log: log,
-			Refused: func(reason door.Reason) { refusals.WithLabelValues(string(reason)).Inc() },
+		Door: listener.Config{
+			Plaintext: netip.Addr.IsLoopback, Limits: listener.DefaultLimits(), Log: log,
+			Refused: func(reason listener.Reason) { refusals.WithLabelValues(string(reason)).Inc() },
 		},
 		Listen: func(address string) (net.Listener, error) {
-			listener, err := new(net.ListenConfig).Listen(context.Background(), "tcp", address)
+			socket, err := new(net.ListenConfig).Listen(context.Background(), "tcp", address)
 			if err != nil {
 				return nil, err
 			}
-			return poll.Listener{Listener: listener}, nil
+			return poll.Listener{Listener: socket}, nil
 		},
 	}
 }
@@ -74,11 +74,11 @@ func (e *Env) Discover(role string) client.Option {
 
 // ListenForPeers opens the port for the other members of the node's group.
 func (e *Env) ListenForPeers(address string) (net.Listener, error) {
-	listener, err := e.Listen(address)
+	socket, err := e.Listen(address)
 	if err != nil || e.PeerDoor == nil {
-		return listener, err
+		return socket, err
 	}
-	return door.New(listener, *e.PeerDoor), nil
+	return listener.New(socket, *e.PeerDoor), nil
 }
 
 // LoadGenesis reads and indexes a genesis file, on every core. The file is mapped

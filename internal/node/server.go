@@ -15,8 +15,8 @@ import (
 	"connectrpc.com/grpcreflect"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/kestrel-transit/kestrel/internal/api"
-	"github.com/kestrel-transit/kestrel/internal/node/door"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
+	"github.com/kestrel-transit/kestrel/internal/rpc/listener"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 )
 
@@ -115,7 +115,7 @@ func (s *Server) Run(ctx context.Context) error {
 	path, handler = grpcreflect.NewHandlerV1Alpha(reflector, options)
 	s.mux.Handle(path, s.chores.limit(handler))
 
-	listener, err := s.env.Listen(s.env.Address)
+	socket, err := s.env.Listen(s.env.Address)
 	if err != nil {
 		return err
 	}
@@ -130,13 +130,13 @@ func (s *Server) Run(ctx context.Context) error {
 			MaxConcurrentStreams: maxStreams, MaxReadFrameSize: maxFrameSize,
 			SendPingTimeout: pingAfter, WriteByteTimeout: writeTimeout,
 		},
-		ConnState:   door.NoteState,
+		ConnState:   listener.NoteState,
 		BaseContext: func(net.Listener) context.Context { return ctx },
 		ErrorLog:    slog.NewLogLogger(s.env.Log.Handler(), slog.LevelDebug),
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	s.env.Log.Info("serving", "address", listener.Addr().String())
-	if err := server.Serve(door.New(listener, s.env.Door)); !errors.Is(err, http.ErrServerClosed) {
+	s.env.Log.Info("serving", "address", socket.Addr().String())
+	if err := server.Serve(listener.New(socket, s.env.Door)); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
@@ -192,13 +192,13 @@ type stableCodes struct{}
 func (stableCodes) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		response, err := next(ctx, request)
-		return response, api.ToWire(err)
+		return response, rpc.ToWire(err)
 	}
 }
 
 func (stableCodes) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
 	return func(ctx context.Context, stream connect.StreamingHandlerConn) error {
-		return api.ToWire(withCode(next(ctx, stream)))
+		return rpc.ToWire(withCode(next(ctx, stream)))
 	}
 }
 

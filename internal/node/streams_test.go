@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/internal/api"
-	"github.com/kestrel-transit/kestrel/internal/node/door"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
+	"github.com/kestrel-transit/kestrel/internal/rpc/listener"
 )
 
 const (
@@ -47,15 +47,15 @@ type strangers struct {
 	*testing.T
 	url     string
 	hosts   chan byte
-	refused chan door.Reason
+	refused chan listener.Reason
 }
 
 func serveStrangers(t *testing.T) *strangers {
-	s := &strangers{T: t, hosts: make(chan byte, 1), refused: make(chan door.Reason, 1<<10)}
+	s := &strangers{T: t, hosts: make(chan byte, 1), refused: make(chan listener.Reason, 1<<10)}
 	s.url = serve(t, func(env *Env, server *Server) {
 		env.Door.Limits.Calls = 16
 		env.Door.Plaintext = func(netip.Addr) bool { return true }
-		env.Door.Refused = func(reason door.Reason) { s.refused <- reason }
+		env.Door.Refused = func(reason listener.Reason) { s.refused <- reason }
 		listener, _ := env.Listen("")
 		env.Listen = func(string) (net.Listener, error) { return hostListener{listener, s.hosts}, nil }
 		server.HandleFunc("/sink", func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) })
@@ -93,7 +93,7 @@ func (s *strangers) send(host byte, frames []byte) bool {
 func (s *strangers) wantServed(host byte) {
 	s.Helper()
 	s.hosts <- host
-	response, err := (&http.Client{Transport: api.NewTransport(nil)}).Get(s.url + "/healthz")
+	response, err := (&http.Client{Transport: rpc.NewTransport(nil)}).Get(s.url + "/healthz")
 	if err != nil {
 		s.Fatalf("another address was not served: %v", err)
 	}
@@ -125,7 +125,7 @@ func TestStreamsThatNoHandlerCountsAreBounded(t *testing.T) {
 			if kept == c.connections || kept < c.connections/2 {
 				t.Fatalf("the server kept %d of %d connections", kept, c.connections)
 			}
-			if reason := <-s.refused; reason != door.TooManyStreams {
+			if reason := <-s.refused; reason != listener.TooManyStreams {
 				t.Errorf("one was ended as %s", reason)
 			}
 			if !s.send(2, c.frames) {
@@ -140,7 +140,7 @@ func TestStreamsThatHaveEndedAreNotCounted(t *testing.T) {
 	const moreThanRoom = 9000
 	s := serveStrangers(t)
 	s.hosts <- 1
-	client := &http.Client{Transport: api.NewTransport(nil)}
+	client := &http.Client{Transport: rpc.NewTransport(nil)}
 	body := make([]byte, 32<<10)
 	for call := range moreThanRoom {
 		response, err := client.Post(s.url+"/sink", "text/plain", bytes.NewReader(body))
@@ -175,9 +175,9 @@ func TestAnUnfinishedHeadOfManyFieldsIsNotKept(t *testing.T) {
 		_, _ = io.Copy(io.Discard, response.Body)
 	}
 	// The lines of bodies and of earlier calls do not count.
-	for range door.MaxFields {
+	for range listener.MaxFields {
 		wantStatus("POST /sink HTTP/1.1\r\nHost: a\r\nContent-Length: 9000\r\n\r\n"+strings.Repeat("\n", 9000), http.StatusOK)
 	}
 	// A head that merely times out gets no answer.
-	wantStatus("POST /sink HTTP/1.1\r\nHost: a\r\n"+strings.Repeat("b:\n", 2*door.MaxFields), http.StatusBadRequest)
+	wantStatus("POST /sink HTTP/1.1\r\nHost: a\r\n"+strings.Repeat("b:\n", 2*listener.MaxFields), http.StatusBadRequest)
 }

@@ -8,9 +8,9 @@ import (
 	"os"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/internal/account"
-	"github.com/kestrel-transit/kestrel/internal/kit/datadir"
+	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/internal/light"
+	"github.com/kestrel-transit/kestrel/internal/rules/account"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -96,7 +96,7 @@ func (a *Audit) run(ctx context.Context) (report Report, err error) {
 	if a.Export == "" {
 		return a.check(ctx, from, func(*protocol.Block) error { return nil })
 	}
-	err = datadir.WriteFile(a.Export, func(w io.Writer) (err error) {
+	err = disk.WriteFile(a.Export, func(w io.Writer) (err error) {
 		exporter := NewExporter(w, from.genesis.Genesis)
 		report, err = a.check(ctx, from, exporter.Add)
 		return errors.Join(err, exporter.Close(report.Hash))

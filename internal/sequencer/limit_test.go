@@ -3,8 +3,8 @@ package sequencer
 import (
 	"testing"
 
-	"github.com/kestrel-transit/kestrel/internal/chain"
-	"github.com/kestrel-transit/kestrel/internal/replica"
+	"github.com/kestrel-transit/kestrel/internal/raft"
+	"github.com/kestrel-transit/kestrel/internal/rules/chain"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -21,7 +21,7 @@ type promptGroup struct {
 	world *world
 }
 
-func (promptGroup) Status() replica.Status { return replica.Status{Leading: true, Term: 1} }
+func (promptGroup) Status() raft.Status { return raft.Status{Leading: true, Term: 1} }
 
 func (g promptGroup) Propose(command []byte, done func(any, error)) {
 	done(g.world.apply(command), nil)

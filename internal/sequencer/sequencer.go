@@ -21,14 +21,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-transit/kestrel/client"
-	"github.com/kestrel-transit/kestrel/internal/account"
-	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
-	"github.com/kestrel-transit/kestrel/internal/kit/datadir"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/node"
 	"github.com/kestrel-transit/kestrel/internal/node/membership"
-	"github.com/kestrel-transit/kestrel/internal/replica"
+	"github.com/kestrel-transit/kestrel/internal/raft"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
+	"github.com/kestrel-transit/kestrel/internal/rules/account"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -63,8 +63,8 @@ const (
 type Config struct {
 	Genesis    *account.Genesis
 	Dir        string
-	ID         replica.ID
-	Members    []replica.Member
+	ID         raft.ID
+	Members    []raft.Member
 	PeerListen string
 
 	Signer  protocol.Signer
@@ -97,7 +97,7 @@ type Base interface {
 
 // Group is what the sequencer needs of replication. *replica.Node provides it.
 type Group interface {
-	Status() replica.Status
+	Status() raft.Status
 	Propose(command []byte, done func(result any, err error))
 	Commit(ctx context.Context, command []byte) (any, error)
 	Barrier(ctx context.Context) error
@@ -120,7 +120,7 @@ type sequencer struct {
 	Config
 	env     *node.Env
 	params  *protocol.Params
-	replica *replica.Node
+	replica *raft.Node
 	group   Group // the same, as far as confirming and answering need it
 	base    Base
 	metrics *metrics
@@ -147,7 +147,7 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	if cfg.Signer.Key() != cfg.Genesis.Params.Sequencer {
 		return protocol.WrongGenesis.With("the genesis names sequencer %v, and this is %v", cfg.Genesis.Params.Sequencer, cfg.Signer.Key())
 	}
-	lock, err := datadir.Open(cfg.Dir, "sequencer", diskFormat, cfg.Genesis.Chain)
+	lock, err := disk.Open(cfg.Dir, "sequencer", diskFormat, cfg.Genesis.Chain)
 	if err != nil {
 		return err
 	}
@@ -213,12 +213,12 @@ func (s *sequencer) startAudit(halt context.CancelCauseFunc) (audit ordering.Aud
 	}
 }
 
-func (s *sequencer) openReplica() (*replica.Node, error) {
+func (s *sequencer) openReplica() (*raft.Node, error) {
 	listener, err := s.env.ListenForPeers(s.PeerListen)
 	if err != nil {
 		return nil, err
 	}
-	return replica.Open(replica.Config{
+	return raft.Open(raft.Config{
 		ID: s.ID, Members: s.Members, Group: "sequencer/" + s.Genesis.Chain.String(), Dir: s.Dir,
 		Listener: listener, Dial: s.env.Dial,
 		// The base chain has all that empty replicas need in order to start again.
@@ -239,7 +239,7 @@ func (s *sequencer) newServer() *node.Server {
 	path, handler := kestrelv1.NewSequencerServiceHandler(service, node.Options(maxGroupBytes))
 	server.HandleForRole("gateway", path, handler)
 	// What comes down this line counts as checked.
-	server.HandleFunc("GET "+api.OrderLinePath, node.RequireRole("gateway", http.HandlerFunc(service.orderLine)).ServeHTTP)
+	server.HandleFunc("GET "+rpc.OrderLinePath, node.RequireRole("gateway", http.HandlerFunc(service.orderLine)).ServeHTTP)
 	server.HandleAdmin(membership.Handler(s.replica))
 	return server
 }

@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/internal/api"
 	"github.com/kestrel-transit/kestrel/internal/node/membership"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -34,7 +34,7 @@ type service struct {
 
 // orderLine serves a gateway's line until either side ends it.
 func (s *service) orderLine(w http.ResponseWriter, r *http.Request) {
-	line, err := api.AcceptLine(w, r, maxGroupBytes)
+	line, err := rpc.AcceptLine(w, r, maxGroupBytes)
 	if err != nil {
 		return
 	}
@@ -95,7 +95,7 @@ func (h *lastHeard) since() time.Duration {
 	return time.Since(h.opened.Add(time.Duration(h.after.Load())))
 }
 
-func (s *service) receiveGroups(ctx context.Context, line *api.Line, heard *lastHeard, open chan<- struct{}, answers chan<- *kestrelv1.Verdicts) error {
+func (s *service) receiveGroups(ctx context.Context, line *rpc.Line, heard *lastHeard, open chan<- struct{}, answers chan<- *kestrelv1.Verdicts) error {
 	var taps []ordering.Tap
 	for request := new(kestrelv1.OrderRequest); ; {
 		if err := line.Receive(request); err != nil {
@@ -149,7 +149,7 @@ func (s *service) Query(ctx context.Context, query *kestrelv1.QueryRequest) (*ke
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if asked := query.GetAccount(); asked != nil {
-		key, err := api.ParseKey(asked.GetKey())
+		key, err := rpc.ParseKey(asked.GetKey())
 		if err != nil {
 			return nil, err
 		}

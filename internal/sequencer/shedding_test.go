@@ -3,7 +3,7 @@ package sequencer
 import (
 	"testing"
 
-	"github.com/kestrel-transit/kestrel/internal/replica"
+	"github.com/kestrel-transit/kestrel/internal/raft"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -14,7 +14,7 @@ type stuckGroup struct {
 	waiting []func(any, error)
 }
 
-func (*stuckGroup) Status() replica.Status { return replica.Status{Leading: true, Term: 1} }
+func (*stuckGroup) Status() raft.Status { return raft.Status{Leading: true, Term: 1} }
 
 func (g *stuckGroup) Propose(_ []byte, done func(any, error)) { g.waiting = append(g.waiting, done) }
 

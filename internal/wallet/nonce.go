@@ -13,7 +13,7 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/kestrel-transit/kestrel/internal/kit/datadir"
+	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -45,7 +45,7 @@ func (s *Store) Reserve(chain protocol.Hash, key protocol.Key, kind protocol.Kin
 		if nonce = max(nonce, reported); nonce > protocol.MaxNonce {
 			return protocol.Overflow.With("the highest nonce has been used; choose an unused one with --nonce")
 		}
-		return datadir.WriteFile(path, func(w io.Writer) error {
+		return disk.WriteFile(path, func(w io.Writer) error {
 			_, err := fmt.Fprintln(w, nonce+1)
 			return err
 		})

@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/kestrel-transit/kestrel/internal/kit/datadir"
+	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -137,7 +137,7 @@ func (s *Store) updateOutbox(change func(*outbox) error) error {
 		if err := change(&box); err != nil {
 			return err
 		}
-		return datadir.WriteFile(s.outboxPath(), func(w io.Writer) error { return json.NewEncoder(w).Encode(box) })
+		return disk.WriteFile(s.outboxPath(), func(w io.Writer) error { return json.NewEncoder(w).Encode(box) })
 	})
 }
 

@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"github.com/kestrel-transit/kestrel/client"
-	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -104,8 +104,8 @@ func fromReceipt(r *kestrelv1.Receipt, height uint64) *Status {
 		BatchHeight: protocol.Height(r.GetBatchHeight()), Poster: r.Poster, ClaimHeight: protocol.Height(r.GetClaimHeight()),
 	}
 	s.ID, _ = protocol.ParseHash(r.Id)
-	s.From, _ = api.ParseKey(r.From)
-	s.To, _ = api.ParseKey(r.To)
+	s.From, _ = rpc.ParseKey(r.From)
+	s.To, _ = rpc.ParseKey(r.To)
 	s.Source = SourceFollower
 	s.burnIndex = (*protocol.BurnIndex)(r.BurnIndex)
 	if s.State == StateFinal || s.State == StateClaimed {

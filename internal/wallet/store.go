@@ -18,9 +18,9 @@ import (
 	"filippo.io/age"
 	"github.com/gofrs/flock"
 
-	"github.com/kestrel-transit/kestrel/internal/api"
-	"github.com/kestrel-transit/kestrel/internal/kit/datadir"
-	"github.com/kestrel-transit/kestrel/internal/pki"
+	"github.com/kestrel-transit/kestrel/internal/disk"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
+	"github.com/kestrel-transit/kestrel/internal/rpc/pki"
 	"github.com/kestrel-transit/kestrel/internal/wallet/seed"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -116,7 +116,7 @@ func (s *Store) add(name string, file keyFile, passphrase string) (Stored, error
 		if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
 			return cmp.Or(err, NameTaken.With("there is already a key called %s, and a key is never overwritten", name))
 		}
-		return datadir.WriteFile(path, func(w io.Writer) error { return json.NewEncoder(w).Encode(file) })
+		return disk.WriteFile(path, func(w io.Writer) error { return json.NewEncoder(w).Encode(file) })
 	})
 	return Stored{Name: name, Key: file.address, Phone: file.Phone, Encrypted: file.Sealed != nil, Path: path}, err
 }
@@ -270,7 +270,7 @@ func (s *Store) read(name string) (keyFile, error) {
 		if err != nil {
 			return keyFile{}, notKeyFile
 		}
-		file.address, err = api.ParseKey(file.Key)
+		file.address, err = rpc.ParseKey(file.Key)
 		if err != nil || !file.address.Usable() {
 			return keyFile{}, notKeyFile
 		}

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/internal/exit"
+	"github.com/kestrel-transit/kestrel/internal/wallet/exit"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 

@@ -19,12 +19,12 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
-	"github.com/kestrel-transit/kestrel/internal/api"
-	"github.com/kestrel-transit/kestrel/internal/cluster"
+	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
-	"github.com/kestrel-transit/kestrel/internal/follower/portal"
+	"github.com/kestrel-transit/kestrel/internal/follower/webproxy"
 	"github.com/kestrel-transit/kestrel/internal/node"
 	"github.com/kestrel-transit/kestrel/internal/node/pages"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 	"github.com/kestrel-transit/kestrel/web"
@@ -50,18 +50,18 @@ func New(local *devnet.Net) (*Console, error) {
 	if !local.Params().Development {
 		return nil, protocol.Forbidden.With("only a development chain has a console")
 	}
-	token, err := local.File().AdminToken(cluster.Base)
+	token, err := local.File().AdminToken(deploy.Base)
 	if err != nil {
 		return nil, err
 	}
-	base := client.NewBase(local.File().BaseAPIs(), local.File().Trust(cluster.Base), client.WithToken(token))
+	base := client.NewBase(local.File().BaseAPIs(), local.File().Trust(deploy.Base), client.WithToken(token))
 	return &Console{local: local, base: base, faucet: newPurse(faucetAccount, local.File().Chain)}, nil
 }
 
 // Serve answers on a loopback listener until ctx ends.
 func (c *Console) Serve(ctx context.Context, listener net.Listener) error {
 	defer c.base.Close()
-	settings := portal.SettingsOf(c.local.Params(), c.local.File().BaseAPIs(), true)
+	settings := webproxy.SettingsOf(c.local.Params(), c.local.File().BaseAPIs(), true)
 	settings.Controls = true
 	site, err := pages.Load(web.Pages())
 	if err != nil {
@@ -75,7 +75,7 @@ func (c *Console) Serve(ctx context.Context, listener net.Listener) error {
 		mux.Handle("GET "+path, file)
 	}
 	mux.Handle(kestrelv1.NewConsoleServiceHandler(c, node.Options(maxRequestSize)))
-	mux.Handle("GET "+portal.ConfigPath, settings)
+	mux.Handle("GET "+webproxy.ConfigPath, settings)
 	mux.Handle("/", c.followerProxy())
 
 	server := &http.Server{Handler: ownPagesOnly(mux), ReadHeaderTimeout: headerTimeout}
@@ -93,7 +93,7 @@ func (c *Console) Serve(ctx context.Context, listener net.Listener) error {
 func ownPagesOnly(next http.Handler) http.Handler {
 	sameOrigin := http.NewCrossOriginProtection().Handler(next)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !api.IsLoopback(r.Host) {
+		if !rpc.IsLoopback(r.Host) {
 			http.Error(w, "this address answers only to 127.0.0.1 and localhost", http.StatusForbidden)
 			return
 		}
@@ -106,15 +106,15 @@ func (c *Console) followerProxy() http.Handler {
 	dial := func(ctx context.Context, _ string) (conn net.Conn, err error) {
 		err = errors.New("the cluster has no follower")
 		for _, address := range c.local.File().Followers {
-			if conn, err = api.DialTCP(ctx, address); err == nil {
+			if conn, err = rpc.DialTCP(ctx, address); err == nil {
 				break
 			}
 		}
 		return conn, err
 	}
 	return &httputil.ReverseProxy{
-		Rewrite:   func(r *httputil.ProxyRequest) { r.SetURL(&url.URL{Scheme: "http", Host: cluster.Follower}) },
-		Transport: api.NewTransport(dial), FlushInterval: -1,
+		Rewrite:   func(r *httputil.ProxyRequest) { r.SetURL(&url.URL{Scheme: "http", Host: deploy.Follower}) },
+		Transport: rpc.NewTransport(dial), FlushInterval: -1,
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, _ error) {
 			http.Error(w, "no follower answers", http.StatusBadGateway)
 		},

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
-	"github.com/kestrel-transit/kestrel/internal/cluster"
+	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -42,7 +42,7 @@ func (c *Console) RunCrowd(ctx context.Context) {
 	file := c.local.File()
 	people := &crowd{
 		Console: c, riders: newCrowd(file.Chain),
-		gate: client.NewGate(file.Gateways, file.Trust(cluster.Gateway)), follower: client.NewFollower(file.Followers, file.Trust(cluster.Follower)),
+		gate: client.NewGate(file.Gateways, file.Trust(deploy.Gateway)), follower: client.NewFollower(file.Followers, file.Trust(deploy.Follower)),
 	}
 	defer people.gate.Close()
 	defer people.follower.Close()

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
-	"github.com/kestrel-transit/kestrel/internal/api"
-	"github.com/kestrel-transit/kestrel/internal/cluster"
+	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -27,7 +27,7 @@ func (c *Console) GetConsole(context.Context, *kestrelv1.GetConsoleRequest) (*ke
 
 // Faucet implements kestrelv1.ConsoleServiceHandler.
 func (c *Console) Faucet(ctx context.Context, request *kestrelv1.FaucetRequest) (*kestrelv1.FaucetResponse, error) {
-	key, err := api.ParseKey(request.Key)
+	key, err := rpc.ParseKey(request.Key)
 	if err != nil {
 		return nil, err
 	}
@@ -53,7 +53,7 @@ func (c *Console) Reorg(ctx context.Context, request *kestrelv1.ConsoleReorgRequ
 
 // Censor implements kestrelv1.ConsoleServiceHandler.
 func (c *Console) Censor(ctx context.Context, request *kestrelv1.ConsoleCensorRequest) (*kestrelv1.GetConsoleResponse, error) {
-	keys, err := api.ParseEach(request.Keys, api.ParseKey)
+	keys, err := rpc.ParseEach(request.Keys, rpc.ParseKey)
 	if err != nil {
 		return nil, err
 	}
@@ -77,7 +77,7 @@ func (c *Console) SetOperator(ctx context.Context, request *kestrelv1.SetOperato
 			return err
 		}
 		if len(c.local.File().Followers) > 0 && (request.Running || request.Followers) {
-			_, err = c.local.Do(ctx, action, cluster.Follower)
+			_, err = c.local.Do(ctx, action, deploy.Follower)
 		}
 		return err
 	})
@@ -91,7 +91,7 @@ func (c *Console) change(work func() error) (*kestrelv1.GetConsoleResponse, erro
 		return nil, err
 	}
 	running := slices.ContainsFunc(c.local.Nodes(), func(n devnet.Node) bool {
-		return n.Running && (n.Role == cluster.Sequencer || n.Role == cluster.Gateway)
+		return n.Running && (n.Role == deploy.Sequencer || n.Role == deploy.Gateway)
 	})
 	return &kestrelv1.GetConsoleResponse{OperatorRunning: running, CensoredKeys: c.order.GetKeys(), CensoringQueue: c.order.GetQueue()}, nil
 }

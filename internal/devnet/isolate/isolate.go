@@ -16,7 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
 )
 
 // dialPatience is how long a dial waits for the cut to heal before it times out.
@@ -37,7 +37,7 @@ func (s *Switch) Set(cut bool) {
 }
 
 // Dial puts the connections that next opens under the switch.
-func (s *Switch) Dial(next api.Dial) api.Dial {
+func (s *Switch) Dial(next rpc.Dial) rpc.Dial {
 	return func(ctx context.Context, address string) (net.Conn, error) {
 		if healed := s.healed.Load(); healed != nil {
 			select {

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
 )
 
 const moment = 50 * time.Millisecond
@@ -97,7 +97,7 @@ func TestDialTimesOut(t *testing.T) {
 	defer listener.Close()
 	var cable Switch
 	cable.Set(true)
-	if _, err := cable.Dial(api.DialTCP)(t.Context(), listener.Addr().String()); !errors.Is(err, os.ErrDeadlineExceeded) {
+	if _, err := cable.Dial(rpc.DialTCP)(t.Context(), listener.Addr().String()); !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Fatalf("a dial during the cut returned %v", err)
 	}
 }

@@ -13,7 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/kestrel-transit/kestrel/internal/api"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -104,7 +104,7 @@ func (t *Tracker) Overview(after string) (*kestrelv1.GetOverviewResponse, error)
 	if shown == nil {
 		return nil, protocol.Unavailable.With("the follower has not had a block yet")
 	}
-	answer := &kestrelv1.GetOverviewResponse{Tip: api.Header(&shown.tip)}
+	answer := &kestrelv1.GetOverviewResponse{Tip: rpc.Header(&shown.tip)}
 	answer.Queue, answer.Money = shown.totals()
 	known := slices.IndexFunc(shown.blocks, func(b block) bool { return b.hash == after && b.fork == shown.tip.Fork })
 	if answer.Continued = known >= 0; !answer.Continued {

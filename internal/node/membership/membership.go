@@ -8,13 +8,13 @@ import (
 	"net/http"
 
 	"github.com/kestrel-transit/kestrel/internal/node"
-	"github.com/kestrel-transit/kestrel/internal/replica"
+	"github.com/kestrel-transit/kestrel/internal/raft"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // Describe returns a replica's status as a message.
-func Describe(n *replica.Node) *kestrelv1.Replica {
+func Describe(n *raft.Node) *kestrelv1.Replica {
 	status := n.Status()
 	described := &kestrelv1.Replica{
 		Id: uint64(status.ID), Leader: uint64(status.Leader), Term: status.Term, Leading: status.Leading,
@@ -31,13 +31,13 @@ func Err(err error) error {
 	switch {
 	case err == nil:
 		return nil
-	case errors.Is(err, replica.ErrUnknown):
+	case errors.Is(err, raft.ErrUnknown):
 		return protocol.OutcomeUnknown.With("%v", err)
-	case errors.Is(err, replica.ErrBusy):
+	case errors.Is(err, raft.ErrBusy):
 		return protocol.Busy.With("%v", err)
-	case errors.Is(err, replica.ErrTooLarge):
+	case errors.Is(err, raft.ErrTooLarge):
 		return protocol.TooLarge.With("%v", err)
-	case errors.Is(err, replica.ErrNotMember):
+	case errors.Is(err, raft.ErrNotMember):
 		return protocol.NotFound.With("%v", err)
 	default: // not the leader, recovering, stopped, or a read that ran out of time
 		return protocol.Unavailable.With("%v", err)
@@ -45,14 +45,14 @@ func Err(err error) error {
 }
 
 // Handler returns MembershipService, which only an administrator may be allowed to call.
-func Handler(n *replica.Node) (string, http.Handler) {
+func Handler(n *raft.Node) (string, http.Handler) {
 	return kestrelv1.NewMembershipServiceHandler(service{n}, node.Options(1<<10))
 }
 
-type service struct{ node *replica.Node }
+type service struct{ node *raft.Node }
 
 func (s service) AddMember(ctx context.Context, r *kestrelv1.AddMemberRequest) (*kestrelv1.AddMemberResponse, error) {
-	member := replica.Member{ID: replica.ID(r.GetMember().GetId()), Address: r.GetMember().GetAddress()}
+	member := raft.Member{ID: raft.ID(r.GetMember().GetId()), Address: r.GetMember().GetAddress()}
 	if member.ID == 0 || member.Address == "" {
 		return nil, protocol.Malformed.With("a member needs an ID above 0 and an address")
 	}
@@ -60,15 +60,15 @@ func (s service) AddMember(ctx context.Context, r *kestrelv1.AddMemberRequest) (
 }
 
 func (s service) RemoveMember(ctx context.Context, r *kestrelv1.RemoveMemberRequest) (*kestrelv1.RemoveMemberResponse, error) {
-	return &kestrelv1.RemoveMemberResponse{}, Err(s.node.RemoveMember(ctx, replica.ID(r.GetId())))
+	return &kestrelv1.RemoveMemberResponse{}, Err(s.node.RemoveMember(ctx, raft.ID(r.GetId())))
 }
 
 func (s service) TransferLeadership(ctx context.Context, r *kestrelv1.TransferLeadershipRequest) (*kestrelv1.TransferLeadershipResponse, error) {
-	return &kestrelv1.TransferLeadershipResponse{}, Err(s.node.TransferLeadership(ctx, replica.ID(r.GetId())))
+	return &kestrelv1.TransferLeadershipResponse{}, Err(s.node.TransferLeadership(ctx, raft.ID(r.GetId())))
 }
 
 func (s service) Excuse(_ context.Context, r *kestrelv1.ExcuseRequest) (*kestrelv1.ExcuseResponse, error) {
-	return &kestrelv1.ExcuseResponse{}, Err(s.node.Excuse(replica.ID(r.GetId())))
+	return &kestrelv1.ExcuseResponse{}, Err(s.node.Excuse(raft.ID(r.GetId())))
 }
 
 func (s service) Vouch(context.Context, *kestrelv1.VouchRequest) (*kestrelv1.VouchResponse, error) {

@@ -13,7 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/kestrel-transit/kestrel/internal/kit/datadir"
+	"github.com/kestrel-transit/kestrel/internal/disk"
 )
 
 // A run is a file of pages, with its pairs in order. A pair is on the page that
@@ -213,7 +213,7 @@ func (x *Index) writeRun(l label, sources []source) (*run, error) {
 	if err != nil {
 		return nil, err
 	}
-	out := bufio.NewWriterSize(datadir.Unhurried(&draftRun{file: file, closing: x.closing}, x.closing), pagesPerAccess*pageSize)
+	out := bufio.NewWriterSize(disk.Unhurried(&draftRun{file: file, closing: x.closing}, x.closing), pagesPerAccess*pageSize)
 	if err := errors.Join(writePages(out, l, sources), out.Flush(), file.Sync(), file.Close()); err != nil {
 		return nil, errors.Join(err, x.fs.Remove(draft))
 	}

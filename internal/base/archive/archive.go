@@ -1,0 +1,288 @@
+// Package archive keeps on disk the blocks that no reorg can reach.
+//
+// Each run of 1,024 heights is a segment of two files. NNN.bodies holds the
+// blocks' transactions, each block's followed by a copy of its queue entries, and
+// is only ever appended to. NNN.index has a slot at a fixed place for each height,
+// with the block's header and where its body and entries are. Those have a checksum for
+// each page. So a header, or any range of a body or of the entries, costs about its own
+// size to read, blocks can be added in any order, and opening an archive reads nothing,
+// however long the chain.
+//
+// Every block can be had again, from the replicated log or from a peer, so there
+// is no recovery. A block that was never written, was torn by a power cut or has
+// rotted is simply missing: Holes lists it, and Put mends it.
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"iter"
+	"math"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"github.com/kestrel-transit/kestrel/internal/disk"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const segmentBlocks = 1024
+
+var (
+	// ErrMissing means that the archive has no sound copy of a block.
+	ErrMissing = errors.New("the block is not in the archive")
+	// ErrConflict means that the archive holds another block at that height.
+	ErrConflict = errors.New("two different blocks are both fixed")
+	// ErrVersion means that the archive was written in a format that this one is not.
+	ErrVersion = errors.New("the archive has an unknown format")
+)
+
+// segment numbers a run of heights.
+type segment uint64
+
+func segmentOf(height protocol.Height) segment { return segment(height / segmentBlocks) }
+
+func (s segment) first() protocol.Height { return protocol.Height(s) * segmentBlocks }
+
+// Archive is a directory of blocks. It is safe for concurrent use, and holds no
+// file open between calls. Reading a sound block never waits for a writer.
+type Archive struct {
+	dir string
+
+	writing  sync.Mutex
+	unsynced map[segment]bool // indexes only: a body is synced before its slot is written
+}
+
+// Open returns the archive in dir, which it creates if need be.
+func Open(dir string) (*Archive, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	return &Archive{dir: dir, unsynced: map[segment]bool{}}, disk.Sync(filepath.Dir(dir))
+}
+
+func (a *Archive) indexPath(s segment) string {
+	return filepath.Join(a.dir, fmt.Sprintf("%012d.index", s.first()))
+}
+
+func (a *Archive) bodiesPath(s segment) string {
+	return filepath.Join(a.dir, fmt.Sprintf("%012d.bodies", s.first()))
+}
+
+// Header returns a block's header without touching its body.
+func (a *Archive) Header(height protocol.Height) (protocol.Header, error) {
+	s, err := a.slot(height)
+	return s.header, err
+}
+
+// Block returns a block as protocol.Block.Encode does. If it finds the body
+// damaged, the block is a hole from then on.
+func (a *Archive) Block(height protocol.Height) ([]byte, error) {
+	encoded, _, err := a.Piece(height, 0, math.MaxInt)
+	return encoded, err
+}
+
+// Piece returns up to limit bytes of a block's encoding from an offset on, and the size of
+// the whole. If it finds them damaged, the block is a hole from then on.
+func (a *Archive) Piece(height protocol.Height, offset, limit int) (piece []byte, size int, err error) {
+	s, err := a.slot(height)
+	if err != nil {
+		return nil, 0, err
+	}
+	if offset < protocol.HeaderSize {
+		piece = s.header.Append(nil)[offset:]
+		piece = piece[:min(len(piece), limit)]
+	}
+	piece, err = a.read(piece, &s, s.body(), max(0, offset-protocol.HeaderSize), limit-len(piece))
+	return piece, protocol.HeaderSize + int(s.size), err
+}
+
+// Entries returns up to limit bytes, from an offset on, of what EncodeEntries gives for a
+// block. If it finds them damaged, the block is a hole from then on.
+func (a *Archive) Entries(height protocol.Height, offset, limit int) ([]byte, error) {
+	s, err := a.slot(height)
+	if err != nil {
+		return nil, err
+	}
+	return a.read(nil, &s, s.entries(), offset, limit)
+}
+
+// EncodeEntries returns the encodings of a block's entries, one after another.
+func EncodeEntries(block *protocol.Block) (encoded []byte) {
+	for _, tx := range block.Txs {
+		if tx.Kind.Queued() {
+			entry := protocol.Entry{Height: block.Height, Request: *tx.Request}
+			encoded = entry.Append(encoded)
+		}
+	}
+	return encoded
+}
+
+// read appends a range of one of a slot's extents, and erases the slot if that is damaged.
+func (a *Archive) read(b []byte, s *slot, e extent, offset, limit int) ([]byte, error) {
+	b, err := e.appendRange(b, a.bodiesPath(segmentOf(s.header.Height)), offset, limit)
+	if errors.Is(err, ErrMissing) {
+		err = errors.Join(err, a.erase(s))
+	}
+	return b, err
+}
+
+func (a *Archive) slot(height protocol.Height) (slot, error) {
+	encoded := make([]byte, slotSize)
+	if err := readAt(a.indexPath(segmentOf(height)), encoded, slotOffset(height)); err != nil {
+		return slot{}, err
+	}
+	return decodeSlot(encoded, height)
+}
+
+// readAt fills b, or says ErrMissing if the file does not reach that far.
+func readAt(path string, b []byte, offset int64) error {
+	file, err := os.Open(path)
+	if err == nil {
+		defer file.Close()
+		_, err = file.ReadAt(b, offset)
+	}
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) {
+		return ErrMissing
+	}
+	return err
+}
+
+// erase empties a slot, unless it has been mended since it was read.
+func (a *Archive) erase(damaged *slot) error {
+	a.writing.Lock()
+	defer a.writing.Unlock()
+	height := damaged.header.Height
+	if current, err := a.slot(height); err != nil || current != *damaged {
+		return err
+	}
+	return update(a.indexPath(segmentOf(height)), func(index *os.File) error {
+		_, err := index.WriteAt(make([]byte, slotSize), slotOffset(height))
+		return err
+	})
+}
+
+// Holes yields, from top down to 0, each height whose slot cannot be read. Blocks
+// that are put meanwhile may or may not be yielded.
+func (a *Archive) Holes(top protocol.Height) iter.Seq[protocol.Height] {
+	return func(yield func(protocol.Height) bool) {
+		var index []byte
+		for height := top; ; height-- {
+			if height == top || segmentOf(height) != segmentOf(height+1) {
+				index, _ = os.ReadFile(a.indexPath(segmentOf(height))) // what cannot be read is a hole
+			}
+			err := ErrMissing
+			if start := int(slotOffset(height)); start+slotSize <= len(index) {
+				_, err = decodeSlot(index[start:start+slotSize], height)
+			}
+			if err != nil && !yield(height) || height == 0 {
+				return
+			}
+		}
+	}
+}
+
+// Put adds blocks, and leaves alone those of which it has a sound copy. They can
+// be read at once, but survive a power cut only after Sync.
+func (a *Archive) Put(blocks ...*protocol.Block) error {
+	a.writing.Lock()
+	defer a.writing.Unlock()
+	lacking := map[segment][]*protocol.Block{}
+	for _, block := range blocks {
+		s := segmentOf(block.Height)
+		a.unsynced[s] = true // even if it is there: its writer may have died before syncing
+		if err := a.check(block); errors.Is(err, ErrMissing) {
+			lacking[s] = append(lacking[s], block)
+		} else if err != nil {
+			return err
+		}
+	}
+	for s, blocks := range lacking {
+		if err := a.write(s, blocks); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *Archive) check(block *protocol.Block) error {
+	s, err := a.slot(block.Height)
+	if err != nil {
+		return err
+	}
+	if s.header != block.Header {
+		return fmt.Errorf("%w at height %d: %v and %v", ErrConflict, block.Height, s.header.Hash(), block.Hash())
+	}
+	for _, e := range []extent{s.body(), s.entries()} {
+		if _, err := e.appendRange(nil, a.bodiesPath(segmentOf(block.Height)), 0, e.size); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *Archive) write(s segment, blocks []*protocol.Block) error {
+	var slots []slot
+	err := update(a.bodiesPath(s), func(bodies *os.File) (err error) {
+		slots, err = appendBodies(bodies, blocks)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return update(a.indexPath(s), func(index *os.File) error {
+		for i := range slots {
+			if _, err := index.WriteAt(slots[i].encode(), slotOffset(slots[i].header.Height)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// appendBodies writes after whatever the file holds, a torn tail included, and syncs.
+func appendBodies(file *os.File, blocks []*protocol.Block) ([]slot, error) {
+	end, err := file.Seek(0, io.SeekEnd)
+	if err != nil {
+		return nil, err
+	}
+	slots := make([]slot, len(blocks))
+	out := &disk.Trickle{To: file, Sync: file.Sync, Stride: disk.Stride}
+	for i, block := range blocks {
+		body := block.Encode()[protocol.HeaderSize:]
+		entries := EncodeEntries(block)
+		s := slot{header: block.Header, offset: end, size: uint32(len(body)), entriesSize: uint32(len(entries))}
+		if err := s.body().write(out, body); err != nil {
+			return nil, err
+		}
+		if err := s.entries().write(out, entries); err != nil {
+			return nil, err
+		}
+		slots[i] = s
+		end = s.entries().end()
+	}
+	return slots, out.Flush()
+}
+
+// Sync makes every block that has been put survive a power cut.
+func (a *Archive) Sync() error {
+	a.writing.Lock()
+	defer a.writing.Unlock()
+	for s := range a.unsynced {
+		if err := update(a.indexPath(s), (*os.File).Sync); err != nil {
+			return err
+		}
+	}
+	clear(a.unsynced)
+	return disk.Sync(a.dir)
+}
+
+func update(path string, change func(*os.File) error) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(change(file), file.Close())
+}

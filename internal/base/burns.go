@@ -1,0 +1,191 @@
+package base
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/kestrel-transit/kestrel/internal/burnlog"
+	"github.com/kestrel-transit/kestrel/internal/kit/await"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// maxHeldBurnBlocks is how many blocks' burns wait in memory for a gap below them to be
+// filled. Without them a fetch would never close it, on a chain that burns in every block.
+const maxHeldBurnBlocks = 8
+
+var errBurnLogBehind = protocol.Unavailable.With("this node is still fetching old burns")
+
+// burnKeeper keeps the burn log in step with settlement. No rule depends on the log:
+// settlement has only its root, and that is what every burn here is checked against.
+type burnKeeper struct {
+	burns *burnlog.Log
+	log   *slog.Logger
+	grown chan<- struct{} // wakes the indexer
+	wake  chan struct{}   // wakes the fetcher
+
+	// verified is how many burns are known to lead to a root that settlement found.
+	// Only they are served. It starts at 0, since a crash may have cut a fetch short.
+	verified atomic.Uint64
+	damaged  atomic.Bool
+
+	mutex sync.Mutex // is held to change the log
+	want  burnMark   // where settlement is
+	held  []burnRun  // settled, but not yet in the log; consecutive
+}
+
+// burnMark is the burn log after a block.
+type burnMark struct {
+	size protocol.BurnIndex
+	root protocol.Hash
+}
+
+// burnRun is the burns of one block.
+type burnRun struct {
+	first protocol.BurnIndex
+	burns []protocol.Burn
+}
+
+func newBurnKeeper(burns *burnlog.Log, grown chan<- struct{}, log *slog.Logger) *burnKeeper {
+	return &burnKeeper{burns: burns, log: log, grown: grown, wake: make(chan struct{}, 1)}
+}
+
+// size returns how many burns can be read and proved.
+func (k *burnKeeper) size() protocol.BurnIndex { return protocol.BurnIndex(k.verified.Load()) }
+
+// add takes the burns of a block that has just been settled, or none after a snapshot.
+func (k *burnKeeper) add(settled *protocol.Commitment, burns []protocol.Burn) error {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	first := settled.Burns - protocol.BurnIndex(len(burns))
+	if first != k.want.size { // a snapshot came between
+		k.held = nil
+	}
+	k.want = burnMark{size: settled.Burns, root: settled.BurnRoot}
+	if settled.Burns == k.size() {
+		return nil
+	}
+	if len(burns) > 0 {
+		k.held = slices.Delete(k.held, 0, max(0, len(k.held)+1-maxHeldBurnBlocks))
+		k.held = append(k.held, burnRun{first: first, burns: burns})
+	}
+	defer await.Wake(k.wake)
+	return k.survive(k.join())
+}
+
+// gap returns the burns that the log lacks and that settlement will not bring.
+func (k *burnKeeper) gap() (from, to protocol.BurnIndex) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	to = k.want.size
+	if len(k.held) > 0 {
+		to = k.held[0].first
+	}
+	return min(k.burns.Len(), to), to
+}
+
+// fill takes burns from elsewhere. They are not believed until they have led to settlement's root.
+func (k *burnKeeper) fill(first protocol.BurnIndex, burns []protocol.Burn) error {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if first > k.burns.Len() { // it has been cut short since
+		return nil
+	}
+	if err := k.burns.Append(first, burns); err != nil {
+		return k.survive(err)
+	}
+	return k.survive(k.join())
+}
+
+// join appends the held burns if no gap is left, and then checks the log.
+func (k *burnKeeper) join() error {
+	for len(k.held) > 0 && k.held[0].first <= k.burns.Len() {
+		if err := k.burns.Append(k.held[0].first, k.held[0].burns); err != nil {
+			return err
+		}
+		k.held = slices.Delete(k.held, 0, 1)
+	}
+	if k.burns.Len() < k.want.size || k.want.size <= k.size() {
+		return nil
+	}
+	root, err := k.burns.Root(k.want.size)
+	if err != nil {
+		return err
+	}
+	if root != k.want.root {
+		k.log.Warn("the burn log does not have settlement's root, and will be fetched again", "from", k.size(), "to", k.want.size)
+		return k.burns.Truncate(k.size())
+	}
+	k.verified.Store(uint64(k.want.size))
+	await.Wake(k.grown)
+	return nil
+}
+
+// survive leaves damage to the fetcher, and returns any other failure of the disk.
+func (k *burnKeeper) survive(err error) error {
+	if err == nil {
+		return nil
+	}
+	if !errors.Is(err, burnlog.ErrDamaged) {
+		return fmt.Errorf("keeping the burn log: %w", err)
+	}
+	if !k.damaged.Swap(true) {
+		k.log.Warn("the burn log is damaged, and will be made again", "error", err)
+	}
+	await.Wake(k.wake)
+	return nil
+}
+
+// discardIfDamaged starts the log again, since there is no telling how far the damage goes.
+func (k *burnKeeper) discardIfDamaged() error {
+	if !k.damaged.Load() {
+		return nil
+	}
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.verified.Store(0)
+	if err := k.burns.Truncate(0); err != nil {
+		return fmt.Errorf("discarding the damaged burn log: %w", err)
+	}
+	k.damaged.Store(false)
+	return k.survive(k.join())
+}
+
+// sync makes the log survive a power cut.
+func (k *burnKeeper) sync() error { return k.survive(k.burns.Sync()) }
+
+// read returns up to count burns, and none beyond size.
+func (k *burnKeeper) read(from protocol.BurnIndex, count int) ([]protocol.Burn, error) {
+	size := k.size()
+	if from >= size {
+		return nil, nil
+	}
+	burns, err := k.burns.Read(from, int(min(protocol.BurnIndex(count), size-from)))
+	if err != nil || k.size() < size { // it may have been discarded, and partly fetched again
+		return nil, k.explain(err)
+	}
+	return burns, nil
+}
+
+// prove returns the claim of a burn that a header has made final.
+func (k *burnKeeper) prove(index protocol.BurnIndex, final *protocol.Commitment) (protocol.Claim, error) {
+	if k.size() < final.Burns {
+		return protocol.Claim{}, errBurnLogBehind
+	}
+	claim, err := k.burns.Prove(index, final.Burns)
+	if err != nil || k.size() < final.Burns {
+		return protocol.Claim{}, k.explain(err)
+	}
+	return claim, nil
+}
+
+// explain sends the caller to another node, whatever is wrong with this one's log.
+func (k *burnKeeper) explain(err error) error {
+	if err == nil || k.survive(err) == nil {
+		return errBurnLogBehind
+	}
+	return protocol.Unavailable.With("this node cannot read its burn log now: %v", err)
+}

@@ -1,0 +1,53 @@
+package base
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
+	"github.com/kestrel-transit/kestrel/internal/rules/rollup"
+	"github.com/kestrel-transit/kestrel/internal/rules/settlement"
+	"github.com/kestrel-transit/kestrel/lab/scenario"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+func TestARestartSkipsOnlySignaturesThatWereFoundGood(t *testing.T) {
+	const forgedAt, blocks = 3, 6
+	w := scenario.NewWorld(scenario.Genesis())
+	path := filepath.Join(t.TempDir(), checkedFile)
+	// life settles the chain from its start, and returns the heights whose signatures it checked.
+	life := func(top protocol.Height) (judged []protocol.Height, last protocol.Commitment) {
+		memory, engine := loadChecked(path), settlement.NewEngine(settlement.Genesis(w.Genesis), parallel.Serial)
+		for height := protocol.Height(1); height <= top; height++ {
+			payment := protocol.Request{Kind: protocol.KindPay, To: scenario.Bob.Key(), Amount: 1, Nonce: protocol.Nonce(height), Expiry: scenario.Never}
+			op := w.Op(scenario.Sign(w.Genesis.Chain, scenario.Alice, payment).Request)
+			if height == forgedAt {
+				op.Amount++
+			}
+			block := &protocol.Block{Header: protocol.Header{Height: height}, Txs: []*protocol.Tx{w.Batch(protocol.BatchRef{}, protocol.QueueMark{}, op)}}
+			last = must(memory.settle(engine, block, func(state *rollup.State, batch *protocol.Tx) []bool {
+				judged = append(judged, height)
+				return settlement.CheckSignatures(parallel.Serial)(state, batch)
+			}, nil))(t)
+		}
+		return judged, last
+	}
+	life(forgedAt)
+	judged, want := life(blocks)
+	if !slices.Equal(judged, []protocol.Height{3, 4, 5, 6}) {
+		t.Errorf("the second life checked blocks %v", judged)
+	}
+	if judged, got := life(blocks); !slices.Equal(judged, []protocol.Height{1, 2, 3}) || got != want {
+		t.Errorf("the third life checked blocks %v, and reached %+v in place of %+v", judged, got, want)
+	}
+	note := must(os.ReadFile(path))(t)
+	note[8] = 1 // as if the run began before the forgery
+	if err := os.WriteFile(path, note, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if judged, got := life(blocks); len(judged) != blocks || got != want {
+		t.Errorf("with a damaged note it checked blocks %v, and reached %+v in place of %+v", judged, got, want)
+	}
+}

@@ -1,0 +1,175 @@
+package base
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/kestrel-transit/kestrel/internal/base/archive"
+	"github.com/kestrel-transit/kestrel/internal/kit/await"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// So many fixed blocks, or bytes of them, may wait for the disk before the chain does.
+const (
+	maxUnwritten      = 64
+	maxUnwrittenBytes = 256 << 20
+)
+
+// Archive is where fixed blocks are kept. *archive.Archive provides it.
+type Archive interface {
+	Header(protocol.Height) (protocol.Header, error)
+	Block(protocol.Height) ([]byte, error)
+	Piece(height protocol.Height, offset, limit int) (piece []byte, size int, err error)
+	Entries(height protocol.Height, offset, limit int) ([]byte, error)
+	Holes(top protocol.Height) iter.Seq[protocol.Height]
+	Put(...*protocol.Block) error
+	Sync() error
+}
+
+// history holds the fixed blocks. It writes them to the archive on a goroutine of
+// its own, and serves each from memory until then.
+type history struct {
+	chain   protocol.Hash
+	origin  *protocol.Block // block 0, which follows from the genesis
+	archive Archive
+	writes  chan write
+	room    *semaphore.Weighted // for the bytes of the unwritten blocks
+	damaged chan struct{}       // wakes the filler
+
+	mutex     sync.Mutex
+	unwritten map[protocol.Height]*protocol.Block
+}
+
+// write is a block, or else a marker to close once all before it is synced.
+type write struct {
+	block  *protocol.Block
+	synced chan struct{}
+}
+
+func newHistory(chain protocol.Hash, origin protocol.Header, blocks Archive) *history {
+	return &history{
+		chain: chain, origin: &protocol.Block{Header: origin}, archive: blocks, room: semaphore.NewWeighted(maxUnwrittenBytes),
+		writes: make(chan write, maxUnwritten), damaged: make(chan struct{}, 1), unwritten: map[protocol.Height]*protocol.Block{},
+	}
+}
+
+func (h *history) add(ctx context.Context, block *protocol.Block) error {
+	if err := h.room.Acquire(ctx, roomFor(block)); err != nil {
+		return err
+	}
+	h.mutex.Lock()
+	h.unwritten[block.Height] = block
+	h.mutex.Unlock()
+	return send(ctx, h.writes, write{block: block})
+}
+
+// roomFor lets a block that is larger than all the room have it alone.
+func roomFor(block *protocol.Block) int64 {
+	var size int64
+	for _, tx := range block.Txs {
+		size += int64(len(tx.Encoded))
+	}
+	return min(size, maxUnwrittenBytes)
+}
+
+// mark returns a channel that is closed once every block added so far is safe on disk.
+func (h *history) mark(ctx context.Context) (<-chan struct{}, error) {
+	synced := make(chan struct{})
+	return synced, send(ctx, h.writes, write{synced: synced})
+}
+
+func (h *history) run(ctx context.Context) error {
+	for {
+		next, stopped := receive(ctx, h.writes)
+		if stopped != nil {
+			return nil
+		}
+		// Blocks that piled up share a sync, so a slow disk does not set the block time.
+		var blocks []*protocol.Block
+		for next.block != nil {
+			blocks, next = append(blocks, next.block), write{}
+			if len(h.writes) > 0 && len(blocks) < maxUnwritten {
+				next = <-h.writes
+			}
+		}
+		if err := h.store(blocks, next.synced); err != nil {
+			return fmt.Errorf("archiving blocks: %w", err)
+		}
+	}
+}
+
+func (h *history) store(blocks []*protocol.Block, synced chan struct{}) error {
+	if err := h.archive.Put(blocks...); err != nil {
+		return err
+	}
+	h.mutex.Lock()
+	for _, block := range blocks {
+		delete(h.unwritten, block.Height)
+	}
+	h.mutex.Unlock()
+	for _, block := range blocks {
+		h.room.Release(roomFor(block))
+	}
+	if synced == nil {
+		return nil
+	}
+	if err := h.archive.Sync(); err != nil {
+		return err
+	}
+	close(synced)
+	return nil
+}
+
+// inMemory returns a block up to v's tip, or nil if it has to come from the archive.
+func (h *history) inMemory(v *view, height protocol.Height) *protocol.Block {
+	switch {
+	case height > v.fixed.Height:
+		return v.recent[height-v.fixed.Height-1]
+	case height == 0:
+		return h.origin
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.unwritten[height]
+}
+
+// header returns the header of a block up to v's tip.
+func (h *history) header(v *view, height protocol.Height) (protocol.Header, error) {
+	if height == v.fixed.Height { // known even while the archive lacks the block
+		return v.fixed, nil
+	}
+	if block := h.inMemory(v, height); block != nil {
+		return block.Header, nil
+	}
+	header, err := h.archive.Header(height)
+	return header, h.explain(height, err)
+}
+
+// block returns a block up to v's tip.
+func (h *history) block(v *view, height protocol.Height) (*protocol.Block, error) {
+	if block := h.inMemory(v, height); block != nil {
+		return block, nil
+	}
+	encoded, err := h.archive.Block(height)
+	if err != nil {
+		return nil, h.explain(height, err)
+	}
+	block, err := protocol.DecodeBlock(h.chain, encoded)
+	return block, h.explain(height, err)
+}
+
+// explain sends the caller to another node, whatever is wrong with this one's archive.
+func (h *history) explain(height protocol.Height, err error) error {
+	if err == nil {
+		return nil
+	}
+	if errors.Is(err, archive.ErrMissing) {
+		await.Wake(h.damaged)
+	}
+	return protocol.Unavailable.With("this node cannot read block %d now: %v", height, err)
+}

@@ -1,0 +1,33 @@
+package base
+
+import (
+	"context"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/node/membership"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// Hurry implements kestrelv1.BaseServiceHandler. It is a call for each block and
+// not a change of pace, so there is no state to replicate, the caller can wait for
+// whoever has to keep up, and a caller that dies leaves the chain as it should be.
+func (s *service) Hurry(ctx context.Context, request *kestrelv1.HurryRequest) (*kestrelv1.HurryResponse, error) {
+	params := &s.genesis.Params
+	if !params.Development {
+		return nil, protocol.Forbidden.With("only a development chain can be hurried: riders count on its deadlines taking time")
+	}
+	v, err := s.current(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if next := v.tip.Height + 1; next == protocol.Height(request.Height) {
+		if err := s.settler.await(ctx, params.Eligible(next)); err != nil {
+			return nil, err
+		}
+		if _, err := (&miner{s.machine, s.group}).propose(ctx, &v.tip, time.Now()); err != nil {
+			return nil, membership.Err(err)
+		}
+	}
+	return &kestrelv1.HurryResponse{TipHeight: uint64(s.view.Load().tip.Height)}, nil
+}

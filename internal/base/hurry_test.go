@@ -1,0 +1,35 @@
+package base
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+func TestHurryMakesOnlyTheNextBlockThroughAnyNode(t *testing.T) {
+	t.Parallel()
+	genesis := testGenesis(t, time.Hour).Genesis
+	genesis.Params.Development = true
+	n := startChain(t, index(t, genesis), 3, 0)
+	for i, address := range n.apis {
+		base, next := n.client([]string{address}, client.WithToken(adminToken)), protocol.Height(i+1)
+		for _, step := range []struct{ ask, want protocol.Height }{{next + 1, next - 1}, {next, next}, {next, next}} {
+			if tip := must(base.Hurry(n.ctx, step.ask))(t); tip != step.want {
+				t.Fatalf("asking node %d for block %d left the tip at %d, not %d", i, step.ask, tip, step.want)
+			}
+		}
+	}
+	if _, err := n.client(n.apis).Hurry(n.ctx, 4); !errors.Is(err, protocol.Forbidden) {
+		t.Errorf("hurrying without the token gave %v", err)
+	}
+}
+
+func TestARealChainCannotBeHurried(t *testing.T) {
+	n := startStill(t, 1, 0)
+	if _, err := n.base.Hurry(n.ctx, 1); !errors.Is(err, protocol.Forbidden) || n.tip().Height != 0 {
+		t.Errorf("hurrying gave %v, and the tip is %d", err, n.tip().Height)
+	}
+}

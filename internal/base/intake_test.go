@@ -1,0 +1,267 @@
+package base
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/netip"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/kestrel-transit/kestrel/internal/rpc"
+	"github.com/kestrel-transit/kestrel/internal/rpc/fair"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+func (n *network) exit(signer protocol.Signer) []byte {
+	exit := protocol.NewExit(n.genesis.Chain, signer, n.tip().Height)
+	return exit.Encode(n.genesis.Chain)
+}
+
+// Copies of one waiting transaction cost a stranger nothing, and each is held until the next block.
+func TestAnExitGetsItsAnswerWhileAStrangerHoldsAllTheRoomForWaiting(t *testing.T) {
+	const calls, each = 4, 100
+	n, small := startSharing(t, func(s *shares) { s.transactions.Limit = calls * each })
+	stranger := n.caller(1)
+	copies := &kestrelv1.SubmitRequest{Transactions: slices.Repeat([][]byte{n.transfer(1)}, each)}
+	ctx, leave := context.WithCancel(n.ctx)
+	defer leave()
+	for range calls {
+		go stranger.Submit(ctx, copies)
+	}
+	n.eventually("the room is full", func() bool { return small.transactions.Used() == calls*each })
+	_, err := stranger.Submit(ctx, copies)
+	expectCode(t, "one more call of the stranger's", err, protocol.Busy)
+
+	answers := make(chan *kestrelv1.SubmitResponse)
+	exit := n.exit(bob)
+	go func() {
+		response, _ := n.caller(2).Submit(n.ctx, &kestrelv1.SubmitRequest{Transactions: [][]byte{exit}})
+		answers <- response
+	}()
+	m := n.inside(0)
+	waiting := func() int {
+		m.waiters.mutex.Lock()
+		defer m.waiters.mutex.Unlock()
+		return len(m.waiters.byID)
+	}
+	n.eventually("both wait for a block", func() bool { return waiting() == 2 })
+	leave()
+	n.eventually("the calls that left have taken their entries along", func() bool { return waiting() == 1 })
+	tip := n.reach(2)
+	if results := (<-answers).GetResults(); len(results) != 1 || results[0].Height != uint64(tip.Height) {
+		t.Errorf("P9: the exit was answered with %v", results)
+	}
+}
+
+// A stranger sends most of some large requests, and starts more as fast as it may.
+func TestUploadsGiveWayToABatchFromAnotherAddress(t *testing.T) {
+	const room, size = 4 << 20, 1 << 20
+	n, small := startSharing(t, func(s *shares) { s.uploads.Limit = room })
+	stranger := &http.Client{Transport: rpc.NewTransport(n.from(1))}
+	defer stranger.CloseIdleConnections()
+	for stalled := range room / size {
+		body, upload := io.Pipe()
+		defer upload.Close()
+		request := must(http.NewRequestWithContext(n.ctx, http.MethodPost, rpc.URL(n.apis[0])+kestrelv1.BaseServiceSubmitProcedure, body))(t)
+		request.Header.Set("Content-Type", "application/proto")
+		go func() {
+			if response, err := stranger.Do(request); err == nil {
+				response.Body.Close()
+			}
+		}()
+		must(io.CopyN(upload, zeros{}, size))(t)
+		n.eventually("the upload counts", func() bool { return small.uploads.Used() >= (stalled+1)*(size-freeBytes) })
+	}
+	batch := batchOf(n.genesis.Chain, protocol.BatchRef{}, protocol.Advance(0), size/2)
+	post := &kestrelv1.SubmitRequest{Transactions: [][]byte{batch.Encoded}, NoWait: true}
+	_, err := n.caller(1).Submit(n.ctx, post)
+	expectCode(t, "a large request of the stranger's", err, protocol.Busy)
+	must(n.caller(1).Submit(n.ctx, &kestrelv1.SubmitRequest{Transactions: [][]byte{n.exit(bob)}, NoWait: true}))(t)
+
+	if failure := must(n.caller(2).Submit(n.ctx, post))(t).Results[0].Failure; failure != nil {
+		t.Fatal(failure)
+	}
+	if tip := n.reach(2); tip.Inbox.Batch != batch.BatchRef() || tip.Queue.Length != 1 {
+		t.Errorf("the next block has batch %d and %d entries", tip.Inbox.Batch.Number, tip.Queue.Length)
+	}
+}
+
+// Hundreds of addresses each hold less than a batch, so none of them has to make way for one.
+func TestACrowdOfUploadsCannotKeepOutTheSequencer(t *testing.T) {
+	const room, crowd = 4 << 20, 256
+	n, small := startSharing(t, func(s *shares) {
+		s.uploads.Limit = room
+		s.uploads.Tenure = time.Hour // they come and go too quickly for that to help
+	})
+	for host := range crowd {
+		small.uploads.Add(fair.SourceOf(netip.AddrFrom4([4]byte{192, 0, 2, byte(host)})), room/crowd, func() {})
+	}
+	post := func(head []byte, tx []byte) error {
+		ctx, call := connect.NewClientContext(n.ctx)
+		rpc.ShowBatchHead(call.RequestHeader(), head)
+		_, err := n.caller(1).Submit(ctx, &kestrelv1.SubmitRequest{Transactions: [][]byte{tx}, NoWait: true})
+		return err
+	}
+	batch := batchOf(n.genesis.Chain, protocol.BatchRef{}, protocol.Advance(0), room/4)
+	forged := slices.Clone(batch.Encoded)
+	forged[protocol.BatchHeadSize-1] ^= 1
+	expectCode(t, "a large request that shows no head", post(nil, batch.Encoded), protocol.Busy)
+	expectCode(t, "one that shows a forged head", post(forged, batch.Encoded), protocol.Busy)
+
+	n.check(n.only(0).Post(n.ctx, batch.Encoded)[0].Err)
+	if tip := n.reach(2); tip.Inbox.Batch != batch.BatchRef() {
+		t.Fatalf("the next block has batch %d", tip.Inbox.Batch.Number)
+	}
+	expectCode(t, "one that shows a head copied from a block", post(batch.Encoded, forged), protocol.Busy)
+}
+
+// Room that a call did not give back would be lost for good.
+func TestBytesInFlightAreBoundedAndGivenBack(t *testing.T) {
+	const room = 4 << 20
+	n, small := startSharing(t, func(s *shares) {
+		if s.uploads.Limit != maxBytesInFlight {
+			t.Errorf("a node has room for %d bytes", s.uploads.Limit)
+		}
+		s.uploads.Limit = room
+	})
+	caller := n.caller(1)
+	garbage := func(size int) *kestrelv1.SubmitRequest {
+		return &kestrelv1.SubmitRequest{Transactions: [][]byte{make([]byte, size)}}
+	}
+	isWhole := func() bool { return small.uploads.Used() == 0 }
+	for range 2 { // the second round finds the room whole again
+		_, err := caller.Submit(n.ctx, garbage(2*room))
+		expectCode(t, "a request that is larger than the room", err, protocol.Busy)
+		n.eventually("a refused request has given its room back", isWhole)
+		must(caller.Submit(n.ctx, garbage(room/2)))(t)
+		n.eventually("an answered request has given its room back", isWhole)
+	}
+
+	waiting := garbage(room / 2)
+	waiting.Transactions = append(waiting.Transactions, n.transfer(1))
+	ctx, leave := context.WithCancel(n.ctx)
+	defer leave()
+	go caller.Submit(ctx, waiting)
+	n.eventually("a call waits for a block", func() bool { return n.hasWaiters(0) })
+	n.eventually("a request that is in the pool has given its room back", isWhole)
+}
+
+// A stream lasts for as long as its caller likes.
+func TestSubscribersHoldNoneOfTheRoomForBatches(t *testing.T) {
+	n, small := startSharing(t, func(*shares) {})
+	padded := &kestrelv1.SubscribeRequest{HeadersOnly: true}
+	padded.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, 99, protowire.BytesType), make([]byte, 3*freeBytes)))
+	stream := must(n.stub(0).Subscribe(n.ctx, padded))(t)
+	defer stream.Close()
+	if !stream.Receive() || small.uploads.Used() != 0 {
+		t.Errorf("a subscriber holds %d bytes: %v", small.uploads.Used(), stream.Err())
+	}
+}
+
+func TestWhatWouldNotChangeThePoolIsNotReplicated(t *testing.T) {
+	t.Parallel()
+	g := testGenesis(t, time.Hour).Genesis
+	g.Params.Space.Transfers = 1
+	n := startChain(t, index(t, g), 1, 0)
+	mined := n.exit(bob)
+	n.mine(mined)
+	var pooled [][]byte
+	for range 8 {
+		pooled = append(pooled, n.transfer(1))
+	}
+	n.base.Post(n.ctx, pooled...)
+	claim := protocol.Claim{Burn: protocol.Burn{Recipient: stranger.Key(), Amount: 1}, Proof: protocol.Proof{Size: 1}}
+
+	before := n.inside(0).group.Status().Committed
+	for name, c := range map[string]struct {
+		tx   []byte
+		want protocol.Code
+	}{
+		"a claim of no burn":         {claim.Encode(n.genesis.Chain), protocol.UnknownBurnRoot},
+		"a fallback for nothing":     {protocol.NewFallback(n.genesis.Chain, 7).Encoded, protocol.NothingToProcess},
+		"an exit of no account":      {n.exit(stranger), protocol.UnknownAccount},
+		"an exit that is in a block": {mined, ""},
+		"a transfer that waits":      {pooled[0], ""},
+		"one more for a full lane":   {n.transfer(1), protocol.Busy},
+	} {
+		response := must(n.stub(0).Submit(n.ctx, &kestrelv1.SubmitRequest{Transactions: [][]byte{c.tx}, NoWait: true}))(t)
+		if got := response.Results[0].GetFailure().GetCode(); got != string(c.want) {
+			t.Errorf("%s was answered with %q, want %q", name, got, c.want)
+		}
+		if after := n.inside(0).group.Status().Committed; after != before {
+			t.Errorf("%s was written to the log", name)
+			before = after
+		}
+	}
+}
+
+// P8: the first try was held up at a paused node, and arrives once the transfer would succeed.
+func TestARetryThatIsRefusedShutsOutTheTriesBeforeIt(t *testing.T) {
+	n := startStill(t, 1, 0)
+	n.reach(1)
+	submit := &kestrelv1.SubmitRequest{Transactions: [][]byte{n.request(protocol.KindTransfer, stranger, bob, 5)}, Series: 7, Try: 1, NoWait: true}
+	if code := must(n.stub(0).Submit(n.ctx, submit))(t).Results[0].GetFailure().GetCode(); code != string(protocol.InsufficientFunds) {
+		t.Fatalf("the retry was answered with %q", code)
+	}
+	n.mine(n.request(protocol.KindTransfer, alice, stranger, 5))
+	submit.Try = 0
+	must(n.stub(0).Submit(n.ctx, submit))(t)
+	n.reach(n.tip().Height + 1)
+	n.expectBalance(n.base, stranger, 5)
+}
+
+// Each transaction here would be taken by the pool. The clock is synctest's.
+func TestTheLogIsRationedAndEachAddressHasItsTurn(t *testing.T) {
+	genesis := testGenesis(t, protocol.DefaultBlockTime)
+	txs := slices.Repeat([]*protocol.Tx{sampleTx(t, genesis.Chain)}, pieceTxs)
+	synctest.Test(t, func(t *testing.T) {
+		const floods = 50
+		in := newIntake(&machine{genesis: genesis}, nil)
+		offer := func(host byte, txs []*protocol.Tx) error {
+			source := fair.SourceOf(netip.AddrFrom4([4]byte{192, 0, 2, host}))
+			return in.offer(t.Context(), source, &piece{offering: offering{txs: txs}, call: newSubmission(0, try{}, false)})
+		}
+		for range floods {
+			go func() {
+				for offer(1, txs) == nil {
+				}
+			}()
+		}
+		synctest.Wait()
+		if waiting := len(in.queue) * pieceTxs * protocol.RequestSize; waiting > otherBytesProposed {
+			t.Errorf("a Mine command would find %d bytes ahead of it", waiting)
+		}
+
+		// apply stands in for a group that applies a piece in no time.
+		apply := func() int {
+			p := <-in.queue
+			p.ration.proposed.Release(int64(p.size))
+			return len(p.txs)
+		}
+		perBlock := in.others.rate.Burst() / rationBlocks
+		start := time.Now()
+		for total := 0; total < (rationBlocks+3)*perBlock; {
+			total += apply()
+		}
+		if blocks := time.Since(start).Seconds() / genesis.Params.BlockTime.Seconds(); blocks < 2.99 {
+			t.Errorf("three blocks' worth beyond the burst were proposed in the time of %.1f", blocks)
+		}
+		synctest.Wait()
+		ahead := -len(in.queue)
+		go offer(2, txs[:1])
+		synctest.Wait()
+		for apply() != 1 {
+			ahead++
+		}
+		if ahead > 2 {
+			t.Errorf("an exit waited for %d of another address's %d calls", ahead, floods)
+		}
+	})
+}

@@ -1,0 +1,179 @@
+// Package base is a base node. Every rule is in package chain; this package
+// replicates that machine, and adds the clock, the disk and the API.
+//
+// The pool is replicated too. A transaction enters the log once, in a Submit
+// command, and a block is then a Mine command of a dozen bytes from which every
+// node makes the same block. A Reorg is a third command, and so is atomic.
+//
+//	calls -> intake --Submit--+
+//	         miner  --Mine----+-> replica -> machine -> view -> reads, subscribers
+//	         admin  --Reorg---+                 |
+//	                                 fixed blocks +-> settler (roots, 24 blocks later) -> burn log
+//	                                              +-> history (the archive, and its holes)    |
+//	                                              +-> indexer (old answers, unpaid burns) <---+
+//
+// Callers take turns by address (limits.go), and a transaction reaches the intake only if
+// this node's own pool would take it (submit.go). The verifier checks the signatures in
+// batches as the view shows them, and the miner gives batches less room while it is behind.
+//
+// Each box has a goroutine of its own, and only the machine's changes the chain.
+package base
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/base/txindex"
+	"github.com/kestrel-transit/kestrel/internal/disk"
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
+	"github.com/kestrel-transit/kestrel/internal/node"
+	"github.com/kestrel-transit/kestrel/internal/node/membership"
+	"github.com/kestrel-transit/kestrel/internal/raft"
+	"github.com/kestrel-transit/kestrel/internal/rules/account"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	role            = "base"
+	diskFormat      = 1
+	raftHeartbeat   = 50 * time.Millisecond
+	electionTimeout = 500 * time.Millisecond
+)
+
+// Config describes one base node.
+type Config struct {
+	Genesis            *account.Genesis
+	Dir                string
+	ID                 raft.ID
+	Members            []raft.Member
+	PeerListen         string       // host:port for the other members
+	Peers              []string     // API addresses of the other base nodes, to fill in old blocks
+	ExitPage           http.Handler // served to browsers, so that a rider needs none of the operator's pages; may be nil
+	Workers            int          // cores for signatures and hashing; 0 means all
+	SnapshotAfterBytes int64        // 0 means the default
+
+	shares *shares // nil, but a test may want small ones
+}
+
+func groupName(chain protocol.Hash) string { return role + " " + chain.String() }
+
+// Create makes dir one of the first members of a new chain. Run never does that
+// by itself, or nodes that had lost their disks would start a second history.
+func Create(dir string, chain protocol.Hash, id raft.ID, members []raft.Member) error {
+	lock, err := disk.Open(dir, role, diskFormat, chain)
+	if err != nil {
+		return err
+	}
+	return errors.Join(raft.Create(dir, groupName(chain), id, members), lock.Close())
+}
+
+// Run serves until ctx ends, which returns nil, or until the node must halt.
+func Run(ctx context.Context, env *node.Env, cfg Config) error {
+	return run(ctx, env, cfg, (*miner).run)
+}
+
+// run leaves it to the caller when blocks are made, so that a test can make them by hand.
+func run(ctx context.Context, env *node.Env, cfg Config, mine func(*miner, context.Context) error) error {
+	lock, err := disk.Open(cfg.Dir, role, diskFormat, cfg.Genesis.Chain)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if cfg.Workers <= 0 {
+		cfg.Workers = runtime.GOMAXPROCS(0)
+	}
+	disk, err := openStores(cfg.Dir, txindex.DefaultCacheBytes, env.Log)
+	if err != nil {
+		return err
+	}
+	defer disk.close(env.Log)
+	life, halt := context.WithCancelCause(ctx)
+	defer halt(nil)
+	metrics := newMetrics(env.Metrics)
+	m := newMachine(life, halt, cfg.Genesis, parallel.Workers(cfg.Workers), disk, env.Log, metrics)
+	defer func() { m.paid.Close() }() // whichever set it has by then
+	m.settler.checked = loadChecked(filepath.Join(cfg.Dir, checkedFile))
+	group, err := openGroup(env, cfg, m)
+	if err != nil {
+		return err
+	}
+	peers := client.NewBase(cfg.Peers, client.WithDial(env.Dial), env.Discover(role))
+	defer peers.Close()
+	s := newService(m, group, cmp.Or(cfg.shares, newShares(cfg.Workers)))
+
+	var parts sync.WaitGroup
+	for _, part := range []func(context.Context) error{
+		group.Run, m.settler.run, m.verifyPosted(), m.history.run, s.intake.run, s.catchUp, newServer(env, s, cfg.ExitPage).Run,
+		m.indexer.run, (&burnFetcher{machine: m, peers: peers}).run,
+		(&filler{m, peers}).run, m.scrub, func(ctx context.Context) error { return mine(&miner{m, group}, ctx) },
+	} {
+		parts.Go(func() {
+			if err := part(life); err != nil {
+				halt(err)
+			}
+		})
+	}
+	parts.Wait()
+	if cause := context.Cause(life); !errors.Is(cause, context.Cause(ctx)) {
+		env.Log.Error("the base node has halted", "error", cause)
+		return cause
+	}
+	return nil
+}
+
+func openGroup(env *node.Env, cfg Config, m *machine) (*raft.Node, error) {
+	listener, err := env.ListenForPeers(cfg.PeerListen)
+	if err != nil {
+		return nil, err
+	}
+	return raft.Open(raft.Config{
+		ID: cfg.ID, Members: cfg.Members, Group: groupName(cfg.Genesis.Chain), Dir: cfg.Dir,
+		Listener: listener, Dial: env.Dial, Forward: true,
+		Heartbeat: raftHeartbeat, ElectionTimeout: electionTimeout, SnapshotAfterBytes: cfg.SnapshotAfterBytes,
+		Log: env.Log, Metrics: env.Metrics,
+	}, m)
+}
+
+func newServer(env *node.Env, s *service, exitPage http.Handler) *node.Server {
+	limits := &env.Door.Limits
+	limits.Connections = min(limits.Connections, maxConnections)
+	limits.Calls = min(limits.Calls, maxCalls)
+	server := node.NewServer(env, s.describe)
+	path, handler := kestrelv1.NewBaseServiceHandler(s, node.Options(maxMessageSize))
+	server.Handle(path, s.meter(handler))
+	server.RestrictToAdmin(kestrelv1.BaseServiceReorgProcedure, handler)
+	server.RestrictToAdmin(kestrelv1.BaseServiceHurryProcedure, handler)
+	server.HandleAdmin(membership.Handler(s.group))
+	if exitPage != nil {
+		for _, pattern := range []string{"GET /{$}", "GET /exit", "GET /exit.html"} {
+			server.HandleFunc(pattern, s.meter(inPieces(exitPage)).ServeHTTP)
+		}
+	}
+	return server
+}
+
+func send[T any](ctx context.Context, to chan<- T, value T) error {
+	select {
+	case to <- value:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func receive[T any](ctx context.Context, from <-chan T) (value T, err error) {
+	select {
+	case value = <-from:
+		return value, nil
+	case <-ctx.Done():
+		return value, ctx.Err()
+	}
+}

@@ -1,0 +1,359 @@
+package base
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/kestrel-transit/kestrel/internal/node"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
+	"github.com/kestrel-transit/kestrel/internal/rpc/fair"
+	"github.com/kestrel-transit/kestrel/internal/rpc/listener"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// What strangers can make a node hold. docs/bounds.md adds it up.
+const (
+	maxMessageSize    = 2 * protocol.MaxTxSize
+	maxTxsPerCall     = 32 << 10
+	maxLookupsPerCall = 16 << 10 // few enough that a block is not kept waiting for the tip
+
+	// maxBytesInFlight bounds requests from their first byte until they are in the
+	// pool. The first freeBytes of each are not counted, and an exit needs no more.
+	maxBytesInFlight = 256 << 20
+	freeBytes        = 4 << 10
+	// maxSequencerBytes is further room for the sequencer alone: a block's worth of batches.
+	maxSequencerBytes = 64 << 20
+	// maxTxsInFlight bounds the transactions of Submit calls, until they are answered.
+	maxTxsInFlight = 1 << 20
+
+	maxConnections   = 16 << 10
+	maxCalls         = 32 << 10
+	maxSubscriptions = 16 << 10
+	maxDownloads     = maxConnections // so that every address can have one
+
+	// stallTimeout is how long a request, or one piece of an answer, may take to cross.
+	stallTimeout = time.Minute
+)
+
+// What is done in one turn.
+const (
+	// smallMessage is decoded or written without a turn: taking one would cost as much.
+	smallMessage = 32 << 10
+	// An answer is written in pieces. Waiting for a slow reader is not work, so a piece
+	// keeps its turn only for as long as a fast one would need.
+	answerPiece     = 1 << 20
+	answerPieceTime = 2 * time.Millisecond
+	// callsPerWorker, in a second, takes about a quarter of a core if the calls are cheap.
+	callsPerWorker = 4000
+)
+
+// maxRequestSize returns the limit for a procedure. Decoding is work, so only calls with lists may be large.
+func maxRequestSize(procedure string) int {
+	switch procedure {
+	case kestrelv1.BaseServiceSubmitProcedure:
+		return maxMessageSize
+	case kestrelv1.BaseServiceGetBaseAccountsProcedure:
+		return 2 << 20
+	case kestrelv1.BaseServiceGetPayoutsProcedure:
+		return 512 << 10
+	}
+	return 16 << 10
+}
+
+// shares is all that a node's callers compete for. Each is shared by address.
+type shares struct {
+	// turns is for work whose cost the caller chooses: signatures, lists and blocks.
+	turns *fair.Scheduler
+	// briefTurns is for calls as small as an exit's. A new address waits for one turn of every
+	// other new one, and if each of those read a block, that would outlast a rider's patience.
+	briefTurns *fair.Scheduler
+	// Any call costs something. While there are more than the node should serve, their
+	// answers are held back by turns, which slows down whoever calls most.
+	answerLine *fair.Scheduler
+	answerRate *rate.Limiter
+
+	uploads       fair.Quota // bytes
+	transactions  fair.Quota
+	subscriptions fair.Quota
+	downloads     fair.Quota
+}
+
+// newShares leaves to making blocks the core that the workers never had, and a third
+// of them unless brief calls need it.
+func newShares(workers int) *shares {
+	const tenure = 2 * time.Second
+	return &shares{
+		turns:         fair.NewScheduler(max(1, workers*2/3)),
+		briefTurns:    fair.NewScheduler(max(1, workers/3)),
+		answerLine:    fair.NewScheduler(1),
+		answerRate:    rate.NewLimiter(rate.Limit(workers*callsPerWorker), workers*callsPerWorker),
+		uploads:       fair.Quota{Limit: maxBytesInFlight, Tenure: tenure},
+		transactions:  fair.Quota{Limit: maxTxsInFlight, Tenure: tenure},
+		subscriptions: fair.Quota{Limit: maxSubscriptions, Tenure: tenure},
+		downloads:     fair.Quota{Limit: maxDownloads, Tenure: 10 * time.Minute}, // one that is cut off starts again
+	}
+}
+
+// newSequencerShares returns the room that calls with a new batch have to themselves. A
+// sequencer has one address and megabytes to post, so an even share with some hundreds of
+// others would not hold one batch, and a stranger could stop every gate.
+func newSequencerShares() *shares {
+	const workers = 3 // which gives two turns
+	s := newShares(workers)
+	s.uploads.Limit = maxSequencerBytes
+	s.transactions.Limit = 2 * maxTxsPerCall
+	return s
+}
+
+// sharesFor returns the shares that a call competes for. Only the sequencer can show the head
+// of a batch that is not on the chain, unless a reorg has just dropped it.
+func (s *service) sharesFor(r *http.Request) *shares {
+	head := rpc.ShownBatchHead(r.Header)
+	if head == nil || r.URL.Path != kestrelv1.BaseServiceSubmitProcedure {
+		return s.shares
+	}
+	parent, signed := protocol.VerifyBatchHead(s.genesis.Chain, s.genesis.Params.Sequencer, head)
+	if !signed || parent.Number < s.view.Load().tip.Inbox.Batch.Number {
+		return s.shares
+	}
+	return s.sequencerShares
+}
+
+// sharesOf returns the shares that a call was given.
+func (s *service) sharesOf(ctx context.Context) *shares {
+	if call, metered := ctx.Value(meteredKey{}).(*meteredCall); metered {
+		return call.shares
+	}
+	return s.shares
+}
+
+func sourceOf(ctx context.Context) fair.Source { return node.Caller(ctx).Source() }
+
+// hold takes a part of a quota for a call, which is aborted if it has to make way.
+func hold(ctx context.Context, quota *fair.Quota, size int, what string) (*fair.Hold, error) {
+	taken := quota.Take(sourceOf(ctx), size, node.Aborter(ctx))
+	if taken == nil {
+		return nil, protocol.Busy.With("this node has too many %s, and your address has its share", what)
+	}
+	return taken, nil
+}
+
+// meter counts requests' bytes as they arrive, which a handler could do only once they
+// were all in memory, and has large messages decoded and written in their caller's turns.
+func (s *service) meter(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		contentType := r.Header.Get("Content-Type")
+		shares := s.sharesFor(r)
+		call := &meteredCall{
+			ResponseWriter: w,
+			control:        http.NewResponseController(w),
+			shares:         shares,
+			turns:          shares.turns,
+			ctx:            r.Context(),
+			caller:         node.Caller(r.Context()),
+			body:           r.Body,
+			multiplexed:    r.ProtoMajor == 2,
+			limit:          maxRequestSize(r.URL.Path),
+			enveloped:      strings.HasPrefix(contentType, "application/grpc") || strings.HasPrefix(contentType, "application/connect"),
+		}
+		defer call.releaseRequest()
+		defer call.endTurn()
+		r = r.WithContext(context.WithValue(r.Context(), meteredKey{}, call))
+		r.Body = call
+		next.ServeHTTP(call, r)
+	})
+}
+
+type meteredKey struct{}
+
+const (
+	// envelopeSize is the flags and the length that gRPC and streams put before a message.
+	envelopeSize = 5
+	// receiveWindow is how much net/http accepts on an HTTP/2 connection ahead of its handlers.
+	receiveWindow = 1 << 20
+)
+
+// meteredCall is a call's request body and its ResponseWriter. Only its handler's goroutine uses it.
+type meteredCall struct {
+	http.ResponseWriter
+	control *http.ResponseController
+	shares  *shares
+	ctx     context.Context
+	caller  *listener.Caller
+	turns   *fair.Scheduler // where it takes its turns
+	turn    func()          // ends the turn that it has; nil if it has none
+
+	answering bool
+
+	multiplexed bool // it is over HTTP/2
+	body        io.ReadCloser
+	limit       int
+	enveloped   bool
+	envelope    [envelopeSize]byte
+	read        int
+	complete    bool
+	upload      *fair.Hold
+}
+
+// takeTurn waits for the turn of a call's address. That lasts until the call next writes,
+// takes a turn or waits for a barrier, so it covers the encoding of the answer too.
+func takeTurn(ctx context.Context) error {
+	if call, metered := ctx.Value(meteredKey{}).(*meteredCall); metered {
+		return call.takeTurn(ctx)
+	}
+	return nil
+}
+
+// markBrief has a call take its further turns among the brief ones.
+func markBrief(ctx context.Context) {
+	if call, metered := ctx.Value(meteredKey{}).(*meteredCall); metered {
+		call.turns = call.shares.briefTurns
+	}
+}
+
+// endTurn must come before a call waits for anything.
+func endTurn(ctx context.Context) {
+	if call, metered := ctx.Value(meteredKey{}).(*meteredCall); metered {
+		call.endTurn()
+	}
+}
+
+// releaseRequest stops counting a request's bytes before its call has ended.
+func releaseRequest(ctx context.Context) {
+	if call, metered := ctx.Value(meteredKey{}).(*meteredCall); metered {
+		call.releaseRequest()
+	}
+}
+
+var errNoTurn = protocol.Busy.With("the call ended while it waited for its turn")
+
+func (c *meteredCall) takeTurn(ctx context.Context) error {
+	c.endTurn()
+	end, err := c.turns.Begin(ctx, c.caller.Source())
+	if err != nil {
+		return errNoTurn
+	}
+	c.turn = end
+	return nil
+}
+
+func (c *meteredCall) endTurn() {
+	if c.turn != nil {
+		c.turn()
+		c.turn = nil
+	}
+}
+
+func (c *meteredCall) releaseRequest() { c.upload.Release() }
+
+var errCrowded = protocol.Busy.With("too many bytes are on their way to the pool, and your address has its share")
+
+// Read fails with errors that Connect passes on as they are.
+func (c *meteredCall) Read(p []byte) (int, error) {
+	c.endTurn() // if its message was complete, that has been decoded
+	n, err := c.body.Read(p)
+	copy(c.envelope[min(c.read, envelopeSize):], p[:n])
+	c.read += n
+	switch {
+	case c.read > c.limit+envelopeSize:
+		return 0, rpc.ToWire(protocol.TooLarge.With("a request of this kind has at most %d bytes", c.limit))
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return 0, rpc.ToWire(protocol.Busy.With("the request was too slow, or had to make way for another"))
+	case c.read <= freeBytes || c.complete && n == 0:
+		return n, err
+	}
+	if c.upload == nil {
+		c.upload = c.shares.uploads.Add(c.caller.Source(), 0, node.Aborter(c.ctx))
+		if err == nil { // over HTTP/1.1, a deadline set after the end would cut the call short
+			_ = c.control.SetReadDeadline(time.Now().Add(stallTimeout)) // it fails only for a call that is over
+		}
+	}
+	if !c.upload.Grow(n) {
+		return 0, rpc.ToWire(errCrowded)
+	}
+	if c.complete || !c.hasMessage(err) {
+		return n, err
+	}
+	c.complete = true
+	if c.read > smallMessage {
+		// More may follow the envelope, and pile up in the connection meanwhile.
+		if c.enveloped && !c.upload.Grow(receiveWindow) {
+			return 0, rpc.ToWire(errCrowded)
+		}
+		if err := c.takeTurn(c.ctx); err != nil { // Connect decodes it next
+			return 0, rpc.ToWire(err)
+		}
+	}
+	return n, err
+}
+
+// hasMessage reports whether the request's message has arrived, given the last read's error.
+func (c *meteredCall) hasMessage(err error) bool {
+	if c.enveloped {
+		return c.read-envelopeSize >= int(binary.BigEndian.Uint32(c.envelope[1:]))
+	}
+	return errors.Is(err, io.EOF)
+}
+
+// Close may wait for the rest of the request.
+func (c *meteredCall) Close() error {
+	c.endTurn()
+	return c.body.Close()
+}
+
+// Write ends the count of the request, which has served its purpose.
+func (c *meteredCall) Write(p []byte) (written int, err error) {
+	c.endTurn()
+	c.releaseRequest()
+	defer c.caller.Owed(len(p))()
+	if !c.answering {
+		c.answering = true
+		if c.multiplexed {
+			_ = c.body.Close() // which discards whatever else the caller sends
+		}
+		// If the call has ended, the write fails or says why.
+		_ = c.shares.answerLine.Do(c.ctx, c.caller.Source(), func() { _ = c.shares.answerRate.Wait(c.ctx) })
+	}
+	if len(p) <= smallMessage {
+		return c.write(p)
+	}
+	for piece := range slices.Chunk(p, answerPiece) {
+		n, err := c.writeInTurn(piece)
+		written += n
+		if err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}
+
+func (c *meteredCall) writeInTurn(piece []byte) (int, error) {
+	end, err := c.turns.Begin(c.ctx, c.caller.Source())
+	if err != nil {
+		return 0, err
+	}
+	defer end()
+	slow := time.AfterFunc(answerPieceTime*time.Duration(len(piece))/answerPiece, end)
+	defer slow.Stop()
+	return c.write(piece)
+}
+
+func (c *meteredCall) write(p []byte) (int, error) {
+	_ = c.control.SetWriteDeadline(time.Now().Add(stallTimeout)) // it fails only for a call that is over
+	return c.ResponseWriter.Write(p)
+}
+
+func (c *meteredCall) Flush() {
+	c.endTurn()
+	_ = c.control.Flush() // the next Write reports a failure
+}

@@ -1,0 +1,234 @@
+package base
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/base/txindex"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
+	"github.com/kestrel-transit/kestrel/internal/rules/bridge"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	maxExitBurns     = 64
+	defaultBurnsPage = 64
+	// A page of either kind is within pieceSize, or little above it.
+	maxBurnsPage   = 256
+	maxBurnLogPage = 3 << 10
+
+	// indexPatience is how long a read waits for an index that is a step behind.
+	indexPatience = time.Second
+)
+
+// GetExit implements kestrelv1.BaseServiceHandler.
+func (s *service) GetExit(ctx context.Context, request *kestrelv1.GetExitRequest) (*kestrelv1.GetExitResponse, error) {
+	key, err := rpc.ParseKey(request.Key)
+	if err != nil {
+		return nil, err
+	}
+	markBrief(ctx)
+	response := &kestrelv1.GetExitResponse{}
+	var tip protocol.Header
+	readAccount := func(state *bridge.Bridge) {
+		tip = state.Head()
+		standing, opened := state.Standing(&key)
+		balance, _ := state.Account(&key)
+		response.Opened = opened
+		response.Turn = uint64(standing.Turn)
+		response.ExitHeight = uint64(standing.LastExit)
+		response.DepositHeight = uint64(standing.LastDeposit)
+		response.BaseBalance = uint64(balance)
+	}
+	if err := s.lookUp(ctx, 1, readAccount); err != nil {
+		return nil, err
+	}
+	if response.ExitHeight > 0 { // otherwise it has no burns, and even a node whose index is behind can say so
+		list := func() (txindex.Page, error) { return s.indexer.disk.Exits(key, maxExitBurns) }
+		listed, err := s.listBurns(ctx, list, readAccount)
+		if err != nil {
+			return nil, err
+		}
+		response.Burns, err = s.proveBurns(listed)
+		if err != nil {
+			return nil, err
+		}
+	}
+	response.Tip = rpc.Header(&tip)
+	return response, nil
+}
+
+// GetBurns implements kestrelv1.BaseServiceHandler.
+func (s *service) GetBurns(ctx context.Context, request *kestrelv1.GetBurnsRequest) (*kestrelv1.GetBurnsResponse, error) {
+	recipient, err := rpc.ParseKey(request.Recipient)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := s.current(ctx); err != nil {
+		return nil, err
+	}
+	limit := int(min(cmp.Or(request.Limit, defaultBurnsPage), maxBurnsPage))
+	if limit <= defaultBurnsPage {
+		markBrief(ctx)
+	}
+	list := func() (txindex.Page, error) {
+		return s.indexer.disk.Burns(recipient, protocol.BurnIndex(request.FromIndex), limit)
+	}
+	listed, err := s.listBurns(ctx, list, func(*bridge.Bridge) {})
+	if err != nil {
+		return nil, err
+	}
+	response := &kestrelv1.GetBurnsResponse{Tip: rpc.Header(&listed.tip)}
+	if listed.More && listed.Next < listed.tip.Settled.Burns {
+		response.NextIndex = new(uint64(listed.Next))
+	}
+	response.Burns, err = s.proveBurns(listed)
+	return response, err
+}
+
+// listing is a page of the index as of one tip.
+type listing struct {
+	txindex.Page // with only the burns that are final
+	tip          protocol.Header
+	paid         []protocol.Height // for each of them
+}
+
+// listBurns reads a page of the index, and then the tip, on which it also calls read.
+//
+// In that order the index has dropped only burns that were paid at or below the tip.
+// The two then fit if the index had every payout that the chain has forgotten, and
+// every burn that the tip makes final.
+func (s *service) listBurns(ctx context.Context, list func() (txindex.Page, error), read func(*bridge.Bridge)) (*listing, error) {
+	for deadline := time.Now().Add(indexPatience); ; {
+		if err := takeTurn(ctx); err != nil { // it lasts through the proofs that follow
+			return nil, err
+		}
+		moved := s.indexer.nextMove()
+		page, err := list()
+		if err != nil {
+			return nil, errIndexBehind
+		}
+		listed := &listing{Page: page}
+		var forgotten protocol.Height
+		err = s.readTip(func(state *bridge.Bridge) {
+			read(state)
+			listed.tip = state.Head()
+			forgotten = s.chain.Forgotten()
+			for _, burn := range page.Burns {
+				if burn < listed.tip.Settled.Burns {
+					payout, _ := s.chain.Payout(burn)
+					listed.paid = append(listed.paid, payout.Height)
+				}
+			}
+		})
+		if err != nil {
+			return nil, err
+		}
+		if page.Reach.Height >= forgotten && page.Reach.Burns >= listed.tip.Settled.Burns {
+			listed.Burns = page.Burns[:len(listed.paid)]
+			return listed, nil
+		}
+		if s.indexer.lacks() != "" {
+			return nil, errIndexBehind
+		}
+		endTurn(ctx)
+		select {
+		case <-moved:
+		case <-time.After(time.Until(deadline)):
+			return nil, errIndexBehind
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (s *service) proveBurns(listed *listing) ([]*kestrelv1.FinalBurn, error) {
+	burns := make([]*kestrelv1.FinalBurn, len(listed.Burns))
+	for i, burn := range listed.Burns {
+		claim, err := s.burns.prove(burn, &listed.tip.Settled)
+		if err != nil {
+			return nil, err
+		}
+		burns[i] = &kestrelv1.FinalBurn{Claim: claim.Encode(s.genesis.Chain), PaidHeight: uint64(listed.paid[i])}
+	}
+	return burns, nil
+}
+
+// GetRollupAccount implements kestrelv1.BaseServiceHandler.
+func (s *service) GetRollupAccount(ctx context.Context, request *kestrelv1.GetRollupAccountRequest) (*kestrelv1.GetRollupAccountResponse, error) {
+	key, err := rpc.ParseKey(request.Key)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := s.current(ctx); err != nil {
+		return nil, err
+	}
+	settled, account, open := s.settler.proveAccount(&key)
+	response := &kestrelv1.GetRollupAccountResponse{
+		Height:    uint64(settled.Height),
+		Clock:     uint64(settled.Clock),
+		StateRoot: settled.StateRoot.String(),
+	}
+	if open {
+		response.Proof = rpc.Proof(account.proof)
+		response.Balance = uint64(account.leaf.Balance)
+		response.NextNonce = uint64(account.leaf.NextNonce)
+		response.GapsHash = account.leaf.GapsHash.String()
+	}
+	if request.WithGaps {
+		for _, gap := range account.gaps {
+			response.Gaps = append(response.Gaps, &kestrelv1.NonceGap{From: uint64(gap.From), To: uint64(gap.To)})
+		}
+	}
+	return response, nil
+}
+
+// provedAccount is an account, its place in the state tree, and the gaps that its leaf has the hash of.
+type provedAccount struct {
+	leaf  protocol.AccountLeaf
+	proof protocol.Proof
+	gaps  []protocol.Gap
+}
+
+// proveAccount places an account in the state after the newest block settled. It waits
+// for at most one block's execution, and never for its signatures or for the queue.
+func (s *settler) proveAccount(key *protocol.Key) (settled protocol.Commitment, account provedAccount, open bool) {
+	s.changing.RLock()
+	defer s.changing.RUnlock()
+	leaf, proof, err := s.engine.ProveAccount(key)
+	if err != nil {
+		return s.committed, provedAccount{}, false
+	}
+	nonces := s.engine.State.Nonces(protocol.AccountIndex(proof.Index))
+	return s.committed, provedAccount{leaf: leaf, proof: proof, gaps: nonces.Gaps}, true
+}
+
+// GetBurnLog implements kestrelv1.BaseServiceHandler.
+func (s *service) GetBurnLog(ctx context.Context, request *kestrelv1.GetBurnLogRequest) (*kestrelv1.GetBurnLogResponse, error) {
+	from := protocol.BurnIndex(request.FromIndex)
+	limit := min(cmp.Or(request.Limit, maxBurnLogPage), maxBurnLogPage)
+	// A burn that is settled here is settled everywhere, so only a short page needs a barrier.
+	if size := s.burns.size(); from >= size || size-from < protocol.BurnIndex(limit) {
+		if _, err := s.current(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if err := takeTurn(ctx); err != nil {
+		return nil, err
+	}
+	final := s.view.Load().tip.Settled.Burns
+	burns, err := s.burns.read(from, int(limit))
+	if err != nil {
+		return nil, err
+	}
+	if len(burns) < int(limit) && from+protocol.BurnIndex(len(burns)) < final {
+		return nil, errBurnLogBehind
+	}
+	response := &kestrelv1.GetBurnLogResponse{Burns: make([]byte, 0, len(burns)*protocol.BurnSize)}
+	for i := range burns {
+		response.Burns = burns[i].Append(response.Burns)
+	}
+	return response, nil
+}

@@ -1,0 +1,65 @@
+package base
+
+import (
+	"context"
+
+	"github.com/kestrel-transit/kestrel/internal/rpc"
+	"github.com/kestrel-transit/kestrel/internal/rules/bridge"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// GetChain implements kestrelv1.BaseServiceHandler.
+func (s *service) GetChain(ctx context.Context, _ *kestrelv1.GetChainRequest) (*kestrelv1.GetChainResponse, error) {
+	v, err := s.current(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &kestrelv1.GetChainResponse{Chain: s.genesis.Chain.String(), Params: s.genesis.Params.Append(nil), Tip: rpc.Header(&v.tip)}, nil
+}
+
+// freeLookups are cheap enough to need no turn.
+const freeLookups = 16
+
+// lookUp runs a number of lookups against the current tip.
+func (s *service) lookUp(ctx context.Context, lookups int, read func(*bridge.Bridge)) error {
+	if err := s.admitLookups(ctx, lookups); err != nil {
+		return err
+	}
+	return s.readTip(read)
+}
+
+// admitLookups returns once the node is up to date and the caller may have a core for so many lookups.
+func (s *service) admitLookups(ctx context.Context, lookups int) error {
+	if lookups > maxLookupsPerCall {
+		return protocol.TooLarge.With("a call asks about at most %d things, not %d", maxLookupsPerCall, lookups)
+	}
+	if _, err := s.current(ctx); err != nil {
+		return err
+	}
+	if lookups > freeLookups {
+		return takeTurn(ctx)
+	}
+	return nil
+}
+
+// GetBaseAccounts implements kestrelv1.BaseServiceHandler.
+func (s *service) GetBaseAccounts(ctx context.Context, request *kestrelv1.GetBaseAccountsRequest) (*kestrelv1.GetBaseAccountsResponse, error) {
+	// Checking the addresses costs more than looking them up, so it waits for the turn too.
+	if err := s.admitLookups(ctx, len(request.Keys)); err != nil {
+		return nil, err
+	}
+	keys, err := rpc.ParseEach(request.Keys, rpc.ParseKey)
+	if err != nil {
+		return nil, err
+	}
+	response := &kestrelv1.GetBaseAccountsResponse{}
+	return response, s.readTip(func(tip *bridge.Bridge) {
+		response.Height = uint64(tip.Head().Height)
+		for i := range keys {
+			balance, next := tip.Account(&keys[i])
+			response.Accounts = append(response.Accounts,
+				&kestrelv1.BaseAccount{Balance: uint64(balance), NextNonce: uint64(next), Opened: tip.Opened(&keys[i])})
+		}
+	})
+}

@@ -1,0 +1,48 @@
+package base
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+
+	"github.com/kestrel-transit/kestrel/internal/kit/await"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	// scrubsPerBlock is how many old blocks are checked in the time of one new one.
+	// A pass takes a quarter of the chain's age, and reads 10 MB/s at peak.
+	scrubsPerBlock = 4
+	// scrubRest is the block times between passes, which keeps a short chain from being read without end.
+	scrubRest = 256
+)
+
+// scrub reads the archive round and round. The filler mends a block only once a
+// read has found it damaged, and an old one may have no reader until every copy has rotted.
+func (m *machine) scrub(ctx context.Context) error {
+	blockTime := m.genesis.Params.BlockTime
+	for await.Sleep(ctx, scrubRest*blockTime) {
+		// From a random place, or a node that restarts often would never reach the end.
+		blocks := m.view.Load().fixed.Height + 1
+		first := rand.N(blocks)
+		for i := protocol.Height(0); i < blocks && await.Sleep(ctx, blockTime/scrubsPerBlock); i++ {
+			height := (first + i) % blocks
+			if err := m.history.inspect(m.view.Load(), height); err != nil {
+				m.log.Warn("the archive has no sound copy of a block", "height", height, "error", err)
+			}
+		}
+	}
+	return nil
+}
+
+// inspect reads all that the archive has of a block.
+func (h *history) inspect(v *view, height protocol.Height) error {
+	if h.inMemory(v, height) != nil {
+		return nil
+	}
+	if _, err := h.archive.Block(height); err != nil {
+		return h.explain(height, err)
+	}
+	_, err := h.archive.Entries(height, 0, math.MaxInt)
+	return h.explain(height, err)
+}

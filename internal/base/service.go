@@ -1,0 +1,113 @@
+package base
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/kit/await"
+	"github.com/kestrel-transit/kestrel/internal/node/membership"
+	"github.com/kestrel-transit/kestrel/internal/raft"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// barrierTimeout outlasts an election, but not a client's patience with silence.
+const barrierTimeout = 2 * time.Second
+
+var errStopping = protocol.Unavailable.With("the node is stopping")
+
+// service implements kestrelv1.BaseServiceHandler.
+type service struct {
+	*machine
+	group    *raft.Node
+	intake   *intake
+	caughtUp atomic.Bool // at least once since the start
+
+	shares          *shares
+	sequencerShares *shares // for calls that show a new batch
+
+	checkpoints checkpoints
+	layouts     blockMemo[layout]
+	queued      blockMemo[[]int32]
+}
+
+func newService(m *machine, group *raft.Node, shares *shares) *service {
+	return &service{machine: m, group: group, intake: newIntake(m, group), shares: shares, sequencerShares: newSequencerShares()}
+}
+
+// current returns a view that has everything committed before the call (P8).
+func (s *service) current(ctx context.Context) (*view, error) {
+	endTurn(ctx)
+	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
+	defer cancel()
+	err := s.group.Barrier(ctx)
+	switch {
+	case s.life.Err() != nil:
+		return nil, errStopping
+	case errors.Is(err, raft.ErrRecovering):
+		return nil, protocol.Unavailable.With("%v", err)
+	case err != nil:
+		return nil, protocol.Unavailable.With("this node cannot make sure that it is up to date")
+	}
+	return s.view.Load(), nil
+}
+
+// viewOf returns a view that is right about the blocks up to a height. A block
+// that is fixed here is fixed everywhere, so there is nobody to ask about it.
+func (s *service) viewOf(ctx context.Context, height protocol.Height) (*view, error) {
+	if v := s.view.Load(); height <= v.fixed.Height {
+		return v, nil
+	}
+	return s.current(ctx)
+}
+
+// viewInTurn is viewOf for a read that takes work. It returns in the caller's turn.
+func (s *service) viewInTurn(ctx context.Context, height protocol.Height) (*view, error) {
+	// A later view is as right, and one that was kept during the wait would pin its blocks.
+	if _, err := s.viewOf(ctx, height); err != nil {
+		return nil, err
+	}
+	if err := takeTurn(ctx); err != nil {
+		return nil, err
+	}
+	return s.view.Load(), nil
+}
+
+// catchUp keeps the node from looking healthy while it still replays its log.
+func (s *service) catchUp(ctx context.Context) error {
+	for s.group.Barrier(ctx) != nil {
+		if !await.Sleep(ctx, raftHeartbeat) {
+			return nil
+		}
+	}
+	s.caughtUp.Store(true)
+	s.log.Info("caught up", "height", s.view.Load().tip.Height)
+	return nil
+}
+
+func (s *service) describe() *kestrelv1.GetNodeResponse {
+	tip, status := s.view.Load().tip, s.group.Status()
+	response := &kestrelv1.GetNodeResponse{
+		Role: role, Chain: s.genesis.Chain.String(), Height: uint64(tip.Height), Replica: membership.Describe(s.group),
+	}
+	switch {
+	case status.Recovering != "":
+		response.NotReady = status.Recovering
+	case status.Leader == 0:
+		response.NotReady = "no leader is known"
+	case !s.caughtUp.Load():
+		response.NotReady = "catching up"
+	default:
+		response.NotReady = s.indexer.lacks()
+	}
+	if final, err := s.settler.commitment(s.genesis.Params.Eligible(tip.Height)); err == nil {
+		response.FinalHeight, response.StateRoot = uint64(final.Height), final.StateRoot.String()
+	}
+	return response
+}
+
+// detailOf returns an error's explanation without its code.
+func detailOf(err error) string { return rpc.Failure(err).Detail }

@@ -1,0 +1,273 @@
+package base
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/rpc"
+	"github.com/kestrel-transit/kestrel/internal/rpc/fair"
+	"github.com/kestrel-transit/kestrel/internal/rpc/listener"
+	"github.com/kestrel-transit/kestrel/internal/rules/settlement"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// afar makes a connection that was dialled by [network.from] seem to come from another
+// machine. The others stay as they are.
+type afar struct {
+	net.Listener
+	n *network
+}
+
+type farConn struct {
+	net.Conn
+	from net.Addr
+}
+
+func (c farConn) RemoteAddr() net.Addr { return c.from }
+
+func (l afar) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	l.n.mutex.Lock() // which the dialler holds until it has said where it is
+	defer l.n.mutex.Unlock()
+	if err == nil && l.n.origins[conn.RemoteAddr().String()] != nil {
+		conn = farConn{conn, l.n.origins[conn.RemoteAddr().String()]}
+	}
+	return conn, err
+}
+
+// from dials as a machine on the internet would.
+func (n *network) from(host byte) rpc.Dial {
+	return func(ctx context.Context, address string) (net.Conn, error) {
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		conn, err := rpc.DialTCP(ctx, n.ports[address])
+		if err == nil {
+			n.origins[conn.LocalAddr().String()] = &net.TCPAddr{IP: net.IPv4(192, 0, 2, host), Port: 1}
+		}
+		return conn, err
+	}
+}
+
+// deaf returns a client of node 0 that takes one byte of each answer, until it is asked to read.
+func (n *network) deaf(host byte) kestrelv1.BaseServiceClient {
+	transport := rpc.NewTransport(n.from(host))
+	transport.HTTP2.MaxReceiveBufferPerStream = 1
+	n.Cleanup(transport.CloseIdleConnections)
+	return kestrelv1.NewBaseServiceClient(&http.Client{Transport: transport}, rpc.URL(n.apis[0]))
+}
+
+// caller returns a client of node 0 that makes single calls from one address.
+func (n *network) caller(host byte) kestrelv1.BaseServiceClient {
+	transport := rpc.NewTransport(n.from(host))
+	n.Cleanup(transport.CloseIdleConnections)
+	return kestrelv1.NewBaseServiceClient(&http.Client{Transport: transport}, rpc.URL(n.apis[0]))
+}
+
+// startSharing starts a node with one core for its callers, whose shares the test may shrink and look at.
+func startSharing(t *testing.T, shrink func(*shares)) (*network, *shares) {
+	t.Parallel()
+	small := newShares(1)
+	shrink(small)
+	n := startChain(t, testGenesis(t, time.Hour), 1, 0, func(c *Config) { c.shares = small })
+	n.reach(1)
+	return n, small
+}
+
+func TestThoseWhoNeverReadACheckpointKeepNobodyFromOne(t *testing.T) {
+	n := startStill(t, 1, 0)
+	for host := range byte(4 * maxCheckpoints) {
+		n.reach(protocol.MaxReorgDepth + protocol.Height(host))
+		stream := must(n.deaf(host).GetCheckpoint(n.ctx, &kestrelv1.GetCheckpointRequest{}))(t)
+		stream.ResponseHeader()
+		defer stream.Close()
+	}
+	ctx, cancel := context.WithTimeout(n.ctx, stallTimeout/2) // so that the ordinary timeout is no help
+	defer cancel()
+	must(n.base.Checkpoint(ctx))(t)
+}
+
+func TestACheckpointIsRecalledOnlyFromAReaderThatTrickles(t *testing.T) {
+	var lender checkpoints
+	borrow := func(height protocol.Height) *loan {
+		return must(lender.borrow(func() (settlement.Checkpoint, error) { return settlement.Checkpoint{Height: height}, nil }))(t)
+	}
+	const day = 24 * time.Hour
+	oldest := borrow(1)
+	if borrow(1) != oldest {
+		t.Error("two readers of one block have a copy each")
+	}
+	newer := borrow(2)
+	if oldest.recalls(0, day) {
+		t.Error("a reader was cut off though nobody wanted its room")
+	}
+	for height := range protocol.Height(100) {
+		if borrow(3+height) != newer || len(lender.loans) > maxCheckpoints {
+			t.Fatalf("%d copies are on loan", len(lender.loans))
+		}
+	}
+	if oldest.recalls(minDownloadRate*int(day/time.Second), day) {
+		t.Error("a long download that keeps its pace was cut off, and so could never end")
+	}
+	if !oldest.recalls(minDownloadRate, 2*stallTimeout) || newer.recalls(0, day) {
+		t.Error("a trickle must lose the copy that is in the way, and only that")
+	}
+	lender.giveBack(oldest)
+	lender.giveBack(oldest)
+	if borrow(200).Height != 200 {
+		t.Error("a checkpoint that nobody reads still takes up room")
+	}
+}
+
+func TestEightAddressesCannotTakeEverySubscription(t *testing.T) {
+	const seats, strangers = 256, 8
+	n, small := startSharing(t, func(s *shares) { s.subscriptions.Limit = seats })
+	for host := range byte(strangers) {
+		stranger := n.caller(host)
+		for range seats / strangers {
+			stream := must(stranger.Subscribe(n.ctx, &kestrelv1.SubscribeRequest{}))(t)
+			stream.Receive()
+			defer stream.Close()
+		}
+	}
+	if used := small.subscriptions.Used(); used != seats {
+		t.Fatalf("the strangers have %d seats", used)
+	}
+	sequencer := must(n.caller(100).Subscribe(n.ctx, &kestrelv1.SubscribeRequest{}))(t)
+	defer sequencer.Close()
+	if !sequencer.Receive() {
+		t.Fatalf("another address could not subscribe: %v", sequencer.Err())
+	}
+	for host := range byte(strangers) { // and they cannot take its seat back
+		stream := must(n.caller(host).Subscribe(n.ctx, &kestrelv1.SubscribeRequest{}))(t)
+		stream.Receive()
+		defer stream.Close()
+	}
+	next := uint64(n.reach(2).Height)
+	for sequencer.Msg().GetBlock().GetHeader().GetHeight() != next {
+		if !sequencer.Receive() {
+			t.Fatalf("it lost its subscription: %v", sequencer.Err())
+		}
+	}
+}
+
+// The test holds the node's one turn, so that all of a flood is waiting when another address calls.
+func TestACallDoesNotWaitInAFloodsLine(t *testing.T) {
+	const calls, forgeries = 100, 128
+	n, small := startSharing(t, func(*shares) {})
+	n.mine(n.request(protocol.KindPay, bob, alice, 5))
+	n.fixedNow()
+	forged := n.transfer(1)
+	forged[len(forged)-40]++
+	release := must(small.turns.Begin(n.ctx, fair.Source{}))(t)
+	var served atomic.Int32
+	var flood sync.WaitGroup
+	stranger := n.caller(1)
+	must(stranger.GetChain(n.ctx, &kestrelv1.GetChainRequest{}))(t) // cheap calls need no turn
+	ctx, stop := context.WithCancel(n.ctx)
+	for range calls {
+		flood.Go(func() {
+			_, _ = stranger.Submit(ctx, &kestrelv1.SubmitRequest{Transactions: slices.Repeat([][]byte{forged}, forgeries)})
+			served.Add(1)
+		})
+	}
+	n.eventually("the flood is waiting", func() bool { return small.transactions.Used() == calls*forgeries })
+	rider := n.caller(2)
+	must(rider.GetExit(n.ctx, &kestrelv1.GetExitRequest{Key: alice.Key().String()}))(t)
+	var others sync.WaitGroup
+	for name, call := range map[string]func() error{
+		"a signature check": func() error {
+			tooManyToBeBrief := slices.Repeat([][]byte{forged}, freeLookups+1)
+			_, err := rider.Submit(n.ctx, &kestrelv1.SubmitRequest{Transactions: tooManyToBeBrief})
+			return err
+		},
+		"a read of the queue": func() error {
+			_, err := rider.GetQueue(n.ctx, &kestrelv1.GetQueueRequest{FromHeight: 1, ToHeight: 2})
+			return err
+		},
+	} {
+		others.Go(func() {
+			if err := call(); err != nil || served.Load() > calls*3/4 {
+				t.Errorf("%s came after %d of the flood's %d calls: %v", name, served.Load(), calls, err)
+			}
+		})
+	}
+	n.eventually("the rider is waiting", func() bool { return small.transactions.Used() > calls*forgeries })
+	release()
+	others.Wait()
+	stop()
+	flood.Wait()
+}
+
+// The test holds the node's one turn for good, as a long enough line of new addresses would.
+func TestAnExitsCallsWaitForNobodyWhoReadsBlocks(t *testing.T) {
+	n, small := startSharing(t, func(*shares) {})
+	exit := n.exit(alice)
+	n.mine(exit)
+	release := must(small.turns.Begin(n.ctx, fair.Source{}))(t)
+	defer release()
+	rider := n.caller(2)
+	key := alice.Key().String()
+	must(rider.Submit(n.ctx, &kestrelv1.SubmitRequest{Transactions: [][]byte{exit}}))(t)
+	must(rider.GetExit(n.ctx, &kestrelv1.GetExitRequest{Key: key}))(t)
+	must(rider.GetBurns(n.ctx, &kestrelv1.GetBurnsRequest{Recipient: key}))(t)
+	must(rider.GetPayouts(n.ctx, &kestrelv1.GetPayoutsRequest{BurnIndexes: make([]uint64, maxExitBurns+2*defaultBurnsPage)}))(t)
+	must(rider.GetRollupAccount(n.ctx, &kestrelv1.GetRollupAccountRequest{Key: key}))(t)
+}
+
+// Each batch is a piece by itself, and anyone can send the chain's old ones again.
+func TestTheSmallPiecesOfALargeCallNeedTurns(t *testing.T) {
+	n, small := startSharing(t, func(*shares) {})
+	tx := must(protocol.DecodeTx(n.inside(0).genesis.Chain, n.transfer(1)))(t)
+	all := slices.Repeat([]*protocol.Tx{tx}, freeLookups+1)
+	release := must(small.turns.Begin(n.ctx, fair.Source{}))(t)
+	defer release()
+	ended, end := context.WithCancel(n.ctx)
+	end()
+	ctx := context.WithValue(ended, meteredKey{}, &meteredCall{shares: small, turns: small.turns, caller: new(listener.Caller)})
+	s := &service{machine: n.inside(0).machine, shares: small}
+	_, err := s.screen(ctx, newSubmission(len(all), try{}, false), all, []int{0}, true)
+	if !errors.Is(err, errNoTurn) {
+		t.Errorf("a piece was screened with no turn, for a caller that had left: %v", err)
+	}
+}
+
+// Cheap calls take no turn at the cores, so this is all that slows a flood of them.
+func TestAnswersBeyondTheNodesRateGoByTurns(t *testing.T) {
+	const calls = 100
+	n, small := startSharing(t, func(*shares) {})
+	small.answerRate.SetBurst(1)
+	small.answerRate.SetLimit(10)
+	ctx, stop := context.WithCancel(n.ctx)
+	var served atomic.Int32
+	var flood sync.WaitGroup
+	stranger := n.caller(1)
+	for range calls {
+		flood.Go(func() {
+			_, _ = stranger.GetChain(ctx, &kestrelv1.GetChainRequest{})
+			served.Add(1)
+		})
+	}
+	n.eventually("the flood is being answered", func() bool { return served.Load() >= 5 })
+	must(n.caller(2).GetChain(n.ctx, &kestrelv1.GetChainRequest{}))(t)
+	if served.Load() == calls {
+		t.Error("another address was answered only after all of the flood")
+	}
+	stop()
+	flood.Wait()
+}
+
+func TestOnlyCallsWithListsMayBeLarge(t *testing.T) {
+	n := startStill(t, 1, 0)
+	n.reach(1)
+	_, err := n.stub(0).GetExit(n.ctx, &kestrelv1.GetExitRequest{Key: strings.Repeat("k", 1<<20)})
+	expectCode(t, "a key of a mebibyte", err, protocol.TooLarge)
+}

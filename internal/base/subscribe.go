@@ -1,0 +1,165 @@
+package base
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/kestrel-transit/kestrel/internal/rpc"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	heartbeatEvery = 500 * time.Millisecond
+	// knownHashes is enough hashes to reach a block that no reorg can.
+	knownHashes = int(protocol.MaxReorgDepth) + 1
+)
+
+// cursor is what a subscriber has. Nothing is queued for it: each message comes
+// from comparing its cursor with the newest view. So a slow subscriber costs one
+// piece of a block, and one that was away is no different from one that stayed.
+type cursor struct {
+	next     protocol.Height
+	known    []protocol.Hash // of the blocks below next, newest first
+	download download        // of the block at next
+}
+
+// Subscribe implements kestrelv1.BaseServiceHandler.
+func (s *service) Subscribe(ctx context.Context, request *kestrelv1.SubscribeRequest, stream *connect.ServerStream[kestrelv1.SubscribeResponse]) error {
+	seat, err := hold(ctx, &s.shares.subscriptions, 1, "subscribers")
+	if err != nil {
+		return err
+	}
+	defer seat.Release()
+	c, err := s.openCursor(ctx, request)
+	if err != nil {
+		return err
+	}
+	for sure := true; ; { // that the view is current: a heartbeat needs that, and uses it up
+		if c.next <= s.view.Load().tip.Height { // so there is a message, whose sending ends the turn
+			if err := takeTurn(ctx); err != nil {
+				return err
+			}
+		}
+		c.download.pieceSize = pieceSizeFor(ctx)
+		v := s.view.Load()
+		replaced, tip := v.replaced, v.tip.Height // a wait must not pin the view's blocks
+		message, err := s.advance(c, v)
+		if err != nil {
+			return err
+		}
+		if message == nil && sure {
+			message = &kestrelv1.SubscribeResponse{}
+		}
+		if message != nil {
+			sure, message.TipHeight = false, uint64(tip)
+			err = stream.Send(message)
+		} else {
+			sure, err = s.awaitNews(ctx, replaced)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// awaitNews waits for a new view. If none comes it makes sure that there is none,
+// which a node that is cut off cannot, and so its subscribers move on.
+func (s *service) awaitNews(ctx context.Context, replaced <-chan struct{}) (sure bool, err error) {
+	select {
+	case <-replaced:
+		return false, nil
+	case <-ctx.Done():
+		return false, whyEnded(ctx)
+	case <-time.After(heartbeatEvery):
+		_, err = s.current(ctx)
+		return err == nil, err
+	}
+}
+
+func (s *service) openCursor(ctx context.Context, request *kestrelv1.SubscribeRequest) (*cursor, error) {
+	known, err := rpc.ParseEach(request.Known[:min(len(request.Known), knownHashes)], protocol.ParseHash)
+	if err != nil {
+		return nil, err
+	}
+	d, err := resumeDownload(request.Resume)
+	if err != nil {
+		return nil, err
+	}
+	d.headerOnly = request.HeadersOnly
+	v, err := s.current(ctx)
+	if err != nil {
+		return nil, err
+	}
+	c := &cursor{next: protocol.Height(request.GetNextHeight()), known: known, download: d}
+	switch {
+	case request.NextHeight == nil:
+		c.next, c.known = v.tip.Height, nil
+	case protocol.Height(len(known)) > c.next:
+		return nil, protocol.Malformed.With("there are not %d blocks below block %d", len(known), c.next)
+	case len(known) > 0 && c.next > v.tip.Height+1: // height never falls
+		return nil, protocol.WrongGenesis.With("the caller has block %d, and this chain has never been above %d", c.next-1, v.tip.Height)
+	}
+	return c, nil
+}
+
+// advance returns the subscriber's next message, or nil if it has every block.
+func (s *service) advance(c *cursor, v *view) (*kestrelv1.SubscribeResponse, error) {
+	gone, err := s.countOrphans(c, v)
+	switch {
+	case err != nil:
+		return nil, err
+	case gone > 0:
+		c.next, c.known = c.next-protocol.Height(gone), c.known[min(gone, len(c.known)):]
+		return &kestrelv1.SubscribeResponse{Event: &kestrelv1.SubscribeResponse_ReorgTo{ReorgTo: uint64(c.next - 1)}}, nil
+	case c.next > v.tip.Height:
+		return nil, nil
+	}
+	piece, last, err := s.nextPiece(&c.download, v, c.next)
+	if err != nil {
+		return nil, err
+	}
+	message := &kestrelv1.SubscribeResponse{Event: &kestrelv1.SubscribeResponse_Block{Block: piece}}
+	if !last {
+		return message, nil
+	}
+	if len(c.known) == 0 { // its first block stands for its ancestors too
+		for height := c.next; height > v.fixed.Height; height-- {
+			c.known = append(c.known, v.recent[height-v.fixed.Height-1].Parent)
+		}
+	}
+	c.next, c.known = c.next+1, slices.Insert(c.known[:min(len(c.known), knownHashes-1)], 0, c.download.block)
+	return message, nil
+}
+
+// countOrphans returns how many of the subscriber's blocks are not on v's fork.
+// Where its hashes do not reach, it counts all that any reorg could have taken.
+func (s *service) countOrphans(c *cursor, v *view) (int, error) {
+	if len(c.known) == 0 {
+		return 0, nil
+	}
+	newest := c.next - 1
+	for gone, hash := range c.known {
+		header, err := s.history.header(v, newest-protocol.Height(gone))
+		if err != nil || header.Hash() == hash {
+			return gone, err
+		}
+	}
+	deepest := int(min(newest, protocol.MaxReorgDepth))
+	if len(c.known) > deepest {
+		return 0, protocol.WrongGenesis.With("the caller's block %d is not this chain's, and no reorg could have replaced it", newest-protocol.Height(deepest))
+	}
+	return deepest, nil
+}
+
+// whyEnded explains the end of a call's context to a caller that is still there.
+func whyEnded(ctx context.Context) error {
+	if cause := context.Cause(ctx); errors.Is(cause, protocol.Busy) {
+		return cause
+	}
+	return errStopping
+}

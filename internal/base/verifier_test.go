@@ -1,0 +1,130 @@
+package base
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
+	"github.com/kestrel-transit/kestrel/internal/rules/chain"
+	"github.com/kestrel-transit/kestrel/internal/rules/rollup"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// fareOp returns a payment or burn of alice's, as a batch holds it.
+func fareOp(identity protocol.Hash, kind protocol.Kind) protocol.Op {
+	r := protocol.Request{Kind: kind, To: bob.Key(), Amount: 1, Expiry: 1 << 20}
+	r.Sign(identity, alice)
+	return protocol.Op{Kind: kind, From: 0, To: 1, Recipient: r.To, Amount: r.Amount, Expiry: r.Expiry, Signature: r.Signature}
+}
+
+// batchOf repeats an operation until the batch has nearly so many bytes.
+func batchOf(identity protocol.Hash, parent protocol.BatchRef, op protocol.Op, size int) *protocol.Tx {
+	const head = 512
+	builder := protocol.NewBatchBuilder(size)
+	for len(builder.Ops()) < size-head {
+		builder.Add(&op)
+	}
+	return builder.Seal(identity, operator, parent, protocol.QueueMark{})
+}
+
+func TestABatchIsVerifiedWhenPostedAndOnlyOnce(t *testing.T) {
+	m := newLoneMachine(t)
+	m.start(m.settler.run, m.verifyPosted(), m.history.run)
+	forgery := fareOp(m.genesis.Chain, protocol.KindPay)
+	forgery.Amount++
+	batch := batchOf(m.genesis.Chain, protocol.BatchRef{}, forgery, 1<<10)
+	m.apply(submitCommand{{txs: []*protocol.Tx{batch}}})
+	m.mineTo(1)
+	v := m.settler.verifier
+	verdictNow := func() *verdict {
+		v.mutex.Lock()
+		defer v.mutex.Unlock()
+		return v.verdicts[batch.ID]
+	}
+	for deadline := time.Now().Add(time.Minute); v.backlog(m.view.Load()).unverified > 0; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("a batch in the tip was never verified")
+		}
+	}
+	first := verdictNow()
+	if !slices.Contains(first.forged, true) {
+		t.Error("its forgeries were not found")
+	}
+	m.apply(reorgCommand{order: chain.Reorg{Depth: 1}})
+	if m.view.Load().tip.Inbox.Batch != batch.BatchRef() || v.backlog(m.view.Load()).unverified > 0 || verdictNow() != first {
+		t.Error("a reorg that mined the batch again lost its verdict")
+	}
+	m.mineTo(1 + protocol.FinalityDepth)
+	if verdictNow() != nil {
+		t.Error("the verdict of a settled batch is still kept")
+	}
+}
+
+// Nothing verifies here, as on a node whose cores are all taken by forgeries.
+func TestAProducerThatIsBehindGivesBatchesLessRoom(t *testing.T) {
+	const mebibyte, share = 1 << 20, 12
+	g := testGenesis(t, time.Second).Genesis
+	g.Params.Space.BatchBytes = share * mebibyte
+	m := loneMachineOf(t, index(t, g))
+	op := fareOp(m.genesis.Chain, protocol.KindPay)
+	var parent protocol.BatchRef
+	for range 5 * share {
+		batch := batchOf(m.genesis.Chain, parent, op, mebibyte)
+		parent = batch.BatchRef()
+		m.apply(submitCommand{{txs: []*protocol.Tx{batch}}})
+	}
+	var taken []int
+	for range 6 {
+		m.apply(m.nextBlock(&m.view.Load().tip, time.Now()))
+		recent := m.view.Load().recent
+		taken = append(taken, len(recent[len(recent)-1].Txs))
+	}
+	if want := []int{share, share, share, 8, 8, 0}; !slices.Equal(taken, want) {
+		t.Errorf("the blocks took %v MiB of batches, want %v", taken, want)
+	}
+	// The rest wait, for longer than a batch whose parent is missing may.
+	for range 20 {
+		m.apply(m.nextBlock(&m.view.Load().tip, time.Now()))
+	}
+	m.mineTo(m.view.Load().tip.Height + 1)
+	if latest := m.view.Load().tip.Inbox.Batch; latest != parent {
+		t.Errorf("once there was room again, the inbox reached batch %d of %d", latest.Number, parent.Number)
+	}
+}
+
+// Verifying keeps up here. What is left is the work of executing them, 40 blocks later.
+func TestOnlyCostlyBatchesAreThrottledBeforeTheyAreSettled(t *testing.T) {
+	const share, never = 8 << 10, 0
+	genesis := testGenesis(t, protocol.DefaultBlockTime)
+	params := genesis.Params
+	params.Space.BatchBytes = share
+	keys := rollup.New(genesis).Keys()
+	payment := fareOp(genesis.Chain, protocol.KindPay)
+	forgery := payment
+	forgery.From = 99
+	for name, c := range map[string]struct {
+		op   protocol.Op
+		want protocol.Height // the last block with a full share
+	}{
+		"payments":  {payment, never},
+		"forgeries": {forgery, 5},
+		"advances":  {protocol.Advance(0), 6},
+		"burns":     {fareOp(genesis.Chain, protocol.KindBurn), 7},
+	} {
+		v := newVerifier(func() rollup.Keys { return keys })
+		var posted view
+		var last protocol.Height
+		for height := protocol.Height(1); height <= protocol.MaxReorgDepth+2 && last == never; height++ {
+			batches := []*protocol.Tx{batchOf(genesis.Chain, protocol.BatchRef{Number: uint64(height)}, c.op, share)}
+			posted.recent = append(posted.recent, &protocol.Block{Header: protocol.Header{Height: height}, Txs: batches})
+			v.verify(parallel.Serial, height, batches)
+			if v.backlog(&posted).batchBytes(&params) != 0 {
+				last = height
+			}
+		}
+		if last != c.want {
+			t.Errorf("full blocks of %s were throttled after block %d, want %d", name, last, c.want)
+		}
+	}
+}

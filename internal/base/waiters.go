@@ -1,0 +1,167 @@
+package base
+
+import (
+	"sync"
+
+	"github.com/kestrel-transit/kestrel/internal/rules/chain"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// submission is a Submit call. Once it is among the waiters, their mutex guards it.
+type submission struct {
+	try     try
+	wait    bool           // for a block, not only for the pool
+	results []chain.Result // one for each transaction of the call
+	waiters []waiter       // likewise; nil until one waits
+	// pending counts what is still to come: the handler's own work, proposals and blocks' answers.
+	pending int
+	done    chan struct{} // closed once that is 0
+	left    bool          // its handler wants no more results
+	failure error         // of a proposal that failed
+}
+
+func newSubmission(transactions int, try try, wait bool) *submission {
+	return &submission{try: try, wait: wait, results: make([]chain.Result, transactions), pending: 1, done: make(chan struct{})}
+}
+
+// waiters is the calls on this node that wait for a block. A call takes its
+// entries along when it leaves, so maxTxsInFlight bounds them.
+type waiters struct {
+	mutex sync.Mutex
+	byID  map[protocol.Hash]*waiter // the first of a list
+}
+
+// waiter is one transaction of one call. Any number of calls may hold the same, and each leaves at no cost to the rest.
+type waiter struct {
+	call           *submission // nil unless it is in a list
+	place          int
+	previous, next *waiter
+}
+
+// expect notes that a proposal will have an outcome for a call.
+func (w *waiters) expect(call *submission) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	call.pending++
+}
+
+// admit gives a call the pool's answers to a piece that was proposed.
+func (w *waiters) admit(p *piece, outcomes []outcome) {
+	w.note(p.call, p.places, outcomes)
+	w.finish(p.call)
+}
+
+// note records outcomes, and waits for those that a block has yet to give. The caller must
+// keep blocks from being made since it found them, or their answers could be missed.
+func (w *waiters) note(call *submission, places []int, outcomes []outcome) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if call.left {
+		return
+	}
+	for i, o := range outcomes {
+		if o.waiting && call.wait {
+			w.link(call, places[i])
+		} else {
+			call.results[places[i]] = o.Result
+		}
+	}
+}
+
+func (w *waiters) link(call *submission, place int) {
+	if w.byID == nil {
+		w.byID = map[protocol.Hash]*waiter{}
+	}
+	if call.waiters == nil {
+		call.waiters = make([]waiter, len(call.results))
+	}
+	id := call.results[place].ID
+	added := &call.waiters[place]
+	*added = waiter{call: call, place: place, next: w.byID[id]}
+	if added.next != nil {
+		added.next.previous = added
+	}
+	w.byID[id] = added
+	call.pending++
+}
+
+func (w *waiters) unlink(gone *waiter) {
+	id := gone.call.results[gone.place].ID
+	switch {
+	case gone.previous != nil:
+		gone.previous.next = gone.next
+	case gone.next != nil:
+		w.byID[id] = gone.next
+	default:
+		delete(w.byID, id)
+	}
+	if gone.next != nil {
+		gone.next.previous = gone.previous
+	}
+	gone.call.release()
+	*gone = waiter{}
+}
+
+func (call *submission) release() {
+	call.pending--
+	if call.pending == 0 {
+		close(call.done)
+	}
+}
+
+// finish ends one of the things that a call waits for.
+func (w *waiters) finish(call *submission) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	call.release()
+}
+
+// fail ends a piece whose proposal failed.
+func (w *waiters) fail(p *piece, err error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if !p.call.left {
+		p.call.failure = err
+		for _, place := range p.places {
+			p.call.results[place].Err = err
+		}
+	}
+	p.call.release()
+}
+
+// answer passes on the results of a block or a reorg.
+func (w *waiters) answer(results []chain.Result) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for _, result := range results {
+		for first := w.byID[result.ID]; first != nil; {
+			next := first.next
+			first.call.results[first.place] = result
+			w.unlink(first)
+			first = next
+		}
+	}
+}
+
+// abandon ends every call, leaving unknown the outcomes that it still lacks.
+func (w *waiters) abandon() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for id := range w.byID {
+		for w.byID[id] != nil {
+			w.unlink(w.byID[id])
+		}
+	}
+}
+
+// leave ends a call's waiting. Nothing changes it afterwards but its handler.
+func (w *waiters) leave(call *submission) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	call.left = true
+	for i := range call.waiters {
+		if call.waiters[i].call != nil {
+			w.unlink(&call.waiters[i])
+		}
+	}
+}

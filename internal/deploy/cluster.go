@@ -1,0 +1,171 @@
+// Package deploy writes and reads the directory that describes a chain and
+// the machines that run it:
+//
+//	cluster.json         who listens where, and whom to believe; public
+//	genesis.bin          the chain's rules and first accounts; public
+//	PARTY-ca.crt         a party's authority again, for curl and browsers; public
+//	secrets/base/        the base chain's authority, administrator's token, nodes' keys and fee account's key
+//	secrets/operator/    the first three for the operator, and the key that signs batches
+//	data/                a directory for each node that has a disk
+//
+// Each secret is a file of its own and is read only when needed, so a machine
+// can be given just those that its role calls for.
+package deploy
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// FileName is the name of the cluster file in its directory.
+const FileName = "cluster.json"
+
+// PeerPortOffset is how far above its API port a replica listens for its peers, by default.
+const PeerPortOffset = 100
+
+// The roles that a node can have.
+const (
+	Base      = "base"
+	Sequencer = "sequencer"
+	Gateway   = "gateway"
+	Follower  = "follower"
+)
+
+// Roles lists every role, each after those that it depends on.
+var Roles = []string{Base, Sequencer, Gateway, Follower}
+
+// Replica is where a base node or a sequencer replica listens.
+type Replica struct {
+	API  string `json:"api"`
+	Peer string `json:"peer"` // for the others of its group only
+}
+
+// Layout lists every node. A node's number is its place in its list, from 0.
+type Layout struct {
+	Base       []Replica `json:"base"`
+	Sequencers []Replica `json:"sequencers"`
+	Gateways   []string  `json:"gateways"`
+	Followers  []string  `json:"followers"`
+}
+
+// Paths says where the other files are, relative to the cluster file.
+type Paths struct {
+	Genesis string `json:"genesis"`
+	Secrets string `json:"secrets"`
+}
+
+// File is a cluster file.
+type File struct {
+	Chain protocol.Hash `json:"chain"`
+	Layout
+	Paths   Paths            `json:"paths"`
+	Parties map[string]Party `json:"parties"`
+	// Revoked lists nodes, such as gateway:1, that no node started since will talk to.
+	Revoked []string `json:"revoked,omitempty"`
+
+	dir, path string
+	newest    *atomic.Pointer[Layout] // as Newcomers last read it
+}
+
+// Load reads a cluster file, given its path or its directory. If there is
+// none, the error is protocol.NotFound.
+func Load(pathOrDir string) (*File, error) {
+	path := pathOrDir
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		path = filepath.Join(path, FileName)
+	}
+	encoded, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, protocol.NotFound.With("there is no cluster at %s: `kestrel up` or `kestrel init` makes one", pathOrDir)
+	} else if err != nil {
+		return nil, err
+	}
+	file := &File{dir: filepath.Dir(path), path: path, newest: new(atomic.Pointer[Layout])}
+	if err := json.Unmarshal(encoded, file); err != nil {
+		return nil, protocol.Malformed.With("%s is not a cluster file: %v", path, err)
+	}
+	return file, nil
+}
+
+// APIs returns the API address of each node of a role.
+func (l *Layout) APIs(role string) []string {
+	switch role {
+	case Gateway:
+		return l.Gateways
+	case Follower:
+		return l.Followers
+	}
+	var addresses []string
+	for _, replica := range l.Replicas(role) {
+		addresses = append(addresses, replica.API)
+	}
+	return addresses
+}
+
+// BaseAPIs returns the API address of each base node.
+func (l *Layout) BaseAPIs() []string { return l.APIs(Base) }
+
+// SequencerAPIs returns the API address of each sequencer replica.
+func (l *Layout) SequencerAPIs() []string { return l.APIs(Sequencer) }
+
+// Replicas returns a replicated role's group, and nil for any other role.
+func (l *Layout) Replicas(role string) []Replica {
+	switch role {
+	case Base:
+		return l.Base
+	case Sequencer:
+		return l.Sequencers
+	}
+	return nil
+}
+
+// Addresses returns every address that some node listens on.
+func (l *Layout) Addresses() []string {
+	var addresses []string
+	for _, role := range Roles {
+		addresses = append(addresses, l.APIs(role)...)
+		for _, replica := range l.Replicas(role) {
+			addresses = append(addresses, replica.Peer)
+		}
+	}
+	return addresses
+}
+
+// Dir returns the directory that holds the cluster file.
+func (f *File) Dir() string { return f.dir }
+
+// DataDir returns where a node keeps its data, unless it is told otherwise.
+func (f *File) DataDir(role string, number int) string {
+	return filepath.Join(f.dir, dataDir, fmt.Sprintf("%s-%d", role, number))
+}
+
+// GenesisPath returns where the genesis file is.
+func (f *File) GenesisPath() string { return f.resolve(f.Paths.Genesis) }
+
+// SequencerSigner reads the key that signs batches.
+func (f *File) SequencerSigner() (protocol.Signer, error) {
+	path := f.secretPath(Sequencer, sequencerKeyFile)
+	text, err := ReadToken(path)
+	if err != nil {
+		return protocol.Signer{}, err
+	}
+	seed, err := protocol.ParseHash(text)
+	if err != nil {
+		return protocol.Signer{}, protocol.BadKey.With("%s does not hold 64 hexadecimal digits", path)
+	}
+	return protocol.NewSigner(seed), nil
+}
+
+func (f *File) resolve(path string) string {
+	if filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(f.dir, path)
+}

@@ -1,0 +1,176 @@
+// Package health looks at a whole cluster from outside, and says what is wrong with it.
+//
+// Every node is asked at once and by itself, with no retry and no failover. So the
+// answer takes no longer when half of the cluster is frozen than when one node is,
+// and no node's silence hides what another knows.
+package health
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/deploy"
+	"github.com/kestrel-transit/kestrel/internal/rpc/pki"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// Report is a whole cluster at a glance.
+type Report struct {
+	Health   Health   `json:"health"`
+	Problems []string `json:"problems"` // the gravest first
+	Chain    *Chain   `json:"chain"`    // nil if the base chain did not answer
+	Nodes    []Node   `json:"nodes"`
+}
+
+// Chain is the gist of the base chain's tip.
+type Chain struct {
+	ID          protocol.Hash       `json:"id"`
+	BlockTimeMs int64               `json:"block_time_ms"`
+	Deadline    protocol.Height     `json:"deadline"`
+	Height      protocol.Height     `json:"height"`
+	AgeMs       int64               `json:"age_ms"` // of the tip, by this machine's clock
+	Reorgs      uint64              `json:"reorgs"`
+	Batches     uint64              `json:"batches"`
+	PostingLag  protocol.Height     `json:"posting_lag"`
+	Queued      protocol.QueueIndex `json:"queued"`           // entries that wait
+	DueAt       protocol.Height     `json:"due_at,omitempty"` // the deadline of the oldest
+	FinalHeight protocol.Height     `json:"final_height"`
+	StateRoot   protocol.Hash       `json:"state_root"`
+	Accounts    uint64              `json:"accounts"`
+	Locked      protocol.Amount     `json:"locked"`
+	Supply      protocol.Amount     `json:"supply"`
+	Burned      protocol.Amount     `json:"burned"`
+	Claimed     protocol.Amount     `json:"claimed"`
+}
+
+// State is how a node stands.
+type State string
+
+const (
+	Leading State = "leading"
+	Ready   State = "ready"
+	Waiting State = "waiting" // it answers, and says why it cannot serve
+	Silent  State = "silent"  // no answer in time: frozen, overloaded or cut off
+	Down    State = "down"    // nothing listens there, or not the node that should
+	Retired State = "retired" // its certificate is revoked, so it is not asked
+)
+
+// Node is what one node says of itself.
+type Node struct {
+	Name        string          `json:"name"`
+	Address     string          `json:"address"`
+	State       State           `json:"state"`
+	Reason      string          `json:"reason,omitempty"`
+	Height      protocol.Height `json:"height"`
+	FinalHeight protocol.Height `json:"final_height,omitempty"`
+	StateRoot   string          `json:"state_root,omitempty"` // its own, at FinalHeight
+
+	role  string
+	chain *Chain // as a base node has it
+}
+
+// Serves reports whether the node does its job.
+func (n *Node) Serves() bool { return n.State == Leading || n.State == Ready }
+
+// Cluster says which nodes to ask.
+type Cluster struct {
+	Layout  *deploy.Layout
+	Chain   protocol.Hash // zero if it is not known
+	Retired []string
+	Trust   func(role string) client.Option
+}
+
+// Take asks every node, and waits for none once ctx has ended.
+func Take(ctx context.Context, c Cluster) *Report {
+	o := &Report{}
+	for _, role := range deploy.Roles {
+		for number, address := range c.Layout.APIs(role) {
+			o.Nodes = append(o.Nodes, Node{Name: pki.Name{Role: role, Number: number}.String(), Address: address, State: Retired, role: role})
+		}
+	}
+	var questions sync.WaitGroup
+	for i := range o.Nodes {
+		if node := &o.Nodes[i]; !slices.Contains(c.Retired, node.Name) {
+			questions.Go(func() { node.ask(ctx, c.Chain, c.Trust(node.role)) })
+		}
+	}
+	questions.Wait()
+	for _, node := range o.Nodes {
+		if node.chain != nil && (o.Chain == nil || node.chain.Height > o.Chain.Height) {
+			o.Chain = node.chain
+		}
+	}
+	o.judge()
+	return o
+}
+
+func (n *Node) ask(ctx context.Context, chain protocol.Hash, trust client.Option) {
+	said, err := client.Describe(ctx, n.Address, trust)
+	if err != nil {
+		n.State, n.Reason = explain(ctx, err)
+		return
+	}
+	if said.Role != n.role || chain != (protocol.Hash{}) && said.Chain != chain.String() {
+		n.State, n.Reason = Down, "a node of another role or chain is at its address"
+		return
+	}
+	n.Height, n.FinalHeight, n.StateRoot = protocol.Height(said.Height), protocol.Height(said.FinalHeight), said.StateRoot
+	switch replica := said.Replica; {
+	case said.NotReady != "":
+		n.State, n.Reason = Waiting, said.NotReady
+	case replica != nil && !slices.ContainsFunc(replica.Members, func(m *kestrelv1.Member) bool { return m.Id == replica.Id }):
+		n.State, n.Reason = Waiting, "it is not a member of its group"
+	case replica.GetLeading():
+		n.State = Leading
+	default:
+		n.State = Ready
+	}
+	if n.role == deploy.Base && n.Serves() {
+		base := client.NewBase([]string{n.Address}, trust)
+		defer base.Close()
+		n.chain = askChain(ctx, base)
+	}
+}
+
+func explain(ctx context.Context, err error) (State, string) {
+	if ctx.Err() != nil {
+		return Silent, "no answer in time: frozen, overloaded or cut off"
+	}
+	if untrusted, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
+		return Down, untrusted.Error()
+	}
+	for errors.Unwrap(err) != nil { // the innermost is "connection refused", or the like
+		err = errors.Unwrap(err)
+	}
+	return Down, err.Error()
+}
+
+func askChain(ctx context.Context, base *client.Base) *Chain {
+	params, tip, err := base.Chain(ctx)
+	if err != nil {
+		return nil
+	}
+	settled := &tip.Settled
+	chain := &Chain{
+		ID: params.Chain(), BlockTimeMs: params.BlockTime.Milliseconds(), Deadline: params.Deadline,
+		Height: tip.Height, Reorgs: tip.Fork, Batches: tip.Inbox.Batch.Number,
+		PostingLag: params.PostingLag(&tip), Queued: tip.Queue.Length - tip.Inbox.Processed,
+		FinalHeight: settled.Height, StateRoot: settled.StateRoot, Accounts: settled.Accounts,
+		Locked: tip.Locked, Supply: settled.Supply, Burned: settled.Burned, Claimed: tip.Claimed,
+	}
+	if tip.Height > 0 { // block 0 has no time
+		chain.AgeMs = max(0, time.Now().UnixMilli()-int64(tip.TimeMs))
+	}
+	if chain.Queued > 0 {
+		if oldest, _, err := base.Queue(ctx, tip.Inbox.Clock+1, tip.Height, 1); err == nil && len(oldest) > 0 {
+			chain.DueAt = oldest[0].Height + params.Deadline
+		}
+	}
+	return chain
+}

@@ -1,0 +1,120 @@
+package health
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/deploy"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// Health sums up a cluster.
+type Health string
+
+const (
+	Healthy  Health = "healthy"
+	Degraded Health = "degraded" // it does its job, and needs attention
+	Failing  Health = "failing"  // gates get no confirmations, blocks are not made, or nodes disagree
+)
+
+// A lag is a problem once it is over both of these, so that neither a slow chain
+// nor a quick one is blamed for its pace.
+const (
+	toleratedBlocks = 15
+	toleratedTime   = 30 * time.Second
+)
+
+// judge fills in Health and Problems from the rest.
+func (o *Report) judge() {
+	grave, lesser := slices.Concat(o.outages(), o.disagreements()), slices.Concat(o.lags(), o.absences())
+	o.Problems = append(append([]string{}, grave...), lesser...)
+	switch {
+	case len(grave) > 0:
+		o.Health = Failing
+	case len(lesser) > 0:
+		o.Health = Degraded
+	default:
+		o.Health = Healthy
+	}
+}
+
+// count returns how many nodes of a role should serve, and how many do.
+func (o *Report) count(role string) (listed, serving int) {
+	for _, node := range o.Nodes {
+		if node.role == role && node.State != Retired {
+			listed++
+			if node.Serves() {
+				serving++
+			}
+		}
+	}
+	return listed, serving
+}
+
+// outages judges the sequencer by its gateways: they are ready only while it
+// confirms, and can be reached from places where it cannot.
+func (o *Report) outages() (problems []string) {
+	if listed, _ := o.count(deploy.Base); listed > 0 && o.Chain == nil {
+		problems = append(problems, "no base node is serving: nothing becomes final, and nobody can exit")
+	} else if c := o.Chain; c != nil && c.AgeMs/c.BlockTimeMs > int64(c.tolerance()) {
+		problems = append(problems, fmt.Sprintf("the base chain has made no block for %d s, if this machine's clock is right", c.AgeMs/1000))
+	}
+	if listed, serving := o.count(deploy.Gateway); listed > 0 && serving == 0 {
+		problems = append(problems, "no gateway is serving: gates get no confirmations")
+	}
+	return problems
+}
+
+// disagreements compares the nodes that happen to be at the same final block.
+func (o *Report) disagreements() (problems []string) {
+	first := map[protocol.Height]Node{}
+	for _, node := range o.Nodes {
+		if node.StateRoot == "" {
+			continue
+		}
+		if other, seen := first[node.FinalHeight]; !seen {
+			first[node.FinalHeight] = node
+		} else if other.StateRoot != node.StateRoot {
+			problems = append(problems, fmt.Sprintf("%s and %s have different roots for block %d", other.Name, node.Name, node.FinalHeight))
+		}
+	}
+	return problems
+}
+
+func (o *Report) lags() (problems []string) {
+	c := o.Chain
+	if c == nil {
+		return nil
+	}
+	if c.DueAt != 0 && c.DueAt.Minus(c.Height) <= protocol.FallbackLead {
+		problems = append(problems, fmt.Sprintf("the oldest queue entry is overdue, with %d blocks to its deadline", c.DueAt.Minus(c.Height)))
+	}
+	if c.PostingLag > c.tolerance() {
+		problems = append(problems, fmt.Sprintf("the sequencer's batches are %d blocks late", c.PostingLag))
+	}
+	for _, node := range o.Nodes {
+		if behind := c.Height.Minus(node.Height); node.Serves() && behind > c.tolerance() {
+			problems = append(problems, fmt.Sprintf("%s is %d blocks behind", node.Name, behind))
+		}
+	}
+	return problems
+}
+
+func (o *Report) absences() (problems []string) {
+	for _, node := range o.Nodes {
+		if node.Serves() || node.State == Retired {
+			continue
+		}
+		problem := fmt.Sprintf("%s is %s", node.Name, node.State)
+		if _, serving := o.count(node.role); serving > 0 && node.State != Waiting && (node.role == deploy.Base || node.role == deploy.Sequencer) {
+			problem += ": restart no other member of its group meanwhile"
+		}
+		problems = append(problems, problem)
+	}
+	return problems
+}
+
+func (c *Chain) tolerance() protocol.Height {
+	return protocol.Height(max(toleratedBlocks, toleratedTime.Milliseconds()/c.BlockTimeMs))
+}

@@ -1,0 +1,44 @@
+package health
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/kestrel-transit/kestrel/internal/deploy"
+)
+
+func TestJudge(t *testing.T) {
+	const base, otherBase, sequencer, gateway = 0, 1, 2, 3
+	for _, c := range []struct {
+		spoil   func(*Report)
+		health  Health
+		problem string
+	}{
+		{func(*Report) {}, Healthy, ""},
+		{func(o *Report) { o.Nodes[otherBase].State = Retired }, Healthy, ""},
+		{func(o *Report) { o.Chain.DueAt, o.Chain.PostingLag = 1049, 15 }, Healthy, ""},
+		{func(o *Report) { o.Chain.BlockTimeMs, o.Chain.PostingLag = 50, 600 }, Healthy, ""},
+		{func(o *Report) { o.Nodes[otherBase].FinalHeight, o.Nodes[otherBase].StateRoot = 935, "b" }, Healthy, ""},
+		{func(o *Report) { o.Nodes[otherBase].State = Silent }, Degraded, "base:1 is silent: restart no other"},
+		{func(o *Report) { o.Nodes[sequencer].State = Down }, Degraded, "sequencer:0 is down"},
+		{func(o *Report) { o.Nodes[gateway].Height = 984 }, Degraded, "gateway:0 is 16 blocks behind"},
+		{func(o *Report) { o.Chain.DueAt = 1048 }, Degraded, "48 blocks to its deadline"},
+		{func(o *Report) { o.Chain.PostingLag = 16 }, Degraded, "16 blocks late"},
+		{func(o *Report) { o.Chain.AgeMs = 32_000 }, Failing, "no block for 32 s"},
+		{func(o *Report) { o.Chain = nil }, Failing, "no base node"},
+		{func(o *Report) { o.Nodes[gateway].State = Waiting }, Failing, "no gateway"},
+		{func(o *Report) { o.Nodes[base].StateRoot = "b" }, Failing, "different roots for block 936"},
+	} {
+		o := &Report{Chain: &Chain{BlockTimeMs: 2000, Height: 1000}, Nodes: []Node{
+			{Name: "base:0", role: deploy.Base, State: Leading, Height: 1000, FinalHeight: 936, StateRoot: "a"},
+			{Name: "base:1", role: deploy.Base, State: Ready, Height: 1000, FinalHeight: 936, StateRoot: "a"},
+			{Name: "sequencer:0", role: deploy.Sequencer, State: Leading, Height: 1000},
+			{Name: "gateway:0", role: deploy.Gateway, State: Ready, Height: 999},
+		}}
+		c.spoil(o)
+		o.judge()
+		if o.Health != c.health || c.problem != "" && !strings.Contains(o.Problems[0], c.problem) {
+			t.Errorf("got %s %q, want %s %q", o.Health, o.Problems, c.health, c.problem)
+		}
+	}
+}

@@ -1,0 +1,173 @@
+package deploy
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync/atomic"
+
+	"github.com/kestrel-transit/kestrel/internal/base"
+	"github.com/kestrel-transit/kestrel/internal/devkeys"
+	"github.com/kestrel-transit/kestrel/internal/disk"
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
+	"github.com/kestrel-transit/kestrel/internal/rules/account"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	genesisFile = "genesis.bin"
+	secretsDir  = "secrets"
+	dataDir     = "data"
+)
+
+// seeds are the private keys that Init makes.
+type seeds struct {
+	sequencer protocol.Hash
+	fees      *protocol.Hash // nil unless Init made the fee account
+}
+
+// Init starts a new chain in dir. It completes genesis in place, with a salt, a
+// new sequencer key, a new fee account if one is needed, and a default for each
+// parameter left at zero, and seals it.
+//
+// It writes nothing unless all is safe, and never touches an earlier chain.
+func Init(dir string, layout Layout, genesis *protocol.Genesis) (*File, error) {
+	if err := cmp.Or(layout.checkGroups(), layout.checkAddresses()); err != nil {
+		return nil, err
+	}
+	feeSeed, err := completeFees(&genesis.Params)
+	if err != nil {
+		return nil, err
+	}
+	keys := seeds{sequencer: random(), fees: feeSeed}
+	if err := complete(genesis, protocol.NewSigner(keys.sequencer).Key()); err != nil {
+		return nil, err
+	}
+	if err := claim(dir); err != nil {
+		return nil, err
+	}
+	file := &File{Chain: genesis.Params.Chain(), Layout: layout, dir: dir, Paths: Paths{genesisFile, secretsDir}}
+	file.path, file.newest = filepath.Join(dir, FileName), new(atomic.Pointer[Layout])
+	if err := file.write(genesis, keys); err != nil {
+		for _, name := range ownNames {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(dir, name)))
+		}
+		return nil, err
+	}
+	return file, nil
+}
+
+func (l *Layout) checkGroups() error {
+	for _, role := range []string{Base, Sequencer} {
+		if size := len(l.Replicas(role)); size%2 == 0 {
+			return protocol.Malformed.With("a %s group needs an odd number of nodes, not %d: an even one survives no more failures than the next smaller", role, size)
+		}
+	}
+	return nil
+}
+
+func (l *Layout) checkAddresses() error {
+	addresses := l.Addresses()
+	for i, address := range addresses {
+		host, port, err := net.SplitHostPort(address)
+		if number, bad := strconv.ParseUint(port, 10, 16); err != nil || bad != nil || number == 0 {
+			return protocol.Malformed.With("%q is not an address such as 10.0.0.1:7400", address)
+		}
+		if host == "" || net.ParseIP(host).IsUnspecified() {
+			return protocol.Malformed.With("other nodes cannot reach %q: name the machine here, and give the node --listen", address)
+		}
+		if slices.Contains(addresses[:i], address) {
+			return protocol.Malformed.With("two listeners have the address %s", address)
+		}
+	}
+	return nil
+}
+
+func complete(genesis *protocol.Genesis, sequencer protocol.Key) error {
+	p := &genesis.Params
+	p.Salt, p.Sequencer, p.Depths = random(), sequencer, protocol.StandardDepths
+	p.BlockTime = cmp.Or(p.BlockTime, protocol.DefaultBlockTime)
+	p.Deadline = cmp.Or(p.Deadline, protocol.DefaultDeadline)
+	p.Space = CompleteSpace(p.Space)
+	if err := genesis.Validate(); err != nil {
+		return err
+	}
+	if err := devkeys.Check(genesis); err != nil {
+		return err
+	}
+	genesis.Seal()
+	_, err := account.IndexGenesisOn(genesis, parallel.EveryCore()) // finds a key that is listed twice
+	return err
+}
+
+// CompleteSpace gives each share and cap that is 0 its default.
+func CompleteSpace(space protocol.Space) protocol.Space {
+	usual := protocol.DefaultSpace
+	return protocol.Space{
+		BatchBytes:       cmp.Or(space.BatchBytes, usual.BatchBytes),
+		Batches:          cmp.Or(space.Batches, usual.Batches),
+		Fallbacks:        cmp.Or(space.Fallbacks, usual.Fallbacks),
+		Transfers:        cmp.Or(space.Transfers, usual.Transfers),
+		Deposits:         cmp.Or(space.Deposits, usual.Deposits),
+		Forced:           cmp.Or(space.Forced, usual.Forced),
+		Exits:            cmp.Or(space.Exits, usual.Exits),
+		Claims:           cmp.Or(space.Claims, usual.Claims),
+		ForcedPerAccount: cmp.Or(space.ForcedPerAccount, usual.ForcedPerAccount),
+		Backlog:          cmp.Or(space.Backlog, usual.Backlog),
+		Accounts:         cmp.Or(space.Accounts, usual.Accounts),
+	}
+}
+
+// ownNames is everything that Init puts in a directory.
+var ownNames = []string{FileName, genesisFile, secretsDir, dataDir, authorityFile(Base), authorityFile(Operator)}
+
+// claim makes sure that dir holds no chain, nor any part of one.
+func claim(dir string) error {
+	for _, name := range ownNames {
+		if _, err := os.Lstat(filepath.Join(dir, name)); err == nil {
+			return protocol.DirectoryInUse.With("%s already exists, and a chain is never overwritten", filepath.Join(dir, name))
+		}
+	}
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	return os.Mkdir(filepath.Join(dir, secretsDir), 0o700) // of two that race, only one gets past this
+}
+
+// write leaves the cluster file for last, so that Load finds only whole chains.
+func (f *File) write(genesis *protocol.Genesis, keys seeds) error {
+	if err := f.writeSecrets(keys); err != nil {
+		return err
+	}
+	if err := disk.WriteBytes(f.GenesisPath(), genesis.Encode(), 0o644); err != nil {
+		return err
+	}
+	for number := range f.Base {
+		if err := base.Create(f.DataDir(Base, number), f.Chain, MemberID(number), f.Members(Base)); err != nil {
+			return err
+		}
+	}
+	if err := disk.Sync(filepath.Join(f.dir, dataDir)); err != nil {
+		return err
+	}
+	return f.save()
+}
+
+func (f *File) save() error {
+	encoded, err := json.MarshalIndent(f, "", "  ")
+	if err != nil {
+		return err
+	}
+	return disk.WriteBytes(f.path, append(encoded, '\n'), 0o644)
+}
+
+func random() (secret protocol.Hash) {
+	_, _ = rand.Read(secret[:]) // never fails
+	return secret
+}

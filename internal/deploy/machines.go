@@ -1,0 +1,101 @@
+package deploy
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/kestrel-transit/kestrel/internal/disk"
+	"github.com/kestrel-transit/kestrel/internal/rpc/pki"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// Extend rewrites the cluster file with a layout that has nodes appended to it.
+func (f *File) Extend(layout Layout) error {
+	for _, role := range Roles {
+		if !hasPrefix(layout.APIs(role), f.APIs(role)) || !hasPrefix(layout.Replicas(role), f.Replicas(role)) {
+			return protocol.Malformed.With("the list of the role %s must still begin with %v, peer ports unchanged: a node's number is its place there, "+
+				"so retire a node and append another", role, f.APIs(role))
+		}
+	}
+	if err := layout.checkAddresses(); err != nil {
+		return err
+	}
+	f.Layout = layout
+	return f.save()
+}
+
+func hasPrefix[T comparable](list, prefix []T) bool {
+	return len(list) >= len(prefix) && slices.Equal(list[:len(prefix)], prefix)
+}
+
+// CanCertify reports whether the authority of a role's party is at hand.
+func (f *File) CanCertify(role string) bool {
+	_, err := os.Stat(f.secretPath(role, authorityKeyFile))
+	return err == nil
+}
+
+// in returns the same cluster, as another directory would hold it.
+func (f *File) in(dir string) *File {
+	there := *f
+	there.dir, there.path, there.Paths = dir, filepath.Join(dir, FileName), Paths{genesisFile, secretsDir}
+	return &there
+}
+
+// Equip gives a directory the public files, and those secrets that one node needs.
+func (f *File) Equip(name pki.Name, dir string) error {
+	there := f.in(dir)
+	if err := os.MkdirAll(there.secretPath(name.Role, ""), 0o700); err != nil {
+		return err
+	}
+	needs := func(f *File) []string {
+		paths := []string{f.GenesisPath(), f.AuthorityPath(Base), f.AuthorityPath(Operator), f.CertificatePath(name)}
+		if name.Role == Sequencer {
+			paths = append(paths, f.secretPath(Sequencer, sequencerKeyFile))
+		}
+		return paths
+	}
+	for i, path := range needs(f) {
+		if err := copyFile(path, needs(there)[i]); err != nil {
+			return err
+		}
+	}
+	return there.save()
+}
+
+// MoveData moves a node's data to where it belongs in another directory.
+func (f *File) MoveData(name pki.Name, dir string) error {
+	from, to := f.DataDir(name.Role, name.Number), f.in(dir).DataDir(name.Role, name.Number)
+	if err := os.MkdirAll(filepath.Dir(to), 0o700); err != nil {
+		return err
+	}
+	if err := os.Rename(from, to); err != nil {
+		return err
+	}
+	err := errors.Join(disk.Sync(filepath.Dir(to)), disk.Sync(dir))
+	_ = os.Remove(filepath.Dir(from)) // succeeds once the last node has left
+	return err
+}
+
+// copyFile keeps the mode, so that a secret stays one.
+func copyFile(from, to string) error {
+	source, err := os.Open(from)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	info, err := source.Stat()
+	if err != nil {
+		return err
+	}
+	err = disk.WriteFile(to, func(w io.Writer) error {
+		_, err := io.Copy(w, source)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return os.Chmod(to, info.Mode().Perm())
+}

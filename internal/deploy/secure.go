@@ -1,0 +1,105 @@
+package deploy
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"io"
+	"io/fs"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/node"
+	"github.com/kestrel-transit/kestrel/internal/raft/wire"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
+	"github.com/kestrel-transit/kestrel/internal/rpc/listener"
+	"github.com/kestrel-transit/kestrel/internal/rpc/pki"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// renewalNotice is how long before its certificate expires a node starts with a warning.
+const renewalNotice = 60 * 24 * time.Hour
+
+// Identity reads a node's certificate and key.
+func (f *File) Identity(name pki.Name) (*pki.Identity, error) {
+	path := f.CertificatePath(name)
+	identity, err := pki.LoadIdentity(path, name, f.Authority(name.Role), f.Revoked)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, protocol.NotFound.With("there is no %s: copy it to this machine, or issue it with `kestrel certify %v`", path, name)
+	}
+	return identity, err
+}
+
+// Secure gives a node's surroundings its certificate. From then on, what it
+// dials in the cluster is TLS with a node of the expected role, and its ports
+// know their callers. Strangers are shown public, unless that is nil.
+func (f *File) Secure(env *node.Env, name pki.Name, public *tls.Certificate) error {
+	identity, err := f.Identity(name)
+	if err != nil {
+		return err
+	}
+	if time.Until(identity.Expires()) < renewalNotice {
+		env.Log.Warn("this node's certificate needs renewing, with `kestrel certify`", "expires", identity.Expires())
+	}
+	env.Gauge("kestrel_certificate_expiry_timestamp_seconds", "When the certificate that the node started with expires.",
+		func() float64 { return float64(identity.Expires().Unix()) })
+	peers := env.Door
+	peers.TLS, peers.Plaintext, peers.Check, peers.Limits = identity.PeerConfig(), nil, speaksForItself, listener.PeerLimits()
+	env.Door.TLS, env.PeerDoor = identity.APIConfig(public), &peers
+	env.Admin = f.Parties[PartyOf(name.Role)].Admin
+	env.Dial, env.Newcomers = f.Dial(identity, env.Dial), f.Newcomers
+	return nil
+}
+
+// Dial puts mutual TLS on the connections that next opens to the cluster's nodes.
+func (f *File) Dial(identity *pki.Identity, next rpc.Dial) rpc.Dial {
+	authorities := map[string]*x509.CertPool{Base: f.Authority(Base), Operator: f.Authority(Operator)}
+	return func(ctx context.Context, address string) (net.Conn, error) {
+		role := f.roleAt(address)
+		if role == "" && f.Replicas(identity.Name.Role) != nil {
+			role = identity.Name.Role // a member that joined after this file was read
+		}
+		conn, err := next(ctx, address)
+		if err != nil || role == "" {
+			return conn, err // outside the cluster, a node is a client like any other
+		}
+		return identity.Call(ctx, conn, role, authorities[PartyOf(role)])
+	}
+}
+
+// Tunnelled returns addresses as a client that uses Dial must be given them. For
+// the cluster's own nodes that is http://, since the TLS lies underneath.
+func (f *File) Tunnelled(addresses []string) []string {
+	addresses = slices.Clone(addresses)
+	for i, address := range addresses {
+		if f.roleAt(address) != "" {
+			addresses[i] = "http://" + address
+		}
+	}
+	return addresses
+}
+
+// roleAt returns the role whose API is at an address, or "".
+func (f *File) roleAt(address string) string {
+	newest := cmp.Or(f.newest.Load(), &f.Layout)
+	for _, role := range Roles {
+		if slices.Contains(f.APIs(role), address) || slices.Contains(newest.APIs(role), address) {
+			return role
+		}
+	}
+	return ""
+}
+
+// speaksForItself holds a peer to the member that its certificate names. Its
+// greeting decides whose votes and acknowledgements its messages count as, so
+// without this check one member's key would be a majority.
+func speaksForItself(caller listener.Caller, conn io.Reader) error {
+	hello, err := wire.ReadHello(conn)
+	if err == nil && hello.From.ID != MemberID(caller.Node.Number) {
+		return protocol.Forbidden.With("%v claims to be member %d", caller.Node, MemberNumber(hello.From.ID))
+	}
+	return err
+}

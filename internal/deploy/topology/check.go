@@ -1,0 +1,104 @@
+package topology
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/deploy"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// leastSlack is the shortest time that a batch may have to get posted in: twice
+// what a busy sequencer needs to start again after a power cut.
+const leastSlack = time.Minute
+
+// leastNodes is how many nodes of a role a real chain needs, and why.
+var leastNodes = map[string]struct {
+	count  int
+	reason string
+}{
+	deploy.Base:      {3, "with fewer, one lost machine stops the chain, and every exit with it"},
+	deploy.Sequencer: {3, "with fewer, a confirmation cannot outlive the loss of a machine"},
+	deploy.Gateway:   {1, "gates can pay through nothing else"},
+	deploy.Follower:  {1, "only a follower can recognize an old payment that a gate sends again"},
+}
+
+var folderName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
+
+func (n *Node) checkForm() error {
+	switch {
+	case n.Host == "":
+		return errors.New("it needs a host")
+	case !folderName.MatchString(n.Machine):
+		return fmt.Errorf("%q cannot name a folder: give a machine of letters, digits, dots and dashes, and put a port in port", n.Machine)
+	case !n.replicated() && n.PeerPort != 0:
+		return fmt.Errorf("a %s has no peers, and so no peer-port", n.Name.Role)
+	case n.Settings["node"] != nil:
+		return errors.New("a node's number is its place in the list, and cannot be set")
+	}
+	return nil
+}
+
+// checkSafety gives every reason at once, so that the file need be mended only once.
+func (t *Topology) checkSafety() error {
+	nodes := t.serving()
+	var reasons []string
+	for i, node := range nodes {
+		for _, earlier := range nodes[:i] {
+			if reason := t.clash(&earlier, &node); reason != "" {
+				reasons = append(reasons, fmt.Sprintf("%v and %v %s", earlier.Name, node.Name, reason))
+			}
+		}
+		if first := &nodes[0]; rpc.IsLoopback(first.address(0)) != rpc.IsLoopback(node.address(0)) {
+			reasons = append(reasons, fmt.Sprintf("%v is at %s and %v at %s: other machines cannot reach a loopback address", first.Name, first.Host, node.Name, node.Host))
+		}
+	}
+	if !t.Params.Development {
+		reasons = append(reasons, t.unfitForMoney()...)
+	}
+	if reasons != nil {
+		return Unsafe.With("%s", strings.Join(reasons, "\n  "))
+	}
+	return nil
+}
+
+// clash says why two nodes cannot be where they are. A development chain may run
+// on one host, but its folders are held to the same rules.
+func (t *Topology) clash(a, b *Node) string {
+	together := a.Machine == b.Machine || !t.Params.Development && strings.EqualFold(a.Host, b.Host)
+	switch {
+	case together && a.party() != b.party():
+		return "share a machine: the operator would hold a base node's key, and is not trusted with the chain"
+	case together && a.Name.Role == b.Name.Role && a.replicated():
+		return "share a machine: its loss would take two members of one group"
+	case a.Machine == b.Machine && a.Name.Role == b.Name.Role:
+		return "share a machine, whose config has room for one node of each role"
+	}
+	return ""
+}
+
+// unfitForMoney lists what only a development chain can get away with.
+func (t *Topology) unfitForMoney() (reasons []string) {
+	counts := map[string]int{}
+	for _, node := range t.serving() {
+		counts[node.Name.Role]++
+		if node.Settings["allow-faults"] != nil {
+			reasons = append(reasons, fmt.Sprintf("%v has allow-faults, which is for drills on a development chain", node.Name))
+		}
+	}
+	for _, role := range deploy.Roles {
+		if least := leastNodes[role]; counts[role] < least.count {
+			reasons = append(reasons, fmt.Sprintf("the role %s needs at least %d, not %d: %s", role, least.count, counts[role], least.reason))
+		}
+	}
+	blocks := t.Params.Deadline.Minus(protocol.FallbackLead + protocol.FinalityDepth)
+	if slack := t.Params.BlockTime.Seconds() * float64(blocks); slack < leastSlack.Seconds() {
+		reasons = append(reasons, fmt.Sprintf("a batch would go stale after %d blocks, or %.0f s, so a mere restart could undo confirmed payments: "+
+			"raise deadline or block-time until that is %.0f s", blocks, slack, leastSlack.Seconds()))
+	}
+	return reasons
+}

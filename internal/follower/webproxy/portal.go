@@ -1,0 +1,86 @@
+// Package webproxy is what a browser sees of a follower: the pages, the chain's
+// parameters in /config.json, and a relay to the base chain and the gateways.
+//
+// The relay spares a phone the gateways' addresses and authority. It answers at the
+// calls' usual paths, so a client cannot tell it from the node itself. Only the explorer
+// uses it for the base chain: a wallet calls the base nodes in Settings directly.
+//
+// The relay is a list of calls, not a proxy. Each is decoded and made afresh,
+// with none of the caller's headers, so nothing outside the list can be reached
+// and no token passes through.
+package webproxy
+
+import (
+	"encoding/json"
+	"io/fs"
+	"net/http"
+
+	"github.com/kestrel-transit/kestrel/internal/devkeys"
+	"github.com/kestrel-transit/kestrel/internal/node/pages"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// ConfigPath is where a page finds its Settings.
+const ConfigPath = "/config.json"
+
+// Config describes a portal.
+type Config struct {
+	Params         protocol.Params
+	Pages          fs.FS
+	Base, Gateways Nodes
+	PublicBase     []string // the addresses at which browsers reach base nodes
+}
+
+// Settings is what a page has to know before its first call.
+type Settings struct {
+	Chain       protocol.Hash     `json:"chain"`
+	Params      []byte            `json:"params"`    // they hash to Chain
+	BaseNodes   []string          `json:"baseNodes"` // URLs, which a wallet keeps
+	BlockTimeMs int64             `json:"blockTimeMs"`
+	Deadline    protocol.Height   `json:"deadline"`
+	Development bool              `json:"development"`
+	Operator    bool              `json:"operator"` // a gateway is known, so Pay may work
+	Controls    bool              `json:"controls"` // ConsoleService is served, which no follower does
+	Accounts    map[string]string `json:"accounts"` // the well-known keys of a development chain
+}
+
+// SettingsOf describes a chain.
+func SettingsOf(params protocol.Params, publicBase []string, operator bool) Settings {
+	settings := Settings{
+		Chain: params.Chain(), Params: params.Append(nil), BlockTimeMs: params.BlockTime.Milliseconds(), Deadline: params.Deadline,
+		Development: params.Development, Operator: operator, Accounts: map[string]string{},
+	}
+	settings.BaseNodes = make([]string, len(publicBase))
+	for i, address := range publicBase {
+		settings.BaseNodes[i] = rpc.URL(address)
+	}
+	if params.Development {
+		for _, name := range devkeys.Names {
+			signer, _ := devkeys.Named(name)
+			settings.Accounts[name] = signer.Key().Hex()
+		}
+	}
+	return settings
+}
+
+// ServeHTTP writes the settings as JSON.
+func (s Settings) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
+	pages.Harden(w.Header())
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(s) // the caller may have gone
+}
+
+// New returns the handler for every path that a follower does not serve itself.
+func New(config Config) (http.Handler, error) {
+	site, err := pages.Load(config.Pages)
+	if err != nil {
+		return nil, err
+	}
+	mux := http.NewServeMux()
+	mux.Handle("/", site)
+	mux.Handle("GET "+ConfigPath, SettingsOf(config.Params, config.PublicBase, len(config.Gateways.Addresses) > 0))
+	relayBase(mux, config.Base, config.Params.BlockTime)
+	relayGateways(mux, config.Gateways)
+	return mux, nil
+}

@@ -1,0 +1,282 @@
+// Package core is a replica without its I/O: Raft, the restart rule, and the
+// bookkeeping of proposals, barriers and snapshots. It has no goroutines and no
+// clock, and its only randomness comes from Config.Life, so the same calls
+// always give the same Work.
+//
+// A driver calls one method at a time (Tick, Receive, Propose, or a report that
+// some work is done), and then collects what there is to do with Work.
+//
+// The Raft library never sees a command. Its entries are stand-ins, and the real
+// ones stay in this package's log, or only on disk. So nothing here copies a
+// command or waits for a read, however large the command or slow the follower.
+package core
+
+import (
+	"log/slog"
+	"math/rand/v2"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kestrel-transit/kestrel/internal/raft/wire"
+)
+
+// TicksPerHeartbeat is how many times a driver calls Tick in one heartbeat interval.
+const TicksPerHeartbeat = 4
+
+// Config is what a Core needs besides its disk's contents.
+type Config struct {
+	ID                 wire.ID
+	Members            []wire.Member // sorted; whom to poll if the disk names nobody
+	Life               uint64        // random, and different at every start
+	FormWhenAllEmpty   bool
+	Forward            bool
+	ElectionTicks      int // at least two heartbeats
+	SnapshotAfterBytes int64
+	Log                *slog.Logger
+}
+
+// Work is what the driver has to do. Its parts are independent of each other.
+type Work struct {
+	// Messages may be lost, repeated or reordered. Their entries may need loading.
+	// The end of each KindSnapshot is reported with SnapshotSent.
+	Messages []*wire.Message
+	// Write is made durable and reported with Written. There is one at a time.
+	Write *wire.Batch
+	// Tasks go to the state machine, in order and after all earlier ones.
+	Tasks []Task
+	// Prune replaces any earlier one that has not been started.
+	Prune *Prune
+	// Failures are proposals whose Done is now to be called with an error.
+	Failures []Failure
+}
+
+// Task is one step of the state machine: Restore if set, Capture if set, and otherwise Entry.
+type Task struct {
+	Restore *wire.Snapshot // load this snapshot, and report Applied
+	Capture *wire.Snapshot // begin this snapshot, and report Saved once it is durable
+	Entry   wire.Entry     // apply it if it is a command, and report Applied in any case
+	Done    Done           // if the entry is this member's proposal
+}
+
+// Prune lets the segments before Segment and the snapshots before Index go.
+type Prune struct{ Segment, Index uint64 }
+
+// Status describes the replica at one moment.
+type Status struct {
+	ID, Leader wire.ID // Leader is 0 if none is known
+	Term       uint64
+	// Leading is true if this member leads and has applied an entry of its own
+	// term, and therefore everything that earlier leaders committed.
+	Leading bool
+	// Recovering says why the restart rule holds this member back. It is empty if it does not.
+	Recovering         string
+	Committed, Applied uint64
+	Members            []wire.Member // sorted by ID; shared, so not to be modified
+}
+
+// Core is one member's state.
+type Core struct {
+	config Config
+	random *rand.Rand
+	now    uint64 // in ticks
+	work   Work
+
+	raft    *raft.RawNode // nil until the poll is over
+	role    raft.StateType
+	leader  wire.ID
+	hard    wire.HardState
+	offered offer
+
+	log       log
+	peers     peers
+	restart   restart
+	election  election
+	fitness   fitness
+	disk      disk
+	machine   machine
+	proposals proposals
+	barriers  barriers
+
+	// membership is the one that Raft is using.
+	membership wire.Membership
+}
+
+// offer holds the real things behind the stand-ins that Raft is being shown.
+type offer struct {
+	entries  []wire.Entry
+	snapshot wire.Snapshot
+}
+
+// New starts a member's life with what its disk held.
+func New(config Config, recovered wire.Recovered) *Core {
+	c := &Core{
+		config: config,
+		random: rand.New(rand.NewPCG(config.Life, uint64(config.ID))),
+		hard:   recovered.State,
+		log:    log{base: recovered.Base, snapshot: recovered.Snapshot},
+		peers:  peers{known: map[wire.ID]*peer{}, issued: config.Life},
+	}
+	c.log.append(recovered.Entries)
+	c.log.evict()
+	c.hard.Commit = max(c.hard.Commit, min(c.log.last().Index, 1)) // even if the founding batch was torn
+	c.disk = disk{durable: c.log.last(), commit: c.hard.Commit, segment: recovered.Segment}
+	c.membership = c.log.membershipAt(c.hard.Commit)
+	c.machine.pruneDue = true
+	c.scheduleCapture(recovered.Snapshot.Index)
+	if recovered.Snapshot.Index > 0 {
+		c.work.Tasks = []Task{{Restore: &recovered.Snapshot}}
+	}
+	c.beginPoll()
+	return c
+}
+
+// Work returns what has piled up since the last call.
+func (c *Core) Work() Work {
+	c.startWrite()
+	work := c.work
+	c.work = Work{}
+	return work
+}
+
+// Status describes the replica now.
+func (c *Core) Status() Status {
+	return Status{
+		ID: c.config.ID, Leader: c.leader, Term: c.hard.Term,
+		Leading: c.leading(), Recovering: c.restart.reason,
+		Committed: c.hard.Commit, Applied: c.machine.applied.Index,
+		Members: c.Membership().Members,
+	}
+}
+
+func (c *Core) leading() bool {
+	return c.role == raft.StateLeader && c.machine.applied.Term == c.hard.Term
+}
+
+// Tick advances time. A driver that has fallen behind must not make up the
+// ticks that it missed: they would time out a leader who was there all along.
+func (c *Core) Tick() {
+	c.now++
+	if c.raft == nil {
+		if c.now%TicksPerHeartbeat == 0 {
+			c.sendPolls()
+		}
+		return
+	}
+	c.restart.vouched = c.restart.vouched && c.leader == 0
+	c.tickElection()
+	c.tickFitness()
+	c.tickBarriers()
+	if c.now%uint64(c.config.ElectionTicks) == 0 {
+		c.expireProposals()
+		c.saveCommitIfIdle()
+	}
+}
+
+// Receive takes a message that wire.ReadMessage accepted. For a KindSnapshot the
+// driver has stored the state already.
+func (c *Core) Receive(m *wire.Message) {
+	if m.From == c.config.ID {
+		return
+	}
+	current := c.meet(m)
+	switch {
+	case m.Kind == wire.KindPoll && c.founding(): // it will ask again
+	case m.Kind == wire.KindPoll:
+		c.send(m.From, &wire.Message{Kind: wire.KindAnswer, Number: m.Number, Report: c.report()})
+	case m.Kind == wire.KindAnswer:
+		c.takeAnswer(m)
+	case m.Kind == wire.KindTicket:
+		c.releaseHeartbeats()
+	case !current:
+		c.send(m.From, &wire.Message{Kind: wire.KindTicket})
+	case c.raft == nil:
+	case m.Kind == wire.KindRaft || m.Kind == wire.KindSnapshot:
+		c.receiveRaft(m)
+	case m.Kind == wire.KindForward:
+		c.receiveForward(m)
+	case m.Kind == wire.KindNotLeader:
+		c.failProposal(m.Number, ErrNotLeader)
+	case m.Kind == wire.KindBusy:
+		c.failProposal(m.Number, ErrBusy)
+	case m.Kind == wire.KindHandOver && c.role == raft.StateLeader:
+		c.HandOver(wire.ID(m.Number))
+	}
+}
+
+// Unreachable reports that messages to a peer were lost.
+func (c *Core) Unreachable(id wire.ID) {
+	if c.raft != nil {
+		c.raft.ReportUnreachable(uint64(id))
+	}
+	// Raft repeats its own messages, but nothing repeats a forwarded proposal.
+	if id == c.leader {
+		c.abandonProposals(func(p *proposal) bool { return p.index == 0 })
+	}
+}
+
+// SnapshotSent reports whether a peer received the whole of a KindSnapshot.
+func (c *Core) SnapshotSent(id wire.ID, received bool) {
+	status := raft.SnapshotFailure
+	if received {
+		status = raft.SnapshotFinish
+	}
+	c.raft.ReportSnapshot(uint64(id), status)
+}
+
+// step gives Raft one input and takes in all that follows from it. Doing that
+// after every input keeps our log equal to Raft's.
+func (c *Core) step(m *raftpb.Message, offered offer) error {
+	c.offered = offered
+	err := c.raft.Step(m)
+	c.drain()
+	c.offered = offer{}
+	return err
+}
+
+func (c *Core) drain() {
+	for c.raft.HasReady() {
+		ready := c.raft.Ready()
+		if !raft.IsEmptySnap(ready.Snapshot) {
+			c.install(c.offered.snapshot)
+		}
+		c.append(c.offered.behind(ready.Entries))
+		c.noteState(ready)
+		for _, m := range ready.Messages {
+			switch m.GetType() {
+			case raftpb.MsgStorageAppend:
+				c.afterWrite(m.Responses)
+			case raftpb.MsgStorageApply:
+				c.handOut(m)
+			default:
+				c.sendRaft(m)
+			}
+		}
+		for _, state := range ready.ReadStates {
+			c.confirmBarrier(state)
+		}
+	}
+}
+
+func (c *Core) noteState(ready raft.Ready) {
+	leader, term := c.leader, c.hard.Term
+	if !raft.IsEmptyHardState(ready.HardState) {
+		next := wire.HardState{Term: ready.GetTerm(), Vote: wire.ID(ready.GetVote()), Commit: ready.GetCommit()}
+		if next.Term != c.hard.Term || next.Vote != c.hard.Vote {
+			c.nextWrite()
+			c.resetElection()
+		}
+		c.hard = next
+	}
+	if ready.SoftState != nil {
+		c.leader, c.role = wire.ID(ready.Lead), ready.RaftState
+	}
+	if c.hard.Term != term {
+		c.barriers.heartbeat = 0
+	}
+	if c.leader != leader || c.hard.Term != term {
+		c.abandonProposals(func(p *proposal) bool { return !c.committed(p) })
+		c.barriers.retryAt = c.now
+		c.resetElection()
+	}
+}

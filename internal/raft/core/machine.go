@@ -1,0 +1,102 @@
+package core
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/kestrel-transit/kestrel/internal/raft/wire"
+)
+
+// maxPostponement bounds, in snapshot intervals, how long a follower's transfer can hold up the next snapshot.
+const maxPostponement = 3
+
+// machine tracks the state machine and its snapshots.
+type machine struct {
+	applied   wire.Position
+	handedOut []*raftpb.Message // each tells Raft that a run of entries has been applied
+	captureAt int64             // the log's cost at which the next snapshot is due
+	capturing bool
+	pruneDue  bool
+}
+
+// handOut turns committed entries into tasks. A membership takes effect here
+// rather than in its turn, so that a slow machine does not delay it.
+func (c *Core) handOut(m *raftpb.Message) {
+	var entry wire.Entry
+	for _, stand := range m.Entries {
+		entry = c.log.at(stand.GetIndex()).Entry
+		if entry.Kind == wire.EntryMembership && entry.Index > c.membership.Index {
+			c.adopt(c.log.membershipAt(entry.Index))
+		}
+		task := Task{Entry: entry}
+		if c.ownProposal(entry) != nil {
+			task.Done = c.proposals.take(entry.Proposal.Number)
+		}
+		c.work.Tasks = append(c.work.Tasks, task)
+	}
+	c.machine.handedOut = append(c.machine.handedOut, m.Responses...)
+	if c.captureDue(entry.Index) {
+		c.machine.capturing = true
+		c.scheduleCapture(entry.Index)
+		snapshot := wire.Snapshot{Position: entry.Position, Membership: c.log.membershipAt(entry.Index)}
+		c.work.Tasks = append(c.work.Tasks, Task{Capture: &snapshot})
+	}
+}
+
+// scheduleCapture adds up to a quarter to the interval, so that the members do not all load their disks at once.
+func (c *Core) scheduleCapture(after uint64) {
+	interval := c.config.SnapshotAfterBytes
+	c.machine.captureAt = c.log.costUpTo(after) + interval + c.random.Int64N(interval/4+1)
+}
+
+// PostponeCapture asks for no snapshot until the log has grown by so many bytes
+// after an index, so that a large state is not written over and over for a short log.
+func (c *Core) PostponeCapture(after uint64, bytes int64) {
+	c.machine.captureAt = max(c.machine.captureAt, c.log.costUpTo(after)+bytes)
+}
+
+// captureDue holds back while a follower receives a snapshot: it will need the log that follows that one.
+func (c *Core) captureDue(index uint64) bool {
+	overdue := c.log.costUpTo(index) - c.machine.captureAt
+	if c.machine.capturing || overdue < 0 {
+		return false
+	}
+	return overdue/maxPostponement >= c.config.SnapshotAfterBytes ||
+		!c.anyPeer(func(_ wire.ID, state tracker.StateType) bool { return state == tracker.StateSnapshot })
+}
+
+// Applied reports that the state machine has reached a task's entry or snapshot.
+func (c *Core) Applied(position wire.Position) {
+	m := &c.machine
+	m.applied = position
+	if len(m.handedOut) > 0 {
+		response := m.handedOut[0]
+		if response.Entries[len(response.Entries)-1].GetIndex() <= position.Index {
+			m.handedOut[0], m.handedOut = nil, m.handedOut[1:]
+			c.step(response, offer{})
+		}
+	}
+	c.passBarriers()
+	c.prune()
+}
+
+// Saved reports that a Task.Capture is durable.
+func (c *Core) Saved(snapshot wire.Snapshot) {
+	c.machine.capturing, c.machine.pruneDue = false, true
+	if snapshot.Index > c.log.snapshot.Index {
+		c.log.compact(snapshot, c.config.SnapshotAfterBytes)
+	}
+	c.prune()
+}
+
+// prune waits for the machine to pass the snapshot, because tasks before it may read older files.
+func (c *Core) prune() {
+	if !c.machine.pruneDue || c.machine.applied.Index < c.log.snapshot.Index {
+		return
+	}
+	c.machine.pruneDue = false
+	c.work.Prune = &Prune{Segment: c.disk.segment, Index: c.log.snapshot.Index}
+	if c.log.slots.count > 0 && c.log.slots.at(0).Place.Segment != 0 {
+		c.work.Prune.Segment = c.log.slots.at(0).Place.Segment
+	}
+}

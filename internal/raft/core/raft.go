@@ -1,0 +1,181 @@
+package core
+
+import (
+	"encoding/binary"
+	"fmt"
+	"log/slog"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/kestrel-transit/kestrel/internal/raft/wire"
+)
+
+const (
+	maxAppendBytes      = 4 << 20  // in one message, unless it has a single entry
+	maxProbeBytes       = 64 << 10 // in a message that may be sent again at every heartbeat
+	maxInflightBytes    = 64 << 20 // unacknowledged by one follower
+	maxInflightMessages = 1024
+	maxHandedOutBytes   = 32 << 20 // queued for the state machine
+)
+
+func (c *Core) startRaft() {
+	node, err := raft.NewRawNode(&raft.Config{
+		ID:                        uint64(c.config.ID),
+		HeartbeatTick:             TicksPerHeartbeat,
+		ElectionTick:              c.config.ElectionTicks,
+		Storage:                   storage{c},
+		Applied:                   c.log.snapshot.Index,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             maxAppendBytes / standInScale,
+		MaxCommittedSizePerReady:  maxHandedOutBytes / standInScale,
+		MaxInflightBytes:          maxInflightBytes / standInScale,
+		MaxInflightMsgs:           maxInflightMessages,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		Logger:                    raftLogger{c.config.Log},
+	})
+	if err != nil {
+		panic(err) // the configuration above is valid
+	}
+	c.raft = node
+	c.election.due = c.now + c.turn()
+	c.drain()
+}
+
+// receiveRaft turns a peer's message into the library's, and steps it if that is safe.
+func (c *Core) receiveRaft(m *wire.Message) {
+	fields := m.Raft
+	kind := raftpb.MessageType(fields.Type)
+	converted := &raftpb.Message{
+		Type: &kind, From: new(uint64(m.From)), To: new(uint64(c.config.ID)),
+		Term: &fields.Term, LogTerm: &fields.LogTerm, Index: &fields.Index, Commit: &fields.Commit,
+		Reject: &fields.Reject, RejectHint: &fields.Hint, Context: []byte(fields.Context),
+	}
+	c.peer(m.From).applied = m.Number
+	var offered offer
+	switch {
+	case m.Kind == wire.KindSnapshot:
+		if m.Snapshot.Term > fields.Term {
+			return
+		}
+		kind, converted.Snapshot, offered.snapshot = raftpb.MsgSnap, snapshotStandIn(m.Snapshot), m.Snapshot
+		if !m.Snapshot.Membership.Has(c.config.ID) {
+			// Raft ignores a snapshot from before we joined, unless it finds us in there.
+			converted.Snapshot.Metadata.ConfState.Learners = []uint64{uint64(c.config.ID)}
+		}
+	case !c.sound(m) || !c.allowedByFloor(fields):
+		return
+	case kind == raftpb.MsgApp:
+		offered.entries = m.Entries
+		for _, entry := range m.Entries {
+			converted.Entries = append(converted.Entries, standIn(entry))
+		}
+	case kind == raftpb.MsgReadIndex || kind == raftpb.MsgReadIndexResp:
+		converted.Entries, converted.Context = []*raftpb.Entry{{Data: converted.Context}}, nil
+	}
+	c.step(converted, offered) // the only error is for an answer from a non-member, which is rightly ignored
+	if m.From == c.leader && fields.Term == c.hard.Term {
+		c.resetElection()
+	}
+}
+
+// sound reports whether a correct peer could have sent this. The library trusts
+// its peers, and panics on much that fails here.
+func (c *Core) sound(m *wire.Message) bool {
+	fields := m.Raft
+	kind := raftpb.MessageType(fields.Type)
+	if kind == raftpb.MsgReadIndex {
+		return fields.Term == 0 && c.canConfirmBarriers()
+	}
+	if fields.Term == 0 {
+		return false // it would pass for a local message
+	}
+	otherTerm := fields.Term != c.hard.Term
+	switch kind {
+	case raftpb.MsgApp:
+		previous := wire.Position{Term: max(fields.LogTerm, 1), Index: fields.Index}
+		for _, entry := range m.Entries {
+			if entry.Index != previous.Index+1 || entry.Term < previous.Term || entry.Term > fields.Term {
+				return false
+			}
+			previous = entry.Position
+		}
+		return true
+	case raftpb.MsgHeartbeat:
+		return fields.Term < c.hard.Term || fields.Commit <= c.log.last().Index
+	case raftpb.MsgAppResp:
+		return otherTerm || fields.Index <= c.log.last().Index
+	case raftpb.MsgHeartbeatResp:
+		return otherTerm || fields.Context == "" ||
+			len(fields.Context) == 8 && binary.LittleEndian.Uint64([]byte(fields.Context)) <= c.barriers.heartbeat
+	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp,
+		raftpb.MsgTimeoutNow, raftpb.MsgReadIndexResp:
+		return true
+	}
+	return false
+}
+
+// sendRaft turns the library's message into ours, with real entries for the stand-ins.
+func (c *Core) sendRaft(m *raftpb.Message) {
+	to := wire.ID(m.GetTo())
+	if to == placeholder {
+		return
+	}
+	converted := &wire.Message{Number: c.machine.applied.Index, Raft: wire.Raft{
+		Type: uint8(m.GetType()), Term: m.GetTerm(), LogTerm: m.GetLogTerm(), Index: m.GetIndex(),
+		Commit: m.GetCommit(), Reject: m.GetReject(), Hint: m.GetRejectHint(), Context: string(m.Context),
+	}}
+	switch m.GetType() {
+	case raftpb.MsgSnap:
+		converted.Kind, converted.Snapshot = wire.KindSnapshot, c.log.snapshot
+	case raftpb.MsgApp:
+		// Until a follower's log is known to match, Raft repeats its append at every
+		// heartbeat. An empty one finds the match as well, without megabytes each time.
+		size := c.log.costUpTo(m.GetIndex()+uint64(len(m.Entries))) - c.log.costUpTo(m.GetIndex())
+		if size > maxProbeBytes && c.anyPeer(func(id wire.ID, state tracker.StateType) bool {
+			return id == to && state == tracker.StateProbe
+		}) {
+			break
+		}
+		converted.Entries = make([]wire.Entry, len(m.Entries))
+		for i, stand := range m.Entries {
+			converted.Entries[i] = c.log.at(stand.GetIndex()).Entry
+		}
+	case raftpb.MsgReadIndex, raftpb.MsgReadIndexResp:
+		converted.Raft.Context = string(m.Entries[0].Data)
+	case raftpb.MsgHeartbeat:
+		if len(m.Context) == 8 {
+			c.barriers.heartbeat = binary.LittleEndian.Uint64(m.Context)
+		}
+	}
+	c.sendUnlessDeaf(to, converted)
+}
+
+// anyPeer reports whether the leader's view of some member satisfies test.
+func (c *Core) anyPeer(test func(wire.ID, tracker.StateType) bool) (found bool) {
+	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		found = found || test(wire.ID(id), progress.State)
+	})
+	return found
+}
+
+// raftLogger passes on the library's errors. The rest is for debugging: the
+// driver reports what an operator cares about.
+type raftLogger struct{ log *slog.Logger }
+
+func (l raftLogger) Debug(...any)                     {}
+func (l raftLogger) Debugf(string, ...any)            {}
+func (l raftLogger) Info(v ...any)                    { l.log.Debug(fmt.Sprint(v...)) }
+func (l raftLogger) Infof(format string, v ...any)    { l.Info(fmt.Sprintf(format, v...)) }
+func (l raftLogger) Warning(v ...any)                 { l.Info(v...) }
+func (l raftLogger) Warningf(format string, v ...any) { l.Infof(format, v...) }
+func (l raftLogger) Error(v ...any)                   { l.log.Error(fmt.Sprint(v...)) }
+func (l raftLogger) Errorf(format string, v ...any)   { l.Error(fmt.Sprintf(format, v...)) }
+func (l raftLogger) Panic(v ...any)                   { panic(fmt.Sprint(v...)) }
+func (l raftLogger) Panicf(format string, v ...any)   { l.Panic(fmt.Sprintf(format, v...)) }
+func (l raftLogger) Fatal(v ...any)                   { l.Panic(v...) }
+func (l raftLogger) Fatalf(format string, v ...any)   { l.Panicf(format, v...) }

@@ -1,0 +1,68 @@
+package raft
+
+import (
+	"fmt"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+type metrics struct {
+	writeSeconds, writeEntries, snapshotSeconds prometheus.Histogram
+	failures                                    prometheus.Counter
+
+	registerer prometheus.Registerer
+	registered []prometheus.Collector
+}
+
+func newMetrics(registerer prometheus.Registerer, status func() Status) (*metrics, error) {
+	const prefix = "kestrel_replica_"
+	histogram := func(name, help string, smallest float64) prometheus.Histogram {
+		buckets := prometheus.ExponentialBuckets(smallest, 2, 14)
+		return prometheus.NewHistogram(prometheus.HistogramOpts{Name: prefix + name, Help: help, Buckets: buckets})
+	}
+	gauge := func(name, help string, value func(Status) uint64) prometheus.Collector {
+		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help},
+			func() float64 { return float64(value(status())) })
+	}
+	m := &metrics{
+		writeSeconds:    histogram("write_seconds", "Time to write and sync one batch of the log.", 0.000125),
+		writeEntries:    histogram("write_entries", "Entries in one batch of the log.", 1),
+		snapshotSeconds: histogram("snapshot_seconds", "Time to save a snapshot.", 0.01),
+		failures: prometheus.NewCounter(prometheus.CounterOpts{
+			Name: prefix + "failed_proposals_total", Help: "Proposals that were refused, or whose outcome is unknown.",
+		}),
+		registerer: registerer,
+	}
+	if registerer == nil {
+		return m, nil
+	}
+	for _, collector := range []prometheus.Collector{
+		m.writeSeconds, m.writeEntries, m.snapshotSeconds, m.failures,
+		gauge("term", "The Raft term, which rises with each election.", func(s Status) uint64 { return s.Term }),
+		gauge("leader", "The leader's ID, or 0.", func(s Status) uint64 { return uint64(s.Leader) }),
+		gauge("leading", "1 on the leader, once it has applied all that came before it.", func(s Status) uint64 {
+			if s.Leading {
+				return 1
+			}
+			return 0
+		}),
+		gauge("committed_index", "The last entry known to be committed.", func(s Status) uint64 { return s.Committed }),
+		gauge("applied_index", "The last entry applied.", func(s Status) uint64 { return s.Applied }),
+		gauge("recovering", "1 while the restart rule holds this member back.",
+			func(s Status) uint64 { return uint64(min(len(s.Recovering), 1)) }),
+	} {
+		if err := registerer.Register(collector); err != nil {
+			m.unregister()
+			return nil, fmt.Errorf("registering the replica's metrics: %w", err)
+		}
+		m.registered = append(m.registered, collector)
+	}
+	return m, nil
+}
+
+// unregister lets a process open the node again with the same registry.
+func (m *metrics) unregister() {
+	for _, collector := range m.registered {
+		m.registerer.Unregister(collector)
+	}
+}

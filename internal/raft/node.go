@@ -1,0 +1,243 @@
+package raft
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/kit/await"
+	"github.com/kestrel-transit/kestrel/internal/raft/core"
+	"github.com/kestrel-transit/kestrel/internal/raft/transport"
+	"github.com/kestrel-transit/kestrel/internal/raft/wal"
+	"github.com/kestrel-transit/kestrel/internal/raft/wire"
+)
+
+// Node is one member of a group. Its methods may be called from any goroutine.
+//
+// Whichever goroutine has an input locks the core and steps it, which takes
+// microseconds. All that is slow happens outside the lock, each kind on a
+// goroutine of its own, so neither a disk nor the machine can delay a heartbeat.
+type Node struct {
+	config  Config
+	machine Machine
+	store   *wal.Store
+	metrics *metrics
+
+	life       context.Context // ends when the node must stop, and says why
+	stop       context.CancelCauseFunc
+	goroutines sync.WaitGroup
+	view       atomic.Pointer[view]
+
+	// Each of these wakes one worker.
+	writes      chan *wire.Batch // the core issues one at a time
+	tasksReady  chan struct{}
+	spareWanted chan struct{}
+	prunes      chan core.Prune
+
+	mutex     sync.Mutex
+	core      *core.Core
+	transport *transport.Transport // nil until Run
+	tasks     []core.Task          // bounded by the core
+	barriers  []barrier
+}
+
+// view is a status, and the channel that is closed when it changes in more than its indexes.
+type view struct {
+	Status
+	changed chan struct{}
+}
+
+// Open reads the directory, and returns a node that does nothing until Run.
+// If it fails it closes the listener.
+func Open(config Config, machine Machine) (_ *Node, err error) {
+	defer func() {
+		if err != nil && config.Listener != nil {
+			config.Listener.Close()
+		}
+	}()
+	if config, err = config.complete(); err != nil {
+		return nil, err
+	}
+	segmentBytes := min(max(config.SnapshotAfterBytes/4, minSegmentBytes), maxSegmentBytes)
+	files, recovered, err := openStore(config.Dir, config.Group, config.ID, segmentBytes)
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{
+		config: config, machine: machine, store: files,
+		writes: make(chan *wire.Batch, 1), tasksReady: make(chan struct{}, 1),
+		spareWanted: make(chan struct{}, 1), prunes: make(chan core.Prune, 1),
+	}
+	n.life, n.stop = context.WithCancelCause(context.Background())
+	n.core = core.New(core.Config{
+		ID: config.ID, Members: config.Members, Life: 1 + rand.Uint64N(wire.MaxNumber),
+		FormWhenAllEmpty: config.FormWhenAllEmpty, Forward: config.Forward,
+		ElectionTicks:      int(config.ElectionTimeout / config.tick()),
+		SnapshotAfterBytes: config.SnapshotAfterBytes, Log: config.Log,
+	}, recovered)
+	n.view.Store(&view{n.core.Status(), make(chan struct{})})
+	if n.metrics, err = newMetrics(config.Metrics, n.Status); err != nil {
+		return nil, errors.Join(err, files.Close())
+	}
+	return n, nil
+}
+
+// Run takes part in the group until ctx ends, which returns nil, or until the node
+// cannot go on. It is called once. It waits for an Apply that is under way, and by
+// the time it returns every proposal has had its outcome and all files are closed.
+func (n *Node) Run(ctx context.Context) error {
+	defer context.AfterFunc(ctx, func() { n.stop(ErrStopped) })()
+	n.mutex.Lock()
+	n.transport = transport.Start(transport.Config{
+		Self: n.self(), Group: n.config.Group, Listener: n.config.Listener, Dial: n.config.Dial,
+		Redial: n.config.Heartbeat, Patience: max(4*n.config.ElectionTimeout, minPatience),
+		Handler: peerHandler{n}, Log: n.config.Log,
+	})
+	n.transport.SetContacts(n.core.Contacts())
+	n.mutex.Unlock()
+	for _, worker := range []func() error{n.writeLog, n.runMachine, n.prepareSpares, n.pruneFiles, n.logChanges} {
+		n.spawn(worker)
+	}
+
+	// A ticker drops the ticks that nobody takes, so a paused process wakes to one and not a burst.
+	ticker := time.NewTicker(n.config.tick())
+	defer ticker.Stop()
+	for n.step((*core.Core).Tick) {
+		select {
+		case <-ticker.C:
+		case <-n.life.Done():
+		}
+	}
+	return n.shutDown()
+}
+
+func (n *Node) self() Member {
+	for _, member := range slices.Concat(n.core.Membership().Members, n.config.Members) {
+		if member.ID == n.config.ID {
+			return member
+		}
+	}
+	return Member{ID: n.config.ID, Address: n.config.Listener.Addr().String()}
+}
+
+// spawn runs work that Run waits for, and whose error is fatal.
+func (n *Node) spawn(work func() error) {
+	n.goroutines.Go(func() {
+		if err := work(); err != nil {
+			n.stop(err)
+		}
+	})
+}
+
+func (n *Node) shutDown() error {
+	n.mutex.Lock()
+	n.core.Stop()
+	n.fail(n.core.Work().Failures)
+	status := n.Status()
+	status.Leader, status.Leading = 0, false
+	n.publish(status)
+	n.mutex.Unlock()
+
+	n.transport.Close()
+	n.goroutines.Wait()
+	abandon(n.tasks)
+	n.metrics.unregister()
+	closing := n.store.Close()
+	if cause := context.Cause(n.life); !errors.Is(cause, ErrStopped) {
+		return cause
+	}
+	return closing
+}
+
+// step gives the core one input and starts the work that follows. It reports
+// false, without calling input, once the node is stopping.
+func (n *Node) step(input func(*core.Core)) (running bool) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.life.Err() != nil {
+		return false
+	}
+	running = true
+	defer func() {
+		// The Raft library panics when it finds its invariants broken. Going on
+		// would risk a wrong answer, but the caller deserves an orderly stop.
+		if broken := recover(); broken != nil {
+			n.stop(fmt.Errorf("replication found its own state inconsistent: %v\n%s", broken, debug.Stack()))
+		}
+	}()
+	input(n.core)
+	n.dispatch(n.core.Work())
+	return running
+}
+
+func (n *Node) dispatch(work core.Work) {
+	changed := n.publish(n.core.Status())
+	if n.transport != nil { // before Run there is nothing to send but polls, which are repeated
+		if changed {
+			n.transport.SetContacts(n.core.Contacts())
+		}
+		for _, m := range work.Messages {
+			n.transport.Send(m)
+		}
+	}
+	if work.Write != nil {
+		n.writes <- work.Write
+	}
+	if len(work.Tasks) > 0 {
+		n.tasks = append(n.tasks, work.Tasks...)
+		await.Wake(n.tasksReady)
+	}
+	if work.Prune != nil {
+		select {
+		case <-n.prunes:
+		default:
+		}
+		n.prunes <- *work.Prune
+	}
+	n.fail(work.Failures)
+	for len(n.barriers) > 0 && n.barriers[0].round <= n.core.BarrierPassed() {
+		close(n.barriers[0].passed)
+		n.barriers = n.barriers[1:]
+	}
+}
+
+// fail reports outside the lock, because a callback may well propose again.
+func (n *Node) fail(failures []core.Failure) {
+	if len(failures) == 0 {
+		return
+	}
+	n.metrics.failures.Add(float64(len(failures)))
+	n.goroutines.Go(func() {
+		for _, failure := range failures {
+			failure.Done(nil, failure.Err)
+		}
+	})
+}
+
+// publish makes a status visible, and reports whether it closed Changed.
+func (n *Node) publish(status Status) bool {
+	old := n.view.Load()
+	if status.Leader == old.Leader && status.Term == old.Term && status.Leading == old.Leading &&
+		status.Recovering == old.Recovering && slices.Equal(status.Members, old.Members) {
+		if status.Committed != old.Committed || status.Applied != old.Applied {
+			n.view.Store(&view{status, old.changed})
+		}
+		return false
+	}
+	n.view.Store(&view{status, make(chan struct{})})
+	close(old.changed)
+	return true
+}
+
+// Status describes the node now. It takes no lock.
+func (n *Node) Status() Status { return n.view.Load().Status }
+
+// Changed returns a channel that is closed at the next change of Leader, Term,
+// Leading, Recovering or Members. To miss none, call it before Status.
+func (n *Node) Changed() <-chan struct{} { return n.view.Load().changed }

@@ -1,0 +1,198 @@
+// Package raft keeps a state machine the same on a small group of machines,
+// using etcd's Raft. The base ledger and the sequencer are both built on it.
+//
+// Beyond Raft it enforces the restart rule (promise P8): a disk may be empty or
+// old without anyone knowing, so after every start a member polls all of its
+// peers before it votes or acknowledges anything. With one member dead, a
+// restarted one therefore waits, and Status.Recovering says for whom; Excuse and
+// Vouch are the administrator's ways out.
+//
+// This package is the shell: goroutines, a ticker and one lock. Below it are
+//
+//	core       every decision, synchronously, with no I/O
+//	store      the log and the snapshots, on a small file-system interface
+//	transport  connections to peers
+//	wire       the values that those three share, and their encodings
+//
+// so that a simulation can run core and store with no shell at all.
+package raft
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/kestrel-transit/kestrel/internal/raft/core"
+	"github.com/kestrel-transit/kestrel/internal/raft/wal"
+	"github.com/kestrel-transit/kestrel/internal/raft/wire"
+)
+
+type (
+	// ID names a member. IDs start at 1.
+	ID = wire.ID
+	// Member is an ID and an Address, the host:port of its peer listener.
+	Member = wire.Member
+	// Status describes a node at one moment.
+	Status = core.Status
+)
+
+// MaxCommandBytes is the size of the largest command.
+const MaxCommandBytes = wire.MaxCommandBytes
+
+var (
+	// ErrNotLeader means that the command was certainly not applied: this member
+	// does not lead, and either does not forward or knows no leader.
+	ErrNotLeader = core.ErrNotLeader
+	// ErrBusy means that the command was certainly not applied: too much is
+	// waiting to be applied, or a handover or a member's removal is under way.
+	ErrBusy = core.ErrBusy
+	// ErrUnknown means that the command may or may not be applied: the leader
+	// changed, time ran out, or the node stopped.
+	ErrUnknown = core.ErrUnknown
+	// ErrTooLarge means that the command is larger than MaxCommandBytes.
+	ErrTooLarge = errors.New("the command is too large")
+	// ErrRecovering means that the restart rule holds this member back.
+	ErrRecovering = errors.New("recovering")
+	// ErrStopped means that Run has ended.
+	ErrStopped = errors.New("the replica has stopped")
+	// ErrNotMember means that the group has no such member.
+	ErrNotMember = errors.New("not in the group")
+	// ErrExists means that Create found a group in the directory already.
+	ErrExists = errors.New("the directory holds a group already")
+	// ErrCorrupt means that data which had been synced is damaged or missing.
+	ErrCorrupt = wal.ErrCorrupt
+	// ErrForeign means that the directory is another group's or another member's.
+	ErrForeign = wal.ErrForeign
+)
+
+// Machine is the state that is replicated. All three methods are called from one goroutine.
+type Machine interface {
+	// Apply runs the next command, deterministically. It may be slow, or block for
+	// seconds. It may keep command, but not modify it.
+	Apply(command []byte) any
+	// Snapshot captures the state cheaply. The function that it returns is run
+	// once, on another goroutine, while Apply goes on.
+	Snapshot() func(w io.Writer) error
+	// Restore replaces all state. The checksum has been verified beforehand.
+	Restore(r io.Reader) error
+}
+
+// Config describes one member.
+type Config struct {
+	ID ID
+	// Members is the first membership; later ones come from the log. A member that
+	// joins, or whose directory is empty, polls these to find the group.
+	Members []Member
+	// Group names the group. Peers and directories of another are refused.
+	Group string
+	// Dir is a directory that the caller has locked. Our files there begin with "raft-".
+	Dir string
+	// Listener accepts peers. The node closes it.
+	Listener net.Listener
+	// Dial connects to a peer. The default is plain TCP.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
+	// FormWhenAllEmpty lets members that all report empty directories form the
+	// group again from Members. Without it only Create makes a group, and a majority
+	// of empty directories waits until someone vouches for a disk that is left.
+	FormWhenAllEmpty bool
+	// Forward makes a member that does not lead pass proposals to the one that does.
+	Forward bool
+	// Heartbeat and ElectionTimeout default to 50 ms and ten heartbeats.
+	Heartbeat, ElectionTimeout time.Duration
+	// SnapshotAfterBytes is how much log lies between snapshots, by default 256 MiB.
+	// As much again is kept on disk for slow followers. After a snapshot larger than
+	// that default, the next one waits for as much log as its own size.
+	SnapshotAfterBytes int64
+	Log                *slog.Logger          // may be nil
+	Metrics            prometheus.Registerer // may be nil
+}
+
+const (
+	defaultHeartbeat          = 50 * time.Millisecond
+	defaultSnapshotAfterBytes = 256 << 20
+	largeSnapshotBytes        = defaultSnapshotAfterBytes
+	minSegmentBytes           = 64 << 10
+	maxSegmentBytes           = 32 << 20
+	minPatience               = time.Second
+
+	// createdFounding marks a group made by Create, whose members must all write the same first entry.
+	createdFounding = 1
+)
+
+// complete checks a configuration and fills in its defaults.
+func (c Config) complete() (_ Config, err error) {
+	if c.Members, err = checkMembers(c.Group, c.ID, c.Members); err != nil {
+		return c, err
+	}
+	c.Heartbeat = cmp.Or(c.Heartbeat, defaultHeartbeat)
+	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, 10*c.Heartbeat)
+	c.SnapshotAfterBytes = cmp.Or(c.SnapshotAfterBytes, defaultSnapshotAfterBytes)
+	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
+	if c.Dial == nil {
+		c.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		}
+	}
+	switch {
+	case c.Listener == nil:
+		return c, errors.New("a listener for peers is required")
+	case c.Heartbeat < time.Millisecond || c.ElectionTimeout < 2*c.Heartbeat:
+		return c, errors.New("the heartbeat must be at least 1 ms, and the election timeout at least two heartbeats")
+	case c.SnapshotAfterBytes < 0 || c.SnapshotAfterBytes > wire.MaxNumber:
+		return c, errors.New("the bytes between snapshots are out of range")
+	}
+	return c, nil
+}
+
+func (c Config) tick() time.Duration { return c.Heartbeat / core.TicksPerHeartbeat }
+
+func checkMembers(group string, id ID, members []Member) ([]Member, error) {
+	if len(group) > wire.MaxNameBytes {
+		return nil, fmt.Errorf("the group's name is longer than %d bytes", wire.MaxNameBytes)
+	}
+	if !id.Valid() {
+		return nil, fmt.Errorf("member ID %d is out of range", id)
+	}
+	return wire.SortMembers(members)
+}
+
+// Create makes dir one member's part of a new group. It is called once for each
+// of the first members, with the same group and members. Members that join later
+// start from an empty directory instead.
+func Create(dir, group string, id ID, members []Member) error {
+	members, err := checkMembers(group, id, members)
+	if err != nil {
+		return err
+	}
+	if !(wire.Membership{Members: members}).Has(id) {
+		return fmt.Errorf("member %d is not among the group's members", id)
+	}
+	files, recovered, err := openStore(dir, group, id, minSegmentBytes)
+	if err != nil {
+		return err
+	}
+	if !recovered.Empty() {
+		return errors.Join(fmt.Errorf("%s: %w", dir, ErrExists), files.Close())
+	}
+	_, err = files.Write(new(wire.FoundingBatch(createdFounding, members)))
+	return errors.Join(err, files.Close())
+}
+
+func openStore(dir, group string, id ID, segmentBytes int64) (*wal.Store, wire.Recovered, error) {
+	fs, err := wal.Directory(dir)
+	if err != nil {
+		return nil, wire.Recovered{}, err
+	}
+	files, recovered, err := wal.Open(fs, group, id, segmentBytes)
+	if err != nil {
+		return nil, wire.Recovered{}, diskError(dir, "opening the log", err)
+	}
+	return files, recovered, nil
+}

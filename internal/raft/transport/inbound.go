@@ -1,0 +1,114 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/kit/await"
+	"github.com/kestrel-transit/kestrel/internal/raft/wire"
+)
+
+func (t *Transport) accept() {
+	slots := make(chan struct{}, maxInbound)
+	for {
+		conn, err := t.config.Listener.Accept()
+		if err != nil {
+			if errors.Is(err, net.ErrClosed) || !await.Sleep(t.ctx, t.config.Redial) {
+				return
+			}
+			continue
+		}
+		select {
+		case slots <- struct{}{}:
+			t.goroutines.Go(func() {
+				t.config.Log.Debug("a peer's connection ended", "from", conn.RemoteAddr(), "error", t.serve(conn))
+				<-slots
+			})
+		default:
+			hangUp(conn)
+		}
+	}
+}
+
+func (t *Transport) serve(conn net.Conn) error {
+	ctx, end := context.WithCancel(t.ctx)
+	var helpers sync.WaitGroup
+	defer helpers.Wait()
+	defer end()
+	helpers.Go(func() {
+		<-ctx.Done()
+		hangUp(conn)
+	})
+
+	// One deadline for the whole greeting, so that a trickle of bytes cannot hold a slot.
+	greeting := time.AfterFunc(t.config.Patience, end)
+	hello, err := wire.ReadHello(conn)
+	if greeting.Stop(); err != nil {
+		return err
+	}
+	reader := bufio.NewReaderSize(patientReader{conn, t.config.Patience}, bufferBytes)
+	if hello.Group != t.config.Group || hello.To != t.config.Self.ID || hello.From.ID == hello.To {
+		t.replyLast(conn, replyRefused)
+		return fmt.Errorf("refused member %d of %q, who wanted member %d", hello.From.ID, hello.Group, hello.To)
+	}
+	helpers.Go(func() {
+		for await.Sleep(ctx, t.config.Patience/4) {
+			if _, err := conn.Write([]byte{replyAlive}); err != nil {
+				end()
+			}
+		}
+	})
+	for {
+		m, err := wire.ReadMessage(reader)
+		if err != nil {
+			return err
+		}
+		m.From, m.To = hello.From.ID, hello.To
+		t.expectReply(hello.From)
+		if m.Kind != wire.KindSnapshot {
+			t.config.Handler.Receive(m)
+			continue
+		}
+		err = t.config.Handler.ReceiveSnapshot(m, func(to io.Writer) error { return copyChunks(to, reader) })
+		if err == nil {
+			t.replyLast(conn, replyStored)
+		}
+		return err
+	}
+}
+
+// replyLast waits for the peer to hang up: closing with its bytes unread would
+// reset the connection, and might take the reply with it.
+func (t *Transport) replyLast(conn net.Conn, reply byte) {
+	conn.SetDeadline(time.Now().Add(t.config.Patience))
+	if _, err := conn.Write([]byte{reply}); err == nil {
+		io.Copy(io.Discard, conn)
+	}
+}
+
+// patientReader fails after a silence, however long the whole of a large message takes.
+type patientReader struct {
+	conn     net.Conn
+	patience time.Duration
+}
+
+func (r patientReader) Read(buffer []byte) (int, error) {
+	if err := r.conn.SetReadDeadline(time.Now().Add(r.patience)); err != nil {
+		return 0, err
+	}
+	return r.conn.Read(buffer)
+}
+
+// hangUp closes a connection, without the farewell that TLS would wait to send to a dead peer.
+func hangUp(conn net.Conn) {
+	if wrapper, ok := conn.(interface{ NetConn() net.Conn }); ok {
+		wrapper.NetConn().Close()
+	}
+	conn.Close()
+}

@@ -1,0 +1,139 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/kestrel-transit/kestrel/internal/kit/await"
+	"github.com/kestrel-transit/kestrel/internal/raft/wire"
+)
+
+// The single bytes that a listener sends back.
+const (
+	replyAlive byte = iota
+	replyRefused
+	replyStored // the snapshot on this connection has been received
+)
+
+var (
+	errRefused = errors.New("it is another member, or of another group")
+	errStored  = errors.New("the snapshot was received")
+)
+
+// link is the way to one peer.
+type link struct {
+	peer             wire.Member
+	ctx              context.Context
+	cancel           context.CancelFunc
+	control, entries chan *wire.Message
+
+	// These are guarded by the transport's mutex.
+	contact, used  bool
+	cancelTransfer context.CancelFunc
+}
+
+// runLane keeps one connection to a peer, and sends the queue through it.
+func (t *Transport) runLane(l *link, queue chan *wire.Message) {
+	refused := false
+	for {
+		err := t.call(l.ctx, l.peer, func(c *call) error { return t.pump(c, queue) })
+		for len(queue) > 0 { // stale by the time that we are connected again
+			<-queue
+		}
+		if queue == l.entries {
+			t.config.Handler.Unreachable(l.peer.ID)
+		} else if errors.Is(err, errRefused) && !refused {
+			t.config.Log.Warn("a peer refuses us", "peer", l.peer.ID, "address", l.peer.Address, "error", err)
+		}
+		refused = errors.Is(err, errRefused)
+		if !await.Sleep(l.ctx, t.config.Redial) {
+			return
+		}
+	}
+}
+
+func (t *Transport) pump(c *call, queue chan *wire.Message) error {
+	for {
+		select {
+		case <-c.ctx.Done():
+			return context.Cause(c.ctx)
+		case m := <-queue:
+			for i := range m.Entries {
+				if err := t.config.Handler.Load(&m.Entries[i]); err != nil {
+					return err
+				}
+			}
+			// Messages that wait together leave in one system call.
+			if err := c.write(len(queue) == 0, func(w io.Writer) error { return wire.WriteMessage(w, m) }); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// call is a connection that we dialled.
+type call struct {
+	ctx    context.Context // ends with the connection, and says why
+	mutex  sync.Mutex      // keeps signs of life out of the middle of a frame
+	buffer *bufio.Writer
+}
+
+func (c *call) write(flush bool, frames func(io.Writer) error) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err := frames(c.buffer); err != nil || !flush {
+		return err
+	}
+	return c.buffer.Flush()
+}
+
+// call connects to a peer for as long as use runs, and returns the first reason for which it ended.
+func (t *Transport) call(parent context.Context, peer wire.Member, use func(*call) error) error {
+	dialing, stop := context.WithTimeout(parent, t.config.Patience)
+	defer stop()
+	conn, err := t.config.Dial(dialing, peer.Address)
+	if err != nil {
+		return err
+	}
+	ctx, end := context.WithCancelCause(parent)
+	c := &call{ctx: ctx, buffer: bufio.NewWriterSize(conn, bufferBytes)}
+	wire.WriteHello(c.buffer, wire.Hello{Group: t.config.Group, From: t.config.Self, To: peer.ID}) // only buffered
+
+	var helpers sync.WaitGroup
+	defer helpers.Wait()
+	helpers.Go(func() { end(readReplies(patientReader{conn, t.config.Patience})) })
+	helpers.Go(func() {
+		for alive := true; alive; alive = await.Sleep(ctx, t.config.Patience/4) {
+			if err := c.write(true, func(w io.Writer) error { return wire.WriteFrame(w, nil, nil) }); err != nil {
+				return // readReplies learns why
+			}
+		}
+	})
+	helpers.Go(func() {
+		<-ctx.Done()
+		hangUp(conn)
+	})
+	end(use(c))
+	return context.Cause(ctx)
+}
+
+func readReplies(r io.Reader) error {
+	for reply := make([]byte, 1); ; {
+		if _, err := io.ReadFull(r, reply); err != nil {
+			return err
+		}
+		switch reply[0] {
+		case replyAlive:
+		case replyRefused:
+			return errRefused
+		case replyStored:
+			return errStored
+		default:
+			return fmt.Errorf("%w: reply %d", wire.ErrMalformed, reply[0])
+		}
+	}
+}

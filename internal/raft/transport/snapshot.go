@@ -1,0 +1,86 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/kestrel-transit/kestrel/internal/raft/wire"
+)
+
+// A snapshot's state follows its message as frames that begin with chunkMore,
+// and then one chunkEnd. That is sent only if the file's own checksum held.
+const (
+	chunkMore byte = iota
+	chunkEnd
+
+	maxChunkBytes = 1 << 20
+)
+
+// ErrInterrupted marks a snapshot transfer that failed on the network rather than on a disk.
+var ErrInterrupted = errors.New("the snapshot's transfer was interrupted")
+
+// startTransfer supersedes any transfer to the same peer. The caller holds the mutex.
+func (t *Transport) startTransfer(l *link, m *wire.Message) {
+	if l.cancelTransfer != nil {
+		l.cancelTransfer()
+	}
+	ctx, cancel := context.WithCancel(l.ctx)
+	l.cancelTransfer = cancel
+	t.goroutines.Go(func() {
+		defer cancel()
+		err := t.call(ctx, l.peer, func(c *call) error { return t.transfer(c, m) })
+		if ctx.Err() != nil && l.ctx.Err() == nil {
+			return // the transfer that superseded this one reports
+		}
+		if errors.Is(err, errStored) {
+			t.config.Log.Info("sent a snapshot", "peer", m.To, "index", m.Snapshot.Index)
+		} else {
+			t.config.Log.Info("could not send a snapshot", "peer", m.To, "index", m.Snapshot.Index, "error", err)
+		}
+		t.config.Handler.SnapshotSent(m.To, errors.Is(err, errStored))
+	})
+}
+
+func (t *Transport) transfer(c *call, m *wire.Message) error {
+	if err := c.write(false, func(w io.Writer) error { return wire.WriteMessage(w, m) }); err != nil {
+		return err
+	}
+	if err := t.config.Handler.CopySnapshot(m.Snapshot.Index, chunkWriter{c}); err != nil {
+		return err
+	}
+	if err := c.write(true, func(w io.Writer) error { return wire.WriteFrame(w, []byte{chunkEnd}, nil) }); err != nil {
+		return err
+	}
+	<-c.ctx.Done()
+	return context.Cause(c.ctx)
+}
+
+type chunkWriter struct{ call *call }
+
+func (w chunkWriter) Write(data []byte) (written int, err error) {
+	for written < len(data) {
+		chunk := data[written:min(len(data), written+maxChunkBytes-1)]
+		if err := w.call.write(false, func(w io.Writer) error { return wire.WriteFrame(w, []byte{chunkMore}, chunk) }); err != nil {
+			return written, fmt.Errorf("%w: %w", ErrInterrupted, err)
+		}
+		written += len(chunk)
+	}
+	return written, nil
+}
+
+func copyChunks(to io.Writer, from io.Reader) error {
+	for {
+		chunk, err := wire.ReadFrame(from, maxChunkBytes)
+		if err != nil {
+			return fmt.Errorf("%w: %w", ErrInterrupted, err)
+		}
+		if chunk[0] == chunkEnd {
+			return nil
+		}
+		if _, err := to.Write(chunk[1:]); err != nil {
+			return err
+		}
+	}
+}

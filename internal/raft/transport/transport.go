@@ -1,0 +1,173 @@
+// Package transport carries a replica's messages over framed connections.
+//
+// Each peer is dialled twice: one lane for entries, which may be huge, and one
+// for everything else, so that heartbeats and votes never queue behind them. A
+// snapshot gets a connection of its own. Messages flow only from the dialler.
+// Both ends send signs of life and hang up after Patience without any, so a
+// connection that silently swallows data is replaced.
+//
+// Delivery is in order within a lane but not guaranteed: Raft repeats what matters.
+package transport
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kestrel-transit/kestrel/internal/kit/await"
+	"github.com/kestrel-transit/kestrel/internal/raft/wire"
+)
+
+const (
+	maxQueuedMessages = 8192 // in one lane
+	maxLinks          = 4 * wire.MaxMembers
+	maxInbound        = 256
+	bufferBytes       = 64 << 10
+	// lingerPatiences is how long the link to a non-member outlasts its last use.
+	lingerPatiences = 10
+)
+
+// Handler is the replica. It is called from many goroutines, and never from inside Send.
+type Handler interface {
+	Receive(m *wire.Message)
+	// ReceiveSnapshot stores what write produces, and then receives m.
+	ReceiveSnapshot(m *wire.Message, write func(io.Writer) error) error
+	Load(entry *wire.Entry) error
+	// CopySnapshot writes out the local snapshot at index.
+	CopySnapshot(index uint64, to io.Writer) error
+	Unreachable(id wire.ID)
+	SnapshotSent(id wire.ID, received bool)
+}
+
+// Config is what a Transport needs. All of it is required.
+type Config struct {
+	Self     wire.Member
+	Group    string
+	Listener net.Listener
+	Dial     func(ctx context.Context, address string) (net.Conn, error)
+	Redial   time.Duration // between attempts to connect
+	Patience time.Duration // with a dial, or with a silent connection
+	Handler  Handler
+	Log      *slog.Logger
+}
+
+// Transport is one replica's connections.
+type Transport struct {
+	config     Config
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+
+	mutex sync.Mutex
+	links map[wire.ID]*link
+}
+
+// Start begins to accept peers.
+func Start(config Config) *Transport {
+	t := &Transport{config: config, links: map[wire.ID]*link{}}
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.goroutines.Go(t.accept)
+	t.goroutines.Go(t.dropIdleLinks)
+	return t
+}
+
+// Close ends every connection and closes the listener. The handler is not called
+// after it returns, and no other method may be called after it begins.
+func (t *Transport) Close() {
+	t.cancel()
+	t.config.Listener.Close()
+	t.goroutines.Wait()
+}
+
+// SetContacts names the peers to stay connected to. Of two addresses for one ID, the later counts.
+func (t *Transport) SetContacts(contacts []wire.Member) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, link := range t.links {
+		if link.contact {
+			link.contact, link.used = false, true
+		}
+	}
+	addresses := map[wire.ID]string{}
+	for _, contact := range contacts {
+		addresses[contact.ID] = contact.Address
+	}
+	delete(addresses, t.config.Self.ID)
+	for id, address := range addresses {
+		t.link(wire.Member{ID: id, Address: address}).contact = true
+	}
+}
+
+// Send queues a message, or drops it. It never blocks.
+func (t *Transport) Send(m *wire.Message) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	link := t.links[m.To]
+	if link == nil {
+		return
+	}
+	link.used = true
+	queue := link.control
+	switch {
+	case m.Kind == wire.KindSnapshot:
+		t.startTransfer(link, m)
+		return
+	case m.Kind == wire.KindForward, m.Kind == wire.KindRaft && m.Raft.Type == uint8(raftpb.MsgApp):
+		queue = link.entries
+	}
+	select {
+	case queue <- m:
+	default:
+	}
+}
+
+// link returns the link to a peer, making it if need be. The caller holds the mutex.
+func (t *Transport) link(peer wire.Member) *link {
+	if existing := t.links[peer.ID]; existing != nil {
+		if existing.peer == peer {
+			return existing
+		}
+		existing.cancel()
+	}
+	l := &link{
+		peer:    peer,
+		control: make(chan *wire.Message, maxQueuedMessages),
+		entries: make(chan *wire.Message, maxQueuedMessages),
+	}
+	l.ctx, l.cancel = context.WithCancel(t.ctx)
+	t.links[peer.ID] = l
+	t.goroutines.Go(func() { t.runLane(l, l.control) })
+	t.goroutines.Go(func() { t.runLane(l, l.entries) })
+	return l
+}
+
+// expectReply makes sure that we can answer a peer who may be no contact of ours:
+// one who joined while we were away, or who has yet to join.
+func (t *Transport) expectReply(peer wire.Member) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if existing := t.links[peer.ID]; existing != nil && existing.contact {
+		return
+	} else if existing != nil || len(t.links) < maxLinks {
+		t.link(peer).used = true
+	}
+}
+
+func (t *Transport) dropIdleLinks() {
+	for await.Sleep(t.ctx, lingerPatiences*t.config.Patience) {
+		t.mutex.Lock()
+		for id, link := range t.links {
+			if !link.contact && !link.used {
+				link.cancel()
+				delete(t.links, id)
+			}
+			link.used = false
+		}
+		t.mutex.Unlock()
+	}
+}

@@ -1,0 +1,234 @@
+package wal
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/kestrel-transit/kestrel/internal/raft/wire"
+)
+
+func (s *Store) recover(identity string) (wire.Recovered, error) {
+	names, err := s.fs.List()
+	if err != nil {
+		return wire.Recovered{}, err
+	}
+	for _, name := range names {
+		if strings.HasPrefix(name, partialPrefix) || strings.HasPrefix(name, receivedPrefix) {
+			err = errors.Join(err, s.fs.Remove(name))
+		}
+	}
+	if err != nil {
+		return wire.Recovered{}, err
+	}
+	if err := s.claim(identity, names); err != nil {
+		return wire.Recovered{}, err
+	}
+	var r replay
+	if indexes := numbered(names, snapshotPrefix); len(indexes) > 0 {
+		if r.Snapshot, err = s.describeSnapshot(slices.Max(indexes)); err != nil {
+			return wire.Recovered{}, err
+		}
+	}
+	if err := s.replaySegments(&r, numbered(names, segmentPrefix)); err != nil {
+		return wire.Recovered{}, err
+	}
+	first, err := r.reconcile()
+	if err != nil {
+		return wire.Recovered{}, err
+	}
+	// Each start has a segment of its own, so nothing is ever written over a torn batch.
+	if err := s.rollWithoutSpare(); err != nil {
+		return wire.Recovered{}, err
+	}
+	r.Segment = s.tail.end.Segment
+	return r.Recovered, s.tail.write(&first)
+}
+
+func (s *Store) replaySegments(r *replay, numbers []uint64) error {
+	for _, number := range numbers {
+		file, err := s.fs.Open(fileName(segmentPrefix, number))
+		if err != nil {
+			return err
+		}
+		s.segments[number] = file
+		if err := r.segment(file, number); err != nil {
+			return err
+		}
+		s.tail.file, s.tail.end = file, r.end
+	}
+	if len(numbers) == 0 {
+		return nil
+	}
+	if err := checkTorn(s.tail.file, r.end); err != nil {
+		return err
+	}
+	// The sync matters even with nothing to cut: a killed process leaves its last
+	// batch in the kernel's cache, and we are about to vouch for it.
+	if err := s.tail.file.Truncate(r.end.Offset); err != nil {
+		return err
+	}
+	return s.tail.file.Sync()
+}
+
+// replay rebuilds the log from its records.
+type replay struct {
+	wire.Recovered
+	end  wire.Place // after the last good record
+	body []byte     // reused from record to record
+}
+
+// segment takes in a file's records up to the first bad one. Whether it was right
+// to stop there is for the next segment's opening record to say, or for checkTorn.
+func (r *replay) segment(file File, number uint64) error {
+	size, err := file.Size()
+	if err != nil {
+		return err
+	}
+	previous := r.end
+	r.end = wire.Place{Segment: number}
+	if previous.Segment != 0 && previous.Segment != number-1 {
+		return corruptAt(r.end, "the segment before it is missing")
+	}
+	reader := bufio.NewReaderSize(io.NewSectionReader(file, 0, size), int(min(size, pieceBytes)))
+	for {
+		header, body, err := r.next(reader, size)
+		switch {
+		case err != nil:
+			return err
+		case r.end.Offset == 0 && (header.kind != recordOpening || len(body) != 8):
+			return corruptAt(r.end, "the opening record is damaged")
+		case r.end.Offset == 0:
+			if previous.Segment != 0 && int64(binary.LittleEndian.Uint64(body)) != previous.Offset {
+				return corruptAt(previous, "a record is damaged, and later segments exist")
+			}
+		case header.kind == 0:
+			return nil
+		default:
+			if err := r.record(header.kind, body); err != nil {
+				return corruptAt(r.end, err.Error())
+			}
+		}
+		r.end.Offset += header.span()
+	}
+}
+
+// next reads one record. It returns a zero header if what follows is not a whole, good one.
+func (r *replay) next(reader io.Reader, size int64) (recordHeader, []byte, error) {
+	var encoded [recordHeaderBytes]byte
+	if r.end.Offset+recordHeaderBytes > size {
+		return recordHeader{}, nil, nil
+	}
+	if _, err := io.ReadFull(reader, encoded[:]); err != nil {
+		return recordHeader{}, nil, err
+	}
+	header, valid := decodeRecordHeader(encoded[:], r.end)
+	if !valid || r.end.Offset+header.span() > size {
+		return recordHeader{}, nil, nil
+	}
+	padded := int(header.span() - recordHeaderBytes)
+	r.body = slices.Grow(r.body[:0], padded)[:padded]
+	if _, err := io.ReadFull(reader, r.body); err != nil {
+		return recordHeader{}, nil, err
+	}
+	if body := r.body[:header.length]; wire.Checksum(0, body) == header.sum {
+		return header, body, nil
+	}
+	return recordHeader{}, nil, nil
+}
+
+func (r *replay) record(kind recordKind, body []byte) (err error) {
+	switch kind {
+	case recordState:
+		r.State, err = wire.DecodeHardState(body)
+		return err
+	case recordInstall:
+		snapshot, err := wire.DecodeSnapshot(body)
+		r.Base, r.Entries = snapshot.Position, nil
+		return err
+	case recordEntry:
+		return r.entry(body)
+	}
+	return errors.New("an opening record is out of place")
+}
+
+func (r *replay) entry(body []byte) error {
+	entry, err := wire.DecodeEntry(body)
+	if err != nil {
+		return err
+	}
+	entry.Place = r.end
+	if entry.Kind == wire.EntryMembership {
+		entry.Data = bytes.Clone(entry.Data)
+	} else {
+		entry.Data = nil
+	}
+	if entry.Index == 0 || len(r.Entries) > 0 && entry.Index > r.Entries[len(r.Entries)-1].Index+1 {
+		return fmt.Errorf("the entry before %d is missing", entry.Index)
+	}
+	keep := 0
+	if len(r.Entries) > 0 && entry.Index > r.Entries[0].Index {
+		keep = int(entry.Index - r.Entries[0].Index)
+	}
+	r.Entries = append(r.Entries[:keep], entry)
+	return nil
+}
+
+// reconcile joins the log to the newest snapshot, and returns the batch that records the outcome.
+func (r *replay) reconcile() (first wire.Batch, err error) {
+	snapshot := r.Snapshot.Position
+	start := r.Base.Index + 1
+	if len(r.Entries) > 0 {
+		start = r.Entries[0].Index
+	}
+	switch offset := snapshot.Index - start; {
+	case start > snapshot.Index+1:
+		return first, fmt.Errorf("%w: the log starts at entry %d, and no snapshot reaches that far", ErrCorrupt, start)
+	case start == snapshot.Index+1:
+		r.Base = snapshot
+	case offset >= uint64(len(r.Entries)) || r.Entries[offset].Position != snapshot:
+		// The crash came between adopting a leader's snapshot and saying so in the log.
+		r.Base, r.Entries, first.Install = snapshot, nil, &r.Snapshot
+	case start > 1:
+		// The term of the entry before the first is no longer known.
+		r.Base, r.Entries = r.Entries[0].Position, r.Entries[1:]
+	}
+	last := r.Base
+	if len(r.Entries) > 0 {
+		last = r.Entries[len(r.Entries)-1].Position
+	}
+	if r.State.Term < last.Term { // the batch was torn before its state record
+		r.State.Term, r.State.Vote = last.Term, 0
+	}
+	r.State.Commit = min(max(r.State.Commit, snapshot.Index), last.Index)
+	first.State = r.State
+	return first, nil
+}
+
+// checkTorn makes sure that whatever follows the last good record is part of one
+// unfinished batch. A disk may write a batch's sectors in any order, so good
+// records of the same batch prove nothing; one of a later batch proves that the
+// bad record had been synced.
+func checkTorn(file File, end wire.Place) error {
+	size, err := file.Size()
+	if err != nil {
+		return err
+	}
+	reader := bufio.NewReader(io.NewSectionReader(file, end.Offset, size-end.Offset))
+	for at := end; at.Offset+recordHeaderBytes <= size; at.Offset += recordAlignment {
+		encoded, err := reader.Peek(recordHeaderBytes)
+		if err != nil {
+			return err
+		}
+		if header, valid := decodeRecordHeader(encoded, at); valid && header.batch > end.Offset {
+			return corruptAt(end, "a record is damaged, and later ones are intact")
+		}
+		reader.Discard(recordAlignment)
+	}
+	return nil
+}

@@ -1,0 +1,171 @@
+package wal
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"github.com/kestrel-transit/kestrel/internal/disk"
+	"github.com/kestrel-transit/kestrel/internal/raft/wire"
+)
+
+// A snapshot file is a frame with its description, the machine's state, and a
+// checksum of all that comes before it.
+const (
+	maxDescriptionBytes = 16 << 10
+	trailerBytes        = 4
+)
+
+// SaveSnapshot durably stores what write produces as this member's own snapshot.
+func (s *Store) SaveSnapshot(snapshot wire.Snapshot, write func(io.Writer) error) error {
+	return s.writeSnapshot(snapshotPrefix, snapshot, write)
+}
+
+// ReceiveSnapshot durably stores a leader's snapshot. It counts only once a batch installs it.
+func (s *Store) ReceiveSnapshot(snapshot wire.Snapshot, write func(io.Writer) error) error {
+	return s.writeSnapshot(receivedPrefix, snapshot, write)
+}
+
+func (s *Store) writeSnapshot(prefix string, snapshot wire.Snapshot, write func(io.Writer) error) error {
+	file, err := s.begin()
+	if err != nil {
+		return err
+	}
+	if err := fillSnapshot(file, snapshot, write); err != nil {
+		return errors.Join(err, s.discard(file))
+	}
+	return errors.Join(s.publish(file, fileName(prefix, snapshot.Index)), file.Close())
+}
+
+func fillSnapshot(file File, snapshot wire.Snapshot, write func(io.Writer) error) error {
+	out := &summingWriter{to: trickle(uncached{file})}
+	buffer := bufio.NewWriterSize(out, pieceBytes)
+	if err := wire.WriteFrame(buffer, wire.AppendSnapshot(nil, snapshot), nil); err != nil {
+		return err
+	}
+	if err := write(buffer); err != nil {
+		return err
+	}
+	if err := buffer.Flush(); err != nil {
+		return err
+	}
+	_, err := out.Write(binary.LittleEndian.AppendUint32(nil, out.sum))
+	return err
+}
+
+// trickle writes a new file so that the log's own syncs never find more than one stride ahead of them.
+func trickle(file File) io.Writer {
+	return &disk.Trickle{To: io.NewOffsetWriter(file, 0), Sync: file.SyncAndRest, Stride: disk.Stride}
+}
+
+// uncached keeps a large file out of the kernel's cache. Gigabytes that are cached and
+// then freed at once stall a virtual machine, while its host takes the memory back.
+type uncached struct{ File }
+
+func (f uncached) SyncAndRest() error {
+	defer f.Evict()
+	return f.File.SyncAndRest()
+}
+
+type summingWriter struct {
+	to  io.Writer
+	sum uint32
+}
+
+func (w *summingWriter) Write(data []byte) (int, error) {
+	written, err := w.to.Write(data)
+	w.sum = wire.Checksum(w.sum, data[:written])
+	return written, err
+}
+
+// ReadSnapshot lends read the machine's state as of index, and returns its error.
+// The stream ends in io.EOF only if the checksum holds, and in ErrCorrupt otherwise.
+func (s *Store) ReadSnapshot(index uint64, read func(io.Reader) error) error {
+	return s.withSnapshot(index, func(_ wire.Snapshot, state io.Reader) error { return read(state) })
+}
+
+// VerifySnapshot reads a snapshot to its end.
+func (s *Store) VerifySnapshot(index uint64) error {
+	return s.ReadSnapshot(index, func(state io.Reader) error {
+		_, err := io.Copy(io.Discard, state)
+		return err
+	})
+}
+
+func (s *Store) describeSnapshot(index uint64) (snapshot wire.Snapshot, err error) {
+	err = s.withSnapshot(index, func(found wire.Snapshot, _ io.Reader) error {
+		snapshot = found
+		return nil
+	})
+	return snapshot, err
+}
+
+func (s *Store) withSnapshot(index uint64, use func(wire.Snapshot, io.Reader) error) error {
+	name := fileName(snapshotPrefix, index)
+	file, err := s.fs.Open(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s: %w", name, ErrPruned)
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	size, err := file.Size()
+	if err != nil {
+		return err
+	}
+	checked := &checkedReader{fs: s.fs, file: file, name: name, end: size - trailerBytes}
+	reader := bufio.NewReaderSize(checked, int(min(size, pieceBytes)))
+	frame, err := wire.ReadFrame(reader, maxDescriptionBytes)
+	if errors.Is(err, ErrPruned) {
+		return err
+	}
+	snapshot, malformed := wire.DecodeSnapshot(frame)
+	if err != nil || malformed != nil || snapshot.Index != index {
+		return fmt.Errorf("%w: %s: the description is damaged", ErrCorrupt, name)
+	}
+	return use(snapshot, reader)
+}
+
+// checkedReader reads a snapshot file up to its trailer, and checks that in place of ending.
+type checkedReader struct {
+	fs          FS
+	file        File
+	name        string
+	offset, end int64
+	sum         uint32
+}
+
+func (r *checkedReader) Read(buffer []byte) (int, error) {
+	if r.offset >= r.end {
+		var trailer [trailerBytes]byte
+		if _, err := r.file.ReadAt(trailer[:], r.offset); err != nil || binary.LittleEndian.Uint32(trailer[:]) != r.sum {
+			return 0, r.blame(err)
+		}
+		return 0, io.EOF
+	}
+	buffer = buffer[:min(int64(len(buffer)), r.end-r.offset)]
+	if _, err := r.file.ReadAt(buffer, r.offset); err != nil {
+		return 0, r.blame(err)
+	}
+	r.offset += int64(len(buffer))
+	r.sum = wire.Checksum(r.sum, buffer)
+	return len(buffer), nil
+}
+
+// blame explains a failed read. Prune shrinks a file under its readers, but takes its name away first.
+func (r *checkedReader) blame(cause error) error {
+	again, err := r.fs.Open(r.name)
+	if err == nil {
+		again.Close()
+	}
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return fmt.Errorf("%s: %w", r.name, ErrPruned)
+	case cause == nil || errors.Is(cause, io.EOF):
+		return fmt.Errorf("%w: %s fails its checksum", ErrCorrupt, r.name)
+	}
+	return cause
+}

@@ -1,0 +1,227 @@
+// Package wal keeps a replica's log and snapshots in one directory:
+//
+//	raft-identity          the format's version, the group and the member
+//	raft-log-N             segment N of the log
+//	raft-snapshot-I        the state machine as of index I
+//	raft-received-I        a snapshot from the leader that Raft has not adopted yet
+//	raft-partial-...       a file under construction, removed at the next start
+//
+// The log only ever appends: an entry that replaces others is a later record
+// with an earlier index. A file gets its name only once it is complete and
+// synced, so the one thing that a crash can leave half done is the last batch of
+// the last segment. Open cuts that off, and calls any other damage ErrCorrupt.
+//
+// The package has no goroutines. Write has one caller at a time; the other
+// methods may run beside it and beside each other.
+package wal
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/kestrel-transit/kestrel/internal/raft/wire"
+)
+
+const (
+	identityName   = "raft-identity"
+	segmentPrefix  = "raft-log-"
+	snapshotPrefix = "raft-snapshot-"
+	receivedPrefix = "raft-received-"
+	partialPrefix  = "raft-partial-"
+
+	formatVersion    = 1
+	maxIdentityBytes = 2 << 10
+
+	// pieceBytes is how much is read or written in one call.
+	pieceBytes = 1 << 20
+	// shrinkBytes is how much of a large file is freed at a time.
+	shrinkBytes = 2 << 20
+)
+
+var (
+	// ErrCorrupt means that data which had been synced is damaged or missing.
+	ErrCorrupt = errors.New("corrupt data on disk")
+	// ErrForeign means that the directory belongs to another group, member or format.
+	ErrForeign = errors.New("the directory is not this member's")
+	// ErrPruned means that an entry or snapshot was deleted before it could be read.
+	ErrPruned = errors.New("already pruned")
+)
+
+// Store is an open directory.
+type Store struct {
+	fs           FS
+	segmentBytes int64
+	partials     atomic.Uint64 // numbers the files under construction
+	tail         tail
+
+	mutex    sync.Mutex
+	segments map[uint64]File
+	spare    *partial // a segment full of zeros, ready for use
+	full     []File   // the segments that were ended since the last spare was prepared
+}
+
+// Open checks every record in the directory and returns what it holds. An empty
+// directory becomes this member's, with an empty log.
+func Open(fs FS, group string, id wire.ID, segmentBytes int64) (*Store, wire.Recovered, error) {
+	s := &Store{fs: fs, segmentBytes: segmentBytes, segments: map[uint64]File{}}
+	recovered, err := s.recover(fmt.Sprintf("member %d of %q, format %d", id, group, formatVersion))
+	if err != nil {
+		return nil, wire.Recovered{}, errors.Join(err, s.Close())
+	}
+	return s, recovered, nil
+}
+
+// Close releases the files. Everything that Write accepted is already durable.
+func (s *Store) Close() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var err error
+	for _, segment := range s.segments {
+		err = errors.Join(err, segment.Close())
+	}
+	if s.spare != nil {
+		err = errors.Join(err, s.discard(s.spare))
+	}
+	s.segments, s.spare = nil, nil
+	return err
+}
+
+// claim checks the directory's identity, or writes it if the directory has no log.
+func (s *Store) claim(identity string, names []string) error {
+	if slices.Contains(names, identityName) {
+		return s.checkIdentity(identity)
+	}
+	if len(numbered(names, segmentPrefix))+len(numbered(names, snapshotPrefix)) > 0 {
+		return fmt.Errorf("%w: %s is missing", ErrCorrupt, identityName)
+	}
+	file, err := s.begin()
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := wire.WriteFrame(io.NewOffsetWriter(file, 0), []byte(identity), nil); err != nil {
+		return err
+	}
+	return s.publish(file, identityName)
+}
+
+func (s *Store) checkIdentity(identity string) error {
+	file, err := s.fs.Open(identityName)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	content, err := io.ReadAll(io.NewSectionReader(file, 0, maxIdentityBytes))
+	if err != nil {
+		return err
+	}
+	found, err := wire.ReadFrame(bytes.NewReader(content), maxIdentityBytes)
+	if err != nil {
+		return fmt.Errorf("%w: %s: %v", ErrCorrupt, identityName, err)
+	}
+	if string(found) != identity {
+		return fmt.Errorf("%w: it is that of %s, and this is %s", ErrForeign, found, identity)
+	}
+	return nil
+}
+
+// partial is a file under construction.
+type partial struct {
+	File
+	name string
+}
+
+func (s *Store) begin() (*partial, error) {
+	name := fileName(partialPrefix, s.partials.Add(1))
+	file, err := s.fs.Create(name)
+	return &partial{file, name}, err
+}
+
+// publish makes the file durable, and then its real name. It stays open.
+func (s *Store) publish(file *partial, name string) error {
+	if err := file.Sync(); err != nil {
+		return err
+	}
+	return s.rename(file.name, name)
+}
+
+func (s *Store) discard(file *partial) error {
+	return errors.Join(file.Close(), s.fs.Remove(file.name))
+}
+
+func (s *Store) rename(from, to string) error {
+	if err := s.fs.Rename(from, to); err != nil {
+		return err
+	}
+	return s.fs.Sync()
+}
+
+// Prune deletes the segments before segment and the snapshots before index.
+// It is slow on purpose, and has one caller at a time.
+func (s *Store) Prune(segment, index uint64) error {
+	names, err := s.fs.List()
+	if err != nil {
+		return err
+	}
+	var obsolete []string
+	for _, number := range numbered(names, segmentPrefix) {
+		if number < segment {
+			err = errors.Join(err, s.closeSegment(number))
+			obsolete = append(obsolete, fileName(segmentPrefix, number))
+		}
+	}
+	for _, prefix := range []string{snapshotPrefix, receivedPrefix} {
+		for _, number := range numbered(names, prefix) {
+			if number < index {
+				obsolete = append(obsolete, fileName(prefix, number))
+			}
+		}
+	}
+	// Oldest first, each durably, so that a crash leaves no hole among the segments.
+	for i := 0; i < len(obsolete) && err == nil; i++ {
+		err = s.removeGently(obsolete[i])
+	}
+	return err
+}
+
+// removeGently frees a file in steps, because freeing hundreds of megabytes at
+// once is one long transaction of the file system's, which syncs may wait for.
+func (s *Store) removeGently(name string) error {
+	doomed := fileName(partialPrefix, s.partials.Add(1))
+	if err := s.rename(name, doomed); err != nil {
+		return err
+	}
+	file, err := s.fs.Open(doomed)
+	if err != nil {
+		return err
+	}
+	size, err := file.Size()
+	for size > shrinkBytes && err == nil {
+		size -= shrinkBytes
+		if err = file.Truncate(size); err == nil {
+			err = file.SyncAndRest()
+		}
+	}
+	return errors.Join(err, s.discard(&partial{file, doomed}))
+}
+
+func fileName(prefix string, number uint64) string { return fmt.Sprintf("%s%020d", prefix, number) }
+
+// numbered returns the numbers of the files with the given prefix, in order.
+func numbered(names []string, prefix string) []uint64 {
+	var numbers []uint64
+	for _, name := range names {
+		number, err := strconv.ParseUint(strings.TrimPrefix(name, prefix), 10, 64)
+		if err == nil && name == fileName(prefix, number) {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers
+}

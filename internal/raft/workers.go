@@ -1,0 +1,245 @@
+package raft
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/kit/await"
+	"github.com/kestrel-transit/kestrel/internal/raft/core"
+	"github.com/kestrel-transit/kestrel/internal/raft/transport"
+	"github.com/kestrel-transit/kestrel/internal/raft/wal"
+	"github.com/kestrel-transit/kestrel/internal/raft/wire"
+)
+
+// diskError says what failed and, where we know it, what to do about it.
+func diskError(dir, doing string, err error) error {
+	advice := ""
+	switch {
+	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT):
+		advice = " (the disk is full: free some space and start the node again)"
+	case errors.Is(err, ErrCorrupt):
+		advice = " (move the directory aside and start the node with an empty one: it will refill from its peers)"
+	}
+	return fmt.Errorf("%s in %s: %w%s", doing, dir, err, advice)
+}
+
+// serve handles each item from a channel until the node stops or handle fails.
+func serve[T any](n *Node, items <-chan T, handle func(T) error) error {
+	for {
+		select {
+		case <-n.life.Done():
+			return nil
+		case item := <-items:
+			if err := handle(item); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (n *Node) writeLog() error {
+	return serve(n, n.writes, func(batch *wire.Batch) error {
+		start := time.Now()
+		segment, err := n.store.Write(batch)
+		if err != nil {
+			return diskError(n.config.Dir, "writing the log", err)
+		}
+		n.metrics.writeSeconds.Observe(time.Since(start).Seconds())
+		n.metrics.writeEntries.Observe(float64(len(batch.Entries)))
+		n.step(func(c *core.Core) { c.Written(segment) })
+		if n.store.WantsSpare() {
+			await.Wake(n.spareWanted)
+		}
+		return nil
+	})
+}
+
+func (n *Node) prepareSpares() error {
+	return serve(n, n.spareWanted, func(struct{}) error {
+		if err := n.store.PrepareSpare(); err != nil {
+			return diskError(n.config.Dir, "preparing a log segment", err)
+		}
+		return nil
+	})
+}
+
+func (n *Node) pruneFiles() error {
+	return serve(n, n.prunes, func(prune core.Prune) error {
+		if err := n.store.Prune(prune.Segment, prune.Index); err != nil {
+			return diskError(n.config.Dir, "deleting old files", err)
+		}
+		return nil
+	})
+}
+
+// runMachine is the apply goroutine.
+func (n *Node) runMachine() error {
+	return serve(n, n.tasksReady, func(struct{}) (err error) {
+		n.mutex.Lock()
+		tasks := n.tasks
+		n.tasks = nil
+		n.mutex.Unlock()
+		for len(tasks) > 0 && n.life.Err() == nil {
+			if err = n.runTask(tasks[0]); err != nil {
+				break
+			}
+			tasks[0], tasks = core.Task{}, tasks[1:]
+		}
+		abandon(tasks)
+		return err
+	})
+}
+
+// runTask calls the task's Done unless it returns an error.
+func (n *Node) runTask(task core.Task) error {
+	switch {
+	case task.Restore != nil:
+		return n.restore(*task.Restore)
+	case task.Capture != nil:
+		write := n.machine.Snapshot()
+		n.spawn(func() error { return n.saveSnapshot(*task.Capture, write) })
+		return nil
+	}
+	var result any
+	if task.Entry.Kind == wire.EntryCommand {
+		if err := n.store.Load(&task.Entry); err != nil {
+			return diskError(n.config.Dir, "reading the log", err)
+		}
+		result = n.machine.Apply(task.Entry.Data)
+	}
+	n.step(func(c *core.Core) { c.Applied(task.Entry.Position) })
+	if task.Done != nil {
+		task.Done(result, nil)
+	}
+	return nil
+}
+
+func abandon(tasks []core.Task) {
+	for _, task := range tasks {
+		if task.Done != nil {
+			task.Done(nil, ErrUnknown)
+		}
+	}
+}
+
+func (n *Node) restore(snapshot wire.Snapshot) error {
+	start := time.Now()
+	err := n.store.VerifySnapshot(snapshot.Index)
+	if err == nil {
+		err = n.store.ReadSnapshot(snapshot.Index, n.machine.Restore)
+	}
+	if err != nil {
+		return diskError(n.config.Dir, fmt.Sprintf("restoring snapshot %d", snapshot.Index), err)
+	}
+	n.config.Log.Info("restored a snapshot", "index", snapshot.Index, "took", time.Since(start))
+	n.step(func(c *core.Core) { c.Applied(snapshot.Position) })
+	return nil
+}
+
+func (n *Node) saveSnapshot(snapshot wire.Snapshot, write func(io.Writer) error) error {
+	start := time.Now()
+	written, counted := false, &countingWriter{}
+	err := n.store.SaveSnapshot(snapshot, func(w io.Writer) error {
+		written = true
+		return write(untilStopped{n, io.MultiWriter(w, counted)})
+	})
+	if err != nil {
+		err = diskError(n.config.Dir, fmt.Sprintf("saving snapshot %d", snapshot.Index), err)
+		if n.stop(err); !written {
+			write(untilStopped{n, io.Discard}) // the machine may hold resources until this has run
+		}
+		return err
+	}
+	n.metrics.snapshotSeconds.Observe(time.Since(start).Seconds())
+	n.config.Log.Info("saved a snapshot", "index", snapshot.Index, "bytes", counted.bytes, "took", time.Since(start))
+	n.step(func(c *core.Core) {
+		if counted.bytes > largeSnapshotBytes {
+			c.PostponeCapture(snapshot.Index, counted.bytes)
+		}
+		c.Saved(snapshot)
+	})
+	return nil
+}
+
+type countingWriter struct{ bytes int64 }
+
+func (w *countingWriter) Write(data []byte) (int, error) {
+	w.bytes += int64(len(data))
+	return len(data), nil
+}
+
+// untilStopped lets a node stop without finishing a snapshot.
+type untilStopped struct {
+	node *Node
+	to   io.Writer
+}
+
+func (w untilStopped) Write(data []byte) (int, error) {
+	if w.node.life.Err() != nil {
+		return 0, ErrStopped
+	}
+	return w.to.Write(data)
+}
+
+// logChanges tells the operator who leads, and why this member waits if it does for long.
+func (n *Node) logChanges() error {
+	const reminder = 5 * time.Second
+	var logged Status
+	for {
+		changed, status := n.Changed(), n.Status()
+		if status.Leader != logged.Leader || !slices.Equal(status.Members, logged.Members) {
+			n.config.Log.Info("group", "leader", status.Leader, "term", status.Term, "members", status.Members)
+			logged = status
+		}
+		select {
+		case <-n.life.Done():
+			return nil
+		case <-changed:
+		case <-time.After(reminder):
+			if status.Recovering != "" {
+				n.config.Log.Warn("held back after a restart", "reason", status.Recovering)
+			}
+		}
+	}
+}
+
+// peerHandler is the node as its transport sees it.
+type peerHandler struct{ *Node }
+
+func (h peerHandler) Receive(m *wire.Message) { h.step(func(c *core.Core) { c.Receive(m) }) }
+func (h peerHandler) Unreachable(id ID)       { h.step(func(c *core.Core) { c.Unreachable(id) }) }
+
+func (h peerHandler) SnapshotSent(id ID, received bool) {
+	h.step(func(c *core.Core) { c.SnapshotSent(id, received) })
+}
+
+func (h peerHandler) ReceiveSnapshot(m *wire.Message, write func(io.Writer) error) error {
+	if err := h.store.ReceiveSnapshot(m.Snapshot, write); err != nil {
+		return h.check("receiving a snapshot", err)
+	}
+	h.Receive(m)
+	return nil
+}
+
+func (h peerHandler) Load(entry *wire.Entry) error {
+	return h.check("reading the log", h.store.Load(entry))
+}
+
+func (h peerHandler) CopySnapshot(index uint64, to io.Writer) error {
+	return h.check("reading a snapshot", h.store.ReadSnapshot(index, func(state io.Reader) error {
+		_, err := io.Copy(to, state)
+		return err
+	}))
+}
+
+// check stops the node if an error is its disk's fault.
+func (h peerHandler) check(doing string, err error) error {
+	if err != nil && !errors.Is(err, wal.ErrPruned) && !errors.Is(err, transport.ErrInterrupted) {
+		h.stop(diskError(h.config.Dir, doing, err))
+	}
+	return err
+}

@@ -1,0 +1,154 @@
+package rpc
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kestrel-transit/kestrel/internal/rpc/layers"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	// TapLinePath is where a gateway offers GatewayService.Tap as a Line.
+	TapLinePath = "/kestrel.v1.GatewayService/Tap/line"
+	// OrderLinePath is where a sequencer replica takes a gateway's checked taps.
+	OrderLinePath = "/kestrel.v1.SequencerService/Order/line"
+
+	lineProtocol = "kestrel-line/1"
+	// The buffers are small because a gateway has two for each of its gates.
+	readSize      = 256
+	keptWriteSize = 4 << 10
+)
+
+// Line carries a stream's messages over a connection of its own, each preceded
+// by its length as a varint. It starts as an HTTP/1.1 upgrade, so it shares the
+// API's port and its TLS. A message costs one system call at each end, where an
+// HTTP/2 stream also passes it through several goroutines.
+//
+// One goroutine may receive while another sends.
+type Line struct {
+	conn    io.ReadWriteCloser
+	in      []byte // what has been read, of which taken bytes have been received
+	taken   int
+	out     []byte
+	maxSize int
+	forget  func() bool // makes its context let go of a Line that was dialled
+}
+
+// DialLine opens a Line that takes messages of up to maxSize bytes, and is closed when
+// ctx ends. The transport must speak HTTP/1.1.
+func DialLine(ctx context.Context, transport http.RoundTripper, url string, maxSize int) (*Line, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Connection", "Upgrade")
+	request.Header.Set("Upgrade", lineProtocol)
+	response, err := transport.RoundTrip(request)
+	if err != nil {
+		return nil, err
+	}
+	conn, upgraded := response.Body.(io.ReadWriteCloser)
+	if !upgraded {
+		code := protocol.Unavailable
+		if response.StatusCode == http.StatusForbidden {
+			code = protocol.Forbidden
+		}
+		return nil, errors.Join(code.With("%s answered %s", url, response.Status), response.Body.Close())
+	}
+	stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
+	return &Line{conn: conn, maxSize: maxSize, forget: stop}, nil
+}
+
+// AcceptLine takes over a request's connection. If it fails, it has answered the request.
+func AcceptLine(w http.ResponseWriter, r *http.Request, maxSize int) (*Line, error) {
+	w.Header().Set("Upgrade", lineProtocol)
+	if r.ProtoMajor != 1 || r.Header.Get("Upgrade") != lineProtocol {
+		http.Error(w, "this path is for an HTTP/1.1 upgrade to "+lineProtocol, http.StatusUpgradeRequired)
+		return nil, protocol.Malformed
+	}
+	w.Header().Set("Connection", "Upgrade")
+	w.WriteHeader(http.StatusSwitchingProtocols)
+	conn, buffered, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		return nil, err
+	}
+	controlSocket(conn, boundBackoff)
+	early, _ := buffered.Peek(buffered.Reader.Buffered()) // they are there
+	return &Line{conn: conn, in: bytes.Clone(early), maxSize: maxSize}, conn.SetDeadline(time.Time{})
+}
+
+// controlSocket calls f on the socket under conn, if the layers in between let it be seen.
+func controlSocket(conn net.Conn, f func(fd uintptr)) {
+	if tcp, found := layers.Find[*net.TCPConn](conn); found {
+		if socket, err := tcp.SyscallConn(); err == nil {
+			_ = socket.Control(f) // if it has been closed, the first read will say so
+		}
+	}
+}
+
+// NetConn returns the connection of a Line that was accepted.
+func (l *Line) NetConn() net.Conn { return l.conn.(net.Conn) }
+
+// Receive reads the next message. It returns io.EOF if the other end has finished.
+// If reading fails nothing is lost, so after a timeout it may be called again.
+func (l *Line) Receive(into proto.Message) error {
+	for {
+		unread := l.in[l.taken:]
+		size, prefix := binary.Uvarint(unread)
+		switch {
+		case prefix < 0:
+			return protocol.Malformed.With("a message's length is not a varint")
+		case size > uint64(l.maxSize):
+			return protocol.TooLarge.With("a message has %d bytes, and may have %d", size, l.maxSize)
+		case prefix > 0 && len(unread) >= prefix+int(size):
+			l.taken += prefix + int(size)
+			if err := proto.Unmarshal(unread[prefix:][:size], into); err != nil {
+				return protocol.Malformed.With("%v", err)
+			}
+			return nil
+		}
+		l.in, l.taken = slices.Grow(append(l.in[:0], unread...), max(int(size), readSize)), 0
+		n, err := l.conn.Read(l.in[len(l.in):cap(l.in)])
+		if l.in = l.in[:len(l.in)+n]; n == 0 && err != nil {
+			return err
+		}
+	}
+}
+
+// Send queues a message for the next Flush.
+func (l *Line) Send(message proto.Message) (err error) {
+	l.out = protowire.AppendVarint(l.out, uint64(proto.Size(message)))
+	l.out, err = proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(l.out, message)
+	return err
+}
+
+// Flush writes the queued messages.
+func (l *Line) Flush() error {
+	if len(l.out) == 0 {
+		return nil
+	}
+	_, err := l.conn.Write(l.out)
+	if l.out = l.out[:0]; cap(l.out) > keptWriteSize {
+		l.out = nil // a burst must not leave every gate with a large buffer
+	}
+	return err
+}
+
+// Close ends the Line, and any call that is waiting on it.
+func (l *Line) Close() error {
+	if l.forget != nil {
+		l.forget()
+	}
+	return l.conn.Close()
+}

@@ -1,0 +1,51 @@
+package listener
+
+import (
+	"io"
+	"strings"
+	"testing"
+
+	"golang.org/x/time/rate"
+)
+
+func TestFramesAreReadOnlyInTheirAddressesTurns(t *testing.T) {
+	const saved = 1000
+	p := newPorch(t, func(*Config) {})
+	p.door.effort.rate = rate.NewLimiter(0, saved) // it never refills, so it shows what was paid
+	const call = "\x00\x00\x00\x01\x05\x00\x00\x00\x01"
+	const reset = "\x00\x00\x04\x03\x00\x00\x00\x00\x01\x00\x00\x00\x08"
+	const calls = 100
+	input := preface + strings.Repeat(call+reset, calls)
+	for from, pays := range map[string]bool{"192.0.2.1": true, "127.0.0.1": false} {
+		before := p.door.effort.rate.Tokens()
+		p.knock(from, input)
+		conn, err := p.door.Accept()
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		read := make([]byte, len(input))
+		_, err = io.ReadFull(conn, read)
+		if err != nil || string(read) != input {
+			t.Fatalf("the input of %s came through as %q: %v", from, read, err)
+		}
+		paid := int(before - p.door.effort.rate.Tokens())
+		if enough := paid >= int(calls*callCost/installment); enough != pays {
+			t.Errorf("%s paid %d installments for %d calls that it reset", from, paid, calls)
+		}
+	}
+}
+
+func TestWhatAClosedConnectionLeftInABufferIsNotServed(t *testing.T) {
+	p := newPorch(t, func(*Config) {})
+	p.knock("192.0.2.1", preface)
+	conn, err := p.door.Accept() // the door has read the first bytes, and keeps them
+	if err != nil {
+		t.Fatal(err)
+	}
+	conn.Close()
+	n, err := conn.Read(make([]byte, 1))
+	if n != 0 || err == nil {
+		t.Errorf("it read %d bytes: %v", n, err)
+	}
+}

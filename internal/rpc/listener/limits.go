@@ -1,0 +1,196 @@
+package listener
+
+import (
+	"net/netip"
+	"runtime"
+	"syscall"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/kestrel-transit/kestrel/internal/rpc/fair"
+)
+
+const (
+	mostConnections = 64 << 10
+	mostHalfOpen    = 4 << 10
+	// usualFileLimit is assumed if the system will not say.
+	usualFileLimit = 1024
+	// Once connections or calls are full, and no address has more than one, a newcomer
+	// takes the place of the oldest, if that has lasted this long.
+	connectionTenure = 10 * time.Second
+	callTenure       = 10 * time.Second
+	// patrolsPerStall is how many patrols in a row must find a write stuck.
+	patrolsPerStall = 4
+)
+
+// Limits bounds what strangers can make a node hold or do. A caller that proves
+// to be a node is not counted, so a crowd cannot keep it out. Whatever is full makes
+// room at the cost of the address that holds most of it.
+type Limits struct {
+	Connections int
+	// Calls is how many may be in progress, streams included.
+	Calls int
+	// HalfOpen is the further room for connections that are still being greeted.
+	HalfOpen int
+	// PerAddress and CallRate, in calls a second, apply to each address other
+	// than 127.0.0.1 and ::1. 0 means no limit.
+	PerAddress, CallRate int
+	// HandshakeCores is how many handshakes may be computing at one moment.
+	HandshakeCores int
+	HandshakeTime  time.Duration
+	// StallTime is how long a write may wait for a caller that does not read.
+	StallTime time.Duration
+	// Unread is how many bytes of answers may wait for all callers together.
+	Unread int
+}
+
+// DefaultLimits returns the limits for an API port. They leave an eighth of the
+// process's open files for its disk, its peers and its own calls.
+func DefaultLimits() Limits {
+	files := syscall.Rlimit{Cur: usualFileLimit}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files)
+	eighth := int(min(files.Cur/8, mostConnections))
+	return Limits{
+		Connections: min(6*eighth, mostConnections), HalfOpen: min(eighth, mostHalfOpen),
+		Calls: mostConnections, PerAddress: 1024, CallRate: 2000,
+		HandshakeCores: max(1, runtime.GOMAXPROCS(0)/2), HandshakeTime: 10 * time.Second,
+		StallTime: 30 * time.Second, Unread: 1 << 30,
+	}
+}
+
+// PeerLimits returns the limits for a port that admits only nodes.
+func PeerLimits() Limits {
+	limits := DefaultLimits()
+	limits.Connections, limits.HalfOpen, limits.PerAddress = 0, limits.HalfOpen/4, 0
+	return limits
+}
+
+// source is what the connections from one address share.
+type source struct {
+	connections int
+	calls       *rate.Limiter // nil for no limit
+}
+
+// isOwnMachine leaves out the rest of 127.0.0.0/8, from which a drill plays strangers.
+func isOwnMachine(address netip.Addr) bool {
+	return address == netip.AddrFrom4([4]byte{127, 0, 0, 1}) || address == netip.IPv6Loopback()
+}
+
+// arrive counts a new connection as half open, at the cost of an older one if need be.
+func (l *Listener) arrive(s *socket) error {
+	remote, _ := netip.ParseAddrPort(s.RemoteAddr().String()) // one that is not IP is not loopback either
+	s.caller.Address = remote.Addr().Unmap()
+	if err := l.count(s); err != nil {
+		return err
+	}
+	limits := &l.config.Limits
+	l.holdHalfOpen(s).Displace(limits.Connections + limits.HalfOpen - l.strangers.Used())
+	return nil
+}
+
+// holdHalfOpen counts a connection as the newest of those that are half open.
+func (l *Listener) holdHalfOpen(s *socket) *fair.Hold {
+	// One that is closed here fails its greeting, which reports that.
+	hold := l.halfOpen.Add(s.caller.Source(), 1, func() { _ = s.Close() })
+	l.keep(s, hold)
+	return hold
+}
+
+func (l *Listener) count(s *socket) error {
+	limits := &l.config.Limits
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !isOwnMachine(s.caller.Address) {
+		from := l.sources[s.caller.Source()]
+		if from == nil {
+			from = &source{}
+			if limits.CallRate > 0 {
+				from.calls = rate.NewLimiter(rate.Limit(limits.CallRate), limits.CallRate)
+			}
+			l.sources[s.caller.Source()] = from
+		}
+		if limits.PerAddress > 0 && from.connections >= limits.PerAddress {
+			return AddressFull
+		}
+		from.connections++
+		s.caller.source = from
+	}
+	l.open[s] = struct{}{}
+	return nil
+}
+
+// admit counts a connection that has been greeted.
+func (l *Listener) admit(s *socket) error {
+	var hold *fair.Hold
+	if !s.caller.isNode() {
+		hold = l.strangers.Take(s.caller.Source(), 1, func() { l.refuse(s, Displaced) })
+		if hold == nil {
+			return Full
+		}
+	}
+	if !l.keep(s, hold) {
+		return NotGreeted
+	}
+	return nil
+}
+
+// keep replaces a connection's hold, and reports whether the connection is still open.
+func (l *Listener) keep(s *socket, hold *fair.Hold) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if _, open := l.open[s]; !open {
+		hold.Release()
+		return false
+	}
+	s.hold.Release()
+	s.hold = hold
+	return true
+}
+
+// leave undoes arrive and admit, however often it is called.
+func (l *Listener) leave(s *socket) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if _, open := l.open[s]; !open {
+		return
+	}
+	delete(l.open, s)
+	s.hold.Release()
+	if from := s.caller.source; from != nil {
+		from.connections--
+		if from.connections == 0 {
+			delete(l.sources, s.caller.Source())
+		}
+	}
+}
+
+// patrol cuts off callers that have stopped reading. A deadline on each write
+// would cost every tap a timer, and upset those that the server sets itself.
+func (l *Listener) patrol() {
+	ticks := time.NewTicker(l.config.Limits.StallTime / patrolsPerStall)
+	defer ticks.Stop()
+	for {
+		select {
+		case <-ticks.C:
+		case <-l.ctx.Done():
+			return
+		}
+		for _, s := range l.stalled() {
+			l.refuse(s, SlowReader)
+		}
+	}
+}
+
+func (l *Listener) stalled() (stalled []*socket) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for s := range l.open {
+		if age := s.writing.Load(); age > patrolsPerStall {
+			stalled = append(stalled, s)
+		} else if age > 0 {
+			s.writing.CompareAndSwap(age, age+1)
+		}
+	}
+	return stalled
+}

@@ -1,0 +1,225 @@
+package listener
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"net/netip"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/rpc/fair"
+	"github.com/kestrel-transit/kestrel/internal/rpc/pki"
+)
+
+// Caller is who is at the other end of a connection.
+type Caller struct {
+	Address   netip.Addr
+	Encrypted bool
+	Node      pki.Name // zero, unless it showed a certificate from this node's own authority
+
+	socket *socket
+	source *source // nil for the node's own machine
+}
+
+// CallerOf takes a connection that a Listener accepted.
+func CallerOf(conn net.Conn) Caller {
+	switch conn := conn.(type) {
+	case *tls.Conn:
+		return CallerOf(conn.NetConn())
+	case *tunnel:
+		return conn.socket.caller
+	case *multiplexed:
+		return conn.socket.caller
+	case *sequential:
+		return conn.socket.caller
+	case *socket:
+		return conn.caller
+	}
+	return Caller{}
+}
+
+// Source returns the address by which the caller takes turns and shares room.
+func (c Caller) Source() fair.Source { return fair.SourceOf(c.Address) }
+
+// Private reports whether what the caller sends is safe from those on the network.
+func (c Caller) Private() bool { return c.Encrypted || c.Address.IsLoopback() }
+
+// MayCall counts one call against the caller's address, and reports whether it is within the rate.
+func (c Caller) MayCall() bool {
+	return !c.isRated() || c.source.calls.Allow()
+}
+
+func (c Caller) isRated() bool { return c.isStranger() && c.source.calls != nil }
+
+// isStranger reports whether the caller is neither a node nor on this one's machine.
+func (c Caller) isStranger() bool { return !c.isNode() && c.source != nil }
+
+// OpenCall counts a call as in progress until end is called, and reports whether there
+// was room for it. If it later has to make way for another address's, abort is called.
+func (c Caller) OpenCall(abort func()) (end func(), admitted bool) {
+	if c.isNode() {
+		return func() {}, true
+	}
+	hold := c.socket.door.calls.Take(c.Source(), 1, abort)
+	return hold.Release, hold != nil
+}
+
+func (c Caller) isNode() bool { return c.Node != pki.Name{} }
+
+// socket is a connection as it came from the network.
+type socket struct {
+	net.Conn
+	door   *Listener
+	caller Caller
+	hold   *fair.Hold      // as half open, and then as a stranger's; the door's lock guards it
+	ctx    context.Context // ends when it is closed
+	cancel context.CancelFunc
+	owed   atomic.Int64 // nanoseconds of work that no turn has paid for
+
+	peeked      []byte
+	handshaking bool
+	records     *recordWatch // nil, unless it carries the TLS of someone who may be a stranger
+	writing     atomic.Int32 // 0, or 1 more than the patrols that the write in progress has seen
+}
+
+func (s *socket) peek() (byte, error) {
+	s.peeked = make([]byte, 1)
+	_, err := io.ReadFull(s.Conn, s.peeked)
+	return s.peeked[0], err
+}
+
+// watch ends the greeting of conn, which reads peeked again before anything new. If it is a
+// stranger's, it comes back as a connection whose frames or heads are followed.
+func (s *socket) watch(conn net.Conn, peeked *[]byte) (net.Conn, error) {
+	if !s.caller.isStranger() {
+		return conn, s.SetDeadline(time.Time{})
+	}
+	s.limitUnsent()
+	start := make([]byte, len("PRI")) // no request of HTTP/1.1 is shorter
+	if _, err := io.ReadFull(conn, start); err != nil {
+		return nil, err
+	}
+	*peeked = append(start, *peeked...)
+	if strings.HasPrefix(preface, string(start)) {
+		return newMultiplexed(conn, s), s.SetDeadline(time.Time{})
+	}
+	return &sequential{Conn: conn, socket: s}, s.SetDeadline(time.Time{})
+}
+
+// takingTurns runs a handshake, which holds one of the door's turns except while
+// it waits for the network. A crowd of new callers thus gets a bounded share of
+// the cores, and a slow one keeps nobody waiting.
+func (s *socket) takingTurns(handshake func() error) error {
+	// Newcomers ask for a turn one at a time, and so cannot hold up those who have begun. In
+	// one queue a crowd would all finish last, when their callers may have run out of patience.
+	// Among newcomers, each address has its turn.
+	if err := s.door.next.Do(s.ctx, s.caller.Source(), s.takeTurn); err != nil {
+		return err
+	}
+	// In a crowd, the one whose turn comes has waited longest, and would be the next to be
+	// displaced. Then every handshake would be computed, and none finished.
+	s.door.holdHalfOpen(s)
+	s.handshaking = true
+	defer func() { s.handshaking = false; s.endTurn() }()
+	// One that has reset its connection can still be read, but an empty write tells.
+	if _, err := s.Conn.Write(nil); err != nil {
+		return err
+	}
+	return handshake()
+}
+
+func (s *socket) takeTurn() { s.door.turns <- struct{}{} }
+func (s *socket) endTurn()  { <-s.door.turns }
+
+func (s *socket) Read(p []byte) (int, error) {
+	if s.records != nil {
+		return s.readRecord(p)
+	}
+	if len(s.peeked) > 0 {
+		return replay(p, &s.peeked), nil
+	}
+	return s.readNetwork(p)
+}
+
+func (s *socket) readNetwork(p []byte) (int, error) {
+	if s.handshaking {
+		s.endTurn()
+		defer s.takeTurn()
+	}
+	return s.Conn.Read(p)
+}
+
+func (s *socket) Write(p []byte) (int, error) {
+	if s.handshaking {
+		s.endTurn()
+		defer s.takeTurn()
+	}
+	s.writing.Store(1)
+	defer s.writing.Store(0)
+	return s.Conn.Write(p)
+}
+
+// NetConn returns the connection as it was accepted.
+func (s *socket) NetConn() net.Conn { return s.Conn }
+
+func (s *socket) Close() error {
+	s.door.leave(s)
+	s.cancel()
+	if s.writing.Load() > 0 {
+		s.dropUnsent()
+	}
+	return s.Conn.Close()
+}
+
+func (s *socket) explainPlaintext() {
+	_ = s.SetDeadline(time.Now().Add(lingerTime)) // the connection is being refused in any case
+	if _, err := s.Write(plaintextResponse); err == nil {
+		_, _ = io.Copy(io.Discard, s)
+	}
+}
+
+// tunnel is TLS with no protocol negotiated, or a stranger's. Not being a *tls.Conn, it leaves
+// net/http to tell HTTP/1.1 from HTTP/2 by the first bytes, as for plaintext.
+type tunnel struct {
+	net.Conn
+	socket *socket
+	peeked []byte
+}
+
+func (t *tunnel) Read(p []byte) (int, error) {
+	if len(t.peeked) > 0 {
+		return replay(p, &t.peeked), nil
+	}
+	return t.readTLS(p)
+}
+
+func (t *tunnel) readTLS(p []byte) (int, error) {
+	n, err := t.Conn.Read(p)
+	if n > 0 {
+		t.socket.records.delivered()
+	}
+	return n, err
+}
+
+// NetConn returns the connection underneath, which closes without a farewell.
+func (t *tunnel) NetConn() net.Conn { return t.socket }
+
+// peeker reads ahead in a connection.
+type peeker struct{ tunnel *tunnel }
+
+func (r peeker) Read(p []byte) (int, error) {
+	n, err := r.tunnel.readTLS(p)
+	r.tunnel.peeked = append(r.tunnel.peeked, p[:n]...)
+	return n, err
+}
+
+func replay(into []byte, peeked *[]byte) int {
+	n := copy(into, *peeked)
+	if *peeked = (*peeked)[n:]; len(*peeked) == 0 {
+		*peeked = nil
+	}
+	return n
+}

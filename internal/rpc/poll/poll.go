@@ -1,0 +1,155 @@
+// Package poll lets one goroutine serve thousands of connections that each say
+// little.
+//
+// With a goroutine for each, every message wakes a thread, which costs more than
+// the message does, and the collector has thousands of stacks to scan. A [Poller]
+// is woken by nothing while its owner is busy or resting, and then finds all that
+// arrived meanwhile in one system call.
+//
+// A connection starts out ordinary, so that TLS and HTTP can greet it as usual.
+// [Poller.Watch] then changes the [Socket] underneath those layers into one that
+// never waits.
+package poll
+
+import (
+	"errors"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
+	"github.com/kestrel-transit/kestrel/internal/rpc/layers"
+)
+
+// socketsPerJob is how many ready sockets one goroutine serves. A sweep that finds more has
+// fallen behind, and alone it would stay so: the longer it takes, the more the next one finds.
+const socketsPerJob = 48
+
+// interest is what a socket is waiting for.
+type interest int
+
+const (
+	nothing interest = iota
+	input
+	room
+)
+
+// Poller watches sockets. One goroutine calls Sweep, and any may call the rest.
+type Poller struct {
+	stallTime time.Duration
+	run       parallel.Runner
+	kernel    *kernel
+	bell      [2]int // a pipe, which ends a Sweep that waits
+	rung      atomic.Bool
+	ready     []int
+	unsent    atomic.Int64 // the bytes that all sockets keep
+	maxUnsent int64
+
+	mu      sync.Mutex
+	sockets map[int]*Socket // nil once closed
+}
+
+// New returns a Poller that gives up on a connection which takes no bytes for stallTime.
+func New(stallTime time.Duration) (_ *Poller, err error) {
+	p := &Poller{stallTime: stallTime, maxUnsent: maxUnsent, run: parallel.EveryCore(), sockets: map[int]*Socket{}}
+	if err := unix.Pipe(p.bell[:]); err != nil {
+		return nil, os.NewSyscallError("pipe", err)
+	}
+	if p.kernel, err = newKernel(p.Wake); err == nil {
+		err = p.kernel.change(p.bell[0], nothing, input)
+	}
+	if err != nil {
+		return nil, errors.Join(err, unix.Close(p.bell[0]), unix.Close(p.bell[1]))
+	}
+	return p, nil
+}
+
+// Handler is told what happens to a socket.
+type Handler interface {
+	// Readable is called by Sweep, so every other socket waits for it to return.
+	// Calls for different sockets may overlap.
+	Readable()
+	// Stalled means that the other end has stopped reading.
+	Stalled()
+}
+
+// Watch takes over the socket under conn, which came from a [Listener] and may have
+// been wrapped since by anything with a NetConn method. Nobody may be reading or
+// writing it. The socket starts out muted.
+func (p *Poller) Watch(conn net.Conn, handler Handler) (*Socket, error) {
+	socket, found := layers.Find[*Socket](conn)
+	if !found {
+		return nil, errors.New("the connection is not from a poll.Listener")
+	}
+	return socket, socket.join(p, handler)
+}
+
+// Sweep waits until some socket has input or Wake is called, and serves all that are
+// ready. It shares a crowd of them among the cores.
+func (p *Poller) Sweep() (err error) {
+	if p.ready, err = p.kernel.wait(p.ready[:0]); errors.Is(err, unix.EINTR) {
+		return nil
+	}
+	p.run.Chunks(len(p.ready), socketsPerJob, func(from, to int) { p.serve(p.ready[from:to]) })
+	return err
+}
+
+func (p *Poller) serve(ready []int) {
+	for _, descriptor := range ready {
+		if descriptor == p.bell[0] {
+			_, _ = unix.Read(descriptor, make([]byte, 1)) // it is there
+			p.rung.Store(false)
+			continue
+		}
+		p.mu.Lock()
+		s := p.sockets[descriptor]
+		p.mu.Unlock()
+		if s != nil && s.attend() {
+			s.handler.Readable()
+		}
+	}
+}
+
+// Wake ends the Sweep that is waiting, or else keeps the next from waiting.
+func (p *Poller) Wake() {
+	if p.rung.Swap(true) {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.sockets != nil {
+		_, _ = unix.Write(p.bell[1], []byte{0}) // the pipe is empty
+	}
+}
+
+// Close closes every socket too. No Sweep may be running.
+func (p *Poller) Close() error {
+	p.mu.Lock()
+	sockets := p.sockets
+	p.sockets = nil
+	p.mu.Unlock()
+	for _, s := range sockets {
+		_ = s.Close() // its owner may have been first
+	}
+	return errors.Join(p.kernel.close(), unix.Close(p.bell[0]), unix.Close(p.bell[1]))
+}
+
+func (p *Poller) add(s *Socket) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.sockets == nil {
+		return net.ErrClosed
+	}
+	p.sockets[s.descriptor] = s
+	return nil
+}
+
+func (p *Poller) remove(s *Socket) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	delete(p.sockets, s.descriptor)
+}

@@ -1,0 +1,133 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"net"
+	"net/http"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// Dial opens a connection to host:port.
+type Dial func(ctx context.Context, address string) (net.Conn, error)
+
+const (
+	dialTimeout = time.Second
+	// A peer that is paused or cut off sends no reset, so silence has to be noticed.
+	pingAfter   = 5 * time.Second
+	pingTimeout = 10 * time.Second
+)
+
+// DialTCP is the ordinary Dial.
+func DialTCP(ctx context.Context, address string) (net.Conn, error) {
+	return (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", address)
+}
+
+// NewTransport returns an HTTP/2 transport with connections of its own, which
+// streams in both directions need. A nil dial means DialTCP.
+func NewTransport(dial Dial) *http.Transport {
+	if dial == nil {
+		dial = DialTCP
+	}
+	var protocols http.Protocols
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true)
+	return &http.Transport{
+		Protocols:           &protocols,
+		DialContext:         func(ctx context.Context, _, address string) (net.Conn, error) { return dial(ctx, address) },
+		DisableCompression:  true,
+		TLSClientConfig:     &tls.Config{MinVersion: tls.VersionTLS13},
+		TLSHandshakeTimeout: pingTimeout,
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout},
+	}
+}
+
+// lineHandshakeTime bounds a handshake, for which later attempts wait.
+const lineHandshakeTime = 5 * time.Second
+
+// dialForLine opens a connection that ends with a reset, since whoever closes a line has given
+// up on it. A polite close would hold its port for a minute, and gates that share an address would
+// run out in an outage. It is set before connecting, for a dial that times out may have connected.
+func dialForLine(ctx context.Context, address string) (net.Conn, error) {
+	noLinger := func(_, _ string, socket syscall.RawConn) error {
+		return socket.Control(func(fd uintptr) { turnOffLinger(syscall.SetsockoptLinger, fd) })
+	}
+	return (&net.Dialer{Timeout: dialTimeout, Control: noLinger}).DialContext(ctx, "tcp", address)
+}
+
+// turnOffLinger is generic because Windows has a type of its own for a socket.
+func turnOffLinger[Socket ~int | ~uintptr](set func(Socket, int, int, *syscall.Linger) error, fd uintptr) {
+	_ = set(Socket(fd), syscall.SOL_SOCKET, syscall.SO_LINGER, &syscall.Linger{Onoff: 1}) // without it the line still works
+}
+
+// NewLineTransport returns the HTTP/1.1 transport that DialLine needs. dial may be nil.
+func NewLineTransport(dial Dial) *http.Transport {
+	if dial == nil {
+		dial = dialForLine
+	}
+	transport := NewTransport(func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := dial(ctx, address)
+		controlSocket(conn, boundBackoff)
+		return conn, err
+	})
+	transport.Protocols = new(http.Protocols)
+	transport.Protocols.SetHTTP1(true)
+	// A handshake goes on after its caller has given up. Against a gateway that is
+	// slow or paused, each new attempt would leave one more socket behind.
+	transport.MaxConnsPerHost, transport.TLSHandshakeTimeout = 1, lineHandshakeTime
+	transport.TLSClientConfig.NextProtos = []string{"http/1.1"}
+	// Taps are posted for all to read, so a post-quantum exchange would protect
+	// nothing, at half as much again for each of thousands of handshakes.
+	transport.TLSClientConfig.CurvePreferences = []tls.CurveID{tls.X25519, tls.CurveP256}
+	return transport
+}
+
+// Trusting makes one of these transports believe the authorities in roots or, if that is
+// nil, the system's. It returns the transport.
+func Trusting(roots *x509.CertPool, transport *http.Transport) *http.Transport {
+	transport.TLSClientConfig.RootCAs = roots
+	return transport
+}
+
+// URL turns host:port into a URL, and leaves a URL as it is. The scheme is
+// https, except on loopback, where there is no network to listen in on.
+func URL(address string) string {
+	if strings.Contains(address, "://") {
+		return address
+	} else if IsLoopback(address) {
+		return "http://" + address
+	}
+	return "https://" + address
+}
+
+// IsLoopback reports whether host:port can only be on this machine.
+func IsLoopback(address string) bool {
+	host, _, _ := net.SplitHostPort(address)
+	return host == "localhost" || net.ParseIP(host).IsLoopback()
+}
+
+// WithToken returns a transport that presents a bearer token on every call. It
+// makes no call that would show the token to the network.
+func WithToken(next http.RoundTripper, token string) http.RoundTripper { return bearer{next, token} }
+
+type bearer struct {
+	next  http.RoundTripper
+	token string
+}
+
+func (b bearer) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Scheme != "https" && !IsLoopback(r.URL.Host) {
+		if r.Body != nil {
+			_ = r.Body.Close() // as every RoundTrip must
+		}
+		return nil, protocol.Forbidden.With("a token goes only to https:// or loopback, not to %s", r.URL.Host)
+	}
+	r = r.Clone(r.Context())
+	r.Header.Set("Authorization", "Bearer "+b.token)
+	return b.next.RoundTrip(r)
+}

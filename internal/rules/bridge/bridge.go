@@ -1,0 +1,184 @@
+// Package bridge holds the base chain's rules: base accounts, the locked funds,
+// the queue with its turns, the inbox and the nullifiers.
+//
+// A Bridge only moves forward, a block at a time. There is no undo that could
+// forget something: a reorg starts again from a clone taken below the fork.
+package bridge
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/kestrel-transit/kestrel/internal/rules/account"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// ErrBroken marks the violation of an invariant. The node that sees it must halt.
+var ErrBroken = errors.New("the bridge is broken")
+
+// Bridge is the base chain's state after some block.
+type Bridge struct {
+	params *protocol.Params
+	chain  protocol.Hash
+
+	// head is the latest header. Its totals, queue, inbox and settlement are
+	// the live state, and change in place while a block is being made.
+	head protocol.Header
+
+	keys   account.Directory // base accounts
+	funds  account.Table
+	opened account.Directory // rollup accounts, those of queued deposits included
+
+	standings standings // by rollup account
+
+	marks []mark     // from the settled clock onwards
+	roots []burnRoot // those that a claim may still use, by ascending size; never empty
+	paid  Nullifiers
+}
+
+// mark is the queue at the end of a block that added to it.
+type mark struct {
+	height protocol.Height
+	queue  protocol.QueueMark
+	exits  protocol.QueueIndex // among all of its entries
+	locked protocol.Amount
+}
+
+// New returns the bridge after block 0, given settlement's commitment to the genesis
+// and an empty set of nullifiers.
+func New(genesis *account.Genesis, settled protocol.Commitment, paid Nullifiers) *Bridge {
+	locked := genesis.Locked()
+	b := &Bridge{
+		params: &genesis.Params,
+		chain:  genesis.Chain,
+		head:   protocol.Header{Parent: genesis.Chain, TxHash: protocol.TxHash(nil), Locked: locked, Settled: settled},
+		keys:   genesis.BaseDirectory(),
+		funds:  account.NewTable(genesis.BaseBalances),
+		opened: genesis.RollupDirectory(),
+		marks:  []mark{{locked: locked}},
+		roots:  []burnRoot{{}},
+		paid:   paid,
+	}
+	if fees := &b.params.Fees; fees.Charged() {
+		b.credit(&fees.Account, 0) // so that no fee has to open it
+	}
+	return b
+}
+
+// Head returns the header of the latest block.
+func (b *Bridge) Head() protocol.Header { return b.head }
+
+// Account returns a base account's balance, and its lowest nonce above all used ones.
+func (b *Bridge) Account(key *protocol.Key) (protocol.Amount, protocol.Nonce) {
+	i, found := b.keys.Find(key)
+	if !found {
+		return 0, 0
+	}
+	return b.funds.Balance(i), b.funds.Nonces(i).Next
+}
+
+// Opened reports whether key has a rollup account, or a queued deposit that opens one.
+func (b *Bridge) Opened(key *protocol.Key) bool { return b.opened.Has(key) }
+
+// Index returns the index that key's rollup account has or will have, if it is Opened.
+func (b *Bridge) Index(key *protocol.Key) (protocol.AccountIndex, bool) { return b.opened.Find(key) }
+
+// Standing returns what the bridge knows of key's rollup account, if it is Opened.
+func (b *Bridge) Standing(key *protocol.Key) (standing Standing, opened bool) {
+	i, opened := b.opened.Find(key)
+	if !opened {
+		return Standing{}, false
+	}
+	return b.standings.get(i), true
+}
+
+// StandingAt is Standing for an index. It is zero for one that no account has.
+func (b *Bridge) StandingAt(i protocol.AccountIndex) Standing { return b.standings.get(i) }
+
+// Backlog returns how many deposits and forced requests no batch has processed.
+func (b *Bridge) Backlog() protocol.QueueIndex {
+	processed := &b.marks[b.markAt(b.head.Inbox.Clock)]
+	all := &b.marks[len(b.marks)-1]
+	return (all.queue.Length - processed.queue.Length) - (all.exits - processed.exits)
+}
+
+// OldestWaiting returns the height of the first queue entry that no batch has processed.
+func (b *Bridge) OldestWaiting() (height protocol.Height, found bool) {
+	if next := b.markAt(b.head.Inbox.Clock) + 1; next < len(b.marks) {
+		return b.marks[next].height, true
+	}
+	return 0, false
+}
+
+// Screen refuses what the next block would refuse and anyone can send for
+// nothing. Left to pile up unexamined, it would keep real exits, deposits and
+// batches out of the pool.
+func (b *Bridge) Screen(tx *protocol.Tx) error { return b.screen(tx, b.head.Height+1) }
+
+func (b *Bridge) screen(tx *protocol.Tx, block protocol.Height) (err error) {
+	switch tx.Kind {
+	case protocol.KindBatch: // a stranger cannot sign one, but can copy old ones
+		err = b.checkParent(tx.Batch)
+		if !errors.Is(err, protocol.WrongParent) {
+			return nil
+		}
+	case protocol.KindTransfer, protocol.KindDeposit:
+		_, _, err = b.checkDebit(tx.Request, block)
+	case protocol.KindFallback:
+		err = b.checkFallback(tx.Clock, block)
+	case protocol.KindPay, protocol.KindBurn:
+		_, err = b.checkForced(tx.Request, block)
+	case protocol.KindExit:
+		_, err = b.checkExit(tx.Request, block)
+	case protocol.KindClaim:
+		err = b.checkClaim(tx.Claim, block)
+	default:
+		err = errLastCall
+	}
+	return err
+}
+
+// Expiry returns the last block that may take a transaction, as far as is known now.
+func (b *Bridge) Expiry(tx *protocol.Tx) protocol.Height {
+	switch {
+	case tx.Request != nil:
+		return tx.Request.Expiry
+	case tx.Claim != nil:
+		i, _ := b.findRoot(tx.Claim.Size)
+		return b.rootExpiry(i)
+	}
+	return never
+}
+
+// Clone returns a bridge that is independent of b from now on, given nullifiers that
+// are too. It counts as a change to b.
+func (b *Bridge) Clone(paid Nullifiers) *Bridge {
+	clone := *b
+	clone.keys = b.keys.Clone()
+	clone.funds = b.funds.Clone()
+	clone.opened = b.opened.Clone()
+	clone.standings = b.standings.clone()
+	clone.marks = slices.Clone(b.marks)
+	clone.roots = slices.Clip(b.roots)
+	clone.paid = paid
+	return &clone
+}
+
+// hasRoom reports whether another base account may be opened.
+func (b *Bridge) hasRoom() bool { return uint64(b.keys.Len()) < uint64(b.params.Space.Accounts) }
+
+// collect pays a fee to the account that the genesis names.
+func (b *Bridge) collect(fee protocol.Amount) {
+	if fee > 0 {
+		b.credit(&b.params.Fees.Account, fee)
+	}
+}
+
+// credit pays into a base account, opening it if need be.
+func (b *Bridge) credit(key *protocol.Key, amount protocol.Amount) {
+	i := b.keys.Add(key)
+	if !b.funds.Has(i) {
+		b.funds.Open()
+	}
+	b.funds.Credit(i, amount)
+}

@@ -1,0 +1,57 @@
+package bridge
+
+import (
+	"errors"
+
+	"github.com/kestrel-transit/kestrel/internal/kit/codec"
+	"github.com/kestrel-transit/kestrel/internal/rules/account"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// Write writes everything that the genesis does not already say, but for the nullifiers.
+func (b *Bridge) Write(w *codec.Writer) {
+	w.Header(&b.head)
+	b.keys.Write(w)
+	b.funds.Write(w)
+	b.opened.Write(w)
+	b.standings.write(w)
+	w.Len(len(b.marks))
+	for _, m := range b.marks {
+		w.Uint(uint64(m.height))
+		w.QueueMark(m.queue)
+		w.Uint(uint64(m.exits))
+		w.Uint(uint64(m.locked))
+	}
+	w.Len(len(b.roots))
+	for _, root := range b.roots {
+		w.Uint(uint64(root.size))
+		w.Fixed(root.root[:])
+		w.Uint(uint64(root.since))
+	}
+}
+
+// Read reads what Write wrote, given the nullifiers as they were then.
+func Read(r *codec.Reader, genesis *account.Genesis, paid Nullifiers) *Bridge {
+	b := &Bridge{
+		params: &genesis.Params,
+		chain:  genesis.Chain,
+		head:   r.Header(),
+		keys:   genesis.BaseDirectory(),
+		opened: genesis.RollupDirectory(),
+		paid:   paid,
+	}
+	b.keys.Read(r)
+	b.funds = account.ReadTable(r)
+	b.opened.Read(r)
+	b.standings = readStandings(r, b.opened.Len())
+	for range r.Each {
+		b.marks = append(b.marks, mark{height: r.Height(), queue: r.QueueMark(), exits: protocol.QueueIndex(r.Uint()), locked: r.Amount()})
+	}
+	for range r.Each {
+		b.roots = append(b.roots, burnRoot{size: protocol.BurnIndex(r.Uint()), root: r.Hash(), since: r.Height()})
+	}
+	if b.funds.Len() != b.keys.Len() || len(b.marks) == 0 || len(b.roots) == 0 {
+		r.Fail(errors.New("the bridge's parts do not fit together"))
+	}
+	return b
+}

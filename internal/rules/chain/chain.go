@@ -1,0 +1,220 @@
+// Package chain is the base chain as a deterministic machine: a pool of waiting
+// transactions, the blocks that are cut from it, and reorgs. The ledger
+// replicates its three commands, Submit, Mine and Reorg, and adds only I/O.
+//
+// It keeps the bridge twice: at the tip, and at the newest block that no reorg
+// can reach. A reorg clones the second and builds forward, so everything that
+// the bridge holds unwinds with its block by construction.
+//
+// The rules hold no request's ID. So that sending a transaction twice gives its first
+// answer again, the chain remembers the blocks that are not yet final, and whoever
+// runs it looks older ones up before calling Submit.
+package chain
+
+import (
+	"slices"
+
+	"github.com/kestrel-transit/kestrel/internal/rules/account"
+	"github.com/kestrel-transit/kestrel/internal/rules/bridge"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// Settled returns settlement's commitment for a fixed block, and waits if
+// settlement is late. It is asked only for the block that the new tip makes
+// final, so the heights that it is asked for never fall.
+type Settled func(protocol.Height) (protocol.Commitment, error)
+
+// Chain is the base chain on its current fork. Any number of goroutines may
+// read a Chain that nobody is changing.
+type Chain struct {
+	params *protocol.Params
+	fixed  *bridge.Bridge
+	recent []*protocol.Block // everything above fixed
+	tip    *bridge.Bridge
+	paid   *overlay // the tip's nullifiers
+	memory memory
+	pool   *pool
+}
+
+// Result is the final answer to a transaction on the current fork.
+type Result struct {
+	ID        protocol.Hash
+	Inclusion Inclusion
+	Err       error // why it was refused; nil if a block took it
+}
+
+// Update is what a command did to the chain.
+type Update struct {
+	Removed []*protocol.Block // orphaned by a reorg
+	Added   []*protocol.Block
+	Fixed   []*protocol.Block // now out of every reorg's reach: to archive and settle
+	Results []Result          // for the transactions that left the pool
+}
+
+// New returns a chain of block 0 alone, given settlement's commitment to the genesis.
+// The nullifiers must be empty. Only fixed blocks add to them.
+func New(genesis *account.Genesis, settled protocol.Commitment, paid bridge.Nullifiers) *Chain {
+	c := &Chain{params: &genesis.Params, fixed: bridge.New(genesis, settled, paid), pool: newPool(&genesis.Params.Space)}
+	c.rewindTip(paid)
+	return c
+}
+
+// rewindTip puts the tip back at the fixed block, whose nullifiers are given.
+func (c *Chain) rewindTip(fixed bridge.Nullifiers) {
+	c.paid = newOverlay(fixed)
+	c.tip = c.fixed.Clone(c.paid)
+}
+
+// Tip returns the state after the latest block, for reading only.
+func (c *Chain) Tip() *bridge.Bridge { return c.tip }
+
+// Fixed returns the header of the newest block that no reorg can reach.
+func (c *Chain) Fixed() protocol.Header { return c.fixed.Head() }
+
+// Recent returns the blocks above Fixed, oldest first. Later commands do not
+// change the slice.
+func (c *Chain) Recent() []*protocol.Block { return slices.Clip(c.recent) }
+
+// Waiting returns how many transactions are in the pool.
+func (c *Chain) Waiting() int { return len(c.pool.ids) }
+
+// NextBlockTxs returns about how many of them the next block would take.
+func (c *Chain) NextBlockTxs() (count int) {
+	for lane, share := range c.tip.NextShares() {
+		count += min(c.pool.lanes[lane].count, share)
+	}
+	return count
+}
+
+// Forgotten returns the highest block whose requests and payouts the chain no longer remembers.
+func (c *Chain) Forgotten() protocol.Height { return c.params.Eligible(c.tip.Head().Height) }
+
+// FindRequest says where a request is, if that is above Forgotten.
+func (c *Chain) FindRequest(id protocol.Hash) (Inclusion, bool) {
+	return c.memory.request(id)
+}
+
+// Payout returns the payout of a burn, if it was claimed above Forgotten.
+func (c *Chain) Payout(index protocol.BurnIndex) (Payout, bool) {
+	return c.memory.payout(index)
+}
+
+// IsPaid reports whether a burn has been claimed, however long ago.
+func (c *Chain) IsPaid(index protocol.BurnIndex) (bool, error) {
+	paid := c.paid.Has(index)
+	return paid, c.paid.Err()
+}
+
+// Find says where a request or claim already is, if that is above Forgotten.
+func (c *Chain) Find(tx *protocol.Tx) (Inclusion, bool) {
+	if tx.Claim == nil {
+		return c.FindRequest(tx.ID)
+	}
+	payout, paid := c.Payout(tx.Claim.Index)
+	if !paid || payout.Tag != tx.Claim.Tag || c.tip.CheckProof(tx.Claim) != nil {
+		return Inclusion{}, false
+	}
+	return Inclusion{Height: payout.Height}, true
+}
+
+// Screen returns what Submit would, and whether that would add the transaction to the
+// pool. It changes nothing.
+func (c *Chain) Screen(tx *protocol.Tx) (result Result, waiting, admissible bool) {
+	result, waiting, isNew := c.screen(tx)
+	if !isNew {
+		return result, waiting, false
+	}
+	_, result.Err = c.pool.place(tx, c.tip)
+	return result, result.Err == nil, result.Err == nil
+}
+
+// screen answers a transaction unless it is new and the next block could take it.
+func (c *Chain) screen(tx *protocol.Tx) (result Result, waiting, isNew bool) {
+	if inclusion, found := c.Find(tx); found {
+		return Result{ID: tx.ID, Inclusion: inclusion}, false, false
+	}
+	if c.pool.has(tx.ID) { // a block may yet take it, so it must not be refused
+		return Result{ID: tx.ID}, true, false
+	}
+	err := c.tip.Screen(tx)
+	return Result{ID: tx.ID, Err: err}, false, err == nil
+}
+
+// Submit offers a transaction whose signature has been checked. If it is waiting
+// now, its Result comes in a later Update, or from the Submit that evicts it. Otherwise
+// it is refused, or is already on the chain, and the Result says which.
+func (c *Chain) Submit(tx *protocol.Tx) (result Result, waiting bool, evicted []Result) {
+	result, waiting, isNew := c.screen(tx)
+	if !isNew {
+		return result, waiting, nil
+	}
+	var until protocol.Height
+	if tx.Batch != nil { // it may have overtaken its parent on the way here
+		until = c.tip.Head().Height + earlyBlocks
+	}
+	evicted, err := c.pool.admit(tx, until, c.tip)
+	return Result{ID: tx.ID, Err: err}, err == nil, evicted
+}
+
+// Mine makes the next block from the pool, with at most batchBytes of batches, or with
+// all that the rules allow if that is 0. After an error the node must halt.
+func (c *Chain) Mine(timeMs uint64, batchBytes int, settled Settled) (Update, error) {
+	return c.MineAndAnnounce(timeMs, batchBytes, settled, func() {})
+}
+
+// MineAndAnnounce is Mine, and calls announce as soon as the block is the tip. With full lanes
+// nearly half the work comes after that, and nobody need wait for it (journal/073). During the
+// call, Fixed is one block behind and Recent one longer, and only those and Tip may be read.
+func (c *Chain) MineAndAnnounce(timeMs uint64, batchBytes int, settled Settled, announce func()) (Update, error) {
+	var update Update
+	head := c.tip.Head()
+	commitment, err := settled(c.params.Eligible(head.Height + 1))
+	if err != nil {
+		return update, err
+	}
+	draft := c.tip.Open(head.Fork, timeMs, commitment)
+	if batchBytes > 0 {
+		draft.LimitBatches(batchBytes)
+	}
+	update.Results = c.pool.drain(c, draft)
+	if err := c.extend(draft, &update); err != nil {
+		return update, err
+	}
+	announce()
+	update.Results = append(update.Results, c.pool.tidy(c.tip)...)
+	return update, c.fix(&update)
+}
+
+func (c *Chain) extend(draft *bridge.Draft, update *Update) error {
+	block, err := draft.Close()
+	c.recent = append(c.recent, block)
+	c.memory.remember(DigestOf(block))
+	update.Added = append(update.Added, block)
+	return err
+}
+
+// fix moves the fixed bridge up behind the tip.
+func (c *Chain) fix(update *Update) error {
+	deep := max(0, len(c.recent)-int(c.params.Depths.Reorg))
+	update.Fixed = c.recent[:deep:deep]
+	c.recent = slices.Clone(c.recent[deep:]) // a copy, or the old array would pin megabytes of blocks
+	if err := replay(c.fixed, update.Fixed); err != nil {
+		return err
+	}
+	for _, block := range update.Fixed {
+		for _, claim := range c.memory.blocks[c.memory.below(block.Height)-1].Claims {
+			delete(c.paid.recent, claim.Burn)
+		}
+	}
+	c.memory.forgetThrough(c.Forgotten())
+	return nil
+}
+
+func replay(onto *bridge.Bridge, blocks []*protocol.Block) error {
+	for _, block := range blocks {
+		if err := onto.Replay(block); err != nil {
+			return err
+		}
+	}
+	return nil
+}

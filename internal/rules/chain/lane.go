@@ -1,0 +1,258 @@
+package chain
+
+import (
+	"cmp"
+	"container/heap"
+	"iter"
+	"slices"
+
+	"github.com/kestrel-transit/kestrel/internal/rules/bridge"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// item is a transaction in the pool.
+type item struct {
+	tx      *protocol.Tx
+	arrival uint64          // orders all the items of a pool
+	expiry  protocol.Height // the last block that could take it
+	until   protocol.Height // the last block after which it may wait on, if it is early
+	orphan  bool            // it is offered by a reorg, and may be in one of the blocks that stay
+	gone    bool            // it has had its answer, and its line has yet to drop it
+}
+
+// owner is whom a transaction counts against.
+type owner struct {
+	kind   protocol.Kind
+	key    protocol.Key // of a request
+	exit   bool         // of a claim: it is an exit's, and number is an account; otherwise that is a burn
+	number uint64
+}
+
+func ownerOf(tx *protocol.Tx) owner {
+	switch {
+	case tx.Request != nil:
+		return owner{kind: tx.Kind, key: tx.Request.From}
+	case tx.Claim != nil && tx.Claim.Burn.Exit:
+		return owner{kind: tx.Kind, exit: true, number: uint64(tx.Claim.Burn.Sender)}
+	case tx.Claim != nil:
+		return owner{kind: tx.Kind, number: uint64(tx.Claim.Index)}
+	}
+	return owner{kind: tx.Kind}
+}
+
+// line is one owner's waiting transactions, oldest first.
+type line struct {
+	owner   owner
+	items   []*item
+	account protocol.AccountIndex // of the owner, in a lane that goes by turns
+	turn    protocol.Height
+	at      int // in its lane's heap
+}
+
+// locate finds the owner's account and its turn, as a new line or a reorg calls for.
+func (l *line) locate(tip *bridge.Bridge) {
+	switch {
+	case l.owner.exit:
+		l.account = protocol.AccountIndex(l.owner.number)
+	case l.owner.kind.OnRollup() || l.owner.kind == protocol.KindExit:
+		index, opened := tip.Index(&l.owner.key)
+		if !opened { // a reorg took its deposit, and the next block that reaches it refuses it
+			index = protocol.MaxAccounts
+		}
+		l.account = index
+	}
+	l.readTurn(tip)
+}
+
+func (l *line) readTurn(tip *bridge.Bridge) {
+	switch {
+	case l.owner.exit:
+		l.turn = tip.StandingAt(l.account).ClaimTurn
+	case l.owner.kind.OnRollup():
+		l.turn = tip.StandingAt(l.account).ForcedTurn
+	case l.owner.kind == protocol.KindExit:
+		l.turn = tip.StandingAt(l.account).Turn
+	}
+}
+
+// priority orders a lane, lowest first. No two of its items have the same.
+type priority struct {
+	class uint8 // 1 for a claim that is not an exit's, since dust burns are free
+	round int   // the place in its own line: everyone's first goes before anyone's second
+	turn  protocol.Height
+	tie   uint64
+}
+
+func (p priority) before(q priority) bool {
+	switch {
+	case p.class != q.class:
+		return p.class < q.class
+	case p.round != q.round:
+		return p.round < q.round
+	case p.turn != q.turn:
+		return p.turn < q.turn
+	}
+	return p.tie < q.tie
+}
+
+// priorityOf returns the priority of an item that is, or would be, at a place in the line.
+func (l *line) priorityOf(it *item, place int) priority {
+	p := priority{round: place, turn: l.turn}
+	switch kind := l.owner.kind; {
+	case kind == protocol.KindClaim && !l.owner.exit:
+		p.class = 1
+		p.tie = l.owner.number
+	case l.account == protocol.MaxAccounts: // nobody's, and there may be many such
+		p.tie = 1<<63 | it.arrival
+	case kind == protocol.KindClaim || kind == protocol.KindExit || kind == protocol.KindBurn:
+		p.tie = 2 * uint64(l.account)
+	case kind == protocol.KindPay:
+		p.tie = 2*uint64(l.account) + 1
+	default:
+		p.tie = it.arrival
+	}
+	return p
+}
+
+func (l *line) last() priority {
+	place := len(l.items) - 1
+	return l.priorityOf(l.items[place], place)
+}
+
+// lane is the waiting transactions of one share of a block.
+type lane struct {
+	lines   map[owner]*line
+	worst   worstFirst
+	count   int
+	soonest protocol.Height // no item expires before this
+}
+
+func (l *lane) push(to *line, it *item) {
+	to.items = append(to.items, it)
+	l.count++
+	l.soonest = min(l.soonest, it.expiry)
+	if len(to.items) > 1 {
+		heap.Fix(&l.worst, to.at)
+		return
+	}
+	l.lines[to.owner] = to
+	heap.Push(&l.worst, to)
+}
+
+// popLast takes the newest item of a line.
+func (l *lane) popLast(from *line) *item {
+	last := len(from.items) - 1
+	it := from.items[last]
+	l.count--
+	if last == 0 {
+		heap.Remove(&l.worst, from.at)
+		delete(l.lines, from.owner)
+	}
+	from.items = slices.Delete(from.items, last, last+1)
+	if last > 0 {
+		heap.Fix(&l.worst, from.at)
+	}
+	return it
+}
+
+// tidy drops the items that are gone, and orders the lines by their turns at the tip.
+func (l *lane) tidy(tip *bridge.Bridge) {
+	l.count = 0
+	l.worst = slices.DeleteFunc(l.worst, func(line *line) bool {
+		line.items = slices.DeleteFunc(line.items, func(it *item) bool { return it.gone })
+		if len(line.items) == 0 {
+			delete(l.lines, line.owner)
+			return true
+		}
+		if cap(line.items) > 4*len(line.items) { // or lines that were once long would add up
+			line.items = slices.Clone(line.items)
+		}
+		l.count += len(line.items)
+		line.readTurn(tip)
+		return false
+	})
+	for at, line := range l.worst {
+		line.at = at
+	}
+	heap.Init(&l.worst)
+}
+
+// all yields the items in no particular order.
+func (l *lane) all(yield func(*item) bool) {
+	for _, line := range l.worst {
+		for _, it := range line.items {
+			if !yield(it) {
+				return
+			}
+		}
+	}
+}
+
+// byPriority yields the items, best first, and at most perLine of each line.
+func (l *lane) byPriority(perLine int) iter.Seq[*item] {
+	return func(yield func(*item) bool) {
+		heads := make(bestFirst, len(l.worst))
+		for i, line := range l.worst {
+			heads[i] = head{line: line, priority: line.priorityOf(line.items[0], 0)}
+		}
+		heap.Init(&heads)
+		for len(heads) > 0 {
+			line := heads[0].line
+			place := heads[0].priority.round
+			if !yield(line.items[place]) {
+				return
+			}
+			place++
+			if place == min(perLine, len(line.items)) {
+				heap.Pop(&heads)
+				continue
+			}
+			heads[0].priority = line.priorityOf(line.items[place], place)
+			heap.Fix(&heads, 0)
+		}
+	}
+}
+
+func byArrival(a, b *item) int { return cmp.Compare(a.arrival, b.arrival) }
+
+// worstFirst is a heap of lines, by the priority of each one's last item.
+type worstFirst []*line
+
+func (h worstFirst) Len() int           { return len(h) }
+func (h worstFirst) Less(i, j int) bool { return h[j].last().before(h[i].last()) }
+
+func (h worstFirst) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].at = i
+	h[j].at = j
+}
+
+func (h *worstFirst) Push(added any) {
+	line := added.(*line)
+	line.at = len(*h)
+	*h = append(*h, line)
+}
+
+func (h *worstFirst) Pop() any {
+	*h = slices.Delete(*h, len(*h)-1, len(*h))
+	return nil
+}
+
+// head is the best item of a line that has not been yielded yet.
+type head struct {
+	line     *line
+	priority priority
+}
+
+// bestFirst is a heap of heads. Nothing is ever pushed on it.
+type bestFirst []head
+
+func (h bestFirst) Len() int           { return len(h) }
+func (h bestFirst) Less(i, j int) bool { return h[i].priority.before(h[j].priority) }
+func (h bestFirst) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *bestFirst) Push(added any)    { *h = append(*h, added.(head)) }
+
+func (h *bestFirst) Pop() any {
+	*h = (*h)[:len(*h)-1]
+	return nil
+}

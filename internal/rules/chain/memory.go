@@ -1,0 +1,240 @@
+package chain
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/kestrel-transit/kestrel/internal/kit/codec"
+	"github.com/kestrel-transit/kestrel/internal/rules/bridge"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// Inclusion says where a transaction is on the current fork.
+type Inclusion struct {
+	Height     protocol.Height
+	QueueIndex protocol.QueueIndex // for a deposit, a forced request or an exit
+}
+
+// Payout records the claim that was paid for a burn.
+type Payout struct {
+	Height protocol.Height
+	Tag    uint64
+}
+
+// Digest is what it takes to give a block's requests and claims their first answers again.
+type Digest struct {
+	Height   protocol.Height
+	Requests []IncludedRequest
+	Claims   []PaidClaim
+}
+
+// IncludedRequest is a transfer, deposit, forced request or exit in a block.
+type IncludedRequest struct {
+	ID         protocol.Hash
+	QueueIndex protocol.QueueIndex // 0 for a transfer
+}
+
+// PaidClaim is a claim in a block.
+type PaidClaim struct {
+	Burn protocol.BurnIndex
+	Tag  uint64
+}
+
+// DigestOf lists a block's requests and claims, in order.
+func DigestOf(block *protocol.Block) Digest {
+	var requests, claims int
+	next := block.Queue.Length
+	for _, tx := range block.Txs {
+		if tx.Request != nil {
+			requests++
+		} else if tx.Claim != nil {
+			claims++
+		}
+		if tx.Kind.Queued() {
+			next--
+		}
+	}
+	digest := Digest{Height: block.Height, Requests: make([]IncludedRequest, 0, requests), Claims: make([]PaidClaim, 0, claims)}
+	for _, tx := range block.Txs {
+		switch {
+		case tx.Kind.Queued():
+			digest.Requests = append(digest.Requests, IncludedRequest{ID: tx.ID, QueueIndex: next})
+			next++
+		case tx.Request != nil:
+			digest.Requests = append(digest.Requests, IncludedRequest{ID: tx.ID})
+		case tx.Claim != nil:
+			digest.Claims = append(digest.Claims, PaidClaim{Burn: tx.Claim.Index, Tag: tx.Claim.Tag})
+		}
+	}
+	return digest
+}
+
+func (d *Digest) write(w *codec.Writer) {
+	w.Uint(uint64(d.Height))
+	w.Len(len(d.Requests))
+	for i := range d.Requests {
+		w.Fixed(d.Requests[i].ID[:])
+		w.Uint(uint64(d.Requests[i].QueueIndex))
+	}
+	w.Len(len(d.Claims))
+	for _, claim := range d.Claims {
+		w.Uint(uint64(claim.Burn))
+		w.Uint(claim.Tag)
+	}
+}
+
+func readDigest(r *codec.Reader) Digest {
+	d := Digest{Height: r.Height()}
+	for range r.Each {
+		d.Requests = append(d.Requests, IncludedRequest{ID: r.Hash(), QueueIndex: protocol.QueueIndex(r.Uint())})
+	}
+	for range r.Each {
+		d.Claims = append(d.Claims, PaidClaim{Burn: protocol.BurnIndex(r.Uint()), Tag: r.Uint()})
+	}
+	return d
+}
+
+// memory holds the first answers of the blocks that are not yet final. That is 24
+// blocks more than a reorg can reach, in which a node's index on disk takes them over.
+//
+// The tables only point into the digests. So a reorg just takes its orphans' digests away,
+// and their millions of keys are swept out later, a block's worth at a time.
+type memory struct {
+	requests pointerTable // by ID
+	payouts  pointerTable // by burn
+
+	blocks []remembered // by height, and so by serial
+	stale  []remembered // those of orphans
+	serial uint32       // of the next block remembered
+}
+
+type remembered struct {
+	Digest
+	serial uint32
+}
+
+// pointer names an element of a digest.
+type pointer struct{ serial, element uint32 }
+
+func (m *memory) clone() memory {
+	return memory{
+		requests: m.requests.clone(),
+		payouts:  m.payouts.clone(),
+		blocks:   slices.Clone(m.blocks),
+		stale:    slices.Clone(m.stale),
+		serial:   m.serial,
+	}
+}
+
+// follow returns the digest that a pointer leads into, or nil if that was an orphan's.
+func (m *memory) follow(p pointer) *Digest {
+	i, found := slices.BinarySearchFunc(m.blocks, p.serial, func(block remembered, serial uint32) int {
+		return int(int32(block.serial - serial)) // serials may wrap around
+	})
+	if !found {
+		return nil
+	}
+	return &m.blocks[i].Digest
+}
+
+// request finds a request. Should it be in two blocks, every replica finds the later.
+func (m *memory) request(id protocol.Hash) (inclusion Inclusion, found bool) {
+	for p := range m.requests.candidates(hashOf(id)) {
+		d := m.follow(p)
+		if d != nil && d.Requests[p.element].ID == id && d.Height > inclusion.Height {
+			inclusion = Inclusion{Height: d.Height, QueueIndex: d.Requests[p.element].QueueIndex}
+			found = true
+		}
+	}
+	return inclusion, found
+}
+
+func (m *memory) payout(burn protocol.BurnIndex) (Payout, bool) {
+	for p := range m.payouts.candidates(hashOf(burn)) {
+		d := m.follow(p)
+		if d != nil && d.Claims[p.element].Burn == burn {
+			return Payout{Height: d.Height, Tag: d.Claims[p.element].Tag}, true
+		}
+	}
+	return Payout{}, false
+}
+
+// remember adds the next block.
+func (m *memory) remember(d Digest) {
+	for i := range d.Requests {
+		m.requests.add(hashOf(d.Requests[i].ID), pointer{serial: m.serial, element: uint32(i)})
+	}
+	for i, claim := range d.Claims {
+		m.payouts.add(hashOf(claim.Burn), pointer{serial: m.serial, element: uint32(i)})
+	}
+	m.blocks = append(m.blocks, remembered{Digest: d, serial: m.serial})
+	m.serial++
+}
+
+// below returns how many of the blocks are at or below a height.
+func (m *memory) below(height protocol.Height) int {
+	return sort.Search(len(m.blocks), func(i int) bool { return m.blocks[i].Height > height })
+}
+
+// orphanAbove forgets the blocks above a height. What an earlier reorg left is swept
+// now, so that no series of reorgs can make it pile up.
+func (m *memory) orphanAbove(height protocol.Height) {
+	for _, block := range m.stale {
+		m.sweep(block)
+	}
+	kept := m.below(height)
+	m.stale = slices.Clone(m.blocks[kept:])
+	m.blocks = slices.Delete(m.blocks, kept, len(m.blocks))
+}
+
+// forgetThrough forgets the blocks up to a height, and sweeps out one orphan.
+func (m *memory) forgetThrough(height protocol.Height) {
+	old := m.below(height)
+	for _, block := range m.blocks[:old] {
+		m.sweep(block)
+	}
+	m.blocks = slices.Delete(m.blocks, 0, old)
+	if len(m.stale) > 0 {
+		m.sweep(m.stale[0])
+		m.stale = slices.Delete(m.stale, 0, 1)
+	}
+}
+
+// sweep removes the pointers into a block.
+func (m *memory) sweep(block remembered) {
+	for i := range block.Requests {
+		m.requests.remove(hashOf(block.Requests[i].ID), pointer{serial: block.serial, element: uint32(i)})
+	}
+	for i, claim := range block.Claims {
+		m.payouts.remove(hashOf(claim.Burn), pointer{serial: block.serial, element: uint32(i)})
+	}
+}
+
+// digestsThrough returns those of the blocks up to a height, which never change.
+func (m *memory) digestsThrough(height protocol.Height) []Digest {
+	digests := make([]Digest, m.below(height))
+	for i := range digests {
+		digests[i] = m.blocks[i].Digest
+	}
+	return digests
+}
+
+// overlay is the nullifiers at the tip: those of the fixed blocks, which may be on
+// disk, and above them those that a reorg can still take back.
+type overlay struct {
+	fixed  bridge.Nullifiers
+	recent map[protocol.BurnIndex]struct{}
+}
+
+func newOverlay(fixed bridge.Nullifiers) *overlay {
+	return &overlay{fixed: fixed, recent: map[protocol.BurnIndex]struct{}{}}
+}
+
+func (o *overlay) Has(index protocol.BurnIndex) bool {
+	_, recent := o.recent[index]
+	return recent || o.fixed.Has(index)
+}
+
+func (o *overlay) Add(index protocol.BurnIndex) { o.recent[index] = struct{}{} }
+
+func (o *overlay) Err() error { return o.fixed.Err() }

@@ -1,0 +1,345 @@
+package chain
+
+import (
+	"cmp"
+	"errors"
+	"iter"
+	"math"
+	"slices"
+
+	"github.com/kestrel-transit/kestrel/internal/rules/bridge"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	// poolBlocks bounds each lane of the pool, in blocks' worth of transactions.
+	poolBlocks = 8
+	// A wide lane holds only wideLaneBlocks, or wideLane transactions if that is more.
+	// Making a block takes time for all that waits, and nobody's wait depends on how
+	// much can: whoever is turned away sends again, and is as far ahead as before.
+	wideLaneBlocks = 2
+	wideLane       = 64 << 10
+	// earlyBlocks is how long a transaction that came too early may wait. It
+	// outlasts a full pool, so a batch is not dropped while its parent waits.
+	earlyBlocks protocol.Height = 2 * poolBlocks
+)
+
+var (
+	errLaneFull   = protocol.Busy.With("the pool is full of transactions that go ahead of it")
+	errLineFull   = protocol.QuotaExceeded.With("this account has %d blocks' quota waiting", poolBlocks)
+	errRivalClaim = protocol.QuotaExceeded.With("another claim of this burn is waiting")
+	errSuperseded = protocol.Superseded.With("another exit of this account, signed no earlier, is waiting")
+)
+
+// pool holds the transactions that wait for a block, and decides who goes next.
+//
+// Each lane serves its owners round-robin, and in each round by their turns (see
+// bridge.Standing). A full lane evicts what it would serve last, and refuses only what
+// would come later still. So how long a rider waits depends on how many accounts there
+// are, and not on how fast they send (P9). journal/048 has the argument.
+type pool struct {
+	space *protocol.Space
+	room  [bridge.Lanes]int
+	lanes [bridge.Lanes]lane
+
+	ids        map[protocol.Hash]struct{}
+	burns      map[protocol.BurnIndex]struct{} // that have a claim waiting
+	batchBytes int
+	arrivals   uint64
+}
+
+func newPool(space *protocol.Space) *pool {
+	p := &pool{space: space, ids: map[protocol.Hash]struct{}{}, burns: map[protocol.BurnIndex]struct{}{}}
+	for i, share := range bridge.Shares(space) {
+		p.room[i] = min(poolBlocks*share, max(wideLaneBlocks*share, wideLane))
+		p.lanes[i].lines = map[owner]*line{}
+	}
+	return p
+}
+
+func (p *pool) has(id protocol.Hash) bool {
+	_, waiting := p.ids[id]
+	return waiting
+}
+
+// placement is where a new item would go.
+type placement struct {
+	lane *lane
+	line *line // not yet in the lane, if it is empty
+	// The last item of displaced, if that is not nil, must make way, and be told why.
+	displaced *line
+	why       error
+}
+
+// place finds room for a new transaction within the limits, and changes nothing.
+func (p *pool) place(tx *protocol.Tx, tip *bridge.Bridge) (placement, error) {
+	kind := bridge.LaneOf(tx.Kind)
+	at := placement{lane: &p.lanes[kind], line: p.lineOf(tx, tip)}
+	waiting := len(at.line.items)
+	switch {
+	case tx.Kind == protocol.KindExit && waiting > 0:
+		if tx.Request.SignedAt() <= at.line.items[0].tx.Request.SignedAt() {
+			return at, errSuperseded
+		}
+		at.displaced = at.line
+		at.why = errSuperseded
+	case tx.Kind.OnRollup() && waiting >= poolBlocks*int(p.space.ForcedPerAccount):
+		return at, errLineFull
+	case tx.Claim != nil && p.isClaimed(tx.Claim.Index):
+		return at, errRivalClaim
+	case tx.Batch != nil && p.batchBytes >= poolBlocks*int(p.space.BatchBytes):
+		return at, errLaneFull
+	case at.lane.count >= p.room[kind]:
+		worst := at.lane.worst[0]
+		if !at.line.priorityOf(&item{arrival: p.arrivals}, waiting).before(worst.last()) {
+			return at, errLaneFull
+		}
+		at.displaced = worst
+		at.why = errLaneFull
+	}
+	return at, nil
+}
+
+func (p *pool) isClaimed(burn protocol.BurnIndex) bool {
+	_, waiting := p.burns[burn]
+	return waiting
+}
+
+// lineOf returns the line of a transaction's owner, or a new one that is in no lane.
+func (p *pool) lineOf(tx *protocol.Tx, tip *bridge.Bridge) *line {
+	owner := ownerOf(tx)
+	found := p.lanes[bridge.LaneOf(tx.Kind)].lines[owner]
+	if found == nil {
+		found = &line{owner: owner}
+		found.locate(tip)
+	}
+	return found
+}
+
+// admit adds a new transaction, which may wait on through block until if it is early.
+// It returns the result of the one that had to make way, if any did.
+func (p *pool) admit(tx *protocol.Tx, until protocol.Height, tip *bridge.Bridge) (evicted []Result, err error) {
+	at, err := p.place(tx, tip)
+	if err != nil {
+		return nil, err
+	}
+	if at.displaced != nil {
+		out := at.lane.popLast(at.displaced)
+		p.release(out)
+		evicted = []Result{{ID: out.tx.ID, Err: at.why}}
+	}
+	p.add(at.line, item{tx: tx, expiry: tip.Expiry(tx), until: until})
+	return evicted, nil
+}
+
+func (p *pool) add(to *line, it item) {
+	it.arrival = p.arrivals
+	p.arrivals++
+	p.lanes[bridge.LaneOf(it.tx.Kind)].push(to, &it)
+	p.ids[it.tx.ID] = struct{}{}
+	if it.tx.Claim != nil {
+		p.burns[it.tx.Claim.Index] = struct{}{}
+	}
+	if it.tx.Batch != nil {
+		p.batchBytes += len(it.tx.Encoded)
+	}
+}
+
+// release stops counting an item.
+func (p *pool) release(it *item) {
+	it.gone = true
+	delete(p.ids, it.tx.ID)
+	if it.tx.Claim != nil {
+		delete(p.burns, it.tx.Claim.Index)
+	}
+	if it.tx.Batch != nil {
+		p.batchBytes -= len(it.tx.Encoded)
+	}
+}
+
+// drain fills a draft, and returns the results of all that leaves the pool. The pool needs tidying afterwards.
+func (p *pool) drain(c *Chain, draft *bridge.Draft) (results []Result) {
+	answer := p.answerInto(&results)
+	c.offer(p.choose(c, draft, answer), draft, answer)
+	return results
+}
+
+// tidy readies the pool for the block after the tip, and returns the results of what has expired.
+func (p *pool) tidy(tip *bridge.Bridge) (results []Result) {
+	answer := p.answerInto(&results)
+	for kind := range p.lanes {
+		lane := &p.lanes[kind]
+		p.expire(lane, tip.Head().Height, answer)
+		lane.tidy(tip)
+	}
+	return results
+}
+
+// answerInto returns a function that lets an item go, and adds its result to results.
+func (p *pool) answerInto(results *[]Result) func(*item, Result) {
+	return func(it *item, result Result) {
+		*results = append(*results, result)
+		p.release(it)
+	}
+}
+
+// choose returns what a block is to be offered. Priority decides only who gets a place:
+// within the block, transactions keep the order in which they came. One that the block
+// would refuse is answered at once, so that it takes nobody's place.
+func (p *pool) choose(c *Chain, draft *bridge.Draft, answer func(*item, Result)) (chosen []*item) {
+	for kind := range bridge.Lanes {
+		if kind == bridge.LaneBatches { // which of them fit depends on their parents
+			chosen = slices.AppendSeq(chosen, p.lanes[kind].all)
+			continue
+		}
+		perLine := math.MaxInt
+		if kind == bridge.LaneForced {
+			perLine = int(p.space.ForcedPerAccount)
+		}
+		room := draft.Room(kind)
+		for it := range p.lanes[kind].byPriority(perLine) {
+			if room == 0 {
+				break
+			}
+			result, waits := c.judge(it, draft, draft.Screen)
+			switch {
+			case waits:
+			case result.Err != nil:
+				answer(it, result)
+			default:
+				chosen = append(chosen, it)
+				room--
+			}
+		}
+	}
+	slices.SortFunc(chosen, byArrival)
+	return chosen
+}
+
+// expire answers what no block after this one can take. Otherwise a lane could be
+// kept full of transactions that go ahead of a rider's and never use up their turns.
+func (p *pool) expire(lane *lane, height protocol.Height, answer func(*item, Result)) {
+	if lane.soonest > height {
+		return
+	}
+	lane.soonest = math.MaxUint64
+	expired := inArrivalOrder(lane.all, func(it *item) bool {
+		if it.expiry > height {
+			lane.soonest = min(lane.soonest, it.expiry)
+		}
+		return it.expiry <= height && !it.gone
+	})
+	for _, it := range expired {
+		code := protocol.Expired
+		if it.tx.Claim != nil {
+			code = protocol.StaleProof
+		}
+		answer(it, Result{ID: it.tx.ID, Err: code})
+	}
+}
+
+// relocate follows a reorg, which may have changed any account's index or turn. It
+// answers what was waiting here and has been mined from among the orphans, which would
+// otherwise be mined again once the chain had forgotten its block.
+func (p *pool) relocate(c *Chain) (results []Result) {
+	for kind := range p.lanes {
+		lane := &p.lanes[kind]
+		for _, line := range lane.worst {
+			line.locate(c.tip)
+		}
+		for _, it := range inArrivalOrder(lane.all, func(it *item) bool { _, mined := c.Find(it.tx); return mined }) {
+			inclusion, _ := c.Find(it.tx)
+			results = append(results, Result{ID: it.tx.ID, Inclusion: inclusion})
+			p.release(it)
+		}
+		lane.tidy(c.tip)
+	}
+	return results
+}
+
+// inArrivalOrder returns the items that match, in an order that all replicas agree on.
+func inArrivalOrder(items iter.Seq[*item], match func(*item) bool) (matched []*item) {
+	for it := range items {
+		if match(it) {
+			matched = append(matched, it)
+		}
+	}
+	slices.SortFunc(matched, byArrival)
+	return matched
+}
+
+// items returns a copy of every item, in no particular order.
+func (p *pool) items() []item {
+	items := make([]item, 0, len(p.ids))
+	for kind := range p.lanes {
+		for it := range p.lanes[kind].all {
+			items = append(items, *it)
+		}
+	}
+	return items
+}
+
+func sortByArrival(items []item) []item {
+	slices.SortFunc(items, func(a, b item) int { return byArrival(&a, &b) })
+	return items
+}
+
+// judge puts an item to a check, unless it is on the chain already: a reorg may be told
+// to inject what an earlier block holds. It reports whether a later block may take it.
+func (c *Chain) judge(it *item, draft *bridge.Draft, check func(*protocol.Tx) error) (result Result, waits bool) {
+	if it.orphan {
+		if inclusion, found := c.Find(it.tx); found {
+			return Result{ID: it.tx.ID, Inclusion: inclusion}, false
+		}
+	}
+	err := check(it.tx)
+	code := protocol.CodeOf(err)
+	waits = err != nil && (code.Class() == protocol.TryAgain || code.Early() && draft.Head().Height <= it.until)
+	return Result{ID: it.tx.ID, Err: err}, waits
+}
+
+// offer gives the draft every item, and returns those that a later block may take.
+func (c *Chain) offer(items []*item, draft *bridge.Draft, answer func(*item, Result)) (kept []*item) {
+	head := draft.Head()
+	// A batch that waits only for room keeps its descendants waiting, however long that
+	// takes: a producer that gives batches little room must not break their chain.
+	needRoom := map[protocol.Hash]bool{}
+	for _, it := range inMiningOrder(items) {
+		result, waits := c.judge(it, draft, draft.Add)
+		if batch := it.tx.Batch; batch != nil && result.Err != nil && (errors.Is(result.Err, protocol.Busy) || needRoom[batch.Parent.ID]) {
+			needRoom[it.tx.ID] = true
+			waits = true
+		}
+		if waits {
+			kept = append(kept, it)
+			continue
+		}
+		if result.Err == nil && result.Inclusion.Height == 0 {
+			result.Inclusion.Height = head.Height
+			if it.tx.Kind.Queued() {
+				result.Inclusion.QueueIndex = head.Queue.Length - 1
+			}
+		}
+		answer(it, result)
+	}
+	return kept
+}
+
+// inMiningOrder puts sequencer batches first, parents before children, so that
+// a fallback does not needlessly void a batch that is ready for the same block.
+// Everything else keeps its order.
+func inMiningOrder(items []*item) []*item {
+	var batches []*item
+	ordered := make([]*item, 0, len(items))
+	for _, it := range items {
+		if it.tx.Batch != nil {
+			batches = append(batches, it)
+		} else {
+			ordered = append(ordered, it)
+		}
+	}
+	slices.SortStableFunc(batches, func(a, b *item) int {
+		return cmp.Compare(a.tx.Batch.Parent.Number, b.tx.Batch.Parent.Number)
+	})
+	return slices.Insert(ordered, 0, batches...)
+}

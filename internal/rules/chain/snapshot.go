@@ -1,0 +1,94 @@
+package chain
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/kestrel-transit/kestrel/internal/kit/codec"
+	"github.com/kestrel-transit/kestrel/internal/rules/account"
+	"github.com/kestrel-transit/kestrel/internal/rules/bridge"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// Clone returns a chain that is independent of c from now on, given a copy of its
+// nullifiers. It counts as a change to c.
+func (c *Chain) Clone(paid bridge.Nullifiers) *Chain {
+	tipPaid := &overlay{fixed: paid, recent: maps.Clone(c.paid.recent)}
+	clone := &Chain{
+		params: c.params,
+		fixed:  c.fixed.Clone(paid),
+		recent: c.Recent(),
+		tip:    c.tip.Clone(tipPaid),
+		paid:   tipPaid,
+		memory: c.memory.clone(),
+		pool:   newPool(&c.params.Space),
+	}
+	for _, it := range sortByArrival(c.pool.items()) {
+		clone.pool.add(clone.pool.lineOf(it.tx, clone.tip), it)
+	}
+	return clone
+}
+
+// Snapshot captures the chain, all but its nullifiers, and counts as a change to it.
+// The function that it returns may be called once, later, from any goroutine. It lets go
+// of each block as it writes it, so that a slow disk does not hold 40 more of them in memory.
+func (c *Chain) Snapshot() func(*codec.Writer) {
+	fixed := c.fixed.Clone(nil)
+	digests := c.memory.digestsThrough(c.Fixed().Height)
+	recent := slices.Clone(c.recent)
+	waiting := c.pool.items()
+	return func(w *codec.Writer) {
+		fixed.Write(w)
+		w.Len(len(digests))
+		for i := range digests {
+			digests[i].write(w)
+			digests[i] = Digest{}
+		}
+		w.Len(len(recent))
+		var encoded []byte // one buffer for all, or a mass exit would make a gigabyte of garbage
+		for i, block := range recent {
+			recent[i] = nil
+			encoded = protocol.AppendTxs(block.Header.Append(encoded[:0]), block.Txs)
+			w.Bytes(encoded)
+		}
+		w.Len(len(waiting))
+		for _, it := range sortByArrival(waiting) {
+			w.Bytes(it.tx.Encoded)
+			w.Uint(uint64(it.expiry))
+			w.Uint(uint64(it.until))
+		}
+	}
+}
+
+// Read reads what a Snapshot wrote, given the nullifiers as they were then. The tip is
+// not stored: it is replayed.
+func Read(r *codec.Reader, genesis *account.Genesis, paid bridge.Nullifiers) *Chain {
+	c := &Chain{params: &genesis.Params, fixed: bridge.Read(r, genesis, paid), pool: newPool(&genesis.Params.Space)}
+	for range r.Each {
+		c.memory.remember(readDigest(r))
+	}
+	for range r.Each {
+		block, err := protocol.DecodeBlock(genesis.Chain, r.Bytes())
+		r.Fail(err)
+		if r.OK() {
+			c.memory.remember(DigestOf(block))
+			c.recent = append(c.recent, block)
+		}
+	}
+	if !r.OK() {
+		return c
+	}
+	c.rewindTip(paid)
+	r.Fail(replay(c.tip, c.recent))
+	for range r.Each {
+		it := item{tx: r.Tx(genesis.Chain), expiry: r.Height(), until: r.Height()}
+		if r.OK() && c.pool.has(it.tx.ID) {
+			r.Fail(errors.New("a transaction is in the pool twice"))
+		}
+		if r.OK() {
+			c.pool.add(c.pool.lineOf(it.tx, c.tip), it)
+		}
+	}
+	return c
+}

@@ -1,0 +1,210 @@
+package rollup
+
+import (
+	"cmp"
+
+	"github.com/kestrel-transit/kestrel/internal/rules/account"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// Receipt says what became of one request or queue entry.
+type Receipt struct {
+	Position protocol.Position
+	Request  protocol.Request   // a key is zero if a batch named an index that has none
+	Failure  protocol.Code      // empty if it took effect
+	Moved    protocol.Amount    // 0 if it failed
+	Burn     protocol.BurnIndex // if it is a burn or exit that took effect
+
+	Sender protocol.AccountIndex // of a payment, burn or exit, unless that is an UnknownAccount
+	Payee  protocol.AccountIndex // of a payment or deposit that took effect
+
+	Queued     bool // it came through the base chain's queue, and the next two are set
+	QueueIndex protocol.QueueIndex
+	QueuedAt   protocol.Height
+}
+
+// Observer is told of each receipt, in order. It may be nil.
+type Observer func(Receipt)
+
+// Enqueue hands over the next entries of the base chain's queue, to wait for an
+// advance. The bridge has checked their signatures and their expiry. Every entry
+// up to a height must be handed over before the clock is advanced to it. The state
+// keeps the slice, which the caller must not change afterwards.
+func (s *State) Enqueue(entries []protocol.Entry) {
+	for i := range entries {
+		if r := &entries[i].Request; r.Kind == protocol.KindDeposit {
+			s.keys.Add(&r.To)
+		}
+	}
+	s.waiting.push(entries)
+}
+
+// Apply executes one posted operation. The caller has checked the signature of
+// a payment or burn, and says whether it is forged.
+func (s *State) Apply(op *protocol.Op, forged bool, observe Observer) {
+	if op.Kind == protocol.KindAdvance {
+		s.Advance(op.Clock, observe)
+		return
+	}
+	receipt := Receipt{Position: s.position, Sender: op.From}
+	s.position++
+	switch {
+	case !s.accounts.Has(op.From):
+		receipt.Failure = protocol.UnknownAccount
+	case op.Kind == protocol.KindPay && !s.accounts.Has(op.To):
+		receipt.Failure = protocol.UnknownPayee
+	case forged:
+		receipt.Failure = protocol.BadSignature
+	default:
+		s.spend(op, s.clock, &receipt)
+	}
+	if observe != nil {
+		receipt.Request = s.Request(op)
+		observe(receipt)
+	}
+}
+
+// Offer executes an authentic payment or burn only if it succeeds, and returns
+// the operation to post for it. One that fails takes no position, as it will
+// never be posted. It counts as expired if it is at height now or by the
+// rollup's own clock.
+func (s *State) Offer(r *protocol.Request, now protocol.Height) (protocol.Op, Receipt) {
+	receipt := Receipt{Position: s.position}
+	op := s.spendRequest(r, max(now, s.clock), &receipt)
+	if receipt.Failure == "" {
+		s.position++
+	}
+	return op, receipt
+}
+
+// Warm makes it quicker to Offer requests that name some keys, and changes nothing.
+// It takes at most account.WarmAtOnce of them.
+func (s *State) Warm(keys []*protocol.Key) { account.Warm(&s.keys, &s.accounts, keys) }
+
+// Advance processes every queue entry up to clock, in order.
+func (s *State) Advance(clock protocol.Height, observe Observer) {
+	for {
+		entry := s.waiting.popUpTo(clock)
+		if entry == nil {
+			break
+		}
+		id := entry.Request.ID(s.chain)
+		receipt := Receipt{
+			Position: s.position, Request: entry.Request,
+			Queued: true, QueueIndex: s.processed.Length, QueuedAt: entry.Height,
+		}
+		s.position++
+		s.processed = s.processed.Extend(entry.Height, id)
+		switch entry.Request.Kind {
+		case protocol.KindDeposit:
+			s.deposit(&entry.Request, &receipt)
+		case protocol.KindExit:
+			s.exit(&entry.Request, id, &receipt)
+		default:
+			// Judged at its own height, so that no delay can make it expire.
+			s.spendRequest(&entry.Request, entry.Height, &receipt)
+		}
+		if observe != nil {
+			observe(receipt)
+		}
+	}
+	s.clock = max(s.clock, clock)
+}
+
+// deposit cannot fail: the bridge refuses any that could not be credited.
+func (s *State) deposit(r *protocol.Request, receipt *Receipt) {
+	to := s.keys.Add(&r.To)
+	if !s.accounts.Has(to) {
+		s.accounts.Open() // deposits open accounts in the order that Enqueue numbered them
+	}
+	s.accounts.Credit(to, r.Amount)
+	receipt.Moved, receipt.Payee = r.Amount, to
+}
+
+// exit burns all that an account holds. It asks for no nonce and has no expiry, so
+// it fails only if there is nothing to burn (P9).
+func (s *State) exit(r *protocol.Request, id protocol.Hash, receipt *Receipt) {
+	from, open := s.Find(&r.From)
+	if !open {
+		receipt.Failure = protocol.UnknownAccount // the bridge queues no such exit
+		return
+	}
+	receipt.Sender = from
+	receipt.Moved = s.accounts.Balance(from)
+	if receipt.Moved == 0 {
+		receipt.Failure = protocol.InsufficientFunds
+		return
+	}
+	s.accounts.Empty(from, s.fees)
+	receipt.Burn = s.burn(protocol.Burn{Exit: true, Sender: from, Recipient: r.From, Amount: receipt.Moved, Request: id})
+}
+
+// burn appends to the log money that has left an account, and returns its index.
+func (s *State) burn(burn protocol.Burn) protocol.BurnIndex {
+	index := s.BurnCount()
+	s.burns.Append(burn.Hash())
+	s.burned += burn.Amount // at most what was ever locked, which the bridge keeps in range
+	if s.onBurn != nil {
+		s.onBurn(burn)
+	}
+	return index
+}
+
+// spendRequest finds the accounts that r names, then spends.
+func (s *State) spendRequest(r *protocol.Request, now protocol.Height, receipt *Receipt) protocol.Op {
+	op := protocol.Op{Kind: r.Kind, Amount: r.Amount, Nonce: r.Nonce, Expiry: r.Expiry, Signature: r.Signature}
+	var open bool
+	if op.From, open = s.Find(&r.From); !open {
+		receipt.Failure = protocol.UnknownAccount
+		return op
+	}
+	if receipt.Sender = op.From; r.Kind == protocol.KindBurn {
+		op.Recipient = r.To
+	} else if op.To, open = s.Find(&r.To); !open {
+		receipt.Failure = protocol.UnknownPayee
+		return op
+	}
+	s.spend(&op, now, receipt)
+	return op
+}
+
+// spend executes an authentic payment or burn between open accounts.
+func (s *State) spend(op *protocol.Op, now protocol.Height, receipt *Receipt) {
+	terms := protocol.Request{Kind: op.Kind, To: op.Recipient, Amount: op.Amount, Nonce: op.Nonce}
+	if receipt.Failure = terms.Check(); receipt.Failure != "" {
+		return
+	}
+	amount := op.Amount
+	if op.Kind == protocol.KindBurn && amount == protocol.Everything {
+		amount = s.accounts.Balance(op.From)
+	}
+	if s.isBelowFee(op, amount) {
+		receipt.Failure = s.refuseBelowFee(op, amount, now)
+		return
+	}
+	receipt.Failure = s.accounts.Spend(op.From, op.Nonce, amount, op.Expiry < now, s.fees)
+	if receipt.Failure != "" {
+		return
+	}
+	receipt.Moved = amount
+	if op.Kind == protocol.KindPay {
+		s.accounts.Credit(op.To, amount)
+		receipt.Payee = op.To
+		return
+	}
+	request := s.Request(op)
+	receipt.Burn = s.burn(protocol.Burn{Sender: op.From, Recipient: op.Recipient, Amount: amount, Request: request.ID(s.chain)})
+}
+
+// isBelowFee reports whether op is a burn whose claim might have to open a base
+// account and could not pay for it. The sender's own is always open.
+func (s *State) isBelowFee(op *protocol.Op, amount protocol.Amount) bool {
+	return op.Kind == protocol.KindBurn && amount < s.fees.Opening && op.Recipient != *s.keys.Key(op.From)
+}
+
+// refuseBelowFee lets the debit's own failures rank first: a burn of everything that
+// is sent again finds the account empty, and must hear that its nonce was used.
+func (s *State) refuseBelowFee(op *protocol.Op, amount protocol.Amount, now protocol.Height) protocol.Code {
+	_, fault := s.accounts.CheckSpend(op.From, op.Nonce, amount, op.Expiry < now)
+	return cmp.Or(fault, protocol.BelowFee)
+}

@@ -1,0 +1,188 @@
+// Package rollup is the state transition: the one function that the sequencer,
+// settlement, followers and replay all run.
+//
+// State depends only on the sequence of operations, never on where batches are
+// cut or who posted them. Execution is total: a request that cannot take effect
+// changes nothing and gets a receipt that says why.
+package rollup
+
+import (
+	"errors"
+	"iter"
+
+	"github.com/kestrel-transit/kestrel/internal/kit/codec"
+	"github.com/kestrel-transit/kestrel/internal/rules/account"
+	"github.com/kestrel-transit/kestrel/internal/rules/merkle"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// State is the rollup at one point in its sequence. Any number of goroutines
+// may read a State that nobody is changing or cloning.
+type State struct {
+	chain protocol.Hash
+	fees  *protocol.Fees
+
+	// keys runs ahead of accounts: it also numbers the accounts that waiting
+	// deposits will open. That lets all of a batch's signatures be checked in
+	// parallel before any of it is executed.
+	keys     account.Directory
+	accounts account.Table
+
+	clock     protocol.Height
+	position  protocol.Position
+	processed protocol.QueueMark
+	waiting   waiting
+
+	// The burn log grows for ever, so the state holds only what it takes to extend
+	// it (P10). Whoever has to prove burns keeps them, as onBurn hands them over.
+	burns  merkle.Frontier
+	burned protocol.Amount
+	onBurn func(protocol.Burn)
+}
+
+// New returns the state at genesis.
+func New(genesis *account.Genesis) *State {
+	return &State{
+		chain:    genesis.Chain,
+		fees:     &genesis.Params.Fees,
+		keys:     genesis.RollupDirectory(),
+		accounts: account.NewTable(genesis.Balances),
+	}
+}
+
+// Chain returns the chain's identity.
+func (s *State) Chain() protocol.Hash { return s.chain }
+
+// Clock returns the base height up to which the queue has been processed.
+func (s *State) Clock() protocol.Height { return s.clock }
+
+// Position returns the position that the next request or entry will get.
+func (s *State) Position() protocol.Position { return s.position }
+
+// Processed returns the mark of the queue entries processed so far.
+func (s *State) Processed() protocol.QueueMark { return s.processed }
+
+// Waiting yields the entries that no advance has reached yet, oldest first. They
+// never change, and the state must not while they are being yielded.
+func (s *State) Waiting() iter.Seq[*protocol.Entry] { return s.waiting.all }
+
+// WaitingCount returns how many entries Waiting yields.
+func (s *State) WaitingCount() int { return s.waiting.count }
+
+// NewestWaiting returns the height of the last entry that an advance to clock would process.
+func (s *State) NewestWaiting(clock protocol.Height) (height protocol.Height, found bool) {
+	return s.waiting.newestUpTo(clock)
+}
+
+// WithoutWaiting returns s as it would be if it had not been handed its waiting entries, except
+// that their keys are numbered. The result is only for writing, and shares all its memory with s.
+func (s *State) WithoutWaiting() *State {
+	view := *s
+	view.waiting = waiting{}
+	return &view
+}
+
+// Accounts returns the number of open accounts.
+func (s *State) Accounts() int { return s.accounts.Len() }
+
+// Find returns the index of key, if its account is open.
+func (s *State) Find(key *protocol.Key) (protocol.AccountIndex, bool) {
+	i, found := s.keys.Find(key)
+	return i, found && s.accounts.Has(i)
+}
+
+// Balance returns the money in an open account.
+func (s *State) Balance(i protocol.AccountIndex) protocol.Amount { return s.accounts.Balance(i) }
+
+// Nonces returns the nonce window of an open account.
+func (s *State) Nonces(i protocol.AccountIndex) protocol.Nonces { return s.accounts.Nonces(i) }
+
+// SumOfPage adds up the balances in a run of account.PageSize accounts.
+func (s *State) SumOfPage(n int) protocol.Amount { return s.accounts.SumOfPage(n) }
+
+// Leaf returns all that the state tree holds about an open account.
+func (s *State) Leaf(i protocol.AccountIndex) protocol.AccountLeaf {
+	nonces := s.accounts.Nonces(i)
+	return protocol.AccountLeaf{Key: *s.keys.Key(i), Balance: s.Balance(i), NextNonce: nonces.Next, GapsHash: nonces.GapsHash()}
+}
+
+// TakeChanged returns the accounts changed since it was last called, ascending.
+func (s *State) TakeChanged() []int { return s.accounts.TakeChanged() }
+
+// BurnCount returns the size of the burn log.
+func (s *State) BurnCount() protocol.BurnIndex { return protocol.BurnIndex(s.burns.Size()) }
+
+// BurnRoot returns the root of the burn log.
+func (s *State) BurnRoot() protocol.Hash { return s.burns.Root() }
+
+// OnBurn has each burn from now on handed to keep, which may be nil. Clones do not inherit it.
+func (s *State) OnBurn(keep func(protocol.Burn)) { s.onBurn = keep }
+
+// Burned returns the sum of all burns.
+func (s *State) Burned() protocol.Amount { return s.burned }
+
+// Clone returns a state that is independent of s from now on. It is cheap, and
+// counts as a change to s.
+func (s *State) Clone() *State {
+	clone := *s
+	clone.keys, clone.accounts = s.keys.Clone(), s.accounts.Clone()
+	clone.waiting = s.waiting.clone()
+	clone.onBurn = nil
+	return &clone
+}
+
+// Unshare does now the copying that a Clone left to later changes.
+func (s *State) Unshare() { s.accounts.Unshare() }
+
+// Write writes everything that the genesis does not already say.
+func (s *State) Write(w *codec.Writer) {
+	s.keys.Write(w)
+	s.accounts.Write(w)
+	w.Uint(uint64(s.clock))
+	w.Uint(uint64(s.position))
+	w.QueueMark(s.processed)
+	s.waiting.write(w)
+	s.burns.Write(w)
+	w.Uint(uint64(s.burned))
+}
+
+// Read reads what Write wrote.
+func Read(r *codec.Reader, genesis *account.Genesis) *State {
+	s := &State{chain: genesis.Chain, fees: &genesis.Params.Fees, keys: genesis.RollupDirectory()}
+	s.keys.Read(r)
+	s.accounts = account.ReadTable(r)
+	if s.accounts.Len() > s.keys.Len() || s.accounts.Len() < len(genesis.Balances) {
+		r.Fail(errors.New("the accounts do not match their keys"))
+	}
+	s.clock, s.position, s.processed = r.Height(), protocol.Position(r.Uint()), r.QueueMark()
+	s.waiting = readWaiting(r)
+	s.burns = merkle.ReadFrontier(r)
+	s.burned = r.Amount()
+	if !s.canCreditWaiting() {
+		r.Fail(errors.New("a waiting deposit could not be credited"))
+	}
+	return s
+}
+
+// canCreditWaiting checks what deposit takes for granted: that accounts will be
+// opened in the order of their keys, and that all the money fits in an Amount.
+func (s *State) canCreditWaiting() bool {
+	var supply protocol.Amount
+	for i := range protocol.AccountIndex(s.accounts.Len()) {
+		supply += s.Balance(i) // ReadTable has checked this sum
+	}
+	open := s.accounts.Len()
+	for entry := range s.waiting.all {
+		r := &entry.Request
+		if r.Kind != protocol.KindDeposit {
+			continue
+		}
+		to, numbered := s.keys.Find(&r.To)
+		var fits bool
+		if supply, fits = supply.Plus(r.Amount); !fits || !numbered || int(to) > open {
+			return false
+		}
+		open = max(open, int(to)+1)
+	}
+	return true
+}

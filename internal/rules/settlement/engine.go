@@ -1,0 +1,143 @@
+package settlement
+
+import (
+	"fmt"
+
+	"github.com/kestrel-transit/kestrel/internal/kit/codec"
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
+	"github.com/kestrel-transit/kestrel/internal/rules/account"
+	"github.com/kestrel-transit/kestrel/internal/rules/merkle"
+	"github.com/kestrel-transit/kestrel/internal/rules/rollup"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	// pagesPerJob makes a job long enough to be worth handing to another core.
+	pagesPerJob = 128
+	// unstoredLevels leaves out the state tree's leaves, which are half of it.
+	// Hashing a neighbour again takes no longer than fetching its hash from memory.
+	unstoredLevels = 1
+)
+
+// Checkpoint is the rollup after the batches of one base block.
+type Checkpoint struct {
+	Height protocol.Height
+	Batch  protocol.BatchRef // the latest sequencer batch
+	State  *rollup.State
+}
+
+// Genesis returns the checkpoint of block 0.
+func Genesis(genesis *account.Genesis) Checkpoint { return Checkpoint{State: rollup.New(genesis)} }
+
+// Clone returns an independent copy. It is cheap, and counts as a change to c.State.
+func (c Checkpoint) Clone() Checkpoint {
+	c.State = c.State.Clone()
+	return c
+}
+
+// WithoutQueue returns the checkpoint less its waiting entries, for writing. Whoever
+// reads it has to Enqueue the entries above its clock.
+func (c Checkpoint) WithoutQueue() Checkpoint {
+	c.State = c.State.WithoutWaiting()
+	return c
+}
+
+// Write writes the checkpoint.
+func (c Checkpoint) Write(w *codec.Writer) {
+	w.Uint(uint64(c.Height))
+	w.BatchRef(c.Batch)
+	c.State.Write(w)
+}
+
+// ReadCheckpoint reads what Write wrote.
+func ReadCheckpoint(r *codec.Reader, genesis *account.Genesis) Checkpoint {
+	return Checkpoint{r.Height(), r.BatchRef(), rollup.Read(r, genesis)}
+}
+
+// Engine carries a checkpoint forward and keeps the state tree over it. It
+// has no undo, so it is given only blocks that no reorg can reach. Any number
+// of goroutines may ask for proofs while nobody settles, commits or clones.
+type Engine struct {
+	Checkpoint
+	// Run lends cores for hashing. It may be replaced between calls.
+	Run parallel.Runner
+	// NewBurns is what the latest Settle added to the burn log, of which the state
+	// keeps only the root. The caller may keep the slice.
+	NewBurns []protocol.Burn
+
+	accounts merkle.Tree
+	supplies []protocol.Amount // the money in each page of accounts
+	kept     *burnLog          // nil unless KeepBurns was called
+}
+
+// NewEngine takes over a checkpoint. The first Commit hashes all of it.
+func NewEngine(from Checkpoint, run parallel.Runner) *Engine {
+	return &Engine{Checkpoint: from, Run: run, accounts: merkle.Tree{Unstored: unstoredLevels}}
+}
+
+// Settle executes the next block and commits to the result.
+func (e *Engine) Settle(block *protocol.Block, judge Judge, observe Observer) (protocol.Commitment, error) {
+	if block.Height != e.Height+1 {
+		return protocol.Commitment{}, fmt.Errorf("settlement is at height %d and was given block %d", e.Height, block.Height)
+	}
+	e.NewBurns = nil
+	e.State.OnBurn(func(burn protocol.Burn) { e.NewBurns = append(e.NewBurns, burn) })
+	ExecuteBlock(e.State, block, judge, observe)
+	e.State.OnBurn(nil)
+	if e.kept != nil {
+		e.kept.add(e.NewBurns, e.Run)
+	}
+	e.Height, e.Batch = block.Height, block.Inbox.Batch
+	return e.Commit(), nil
+}
+
+// Commit brings the tree up to date with the state, and returns the roots.
+func (e *Engine) Commit() protocol.Commitment {
+	state := e.State
+	changed := state.TakeChanged()
+	supply := e.recount(changed)
+	e.accounts.Update(state.Accounts(), changed, func(i int) protocol.Hash {
+		leaf := state.Leaf(protocol.AccountIndex(i))
+		return leaf.Hash()
+	}, e.Run)
+	return protocol.Commitment{
+		Height: e.Height, Batch: e.Batch, Clock: state.Clock(), Position: state.Position(),
+		Accounts: uint64(state.Accounts()), StateRoot: e.accounts.Root(state.Accounts()),
+		Burns: state.BurnCount(), BurnRoot: state.BurnRoot(),
+		Supply: supply, Burned: state.Burned(),
+	}
+}
+
+// recount adds up the real balances. A running total would be cheaper, but would
+// share any mistake in the execution that the bridge's P1 check is there to catch.
+func (e *Engine) recount(changed []int) protocol.Amount {
+	accounts := e.State.Accounts()
+	var stale []int
+	for _, i := range changed {
+		if page := i / account.PageSize; page < len(e.supplies) && (len(stale) == 0 || stale[len(stale)-1] != page) {
+			stale = append(stale, page)
+		}
+	}
+	for len(e.supplies)*account.PageSize < accounts {
+		stale, e.supplies = append(stale, len(e.supplies)), append(e.supplies, 0)
+	}
+	e.Run.Chunks(len(stale), pagesPerJob, func(from, to int) {
+		for _, page := range stale[from:to] {
+			e.supplies[page] = e.State.SumOfPage(page)
+		}
+	})
+	var supply protocol.Amount
+	for _, sum := range e.supplies {
+		supply += sum
+	}
+	return supply
+}
+
+// ProveAccount places an account in the state root of the latest Commit.
+func (e *Engine) ProveAccount(key *protocol.Key) (protocol.AccountLeaf, protocol.Proof, error) {
+	i, open := e.State.Find(key)
+	if !open || int(i) >= e.accounts.Size() {
+		return protocol.AccountLeaf{}, protocol.Proof{}, protocol.UnknownAccount.With("%v is not open at height %d", key, e.Height)
+	}
+	return e.State.Leaf(i), e.accounts.Prove(int(i), e.accounts.Size()), nil
+}

@@ -1,0 +1,61 @@
+// Package settlement turns posted batches into state roots. Base nodes,
+// followers, the sequencer's own audit and replay all use it, so they cannot
+// disagree (P6), and none of them takes a poster's word for anything.
+package settlement
+
+import (
+	"github.com/kestrel-transit/kestrel/internal/rules/rollup"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// Observer is told of each receipt, and of the batch that produced it. It may be nil.
+type Observer func(batch *protocol.Tx, receipt rollup.Receipt)
+
+// ExecuteBlock runs the next base block's batches on state.
+func ExecuteBlock(state *rollup.State, block *protocol.Block, judge Judge, observe Observer) {
+	state.Enqueue(block.Entries())
+	for _, tx := range block.Txs {
+		var observeBatch rollup.Observer
+		if observe != nil {
+			observeBatch = func(receipt rollup.Receipt) { observe(tx, receipt) }
+		}
+		if tx.IsFallback() {
+			state.Advance(tx.Clock, observeBatch)
+		} else if tx.Batch != nil {
+			ExecuteOps(state, tx.Batch.Ops, judge(state, tx), observeBatch)
+		}
+	}
+}
+
+// ExecuteOps runs a batch's operations on state, given a Judge's verdict.
+func ExecuteOps(state *rollup.State, ops protocol.Ops, forged []bool, observe rollup.Observer) {
+	requests := 0
+	inBunches(ops, func(bunch []protocol.Op) {
+		if state.Touch(bunch); observe != nil {
+			keys := state.Keys()
+			keys.Touch(bunch)
+		}
+		for i := range bunch {
+			if op := &bunch[i]; op.Kind == protocol.KindAdvance {
+				state.Advance(op.Clock, observe)
+			} else {
+				state.Apply(op, requests < len(forged) && forged[requests], observe)
+				requests++
+			}
+		}
+	})
+}
+
+// bunchSize operations have their accounts fetched from memory together.
+const bunchSize = 64
+
+func inBunches(ops protocol.Ops, visit func([]protocol.Op)) {
+	var bunch []protocol.Op
+	for _, op := range ops.All() {
+		if bunch = append(bunch, *op); len(bunch) == bunchSize {
+			visit(bunch)
+			bunch = bunch[:0]
+		}
+	}
+	visit(bunch)
+}

@@ -1,0 +1,114 @@
+package settlement
+
+import (
+	"slices"
+
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
+	"github.com/kestrel-transit/kestrel/internal/rules/rollup"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// GroupSize is the most signatures of a batch that are verified together. It is
+// larger than a gateway's groups, and a fifth cheaper: only the sequencer can put
+// a forgery here, and so spoil a group.
+const GroupSize = 2048
+
+// Judge says which payments and burns of a sequencer batch are forged, with one
+// element for each, or nil for none. The keys behind a batch's indexes were
+// fixed before it could be posted, so its verdict holds on every fork and may
+// be remembered by the batch's ID.
+type Judge func(state *rollup.State, batch *protocol.Tx) (forged []bool)
+
+// CheckSignatures returns the Judge that verifies every signature.
+func CheckSignatures(run parallel.Runner) Judge {
+	return func(state *rollup.State, batch *protocol.Tx) []bool {
+		return FindForgeries(run, state.Keys(), []*protocol.Tx{batch})[0]
+	}
+}
+
+// CheckAhead verifies all the batches among a block's transactions, and returns a
+// Judge that has the verdicts ready. That keeps more cores busy than one batch can,
+// and need not wait for the blocks before. The keys may be those of any state from
+// FinalityDepth blocks before onwards, since no batch can use an account sooner.
+func CheckAhead(run parallel.Runner, keys rollup.Keys, txs []*protocol.Tx) Judge {
+	var batches []*protocol.Tx
+	for _, tx := range txs {
+		if tx.Batch != nil {
+			batches = append(batches, tx)
+		}
+	}
+	verdicts := FindForgeries(run, keys, batches)
+	return func(state *rollup.State, batch *protocol.Tx) []bool {
+		if i := slices.Index(batches, batch); i >= 0 {
+			return verdicts[i]
+		}
+		return CheckSignatures(run)(state, batch)
+	}
+}
+
+// FindForgeries returns a verdict for each batch, as a Judge would.
+func FindForgeries(run parallel.Runner, keys rollup.Keys, batches []*protocol.Tx) [][]bool {
+	return findForgeries(run, keys, batches, false)
+}
+
+// FindLikelyForgeries gives the same verdicts, at less cost if most groups hold a forgery.
+// Trying a group as a whole is then wasted.
+func FindLikelyForgeries(run parallel.Runner, keys rollup.Keys, batches []*protocol.Tx) [][]bool {
+	return findForgeries(run, keys, batches, true)
+}
+
+func findForgeries(run parallel.Runner, keys rollup.Keys, batches []*protocol.Tx, oneByOne bool) [][]bool {
+	verdicts, cuts := make([][]bool, len(batches)), make([][]group, len(batches))
+	run(len(batches), func(i int) {
+		verdicts[i] = make([]bool, batches[i].Batch.Shape.Requests)
+		cuts[i] = cut(batches[i].Batch.Ops, verdicts[i])
+	})
+	groups := slices.Concat(cuts...)
+	run(len(groups), func(i int) { groups[i].verify(&keys, oneByOne) })
+	return verdicts
+}
+
+// group is operations that are verified together, and their part of the verdict.
+type group struct {
+	ops    protocol.Ops
+	forged []bool
+}
+
+// cut makes as few groups as it can, all of about one size.
+func cut(ops protocol.Ops, forged []bool) (groups []group) {
+	count := max(1, (len(forged)+GroupSize-1)/GroupSize)
+	size := (len(forged) + count - 1) / count
+	start, requests := 0, 0
+	for offset, op := range ops.All() {
+		if op.Kind == protocol.KindAdvance {
+			continue
+		}
+		if requests == size {
+			groups = append(groups, group{ops[start:offset], forged[:size]})
+			start, requests, forged = offset, 0, forged[size:]
+		}
+		requests++
+	}
+	return append(groups, group{ops[start:], forged})
+}
+
+func (g group) verify(keys *rollup.Keys, oneByOne bool) {
+	// Each sender's key misses the cache. Fetched in a loop of their own, the misses overlap.
+	requests := make([]protocol.Request, 0, len(g.forged))
+	for _, op := range g.ops.All() {
+		if op.Kind != protocol.KindAdvance {
+			requests = append(requests, keys.Request(op))
+		}
+	}
+	verifier := protocol.NewVerifier(len(requests) + 1)
+	for i := range requests {
+		verifier.AddRequest(keys.Chain, &requests[i])
+	}
+	verify := verifier.Verify
+	if oneByOne {
+		verify = verifier.VerifyEach
+	}
+	for i, valid := range verify() {
+		g.forged[i] = !valid
+	}
+}

@@ -1,0 +1,166 @@
+package audit
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kestrel-transit/kestrel/internal/rules/account"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// model is the money on both layers, kept as plainly as possible. It shares
+// nothing with the real rules but the numbering of keys.
+type model struct {
+	fees      protocol.Fees
+	collector uint32 // the fee account's slot
+	baseRoom  uint64 // how many more base accounts there may be
+
+	slots   account.Directory // genesis order, then any stranger's key
+	wallets []wallet
+	spent   map[spentNonce]struct{} // those above their wallet's first unused one
+	burns   []protocol.Burn
+	opened  []uint32 // the slots of the rollup's accounts, by index
+
+	supply, burned protocol.Amount
+}
+
+type wallet struct {
+	rollup, base   protocol.Amount
+	unused         protocol.Nonce // the lowest nonce that is not spent
+	spentAbove     uint32
+	index          protocol.AccountIndex // on the rollup, once it is open
+	turn, lastExit uint32                // heights
+	open           bool                  // on the rollup
+	announced      bool                  // it is open, or a queued deposit will open it
+	onBase         bool                  // it has a base account
+}
+
+type spentNonce struct {
+	slot  uint64
+	nonce protocol.Nonce
+}
+
+func newModel(genesis *account.Genesis) *model {
+	m := &model{slots: genesis.BaseDirectory(), wallets: make([]wallet, len(genesis.Keys)), spent: map[spentNonce]struct{}{}}
+	m.fees = genesis.Params.Fees
+	m.collector = m.slot(&m.fees.Account)
+	m.baseRoom = uint64(genesis.Params.Space.Accounts)
+	if m.fees.Flat > 0 || m.fees.Opening > 0 {
+		m.creditBase(m.collector, 0)
+	}
+	for i, balance := range genesis.BaseBalances {
+		m.creditBase(uint32(i), balance)
+	}
+	for i, balance := range genesis.Balances {
+		m.wallets[i].announced = true
+		m.creditRollup(uint32(i), balance)
+	}
+	return m
+}
+
+func (m *model) slot(key *protocol.Key) uint32 {
+	slot := m.slots.Add(key)
+	for int(slot) >= len(m.wallets) {
+		m.wallets = append(m.wallets, wallet{})
+	}
+	return uint32(slot)
+}
+
+func (m *model) credit(deposit *protocol.Request) {
+	m.creditRollup(m.slot(&deposit.To), deposit.Amount)
+}
+
+func (m *model) creditRollup(slot uint32, amount protocol.Amount) {
+	w := &m.wallets[slot]
+	if !w.open {
+		w.open = true
+		w.index = protocol.AccountIndex(len(m.opened))
+		m.opened = append(m.opened, slot)
+	}
+	w.rollup += amount
+	m.supply += amount
+}
+
+// spending is a payment, burn or exit, with what the model needs to judge it.
+type spending struct {
+	*protocol.Request
+	from, to uint32
+	forged   bool
+	now      protocol.Height
+}
+
+// faults returns every reason why a request must fail; the rules may name any one.
+func (m *model) faults(s spending) []protocol.Code {
+	var faults []protocol.Code
+	note := func(code protocol.Code, holds bool) {
+		if holds {
+			faults = append(faults, code)
+		}
+	}
+	sender, pay := &m.wallets[s.from], s.Kind == protocol.KindPay
+	note(protocol.BadSignature, s.forged)
+	note(protocol.UnknownAccount, !sender.open)
+	note(protocol.InsufficientFunds, s.Amount > sender.rollup || sender.rollup == 0)
+	if s.Kind == protocol.KindExit { // nothing else may stop one that is in the queue
+		return faults
+	}
+	_, spent := m.spent[spentNonce{uint64(s.from), s.Nonce}]
+	note(protocol.UnknownPayee, pay && !m.wallets[s.to].open)
+	note(protocol.BadKey, !pay && !s.To.Usable())
+	note(protocol.ZeroAmount, pay && s.Amount == 0)
+	note(protocol.Overflow, s.Amount > protocol.MaxAmount || s.Nonce > protocol.MaxNonce)
+	note(protocol.Expired, s.Expiry < s.now)
+	note(protocol.NonceUsed, spent || s.Nonce < sender.unused)
+	note(protocol.BelowFee, !pay && s.to != s.from && cmp.Or(s.Amount, sender.rollup) < m.fees.Opening)
+	return faults
+}
+
+// allows reports whether a request may end in failure, which is empty for success.
+func (m *model) allows(s spending, failure protocol.Code) bool {
+	faults := m.faults(s)
+	if failure == "" {
+		return len(faults) == 0
+	}
+	// The model remembers every nonce. The real window forgets its lowest gap
+	// when it has too many, and each gap takes a spent nonce above it.
+	slid := failure == protocol.NonceUsed && s.Kind != protocol.KindExit && m.wallets[s.from].spentAbove > protocol.MaxGaps
+	return slid || slices.Contains(faults, failure)
+}
+
+// spend carries out a request that has no faults, and returns what it moved.
+func (m *model) spend(s spending, chain protocol.Hash) protocol.Amount {
+	sender, amount := &m.wallets[s.from], s.Amount
+	if amount == protocol.Everything {
+		amount = sender.rollup
+	}
+	sender.rollup -= amount
+	if s.Kind != protocol.KindExit {
+		m.useNonce(s.from, s.Nonce)
+	}
+	if s.Kind == protocol.KindPay {
+		m.wallets[s.to].rollup += amount
+		return amount
+	}
+	m.burns = append(m.burns, protocol.Burn{
+		Exit: s.Kind == protocol.KindExit, Sender: sender.index, Recipient: s.To, Amount: amount, Request: s.ID(chain),
+	})
+	m.supply, m.burned = m.supply-amount, m.burned+amount
+	return amount
+}
+
+func (m *model) useNonce(slot uint32, nonce protocol.Nonce) {
+	sender := &m.wallets[slot]
+	if nonce != sender.unused {
+		m.spent[spentNonce{uint64(slot), nonce}] = struct{}{}
+		sender.spentAbove++
+		return
+	}
+	for sender.unused++; sender.spentAbove > 0; sender.unused++ {
+		next := spentNonce{uint64(slot), sender.unused}
+		if _, spent := m.spent[next]; !spent {
+			return
+		}
+		delete(m.spent, next)
+		sender.spentAbove--
+	}
+}

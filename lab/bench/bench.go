@@ -1,0 +1,359 @@
+// Package bench plays a workload against a cluster of real processes, through
+// the public client library, and reports what happened.
+//
+// The load is an open loop: each row goes out at its time whether or not earlier
+// ones were answered, and its wait counts from that time. The player usually
+// shares a machine with the cluster that it measures, so it signs before the
+// clock starts, keeps what it knows of each row in flat arrays, and leaves all
+// sorting and writing for the end. What became of a row is never asked of the
+// operator: package audit works it out from the base chain's blocks.
+//
+// A run always ends. Every wait in it is bounded by [Options.Patience] or by a
+// number of blocks, and one that runs out is reported as a violation.
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net"
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/deploy"
+	"github.com/kestrel-transit/kestrel/internal/devnet"
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
+	"github.com/kestrel-transit/kestrel/lab/bench/audit"
+	"github.com/kestrel-transit/kestrel/lab/bench/workload"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	basePatience       = 30 * time.Second
+	patiencePerAccount = 5 * time.Microsecond // a node that starts has to load and hash them all
+	pollInterval       = 20 * time.Millisecond
+	// auditWorkers is few, since the audit runs beside the cluster that is being timed.
+	auditWorkers = 2
+)
+
+// Options describes a run. Only Workload and Out are needed.
+type Options struct {
+	Workload string // its directory
+	Out      string // the directory for the results
+
+	Cluster string    // the file of a running cluster; if empty, a cluster is started in Out
+	Share   Share     // which part of the workload to play against Cluster
+	StartAt time.Time // when the clock starts; by default, as soon as all is ready
+
+	// Deputies is how many calls of [Deputize] send the taps in this run's place.
+	// They connect to Listener, which the caller closes.
+	Deputies uint32
+	Listener net.Listener
+
+	// Plaintext has the gates do without TLS, to show what it costs.
+	Plaintext bool
+
+	// Local sets Binary, Workers and SnapshotAfterBytes for a cluster that is started.
+	Local devnet.Config
+	// Keep leaves that cluster's disks and logs in Out even if all went well.
+	Keep bool
+
+	// Export leaves the chain in Out, in a file that `kestrel replay` reads.
+	Export bool
+	// Floors spends a few seconds before the start on [Floors], if the run is fit for timing.
+	Floors bool
+
+	// Patience is how long anything that should be working gets to answer: by
+	// default 30 s, and more for millions of accounts.
+	Patience time.Duration
+	// TapPatience is how long a gate goes on trying a tap: by default, Patience.
+	TapPatience time.Duration
+	// ProofPatience is how long a follower gets for a page of proofs, before the
+	// player makes them itself: by default 5 s.
+	ProofPatience time.Duration
+	// Progress, if set, is called a few times a second, from one goroutine at a time.
+	Progress func(Progress)
+	// Hook, if set, runs beside the workload from the start of the clock. The
+	// run does not end before it returns, and is not ok if it fails.
+	Hook func(context.Context, *Stage) error
+	// Cues are times, in order, at which the clock stands still until the hook calls
+	// [Stage.Cue]. They tie rows to events on the chain, however long those take.
+	Cues []time.Duration
+}
+
+// Share is one of several players' part of a workload. The zero value is all of it.
+type Share struct {
+	Index, Of uint32
+	part      part
+}
+
+// part narrows a share to the rows of a deputy, or of a referee.
+type part uint8
+
+const (
+	onlyTaps part = iota + 1
+	noTaps
+)
+
+// Plays reports whether a row is in the share. Gates are dealt out in turn, rows
+// for the base chain go by sender, and a resend, readmit or claim stays with its original.
+func (s Share) Plays(w *workload.Workload, row int) bool {
+	if s.part != 0 && w.Rows[row].Kind.AtGate() != (s.part == onlyTaps) {
+		return false
+	}
+	if s.Of <= 1 {
+		return true
+	}
+	r := &w.Rows[w.Original(row)]
+	if r.Kind.AtGate() {
+		return r.Gate%s.Of == s.Index
+	}
+	return r.From%s.Of == s.Index
+}
+
+// Stage is a run in progress, as a hook sees it.
+type Stage struct {
+	Net     *devnet.Net // nil if the cluster was already running
+	File    *deploy.File
+	Base    *client.Base // with the administrator's token, if that can be read
+	Auditor *audit.Auditor
+	History *audit.History
+	Start   time.Time // of the clock
+
+	clock    clock
+	witness  *witness
+	hurrying atomic.Bool
+	hurried  map[protocol.Height]bool
+	phase    atomic.Pointer[phase]
+	answered atomic.Int64 // rows
+
+	mu     sync.Mutex
+	faults []Inflicted
+}
+
+// Answered returns how many rows have had their first answer.
+func (s *Stage) Answered() int { return int(s.answered.Load()) }
+
+// Announce says what the hook is doing, as the phase of the run's [Progress].
+func (s *Stage) Announce(name string) { s.enter(name) }
+
+// Result is all that a run found. Run has also written it to Out.
+type Result struct {
+	Report  Report
+	History *audit.History
+	Blocks  []audit.Block // those that the audit had whole, and when
+	Headers []audit.Block // those and every other that any base node gave, and when one first did
+	Faults  []Inflicted
+	Seconds []Second
+	Start   time.Time
+	// Clock returns what the clock read at a Unix time, such as a block's SeenUs.
+	Clock   func(unixUs int64) time.Duration
+	Hurried map[protocol.Height]bool // the blocks that came early because of [Stage.Hurry]
+	// Rollup and Base are the final balances by slot, or nil if no node would give them.
+	Rollup, Base []protocol.Amount
+	// Dropped says, of each unkept confirmation that the operator was asked about, whether it owned up.
+	Dropped map[int]bool
+}
+
+// run is one playing of a workload.
+type run struct {
+	Stage
+	Options
+	workload *workload.Workload
+	scratch  string // the directory of a cluster that the run started
+
+	signatures []*signatures // for each lane
+	gates      []*client.Gate
+	poster     *poster
+	claimer    *claimer
+	floors     Floors
+
+	deputies     []*peer
+	deputiesUsed devnet.Usage // guarded by mu
+
+	sent         atomic.Int64 // rows
+	tapping      atomic.Int64 // taps that await their answer
+	lags         []lag        // one for each second
+	soundings    []audit.Sounding
+	auditStopped atomic.Bool
+	auditWaits   bool // while dispatching
+	dispatching  atomic.Bool
+}
+
+// Run plays a workload and writes the results. It returns an error if the run
+// could not start or its results could not be written. Anything that goes wrong
+// in between, the end of ctx included, is a violation in the report.
+func Run(ctx context.Context, options Options) (*Result, error) {
+	r := newRun(options)
+	if r.Deputies > 0 {
+		r.Share.part = noTaps
+	}
+	defer r.reportProgress()()
+	if err := r.load(); err != nil {
+		return nil, err
+	}
+
+	ctx, cancel := context.WithCancel(ctx)
+	var background sync.WaitGroup
+	stop := sync.OnceValue(func() error {
+		cancel()
+		background.Wait()
+		return r.close()
+	})
+	defer stop()
+	if err := r.prepare(ctx, &background); err != nil {
+		return nil, err
+	}
+	findings := r.play(ctx)
+	if r.Export {
+		if err := r.export(ctx); err != nil {
+			r.Auditor.Violate(audit.Run, "exporting the chain: %v", err)
+		}
+	}
+	r.enter("writing the results")
+	if err := stop(); err != nil {
+		r.Auditor.Violate(audit.Run, "stopping the cluster: %v", err)
+	}
+	r.Share = options.Share // a referee's record has its deputies' rows too
+	result := r.result(findings)
+	if err := result.write(r.Out, r.Share); err != nil {
+		return result, err
+	}
+	if r.scratch != "" && result.Report.OK && !r.Keep {
+		return result, os.RemoveAll(r.scratch)
+	}
+	return result, nil
+}
+
+func newRun(options Options) *run {
+	r := &run{Options: options, Stage: Stage{hurried: map[protocol.Height]bool{}}}
+	r.clock.set(0, 0, options.Cues)
+	return r
+}
+
+func (r *run) load() (err error) {
+	if r.workload, err = workload.Load(r.Workload); err != nil {
+		return err
+	}
+	r.Patience = cmp.Or(r.Patience, basePatience+patiencePerAccount*time.Duration(r.workload.Slots()))
+	return errors.Join(r.checkOptions(), os.MkdirAll(r.Out, 0o755))
+}
+
+// sign finds the chain, and returns once enough of the share's rows are signed for it.
+func (r *run) sign(ctx context.Context, background *sync.WaitGroup) error {
+	r.enter("deriving keys")
+	genesis, err := r.findCluster(ctx)
+	if err != nil {
+		return err
+	}
+	// Every player must sign the same bytes, so the expiry follows from the workload alone.
+	expiry := protocol.Height((r.workload.Span()+24*time.Hour)/r.workload.BlockTime()) + protocol.DefaultLifetime
+	r.History = audit.NewHistory(r.workload, genesis, expiry)
+
+	r.enter("signing")
+	for _, lane := range lanesOf(r.workload, r.Share) {
+		signed := newSignatures(r.History, lane)
+		r.signatures = append(r.signatures, signed)
+		background.Go(func() { signed.make(ctx, parallel.EveryCore()) })
+		if err := signed.awaitHeadStart(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// prepare does everything that can be done before the clock starts.
+func (r *run) prepare(ctx context.Context, background *sync.WaitGroup) error {
+	if err := r.sign(ctx, background); err != nil {
+		return err
+	}
+	auditCores := parallel.Workers(auditWorkers)
+	if r.auditWaits = r.auditCanWait(); r.auditWaits || r.Deputies > 0 {
+		auditCores = parallel.EveryCore()
+	}
+	r.Auditor = audit.New(r.History, auditCores)
+	r.enter("starting the cluster")
+	if err := r.startCluster(ctx); err != nil {
+		return err
+	}
+	r.witness = newWitness(len(r.File.BaseAPIs()))
+	for node := range r.File.BaseAPIs() {
+		background.Go(func() { r.watchNode(ctx, node) })
+	}
+	background.Go(func() { r.follow(ctx) })
+	if err := r.connectGates(ctx); err != nil {
+		return err
+	}
+	if err := r.measureFloors(ctx); err != nil {
+		return err
+	}
+	r.enter("waiting for blocks")
+	if err := r.awaitHeight(ctx, r.startHeight()); err != nil {
+		return err
+	}
+	runtime.GC() // now, and not in the first seconds of the load
+	if err := r.awaitDeputies(ctx); err != nil {
+		return err
+	}
+	return r.startClock()
+}
+
+func (r *run) startClock() error {
+	r.Start = time.Now()
+	if r.StartAt.IsZero() {
+		return nil
+	}
+	wait := r.StartAt.Sub(r.Start)
+	if wait < 0 {
+		return protocol.Expired.With("the player was ready only %v after the time to start", -wait.Round(time.Millisecond))
+	}
+	r.Start = r.Start.Add(wait) // which keeps it on the monotonic clock
+	return nil
+}
+
+// play runs the clock, and returns once every row has its outcome or never will.
+func (r *run) play(ctx context.Context) findings {
+	r.enter("playing")
+	before := r.usage()
+	sending, stopSending := context.WithCancel(ctx)
+	r.poster = newPoster(r)
+	r.claimer = newClaimer(r)
+	var senders, script sync.WaitGroup
+	senders.Go(func() { r.poster.run(sending) })
+	senders.Go(func() { r.claimer.run(sending) })
+	senders.Go(func() { r.sampleLags(sending) })
+	senders.Go(func() { r.sound(sending) })
+
+	script.Go(func() { r.dispatch(ctx) })
+	script.Go(r.collectAnswers)
+	script.Go(func() { r.inflictAll(ctx) })
+	if r.Hook != nil {
+		script.Go(func() {
+			defer r.dropCues()
+			if err := r.Hook(ctx, &r.Stage); err != nil {
+				r.Auditor.Violate(audit.Run, "%v", err)
+			}
+		})
+	}
+	script.Wait()
+
+	found, err := r.conclude(ctx)
+	if err != nil {
+		r.Auditor.Violate(audit.Run, "the run ended before every promise could be checked: %v", err)
+	}
+	found.usageBefore = before
+	stopSending()
+	senders.Wait()
+	r.closeGates()
+	return found
+}
+
+// answer records the first answer to a row.
+func (r *run) answer(row int, position protocol.Position, err error) {
+	r.History.Record(row, r.nowUs(), position, err)
+	r.answered.Add(1)
+}

@@ -1,0 +1,345 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/deploy"
+	"github.com/kestrel-transit/kestrel/internal/devnet"
+	"github.com/kestrel-transit/kestrel/internal/kit/await"
+	"github.com/kestrel-transit/kestrel/lab/bench/audit"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	// stallTime, and a few blocks, without a new one shows that the faults have
+	// left the base chain unable to go on.
+	stallTime = 3 * time.Second
+	// questionsAtOnce bounds the calls that ask about confirmations, and questionTime each.
+	questionsAtOnce = 64
+	questionTime    = 5 * time.Second
+	// readersAtOnce ask for base balances, each for keysPerReader of them.
+	readersAtOnce, keysPerReader = 6, 1 << 16
+	// falseRests is how often the chain may come to rest and then stir again.
+	falseRests = 16
+)
+
+var (
+	errRestless = errors.New("somebody keeps moving money on this chain")
+	errRetired  = errors.New("the node has been retired")
+)
+
+// findings is what the player learned from the nodes at the end of a run.
+type findings struct {
+	complete      bool // the chain came to rest with every answer in
+	circumstances audit.Circumstances
+	rollup, base  []protocol.Amount
+	fees          protocol.Amount // the fee account's base balance
+	rootsHeight   protocol.Height
+	roots         map[string]string
+	retired       []string
+
+	usageBefore, usageAfter map[string]devnet.Usage
+}
+
+// conclude waits for every outcome, and then reads the final state from the nodes.
+func (r *run) conclude(ctx context.Context) (found findings, err error) {
+	if r.auditWaits { // or it would take the blocks from before the load for a chain at rest
+		r.enter("auditing")
+		if err := r.catchUp(ctx); err != nil {
+			return found, err
+		}
+	}
+	for range falseRests {
+		r.enter("waiting for finality")
+		rest, err := r.awaitOutcomes(ctx, &found.circumstances)
+		found.usageAfter = r.usage()
+		if found.complete = err == nil; err != nil {
+			return found, err
+		}
+		r.claimer.giveUp()
+
+		r.enter("reading the final state")
+		if err := r.readState(ctx, rest.Tip.Settled.Height, &found); err != nil {
+			return found, err
+		}
+		// Another player may have moved money meanwhile.
+		if err := r.catchUp(ctx); err != nil {
+			return found, err
+		}
+		if r.Auditor.Status().Busy == rest.Busy {
+			r.Auditor.CheckBalances(found.rollup, found.base, found.fees)
+			return found, nil
+		}
+	}
+	return found, errRestless
+}
+
+// catchUp waits until the auditor has every block that there is now.
+func (r *run) catchUp(ctx context.Context) error {
+	asking, cancel := context.WithTimeout(ctx, r.Patience)
+	defer cancel()
+	_, tip, err := r.Base.Chain(asking)
+	if err != nil {
+		return err
+	}
+	return r.awaitHeight(ctx, tip.Height)
+}
+
+// awaitOutcomes returns once the chain is at rest, and each confirmation is
+// final or it is clear that it never will be.
+func (r *run) awaitOutcomes(ctx context.Context, circumstances *audit.Circumstances) (audit.Status, error) {
+	for range falseRests {
+		rest, err := r.awaitRest(ctx, 0)
+		if err != nil {
+			return rest, err
+		}
+		var unkept []int
+		var unanswered bool
+		r.Auditor.Inspect(func(*protocol.Header) { unkept, unanswered = r.History.Unkept(), r.History.Unanswered() })
+		if len(unkept) == 0 && !unanswered {
+			return rest, nil
+		}
+		// The sequencer may yet post them. Give it the time that finality would take,
+		// and then as long again as it would need to come back, if it can.
+		for deadline := time.Now().Add(r.Patience); ; {
+			later, err := r.awaitRest(ctx, max(rest.Tip.Height+protocol.FinalityDepth, r.Auditor.Status().Tip.Height+1))
+			if err != nil {
+				return later, err
+			}
+			if later.Busy != rest.Busy {
+				break
+			}
+			if r.inquire(ctx, unkept, circumstances) || time.Now().After(deadline) {
+				return later, nil
+			}
+			await.Sleep(ctx, progressInterval)
+		}
+	}
+	return audit.Status{}, errRestless
+}
+
+// awaitRest returns once every row has its answer, all that is on the chain is
+// final, and the chain has reached a height.
+func (r *run) awaitRest(ctx context.Context, height protocol.Height) (audit.Status, error) {
+	// The longest road is a forced burn's: its deadline, finality, its claim, finality again.
+	longestRoad := 2 * (r.workload.Deadline + 2*protocol.FinalityDepth)
+	var beat pulse
+	var answered int64
+	lastAnswer := pulse{r.Auditor.Status().Tip.Height, time.Now()}
+	for mended := false; ; await.Sleep(ctx, pollInterval) {
+		status := r.Auditor.Status()
+		if status.AtRest() && status.Tip.Height >= height && r.tapping.Load() == 0 {
+			r.claimer.flush(ctx)
+			if r.poster.open.Load() == 0 && r.Auditor.Status().Busy == status.Busy {
+				return status, nil
+			}
+		}
+		silence := beat.silence(status.Tip.Height)
+		if err := r.checkPulse(ctx, silence); err != nil {
+			return status, err
+		}
+		if !mended && silence > stallTime+3*r.workload.BlockTime() {
+			r.mend(ctx, deploy.Base)
+			mended = true
+		}
+		if now := r.answered.Load(); now != answered {
+			answered, lastAnswer = now, pulse{status.Tip.Height, time.Now()}
+		}
+		if status.Tip.Height > lastAnswer.height+longestRoad && time.Since(lastAnswer.since) > 2*r.Patience {
+			return status, fmt.Errorf("%d blocks after the last answer, %d rows for the base chain are open or money still moves", longestRoad, r.poster.open.Load())
+		}
+	}
+}
+
+// inquire asks the operator about confirmations that are not on the chain, and
+// reports whether there is no more to wait for.
+func (r *run) inquire(ctx context.Context, rows []int, c *audit.Circumstances) bool {
+	if 2*len(r.reachable(deploy.Sequencer)) <= len(r.File.Sequencers) {
+		c.OperatorGone = true
+		return true
+	}
+	if c.Dropped == nil {
+		c.Dropped = map[int]bool{}
+	}
+	gate := client.NewGate(r.File.Gateways, r.File.Trust(deploy.Gateway))
+	defer gate.Close()
+	var mu sync.Mutex
+	explained := true
+	_, lostUs := r.disksLostUs()
+	questions, ctx := errgroup.WithContext(ctx)
+	questions.SetLimit(questionsAtOnce)
+	for _, row := range rows {
+		if ctx.Err() != nil {
+			break
+		}
+		questions.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, questionTime)
+			defer cancel()
+			request := signedRequest(r.History, row)
+			status, err := gate.Confirmation(ctx, request.ID(r.History.Genesis.Chain))
+			unknown := errors.Is(err, protocol.NotFound)
+			if err != nil && !unknown {
+				return err
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			c.Dropped[row] = status.GetDropped() != ""
+			explained = explained && (c.Dropped[row] && !status.GetProvisional() || unknown && lostUs > 0)
+			return nil
+		})
+	}
+	silent := questions.Wait() != nil
+	c.OperatorGone = silent && !r.whole(deploy.Sequencer, deploy.Gateway)
+	return explained && !silent
+}
+
+// readState has each node catch up to a height, and reads roots and balances.
+func (r *run) readState(ctx context.Context, height protocol.Height, found *findings) error {
+	if len(r.reachable(deploy.Follower)) == 0 {
+		r.mend(ctx, deploy.Follower)
+	}
+	all, err := r.finalRoster()
+	if err != nil {
+		return err
+	}
+	nodes := all.nodes
+	roots, errs := make([]string, len(nodes)), make([]error, len(nodes))
+	var surveys sync.WaitGroup
+	for i, node := range nodes {
+		surveys.Go(func() { roots[i], errs[i] = r.survey(ctx, all, node, height) })
+	}
+	surveys.Wait()
+
+	found.rootsHeight, found.roots, found.retired = height, map[string]string{}, nil
+	var followers []string
+	for i, node := range nodes {
+		switch {
+		case ctx.Err() != nil:
+			return ctx.Err()
+		case errors.Is(errs[i], errRetired):
+			found.retired = append(found.retired, node.Name)
+		case errs[i] != nil && r.mustServe(node):
+			r.Auditor.Violate(audit.Faults, "%s has all that it needs, and has not caught up: %v", node.Name, errs[i])
+		case errs[i] == nil && roots[i] != "":
+			found.roots[node.Name] = roots[i]
+			if node.Role == deploy.Follower {
+				followers = append(followers, node.API)
+			}
+		}
+	}
+	var readers errgroup.Group
+	readers.Go(func() error { return r.readRollup(ctx, followers, found) })
+	readers.Go(func() error { return r.readBase(ctx, found) })
+	return readers.Wait()
+}
+
+// mustServe reports whether a node has no excuse. A replica that has been
+// restarted waits for every peer, and a gateway needs the sequencer.
+func (r *run) mustServe(node devnet.Node) bool {
+	switch node.Role {
+	case deploy.Follower:
+		return true
+	case deploy.Gateway:
+		return r.whole(deploy.Sequencer)
+	}
+	return r.whole(node.Role)
+}
+
+// survey waits for as long as a node gets closer to a height, and returns its
+// state root if it computes one. No money has moved since, so the root of any
+// later height is the root of that one.
+func (r *run) survey(ctx context.Context, all roster, node devnet.Node, height protocol.Height) (string, error) {
+	patience := stallTime
+	if r.mustServe(node) {
+		patience = 2 * r.Patience
+	}
+	for beat := (pulse{}); ; await.Sleep(ctx, pollInterval) {
+		d := r.probe(ctx, node)
+		final := protocol.Height(d.GetFinalHeight())
+		stuck := beat.silence(min(final, height))
+		switch ready := d != nil && d.NotReady == ""; {
+		case ready && node.Role == deploy.Gateway:
+			return "", nil
+		case ready && d.StateRoot != "" && final >= height:
+			return d.StateRoot, r.checkRoot(ctx, node.Name, d)
+		case stuck > stallTime && r.retired(ctx, all, node):
+			return "", cmp.Or(r.checkRoot(ctx, node.Name, d), errRetired) // it may stay behind, but not be wrong
+		case stuck > patience || ctx.Err() != nil:
+			return "", fmt.Errorf("it is final at height %d of %d, and says %q", final, height, d.GetNotReady())
+		}
+	}
+}
+
+// checkRoot has the auditor judge the root that a node gave, if it gave one.
+func (r *run) checkRoot(ctx context.Context, name string, d *kestrelv1.GetNodeResponse) error {
+	final := protocol.Height(d.GetFinalHeight())
+	err := r.awaitHeight(ctx, final+protocol.MaxReorgDepth)
+	if err == nil && d.GetStateRoot() != "" {
+		r.Auditor.CheckRoot(name, final, d.StateRoot)
+	}
+	return err
+}
+
+func (r *run) readRollup(ctx context.Context, followers []string, found *findings) error {
+	if len(followers) == 0 {
+		return errors.New("no follower can give the final balances")
+	}
+	ctx, cancel := context.WithTimeout(ctx, 4*r.Patience)
+	defer cancel()
+	follower := client.NewFollower(followers, r.File.Trust(deploy.Follower))
+	defer follower.Close()
+	balances, slots := make([]protocol.Amount, r.workload.Slots()), r.History.Genesis.BaseDirectory()
+	err := follower.ListAccounts(ctx, func(key protocol.Key, balance protocol.Amount) {
+		if slot, ours := slots.Find(&key); ours {
+			balances[slot] = balance
+		}
+	})
+	if err != nil {
+		return fmt.Errorf("reading balances from a follower: %w", err)
+	}
+	found.rollup = balances
+	return nil
+}
+
+func (r *run) readBase(ctx context.Context, found *findings) error {
+	ctx, cancel := context.WithTimeout(ctx, 4*r.Patience)
+	defer cancel()
+	keys := r.History.Genesis.Keys
+	balances := make([]protocol.Amount, len(keys))
+	readers, ctx := errgroup.WithContext(ctx)
+	readers.SetLimit(readersAtOnce)
+	for first := 0; first < len(keys); first += keysPerReader {
+		readers.Go(func() error {
+			accounts, err := r.Base.Accounts(ctx, keys[first:min(first+keysPerReader, len(keys))]...)
+			for i, account := range accounts {
+				balances[first+i] = account.Balance
+			}
+			return err
+		})
+	}
+	readers.Go(func() error {
+		fees := &r.History.Genesis.Params.Fees
+		if !fees.Charged() { // so there may be no such account
+			return nil
+		}
+		accounts, err := r.Base.Accounts(ctx, fees.Account)
+		for _, account := range accounts {
+			found.fees = account.Balance
+		}
+		return err
+	})
+	if err := readers.Wait(); err != nil {
+		return fmt.Errorf("reading balances from the base chain: %w", err)
+	}
+	found.base = balances
+	return nil
+}

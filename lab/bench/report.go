@@ -1,0 +1,180 @@
+package bench
+
+import (
+	"runtime"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-transit/kestrel/internal/devnet"
+	"github.com/kestrel-transit/kestrel/lab/bench/audit"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	// playerRole is the name under which the player's own consumption is reported.
+	playerRole = "player"
+	// tooLate is the lateness, at the 99th percentile, beyond which the player
+	// has not offered the load that it was asked to.
+	tooLate Ms = 5000
+)
+
+// Report is report.json. docs/workloads.md defines each figure.
+type Report struct {
+	OK         bool     `json:"ok"`
+	Violations []string `json:"violations"`
+	Name       string   `json:"name"`
+
+	Rows     int     `json:"rows"`
+	Applied  int     `json:"applied"`
+	Unjudged int     `json:"unjudged"`
+	Offered  float64 `json:"offered_per_s"`
+	Final    float64 `json:"final_per_s"`
+
+	Wait       Spread `json:"wait_ms"`
+	Worst5sP99 Ms     `json:"worst_5s_p99_ms"`
+	Late       Spread `json:"late_ms"`
+	Floors     Floors `json:"floors_ms,omitzero"`
+
+	PostLagP99      protocol.Height `json:"post_lag_blocks_p99"`
+	SettlementLag   Lag             `json:"settlement_lag_blocks"`
+	FollowerLag     Lag             `json:"follower_lag_blocks"`
+	BytesPerPayment float64         `json:"bytes_per_payment"`
+	BlockP50        Ms              `json:"block_ms_p50"`
+	BlockP99        Ms              `json:"block_ms_p99"`
+	BlockMax        Ms              `json:"block_ms_max"`
+
+	ConfirmedNotFinal int          `json:"confirmed_not_final"`
+	NotFinalBecause   audit.Unkept `json:"not_final_because"`
+	CauseToRebase     bool         `json:"cause_to_rebase"`
+	OwnProofs         int          `json:"claims_proved_by_player"`
+
+	Locked      protocol.Amount   `json:"locked"`
+	Claimed     protocol.Amount   `json:"claimed"`
+	Fees        protocol.Amount   `json:"fees"`
+	StateHeight protocol.Height   `json:"state_height"`
+	StateRoots  map[string]string `json:"state_roots"`
+	Retired     []string          `json:"retired,omitempty"`
+
+	CPU           map[string]float64 `json:"cpu_s"`
+	PeakRSS       map[string]float64 `json:"peak_rss_mib"`
+	CPUPerPayment map[string]float64 `json:"cpu_us_per_payment"`
+	ClusterDir    string             `json:"cluster_dir,omitempty"` // if its disks and logs were kept
+}
+
+// result runs the last checks, and works out the figures. All else has stopped.
+func (r *run) result(found findings) *Result {
+	result := &Result{
+		History: r.History, Blocks: r.Auditor.Blocks(), Faults: r.inflicted(), Start: r.Start,
+		Clock: r.clockAt, Hurried: r.hurried, Rollup: found.rollup, Base: found.base, Dropped: found.circumstances.Dropped,
+	}
+	result.Headers = r.witness.merge(result.Blocks)
+	status, report := r.Auditor.Status(), &result.Report
+	*report = Report{
+		Name: r.workload.Name, ConfirmedNotFinal: len(r.History.Unkept()), OwnProofs: r.claimer.ownProofs,
+		CauseToRebase: status.Rebases, Locked: status.Tip.Locked, Claimed: status.Tip.Claimed, Fees: found.fees,
+		StateHeight: found.rootsHeight, StateRoots: map[string]string{}, Retired: found.retired, Floors: r.floors,
+	}
+	if found.roots != nil {
+		report.StateRoots = found.roots
+	}
+	r.countRows(report)
+	result.Seconds = r.measureWaits(report)
+	loaded := result.Seconds[:min(len(r.lags), int(r.workload.Span()/time.Second)+1)]
+	report.SettlementLag = lagOf(loaded, func(s *Second) protocol.Height { return s.SettlementLag })
+	report.FollowerLag = lagOf(loaded, func(s *Second) protocol.Height { return s.FollowerLag })
+	r.measureBlocks(report, result.Headers)
+	r.measureCosts(report, &found)
+
+	if c := found.circumstances; found.complete {
+		c.DisksFirstLostUs, c.DisksLostUs = r.disksLostUs()
+		c.Soundings = r.soundings
+		c.HeldBackUntilUs = heldBackUntilUs(result.Faults, c.DisksLostUs)
+		if r.Net != nil {
+			c.Clock = r.clockAt
+		}
+		report.NotFinalBecause = r.Auditor.CheckAnswers(c)
+	}
+	r.checkRun(result)
+	report.Violations = r.Auditor.Violations()
+	if report.OK = len(report.Violations) == 0; !report.OK || r.Keep {
+		report.ClusterDir = r.scratch
+	}
+	return result
+}
+
+func (r *run) countRows(report *Report) {
+	h := r.History
+	for i, row := range h.Rows {
+		if !r.Share.Plays(h.Workload, i) {
+			continue
+		}
+		report.Rows++
+		if h.Outcomes[i].Effect == audit.Applied {
+			report.Applied++
+		}
+		if row.Kind.IsFare() && !h.Judged(i) {
+			report.Unjudged++
+		}
+	}
+	seconds := max(r.workload.Span(), time.Second).Seconds()
+	report.Offered, report.Final = round(float64(r.sent.Load())/seconds), round(float64(report.Applied)/seconds)
+}
+
+func (r *run) measureCosts(report *Report, found *findings) {
+	posted := r.Auditor.Posted()
+	report.CPU, report.PeakRSS, report.CPUPerPayment = map[string]float64{}, map[string]float64{}, map[string]float64{}
+	for role, total := range r.usage() {
+		report.CPU[role], report.PeakRSS[role] = round(total.CPU.Seconds()), round(float64(total.PeakRSS)/(1<<20))
+		if report.Applied > 0 {
+			used := found.usageAfter[role].CPU - found.usageBefore[role].CPU
+			report.CPUPerPayment[role] = round(float64(used.Microseconds()) / float64(report.Applied))
+		}
+	}
+	if posted.Requests > 0 {
+		report.BytesPerPayment = round(float64(posted.Bytes) / float64(posted.Requests))
+	}
+}
+
+// checkRun fails a run that was not the one asked for.
+func (r *run) checkRun(result *Result) {
+	report := &result.Report
+	if sent := int(r.sent.Load()); sent < report.Rows {
+		r.Auditor.Violate(audit.Run, "only %d of %d rows were sent", sent, report.Rows)
+	}
+	if report.Late.P99 > tooLate {
+		r.Auditor.Violate(audit.Run, "the player could not keep up: it sent 1%% of the payments over %v ms late", report.Late.P99)
+	}
+	if len(result.Faults) == 0 && r.Hook == nil {
+		if stranded := r.History.Stranded(); stranded > 0 {
+			r.Auditor.Violate(audit.Run, "%d taps were neither confirmed nor declined, with no fault to explain it", stranded)
+		}
+	}
+	if r.Net != nil {
+		for _, crash := range r.Net.Crashes() {
+			r.Auditor.Violate(audit.Faults, "%v", crash)
+		}
+	}
+}
+
+// usage returns what each role has consumed so far, as far as the player can see.
+func (r *run) usage() map[string]devnet.Usage {
+	usage := map[string]devnet.Usage{}
+	if r.Net != nil {
+		usage = r.Net.Usage()
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	usage[playerRole] = together(ownUsage(), r.deputiesUsed)
+	return usage
+}
+
+func ownUsage() devnet.Usage {
+	var self unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &self) // fails only for a bad argument
+	peak := uint64(self.Maxrss)
+	if runtime.GOOS != "darwin" { // which alone counts in bytes
+		peak <<= 10
+	}
+	return devnet.Usage{CPU: time.Duration(self.Utime.Nano() + self.Stime.Nano()), PeakRSS: peak}
+}

@@ -1,0 +1,91 @@
+package bench
+
+import (
+	"context"
+
+	"github.com/kestrel-transit/kestrel/internal/devkeys"
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
+	"github.com/kestrel-transit/kestrel/lab/bench/audit"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	signaturesPerChunk = 1 << 15
+	signaturesPerJob   = 128
+	// chunksAhead makes 67 million signatures, 4 GiB, for all lanes together. A workload
+	// with no more rows than that costs no signing at all while the clock runs.
+	chunksAhead = 2048
+)
+
+// signatures makes the signatures of a lane's rows, claims and exits aside, in row order
+// and ahead of need. A private key is derived again for each row, which doubles
+// the work but spares the collector millions of live objects.
+type signatures struct {
+	history   *audit.History
+	lane      lane
+	chunks    chan []protocol.Signature
+	headStart chan struct{} // closed once chunks is full, or all is signed
+	current   []protocol.Signature
+}
+
+func newSignatures(history *audit.History, lane lane) *signatures {
+	return &signatures{history: history, lane: lane, chunks: make(chan []protocol.Signature, chunksAhead/lane.of), headStart: make(chan struct{})}
+}
+
+func (s *signatures) make(ctx context.Context, run parallel.Runner) {
+	defer close(s.chunks)
+	h, made := s.history, 0
+	for next := 0; next < len(h.Rows); {
+		var rows []int
+		for ; next < len(h.Rows) && len(rows) < signaturesPerChunk; next++ {
+			if h.Rows[next].Kind.Presigned() && s.lane.has(next) {
+				rows = append(rows, next)
+			}
+		}
+		chunk := make([]protocol.Signature, len(rows))
+		run.Chunks(len(rows), signaturesPerJob, func(from, to int) {
+			for i := from; i < to; i++ {
+				chunk[i] = signedRequest(h, rows[i]).Signature
+			}
+		})
+		if ctx.Err() != nil {
+			return
+		}
+		select {
+		case s.chunks <- chunk:
+		case <-ctx.Done():
+			return
+		}
+		if made++; made == cap(s.chunks) {
+			close(s.headStart)
+		}
+	}
+	if made < cap(s.chunks) {
+		close(s.headStart)
+	}
+}
+
+func signedRequest(h *audit.History, row int) protocol.Request {
+	return h.Sign(row, devkeys.Numbered(h.Account(h.Rows[h.Original(row)].From)))
+}
+
+func (s *signatures) awaitHeadStart(ctx context.Context) error {
+	select {
+	case <-s.headStart:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// encode returns the bytes of a row, which must be the next in order, or nil if signing was stopped.
+func (s *signatures) encode(row int) []byte {
+	if len(s.current) == 0 {
+		if s.current = <-s.chunks; len(s.current) == 0 {
+			return nil
+		}
+	}
+	request := s.history.Request(row)
+	request.Signature, s.current = s.current[0], s.current[1:]
+	return request.Encode(s.history.Genesis.Chain)
+}

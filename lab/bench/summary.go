@@ -1,0 +1,54 @@
+package bench
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/kestrel-transit/kestrel/internal/deploy"
+)
+
+// Summary returns the report in a form for people.
+func (r *Report) Summary() string {
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	row := func(label, format string, args ...any) { fmt.Fprintf(table, label+"\t"+format+"\n", args...) }
+
+	row("workload", "%s", r.Name)
+	row("rows", "%d at %.0f/s, of which %d took effect and are final (%.0f/s)", r.Rows, r.Offered, r.Applied, r.Final)
+	row("wait, ms", "p50 %.2f, p99 %.2f, p99.9 %.2f, max %.2f; p99 of the worst 5 s %.2f", r.Wait.P50, r.Wait.P99, r.Wait.P999, r.Wait.Max, r.Worst5sP99)
+	row("  sent late by", "p50 %.2f, p99 %.2f, max %.2f", r.Late.P50, r.Late.P99, r.Late.Max)
+	floor := func(label string, f Floor) {
+		if f.Samples > 0 {
+			row("  floor: "+label, "p50 %.2f, p99 %.2f, in %d tries", f.P50, f.P99, f.Samples)
+		}
+	}
+	floor("echo", r.Floors.Echo)
+	floor("append, sync", r.Floors.Append)
+	floor("overwrite, sync", r.Floors.Overwrite)
+	if r.Unjudged > 0 {
+		row("  for ever", "%d payments were neither confirmed nor declined", r.Unjudged)
+	}
+	if because := r.NotFinalBecause; r.ConfirmedNotFinal > 0 {
+		row("not final", "%d confirmed: %d reported dropped, %d on lost disks, %d with an operator that is gone, %d vanished",
+			r.ConfirmedNotFinal, because.Dropped, because.DisksLost, because.OperatorGone, because.Vanished)
+	}
+	row("block gap, ms", "p50 %.0f, p99 %.0f, max %.0f", r.BlockP50, r.BlockP99, r.BlockMax)
+	row("lag, blocks", "tap to batch p99 %d; settlement max %d, growing %+.1f; followers max %d, growing %+.1f",
+		r.PostLagP99, r.SettlementLag.Max, r.SettlementLag.Growth, r.FollowerLag.Max, r.FollowerLag.Growth)
+	row("posted", "%.1f bytes a payment", r.BytesPerPayment)
+	row("bridge", "%v locked, %v claimed", r.Locked, r.Claimed)
+	for _, role := range slices.Concat(deploy.Roles, []string{playerRole}) {
+		if cpu, measured := r.CPU[role]; measured {
+			row(role, "%.1f CPU s, %.1f µs a payment, at most %.0f MiB a process", cpu, r.CPUPerPayment[role], r.PeakRSS[role])
+		}
+	}
+	_ = table.Flush() // a strings.Builder takes everything
+
+	if r.OK {
+		fmt.Fprintf(&text, "ok: P1-P9 and P11 held, and %d nodes agree with the replay at height %d", len(r.StateRoots), r.StateHeight)
+		return text.String()
+	}
+	return text.String() + "NOT OK:\n  " + strings.Join(r.Violations, "\n  ")
+}

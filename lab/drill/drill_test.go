@@ -1,0 +1,47 @@
+package drill
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/devnet"
+	"github.com/kestrel-transit/kestrel/lab/devnettest"
+	"github.com/kestrel-transit/kestrel/lab/drill/report"
+)
+
+func small(t *testing.T) Config {
+	return Config{Seed: 1, Scale: 0.002, BlockTime: 250 * time.Millisecond, Out: t.TempDir(), Local: devnet.Config{Binary: devnettest.Binary(t)}}
+}
+
+func TestEveryDrillKeepsItsPromises(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each drill runs a cluster")
+	}
+	for _, drill := range All {
+		t.Run(drill.Name, func(t *testing.T) {
+			config := small(t)
+			if drill.Name == "overload" { // TestOverloadUnderTheRaceDetector has the other build, and says why
+				config.Local.Binary = devnettest.ShippedBinary(t)
+			}
+			if slices.Contains(onProduction, drill.Name) {
+				t.Parallel() // they mostly wait for blocks, which cannot be hurried
+				config = tiny(t)
+			}
+			verdict, err := drill.Run(t.Context(), config)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if !verdict.OK || verdict.SpeedJudged {
+				t.Error(verdict.Summary())
+			}
+			page, err := os.ReadFile(filepath.Join(config.Out, report.File))
+			if err != nil || !strings.Contains(string(page), "<svg") {
+				t.Errorf("the report has no plot: %v", err)
+			}
+		})
+	}
+}

@@ -1,0 +1,197 @@
+package hostile
+
+import (
+	"time"
+
+	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/deploy"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// gatePatience is how long a gateway gets to start and answer.
+const gatePatience = time.Minute
+
+// highNonce is above every nonce that its signer has handed out, as that of a wallet's forced burn is.
+const highNonce protocol.Nonce = 1 << 36
+
+// exit is the exit of a rider whom the drill follows to the end.
+type exit struct {
+	Exit
+	order
+	id   protocol.Hash
+	burn protocol.BurnIndex
+}
+
+// leave returns an account's exit, and the transaction that queues it.
+func (h *heist) leave(who string, account protocol.AccountIndex) (*exit, []attempt) {
+	now := h.tip().Height
+	e := &exit{Exit: Exit{Who: who, Sent: now}, order: h.signExit(account, now)}
+	e.id = e.ID(h.genesis.Chain)
+	h.exits = append(h.exits, e)
+	name := "P9: the exit of the " + who
+	return e, honest(name).with(h.queued(honest(name), e.order))
+}
+
+// falseExits sends the bridge exits that it must not take.
+func (h *heist) falseExits() {
+	altered := func(change func(*order)) order {
+		o := h.signExit(victim, 0)
+		change(&o)
+		return o
+	}
+	resigned := func(change func(*order)) []byte { return h.encode(h.signAs(victim, altered(change))) }
+	asExit := h.sign(burn, victim, victim, protocol.Everything, 0)
+	asExit.Expiry = protocol.ExitLifetime
+	asExit = h.signAs(victim, asExit)
+	asExit.Kind = protocol.KindExit
+	h.try(forBlock,
+		h.stranger("someone else's exit", protocol.BadSignature).with(h.encode(h.signAs(thief, h.signExit(victim, 0)))),
+		h.stranger("an exit with its height altered", protocol.BadSignature).with(h.encode(altered(func(o *order) { o.Expiry++ }))),
+		h.operator("a burn passed off as an exit", protocol.BadSignature).with(h.encode(asExit)),
+		h.stranger("an exit diverted to another key", protocol.Malformed).with(h.encode(altered(func(o *order) { o.To = h.keyOf(thief) }))),
+		h.stranger("an exit signed with a payee, an amount or a nonce", protocol.Malformed).with(
+			resigned(func(o *order) { o.To = h.keyOf(thief) }),
+			resigned(func(o *order) { o.Amount = 1 }),
+			resigned(func(o *order) { o.Nonce = 1 }),
+		),
+		h.stranger("an exit signed for the future", protocol.NotYetValid).with(h.encode(h.signExit(thief, forever))),
+		h.stranger("an exit without an account", protocol.UnknownAccount).with(h.encode(h.signExit(h.nobody(), 0))),
+	)
+}
+
+// exitAtGate starts a gateway for one tap. It must refuse an exit by itself, having no sequencer to ask.
+func (h *heist) exitAtGate() {
+	const gateway = "gateway:0"
+	_, err := h.net.Start(h.ctx, gateway)
+	if !h.check(err) {
+		return
+	}
+	file := h.net.File()
+	gate := client.NewGate(file.Gateways[:1], file.Trust(deploy.Gateway))
+	answered := make(chan error, 1)
+	gate.Send(h.encode(h.signExit(victim, 0)), time.Now().Add(gatePatience), func(_ protocol.Position, err error) { answered <- err })
+	attack := h.stranger("an exit at a gate", protocol.WrongKind)
+	attack.Tries++
+	h.judge(attack, protocol.CodeOf(<-answered))
+	gate.Close()
+	_, err = h.net.Do(h.ctx, "kill", gateway)
+	h.check(err)
+}
+
+// obstructExit uses all that the victim ever signed against the victim's exit.
+func (h *heist) obstructExit() {
+	quota := poolBlocks * int(h.params.Space.ForcedPerAccount)
+	var fares []step
+	var old [][]byte
+	replayed := h.operator("forcing the victim's old payments", protocol.NonceUsed)
+	for nonce := range protocol.Nonce(quota) {
+		fare := h.sign(pay, victim, vendor, 1, nonce)
+		fares, old = append(fares, h.carry(fare)), append(old, h.queued(replayed, fare))
+	}
+	surplus := h.sign(pay, victim, vendor, 1, protocol.Nonce(quota))
+	h.post(append(fares, h.carry(surplus))...)
+
+	withdrawal := h.sign(burn, victim, victim, 100, highNonce)
+	withdrawing := honest("the victim's forced burn, beside a full quota of payments")
+	exit, leaving := h.leave("victim", victim)
+	earlier := h.encode(h.signExit(victim, exit.Sent-1))
+	exit.Queued = h.try(forBlock, honest("an old payment within the quota").with(old...),
+		h.operator("filling the victim's queue quota", protocol.QuotaExceeded).with(h.encode(surplus)),
+		withdrawing.with(h.queued(withdrawing, withdrawal)), leaving)
+	h.try(forBlock, h.stranger("a second exit while the first is pending", protocol.ExitPending).with(
+		earlier, h.encode(h.signExit(victim, exit.Queued))))
+	h.replayExit("a replayed exit", exit)
+
+	// The withheld payments leave so many gaps that the nonce window slides. They
+	// were signed, so they count, and the exit must take whatever they leave.
+	diverted := withdrawal
+	diverted.To = h.keyOf(thief)
+	steps := []step{h.operator("diverting the victim's queued burn", protocol.BadSignature).by(diverted)}
+	withheld := h.operator("front-running a forced burn and an exit with withheld payments", "")
+	for n := range protocol.Nonce(protocol.MaxGaps + 8) {
+		fare := h.sign(pay, victim, vendor, 2, surplus.Nonce+2*(n+1))
+		h.books.enter(fare)
+		steps = append(steps, withheld.by(fare))
+	}
+	h.post(steps...)
+	h.books.enter(withdrawal)
+	exit.Exit.Amount = h.books.enter(exit.order)
+}
+
+// replayExit sends an exit's bytes again, which must get their first answer and no second entry.
+func (h *heist) replayExit(name string, e *exit) {
+	height := h.try(forBlock, h.stranger(name, "").with(h.encode(e.order)))
+	h.require(height == e.Queued, "%s: the exit of block %d is in block %d as well", name, e.Queued, height)
+}
+
+// deadline has the operator hold out against the victim's exit, until a stranger
+// posts a fallback. Nobody helps the latecomer, who is left to the last call.
+func (h *heist) deadline() {
+	chain, height := h.genesis.Chain, h.exits[0].Queued
+	before, with := h.queueAt(height-1), h.queueAt(height)
+	fallback := protocol.NewFallback(chain, height).Encoded
+	h.skipTo(h.params.OverdueAt(height) - poolPatience)
+	h.try(forPool, h.stranger("a fallback a few blocks early", protocol.NotOverdue).with(fallback))
+	h.skipTo(h.params.OverdueAt(height))
+	h.try(forBlock,
+		h.operator("a frozen clock", protocol.SkipsOverdue).with(h.seal(h.head, h.queue).Encoded),
+		h.operator("stopping short of an overdue entry", protocol.SkipsOverdue).with(h.seal(h.head, before, advance(height-1)).Encoded),
+		h.operator("passing over an overdue entry", protocol.WrongQueueHash).with(h.seal(h.head, before, advance(height+protocol.FallbackLead)).Encoded),
+	)
+	h.require(with.Length > before.Length, "the victim's exit is not in block %d", height)
+	h.try(forBlock, honest("P3: a fallback for an overdue entry").with(fallback))
+
+	late, clock := h.sign(pay, victim, thief, 1, highNonce-1), height+protocol.FallbackLead
+	h.try(forBlock,
+		h.stranger("a repeated fallback", protocol.NothingToProcess).with(fallback),
+		h.operator("a payment slipped in before a fallback that has landed", protocol.BehindFallback).with(
+			h.seal(h.head, h.queueAt(clock), step{Op: late.op()}, advance(clock)).Encoded),
+	)
+	h.skipTo(h.lastQueued + h.params.Deadline)
+}
+
+// reckon claims the exits, and counts everyone's money.
+func (h *heist) reckon() {
+	h.finalize(h.lastQueued + h.params.Deadline)
+	h.require(len(h.replay.queued)+len(h.replay.posted) == 0,
+		"P3: %d queue entries and %d posted requests have no receipt", len(h.replay.queued), len(h.replay.posted))
+	for _, exit := range h.exits {
+		claim := h.prove(exit.burn, h.finalBurns())
+		exit.Deadline, exit.Claimed = exit.Queued+h.params.Deadline, h.try(forBlock, honest("P5: the claim of an exit").with(claim.Encode(h.genesis.Chain)))
+		h.books.claim(exit.from, exit.Exit.Amount)
+		h.report.Exits = append(h.report.Exits, exit.Exit)
+	}
+	h.require(h.exits[0].By == protocol.KindFallback && h.exits[1].By == protocol.KindLastCall,
+		"the exits were processed by a %s and a %s, not a fallback and a last call", h.exits[0].By, h.exits[1].By)
+
+	first := h.exits[0]
+	h.replayExit("an exit replayed after its claim", first)
+	h.try(forBlock, h.operator("an exit that was signed earlier, and withheld", protocol.TurnPassed).with(h.encode(h.signExit(victim, first.Sent-1))))
+	if h.going() {
+		h.checkBooks()
+	}
+}
+
+// leastScaleForADay spares the smallest runs 43,200 idle blocks, which cost more than all the rest.
+const leastScaleForADay = 0.01
+
+// dayLater tries an exit and a proof that have outlived their time. The burn itself has not.
+func (h *heist) dayLater() {
+	if h.Scale < leastScaleForADay {
+		return
+	}
+	chain := h.genesis.Chain
+	now := h.tip().Height
+	old := h.prove(vendorsBurn, mobsBurns)
+	fresh := h.prove(vendorsBurn, h.finalBurns())
+	h.skipTo(now + max(protocol.ProofLifetime, protocol.ExitLifetime))
+	h.try(forBlock,
+		h.stranger("a claim against a root that is a day old", protocol.StaleProof).with(old.Encode(chain)),
+		h.operator("an exit that was withheld for a day", protocol.Expired).with(h.encode(h.signExit(rider, now))),
+	)
+	h.books.claim(vendor, fresh.Burn.Amount)
+	h.try(forBlock, honest("P5: the claim of a burn that is a day old").with(fresh.Encode(chain)))
+	if h.going() {
+		h.checkBooks()
+	}
+}

@@ -1,0 +1,87 @@
+package hostile
+
+import (
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
+	"github.com/kestrel-transit/kestrel/internal/rules/account"
+	"github.com/kestrel-transit/kestrel/internal/rules/rollup"
+	"github.com/kestrel-transit/kestrel/internal/rules/settlement"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// replay is what a rider without a follower does: run the posted data. It gives
+// the receipts and the proofs, and must end at the base nodes' own commitment.
+type replay struct {
+	*settlement.Engine
+	verify   settlement.Judge
+	verdicts map[protocol.Hash][]bool // by the hash of the operations, which the batches of bad signatures share
+
+	posted []*Attack                 // what each payment or burn in a batch must come to, in order
+	queued map[protocol.Hash]*Attack // and each queue entry
+}
+
+func newReplay(genesis *account.Genesis, run parallel.Runner) *replay {
+	return &replay{
+		Engine: settlement.NewEngine(settlement.Genesis(genesis), run).KeepBurns(), verify: settlement.CheckSignatures(run),
+		verdicts: map[protocol.Hash][]bool{}, queued: map[protocol.Hash]*Attack{},
+	}
+}
+
+func (r *replay) judge(state *rollup.State, batch *protocol.Tx) []bool {
+	forged, known := r.verdicts[batch.Batch.OpsHash]
+	if !known {
+		forged = r.verify(state, batch)
+		r.verdicts[batch.Batch.OpsHash] = forged
+	}
+	return forged
+}
+
+// finalize hurries a block to finality, and judges every receipt up to there.
+func (h *heist) finalize(height protocol.Height) {
+	h.skipTo(height + protocol.FinalityDepth)
+	settled := h.tip().Settled
+	for h.replay.Height < settled.Height {
+		block, err := h.base.Block(h.ctx, h.replay.Height+1)
+		if !h.check(err) {
+			return
+		}
+		commitment, err := h.replay.Settle(block, h.replay.judge, func(batch *protocol.Tx, receipt rollup.Receipt) {
+			h.judgeReceipt(block.Height, batch, &receipt)
+		})
+		h.check(err)
+		h.require(block.Height < settled.Height || commitment == settled, "P6: the base nodes settle %+v, and a replay gives %+v", settled, commitment)
+	}
+}
+
+func (h *heist) judgeReceipt(height protocol.Height, batch *protocol.Tx, receipt *rollup.Receipt) {
+	var attack *Attack
+	if r := h.replay; receipt.Queued {
+		id := receipt.Request.ID(h.genesis.Chain)
+		attack = r.queued[id]
+		delete(r.queued, id)
+		h.require(height >= receipt.QueuedAt+protocol.FinalityDepth, "P2: block %d processes an entry of block %d", height, receipt.QueuedAt)
+		h.require(height <= receipt.QueuedAt+h.params.Deadline, "P3: an entry of block %d had to wait for block %d", receipt.QueuedAt, height)
+		for _, exit := range h.exits {
+			if exit.id == id {
+				exit.Processed, exit.By, exit.burn = height, batch.Kind, receipt.Burn
+			}
+		}
+	} else if len(r.posted) > 0 {
+		attack, r.posted = r.posted[0], r.posted[1:]
+	}
+	if attack == nil {
+		h.fail("P1: position %d holds a %v that nobody sent", receipt.Position, receipt.Request.Kind)
+		return
+	}
+	h.judge(attack, receipt.Failure)
+}
+
+// prove returns a claim against the burn log as it was with size burns.
+func (h *heist) prove(burn, size protocol.BurnIndex) protocol.Claim {
+	claim, err := h.replay.ProveBurn(burn, size)
+	h.check(err)
+	return claim
+}
+
+func (h *heist) finalBurns() protocol.BurnIndex {
+	return protocol.BurnIndex(len(h.replay.Burns()))
+}

@@ -1,0 +1,119 @@
+package drill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/kit/await"
+	"github.com/kestrel-transit/kestrel/lab/bench"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	pollInterval = 10 * time.Millisecond
+	// leastPatience is how long a director waits for anything, however fast blocks come.
+	leastPatience = 3 * time.Minute
+	mostBlocks    = 2500 // more than any drill waits for one thing
+	// postingTime is the blocks that a sequencer is left to post its last payments before the chain is hurried.
+	postingTime = 3
+)
+
+// stage is a drill in progress, as its director sees it.
+type stage struct {
+	*bench.Stage
+	config Config
+}
+
+// condition is something to wait for, given the newest block that has been audited.
+type condition func(tip *protocol.Header) bool
+
+func reaches(height protocol.Height) condition {
+	return func(tip *protocol.Header) bool { return tip.Height >= height }
+}
+
+func (s *stage) tip() protocol.Header { return s.Auditor.Status().Tip }
+
+// metric reads one of a node's counters.
+func (s *stage) metric(ctx context.Context, role, address, series string) (int, error) {
+	ctx, cancel := context.WithTimeout(ctx, leastPatience)
+	defer cancel()
+	value, err := s.Metric(ctx, role, address, series)
+	return int(value), err
+}
+
+// await lets blocks come at their own pace until something has happened.
+func (s *stage) await(ctx context.Context, what string, done condition) error {
+	w := s.watch(what, done)
+	for w.more() {
+		if !await.Sleep(ctx, pollInterval) {
+			return ctx.Err()
+		}
+	}
+	return w.err
+}
+
+// idle is await for a stretch that is not being timed, and hurries the chain through it.
+func (s *stage) idle(ctx context.Context, what string, done condition) error {
+	if s.config.RealTime {
+		return s.await(ctx, what, done)
+	}
+	return s.hurry(ctx, what, done)
+}
+
+func (s *stage) hurry(ctx context.Context, what string, done condition) error {
+	w := s.watch(what+", in a hurry", done)
+	return errors.Join(s.Hurry(ctx, w.more), w.err)
+}
+
+// watch is a wait that ends one way or the other.
+type watch struct {
+	*stage
+	what          string
+	done          condition
+	first, height protocol.Height
+	began, mined  time.Time
+	err           error // why it was given up
+}
+
+func (s *stage) watch(what string, done condition) *watch {
+	s.Announce("waiting for " + what)
+	height, now := s.tip().Height, time.Now()
+	return &watch{stage: s, what: what, done: done, first: height, height: height, began: now, mined: now}
+}
+
+func (w *watch) more() bool {
+	tip := w.tip()
+	if w.done(&tip) {
+		return false
+	}
+	if tip.Height > w.height {
+		w.height, w.mined = tip.Height, time.Now()
+	}
+	if time.Since(w.mined) > leastPatience || w.height-w.first > mostBlocks && time.Since(w.began) > leastPatience {
+		w.err = fmt.Errorf("gave up waiting for %s, after %d blocks and %v", w.what, w.height-w.first, time.Since(w.began).Round(time.Second))
+	}
+	return w.err == nil
+}
+
+// answered is true once every row that is due before a time has had an answer.
+func (s *stage) answered(before time.Duration) condition {
+	rows := firstRowAt(s.History.Rows, before)
+	return func(*protocol.Header) bool { return s.Answered() >= rows }
+}
+
+// finish waits for the last answer, and then hurries everything to finality, even
+// in real time: the disaster is over.
+func (s *stage) finish(ctx context.Context) error {
+	if err := s.await(ctx, "the last answer", s.answered(s.History.Span()+1)); err != nil {
+		return err
+	}
+	if err := s.await(ctx, "the last batch", reaches(s.tip().Height+postingTime)); err != nil {
+		return err
+	}
+	return s.hurry(ctx, "finality", func(*protocol.Header) bool {
+		status := s.Auditor.Status()
+		return status.AtRest()
+	})
+}

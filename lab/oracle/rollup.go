@@ -1,0 +1,181 @@
+package oracle
+
+import (
+	"crypto/ed25519"
+	"maps"
+	"math/big"
+	"slices"
+
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// Outcome is what became of one request or queue entry.
+type Outcome struct {
+	Failure protocol.Code
+	Moved   protocol.Amount
+}
+
+// Rollup is the rollup's state.
+type Rollup struct {
+	Outcomes []Outcome // of everything executed since genesis
+	Burns    []protocol.Burn
+
+	chain     protocol.Hash
+	fees      protocol.Fees
+	keys      []protocol.Key
+	purses    purses
+	clock     protocol.Height
+	processed int
+	authentic map[protocol.Request]bool // a memo, shared with clones
+}
+
+// NewRollup returns the rollup at genesis.
+func NewRollup(genesis *protocol.Genesis, chain protocol.Hash) *Rollup {
+	r := &Rollup{chain: chain, fees: genesis.Params.Fees, purses: purses{}, authentic: map[protocol.Request]bool{}}
+	for i, balance := range genesis.Balances {
+		r.credit(genesis.Keys[i], balance)
+	}
+	return r
+}
+
+// Clone returns an independent copy, for use by the same goroutine.
+func (r *Rollup) Clone() *Rollup {
+	c := *r
+	c.Outcomes, c.Burns = slices.Clone(r.Outcomes), slices.Clone(r.Burns)
+	c.keys, c.purses = slices.Clone(r.keys), maps.Clone(r.purses)
+	return &c
+}
+
+// Apply executes one operation, given the base chain's whole queue.
+func (r *Rollup) Apply(op protocol.Op, queue []protocol.Entry) {
+	if op.Kind != protocol.KindAdvance {
+		r.Outcomes = append(r.Outcomes, r.posted(op))
+		return
+	}
+	r.clock = max(r.clock, op.Clock)
+	for _, entry := range queue[r.processed:] {
+		if entry.Height <= r.clock {
+			r.processed++
+			r.Outcomes = append(r.Outcomes, r.execute(entry.Request, entry.Height))
+		}
+	}
+}
+
+func (r *Rollup) posted(op protocol.Op) Outcome {
+	if int(op.From) >= len(r.keys) {
+		return Outcome{Failure: protocol.UnknownAccount}
+	}
+	request := protocol.Request{
+		Kind: op.Kind, From: r.keys[op.From], To: op.Recipient,
+		Amount: op.Amount, Nonce: op.Nonce, Expiry: op.Expiry, Signature: op.Signature,
+	}
+	if op.Kind == protocol.KindPay {
+		if int(op.To) >= len(r.keys) {
+			return Outcome{Failure: protocol.UnknownPayee}
+		}
+		request.To = r.keys[op.To]
+	}
+	if _, known := r.authentic[request]; !known {
+		r.authentic[request] = ed25519.Verify(request.From[1:], message(r.chain, request), request.Signature[:])
+	}
+	if !r.authentic[request] {
+		return Outcome{Failure: protocol.BadSignature}
+	}
+	return r.execute(request, r.clock)
+}
+
+func (r *Rollup) execute(request protocol.Request, now protocol.Height) Outcome {
+	amount := request.Amount
+	switch {
+	case request.Kind == protocol.KindDeposit:
+		r.credit(request.To, amount)
+		return Outcome{Moved: amount}
+	case !slices.Contains(r.keys, request.From):
+		return Outcome{Failure: protocol.UnknownAccount}
+	case request.Kind == protocol.KindPay && !slices.Contains(r.keys, request.To):
+		return Outcome{Failure: protocol.UnknownPayee}
+	case request.Kind == protocol.KindExit:
+		return r.exit(request)
+	case flaw(request) != "":
+		return Outcome{Failure: flaw(request)}
+	case amount == 0:
+		amount = r.purses.balance(request.From)
+	}
+	if failure := r.purses.checkDebit(request, number(amount), now); failure != "" {
+		return Outcome{Failure: failure}
+	}
+	if request.Kind == protocol.KindBurn && request.To != request.From && amount < r.fees.Opening {
+		return Outcome{Failure: protocol.BelowFee}
+	}
+	r.purses.debit(request, number(amount), r.fees.GapBond)
+	if request.Kind == protocol.KindPay {
+		r.credit(request.To, amount)
+	} else {
+		r.burn(request, amount)
+	}
+	return Outcome{Moved: amount}
+}
+
+// exit looks at no nonce and no expiry, so only an empty account can make it fail.
+func (r *Rollup) exit(request protocol.Request) Outcome {
+	amount := r.purses.balance(request.From)
+	if amount == 0 {
+		return Outcome{Failure: protocol.InsufficientFunds}
+	}
+	r.purses.debit(request, number(amount), r.fees.GapBond)
+	r.burn(request, amount)
+	return Outcome{Moved: amount}
+}
+
+func (r *Rollup) burn(request protocol.Request, amount protocol.Amount) {
+	r.Burns = append(r.Burns, protocol.Burn{
+		Exit:      request.Kind == protocol.KindExit,
+		Sender:    protocol.AccountIndex(slices.Index(r.keys, request.From)),
+		Recipient: request.To,
+		Amount:    amount,
+		Request:   requestID(r.chain, request),
+	})
+}
+
+// Balance returns the money in a rollup account.
+func (r *Rollup) Balance(key protocol.Key) protocol.Amount { return r.purses.balance(key) }
+
+func (r *Rollup) credit(key protocol.Key, amount protocol.Amount) {
+	if _, open := r.purses[key]; !open {
+		r.keys = append(r.keys, key)
+	}
+	r.purses.credit(key, amount)
+}
+
+// Commitment returns the roots and totals, with Height and Batch left zero.
+func (r *Rollup) Commitment() protocol.Commitment {
+	var accounts, burns []protocol.Hash
+	supply, burned := new(big.Int), new(big.Int)
+	for _, key := range r.keys {
+		holder := r.purses[key]
+		next, gaps := holder.window.Summary()
+		var gapsHash protocol.Hash
+		if len(gaps) > 0 {
+			var bounds []any
+			for _, gap := range gaps {
+				bounds = append(bounds, uint64(gap.From), uint64(gap.To))
+			}
+			gapsHash = digest(3, bounds...)
+		}
+		accounts = append(accounts, digest(0, key[:], uint64(cents(holder.balance)), uint64(next), gapsHash[:]))
+		supply.Add(supply, holder.balance)
+	}
+	for _, burn := range r.Burns {
+		kind := protocol.KindBurn
+		if burn.Exit {
+			kind = protocol.KindExit
+		}
+		burns = append(burns, digest(2, byte(kind), uint32(burn.Sender), burn.Recipient[:], uint64(burn.Amount), burn.Request[:]))
+		burned = plus(burned, burn.Amount)
+	}
+	return protocol.Commitment{
+		Clock: r.clock, Position: protocol.Position(len(r.Outcomes)),
+		Accounts: uint64(len(accounts)), StateRoot: Root(accounts), Supply: cents(supply),
+		Burns: protocol.BurnIndex(len(burns)), BurnRoot: Root(burns), Burned: cents(burned),
+	}
+}

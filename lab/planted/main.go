@@ -1,0 +1,224 @@
+// Planted proves that the checks can fail. It builds kestrel with each of the
+// bugs in this directory, runs that program's own bench or drill against its own
+// nodes, and requires the run to fail with the right promise named. The checker
+// is thus built from the same broken code as the nodes, as it would be if the bug
+// were real. Other bugs are for the exhaustive search and the simulation, which
+// are built with them in the same way. Each check also runs without a bug, and must pass.
+//
+//	go run ./lab/planted [PATTERN]    from the repository's root; `make planted` runs all
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	trialsAtOnce = 2
+	// quoted is how much of a violation is shown.
+	quoted = 200
+)
+
+// trial is one check of one build.
+type trial struct {
+	patches []string // none for a control
+	check   check
+	caught  string // a pattern that one of the violations must match
+}
+
+const (
+	wrongTurn   = `^P9: .* has turn \d+`
+	passedOver  = `^P9: block \d+ passes over`
+	beyondBound = `^P9: .* beyond its bound`
+)
+
+var trials = []trial{
+	{nil, calm, ""}, {nil, apart, ""}, {nil, stormy, ""}, {nil, hostile, ""},
+	{[]string{"inbox-credits-at-63"}, hostile, `^P2: .* at depth 63$`},
+	{[]string{"sequencer-credits-at-63"}, calm, `^P2: row \d+ was confirmed on top of a deposit`},
+	{[]string{"sequencer-credits-at-63"}, apart, `^P2: row \d+ was confirmed on top of a deposit`},
+	{[]string{"nullifier-does-not-unwind"}, stormy, `^P5: `},
+	{[]string{"inbox-skips-overdue"}, hostile, `^a frozen clock: the outcome is success`},
+	{[]string{"inbox-skips-overdue"}, stormy, `^P3: .* skips an overdue entry`},
+	{[]string{"last-call-is-late"}, stormy, `^P3: .* past its deadline`},
+	{[]string{"minted-cent"}, calm, `P1 fails in block \d+.*`},
+	{[]string{"minted-cent", "no-solvency-check"}, calm, `^P1: `},
+	{[]string{"minted-cent", "no-solvency-check"}, hostile, `^P1: account \d+ has`},
+	{[]string{"root-in-map-order"}, calm, `^P6: `},
+
+	{nil, search, ""}, {nil, simulation, ""},
+	{[]string{"exit-keeps-its-turn"}, search, wrongTurn},
+	{[]string{"exit-keeps-its-turn"}, simulation, wrongTurn},
+	{[]string{"new-account-goes-first"}, search, wrongTurn},
+	{[]string{"new-account-goes-first"}, simulation, wrongTurn},
+	{[]string{"turns-survive-a-reorg"}, search, wrongTurn},
+	{[]string{"turns-survive-a-reorg"}, simulation, wrongTurn},
+	{[]string{"exits-go-by-arrival"}, search, passedOver},
+	{[]string{"exits-go-by-arrival"}, simulation, passedOver},
+	{[]string{"exits-go-by-arrival", "only-the-bound"}, search, beyondBound},
+	{[]string{"exits-go-by-index", "only-the-bound"}, search, beyondBound},
+	{[]string{"exits-go-by-index", "only-the-bound"}, simulation, beyondBound},
+	{[]string{"full-pool-refuses"}, search, passedOver},
+	{[]string{"full-pool-refuses"}, simulation, passedOver},
+	{[]string{"full-pool-refuses", "only-the-bound"}, search, beyondBound},
+	{[]string{"exit-claims-wait-for-dust"}, search, passedOver},
+	{[]string{"exit-claims-wait-for-dust"}, simulation, passedOver},
+	{[]string{"exit-claims-wait-for-dust", "only-the-bound"}, search, beyondBound},
+	{[]string{"exit-claims-wait-for-dust", "only-the-bound"}, simulation, beyondBound},
+	{[]string{"claim-keeps-its-turn"}, search, passedOver},
+	{[]string{"claim-keeps-its-turn"}, simulation, passedOver},
+	{[]string{"early-orphans-wait"}, search, passedOver},
+	{[]string{"early-orphans-wait"}, simulation, passedOver},
+	{[]string{"exits-pile-up"}, search, `^P10: an exit is queued while`},
+	{[]string{"exits-pile-up"}, simulation, `^P6: .* exit that the rules refuse: exit_pending`},
+	{[]string{"fee-is-not-debited"}, search, `^P1: base accounts`},
+	{[]string{"fee-is-not-debited"}, simulation, `^P1: base accounts`},
+	{[]string{"old-requests-are-forgotten"}, simulation, `^P9: the (pay|burn) of block \d+ is queued again`},
+	{[]string{"sequencer-confirms-at-once"}, simulation, `^P7: .* eligible since`},
+	{[]string{"sequencer-never-stops"}, simulation, `^P7: .* eligible for \d+ blocks`},
+	{[]string{"sequencer-confirms-unposted"}, simulation, `^P7: .* without being posted`},
+	{[]string{"lanes-never-narrow"}, simulation, `^P6: .* that the rules refuse: busy`},
+	{[]string{"any-attempt-is-admitted"}, simulation, `^P11: .* now opens another`},
+	{[]string{"collected-fare-is-admitted"}, simulation, `^P11: .* after it had taken effect`},
+	{[]string{"dropped-fare-starts-afresh"}, simulation, `^P11: .* now opens another`},
+	{[]string{"rebase-forgets-attempts"}, simulation, `^P11: .* already used, .* the attempt that it confirmed`},
+}
+
+func (t *trial) String() string {
+	return cmp.Or(strings.Join(t.patches, " + "), "control") + ", by " + t.check.name
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	defer stop()
+	if err := runAll(ctx, strings.Join(os.Args[1:], " ")); err != nil {
+		fmt.Fprintln(os.Stderr, "planted:", err)
+		os.Exit(1)
+	}
+}
+
+func runAll(ctx context.Context, pattern string) error {
+	chosen, err := regexp.Compile(pattern)
+	if err != nil {
+		return err
+	}
+	var running errgroup.Group
+	running.SetLimit(trialsAtOnce)
+	var ran, failed atomic.Int32
+	for _, t := range trials {
+		if !chosen.MatchString(t.String()) {
+			continue
+		}
+		ran.Add(1)
+		running.Go(func() error {
+			began, verdict := time.Now(), "ok  "
+			finding, err := t.run(ctx)
+			if err != nil {
+				failed.Add(1)
+				verdict, finding = "FAIL", err.Error()
+			}
+			fmt.Printf("%s %v (%v)\n       %s\n", verdict, &t, time.Since(began).Round(time.Second), finding)
+			return nil
+		})
+	}
+	_ = running.Wait() // failures are counted
+	if ran.Load() == 0 || failed.Load() > 0 {
+		return fmt.Errorf("%d of %d trials went wrong", failed.Load(), ran.Load())
+	}
+	return nil
+}
+
+// run returns what caught the bug. It leaves its directory behind only with an error.
+func (t *trial) run(ctx context.Context) (finding string, err error) {
+	dir, err := os.MkdirTemp("", "kestrel-planted-")
+	if err != nil {
+		return "", err
+	}
+	defer func() {
+		if err != nil {
+			err = fmt.Errorf("%w\n       see %s", err, dir)
+		} else {
+			err = os.RemoveAll(dir)
+		}
+	}()
+	if t.check.test != nil {
+		return t.runTest(ctx, dir)
+	}
+	program, out := filepath.Join(dir, "kestrel"), filepath.Join(dir, "run")
+	if err := goWith(ctx, ".", dir, t.patches, "build", "-o", program, "./cmd/kestrel"); err != nil {
+		return "", err
+	}
+	arguments, err := t.check.prepare(out)
+	if err != nil {
+		return "", err
+	}
+	if t.check.running {
+		cluster, err := startCluster(ctx, program, out, filepath.Join(dir, "cluster"))
+		if err != nil {
+			return "", err
+		}
+		defer cluster.Close()
+		arguments = append(arguments, "--cluster", cluster.File().Dir())
+	}
+	var log bytes.Buffer
+	command := exec.CommandContext(ctx, program, append(arguments, "--out", out, "--json")...)
+	command.Stderr = &log
+	output, failure := command.Output()
+	var report struct{ Violations []string }
+	if err := json.NewDecoder(bytes.NewReader(output)).Decode(&report); err != nil || report.Violations == nil {
+		return "", fmt.Errorf("the check gave no report: %w\n%s%s", errors.Join(failure, err), output, &log)
+	}
+	return t.judge(report.Violations, failure)
+}
+
+// brokenPromise finds the complaints in a test's output.
+var brokenPromise = regexp.MustCompile(`\bP\d+: .*`)
+
+func (t *trial) runTest(ctx context.Context, dir string) (finding string, err error) {
+	failure := goWith(ctx, ".", dir, t.patches, "test", append([]string{"-count=1"}, t.check.test...)...)
+	if failure == nil {
+		return t.judge(nil, nil)
+	}
+	violations := brokenPromise.FindAllString(failure.Error(), -1)
+	if len(violations) == 0 {
+		return "", fmt.Errorf("the check names no promise: %w", failure)
+	}
+	return t.judge(violations, failure)
+}
+
+func (t *trial) judge(violations []string, failure error) (string, error) {
+	switch {
+	case t.patches == nil && (failure != nil || len(violations) > 0):
+		return "", fmt.Errorf("the unpatched program fails its check: %q", violations)
+	case t.patches == nil:
+		return "passes, as it must", nil
+	case failure == nil:
+		return "", errors.New("the bug was not caught")
+	}
+	caught := regexp.MustCompile(t.caught)
+	i := slices.IndexFunc(violations, caught.MatchString)
+	if i < 0 {
+		return "", fmt.Errorf("the check failed, but not with %s: %q", caught, violations)
+	}
+	finding := violations[i][caught.FindStringIndex(violations[i])[0]:]
+	finding, _, _ = strings.Cut(finding, "\n")
+	if !strings.HasPrefix(violations[i], finding) {
+		finding = "a node halted itself: " + finding
+	}
+	return "caught: " + finding[:min(len(finding), quoted)], nil
+}

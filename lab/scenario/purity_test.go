@@ -1,0 +1,73 @@
+package scenario
+
+import (
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+const module = "github.com/kestrel-transit/kestrel/"
+
+// pure lists the packages whose results depend on their input alone (P6).
+var pure = []string{
+	"protocol", "internal/rules/account", "internal/kit/bounded", "internal/rules/bridge", "internal/rules/chain", "internal/kit/codec",
+	"internal/rules/merkle", "internal/rules/rollup", "internal/rules/settlement",
+}
+
+// harmless lists all else that they may import. Cores come only through package parallel.
+var harmless = []string{
+	"bufio", "bytes", "cmp", "container/heap", "crypto/sha256", "encoding/binary", "encoding/hex", "errors", "fmt", "hash", "hash/maphash", "io",
+	"iter", "maps", "math", "math/bits", "slices", "sort", "strconv", "strings", "time",
+	"github.com/btcsuite/btcd/btcutil/bech32", "github.com/oasisprotocol/curve25519-voi/primitives/ed25519", module + "internal/kit/parallel",
+}
+
+// partlyHarmless lists all that they may use of the packages that can also do harm.
+var partlyHarmless = map[string][]string{
+	"time":     {"Duration", "Millisecond", "Second", "Hour"},
+	"fmt":      {"Errorf", "Sprintf"},
+	"parallel": {"Runner"},
+}
+
+func TestPurePackagesHaveNoClockRandomnessGoroutinesOrIO(t *testing.T) {
+	for _, directory := range pure {
+		paths := must(filepath.Glob("../../" + directory + "/*.go"))
+		if len(paths) == 0 {
+			t.Errorf("%s has no files", directory)
+		}
+		for _, path := range paths {
+			if strings.HasSuffix(path, "_test.go") {
+				continue
+			}
+			files := token.NewFileSet()
+			for node := range ast.Preorder(must(parser.ParseFile(files, path, nil, 0))) {
+				if what := impurity(node); what != "" {
+					t.Errorf("%v: a pure package has %s", files.Position(node.Pos()), what)
+				}
+			}
+		}
+	}
+}
+
+func impurity(node ast.Node) string {
+	switch node := node.(type) {
+	case *ast.GoStmt, *ast.SelectStmt, *ast.ChanType:
+		return "a goroutine or channel"
+	case *ast.ImportSpec:
+		path := must(strconv.Unquote(node.Path.Value))
+		if node.Name != nil || !slices.Contains(harmless, path) && !slices.Contains(pure, strings.TrimPrefix(path, module)) {
+			return "an import of " + path
+		}
+	case *ast.SelectorExpr:
+		if owner, named := node.X.(*ast.Ident); named {
+			if allowed, limited := partlyHarmless[owner.Name]; limited && !slices.Contains(allowed, node.Sel.Name) {
+				return "a use of " + owner.Name + "." + node.Sel.Name
+			}
+		}
+	}
+	return ""
+}

@@ -1,0 +1,197 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/base"
+	"github.com/kestrel-transit/kestrel/internal/node/membership"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	retryPause = 300 * time.Millisecond
+	// pollPause and eventsPerPoll make a subscription out of calls.
+	pollPause     = blockTime / 2
+	eventsPerPoll = 16
+	// current, as the height that a read reaches, calls for a barrier.
+	current protocol.Height = math.MaxUint64
+)
+
+// baseClient stands in for client.Base, and implements sequencer.Base. Like the
+// real one it tries node after node until it is answered or refused, or ctx ends.
+type baseClient struct {
+	*world
+	node int
+}
+
+func (w *world) newClient() *baseClient { return &baseClient{w, w.random.IntN(len(w.ledger.members))} }
+
+func ask[T any](ctx context.Context, c *baseClient, serve func(*baseNode) (T, error)) (answer T, err error) {
+	for {
+		n := c.bases[c.node]
+		answer, err = call(n.host, func() (T, error) { return serve(n) })
+		if err == nil || protocol.CodeOf(err).Class() == protocol.Refused {
+			return answer, err
+		}
+		if c.node = (c.node + 1) % len(c.bases); ctx.Err() != nil {
+			return answer, errors.Join(err, ctx.Err())
+		}
+		c.sleep(retryPause)
+	}
+}
+
+// read asks about the blocks up to a height. As in the ledger's service, there is a barrier unless they are fixed.
+func read[T any](ctx context.Context, c *baseClient, height protocol.Height, serve func(*baseNode) (T, error)) (T, error) {
+	return ask(ctx, c, func(n *baseNode) (answer T, err error) {
+		if height > n.inline.Fixed() {
+			if err := n.Barrier(ctx); err != nil {
+				return answer, membership.Err(err)
+			}
+		}
+		if height != current && height > n.tip().Height {
+			return answer, protocol.NotFound
+		}
+		return serve(n)
+	})
+}
+
+// within returns a context that ends after some simulated time.
+func (h *host) within(limit time.Duration) context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	h.after(limit, cancel)
+	return ctx
+}
+
+func (c *baseClient) Chain(ctx context.Context) (protocol.Params, protocol.Header, error) {
+	tip, err := read(ctx, c, current, func(n *baseNode) (protocol.Header, error) { return n.tip(), nil })
+	return *c.params, tip, err
+}
+
+func (c *baseClient) Header(ctx context.Context, height protocol.Height) (protocol.Header, error) {
+	return read(ctx, c, height, func(n *baseNode) (protocol.Header, error) { return n.inline.Header(height) })
+}
+
+func (c *baseClient) Block(ctx context.Context, height protocol.Height) (*protocol.Block, error) {
+	return read(ctx, c, height, func(n *baseNode) (*protocol.Block, error) {
+		block, err := n.inline.Block(height)
+		if err != nil {
+			return nil, err
+		}
+		c.require(c.fork.known[block.Hash()] != nil, "P8: %s serves a block %d that was never mined", n.name, height)
+		return protocol.DecodeBlock(c.genesis.Chain, block.Encode())
+	})
+}
+
+// SubscribeQueue polls as Subscribe does, for pages so small that they split blocks.
+func (c *baseClient) SubscribeQueue(ctx context.Context, from protocol.Height, next protocol.QueueIndex, handle client.QueueHandler) error {
+	for {
+		askFrom, askNext := from, next // a call that has timed out may still be served
+		pages, err := read(ctx, c, current, func(n *baseNode) ([]*kestrelv1.SubscribeQueueResponse, error) {
+			if c.queueIsBusy {
+				return nil, protocol.Busy
+			}
+			return n.inline.QueuePages(askFrom, askNext, pick(c.world, 1, 4, 100, 100))
+		})
+		if err != nil {
+			return err
+		}
+		caughtUp := true
+		for _, page := range pages {
+			entries, err := protocol.DecodeEntries(page.Entries)
+			c.must(err)
+			c.require(len(entries) == 0 || protocol.QueueIndex(page.FirstIndex) == next, "P8: entry %d is sent in place of %d", page.FirstIndex, next)
+			from = protocol.Height(page.ThroughHeight) + 1
+			next += protocol.QueueIndex(len(entries))
+			caughtUp = caughtUp && len(entries) == 0
+			err = handle(entries, from-1)
+			if err != nil {
+				return err
+			}
+		}
+		if caughtUp {
+			c.sleep(pollPause)
+		}
+	}
+}
+
+func (c *baseClient) CheckpointWithoutQueue(ctx context.Context) ([]byte, error) {
+	c.reach("checkpoint fetched")
+	return read(ctx, c, current, func(n *baseNode) ([]byte, error) { return n.inline.Checkpoint(), nil })
+}
+
+// Post leaves out the check of signatures, since nobody here forges one on a base transaction.
+func (c *baseClient) Post(ctx context.Context, txs ...[]byte) (results []client.Result) {
+	for _, encoded := range txs {
+		tx, err := protocol.DecodeTx(c.genesis.Chain, encoded)
+		c.must(err)
+		if tx.Batch != nil {
+			c.fork.everPosted = append(c.fork.everPosted, tx)
+		}
+		_, err = ask(ctx, c, func(n *baseNode) (any, error) {
+			if tx.Batch != nil && c.inboxIsBusy {
+				return nil, protocol.Busy
+			}
+			command, answer := n.inline.SubmitCommand(tx)
+			if answer != nil {
+				return nil, answer.Err
+			}
+			c.submissions[string(command)] = tx
+			result, err := n.Commit(ctx, command)
+			if err != nil {
+				return nil, membership.Err(err)
+			}
+			return nil, base.Refusal(result)
+		})
+		results = append(results, client.Result{ID: tx.ID, Err: err})
+	}
+	return results
+}
+
+// Subscribe polls, since what a base node sends depends only on the subscriber's cursor.
+func (c *baseClient) Subscribe(ctx context.Context, cursor client.Subscription, handle func(client.Event) error) error {
+	type page struct {
+		messages []*kestrelv1.SubscribeResponse
+		after    client.Subscription
+	}
+	for {
+		from := cursor
+		got, err := read(ctx, c, current, func(n *baseNode) (p page, err error) {
+			next := from.Next
+			if from.FromTip {
+				next = n.tip().Height
+			}
+			p.messages, p.after.Next, p.after.Known, err = n.inline.Catchup(next, from.Known, eventsPerPoll)
+			return p, err
+		})
+		for i := 0; i < len(got.messages) && err == nil; i++ {
+			err = handle(c.event(got.messages[i]))
+		}
+		if err != nil {
+			return err
+		}
+		if cursor = got.after; len(got.messages) < eventsPerPoll {
+			c.sleep(pollPause)
+		}
+	}
+}
+
+func (c *baseClient) event(message *kestrelv1.SubscribeResponse) client.Event {
+	if message.GetBlock() == nil {
+		return client.Event{Reorg: true, ReorgTo: protocol.Height(message.GetReorgTo())}
+	}
+	block, err := protocol.DecodeBlock(c.genesis.Chain, message.GetBlock().GetBlock())
+	c.must(err)
+	return client.Event{Block: block}
+}
+
+// impatient gives up by the simulated clock, whatever deadline it is handed.
+type impatient struct{ *baseClient }
+
+func (c impatient) Block(_ context.Context, height protocol.Height) (*protocol.Block, error) {
+	return c.baseClient.Block(c.running.host.within(blocks(3)), height)
+}

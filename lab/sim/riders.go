@@ -1,0 +1,293 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/rules/bridge"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	riderCount      = 6
+	unopenedRiders  = 2 // have no rollup account until a deposit opens one
+	startingBalance = 300
+	gatePatience    = 10 * time.Second
+)
+
+// rider is a wallet, and the gates at which it taps.
+type rider struct {
+	name   string
+	signer protocol.Signer
+	key    protocol.Key
+	nonce  protocol.Nonce
+	signed []*protocol.Request // all but her exits
+	exits  []*protocol.Request
+	// leaving is set while she follows an exit, since a wallet follows one at a time.
+	leaving bool
+}
+
+func newRider(name string, seed [32]byte) *rider {
+	signer := protocol.NewSigner(seed)
+	return &rider{name: name, signer: signer, key: signer.Key()}
+}
+
+// riderOf returns the honest rider who has a key, or nil.
+func (w *world) riderOf(key protocol.Key) *rider {
+	for _, r := range w.riders {
+		if r.key == key {
+			return r
+		}
+	}
+	return nil
+}
+
+func (w *world) castRiders(g *protocol.Genesis) {
+	for i := range riderCount {
+		r := newRider(fmt.Sprint("rider", i+1), [32]byte{byte(i)})
+		w.riders = append(w.riders, r)
+		// The first has nothing on the base chain, and must be able to leave all the same.
+		g.Keys, g.BaseBalances = append(g.Keys, r.key), append(g.BaseBalances, protocol.Amount(i*1000))
+		if i < riderCount-unopenedRiders {
+			g.Balances = append(g.Balances, startingBalance)
+		}
+	}
+}
+
+func (w *world) sign(from *rider, kind protocol.Kind, to *rider, amount protocol.Amount) *protocol.Request {
+	from.nonce++
+	return w.signAs(from, protocol.Request{Kind: kind, To: to.key, Amount: amount, Nonce: from.nonce, Expiry: w.fork.height() + protocol.DefaultLifetime})
+}
+
+func (w *world) signAs(from *rider, request protocol.Request) *protocol.Request {
+	request.Sign(w.genesis.Chain, from.signer)
+	from.signed = append(from.signed, &request)
+	w.signed[request.Signature] = &request
+	return &request
+}
+
+func (w *world) signExit(r *rider, height protocol.Height) *protocol.Request {
+	exit := protocol.NewExit(w.genesis.Chain, r.signer, height)
+	r.exits = append(r.exits, &exit)
+	return &exit
+}
+
+// signedAs finds a request by its signature. A batch names accounts only by index.
+func (w *world) signedAs(signature protocol.Signature) *protocol.Request {
+	w.require(w.signed[signature] != nil, "P1: a batch holds a request that nobody signed")
+	return w.signed[signature]
+}
+
+func (w *world) cents(limit int) protocol.Amount { return protocol.Amount(1 + w.random.IntN(limit)) }
+
+// commute starts the riders' errands, which go on until the faults end.
+func (w *world) commute() {
+	every := func(gap time.Duration, errand func(*rider)) {
+		w.city.spawn(func() {
+			for ; !w.calm; w.sleep(w.upTo(2 * gap)) {
+				w.city.spawn(func() { errand(pick(w, w.riders...)) })
+			}
+		})
+	}
+	deadline := blocks(w.params.Deadline)
+	every(deadline/30, w.ride)
+	every(deadline/15, func(*rider) { w.readmit() })
+	every(deadline/pick[time.Duration](w, 2, 5, 12), w.useQueue)
+	every(deadline/4, func(r *rider) { w.claim(r) })
+	every(deadline/pick[time.Duration](w, 1, 3), w.leave)
+}
+
+func (w *world) ride(r *rider) {
+	switch choice := w.random.IntN(20); {
+	case choice == 0:
+		w.tap(w.sign(r, protocol.KindBurn, r, w.cents(20)))
+	case choice == 1 && len(r.signed) > 0:
+		w.tap(pick(w, r.signed[max(0, len(r.signed)-4):]...))
+	case choice < 6:
+		w.tap(w.sign(r, protocol.KindPay, pick(w, w.riders...), w.cents(80)))
+	default:
+		payment := w.sign(r, protocol.KindPay, pick(w, w.riders...), w.cents(80))
+		if choice < 9 { // two gates at once
+			w.city.spawn(func() { w.admit(payment) })
+		}
+		w.admit(payment)
+	}
+	for _, n := range w.sequencers {
+		if n.paused || w.chance(0.1) {
+			w.city.spawn(func() { w.askAfterConfirmation(n) })
+		}
+	}
+}
+
+// tap collects a request, and reports whether it was confirmed or refused.
+func (w *world) tap(request *protocol.Request) (answered bool) {
+	w.present(request)
+	return w.send(ordering.Collect, request, w.random.Uint64())
+}
+
+// send does a gate's part and a gateway's: it sends the same bytes to one replica
+// after another. It reports whether they were confirmed or refused.
+func (w *world) send(purpose ordering.Purpose, request *protocol.Request, attempt uint64) (answered bool) {
+	encoded := (&ordering.Tap{Request: *request, Attempt: attempt, Purpose: purpose}).Append(nil)
+	for until, turn := w.now+gatePatience, w.random.IntN(3); w.now < until && !answered; turn++ {
+		n := w.sequencers[turn%len(w.sequencers)]
+		_, err := call(n.host, func() (any, error) {
+			return await(w, proposalPatience, func(done func(any, error)) {
+				check := n.watchTap()
+				n.inline.Order(encoded, func(verdicts ordering.Verdicts, err error) {
+					if err == nil && purpose == ordering.Admit {
+						w.checkAdmit(request, attempt, verdicts.Each[0].Failure)
+					}
+					if err == nil && verdicts.Each[0].Failure != "" {
+						err = verdicts.Each[0].Failure
+					} else if err == nil {
+						check()
+						w.confirm(request, verdicts.Each[0].Position)
+						n.reaches(confirming)
+					}
+					done(nil, err)
+				})
+			})
+		})
+		if answered = err == nil || protocol.CodeOf(err).Class() == protocol.Refused; !answered && turn%len(w.sequencers) == 0 {
+			w.sleep(blockTime)
+		}
+	}
+	return answered
+}
+
+// askAfterConfirmation asks a replica about the newest confirmation. One that is
+// paused may wake to the question still believing that it leads.
+func (w *world) askAfterConfirmation(n *sequencerNode) {
+	open := w.confirmations.open
+	if len(open) == 0 {
+		return
+	}
+	c := open[len(open)-1]
+	_, _ = call(n.host, func() (any, error) {
+		query := &kestrelv1.QueryRequest{Question: &kestrelv1.QueryRequest_Confirmation{Confirmation: &kestrelv1.GetConfirmationRequest{Id: c.id.String()}}}
+		_, err := n.inline.Query(context.Background(), query)
+		w.require(!errors.Is(err, protocol.NotFound) || w.confirmationOf(c.request) != c || w.fixed(c.request), "P8: %s denies the confirmation of %v", n.name, c.id)
+		return nil, err
+	})
+}
+
+// useQueue posts a deposit or a forced request, often one that takes the ground from under a tap.
+func (w *world) useQueue(r *rider) {
+	var request *protocol.Request
+	switch choice := w.random.IntN(10); {
+	case choice < 4 || len(r.signed) == 0:
+		request = w.sign(r, protocol.KindDeposit, pick(w, w.riders...), w.cents(200))
+	case choice < 6:
+		request = w.sign(r, protocol.KindPay, pick(w, w.riders...), w.cents(startingBalance))
+	case choice < 7:
+		request = w.sign(r, protocol.KindBurn, r, protocol.Everything)
+	case choice < 8:
+		request = pick(w, r.signed[max(0, len(r.signed)-4):]...)
+	default:
+		request = w.rival(r)
+	}
+	w.postAside(w.encodeForQueue(request))
+}
+
+// rival signs another request with the nonce of a rider's latest.
+func (w *world) rival(r *rider) *protocol.Request {
+	request := *r.signed[len(r.signed)-1]
+	request.Amount++
+	return w.signAs(r, request)
+}
+
+func (w *world) post(tx []byte) error {
+	return w.newClient().Post(w.city.within(gatePatience), tx)[0].Err
+}
+
+// standing is what a base node tells a wallet that is leaving.
+type standing struct {
+	bridge.Standing
+	opened bool
+	tip    protocol.Header
+}
+
+func (w *world) standingOf(r *rider) standing {
+	answer, err := read(context.Background(), w.newClient(), current, func(n *baseNode) (s standing, _ error) {
+		s.Standing, s.opened = n.inline.Bridge().Standing(&r.key)
+		s.tip = n.tip()
+		return s, nil
+	})
+	w.must(err)
+	return answer
+}
+
+// leave follows the wallet's recipe. It sends an exit for every block until one of
+// hers is queued, again if a reorg takes that, and signs anew if her turn has passed
+// it. Once that is settled, it sends its claim for every block.
+func (w *world) leave(r *rider) {
+	if r.leaving {
+		return
+	}
+	r.leaving = true
+	defer func() { r.leaving = false }()
+
+	now := w.standingOf(r)
+	begun := now.tip.Height
+	exit := w.signExit(r, begun)
+	for ; now.opened; now = w.standingOf(r) {
+		switch {
+		case now.LastExit <= begun:
+			if now.Turn > exit.SignedAt() {
+				w.reach("exit signed anew")
+				exit = w.signExit(r, now.tip.Height)
+			}
+			w.postAside(exit.Encode(w.genesis.Chain))
+		case now.LastExit > now.tip.Settled.Clock:
+			if !w.calm && w.chance(0.02) { // she starts again on another phone
+				begun = now.tip.Height
+				exit = w.signExit(r, begun)
+			}
+		case w.owedForAnExit(r):
+			w.city.spawn(func() { w.claim(r) })
+		default:
+			return
+		}
+		w.sleep(blockTime * 3 / 4)
+	}
+}
+
+// owedForAnExit reports whether an exit of hers has burned money that has not been claimed.
+func (w *world) owedForAnExit(r *rider) bool {
+	ledger := w.fork.tip().model
+	for i, burn := range ledger.Rollup.Burns {
+		if burn.Exit && burn.Recipient == r.key && !ledger.Paid(protocol.BurnIndex(i)) {
+			return true
+		}
+	}
+	return false
+}
+
+// claim posts a rider's claims, as some follower proves them. It returns what the
+// follower says that the rider has on the rollup, or is about to.
+func (w *world) claim(r *rider) (holds bool) {
+	type holdings struct {
+		account *kestrelv1.GetAccountResponse
+		claims  *kestrelv1.GetClaimsResponse
+	}
+	f := pick(w, w.watchers...)
+	found, _ := call(f.host, func() (h holdings, err error) {
+		if !f.current() {
+			return h, protocol.Unavailable
+		}
+		if h.account, err = f.core.Account(&r.key); err == nil {
+			h.claims, err = f.core.ClaimsFor(&r.key, 0, 1000)
+		}
+		return h, err
+	})
+	for _, claim := range found.claims.GetClaims() {
+		w.require(claim.Failure == nil, "P5: %s cannot prove final burn %s", f.name, claim.Id)
+		w.postAside(claim.Transaction)
+	}
+	return found.account.GetPosted().GetBalance()+found.account.GetObservedDeposits() > 0
+}

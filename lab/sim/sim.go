@@ -1,0 +1,216 @@
+// Package sim runs the whole system on a simulated clock, network and disks, hurts
+// it at random, and checks promises P1 to P11 after every step. Everything follows
+// from one seed, so a failure can be repeated and stepped through.
+//
+// The logic is the product's own: replica's core and store, the ledger's machine,
+// the sequencer with its steward, the censor, and the follower's core. This package
+// stands in only for what they wait on. Code that blocks, such as the steward, runs
+// as a coroutine, so that one thing happens at a time.
+//
+//	clock, network       time, machines, coroutines, messages and calls
+//	member, group        one replica on its disk, and what must hold of a group
+//	base, client         a base node, and how the others reach it
+//	operator, watcher    a sequencer replica, and a follower
+//	riders, faults       what happens in a run
+//	crowd                hostile accounts, which keep the lanes full
+//	fork, confirmations  the observer's own books, against which the promises are checked
+//	readiness            its book of when the sequencer may confirm nothing
+//	admits               gates that are shown a payment again, and its book of which opened
+//	waits                its count of the blocks that each rider's exit and claim wait
+//	ending               faults stop, and everyone must get out
+package sim
+
+import (
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/raft/wal"
+	"github.com/kestrel-transit/kestrel/internal/raft/wire"
+	"github.com/kestrel-transit/kestrel/internal/rules/account"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/censor"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	blockTime = protocol.DefaultBlockTime
+	// One run in realDepthsEvery has the real depths. The others are scaled down, and
+	// get through a reorg, a deadline and finality in a fifth of the blocks.
+	realDepthsEvery = 16
+	// One run in crowdEvery has small lanes and a crowd. It is never one at the real depths.
+	crowdEvery = 8
+
+	openingFee = 5
+)
+
+// Config describes a run.
+type Config struct {
+	Seed  uint64
+	Story io.Writer // if set, gets a line for each thing worth telling
+	// WrapDisk, if set, stands between each replica and its disk. A test plants bugs there.
+	WrapDisk func(wal.FS) wal.FS
+}
+
+// Report is what came of a run.
+type Report struct {
+	Failure error          // the first broken promise, or nil
+	Trace   uint64         // a hash of every event's time, every message between replicas, and the story
+	Reached map[string]int // how often each thing worth counting happened
+}
+
+// world is one run.
+type world struct {
+	Config
+	clock
+	network
+	random  *rand.Rand
+	trace   uint64
+	reached map[string]int
+
+	genesis *account.Genesis
+	params  *protocol.Params
+	signer  protocol.Signer
+	censor  *censor.Switch
+
+	city               *host // gates, phones and the administrator; it never fails
+	ledger, operator   *group
+	bases              []*baseNode
+	sequencers         []*sequencerNode
+	watchers           []*watcher
+	riders             []*rider
+	crowd              crowd
+	signed             map[protocol.Signature]*protocol.Request
+	submissions        map[string]*protocol.Tx // by command
+	traps              [moments]func(*member)
+	calm, operatorGone bool
+
+	fork          fork
+	confirmations confirmations
+	fares         fares
+	readiness     readiness
+	waits         []*wait
+}
+
+// broken is a broken promise, on its way up to Run as a panic.
+type broken struct{ error }
+
+// Run plays one seed to its end, or to the first broken promise.
+func Run(config Config) (report Report) {
+	w := &world{Config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), reached: map[string]int{}, censor: censor.New()}
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case broken:
+			report.Failure = fmt.Errorf("at %v, block %d: %w", w.now, w.fork.height(), cause.error)
+		default:
+			report.Failure = fmt.Errorf("at %v, block %d: panic: %v\n%s", w.now, w.fork.height(), cause, debug.Stack())
+		}
+		report.Trace, report.Reached = w.trace, w.reached
+		for _, h := range w.hosts {
+			h.halt(false)
+		}
+	}()
+	w.build()
+	over := false
+	w.city.spawn(func() {
+		w.commute()
+		w.hurt()
+		w.end()
+		over = true
+	})
+	for !over {
+		w.step()
+	}
+	return report
+}
+
+func (w *world) build() {
+	w.signer = protocol.NewSigner([32]byte{0xff})
+	g := &protocol.Genesis{Params: protocol.Params{
+		Sequencer: w.signer.Key(), BlockTime: blockTime, Space: protocol.DefaultSpace,
+		Deadline: 40, Depths: protocol.Depths{Reorg: 8, Growth: 2, Finality: 12, FallbackLead: 10, ProofLifetime: 60},
+	}}
+	if w.Seed%realDepthsEvery == 0 {
+		g.Params.Deadline, g.Params.Depths = protocol.MinDeadline, protocol.StandardDepths
+		w.reach("run at the real depths")
+	}
+	w.signed = map[protocol.Signature]*protocol.Request{}
+	w.fares.byRequest = map[*protocol.Request]*fare{}
+	w.submissions = map[string]*protocol.Tx{}
+	if w.Seed%crowdEvery == 1 {
+		w.castCrowd(g)
+	}
+	w.castRiders(g)
+	if w.chance(0.5) {
+		w.chargeFees(g)
+	}
+	g.Seal()
+	var err error
+	w.genesis, err = account.IndexGenesis(g)
+	w.must(err)
+	w.params = &w.genesis.Params
+	w.openBooks()
+
+	w.city = w.newHost("city", func() {}, func(bool) {})
+	w.ledger, w.operator = w.newGroup("base", pick(w, 3, 3, 5)), w.newGroup("sequencer", 3)
+	for _, m := range w.ledger.members {
+		w.bases = append(w.bases, newBaseNode(m))
+	}
+	for _, m := range w.operator.members {
+		w.sequencers = append(w.sequencers, newSequencerNode(m))
+	}
+	for i := range 2 {
+		w.watchers = append(w.watchers, w.newWatcher(i))
+	}
+	for _, h := range w.hosts {
+		h.start()
+	}
+}
+
+func (w *world) chargeFees(g *protocol.Genesis) {
+	w.reach("run with fees")
+	collector := protocol.NewSigner([32]byte{0xfe}).Key()
+	g.Params.Fees = protocol.Fees{Account: collector, Flat: 1, Opening: openingFee, GapBond: 100}
+}
+
+// require ends the run unless a promise holds.
+func (w *world) require(holds bool, format string, args ...any) {
+	if !holds {
+		panic(broken{fmt.Errorf(format, args...)})
+	}
+}
+
+func (w *world) must(err error) {
+	if err != nil {
+		panic(broken{err})
+	}
+}
+
+func (w *world) reach(what string) { w.reached[what]++ }
+
+// tell adds a line to the story.
+func (w *world) tell(format string, args ...any) {
+	line := fmt.Appendf(nil, format, args...)
+	if w.note(uint64(wire.Checksum(0, line))); w.Story != nil {
+		fmt.Fprintf(w.Story, "%9.3f  block %-4d %s\n", w.now.Seconds(), w.fork.height(), line)
+	}
+}
+
+// note mixes a value into the trace's hash, as FNV does a byte.
+func (w *world) note(value uint64) { w.trace = (w.trace ^ value) * 0x100000001b3 }
+
+func (w *world) chance(probability float64) bool { return w.random.Float64() < probability }
+
+// upTo returns a duration from zero to limit.
+func (w *world) upTo(limit time.Duration) time.Duration {
+	return time.Duration(w.random.Int64N(int64(limit) + 1))
+}
+
+func blocks(count protocol.Height) time.Duration { return time.Duration(count) * blockTime }
+
+func pick[T any](w *world, from ...T) T { return from[w.random.IntN(len(from))] }
+
+var silent = slog.New(slog.DiscardHandler)

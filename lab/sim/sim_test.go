@@ -1,0 +1,139 @@
+package sim_test
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
+	"github.com/kestrel-transit/kestrel/internal/raft/wal"
+	"github.com/kestrel-transit/kestrel/lab/sim"
+)
+
+var (
+	seed  = flag.Int64("seed", -1, "run only this seed, and tell its story")
+	first = flag.Uint64("first", 0, "the first seed")
+	seeds = flag.Int("seeds", 0, "how many seeds to run; by default as many as suit the machine")
+)
+
+// rare is what the runs must reach between them, or their passing would mean little.
+var rare = []string{
+	"run at the real depths", "confirmed", "confirmed again", "confirmation dropped", "drop made certain", "confirmation held to its position",
+	"ambush", "rebase: stale", "rebase: diverged", "rebase resumed", "checkpoint fetched", "all sequencer disks lost",
+	"reorg", "fallback mined", "last-call mined", "claim paid", "censorship",
+	"snapshot sent to a base", "snapshot sent to a sequencer", "old block filled in", "held back by a floor",
+	"old disk of a base", "empty disk of a base", "old disk of a sequencer", "empty disk of a sequencer",
+	"power cut of all", "write cut short", "disk failed", "pause", "one-way partition", "reply lost",
+	"follower resumed from a checkpoint", "exit without the operator", "exit past a censor",
+	"run with fees", "run with a crowd", "lanes narrowed", "claim opened an account", "claim paid to the burner",
+	"exit queued", "claim of an exit paid", "rider's exit passed over", "rider's claim passed over",
+	"exit waits for an earlier one", "wait cut by a reorg",
+	"operator cannot read the queue", "operator cannot post", "tap while an old entry waits", "tap while a batch is long unposted",
+	"gate opened", "admit confirmed again", "admit confirmed again after a rebase", "admit of a spent payment",
+	"second gate stays shut", "gate stays shut for a forced payment", "gate stays shut for a dropped payment",
+}
+
+func TestSeeds(t *testing.T) {
+	if *seed >= 0 {
+		report := sim.Run(sim.Config{Seed: uint64(*seed), Story: os.Stdout})
+		if t.Logf("trace %016x", report.Trace); report.Failure != nil {
+			t.Fatal(report.Failure)
+		}
+		return
+	}
+	count := *seeds
+	if count == 0 && testing.Short() {
+		count = 40
+	} else if count == 0 {
+		count = min(100*runtime.GOMAXPROCS(0), 400)
+	}
+	var mutex sync.Mutex
+	times, runs := map[string]int{}, map[string]int{}
+	parallel.EveryCore()(count, func(i int) {
+		report := sim.Run(sim.Config{Seed: *first + uint64(i)})
+		if report.Failure != nil {
+			t.Errorf("go test ./lab/sim -run Seeds -seed %d\n%v", *first+uint64(i), report.Failure)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		for what, often := range report.Reached {
+			times[what], runs[what] = times[what]+often, runs[what]+min(often, 1)
+		}
+	})
+	for _, what := range slices.Sorted(maps.Keys(times)) {
+		t.Logf("%9d times in %5d of %d runs: %s", times[what], runs[what], count, what)
+	}
+	for _, what := range rare {
+		if times[what] == 0 {
+			t.Errorf("no run reached %q", what)
+		}
+	}
+}
+
+func TestASeedRepeats(t *testing.T) {
+	traces := make([]uint64, 2*6)
+	parallel.EveryCore()(len(traces), func(i int) { traces[i] = sim.Run(sim.Config{Seed: 1 + uint64(i/2)}).Trace })
+	for i := 0; i < len(traces); i += 2 {
+		if traces[i] != traces[i+1] {
+			t.Errorf("seed %d gave two histories", 1+i/2)
+		}
+		if i > 0 && traces[i] == traces[i-1] {
+			t.Error("two seeds gave one history")
+		}
+	}
+}
+
+// forgetful is a disk on which one kind of sync is never called.
+type forgetful struct {
+	wal.FS
+	skip string
+}
+
+type forgetfulFile struct {
+	wal.File
+	disk  forgetful
+	syncs int
+}
+
+func (d forgetful) Sync() error {
+	if d.skip == "directory" {
+		return nil
+	}
+	return d.FS.Sync()
+}
+
+func (d forgetful) Create(name string) (wal.File, error) {
+	file, err := d.FS.Create(name)
+	return &forgetfulFile{File: file, disk: d}, err
+}
+
+// Sync tells the two kinds apart by their order: a file is synced once before it
+// gets its name, and only a segment of the log is synced again.
+func (f *forgetfulFile) Sync() error {
+	if f.syncs++; f.disk.skip == "new file" && f.syncs == 1 || f.disk.skip == "log" && f.syncs > 1 {
+		return nil
+	}
+	return f.File.Sync()
+}
+
+func TestAMissingSyncIsCaught(t *testing.T) {
+	for _, skip := range []string{"log", "new file", "directory"} {
+		t.Run(skip, func(t *testing.T) {
+			t.Parallel()
+			for seed := uint64(1); seed < 16; seed++ {
+				report := sim.Run(sim.Config{Seed: seed, WrapDisk: func(disk wal.FS) wal.FS { return forgetful{disk, skip} }})
+				if strings.Contains(fmt.Sprint(report.Failure), ": P8: ") && sim.Run(sim.Config{Seed: seed}).Failure == nil {
+					t.Logf("seed %d: %v", seed, report.Failure)
+					return
+				}
+			}
+			t.Error("no run noticed")
+		})
+	}
+}
