@@ -16,7 +16,7 @@ FUZZTIME ?= 10s
 
 # Without cgo the cache of a base node's index is on Go's heap, where the memory limit counts it (journal/059).
 build:
-	CGO_ENABLED=0 go build -o bin/kestrel ./cmd/kestrel
+	CGO_ENABLED=0 go build -o bin/ ./cmd/kestrel ./cmd/kestrel-lab
 
 # The built pages are committed. Run this after changing anything under web/src.
 web: $(WEB_TOOLS)
@@ -43,6 +43,7 @@ lint:
 	GOOS=darwin go vet ./... >/dev/null
 	GOOS=windows go build ./client ./protocol
 	go run $(STATICCHECK) ./...
+	go run ./lab/lint ./...
 
 generate: $(WEB_TOOLS)
 	for tool in $(GENERATORS); do GOBIN="$(TOOLS)" go install $$tool || exit; done

@@ -3,6 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-transit/kestrel/internal/cli"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/rpc/pki"
 )
@@ -21,7 +22,7 @@ Copy the file to the node's machine, and start or restart the node.`,
 		RunE: func(_ *cobra.Command, args []string) error {
 			name, valid := pki.ParseName(args[0])
 			if !valid {
-				return usagef("%q is not a node such as sequencer:3", args[0])
+				return cli.Usagef("%q is not a node such as sequencer:3", args[0])
 			}
 			file, err := deploy.Load(a.dir)
 			if err != nil {
@@ -31,7 +32,7 @@ Copy the file to the node's machine, and start or restart the node.`,
 				return err
 			}
 			path := file.CertificatePath(name)
-			return a.print(map[string]any{"node": name.String(), "path": path}, "Wrote %s. Only %v should have it.", path, name)
+			return a.Print(map[string]any{"node": name.String(), "path": path}, "Wrote %s. Only %v should have it.", path, name)
 		},
 	}
 	command.Flags().StringSliceVar(&hosts, "host", nil, "further `names` or IP addresses under which the public reaches it")

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/internal/cli"
 	"github.com/kestrel-transit/kestrel/internal/deploy/health"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -19,14 +20,14 @@ func (r *rider) showCheckup(ctx context.Context, check bool) error {
 	defer cancel()
 	o := health.Take(ctx, health.Cluster{Layout: &r.layout, Chain: r.Chain, Retired: r.retired, Trust: r.trust})
 	verdict := strings.Join(append([]string{string(o.Health)}, o.Problems...), "\n  - ")
-	if err := r.print(o, "%s\n\n%s\n\n%s", chainFacts(o.Chain), nodeRows(o.Nodes), verdict); err != nil {
+	if err := r.Print(o, "%s\n\n%s\n\n%s", chainFacts(o.Chain), nodeRows(o.Nodes), verdict); err != nil {
 		return err
 	}
 	switch {
 	case check && o.Health == health.Failing:
-		return exitStatus(exitTryAgain)
+		return cli.ExitStatus(cli.ExitTryAgain)
 	case check && o.Health == health.Degraded:
-		return exitStatus(exitFailed)
+		return cli.ExitStatus(cli.ExitFailed)
 	case o.Chain == nil && r.Base != nil:
 		return protocol.Unavailable.With("no answer from the base chain")
 	}

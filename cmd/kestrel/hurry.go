@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/cli"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -18,7 +19,7 @@ func (a *app) hurryCommand() *cobra.Command {
 	return a.adminCommand(command, func(ctx context.Context, r *rider, base *client.Base, args []string) error {
 		blocks, err := strconv.ParseUint(args[0], 10, 32)
 		if err != nil {
-			return usagef("%q is not a number of blocks", args[0])
+			return cli.Usagef("%q is not a number of blocks", args[0])
 		}
 		height, err := r.hurry(ctx, base, 0) // block 0 is never the next, so this only asks
 		for goal := height + protocol.Height(blocks); err == nil && height < goal; {
@@ -27,7 +28,7 @@ func (a *app) hurryCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return a.print(map[string]any{"height": height}, "The chain is at block %d.", height)
+		return a.Print(map[string]any{"height": height}, "The chain is at block %d.", height)
 	})
 }
 

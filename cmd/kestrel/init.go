@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-transit/kestrel/internal/cli"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/deploy/topology"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
@@ -72,7 +73,7 @@ func (a *app) initCommand() *cobra.Command {
 			if topologyPath != "" {
 				return a.initTopology(topologyPath, update)
 			} else if update {
-				return usagef("--update needs --topology")
+				return cli.Usagef("--update needs --topology")
 			}
 			genesis, err := readAccounts(accounts, params.Development)
 			if err != nil {
@@ -83,7 +84,7 @@ func (a *app) initCommand() *cobra.Command {
 				return err
 			}
 			if params.Space.Exits == 0 || params.Space.Backlog == 0 || params.Space.Accounts == 0 { // further down, zero would mean the default
-				return usagef("none of --exits-per-block, --max-waiting and --max-accounts can be 0")
+				return cli.Usagef("none of --exits-per-block, --max-waiting and --max-accounts can be 0")
 			}
 			genesis.Params = params
 			layout.Base, layout.Sequencers = withPeers(base), withPeers(sequencers)
@@ -91,7 +92,7 @@ func (a *app) initCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return a.print(file, "Wrote chain %v, with %d accounts, to %s.\n%s\n"+
+			return a.Print(file, "Wrote chain %v, with %d accounts, to %s.\n%s\n"+
 				"Start each node by its role and number, as in: kestrel base 0 --dir %[3]s\n"+
 				"`kestrel init --help` says which files go to which machine.", file.Chain, len(genesis.Keys), a.dir, describeFees(genesis.Params.Fees))
 		},
@@ -135,7 +136,7 @@ func (a *app) initTopology(path string, update bool) error {
 		next = "Copy each folder over the one on its machine, leaving out data/.\n" +
 			"Running nodes find newcomers by themselves, and take up the rest when they next start."
 	}
-	return a.print(deployment, "Chain %v\n\n%s\n\n%s", deployment.Chain, rows, next)
+	return a.Print(deployment, "Chain %v\n\n%s\n\n%s", deployment.Chain, rows, next)
 }
 
 func (a *app) deploy(path string, update bool) (*topology.Deployment, error) {
@@ -188,7 +189,7 @@ func readAccounts(path string, development bool) (*protocol.Genesis, error) {
 	if path == "" && development {
 		return devkeys.Genesis(namedRollupBalance, namedBaseBalance), nil
 	} else if path == "" {
-		return nil, usagef("all of a chain's money is in its genesis: name its accounts file, or make it a development chain")
+		return nil, cli.Usagef("all of a chain's money is in its genesis: name its accounts file, or make it a development chain")
 	}
 	file, err := os.Open(path)
 	if err != nil {

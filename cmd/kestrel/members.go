@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/cli"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/raft"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
@@ -94,7 +95,7 @@ Raft counts from 1: in the nodes' logs and messages, base:0 is "member 1".`,
 				if err != nil {
 					return err
 				}
-				return a.print(map[string]any{"node": args[0], "told": told}, "%s %s.", args[0], change.done)
+				return a.Print(map[string]any{"node": args[0], "told": told}, "%s %s.", args[0], change.done)
 			},
 		})
 	}
@@ -166,7 +167,7 @@ func (a *app) listMembers(ctx context.Context) error {
 		fmt.Fprintf(table, "\n%s\t%s\t%d\t%s\t%s", node.Name, node.API, node.Height, strings.Join(node.Members, ","), state)
 	}
 	_ = table.Flush() // a strings.Builder takes everything
-	return a.print(map[string]any{"nodes": nodes}, "%s", &text)
+	return a.Print(map[string]any{"nodes": nodes}, "%s", &text)
 }
 
 // replaceMember removes before it adds, so that the majority never has to include the newcomer.
@@ -191,7 +192,7 @@ func (a *app) replaceMember(ctx context.Context, dead, newcomer string) error {
 			return err
 		}
 	}
-	return a.print(map[string]any{"removed": dead, "added": newcomer}, "%s has taken the place of %s.", newcomer, dead)
+	return a.Print(map[string]any{"removed": dead, "added": newcomer}, "%s has taken the place of %s.", newcomer, dead)
 }
 
 // changeMember returns the nodes that it told.
@@ -208,7 +209,7 @@ func (a *app) changeMember(ctx context.Context, change memberChange, name string
 	nodes := describeRole(ctx, file, role)
 	number := slices.IndexFunc(nodes, func(node memberStatus) bool { return node.Name == name })
 	if number < 0 || file.Replicas(role) == nil {
-		return nil, usagef("the cluster file lists no base node or sequencer replica %q", name)
+		return nil, cli.Usagef("the cluster file lists no base node or sequencer replica %q", name)
 	}
 	member := &kestrelv1.Member{Id: uint64(deploy.MemberID(number)), Address: file.Replicas(role)[number].Peer}
 

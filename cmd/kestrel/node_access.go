@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-transit/kestrel/internal/cli"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
 	"github.com/kestrel-transit/kestrel/internal/rpc/listener"
@@ -40,7 +41,7 @@ func (a *nodeAccess) addFlags(command *cobra.Command, role string) {
 func (n *nodeSetup) secure() error {
 	access, entrance := &n.access, &n.env.Door
 	if access.perAddress < 0 || access.callRate < 0 {
-		return usagef("--address-connections and --address-rate cannot be negative")
+		return cli.Usagef("--address-connections and --address-rate cannot be negative")
 	}
 	entrance.Limits.PerAddress = n.addressLimit("address-connections", access.perAddress)
 	entrance.Limits.CallRate = n.addressLimit("address-rate", access.callRate)
@@ -73,7 +74,7 @@ func (n *nodeSetup) useTLS(public *tls.Certificate) error {
 	case public != nil:
 		n.env.Door.TLS = pki.PublicConfig(public)
 	case !n.access.plaintext && !rpc.IsLoopback(n.listen):
-		return usagef("to serve other machines, give --tls-cert and --tls-key, or --allow-plaintext")
+		return cli.Usagef("to serve other machines, give --tls-cert and --tls-key, or --allow-plaintext")
 	}
 	return nil
 }

@@ -96,5 +96,5 @@ func (a *app) showSettings(flags *pflag.FlagSet) error {
 		all[flag.Name] = found
 		rows.add(flag.Name, cmp.Or(found.Value, "-"), found.From)
 	}
-	return a.print(all, "%s", rows)
+	return a.Print(all, "%s", rows)
 }

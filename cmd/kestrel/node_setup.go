@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-transit/kestrel/internal/base/archive"
+	"github.com/kestrel-transit/kestrel/internal/cli"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/internal/devnet/isolate"
@@ -115,7 +116,7 @@ func heedMemoryLimit(log *slog.Logger, hardLimit func() (uint64, error)) {
 func markHalt(err error) error {
 	for _, disagreement := range []error{sequencer.ErrHalted, follower.ErrDiverged, bridge.ErrBroken, archive.ErrConflict} {
 		if errors.Is(err, disagreement) {
-			return codeHalted.With("%v; keep its directory, and see docs/runbook.md", err)
+			return cli.CodeHalted.With("%v; keep its directory, and see docs/runbook.md", err)
 		}
 	}
 	return err
@@ -165,19 +166,19 @@ func defaultWorkers(role string) int {
 // locate settles which node this is, of which chain, and where it keeps its data.
 func (n *nodeSetup) locate(dir string) (err error) {
 	if n.workers < 1 || n.snapshotAfterBytes < 0 {
-		return usagef("--workers must be at least 1, and --snapshot-after-bytes cannot be negative")
+		return cli.Usagef("--workers must be at least 1, and --snapshot-after-bytes cannot be negative")
 	}
 	if n.node == "" && n.role == deploy.Follower {
 		return n.locateAlone(dir)
 	} else if n.node == "" {
-		return usagef("give the node's number, or a --dir whose config file has a table [%s]", n.role)
+		return cli.Usagef("give the node's number, or a --dir whose config file has a table [%s]", n.role)
 	}
 	if n.file, err = deploy.Load(cmp.Or(n.clusterPath, dir)); err != nil {
 		return err
 	}
 	addresses := n.file.APIs(n.role)
 	if n.number, err = strconv.Atoi(n.node); err != nil || n.number < 0 || n.number >= len(addresses) {
-		return usagef("the cluster file lists %d of the role %s, numbered from 0, and no %q", len(addresses), n.role, n.node)
+		return cli.Usagef("the cluster file lists %d of the role %s, numbered from 0, and no %q", len(addresses), n.role, n.node)
 	}
 	n.listen = cmp.Or(n.listen, addresses[n.number])
 	n.data = cmp.Or(n.data, n.file.DataDir(n.role, n.number))
@@ -196,7 +197,7 @@ func (n *nodeSetup) locate(dir string) (err error) {
 
 func (n *nodeSetup) locateAlone(dir string) (err error) {
 	if n.genesis == "" || len(n.base) == 0 {
-		return usagef("give either the follower's number in the cluster file, or both --genesis and --base")
+		return cli.Usagef("give either the follower's number in the cluster file, or both --genesis and --base")
 	}
 	n.params, err = node.LoadParams(n.genesis)
 	n.listen = cmp.Or(n.listen, loneFollowerAddress)
@@ -241,10 +242,10 @@ func (n *nodeSetup) loadGenesis() (*account.Genesis, error) {
 
 func (a *app) logger(level slog.Level) *slog.Logger {
 	options := &slog.HandlerOptions{Level: level}
-	if a.json {
-		return slog.New(slog.NewJSONHandler(a.stderr, options))
+	if a.JSON {
+		return slog.New(slog.NewJSONHandler(a.Stderr, options))
 	}
-	return slog.New(slog.NewTextHandler(a.stderr, options))
+	return slog.New(slog.NewTextHandler(a.Stderr, options))
 }
 
 func (n *nodeSetup) turns() await.Turns {

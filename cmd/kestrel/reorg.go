@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/cli"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
@@ -34,10 +35,10 @@ func (a *app) reorgCommand() *cobra.Command {
 	return a.adminCommand(command, func(ctx context.Context, r *rider, base *client.Base, _ []string) (err error) {
 		order.Orphans = kestrelv1.Orphans(kestrelv1.Orphans_value["ORPHANS_"+strings.ToUpper(orphans.value)])
 		if order.Forget, err = rpc.ParseEach(*forget, protocol.ParseHash); err != nil {
-			return usagef("--forget takes IDs of 64 hexadecimal digits")
+			return cli.Usagef("--forget takes IDs of 64 hexadecimal digits")
 		}
 		if order.Inject, err = rpc.ParseEach(*inject, base64.StdEncoding.DecodeString); err != nil {
-			return usagef("--inject takes base64: %v", err)
+			return cli.Usagef("--inject takes base64: %v", err)
 		}
 		ctx, cancel := r.promptly(ctx)
 		defer cancel()
@@ -52,7 +53,7 @@ func (a *app) reorgCommand() *cobra.Command {
 			{"old tip", done.OldTip.GetHeight(), done.OldTip.GetHash()},
 			{"new tip", done.NewTip.GetHeight(), done.NewTip.GetHash()},
 		}
-		return a.print(map[string]any{"old_tip": tip(done.OldTip), "new_tip": tip(done.NewTip), "orphaned": done.Orphaned, "mined": done.Mined},
+		return a.Print(map[string]any{"old_tip": tip(done.OldTip), "new_tip": tip(done.NewTip), "orphaned": done.Orphaned, "mined": done.Mined},
 			"%s\nThe old blocks held %s, and the new ones hold %d.", rows, counted(uint64(done.Orphaned), "transaction", "transactions"), done.Mined)
 	})
 }
@@ -80,7 +81,7 @@ func (a *app) adminToken(path string) (string, error) {
 	}
 	file, err := deploy.Load(a.dir)
 	if err != nil {
-		return "", usagef("this needs the administrator's token: give --token-file, or the cluster's --dir")
+		return "", cli.Usagef("this needs the administrator's token: give --token-file, or the cluster's --dir")
 	}
 	return file.AdminToken(deploy.Base)
 }

@@ -69,7 +69,7 @@ func (a *app) runAudit(ctx context.Context, audit replay.Audit, all bool) error 
 	audit.Visit = func(roots replay.Roots, last protocol.Height) error {
 		changed := roots.StateRoot != previous.StateRoot || roots.BurnRoot != previous.BurnRoot
 		if previous = roots; all && changed {
-			return a.print(roots, "block %d  state root %v  burn root %v", roots.Height, roots.StateRoot, roots.BurnRoot)
+			return a.Print(roots, "block %d  state root %v  burn root %v", roots.Height, roots.StateRoot, roots.BurnRoot)
 		}
 		if !all && last > 0 {
 			progress.show("replaying", last-roots.Height, last)
@@ -103,9 +103,9 @@ func (a *app) runAudit(ctx context.Context, audit replay.Audit, all bool) error 
 			speed.Replay, 100*speed.Share(), speed.Before, speed.After))
 	}
 	if report.Anchored == nil {
-		a.note("The file obeys every rule. To show that it is the base chain's too, add --base, or compare the tip's hash.")
+		a.Note("The file obeys every rule. To show that it is the base chain's too, add --base, or compare the tip's hash.")
 	} else if *report.Anchored < report.Height {
-		a.note("A reorg has since replaced the blocks above %d.", *report.Anchored)
+		a.Note("A reorg has since replaced the blocks above %d.", *report.Anchored)
 	}
-	return a.print(report, "%s", rows)
+	return a.Print(report, "%s", rows)
 }

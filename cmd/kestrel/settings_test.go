@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"github.com/kestrel-transit/kestrel/internal/cli"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/kit/settings"
 )
@@ -25,7 +26,7 @@ func showSettings(t *testing.T, config string, args ...string) (all shown) {
 	}
 	var output bytes.Buffer
 	status := run(t.Context(), append(args, "--show-settings", "--json", "--dir", dir), &output, &output)
-	if err := json.Unmarshal(output.Bytes(), &all); status != exitDone || err != nil {
+	if err := json.Unmarshal(output.Bytes(), &all); status != cli.ExitDone || err != nil {
 		t.Fatalf("kestrel %v ended with %d: %s", args, status, &output)
 	}
 	return all
@@ -91,7 +92,7 @@ func TestInitRefusesSettingsThatANodeWould(t *testing.T) {
 		}
 		var output bytes.Buffer
 		status := run(t.Context(), []string{"init", "--topology", path, "--dir", t.TempDir()}, &output, &output)
-		if status != exitFailed || !strings.Contains(output.String(), want) {
+		if status != cli.ExitFailed || !strings.Contains(output.String(), want) {
 			t.Errorf("%s: status %d, %s", line, status, &output)
 		}
 	}

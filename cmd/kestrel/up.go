@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/cli"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
@@ -83,7 +84,7 @@ censor a rider and kill the operator.`,
 				return err
 			}
 			a.watchCluster(ctx, local)
-			a.note("Stopping. The chain stays in %s.", a.dir)
+			a.Note("Stopping. The chain stays in %s.", a.dir)
 			return nil
 		},
 	}
@@ -114,7 +115,7 @@ func (a *app) findRoomForDemo() error {
 	if a.dir != defaultDir {
 		return protocol.WrongGenesis.With("the chain in %s was not begun with --demo: use another --dir", a.dir)
 	}
-	a.note("The chain in %s is left as it is, and the demo has its own in %s.", a.dir, spareDemoDir)
+	a.Note("The chain in %s is left as it is, and the demo has its own in %s.", a.dir, spareDemoDir)
 	a.dir = spareDemoDir
 	return nil
 }
@@ -166,12 +167,12 @@ func (u *upFlags) asksForOtherFees(has protocol.Fees) bool {
 func (a *app) bringUp(life context.Context, local *devnet.Net, resumed bool, u *upFlags) (err error) {
 	ctx, cancel := context.WithTimeout(life, upPatience)
 	defer cancel()
-	a.note("Starting %d nodes; their logs are in %s.", len(local.Nodes()), local.LogDir())
+	a.Note("Starting %d nodes; their logs are in %s.", len(local.Nodes()), local.LogDir())
 	if _, err := local.Start(ctx, "all"); err != nil {
 		return err
 	}
 	if err := local.WaitReady(ctx); err != nil {
-		return codeFailed.With("%v", err)
+		return cli.CodeFailed.With("%v", err)
 	}
 	report := upReport{File: local.File(), Resumed: resumed, PIDs: map[string]int{}, Accounts: map[string]protocol.Key{}}
 	for _, name := range devkeys.Names {
@@ -189,7 +190,7 @@ func (a *app) bringUp(life context.Context, local *devnet.Net, resumed bool, u *
 	if report.Web, err = a.openConsole(life, local, u); err != nil {
 		return err
 	}
-	return a.print(report, "%s", a.welcome(report, local.Params()))
+	return a.Print(report, "%s", a.welcome(report, local.Params()))
 }
 
 func payFirstFare(ctx context.Context, file *deploy.File) (protocol.Hash, error) {
@@ -252,7 +253,7 @@ func (a *app) watchCluster(ctx context.Context, local *devnet.Net) {
 	for (!startedByGoRun() || os.Getppid() == parent) && await.Sleep(ctx, upWatchInterval) {
 		for _, node := range local.Nodes() {
 			if node.Crashed && !dead[node.Name] {
-				a.note("%s has ended; see %s. To start it again: %s %s --dir %s",
+				a.Note("%s has ended; see %s. To start it again: %s %s --dir %s",
 					node.Name, node.Log, programName(), strings.Replace(node.Name, ":", " ", 1), shellQuote(a.dir))
 			}
 			dead[node.Name] = node.Crashed

@@ -5,6 +5,8 @@ import (
 	"io"
 	"testing"
 
+	"github.com/kestrel-transit/kestrel/internal/cli"
+
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -22,7 +24,7 @@ func TestTheDemoKeepsOutOfAChainThatWasBegunWithoutIt(t *testing.T) {
 		dir, want string
 		err       error
 	}{{defaultDir, spareDemoDir, nil}, {"plain", "plain", protocol.WrongGenesis}, {"crowded", "crowded", nil}, {"new", "new", nil}} {
-		a := &app{dir: c.dir, stderr: io.Discard}
+		a := &app{dir: c.dir, Output: cli.Output{Stderr: io.Discard}}
 		if err := a.findRoomForDemo(); a.dir != c.want || !errors.Is(err, c.err) {
 			t.Errorf("asked for %s, the demo goes into %s, with %v", c.dir, a.dir, err)
 		}

@@ -18,7 +18,7 @@ func (a *app) versionCommand() *cobra.Command {
 				version = build.Main.Version // the tag, or else the commit's date and hash
 			}
 			platform := runtime.GOOS + "/" + runtime.GOARCH
-			return a.print(map[string]string{"version": version, "go": runtime.Version(), "platform": platform},
+			return a.Print(map[string]string{"version": version, "go": runtime.Version(), "platform": platform},
 				"kestrel %s, built with %s for %s", version, runtime.Version(), platform)
 		},
 	}

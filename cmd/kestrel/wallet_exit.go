@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-transit/kestrel/internal/cli"
 	"github.com/kestrel-transit/kestrel/internal/wallet"
 	"github.com/kestrel-transit/kestrel/internal/wallet/exit"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -27,7 +28,7 @@ func (a *app) exitCommand() *cobra.Command {
 	command.Flags().BoolVar(&options.Replay, "replay", false, "build the proofs by replaying the whole chain, instead of asking a base node for them")
 	return a.riderCommand(command, func(ctx context.Context, r *rider, args []string) error {
 		if options.Rounds < 1 {
-			return usagef("--rounds must be at least 1")
+			return cli.Usagef("--rounds must be at least 1")
 		}
 		if err := r.NeedBase(); err != nil {
 			return err
@@ -53,8 +54,8 @@ func (a *app) exitCommand() *cobra.Command {
 
 func (a *app) printTimeline(params *protocol.Params, progress *countdown) error {
 	stages := exit.Timeline(params)
-	if a.json {
-		return a.print(map[string]any{"step": "timeline", "stages": stages, "block_time_ms": params.BlockTime.Milliseconds()}, "")
+	if a.JSON {
+		return a.Print(map[string]any{"step": "timeline", "stages": stages, "block_time_ms": params.BlockTime.Milliseconds()}, "")
 	}
 	span := func(shortest, longest protocol.Height) string {
 		if shortest == longest {
@@ -69,15 +70,15 @@ func (a *app) printTimeline(params *protocol.Params, progress *countdown) error 
 		shortest, longest = shortest+stage.Shortest, longest+stage.Longest
 	}
 	rows.add("     in all", span(shortest, longest))
-	a.note("An exit goes like this. You may stop at any point, and carry on later from any machine.\n%s\n", rows)
+	a.Note("An exit goes like this. You may stop at any point, and carry on later from any machine.\n%s\n", rows)
 	return nil
 }
 
 func (a *app) printStep(event exit.Event, progress *countdown) {
 	switch {
-	case a.json:
+	case a.JSON:
 		if event.Blocks == 0 || progress.due(event.Text, event.BlocksLeft, event.Blocks) {
-			_ = a.print(event, "") // a closed pipe must not stop an exit
+			_ = a.Print(event, "") // a closed pipe must not stop an exit
 		}
 	case event.Step == exit.StepReplay:
 		blockTime := progress.blockTime
@@ -88,7 +89,7 @@ func (a *app) printStep(event exit.Event, progress *countdown) {
 		progress.show(event.Text, event.BlocksLeft, event.Blocks)
 	default:
 		progress.end()
-		a.note("%s", event.Text)
+		a.Note("%s", event.Text)
 	}
 }
 
@@ -104,12 +105,12 @@ func (a *app) printExit(result exit.Result) error {
 		text += fmt.Sprintf(" At block %d this key has nothing on the rollup, and %v on the base chain.", result.Height, result.BaseBalance)
 	}
 	if result.BaseBalance > 0 {
-		defer a.note("`kestrel transfer` sends base money on, and needs only a base node. `kestrel deposit` puts it back on the rollup.")
+		defer a.Note("`kestrel transfer` sends base money on, and needs only a base node. `kestrel deposit` puts it back on the rollup.")
 	}
 	if result.MoreBurns {
 		text += " More withdrawals may pay this key: `kestrel claim` collects them."
 	}
-	if err := a.print(result, "%s", text); err != nil || result.Complete {
+	if err := a.Print(result, "%s", text); err != nil || result.Complete {
 		return unreported(err, "the exit took out %v", result.Claimed)
 	}
 	if result.Left == 0 {
@@ -149,7 +150,7 @@ func (r *rider) claim(ctx context.Context, burns wallet.Burns, tier wallet.Tier)
 		return err
 	}
 	if more {
-		defer r.note("There may be more burns than one command claims. Run it again in %d blocks.", protocol.MaxReorgDepth)
+		defer r.Note("There may be more burns than one command claims. Run it again in %d blocks.", protocol.MaxReorgDepth)
 	}
 	payouts, err := r.Claim(promptly, claims)
 	if len(payouts) == 0 {
@@ -174,7 +175,7 @@ func (r *rider) printPayouts(payouts []wallet.Payout) error {
 		total += p.Amount
 		lines = append(lines, fmt.Sprintf("claimed %v for %s in block %d (%s): burn %v", p.Amount, name(p.Recipient), p.Height, p.Tier, p.Burn))
 	}
-	return r.print(map[string]any{"claimed": total, "payouts": payouts}, "%s", strings.Join(lines, "\n"))
+	return r.Print(map[string]any{"claimed": total, "payouts": payouts}, "%s", strings.Join(lines, "\n"))
 }
 
 func (a *app) fallbackCommand() *cobra.Command {
@@ -189,7 +190,7 @@ func (a *app) fallbackCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return r.print(posted, "posted in block %d: the queue is processed up to block %d, and that is final in %d blocks",
+		return r.Print(posted, "posted in block %d: the queue is processed up to block %d, and that is final in %d blocks",
 			posted.Height, posted.Clock, protocol.FinalityDepth)
 	})
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-transit/kestrel/internal/cli"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/internal/wallet"
 	"github.com/kestrel-transit/kestrel/internal/wallet/seed"
@@ -71,13 +72,13 @@ func (a *app) newKeyCommand(store *wallet.Store) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		a.note("Saved in %s.\nWrite these words down, in order. They are the only way back to this money, and whoever has them can take it.\n\n%s\n",
+		a.Note("Saved in %s.\nWrite these words down, in order. They are the only way back to this money, and whoever has them can take it.\n\n%s\n",
 			stored.Path, numberWords(root.Words()))
 		result := struct {
 			wallet.Stored
 			Words string `json:"words"`
 		}{Stored: stored, Words: root.Words()}
-		return a.print(result, "%v", stored.Key)
+		return a.Print(result, "%v", stored.Key)
 	}
 	return command
 }
@@ -107,7 +108,7 @@ func (a *app) restoreKeyCommand(store *wallet.Store) *cobra.Command {
 	choosePassphrase := a.passphraseFlag(command)
 	command.RunE = func(_ *cobra.Command, args []string) error {
 		if seed.Phone(*phone) >= seed.MaxPhones {
-			return usagef("--phone must be below %d", seed.MaxPhones)
+			return cli.Usagef("--phone must be below %d", seed.MaxPhones)
 		}
 		backup, err := a.readBackup(args[1:])
 		if err != nil {
@@ -125,11 +126,11 @@ func (a *app) restoreKeyCommand(store *wallet.Store) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		a.note("Saved phone %d in %s.\nOne wrong word in 16 passes the checksum, so see that your money is there: kestrel key phones %s", *phone, stored.Path, args[0])
+		a.Note("Saved phone %d in %s.\nOne wrong word in 16 passes the checksum, so see that your money is there: kestrel key phones %s", *phone, stored.Path, args[0])
 		if seed.Phone(*phone) >= seed.GapLimit {
-			a.note("If that does not list this phone, send it no money: a search stops after %d unused numbers.", seed.GapLimit)
+			a.Note("If that does not list this phone, send it no money: a search stops after %d unused numbers.", seed.GapLimit)
 		}
-		return a.print(stored, "%v", stored.Key)
+		return a.Print(stored, "%v", stored.Key)
 	}
 	return command
 }
@@ -144,7 +145,7 @@ func (a *app) readBackup(paths []string) ([]byte, error) {
 	}
 	file, err := os.Open(paths[0])
 	if errors.Is(err, fs.ErrNotExist) { // its name is left out, since it may be the words themselves
-		return nil, usagef("there is no such file; to type the words, give only the NAME")
+		return nil, cli.Usagef("there is no such file; to type the words, give only the NAME")
 	}
 	if err != nil {
 		return nil, err
@@ -155,7 +156,7 @@ func (a *app) readBackup(paths []string) ([]byte, error) {
 
 // askForWords reads up to an empty line. If it stopped at the first, the rest of a pasted backup would go to the shell.
 func (a *app) askForWords() ([]byte, error) {
-	fmt.Fprintln(a.stderr, "Type the words, on one line or several, and then an empty line. They are not shown.")
+	fmt.Fprintln(a.Stderr, "Type the words, on one line or several, and then an empty line. They are not shown.")
 	var words []byte
 	for {
 		line, err := a.readSecret("Words")
@@ -174,7 +175,7 @@ func (a *app) printWords(store *wallet.Store, who string) error {
 	if err != nil {
 		return err
 	}
-	return a.print(map[string]any{"words": root.Words()}, "%s", root.Words())
+	return a.Print(map[string]any{"words": root.Words()}, "%s", root.Words())
 }
 
 func (a *app) exportKey(store *wallet.Store, who string) error {
@@ -182,9 +183,9 @@ func (a *app) exportKey(store *wallet.Store, who string) error {
 	if err != nil {
 		return err
 	}
-	a.note("This is unencrypted and has no checksum. For a backup, use `kestrel key backup`.")
+	a.Note("This is unencrypted and has no checksum. For a backup, use `kestrel key backup`.")
 	text := hex.EncodeToString(private[:])
-	return a.print(map[string]any{"key": protocol.NewSigner(private).Key(), "private_key": text}, "%s", text)
+	return a.Print(map[string]any{"key": protocol.NewSigner(private).Key(), "private_key": text}, "%s", text)
 }
 
 func (a *app) importKeyCommand(store *wallet.Store) *cobra.Command {
@@ -203,8 +204,8 @@ func (a *app) importKeyCommand(store *wallet.Store) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		a.note("Saved in %s. A private key has no checksum, so see that this is the address you expect.", stored.Path)
-		return a.print(stored, "%v", stored.Key)
+		a.Note("Saved in %s. A private key has no checksum, so see that this is the address you expect.", stored.Path)
+		return a.Print(stored, "%v", stored.Key)
 	}
 	return command
 }
@@ -253,13 +254,13 @@ func (a *app) newPassphrase() (string, error) {
 func (a *app) showKey(store *wallet.Store, name string) error {
 	stored, err := store.Show(name)
 	if signer, known := devkeys.Named(name); known && protocol.CodeOf(err) == wallet.UnknownName {
-		a.note("Everyone has %s's key. It is for development chains only.", name)
+		a.Note("Everyone has %s's key. It is for development chains only.", name)
 		stored, err = wallet.Stored{Name: name, Key: signer.Key()}, nil
 	}
 	if err != nil {
 		return err
 	}
-	return a.print(stored, "%v", stored.Key)
+	return a.Print(stored, "%v", stored.Key)
 }
 
 func (a *app) listKeys(store *wallet.Store) error {
@@ -267,7 +268,7 @@ func (a *app) listKeys(store *wallet.Store) error {
 	if err != nil {
 		return err
 	}
-	a.note("Development chains also know %s.", strings.Join(devkeys.Names, ", "))
+	a.Note("Development chains also know %s.", strings.Join(devkeys.Names, ", "))
 	rows := table{{"NAME", "ADDRESS", "PHONE", "PASSPHRASE"}}
 	for _, stored := range list {
 		phone := "-"
@@ -276,5 +277,5 @@ func (a *app) listKeys(store *wallet.Store) error {
 		}
 		rows.add(stored.Name, stored.Key, phone, map[bool]string{true: "yes", false: "no"}[stored.Encrypted])
 	}
-	return a.print(map[string]any{"keys": list}, "%s", rows)
+	return a.Print(map[string]any{"keys": list}, "%s", rows)
 }

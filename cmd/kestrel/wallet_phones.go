@@ -55,7 +55,7 @@ func (a *app) phonesCommand() *cobra.Command {
 			}
 			rows.add(phone.Number, phone.Key, orUnknown(balance.Confirmed), final, orUnknown(balance.Unclaimed), orUnknown(balance.Base))
 		}
-		return r.print(map[string]any{"phones": list}, "%s", rows)
+		return r.Print(map[string]any{"phones": list}, "%s", rows)
 	})
 }
 
@@ -106,8 +106,8 @@ func (a *app) sweepCommand() *cobra.Command {
 			return protocol.Busy.With("money is still arriving; run the same command again to move the rest")
 		}
 		if swept.Dust > 0 {
-			a.note("%v stays behind, since the fee for moving it is no less.", swept.Dust)
+			a.Note("%v stays behind, since the fee for moving it is no less.", swept.Dust)
 		}
-		return a.print(swept, "Nothing more can be moved from %s. See `kestrel balance %s`.", args[0], args[1])
+		return a.Print(swept, "Nothing more can be moved from %s. See `kestrel balance %s`.", args[0], args[1])
 	})
 }

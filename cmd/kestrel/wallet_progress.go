@@ -52,15 +52,15 @@ func (c *countdown) show(label string, left, total protocol.Height) {
 	if total > 0 {
 		text = fmt.Sprintf("%s: %s left", label, c.blocks(left))
 	}
-	if c.json || total == 0 || !isTerminal(c.stderr) {
+	if c.JSON || total == 0 || !isTerminal(c.Stderr) {
 		if due {
-			c.note("%s", text)
+			c.Note("%s", text)
 		}
 		return
 	}
 	if c.bar == nil {
 		// One more than the total, or the bar would end itself, and a reorg may set it back.
-		c.bar = progressbar.NewOptions64(int64(total)+1, progressbar.OptionSetWriter(c.stderr), progressbar.OptionSetWidth(12),
+		c.bar = progressbar.NewOptions64(int64(total)+1, progressbar.OptionSetWriter(c.Stderr), progressbar.OptionSetWidth(12),
 			progressbar.OptionSetPredictTime(false), progressbar.OptionSetElapsedTime(false), progressbar.OptionThrottle(50*time.Millisecond))
 	}
 	c.bar.Describe(text)

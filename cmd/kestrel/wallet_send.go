@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-transit/kestrel/internal/cli"
 	"github.com/kestrel-transit/kestrel/internal/wallet"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -84,13 +85,13 @@ func (a *app) orderCommand(group, use, short string, order wallet.Order) *cobra.
 			return err
 		}
 		if signed.Fee > 0 {
-			r.note("The fee is %v, so this takes %v from the base account.", signed.Fee, signed.Amount+signed.Fee)
+			r.Note("The fee is %v, so this takes %v from the base account.", signed.Fee, signed.Amount+signed.Fee)
 		}
 		if *signOnly {
-			return r.print(sealedOf(signed), "%s", base64.StdEncoding.EncodeToString(signed.Encoded))
+			return r.Print(sealedOf(signed), "%s", base64.StdEncoding.EncodeToString(signed.Encoded))
 		}
 		if order.Kind == protocol.KindBurn && !order.Force {
-			r.note("A burn cannot be undone. It takes %s to become final, and must then be claimed.", (&countdown{blockTime: r.BlockTime()}).blocks(protocol.FinalityDepth+1))
+			r.Note("A burn cannot be undone. It takes %s to become final, and must then be claimed.", (&countdown{blockTime: r.BlockTime()}).blocks(protocol.FinalityDepth+1))
 		}
 		if claim {
 			return r.sendAndClaim(ctx, signed)
@@ -108,7 +109,7 @@ func (r *rider) sendAndClaim(ctx context.Context, burn *wallet.Signed) error {
 	err := r.claim(ctx, wallet.Burns{ID: burn.ID}, wallet.TierPosted)
 	switch {
 	case errors.Is(err, protocol.AlreadyClaimed):
-		r.note("Somebody else sent the claim: %v", err)
+		r.Note("Somebody else sent the claim: %v", err)
 	case err != nil && !errors.Is(err, protocol.NotFound):
 		return protocol.OutcomeUnknown.With("the burn is final, but may not be claimed yet (%v); run `kestrel claim %v`", wallet.Cause(err), burn.ID)
 	case err != nil:
@@ -123,7 +124,7 @@ func parseOrderAmount(text string, kind protocol.Kind) (protocol.Amount, error) 
 	}
 	amount, err := protocol.ParseAmount(text)
 	if bad, ok := errors.AsType[*protocol.Error](err); ok && bad.Code == protocol.Malformed {
-		return 0, usagef("%s", bad.Detail)
+		return 0, cli.Usagef("%s", bad.Detail)
 	}
 	if err == nil && amount == 0 { // which, in a burn, would mean everything
 		return 0, protocol.ZeroAmount.With("the amount must be at least 0.01")
@@ -163,7 +164,7 @@ func (a *app) sendCommand() *cobra.Command {
 	return a.riderCommand(command, func(ctx context.Context, r *rider, args []string) error {
 		encoded, err := base64.StdEncoding.DecodeString(args[0])
 		if err != nil {
-			return usagef("the bytes are not base64: %v", err)
+			return cli.Usagef("the bytes are not base64: %v", err)
 		}
 		if err := r.CanAwait(wallet.Tier(wait.value)); err != nil {
 			return err
@@ -201,7 +202,7 @@ func (r *rider) send(ctx context.Context, signed *wallet.Signed, tier wallet.Tie
 	code := protocol.CodeOf(err)
 	if code.Class() == protocol.Refused {
 		if !signed.ToBase {
-			r.note("The operator declined %v. The next payment or withdrawal takes its nonce, so only one of the two can be charged.", signed.ID)
+			r.Note("The operator declined %v. The next payment or withdrawal takes its nonce, so only one of the two can be charged.", signed.ID)
 		}
 		return err
 	}
@@ -209,8 +210,8 @@ func (r *rider) send(ctx context.Context, signed *wallet.Signed, tier wallet.Tie
 	if signed.ToBase && signed.Kind.OnRollup() {
 		resend += " --force"
 	}
-	if r.json {
-		_ = r.print(sealedOf(signed), "") // the error follows
+	if r.JSON {
+		_ = r.Print(sealedOf(signed), "") // the error follows
 	}
 	fate := "has not taken effect"
 	if code.Class() == protocol.Unknown {
@@ -223,7 +224,7 @@ func (r *rider) send(ctx context.Context, signed *wallet.Signed, tier wallet.Tie
 func (r *rider) await(ctx context.Context, status *wallet.Status, signed *wallet.Signed, tier wallet.Tier) error {
 	progress := countdown{app: r.app, blockTime: r.BlockTime()}
 	if !status.Reached(tier) {
-		r.note("waiting for %v to be %s", status.ID, tier)
+		r.Note("waiting for %v to be %s", status.ID, tier)
 	}
 	status, err := r.Await(ctx, status, signed, tier, func(s *wallet.Status) {
 		switch {

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/cli"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/internal/kit/settings"
@@ -70,7 +71,7 @@ func (a *app) riderCommand(command *cobra.Command, body func(ctx context.Context
 		}
 		err := body(ctx, r, args)
 		if missing, ok := errors.AsType[*protocol.Error](err); ok && missing.Code == wallet.NoEndpoint {
-			return usagef("%s", missing.Detail)
+			return cli.Usagef("%s", missing.Detail)
 		}
 		return err
 	}
@@ -86,7 +87,7 @@ func (r *rider) connect(useDir bool) error {
 	if useDir {
 		file, err := deploy.Load(r.dir)
 		if errors.Is(err, protocol.NotFound) {
-			return usagef("there is no cluster in %s; start one with `kestrel up`, or give --dir or --base", r.dir)
+			return cli.Usagef("there is no cluster in %s; start one with `kestrel up`, or give --dir or --base", r.dir)
 		} else if err != nil {
 			return err
 		}
@@ -178,14 +179,14 @@ func (a *app) passphrase(prompt string) (string, error) {
 		return passphrase, nil
 	}
 	if !isTerminal(os.Stdin) {
-		return "", usagef("a passphrase is needed: set KESTREL_PASSPHRASE, or run this at a terminal")
+		return "", cli.Usagef("a passphrase is needed: set KESTREL_PASSPHRASE, or run this at a terminal")
 	}
 	return a.readSecret(prompt)
 }
 
 func (a *app) readSecret(prompt string) (string, error) {
-	fmt.Fprintf(a.stderr, "%s: ", prompt)
-	defer fmt.Fprintln(a.stderr)
+	fmt.Fprintf(a.Stderr, "%s: ", prompt)
+	defer fmt.Fprintln(a.Stderr)
 	secret, err := term.ReadPassword(int(os.Stdin.Fd()))
 	return string(secret), err
 }

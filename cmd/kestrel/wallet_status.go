@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-transit/kestrel/internal/cli"
 	"github.com/kestrel-transit/kestrel/internal/wallet"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -82,7 +83,7 @@ func (a *app) balanceCommand() *cobra.Command {
 			rows.add("unclaimed", *b.Unclaimed, meaning)
 		}
 		row("base", b.Base, "off the rollup, at the base chain's tip", "the base chain")
-		return r.print(b, "%s", rows)
+		return r.Print(b, "%s", rows)
 	})
 }
 
@@ -116,9 +117,9 @@ func (a *app) historyCommand() *cobra.Command {
 			rows.add(whatMoves(status, name), whereItStands(status), status.ID)
 		}
 		if next != "" {
-			defer r.note("For older ones, add --cursor %s", next)
+			defer r.Note("For older ones, add --cursor %s", next)
 		}
-		return r.print(map[string]any{"key": key, "history": history, "cursor": next}, "%s", rows)
+		return r.Print(map[string]any{"key": key, "history": history, "cursor": next}, "%s", rows)
 	})
 }
 
@@ -154,7 +155,7 @@ func (a *app) watchCommand() *cobra.Command {
 func (r *rider) printUpdate(update wallet.Update, first bool, name func(protocol.Key) string) error {
 	var lines []string
 	if first {
-		r.note("watching from block %d", update.Height)
+		r.Note("watching from block %d", update.Height)
 	}
 	if update.VoidAbove != nil {
 		lines = append(lines, fmt.Sprintf("reverted: everything above block %d that is not final; what survived follows", *update.VoidAbove))
@@ -162,10 +163,10 @@ func (r *rider) printUpdate(update wallet.Update, first bool, name func(protocol
 	for _, status := range update.Events {
 		lines = append(lines, fmt.Sprintf("block %d  %s: %s  %v", update.Height, whatMoves(status, name), whereItStands(status), status.ID))
 	}
-	if len(lines) == 0 && !(first && r.json) {
+	if len(lines) == 0 && !(first && r.JSON) {
 		return nil
 	}
-	return r.print(update, "%s", strings.Join(lines, "\n"))
+	return r.Print(update, "%s", strings.Join(lines, "\n"))
 }
 
 func (a *app) statusCommand() *cobra.Command {
@@ -179,11 +180,11 @@ func (a *app) statusCommand() *cobra.Command {
 		if len(args) == 0 {
 			return r.showCheckup(ctx, *check)
 		} else if *check {
-			return usagef("--check is about the cluster, and takes no ID")
+			return cli.Usagef("--check is about the cluster, and takes no ID")
 		}
 		id, err := protocol.ParseHash(args[0])
 		if err != nil {
-			return usagef("an ID is 64 hexadecimal digits")
+			return cli.Usagef("an ID is 64 hexadecimal digits")
 		}
 		promptly, cancel := r.promptly(ctx)
 		defer cancel()
@@ -219,7 +220,7 @@ func (r *rider) printStatus(s *wallet.Status) error {
 	if s.Next != "" {
 		rows.add("next", s.Next)
 	}
-	return r.print(s, "%s", rows)
+	return r.Print(s, "%s", rows)
 }
 
 func whatMoves(s *wallet.Status, name func(protocol.Key) string) string {

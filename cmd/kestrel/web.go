@@ -75,7 +75,7 @@ func (a *app) openConsole(ctx context.Context, local *devnet.Net, u *upFlags) (u
 	}
 	go func() {
 		if err := front.Serve(ctx, listener); err != nil {
-			a.note("The pages are no longer served: %v", err)
+			a.Note("The pages are no longer served: %v", err)
 		}
 	}()
 	return "http://" + listener.Addr().String(), nil

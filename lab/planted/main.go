@@ -1,5 +1,5 @@
 // Planted proves that the checks can fail. It builds kestrel with each of the
-// bugs in this directory, runs that program's own bench or drill against its own
+// bugs in this directory, runs a bench or a drill built in the same way against its
 // nodes, and requires the run to fail with the right promise named. The checker
 // is thus built from the same broken code as the nodes, as it would be if the bug
 // were real. Other bugs are for the exhaustive search and the simulation, which
@@ -160,7 +160,7 @@ func (t *trial) run(ctx context.Context) (finding string, err error) {
 		return t.runTest(ctx, dir)
 	}
 	program, out := filepath.Join(dir, "kestrel"), filepath.Join(dir, "run")
-	if err := goWith(ctx, ".", dir, t.patches, "build", "-o", program, "./cmd/kestrel"); err != nil {
+	if err := goWith(ctx, ".", dir, t.patches, "build", "-o", dir, "./cmd/kestrel", "./cmd/kestrel-lab"); err != nil {
 		return "", err
 	}
 	arguments, err := t.check.prepare(out)
@@ -176,7 +176,7 @@ func (t *trial) run(ctx context.Context) (finding string, err error) {
 		arguments = append(arguments, "--cluster", cluster.File().Dir())
 	}
 	var log bytes.Buffer
-	command := exec.CommandContext(ctx, program, append(arguments, "--out", out, "--json")...)
+	command := exec.CommandContext(ctx, program+"-lab", append(arguments, "--out", out, "--json")...)
 	command.Stderr = &log
 	output, failure := command.Output()
 	var report struct{ Violations []string }

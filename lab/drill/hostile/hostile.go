@@ -57,7 +57,7 @@ var fees = protocol.Fees{Account: devkeys.Fees().Key(), Flat: 1, Opening: 100, G
 // Config describes a run.
 type Config struct {
 	Dir    string // for the cluster
-	Binary string // the kestrel program; by default, this executable
+	Binary string // the kestrel program
 	// Scale is the share of the full size: of 4 million accounts, and of the
 	// transactions a second that the base chain has room for.
 	Scale     float64

@@ -45,7 +45,7 @@ var fees = protocol.Fees{Flat: 1, Opening: 100, GapBond: 100}
 // Config is what all the drills need.
 type Config struct {
 	Dir    string // for the cluster
-	Binary string // the kestrel program; by default, this executable
+	Binary string // the kestrel program
 	// Scale multiplies every number of accounts and every share of a block. Their
 	// ratios, and so the bounds in blocks, are the same at any scale.
 	Scale     float64

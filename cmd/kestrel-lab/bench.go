@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-transit/kestrel/internal/cli"
 	"github.com/kestrel-transit/kestrel/lab/bench"
 	"github.com/kestrel-transit/kestrel/lab/bench/workload"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -33,9 +34,8 @@ type benchFlags struct {
 func (a *app) benchCommand() *cobra.Command {
 	var f benchFlags
 	command := &cobra.Command{
-		Use:     "bench",
-		Short:   "Play a workload against real processes, time it, and check every promise",
-		GroupID: groupInspect,
+		Use:   "bench",
+		Short: "Play a workload against real processes, time it, and check every promise",
 		Long: `Bench starts a cluster, sends each row of a workload at its time, inflicts the
 workload's faults, and waits until every row has its final outcome. It replays
 the base chain itself to check the promises P1-P9 and P11, and exits with 0 only if they
@@ -103,7 +103,16 @@ func (a *app) runBench(command *cobra.Command, f *benchFlags) error {
 		if err != nil {
 			return err
 		}
-		return a.print(map[string]any{"init": arguments}, "Make a cluster for it, adding your own addresses, with:\n  kestrel init %s", arguments)
+		return a.Print(map[string]any{"init": arguments}, "Make a cluster for it, adding your own addresses, with:\n  kestrel init %s", arguments)
+	}
+
+	if f.Cluster == "" {
+		program, remove, err := a.findKestrel(command.Context())
+		if err != nil {
+			return err
+		}
+		defer remove()
+		f.Local.Binary = program
 	}
 
 	f.Progress = a.benchNotes()
@@ -122,7 +131,7 @@ func (a *app) runBench(command *cobra.Command, f *benchFlags) error {
 		return err
 	}
 	report := &result.Report
-	if err := a.print(report, "%s", report.Summary()); err != nil {
+	if err := a.Print(report, "%s", report.Summary()); err != nil {
 		return err
 	}
 	if !report.OK {
@@ -142,24 +151,24 @@ func (a *app) deputize(command *cobra.Command, f *benchFlags, temporary bool) er
 	if err != nil {
 		return err
 	}
-	return a.print(map[string]any{"wait_ms": wait}, "This share's waits were p50 %.2f, p99 %.2f and at most %.2f ms. The referee has the verdict.", wait.P50, wait.P99, wait.Max)
+	return a.Print(map[string]any{"wait_ms": wait}, "This share's waits were p50 %.2f, p99 %.2f and at most %.2f ms. The referee has the verdict.", wait.P50, wait.P99, wait.Max)
 }
 
 func (f *benchFlags) parse() error {
 	f.Plaintext = !f.tls
 	if f.share != "" {
 		if _, err := fmt.Sscanf(f.share+"\n", "%d/%d\n", &f.Share.Index, &f.Share.Of); err != nil || f.Share.Index >= f.Share.Of {
-			return usagef("--share is I/N with I below N, such as 0/4")
+			return cli.Usagef("--share is I/N with I below N, such as 0/4")
 		}
 	}
 	if f.startAt != 0 {
 		f.StartAt = time.Unix(f.startAt, 0)
 	}
 	if f.Patience < 0 {
-		return usagef("--patience cannot be negative")
+		return cli.Usagef("--patience cannot be negative")
 	}
 	if f.Out == "" && (f.prepare || f.Keep || f.Export) {
-		return usagef("--prepare, --keep and --export need --out")
+		return cli.Usagef("--prepare, --keep and --export need --out")
 	}
 	return nil
 }
@@ -171,16 +180,16 @@ func (a *app) benchNotes() func(bench.Progress) {
 	faults := 0
 	return func(p bench.Progress) {
 		for _, fault := range p.Faults[faults:] {
-			a.note("%6.1fs  %s %s", float64(fault.AtUs)/1e6, fault.Do, fault.Node)
+			a.Note("%6.1fs  %s %s", float64(fault.AtUs)/1e6, fault.Do, fault.Node)
 		}
 		faults = len(p.Faults)
 		switch {
 		case p.Phase == last.Phase && p.Elapsed < last.Elapsed+benchNoteInterval:
 			return
 		case p.Elapsed == 0:
-			a.note("%s", p.Phase)
+			a.Note("%s", p.Phase)
 		default:
-			a.note("%6.1fs  %s: %d of %d rows sent, %d answered; block %d", p.Elapsed.Seconds(), p.Phase, p.Sent, p.Rows, p.Answered, p.Tip.Height)
+			a.Note("%6.1fs  %s: %d of %d rows sent, %d answered; block %d", p.Elapsed.Seconds(), p.Phase, p.Sent, p.Rows, p.Answered, p.Tip.Height)
 		}
 		last = p
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
+	"github.com/kestrel-transit/kestrel/internal/cli"
 	"github.com/kestrel-transit/kestrel/lab/bench"
 	"github.com/kestrel-transit/kestrel/lab/drill"
 	"github.com/kestrel-transit/kestrel/lab/drill/report"
@@ -26,9 +27,8 @@ func (a *app) drillCommand() *cobra.Command {
 	}
 	var config drill.Config
 	command := &cobra.Command{
-		Use:     "drill NAME",
-		Short:   "Stage a disaster on real processes, and leave a report with plots",
-		GroupID: groupInspect,
+		Use:   "drill NAME",
+		Short: "Stage a disaster on real processes, and leave a report with plots",
 		Long: "A drill makes a workload from a seed, plays it as `kestrel-lab bench` does, and inflicts one disaster:\n\n" + list.String() + `
 It exits with 0 if every promise held and the disaster really happened. Speed is
 reported apart, and judged only at full size, which needs a large machine: try
@@ -39,7 +39,7 @@ reported apart, and judged only at full size, which needs a large machine: try
 		RunE: func(command *cobra.Command, args []string) error {
 			d, found := drill.Find(args[0])
 			if !found {
-				return usagef("there is no drill %q: try %s", args[0], strings.Join(names, ", "))
+				return cli.Usagef("there is no drill %q: try %s", args[0], strings.Join(names, ", "))
 			}
 			return a.runDrill(command, d, config)
 		},
@@ -67,9 +67,15 @@ func (a *app) runDrill(command *cobra.Command, d drill.Drill, config drill.Confi
 	if config.Out == "" {
 		config.Out = "drill-" + d.Name
 	}
+	program, remove, err := a.findKestrel(command.Context())
+	if err != nil {
+		return err
+	}
+	defer remove()
+	config.Local.Binary = program
 	config.Progress = a.benchNotes()
 	display := drillDisplay{app: a}
-	if file, isFile := a.stderr.(*os.File); isFile && !a.json && term.IsTerminal(int(file.Fd())) {
+	if file, isFile := a.Stderr.(*os.File); isFile && !a.JSON && term.IsTerminal(int(file.Fd())) {
 		config.Progress = display.show
 	}
 	verdict, err := d.Run(command.Context(), config)
@@ -78,7 +84,7 @@ func (a *app) runDrill(command *cobra.Command, d drill.Drill, config drill.Confi
 		return err
 	}
 	page := filepath.Join(config.Out, report.File)
-	if err := a.print(verdict, "%s\nThe report is %s", verdict.Summary(), page); err != nil {
+	if err := a.Print(verdict, "%s\nThe report is %s", verdict.Summary(), page); err != nil {
 		return err
 	}
 	if !verdict.OK {
@@ -98,21 +104,21 @@ func (d *drillDisplay) show(p bench.Progress) {
 	const barWidth = 20
 	d.clear()
 	for _, fault := range p.Faults[d.faults:] {
-		d.note("%7.1fs  %s %s", float64(fault.AtUs)/1e6, fault.Do, fault.Node)
+		d.Note("%7.1fs  %s %s", float64(fault.AtUs)/1e6, fault.Do, fault.Node)
 	}
 	if p.Phase != d.phase {
-		d.note("%7.1fs  %s", p.Elapsed.Seconds(), p.Phase)
+		d.Note("%7.1fs  %s", p.Elapsed.Seconds(), p.Phase)
 	}
 	d.phase, d.faults = p.Phase, len(p.Faults)
 	if p.Rows > 0 {
 		bar := strings.Repeat("#", barWidth*p.Answered/p.Rows)
-		fmt.Fprintf(d.stderr, "[%-*s] %v, block %d, %d answered, %d queued", barWidth, bar,
+		fmt.Fprintf(d.Stderr, "[%-*s] %v, block %d, %d answered, %d queued", barWidth, bar,
 			p.Elapsed.Truncate(time.Second), p.Tip.Height, p.Answered, p.Tip.Queue.Length-p.Tip.Inbox.Processed)
 	}
 }
 
 func (d *drillDisplay) clear() {
 	if d.phase != "" {
-		fmt.Fprint(d.stderr, "\r\x1b[K")
+		fmt.Fprint(d.Stderr, "\r\x1b[K")
 	}
 }
