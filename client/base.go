@@ -239,7 +239,7 @@ func (b *Base) Accounts(ctx context.Context, keys ...protocol.Key) ([]BaseAccoun
 			return nil, protocol.Malformed.With("%d accounts came back for %d keys", len(response.Accounts), len(page))
 		}
 		for _, a := range response.Accounts {
-			accounts = append(accounts, BaseAccount{protocol.Amount(a.Balance), protocol.Nonce(a.NextNonce), a.Opened})
+			accounts = append(accounts, BaseAccount{Balance: protocol.Amount(a.Balance), NextNonce: protocol.Nonce(a.NextNonce), Opened: a.Opened})
 		}
 	}
 	return accounts, nil

@@ -73,7 +73,7 @@ func (w silenceWatcher) Do(request *http.Request) (*http.Response, error) {
 		cancel()
 		return nil, err
 	}
-	response.Body = &watchedBody{response.Body, limit, alarm, cancel}
+	response.Body = &watchedBody{body: response.Body, limit: limit, alarm: alarm, cancel: cancel}
 	return response, nil
 }
 

@@ -52,7 +52,8 @@ func (b *Base) submit(ctx context.Context, txs [][]byte, noWait bool) []Result {
 				return nil
 			})
 		}
-		page, size = nil, 0
+		page = nil
+		size = 0
 	}
 	for i, tx := range txs {
 		if len(tx) > protocol.MaxTxSize { // or it would get its neighbours refused with it
@@ -62,7 +63,8 @@ func (b *Base) submit(ctx context.Context, txs [][]byte, noWait bool) []Result {
 		if len(page) == txsPerCall || size+len(tx) > bytesPerCall || noWait && size >= bytesPerPost {
 			flush()
 		}
-		page, size = append(page, i), size+len(tx)
+		page = append(page, i)
+		size = size + len(tx)
 	}
 	flush()
 	_ = calls.Wait() // failures are in the results
@@ -72,7 +74,8 @@ func (b *Base) submit(ctx context.Context, txs [][]byte, noWait bool) []Result {
 // submitPage sends the transactions at the pending indexes until each has an answer.
 func (b *Base) submitPage(ctx context.Context, txs [][]byte, pending []int, noWait bool, results []Result) {
 	var callFailure error // the least certain failure of a whole call
-	series, tries := rand.Uint64(), uint64(0)
+	series := rand.Uint64()
+	tries := uint64(0)
 	err := b.nodes.retry(ctx, 0, func(ctx context.Context, stub baseStub) error {
 		request := &kestrelv1.SubmitRequest{NoWait: noWait, Series: series, Try: tries}
 		tries++
@@ -113,12 +116,13 @@ func (b *Base) submitPage(ctx context.Context, txs [][]byte, pending []int, noWa
 // recordResults files a node's answers, and returns the indexes to send again.
 func recordResults(answers []*kestrelv1.SubmitResult, sent []int, results []Result) (again []int) {
 	for n, answer := range answers {
-		i, err := sent[n], rpc.Err(answer.Failure)
+		i := sent[n]
+		err := rpc.Err(answer.Failure)
 		if err != nil && protocol.CodeOf(err).Class() != protocol.Refused {
 			again, err = append(again, i), lessCertain(results[i].Err, err)
 		}
 		id, _ := protocol.ParseHash(answer.Id) // a malformed transaction has none
-		results[i] = Result{id, Inclusion{protocol.Height(answer.Height), protocol.QueueIndex(answer.QueueIndex)}, err}
+		results[i] = Result{ID: id, Inclusion: Inclusion{protocol.Height(answer.Height), protocol.QueueIndex(answer.QueueIndex)}, Err: err}
 	}
 	return again
 }

@@ -117,19 +117,23 @@ func (s *blockStream) advance(message *kestrelv1.SubscribeResponse) (event Event
 	event = Event{Tip: protocol.Height(message.TipHeight)}
 	switch m := message.Event.(type) {
 	case *kestrelv1.SubscribeResponse_ReorgTo:
-		event.Reorg, event.ReorgTo = true, protocol.Height(m.ReorgTo)
+		event.Reorg = true
+		event.ReorgTo = protocol.Height(m.ReorgTo)
 		if s.FromTip || event.ReorgTo >= s.Next {
 			return event, false, protocol.Malformed.With("a reorg to block %d, which has not come yet", event.ReorgTo)
 		}
 		gone := min(s.Next-1-event.ReorgTo, protocol.Height(len(s.Known)))
-		s.Next, s.Known = event.ReorgTo+1, s.Known[gone:]
+		s.Next = event.ReorgTo + 1
+		s.Known = s.Known[gone:]
 	case *kestrelv1.SubscribeResponse_Block:
 		block, err := s.decode(m.Block)
 		if err != nil || block == nil {
 			return event, false, err
 		}
 		if s.FromTip {
-			s.FromTip, s.Next, s.Known = false, block.Height, nil
+			s.FromTip = false
+			s.Next = block.Height
+			s.Known = nil
 		}
 		if block.Height != s.Next || len(s.Known) > 0 && block.Parent != s.Known[0] {
 			return event, false, protocol.Malformed.With("block %d is not the block %d that comes next", block.Height, s.Next)

@@ -120,7 +120,8 @@ func race[Stub, Response any](ctx context.Context, e *endpoints[Stub], attempt f
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	results, over := make(chan result), make(chan struct{})
+	results := make(chan result)
+	over := make(chan struct{})
 	defer close(over)
 	run := func(stubs []Stub, node uint64) {
 		own := &endpoints[Stub]{stubs: stubs}
@@ -155,7 +156,8 @@ func race[Stub, Response any](ctx context.Context, e *endpoints[Stub], attempt f
 			if r.err == nil || protocol.CodeOf(r.err).Class() == protocol.Refused {
 				return r.response, r.err
 			}
-			if ended, worst.err = ended+1, lessCertain(worst.err, r.err); ended == started {
+			ended, worst.err = ended+1, lessCertain(worst.err, r.err)
+			if ended == started {
 				return worst.response, worst.err
 			}
 		}

@@ -133,7 +133,8 @@ func gatherStatus(ctx context.Context, ids []protocol.Hash, ask func(context.Con
 	all := &kestrelv1.GetStatusResponse{Height: math.MaxUint64, PostedPosition: math.MaxUint64}
 	for _, page := range pages {
 		all.Receipts = append(all.Receipts, page.Receipts...)
-		all.Height, all.PostedPosition = min(all.Height, page.Height), min(all.PostedPosition, page.PostedPosition)
+		all.Height = min(all.Height, page.Height)
+		all.PostedPosition = min(all.PostedPosition, page.PostedPosition)
 	}
 	if len(all.Receipts) != len(ids) {
 		return nil, protocol.Malformed.With("the follower sent %d receipts for %d requests", len(all.Receipts), len(ids))
@@ -203,7 +204,8 @@ func parseClaims(page *kestrelv1.GetClaimsResponse) ([]Claim, error) {
 	for i, proof := range page.Claims {
 		claims[i] = Claim{Claimed: proof.Claimed, Err: rpc.Err(proof.Failure)}
 		if proof.Failure == nil {
-			if claims[i].Claim, err = protocol.DecodeClaim(chain, proof.Transaction); err != nil {
+			claims[i].Claim, err = protocol.DecodeClaim(chain, proof.Transaction)
+			if err != nil {
 				return nil, err
 			}
 		}

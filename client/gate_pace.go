@@ -32,7 +32,8 @@ type pace struct {
 func (p *pace) noteVerdict(sentAt, now time.Time) {
 	took := now.Sub(sentAt)
 	if took < p.quickest || now.Sub(p.quick) > quickestTime {
-		p.quickest, p.quick = took, now
+		p.quickest = took
+		p.quick = now
 	}
 	if took < p.quickest+slowBy {
 		return

@@ -85,10 +85,12 @@ func TestGatheredTapsLeaveInTimeOrWithAFullPacket(t *testing.T) {
 			t.Fatalf("%d taps left before the packet was full, and then %d", len(few), len(full))
 		}
 		book.offer(2)
-		if time.Sleep(gatherTime); len(book.offer(0)) != 2 {
+		time.Sleep(gatherTime)
+		if len(book.offer(0)) != 2 {
 			t.Fatal("taps were kept beyond their time")
 		}
-		if book.add(&tap{deadline: time.Now().Add(gatherTime)}); len(book.offer(0)) != 1 {
+		book.add(&tap{deadline: time.Now().Add(gatherTime)})
+		if len(book.offer(0)) != 1 {
 			t.Fatal("a tap was kept that had no time to spare")
 		}
 	})

@@ -29,7 +29,8 @@ func (l *line) ping(done func(error)) bool {
 	if len(l.pings) >= maxOpenPings {
 		return false
 	}
-	l.pings, l.unsentPings = append(l.pings, done), l.unsentPings+1
+	l.pings = append(l.pings, done)
+	l.unsentPings = l.unsentPings + 1
 	await.Wake(l.wake)
 	return true
 }
@@ -51,7 +52,8 @@ func (g *Gate) echoed(l *line, failure error) {
 func (g *Gate) failPings(l *line) {
 	g.mu.Lock()
 	pings := l.pings
-	l.pings, l.unsentPings = nil, 0
+	l.pings = nil
+	l.unsentPings = 0
 	g.mu.Unlock()
 	for _, done := range pings {
 		done(protocol.Unavailable.With("the stream ended before the gateway answered"))

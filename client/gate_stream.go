@@ -103,7 +103,8 @@ func (g *Gate) runStream(l *line, address string) bool {
 func (g *Gate) opened(l *line, hangUp context.CancelFunc) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	l.hangUp, l.tried = hangUp, true
+	l.hangUp = hangUp
+	l.tried = true
 	// Going back to the first line keeps the gates spread as they were configured.
 	if g.active == nil || g.watch.seeking || l == g.lines[0] && len(g.taps.pending) == 0 {
 		g.use(l)
@@ -115,7 +116,8 @@ func (g *Gate) opened(l *line, hangUp context.CancelFunc) {
 func (g *Gate) closed(l *line, wasOpen bool) (needed bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	l.hangUp, l.tried = nil, true
+	l.hangUp = nil
+	l.tried = true
 	if l == g.active {
 		g.use(g.standby())
 	}
@@ -144,7 +146,9 @@ func (g *Gate) standby() *line {
 
 // use makes l, which may be nil, the line that every unanswered tap is sent on.
 func (g *Gate) use(l *line) {
-	g.active, g.watch.silent, g.watch.useless = l, 0, 0
+	g.active = l
+	g.watch.silent = 0
+	g.watch.useless = 0
 	g.taps.streamLost()
 	g.flush()
 }
@@ -183,7 +187,8 @@ func (g *Gate) send(ctx context.Context, stream *rpc.Line, l *line) {
 				return
 			}
 		}
-		if clear(taps); stream.Flush() != nil {
+		clear(taps)
+		if stream.Flush() != nil {
 			return
 		}
 		select {
@@ -209,7 +214,8 @@ func (g *Gate) receive(stream *rpc.Line, l *line) {
 func (g *Gate) heard(l *line, answer *kestrelv1.TapResponse, failure error) *tap {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	tag, now := answer.GetTag(), time.Now()
+	tag := answer.GetTag()
+	now := time.Now()
 	if l == g.active && (tag != 0 || failure == nil) { // a gateway that fails a ping is no better than a silent one
 		g.watch.silent = 0
 	}

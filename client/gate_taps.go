@@ -78,7 +78,8 @@ func (b *tapBook) due(now time.Time) bool {
 
 // takeOutbox appends to into the taps that are to be sent now.
 func (b *tapBook) takeOutbox(into []*tap) []*tap {
-	now, taken := time.Now(), 0
+	now := time.Now()
+	taken := 0
 	if !b.due(now) {
 		return into
 	}
@@ -90,12 +91,14 @@ func (b *tapBook) takeOutbox(into []*tap) []*tap {
 			t.failure = lessCertain(t.failure, b.whyKeptBack(now))
 			continue
 		}
-		t.sent, t.sentAt = true, now
+		t.sent = true
+		t.sentAt = now
 		b.sent++
 		b.window.sent(t, now)
 		into = append(into, t)
 	}
-	if clear(b.outbox[:taken]); taken == len(b.outbox) {
+	clear(b.outbox[:taken])
+	if taken == len(b.outbox) {
 		b.outbox = b.outbox[:0]
 	} else {
 		b.outbox = b.outbox[taken:]
@@ -159,7 +162,8 @@ func (b *tapBook) retryOne(now time.Time) {
 func (b *tapBook) unpark(count int, now time.Time) {
 	for ; count > 0 && len(b.parked) > 0; b.parked = b.parked[1:] {
 		if t := b.parked[0]; b.isPending(t) && now.Before(t.lastTry) {
-			b.outbox, count = append(b.outbox, t), count-1
+			b.outbox = append(b.outbox, t)
+			count = count - 1
 		}
 	}
 }
@@ -171,7 +175,8 @@ func (b *tapBook) streamLost() {
 	}
 	for _, t := range b.pending {
 		if t.sent {
-			t.sent, t.failure = false, errNoAnswer
+			t.sent = false
+			t.failure = errNoAnswer
 			b.outbox = append(b.outbox, t)
 		}
 	}
@@ -210,7 +215,8 @@ func (b *tapBook) expire(now time.Time, all bool) []*tap {
 		}
 		if t.sent {
 			b.sent--
-			t.sent, t.failure = false, errNoAnswer
+			t.sent = false
+			t.failure = errNoAnswer
 		} else if b.window.full(b.sent) {
 			t.failure = cmp.Or(t.failure, b.whyKeptBack(now))
 		}

@@ -46,7 +46,8 @@ func TestAGateKeepsTapsBackFromAGatewayThatIsFarBehind(t *testing.T) {
 	if more := send(100); len(first) != 8 || len(more) != 0 {
 		t.Fatalf("it sent %d taps, and %d more when those were late", len(first), len(more))
 	}
-	sent, wait := first, 2*lateAfter
+	sent := first
+	wait := 2 * lateAfter
 	for _, want := range []int{4, 8, 16} { // half, and then twice as many for each prompt round
 		for _, tap := range sent {
 			book.answer(tap.tag, nil, tap.sentAt.Add(wait))
@@ -61,7 +62,8 @@ func TestAGateKeepsTapsBackFromAGatewayThatIsFarBehind(t *testing.T) {
 func TestATapThatWasKeptBackSaysWhetherItEverLeft(t *testing.T) {
 	var book tapBook
 	deadline := time.Now().Add(time.Hour)
-	left, stayed := &tap{deadline: deadline}, &tap{deadline: deadline}
+	left := &tap{deadline: deadline}
+	stayed := &tap{deadline: deadline}
 	book.window.size = 1
 	book.add(left)
 	book.add(stayed)
@@ -83,14 +85,16 @@ func TestATapThatWasKeptBackTellsAnOutageFromAnOverload(t *testing.T) {
 		protocol.Busy: protocol.Busy, protocol.InsufficientFunds: protocol.Busy,
 		protocol.Unavailable: protocol.Unavailable, protocol.OutcomeUnknown: protocol.Unavailable,
 	} {
-		book, now := tapBook{window: window{size: 1}}, time.Now()
+		book := tapBook{window: window{size: 1}}
+		now := time.Now()
 		book.add(&tap{deadline: now.Add(time.Hour)})
 		book.answer(book.takeOutbox(nil)[0].tag, said, now.Add(lateAfter))
 		kept := &tap{deadline: now.Add(lateAfter)}
 		book.add(&tap{deadline: now.Add(time.Hour)})
 		book.add(kept)
 		book.takeOutbox(nil)
-		if book.expire(kept.deadline, false); protocol.CodeOf(kept.failure) != want {
+		book.expire(kept.deadline, false)
+		if protocol.CodeOf(kept.failure) != want {
 			t.Errorf("after the gateway had said %s, it ended with %v", said, kept.failure)
 		}
 	}
@@ -117,14 +121,17 @@ func TestATapThatAnEarlierCopySettledIsNotSentAgain(t *testing.T) {
 }
 
 func TestAPromptPingOpensNoWindowToAGatewayThatIsBusy(t *testing.T) {
-	book, now := tapBook{window: window{size: 1}}, time.Now()
+	book := tapBook{window: window{size: 1}}
+	now := time.Now()
 	book.add(&tap{deadline: now.Add(time.Hour)})
 	book.answer(book.takeOutbox(nil)[0].tag, protocol.Busy, now)
-	if book.window.echoed(now, now); book.window.size != 1 {
+	book.window.echoed(now, now)
+	if book.window.size != 1 {
 		t.Fatalf("the window is %d", book.window.size)
 	}
 	later := now.Add(2 * busyTime)
-	if book.window.echoed(later, later); book.window.size != 2 {
+	book.window.echoed(later, later)
+	if book.window.size != 2 {
 		t.Fatalf("long afterwards the window is %d", book.window.size)
 	}
 }

@@ -69,7 +69,8 @@ func TestGateLeavesAGatewayThatDoesNotHelp(t *testing.T) {
 		for _, opts := range [][]Option{nil, {WithStandby()}} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
-				first, second := newStubGateway(t, unhelpful), newStubGateway(t, confirm)
+				first := newStubGateway(t, unhelpful)
+				second := newStubGateway(t, confirm)
 				gate := connectGate(t, []string{first.address, second.address}, opts...)
 				if ready := int(second.streams.Load()); ready != len(opts) {
 					t.Fatalf("%d standby streams are open before the failure", ready)
@@ -181,7 +182,9 @@ func TestEachDepartureDoublesThePatienceUntilThereIsCalm(t *testing.T) {
 		}
 		return ticks
 	}
-	first, second, third := ticksToLeave(), ticksToLeave(), ticksToLeave()
+	first := ticksToLeave()
+	second := ticksToLeave()
+	third := ticksToLeave()
 	now = now.Add(10 * time.Second)
 	if calm := ticksToLeave(); first != silentTicks || second != 2*first || third != 4*first || calm != first {
 		t.Fatalf("it left after %d, %d, %d and then %d ticks", first, second, third, calm)
@@ -205,7 +208,8 @@ func TestAGateThatIsToldToTryAgainAsksWhetherItsGatewayIsWell(t *testing.T) {
 // Or a gateway that failed soon after an outage would keep its gates for 8 s.
 func TestQuickVerdictsEndThePatienceThatAnOutageLeft(t *testing.T) {
 	w := watch{doublings: mostDoublings, doubled: time.Now()}
-	if w.noteVerdict(time.Second); w.doublings != mostDoublings {
+	w.noteVerdict(time.Second)
+	if w.doublings != mostDoublings {
 		t.Fatal("a slow verdict was taken for good news")
 	}
 	for range 2 * mostDoublings {
@@ -260,8 +264,10 @@ func TestAGateWithNowhereElseToGoIsSlowToHangUp(t *testing.T) {
 		defer gate.Close()
 		gate.mu.Lock()
 		defer gate.mu.Unlock()
-		hungUp, ticks := false, 0
-		gate.active, gate.lines[0].hangUp = gate.lines[0], func() { hungUp = true }
+		hungUp := false
+		ticks := 0
+		gate.active = gate.lines[0]
+		gate.lines[0].hangUp = func() { hungUp = true }
 		for now := time.Now(); !hungUp && ticks < 1000; ticks++ {
 			if _, leave := gate.watch.tick(&tapBook{sent: 1}, now); leave {
 				gate.leave()
@@ -277,7 +283,8 @@ func TestAGateWithNowhereElseToGoIsSlowToHangUp(t *testing.T) {
 func TestAGateThatFindsItsStandbyDeadDialsItAgainAndUsesIt(t *testing.T) {
 	gate := NewGate([]string{"silent", "restarted"}, WithStandby())
 	defer gate.Close()
-	first, standby := gate.lines[0], gate.lines[1]
+	first := gate.lines[0]
+	standby := gate.lines[1]
 	gate.opened(first, func() {})
 	gate.opened(standby, func() {})
 	gate.watch.depart(time.Now())
@@ -289,7 +296,8 @@ func TestAGateThatFindsItsStandbyDeadDialsItAgainAndUsesIt(t *testing.T) {
 	if gate.closed(standby, false) {
 		t.Error("it would go on dialling a gateway that is down")
 	}
-	if gate.opened(standby, func() {}); gate.active != standby {
+	gate.opened(standby, func() {})
+	if gate.active != standby {
 		t.Error("it stays with the gateway that it gave up on")
 	}
 }
@@ -303,9 +311,11 @@ func TestAGatewayThatIsSlowButAliveIsPingedLessAndLess(t *testing.T) {
 		pings.Add(1)
 		return confirm()
 	})
-	gate, ended := connectGate(t, []string{gateway.address}), make(chan struct{})
+	gate := connectGate(t, []string{gateway.address})
+	ended := make(chan struct{})
 	gate.Send([]byte("slow"), time.Now().Add(80*tickInterval), func(protocol.Position, error) { close(ended) })
-	if <-ended; pings.Load() > 20 { // a slow machine only makes it fewer
+	<-ended
+	if pings.Load() > 20 { // a slow machine only makes it fewer
 		t.Fatalf("it was pinged %d times", pings.Load())
 	}
 }

@@ -46,7 +46,9 @@ type watch struct {
 
 // noteVerdict records that the gateway gave a verdict, and how long it took.
 func (w *watch) noteVerdict(took time.Duration) {
-	if w.useless, w.seeking = 0, false; took < pingTicks*tickInterval {
+	w.useless = 0
+	w.seeking = false
+	if took < pingTicks*tickInterval {
 		w.doublings = max(w.doublings-1, 0)
 	}
 }
@@ -76,11 +78,13 @@ func (w *watch) tick(taps *tapBook, now time.Time) (ping, leave bool) {
 
 func (w *watch) depart(now time.Time) {
 	w.double(mostDoublings, now)
-	w.left, w.seeking = now, true
+	w.left = now
+	w.seeking = true
 }
 
 func (w *watch) double(most int, now time.Time) {
-	if w.doubled = now; w.doublings < most {
+	w.doubled = now
+	if w.doublings < most {
 		w.doublings++
 	}
 }
@@ -96,7 +100,9 @@ func (g *Gate) askToReturn() {
 	if g.active == nil || g.active == g.lines[0] {
 		return
 	}
-	first, w, now := g.lines[0], &g.watch, time.Now()
+	first := g.lines[0]
+	w := &g.watch
+	now := time.Now()
 	if first.hangUp == nil || len(first.pings) > 0 || now.Sub(w.asked) < returnInterval || !w.calm(w.left, now) {
 		return
 	}
@@ -139,7 +145,8 @@ func (g *Gate) leave() {
 		g.use(standby)
 	case !untried && g.watch.doublings < lastLineDoublings:
 		// Its gateway may now have every gate, and a handshake from each would be the end of it.
-		g.watch.silent, g.watch.useless = 0, 0
+		g.watch.silent = 0
+		g.watch.useless = 0
 		for _, l := range g.lines {
 			await.Wake(l.wake)
 		}
@@ -163,7 +170,8 @@ func (g *Gate) tick() {
 			g.probe(now)
 		}
 	}
-	if g.flush(); len(g.taps.pending) > 0 {
+	g.flush()
+	if len(g.taps.pending) > 0 {
 		g.timer.Reset(tickInterval)
 	}
 	g.mu.Unlock()

@@ -29,7 +29,8 @@ func (w *window) full(sent int) bool { return w.size > 0 && sent >= w.size }
 
 func (w *window) sent(t *tap, now time.Time) {
 	if w.timed == nil || w.timed == t || !w.timed.sent {
-		w.timed, w.since = t, now
+		w.timed = t
+		w.since = now
 	}
 }
 

@@ -20,9 +20,11 @@ func TestNoncesAgreeWithTheModel(t *testing.T) {
 	}
 	slides := 0
 	rapid.Check(t, func(t *rapid.T) {
-		nonces, window := protocol.Nonces{}, oracle.Window{}
+		nonces := protocol.Nonces{}
+		window := oracle.Window{}
 		if rapid.Bool().Draw(t, "crowded") {
-			nonces, window = crowded, crowdedModel
+			nonces = crowded
+			window = crowdedModel
 		}
 		for range 60 {
 			near := rapid.SampledFrom([]protocol.Nonce{0, nonces.Next / 2, nonces.Next - min(nonces.Next, 8), protocol.MaxNonce - 4}).Draw(t, "near")

@@ -46,12 +46,14 @@ func (b *Batch) appendMessage(out []byte, chain Hash) []byte {
 
 func decodeBatch(d *decoder) (*Batch, error) {
 	b := d.batchHead()
-	b.Ops, d.rest = d.rest, nil
+	b.Ops = d.rest
+	d.rest = nil
 	err := d.finish("batch")
 	if err != nil {
 		return nil, err
 	}
-	if b.Shape, err = b.Ops.Shape(); err != nil {
+	b.Shape, err = b.Ops.Shape()
+	if err != nil {
 		return nil, err
 	}
 	digest := newOpsDigest()

@@ -117,7 +117,8 @@ type PostedClaim struct {
 func decodeClaim(d *decoder) (*PostedClaim, error) {
 	var path [MaxPathLength]Hash
 	claim := d.claim(path[:0])
-	c, proof := &PostedClaim{Burn: claim.Burn, Tag: claim.Tag}, claim.Proof
+	c := &PostedClaim{Burn: claim.Burn, Tag: claim.Tag}
+	proof := claim.Proof
 	if err := d.finish("claim"); err != nil {
 		return nil, err
 	}
@@ -125,7 +126,9 @@ func decodeClaim(d *decoder) (*PostedClaim, error) {
 	if !ok {
 		return nil, BadProof.With("%d hashes cannot place burn %d in a log of %d", len(proof.Path), proof.Index, proof.Size)
 	}
-	c.Index, c.Size, c.Root = BurnIndex(proof.Index), BurnIndex(proof.Size), root
+	c.Index = BurnIndex(proof.Index)
+	c.Size = BurnIndex(proof.Size)
+	c.Root = root
 	return c, nil
 }
 

@@ -196,7 +196,8 @@ func longestOp() protocol.Op {
 }
 
 func TestAFullBatchFitsAndALargerOneDoesNot(t *testing.T) {
-	op, builder := longestOp(), protocol.NewBatchBuilder(0)
+	op := longestOp()
+	builder := protocol.NewBatchBuilder(0)
 	if size := len(op.Append(nil)); size != protocol.MaxOpSize {
 		t.Fatalf("the longest operation has %d bytes", size)
 	}
@@ -234,7 +235,8 @@ func TestAGenesisThatWouldBreakAPromiseIsRefused(t *testing.T) {
 }
 
 func BenchmarkDecodeBatch(b *testing.B) {
-	r, builder := fare(), protocol.NewBatchBuilder(0)
+	r := fare()
+	builder := protocol.NewBatchBuilder(0)
 	for i := range protocol.AccountIndex(60_000) {
 		builder.Add(&protocol.Op{Kind: r.Kind, From: 64 * i, To: i % 9000, Amount: r.Amount, Expiry: r.Expiry, Signature: r.Signature})
 	}

@@ -17,7 +17,8 @@ var zeros [64]byte
 
 // take returns the next n bytes, for a fixed n no larger than a signature.
 func (d *decoder) take(n int) []byte {
-	if d.failed = d.failed || len(d.rest) < n; d.failed {
+	d.failed = d.failed || len(d.rest) < n
+	if d.failed {
 		return zeros[:n]
 	}
 	field := d.rest[:n]
@@ -28,7 +29,8 @@ func (d *decoder) take(n int) []byte {
 // sized returns a field that is preceded by its length in four bytes.
 func (d *decoder) sized() []byte {
 	n := uint64(d.uint32())
-	if d.failed = d.failed || uint64(len(d.rest)) < n; d.failed {
+	d.failed = d.failed || uint64(len(d.rest)) < n
+	if d.failed {
 		return nil
 	}
 	field := d.rest[:n:n]
@@ -48,7 +50,8 @@ func (d *decoder) signature() Signature { return Signature(d.take(len(Signature{
 // varint reads a LEB128 number, and accepts only its shortest form.
 func (d *decoder) varint() uint64 {
 	v, n := binary.Uvarint(d.rest)
-	if d.failed = d.failed || n <= 0 || (n > 1 && d.rest[n-1] == 0); d.failed {
+	d.failed = d.failed || n <= 0 || (n > 1 && d.rest[n-1] == 0)
+	if d.failed {
 		return 0
 	}
 	d.rest = d.rest[n:]

@@ -141,11 +141,12 @@ func DecodeGenesisOn(encoded []byte, run func(n int, job func(int))) (*Genesis, 
 		return nil, err
 	}
 	d := decoder{rest: encoded[GenesisHeadSize:]}
-	keys, opened := uint64(d.uint32()), uint64(d.uint32())
+	keys := uint64(d.uint32())
+	opened := uint64(d.uint32())
 	if d.failed || opened > keys || uint64(len(d.rest)) != keys*allocationSize {
 		return nil, errDamagedGenesis
 	}
-	g := &Genesis{params, make([]Key, keys), make([]Amount, keys), make([]Amount, opened)}
+	g := &Genesis{Params: params, Keys: make([]Key, keys), BaseBalances: make([]Amount, keys), Balances: make([]Amount, opened)}
 	faults := make([]error, 1+(keys+allocationsPerJob-1)/allocationsPerJob)
 	run(len(faults), func(job int) {
 		if job == 0 { // the longest, so it starts first

@@ -96,7 +96,8 @@ func signedPart(r *protocol.Request) []byte {
 }
 
 func TestSignaturesAreStandardAndCoverEveryBit(t *testing.T) {
-	r, seed := fare(), sha256.Sum256([]byte("alice"))
+	r := fare()
+	seed := sha256.Sum256([]byte("alice"))
 	if want := ed25519.Sign(ed25519.NewKeyFromSeed(seed[:]), signedPart(&r)); r.Signature != protocol.Signature(want) {
 		t.Fatal("the standard library signs differently")
 	}
@@ -126,7 +127,9 @@ type edgeCase struct {
 // verdict that ZIP-215 calls for.
 func edgeCases() []edgeCase {
 	order, _ := new(big.Int).SetString("1000000000000000000000000000000014def9dea2f79cd65812631a5cf5d3ed", 16)
-	unreduced, offCurveKey, offCurveR := fare(), fare(), fare()
+	unreduced := fare()
+	offCurveKey := fare()
+	offCurveR := fare()
 	s := plus([32]byte(unreduced.Signature[32:]), order)
 	copy(unreduced.Signature[32:], s[:])
 	offCurveKey.From = keyOf([32]byte{2})
@@ -139,7 +142,8 @@ func edgeCases() []edgeCase {
 	for _, key := range torsionEncodings() {
 		for _, commitment := range torsionEncodings() {
 			r := fare()
-			r.From, r.Signature = keyOf(key), protocol.Signature{}
+			r.From = keyOf(key)
+			r.Signature = protocol.Signature{}
 			copy(r.Signature[:], commitment[:])
 			cases = append(cases, edgeCase{"the key and R have small order", r, true})
 		}
@@ -154,8 +158,10 @@ func twisted(inKey, inR int) protocol.Request {
 		p := curve.NewEdwardsPoint().MulBasepoint(curve.ED25519_BASEPOINT_TABLE, secret)
 		return compress(p.Add(p, curve.EIGHT_TORSION[torsion]))
 	}
-	secret, blind := scalar.NewFromUint64(1234567), scalar.NewFromUint64(7654321)
-	r, commitment := fare(), point(blind, inR)
+	secret := scalar.NewFromUint64(1234567)
+	blind := scalar.NewFromUint64(7654321)
+	r := fare()
+	commitment := point(blind, inR)
 	r.From = keyOf(point(secret, inKey))
 	digest := sha512.Sum512(slices.Concat(commitment[:], r.From[1:], signedPart(&r)))
 	s := must(scalar.NewFromBytesModOrderWide(digest[:]))
@@ -196,7 +202,8 @@ func BenchmarkVerify(b *testing.B) {
 			r := fare()
 			var verifier protocol.Verifier
 			for i := 1; b.Loop(); i++ {
-				if verifier.AddRequest(testChain, &r); i%size == 0 {
+				verifier.AddRequest(testChain, &r)
+				if i%size == 0 {
 					verifier.Verify()
 				}
 			}

@@ -28,7 +28,8 @@ func (p Proof) Root(leaf Hash) (Hash, bool) {
 	if p.Index >= p.Size {
 		return Hash{}, false
 	}
-	node, path := leaf, p.Path
+	node := leaf
+	path := p.Path
 	for index, last := p.Index, p.Size-1; last > 0; index, last = index/2, last/2 {
 		if index == last && index%2 == 0 {
 			continue

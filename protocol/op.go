@@ -60,7 +60,8 @@ func (ops Ops) All() iter.Seq2[int, *Op] {
 		var op Op
 		for d := (decoder{rest: ops}); len(d.rest) > 0; {
 			offset := len(ops) - len(d.rest)
-			if d.op(&op); d.failed || !yield(offset, &op) {
+			d.op(&op)
+			if d.failed || !yield(offset, &op) {
 				return
 			}
 		}

@@ -89,7 +89,8 @@ func VerifyTxs(chain Hash, sequencer Key, txs []*Tx) []bool {
 	for i, tx := range txs {
 		valid[i] = true
 		if tx.Request != nil || tx.Batch != nil {
-			valid[i], verdicts = verdicts[0], verdicts[1:]
+			valid[i] = verdicts[0]
+			verdicts = verdicts[1:]
 		}
 	}
 	return valid

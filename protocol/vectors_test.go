@@ -54,7 +54,8 @@ func (s *tale) block(height protocol.Height, txs ...*protocol.Tx) {
 	trial := s.Bridge().Open(0, 0, s.Fork[s.Genesis.Params.Eligible(height)].Commitment)
 	for _, tx := range txs {
 		code := protocol.CodeOf(trial.Add(tx))
-		if s.offers[height] = append(s.offers[height], offer{hex.EncodeToString(tx.Encoded), code}); code == "" {
+		s.offers[height] = append(s.offers[height], offer{hex.EncodeToString(tx.Encoded), code})
+		if code == "" {
 			if result, waiting, _ := s.Chain.Submit(tx); !waiting {
 				panic(fmt.Sprintf("block %d takes a %v that the pool refuses: %v", height, tx.Kind, result.Err))
 			}
@@ -65,7 +66,10 @@ func (s *tale) block(height protocol.Height, txs ...*protocol.Tx) {
 
 var story = sync.OnceValue(func() *tale {
 	const day, pay, burn, deposit = protocol.DefaultLifetime, protocol.KindPay, protocol.KindBurn, protocol.KindDeposit
-	alice, bob, carol, dave := scenario.Alice, scenario.Bob, scenario.Carol, scenario.Dave
+	alice := scenario.Alice
+	bob := scenario.Bob
+	carol := scenario.Carol
+	dave := scenario.Dave
 	s := &tale{scenario.NewWorld(scenario.Genesis()), map[protocol.Height][]offer{}}
 	op := func(tx *protocol.Tx) protocol.Op { return s.Op(tx.Request) }
 	fallback := func(clock protocol.Height) *protocol.Tx { return protocol.NewFallback(testChain, clock) }
@@ -101,8 +105,13 @@ var story = sync.OnceValue(func() *tale {
 var feesAndExits = sync.OnceValue(func() *tale {
 	const day = protocol.DefaultLifetime
 	const pay, burn, transfer, deposit = protocol.KindPay, protocol.KindBurn, protocol.KindTransfer, protocol.KindDeposit
-	alice, bob, carol, dave := scenario.Alice, scenario.Bob, scenario.Carol, scenario.Dave
-	erin, frank, grace := scenario.Signer("erin"), scenario.Signer("frank"), scenario.Signer("grace")
+	alice := scenario.Alice
+	bob := scenario.Bob
+	carol := scenario.Carol
+	dave := scenario.Dave
+	erin := scenario.Signer("erin")
+	frank := scenario.Signer("frank")
+	grace := scenario.Signer("grace")
 	genesis := scenario.Genesis(func(g *protocol.Genesis) {
 		g.Params.Fees = protocol.Fees{Account: scenario.Signer("treasury").Key(), Flat: 2, Opening: 50, GapBond: 200}
 		g.Params.Space.Accounts = 7
@@ -203,7 +212,9 @@ func nonceVectors() (runs []object) {
 
 // formVectors are byte strings that are no transaction.
 func formVectors() (offers []offer) {
-	tap, batch, claim := fare(), story().Fork[65].Block.Txs[0].Encoded, story().Tip().Block.Txs[0].Encoded
+	tap := fare()
+	batch := story().Fork[65].Block.Txs[0].Encoded
+	claim := story().Tip().Block.Txs[0].Encoded
 	withOps := func(ops ...byte) []byte {
 		digest := sha256.Sum256(append([]byte{5}, ops...))
 		return slices.Concat(batch[:113], digest[:], batch[145:209], ops)
@@ -264,7 +275,8 @@ func TestVectors(t *testing.T) {
 }
 
 func TestTheDocumentShowsTrueVectorsAndEveryCode(t *testing.T) {
-	document, known := string(must(os.ReadFile(documentPath))), string(vectors())
+	document := string(must(os.ReadFile(documentPath)))
+	known := string(vectors())
 	for _, encoding := range torsionEncodings() {
 		known += hex.EncodeToString(encoding[:])
 	}

@@ -50,7 +50,8 @@ func (w *world) launch(name string, args ...string) *byHand {
 		_ = node.command.Wait() // the status is in ProcessState
 	}()
 	w.Cleanup(func() {
-		if node.kill(); w.Failed() {
+		node.kill()
+		if w.Failed() {
 			w.Logf("%s, started by hand, said:\n%s", name, node.said())
 		}
 	})

@@ -345,7 +345,8 @@ func TestKeyCommands(t *testing.T) {
 
 func TestForceFallbackAndClaimCommands(t *testing.T) {
 	w := newWorld(t, roomy(), "base")
-	s, base := w.laptop(), "--base "+w.net.File().Base[2].API
+	s := w.laptop()
+	base := "--base " + w.net.File().Base[2].API
 	paid := s.run("force pay alice bob 3 %s", base)
 	overdraft := s.run("force burn carol 1000000 %s", base)
 	burn := s.run("force burn bob all %s", base)
@@ -472,7 +473,8 @@ func TestReplayCommand(t *testing.T) {
 	s.run("withdraw bob 1 --wait=final")
 
 	path := filepath.Join(t.TempDir(), "chain")
-	fromLedger, fromFile := s.run("replay --export %s", path), s.laptop().run("replay %s --workers 1", path)
+	fromLedger := s.run("replay --export %s", path)
+	fromFile := s.laptop().run("replay %s --workers 1", path)
 	header, err := s.base.Header(s.ctx, protocol.Height(fromLedger.Height))
 	s.must(err)
 	var final struct {

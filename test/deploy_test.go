@@ -236,7 +236,8 @@ func TestAClusterFromATopologyPaysAndExportsWhatIsWatched(t *testing.T) {
 			t.Errorf("no node exports %s", name)
 		}
 	}
-	free, size := s.metric("base:0", "kestrel_disk_free_bytes"), s.metric("base:0", "kestrel_disk_size_bytes")
+	free := s.metric("base:0", "kestrel_disk_free_bytes")
+	size := s.metric("base:0", "kestrel_disk_size_bytes")
 	s.check(0 < free && free <= size, []float64{free, size})
 	s.check(s.metric("base:0", "kestrel_base_locked_cents") == 5*float64(startRollup), "other funds")
 }
@@ -266,7 +267,8 @@ func TestHurrySkipsAWait(t *testing.T) {
 	genesis := testGenesis()
 	genesis.Params.BlockTime = protocol.DefaultBlockTime
 	s := newWorld(t, devnet.Config{Genesis: genesis}).shell()
-	deposit, before := s.run("deposit alice 10"), s.tip().Height
+	deposit := s.run("deposit alice 10")
+	before := s.tip().Height
 	hurried := s.run("hurry 200")
 	s.check(hurried.Height >= uint64(before)+200, hurried) // which would outlast the test's patience, unhurried
 	s.run("status %s --wait=posted", deposit.ID)

@@ -19,7 +19,8 @@ import (
 func (w *world) newestFile(name, pattern string) string {
 	w.Helper()
 	paths, err := filepath.Glob(filepath.Join(w.disk(name), pattern))
-	if w.must(err); len(paths) == 0 {
+	w.must(err)
+	if len(paths) == 0 {
 		return ""
 	}
 	return slices.Max(paths)

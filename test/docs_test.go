@@ -31,7 +31,8 @@ func codeBlocks(t *testing.T, path string) (blocks []codeBlock) {
 // paste runs a script as if it were pasted into a terminal beside `kestrel up`, and returns its output.
 func (s shell) paste(dir, script string) string {
 	s.Helper()
-	bin, file := s.TempDir(), s.net.File()
+	bin := s.TempDir()
+	file := s.net.File()
 	s.must(os.Symlink(devnettest.Binary(s), filepath.Join(bin, "kestrel")))
 	var addresses []string
 	for i, address := range slices.Concat(file.BaseAPIs(), file.Gateways, file.Followers) {
@@ -56,7 +57,8 @@ func (s shell) pasteAll(dir, path string) {
 	for _, block := range codeBlocks(s.T, path) {
 		switch block.language {
 		case "sh":
-			output, ran = s.paste(dir, block.text), ran+1
+			output = s.paste(dir, block.text)
+			ran = ran + 1
 		case "text":
 			lines := strings.NewReplacer("…", ".*", "\n", `$(?s:.*?)^`).Replace(regexp.QuoteMeta(strings.TrimSpace(block.text)))
 			// Protocol Buffers puts spaces into its JSON in some builds and not in others, on purpose.
@@ -97,7 +99,8 @@ func TestTheGateGuidesExamplesWork(t *testing.T) {
 
 // The guide's table is held to the code's classes, and to what a real gateway answers.
 func TestTheGateGuideExplainsEveryCode(t *testing.T) {
-	w, guide := newWorld(t, devnet.Config{}), readFile(t, "../docs/gates.md")
+	w := newWorld(t, devnet.Config{})
+	guide := readFile(t, "../docs/gates.md")
 	row := func(code protocol.Code) []string {
 		return regexp.MustCompile("(?m)^\\| `" + string(code) + "` \\| (.+?) \\| (\\d+) \\| \\w").FindStringSubmatch(guide)
 	}
@@ -141,8 +144,11 @@ func TestTheGateGuideExplainsEveryCode(t *testing.T) {
 		protocol.WrongKind:         pay(func(r *protocol.Request) { r.Kind = protocol.KindDeposit }),
 		protocol.ZeroAmount:        pay(func(r *protocol.Request) { r.Amount = 0 }),
 		protocol.Overflow:          pay(func(r *protocol.Request) { r.Amount = protocol.MaxAmount + 1 }),
-		protocol.BadKey:            pay(func(r *protocol.Request) { r.Kind, r.To = protocol.KindBurn, protocol.Key{1} }),
-		protocol.UnknownPayee:      pay(func(r *protocol.Request) { r.To = stranger(0).Key() }),
+		protocol.BadKey: pay(func(r *protocol.Request) {
+			r.Kind = protocol.KindBurn
+			r.To = protocol.Key{1}
+		}),
+		protocol.UnknownPayee: pay(func(r *protocol.Request) { r.To = stranger(0).Key() }),
 	} {
 		provoke(code, request)
 	}
@@ -153,7 +159,8 @@ func TestTheGateGuideExplainsEveryCode(t *testing.T) {
 }
 
 func TestEveryAlertHasATestAndAnEntryInTheRunbook(t *testing.T) {
-	rules, runbook := readFile(t, "../deploy/prometheus/alerts.yml"), readFile(t, "../docs/runbook.md")
+	rules := readFile(t, "../deploy/prometheus/alerts.yml")
+	runbook := readFile(t, "../docs/runbook.md")
 	alerts := regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(rules, -1)
 	if entries := strings.Count(runbook, "\n### Kestrel"); entries != len(alerts) {
 		t.Errorf("there are %d alerts and %d entries", len(alerts), entries)

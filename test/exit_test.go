@@ -33,7 +33,8 @@ func TestALyingGatewayAndOneFareCannotVoidAnExit(t *testing.T) {
 	config.Gateways = 1
 	config.Followers = 1
 	w := newWorld(t, config)
-	s, base := w.laptop(), w.net.File().Base[0].API
+	s := w.laptop()
+	base := w.net.File().Base[0].API
 	exit := s.start("exit alice --rounds 1 --base %s", base)
 	w.until("the exit to be queued", func() bool { return w.tip().Queue.Length == 1 })
 	entries, _, err := w.base.Queue(w.ctx, 1, w.tip().Height, 0)

@@ -13,11 +13,13 @@ import (
 
 func TestDepositPayBurnClaim(t *testing.T) {
 	w := newWorld(t, devnet.Config{})
-	newcomer, locked := stranger(0), w.tip().Locked
+	newcomer := stranger(0)
+	locked := w.tip().Locked
 
 	w.post(w.sign(protocol.KindDeposit, w.alice, newcomer, 1000).bytes)
 	w.until("the deposit to be credited", func() bool { return w.softBalance(newcomer) == 1000 })
-	payment, burn := w.sign(protocol.KindPay, newcomer, w.metro, 275), w.sign(protocol.KindBurn, newcomer, newcomer, 500)
+	payment := w.sign(protocol.KindPay, newcomer, w.metro, 275)
+	burn := w.sign(protocol.KindBurn, newcomer, newcomer, 500)
 	w.tap(payment)
 	w.tap(burn)
 	w.wantConfirmed(newcomer, 225)
@@ -111,7 +113,8 @@ func (w *world) wantNoMoreThan(who *rider, limitAt func(protocol.Height) protoco
 	account, err := w.follower.Account(w.ctx, who.Key(), nil)
 	w.must(err)
 	height := protocol.Height(account.Height)
-	posted, final := protocol.Amount(account.GetPosted().GetBalance()), protocol.Amount(account.GetFinal().GetBalance())
+	posted := protocol.Amount(account.GetPosted().GetBalance())
+	final := protocol.Amount(account.GetFinal().GetBalance())
 	if posted > limitAt(height) || final > limitAt(height.Minus(protocol.FinalityDepth)) {
 		w.Fatalf("P2: credited too soon: %v", account)
 	}

@@ -69,7 +69,8 @@ func alive(pid int) bool {
 }
 
 func TestUpStartsResumesAndLeavesNoProcess(t *testing.T) {
-	ctx, dir := takeTurn(t), t.TempDir()
+	ctx := takeTurn(t)
+	dir := t.TempDir()
 	// Nothing holds the cluster's ports while it is stopped, so they
 	// must lie below those that other tests' clusters draw from.
 	const ownPorts = "--port=8400"
@@ -114,7 +115,8 @@ func TestUpStartsResumesAndLeavesNoProcess(t *testing.T) {
 
 func TestNodesRefuseTheWrongDirectory(t *testing.T) {
 	w := newWorld(t, devnet.Config{})
-	file, other := w.net.File(), t.TempDir()
+	file := w.net.File()
+	other := t.TempDir()
 	wantExit(w.ctx, t, 0, "", "init", "--development", "--dir", other)
 	load := w.startTraffic()
 	for _, role := range []string{deploy.Base, deploy.Sequencer, deploy.Follower} {
@@ -128,7 +130,8 @@ func TestNodesRefuseTheWrongDirectory(t *testing.T) {
 }
 
 func TestCommandsRefuseWhatIsUnsafe(t *testing.T) {
-	ctx, dir := takeTurn(t), t.TempDir()
+	ctx := takeTurn(t)
+	dir := t.TempDir()
 	accounts := filepath.Join(t.TempDir(), "accounts.csv")
 	if err := os.WriteFile(accounts, []byte("account,rollup,base\n"+protocol.NewSigner([32]byte{1}).Key().String()+",10,5\n"), 0o600); err != nil {
 		t.Fatal(err)

@@ -225,7 +225,8 @@ func TestAFollowerWithAnOldDiskSaysThatItIsBehind(t *testing.T) {
 	}
 	w.do("resume", deploy.Base)
 	account, err := w.follower.Account(w.ctx, w.metro.Key(), nil)
-	if w.must(err); protocol.Amount(account.GetFinal().GetBalance()) != startRollup+7 {
+	w.must(err)
+	if protocol.Amount(account.GetFinal().GetBalance()) != startRollup+7 {
 		t.Fatalf("P8: its first answer is stale: %v", account)
 	}
 }

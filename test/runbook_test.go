@@ -24,7 +24,9 @@ func TestRunbookReplaceAMachine(t *testing.T) {
 		t.Run(role, func(t *testing.T) {
 			s := newSite(t)
 			load := s.startTraffic()
-			rebuilt, dead, newcomer := role+":0", role+":1", role+":3"
+			rebuilt := role + ":0"
+			dead := role + ":1"
+			newcomer := role + ":3"
 			s.kill(rebuilt)
 			s.must(os.RemoveAll(s.folder(rebuilt)))
 			s.sendOut()
@@ -106,7 +108,8 @@ func TestRunbookAfterALongOutage(t *testing.T) {
 func TestRunbookBackUpAndRestore(t *testing.T) {
 	s := newSite(t)
 	load := s.startTraffic()
-	backup, export := t.TempDir(), filepath.Join(t.TempDir(), "chain.bin")
+	backup := t.TempDir()
+	export := filepath.Join(t.TempDir(), "chain.bin")
 	restore := func() {
 		s.empty("base:2")
 		s.must(os.CopyFS(s.data("base:2"), os.DirFS(backup)))

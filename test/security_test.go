@@ -115,7 +115,8 @@ func (w *world) isHeardAs(dial rpc.Dial, role string, number int) bool {
 
 func TestOnlyAMemberMaySpeakRaftAndOnlyForItself(t *testing.T) {
 	w := newWorld(t, devnet.Config{})
-	file, foreign := w.net.File(), w.foreignCluster()
+	file := w.net.File()
+	foreign := w.foreignCluster()
 	for role, otherGroup := range map[string]string{deploy.Base: deploy.Sequencer, deploy.Sequencer: deploy.Base} {
 		if !w.isHeardAs(w.showing(file, role+":1", role), role, 1) {
 			t.Fatalf("%s:1 is not heard", role)
@@ -235,7 +236,8 @@ func TestThePublicHasTLSOnEveryPort(t *testing.T) {
 		}
 	}
 
-	base, gateway := "https://"+file.Base[0].API, "https://"+file.Gateways[0]
+	base := "https://" + file.Base[0].API
+	gateway := "https://" + file.Gateways[0]
 	gate := client.NewGate([]string{gateway}, file.Trust(deploy.Gateway))
 	defer gate.Close()
 	_, err := gate.Tap(w.ctx, w.sign(protocol.KindPay, w.alice, w.metro, 275).bytes)
@@ -254,7 +256,8 @@ func TestThePublicHasTLSOnEveryPort(t *testing.T) {
 
 func TestAPublicCertificateIsShownOnlyToThePublic(t *testing.T) {
 	w := newWorld(t, devnet.Config{})
-	file, foreign := w.net.File(), w.foreignCluster()
+	file := w.net.File()
+	foreign := w.foreignCluster()
 	public := foreign.CertificatePath(pki.Name{Role: deploy.Sequencer})
 	w.do("kill", "sequencer:0")
 	node, _ := background(w.ctx, t, "sequencer", "0", "--dir", file.Dir(), "--tls-cert", public, "--tls-key", public)
@@ -267,7 +270,8 @@ func TestAPublicCertificateIsShownOnlyToThePublic(t *testing.T) {
 }
 
 func TestNodesRefuseKeysThatAreExposedOrNotTheirs(t *testing.T) {
-	ctx, dir := takeTurn(t), t.TempDir()
+	ctx := takeTurn(t)
+	dir := t.TempDir()
 	try := func(status int, code protocol.Code, line string) {
 		t.Helper()
 		wantExit(ctx, t, status, code, append(strings.Fields(line), "--dir", dir)...)
@@ -328,7 +332,8 @@ func TestNoSecretReachesALog(t *testing.T) {
 		w.must(err)
 		defer log.Close()
 		talker := exec.CommandContext(w.ctx, devnettest.Binary(t), role, "0", "--dir", file.Dir(), "--log-level=debug")
-		talker.Stdout, talker.Stderr = log, log
+		talker.Stdout = log
+		talker.Stderr = log
 		w.must(talker.Start())
 		talkers = append(talkers, talker)
 		w.until("a "+role, func() bool {
@@ -381,7 +386,8 @@ func (w *world) secretLines(dir string) map[string]string {
 		}
 		text, err := os.ReadFile(path)
 		_, key, isPEM := strings.Cut(string(text), "-----BEGIN PRIVATE KEY-----\n")
-		if lines[path] = strings.TrimSpace(string(text)); isPEM {
+		lines[path] = strings.TrimSpace(string(text))
+		if isPEM {
 			lines[path] = strings.Fields(key)[1] // the first line is mostly the same in every key
 		}
 		return err

@@ -53,7 +53,8 @@ func (load *traffic) ride(running context.Context, gate *client.Gate, from *ride
 			return
 		}
 		load.mu.Lock()
-		load.confirmed, load.positions = append(load.confirmed, request), append(load.positions, position)
+		load.confirmed = append(load.confirmed, request)
+		load.positions = append(load.positions, position)
 		load.mu.Unlock()
 		time.Sleep(tapGap)
 	}

@@ -32,7 +32,8 @@ type browser struct {
 }
 
 func visit(origin string) browser {
-	c, json := http.DefaultClient, connect.WithProtoJSON()
+	c := http.DefaultClient
+	json := connect.WithProtoJSON()
 	return browser{
 		origin, kestrelv1.NewBaseServiceClient(c, origin, json), kestrelv1.NewGatewayServiceClient(c, origin, json),
 		kestrelv1.NewExplorerServiceClient(c, origin, json), kestrelv1.NewConsoleServiceClient(c, origin, json),
@@ -125,7 +126,8 @@ func TestAPageOutlivesNodesAndTheOperator(t *testing.T) {
 		_, err := page.gateway.Pay(w.ctx, &kestrelv1.PayRequest{Request: fare.bytes, Attempt: 1})
 		return protocol.CodeOf(rpc.FromWire(err)) == protocol.Unavailable
 	})
-	burn, try := w.sign(protocol.KindBurn, w.alice, w.alice, 0), uint64(0)
+	burn := w.sign(protocol.KindBurn, w.alice, w.alice, 0)
+	try := uint64(0)
 	answered("a forced burn", func() error {
 		try++
 		answer, err := page.base.Submit(w.ctx, &kestrelv1.SubmitRequest{Transactions: [][]byte{burn.bytes}, Series: 1, Try: try})
@@ -257,7 +259,9 @@ func TestDemoHasEveryKindOfTrafficAndAFaucet(t *testing.T) {
 	var payments, deposits, forced, claims uint32
 	page.untilSolvent(w, "every kind of traffic", func(o *kestrelv1.GetOverviewResponse) bool {
 		for _, block := range o.Blocks {
-			deposits, forced, claims = deposits+block.Deposits, forced+block.Forced, claims+block.Claims
+			deposits = deposits + block.Deposits
+			forced = forced + block.Forced
+			claims = claims + block.Claims
 			for _, posting := range block.Postings {
 				payments += posting.Requests
 			}

@@ -78,7 +78,8 @@ type world struct {
 
 func testGenesis() *protocol.Genesis {
 	genesis := devkeys.Genesis(startRollup, startBase)
-	genesis.Params.BlockTime, genesis.Params.Deadline = testBlockTime, protocol.MinDeadline
+	genesis.Params.BlockTime = testBlockTime
+	genesis.Params.Deadline = protocol.MinDeadline
 	return genesis
 }
 
@@ -86,7 +87,8 @@ func testGenesis() *protocol.Genesis {
 func newWorld(t *testing.T, config devnet.Config, targets ...string) *world {
 	t.Helper()
 	w := emptyWorld(t)
-	config.Genesis, config.Workers = cmp.Or(config.Genesis, testGenesis()), 2
+	config.Genesis = cmp.Or(config.Genesis, testGenesis())
+	config.Workers = 2
 	w.net = devnettest.Start(t, config, targets...)
 	w.ctx = untilCrash(w.ctx, w.net)
 	w.chain = w.net.File().Chain

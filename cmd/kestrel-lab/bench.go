@@ -87,7 +87,8 @@ func (a *app) runBench(command *cobra.Command, f *benchFlags) error {
 	temporary := f.Out == ""
 	if temporary {
 		var err error
-		if f.Out, err = os.MkdirTemp("", "kestrel-bench-"); err != nil {
+		f.Out, err = os.MkdirTemp("", "kestrel-bench-")
+		if err != nil {
 			return err
 		}
 		defer os.Remove(f.Out) // if nothing got written
@@ -121,7 +122,8 @@ func (a *app) runBench(command *cobra.Command, f *benchFlags) error {
 	}
 	if f.Deputies > 0 {
 		var err error
-		if f.Listener, err = net.Listen("tcp", f.listen); err != nil {
+		f.Listener, err = net.Listen("tcp", f.listen)
+		if err != nil {
 			return err
 		}
 		defer f.Listener.Close()

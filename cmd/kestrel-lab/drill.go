@@ -109,7 +109,8 @@ func (d *drillDisplay) show(p bench.Progress) {
 	if p.Phase != d.phase {
 		d.Note("%7.1fs  %s", p.Elapsed.Seconds(), p.Phase)
 	}
-	d.phase, d.faults = p.Phase, len(p.Faults)
+	d.phase = p.Phase
+	d.faults = len(p.Faults)
 	if p.Rows > 0 {
 		bar := strings.Repeat("#", barWidth*p.Answered/p.Rows)
 		fmt.Fprintf(d.Stderr, "[%-*s] %v, block %d, %d answered, %d queued", barWidth, bar,

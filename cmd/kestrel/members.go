@@ -39,30 +39,30 @@ type memberChange struct {
 func askLeader(node, _ memberStatus) bool { return node.Leads }
 
 var memberChanges = []memberChange{
-	{"add", "Make a node a member; list it in the cluster file, certify it and start it first", "is a member", askLeader,
-		func(ctx context.Context, c kestrelv1.MembershipServiceClient, m *kestrelv1.Member) error {
+	{use: "add", short: "Make a node a member; list it in the cluster file, certify it and start it first", done: "is a member", ask: askLeader,
+		call: func(ctx context.Context, c kestrelv1.MembershipServiceClient, m *kestrelv1.Member) error {
 			_, err := c.AddMember(ctx, &kestrelv1.AddMemberRequest{Member: m})
 			return err
 		}},
-	{"remove", "Take a node out of its group", "is no longer a member", askLeader,
-		func(ctx context.Context, c kestrelv1.MembershipServiceClient, m *kestrelv1.Member) error {
+	{use: "remove", short: "Take a node out of its group", done: "is no longer a member", ask: askLeader,
+		call: func(ctx context.Context, c kestrelv1.MembershipServiceClient, m *kestrelv1.Member) error {
 			_, err := c.RemoveMember(ctx, &kestrelv1.RemoveMemberRequest{Id: m.Id})
 			return err
 		}},
-	{"lead", "Hand the lead to a node", "leads", askLeader,
-		func(ctx context.Context, c kestrelv1.MembershipServiceClient, m *kestrelv1.Member) error {
+	{use: "lead", short: "Hand the lead to a node", done: "leads", ask: askLeader,
+		call: func(ctx context.Context, c kestrelv1.MembershipServiceClient, m *kestrelv1.Member) error {
 			_, err := c.TransferLeadership(ctx, &kestrelv1.TransferLeadershipRequest{Id: m.Id})
 			return err
 		}},
-	{"excuse", "Tell restarted nodes not to wait for one that is gone for good", "is excused; remove it next",
-		func(node, named memberStatus) bool { return node.Up && node.Name != named.Name },
-		func(ctx context.Context, c kestrelv1.MembershipServiceClient, m *kestrelv1.Member) error {
+	{use: "excuse", short: "Tell restarted nodes not to wait for one that is gone for good", done: "is excused; remove it next",
+		ask: func(node, named memberStatus) bool { return node.Up && node.Name != named.Name },
+		call: func(ctx context.Context, c kestrelv1.MembershipServiceClient, m *kestrelv1.Member) error {
 			_, err := c.Excuse(ctx, &kestrelv1.ExcuseRequest{Id: m.Id})
 			return err
 		}},
-	{"vouch", "Tell a restarted node that its disk is current; if it is not, payments may be lost", "has stopped waiting",
-		func(node, named memberStatus) bool { return node.Up && node.Name == named.Name },
-		func(ctx context.Context, c kestrelv1.MembershipServiceClient, _ *kestrelv1.Member) error {
+	{use: "vouch", short: "Tell a restarted node that its disk is current; if it is not, payments may be lost", done: "has stopped waiting",
+		ask: func(node, named memberStatus) bool { return node.Up && node.Name == named.Name },
+		call: func(ctx context.Context, c kestrelv1.MembershipServiceClient, _ *kestrelv1.Member) error {
 			_, err := c.Vouch(ctx, &kestrelv1.VouchRequest{})
 			return err
 		}},

@@ -24,7 +24,8 @@ type nodeAccess struct {
 }
 
 func (a *nodeAccess) addFlags(command *cobra.Command, role string) {
-	flags, limits := command.Flags(), listener.DefaultLimits()
+	flags := command.Flags()
+	limits := listener.DefaultLimits()
 	a.given = flags.Changed
 	flags.StringVar(&a.certificate, "tls-cert", "", "a `file` with the certificate to show the public, read again every minute (default: the node's own)")
 	flags.StringVar(&a.key, "tls-key", "", "the `file` with its private key")
@@ -39,7 +40,8 @@ func (a *nodeAccess) addFlags(command *cobra.Command, role string) {
 
 // secure sets up the node's TLS and limits.
 func (n *nodeSetup) secure() error {
-	access, entrance := &n.access, &n.env.Door
+	access := &n.access
+	entrance := &n.env.Door
 	if access.perAddress < 0 || access.callRate < 0 {
 		return cli.Usagef("--address-connections and --address-rate cannot be negative")
 	}

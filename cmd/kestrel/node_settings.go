@@ -21,7 +21,8 @@ overrides the environment, and the environment overrides the file.`
 // configurable lets every flag of a role's command come from the environment or
 // the config file.
 func (a *app) configurable(command *cobra.Command) *cobra.Command {
-	flags, serve := command.Flags(), command.RunE
+	flags := command.Flags()
+	serve := command.RunE
 	path := flags.String("config", "", "the config `file` (default: "+settings.FileName+" in --dir, if it exists)")
 	flags.VisitAll(func(flag *pflag.Flag) {
 		if !flag.Hidden {
@@ -90,7 +91,8 @@ func (a *app) showSettings(flags *pflag.FlagSet) error {
 		Value string `json:"value"`
 		From  string `json:"from"`
 	}
-	all, rows := map[string]setting{}, table{{"SETTING", "VALUE", "FROM"}}
+	all := map[string]setting{}
+	rows := table{{"SETTING", "VALUE", "FROM"}}
 	for _, flag := range settings.Offered(flags) {
 		found := setting{flag.Value.String(), settings.OriginOf(flag).String()}
 		all[flag.Name] = found

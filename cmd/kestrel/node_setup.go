@@ -173,11 +173,13 @@ func (n *nodeSetup) locate(dir string) (err error) {
 	} else if n.node == "" {
 		return cli.Usagef("give the node's number, or a --dir whose config file has a table [%s]", n.role)
 	}
-	if n.file, err = deploy.Load(cmp.Or(n.clusterPath, dir)); err != nil {
+	n.file, err = deploy.Load(cmp.Or(n.clusterPath, dir))
+	if err != nil {
 		return err
 	}
 	addresses := n.file.APIs(n.role)
-	if n.number, err = strconv.Atoi(n.node); err != nil || n.number < 0 || n.number >= len(addresses) {
+	n.number, err = strconv.Atoi(n.node)
+	if err != nil || n.number < 0 || n.number >= len(addresses) {
 		return cli.Usagef("the cluster file lists %d of the role %s, numbered from 0, and no %q", len(addresses), n.role, n.node)
 	}
 	n.listen = cmp.Or(n.listen, addresses[n.number])
@@ -189,7 +191,8 @@ func (n *nodeSetup) locate(dir string) (err error) {
 	if n.base == nil {
 		n.base = n.file.BaseAPIs()
 	}
-	if n.params, err = node.LoadParams(n.genesis); err == nil && n.params.Chain() != n.file.Chain {
+	n.params, err = node.LoadParams(n.genesis)
+	if err == nil && n.params.Chain() != n.file.Chain {
 		return protocol.WrongGenesis.With("%s is of chain %v, and the cluster file of chain %v", n.genesis, n.params.Chain(), n.file.Chain)
 	}
 	return err

@@ -34,10 +34,12 @@ func (a *app) reorgCommand() *cobra.Command {
 
 	return a.adminCommand(command, func(ctx context.Context, r *rider, base *client.Base, _ []string) (err error) {
 		order.Orphans = kestrelv1.Orphans(kestrelv1.Orphans_value["ORPHANS_"+strings.ToUpper(orphans.value)])
-		if order.Forget, err = rpc.ParseEach(*forget, protocol.ParseHash); err != nil {
+		order.Forget, err = rpc.ParseEach(*forget, protocol.ParseHash)
+		if err != nil {
 			return cli.Usagef("--forget takes IDs of 64 hexadecimal digits")
 		}
-		if order.Inject, err = rpc.ParseEach(*inject, base64.StdEncoding.DecodeString); err != nil {
+		order.Inject, err = rpc.ParseEach(*inject, base64.StdEncoding.DecodeString)
+		if err != nil {
 			return cli.Usagef("--inject takes base64: %v", err)
 		}
 		ctx, cancel := r.promptly(ctx)

@@ -78,7 +78,8 @@ func (a *app) runAudit(ctx context.Context, audit replay.Audit, all bool) error 
 	}
 	started := time.Now()
 	report, err := audit.Run(ctx)
-	if progress.end(); ctx.Err() != nil && err != nil {
+	progress.end()
+	if ctx.Err() != nil && err != nil {
 		return wallet.Unanswered("the base chain, or replay was stopped", err)
 	} else if err != nil {
 		return err

@@ -50,7 +50,9 @@ func TestEveryFlagOfANodeIsAlsoAVariableAndALineOfTheFile(t *testing.T) {
 				return
 			}
 			t.Run(role+"/"+flag.Name, func(t *testing.T) {
-				name, text, args := flag.Name, sample(flag), []string{role}
+				name := flag.Name
+				text := sample(flag)
+				args := []string{role}
 				if partner, paired := map[string]string{"tls-cert": "--tls-key=k", "tls-key": "--tls-cert=c"}[name]; paired {
 					args = append(args, partner)
 				}

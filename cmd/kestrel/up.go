@@ -183,11 +183,13 @@ func (a *app) bringUp(life context.Context, local *devnet.Net, resumed bool, u *
 		report.PIDs[node.Name] = node.PID
 	}
 	if !resumed {
-		if report.FirstPayment, err = payFirstFare(ctx, local.File()); err != nil {
+		report.FirstPayment, err = payFirstFare(ctx, local.File())
+		if err != nil {
 			return err
 		}
 	}
-	if report.Web, err = a.openConsole(life, local, u); err != nil {
+	report.Web, err = a.openConsole(life, local, u)
+	if err != nil {
 		return err
 	}
 	return a.Print(report, "%s", a.welcome(report, local.Params()))
@@ -248,7 +250,8 @@ func (a *app) welcome(report upReport, params protocol.Params) string {
 // watchCluster waits for the end, and meanwhile says which nodes have died,
 // other than by a button of the console.
 func (a *app) watchCluster(ctx context.Context, local *devnet.Net) {
-	parent, dead := os.Getppid(), map[string]bool{}
+	parent := os.Getppid()
+	dead := map[string]bool{}
 	// `go run` does not pass on a signal that ends it, so we look for its absence.
 	for (!startedByGoRun() || os.Getppid() == parent) && await.Sleep(ctx, upWatchInterval) {
 		for _, node := range local.Nodes() {

@@ -45,7 +45,8 @@ func (a *app) exitCommand() *cobra.Command {
 		}
 		options.Report = func(event exit.Event) { a.printStep(event, progress) }
 		result, err := exit.Run(ctx, r.Base, signer, options)
-		if progress.end(); err != nil {
+		progress.end()
+		if err != nil {
 			return err
 		}
 		return a.printExit(result)
@@ -67,7 +68,8 @@ func (a *app) printTimeline(params *protocol.Params, progress *countdown) error 
 	var shortest, longest protocol.Height
 	for i, stage := range stages {
 		rows.add(fmt.Sprintf("  %d. %s", i+1, stage.Text), span(stage.Shortest, stage.Longest))
-		shortest, longest = shortest+stage.Shortest, longest+stage.Longest
+		shortest = shortest + stage.Shortest
+		longest = longest + stage.Longest
 	}
 	rows.add("     in all", span(shortest, longest))
 	a.Note("An exit goes like this. You may stop at any point, and carry on later from any machine.\n%s\n", rows)
@@ -133,8 +135,10 @@ func (a *app) claimCommand() *cobra.Command {
 		if _, err := r.Terms(promptly); err != nil {
 			return err
 		}
-		if burns.ID, err = protocol.ParseHash(args[0]); err != nil {
-			if burns.Recipient, err = r.Address(promptly, args[0]); err != nil {
+		burns.ID, err = protocol.ParseHash(args[0])
+		if err != nil {
+			burns.Recipient, err = r.Address(promptly, args[0])
+			if err != nil {
 				return err
 			}
 		}

@@ -255,7 +255,8 @@ func (a *app) showKey(store *wallet.Store, name string) error {
 	stored, err := store.Show(name)
 	if signer, known := devkeys.Named(name); known && protocol.CodeOf(err) == wallet.UnknownName {
 		a.Note("Everyone has %s's key. It is for development chains only.", name)
-		stored, err = wallet.Stored{Name: name, Key: signer.Key()}, nil
+		stored = wallet.Stored{Name: name, Key: signer.Key()}
+		err = nil
 	}
 	if err != nil {
 		return err

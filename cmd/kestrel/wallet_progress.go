@@ -40,7 +40,9 @@ func (c *countdown) due(label string, left, total protocol.Height) bool {
 		c.end()
 	}
 	changed = changed || part != c.part
-	c.label, c.total, c.part = label, total, part
+	c.label = label
+	c.total = total
+	c.part = part
 	return changed
 }
 
@@ -72,7 +74,8 @@ func (c *countdown) end() {
 	if c.bar != nil {
 		_ = c.bar.Clear()
 	}
-	c.bar, c.label = nil, ""
+	c.bar = nil
+	c.label = ""
 }
 
 func (c *countdown) blocks(n protocol.Height) string {

@@ -46,7 +46,9 @@ func (a *app) forceCommand() *cobra.Command {
 // or transfer names its payee; a deposit or burn pays the signer, or --to.
 func (a *app) orderCommand(group, use, short string, order wallet.Order) *cobra.Command {
 	command := &cobra.Command{Use: use, Short: short, GroupID: group}
-	flags, names, to := command.Flags(), 2, ""
+	flags := command.Flags()
+	names := 2
+	to := ""
 	if order.Kind == protocol.KindDeposit || order.Kind == protocol.KindBurn {
 		names = 1
 		flags.StringVar(&to, "to", "", "who gets the money (default: the signer)")
@@ -64,7 +66,8 @@ func (a *app) orderCommand(group, use, short string, order wallet.Order) *cobra.
 	}
 
 	return a.riderCommand(command, func(ctx context.Context, r *rider, args []string) (err error) {
-		if order.Amount, err = parseOrderAmount(args[names], order.Kind); err != nil {
+		order.Amount, err = parseOrderAmount(args[names], order.Kind)
+		if err != nil {
 			return err
 		}
 		if flags.Changed("nonce") {
@@ -139,8 +142,10 @@ func (r *rider) sign(ctx context.Context, from, to string, order wallet.Order) (
 	}
 	ctx, cancel := r.promptly(ctx)
 	defer cancel()
-	if order.To = signer.Key(); to != from { // a key from a pipe can be read only once
-		if order.To, err = r.Address(ctx, to); err != nil {
+	order.To = signer.Key()
+	if to != from { // a key from a pipe can be read only once
+		order.To, err = r.Address(ctx, to)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -92,7 +92,8 @@ func (r *rider) connect(useDir bool) error {
 			return err
 		}
 		r.roots[deploy.Base], r.roots[deploy.Operator] = file.Roots(deploy.Base), file.Roots(deploy.Gateway)
-		r.Chain, given.Sequencers = file.Chain, file.Sequencers
+		r.Chain = file.Chain
+		given.Sequencers = file.Sequencers
 		if given.Base == nil && given.Gateways == nil && given.Followers == nil { // or else the numbers are not the file's
 			r.retired = file.Revoked
 		}

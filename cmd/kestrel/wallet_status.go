@@ -112,7 +112,8 @@ func (a *app) historyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		rows, name := table{{"WHAT", "STATE", "ID"}}, r.Names()
+		rows := table{{"WHAT", "STATE", "ID"}}
+		name := r.Names()
 		for _, status := range history {
 			rows.add(whatMoves(status, name), whereItStands(status), status.ID)
 		}
@@ -135,11 +136,13 @@ func (a *app) watchCommand() *cobra.Command {
 		defer cancel()
 		keys := make([]protocol.Key, len(args))
 		for i, who := range args {
-			if keys[i], err = r.Address(promptly, who); err != nil {
+			keys[i], err = r.Address(promptly, who)
+			if err != nil {
 				return err
 			}
 		}
-		name, started := r.Names(), false
+		name := r.Names()
+		started := false
 		err = r.Watch(ctx, *cursor, keys, func(update wallet.Update) error {
 			first := !started
 			started = true

@@ -44,7 +44,8 @@ func (p *portalFlags) open(n *nodeSetup, baseRoots *x509.CertPool) (_ http.Handl
 		gateways.Addresses, gateways.Roots = n.file.Tunnelled(gateways.Addresses), n.file.Roots(deploy.Gateway)
 	}
 	if p.authority != "" {
-		if gateways.Roots, err = pki.ReadRoots(p.authority); err != nil {
+		gateways.Roots, err = pki.ReadRoots(p.authority)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -31,7 +31,7 @@ func loadChecked(path string) checked {
 	if len(note) != checkedSize {
 		return checked{path: path}
 	}
-	c := checked{path, protocol.Height(binary.BigEndian.Uint64(note[1:])), protocol.Height(binary.BigEndian.Uint64(note[9:]))}
+	c := checked{path: path, from: protocol.Height(binary.BigEndian.Uint64(note[1:])), to: protocol.Height(binary.BigEndian.Uint64(note[9:]))}
 	if !slices.Equal(c.encode(), note) {
 		return checked{path: path}
 	}
@@ -48,7 +48,8 @@ func (c *checked) has(height protocol.Height) bool { return c.from <= height && 
 
 // settle is engine.Settle, which asks judge only about a block outside the run.
 func (c *checked) settle(engine *settlement.Engine, block *protocol.Block, judge settlement.Judge, observe settlement.Observer) (protocol.Commitment, error) {
-	known, clean := c.has(block.Height), true
+	known := c.has(block.Height)
+	clean := true
 	commitment, err := engine.Settle(block, func(state *rollup.State, batch *protocol.Tx) (forged []bool) {
 		if !known {
 			forged = judge(state, batch)

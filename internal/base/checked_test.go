@@ -19,7 +19,8 @@ func TestARestartSkipsOnlySignaturesThatWereFoundGood(t *testing.T) {
 	path := filepath.Join(t.TempDir(), checkedFile)
 	// life settles the chain from its start, and returns the heights whose signatures it checked.
 	life := func(top protocol.Height) (judged []protocol.Height, last protocol.Commitment) {
-		memory, engine := loadChecked(path), settlement.NewEngine(settlement.Genesis(w.Genesis), parallel.Serial)
+		memory := loadChecked(path)
+		engine := settlement.NewEngine(settlement.Genesis(w.Genesis), parallel.Serial)
 		for height := protocol.Height(1); height <= top; height++ {
 			payment := protocol.Request{Kind: protocol.KindPay, To: scenario.Bob.Key(), Amount: 1, Nonce: protocol.Nonce(height), Expiry: scenario.Never}
 			op := w.Op(scenario.Sign(w.Genesis.Chain, scenario.Alice, payment).Request)

@@ -152,7 +152,8 @@ func readTxs(r *codec.Reader, encoded [][]byte) [][]byte {
 
 // decodeTxs fails r if any is malformed.
 func decodeTxs(r *codec.Reader, encoded [][]byte, identity protocol.Hash, run parallel.Runner) []*protocol.Tx {
-	txs, faults := make([]*protocol.Tx, len(encoded)), make([]error, len(encoded))
+	txs := make([]*protocol.Tx, len(encoded))
+	faults := make([]error, len(encoded))
 	run.Chunks(len(encoded), protocol.VerifyGroupSize, func(from, to int) {
 		for i := from; i < to; i++ {
 			txs[i], faults[i] = protocol.DecodeTx(identity, encoded[i])

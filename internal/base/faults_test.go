@@ -194,7 +194,8 @@ func TestANodeThatIsCutOffGivesNoStaleAnswer(t *testing.T) {
 	var m mirror
 	n.follow(n.preferring(cut), client.Subscription{}, &m)
 	n.expectMirrored(&m, tip)
-	tx, stub := n.transfer(1000), n.stub(cut)
+	tx := n.transfer(1000)
+	stub := n.stub(cut)
 	waiting := make(chan *kestrelv1.SubmitResponse, 1)
 	go func() {
 		response, _ := stub.Submit(n.ctx, &kestrelv1.SubmitRequest{Transactions: [][]byte{tx}})

@@ -92,7 +92,8 @@ func (h *history) run(ctx context.Context) error {
 		// Blocks that piled up share a sync, so a slow disk does not set the block time.
 		var blocks []*protocol.Block
 		for next.block != nil {
-			blocks, next = append(blocks, next.block), write{}
+			blocks = append(blocks, next.block)
+			next = write{}
 			if len(h.writes) > 0 && len(blocks) < maxUnwritten {
 				next = <-h.writes
 			}

@@ -15,7 +15,8 @@ func TestHurryMakesOnlyTheNextBlockThroughAnyNode(t *testing.T) {
 	genesis.Params.Development = true
 	n := startChain(t, index(t, genesis), 3, 0)
 	for i, address := range n.apis {
-		base, next := n.client([]string{address}, client.WithToken(adminToken)), protocol.Height(i+1)
+		base := n.client([]string{address}, client.WithToken(adminToken))
+		next := protocol.Height(i + 1)
 		for _, step := range []struct{ ask, want protocol.Height }{{next + 1, next - 1}, {next, next}, {next, next}} {
 			if tip := must(base.Hurry(n.ctx, step.ask))(t); tip != step.want {
 				t.Fatalf("asking node %d for block %d left the tip at %d, not %d", i, step.ask, tip, step.want)

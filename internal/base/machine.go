@@ -305,7 +305,7 @@ type view struct {
 }
 
 func (m *machine) publish(minedAt time.Time) {
-	v := &view{m.chain.Fixed(), m.chain.Tip().Head(), m.chain.Recent(), minedAt, make(chan struct{})}
+	v := &view{fixed: m.chain.Fixed(), tip: m.chain.Tip().Head(), recent: m.chain.Recent(), minedAt: minedAt, replaced: make(chan struct{})}
 	m.metrics.observe(&m.genesis.Params, m.chain.Tip())
 	if old := m.view.Swap(v); old != nil {
 		close(old.replaced)

@@ -121,7 +121,8 @@ func TestASnapshotWaitsForTheArchiveAndCapturesOneMoment(t *testing.T) {
 	written := inBackground(func() { err = write(&saved) })
 	stillWaiting(t, "the snapshot", written)
 	m.start(m.history.run)
-	if <-written; err != nil {
+	<-written
+	if err != nil {
 		t.Fatal(err)
 	}
 	must(m.history.archive.Block(10))(t)
@@ -131,7 +132,8 @@ func TestASnapshotWaitsForTheArchiveAndCapturesOneMoment(t *testing.T) {
 	if err := restored.Restore(&saved); err != nil || restored.view.Load().tip.Height != 50 {
 		t.Fatalf("restored to block %d: %v", restored.view.Load().tip.Height, err)
 	}
-	if restored.mineTo(100); restored.view.Load().tip != m.view.Load().tip {
+	restored.mineTo(100)
+	if restored.view.Load().tip != m.view.Load().tip {
 		t.Error("the restored machine made other blocks")
 	}
 }
@@ -147,10 +149,12 @@ func TestATryThatComesAfterALaterOneDoesNothing(t *testing.T) {
 		t.Fatal(err)
 	}
 	txs := []*protocol.Tx{sampleTx(t, m.genesis.Chain)}
-	if restored.apply(submitCommand{{try: try{7, 0}, txs: txs}}); restored.chain.Waiting() != 0 {
+	restored.apply(submitCommand{{try: try{7, 0}, txs: txs}})
+	if restored.chain.Waiting() != 0 {
 		t.Fatal("P8: a try that its client had given up on reached the pool")
 	}
-	if restored.apply(submitCommand{{try: try{8, 0}, txs: txs}}); restored.chain.Waiting() != 1 {
+	restored.apply(submitCommand{{try: try{8, 0}, txs: txs}})
+	if restored.chain.Waiting() != 1 {
 		t.Fatal("the same bytes, sent afresh, were shut out too")
 	}
 }

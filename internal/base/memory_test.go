@@ -254,7 +254,8 @@ func TestASlowSnapshotLetsGoOfTheBlocksThatItHasWritten(t *testing.T) {
 	}
 	err := write(&pausedWriter{left: 20 * size, pause: func() {
 		must(receive(f.life, must(f.history.mark(f.life))(t)))(t)
-		if f.liveBytes(); first.Value() != nil {
+		f.liveBytes()
+		if first.Value() != nil {
 			t.Error("the first block is still in memory")
 		}
 	}})

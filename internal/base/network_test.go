@@ -350,7 +350,8 @@ func (n *network) expectBalance(base *client.Base, owner protocol.Signer, want p
 // expectHistory checks that a node by itself serves a linked chain up to a fixed block.
 func (n *network) expectHistory(i int, top protocol.Header) {
 	n.Helper()
-	base, want := n.only(i), top.Hash()
+	base := n.only(i)
+	want := top.Hash()
 	for height := top.Height; height <= top.Height; height-- {
 		block := must(base.Block(n.ctx, height))(n)
 		if block.Hash() != want {

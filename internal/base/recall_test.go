@@ -32,7 +32,8 @@ func TestACheckThatTheChainHasOutrunCountsForNothing(t *testing.T) {
 		expectCode(t, "once the chain has forgotten", o.Err, protocol.Unavailable)
 	}
 	answer := m.apply(reorgCommand{order: chain.Reorg{Depth: 1, Inject: txs}, checked: checked}).(reorgAnswer)
-	if m.mineTo(protocol.FinalityDepth + 2); !answer.late || m.view.Load().tip.Queue.Length != 2 {
+	m.mineTo(protocol.FinalityDepth + 2)
+	if !answer.late || m.view.Load().tip.Queue.Length != 2 {
 		t.Errorf("the order's answer is %+v, and the queue has %d entries", answer, m.view.Load().tip.Queue.Length)
 	}
 }

@@ -140,7 +140,8 @@ func (m *mirror) handle(event client.Event) error {
 	defer m.mutex.Unlock()
 	switch {
 	case event.Reorg:
-		m.hashes, m.reorgs = m.hashes[:event.ReorgTo+1], append(m.reorgs, event.ReorgTo)
+		m.hashes = m.hashes[:event.ReorgTo+1]
+		m.reorgs = append(m.reorgs, event.ReorgTo)
 	case event.Block == nil:
 		m.heartbeats++
 	case int(event.Block.Height) < len(m.hashes):
@@ -238,7 +239,9 @@ func TestASubscriberThatWasAwayIsToldOfAReorg(t *testing.T) {
 func TestLandSendsAgainWhatAReorgDrops(t *testing.T) {
 	n := startStill(t, 3, 0)
 	n.reach(10)
-	tx, seen, landed := n.transfer(5), make(chan protocol.Height, 100), make(chan client.Result, 1)
+	tx := n.transfer(5)
+	seen := make(chan protocol.Height, 100)
+	landed := make(chan client.Result, 1)
 	go func() {
 		at, err := n.base.Land(n.ctx, tx, func(at client.Inclusion, tip protocol.Height) bool {
 			seen <- at.Height

@@ -89,7 +89,8 @@ func (s *service) catchUp(ctx context.Context) error {
 }
 
 func (s *service) describe() *kestrelv1.GetNodeResponse {
-	tip, status := s.view.Load().tip, s.group.Status()
+	tip := s.view.Load().tip
+	status := s.group.Status()
 	response := &kestrelv1.GetNodeResponse{
 		Role: role, Chain: s.genesis.Chain.String(), Height: uint64(tip.Height), Replica: membership.Describe(s.group),
 	}

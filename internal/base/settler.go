@@ -188,7 +188,8 @@ func (s *settler) await(ctx context.Context, height protocol.Height) error {
 // commitment returns the result for a block that was settled lately.
 func (s *settler) commitment(height protocol.Height) (protocol.Commitment, error) {
 	p := s.progress.Load()
-	first, last := p.commitments[0].Height, p.newest().Height
+	first := p.commitments[0].Height
+	last := p.newest().Height
 	if height < first || height > last {
 		return protocol.Commitment{}, fmt.Errorf("settlement holds the results for blocks %d to %d, not %d", first, last, height)
 	}

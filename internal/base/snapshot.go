@@ -101,7 +101,9 @@ func (m *machine) Restore(in io.Reader) error {
 	m.tipLock.Lock()
 	m.paid.Close()
 	m.paid = s.paid
-	m.chain, m.reorgs, m.retries = s.chain, s.reorgs, s.retries
+	m.chain = s.chain
+	m.reorgs = s.reorgs
+	m.retries = s.retries
 	m.tipLock.Unlock()
 	m.growth.repaidAt.Store(s.repaidAt)
 	m.publish(time.Now())

@@ -108,7 +108,8 @@ func (s *service) check(ctx context.Context, encoded [][]byte) (txs []*protocol.
 		turns = s.sharesOf(ctx).briefTurns
 	}
 	s.workers(len(bounds)-1, func(i int) {
-		from, to := bounds[i], bounds[i+1]
+		from := bounds[i]
+		to := bounds[i+1]
 		// A piece goes unchecked only if ctx has ended, which is seen below.
 		_ = turns.Do(ctx, sourceOf(ctx), func() { s.checkGroup(encoded[from:to], txs[from:to], faults[from:to]) })
 	})

@@ -47,7 +47,8 @@ func (s *service) Subscribe(ctx context.Context, request *kestrelv1.SubscribeReq
 		}
 		c.download.pieceSize = pieceSizeFor(ctx)
 		v := s.view.Load()
-		replaced, tip := v.replaced, v.tip.Height // a wait must not pin the view's blocks
+		replaced := v.replaced
+		tip := v.tip.Height // a wait must not pin the view's blocks
 		message, err := s.advance(c, v)
 		if err != nil {
 			return err
@@ -56,7 +57,8 @@ func (s *service) Subscribe(ctx context.Context, request *kestrelv1.SubscribeReq
 			message = &kestrelv1.SubscribeResponse{}
 		}
 		if message != nil {
-			sure, message.TipHeight = false, uint64(tip)
+			sure = false
+			message.TipHeight = uint64(tip)
 			err = stream.Send(message)
 		} else {
 			sure, err = s.awaitNews(ctx, replaced)
@@ -98,7 +100,8 @@ func (s *service) openCursor(ctx context.Context, request *kestrelv1.SubscribeRe
 	c := &cursor{next: protocol.Height(request.GetNextHeight()), known: known, download: d}
 	switch {
 	case request.NextHeight == nil:
-		c.next, c.known = v.tip.Height, nil
+		c.next = v.tip.Height
+		c.known = nil
 	case protocol.Height(len(known)) > c.next:
 		return nil, protocol.Malformed.With("there are not %d blocks below block %d", len(known), c.next)
 	case len(known) > 0 && c.next > v.tip.Height+1: // height never falls
@@ -114,7 +117,8 @@ func (s *service) advance(c *cursor, v *view) (*kestrelv1.SubscribeResponse, err
 	case err != nil:
 		return nil, err
 	case gone > 0:
-		c.next, c.known = c.next-protocol.Height(gone), c.known[min(gone, len(c.known)):]
+		c.next = c.next - protocol.Height(gone)
+		c.known = c.known[min(gone, len(c.known)):]
 		return &kestrelv1.SubscribeResponse{Event: &kestrelv1.SubscribeResponse_ReorgTo{ReorgTo: uint64(c.next - 1)}}, nil
 	case c.next > v.tip.Height:
 		return nil, nil

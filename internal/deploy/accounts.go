@@ -45,9 +45,11 @@ func ReadAccounts(r io.Reader) (*protocol.Genesis, error) {
 		}
 		list := &unopened
 		if row[1] != "" {
-			list, opened.Balances = &opened, append(opened.Balances, rollup)
+			list = &opened
+			opened.Balances = append(opened.Balances, rollup)
 		}
-		list.Keys, list.BaseBalances = append(list.Keys, key), append(list.BaseBalances, base)
+		list.Keys = append(list.Keys, key)
+		list.BaseBalances = append(list.BaseBalances, base)
 	}
 	opened.Keys = append(opened.Keys, unopened.Keys...)
 	opened.BaseBalances = append(opened.BaseBalances, unopened.BaseBalances...)

@@ -67,7 +67,9 @@ func TestInitRefusesWhatIsUnsafe(t *testing.T) {
 		"too much money":      {func(_ *Layout, g *protocol.Genesis) { g.Balances[0] = 1<<64 - 1 }, protocol.Overflow},
 		"alice in production": {func(_ *Layout, g *protocol.Genesis) { g.Params.Development = false }, protocol.BadKey},
 	} {
-		dir, layout, genesis := t.TempDir(), loopback(), devkeys.Genesis(100, 100)
+		dir := t.TempDir()
+		layout := loopback()
+		genesis := devkeys.Genesis(100, 100)
 		c.spoil(&layout, genesis)
 		if _, err := Init(dir, layout, genesis); !errors.Is(err, c.want) {
 			t.Errorf("%s: got %v, want %v", name, err, c.want)

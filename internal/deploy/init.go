@@ -53,7 +53,8 @@ func Init(dir string, layout Layout, genesis *protocol.Genesis) (*File, error) {
 		return nil, err
 	}
 	file := &File{Chain: genesis.Params.Chain(), Layout: layout, dir: dir, Paths: Paths{genesisFile, secretsDir}}
-	file.path, file.newest = filepath.Join(dir, FileName), new(atomic.Pointer[Layout])
+	file.path = filepath.Join(dir, FileName)
+	file.newest = new(atomic.Pointer[Layout])
 	if err := file.write(genesis, keys); err != nil {
 		for _, name := range ownNames {
 			err = errors.Join(err, os.RemoveAll(filepath.Join(dir, name)))
@@ -91,7 +92,9 @@ func (l *Layout) checkAddresses() error {
 
 func complete(genesis *protocol.Genesis, sequencer protocol.Key) error {
 	p := &genesis.Params
-	p.Salt, p.Sequencer, p.Depths = random(), sequencer, protocol.StandardDepths
+	p.Salt = random()
+	p.Sequencer = sequencer
+	p.Depths = protocol.StandardDepths
 	p.BlockTime = cmp.Or(p.BlockTime, protocol.DefaultBlockTime)
 	p.Deadline = cmp.Or(p.Deadline, protocol.DefaultDeadline)
 	p.Space = CompleteSpace(p.Space)

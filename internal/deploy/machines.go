@@ -67,7 +67,8 @@ func (f *File) Equip(name pki.Name, dir string) error {
 
 // MoveData moves a node's data to where it belongs in another directory.
 func (f *File) MoveData(name pki.Name, dir string) error {
-	from, to := f.DataDir(name.Role, name.Number), f.in(dir).DataDir(name.Role, name.Number)
+	from := f.DataDir(name.Role, name.Number)
+	to := f.in(dir).DataDir(name.Role, name.Number)
 	if err := os.MkdirAll(filepath.Dir(to), 0o700); err != nil {
 		return err
 	}

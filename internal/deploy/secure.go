@@ -48,9 +48,11 @@ func (f *File) Secure(env *node.Env, name pki.Name, public *tls.Certificate) err
 		func() float64 { return float64(identity.Expires().Unix()) })
 	peers := env.Door
 	peers.TLS, peers.Plaintext, peers.Check, peers.Limits = identity.PeerConfig(), nil, speaksForItself, listener.PeerLimits()
-	env.Door.TLS, env.PeerDoor = identity.APIConfig(public), &peers
+	env.Door.TLS = identity.APIConfig(public)
+	env.PeerDoor = &peers
 	env.Admin = f.Parties[PartyOf(name.Role)].Admin
-	env.Dial, env.Newcomers = f.Dial(identity, env.Dial), f.Newcomers
+	env.Dial = f.Dial(identity, env.Dial)
+	env.Newcomers = f.Newcomers
 	return nil
 }
 

@@ -44,7 +44,9 @@ func (n *Net) Censor(ctx context.Context, keys []protocol.Key, queue bool) error
 // sendOrder keeps sending the current order, after any earlier one, until the
 // process takes it or ends. Then it closes the channel that it returned.
 func (n *Net) sendOrder(m *machine) <-chan struct{} {
-	p, order, delivered := m.latest(), n.order, make(chan struct{})
+	p := m.latest()
+	order := n.order
+	delivered := make(chan struct{})
 	earlier := p.lastOrder
 	p.lastOrder = delivered
 	go func() {

@@ -117,7 +117,8 @@ func Create(config Config) (*Net, error) {
 
 func (n *Net) open() (err error) {
 	if n.config.Binary == "" {
-		if n.config.Binary, err = os.Executable(); err != nil {
+		n.config.Binary, err = os.Executable()
+		if err != nil {
 			return err
 		}
 	}
@@ -137,7 +138,8 @@ func (n *Net) open() (err error) {
 	if err != nil {
 		return err
 	}
-	if n.params, err = node.LoadParams(n.file.GenesisPath()); err != nil {
+	n.params, err = node.LoadParams(n.file.GenesisPath())
+	if err != nil {
 		return err
 	}
 	n.adminToken, err = n.file.AdminToken(deploy.Operator)
@@ -159,7 +161,8 @@ func (n *Net) create() error {
 }
 
 func (n *Net) reopen() (err error) {
-	if n.file, err = deploy.Load(n.config.Dir); err != nil {
+	n.file, err = deploy.Load(n.config.Dir)
+	if err != nil {
 		return err
 	}
 	for _, address := range n.file.Addresses() {
@@ -219,7 +222,8 @@ func (n *Net) WaitReady(ctx context.Context) error {
 func (n *Net) Usage() map[string]Usage {
 	usage := map[string]Usage{}
 	n.eachLife(func(m *machine, p *process) {
-		total, used := usage[m.role], p.measure()
+		total := usage[m.role]
+		used := p.measure()
 		usage[m.role] = Usage{total.CPU + used.CPU, max(total.PeakRSS, used.PeakRSS)}
 	})
 	return usage

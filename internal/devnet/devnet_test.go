@@ -23,7 +23,8 @@ func check(t *testing.T, err error) {
 }
 
 func TestClustersNeverSharePortsOrADirectory(t *testing.T) {
-	nets, errs := make([]*Net, 4), make([]error, 4)
+	nets := make([]*Net, 4)
+	errs := make([]error, 4)
 	var creating sync.WaitGroup
 	for i := range nets {
 		creating.Go(func() {
@@ -59,7 +60,8 @@ func TestRestoreBringsBackTheDiskOfTheBackup(t *testing.T) {
 	}
 
 	disk := n.File().DataDir("base", 1)
-	sparse, later := filepath.Join(disk, "nested", "sparse"), filepath.Join(disk, "later")
+	sparse := filepath.Join(disk, "nested", "sparse")
+	later := filepath.Join(disk, "later")
 	check(t, os.Mkdir(filepath.Dir(sparse), 0o700))
 	file, err := os.Create(sparse)
 	check(t, err)

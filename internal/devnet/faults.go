@@ -23,15 +23,15 @@ type action struct {
 }
 
 var actions = map[string]action{
-	"kill":    {(*Net).kill, func(m *machine) bool { return m.describe().Running }, "is not running", false},
-	"start":   {(*Net).start, func(m *machine) bool { return !m.describe().Running }, "is running", true},
-	"pause":   {(*Net).pause, func(m *machine) bool { d := m.describe(); return d.Running && !d.Paused }, "is paused or not running", false},
-	"resume":  {(*Net).resume, func(m *machine) bool { return m.describe().Paused }, "is not paused", true},
-	"isolate": {(*Net).isolate, func(m *machine) bool { return !m.isolated }, "is isolated", false},
-	"heal":    {(*Net).heal, func(m *machine) bool { return m.isolated }, "is not isolated", true},
-	"wipe":    {(*Net).wipe, func(*machine) bool { return true }, "", false},
-	"backup":  {(*Net).backUp, func(*machine) bool { return true }, "", false},
-	"restore": {(*Net).restore, (*machine).hasBackup, "has no backup", true},
+	"kill":    {apply: (*Net).kill, applies: func(m *machine) bool { return m.describe().Running }, unless: "is not running", undoes: false},
+	"start":   {apply: (*Net).start, applies: func(m *machine) bool { return !m.describe().Running }, unless: "is running", undoes: true},
+	"pause":   {apply: (*Net).pause, applies: func(m *machine) bool { d := m.describe(); return d.Running && !d.Paused }, unless: "is paused or not running", undoes: false},
+	"resume":  {apply: (*Net).resume, applies: func(m *machine) bool { return m.describe().Paused }, unless: "is not paused", undoes: true},
+	"isolate": {apply: (*Net).isolate, applies: func(m *machine) bool { return !m.isolated }, unless: "is isolated", undoes: false},
+	"heal":    {apply: (*Net).heal, applies: func(m *machine) bool { return m.isolated }, unless: "is not isolated", undoes: true},
+	"wipe":    {apply: (*Net).wipe, applies: func(*machine) bool { return true }, unless: "", undoes: false},
+	"backup":  {apply: (*Net).backUp, applies: func(*machine) bool { return true }, unless: "", undoes: false},
+	"restore": {apply: (*Net).restore, applies: (*machine).hasBackup, unless: "has no backup", undoes: true},
 }
 
 // Start is Do with the action "start". It does not wait: see WaitReady.
@@ -115,7 +115,8 @@ func (n *Net) Leader(ctx context.Context, role string) (string, error) {
 		return "", protocol.Malformed.With("%q is not a role that has a leader", role)
 	}
 	for {
-		leader, newest := "", uint64(0)
+		leader := ""
+		newest := uint64(0)
 		for _, node := range n.Nodes() {
 			if node.Role != role || !node.Reachable() {
 				continue

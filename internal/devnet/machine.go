@@ -38,7 +38,9 @@ func (m *machine) process() *process {
 func (m *machine) describe() Node {
 	node := Node{Name: m.name(), Role: m.role, API: m.api, Log: m.log, Isolated: m.isolated}
 	if p := m.process(); p != nil {
-		node.Running, node.Paused, node.PID = true, p.paused, p.pid
+		node.Running = true
+		node.Paused = p.paused
+		node.PID = p.pid
 	} else if len(m.lives) > 0 {
 		node.Crashed = m.latest().crash != nil
 	}

@@ -12,7 +12,8 @@ func TestPortsLieBelowThoseThatAKernelHandsOut(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if n.held[0].Close(); netip.MustParseAddrPort(addresses[0]).Port() >= 16_384 {
+		n.held[0].Close()
+		if netip.MustParseAddrPort(addresses[0]).Port() >= 16_384 {
 			t.Fatalf("it chose %s", addresses[0])
 		}
 	}

@@ -174,7 +174,8 @@ func (p *process) setCut(ctx context.Context, cut bool) error {
 		}
 		p.armed = true
 	}
-	if p.cut = cut; cut {
+	p.cut = cut
+	if cut {
 		p.signal(isolate.CutSignal)
 	} else {
 		p.signal(isolate.HealSignal)

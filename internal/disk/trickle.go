@@ -20,7 +20,9 @@ func (t *Trickle) Write(data []byte) (written int, err error) {
 	for len(data) > written && err == nil {
 		var n int
 		n, err = t.To.Write(data[written:min(len(data), written+t.Stride-t.unsynced)])
-		if written, t.unsynced = written+n, t.unsynced+n; err == nil && t.unsynced == t.Stride {
+		written = written + n
+		t.unsynced = t.unsynced + n
+		if err == nil && t.unsynced == t.Stride {
 			err = t.Flush()
 		}
 	}

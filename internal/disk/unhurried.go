@@ -29,12 +29,14 @@ type unhurried struct {
 
 func (u *unhurried) Write(data []byte) (int, error) {
 	n, err := u.out.Write(data)
-	if u.written += n; u.written >= stintBytes {
+	u.written += n
+	if u.written >= stintBytes {
 		select {
 		case <-time.After(min(restFactor*time.Since(u.began), maxRest)):
 		case <-u.hurry:
 		}
-		u.began, u.written = time.Now(), 0
+		u.began = time.Now()
+		u.written = 0
 	}
 	return n, err
 }

@@ -37,7 +37,7 @@ func (c *Core) Checkpoint() *Checkpoint {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	progress := c.Progress()
-	return &Checkpoint{c.history.Snapshot(), c.final.Clone(), c.anchor, progress.Tip, progress.Position, c.verdicts.saved(), c.inherited}
+	return &Checkpoint{History: c.history.Snapshot(), final: c.final.Clone(), anchor: c.anchor, tip: progress.Tip, position: progress.Position, verdicts: c.verdicts.saved(), inherited: c.inherited}
 }
 
 // Write writes the checkpoint, followed by its checksum.
@@ -89,7 +89,7 @@ func ReadCheckpoint(file io.ReaderAt, size int64, genesis *account.Genesis) (*Ch
 		}
 		var first protocol.Height
 		if r.More() {
-			c.inherited = &origin{r.Height(), protocol.Position(r.Uint()), r.Uint()}
+			c.inherited = &origin{Height: r.Height(), Position: protocol.Position(r.Uint()), Accounts: r.Uint()}
 			first = c.inherited.Height
 		}
 		if c.anchor.Height != c.final.Height || c.anchor.Height < first || !c.History.CanRewindTo(uint64(c.anchor.Height-first)) {

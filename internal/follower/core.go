@@ -128,7 +128,8 @@ func NewCore(genesis *account.Genesis, from *Checkpoint, past *history.History, 
 		if err := past.CheckBurns(&c.settled); err != nil {
 			return nil, err
 		}
-		if c.inherited = from.inherited; c.inherited != nil {
+		c.inherited = from.inherited
+		if c.inherited != nil {
 			past.StartAt(c.inherited.Height, c.inherited.Position)
 		}
 		return c, c.start(from.tip, from.position)
@@ -252,7 +253,8 @@ func (c *Core) Close() {
 	defer c.mu.Unlock()
 	c.history = nil
 	last := *c.Progress()
-	last.Closed, last.Outdated = true, make(chan struct{})
+	last.Closed = true
+	last.Outdated = make(chan struct{})
 	close(c.progress.Swap(&last).Outdated)
 }
 
@@ -268,7 +270,9 @@ func (c *Core) change(update func() error) error {
 	old := c.Progress()
 	next := &Progress{Tip: c.tip, Position: c.posted.Position(), Outdated: make(chan struct{})}
 	if c.tip.Height < old.Tip.Height {
-		next.Tip, next.Position, next.Replaying = old.Tip, old.Position, true
+		next.Tip = old.Tip
+		next.Position = old.Position
+		next.Replaying = true
 	}
 	c.progress.Store(next)
 	close(old.Outdated)

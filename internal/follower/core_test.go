@@ -244,7 +244,8 @@ func TestAFollowerHaltsOnABlockThatItCannotBelieve(t *testing.T) {
 	}
 	t.Run("a reorg of a final block", func(t *testing.T) {
 		s := newStage(t)
-		if s.mine(70); !errors.Is(s.Rewind(5), ErrDiverged) {
+		s.mine(70)
+		if !errors.Is(s.Rewind(5), ErrDiverged) {
 			t.Fatal("P4: block 6 was taken back")
 		}
 	})
@@ -266,10 +267,12 @@ func TestFiftyThousandDepositsAreTakenBackAfterTwoReorgsAndACrash(t *testing.T) 
 		r := protocol.Request{Kind: protocol.KindDeposit, To: scenario.Dave.Key(), Amount: 1, Nonce: protocol.Nonce(i)}
 		txs[i] = must(protocol.DecodeTx(s.genesis.Chain, r.Encode(s.genesis.Chain)))
 	}
-	start, away := s.Progress().Tip, &subscriber{}
+	start := s.Progress().Tip
+	away := &subscriber{}
 	away.read(s.Core, nil, maxEvents, 1)
 	check(s.Extend(after(start, 0, txs...)))
-	if away.read(s.Core, nil, maxEvents, math.MaxInt); len(away.standing) != deposits {
+	away.read(s.Core, nil, maxEvents, math.MaxInt)
+	if len(away.standing) != deposits {
 		t.Fatalf("%d deposits were announced", len(away.standing))
 	}
 	check(s.Rewind(0))
@@ -288,7 +291,8 @@ func TestFiftyThousandDepositsAreTakenBackAfterTwoReorgsAndACrash(t *testing.T) 
 
 func TestACursorFromAnUnknownForkIsVoidedAndOneFromAheadWaits(t *testing.T) {
 	s := newStage(t)
-	away, other := &subscriber{}, newMachine(s.genesis)
+	away := &subscriber{}
+	other := newMachine(s.genesis)
 	defer other.stop()
 	away.read(s.Core, nil, maxEvents, 1)
 	s.mine(49, request(s.genesis.Chain, protocol.KindDeposit, scenario.Carol, scenario.Dave, 1, 0))
@@ -304,7 +308,8 @@ func TestACursorFromAnUnknownForkIsVoidedAndOneFromAheadWaits(t *testing.T) {
 	if page := must(other.Events(away.cursor, nil, maxEvents)); page.GetVoidAbove() != 10 {
 		t.Fatalf("a follower that never saw the fork says %v", page)
 	}
-	if away.read(other.Core, nil, maxEvents, math.MaxInt); len(away.standing) != 1 {
+	away.read(other.Core, nil, maxEvents, math.MaxInt)
+	if len(away.standing) != 1 {
 		t.Fatalf("the subscriber believes %v", away.standing)
 	}
 }
@@ -323,7 +328,8 @@ func TestAFollowerThatMissedAReorgDoesNotRetractTheNewFork(t *testing.T) {
 
 func TestAVoidMarkerSparesWhatWasAnnouncedAsFinal(t *testing.T) {
 	s := newStage(t)
-	away, other := &subscriber{}, newMachine(s.genesis)
+	away := &subscriber{}
+	other := newMachine(s.genesis)
 	defer other.stop()
 	away.read(s.Core, nil, maxEvents, 1)
 	burn := func(nonce protocol.Nonce) *protocol.Tx {
@@ -346,7 +352,8 @@ func TestAVoidMarkerSparesWhatWasAnnouncedAsFinal(t *testing.T) {
 // This is for the race detector as much as for its checks.
 func TestReadersAndSavesRunBesideReorgs(t *testing.T) {
 	s := newStage(t)
-	dir, bob := t.TempDir(), scenario.Bob.Key()
+	dir := t.TempDir()
+	bob := scenario.Bob.Key()
 	store := must(openStore(dir, s.genesis, false, parallel.Workers(2), quiet))
 	s.Core = store.core
 	ctx, stop := context.WithCancel(t.Context())
@@ -377,7 +384,8 @@ func TestReadersAndSavesRunBesideReorgs(t *testing.T) {
 
 	restarted := must(openStore(dir, s.genesis, false, parallel.Serial, quiet))
 	defer restarted.close()
-	if s.Core = restarted.core; s.Progress().Tip.Height == 0 {
+	s.Core = restarted.core
+	if s.Progress().Tip.Height == 0 {
 		t.Fatal("no checkpoint was saved")
 	}
 	s.mine(121)
@@ -423,7 +431,8 @@ func fuzzedMachine(f *testing.F) *machine {
 }
 
 func FuzzCursors(f *testing.F) {
-	m, alice := fuzzedMachine(f), scenario.Alice.Key()
+	m := fuzzedMachine(f)
+	alice := scenario.Alice.Key()
 	tip := m.Progress().Tip
 	f.Add(must(m.Events("", nil, 1)).Cursor, tip.Fork, uint64(tip.Height), uint64(1), uint64(3), uint64(1))
 	f.Add(must(m.History(&alice, "", 1)).Cursor, uint64(0), uint64(2), uint64(math.MaxUint64), uint64(1), uint64(math.MaxUint64))

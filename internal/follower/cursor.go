@@ -47,7 +47,7 @@ func decodeCursor(chain protocol.Hash, text string) (c cursor, err error) {
 	if err == nil {
 		err = codec.Decode(encoded, func(r *codec.Reader) {
 			r.Fixed(tag)
-			c = cursor{r.Uint(), r.Height(), r.Hash(), r.Uint(), r.Height(), r.Uint()}
+			c = cursor{fork: r.Uint(), height: r.Height(), block: r.Hash(), told: r.Uint(), final: r.Height(), finalTold: r.Uint()}
 		})
 	}
 	switch {

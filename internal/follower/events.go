@@ -39,7 +39,9 @@ func (c *Core) Events(after string, filter Filter, limit uint64) (Page, error) {
 		for err == nil && p.budget > 0 && !p.page.CaughtUp {
 			err = p.step(c.tip.Height)
 		}
-		p.at.fork, p.at.height, p.at.block = c.tip.Fork, p.block.Height, p.block.Hash
+		p.at.fork = c.tip.Fork
+		p.at.height = p.block.Height
+		p.at.block = p.block.Hash
 		p.page.Height, p.page.Cursor = uint64(p.at.height), p.at.encode(c.genesis.Chain)
 		return p.page, err
 	})
@@ -51,7 +53,8 @@ func (c *Core) place(p *pager, text string) (err error) {
 		p.at.final = c.settled.Height
 		return p.skipTo(c.tip.Height)
 	}
-	if p.at, err = decodeCursor(c.genesis.Chain, text); err != nil {
+	p.at, err = decodeCursor(c.genesis.Chain, text)
+	if err != nil {
 		return err
 	}
 	if from := c.inherited; from != nil && (p.at.final < from.Height || p.at.height <= from.Height) {
@@ -62,7 +65,8 @@ func (c *Core) place(p *pager, text string) (err error) {
 		return protocol.Unavailable.With("the cursor is ahead of this follower, which is at block %d", c.tip.Height)
 	}
 	var known bool
-	if p.block, known, err = c.history.FindBlock(p.at.block); err != nil {
+	p.block, known, err = c.history.FindBlock(p.at.block)
+	if err != nil {
 		return err
 	}
 	if known {
@@ -127,12 +131,14 @@ func (p *pager) retract() error {
 		if err == nil && !known {
 			err = history.ErrDamaged
 		}
-		p.block, p.at.told = parent, parent.Records
+		p.block = parent
+		p.at.told = parent.Records
 		p.budget--
 		return err
 	}
 	count := min(p.at.told, p.budget)
-	p.at.told, p.budget = p.at.told-count, p.budget-count
+	p.at.told = p.at.told - count
+	p.budget = p.budget - count
 	records, err := p.history.Records(&p.block, p.at.told, count)
 	for i := range slices.Backward(records) {
 		if p.filter.wants(&records[i]) {
@@ -151,7 +157,8 @@ func (p *pager) finalize() error {
 	if p.at.finalTold < block.Records {
 		return p.tell(&block, &p.at.finalTold, func(r *history.Record) bool { return r.Step == history.Executed })
 	}
-	p.at.final, p.at.finalTold = block.Height, 0
+	p.at.final = block.Height
+	p.at.finalTold = 0
 	p.budget--
 	return nil
 }

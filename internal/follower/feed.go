@@ -54,7 +54,8 @@ func (f *feeder) lag() protocol.Height { return f.freshness.baseTip().Height.Min
 func (f *feeder) run(ctx context.Context, between func() error) error {
 	next, known := f.core.Resume()
 	stages, running := errgroup.WithContext(ctx)
-	received, checked := make(chan client.Event), make(chan client.Event)
+	received := make(chan client.Event)
+	checked := make(chan client.Event)
 	pass := func(to chan<- client.Event, event client.Event) {
 		select {
 		case to <- event:

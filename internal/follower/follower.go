@@ -256,7 +256,8 @@ func (f *follower) describe() *kestrelv1.GetNodeResponse {
 	description := &kestrelv1.GetNodeResponse{Role: role, Chain: f.Genesis.Chain.String(), NotReady: "loading its history"}
 	if core := f.answering(); core != nil && !core.Progress().Closed {
 		progress := core.Progress()
-		description.NotReady, description.Height = f.freshness.Behind(progress, time.Now()), uint64(progress.Tip.Height)
+		description.NotReady = f.freshness.Behind(progress, time.Now())
+		description.Height = uint64(progress.Tip.Height)
 		description.FinalHeight, description.StateRoot = uint64(progress.Tip.Settled.Height), progress.Tip.Settled.StateRoot.String()
 	}
 	return description

@@ -53,7 +53,8 @@ func (p *process) start(t *testing.T, peer *process, run func(context.Context, *
 	p.bound.Store(listener.Addr().String())
 	env := node.NewEnv(p.address, slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})))
 	listen := env.Listen
-	env.Admin, env.Dial = node.TokenDigest(adminToken), peer.dial
+	env.Admin = node.TokenDigest(adminToken)
+	env.Dial = peer.dial
 	env.Listen = func(address string) (net.Listener, error) {
 		if address == p.address {
 			return listener, nil
@@ -163,7 +164,8 @@ func (n *network) watch(s *subscriber, done func() bool) {
 
 func TestARiderLeavesWithOnlyAFollower(t *testing.T) {
 	n := newNetwork(t, 50*time.Millisecond) // the follower has 48 blocks to beat the last call
-	dave, s := scenario.Dave.Key(), &subscriber{}
+	dave := scenario.Dave.Key()
+	s := &subscriber{}
 	n.watch(s, func() bool { return true })
 	n.submit(protocol.KindDeposit, scenario.Carol, scenario.Dave, 300, 0)
 	burn := n.submit(protocol.KindBurn, scenario.Dave, scenario.Dave, 120, 0)
@@ -176,7 +178,8 @@ func TestARiderLeavesWithOnlyAFollower(t *testing.T) {
 	if answer.Final.GetBalance() != 180 || !errors.Is(client.VerifyAccount(scenario.Bob.Key(), answer, &header), protocol.BadProof) {
 		t.Fatalf("the account is %v, or its proof does for another key too", answer)
 	}
-	if answer.Final.Balance++; !errors.Is(client.VerifyAccount(dave, answer, &header), protocol.BadProof) {
+	answer.Final.Balance++
+	if !errors.Is(client.VerifyAccount(dave, answer, &header), protocol.BadProof) {
 		t.Fatal("the proof does for another balance too")
 	}
 	var balances []protocol.Amount
@@ -230,14 +233,16 @@ func TestAReorgIsRetractedWhoeverWasAway(t *testing.T) {
 	n.followerNode.stop()
 	n.startFollower()
 	n.watch(&away, func() bool { return len(away.standing) == 0 })
-	if n.await(deposit, reverted); away.retractions != 1 || away.voids != 0 {
+	n.await(deposit, reverted)
+	if away.retractions != 1 || away.voids != 0 {
 		t.Fatalf("after a restart, the subscriber is %+v", away)
 	}
 
 	n.followerNode.stop()
 	n.cfg.Dir = t.TempDir()
 	n.startFollower()
-	if n.watch(&lost, func() bool { return true }); lost.voids != 1 || len(lost.standing) != 0 {
+	n.watch(&lost, func() bool { return true })
+	if lost.voids != 1 || len(lost.standing) != 0 {
 		t.Fatalf("after a wipe, the subscriber is %+v", lost)
 	}
 }
@@ -321,14 +326,16 @@ func TestOldAndDamagedDisksCostOnlyTime(t *testing.T) {
 // A proxy holds back the subscription from block 1, so that the stand-in has to answer.
 func TestAnEmptyFollowerAnswersFromACheckpointUntilItsHistoryIsWhole(t *testing.T) {
 	n := newNetwork(t, 10*time.Millisecond)
-	bob, stub := scenario.Bob.Key(), n.stub()
+	bob := scenario.Bob.Key()
+	stub := n.stub()
 	pay := n.submit(protocol.KindPay, scenario.Alice, scenario.Bob, 7, 0)
 	burn := n.submit(protocol.KindBurn, scenario.Bob, scenario.Bob, 100, 0)
 	n.await(burn, final)
 	n.followerNode.stop()
 
 	release := make(chan struct{})
-	n.cfg.Dir, n.cfg.MaxReplay = t.TempDir(), 1
+	n.cfg.Dir = t.TempDir()
+	n.cfg.MaxReplay = 1
 	cfg := n.cfg
 	n.followerNode.start(t, n.withholdGenesis(release), func(ctx context.Context, env *node.Env) error { return Run(ctx, env, cfg) })
 	early := must(n.follower.Account(n.ctx, bob, n.base))
@@ -349,7 +356,8 @@ func TestAnEmptyFollowerAnswersFromACheckpointUntilItsHistoryIsWhole(t *testing.
 	close(release)
 	n.await(pay, final)
 	n.await(burn, claimed)
-	late, past := must(n.follower.Account(n.ctx, bob, n.base)), must(n.follower.History(n.ctx, bob, "", 0))
+	late := must(n.follower.Account(n.ctx, bob, n.base))
+	past := must(n.follower.History(n.ctx, bob, "", 0))
 	if late.Height < early.Height || len(past.Receipts) != 2 || past.Cursor != "" || n.metric("unfilled_blocks") != "0" {
 		t.Fatalf("with its history, the follower says %v and %v", late, past)
 	}
@@ -362,7 +370,8 @@ func TestAnEmptyFollowerAnswersFromACheckpointUntilItsHistoryIsWhole(t *testing.
 // A new checkpoint would mean waiting up to 24 blocks for its header all over again.
 func TestAFollowerThatAnsweredFromACheckpointNeedsNoOtherAfterACrash(t *testing.T) {
 	n := newNetwork(t, 10*time.Millisecond)
-	bob, stub := scenario.Bob.Key(), n.stub()
+	bob := scenario.Bob.Key()
+	stub := n.stub()
 	pay := n.submit(protocol.KindPay, scenario.Alice, scenario.Bob, 7, 0)
 	n.await(pay, final)
 	release := make(chan struct{})
@@ -370,11 +379,14 @@ func TestAFollowerThatAnsweredFromACheckpointNeedsNoOtherAfterACrash(t *testing.
 	startIn := func(dir string, maxReplay uint64) *kestrelv1.GetAccountResponse {
 		n.followerNode.stop()
 		cfg := n.cfg
-		cfg.Dir, cfg.MaxReplay = dir, maxReplay
+		cfg.Dir = dir
+		cfg.MaxReplay = maxReplay
 		n.followerNode.start(t, proxy, func(ctx context.Context, env *node.Env) error { return Run(ctx, env, cfg) })
 		return must(n.follower.Account(n.ctx, bob, n.base))
 	}
-	first, crashed, damaged := t.TempDir(), t.TempDir(), t.TempDir()
+	first := t.TempDir()
+	crashed := t.TempDir()
+	damaged := t.TempDir()
 	before := startIn(first, 1)
 	check(os.CopyFS(crashed, os.DirFS(first))) // with nothing that it would save on its way out
 	check(os.CopyFS(damaged, os.DirFS(first)))
@@ -408,7 +420,8 @@ func (n *network) withholdGenesis(release <-chan struct{}) *process {
 			const envelope = 5
 			body, _ := io.ReadAll(r.Body)
 			var request kestrelv1.SubscribeRequest
-			if r.Body = io.NopCloser(bytes.NewReader(body)); len(body) < envelope || proto.Unmarshal(body[envelope:], &request) != nil || request.GetNextHeight() == 1 {
+			r.Body = io.NopCloser(bytes.NewReader(body))
+			if len(body) < envelope || proto.Unmarshal(body[envelope:], &request) != nil || request.GetNextHeight() == 1 {
 				select {
 				case <-release:
 				case <-r.Context().Done():
@@ -428,7 +441,8 @@ func (n *network) withholdGenesis(release <-chan struct{}) *process {
 
 func TestWithoutTheBaseChainOnlyWhatIsFinalIsAnswered(t *testing.T) {
 	n := newNetwork(t, 10*time.Millisecond)
-	pay, stub := n.submit(protocol.KindPay, scenario.Alice, scenario.Bob, 1, 0), n.stub()
+	pay := n.submit(protocol.KindPay, scenario.Alice, scenario.Bob, 1, 0)
+	stub := n.stub()
 	n.await(pay, final)
 	n.baseNode.stop()
 	n.until("the follower to notice", func() bool {
@@ -440,14 +454,18 @@ func TestWithoutTheBaseChainOnlyWhatIsFinalIsAnswered(t *testing.T) {
 	if !errors.Is(rpc.FromWire(accountErr), protocol.Unavailable) || !errors.Is(rpc.FromWire(statusErr), protocol.Unavailable) {
 		t.Fatalf("a follower that is cut off says %v and %v", accountErr, statusErr)
 	}
-	if n.await(pay, final); must(n.follower.Progress(n.ctx)).FinalHeight == 0 {
+	n.await(pay, final)
+	if must(n.follower.Progress(n.ctx)).FinalHeight == 0 {
 		t.Fatal("progress was lost")
 	}
 }
 
 func TestBadInputGetsAStableCode(t *testing.T) {
 	n := newNetwork(t, 20*time.Millisecond)
-	ctx, stub, alice, id := n.ctx, n.stub(), scenario.Alice.Key(), protocol.Hash{}.String()
+	ctx := n.ctx
+	stub := n.stub()
+	alice := scenario.Alice.Key()
+	id := protocol.Hash{}.String()
 	errorOf := func(_ any, err error) error { return rpc.FromWire(err) }
 	watch := func(cursor string) error {
 		return n.follower.Watch(ctx, cursor, nil, func(*kestrelv1.WatchResponse) error { return errEnough })

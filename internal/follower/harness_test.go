@@ -135,7 +135,8 @@ func (s *subscriber) handle(message *kestrelv1.WatchResponse) error {
 			if gone := factOf(event, event.Reverts); last < 0 || s.standing[last] != gone {
 				return fmt.Errorf("%v is taken back, but was not the last thing told", gone)
 			}
-			s.standing, s.retractions = s.standing[:last], s.retractions+1
+			s.standing = s.standing[:last]
+			s.retractions = s.retractions + 1
 		case final:
 			if !slices.Contains(s.standing, factOf(event, posted)) {
 				return fmt.Errorf("%v is final without being posted", event)
@@ -160,7 +161,8 @@ func (s *subscriber) read(core *Core, filter Filter, pageSize uint64, pages int)
 		if len(page.Events) > int(pageSize) {
 			panic("a page is over its limit")
 		}
-		if check(s.handle(page.WatchResponse)); page.CaughtUp {
+		check(s.handle(page.WatchResponse))
+		if page.CaughtUp {
 			return true
 		}
 	}

@@ -48,7 +48,8 @@ func withRoots(genesis *account.Genesis, contents iter.Seq[[]*protocol.Tx], run 
 		tip := first
 		for txs := range contents {
 			block := after(tip, 0, txs...)
-			if block.Settled = roots[genesis.Params.Eligible(block.Height)]; len(txs) > 0 && txs[0].Batch != nil {
+			block.Settled = roots[genesis.Params.Eligible(block.Height)]
+			if len(txs) > 0 && txs[0].Batch != nil {
 				block.Inbox.Batch = lastBatch(txs)
 			}
 			if tip = block.Header; !yield(block) {
@@ -104,7 +105,8 @@ func follow(b *testing.B, genesis *account.Genesis, contents iter.Seq[[]*protoco
 
 // play has the feeder's three stages, with making blocks in place of receiving them.
 func (l *load) play(blocks iter.Seq[*protocol.Block], checkInstead func(protocol.Height)) {
-	made, checked := make(chan *protocol.Block), make(chan *protocol.Block)
+	made := make(chan *protocol.Block)
+	checked := make(chan *protocol.Block)
 	go func() {
 		defer close(made)
 		for block := range blocks {
@@ -158,7 +160,8 @@ func peak(b *testing.B, riders, payments, blocks int) {
 	var ids []protocol.Hash
 	keys, signed := signedBatch()
 	l := follow(b, genesis, func(yield func([]*protocol.Tx) bool) {
-		random, nonces := rand.New(rand.NewPCG(1, 1)), make([]uint8, riders)
+		random := rand.New(rand.NewPCG(1, 1))
+		nonces := make([]uint8, riders)
 		ids = nil
 		vendors := rand.NewZipf(random, 1.1, 1, uint64(riders/400))
 		var parent protocol.BatchRef
@@ -171,10 +174,12 @@ func peak(b *testing.B, riders, payments, blocks int) {
 			for range batches {
 				builder := protocol.NewBatchBuilder(512 << 10)
 				for i := range loadBatch {
-					from, to := random.IntN(riders), vendors.Uint64()
+					from := random.IntN(riders)
+					to := vendors.Uint64()
 					op := protocol.Op{Kind: protocol.KindPay, From: protocol.AccountIndex(from), To: protocol.AccountIndex(to), Amount: 275, Nonce: protocol.Nonce(nonces[from])}
 					builder.Add(&op)
-					if nonces[from]++; i < 16 {
+					nonces[from]++
+					if i < 16 {
 						r := protocol.Request{Kind: op.Kind, From: genesis.Keys[from], To: genesis.Keys[to], Amount: op.Amount, Nonce: op.Nonce}
 						ids = append(ids, r.ID(genesis.Chain))
 					}
@@ -208,7 +213,8 @@ func peak(b *testing.B, riders, payments, blocks int) {
 
 // signedBatch returns a batch with real signatures, and the keys to check it by.
 func signedBatch() (rollup.Keys, []*protocol.Tx) {
-	w, ops := scenario.NewWorld(scenario.Genesis()), make([]protocol.Op, loadBatch)
+	w := scenario.NewWorld(scenario.Genesis())
+	ops := make([]protocol.Op, loadBatch)
 	for i := range ops {
 		ops[i] = w.Op(request(w.Genesis.Chain, protocol.KindPay, scenario.Alice, scenario.Bob, 1, protocol.Nonce(i)).Request)
 	}
@@ -227,7 +233,8 @@ func BenchmarkMillionExits(b *testing.B) {
 			for i := int(height-1) * burns; i < min(int(height)*burns, len(ids)); i++ {
 				exit := protocol.Request{Kind: protocol.KindExit, From: genesis.Keys[i], To: genesis.Keys[i], Expiry: protocol.ExitLifetime}
 				tx := must(protocol.DecodeTx(genesis.Chain, exit.Encode(genesis.Chain)))
-				txs, ids[i] = append(txs, tx), tx.ID
+				txs = append(txs, tx)
+				ids[i] = tx.ID
 			}
 			if overdue := genesis.Params.Overdue(height); overdue >= 1 && overdue <= blocks {
 				txs = append(txs, protocol.NewFallback(genesis.Chain, overdue))

@@ -70,7 +70,8 @@ func (c *Core) Accounts(from uint64, limit int) (*kestrelv1.ListAccountsResponse
 		response := &kestrelv1.ListAccountsResponse{FinalHeight: uint64(c.settled.Height)}
 		for i := from; i < c.settled.Accounts && len(response.Balances) < limit; i++ {
 			leaf := c.final.State.Leaf(protocol.AccountIndex(i))
-			response.Keys, response.Balances = append(response.Keys, leaf.Key[:]...), append(response.Balances, uint64(leaf.Balance))
+			response.Keys = append(response.Keys, leaf.Key[:]...)
+			response.Balances = append(response.Balances, uint64(leaf.Balance))
 		}
 		return response, nil
 	})
@@ -103,7 +104,8 @@ func (c *Core) Status(ids []protocol.Hash, behind string) (*kestrelv1.GetStatusR
 }
 
 func (c *Core) trace(ids []protocol.Hash) ([]history.Trace, error) {
-	traces, failures := make([]history.Trace, len(ids)), make([]error, len(ids)/idsPerJob+1)
+	traces := make([]history.Trace, len(ids))
+	failures := make([]error, len(ids)/idsPerJob+1)
 	c.run.Chunks(len(ids), idsPerJob, func(from, to int) {
 		var found []history.Trace
 		found, failures[from/idsPerJob] = c.history.Trace(ids[from:to])
@@ -124,7 +126,8 @@ func (c *Core) status(id protocol.Hash, trace history.Trace, tip protocol.Height
 	case trace.Standing != nil:
 		receipt := describe(&c.genesis.Params, &trace.Standing.Record, trace.Standing.Height, tip)
 		if trace.Claim != nil {
-			receipt.Stage, receipt.ClaimHeight = kestrelv1.Stage_STAGE_CLAIMED, new(uint64(trace.Claim.Height))
+			receipt.Stage = kestrelv1.Stage_STAGE_CLAIMED
+			receipt.ClaimHeight = new(uint64(trace.Claim.Height))
 		}
 		return receipt
 	case trace.Orphaned != nil:
@@ -148,7 +151,8 @@ func (c *Core) History(key *protocol.Key, cursor string, limit int) (*kestrelv1.
 		next, err := c.historyFrom(account, cursor)
 		var last *history.Found
 		for ; next != nil && len(response.Receipts) < limit; next, err = c.history.Before(&next.Record, account) {
-			response.Receipts, last = append(response.Receipts, describe(&c.genesis.Params, &next.Record, next.Height, c.tip.Height)), next
+			response.Receipts = append(response.Receipts, describe(&c.genesis.Params, &next.Record, next.Height, c.tip.Height))
+			last = next
 		}
 		switch {
 		case err != nil:

@@ -29,7 +29,8 @@ func (c *Core) post(block *protocol.Block, kept keptBlock) error {
 		return err
 	}
 	kept.execute(c.posted, c.judge, func(batch *protocol.Tx, receipt rollup.Receipt) {
-		if c.receipts = append(c.receipts, pending{batch.Kind, receipt}); len(c.receipts) == receiptsPerRound {
+		c.receipts = append(c.receipts, pending{batch.Kind, receipt})
+		if len(c.receipts) == receiptsPerRound {
 			c.record(draft)
 		}
 		c.incoming.remove(&receipt.Request)
@@ -116,16 +117,20 @@ func describe(params *protocol.Params, r *history.Record, height, tip protocol.H
 		receipt.Stage, receipt.From = kestrelv1.Stage_STAGE_OBSERVED, r.From.String()
 	case history.Executed:
 		receipt.Stage, receipt.From = kestrelv1.Stage_STAGE_POSTED, r.From.String()
-		receipt.Position, receipt.BatchHeight, receipt.Poster = new(uint64(r.Position)), new(uint64(height)), overview.Posters[r.Poster]
+		receipt.Position = new(uint64(r.Position))
+		receipt.BatchHeight = new(uint64(height))
+		receipt.Poster = overview.Posters[r.Poster]
 		if height <= params.Eligible(tip) {
 			receipt.Stage = kestrelv1.Stage_STAGE_FINAL
 		}
 	case history.Claimed:
-		receipt.Stage, receipt.ClaimHeight = kestrelv1.Stage_STAGE_CLAIMED, new(uint64(height))
+		receipt.Stage = kestrelv1.Stage_STAGE_CLAIMED
+		receipt.ClaimHeight = new(uint64(height))
 		receipt.Depth = uint64(params.Depths.Finality) // of the burn's batch
 	}
 	if r.Queued {
-		receipt.QueueHeight, receipt.QueueIndex = new(uint64(r.QueuedAt)), new(uint64(r.QueueIndex))
+		receipt.QueueHeight = new(uint64(r.QueuedAt))
+		receipt.QueueIndex = new(uint64(r.QueueIndex))
 		receipt.Deadline = new(uint64(r.QueuedAt + params.Deadline))
 	}
 	if r.Burned() || r.Step == history.Claimed {

@@ -134,7 +134,8 @@ func (from *inheritance) copyBurns(ctx context.Context, past *history.History) e
 // It counts as replaying, and so answers nothing, until it has come to the header
 // that records the checkpoint's roots. There it halts unless they are the same.
 func newStandIn(ctx context.Context, genesis *account.Genesis, from inheritance, past *history.History, run parallel.Runner) (*Core, error) {
-	state, settled := from.snapshot.State, from.snapshot.Commitment
+	state := from.snapshot.State
+	settled := from.snapshot.Commitment
 	// No root covers the entries that are waiting, but the queue's own hash does.
 	queue := state.Processed()
 	for entry := range state.Waiting() {
@@ -148,8 +149,10 @@ func newStandIn(ctx context.Context, genesis *account.Genesis, from inheritance,
 		return nil, err
 	}
 	c := emptyCore(genesis, past, run)
-	c.final, c.settled, c.anchor = from.snapshot.Engine, settled, from.anchor
-	c.inherited = &origin{settled.Height, settled.Position, settled.Accounts}
+	c.final = from.snapshot.Engine
+	c.settled = settled
+	c.anchor = from.anchor
+	c.inherited = &origin{Height: settled.Height, Position: settled.Position, Accounts: settled.Accounts}
 	return c, c.start(protocol.Header{Height: settled.Height + genesis.Params.Depths.Finality}, settled.Position)
 }
 
@@ -223,7 +226,8 @@ func (f *follower) fetchStandIn(ctx context.Context, dir string) (*store, error)
 		return nil, err
 	}
 	fresh := newStore(dir, f.log)
-	if fresh.history, err = history.Open(vfs.Default, dir, nil); err != nil {
+	fresh.history, err = history.Open(vfs.Default, dir, nil)
+	if err != nil {
 		return nil, err
 	}
 	fresh.core, err = newStandIn(ctx, f.Genesis, from, fresh.history, run)
@@ -236,11 +240,13 @@ func (f *follower) fetchStandIn(ctx context.Context, dir string) (*store, error)
 // giveWay leaves the cores to a stand-in for as long as it is behind and getting on.
 func (f *feeder) giveWay(ctx context.Context) {
 	for standIn := f.standIn.Load(); standIn != nil; {
-		progress, at := standIn.core.Progress(), standIn.executed()
+		progress := standIn.core.Progress()
+		at := standIn.executed()
 		if progress.Closed || standIn.lag() < lagBlocks || at < f.executed() {
 			return
 		}
-		if pause(ctx, progress.Outdated, silenceLimit); standIn.executed() == at {
+		pause(ctx, progress.Outdated, silenceLimit)
+		if standIn.executed() == at {
 			return
 		}
 	}
@@ -248,7 +254,8 @@ func (f *feeder) giveWay(ctx context.Context) {
 
 // isFarBehind reports whether a checkpoint would spare a Core enough requests to be worth the wait.
 func (f *follower) isFarBehind(core *Core) bool {
-	progress, settled := core.Progress(), f.freshness.baseTip().Settled
+	progress := core.Progress()
+	settled := f.freshness.baseTip().Settled
 	if settled.Height <= progress.Tip.Height {
 		return false
 	}

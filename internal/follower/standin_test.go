@@ -76,7 +76,8 @@ func same[Answer proto.Message](tw twins, mayRefuse bool, ask func(*Core) (Answe
 		*tw.refused++
 		return answer
 	}
-	if *tw.answered++; protocol.CodeOf(err) != protocol.CodeOf(wantErr) || !proto.Equal(got, want) {
+	*tw.answered++
+	if protocol.CodeOf(err) != protocol.CodeOf(wantErr) || !proto.Equal(got, want) {
 		tw.t.Fatalf("the stand-in says %v, %v\nand not %v, %v", got, err, want, wantErr)
 	}
 	return got
@@ -166,7 +167,8 @@ func walkTwins(t *testing.T, then func(twins)) {
 		burns += int(standIn.settled.Burns)
 		for range 20 {
 			whole.feed(w, math.MaxInt)
-			if standIn.feed(w, math.MaxInt); !standIn.Progress().Replaying {
+			standIn.feed(w, math.MaxInt)
+			if !standIn.Progress().Replaying {
 				cursors = append(cursors, must(standIn.Events("", nil, 1)).Cursor)
 				tw := twins{t, whole, standIn, &answered, &refused}
 				tw.compare(w, cursors)

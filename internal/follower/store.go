@@ -60,10 +60,12 @@ func openStore(dir string, genesis *account.Genesis, rebuild bool, run parallel.
 		snapshot = from.History
 		s.restorable = true
 	}
-	if s.history, err = history.Open(vfs.Default, dir, snapshot); err != nil {
+	s.history, err = history.Open(vfs.Default, dir, snapshot)
+	if err != nil {
 		return nil, err
 	}
-	if s.core, err = NewCore(genesis, from, s.history, run); err != nil {
+	s.core, err = NewCore(genesis, from, s.history, run)
+	if err != nil {
 		return nil, errors.Join(err, s.history.Close())
 	}
 	return s, nil
@@ -92,7 +94,8 @@ func loadCheckpoint(path string, genesis *account.Genesis) (*Checkpoint, error) 
 func (s *store) saveIfDue(now time.Time, current bool) error {
 	select {
 	case err := <-s.saving:
-		s.saving, s.saved = nil, now
+		s.saving = nil
+		s.saved = now
 		return err
 	default:
 	}
@@ -104,8 +107,11 @@ func (s *store) saveIfDue(now time.Time, current bool) error {
 }
 
 func (s *store) startSaving() {
-	checkpoint, hurry, done := s.core.Checkpoint(), make(chan struct{}), make(chan error, 1)
-	s.saving, s.hurry = done, hurry
+	checkpoint := s.core.Checkpoint()
+	hurry := make(chan struct{})
+	done := make(chan error, 1)
+	s.saving = done
+	s.hurry = hurry
 	go func() { done <- s.save(checkpoint, hurry) }()
 }
 
@@ -118,7 +124,8 @@ func (s *store) saveNow() error {
 	if err := s.wait(); err != nil {
 		return err
 	}
-	s.restorable, s.saved = true, time.Now()
+	s.restorable = true
+	s.saved = time.Now()
 	return nil
 }
 
@@ -134,7 +141,8 @@ func (s *store) save(checkpoint *Checkpoint, hurry <-chan struct{}) error {
 func (s *store) wait() (err error) {
 	if s.saving != nil {
 		close(s.hurry)
-		err, s.saving = <-s.saving, nil
+		err = <-s.saving
+		s.saving = nil
 	}
 	return err
 }

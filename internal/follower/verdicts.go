@@ -107,7 +107,8 @@ type numbered struct {
 // reorg is yet to come between: a batch can use only accounts whose deposits are
 // Finality deep, and it declines a block for which those might still change.
 func (c *Core) Check(block *protocol.Block) {
-	at, depths := c.numbered.Load(), &c.genesis.Params.Depths
+	at := c.numbered.Load()
+	depths := &c.genesis.Params.Depths
 	if block.Height+depths.Reorg > at.height+depths.Finality {
 		return
 	}

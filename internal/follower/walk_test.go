@@ -122,7 +122,8 @@ func auditAnswers(t *rapid.T, w *scenario.World, core *Core) {
 }
 
 func auditClaims(t *rapid.T, w *scenario.World, core *Core) {
-	paid, header := paidBurns(w), &w.Tip().Block.Header
+	paid := paidBurns(w)
+	header := &w.Tip().Block.Header
 	for _, rider := range scenario.Riders {
 		key := rider.Key()
 		var owed, offered []protocol.Hash
@@ -163,16 +164,19 @@ func auditStatuses(t *rapid.T, w *scenario.World, core *Core) {
 		fact
 		failure string
 	}
-	want, done := map[protocol.Hash]status{}, map[protocol.Hash]bool{}
+	want := map[protocol.Hash]status{}
+	done := map[protocol.Hash]bool{}
 	for _, frame := range w.Fork {
-		stage, height := posted, uint64(frame.Block.Height)
+		stage := posted
+		height := uint64(frame.Block.Height)
 		if frame.Block.Height <= w.Tip().Block.Settled.Height {
 			stage = final
 		}
 		for _, r := range frame.Receipts {
 			id := r.Request.ID(w.Genesis.Chain)
 			if _, seen := want[id]; !seen || r.Failure == "" || r.Queued && !done[id] {
-				want[id], done[id] = status{fact{id.String(), stage, height}, string(r.Failure)}, r.Failure == ""
+				want[id] = status{fact{id.String(), stage, height}, string(r.Failure)}
+				done[id] = r.Failure == ""
 			}
 		}
 		for _, tx := range frame.Block.Txs {
@@ -193,7 +197,9 @@ func auditStatuses(t *rapid.T, w *scenario.World, core *Core) {
 }
 
 func auditAccount(t *rapid.T, w *scenario.World, core *Core, key protocol.Key) {
-	header, state, answer := &w.Tip().Block.Header, w.Tip().Engine.State, must(core.Account(&key))
+	header := &w.Tip().Block.Header
+	state := w.Tip().Engine.State
+	answer := must(core.Account(&key))
 	if _, open := w.Fork[header.Settled.Height].Engine.State.Find(&key); open != (answer.Final != nil) {
 		t.Fatalf("the final state is %v, of an account whose being open is %v", answer.Final, open)
 	} else if open {

@@ -40,7 +40,8 @@ func (a *admission) admits(holding int) bool {
 
 // note records requests that the sequencer has answered, or has failed to in time.
 func (a *admission) note(answered int, arrived, now time.Time) {
-	if a.answered += answered; now.Sub(arrived) > lateAfter {
+	a.answered += answered
+	if now.Sub(arrived) > lateAfter {
 		a.tightUntil = now.Add(tightTime)
 	}
 }

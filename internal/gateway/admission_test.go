@@ -15,16 +15,20 @@ func TestAdmissionTightensOnlyWhileAnswersAreLate(t *testing.T) {
 			a.adjust(now)
 		}
 	}
-	if run(time.Minute, 10, lateAfter); !a.admits(maxHeld) {
+	run(time.Minute, 10, lateAfter)
+	if !a.admits(maxHeld) {
 		t.Error("a burst is turned away, though nothing was late")
 	}
-	if run(time.Minute, 1000, time.Second); !a.admits(3990) || a.admits(4000) {
+	run(time.Minute, 1000, time.Second)
+	if !a.admits(3990) || a.admits(4000) {
 		t.Errorf("at 10,000 late answers a second, the limit is %d", a.limit.Load())
 	}
-	if run(time.Minute, 0, time.Second); !a.admits(leastHeld-1) || a.admits(leastHeld) {
+	run(time.Minute, 0, time.Second)
+	if !a.admits(leastHeld-1) || a.admits(leastHeld) {
 		t.Errorf("with no answers, the limit is %d", a.limit.Load())
 	}
-	if run(tightTime, 10, 0); !a.admits(maxHeld) {
+	run(tightTime, 10, 0)
+	if !a.admits(maxHeld) {
 		t.Error("the limit outlasts the overload")
 	}
 }

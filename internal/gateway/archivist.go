@@ -39,7 +39,7 @@ type doubt struct {
 }
 
 func newArchivist(env *node.Env, chain protocol.Hash, followers []string) *archivist {
-	return &archivist{chain, client.NewFollower(followers, client.WithDial(env.Dial), env.Discover("follower")), make(chan doubt, maxDoubts)}
+	return &archivist{chain: chain, followers: client.NewFollower(followers, client.WithDial(env.Dial), env.Discover("follower")), doubts: make(chan doubt, maxDoubts)}
 }
 
 // consult takes over a tap, and returns at once.

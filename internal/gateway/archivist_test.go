@@ -121,7 +121,8 @@ func TestADropForAUsedNonceIsCertainOnlyIfAFollowerAgrees(t *testing.T) {
 
 // A follower that is behind answers for what is final, and for nothing else.
 func TestADoubtThatNobodyCanSettleHoldsUpNoLaterOne(t *testing.T) {
-	unknown, final := protocol.Request{Kind: protocol.KindPay, Amount: 1}, protocol.Request{Kind: protocol.KindPay, Amount: 2}
+	unknown := protocol.Request{Kind: protocol.KindPay, Amount: 1}
+	final := protocol.Request{Kind: protocol.KindPay, Amount: 2}
 	var seen atomic.Bool
 	asked := make(chan struct{})
 	a := startArchivist(t, []string{serveFollower(t, func(_ context.Context, ids []string) error {

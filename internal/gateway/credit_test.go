@@ -24,7 +24,8 @@ func forgeriesStayOutOfTheGroups(t *testing.T) {
 	request.Amount++
 	forged := request.Encode(g.chain)
 
-	gate, refused := newCredit(), 0
+	gate := newCredit()
+	refused := 0
 	// send stands in for the sequencer, and returns how many requests reached the checkers.
 	send := func(encoded []byte, count int, verdict error) (grouped int) {
 		for range count {
@@ -59,7 +60,8 @@ func forgeriesStayOutOfTheGroups(t *testing.T) {
 			t.Errorf("of %s, %d joined a group, want %d", step.what, got, step.want)
 		}
 	}
-	if send([]byte("junk"), junkBurst+1, nil); gate.junk.Load() != junkBurst+1 {
+	send([]byte("junk"), junkBurst+1, nil)
+	if gate.junk.Load() != junkBurst+1 {
 		t.Errorf("%d messages count as junk, want %d", gate.junk.Load(), junkBurst+1)
 	}
 	if refused != 300 {
@@ -69,7 +71,8 @@ func forgeriesStayOutOfTheGroups(t *testing.T) {
 
 func TestAStreamThatScreeningHoldsUpIsToldToTryAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g, gate := &gateway{uplink: new(uplink), unchecked: make(chan *tap, maxUnchecked), screening: make(chan struct{}, 1)}, new(credit)
+		g := &gateway{uplink: new(uplink), unchecked: make(chan *tap, maxUnchecked), screening: make(chan struct{}, 1)}
+		gate := new(credit)
 		g.registerMetrics(prometheus.NewRegistry())
 		request := protocol.Request{Kind: protocol.KindPay, To: devkeys.Numbered(1).Key(), Amount: 1}
 		request.Sign(g.chain, devkeys.Numbered(0))
@@ -82,7 +85,8 @@ func TestAStreamThatScreeningHoldsUpIsToldToTryAgain(t *testing.T) {
 		if slow, next := screen(), screen(); slow != nil || protocol.CodeOf(next) != protocol.Busy {
 			t.Fatalf("a tap that waited for a second got %v, and the one behind it %v", slow, next)
 		}
-		if time.Sleep(time.Second); screen() != nil {
+		time.Sleep(time.Second)
+		if screen() != nil {
 			t.Fatal("the stream is still turned away, a second later")
 		}
 	})

@@ -177,7 +177,8 @@ func (g *gateway) accept(from caller, message tapMessage, reply func(answer)) {
 		t.reply(0, protocol.Busy)
 		return
 	}
-	if t.staked = t.credit.stake(); !t.staked {
+	t.staked = t.credit.stake()
+	if !t.staked {
 		if err := g.screen(t); err != nil {
 			t.reply(0, err)
 			return
@@ -233,7 +234,8 @@ func (g *gateway) dropForgeries(verifier *protocol.Verifier, group []*tap) []*ta
 			verifier.AddRequest(g.chain, &t.Request)
 		}
 	}
-	valid, authentic := verifier.Verify(), group[:0]
+	valid := verifier.Verify()
+	authentic := group[:0]
 	for _, t := range group {
 		if t.staked {
 			forged := !valid[0]

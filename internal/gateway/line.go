@@ -51,13 +51,15 @@ func (g *gateway) tapLine(life context.Context, w http.ResponseWriter, r *http.R
 	}
 	l := &line{wire: wire}
 	ctx, hangUp := context.WithCancel(life)
-	l.stream, l.hangUp = g.newStream(ctx, l, l.send), hangUp
+	l.stream = g.newStream(ctx, l, l.send)
+	l.hangUp = hangUp
 	g.streams.Inc()
 	context.AfterFunc(ctx, func() {
 		_ = wire.Close()
 		g.streams.Dec()
 	})
-	if l.socket, err = g.poller.Watch(wire.NetConn(), l); err != nil {
+	l.socket, err = g.poller.Watch(wire.NetConn(), l)
+	if err != nil {
 		hangUp()
 		return
 	}
@@ -110,7 +112,8 @@ func (l *line) readAside() {
 
 func (l *line) receive() error {
 	err := l.wire.Receive(&l.message)
-	if l.unexplained += l.socket.TakeCount(); err == nil {
+	l.unexplained += l.socket.TakeCount()
+	if err == nil {
 		l.unexplained = max(0, l.unexplained-len(l.message.GetRequest())-wrappingSize)
 	}
 	return err
@@ -160,7 +163,8 @@ func (l *line) cork() bool {
 func (l *line) uncork() {
 	l.sending.Lock()
 	defer l.sending.Unlock()
-	if l.corked = false; l.wire.Flush() != nil {
+	l.corked = false
+	if l.wire.Flush() != nil {
 		l.hangUp()
 	}
 }

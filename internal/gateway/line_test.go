@@ -41,7 +41,8 @@ func (l *laboured) Read(p []byte) (int, error) {
 		if n == 0 || p[0] != filler {
 			return n, err
 		}
-		if l.swallowed += n; l.swallowed > cheapFiller {
+		l.swallowed += n
+		if l.swallowed > cheapFiller {
 			l.stuck()
 			<-l.life.Done()
 		}
@@ -150,7 +151,8 @@ func TestAGroupsAnswersToOneGateTakeOneWrite(t *testing.T) {
 		accepted <- &line{wire: wire}
 	}))
 	var ends []*rpc.Line
-	group, verdicts := make([]*tap, gates*tapsEach), new(kestrelv1.Verdicts)
+	group := make([]*tap, gates*tapsEach)
+	verdicts := new(kestrelv1.Verdicts)
 	for gate := range gates {
 		ends = append(ends, must(rpc.DialLine(t.Context(), rpc.NewLineTransport(nil), "http://"+listener.Addr().String(), maxMessageSize))(t))
 		l := <-accepted

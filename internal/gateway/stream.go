@@ -41,7 +41,7 @@ func (a answer) describe(into *kestrelv1.TapResponse) *kestrelv1.TapResponse {
 }
 
 func (g *gateway) newStream(ctx context.Context, l *line, deliver func(answer)) stream {
-	return stream{caller{ctx, newCredit(), l}, g, make(chan struct{}, maxOpenTaps), deliver}
+	return stream{caller: caller{ctx: ctx, credit: newCredit(), line: l}, gateway: g, open: make(chan struct{}, maxOpenTaps), deliver: deliver}
 }
 
 // unhindered reports whether the next message can be taken at once.

@@ -145,7 +145,8 @@ func (u *uplink) nextGroup(l *link, request *kestrelv1.OrderRequest) bool {
 		return false
 	}
 	u.lastGroup++
-	u.sent[u.lastGroup], request.Group = group, u.lastGroup
+	u.sent[u.lastGroup] = group
+	request.Group = u.lastGroup
 	u.mu.Unlock()
 
 	request.Requests = request.Requests[:0]
@@ -172,7 +173,8 @@ func (u *uplink) heard(l *link, response *kestrelv1.OrderResponse) {
 	}
 	if response.GetTerm() > 0 {
 		inTouch := time.Now().Add(-time.Duration(response.GetUnheardMs()) * time.Millisecond)
-		if u.touchedAny = later(u.touchedAny, inTouch); response.GetAccepting() {
+		u.touchedAny = later(u.touchedAny, inTouch)
+		if response.GetAccepting() {
 			u.touchedLeader = later(u.touchedLeader, inTouch)
 		}
 	}
@@ -215,7 +217,8 @@ func (u *uplink) chooseLeader() {
 		t.uncertain = true
 	}
 	clear(u.sent)
-	u.leader, u.waiting = leader, append(unanswered, u.waiting...)
+	u.leader = leader
+	u.waiting = append(unanswered, u.waiting...)
 	if leader != nil {
 		await.Wake(leader.wake)
 	}

@@ -59,9 +59,11 @@ func TestALinkRestsOnlyAsLongAsItHelps(t *testing.T) {
 			{maxGroupSize, 2 * time.Millisecond, 0},
 			{1, time.Hour, pulseInterval},
 		} {
-			l, start := &link{}, time.Now()
+			l := &link{}
+			start := time.Now()
 			l.restUs.Store(uint64(c.asked.Microseconds()))
-			if l.rest(c.taps); time.Since(start) != c.rested {
+			l.rest(c.taps)
+			if time.Since(start) != c.rested {
 				t.Errorf("asked for %v after %d taps, it rested %v", c.asked, c.taps, time.Since(start))
 			}
 		}

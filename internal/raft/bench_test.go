@@ -32,7 +32,8 @@ func BenchmarkCommit(b *testing.B) {
 		b.Run(load.name, func(b *testing.B) {
 			g := newGroup(b, 3, func(config *raft.Config) { config.ElectionTimeout = load.timeout })
 			g.agree()
-			leader, command := g.running[g.leader()], make([]byte, load.size)
+			leader := g.running[g.leader()]
+			command := make([]byte, load.size)
 			waits := make([]time.Duration, b.N)
 			var outcomes sync.WaitGroup
 			b.ResetTimer()
@@ -43,7 +44,8 @@ func BenchmarkCommit(b *testing.B) {
 				outcomes.Add(1)
 				leader.Propose(command, func(_ any, err error) {
 					defer outcomes.Done()
-					if waits[i] = time.Since(due); err != nil {
+					waits[i] = time.Since(due)
+					if err != nil {
 						b.Error(err)
 					}
 				})
@@ -62,7 +64,8 @@ func BenchmarkFailover(b *testing.B) {
 		for _, id := range g.except(0) {
 			g.catchUp(id)
 		}
-		leader, start := g.leader(), time.Now()
+		leader := g.leader()
+		start := time.Now()
 		g.stop(leader)
 		g.commit("x")
 		waits = append(waits, time.Since(start))

@@ -82,7 +82,8 @@ func Open(config Config, machine Machine) (_ *Node, err error) {
 		SnapshotAfterBytes: config.SnapshotAfterBytes, Log: config.Log,
 	}, recovered)
 	n.view.Store(&view{n.core.Status(), make(chan struct{})})
-	if n.metrics, err = newMetrics(config.Metrics, n.Status); err != nil {
+	n.metrics, err = newMetrics(config.Metrics, n.Status)
+	if err != nil {
 		return nil, errors.Join(err, files.Close())
 	}
 	return n, nil
@@ -140,7 +141,8 @@ func (n *Node) shutDown() error {
 	n.core.Stop()
 	n.fail(n.core.Work().Failures)
 	status := n.Status()
-	status.Leader, status.Leading = 0, false
+	status.Leader = 0
+	status.Leading = false
 	n.publish(status)
 	n.mutex.Unlock()
 

@@ -128,7 +128,8 @@ const (
 
 // complete checks a configuration and fills in its defaults.
 func (c Config) complete() (_ Config, err error) {
-	if c.Members, err = checkMembers(c.Group, c.ID, c.Members); err != nil {
+	c.Members, err = checkMembers(c.Group, c.ID, c.Members)
+	if err != nil {
 		return c, err
 	}
 	c.Heartbeat = cmp.Or(c.Heartbeat, defaultHeartbeat)

@@ -109,7 +109,10 @@ func TestCutOffLeaderConfirmsNothingAndComesBack(t *testing.T) {
 }
 
 func TestLargeEntriesAreReadBackForASlowFollower(t *testing.T) {
-	g := newGroup(t, 3, func(config *raft.Config) { config.Heartbeat, config.ElectionTimeout = 0, 0 })
+	g := newGroup(t, 3, func(config *raft.Config) {
+		config.Heartbeat = 0
+		config.ElectionTimeout = 0
+	})
 	g.agree()
 	away := g.except(g.leader())[0]
 	g.stop(away)

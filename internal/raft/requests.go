@@ -130,7 +130,8 @@ func (n *Node) changeMembers(ctx context.Context, edit func([]Member) []Member) 
 // While a handover is under way, proposals fail with ErrBusy.
 func (n *Node) TransferLeadership(ctx context.Context, to ID) error {
 	for {
-		changed, status := n.Changed(), n.Status()
+		changed := n.Changed()
+		status := n.Status()
 		switch {
 		case status.Recovering != "":
 			return fmt.Errorf("%w: %s", ErrRecovering, status.Recovering)

@@ -40,7 +40,8 @@ func loseOneCopy(t *testing.T, empty bool) *group {
 	g.commit("precious", 1, 2)
 	g.catchUp(1)
 	g.stop(1, 2)
-	if restore(); empty {
+	restore()
+	if empty {
 		g.wipe(2)
 	}
 	g.isolate(3, false)

@@ -142,14 +142,16 @@ func (n *Node) restore(snapshot wire.Snapshot) error {
 
 func (n *Node) saveSnapshot(snapshot wire.Snapshot, write func(io.Writer) error) error {
 	start := time.Now()
-	written, counted := false, &countingWriter{}
+	written := false
+	counted := &countingWriter{}
 	err := n.store.SaveSnapshot(snapshot, func(w io.Writer) error {
 		written = true
 		return write(untilStopped{n, io.MultiWriter(w, counted)})
 	})
 	if err != nil {
 		err = diskError(n.config.Dir, fmt.Sprintf("saving snapshot %d", snapshot.Index), err)
-		if n.stop(err); !written {
+		n.stop(err)
+		if !written {
 			write(untilStopped{n, io.Discard}) // the machine may hold resources until this has run
 		}
 		return err
@@ -190,7 +192,8 @@ func (n *Node) logChanges() error {
 	const reminder = 5 * time.Second
 	var logged Status
 	for {
-		changed, status := n.Changed(), n.Status()
+		changed := n.Changed()
+		status := n.Status()
 		if status.Leader != logged.Leader || !slices.Equal(status.Members, logged.Members) {
 			n.config.Log.Info("group", "leader", status.Leader, "term", status.Term, "members", status.Members)
 			logged = status

@@ -40,7 +40,7 @@ type Roots struct {
 }
 
 func rootsOf(c protocol.Commitment) Roots {
-	return Roots{c.Height, c.StateRoot, c.BurnRoot, c.Position, c.Accounts, c.Supply, c.Burns, c.Burned}
+	return Roots{Height: c.Height, StateRoot: c.StateRoot, BurnRoot: c.BurnRoot, Position: c.Position, Accounts: c.Accounts, Supply: c.Supply, Burns: c.Burns, Burned: c.Burned}
 }
 
 // Report is the result of an audit that found nothing wrong.

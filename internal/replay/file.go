@@ -62,7 +62,8 @@ func Open(r io.Reader) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if f.Genesis, err = account.DecodeGenesis(encoded, parallel.EveryCore()); err != nil {
+	f.Genesis, err = account.DecodeGenesis(encoded, parallel.EveryCore())
+	if err != nil {
 		return nil, Mismatch.With("the genesis is damaged: %v", err)
 	}
 	return f, nil

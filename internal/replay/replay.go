@@ -91,7 +91,8 @@ type verified struct {
 // Run checks the blocks that follow Head, and calls visit after each.
 func (r *Replayer) Run(ctx context.Context, blocks iter.Seq[Load], visit func(*protocol.Block) error) error {
 	stages, ctx := errgroup.WithContext(ctx)
-	loaded, judged := newLine[*protocol.Block](), newLine[verified]()
+	loaded := newLine[*protocol.Block]()
+	judged := newLine[verified]()
 	stages.Go(func() error {
 		defer close(loaded)
 		for load := range blocks {
@@ -167,7 +168,8 @@ func (r *Replayer) verify(block *protocol.Block, keys rollup.Keys) (verified, er
 }
 
 func (r *Replayer) execute(next verified) error {
-	block, height := next.block, r.engine.Height+1
+	block := next.block
+	height := r.engine.Height + 1
 	if block.Height != height || block.Parent != *r.hash(height - 1) {
 		return Mismatch.With("block %d does not follow block %d, %v", block.Height, height-1, r.hash(height-1))
 	}

@@ -61,7 +61,8 @@ func must(t testing.TB, err error) {
 
 func TestLedgerAndFileGiveTheHeadersRoots(t *testing.T) {
 	base := busyChain(t)
-	tip, path := base.Tip(), filepath.Join(t.TempDir(), "export")
+	tip := base.Tip()
+	path := filepath.Join(t.TempDir(), "export")
 	for _, audit := range []Audit{
 		{Base: base, Export: path, Workers: 8}, {File: path, Workers: 1}, {File: path, Base: base, Workers: 3},
 	} {
@@ -236,10 +237,12 @@ func BenchmarkReplay(b *testing.B) {
 	signers := make([]protocol.Signer, accounts)
 	run(accounts, func(i int) {
 		signers[i] = devkeys.Numbered(uint64(i))
-		genesis.Keys[i], genesis.Balances[i] = signers[i].Key(), 100_00
+		genesis.Keys[i] = signers[i].Key()
+		genesis.Balances[i] = 100_00
 	})
 	base := basetest.New(b, genesis)
-	requests, ops := make([]protocol.Request, blocks*perBlock), make([]protocol.Op, blocks*perBlock)
+	requests := make([]protocol.Request, blocks*perBlock)
+	ops := make([]protocol.Op, blocks*perBlock)
 	run(len(requests), func(i int) {
 		requests[i] = protocol.Request{Kind: protocol.KindPay, To: genesis.Keys[i%9000], Amount: 2_75, Nonce: protocol.Nonce(i / accounts), Expiry: 43_200}
 		requests[i].Sign(base.ID, signers[i*7919%accounts])

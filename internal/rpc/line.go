@@ -118,9 +118,11 @@ func (l *Line) Receive(into proto.Message) error {
 			}
 			return nil
 		}
-		l.in, l.taken = slices.Grow(append(l.in[:0], unread...), max(int(size), readSize)), 0
+		l.in = slices.Grow(append(l.in[:0], unread...), max(int(size), readSize))
+		l.taken = 0
 		n, err := l.conn.Read(l.in[len(l.in):cap(l.in)])
-		if l.in = l.in[:len(l.in)+n]; n == 0 && err != nil {
+		l.in = l.in[:len(l.in)+n]
+		if n == 0 && err != nil {
 			return err
 		}
 	}
@@ -139,7 +141,8 @@ func (l *Line) Flush() error {
 		return nil
 	}
 	_, err := l.conn.Write(l.out)
-	if l.out = l.out[:0]; cap(l.out) > keptWriteSize {
+	l.out = l.out[:0]
+	if cap(l.out) > keptWriteSize {
 		l.out = nil // a burst must not leave every gate with a large buffer
 	}
 	return err

@@ -23,7 +23,8 @@ type trickle struct {
 func (t *trickle) Close() error { return nil }
 
 func (t *trickle) Read(p []byte) (int, error) {
-	if t.waited = !t.waited; t.waited {
+	t.waited = !t.waited
+	if t.waited {
 		return 0, os.ErrDeadlineExceeded
 	}
 	return t.Buffer.Read(p[:1])
@@ -38,7 +39,8 @@ func receive(l *Line) (*kestrelv1.TapRequest, error) {
 }
 
 func TestATimeoutInsideAMessageLosesNothing(t *testing.T) {
-	l, sizes := &Line{conn: new(trickle), maxSize: 1 << 10}, []int{187, 0, 1000, 1}
+	l := &Line{conn: new(trickle), maxSize: 1 << 10}
+	sizes := []int{187, 0, 1000, 1}
 	for _, size := range sizes {
 		if err := errors.Join(l.Send(&kestrelv1.TapRequest{Request: bytes.Repeat([]byte{7}, size)}), l.Flush()); err != nil {
 			t.Fatal(err)
@@ -68,10 +70,12 @@ func TestBadFramesGetTheirCodes(t *testing.T) {
 }
 
 func TestAClosedLineDoesNotKeepItsPort(t *testing.T) {
-	accepted, ended := make(chan struct{}), make(chan error)
+	accepted := make(chan struct{})
+	ended := make(chan error)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		line, err := AcceptLine(w, r, 1)
-		if close(accepted); err == nil {
+		close(accepted)
+		if err == nil {
 			defer line.Close()
 			err = line.Receive(new(kestrelv1.TapRequest))
 		}

@@ -52,7 +52,8 @@ func ParseEach[T any](texts []string, parse func(string) (T, error)) ([]T, error
 	values := make([]T, len(texts))
 	for i, text := range texts {
 		var err error
-		if values[i], err = parse(text); err != nil {
+		values[i], err = parse(text)
+		if err != nil {
 			return nil, err
 		}
 	}

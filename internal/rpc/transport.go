@@ -79,7 +79,8 @@ func NewLineTransport(dial Dial) *http.Transport {
 	transport.Protocols.SetHTTP1(true)
 	// A handshake goes on after its caller has given up. Against a gateway that is
 	// slow or paused, each new attempt would leave one more socket behind.
-	transport.MaxConnsPerHost, transport.TLSHandshakeTimeout = 1, lineHandshakeTime
+	transport.MaxConnsPerHost = 1
+	transport.TLSHandshakeTimeout = lineHandshakeTime
 	transport.TLSClientConfig.NextProtos = []string{"http/1.1"}
 	// Taps are posted for all to read, so a post-quantum exchange would protect
 	// nothing, at half as much again for each of thousands of handshakes.

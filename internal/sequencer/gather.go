@@ -57,7 +57,8 @@ func gather(next Order) Order {
 func (g *gatherer) pass(change func()) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if change(); g.passing {
+	change()
+	if g.passing {
 		return
 	}
 	for len(g.groups) > 0 {
@@ -65,10 +66,12 @@ func (g *gatherer) pass(change func()) {
 			g.timer.Reset(left)
 			return
 		}
-		taps, groups := g.taps, g.groups
+		taps := g.taps
+		groups := g.groups
 		g.taps, g.spare, g.groups = g.spare[:0], taps, nil
 		g.rested = time.Now().Add(min(max(time.Duration(len(taps))*gatherTimePerTap, gatherTime), longestGatherTime))
-		g.underWay, g.passing = g.underWay+1, true
+		g.underWay = g.underWay + 1
+		g.passing = true
 		g.mu.Unlock()
 		g.next(taps, func(verdicts ordering.Verdicts, err error) {
 			shareOut(groups, verdicts, err)

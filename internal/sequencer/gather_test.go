@@ -31,20 +31,24 @@ func TestGroupsWaitOnlyBehindACommandAndNotForLong(t *testing.T) {
 		send := func() {
 			order(make([]ordering.Tap, 2), func(_ ordering.Verdicts, err error) { failures = append(failures, err) })
 		}
-		if send(); len(commands) != 1 {
+		send()
+		if len(commands) != 1 {
 			t.Fatal("the first group waited")
 		}
-		if send(); len(commands) != 1 {
+		send()
+		if len(commands) != 1 {
 			t.Fatal("the second did not")
 		}
 		send()
 		time.Sleep(gatherTime)
-		if synctest.Wait(); len(commands) != 2 {
+		synctest.Wait()
+		if len(commands) != 2 {
 			t.Fatalf("%d commands went, not 2", len(commands))
 		}
 		send()
 		(<-commands)(nil)
-		if (<-commands)(protocol.Busy); len(commands) != 1 {
+		(<-commands)(protocol.Busy)
+		if len(commands) != 1 {
 			t.Fatal("a group is still held, with no command under way")
 		}
 		if len(failures) != 3 || failures[0] != nil || !errors.Is(failures[1], protocol.Busy) || !errors.Is(failures[2], protocol.Busy) {
@@ -78,7 +82,8 @@ func TestEachGroupGetsItsOwnVerdictsAndKeepsItsTurn(t *testing.T) {
 	var answered, senders sync.WaitGroup
 	order := gather(func(taps []ordering.Tap, done func(ordering.Verdicts, error)) {
 		for _, tap := range taps {
-			if next[tap.Attempt%gateways]++; tap.Attempt/gateways != next[tap.Attempt%gateways] {
+			next[tap.Attempt%gateways]++
+			if tap.Attempt/gateways != next[tap.Attempt%gateways] {
 				t.Errorf("tap %d is out of turn", tap.Attempt)
 			}
 		}

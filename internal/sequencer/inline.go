@@ -42,7 +42,7 @@ func NewInline(cfg Config, group Group, base Base, log *slog.Logger, nap func(),
 			}
 		},
 	})
-	in := &Inline{s, &steward{sequencer: s, commit: s.commit}, &service{sequencer: s, order: s.order}}
+	in := &Inline{sequencer: s, steward: &steward{sequencer: s, commit: s.commit}, service: &service{sequencer: s, order: s.order}}
 	if cfg.Conduct != nil {
 		in.service.order, s.base = cfg.Conduct.WrapOrder(s.order), cfg.Conduct.WrapBase(base)
 	}

@@ -96,7 +96,8 @@ func TestWhatARebaseRunsAgainHasNeverBeenPosted(t *testing.T) {
 	if more := w.fillBacklog(); len(more) > 0 || w.standings["stale"] != 1 {
 		t.Fatalf("%d payments were confirmed on top of three backlogs, with the standings %v", len(more), w.standings)
 	}
-	if w.mine(1); len(w.fillBacklog()) < fewestInBacklog {
+	w.mine(1)
+	if len(w.fillBacklog()) < fewestInBacklog {
 		t.Fatal("posting them made no room")
 	}
 }

@@ -46,7 +46,8 @@ func TestOneRebaseIsEnoughForALargeBacklog(t *testing.T) {
 func TestPostingStopsOnceTheTailIsStale(t *testing.T) {
 	w := afterOutage(t, 3)
 	w.steward.base = slowBase{w, 100}
-	if w.round(); len(w.everPosted) != 1 {
+	w.round()
+	if len(w.everPosted) != 1 {
 		t.Fatalf("%d batches were posted, and only the first could be taken", len(w.everPosted))
 	}
 }

@@ -216,7 +216,8 @@ func (w *steward) lastShared(ctx context.Context, outlook *ordering.Outlook, tip
 	}
 	// Bisect for the block that holds the batch with our highest number, or the tip.
 	highest := outlook.Final.Number + uint64(len(outlook.Tail))
-	low, high := protocol.Height(0), tip.Height
+	low := protocol.Height(0)
+	high := tip.Height
 	for low < high {
 		middle, err := w.base.Header(ctx, (low+high)/2)
 		if err != nil {

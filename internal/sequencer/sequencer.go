@@ -163,7 +163,8 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	s.machine = ordering.New(cfg.Genesis, cfg.Signer, parallel.Workers(cfg.Workers), audit)
 	s.machine.StockUp(func(job func()) { go job() })
 	s.metrics = newMetrics(env.Metrics, s)
-	if s.replica, err = s.openReplica(); err != nil {
+	s.replica, err = s.openReplica()
+	if err != nil {
 		return err
 	}
 	s.group = s.replica
@@ -304,7 +305,8 @@ func (s *sequencer) publish() {
 func (s *sequencer) measureBacklog(onChain protocol.BatchRef) {
 	backlog := s.machine.Backlog(s.posted)
 	if offChain := s.machine.Backlog(onChain); offChain <= backlog {
-		s.posted, backlog = onChain, offChain
+		s.posted = onChain
+		backlog = offChain
 	}
 	s.backlog.Store(int64(backlog))
 }
@@ -379,7 +381,8 @@ func (s *sequencer) order(taps []ordering.Tap, done func(ordering.Verdicts, erro
 		done(ordering.Verdicts{}, protocol.Busy)
 		return
 	}
-	proposed, count := time.Now(), int64(len(taps))
+	proposed := time.Now()
+	count := int64(len(taps))
 	s.unanswered.Add(count)
 	s.group.Propose(ordering.Order(taps, s.height()), func(result any, err error) {
 		s.unanswered.Add(-count)

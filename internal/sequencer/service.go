@@ -101,7 +101,8 @@ func (s *service) receiveGroups(ctx context.Context, line *rpc.Line, heard *last
 		if err := line.Receive(request); err != nil {
 			return err
 		}
-		if heard.mark(); len(request.GetRequests()) == 0 {
+		heard.mark()
+		if len(request.GetRequests()) == 0 {
 			continue
 		}
 		var err error

@@ -250,9 +250,11 @@ func (w *steward) post(ctx context.Context, tip *protocol.Header) error {
 // postSome sends the first batch, and as many more as fit in limit bytes. They may
 // overtake each other, which the pool puts right.
 func (w *steward) postSome(ctx context.Context, batches []*protocol.Tx, limit int) error {
-	encoded, size := [][]byte{batches[0].Encoded}, len(batches[0].Encoded)
+	encoded := [][]byte{batches[0].Encoded}
+	size := len(batches[0].Encoded)
 	for _, batch := range batches[1:] {
-		if size += len(batch.Encoded); size > limit {
+		size += len(batch.Encoded)
+		if size > limit {
 			break
 		}
 		encoded = append(encoded, batch.Encoded)

@@ -270,7 +270,8 @@ func playRandomHistories(t *testing.T, interrupted bool) {
 	reached := map[string]int{}
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			w, random := newWorld(t), rand.New(rand.NewPCG(seed, 0))
+			w := newWorld(t)
+			random := rand.New(rand.NewPCG(seed, 0))
 			if interrupted {
 				w.limits.CheckpointAfter = seed % 2
 				w.restart(nil)

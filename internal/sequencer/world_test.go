@@ -69,7 +69,8 @@ func newWorldWithDeadline(t *testing.T, deadline protocol.Height) *world {
 	}}
 	for i := range riders {
 		w.riders = append(w.riders, protocol.NewSigner([32]byte{byte(i)}))
-		g.Keys, g.BaseBalances = append(g.Keys, w.riders[i].Key()), append(g.BaseBalances, 1_000_000)
+		g.Keys = append(g.Keys, w.riders[i].Key())
+		g.BaseBalances = append(g.BaseBalances, 1_000_000)
 		if i < riders-2 {
 			g.Balances = append(g.Balances, startingBalance)
 		}
@@ -173,7 +174,8 @@ func (w *world) round() {
 }
 
 func (w *world) tryRound() error {
-	tip, before := w.tip(), w.steward.outlook()
+	tip := w.tip()
+	before := w.steward.outlook()
 	w.steward.tip.set(&tip)
 	w.standings[before.Standing(&w.genesis.Params, &tip).String()]++
 	var ctx context.Context
@@ -273,7 +275,8 @@ func (w *world) settle(update chain.Update, err error) {
 			}
 		})
 		w.must(err)
-		w.fixed, w.settled = append(w.fixed, block), append(w.settled, commitment)
+		w.fixed = append(w.fixed, block)
+		w.settled = append(w.settled, commitment)
 	}
 }
 

@@ -108,7 +108,7 @@ func (w *Wallet) Claim(ctx context.Context, claims []protocol.Claim) ([]Payout, 
 	payouts := []Payout{}
 	for i, result := range w.Base.Submit(ctx, encoded...) {
 		if burn := &claims[i].Burn; result.Err == nil {
-			payouts = append(payouts, Payout{burn.Request, claims[i].Index(), burn.Recipient, burn.Amount, result.Height, TierPosted, encoded[i]})
+			payouts = append(payouts, Payout{Burn: burn.Request, Index: claims[i].Index(), Recipient: burn.Recipient, Amount: burn.Amount, Height: result.Height, Tier: TierPosted, claim: encoded[i]})
 		}
 		err = cmp.Or(err, result.Err)
 	}
@@ -149,7 +149,8 @@ func (w *Wallet) keepPayouts(ctx context.Context, payouts []Payout) (protocol.He
 	var dropped [][]byte
 	depth := protocol.FinalityDepth
 	for i, height := range heights {
-		if payouts[i].Height = height; height == 0 {
+		payouts[i].Height = height
+		if height == 0 {
 			dropped = append(dropped, payouts[i].claim)
 		}
 		depth = min(depth, tip.Height.Minus(cmp.Or(height, tip.Height)))
@@ -179,5 +180,5 @@ func (w *Wallet) PostFallback(ctx context.Context) (Fallback, error) {
 		return Fallback{}, Unanswered("the base chain", err)
 	}
 	result := w.Base.Submit(ctx, protocol.NewFallback(params.Chain(), clock).Encoded)[0]
-	return Fallback{result.ID, clock, result.Height}, result.Err
+	return Fallback{ID: result.ID, Clock: clock, Height: result.Height}, result.Err
 }

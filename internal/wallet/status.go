@@ -135,7 +135,8 @@ func (s *Status) includedAt(at client.Inclusion, params *protocol.Params) {
 		return
 	}
 	s.State, s.Depth = StateObserved, s.Height.Minus(at.Height)
-	s.QueueHeight, s.Deadline = at.Height, at.Height+params.Deadline
+	s.QueueHeight = at.Height
+	s.Deadline = at.Height + params.Deadline
 }
 
 // postedAt records the block in which a request took effect.
@@ -149,7 +150,8 @@ func (s *Status) postedAt(height protocol.Height) {
 // advise works out the tier and what comes next.
 func (s *Status) advise() *Status {
 	const full = protocol.FinalityDepth
-	s.Tier, s.Depth = TierNone, min(s.Depth, full)
+	s.Tier = TierNone
+	s.Depth = min(s.Depth, full)
 	switch s.State {
 	case StateObserved:
 		s.adviseQueued()
@@ -167,8 +169,10 @@ func (s *Status) advise() *Status {
 			s.Next = fmt.Sprintf("claim it: kestrel claim %v", s.ID)
 		}
 	case StateClaimed:
-		s.Tier, s.Depth = TierFinal, full
-		if s.BlocksLeft = (s.ClaimHeight + protocol.MaxReorgDepth).Minus(s.Height); s.BlocksLeft > 0 {
+		s.Tier = TierFinal
+		s.Depth = full
+		s.BlocksLeft = (s.ClaimHeight + protocol.MaxReorgDepth).Minus(s.Height)
+		if s.BlocksLeft > 0 {
 			s.Next = fmt.Sprintf("the claim is out of a reorg's reach in %d blocks", s.BlocksLeft)
 		}
 	case StateUnverified:
@@ -183,7 +187,8 @@ func (s *Status) advise() *Status {
 			s.Next = "a reorg took its claim; unless that is mined again, claim it again"
 		}
 	case StateDropped:
-		if s.Next = "it has had no effect; make a new request"; s.Provisional {
+		s.Next = "it has had no effect; make a new request"
+		if s.Provisional {
 			s.Next = "wait: a reorg could still bring it back"
 		}
 	}

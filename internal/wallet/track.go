@@ -321,9 +321,12 @@ func (w *Wallet) Await(ctx context.Context, last *Status, signed *Signed, tier T
 		status, err := w.status(ctx, last.ID, signed)
 		if errors.Is(err, protocol.NotFound) && (last.QueueHeight != 0 || last.is(protocol.KindTransfer)) {
 			gone := *last
-			gone.State, gone.Depth, gone.BlocksLeft = StateReverted, 0, 0
+			gone.State = StateReverted
+			gone.Depth = 0
+			gone.BlocksLeft = 0
 			gone.Source = SourceBase
-			status, err = gone.advise(), nil
+			status = gone.advise()
+			err = nil
 		}
 		if err != nil {
 			continue // silence costs only time

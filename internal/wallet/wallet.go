@@ -71,7 +71,8 @@ func (w *Wallet) Close() {
 func (w *Wallet) OnlyBase() {
 	others := Wallet{Gate: w.Gate, Follower: w.Follower}
 	others.Close()
-	w.Gate, w.Follower = nil, nil
+	w.Gate = nil
+	w.Follower = nil
 }
 
 // BlockTime returns the time between blocks, or the usual one until Terms has been called.

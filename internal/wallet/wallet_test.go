@@ -25,7 +25,8 @@ func wantCode(t *testing.T, err error, want protocol.Code) {
 }
 
 func TestKeysArePrivateAndNeverOverwritten(t *testing.T) {
-	store, private := Store{Dir: filepath.Join(t.TempDir(), "wallet")}, PrivateKey{7}
+	store := Store{Dir: filepath.Join(t.TempDir(), "wallet")}
+	private := PrivateKey{7}
 	stored, err := store.Add("mine", private, "")
 	wantCode(t, err, "")
 	for _, path := range []string{store.Dir, stored.Path} {
@@ -57,7 +58,8 @@ func TestKeysArePrivateAndNeverOverwritten(t *testing.T) {
 
 func TestPassphrase(t *testing.T) {
 	t.Parallel()
-	typed, private := "wrong", PrivateKey{7, 7, 7}
+	typed := "wrong"
+	private := PrivateKey{7, 7, 7}
 	store := Store{Dir: t.TempDir(), Passphrase: func(string) (string, error) { return typed, nil }}
 	stored, err := store.Add("mine", private, "right")
 	wantCode(t, err, "")
@@ -110,7 +112,8 @@ func TestNoncesNeverCollide(t *testing.T) {
 		all.Go(func() { nonces[i] = reserve(0, protocol.KindPay, 5) })
 	}
 	all.Wait()
-	if slices.Sort(nonces); nonces[0] != 5 || nonces[15] != 20 || len(slices.Compact(nonces)) != 16 {
+	slices.Sort(nonces)
+	if nonces[0] != 5 || nonces[15] != 20 || len(slices.Compact(nonces)) != 16 {
 		t.Errorf("got %v", nonces)
 	}
 	got := []protocol.Nonce{

@@ -45,12 +45,16 @@ type Base struct {
 func New(t testing.TB, genesis *protocol.Genesis) *Base {
 	b := &Base{t: t, genesis: genesis, paid: map[protocol.BurnIndex]protocol.Height{}, sequencer: protocol.NewSigner([32]byte{1})}
 	params := &genesis.Params
-	params.Sequencer, params.BlockTime, params.Deadline = b.sequencer.Key(), time.Millisecond, protocol.MinDeadline
-	params.Space, params.Depths = protocol.DefaultSpace, protocol.StandardDepths
+	params.Sequencer = b.sequencer.Key()
+	params.BlockTime = time.Millisecond
+	params.Deadline = protocol.MinDeadline
+	params.Space = protocol.DefaultSpace
+	params.Depths = protocol.StandardDepths
 	genesis.Seal()
 	indexed, err := account.IndexGenesis(genesis)
 	b.must(err)
-	b.Params, b.ID = *params, indexed.Chain
+	b.Params = *params
+	b.ID = indexed.Chain
 	b.engine = settlement.NewEngine(settlement.Genesis(indexed), parallel.Workers(8)).KeepBurns()
 	b.commitments = append(b.commitments, b.engine.Commit())
 	b.chain = chain.New(indexed, b.commitments[0], &bridge.Bits{})
@@ -107,7 +111,8 @@ func (b *Base) update(command func() (chain.Update, error)) []chain.Result {
 	for _, block := range update.Fixed {
 		commitment, err := b.engine.Settle(block, settlement.CheckSignatures(parallel.Workers(8)), nil)
 		b.must(err)
-		b.fixed, b.commitments = append(b.fixed, block), append(b.commitments, commitment)
+		b.fixed = append(b.fixed, block)
+		b.commitments = append(b.commitments, commitment)
 		for _, claim := range chain.DigestOf(block).Claims {
 			b.paid[claim.Burn] = block.Height
 		}
@@ -135,7 +140,8 @@ func (b *Base) Send(request *protocol.Request) client.Result {
 // been credited in a block that is fixed.
 func (b *Base) Op(r *protocol.Request) protocol.Op {
 	op := protocol.Op{Kind: r.Kind, Amount: r.Amount, Nonce: r.Nonce, Expiry: r.Expiry, Signature: r.Signature}
-	if op.From, _ = b.engine.State.Find(&r.From); r.Kind == protocol.KindPay {
+	op.From, _ = b.engine.State.Find(&r.From)
+	if r.Kind == protocol.KindPay {
 		op.To, _ = b.engine.State.Find(&r.To)
 	} else {
 		op.Recipient = r.To

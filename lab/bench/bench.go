@@ -236,7 +236,8 @@ func newRun(options Options) *run {
 }
 
 func (r *run) load() (err error) {
-	if r.workload, err = workload.Load(r.Workload); err != nil {
+	r.workload, err = workload.Load(r.Workload)
+	if err != nil {
 		return err
 	}
 	r.Patience = cmp.Or(r.Patience, basePatience+patiencePerAccount*time.Duration(r.workload.Slots()))
@@ -272,7 +273,8 @@ func (r *run) prepare(ctx context.Context, background *sync.WaitGroup) error {
 		return err
 	}
 	auditCores := parallel.Workers(auditWorkers)
-	if r.auditWaits = r.auditCanWait(); r.auditWaits || r.Deputies > 0 {
+	r.auditWaits = r.auditCanWait()
+	if r.auditWaits || r.Deputies > 0 {
 		auditCores = parallel.EveryCore()
 	}
 	r.Auditor = audit.New(r.History, auditCores)

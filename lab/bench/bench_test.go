@@ -394,7 +394,8 @@ func TestRunThatWentWrongIsNotOK(t *testing.T) {
 	for want, spoil := range map[string]func(*script, *bench.Options, context.CancelFunc){
 		"could not resume base:0": func(s *script, _ *bench.Options, _ context.CancelFunc) { s.faults = fault(0, "resume", "base:0") },
 		"no block for": func(s *script, o *bench.Options, _ context.CancelFunc) {
-			s.faults, o.Patience = fault(0, "wipe", "base"), 5*time.Second
+			s.faults = fault(0, "wipe", "base")
+			o.Patience = 5 * time.Second
 		},
 		"rows were sent": func(s *script, o *bench.Options, cancel context.CancelFunc) {
 			s.rows = append(s.rows, "600000000,pay,0,1,2,3")

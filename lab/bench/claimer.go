@@ -72,7 +72,8 @@ func (c *claimer) flush(ctx context.Context) {
 	defer c.work.Unlock()
 	c.mu.Lock()
 	searched := len(c.waiting)
-	c.waiting, c.due = append(c.waiting, c.due...), nil
+	c.waiting = append(c.waiting, c.due...)
+	c.due = nil
 	c.mu.Unlock()
 	if len(c.waiting) == 0 {
 		return
@@ -82,7 +83,8 @@ func (c *claimer) flush(ctx context.Context) {
 	history := c.player.History
 	c.player.Auditor.Inspect(func(tip *protocol.Header) {
 		if tip.Settled.Burns > c.burns {
-			c.burns, searched = tip.Settled.Burns, 0
+			c.burns = tip.Settled.Burns
+			searched = 0
 		}
 		left := slices.DeleteFunc(c.waiting[searched:], func(row int) bool {
 			burn := &history.Outcomes[history.Original(row)]

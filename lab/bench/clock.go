@@ -47,7 +47,7 @@ func (s *setting) sleep(ctx context.Context, d time.Duration) {
 
 // set makes the clock read something at a moment.
 func (c *clock) set(elapsed, reading time.Duration, cues []time.Duration) {
-	next := &setting{elapsed, reading - elapsed, slices.Clone(cues), make(chan struct{})}
+	next := &setting{from: elapsed, offset: reading - elapsed, cues: slices.Clone(cues), replaced: make(chan struct{})}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.settings = append(c.settings, next)
@@ -89,7 +89,8 @@ func (s *Stage) Cue() {
 
 // skipTo moves the clock forward, but not past a cue.
 func (s *Stage) skipTo(at time.Duration) {
-	current, elapsed := s.clock.current.Load(), time.Since(s.Start)
+	current := s.clock.current.Load()
+	elapsed := time.Since(s.Start)
 	if at = min(at, current.limit()); at > current.read(elapsed) {
 		s.clock.set(elapsed, at, current.cues)
 	}
@@ -97,6 +98,7 @@ func (s *Stage) skipTo(at time.Duration) {
 
 // dropCues is for when the hook has ended, and would never give them.
 func (s *Stage) dropCues() {
-	current, elapsed := s.clock.current.Load(), time.Since(s.Start)
+	current := s.clock.current.Load()
+	elapsed := time.Since(s.Start)
 	s.clock.set(elapsed, current.read(elapsed), nil)
 }

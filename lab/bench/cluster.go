@@ -82,13 +82,21 @@ func (r *run) recallGenesis() *protocol.Genesis {
 }
 
 func (r *run) create(genesis *protocol.Genesis) (err error) {
-	if r.scratch, err = os.MkdirTemp(r.Out, "cluster-"); err != nil {
+	r.scratch, err = os.MkdirTemp(r.Out, "cluster-")
+	if err != nil {
 		return err
 	}
-	config, sizes := r.Local, r.workload.Cluster
-	config.Dir, config.Genesis, config.NoFallbacks = r.scratch, genesis, sizes.NoFallbacks
-	config.Base, config.Sequencers, config.Gateways, config.Followers = sizes.Base, sizes.Sequencers, sizes.Gateways, sizes.Followers
-	if r.Net, err = devnet.Create(config); err != nil {
+	config := r.Local
+	sizes := r.workload.Cluster
+	config.Dir = r.scratch
+	config.Genesis = genesis
+	config.NoFallbacks = sizes.NoFallbacks
+	config.Base = sizes.Base
+	config.Sequencers = sizes.Sequencers
+	config.Gateways = sizes.Gateways
+	config.Followers = sizes.Followers
+	r.Net, err = devnet.Create(config)
+	if err != nil {
 		return errors.Join(err, os.RemoveAll(r.scratch))
 	}
 	r.File = r.Net.File()
@@ -156,13 +164,15 @@ func (r *run) connectGates(ctx context.Context) error {
 	dials, ctx := errgroup.WithContext(ctx)
 	dials.SetLimit(dialsAtOnce)
 	r.gates = make([]*client.Gate, w.Gates)
-	turn, gateways := 0, r.gateways()
+	turn := 0
+	gateways := r.gateways()
 	for i := range wanted {
 		if !wanted[i] || ctx.Err() != nil {
 			continue
 		}
 		gate := client.NewGate(rotate(gateways, turn), options...)
-		r.gates[i], turn = gate, turn+1
+		r.gates[i] = gate
+		turn = turn + 1
 		dials.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, r.Patience)
 			defer cancel()

@@ -62,7 +62,8 @@ func (r *run) conclude(ctx context.Context) (found findings, err error) {
 		r.enter("waiting for finality")
 		rest, err := r.awaitOutcomes(ctx, &found.circumstances)
 		found.usageAfter = r.usage()
-		if found.complete = err == nil; err != nil {
+		found.complete = err == nil
+		if err != nil {
 			return found, err
 		}
 		r.claimer.giveUp()
@@ -152,7 +153,8 @@ func (r *run) awaitRest(ctx context.Context, height protocol.Height) (audit.Stat
 			mended = true
 		}
 		if now := r.answered.Load(); now != answered {
-			answered, lastAnswer = now, pulse{status.Tip.Height, time.Now()}
+			answered = now
+			lastAnswer = pulse{status.Tip.Height, time.Now()}
 		}
 		if status.Tip.Height > lastAnswer.height+longestRoad && time.Since(lastAnswer.since) > 2*r.Patience {
 			return status, fmt.Errorf("%d blocks after the last answer, %d rows for the base chain are open or money still moves", longestRoad, r.poster.open.Load())
@@ -212,14 +214,17 @@ func (r *run) readState(ctx context.Context, height protocol.Height, found *find
 		return err
 	}
 	nodes := all.nodes
-	roots, errs := make([]string, len(nodes)), make([]error, len(nodes))
+	roots := make([]string, len(nodes))
+	errs := make([]error, len(nodes))
 	var surveys sync.WaitGroup
 	for i, node := range nodes {
 		surveys.Go(func() { roots[i], errs[i] = r.survey(ctx, all, node, height) })
 	}
 	surveys.Wait()
 
-	found.rootsHeight, found.roots, found.retired = height, map[string]string{}, nil
+	found.rootsHeight = height
+	found.roots = map[string]string{}
+	found.retired = nil
 	var followers []string
 	for i, node := range nodes {
 		switch {
@@ -297,7 +302,8 @@ func (r *run) readRollup(ctx context.Context, followers []string, found *finding
 	defer cancel()
 	follower := client.NewFollower(followers, r.File.Trust(deploy.Follower))
 	defer follower.Close()
-	balances, slots := make([]protocol.Amount, r.workload.Slots()), r.History.Genesis.BaseDirectory()
+	balances := make([]protocol.Amount, r.workload.Slots())
+	slots := r.History.Genesis.BaseDirectory()
 	err := follower.ListAccounts(ctx, func(key protocol.Key, balance protocol.Amount) {
 		if slot, ours := slots.Find(&key); ours {
 			balances[slot] = balance

@@ -17,7 +17,8 @@ import (
 // nothing. It returns their waits, and leaves those of each second in Out.
 func Deputize(ctx context.Context, options Options, address string) (Spread, error) {
 	r := newRun(options)
-	r.Share.Of, r.Share.part = max(r.Share.Of, 1), onlyTaps
+	r.Share.Of = max(r.Share.Of, 1)
+	r.Share.part = onlyTaps
 	defer r.reportProgress()()
 	var background sync.WaitGroup
 	defer background.Wait()
@@ -71,7 +72,7 @@ func (r *run) enlist(ctx context.Context, background *sync.WaitGroup, address st
 		return nil, err
 	}
 	referee := newPeer(ctx, conn)
-	if err := referee.Encode(hello{r.Share, r.identity(), r.floors.Echo}); err != nil {
+	if err := referee.Encode(hello{Share: r.Share, Workload: r.identity(), Echo: r.floors.Echo}); err != nil {
 		return nil, err
 	}
 	var wait time.Duration
@@ -101,7 +102,7 @@ func (r *run) handIn(referee *peer) error {
 			continue
 		}
 		answer := &r.History.Answers[row]
-		handed := handedAnswer{answer.Reply != audit.Unsent, answer.AtUs, answer.LateUs, answer.Position, r.History.Code(answer.Reason)}
+		handed := handedAnswer{Sent: answer.Reply != audit.Unsent, AtUs: answer.AtUs, LateUs: answer.LateUs, Position: answer.Position, Failure: r.History.Code(answer.Reason)}
 		if answer.Reply == audit.Unknown {
 			handed.Failure = protocol.OutcomeUnknown
 		}

@@ -31,7 +31,7 @@ func (s *Stage) Note(do workload.Action, nodes ...string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, node := range nodes {
-		s.faults = append(s.faults, Inflicted{s.nowUs(), do, node})
+		s.faults = append(s.faults, Inflicted{AtUs: s.nowUs(), Do: do, Node: node})
 	}
 }
 
@@ -74,7 +74,8 @@ func (r *run) inflictAll(ctx context.Context) {
 			return
 		}
 		if fault.Do == workload.Reorg {
-			earlier, done := reorged, make(chan struct{})
+			earlier := reorged
+			done := make(chan struct{})
 			reorged, holdUntil = done, time.Now().Add(reorgHold)
 			go func() {
 				defer close(done)

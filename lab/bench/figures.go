@@ -54,7 +54,7 @@ func spreadOf(times []int64) Spread {
 		}
 		return Ms(us) / 1000
 	}
-	return Spread{at(500), at(990), at(999), at(1000)}
+	return Spread{P50: at(500), P99: at(990), P999: at(999), Max: at(1000)}
 }
 
 // percentile returns the least of the sorted values that at least so many in a thousand do not exceed.
@@ -95,7 +95,8 @@ func (r *run) waits() (w waits) {
 		if h.Judged(i) {
 			wait = h.Answers[i].AtUs - row.AtUs
 		}
-		w.wait, w.late = append(w.wait, wait), append(w.late, int64(h.Answers[i].LateUs))
+		w.wait = append(w.wait, wait)
+		w.late = append(w.late, int64(h.Answers[i].LateUs))
 		w.ends[len(w.ends)-1]++
 	}
 	return w
@@ -122,7 +123,10 @@ func (r *run) measureWaits(report *Report) []Second {
 		s.Payments, s.Wait, s.Late = to-from, spreadOf(w.wait[from:to]), spreadOf(w.late[from:to])
 		if i < len(r.lags) {
 			l := r.lags[i]
-			s.Height, s.Queued, s.SettlementLag, s.FollowerLag = l.height, l.queued, l.settlement, l.follower
+			s.Height = l.height
+			s.Queued = l.queued
+			s.SettlementLag = l.settlement
+			s.FollowerLag = l.follower
 		}
 	}
 	for first := 0; first < len(w.ends); first += 5 {
@@ -171,7 +175,9 @@ func (r *run) measureBlocks(report *Report, blocks []audit.Block) {
 		}
 	}
 	spread := spreadOf(intervals)
-	report.BlockP50, report.BlockP99, report.BlockMax = spread.P50, spread.P99, spread.Max
+	report.BlockP50 = spread.P50
+	report.BlockP99 = spread.P99
+	report.BlockMax = spread.Max
 
 	var lags []uint32
 	h := r.History

@@ -81,7 +81,8 @@ func (r *Result) writeHistory(out *bufio.Writer, share Share) {
 		if !share.Plays(h.Workload, i) {
 			continue
 		}
-		answer, outcome := &h.Answers[i], &h.Outcomes[i]
+		answer := &h.Answers[i]
+		outcome := &h.Outcomes[i]
 		included := outcome.Effect != audit.Absent
 		executed := included && row.Kind != workload.Claim
 		l := line(strconv.AppendInt(out.AvailableBuffer(), int64(i), 10))

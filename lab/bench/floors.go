@@ -33,7 +33,8 @@ type Floor struct {
 func floorOf(times []time.Duration) Floor {
 	us := make([]int64, len(times))
 	for i, took := range times {
-		if us[i] = took.Microseconds(); took == floor.Lost {
+		us[i] = took.Microseconds()
+		if took == floor.Lost {
 			us[i] = forever
 		}
 	}

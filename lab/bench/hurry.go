@@ -22,7 +22,8 @@ const (
 // each block it waits for the audit, the followers and the sequencer, though never
 // for longer than the block would have taken anyway. Only the hook may call it.
 func (s *Stage) Hurry(ctx context.Context, more func() bool) error {
-	blockTime, began := s.History.BlockTime(), s.Now()
+	blockTime := s.History.BlockTime()
+	began := s.Now()
 	return s.makeBlocks(ctx, more, func(made protocol.Height) {
 		s.skipTo(began + time.Duration(made+1)*blockTime)
 		await.Sleep(ctx, blockTime/topSpeed)

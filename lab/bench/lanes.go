@@ -32,7 +32,7 @@ func lanesOf(w *workload.Workload, share Share) []lane {
 	rate := int(float64(taps) / max(w.Span(), time.Second).Seconds())
 	lanes := make([]lane, min(1+rate/tapsPerLane, maxLanes))
 	for i := range lanes {
-		lanes[i] = lane{w, share, uint32(i), uint32(len(lanes))}
+		lanes[i] = lane{workload: w, share: share, index: uint32(i), of: uint32(len(lanes))}
 	}
 	return lanes
 }

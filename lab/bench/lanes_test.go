@@ -12,7 +12,8 @@ func TestLanesDivideAShareAndKeepWhatMustStayInOrder(t *testing.T) {
 		row := workload.Row{AtUs: int64(i), Kind: workload.Pay, Gate: i % 101, From: i % 7}
 		switch i % 10 {
 		case 3:
-			row.Kind, row.From = workload.Resend, i-1
+			row.Kind = workload.Resend
+			row.From = i - 1
 		case 5:
 			row.Kind = workload.Deposit
 		}
@@ -40,7 +41,8 @@ func TestLanesDivideAShareAndKeepWhatMustStayInOrder(t *testing.T) {
 			if !w.Rows[row].Kind.AtGate() {
 				want = 0
 			} else if !known {
-				want, laneOf[gate] = holder, holder
+				want = holder
+				laneOf[gate] = holder
 			}
 			if holder != want {
 				t.Fatalf("row %d is in lane %d, and the rows before it in lane %d", row, holder, want)

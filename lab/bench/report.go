@@ -69,7 +69,8 @@ func (r *run) result(found findings) *Result {
 		Clock: r.clockAt, Hurried: r.hurried, Rollup: found.rollup, Base: found.base, Dropped: found.circumstances.Dropped,
 	}
 	result.Headers = r.witness.merge(result.Blocks)
-	status, report := r.Auditor.Status(), &result.Report
+	status := r.Auditor.Status()
+	report := &result.Report
 	*report = Report{
 		Name: r.workload.Name, ConfirmedNotFinal: len(r.History.Unkept()), OwnProofs: r.claimer.ownProofs,
 		CauseToRebase: status.Rebases, Locked: status.Tip.Locked, Claimed: status.Tip.Claimed, Fees: found.fees,
@@ -97,7 +98,8 @@ func (r *run) result(found findings) *Result {
 	}
 	r.checkRun(result)
 	report.Violations = r.Auditor.Violations()
-	if report.OK = len(report.Violations) == 0; !report.OK || r.Keep {
+	report.OK = len(report.Violations) == 0
+	if !report.OK || r.Keep {
 		report.ClusterDir = r.scratch
 	}
 	return result
@@ -123,7 +125,9 @@ func (r *run) countRows(report *Report) {
 
 func (r *run) measureCosts(report *Report, found *findings) {
 	posted := r.Auditor.Posted()
-	report.CPU, report.PeakRSS, report.CPUPerPayment = map[string]float64{}, map[string]float64{}, map[string]float64{}
+	report.CPU = map[string]float64{}
+	report.PeakRSS = map[string]float64{}
+	report.CPUPerPayment = map[string]float64{}
 	for role, total := range r.usage() {
 		report.CPU[role], report.PeakRSS[role] = round(total.CPU.Seconds()), round(float64(total.PeakRSS)/(1<<20))
 		if report.Applied > 0 {

@@ -33,7 +33,8 @@ func TestPlayersShareARunningCluster(t *testing.T) {
 		t.Errorf("another workload's cluster gave %v", err)
 	}
 
-	outs, startAt := []string{t.TempDir(), t.TempDir()}, time.Now().Add(10*time.Second)
+	outs := []string{t.TempDir(), t.TempDir()}
+	startAt := time.Now().Add(10 * time.Second)
 	results := make([]*bench.Result, len(outs))
 	var players errgroup.Group
 	for i, out := range outs {
@@ -92,7 +93,8 @@ func genesisFor(t *testing.T, dir string) *protocol.Genesis {
 	if err != nil {
 		t.Fatal(err)
 	}
-	genesis.Params.BlockTime, genesis.Params.Deadline = 20*time.Millisecond, 192
+	genesis.Params.BlockTime = 20 * time.Millisecond
+	genesis.Params.Deadline = 192
 	return genesis
 }
 
@@ -130,7 +132,8 @@ func TestRefereeHasEveryAnswerOfItsDeputies(t *testing.T) {
 	dir := script{faults: fault(500, "reorg", "base", `"depth": 10`), traffic: time.Second, rows: []string{
 		"0,burn,1,5,0,30", "0,resend,0,0,0,0", "0,claim,0,0,0,0", "0,deposit,0,3,400,9", "0,forge,1,2,3,7",
 	}}.write(t)
-	running, out := startClusterFor(t, dir).File().Dir(), t.TempDir()
+	running := startClusterFor(t, dir).File().Dir()
+	out := t.TempDir()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)

@@ -34,7 +34,8 @@ func newSignatures(history *audit.History, lane lane) *signatures {
 
 func (s *signatures) make(ctx context.Context, run parallel.Runner) {
 	defer close(s.chunks)
-	h, made := s.history, 0
+	h := s.history
+	made := 0
 	for next := 0; next < len(h.Rows); {
 		var rows []int
 		for ; next < len(h.Rows) && len(rows) < signaturesPerChunk; next++ {
@@ -56,7 +57,8 @@ func (s *signatures) make(ctx context.Context, run parallel.Runner) {
 		case <-ctx.Done():
 			return
 		}
-		if made++; made == cap(s.chunks) {
+		made++
+		if made == cap(s.chunks) {
 			close(s.headStart)
 		}
 	}
@@ -81,11 +83,13 @@ func (s *signatures) awaitHeadStart(ctx context.Context) error {
 // encode returns the bytes of a row, which must be the next in order, or nil if signing was stopped.
 func (s *signatures) encode(row int) []byte {
 	if len(s.current) == 0 {
-		if s.current = <-s.chunks; len(s.current) == 0 {
+		s.current = <-s.chunks
+		if len(s.current) == 0 {
 			return nil
 		}
 	}
 	request := s.history.Request(row)
-	request.Signature, s.current = s.current[0], s.current[1:]
+	request.Signature = s.current[0]
+	s.current = s.current[1:]
 	return request.Encode(s.history.Genesis.Chain)
 }

@@ -23,7 +23,8 @@ func (r *run) vouchIfSafe(ctx context.Context) {
 	if !wiped || !r.whole(deploy.Base) {
 		return
 	}
-	nodes, tip := r.nodes(deploy.Base), r.Auditor.Status().Tip.Height
+	nodes := r.nodes(deploy.Base)
+	tip := r.Auditor.Status().Tip.Height
 	var survivor *devnet.Node
 	empty := 0
 	for i, node := range nodes {

@@ -137,7 +137,8 @@ type pulse struct {
 // silence returns how long the chain has been at its height.
 func (p *pulse) silence(height protocol.Height) time.Duration {
 	if height > p.height || p.since.IsZero() {
-		p.height, p.since = height, time.Now()
+		p.height = height
+		p.since = time.Now()
 	}
 	return time.Since(p.since)
 }
@@ -259,8 +260,8 @@ func (r *run) reportProgress() (stop func()) {
 					tip = r.Auditor.Status().Tip
 				}
 				progress = Progress{
-					now.name, r.Now(), r.workload.Span(), len(r.workload.Rows),
-					int(r.sent.Load()), int(r.answered.Load()), r.inflicted(), tip,
+					Phase: now.name, Elapsed: r.Now(), Span: r.workload.Span(), Rows: len(r.workload.Rows),
+					Sent: int(r.sent.Load()), Answered: int(r.answered.Load()), Faults: r.inflicted(), Tip: tip,
 				}
 			}
 			r.Progress(progress)

@@ -35,7 +35,8 @@ func newWitness(nodes int) *witness {
 }
 
 func (w *witness) note(header *protocol.Header) {
-	hash, now := header.Hash(), time.Now().UnixMicro()
+	hash := header.Hash()
+	now := time.Now().UnixMicro()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if _, known := w.places[hash]; !known {
@@ -108,12 +109,14 @@ func (w *witness) awaitTrailing(ctx context.Context, node int) {
 func (w *witness) merge(audited []audit.Block) []audit.Block {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	blocks, merged := slices.Clone(audited), make([]bool, len(w.headers))
+	blocks := slices.Clone(audited)
+	merged := make([]bool, len(w.headers))
 	beyond := map[protocol.Hash]bool{} // the audit's tip and its descendants
 	for i := range blocks {
 		hash := blocks[i].Hash()
 		if place, known := w.places[hash]; known {
-			blocks[i].SeenUs, merged[place] = min(blocks[i].SeenUs, w.headers[place].SeenUs), true
+			blocks[i].SeenUs = min(blocks[i].SeenUs, w.headers[place].SeenUs)
+			merged[place] = true
 		}
 		if i == len(blocks)-1 {
 			beyond[hash] = true

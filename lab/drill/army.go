@@ -59,7 +59,8 @@ func (a *army) quota(span time.Duration) int { return int(span.Seconds()*float64
 func (a *army) besiege(ctx context.Context, file *deploy.File, span time.Duration) error {
 	lines := rpc.Trusting(file.Roots(deploy.Gateway), rpc.NewLineTransport(dialNarrow))
 	lines.MaxConnsPerHost = 0 // unlike a gate, it dials many at once
-	a.file, a.lines = file, lines
+	a.file = file
+	a.lines = lines
 	ctx, retreat := context.WithTimeout(ctx, span+leastPatience)
 	var camp sync.WaitGroup
 	defer camp.Wait()
@@ -149,7 +150,8 @@ func (a *army) babble(ctx context.Context, n int) {
 		return
 	}
 	defer line.Close()
-	junk, count := &kestrelv1.TapRequest{Tag: 1, Request: make([]byte, 64)}, sync.OnceFunc(func() { a.blocked.Add(1) })
+	junk := &kestrelv1.TapRequest{Tag: 1, Request: make([]byte, 64)}
+	count := sync.OnceFunc(func() { a.blocked.Add(1) })
 	for err == nil && await.Sleep(ctx, junkPause) {
 		for range junkPerFlush {
 			_ = line.Send(junk) // it only queues

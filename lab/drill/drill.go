@@ -40,20 +40,20 @@ const (
 
 // All lists the drills.
 var All = []Drill{
-	{"outage", "an hour without the operator, D = 2,400: nothing falls overdue", outageWithin},
-	{"outage-fallback", "the same with D = 900, and four followers racing to post fallbacks", outageFallback},
-	{"outage-no-poster", "the same with D = 900, and nobody to post them", outageNoPoster},
-	{"reorg", "a 40-block reorg unwinds 50,000 deposits in the rush hour; then three more", reorgScript},
-	{"exodus", "the operator is destroyed, and a million riders leave through a reorg and a dead leader", exodusFaulty},
-	{"exodus-calm", "the same, with a base chain that behaves", exodusCalm},
-	{"hostile", "the operator turns thief and strangers flood the base chain, with nobody watching", hostileScript},
-	{"chaos", "random faults of every kind, on top of each other, under every kind of row", chaosScript},
-	{"siege", "10,000 forgeries a second, slow readers and half-open connections in the rush hour", siegeScript},
-	{"overload", "a cluster on two cores is offered over three times what it can take", overloadScript},
-	{"lockout", "every known attack at once, on a production chain, while 10,000 riders leave", lockoutScript},
-	{"soak-lanes", "the lanes of requests and claims are full for 20 minutes, and no node may grow", soakLanesScript},
-	{"soak-honest", "50 million honest top-ups and withdrawals, and no node may grow", soakHonestScript},
-	{"outage-backlog", "the operator returns to 10 million forced requests, and then a 40-block reorg", backlogScript},
+	{Name: "outage", Summary: "an hour without the operator, D = 2,400: nothing falls overdue", script: outageWithin},
+	{Name: "outage-fallback", Summary: "the same with D = 900, and four followers racing to post fallbacks", script: outageFallback},
+	{Name: "outage-no-poster", Summary: "the same with D = 900, and nobody to post them", script: outageNoPoster},
+	{Name: "reorg", Summary: "a 40-block reorg unwinds 50,000 deposits in the rush hour; then three more", script: reorgScript},
+	{Name: "exodus", Summary: "the operator is destroyed, and a million riders leave through a reorg and a dead leader", script: exodusFaulty},
+	{Name: "exodus-calm", Summary: "the same, with a base chain that behaves", script: exodusCalm},
+	{Name: "hostile", Summary: "the operator turns thief and strangers flood the base chain, with nobody watching", script: hostileScript},
+	{Name: "chaos", Summary: "random faults of every kind, on top of each other, under every kind of row", script: chaosScript},
+	{Name: "siege", Summary: "10,000 forgeries a second, slow readers and half-open connections in the rush hour", script: siegeScript},
+	{Name: "overload", Summary: "a cluster on two cores is offered over three times what it can take", script: overloadScript},
+	{Name: "lockout", Summary: "every known attack at once, on a production chain, while 10,000 riders leave", script: lockoutScript},
+	{Name: "soak-lanes", Summary: "the lanes of requests and claims are full for 20 minutes, and no node may grow", script: soakLanesScript},
+	{Name: "soak-honest", Summary: "50 million honest top-ups and withdrawals, and no node may grow", script: soakHonestScript},
+	{Name: "outage-backlog", Summary: "the operator returns to 10 million forced requests, and then a 40-block reorg", script: backlogScript},
 }
 
 // Drill is one disaster.

@@ -25,7 +25,8 @@ func (c Config) faresAt(rate int, from, to time.Duration) iter.Seq[workload.Even
 	}
 	return func(yield func(workload.Event) bool) {
 		for event := range traffic.Payments() {
-			if event.AtUs += from.Microseconds(); !yield(event) {
+			event.AtUs += from.Microseconds()
+			if !yield(event) {
 				return
 			}
 		}
@@ -37,7 +38,8 @@ func evenly(count int, from, to time.Duration, event func(i int) workload.Event)
 	return func(yield func(workload.Event) bool) {
 		for i := range count {
 			e := event(i)
-			if e.AtUs = from.Microseconds() + (to-from).Microseconds()*int64(i)/int64(count); !yield(e) {
+			e.AtUs = from.Microseconds() + (to-from).Microseconds()*int64(i)/int64(count)
+			if !yield(e) {
 				return
 			}
 		}

@@ -236,7 +236,8 @@ func (e *exodus) unpaidAtKill(out *outcome) protocol.Amount {
 
 func (e *exodus) judge(out *outcome) {
 	out.focus = [2]time.Duration{e.burns, out.seen(e.claimsFrom + out.blocksUntil(e.claimsFrom, paid) + 1)}
-	riders, total := len(e.riders), out.chain[len(out.chain)-1].Settled.Burned
+	riders := len(e.riders)
+	total := out.chain[len(out.chain)-1].Settled.Burned
 	journeys := e.judgePayouts(out)
 	out.promise(exactly("Forged claims refused for their proofs", e.scaled(exodusForgeries), e.refusedForgeries))
 	out.happened(exactly("Exits that fallback batches processed", riders, out.count(workload.Exit, func(o *audit.Outcome) bool {
@@ -256,7 +257,8 @@ func (e *exodus) judge(out *outcome) {
 	out.speed(within("From the first claim until all were paid", limit, out.blocksUntil(e.claimsFrom, paid)))
 	out.judgeBlockGaps()
 	out.figure("From the first exit to the last cash", atUsualPace(out.blocksUntil(e.burnsFrom, paid)))
-	if slices.Sort(journeys); len(journeys) > 0 {
+	slices.Sort(journeys)
+	if len(journeys) > 0 {
 		out.figure("From a rider's own exit in a block to their cash: the median", atUsualPace(journeys[len(journeys)/2]))
 	}
 }
@@ -267,7 +269,8 @@ func (e *exodus) judgePayouts(out *outcome) (journeys []protocol.Height) {
 	payouts := make([]int, len(e.riders))
 	turnedAway := 0
 	for row := e.firstBurn + len(e.riders); row < len(h.Rows); row++ {
-		burn, answer := h.Original(row), &h.Answers[row]
+		burn := h.Original(row)
+		answer := &h.Answers[row]
 		if claim := &h.Outcomes[row]; applied(claim) {
 			payouts[burn-e.firstBurn]++
 			journeys = append(journeys, protocol.Height(claim.Height-h.Outcomes[burn].Height))

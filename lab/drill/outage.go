@@ -84,7 +84,8 @@ func (o *outage) direct(ctx context.Context, s *stage) error {
 	if err := s.Do(ctx, workload.Kill, workload.Operator); err != nil {
 		return err
 	}
-	if _, o.died, err = s.Base.Chain(ctx); err != nil {
+	_, o.died, err = s.Base.Chain(ctx)
+	if err != nil {
 		return err
 	}
 	s.Cue()
@@ -94,13 +95,15 @@ func (o *outage) direct(ctx context.Context, s *stage) error {
 	if err := s.idle(ctx, "the operator's return", reaches(last-2)); err != nil {
 		return err
 	}
-	if o.posters, err = countPosters(ctx, s); err != nil {
+	o.posters, err = countPosters(ctx, s)
+	if err != nil {
 		return err
 	}
 	if err := s.await(ctx, "the operator's return", reaches(last)); err != nil {
 		return err
 	}
-	if _, o.returned, err = s.Base.Chain(ctx); err != nil {
+	_, o.returned, err = s.Base.Chain(ctx)
+	if err != nil {
 		return err
 	}
 	s.Cue()
@@ -131,7 +134,8 @@ func (o *outage) judge(out *outcome) {
 	o.judgeRequests(out)
 	out.judgeConfirmations()
 
-	back, params := o.returned.Height, &out.History.Genesis.Params
+	back := o.returned.Height
+	params := &out.History.Genesis.Params
 	out.happened(atLeast("Blocks without the operator", int(outageBlocks), int(back-o.died.Height)))
 	first := o.firstConfirmation(out)
 	out.speed("From starting the operator's processes to the first confirmation", fmt.Sprintf("at most %v", firstConfirmationTarget),
@@ -159,14 +163,16 @@ func (o *outage) judge(out *outcome) {
 
 // judgeRequests goes through the forced requests in the order of the queue.
 func (o *outage) judgeRequests(out *outcome) {
-	h, total := out.History, o.scaled(outageForced)
+	h := out.History
+	total := o.scaled(outageForced)
 	queue := make([]*audit.Outcome, total)
 	for i := range h.Rows {
 		if outcome := &h.Outcomes[i]; !h.Rows[i].Kind.AtGate() && applied(outcome) && int(outcome.QueueIndex) < total {
 			queue[outcome.QueueIndex] = outcome
 		}
 	}
-	inTurn, by := 0, map[protocol.Kind]int{}
+	inTurn := 0
+	by := map[protocol.Kind]int{}
 	var longest protocol.Height
 	for i, entry := range queue {
 		if entry == nil || i > 0 && entry.Position <= queue[i-1].Position {

@@ -42,22 +42,22 @@ func newOutcome(c Config, result *bench.Result) *outcome {
 
 // promise records something that must hold at any size and speed.
 func (o *outcome) promise(what, target, reached string, met bool) {
-	o.targets = append(o.targets, Target{Promise, what, target, reached, met})
+	o.targets = append(o.targets, Target{Class: Promise, What: what, Target: target, Reached: reached, Met: met})
 }
 
 // happened records evidence that the disaster was the intended one.
 func (o *outcome) happened(what, target, reached string, met bool) {
-	o.targets = append(o.targets, Target{Intent, what, target, reached, met})
+	o.targets = append(o.targets, Target{Class: Intent, What: what, Target: target, Reached: reached, Met: met})
 }
 
 // speed records a figure that is judged only at full size.
 func (o *outcome) speed(what, target, reached string, met bool) {
-	o.targets = append(o.targets, Target{Speed, what, target, reached, met})
+	o.targets = append(o.targets, Target{Class: Speed, What: what, Target: target, Reached: reached, Met: met})
 }
 
 // figure records a number that has no target.
 func (o *outcome) figure(what, reached string) {
-	o.targets = append(o.targets, Target{Figure, what, "", reached, true})
+	o.targets = append(o.targets, Target{Class: Figure, What: what, Target: "", Reached: reached, Met: true})
 }
 
 // exactly, atLeast and within give the last three arguments of those.

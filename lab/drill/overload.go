@@ -38,7 +38,9 @@ type overload struct {
 }
 
 func overloadScript(c Config) *script {
-	town, cores, calm := c, c.scaled(overloadCores), max(c.scaled(calmRate), leastCalmRate)
+	town := c
+	cores := c.scaled(overloadCores)
+	calm := max(c.scaled(calmRate), leastCalmRate)
 	town.Scale = max(c.Scale*overloadCity, 10*MinScale)
 	o := &overload{Config: c, begin: max(c.blocks(5), time.Second)}
 	o.end = o.begin + max(time.Duration(c.Scale*float64(floodTime)), 2*time.Second)
@@ -71,7 +73,8 @@ type tally struct{ sent, confirmed, turnedAway, unknown, refused int }
 
 func tallyOf(h *audit.History, from, to time.Duration) (t tally) {
 	for _, answer := range h.Answers[firstRowAt(h.Rows, from):firstRowAt(h.Rows, to)] {
-		switch t.sent++; {
+		t.sent++
+		switch {
 		case answer.Reply == audit.Confirmed:
 			t.confirmed++
 		case answer.Reply != audit.Refused:
@@ -86,9 +89,11 @@ func tallyOf(h *audit.History, from, to time.Duration) (t tally) {
 }
 
 func (o *overload) judge(out *outcome) {
-	h, seconds := out.History, (o.end - o.begin).Seconds()
+	h := out.History
+	seconds := (o.end - o.begin).Seconds()
 	relief := o.end + riderPatience // the flood's last rider has left
-	flood, after := tallyOf(h, o.begin, o.end), tallyOf(h, relief, o.over)
+	flood := tallyOf(h, o.begin, o.end)
+	after := tallyOf(h, relief, o.over)
 	out.promise(exactly("Confirmed payments that did not become final", 0, out.Report.ConfirmedNotFinal))
 	out.promise(exactly("Payments that were refused outright, and not told to try again", 0, tallyOf(h, 0, o.over).refused))
 	out.promise(atLeast("Taps confirmed after the flood", 1, after.confirmed))
@@ -104,7 +109,8 @@ func (o *overload) judge(out *outcome) {
 	out.speed(exactly("Taps not confirmed once the flood's last rider had left", 0, after.sent-after.confirmed))
 	out.figure("p99 in the next 5 s", fmt.Sprintf("%.1f ms", out.p99(relief, relief+5*time.Second)))
 	for _, role := range deploy.Roles {
-		limit, peak := nodeMemoryMiB, int(out.Report.PeakRSS[role])
+		limit := nodeMemoryMiB
+		peak := int(out.Report.PeakRSS[role])
 		if role == deploy.Gateway {
 			limit = gatewayMemoryMiB
 		}

@@ -34,7 +34,8 @@ func (o *outcome) plots() (plots []report.Plot) {
 func (o *outcome) marks() (marks []report.Mark) {
 	const together = 100_000 // µs
 	for rest := o.Faults; len(rest) > 0; {
-		first, nodes := rest[0], []string{}
+		first := rest[0]
+		nodes := []string{}
 		for ; len(rest) > 0 && rest[0].Do == first.Do && rest[0].AtUs-first.AtUs < together; rest = rest[1:] {
 			nodes = append(nodes, rest[0].Node)
 		}
@@ -72,7 +73,9 @@ func (o *outcome) shades() (shades []report.Shade) {
 }
 
 func (o *outcome) plotWaits(p report.Plot) report.Plot {
-	p.Name, p.Title, p.Log = "waits", "Wait from tap to confirmation, in ms, for each second's taps", true
+	p.Name = "waits"
+	p.Title = "Wait from tap to confirmation, in ms, for each second's taps"
+	p.Log = true
 	p.Limits = []report.Mark{{At: tapTarget, Label: "target for p99"}}
 	p.Lines = []report.Line{{Label: "median"}, {Label: "p99"}, {Label: "longest"}}
 	for at, second := range o.Seconds {
@@ -117,12 +120,15 @@ func (o *outcome) plotQueue(p report.Plot) report.Plot {
 }
 
 func (o *outcome) plotMoney(p report.Plot) report.Plot {
-	p.Name, p.Title, p.Steps = "money", "Money in the bridge, in dollars", true
+	p.Name = "money"
+	p.Title = "Money in the bridge, in dollars"
+	p.Steps = true
 	// The genesis balances are left out if they would flatten all that moved.
 	const dwarfs = 20
 	var floor protocol.Amount
 	if genesis, last := o.chain[0].Locked, &o.chain[len(o.chain)-1]; genesis/dwarfs > last.Locked-genesis+last.Settled.Burned {
-		floor, p.Title = genesis, p.Title+", leaving out the genesis balances"
+		floor = genesis
+		p.Title = p.Title + ", leaving out the genesis balances"
 	}
 	dollars := func(cents protocol.Amount) float64 { return float64(cents) / 100 }
 	p.Lines = []report.Line{
@@ -137,7 +143,8 @@ func (o *outcome) plotMoney(p report.Plot) report.Plot {
 }
 
 func (o *outcome) plotGaps(p report.Plot) report.Plot {
-	p.Name, p.Title = "blocks", "Time from one height to the next, in ms"
+	p.Name = "blocks"
+	p.Title = "Time from one height to the next, in ms"
 	p.Lines = []report.Line{
 		{Label: "until a subscriber had the whole block", Points: o.gaps(func(b *audit.Block) int64 { return b.SeenUs })},
 		{Label: "by the blocks' own timestamps", Points: o.gaps(madeUs)},

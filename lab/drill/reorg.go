@@ -142,11 +142,13 @@ func (r *reorg) prepareAttack(h *audit.History) (order client.Reorg) {
 		case forgotten:
 			order.Forget = append(order.Forget, id)
 		case doubleSpent: // the same money and nonce, to an accomplice
-			request.Kind, request.To = protocol.KindTransfer, h.Genesis.Keys[0]
+			request.Kind = protocol.KindTransfer
+			request.To = h.Genesis.Keys[0]
 			request.Sign(h.Genesis.Chain, signer)
 			order.Inject = append(order.Inject, request.Encode(h.Genesis.Chain))
 		}
-		r.rows, r.ids = append(r.rows, row), append(r.ids, id)
+		r.rows = append(r.rows, row)
+		r.ids = append(r.ids, id)
 	}
 	return order
 }
@@ -175,11 +177,12 @@ func (r *reorg) backToBack(ctx context.Context, s *stage) error {
 // strike carries out an order at the greatest depth, and has it drop every batch.
 func (r *reorg) strike(ctx context.Context, s *stage, order client.Reorg) error {
 	at := s.Now()
-	order.Depth, order.Seed = protocol.MaxReorgDepth, r.Seed+uint64(len(r.forks))
+	order.Depth = protocol.MaxReorgDepth
+	order.Seed = r.Seed + uint64(len(r.forks))
 	order.Forget = slices.Concat(order.Forget, r.batches.all())
 	oldTip, newTip, err := s.reorg(ctx, order)
 	if err == nil {
-		r.forks = append(r.forks, fork{at, oldTip, newTip, r.batches.payments(newTip.Inbox.Batch.Number, oldTip.Inbox.Batch.Number)})
+		r.forks = append(r.forks, fork{at: at, oldTip: oldTip, newTip: newTip, unposted: r.batches.payments(newTip.Inbox.Batch.Number, oldTip.Inbox.Batch.Number)})
 	}
 	return err
 }
@@ -205,7 +208,9 @@ func (r *reorg) judge(out *outcome) {
 	r.judgeSubscriber(out, r.subscribers[1], "the subscriber that was away")
 	out.judgeConfirmations()
 
-	first, second, last := &r.forks[0], &r.forks[1], &r.forks[len(r.forks)-1]
+	first := &r.forks[0]
+	second := &r.forks[1]
+	last := &r.forks[len(r.forks)-1]
 	window := int(float64(r.scaled(fullRate)) * r.blocks(protocol.MaxReorgDepth).Seconds())
 	out.happened(atLeast(fmt.Sprintf("Payments that it unposted, of some %s in 40 blocks", commas(window)), window*9/10, first.unposted))
 	struck := 0
@@ -228,9 +233,11 @@ func (r *reorg) judge(out *outcome) {
 func (r *reorg) judgeDeposits(out *outcome) {
 	h := out.History
 	var right [fates]int
-	moved, shortest := 0, never
+	moved := 0
+	shortest := never
 	for i, row := range r.rows {
-		outcome, left := &h.Outcomes[row], out.Base[h.Rows[row].From]
+		outcome := &h.Outcomes[row]
+		left := out.Base[h.Rows[row].From]
 		switch f := fate(i) % fates; {
 		case f == remined && applied(outcome) && outcome.Moved == depositAmount && left == 0,
 			f == forgotten && outcome.Effect == audit.Absent && left == depositAmount,
@@ -256,9 +263,11 @@ func (r *reorg) judgeDeposits(out *outcome) {
 }
 
 func (r *reorg) judgeSubscriber(out *outcome, s *subscriber, who string) {
-	told, wrong := 0, s.nonsense
+	told := 0
+	wrong := s.nonsense
 	for i, row := range r.rows {
-		shown, outcome := s.deposits[r.ids[i].String()], &out.History.Outcomes[row]
+		shown := s.deposits[r.ids[i].String()]
+		outcome := &out.History.Outcomes[row]
 		if shown == nil {
 			continue
 		}

@@ -59,7 +59,8 @@ func (s *siege) direct(ctx context.Context, stage *stage) error {
 }
 
 func (s *siege) judge(out *outcome) {
-	a, seconds := s.army, (s.end - s.begin).Seconds()
+	a := s.army
+	seconds := (s.end - s.begin).Seconds()
 	out.judgeConfirmations()
 	sent := int(a.forged.Load())
 	out.promise(exactly("Forgeries that were answered with bad_signature", sent, int(a.refused.Load())))

@@ -79,7 +79,8 @@ type watch struct {
 
 func (s *stage) watch(what string, done condition) *watch {
 	s.Announce("waiting for " + what)
-	height, now := s.tip().Height, time.Now()
+	height := s.tip().Height
+	now := time.Now()
 	return &watch{stage: s, what: what, done: done, first: height, height: height, began: now, mined: now}
 }
 
@@ -89,7 +90,8 @@ func (w *watch) more() bool {
 		return false
 	}
 	if tip.Height > w.height {
-		w.height, w.mined = tip.Height, time.Now()
+		w.height = tip.Height
+		w.mined = time.Now()
 	}
 	if time.Since(w.mined) > leastPatience || w.height-w.first > mostBlocks && time.Since(w.began) > leastPatience {
 		w.err = fmt.Errorf("gave up waiting for %s, after %d blocks and %v", w.what, w.height-w.first, time.Since(w.began).Round(time.Second))

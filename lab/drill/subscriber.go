@@ -77,7 +77,8 @@ func (s *subscriber) handle(message *kestrelv1.WatchResponse) error {
 // order, and it goes up or down by one at a time.
 func (d *shownDeposit) follow(event *kestrelv1.Receipt) bool {
 	was := d.stage
-	switch d.stage = event.Stage; event.Stage {
+	d.stage = event.Stage
+	switch event.Stage {
 	case kestrelv1.Stage_STAGE_REVERTED:
 		d.stage = event.Reverts - 1
 		d.reverted = d.reverted || event.Reverts == kestrelv1.Stage_STAGE_OBSERVED

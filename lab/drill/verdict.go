@@ -47,9 +47,9 @@ var sections = []struct {
 	title, note string
 	classes     []Class
 }{
-	{"Promises", "These must hold at any size and speed.", []Class{Promise}},
-	{"The disaster happened", "A drill that did not do what it set out to do fails.", []Class{Intent}},
-	{"Speed", "Judged only at full size with 2 s blocks.", []Class{Speed, Figure}},
+	{title: "Promises", note: "These must hold at any size and speed.", classes: []Class{Promise}},
+	{title: "The disaster happened", note: "A drill that did not do what it set out to do fails.", classes: []Class{Intent}},
+	{title: "Speed", note: "Judged only at full size with 2 s blocks.", classes: []Class{Speed, Figure}},
 }
 
 func (o *outcome) verdict(name string, took time.Duration) *Verdict {

@@ -45,7 +45,8 @@ func NewLedger(genesis *protocol.Genesis, chain protocol.Hash) *Ledger {
 // Next returns a copy of l with a new block begun, which must be closed.
 func (l *Ledger) Next() *Ledger {
 	next := *l
-	next.height, next.block = l.height+1, nil
+	next.height = l.height + 1
+	next.block = nil
 	next.Rollup, next.Queue, next.purses = l.Rollup.Clone(), slices.Clone(l.Queue), maps.Clone(l.purses)
 	next.paid, next.history = slices.Clone(l.paid), slices.Clone(l.history)
 	next.narrowed = l.Backlog() >= int(l.genesis.Params.Space.Backlog)
@@ -127,7 +128,8 @@ func (l *Ledger) Close() (lastCall protocol.Height) {
 	}
 	l.Rollup.Apply(protocol.Op{Clock: lastCall}, l.Queue)
 	after := l.Rollup.Commitment()
-	after.Height, after.Batch = l.height, l.batch
+	after.Height = l.height
+	after.Batch = l.batch
 	l.history = append(l.history, &after)
 	return lastCall
 }
@@ -187,7 +189,8 @@ func (l *Ledger) full(tx *protocol.Tx) bool {
 }
 
 func (l *Ledger) postBatch(tx *protocol.Tx) protocol.Code {
-	clock, behind := l.batchClock, false
+	clock := l.batchClock
+	behind := false
 	for _, op := range tx.Batch.Ops.All() {
 		if op.Kind == protocol.KindAdvance {
 			clock = max(clock, op.Clock)
@@ -217,7 +220,8 @@ func (l *Ledger) postBatch(tx *protocol.Tx) protocol.Code {
 	case size > int(l.genesis.Params.Space.BatchBytes):
 		return protocol.Busy
 	}
-	l.batch, l.batchClock = protocol.BatchRef{Number: l.batch.Number + 1, ID: tx.ID}, clock
+	l.batch = protocol.BatchRef{Number: l.batch.Number + 1, ID: tx.ID}
+	l.batchClock = clock
 	for _, op := range tx.Batch.Ops.All() {
 		l.Rollup.Apply(*op, l.Queue)
 	}

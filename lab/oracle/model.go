@@ -60,7 +60,8 @@ func Root(leaves []protocol.Hash) protocol.Hash {
 	for 2*split < len(leaves) {
 		split *= 2
 	}
-	left, right := Root(leaves[:split]), Root(leaves[split:])
+	left := Root(leaves[:split])
+	right := Root(leaves[split:])
 	return digest(1, left[:], right[:])
 }
 

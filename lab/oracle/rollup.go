@@ -150,7 +150,8 @@ func (r *Rollup) credit(key protocol.Key, amount protocol.Amount) {
 // Commitment returns the roots and totals, with Height and Batch left zero.
 func (r *Rollup) Commitment() protocol.Commitment {
 	var accounts, burns []protocol.Hash
-	supply, burned := new(big.Int), new(big.Int)
+	supply := new(big.Int)
+	burned := new(big.Int)
 	for _, key := range r.keys {
 		holder := r.purses[key]
 		next, gaps := holder.window.Summary()

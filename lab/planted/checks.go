@@ -46,7 +46,8 @@ func bench(blockTime, length time.Duration, faults ...workload.Fault) func(strin
 	return func(dir string) ([]string, error) {
 		plan := chaos.Plan{Seed: 1, Accounts: 4000, Gates: 8, Rate: 1000, BlockTime: blockTime}
 		spec := plan.Spec()
-		spec.Faults, spec.Cluster.NoFallbacks = faults, true
+		spec.Faults = faults
+		spec.Cluster.NoFallbacks = true
 		err := workload.Write(dir, spec, func(yield func(workload.Event) bool) {
 			for event := range plan.Events() {
 				if event.AtUs > length.Microseconds() || !yield(event) {

@@ -48,55 +48,55 @@ const (
 )
 
 var trials = []trial{
-	{nil, calm, ""}, {nil, apart, ""}, {nil, stormy, ""}, {nil, hostile, ""},
-	{[]string{"inbox-credits-at-63"}, hostile, `^P2: .* at depth 63$`},
-	{[]string{"sequencer-credits-at-63"}, calm, `^P2: row \d+ was confirmed on top of a deposit`},
-	{[]string{"sequencer-credits-at-63"}, apart, `^P2: row \d+ was confirmed on top of a deposit`},
-	{[]string{"nullifier-does-not-unwind"}, stormy, `^P5: `},
-	{[]string{"inbox-skips-overdue"}, hostile, `^a frozen clock: the outcome is success`},
-	{[]string{"inbox-skips-overdue"}, stormy, `^P3: .* skips an overdue entry`},
-	{[]string{"last-call-is-late"}, stormy, `^P3: .* past its deadline`},
-	{[]string{"minted-cent"}, calm, `P1 fails in block \d+.*`},
-	{[]string{"minted-cent", "no-solvency-check"}, calm, `^P1: `},
-	{[]string{"minted-cent", "no-solvency-check"}, hostile, `^P1: account \d+ has`},
-	{[]string{"root-in-map-order"}, calm, `^P6: `},
+	{patches: nil, check: calm, caught: ""}, {patches: nil, check: apart, caught: ""}, {patches: nil, check: stormy, caught: ""}, {patches: nil, check: hostile, caught: ""},
+	{patches: []string{"inbox-credits-at-63"}, check: hostile, caught: `^P2: .* at depth 63$`},
+	{patches: []string{"sequencer-credits-at-63"}, check: calm, caught: `^P2: row \d+ was confirmed on top of a deposit`},
+	{patches: []string{"sequencer-credits-at-63"}, check: apart, caught: `^P2: row \d+ was confirmed on top of a deposit`},
+	{patches: []string{"nullifier-does-not-unwind"}, check: stormy, caught: `^P5: `},
+	{patches: []string{"inbox-skips-overdue"}, check: hostile, caught: `^a frozen clock: the outcome is success`},
+	{patches: []string{"inbox-skips-overdue"}, check: stormy, caught: `^P3: .* skips an overdue entry`},
+	{patches: []string{"last-call-is-late"}, check: stormy, caught: `^P3: .* past its deadline`},
+	{patches: []string{"minted-cent"}, check: calm, caught: `P1 fails in block \d+.*`},
+	{patches: []string{"minted-cent", "no-solvency-check"}, check: calm, caught: `^P1: `},
+	{patches: []string{"minted-cent", "no-solvency-check"}, check: hostile, caught: `^P1: account \d+ has`},
+	{patches: []string{"root-in-map-order"}, check: calm, caught: `^P6: `},
 
-	{nil, search, ""}, {nil, simulation, ""},
-	{[]string{"exit-keeps-its-turn"}, search, wrongTurn},
-	{[]string{"exit-keeps-its-turn"}, simulation, wrongTurn},
-	{[]string{"new-account-goes-first"}, search, wrongTurn},
-	{[]string{"new-account-goes-first"}, simulation, wrongTurn},
-	{[]string{"turns-survive-a-reorg"}, search, wrongTurn},
-	{[]string{"turns-survive-a-reorg"}, simulation, wrongTurn},
-	{[]string{"exits-go-by-arrival"}, search, passedOver},
-	{[]string{"exits-go-by-arrival"}, simulation, passedOver},
-	{[]string{"exits-go-by-arrival", "only-the-bound"}, search, beyondBound},
-	{[]string{"exits-go-by-index", "only-the-bound"}, search, beyondBound},
-	{[]string{"exits-go-by-index", "only-the-bound"}, simulation, beyondBound},
-	{[]string{"full-pool-refuses"}, search, passedOver},
-	{[]string{"full-pool-refuses"}, simulation, passedOver},
-	{[]string{"full-pool-refuses", "only-the-bound"}, search, beyondBound},
-	{[]string{"exit-claims-wait-for-dust"}, search, passedOver},
-	{[]string{"exit-claims-wait-for-dust"}, simulation, passedOver},
-	{[]string{"exit-claims-wait-for-dust", "only-the-bound"}, search, beyondBound},
-	{[]string{"exit-claims-wait-for-dust", "only-the-bound"}, simulation, beyondBound},
-	{[]string{"claim-keeps-its-turn"}, search, passedOver},
-	{[]string{"claim-keeps-its-turn"}, simulation, passedOver},
-	{[]string{"early-orphans-wait"}, search, passedOver},
-	{[]string{"early-orphans-wait"}, simulation, passedOver},
-	{[]string{"exits-pile-up"}, search, `^P10: an exit is queued while`},
-	{[]string{"exits-pile-up"}, simulation, `^P6: .* exit that the rules refuse: exit_pending`},
-	{[]string{"fee-is-not-debited"}, search, `^P1: base accounts`},
-	{[]string{"fee-is-not-debited"}, simulation, `^P1: base accounts`},
-	{[]string{"old-requests-are-forgotten"}, simulation, `^P9: the (pay|burn) of block \d+ is queued again`},
-	{[]string{"sequencer-confirms-at-once"}, simulation, `^P7: .* eligible since`},
-	{[]string{"sequencer-never-stops"}, simulation, `^P7: .* eligible for \d+ blocks`},
-	{[]string{"sequencer-confirms-unposted"}, simulation, `^P7: .* without being posted`},
-	{[]string{"lanes-never-narrow"}, simulation, `^P6: .* that the rules refuse: busy`},
-	{[]string{"any-attempt-is-admitted"}, simulation, `^P11: .* now opens another`},
-	{[]string{"collected-fare-is-admitted"}, simulation, `^P11: .* after it had taken effect`},
-	{[]string{"dropped-fare-starts-afresh"}, simulation, `^P11: .* now opens another`},
-	{[]string{"rebase-forgets-attempts"}, simulation, `^P11: .* already used, .* the attempt that it confirmed`},
+	{patches: nil, check: search, caught: ""}, {patches: nil, check: simulation, caught: ""},
+	{patches: []string{"exit-keeps-its-turn"}, check: search, caught: wrongTurn},
+	{patches: []string{"exit-keeps-its-turn"}, check: simulation, caught: wrongTurn},
+	{patches: []string{"new-account-goes-first"}, check: search, caught: wrongTurn},
+	{patches: []string{"new-account-goes-first"}, check: simulation, caught: wrongTurn},
+	{patches: []string{"turns-survive-a-reorg"}, check: search, caught: wrongTurn},
+	{patches: []string{"turns-survive-a-reorg"}, check: simulation, caught: wrongTurn},
+	{patches: []string{"exits-go-by-arrival"}, check: search, caught: passedOver},
+	{patches: []string{"exits-go-by-arrival"}, check: simulation, caught: passedOver},
+	{patches: []string{"exits-go-by-arrival", "only-the-bound"}, check: search, caught: beyondBound},
+	{patches: []string{"exits-go-by-index", "only-the-bound"}, check: search, caught: beyondBound},
+	{patches: []string{"exits-go-by-index", "only-the-bound"}, check: simulation, caught: beyondBound},
+	{patches: []string{"full-pool-refuses"}, check: search, caught: passedOver},
+	{patches: []string{"full-pool-refuses"}, check: simulation, caught: passedOver},
+	{patches: []string{"full-pool-refuses", "only-the-bound"}, check: search, caught: beyondBound},
+	{patches: []string{"exit-claims-wait-for-dust"}, check: search, caught: passedOver},
+	{patches: []string{"exit-claims-wait-for-dust"}, check: simulation, caught: passedOver},
+	{patches: []string{"exit-claims-wait-for-dust", "only-the-bound"}, check: search, caught: beyondBound},
+	{patches: []string{"exit-claims-wait-for-dust", "only-the-bound"}, check: simulation, caught: beyondBound},
+	{patches: []string{"claim-keeps-its-turn"}, check: search, caught: passedOver},
+	{patches: []string{"claim-keeps-its-turn"}, check: simulation, caught: passedOver},
+	{patches: []string{"early-orphans-wait"}, check: search, caught: passedOver},
+	{patches: []string{"early-orphans-wait"}, check: simulation, caught: passedOver},
+	{patches: []string{"exits-pile-up"}, check: search, caught: `^P10: an exit is queued while`},
+	{patches: []string{"exits-pile-up"}, check: simulation, caught: `^P6: .* exit that the rules refuse: exit_pending`},
+	{patches: []string{"fee-is-not-debited"}, check: search, caught: `^P1: base accounts`},
+	{patches: []string{"fee-is-not-debited"}, check: simulation, caught: `^P1: base accounts`},
+	{patches: []string{"old-requests-are-forgotten"}, check: simulation, caught: `^P9: the (pay|burn) of block \d+ is queued again`},
+	{patches: []string{"sequencer-confirms-at-once"}, check: simulation, caught: `^P7: .* eligible since`},
+	{patches: []string{"sequencer-never-stops"}, check: simulation, caught: `^P7: .* eligible for \d+ blocks`},
+	{patches: []string{"sequencer-confirms-unposted"}, check: simulation, caught: `^P7: .* without being posted`},
+	{patches: []string{"lanes-never-narrow"}, check: simulation, caught: `^P6: .* that the rules refuse: busy`},
+	{patches: []string{"any-attempt-is-admitted"}, check: simulation, caught: `^P11: .* now opens another`},
+	{patches: []string{"collected-fare-is-admitted"}, check: simulation, caught: `^P11: .* after it had taken effect`},
+	{patches: []string{"dropped-fare-starts-afresh"}, check: simulation, caught: `^P11: .* now opens another`},
+	{patches: []string{"rebase-forgets-attempts"}, check: simulation, caught: `^P11: .* already used, .* the attempt that it confirmed`},
 }
 
 func (t *trial) String() string {
@@ -126,7 +126,8 @@ func runAll(ctx context.Context, pattern string) error {
 		}
 		ran.Add(1)
 		running.Go(func() error {
-			began, verdict := time.Now(), "ok  "
+			began := time.Now()
+			verdict := "ok  "
 			finding, err := t.run(ctx)
 			if err != nil {
 				failed.Add(1)
@@ -159,7 +160,8 @@ func (t *trial) run(ctx context.Context) (finding string, err error) {
 	if t.check.test != nil {
 		return t.runTest(ctx, dir)
 	}
-	program, out := filepath.Join(dir, "kestrel"), filepath.Join(dir, "run")
+	program := filepath.Join(dir, "kestrel")
+	out := filepath.Join(dir, "run")
 	if err := goWith(ctx, ".", dir, t.patches, "build", "-o", dir, "./cmd/kestrel", "./cmd/kestrel-lab"); err != nil {
 		return "", err
 	}

@@ -35,13 +35,14 @@ func goWith(ctx context.Context, root, scratch string, patches []string, verb st
 }
 
 func apply(ctx context.Context, root, scratch, name string, copies map[string]string) error {
-	path := filepath.Join(root, "test", "planted", name+".patch")
+	path := filepath.Join(root, "lab", "planted", name+".patch")
 	patch, err := os.ReadFile(path)
 	if err != nil {
 		return err
 	}
 	for _, match := range patchedFile.FindAllStringSubmatch(string(patch), -1) {
-		original, copied := filepath.Join(root, match[1]), filepath.Join(scratch, match[1])
+		original := filepath.Join(root, match[1])
+		copied := filepath.Join(scratch, match[1])
 		if copies[original] != "" {
 			continue
 		}

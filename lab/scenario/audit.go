@@ -55,7 +55,8 @@ func (w *World) auditQueuedExits(queue []protocol.Entry) error {
 
 // auditGaps checks that each account's balance pays for its nonce gaps (P10).
 func (w *World) auditGaps() error {
-	state, bond := w.Tip().Engine.State, w.Genesis.Params.Fees.GapBond
+	state := w.Tip().Engine.State
+	bond := w.Genesis.Params.Fees.GapBond
 	if bond == 0 {
 		return nil
 	}
@@ -70,7 +71,8 @@ func (w *World) auditGaps() error {
 
 // auditQueue checks P2 and P3, and returns how many entries have been processed.
 func (w *World) auditQueue(queue []protocol.Entry) (processed int, err error) {
-	params, tip := &w.Genesis.Params, w.Tip()
+	params := &w.Genesis.Params
+	tip := w.Tip()
 	for _, frame := range w.Fork {
 		for _, receipt := range frame.Receipts {
 			if !receipt.Queued {
@@ -108,7 +110,8 @@ func add(sum *big.Int, amount protocol.Amount) { sum.Add(sum, new(big.Int).SetUi
 // and auditClaims shows that claims pay out burns and nothing else.
 func (w *World) auditSolvency(queue []protocol.Entry, processed int) error {
 	state := w.Tip().Engine.State
-	held, locked := new(big.Int), new(big.Int)
+	held := new(big.Int)
+	locked := new(big.Int)
 	for i := range state.Accounts() {
 		add(held, state.Balance(protocol.AccountIndex(i)))
 	}
@@ -159,7 +162,8 @@ func (w *World) auditClaims() error {
 // auditTip checks what must hold between commands, given the fork before the last.
 func (w *World) auditTip(old []*Frame) error {
 	deep := max(0, len(old)-1-int(w.Genesis.Params.Depths.Reorg))
-	queue, tip := w.Queue(), w.Chain.Tip()
+	queue := w.Queue()
+	tip := w.Chain.Tip()
 	switch {
 	case len(w.Fork) < len(old) || w.Fork[deep] != old[deep]:
 		return errors.New("P4: the chain shrank, or lost a block that was fixed")
@@ -174,7 +178,8 @@ func (w *World) auditTip(old []*Frame) error {
 // auditBaseMoney checks that fees and claims neither make nor lose a cent: base
 // accounts and the bridge together hold what they did at genesis (P1).
 func (w *World) auditBaseMoney() error {
-	issued, held := new(big.Int), new(big.Int)
+	issued := new(big.Int)
+	held := new(big.Int)
 	for _, balance := range slices.Concat(w.Genesis.BaseBalances, w.Genesis.Balances) {
 		add(issued, balance)
 	}
@@ -191,7 +196,8 @@ func (w *World) auditBaseMoney() error {
 
 // auditAccounts compares with the model what no header covers: base balances and turns.
 func (w *World) auditAccounts() error {
-	tip, ledger := w.Chain.Tip(), w.Tip().Model
+	tip := w.Chain.Tip()
+	ledger := w.Tip().Model
 	for _, key := range ledger.BaseAccounts() {
 		balance, _ := tip.Account(&key)
 		standing, _ := tip.Standing(&key)
@@ -235,7 +241,8 @@ func (w *World) auditUnpaidBurns() error {
 
 // auditRules has the model make the same block, and compares everything.
 func auditRules(parent, frame *Frame) error {
-	block, ledger := frame.Block, frame.Model
+	block := frame.Block
+	ledger := frame.Model
 	var lastCall protocol.Height
 	for i, tx := range block.Txs {
 		if tx.Kind == protocol.KindLastCall && i == len(block.Txs)-1 {
@@ -247,9 +254,11 @@ func auditRules(parent, frame *Frame) error {
 	if want := ledger.Close(); lastCall != want {
 		return fmt.Errorf("its last call is for height %d, and the model's for %d", lastCall, want)
 	}
-	header, commitment := ledger.Header(), ledger.Rollup.Commitment()
+	header := ledger.Header()
+	commitment := ledger.Rollup.Commitment()
 	header.Parent, header.TxHash, header.Fork = parent.Block.Hash(), protocol.TxHash(block.Txs), block.Fork
-	commitment.Height, commitment.Batch = header.Height, header.Inbox.Batch
+	commitment.Height = header.Height
+	commitment.Batch = header.Inbox.Batch
 	var outcomes []oracle.Outcome
 	for _, receipt := range frame.Receipts {
 		outcomes = append(outcomes, oracle.Outcome{Failure: receipt.Failure, Moved: receipt.Moved})

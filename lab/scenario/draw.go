@@ -40,7 +40,9 @@ func (w *World) DrawOp(t *rapid.T, now protocol.Height) protocol.Op {
 
 // DrawTx draws a transaction of any kind, which the next block will often take.
 func (w *World) DrawTx(t *rapid.T) *protocol.Tx {
-	chain, next, burns := w.Genesis.Chain, w.Height()+1, w.Tip().Commitment.Burns
+	chain := w.Genesis.Chain
+	next := w.Height() + 1
+	burns := w.Tip().Commitment.Burns
 	switch kind := rapid.SampledFrom([]string{"batch", "claim", "fallback", "forced", "exit", "base"}).Draw(t, "kind"); {
 	case kind == "batch":
 		return w.drawBatch(t)
@@ -60,8 +62,10 @@ func (w *World) DrawTx(t *rapid.T) *protocol.Tx {
 }
 
 func (w *World) drawBatch(t *rapid.T) *protocol.Tx {
-	inbox, next := w.Tip().Block.Inbox, w.Height()+1
-	eligible, overdue := w.Genesis.Params.Eligible(next), w.Genesis.Params.Overdue(next)
+	inbox := w.Tip().Block.Inbox
+	next := w.Height() + 1
+	eligible := w.Genesis.Params.Eligible(next)
+	overdue := w.Genesis.Params.Overdue(next)
 	clock := inbox.BatchClock
 	var ops []protocol.Op
 	for _, advances := range rapid.SliceOfN(rapid.Bool(), 0, 6).Draw(t, "advances") {

@@ -59,7 +59,8 @@ func transcribe(t *testing.T, lines []string) (transcript []string) {
 		}
 		s.run(line)
 		for len(s.output) > 0 {
-			text, repeats := s.output[0], 0
+			text := s.output[0]
+			repeats := 0
 			for ; len(s.output) > 0 && s.output[0] == text; s.output = s.output[1:] {
 				repeats++
 			}
@@ -159,7 +160,8 @@ func (s *script) mine() (chain.Update, error) {
 // mineUntil reports only the block that takes the named transaction, and how many of its kind went first.
 func (s *script) mineUntil(name string) {
 	const mostBlocks = 100
-	wanted, ahead := s.tx(name), 0
+	wanted := s.tx(name)
+	ahead := 0
 	for range mostBlocks {
 		if _, err := s.mine(); err != nil {
 			s.t.Fatal(err)
@@ -208,7 +210,9 @@ func (s *script) start(c command) {
 	}
 	genesis.Params.Depths.ProofLifetime = option(c, "proofs", protocol.ProofLifetime)
 	s.World = NewWorld(genesis)
-	s.messages, s.names, s.nonces = map[string][][]byte{}, map[protocol.Hash]string{}, map[string]protocol.Nonce{}
+	s.messages = map[string][][]byte{}
+	s.names = map[protocol.Hash]string{}
+	s.nonces = map[string]protocol.Nonce{}
 }
 
 func key(name string) protocol.Key {
@@ -304,7 +308,8 @@ func (s *script) request(c command) []byte {
 }
 
 func (s *script) batch(c command) []byte {
-	parent, clock := s.Tip().Block.Inbox.Batch, s.Tip().Block.Inbox.BatchClock
+	parent := s.Tip().Block.Inbox.Batch
+	clock := s.Tip().Block.Inbox.BatchClock
 	if name, given := c.options["parent"]; given {
 		parent = s.tx(name).BatchRef()
 	}

@@ -155,9 +155,13 @@ func (s *search) moves(n node) []move {
 }
 
 func (s *search) batches(n node) []move {
-	inbox, next := n.Tip().Block.Inbox, n.Height()+1
-	eligible, overdue := n.Genesis.Params.Eligible(next), n.Genesis.Params.Overdue(next)
-	fare, burn, theft := n.Op(s.requests["fare"].Request), n.Op(s.requests["burn"].Request), n.Op(s.requests["theft"].Request)
+	inbox := n.Tip().Block.Inbox
+	next := n.Height() + 1
+	eligible := n.Genesis.Params.Eligible(next)
+	overdue := n.Genesis.Params.Overdue(next)
+	fare := n.Op(s.requests["fare"].Request)
+	burn := n.Op(s.requests["burn"].Request)
+	theft := n.Op(s.requests["theft"].Request)
 	theft.From = 1 // bob
 	batch := func(name string, clock protocol.Height, ops ...protocol.Op) move {
 		mark := n.Mark(max(clock, inbox.BatchClock))
@@ -234,7 +238,8 @@ func (n node) name(last move) protocol.Hash {
 		}
 		return sha256.Sum256(trail)
 	}
-	tip, orphaned := n.Tip().Block.Hash(), protocol.TxHash(n.orphaned)
+	tip := n.Tip().Block.Hash()
+	orphaned := protocol.TxHash(n.orphaned)
 	return protocol.NodeHash(&tip, &orphaned)
 }
 

@@ -24,7 +24,8 @@ func cramped(g *protocol.Genesis) {
 }
 
 func drawWorld(t *rapid.T) *World {
-	reorg, growth := between[protocol.Height](1, 4).Draw(t, "reorg"), between[protocol.Height](0, 2).Draw(t, "growth")
+	reorg := between[protocol.Height](1, 4).Draw(t, "reorg")
+	growth := between[protocol.Height](0, 2).Draw(t, "growth")
 	fees := rapid.SampledFrom([]protocol.Fees{{}, {Flat: 1, Opening: 100, GapBond: 300}, {Opening: 300}}).Draw(t, "fees")
 	return NewWorld(Genesis(Scaled(reorg, growth), cramped, WithFees(fees.Flat, fees.Opening, fees.GapBond), func(g *protocol.Genesis) {
 		g.Params.Depths.ProofLifetime = between[protocol.Height](1, 6).Draw(t, "proof lifetime")
@@ -60,7 +61,8 @@ func drawRound(t *rapid.T, worlds ...*World) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if answers[i] = append(answers[i], update.Results, w.Tip().Block.Header); !reflect.DeepEqual(answers[i], answers[0]) {
+		answers[i] = append(answers[i], update.Results, w.Tip().Block.Header)
+		if !reflect.DeepEqual(answers[i], answers[0]) {
 			t.Fatalf("two copies of a chain answer\n%+v\nand\n%+v", answers[0], answers[i])
 		}
 	}
@@ -111,7 +113,9 @@ func TestCopiesOfAChainAreIndependentAndAgree(t *testing.T) {
 		for range rapid.IntRange(0, 20).Draw(t, "rounds") {
 			drawRound(t, original)
 		}
-		clone, restored, stray := original.Clone(), original.Clone(), original.Clone()
+		clone := original.Clone()
+		restored := original.Clone()
+		stray := original.Clone()
 		snapshot := stray.Chain.Snapshot()
 		for range 5 { // none of which the snapshot or the others may notice
 			drawRound(t, stray)
@@ -139,9 +143,11 @@ func FuzzPostedOperations(f *testing.F) {
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		w := start.Clone()
 		inbox := w.Tip().Block.Inbox
-		ops, clock := []protocol.Op{protocol.Advance(inbox.Clock)}, inbox.Clock
+		ops := []protocol.Op{protocol.Advance(inbox.Clock)}
+		clock := inbox.Clock
 		for _, op := range protocol.Ops(encoded).All() {
-			ops, clock = append(ops, *op), max(clock, op.Clock)
+			ops = append(ops, *op)
+			clock = max(clock, op.Clock)
 		}
 		w.Chain.Submit(w.Batch(inbox.Batch, w.Mark(clock), ops...))
 		if _, err := w.Mine(); err != nil {

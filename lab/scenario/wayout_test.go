@@ -387,7 +387,8 @@ func (s *siegeSearch) paid(n *siegeNode) bool {
 // send is the wallet's recipe: send the exit for every block, sign anew if the
 // turn has passed it, and then claim whatever an exit of hers has burned.
 func (s *siegeSearch) send(n *siegeNode) {
-	key, ledger := s.rider.Key(), n.Tip().Model
+	key := s.rider.Key()
+	ledger := n.Tip().Model
 	n.sent = true
 	standing, opened := n.Chain.Tip().Standing(&key)
 	index, unclaimed := s.unclaimed(n)
@@ -451,7 +452,8 @@ func (w *wallet) endWait() {
 }
 
 func (s *siegeSearch) reorg(n *siegeNode, order *chain.Reorg) {
-	wasQueued, wasPaid := s.queued(n), s.paid(n)
+	wasQueued := s.queued(n)
+	wasPaid := s.paid(n)
 	update, err := n.Reorg(order)
 	s.note(n, update, err)
 	n.endWait()

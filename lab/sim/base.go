@@ -22,7 +22,8 @@ type baseNode struct {
 
 func newBaseNode(m *member) *baseNode {
 	n := &baseNode{member: m, shelf: newShelf()}
-	m.role, m.group.config.Forward = n, true
+	m.role = n
+	m.group.config.Forward = true
 	files, _, err := m.open()
 	m.must(err)
 	_, err = files.Write(new(wire.FoundingBatch(1, m.group.config.Members)))
@@ -41,7 +42,8 @@ func (n *baseNode) tip() protocol.Header { return n.inline.Bridge().Head() }
 
 func (n *baseNode) mine() {
 	for {
-		if n.sleep(blockTime); n.Status().Leading {
+		n.sleep(blockTime)
+		if n.Status().Leading {
 			n.Propose(base.MineCommand(new(n.tip()), uint64(n.now.Milliseconds())), func(any, error) {})
 		}
 	}
@@ -71,7 +73,8 @@ func (n *baseNode) cutPower() { n.shelf.cutPower(n.world) }
 func (n *baseNode) backUp()   { n.oldShelf = shelf{maps.Clone(n.shelf.blocks), nil} }
 
 func (n *baseNode) spoil(old bool) {
-	if n.shelf = newShelf(); old {
+	n.shelf = newShelf()
+	if old {
 		n.shelf.blocks = maps.Clone(n.oldShelf.blocks)
 	}
 }
@@ -135,7 +138,8 @@ func (s *shelf) Holes(top protocol.Height) iter.Seq[protocol.Height] {
 func (s *shelf) Put(blocks ...*protocol.Block) error {
 	for _, block := range blocks {
 		if held := s.blocks[block.Height]; held == nil {
-			s.blocks[block.Height], s.unsynced = block, append(s.unsynced, block.Height)
+			s.blocks[block.Height] = block
+			s.unsynced = append(s.unsynced, block.Height)
 		} else if held.Header != block.Header {
 			return archive.ErrConflict
 		}

@@ -38,7 +38,8 @@ func ask[T any](ctx context.Context, c *baseClient, serve func(*baseNode) (T, er
 		if err == nil || protocol.CodeOf(err).Class() == protocol.Refused {
 			return answer, err
 		}
-		if c.node = (c.node + 1) % len(c.bases); ctx.Err() != nil {
+		c.node = (c.node + 1) % len(c.bases)
+		if ctx.Err() != nil {
 			return answer, errors.Join(err, ctx.Err())
 		}
 		c.sleep(retryPause)
@@ -90,7 +91,8 @@ func (c *baseClient) Block(ctx context.Context, height protocol.Height) (*protoc
 // SubscribeQueue polls as Subscribe does, for pages so small that they split blocks.
 func (c *baseClient) SubscribeQueue(ctx context.Context, from protocol.Height, next protocol.QueueIndex, handle client.QueueHandler) error {
 	for {
-		askFrom, askNext := from, next // a call that has timed out may still be served
+		askFrom := from
+		askNext := next // a call that has timed out may still be served
 		pages, err := read(ctx, c, current, func(n *baseNode) ([]*kestrelv1.SubscribeQueueResponse, error) {
 			if c.queueIsBusy {
 				return nil, protocol.Busy

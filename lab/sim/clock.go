@@ -86,7 +86,7 @@ func (w *world) newHost(name string, onStart func(), onHalt func(powerCut bool))
 
 func (h *host) plan(delay time.Duration, life int, do func()) {
 	h.planned++
-	heap.Push(&h.agenda, &event{h.now + delay, h.planned, h, life, do})
+	heap.Push(&h.agenda, &event{at: h.now + delay, number: h.planned, host: h, life: life, do: do})
 }
 
 // after does something later, unless the process has ended by then.
@@ -95,14 +95,17 @@ func (h *host) after(delay time.Duration, do func()) { h.plan(delay, h.life, do)
 func (h *host) start() {
 	if !h.up {
 		h.tell("%s starts", h.name)
-		h.up, h.life = true, h.life+1
+		h.up = true
+		h.life = h.life + 1
 		h.onStart()
 	}
 }
 
 // halt ends the process. A power cut also reaches a machine whose process has ended already.
 func (h *host) halt(powerCut bool) {
-	h.up, h.paused, h.backlog = false, false, nil
+	h.up = false
+	h.paused = false
+	h.backlog = nil
 	for _, c := range slices.Clone(h.coroutines) {
 		c.stop()
 	}
@@ -115,7 +118,8 @@ func (h *host) resume() {
 	for _, e := range h.backlog {
 		h.plan(h.upTo(time.Millisecond), e.life, e.do)
 	}
-	h.paused, h.backlog = false, nil
+	h.paused = false
+	h.backlog = nil
 }
 
 // coroutine is code that may wait. It runs only while the event that woke it waits for it in turn.
@@ -165,10 +169,14 @@ func (w *world) sleep(duration time.Duration) {
 
 // await makes the running coroutine wait for the first call of done, or until its patience ends.
 func await[T any](w *world, patience time.Duration, begin func(done func(T, error))) (result T, err error) {
-	c, life, answered := w.running, w.running.host.life, false
+	c := w.running
+	life := w.running.host.life
+	answered := false
 	done := func(value T, failure error) {
 		if !answered {
-			answered, result, err = true, value, failure
+			answered = true
+			result = value
+			err = failure
 			c.host.plan(0, life, c.wake)
 		}
 	}

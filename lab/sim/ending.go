@@ -18,10 +18,12 @@ func (w *world) end() {
 	w.tell("the faults end (the operator is gone: %v)", w.operatorGone)
 	w.orderCensor(&kestrelv1.CensorRequest{})
 	for _, m := range slices.Concat(w.ledger.members, w.operator.members) {
-		m.disk.Fault, m.extraWriteTime = nil, 0
+		m.disk.Fault = nil
+		m.extraWriteTime = 0
 	}
 	for _, h := range w.hosts {
-		if h.resume(); w.operatorGone && w.isOperator(h) {
+		h.resume()
+		if w.operatorGone && w.isOperator(h) {
 			h.halt(true)
 		} else {
 			h.start()
@@ -91,7 +93,9 @@ func (w *world) exit() {
 
 // caughtUp returns a test of whether every node that should run has all that there is now.
 func (w *world) caughtUp() func() bool {
-	height, base, sequencer := w.fork.height(), w.ledger.furthest(), w.operator.furthest()
+	height := w.fork.height()
+	base := w.ledger.furthest()
+	sequencer := w.operator.furthest()
 	lags := func(index uint64) func(*member) bool {
 		return func(m *member) bool {
 			return !m.up || m.Status().Applied < index || m.Status().Recovering != "" || !m.role.complete()

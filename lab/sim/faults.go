@@ -123,7 +123,9 @@ func (w *world) pause() {
 // the time the city still reaches them, so that a deposed leader gets asked.
 func (w *world) partition() {
 	var side, rest []*host
-	first, share, spareCity := w.anyHost(), pick(w, 0, 0.4), w.chance(0.5)
+	first := w.anyHost()
+	share := pick(w, 0, 0.4)
+	spareCity := w.chance(0.5)
 	for _, h := range w.hosts {
 		if h == first || w.chance(share) {
 			side = append(side, h)
@@ -243,9 +245,12 @@ func (w *world) swapFollowerDisk() {
 
 // loseOperatorDisks goes beyond that. The log starts again, and so does the record of it.
 func (w *world) loseOperatorDisks() {
-	g, old := w.operator, pick(w, 0, 0.5, 1)
+	g := w.operator
+	old := pick(w, 0, 0.5, 1)
 	w.reach("all sequencer disks lost")
-	g.log, g.leaders, g.rewound = nil, map[uint64]uint64{}, true
+	g.log = nil
+	g.leaders = map[uint64]uint64{}
+	g.rewound = true
 	for _, m := range g.members {
 		g.spoil(m, w.chance(old))
 		m.backup = nil // it would be of a history that the group has left
@@ -286,7 +291,8 @@ func (w *world) cutOffOperator() {
 
 // crowdOutOperator lets it hear of every block, but not read the queue, or not post.
 func (w *world) crowdOutOperator() {
-	call, busy := "read the queue", &w.queueIsBusy
+	call := "read the queue"
+	busy := &w.queueIsBusy
 	if w.chance(0.5) {
 		call = "post"
 		busy = &w.inboxIsBusy

@@ -65,7 +65,8 @@ func (w *world) openBooks() {
 
 // follow brings the books up to a node's tip.
 func (w *world) follow(node *base.Inline) {
-	f, tip := &w.fork, node.Bridge().Head()
+	f := &w.fork
+	tip := node.Bridge().Head()
 	old := f.height()
 	w.require(tip.Height >= old, "P4: the height fell to %d", tip.Height)
 	var added []*protocol.Block
@@ -100,7 +101,8 @@ func (w *world) follow(node *base.Inline) {
 
 // checkAccounts compares what no header covers: base balances and turns.
 func (w *world) checkAccounts(tip *bridge.Bridge) {
-	ledger, head := w.fork.tip().model, tip.Head()
+	ledger := w.fork.tip().model
+	head := tip.Head()
 	keys := ledger.BaseAccounts()
 	money := head.Locked - head.Claimed
 	for _, key := range keys {
@@ -138,7 +140,8 @@ func (w *world) unwind(to protocol.Height) {
 }
 
 func (w *world) extend(block *protocol.Block) {
-	f, parent := &w.fork, w.fork.tip()
+	f := &w.fork
+	parent := w.fork.tip()
 	next := &frame{
 		block: block, model: parent.model.Next(), balances: maps.Clone(parent.balances),
 		processed: parent.processed, position: parent.position, claimed: slices.Clip(parent.claimed),
@@ -207,7 +210,8 @@ func (w *world) enter(f *frame, tx *protocol.Tx) {
 		}
 		w.require(!f.waitsSince(height.Minus(w.params.Deadline-w.params.Depths.FallbackLead)), "P3: a batch in block %d skips an overdue entry", height)
 	case tx.Claim != nil:
-		final, index := w.fork.frames[height.Minus(w.params.Depths.Finality)].model.Rollup.Burns, tx.Claim.Index
+		final := w.fork.frames[height.Minus(w.params.Depths.Finality)].model.Rollup.Burns
+		index := tx.Claim.Index
 		w.require(int(index) < len(final) && final[index] == tx.Claim.Burn, "P5: block %d pays a claim for no final burn", height)
 		w.require(!slices.Contains(f.claimed, index), "P5: burn %d is paid twice", index)
 		f.claimed = append(f.claimed, index)
@@ -251,7 +255,8 @@ func (w *world) execute(f *frame, r *protocol.Request, queuedAt protocol.Height)
 	}
 	_, again := w.fork.effects[r.Signature]
 	w.require(!again, "P1: one signed %v took effect twice", r.Kind)
-	w.fork.effects[r.Signature], f.took = effect{f.block.Height, f.position - 1, queuedAt}, append(f.took, r.Signature)
+	w.fork.effects[r.Signature] = effect{height: f.block.Height, position: f.position - 1, queuedAt: queuedAt}
+	f.took = append(f.took, r.Signature)
 	if r.Kind != protocol.KindDeposit {
 		w.require(f.balances[r.From] >= outcome.Moved, "P1: a %v overdraws its account", r.Kind)
 		f.balances[r.From] -= outcome.Moved
@@ -269,13 +274,15 @@ func (w *world) checkSolvency(f *frame) {
 		held += balance
 	}
 	for i, burn := range f.model.Rollup.Burns {
-		if held += burn.Amount; slices.Contains(f.claimed, protocol.BurnIndex(i)) {
+		held += burn.Amount
+		if slices.Contains(f.claimed, protocol.BurnIndex(i)) {
 			claimed += burn.Amount
 		}
 	}
 	for i, entry := range f.model.Queue {
 		if entry.Request.Kind == protocol.KindDeposit {
-			if locked += entry.Request.Amount; i >= f.processed {
+			locked += entry.Request.Amount
+			if i >= f.processed {
 				held += entry.Request.Amount
 			}
 		}

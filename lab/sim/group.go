@@ -36,7 +36,8 @@ func (w *world) newGroup(name string, size int) *group {
 	for id := wire.ID(1); int(id) <= size; id++ {
 		m := &member{group: g, id: id, disk: &waltest.Disk{}}
 		m.host = w.newHost(fmt.Sprint(name, id), m.boot, m.crash)
-		g.members, g.config.Members = append(g.members, m), append(g.config.Members, wire.Member{ID: id})
+		g.members = append(g.members, m)
+		g.config.Members = append(g.config.Members, wire.Member{ID: id})
 	}
 	return g
 }
@@ -91,7 +92,8 @@ func (g *group) observe(m *member) {
 	}
 	if m.owes > 0 && status.Recovering == "" && status.Applied >= m.owes && m.role.complete() {
 		g.tell("%s has made good its disk", m.name)
-		if m.owes = 0; !slices.ContainsFunc(g.members, func(other *member) bool { return other.owes > 0 }) {
+		m.owes = 0
+		if !slices.ContainsFunc(g.members, func(other *member) bool { return other.owes > 0 }) {
 			g.lostDisks = 0
 		}
 	}
@@ -111,11 +113,14 @@ func (g *group) leader() (leader *member) {
 func (g *group) spoil(m *member, old bool) {
 	m.halt(true)
 	kind := "empty"
-	if m.disk, old = (&waltest.Disk{}), old && m.backup != nil; old {
-		m.disk, kind = m.backup.AfterPowerCut(g.random), "old"
+	m.disk, old = (&waltest.Disk{}), old && m.backup != nil
+	if old {
+		m.disk = m.backup.AfterPowerCut(g.random)
+		kind = "old"
 	}
 	m.role.spoil(old)
-	m.owes, g.lostDisks = g.furthest()+1, g.lostDisks+1
+	m.owes = g.furthest() + 1
+	g.lostDisks = g.lostDisks + 1
 	g.tell("%s gets an %s disk", m.name, kind)
 	g.reach(kind + " disk of a " + g.name)
 }

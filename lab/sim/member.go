@@ -91,7 +91,8 @@ func (m *member) boot() {
 	}
 	m.process = process{store: files, identity: 1 + m.random.Uint64N(wire.MaxNumber)}
 	config := m.group.config
-	config.ID, config.Life = m.id, m.identity
+	config.ID = m.id
+	config.Life = m.identity
 	m.core, m.machine = core.New(config, recovered), m.role.begin()
 	m.after(m.upTo(tick), m.tick)
 	m.dispatch()
@@ -105,7 +106,8 @@ func (m *member) crash(powerCut bool) {
 			m.reach("write cut short")
 		}
 	}
-	m.process, m.disk.Fault = process{}, nil
+	m.process = process{}
+	m.disk.Fault = nil
 	if powerCut {
 		m.disk = m.disk.AfterPowerCut(m.random)
 		m.role.cutPower()
@@ -115,7 +117,8 @@ func (m *member) crash(powerCut bool) {
 // failDisk lets the disk do so many more things.
 func (m *member) failDisk(countdown int) {
 	m.disk.Fault = func() error {
-		if countdown--; countdown < 0 {
+		countdown--
+		if countdown < 0 {
 			return errDisk
 		}
 		return nil
@@ -186,7 +189,8 @@ func (m *member) writeLog() {
 
 func (m *member) runTask() {
 	task := m.tasks[0]
-	if m.tasks = m.tasks[1:]; len(m.tasks) > 0 {
+	m.tasks = m.tasks[1:]
+	if len(m.tasks) > 0 {
 		m.after(m.upTo(maxApplyTime), m.runTask)
 	}
 	var result any
@@ -225,7 +229,9 @@ func (m *member) saveLater(snapshot wire.Snapshot, write func(io.Writer) error) 
 
 // post sends a message through its encoding, as the transport would.
 func (m *member) post(message *wire.Message) {
-	to, sent, stored := m.group.members[message.To-1], false, false
+	to := m.group.members[message.To-1]
+	sent := false
+	stored := false
 	if encoded, state, err := m.encode(message); err == nil {
 		m.note(uint64(wire.Checksum(0, encoded)))
 		sent = m.send(to.host, func() { stored = to.receive(m.id, encoded, state) })
@@ -262,7 +268,8 @@ func (m *member) encode(message *wire.Message) (encoded, state []byte, err error
 func (m *member) receive(from wire.ID, encoded, state []byte) bool {
 	message, err := wire.ReadMessage(bytes.NewReader(encoded))
 	m.must(err)
-	message.From, message.To = from, m.id
+	message.From = from
+	message.To = m.id
 	if message.Kind == wire.KindSnapshot {
 		if m.failed(m.store.ReceiveSnapshot(message.Snapshot, func(w io.Writer) error {
 			_, err := w.Write(state)

@@ -29,7 +29,8 @@ type sequencerNode struct {
 
 func newSequencerNode(m *member) *sequencerNode {
 	n := &sequencerNode{member: m}
-	m.role, m.group.config.FormWhenAllEmpty = n, true
+	m.role = n
+	m.group.config.FormWhenAllEmpty = true
 	return n
 }
 
@@ -57,7 +58,7 @@ func (n *sequencerNode) steward() {
 		if !status.Leading || n.inline.Tip() == nil {
 			continue
 		}
-		ctx := whileLeading{context.Background(), n, status.Term, n.now + roundTime}
+		ctx := whileLeading{Context: context.Background(), node: n, term: status.Term, until: n.now + roundTime}
 		if n.inline.Machine().Outlook().Rebasing {
 			n.reach("rebase resumed")
 		}
@@ -121,7 +122,8 @@ func (rebaseLog) Enabled(_ context.Context, level slog.Level) bool { return leve
 func (l rebaseLog) Handle(_ context.Context, record slog.Record) error {
 	line := record.Message
 	for attribute := range record.Attrs {
-		if line += " " + attribute.String(); attribute.Key == "why" {
+		line += " " + attribute.String()
+		if attribute.Key == "why" {
 			l.node.reach("rebase: " + attribute.Value.String())
 		}
 	}

@@ -49,7 +49,8 @@ type condition struct {
 
 // watchTap is called as a tap reaches a replica. It returns the check to make if that confirms it.
 func (n *sequencerNode) watchTap() (confirmed func()) {
-	r, tip := &n.readiness, n.inline.Tip()
+	r := &n.readiness
+	tip := n.inline.Tip()
 	if r.censoring {
 		return func() {}
 	}

@@ -51,7 +51,8 @@ func (w *world) castRiders(g *protocol.Genesis) {
 		r := newRider(fmt.Sprint("rider", i+1), [32]byte{byte(i)})
 		w.riders = append(w.riders, r)
 		// The first has nothing on the base chain, and must be able to leave all the same.
-		g.Keys, g.BaseBalances = append(g.Keys, r.key), append(g.BaseBalances, protocol.Amount(i*1000))
+		g.Keys = append(g.Keys, r.key)
+		g.BaseBalances = append(g.BaseBalances, protocol.Amount(i*1000))
 		if i < riderCount-unopenedRiders {
 			g.Balances = append(g.Balances, startingBalance)
 		}
@@ -280,7 +281,8 @@ func (w *world) claim(r *rider) (holds bool) {
 		if !f.current() {
 			return h, protocol.Unavailable
 		}
-		if h.account, err = f.core.Account(&r.key); err == nil {
+		h.account, err = f.core.Account(&r.key)
+		if err == nil {
 			h.claims, err = f.core.ClaimsFor(&r.key, 0, 1000)
 		}
 		return h, err

@@ -108,7 +108,8 @@ func Run(config Config) (report Report) {
 		default:
 			report.Failure = fmt.Errorf("at %v, block %d: panic: %v\n%s", w.now, w.fork.height(), cause, debug.Stack())
 		}
-		report.Trace, report.Reached = w.trace, w.reached
+		report.Trace = w.trace
+		report.Reached = w.reached
 		for _, h := range w.hosts {
 			h.halt(false)
 		}
@@ -134,7 +135,8 @@ func (w *world) build() {
 		Deadline: 40, Depths: protocol.Depths{Reorg: 8, Growth: 2, Finality: 12, FallbackLead: 10, ProofLifetime: 60},
 	}}
 	if w.Seed%realDepthsEvery == 0 {
-		g.Params.Deadline, g.Params.Depths = protocol.MinDeadline, protocol.StandardDepths
+		g.Params.Deadline = protocol.MinDeadline
+		g.Params.Depths = protocol.StandardDepths
 		w.reach("run at the real depths")
 	}
 	w.signed = map[protocol.Signature]*protocol.Request{}
@@ -194,7 +196,8 @@ func (w *world) reach(what string) { w.reached[what]++ }
 // tell adds a line to the story.
 func (w *world) tell(format string, args ...any) {
 	line := fmt.Appendf(nil, format, args...)
-	if w.note(uint64(wire.Checksum(0, line))); w.Story != nil {
+	w.note(uint64(wire.Checksum(0, line)))
+	if w.Story != nil {
 		fmt.Fprintf(w.Story, "%9.3f  block %-4d %s\n", w.now.Seconds(), w.fork.height(), line)
 	}
 }

@@ -42,7 +42,8 @@ var rare = []string{
 func TestSeeds(t *testing.T) {
 	if *seed >= 0 {
 		report := sim.Run(sim.Config{Seed: uint64(*seed), Story: os.Stdout})
-		if t.Logf("trace %016x", report.Trace); report.Failure != nil {
+		t.Logf("trace %016x", report.Trace)
+		if report.Failure != nil {
 			t.Fatal(report.Failure)
 		}
 		return
@@ -54,7 +55,8 @@ func TestSeeds(t *testing.T) {
 		count = min(100*runtime.GOMAXPROCS(0), 400)
 	}
 	var mutex sync.Mutex
-	times, runs := map[string]int{}, map[string]int{}
+	times := map[string]int{}
+	runs := map[string]int{}
 	parallel.EveryCore()(count, func(i int) {
 		report := sim.Run(sim.Config{Seed: *first + uint64(i)})
 		if report.Failure != nil {
@@ -63,7 +65,8 @@ func TestSeeds(t *testing.T) {
 		mutex.Lock()
 		defer mutex.Unlock()
 		for what, often := range report.Reached {
-			times[what], runs[what] = times[what]+often, runs[what]+min(often, 1)
+			times[what] = times[what] + often
+			runs[what] = runs[what] + min(often, 1)
 		}
 	})
 	for _, what := range slices.Sorted(maps.Keys(times)) {
@@ -116,7 +119,8 @@ func (d forgetful) Create(name string) (wal.File, error) {
 // Sync tells the two kinds apart by their order: a file is synced once before it
 // gets its name, and only a segment of the log is synced again.
 func (f *forgetfulFile) Sync() error {
-	if f.syncs++; f.disk.skip == "new file" && f.syncs == 1 || f.disk.skip == "log" && f.syncs > 1 {
+	f.syncs++
+	if f.disk.skip == "new file" && f.syncs == 1 || f.disk.skip == "log" && f.syncs > 1 {
 		return nil
 	}
 	return f.File.Sync()

@@ -75,7 +75,9 @@ func (f *watcher) crash(powerCut bool) {
 	if f.history != nil {
 		_ = f.history.Close() // it syncs nothing, and only lets go of the index's memory
 	}
-	f.core, f.history, f.disk = nil, nil, left
+	f.core = nil
+	f.history = nil
+	f.disk = left
 }
 
 func (f *watcher) follow() {
@@ -134,7 +136,8 @@ func (f *watcher) current() bool {
 func (f *watcher) check() {
 	f.current()
 	tip := f.core.Progress().Tip
-	r, posted := pick(f.world, f.riders...), f.fork.known[tip.Hash()]
+	r := pick(f.world, f.riders...)
+	posted := f.fork.known[tip.Hash()]
 	f.require(posted != nil, "P8: %s is at a block %d that was never mined", f.name, tip.Height)
 	account, err := f.core.Account(&r.key)
 	if f.core.Progress().Replaying {

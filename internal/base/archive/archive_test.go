@@ -107,7 +107,8 @@ func TestDamageMakesHolesThatPutMends(t *testing.T) {
 		}
 	}
 	cut := func(n int) func([]byte) []byte { return func(b []byte) []byte { return b[:len(b)-n] } }
-	index, bodies := (*Archive).indexPath, (*Archive).bodiesPath
+	index := (*Archive).indexPath
+	bodies := (*Archive).bodiesPath
 	for name, c := range map[string]struct {
 		file   func(*Archive, segment) string
 		damage func([]byte) []byte
@@ -124,7 +125,8 @@ func TestDamageMakesHolesThatPutMends(t *testing.T) {
 		// Damage is found by a reader, or else by the replay of the log.
 		for _, readFirst := range []bool{true, false} {
 			t.Run(name, func(t *testing.T) {
-				blocks, dir := []*protocol.Block{block(0, 100), block(1, 100), block(2, 100)}, t.TempDir()
+				blocks := []*protocol.Block{block(0, 100), block(1, 100), block(2, 100)}
+				dir := t.TempDir()
 				edit(t, c.file(open(t, dir, blocks...), 0), c.damage)
 				a := open(t, dir)
 				if readFirst {

@@ -146,7 +146,8 @@ func TestAfterAPowerCutTheIndexIsRightAsFarAsItReaches(t *testing.T) {
 	}
 	check(t, x.Close())
 	x = open(t, fs, "index")
-	if s.expect(t, x); int(x.Reach().Height) != len(s.blocks) || kept == 0 {
+	s.expect(t, x)
+	if int(x.Reach().Height) != len(s.blocks) || kept == 0 {
 		t.Errorf("the index reaches %+v after Close, and power cuts left it %d blocks in all", x.Reach(), kept)
 	}
 }

@@ -117,15 +117,18 @@ func (n *Node) ask(ctx context.Context, chain protocol.Hash, trust client.Option
 		return
 	}
 	if said.Role != n.role || chain != (protocol.Hash{}) && said.Chain != chain.String() {
-		n.State, n.Reason = Down, "a node of another role or chain is at its address"
+		n.State = Down
+		n.Reason = "a node of another role or chain is at its address"
 		return
 	}
 	n.Height, n.FinalHeight, n.StateRoot = protocol.Height(said.Height), protocol.Height(said.FinalHeight), said.StateRoot
 	switch replica := said.Replica; {
 	case said.NotReady != "":
-		n.State, n.Reason = Waiting, said.NotReady
+		n.State = Waiting
+		n.Reason = said.NotReady
 	case replica != nil && !slices.ContainsFunc(replica.Members, func(m *kestrelv1.Member) bool { return m.Id == replica.Id }):
-		n.State, n.Reason = Waiting, "it is not a member of its group"
+		n.State = Waiting
+		n.Reason = "it is not a member of its group"
 	case replica.GetLeading():
 		n.State = Leading
 	default:

@@ -27,7 +27,8 @@ const (
 
 // judge fills in Health and Problems from the rest.
 func (o *Report) judge() {
-	grave, lesser := slices.Concat(o.outages(), o.disagreements()), slices.Concat(o.lags(), o.absences())
+	grave := slices.Concat(o.outages(), o.disagreements())
+	lesser := slices.Concat(o.lags(), o.absences())
 	o.Problems = append(append([]string{}, grave...), lesser...)
 	switch {
 	case len(grave) > 0:

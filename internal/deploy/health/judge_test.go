@@ -16,9 +16,18 @@ func TestJudge(t *testing.T) {
 	}{
 		{func(*Report) {}, Healthy, ""},
 		{func(o *Report) { o.Nodes[otherBase].State = Retired }, Healthy, ""},
-		{func(o *Report) { o.Chain.DueAt, o.Chain.PostingLag = 1049, 15 }, Healthy, ""},
-		{func(o *Report) { o.Chain.BlockTimeMs, o.Chain.PostingLag = 50, 600 }, Healthy, ""},
-		{func(o *Report) { o.Nodes[otherBase].FinalHeight, o.Nodes[otherBase].StateRoot = 935, "b" }, Healthy, ""},
+		{func(o *Report) {
+			o.Chain.DueAt = 1049
+			o.Chain.PostingLag = 15
+		}, Healthy, ""},
+		{func(o *Report) {
+			o.Chain.BlockTimeMs = 50
+			o.Chain.PostingLag = 600
+		}, Healthy, ""},
+		{func(o *Report) {
+			o.Nodes[otherBase].FinalHeight = 935
+			o.Nodes[otherBase].StateRoot = "b"
+		}, Healthy, ""},
 		{func(o *Report) { o.Nodes[otherBase].State = Silent }, Degraded, "base:1 is silent: restart no other"},
 		{func(o *Report) { o.Nodes[sequencer].State = Down }, Degraded, "sequencer:0 is down"},
 		{func(o *Report) { o.Nodes[gateway].Height = 984 }, Degraded, "gateway:0 is 16 blocks behind"},

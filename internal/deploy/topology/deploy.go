@@ -105,7 +105,8 @@ func (t *Topology) deploy(file *deploy.File) (*Deployment, error) {
 	}
 	deployment := &Deployment{File: file}
 	for _, name := range slices.Sorted(maps.Keys(byMachine)) {
-		machine, nodes := Machine{Name: name}, byMachine[name]
+		machine := Machine{Name: name}
+		nodes := byMachine[name]
 		for _, n := range nodes {
 			machine.Nodes = append(machine.Nodes, n.Name.String())
 		}

@@ -78,7 +78,8 @@ func Read(path string, checkSettings func(role string, table settings.Table) err
 	}
 	chain := &written.Chain
 	t := &Topology{Accounts: chain.Accounts, Params: protocol.Params{Deadline: chain.Deadline, Development: chain.Development}}
-	if t.Params.BlockTime, err = time.ParseDuration(chain.BlockTime); err != nil || t.Params.BlockTime <= 0 || chain.Deadline == 0 {
+	t.Params.BlockTime, err = time.ParseDuration(chain.BlockTime)
+	if err != nil || t.Params.BlockTime <= 0 || chain.Deadline == 0 {
 		return nil, protocol.Malformed.With(`%s: block-time must be a time such as "2s", and deadline a number of blocks above 0`, path)
 	}
 	t.Params.Fees, err = chain.FeeSettings.Parse(chain.Development)
@@ -119,7 +120,8 @@ func decode(path string) (*document, error) {
 	}
 	defer file.Close()
 	var written document
-	written.Chain.BlockTime, written.Chain.Deadline = protocol.DefaultBlockTime.String(), protocol.DefaultDeadline
+	written.Chain.BlockTime = protocol.DefaultBlockTime.String()
+	written.Chain.Deadline = protocol.DefaultDeadline
 	written.Chain.ExitsPerBlock = protocol.DefaultSpace.Exits
 	written.Chain.MaxWaiting = protocol.DefaultSpace.Backlog
 	written.Chain.MaxAccounts = protocol.DefaultSpace.Accounts

@@ -23,7 +23,8 @@ const (
 func Endow(genesis *protocol.Genesis, crowd bool) {
 	if crowd {
 		for _, rider := range newCrowd(protocol.Hash{}) {
-			genesis.Keys, genesis.BaseBalances = append(genesis.Keys, rider.Key()), append(genesis.BaseBalances, 0)
+			genesis.Keys = append(genesis.Keys, rider.Key())
+			genesis.BaseBalances = append(genesis.BaseBalances, 0)
 			genesis.Balances = append(genesis.Balances, crowdBalance)
 		}
 	}

@@ -29,19 +29,22 @@ func (h *heads) swap(account protocol.AccountIndex, at address) (old address) {
 		h.own(n)
 	}
 	head := &h.pages[n][account%headsPerPage]
-	old, *head = *head, at
+	old = *head
+	*head = at
 	return old
 }
 
 func (h *heads) own(n int) {
 	for len(h.pages) <= n {
-		h.pages, h.owned = append(h.pages, nil), append(h.owned, false)
+		h.pages = append(h.pages, nil)
+		h.owned = append(h.owned, false)
 	}
 	page := new([headsPerPage]address)
 	if h.pages[n] != nil {
 		*page = *h.pages[n]
 	}
-	h.pages[n], h.owned[n] = page, true
+	h.pages[n] = page
+	h.owned[n] = true
 }
 
 func (h *heads) clone() heads {

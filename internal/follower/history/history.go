@@ -74,7 +74,8 @@ type Draft struct {
 // StartAt makes the branch start with a block other than 0, after which the next
 // position is the given one. A snapshot does not record that, so it follows every Open.
 func (h *History) StartAt(height protocol.Height, position protocol.Position) {
-	h.base, h.origin = height, position
+	h.base = height
+	h.origin = position
 }
 
 func (h *History) next() protocol.Height { return h.base + protocol.Height(h.branch.len()) }
@@ -100,14 +101,16 @@ func (h *History) Begin(header *protocol.Header) (*Draft, error) {
 	if found {
 		d.known, d.block.first = &known, known.first
 	} else {
-		d.block.first, h.hints = h.tail.next, h.hints[:0]
+		d.block.first = h.tail.next
+		h.hints = h.hints[:0]
 	}
 	return d, nil
 }
 
 // Add appends records. Those that are Executed come first, in order of position.
 func (d *Draft) Add(records ...Record) {
-	h, first := d.history, d.block.first+address(d.block.Records)
+	h := d.history
+	first := d.block.first + address(d.block.Records)
 	d.block.Records += uint64(len(records))
 	// Every head is a cache miss, and in a loop of their own the misses overlap.
 	for n := range records {
@@ -127,7 +130,8 @@ func (d *Draft) Add(records ...Record) {
 			if d.err == nil {
 				d.err = h.hintRecord(r, first+address(n), d.block.first)
 			}
-			if h.buffer = r.appendSlot(h.buffer); len(h.buffer) >= slotsPerAccess*slotSize {
+			h.buffer = r.appendSlot(h.buffer)
+			if len(h.buffer) >= slotsPerAccess*slotSize {
 				d.write()
 			}
 		}
@@ -137,7 +141,7 @@ func (d *Draft) Add(records ...Record) {
 // Commit ends the block. After an error the History can only be closed.
 func (d *Draft) Commit() error {
 	h := d.history
-	added := span{d.block.first, d.block.Records, d.position}
+	added := span{first: d.block.first, records: d.block.Records, position: d.position}
 	if d.known == nil {
 		d.block.sum = crc32.Update(h.tail.sum, castagnoli, h.buffer)
 		h.buffer = d.block.appendSlot(h.buffer)
@@ -241,7 +245,8 @@ func (h *History) read(from address, count uint64) ([]Record, error) {
 	}
 	records := make([]Record, count)
 	for i := range records {
-		if records[i], err = decodeRecord(slots[i*slotSize:][:slotSize]); err != nil {
+		records[i], err = decodeRecord(slots[i*slotSize:][:slotSize])
+		if err != nil {
 			return nil, h.damaged(fmt.Errorf("slot %d: %w", from+address(i), err))
 		}
 	}

@@ -96,7 +96,8 @@ func TestDamageThatAReaderFindsStopsTheWriter(t *testing.T) {
 }
 
 func TestASnapshotOfAnotherLogIsRefused(t *testing.T) {
-	disks, snapshots := []vfs.FS{vfs.NewMem(), vfs.NewMem()}, make([]*Snapshot, 2)
+	disks := []vfs.FS{vfs.NewMem(), vfs.NewMem()}
+	snapshots := make([]*Snapshot, 2)
 	for i, disk := range disks {
 		h := must(open(disk, nil))
 		add(h, 0, protocol.Hash{byte(i)})

@@ -100,7 +100,8 @@ var (
 )
 
 func (r *Record) appendSlot(b []byte) []byte {
-	start, flags := len(b), byte(0)
+	start := len(b)
+	flags := byte(0)
 	for bit, set := range [...]bool{r.Queued, r.Parties[0].Listed, r.Parties[1].Listed} {
 		if set {
 			flags |= 1 << bit
@@ -128,18 +129,20 @@ func decodeRecord(slot []byte) (Record, error) {
 	}
 	head := f.take(5)
 	r := Record{Step: Step(head[0]), Kind: protocol.Kind(head[1]), Poster: protocol.Kind(head[2])}
-	failure, flags := int(head[3]), head[4]
+	failure := int(head[3])
+	flags := head[4]
 	if r.Step < Executed || r.Step > Inherited || r.Step == sealed || failure >= len(failures) {
 		return Record{}, errBadSlot
 	}
-	r.Failure, r.Queued = failures[failure], flags&flagQueued != 0
+	r.Failure = failures[failure]
+	r.Queued = flags&flagQueued != 0
 	r.ID, r.From, r.To = f.hash(), protocol.Key(f.take(protocol.KeySize)), protocol.Key(f.take(protocol.KeySize))
 	r.Amount = protocol.Amount(binary.BigEndian.Uint64(f.take(8)))
 	r.Position, r.Burn = protocol.Position(f.counter()), protocol.BurnIndex(f.counter())
 	r.QueueIndex, r.QueuedAt = protocol.QueueIndex(f.counter()), protocol.Height(f.counter())
 	r.height = protocol.Height(f.counter())
-	r.Parties[0] = Party{flags&flagFirstParty != 0, protocol.AccountIndex(f.uint32()), address(f.counter())}
-	r.Parties[1] = Party{flags&flagSecondParty != 0, protocol.AccountIndex(f.uint32()), address(f.counter())}
+	r.Parties[0] = Party{Listed: flags&flagFirstParty != 0, Account: protocol.AccountIndex(f.uint32()), previous: address(f.counter())}
+	r.Parties[1] = Party{Listed: flags&flagSecondParty != 0, Account: protocol.AccountIndex(f.uint32()), previous: address(f.counter())}
 	return r, nil
 }
 

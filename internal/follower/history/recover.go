@@ -78,7 +78,7 @@ func (s *Snapshot) Write(w *codec.Writer) {
 func ReadSnapshot(r *codec.Reader) *Snapshot {
 	s := &Snapshot{tail: tail{address(r.Uint()), uint32(r.Uint())}, stored: r.Uint()}
 	for range r.Each {
-		s.recent = append(s.recent, span{address(r.Uint()), r.Uint(), protocol.Position(r.Uint())})
+		s.recent = append(s.recent, span{first: address(r.Uint()), records: r.Uint(), position: protocol.Position(r.Uint())})
 	}
 	var account protocol.AccountIndex
 	for range r.Each {
@@ -146,7 +146,8 @@ func (h *History) recover(synced tail) error {
 	}
 	// The index reaches less far than the snapshot only if it is an older copy.
 	var err error
-	if h.tail, err = h.tailAt(min(address(h.index.Reach()), synced.next)); err != nil {
+	h.tail, err = h.tailAt(min(address(h.index.Reach()), synced.next))
+	if err != nil {
 		return err
 	}
 	slots := bufio.NewReaderSize(io.NewSectionReader(h.log, h.tail.next.offset(), math.MaxInt64), slotsPerAccess*slotSize)
@@ -180,7 +181,8 @@ func (h *History) recoverBlock(slots io.Reader) error {
 		if _, err := io.ReadFull(slots, slot); err != nil {
 			return errBadSlot
 		}
-		at, before := end.next, end.sum
+		at := end.next
+		before := end.sum
 		end = tail{at + 1, crc32.Update(before, castagnoli, slot)}
 		if !isSeal(slot) {
 			record, err := decodeRecord(slot)

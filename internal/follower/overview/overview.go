@@ -64,14 +64,14 @@ func (t *Tracker) Add(next *protocol.Block, before, after Books) {
 		t.abandon(t.blocks[at:], next.Fork)
 		t.blocks = t.blocks[:at]
 	}
-	t.blocks = appendKeeping(t.blocks, block{next.Hash().String(), next.Fork, summarize(next, before.Waiting, after.Position)}, keptBlocks)
+	t.blocks = appendKeeping(t.blocks, block{hash: next.Hash().String(), fork: next.Fork, summary: summarize(next, before.Waiting, after.Position)}, keptBlocks)
 
 	// The follower takes a reorg's blocks one by one, but the chain was never shorter.
 	if shown := t.shown.Load(); shown != nil && next.Height < shown.tip.Height {
 		return
 	}
 	tip := next.Header // a copy, so that the picture does not keep the block's body alive
-	t.shown.Store(&picture{tip, t.blocks, t.forks, sync.OnceValues(func() (*kestrelv1.QueueSummary, *kestrelv1.Money) {
+	t.shown.Store(&picture{tip: tip, blocks: t.blocks, forks: t.forks, totals: sync.OnceValues(func() (*kestrelv1.QueueSummary, *kestrelv1.Money) {
 		return summarizeQueue(after.Waiting, t.params.Deadline), countMoney(&tip, after)
 	})})
 }
@@ -107,7 +107,8 @@ func (t *Tracker) Overview(after string) (*kestrelv1.GetOverviewResponse, error)
 	answer := &kestrelv1.GetOverviewResponse{Tip: rpc.Header(&shown.tip)}
 	answer.Queue, answer.Money = shown.totals()
 	known := slices.IndexFunc(shown.blocks, func(b block) bool { return b.hash == after && b.fork == shown.tip.Fork })
-	if answer.Continued = known >= 0; !answer.Continued {
+	answer.Continued = known >= 0
+	if !answer.Continued {
 		answer.Forks = shown.forks
 	}
 	answer.Blocks = summaries(shown.blocks[known+1:])

@@ -36,7 +36,8 @@ func TestRandomChainsAreDrawnAsTheyAre(t *testing.T) {
 		var page kestrelv1.GetOverviewResponse
 		var orphaned []uint64 // the depth of each reorg
 		for range 60 {
-			old, first := w.Height(), drawStep(t, w)
+			old := w.Height()
+			first := drawStep(t, w)
 			if first <= old {
 				orphaned = append(orphaned, uint64(old-first+1))
 			}
@@ -49,9 +50,12 @@ func TestRandomChainsAreDrawnAsTheyAre(t *testing.T) {
 			if rapid.Bool().Draw(t, "ask") {
 				answer, _ := tracker.Overview(page.Tip.GetHash())
 				if answer.Continued {
-					answer.Blocks, answer.Forks = slices.Concat(page.Blocks, answer.Blocks), page.Forks
+					answer.Blocks = slices.Concat(page.Blocks, answer.Blocks)
+					answer.Forks = page.Forks
 				}
-				page.Tip, page.Blocks, page.Forks = answer.Tip, answer.Blocks, answer.Forks
+				page.Tip = answer.Tip
+				page.Blocks = answer.Blocks
+				page.Forks = answer.Forks
 				auditTotals(t, w, answer)
 				auditBlocks(t, w, answer, seen)
 				auditForks(t, answer.Forks, orphaned)
@@ -85,7 +89,8 @@ func drawStep(t *rapid.T, w *scenario.World) (first protocol.Height) {
 }
 
 func auditTotals(t *rapid.T, w *scenario.World, answer *kestrelv1.GetOverviewResponse) {
-	tip, state := w.Tip().Block, w.Tip().Engine.State
+	tip := w.Tip().Block
+	state := w.Tip().Engine.State
 	want := &kestrelv1.Money{Locked: uint64(tip.Locked), Claimed: uint64(tip.Claimed), Unclaimed: uint64(state.Burned() - tip.Claimed)}
 	for i := range state.Accounts() {
 		want.Balances += uint64(state.Balance(protocol.AccountIndex(i)))
@@ -137,13 +142,17 @@ func auditBlocks(t *rapid.T, w *scenario.World, answer *kestrelv1.GetOverviewRes
 			for _, r := range frame.Receipts {
 				if Posters[r.Batch.Kind] == got.Poster && r.Queued {
 					wait := uint64(frame.Block.Height - r.QueuedAt)
-					want.Entries, want.ShortestWait, want.LongestWait, seen[got.Poster] = want.Entries+1, wait, max(wait, want.LongestWait), true
+					want.Entries = want.Entries + 1
+					want.ShortestWait = wait
+					want.LongestWait = max(wait, want.LongestWait)
+					seen[got.Poster] = true
 				} else if Posters[r.Batch.Kind] == got.Poster {
 					want.Requests++
 					requests++
 				}
 			}
-			if receipts += int(want.Entries) + int(want.Requests); !proto.Equal(got, want) {
+			receipts += int(want.Entries) + int(want.Requests)
+			if !proto.Equal(got, want) {
 				t.Fatalf("block %d has the posting %v, not %v", i+1, got, want)
 			}
 		}
@@ -178,7 +187,8 @@ func TestARebuildIsNoFork(t *testing.T) {
 func crowded() (*Tracker, *protocol.Block, Books) {
 	const tip = 1000
 	const entries = 1_000_000
-	books, block := Books{}, &protocol.Block{}
+	books := Books{}
+	block := &protocol.Block{}
 	for i := range entries {
 		books.Waiting.Add(&protocol.Entry{Height: tip - 899 + protocol.Height(i*900/entries)})
 	}
@@ -211,7 +221,8 @@ func BenchmarkCrowdedBlock(b *testing.B) {
 		b.Run(map[bool]string{false: "unwatched", true: "watched"}[watched], func(b *testing.B) {
 			for b.Loop() {
 				block.Height++
-				if tracker.Add(block, books, books); watched {
+				tracker.Add(block, books, books)
+				if watched {
 					_, _ = tracker.Overview("")
 				}
 			}

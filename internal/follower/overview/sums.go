@@ -33,10 +33,12 @@ func summarize(block *protocol.Block, waiting Queue, position protocol.Position)
 		case protocol.KindClaim:
 			summary.Claims++
 		case protocol.KindBatch, protocol.KindFallback, protocol.KindLastCall:
-			posting, clock := postingOf(summary, Posters[tx.Kind]), tx.Clock
+			posting := postingOf(summary, Posters[tx.Kind])
+			clock := tx.Clock
 			posting.Batches++
 			if tx.Batch != nil {
-				posting.Requests, clock = posting.Requests+uint32(tx.Batch.Shape.Requests), tx.Batch.Shape.ClosingClock
+				posting.Requests = posting.Requests + uint32(tx.Batch.Shape.Requests)
+				clock = tx.Batch.Shape.ClosingClock
 			}
 			if processed := waiting.UpTo(clock); len(processed) > 0 {
 				posting.Entries += processed.entries()
@@ -52,7 +54,8 @@ func summarize(block *protocol.Block, waiting Queue, position protocol.Position)
 func postingOf(summary *kestrelv1.BlockSummary, poster string) *kestrelv1.Posting {
 	at := slices.IndexFunc(summary.Postings, func(p *kestrelv1.Posting) bool { return p.Poster == poster })
 	if at < 0 {
-		at, summary.Postings = len(summary.Postings), append(summary.Postings, &kestrelv1.Posting{Poster: poster})
+		at = len(summary.Postings)
+		summary.Postings = append(summary.Postings, &kestrelv1.Posting{Poster: poster})
 	}
 	return summary.Postings[at]
 }
@@ -79,7 +82,8 @@ func summarizeQueue(waiting Queue, deadline protocol.Height) *kestrelv1.QueueSum
 // countMoney starts from the final supply, which is a recount of every account,
 // and brings it up to the tip. It takes no part from the header's Locked.
 func countMoney(tip *protocol.Header, books Books) *kestrelv1.Money {
-	credited, burned := books.FinalWaiting.UpTo(tip.Inbox.Clock).deposited(), books.Burned-tip.Settled.Burned
+	credited := books.FinalWaiting.UpTo(tip.Inbox.Clock).deposited()
+	burned := books.Burned - tip.Settled.Burned
 	return &kestrelv1.Money{
 		Locked: uint64(tip.Locked), Uncredited: uint64(books.Waiting.deposited()), Balances: uint64(tip.Settled.Supply + credited - burned),
 		Unclaimed: uint64(books.Burned - tip.Claimed), Claimed: uint64(tip.Claimed),

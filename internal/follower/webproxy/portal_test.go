@@ -169,7 +169,9 @@ func TestSizesAreBounded(t *testing.T) {
 
 func TestAQuestionPassesEveryKindOfBadNode(t *testing.T) {
 	t.Parallel()
-	hung, behind, good := newFakeBase(t, hangs), newFakeBase(t, fails(protocol.Unavailable)), newFakeBase(t, answers)
+	hung := newFakeBase(t, hangs)
+	behind := newFakeBase(t, fails(protocol.Unavailable))
+	good := newFakeBase(t, answers)
 	_, stub := serve(t, Nodes{Addresses: []string{deadAddress, hung.address, behind.address, good.address}})
 	for range 3 {
 		_, err := stub.GetBlock(t.Context(), &kestrelv1.GetBlockRequest{})
@@ -184,7 +186,8 @@ func TestARefusalIsTheAnswer(t *testing.T) {
 	second := newFakeBase(t, answers)
 	_, stub := serve(t, Nodes{Addresses: []string{newFakeBase(t, fails(protocol.NotFound)).address, second.address}})
 	_, err := stub.GetBlock(t.Context(), &kestrelv1.GetBlockRequest{})
-	if wantCode(t, err, protocol.NotFound); second.calls.Load() > 0 {
+	wantCode(t, err, protocol.NotFound)
+	if second.calls.Load() > 0 {
 		t.Error("a second node was asked")
 	}
 }
@@ -196,7 +199,8 @@ func TestAWriteThatMayHaveArrivedIsNotRepeated(t *testing.T) {
 	good := newFakeBase(t, answers)
 	_, stub := serve(t, Nodes{Addresses: []string{deadAddress, newFakeBase(t, hangs).address, good.address}})
 	_, err := stub.Submit(t.Context(), &kestrelv1.SubmitRequest{})
-	if wantCode(t, err, protocol.OutcomeUnknown); good.calls.Load() > 0 {
+	wantCode(t, err, protocol.OutcomeUnknown)
+	if good.calls.Load() > 0 {
 		t.Error("it was sent again")
 	}
 	_, err = stub.Submit(t.Context(), &kestrelv1.SubmitRequest{Try: 1})

@@ -22,7 +22,8 @@ func (turns Turns) Take() {
 			if err != nil {
 				continue
 			}
-			switch attributes.Runtime = 0; turns {
+			attributes.Runtime = 0
+			switch turns {
 			case ShortTurns:
 				attributes.Runtime = uint64(shortTurn)
 			case SpareTurns:

@@ -41,12 +41,14 @@ func (m *Map[K, V]) Set(key K, value V) {
 
 // Push writes a value.
 func (m *Map[K, V]) Push(key K, value V) {
-	m.byKey[key], m.writes = m.first+len(m.writes), append(m.writes, Write[K, V]{key, value})
+	m.byKey[key] = m.first + len(m.writes)
+	m.writes = append(m.writes, Write[K, V]{key, value})
 	if len(m.writes) > m.limit {
 		if oldest := m.writes[0].Key; m.byKey[oldest] == m.first {
 			delete(m.byKey, oldest)
 		}
-		m.writes, m.first = m.writes[1:], m.first+1
+		m.writes = m.writes[1:]
+		m.first = m.first + 1
 	}
 }
 

@@ -15,7 +15,8 @@ func TestAKeyLastsAsLongAsItsLatestWrite(t *testing.T) {
 		if m.Get("a") != 3 || m.Get("b") != 0 {
 			t.Fatalf("a is %d and b is %d", m.Get("a"), m.Get("b"))
 		}
-		if m.Set("e", 6); m.Get("a") != 0 || m.Get("c") != 4 {
+		m.Set("e", 6)
+		if m.Get("a") != 0 || m.Get("c") != 4 {
 			t.Fatalf("one write later a is %d and c is %d", m.Get("a"), m.Get("c"))
 		}
 	}

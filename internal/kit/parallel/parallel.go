@@ -70,7 +70,8 @@ func (run Runner) Spread(blockTime time.Duration, waiting func() int) Runner {
 	span := blockTime - blockTime/20
 	return func(n int, job func(i int)) {
 		var next atomic.Int64
-		start, allTaken := time.Now(), make(chan struct{})
+		start := time.Now()
+		allTaken := make(chan struct{})
 		run(n, func(worker int) {
 			if worker == 0 {
 				for takeJob(&next, n, job) {

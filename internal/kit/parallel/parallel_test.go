@@ -58,7 +58,8 @@ func TestSpreadWorkTakesOnlyTheCoresThatItNeeds(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			var mu sync.Mutex
 			var running, most int
-			visits, start := make([]int, c.jobs), time.Now()
+			visits := make([]int, c.jobs)
+			start := time.Now()
 			count := func(change int) {
 				mu.Lock()
 				defer mu.Unlock()

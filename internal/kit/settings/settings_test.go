@@ -35,22 +35,31 @@ func resolve(t *testing.T, flags *pflag.FlagSet, file string) error {
 
 func TestTheStrongestSourceWinsInEveryCombination(t *testing.T) {
 	for sources := range 8 {
-		flags, file := testFlags(), "[gateway]\nmax-backlog = 9\n"
-		origin, backlog, base := Default, "1", "[default]"
+		flags := testFlags()
+		file := "[gateway]\nmax-backlog = 9\n"
+		origin := Default
+		backlog := "1"
+		base := "[default]"
 		t.Setenv("KESTREL_MAX_BACKLOG", "")
 		t.Setenv("KESTREL_BASE", "")
 		if sources&1 != 0 {
 			file += "[follower]\nmax-backlog = 2_000\nbase = ['a', 'b']\n"
-			origin, backlog, base = File, "2000", "[a,b]"
+			origin = File
+			backlog = "2000"
+			base = "[a,b]"
 		}
 		if sources&2 != 0 {
 			t.Setenv("KESTREL_MAX_BACKLOG", "3")
 			t.Setenv("KESTREL_BASE", "c,d")
-			origin, backlog, base = Environment, "3", "[c,d]"
+			origin = Environment
+			backlog = "3"
+			base = "[c,d]"
 		}
 		if sources&4 != 0 {
 			_ = flags.Parse([]string{"--max-backlog=1", "--base=e"}) // the default, given on purpose
-			origin, backlog, base = CommandLine, "1", "[e]"
+			origin = CommandLine
+			backlog = "1"
+			base = "[e]"
 		}
 		if err := resolve(t, flags, file); err != nil {
 			t.Fatal(err)

@@ -88,6 +88,7 @@ func (c *Core) confirmBarrier(state raft.ReadState) {
 func (c *Core) passBarriers() {
 	b := &c.barriers
 	for len(b.applying) > 0 && b.applying[0].index <= c.machine.applied.Index {
-		b.passed, b.applying = b.applying[0].round, b.applying[1:]
+		b.passed = b.applying[0].round
+		b.applying = b.applying[1:]
 	}
 }

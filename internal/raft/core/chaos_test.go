@@ -31,7 +31,9 @@ type chaos struct {
 
 func (c *chaos) play(seed uint64) (failure any) {
 	defer func() { failure = recover() }()
-	c.world, c.backups, c.damaged = newWorld(seed, c.size), map[wire.ID]*waltest.Disk{}, map[wire.ID]bool{}
+	c.world = newWorld(seed, c.size)
+	c.backups = map[wire.ID]*waltest.Disk{}
+	c.damaged = map[wire.ID]bool{}
 	for range 30_000 {
 		c.step(c.nodes[c.random.IntN(c.size)])
 	}
@@ -130,11 +132,14 @@ func (c *chaos) restart(n *node) {
 		c.backups[n.id] = n.disk.AfterPowerCut(c.random)
 	case !c.badDisks || len(c.damaged) >= limit && !c.damaged[n.id]:
 	case choice == 1:
-		n.disk, c.damaged[n.id] = &waltest.Disk{}, true
+		n.disk = &waltest.Disk{}
+		c.damaged[n.id] = true
 	case choice == 2:
-		n.disk, c.damaged[n.id] = c.backups[n.id].AfterPowerCut(c.random), true
+		n.disk = c.backups[n.id].AfterPowerCut(c.random)
+		c.damaged[n.id] = true
 	}
-	if c.start(n); c.withoutRule {
+	c.start(n)
+	if c.withoutRule {
 		n.Vouch()
 		c.collect(n)
 	}
@@ -209,7 +214,8 @@ func TestRandomHistoriesFailWithoutTheRule(t *testing.T) {
 }
 
 func TestASeedRepeats(t *testing.T) {
-	first, second := chaos{size: 3, badDisks: true}, chaos{size: 3, badDisks: true}
+	first := chaos{size: 3, badDisks: true}
+	second := chaos{size: 3, badDisks: true}
 	first.play(1)
 	second.play(1)
 	if !maps.Equal(first.history, second.history) || !maps.Equal(first.leaders, second.leaders) {

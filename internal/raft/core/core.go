@@ -259,7 +259,8 @@ func (c *Core) drain() {
 }
 
 func (c *Core) noteState(ready raft.Ready) {
-	leader, term := c.leader, c.hard.Term
+	leader := c.leader
+	term := c.hard.Term
 	if !raft.IsEmptyHardState(ready.HardState) {
 		next := wire.HardState{Term: ready.GetTerm(), Vote: wire.ID(ready.GetVote()), Commit: ready.GetCommit()}
 		if next.Term != c.hard.Term || next.Vote != c.hard.Vote {
@@ -269,7 +270,8 @@ func (c *Core) noteState(ready raft.Ready) {
 		c.hard = next
 	}
 	if ready.SoftState != nil {
-		c.leader, c.role = wire.ID(ready.Lead), ready.RaftState
+		c.leader = wire.ID(ready.Lead)
+		c.role = ready.RaftState
 	}
 	if c.hard.Term != term {
 		c.barriers.heartbeat = 0

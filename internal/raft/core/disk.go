@@ -82,7 +82,9 @@ func (c *Core) startWrite() {
 	if d.current != nil || d.next == nil {
 		return
 	}
-	d.current, d.next, d.lastWrite = d.next, nil, c.now
+	d.current = d.next
+	d.next = nil
+	d.lastWrite = c.now
 	d.current.batch.State, d.current.end = c.hard, c.log.last()
 	c.work.Write = &d.current.batch
 }
@@ -99,7 +101,9 @@ func (c *Core) saveCommitIfIdle() {
 func (c *Core) Written(segment uint64) {
 	done := c.disk.current
 	c.disk.current = nil
-	c.disk.durable, c.disk.commit, c.disk.segment = done.end, done.batch.State.Commit, segment
+	c.disk.durable = done.end
+	c.disk.commit = done.batch.State.Commit
+	c.disk.segment = segment
 	for _, entry := range done.batch.Entries {
 		if c.log.has(entry.Index) && c.log.at(entry.Index).Term == entry.Term {
 			c.log.at(entry.Index).Place = entry.Place

@@ -50,7 +50,8 @@ func TestALeaderThatComesBackEmptyDoesNotDisturbItsSuccessor(t *testing.T) {
 		w.crash(old)
 		ticks := w.unanswered(down)
 		w.wipe(old)
-		if ticks += w.unanswered(100); ticks > oneElection {
+		ticks += w.unanswered(100)
+		if ticks > oneElection {
 			t.Errorf("down for %d ticks: nothing was answered for %d, and an election takes %d", down, ticks, oneElection)
 		}
 		if status := old.Status(); status.Term != term+1 || status.Applied != w.furthest {
@@ -64,7 +65,8 @@ func TestALeaderThatComesBackEmptyDoesNotDisturbItsSuccessor(t *testing.T) {
 func TestAFollowerFarBehindIsSentSmallEntriesAFewAtATime(t *testing.T) {
 	const behind, window = 40_000, 20_000
 	w := strained{world: ledByFirst(3)}
-	leader, follower := w.nodes[0], w.nodes[2]
+	leader := w.nodes[0]
+	follower := w.nodes[2]
 	for i := range behind {
 		leader.Propose([]byte(fmt.Sprint(i)), func(any, error) {})
 	}

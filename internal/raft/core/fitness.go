@@ -41,8 +41,10 @@ func (c *Core) tickFitness() {
 		f.resignations = 0
 	}
 	patience := c.config.ElectionTicks << min(f.resignations, maxDoublings)
-	why, quiet := c.unfit(), f.mark == c.hard.Commit
-	switch f.mark = c.hard.Commit; {
+	why := c.unfit()
+	quiet := f.mark == c.hard.Commit
+	f.mark = c.hard.Commit
+	switch {
 	case c.role != raft.StateLeader && quiet && c.machine.applied.Index < f.mark:
 		// It does not catch up even while nothing is committed, as when the leader has
 		// died. If it is elected, nobody should wait for it to find that out again.
@@ -59,7 +61,9 @@ func (c *Core) tickFitness() {
 	}
 	if heir := c.heir(); heir != 0 {
 		c.config.Log.Warn("handing over the lead", "to", heir, "why", why)
-		f.strain, f.resignations, f.resignedAt = 0, f.resignations+1, c.now
+		f.strain = 0
+		f.resignations = f.resignations + 1
+		f.resignedAt = c.now
 		c.HandOver(heir)
 	}
 }

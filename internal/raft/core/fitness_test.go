@@ -78,7 +78,8 @@ func TestALeaderThatStillReplaysHandsOver(t *testing.T) {
 	replaying := strained{world: w, machineTicks: map[*node]int{w.nodes[0]: forever, w.nodes[1]: forever}}
 	replaying.run(10)
 	w.nodes[2].HandOver(1)
-	if replaying.run(200); w.leader() != w.nodes[2] {
+	replaying.run(200)
+	if w.leader() != w.nodes[2] {
 		t.Fatal("the one member that has finished its replay does not lead")
 	}
 }
@@ -91,7 +92,8 @@ func TestNoHandOverThatWouldNotHelp(t *testing.T) {
 				w.diskTicks[w.nodes[i]] = 50
 			}
 			term := w.nodes[0].Status().Term
-			if w.run(1000); w.nodes[0].Status().Term != term {
+			w.run(1000)
+			if w.nodes[0].Status().Term != term {
 				t.Fatal("the leader changed")
 			}
 		})
@@ -105,12 +107,14 @@ func TestSurvivorsThatAllReplayKeepOneLeaderUntilOneHasFinished(t *testing.T) {
 			w := busy()
 			w.machineTicks[w.nodes[1]], w.machineTicks[w.nodes[2]] = forever, forever
 			w.run(10)
-			finisher, term := w.nodes[first-1], w.nodes[0].Status().Term
+			finisher := w.nodes[first-1]
+			term := w.nodes[0].Status().Term
 			w.crash(w.nodes[0])
 			w.run(500)
 			w.start(w.nodes[0]) // it has the longest way to go
 			w.machineTicks[w.nodes[0]] = forever
-			if w.run(500); finisher.Status().Term != term+1 {
+			w.run(500)
+			if finisher.Status().Term != term+1 {
 				t.Fatalf("the lead changed hands %d times", finisher.Status().Term-term)
 			}
 			delete(w.machineTicks, finisher)
@@ -127,7 +131,8 @@ func TestALeaderWithAHungDiskPassesOverAMemberThatIsFarBehind(t *testing.T) {
 	w.machineTicks[w.nodes[1]] = forever
 	w.run(10)
 	w.diskTicks[w.nodes[0]] = forever
-	if w.run(100); w.leader() != w.nodes[2] || w.nodes[2].Status().Term != term+1 {
+	w.run(100)
+	if w.leader() != w.nodes[2] || w.nodes[2].Status().Term != term+1 {
 		t.Fatalf("the member that was fit is at %+v, and the term was %d", w.nodes[2].Status(), term)
 	}
 }

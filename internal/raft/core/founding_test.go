@@ -29,7 +29,8 @@ func TestAFounderThatCrashesBeforeItsFirstWriteFoundsAgain(t *testing.T) {
 	founder.write = nil
 	w.crash(founder)
 	w.start(founder)
-	if w.run(200, everything); w.leader() == nil {
+	w.run(200, everything)
+	if w.leader() == nil {
 		t.Fatalf("the group never forms:%s", w.statuses())
 	}
 }
@@ -42,7 +43,8 @@ func TestAGroupFormsThoughItsFounderLosesItsDisk(t *testing.T) {
 	}
 	w.run(50, onlyPolls)
 	w.wipe(w.nodes[0])
-	if w.run(200, everything); w.leader() == nil {
+	w.run(200, everything)
+	if w.leader() == nil {
 		t.Fatalf("the group never forms:%s", w.statuses())
 	}
 }
@@ -56,7 +58,8 @@ func TestAFirstEntryWhoseBatchWasTornStillNamesTheMembers(t *testing.T) {
 		must(err)
 		w.start(n)
 	}
-	if w.run(200, everything); w.leader() == nil {
+	w.run(200, everything)
+	if w.leader() == nil {
 		t.Fatalf("the group never forms:%s", w.statuses())
 	}
 }

@@ -157,7 +157,8 @@ func (s storage) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 	var stands []*raftpb.Entry
 	for index, size := low, uint64(0); index < high; index++ {
 		stand := standIn(log.at(index).Entry)
-		if size += uint64(len(stand.Data)) + encodingBytes; size > maxSize && index > low {
+		size += uint64(len(stand.Data)) + encodingBytes
+		if size > maxSize && index > low {
 			break
 		}
 		stands = append(stands, stand)

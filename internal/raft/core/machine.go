@@ -82,7 +82,8 @@ func (c *Core) Applied(position wire.Position) {
 
 // Saved reports that a Task.Capture is durable.
 func (c *Core) Saved(snapshot wire.Snapshot) {
-	c.machine.capturing, c.machine.pruneDue = false, true
+	c.machine.capturing = false
+	c.machine.pruneDue = true
 	if snapshot.Index > c.log.snapshot.Index {
 		c.log.compact(snapshot, c.config.SnapshotAfterBytes)
 	}

@@ -58,14 +58,19 @@ func (c *Core) meet(m *wire.Message) bool {
 		*sender = peer{ticket: c.peers.issued, echo: m.Ticket}
 		c.forget(m.From)
 	}
-	sender.life, sender.echo, sender.heard = m.Life, m.Ticket, c.now
+	sender.life = m.Life
+	sender.echo = m.Ticket
+	sender.heard = c.now
 	return m.Echo == sender.ticket
 }
 
 func (c *Core) send(to wire.ID, m *wire.Message) {
 	receiver := c.peer(to)
-	m.From, m.To = c.config.ID, to
-	m.Life, m.Ticket, m.Echo = c.config.Life, receiver.ticket, receiver.echo
+	m.From = c.config.ID
+	m.To = to
+	m.Life = c.config.Life
+	m.Ticket = receiver.ticket
+	m.Echo = receiver.echo
 	c.work.Messages = append(c.work.Messages, m)
 }
 

@@ -112,7 +112,8 @@ func (c *Core) receiveForward(m *wire.Message) {
 		return
 	}
 	// Dropping what comes late or twice keeps a peer's proposals in order, and each to one entry.
-	entry, sender := m.Entries[0], c.peer(m.From)
+	entry := m.Entries[0]
+	sender := c.peer(m.From)
 	if entry.Proposal.Number <= sender.forwarded {
 		return
 	}
@@ -152,7 +153,8 @@ func (c *Core) mayChangeTo(next wire.Membership) bool {
 	if c.raft.BasicStatus().Applied < current.Index {
 		return false
 	}
-	small, large := current.Members, next.Members
+	small := current.Members
+	large := next.Members
 	if len(small) > len(large) {
 		small, large = large, small
 	}

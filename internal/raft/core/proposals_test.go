@@ -13,11 +13,13 @@ func TestForwardedProposalFailsWithTheLinkToItsLeader(t *testing.T) {
 	var failure error
 	follower.Propose([]byte("lost on the way"), func(_ any, err error) { failure = err })
 	follower.Unreachable(3)
-	if w.collect(follower); failure != nil {
+	w.collect(follower)
+	if failure != nil {
 		t.Fatalf("losing the link to another follower gave %v", failure)
 	}
 	follower.Unreachable(1)
-	if w.collect(follower); !errors.Is(failure, core.ErrUnknown) {
+	w.collect(follower)
+	if !errors.Is(failure, core.ErrUnknown) {
 		t.Fatalf("losing the link to the leader gave %v", failure)
 	}
 }

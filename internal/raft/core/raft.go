@@ -75,7 +75,8 @@ func (c *Core) receiveRaft(m *wire.Message) {
 			converted.Entries = append(converted.Entries, standIn(entry))
 		}
 	case kind == raftpb.MsgReadIndex || kind == raftpb.MsgReadIndexResp:
-		converted.Entries, converted.Context = []*raftpb.Entry{{Data: converted.Context}}, nil
+		converted.Entries = []*raftpb.Entry{{Data: converted.Context}}
+		converted.Context = nil
 	}
 	c.step(converted, offered) // the only error is for an answer from a non-member, which is rightly ignored
 	if m.From == c.leader && fields.Term == c.hard.Term {
@@ -131,7 +132,8 @@ func (c *Core) sendRaft(m *raftpb.Message) {
 	}}
 	switch m.GetType() {
 	case raftpb.MsgSnap:
-		converted.Kind, converted.Snapshot = wire.KindSnapshot, c.log.snapshot
+		converted.Kind = wire.KindSnapshot
+		converted.Snapshot = c.log.snapshot
 	case raftpb.MsgApp:
 		// Until a follower's log is known to match, Raft repeats its append at every
 		// heartbeat. An empty one finds the match as well, without megabytes each time.

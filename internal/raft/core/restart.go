@@ -84,13 +84,15 @@ func (c *Core) takeAnswer(m *wire.Message) {
 		return
 	}
 	r.foreign = slices.DeleteFunc(r.foreign, func(id wire.ID) bool { return id == m.From })
-	ours, theirs := r.membership.Founding, m.Report.Current.Founding
+	ours := r.membership.Founding
+	theirs := m.Report.Current.Founding
 	if ours != 0 && theirs != 0 && ours != theirs {
 		r.foreign = append(r.foreign, m.From)
 		c.explain()
 		return
 	}
-	if r.answered = append(r.answered, m.From); m.Report.Durable.Index > 0 {
+	r.answered = append(r.answered, m.From)
+	if m.Report.Durable.Index > 0 {
 		r.holders = append(r.holders, m.From)
 	}
 	if c.raft != nil {
@@ -175,7 +177,11 @@ func (c *Core) advancePoll() {
 		c.join()
 		return
 	}
-	r.round, r.previous, r.answered, r.holders, r.peerVouched = r.round+1, r.answered, nil, nil, false
+	r.round = r.round + 1
+	r.previous = r.answered
+	r.answered = nil
+	r.holders = nil
+	r.peerVouched = false
 	if !twice { // waiting for a founding or a vouch may last, so that is polled only at the pace of heartbeats
 		c.sendPolls()
 	}
@@ -183,7 +189,8 @@ func (c *Core) advancePoll() {
 
 // mostDisksHoldALog goes by this round's answers, and by our own disk.
 func (c *Core) mostDisksHoldALog() bool {
-	r, count := &c.restart, 0
+	r := &c.restart
+	count := 0
 	for _, member := range r.membership.Members {
 		if slices.Contains(r.holders, member.ID) || member.ID == c.config.ID && c.disk.durable.Index > 0 {
 			count++
@@ -195,7 +202,8 @@ func (c *Core) mostDisksHoldALog() bool {
 // mostDisksAreEmpty is true only of a majority that includes our own disk. It is
 // not the opposite of mostDisksHoldALog, since an excused member is neither.
 func (c *Core) mostDisksAreEmpty() bool {
-	r, count := &c.restart, 0
+	r := &c.restart
+	count := 0
 	for _, member := range r.membership.Members {
 		if member.ID == c.config.ID || slices.Contains(r.answered, member.ID) && !slices.Contains(r.holders, member.ID) {
 			count++
@@ -229,7 +237,8 @@ func (c *Core) founding() bool {
 
 // join ends the poll.
 func (c *Core) join() {
-	c.hard.Term, c.hard.Vote = c.restart.term, c.config.ID
+	c.hard.Term = c.restart.term
+	c.hard.Vote = c.config.ID
 	c.startRaft()
 	c.liftFloor()
 }
@@ -295,7 +304,8 @@ func (c *Core) Vouch() error {
 	if c.raft == nil && c.log.last().Index == 0 {
 		return errors.New("an empty directory cannot be current: excuse the members that are dead instead")
 	}
-	c.restart.floor, c.restart.vouched = wire.Position{}, true
+	c.restart.floor = wire.Position{}
+	c.restart.vouched = true
 	if c.raft == nil {
 		c.join()
 	}

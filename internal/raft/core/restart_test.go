@@ -49,7 +49,8 @@ func TestNoVoteForALogBelowTheFloor(t *testing.T) {
 	if leader := w.leader(); leader != nil {
 		t.Fatalf("member %d leads without the committed entry", leader.id)
 	}
-	if w.run(200, everything); w.nodes[1].Status().Recovering != "" {
+	w.run(200, everything)
+	if w.nodes[1].Status().Recovering != "" {
 		t.Fatal("the group did not recover once member 1 was back")
 	}
 }
@@ -63,7 +64,8 @@ func TestNoCampaignBelowTheFloor(t *testing.T) {
 	w.nodes[1].disk = old
 	w.start(w.nodes[1])
 	w.settle(onlyPolls)
-	if w.run(200, among(2, 3)); w.leader() != nil {
+	w.run(200, among(2, 3))
+	if w.leader() != nil {
 		t.Fatal("a log without the committed entry was elected")
 	}
 }
@@ -82,7 +84,8 @@ func TestTheFloorIsPassedOnAndOnlyVouchDropsIt(t *testing.T) {
 	clear(w.history) // the administrator accepts the loss
 	must(w.nodes[0].Vouch())
 	must(w.nodes[1].Vouch())
-	if w.run(200, everything); w.leader() == nil {
+	w.run(200, everything)
+	if w.leader() == nil {
 		t.Fatalf("no leader after vouching:%s", w.statuses())
 	}
 }
@@ -95,12 +98,14 @@ func TestEmptyDisksDoNotElectAStaleSurvivorUnasked(t *testing.T) {
 	w.wipe(w.nodes[0])
 	w.nodes[1].disk = &waltest.Disk{}
 	w.start(w.nodes[1])
-	if w.run(400, everything); w.leader() != nil || !strings.Contains(w.nodes[0].Status().Recovering, "vouch") {
+	w.run(400, everything)
+	if w.leader() != nil || !strings.Contains(w.nodes[0].Status().Recovering, "vouch") {
 		t.Fatalf("the group went on without a committed entry:%s", w.statuses())
 	}
 	clear(w.history) // the administrator accepts the loss
 	must(w.nodes[2].Vouch())
-	if w.run(400, everything); w.leader() == nil || w.nodes[0].Status().Recovering+w.nodes[1].Status().Recovering != "" {
+	w.run(400, everything)
+	if w.leader() == nil || w.nodes[0].Status().Recovering+w.nodes[1].Status().Recovering != "" {
 		t.Fatalf("the group did not recover after vouching:%s", w.statuses())
 	}
 }
@@ -128,7 +133,8 @@ func TestForgettingAPeerDoesNotShrinkTheMajority(t *testing.T) {
 	command := w.propose(w.nodes[0])
 	w.settle(among(1, 3))
 	w.wipe(w.nodes[1])
-	if w.settle(onlyPolls); w.applied[command] != 0 {
+	w.settle(onlyPolls)
+	if w.applied[command] != 0 {
 		t.Fatal("committed with two copies of four")
 	}
 }
@@ -136,7 +142,8 @@ func TestForgettingAPeerDoesNotShrinkTheMajority(t *testing.T) {
 // Member 3 answers before it has the entry, and the leader commits it before its own disk has it.
 func TestTheSecondRoundFindsWhatWasCommittedDuringTheFirst(t *testing.T) {
 	w := ledByFirst(3)
-	leader, third := w.nodes[0], w.nodes[2]
+	leader := w.nodes[0]
+	third := w.nodes[2]
 	w.propose(leader)
 	leader.write = nil // never finishes
 	held := w.settle(among(1, 2))
@@ -147,7 +154,8 @@ func TestTheSecondRoundFindsWhatWasCommittedDuringTheFirst(t *testing.T) {
 	if leader.Status().Committed != 3 || third.Status().Committed != 3 {
 		t.Fatalf("the entry should be committed:%s", w.statuses())
 	}
-	if w.settle(onlyPolls); !strings.Contains(w.nodes[1].Status().Recovering, "up to entry 3") {
+	w.settle(onlyPolls)
+	if !strings.Contains(w.nodes[1].Status().Recovering, "up to entry 3") {
 		t.Fatalf("the floor misses a committed entry:%s", w.statuses())
 	}
 }
@@ -170,7 +178,8 @@ func TestTheVoteInTheHighestTermIsSpent(t *testing.T) {
 
 // envelope returns an empty message that one member will take for another's.
 func (w *world) envelope(from, to wire.ID) *wire.Message {
-	sender, receiver := w.nodes[from-1], w.nodes[to-1]
+	sender := w.nodes[from-1]
+	receiver := w.nodes[to-1]
 	receiver.Receive(&wire.Message{Kind: wire.KindPoll, From: from, Life: sender.life})
 	answer := receiver.Work().Messages[0]
 	return &wire.Message{From: from, To: to, Life: sender.life, Echo: answer.Ticket}
@@ -182,7 +191,8 @@ func TestARestartedFollowerCostsNoElection(t *testing.T) {
 	for range 5 {
 		w.wipe(w.nodes[1])
 		command := w.propose(w.nodes[0])
-		if w.settle(everything); w.applied[command] == 0 {
+		w.settle(everything)
+		if w.applied[command] == 0 {
 			t.Fatal("the commit had to wait for a tick")
 		}
 		w.run(50, everything)
@@ -201,7 +211,8 @@ func TestAMemberWhoJoinedMeanwhileIsPolledToo(t *testing.T) {
 	w.collect(leader)
 	w.settle(everything)
 	w.start(w.nodes[1])
-	if w.run(50, everything); !strings.Contains(w.nodes[1].Status().Recovering, "[4] to answer") {
+	w.run(50, everything)
+	if !strings.Contains(w.nodes[1].Status().Recovering, "[4] to answer") {
 		t.Fatal(w.statuses())
 	}
 }
@@ -221,7 +232,8 @@ func FuzzReceive(f *testing.F) {
 			if len(b) < 10 {
 				break
 			}
-			n, m := w.nodes[b[0]%2], *envelopes[b[0]%2]
+			n := w.nodes[b[0]%2]
+			m := *envelopes[b[0]%2]
 			small := func(i int) uint64 { return uint64(b[i] % 12) }
 			m.Kind, m.Number = wire.Kind(b[1]%9), small(5)
 			m.Raft = wire.Raft{
@@ -253,7 +265,8 @@ func TestAProposedMemberIsPolledToo(t *testing.T) {
 	w.collect(leader)
 	w.settle(among(1))
 	w.start(w.nodes[1])
-	if w.settle(onlyPolls); !strings.Contains(w.nodes[1].Status().Recovering, "[4] to answer") {
+	w.settle(onlyPolls)
+	if !strings.Contains(w.nodes[1].Status().Recovering, "[4] to answer") {
 		t.Fatal(w.statuses())
 	}
 }
@@ -272,7 +285,8 @@ func TestARemovedLeaderLeavesNoFloorOutOfReach(t *testing.T) {
 		w.crash(n)
 		w.start(n)
 	}
-	if w.run(200, everything); w.leader() == nil {
+	w.run(200, everything)
+	if w.leader() == nil {
 		t.Fatal(w.statuses())
 	}
 }

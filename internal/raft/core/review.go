@@ -22,7 +22,10 @@ func (c *Core) tickReview() {
 		return
 	}
 	if r := &c.restart; !r.review.open {
-		r.round, r.answered, r.holders, r.review = r.round+1, nil, nil, review{open: true}
+		r.round = r.round + 1
+		r.answered = nil
+		r.holders = nil
+		r.review = review{open: true}
 		c.advanceReview(c.report())
 	}
 	c.sendPolls()

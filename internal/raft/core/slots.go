@@ -34,8 +34,10 @@ func (s *slots) keepFirst(n int) {
 
 // dropFirst drops the first n.
 func (s *slots) dropFirst(n int) {
-	s.skip, s.count = s.skip+n, s.count-n
-	s.pages, s.skip = slices.Delete(s.pages, 0, s.skip/slotsPerPage), s.skip%slotsPerPage
+	s.skip = s.skip + n
+	s.count = s.count - n
+	s.pages = slices.Delete(s.pages, 0, s.skip/slotsPerPage)
+	s.skip = s.skip % slotsPerPage
 	if len(s.pages) > 0 {
 		clear(s.pages[0][:s.skip]) // so that their commands can be collected
 	}

@@ -97,7 +97,8 @@ func (w *world) start(n *node) {
 func (w *world) crash(n *node) {
 	if countdown := w.random.IntN(4); n.write != nil {
 		n.disk.Fault = func() error {
-			if countdown--; countdown < 0 {
+			countdown--
+			if countdown < 0 {
 				return io.ErrShortWrite
 			}
 			return nil
@@ -150,7 +151,8 @@ func (w *world) post(n *node, m *wire.Message) {
 	var err error
 	sent.Message, err = wire.ReadMessage(&buffer)
 	must(err)
-	sent.From, sent.To = m.From, m.To
+	sent.From = m.From
+	sent.To = m.To
 	w.network = append(w.network, sent)
 }
 
@@ -170,7 +172,8 @@ func writer(data []byte) func(io.Writer) error {
 }
 
 func (w *world) deliver(p packet, arrives bool) {
-	to, from := w.nodes[p.To-1], w.nodes[p.From-1]
+	to := w.nodes[p.To-1]
+	from := w.nodes[p.From-1]
 	if arrives = arrives && to.Core != nil; arrives {
 		if p.Kind == wire.KindSnapshot {
 			must(to.store.ReceiveSnapshot(p.Snapshot, writer(p.state)))
@@ -232,7 +235,8 @@ func (w *world) runTask(n *node) {
 	if state, seen := w.history[at.Index]; seen && state != n.state {
 		panic(fmt.Sprint("members disagree at index ", at.Index))
 	}
-	w.history[at.Index], w.furthest = n.state, max(w.furthest, at.Index)
+	w.history[at.Index] = n.state
+	w.furthest = max(w.furthest, at.Index)
 	n.Applied(at)
 	w.collect(n)
 	if task.Done != nil {
@@ -243,7 +247,8 @@ func (w *world) runTask(n *node) {
 // propose returns the new command.
 func (w *world) propose(n *node) string {
 	w.commands++
-	command, answered := fmt.Sprint("command ", w.commands), false
+	command := fmt.Sprint("command ", w.commands)
+	answered := false
 	n.Propose([]byte(command), func(result any, err error) {
 		_, applied := w.applied[command]
 		w.refused[command] = err == core.ErrBusy || err == core.ErrNotLeader
@@ -265,7 +270,8 @@ func (w *world) settle(allow func(packet) bool) (held []packet) {
 			panic("the members never stop talking")
 		}
 		packets := w.network
-		w.network, busy = nil, len(packets) > 0
+		w.network = nil
+		busy = len(packets) > 0
 		for _, p := range packets {
 			if allow(p) {
 				w.deliver(p, true)

@@ -116,7 +116,9 @@ func (c *Config) start() state {
 	for i := range c.Members {
 		s.members[i] = member{term: 1, voted: true}
 	}
-	s.members[0].role, s.members[0].log, s.opened[1] = leader, 1, 1
+	s.members[0].role = leader
+	s.members[0].log = 1
+	s.opened[1] = 1
 	return s
 }
 
@@ -138,7 +140,9 @@ func (s *state) settle(i int) {
 		if m.floor > 0 && m.role == follower {
 			m.heard = 0
 		}
-		m.floor, m.reviewed, m.damaged = 0, 0, false
+		m.floor = 0
+		m.reviewed = 0
+		m.damaged = false
 	}
 	for i := range s.members {
 		if s.members[i].damaged {

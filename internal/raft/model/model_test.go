@@ -34,7 +34,8 @@ func TestTheRuleLosesNothingAndCommitsAgain(t *testing.T) {
 
 func wantNothing(t *testing.T, result Result) {
 	t.Helper()
-	if t.Log(result.States, "states"); result != (Result{States: result.States}) {
+	t.Log(result.States, "states")
+	if result != (Result{States: result.States}) {
 		t.Errorf("lost:%s\nrivals:%s\nstuck:%s", result.Lost, result.Rivals, result.Stuck)
 	}
 }
@@ -80,7 +81,8 @@ func TestWithoutReviewsAGroupCanWaitForEver(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			result := c.Search()
-			if t.Log(result.Stuck); result.Stuck == "" {
+			t.Log(result.Stuck)
+			if result.Stuck == "" {
 				t.Error("it always commits again")
 			}
 		})
@@ -104,7 +106,8 @@ func TestEachPartIsNeeded(t *testing.T) {
 			t.Parallel()
 			missing.Without = missing.part
 			result := missing.Search()
-			if t.Logf("after %d states:%s", result.States, result.Lost); result.Lost == "" {
+			t.Logf("after %d states:%s", result.States, result.Lost)
+			if result.Lost == "" {
 				t.Error("no entry was lost")
 			}
 		})
@@ -115,7 +118,8 @@ func TestWithAnOldDiskAndTheLeaderDownThreeWait(t *testing.T) {
 	for _, without := range []Part{0, Poll} {
 		c := Config{Members: 3, Terms: 4, Restarts: 3, Without: without}
 		s := c.after(step{action: replicate, who: 0, peer: 0, term: 1}, step{action: replicate, who: 0, peer: 1, term: 1}, step{action: commit, who: 0})
-		s.members[0].role, s.members[0].heard = down, 0
+		s.members[0].role = down
+		s.members[0].heard = 0
 		c.take(&s, step{action: spoil, who: 1, term: 1})
 
 		var led, stuck bool

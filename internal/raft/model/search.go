@@ -33,18 +33,22 @@ func (c *Config) search(start state, observe func(*state)) (result Result) {
 	visits := []visit{{}}
 	var steps []step
 	for queue := []state{start}; len(queue) > 0 && result.Lost == ""; queue = queue[1:] {
-		s, index := &queue[0], result.States
+		s := &queue[0]
+		index := result.States
 		result.States++
 		observe(s)
 		c.judge(s, &result, func() Trace { return trace(visits, index) })
 		steps = c.steps(s, steps[:0])
 		for _, e := range steps {
 			next := *s
-			if c.take(&next, e); next == *s {
+			c.take(&next, e)
+			if next == *s {
 				continue
 			}
-			if seen[c.key(&next)] = struct{}{}; len(seen) > len(visits) {
-				queue, visits = append(queue, next), append(visits, visit{int32(index), e})
+			seen[c.key(&next)] = struct{}{}
+			if len(seen) > len(visits) {
+				queue = append(queue, next)
+				visits = append(visits, visit{int32(index), e})
 			}
 		}
 	}

@@ -101,12 +101,16 @@ func (c *Config) restarts(s *state, who int8, steps []step) []step {
 
 // take makes an event happen, if Raft and the rule allow it.
 func (c *Config) take(s *state, e step) {
-	who, peer := int(e.who), int(e.peer)
+	who := int(e.who)
+	peer := int(e.peer)
 	m := &s.members[who]
 	switch e.action {
 	case campaign:
 		if m.inRaft() && (m.floor == 0 || !c.has(FloorOnCampaigns)) {
-			m.role, m.term, m.voted, m.heard = candidate, e.term, true, 1<<who
+			m.role = candidate
+			m.term = e.term
+			m.voted = true
+			m.heard = 1 << who
 			s.campaigns++
 		}
 	case vote:
@@ -139,14 +143,16 @@ func (m *member) hear(term uint8) bool {
 	}
 	if term > m.term {
 		m.follow()
-		m.term, m.voted = term, false
+		m.term = term
+		m.voted = false
 	}
 	return true
 }
 
 func (m *member) follow() {
 	if m.role != follower {
-		m.role, m.heard = follower, 0
+		m.role = follower
+		m.heard = 0
 	}
 }
 
@@ -164,17 +170,20 @@ func (c *Config) win(s *state, m *member) {
 	if m.role != candidate || !c.majority(m.heard) {
 		return
 	}
-	m.role, m.heard = leader, 0
+	m.role = leader
+	m.heard = 0
 	if entry := log(1) << (2 * (m.term - 1)); s.opened[m.term] == 0 {
 		m.log |= entry
 		s.opened[m.term] = m.log
 	} else {
-		m.log, s.rivals = m.log|entry<<1, true
+		m.log = m.log | entry<<1
+		s.rivals = true
 	}
 }
 
 func (c *Config) replicate(s *state, who, peer int, through uint8) {
-	from, to := &s.members[who], &s.members[peer]
+	from := &s.members[who]
+	to := &s.members[peer]
 	if from.role != leader || !to.hear(from.term) || peer != who && to.role == leader {
 		return
 	}
@@ -203,24 +212,30 @@ func (c *Config) begin(s *state, who int, m member) {
 }
 
 func (c *Config) poll(s *state, who, peer int) {
-	m, asked := &s.members[who], &s.members[peer]
+	m := &s.members[who]
+	asked := &s.members[peer]
 	if !m.polling() || asked.role == down {
 		return
 	}
 	if asked.role == leader && c.has(Forget) {
 		asked.heard &^= 1 << who
 	}
-	m.floor, m.reported = max(m.floor, s.durable(peer).term()), max(m.reported, asked.term)
+	m.floor = max(m.floor, s.durable(peer).term())
+	m.reported = max(m.reported, asked.term)
 	if c.has(Relay) {
-		m.floor, m.reported = max(m.floor, asked.floor), max(m.reported, asked.reported)
+		m.floor = max(m.floor, asked.floor)
+		m.reported = max(m.reported, asked.reported)
 	}
-	switch m.heard |= 1 << peer; {
+	m.heard |= 1 << peer
+	switch {
 	case m.heard.size() < c.Members:
 	case m.role == firstRound && c.has(SecondRound):
-		m.role, m.heard = secondRound, 1<<who
+		m.role = secondRound
+		m.heard = 1 << who
 	default:
 		if c.has(HighestTerm) && m.reported > m.term {
-			m.term, m.voted = m.reported, false
+			m.term = m.reported
+			m.voted = false
 		}
 		m.role, m.heard, m.reported, m.voted = follower, 0, 0, m.voted || c.has(SpentVote)
 		s.settle(who)
@@ -236,7 +251,9 @@ func (c *Config) review(s *state, who, peer int) {
 	}
 	m.heard, m.reviewed = m.heard|1<<peer, max(m.reviewed, s.durable(peer).term())
 	if m.heard.size() == c.Members-1 {
-		m.floor, m.heard, m.reviewed = min(m.floor, m.reviewed), 0, 0
+		m.floor = min(m.floor, m.reviewed)
+		m.heard = 0
+		m.reviewed = 0
 		s.settle(who)
 	}
 }

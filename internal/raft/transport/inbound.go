@@ -49,7 +49,8 @@ func (t *Transport) serve(conn net.Conn) error {
 	// One deadline for the whole greeting, so that a trickle of bytes cannot hold a slot.
 	greeting := time.AfterFunc(t.config.Patience, end)
 	hello, err := wire.ReadHello(conn)
-	if greeting.Stop(); err != nil {
+	greeting.Stop()
+	if err != nil {
 		return err
 	}
 	reader := bufio.NewReaderSize(patientReader{conn, t.config.Patience}, bufferBytes)
@@ -69,7 +70,8 @@ func (t *Transport) serve(conn net.Conn) error {
 		if err != nil {
 			return err
 		}
-		m.From, m.To = hello.From.ID, hello.To
+		m.From = hello.From.ID
+		m.To = hello.To
 		t.expectReply(hello.From)
 		if m.Kind != wire.KindSnapshot {
 			t.config.Handler.Receive(m)

@@ -90,7 +90,8 @@ func (t *Transport) SetContacts(contacts []wire.Member) {
 	defer t.mutex.Unlock()
 	for _, link := range t.links {
 		if link.contact {
-			link.contact, link.used = false, true
+			link.contact = false
+			link.used = true
 		}
 	}
 	addresses := map[wire.ID]string{}

@@ -105,10 +105,14 @@ func (s *Store) rollWithoutSpare() error {
 
 func (s *Store) roll(file *partial, room int64) error {
 	t := &s.tail
-	previous, full := t.end, t.file
-	t.file, t.room, t.end = file, room, wire.Place{Segment: previous.Segment + 1}
+	previous := t.end
+	full := t.file
+	t.file = file
+	t.room = room
+	t.end = wire.Place{Segment: previous.Segment + 1}
 	s.mutex.Lock()
-	if s.segments[t.end.Segment] = file; full != nil {
+	s.segments[t.end.Segment] = file
+	if full != nil {
 		s.full = append(s.full, full)
 	}
 	s.mutex.Unlock()

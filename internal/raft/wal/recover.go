@@ -31,7 +31,8 @@ func (s *Store) recover(identity string) (wire.Recovered, error) {
 	}
 	var r replay
 	if indexes := numbered(names, snapshotPrefix); len(indexes) > 0 {
-		if r.Snapshot, err = s.describeSnapshot(slices.Max(indexes)); err != nil {
+		r.Snapshot, err = s.describeSnapshot(slices.Max(indexes))
+		if err != nil {
 			return wire.Recovered{}, err
 		}
 	}
@@ -60,7 +61,8 @@ func (s *Store) replaySegments(r *replay, numbers []uint64) error {
 		if err := r.segment(file, number); err != nil {
 			return err
 		}
-		s.tail.file, s.tail.end = file, r.end
+		s.tail.file = file
+		s.tail.end = r.end
 	}
 	if len(numbers) == 0 {
 		return nil
@@ -149,7 +151,8 @@ func (r *replay) record(kind recordKind, body []byte) (err error) {
 		return err
 	case recordInstall:
 		snapshot, err := wire.DecodeSnapshot(body)
-		r.Base, r.Entries = snapshot.Position, nil
+		r.Base = snapshot.Position
+		r.Entries = nil
 		return err
 	case recordEntry:
 		return r.entry(body)
@@ -193,17 +196,21 @@ func (r *replay) reconcile() (first wire.Batch, err error) {
 		r.Base = snapshot
 	case offset >= uint64(len(r.Entries)) || r.Entries[offset].Position != snapshot:
 		// The crash came between adopting a leader's snapshot and saying so in the log.
-		r.Base, r.Entries, first.Install = snapshot, nil, &r.Snapshot
+		r.Base = snapshot
+		r.Entries = nil
+		first.Install = &r.Snapshot
 	case start > 1:
 		// The term of the entry before the first is no longer known.
-		r.Base, r.Entries = r.Entries[0].Position, r.Entries[1:]
+		r.Base = r.Entries[0].Position
+		r.Entries = r.Entries[1:]
 	}
 	last := r.Base
 	if len(r.Entries) > 0 {
 		last = r.Entries[len(r.Entries)-1].Position
 	}
 	if r.State.Term < last.Term { // the batch was torn before its state record
-		r.State.Term, r.State.Vote = last.Term, 0
+		r.State.Term = last.Term
+		r.State.Vote = 0
 	}
 	r.State.Commit = min(max(r.State.Commit, snapshot.Index), last.Index)
 	first.State = r.State

@@ -89,7 +89,8 @@ func (s *Store) Close() error {
 	if s.spare != nil {
 		err = errors.Join(err, s.discard(s.spare))
 	}
-	s.segments, s.spare = nil, nil
+	s.segments = nil
+	s.spare = nil
 	return err
 }
 

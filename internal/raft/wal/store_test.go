@@ -79,7 +79,8 @@ func (h *history) step() error {
 		h.log = slices.Clone(h.log[:h.snapshot+h.random.Uint64N(last-h.snapshot+1)])
 		h.promised = h.log
 	}
-	batch.Entries, batch.State = h.grow(1+h.random.IntN(4)), wire.HardState{Term: h.term, Commit: h.snapshot}
+	batch.Entries = h.grow(1 + h.random.IntN(4))
+	batch.State = wire.HardState{Term: h.term, Commit: h.snapshot}
 	if _, err := h.store.Write(&batch); err != nil {
 		return err
 	}
@@ -127,9 +128,11 @@ func powerCuts(seed uint64, wrap func(wal.FS) wal.FS) (failure error) {
 	disk.Fault = func() error {
 		after := disk.AfterPowerCut(h.random)
 		// And again, at one of the steps of the recovery itself.
-		again, countdown := after, h.random.IntN(12)
+		again := after
+		countdown := h.random.IntN(12)
 		after.Fault = func() error {
-			if countdown--; countdown == 0 {
+			countdown--
+			if countdown == 0 {
 				again = after.AfterPowerCut(h.random)
 			}
 			return nil
@@ -181,7 +184,8 @@ func TestFullDiskFailsTheWriteAndLosesNothing(t *testing.T) {
 	for budget := range 80 {
 		h := &history{random: rand.New(rand.NewPCG(1, 0)), term: 1}
 		disk := &waltest.Disk{Fault: func() error {
-			if budget--; budget < 0 {
+			budget--
+			if budget < 0 {
 				return syscall.ENOSPC
 			}
 			return nil
@@ -312,7 +316,8 @@ func FuzzOpen(f *testing.F) {
 		file, _ := disk.Open(names[int(which)%len(names)])
 		size, _ := file.Size()
 		at := int64(offset) % (size + 1)
-		if file.WriteAt(garbage, at); cut {
+		file.WriteAt(garbage, at)
+		if cut {
 			file.Truncate(at + int64(len(garbage)))
 		}
 		if err := h.verify(disk); err != nil && !errors.Is(err, wal.ErrCorrupt) && !errors.Is(err, wal.ErrForeign) {

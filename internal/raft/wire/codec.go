@@ -19,7 +19,8 @@ func AppendEntryHeader(to []byte, e Entry) []byte {
 func DecodeEntry(encoded []byte) (Entry, error) {
 	d := decoder{rest: encoded}
 	e := Entry{Position: d.position(), Proposal: ProposalID{d.uint64(), d.uint64()}, Kind: EntryKind(d.byte())}
-	e.Data, e.Size = slices.Clip(d.rest), len(d.rest)
+	e.Data = slices.Clip(d.rest)
+	e.Size = len(d.rest)
 	switch e.Kind {
 	case EntryBlank:
 	case EntryCommand:
@@ -91,7 +92,8 @@ type decoder struct {
 
 func (d *decoder) require(condition bool) {
 	if !condition {
-		d.failed, d.rest = true, nil
+		d.failed = true
+		d.rest = nil
 	}
 }
 
@@ -103,7 +105,8 @@ func (d *decoder) finish(what string) error {
 }
 
 func (d *decoder) take(count int) []byte {
-	if d.require(count <= len(d.rest)); d.failed {
+	d.require(count <= len(d.rest))
+	if d.failed {
 		return make([]byte, min(count, 8))
 	}
 	taken := d.rest[:count]

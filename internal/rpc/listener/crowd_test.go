@@ -44,7 +44,8 @@ func secureDoor(t testing.TB, cores int, computing func()) *Listener {
 		t.Fatal(err)
 	}
 	config := Config{Limits: DefaultLimits(), Log: slog.New(slog.DiscardHandler), TLS: selfSigned(t, computing)}
-	config.Limits.HandshakeCores, config.Limits.HandshakeTime = cores, patience
+	config.Limits.HandshakeCores = cores
+	config.Limits.HandshakeTime = patience
 	door := New(inner, config)
 	t.Cleanup(func() { door.Close() })
 	return door
@@ -73,7 +74,8 @@ func greetAll(door *Listener) {
 // held is a door with one turn, which a first caller keeps until release is called.
 func held(t *testing.T, each time.Duration) (door *Listener, computed *atomic.Int32, release func()) {
 	computed = new(atomic.Int32)
-	begun, released := make(chan struct{}), make(chan struct{})
+	begun := make(chan struct{})
+	released := make(chan struct{})
 	door = secureDoor(t, 1, func() {
 		if computed.Add(1) == 1 {
 			close(begun)
@@ -135,7 +137,8 @@ func BenchmarkCrowd(b *testing.B) {
 					}
 				})
 				go greetAll(door)
-				start, waits := time.Now(), make([]time.Duration, gates)
+				start := time.Now()
+				waits := make([]time.Duration, gates)
 				var crowd sync.WaitGroup
 				for i := range waits {
 					crowd.Go(func() {

@@ -87,7 +87,8 @@ func (p *porch) enter(from string) net.Conn {
 	}
 	p.Cleanup(func() { conn.Close() })
 	said := make([]byte, 3)
-	if io.ReadFull(conn, said); string(said) != "GET" || CallerOf(conn).Address.String() != from {
+	io.ReadFull(conn, said)
+	if string(said) != "GET" || CallerOf(conn).Address.String() != from {
 		p.Fatalf("%v said %q", CallerOf(conn).Address, said)
 	}
 	return conn
@@ -120,7 +121,10 @@ func TestPlaintextIsForLoopback(t *testing.T) {
 }
 
 func TestConnectionsAreCounted(t *testing.T) {
-	p := newPorch(t, func(c *Config) { c.Limits.Connections, c.Limits.PerAddress = 4, 1 })
+	p := newPorch(t, func(c *Config) {
+		c.Limits.Connections = 4
+		c.Limits.PerAddress = 1
+	})
 	first := p.enter("192.0.2.1")
 	p.wantEnded(p.knock("192.0.2.1", "GET"), AddressFull)
 	p.enter("2001:db8::1")
@@ -143,7 +147,10 @@ func TestOnlyTheNodesOwnAddressHasNoLimit(t *testing.T) {
 }
 
 func TestTheOldestHalfOpenConnectionMakesWay(t *testing.T) {
-	p := newPorch(t, func(c *Config) { c.Limits.Connections, c.Limits.HalfOpen = 1, 1 })
+	p := newPorch(t, func(c *Config) {
+		c.Limits.Connections = 1
+		c.Limits.HalfOpen = 1
+	})
 	oldest := p.knock("192.0.2.1", "")
 	p.knock("192.0.2.1", "")
 	p.enter("192.0.2.2")
@@ -157,7 +164,8 @@ func TestSilenceIsNotWaitedOut(t *testing.T) {
 
 func TestASlowReaderIsCutOff(t *testing.T) {
 	p := newPorch(t, func(c *Config) { c.Limits.StallTime = time.Second })
-	idle, deaf := p.enter("192.0.2.1"), p.enter("192.0.2.2")
+	idle := p.enter("192.0.2.1")
+	deaf := p.enter("192.0.2.2")
 	deaf.SetDeadline(time.Now().Add(patience))
 	var err error
 	for chunk := make([]byte, 1<<20); err == nil; {
@@ -173,8 +181,10 @@ func TestASlowReaderIsCutOff(t *testing.T) {
 
 func TestAnAddressSharesOneRate(t *testing.T) {
 	p := newPorch(t, func(c *Config) { c.Limits.CallRate = 1 })
-	one, same := CallerOf(p.enter("192.0.2.1")), CallerOf(p.enter("192.0.2.1"))
-	other, local := CallerOf(p.enter("192.0.2.2")), CallerOf(p.enter("127.0.0.1"))
+	one := CallerOf(p.enter("192.0.2.1"))
+	same := CallerOf(p.enter("192.0.2.1"))
+	other := CallerOf(p.enter("192.0.2.2"))
+	local := CallerOf(p.enter("127.0.0.1"))
 	if !one.MayCall() || allowed(same, 10) > 2 || one.source != same.source {
 		t.Error("one address is not held to one call a second")
 	}
@@ -209,7 +219,10 @@ func TestAFullDoorTakesFromTheAddressWithMostConnections(t *testing.T) {
 }
 
 func TestAFloodOfHalfOpenConnectionsDisplacesOnlyItsOwn(t *testing.T) {
-	p := newPorch(t, func(c *Config) { c.Limits.Connections, c.Limits.HalfOpen = 1, 2 })
+	p := newPorch(t, func(c *Config) {
+		c.Limits.Connections = 1
+		c.Limits.HalfOpen = 2
+	})
 	slow := p.knock("192.0.2.1", "")
 	oldest := p.knock("192.0.2.2", "")
 	p.knock("192.0.2.2", "")
@@ -224,7 +237,8 @@ func TestAFloodOfHalfOpenConnectionsDisplacesOnlyItsOwn(t *testing.T) {
 func TestUnreadAnswersCostTheAddressThatHasMost(t *testing.T) {
 	const size = 1 << 20
 	p := newPorch(t, func(c *Config) { c.Limits.Unread = 3 * size })
-	modest, hog := p.enter("192.0.2.1"), p.enter("192.0.2.2")
+	modest := p.enter("192.0.2.1")
+	hog := p.enter("192.0.2.2")
 	CallerOf(modest).Owed(size)
 	for range 3 {
 		CallerOf(hog).Owed(size)

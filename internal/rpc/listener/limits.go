@@ -62,7 +62,9 @@ func DefaultLimits() Limits {
 // PeerLimits returns the limits for a port that admits only nodes.
 func PeerLimits() Limits {
 	limits := DefaultLimits()
-	limits.Connections, limits.HalfOpen, limits.PerAddress = 0, limits.HalfOpen/4, 0
+	limits.Connections = 0
+	limits.HalfOpen = limits.HalfOpen / 4
+	limits.PerAddress = 0
 	return limits
 }
 

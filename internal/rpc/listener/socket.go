@@ -218,7 +218,8 @@ func (r peeker) Read(p []byte) (int, error) {
 
 func replay(into []byte, peeked *[]byte) int {
 	n := copy(into, *peeked)
-	if *peeked = (*peeked)[n:]; len(*peeked) == 0 {
+	*peeked = (*peeked)[n:]
+	if len(*peeked) == 0 {
 		*peeked = nil
 	}
 	return n

@@ -38,7 +38,7 @@ func LoadIdentity(path string, name Name, authority *x509.CertPool, revoked []st
 	if subject := certificate.Leaf.Subject.CommonName; subject != name.String() {
 		return nil, protocol.BadKey.With("%s belongs to %s, and this is %v", path, subject, name)
 	}
-	return &Identity{name, certificate, authority, revoked}, nil
+	return &Identity{Name: name, certificate: certificate, authority: authority, revoked: revoked}, nil
 }
 
 // Expires returns when others will stop accepting the certificate.
@@ -78,7 +78,8 @@ func RequireRole(role string) func(tls.ConnectionState) error {
 // is just a connection, and may carry Raft, HTTP/1.1 or HTTP/2.
 func (id *Identity) Call(ctx context.Context, conn net.Conn, role string, roots *x509.CertPool) (net.Conn, error) {
 	config := id.betweenNodes()
-	config.ServerName, config.RootCAs = role+roleDomain, roots
+	config.ServerName = role + roleDomain
+	config.RootCAs = roots
 	config.VerifyConnection = id.checkRevoked // TLS has checked a server's certificate by then
 	ctx, cancel := context.WithTimeout(ctx, handshakeTime)
 	defer cancel()
@@ -114,7 +115,8 @@ func (id *Identity) APIConfig(public *tls.Certificate) *tls.Config {
 	if public == nil {
 		public = id.certificate
 	}
-	config, forNodes := PublicConfig(public), id.betweenNodes()
+	config := PublicConfig(public)
+	forNodes := id.betweenNodes()
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if strings.HasSuffix(hello.ServerName, roleDomain) {
 			return forNodes, nil
@@ -138,7 +140,8 @@ func PublicConfig(certificate *tls.Certificate) *tls.Config {
 
 func (id *Identity) betweenNodes() *tls.Config {
 	config := PublicConfig(id.certificate)
-	config.NextProtos, config.DynamicRecordSizingDisabled = nil, true
+	config.NextProtos = nil
+	config.DynamicRecordSizingDisabled = true
 	// Another party's node offers no certificate, and is served as the public is.
 	config.ClientAuth = tls.RequestClientCert
 	config.ClientCAs = id.authority

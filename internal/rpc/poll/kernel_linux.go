@@ -21,7 +21,8 @@ func newKernel(func()) (*kernel, error) {
 }
 
 func (k *kernel) change(descriptor int, from, to interest) error {
-	operation, event := unix.EPOLL_CTL_MOD, unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(descriptor)}
+	operation := unix.EPOLL_CTL_MOD
+	event := unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(descriptor)}
 	if from == nothing {
 		operation = unix.EPOLL_CTL_ADD
 	}

@@ -59,7 +59,8 @@ func New(stallTime time.Duration) (_ *Poller, err error) {
 	if err := unix.Pipe(p.bell[:]); err != nil {
 		return nil, os.NewSyscallError("pipe", err)
 	}
-	if p.kernel, err = newKernel(p.Wake); err == nil {
+	p.kernel, err = newKernel(p.Wake)
+	if err == nil {
 		err = p.kernel.change(p.bell[0], nothing, input)
 	}
 	if err != nil {
@@ -91,7 +92,8 @@ func (p *Poller) Watch(conn net.Conn, handler Handler) (*Socket, error) {
 // Sweep waits until some socket has input or Wake is called, and serves all that are
 // ready. It shares a crowd of them among the cores.
 func (p *Poller) Sweep() (err error) {
-	if p.ready, err = p.kernel.wait(p.ready[:0]); errors.Is(err, unix.EINTR) {
+	p.ready, err = p.kernel.wait(p.ready[:0])
+	if errors.Is(err, unix.EINTR) {
 		return nil
 	}
 	p.run.Chunks(len(p.ready), socketsPerJob, func(from, to int) { p.serve(p.ready[from:to]) })

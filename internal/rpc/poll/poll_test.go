@@ -24,7 +24,8 @@ func (e *echo) Stalled() { e.ended <- errStalled }
 
 func (e *echo) Readable() {
 	n, err := io.Copy(e.socket, e.socket)
-	if e.largest = max(e.largest, int(n)); !errors.Is(err, ErrNoInput) {
+	e.largest = max(e.largest, int(n))
+	if !errors.Is(err, ErrNoInput) {
 		e.ended <- errors.Join(err, e.socket.Close())
 	}
 }
@@ -142,7 +143,8 @@ func TestACrowdInOneSweepIsAllServed(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	defer listener.Close()
-	crowd, echoes := make([]net.Conn, 2*socketsPerJob+1), []*echo{}
+	crowd := make([]net.Conn, 2*socketsPerJob+1)
+	echoes := []*echo{}
 	for i := range crowd {
 		crowd[i], err = net.Dial("tcp", listener.Addr().String())
 		must(t, err)

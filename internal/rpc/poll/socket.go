@@ -80,7 +80,9 @@ func (s *Socket) join(p *Poller, handler Handler) error {
 	if gone := raw.Control(func(fd uintptr) { s.descriptor, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) }); gone != nil || err != nil {
 		return errors.Join(gone, err)
 	}
-	s.poller, s.handler, s.muted = p, handler, true
+	s.poller = p
+	s.handler = handler
+	s.muted = true
 	if err := p.add(s); err != nil {
 		return errors.Join(err, unix.Close(s.descriptor))
 	}
@@ -92,7 +94,8 @@ func (s *Socket) join(p *Poller, handler Handler) error {
 func (s *Socket) Mute(muted bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.muted = muted; muted {
+	s.muted = muted
+	if muted {
 		s.share = bytesAside
 	}
 	s.register()
@@ -156,7 +159,8 @@ func (s *Socket) Read(p []byte) (int, error) {
 	}
 	n, err := unix.Read(s.descriptor, p)
 	s.spent = n == s.share
-	if s.share -= n; n < len(p) {
+	s.share -= n
+	if n < len(p) {
 		s.share = 0 // that was all, and it would take another system call to be told so
 	}
 	switch {
@@ -198,7 +202,8 @@ func (s *Socket) Write(p []byte) (int, error) {
 func (s *Socket) send(p []byte) error {
 	n, err := unix.Write(s.descriptor, p)
 	if err == unix.EAGAIN || err == unix.EINTR {
-		n, err = 0, nil
+		n = 0
+		err = nil
 	}
 	if err != nil || n == len(p) {
 		s.keep(nil)

@@ -39,7 +39,8 @@ func (s *shadowed) check(t *rapid.T) {
 
 func (s *shadowed) spend(t *rapid.T) {
 	i := rapid.SampledFrom([]int{0, 1, account.PageSize - 3, len(s.balances) - 1}).Draw(t, "account")
-	nonce, amount := protocol.Nonce(rapid.IntRange(0, 9).Draw(t, "nonce")), protocol.Amount(rapid.IntRange(1, 60).Draw(t, "amount"))
+	nonce := protocol.Nonce(rapid.IntRange(0, 9).Draw(t, "nonce"))
+	amount := protocol.Amount(rapid.IntRange(1, 60).Draw(t, "amount"))
 	possible := s.windows[i].Fresh(nonce) && amount <= s.balances[i]
 	if failure := s.table.Spend(protocol.AccountIndex(i), nonce, amount, false, &protocol.Fees{}); (failure == "") != possible {
 		t.Fatalf("spending gives %q", failure)
@@ -58,10 +59,12 @@ func TestTablesAndTheirClonesAreIndependent(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"spend": func(t *rapid.T) { pick(t).spend(t) },
 			"open": func(t *rapid.T) {
-				s, amount := pick(t), protocol.Amount(rapid.IntRange(0, 99).Draw(t, "amount"))
+				s := pick(t)
+				amount := protocol.Amount(rapid.IntRange(0, 99).Draw(t, "amount"))
 				s.table.Credit(s.table.Open(), amount)
 				s.changed[len(s.balances)] = true
-				s.balances, s.windows = append(s.balances, amount), append(s.windows, oracle.Window{})
+				s.balances = append(s.balances, amount)
+				s.windows = append(s.windows, oracle.Window{})
 			},
 			"clone": func(t *rapid.T) {
 				s := pick(t)
@@ -89,7 +92,8 @@ func TestDirectoriesAndTheirClonesAreIndependent(t *testing.T) {
 	genesis := scenario.Genesis()
 	keys := slices.Concat(genesis.Keys, scenario.Genesis(scenario.Crowd(40)).Keys)
 	rapid.Check(t, func(t *rapid.T) {
-		directories, lists := []account.Directory{genesis.RollupDirectory()}, [][]protocol.Key{slices.Clone(genesis.Keys[:2])}
+		directories := []account.Directory{genesis.RollupDirectory()}
+		lists := [][]protocol.Key{slices.Clone(genesis.Keys[:2])}
 		for range 80 {
 			n := rapid.IntRange(0, len(lists)-1).Draw(t, "directory")
 			if rapid.IntRange(0, 9).Draw(t, "clone") == 9 {

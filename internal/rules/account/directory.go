@@ -117,7 +117,8 @@ func (d *Directory) Write(w *codec.Writer) {
 // Read adds to a new directory the keys that Write wrote.
 func (d *Directory) Read(r *codec.Reader) {
 	for range r.Each {
-		key, next := r.Key(), d.Len()
+		key := r.Key()
+		next := d.Len()
 		if int(d.Add(&key)) != next {
 			r.Fail(fmt.Errorf("key %v is listed twice", key))
 		}

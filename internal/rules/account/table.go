@@ -43,7 +43,8 @@ func NewTable(balances []protocol.Amount) Table {
 		for i, balance := range chunk {
 			rows[i].balance = balance
 		}
-		t.pages, t.owned = append(t.pages, page{rows: rows}), append(t.owned, true)
+		t.pages = append(t.pages, page{rows: rows})
+		t.owned = append(t.owned, true)
 	}
 	return t
 }
@@ -58,7 +59,8 @@ func (t *Table) Has(i protocol.AccountIndex) bool { return int(i) < t.length }
 func (t *Table) Open() protocol.AccountIndex {
 	i := protocol.AccountIndex(t.length)
 	if t.length%PageSize == 0 {
-		t.pages, t.owned = append(t.pages, page{rows: make([]row, 0, min(t.length, PageSize))}), append(t.owned, true)
+		t.pages = append(t.pages, page{rows: make([]row, 0, min(t.length, PageSize))})
+		t.owned = append(t.owned, true)
 	}
 	if t.length%64 == 0 {
 		t.changed = append(t.changed, 0)
@@ -195,7 +197,7 @@ func (t *Table) TakeChanged() []int {
 // write to t.
 func (t *Table) Clone() Table {
 	clear(t.owned)
-	return Table{slices.Clone(t.pages), slices.Clone(t.owned), slices.Clone(t.changed), t.length}
+	return Table{pages: slices.Clone(t.pages), owned: slices.Clone(t.owned), changed: slices.Clone(t.changed), length: t.length}
 }
 
 // Write writes every account.
@@ -218,7 +220,8 @@ func ReadTable(r *codec.Reader) Table {
 	var t Table
 	var total protocol.Amount
 	for range r.Each {
-		balance, nonces := r.Amount(), protocol.Nonces{Next: protocol.Nonce(r.Uint())}
+		balance := r.Amount()
+		nonces := protocol.Nonces{Next: protocol.Nonce(r.Uint())}
 		for n := r.Uint(); n > 0 && r.OK(); n-- {
 			nonces.Gaps = append(nonces.Gaps, protocol.Gap{From: protocol.Nonce(r.Uint()), To: protocol.Nonce(r.Uint())})
 		}

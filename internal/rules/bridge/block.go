@@ -78,7 +78,9 @@ type quota struct {
 func (b *Bridge) Open(fork, timeMs uint64, settled protocol.Commitment) *Draft {
 	h := &b.head
 	h.Parent = h.Hash()
-	h.Height, h.Fork, h.TimeMs = h.Height+1, fork, timeMs
+	h.Height = h.Height + 1
+	h.Fork = fork
+	h.TimeMs = timeMs
 	h.Settled = settled
 	b.recordRoot()
 	b.marks = b.marks[b.markAt(settled.Clock):]

@@ -22,11 +22,14 @@ func deposit(w *scenario.World, nonce protocol.Nonce) *protocol.Tx {
 func TestASettlementThatBreaksP1HaltsTheBridge(t *testing.T) {
 	w := scenario.NewWorld(scenario.Genesis())
 	for name, change := range map[string]func(*protocol.Commitment){
-		"money is made":        func(c *protocol.Commitment) { c.Supply++ },
-		"money is lost":        func(c *protocol.Commitment) { c.Supply-- },
-		"a burn is made up":    func(c *protocol.Commitment) { c.Burned++ },
-		"the sum wraps around": func(c *protocol.Commitment) { c.Supply, c.Burned = c.Supply+1<<63, 1<<63 },
-		"the wrong block":      func(c *protocol.Commitment) { c.Height++ },
+		"money is made":     func(c *protocol.Commitment) { c.Supply++ },
+		"money is lost":     func(c *protocol.Commitment) { c.Supply-- },
+		"a burn is made up": func(c *protocol.Commitment) { c.Burned++ },
+		"the sum wraps around": func(c *protocol.Commitment) {
+			c.Supply = c.Supply + 1<<63
+			c.Burned = 1 << 63
+		},
+		"the wrong block": func(c *protocol.Commitment) { c.Height++ },
 	} {
 		settled := w.Tip().Commitment
 		change(&settled)

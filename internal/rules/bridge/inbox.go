@@ -5,7 +5,8 @@ import "github.com/kestrel-transit/kestrel/protocol"
 // CheckClocks applies the inbox's rules of time to a sequencer batch in the
 // given block. The sequencer uses it too, to learn when it has to rebase.
 func CheckClocks(params *protocol.Params, inbox *protocol.Inbox, shape protocol.Shape, block protocol.Height) error {
-	leading, closing := max(inbox.BatchClock, shape.LeadingClock), max(inbox.BatchClock, shape.ClosingClock)
+	leading := max(inbox.BatchClock, shape.LeadingClock)
+	closing := max(inbox.BatchClock, shape.ClosingClock)
 	switch {
 	case closing > params.Eligible(block): // P2
 		return protocol.NotEligible.With("block %d takes clocks up to %d, not %d", block, params.Eligible(block), closing)
@@ -20,7 +21,8 @@ func CheckClocks(params *protocol.Params, inbox *protocol.Inbox, shape protocol.
 // postBatch checks only what is cheap. Whether the operations succeed is for
 // settlement to find.
 func (d *Draft) postBatch(tx *protocol.Tx) error {
-	b, batch := d.bridge, tx.Batch
+	b := d.bridge
+	batch := tx.Batch
 	inbox := &b.head.Inbox
 	if err := b.checkParent(batch); err != nil {
 		return err
@@ -36,7 +38,8 @@ func (d *Draft) postBatch(tx *protocol.Tx) error {
 		return protocol.Busy
 	}
 	d.batchBytes += len(tx.Encoded)
-	inbox.Batch, inbox.BatchClock = tx.BatchRef(), clock
+	inbox.Batch = tx.BatchRef()
+	inbox.BatchClock = clock
 	b.advance(clock)
 	return nil
 }

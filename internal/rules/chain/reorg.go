@@ -132,7 +132,8 @@ func (r *Reorg) offers(removed []*protocol.Block) [][]*protocol.Tx {
 	skip := make(map[protocol.Hash]bool, len(r.Inject)+len(r.Forget))
 	for _, tx := range r.Inject {
 		if !skip[tx.ID] {
-			offers[0], skip[tx.ID] = append(offers[0], tx), true
+			offers[0] = append(offers[0], tx)
+			skip[tx.ID] = true
 		}
 	}
 	if r.Orphans == Drop {

@@ -17,7 +17,9 @@ func exodus(b *testing.B, riders int) (*Chain, Settled) {
 	for i := range riders {
 		var key protocol.Key
 		binary.BigEndian.PutUint64(key[1:], uint64(i))
-		g.Keys, g.Balances, g.BaseBalances = append(g.Keys, key), append(g.Balances, 1), append(g.BaseBalances, 0)
+		g.Keys = append(g.Keys, key)
+		g.Balances = append(g.Balances, 1)
+		g.BaseBalances = append(g.BaseBalances, 0)
 	}
 	genesis, err := account.IndexGenesis(g)
 	if err != nil {

@@ -41,12 +41,14 @@ func (t *Tree) Size() int { return t.size }
 // in changed, which must ascend. It may call leaf from many goroutines. If levels
 // are unstored, Root and Prove call it too, and no leaf may change until the next Update.
 func (t *Tree) Update(size int, changed []int, leaf func(int) protocol.Hash, run parallel.Runner) {
-	had, has := t.size>>t.Unstored, size>>t.Unstored
+	had := t.size >> t.Unstored
+	has := size >> t.Unstored
 	stale := ancestors(make([]int, 0, len(changed)+has-had), changed, t.Unstored, had)
 	for i := had; i < has; i++ {
 		stale = append(stale, i)
 	}
-	t.size, t.leaf = size, leaf
+	t.size = size
+	t.leaf = leaf
 	for n := 0; len(stale) > 0; n++ {
 		if n == len(t.levels) {
 			t.levels = append(t.levels, nil)
@@ -100,7 +102,8 @@ func (t *Tree) fromLeaves(k, i int) protocol.Hash {
 	if k == 0 {
 		return t.leaf(i)
 	}
-	left, right := t.fromLeaves(k-1, 2*i), t.fromLeaves(k-1, 2*i+1)
+	left := t.fromLeaves(k-1, 2*i)
+	right := t.fromLeaves(k-1, 2*i+1)
 	return protocol.NodeHash(&left, &right)
 }
 
@@ -111,13 +114,15 @@ func (t *Tree) Root(size int) protocol.Hash { return t.subtree(0, size) }
 // of two no smaller than count. Each set bit of count is one complete subtree.
 func (t *Tree) subtree(start, count int) protocol.Hash {
 	var root protocol.Hash
-	end, first := start+count, true
+	end := start + count
+	first := true
 	for k := 0; count>>k != 0; k++ {
 		if count>>k&1 == 0 {
 			continue
 		}
 		if peak := t.node(k, end>>k-1); first {
-			root, first = peak, false
+			root = peak
+			first = false
 		} else {
 			root = protocol.NodeHash(&peak, &root)
 		}
@@ -146,7 +151,8 @@ func (l *level) grow(size int) {
 		if n == len(*l) {
 			*l = append(*l, nil)
 		}
-		page, length := &(*l)[n], min(pageSize, size-n*pageSize)
+		page := &(*l)[n]
+		length := min(pageSize, size-n*pageSize)
 		*page = slices.Grow(*page, length-len(*page))[:length]
 	}
 }

@@ -17,7 +17,8 @@ import (
 func leaf(i int) protocol.Hash { return sha256.Sum256(fmt.Append(nil, i)) }
 
 func grown(size int) (*merkle.Tree, []protocol.Hash) {
-	tree, leaves := &merkle.Tree{}, []protocol.Hash{}
+	tree := &merkle.Tree{}
+	leaves := []protocol.Hash{}
 	for i := range size {
 		leaves = append(leaves, leaf(i))
 		tree.Update(i+1, nil, leaf, parallel.Serial)
@@ -50,7 +51,9 @@ func TestAProofCannotBeChanged(t *testing.T) {
 	tree, leaves := grown(13)
 	for size := 1; size <= len(leaves); size++ {
 		for i := range size {
-			proof, leaf, root := tree.Prove(i, size), leaves[i], tree.Root(size)
+			proof := tree.Prove(i, size)
+			leaf := leaves[i]
+			root := tree.Root(size)
 			reject := func(change string, changed protocol.Proof) {
 				if leadsTo(changed, leaf, root) {
 					t.Fatalf("the proof of leaf %d of %d holds with %s", i, size, change)
@@ -97,7 +100,8 @@ func TestUpdatesAgreeWithTheModel(t *testing.T) {
 				leaves[i] = leaf(-i - round<<20)
 			}
 			tree.Update(len(leaves), changed, func(i int) protocol.Hash { return leaves[i] }, run)
-			root, i := oracle.Root(leaves), rapid.IntRange(0, len(leaves)-1).Draw(t, "proved")
+			root := oracle.Root(leaves)
+			i := rapid.IntRange(0, len(leaves)-1).Draw(t, "proved")
 			if tree.Root(len(leaves)) != root || !leadsTo(tree.Prove(i, len(leaves)), leaves[i], root) {
 				t.Fatalf("the tree of %d leaves is not the model's", len(leaves))
 			}

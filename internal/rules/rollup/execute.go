@@ -118,7 +118,8 @@ func (s *State) deposit(r *protocol.Request, receipt *Receipt) {
 		s.accounts.Open() // deposits open accounts in the order that Enqueue numbered them
 	}
 	s.accounts.Credit(to, r.Amount)
-	receipt.Moved, receipt.Payee = r.Amount, to
+	receipt.Moved = r.Amount
+	receipt.Payee = to
 }
 
 // exit burns all that an account holds. It asks for no nonce and has no expiry, so
@@ -154,11 +155,13 @@ func (s *State) burn(burn protocol.Burn) protocol.BurnIndex {
 func (s *State) spendRequest(r *protocol.Request, now protocol.Height, receipt *Receipt) protocol.Op {
 	op := protocol.Op{Kind: r.Kind, Amount: r.Amount, Nonce: r.Nonce, Expiry: r.Expiry, Signature: r.Signature}
 	var open bool
-	if op.From, open = s.Find(&r.From); !open {
+	op.From, open = s.Find(&r.From)
+	if !open {
 		receipt.Failure = protocol.UnknownAccount
 		return op
 	}
-	if receipt.Sender = op.From; r.Kind == protocol.KindBurn {
+	receipt.Sender = op.From
+	if r.Kind == protocol.KindBurn {
 		op.Recipient = r.To
 	} else if op.To, open = s.Find(&r.To); !open {
 		receipt.Failure = protocol.UnknownPayee
@@ -171,7 +174,8 @@ func (s *State) spendRequest(r *protocol.Request, now protocol.Height, receipt *
 // spend executes an authentic payment or burn between open accounts.
 func (s *State) spend(op *protocol.Op, now protocol.Height, receipt *Receipt) {
 	terms := protocol.Request{Kind: op.Kind, To: op.Recipient, Amount: op.Amount, Nonce: op.Nonce}
-	if receipt.Failure = terms.Check(); receipt.Failure != "" {
+	receipt.Failure = terms.Check()
+	if receipt.Failure != "" {
 		return
 	}
 	amount := op.Amount

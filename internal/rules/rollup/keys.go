@@ -12,7 +12,7 @@ type Keys struct {
 // Keys returns the keys numbered so far.
 func (s *State) Keys() Keys {
 	genesis, later := s.keys.Keys()
-	return Keys{s.chain, genesis, later}
+	return Keys{Chain: s.chain, genesis: genesis, later: later}
 }
 
 // Request returns the signed request that a payment or burn stands for.

@@ -43,7 +43,8 @@ func (p *pair) enqueue(t *rapid.T) {
 }
 
 func (p *pair) apply(t *rapid.T, op protocol.Op) {
-	before, request := len(p.model.Outcomes), p.state.Request(&op)
+	before := len(p.model.Outcomes)
+	request := p.state.Request(&op)
 	var got []oracle.Outcome
 	p.state.Apply(&op, op.Kind != protocol.KindAdvance && !request.Verify(genesis.Chain), func(r rollup.Receipt) {
 		if int(r.Position) != before+len(got) {
@@ -51,7 +52,8 @@ func (p *pair) apply(t *rapid.T, op protocol.Op) {
 		}
 		got = append(got, oracle.Outcome{Failure: r.Failure, Moved: r.Moved})
 	})
-	if p.model.Apply(op, p.queue); !slices.Equal(got, p.model.Outcomes[before:]) {
+	p.model.Apply(op, p.queue)
+	if !slices.Equal(got, p.model.Outcomes[before:]) {
 		t.Fatalf("%+v gives %v, and %v in the model", op, got, p.model.Outcomes[before:])
 	}
 }
@@ -81,7 +83,8 @@ func (p *pair) drawRequest(t *rapid.T) *protocol.Request {
 // offer checks what the sequencer's confirmations rest on (P7): Offer takes a
 // request just when posting it would succeed, and to the same effect.
 func (p *pair) offer(t *rapid.T) {
-	r, sequencer := p.drawRequest(t), p.state.Clone()
+	r := p.drawRequest(t)
+	sequencer := p.state.Clone()
 	op, receipt := sequencer.Offer(r, 0)
 	if receipt.Failure == "" {
 		p.apply(t, op)
@@ -90,7 +93,8 @@ func (p *pair) offer(t *rapid.T) {
 		t.Fatalf("offering %+v, with failure %q, leaves another state than posting it", r, receipt.Failure)
 	}
 	if receipt.Failure != "" {
-		if p.post(t, r); p.model.Outcomes[len(p.model.Outcomes)-1].Failure != receipt.Failure {
+		p.post(t, r)
+		if p.model.Outcomes[len(p.model.Outcomes)-1].Failure != receipt.Failure {
 			t.Fatalf("%+v is declined with %q, but would not fail like that", r, receipt.Failure)
 		}
 	}
@@ -147,7 +151,8 @@ func TestOfferJudgesExpiryByTheLaterClock(t *testing.T) {
 
 func BenchmarkOfferAmongFourMillion(b *testing.B) {
 	crowd := scenario.Genesis(scenario.Crowd(4_000_000))
-	state, random := rollup.New(crowd), rand.New(rand.NewPCG(1, 2))
+	state := rollup.New(crowd)
+	random := rand.New(rand.NewPCG(1, 2))
 	nonces := make([]protocol.Nonce, len(crowd.Keys))
 	for b.Loop() {
 		from := random.IntN(len(crowd.Keys))

@@ -51,7 +51,7 @@ func (c Checkpoint) Write(w *codec.Writer) {
 
 // ReadCheckpoint reads what Write wrote.
 func ReadCheckpoint(r *codec.Reader, genesis *account.Genesis) Checkpoint {
-	return Checkpoint{r.Height(), r.BatchRef(), rollup.Read(r, genesis)}
+	return Checkpoint{Height: r.Height(), Batch: r.BatchRef(), State: rollup.Read(r, genesis)}
 }
 
 // Engine carries a checkpoint forward and keeps the state tree over it. It
@@ -87,7 +87,8 @@ func (e *Engine) Settle(block *protocol.Block, judge Judge, observe Observer) (p
 	if e.kept != nil {
 		e.kept.add(e.NewBurns, e.Run)
 	}
-	e.Height, e.Batch = block.Height, block.Inbox.Batch
+	e.Height = block.Height
+	e.Batch = block.Inbox.Batch
 	return e.Commit(), nil
 }
 
@@ -119,7 +120,8 @@ func (e *Engine) recount(changed []int) protocol.Amount {
 		}
 	}
 	for len(e.supplies)*account.PageSize < accounts {
-		stale, e.supplies = append(stale, len(e.supplies)), append(e.supplies, 0)
+		stale = append(stale, len(e.supplies))
+		e.supplies = append(e.supplies, 0)
 	}
 	e.Run.Chunks(len(stale), pagesPerJob, func(from, to int) {
 		for _, page := range stale[from:to] {

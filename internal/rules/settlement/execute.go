@@ -31,7 +31,8 @@ func ExecuteBlock(state *rollup.State, block *protocol.Block, judge Judge, obser
 func ExecuteOps(state *rollup.State, ops protocol.Ops, forged []bool, observe rollup.Observer) {
 	requests := 0
 	inBunches(ops, func(bunch []protocol.Op) {
-		if state.Touch(bunch); observe != nil {
+		state.Touch(bunch)
+		if observe != nil {
 			keys := state.Keys()
 			keys.Touch(bunch)
 		}

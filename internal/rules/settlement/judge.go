@@ -58,7 +58,8 @@ func FindLikelyForgeries(run parallel.Runner, keys rollup.Keys, batches []*proto
 }
 
 func findForgeries(run parallel.Runner, keys rollup.Keys, batches []*protocol.Tx, oneByOne bool) [][]bool {
-	verdicts, cuts := make([][]bool, len(batches)), make([][]group, len(batches))
+	verdicts := make([][]bool, len(batches))
+	cuts := make([][]group, len(batches))
 	run(len(batches), func(i int) {
 		verdicts[i] = make([]bool, batches[i].Batch.Shape.Requests)
 		cuts[i] = cut(batches[i].Batch.Ops, verdicts[i])
@@ -78,14 +79,17 @@ type group struct {
 func cut(ops protocol.Ops, forged []bool) (groups []group) {
 	count := max(1, (len(forged)+GroupSize-1)/GroupSize)
 	size := (len(forged) + count - 1) / count
-	start, requests := 0, 0
+	start := 0
+	requests := 0
 	for offset, op := range ops.All() {
 		if op.Kind == protocol.KindAdvance {
 			continue
 		}
 		if requests == size {
 			groups = append(groups, group{ops[start:offset], forged[:size]})
-			start, requests, forged = offset, 0, forged[size:]
+			start = offset
+			requests = 0
+			forged = forged[size:]
 		}
 		requests++
 	}

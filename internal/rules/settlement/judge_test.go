@@ -16,7 +16,8 @@ func TestEveryForgeryIsFoundWhereverGroupsAreCut(t *testing.T) {
 	w := scenario.NewWorld(scenario.Genesis())
 	payment := protocol.Request{Kind: protocol.KindPay, To: scenario.Bob.Key(), Amount: 1, Expiry: scenario.Never}
 	sound := w.Op(scenario.Sign(w.Genesis.Chain, scenario.Alice, payment).Request)
-	txs, want := []*protocol.Tx{protocol.NewFallback(w.Genesis.Chain, 1)}, [][]bool{nil}
+	txs := []*protocol.Tx{protocol.NewFallback(w.Genesis.Chain, 1)}
+	want := [][]bool{nil}
 	for _, c := range []struct {
 		requests int
 		forged   []int
@@ -24,17 +25,20 @@ func TestEveryForgeryIsFoundWhereverGroupsAreCut(t *testing.T) {
 		{0, nil}, {1, []int{0}}, {full, nil}, {full + 1, []int{full}},
 		{2 * full, []int{0, full - 1}}, {2 * full, []int{full}}, {2*full + 3, []int{2*full + 2}},
 	} {
-		ops, forged := []protocol.Op{protocol.Advance(0)}, make([]bool, c.requests)
+		ops := []protocol.Op{protocol.Advance(0)}
+		forged := make([]bool, c.requests)
 		for i := range forged {
 			op := sound
-			if forged[i] = slices.Contains(c.forged, i); forged[i] {
+			forged[i] = slices.Contains(c.forged, i)
+			if forged[i] {
 				op.Amount++
 			}
 			if ops = append(ops, op); i%(full/2) == full/2-1 {
 				ops = append(ops, protocol.Advance(0))
 			}
 		}
-		txs, want = append(txs, w.Batch(protocol.BatchRef{}, protocol.QueueMark{}, ops...)), append(want, forged)
+		txs = append(txs, w.Batch(protocol.BatchRef{}, protocol.QueueMark{}, ops...))
+		want = append(want, forged)
 	}
 	// The last batch is left out, to show that a stranger is judged all the same.
 	state := rollup.New(w.Genesis)

@@ -92,7 +92,8 @@ func TestRootsDoNotDependOnCutsWorkersOrRestarts(t *testing.T) {
 			}
 		}
 		got := settle(txs...)
-		if got.Height = 0; got != want || !slices.Equal(outcomes, reference.Outcomes) {
+		got.Height = 0
+		if got != want || !slices.Equal(outcomes, reference.Outcomes) {
 			t.Fatalf("settlement finds\n%+v\nand the model\n%+v", got, want)
 		}
 	})
@@ -110,7 +111,8 @@ func TestRootsDoNotDependOnHowSignaturesAreGrouped(t *testing.T) {
 	for _, c := range []struct{ workers, batchSize int }{
 		{1, len(ops)}, {8, len(ops)}, {2, settlement.GroupSize}, {3, settlement.GroupSize * 3 / 2}, {5, 2 * settlement.GroupSize},
 	} {
-		run, last := parallel.Workers(c.workers), &protocol.Block{Header: protocol.Header{Height: 3}}
+		run := parallel.Workers(c.workers)
+		last := &protocol.Block{Header: protocol.Header{Height: 3}}
 		for batch := range slices.Chunk(ops, c.batchSize) {
 			last.Txs = append(last.Txs, w.Batch(protocol.BatchRef{}, protocol.QueueMark{}, batch...))
 		}
@@ -124,7 +126,8 @@ func TestRootsDoNotDependOnHowSignaturesAreGrouped(t *testing.T) {
 			}
 		}
 		got := engine.Commit()
-		if got.Height = 0; got != reference.Commitment() || !slices.Equal(outcomes, reference.Outcomes) {
+		got.Height = 0
+		if got != reference.Commitment() || !slices.Equal(outcomes, reference.Outcomes) {
 			t.Errorf("with %+v, settlement differs from the model", c)
 		}
 	}
@@ -150,14 +153,18 @@ func TestProofsHoldOnlyForWhatWasSettled(t *testing.T) {
 	if _, err := w.Mine(); err != nil {
 		t.Fatal(err)
 	}
-	engine, before, settled := w.Tip().Engine, &w.Fork[0].Commitment, &w.Tip().Commitment
-	alice, dave := scenario.Alice.Key(), scenario.Dave.Key()
+	engine := w.Tip().Engine
+	before := &w.Fork[0].Commitment
+	settled := &w.Tip().Commitment
+	alice := scenario.Alice.Key()
+	dave := scenario.Dave.Key()
 	leaf, proof, accountErr := engine.ProveAccount(&alice)
 	claim, burnErr := engine.ProveBurn(0, settled.Burns)
 	if err := errors.Join(accountErr, burnErr, leaf.Verify(proof, settled), claim.Verify(settled)); err != nil {
 		t.Fatal(err)
 	}
-	richer, larger := leaf, claim
+	richer := leaf
+	larger := claim
 	richer.Balance++
 	larger.Burn.Amount++
 	_, _, unopened := engine.ProveAccount(&dave)
@@ -183,13 +190,15 @@ func TestProofsHoldOnlyForWhatWasSettled(t *testing.T) {
 // Signatures, which cost far more, are timed in package protocol.
 func BenchmarkSettlePeakBlock(b *testing.B) {
 	crowd := scenario.Genesis(scenario.Crowd(4_000_000))
-	engine, random := settlement.NewEngine(settlement.Genesis(crowd), parallel.Serial), rand.New(rand.NewPCG(1, 2))
+	engine := settlement.NewEngine(settlement.Genesis(crowd), parallel.Serial)
+	random := rand.New(rand.NewPCG(1, 2))
 	engine.Commit()
 	nonces := make([]protocol.Nonce, len(crowd.Keys))
 	for b.Loop() {
 		var ops protocol.Ops
 		for range 60_000 {
-			from, to := protocol.AccountIndex(random.IntN(len(nonces))), protocol.AccountIndex(random.IntN(9000))
+			from := protocol.AccountIndex(random.IntN(len(nonces)))
+			to := protocol.AccountIndex(random.IntN(9000))
 			ops = (&protocol.Op{Kind: protocol.KindPay, From: from, To: to, Amount: 275, Nonce: nonces[from]}).Append(ops)
 			nonces[from]++
 		}

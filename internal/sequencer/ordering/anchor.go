@@ -47,7 +47,8 @@ func (a *anchor) finalize(batches []batch, settled protocol.Commitment) {
 		for _, b := range batches {
 			settlement.ExecuteOps(engine.State, b.tx.Batch.Ops, b.forged, nil)
 		}
-		engine.Height, engine.Batch = settled.Height, settled.Batch
+		engine.Height = settled.Height
+		engine.Batch = settled.Batch
 		if engine.State.Clock() != settled.Clock {
 			return // a fallback came after the last batch; compare after the next
 		}

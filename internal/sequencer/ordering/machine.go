@@ -117,7 +117,9 @@ func (m *Machine) startFrom(checkpoint settlement.Checkpoint) {
 	m.soft = checkpoint.State.Clone()
 	m.soft.Unshare() // or the first second of taps would copy every account
 	m.anchor.replace(checkpoint)
-	m.tail, m.forced, m.took = nil, nil, positions{floor: m.forgotten, stock: m.took.stock}
+	m.tail = nil
+	m.forced = nil
+	m.took = positions{floor: m.forgotten, stock: m.took.stock}
 	m.openBatch(0)
 }
 
@@ -221,7 +223,8 @@ func (m *Machine) learn(entries []protocol.Entry, through protocol.Height) {
 }
 
 func (m *Machine) add(op *protocol.Op) {
-	if m.open.Add(op); len(m.open.Ops()) >= sealAtBytes {
+	m.open.Add(op)
+	if len(m.open.Ops()) >= sealAtBytes {
 		m.seal()
 	}
 }

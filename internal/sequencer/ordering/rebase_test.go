@@ -51,7 +51,9 @@ func TestAForcedPaymentThatARebaseUndoesIsReportedDropped(t *testing.T) {
 	pay := func(from, to int, amount protocol.Amount) protocol.Request {
 		return protocol.Request{Kind: protocol.KindPay, From: genesis.Keys[from], To: genesis.Keys[to], Amount: amount, Expiry: scenario.Never}
 	}
-	funding, needy, modest := pay(1, 0, 1), pay(0, 1, held.Balance+1), pay(2, 1, 1)
+	funding := pay(1, 0, 1)
+	needy := pay(0, 1, held.Balance+1)
+	modest := pay(2, 1, 1)
 	machine.Apply(ordering.Order([]ordering.Tap{{Request: funding}}, 0))
 	machine.must(&ordering.Step{Entries: []protocol.Entry{{Height: 1, Request: needy}, {Height: 1, Request: modest}}, Through: 1, Clock: 1})
 	if told := machine.Apply(ordering.Order([]ordering.Tap{{Request: needy}}, 0)).(ordering.Verdicts).Each[0]; told.Failure != "" {
@@ -91,7 +93,8 @@ func TestAForcedPaymentsDropIsProvisionalUntilTheBatchInWhichItFailedIsFinal(t *
 		"a second rebase adopts another first batch":       {0, [][]*protocol.Tx{nil, {empty}}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			machine, id := steer(t, genesis), needy.ID(genesis.Chain)
+			machine := steer(t, genesis)
+			id := needy.ID(genesis.Chain)
 			taps := []ordering.Tap{{Request: funding}}
 			for i := range c.ahead {
 				taps = append(taps, ordering.Tap{Request: protocol.Request{
@@ -126,7 +129,9 @@ func TestADropStaysProvisionalWhileItsAbandonedBatchCanBeMined(t *testing.T) {
 	pay := func(from int, amount protocol.Amount) protocol.Request {
 		return protocol.Request{Kind: protocol.KindPay, From: genesis.Keys[from], To: genesis.Keys[2], Amount: amount, Expiry: scenario.Never}
 	}
-	first, doomed, forced := pay(1, 1), pay(0, 1), pay(0, genesis.Balances[0])
+	first := pay(1, 1)
+	doomed := pay(0, 1)
+	forced := pay(0, genesis.Balances[0])
 	forced.Nonce++
 
 	// dropped returns a machine that has abandoned two batches, with doomed in the second.
@@ -155,7 +160,8 @@ func TestADropStaysProvisionalWhileItsAbandonedBatchCanBeMined(t *testing.T) {
 	t.Run("both lie inside a checkpoint", func(t *testing.T) {
 		m, abandoned := dropped(t)
 		checkpoint := settlement.Genesis(genesis)
-		checkpoint.Batch, checkpoint.Height = abandoned[1].BatchRef(), 1
+		checkpoint.Batch = abandoned[1].BatchRef()
+		checkpoint.Height = 1
 		m.rebase(plan{clock: 1, checkpoint: &checkpoint})
 		m.expect(doomed.ID(genesis.Chain), ordering.Confirmation{Dropped: protocol.NonceUsed, Provisional: true}) // so a follower is asked
 	})

@@ -23,7 +23,7 @@ type stock[T any] struct {
 }
 
 func newStock[T any](aside func(job func()), touch func(T)) *stock[T] {
-	return &stock[T]{aside, touch, make(chan T, 1)}
+	return &stock[T]{aside: aside, touch: touch, ready: make(chan T, 1)}
 }
 
 // take returns what fresh does, and after a piece of the largest size has the next one made ready.

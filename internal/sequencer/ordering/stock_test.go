@@ -4,11 +4,13 @@ import "testing"
 
 func TestAStockHandsOutEachPieceOnceHoweverLateItsJobsRun(t *testing.T) {
 	var jobs []func()
-	made, touched := 0, map[int]bool{}
+	made := 0
+	touched := map[int]bool{}
 	s := newStock(func(job func()) { jobs = append(jobs, job) }, func(piece int) { touched[piece] = true })
 	take := func(largest bool) int { return s.take(largest, func() int { made++; return made }) }
 
-	if take(false); len(jobs) > 0 {
+	take(false)
+	if len(jobs) > 0 {
 		t.Fatal("a small piece had the next one made")
 	}
 	if first, second := take(true), take(true); first == second || len(touched) > 0 {

@@ -49,11 +49,11 @@ type Stage struct {
 // Timeline returns the stages of one round, if no reorg sets it back.
 func Timeline(params *protocol.Params) []Stage {
 	return []Stage{
-		{"send an exit, which burns everything", 1, 1},
-		{"the operator takes it, or else a fallback batch", protocol.FinalityDepth, params.OverdueAt(0)},
-		{"the burn becomes final", protocol.FinalityDepth, protocol.FinalityDepth},
-		{"claim it: the money is on the base chain", 1, 1},
-		{"the claim gets out of a reorg's reach", protocol.MaxReorgDepth, protocol.MaxReorgDepth},
+		{Text: "send an exit, which burns everything", Shortest: 1, Longest: 1},
+		{Text: "the operator takes it, or else a fallback batch", Shortest: protocol.FinalityDepth, Longest: params.OverdueAt(0)},
+		{Text: "the burn becomes final", Shortest: protocol.FinalityDepth, Longest: protocol.FinalityDepth},
+		{Text: "claim it: the money is on the base chain", Shortest: 1, Longest: 1},
+		{Text: "the claim gets out of a reorg's reach", Shortest: protocol.MaxReorgDepth, Longest: protocol.MaxReorgDepth},
 	}
 }
 

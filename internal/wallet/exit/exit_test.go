@@ -39,7 +39,8 @@ func newWorld(t *testing.T) *world {
 }
 
 func (w *world) Exit(ctx context.Context, key protocol.Key) (client.ExitStatus, error) {
-	if w.Mine(1); w.Tip().Height > 5000 {
+	w.Mine(1)
+	if w.Tip().Height > 5000 {
 		w.t.Fatalf("the exit does not end; its last event was %+v", w.events[len(w.events)-1])
 	}
 	if w.eachBlock != nil {
@@ -68,7 +69,8 @@ func (w *world) RollupAccount(ctx context.Context, key protocol.Key) (client.Rol
 
 func (w *world) run(ctx context.Context, name string, options Options) (Result, error) {
 	options.Report = func(event Event) {
-		if w.events = append(w.events, event); w.eachEvent != nil {
+		w.events = append(w.events, event)
+		if w.eachEvent != nil {
 			w.eachEvent(event)
 		}
 	}
@@ -178,7 +180,8 @@ func TestResumingStartsNoWaitAgain(t *testing.T) {
 				ctx, cancel := context.WithCancel(t.Context())
 				looks := 0
 				w.eachBlock = func(protocol.Height) {
-					if looks++; looks == lifetime {
+					looks++
+					if looks == lifetime {
 						cancel()
 					}
 				}
@@ -371,7 +374,8 @@ func TestAnOlderExitThatGetsThereFirstIsAsGood(t *testing.T) {
 	old := protocol.NewExit(w.ID, basetest.Signer("alice"), 3)
 	looks := 0
 	racing := racingWorld{world: w, afterLook: func() {
-		if looks++; looks == 1 {
+		looks++
+		if looks == 1 {
 			w.Send(&old)
 		}
 	}}

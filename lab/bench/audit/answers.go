@@ -119,7 +119,8 @@ func (c *answerCheck) reordered() bool { return c.rebases || c.DisksLostUs > 0 }
 
 func (c *answerCheck) confirmed(row int) {
 	h := c.history
-	answer, outcome := &h.Answers[row], &h.Outcomes[h.Original(row)]
+	answer := &h.Answers[row]
+	outcome := &h.Outcomes[h.Original(row)]
 	if outcome.Effect != Applied {
 		return
 	}
@@ -146,7 +147,8 @@ func (c *answerCheck) minedAfter(height protocol.Height, atUs int64) bool {
 	if c.Clock == nil || int(height) >= len(c.fork) {
 		return false
 	}
-	block, parent := &c.seen[c.fork[height].seen], &c.seen[c.fork[height-1].seen]
+	block := &c.seen[c.fork[height].seen]
+	parent := &c.seen[c.fork[height-1].seen]
 	return block.Fork == parent.Fork && block.TimeMs > parent.TimeMs && atUs < c.Clock(int64(block.TimeMs)*1000).Microseconds()
 }
 
@@ -159,7 +161,8 @@ func (c *answerCheck) missingAfter(height protocol.Height, atUs int64) bool {
 // refused checks that a tap which was turned away had no effect, and that the reason can be true.
 func (c *answerCheck) refused(row int) {
 	h := c.history
-	original, code := h.Original(row), h.Code(h.Answers[row].Reason)
+	original := h.Original(row)
+	code := h.Code(h.Answers[row].Reason)
 	applied := h.Outcomes[original].Effect == Applied
 	if c.refusedAsUsed(row) {
 		c.used(row, code)
@@ -273,7 +276,9 @@ func (c *answerCheck) coversDeposits(slot uint32) bool {
 // queued checks a deposit, a forced request or an exit.
 func (c *answerCheck) queued(row int) {
 	h := c.history
-	answer, included, promise := &h.Answers[row], h.Outcomes[row].Effect != Absent, Forced
+	answer := &h.Answers[row]
+	included := h.Outcomes[row].Effect != Absent
+	promise := Forced
 	switch h.Rows[row].Kind {
 	case workload.Deposit:
 		promise = Deposits
@@ -292,7 +297,8 @@ func (c *answerCheck) queued(row int) {
 
 func (c *answerCheck) claim(row int) {
 	h := c.history
-	answer, burn := &h.Answers[row], &h.Outcomes[h.Original(row)]
+	answer := &h.Answers[row]
+	burn := &h.Outcomes[h.Original(row)]
 	_, paid := c.paid[protocol.BurnIndex(burn.Burn)]
 	switch applied, code := h.Outcomes[row].Effect == Applied, h.Code(answer.Reason); {
 	case burn.Effect == Applied && !paid:

@@ -100,7 +100,8 @@ func newHistory(t *testing.T, w *workload.Workload, space protocol.Space) *Histo
 }
 
 func (s *story) must(err error) {
-	if s.Helper(); err != nil {
+	s.Helper()
+	if err != nil {
 		s.Fatal(err)
 	}
 }
@@ -256,18 +257,23 @@ func TestDoctoredRunsAreCaught(t *testing.T) {
 		{"P2 on top of a deposit", func(s *story) { s.Answers[pay].AtUs = (queuedAt + 63) * blockUs }},
 		{"P3 past its deadline", func(s *story) {
 			for _, block := range s.blocks[queuedAt+1:] {
-				block.Txs, block.Inbox = nil, protocol.Inbox{}
+				block.Txs = nil
+				block.Inbox = protocol.Inbox{}
 			}
 		}},
 		{"P3 skips an overdue entry", func(s *story) {
 			for _, block := range s.blocks[queuedAt+1:] {
-				block.Txs, block.Inbox = nil, protocol.Inbox{}
+				block.Txs = nil
+				block.Inbox = protocol.Inbox{}
 			}
 			s.blocks = s.blocks[:queuedAt+144+1]
 			s.blocks[queuedAt+144].Txs = []*protocol.Tx{s.batch(&protocol.Header{}, queuedAt-1)}
 		}},
 		{"P3 not the one that the transactions make", func(s *story) { slices.Reverse(s.blocks[queuedAt].Txs) }},
-		{"P3 never processed", func(s *story) { s.Rows[unposted].Kind, s.Answers[unposted].Reply = workload.ForcePay, Accepted }},
+		{"P3 never processed", func(s *story) {
+			s.Rows[unposted].Kind = workload.ForcePay
+			s.Answers[unposted].Reply = Accepted
+		}},
 		{"P4 had been 40 deep", func(s *story) {
 			s.before = func(a *Auditor, height protocol.Height) {
 				if height == 101 {

@@ -104,7 +104,7 @@ func (a *Auditor) Status() Status {
 	if len(a.fork) == 0 {
 		return Status{}
 	}
-	return Status{a.tip(), a.fork[len(a.fork)-1].busy, a.rebases}
+	return Status{Tip: a.tip(), Busy: a.fork[len(a.fork)-1].busy, Rebases: a.rebases}
 }
 
 func (a *Auditor) tip() protocol.Header { return a.seen[a.fork[len(a.fork)-1].seen].Header }
@@ -166,7 +166,8 @@ func (a *Auditor) CheckInclusion(row int, height protocol.Height) bool {
 	if protocol.Height(a.history.Outcomes[row].Height) == height {
 		return true
 	}
-	promise, kind := Faults, a.history.Rows[row].Kind
+	promise := Faults
+	kind := a.history.Rows[row].Kind
 	if kind == workload.Claim {
 		promise = Exits
 	}

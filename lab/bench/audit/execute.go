@@ -34,7 +34,8 @@ func (a *Auditor) execute(block *protocol.Block) error {
 		}
 		if tx.Claim != nil {
 			if row, found := a.findBaseRow(tx); found {
-				a.history.Outcomes[row].Effect, a.history.Outcomes[row].Moved = Applied, tx.Claim.Burn.Amount
+				a.history.Outcomes[row].Effect = Applied
+				a.history.Outcomes[row].Moved = tx.Claim.Burn.Amount
 			}
 		}
 	}
@@ -64,7 +65,8 @@ func (a *Auditor) checkExit(block *protocol.Header, exit *protocol.Request) {
 func (e *execution) judge(state *rollup.State, tx *protocol.Tx) []bool {
 	requests := tx.Batch.Shape.Requests
 	if requests > 0 {
-		e.posted.Bytes, e.posted.Requests = e.posted.Bytes+len(tx.Encoded), e.posted.Requests+requests
+		e.posted.Bytes = e.posted.Bytes + len(tx.Encoded)
+		e.posted.Requests = e.posted.Requests + requests
 	}
 	ops := make([]protocol.Op, 0, requests)
 	for _, op := range tx.Batch.Ops.All() {
@@ -87,7 +89,8 @@ func (e *execution) judge(state *rollup.State, tx *protocol.Tx) []bool {
 // identify changes nothing, so many may run at once.
 func (e *execution) identify(r *protocol.Request) (by author) {
 	if slot, known := e.model.slots.Find(&r.From); known {
-		by.slot, by.known = uint32(slot), true
+		by.slot = uint32(slot)
+		by.known = true
 		by.row, by.found = e.history.find(by.slot, r)
 	}
 	if by.found {
@@ -103,10 +106,12 @@ func (e *execution) observe(batch *protocol.Tx, receipt rollup.Receipt) {
 	var by author
 	now := e.engine.State.Clock()
 	if receipt.Queued {
-		by, now = e.identify(&receipt.Request), receipt.QueuedAt
+		by = e.identify(&receipt.Request)
+		now = receipt.QueuedAt
 		e.dequeue(&receipt, by.forged)
 	} else {
-		by, e.authors = e.authors[0], e.authors[1:]
+		by = e.authors[0]
+		e.authors = e.authors[1:]
 	}
 
 	if !by.known {
@@ -117,7 +122,7 @@ func (e *execution) observe(batch *protocol.Tx, receipt rollup.Receipt) {
 	if r := &receipt.Request; r.Kind == protocol.KindDeposit {
 		e.model.credit(r)
 		moved = r.Amount
-	} else if s := (spending{r, by.slot, e.model.slot(&r.To), by.forged, now}); !e.model.allows(s, receipt.Failure) {
+	} else if s := (spending{Request: r, from: by.slot, to: e.model.slot(&r.To), forged: by.forged, now: now}); !e.model.allows(s, receipt.Failure) {
 		e.violations.add(Replay, "the %v at position %d ended in %q; the model finds the faults %q", r.Kind, receipt.Position, receipt.Failure, e.model.faults(s))
 	} else if receipt.Failure == "" {
 		moved = e.model.spend(s, e.history.Genesis.Chain)
@@ -148,7 +153,8 @@ func (e *execution) dequeue(receipt *rollup.Receipt, forged bool) {
 // record notes a row's outcome. The same bytes may be included more than once:
 // the time that took effect counts, or else the first.
 func (e *execution) record(row int, batch *protocol.Tx, receipt *rollup.Receipt) {
-	outcome, effect := &e.history.Outcomes[row], Applied
+	outcome := &e.history.Outcomes[row]
+	effect := Applied
 	if receipt.Failure != "" {
 		effect = Failed
 	}

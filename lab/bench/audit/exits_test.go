@@ -101,7 +101,8 @@ func TestHonestExitsAndFees(t *testing.T) {
 	if status := auditor.Status(); len(auditor.Violations()) > 0 || !status.AtRest() {
 		t.Fatalf("%q, with status %+v", auditor.Violations(), status)
 	}
-	first, second := s.Outcomes[firstExit], s.Outcomes[secondExit]
+	first := s.Outcomes[firstExit]
+	second := s.Outcomes[secondExit]
 	if first.Effect != Applied || first.Moved != 100 || first.Height != queuedAt || s.Outcomes[exitClaim].Moved != 100 {
 		t.Errorf("the first exit ended as %+v", first)
 	}

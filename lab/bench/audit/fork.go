@@ -22,7 +22,7 @@ func (a *Auditor) Add(block *protocol.Block, seenUs int64) error {
 		return a.halt("block %d does not follow the %d blocks before it", block.Height, len(a.fork))
 	}
 	next.seen, next.hash = len(a.seen), block.Hash()
-	a.seen = append(a.seen, Block{block.Header, seenUs, true})
+	a.seen = append(a.seen, Block{Header: block.Header, SeenUs: seenUs, Canonical: true})
 	a.fork = append(a.fork, next)
 	for _, tx := range block.Txs {
 		a.addTx(block, tx)
@@ -126,7 +126,8 @@ func (a *Auditor) checkClaim(block *protocol.Block, claim *protocol.PostedClaim)
 
 // checkHeader holds what a block says against the auditor's own books.
 func (a *Auditor) checkHeader(h *protocol.Header) {
-	now, settled := &a.fork[h.Height], &h.Settled
+	now := &a.fork[h.Height]
+	settled := &h.Settled
 	if h.Locked != now.locked || h.Claimed != now.claimed {
 		a.violations.add(Solvency, "block %d says %d locked and %d claimed; its deposits and claims come to %d and %d",
 			h.Height, h.Locked, h.Claimed, now.locked, now.claimed)

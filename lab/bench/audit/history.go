@@ -151,7 +151,8 @@ func (h *History) sentBy(slot uint32, base bool) []uint32 {
 // It is not for exits: see [History.SignExit].
 func (h *History) Request(row int) protocol.Request {
 	row = h.Original(row)
-	r, kind := &h.Rows[row], protocol.KindPay
+	r := &h.Rows[row]
+	kind := protocol.KindPay
 	if r.Kind.Burns() {
 		kind = protocol.KindBurn
 	} else if r.Kind == workload.Deposit {
@@ -228,7 +229,8 @@ func ClaimTag(row int) uint64 { return uint64(row) + 1 }
 // safe for concurrent use on different rows.
 func (h *History) Record(row int, atUs int64, position protocol.Position, err error) {
 	answer := &h.Answers[row]
-	answer.AtUs, answer.Position = atUs, position
+	answer.AtUs = atUs
+	answer.Position = position
 	switch {
 	case err == nil && h.Rows[row].Kind.AtGate():
 		answer.Reply = Confirmed

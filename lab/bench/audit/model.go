@@ -97,7 +97,8 @@ func (m *model) faults(s spending) []protocol.Code {
 			faults = append(faults, code)
 		}
 	}
-	sender, pay := &m.wallets[s.from], s.Kind == protocol.KindPay
+	sender := &m.wallets[s.from]
+	pay := s.Kind == protocol.KindPay
 	note(protocol.BadSignature, s.forged)
 	note(protocol.UnknownAccount, !sender.open)
 	note(protocol.InsufficientFunds, s.Amount > sender.rollup || sender.rollup == 0)
@@ -129,7 +130,8 @@ func (m *model) allows(s spending, failure protocol.Code) bool {
 
 // spend carries out a request that has no faults, and returns what it moved.
 func (m *model) spend(s spending, chain protocol.Hash) protocol.Amount {
-	sender, amount := &m.wallets[s.from], s.Amount
+	sender := &m.wallets[s.from]
+	amount := s.Amount
 	if amount == protocol.Everything {
 		amount = sender.rollup
 	}
@@ -144,7 +146,8 @@ func (m *model) spend(s spending, chain protocol.Hash) protocol.Amount {
 	m.burns = append(m.burns, protocol.Burn{
 		Exit: s.Kind == protocol.KindExit, Sender: sender.index, Recipient: s.To, Amount: amount, Request: s.ID(chain),
 	})
-	m.supply, m.burned = m.supply-amount, m.burned+amount
+	m.supply = m.supply - amount
+	m.burned = m.burned + amount
 	return amount
 }
 

@@ -38,7 +38,8 @@ func (v *violations) add(promise Promise, format string, args ...any) {
 	if v.counts == nil {
 		v.counts = map[Promise]int{}
 	}
-	if v.counts[promise]++; v.counts[promise] <= examplesPerPromise {
+	v.counts[promise]++
+	if v.counts[promise] <= examplesPerPromise {
 		v.examples = append(v.examples, string(promise)+": "+fmt.Sprintf(format, args...))
 	}
 }

@@ -68,7 +68,8 @@ const Lost time.Duration = -1
 func Echoes(ctx context.Context, gates []Pinger, schedule []time.Duration, nap func(time.Duration)) []time.Duration {
 	schedule = schedule[:min(len(schedule), PingsPerGate*len(gates))]
 	answers := make(chan time.Duration, len(schedule))
-	start, sent := time.Now(), 0
+	start := time.Now()
+	sent := 0
 	for ; sent < len(schedule) && ctx.Err() == nil; sent++ {
 		due := start.Add(schedule[sent])
 		for left := time.Until(due); left > 0; left = time.Until(due) {

@@ -32,7 +32,8 @@ func TestEchoesSpareEachGateAndCountWhatIsLost(t *testing.T) {
 		pinger(func(done func(error)) { done(nil) }),
 		pinger(func(done func(error)) { done(errors.New("the stream ended")) }),
 		pinger(func(func(error)) {
-			if unanswered++; unanswered == PingsPerGate {
+			unanswered++
+			if unanswered == PingsPerGate {
 				cancel()
 			}
 		}),

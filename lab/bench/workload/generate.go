@@ -77,7 +77,8 @@ func (t Traffic) faults() (faults []Fault) {
 	hurts := [][2]Action{{Kill, Start}, {Pause, Resume}, {Isolate, Heal}}
 	victims := [][2]string{{"sequencer:leader", "sequencer"}, {"gateway:0", "gateway"}, {"base:leader", "base"}}
 	for n, at := 0, failureInterval; t.Failures && at+failureTime < t.Duration; n, at = n+1, at+failureInterval {
-		hurt, victim := hurts[n/len(victims)%len(hurts)], victims[n%len(victims)]
+		hurt := hurts[n/len(victims)%len(hurts)]
+		victim := victims[n%len(victims)]
 		faults = append(faults,
 			Fault{AtMs: float64(at.Milliseconds()), Do: hurt[0], Target: victim[0]},
 			Fault{AtMs: float64((at + failureTime).Milliseconds()), Do: hurt[1], Target: victim[1]})

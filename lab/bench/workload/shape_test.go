@@ -17,7 +17,8 @@ func TestEachShapeCrowdsWhatItSays(t *testing.T) {
 	} {
 		var all, crowded float64
 		for e := range (Traffic{Accounts: 4_000_000, Gates: 9000, Rate: 30_000, Duration: 10 * time.Second, Shape: shape}).Payments() {
-			if all++; c.crowded(e) {
+			all++
+			if c.crowded(e) {
 				crowded++
 			}
 		}

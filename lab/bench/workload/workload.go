@@ -113,7 +113,8 @@ func (l *loader) slot(account uint64) uint32 {
 	slot, known := l.slots[account]
 	if !known {
 		slot = uint32(l.Slots())
-		l.slots[account], l.later = slot, append(l.later, account)
+		l.slots[account] = slot
+		l.later = append(l.later, account)
 	}
 	return slot
 }

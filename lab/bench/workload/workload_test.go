@@ -100,7 +100,8 @@ func TestLoadSaysWhatIsWrong(t *testing.T) {
 }
 
 func TestGeneratedTraffic(t *testing.T) {
-	traffic, dir := Traffic{Accounts: 40_000, Gates: 9, Rate: 10_000, Duration: 2 * time.Second, Seed: 7}, t.TempDir()
+	traffic := Traffic{Accounts: 40_000, Gates: 9, Rate: 10_000, Duration: 2 * time.Second, Seed: 7}
+	dir := t.TempDir()
 	if err := traffic.Generate(dir, time.Second); err != nil {
 		t.Fatal(err)
 	}
@@ -114,7 +115,8 @@ func TestGeneratedTraffic(t *testing.T) {
 	}) {
 		t.Error("the file does not hold what the same seed yields again")
 	}
-	sent, received := map[uint32]int{}, map[uint32]int{}
+	sent := map[uint32]int{}
+	received := map[uint32]int{}
 	for _, row := range w.Rows {
 		sent[row.From]++
 		received[row.To]++
@@ -122,7 +124,8 @@ func TestGeneratedTraffic(t *testing.T) {
 	if n := len(w.Rows); n < 19_000 || n > 21_000 || w.Slots() != 40_000 || received[0] < 5*received[9] || sent[100] < 10 {
 		t.Errorf("%d payments; vendors 0 and 9 took %d and %d; a hot sender made %d", n, received[0], received[9], sent[100])
 	}
-	if traffic.Seed++; slices.Equal(events, slices.Collect(traffic.Payments())) {
+	traffic.Seed++
+	if slices.Equal(events, slices.Collect(traffic.Payments())) {
 		t.Error("another seed gave the same traffic")
 	}
 	for event := range (Traffic{Accounts: 2, Gates: 1, Rate: 100, Duration: time.Second}).Payments() {

@@ -135,7 +135,8 @@ func (r *rows) limitExits(e *workload.Event) {
 func (r *rows) kind() workload.Kind {
 	left := r.IntN(1000)
 	for kind, share := range mix {
-		if left -= share; left < 0 {
+		left -= share
+		if left < 0 {
 			return workload.Kind(kind)
 		}
 	}

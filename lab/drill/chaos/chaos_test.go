@@ -37,7 +37,8 @@ func TestAPlanIsAValidWorkloadWithEveryKindOfRow(t *testing.T) {
 func TestFaultsAreOfEveryKindAndWithinTheBudget(t *testing.T) {
 	actions := map[workload.Action]bool{}
 	for seed := range uint64(1000) {
-		unlucky, last := map[string]string{}, map[string]workload.Action{}
+		unlucky := map[string]string{}
+		last := map[string]workload.Action{}
 		for _, fault := range plan(seed).Schedule().Faults {
 			actions[fault.Do] = true
 			role, node, single := strings.Cut(fault.Target, ":")

@@ -57,8 +57,10 @@ func (p Plan) Schedule() (s Schedule) {
 		tracks = append(tracks, t)
 		return t
 	}
-	base, sequencer := newTrack(workload.Base, (*track).hurtGroup), newTrack(workload.Sequencer, (*track).hurtSequencer)
-	gateway, follower := newTrack(workload.Gateway, (*track).hurtAny), newTrack(workload.Follower, (*track).hurtAny)
+	base := newTrack(workload.Base, (*track).hurtGroup)
+	sequencer := newTrack(workload.Sequencer, (*track).hurtSequencer)
+	gateway := newTrack(workload.Gateway, (*track).hurtAny)
+	follower := newTrack(workload.Follower, (*track).hurtAny)
 	reorgs := newTrack(workload.Base, (*track).reorg)
 	newTrack(workload.Sequencer, (*track).censor)
 
@@ -166,9 +168,11 @@ func (t *track) reorg() {
 }
 
 func (t *track) censor() {
-	low, queue := t.Uint64N(crowd), t.IntN(2) == 0
+	low := t.Uint64N(crowd)
+	queue := t.IntN(2) == 0
 	t.add(workload.Fault{Do: workload.Censor, Target: t.role, Accounts: []uint64{low, low + t.Uint64N(crowd)}, Queue: queue})
-	if t.wait(); queue && t.IntN(2) == 0 {
+	t.wait()
+	if queue && t.IntN(2) == 0 {
 		t.outlastQueue()
 	}
 	t.add(workload.Fault{Do: workload.Relent, Target: t.role})

@@ -16,7 +16,7 @@ type order struct {
 
 // sign may be called from any goroutine.
 func (h *heist) sign(kind protocol.Kind, from, to protocol.AccountIndex, amount protocol.Amount, nonce protocol.Nonce) order {
-	o := order{protocol.Request{Kind: kind, To: h.keyOf(to), Amount: amount, Nonce: nonce, Expiry: forever}, from, to}
+	o := order{Request: protocol.Request{Kind: kind, To: h.keyOf(to), Amount: amount, Nonce: nonce, Expiry: forever}, from: from, to: to}
 	return h.signAs(from, o)
 }
 
@@ -92,7 +92,8 @@ func (b *books) enter(o order) protocol.Amount {
 	case protocol.KindPay:
 		b.rollup[o.to] += amount
 	case protocol.KindDeposit:
-		b.rollup[o.to], b.locked = b.rollup[o.to]+amount, b.locked+amount
+		b.rollup[o.to] = b.rollup[o.to] + amount
+		b.locked = b.locked + amount
 	case protocol.KindTransfer:
 		b.base[o.to] += amount
 	}
@@ -100,7 +101,8 @@ func (b *books) enter(o order) protocol.Amount {
 }
 
 func (b *books) claim(to protocol.AccountIndex, amount protocol.Amount) {
-	b.base[to], b.claimed = b.base[to]+amount, b.claimed+amount
+	b.base[to] = b.base[to] + amount
+	b.claimed = b.claimed + amount
 }
 
 // claimForNewcomer enters the claim that opens a base account.
@@ -113,7 +115,8 @@ func (b *books) claimForNewcomer(amount protocol.Amount) {
 // checkBooks compares every balance on both layers. The rollup's are compared by
 // way of the state root, which no node but a base node has had a hand in.
 func (h *heist) checkBooks() {
-	b, tip := h.books, h.tip()
+	b := h.books
+	tip := h.tip()
 	var tree merkle.Tree
 	tree.Update(len(b.rollup), nil, func(i int) protocol.Hash {
 		leaf := protocol.AccountLeaf{Key: h.genesis.Keys[i], Balance: b.rollup[i], NextNonce: b.nonces[i].Next, GapsHash: b.nonces[i].GapsHash()}

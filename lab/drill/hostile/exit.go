@@ -127,8 +127,10 @@ func (h *heist) replayExit(name string, e *exit) {
 // deadline has the operator hold out against the victim's exit, until a stranger
 // posts a fallback. Nobody helps the latecomer, who is left to the last call.
 func (h *heist) deadline() {
-	chain, height := h.genesis.Chain, h.exits[0].Queued
-	before, with := h.queueAt(height-1), h.queueAt(height)
+	chain := h.genesis.Chain
+	height := h.exits[0].Queued
+	before := h.queueAt(height - 1)
+	with := h.queueAt(height)
 	fallback := protocol.NewFallback(chain, height).Encoded
 	h.skipTo(h.params.OverdueAt(height) - poolPatience)
 	h.try(forPool, h.stranger("a fallback a few blocks early", protocol.NotOverdue).with(fallback))
@@ -141,7 +143,8 @@ func (h *heist) deadline() {
 	h.require(with.Length > before.Length, "the victim's exit is not in block %d", height)
 	h.try(forBlock, honest("P3: a fallback for an overdue entry").with(fallback))
 
-	late, clock := h.sign(pay, victim, thief, 1, highNonce-1), height+protocol.FallbackLead
+	late := h.sign(pay, victim, thief, 1, highNonce-1)
+	clock := height + protocol.FallbackLead
 	h.try(forBlock,
 		h.stranger("a repeated fallback", protocol.NothingToProcess).with(fallback),
 		h.operator("a payment slipped in before a fallback that has landed", protocol.BehindFallback).with(

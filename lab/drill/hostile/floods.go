@@ -54,7 +54,8 @@ func (h *heist) signMob(kind protocol.Kind, nonce protocol.Nonce, first, count i
 func (h *heist) postMobBurns() {
 	var batches [][]byte
 	for orders := range slices.Chunk(h.signMob(burn, claimedNonce, 0, floodBlocks*int(h.params.Space.Claims)), burnsPerBatch) {
-		steps, burning := make([]step, len(orders)), honest("a burn of the mob's")
+		steps := make([]step, len(orders))
+		burning := honest("a burn of the mob's")
 		for i, o := range orders {
 			h.books.enter(o)
 			steps[i] = burning.by(o)
@@ -104,7 +105,8 @@ func (h *heist) badSignatures() {
 	h.pool(slices.Concat(batches[:1], batches[2*perBlock:]))
 	h.forgedUntil = h.landing(batches[len(batches)-1])
 	for height := h.forgedUntil; h.going(); height-- {
-		block, parent := h.header(height), h.header(height-1)
+		block := h.header(height)
+		parent := h.header(height - 1)
 		if block.Inbox.Batch.Number+uint64(len(batches)) <= h.head.Number {
 			break
 		}
@@ -164,7 +166,8 @@ func (h *heist) freeFloods() {
 func (h *heist) floodWithOrders(attack *Attack, kind protocol.Kind, nonce protocol.Nonce, share uint32) {
 	entry := honest("an entry of " + attack.Name)
 	h.flood(attack, share, h.mobSize(), func(first, count int) ([][]byte, func(int)) {
-		orders, txs := h.signMob(kind, nonce, first, count), make([][]byte, count)
+		orders := h.signMob(kind, nonce, first, count)
+		txs := make([][]byte, count)
 		for i, o := range orders {
 			txs[i] = h.encode(o)
 		}
@@ -189,7 +192,8 @@ func (h *heist) floodWithOrders(attack *Attack, kind protocol.Kind, nonce protoc
 }
 
 func (h *heist) floodWithClaims() {
-	attack, burns := h.stranger("a flood of claims", protocol.Busy), h.finalBurns()
+	attack := h.stranger("a flood of claims", protocol.Busy)
+	burns := h.finalBurns()
 	h.flood(attack, h.params.Space.Claims, int(burns-mobsBurns), func(first, count int) ([][]byte, func(int)) {
 		txs := make([][]byte, count)
 		for i := range txs {
@@ -214,7 +218,8 @@ func (h *heist) flood(attack *Attack, share uint32, supply int, page func(first,
 		mu.Lock()
 		defer mu.Unlock()
 		if attack.Tries == 0 && h.going() {
-			first, count = sent, min(size, supply-sent)
+			first = sent
+			count = min(size, supply-sent)
 		}
 		sent += count
 		return first, count

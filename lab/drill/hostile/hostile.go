@@ -159,13 +159,15 @@ func (h *heist) create() (err error) {
 	})
 	h.books = newBooks(accounts)
 	genesis.Balances, genesis.BaseBalances = h.books.opening(), h.books.opening()
-	if h.net, err = devnet.Create(devnet.Config{Dir: h.Dir, Binary: h.Binary, Genesis: genesis}); err != nil {
+	h.net, err = devnet.Create(devnet.Config{Dir: h.Dir, Binary: h.Binary, Genesis: genesis})
+	if err != nil {
 		return err
 	}
 	file := h.net.File()
 	token, tokenErr := file.AdminToken(deploy.Base)
 	key, keyErr := file.SequencerSigner()
-	if h.genesis, err = account.IndexGenesis(genesis); cmp.Or(err, tokenErr, keyErr) != nil {
+	h.genesis, err = account.IndexGenesis(genesis)
+	if cmp.Or(err, tokenErr, keyErr) != nil {
 		return errors.Join(err, tokenErr, keyErr, h.net.Close())
 	}
 	h.key, h.params, h.replay = key, &h.genesis.Params, newReplay(h.genesis, h.run)
@@ -218,7 +220,8 @@ func (h *heist) watch() {
 		}
 		stalled.Reset(stallTime)
 		// The blocks of a skip are all made at one instant, and not when they were due.
-		block, now := event.Block.Header, time.Now()
+		block := event.Block.Header
+		now := time.Now()
 		mined := block.Fork == last.Fork && block.TimeMs != last.TimeMs
 		if mined && lastMined {
 			h.mu.Lock()

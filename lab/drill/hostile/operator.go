@@ -48,9 +48,13 @@ func (h *heist) garbage() {
 
 // theft posts batches that the inbox takes, and leaves them to settlement.
 func (h *heist) theft() {
-	fare, withdrawal := h.sign(pay, rider, vendor, 275, 0), h.sign(burn, rider, rider, 500, 1)
+	fare := h.sign(pay, rider, vendor, 275, 0)
+	withdrawal := h.sign(burn, rider, rider, 500, 1)
 	unused := h.sign(pay, rider, vendor, 300, 2)
-	raised, redirected, asBurn, diverted := unused, unused, unused, h.sign(burn, rider, rider, 500, 3)
+	raised := unused
+	redirected := unused
+	asBurn := unused
+	diverted := h.sign(burn, rider, rider, 500, 3)
 	raised.Amount, redirected.to, asBurn.Kind, diverted.To = balance/2, thief, burn, h.keyOf(thief)
 	asPayment := h.sign(transfer, rider, thief, 100, 4)
 	asPayment.Kind = pay
@@ -58,7 +62,8 @@ func (h *heist) theft() {
 	exitAsBurn := h.signExit(victim, 0)
 	exitAsBurn.Kind = burn
 
-	replayed, altered := h.operator("a replayed payment or burn", protocol.NonceUsed), h.operator("a signed request, altered", protocol.BadSignature)
+	replayed := h.operator("a replayed payment or burn", protocol.NonceUsed)
+	altered := h.operator("a signed request, altered", protocol.BadSignature)
 	overdraft := h.operator("an overdraft", protocol.InsufficientFunds)
 	rival := h.seal(h.head, h.queue, step{Op: unused.op()})
 	first := h.next(
@@ -106,7 +111,8 @@ func (h *heist) queueLies() {
 	h.try(forPool, honest("a batch that is a little early").with(batch))
 	h.require(h.tip().Height < eligible-1, "the batch came too late to be offered to the block at depth 63")
 	early := h.operator("crediting a deposit at depth 63", protocol.NotEligible)
-	early.Tries, early.Stopped = 1, 1
+	early.Tries = 1
+	early.Stopped = 1
 	landed := h.try(forBlock, honest("a batch that is a little early").with(batch))
 	h.require(landed == eligible, "P2: %s: the deposit of block %d was credited in block %d, at depth %d", early.Name, deposited, landed, landed-deposited)
 
@@ -138,7 +144,8 @@ func (h *heist) runAhead(deposited, forced protocol.Height) {
 // misstateQueue lies about the two entries that follow the processed ones.
 func (h *heist) misstateQueue(height protocol.Height, entries []order) {
 	chain := h.genesis.Chain
-	first, second := entries[0].ID(chain), entries[1].ID(chain)
+	first := entries[0].ID(chain)
+	second := entries[1].ID(chain)
 	phantom := h.sign(deposit, thief, thief, 1_000_000, 1)
 	truth := h.queueAt(height)
 	h.require(truth == h.queue.Extend(height, first).Extend(height, second), "the queue is not the one that the lies are made from")

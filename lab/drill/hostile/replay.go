@@ -62,11 +62,14 @@ func (h *heist) judgeReceipt(height protocol.Height, batch *protocol.Tx, receipt
 		h.require(height <= receipt.QueuedAt+h.params.Deadline, "P3: an entry of block %d had to wait for block %d", receipt.QueuedAt, height)
 		for _, exit := range h.exits {
 			if exit.id == id {
-				exit.Processed, exit.By, exit.burn = height, batch.Kind, receipt.Burn
+				exit.Processed = height
+				exit.By = batch.Kind
+				exit.burn = receipt.Burn
 			}
 		}
 	} else if len(r.posted) > 0 {
-		attack, r.posted = r.posted[0], r.posted[1:]
+		attack = r.posted[0]
+		r.posted = r.posted[1:]
 	}
 	if attack == nil {
 		h.fail("P1: position %d holds a %v that nobody sent", receipt.Position, receipt.Request.Kind)

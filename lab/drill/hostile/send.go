@@ -88,7 +88,8 @@ func (h *heist) try(until wait, groups ...[]attempt) protocol.Height {
 	}
 	answers := h.send(until, txs...)
 	for i, a := range attempts {
-		if a.Tries++; h.going() {
+		a.Tries++
+		if h.going() {
 			h.judge(a.Attack, answers[i].code)
 		}
 	}

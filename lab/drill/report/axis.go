@@ -70,7 +70,8 @@ func short(value float64) string {
 	if math.Abs(value) >= 10_000 {
 		for _, larger := range []string{"k", "M", "G", "T"} {
 			if math.Abs(value) >= 1000 {
-				value, suffix = value/1000, larger
+				value = value / 1000
+				suffix = larger
 			}
 		}
 	}

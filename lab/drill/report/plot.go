@@ -68,7 +68,8 @@ func (p *Plot) SVG() string {
 	fmt.Fprintf(c, `<title>%s</title><rect width="100%%" height="100%%" fill="#fff"/>`+"\n", html.EscapeString(p.Title))
 	c.text(0, 18, `font-size="16" font-weight="600" fill="#1f2933"`, p.Title)
 	for _, shade := range p.Shades {
-		from, to := c.x.pixel(shade.From), c.x.pixel(shade.To)
+		from := c.x.pixel(shade.From)
+		to := c.x.pixel(shade.To)
 		fmt.Fprintf(c, `<rect x="%.1f" y="%d" width="%.1f" height="%d" fill="#f0f2f5"/>`+"\n", from, top, to-from, bottom-top)
 	}
 	c.drawGrid()
@@ -93,7 +94,8 @@ func (p *Plot) verticalAxis() axis {
 	for _, line := range p.Lines {
 		for _, point := range line.Points {
 			if p.shows(point.X) && point.Y > 0 && !math.IsInf(point.Y, 0) {
-				a.low, a.high = min(a.low, point.Y), max(a.high, point.Y)
+				a.low = min(a.low, point.Y)
+				a.high = max(a.high, point.Y)
 			}
 		}
 	}
@@ -131,7 +133,8 @@ func (c *canvas) drawLine(line Line, colour string) {
 			drawing = false
 			continue
 		}
-		x, y := c.x.pixel(point.X), c.y.pixel(point.Y)
+		x := c.x.pixel(point.X)
+		y := c.y.pixel(point.Y)
 		switch {
 		case !drawing:
 			fmt.Fprintf(&path, "M%.1f %.1fh0", x, y) // so that a lone point shows as a dot
@@ -142,7 +145,9 @@ func (c *canvas) drawLine(line Line, colour string) {
 		default:
 			fmt.Fprintf(&path, "L%.1f %.1f", x, y)
 		}
-		lastX, lastY, drawing = x, y, true
+		lastX = x
+		lastY = y
+		drawing = true
 	}
 	fmt.Fprintf(c, `<path d="%s" fill="none" stroke="%s" stroke-width="1.8" stroke-linejoin="round" stroke-linecap="round"/>`+"\n", path.String(), colour)
 }
@@ -162,8 +167,10 @@ func (c *canvas) drawMarks() {
 	}
 	var taken [markRows]float64
 	for _, mark := range c.Marks {
-		start, length := c.x.pixel(mark.At)+4, letterWidth*float64(len(mark.Label))
-		anchor, attributes := start, `fill="#c62828"`
+		start := c.x.pixel(mark.At) + 4
+		length := letterWidth * float64(len(mark.Label))
+		anchor := start
+		attributes := `fill="#c62828"`
 		if start+length > width {
 			start, anchor, attributes = start-8-length, start-8, `text-anchor="end" fill="#c62828"`
 		}

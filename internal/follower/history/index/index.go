@@ -71,7 +71,8 @@ func Open(fs vfs.FS, dir string) (*Index, error) {
 	}
 	// A crash can leave a merged run beside its parts, so the widest goes first.
 	slices.SortFunc(names, func(a, b string) int {
-		x, y := parseLabel(a), parseLabel(b)
+		x := parseLabel(a)
+		y := parseLabel(b)
 		return cmp.Or(cmp.Compare(x.first, y.first), cmp.Compare(y.flushes, x.flushes))
 	})
 	x := &Index{fs: fs, dir: dir, closing: make(chan struct{})}
@@ -81,7 +82,8 @@ func Open(fs vfs.FS, dir string) (*Index, error) {
 		if l := parseLabel(name); l.flushes == 0 || l.first != x.nextFlush() {
 			err = fs.RemoveAll(fs.PathJoin(dir, name))
 		} else if r, err = x.openRun(l); err == nil {
-			x.runs, x.reach = append(x.runs, r), l.reach
+			x.runs = append(x.runs, r)
+			x.reach = l.reach
 		}
 		if err != nil {
 			return nil, errors.Join(err, x.Close())
@@ -118,7 +120,8 @@ func (x *Index) Add(pairs []Pair, reach uint64) error {
 	}
 	x.fresh.add(pairs)
 	x.reach = reach
-	size, failure := x.fresh.size(), x.failure
+	size := x.fresh.size()
+	failure := x.failure
 	x.mu.Unlock()
 	switch {
 	case failure != nil:
@@ -145,7 +148,8 @@ func (x *Index) flush() error {
 		x.mu.Unlock()
 		return failure
 	}
-	x.leaving, x.fresh = x.fresh, nil
+	x.leaving = x.fresh
+	x.fresh = nil
 	l := label{first: x.nextFlush(), flushes: 1, pairs: uint64(x.leaving.size()), reach: x.reach}
 	x.mu.Unlock()
 
@@ -156,7 +160,8 @@ func (x *Index) flush() error {
 		x.failure = err
 		return err
 	}
-	x.runs, x.leaving = append(x.runs, r), nil
+	x.runs = append(x.runs, r)
+	x.leaving = nil
 	x.startMerges()
 	return nil
 }
@@ -165,7 +170,8 @@ func (x *Index) flush() error {
 // so long that many small ones fall due meanwhile.
 func (x *Index) startMerges() {
 	for i := 0; i+fanout <= len(x.runs); i++ {
-		parts, width := x.runs[i:i+fanout], x.runs[i].flushes
+		parts := x.runs[i : i+fanout]
+		width := x.runs[i].flushes
 		unfit := func(r *run) bool { return r.merging || r.flushes != width }
 		if parts[0].first%(fanout*width) != 0 || slices.ContainsFunc(parts, unfit) {
 			continue
@@ -189,7 +195,9 @@ func (x *Index) merge(parts []*run) error {
 	l := label{first: parts[0].first}
 	var sources []source
 	for _, part := range parts {
-		l.flushes, l.pairs, l.reach = l.flushes+part.flushes, l.pairs+part.pairs, part.reach
+		l.flushes = l.flushes + part.flushes
+		l.pairs = l.pairs + part.pairs
+		l.reach = part.reach
 		sources = append(sources, part.all())
 	}
 	merged, err := x.writeRun(l, sources)

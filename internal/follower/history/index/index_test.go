@@ -95,7 +95,8 @@ func TestTheIndexIsASetWhateverIsFlushedMergedOrLost(t *testing.T) {
 }
 
 func TestMemoryAndRunsStayFewWithoutBeingFlushed(t *testing.T) {
-	x, random := must(Open(vfs.NewMem(), "/")), rand.New(rand.NewPCG(1, 1))
+	x := must(Open(vfs.NewMem(), "/"))
+	random := rand.New(rand.NewPCG(1, 1))
 	defer x.Close()
 	var samples [][]Pair
 	for reach := range uint64(3 * maxFresh / flushAfter) {
@@ -109,7 +110,9 @@ func TestMemoryAndRunsStayFewWithoutBeingFlushed(t *testing.T) {
 	}
 	for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(10 * time.Millisecond) {
 		x.mu.RLock()
-		fresh, runs, flushes := x.fresh.size(), len(x.runs), x.nextFlush()
+		fresh := x.fresh.size()
+		runs := len(x.runs)
+		flushes := x.nextFlush()
 		x.mu.RUnlock()
 		if fresh < maxFresh && flushes > 0 && uint64(runs) == flushes/fanout+flushes%fanout {
 			return
@@ -131,7 +134,8 @@ func TestDamageIsNeverTakenForAbsence(t *testing.T) {
 		disk := vfs.NewMem()
 		x := must(Open(disk, "/"))
 		check(errors.Join(x.Add(pairs, 1), x.Flush()))
-		whole, path := make([]byte, x.runs[0].pages*pageSize), x.path(x.runs[0].label)
+		whole := make([]byte, x.runs[0].pages*pageSize)
+		path := x.path(x.runs[0].label)
 		check(errors.Join(x.runs[0].read(whole, 0), x.Close()))
 		file := must(disk.Create(path, vfs.WriteCategoryUnspecified))
 		must(file.Write(damage(whole)))

@@ -53,7 +53,8 @@ func (m memory) find(sources []source, start Pair) []source {
 // leaves only one or two in each pile, which is several times faster than comparing.
 func sorted(pairs []Pair) []Pair {
 	width := bits.Len(uint(len(pairs) / 2))
-	shift, ends := 64-width, make([]uint32, 1<<width+1)
+	shift := 64 - width
+	ends := make([]uint32, 1<<width+1)
 	for _, p := range pairs {
 		ends[p.Name>>shift+1]++
 	}
@@ -91,7 +92,8 @@ func interleave(sources []source, visit func(Pair) bool) error {
 			s := &sources[i]
 			if len(s.pairs) == 0 && s.more != nil {
 				var err error
-				if s.pairs, err = s.more(); err != nil {
+				s.pairs, err = s.more()
+				if err != nil {
 					return err
 				} else if len(s.pairs) == 0 {
 					s.more = nil
@@ -105,7 +107,8 @@ func interleave(sources []source, visit func(Pair) bool) error {
 			return nil
 		}
 		next := least.pairs[0]
-		if least.pairs = least.pairs[1:]; (first || next != last) && !visit(next) {
+		least.pairs = least.pairs[1:]
+		if (first || next != last) && !visit(next) {
 			return nil
 		}
 		last = next

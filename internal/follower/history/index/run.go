@@ -148,7 +148,8 @@ func (r *run) seek(p *page, start Pair) (number uint64, err error) {
 	low := r.home(start.Name)
 	high := low
 	for step := uint64(1); passed(high); step *= 2 {
-		low, high = high+1, min(high+step, r.pages-1)
+		low = high + 1
+		high = min(high+step, r.pages-1)
 	}
 	if found := low + uint64(sort.Search(int(high-low), func(i int) bool { return !passed(low + uint64(i)) })); found != number {
 		passed(found)
@@ -172,7 +173,8 @@ func (r *run) find(start Pair) (source, error) {
 }
 
 func (r *run) namedAfter(number uint64, start Pair) func() ([]Pair, error) {
-	p, goesOn := new(page), true
+	p := new(page)
+	goesOn := true
 	return func() (pairs []Pair, err error) {
 		if goesOn {
 			number++
@@ -224,7 +226,8 @@ func (x *Index) writeRun(l label, sources []source) (*run, error) {
 }
 
 func writePages(out io.Writer, l label, sources []source) (err error) {
-	p, number := new(page), uint64(0)
+	p := new(page)
+	number := uint64(0)
 	turn := func() {
 		binary.LittleEndian.PutUint32(p[sumAt:], p.sum(number))
 		_, err = out.Write(p[:])
@@ -234,7 +237,8 @@ func writePages(out io.Writer, l label, sources []source) (err error) {
 		for home := l.home(pair.Name); number < home && err == nil; {
 			turn()
 		}
-		if p.add(pair); p.full() && err == nil {
+		p.add(pair)
+		if p.full() && err == nil {
 			turn()
 		}
 		return err == nil
@@ -260,7 +264,8 @@ func (d *draftRun) Write(pages []byte) (int, error) {
 	default:
 	}
 	n, err := d.file.Write(pages)
-	if d.size += int64(n); err == nil {
+	d.size += int64(n)
+	if err == nil {
 		_, err = d.file.SyncTo(d.size)
 	}
 	return n, err
