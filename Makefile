@@ -48,6 +48,7 @@ lint:
 generate: $(WEB_TOOLS)
 	for tool in $(GENERATORS); do GOBIN="$(TOOLS)" go install $$tool || exit; done
 	cd proto && PATH="$(TOOLS):$$PATH" buf generate
+	cd internal && PATH="$(TOOLS):$$PATH" buf generate
 	cd web && "$(TOOLS)/buf" generate && npm run build
 
 # Checks the alerts, and the systemd unit if systemd is here. The unit's program need
