@@ -14,7 +14,7 @@ FUZZTIME ?= 10s
 
 .PHONY: build check-deploy web test test-go test-web lint generate fuzz planted
 
-# Without cgo the cache of a base node's index is on Go's heap, where the memory limit counts it (journal/059).
+# Without cgo the cache of a base node's index is on Go's heap, where the memory limit counts it (journal/decisions/059).
 build:
 	CGO_ENABLED=0 go build -o bin/ ./cmd/kestrel ./cmd/kestrel-lab
 

@@ -1,77 +1,98 @@
 # The journal
 
-One entry for each key decision, written when it was made: the problem, the options with their
-numbers, and what went wrong. Entries describe the code as it was then.
+Why Kestrel is the way it is. An entry describes the code as it was when the entry was written, in the words of that time.
+Decisions and incidents share one series of numbers.
+
+## Decisions
+
+Each is titled by its question, and gives the problem, the options with their numbers, and the choice.
 
 | | |
 | --- | --- |
-| [001](001-what-production-rollups-do.md) | What production rollups do, and what we took |
-| [002](002-re-execution-against-fraud-proofs.md) | Re-execution, against fraud proofs and validity proofs |
-| [003](003-the-deadline.md) | The deadline: eligible, overdue, last call |
-| [004](004-nonces.md) | Nonces: a window counted in gaps |
-| [005](005-raft-library-and-storage.md) | Replication: etcd's Raft over a log of our own |
-| [006](006-restart-rule.md) | The restart rule: trust no disk until every peer has spoken |
-| [007](007-clones-instead-of-undo.md) | Clones instead of undo |
-| [008](008-sequencer.md) | The sequencer: replicate first, and treat fallbacks as absent |
-| [009](009-the-ledger-replicates-its-pool.md) | The ledger replicates its pool, not its blocks |
-| [010](010-the-follower-keeps-its-orphans.md) | The follower keeps its orphans |
-| [011](011-exit.md) | Exit: keep no state, and ask the chain what is missing |
-| [012](012-a-bench-that-believes-nobody.md) | A bench that believes nobody, cheaply |
-| [013](013-exhaustive-search.md) | Searching every interleaving, on the real code |
-| [014](014-restart-rule-model.md) | The restart rule, searched exhaustively, and the wait that never ended |
-| [015](015-simulation.md) | The whole system on one thread |
-| [016](016-the-tap-path.md) | The tap's path: from a p99 of seconds to one of milliseconds |
-| [017](017-what-the-drills-held-up.md) | Three things that the drills held up |
-| [018](018-thinking-like-a-thief.md) | A thief gets no money, but could shut others out for nothing |
-| [019](019-who-may-say-what.md) | Who may say what, and what a stranger can cost |
-| [020](020-recovery.md) | Recovery is mostly about time |
-| [021](021-one-address-and-sums.md) | A page talks to one address, and the explorer gets sums |
-| [022](022-topology-and-settings.md) | One file for a deployment, and one declaration for a setting |
-| [023](023-an-exit-from-a-phone.md) | An exit from a phone: take the follower's proofs, and notice the missing one |
-| [024](024-the-history-index.md) | The history index: sorted runs for IDs, and links for accounts |
-| [025](025-a-follower-at-ten-times-the-peak.md) | A follower at ten times the peak still checks every signature |
-| [026](026-a-stand-in.md) | A new follower answers through a stand-in |
-| [027](027-a-bounded-queue-is-not-enough.md) | A bounded queue is not enough |
-| [028](028-a-base-node-at-ten-times-the-peak.md) | A base node at ten times the peak |
-| [029](029-forty-million-accounts.md) | Forty million accounts in memory |
-| [030](030-one-sequencer-at-ten-times-the-peak.md) | One sequencer at ten times the peak |
-| [031](031-one-sweep-for-nine-thousand-gates.md) | One sweep for nine thousand gates |
-| [032](032-waiting-for-a-core-and-a-disk.md) | The tail was waiting for a core, and for a disk |
-| [033](033-a-line-ends-with-a-reset.md) | A line ends with a reset |
-| [034](034-the-taps-that-waited-on.md) | The taps that waited on, after the fault was over |
-| [035](035-the-last-four-cores.md) | The last four cores |
-| [036](036-nine-thousand-gates-finish-it-off.md) | Nine thousand gates finish off a slow gateway |
-| [037](037-a-backlog-must-be-cheaper.md) | A backlog must be cheaper than the rush hour |
-| [038](038-three-slow-recoveries.md) | Three slow recoveries, from the audit's logs |
-| [039](039-the-first-write-to-a-page.md) | The first write to a page |
-| [040](040-a-forced-payment-can-be-dropped-too.md) | A forced payment can be dropped too |
-| [041](041-a-crowd-at-the-door.md) | A crowd at the door |
-| [042](042-what-the-backlog-is-for.md) | What the backlog is for |
-| [043](043-a-deaf-leader-falls-silent.md) | A deaf leader falls silent |
-| [044](044-when-a-drop-is-certain.md) | When a drop is certain |
-| [045](045-another-days-machines.md) | Another day's machines |
-| [046](046-timing-the-race-detector.md) | Timing the race detector |
-| [047](047-an-exit-without-a-nonce.md) | What guards an exit, if not a nonce? |
-| [048](048-who-gets-a-place-in-a-block.md) | Who gets a place in a block? |
-| [049](049-waiting-entries-capped-or-on-disk.md) | Should waiting entries be capped, or kept on disk? |
-| [050](050-what-the-rules-forget.md) | What can the rules forget? |
-| [053](053-one-rebase-command-or-many.md) | One command for a rebase, or many? |
-| [054](054-when-is-a-tap-safe-after-an-outage.md) | When is a tap safe after an outage? |
-| [055](055-where-does-the-sequencer-get-its-entries.md) | Where does the sequencer get its entries? |
-| [056](056-who-goes-next-at-a-base-node.md) | Who goes next at a base node? |
-| [057](057-how-much-room-for-batches.md) | How much room should a block give to batches? |
-| [058](058-how-does-a-reorg-pay-for-its-growth.md) | How does a reorg pay for its growth? |
-| [059](059-pebble-or-sorted-runs-for-a-base-nodes-index.md) | Pebble or sorted runs for a base node's index? |
-| [060](060-how-does-a-node-know-that-a-request-is-new.md) | How does a node know that a request is new? |
-| [061](061-how-much-memory-does-a-base-node-need.md) | How much memory does a base node need? |
-| [062](062-how-to-keep-the-burn-log-on-disk.md) | How to keep the burn log on disk |
-| [063](063-what-grows-in-a-follower.md) | What grows in a follower |
-| [064](064-what-may-an-exit-page-remember.md) | What may an exit page remember, and whom may it ask? |
-| [065](065-how-does-bench-send-an-exit.md) | How does bench send an exit? |
-| [066](066-how-does-an-attack-show-that-it-bit.md) | How does an attack show that it bit? |
-| [067](067-a-cgroup-or-a-watchdog.md) | A cgroup or a watchdog? |
-| [068](068-how-is-a-bound-on-waiting-searched.md) | How do you search for a broken bound on waiting? |
-| [069](069-what-does-the-simulation-count-as-waiting.md) | What does the simulation count as waiting, or as knowing? |
-| [070](070-an-attack-on-the-way-out.md) | What did the lockout drill miss? |
-| [071](071-how-large-may-an-answer-be.md) | How large may one answer be? |
-| [072](072-room-for-the-sequencer.md) | How does a batch get into a crowded base node? |
+| [001](decisions/001-production-rollups.md) | What should we take from production rollups? |
+| [002](decisions/002-re-execution-or-proofs.md) | Re-execution, fraud proofs or validity proofs for settlement? |
+| [003](decisions/003-forced-inclusion-deadline.md) | How is the deadline for forced inclusion kept? |
+| [004](decisions/004-nonce-window.md) | A strict nonce count, or a window with gaps? |
+| [005](decisions/005-raft-library-and-log.md) | Which Raft library, and which write-ahead log? |
+| [006](decisions/006-restart-rule.md) | When may a restarted Raft member trust its disk? |
+| [007](decisions/007-clones-or-undo-log.md) | Clones or an undo log for reorgs and rebases? |
+| [008](decisions/008-replicate-or-execute-first.md) | Should the sequencer replicate first, or execute first? |
+| [009](decisions/009-replicate-mempool-or-blocks.md) | Should base nodes replicate their mempool, or their blocks? |
+| [010](decisions/010-follower-receipts-and-reorgs.md) | How does a follower store receipts that a reorg may orphan? |
+| [011](decisions/011-stateless-exit.md) | How does an exit resume after an interruption? |
+| [012](decisions/012-bench-verification.md) | How does bench verify outcomes without disturbing latency? |
+| [013](decisions/013-exhaustive-search.md) | How are the bridge's rules tested at their boundaries? |
+| [014](decisions/014-restart-rule-model.md) | Is the restart rule safe and live in every interleaving? |
+| [015](decisions/015-deterministic-simulation.md) | How is the whole system tested deterministically? |
+| [016](decisions/016-tap-latency.md) | Which transport and batching give a tap low latency? |
+| [019](decisions/019-authentication-and-tls.md) | How are peers and clients authenticated? |
+| [021](decisions/021-web-proxy-and-explorer-data.md) | How do pages reach the nodes, and what is the explorer sent? |
+| [022](decisions/022-topology-and-settings.md) | How are a deployment and its settings declared? |
+| [023](decisions/023-exit-in-a-browser.md) | How does a browser exit without a copy of the state? |
+| [024](decisions/024-follower-history-index.md) | Pebble or sorted runs for a follower's history index? |
+| [025](decisions/025-follower-throughput.md) | How does a follower keep up with 300,000 payments a second? |
+| [026](decisions/026-checkpoint-sync.md) | How does a new follower answer before it has replayed the chain? |
+| [028](decisions/028-base-node-throughput.md) | Can one base node verify 300,000 payments a second? |
+| [029](decisions/029-forty-million-accounts.md) | How do forty million accounts fit in memory? |
+| [030](decisions/030-sequencer-throughput.md) | Can one sequencer order 300,000 payments a second? |
+| [031](decisions/031-gateway-poll-loop.md) | Goroutines or a poll loop for a gateway's connections? |
+| [035](decisions/035-one-machine-throughput.md) | How does one machine serve 120,000 payments a second? |
+| [047](decisions/047-exit-replay-protection.md) | What protects an exit from replay, if not a nonce? |
+| [048](decisions/048-fair-mempool.md) | How does the mempool share a block fairly? |
+| [049](decisions/049-waiting-entries-capped-or-on-disk.md) | Should waiting entries be capped, or kept on disk? |
+| [050](decisions/050-bounded-rules-state.md) | Which state can the rules forget? |
+| [053](decisions/053-one-rebase-command-or-many.md) | One replicated command for a rebase, or many? |
+| [054](decisions/054-confirming-after-an-outage.md) | When is a tap safe to confirm after an outage? |
+| [055](decisions/055-sequencer-source-of-entries.md) | Where does the sequencer get the queue's entries? |
+| [056](decisions/056-base-node-request-scheduling.md) | How does a base node schedule its clients' requests? |
+| [057](decisions/057-batch-space-in-a-block.md) | How much room should a block give to batches? |
+| [058](decisions/058-limiting-reorg-growth.md) | How is a reorg kept from speeding up the chain? |
+| [059](decisions/059-base-node-index.md) | Pebble or sorted runs for a base node's index? |
+| [060](decisions/060-duplicate-requests.md) | How does a base node detect a duplicate request? |
+| [061](decisions/061-base-node-memory.md) | How much memory does a base node need? |
+| [062](decisions/062-burn-log-on-disk.md) | How is the burn log kept on disk? |
+| [063](decisions/063-follower-memory.md) | How is a follower's memory bounded? |
+| [064](decisions/064-exit-page-state.md) | What may an exit page remember, and whom may it ask? |
+| [065](decisions/065-exits-in-bench.md) | How does bench send an exit? |
+| [066](decisions/066-evidence-of-an-attack.md) | How does a drill show that its attack was real? |
+| [067](decisions/067-cgroup-or-watchdog.md) | A cgroup or a watchdog to limit a node's memory in drills? |
+| [068](decisions/068-searching-for-starvation.md) | How does the exhaustive search find starvation? |
+| [069](decisions/069-fairness-checks-in-simulation.md) | Which faults excuse a delay in the simulation's checks? |
+| [071](decisions/071-response-size-limit.md) | How large may one response be? |
+| [072](decisions/072-upload-room-for-the-sequencer.md) | How does a batch get into a crowded base node? |
+| [073](decisions/073-when-to-announce-a-block.md) | When is a block announced? |
+| [074](decisions/074-map-or-table-for-recent-ids.md) | A Go map or a table of our own for the recent IDs? |
+| [075](decisions/075-admit-once.md) | How does the sequencer know which gate a fare has opened? |
+| [077](decisions/077-checking-admit-once.md) | How does bench check that a fare opens one gate? |
+| [078](decisions/078-proofs-of-finality.md) | How is a payment proved final, and a declined one kept from being charged? |
+| [079](decisions/079-checksums-for-addresses-and-backups.md) | How are typos in addresses and backups caught? |
+| [080](decisions/080-what-a-page-trusts.md) | What may a page believe, and which nonce does a replacement take? |
+| [081](decisions/081-seed-on-the-phone.md) | Should a phone keep the seed? |
+| [082](decisions/082-key-access-without-the-operator.md) | How does a rider reach her key when the operator is gone? |
+
+## Incidents
+
+Each is something that went wrong in a test, a drill or a review: what was seen, its cause, and what changed.
+
+| | |
+| --- | --- |
+| [017](incidents/017-slow-reorgs-and-snapshots-in-drills.md) | The first drills found slow reorgs, endless snapshots and a starved backlog |
+| [018](incidents/018-free-denial-of-service.md) | A client could shut others out of the base chain at no cost |
+| [020](incidents/020-slow-recoveries-in-first-campaign.md) | The first fault campaign found slow failovers, rebases and restarts |
+| [027](incidents/027-overload-collapse.md) | Throughput collapsed under overload despite bounded queues |
+| [032](incidents/032-tail-latency-from-cpu-and-disk.md) | Tail latency came from the CPU scheduler and the disk |
+| [033](incidents/033-gates-ran-out-of-ports.md) | Reconnecting gates ran out of ports |
+| [034](incidents/034-long-waits-after-failover.md) | Some taps waited up to 43 s after a failover |
+| [036](incidents/036-reconnect-storm.md) | A reconnect storm overwhelmed a slow gateway |
+| [037](incidents/037-congested-shared-link.md) | One burst kept the gates' shared link congested for a minute |
+| [038](incidents/038-slow-rebase-sync-and-resend.md) | Leadership churned in a rebase, and checkpoint sync and resends stalled |
+| [039](incidents/039-page-fault-stalls.md) | Page faults on virtual machines raised the p99 latency |
+| [040](incidents/040-dropped-forced-payment.md) | The simulation found a forced payment that was confirmed and then dropped |
+| [041](incidents/041-tls-handshake-starvation.md) | Concurrent TLS handshakes starved each other |
+| [042](incidents/042-reorg-filled-the-backlog.md) | A reorg after an outage filled the sequencer's backlog |
+| [043](incidents/043-one-way-partition-failover.md) | A leader that could send but not receive delayed failover |
+| [044](incidents/044-drop-reported-certain-too-early.md) | A dropped payment was reported as certain too early |
+| [045](incidents/045-slower-hosts.md) | Slower rented machines looked like a regression |
+| [046](incidents/046-overload-drill-under-race-detector.md) | The overload drill failed under the race detector |
+| [070](incidents/070-denial-of-service-on-exits.md) | An internal review found denial-of-service attacks on exits |
+| [083](incidents/083-denial-of-service-on-listeners.md) | A second review exhausted a base node's connections and buffers |

@@ -14,7 +14,7 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// The producer's policy for batches, in blocks' worth of them. journal/057 has the reasons.
+// The producer's policy for batches, in blocks' worth of them. journal/decisions/057 has the reasons.
 const (
 	// Beyond these, a block gives batches only twice what the peak needs.
 	throttleUnverified = 2

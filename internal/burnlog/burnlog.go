@@ -12,7 +12,7 @@
 // One more file says how many burns were there at the last Sync. Whatever the
 // tiers hold beyond that may be torn, so Open ignores it and Append writes over it.
 //
-// journal/062 has the measurements behind this layout.
+// journal/decisions/062 has the measurements behind this layout.
 package burnlog
 
 import (

@@ -25,7 +25,7 @@ const (
 //
 // A declined request stays valid until its nonce is used, and whoever declined it has its
 // bytes. So a nonce all of whose requests were declined is open: the next request takes
-// it, and then at most one of them can be charged (journal/078).
+// it, and then at most one of them can be charged (journal/decisions/078).
 type outbox []*outgoing
 
 // outgoing is one request, and what the rider was last told of it.

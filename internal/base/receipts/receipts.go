@@ -6,7 +6,7 @@
 //
 // Only blocks that no reorg can reach are executed, so a record never changes, and writing
 // it again is harmless. One that was never written, is torn or has rotted fails its
-// checksum, and is simply missing. journal/078 has the alternatives.
+// checksum, and is simply missing. journal/decisions/078 has the alternatives.
 package receipts
 
 import (

@@ -87,7 +87,7 @@ func timeLookups(look func(random int)) time.Duration {
 	return (time.Since(start) / count).Round(time.Microsecond)
 }
 
-// BenchmarkFullLanes gives the figures of journal/059, for each hundred blocks.
+// BenchmarkFullLanes gives the figures of journal/decisions/059, for each hundred blocks.
 func BenchmarkFullLanes(b *testing.B) {
 	const every = 100
 	x, err := Open(vfs.Default, b.TempDir(), DefaultCacheBytes, slog.Default())

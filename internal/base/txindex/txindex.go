@@ -5,7 +5,7 @@
 // burn log. So it has no write-ahead log: a crash takes it back to its last flush,
 // and its Reach says how far that was. Damage is mended by starting again.
 //
-// journal/059 has the measurements behind the choice of Pebble and its settings.
+// journal/decisions/059 has the measurements behind the choice of Pebble and its settings.
 package txindex
 
 import (

@@ -163,7 +163,7 @@ func (c *Chain) Mine(timeMs uint64, batchBytes int, settled Settled) (Update, er
 }
 
 // MineAndAnnounce is Mine, and calls announce as soon as the block is the tip. With full lanes
-// nearly half the work comes after that, and nobody need wait for it (journal/073). During the
+// nearly half the work comes after that, and nobody need wait for it (journal/decisions/073). During the
 // call, Fixed is one block behind and Recent one longer, and only those and Tip may be read.
 func (c *Chain) MineAndAnnounce(timeMs uint64, batchBytes int, settled Settled, announce func()) (Update, error) {
 	var update Update

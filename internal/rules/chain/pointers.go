@@ -17,7 +17,7 @@ func hashOf[Key comparable](key Key) uint32 {
 
 // pointerTable is a hash table with linear probing that holds no keys: its caller follows
 // the pointers to compare them. A removal leaves no tombstone, so the table's size depends
-// only on the most that it ever held. A Go map under the same churn goes on growing (journal/074).
+// only on the most that it ever held. A Go map under the same churn goes on growing (journal/decisions/074).
 //
 // At most half the slots are taken, and no free slot lies between an entry's home and the entry.
 type pointerTable struct {

@@ -36,7 +36,7 @@ var (
 // Each lane serves its owners round-robin, and in each round by their turns (see
 // bridge.Standing). A full lane evicts what it would serve last, and refuses only what
 // would come later still. So how long a rider waits depends on how many accounts there
-// are, and not on how fast they send (P9). journal/048 has the argument.
+// are, and not on how fast they send (P9). journal/decisions/048 has the argument.
 type pool struct {
 	space *protocol.Space
 	room  [bridge.Lanes]int

@@ -3,7 +3,7 @@
 // It calls only the base chain. An exit has no nonce, so nothing that she signs or is told meanwhile can void it.
 // Each step reads how her exits stand, and supplies whatever is missing: an exit, a fallback batch, a claim. So
 // carrying on after the page was closed, or after a reorg, is the same code as the first run. No proof is stored,
-// so none can go stale here. journal/064 has the reasons.
+// so none can go stale here. journal/decisions/064 has the reasons.
 
 import { max, sum } from "./bytes";
 import { deepestReorg, finalityDepth, type Header } from "./chain";

@@ -1,5 +1,5 @@
 // The keys that this browser keeps, for this site. The seed is never among them, so a stolen phone gives away only
-// its own balance: journal/081.
+// its own balance: journal/decisions/081.
 
 import { type Key, Saved, Signer } from "../client";
 import { Mistake } from "./controls";
