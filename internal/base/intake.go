@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
 	"github.com/kestrel-transit/kestrel/internal/node/membership"
@@ -47,8 +46,7 @@ type intake struct {
 }
 
 type ration struct {
-	line     *fair.Scheduler
-	rate     *rate.Limiter
+	rate     *fair.Limiter
 	proposed *semaphore.Weighted // bytes whose proposal has not had its outcome
 }
 
@@ -56,8 +54,7 @@ func newRation(perBlock int, blockTime time.Duration, bytesProposed int64) *rati
 	// A chain of slow blocks is usually made by hand, and faster.
 	period := min(blockTime, protocol.DefaultBlockTime)
 	return &ration{
-		line:     fair.NewScheduler(1),
-		rate:     rate.NewLimiter(rate.Limit(float64(perBlock)/period.Seconds()), rationBlocks*perBlock),
+		rate:     fair.NewLimiter(float64(perBlock)/period.Seconds(), rationBlocks*perBlock),
 		proposed: semaphore.NewWeighted(bytesProposed),
 	}
 }
@@ -99,12 +96,12 @@ func (in *intake) offer(ctx context.Context, source fair.Source, p *piece) error
 		p.ration = in.batches
 		cost = p.size
 	}
-	end, err := p.ration.line.Begin(ctx, source)
+	end, err := p.ration.rate.Begin(ctx, source, cost)
 	if err != nil {
 		return errNoTurn
 	}
 	defer end()
-	if p.ration.rate.WaitN(ctx, cost) != nil || p.ration.proposed.Acquire(ctx, int64(p.size)) != nil {
+	if p.ration.proposed.Acquire(ctx, int64(p.size)) != nil {
 		return errNoTurn
 	}
 	in.waiters.expect(p.call)

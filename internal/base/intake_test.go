@@ -245,7 +245,7 @@ func TestTheLogIsRationedAndEachAddressHasItsTurn(t *testing.T) {
 			p.ration.proposed.Release(int64(p.size))
 			return len(p.txs)
 		}
-		perBlock := in.others.rate.Burst() / rationBlocks
+		perBlock := in.others.rate.Bucket.Burst() / rationBlocks
 		start := time.Now()
 		for total := 0; total < (rationBlocks+3)*perBlock; {
 			total += apply()

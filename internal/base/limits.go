@@ -11,8 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/kestrel-transit/kestrel/internal/node"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
 	"github.com/kestrel-transit/kestrel/internal/rpc/fair"
@@ -79,8 +77,7 @@ type shares struct {
 	briefTurns *fair.Scheduler
 	// Any call costs something. While there are more than the node should serve, their
 	// answers are held back by turns, which slows down whoever calls most.
-	answerLine *fair.Scheduler
-	answerRate *rate.Limiter
+	answerRate *fair.Limiter
 
 	uploads       fair.Quota // bytes
 	transactions  fair.Quota
@@ -95,8 +92,7 @@ func newShares(workers int) *shares {
 	return &shares{
 		turns:         fair.NewScheduler(max(1, workers*2/3)),
 		briefTurns:    fair.NewScheduler(max(1, workers/3)),
-		answerLine:    fair.NewScheduler(1),
-		answerRate:    rate.NewLimiter(rate.Limit(workers*callsPerWorker), workers*callsPerWorker),
+		answerRate:    fair.NewLimiter(float64(workers*callsPerWorker), workers*callsPerWorker),
 		uploads:       fair.Quota{Limit: maxBytesInFlight, Tenure: tenure},
 		transactions:  fair.Quota{Limit: maxTxsInFlight, Tenure: tenure},
 		subscriptions: fair.Quota{Limit: maxSubscriptions, Tenure: tenure},
@@ -322,7 +318,7 @@ func (c *meteredCall) Write(p []byte) (written int, err error) {
 			_ = c.body.Close() // which discards whatever else the caller sends
 		}
 		// If the call has ended, the write fails or says why.
-		_ = c.shares.answerLine.Do(c.ctx, c.caller.Source(), func() { _ = c.shares.answerRate.Wait(c.ctx) })
+		_ = c.shares.answerRate.Wait(c.ctx, c.caller.Source(), 1)
 	}
 	if len(p) <= smallMessage {
 		return c.write(p)

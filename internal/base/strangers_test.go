@@ -244,8 +244,8 @@ func TestTheSmallPiecesOfALargeCallNeedTurns(t *testing.T) {
 func TestAnswersBeyondTheNodesRateGoByTurns(t *testing.T) {
 	const calls = 100
 	n, small := startSharing(t, func(*shares) {})
-	small.answerRate.SetBurst(1)
-	small.answerRate.SetLimit(10)
+	small.answerRate.Bucket.SetBurst(1)
+	small.answerRate.Bucket.SetLimit(10)
 	ctx, stop := context.WithCancel(n.ctx)
 	var served atomic.Int32
 	var flood sync.WaitGroup

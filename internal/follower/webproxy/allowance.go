@@ -5,8 +5,6 @@ import (
 	"net/netip"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/kestrel-transit/kestrel/internal/rpc/fair"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -28,16 +26,14 @@ var errCrowdedOut = protocol.Busy.With("this follower is relaying all that it ca
 // allowance shares the calls to one party among the addresses that they come from.
 // An address alone may use all of it. Each of n addresses can always have an nth.
 type allowance struct {
-	open  fair.Quota
-	turns *fair.Scheduler // at the limiter
-	rate  *rate.Limiter
+	open fair.Quota
+	rate *fair.Limiter
 }
 
 func newAllowance() *allowance {
 	return &allowance{
-		open:  fair.Quota{Limit: maxCallsAtOnce, Tenure: callTenure},
-		turns: fair.NewScheduler(1),
-		rate:  rate.NewLimiter(costPerSecond, costBurst),
+		open: fair.Quota{Limit: maxCallsAtOnce, Tenure: callTenure},
+		rate: fair.NewLimiter(costPerSecond, costBurst),
 	}
 }
 
@@ -54,13 +50,7 @@ func (a *allowance) do(ctx context.Context, caller string, cost int, call func(c
 	}
 	defer hold.Release()
 
-	endTurn, err := a.turns.Begin(ctx, source)
-	if err != nil {
-		return errCrowdedOut
-	}
-	err = a.rate.WaitN(ctx, cost)
-	endTurn()
-	if err != nil {
+	if err := a.rate.Wait(ctx, source, cost); err != nil {
 		return errCrowdedOut
 	}
 	return call(ctx)

@@ -73,12 +73,12 @@ type Listener struct {
 	turns    chan struct{}   // an element for each handshake that is computing
 	next     *fair.Scheduler // picks the one newcomer that may wait for a turn
 
-	halfOpen  fair.Quota // connections that are being greeted
-	strangers fair.Quota // connections that were admitted, and are not of nodes
-	calls     fair.Quota // in progress
-	unread    fair.Quota // bytes of answers
-	streams   fair.Quota // bytes that HTTP/2 holds for streams, whether or not they became calls
-	effort    effort
+	halfOpen  fair.Quota    // connections that are being greeted
+	strangers fair.Quota    // connections that were admitted, and are not of nodes
+	calls     fair.Quota    // in progress
+	unread    fair.Quota    // bytes of answers
+	streams   fair.Quota    // bytes that HTTP/2 holds for streams, whether or not they became calls
+	cpu       *fair.Limiter // paces the reading of connections; see cpu.go
 
 	mu      sync.Mutex
 	open    map[*socket]struct{}
@@ -94,7 +94,7 @@ func New(inner net.Listener, config Config) *Listener {
 		strangers: fair.Quota{Limit: config.Limits.Connections, Tenure: connectionTenure},
 		calls:     fair.Quota{Limit: config.Limits.Calls, Tenure: callTenure},
 		streams:   fair.Quota{Limit: (config.Limits.Calls + spareStreams) * streamBytes, Tenure: callTenure},
-		effort:    newEffort(),
+		cpu:       newCPULimiter(),
 	}
 	l.ctx, l.stop = context.WithCancel(context.Background())
 	go l.acceptAll()

@@ -4,8 +4,6 @@ import (
 	"runtime"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/kestrel-transit/kestrel/internal/rpc/fair"
 )
 
@@ -29,18 +27,11 @@ const (
 	effortBurst = 100 * time.Millisecond
 )
 
-// effort shares half of the cores among the addresses. Until that is used up, nobody waits.
-type effort struct {
-	line *fair.Scheduler
-	rate *rate.Limiter // of installments
-}
-
-func newEffort() effort {
+// newCPULimiter shares half of the cores among the addresses, with a token for each
+// installment. Until that is used up, nobody waits.
+func newCPULimiter() *fair.Limiter {
 	perSecond := float64(runtime.GOMAXPROCS(0)) / 2 / installment.Seconds()
-	return effort{
-		line: fair.NewScheduler(1),
-		rate: rate.NewLimiter(rate.Limit(perSecond), int(perSecond*effortBurst.Seconds())),
-	}
+	return fair.NewLimiter(perSecond, int(perSecond*effortBurst.Seconds()))
 }
 
 // spend waits until work that a caller has caused is paid for. It applies to the callers whose
@@ -51,14 +42,9 @@ func (s *socket) spend(cost time.Duration) bool {
 		return true
 	}
 	s.owed.Add(int64(cost))
-	effort := &s.door.effort
 	for s.owed.Load() >= int64(installment) {
 		s.owed.Add(-int64(installment))
-		err := effort.line.Do(s.ctx, s.caller.Source(), func() {
-			// Not with the connection's context: whoever hung up during a turn would have it for nothing.
-			_ = effort.rate.Wait(s.door.ctx) // it fails only once the door is closed
-		})
-		if err != nil {
+		if err := s.door.cpu.Charge(s.ctx, s.caller.Source(), 1); err != nil {
 			return false
 		}
 	}

@@ -11,13 +11,13 @@ import (
 func TestFramesAreReadOnlyInTheirAddressesTurns(t *testing.T) {
 	const saved = 1000
 	p := newPorch(t, func(*Config) {})
-	p.door.effort.rate = rate.NewLimiter(0, saved) // it never refills, so it shows what was paid
+	p.door.cpu.Bucket = rate.NewLimiter(0, saved) // it never refills, so it shows what was paid
 	const call = "\x00\x00\x00\x01\x05\x00\x00\x00\x01"
 	const reset = "\x00\x00\x04\x03\x00\x00\x00\x00\x01\x00\x00\x00\x08"
 	const calls = 100
 	input := preface + strings.Repeat(call+reset, calls)
 	for from, pays := range map[string]bool{"192.0.2.1": true, "127.0.0.1": false} {
-		before := p.door.effort.rate.Tokens()
+		before := p.door.cpu.Bucket.Tokens()
 		p.knock(from, input)
 		conn, err := p.door.Accept()
 		if err != nil {
@@ -29,7 +29,7 @@ func TestFramesAreReadOnlyInTheirAddressesTurns(t *testing.T) {
 		if err != nil || string(read) != input {
 			t.Fatalf("the input of %s came through as %q: %v", from, read, err)
 		}
-		paid := int(before - p.door.effort.rate.Tokens())
+		paid := int(before - p.door.cpu.Bucket.Tokens())
 		if enough := paid >= int(calls*callCost/installment); enough != pays {
 			t.Errorf("%s paid %d installments for %d calls that it reset", from, paid, calls)
 		}

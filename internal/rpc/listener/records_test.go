@@ -165,14 +165,14 @@ func TestABodyInTinyChunksIsPaidForButAGatesLineIsNot(t *testing.T) {
 	body := strings.Repeat("1\r\nx\r\n", 10_000)
 	for state, pays := range map[http.ConnState]bool{http.StateActive: true, http.StateHijacked: false} {
 		p := newPorch(t, func(*Config) {})
-		p.door.effort.rate = rate.NewLimiter(0, saved) // it never refills, so it shows what was paid
+		p.door.cpu.Bucket = rate.NewLimiter(0, saved) // it never refills, so it shows what was paid
 		client := p.knock("192.0.2.1", "PUT")
 		server := must(p.door.Accept())
 		defer server.Close()
 		NoteState(server, state)
 		go io.WriteString(client, body)
 		must(io.ReadFull(server, make([]byte, len("PUT")+len(body))))
-		paid := saved - p.door.effort.rate.Tokens()
+		paid := saved - p.door.cpu.Bucket.Tokens()
 		if (paid > 0) != pays {
 			t.Errorf("a connection that is %v paid %v installments", state, paid)
 		}
