@@ -29,7 +29,7 @@ type Node struct {
 	store   *wal.Store
 	metrics *metrics
 
-	life       context.Context // ends when the node must stop, and says why
+	ctx       context.Context // ends when the node must stop, and says why
 	stop       context.CancelCauseFunc
 	goroutines sync.WaitGroup
 	view       atomic.Pointer[view]
@@ -44,7 +44,7 @@ type Node struct {
 	core      *core.Core
 	transport *transport.Transport // nil until Run
 	tasks     []core.Task          // bounded by the core
-	barriers  []barrier
+	reads  []pendingRead
 }
 
 // view is a status, and the channel that is closed when it changes in more than its indexes.
@@ -74,10 +74,10 @@ func Open(config Config, machine Machine) (_ *Node, err error) {
 		writes: make(chan *wire.Batch, 1), tasksReady: make(chan struct{}, 1),
 		spareWanted: make(chan struct{}, 1), prunes: make(chan core.Prune, 1),
 	}
-	n.life, n.stop = context.WithCancelCause(context.Background())
+	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	n.core = core.New(core.Config{
-		ID: config.ID, Members: config.Members, Life: 1 + rand.Uint64N(wire.MaxNumber),
-		FormWhenAllEmpty: config.FormWhenAllEmpty, Forward: config.Forward,
+		ID: config.ID, Members: config.Members, Incarnation: 1 + rand.Uint64N(wire.MaxNumber),
+		BootstrapWhenAllEmpty: config.BootstrapWhenAllEmpty, Forward: config.Forward,
 		ElectionTicks:      int(config.ElectionTimeout / config.tick()),
 		SnapshotAfterBytes: config.SnapshotAfterBytes, Log: config.Log,
 	}, recovered)
@@ -97,7 +97,7 @@ func (n *Node) Run(ctx context.Context) error {
 	n.mutex.Lock()
 	n.transport = transport.Start(transport.Config{
 		Self: n.self(), Group: n.config.Group, Listener: n.config.Listener, Dial: n.config.Dial,
-		Redial: n.config.Heartbeat, Patience: max(4*n.config.ElectionTimeout, minPatience),
+		Redial: n.config.Heartbeat, Timeout: max(4*n.config.ElectionTimeout, minPeerTimeout),
 		Handler: peerHandler{n}, Log: n.config.Log,
 	})
 	n.transport.SetContacts(n.core.Contacts())
@@ -112,7 +112,7 @@ func (n *Node) Run(ctx context.Context) error {
 	for n.step((*core.Core).Tick) {
 		select {
 		case <-ticker.C:
-		case <-n.life.Done():
+		case <-n.ctx.Done():
 		}
 	}
 	return n.shutDown()
@@ -151,7 +151,7 @@ func (n *Node) shutDown() error {
 	abandon(n.tasks)
 	n.metrics.unregister()
 	closing := n.store.Close()
-	if cause := context.Cause(n.life); !errors.Is(cause, ErrStopped) {
+	if cause := context.Cause(n.ctx); !errors.Is(cause, ErrStopped) {
 		return cause
 	}
 	return closing
@@ -162,7 +162,7 @@ func (n *Node) shutDown() error {
 func (n *Node) step(input func(*core.Core)) (running bool) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if n.life.Err() != nil {
+	if n.ctx.Err() != nil {
 		return false
 	}
 	running = true
@@ -203,9 +203,9 @@ func (n *Node) dispatch(work core.Work) {
 		n.prunes <- *work.Prune
 	}
 	n.fail(work.Failures)
-	for len(n.barriers) > 0 && n.barriers[0].round <= n.core.BarrierPassed() {
-		close(n.barriers[0].passed)
-		n.barriers = n.barriers[1:]
+	for len(n.reads) > 0 && n.reads[0].round <= n.core.ReadIndexDone() {
+		close(n.reads[0].done)
+		n.reads = n.reads[1:]
 	}
 }
 

@@ -98,10 +98,10 @@ type Config struct {
 	Listener net.Listener
 	// Dial connects to a peer. The default is plain TCP.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
-	// FormWhenAllEmpty lets members that all report empty directories form the
+	// BootstrapWhenAllEmpty lets members that all report empty directories form the
 	// group again from Members. Without it only Create makes a group, and a majority
 	// of empty directories waits until someone vouches for a disk that is left.
-	FormWhenAllEmpty bool
+	BootstrapWhenAllEmpty bool
 	// Forward makes a member that does not lead pass proposals to the one that does.
 	Forward bool
 	// Heartbeat and ElectionTimeout default to 50 ms and ten heartbeats.
@@ -120,10 +120,10 @@ const (
 	largeSnapshotBytes        = defaultSnapshotAfterBytes
 	minSegmentBytes           = 64 << 10
 	maxSegmentBytes           = 32 << 20
-	minPatience               = time.Second
+	minPeerTimeout               = time.Second
 
-	// createdFounding marks a group made by Create, whose members must all write the same first entry.
-	createdFounding = 1
+	// createdBootstrapID marks a group made by Create, whose members must all write the same first entry.
+	createdBootstrapID = 1
 )
 
 // complete checks a configuration and fills in its defaults.
@@ -182,7 +182,7 @@ func Create(dir, group string, id ID, members []Member) error {
 	if !recovered.Empty() {
 		return errors.Join(fmt.Errorf("%s: %w", dir, ErrExists), files.Close())
 	}
-	_, err = files.Write(new(wire.FoundingBatch(createdFounding, members)))
+	_, err = files.Write(new(wire.BootstrapBatch(createdBootstrapID, members)))
 	return errors.Join(err, files.Close())
 }
 

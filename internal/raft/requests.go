@@ -47,10 +47,10 @@ func awaitResult(ctx context.Context, propose func(core.Done)) (any, error) {
 	}
 }
 
-// barrier is shared by all who wait for one round.
-type barrier struct {
+// pendingRead is shared by all who wait for one round.
+type pendingRead struct {
 	round  uint64
-	passed chan struct{}
+	done chan struct{}
 }
 
 // Barrier returns once the local machine has applied everything that was committed
@@ -60,20 +60,20 @@ func (n *Node) Barrier(ctx context.Context) error {
 	if reason := n.Status().Recovering; reason != "" {
 		return fmt.Errorf("%w: %s", ErrRecovering, reason)
 	}
-	var passed chan struct{}
+	var done chan struct{}
 	n.step(func(c *core.Core) {
 		round := c.Barrier()
-		if len(n.barriers) == 0 || n.barriers[len(n.barriers)-1].round != round {
-			n.barriers = append(n.barriers, barrier{round, make(chan struct{})})
+		if len(n.reads) == 0 || n.reads[len(n.reads)-1].round != round {
+			n.reads = append(n.reads, pendingRead{round, make(chan struct{})})
 		}
-		passed = n.barriers[len(n.barriers)-1].passed
+		done = n.reads[len(n.reads)-1].done
 	})
 	select {
-	case <-passed:
+	case <-done:
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
-	case <-n.life.Done():
+	case <-n.ctx.Done():
 		return ErrStopped
 	}
 }
@@ -140,7 +140,7 @@ func (n *Node) TransferLeadership(ctx context.Context, to ID) error {
 		case !wire.Membership{Members: status.Members}.Has(to):
 			return fmt.Errorf("member %d is %w", to, ErrNotMember)
 		}
-		n.step(func(c *core.Core) { c.HandOver(to) })
+		n.step(func(c *core.Core) { c.TransferLeadership(to) })
 		// An attempt lasts one timeout. Waiting longer keeps a dead successor from shutting out all proposals.
 		if err := n.pause(ctx, changed, 4*n.config.ElectionTimeout); err != nil {
 			return err
@@ -153,7 +153,7 @@ func (n *Node) pause(ctx context.Context, changed <-chan struct{}, limit time.Du
 	select {
 	case <-ctx.Done():
 		return ctx.Err()
-	case <-n.life.Done():
+	case <-n.ctx.Done():
 		return ErrStopped
 	case <-changed:
 	case <-time.After(limit):

@@ -119,7 +119,7 @@ func TestEmptyDirectoriesDoNotCreateAGroup(t *testing.T) {
 }
 
 func TestEmptyDirectoriesFormAgainOnlyIfAllAreEmpty(t *testing.T) {
-	g := emptyGroup(t, 3, func(config *raft.Config) { config.FormWhenAllEmpty = true })
+	g := emptyGroup(t, 3, func(config *raft.Config) { config.BootstrapWhenAllEmpty = true })
 	g.start(1, 2)
 	g.staysHeldBack(1, "[3] to answer")
 	g.start(3)

@@ -31,7 +31,7 @@ func diskError(dir, doing string, err error) error {
 func serve[T any](n *Node, items <-chan T, handle func(T) error) error {
 	for {
 		select {
-		case <-n.life.Done():
+		case <-n.ctx.Done():
 			return nil
 		case item := <-items:
 			if err := handle(item); err != nil {
@@ -83,7 +83,7 @@ func (n *Node) runMachine() error {
 		tasks := n.tasks
 		n.tasks = nil
 		n.mutex.Unlock()
-		for len(tasks) > 0 && n.life.Err() == nil {
+		for len(tasks) > 0 && n.ctx.Err() == nil {
 			if err = n.runTask(tasks[0]); err != nil {
 				break
 			}
@@ -99,9 +99,9 @@ func (n *Node) runTask(task core.Task) error {
 	switch {
 	case task.Restore != nil:
 		return n.restore(*task.Restore)
-	case task.Capture != nil:
+	case task.Snapshot != nil:
 		write := n.machine.Snapshot()
-		n.spawn(func() error { return n.saveSnapshot(*task.Capture, write) })
+		n.spawn(func() error { return n.saveSnapshot(*task.Snapshot, write) })
 		return nil
 	}
 	var result any
@@ -160,7 +160,7 @@ func (n *Node) saveSnapshot(snapshot wire.Snapshot, write func(io.Writer) error)
 	n.config.Log.Info("saved a snapshot", "index", snapshot.Index, "bytes", counted.bytes, "took", time.Since(start))
 	n.step(func(c *core.Core) {
 		if counted.bytes > largeSnapshotBytes {
-			c.PostponeCapture(snapshot.Index, counted.bytes)
+			c.PostponeSnapshot(snapshot.Index, counted.bytes)
 		}
 		c.Saved(snapshot)
 	})
@@ -181,7 +181,7 @@ type untilStopped struct {
 }
 
 func (w untilStopped) Write(data []byte) (int, error) {
-	if w.node.life.Err() != nil {
+	if w.node.ctx.Err() != nil {
 		return 0, ErrStopped
 	}
 	return w.to.Write(data)
@@ -199,7 +199,7 @@ func (n *Node) logChanges() error {
 			logged = status
 		}
 		select {
-		case <-n.life.Done():
+		case <-n.ctx.Done():
 			return nil
 		case <-changed:
 		case <-time.After(reminder):

@@ -223,7 +223,7 @@ func (s *sequencer) openReplica() (*raft.Node, error) {
 		ID: s.ID, Members: s.Members, Group: "sequencer/" + s.Genesis.Chain.String(), Dir: s.Dir,
 		Listener: listener, Dial: s.env.Dial,
 		// The base chain has all that empty replicas need in order to start again.
-		FormWhenAllEmpty: true,
+		BootstrapWhenAllEmpty: true,
 		Heartbeat:        heartbeat, ElectionTimeout: electionTimeout,
 		SnapshotAfterBytes: cmp.Or(s.SnapshotAfterBytes, defaultSnapshotAfter),
 		Log:                s.env.Log, Metrics: s.env.Metrics,

@@ -26,7 +26,7 @@ func newBaseNode(m *member) *baseNode {
 	m.group.config.Forward = true
 	files, _, err := m.open()
 	m.must(err)
-	_, err = files.Write(new(wire.FoundingBatch(1, m.group.config.Members)))
+	_, err = files.Write(new(wire.BootstrapBatch(1, m.group.config.Members)))
 	m.must(err)
 	return n
 }

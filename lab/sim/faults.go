@@ -262,7 +262,7 @@ func (w *world) loseOperatorDisks() {
 func (w *world) handOver() {
 	if m := w.anyMember(); m.up {
 		m.after(0, func() {
-			m.core.HandOver(pick(w, m.group.members...).id)
+			m.core.TransferLeadership(pick(w, m.group.members...).id)
 			m.dispatch()
 		})
 	}

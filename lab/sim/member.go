@@ -92,7 +92,7 @@ func (m *member) boot() {
 	m.process = process{store: files, identity: 1 + m.random.Uint64N(wire.MaxNumber)}
 	config := m.group.config
 	config.ID = m.id
-	config.Life = m.identity
+	config.Incarnation = m.identity
 	m.core, m.machine = core.New(config, recovered), m.role.begin()
 	m.after(m.upTo(tick), m.tick)
 	m.dispatch()
@@ -165,7 +165,7 @@ func (m *member) dispatch() {
 	for _, failure := range work.Failures {
 		m.after(0, func() { failure.Done(nil, failure.Err) })
 	}
-	for ; len(m.barriers) > 0 && m.barriers[0].round <= m.core.BarrierPassed(); m.barriers = m.barriers[1:] {
+	for ; len(m.barriers) > 0 && m.barriers[0].round <= m.core.ReadIndexDone(); m.barriers = m.barriers[1:] {
 		m.barriers[0].passed(struct{}{}, nil)
 	}
 	m.group.observe(m)
@@ -196,8 +196,8 @@ func (m *member) runTask() {
 	var result any
 	at := task.Entry.Position
 	switch {
-	case task.Capture != nil:
-		m.saveLater(*task.Capture, m.machine.Snapshot())
+	case task.Snapshot != nil:
+		m.saveLater(*task.Snapshot, m.machine.Snapshot())
 		return
 	case task.Restore != nil:
 		at = task.Restore.Position

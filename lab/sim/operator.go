@@ -30,7 +30,7 @@ type sequencerNode struct {
 func newSequencerNode(m *member) *sequencerNode {
 	n := &sequencerNode{member: m}
 	m.role = n
-	m.group.config.FormWhenAllEmpty = true
+	m.group.config.BootstrapWhenAllEmpty = true
 	return n
 }
 

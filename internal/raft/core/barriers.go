@@ -31,8 +31,8 @@ func (c *Core) Barrier() uint64 {
 	return round
 }
 
-// BarrierPassed returns the last round that is over.
-func (c *Core) BarrierPassed() uint64 { return c.barriers.passed }
+// ReadIndexDone returns the last round that is over.
+func (c *Core) ReadIndexDone() uint64 { return c.barriers.passed }
 
 func (c *Core) startBarrier() {
 	if b := &c.barriers; b.confirmed == b.started && b.wanted > b.started {
@@ -67,7 +67,7 @@ func (c *Core) canConfirmBarriers() bool {
 
 // barrierContext names the round under way. Our life keeps it apart from the rounds of earlier ones.
 func (c *Core) barrierContext() []byte {
-	return binary.LittleEndian.AppendUint64(nil, c.config.Life+c.barriers.started)
+	return binary.LittleEndian.AppendUint64(nil, c.config.Incarnation+c.barriers.started)
 }
 
 func (c *Core) confirmBarrier(state raft.ReadState) {

@@ -112,7 +112,7 @@ func (c *chaos) upset(n *node) {
 		}
 		c.collect(n)
 	default:
-		n.HandOver(n.id)
+		n.TransferLeadership(n.id)
 		c.collect(n)
 	}
 }

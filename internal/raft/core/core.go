@@ -28,8 +28,8 @@ const TicksPerHeartbeat = 4
 type Config struct {
 	ID                 wire.ID
 	Members            []wire.Member // sorted; whom to poll if the disk names nobody
-	Life               uint64        // random, and different at every start
-	FormWhenAllEmpty   bool
+	Incarnation               uint64        // random, and different at every start
+	BootstrapWhenAllEmpty   bool
 	Forward            bool
 	ElectionTicks      int // at least two heartbeats
 	SnapshotAfterBytes int64
@@ -54,7 +54,7 @@ type Work struct {
 // Task is one step of the state machine: Restore if set, Capture if set, and otherwise Entry.
 type Task struct {
 	Restore *wire.Snapshot // load this snapshot, and report Applied
-	Capture *wire.Snapshot // begin this snapshot, and report Saved once it is durable
+	Snapshot *wire.Snapshot // begin this snapshot, and report Saved once it is durable
 	Entry   wire.Entry     // apply it if it is a command, and report Applied in any case
 	Done    Done           // if the entry is this member's proposal
 }
@@ -112,10 +112,10 @@ type offer struct {
 func New(config Config, recovered wire.Recovered) *Core {
 	c := &Core{
 		config: config,
-		random: rand.New(rand.NewPCG(config.Life, uint64(config.ID))),
+		random: rand.New(rand.NewPCG(config.Incarnation, uint64(config.ID))),
 		hard:   recovered.State,
 		log:    log{base: recovered.Base, snapshot: recovered.Snapshot},
-		peers:  peers{known: map[wire.ID]*peer{}, issued: config.Life},
+		peers:  peers{known: map[wire.ID]*peer{}, issued: config.Incarnation},
 	}
 	c.log.append(recovered.Entries)
 	c.log.evict()
@@ -186,10 +186,10 @@ func (c *Core) Receive(m *wire.Message) {
 		c.send(m.From, &wire.Message{Kind: wire.KindAnswer, Number: m.Number, Report: c.report()})
 	case m.Kind == wire.KindAnswer:
 		c.takeAnswer(m)
-	case m.Kind == wire.KindTicket:
+	case m.Kind == wire.KindPing:
 		c.releaseHeartbeats()
 	case !current:
-		c.send(m.From, &wire.Message{Kind: wire.KindTicket})
+		c.send(m.From, &wire.Message{Kind: wire.KindPing})
 	case c.raft == nil:
 	case m.Kind == wire.KindRaft || m.Kind == wire.KindSnapshot:
 		c.receiveRaft(m)
@@ -199,8 +199,8 @@ func (c *Core) Receive(m *wire.Message) {
 		c.failProposal(m.Number, ErrNotLeader)
 	case m.Kind == wire.KindBusy:
 		c.failProposal(m.Number, ErrBusy)
-	case m.Kind == wire.KindHandOver && c.role == raft.StateLeader:
-		c.HandOver(wire.ID(m.Number))
+	case m.Kind == wire.KindTransferLeadership && c.role == raft.StateLeader:
+		c.TransferLeadership(wire.ID(m.Number))
 	}
 }
 

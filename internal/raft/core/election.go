@@ -56,14 +56,14 @@ func (c *Core) tickElection() {
 	}
 }
 
-// HandOver asks the leader to make another member the leader. It may come to nothing.
-func (c *Core) HandOver(to wire.ID) {
+// TransferLeadership asks the leader to make another member the leader. It may come to nothing.
+func (c *Core) TransferLeadership(to wire.ID) {
 	switch {
 	case c.leader == 0 || !c.membership.Has(to):
 	case c.role == raft.StateLeader:
 		c.raft.TransferLeader(uint64(to))
 		c.drain()
 	default:
-		c.send(c.leader, &wire.Message{Kind: wire.KindHandOver, Number: uint64(to)})
+		c.send(c.leader, &wire.Message{Kind: wire.KindTransferLeadership, Number: uint64(to)})
 	}
 }

@@ -64,7 +64,7 @@ func (c *Core) tickFitness() {
 		f.strain = 0
 		f.resignations = f.resignations + 1
 		f.resignedAt = c.now
-		c.HandOver(heir)
+		c.TransferLeadership(heir)
 	}
 }
 

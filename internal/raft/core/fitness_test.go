@@ -73,11 +73,11 @@ func TestALeaderWithASlowDiskHandsOver(t *testing.T) {
 
 func TestALeaderThatStillReplaysHandsOver(t *testing.T) {
 	w := ledByFirst(3)
-	w.nodes[0].HandOver(3)
+	w.nodes[0].TransferLeadership(3)
 	w.run(50, everything)
 	replaying := strained{world: w, machineTicks: map[*node]int{w.nodes[0]: forever, w.nodes[1]: forever}}
 	replaying.run(10)
-	w.nodes[2].HandOver(1)
+	w.nodes[2].TransferLeadership(1)
 	replaying.run(200)
 	if w.leader() != w.nodes[2] {
 		t.Fatal("the one member that has finished its replay does not lead")

@@ -54,7 +54,7 @@ func TestAFirstEntryWhoseBatchWasTornStillNamesTheMembers(t *testing.T) {
 	for _, n := range w.nodes {
 		w.crash(n)
 		n.disk = &waltest.Disk{}
-		_, err := n.open().Write(&wire.Batch{Entries: wire.FoundingBatch(1, w.members).Entries})
+		_, err := n.open().Write(&wire.Batch{Entries: wire.BootstrapBatch(1, w.members).Entries})
 		must(err)
 		w.start(n)
 	}

@@ -51,6 +51,6 @@ func (c *Core) deaf() bool {
 // wait for the other, until an election that nobody needed.
 func (c *Core) promptLeader() {
 	if c.leader != 0 && c.now-c.election.since > TicksPerHeartbeat {
-		c.send(c.leader, &wire.Message{Kind: wire.KindTicket})
+		c.send(c.leader, &wire.Message{Kind: wire.KindPing})
 	}
 }

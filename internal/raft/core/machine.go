@@ -39,7 +39,7 @@ func (c *Core) handOut(m *raftpb.Message) {
 		c.machine.capturing = true
 		c.scheduleCapture(entry.Index)
 		snapshot := wire.Snapshot{Position: entry.Position, Membership: c.log.membershipAt(entry.Index)}
-		c.work.Tasks = append(c.work.Tasks, Task{Capture: &snapshot})
+		c.work.Tasks = append(c.work.Tasks, Task{Snapshot: &snapshot})
 	}
 }
 
@@ -49,9 +49,9 @@ func (c *Core) scheduleCapture(after uint64) {
 	c.machine.captureAt = c.log.costUpTo(after) + interval + c.random.Int64N(interval/4+1)
 }
 
-// PostponeCapture asks for no snapshot until the log has grown by so many bytes
+// PostponeSnapshot asks for no snapshot until the log has grown by so many bytes
 // after an index, so that a large state is not written over and over for a short log.
-func (c *Core) PostponeCapture(after uint64, bytes int64) {
+func (c *Core) PostponeSnapshot(after uint64, bytes int64) {
 	c.machine.captureAt = max(c.machine.captureAt, c.log.costUpTo(after)+bytes)
 }
 

@@ -53,24 +53,24 @@ func (c *Core) peer(id wire.ID) *peer {
 // meet notes who sent a message, and reports whether it passes between current lives.
 func (c *Core) meet(m *wire.Message) bool {
 	sender := c.peer(m.From)
-	if sender.life != 0 && sender.life != m.Life {
+	if sender.life != 0 && sender.life != m.Incarnation {
 		c.peers.issued++
-		*sender = peer{ticket: c.peers.issued, echo: m.Ticket}
+		*sender = peer{ticket: c.peers.issued, echo: m.SessionNonce}
 		c.forget(m.From)
 	}
-	sender.life = m.Life
-	sender.echo = m.Ticket
+	sender.life = m.Incarnation
+	sender.echo = m.SessionNonce
 	sender.heard = c.now
-	return m.Echo == sender.ticket
+	return m.EchoedNonce == sender.ticket
 }
 
 func (c *Core) send(to wire.ID, m *wire.Message) {
 	receiver := c.peer(to)
 	m.From = c.config.ID
 	m.To = to
-	m.Life = c.config.Life
-	m.Ticket = receiver.ticket
-	m.Echo = receiver.echo
+	m.Incarnation = c.config.Incarnation
+	m.SessionNonce = receiver.ticket
+	m.EchoedNonce = receiver.echo
 	c.work.Messages = append(c.work.Messages, m)
 }
 

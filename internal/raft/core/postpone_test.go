@@ -8,7 +8,7 @@ func TestPostponedCaptureWaitsForThatMuchLogAndThenComes(t *testing.T) {
 		w := newWorld(1, 1)
 		w.run(100, everything)
 		n := w.leader()
-		n.PostponeCapture(w.furthest, postponement)
+		n.PostponeSnapshot(w.furthest, postponement)
 		for commands := 1; commands < 100_000; commands++ {
 			w.propose(n)
 			for n.write != nil || len(n.tasks) > 0 {

@@ -87,7 +87,7 @@ func (c *Core) ProposeMembers(from wire.Membership, members []wire.Member, done 
 func (c *Core) propose(entry wire.Entry, forward bool, done Done) {
 	ps := &c.proposals
 	ps.last++
-	entry.Proposal = wire.ProposalID{Life: c.config.Life, Number: ps.last}
+	entry.Proposal = wire.ProposalID{Incarnation: c.config.Incarnation, Number: ps.last}
 	busy := ps.cost >= MaxBacklogBytes
 	ps.cost += cost(entry.Size)
 	deadline := c.now + uint64(c.config.ElectionTicks)*uint64(proposalTimeouts+ps.cost/timeoutBytes)
@@ -147,7 +147,7 @@ func (c *Core) removing() bool {
 // mayChangeTo allows one change at a time, of one member, so that the old and the new majorities overlap.
 func (c *Core) mayChangeTo(next wire.Membership) bool {
 	current := c.log.membershipAt(c.log.last().Index)
-	if !c.leading() || next.Index != current.Index || next.Founding != current.Founding {
+	if !c.leading() || next.Index != current.Index || next.BootstrapID != current.BootstrapID {
 		return false
 	}
 	if c.raft.BasicStatus().Applied < current.Index {
@@ -164,7 +164,7 @@ func (c *Core) mayChangeTo(next wire.Membership) bool {
 
 // ownProposal returns the waiting proposal that an entry came from, if any.
 func (c *Core) ownProposal(entry wire.Entry) *proposal {
-	if entry.Proposal.Life != c.config.Life {
+	if entry.Proposal.Incarnation != c.config.Incarnation {
 		return nil
 	}
 	if i, found := c.proposals.find(entry.Proposal.Number); found {

@@ -41,7 +41,7 @@ type restart struct {
 }
 
 func (c *Core) beginPoll() {
-	c.restart.round = c.config.Life
+	c.restart.round = c.config.Incarnation
 	c.restart.membership.Members = c.config.Members
 	c.learn(c.report())
 	c.advancePoll()
@@ -84,8 +84,8 @@ func (c *Core) takeAnswer(m *wire.Message) {
 		return
 	}
 	r.foreign = slices.DeleteFunc(r.foreign, func(id wire.ID) bool { return id == m.From })
-	ours := r.membership.Founding
-	theirs := m.Report.Current.Founding
+	ours := r.membership.BootstrapID
+	theirs := m.Report.Current.BootstrapID
 	if ours != 0 && theirs != 0 && ours != theirs {
 		r.foreign = append(r.foreign, m.From)
 		c.explain()
@@ -163,16 +163,16 @@ func (c *Core) advancePoll() {
 	r.allEmpty = twice && r.floor.Index == 0
 	switch {
 	case r.allEmpty && c.mayFound():
-		c.found(c.config.Life, c.config.Members)
+		c.found(c.config.Incarnation, c.config.Members)
 	case twice && r.floor.Index == 1 && r.membership.Index == 1 && c.log.last().Index == 0:
-		c.found(r.membership.Founding, r.membership.Members)
+		c.found(r.membership.BootstrapID, r.membership.Members)
 	}
 	// Any majority may have committed without the rest. If one has lost its disks,
 	// what is left may be far behind, and going on from it would rewrite history.
 	// Only a group that can start again from nothing takes that risk unasked. (If
 	// no disk even reaches the floor, the floor stops the group, and says more.)
 	couldGoOn := twice && r.floor.Index > 1 && !r.bestDisk.Before(r.floor)
-	r.mostEmpty = couldGoOn && !c.config.FormWhenAllEmpty && !r.peerVouched && c.mostDisksAreEmpty()
+	r.mostEmpty = couldGoOn && !c.config.BootstrapWhenAllEmpty && !r.peerVouched && c.mostDisksAreEmpty()
 	if twice && !r.mostEmpty && (r.floor.Index > 1 || c.mostDisksHoldALog()) {
 		c.join()
 		return
@@ -215,14 +215,14 @@ func (c *Core) mostDisksAreEmpty() bool {
 // mayFound picks one member to form the group, so that there is one founding.
 func (c *Core) mayFound() bool {
 	first := slices.IndexFunc(c.config.Members, func(m wire.Member) bool { return !slices.Contains(c.restart.excused, m.ID) })
-	return c.config.FormWhenAllEmpty && c.restart.membership.Index == 0 &&
+	return c.config.BootstrapWhenAllEmpty && c.restart.membership.Index == 0 &&
 		first >= 0 && c.config.Members[first].ID == c.config.ID
 }
 
 // found writes the group's first entry. It counts as committed with no leader's
 // help, so each member writes its own copy, and none joins until most have.
 func (c *Core) found(founding uint64, members []wire.Member) {
-	batch := wire.FoundingBatch(founding, members)
+	batch := wire.BootstrapBatch(founding, members)
 	c.append(batch.Entries)
 	c.hard.Commit, c.membership = batch.State.Commit, c.log.membershipAt(batch.State.Commit)
 	c.learn(wire.Report{Log: c.log.last(), Current: c.membership})
@@ -232,7 +232,7 @@ func (c *Core) found(founding uint64, members []wire.Member) {
 // founding is true of the founder until that entry is durable. It tells nobody of it
 // before, or a crash could lead to a second founding while word of the first goes round.
 func (c *Core) founding() bool {
-	return c.membership.Founding == c.config.Life && c.disk.durable.Index == 0
+	return c.membership.BootstrapID == c.config.Incarnation && c.disk.durable.Index == 0
 }
 
 // join ends the poll.
@@ -278,7 +278,7 @@ func (c *Core) explain() {
 		r.reason = fmt.Sprintf("members %v hold a group that was formed apart from this disk's: empty the obsolete directories", foreign)
 	case r.mostEmpty:
 		r.reason = "most members' directories are empty, so what is left may be out of date: if it is not, vouch for it"
-	case r.allEmpty && c.config.FormWhenAllEmpty:
+	case r.allEmpty && c.config.BootstrapWhenAllEmpty:
 		r.reason = "every member's directory is empty: waiting for the first member to form the group"
 	case r.allEmpty:
 		r.reason = "every member's directory is empty, and empty directories do not create this group"

@@ -180,9 +180,9 @@ func TestTheVoteInTheHighestTermIsSpent(t *testing.T) {
 func (w *world) envelope(from, to wire.ID) *wire.Message {
 	sender := w.nodes[from-1]
 	receiver := w.nodes[to-1]
-	receiver.Receive(&wire.Message{Kind: wire.KindPoll, From: from, Life: sender.life})
+	receiver.Receive(&wire.Message{Kind: wire.KindPoll, From: from, Incarnation: sender.life})
 	answer := receiver.Work().Messages[0]
-	return &wire.Message{From: from, To: to, Life: sender.life, Echo: answer.Ticket}
+	return &wire.Message{From: from, To: to, Incarnation: sender.life, EchoedNonce: answer.SessionNonce}
 }
 
 func TestARestartedFollowerCostsNoElection(t *testing.T) {
@@ -240,7 +240,7 @@ func FuzzReceive(f *testing.F) {
 				Type: b[2], Term: small(3), LogTerm: small(4), Index: small(5), Commit: small(6),
 				Reject: b[7]%2 == 1, Hint: small(7), Context: string(b[:b[8]%10]),
 			}
-			members := wire.Membership{Founding: 1, Index: small(6), Members: w.members[b[9]%3:]}
+			members := wire.Membership{BootstrapID: 1, Index: small(6), Members: w.members[b[9]%3:]}
 			m.Snapshot = wire.Snapshot{Position: wire.Position{Term: 1 + small(4), Index: 1 + small(5)}, Membership: members}
 			for i := range uint64(b[9] % 3) {
 				entry := []wire.Entry{{Kind: wire.EntryCommand}, wire.MembershipEntry(members)}[b[8]%2]

@@ -69,7 +69,7 @@ func newWorld(seed uint64, size int) *world {
 		w.nodes = append(w.nodes, &node{id: id + 1, disk: &waltest.Disk{}})
 	}
 	for _, n := range w.nodes {
-		_, err := n.open().Write(new(wire.FoundingBatch(1, w.members)))
+		_, err := n.open().Write(new(wire.BootstrapBatch(1, w.members)))
 		must(err)
 		w.start(n)
 	}
@@ -87,7 +87,7 @@ func (w *world) start(n *node) {
 	must(err)
 	*n = node{id: n.id, disk: n.disk, store: opened, life: 1 + w.random.Uint64N(wire.MaxNumber)}
 	n.Core = core.New(core.Config{
-		ID: n.id, Members: w.members, Life: n.life, Forward: true, FormWhenAllEmpty: w.formWhenAllEmpty,
+		ID: n.id, Members: w.members, Incarnation: n.life, Forward: true, BootstrapWhenAllEmpty: w.formWhenAllEmpty,
 		ElectionTicks: 5 * core.TicksPerHeartbeat, SnapshotAfterBytes: 2 << 10, Log: slog.New(slog.DiscardHandler),
 	}, recovered)
 	w.collect(n)
@@ -130,7 +130,7 @@ func (w *world) collect(n *node) {
 		}
 		w.leaders[status.Term] = n.life
 	}
-	for ; len(n.barriers) > 0 && n.barriers[0][0] <= n.BarrierPassed(); n.barriers = n.barriers[1:] {
+	for ; len(n.barriers) > 0 && n.barriers[0][0] <= n.ReadIndexDone(); n.barriers = n.barriers[1:] {
 		if status.Applied < n.barriers[0][1] {
 			panic(fmt.Sprint("member ", n.id, " passed a barrier with a stale machine"))
 		}
@@ -214,11 +214,11 @@ func (w *world) runTask(n *node) {
 	n.tasks = n.tasks[1:]
 	at := task.Entry.Position
 	switch {
-	case task.Capture != nil:
+	case task.Snapshot != nil:
 		state := binary.LittleEndian.AppendUint32(nil, n.state)
 		n.background = append(n.background, func() {
-			must(n.store.SaveSnapshot(*task.Capture, writer(state)))
-			n.Saved(*task.Capture)
+			must(n.store.SaveSnapshot(*task.Snapshot, writer(state)))
+			n.Saved(*task.Snapshot)
 		})
 		return
 	case task.Restore != nil:

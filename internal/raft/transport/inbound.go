@@ -47,19 +47,19 @@ func (t *Transport) serve(conn net.Conn) error {
 	})
 
 	// One deadline for the whole greeting, so that a trickle of bytes cannot hold a slot.
-	greeting := time.AfterFunc(t.config.Patience, end)
+	handshake := time.AfterFunc(t.config.Timeout, end)
 	hello, err := wire.ReadHello(conn)
-	greeting.Stop()
+	handshake.Stop()
 	if err != nil {
 		return err
 	}
-	reader := bufio.NewReaderSize(patientReader{conn, t.config.Patience}, bufferBytes)
+	reader := bufio.NewReaderSize(idleTimeoutReader{conn, t.config.Timeout}, bufferBytes)
 	if hello.Group != t.config.Group || hello.To != t.config.Self.ID || hello.From.ID == hello.To {
 		t.replyLast(conn, replyRefused)
 		return fmt.Errorf("refused member %d of %q, who wanted member %d", hello.From.ID, hello.Group, hello.To)
 	}
 	helpers.Go(func() {
-		for await.Sleep(ctx, t.config.Patience/4) {
+		for await.Sleep(ctx, t.config.Timeout/4) {
 			if _, err := conn.Write([]byte{replyAlive}); err != nil {
 				end()
 			}
@@ -88,20 +88,20 @@ func (t *Transport) serve(conn net.Conn) error {
 // replyLast waits for the peer to hang up: closing with its bytes unread would
 // reset the connection, and might take the reply with it.
 func (t *Transport) replyLast(conn net.Conn, reply byte) {
-	conn.SetDeadline(time.Now().Add(t.config.Patience))
+	conn.SetDeadline(time.Now().Add(t.config.Timeout))
 	if _, err := conn.Write([]byte{reply}); err == nil {
 		io.Copy(io.Discard, conn)
 	}
 }
 
-// patientReader fails after a silence, however long the whole of a large message takes.
-type patientReader struct {
+// idleTimeoutReader fails after a silence, however long the whole of a large message takes.
+type idleTimeoutReader struct {
 	conn     net.Conn
-	patience time.Duration
+	timeout time.Duration
 }
 
-func (r patientReader) Read(buffer []byte) (int, error) {
-	if err := r.conn.SetReadDeadline(time.Now().Add(r.patience)); err != nil {
+func (r idleTimeoutReader) Read(buffer []byte) (int, error) {
+	if err := r.conn.SetReadDeadline(time.Now().Add(r.timeout)); err != nil {
 		return 0, err
 	}
 	return r.conn.Read(buffer)

@@ -93,7 +93,7 @@ func (c *call) write(flush bool, frames func(io.Writer) error) error {
 
 // call connects to a peer for as long as use runs, and returns the first reason for which it ended.
 func (t *Transport) call(parent context.Context, peer wire.Member, use func(*call) error) error {
-	dialing, stop := context.WithTimeout(parent, t.config.Patience)
+	dialing, stop := context.WithTimeout(parent, t.config.Timeout)
 	defer stop()
 	conn, err := t.config.Dial(dialing, peer.Address)
 	if err != nil {
@@ -105,9 +105,9 @@ func (t *Transport) call(parent context.Context, peer wire.Member, use func(*cal
 
 	var helpers sync.WaitGroup
 	defer helpers.Wait()
-	helpers.Go(func() { end(readReplies(patientReader{conn, t.config.Patience})) })
+	helpers.Go(func() { end(readReplies(idleTimeoutReader{conn, t.config.Timeout})) })
 	helpers.Go(func() {
-		for alive := true; alive; alive = await.Sleep(ctx, t.config.Patience/4) {
+		for alive := true; alive; alive = await.Sleep(ctx, t.config.Timeout/4) {
 			if err := c.write(true, func(w io.Writer) error { return wire.WriteFrame(w, nil, nil) }); err != nil {
 				return // readReplies learns why
 			}

@@ -28,8 +28,8 @@ const (
 	maxLinks          = 4 * wire.MaxMembers
 	maxInbound        = 256
 	bufferBytes       = 64 << 10
-	// lingerPatiences is how long the link to a non-member outlasts its last use.
-	lingerPatiences = 10
+	// lingerTimeouts is how long the link to a non-member outlasts its last use.
+	lingerTimeouts = 10
 )
 
 // Handler is the replica. It is called from many goroutines, and never from inside Send.
@@ -51,7 +51,7 @@ type Config struct {
 	Listener net.Listener
 	Dial     func(ctx context.Context, address string) (net.Conn, error)
 	Redial   time.Duration // between attempts to connect
-	Patience time.Duration // with a dial, or with a silent connection
+	Timeout time.Duration // with a dial, or with a silent connection
 	Handler  Handler
 	Log      *slog.Logger
 }
@@ -160,7 +160,7 @@ func (t *Transport) expectReply(peer wire.Member) {
 }
 
 func (t *Transport) dropIdleLinks() {
-	for await.Sleep(t.ctx, lingerPatiences*t.config.Patience) {
+	for await.Sleep(t.ctx, lingerTimeouts*t.config.Timeout) {
 		t.mutex.Lock()
 		for id, link := range t.links {
 			if !link.contact && !link.used {

@@ -19,7 +19,7 @@ import (
 
 const segmentBytes = 4 << 10
 
-var membership = wire.Membership{Founding: 1, Index: 1, Members: []wire.Member{{ID: 1, Address: "a"}}}
+var membership = wire.Membership{BootstrapID: 1, Index: 1, Members: []wire.Member{{ID: 1, Address: "a"}}}
 
 func open(fs wal.FS) (*wal.Store, wire.Recovered, error) {
 	return wal.Open(fs, "group", 1, segmentBytes)

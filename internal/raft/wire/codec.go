@@ -12,7 +12,7 @@ const EntryHeaderBytes = 4*8 + 1
 // AppendEntryHeader appends everything of an entry but its data, which callers
 // write straight after it so that large commands are not copied.
 func AppendEntryHeader(to []byte, e Entry) []byte {
-	return append(appendNumbers(to, e.Term, e.Index, e.Proposal.Life, e.Proposal.Number), byte(e.Kind))
+	return append(appendNumbers(to, e.Term, e.Index, e.Proposal.Incarnation, e.Proposal.Number), byte(e.Kind))
 }
 
 // DecodeEntry decodes a header and the data after it. The entry's Data points into encoded.
@@ -76,7 +76,7 @@ func appendBool(to []byte, value bool) []byte {
 }
 
 func appendMembership(to []byte, m Membership) []byte {
-	to = append(appendNumbers(to, m.Founding, m.Index), byte(len(m.Members)))
+	to = append(appendNumbers(to, m.BootstrapID, m.Index), byte(len(m.Members)))
 	for _, member := range m.Members {
 		to = appendName(appendNumbers(to, uint64(member.ID)), member.Address)
 	}
@@ -139,7 +139,7 @@ func (d *decoder) id() ID {
 func (d *decoder) position() Position { return Position{Term: d.number(), Index: d.number()} }
 
 func (d *decoder) membership() Membership {
-	m := Membership{Founding: d.uint64(), Index: d.number()}
+	m := Membership{BootstrapID: d.uint64(), Index: d.number()}
 	count := int(d.byte())
 	d.require(count <= MaxMembers)
 	for i := 0; i < count && !d.failed; i++ {

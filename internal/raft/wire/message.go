@@ -20,13 +20,13 @@ type Kind uint8
 const (
 	KindRaft      Kind = iota // Raft, with Entries if it appends; Number is the last entry that the sender has applied
 	KindSnapshot              // Raft.Term and Snapshot; the machine's state follows as a stream
-	KindTicket                // nothing but the ticket that every message carries
+	KindPing                // nothing but the ticket that every message carries
 	KindPoll                  // Number names the round
 	KindAnswer                // Number repeats the poll's; Report
 	KindForward               // one of Entries, for the leader of Raft.Term
 	KindNotLeader             // Number names a forwarded proposal that was refused
 	KindBusy                  // likewise
-	KindHandOver              // Number is the member who should lead
+	KindTransferLeadership              // Number is the member who should lead
 	kindCount
 )
 
@@ -35,10 +35,10 @@ type Message struct {
 	Kind     Kind
 	From, To ID // known from the connection, and not encoded
 
-	// Life is drawn at random each time the sender starts. Ticket is what the
+	// Incarnation is drawn at random each time the sender starts. Ticket is what the
 	// sender wants to see as Echo in the receiver's messages; it changes when
 	// the receiver's Life does, which shuts out the messages of earlier lives.
-	Life, Ticket, Echo uint64
+	Incarnation, SessionNonce, EchoedNonce uint64
 
 	Number   uint64
 	Raft     Raft
@@ -68,7 +68,7 @@ type Report struct {
 // WriteMessage writes m as one frame, and one more for each entry. All entries must be loaded.
 func WriteMessage(w io.Writer, m *Message) error {
 	header := append(make([]byte, 0, 128), byte(m.Kind), m.Raft.Type)
-	header = appendNumbers(header, m.Life, m.Ticket, m.Echo, m.Number, uint64(len(m.Entries)),
+	header = appendNumbers(header, m.Incarnation, m.SessionNonce, m.EchoedNonce, m.Number, uint64(len(m.Entries)),
 		m.Raft.Term, m.Raft.LogTerm, m.Raft.Index, m.Raft.Commit, m.Raft.Hint)
 	header = appendName(appendBool(header, m.Raft.Reject), m.Raft.Context)
 	switch m.Kind {
@@ -118,7 +118,7 @@ func ReadMessage(r io.Reader) (*Message, error) {
 func decodeHeader(header []byte) (m *Message, entries uint64, err error) {
 	d := decoder{rest: header}
 	m = &Message{Kind: Kind(d.byte()), Raft: Raft{Type: d.byte()}}
-	m.Life, m.Ticket, m.Echo, m.Number, entries = d.uint64(), d.uint64(), d.uint64(), d.uint64(), d.uint64()
+	m.Incarnation, m.SessionNonce, m.EchoedNonce, m.Number, entries = d.uint64(), d.uint64(), d.uint64(), d.uint64(), d.uint64()
 	m.Raft.Term, m.Raft.LogTerm, m.Raft.Index = d.number(), d.number(), d.number()
 	m.Raft.Commit, m.Raft.Hint = d.number(), d.number()
 	m.Raft.Reject, m.Raft.Context = d.bool(), d.name()

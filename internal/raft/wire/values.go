@@ -47,9 +47,9 @@ func (p Position) Before(other Position) bool {
 
 // Membership says who is in the group from one log entry on.
 type Membership struct {
-	// Founding tells apart groups that were formed from nothing under the same
+	// BootstrapID tells apart groups that were formed from nothing under the same
 	// name. Their logs reuse terms and indexes, and so must never meet.
-	Founding uint64
+	BootstrapID uint64
 	Index    uint64   // of the entry that set it
 	Members  []Member // sorted by ID, and never modified
 }
@@ -86,7 +86,7 @@ const (
 )
 
 // ProposalID lets the proposer recognise its entry in the log.
-type ProposalID struct{ Life, Number uint64 }
+type ProposalID struct{ Incarnation, Number uint64 }
 
 // Place is where an entry lies in the local log's files. The zero value means not yet written.
 type Place struct {
@@ -138,9 +138,9 @@ type Batch struct {
 	State   HardState
 }
 
-// FoundingBatch is the first write of a new group: one committed entry that names its members.
-func FoundingBatch(founding uint64, members []Member) Batch {
-	entry := MembershipEntry(Membership{Founding: founding, Members: members})
+// BootstrapBatch is the first write of a new group: one committed entry that names its members.
+func BootstrapBatch(bootstrapID uint64, members []Member) Batch {
+	entry := MembershipEntry(Membership{BootstrapID: bootstrapID, Members: members})
 	entry.Position = Position{Term: 1, Index: 1}
 	return Batch{Entries: []Entry{entry}, State: HardState{Term: 1, Commit: 1}}
 }
