@@ -43,7 +43,7 @@ func (s *service) current(ctx context.Context) (*view, error) {
 	endTurn(ctx)
 	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
 	defer cancel()
-	err := s.group.Barrier(ctx)
+	err := s.group.ReadIndex(ctx)
 	switch {
 	case s.life.Err() != nil:
 		return nil, errStopping
@@ -78,7 +78,7 @@ func (s *service) viewInTurn(ctx context.Context, height protocol.Height) (*view
 
 // catchUp keeps the node from looking healthy while it still replays its log.
 func (s *service) catchUp(ctx context.Context) error {
-	for s.group.Barrier(ctx) != nil {
+	for s.group.ReadIndex(ctx) != nil {
 		if !await.Sleep(ctx, raftHeartbeat) {
 			return nil
 		}

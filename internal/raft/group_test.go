@@ -307,7 +307,7 @@ func (g *group) commit(command string, among ...raft.ID) {
 func (g *group) catchUp(id raft.ID) {
 	g.t.Helper()
 	g.eventually(fmt.Sprint("member ", id, " catches up"), func() bool {
-		err := g.running[id].Barrier(g.context())
+		err := g.running[id].ReadIndex(g.context())
 		if !errors.Is(err, raft.ErrRecovering) {
 			g.check(err)
 		}

@@ -101,7 +101,7 @@ func TestCutOffLeaderConfirmsNothingAndComesBack(t *testing.T) {
 	g.commit("after", g.except(old)...)
 	ctx, cancel := context.WithTimeout(context.Background(), quiet)
 	defer cancel()
-	if err := g.running[old].Barrier(ctx); !errors.Is(err, context.DeadlineExceeded) {
+	if err := g.running[old].ReadIndex(ctx); !errors.Is(err, context.DeadlineExceeded) {
 		t.Fatalf("a barrier on the cut-off member returned %v", err)
 	}
 	g.isolate(old, false) // its old connections stay dead, so it has to notice and dial again

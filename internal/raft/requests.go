@@ -53,16 +53,16 @@ type pendingRead struct {
 	done chan struct{}
 }
 
-// Barrier returns once the local machine has applied everything that was committed
+// ReadIndex returns once the local machine has applied everything that was committed
 // before the call. It works on any member, and keeps trying until ctx ends; but
 // while the restart rule holds the node back it fails at once with ErrRecovering.
-func (n *Node) Barrier(ctx context.Context) error {
+func (n *Node) ReadIndex(ctx context.Context) error {
 	if reason := n.Status().Recovering; reason != "" {
 		return fmt.Errorf("%w: %s", ErrRecovering, reason)
 	}
 	var done chan struct{}
 	n.step(func(c *core.Core) {
-		round := c.Barrier()
+		round := c.ReadIndex()
 		if len(n.reads) == 0 || n.reads[len(n.reads)-1].round != round {
 			n.reads = append(n.reads, pendingRead{round, make(chan struct{})})
 		}
@@ -101,7 +101,7 @@ func (n *Node) RemoveMember(ctx context.Context, id ID) error {
 // changeMembers tries until the current membership is one that edit leaves as it is.
 func (n *Node) changeMembers(ctx context.Context, edit func([]Member) []Member) error {
 	for {
-		if err := n.Barrier(ctx); err != nil {
+		if err := n.ReadIndex(ctx); err != nil {
 			return err
 		}
 		var current wire.Membership

@@ -100,7 +100,7 @@ type Group interface {
 	Status() raft.Status
 	Propose(command []byte, done func(result any, err error))
 	Commit(ctx context.Context, command []byte) (any, error)
-	Barrier(ctx context.Context) error
+	ReadIndex(ctx context.Context) error
 }
 
 // Order asks for a group of taps to be confirmed. It returns at once and does
@@ -268,7 +268,7 @@ func (s *sequencer) watchBase(ctx context.Context) error {
 // awaitReplay keeps a replica that could not take over yet from looking ready,
 // which is what a rolling restart goes by.
 func (s *sequencer) awaitReplay(ctx context.Context) {
-	for s.replica.Barrier(ctx) != nil {
+	for s.replica.ReadIndex(ctx) != nil {
 		if !await.Sleep(ctx, heartbeat) {
 			return
 		}

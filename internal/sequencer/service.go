@@ -141,7 +141,7 @@ func describeVerdicts(group uint64, verdicts ordering.Verdicts, err error) *kest
 // Query implements kestrelv1.SequencerServiceHandler.
 func (s *service) Query(ctx context.Context, query *kestrelv1.QueryRequest) (*kestrelv1.QueryResponse, error) {
 	// A leader that was paused still believes that it leads; the barrier finds out (P8).
-	if err := s.group.Barrier(ctx); err != nil {
+	if err := s.group.ReadIndex(ctx); err != nil {
 		return nil, membership.Err(err)
 	}
 	if _, accepting := s.accepting(); !accepting {

@@ -50,7 +50,7 @@ func ask[T any](ctx context.Context, c *baseClient, serve func(*baseNode) (T, er
 func read[T any](ctx context.Context, c *baseClient, height protocol.Height, serve func(*baseNode) (T, error)) (T, error) {
 	return ask(ctx, c, func(n *baseNode) (answer T, err error) {
 		if height > n.inline.Fixed() {
-			if err := n.Barrier(ctx); err != nil {
+			if err := n.ReadIndex(ctx); err != nil {
 				return answer, membership.Err(err)
 			}
 		}

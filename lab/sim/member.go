@@ -299,14 +299,14 @@ func (m *member) Commit(_ context.Context, command []byte) (any, error) {
 	return await(m.world, proposalPatience, func(done func(any, error)) { m.Propose(command, done) })
 }
 
-// Barrier implements sequencer.Group, and checks what a barrier is for.
-func (m *member) Barrier(context.Context) error {
+// ReadIndex implements sequencer.Group, and checks what a read index is for.
+func (m *member) ReadIndex(context.Context) error {
 	if m.Status().Recovering != "" {
 		return raft.ErrRecovering
 	}
 	needed := m.group.furthest()
 	_, err := await(m.world, callPatience, func(done func(struct{}, error)) {
-		m.barriers = append(m.barriers, barrier{m.core.Barrier(), done})
+		m.barriers = append(m.barriers, barrier{m.core.ReadIndex(), done})
 		m.dispatch()
 	})
 	if applied := m.Status().Applied; err == nil && applied < needed {

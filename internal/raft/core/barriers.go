@@ -19,9 +19,9 @@ type barriers struct {
 
 type confirmedRound struct{ round, index uint64 }
 
-// Barrier returns a number that BarrierPassed reaches once the state machine has
+// ReadIndex returns a number that BarrierPassed reaches once the state machine has
 // applied everything that was committed before this call.
-func (c *Core) Barrier() uint64 {
+func (c *Core) ReadIndex() uint64 {
 	round := c.barriers.started + 1
 	c.barriers.wanted = round
 	if c.raft != nil {

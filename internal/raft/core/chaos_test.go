@@ -61,7 +61,7 @@ func (c *chaos) step(n *node) {
 	case choice < 985:
 		c.propose(n)
 	case choice < 995:
-		n.barriers = append(n.barriers, [2]uint64{n.Barrier(), c.furthest})
+		n.barriers = append(n.barriers, [2]uint64{n.ReadIndex(), c.furthest})
 		c.collect(n)
 	default:
 		c.upset(n)

@@ -299,7 +299,7 @@ func TestAGroupOfOneDoesNotTrustItsSavedCommitIndex(t *testing.T) {
 	w.crash(n)
 	w.start(n)
 	w.settle(everything)
-	n.barriers = append(n.barriers, [2]uint64{n.Barrier(), w.furthest})
+	n.barriers = append(n.barriers, [2]uint64{n.ReadIndex(), w.furthest})
 	for len(n.barriers) > 0 { // collect panics if it passes too early
 		w.finishWrite(n)
 		n.Tick()
