@@ -83,7 +83,7 @@ func (a *app) roleCommand(role, short string, serve func(context.Context, *nodeS
 			if err := n.secure(); err != nil {
 				return err
 			}
-			n.turns().Take()
+			n.turns().Apply()
 			heedMemoryLimit(n.env.Log, memlimit.FromCgroup)
 			return markHalt(serve(command.Context(), n))
 		},
@@ -251,12 +251,12 @@ func (a *app) logger(level slog.Level) *slog.Logger {
 	return slog.New(slog.NewTextHandler(a.Stderr, options))
 }
 
-func (n *nodeSetup) turns() await.Turns {
+func (n *nodeSetup) turns() await.Scheduling {
 	switch {
 	case n.spareCores:
-		return await.SpareTurns
+		return await.IdleScheduling
 	case n.role == deploy.Gateway || n.role == deploy.Sequencer:
-		return await.ShortTurns
+		return await.LowLatencyScheduling
 	}
-	return await.OrdinaryTurns // and not what it inherited from a player
+	return await.DefaultScheduling // and not what it inherited from a player
 }

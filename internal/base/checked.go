@@ -47,7 +47,7 @@ func (c *checked) encode() []byte {
 func (c *checked) has(height protocol.Height) bool { return c.from <= height && height < c.to }
 
 // settle is engine.Settle, which asks judge only about a block outside the run.
-func (c *checked) settle(engine *settlement.Engine, block *protocol.Block, judge settlement.Judge, observe settlement.Observer) (protocol.Commitment, error) {
+func (c *checked) settle(engine *settlement.Engine, block *protocol.Block, judge settlement.SignatureVerifier, observe settlement.Observer) (protocol.Commitment, error) {
 	known := c.has(block.Height)
 	clean := true
 	commitment, err := engine.Settle(block, func(state *rollup.State, batch *protocol.Tx) (forged []bool) {

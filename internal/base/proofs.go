@@ -34,7 +34,7 @@ func (s *service) GetExit(ctx context.Context, request *kestrelv1.GetExitRequest
 	var tip protocol.Header
 	readAccount := func(state *bridge.Bridge) {
 		tip = state.Head()
-		standing, opened := state.Standing(&key)
+		standing, opened := state.Activity(&key)
 		balance, _ := state.Account(&key)
 		response.Opened = opened
 		response.Turn = uint64(standing.Turn)

@@ -106,12 +106,12 @@ func (m *machine) mayBeForgotten(tx *protocol.Tx) bool {
 	switch tx.Kind {
 	case protocol.KindTransfer, protocol.KindDeposit:
 		_, next := tip.Account(&tx.Request.From)
-		return tx.Request.Nonce < next && tip.Screen(tx) != nil
+		return tx.Request.Nonce < next && tip.Precheck(tx) != nil
 	case protocol.KindPay, protocol.KindBurn:
-		standing, _ := tip.Standing(&tx.Request.From)
+		standing, _ := tip.Activity(&tx.Request.From)
 		return standing.ForcedTurn > 0
 	case protocol.KindExit: // a block that took it is above the height that it signs
-		standing, _ := tip.Standing(&tx.Request.From)
+		standing, _ := tip.Activity(&tx.Request.From)
 		return tx.Request.SignedAt() < min(standing.LastExit, forgotten)
 	case protocol.KindClaim:
 		if err := tip.CheckProof(tx.Claim); err != nil && !errors.Is(err, protocol.StaleProof) {
@@ -132,7 +132,7 @@ func (m *machine) isPaidLately(claim *protocol.PostedClaim) bool {
 
 // isPooled reports whether a block may yet take a transaction, which must then not be refused.
 func (m *machine) isPooled(tx *protocol.Tx) bool {
-	_, waiting, admissible := m.chain.Screen(tx)
+	_, waiting, admissible := m.chain.Precheck(tx)
 	return waiting && !admissible
 }
 

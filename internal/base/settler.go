@@ -145,7 +145,7 @@ func executablePart(block *protocol.Block) *protocol.Block {
 }
 
 // settle executes a block, and hands on its receipts and burns.
-func (s *settler) settle(block *protocol.Block, judge settlement.Judge, receipts *blockReceipts) (protocol.Commitment, error) {
+func (s *settler) settle(block *protocol.Block, judge settlement.SignatureVerifier, receipts *blockReceipts) (protocol.Commitment, error) {
 	// The verdicts come first, so that nobody waits for signatures to prove an account.
 	verdicts := map[*protocol.Tx][]bool{}
 	for _, tx := range block.Txs {

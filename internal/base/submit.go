@@ -241,7 +241,7 @@ func (m *machine) screenTx(tx *protocol.Tx, recalled *chain.Result, checked prot
 	if m.checkedTooLongAgo(tx, checked) { // blocks go on while recall waits for the disk
 		return outcome{Result: chain.Result{ID: tx.ID, Err: errCheckedLongAgo}}, false
 	}
-	screened, waiting, admissible := m.chain.Screen(tx)
+	screened, waiting, admissible := m.chain.Precheck(tx)
 	o = outcome{Result: screened, waiting: waiting}
 	if errors.Is(o.Err, protocol.StaleProof) && m.isPaidLately(tx.Claim) {
 		o.Err = errPaidLately

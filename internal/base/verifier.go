@@ -176,7 +176,7 @@ func weigh(batch *protocol.Tx, forged []bool) int {
 
 // fix notes the next fixed block, and returns the Judge for settling it. That verifies
 // with run whatever has not been yet.
-func (v *verifier) fix(block *protocol.Block, run parallel.Runner) settlement.Judge {
+func (v *verifier) fix(block *protocol.Block, run parallel.Runner) settlement.SignatureVerifier {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	v.fixed = append(v.fixed, block)

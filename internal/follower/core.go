@@ -76,7 +76,7 @@ func keep(block *protocol.Block) keptBlock {
 	return kept
 }
 
-func (b keptBlock) execute(state *rollup.State, judge settlement.Judge, observe settlement.Observer) {
+func (b keptBlock) execute(state *rollup.State, judge settlement.SignatureVerifier, observe settlement.Observer) {
 	state.Enqueue(b.entries)
 	settlement.ExecuteBlock(state, b.batches, judge, observe)
 }

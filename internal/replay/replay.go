@@ -84,7 +84,7 @@ func (r *Replayer) hash(height protocol.Height) *protocol.Hash {
 // verified is a block whose signatures have all been judged.
 type verified struct {
 	block      *protocol.Block
-	judge      settlement.Judge
+	judge      settlement.SignatureVerifier
 	signatures int
 }
 

@@ -269,10 +269,10 @@ func (b *Base) Exit(ctx context.Context, key protocol.Key) (client.ExitStatus, e
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	tip := b.chain.Tip()
-	standing, opened := tip.Standing(&key)
+	activity, opened := tip.Activity(&key)
 	balance, _ := tip.Account(&key)
 	return client.ExitStatus{
-		Tip: tip.Head(), Opened: opened, Turn: standing.Turn, LastExit: standing.LastExit, LastDeposit: standing.LastDeposit, BaseBalance: balance,
+		Tip: tip.Head(), Opened: opened, Turn: activity.Turn, LastExit: activity.LastExit, LastDeposit: activity.LastDeposit, BaseBalance: balance,
 		Burns: slices.DeleteFunc(b.finalBurns(key, 0), func(burn client.FinalBurn) bool { return !burn.Claim.Burn.Exit }),
 	}, ctx.Err()
 }

@@ -44,7 +44,7 @@ func (r *run) keepOutOfTheWay() (undo func()) {
 	if !r.aboutSpeed() {
 		return func() {}
 	}
-	await.ShortTurns.Take()
+	await.LowLatencyScheduling.Apply()
 	cores := runtime.GOMAXPROCS(0)
 	if cores <= leastPlayerCores {
 		return func() {}

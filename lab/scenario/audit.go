@@ -200,12 +200,12 @@ func (w *World) auditAccounts() error {
 	ledger := w.Tip().Model
 	for _, key := range ledger.BaseAccounts() {
 		balance, _ := tip.Account(&key)
-		standing, _ := tip.Standing(&key)
+		activity, _ := tip.Activity(&key)
 		switch {
 		case balance != ledger.Balance(key):
 			return fmt.Errorf("%v has %d on the base chain, and %d in the model", key, balance, ledger.Balance(key))
-		case standing.Turn != ledger.Turn(key):
-			return fmt.Errorf("P9: an account has turn %d, and on this fork should have %d", standing.Turn, ledger.Turn(key))
+		case activity.Turn != ledger.Turn(key):
+			return fmt.Errorf("P9: an account has turn %d, and on this fork should have %d", activity.Turn, ledger.Turn(key))
 		}
 	}
 	return nil
@@ -231,7 +231,7 @@ func (w *World) auditUnpaidBurns() error {
 	}
 	burns := w.final(w.Height()).Commitment.Burns
 	for index := range burns {
-		code := protocol.CodeOf(w.Chain.Tip().Screen(w.Claim(index, burns, 0)))
+		code := protocol.CodeOf(w.Chain.Tip().Precheck(w.Claim(index, burns, 0)))
 		if paid[index] && code != protocol.AlreadyClaimed || !paid[index] && code != "" {
 			return fmt.Errorf("P5: burn %d has paid=%v, and a claim for it gets %q", index, paid[index], code)
 		}

@@ -390,13 +390,13 @@ func (s *siegeSearch) send(n *siegeNode) {
 	key := s.rider.Key()
 	ledger := n.Tip().Model
 	n.sent = true
-	standing, opened := n.Chain.Tip().Standing(&key)
+	activity, opened := n.Chain.Tip().Activity(&key)
 	index, unclaimed := s.unclaimed(n)
 	switch {
 	case !opened: // a reorg has taken her deposit
 		s.openHers(n)
 	case !s.queued(n):
-		if standing.Turn > n.signedAt {
+		if activity.Turn > n.signedAt {
 			n.signedAt = n.Height()
 			s.reached["signed anew"]++
 		}

@@ -26,7 +26,7 @@ type World struct {
 	Fork    []*Frame     // by height
 
 	executed []protocol.Entry         // the longest run of the queue that any fork processed
-	verdicts map[protocol.Hash][]bool // by batch, across forks and clones, as a Judge allows
+	verdicts map[protocol.Hash][]bool // by batch, across forks and clones, as a SignatureVerifier allows
 }
 
 // Frame is a block, and everything as it was after that block. It never changes.
@@ -112,7 +112,7 @@ func (w *World) follow(update chain.Update, err error) (chain.Update, error) {
 func (w *World) extend(block *protocol.Block) (err error) {
 	parent := w.Tip()
 	frame := &Frame{Block: block, Engine: settlement.NewEngine(parent.Engine.Clone(), parallel.Serial).KeepBurns(parent.Engine.Burns()...), Model: parent.Model.Next()}
-	frame.Commitment, err = frame.Engine.Settle(block, w.judge, func(batch *protocol.Tx, receipt rollup.Receipt) {
+	frame.Commitment, err = frame.Engine.Settle(block, w.verify, func(batch *protocol.Tx, receipt rollup.Receipt) {
 		frame.Receipts = append(frame.Receipts, Receipt{receipt, batch})
 	})
 	if err != nil {
@@ -125,7 +125,7 @@ func (w *World) extend(block *protocol.Block) (err error) {
 	return auditRules(parent, frame)
 }
 
-func (w *World) judge(state *rollup.State, batch *protocol.Tx) []bool {
+func (w *World) verify(state *rollup.State, batch *protocol.Tx) []bool {
 	if _, known := w.verdicts[batch.ID]; !known {
 		w.verdicts[batch.ID] = settlement.CheckSignatures(parallel.Serial)(state, batch)
 	}

@@ -118,9 +118,9 @@ func (w *world) checkAccounts(tip *bridge.Bridge) {
 	for _, key := range keys {
 		balance, _ := tip.Account(&key)
 		w.require(balance == ledger.Balance(key), "P1: an account has %d on the base chain, and not %d", balance, ledger.Balance(key))
-		standing, _ := tip.Standing(&key)
+		activity, _ := tip.Activity(&key)
 		turn := ledger.Turn(key)
-		w.require(standing.Turn == turn, "P9: an account has turn %d, and on this fork should have %d", standing.Turn, turn)
+		w.require(activity.Turn == turn, "P9: an account has turn %d, and on this fork should have %d", activity.Turn, turn)
 	}
 }
 

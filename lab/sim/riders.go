@@ -208,14 +208,14 @@ func (w *world) post(tx []byte) error {
 
 // standing is what a base node tells a wallet that is leaving.
 type standing struct {
-	bridge.Standing
+	bridge.Activity
 	opened bool
 	tip    protocol.Header
 }
 
 func (w *world) standingOf(r *rider) standing {
 	answer, err := read(context.Background(), w.newClient(), current, func(n *baseNode) (s standing, _ error) {
-		s.Standing, s.opened = n.inline.Bridge().Standing(&r.key)
+		s.Activity, s.opened = n.inline.Bridge().Activity(&r.key)
 		s.tip = n.tip()
 		return s, nil
 	})

@@ -110,8 +110,8 @@ func (d *Draft) LimitBatches(bytes int) {
 	d.batchLimit = min(d.batchLimit, bytes)
 }
 
-// Screen is Bridge.Screen for this block, as it stands so far.
-func (d *Draft) Screen(tx *protocol.Tx) error { return d.bridge.screen(tx, d.bridge.head.Height) }
+// Precheck is Bridge.Precheck for this block, as it stands so far.
+func (d *Draft) Precheck(tx *protocol.Tx) error { return d.bridge.precheck(tx, d.bridge.head.Height) }
 
 // Add puts a transaction in the block, or refuses it and changes nothing. The
 // caller has checked its signature. protocol.Busy and protocol.QuotaExceeded

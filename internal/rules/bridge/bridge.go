@@ -29,7 +29,7 @@ type Bridge struct {
 	funds  account.Table
 	opened account.Directory // rollup accounts, those of queued deposits included
 
-	standings standings // by rollup account
+	activities activities // by rollup account
 
 	marks []mark     // from the settled clock onwards
 	roots []burnRoot // those that a claim may still use, by ascending size; never empty
@@ -83,17 +83,17 @@ func (b *Bridge) Opened(key *protocol.Key) bool { return b.opened.Has(key) }
 // Index returns the index that key's rollup account has or will have, if it is Opened.
 func (b *Bridge) Index(key *protocol.Key) (protocol.AccountIndex, bool) { return b.opened.Find(key) }
 
-// Standing returns what the bridge knows of key's rollup account, if it is Opened.
-func (b *Bridge) Standing(key *protocol.Key) (standing Standing, opened bool) {
+// Activity returns what the bridge knows of key's rollup account, if it is Opened.
+func (b *Bridge) Activity(key *protocol.Key) (activity Activity, opened bool) {
 	i, opened := b.opened.Find(key)
 	if !opened {
-		return Standing{}, false
+		return Activity{}, false
 	}
-	return b.standings.get(i), true
+	return b.activities.get(i), true
 }
 
-// StandingAt is Standing for an index. It is zero for one that no account has.
-func (b *Bridge) StandingAt(i protocol.AccountIndex) Standing { return b.standings.get(i) }
+// ActivityAt is Activity for an index. It is zero for one that no account has.
+func (b *Bridge) ActivityAt(i protocol.AccountIndex) Activity { return b.activities.get(i) }
 
 // Backlog returns how many deposits and forced requests no batch has processed.
 func (b *Bridge) Backlog() protocol.QueueIndex {
@@ -110,14 +110,14 @@ func (b *Bridge) OldestWaiting() (height protocol.Height, found bool) {
 	return 0, false
 }
 
-// Screen refuses what the next block would refuse and anyone can send for
+// Precheck refuses what the next block would refuse and anyone can send for
 // nothing. Left to pile up unexamined, it would keep real exits, deposits and
 // batches out of the pool.
-func (b *Bridge) Screen(tx *protocol.Tx) error { return b.screen(tx, b.head.Height+1) }
+func (b *Bridge) Precheck(tx *protocol.Tx) error { return b.precheck(tx, b.head.Height+1) }
 
-func (b *Bridge) screen(tx *protocol.Tx, block protocol.Height) (err error) {
+func (b *Bridge) precheck(tx *protocol.Tx, block protocol.Height) (err error) {
 	switch tx.Kind {
-	case protocol.KindBatch: // a stranger cannot sign one, but can copy old ones
+	case protocol.KindBatch: // only the sequencer can sign one, but anyone can copy old ones
 		err = b.checkParent(tx.Batch)
 		if !errors.Is(err, protocol.WrongParent) {
 			return nil
@@ -157,7 +157,7 @@ func (b *Bridge) Clone(paid Nullifiers) *Bridge {
 	clone.keys = b.keys.Clone()
 	clone.funds = b.funds.Clone()
 	clone.opened = b.opened.Clone()
-	clone.standings = b.standings.clone()
+	clone.activities = b.activities.clone()
 	clone.marks = slices.Clone(b.marks)
 	clone.roots = slices.Clip(b.roots)
 	clone.paid = paid

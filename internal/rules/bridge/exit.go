@@ -9,9 +9,9 @@ func (b *Bridge) exit(tx *protocol.Tx) error {
 	if err != nil {
 		return err
 	}
-	standing := b.standings.edit(from)
-	standing.Turn = b.head.Height
-	standing.LastExit = b.head.Height
+	activity := b.activities.edit(from)
+	activity.Turn = b.head.Height
+	activity.LastExit = b.head.Height
 	b.enqueue(tx)
 	return nil
 }
@@ -23,15 +23,15 @@ func (b *Bridge) checkExit(r *protocol.Request, block protocol.Height) (protocol
 	if !opened {
 		return 0, protocol.UnknownAccount
 	}
-	standing := b.standings.get(from)
+	activity := b.activities.get(from)
 	switch {
 	case r.Expiry < block:
 		return 0, protocol.Expired
 	case r.SignedAt() >= block:
 		return 0, protocol.NotYetValid
-	case standing.LastExit > b.head.Settled.Clock: // so at most one exit of each account waits (P10)
+	case activity.LastExit > b.head.Settled.Clock: // so at most one exit of each account waits (P10)
 		return 0, protocol.ExitPending
-	case standing.Turn > r.SignedAt():
+	case activity.Turn > r.SignedAt():
 		return 0, protocol.TurnPassed
 	}
 	return from, nil

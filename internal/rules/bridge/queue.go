@@ -21,10 +21,10 @@ func (b *Bridge) deposit(tx *protocol.Tx) error {
 	b.head.Locked += r.Amount
 	if !b.opened.Has(&r.To) {
 		b.credit(&r.To, 0) // so that the claim of its exit never needs a new account
-		*b.standings.edit(b.opened.Add(&r.To)) = Standing{Turn: height, ForcedTurn: height, ClaimTurn: height}
+		*b.activities.edit(b.opened.Add(&r.To)) = Activity{Turn: height, ForcedTurn: height, ClaimTurn: height}
 	}
 	to, _ := b.opened.Find(&r.To)
-	b.standings.edit(to).LastDeposit = height
+	b.activities.edit(to).LastDeposit = height
 	b.enqueue(tx)
 	return nil
 }
@@ -64,7 +64,7 @@ func (b *Bridge) checkDebit(r *protocol.Request, block protocol.Height) (from pr
 	return from, fee, nil
 }
 
-// force queues a payment or burn. It asks for no fee, and does not judge whether
+// force queues a payment or burn. It asks for no fee, and does not ask whether
 // the request will succeed.
 func (d *Draft) force(tx *protocol.Tx) error {
 	b := d.bridge
@@ -77,10 +77,10 @@ func (d *Draft) force(tx *protocol.Tx) error {
 		return protocol.QuotaExceeded
 	}
 	d.forced[sender]++
-	b.standings.edit(from).ForcedTurn = b.head.Height
+	b.activities.edit(from).ForcedTurn = b.head.Height
 	if tx.Kind == protocol.KindPay {
 		if to, opened := b.opened.Find(&tx.Request.To); opened && to != from {
-			b.standings.edit(to).LastDeposit = b.head.Height
+			b.activities.edit(to).LastDeposit = b.head.Height
 		}
 	}
 	b.enqueue(tx)

@@ -14,7 +14,7 @@ func (b *Bridge) Write(w *codec.Writer) {
 	b.keys.Write(w)
 	b.funds.Write(w)
 	b.opened.Write(w)
-	b.standings.write(w)
+	b.activities.write(w)
 	w.Len(len(b.marks))
 	for _, m := range b.marks {
 		w.Uint(uint64(m.height))
@@ -43,7 +43,7 @@ func Read(r *codec.Reader, genesis *account.Genesis, paid Nullifiers) *Bridge {
 	b.keys.Read(r)
 	b.funds = account.ReadTable(r)
 	b.opened.Read(r)
-	b.standings = readStandings(r, b.opened.Len())
+	b.activities = readActivities(r, b.opened.Len())
 	for range r.Each {
 		b.marks = append(b.marks, mark{height: r.Height(), queue: r.QueueMark(), exits: protocol.QueueIndex(r.Uint()), locked: r.Amount()})
 	}

@@ -117,10 +117,10 @@ func (c *Chain) Find(tx *protocol.Tx) (Inclusion, bool) {
 	return Inclusion{Height: payout.Height}, true
 }
 
-// Screen returns what Submit would, and whether that would add the transaction to the
+// Precheck returns what Submit would, and whether that would add the transaction to the
 // pool. It changes nothing.
-func (c *Chain) Screen(tx *protocol.Tx) (result Result, waiting, admissible bool) {
-	result, waiting, isNew := c.screen(tx)
+func (c *Chain) Precheck(tx *protocol.Tx) (result Result, waiting, admissible bool) {
+	result, waiting, isNew := c.precheck(tx)
 	if !isNew {
 		return result, waiting, false
 	}
@@ -128,15 +128,15 @@ func (c *Chain) Screen(tx *protocol.Tx) (result Result, waiting, admissible bool
 	return result, result.Err == nil, result.Err == nil
 }
 
-// screen answers a transaction unless it is new and the next block could take it.
-func (c *Chain) screen(tx *protocol.Tx) (result Result, waiting, isNew bool) {
+// precheck answers a transaction unless it is new and the next block could take it.
+func (c *Chain) precheck(tx *protocol.Tx) (result Result, waiting, isNew bool) {
 	if inclusion, found := c.Find(tx); found {
 		return Result{ID: tx.ID, Inclusion: inclusion}, false, false
 	}
 	if c.pool.has(tx.ID) { // a block may yet take it, so it must not be refused
 		return Result{ID: tx.ID}, true, false
 	}
-	err := c.tip.Screen(tx)
+	err := c.tip.Precheck(tx)
 	return Result{ID: tx.ID, Err: err}, false, err == nil
 }
 
@@ -144,7 +144,7 @@ func (c *Chain) screen(tx *protocol.Tx) (result Result, waiting, isNew bool) {
 // now, its Result comes in a later Update, or from the Submit that evicts it. Otherwise
 // it is refused, or is already on the chain, and the Result says which.
 func (c *Chain) Submit(tx *protocol.Tx) (result Result, waiting bool, evicted []Result) {
-	result, waiting, isNew := c.screen(tx)
+	result, waiting, isNew := c.precheck(tx)
 	if !isNew {
 		return result, waiting, nil
 	}

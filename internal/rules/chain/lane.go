@@ -67,11 +67,11 @@ func (l *line) locate(tip *bridge.Bridge) {
 func (l *line) readTurn(tip *bridge.Bridge) {
 	switch {
 	case l.owner.exit:
-		l.turn = tip.StandingAt(l.account).ClaimTurn
+		l.turn = tip.ActivityAt(l.account).ClaimTurn
 	case l.owner.kind.OnRollup():
-		l.turn = tip.StandingAt(l.account).ForcedTurn
+		l.turn = tip.ActivityAt(l.account).ForcedTurn
 	case l.owner.kind == protocol.KindExit:
-		l.turn = tip.StandingAt(l.account).Turn
+		l.turn = tip.ActivityAt(l.account).Turn
 	}
 }
 

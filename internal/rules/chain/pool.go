@@ -34,7 +34,7 @@ var (
 // pool holds the transactions that wait for a block, and decides who goes next.
 //
 // Each lane serves its owners round-robin, and in each round by their turns (see
-// bridge.Standing). A full lane evicts what it would serve last, and refuses only what
+// bridge.Activity). A full lane evicts what it would serve last, and refuses only what
 // would come later still. So how long a rider waits depends on how many accounts there
 // are, and not on how fast they send (P9). journal/decisions/048 has the argument.
 type pool struct {
@@ -201,7 +201,7 @@ func (p *pool) choose(c *Chain, draft *bridge.Draft, answer func(*item, Result))
 			if room == 0 {
 				break
 			}
-			result, waits := c.judge(it, draft, draft.Screen)
+			result, waits := c.try(it, draft, draft.Precheck)
 			switch {
 			case waits:
 			case result.Err != nil:
@@ -284,9 +284,9 @@ func sortByArrival(items []item) []item {
 	return items
 }
 
-// judge puts an item to a check, unless it is on the chain already: a reorg may be told
+// try puts an item to a check, unless it is on the chain already: a reorg may be told
 // to inject what an earlier block holds. It reports whether a later block may take it.
-func (c *Chain) judge(it *item, draft *bridge.Draft, check func(*protocol.Tx) error) (result Result, waits bool) {
+func (c *Chain) try(it *item, draft *bridge.Draft, check func(*protocol.Tx) error) (result Result, waits bool) {
 	if it.orphan {
 		if inclusion, found := c.Find(it.tx); found {
 			return Result{ID: it.tx.ID, Inclusion: inclusion}, false
@@ -305,7 +305,7 @@ func (c *Chain) offer(items []*item, draft *bridge.Draft, answer func(*item, Res
 	// takes: a producer that gives batches little room must not break their chain.
 	needRoom := map[protocol.Hash]bool{}
 	for _, it := range inMiningOrder(items) {
-		result, waits := c.judge(it, draft, draft.Add)
+		result, waits := c.try(it, draft, draft.Add)
 		if batch := it.tx.Batch; batch != nil && result.Err != nil && (errors.Is(result.Err, protocol.Busy) || needRoom[batch.Parent.ID]) {
 			needRoom[it.tx.ID] = true
 			waits = true

@@ -99,14 +99,14 @@ func (c *Chain) Reorg(r *Reorg, timeMs uint64, settled Settled) (Update, error) 
 }
 
 // readmit puts in the pool the orphans that found no place in the new blocks, and
-// returns the results of whatever the pool refuses. They are screened like any others:
+// returns the results of whatever the pool refuses. They are prechecked like any others:
 // one that is early would hold a place, and could keep a rider's exit or claim out (P9).
 func (c *Chain) readmit(orphans []*item) (results []Result) {
 	for _, orphan := range orphans {
 		if c.pool.has(orphan.tx.ID) {
 			continue
 		}
-		if err := c.tip.Screen(orphan.tx); err != nil {
+		if err := c.tip.Precheck(orphan.tx); err != nil {
 			results = append(results, Result{ID: orphan.tx.ID, Err: err})
 			continue
 		}

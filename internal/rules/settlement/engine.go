@@ -76,13 +76,13 @@ func NewEngine(from Checkpoint, run parallel.Runner) *Engine {
 }
 
 // Settle executes the next block and commits to the result.
-func (e *Engine) Settle(block *protocol.Block, judge Judge, observe Observer) (protocol.Commitment, error) {
+func (e *Engine) Settle(block *protocol.Block, verify SignatureVerifier, observe Observer) (protocol.Commitment, error) {
 	if block.Height != e.Height+1 {
 		return protocol.Commitment{}, fmt.Errorf("settlement is at height %d and was given block %d", e.Height, block.Height)
 	}
 	e.NewBurns = nil
 	e.State.OnBurn(func(burn protocol.Burn) { e.NewBurns = append(e.NewBurns, burn) })
-	ExecuteBlock(e.State, block, judge, observe)
+	ExecuteBlock(e.State, block, verify, observe)
 	e.State.OnBurn(nil)
 	if e.kept != nil {
 		e.kept.add(e.NewBurns, e.Run)

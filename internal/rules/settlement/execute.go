@@ -12,7 +12,7 @@ import (
 type Observer func(batch *protocol.Tx, receipt rollup.Receipt)
 
 // ExecuteBlock runs the next base block's batches on state.
-func ExecuteBlock(state *rollup.State, block *protocol.Block, judge Judge, observe Observer) {
+func ExecuteBlock(state *rollup.State, block *protocol.Block, verify SignatureVerifier, observe Observer) {
 	state.Enqueue(block.Entries())
 	for _, tx := range block.Txs {
 		var observeBatch rollup.Observer
@@ -22,12 +22,12 @@ func ExecuteBlock(state *rollup.State, block *protocol.Block, judge Judge, obser
 		if tx.IsFallback() {
 			state.Advance(tx.Clock, observeBatch)
 		} else if tx.Batch != nil {
-			ExecuteOps(state, tx.Batch.Ops, judge(state, tx), observeBatch)
+			ExecuteOps(state, tx.Batch.Ops, verify(state, tx), observeBatch)
 		}
 	}
 }
 
-// ExecuteOps runs a batch's operations on state, given a Judge's verdict.
+// ExecuteOps runs a batch's operations on state, given a SignatureVerifier's verdict.
 func ExecuteOps(state *rollup.State, ops protocol.Ops, forged []bool, observe rollup.Observer) {
 	requests := 0
 	inBunches(ops, func(bunch []protocol.Op) {

@@ -12,7 +12,7 @@ import (
 // the receipts and the proofs, and must end at the base nodes' own commitment.
 type replay struct {
 	*settlement.Engine
-	verify   settlement.Judge
+	verify   settlement.SignatureVerifier
 	verdicts map[protocol.Hash][]bool // by the hash of the operations, which the batches of bad signatures share
 
 	posted []*Attack                 // what each payment or burn in a batch must come to, in order

@@ -13,24 +13,24 @@ import (
 // a forgery here, and so spoil a group.
 const GroupSize = 2048
 
-// Judge says which payments and burns of a sequencer batch are forged, with one
+// SignatureVerifier says which payments and burns of a sequencer batch are forged, with one
 // element for each, or nil for none. The keys behind a batch's indexes were
 // fixed before it could be posted, so its verdict holds on every fork and may
 // be remembered by the batch's ID.
-type Judge func(state *rollup.State, batch *protocol.Tx) (forged []bool)
+type SignatureVerifier func(state *rollup.State, batch *protocol.Tx) (forged []bool)
 
-// CheckSignatures returns the Judge that verifies every signature.
-func CheckSignatures(run parallel.Runner) Judge {
+// CheckSignatures returns the SignatureVerifier that verifies every signature.
+func CheckSignatures(run parallel.Runner) SignatureVerifier {
 	return func(state *rollup.State, batch *protocol.Tx) []bool {
 		return FindForgeries(run, state.Keys(), []*protocol.Tx{batch})[0]
 	}
 }
 
 // CheckAhead verifies all the batches among a block's transactions, and returns a
-// Judge that has the verdicts ready. That keeps more cores busy than one batch can,
+// SignatureVerifier that has the verdicts ready. That keeps more cores busy than one batch can,
 // and need not wait for the blocks before. The keys may be those of any state from
 // FinalityDepth blocks before onwards, since no batch can use an account sooner.
-func CheckAhead(run parallel.Runner, keys rollup.Keys, txs []*protocol.Tx) Judge {
+func CheckAhead(run parallel.Runner, keys rollup.Keys, txs []*protocol.Tx) SignatureVerifier {
 	var batches []*protocol.Tx
 	for _, tx := range txs {
 		if tx.Batch != nil {
@@ -46,7 +46,7 @@ func CheckAhead(run parallel.Runner, keys rollup.Keys, txs []*protocol.Tx) Judge
 	}
 }
 
-// FindForgeries returns a verdict for each batch, as a Judge would.
+// FindForgeries returns a verdict for each batch, as a SignatureVerifier would.
 func FindForgeries(run parallel.Runner, keys rollup.Keys, batches []*protocol.Tx) [][]bool {
 	return findForgeries(run, keys, batches, false)
 }

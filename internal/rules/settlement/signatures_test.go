@@ -40,11 +40,11 @@ func TestEveryForgeryIsFoundWhereverGroupsAreCut(t *testing.T) {
 		txs = append(txs, w.Batch(protocol.BatchRef{}, protocol.QueueMark{}, ops...))
 		want = append(want, forged)
 	}
-	// The last batch is left out, to show that a stranger is judged all the same.
+	// The last batch is left out, to show that an unforeseen one is verified all the same.
 	state := rollup.New(w.Genesis)
-	judge := settlement.CheckAhead(parallel.Workers(3), state.Keys(), txs[:len(txs)-1])
+	verify := settlement.CheckAhead(parallel.Workers(3), state.Keys(), txs[:len(txs)-1])
 	for i := 1; i < len(txs); i++ {
-		if !slices.Equal(judge(state, txs[i]), want[i]) {
+		if !slices.Equal(verify(state, txs[i]), want[i]) {
 			t.Errorf("batch %d has the wrong verdict", i)
 		}
 		if !slices.Equal(settlement.FindLikelyForgeries(parallel.Workers(3), state.Keys(), txs[i:i+1])[0], want[i]) {

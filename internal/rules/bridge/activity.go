@@ -8,12 +8,12 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// Standing is what the bridge knows of a rollup account.
+// Activity is what the bridge knows of a rollup account.
 //
 // A turn is the height at which the account last used one of the lanes that cost
 // nothing, or else the height of the deposit that opened it. The lowest turn goes first,
 // so whoever goes ahead of a rider goes to the back, where new accounts start too (P9).
-type Standing struct {
+type Activity struct {
 	Turn       protocol.Height // of exits; the only one that a rule reads
 	ForcedTurn protocol.Height // of forced payments and burns
 	ClaimTurn  protocol.Height // of the claims of its exits
@@ -22,55 +22,55 @@ type Standing struct {
 	LastDeposit protocol.Height // the block that queued the latest deposit, or another key's forced payment, to it, or 0
 }
 
-func (s *Standing) fields() [5]*protocol.Height {
+func (s *Activity) fields() [5]*protocol.Height {
 	return [...]*protocol.Height{&s.Turn, &s.ForcedTurn, &s.ClaimTurn, &s.LastExit, &s.LastDeposit}
 }
 
-const standingsPerPage = 256
+const activitiesPerPage = 256
 
-type standingsPage [standingsPerPage]Standing
+type activitiesPage [activitiesPerPage]Activity
 
-// standings holds a Standing for each rollup account. A page is made when it is first
+// activities holds an Activity for each rollup account. A page is made when it is first
 // written, and clones share it until one of them writes.
-type standings struct {
-	pages []*standingsPage
+type activities struct {
+	pages []*activitiesPage
 	owned []bool // whether no clone can see the page
 }
 
-func (t *standings) get(i protocol.AccountIndex) Standing {
-	n := int(i / standingsPerPage)
+func (t *activities) get(i protocol.AccountIndex) Activity {
+	n := int(i / activitiesPerPage)
 	if n >= len(t.pages) || t.pages[n] == nil {
-		return Standing{}
+		return Activity{}
 	}
-	return t.pages[n][i%standingsPerPage]
+	return t.pages[n][i%activitiesPerPage]
 }
 
-// edit returns an account's Standing, for changing at once.
-func (t *standings) edit(i protocol.AccountIndex) *Standing {
-	n := int(i / standingsPerPage)
+// edit returns an account's Activity, for changing at once.
+func (t *activities) edit(i protocol.AccountIndex) *Activity {
+	n := int(i / activitiesPerPage)
 	for len(t.pages) <= n {
 		t.pages = append(t.pages, nil)
 		t.owned = append(t.owned, false)
 	}
 	if !t.owned[n] {
-		page := new(standingsPage)
+		page := new(activitiesPage)
 		if t.pages[n] != nil {
 			*page = *t.pages[n]
 		}
 		t.pages[n] = page
 		t.owned[n] = true
 	}
-	return &t.pages[n][i%standingsPerPage]
+	return &t.pages[n][i%activitiesPerPage]
 }
 
 // clone counts as a change to t.
-func (t *standings) clone() standings {
+func (t *activities) clone() activities {
 	clear(t.owned)
-	return standings{pages: slices.Clone(t.pages), owned: slices.Clone(t.owned)}
+	return activities{pages: slices.Clone(t.pages), owned: slices.Clone(t.owned)}
 }
 
 // write writes the pages that exist, each after its number.
-func (t *standings) write(w *codec.Writer) {
+func (t *activities) write(w *codec.Writer) {
 	var made []int
 	for n, page := range t.pages {
 		if page != nil {
@@ -88,16 +88,16 @@ func (t *standings) write(w *codec.Writer) {
 	}
 }
 
-func readStandings(r *codec.Reader, accounts int) standings {
-	var t standings
+func readActivities(r *codec.Reader, accounts int) activities {
+	var t activities
 	for range r.Each {
 		n := r.Uint()
-		if n > uint64(accounts/standingsPerPage) {
-			r.Fail(errors.New("a standing belongs to no account"))
+		if n > uint64(accounts/activitiesPerPage) {
+			r.Fail(errors.New("a page of activity belongs to no account"))
 			break
 		}
-		for i := range protocol.AccountIndex(standingsPerPage) {
-			for _, height := range t.edit(protocol.AccountIndex(n)*standingsPerPage + i).fields() {
+		for i := range protocol.AccountIndex(activitiesPerPage) {
+			for _, height := range t.edit(protocol.AccountIndex(n)*activitiesPerPage + i).fields() {
 				*height = r.Height()
 			}
 		}

@@ -8,11 +8,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// shortTurn is the shortest time slice that Linux grants.
-const shortTurn = 100 * time.Microsecond
+// shortestSlice is the shortest time slice that Linux grants.
+const shortestSlice = 100 * time.Microsecond
 
-// Take asks for such turns for the whole process. It needs no privilege.
-func (turns Turns) Take() {
+// Apply asks for such turns for the whole process. It needs no privilege.
+func (s Scheduling) Apply() {
 	// New threads inherit it. The second pass finds those that were born during the first.
 	for range 2 {
 		threads, _ := os.ReadDir("/proc/self/task") // without it, taps only wait a little longer
@@ -23,10 +23,10 @@ func (turns Turns) Take() {
 				continue
 			}
 			attributes.Runtime = 0
-			switch turns {
-			case ShortTurns:
-				attributes.Runtime = uint64(shortTurn)
-			case SpareTurns:
+			switch s {
+			case LowLatencyScheduling:
+				attributes.Runtime = uint64(shortestSlice)
+			case IdleScheduling:
 				attributes.Policy = unix.SCHED_IDLE
 			}
 			_ = unix.SchedSetAttr(id, attributes, 0)
