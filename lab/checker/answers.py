@@ -10,7 +10,7 @@ from model import FINALITY, MOST_GAPS
 from record import ADMITS, BURNS, EMPTY, FARES, NO_VERDICT, REPEATS, TAPS, USED, proposed_at
 
 HARMS = {"kill": "start", "wipe": "start", "restore": "start", "pause": "resume", "isolate": "heal"}
-MENDINGS = ("start", "resume", "heal", "relent")
+HEALINGS = ("start", "resume", "heal", "relent")
 RECOVERY_US = 20_000_000  # after each fault or repair, a cluster that can work gets this long to answer
 UNDER_WAY_US = 2_000_000  # a tap sent this long before a fault was recorded may have been caught by it
 
@@ -31,7 +31,7 @@ def rebased_span(r):
 
 
 def spells_without_followers(faults, followers):
-    """Each time that none could be reached, until one was mended. Being cut off outlasts a restart."""
+    """Each time that none could be reached, until one was healed. Being cut off outlasts a restart."""
     needs, since = {f"follower:{n}": set() for n in range(followers)}, None
     for at, do, node in faults:
         if node in needs:
@@ -235,11 +235,11 @@ def check_lost(r, verdict, facts, reasons, lost):
 
 
 def end_of_wait(r, row):
-    """`unknown` comes with no time. The gate tried for at least bench's default patience, after the last planned mending."""
+    """`unknown` comes with no time. The gate tried for at least bench's default timeout, after the last planned healing."""
     if r.answered[row] != EMPTY:
         return r.answered[row]
-    mendings = [1000 * fault["at_ms"] for fault in r.settings.get("faults") or () if fault["do"] in MENDINGS]
-    return max([r.at[row], *mendings]) + 30_000_000 + 5 * r.open_at_genesis
+    healings = [1000 * fault["at_ms"] for fault in r.settings.get("faults") or () if fault["do"] in HEALINGS]
+    return max([r.at[row], *healings]) + 30_000_000 + 5 * r.open_at_genesis
 
 
 def may_lack_a_verdict(r, facts, row):

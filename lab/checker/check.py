@@ -58,9 +58,9 @@ def main():
     parser.add_argument("--chain", type=Path, help="a file from `kestrel replay --export`")
     parser.add_argument("--accounts", type=Path,
                         help="without a chain: the file from `bench --prepare`, to compute the final root")
-    parser.add_argument("--skew-ms", type=int, default=0, help="how far apart several players' clocks may be")
+    parser.add_argument("--skew-ms", type=int, default=0, help="how far apart several load generators' clocks may be")
     parser.add_argument("--base-skew-ms", type=int, default=0,
-                        help="how far the base nodes' clocks may be from the player's, besides whole hours")
+                        help="how far the base nodes' clocks may be from the load generator's, besides whole hours")
     arguments = parser.parse_args()
 
     record = Record(arguments.workload, arguments.output or arguments.workload)

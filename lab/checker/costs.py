@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
 """Say what each fault cost riders, as CSV.
 
-    costs.py RUN HURTS...
+    costs.py RUN FAULTS...
 
-RUN has the workload, bench's output and reader.py's files. HURTS are logs in hurt.py's format,
-`Unix time,node,what,detail`, in which a fault's repair is the next `mended` for the same node or group.
+RUN has the workload, bench's output and reader.py's files. FAULTS are logs in inject.py's format,
+`Unix time,node,what,detail`, in which a fault's repair is the next `healed` for the same node or group.
 
 A fault answers for the taps sent from a second before it until a second before the first fault after its repair.
 So faults that overlap share their taps, and only another reorg's share ends at a reorg.
@@ -14,7 +14,7 @@ So faults that overlap share their taps, and only another reorg's share ends at 
     longest_ms        the longest wait of any tap; inf if one got no verdict
     slow_taps         how many waited over 500 ms
     after_repair_s    from the repair until the last of those was answered; negative if that came first
-    player_late_ms    how late bench itself sent taps, at p99 of the worst second. That is part of every wait
+    generator_late_ms how late bench itself sent taps, at p99 of the worst second. That is part of every wait
 """
 
 import sys
@@ -29,7 +29,7 @@ from record import NO_VERDICT, TAPS, read_blocks, read_columns, read_lines, read
 
 SLOW_S = 0.5  # how long docs/gates.md says to keep a rider waiting
 UNDER_WAY_S = 1  # a fault catches taps that were sent before it, and is logged a little late
-NEWS = ("mended", "ready", "never ready")
+NEWS = ("healed", "ready", "never ready")
 INSTANT = ("reorg", "handover")
 
 Line = namedtuple("Line", "second node what detail")
@@ -55,7 +55,7 @@ def repair_of(fault, log):
     if fault.what in INSTANT:
         return fault.second
     return next((line.second for line in log
-                 if line.second > fault.second and (line.node, line.what) == (fault.node, "mended")), inf)
+                 if line.second > fault.second and (line.node, line.what) == (fault.node, "healed")), inf)
 
 
 def cost(fault, log, due, answered, seconds):
@@ -75,9 +75,9 @@ def cost(fault, log, due, answered, seconds):
 
 def main(run, logs):
     log, taps, seconds = read_log(run, logs), read_taps(run), read_rows(run / "seconds.csv")
-    print("second,node,what,detail,lasted_s,p99_ms,longest_ms,slow_taps,after_repair_s,player_late_ms")
+    print("second,node,what,detail,lasted_s,p99_ms,longest_ms,slow_taps,after_repair_s,generator_late_ms")
     for line in log:
-        if line.what != "mended":
+        if line.what != "healed":
             cells = [] if line.what in NEWS else cost(line, log, *taps, seconds)
             print(f"{line.second:.1f}", *line[1:], *(cells or [""] * 6), sep=",")
 

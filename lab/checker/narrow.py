@@ -55,8 +55,8 @@ def narrow(gateways, packets):
           " action mirred egress redirect dev link0" for address in gateways for end in ("sport", "dport")))
 
 
-def play(kestrel, directory, packets):
-    bench = subprocess.Popen([kestrel, "bench", "--workload", directory, "--out", directory, "--patience", "2m", "--floors=false"],
+def play(kestrel_lab, directory, packets):
+    bench = subprocess.Popen([kestrel_lab, "bench", "--workload", directory, "--out", directory, "--timeout", "2m", "--baselines=false"],
                              stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     try:
         if not any("playing" in line for line in bench.stdout):
@@ -71,7 +71,7 @@ def play(kestrel, directory, packets):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("kestrel")
+    parser.add_argument("kestrel_lab", help="the kestrel-lab program, with a kestrel beside it")
     parser.add_argument("packets", type=int, help="what the link carries in a second, both ways together")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
@@ -81,7 +81,7 @@ def main():
     run("ip link set lo up")
     with tempfile.TemporaryDirectory() as directory:
         write_workload(Path(directory), options.seed)
-        longest = play(options.kestrel, Path(directory), options.packets)
+        longest = play(options.kestrel_lab, Path(directory), options.packets)
     for name, seconds in EPISODES.items():
         print(f"{name:32} the longest wait was {max(longest[s] for s in seconds):.2f} s")
     print(f"{sum(wait > 0.5 for wait in longest)} of {SECONDS} seconds had a wait over 500 ms")

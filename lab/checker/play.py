@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Write a workload and play it, leaving a record and a chain for check.py.
 
-    play.py KESTREL NAME DIR
+    play.py KESTREL_LAB NAME DIR
 """
 
 import subprocess
@@ -13,11 +13,11 @@ import workloads
 BENCH_SECONDS = 400  # no workload here lasts two minutes, so beyond this the run has hung
 
 
-def play(kestrel, name, directory):
+def play(kestrel_lab, name, directory):
     """Return bench's exit status, or None if it hung."""
     workloads.write(name, directory)
     with open(directory / "bench.log", "w") as log:
-        bench = subprocess.Popen([kestrel, "bench", "--workload", directory, "--out", directory, "--export"],
+        bench = subprocess.Popen([kestrel_lab, "bench", "--workload", directory, "--out", directory, "--export"],
                                  stdout=log, stderr=log)
         try:
             return bench.wait(BENCH_SECONDS)

@@ -21,13 +21,13 @@ ACCOUNTS = (0, 1, 2, 40)  # in rush.py, three hot senders and a vendor
 PAUSE_S = 0.05
 # Long enough to hear what a paused node says when it wakes. Several askers overlap, so that
 # some of those questions were put after the node had been deposed.
-PATIENCE_S, ASKERS = 20, 3
+TIMEOUT_S, ASKERS = 20, 3
 CALLS = dict(base="BaseService/GetChain", gateways="GatewayService/GetConfirmedAccount",
              followers="FollowerService/GetAccount")
 
 
 def ask_until(end, role, number, address, trust, keys, pause, write):
-    connection = http.client.HTTPSConnection(address, timeout=PATIENCE_S, context=trust)
+    connection = http.client.HTTPSConnection(address, timeout=TIMEOUT_S, context=trust)
     for account in cycle(ACCOUNTS):
         if time.time() > end:
             return

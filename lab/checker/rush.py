@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Write a rush hour with every kind of row, for a cluster whose machines are hurt from outside.
+"""Write a rush hour with every kind of row, for a cluster into whose machines faults are injected from outside.
 
 Unlike workloads.py it streams its rows, so it can make millions. The name is the random seed.
 Traffic swells and ebbs by a fifth, with bursts of two thirds more, and averages --rate.

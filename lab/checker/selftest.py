@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Doctor an honest record in one way at a time, and see that the right rule catches each.
 
-    play.py KESTREL specimen DIR && selftest.py DIR
+    play.py KESTREL_LAB specimen DIR && selftest.py DIR
 
 Given a small record that has reader.py's files instead, it doctors those.
 """
@@ -18,7 +18,7 @@ from model import FINALITY
 from reads import clock_start
 from record import EMPTY, HOUR_US, Fault, Record
 
-VECTORS = Path(__file__).parent.parent / "docs" / "protocol-vectors.json"
+VECTORS = Path(__file__).resolve().parents[2] / "docs" / "protocol-vectors.json"
 
 
 def find(r, kind, outcome="applied", answer=None, where=lambda row: True):
@@ -76,7 +76,7 @@ def confirm_early(r):
 
 
 def confirm_just_early(r):
-    """By a microsecond, and with a base node hurt."""
+    """By a microsecond, and with a fault on a base node."""
     entry = next(row for row in r.queue if r.kind[tap := r.by_position[r.position[row] + 1]] == "pay"
                  and r.answer[tap] == "confirmed")
     made = min(block.made_us for block in r.blocks if block.height == r.height[entry] + FINALITY)

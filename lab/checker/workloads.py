@@ -38,9 +38,9 @@ class Plan:
         self.settings["faults"].append(dict(at_ms=round(at * 1000), do=do, target=target, **more))
 
     def outage(self, start, end, do, target):
-        mend = {"pause": "resume", "isolate": "heal"}.get(do, "start")
+        heal = {"pause": "resume", "isolate": "heal"}.get(do, "start")
         self.fault(start, do, target)
-        self.fault(end, mend, target.removesuffix(":leader"))
+        self.fault(end, heal, target.removesuffix(":leader"))
 
     def reorg(self, at, depth=40, growth=None, orphans=None):
         self.fault(at, "reorg", "base", depth=depth,
@@ -302,7 +302,7 @@ def blackouts(plan):
 
 @scenario
 def leaders(plan):
-    """Both leaders are hurt together, in each way."""
+    """Both leaders fail together, in each way."""
     plan.traffic(30, 4000)
     for step, do in enumerate(("kill", "pause", "isolate") * 2):
         plan.reorg(1.9 + step * 4.5)

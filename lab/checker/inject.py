@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""Hurt the node on this machine, mend it, and log both. Run it as root, on a machine that you can spare.
+"""Inject a fault into the node on this machine, heal it, and log both. Run it as root, on a machine that you can spare.
 
 DIR is the machine's folder from `kestrel init --topology`, on a file system of its own, which
 `hang` freezes and `fill` fills. Faults that need a second machine or a power switch are not here.
-SPARE, on another file system, gets the node's log, its backup, and hurts.csv.
+SPARE, on another file system, gets the node's log, its backup, and injected.csv.
 """
 
 import argparse
@@ -29,7 +29,7 @@ class Machine:
         self.epoch = float(epoch.read_text())
 
     def log(self, what, detail=""):
-        with open(self.spare / "hurts.csv", "a") as file:
+        with open(self.spare / "injected.csv", "a") as file:
             print(f"{self.epoch + time.monotonic():.3f}", self.options.node, what, detail, sep=",", file=file)
 
     def get(self, path):
@@ -62,7 +62,7 @@ class Machine:
 
     def start(self, disk="own"):
         began = time.monotonic()
-        self.log("mended", "started")
+        self.log("healed", "started")
         with open(self.spare / "node.log", "a") as log:
             node = subprocess.Popen([self.options.kestrel, self.role, "--dir", self.directory],
                                     stdout=log, stderr=log, start_new_session=True)
@@ -81,7 +81,7 @@ class Machine:
         self.send(signal.SIGSTOP)
         time.sleep(self.options.amount)
         self.send(signal.SIGCONT)
-        self.log("mended")
+        self.log("healed")
 
     def wipe(self):
         self.stop()
@@ -92,7 +92,7 @@ class Machine:
         self.send(signal.SIGSTOP)
         subprocess.run(["cp", "-aT", self.data, self.spare / "backup"])
         self.send(signal.SIGCONT)
-        self.log("mended")
+        self.log("healed")
 
     def restore(self):
         self.stop()
@@ -108,7 +108,7 @@ class Machine:
         subprocess.run(["fsfreeze", "--freeze", mount], check=True)
         time.sleep(self.options.amount)
         subprocess.run(["fsfreeze", "--unfreeze", mount], check=True)
-        self.log("mended")
+        self.log("healed")
 
     def fill(self):
         """Take each byte that is or becomes free, until the node stops or the time is up."""
@@ -125,7 +125,7 @@ class Machine:
         time.sleep(1)
         (self.directory / "filler").unlink()
         if self.process():
-            self.log("mended", "still running")
+            self.log("healed", "still running")
         else:
             self.start()
 
@@ -134,7 +134,7 @@ class Machine:
         time.clock_settime(time.CLOCK_REALTIME, self.epoch + time.monotonic() + self.options.by)
         time.sleep(self.options.amount)
         time.clock_settime(time.CLOCK_REALTIME, self.epoch + time.monotonic())
-        self.log("mended")
+        self.log("healed")
 
 
 def main():
@@ -144,7 +144,7 @@ def main():
     parser.add_argument("spare", type=Path)
     parser.add_argument("node", help="such as sequencer:1")
     parser.add_argument("fault", choices="start kill pause wipe backup restore hang fill skew".split())
-    parser.add_argument("amount", type=float, nargs="?", default=0, help="seconds until it is mended")
+    parser.add_argument("amount", type=float, nargs="?", default=0, help="seconds until it is healed")
     parser.add_argument("--leader", action="store_true", help="do nothing unless this node leads its group")
     parser.add_argument("--by", type=float, default=0, help="seconds that a skew sets the clock forward")
     parser.add_argument("--port", type=int)
