@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/kestrel-transit/kestrel/internal/cli"
 	"github.com/kestrel-transit/kestrel/lab/bench"
@@ -21,14 +23,26 @@ const benchNoteInterval = 10 * time.Second
 // benchFlags is the command line of `kestrel-lab bench`.
 type benchFlags struct {
 	bench.Options
-	traffic   workload.Traffic
-	blockTime time.Duration
-	share     string
-	startAt   int64
-	listen    string
-	referee   string
-	prepare   bool
-	tls       bool
+	traffic     workload.Traffic
+	blockTime   time.Duration
+	share       string
+	startAt     int64
+	listen      string
+	coordinator string
+	prepare     bool
+	tls         bool
+}
+
+// formerFlagNames maps what some flags were once called to what they are called now. Scripts may use either.
+var formerFlagNames = map[string]string{
+	"deputies": "workers",
+	"floors":   "baselines",
+	"patience": "timeout",
+	"referee":  "coordinator",
+}
+
+func currentFlagName(_ *pflag.FlagSet, name string) pflag.NormalizedName {
+	return pflag.NormalizedName(cmp.Or(formerFlagNames[name], name))
 }
 
 func (a *app) benchCommand() *cobra.Command {
@@ -36,7 +50,7 @@ func (a *app) benchCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "bench",
 		Short: "Play a workload against real processes, time it, and check every promise",
-		Long: `Bench starts a cluster, sends each row of a workload at its time, inflicts the
+		Long: `Bench starts a cluster, sends each row of a workload at its time, injects the
 workload's faults, and waits until every row has its final outcome. It replays
 the base chain itself to check the promises P1-P9 and P11, and exits with 0 only if they
 held. Without --workload it generates one, of fares alone.
@@ -49,6 +63,7 @@ docs/workloads.md describes the input and the results.`,
 		RunE: func(command *cobra.Command, _ []string) error { return a.runBench(command, &f) },
 	}
 	flags := command.Flags()
+	flags.SetNormalizeFunc(currentFlagName)
 	flags.StringVar(&f.Workload, "workload", "", "the `directory` of a workload")
 	flags.StringVar(&f.Out, "out", "", "the `directory` for the results (default: a temporary one, kept only if the run is not ok)")
 	flags.Uint64Var(&f.traffic.Accounts, "accounts", 100_000, "generate: how many accounts")
@@ -61,19 +76,19 @@ docs/workloads.md describes the input and the results.`,
 	flags.DurationVar(&f.blockTime, "block-time", protocol.DefaultBlockTime, "generate: the time between base blocks")
 	flags.BoolVar(&f.prepare, "prepare", false, "play nothing: write the workload's accounts into --out, for kestrel init")
 	flags.StringVar(&f.Cluster, "cluster", "", "play against the running cluster that this `file` describes")
-	flags.StringVar(&f.share, "share", "", "with --cluster: be player `I/N`, counting from 0")
+	flags.StringVar(&f.share, "share", "", "with --cluster: be load generator `I/N`, counting from 0")
 	flags.Int64Var(&f.startAt, "start-at", 0, "start the clock at this Unix `time`, in seconds")
-	flags.Uint32Var(&f.Deputies, "deputies", 0, "with --cluster: be the referee, and leave the taps to this many deputies")
-	flags.StringVar(&f.listen, "listen", "127.0.0.1:7600", "with --deputies: the `address` that they connect to")
-	flags.StringVar(&f.referee, "referee", "", "with --share: only send taps, as a deputy of the referee at this `address`")
-	command.MarkFlagsMutuallyExclusive("referee", "deputies")
-	command.MarkFlagsMutuallyExclusive("referee", "start-at")
-	flags.DurationVar(&f.Patience, "patience", 0, "how long a tap or a node gets to answer (default: 30s, and more for millions of accounts)")
+	flags.Uint32Var(&f.Workers, "workers", 0, "with --cluster: be the coordinator, and leave the taps to this many workers")
+	flags.StringVar(&f.listen, "listen", "127.0.0.1:7600", "with --workers: the `address` that they connect to")
+	flags.StringVar(&f.coordinator, "coordinator", "", "with --share: only send taps, as a worker of the coordinator at this `address`")
+	command.MarkFlagsMutuallyExclusive("coordinator", "workers")
+	command.MarkFlagsMutuallyExclusive("coordinator", "start-at")
+	flags.DurationVar(&f.Timeout, "timeout", 0, "how long a tap or a node gets to answer (default: 30s, and more for millions of accounts)")
 	flags.BoolVar(&f.tls, "tls", true, "the gates connect over TLS; nodes always do")
 	flags.BoolVar(&f.Local.TapsFirst, "taps-first", false, "base nodes and followers get only the processor time that is left over; for the highest rates")
 	flags.BoolVar(&f.Keep, "keep", false, "keep the cluster's disks and logs even if the run is ok")
 	flags.BoolVar(&f.Export, "export", false, "leave the chain in --out as chain.bin, for kestrel replay")
-	flags.BoolVar(&f.Floors, "floors", true, "first time a bare round trip and a bare sync, unless the run is tiny or its blocks are under 1s")
+	flags.BoolVar(&f.Baselines, "baselines", true, "first time a bare round trip and a bare sync, unless the run is tiny or its blocks are under 1s")
 	for _, generator := range []string{"accounts", "gates", "rate", "duration", "seed", "shape", "failures", "block-time"} {
 		command.MarkFlagsMutuallyExclusive("workload", generator)
 	}
@@ -117,10 +132,10 @@ func (a *app) runBench(command *cobra.Command, f *benchFlags) error {
 	}
 
 	f.Progress = a.benchNotes()
-	if f.referee != "" {
-		return a.deputize(command, f, temporary)
+	if f.coordinator != "" {
+		return a.runWorker(command, f, temporary)
 	}
-	if f.Deputies > 0 {
+	if f.Workers > 0 {
 		var err error
 		f.Listener, err = net.Listen("tcp", f.listen)
 		if err != nil {
@@ -145,15 +160,15 @@ func (a *app) runBench(command *cobra.Command, f *benchFlags) error {
 	return nil
 }
 
-func (a *app) deputize(command *cobra.Command, f *benchFlags, temporary bool) error {
+func (a *app) runWorker(command *cobra.Command, f *benchFlags, temporary bool) error {
 	if temporary {
 		defer os.RemoveAll(f.Out)
 	}
-	wait, err := bench.Deputize(command.Context(), f.Options, f.referee)
+	wait, err := bench.RunWorker(command.Context(), f.Options, f.coordinator)
 	if err != nil {
 		return err
 	}
-	return a.Print(map[string]any{"wait_ms": wait}, "This share's waits were p50 %.2f, p99 %.2f and at most %.2f ms. The referee has the verdict.", wait.P50, wait.P99, wait.Max)
+	return a.Print(map[string]any{"wait_ms": wait}, "This share's waits were p50 %.2f, p99 %.2f and at most %.2f ms. The coordinator has the verdict.", wait.P50, wait.P99, wait.Max)
 }
 
 func (f *benchFlags) parse() error {
@@ -166,8 +181,8 @@ func (f *benchFlags) parse() error {
 	if f.startAt != 0 {
 		f.StartAt = time.Unix(f.startAt, 0)
 	}
-	if f.Patience < 0 {
-		return cli.Usagef("--patience cannot be negative")
+	if f.Timeout < 0 {
+		return cli.Usagef("--timeout cannot be negative")
 	}
 	if f.Out == "" && (f.prepare || f.Keep || f.Export) {
 		return cli.Usagef("--prepare, --keep and --export need --out")

@@ -29,7 +29,7 @@ func (a *app) drillCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "drill NAME",
 		Short: "Stage a disaster on real processes, and leave a report with plots",
-		Long: "A drill makes a workload from a seed, plays it as `kestrel-lab bench` does, and inflicts one disaster:\n\n" + list.String() + `
+		Long: "A drill makes a workload from a seed, plays it as `kestrel-lab bench` does, and injects one disaster:\n\n" + list.String() + `
 It exits with 0 if every promise held and the disaster really happened. Speed is
 reported apart, and judged only at full size, which needs a large machine: try
 --scale first. docs/drills.md has the details.`,
@@ -48,7 +48,7 @@ reported apart, and judged only at full size, which needs a large machine: try
 	flags.Uint64Var(&config.Seed, "seed", 1, "the same seed gives the same workload")
 	flags.Float64Var(&config.Scale, "scale", 1, "the share of the full size: 4 million accounts and 30,000 payments a second")
 	flags.DurationVar(&config.BlockTime, "block-time", protocol.DefaultBlockTime, "the time between base blocks")
-	flags.BoolVar(&config.RealTime, "real-time", false, "sit through idle stretches, such as an outage's hour, without hurrying the chain")
+	flags.BoolVar(&config.RealTime, "real-time", false, "sit through idle stretches, such as an outage's hour, without fast-forwarding the chain")
 	flags.StringVar(&config.Out, "out", "", "the `directory` for the workload, the results and the report (default: drill-NAME)")
 	flags.BoolVar(&config.Keep, "keep", false, "keep the cluster's disks and logs even if the audit finds nothing")
 	production := &config.Production

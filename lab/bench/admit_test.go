@@ -15,7 +15,7 @@ import (
 )
 
 // An admit's answer depends on whether its payment is final. With blocks this slow
-// none is until the test hurries the chain, even on a busy machine.
+// none is until the test fast-forwards the chain, even on a busy machine.
 const slowBlockMs = 900
 
 // awaitAnswers returns once every row that is due before some time has its answer.
@@ -30,10 +30,10 @@ func awaitAnswers(ctx context.Context, stage *bench.Stage, before time.Duration)
 	}
 }
 
-// hurryToFinality makes final all that has been confirmed, and leaves the sequencer time to see that.
-func hurryToFinality(ctx context.Context, stage *bench.Stage) error {
+// fastForwardToFinality makes final all that has been confirmed, and leaves the sequencer time to see that.
+func fastForwardToFinality(ctx context.Context, stage *bench.Stage) error {
 	const margin = 8
-	return stage.Hurry(ctx, func() bool {
+	return stage.FastForward(ctx, func() bool {
 		unkept := 0
 		stage.Auditor.Inspect(func(*protocol.Header) { unkept = len(stage.History.Unkept()) })
 		status := stage.Auditor.Status()
@@ -75,7 +75,7 @@ func TestAdmitsAndReadmits(t *testing.T) {
 			stage.Cue()
 		}
 		awaitAnswers(ctx, stage, s.cues[3])
-		return hurryToFinality(ctx, stage)
+		return fastForwardToFinality(ctx, stage)
 	}
 	result, out := s.play(t)
 	wantLines(t, out, "balances.csv", "2,3000377,5000", "4,0,5000", "6,0,5000")
@@ -106,7 +106,7 @@ func TestOneGateOpensForEachFareThroughFailovers(t *testing.T) {
 	}
 	s.hook = func(ctx context.Context, stage *bench.Stage) error {
 		awaitAnswers(ctx, stage, time.Hour)
-		return hurryToFinality(ctx, stage)
+		return fastForwardToFinality(ctx, stage)
 	}
 	result, out := s.play(t)
 

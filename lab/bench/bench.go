@@ -2,13 +2,13 @@
 // the public client library, and reports what happened.
 //
 // The load is an open loop: each row goes out at its time whether or not earlier
-// ones were answered, and its wait counts from that time. The player usually
+// ones were answered, and its wait counts from that time. The load generator usually
 // shares a machine with the cluster that it measures, so it signs before the
 // clock starts, keeps what it knows of each row in flat arrays, and leaves all
 // sorting and writing for the end. What became of a row is never asked of the
 // operator: package audit works it out from the base chain's blocks.
 //
-// A run always ends. Every wait in it is bounded by [Options.Patience] or by a
+// A run always ends. Every wait in it is bounded by [Options.Timeout] or by a
 // number of blocks, and one that runs out is reported as a violation.
 package bench
 
@@ -33,9 +33,9 @@ import (
 )
 
 const (
-	basePatience       = 30 * time.Second
-	patiencePerAccount = 5 * time.Microsecond // a node that starts has to load and hash them all
-	pollInterval       = 20 * time.Millisecond
+	baseTimeout       = 30 * time.Second
+	timeoutPerAccount = 5 * time.Microsecond // a node that starts has to load and hash them all
+	pollInterval      = 20 * time.Millisecond
 	// auditWorkers is few, since the audit runs beside the cluster that is being timed.
 	auditWorkers = 2
 )
@@ -49,9 +49,9 @@ type Options struct {
 	Share   Share     // which part of the workload to play against Cluster
 	StartAt time.Time // when the clock starts; by default, as soon as all is ready
 
-	// Deputies is how many calls of [Deputize] send the taps in this run's place.
+	// Workers is how many calls of [RunWorker] send the taps in this run's place.
 	// They connect to Listener, which the caller closes.
-	Deputies uint32
+	Workers  uint32
 	Listener net.Listener
 
 	// Plaintext has the gates do without TLS, to show what it costs.
@@ -64,17 +64,17 @@ type Options struct {
 
 	// Export leaves the chain in Out, in a file that `kestrel replay` reads.
 	Export bool
-	// Floors spends a few seconds before the start on [Floors], if the run is fit for timing.
-	Floors bool
+	// Baselines spends a few seconds before the start on [Baselines], if the run is fit for timing.
+	Baselines bool
 
-	// Patience is how long anything that should be working gets to answer: by
+	// Timeout is how long anything that should be working gets to answer: by
 	// default 30 s, and more for millions of accounts.
-	Patience time.Duration
-	// TapPatience is how long a gate goes on trying a tap: by default, Patience.
-	TapPatience time.Duration
-	// ProofPatience is how long a follower gets for a page of proofs, before the
-	// player makes them itself: by default 5 s.
-	ProofPatience time.Duration
+	Timeout time.Duration
+	// TapTimeout is how long a gate goes on trying a tap: by default, Timeout.
+	TapTimeout time.Duration
+	// ProofTimeout is how long a follower gets for a page of proofs, before the
+	// load generator makes them itself: by default 5 s.
+	ProofTimeout time.Duration
 	// Progress, if set, is called a few times a second, from one goroutine at a time.
 	Progress func(Progress)
 	// Hook, if set, runs beside the workload from the start of the clock. The
@@ -85,13 +85,13 @@ type Options struct {
 	Cues []time.Duration
 }
 
-// Share is one of several players' part of a workload. The zero value is all of it.
+// Share is one of several load generators' part of a workload. The zero value is all of it.
 type Share struct {
 	Index, Of uint32
 	part      part
 }
 
-// part narrows a share to the rows of a deputy, or of a referee.
+// part narrows a share to the rows of a worker, or of a coordinator.
 type part uint8
 
 const (
@@ -124,15 +124,15 @@ type Stage struct {
 	History *audit.History
 	Start   time.Time // of the clock
 
-	clock    clock
-	witness  *witness
-	hurrying atomic.Bool
-	hurried  map[protocol.Height]bool
-	phase    atomic.Pointer[phase]
-	answered atomic.Int64 // rows
+	clock          clock
+	headerLog      *headerLog
+	fastForwarding atomic.Bool
+	fastForwarded  map[protocol.Height]bool
+	phase          atomic.Pointer[phase]
+	answered       atomic.Int64 // rows
 
 	mu     sync.Mutex
-	faults []Inflicted
+	faults []Injected
 }
 
 // Answered returns how many rows have had their first answer.
@@ -147,12 +147,12 @@ type Result struct {
 	History *audit.History
 	Blocks  []audit.Block // those that the audit had whole, and when
 	Headers []audit.Block // those and every other that any base node gave, and when one first did
-	Faults  []Inflicted
+	Faults  []Injected
 	Seconds []Second
 	Start   time.Time
 	// Clock returns what the clock read at a Unix time, such as a block's SeenUs.
-	Clock   func(unixUs int64) time.Duration
-	Hurried map[protocol.Height]bool // the blocks that came early because of [Stage.Hurry]
+	Clock         func(unixUs int64) time.Duration
+	FastForwarded map[protocol.Height]bool // the blocks that came early because of [Stage.FastForward]
 	// Rollup and Base are the final balances by slot, or nil if no node would give them.
 	Rollup, Base []protocol.Amount
 	// Dropped says, of each unkept confirmation that the operator was asked about, whether it owned up.
@@ -170,15 +170,15 @@ type run struct {
 	gates      []*client.Gate
 	poster     *poster
 	claimer    *claimer
-	floors     Floors
+	baselines  Baselines
 
-	deputies     []*peer
-	deputiesUsed devnet.Usage // guarded by mu
+	workers     []*peer
+	workersUsed devnet.Usage // guarded by mu
 
 	sent         atomic.Int64 // rows
 	tapping      atomic.Int64 // taps that await their answer
 	lags         []lag        // one for each second
-	soundings    []audit.Sounding
+	probes       []audit.HeightProbe
 	auditStopped atomic.Bool
 	auditWaits   bool // while dispatching
 	dispatching  atomic.Bool
@@ -189,7 +189,7 @@ type run struct {
 // in between, the end of ctx included, is a violation in the report.
 func Run(ctx context.Context, options Options) (*Result, error) {
 	r := newRun(options)
-	if r.Deputies > 0 {
+	if r.Workers > 0 {
 		r.Share.part = noTaps
 	}
 	defer r.reportProgress()()
@@ -218,7 +218,7 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	if err := stop(); err != nil {
 		r.Auditor.Violate(audit.Run, "stopping the cluster: %v", err)
 	}
-	r.Share = options.Share // a referee's record has its deputies' rows too
+	r.Share = options.Share // a coordinator's record has its workers' rows too
 	result := r.result(findings)
 	if err := result.write(r.Out, r.Share); err != nil {
 		return result, err
@@ -230,7 +230,7 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 }
 
 func newRun(options Options) *run {
-	r := &run{Options: options, Stage: Stage{hurried: map[protocol.Height]bool{}}}
+	r := &run{Options: options, Stage: Stage{fastForwarded: map[protocol.Height]bool{}}}
 	r.clock.set(0, 0, options.Cues)
 	return r
 }
@@ -240,7 +240,7 @@ func (r *run) load() (err error) {
 	if err != nil {
 		return err
 	}
-	r.Patience = cmp.Or(r.Patience, basePatience+patiencePerAccount*time.Duration(r.workload.Slots()))
+	r.Timeout = cmp.Or(r.Timeout, baseTimeout+timeoutPerAccount*time.Duration(r.workload.Slots()))
 	return errors.Join(r.checkOptions(), os.MkdirAll(r.Out, 0o755))
 }
 
@@ -251,7 +251,7 @@ func (r *run) sign(ctx context.Context, background *sync.WaitGroup) error {
 	if err != nil {
 		return err
 	}
-	// Every player must sign the same bytes, so the expiry follows from the workload alone.
+	// Every load generator must sign the same bytes, so the expiry follows from the workload alone.
 	expiry := protocol.Height((r.workload.Span()+24*time.Hour)/r.workload.BlockTime()) + protocol.DefaultLifetime
 	r.History = audit.NewHistory(r.workload, genesis, expiry)
 
@@ -274,7 +274,7 @@ func (r *run) prepare(ctx context.Context, background *sync.WaitGroup) error {
 	}
 	auditCores := parallel.Workers(auditWorkers)
 	r.auditWaits = r.auditCanWait()
-	if r.auditWaits || r.Deputies > 0 {
+	if r.auditWaits || r.Workers > 0 {
 		auditCores = parallel.EveryCore()
 	}
 	r.Auditor = audit.New(r.History, auditCores)
@@ -282,7 +282,7 @@ func (r *run) prepare(ctx context.Context, background *sync.WaitGroup) error {
 	if err := r.startCluster(ctx); err != nil {
 		return err
 	}
-	r.witness = newWitness(len(r.File.BaseAPIs()))
+	r.headerLog = newHeaderLog(len(r.File.BaseAPIs()))
 	for node := range r.File.BaseAPIs() {
 		background.Go(func() { r.watchNode(ctx, node) })
 	}
@@ -290,7 +290,7 @@ func (r *run) prepare(ctx context.Context, background *sync.WaitGroup) error {
 	if err := r.connectGates(ctx); err != nil {
 		return err
 	}
-	if err := r.measureFloors(ctx); err != nil {
+	if err := r.measureBaselines(ctx); err != nil {
 		return err
 	}
 	r.enter("waiting for blocks")
@@ -298,7 +298,7 @@ func (r *run) prepare(ctx context.Context, background *sync.WaitGroup) error {
 		return err
 	}
 	runtime.GC() // now, and not in the first seconds of the load
-	if err := r.awaitDeputies(ctx); err != nil {
+	if err := r.awaitWorkers(ctx); err != nil {
 		return err
 	}
 	return r.startClock()
@@ -311,7 +311,7 @@ func (r *run) startClock() error {
 	}
 	wait := r.StartAt.Sub(r.Start)
 	if wait < 0 {
-		return protocol.Expired.With("the player was ready only %v after the time to start", -wait.Round(time.Millisecond))
+		return protocol.Expired.With("the load generator was ready only %v after the time to start", -wait.Round(time.Millisecond))
 	}
 	r.Start = r.Start.Add(wait) // which keeps it on the monotonic clock
 	return nil
@@ -332,7 +332,7 @@ func (r *run) play(ctx context.Context) findings {
 
 	script.Go(func() { r.dispatch(ctx) })
 	script.Go(r.collectAnswers)
-	script.Go(func() { r.inflictAll(ctx) })
+	script.Go(func() { r.injectAll(ctx) })
 	if r.Hook != nil {
 		script.Go(func() {
 			defer r.dropCues()

@@ -32,12 +32,12 @@ type script struct {
 	fee, openingFee int
 	rows            []string
 	traffic         time.Duration // of fares among accounts 10 to 99, after the rows
-	// patience is for scripts in which some tap is never answered.
-	patience time.Duration
-	export   bool
-	blockMs  int // 20 if it is not set
-	cues     []time.Duration
-	hook     func(context.Context, *bench.Stage) error
+	// timeout is for scripts in which some tap is never answered.
+	timeout time.Duration
+	export  bool
+	blockMs int // 20 if it is not set
+	cues    []time.Duration
+	hook    func(context.Context, *bench.Stage) error
 }
 
 func (s script) write(t *testing.T) string {
@@ -65,7 +65,7 @@ func (s script) write(t *testing.T) string {
 }
 
 func (s script) options(t *testing.T) bench.Options {
-	return bench.Options{Workload: s.write(t), Out: t.TempDir(), Local: devnet.Config{Binary: devnettest.Binary(t)}, Patience: s.patience}
+	return bench.Options{Workload: s.write(t), Out: t.TempDir(), Local: devnet.Config{Binary: devnettest.Binary(t)}, Timeout: s.timeout}
 }
 
 // play runs the script, which must keep every promise and match its expectations.
@@ -325,7 +325,7 @@ func TestFaultsCostOnlyTime(t *testing.T) {
 
 func TestOperatorNeverReturns(t *testing.T) {
 	t.Parallel()
-	result, out := script{faults: fault(0, "kill", "operator"), patience: 10 * time.Second, rows: []string{
+	result, out := script{faults: fault(0, "kill", "operator"), timeout: 10 * time.Second, rows: []string{
 		`0,deposit,0,1,500,70      accepted,applied,70,.*,(fallback|last-call),,$`,
 		`0,force-burn,0,2,0,0      accepted,applied,1000000,.*,(fallback|last-call),,$`,
 		`0,claim,0,1,0,0           accepted,applied,1000000`,
@@ -350,13 +350,13 @@ func TestNobodyButTheBaseChain(t *testing.T) {
 	wantLines(t, out, "faults.csv", `\d+,start,follower:0`)
 	wantLines(t, out, "balances.csv", "2,0,1005000", "3,0,1005000")
 	if result.Report.OwnProofs != 2 {
-		t.Errorf("the player made %d proofs itself", result.Report.OwnProofs)
+		t.Errorf("the load generator made %d proofs itself", result.Report.OwnProofs)
 	}
 }
 
 func TestCensorshipNeverLifted(t *testing.T) {
 	t.Parallel()
-	script{faults: fault(0, "censor", "sequencer", `"accounts": [1, 2]`, `"queue": true`), patience: 10 * time.Second, traffic: 4 * time.Second, rows: []string{
+	script{faults: fault(0, "censor", "sequencer", `"accounts": [1, 2]`, `"queue": true`), timeout: 10 * time.Second, traffic: 4 * time.Second, rows: []string{
 		`2000000,pay,0,1,3,5           (unknown|refused:unavailable),absent`,
 		`2000000,force-burn,0,2,0,0    accepted,applied,1000000,.*,(fallback|last-call),,$`,
 		`2000000,claim,0,1,0,0         accepted,applied,1000000`,
@@ -395,7 +395,7 @@ func TestRunThatWentWrongIsNotOK(t *testing.T) {
 		"could not resume base:0": func(s *script, _ *bench.Options, _ context.CancelFunc) { s.faults = fault(0, "resume", "base:0") },
 		"no block for": func(s *script, o *bench.Options, _ context.CancelFunc) {
 			s.faults = fault(0, "wipe", "base")
-			o.Patience = 5 * time.Second
+			o.Timeout = 5 * time.Second
 		},
 		"rows were sent": func(s *script, o *bench.Options, cancel context.CancelFunc) {
 			s.rows = append(s.rows, "600000000,pay,0,1,2,3")
@@ -472,7 +472,7 @@ func TestAnAuditThatWaitsStillJudgesEveryRow(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	options := bench.Options{Workload: dir, Out: t.TempDir(), Local: devnet.Config{Binary: devnettest.Binary(t)}, Patience: 5 * time.Minute}
+	options := bench.Options{Workload: dir, Out: t.TempDir(), Local: devnet.Config{Binary: devnettest.Binary(t)}, Timeout: 5 * time.Minute}
 	mustRun(t, options)
 	for _, line := range readLines(t, options.Out, "history.csv") {
 		if !strings.Contains(line, ",confirmed,applied,") {

@@ -16,15 +16,15 @@ import (
 
 const (
 	claimsPerPage = 16 << 10
-	// proofPatience is the default for Options.ProofPatience. A follower that
+	// proofTimeout is the default for Options.ProofTimeout. A follower that
 	// takes longer is left alone for shunTime.
-	proofPatience = 5 * time.Second
-	shunTime      = 30 * time.Second
+	proofTimeout = 5 * time.Second
+	shunTime     = 30 * time.Second
 )
 
 // claimer holds claim rows until their burns are final, and then finds their proofs.
 type claimer struct {
-	player    *run
+	generator *run
 	followers map[string]*prover // by address
 	turn      int
 	ownProofs int // those that came from the audit's replay, for want of a follower
@@ -43,10 +43,10 @@ type prover struct {
 	shunnedUntil time.Time
 }
 
-func newClaimer(player *run) *claimer {
-	c := &claimer{player: player, followers: map[string]*prover{}}
-	for _, address := range player.File.Followers {
-		c.followers[address] = &prover{Follower: client.NewFollower([]string{address}, player.File.Trust(deploy.Follower))}
+func newClaimer(generator *run) *claimer {
+	c := &claimer{generator: generator, followers: map[string]*prover{}}
+	for _, address := range generator.File.Followers {
+		c.followers[address] = &prover{Follower: client.NewFollower([]string{address}, generator.File.Trust(deploy.Follower))}
 	}
 	return c
 }
@@ -80,8 +80,8 @@ func (c *claimer) flush(ctx context.Context) {
 	}
 
 	var ready []int
-	history := c.player.History
-	c.player.Auditor.Inspect(func(tip *protocol.Header) {
+	history := c.generator.History
+	c.generator.Auditor.Inspect(func(tip *protocol.Header) {
 		if tip.Settled.Burns > c.burns {
 			c.burns = tip.Settled.Burns
 			searched = 0
@@ -98,7 +98,7 @@ func (c *claimer) flush(ctx context.Context) {
 	})
 	for page := range slices.Chunk(ready, claimsPerPage) {
 		for i, claim := range c.prove(ctx, page) {
-			c.player.poster.add(page[i], c.encode(page[i], &claim))
+			c.generator.poster.add(page[i], c.encode(page[i], &claim))
 		}
 	}
 }
@@ -118,21 +118,21 @@ func (c *claimer) proveAgain(ctx context.Context, posts []post) {
 
 func (c *claimer) encode(row int, claim *protocol.Claim) []byte {
 	claim.Tag = audit.ClaimTag(row)
-	return claim.Encode(c.player.History.Genesis.Chain)
+	return claim.Encode(c.generator.History.Genesis.Chain)
 }
 
 // prove prefers a follower's proofs to its own, since riders would use those.
 func (c *claimer) prove(ctx context.Context, rows []int) []protocol.Claim {
-	claims := c.player.Auditor.Prove(rows)
+	claims := c.generator.Auditor.Prove(rows)
 	ids := make([]protocol.Hash, len(rows))
 	for i := range claims {
 		ids[i] = claims[i].Burn.Request
 	}
-	nodes := c.player.reachable(deploy.Follower)
+	nodes := c.generator.reachable(deploy.Follower)
 	for range nodes {
 		c.turn++
 		follower := c.followers[nodes[c.turn%len(nodes)].API]
-		if served := follower.ask(ctx, ids, cmp.Or(c.player.ProofPatience, proofPatience)); served != nil {
+		if served := follower.ask(ctx, ids, cmp.Or(c.generator.ProofTimeout, proofTimeout)); served != nil {
 			for i := range served {
 				claims[i] = served[i].Claim
 			}
@@ -144,13 +144,13 @@ func (c *claimer) prove(ctx context.Context, rows []int) []protocol.Claim {
 }
 
 // ask returns a proof for every one of ids, or nil.
-func (p *prover) ask(ctx context.Context, ids []protocol.Hash, patience time.Duration) []client.Claim {
+func (p *prover) ask(ctx context.Context, ids []protocol.Hash, timeout time.Duration) []client.Claim {
 	if time.Now().Before(p.shunnedUntil) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	for { // it may be a block behind the player
+	for { // it may be a block behind the load generator
 		claims, err := p.Claims(ctx, ids...)
 		if err == nil && !slices.ContainsFunc(claims, func(c client.Claim) bool { return c.Err != nil }) {
 			return claims
@@ -168,7 +168,7 @@ func (c *claimer) giveUp() {
 	c.work.Lock()
 	defer c.work.Unlock()
 	for _, row := range c.waiting {
-		c.player.answer(row, 0, protocol.NotFound)
+		c.generator.answer(row, 0, protocol.NotFound)
 	}
 	c.waiting = nil
 }

@@ -12,7 +12,7 @@ import (
 
 // clock is the time that rows, answers and faults are stated in. Left alone it is
 // the wall clock, less the start. A hook can tie it to the chain instead: it skips
-// ahead with hurried blocks, and stands still at each cue. It never goes back.
+// ahead with fast-forwarded blocks, and stands still at each cue. It never goes back.
 type clock struct {
 	current atomic.Pointer[setting]
 

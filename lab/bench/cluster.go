@@ -31,12 +31,12 @@ func (r *run) checkOptions() error {
 		return protocol.Malformed.With("there is no share %d of %d: they count from 0", r.Share.Index, r.Share.Of)
 	case len(r.Cues) > 0 && r.Hook == nil:
 		return protocol.Malformed.With("cues need a hook to give them")
-	case r.Deputies > 0 && (shared || r.Cluster == "" || !r.StartAt.IsZero() || r.Hook != nil):
-		return protocol.Malformed.With("a referee needs a running cluster, has no share, and chooses the time to start")
+	case r.Workers > 0 && (shared || r.Cluster == "" || !r.StartAt.IsZero() || r.Hook != nil):
+		return protocol.Malformed.With("a coordinator needs a running cluster, has no share, and chooses the time to start")
 	case r.Share.part == onlyTaps && r.Cluster == "":
-		return protocol.Malformed.With("a deputy needs a running cluster")
+		return protocol.Malformed.With("a worker needs a running cluster")
 	case shared && r.Share.part != onlyTaps && (r.Cluster == "" || r.StartAt.IsZero()):
-		return protocol.Malformed.With("players that share a workload need a running cluster and a time to start")
+		return protocol.Malformed.With("load generators that share a workload need a running cluster and a time to start")
 	}
 	for _, fault := range r.workload.Faults {
 		if r.Cluster != "" && fault.Do != workload.Reorg {
@@ -105,7 +105,7 @@ func (r *run) create(genesis *protocol.Genesis) (err error) {
 
 // adopt takes the parameters of a running chain, if it is the one that the workload describes.
 func (r *run) adopt(ctx context.Context, genesis *protocol.Genesis) error {
-	ctx, cancel := context.WithTimeout(ctx, r.Patience)
+	ctx, cancel := context.WithTimeout(ctx, r.Timeout)
 	defer cancel()
 	params, tip, err := r.Base.Chain(ctx)
 	if err != nil {
@@ -131,7 +131,7 @@ func (r *run) startCluster(ctx context.Context) error {
 	if r.Net == nil {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, 4*r.Patience)
+	ctx, cancel := context.WithTimeout(ctx, 4*r.Timeout)
 	defer cancel()
 	if _, err := r.Net.Start(ctx, "all"); err != nil {
 		return err
@@ -144,7 +144,7 @@ func (r *run) startCluster(ctx context.Context) error {
 
 // connectGates opens a connection for each gate of the share, the same number to each gateway.
 func (r *run) connectGates(ctx context.Context) error {
-	if r.Deputies > 0 {
+	if r.Workers > 0 {
 		return nil
 	}
 	w := r.workload
@@ -174,7 +174,7 @@ func (r *run) connectGates(ctx context.Context) error {
 		r.gates[i] = gate
 		turn = turn + 1
 		dials.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, r.Patience)
+			ctx, cancel := context.WithTimeout(ctx, r.Timeout)
 			defer cancel()
 			return gate.Connect(ctx)
 		})

@@ -37,7 +37,7 @@ var (
 	errRetired  = errors.New("the node has been retired")
 )
 
-// findings is what the player learned from the nodes at the end of a run.
+// findings is what the load generator learned from the nodes at the end of a run.
 type findings struct {
 	complete      bool // the chain came to rest with every answer in
 	circumstances audit.Circumstances
@@ -72,7 +72,7 @@ func (r *run) conclude(ctx context.Context) (found findings, err error) {
 		if err := r.readState(ctx, rest.Tip.Settled.Height, &found); err != nil {
 			return found, err
 		}
-		// Another player may have moved money meanwhile.
+		// Another load generator may have moved money meanwhile.
 		if err := r.catchUp(ctx); err != nil {
 			return found, err
 		}
@@ -86,7 +86,7 @@ func (r *run) conclude(ctx context.Context) (found findings, err error) {
 
 // catchUp waits until the auditor has every block that there is now.
 func (r *run) catchUp(ctx context.Context) error {
-	asking, cancel := context.WithTimeout(ctx, r.Patience)
+	asking, cancel := context.WithTimeout(ctx, r.Timeout)
 	defer cancel()
 	_, tip, err := r.Base.Chain(asking)
 	if err != nil {
@@ -111,7 +111,7 @@ func (r *run) awaitOutcomes(ctx context.Context, circumstances *audit.Circumstan
 		}
 		// The sequencer may yet post them. Give it the time that finality would take,
 		// and then as long again as it would need to come back, if it can.
-		for deadline := time.Now().Add(r.Patience); ; {
+		for deadline := time.Now().Add(r.Timeout); ; {
 			later, err := r.awaitRest(ctx, max(rest.Tip.Height+protocol.FinalityDepth, r.Auditor.Status().Tip.Height+1))
 			if err != nil {
 				return later, err
@@ -133,10 +133,10 @@ func (r *run) awaitOutcomes(ctx context.Context, circumstances *audit.Circumstan
 func (r *run) awaitRest(ctx context.Context, height protocol.Height) (audit.Status, error) {
 	// The longest road is a forced burn's: its deadline, finality, its claim, finality again.
 	longestRoad := 2 * (r.workload.Deadline + 2*protocol.FinalityDepth)
-	var beat pulse
+	var beat stallDetector
 	var answered int64
-	lastAnswer := pulse{r.Auditor.Status().Tip.Height, time.Now()}
-	for mended := false; ; await.Sleep(ctx, pollInterval) {
+	lastAnswer := stallDetector{r.Auditor.Status().Tip.Height, time.Now()}
+	for healed := false; ; await.Sleep(ctx, pollInterval) {
 		status := r.Auditor.Status()
 		if status.AtRest() && status.Tip.Height >= height && r.tapping.Load() == 0 {
 			r.claimer.flush(ctx)
@@ -148,15 +148,15 @@ func (r *run) awaitRest(ctx context.Context, height protocol.Height) (audit.Stat
 		if err := r.checkPulse(ctx, silence); err != nil {
 			return status, err
 		}
-		if !mended && silence > stallTime+3*r.workload.BlockTime() {
-			r.mend(ctx, deploy.Base)
-			mended = true
+		if !healed && silence > stallTime+3*r.workload.BlockTime() {
+			r.heal(ctx, deploy.Base)
+			healed = true
 		}
 		if now := r.answered.Load(); now != answered {
 			answered = now
-			lastAnswer = pulse{status.Tip.Height, time.Now()}
+			lastAnswer = stallDetector{status.Tip.Height, time.Now()}
 		}
-		if status.Tip.Height > lastAnswer.height+longestRoad && time.Since(lastAnswer.since) > 2*r.Patience {
+		if status.Tip.Height > lastAnswer.height+longestRoad && time.Since(lastAnswer.since) > 2*r.Timeout {
 			return status, fmt.Errorf("%d blocks after the last answer, %d rows for the base chain are open or money still moves", longestRoad, r.poster.open.Load())
 		}
 	}
@@ -207,7 +207,7 @@ func (r *run) inquire(ctx context.Context, rows []int, c *audit.Circumstances) b
 // readState has each node catch up to a height, and reads roots and balances.
 func (r *run) readState(ctx context.Context, height protocol.Height, found *findings) error {
 	if len(r.reachable(deploy.Follower)) == 0 {
-		r.mend(ctx, deploy.Follower)
+		r.heal(ctx, deploy.Follower)
 	}
 	all, err := r.finalRoster()
 	if err != nil {
@@ -262,12 +262,12 @@ func (r *run) mustServe(node devnet.Node) bool {
 // survey waits for as long as a node gets closer to a height, and returns its
 // state root if it computes one. No money has moved since, so the root of any
 // later height is the root of that one.
-func (r *run) survey(ctx context.Context, all roster, node devnet.Node, height protocol.Height) (string, error) {
-	patience := stallTime
+func (r *run) survey(ctx context.Context, all finalMembership, node devnet.Node, height protocol.Height) (string, error) {
+	timeout := stallTime
 	if r.mustServe(node) {
-		patience = 2 * r.Patience
+		timeout = 2 * r.Timeout
 	}
-	for beat := (pulse{}); ; await.Sleep(ctx, pollInterval) {
+	for beat := (stallDetector{}); ; await.Sleep(ctx, pollInterval) {
 		d := r.probe(ctx, node)
 		final := protocol.Height(d.GetFinalHeight())
 		stuck := beat.silence(min(final, height))
@@ -278,7 +278,7 @@ func (r *run) survey(ctx context.Context, all roster, node devnet.Node, height p
 			return d.StateRoot, r.checkRoot(ctx, node.Name, d)
 		case stuck > stallTime && r.retired(ctx, all, node):
 			return "", cmp.Or(r.checkRoot(ctx, node.Name, d), errRetired) // it may stay behind, but not be wrong
-		case stuck > patience || ctx.Err() != nil:
+		case stuck > timeout || ctx.Err() != nil:
 			return "", fmt.Errorf("it is final at height %d of %d, and says %q", final, height, d.GetNotReady())
 		}
 	}
@@ -298,7 +298,7 @@ func (r *run) readRollup(ctx context.Context, followers []string, found *finding
 	if len(followers) == 0 {
 		return errors.New("no follower can give the final balances")
 	}
-	ctx, cancel := context.WithTimeout(ctx, 4*r.Patience)
+	ctx, cancel := context.WithTimeout(ctx, 4*r.Timeout)
 	defer cancel()
 	follower := client.NewFollower(followers, r.File.Trust(deploy.Follower))
 	defer follower.Close()
@@ -317,7 +317,7 @@ func (r *run) readRollup(ctx context.Context, followers []string, found *finding
 }
 
 func (r *run) readBase(ctx context.Context, found *findings) error {
-	ctx, cancel := context.WithTimeout(ctx, 4*r.Patience)
+	ctx, cancel := context.WithTimeout(ctx, 4*r.Timeout)
 	defer cancel()
 	keys := r.History.Genesis.Keys
 	balances := make([]protocol.Amount, len(keys))

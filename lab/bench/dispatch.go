@@ -20,25 +20,25 @@ const (
 	// timerSlack is how late Go's timers can be when the process is idle: the
 	// runtime then sleeps in whole milliseconds.
 	timerSlack = 2 * time.Millisecond
-	// longestOutage is the most that a tap is held for a fault to be mended.
+	// longestOutage is the most that a tap is held for a fault to be healed.
 	longestOutage = 10 * time.Minute
 
 	// Runs with fewer rows or shorter blocks than these are not about speed.
 	timedLeastRows      = 1000
 	timedLeastBlockTime = time.Second
-	// leastPlayerCores leaves room for the audit beside 120,000 taps a second.
-	leastPlayerCores = 8
+	// leastGeneratorCores leaves room for the audit beside 120,000 taps a second.
+	leastGeneratorCores = 8
 	// coresPerLane is added for each further lane. On a busy machine a thread often waits for a core.
 	coresPerLane = 2
-	// playerHeadroom is a heap size beyond which a player lets no more garbage pile up than usual.
-	playerHeadroom = 24 << 30
+	// generatorHeadroom is a heap size beyond which a load generator lets no more garbage pile up than usual.
+	generatorHeadroom = 24 << 30
 )
 
 func (r *run) aboutSpeed() bool {
 	return len(r.workload.Rows) >= timedLeastRows && r.workload.BlockTime() >= timedLeastBlockTime
 }
 
-// keepOutOfTheWay makes the player more like gates that have machines of their own. It
+// keepOutOfTheWay makes the load generator more like gates that have machines of their own. It
 // wakes promptly, and does not spin and collect its garbage on all of the cluster's cores.
 func (r *run) keepOutOfTheWay() (undo func()) {
 	if !r.aboutSpeed() {
@@ -46,15 +46,15 @@ func (r *run) keepOutOfTheWay() (undo func()) {
 	}
 	await.LowLatencyScheduling.Apply()
 	cores := runtime.GOMAXPROCS(0)
-	if cores <= leastPlayerCores {
+	if cores <= leastGeneratorCores {
 		return func() {}
 	}
-	runtime.GOMAXPROCS(min(max(cores/4, leastPlayerCores)+coresPerLane*(len(r.signatures)-1), cores))
-	// On fewer cores a collection holds up the player's own taps for longer, so it has fewer.
+	runtime.GOMAXPROCS(min(max(cores/4, leastGeneratorCores)+coresPerLane*(len(r.signatures)-1), cores))
+	// On fewer cores a collection holds up the load generator's own taps for longer, so it has fewer.
 	var memory runtime.MemStats
 	runtime.ReadMemStats(&memory)
 	percent := debug.SetGCPercent(100)
-	debug.SetGCPercent(percent * int(min(max(playerHeadroom/memory.NextGC, 1), 4)))
+	debug.SetGCPercent(percent * int(min(max(generatorHeadroom/memory.NextGC, 1), 4)))
 	return func() {
 		runtime.GOMAXPROCS(cores)
 		debug.SetGCPercent(percent)
@@ -71,12 +71,12 @@ func (r *run) dispatch(ctx context.Context) {
 		lanes.Go(func() { r.dispatchLane(ctx, signed) })
 	}
 	lanes.Wait()
-	r.awaitTime(ctx, r.workload.Span()) // other players may have later rows
+	r.awaitTime(ctx, r.workload.Span()) // other load generators may have later rows
 }
 
 func (r *run) dispatchLane(ctx context.Context, signed *signatures) {
 	w := r.workload
-	deadlines := tapDeadlines{faults: w.Faults, patience: cmp.Or(r.TapPatience, r.Patience)}
+	deadlines := tapDeadlines{faults: w.Faults, timeout: cmp.Or(r.TapTimeout, r.Timeout)}
 	for i := range w.Rows {
 		row := &w.Rows[i]
 		if !signed.lane.has(i) {
@@ -142,17 +142,17 @@ func (r *run) awaitTime(ctx context.Context, at time.Duration) (late time.Durati
 // tapDeadlines says when to give up on a tap. It must outlast an outage that the
 // workload is going to end, and yet let the run finish if the operator never returns.
 type tapDeadlines struct {
-	faults   []workload.Fault // those not yet looked at
-	mended   time.Duration    // the last time that one of the others mends something
-	patience time.Duration
+	faults  []workload.Fault // those not yet looked at
+	healed  time.Duration    // the last time that one of the others heals something
+	timeout time.Duration
 }
 
 // of must be called with times that never fall.
 func (d *tapDeadlines) of(at time.Duration) time.Duration {
 	for ; len(d.faults) > 0 && d.faults[0].At() <= at+longestOutage; d.faults = d.faults[1:] {
-		if d.faults[0].Do.Mends() {
-			d.mended = d.faults[0].At()
+		if d.faults[0].Do.EndsFault() {
+			d.healed = d.faults[0].At()
 		}
 	}
-	return max(at, d.mended) + d.patience
+	return max(at, d.healed) + d.timeout
 }

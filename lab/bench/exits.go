@@ -11,7 +11,7 @@ import (
 // bridge takes the second only once the first is settled.
 func (p *poster) addExit(row int) {
 	p.open.Add(1)
-	account := p.player.workload.Rows[row].From
+	account := p.generator.workload.Rows[row].From
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	line, underWay := p.exiting[account]
@@ -43,7 +43,7 @@ func (p *poster) signExits(group []post, tip protocol.Height) {
 			unsigned = append(unsigned, &group[i])
 		}
 	}
-	h := p.player.History
+	h := p.generator.History
 	parallel.EveryCore().Chunks(len(unsigned), signaturesPerJob, func(from, to int) {
 		for _, post := range unsigned[from:to] {
 			signer := devkeys.Numbered(h.Account(h.Rows[post.row].From))

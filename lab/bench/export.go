@@ -17,7 +17,7 @@ const exportFile = "chain.bin"
 // it first: a chain that breaks a rule is the one most worth keeping.
 func (r *run) export(ctx context.Context) error {
 	r.enter("exporting the chain")
-	asking, cancel := context.WithTimeout(ctx, r.Patience)
+	asking, cancel := context.WithTimeout(ctx, r.Timeout)
 	defer cancel()
 	blocks, _, err := replay.Ledger(asking, r.Base, math.MaxUint64)
 	if err != nil {
@@ -27,7 +27,7 @@ func (r *run) export(ctx context.Context) error {
 		exporter := replay.NewExporter(w, r.History.Genesis.Genesis)
 		var last protocol.Hash // the clock never starts before block 1
 		for load := range blocks {
-			asking, cancel := context.WithTimeout(ctx, r.Patience)
+			asking, cancel := context.WithTimeout(ctx, r.Timeout)
 			block, err := load(asking)
 			cancel()
 			if err != nil {

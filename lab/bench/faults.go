@@ -19,19 +19,19 @@ import (
 // It cannot be for ever: that fault may be what gives the base chain a majority.
 const reorgHold = 2 * time.Second
 
-// Inflicted is something that was really done to a node.
-type Inflicted struct {
+// Injected is something that was really done to a node.
+type Injected struct {
 	AtUs int64
 	Do   workload.Action
 	Node string // or the role, for a reorg or censorship
 }
 
-// Note records a fault that has just been inflicted, for hooks that make their own.
+// Note records a fault that has just been injected, for hooks that make their own.
 func (s *Stage) Note(do workload.Action, nodes ...string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, node := range nodes {
-		s.faults = append(s.faults, Inflicted{AtUs: s.nowUs(), Do: do, Node: node})
+		s.faults = append(s.faults, Injected{AtUs: s.nowUs(), Do: do, Node: node})
 	}
 }
 
@@ -42,7 +42,7 @@ func (s *Stage) Do(ctx context.Context, do workload.Action, target string) error
 	return err
 }
 
-func (s *Stage) inflicted() []Inflicted {
+func (s *Stage) injected() []Injected {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return slices.Clone(s.faults)
@@ -59,8 +59,8 @@ func (r *run) startHeight() (height protocol.Height) {
 	return max(height, 1)
 }
 
-// inflictAll goes through the workload's faults in order. Of several players, the first does.
-func (r *run) inflictAll(ctx context.Context) {
+// injectAll goes through the workload's faults in order. Of several load generators, the first does.
+func (r *run) injectAll(ctx context.Context) {
 	if r.Share.Index > 0 {
 		return
 	}
@@ -88,7 +88,7 @@ func (r *run) inflictAll(ctx context.Context) {
 		case <-reorged:
 		case <-time.After(time.Until(holdUntil)):
 		}
-		r.checkApplied(&fault, r.inflict(ctx, &fault, &censor))
+		r.checkApplied(&fault, r.inject(ctx, &fault, &censor))
 	}
 }
 
@@ -98,8 +98,8 @@ func (r *run) checkApplied(fault *workload.Fault, err error) {
 	}
 }
 
-func (r *run) inflict(ctx context.Context, fault *workload.Fault, censor *censorship) error {
-	ctx, cancel := context.WithTimeout(ctx, r.Patience)
+func (r *run) inject(ctx context.Context, fault *workload.Fault, censor *censorship) error {
+	ctx, cancel := context.WithTimeout(ctx, r.Timeout)
 	defer cancel()
 	switch fault.Do {
 	case workload.Censor:
@@ -136,7 +136,7 @@ func (r *run) reorg(ctx context.Context, fault *workload.Fault, seed uint64) err
 		return err
 	}
 	// Like a tap, it waits for a base chain that the workload is going to bring back.
-	deadlines := tapDeadlines{faults: r.workload.Faults, patience: r.Patience}
+	deadlines := tapDeadlines{faults: r.workload.Faults, timeout: r.Timeout}
 	ctx, cancel := context.WithDeadline(ctx, r.wallTime(deadlines.of(r.Now())))
 	defer cancel()
 	orphans := kestrelv1.Orphans_value["ORPHANS_"+strings.ToUpper(cmp.Or(fault.Orphans, "remine"))]
@@ -147,13 +147,13 @@ func (r *run) reorg(ctx context.Context, fault *workload.Fault, seed uint64) err
 	return err
 }
 
-// mend undoes whatever keeps nodes from serving, so that the results can be read.
-func (r *run) mend(ctx context.Context, role string) {
+// heal undoes whatever keeps nodes from serving, so that the results can be read.
+func (r *run) heal(ctx context.Context, role string) {
 	if r.Net == nil || r.whole(role) {
 		return
 	}
 	for _, do := range []workload.Action{workload.Resume, workload.Heal, workload.Start} {
-		ctx, cancel := context.WithTimeout(ctx, r.Patience)
+		ctx, cancel := context.WithTimeout(ctx, r.Timeout)
 		r.checkApplied(&workload.Fault{AtMs: float64(r.nowUs() / 1000), Do: do, Target: role}, r.Do(ctx, do, role))
 		cancel()
 	}
@@ -165,11 +165,11 @@ func (r *run) mend(ctx context.Context, role string) {
 func (r *run) disksLostUs() (firstUs, lastUs int64) {
 	const never = 1<<63 - 1
 	lostUntil := map[string]int64{}
-	for _, fault := range r.inflicted() {
+	for _, fault := range r.injected() {
 		switch {
 		case !strings.HasPrefix(fault.Node, deploy.Sequencer):
 		case fault.Do == workload.Start && lostUntil[fault.Node] == never:
-			lostUntil[fault.Node] = fault.AtUs + r.Patience.Microseconds()
+			lostUntil[fault.Node] = fault.AtUs + r.Timeout.Microseconds()
 		case fault.Do == workload.Wipe || fault.Do == workload.Restore:
 			lostUntil[fault.Node] = never
 			lost := 0
@@ -192,21 +192,21 @@ const answerInFlight = time.Second
 
 // heldBackUntilUs returns until when a gateway may have been delivering answers that it had
 // before some time, because it was paused or cut off then. It is 0 if none was.
-func heldBackUntilUs(faults []Inflicted, atUs int64) (untilUs int64) {
+func heldBackUntilUs(faults []Injected, atUs int64) (untilUs int64) {
 	type hindrance struct {
-		node   string
-		mendBy workload.Action
+		node     string
+		healedBy workload.Action
 	}
 	hindered := map[hindrance]bool{}
 	for _, fault := range faults {
 		switch {
 		case !strings.HasPrefix(fault.Node, deploy.Gateway):
 		case fault.Do == workload.Pause && fault.AtUs < atUs:
-			hindered[hindrance{node: fault.Node, mendBy: workload.Resume}] = true
+			hindered[hindrance{node: fault.Node, healedBy: workload.Resume}] = true
 		case fault.Do == workload.Isolate && fault.AtUs < atUs:
-			hindered[hindrance{node: fault.Node, mendBy: workload.Heal}] = true
-		case hindered[hindrance{node: fault.Node, mendBy: fault.Do}]:
-			delete(hindered, hindrance{node: fault.Node, mendBy: fault.Do})
+			hindered[hindrance{node: fault.Node, healedBy: workload.Heal}] = true
+		case hindered[hindrance{node: fault.Node, healedBy: fault.Do}]:
+			delete(hindered, hindrance{node: fault.Node, healedBy: fault.Do})
 			untilUs = fault.AtUs + answerInFlight.Microseconds()
 		}
 	}

@@ -8,11 +8,11 @@ import (
 
 func TestOnlyAGatewayThatWasOutOfReachHoldsAnswersBack(t *testing.T) {
 	const second, lostUs = 1_000_000, 100 * 1_000_000
-	spell := func(node string, harm, mend workload.Action, from, to int64) []Inflicted {
-		return []Inflicted{{AtUs: from * second, Do: harm, Node: node}, {AtUs: to * second, Do: mend, Node: node}}
+	spell := func(node string, harm, heal workload.Action, from, to int64) []Injected {
+		return []Injected{{AtUs: from * second, Do: harm, Node: node}, {AtUs: to * second, Do: heal, Node: node}}
 	}
 	for name, c := range map[string]struct {
-		faults []Inflicted
+		faults []Injected
 		holds  bool
 	}{
 		"cut off":       {faults: spell("gateway:0", workload.Isolate, workload.Heal, 90, 110), holds: true},

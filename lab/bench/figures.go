@@ -168,7 +168,7 @@ func (r *run) measureBlocks(report *Report, blocks []audit.Block) {
 	for _, block := range blocks {
 		if height := int(block.Height); height == len(reached) {
 			reached = append(reached, r.clockAt(block.SeenUs).Microseconds())
-			if height > 0 && reached[height-1] >= 0 && !r.hurried[block.Height] {
+			if height > 0 && reached[height-1] >= 0 && !r.fastForwarded[block.Height] {
 				intervals = append(intervals, block.SeenUs-previousUs)
 			}
 			previousUs = block.SeenUs

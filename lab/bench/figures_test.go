@@ -36,7 +36,7 @@ func TestWaitsCountFromTheScheduleAndUnjudgedTapsForEver(t *testing.T) {
 }
 
 func TestTapsOutlastOnlyOutagesThatEnd(t *testing.T) {
-	deadlines := tapDeadlines{patience: time.Second, faults: []workload.Fault{
+	deadlines := tapDeadlines{timeout: time.Second, faults: []workload.Fault{
 		{AtMs: 1000, Do: workload.Kill}, {AtMs: 60_000, Do: workload.Start}, {AtMs: 90_000, Do: workload.Kill}, {AtMs: 3_600_000, Do: workload.Start},
 	}}
 	for _, c := range [][2]time.Duration{{2, 61}, {70, 71}, {95, 96}, {3500, 3601}} {

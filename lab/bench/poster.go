@@ -25,7 +25,7 @@ const (
 )
 
 // A call lasts until its slowest transaction has an answer. So exits and their claims
-// have calls of their own, or a workload's floods would hold them up inside the player.
+// have calls of their own, or a workload's floods would hold them up inside the load generator.
 const (
 	requestsOutbox = iota // deposits and forced requests
 	claimsOutbox
@@ -36,9 +36,9 @@ const (
 
 // poster sends rows to the base chain, and watches each until no reorg can take it.
 type poster struct {
-	player   *run
-	open     atomic.Int64 // rows that it is not done with
-	outboxes [outboxes]outbox
+	generator *run
+	open      atomic.Int64 // rows that it is not done with
+	outboxes  [outboxes]outbox
 
 	mu       sync.Mutex
 	accepted []post
@@ -79,8 +79,8 @@ func (o *outbox) take() []post {
 	return group
 }
 
-func newPoster(player *run) *poster {
-	p := &poster{player: player, exiting: map[uint32][]int{}}
+func newPoster(generator *run) *poster {
+	p := &poster{generator: generator, exiting: map[uint32][]int{}}
 	for i := range p.outboxes {
 		p.outboxes[i].wake = make(chan struct{}, 1)
 	}
@@ -94,7 +94,7 @@ func (p *poster) add(row int, tx []byte) {
 
 func (p *poster) enqueue(posts ...post) {
 	for _, post := range posts {
-		p.outboxes[outboxOf(p.player.workload, post.row)].put(post)
+		p.outboxes[outboxOf(p.generator.workload, post.row)].put(post)
 	}
 }
 
@@ -123,9 +123,9 @@ func (p *poster) run(ctx context.Context) {
 // deliver sends what comes into an outbox, until ctx ends.
 func (p *poster) deliver(ctx context.Context, box *outbox) {
 	var bases []*client.Base
-	addresses := p.player.File.BaseAPIs()
+	addresses := p.generator.File.BaseAPIs()
 	for n := range addresses {
-		base := client.NewBase(rotate(addresses, n), p.player.File.Trust(deploy.Base))
+		base := client.NewBase(rotate(addresses, n), p.generator.File.Trust(deploy.Base))
 		defer base.Close()
 		bases = append(bases, base)
 	}
@@ -156,7 +156,7 @@ func (p *poster) deal(group []post, turn, nodes int) map[int][]post {
 	parts := map[int][]post{}
 	for _, post := range group {
 		n := turn % nodes
-		if p.player.workload.Rows[post.row].Kind == workload.Claim {
+		if p.generator.workload.Rows[post.row].Kind == workload.Claim {
 			n = post.row % nodes
 		}
 		parts[n] = append(parts[n], post)
@@ -173,8 +173,8 @@ func (p *poster) gather(ctx context.Context, box *outbox) []post {
 		}
 		select {
 		case <-box.wake:
-			linger := p.player.workload.BlockTime() / gatherings
-			if p.player.hurrying.Load() {
+			linger := p.generator.workload.BlockTime() / gatherings
+			if p.generator.fastForwarding.Load() {
 				linger /= topSpeed
 			}
 			await.Sleep(ctx, max(time.Millisecond, linger))
@@ -185,7 +185,7 @@ func (p *poster) gather(ctx context.Context, box *outbox) []post {
 }
 
 func (p *poster) submit(ctx context.Context, base *client.Base, group []post) {
-	tip := p.player.Auditor.Status().Tip.Height
+	tip := p.generator.Auditor.Status().Tip.Height
 	p.signExits(group, tip)
 	txs := make([][]byte, len(group))
 	for i := range group {
@@ -196,8 +196,8 @@ func (p *poster) submit(ctx context.Context, base *client.Base, group []post) {
 		return
 	}
 	stale := p.record(group, results, tip.Minus(protocol.MaxReorgDepth))
-	if len(stale) > 0 && await.Sleep(ctx, p.player.workload.BlockTime()) {
-		p.player.claimer.proveAgain(ctx, stale)
+	if len(stale) > 0 && await.Sleep(ctx, p.generator.workload.BlockTime()) {
+		p.generator.claimer.proveAgain(ctx, stale)
 		p.enqueue(stale...)
 	}
 }
@@ -209,7 +209,7 @@ func (p *poster) record(group []post, results []client.Result, fixed protocol.He
 	defer p.mu.Unlock()
 	for i, post := range group {
 		result := &results[i]
-		kind := p.player.workload.Rows[post.row].Kind
+		kind := p.generator.workload.Rows[post.row].Kind
 		switch {
 		case kind == workload.Exit && exitMayYetSucceed(result.Err):
 			p.deferred = append(p.deferred, post)
@@ -218,12 +218,12 @@ func (p *poster) record(group []post, results []client.Result, fixed protocol.He
 			stale = append(stale, post)
 			continue
 		case post.at == 0:
-			p.player.answer(post.row, 0, result.Err)
+			p.generator.answer(post.row, 0, result.Err)
 		case result.Err != nil: // the new fork has taken back the first answer
-			p.player.History.Record(post.row, p.player.nowUs(), 0, result.Err)
+			p.generator.History.Record(post.row, p.generator.nowUs(), 0, result.Err)
 		}
 		post.at = result.Height
-		if result.Err == nil && (post.at > fixed || p.player.Auditor.CheckInclusion(post.row, post.at)) {
+		if result.Err == nil && (post.at > fixed || p.generator.Auditor.CheckInclusion(post.row, post.at)) {
 			p.accepted = append(p.accepted, post)
 		} else {
 			p.finish(post.row)
@@ -234,15 +234,15 @@ func (p *poster) record(group []post, results []client.Result, fixed protocol.He
 
 // finish lets go of a row. The caller holds the mutex.
 func (p *poster) finish(row int) {
-	if p.player.workload.Rows[row].Kind == workload.Exit {
-		p.startNextExit(p.player.workload.Rows[row].From)
+	if p.generator.workload.Rows[row].Kind == workload.Exit {
+		p.startNextExit(p.generator.workload.Rows[row].From)
 	}
 	p.open.Add(-1)
 }
 
 func (p *poster) sweepAll(ctx context.Context) {
 	for swept := (protocol.Header{}); await.Sleep(ctx, sweepInterval); {
-		if tip := p.player.Auditor.Status().Tip; tip != swept {
+		if tip := p.generator.Auditor.Status().Tip; tip != swept {
 			swept = tip
 			p.sweep()
 		}
@@ -260,10 +260,10 @@ func (p *poster) sweep() {
 	p.deferred = nil
 	p.mu.Unlock()
 
-	history := p.player.History
+	history := p.generator.History
 	var again []post
 	var done []int
-	p.player.Auditor.Inspect(func(tip *protocol.Header) {
+	p.generator.Auditor.Inspect(func(tip *protocol.Header) {
 		for _, exit := range deferred {
 			height := protocol.Height(history.Outcomes[exit.row].Height)
 			if height == 0 {
@@ -273,7 +273,7 @@ func (p *poster) sweep() {
 			}
 			// It was turned away because the row's own earlier bytes had got in.
 			if exit.at == 0 {
-				p.player.answer(exit.row, 0, nil)
+				p.generator.answer(exit.row, 0, nil)
 			}
 			exit.at = height
 			posts = append(posts, exit)

@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// playerRole is the name under which the player's own consumption is reported.
-	playerRole = "player"
-	// tooLate is the lateness, at the 99th percentile, beyond which the player
+	// generatorRole is the name under which the load generator's own consumption is reported.
+	generatorRole = "player"
+	// tooLate is the lateness, at the 99th percentile, beyond which the load generator
 	// has not offered the load that it was asked to.
 	tooLate Ms = 5000
 )
@@ -31,10 +31,10 @@ type Report struct {
 	Offered  float64 `json:"offered_per_s"`
 	Final    float64 `json:"final_per_s"`
 
-	Wait       Spread `json:"wait_ms"`
-	Worst5sP99 Ms     `json:"worst_5s_p99_ms"`
-	Late       Spread `json:"late_ms"`
-	Floors     Floors `json:"floors_ms,omitzero"`
+	Wait       Spread    `json:"wait_ms"`
+	Worst5sP99 Ms        `json:"worst_5s_p99_ms"`
+	Late       Spread    `json:"late_ms"`
+	Baselines  Baselines `json:"floors_ms,omitzero"`
 
 	PostLagP99      protocol.Height `json:"post_lag_blocks_p99"`
 	SettlementLag   Lag             `json:"settlement_lag_blocks"`
@@ -65,16 +65,16 @@ type Report struct {
 // result runs the last checks, and works out the figures. All else has stopped.
 func (r *run) result(found findings) *Result {
 	result := &Result{
-		History: r.History, Blocks: r.Auditor.Blocks(), Faults: r.inflicted(), Start: r.Start,
-		Clock: r.clockAt, Hurried: r.hurried, Rollup: found.rollup, Base: found.base, Dropped: found.circumstances.Dropped,
+		History: r.History, Blocks: r.Auditor.Blocks(), Faults: r.injected(), Start: r.Start,
+		Clock: r.clockAt, FastForwarded: r.fastForwarded, Rollup: found.rollup, Base: found.base, Dropped: found.circumstances.Dropped,
 	}
-	result.Headers = r.witness.merge(result.Blocks)
+	result.Headers = r.headerLog.merge(result.Blocks)
 	status := r.Auditor.Status()
 	report := &result.Report
 	*report = Report{
 		Name: r.workload.Name, ConfirmedNotFinal: len(r.History.Unkept()), OwnProofs: r.claimer.ownProofs,
 		CauseToRebase: status.Rebases, Locked: status.Tip.Locked, Claimed: status.Tip.Claimed, Fees: found.fees,
-		StateHeight: found.rootsHeight, StateRoots: map[string]string{}, Retired: found.retired, Floors: r.floors,
+		StateHeight: found.rootsHeight, StateRoots: map[string]string{}, Retired: found.retired, Baselines: r.baselines,
 	}
 	if found.roots != nil {
 		report.StateRoots = found.roots
@@ -89,7 +89,7 @@ func (r *run) result(found findings) *Result {
 
 	if c := found.circumstances; found.complete {
 		c.DisksFirstLostUs, c.DisksLostUs = r.disksLostUs()
-		c.Soundings = r.soundings
+		c.HeightProbes = r.probes
 		c.HeldBackUntilUs = heldBackUntilUs(result.Faults, c.DisksLostUs)
 		if r.Net != nil {
 			c.Clock = r.clockAt
@@ -147,7 +147,7 @@ func (r *run) checkRun(result *Result) {
 		r.Auditor.Violate(audit.Run, "only %d of %d rows were sent", sent, report.Rows)
 	}
 	if report.Late.P99 > tooLate {
-		r.Auditor.Violate(audit.Run, "the player could not keep up: it sent 1%% of the payments over %v ms late", report.Late.P99)
+		r.Auditor.Violate(audit.Run, "the load generator could not keep up: it sent 1%% of the payments over %v ms late", report.Late.P99)
 	}
 	if len(result.Faults) == 0 && r.Hook == nil {
 		if stranded := r.History.Stranded(); stranded > 0 {
@@ -161,7 +161,7 @@ func (r *run) checkRun(result *Result) {
 	}
 }
 
-// usage returns what each role has consumed so far, as far as the player can see.
+// usage returns what each role has consumed so far, as far as the load generator can see.
 func (r *run) usage() map[string]devnet.Usage {
 	usage := map[string]devnet.Usage{}
 	if r.Net != nil {
@@ -169,7 +169,7 @@ func (r *run) usage() map[string]devnet.Usage {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	usage[playerRole] = together(ownUsage(), r.deputiesUsed)
+	usage[generatorRole] = together(ownUsage(), r.workersUsed)
 	return usage
 }
 

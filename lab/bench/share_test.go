@@ -19,7 +19,7 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-func TestPlayersShareARunningCluster(t *testing.T) {
+func TestLoadGeneratorsShareARunningCluster(t *testing.T) {
 	t.Parallel()
 	s := script{faults: fault(500, "reorg", "base", `"depth": 10`), traffic: time.Second, rows: []string{
 		"0,burn,1,5,0,30", "0,resend,0,0,0,0", "0,claim,0,0,0,0", "0,deposit,0,3,400,9", "0,force-pay,0,2,3,7",
@@ -36,16 +36,16 @@ func TestPlayersShareARunningCluster(t *testing.T) {
 	outs := []string{t.TempDir(), t.TempDir()}
 	startAt := time.Now().Add(10 * time.Second)
 	results := make([]*bench.Result, len(outs))
-	var players errgroup.Group
+	var generators errgroup.Group
 	for i, out := range outs {
-		players.Go(func() (err error) {
+		generators.Go(func() (err error) {
 			results[i], err = bench.Run(t.Context(), bench.Options{
 				Workload: dir, Out: out, Cluster: running, Share: bench.Share{Index: uint32(i), Of: 2}, StartAt: startAt,
 			})
 			return err
 		})
 	}
-	if err := players.Wait(); err != nil {
+	if err := generators.Wait(); err != nil {
 		t.Fatal(err)
 	}
 	played := map[string]int{}
@@ -62,10 +62,10 @@ func TestPlayersShareARunningCluster(t *testing.T) {
 		}
 	}
 	if exited != 2 {
-		t.Errorf("each player sent an exit, and %d are on record as applied", exited)
+		t.Errorf("each load generator sent an exit, and %d are on record as applied", exited)
 	}
 	if rows := len(results[0].History.Rows); len(played) != rows || results[0].Report.Rows+results[1].Report.Rows != rows {
-		t.Errorf("the players did not play each of %d rows once: %v", rows, played)
+		t.Errorf("the load generators did not play each of %d rows once: %v", rows, played)
 	}
 
 	if _, err := bench.Run(t.Context(), bench.Options{Workload: dir, Out: t.TempDir(), Cluster: running}); !errors.Is(err, protocol.NonceUsed) {
@@ -127,7 +127,7 @@ func TestRowsOutlastFullLanes(t *testing.T) {
 	}
 }
 
-func TestRefereeHasEveryAnswerOfItsDeputies(t *testing.T) {
+func TestCoordinatorHasEveryAnswerOfItsWorkers(t *testing.T) {
 	t.Parallel()
 	dir := script{faults: fault(500, "reorg", "base", `"depth": 10`), traffic: time.Second, rows: []string{
 		"0,burn,1,5,0,30", "0,resend,0,0,0,0", "0,claim,0,0,0,0", "0,deposit,0,3,400,9", "0,forge,1,2,3,7",
@@ -139,16 +139,16 @@ func TestRefereeHasEveryAnswerOfItsDeputies(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer listener.Close()
-	deputies, ctx := errgroup.WithContext(t.Context())
+	workers, ctx := errgroup.WithContext(t.Context())
 	for i := range uint32(2) {
 		options := bench.Options{Workload: dir, Out: t.TempDir(), Cluster: running, Share: bench.Share{Index: i, Of: 2}}
-		deputies.Go(func() error {
-			_, err := bench.Deputize(ctx, options, listener.Addr().String())
+		workers.Go(func() error {
+			_, err := bench.RunWorker(ctx, options, listener.Addr().String())
 			return err
 		})
 	}
-	result, err := bench.Run(t.Context(), bench.Options{Workload: dir, Out: out, Cluster: running, Deputies: 2, Listener: listener})
-	if err := errors.Join(err, deputies.Wait()); err != nil {
+	result, err := bench.Run(t.Context(), bench.Options{Workload: dir, Out: out, Cluster: running, Workers: 2, Listener: listener})
+	if err := errors.Join(err, workers.Wait()); err != nil {
 		t.Fatal(err)
 	}
 	if r := result.Report; !r.OK || r.Rows != len(result.History.Rows) || r.Claimed != 30 || r.Unjudged > 0 || r.Wait.P50 <= 0 {

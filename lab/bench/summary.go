@@ -19,14 +19,14 @@ func (r *Report) Summary() string {
 	row("rows", "%d at %.0f/s, of which %d took effect and are final (%.0f/s)", r.Rows, r.Offered, r.Applied, r.Final)
 	row("wait, ms", "p50 %.2f, p99 %.2f, p99.9 %.2f, max %.2f; p99 of the worst 5 s %.2f", r.Wait.P50, r.Wait.P99, r.Wait.P999, r.Wait.Max, r.Worst5sP99)
 	row("  sent late by", "p50 %.2f, p99 %.2f, max %.2f", r.Late.P50, r.Late.P99, r.Late.Max)
-	floor := func(label string, f Floor) {
+	baseline := func(label string, f Baseline) {
 		if f.Samples > 0 {
 			row("  floor: "+label, "p50 %.2f, p99 %.2f, in %d tries", f.P50, f.P99, f.Samples)
 		}
 	}
-	floor("echo", r.Floors.Echo)
-	floor("append, sync", r.Floors.Append)
-	floor("overwrite, sync", r.Floors.Overwrite)
+	baseline("echo", r.Baselines.Echo)
+	baseline("append, sync", r.Baselines.Append)
+	baseline("overwrite, sync", r.Baselines.Overwrite)
 	if r.Unjudged > 0 {
 		row("  for ever", "%d payments were neither confirmed nor declined", r.Unjudged)
 	}
@@ -39,7 +39,7 @@ func (r *Report) Summary() string {
 		r.PostLagP99, r.SettlementLag.Max, r.SettlementLag.Growth, r.FollowerLag.Max, r.FollowerLag.Growth)
 	row("posted", "%.1f bytes a payment", r.BytesPerPayment)
 	row("bridge", "%v locked, %v claimed", r.Locked, r.Claimed)
-	for _, role := range slices.Concat(deploy.Roles, []string{playerRole}) {
+	for _, role := range slices.Concat(deploy.Roles, []string{generatorRole}) {
 		if cpu, measured := r.CPU[role]; measured {
 			row(role, "%.1f CPU s, %.1f µs a payment, at most %.0f MiB a process", cpu, r.CPUPerPayment[role], r.PeakRSS[role])
 		}

@@ -19,7 +19,7 @@ const vouchSlack = 2
 // vouchIfSafe does what the runbook asks of an administrator once most base disks
 // have been wiped: vouch for the node that is left, but only if it is current.
 func (r *run) vouchIfSafe(ctx context.Context) {
-	wiped := slices.ContainsFunc(r.inflicted(), func(f Inflicted) bool { return f.Do == workload.Wipe })
+	wiped := slices.ContainsFunc(r.injected(), func(f Injected) bool { return f.Do == workload.Wipe })
 	if !wiped || !r.whole(deploy.Base) {
 		return
 	}

@@ -26,8 +26,8 @@ const (
 	auditBacklog     = 64
 	progressInterval = 250 * time.Millisecond
 	probeTime        = time.Second
-	// soundingsPerBlock leaves only the last moments of each block's time unwatched.
-	soundingsPerBlock = 4
+	// probesPerBlock leaves only the last moments of each block's time unwatched.
+	probesPerBlock = 4
 )
 
 // auditCanWait reports whether to put the audit off until the last tap has been sent.
@@ -88,12 +88,12 @@ func (r *run) follow(parent context.Context) {
 func (r *run) subscribe(ctx context.Context, handle func(client.Event) error) (err error) {
 	var hashes []protocol.Hash // of the fork so far, by height
 	for ctx.Err() == nil {
-		node, _ := r.witness.leader()
+		node, _ := r.headerLog.leader()
 		base := client.NewBase(rotate(r.File.BaseAPIs(), node), r.File.Trust(deploy.Base))
 		following, leave := context.WithCancel(ctx)
 		go func() {
 			defer leave()
-			r.witness.awaitTrailing(following, node)
+			r.headerLog.awaitTrailing(following, node)
 		}()
 		from := client.Subscription{Next: protocol.Height(len(hashes)), Known: slices.Clone(hashes)}
 		slices.Reverse(from.Known)
@@ -117,25 +117,25 @@ func (r *run) subscribe(ctx context.Context, handle func(client.Event) error) (e
 // sound asks for the chain's height until ctx ends. The times in the headers of a cluster
 // that was already running are by other machines' clocks, and prove nothing about P2.
 func (r *run) sound(ctx context.Context) {
-	if r.Net != nil || r.Deputies > 0 { // a deputy's answers are not timed by this clock either
+	if r.Net != nil || r.Workers > 0 { // a worker's answers are not timed by this clock either
 		return
 	}
-	for await.Sleep(ctx, r.workload.BlockTime()/soundingsPerBlock) {
+	for await.Sleep(ctx, r.workload.BlockTime()/probesPerBlock) {
 		askedUs := r.nowUs()
 		if _, tip, err := r.Base.Chain(ctx); err == nil {
-			r.soundings = append(r.soundings, audit.Sounding{AskedUs: askedUs, Height: tip.Height})
+			r.probes = append(r.probes, audit.HeightProbe{AskedUs: askedUs, Height: tip.Height})
 		}
 	}
 }
 
-// pulse notices a base chain that has stopped.
-type pulse struct {
+// stallDetector notices a base chain that has stopped.
+type stallDetector struct {
 	height protocol.Height
 	since  time.Time
 }
 
 // silence returns how long the chain has been at its height.
-func (p *pulse) silence(height protocol.Height) time.Duration {
+func (p *stallDetector) silence(height protocol.Height) time.Duration {
 	if height > p.height || p.since.IsZero() {
 		p.height = height
 		p.since = time.Now()
@@ -150,7 +150,7 @@ func (r *run) checkPulse(ctx context.Context, silence time.Duration) error {
 		return ctx.Err()
 	case r.auditStopped.Load():
 		return errors.New("the audit has stopped")
-	case silence > 2*r.Patience+10*r.workload.BlockTime():
+	case silence > 2*r.Timeout+10*r.workload.BlockTime():
 		return fmt.Errorf("the base chain has made no block for %v", silence.Round(time.Second))
 	}
 	return nil
@@ -158,7 +158,7 @@ func (r *run) checkPulse(ctx context.Context, silence time.Duration) error {
 
 // awaitHeight waits until the auditor has seen a height, for as long as blocks keep coming.
 func (r *run) awaitHeight(ctx context.Context, height protocol.Height) error {
-	for beat := (pulse{}); ; await.Sleep(ctx, pollInterval) {
+	for beat := (stallDetector{}); ; await.Sleep(ctx, pollInterval) {
 		tip := r.Auditor.Status().Tip.Height
 		if tip >= height {
 			return nil
@@ -183,7 +183,7 @@ func (r *run) sampleLags(ctx context.Context) {
 		if !ok {
 			return
 		}
-		_, tip := r.witness.leader() // not the audit's, which may itself be behind
+		_, tip := r.headerLog.leader() // not the audit's, which may itself be behind
 		sample := lag{height: tip.Height, queued: tip.Queue.Length - tip.Inbox.Processed}
 		var mu sync.Mutex
 		note := func(worst *protocol.Height, behind protocol.Height) {
@@ -232,7 +232,7 @@ type Progress struct {
 	Phase                string
 	Elapsed, Span        time.Duration // on the clock, and when the last row is due
 	Rows, Sent, Answered int           // Rows counts those of every share
-	Faults               []Inflicted
+	Faults               []Injected
 	Tip                  protocol.Header
 }
 
@@ -255,13 +255,13 @@ func (r *run) reportProgress() (stop func()) {
 			if now.started {
 				var tip protocol.Header
 				if r.auditWaits {
-					_, tip = r.witness.leader()
-				} else if r.Auditor != nil { // a deputy has none
+					_, tip = r.headerLog.leader()
+				} else if r.Auditor != nil { // a worker has none
 					tip = r.Auditor.Status().Tip
 				}
 				progress = Progress{
 					Phase: now.name, Elapsed: r.Now(), Span: r.workload.Span(), Rows: len(r.workload.Rows),
-					Sent: int(r.sent.Load()), Answered: int(r.answered.Load()), Faults: r.inflicted(), Tip: tip,
+					Sent: int(r.sent.Load()), Answered: int(r.answered.Load()), Faults: r.injected(), Tip: tip,
 				}
 			}
 			r.Progress(progress)

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	startPatience = 3 * time.Minute
+	startTimeout = 3 * time.Minute
 	// logLinesShown is how much of each node's log a failed test prints.
 	logLinesShown = 25
 )
@@ -108,7 +108,7 @@ func Create(t testing.TB, config devnet.Config) *devnet.Net {
 func Start(t testing.TB, config devnet.Config, targets ...string) *devnet.Net {
 	t.Helper()
 	cluster := Create(t, config)
-	ctx, cancel := context.WithTimeout(t.Context(), startPatience)
+	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
 	defer cancel()
 	if len(targets) == 0 {
 		targets = []string{"all"}

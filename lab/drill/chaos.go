@@ -49,7 +49,7 @@ func outlastQueue(ctx context.Context, s *stage, schedule *chaos.Schedule) error
 		return tip.Height >= settled
 	})
 	interval := (schedule.Back - schedule.Down) / time.Duration(protocol.MinDeadline+protocol.MaxReorgDepth)
-	if err := errors.Join(s.Quicken(ctx, interval, w.more), w.err); err != nil {
+	if err := errors.Join(s.MineEarly(ctx, interval, w.more), w.err); err != nil {
 		return err
 	}
 	if err := s.await(ctx, "the sequencer's return", func(*protocol.Header) bool { return s.Now() >= schedule.Back }); err != nil {

@@ -1,6 +1,6 @@
 // Package drill stages disasters on real processes, for anyone to run and watch.
 //
-// A drill is a workload made from a seed, a director that inflicts the faults while
+// A drill is a workload made from a seed, a director that injects the faults while
 // package bench plays it, and a judge. Bench audits P1-P9 and P11 in every run. The judge
 // adds what is particular to the drill, in three classes that are kept apart:
 // promises, proof that the disaster really happened, and speed. A drill passes on
@@ -46,7 +46,7 @@ var All = []Drill{
 	{Name: "reorg", Summary: "a 40-block reorg unwinds 50,000 deposits in the rush hour; then three more", script: reorgScript},
 	{Name: "exodus", Summary: "the operator is destroyed, and a million riders leave through a reorg and a dead leader", script: exodusFaulty},
 	{Name: "exodus-calm", Summary: "the same, with a base chain that behaves", script: exodusCalm},
-	{Name: "hostile", Summary: "the operator turns thief and strangers flood the base chain, with nobody watching", script: hostileScript},
+	{Name: "hostile", Summary: "the operator turns thief and outsiders flood the base chain, with nobody watching", script: hostileScript},
 	{Name: "chaos", Summary: "random faults of every kind, on top of each other, under every kind of row", script: chaosScript},
 	{Name: "siege", Summary: "10,000 forgeries a second, slow readers and half-open connections in the rush hour", script: siegeScript},
 	{Name: "overload", Summary: "a cluster on two cores is offered over three times what it can take", script: overloadScript},
@@ -76,7 +76,7 @@ type Config struct {
 	Seed      uint64
 	Scale     float64 // multiplies accounts, gates, rates and counts, but no number of blocks
 	BlockTime time.Duration
-	RealTime  bool   // sit through the idle stretches, which are otherwise hurried
+	RealTime  bool   // sit through the idle stretches, which are otherwise fast-forwarded
 	Out       string // the directory for the workload, the results and the report
 
 	Production Production
@@ -95,7 +95,7 @@ type script struct {
 	// snapshotAfterBytes, if set, replaces the nodes' own choice.
 	snapshotAfterBytes int64
 	cores              int           // as in devnet.Config
-	tapPatience        time.Duration // as in bench.Options
+	tapTimeout         time.Duration // as in bench.Options
 	// direct runs beside the workload. An error fails the drill.
 	direct func(context.Context, *stage) error
 	// judge is called afterwards, unless direct has failed or the final balances could not be read.
@@ -143,7 +143,7 @@ func (d Drill) play(ctx context.Context, c Config, s *script) (*Verdict, *report
 	directed := s.direct == nil
 	options := bench.Options{
 		Workload: c.Out, Out: c.Out, Local: c.Local, Keep: c.Keep, Progress: c.Progress, Cues: s.cues,
-		ProofPatience: leastPatience, TapPatience: s.tapPatience,
+		ProofTimeout: leastTimeout, TapTimeout: s.tapTimeout,
 	}
 	if !directed {
 		options.Hook = func(ctx context.Context, playing *bench.Stage) error {

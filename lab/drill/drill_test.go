@@ -28,7 +28,7 @@ func TestEveryDrillKeepsItsPromises(t *testing.T) {
 				config.Local.Binary = devnettest.ShippedBinary(t)
 			}
 			if slices.Contains(onProduction, drill.Name) {
-				t.Parallel() // they mostly wait for blocks, which cannot be hurried
+				t.Parallel() // they mostly wait for blocks, which cannot be fast-forwarded
 				config = tiny(t)
 			}
 			verdict, err := drill.Run(t.Context(), config)

@@ -136,7 +136,7 @@ func (e *exodus) rebuild(ctx context.Context, s *stage) error {
 	if err := errors.Join(s.Do(ctx, workload.Wipe, workload.Follower), s.Do(ctx, workload.Start, workload.Follower)); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, 2*leastPatience)
+	ctx, cancel := context.WithTimeout(ctx, 2*leastTimeout)
 	defer cancel()
 	err := s.Net.WaitReady(ctx)
 	e.rebuilding = time.Since(began)
@@ -183,7 +183,7 @@ func (e *exodus) forge(ctx context.Context, s *stage) ([][]byte, error) {
 	}
 	follower := client.NewFollower(s.File.Followers)
 	defer follower.Close()
-	ctx, cancel := context.WithTimeout(ctx, leastPatience)
+	ctx, cancel := context.WithTimeout(ctx, leastTimeout)
 	defer cancel()
 	claims, err := follower.Claims(ctx, ids...)
 	tricks := []func(*protocol.Claim){

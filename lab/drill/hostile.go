@@ -16,7 +16,7 @@ import (
 	"github.com/kestrel-transit/kestrel/lab/drill/report"
 )
 
-const hostileStory = "The operator turns thief, with the real sequencer key, and strangers join in. No follower is watching. " +
+const hostileStory = "The operator turns thief, with the real sequencer key, and outsiders join in. No follower is watching. " +
 	"Each attack must end in the one refusal or receipt that is listed for it. Two riders exit meanwhile. " +
 	"At the end, the drill's own books must give the chain's state root and every base balance."
 
@@ -84,7 +84,7 @@ func judgeHostile(found *hostile.Report) []Target {
 
 func plotHostile(found *hostile.Report, took time.Duration) report.Plot {
 	plot := report.Plot{Name: "blocks", Title: "Time from one block to the next, in ms", XLabel: "seconds", To: took.Seconds()}
-	line := report.Line{Label: "blocks that were not hurried"}
+	line := report.Line{Label: "blocks that were not fast-forwarded"}
 	for _, act := range found.Acts[1:] {
 		plot.Marks = append(plot.Marks, report.Mark{At: act.Began.Seconds(), Label: act.Name})
 		for _, gap := range act.Gaps {

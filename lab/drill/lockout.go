@@ -112,8 +112,8 @@ func (c Config) productionConfig() (lockout.Config, error) {
 	return config, err
 }
 
-const lockoutStory = "Riders with nothing on the base chain, and the last places in its order, run the exit tool. Meanwhile a mob keeps every lane full, " +
-	"strangers flood the base nodes with reads and forged exits, and the operator posts forgeries, burns dust, replays what the riders " +
+const lockoutStory = "Riders with nothing on the base chain, and the last places in its order, run the exit tool. Meanwhile a botnet keeps every lane full, " +
+	"outsiders flood the base nodes with reads and forged exits, and the operator posts forgeries, burns dust, replays what the riders " +
 	"have signed and holds the clock back. A 40-block reorg drops their exits. Each rider's four waits are read from the chain."
 
 func lockoutScript(Config) *script {
@@ -232,8 +232,8 @@ func (f *findings) judgePace(binding bool) {
 func (f *findings) judgeAttack(found *lockout.LockoutReport) {
 	siege := found.Siege
 	f.judgeLanes(siege, lockout.Forced, lockout.Transfers, lockout.Deposits, lockout.Claims)
-	// One exit from each member of the mob fills so many blocks, and then they must wait.
-	mobBlocks := found.Mob / int(found.Params.Space.Exits)
+	// One exit from each member of the botnet fills so many blocks, and then they must wait.
+	botnetBlocks := found.Botnet / int(found.Params.Space.Exits)
 	fullOfExits := 0
 	exitClaims := 0
 	for i := range siege {
@@ -242,8 +242,8 @@ func (f *findings) judgeAttack(found *lockout.LockoutReport) {
 		}
 		exitClaims += siege[i].ExitClaims
 	}
-	f.happened(atLeast("Blocks that were full of exits", mobBlocks/2, fullOfExits))
-	f.happened(atLeast("Claims of other exits, paid before the last rider's", found.Mob/4, exitClaims-len(found.Journeys)))
+	f.happened(atLeast("Blocks that were full of exits", botnetBlocks/2, fullOfExits))
+	f.happened(atLeast("Claims of other exits, paid before the last rider's", found.Botnet/4, exitClaims-len(found.Journeys)))
 
 	perBlock := f.config.scaled(fullRate) // half of what a block holds at the peak
 	f.happened(atLeast("Forgeries in the operator's batches", len(siege)*perBlock/4, found.Posted.Forgeries))

@@ -34,7 +34,7 @@ func missed(f *findings) (names []string) {
 
 func TestAnIdleAttackMeetsNoTarget(t *testing.T) {
 	idle := &lockout.LockoutReport{
-		Mob:      655_360,
+		Botnet:   655_360,
 		Siege:    make([]lockout.Block, 300),
 		Journeys: make([]lockout.Journey, 10),
 		Reads:    []lockout.ReadCount{{Name: "never sent"}, {Name: "never answered", Sent: 1000}},

@@ -22,9 +22,9 @@ const (
 
 	// floodTime outlasts finality, so that settlement and the followers' checkpoints compete too.
 	floodTime = 4 * time.Minute
-	// riderPatience is how long a rider stands at the gate. Were it for ever, the
+	// riderTimeout is how long a rider stands at the gate. Were it for ever, the
 	// flood would go on in the gates' retries long after it had ended.
-	riderPatience = 3 * time.Second
+	riderTimeout = 3 * time.Second
 
 	// A gateway keeps nothing. The others keep what was confirmed, until it is final.
 	gatewayMemoryMiB, nodeMemoryMiB = 256, 2048
@@ -44,13 +44,13 @@ func overloadScript(c Config) *script {
 	town.Scale = max(c.Scale*overloadCity, 10*MinScale)
 	o := &overload{Config: c, begin: max(c.blocks(5), time.Second)}
 	o.end = o.begin + max(time.Duration(c.Scale*float64(floodTime)), 2*time.Second)
-	o.over = o.end + riderPatience + max(c.blocks(15), 5*time.Second)
+	o.over = o.end + riderTimeout + max(c.blocks(15), 5*time.Second)
 	return &script{
 		story: fmt.Sprintf("The whole cluster is confined to %d of the machine's cores. For %v riders tap %s times a second, and each gives up after %v. "+
-			"Before and after, they tap %s times a second.", cores, o.end-o.begin, commas(floodRate), riderPatience, commas(calm)),
+			"Before and after, they tap %s times a second.", cores, o.end-o.begin, commas(floodRate), riderTimeout, commas(calm)),
 		spec:   town.city(protocol.DefaultDeadline),
 		events: merged(town.faresAt(calm, 0, o.over), town.faresAt(floodRate-calm, o.begin, o.end)),
-		cores:  cores, tapPatience: riderPatience, direct: o.direct, judge: o.judge,
+		cores:  cores, tapTimeout: riderTimeout, direct: o.direct, judge: o.judge,
 	}
 }
 
@@ -91,7 +91,7 @@ func tallyOf(h *audit.History, from, to time.Duration) (t tally) {
 func (o *overload) judge(out *outcome) {
 	h := out.History
 	seconds := (o.end - o.begin).Seconds()
-	relief := o.end + riderPatience // the flood's last rider has left
+	relief := o.end + riderTimeout // the flood's last rider has left
 	flood := tallyOf(h, o.begin, o.end)
 	after := tallyOf(h, relief, o.over)
 	out.promise(exactly("Confirmed payments that did not become final", 0, out.Report.ConfirmedNotFinal))

@@ -13,14 +13,14 @@ import (
 
 // The drill gives a cluster eight seconds from the end of the flood to confirm a tap. Ten nodes
 // with the race detector, on one core, take half a minute or more to work through the flood, so the
-// drill would be timing the detector. Here the same riders, with the same patience and the same
+// drill would be timing the detector. Here the same riders, with the same timeout and the same
 // judge, come once the gateways have nothing more to answer.
 func TestOverloadUnderTheRaceDetector(t *testing.T) {
 	if testing.Short() || !devnettest.RaceDetector() {
 		t.Skip("TestEveryDrillKeepsItsPromises runs the drill without it")
 	}
 	const floodEnd = 3250 * time.Millisecond // as overloadScript has it at the small size
-	const relief = floodEnd + riderPatience
+	const relief = floodEnd + riderTimeout
 	drill := Drill{Name: "overload", script: func(c Config) *script {
 		cued := overloadScript(c)
 		rest := cued.direct

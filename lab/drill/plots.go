@@ -61,11 +61,11 @@ func nameOf(nodes []string) string {
 
 func (o *outcome) shades() (shades []report.Shade) {
 	for height := protocol.Height(1); int(height) < len(o.chain); height++ {
-		if !o.Hurried[height] {
+		if !o.FastForwarded[height] {
 			continue
 		}
-		if !o.Hurried[height-1] {
-			shades = append(shades, report.Shade{From: o.seen(height - 1).Seconds(), Label: "hurried: the clock skips ahead with each block"})
+		if !o.FastForwarded[height-1] {
+			shades = append(shades, report.Shade{From: o.seen(height - 1).Seconds(), Label: "fast-forwarded: the clock skips ahead with each block"})
 		}
 		shades[len(shades)-1].To = o.seen(height).Seconds()
 	}
@@ -125,16 +125,16 @@ func (o *outcome) plotMoney(p report.Plot) report.Plot {
 	p.Steps = true
 	// The genesis balances are left out if they would flatten all that moved.
 	const dwarfs = 20
-	var floor protocol.Amount
+	var leftOut protocol.Amount
 	if genesis, last := o.chain[0].Locked, &o.chain[len(o.chain)-1]; genesis/dwarfs > last.Locked-genesis+last.Settled.Burned {
-		floor = genesis
+		leftOut = genesis
 		p.Title = p.Title + ", leaving out the genesis balances"
 	}
 	dollars := func(cents protocol.Amount) float64 { return float64(cents) / 100 }
 	p.Lines = []report.Line{
-		o.line("locked", func(tip *protocol.Header, _ []audit.Block) float64 { return dollars(tip.Locked - floor) }),
+		o.line("locked", func(tip *protocol.Header, _ []audit.Block) float64 { return dollars(tip.Locked - leftOut) }),
 		o.line("credited", func(tip *protocol.Header, fork []audit.Block) float64 {
-			return dollars(fork[min(tip.Inbox.Clock, tip.Height)].Locked - floor)
+			return dollars(fork[min(tip.Inbox.Clock, tip.Height)].Locked - leftOut)
 		}),
 		o.line("burned, and final", func(tip *protocol.Header, _ []audit.Block) float64 { return dollars(tip.Settled.Burned) }),
 		o.line("claimed", func(tip *protocol.Header, _ []audit.Block) float64 { return dollars(tip.Claimed) }),
@@ -154,11 +154,11 @@ func (o *outcome) plotGaps(p report.Plot) report.Plot {
 
 func madeUs(b *audit.Block) int64 { return int64(b.TimeMs) * 1000 }
 
-// gaps returns the milliseconds before each height, or NaN if it was hurried or came before the start.
+// gaps returns the milliseconds before each height, or NaN if it was fast-forwarded or came before the start.
 func (o *outcome) gaps(unixUs func(*audit.Block) int64) (points []report.Point) {
 	for height := protocol.Height(2); int(height) < len(o.firsts); height++ {
 		point := report.Point{X: o.seen(height).Seconds(), Y: math.NaN()}
-		if !o.Hurried[height] && o.seen(height-1) >= 0 {
+		if !o.FastForwarded[height] && o.seen(height-1) >= 0 {
 			point.Y = float64(unixUs(&o.firsts[height])-unixUs(&o.firsts[height-1])) / 1000
 		}
 		points = append(points, point)

@@ -28,8 +28,8 @@ const (
 	reorgRush                = 70
 
 	repostTarget protocol.Height = 10
-	// subscriberPatience is how long after the chain is at rest a subscriber may still be catching up.
-	subscriberPatience = time.Minute
+	// subscriberTimeout is how long after the chain is at rest a subscriber may still be catching up.
+	subscriberTimeout = time.Minute
 )
 
 // fate is what the first reorg does to a deposit. They are dealt out in turn.
@@ -114,7 +114,7 @@ func (r *reorg) direct(ctx context.Context, s *stage) error {
 	}
 	began := time.Now()
 	return s.await(ctx, "the subscribers to catch up", func(*protocol.Header) bool {
-		return time.Since(began) > subscriberPatience || r.everySubscriber(func(_, final int) bool { return final >= r.dealt(remined) })
+		return time.Since(began) > subscriberTimeout || r.everySubscriber(func(_, final int) bool { return final >= r.dealt(remined) })
 	})
 }
 

@@ -19,7 +19,7 @@ const (
 	growthPercent = 10
 )
 
-const soakLanesStory = "A mob keeps the lanes of transfers, deposits, forced requests and claims full, and exits as often as it may, " +
+const soakLanesStory = "A botnet keeps the lanes of transfers, deposits, forced requests and claims full, and exits as often as it may, " +
 	"while an honest operator and a follower run. No account is opened, so no node's memory may grow once it has warmed up."
 
 const soakHonestStory = "Riders top up, withdraw at the gates and claim, over and over. " +

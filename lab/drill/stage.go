@@ -13,10 +13,10 @@ import (
 
 const (
 	pollInterval = 10 * time.Millisecond
-	// leastPatience is how long a director waits for anything, however fast blocks come.
-	leastPatience = 3 * time.Minute
-	mostBlocks    = 2500 // more than any drill waits for one thing
-	// postingTime is the blocks that a sequencer is left to post its last payments before the chain is hurried.
+	// leastTimeout is how long a director waits for anything, however fast blocks come.
+	leastTimeout = 3 * time.Minute
+	mostBlocks   = 2500 // more than any drill waits for one thing
+	// postingTime is the blocks that a sequencer is left to post its last payments before the chain is fast-forwarded.
 	postingTime = 3
 )
 
@@ -37,7 +37,7 @@ func (s *stage) tip() protocol.Header { return s.Auditor.Status().Tip }
 
 // metric reads one of a node's counters.
 func (s *stage) metric(ctx context.Context, role, address, series string) (int, error) {
-	ctx, cancel := context.WithTimeout(ctx, leastPatience)
+	ctx, cancel := context.WithTimeout(ctx, leastTimeout)
 	defer cancel()
 	value, err := s.Metric(ctx, role, address, series)
 	return int(value), err
@@ -54,17 +54,17 @@ func (s *stage) await(ctx context.Context, what string, done condition) error {
 	return w.err
 }
 
-// idle is await for a stretch that is not being timed, and hurries the chain through it.
+// idle is await for a stretch that is not being timed, and fast-forwards the chain through it.
 func (s *stage) idle(ctx context.Context, what string, done condition) error {
 	if s.config.RealTime {
 		return s.await(ctx, what, done)
 	}
-	return s.hurry(ctx, what, done)
+	return s.fastForward(ctx, what, done)
 }
 
-func (s *stage) hurry(ctx context.Context, what string, done condition) error {
-	w := s.watch(what+", in a hurry", done)
-	return errors.Join(s.Hurry(ctx, w.more), w.err)
+func (s *stage) fastForward(ctx context.Context, what string, done condition) error {
+	w := s.watch(what+", fast-forwarding", done)
+	return errors.Join(s.FastForward(ctx, w.more), w.err)
 }
 
 // watch is a wait that ends one way or the other.
@@ -93,7 +93,7 @@ func (w *watch) more() bool {
 		w.height = tip.Height
 		w.mined = time.Now()
 	}
-	if time.Since(w.mined) > leastPatience || w.height-w.first > mostBlocks && time.Since(w.began) > leastPatience {
+	if time.Since(w.mined) > leastTimeout || w.height-w.first > mostBlocks && time.Since(w.began) > leastTimeout {
 		w.err = fmt.Errorf("gave up waiting for %s, after %d blocks and %v", w.what, w.height-w.first, time.Since(w.began).Round(time.Second))
 	}
 	return w.err == nil
@@ -105,7 +105,7 @@ func (s *stage) answered(before time.Duration) condition {
 	return func(*protocol.Header) bool { return s.Answered() >= rows }
 }
 
-// finish waits for the last answer, and then hurries everything to finality, even
+// finish waits for the last answer, and then fast-forwards everything to finality, even
 // in real time: the disaster is over.
 func (s *stage) finish(ctx context.Context) error {
 	if err := s.await(ctx, "the last answer", s.answered(s.History.Span()+1)); err != nil {
@@ -114,7 +114,7 @@ func (s *stage) finish(ctx context.Context) error {
 	if err := s.await(ctx, "the last batch", reaches(s.tip().Height+postingTime)); err != nil {
 		return err
 	}
-	return s.hurry(ctx, "finality", func(*protocol.Header) bool {
+	return s.fastForward(ctx, "finality", func(*protocol.Header) bool {
 		status := s.Auditor.Status()
 		return status.AtRest()
 	})

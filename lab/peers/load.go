@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// patience is how long after a step's end a late payment is still sent.
-	patience = time.Second
+	// timeout is how long after a step's end a late payment is still sent.
+	timeout = time.Second
 	// overloaded is the median wait, in ms, after which no higher rate is tried.
 	overloaded = 50
 )
@@ -112,7 +112,7 @@ func (l load) play(ctx context.Context, peer peer, payments []payment) error {
 				for batch = append(batch[:0], first); len(batch) < l.batch && len(queue) > 0; {
 					batch = append(batch, <-queue)
 				}
-				if failures[connection] != nil || time.Since(start) > l.step+patience {
+				if failures[connection] != nil || time.Since(start) > l.step+timeout {
 					return
 				}
 				failures[connection] = peer.send(ctx, connection, batch, confirm)

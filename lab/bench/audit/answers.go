@@ -9,7 +9,7 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// Circumstances is what the player knows that the chain does not show.
+// Circumstances is what the load generator knows that the chain does not show.
 type Circumstances struct {
 	// Dropped holds the rows that the sequencer owned up to having dropped.
 	Dropped map[int]bool
@@ -24,14 +24,14 @@ type Circumstances struct {
 	OperatorGone bool
 	// Clock gives the time on the clock for a Unix time, if the base nodes read the same wall clock.
 	Clock func(unixUs int64) time.Duration
-	// Soundings show when blocks did not yet exist, with no clock but the one that timed the answers.
-	Soundings []Sounding
+	// HeightProbes show when blocks did not yet exist, with no clock but the one that timed the answers.
+	HeightProbes []HeightProbe
 }
 
-// Sounding is a question to the base chain, and the height that it answered. A base node's
+// HeightProbe is a question to the base chain, and the height that it answered. A base node's
 // answer covers every block made before it was asked, and the height never falls. So
 // the chain was no higher at any time up to AskedUs. Each is asked after the last was answered.
-type Sounding struct {
+type HeightProbe struct {
 	AskedUs int64
 	Height  protocol.Height
 }
@@ -152,10 +152,10 @@ func (c *answerCheck) minedAfter(height protocol.Height, atUs int64) bool {
 	return block.Fork == parent.Fork && block.TimeMs > parent.TimeMs && atUs < c.Clock(int64(block.TimeMs)*1000).Microseconds()
 }
 
-// missingAfter reports whether a sounding found the chain below a height after some time.
+// missingAfter reports whether a height probe found the chain below a height after some time.
 func (c *answerCheck) missingAfter(height protocol.Height, atUs int64) bool {
-	next := sort.Search(len(c.Soundings), func(i int) bool { return c.Soundings[i].AskedUs > atUs })
-	return next < len(c.Soundings) && c.Soundings[next].Height < height
+	next := sort.Search(len(c.HeightProbes), func(i int) bool { return c.HeightProbes[i].AskedUs > atUs })
+	return next < len(c.HeightProbes) && c.HeightProbes[next].Height < height
 }
 
 // refused checks that a tap which was turned away had no effect, and that the reason can be true.
@@ -364,7 +364,7 @@ func (a *Auditor) CheckBalances(rollup, base []protocol.Amount, fees protocol.Am
 }
 
 // checkBaseMoney adds up what the nodes gave, and so holds even if the model has the fees
-// wrong in the same way as they do. Only strangers' balances come from the model.
+// wrong in the same way as they do. Only outsiders' balances come from the model.
 func (a *Auditor) checkBaseMoney(base []protocol.Amount, fees protocol.Amount) {
 	genesis := a.history.Genesis
 	began := genesis.Locked()

@@ -320,18 +320,18 @@ func TestDoctoredRunsAreCaught(t *testing.T) {
 }
 
 // The taps were confirmed during block 68, on top of a deposit that was 64 deep from block 66.
-func TestSoundingsJudgeDepositsWithNoCommonClock(t *testing.T) {
+func TestHeightProbesJudgeDepositsWithNoCommonClock(t *testing.T) {
 	const confirmedUs, deep = 68 * blockUs, queuedAt + protocol.FinalityDepth
 	for name, c := range map[string]struct {
-		soundings []Sounding
-		early     bool
+		probes []HeightProbe
+		early  bool
 	}{
-		"63 deep after the confirmation":  {[]Sounding{{0, deep - 2}, {confirmedUs + 1, deep - 1}, {confirmedUs + 2, deep}}, true},
-		"64 deep after the confirmation":  {[]Sounding{{confirmedUs - 1, deep - 1}, {confirmedUs + 1, deep}}, false},
-		"63 deep in the same microsecond": {[]Sounding{{confirmedUs, deep - 1}}, false},
+		"63 deep after the confirmation":  {[]HeightProbe{{0, deep - 2}, {confirmedUs + 1, deep - 1}, {confirmedUs + 2, deep}}, true},
+		"64 deep after the confirmation":  {[]HeightProbe{{confirmedUs - 1, deep - 1}, {confirmedUs + 1, deep}}, false},
+		"63 deep in the same microsecond": {[]HeightProbe{{confirmedUs, deep - 1}}, false},
 	} {
 		s := newStory(t)
-		s.circumstances = Circumstances{Soundings: c.soundings}
+		s.circumstances = Circumstances{HeightProbes: c.probes}
 		auditor, _ := s.audit()
 		if found := auditor.Violations(); (len(found) > 0) != c.early || c.early && !strings.HasPrefix(found[0], string(Deposits)) {
 			t.Errorf("%s: the audit found %q", name, found)

@@ -61,7 +61,7 @@ func (a *Auditor) checkExit(block *protocol.Header, exit *protocol.Request) {
 	}
 }
 
-// judge is a settlement.Judge that verifies only the signatures of strangers.
+// judge is a settlement.Judge that verifies only the signatures of outsiders.
 func (e *execution) judge(state *rollup.State, tx *protocol.Tx) []bool {
 	requests := tx.Batch.Shape.Requests
 	if requests > 0 {

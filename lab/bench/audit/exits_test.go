@@ -28,8 +28,8 @@ const (
 	exitsEndAt          = 290
 )
 
-// strangersBurn is a forced burn by account 2, which no row sends, to a key with no base account.
-func (s *story) strangersBurn(nonce protocol.Nonce, amount protocol.Amount) *protocol.Tx {
+// outsidersBurn is a forced burn by account 2, which no row sends, to a key with no base account.
+func (s *story) outsidersBurn(nonce protocol.Nonce, amount protocol.Amount) *protocol.Tx {
 	r := protocol.Request{Kind: protocol.KindBurn, To: devkeys.Numbered(500 + uint64(nonce)).Key(), Amount: amount, Nonce: nonce, Expiry: 1000}
 	r.Sign(s.Genesis.Chain, devkeys.Numbered(2))
 	return s.tx(r)
@@ -39,7 +39,7 @@ func (s *story) exit(account uint64, at protocol.Height) *protocol.Tx {
 	return s.tx(protocol.NewExit(s.Genesis.Chain, devkeys.Numbered(account), at))
 }
 
-// newExitStory has room for one more base account. So of the strangers' three burns one is
+// newExitStory has room for one more base account. So of the outsiders' three burns one is
 // below the fee, one opens an account, and one goes back to its burner.
 func newExitStory(t *testing.T) *story {
 	spec := workload.Spec{
@@ -80,7 +80,7 @@ func (s *story) exitStory(tip *protocol.Header, engine *settlement.Engine) []*pr
 	case height == queuedAt:
 		return []*protocol.Tx{
 			s.tx(s.signed(opening)), s.tx(s.signed(topUp)), s.tx(s.SignExit(firstExit, leaver, tip.Height)),
-			s.strangersBurn(0, openingFee-1), s.strangersBurn(1, openingFee), s.strangersBurn(2, 20),
+			s.outsidersBurn(0, openingFee-1), s.outsidersBurn(1, openingFee), s.outsidersBurn(2, 20),
 		}
 	case height == claimedAt:
 		return []*protocol.Tx{

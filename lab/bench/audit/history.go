@@ -3,7 +3,7 @@
 // believes two sources and no others: what clients were told, and the blocks of
 // the base chain, those of abandoned forks included.
 //
-// A [History] has an entry for each row of the workload. The player fills in
+// A [History] has an entry for each row of the workload. The load generator fills in
 // its answers, and an [Auditor] its outcomes. The auditor follows every fork
 // with bookkeeping of its own, and executes each block once no reorg can reach
 // it: with package settlement, for the roots, and with a naive model beside it,
@@ -35,7 +35,7 @@ type History struct {
 	// bySender lists the rows of each nonce series in turn, and series says
 	// where each starts. So a sender and a nonce find their row without a hash.
 	bySender, series []uint32
-	fingerprints     []atomic.Uint64 // of the signatures made here; 0 for another player's row
+	fingerprints     []atomic.Uint64 // of the signatures made here; 0 for another load generator's row
 	// repeats lists the resends and readmits of each row that has any.
 	repeats map[int][]int
 
@@ -61,7 +61,7 @@ type signedExit struct {
 type Reply uint8
 
 const (
-	Unsent    Reply = iota // this player never sent the row
+	Unsent    Reply = iota // this load generator never sent the row
 	Unknown                // no answer came, or one that left the outcome open
 	Confirmed              // by the sequencer, through a gate
 	Accepted               // by the base chain
@@ -72,7 +72,7 @@ const (
 type Answer struct {
 	AtUs     int64
 	Position protocol.Position // if Confirmed
-	LateUs   uint32            // how long after its time the player sent the row
+	LateUs   uint32            // how long after its time the load generator sent the row
 	Reply    Reply
 	Reason   Reason // if Refused
 }
@@ -189,7 +189,7 @@ func (h *History) SignExit(row int, signer protocol.Signer, at protocol.Height) 
 	return exit
 }
 
-// findExit knows only this player's exits, since another's do not follow from the workload.
+// findExit knows only this load generator's exits, since another's do not follow from the workload.
 func (h *History) findExit(slot uint32, r *protocol.Request) (row int, found bool) {
 	h.exitsMu.RLock()
 	defer h.exitsMu.RUnlock()
@@ -202,7 +202,7 @@ var fingerprintSeed = maphash.MakeSeed()
 func fingerprint(s *protocol.Signature) uint64 { return maphash.Bytes(fingerprintSeed, s[:]) | 1 }
 
 // find returns the row that made a request, given its sender's slot. Another
-// player's signature is taken on trust: were it bad, the base nodes would say so
+// load generator's signature is taken on trust: were it bad, the base nodes would say so
 // with a state root that differs from the auditor's.
 func (h *History) find(slot uint32, r *protocol.Request) (row int, found bool) {
 	if int(slot) >= h.Slots() {

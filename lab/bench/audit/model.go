@@ -15,7 +15,7 @@ type model struct {
 	collector uint32 // the fee account's slot
 	baseRoom  uint64 // how many more base accounts there may be
 
-	slots   account.Directory // genesis order, then any stranger's key
+	slots   account.Directory // genesis order, then any outsider's key
 	wallets []wallet
 	spent   map[spentNonce]struct{} // those above their wallet's first unused one
 	burns   []protocol.Burn

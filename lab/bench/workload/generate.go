@@ -49,7 +49,7 @@ type Traffic struct {
 	Duration time.Duration
 	Seed     uint64
 	Shape    Shape
-	// Failures hurts one node after another throughout.
+	// Failures injects a fault into one node after another throughout.
 	Failures bool
 }
 
@@ -74,14 +74,14 @@ func (t Traffic) Generate(dir string, blockTime time.Duration) error {
 
 // faults kills, pauses and cuts off each of the nodes that matter most, round and round.
 func (t Traffic) faults() (faults []Fault) {
-	hurts := [][2]Action{{Kill, Start}, {Pause, Resume}, {Isolate, Heal}}
+	faultPairs := [][2]Action{{Kill, Start}, {Pause, Resume}, {Isolate, Heal}}
 	victims := [][2]string{{"sequencer:leader", "sequencer"}, {"gateway:0", "gateway"}, {"base:leader", "base"}}
 	for n, at := 0, failureInterval; t.Failures && at+failureTime < t.Duration; n, at = n+1, at+failureInterval {
-		hurt := hurts[n/len(victims)%len(hurts)]
+		pair := faultPairs[n/len(victims)%len(faultPairs)]
 		victim := victims[n%len(victims)]
 		faults = append(faults,
-			Fault{AtMs: float64(at.Milliseconds()), Do: hurt[0], Target: victim[0]},
-			Fault{AtMs: float64((at + failureTime).Milliseconds()), Do: hurt[1], Target: victim[1]})
+			Fault{AtMs: float64(at.Milliseconds()), Do: pair[0], Target: victim[0]},
+			Fault{AtMs: float64((at + failureTime).Milliseconds()), Do: pair[1], Target: victim[1]})
 	}
 	return faults
 }

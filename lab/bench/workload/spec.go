@@ -1,6 +1,6 @@
 // Package workload reads, writes and generates the input of `kestrel-lab bench`: a
 // directory with workload.json, which describes a chain and the faults to
-// inflict on it, and events.csv, which says who sends what and when.
+// inject into it, and events.csv, which says who sends what and when.
 // docs/workloads.md defines both. The package knows nothing of running nodes.
 package workload
 
@@ -88,8 +88,8 @@ const (
 	Relent  Action = "relent"
 )
 
-// Mends reports whether the action ends an earlier fault.
-func (a Action) Mends() bool { return a == Start || a == Resume || a == Heal || a == Relent }
+// EndsFault reports whether the action ends an earlier fault.
+func (a Action) EndsFault() bool { return a == Start || a == Resume || a == Heal || a == Relent }
 
 // Fault is one thing to do to the cluster.
 type Fault struct {

@@ -5,7 +5,7 @@
 // fault budget is kept by construction and not by timing: of each replicated
 // group, only one node ever loses its disk. The exception is the one that P7
 // states, all the sequencer's disks at once, which a quarter of the seeds have.
-// Every fault is mended before the end. Whatever the checker then finds is a bug.
+// Every fault is healed before the end. Whatever the checker then finds is a bug.
 package chaos
 
 import (

@@ -55,7 +55,7 @@ func TestFaultsAreOfEveryKindAndWithinTheBudget(t *testing.T) {
 			unlucky[role] = node
 		}
 		for role, action := range last {
-			if !action.Mends() {
+			if !action.EndsFault() {
 				t.Fatalf("seed %d ends with %s %s", seed, action, role)
 			}
 		}

@@ -22,7 +22,7 @@ const (
 // interruptions stop a node without harming its disk.
 var interruptions = []workload.Action{workload.Kill, workload.Pause, workload.Isolate}
 
-// track is a series of episodes, each mended before the next begins. Tracks run
+// track is a series of episodes, each healed before the next begins. Tracks run
 // side by side, and no two of them act on the same process.
 type track struct {
 	Plan
@@ -57,10 +57,10 @@ func (p Plan) Schedule() (s Schedule) {
 		tracks = append(tracks, t)
 		return t
 	}
-	base := newTrack(workload.Base, (*track).hurtGroup)
-	sequencer := newTrack(workload.Sequencer, (*track).hurtSequencer)
-	gateway := newTrack(workload.Gateway, (*track).hurtAny)
-	follower := newTrack(workload.Follower, (*track).hurtAny)
+	base := newTrack(workload.Base, (*track).faultGroup)
+	sequencer := newTrack(workload.Sequencer, (*track).faultSequencer)
+	gateway := newTrack(workload.Gateway, (*track).faultAny)
+	follower := newTrack(workload.Follower, (*track).faultAny)
 	reorgs := newTrack(workload.Base, (*track).reorg)
 	newTrack(workload.Sequencer, (*track).censor)
 
@@ -74,7 +74,7 @@ func (p Plan) Schedule() (s Schedule) {
 		s.Back = max(s.Back, t.last+time.Millisecond)
 	}
 	sequencer.now = s.Back
-	sequencer.mend()
+	sequencer.heal()
 	s.End = s.Back + p.Duration()/3
 	reorgs.playUntil(s.End)
 
@@ -92,22 +92,22 @@ func (t *track) playUntil(end time.Duration) {
 	}
 }
 
-func (t *track) hurtSequencer() {
+func (t *track) faultSequencer() {
 	switch n := t.IntN(8); {
 	case n < 3 && t.Seed%4 == 0:
 		t.loseDisk(t.role)
-		t.mend()
+		t.heal()
 	case n == 3:
 		t.do(pick(t.Rand, interruptions...), t.role)
 		t.outlastQueue()
-		t.mend()
+		t.heal()
 	default:
-		t.hurtGroup()
+		t.faultGroup()
 	}
 }
 
-// hurtGroup aims at the leader only with its first blow, when there must be one.
-func (t *track) hurtGroup() {
+// faultGroup aims at the leader only with its first blow, when there must be one.
+func (t *track) faultGroup() {
 	switch n := t.IntN(8); {
 	case n < 3 && t.unlucky != "":
 		t.loseDisk(t.unlucky)
@@ -125,17 +125,17 @@ func (t *track) hurtGroup() {
 	if t.IntN(4) == 0 {
 		t.do(workload.Kill, t.role) // a power cut on top
 	}
-	t.mend()
+	t.heal()
 }
 
-// hurtAny is for roles that hold nothing which cannot be had again.
-func (t *track) hurtAny() {
+// faultAny is for roles that hold nothing which cannot be had again.
+func (t *track) faultAny() {
 	if target := pick(t.Rand, t.node(), t.node(), t.role); t.IntN(3) == 0 {
 		t.loseDisk(target)
 	} else {
 		t.do(pick(t.Rand, interruptions...), target)
 	}
-	t.mend()
+	t.heal()
 }
 
 func (t *track) loseDisk(target string) {
@@ -148,11 +148,11 @@ func (t *track) loseDisk(target string) {
 	t.do(workload.Restore, target)
 }
 
-// mend brings back every node of the role, undoing the faults in any order.
-func (t *track) mend() {
-	mends := []workload.Action{workload.Start, workload.Resume, workload.Heal}
-	for _, n := range t.Perm(len(mends)) {
-		t.add(workload.Fault{Do: mends[n], Target: t.role})
+// heal brings back every node of the role, undoing the faults in any order.
+func (t *track) heal() {
+	heals := []workload.Action{workload.Start, workload.Resume, workload.Heal}
+	for _, n := range t.Perm(len(heals)) {
+		t.add(workload.Fault{Do: heals[n], Target: t.role})
 	}
 }
 

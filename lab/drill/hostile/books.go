@@ -15,35 +15,35 @@ type order struct {
 }
 
 // sign may be called from any goroutine.
-func (h *heist) sign(kind protocol.Kind, from, to protocol.AccountIndex, amount protocol.Amount, nonce protocol.Nonce) order {
+func (h *attackRun) sign(kind protocol.Kind, from, to protocol.AccountIndex, amount protocol.Amount, nonce protocol.Nonce) order {
 	o := order{Request: protocol.Request{Kind: kind, To: h.keyOf(to), Amount: amount, Nonce: nonce, Expiry: forever}, from: from, to: to}
 	return h.signAs(from, o)
 }
 
 // signExit may be called from any goroutine.
-func (h *heist) signExit(from protocol.AccountIndex, at protocol.Height) order {
+func (h *attackRun) signExit(from protocol.AccountIndex, at protocol.Height) order {
 	return order{Request: protocol.NewExit(h.genesis.Chain, devkeys.Numbered(uint64(from)), at), from: from, to: from}
 }
 
 // nobody returns the first index that has no account on either layer.
-func (h *heist) nobody() protocol.AccountIndex { return protocol.AccountIndex(len(h.genesis.Keys)) }
+func (h *attackRun) nobody() protocol.AccountIndex { return protocol.AccountIndex(len(h.genesis.Keys)) }
 
 // signAs signs o with any account's key, and leaves o in the name of its sender.
-func (h *heist) signAs(signer protocol.AccountIndex, o order) order {
+func (h *attackRun) signAs(signer protocol.AccountIndex, o order) order {
 	o.Sign(h.genesis.Chain, devkeys.Numbered(uint64(signer)))
 	o.From = h.keyOf(o.from)
 	return o
 }
 
 // keyOf also gives keys beyond the genesis, which have no account and no money.
-func (h *heist) keyOf(i protocol.AccountIndex) protocol.Key {
+func (h *attackRun) keyOf(i protocol.AccountIndex) protocol.Key {
 	if int(i) < len(h.genesis.Keys) {
 		return h.genesis.Keys[i]
 	}
 	return devkeys.Numbered(uint64(i)).Key()
 }
 
-func (h *heist) encode(o order) []byte { return o.Encode(h.genesis.Chain) }
+func (h *attackRun) encode(o order) []byte { return o.Encode(h.genesis.Chain) }
 
 func (o order) op() protocol.Op {
 	return protocol.Op{
@@ -114,7 +114,7 @@ func (b *books) claimForNewcomer(amount protocol.Amount) {
 
 // checkBooks compares every balance on both layers. The rollup's are compared by
 // way of the state root, which no node but a base node has had a hand in.
-func (h *heist) checkBooks() {
+func (h *attackRun) checkBooks() {
 	b := h.books
 	tip := h.tip()
 	var tree merkle.Tree

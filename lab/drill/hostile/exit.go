@@ -8,8 +8,8 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// gatePatience is how long a gateway gets to start and answer.
-const gatePatience = time.Minute
+// gateTimeout is how long a gateway gets to start and answer.
+const gateTimeout = time.Minute
 
 // highNonce is above every nonce that its signer has handed out, as that of a wallet's forced burn is.
 const highNonce protocol.Nonce = 1 << 36
@@ -23,7 +23,7 @@ type exit struct {
 }
 
 // leave returns an account's exit, and the transaction that queues it.
-func (h *heist) leave(who string, account protocol.AccountIndex) (*exit, []attempt) {
+func (h *attackRun) leave(who string, account protocol.AccountIndex) (*exit, []attempt) {
 	now := h.tip().Height
 	e := &exit{Exit: Exit{Who: who, Sent: now}, order: h.signExit(account, now)}
 	e.id = e.ID(h.genesis.Chain)
@@ -33,7 +33,7 @@ func (h *heist) leave(who string, account protocol.AccountIndex) (*exit, []attem
 }
 
 // falseExits sends the bridge exits that it must not take.
-func (h *heist) falseExits() {
+func (h *attackRun) falseExits() {
 	altered := func(change func(*order)) order {
 		o := h.signExit(victim, 0)
 		change(&o)
@@ -45,22 +45,22 @@ func (h *heist) falseExits() {
 	asExit = h.signAs(victim, asExit)
 	asExit.Kind = protocol.KindExit
 	h.try(forBlock,
-		h.stranger("someone else's exit", protocol.BadSignature).with(h.encode(h.signAs(thief, h.signExit(victim, 0)))),
-		h.stranger("an exit with its height altered", protocol.BadSignature).with(h.encode(altered(func(o *order) { o.Expiry++ }))),
+		h.outsider("someone else's exit", protocol.BadSignature).with(h.encode(h.signAs(thief, h.signExit(victim, 0)))),
+		h.outsider("an exit with its height altered", protocol.BadSignature).with(h.encode(altered(func(o *order) { o.Expiry++ }))),
 		h.operator("a burn passed off as an exit", protocol.BadSignature).with(h.encode(asExit)),
-		h.stranger("an exit diverted to another key", protocol.Malformed).with(h.encode(altered(func(o *order) { o.To = h.keyOf(thief) }))),
-		h.stranger("an exit signed with a payee, an amount or a nonce", protocol.Malformed).with(
+		h.outsider("an exit diverted to another key", protocol.Malformed).with(h.encode(altered(func(o *order) { o.To = h.keyOf(thief) }))),
+		h.outsider("an exit signed with a payee, an amount or a nonce", protocol.Malformed).with(
 			resigned(func(o *order) { o.To = h.keyOf(thief) }),
 			resigned(func(o *order) { o.Amount = 1 }),
 			resigned(func(o *order) { o.Nonce = 1 }),
 		),
-		h.stranger("an exit signed for the future", protocol.NotYetValid).with(h.encode(h.signExit(thief, forever))),
-		h.stranger("an exit without an account", protocol.UnknownAccount).with(h.encode(h.signExit(h.nobody(), 0))),
+		h.outsider("an exit signed for the future", protocol.NotYetValid).with(h.encode(h.signExit(thief, forever))),
+		h.outsider("an exit without an account", protocol.UnknownAccount).with(h.encode(h.signExit(h.nobody(), 0))),
 	)
 }
 
 // exitAtGate starts a gateway for one tap. It must refuse an exit by itself, having no sequencer to ask.
-func (h *heist) exitAtGate() {
+func (h *attackRun) exitAtGate() {
 	const gateway = "gateway:0"
 	_, err := h.net.Start(h.ctx, gateway)
 	if !h.check(err) {
@@ -69,8 +69,8 @@ func (h *heist) exitAtGate() {
 	file := h.net.File()
 	gate := client.NewGate(file.Gateways[:1], file.Trust(deploy.Gateway))
 	answered := make(chan error, 1)
-	gate.Send(h.encode(h.signExit(victim, 0)), time.Now().Add(gatePatience), func(_ protocol.Position, err error) { answered <- err })
-	attack := h.stranger("an exit at a gate", protocol.WrongKind)
+	gate.Send(h.encode(h.signExit(victim, 0)), time.Now().Add(gateTimeout), func(_ protocol.Position, err error) { answered <- err })
+	attack := h.outsider("an exit at a gate", protocol.WrongKind)
 	attack.Tries++
 	h.judge(attack, protocol.CodeOf(<-answered))
 	gate.Close()
@@ -79,7 +79,7 @@ func (h *heist) exitAtGate() {
 }
 
 // obstructExit uses all that the victim ever signed against the victim's exit.
-func (h *heist) obstructExit() {
+func (h *attackRun) obstructExit() {
 	quota := poolBlocks * int(h.params.Space.ForcedPerAccount)
 	var fares []step
 	var old [][]byte
@@ -98,7 +98,7 @@ func (h *heist) obstructExit() {
 	exit.Queued = h.try(forBlock, honest("an old payment within the quota").with(old...),
 		h.operator("filling the victim's queue quota", protocol.QuotaExceeded).with(h.encode(surplus)),
 		withdrawing.with(h.queued(withdrawing, withdrawal)), leaving)
-	h.try(forBlock, h.stranger("a second exit while the first is pending", protocol.ExitPending).with(
+	h.try(forBlock, h.outsider("a second exit while the first is pending", protocol.ExitPending).with(
 		earlier, h.encode(h.signExit(victim, exit.Queued))))
 	h.replayExit("a replayed exit", exit)
 
@@ -119,21 +119,21 @@ func (h *heist) obstructExit() {
 }
 
 // replayExit sends an exit's bytes again, which must get their first answer and no second entry.
-func (h *heist) replayExit(name string, e *exit) {
-	height := h.try(forBlock, h.stranger(name, "").with(h.encode(e.order)))
+func (h *attackRun) replayExit(name string, e *exit) {
+	height := h.try(forBlock, h.outsider(name, "").with(h.encode(e.order)))
 	h.require(height == e.Queued, "%s: the exit of block %d is in block %d as well", name, e.Queued, height)
 }
 
-// deadline has the operator hold out against the victim's exit, until a stranger
+// deadline has the operator hold out against the victim's exit, until an outsider
 // posts a fallback. Nobody helps the latecomer, who is left to the last call.
-func (h *heist) deadline() {
+func (h *attackRun) deadline() {
 	chain := h.genesis.Chain
 	height := h.exits[0].Queued
 	before := h.queueAt(height - 1)
 	with := h.queueAt(height)
 	fallback := protocol.NewFallback(chain, height).Encoded
-	h.skipTo(h.params.OverdueAt(height) - poolPatience)
-	h.try(forPool, h.stranger("a fallback a few blocks early", protocol.NotOverdue).with(fallback))
+	h.skipTo(h.params.OverdueAt(height) - poolTimeout)
+	h.try(forPool, h.outsider("a fallback a few blocks early", protocol.NotOverdue).with(fallback))
 	h.skipTo(h.params.OverdueAt(height))
 	h.try(forBlock,
 		h.operator("a frozen clock", protocol.SkipsOverdue).with(h.seal(h.head, h.queue).Encoded),
@@ -146,7 +146,7 @@ func (h *heist) deadline() {
 	late := h.sign(pay, victim, thief, 1, highNonce-1)
 	clock := height + protocol.FallbackLead
 	h.try(forBlock,
-		h.stranger("a repeated fallback", protocol.NothingToProcess).with(fallback),
+		h.outsider("a repeated fallback", protocol.NothingToProcess).with(fallback),
 		h.operator("a payment slipped in before a fallback that has landed", protocol.BehindFallback).with(
 			h.seal(h.head, h.queueAt(clock), step{Op: late.op()}, advance(clock)).Encoded),
 	)
@@ -154,7 +154,7 @@ func (h *heist) deadline() {
 }
 
 // reckon claims the exits, and counts everyone's money.
-func (h *heist) reckon() {
+func (h *attackRun) reckon() {
 	h.finalize(h.lastQueued + h.params.Deadline)
 	h.require(len(h.replay.queued)+len(h.replay.posted) == 0,
 		"P3: %d queue entries and %d posted requests have no receipt", len(h.replay.queued), len(h.replay.posted))
@@ -179,7 +179,7 @@ func (h *heist) reckon() {
 const leastScaleForADay = 0.01
 
 // dayLater tries an exit and a proof that have outlived their time. The burn itself has not.
-func (h *heist) dayLater() {
+func (h *attackRun) dayLater() {
 	if h.Scale < leastScaleForADay {
 		return
 	}
@@ -189,7 +189,7 @@ func (h *heist) dayLater() {
 	fresh := h.prove(vendorsBurn, h.finalBurns())
 	h.skipTo(now + max(protocol.ProofLifetime, protocol.ExitLifetime))
 	h.try(forBlock,
-		h.stranger("a claim against a root that is a day old", protocol.StaleProof).with(old.Encode(chain)),
+		h.outsider("a claim against a root that is a day old", protocol.StaleProof).with(old.Encode(chain)),
 		h.operator("an exit that was withheld for a day", protocol.Expired).with(h.encode(h.signExit(rider, now))),
 	)
 	h.books.claim(vendor, fresh.Burn.Amount)

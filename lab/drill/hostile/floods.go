@@ -17,7 +17,7 @@ const (
 	burnsPerBatch = protocol.MaxOpsSize / protocol.MaxOpSize
 )
 
-// Each use of the mob has a nonce of its own.
+// Each use of the botnet has a nonce of its own.
 const (
 	claimedNonce protocol.Nonce = iota
 	transferNonce
@@ -27,15 +27,15 @@ const (
 	forgedNonce
 )
 
-func (h *heist) mobSize() int { return len(h.genesis.Keys) - int(mob) }
+func (h *attackRun) botnetSize() int { return len(h.genesis.Keys) - int(botnet) }
 
-// signMob has a run of the mob's members each sign for a cent, or an exit. Only payments
+// signBotnet has a run of the botnet's members each sign for a cent, or an exit. Only payments
 // leave the signer's hands.
-func (h *heist) signMob(kind protocol.Kind, nonce protocol.Nonce, first, count int) []order {
+func (h *attackRun) signBotnet(kind protocol.Kind, nonce protocol.Nonce, first, count int) []order {
 	orders := make([]order, count)
 	h.run.Chunks(count, protocol.VerifyGroupSize, func(from, to int) {
 		for i := from; i < to; i++ {
-			member := mob + protocol.AccountIndex(first+i)
+			member := botnet + protocol.AccountIndex(first+i)
 			if kind == protocol.KindExit {
 				orders[i] = h.signExit(member, 0)
 				continue
@@ -50,12 +50,12 @@ func (h *heist) signMob(kind protocol.Kind, nonce protocol.Nonce, first, count i
 	return orders
 }
 
-// postMobBurns lays in burns for the flood of claims, since false ones take no room.
-func (h *heist) postMobBurns() {
+// postBotnetBurns lays in burns for the flood of claims, since false ones take no room.
+func (h *attackRun) postBotnetBurns() {
 	var batches [][]byte
-	for orders := range slices.Chunk(h.signMob(burn, claimedNonce, 0, floodBlocks*int(h.params.Space.Claims)), burnsPerBatch) {
+	for orders := range slices.Chunk(h.signBotnet(burn, claimedNonce, 0, floodBlocks*int(h.params.Space.Claims)), burnsPerBatch) {
 		steps := make([]step, len(orders))
-		burning := honest("a burn of the mob's")
+		burning := honest("a burn of the botnet's")
 		for i, o := range orders {
 			h.books.enter(o)
 			steps[i] = burning.by(o)
@@ -63,30 +63,30 @@ func (h *heist) postMobBurns() {
 		batches = append(batches, h.next(steps...))
 	}
 	h.pool(batches)
-	h.mobBurned = h.landing(batches[len(batches)-1])
+	h.botnetBurned = h.landing(batches[len(batches)-1])
 }
 
 // pool gets batches into the pool, in as few calls as the first one's size allows.
-func (h *heist) pool(batches [][]byte) {
+func (h *attackRun) pool(batches [][]byte) {
 	for call := range slices.Chunk(batches, protocol.MaxTxSize/len(batches[0])) {
 		h.try(forPool, honest("a well-formed batch").with(call...))
 	}
 }
 
 // landing returns the height of the block that takes, or lately took, a batch.
-func (h *heist) landing(batch []byte) protocol.Height {
+func (h *attackRun) landing(batch []byte) protocol.Height {
 	return h.try(forBlock, honest("a well-formed batch").with(batch))
 }
 
 // badSignatures fills as many blocks as the pool holds with the dearest work
 // there is for settlement: payments that would succeed but for a signature that
 // is well formed and wrong.
-func (h *heist) badSignatures() {
+func (h *attackRun) badSignatures() {
 	attack := h.operator("blocks full of bad signatures", protocol.BadSignature)
 	forged := attack.by(h.sign(pay, thief, thief, 1, forgedNonce))
 	var steps []step
 	for size := 0; size+protocol.MaxOpSize <= int(h.room()*float64(protocol.MaxOpsSize)) || size == 0; size += len(forged.Append(nil)) {
-		forged.From = mob + protocol.AccountIndex(len(steps)%h.mobSize())
+		forged.From = botnet + protocol.AccountIndex(len(steps)%h.botnetSize())
 		steps = append(steps, forged)
 	}
 	// A block is full at this many: by their bytes at full size, and else by their number.
@@ -118,27 +118,29 @@ func (h *heist) badSignatures() {
 }
 
 // awaitSettlement watches the blocks until the bad signatures are final and the pool is empty.
-func (h *heist) awaitSettlement() { h.await(max(h.forgedUntil+protocol.FinalityDepth, h.lastQueued)) }
+func (h *attackRun) awaitSettlement() {
+	h.await(max(h.forgedUntil+protocol.FinalityDepth, h.lastQueued))
+}
 
 // floods fills each lane's pool in turn. A batch must get past each of them, and the
 // latecomer must get into the lanes that cost nothing, however full they are.
-func (h *heist) floods() {
+func (h *attackRun) floods() {
 	h.freeFloods()
 	space := &h.params.Space
-	h.floodWithOrders(h.stranger("a flood of transfers", protocol.Busy), transfer, transferNonce, space.Transfers)
-	h.floodWithOrders(h.stranger("a flood of deposits", protocol.Busy), deposit, depositNonce, space.Deposits)
+	h.floodWithOrders(h.outsider("a flood of transfers", protocol.Busy), transfer, transferNonce, space.Transfers)
+	h.floodWithOrders(h.outsider("a flood of deposits", protocol.Busy), deposit, depositNonce, space.Deposits)
 	h.floodWithClaims()
 	h.floodWithOrders(h.operator("a flood of forced payments", protocol.Busy), pay, paymentNonce, space.Forced)
-	h.floodWithOrders(h.stranger("a flood of forced burns", protocol.Busy), burn, burnNonce, space.Forced)
-	h.drainFloods() // before the exits, which would leave the mob nothing to pay with
-	h.floodWithOrders(h.stranger("a flood of exits", protocol.Busy), protocol.KindExit, 0, space.Exits)
+	h.floodWithOrders(h.outsider("a flood of forced burns", protocol.Busy), burn, burnNonce, space.Forced)
+	h.drainFloods() // before the exits, which would leave the botnet nothing to pay with
+	h.floodWithOrders(h.outsider("a flood of exits", protocol.Busy), protocol.KindExit, 0, space.Exits)
 	h.drainFloods()
 	h.lastQueued = h.tip().Height
 }
 
 // drainFloods sends the floods again until all of them are on the chain. A full lane evicts,
 // so being taken into the pool once says nothing, and the books count on every one.
-func (h *heist) drainFloods() {
+func (h *attackRun) drainFloods() {
 	for _, result := range h.base.Submit(h.ctx, h.floodTxs...) {
 		h.require(result.Err == nil, "a sound transaction of a flood was sent until it had an answer, and got %v", result.Err)
 	}
@@ -146,7 +148,7 @@ func (h *heist) drainFloods() {
 }
 
 // freeFloods sends what costs nothing to make. None of it may take up room.
-func (h *heist) freeFloods() {
+func (h *attackRun) freeFloods() {
 	space := &h.params.Space
 	nobody := h.nobody() + 1 // a claim has paid the first of them
 	var fallbacks, penniless [][]byte
@@ -157,16 +159,16 @@ func (h *heist) freeFloods() {
 		penniless = append(penniless, h.encode(h.sign(deposit, nobody+n, thief, 1, 0)), h.encode(h.sign(transfer, nobody+n, thief, 1, 0)))
 	}
 	h.try(forPool,
-		h.stranger("a flood of fallbacks", protocol.NothingToProcess).with(fallbacks...),
-		h.stranger("crowding the pool with the operator's old batches", protocol.WrongParent).with(h.spent...),
-		h.stranger("crowding the pool from keys without money", protocol.InsufficientFunds).with(penniless...),
+		h.outsider("a flood of fallbacks", protocol.NothingToProcess).with(fallbacks...),
+		h.outsider("crowding the pool with the operator's old batches", protocol.WrongParent).with(h.spent...),
+		h.outsider("crowding the pool from keys without money", protocol.InsufficientFunds).with(penniless...),
 	)
 }
 
-func (h *heist) floodWithOrders(attack *Attack, kind protocol.Kind, nonce protocol.Nonce, share uint32) {
+func (h *attackRun) floodWithOrders(attack *Attack, kind protocol.Kind, nonce protocol.Nonce, share uint32) {
 	entry := honest("an entry of " + attack.Name)
-	h.flood(attack, share, h.mobSize(), func(first, count int) ([][]byte, func(int)) {
-		orders := h.signMob(kind, nonce, first, count)
+	h.flood(attack, share, h.botnetSize(), func(first, count int) ([][]byte, func(int)) {
+		orders := h.signBotnet(kind, nonce, first, count)
 		txs := make([][]byte, count)
 		for i, o := range orders {
 			txs[i] = h.encode(o)
@@ -191,8 +193,8 @@ func (h *heist) floodWithOrders(attack *Attack, kind protocol.Kind, nonce protoc
 	h.passFlood(attack.Name, h.next())
 }
 
-func (h *heist) floodWithClaims() {
-	attack := h.stranger("a flood of claims", protocol.Busy)
+func (h *attackRun) floodWithClaims() {
+	attack := h.outsider("a flood of claims", protocol.Busy)
 	burns := h.finalBurns()
 	h.flood(attack, h.params.Space.Claims, int(burns-mobsBurns), func(first, count int) ([][]byte, func(int)) {
 		txs := make([][]byte, count)
@@ -200,7 +202,7 @@ func (h *heist) floodWithClaims() {
 			claim := h.prove(mobsBurns+protocol.BurnIndex(first+i), burns)
 			txs[i] = claim.Encode(h.genesis.Chain)
 		}
-		return txs, func(i int) { h.books.claim(mob+protocol.AccountIndex(first+i), 1) }
+		return txs, func(i int) { h.books.claim(botnet+protocol.AccountIndex(first+i), 1) }
 	})
 	h.passFlood(attack.Name, h.next())
 }
@@ -208,7 +210,7 @@ func (h *heist) floodWithClaims() {
 // flood sends pages of sound transactions until the pool is full. It calls page
 // from any goroutine, and what that returns, from one at a time, for each
 // transaction that was sent.
-func (h *heist) flood(attack *Attack, share uint32, supply int, page func(first, count int) (txs [][]byte, enter func(i int))) {
+func (h *attackRun) flood(attack *Attack, share uint32, supply int, page func(first, count int) (txs [][]byte, enter func(i int))) {
 	// On a small chain one page fills the pool, before any block can drain it.
 	overflow := (poolBlocks + 1) * int(share)
 	size := min(largestPage, overflow)
@@ -248,7 +250,7 @@ func (h *heist) flood(attack *Attack, share uint32, supply int, page func(first,
 }
 
 // passFlood requires a bystander's transaction to be in the very next block, and returns that block's height.
-func (h *heist) passFlood(flood string, tx []byte) protocol.Height {
+func (h *attackRun) passFlood(flood string, tx []byte) protocol.Height {
 	bystander := honest("a bystander in " + flood)
 	h.try(forPool, bystander.with(tx))
 	pooledBy := h.tip().Height

@@ -1,5 +1,5 @@
 // Package hostile attacks a base chain of real processes, as a thieving operator
-// with the real sequencer key and as strangers with none. No sequencer and no
+// with the real sequencer key and as outsiders with none. No sequencer and no
 // follower runs, so nothing stands in the way but the base chain's own rules.
 //
 // Every attack names the one refusal or receipt that must stop it. Any other
@@ -30,14 +30,14 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// The cast, by account index. All the others are the mob, who lend their keys to floods.
+// The cast, by account index. All the others are the botnet, whose keys sign the floods.
 const (
 	thief     protocol.AccountIndex = iota
 	victim                          // whose exit the operator works against
 	latecomer                       // who leaves in the middle of the floods
 	rider
 	vendor
-	mob
+	botnet
 )
 
 const (
@@ -65,19 +65,19 @@ type Config struct {
 	Announce  func(act string) // may be nil
 }
 
-// heist is one run. Its first failure ends ctx, after which every step does
+// attackRun is one run. Its first failure ends ctx, after which every step does
 // nothing, so that the attacks read as a script.
-type heist struct {
+type attackRun struct {
 	Config
 	ctx  context.Context
 	stop context.CancelCauseFunc
 	run  parallel.Runner
 
-	genesis *account.Genesis
-	params  *protocol.Params
-	net     *devnet.Net
-	base    *client.Base
-	doors   *doors
+	genesis    *account.Genesis
+	params     *protocol.Params
+	net        *devnet.Net
+	base       *client.Base
+	rawClients *rawClients
 
 	key     protocol.Signer   // the sequencer's
 	head    protocol.BatchRef // its latest batch
@@ -90,8 +90,8 @@ type heist struct {
 	exits    []*exit
 	floodTxs [][]byte // of the floods so far, which may not all be on the chain yet
 
-	// The blocks by which the mob's burns, the bad signatures and the floods were on the chain.
-	mobBurned, forgedUntil, lastQueued protocol.Height
+	// The blocks by which the botnet's burns, the bad signatures and the floods were on the chain.
+	botnetBurned, forgedUntil, lastQueued protocol.Height
 
 	mu     sync.Mutex
 	report Report
@@ -100,25 +100,25 @@ type heist struct {
 // acts is the script.
 var acts = []struct {
 	name string
-	play func(*heist)
+	play func(*attackRun)
 }{
-	{"garbage", (*heist).garbage},
-	{"theft by batch", (*heist).theft},
-	{"lies about the queue", (*heist).queueLies},
-	{"false claims", (*heist).falseClaims},
-	{"against an exit", (*heist).obstructExit},
-	{"posting bad signatures", (*heist).badSignatures},
-	{"floods", (*heist).floods},
-	{"settling bad signatures", (*heist).awaitSettlement},
-	{"at the deadline", (*heist).deadline},
-	{"the reckoning", (*heist).reckon},
-	{"a day later", (*heist).dayLater},
+	{"garbage", (*attackRun).garbage},
+	{"theft by batch", (*attackRun).theft},
+	{"lies about the queue", (*attackRun).queueLies},
+	{"false claims", (*attackRun).falseClaims},
+	{"against an exit", (*attackRun).obstructExit},
+	{"posting bad signatures", (*attackRun).badSignatures},
+	{"floods", (*attackRun).floods},
+	{"settling bad signatures", (*attackRun).awaitSettlement},
+	{"at the deadline", (*attackRun).deadline},
+	{"the reckoning", (*attackRun).reckon},
+	{"a day later", (*attackRun).dayLater},
 }
 
 // Run plays every attack. It returns an error only if the cluster could not be
 // made: whatever goes wrong later is a violation in the report.
 func Run(ctx context.Context, config Config) (*Report, error) {
-	h := &heist{Config: config, run: parallel.EveryCore(), report: Report{began: time.Now()}}
+	h := &attackRun{Config: config, run: parallel.EveryCore(), report: Report{began: time.Now()}}
 	h.ctx, h.stop = context.WithCancelCause(ctx)
 	defer h.stop(nil)
 	h.enter("starting the base chain")
@@ -126,7 +126,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		return nil, err
 	}
 	defer h.base.Close()
-	defer h.doors.close()
+	defer h.rawClients.close()
 	_, err := h.net.Start(h.ctx, deploy.Base)
 	h.check(errors.Join(err, h.net.WaitReady(h.ctx)))
 
@@ -146,7 +146,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	return &h.report, nil
 }
 
-func (h *heist) create() (err error) {
+func (h *attackRun) create() (err error) {
 	accounts := max(fewestAccounts, int(h.Scale*fullAccounts))
 	genesis := &protocol.Genesis{
 		Params: protocol.Params{Development: true, BlockTime: h.BlockTime, Space: scaledSpace(h.room()), Fees: fees},
@@ -171,13 +171,13 @@ func (h *heist) create() (err error) {
 		return errors.Join(err, tokenErr, keyErr, h.net.Close())
 	}
 	h.key, h.params, h.replay = key, &h.genesis.Params, newReplay(h.genesis, h.run)
-	h.base, h.doors = client.NewBase(file.BaseAPIs(), client.WithToken(token)), newDoors(file.BaseAPIs())
+	h.base, h.rawClients = client.NewBase(file.BaseAPIs(), client.WithToken(token)), newRawClients(file.BaseAPIs())
 	h.report.Accounts = accounts
 	return nil
 }
 
 // room is the share of a full-size block that this chain's blocks hold.
-func (h *heist) room() float64 {
+func (h *attackRun) room() float64 {
 	return min(1, h.Scale*h.BlockTime.Seconds()/protocol.DefaultBlockTime.Seconds())
 }
 
@@ -191,7 +191,7 @@ func scaledSpace(room float64) protocol.Space {
 	return space
 }
 
-func (h *heist) enter(act string) {
+func (h *attackRun) enter(act string) {
 	h.mu.Lock()
 	h.report.Acts = append(h.report.Acts, Act{Name: act, Began: time.Since(h.report.began)})
 	h.mu.Unlock()
@@ -201,7 +201,7 @@ func (h *heist) enter(act string) {
 }
 
 // watch times the blocks, and ends a run whose chain has stopped or lost a node.
-func (h *heist) watch() {
+func (h *attackRun) watch() {
 	var last protocol.Header
 	var lastSeen time.Time
 	var lastMined bool
@@ -234,18 +234,18 @@ func (h *heist) watch() {
 	}))
 }
 
-func (h *heist) going() bool { return h.ctx.Err() == nil }
+func (h *attackRun) going() bool { return h.ctx.Err() == nil }
 
-func (h *heist) fail(format string, args ...any) { h.stop(fmt.Errorf(format, args...)) }
+func (h *attackRun) fail(format string, args ...any) { h.stop(fmt.Errorf(format, args...)) }
 
-func (h *heist) require(holds bool, format string, args ...any) {
+func (h *attackRun) require(holds bool, format string, args ...any) {
 	if !holds {
 		h.fail(format, args...)
 	}
 }
 
 // check reports whether the run goes on.
-func (h *heist) check(err error) bool {
+func (h *attackRun) check(err error) bool {
 	if err != nil {
 		h.stop(err)
 	}
@@ -253,7 +253,7 @@ func (h *heist) check(err error) bool {
 }
 
 // pause reports whether the run goes on.
-func (h *heist) pause(d time.Duration) bool {
+func (h *attackRun) pause(d time.Duration) bool {
 	await.Sleep(h.ctx, d)
 	return h.going()
 }

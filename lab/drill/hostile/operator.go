@@ -14,13 +14,13 @@ const (
 	transfer, deposit = protocol.KindTransfer, protocol.KindDeposit
 
 	// poolBlocks is how many blocks' worth of a kind the pool holds, and
-	// poolPatience how long an early batch may wait there (docs/protocol.md).
-	poolBlocks                   = 8
-	poolPatience protocol.Height = 16
+	// poolTimeout how long an early batch may wait there (docs/protocol.md).
+	poolBlocks                  = 8
+	poolTimeout protocol.Height = 16
 )
 
 // garbage sends what should not get as far as the rules of time and money.
-func (h *heist) garbage() {
+func (h *attackRun) garbage() {
 	chain := h.genesis.Chain
 	fare := step{Op: h.sign(pay, rider, thief, 1, 0).op()}
 	sound := h.seal(h.head, h.queue, fare).Encoded
@@ -38,7 +38,7 @@ func (h *heist) garbage() {
 		h.operator("a batch altered after signing", protocol.Malformed).with(altered),
 		h.operator("an oversized batch", protocol.TooLarge).with(oversized.Encoded),
 		h.operator("a batch for another chain", protocol.WrongChain).with(foreign.Encoded),
-		h.stranger("a batch without the sequencer's key", protocol.BadSignature).with(unsigned.Encoded),
+		h.outsider("a batch without the sequencer's key", protocol.BadSignature).with(unsigned.Encoded),
 	)
 	h.falseRequests()
 	h.falseExits()
@@ -47,7 +47,7 @@ func (h *heist) garbage() {
 }
 
 // theft posts batches that the inbox takes, and leaves them to settlement.
-func (h *heist) theft() {
+func (h *attackRun) theft() {
 	fare := h.sign(pay, rider, vendor, 275, 0)
 	withdrawal := h.sign(burn, rider, rider, 500, 1)
 	unused := h.sign(pay, rider, vendor, 300, 2)
@@ -68,7 +68,7 @@ func (h *heist) theft() {
 	rival := h.seal(h.head, h.queue, step{Op: unused.op()})
 	first := h.next(
 		h.carry(fare), h.carry(withdrawal), h.carry(h.sign(burn, vendor, vendor, 75, 0)), replayed.by(fare),
-		h.stranger("a dust burn to a new key", protocol.BelowFee).by(h.sign(burn, rider, nobody, fees.Opening-1, 5)),
+		h.outsider("a dust burn to a new key", protocol.BelowFee).by(h.sign(burn, rider, nobody, fees.Opening-1, 5)),
 		h.carry(h.sign(burn, rider, nobody, newcomersBurnAmount, 5)),
 		h.operator("an exit passed off as a burn", protocol.BadSignature).by(exitAsBurn),
 		h.operator("a payment with a forged signature", protocol.BadSignature).by(h.signAs(thief, h.sign(pay, victim, thief, balance, 0))),
@@ -84,11 +84,11 @@ func (h *heist) theft() {
 	h.spent = [][]byte{first, rival.Encoded}
 	h.post(replayed.by(fare), replayed.by(withdrawal))
 	h.oldFare = fare
-	h.postMobBurns()
+	h.postBotnetBurns()
 }
 
 // queueLies tries to run ahead of the queue, and to misstate it.
-func (h *heist) queueLies() {
+func (h *attackRun) queueLies() {
 	const loot = 5000
 	topUp := h.sign(deposit, thief, thief, loot, 0)
 	deposited := h.try(forBlock, honest("a deposit").with(h.queued(honest("a deposit"), topUp)))
@@ -107,7 +107,7 @@ func (h *heist) queueLies() {
 		h.operator("an expired payment", protocol.Expired).by(h.signAs(rider, stale)),
 	)
 	eligible := deposited + protocol.FinalityDepth
-	h.skipTo(eligible - poolPatience + 1)
+	h.skipTo(eligible - poolTimeout + 1)
 	h.try(forPool, honest("a batch that is a little early").with(batch))
 	h.require(h.tip().Height < eligible-1, "the batch came too late to be offered to the block at depth 63")
 	early := h.operator("crediting a deposit at depth 63", protocol.NotEligible)
@@ -120,7 +120,7 @@ func (h *heist) queueLies() {
 }
 
 // runAhead posts batches that the chain is not ready for, until their lane is full.
-func (h *heist) runAhead(deposited, forced protocol.Height) {
+func (h *attackRun) runAhead(deposited, forced protocol.Height) {
 	early := h.operator("crediting a deposit that a reorg could take", protocol.NotEligible).with(
 		h.seal(h.head, h.queueAt(deposited), advance(deposited)).Encoded)
 	var orphans [][]byte
@@ -133,16 +133,16 @@ func (h *heist) runAhead(deposited, forced protocol.Height) {
 	bystander := h.sign(transfer, rider, vendor, 1, 1)
 	h.books.enter(bystander)
 	h.passFlood("a flood of batches", h.encode(bystander))
-	h.try(forBlock, h.stranger("an early fallback", protocol.NotOverdue).with(protocol.NewFallback(h.genesis.Chain, forced).Encoded))
+	h.try(forBlock, h.outsider("an early fallback", protocol.NotOverdue).with(protocol.NewFallback(h.genesis.Chain, forced).Encoded))
 
 	var skip sync.WaitGroup
-	skip.Go(func() { h.skipTo(deposited + poolPatience) })
+	skip.Go(func() { h.skipTo(deposited + poolTimeout) })
 	h.try(forBlock, early, h.operator("batches on parents that do not exist", protocol.UnknownParent).with(orphans[:last]...))
 	skip.Wait()
 }
 
 // misstateQueue lies about the two entries that follow the processed ones.
-func (h *heist) misstateQueue(height protocol.Height, entries []order) {
+func (h *attackRun) misstateQueue(height protocol.Height, entries []order) {
 	chain := h.genesis.Chain
 	first := entries[0].ID(chain)
 	second := entries[1].ID(chain)

@@ -35,8 +35,8 @@ func (r *replay) judge(state *rollup.State, batch *protocol.Tx) []bool {
 	return forged
 }
 
-// finalize hurries a block to finality, and judges every receipt up to there.
-func (h *heist) finalize(height protocol.Height) {
+// finalize fast-forwards a block to finality, and judges every receipt up to there.
+func (h *attackRun) finalize(height protocol.Height) {
 	h.skipTo(height + protocol.FinalityDepth)
 	settled := h.tip().Settled
 	for h.replay.Height < settled.Height {
@@ -52,7 +52,7 @@ func (h *heist) finalize(height protocol.Height) {
 	}
 }
 
-func (h *heist) judgeReceipt(height protocol.Height, batch *protocol.Tx, receipt *rollup.Receipt) {
+func (h *attackRun) judgeReceipt(height protocol.Height, batch *protocol.Tx, receipt *rollup.Receipt) {
 	var attack *Attack
 	if r := h.replay; receipt.Queued {
 		id := receipt.Request.ID(h.genesis.Chain)
@@ -79,12 +79,12 @@ func (h *heist) judgeReceipt(height protocol.Height, batch *protocol.Tx, receipt
 }
 
 // prove returns a claim against the burn log as it was with size burns.
-func (h *heist) prove(burn, size protocol.BurnIndex) protocol.Claim {
+func (h *attackRun) prove(burn, size protocol.BurnIndex) protocol.Claim {
 	claim, err := h.replay.ProveBurn(burn, size)
 	h.check(err)
 	return claim
 }
 
-func (h *heist) finalBurns() protocol.BurnIndex {
+func (h *attackRun) finalBurns() protocol.BurnIndex {
 	return protocol.BurnIndex(len(h.replay.Burns()))
 }

@@ -48,16 +48,16 @@ type Exit struct {
 	By                                         protocol.Kind // of the batch that processed it
 }
 
-// operator and stranger each enter an attack in the report.
-func (h *heist) operator(name string, want protocol.Code) *Attack {
+// operator and outsider each enter an attack in the report.
+func (h *attackRun) operator(name string, want protocol.Code) *Attack {
 	return h.list(&Attack{By: "operator", Name: name, Want: want})
 }
 
-func (h *heist) stranger(name string, want protocol.Code) *Attack {
+func (h *attackRun) outsider(name string, want protocol.Code) *Attack {
 	return h.list(&Attack{By: "stranger", Name: name, Want: want})
 }
 
-func (h *heist) list(attack *Attack) *Attack {
+func (h *attackRun) list(attack *Attack) *Attack {
 	h.report.Attacks = append(h.report.Attacks, attack)
 	return attack
 }
@@ -66,7 +66,7 @@ func (h *heist) list(attack *Attack) *Attack {
 func honest(name string) *Attack { return &Attack{Name: name} }
 
 // judge holds one outcome against what the attack must come to.
-func (h *heist) judge(attack *Attack, got protocol.Code) {
+func (h *attackRun) judge(attack *Attack, got protocol.Code) {
 	if got != attack.Want {
 		h.fail("%s: the outcome is %s, and must be %s", attack.Name, cmp.Or(got, "success"), cmp.Or(attack.Want, "success"))
 		return

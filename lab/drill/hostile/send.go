@@ -14,17 +14,17 @@ import (
 
 const pollInterval = 20 * time.Millisecond
 
-// doors reaches the base nodes without the client library, which would hold back
+// rawClients reaches the base nodes without the client library, which would hold back
 // an oversized transaction and hide a full pool behind its retries.
-type doors struct {
+type rawClients struct {
 	stubs []kestrelv1.BaseServiceClient
 	turn  atomic.Uint64
 	close func()
 }
 
-func newDoors(addresses []string) *doors {
+func newRawClients(addresses []string) *rawClients {
 	caller := &http.Client{Transport: rpc.NewTransport(nil)}
-	d := &doors{close: caller.CloseIdleConnections}
+	d := &rawClients{close: caller.CloseIdleConnections}
 	for _, address := range addresses {
 		d.stubs = append(d.stubs, kestrelv1.NewBaseServiceClient(caller, rpc.URL(address)))
 	}
@@ -46,10 +46,10 @@ const (
 
 // send makes one call, and repeats it only while the call as a whole fails or an
 // outcome is unknown. It may be called from any goroutine.
-func (h *heist) send(until wait, txs ...[]byte) []answer {
+func (h *attackRun) send(until wait, txs ...[]byte) []answer {
 	answers := make([]answer, len(txs))
 	for more := h.going(); more; more = h.pause(pollInterval) {
-		stub := h.doors.stubs[h.doors.turn.Add(1)%uint64(len(h.doors.stubs))]
+		stub := h.rawClients.stubs[h.rawClients.turn.Add(1)%uint64(len(h.rawClients.stubs))]
 		response, err := stub.Submit(h.ctx, &kestrelv1.SubmitRequest{Transactions: txs, NoWait: until == forPool})
 		if err = rpc.FromWire(err); err != nil {
 			h.require(protocol.CodeOf(err).Class() != protocol.Refused, "a whole call was refused: %v", err)
@@ -80,7 +80,7 @@ func (a *Attack) with(txs ...[]byte) (attempts []attempt) {
 
 // try sends attempts in one call, so that they meet the same pool in this order,
 // and judges each. It returns the height of the last, if a block took it.
-func (h *heist) try(until wait, groups ...[]attempt) protocol.Height {
+func (h *attackRun) try(until wait, groups ...[]attempt) protocol.Height {
 	attempts := slices.Concat(groups...)
 	txs := make([][]byte, len(attempts))
 	for i, a := range attempts {
@@ -107,12 +107,12 @@ func advance(clock protocol.Height) step { return step{Op: protocol.Advance(cloc
 func (a *Attack) by(o order) step { return step{a, o.op()} }
 
 // carry returns the step of an order that must succeed, and enters it in the books.
-func (h *heist) carry(o order) step {
+func (h *attackRun) carry(o order) step {
 	h.books.enter(o)
 	return honest("an honest " + o.Kind.String()).by(o)
 }
 
-func (h *heist) seal(parent protocol.BatchRef, queue protocol.QueueMark, steps ...step) *protocol.Tx {
+func (h *attackRun) seal(parent protocol.BatchRef, queue protocol.QueueMark, steps ...step) *protocol.Tx {
 	builder := protocol.NewBatchBuilder(0)
 	for i := range steps {
 		builder.Add(&steps[i].Op)
@@ -121,7 +121,7 @@ func (h *heist) seal(parent protocol.BatchRef, queue protocol.QueueMark, steps .
 }
 
 // next seals the operator's next batch, and notes the receipts that it must give.
-func (h *heist) next(steps ...step) []byte {
+func (h *attackRun) next(steps ...step) []byte {
 	batch := h.seal(h.head, h.queue, steps...)
 	h.head = batch.BatchRef()
 	for _, step := range steps {
@@ -134,41 +134,41 @@ func (h *heist) next(steps ...step) []byte {
 }
 
 // post returns the height of the block that takes the operator's next batch.
-func (h *heist) post(steps ...step) protocol.Height {
+func (h *attackRun) post(steps ...step) protocol.Height {
 	return h.try(forBlock, honest("a well-formed batch").with(h.next(steps...)))
 }
 
 // queued notes the receipt that a queue entry must get, and returns its transaction.
-func (h *heist) queued(attack *Attack, o order) []byte {
+func (h *attackRun) queued(attack *Attack, o order) []byte {
 	attack.Tries++
 	h.replay.queued[o.ID(h.genesis.Chain)] = attack
 	return h.encode(o)
 }
 
-func (h *heist) tip() protocol.Header {
+func (h *attackRun) tip() protocol.Header {
 	_, tip, err := h.base.Chain(h.ctx)
 	h.check(err)
 	return tip
 }
 
-func (h *heist) header(height protocol.Height) protocol.Header {
+func (h *attackRun) header(height protocol.Height) protocol.Header {
 	header, err := h.base.Header(h.ctx, height)
 	h.check(err)
 	return header
 }
 
 // queueAt returns the true mark of the queue after a block.
-func (h *heist) queueAt(height protocol.Height) protocol.QueueMark { return h.header(height).Queue }
+func (h *attackRun) queueAt(height protocol.Height) protocol.QueueMark { return h.header(height).Queue }
 
 // await lets the chain reach a height at its own pace.
-func (h *heist) await(height protocol.Height) {
+func (h *attackRun) await(height protocol.Height) {
 	for h.tip().Height < height && h.pause(pollInterval) {
 	}
 }
 
-// skipTo hurries the chain to a height, or a block or two beyond. The new blocks
+// skipTo fast-forwards the chain to a height, or a block or two beyond. The new blocks
 // take nothing from the pool.
-func (h *heist) skipTo(height protocol.Height) {
+func (h *attackRun) skipTo(height protocol.Height) {
 	for tip := h.tip().Height; tip < height && h.going(); tip = h.tip().Height {
 		_, err := h.base.Reorg(h.ctx, client.Reorg{Depth: 1, Growth: min(height-tip, protocol.MaxReorgGrowth)})
 		h.check(err)

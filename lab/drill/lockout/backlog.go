@@ -20,16 +20,16 @@ const (
 	fullTapsPerBlock = 60_000
 	// tapFare lets a rider tap for as long as the drill lasts.
 	tapFare protocol.Amount = 1
-	// tapPatience is how long a rider stands at a gate.
-	tapPatience = 3 * time.Second
+	// tapTimeout is how long a rider stands at a gate.
+	tapTimeout = 3 * time.Second
 
 	// The taps go on for so many blocks after the first batch, and again after the reorg.
 	// The later the reorg that drops that batch, the more entries have fallen overdue behind it.
 	tapsBeforeReorg protocol.Height = 32
 	tapsAfterReorg  protocol.Height = 20
 	fallbackPosters                 = 2
-	// recoveryPatience is in blocks, which may be short.
-	recoveryPatience protocol.Height = 2000
+	// recoveryTimeout is in blocks, which may be short.
+	recoveryTimeout protocol.Height = 2000
 )
 
 // BacklogReport is what [Backlog] saw.
@@ -82,7 +82,7 @@ func (b *backlog) outage(requests int) {
 	defer gate.Close()
 	_, err := gate.Tap(b.ctx, b.encode(b.people.dust(0)))
 	b.check("the tap before the outage", err)
-	b.awaitRecord("the first batch", b.pace.tip().Height+recoveryPatience, func(r *record) bool {
+	b.awaitRecord("the first batch", b.pace.tip().Height+recoveryTimeout, func(r *record) bool {
 		return r.blocks[r.height()].Inbox.Batch.Number > 0
 	})
 	_, err = b.net.Do(b.ctx, "kill", "operator")
@@ -95,7 +95,7 @@ func (b *backlog) outage(requests int) {
 	b.launch(flooding, overfill(Forced, b.params.Space.Forced, b.forcedRequest), b.takeAddresses(2))
 	b.launch(flooding, b.cheats(requests), b.takeAddresses(1))
 	for done := 0; done < requests && b.going(); {
-		b.awaitRecord("more forced requests", b.pace.tip().Height+patience, func(r *record) bool {
+		b.awaitRecord("more forced requests", b.pace.tip().Height+timeout, func(r *record) bool {
 			before := done
 			done = r.total(Forced)
 			return done > before
@@ -134,7 +134,7 @@ func (b *backlog) recovery() {
 	gates.Go(func() {
 		b.tap(tapping, tapper{
 			perBlock: b.scaled(fullTapsPerBlock, leastShare),
-			patience: tapPatience,
+			timeout:  tapTimeout,
 			request:  b.fare,
 			answered: func(request []byte, err error) { b.answered(request, err, time.Since(started)) },
 		})
@@ -142,7 +142,7 @@ func (b *backlog) recovery() {
 	_, err := b.net.Start(b.ctx, "operator")
 	b.check("starting the operator", err)
 
-	b.awaitRecord("a batch of taps", report.Returned.Height+recoveryPatience, func(r *record) bool {
+	b.awaitRecord("a batch of taps", report.Returned.Height+recoveryTimeout, func(r *record) bool {
 		if r.height() <= report.Returned.Height {
 			return false
 		}
@@ -158,7 +158,7 @@ func (b *backlog) recovery() {
 	b.mu.Lock()
 	report.Reorg = reorg
 	b.mu.Unlock()
-	b.awaitRecord("the batches to be posted again", reorg.Height+recoveryPatience, func(r *record) bool {
+	b.awaitRecord("the batches to be posted again", reorg.Height+recoveryTimeout, func(r *record) bool {
 		return slices.ContainsFunc(r.blocks[reorg.Height:], func(b Block) bool { return b.BatchOps > 0 })
 	})
 	b.awaitHeight(b.pace.tip().Height + tapsAfterReorg)
@@ -170,7 +170,7 @@ func (b *backlog) reorgBehindItsBack() Reorg {
 	_, err := b.net.Do(b.ctx, "pause", deploy.Sequencer)
 	b.check("pausing the sequencer", err)
 	reorg := b.reorg()
-	b.awaitRecord("a fallback on the new fork", reorg.Height+patience, func(r *record) bool {
+	b.awaitRecord("a fallback on the new fork", reorg.Height+timeout, func(r *record) bool {
 		return slices.ContainsFunc(r.blocks[reorg.Height:], func(b Block) bool { return b.Fallbacks > 0 })
 	})
 	_, err = b.net.Do(b.ctx, "resume", deploy.Sequencer)
@@ -211,7 +211,7 @@ func (b *backlog) audit() {
 	follower := client.NewFollower(b.net.File().Followers)
 	defer follower.Close()
 	open := b.confirmed
-	for limit := b.pace.tip().Height + patience; len(open) > 0 && b.going(); {
+	for limit := b.pace.tip().Height + timeout; len(open) > 0 && b.going(); {
 		status, err := follower.Status(b.ctx, open...)
 		if err != nil {
 			b.check("asking a follower about the taps", err)

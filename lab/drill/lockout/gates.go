@@ -20,7 +20,7 @@ const (
 // tapper sends requests to an honest operator at a steady rate, through many gates.
 type tapper struct {
 	perBlock int
-	patience time.Duration // for each request's verdict
+	timeout  time.Duration // for each request's verdict
 	// request returns the nth, or nil to skip it.
 	request func(n int) []byte
 	// answered is called once for each, from many goroutines.
@@ -54,7 +54,7 @@ func (w *world) tap(ctx context.Context, t tapper) {
 					}
 					unanswered <- struct{}{}
 					pending.Add(1)
-					gate.Send(request, time.Now().Add(t.patience), func(_ protocol.Position, err error) {
+					gate.Send(request, time.Now().Add(t.timeout), func(_ protocol.Position, err error) {
 						t.answered(request, err)
 						<-unanswered
 						pending.Done()

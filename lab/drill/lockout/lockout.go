@@ -13,18 +13,18 @@ const (
 	fullRiders  = 4_000_000
 	fullVictims = 10_000
 	fullDusters = 4096
-	fullMob     = 655_360
+	fullBotnet  = 655_360
 
-	// reorgAfter leaves the mob's exits and the victims' among the 40 blocks that go.
+	// reorgAfter leaves the botnet's exits and the victims' among the 40 blocks that go.
 	reorgAfter protocol.Height = 32
-	// patience is how many blocks the drill waits for something that should take a few.
-	patience protocol.Height = 200
+	// timeout is how many blocks the drill waits for something that should take a few.
+	timeout protocol.Height = 200
 )
 
 // LockoutReport is what [Lockout] saw.
 type LockoutReport struct {
 	Run
-	Mob int
+	Botnet int
 	// The victims were on their way from Began until Ended, when the attack stopped.
 	Began, Ended protocol.Height
 	// Siege holds every block that was mined in that time, on either fork.
@@ -44,7 +44,7 @@ type LockoutReport struct {
 
 func (c *Config) cast() cast {
 	return cast{
-		mob:     c.scaled(fullMob, 16*leastShare),
+		botnet:  c.scaled(fullBotnet, 16*leastShare),
 		dusters: c.scaled(fullDusters, leastShare),
 		riders:  c.scaled(fullRiders, 100*leastShare),
 	}
@@ -61,7 +61,7 @@ func Lockout(ctx context.Context, config Config) (*LockoutReport, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &lockout{world: w, victims: w.newVictims(), report: LockoutReport{Mob: cast.mob, CommandLines: commandLineVictims}}
+	l := &lockout{world: w, victims: w.newVictims(), report: LockoutReport{Botnet: cast.botnet, CommandLines: commandLineVictims}}
 	w.start(deploy.Base)
 	if w.going() {
 		l.play()
@@ -115,11 +115,11 @@ func (l *lockout) play() {
 
 	limit := l.report.Reorg.Height + 2*bounds[Queued] + bounds[Processed] + bounds[Final] + 2*bounds[Paid]
 	l.awaitRecord("the victims' exits to be final", limit, func(r *record) bool {
-		const lead = 3 // blocks in which the mob's claims can fill the pool
+		const lead = 3 // blocks in which the botnet's claims can fill the pool
 		settling := r.blocks[r.height().Minus(protocol.FinalityDepth-lead)].Inbox.Clock
 		return slices.ContainsFunc(r.blocks[:settling+1], func(b Block) bool { return len(b.exits) > 0 })
 	})
-	l.say("the victims' burns are about to be final, and the mob claims every other exit")
+	l.say("the victims' burns are about to be final, and the botnet claims every other exit")
 	claimer.releaseExits()
 	l.awaitRecord("every victim to be paid", limit, func(r *record) bool { return r.victimsPaid() == l.people.victims })
 
@@ -129,7 +129,7 @@ func (l *lockout) play() {
 		return
 	}
 	l.say("block %d: every victim has been paid, and waits out any reorg", l.report.Ended)
-	l.awaitRecord("the victims' tools to finish", l.report.Ended+patience, func(*record) bool {
+	l.awaitRecord("the victims' tools to finish", l.report.Ended+timeout, func(*record) bool {
 		return int(l.victims.done.Load()) == l.people.victims
 	})
 	accounts, err := l.base.Accounts(l.ctx, l.people.keys[l.people.firstVictim():]...)
@@ -142,7 +142,7 @@ func (l *lockout) play() {
 // awaitFull waits for a new block in which a lane is full.
 func (w *world) awaitFull(lane Lane) {
 	tip := w.pace.tip().Height
-	w.awaitRecord("a block full of "+lane.String(), tip+patience, func(r *record) bool {
+	w.awaitRecord("a block full of "+lane.String(), tip+timeout, func(r *record) bool {
 		return slices.ContainsFunc(r.blocks, func(b Block) bool { return b.Height > tip && b.Full(lane) })
 	})
 }

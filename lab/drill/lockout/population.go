@@ -20,7 +20,7 @@ const (
 // cast says how many accounts of each kind there are. They are opened in this
 // order, and a tie in the pool goes to the lower index, so the victims come last.
 type cast struct {
-	mob     int // they fill the lanes, and have money on both layers
+	botnet  int // they fill the lanes, and have money on both layers
 	dusters int // they burn a cent at a time and never exit, so they never run dry
 	riders  int // they have nothing on the base chain
 	victims int // the last of the riders, who are counted among those
@@ -28,9 +28,9 @@ type cast struct {
 	followers int // nodes, if more than one
 }
 
-func (c cast) total() int       { return c.mob + c.dusters + c.riders }
-func (c cast) firstDuster() int { return c.mob }
-func (c cast) firstRider() int  { return c.mob + c.dusters }
+func (c cast) total() int       { return c.botnet + c.dusters + c.riders }
+func (c cast) firstDuster() int { return c.botnet }
+func (c cast) firstRider() int  { return c.botnet + c.dusters }
 func (c cast) firstVictim() int { return c.total() - c.victims }
 
 // population holds the keys of a cast. They come from a secret that ends with the run.
@@ -38,7 +38,7 @@ type population struct {
 	cast
 	secret [32]byte
 	keys   []protocol.Key
-	// busy holds the signers of those who sign all the time: the mob and the dusters.
+	// busy holds the signers of those who sign all the time: the botnet and the dusters.
 	busy []protocol.Signer
 }
 

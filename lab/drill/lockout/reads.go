@@ -31,7 +31,7 @@ const (
 	deafBlocks    = 30
 )
 
-// read is one call that costs a node more to answer than a stranger to make.
+// read is one call that costs a node more to answer than an outsider to make.
 type read struct {
 	name      string
 	procedure string
@@ -70,7 +70,7 @@ var reads = []read{
 		return &kestrelv1.GetBurnsRequest{Recipient: w.people.keys[duster].String(), Limit: math.MaxInt32}
 	}},
 	{name: "GetExit", procedure: kestrelv1.BaseServiceGetExitProcedure, request: func(w *world, _ *protocol.Header) proto.Message {
-		return &kestrelv1.GetExitRequest{Key: w.people.keys[rand.N(w.people.mob)].String()}
+		return &kestrelv1.GetExitRequest{Key: w.people.keys[rand.N(w.people.botnet)].String()}
 	}},
 	{name: "GetRollupAccount", procedure: kestrelv1.BaseServiceGetRollupAccountProcedure, request: func(w *world, _ *protocol.Header) proto.Message {
 		return &kestrelv1.GetRollupAccountRequest{Key: w.people.keys[rand.N(w.people.total())].String()}
@@ -114,8 +114,8 @@ func (w *world) floodReads(ctx context.Context) *readers {
 	for _, read := range reads {
 		r.counters = append(r.counters, &readCounter{name: read.name})
 	}
-	deaf := &readCounter{name: "large reads, left unread"}
-	r.counters = append(r.counters, deaf)
+	slowReaders := &readCounter{name: "large reads, left unread"}
+	r.counters = append(r.counters, slowReaders)
 
 	for n, address := range w.takeAddresses(2) {
 		// Small calls have a connection of their own, where no download is ahead of them.
@@ -128,7 +128,7 @@ func (w *world) floodReads(ctx context.Context) *readers {
 		caller := w.callerAt(address, n)
 		for _, read := range reads {
 			if read.large {
-				w.background.Go(func() { r.repeat(ctx, caller, read, deaf, r.ignore) })
+				w.background.Go(func() { r.repeat(ctx, caller, read, slowReaders, r.ignore) })
 			}
 		}
 	}

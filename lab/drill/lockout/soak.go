@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// withdrawalPatience outlasts any failover.
-	withdrawalPatience = 2 * time.Minute
+	// withdrawalTimeout outlasts any failover.
+	withdrawalTimeout = 2 * time.Minute
 	// honestShare is the part of the deposits' lane that honest top-ups take.
 	honestShare = 2
 
@@ -46,7 +46,7 @@ func SoakLanes(ctx context.Context, config Config, duration time.Duration) (*Soa
 		w.fillLanes(load)
 		w.floodExits(load, w.takeAddresses(3))
 		w.floodClaims(load, 2*int(space.Claims), false)
-		// The mob's forced burns give the rest of the claims, once they are final.
+		// The botnet's forced burns give the rest of the claims, once they are final.
 		s.withdraw(load, int(space.Claims), func(n int) []byte { return w.encode(w.people.dust(n)) })
 		w.awaitFull(Claims)
 		w.say("the lanes are full, for %v from now", duration)
@@ -66,8 +66,8 @@ func SoakHonest(ctx context.Context, config Config, pairs int) (*SoakReport, err
 	}
 	s := &soak{world: w}
 	s.play(func(load context.Context) {
-		// The same accounts as the mob's, who here behave themselves.
-		riders := w.people.mob
+		// The same accounts as the botnet's, which here behave themselves.
+		riders := w.people.botnet
 		request := func(kind protocol.Kind, n int) []byte {
 			return w.encode(order{kind: kind, from: n % riders, to: n % riders, amount: topUp, nonce: n / riders})
 		}
@@ -90,7 +90,7 @@ func SoakHonest(ctx context.Context, config Config, pairs int) (*SoakReport, err
 
 		// However slowly it goes, it goes on while each stretch of blocks brings progress.
 		for done := 0; done < 2*pairs && w.going(); {
-			w.awaitRecord("more top-ups or claims", w.pace.tip().Height+patience, func(r *record) bool {
+			w.awaitRecord("more top-ups or claims", w.pace.tip().Height+timeout, func(r *record) bool {
 				before := done
 				done = r.total(Deposits) + r.total(Claims)
 				return done > before
@@ -134,6 +134,6 @@ func (s *soak) withdraw(ctx context.Context, perBlock int, burn func(n int) []by
 		}
 	}
 	s.background.Go(func() {
-		s.tap(ctx, tapper{perBlock: perBlock, patience: withdrawalPatience, request: burn, answered: count})
+		s.tap(ctx, tapper{perBlock: perBlock, timeout: withdrawalTimeout, request: burn, answered: count})
 	})
 }

@@ -6,7 +6,7 @@
 // ends (P10). [Backlog] brings the sequencer back to millions of forced requests (P7).
 //
 // Each returns what it saw on the chain, and the caller judges that. A production
-// chain cannot be hurried, so a short run needs short blocks.
+// chain cannot be fast-forwarded, so a short run needs short blocks.
 package lockout
 
 import (
@@ -256,7 +256,7 @@ func (w *world) awaitRecord(what string, limit protocol.Height, done func(*recor
 		if height > limit {
 			w.fail("by block %d, the drill was still waiting for %s", height, what)
 		}
-		if w.pace.tip().Height > height+patience {
+		if w.pace.tip().Height > height+timeout {
 			w.fail("the drill could not read the blocks after %d", height)
 		}
 		await.Sleep(w.ctx, w.BlockTime/10)

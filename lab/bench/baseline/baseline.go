@@ -1,7 +1,7 @@
-// Package floor times the least that a confirmation can cost on the machine at
+// Package baseline times the least that a confirmation can cost on the machine at
 // hand: a write that reaches the disk, and a round trip from a gate to its gateway.
 // A latency says little on a noisy machine unless these stand beside it.
-package floor
+package baseline
 
 import (
 	"context"
@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	probeFile = "floor-probe"
+	probeFile = "baseline-probe"
 	// writeSize is a page, which is about what a group of taps adds to a log.
 	writeSize = 4 << 10
 	maxWrites = 2048

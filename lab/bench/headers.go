@@ -20,21 +20,21 @@ import (
 // audit leaves it for that other. A client by itself would wait out seconds of silence.
 const trailTime = 200 * time.Millisecond
 
-// witness records the headers of every base node. The audit needs whole blocks, so it
+// headerLog records the headers of every base node. The audit needs whole blocks, so it
 // follows one node, and never sees what a reorg takes while that node is frozen. Yet the
 // sequencer may have acted on those blocks, and only their times can show that it did so rightly.
-type witness struct {
+type headerLog struct {
 	mu      sync.Mutex
 	headers []audit.Block // each once, in the order in which they came
 	places  map[protocol.Hash]int
 	newest  []protocol.Header // by node
 }
 
-func newWitness(nodes int) *witness {
-	return &witness{places: map[protocol.Hash]int{}, newest: make([]protocol.Header, nodes)}
+func newHeaderLog(nodes int) *headerLog {
+	return &headerLog{places: map[protocol.Hash]int{}, newest: make([]protocol.Header, nodes)}
 }
 
-func (w *witness) note(header *protocol.Header) {
+func (w *headerLog) note(header *protocol.Header) {
 	hash := header.Hash()
 	now := time.Now().UnixMicro()
 	w.mu.Lock()
@@ -51,10 +51,10 @@ func (r *run) watchNode(ctx context.Context, node int) {
 	defer base.Close()
 	err := base.Subscribe(ctx, client.Subscription{HeadersOnly: true}, func(event client.Event) error {
 		if event.Block != nil {
-			r.witness.note(&event.Block.Header)
-			r.witness.mu.Lock()
-			defer r.witness.mu.Unlock()
-			r.witness.newest[node] = event.Block.Header
+			r.headerLog.note(&event.Block.Header)
+			r.headerLog.mu.Lock()
+			defer r.headerLog.mu.Unlock()
+			r.headerLog.newest[node] = event.Block.Header
 		}
 		return nil
 	})
@@ -72,20 +72,20 @@ func (s *Stage) Reorg(ctx context.Context, order client.Reorg) (*kestrelv1.Reorg
 		if err != nil {
 			return nil, err
 		}
-		s.witness.note(&header)
+		s.headerLog.note(&header)
 	}
 	return response, err
 }
 
 // leader returns the node that has got furthest, with its newest header.
-func (w *witness) leader() (node int, newest protocol.Header) {
+func (w *headerLog) leader() (node int, newest protocol.Header) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	newest = slices.MaxFunc(w.newest, compareProgress)
 	return slices.Index(w.newest, newest), newest
 }
 
-func (w *witness) reached(node int, header protocol.Header) bool {
+func (w *headerLog) reached(node int, header protocol.Header) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return compareProgress(w.newest[node], header) >= 0
@@ -96,7 +96,7 @@ func compareProgress(a, b protocol.Header) int {
 }
 
 // awaitTrailing returns once a node has fallen behind another, or ctx has ended.
-func (w *witness) awaitTrailing(ctx context.Context, node int) {
+func (w *headerLog) awaitTrailing(ctx context.Context, node int) {
 	for {
 		if _, newest := w.leader(); !await.Sleep(ctx, trailTime) || !w.reached(node, newest) {
 			return
@@ -106,7 +106,7 @@ func (w *witness) awaitTrailing(ctx context.Context, node int) {
 
 // merge returns the audit's blocks and the others, each with the first time that it was
 // seen. It leaves out those that merely go on from where the audit ended.
-func (w *witness) merge(audited []audit.Block) []audit.Block {
+func (w *headerLog) merge(audited []audit.Block) []audit.Block {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	blocks := slices.Clone(audited)

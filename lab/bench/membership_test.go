@@ -56,7 +56,7 @@ func TestOnlyARetiredNodeNeedNotCatchUp(t *testing.T) {
 		)
 	}
 	result, err := bench.Run(t.Context(), bench.Options{
-		Workload: dir, Out: t.TempDir(), Cluster: running.File().Dir(), Hook: administer, Patience: 10 * time.Second,
+		Workload: dir, Out: t.TempDir(), Cluster: running.File().Dir(), Hook: administer, Timeout: 10 * time.Second,
 	})
 	if err != nil {
 		t.Fatal(err)

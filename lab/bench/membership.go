@@ -41,26 +41,26 @@ func (r *run) whole(roles ...string) bool {
 	return len(r.reachable(roles...)) == len(r.nodes(roles...))
 }
 
-// roster is the cluster at the end of a run, during which an administrator may have replaced machines.
-type roster struct {
+// finalMembership is the cluster at the end of a run, during which an administrator may have replaced machines.
+type finalMembership struct {
 	nodes   []devnet.Node // those within reach
 	revoked []string
 }
 
-func (r *run) finalRoster() (roster, error) {
+func (r *run) finalRoster() (finalMembership, error) {
 	if r.Net != nil {
-		return roster{nodes: r.reachable()}, nil
+		return finalMembership{nodes: r.reachable()}, nil
 	}
 	file, err := deploy.Load(r.Cluster)
 	if err != nil {
-		return roster{}, err
+		return finalMembership{}, err
 	}
-	return roster{listedIn(file), file.Revoked}, nil
+	return finalMembership{listedIn(file), file.Revoked}, nil
 }
 
 // retired reports whether a node is out of service. For a replica only its group's
 // leader can say so: until then it counts in every majority, revoked or not.
-func (r *run) retired(ctx context.Context, all roster, node devnet.Node) bool {
+func (r *run) retired(ctx context.Context, all finalMembership, node devnet.Node) bool {
 	if r.File.Replicas(node.Role) == nil {
 		return slices.Contains(all.revoked, node.Name)
 	}

@@ -22,27 +22,27 @@ import (
 
 const (
 	maxAnswerSize = 4 << 10
-	// A deaf connection sends junkPerFlush messages each junkPause. It counts as
+	// A slow reader sends invalidPerFlush messages each flushPause. It counts as
 	// held back once a flush has been stuck for blockedAfter.
-	junkPerFlush = 4096
-	junkPause    = 80 * time.Millisecond
+	invalidPerFlush = 4096
+	flushPause      = 80 * time.Millisecond
 	// socketBufferSize keeps what a node will not read from piling up in this machine's kernel.
 	socketBufferSize = 16 << 10
 	blockedAfter     = time.Second
 	// reopenPause is how long a half-open connection stays closed.
 	reopenPause = 100 * time.Millisecond
-	// musterTime spreads the army's arrival, as a network would.
-	musterTime = time.Second
+	// arrivalTime spreads the attack clients' arrival, as a network would.
+	arrivalTime = time.Second
 )
 
 // openings are what a half-open connection says before it falls silent: nothing,
 // the start of a TLS handshake, and the start of a request.
 var openings = []string{"", "\x16\x03\x01\x02\x00\x01", "POST / HTTP/1.1\r\nHost:"}
 
-// army is the strangers in a siege. They have no key and no certificate.
-type army struct {
-	rate                    int // forgeries a second, in all
-	forgers, deaf, halfOpen int // connections
+// attackClients are the outsiders in a siege. They have no key and no certificate.
+type attackClients struct {
+	rate                           int // forgeries a second, in all
+	forgers, slowReaders, halfOpen int // connections
 
 	forged, refused, blocked, cutOff, opened atomic.Int64
 	lasted                                   time.Duration // until the last forgery was answered
@@ -52,31 +52,33 @@ type army struct {
 }
 
 // quota returns how many forgeries each forger sends.
-func (a *army) quota(span time.Duration) int { return int(span.Seconds()*float64(a.rate)) / a.forgers }
+func (a *attackClients) quota(span time.Duration) int {
+	return int(span.Seconds()*float64(a.rate)) / a.forgers
+}
 
 // besiege attacks for a span, and then for as long as it takes for every forgery
-// to be answered and every deaf connection to be held back.
-func (a *army) besiege(ctx context.Context, file *deploy.File, span time.Duration) error {
+// to be answered and every slow reader to be held back.
+func (a *attackClients) besiege(ctx context.Context, file *deploy.File, span time.Duration) error {
 	lines := rpc.Trusting(file.Roots(deploy.Gateway), rpc.NewLineTransport(dialNarrow))
 	lines.MaxConnsPerHost = 0 // unlike a gate, it dials many at once
 	a.file = file
 	a.lines = lines
-	ctx, retreat := context.WithTimeout(ctx, span+leastPatience)
-	var camp sync.WaitGroup
-	defer camp.Wait()
-	defer retreat()
-	enlist := func(count int, attack func(n int)) {
+	ctx, cancel := context.WithTimeout(ctx, span+leastTimeout)
+	var clients sync.WaitGroup
+	defer clients.Wait()
+	defer cancel()
+	launch := func(count int, attack func(n int)) {
 		for n := range count {
-			camp.Go(func() {
-				for wait := musterTime * time.Duration(n) / time.Duration(count); await.Sleep(ctx, wait); wait = reopenPause {
+			clients.Go(func() {
+				for wait := arrivalTime * time.Duration(n) / time.Duration(count); await.Sleep(ctx, wait); wait = reopenPause {
 					attack(n)
 				}
 			})
 		}
 	}
 	ports := file.Addresses()
-	enlist(a.halfOpen, func(n int) { a.loiter(ctx, ports[n%len(ports)], openings[(n+n/len(ports))%len(openings)]) })
-	enlist(a.deaf, func(n int) { a.babble(ctx, n) })
+	launch(a.halfOpen, func(n int) { a.slowloris(ctx, ports[n%len(ports)], openings[(n+n/len(ports))%len(openings)]) })
+	launch(a.slowReaders, func(n int) { a.slowReader(ctx, n) })
 
 	var forgers errgroup.Group
 	began := time.Now()
@@ -85,7 +87,7 @@ func (a *army) besiege(ctx context.Context, file *deploy.File, span time.Duratio
 	}
 	err := forgers.Wait()
 	a.lasted = time.Since(began)
-	for err == nil && (int(a.blocked.Load()) < a.deaf || int(a.opened.Load()) < a.halfOpen) {
+	for err == nil && (int(a.blocked.Load()) < a.slowReaders || int(a.opened.Load()) < a.halfOpen) {
 		await.Sleep(ctx, pollInterval)
 		err = ctx.Err()
 	}
@@ -101,13 +103,13 @@ func dialNarrow(ctx context.Context, address string) (net.Conn, error) {
 }
 
 // dial opens the nth Line, which lasts no longer than ctx.
-func (a *army) dial(ctx context.Context, n int) (*rpc.Line, error) {
+func (a *attackClients) dial(ctx context.Context, n int) (*rpc.Line, error) {
 	return rpc.DialLine(ctx, a.lines, "https://"+a.file.Gateways[n%len(a.file.Gateways)]+rpc.TapLinePath, maxAnswerSize)
 }
 
 // forge sends the costliest kind of forgery: a real signature on other terms,
 // which is not found out until the whole computation has been done.
-func (a *army) forge(ctx context.Context, n int, began time.Time, span time.Duration) error {
+func (a *attackClients) forge(ctx context.Context, n int, began time.Time, span time.Duration) error {
 	line, err := a.dial(ctx, n)
 	if err != nil {
 		return fmt.Errorf("a forger could not connect: %w", err)
@@ -143,18 +145,18 @@ func (a *army) forge(ctx context.Context, n int, began time.Time, span time.Dura
 	return both.Wait()
 }
 
-// babble sends short requests that earn longer refusals, and reads none of them.
-func (a *army) babble(ctx context.Context, n int) {
+// slowReader sends short requests that earn longer refusals, and reads none of them.
+func (a *attackClients) slowReader(ctx context.Context, n int) {
 	line, err := a.dial(ctx, n)
 	if err != nil {
 		return
 	}
 	defer line.Close()
-	junk := &kestrelv1.TapRequest{Tag: 1, Request: make([]byte, 64)}
+	invalid := &kestrelv1.TapRequest{Tag: 1, Request: make([]byte, 64)}
 	count := sync.OnceFunc(func() { a.blocked.Add(1) })
-	for err == nil && await.Sleep(ctx, junkPause) {
-		for range junkPerFlush {
-			_ = line.Send(junk) // it only queues
+	for err == nil && await.Sleep(ctx, flushPause) {
+		for range invalidPerFlush {
+			_ = line.Send(invalid) // it only queues
 		}
 		stuck := time.AfterFunc(blockedAfter, count)
 		err = line.Flush()
@@ -165,8 +167,8 @@ func (a *army) babble(ctx context.Context, n int) {
 	}
 }
 
-// loiter holds a connection until the node hangs up.
-func (a *army) loiter(ctx context.Context, address, opening string) {
+// slowloris holds a connection until the node hangs up.
+func (a *attackClients) slowloris(ctx context.Context, address, opening string) {
 	conn, err := rpc.DialTCP(ctx, address)
 	if err != nil {
 		return

@@ -14,12 +14,12 @@ import (
 )
 
 // Beyond some 50,000 taps a second, one machine cannot both send a workload and
-// audit it. So a referee audits, and leaves the taps to deputies on other machines.
-// Each deputy has one connection to it, on which it says hello once it is ready,
-// is told when to start, and in the end hands in its answers.
+// audit it. So a coordinator audits, and leaves the taps to workers on other machines.
+// Each worker has one connection to it, on which it says hello once it is ready,
+// is told when to start, and in the end uploads its answers.
 
 const (
-	// startNotice is how long before the start the deputies are told of it.
+	// startNotice is how long before the start the workers are told of it.
 	startNotice = time.Second
 	// answersPerMessage keeps a message to about a megabyte.
 	answersPerMessage = 1 << 16
@@ -28,16 +28,16 @@ const (
 type hello struct {
 	Share    Share
 	Workload string // see run.identity
-	Echo     Floor
+	Echo     Baseline
 }
 
-// handIn is the next answers to a deputy's rows, in row order.
-type handIn struct {
-	Answers []handedAnswer
+// upload is the next answers to a worker's rows, in row order.
+type upload struct {
+	Answers []uploadedAnswer
 	Usage   *devnet.Usage // since the start, and only in the last message
 }
 
-type handedAnswer struct {
+type uploadedAnswer struct {
 	Sent     bool
 	AtUs     int64
 	LateUs   uint32
@@ -51,7 +51,7 @@ func (r *run) identity() string {
 	return fmt.Sprintf("%q, %d rows in %v, on chain %v", w.Name, len(w.Rows), w.Span(), r.History.Genesis.Chain)
 }
 
-// peer is the other end of a connection between a referee and a deputy.
+// peer is the other end of a connection between a coordinator and a worker.
 type peer struct {
 	*gob.Encoder
 	*gob.Decoder
@@ -63,68 +63,68 @@ func newPeer(ctx context.Context, conn net.Conn) *peer {
 	return &peer{gob.NewEncoder(conn), gob.NewDecoder(conn)}
 }
 
-// awaitDeputies returns once each share has a deputy that is ready. The floor is that of the slowest.
-func (r *run) awaitDeputies(ctx context.Context) error {
-	if r.Deputies == 0 {
+// awaitWorkers returns once each share has a worker that is ready. The baseline is that of the slowest.
+func (r *run) awaitWorkers(ctx context.Context) error {
+	if r.Workers == 0 {
 		return nil
 	}
-	r.enter("waiting for the deputies")
+	r.enter("waiting for the workers")
 	defer context.AfterFunc(ctx, func() { r.Listener.Close() })()
-	r.deputies = make([]*peer, r.Deputies)
-	for range r.Deputies {
+	r.workers = make([]*peer, r.Workers)
+	for range r.Workers {
 		conn, err := r.Listener.Accept()
 		if err != nil {
 			return err
 		}
 		var said hello
-		deputy := newPeer(ctx, conn)
-		if err := deputy.Decode(&said); err != nil {
-			return fmt.Errorf("greeting the deputy at %v: %w", conn.RemoteAddr(), err)
+		worker := newPeer(ctx, conn)
+		if err := worker.Decode(&said); err != nil {
+			return fmt.Errorf("greeting the worker at %v: %w", conn.RemoteAddr(), err)
 		}
 		switch share := said.Share; {
 		case said.Workload != r.identity():
-			return protocol.Malformed.With("the deputy at %v has %s, and the referee %s", conn.RemoteAddr(), said.Workload, r.identity())
-		case share.Of != r.Deputies || share.Index >= share.Of || r.deputies[share.Index] != nil:
-			return protocol.Malformed.With("the deputy at %v has share %d/%d, which is taken or not one of %d", conn.RemoteAddr(), share.Index, share.Of, r.Deputies)
+			return protocol.Malformed.With("the worker at %v has %s, and the coordinator %s", conn.RemoteAddr(), said.Workload, r.identity())
+		case share.Of != r.Workers || share.Index >= share.Of || r.workers[share.Index] != nil:
+			return protocol.Malformed.With("the worker at %v has share %d/%d, which is taken or not one of %d", conn.RemoteAddr(), share.Index, share.Of, r.Workers)
 		}
-		r.deputies[said.Share.Index] = deputy
-		if said.Echo.P99 >= r.floors.Echo.P99 {
-			r.floors.Echo = said.Echo
+		r.workers[said.Share.Index] = worker
+		if said.Echo.P99 >= r.baselines.Echo.P99 {
+			r.baselines.Echo = said.Echo
 		}
 	}
 	r.StartAt = time.Now().Add(startNotice)
-	for _, deputy := range r.deputies {
+	for _, worker := range r.workers {
 		// How long, and not when, so that the machines' clocks need not agree.
-		if err := deputy.Encode(time.Until(r.StartAt)); err != nil {
+		if err := worker.Encode(time.Until(r.StartAt)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// collectAnswers returns once every deputy has handed in its answers or has failed.
+// collectAnswers returns once every worker has uploaded its answers or has failed.
 func (r *run) collectAnswers() {
 	var collectors sync.WaitGroup
-	for i, deputy := range r.deputies {
+	for i, worker := range r.workers {
 		collectors.Go(func() {
-			if err := r.collect(deputy, Share{Index: uint32(i), Of: r.Deputies, part: onlyTaps}); err != nil {
-				r.Auditor.Violate(audit.Run, "deputy %d did not hand in its answers: %v", i, err)
+			if err := r.collect(worker, Share{Index: uint32(i), Of: r.Workers, part: onlyTaps}); err != nil {
+				r.Auditor.Violate(audit.Run, "worker %d did not upload its answers: %v", i, err)
 			}
 		})
 	}
 	collectors.Wait()
 }
 
-func (r *run) collect(deputy *peer, share Share) error {
+func (r *run) collect(worker *peer, share Share) error {
 	for row := 0; ; {
-		var message handIn
-		if err := deputy.Decode(&message); err != nil {
+		var message upload
+		if err := worker.Decode(&message); err != nil {
 			return err
 		}
 		if message.Usage != nil {
 			r.mu.Lock()
 			defer r.mu.Unlock()
-			r.deputiesUsed = together(r.deputiesUsed, *message.Usage)
+			r.workersUsed = together(r.workersUsed, *message.Usage)
 			return nil
 		}
 		for _, answer := range message.Answers {
@@ -140,7 +140,7 @@ func (r *run) collect(deputy *peer, share Share) error {
 	}
 }
 
-func (r *run) takeAnswer(row int, answer *handedAnswer) {
+func (r *run) takeAnswer(row int, answer *uploadedAnswer) {
 	if !answer.Sent {
 		return
 	}

@@ -13,9 +13,9 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// Deputize sends the taps of a share for the referee at an address, and checks
+// RunWorker sends the taps of a share for the coordinator at an address, and checks
 // nothing. It returns their waits, and leaves those of each second in Out.
-func Deputize(ctx context.Context, options Options, address string) (Spread, error) {
+func RunWorker(ctx context.Context, options Options, address string) (Spread, error) {
 	r := newRun(options)
 	r.Share.Of = max(r.Share.Of, 1)
 	r.Share.part = onlyTaps
@@ -25,7 +25,7 @@ func Deputize(ctx context.Context, options Options, address string) (Spread, err
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer r.close()
-	referee, err := r.enlist(ctx, &background, address)
+	coordinator, err := r.register(ctx, &background, address)
 	if err != nil {
 		return Spread{}, err
 	}
@@ -44,14 +44,14 @@ func Deputize(ctx context.Context, options Options, address string) (Spread, err
 	if err := writeCSV(r.Out, secondsFile, secondsHeader, result.writeSeconds); err != nil {
 		return Spread{}, err
 	}
-	if err := r.handIn(referee); err != nil {
+	if err := r.uploadAnswers(coordinator); err != nil {
 		return Spread{}, err
 	}
-	return result.Report.Wait, referee.Encode(handIn{Usage: &used})
+	return result.Report.Wait, coordinator.Encode(upload{Usage: &used})
 }
 
-// enlist gets ready, says so to the referee, and sets the clock as it is told.
-func (r *run) enlist(ctx context.Context, background *sync.WaitGroup, address string) (*peer, error) {
+// register gets ready, says so to the coordinator, and sets the clock as it is told.
+func (r *run) register(ctx context.Context, background *sync.WaitGroup, address string) (*peer, error) {
 	if err := r.load(); err != nil {
 		return nil, err
 	}
@@ -61,31 +61,31 @@ func (r *run) enlist(ctx context.Context, background *sync.WaitGroup, address st
 	if err := r.connectGates(ctx); err != nil {
 		return nil, err
 	}
-	if err := r.measureFloors(ctx); err != nil {
+	if err := r.measureBaselines(ctx); err != nil {
 		return nil, err
 	}
 	runtime.GC()
 
-	r.enter("waiting for the referee")
-	conn, err := r.dialReferee(ctx, address)
+	r.enter("waiting for the coordinator")
+	conn, err := r.dialCoordinator(ctx, address)
 	if err != nil {
 		return nil, err
 	}
-	referee := newPeer(ctx, conn)
-	if err := referee.Encode(hello{Share: r.Share, Workload: r.identity(), Echo: r.floors.Echo}); err != nil {
+	coordinator := newPeer(ctx, conn)
+	if err := coordinator.Encode(hello{Share: r.Share, Workload: r.identity(), Echo: r.baselines.Echo}); err != nil {
 		return nil, err
 	}
 	var wait time.Duration
-	if err := referee.Decode(&wait); err != nil {
-		return nil, fmt.Errorf("the referee gave no time to start, and its own output says why: %w", err)
+	if err := coordinator.Decode(&wait); err != nil {
+		return nil, fmt.Errorf("the coordinator gave no time to start, and its own output says why: %w", err)
 	}
 	r.Start = time.Now().Add(wait)
-	return referee, nil
+	return coordinator, nil
 }
 
-// dialReferee keeps trying, since the referee may be started later.
-func (r *run) dialReferee(ctx context.Context, address string) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, r.Patience)
+// dialCoordinator keeps trying, since the coordinator may be started later.
+func (r *run) dialCoordinator(ctx context.Context, address string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, r.Timeout)
 	defer cancel()
 	for {
 		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
@@ -95,23 +95,23 @@ func (r *run) dialReferee(ctx context.Context, address string) (net.Conn, error)
 	}
 }
 
-func (r *run) handIn(referee *peer) error {
-	var answers []handedAnswer
+func (r *run) uploadAnswers(coordinator *peer) error {
+	var answers []uploadedAnswer
 	for row := range r.workload.Rows {
 		if !r.Share.Plays(r.workload, row) {
 			continue
 		}
 		answer := &r.History.Answers[row]
-		handed := handedAnswer{Sent: answer.Reply != audit.Unsent, AtUs: answer.AtUs, LateUs: answer.LateUs, Position: answer.Position, Failure: r.History.Code(answer.Reason)}
+		handed := uploadedAnswer{Sent: answer.Reply != audit.Unsent, AtUs: answer.AtUs, LateUs: answer.LateUs, Position: answer.Position, Failure: r.History.Code(answer.Reason)}
 		if answer.Reply == audit.Unknown {
 			handed.Failure = protocol.OutcomeUnknown
 		}
 		if answers = append(answers, handed); len(answers) == answersPerMessage {
-			if err := referee.Encode(handIn{Answers: answers}); err != nil {
+			if err := coordinator.Encode(upload{Answers: answers}); err != nil {
 				return err
 			}
 			answers = answers[:0]
 		}
 	}
-	return referee.Encode(handIn{Answers: answers})
+	return coordinator.Encode(upload{Answers: answers})
 }

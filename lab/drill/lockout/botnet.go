@@ -14,7 +14,7 @@ const (
 	FloodOfReplays     = "the victims' old requests"
 )
 
-// topUp is what the mob deposits, so that an account that has exited can go on.
+// topUp is what the botnet deposits, so that an account that has exited can go on.
 const topUp protocol.Amount = 1000
 
 // overfill returns a flood that fills a lane's pool, and then offers each block a
@@ -23,26 +23,26 @@ func overfill(lane Lane, share uint32, tx func(n int) []byte) *flood {
 	return &flood{name: lane.String(), perBlock: int(share + share/4), burst: poolBlocks * int(share), page: each(tx)}
 }
 
-// fillLanes has the mob keep the lanes of transfers, deposits and forced requests full.
+// fillLanes has the botnet keep the lanes of transfers, deposits and forced requests full.
 // Its members take turns. Whatever the pool evicts leaves a gap in their nonces.
 func (w *world) fillLanes(ctx context.Context) {
 	space := &w.params.Space
-	mob := w.people.mob
+	botnet := w.people.botnet
 	transfers := overfill(Transfers, space.Transfers, func(n int) []byte {
-		return w.encode(order{kind: protocol.KindTransfer, from: n % mob, to: (n + 1) % mob, amount: 1, nonce: 2 * (n / mob)})
+		return w.encode(order{kind: protocol.KindTransfer, from: n % botnet, to: (n + 1) % botnet, amount: 1, nonce: 2 * (n / botnet)})
 	})
 	deposits := overfill(Deposits, space.Deposits, func(n int) []byte {
-		return w.encode(order{kind: protocol.KindDeposit, from: n % mob, to: n % mob, amount: topUp, nonce: 2*(n/mob) + 1})
+		return w.encode(order{kind: protocol.KindDeposit, from: n % botnet, to: n % botnet, amount: topUp, nonce: 2*(n/botnet) + 1})
 	})
 	w.launch(ctx, transfers, w.takeAddresses(2))
 	w.launch(ctx, deposits, w.takeAddresses(1))
 	w.launch(ctx, overfill(Forced, space.Forced, w.forcedRequest), w.takeAddresses(2))
 }
 
-// forcedRequest returns the mob's nth: a payment or a burn of a cent, in turn.
+// forcedRequest returns the botnet's nth: a payment or a burn of a cent, in turn.
 func (w *world) forcedRequest(n int) []byte {
-	mob := w.people.mob
-	o := order{kind: protocol.KindPay, from: n % mob, to: (n + 1) % mob, amount: 1, nonce: n / mob}
+	botnet := w.people.botnet
+	o := order{kind: protocol.KindPay, from: n % botnet, to: (n + 1) % botnet, amount: 1, nonce: n / botnet}
 	if n%2 == 0 {
 		o.kind = protocol.KindBurn
 		o.to = o.from
@@ -50,18 +50,18 @@ func (w *world) forcedRequest(n int) []byte {
 	return w.encode(o)
 }
 
-// floodExits has each member of the mob in turn send an exit, over and over. An
+// floodExits has each member of the botnet in turn send an exit, over and over. An
 // account can have only one on its way, so this lane cannot be kept full for ever.
 func (w *world) floodExits(ctx context.Context, addresses []netip.Addr) {
 	exits := overfill(Exits, w.params.Space.Exits, func(n int) []byte {
-		exit := protocol.NewExit(w.chain, w.people.signer(n%w.people.mob), w.pace.tip().Height)
+		exit := protocol.NewExit(w.chain, w.people.signer(n%w.people.botnet), w.pace.tip().Height)
 		return exit.Encode(w.chain)
 	})
 	exits.persistent = true
 	w.launch(ctx, exits, addresses)
 }
 
-// exitEarly has some other riders exit at once, and leave their burns unclaimed. So the mob
+// exitEarly has some other riders exit at once, and leave their burns unclaimed. So the botnet
 // has claims of exits to set against the victims', even if its own lose the race to the queue.
 func (w *world) exitEarly(ctx context.Context, addresses []netip.Addr) {
 	exits := overfill(Exits, w.params.Space.Exits, func(n int) []byte {
@@ -69,7 +69,7 @@ func (w *world) exitEarly(ctx context.Context, addresses []netip.Addr) {
 		return exit.Encode(w.chain)
 	})
 	exits.name = "early exits"
-	exits.limit = w.people.mob / 2
+	exits.limit = w.people.botnet / 2
 	exits.persistent = true
 	w.launch(ctx, exits, addresses)
 }

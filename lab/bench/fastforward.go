@@ -10,18 +10,18 @@ import (
 )
 
 const (
-	// topSpeed is how many times its usual pace a chain is hurried, at most. Between
+	// topSpeed is how many times its usual pace a chain is fast-forwarded, at most. Between
 	// blocks, the rows that have fallen due need time to reach the pool.
 	topSpeed = 100
-	// hurryLead is how far a hurried chain may get ahead of a node that follows it.
-	hurryLead = 2
+	// fastForwardLead is how far a fast-forwarded chain may get ahead of a node that follows it.
+	fastForwardLead = 2
 )
 
-// Hurry makes blocks early for as long as more says so, and has the clock skip
+// FastForward makes blocks early for as long as more says so, and has the clock skip
 // ahead as though each had taken its full time. It leaves nobody behind: before
 // each block it waits for the audit, the followers and the sequencer, though never
 // for longer than the block would have taken anyway. Only the hook may call it.
-func (s *Stage) Hurry(ctx context.Context, more func() bool) error {
+func (s *Stage) FastForward(ctx context.Context, more func() bool) error {
 	blockTime := s.History.BlockTime()
 	began := s.Now()
 	return s.makeBlocks(ctx, more, func(made protocol.Height) {
@@ -30,9 +30,9 @@ func (s *Stage) Hurry(ctx context.Context, more func() bool) error {
 	})
 }
 
-// Quicken is Hurry for a stretch in which rows and faults are to keep their times.
+// MineEarly is FastForward for a stretch in which rows and faults are to keep their times.
 // It makes a block every interval, at best, and leaves the clock alone.
-func (s *Stage) Quicken(ctx context.Context, interval time.Duration, more func() bool) error {
+func (s *Stage) MineEarly(ctx context.Context, interval time.Duration, more func() bool) error {
 	ticks := time.Tick(interval)
 	return s.makeBlocks(ctx, more, func(protocol.Height) {
 		select {
@@ -48,8 +48,8 @@ func (s *Stage) makeBlocks(ctx context.Context, more func() bool, pause func(mad
 	if err != nil {
 		return err
 	}
-	s.hurrying.Store(true)
-	defer s.hurrying.Store(false)
+	s.fastForwarding.Store(true)
+	defer s.fastForwarding.Store(false)
 	height := from.Height
 	for {
 		for s.Auditor.Status().Tip.Height < height && more() && await.Sleep(ctx, time.Millisecond) {
@@ -58,14 +58,14 @@ func (s *Stage) makeBlocks(ctx context.Context, more func() bool, pause func(mad
 			break
 		}
 		pause(height - from.Height)
-		s.awaitNodes(ctx, height.Minus(hurryLead))
+		s.awaitNodes(ctx, height.Minus(fastForwardLead))
 		if height, err = s.Base.Hurry(ctx, height+1); err != nil {
 			return err
 		}
 	}
 	// The miner has kept its own rhythm, so the next block comes early too.
 	for early := from.Height + 1; early <= height+1 && height > from.Height; early++ {
-		s.hurried[early] = true
+		s.fastForwarded[early] = true
 	}
 	return ctx.Err()
 }

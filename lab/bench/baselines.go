@@ -1,0 +1,86 @@
+package bench
+
+import (
+	"context"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/kit/await"
+	"github.com/kestrel-transit/kestrel/lab/bench/baseline"
+)
+
+const (
+	syncTime = time.Second // for each of two passes
+	echoTime = 2 * time.Second
+	// baselineTime bounds all of it, and baselineLead is what must be left before Options.StartAt.
+	baselineTime = 6 * time.Second
+	baselineLead = baselineTime + 4*time.Second
+)
+
+// Baselines is what the bare disk and network cost just before the clock started.
+// The disk is measured only for a cluster that the run started.
+type Baselines struct {
+	Echo      Baseline `json:"echo,omitzero"`
+	Append    Baseline `json:"append_sync,omitzero"`
+	Overwrite Baseline `json:"overwrite_sync,omitzero"`
+}
+
+// Baseline describes the times of one bare operation.
+type Baseline struct {
+	Samples int `json:"samples"`
+	Spread
+}
+
+func baselineOf(times []time.Duration) Baseline {
+	us := make([]int64, len(times))
+	for i, took := range times {
+		us[i] = took.Microseconds()
+		if took == baseline.Lost {
+			us[i] = forever
+		}
+	}
+	return Baseline{len(times), spreadOf(us)}
+}
+
+// measureBaselines does nothing unless they were asked for, mean something, and fit in before the start.
+func (r *run) measureBaselines(ctx context.Context) error {
+	if !r.Baselines || r.Workers > 0 || !r.aboutSpeed() || !r.StartAt.IsZero() && time.Until(r.StartAt) < baselineLead {
+		return nil
+	}
+	r.enter("measuring the baselines")
+	defer r.keepOutOfTheWay()()
+	ctx, cancel := context.WithTimeout(ctx, baselineTime)
+	defer cancel()
+	if r.scratch != "" { // first, so that the disk is quiet again by the start
+		appends, overwrites, err := baseline.Syncs(ctx, r.scratch, syncTime)
+		if err != nil {
+			return err
+		}
+		r.baselines.Append, r.baselines.Overwrite = baselineOf(appends), baselineOf(overwrites)
+	}
+	var gates []baseline.Pinger
+	for _, gate := range r.gates {
+		if gate != nil {
+			gates = append(gates, gate)
+		}
+	}
+	r.baselines.Echo = baselineOf(baseline.Echoes(ctx, gates, r.firstTaps(), await.Nap))
+	return nil
+}
+
+// firstTaps returns when the share's taps are due, for echoTime from the first of them.
+func (r *run) firstTaps() (schedule []time.Duration) {
+	w := r.workload
+	var first time.Duration
+	for i := range w.Rows {
+		if row := &w.Rows[i]; row.Kind.AtGate() && r.Share.Plays(w, i) {
+			if schedule == nil {
+				first = row.At()
+			}
+			if row.At()-first >= echoTime {
+				break
+			}
+			schedule = append(schedule, row.At()-first)
+		}
+	}
+	return schedule
+}
