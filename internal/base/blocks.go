@@ -145,7 +145,7 @@ func (s *service) readPiece(v *view, height protocol.Height, offset, limit int) 
 	block := s.history.inMemory(v, height)
 	if block == nil {
 		piece, size, err = s.history.archive.Piece(height, offset, limit)
-		return piece, size, s.history.explain(height, err)
+		return piece, size, s.history.asUnavailable(height, err)
 	}
 	var l layout
 	if len(block.Txs) <= txsPerMark { // which keeps block 0 from taking a recent block's place

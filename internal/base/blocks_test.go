@@ -127,7 +127,7 @@ func TestResumingBeyondABlocksEndStartsItAgain(t *testing.T) {
 	}
 }
 
-func TestDamageInTheMiddleOfABlockIsNotSentAndIsMended(t *testing.T) {
+func TestDamageInTheMiddleOfABlockIsNotSentAndIsRepaired(t *testing.T) {
 	n := startStill(t, 3, 0)
 	n.reach(1)
 	height := n.mineLarge(1 << 20)
@@ -152,7 +152,7 @@ func TestDamageInTheMiddleOfABlockIsNotSentAndIsMended(t *testing.T) {
 		t.Errorf("%d pieces came, and two are before the damage", pieces)
 	}
 	if block := must(n.only(0).Block(n.ctx, height))(t); block.Header != want {
-		t.Error("the mended block is another")
+		t.Error("the repaired block is another")
 	}
 }
 

@@ -17,8 +17,8 @@ const (
 	burnsPerSync = 2048
 	// burnFetchTimeout is how long peers have to send a page, before the archive is tried.
 	burnFetchTimeout = 5 * time.Second
-	// rebuildStint is how long the archive is executed, before peers are tried again.
-	rebuildStint = 30 * time.Second
+	// rebuildPeriod is how long the archive is executed, before peers are tried again.
+	rebuildPeriod = 30 * time.Second
 	// maxRejected is when peers are no longer asked. The first time, the fault may have been in this node's own files.
 	maxRejected = 3
 	// burnsPerFetch is how many burns are asked for, and then written, at once.
@@ -46,7 +46,7 @@ type burnFetcher struct {
 
 func (f *burnFetcher) run(ctx context.Context) error {
 	for ctx.Err() == nil {
-		if err := f.tend(); err != nil {
+		if err := f.maintain(); err != nil {
 			return err
 		}
 		from, to := f.burns.gap()
@@ -67,8 +67,8 @@ func (f *burnFetcher) run(ctx context.Context) error {
 	return nil
 }
 
-// tend deals with damage, and with burns that are not synced.
-func (f *burnFetcher) tend() error {
+// maintain deals with damage, and with burns that are not synced.
+func (f *burnFetcher) maintain() error {
 	if err := f.burns.discardIfDamaged(); err != nil {
 		return err
 	}
@@ -86,12 +86,12 @@ func (f *burnFetcher) fetch(ctx context.Context, from, to protocol.BurnIndex) (f
 	if f.rejected == maxRejected {
 		return false, nil
 	}
-	patient, cancel := context.WithTimeout(ctx, burnFetchTimeout)
+	fetching, cancel := context.WithTimeout(ctx, burnFetchTimeout)
 	defer cancel()
 	count := int(min(to-from, burnsPerFetch))
-	burns, err := f.peers.BurnLog(patient, from, count)
-	for err == nil && len(burns) == 0 && await.Sleep(patient, raftHeartbeat) { // the peer has yet to settle them
-		burns, err = f.peers.BurnLog(patient, from, count)
+	burns, err := f.peers.BurnLog(fetching, from, count)
+	for err == nil && len(burns) == 0 && await.Sleep(fetching, raftHeartbeat) { // the peer has yet to settle them
+		burns, err = f.peers.BurnLog(fetching, from, count)
 	}
 	if len(burns) == 0 {
 		if ctx.Err() == nil {
@@ -109,7 +109,7 @@ func (f *burnFetcher) fetch(ctx context.Context, from, to protocol.BurnIndex) (f
 // rebuild executes archived blocks for a while, and keeps their burns. It takes one
 // core, and a second copy of the rollup's accounts. It fails only if the disk does.
 func (f *burnFetcher) rebuild(ctx context.Context) error {
-	for began := time.Now(); time.Since(began) < rebuildStint && ctx.Err() == nil; {
+	for began := time.Now(); time.Since(began) < rebuildPeriod && ctx.Err() == nil; {
 		from, to := f.burns.gap()
 		if from == to {
 			return nil
@@ -132,14 +132,14 @@ func (f *burnFetcher) rebuild(ctx context.Context) error {
 		if err := f.burns.fill(first, burns); err != nil {
 			return err
 		}
-		if err := f.tend(); err != nil {
+		if err := f.maintain(); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// nextBlock returns nil if the filler has yet to fetch the block.
+// nextBlock returns nil if the backfiller has yet to fetch the block.
 func (f *burnFetcher) nextBlock() *protocol.Block {
 	fixed := &view{fixed: f.view.Load().fixed}
 	if f.height >= fixed.fixed.Height {

@@ -73,7 +73,7 @@ func (k *burnKeeper) add(settled *protocol.Commitment, burns []protocol.Burn) er
 		k.held = append(k.held, burnRun{first: first, burns: burns})
 	}
 	defer await.Wake(k.wake)
-	return k.survive(k.join())
+	return k.tolerateDamage(k.join())
 }
 
 // gap returns the burns that the log lacks and that settlement will not bring.
@@ -95,9 +95,9 @@ func (k *burnKeeper) fill(first protocol.BurnIndex, burns []protocol.Burn) error
 		return nil
 	}
 	if err := k.burns.Append(first, burns); err != nil {
-		return k.survive(err)
+		return k.tolerateDamage(err)
 	}
-	return k.survive(k.join())
+	return k.tolerateDamage(k.join())
 }
 
 // join appends the held burns if no gap is left, and then checks the log.
@@ -124,8 +124,8 @@ func (k *burnKeeper) join() error {
 	return nil
 }
 
-// survive leaves damage to the fetcher, and returns any other failure of the disk.
-func (k *burnKeeper) survive(err error) error {
+// tolerateDamage leaves damage to the fetcher, and returns any other failure of the disk.
+func (k *burnKeeper) tolerateDamage(err error) error {
 	if err == nil {
 		return nil
 	}
@@ -151,11 +151,11 @@ func (k *burnKeeper) discardIfDamaged() error {
 		return fmt.Errorf("discarding the damaged burn log: %w", err)
 	}
 	k.damaged.Store(false)
-	return k.survive(k.join())
+	return k.tolerateDamage(k.join())
 }
 
 // sync makes the log survive a power cut.
-func (k *burnKeeper) sync() error { return k.survive(k.burns.Sync()) }
+func (k *burnKeeper) sync() error { return k.tolerateDamage(k.burns.Sync()) }
 
 // read returns up to count burns, and none beyond size.
 func (k *burnKeeper) read(from protocol.BurnIndex, count int) ([]protocol.Burn, error) {
@@ -165,7 +165,7 @@ func (k *burnKeeper) read(from protocol.BurnIndex, count int) ([]protocol.Burn, 
 	}
 	burns, err := k.burns.Read(from, int(min(protocol.BurnIndex(count), size-from)))
 	if err != nil || k.size() < size { // it may have been discarded, and partly fetched again
-		return nil, k.explain(err)
+		return nil, k.asUnavailable(err)
 	}
 	return burns, nil
 }
@@ -177,14 +177,14 @@ func (k *burnKeeper) prove(index protocol.BurnIndex, final *protocol.Commitment)
 	}
 	claim, err := k.burns.Prove(index, final.Burns)
 	if err != nil || k.size() < final.Burns {
-		return protocol.Claim{}, k.explain(err)
+		return protocol.Claim{}, k.asUnavailable(err)
 	}
 	return claim, nil
 }
 
-// explain sends the caller to another node, whatever is wrong with this one's log.
-func (k *burnKeeper) explain(err error) error {
-	if err == nil || k.survive(err) == nil {
+// asUnavailable sends the caller to another node, whatever is wrong with this one's log.
+func (k *burnKeeper) asUnavailable(err error) error {
+	if err == nil || k.tolerateDamage(err) == nil {
 		return errBurnLogBehind
 	}
 	return protocol.Unavailable.With("this node cannot read its burn log now: %v", err)

@@ -17,22 +17,22 @@ const (
 	kindReorg
 )
 
-// submitCommand offers transactions to the pool. The node that proposed it has
+// submitCommand offers transactions to the mempool. The node that proposed it has
 // checked their signatures.
-type submitCommand []offering
+type submitCommand []submission
 
-// offering is the transactions of one call.
-type offering struct {
-	try
+// submission is the transactions of one call.
+type submission struct {
+	attempt
 	txs     []*protocol.Tx
 	checked protocol.Height // the proposer found none of them in a block up to this one
 }
 
-// try places a call among a client's retries. One that a paused node proposes
-// after a later try has been answered must do nothing: the client may have been
+// attempt places a call among a client's retries. One that a paused node proposes
+// after a later attempt has been answered must do nothing: the client may have been
 // told "refused", and by now the transaction might succeed.
-type try struct {
-	series uint64 // random, and shared by all the tries
+type attempt struct {
+	series uint64 // random, and shared by all the attempts
 	number uint64 // from 0
 }
 
@@ -122,27 +122,27 @@ func decodeCommand(encoded []byte, identity protocol.Hash, run parallel.Runner) 
 	return c, err
 }
 
-// readSubmit decodes the transactions of all its pieces together. One piece is too
+// readSubmit decodes the transactions of all its parts together. One part is too
 // small to share among the workers, and the next block waits until this is done.
-func readSubmit(r *codec.Reader, identity protocol.Hash, run parallel.Runner) (pieces submitCommand) {
+func readSubmit(r *codec.Reader, identity protocol.Hash, run parallel.Runner) (parts submitCommand) {
 	var encoded [][]byte
 	bounds := []int{0}
 	for range r.Each {
-		piece := offering{try: try{r.Uint(), r.Uint()}}
+		part := submission{attempt: attempt{r.Uint(), r.Uint()}}
 		encoded = readTxs(r, encoded)
-		piece.checked = r.Height()
-		pieces = append(pieces, piece)
+		part.checked = r.Height()
+		parts = append(parts, part)
 		bounds = append(bounds, len(encoded))
 	}
 	txs := decodeTxs(r, encoded, identity, run)
-	for i := range pieces {
-		pieces[i].txs = txs[bounds[i]:bounds[i+1]]
+	for i := range parts {
+		parts[i].txs = txs[bounds[i]:bounds[i+1]]
 	}
-	return pieces
+	return parts
 }
 
 // readTxs appends transactions, each in memory of its own. Otherwise one that
-// stays in the pool or in a block would keep its whole command alive.
+// stays in the mempool or in a block would keep its whole command alive.
 func readTxs(r *codec.Reader, encoded [][]byte) [][]byte {
 	for range r.Each {
 		encoded = append(encoded, r.Bytes())

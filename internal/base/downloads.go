@@ -14,11 +14,11 @@ import (
 
 // GetGenesis implements kestrelv1.BaseServiceHandler.
 func (s *service) GetGenesis(ctx context.Context, _ *kestrelv1.GetGenesisRequest, stream *connect.ServerStream[kestrelv1.GetGenesisResponse]) error {
-	seat, err := hold(ctx, &s.shares.downloads, 1, "downloads")
+	slot, err := hold(ctx, &s.shares.downloads, 1, "downloads")
 	if err != nil {
 		return err
 	}
-	defer seat.Release()
+	defer slot.Release()
 	out := &chunkWriter{ctx: ctx, send: func(chunk []byte) error {
 		return stream.Send(&kestrelv1.GetGenesisResponse{Chunk: chunk})
 	}}
@@ -33,23 +33,23 @@ func (s *service) GetGenesis(ctx context.Context, _ *kestrelv1.GetGenesisRequest
 
 // GetCheckpoint implements kestrelv1.BaseServiceHandler.
 func (s *service) GetCheckpoint(ctx context.Context, request *kestrelv1.GetCheckpointRequest, stream *connect.ServerStream[kestrelv1.GetCheckpointResponse]) error {
-	seat, err := hold(ctx, &s.shares.downloads, 1, "downloads")
+	slot, err := hold(ctx, &s.shares.downloads, 1, "downloads")
 	if err != nil {
 		return err
 	}
-	defer seat.Release()
+	defer slot.Release()
 	if _, err := s.current(ctx); err != nil {
 		return err
 	}
-	checkpoint, err := s.checkpoints.borrow(func() (settlement.Checkpoint, error) { return s.settler.checkpoint(ctx) })
+	checkpoint, err := s.checkpoints.acquire(func() (settlement.Checkpoint, error) { return s.settler.checkpoint(ctx) })
 	if err != nil {
 		return whyEnded(ctx)
 	}
-	defer s.checkpoints.giveBack(checkpoint)
+	defer s.checkpoints.release(checkpoint)
 	start := time.Now()
 	sent := 0
 	out := &chunkWriter{ctx: ctx, send: func(chunk []byte) error {
-		if checkpoint.recalls(sent, time.Since(start)) {
+		if checkpoint.revokes(sent, time.Since(start)) {
 			return protocol.Busy.With("the download is slower than %d KiB a second, and others are waiting", minDownloadRate>>10)
 		}
 		sent += len(chunk)

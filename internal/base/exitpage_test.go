@@ -14,7 +14,7 @@ import (
 	"github.com/kestrel-transit/kestrel/web"
 )
 
-// The page is as large as a piece of a block, so those who ask for it wait in the same line, and not in an exit's.
+// The page is as large as a piece of a block, so those who ask for it wait in the same queue, and not in an exit's.
 func TestTheExitPageIsServedInItsCallersTurn(t *testing.T) {
 	t.Parallel()
 	page := must(pages.LoadFile(web.Pages(), pages.StandaloneExit))(t)

@@ -39,7 +39,7 @@ type history struct {
 	archive Archive
 	writes  chan write
 	room    *semaphore.Weighted // for the bytes of the unwritten blocks
-	damaged chan struct{}       // wakes the filler
+	damaged chan struct{}       // wakes the backfiller
 
 	mutex     sync.Mutex
 	unwritten map[protocol.Height]*protocol.Block
@@ -148,7 +148,7 @@ func (h *history) header(v *view, height protocol.Height) (protocol.Header, erro
 		return block.Header, nil
 	}
 	header, err := h.archive.Header(height)
-	return header, h.explain(height, err)
+	return header, h.asUnavailable(height, err)
 }
 
 // block returns a block up to v's tip.
@@ -158,14 +158,14 @@ func (h *history) block(v *view, height protocol.Height) (*protocol.Block, error
 	}
 	encoded, err := h.archive.Block(height)
 	if err != nil {
-		return nil, h.explain(height, err)
+		return nil, h.asUnavailable(height, err)
 	}
 	block, err := protocol.DecodeBlock(h.chain, encoded)
-	return block, h.explain(height, err)
+	return block, h.asUnavailable(height, err)
 }
 
-// explain sends the caller to another node, whatever is wrong with this one's archive.
-func (h *history) explain(height protocol.Height, err error) error {
+// asUnavailable sends the caller to another node, whatever is wrong with this one's archive.
+func (h *history) asUnavailable(height protocol.Height, err error) error {
 	if err == nil {
 		return nil
 	}

@@ -24,7 +24,7 @@ const (
 	// maxBurnsBehind is more than blocks can burn while they wait for the index. An index
 	// that is further behind is catching up, and takes a batch at a time between blocks.
 	maxBurnsBehind = 32 * burnsPerBatch
-	// indexPoll is how often an idle indexer looks for damage, and for blocks that the filler has fetched.
+	// indexPoll is how often an idle indexer looks for damage, and for blocks that the backfiller has fetched.
 	indexPoll = 250 * time.Millisecond
 	// flushPause keeps frequent snapshots from making as many small files in the index.
 	flushPause = 30 * time.Second
@@ -184,7 +184,7 @@ func (x *indexer) find(height protocol.Height) *txindex.Block {
 		return nil
 	}
 	block, err := x.machine.history.block(fixed, height)
-	if err != nil { // the filler has been told
+	if err != nil { // the backfiller has been told
 		return nil
 	}
 	return txindex.Extract(block)
@@ -245,8 +245,8 @@ func (x *indexer) observe() {
 	}
 }
 
-// lacks says why some callers must be sent to another node, or is empty if none must.
-func (x *indexer) lacks() string {
+// whyNotReady says why some callers must be sent to another node, or is empty if none must.
+func (x *indexer) whyNotReady() string {
 	v := x.machine.view.Load()
 	indexed := x.disk.Reach().Height
 	provable := x.provable()

@@ -17,23 +17,23 @@ import (
 
 // Inline is a base node's machine with no goroutines, for a simulation: it settles,
 // archives and indexes each block inside the command that fixes it. Its index is in
-// memory, and it keeps no burn log. It implements replica.Machine. Its reads are of the
-// local state, so the caller needs a barrier before any that reaches above the fixed block.
+// memory, and it keeps no burn log. It implements raft.Machine. Its reads are of the
+// local state, so the caller needs a read index before any that reaches above the fixed block.
 type Inline struct{ service *service }
 
 // NewInline returns the machine at genesis.
 func NewInline(genesis *account.Genesis, blocks Archive, log *slog.Logger) *Inline {
-	life, halt := context.WithCancelCause(context.Background())
-	m := newMachine(life, halt, genesis, parallel.Serial, stores{blocks: blocks}, log, newMetrics(nil))
+	running, halt := context.WithCancelCause(context.Background())
+	m := newMachine(running, halt, genesis, parallel.Serial, stores{blocks: blocks}, log, newMetrics(nil))
 	m.settler.later = func(_ context.Context, job func() error) error { return job() }
 	return &Inline{&service{machine: m}}
 }
 
-// SubmitCommand offers the pool a transaction whose signature has been checked. If the
+// SubmitCommand offers the mempool a transaction whose signature has been checked. If the
 // node has an answer already, as for a request in an old block, there is no command.
 func (in *Inline) SubmitCommand(tx *protocol.Tx) (command []byte, answer *chain.Result) {
 	txs := []*protocol.Tx{tx}
-	answers, checked := in.service.recall(txs)
+	answers, checked := in.service.findDuplicates(txs)
 	if answers[0] != nil {
 		return nil, answers[0]
 	}
@@ -52,28 +52,28 @@ func MineCommand(tip *protocol.Header, timeMs uint64) []byte {
 // whether what the order injects is in an old block.
 func (in *Inline) ReorgCommand(id protocol.Hash, timeMs uint64, order chain.Reorg) ([]byte, error) {
 	c := reorgCommand{id: id, timeMs: timeMs, order: order}
-	if err := in.service.recallInjected(&c); err != nil {
+	if err := in.service.dropInjectedDuplicates(&c); err != nil {
 		return nil, err
 	}
 	return codec.Encode(c.write), nil
 }
 
 // Err says why the machine has halted, if it has.
-func (in *Inline) Err() error { return context.Cause(in.service.life) }
+func (in *Inline) Err() error { return context.Cause(in.service.running) }
 
-// Apply implements replica.Machine.
+// Apply implements raft.Machine.
 func (in *Inline) Apply(command []byte) any {
 	defer in.archive()
 	return in.service.Apply(command)
 }
 
-// Snapshot implements replica.Machine.
+// Snapshot implements raft.Machine.
 func (in *Inline) Snapshot() func(io.Writer) error {
 	defer in.archive()
 	return in.service.Snapshot()
 }
 
-// Restore implements replica.Machine.
+// Restore implements raft.Machine.
 func (in *Inline) Restore(r io.Reader) error {
 	defer in.index()
 	return in.service.Restore(r)
@@ -104,16 +104,16 @@ func (in *Inline) index() {
 	}
 }
 
-// Fill fetches from peers what the archive lacks, and returns how much that was and how much is left.
-func (in *Inline) Fill(ctx context.Context, peers Peers) (filled, left int, err error) {
+// Backfill fetches from peers what the archive lacks, and returns how much that was and how much is left.
+func (in *Inline) Backfill(ctx context.Context, peers Peers) (filled, left int, err error) {
 	defer in.index()
-	return (&filler{in.service.machine, peers}).fill(ctx)
+	return (&backfiller{in.service.machine, peers}).backfill(ctx)
 }
 
 // Bridge returns the state at the tip, for looking at between commands.
 func (in *Inline) Bridge() *bridge.Bridge { return in.service.chain.Tip() }
 
-// Waiting returns how many transactions are in the pool.
+// Waiting returns how many transactions are in the mempool.
 func (in *Inline) Waiting() int { return in.service.chain.Waiting() }
 
 // Fixed returns the height of the newest block that no reorg can reach.

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// Pieces are gathered while maxProposals are under way, so an idle node adds no
+	// Parts are gathered while maxProposals are under way, so an idle node adds no
 	// delay and a busy one makes few, large proposals.
 	maxProposals  = 4
 	proposalBytes = 1 << 20 // gathering stops at this size
@@ -24,48 +24,48 @@ const (
 	// command can find ahead of it, and five nodes' worth is well within the group's backlog.
 	batchBytesProposed = protocol.MaxTxSize + 4<<20
 	otherBytesProposed = 4 << 20
-	// Applying takes time by the transaction and by the piece, so each counts as at least this.
-	minTxBytes    = 400
-	minPieceBytes = 1 << 10
+	// Applying takes time by the transaction and by the part, so each counts as at least this.
+	minTxBytes   = 400
+	minPartBytes = 1 << 10
 
-	// rationBlocks is how many blocks' worth a node may propose in a burst: as many as the pool holds.
-	rationBlocks = 8
-	// minTxRation keeps a genesis with tiny shares from slowing callers down.
-	minTxRation = 16 << 10
+	// burstBlocks is how many blocks' worth a node may propose in a burst: as many as the mempool holds.
+	burstBlocks = 8
+	// minTxBudget keeps a genesis with tiny shares from slowing callers down.
+	minTxBudget = 16 << 10
 )
 
-// intake gets screened transactions into the replicated pool. It rations the log: over time
+// intake gets prechecked transactions into the replicated mempool. It limits the rate of the log: over time
 // a node proposes no more than blocks could take, and addresses take turns at that.
 type intake struct {
 	*machine
 	group *raft.Node
-	// The sequencer has a ration of its own, since nobody else can sign a batch.
-	batches *ration // of bytes
-	others  *ration // of transactions
-	queue   chan *piece
+	// The sequencer has a budget of its own, since nobody else can sign a batch.
+	batches *budget // of bytes
+	others  *budget // of transactions
+	queue   chan *callPart
 }
 
-type ration struct {
+type budget struct {
 	rate     *fair.Limiter
 	proposed *semaphore.Weighted // bytes whose proposal has not had its outcome
 }
 
-func newRation(perBlock int, blockTime time.Duration, bytesProposed int64) *ration {
+func newBudget(perBlock int, blockTime time.Duration, bytesProposed int64) *budget {
 	// A chain of slow blocks is usually made by hand, and faster.
 	period := min(blockTime, protocol.DefaultBlockTime)
-	return &ration{
-		rate:     fair.NewLimiter(float64(perBlock)/period.Seconds(), rationBlocks*perBlock),
+	return &budget{
+		rate:     fair.NewLimiter(float64(perBlock)/period.Seconds(), burstBlocks*perBlock),
 		proposed: semaphore.NewWeighted(bytesProposed),
 	}
 }
 
-// piece is a part of one call: one batch, some other transactions, or only the call's try.
-type piece struct {
-	offering
-	call   *submission
+// part is a part of one call: one batch, some other transactions, or only the call's attempt.
+type callPart struct {
+	submission
+	call   *submitCall
 	places []int // of its transactions in the call
 	// The intake sets these.
-	ration *ration
+	budget *budget
 	size   int
 }
 
@@ -78,30 +78,30 @@ func newIntake(m *machine, group *raft.Node) *intake {
 	return &intake{
 		machine: m,
 		group:   group,
-		batches: newRation(int(params.Space.BatchBytes), params.BlockTime, batchBytesProposed),
-		others:  newRation(max(txsPerBlock, minTxRation), params.BlockTime, otherBytesProposed),
-		queue:   make(chan *piece, (batchBytesProposed+otherBytesProposed)/minPieceBytes),
+		batches: newBudget(int(params.Space.BatchBytes), params.BlockTime, batchBytesProposed),
+		others:  newBudget(max(txsPerBlock, minTxBudget), params.BlockTime, otherBytesProposed),
+		queue:   make(chan *callPart, (batchBytesProposed+otherBytesProposed)/minPartBytes),
 	}
 }
 
-// offer waits for source's turn at the ration, and queues a piece for a proposal.
-func (in *intake) offer(ctx context.Context, source fair.Source, p *piece) error {
+// offer waits for source's turn at the budget, and queues a part for a proposal.
+func (in *intake) offer(ctx context.Context, source fair.Source, p *callPart) error {
 	for _, tx := range p.txs {
 		p.size += max(len(tx.Encoded), minTxBytes)
 	}
-	p.size = max(p.size, minPieceBytes)
-	p.ration = in.others
+	p.size = max(p.size, minPartBytes)
+	p.budget = in.others
 	cost := max(len(p.txs), 1)
 	if len(p.txs) > 0 && p.txs[0].Batch != nil {
-		p.ration = in.batches
+		p.budget = in.batches
 		cost = p.size
 	}
-	end, err := p.ration.rate.Begin(ctx, source, cost)
+	end, err := p.budget.rate.Begin(ctx, source, cost)
 	if err != nil {
 		return errNoTurn
 	}
 	defer end()
-	if p.ration.proposed.Acquire(ctx, int64(p.size)) != nil {
+	if p.budget.proposed.Acquire(ctx, int64(p.size)) != nil {
 		return errNoTurn
 	}
 	in.waiters.expect(p.call)
@@ -112,8 +112,8 @@ func (in *intake) offer(ctx context.Context, source fair.Source, p *piece) error
 func (in *intake) run(ctx context.Context) error {
 	underWay := make(chan struct{}, maxProposals)
 	for send(ctx, underWay, struct{}{}) == nil {
-		pieces, command := in.gather(ctx)
-		if len(pieces) == 0 {
+		parts, command := in.gather(ctx)
+		if len(parts) == 0 {
 			break
 		}
 		// A result comes on the apply goroutine, before the next command. So the
@@ -121,7 +121,7 @@ func (in *intake) run(ctx context.Context) error {
 		in.group.Propose(codec.Encode(command.write), func(result any, err error) {
 			<-underWay
 			outcomes, applied := result.([]outcome)
-			for _, p := range pieces {
+			for _, p := range parts {
 				switch {
 				case applied:
 					in.waiters.admit(p, outcomes[:len(p.places)])
@@ -131,24 +131,24 @@ func (in *intake) run(ctx context.Context) error {
 				default:
 					in.waiters.fail(p, protocol.OutcomeUnknown)
 				}
-				p.ration.proposed.Release(int64(p.size))
+				p.budget.proposed.Release(int64(p.size))
 			}
 		})
 	}
 	return nil
 }
 
-// gather waits for one piece, and takes along those that are queued behind it.
-func (in *intake) gather(ctx context.Context) (pieces []*piece, command submitCommand) {
-	for size := 0; len(pieces) == 0 || size < proposalBytes && len(in.queue) > 0; {
+// gather waits for one part, and takes along those that are queued behind it.
+func (in *intake) gather(ctx context.Context) (parts []*callPart, command submitCommand) {
+	for size := 0; len(parts) == 0 || size < proposalBytes && len(in.queue) > 0; {
 		p, stopped := receive(ctx, in.queue)
 		if stopped != nil {
 			return nil, nil
 		}
 		size += p.size
-		pieces = append(pieces, p)
-		command = append(command, p.offering)
+		parts = append(parts, p)
+		command = append(command, p.submission)
 		p.txs = nil // the command's encoding replaces them
 	}
-	return pieces, command
+	return parts, command
 }

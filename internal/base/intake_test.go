@@ -24,20 +24,20 @@ func (n *network) exit(signer protocol.Signer) []byte {
 	return exit.Encode(n.genesis.Chain)
 }
 
-// Copies of one waiting transaction cost a stranger nothing, and each is held until the next block.
-func TestAnExitGetsItsAnswerWhileAStrangerHoldsAllTheRoomForWaiting(t *testing.T) {
+// Copies of one waiting transaction cost an attacker nothing, and each is held until the next block.
+func TestAnExitGetsItsAnswerWhileAnAttackerHoldsAllTheRoomForWaiting(t *testing.T) {
 	const calls, each = 4, 100
 	n, small := startSharing(t, func(s *shares) { s.transactions.Limit = calls * each })
-	stranger := n.caller(1)
+	attacker := n.caller(1)
 	copies := &kestrelv1.SubmitRequest{Transactions: slices.Repeat([][]byte{n.transfer(1)}, each)}
 	ctx, leave := context.WithCancel(n.ctx)
 	defer leave()
 	for range calls {
-		go stranger.Submit(ctx, copies)
+		go attacker.Submit(ctx, copies)
 	}
 	n.eventually("the room is full", func() bool { return small.transactions.Used() == calls*each })
-	_, err := stranger.Submit(ctx, copies)
-	expectCode(t, "one more call of the stranger's", err, protocol.Busy)
+	_, err := attacker.Submit(ctx, copies)
+	expectCode(t, "one more call of the attacker's", err, protocol.Busy)
 
 	answers := make(chan *kestrelv1.SubmitResponse)
 	exit := n.exit(bob)
@@ -60,19 +60,19 @@ func TestAnExitGetsItsAnswerWhileAStrangerHoldsAllTheRoomForWaiting(t *testing.T
 	}
 }
 
-// A stranger sends most of some large requests, and starts more as fast as it may.
+// An attacker sends most of some large requests, and starts more as fast as it may.
 func TestUploadsGiveWayToABatchFromAnotherAddress(t *testing.T) {
 	const room, size = 4 << 20, 1 << 20
 	n, small := startSharing(t, func(s *shares) { s.uploads.Limit = room })
-	stranger := &http.Client{Transport: rpc.NewTransport(n.from(1))}
-	defer stranger.CloseIdleConnections()
+	attacker := &http.Client{Transport: rpc.NewTransport(n.from(1))}
+	defer attacker.CloseIdleConnections()
 	for stalled := range room / size {
 		body, upload := io.Pipe()
 		defer upload.Close()
 		request := must(http.NewRequestWithContext(n.ctx, http.MethodPost, rpc.URL(n.apis[0])+kestrelv1.BaseServiceSubmitProcedure, body))(t)
 		request.Header.Set("Content-Type", "application/proto")
 		go func() {
-			if response, err := stranger.Do(request); err == nil {
+			if response, err := attacker.Do(request); err == nil {
 				response.Body.Close()
 			}
 		}()
@@ -82,7 +82,7 @@ func TestUploadsGiveWayToABatchFromAnotherAddress(t *testing.T) {
 	batch := batchOf(n.genesis.Chain, protocol.BatchRef{}, protocol.Advance(0), size/2)
 	post := &kestrelv1.SubmitRequest{Transactions: [][]byte{batch.Encoded}, NoWait: true}
 	_, err := n.caller(1).Submit(n.ctx, post)
-	expectCode(t, "a large request of the stranger's", err, protocol.Busy)
+	expectCode(t, "a large request of the attacker's", err, protocol.Busy)
 	must(n.caller(1).Submit(n.ctx, &kestrelv1.SubmitRequest{Transactions: [][]byte{n.exit(bob)}, NoWait: true}))(t)
 
 	if failure := must(n.caller(2).Submit(n.ctx, post))(t).Results[0].Failure; failure != nil {
@@ -150,7 +150,7 @@ func TestBytesInFlightAreBoundedAndGivenBack(t *testing.T) {
 	defer leave()
 	go caller.Submit(ctx, waiting)
 	n.eventually("a call waits for a block", func() bool { return n.hasWaiters(0) })
-	n.eventually("a request that is in the pool has given its room back", isWhole)
+	n.eventually("a request that is in the mempool has given its room back", isWhole)
 }
 
 // A stream lasts for as long as its caller likes.
@@ -165,7 +165,7 @@ func TestSubscribersHoldNoneOfTheRoomForBatches(t *testing.T) {
 	}
 }
 
-func TestWhatWouldNotChangeThePoolIsNotReplicated(t *testing.T) {
+func TestWhatWouldNotChangeTheMempoolIsNotReplicated(t *testing.T) {
 	t.Parallel()
 	g := testGenesis(t, time.Hour).Genesis
 	g.Params.Space.Transfers = 1
@@ -202,8 +202,8 @@ func TestWhatWouldNotChangeThePoolIsNotReplicated(t *testing.T) {
 	}
 }
 
-// P8: the first try was held up at a paused node, and arrives once the transfer would succeed.
-func TestARetryThatIsRefusedShutsOutTheTriesBeforeIt(t *testing.T) {
+// P8: the first attempt was held up at a paused node, and arrives once the transfer would succeed.
+func TestARetryThatIsRefusedShutsOutTheAttemptsBeforeIt(t *testing.T) {
 	n := startStill(t, 1, 0)
 	n.reach(1)
 	submit := &kestrelv1.SubmitRequest{Transactions: [][]byte{n.request(protocol.KindTransfer, stranger, bob, 5)}, Series: 7, Try: 1, NoWait: true}
@@ -217,16 +217,16 @@ func TestARetryThatIsRefusedShutsOutTheTriesBeforeIt(t *testing.T) {
 	n.expectBalance(n.base, stranger, 5)
 }
 
-// Each transaction here would be taken by the pool. The clock is synctest's.
-func TestTheLogIsRationedAndEachAddressHasItsTurn(t *testing.T) {
+// Each transaction here would be taken by the mempool. The clock is synctest's.
+func TestTheLogIsRateLimitedAndEachAddressHasItsTurn(t *testing.T) {
 	genesis := testGenesis(t, protocol.DefaultBlockTime)
-	txs := slices.Repeat([]*protocol.Tx{sampleTx(t, genesis.Chain)}, pieceTxs)
+	txs := slices.Repeat([]*protocol.Tx{sampleTx(t, genesis.Chain)}, partTxs)
 	synctest.Test(t, func(t *testing.T) {
 		const floods = 50
 		in := newIntake(&machine{genesis: genesis}, nil)
 		offer := func(host byte, txs []*protocol.Tx) error {
 			source := fair.SourceOf(netip.AddrFrom4([4]byte{192, 0, 2, host}))
-			return in.offer(t.Context(), source, &piece{offering: offering{txs: txs}, call: newSubmission(0, try{}, false)})
+			return in.offer(t.Context(), source, &callPart{submission: submission{txs: txs}, call: newSubmitCall(0, attempt{}, false)})
 		}
 		for range floods {
 			go func() {
@@ -235,19 +235,19 @@ func TestTheLogIsRationedAndEachAddressHasItsTurn(t *testing.T) {
 			}()
 		}
 		synctest.Wait()
-		if waiting := len(in.queue) * pieceTxs * protocol.RequestSize; waiting > otherBytesProposed {
+		if waiting := len(in.queue) * partTxs * protocol.RequestSize; waiting > otherBytesProposed {
 			t.Errorf("a Mine command would find %d bytes ahead of it", waiting)
 		}
 
 		// apply stands in for a group that applies a piece in no time.
 		apply := func() int {
 			p := <-in.queue
-			p.ration.proposed.Release(int64(p.size))
+			p.budget.proposed.Release(int64(p.size))
 			return len(p.txs)
 		}
-		perBlock := in.others.rate.Bucket.Burst() / rationBlocks
+		perBlock := in.others.rate.Bucket.Burst() / burstBlocks
 		start := time.Now()
-		for total := 0; total < (rationBlocks+3)*perBlock; {
+		for total := 0; total < (burstBlocks+3)*perBlock; {
 			total += apply()
 		}
 		if blocks := time.Since(start).Seconds() / genesis.Params.BlockTime.Seconds(); blocks < 2.99 {

@@ -19,14 +19,14 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// What strangers can make a node hold. docs/bounds.md adds it up.
+// What unauthenticated clients can make a node hold. docs/bounds.md adds it up.
 const (
 	maxMessageSize    = 2 * protocol.MaxTxSize
 	maxTxsPerCall     = 32 << 10
 	maxLookupsPerCall = 16 << 10 // few enough that a block is not kept waiting for the tip
 
 	// maxBytesInFlight bounds requests from their first byte until they are in the
-	// pool. The first freeBytes of each are not counted, and an exit needs no more.
+	// mempool. The first freeBytes of each are not counted, and an exit needs no more.
 	maxBytesInFlight = 256 << 20
 	freeBytes        = 4 << 10
 	// maxSequencerBytes is further room for the sequencer alone: a block's worth of batches.
@@ -73,7 +73,7 @@ type shares struct {
 	// turns is for work whose cost the caller chooses: signatures, lists and blocks.
 	turns *fair.Scheduler
 	// briefTurns is for calls as small as an exit's. A new address waits for one turn of every
-	// other new one, and if each of those read a block, that would outlast a rider's patience.
+	// other new one, and if each of those read a block, that would outlast a rider's timeout.
 	briefTurns *fair.Scheduler
 	// Any call costs something. While there are more than the node should serve, their
 	// answers are held back by turns, which slows down whoever calls most.
@@ -102,7 +102,7 @@ func newShares(workers int) *shares {
 
 // newSequencerShares returns the room that calls with a new batch have to themselves. A
 // sequencer has one address and megabytes to post, so an even share with some hundreds of
-// others would not hold one batch, and a stranger could stop every gate.
+// others would not hold one batch, and anyone could stop every gate.
 func newSequencerShares() *shares {
 	const workers = 3 // which gives two turns
 	s := newShares(workers)
@@ -202,7 +202,7 @@ type meteredCall struct {
 }
 
 // takeTurn waits for the turn of a call's address. That lasts until the call next writes,
-// takes a turn or waits for a barrier, so it covers the encoding of the answer too.
+// takes a turn or waits for a read index, so it covers the encoding of the answer too.
 func takeTurn(ctx context.Context) error {
 	if call, metered := ctx.Value(meteredKey{}).(*meteredCall); metered {
 		return call.takeTurn(ctx)
@@ -252,7 +252,7 @@ func (c *meteredCall) endTurn() {
 
 func (c *meteredCall) releaseRequest() { c.upload.Release() }
 
-var errCrowded = protocol.Busy.With("too many bytes are on their way to the pool, and your address has its share")
+var errCrowded = protocol.Busy.With("too many bytes are on their way to the mempool, and your address has its share")
 
 // Read fails with errors that Connect passes on as they are.
 func (c *meteredCall) Read(p []byte) (int, error) {

@@ -23,14 +23,14 @@ import (
 // rememberedReorgs is how many orders a retry can be recognized among.
 const rememberedReorgs = 1024
 
-// rememberedRetries is how many retried calls have their earlier tries shut out.
+// rememberedRetries is how many retried calls have their earlier attempts shut out.
 const rememberedRetries = 1 << 18
 
-// machine is the replicated state, and implements replica.Machine.
+// machine is the replicated state, and implements raft.Machine.
 type machine struct {
-	// Once life has ended a command may have been skipped or half applied, so the
+	// Once running has ended a command may have been skipped or half applied, so the
 	// machine answers nobody and takes no snapshot.
-	life    context.Context
+	running context.Context
 	halt    context.CancelCauseFunc
 	genesis *account.Genesis
 	workers parallel.Runner
@@ -46,7 +46,7 @@ type machine struct {
 	waiters  waiters
 	view     atomic.Pointer[view]
 
-	nextBlockTxs atomic.Int64 // about how many the pool has for it; only the miner's timing depends on this
+	nextBlockTxs atomic.Int64 // about how many the mempool has for it; only the miner's timing depends on this
 	growth       growthDebt
 
 	// tipLock is held to change the chain's tip, and to read it from another
@@ -55,7 +55,7 @@ type machine struct {
 	chain   *chain.Chain
 	paid    *nullifiers.Set
 	reorgs  []reorgAnswer               // oldest first
-	retries bounded.Map[uint64, uint64] // the latest try of each series that has had more than one
+	retries bounded.Map[uint64, uint64] // the latest attempt of each series that has had more than one
 }
 
 // reorgAnswer is what came of an order.
@@ -68,12 +68,12 @@ type reorgAnswer struct {
 	removed         []protocol.Header
 }
 
-func newMachine(life context.Context, halt context.CancelCauseFunc, genesis *account.Genesis, workers parallel.Runner,
+func newMachine(running context.Context, halt context.CancelCauseFunc, genesis *account.Genesis, workers parallel.Runner,
 	disk stores, log *slog.Logger, metrics *metrics,
 ) *machine {
 	settler, origin := newSettler(genesis, workers, metrics)
 	m := &machine{
-		life: life, halt: halt, genesis: genesis, workers: workers, log: log, metrics: metrics,
+		running: running, halt: halt, genesis: genesis, workers: workers, log: log, metrics: metrics,
 		scratch: disk.nullifiers,
 		settler: settler,
 		paid:    nullifiers.New(disk.nullifiers),
@@ -97,7 +97,7 @@ func newMachine(life context.Context, halt context.CancelCauseFunc, genesis *acc
 // Apply returns []outcome for a submitCommand, whether a block was made for a
 // mineCommand, and a reorgAnswer for a reorgCommand; or nil if the node is stopping.
 func (m *machine) Apply(encoded []byte) any {
-	if m.life.Err() != nil {
+	if m.running.Err() != nil {
 		return nil
 	}
 	var result any
@@ -117,12 +117,12 @@ func (m *machine) Apply(encoded []byte) any {
 		m.halt(fmt.Errorf("applying a command after block %d: %w", m.view.Load().tip.Height, err))
 		return nil
 	}
-	m.metrics.pool.Set(float64(m.chain.Waiting()))
+	m.metrics.mempool.Set(float64(m.chain.Waiting()))
 	m.nextBlockTxs.Store(int64(m.chain.NextBlockTxs()))
 	return result
 }
 
-// outcome is the pool's answer to a transaction.
+// outcome is the mempool's answer to a transaction.
 type outcome struct {
 	chain.Result
 	waiting bool // for a block, which will give the real answer
@@ -252,7 +252,7 @@ func countTxs(blocks []*protocol.Block) (count uint64) {
 // grow runs a change that raises the tip by growth, and hands on the blocks that it fixes.
 func (m *machine) grow(growth protocol.Height, change func(chain.Settled) (chain.Update, error)) (chain.Update, error) {
 	// Wait for settlement first, so that readers are not locked out meanwhile.
-	if err := m.settler.await(m.life, m.genesis.Params.Eligible(m.view.Load().tip.Height+growth)); err != nil {
+	if err := m.settler.await(m.running, m.genesis.Params.Eligible(m.view.Load().tip.Height+growth)); err != nil {
 		return chain.Update{}, err
 	}
 	start := time.Now()
@@ -268,13 +268,13 @@ func (m *machine) grow(growth protocol.Height, change func(chain.Settled) (chain
 	}
 	m.metrics.buildSeconds.Observe(time.Since(start).Seconds())
 	for _, block := range update.Fixed {
-		if err := m.settler.add(m.life, block); err != nil {
+		if err := m.settler.add(m.running, block); err != nil {
 			return update, err
 		}
-		if err := m.history.add(m.life, block); err != nil {
+		if err := m.history.add(m.running, block); err != nil {
 			return update, err
 		}
-		if err := m.indexer.add(m.life, block); err != nil {
+		if err := m.indexer.add(m.running, block); err != nil {
 			return update, err
 		}
 	}
@@ -285,7 +285,7 @@ func (m *machine) grow(growth protocol.Height, change func(chain.Settled) (chain
 func (m *machine) readTip(read func(*bridge.Bridge)) error {
 	m.tipLock.RLock()
 	defer m.tipLock.RUnlock()
-	if m.life.Err() != nil {
+	if m.running.Err() != nil {
 		return errStopping
 	}
 	read(m.chain.Tip())

@@ -32,8 +32,8 @@ type loneMachine struct {
 func newLoneMachine(t testing.TB) *loneMachine { return loneMachineOf(t, testGenesis(t, time.Second)) }
 
 func loneMachineOf(t testing.TB, genesis *account.Genesis) *loneMachine {
-	life, halt := context.WithCancelCause(context.Background())
-	m := &loneMachine{machine: newMachine(life, halt, genesis, parallel.Serial,
+	running, halt := context.WithCancelCause(context.Background())
+	m := &loneMachine{machine: newMachine(running, halt, genesis, parallel.Serial,
 		stores{blocks: must(archive.Open(t.TempDir()))(t)}, slog.New(slog.DiscardHandler), newMetrics(prometheus.NewRegistry()))}
 	t.Cleanup(func() {
 		halt(nil)
@@ -45,14 +45,14 @@ func loneMachineOf(t testing.TB, genesis *account.Genesis) *loneMachine {
 
 func (m *loneMachine) start(workers ...func(context.Context) error) {
 	for _, run := range workers {
-		m.workers.Go(func() { m.halt(run(m.life)) })
+		m.workers.Go(func() { m.halt(run(m.running)) })
 	}
 }
 
 func (m *loneMachine) apply(c command) any { return m.Apply(codec.Encode(c.write)) }
 
 func (m *loneMachine) mineTo(height protocol.Height) {
-	for tip := m.view.Load().tip; tip.Height < height && m.life.Err() == nil; tip = m.view.Load().tip {
+	for tip := m.view.Load().tip; tip.Height < height && m.running.Err() == nil; tip = m.view.Load().tip {
 		m.apply(mineCommand{height: tip.Height, fork: tip.Fork})
 	}
 }
@@ -138,10 +138,10 @@ func TestASnapshotWaitsForTheArchiveAndCapturesOneMoment(t *testing.T) {
 	}
 }
 
-func TestATryThatComesAfterALaterOneDoesNothing(t *testing.T) {
+func TestAnAttemptThatComesAfterALaterOneDoesNothing(t *testing.T) {
 	m := newLoneMachine(t)
 	m.start(m.settler.run, m.history.run)
-	m.apply(submitCommand{{try: try{series: 7, number: 1}}})
+	m.apply(submitCommand{{attempt: attempt{series: 7, number: 1}}})
 	var saved bytes.Buffer
 	restored := newLoneMachine(t)
 	restored.start(restored.settler.run)
@@ -149,11 +149,11 @@ func TestATryThatComesAfterALaterOneDoesNothing(t *testing.T) {
 		t.Fatal(err)
 	}
 	txs := []*protocol.Tx{sampleTx(t, m.genesis.Chain)}
-	restored.apply(submitCommand{{try: try{7, 0}, txs: txs}})
+	restored.apply(submitCommand{{attempt: attempt{7, 0}, txs: txs}})
 	if restored.chain.Waiting() != 0 {
-		t.Fatal("P8: a try that its client had given up on reached the pool")
+		t.Fatal("P8: an attempt that its client had given up on reached the mempool")
 	}
-	restored.apply(submitCommand{{try: try{8, 0}, txs: txs}})
+	restored.apply(submitCommand{{attempt: attempt{8, 0}, txs: txs}})
 	if restored.chain.Waiting() != 1 {
 		t.Fatal("the same bytes, sent afresh, were shut out too")
 	}
@@ -207,7 +207,7 @@ func FuzzCommand(f *testing.F) {
 	identity := testGenesis(f, time.Second).Chain
 	txs := []*protocol.Tx{sampleTx(f, identity), protocol.NewFallback(identity, 3)}
 	for _, c := range []command{
-		submitCommand{{try: try{1, 2}, txs: txs, checked: 3}}, mineCommand{1, 2, 3, 4},
+		submitCommand{{attempt: attempt{1, 2}, txs: txs, checked: 3}}, mineCommand{1, 2, 3, 4},
 		reorgCommand{id: protocol.Hash{1}, timeMs: 2, checked: 7, order: chain.Reorg{Depth: 3, Growth: 4, Orphans: chain.Drop, Seed: 5, Forget: []protocol.Hash{{6}}, Inject: txs}},
 	} {
 		encoded := codec.Encode(c.write)
@@ -221,7 +221,7 @@ func FuzzCommand(f *testing.F) {
 			m := newLoneMachine(t)
 			m.mineTo(3)
 			if m.apply(c) == nil {
-				t.Fatalf("a well-formed command halted the node: %v", context.Cause(m.life))
+				t.Fatalf("a well-formed command halted the node: %v", context.Cause(m.running))
 			}
 		}
 	})
@@ -232,7 +232,7 @@ func FuzzSnapshot(f *testing.F) {
 	m.start(m.settler.run, m.history.run)
 	m.mineTo(2)
 	m.apply(reorgCommand{order: chain.Reorg{Depth: 1}})
-	m.apply(submitCommand{{try: try{1, 2}, txs: []*protocol.Tx{sampleTx(f, m.genesis.Chain)}}})
+	m.apply(submitCommand{{attempt: attempt{1, 2}, txs: []*protocol.Tx{sampleTx(f, m.genesis.Chain)}}})
 	var saved bytes.Buffer
 	if err := m.Snapshot()(&saved); err != nil {
 		f.Fatal(err)

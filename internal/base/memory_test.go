@@ -81,14 +81,14 @@ func startFullLanes(t testing.TB, accounts int, scale uint32, workers parallel.R
 	log := slog.New(slog.DiscardHandler)
 	disk := must(openStores(t.TempDir(), txindex.DefaultCacheBytes/int64(min(scale, 128)), log))(t)
 	disk.blocks = noArchive{}
-	life, halt := context.WithCancelCause(context.Background())
-	m := &loneMachine{machine: newMachine(life, halt, index(t, g), workers, disk, log, newMetrics(nil))}
+	running, halt := context.WithCancelCause(context.Background())
+	m := &loneMachine{machine: newMachine(running, halt, index(t, g), workers, disk, log, newMetrics(nil))}
 	t.Cleanup(func() {
 		halt(nil)
 		m.workers.Wait()
 		disk.close(log)
 	})
-	m.settler.checked = checked{to: math.MaxUint64}
+	m.settler.verified = verifiedRange{to: math.MaxUint64}
 	m.start(m.settler.run, m.history.run, m.indexer.run, (&burnFetcher{machine: m.machine}).run)
 	return &fullLanes{loneMachine: m, t: t, accounts: accounts, marks: []protocol.QueueMark{{}}, sent: map[protocol.Kind]int{}}
 }
@@ -167,7 +167,7 @@ func (f *fullLanes) mine() *protocol.Block {
 	f.offer(f.batches(&tip))
 	start := time.Now()
 	if f.apply(mineCommand{height: tip.Height}) != true {
-		f.t.Fatalf("block %d was not made: %v", tip.Height+1, context.Cause(f.life))
+		f.t.Fatalf("block %d was not made: %v", tip.Height+1, context.Cause(f.running))
 	}
 	f.mining += time.Since(start)
 	v := f.view.Load()
@@ -178,11 +178,11 @@ func (f *fullLanes) mine() *protocol.Block {
 // liveBytes is the heap, once settlement and the index have caught up.
 func (f *fullLanes) liveBytes() uint64 {
 	fixed := f.view.Load().fixed.Height
-	if err := f.settler.await(f.life, fixed); err != nil {
-		f.t.Fatal(context.Cause(f.life))
+	if err := f.settler.await(f.running, fixed); err != nil {
+		f.t.Fatal(context.Cause(f.running))
 	}
 	for moved := f.indexer.nextMove(); f.indexer.answers.Reach().Height < fixed; moved = f.indexer.nextMove() {
-		must(receive(f.life, moved))(f.t)
+		must(receive(f.running, moved))(f.t)
 	}
 	runtime.GC()
 	var stats runtime.MemStats
@@ -253,7 +253,7 @@ func TestASlowSnapshotLetsGoOfTheBlocksThatItHasWritten(t *testing.T) {
 		f.mine()
 	}
 	err := write(&pausedWriter{left: 20 * size, pause: func() {
-		must(receive(f.life, must(f.history.mark(f.life))(t)))(t)
+		must(receive(f.running, must(f.history.mark(f.running))(t)))(t)
 		f.liveBytes()
 		if first.Value() != nil {
 			t.Error("the first block is still in memory")
@@ -296,7 +296,7 @@ func BenchmarkFullLanes(b *testing.B) {
 		if height%every != 0 {
 			continue
 		}
-		fmt.Printf("block %d: %d transactions, %d MB; %d MiB live, %d at most resident; Apply took %v to pool a block's worth and %v to mine it\n",
+		fmt.Printf("block %d: %d transactions, %d MB; %d MiB live, %d at most resident; Apply took %v to mempool a block's worth and %v to mine it\n",
 			height, len(block.Txs), len(block.Encode())/1e6, f.liveBytes()>>20, must(self.NewStatus())(b).VmHWM>>20,
 			(f.submitting / every).Round(time.Millisecond), (f.mining / every).Round(time.Millisecond))
 		f.submitting = 0
@@ -305,7 +305,7 @@ func BenchmarkFullLanes(b *testing.B) {
 	for range 8 {
 		f.offer(nil)
 	}
-	fmt.Printf("with %d in the pool: %d MiB live\n", f.chain.Waiting(), f.liveBytes()>>20)
+	fmt.Printf("with %d in the mempool: %d MiB live\n", f.chain.Waiting(), f.liveBytes()>>20)
 	counter := &pausedWriter{}
 	start := time.Now()
 	if err := f.Snapshot()(counter); err != nil {

@@ -9,11 +9,11 @@ import (
 )
 
 type metrics struct {
-	height, forks, pool, queueDepth, settlementLag, missingBlocks prometheus.Gauge
-	blockTime, deadline, blocksLeft, postingLag, executed         prometheus.Gauge
-	locked, supply, burned, claimed                               prometheus.Gauge
-	unindexedBlocks, unindexedBurns                               prometheus.Gauge
-	blockInterval, buildSeconds, settleSeconds                    prometheus.Histogram
+	height, forks, mempool, queueDepth, settlementLag, missingBlocks prometheus.Gauge
+	blockTime, deadline, blocksLeft, postingLag, executed            prometheus.Gauge
+	locked, supply, burned, claimed                                  prometheus.Gauge
+	unindexedBlocks, unindexedBurns                                  prometheus.Gauge
+	blockInterval, buildSeconds, settleSeconds                       prometheus.Histogram
 
 	unverifiedBytes prometheus.Gauge
 	throttledBlocks prometheus.Counter
@@ -33,7 +33,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 	return &metrics{
 		height:        gauge("height", "The height of the tip."),
 		forks:         gauge("forks", "Reorgs since the genesis."),
-		pool:          gauge("pool_transactions", "Transactions that wait for a block."),
+		mempool:       gauge("mempool_transactions", "Transactions that wait for a block."),
 		queueDepth:    gauge("queue_depth", "Deposits and forced requests that no batch has processed yet."),
 		settlementLag: gauge("settlement_lag_blocks", "Fixed blocks that wait to be settled. At 24 the chain waits too."),
 		missingBlocks: gauge("archive_missing_blocks", "Old blocks that this node has yet to fetch from its peers."),

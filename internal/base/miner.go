@@ -39,7 +39,7 @@ func (m *miner) lead(ctx context.Context, term uint64) {
 	due := last.minedAt.Add(m.growth.interval(last.tip.Height, params.BlockTime))
 	for m.awaitStart(ctx, due) {
 		tip := m.view.Load().tip
-		// Waiting here rather than in Apply keeps the pool and all reads going.
+		// Waiting here rather than in Apply keeps the mempool and all reads going.
 		if m.settler.await(ctx, params.Eligible(tip.Height+1)) != nil {
 			return
 		}
@@ -63,7 +63,7 @@ func (m *miner) lead(ctx context.Context, term uint64) {
 const (
 	// txBuildTime is about what each transaction adds to the time until a block is announced.
 	txBuildTime = 4 * time.Microsecond
-	// A block is begun at most a fifth of its time early. Strangers can make the pool look fuller
+	// A block is begun at most a fifth of its time early. Anyone can make the mempool look fuller
 	// than the block will be, and a block that is early makes the next interval as much longer.
 	leadShare = 5
 )
@@ -75,7 +75,7 @@ func (m *miner) awaitStart(ctx context.Context, due time.Time) bool {
 	left := time.Until(due) - longestLead
 	for await.Sleep(ctx, left) {
 		lead := min(time.Duration(m.nextBlockTxs.Load())*txBuildTime, longestLead)
-		left = min(time.Until(due)-lead, raftHeartbeat) // the pool may fill meanwhile
+		left = min(time.Until(due)-lead, raftHeartbeat) // the mempool may fill meanwhile
 		if left <= 0 {
 			return true
 		}

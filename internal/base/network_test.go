@@ -153,7 +153,7 @@ func (n *network) env(i int) *node.Env {
 			defer n.mutex.Unlock()
 			n.ports[address] = listener.Addr().String()
 		}
-		return afar{listener, n}, err
+		return remoteListener{listener, n}, err
 	}
 	return env
 }

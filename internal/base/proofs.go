@@ -19,8 +19,8 @@ const (
 	maxBurnsPage   = 256
 	maxBurnLogPage = 3 << 10
 
-	// indexPatience is how long a read waits for an index that is a step behind.
-	indexPatience = time.Second
+	// indexTimeout is how long a read waits for an index that is a step behind.
+	indexTimeout = time.Second
 )
 
 // GetExit implements kestrelv1.BaseServiceHandler.
@@ -101,7 +101,7 @@ type listing struct {
 // The two then fit if the index had every payout that the chain has forgotten, and
 // every burn that the tip makes final.
 func (s *service) listBurns(ctx context.Context, list func() (txindex.Page, error), read func(*bridge.Bridge)) (*listing, error) {
-	for deadline := time.Now().Add(indexPatience); ; {
+	for deadline := time.Now().Add(indexTimeout); ; {
 		if err := takeTurn(ctx); err != nil { // it lasts through the proofs that follow
 			return nil, err
 		}
@@ -130,7 +130,7 @@ func (s *service) listBurns(ctx context.Context, list func() (txindex.Page, erro
 			listed.Burns = page.Burns[:len(listed.paid)]
 			return listed, nil
 		}
-		if s.indexer.lacks() != "" {
+		if s.indexer.whyNotReady() != "" {
 			return nil, errIndexBehind
 		}
 		endTurn(ctx)
@@ -209,7 +209,7 @@ func (s *settler) proveAccount(key *protocol.Key) (settled protocol.Commitment, 
 func (s *service) GetBurnLog(ctx context.Context, request *kestrelv1.GetBurnLogRequest) (*kestrelv1.GetBurnLogResponse, error) {
 	from := protocol.BurnIndex(request.FromIndex)
 	limit := min(cmp.Or(request.Limit, maxBurnLogPage), maxBurnLogPage)
-	// A burn that is settled here is settled everywhere, so only a short page needs a barrier.
+	// A burn that is settled here is settled everywhere, so only a short page needs a read index.
 	if size := s.burns.size(); from >= size || size-from < protocol.BurnIndex(limit) {
 		if _, err := s.current(ctx); err != nil {
 			return nil, err

@@ -156,7 +156,7 @@ func (s *service) appendEntries(encoded []byte, v *view, height protocol.Height,
 	block := s.history.inMemory(v, height)
 	if block == nil {
 		entries, err := s.history.archive.Entries(height, skip*protocol.EntrySize, count*protocol.EntrySize)
-		return append(encoded, entries...), s.history.explain(height, err)
+		return append(encoded, entries...), s.history.asUnavailable(height, err)
 	}
 	encoded = slices.Grow(encoded, count*protocol.EntrySize)
 	for _, place := range s.queued.get(block, blocksInMemory, queuedPlaces)[skip:][:count] {

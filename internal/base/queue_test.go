@@ -48,7 +48,7 @@ func TestReadingTheQueueCostsWhatItReturns(t *testing.T) {
 		entries[height] = (&protocol.Entry{Height: height, Request: *deposit.Request}).Append(nil)
 		m.mineTo(height)
 	}
-	<-must(m.history.mark(m.life))(t)
+	<-must(m.history.mark(m.running))(t)
 	m.halt(nil)
 	m.workers.Wait()
 	disk := &meteredArchive{Archive: m.history.archive}

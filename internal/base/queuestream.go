@@ -14,11 +14,11 @@ import (
 func (s *service) SubscribeQueue(
 	ctx context.Context, request *kestrelv1.SubscribeQueueRequest, stream *connect.ServerStream[kestrelv1.SubscribeQueueResponse],
 ) error {
-	seat, err := hold(ctx, &s.shares.subscriptions, 1, "subscribers")
+	slot, err := hold(ctx, &s.shares.subscriptions, 1, "subscribers")
 	if err != nil {
 		return err
 	}
-	defer seat.Release()
+	defer slot.Release()
 	_, err = s.current(ctx)
 	through := protocol.Height(request.FromHeight).Minus(1) // block 0 has no entries
 	next := protocol.QueueIndex(request.FromIndex)
@@ -33,7 +33,7 @@ func (s *service) SubscribeQueue(
 			err = stream.Send(&kestrelv1.SubscribeQueueResponse{ThroughHeight: uint64(through)})
 			sure = false
 		default:
-			sure, err = s.awaitNews(ctx, v.replaced)
+			sure, err = s.awaitNewView(ctx, v.replaced)
 		}
 	}
 	return err

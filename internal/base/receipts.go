@@ -173,7 +173,7 @@ func (s *service) readReceipt(v *view, table *receipts.Table, number, end uint64
 		read = s.readEntry
 	}
 	request, err := read(v, record)
-	if err != nil { // the archive lacks the block, and the filler has been told
+	if err != nil { // the archive lacks the block, and the backfiller has been told
 		return &kestrelv1.BaseReceipt{Missing: true}
 	}
 	return &kestrelv1.BaseReceipt{

@@ -20,7 +20,7 @@ func (s *service) Reorg(ctx context.Context, request *kestrelv1.ReorgRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	if err := s.recallInjected(&c); err != nil {
+	if err := s.dropInjectedDuplicates(&c); err != nil {
 		return nil, err
 	}
 	result, err := s.group.Commit(ctx, codec.Encode(c.write))

@@ -250,7 +250,7 @@ func TestLandSendsAgainWhatAReorgDrops(t *testing.T) {
 		landed <- client.Result{Inclusion: at, Err: err}
 	}()
 	awaitWaiter := func() {
-		n.eventually("it waits in the pool", func() bool { return slices.ContainsFunc([]int{0, 1, 2}, n.hasWaiters) })
+		n.eventually("it waits in the mempool", func() bool { return slices.ContainsFunc([]int{0, 1, 2}, n.hasWaiters) })
 	}
 	awaitWaiter()
 	n.reach(13)

@@ -14,8 +14,8 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// barrierTimeout outlasts an election, but not a client's patience with silence.
-const barrierTimeout = 2 * time.Second
+// readIndexTimeout outlasts an election, but not a client's timeout.
+const readIndexTimeout = 2 * time.Second
 
 var errStopping = protocol.Unavailable.With("the node is stopping")
 
@@ -41,11 +41,11 @@ func newService(m *machine, group *raft.Node, shares *shares) *service {
 // current returns a view that has everything committed before the call (P8).
 func (s *service) current(ctx context.Context) (*view, error) {
 	endTurn(ctx)
-	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
+	ctx, cancel := context.WithTimeout(ctx, readIndexTimeout)
 	defer cancel()
 	err := s.group.ReadIndex(ctx)
 	switch {
-	case s.life.Err() != nil:
+	case s.running.Err() != nil:
 		return nil, errStopping
 	case errors.Is(err, raft.ErrRecovering):
 		return nil, protocol.Unavailable.With("%v", err)
@@ -102,7 +102,7 @@ func (s *service) describe() *kestrelv1.GetNodeResponse {
 	case !s.caughtUp.Load():
 		response.NotReady = "catching up"
 	default:
-		response.NotReady = s.indexer.lacks()
+		response.NotReady = s.indexer.whyNotReady()
 	}
 	if final, err := s.settler.commitment(s.genesis.Params.Eligible(tip.Height)); err == nil {
 		response.FinalHeight, response.StateRoot = uint64(final.Height), final.StateRoot.String()

@@ -30,9 +30,9 @@ const (
 // blocks before its roots are due, which is the slack that absorbs a burst.
 // By then the verifier has usually been through its signatures.
 type settler struct {
-	engine  *settlement.Engine // only run changes it, and holds changing meanwhile
-	checked checked            // only run touches it
-	metrics *metrics
+	engine   *settlement.Engine // only run changes it, and holds changing meanwhile
+	verified verifiedRange      // only run touches it
+	metrics  *metrics
 	// Signatures are checked evenly and the rest is done at a pace, but a node that is
 	// starting has nothing else to do.
 	spread, paced, unpaced parallel.Runner
@@ -117,10 +117,10 @@ func (s *settler) publish(commitments []protocol.Commitment) {
 func (s *settler) add(ctx context.Context, block *protocol.Block) error {
 	receipts := newBlockReceipts(block)
 	block = executablePart(block)
-	judge := s.verifier.fix(block, s.spread)
+	verify := s.verifier.fix(block, s.spread)
 	return s.later(ctx, func() error {
 		start := time.Now()
-		commitment, err := s.settle(block, judge, receipts)
+		commitment, err := s.settle(block, verify, receipts)
 		if err != nil {
 			return err
 		}
@@ -145,17 +145,17 @@ func executablePart(block *protocol.Block) *protocol.Block {
 }
 
 // settle executes a block, and hands on its receipts and burns.
-func (s *settler) settle(block *protocol.Block, judge settlement.SignatureVerifier, receipts *blockReceipts) (protocol.Commitment, error) {
+func (s *settler) settle(block *protocol.Block, verify settlement.SignatureVerifier, receipts *blockReceipts) (protocol.Commitment, error) {
 	// The verdicts come first, so that nobody waits for signatures to prove an account.
 	verdicts := map[*protocol.Tx][]bool{}
 	for _, tx := range block.Txs {
-		if tx.Batch != nil && !s.checked.has(block.Height) {
-			verdicts[tx] = judge(s.engine.State, tx)
+		if tx.Batch != nil && !s.verified.has(block.Height) {
+			verdicts[tx] = verify(s.engine.State, tx)
 		}
 	}
-	judged := func(_ *rollup.State, batch *protocol.Tx) []bool { return verdicts[batch] }
+	verified := func(_ *rollup.State, batch *protocol.Tx) []bool { return verdicts[batch] }
 	s.changing.Lock()
-	commitment, err := s.checked.settle(s.engine, block, judged, receipts.observe)
+	commitment, err := s.verified.settle(s.engine, block, verified, receipts.observe)
 	s.committed = commitment
 	s.changing.Unlock()
 	if err != nil {

@@ -22,7 +22,7 @@ const snapshotVersion = 6
 // Snapshot captures the chain at once. Settlement and the archive lag behind it,
 // so each gets a marker in its queue, and the writer waits for those.
 func (m *machine) Snapshot() func(io.Writer) error {
-	if err := m.life.Err(); err != nil {
+	if err := m.running.Err(); err != nil {
 		return func(io.Writer) error { return err }
 	}
 	c := &capture{
@@ -32,20 +32,20 @@ func (m *machine) Snapshot() func(io.Writer) error {
 		reorgs:     slices.Clone(m.reorgs),
 		retries:    m.retries.History(),
 	}
-	settledSoFar, settlerErr := m.settler.mark(m.life)
-	archived, historyErr := m.history.mark(m.life)
+	settledSoFar, settlerErr := m.settler.mark(m.running)
+	archived, historyErr := m.history.mark(m.running)
 	return func(out io.Writer) error {
 		defer c.paid.Close()
 		if err := cmp.Or(settlerErr, historyErr); err != nil {
 			return err
 		}
 		var failure error
-		err := codec.Write(out, func(w *codec.Writer) { failure = c.write(m.life, w, settledSoFar) })
+		err := codec.Write(out, func(w *codec.Writer) { failure = c.write(m.running, w, settledSoFar) })
 		if err := cmp.Or(failure, err); err != nil {
 			return err
 		}
 		// The log that this snapshot replaces is the only other copy of the fixed blocks, and of their burns.
-		if _, err := receive(m.life, archived); err != nil {
+		if _, err := receive(m.running, archived); err != nil {
 			return err
 		}
 		return m.syncIndexes()
@@ -94,7 +94,7 @@ func (m *machine) Restore(in io.Reader) error {
 	if err != nil {
 		return err
 	}
-	if err := m.settler.restore(m.life, s.settled); err != nil {
+	if err := m.settler.restore(m.running, s.settled); err != nil {
 		s.paid.Close()
 		return err
 	}

@@ -23,9 +23,9 @@ import (
 // machineWith starts settlement and the archive, and leaves the indexer to the test.
 func machineWith(t *testing.T, disk stores) *loneMachine {
 	disk.blocks = must(archive.Open(t.TempDir()))(t)
-	life, halt := context.WithCancelCause(context.Background())
+	running, halt := context.WithCancelCause(context.Background())
 	genesis := testGenesis(t, time.Second)
-	m := &loneMachine{machine: newMachine(life, halt, genesis, parallel.Serial, disk, slog.New(slog.DiscardHandler), newMetrics(nil))}
+	m := &loneMachine{machine: newMachine(running, halt, genesis, parallel.Serial, disk, slog.New(slog.DiscardHandler), newMetrics(nil))}
 	t.Cleanup(func() {
 		halt(nil)
 		m.workers.Wait()
@@ -64,8 +64,8 @@ func TestDamagedNullifiersHaltTheNode(t *testing.T) {
 				t.Error("it was answered")
 			}
 			// The replica stops the node when a snapshot fails.
-			if name != "a snapshot" && !errors.Is(context.Cause(m.life), nullifiers.ErrDamaged) {
-				t.Errorf("the node's state is %v", context.Cause(m.life))
+			if name != "a snapshot" && !errors.Is(context.Cause(m.running), nullifiers.ErrDamaged) {
+				t.Errorf("the node's state is %v", context.Cause(m.running))
 			}
 			if m.view.Load().tip.Height != 0 {
 				t.Error("a block was published")

@@ -13,11 +13,11 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// A call is checked, screened and proposed in pieces, each in a turn of its address.
-// A piece holds nobody else's transactions, so a forgery spoils only its sender's group.
+// A call is checked, prechecked and proposed in parts, each in a turn of its address.
+// A part holds nobody else's transactions, so a forgery spoils only its sender's group.
 const (
-	pieceTxs   = protocol.VerifyGroupSize
-	pieceBytes = 1 << 20
+	partTxs   = protocol.VerifyGroupSize
+	partBytes = 1 << 20
 )
 
 // Submit implements kestrelv1.BaseServiceHandler.
@@ -34,9 +34,9 @@ func (s *service) Submit(ctx context.Context, request *kestrelv1.SubmitRequest) 
 	if err != nil {
 		return nil, err
 	}
-	request.Transactions = nil // the wait may be long, and the pool will have its own copy
+	request.Transactions = nil // the wait may be long, and the mempool will have its own copy
 
-	call := newSubmission(len(txs), try{series: request.Series, number: request.Try}, !request.NoWait)
+	call := newSubmitCall(len(txs), attempt{series: request.Series, number: request.Try}, !request.NoWait)
 	var sound []int
 	firsts := make(map[protocol.Hash]int, len(txs))
 	copies := map[int]int{} // from a place to the first with the same transaction
@@ -71,7 +71,7 @@ func (s *service) Submit(ctx context.Context, request *kestrelv1.SubmitRequest) 
 }
 
 func describeResults(ctx context.Context, results []chain.Result) *kestrelv1.SubmitResponse {
-	if len(results) > pieceTxs {
+	if len(results) > partTxs {
 		_ = takeTurn(ctx) // if the call was displaced, what it has been told is still worth sending
 	}
 	response := &kestrelv1.SubmitResponse{Results: make([]*kestrelv1.SubmitResult, len(results))}
@@ -98,7 +98,7 @@ func (s *service) check(ctx context.Context, encoded [][]byte) (txs []*protocol.
 	size := 0
 	for i := range encoded {
 		size += len(encoded[i])
-		if i+1 == len(encoded) || i+1-bounds[len(bounds)-1] == pieceTxs || size >= pieceBytes {
+		if i+1 == len(encoded) || i+1-bounds[len(bounds)-1] == partTxs || size >= partBytes {
 			bounds = append(bounds, i+1)
 			size = 0
 		}
@@ -110,7 +110,7 @@ func (s *service) check(ctx context.Context, encoded [][]byte) (txs []*protocol.
 	s.workers(len(bounds)-1, func(i int) {
 		from := bounds[i]
 		to := bounds[i+1]
-		// A piece goes unchecked only if ctx has ended, which is seen below.
+		// A part goes unchecked only if ctx has ended, which is seen below.
 		_ = turns.Do(ctx, sourceOf(ctx), func() { s.checkGroup(encoded[from:to], txs[from:to], faults[from:to]) })
 	})
 	if ctx.Err() != nil {
@@ -145,16 +145,16 @@ func (s *service) checkGroup(encoded [][]byte, txs []*protocol.Tx, faults []erro
 	}
 }
 
-// offerAll screens a call's transactions at the given places, and proposes those that the
-// pool would take. If it has to stop, it gives the rest the reason.
-func (s *service) offerAll(ctx context.Context, call *submission, txs []*protocol.Tx, places []int) {
-	// A first try has no earlier one to shut out.
-	fenced := call.try.number == 0 || call.try.series == 0
+// offerAll prechecks a call's transactions at the given places, and proposes those that the
+// mempool would take. If it has to stop, it gives the rest the reason.
+func (s *service) offerAll(ctx context.Context, call *submitCall, txs []*protocol.Tx, places []int) {
+	// A first attempt has no earlier one to shut out.
+	fenced := call.attempt.number == 0 || call.attempt.series == 0
 	for len(places) > 0 {
-		next := nextPiece(txs, places)
-		admissible, err := s.screen(ctx, call, txs, next, fenced)
+		next := nextPart(txs, places)
+		admissible, err := s.precheck(ctx, call, txs, next, fenced)
 		if err == nil && admissible == nil {
-			err = s.fence(ctx, call.try)
+			err = s.fence(ctx, call.attempt)
 			fenced = true
 			if err == nil {
 				continue
@@ -175,28 +175,28 @@ func (s *service) offerAll(ctx context.Context, call *submission, txs []*protoco
 	}
 }
 
-// nextPiece returns the first few places: of one batch, or of other transactions.
-func nextPiece(txs []*protocol.Tx, places []int) []int {
+// nextPart returns the first few places: of one batch, or of other transactions.
+func nextPart(txs []*protocol.Tx, places []int) []int {
 	count := 1
-	for txs[places[0]].Batch == nil && count < min(len(places), pieceTxs) && txs[places[count]].Batch == nil {
+	for txs[places[0]].Batch == nil && count < min(len(places), partTxs) && txs[places[count]].Batch == nil {
 		count++
 	}
 	return places[:count]
 }
 
-func (s *service) giveUp(call *submission, places []int, err error) {
+func (s *service) giveUp(call *submitCall, places []int, err error) {
 	s.waiters.expect(call)
-	s.waiters.fail(&piece{call: call, places: places}, err)
+	s.waiters.fail(&callPart{call: call, places: places}, err)
 }
 
-// screen answers from this node's own state whatever would not change the pool: what is on
-// the chain or waits already, what the next block would refuse, and what a full pool would.
+// precheck answers from this node's own state whatever would not change the mempool: what is on
+// the chain or waits already, what the next block would refuse, and what a full mempool would.
 // None of that reaches the log. It returns the rest.
 //
-// But a refusal, now or from a block, must not be overtaken by an earlier try of the same
+// But a refusal, now or from a block, must not be overtaken by an earlier attempt of the same
 // call. If one is possible and the call is not yet fenced, it does nothing and returns nil.
-func (s *service) screen(ctx context.Context, call *submission, all []*protocol.Tx, places []int, fenced bool) (*piece, error) {
-	if len(all) > freeLookups { // not of the piece: a caller can make every piece small
+func (s *service) precheck(ctx context.Context, call *submitCall, all []*protocol.Tx, places []int, fenced bool) (*callPart, error) {
+	if len(all) > freeLookups { // not of the part: a caller can make every part small
 		if err := takeTurn(ctx); err != nil {
 			return nil, err
 		}
@@ -206,13 +206,13 @@ func (s *service) screen(ctx context.Context, call *submission, all []*protocol.
 	for i, place := range places {
 		txs[i] = all[place]
 	}
-	recalled, checked := s.recall(txs)
-	rest := &piece{offering: offering{try: call.try, checked: checked}, call: call}
+	known, checked := s.findDuplicates(txs)
+	rest := &callPart{submission: submission{attempt: call.attempt, checked: checked}, call: call}
 	err := s.readTip(func(*bridge.Bridge) {
 		var answered []int
 		var outcomes []outcome
 		for i, tx := range txs {
-			o, admissible := s.screenTx(tx, recalled[i], checked)
+			o, admissible := s.precheckTx(tx, known[i], checked)
 			if admissible {
 				rest.txs = append(rest.txs, tx)
 				rest.places = append(rest.places, places[i])
@@ -230,29 +230,29 @@ func (s *service) screen(ctx context.Context, call *submission, all []*protocol.
 	return rest, err
 }
 
-// screenTx takes what recall returned, and needs the tip to stand still.
-func (m *machine) screenTx(tx *protocol.Tx, recalled *chain.Result, checked protocol.Height) (o outcome, admissible bool) {
-	if recalled != nil {
-		return outcome{Result: *recalled}, false
+// precheckTx takes what findDuplicates returned, and needs the tip to stand still.
+func (m *machine) precheckTx(tx *protocol.Tx, known *chain.Result, checked protocol.Height) (o outcome, admissible bool) {
+	if known != nil {
+		return outcome{Result: *known}, false
 	}
 	if height, found := m.findBatch(tx); found {
 		return outcome{Result: chain.Result{ID: tx.ID, Inclusion: chain.Inclusion{Height: height}}}, false
 	}
-	if m.checkedTooLongAgo(tx, checked) { // blocks go on while recall waits for the disk
+	if m.checkedTooLongAgo(tx, checked) { // blocks go on while findDuplicates waits for the disk
 		return outcome{Result: chain.Result{ID: tx.ID, Err: errCheckedLongAgo}}, false
 	}
-	screened, waiting, admissible := m.chain.Precheck(tx)
-	o = outcome{Result: screened, waiting: waiting}
+	prechecked, waiting, admissible := m.chain.Precheck(tx)
+	o = outcome{Result: prechecked, waiting: waiting}
 	if errors.Is(o.Err, protocol.StaleProof) && m.isPaidLately(tx.Claim) {
 		o.Err = errPaidLately
 	}
 	return o, admissible
 }
 
-// fence returns once the log holds a call's try, after which its earlier tries do nothing.
-func (s *service) fence(ctx context.Context, try try) error {
-	marker := newSubmission(0, try, false)
-	if err := s.intake.offer(ctx, sourceOf(ctx), &piece{offering: offering{try: try}, call: marker}); err != nil {
+// fence returns once the log holds a call's attempt, after which its earlier attempts do nothing.
+func (s *service) fence(ctx context.Context, attempt attempt) error {
+	marker := newSubmitCall(0, attempt, false)
+	if err := s.intake.offer(ctx, sourceOf(ctx), &callPart{submission: submission{attempt: attempt}, call: marker}); err != nil {
 		return err
 	}
 	if !s.await(ctx, marker) || marker.failure != nil {
@@ -264,7 +264,7 @@ func (s *service) fence(ctx context.Context, try try) error {
 // await reports whether a call got all its results. It gives up if this node stays without a
 // leader for longer than an election takes: the others may be making blocks, and the caller
 // should ask them.
-func (s *service) await(ctx context.Context, call *submission) bool {
+func (s *service) await(ctx context.Context, call *submitCall) bool {
 	s.waiters.finish(call)
 	defer s.waiters.leave(call)
 	for {

@@ -30,11 +30,11 @@ type cursor struct {
 
 // Subscribe implements kestrelv1.BaseServiceHandler.
 func (s *service) Subscribe(ctx context.Context, request *kestrelv1.SubscribeRequest, stream *connect.ServerStream[kestrelv1.SubscribeResponse]) error {
-	seat, err := hold(ctx, &s.shares.subscriptions, 1, "subscribers")
+	slot, err := hold(ctx, &s.shares.subscriptions, 1, "subscribers")
 	if err != nil {
 		return err
 	}
-	defer seat.Release()
+	defer slot.Release()
 	c, err := s.openCursor(ctx, request)
 	if err != nil {
 		return err
@@ -61,7 +61,7 @@ func (s *service) Subscribe(ctx context.Context, request *kestrelv1.SubscribeReq
 			message.TipHeight = uint64(tip)
 			err = stream.Send(message)
 		} else {
-			sure, err = s.awaitNews(ctx, replaced)
+			sure, err = s.awaitNewView(ctx, replaced)
 		}
 		if err != nil {
 			return err
@@ -69,9 +69,9 @@ func (s *service) Subscribe(ctx context.Context, request *kestrelv1.SubscribeReq
 	}
 }
 
-// awaitNews waits for a new view. If none comes it makes sure that there is none,
+// awaitNewView waits for a new view. If none comes it makes sure that there is none,
 // which a node that is cut off cannot, and so its subscribers move on.
-func (s *service) awaitNews(ctx context.Context, replaced <-chan struct{}) (sure bool, err error) {
+func (s *service) awaitNewView(ctx context.Context, replaced <-chan struct{}) (sure bool, err error) {
 	select {
 	case <-replaced:
 		return false, nil

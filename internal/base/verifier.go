@@ -47,7 +47,7 @@ type verifier struct {
 	fixed    []*protocol.Block // those that are not yet settled, oldest first
 	verdicts map[protocol.Hash]*verdict
 	// trusted are blocks that an earlier run of this node verified.
-	trusted checked
+	trusted verifiedRange
 	// Only a hostile sequencer posts a forgery, so for a while after one more are expected.
 	suspectUntil atomic.Uint64 // a height
 }
@@ -67,7 +67,7 @@ func newVerifier(keys func() rollup.Keys) *verifier {
 // be called before any block is settled.
 func (m *machine) verifyPosted() func(context.Context) error {
 	v := m.settler.verifier
-	v.trusted = m.settler.checked
+	v.trusted = m.settler.verified
 	return func(ctx context.Context) error {
 		for ctx.Err() == nil {
 			now := m.view.Load()
@@ -174,7 +174,7 @@ func weigh(batch *protocol.Tx, forged []bool) int {
 	return weight
 }
 
-// fix notes the next fixed block, and returns the Judge for settling it. That verifies
+// fix notes the next fixed block, and returns the SignatureVerifier for settling it. That verifies
 // with run whatever has not been yet.
 func (v *verifier) fix(block *protocol.Block, run parallel.Runner) settlement.SignatureVerifier {
 	v.mutex.Lock()

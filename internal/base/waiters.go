@@ -7,10 +7,10 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// submission is a Submit call. Once it is among the waiters, their mutex guards it.
-type submission struct {
-	try     try
-	wait    bool           // for a block, not only for the pool
+// submitCall is a Submit call. Once it is among the waiters, their mutex guards it.
+type submitCall struct {
+	attempt attempt
+	wait    bool           // for a block, not only for the mempool
 	results []chain.Result // one for each transaction of the call
 	waiters []waiter       // likewise; nil until one waits
 	// pending counts what is still to come: the handler's own work, proposals and blocks' answers.
@@ -20,8 +20,8 @@ type submission struct {
 	failure error         // of a proposal that failed
 }
 
-func newSubmission(transactions int, try try, wait bool) *submission {
-	return &submission{try: try, wait: wait, results: make([]chain.Result, transactions), pending: 1, done: make(chan struct{})}
+func newSubmitCall(transactions int, attempt attempt, wait bool) *submitCall {
+	return &submitCall{attempt: attempt, wait: wait, results: make([]chain.Result, transactions), pending: 1, done: make(chan struct{})}
 }
 
 // waiters is the calls on this node that wait for a block. A call takes its
@@ -33,27 +33,27 @@ type waiters struct {
 
 // waiter is one transaction of one call. Any number of calls may hold the same, and each leaves at no cost to the rest.
 type waiter struct {
-	call           *submission // nil unless it is in a list
+	call           *submitCall // nil unless it is in a list
 	place          int
 	previous, next *waiter
 }
 
 // expect notes that a proposal will have an outcome for a call.
-func (w *waiters) expect(call *submission) {
+func (w *waiters) expect(call *submitCall) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	call.pending++
 }
 
-// admit gives a call the pool's answers to a piece that was proposed.
-func (w *waiters) admit(p *piece, outcomes []outcome) {
+// admit gives a call the mempool's answers to a part that was proposed.
+func (w *waiters) admit(p *callPart, outcomes []outcome) {
 	w.note(p.call, p.places, outcomes)
 	w.finish(p.call)
 }
 
 // note records outcomes, and waits for those that a block has yet to give. The caller must
 // keep blocks from being made since it found them, or their answers could be missed.
-func (w *waiters) note(call *submission, places []int, outcomes []outcome) {
+func (w *waiters) note(call *submitCall, places []int, outcomes []outcome) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if call.left {
@@ -68,7 +68,7 @@ func (w *waiters) note(call *submission, places []int, outcomes []outcome) {
 	}
 }
 
-func (w *waiters) link(call *submission, place int) {
+func (w *waiters) link(call *submitCall, place int) {
 	if w.byID == nil {
 		w.byID = map[protocol.Hash]*waiter{}
 	}
@@ -102,7 +102,7 @@ func (w *waiters) unlink(gone *waiter) {
 	*gone = waiter{}
 }
 
-func (call *submission) release() {
+func (call *submitCall) release() {
 	call.pending--
 	if call.pending == 0 {
 		close(call.done)
@@ -110,14 +110,14 @@ func (call *submission) release() {
 }
 
 // finish ends one of the things that a call waits for.
-func (w *waiters) finish(call *submission) {
+func (w *waiters) finish(call *submitCall) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	call.release()
 }
 
-// fail ends a piece whose proposal failed.
-func (w *waiters) fail(p *piece, err error) {
+// fail ends a part whose proposal failed.
+func (w *waiters) fail(p *callPart, err error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if !p.call.left {
@@ -155,7 +155,7 @@ func (w *waiters) abandon() {
 }
 
 // leave ends a call's waiting. Nothing changes it afterwards but its handler.
-func (w *waiters) leave(call *submission) {
+func (w *waiters) leave(call *submitCall) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	call.left = true

@@ -52,7 +52,7 @@ func (n *baseNode) mine() {
 func (n *baseNode) fill() {
 	for peers := n.newClient(); ; n.sleep(blocks(2)) {
 		if !n.complete() {
-			filled, _, err := n.inline.Fill(context.Background(), impatient{peers})
+			filled, _, err := n.inline.Backfill(context.Background(), impatient{peers})
 			n.must(err)
 			n.reached["old block filled in"] += filled
 		}

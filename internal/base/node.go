@@ -1,7 +1,7 @@
 // Package base is a base node. Every rule is in package chain; this package
 // replicates that machine, and adds the clock, the disk and the API.
 //
-// The pool is replicated too. A transaction enters the log once, in a Submit
+// The mempool is replicated too. A transaction enters the log once, in a Submit
 // command, and a block is then a Mine command of a dozen bytes from which every
 // node makes the same block. A Reorg is a third command, and so is atomic.
 //
@@ -13,7 +13,7 @@
 //	                                              +-> indexer (old answers, unpaid burns) <---+
 //
 // Callers take turns by address (limits.go), and a transaction reaches the intake only if
-// this node's own pool would take it (submit.go). The verifier checks the signatures in
+// this node's own mempool would take it (submit.go). The verifier checks the signatures in
 // batches as the view shows them, and the miner gives batches less room while it is behind.
 //
 // Each box has a goroutine of its own, and only the machine's changes the chain.
@@ -95,12 +95,12 @@ func run(ctx context.Context, env *node.Env, cfg Config, mine func(*miner, conte
 		return err
 	}
 	defer disk.close(env.Log)
-	life, halt := context.WithCancelCause(ctx)
+	running, halt := context.WithCancelCause(ctx)
 	defer halt(nil)
 	metrics := newMetrics(env.Metrics)
-	m := newMachine(life, halt, cfg.Genesis, parallel.Workers(cfg.Workers), disk, env.Log, metrics)
+	m := newMachine(running, halt, cfg.Genesis, parallel.Workers(cfg.Workers), disk, env.Log, metrics)
 	defer func() { m.paid.Close() }() // whichever set it has by then
-	m.settler.checked = loadChecked(filepath.Join(cfg.Dir, checkedFile))
+	m.settler.verified = loadVerified(filepath.Join(cfg.Dir, verifiedFile))
 	group, err := openGroup(env, cfg, m)
 	if err != nil {
 		return err
@@ -113,16 +113,16 @@ func run(ctx context.Context, env *node.Env, cfg Config, mine func(*miner, conte
 	for _, part := range []func(context.Context) error{
 		group.Run, m.settler.run, m.verifyPosted(), m.history.run, s.intake.run, s.catchUp, newServer(env, s, cfg.ExitPage).Run,
 		m.indexer.run, (&burnFetcher{machine: m, peers: peers}).run,
-		(&filler{m, peers}).run, m.scrub, func(ctx context.Context) error { return mine(&miner{m, group}, ctx) },
+		(&backfiller{m, peers}).run, m.scrub, func(ctx context.Context) error { return mine(&miner{m, group}, ctx) },
 	} {
 		parts.Go(func() {
-			if err := part(life); err != nil {
+			if err := part(running); err != nil {
 				halt(err)
 			}
 		})
 	}
 	parts.Wait()
-	if cause := context.Cause(life); !errors.Is(cause, context.Cause(ctx)) {
+	if cause := context.Cause(running); !errors.Is(cause, context.Cause(ctx)) {
 		env.Log.Error("the base node has halted", "error", cause)
 		return cause
 	}

@@ -39,18 +39,18 @@ func (n *network) mineLarge(size int) protocol.Height {
 	return tip.Height
 }
 
-// The strangers ask for more than there is room for. An equal share of that room is far less than
-// the honest reader's block, so a node that counts the block whole hangs up on it whenever a stranger
+// The attackers ask for more than there is room for. An equal share of that room is far less than
+// the honest reader's block, so a node that counts the block whole hangs up on it whenever an attacker
 // calls again. The share must hold one piece, which is counted twice: as a message and encoded.
 func TestThoseWhoNeverReadKeepNobodyFromALargeBlock(t *testing.T) {
 	const (
-		strangers = 48
+		attackers = 48
 		callsEach = 3
-		patience  = time.Second // of a stranger
+		timeout   = time.Second // of an attacker
 	)
 	n := startStill(t, 1, 0)
 	n.stop(0)
-	n.unread = strangers * (768 << 10)
+	n.unread = attackers * (768 << 10)
 	n.start(0)
 	n.reach(1)
 	bait := n.mineLarge(512 << 10)
@@ -67,16 +67,16 @@ func TestThoseWhoNeverReadKeepNobodyFromALargeBlock(t *testing.T) {
 	var flood, begun sync.WaitGroup
 	defer flood.Wait()
 	defer cancel()
-	begun.Add(strangers * callsEach)
-	for call := range byte(strangers * callsEach) {
-		deaf := n.deaf(call % strangers)
+	begun.Add(attackers * callsEach)
+	for call := range byte(attackers * callsEach) {
+		slow := n.slowReader(call % attackers)
 		flood.Go(func() {
 			calledOnce := sync.OnceFunc(begun.Done)
 			defer calledOnce()
 			for ctx.Err() == nil {
 				// It hangs up and calls again, so that the node keeps having to make room.
-				brief, hangUp := context.WithTimeout(ctx, patience)
-				stream, err := deaf.Subscribe(brief, &kestrelv1.SubscribeRequest{NextHeight: new(uint64(bait))})
+				brief, hangUp := context.WithTimeout(ctx, timeout)
+				stream, err := slow.Subscribe(brief, &kestrelv1.SubscribeRequest{NextHeight: new(uint64(bait))})
 				<-brief.Done()
 				hangUp()
 				if err == nil {
@@ -85,11 +85,11 @@ func TestThoseWhoNeverReadKeepNobodyFromALargeBlock(t *testing.T) {
 				calledOnce()
 			}
 		})
-		time.Sleep(patience / (strangers * callsEach))
+		time.Sleep(timeout / (attackers * callsEach))
 	}
 	begun.Wait()
 
-	host := byte(strangers)
+	host := byte(attackers)
 	for age, want := range map[string]protocol.Header{"archived": archived, "recent": recent} {
 		for name, download := range downloads {
 			host++
@@ -133,7 +133,7 @@ func (c throttledConn) Read(p []byte) (int, error) {
 // thousands of addresses. Whoever is within her share is never the one to be cut off.
 func TestAmongManyAddressesEachPieceFitsTheReadersShare(t *testing.T) {
 	const (
-		strangers = 63
+		attackers = 63
 		share     = 64 << 10
 		accounts  = 6000
 	)
@@ -146,7 +146,7 @@ func TestAmongManyAddressesEachPieceFitsTheReadersShare(t *testing.T) {
 	}
 	n := startChain(t, index(t, genesis), 1, 0, func(*Config) {})
 	n.stop(0)
-	n.unread = (strangers + 1) * share
+	n.unread = (attackers + 1) * share
 	n.start(0)
 	n.reach(1)
 	var deposits [][]byte
@@ -156,11 +156,11 @@ func TestAmongManyAddressesEachPieceFitsTheReadersShare(t *testing.T) {
 	queued := uint64(n.mine(deposits...)[0].Height)
 	n.fixedNow()
 	height := n.mineLarge(1 << 20)
-	for host := range byte(strangers) {
+	for host := range byte(attackers) {
 		must(n.caller(host).GetChain(n.ctx, &kestrelv1.GetChainRequest{}))(t) // and it stays connected
 	}
 
-	reader := n.caller(strangers)
+	reader := n.caller(attackers)
 	blocks := must(reader.StreamBlock(n.ctx, &kestrelv1.StreamBlockRequest{Height: uint64(height)}))(t)
 	events := must(reader.Subscribe(n.ctx, &kestrelv1.SubscribeRequest{NextHeight: new(uint64(height))}))(t)
 	for call, size := range map[string]int{
@@ -177,7 +177,7 @@ func TestAmongManyAddressesEachPieceFitsTheReadersShare(t *testing.T) {
 		}
 	}
 
-	honest := client.NewBase(n.apis, client.WithDial(n.from(strangers)))
+	honest := client.NewBase(n.apis, client.WithDial(n.from(attackers)))
 	defer honest.Close()
 	must(honest.Block(n.ctx, height))(t)
 	must(honest.Genesis(n.ctx))(t)

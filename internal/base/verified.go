@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	checkedFile    = "checked"
+	verifiedFile   = "checked"
 	checkedVersion = 1
 	checkedSize    = 1 + 8 + 8 + 4 // the version, the two heights and a checksum
 )
@@ -21,38 +21,38 @@ const (
 // good. A restart settles again all that came since the snapshot, and signatures
 // would be most of that work. A fixed block never changes, so the note holds for
 // ever; it needs no sync, since a copy that is old, torn or missing only costs time.
-type checked struct {
+type verifiedRange struct {
 	path     string          // empty to remember nothing
 	from, to protocol.Height // from is in the run, and to is not
 }
 
-func loadChecked(path string) checked {
+func loadVerified(path string) verifiedRange {
 	note, _ := os.ReadFile(path)
 	if len(note) != checkedSize {
-		return checked{path: path}
+		return verifiedRange{path: path}
 	}
-	c := checked{path: path, from: protocol.Height(binary.BigEndian.Uint64(note[1:])), to: protocol.Height(binary.BigEndian.Uint64(note[9:]))}
+	c := verifiedRange{path: path, from: protocol.Height(binary.BigEndian.Uint64(note[1:])), to: protocol.Height(binary.BigEndian.Uint64(note[9:]))}
 	if !slices.Equal(c.encode(), note) {
-		return checked{path: path}
+		return verifiedRange{path: path}
 	}
 	return c
 }
 
-func (c *checked) encode() []byte {
+func (c *verifiedRange) encode() []byte {
 	note := binary.BigEndian.AppendUint64([]byte{checkedVersion}, uint64(c.from))
 	note = binary.BigEndian.AppendUint64(note, uint64(c.to))
 	return binary.BigEndian.AppendUint32(note, crc32.ChecksumIEEE(note))
 }
 
-func (c *checked) has(height protocol.Height) bool { return c.from <= height && height < c.to }
+func (c *verifiedRange) has(height protocol.Height) bool { return c.from <= height && height < c.to }
 
-// settle is engine.Settle, which asks judge only about a block outside the run.
-func (c *checked) settle(engine *settlement.Engine, block *protocol.Block, judge settlement.SignatureVerifier, observe settlement.Observer) (protocol.Commitment, error) {
+// settle is engine.Settle, which asks verify only about a block outside the run.
+func (c *verifiedRange) settle(engine *settlement.Engine, block *protocol.Block, verify settlement.SignatureVerifier, observe settlement.Observer) (protocol.Commitment, error) {
 	known := c.has(block.Height)
 	clean := true
 	commitment, err := engine.Settle(block, func(state *rollup.State, batch *protocol.Tx) (forged []bool) {
 		if !known {
-			forged = judge(state, batch)
+			forged = verify(state, batch)
 			clean = clean && !slices.Contains(forged, true)
 		}
 		return forged
@@ -63,7 +63,7 @@ func (c *checked) settle(engine *settlement.Engine, block *protocol.Block, judge
 	return commitment, err
 }
 
-func (c *checked) add(height protocol.Height) {
+func (c *verifiedRange) add(height protocol.Height) {
 	if height != c.to { // what lies between held a forgery, or came in a snapshot
 		c.from = height
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-func TestHurryMakesOnlyTheNextBlockThroughAnyNode(t *testing.T) {
+func TestMiningOnDemandMakesOnlyTheNextBlockThroughAnyNode(t *testing.T) {
 	t.Parallel()
 	genesis := testGenesis(t, time.Hour).Genesis
 	genesis.Params.Development = true
@@ -24,13 +24,13 @@ func TestHurryMakesOnlyTheNextBlockThroughAnyNode(t *testing.T) {
 		}
 	}
 	if _, err := n.client(n.apis).Hurry(n.ctx, 4); !errors.Is(err, protocol.Forbidden) {
-		t.Errorf("hurrying without the token gave %v", err)
+		t.Errorf("mining without the token gave %v", err)
 	}
 }
 
-func TestARealChainCannotBeHurried(t *testing.T) {
+func TestARealChainMinesNothingOnDemand(t *testing.T) {
 	n := startStill(t, 1, 0)
 	if _, err := n.base.Hurry(n.ctx, 1); !errors.Is(err, protocol.Forbidden) || n.tip().Height != 0 {
-		t.Errorf("hurrying gave %v, and the tip is %d", err, n.tip().Height)
+		t.Errorf("mining gave %v, and the tip is %d", err, n.tip().Height)
 	}
 }

@@ -19,20 +19,20 @@ import (
 
 var (
 	errIndexBehind    = protocol.Unavailable.With("this node is still indexing old blocks")
-	errCheckedLongAgo = protocol.Unavailable.With("too many blocks were made while this was on its way to the pool; send it again")
+	errCheckedLongAgo = protocol.Unavailable.With("too many blocks were made while this was on its way to the mempool; send it again")
 	errPaidLately     = protocol.Unavailable.With("this claim may be the one that was paid, but its proof has expired since; prove it again, or ask once the payout is final")
 	errNonceSettled   = protocol.NonceUsed.With("the account has used this nonce on the rollup")
 )
 
-// recall answers the transactions that must not reach the pool: those in a fixed block,
+// findDuplicates answers the transactions that must not reach the mempool: those in a fixed block,
 // forced requests whose nonce is used, and those of which this node cannot tell. The others
 // have a nil answer. They are in no block up to checked, which their command must carry.
-func (m *machine) recall(txs []*protocol.Tx) (answers []*chain.Result, checked protocol.Height) {
+func (m *machine) findDuplicates(txs []*protocol.Tx) (answers []*chain.Result, checked protocol.Height) {
 	// Taken before the tip, so that a request which used its own nonce is found.
 	spent := m.settler.spent.Load()
 	answers = make([]*chain.Result, len(txs))
 	var forgotten protocol.Height
-	var doubtful []doubt
+	var lookups []indexLookup
 	err := m.readTip(func(tip *bridge.Bridge) {
 		forgotten = m.chain.Forgotten()
 		checked = m.chain.Fixed().Height
@@ -43,10 +43,10 @@ func (m *machine) recall(txs []*protocol.Tx) (answers []*chain.Result, checked p
 				}
 				continue
 			}
-			d := doubt{place: i, old: m.mayBeForgotten(tx), spent: nonceIsSpent(spent, tx)}
+			d := indexLookup{place: i, old: m.mayBeForgotten(tx), spent: nonceIsSpent(spent, tx)}
 			if (d.old || d.spent) && !m.isPooled(tx) {
 				d.proved = tx.Claim != nil && tip.CheckProof(tx.Claim) == nil
-				doubtful = append(doubtful, d)
+				lookups = append(lookups, d)
 			}
 		}
 	})
@@ -56,21 +56,21 @@ func (m *machine) recall(txs []*protocol.Tx) (answers []*chain.Result, checked p
 		}
 		return answers, 0
 	}
-	for _, d := range doubtful {
+	for _, d := range lookups {
 		answers[d.place] = m.resolve(txs[d.place], d, forgotten)
 	}
 	return answers, checked
 }
 
-// doubt is why a transaction that the chain does not know may yet have an answer.
-type doubt struct {
+// indexLookup is why a transaction that the chain does not know may yet have an answer.
+type indexLookup struct {
 	place  int
 	old    bool // it may be in a block that the chain has forgotten
 	spent  bool // its nonce is used on the rollup
 	proved bool // it is a claim whose proof holds; otherwise the proof is too old to check
 }
 
-func (m *machine) resolve(tx *protocol.Tx, d doubt, forgotten protocol.Height) *chain.Result {
+func (m *machine) resolve(tx *protocol.Tx, d indexLookup, forgotten protocol.Height) *chain.Result {
 	var at chain.Inclusion
 	var found bool
 	var err error
@@ -154,7 +154,7 @@ func nonceIsSpent(state *rollup.State, tx *protocol.Tx) bool {
 	return !available
 }
 
-// checkedTooLongAgo closes the race between recall and the command that follows it. In
+// checkedTooLongAgo closes the race between findDuplicates and the command that follows it. In
 // between, another node may have had the same transaction mined, and the chain forgotten it.
 // It depends only on replicated state, so every node refuses alike.
 func (m *machine) checkedTooLongAgo(tx *protocol.Tx, checked protocol.Height) bool {
@@ -165,9 +165,9 @@ func (m *machine) checkedTooLongAgo(tx *protocol.Tx, checked protocol.Height) bo
 	return !found && m.mayBeForgotten(tx) && !m.isPooled(tx)
 }
 
-// recallInjected takes out of an order the transactions that a fixed block holds.
-func (m *machine) recallInjected(c *reorgCommand) error {
-	answers, checked := m.recall(c.order.Inject)
+// dropInjectedDuplicates takes out of an order the transactions that a fixed block holds.
+func (m *machine) dropInjectedDuplicates(c *reorgCommand) error {
+	answers, checked := m.findDuplicates(c.order.Inject)
 	var inject []*protocol.Tx
 	for i, answer := range answers {
 		switch {
@@ -234,7 +234,7 @@ func (s *service) FindRequest(ctx context.Context, request *kestrelv1.FindReques
 
 // GetPayouts implements kestrelv1.BaseServiceHandler.
 func (s *service) GetPayouts(ctx context.Context, request *kestrelv1.GetPayoutsRequest) (*kestrelv1.GetPayoutsResponse, error) {
-	if len(request.BurnIndexes) <= pieceTxs {
+	if len(request.BurnIndexes) <= partTxs {
 		markBrief(ctx)
 	}
 	response := &kestrelv1.GetPayoutsResponse{}
@@ -254,7 +254,7 @@ func (s *service) GetPayouts(ctx context.Context, request *kestrelv1.GetPayoutsR
 		return nil, err
 	}
 	for n, i := range old {
-		if n%pieceTxs == pieceTxs-1 { // each is a read of the disk
+		if n%partTxs == partTxs-1 { // each is a read of the disk
 			if err := takeTurn(ctx); err != nil {
 				return nil, err
 			}

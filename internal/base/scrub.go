@@ -17,7 +17,7 @@ const (
 	scrubRest = 256
 )
 
-// scrub reads the archive round and round. The filler mends a block only once a
+// scrub reads the archive round and round. The backfiller repairs a block only once a
 // read has found it damaged, and an old one may have no reader until every copy has rotted.
 func (m *machine) scrub(ctx context.Context) error {
 	blockTime := m.genesis.Params.BlockTime
@@ -41,8 +41,8 @@ func (h *history) inspect(v *view, height protocol.Height) error {
 		return nil
 	}
 	if _, err := h.archive.Block(height); err != nil {
-		return h.explain(height, err)
+		return h.asUnavailable(height, err)
 	}
 	_, err := h.archive.Entries(height, 0, math.MaxInt)
-	return h.explain(height, err)
+	return h.asUnavailable(height, err)
 }

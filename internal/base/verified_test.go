@@ -16,10 +16,10 @@ import (
 func TestARestartSkipsOnlySignaturesThatWereFoundGood(t *testing.T) {
 	const forgedAt, blocks = 3, 6
 	w := scenario.NewWorld(scenario.Genesis())
-	path := filepath.Join(t.TempDir(), checkedFile)
-	// life settles the chain from its start, and returns the heights whose signatures it checked.
-	life := func(top protocol.Height) (judged []protocol.Height, last protocol.Commitment) {
-		memory := loadChecked(path)
+	path := filepath.Join(t.TempDir(), verifiedFile)
+	// run settles the chain from its start, and returns the heights whose signatures it checked.
+	run := func(top protocol.Height) (verified []protocol.Height, last protocol.Commitment) {
+		memory := loadVerified(path)
 		engine := settlement.NewEngine(settlement.Genesis(w.Genesis), parallel.Serial)
 		for height := protocol.Height(1); height <= top; height++ {
 			payment := protocol.Request{Kind: protocol.KindPay, To: scenario.Bob.Key(), Amount: 1, Nonce: protocol.Nonce(height), Expiry: scenario.Never}
@@ -29,26 +29,26 @@ func TestARestartSkipsOnlySignaturesThatWereFoundGood(t *testing.T) {
 			}
 			block := &protocol.Block{Header: protocol.Header{Height: height}, Txs: []*protocol.Tx{w.Batch(protocol.BatchRef{}, protocol.QueueMark{}, op)}}
 			last = must(memory.settle(engine, block, func(state *rollup.State, batch *protocol.Tx) []bool {
-				judged = append(judged, height)
+				verified = append(verified, height)
 				return settlement.CheckSignatures(parallel.Serial)(state, batch)
 			}, nil))(t)
 		}
-		return judged, last
+		return verified, last
 	}
-	life(forgedAt)
-	judged, want := life(blocks)
-	if !slices.Equal(judged, []protocol.Height{3, 4, 5, 6}) {
-		t.Errorf("the second life checked blocks %v", judged)
+	run(forgedAt)
+	verified, want := run(blocks)
+	if !slices.Equal(verified, []protocol.Height{3, 4, 5, 6}) {
+		t.Errorf("the second run checked blocks %v", verified)
 	}
-	if judged, got := life(blocks); !slices.Equal(judged, []protocol.Height{1, 2, 3}) || got != want {
-		t.Errorf("the third life checked blocks %v, and reached %+v in place of %+v", judged, got, want)
+	if verified, got := run(blocks); !slices.Equal(verified, []protocol.Height{1, 2, 3}) || got != want {
+		t.Errorf("the third run checked blocks %v, and reached %+v in place of %+v", verified, got, want)
 	}
 	note := must(os.ReadFile(path))(t)
 	note[8] = 1 // as if the run began before the forgery
 	if err := os.WriteFile(path, note, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if judged, got := life(blocks); len(judged) != blocks || got != want {
-		t.Errorf("with a damaged note it checked blocks %v, and reached %+v in place of %+v", judged, got, want)
+	if verified, got := run(blocks); len(verified) != blocks || got != want {
+		t.Errorf("with a damaged note it checked blocks %v, and reached %+v in place of %+v", verified, got, want)
 	}
 }

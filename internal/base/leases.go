@@ -22,44 +22,44 @@ const (
 // newest. Nobody joins the older one, so it is free once its readers are through. A reader
 // that keeps minDownloadRate is never cut off, however long its download.
 type checkpoints struct {
-	mutex sync.Mutex
-	loans []*loan // oldest first
+	mutex  sync.Mutex
+	leases []*lease // oldest first
 }
 
-type loan struct {
+type lease struct {
 	settlement.Checkpoint
 	readers  int
 	inTheWay atomic.Bool // a caller had to share a copy for lack of this one's room
 }
 
-// borrow returns a loan, which must be given back. It calls take for a new copy.
-func (c *checkpoints) borrow(take func() (settlement.Checkpoint, error)) (*loan, error) {
+// acquire returns a lease, which must be given back. It calls take for a new copy.
+func (c *checkpoints) acquire(take func() (settlement.Checkpoint, error)) (*lease, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if len(c.loans) == maxCheckpoints {
-		c.loans[0].inTheWay.Store(true)
+	if len(c.leases) == maxCheckpoints {
+		c.leases[0].inTheWay.Store(true)
 	} else {
 		checkpoint, err := take()
 		if err != nil {
 			return nil, err
 		}
-		if len(c.loans) == 0 || c.loans[len(c.loans)-1].Height != checkpoint.Height {
-			c.loans = append(c.loans, &loan{Checkpoint: checkpoint})
+		if len(c.leases) == 0 || c.leases[len(c.leases)-1].Height != checkpoint.Height {
+			c.leases = append(c.leases, &lease{Checkpoint: checkpoint})
 		}
 	}
-	newest := c.loans[len(c.loans)-1]
+	newest := c.leases[len(c.leases)-1]
 	newest.readers++
 	return newest, nil
 }
 
-func (c *checkpoints) giveBack(l *loan) {
+func (c *checkpoints) release(l *lease) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	l.readers--
-	c.loans = slices.DeleteFunc(c.loans, func(l *loan) bool { return l.readers == 0 })
+	c.leases = slices.DeleteFunc(c.leases, func(l *lease) bool { return l.readers == 0 })
 }
 
-// recalls reports whether a reader must give up, having taken so many bytes in so long.
-func (l *loan) recalls(bytes int, elapsed time.Duration) bool {
+// revokes reports whether a reader must give up, having taken so many bytes in so long.
+func (l *lease) revokes(bytes int, elapsed time.Duration) bool {
 	return l.inTheWay.Load() && elapsed > stallTimeout+time.Duration(bytes/minDownloadRate)*time.Second
 }

@@ -20,26 +20,26 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// afar makes a connection that was dialled by [network.from] seem to come from another
+// remoteListener makes a connection that was dialled by [network.from] seem to come from another
 // machine. The others stay as they are.
-type afar struct {
+type remoteListener struct {
 	net.Listener
 	n *network
 }
 
-type farConn struct {
+type remoteConn struct {
 	net.Conn
 	from net.Addr
 }
 
-func (c farConn) RemoteAddr() net.Addr { return c.from }
+func (c remoteConn) RemoteAddr() net.Addr { return c.from }
 
-func (l afar) Accept() (net.Conn, error) {
+func (l remoteListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	l.n.mutex.Lock() // which the dialler holds until it has said where it is
 	defer l.n.mutex.Unlock()
 	if err == nil && l.n.origins[conn.RemoteAddr().String()] != nil {
-		conn = farConn{conn, l.n.origins[conn.RemoteAddr().String()]}
+		conn = remoteConn{conn, l.n.origins[conn.RemoteAddr().String()]}
 	}
 	return conn, err
 }
@@ -57,8 +57,8 @@ func (n *network) from(host byte) rpc.Dial {
 	}
 }
 
-// deaf returns a client of node 0 that takes one byte of each answer, until it is asked to read.
-func (n *network) deaf(host byte) kestrelv1.BaseServiceClient {
+// slowReader returns a client of node 0 that takes one byte of each answer, until it is asked to read.
+func (n *network) slowReader(host byte) kestrelv1.BaseServiceClient {
 	transport := rpc.NewTransport(n.from(host))
 	transport.HTTP2.MaxReceiveBufferPerStream = 1
 	n.Cleanup(transport.CloseIdleConnections)
@@ -86,7 +86,7 @@ func TestThoseWhoNeverReadACheckpointKeepNobodyFromOne(t *testing.T) {
 	n := startStill(t, 1, 0)
 	for host := range byte(4 * maxCheckpoints) {
 		n.reach(protocol.MaxReorgDepth + protocol.Height(host))
-		stream := must(n.deaf(host).GetCheckpoint(n.ctx, &kestrelv1.GetCheckpointRequest{}))(t)
+		stream := must(n.slowReader(host).GetCheckpoint(n.ctx, &kestrelv1.GetCheckpointRequest{}))(t)
 		stream.ResponseHeader()
 		defer stream.Close()
 	}
@@ -95,58 +95,58 @@ func TestThoseWhoNeverReadACheckpointKeepNobodyFromOne(t *testing.T) {
 	must(n.base.Checkpoint(ctx))(t)
 }
 
-func TestACheckpointIsRecalledOnlyFromAReaderThatTrickles(t *testing.T) {
-	var lender checkpoints
-	borrow := func(height protocol.Height) *loan {
-		return must(lender.borrow(func() (settlement.Checkpoint, error) { return settlement.Checkpoint{Height: height}, nil }))(t)
+func TestACheckpointLeaseIsRevokedOnlyFromAReaderThatTrickles(t *testing.T) {
+	var copies checkpoints
+	acquire := func(height protocol.Height) *lease {
+		return must(copies.acquire(func() (settlement.Checkpoint, error) { return settlement.Checkpoint{Height: height}, nil }))(t)
 	}
 	const day = 24 * time.Hour
-	oldest := borrow(1)
-	if borrow(1) != oldest {
+	oldest := acquire(1)
+	if acquire(1) != oldest {
 		t.Error("two readers of one block have a copy each")
 	}
-	newer := borrow(2)
-	if oldest.recalls(0, day) {
+	newer := acquire(2)
+	if oldest.revokes(0, day) {
 		t.Error("a reader was cut off though nobody wanted its room")
 	}
 	for height := range protocol.Height(100) {
-		if borrow(3+height) != newer || len(lender.loans) > maxCheckpoints {
-			t.Fatalf("%d copies are on loan", len(lender.loans))
+		if acquire(3+height) != newer || len(copies.leases) > maxCheckpoints {
+			t.Fatalf("%d copies are leased", len(copies.leases))
 		}
 	}
-	if oldest.recalls(minDownloadRate*int(day/time.Second), day) {
+	if oldest.revokes(minDownloadRate*int(day/time.Second), day) {
 		t.Error("a long download that keeps its pace was cut off, and so could never end")
 	}
-	if !oldest.recalls(minDownloadRate, 2*stallTimeout) || newer.recalls(0, day) {
+	if !oldest.revokes(minDownloadRate, 2*stallTimeout) || newer.revokes(0, day) {
 		t.Error("a trickle must lose the copy that is in the way, and only that")
 	}
-	lender.giveBack(oldest)
-	lender.giveBack(oldest)
-	if borrow(200).Height != 200 {
+	copies.release(oldest)
+	copies.release(oldest)
+	if acquire(200).Height != 200 {
 		t.Error("a checkpoint that nobody reads still takes up room")
 	}
 }
 
 func TestEightAddressesCannotTakeEverySubscription(t *testing.T) {
-	const seats, strangers = 256, 8
-	n, small := startSharing(t, func(s *shares) { s.subscriptions.Limit = seats })
-	for host := range byte(strangers) {
-		stranger := n.caller(host)
-		for range seats / strangers {
-			stream := must(stranger.Subscribe(n.ctx, &kestrelv1.SubscribeRequest{}))(t)
+	const slots, attackers = 256, 8
+	n, small := startSharing(t, func(s *shares) { s.subscriptions.Limit = slots })
+	for host := range byte(attackers) {
+		attacker := n.caller(host)
+		for range slots / attackers {
+			stream := must(attacker.Subscribe(n.ctx, &kestrelv1.SubscribeRequest{}))(t)
 			stream.Receive()
 			defer stream.Close()
 		}
 	}
-	if used := small.subscriptions.Used(); used != seats {
-		t.Fatalf("the strangers have %d seats", used)
+	if used := small.subscriptions.Used(); used != slots {
+		t.Fatalf("the attackers have %d slots", used)
 	}
 	sequencer := must(n.caller(100).Subscribe(n.ctx, &kestrelv1.SubscribeRequest{}))(t)
 	defer sequencer.Close()
 	if !sequencer.Receive() {
 		t.Fatalf("another address could not subscribe: %v", sequencer.Err())
 	}
-	for host := range byte(strangers) { // and they cannot take its seat back
+	for host := range byte(attackers) { // and they cannot take its slot back
 		stream := must(n.caller(host).Subscribe(n.ctx, &kestrelv1.SubscribeRequest{}))(t)
 		stream.Receive()
 		defer stream.Close()
@@ -160,7 +160,7 @@ func TestEightAddressesCannotTakeEverySubscription(t *testing.T) {
 }
 
 // The test holds the node's one turn, so that all of a flood is waiting when another address calls.
-func TestACallDoesNotWaitInAFloodsLine(t *testing.T) {
+func TestACallDoesNotWaitBehindAFlood(t *testing.T) {
 	const calls, forgeries = 100, 128
 	n, small := startSharing(t, func(*shares) {})
 	n.mine(n.request(protocol.KindPay, bob, alice, 5))
@@ -170,12 +170,12 @@ func TestACallDoesNotWaitInAFloodsLine(t *testing.T) {
 	release := must(small.turns.Begin(n.ctx, fair.Source{}))(t)
 	var served atomic.Int32
 	var flood sync.WaitGroup
-	stranger := n.caller(1)
-	must(stranger.GetChain(n.ctx, &kestrelv1.GetChainRequest{}))(t) // cheap calls need no turn
+	attacker := n.caller(1)
+	must(attacker.GetChain(n.ctx, &kestrelv1.GetChainRequest{}))(t) // cheap calls need no turn
 	ctx, stop := context.WithCancel(n.ctx)
 	for range calls {
 		flood.Go(func() {
-			_, _ = stranger.Submit(ctx, &kestrelv1.SubmitRequest{Transactions: slices.Repeat([][]byte{forged}, forgeries)})
+			_, _ = attacker.Submit(ctx, &kestrelv1.SubmitRequest{Transactions: slices.Repeat([][]byte{forged}, forgeries)})
 			served.Add(1)
 		})
 	}
@@ -207,7 +207,7 @@ func TestACallDoesNotWaitInAFloodsLine(t *testing.T) {
 	flood.Wait()
 }
 
-// The test holds the node's one turn for good, as a long enough line of new addresses would.
+// The test holds the node's one turn for good, as a long enough queue of new addresses would.
 func TestAnExitsCallsWaitForNobodyWhoReadsBlocks(t *testing.T) {
 	n, small := startSharing(t, func(*shares) {})
 	exit := n.exit(alice)
@@ -223,8 +223,8 @@ func TestAnExitsCallsWaitForNobodyWhoReadsBlocks(t *testing.T) {
 	must(rider.GetRollupAccount(n.ctx, &kestrelv1.GetRollupAccountRequest{Key: key}))(t)
 }
 
-// Each batch is a piece by itself, and anyone can send the chain's old ones again.
-func TestTheSmallPiecesOfALargeCallNeedTurns(t *testing.T) {
+// Each batch is a part by itself, and anyone can send the chain's old ones again.
+func TestTheSmallPartsOfALargeCallNeedTurns(t *testing.T) {
 	n, small := startSharing(t, func(*shares) {})
 	tx := must(protocol.DecodeTx(n.inside(0).genesis.Chain, n.transfer(1)))(t)
 	all := slices.Repeat([]*protocol.Tx{tx}, freeLookups+1)
@@ -234,9 +234,9 @@ func TestTheSmallPiecesOfALargeCallNeedTurns(t *testing.T) {
 	end()
 	ctx := context.WithValue(ended, meteredKey{}, &meteredCall{shares: small, turns: small.turns, caller: new(listener.Caller)})
 	s := &service{machine: n.inside(0).machine, shares: small}
-	_, err := s.screen(ctx, newSubmission(len(all), try{}, false), all, []int{0}, true)
+	_, err := s.precheck(ctx, newSubmitCall(len(all), attempt{}, false), all, []int{0}, true)
 	if !errors.Is(err, errNoTurn) {
-		t.Errorf("a piece was screened with no turn, for a caller that had left: %v", err)
+		t.Errorf("a part was prechecked with no turn, for a caller that had left: %v", err)
 	}
 }
 
@@ -249,10 +249,10 @@ func TestAnswersBeyondTheNodesRateGoByTurns(t *testing.T) {
 	ctx, stop := context.WithCancel(n.ctx)
 	var served atomic.Int32
 	var flood sync.WaitGroup
-	stranger := n.caller(1)
+	attacker := n.caller(1)
 	for range calls {
 		flood.Go(func() {
-			_, _ = stranger.GetChain(ctx, &kestrelv1.GetChainRequest{})
+			_, _ = attacker.GetChain(ctx, &kestrelv1.GetChainRequest{})
 			served.Add(1)
 		})
 	}

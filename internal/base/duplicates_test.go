@@ -17,7 +17,7 @@ func TestACheckThatTheChainHasOutrunCountsForNothing(t *testing.T) {
 	forced := protocol.Request{Kind: protocol.KindPay, To: bob.Key(), Amount: 2 * funds, Expiry: 1000}
 	forced.Sign(m.genesis.Chain, alice)
 	txs := []*protocol.Tx{must(protocol.DecodeTx(m.genesis.Chain, forced.Encode(m.genesis.Chain)))(t), sampleTx(t, m.genesis.Chain)}
-	_, checked := m.recall(txs)
+	_, checked := m.findDuplicates(txs)
 	late := submitCommand{{txs: txs, checked: checked}}
 	m.apply(late)
 
@@ -57,7 +57,7 @@ func TestAPaidClaimKeepsItsFirstAnswerAfterItsProofHasExpired(t *testing.T) {
 	forged.Burn.Amount++
 	final := f.view.Load().tip.Settled
 	fresh := must(f.burns.prove(paid.Claim.Index, &final))(t)
-	answers, _ := f.recall([]*protocol.Tx{paid, f.decode(fresh.Encode(f.genesis.Chain)), f.decode(forged.Encode(f.genesis.Chain))})
+	answers, _ := f.findDuplicates([]*protocol.Tx{paid, f.decode(fresh.Encode(f.genesis.Chain)), f.decode(forged.Encode(f.genesis.Chain))})
 	for i, answer := range answers[:2] {
 		if answer == nil || answer.Err != nil || answer.Inclusion.Height != block.Height {
 			t.Errorf("claim %d was paid in block %d, and gets %+v", i, block.Height, answer)
@@ -79,16 +79,16 @@ func (x slowIndex) FindRequest(id protocol.Hash) (chain.Inclusion, bool, protoco
 	return x.firstAnswers.FindRequest(id)
 }
 
-// screenNow returns what a node answers from its own state, to transactions that it does not propose.
-func screenNow(t *testing.T, m *machine, txs ...*protocol.Tx) []chain.Result {
+// precheckNow returns what a node answers from its own state, to transactions that it does not propose.
+func precheckNow(t *testing.T, m *machine, txs ...*protocol.Tx) []chain.Result {
 	t.Helper()
-	call := newSubmission(len(txs), try{}, true)
+	call := newSubmitCall(len(txs), attempt{}, true)
 	var places []int
 	for place := range txs {
 		places = append(places, place)
 	}
 	s := &service{machine: m}
-	rest := must(s.screen(t.Context(), call, txs, places, true))(t)
+	rest := must(s.precheck(t.Context(), call, txs, places, true))(t)
 	if len(rest.txs) > 0 {
 		t.Fatalf("transactions %v would be proposed", rest.places)
 	}
@@ -115,10 +115,10 @@ func TestARequestThatIsForgottenDuringASlowLookupIsNotRefused(t *testing.T) {
 	m.mineTo(depositHeight)
 
 	// The forced request needs the index, and the deposit is in the newest block when the call begins.
-	expectCode(t, "the deposit", screenNow(t, m.machine, forced, deposit)[1].Err, protocol.Unavailable)
-	again := screenNow(t, m.machine, deposit)[0]
+	expectCode(t, "the deposit", precheckNow(t, m.machine, forced, deposit)[1].Err, protocol.Unavailable)
+	again := precheckNow(t, m.machine, deposit)[0]
 	if again.Err != nil || again.Inclusion.Height != depositHeight {
-		t.Errorf("the next try gets %+v", again)
+		t.Errorf("the next attempt gets %+v", again)
 	}
 }
 
@@ -132,7 +132,7 @@ func TestAPaidClaimIsNotRefusedWhenItsProofExpiresBeforeItsBlockIsFinal(t *testi
 	}
 	paid := block.Txs[slices.IndexFunc(block.Txs, isClaim)]
 	for depth := range protocol.FinalityDepth + 1 {
-		answer := screenNow(t, f.machine, paid)[0]
+		answer := precheckNow(t, f.machine, paid)[0]
 		first := answer.Err == nil && answer.Inclusion.Height == block.Height
 		later := errors.Is(answer.Err, protocol.Unavailable) && depth < protocol.FinalityDepth
 		if !first && !later {

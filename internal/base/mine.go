@@ -15,7 +15,7 @@ import (
 func (s *service) Hurry(ctx context.Context, request *kestrelv1.HurryRequest) (*kestrelv1.HurryResponse, error) {
 	params := &s.genesis.Params
 	if !params.Development {
-		return nil, protocol.Forbidden.With("only a development chain can be hurried: riders count on its deadlines taking time")
+		return nil, protocol.Forbidden.With("only a development chain makes blocks on demand: riders count on its deadlines taking time")
 	}
 	v, err := s.current(ctx)
 	if err != nil {
