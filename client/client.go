@@ -72,7 +72,7 @@ func (o *options) secure(transport *http.Transport) *http.Transport {
 	if o.role != "" {
 		transport.TLSClientConfig.VerifyConnection = pki.RequireRole(o.role)
 	}
-	return rpc.Trusting(o.roots, transport)
+	return rpc.WithRoots(o.roots, transport)
 }
 
 func gatherOptions(opts []Option) (o options) {

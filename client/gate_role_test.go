@@ -47,7 +47,7 @@ func TestAGateBelievesOnlyAGatewaysCertificate(t *testing.T) {
 
 		gate := NewGate([]string{server.URL}, WithRoots(roots))
 		defer gate.Close()
-		_, _ = rpc.DialLine(t.Context(), gate.transport, server.URL+rpc.TapLinePath, maxAnswerSize) // the stub has no line to give
+		_, _ = rpc.DialFramed(t.Context(), gate.transport, server.URL+rpc.FramedTapPath, maxAnswerSize) // the stub has no line to give
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		err = gate.gateways.retry(ctx, 0, func(ctx context.Context, stub kestrelv1.GatewayServiceClient) error {

@@ -83,7 +83,7 @@ func (g *Gate) runStream(l *line, address string) bool {
 	ctx, hangUp := context.WithCancel(g.life)
 	defer hangUp()
 	impatient := time.AfterFunc(helloTime, hangUp)
-	stream, err := rpc.DialLine(ctx, g.transport, rpc.URL(address)+rpc.TapLinePath, maxAnswerSize)
+	stream, err := rpc.DialFramed(ctx, g.transport, rpc.URL(address)+rpc.FramedTapPath, maxAnswerSize)
 	if err != nil || !impatient.Stop() {
 		return false
 	}
@@ -165,7 +165,7 @@ func (g *Gate) flush() {
 	}
 }
 
-func (g *Gate) send(ctx context.Context, stream *rpc.Line, l *line) {
+func (g *Gate) send(ctx context.Context, stream *rpc.FramedConn, l *line) {
 	var taps []*tap
 	var message kestrelv1.TapRequest
 	for {
@@ -199,7 +199,7 @@ func (g *Gate) send(ctx context.Context, stream *rpc.Line, l *line) {
 	}
 }
 
-func (g *Gate) receive(stream *rpc.Line, l *line) {
+func (g *Gate) receive(stream *rpc.FramedConn, l *line) {
 	for answer := new(kestrelv1.TapResponse); stream.Receive(answer) == nil; {
 		failure := rpc.Err(answer.GetFailure())
 		if settled := g.heard(l, answer, failure); settled != nil {

@@ -28,7 +28,7 @@ func newStubGatewayFor(t *testing.T, answer func(*kestrelv1.TapRequest) *kestrel
 	stub := &stubGateway{}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		stub.streams.Add(1)
-		line, err := rpc.AcceptLine(w, r, 1<<10)
+		line, err := rpc.AcceptFramed(w, r, 1<<10)
 		if err != nil {
 			return
 		}

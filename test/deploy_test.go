@@ -175,7 +175,7 @@ func stateOf(o *health.Report, name string) health.State {
 func (s *site) scrape(name string) string {
 	s.Helper()
 	role, _ := splitName(name)
-	transport := rpc.Trusting(s.net.File().Authority(role), rpc.NewTransport(nil))
+	transport := rpc.WithRoots(s.net.File().Authority(role), rpc.NewTransport(nil))
 	defer transport.CloseIdleConnections()
 	response, err := (&http.Client{Transport: transport}).Get("https://" + s.api(name) + "/metrics")
 	s.must(err)
@@ -269,7 +269,7 @@ func TestHurrySkipsAWait(t *testing.T) {
 	s := newWorld(t, devnet.Config{Genesis: genesis}).shell()
 	deposit := s.run("deposit alice 10")
 	before := s.tip().Height
-	hurried := s.run("hurry 200")
+	hurried := s.run("mine 200")
 	s.check(hurried.Height >= uint64(before)+200, hurried) // which would outlast the test's patience, unhurried
 	s.run("status %s --wait=posted", deposit.ID)
 }

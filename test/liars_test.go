@@ -252,7 +252,7 @@ func (w *world) holdingGateway() (string, <-chan heldTap) {
 		always(&kestrelv1.GetConfirmedAccountResponse{NextNonce: reported.Add(10)})(out, r)
 	}
 	line := func(out http.ResponseWriter, r *http.Request) {
-		line, err := rpc.AcceptLine(out, r, 1<<10)
+		line, err := rpc.AcceptFramed(out, r, 1<<10)
 		if err != nil {
 			return
 		}
@@ -276,7 +276,7 @@ func (w *world) holdingGateway() (string, <-chan heldTap) {
 	}
 	address := w.liar(w.net.File().Gateways[0], lies{
 		kestrelv1.GatewayServiceGetConfirmedAccountProcedure: http.HandlerFunc(account),
-		rpc.TapLinePath: http.HandlerFunc(line),
+		rpc.FramedTapPath: http.HandlerFunc(line),
 	})
 	return address, taps
 }

@@ -59,7 +59,7 @@ type flood struct{ confirmed, shed atomic.Int64 }
 
 // Sending bytes again costs the gateway as much as new ones, and the test far less.
 func (f *flood) pour(ctx context.Context, w *world, request signed) {
-	line, err := rpc.DialLine(ctx, rpc.NewLineTransport(nil), rpc.URL(w.api("gateway:0"))+rpc.TapLinePath, 1<<10)
+	line, err := rpc.DialFramed(ctx, rpc.NewFramedTransport(nil), rpc.URL(w.api("gateway:0"))+rpc.FramedTapPath, 1<<10)
 	if err != nil {
 		w.Error(err)
 		return

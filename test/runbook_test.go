@@ -146,10 +146,10 @@ func TestRunbookBackUpAndRestore(t *testing.T) {
 func (s *site) forge(request protocol.Request) {
 	identity, err := s.net.File().Identity(pki.Name{Role: deploy.Gateway})
 	s.must(err)
-	transport := rpc.NewLineTransport(s.net.File().Dial(identity, rpc.DialTCP))
+	transport := rpc.NewFramedTransport(s.net.File().Dial(identity, rpc.DialTCP))
 	s.until("a replica to confirm the forgery", func() bool {
 		return slices.ContainsFunc(s.named(deploy.Sequencer), func(name string) bool {
-			line, err := rpc.DialLine(s.ctx, transport, "http://"+s.api(name)+rpc.OrderLinePath, 1<<10)
+			line, err := rpc.DialFramed(s.ctx, transport, "http://"+s.api(name)+rpc.FramedOrderPath, 1<<10)
 			s.must(err)
 			defer line.Close()
 			s.must(line.Send(&kestrelv1.OrderRequest{Group: 1, Requests: (&ordering.Tap{Request: request, Attempt: 1}).Append(nil)}))

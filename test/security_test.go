@@ -62,7 +62,7 @@ func (w *world) showing(holder *deploy.File, node, role string) rpc.Dial {
 func (w *world) orderVia(dial rpc.Dial, address string) error {
 	ctx, hangUp := context.WithCancel(w.ctx)
 	defer hangUp()
-	line, err := rpc.DialLine(ctx, rpc.NewLineTransport(dial), "http://"+address+rpc.OrderLinePath, 1<<10)
+	line, err := rpc.DialFramed(ctx, rpc.NewFramedTransport(dial), "http://"+address+rpc.FramedOrderPath, 1<<10)
 	if err != nil {
 		return err
 	}
@@ -162,7 +162,7 @@ func TestANodeTalksOnlyToTheRoleThatItDialled(t *testing.T) {
 // httpStatus makes a call in JSON over TLS, with a token if there is one.
 func (w *world) httpStatus(role, path, token string) int {
 	w.Helper()
-	transport := rpc.Trusting(w.net.File().Authority(role), rpc.NewTransport(nil))
+	transport := rpc.WithRoots(w.net.File().Authority(role), rpc.NewTransport(nil))
 	defer transport.CloseIdleConnections()
 	request, err := http.NewRequestWithContext(w.ctx, http.MethodPost, "https://"+w.net.File().APIs(role)[0]+path, strings.NewReader("{}"))
 	w.must(err)
@@ -228,7 +228,7 @@ func TestThePublicHasTLSOnEveryPort(t *testing.T) {
 				t.Errorf("%s, offered %v: %s in %s", node.Name, c.offered, response.Status, response.Proto)
 			}
 		}
-		http2 := &http.Client{Transport: rpc.Trusting(roots, rpc.NewTransport(nil))}
+		http2 := &http.Client{Transport: rpc.WithRoots(roots, rpc.NewTransport(nil))}
 		_, err = kestrelv1.NewNodeServiceClient(http2, "https://"+node.API, connect.WithGRPC()).GetNode(w.ctx, &kestrelv1.GetNodeRequest{})
 		w.must(err)
 		if _, err := tls.Dial("tcp", node.API, &tls.Config{RootCAs: roots, MaxVersion: tls.VersionTLS12}); err == nil {

@@ -67,7 +67,7 @@ func (a *app) root() *cobra.Command {
 		a.sendCommand(),
 		a.replayCommand(),
 		a.reorgCommand(),
-		a.hurryCommand(),
+		a.mineCommand(),
 		a.initCommand(),
 		a.configurable(a.baseCommand()),
 		a.configurable(a.sequencerCommand()),

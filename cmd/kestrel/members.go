@@ -215,7 +215,7 @@ func (a *app) changeMember(ctx context.Context, change memberChange, name string
 
 	ctx, cancel := context.WithTimeout(ctx, changePatience)
 	defer cancel()
-	admin := &http.Client{Transport: rpc.WithToken(rpc.Trusting(file.Roots(role), rpc.NewTransport(nil)), token)}
+	admin := &http.Client{Transport: rpc.WithToken(rpc.WithRoots(file.Roots(role), rpc.NewTransport(nil)), token)}
 	for _, node := range nodes {
 		if change.ask(node, nodes[number]) {
 			told = append(told, node.Name)

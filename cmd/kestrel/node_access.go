@@ -41,7 +41,7 @@ func (a *nodeAccess) addFlags(command *cobra.Command, role string) {
 // secure sets up the node's TLS and limits.
 func (n *nodeSetup) secure() error {
 	access := &n.access
-	entrance := &n.env.Door
+	entrance := &n.env.APIListener
 	if access.perAddress < 0 || access.callRate < 0 {
 		return cli.Usagef("--address-connections and --address-rate cannot be negative")
 	}
@@ -74,7 +74,7 @@ func (n *nodeSetup) useTLS(public *tls.Certificate) error {
 		n.base = n.file.Tunnelled(n.base)
 		return n.file.Secure(n.env, pki.Name{Role: n.role, Number: n.number}, public)
 	case public != nil:
-		n.env.Door.TLS = pki.PublicConfig(public)
+		n.env.APIListener.TLS = pki.PublicConfig(public)
 	case !n.access.plaintext && !rpc.IsLoopback(n.listen):
 		return cli.Usagef("to serve other machines, give --tls-cert and --tls-key, or --allow-plaintext")
 	}

@@ -109,7 +109,7 @@ func (a *app) findRoomForDemo() error {
 		return err
 	}
 	genesis, err := node.LoadGenesis(file.GenesisPath())
-	if err != nil || console.HasCrowd(genesis.Genesis) {
+	if err != nil || console.HasDemoRiders(genesis.Genesis) {
 		return err
 	}
 	if a.dir != defaultDir {
@@ -136,7 +136,7 @@ func (u *upFlags) create(dir string) (local *devnet.Net, resumed bool, err error
 	if _, err := deploy.Load(dir); errors.Is(err, protocol.NotFound) {
 		config.Genesis = devkeys.Genesis(namedRollupBalance, namedBaseBalance)
 		config.Genesis.Params = u.params
-		console.Endow(config.Genesis, u.demo)
+		console.Fund(config.Genesis, u.demo)
 	}
 	if local, err = devnet.Create(config); err != nil {
 		return nil, false, err

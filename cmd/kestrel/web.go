@@ -35,8 +35,8 @@ func (p *portalFlags) addFlags(command *cobra.Command) {
 
 // open returns what the follower serves to browsers.
 func (p *portalFlags) open(n *nodeSetup, baseRoots *x509.CertPool) (_ http.Handler, err error) {
-	base := webproxy.Nodes{Addresses: n.base, Roots: baseRoots, Dial: n.env.Dial, Newcomers: func() []string { return n.env.Newcomers(deploy.Base) }}
-	gateways := webproxy.Nodes{Addresses: p.gateways, Dial: n.env.Dial, Newcomers: func() []string { return n.env.Newcomers(deploy.Gateway) }}
+	base := webproxy.Nodes{Addresses: n.base, Roots: baseRoots, Dial: n.env.Dial, Newcomers: func() []string { return n.env.AddedNodes(deploy.Base) }}
+	gateways := webproxy.Nodes{Addresses: p.gateways, Dial: n.env.Dial, Newcomers: func() []string { return n.env.AddedNodes(deploy.Gateway) }}
 	if n.file != nil {
 		if p.gateways == nil {
 			gateways.Addresses = n.file.Gateways
@@ -68,7 +68,7 @@ func (a *app) openConsole(ctx context.Context, local *devnet.Net, u *upFlags) (u
 		return "", err
 	}
 	if u.demo {
-		go front.RunCrowd(ctx)
+		go front.RunDemoTraffic(ctx)
 	}
 	listener, err := listenFrom(u.webPort)
 	if err != nil {

@@ -29,7 +29,7 @@ func pieceSizeFor(ctx context.Context) int {
 	if !metered {
 		return pieceSize
 	}
-	return min(max(call.caller.Room()/4, leastPiece), pieceSize)
+	return min(max(call.caller.UnreadBudget()/4, leastPiece), pieceSize)
 }
 
 // GetBlock implements kestrelv1.BaseServiceHandler.

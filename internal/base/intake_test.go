@@ -98,14 +98,14 @@ func TestACrowdOfUploadsCannotKeepOutTheSequencer(t *testing.T) {
 	const room, crowd = 4 << 20, 256
 	n, small := startSharing(t, func(s *shares) {
 		s.uploads.Limit = room
-		s.uploads.Tenure = time.Hour // they come and go too quickly for that to help
+		s.uploads.GracePeriod = time.Hour // they come and go too quickly for that to help
 	})
 	for host := range crowd {
 		small.uploads.Add(fair.SourceOf(netip.AddrFrom4([4]byte{192, 0, 2, byte(host)})), room/crowd, func() {})
 	}
 	post := func(head []byte, tx []byte) error {
 		ctx, call := connect.NewClientContext(n.ctx)
-		rpc.ShowBatchHead(call.RequestHeader(), head)
+		rpc.SetBatchHead(call.RequestHeader(), head)
 		_, err := n.caller(1).Submit(ctx, &kestrelv1.SubmitRequest{Transactions: [][]byte{tx}, NoWait: true})
 		return err
 	}

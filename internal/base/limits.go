@@ -93,10 +93,10 @@ func newShares(workers int) *shares {
 		turns:         fair.NewScheduler(max(1, workers*2/3)),
 		briefTurns:    fair.NewScheduler(max(1, workers/3)),
 		answerRate:    fair.NewLimiter(float64(workers*callsPerWorker), workers*callsPerWorker),
-		uploads:       fair.Quota{Limit: maxBytesInFlight, Tenure: tenure},
-		transactions:  fair.Quota{Limit: maxTxsInFlight, Tenure: tenure},
-		subscriptions: fair.Quota{Limit: maxSubscriptions, Tenure: tenure},
-		downloads:     fair.Quota{Limit: maxDownloads, Tenure: 10 * time.Minute}, // one that is cut off starts again
+		uploads:       fair.Quota{Limit: maxBytesInFlight, GracePeriod: tenure},
+		transactions:  fair.Quota{Limit: maxTxsInFlight, GracePeriod: tenure},
+		subscriptions: fair.Quota{Limit: maxSubscriptions, GracePeriod: tenure},
+		downloads:     fair.Quota{Limit: maxDownloads, GracePeriod: 10 * time.Minute}, // one that is cut off starts again
 	}
 }
 
@@ -114,7 +114,7 @@ func newSequencerShares() *shares {
 // sharesFor returns the shares that a call competes for. Only the sequencer can show the head
 // of a batch that is not on the chain, unless a reorg has just dropped it.
 func (s *service) sharesFor(r *http.Request) *shares {
-	head := rpc.ShownBatchHead(r.Header)
+	head := rpc.BatchHead(r.Header)
 	if head == nil || r.URL.Path != kestrelv1.BaseServiceSubmitProcedure {
 		return s.shares
 	}
@@ -311,7 +311,7 @@ func (c *meteredCall) Close() error {
 func (c *meteredCall) Write(p []byte) (written int, err error) {
 	c.endTurn()
 	c.releaseRequest()
-	defer c.caller.Owed(len(p))()
+	defer c.caller.TrackUnread(len(p))()
 	if !c.answering {
 		c.answering = true
 		if c.multiplexed {

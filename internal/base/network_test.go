@@ -144,8 +144,8 @@ func (n *network) check(err error) {
 func (n *network) env(i int) *node.Env {
 	env := node.NewEnv(n.apis[i], slog.New(slog.NewTextHandler(n.Output(), nil)).With("node", i))
 	env.Admin, env.Dial = node.TokenDigest(adminToken), n.dialer(i)
-	env.Door.Limits.Unread = cmp.Or(n.unread, env.Door.Limits.Unread)
-	env.Door.Plaintext = func(netip.Addr) bool { return true }
+	env.APIListener.Limits.Unread = cmp.Or(n.unread, env.APIListener.Limits.Unread)
+	env.APIListener.Plaintext = func(netip.Addr) bool { return true }
 	env.Listen = func(address string) (net.Listener, error) {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		if err == nil {

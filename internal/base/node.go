@@ -143,7 +143,7 @@ func openGroup(env *node.Env, cfg Config, m *machine) (*raft.Node, error) {
 }
 
 func newServer(env *node.Env, s *service, exitPage http.Handler) *node.Server {
-	limits := &env.Door.Limits
+	limits := &env.APIListener.Limits
 	limits.Connections = min(limits.Connections, maxConnections)
 	limits.Calls = min(limits.Calls, maxCalls)
 	server := node.NewServer(env, s.describe)

@@ -44,8 +44,8 @@ func (f *File) in(dir string) *File {
 	return &there
 }
 
-// Equip gives a directory the public files, and those secrets that one node needs.
-func (f *File) Equip(name pki.Name, dir string) error {
+// Provision gives a directory the public files, and those secrets that one node needs.
+func (f *File) Provision(name pki.Name, dir string) error {
 	there := f.in(dir)
 	if err := os.MkdirAll(there.secretPath(name.Role, ""), 0o700); err != nil {
 		return err

@@ -46,13 +46,13 @@ func (f *File) Secure(env *node.Env, name pki.Name, public *tls.Certificate) err
 	}
 	env.Gauge("kestrel_certificate_expiry_timestamp_seconds", "When the certificate that the node started with expires.",
 		func() float64 { return float64(identity.Expires().Unix()) })
-	peers := env.Door
+	peers := env.APIListener
 	peers.TLS, peers.Plaintext, peers.Check, peers.Limits = identity.PeerConfig(), nil, speaksForItself, listener.PeerLimits()
-	env.Door.TLS = identity.APIConfig(public)
-	env.PeerDoor = &peers
+	env.APIListener.TLS = identity.APIConfig(public)
+	env.PeerListener = &peers
 	env.Admin = f.Parties[PartyOf(name.Role)].Admin
 	env.Dial = f.Dial(identity, env.Dial)
-	env.Newcomers = f.Newcomers
+	env.AddedNodes = f.AddedNodes
 	return nil
 }
 

@@ -54,7 +54,7 @@ func (n *Net) sendOrder(m *machine) <-chan struct{} {
 		if earlier != nil {
 			<-earlier
 		}
-		transport := rpc.Trusting(n.file.Roots(m.role), rpc.NewTransport(nil))
+		transport := rpc.WithRoots(n.file.Roots(m.role), rpc.NewTransport(nil))
 		defer transport.CloseIdleConnections()
 		censor := kestrelv1.NewCensorServiceClient(&http.Client{Transport: rpc.WithToken(transport, n.adminToken)}, rpc.URL(m.api))
 		for {

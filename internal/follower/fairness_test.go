@@ -78,7 +78,7 @@ func TestAQueryDoesNotWaitBehindAnotherAddressesLine(t *testing.T) {
 	const room = 50
 	m := newMachine(scenario.Genesis())
 	defer m.stop()
-	f := &follower{freshness: NewFreshness(time.Second), turns: fair.NewScheduler(1), waiting: fair.Quota{Limit: room * callWeight, Tenure: tenure}}
+	f := &follower{freshness: NewFreshness(time.Second), turns: fair.NewScheduler(1), waiting: fair.Quota{Limit: room * callWeight, GracePeriod: tenure}}
 	f.whole.Store(&feeder{core: m.Core})
 
 	// Each query says whose it is, and then lasts until the test lets it go.

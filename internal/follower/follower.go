@@ -96,8 +96,8 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 		Config: cfg, log: env.Log, base: client.NewBase(cfg.Base, client.WithDial(env.Dial), client.WithRoots(cfg.Roots), env.Discover("base")),
 		freshness: NewFreshness(cfg.Genesis.Params.BlockTime), overview: overview.New(cfg.Genesis.Params),
 		turns:    fair.NewScheduler(maxQueries),
-		waiting:  fair.Quota{Limit: maxWaiting, Tenure: tenure},
-		watchers: fair.Quota{Limit: maxWatchers, Tenure: tenure},
+		waiting:  fair.Quota{Limit: maxWaiting, GracePeriod: tenure},
+		watchers: fair.Quota{Limit: maxWatchers, GracePeriod: tenure},
 	}
 	defer f.base.Close()
 	f.registerMetrics(env.Metrics)

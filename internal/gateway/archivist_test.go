@@ -54,7 +54,7 @@ func silent(ctx context.Context, _ []string) error {
 
 func startArchivist(t *testing.T, followers, newcomers []string) *archivist {
 	env := node.NewEnv("", slog.New(slog.DiscardHandler))
-	env.Newcomers = func(string) []string { return newcomers }
+	env.AddedNodes = func(string) []string { return newcomers }
 	a := newArchivist(env, protocol.Hash{}, followers)
 	go a.run(t.Context())
 	return a

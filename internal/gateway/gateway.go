@@ -94,14 +94,14 @@ type gateway struct {
 
 // Run runs a gateway until ctx ends.
 func Run(ctx context.Context, env *node.Env, cfg Config) error {
-	poller, err := poll.New(env.Door.Limits.StallTime)
+	poller, err := poll.New(env.APIListener.Limits.StallTimeout)
 	if err != nil {
 		return err
 	}
 	defer poller.Close()
 	defer runtime.KeepAlive(make([]byte, ballastSize))
 	g := &gateway{
-		params: &cfg.Params, chain: cfg.Params.Chain(), poller: poller, refused: env.Door.Refused,
+		params: &cfg.Params, chain: cfg.Params.Chain(), poller: poller, refused: env.APIListener.Refused,
 		unchecked: make(chan *tap, maxUnchecked), due: make(chan struct{}, 1), screening: make(chan struct{}, max(cfg.Workers/2, 1)),
 	}
 	g.registerMetrics(env.Metrics)
@@ -111,7 +111,7 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	server := node.NewServer(env, g.describe)
 	server.Handle(kestrelv1.NewGatewayServiceHandler(g, node.Options(maxMessageSize)))
-	server.HandleFunc("GET "+rpc.TapLinePath, func(w http.ResponseWriter, r *http.Request) { g.tapLine(ctx, w, r) })
+	server.HandleFunc("GET "+rpc.FramedTapPath, func(w http.ResponseWriter, r *http.Request) { g.tapLine(ctx, w, r) })
 
 	tasks.Go(func() error { return g.sweep(ctx) })
 	tasks.Go(func() error { return server.Run(ctx) })
@@ -199,7 +199,7 @@ func (g *gateway) accept(from caller, message tapMessage, reply func(answer)) {
 func (g *gateway) sweep(ctx context.Context) error {
 	defer context.AfterFunc(ctx, g.poller.Wake)()
 	for grouped := time.Now(); ctx.Err() == nil; await.Nap(groupInterval - time.Since(grouped)) {
-		if err := g.poller.Sweep(); err != nil {
+		if err := g.poller.Poll(); err != nil {
 			return err
 		}
 		if len(g.unchecked) > 0 {

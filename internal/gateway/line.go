@@ -26,7 +26,7 @@ const (
 // has to be held up is it muted and given a goroutine, to do the waiting on.
 type line struct {
 	stream
-	wire    *rpc.Line
+	wire    *rpc.FramedConn
 	socket  *poll.Socket
 	hangUp  context.CancelFunc
 	message kestrelv1.TapRequest
@@ -45,7 +45,7 @@ type line struct {
 // tapLine serves GatewayService.Tap as an api.Line. The line outlives the request,
 // whose buffers are larger than all that it needs.
 func (g *gateway) tapLine(life context.Context, w http.ResponseWriter, r *http.Request) {
-	wire, err := rpc.AcceptLine(w, r, maxMessageSize)
+	wire, err := rpc.AcceptFramed(w, r, maxMessageSize)
 	if err != nil {
 		return
 	}

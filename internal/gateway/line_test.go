@@ -82,8 +82,8 @@ func TestBytesThatCarryNoTapsDoNotHoldUpTheSweep(t *testing.T) {
 				attacker, err = rpc.DialTCP(ctx, address)
 				return attacker, err
 			}
-			hostile := must(rpc.DialLine(life, rpc.NewLineTransport(dial), address, maxMessageSize))(t)
-			honest := must(rpc.DialLine(life, rpc.NewLineTransport(nil), address, maxMessageSize))(t)
+			hostile := must(rpc.DialFramed(life, rpc.NewFramedTransport(dial), address, maxMessageSize))(t)
+			honest := must(rpc.DialFramed(life, rpc.NewFramedTransport(nil), address, maxMessageSize))(t)
 			if err := ping(hostile); err != nil { // until then the HTTP server may be reading, and would use up cheapFiller
 				t.Fatal(err)
 			}
@@ -99,7 +99,7 @@ func TestBytesThatCarryNoTapsDoNotHoldUpTheSweep(t *testing.T) {
 	}
 }
 
-func ping(line *rpc.Line) error {
+func ping(line *rpc.FramedConn) error {
 	return errors.Join(line.Send(new(kestrelv1.TapRequest)), line.Flush(), line.Receive(new(kestrelv1.TapResponse)))
 }
 
@@ -147,14 +147,14 @@ func TestAGroupsAnswersToOneGateTakeOneWrite(t *testing.T) {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))(t)
 	defer listener.Close()
 	go http.Serve(tallied{listener, &writes}, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		wire, _ := rpc.AcceptLine(w, r, maxMessageSize) // the dial fails too
+		wire, _ := rpc.AcceptFramed(w, r, maxMessageSize) // the dial fails too
 		accepted <- &line{wire: wire}
 	}))
-	var ends []*rpc.Line
+	var ends []*rpc.FramedConn
 	group := make([]*tap, gates*tapsEach)
 	verdicts := new(kestrelv1.Verdicts)
 	for gate := range gates {
-		ends = append(ends, must(rpc.DialLine(t.Context(), rpc.NewLineTransport(nil), "http://"+listener.Addr().String(), maxMessageSize))(t))
+		ends = append(ends, must(rpc.DialFramed(t.Context(), rpc.NewFramedTransport(nil), "http://"+listener.Addr().String(), maxMessageSize))(t))
 		l := <-accepted
 		defer l.wire.Close()
 		for place := gate; place < len(group); place += gates {

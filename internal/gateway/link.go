@@ -47,7 +47,7 @@ func newLink(env *node.Env, u *uplink, address string) *link {
 	queries := rpc.NewTransport(env.Dial)
 	return &link{
 		uplink: u, log: env.Log.With("sequencer", address), wake: make(chan struct{}, 1),
-		url: rpc.URL(address) + rpc.OrderLinePath, lines: rpc.NewLineTransport(env.Dial), queries: queries,
+		url: rpc.URL(address) + rpc.FramedOrderPath, lines: rpc.NewFramedTransport(env.Dial), queries: queries,
 		sequencer: kestrelv1.NewSequencerServiceClient(&http.Client{Transport: queries}, rpc.URL(address)),
 	}
 }
@@ -74,7 +74,7 @@ func (l *link) stream(ctx context.Context) (heard bool, err error) {
 	defer hangUp(nil)
 	silence := time.AfterFunc(linkSilence, func() { hangUp(protocol.Unavailable.With("it has gone silent")) })
 	defer silence.Stop()
-	line, err := rpc.DialLine(ctx, l.lines, l.url, maxVerdictsSize)
+	line, err := rpc.DialFramed(ctx, l.lines, l.url, maxVerdictsSize)
 	if err != nil {
 		return false, err
 	}
@@ -97,7 +97,7 @@ func (l *link) stream(ctx context.Context) (heard bool, err error) {
 	}
 }
 
-func (l *link) sendGroups(ctx context.Context, line *rpc.Line) {
+func (l *link) sendGroups(ctx context.Context, line *rpc.FramedConn) {
 	var request kestrelv1.OrderRequest
 	for pulses := time.Tick(pulseInterval); ; {
 		for l.uplink.nextGroup(l, &request) {

@@ -163,7 +163,7 @@ type connectStream = connect.BidiStream[kestrelv1.TapRequest, kestrelv1.TapRespo
 func (g *gateway) Tap(ctx context.Context, wire *connectStream) error {
 	g.streams.Inc()
 	defer g.streams.Dec()
-	out := &outbox{ready: make(chan struct{}, 1), owe: node.Caller(ctx).Owed}
+	out := &outbox{ready: make(chan struct{}, 1), owe: node.Caller(ctx).TrackUnread}
 	defer out.close()
 	s := g.newStream(ctx, nil, out.put)
 	ended := make(chan error, 1)

@@ -83,7 +83,7 @@ func (u *uplink) run(ctx context.Context) error {
 	for expiries, searches := time.Tick(expiryInterval), time.Tick(searchInterval); ; {
 		select {
 		case <-searches:
-			connect(u.env.Newcomers("sequencer"))
+			connect(u.env.AddedNodes("sequencer"))
 		case now := <-expiries:
 			u.expire(now.Add(-holdTime))
 		case <-ctx.Done():

@@ -32,8 +32,8 @@ func TestPlaintextFromAfarHasNoAdministratorAndARate(t *testing.T) {
 	env := NewEnv("", slog.New(slog.DiscardHandler))
 	env.Listen = func(string) (net.Listener, error) { return afar{listener}, nil }
 	env.Admin = TokenDigest("token")
-	env.Door.Limits.CallRate = 2
-	env.Door.Plaintext = func(netip.Addr) bool { return true }
+	env.APIListener.Limits.CallRate = 2
+	env.APIListener.Plaintext = func(netip.Addr) bool { return true }
 	go NewServer(env, func() *kestrelv1.GetNodeResponse { return new(kestrelv1.GetNodeResponse) }).Run(t.Context())
 
 	get := func(path string) int {

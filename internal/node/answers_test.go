@@ -21,7 +21,7 @@ func TestUnreadAnswersAreBounded(t *testing.T) {
 	env := NewEnv("", slog.New(slog.DiscardHandler))
 	env.Listen = func(string) (net.Listener, error) { return listener, nil }
 	const room, calls = 16, 40
-	answer := make([]byte, env.Door.Limits.Unread/room)
+	answer := make([]byte, env.APIListener.Limits.Unread/room)
 	ended := make(chan error, calls)
 	server := NewServer(env, func() *kestrelv1.GetNodeResponse { return new(kestrelv1.GetNodeResponse) })
 	server.HandleFunc("/block", func(w http.ResponseWriter, _ *http.Request) {

@@ -17,8 +17,8 @@ const (
 	farewell = 250 * time.Millisecond
 )
 
-// ErrDisplaced is the cause with which a call's context ends if it was aborted.
-var ErrDisplaced = protocol.Busy.With("the node is full, and your address holds more of it than another that is waiting")
+// ErrEvicted is the cause with which a call's context ends if it was aborted.
+var ErrEvicted = protocol.Busy.With("the node is full, and your address holds more of it than another that is waiting")
 
 // limitCalls bounds how often one address may call, how many calls are in progress, how
 // long a request may take to arrive, and how much of the answers may be left unread.
@@ -28,7 +28,7 @@ func limitCalls(next http.Handler) http.Handler {
 			defer r.Body.Close() // or what the caller goes on sending is kept while the answer waits
 		}
 		caller := callerOf(r)
-		if !caller.MayCall() {
+		if !caller.AllowCall() {
 			turnAway(w, r, protocol.Busy.With("too many calls from your address"))
 			return
 		}
@@ -61,7 +61,7 @@ func limitCalls(next http.Handler) http.Handler {
 // payForCalls slows down the calls of HTTP/1.1, refused or not, as the door does those of HTTP/2.
 func payForCalls(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.ProtoMajor == 1 && !callerOf(r).PayForCall(len(r.Header)) {
+		if r.ProtoMajor == 1 && !callerOf(r).ThrottleCall(len(r.Header)) {
 			return
 		}
 		next.ServeHTTP(w, r)
@@ -93,7 +93,7 @@ type call struct {
 }
 
 func (c *call) abort() {
-	c.cancel(ErrDisplaced)
+	c.cancel(ErrEvicted)
 	go func() { // over HTTP/2, setting a deadline may wait for the connection
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
@@ -128,14 +128,14 @@ func (c *call) setDeadline(set func(time.Time) error, deadline time.Time) error 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.over {
-		return ErrDisplaced
+		return ErrEvicted
 	}
 	return set(deadline)
 }
 
 // Write tells the door what a call holds while it waits for its caller to read.
 func (c *call) Write(p []byte) (int, error) {
-	defer c.caller.Owed(len(p))()
+	defer c.caller.TrackUnread(len(p))()
 	return c.ResponseWriter.Write(p)
 }
 

@@ -140,8 +140,8 @@ func TestOpenCallsAreBoundedAndMakeWayForAnotherAddress(t *testing.T) {
 	hosts := make(chan byte, 1)
 	ended := make(chan error, 2*room)
 	url := serve(t, func(env *Env, server *Server) {
-		env.Door.Limits.Calls = room
-		env.Door.Plaintext = func(netip.Addr) bool { return true }
+		env.APIListener.Limits.Calls = room
+		env.APIListener.Plaintext = func(netip.Addr) bool { return true }
 		listener, _ := env.Listen("")
 		env.Listen = func(string) (net.Listener, error) { return hostListener{listener, hosts}, nil }
 		server.HandleFunc("/stuck", func(w http.ResponseWriter, r *http.Request) {
@@ -220,7 +220,7 @@ func TestMetricsAreGatheredOneAtATime(t *testing.T) {
 
 func TestACallCountsUntilItsShortAnswerIsRead(t *testing.T) {
 	const room = 4
-	url := serve(t, func(env *Env, _ *Server) { env.Door.Limits.Calls = room })
+	url := serve(t, func(env *Env, _ *Server) { env.APIListener.Limits.Calls = room })
 	deaf := rpc.NewTransport(nil)
 	deaf.HTTP2.MaxReceiveBufferPerStream = 1
 	for call := range room + 1 {

@@ -33,12 +33,12 @@ type Env struct {
 	Admin    protocol.Hash // the TokenDigest of the administrator's token; if zero, there is none
 	Dial     rpc.Dial
 	Listen   func(address string) (net.Listener, error)
-	Door     listener.Config  // guards the API
-	PeerDoor *listener.Config // guards the peers' port, once the node has a certificate
+	APIListener     listener.Config  // guards the API
+	PeerListener *listener.Config // guards the peers' port, once the node has a certificate
 	Log      *slog.Logger
 	Metrics  *prometheus.Registry
-	// Newcomers lists the nodes of a role that have joined the cluster since this one started.
-	Newcomers func(role string) []string
+	// AddedNodes lists the nodes of a role that have joined the cluster since this one started.
+	AddedNodes func(role string) []string
 }
 
 // NewEnv returns surroundings with no certificate, in which only loopback is served.
@@ -52,8 +52,8 @@ func NewEnv(address string, log *slog.Logger) *Env {
 	}, []string{"reason"})
 	return &Env{
 		Address: address, Dial: rpc.DialTCP, Log: log, Metrics: metrics,
-		Newcomers: func(string) []string { return nil },
-		Door: listener.Config{
+		AddedNodes: func(string) []string { return nil },
+		APIListener: listener.Config{
 			Plaintext: netip.Addr.IsLoopback, Limits: listener.DefaultLimits(), Log: log,
 			Refused: func(reason listener.Reason) { refusals.WithLabelValues(string(reason)).Inc() },
 		},
@@ -69,16 +69,16 @@ func NewEnv(address string, log *slog.Logger) *Env {
 
 // Discover lets a client of a role turn to its newcomers.
 func (e *Env) Discover(role string) client.Option {
-	return client.WithDiscovery(func() []string { return e.Newcomers(role) })
+	return client.WithDiscovery(func() []string { return e.AddedNodes(role) })
 }
 
 // ListenForPeers opens the port for the other members of the node's group.
 func (e *Env) ListenForPeers(address string) (net.Listener, error) {
 	socket, err := e.Listen(address)
-	if err != nil || e.PeerDoor == nil {
+	if err != nil || e.PeerListener == nil {
 		return socket, err
 	}
-	return listener.New(socket, *e.PeerDoor), nil
+	return listener.New(socket, *e.PeerListener), nil
 }
 
 // LoadGenesis reads and indexes a genesis file, on every core. The file is mapped

@@ -130,13 +130,13 @@ func (s *Server) Run(ctx context.Context) error {
 			MaxConcurrentStreams: maxStreams, MaxReadFrameSize: maxFrameSize,
 			SendPingTimeout: pingAfter, WriteByteTimeout: writeTimeout,
 		},
-		ConnState:   listener.NoteState,
+		ConnState:   listener.TrackConnState,
 		BaseContext: func(net.Listener) context.Context { return ctx },
 		ErrorLog:    slog.NewLogLogger(s.env.Log.Handler(), slog.LevelDebug),
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	s.env.Log.Info("serving", "address", socket.Addr().String())
-	if err := server.Serve(listener.New(socket, s.env.Door)); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.Serve(listener.New(socket, s.env.APIListener)); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil

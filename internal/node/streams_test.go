@@ -53,9 +53,9 @@ type strangers struct {
 func serveStrangers(t *testing.T) *strangers {
 	s := &strangers{T: t, hosts: make(chan byte, 1), refused: make(chan listener.Reason, 1<<10)}
 	s.url = serve(t, func(env *Env, server *Server) {
-		env.Door.Limits.Calls = 16
-		env.Door.Plaintext = func(netip.Addr) bool { return true }
-		env.Door.Refused = func(reason listener.Reason) { s.refused <- reason }
+		env.APIListener.Limits.Calls = 16
+		env.APIListener.Plaintext = func(netip.Addr) bool { return true }
+		env.APIListener.Refused = func(reason listener.Reason) { s.refused <- reason }
 		listener, _ := env.Listen("")
 		env.Listen = func(string) (net.Listener, error) { return hostListener{listener, s.hosts}, nil }
 		server.HandleFunc("/sink", func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) })

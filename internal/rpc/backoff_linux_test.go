@@ -16,13 +16,13 @@ func TestBothEndsOfALineBoundTheirBackoff(t *testing.T) {
 	}
 	accepted := make(chan int, 1)
 	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if line, err := AcceptLine(w, r, 1); err == nil {
+		if line, err := AcceptFramed(w, r, 1); err == nil {
 			accepted <- backoffOf(line.NetConn())
 			line.Close()
 		}
 	}))
 	defer server.Close()
-	conn, err := NewLineTransport(DialTCP).DialContext(t.Context(), "tcp", server.Listener.Addr().String())
+	conn, err := NewFramedTransport(DialTCP).DialContext(t.Context(), "tcp", server.Listener.Addr().String())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -31,7 +31,7 @@ func TestBothEndsOfALineBoundTheirBackoff(t *testing.T) {
 	if dialled == 0 {
 		t.Skip("this kernel has no such setting")
 	}
-	line, err := DialLine(t.Context(), server.Client().Transport, server.URL, 1)
+	line, err := DialFramed(t.Context(), server.Client().Transport, server.URL, 1)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -11,16 +11,16 @@ import (
 // can check that before it reads the megabytes behind it.
 const batchHeadHeader = "Kestrel-Batch-Head"
 
-// ShowBatchHead puts the head of a transaction among a call's headers, if it is a batch.
-func ShowBatchHead(header http.Header, tx []byte) {
+// SetBatchHead puts the head of a transaction among a call's headers, if it is a batch.
+func SetBatchHead(header http.Header, tx []byte) {
 	const kindAt = len(protocol.Hash{})
 	if len(tx) >= protocol.BatchHeadSize && protocol.Kind(tx[kindAt]) == protocol.KindBatch {
 		header.Set(batchHeadHeader, base64.StdEncoding.EncodeToString(tx[:protocol.BatchHeadSize]))
 	}
 }
 
-// ShownBatchHead returns what ShowBatchHead put there, or nil.
-func ShownBatchHead(header http.Header) []byte {
+// BatchHead returns what ShowBatchHead put there, or nil.
+func BatchHead(header http.Header) []byte {
 	head, err := base64.StdEncoding.DecodeString(header.Get(batchHeadHeader))
 	if err != nil || len(head) != protocol.BatchHeadSize {
 		return nil

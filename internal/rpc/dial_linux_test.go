@@ -22,7 +22,7 @@ func TestAnAbandonedDialDoesNotKeepItsPort(t *testing.T) {
 	ctx, giveUp := context.WithCancel(t.Context())
 	defer giveUp()
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{ConnectStart: func(_, _ string) { giveUp() }})
-	if _, err := NewLineTransport(nil).DialContext(ctx, "tcp", listener.Addr().String()); !errors.Is(err, context.Canceled) {
+	if _, err := NewFramedTransport(nil).DialContext(ctx, "tcp", listener.Addr().String()); !errors.Is(err, context.Canceled) {
 		t.Fatalf("the dial gave %v", err)
 	}
 

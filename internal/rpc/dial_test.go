@@ -21,7 +21,7 @@ func (c countedConn) Close() error {
 
 func TestAbandonedHandshakesDoNotPileUp(t *testing.T) {
 	var open atomic.Int32
-	transport := NewLineTransport(func(context.Context, string) (net.Conn, error) {
+	transport := NewFramedTransport(func(context.Context, string) (net.Conn, error) {
 		ours, silent := net.Pipe()
 		t.Cleanup(func() { _ = silent.Close() })
 		open.Add(1)
@@ -29,7 +29,7 @@ func TestAbandonedHandshakesDoNotPileUp(t *testing.T) {
 	})
 	for range 5 {
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
-		_, err := DialLine(ctx, transport, "https://gateway:1", 1)
+		_, err := DialFramed(ctx, transport, "https://gateway:1", 1)
 		cancel()
 		if err == nil || open.Load() > 1 {
 			t.Fatalf("a dial to a silent gateway gave %v, and %d sockets are open", err, open.Load())

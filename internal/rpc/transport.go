@@ -65,8 +65,8 @@ func turnOffLinger[Socket ~int | ~uintptr](set func(Socket, int, int, *syscall.L
 	_ = set(Socket(fd), syscall.SOL_SOCKET, syscall.SO_LINGER, &syscall.Linger{Onoff: 1}) // without it the line still works
 }
 
-// NewLineTransport returns the HTTP/1.1 transport that DialLine needs. dial may be nil.
-func NewLineTransport(dial Dial) *http.Transport {
+// NewFramedTransport returns the HTTP/1.1 transport that DialLine needs. dial may be nil.
+func NewFramedTransport(dial Dial) *http.Transport {
 	if dial == nil {
 		dial = dialForLine
 	}
@@ -88,9 +88,9 @@ func NewLineTransport(dial Dial) *http.Transport {
 	return transport
 }
 
-// Trusting makes one of these transports believe the authorities in roots or, if that is
+// WithRoots makes one of these transports believe the authorities in roots or, if that is
 // nil, the system's. It returns the transport.
-func Trusting(roots *x509.CertPool, transport *http.Transport) *http.Transport {
+func WithRoots(roots *x509.CertPool, transport *http.Transport) *http.Transport {
 	transport.TLSClientConfig.RootCAs = roots
 	return transport
 }

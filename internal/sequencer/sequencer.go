@@ -240,7 +240,7 @@ func (s *sequencer) newServer() *node.Server {
 	path, handler := kestrelv1.NewSequencerServiceHandler(service, node.Options(maxGroupBytes))
 	server.HandleForRole("gateway", path, handler)
 	// What comes down this line counts as checked.
-	server.HandleFunc("GET "+rpc.OrderLinePath, node.RequireRole("gateway", http.HandlerFunc(service.orderLine)).ServeHTTP)
+	server.HandleFunc("GET "+rpc.FramedOrderPath, node.RequireRole("gateway", http.HandlerFunc(service.orderLine)).ServeHTTP)
 	server.HandleAdmin(membership.Handler(s.replica))
 	return server
 }

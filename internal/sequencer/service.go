@@ -34,7 +34,7 @@ type service struct {
 
 // orderLine serves a gateway's line until either side ends it.
 func (s *service) orderLine(w http.ResponseWriter, r *http.Request) {
-	line, err := rpc.AcceptLine(w, r, maxGroupBytes)
+	line, err := rpc.AcceptFramed(w, r, maxGroupBytes)
 	if err != nil {
 		return
 	}
@@ -95,7 +95,7 @@ func (h *lastHeard) since() time.Duration {
 	return time.Since(h.opened.Add(time.Duration(h.after.Load())))
 }
 
-func (s *service) receiveGroups(ctx context.Context, line *rpc.Line, heard *lastHeard, open chan<- struct{}, answers chan<- *kestrelv1.Verdicts) error {
+func (s *service) receiveGroups(ctx context.Context, line *rpc.FramedConn, heard *lastHeard, open chan<- struct{}, answers chan<- *kestrelv1.Verdicts) error {
 	var taps []ordering.Tap
 	for request := new(kestrelv1.OrderRequest); ; {
 		if err := line.Receive(request); err != nil {

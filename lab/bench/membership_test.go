@@ -21,7 +21,7 @@ func removeMember(ctx context.Context, file *deploy.File, role string, number in
 	if err != nil {
 		return err
 	}
-	transport := rpc.Trusting(file.Roots(role), rpc.NewTransport(nil))
+	transport := rpc.WithRoots(file.Roots(role), rpc.NewTransport(nil))
 	defer transport.CloseIdleConnections()
 	admin := kestrelv1.NewMembershipServiceClient(&http.Client{Transport: rpc.WithToken(transport, token)}, rpc.URL(file.APIs(role)[0]))
 	_, err = admin.RemoveMember(ctx, &kestrelv1.RemoveMemberRequest{Id: uint64(deploy.MemberID(number))})

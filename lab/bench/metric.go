@@ -17,7 +17,7 @@ func (s *Stage) Metric(ctx context.Context, role, address, series string) (float
 		return 0, err
 	}
 	request.Close = true
-	response, err := rpc.Trusting(s.File.Roots(role), rpc.NewTransport(nil)).RoundTrip(request)
+	response, err := rpc.WithRoots(s.File.Roots(role), rpc.NewTransport(nil)).RoundTrip(request)
 	if err != nil {
 		return 0, err
 	}

@@ -41,7 +41,7 @@ func (r *run) vouchIfSafe(ctx context.Context) {
 	if err != nil || survivor == nil || 2*empty <= len(nodes) {
 		return
 	}
-	transport := rpc.Trusting(r.File.Roots(deploy.Base), rpc.NewTransport(nil))
+	transport := rpc.WithRoots(r.File.Roots(deploy.Base), rpc.NewTransport(nil))
 	defer transport.CloseIdleConnections()
 	admin := kestrelv1.NewMembershipServiceClient(&http.Client{Transport: rpc.WithToken(transport, token), Timeout: probeTime}, rpc.URL(survivor.API))
 	if _, err := admin.Vouch(ctx, &kestrelv1.VouchRequest{}); err == nil {

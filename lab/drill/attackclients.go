@@ -59,7 +59,7 @@ func (a *attackClients) quota(span time.Duration) int {
 // besiege attacks for a span, and then for as long as it takes for every forgery
 // to be answered and every slow reader to be held back.
 func (a *attackClients) besiege(ctx context.Context, file *deploy.File, span time.Duration) error {
-	lines := rpc.Trusting(file.Roots(deploy.Gateway), rpc.NewLineTransport(dialNarrow))
+	lines := rpc.WithRoots(file.Roots(deploy.Gateway), rpc.NewFramedTransport(dialNarrow))
 	lines.MaxConnsPerHost = 0 // unlike a gate, it dials many at once
 	a.file = file
 	a.lines = lines
@@ -103,8 +103,8 @@ func dialNarrow(ctx context.Context, address string) (net.Conn, error) {
 }
 
 // dial opens the nth Line, which lasts no longer than ctx.
-func (a *attackClients) dial(ctx context.Context, n int) (*rpc.Line, error) {
-	return rpc.DialLine(ctx, a.lines, "https://"+a.file.Gateways[n%len(a.file.Gateways)]+rpc.TapLinePath, maxAnswerSize)
+func (a *attackClients) dial(ctx context.Context, n int) (*rpc.FramedConn, error) {
+	return rpc.DialFramed(ctx, a.lines, "https://"+a.file.Gateways[n%len(a.file.Gateways)]+rpc.FramedTapPath, maxAnswerSize)
 }
 
 // forge sends the costliest kind of forgery: a real signature on other terms,

@@ -128,7 +128,7 @@ func writeFolder(file *deploy.File, folder string, nodes []Node) error {
 		if err := file.Certify(n.Name, n.PublicNames...); err != nil {
 			return err
 		}
-		if err := file.Equip(n.Name, folder); err != nil {
+		if err := file.Provision(n.Name, folder); err != nil {
 			return err
 		}
 		config[n.Name.Role] = maps.Clone(n.Settings)

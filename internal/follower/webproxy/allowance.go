@@ -32,7 +32,7 @@ type allowance struct {
 
 func newAllowance() *allowance {
 	return &allowance{
-		open: fair.Quota{Limit: maxCallsAtOnce, Tenure: callTenure},
+		open: fair.Quota{Limit: maxCallsAtOnce, GracePeriod: callTenure},
 		rate: fair.NewLimiter(costPerSecond, costBurst),
 	}
 }

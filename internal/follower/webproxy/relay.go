@@ -57,7 +57,7 @@ func newParty[Stub any](name string, nodes Nodes, maxRequest int, newStub func(c
 		}
 		return conn, nil
 	}
-	client := &http.Client{Transport: rpc.Trusting(nodes.Roots, rpc.NewTransport(dial))}
+	client := &http.Client{Transport: rpc.WithRoots(nodes.Roots, rpc.NewTransport(dial))}
 	p := &party[Stub]{Nodes: nodes, name: name, maxRequest: maxRequest, allowance: newAllowance(), stubFor: func(address string) Stub {
 		return newStub(client, rpc.URL(address), connect.WithReadMaxBytes(maxAnswer))
 	}}

@@ -104,7 +104,7 @@ func TestEverNewSourcesStarveNobodyAndAreForgotten(t *testing.T) {
 
 func TestAFullQuotaTakesFromWhoHoldsMost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q := &Quota{Limit: 4, Tenure: time.Minute}
+		q := &Quota{Limit: 4, GracePeriod: time.Minute}
 		var evicted []string
 		take := func(source int, name string) *Hold {
 			return q.Take(host(source), 1, func() { evicted = append(evicted, name) })
@@ -137,9 +137,9 @@ func TestDisplacingSparesTheNewestAndTheModest(t *testing.T) {
 	var q Quota
 	var evicted []int
 	for n, source := range []int{1, 2, 2, 2, 2} {
-		q.Add(host(source), 1, func() { evicted = append(evicted, n) }).Displace(3)
+		q.Add(host(source), 1, func() { evicted = append(evicted, n) }).EvictDownTo(3)
 	}
-	q.Add(host(3), 9, func() { t.Error("the newest was evicted") }).Displace(3)
+	q.Add(host(3), 9, func() { t.Error("the newest was evicted") }).EvictDownTo(3)
 	if want := []int{1, 2, 3, 0, 4}; !slices.Equal(evicted, want) {
 		t.Errorf("evicted %v, want %v", evicted, want)
 	}

@@ -12,9 +12,9 @@ import (
 // holds most, so each of n sources can always have an nth.
 type Quota struct {
 	Limit int
-	// Tenure is how long a hold is safe from a source that has no other. Without that
+	// GracePeriod is how long a hold is safe from a source that has no other. Without that
 	// rule, enough sources with a little each would keep a newcomer out for ever.
-	Tenure time.Duration
+	GracePeriod time.Duration
 
 	mutex   sync.Mutex
 	used    int
@@ -109,7 +109,7 @@ func (h *Hold) Grow(size int) bool {
 			return false
 		}
 		holdsMore := rival.size > h.holder.size+size
-		hadItsTime := h.holder.holds.Len() == 1 && time.Since(rival.oldest().since) >= q.Tenure
+		hadItsTime := h.holder.holds.Len() == 1 && time.Since(rival.oldest().since) >= q.GracePeriod
 		if !holdsMore && !hadItsTime {
 			return false
 		}
@@ -120,9 +120,9 @@ func (h *Hold) Grow(size int) bool {
 	return true
 }
 
-// Displace evicts other holds until no more than limit is used: each time the oldest
+// EvictDownTo evicts other holds until no more than limit is used: each time the oldest
 // of the source that holds most, even if that is h's own.
-func (h *Hold) Displace(limit int) {
+func (h *Hold) EvictDownTo(limit int) {
 	q := h.quota
 	var evicted []*Hold
 	defer func() { notify(evicted) }()

@@ -38,9 +38,9 @@ type Limits struct {
 	PerAddress, CallRate int
 	// HandshakeCores is how many handshakes may be computing at one moment.
 	HandshakeCores int
-	HandshakeTime  time.Duration
-	// StallTime is how long a write may wait for a caller that does not read.
-	StallTime time.Duration
+	HandshakeTimeout  time.Duration
+	// StallTimeout is how long a write may wait for a caller that does not read.
+	StallTimeout time.Duration
 	// Unread is how many bytes of answers may wait for all callers together.
 	Unread int
 }
@@ -54,8 +54,8 @@ func DefaultLimits() Limits {
 	return Limits{
 		Connections: min(6*eighth, mostConnections), HalfOpen: min(eighth, mostHalfOpen),
 		Calls: mostConnections, PerAddress: 1024, CallRate: 2000,
-		HandshakeCores: max(1, runtime.GOMAXPROCS(0)/2), HandshakeTime: 10 * time.Second,
-		StallTime: 30 * time.Second, Unread: 1 << 30,
+		HandshakeCores: max(1, runtime.GOMAXPROCS(0)/2), HandshakeTimeout: 10 * time.Second,
+		StallTimeout: 30 * time.Second, Unread: 1 << 30,
 	}
 }
 
@@ -87,7 +87,7 @@ func (l *Listener) arrive(s *socket) error {
 		return err
 	}
 	limits := &l.config.Limits
-	l.holdHalfOpen(s).Displace(limits.Connections + limits.HalfOpen - l.strangers.Used())
+	l.holdHalfOpen(s).EvictDownTo(limits.Connections + limits.HalfOpen - l.strangers.Used())
 	return nil
 }
 
@@ -126,13 +126,13 @@ func (l *Listener) count(s *socket) error {
 func (l *Listener) admit(s *socket) error {
 	var hold *fair.Hold
 	if !s.caller.isNode() {
-		hold = l.strangers.Take(s.caller.Source(), 1, func() { l.refuse(s, Displaced) })
+		hold = l.strangers.Take(s.caller.Source(), 1, func() { l.refuse(s, Evicted) })
 		if hold == nil {
 			return Full
 		}
 	}
 	if !l.keep(s, hold) {
-		return NotGreeted
+		return HandshakeFailed
 	}
 	return nil
 }
@@ -170,7 +170,7 @@ func (l *Listener) leave(s *socket) {
 // patrol cuts off callers that have stopped reading. A deadline on each write
 // would cost every tap a timer, and upset those that the server sets itself.
 func (l *Listener) patrol() {
-	ticks := time.NewTicker(l.config.Limits.StallTime / patrolsPerStall)
+	ticks := time.NewTicker(l.config.Limits.StallTimeout / patrolsPerStall)
 	defer ticks.Stop()
 	for {
 		select {

@@ -169,7 +169,7 @@ func TestABodyInTinyChunksIsPaidForButAGatesLineIsNot(t *testing.T) {
 		client := p.knock("192.0.2.1", "PUT")
 		server := must(p.door.Accept())
 		defer server.Close()
-		NoteState(server, state)
+		TrackConnState(server, state)
 		go io.WriteString(client, body)
 		must(io.ReadFull(server, make([]byte, len("PUT")+len(body))))
 		paid := saved - p.door.cpu.Bucket.Tokens()

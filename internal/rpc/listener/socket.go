@@ -47,8 +47,8 @@ func (c Caller) Source() fair.Source { return fair.SourceOf(c.Address) }
 // Private reports whether what the caller sends is safe from those on the network.
 func (c Caller) Private() bool { return c.Encrypted || c.Address.IsLoopback() }
 
-// MayCall counts one call against the caller's address, and reports whether it is within the rate.
-func (c Caller) MayCall() bool {
+// AllowCall counts one call against the caller's address, and reports whether it is within the rate.
+func (c Caller) AllowCall() bool {
 	return !c.isRated() || c.source.calls.Allow()
 }
 

@@ -89,9 +89,9 @@ func (p *Poller) Watch(conn net.Conn, handler Handler) (*Socket, error) {
 	return socket, socket.join(p, handler)
 }
 
-// Sweep waits until some socket has input or Wake is called, and serves all that are
+// Poll waits until some socket has input or Wake is called, and serves all that are
 // ready. It shares a crowd of them among the cores.
-func (p *Poller) Sweep() (err error) {
+func (p *Poller) Poll() (err error) {
 	p.ready, err = p.kernel.wait(p.ready[:0])
 	if errors.Is(err, unix.EINTR) {
 		return nil

@@ -44,7 +44,7 @@ func connect(t *testing.T, stallTime time.Duration) (*echo, *net.TCPConn) {
 	swept := make(chan struct{})
 	go func() {
 		defer close(swept)
-		for t.Context().Err() == nil && p.Sweep() == nil {
+		for t.Context().Err() == nil && p.Poll() == nil {
 		}
 	}()
 	t.Cleanup(func() { p.Wake(); <-swept; must(t, p.Close()) })
@@ -160,7 +160,7 @@ func TestACrowdInOneSweepIsAllServed(t *testing.T) {
 		echoes = append(echoes, e)
 	}
 	for slices.ContainsFunc(echoes, func(e *echo) bool { return e.largest == 0 }) {
-		must(t, p.Sweep())
+		must(t, p.Poll())
 	}
 	for i, far := range crowd {
 		var back [1]byte

@@ -103,7 +103,7 @@ type caller struct {
 }
 
 func (w *world) callerAt(source netip.Addr, n int) caller {
-	transport := rpc.Trusting(w.baseRoots, rpc.NewTransport(dialFrom(source)))
+	transport := rpc.WithRoots(w.baseRoots, rpc.NewTransport(dialFrom(source)))
 	return caller{Client: &http.Client{Transport: transport}, url: w.urls(deploy.Base, n)[0]}
 }
 

@@ -30,7 +30,7 @@ func (t *trickle) Read(p []byte) (int, error) {
 	return t.Buffer.Read(p[:1])
 }
 
-func receive(l *Line) (*kestrelv1.TapRequest, error) {
+func receive(l *FramedConn) (*kestrelv1.TapRequest, error) {
 	for message := new(kestrelv1.TapRequest); ; {
 		if err := l.Receive(message); !errors.Is(err, os.ErrDeadlineExceeded) {
 			return message, err
@@ -39,7 +39,7 @@ func receive(l *Line) (*kestrelv1.TapRequest, error) {
 }
 
 func TestATimeoutInsideAMessageLosesNothing(t *testing.T) {
-	l := &Line{conn: new(trickle), maxSize: 1 << 10}
+	l := &FramedConn{conn: new(trickle), maxSize: 1 << 10}
 	sizes := []int{187, 0, 1000, 1}
 	for _, size := range sizes {
 		if err := errors.Join(l.Send(&kestrelv1.TapRequest{Request: bytes.Repeat([]byte{7}, size)}), l.Flush()); err != nil {
@@ -63,7 +63,7 @@ func TestBadFramesGetTheirCodes(t *testing.T) {
 		"\x01\xff":                             protocol.Malformed,
 		"\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff": protocol.Malformed,
 	} {
-		if _, err := receive(&Line{conn: &trickle{Buffer: *bytes.NewBufferString(frame)}, maxSize: 1 << 10}); protocol.CodeOf(err) != want {
+		if _, err := receive(&FramedConn{conn: &trickle{Buffer: *bytes.NewBufferString(frame)}, maxSize: 1 << 10}); protocol.CodeOf(err) != want {
 			t.Errorf("%q gave %v, not %v", frame, err, want)
 		}
 	}
@@ -73,7 +73,7 @@ func TestAClosedLineDoesNotKeepItsPort(t *testing.T) {
 	accepted := make(chan struct{})
 	ended := make(chan error)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		line, err := AcceptLine(w, r, 1)
+		line, err := AcceptFramed(w, r, 1)
 		close(accepted)
 		if err == nil {
 			defer line.Close()
@@ -82,7 +82,7 @@ func TestAClosedLineDoesNotKeepItsPort(t *testing.T) {
 		ended <- err
 	}))
 	defer server.Close()
-	line, err := DialLine(t.Context(), NewLineTransport(nil), server.URL, 1)
+	line, err := DialFramed(t.Context(), NewFramedTransport(nil), server.URL, 1)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -37,12 +37,12 @@ type Reason string
 
 // The reasons, as they appear in metrics.
 const (
-	NotGreeted  Reason = "not_greeted" // silent, too slow, or with a bad certificate
+	HandshakeFailed  Reason = "not_greeted" // silent, too slow, or with a bad certificate
 	Plaintext   Reason = "plaintext"
 	Full        Reason = "full"
 	AddressFull Reason = "address_full"
 	SlowReader  Reason = "slow_reader"
-	Displaced   Reason = "displaced" // by an address with fewer connections, when all were taken
+	Evicted   Reason = "displaced" // by an address with fewer connections, when all were taken
 	// TooManyStreams is for the address that has most of them open, when there is no room for more.
 	TooManyStreams Reason = "too_many_streams"
 	// WastefulTLS is for too many records that deliver nothing, or a handshake that is too long.
@@ -91,9 +91,9 @@ func New(inner net.Listener, config Config) *Listener {
 		Listener: inner, config: config, admitted: make(chan net.Conn),
 		turns: make(chan struct{}, config.Limits.HandshakeCores), next: fair.NewScheduler(1),
 		open: map[*socket]struct{}{}, sources: map[fair.Source]*source{},
-		strangers: fair.Quota{Limit: config.Limits.Connections, Tenure: connectionTenure},
-		calls:     fair.Quota{Limit: config.Limits.Calls, Tenure: callTenure},
-		streams:   fair.Quota{Limit: (config.Limits.Calls + spareStreams) * streamBytes, Tenure: callTenure},
+		strangers: fair.Quota{Limit: config.Limits.Connections, GracePeriod: connectionTenure},
+		calls:     fair.Quota{Limit: config.Limits.Calls, GracePeriod: callTenure},
+		streams:   fair.Quota{Limit: (config.Limits.Calls + spareStreams) * streamBytes, GracePeriod: callTenure},
 		cpu:       newCPULimiter(),
 	}
 	l.ctx, l.stop = context.WithCancel(context.Background())
@@ -158,7 +158,7 @@ func (l *Listener) welcome(s *socket) {
 
 // greet finds out who is calling, and returns the connection as the server is to see it.
 func (l *Listener) greet(s *socket) (net.Conn, error) {
-	if err := s.SetDeadline(time.Now().Add(l.config.Limits.HandshakeTime)); err != nil {
+	if err := s.SetDeadline(time.Now().Add(l.config.Limits.HandshakeTimeout)); err != nil {
 		return nil, err
 	}
 	first, err := s.peek()
@@ -203,7 +203,7 @@ func (l *Listener) refuse(s *socket, err error) {
 	_ = s.Close()
 	reason, known := errors.AsType[Reason](err)
 	if !known {
-		reason = NotGreeted
+		reason = HandshakeFailed
 	}
 	if l.config.Refused != nil {
 		l.config.Refused(reason)

@@ -3,23 +3,23 @@ package listener
 // smallAnswer is less than a call in progress takes anyway, and is not counted.
 const smallAnswer = 4 << 10
 
-// Owed counts so many bytes of an answer as waiting for the caller, until taken is called.
+// TrackUnread counts so many bytes of an answer as waiting for the caller, until taken is called.
 // Beyond Limits.Unread, the address that has left most unread loses the connection of its
 // oldest answer. Turning the newest away instead would let those who never read shut out
 // those who do.
-func (c Caller) Owed(size int) (taken func()) {
+func (c Caller) TrackUnread(size int) (taken func()) {
 	if size <= smallAnswer || c.isNode() {
 		return func() {}
 	}
 	l := c.socket.door
 	owed := l.unread.Add(c.Source(), size, func() { l.refuse(c.socket, SlowReader) })
-	owed.Displace(l.config.Limits.Unread)
+	owed.EvictDownTo(l.config.Limits.Unread)
 	return owed.Release
 }
 
-// Room returns how many more bytes of answers may wait for the caller without any risk that it is
+// UnreadBudget returns how many more bytes of answers may wait for the caller without any risk that it is
 // cut off: what is left of its address's share, were every address that is connected to use its own.
-func (c Caller) Room() int {
+func (c Caller) UnreadBudget() int {
 	l := c.socket.door
 	l.mu.Lock()
 	addresses := len(l.sources) + 1 // the node's own machine is not listed

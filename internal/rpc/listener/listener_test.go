@@ -56,7 +56,7 @@ func newPorch(t *testing.T, adjust func(*Config)) *porch {
 		Plaintext: func(netip.Addr) bool { return true }, Limits: DefaultLimits(),
 		Log: slog.New(slog.DiscardHandler), Refused: func(r Reason) { p.refused <- r },
 	}
-	config.Limits.HandshakeTime = time.Hour
+	config.Limits.HandshakeTimeout = time.Hour
 	adjust(&config)
 	p.door = New(p.street, config)
 	watchdog := time.AfterFunc(patience, func() { p.door.Close() })
@@ -154,16 +154,16 @@ func TestTheOldestHalfOpenConnectionMakesWay(t *testing.T) {
 	oldest := p.knock("192.0.2.1", "")
 	p.knock("192.0.2.1", "")
 	p.enter("192.0.2.2")
-	p.wantEnded(oldest, NotGreeted)
+	p.wantEnded(oldest, HandshakeFailed)
 }
 
 func TestSilenceIsNotWaitedOut(t *testing.T) {
-	p := newPorch(t, func(c *Config) { c.Limits.HandshakeTime = 10 * time.Millisecond })
-	p.wantEnded(p.knock("192.0.2.1", ""), NotGreeted)
+	p := newPorch(t, func(c *Config) { c.Limits.HandshakeTimeout = 10 * time.Millisecond })
+	p.wantEnded(p.knock("192.0.2.1", ""), HandshakeFailed)
 }
 
 func TestASlowReaderIsCutOff(t *testing.T) {
-	p := newPorch(t, func(c *Config) { c.Limits.StallTime = time.Second })
+	p := newPorch(t, func(c *Config) { c.Limits.StallTimeout = time.Second })
 	idle := p.enter("192.0.2.1")
 	deaf := p.enter("192.0.2.2")
 	deaf.SetDeadline(time.Now().Add(patience))
@@ -185,17 +185,17 @@ func TestAnAddressSharesOneRate(t *testing.T) {
 	same := CallerOf(p.enter("192.0.2.1"))
 	other := CallerOf(p.enter("192.0.2.2"))
 	local := CallerOf(p.enter("127.0.0.1"))
-	if !one.MayCall() || allowed(same, 10) > 2 || one.source != same.source {
+	if !one.AllowCall() || allowed(same, 10) > 2 || one.source != same.source {
 		t.Error("one address is not held to one call a second")
 	}
-	if !other.MayCall() || allowed(local, 10) != 10 {
+	if !other.AllowCall() || allowed(local, 10) != 10 {
 		t.Error("another address is held back, or loopback is")
 	}
 }
 
 func allowed(caller Caller, calls int) (count int) {
 	for range calls {
-		if caller.MayCall() {
+		if caller.AllowCall() {
 			count++
 		}
 	}
@@ -212,7 +212,7 @@ func TestAFullDoorTakesFromTheAddressWithMostConnections(t *testing.T) {
 	p.enter("192.0.2.2")
 	p.wantEnded(p.knock("192.0.2.2", "GET"), Full)
 	p.enter("192.0.2.3")
-	p.wantEnded(oldest, Displaced)
+	p.wantEnded(oldest, Evicted)
 	if _, err := modest.Write([]byte("still there")); err != nil {
 		t.Errorf("an address with one connection lost it: %v", err)
 	}
@@ -227,7 +227,7 @@ func TestAFloodOfHalfOpenConnectionsDisplacesOnlyItsOwn(t *testing.T) {
 	oldest := p.knock("192.0.2.2", "")
 	p.knock("192.0.2.2", "")
 	p.knock("192.0.2.2", "")
-	p.wantEnded(oldest, NotGreeted)
+	p.wantEnded(oldest, HandshakeFailed)
 	io.WriteString(slow, "GET")
 	if conn, err := p.door.Accept(); err != nil || CallerOf(conn).Address.String() != "192.0.2.1" {
 		t.Errorf("the slow caller was not let in: %v", err)
@@ -239,9 +239,9 @@ func TestUnreadAnswersCostTheAddressThatHasMost(t *testing.T) {
 	p := newPorch(t, func(c *Config) { c.Limits.Unread = 3 * size })
 	modest := p.enter("192.0.2.1")
 	hog := p.enter("192.0.2.2")
-	CallerOf(modest).Owed(size)
+	CallerOf(modest).TrackUnread(size)
 	for range 3 {
-		CallerOf(hog).Owed(size)
+		CallerOf(hog).TrackUnread(size)
 	}
 	if _, err := modest.Write([]byte("x")); err != nil {
 		t.Errorf("the oldest answer was cut off, though its address had no other: %v", err)

@@ -50,8 +50,8 @@ func (c *sequential) Read(p []byte) (int, error) {
 // NetConn returns the connection underneath, which closes without a farewell.
 func (c *sequential) NetConn() net.Conn { return c.socket }
 
-// NoteState must be the ConnState of an http.Server behind a door.
-func NoteState(conn net.Conn, state http.ConnState) {
+// TrackConnState must be the ConnState of an http.Server behind a door.
+func TrackConnState(conn net.Conn, state http.ConnState) {
 	c, isSequential := conn.(*sequential)
 	if !isSequential {
 		return

@@ -18,7 +18,7 @@ const checkupPatience = 3 * time.Second
 func (r *rider) showCheckup(ctx context.Context, check bool) error {
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(r.timeout, checkupPatience))
 	defer cancel()
-	o := health.Take(ctx, health.Cluster{Layout: &r.layout, Chain: r.Chain, Retired: r.retired, Trust: r.trust})
+	o := health.Check(ctx, health.Cluster{Layout: &r.layout, Chain: r.Chain, Retired: r.retired, Trust: r.trust})
 	verdict := strings.Join(append([]string{string(o.Health)}, o.Problems...), "\n  - ")
 	if err := r.Print(o, "%s\n\n%s\n\n%s", chainFacts(o.Chain), nodeRows(o.Nodes), verdict); err != nil {
 		return err

@@ -18,9 +18,9 @@ const (
 	crowdBalance  = protocol.Amount(100_00)
 )
 
-// Endow adds the faucet to a genesis in which every account is open, and the
+// Fund adds the faucet to a genesis in which every account is open, and the
 // riders of RunCrowd if they are wanted.
-func Endow(genesis *protocol.Genesis, crowd bool) {
+func Fund(genesis *protocol.Genesis, crowd bool) {
 	if crowd {
 		for _, rider := range newCrowd(protocol.Hash{}) {
 			genesis.Keys = append(genesis.Keys, rider.Key())
@@ -32,8 +32,8 @@ func Endow(genesis *protocol.Genesis, crowd bool) {
 	genesis.BaseBalances = append(genesis.BaseBalances, faucetBalance)
 }
 
-// HasCrowd reports whether a genesis was endowed with the riders of RunCrowd.
-func HasCrowd(genesis *protocol.Genesis) bool {
+// HasDemoRiders reports whether a genesis was endowed with the riders of RunCrowd.
+func HasDemoRiders(genesis *protocol.Genesis) bool {
 	return slices.Contains(genesis.Keys[:len(genesis.Balances)], devkeys.Numbered(faucetAccount+1).Key())
 }
 

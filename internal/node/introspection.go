@@ -28,7 +28,7 @@ type chores struct {
 }
 
 func newChores() *chores {
-	return &chores{turns: fair.NewScheduler(1), calls: fair.Quota{Limit: maxChores, Tenure: time.Second}}
+	return &chores{turns: fair.NewScheduler(1), calls: fair.Quota{Limit: maxChores, GracePeriod: time.Second}}
 }
 
 // limit counts a handler's calls as chores.

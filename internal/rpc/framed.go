@@ -19,10 +19,10 @@ import (
 )
 
 const (
-	// TapLinePath is where a gateway offers GatewayService.Tap as a Line.
-	TapLinePath = "/kestrel.v1.GatewayService/Tap/line"
-	// OrderLinePath is where a sequencer replica takes a gateway's checked taps.
-	OrderLinePath = "/kestrel.v1.SequencerService/Order/line"
+	// FramedTapPath is where a gateway offers GatewayService.Tap as a Line.
+	FramedTapPath = "/kestrel.v1.GatewayService/Tap/line"
+	// FramedOrderPath is where a sequencer replica takes a gateway's checked taps.
+	FramedOrderPath = "/kestrel.v1.SequencerService/Order/line"
 
 	lineProtocol = "kestrel-line/1"
 	// The buffers are small because a gateway has two for each of its gates.
@@ -30,13 +30,13 @@ const (
 	keptWriteSize = 4 << 10
 )
 
-// Line carries a stream's messages over a connection of its own, each preceded
+// FramedConn carries a stream's messages over a connection of its own, each preceded
 // by its length as a varint. It starts as an HTTP/1.1 upgrade, so it shares the
 // API's port and its TLS. A message costs one system call at each end, where an
 // HTTP/2 stream also passes it through several goroutines.
 //
 // One goroutine may receive while another sends.
-type Line struct {
+type FramedConn struct {
 	conn    io.ReadWriteCloser
 	in      []byte // what has been read, of which taken bytes have been received
 	taken   int
@@ -45,9 +45,9 @@ type Line struct {
 	forget  func() bool // makes its context let go of a Line that was dialled
 }
 
-// DialLine opens a Line that takes messages of up to maxSize bytes, and is closed when
+// DialFramed opens a Line that takes messages of up to maxSize bytes, and is closed when
 // ctx ends. The transport must speak HTTP/1.1.
-func DialLine(ctx context.Context, transport http.RoundTripper, url string, maxSize int) (*Line, error) {
+func DialFramed(ctx context.Context, transport http.RoundTripper, url string, maxSize int) (*FramedConn, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return nil, err
@@ -67,11 +67,11 @@ func DialLine(ctx context.Context, transport http.RoundTripper, url string, maxS
 		return nil, errors.Join(code.With("%s answered %s", url, response.Status), response.Body.Close())
 	}
 	stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
-	return &Line{conn: conn, maxSize: maxSize, forget: stop}, nil
+	return &FramedConn{conn: conn, maxSize: maxSize, forget: stop}, nil
 }
 
-// AcceptLine takes over a request's connection. If it fails, it has answered the request.
-func AcceptLine(w http.ResponseWriter, r *http.Request, maxSize int) (*Line, error) {
+// AcceptFramed takes over a request's connection. If it fails, it has answered the request.
+func AcceptFramed(w http.ResponseWriter, r *http.Request, maxSize int) (*FramedConn, error) {
 	w.Header().Set("Upgrade", lineProtocol)
 	if r.ProtoMajor != 1 || r.Header.Get("Upgrade") != lineProtocol {
 		http.Error(w, "this path is for an HTTP/1.1 upgrade to "+lineProtocol, http.StatusUpgradeRequired)
@@ -85,7 +85,7 @@ func AcceptLine(w http.ResponseWriter, r *http.Request, maxSize int) (*Line, err
 	}
 	controlSocket(conn, boundBackoff)
 	early, _ := buffered.Peek(buffered.Reader.Buffered()) // they are there
-	return &Line{conn: conn, in: bytes.Clone(early), maxSize: maxSize}, conn.SetDeadline(time.Time{})
+	return &FramedConn{conn: conn, in: bytes.Clone(early), maxSize: maxSize}, conn.SetDeadline(time.Time{})
 }
 
 // controlSocket calls f on the socket under conn, if the layers in between let it be seen.
@@ -98,11 +98,11 @@ func controlSocket(conn net.Conn, f func(fd uintptr)) {
 }
 
 // NetConn returns the connection of a Line that was accepted.
-func (l *Line) NetConn() net.Conn { return l.conn.(net.Conn) }
+func (l *FramedConn) NetConn() net.Conn { return l.conn.(net.Conn) }
 
 // Receive reads the next message. It returns io.EOF if the other end has finished.
 // If reading fails nothing is lost, so after a timeout it may be called again.
-func (l *Line) Receive(into proto.Message) error {
+func (l *FramedConn) Receive(into proto.Message) error {
 	for {
 		unread := l.in[l.taken:]
 		size, prefix := binary.Uvarint(unread)
@@ -129,14 +129,14 @@ func (l *Line) Receive(into proto.Message) error {
 }
 
 // Send queues a message for the next Flush.
-func (l *Line) Send(message proto.Message) (err error) {
+func (l *FramedConn) Send(message proto.Message) (err error) {
 	l.out = protowire.AppendVarint(l.out, uint64(proto.Size(message)))
 	l.out, err = proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(l.out, message)
 	return err
 }
 
 // Flush writes the queued messages.
-func (l *Line) Flush() error {
+func (l *FramedConn) Flush() error {
 	if len(l.out) == 0 {
 		return nil
 	}
@@ -149,7 +149,7 @@ func (l *Line) Flush() error {
 }
 
 // Close ends the Line, and any call that is waiting on it.
-func (l *Line) Close() error {
+func (l *FramedConn) Close() error {
 	if l.forget != nil {
 		l.forget()
 	}

@@ -45,7 +45,7 @@ func secureDoor(t testing.TB, cores int, computing func()) *Listener {
 	}
 	config := Config{Limits: DefaultLimits(), Log: slog.New(slog.DiscardHandler), TLS: selfSigned(t, computing)}
 	config.Limits.HandshakeCores = cores
-	config.Limits.HandshakeTime = patience
+	config.Limits.HandshakeTimeout = patience
 	door := New(inner, config)
 	t.Cleanup(func() { door.Close() })
 	return door

@@ -37,8 +37,8 @@ type crowd struct {
 	follower *client.Follower
 }
 
-// RunCrowd makes light traffic of every kind until ctx ends. The chain must have a crowd.
-func (c *Console) RunCrowd(ctx context.Context) {
+// RunDemoTraffic makes light traffic of every kind until ctx ends. The chain must have a crowd.
+func (c *Console) RunDemoTraffic(ctx context.Context) {
 	file := c.local.File()
 	people := &crowd{
 		Console: c, riders: newCrowd(file.Chain),

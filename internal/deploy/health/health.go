@@ -86,8 +86,8 @@ type Cluster struct {
 	Trust   func(role string) client.Option
 }
 
-// Take asks every node, and waits for none once ctx has ended.
-func Take(ctx context.Context, c Cluster) *Report {
+// Check asks every node, and waits for none once ctx has ended.
+func Check(ctx context.Context, c Cluster) *Report {
 	o := &Report{}
 	for _, role := range deploy.Roles {
 		for number, address := range c.Layout.APIs(role) {

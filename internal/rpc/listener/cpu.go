@@ -51,8 +51,8 @@ func (s *socket) spend(cost time.Duration) bool {
 	return s.ctx.Err() == nil
 }
 
-// PayForCall waits for the caller's turn at the cores, given the number of a request's header
+// ThrottleCall waits for the caller's turn at the cores, given the number of a request's header
 // fields, and reports whether it is still there. A call of HTTP/2 was paid for as its frames were read.
-func (c Caller) PayForCall(fields int) bool {
+func (c Caller) ThrottleCall(fields int) bool {
 	return c.socket.spend(callCost + time.Duration(fields)*fieldCost)
 }
