@@ -300,16 +300,16 @@ func (b *Base) Reorg(ctx context.Context, order Reorg) (*kestrelv1.ReorgResponse
 	for _, orphan := range order.Forget {
 		request.Forget = append(request.Forget, orphan.String())
 	}
-	return race(ctx, b.nodes, func(ctx context.Context, stub baseStub) (*kestrelv1.ReorgResponse, error) {
+	return hedge(ctx, b.nodes, func(ctx context.Context, stub baseStub) (*kestrelv1.ReorgResponse, error) {
 		ctx, cancel := whileAnswering(ctx, stub)
 		defer cancel()
 		return stub.Reorg(ctx, request)
 	})
 }
 
-// Hurry makes a development chain's next block now, if that is the one at height,
+// Mine makes a development chain's next block now, if that is the one at height,
 // and returns the height of the tip. It needs [WithToken].
-func (b *Base) Hurry(ctx context.Context, height protocol.Height) (protocol.Height, error) {
+func (b *Base) Mine(ctx context.Context, height protocol.Height) (protocol.Height, error) {
 	response, err := call(withSilenceLimit(ctx, briefSilence), b.nodes, 0, baseStub.Hurry, &kestrelv1.HurryRequest{Height: uint64(height)})
 	return protocol.Height(response.GetTipHeight()), err
 }

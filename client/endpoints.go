@@ -20,8 +20,8 @@ import (
 const (
 	firstPause   = 10 * time.Millisecond
 	longestPause = 500 * time.Millisecond
-	// headStart is how long a node has in a race before the next is asked as well.
-	headStart = 100 * time.Millisecond
+	// hedgeDelay is how long a node has in a race before the next is asked as well.
+	hedgeDelay = 100 * time.Millisecond
 	// maxResponseSize is above the largest block that any genesis allows.
 	maxResponseSize = 1 << 30
 )
@@ -60,8 +60,8 @@ func (e *endpoints[Stub]) learn(addresses []string) []Stub {
 	return e.stubs
 }
 
-// lookAround is learn for whatever nodes can be discovered.
-func (e *endpoints[Stub]) lookAround() []Stub {
+// rediscover is learn for whatever nodes can be discovered.
+func (e *endpoints[Stub]) rediscover() []Stub {
 	if e.discover == nil {
 		return e.learn(nil)
 	}
@@ -70,7 +70,7 @@ func (e *endpoints[Stub]) lookAround() []Stub {
 
 // retry runs attempt against one node after another, until it succeeds, is
 // refused, or ctx ends. Each attempt gets patience, or all of ctx if that is 0.
-func (e *endpoints[Stub]) retry(ctx context.Context, patience time.Duration, attempt func(context.Context, Stub) error) error {
+func (e *endpoints[Stub]) retry(ctx context.Context, timeout time.Duration, attempt func(context.Context, Stub) error) error {
 	stubs := e.learn(nil)
 	if len(stubs) == 0 {
 		return protocol.Malformed.With("no address was given")
@@ -79,7 +79,7 @@ func (e *endpoints[Stub]) retry(ctx context.Context, patience time.Duration, att
 	var worst error
 	for attempts, distrusted := 1, 0; ; attempts++ {
 		current := e.current.Load()
-		err := rpc.FromWire(withPatience(ctx, patience, stubs[current%uint64(len(stubs))], attempt))
+		err := rpc.FromWire(withTimeout(ctx, timeout, stubs[current%uint64(len(stubs))], attempt))
 		if err == nil || protocol.CodeOf(err).Class() == protocol.Refused {
 			return err
 		}
@@ -89,7 +89,7 @@ func (e *endpoints[Stub]) retry(ctx context.Context, patience time.Duration, att
 				return protocol.BadKey.With("no node has a certificate that we trust: %v", distrust.Err)
 			}
 		}
-		stubs = e.lookAround()
+		stubs = e.rediscover()
 		e.current.CompareAndSwap(current, current+1)
 		worst = lessCertain(worst, err)
 		if !pauses.wait(ctx) {
@@ -99,10 +99,10 @@ func (e *endpoints[Stub]) retry(ctx context.Context, patience time.Duration, att
 }
 
 // call is retry for a single request and response.
-func call[Stub, Request, Response any](ctx context.Context, e *endpoints[Stub], patience time.Duration,
+func call[Stub, Request, Response any](ctx context.Context, e *endpoints[Stub], timeout time.Duration,
 	method func(Stub, context.Context, Request) (Response, error), request Request,
 ) (response Response, err error) {
-	err = e.retry(ctx, patience, func(ctx context.Context, stub Stub) (err error) {
+	err = e.retry(ctx, timeout, func(ctx context.Context, stub Stub) (err error) {
 		response, err = method(stub, ctx, request)
 		return err
 	})
@@ -110,9 +110,9 @@ func call[Stub, Request, Response any](ctx context.Context, e *endpoints[Stub], 
 }
 
 // race is for a request that is safe to have at several nodes at once. It asks one
-// more every headStart, and returns the first success or refusal. Later calls begin
+// more every hedgeDelay, and returns the first success or refusal. Later calls begin
 // with the node that succeeded.
-func race[Stub, Response any](ctx context.Context, e *endpoints[Stub], attempt func(context.Context, Stub) (Response, error)) (Response, error) {
+func hedge[Stub, Response any](ctx context.Context, e *endpoints[Stub], attempt func(context.Context, Stub) (Response, error)) (Response, error) {
 	type result struct {
 		response Response
 		err      error
@@ -144,11 +144,11 @@ func race[Stub, Response any](ctx context.Context, e *endpoints[Stub], attempt f
 		var next <-chan time.Time
 		if started < len(stubs) && ctx.Err() == nil || started == 0 {
 			go run(stubs, first+uint64(started))
-			started, next = started+1, time.After(headStart)
+			started, next = started+1, time.After(hedgeDelay)
 		}
 		select {
 		case <-next:
-			stubs = e.lookAround()
+			stubs = e.rediscover()
 		case r := <-results:
 			if r.err == nil {
 				e.current.Store(r.node)
@@ -164,10 +164,10 @@ func race[Stub, Response any](ctx context.Context, e *endpoints[Stub], attempt f
 	}
 }
 
-func withPatience[Stub any](ctx context.Context, patience time.Duration, stub Stub, attempt func(context.Context, Stub) error) error {
-	if patience > 0 {
+func withTimeout[Stub any](ctx context.Context, timeout time.Duration, stub Stub, attempt func(context.Context, Stub) error) error {
+	if timeout > 0 {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, patience)
+		ctx, cancel = context.WithTimeout(ctx, timeout)
 		defer cancel()
 	}
 	return attempt(ctx, stub)

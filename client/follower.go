@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// followerPatience is how long one follower gets before the next is asked.
-	followerPatience = 10 * time.Second
+	// followerTimeout is how long one follower gets before the next is asked.
+	followerTimeout = 10 * time.Second
 	// followerPageSize is the most IDs that a follower takes in one call.
 	followerPageSize = 4096
 	// followerPagesInFlight bounds the calls that one long list turns into at once.
@@ -42,7 +42,7 @@ func (f *Follower) Close() { f.nodes.close() }
 // answer. They share f's connections, and need no closing.
 func (f *Follower) Each() []*Follower {
 	var each []*Follower
-	for _, stub := range f.nodes.lookAround() {
+	for _, stub := range f.nodes.rediscover() {
 		each = append(each, &Follower{nodes: &endpoints[followerStub]{stubs: []followerStub{stub}, close: func() {}}})
 	}
 	return each
@@ -53,7 +53,7 @@ func (f *Follower) Skip() { f.nodes.current.Add(1) }
 
 // Progress says how far a follower has got, even one that is behind.
 func (f *Follower) Progress(ctx context.Context) (*kestrelv1.GetProgressResponse, error) {
-	return call(ctx, f.nodes, followerPatience, followerStub.GetProgress, &kestrelv1.GetProgressRequest{})
+	return call(ctx, f.nodes, followerTimeout, followerStub.GetProgress, &kestrelv1.GetProgressRequest{})
 }
 
 // Account returns an account's posted and final state. Unless base is nil, the
@@ -61,7 +61,7 @@ func (f *Follower) Progress(ctx context.Context) (*kestrelv1.GetProgressResponse
 // and a lie fails with protocol.BadProof. The rest is the follower's word, and so is
 // that height: a proof can be true and old, so compare it with the tip.
 func (f *Follower) Account(ctx context.Context, key protocol.Key, base *Base) (*kestrelv1.GetAccountResponse, error) {
-	account, err := call(ctx, f.nodes, followerPatience, followerStub.GetAccount, &kestrelv1.GetAccountRequest{Key: key.Hex()})
+	account, err := call(ctx, f.nodes, followerTimeout, followerStub.GetAccount, &kestrelv1.GetAccountRequest{Key: key.Hex()})
 	if err != nil || base == nil || account.Final == nil {
 		return account, err
 	}
@@ -93,7 +93,7 @@ func VerifyAccount(key protocol.Key, account *kestrelv1.GetAccountResponse, head
 // may come from different heights, so they add up only while no money moves.
 func (f *Follower) ListAccounts(ctx context.Context, visit func(protocol.Key, protocol.Amount)) error {
 	for from := uint64(0); ; {
-		page, err := call(ctx, f.nodes, followerPatience, followerStub.ListAccounts, &kestrelv1.ListAccountsRequest{FromIndex: from})
+		page, err := call(ctx, f.nodes, followerTimeout, followerStub.ListAccounts, &kestrelv1.ListAccountsRequest{FromIndex: from})
 		if err != nil || len(page.Balances) == 0 {
 			return err
 		}
@@ -111,7 +111,7 @@ func (f *Follower) ListAccounts(ctx context.Context, visit func(protocol.Key, pr
 // takes several calls, Height and PostedPosition are the lowest of them.
 func (f *Follower) Status(ctx context.Context, ids ...protocol.Hash) (*kestrelv1.GetStatusResponse, error) {
 	return gatherStatus(ctx, ids, func(ctx context.Context, ids []string) (*kestrelv1.GetStatusResponse, error) {
-		return call(ctx, f.nodes, followerPatience, followerStub.GetStatus, &kestrelv1.GetStatusRequest{Ids: ids})
+		return call(ctx, f.nodes, followerTimeout, followerStub.GetStatus, &kestrelv1.GetStatusRequest{Ids: ids})
 	})
 }
 
@@ -119,7 +119,7 @@ func (f *Follower) Status(ctx context.Context, ids ...protocol.Hash) (*kestrelv1
 // not wait for a follower that is slow or silent, but soon asks the others as well.
 func (f *Follower) UrgentStatus(ctx context.Context, ids ...protocol.Hash) (*kestrelv1.GetStatusResponse, error) {
 	return gatherStatus(ctx, ids, func(ctx context.Context, ids []string) (*kestrelv1.GetStatusResponse, error) {
-		return race(ctx, f.nodes, func(ctx context.Context, stub followerStub) (*kestrelv1.GetStatusResponse, error) {
+		return hedge(ctx, f.nodes, func(ctx context.Context, stub followerStub) (*kestrelv1.GetStatusResponse, error) {
 			return stub.GetStatus(ctx, &kestrelv1.GetStatusRequest{Ids: ids})
 		})
 	})
@@ -146,7 +146,7 @@ func gatherStatus(ctx context.Context, ids []protocol.Hash, ask func(context.Con
 // empty cursor means the newest, and a limit of 0 leaves it to the follower.
 func (f *Follower) History(ctx context.Context, key protocol.Key, cursor string, limit int) (*kestrelv1.GetHistoryResponse, error) {
 	request := &kestrelv1.GetHistoryRequest{Key: key.Hex(), Cursor: cursor, Limit: uint32(min(max(limit, 0), math.MaxInt32))}
-	return call(ctx, f.nodes, followerPatience, followerStub.GetHistory, request)
+	return call(ctx, f.nodes, followerTimeout, followerStub.GetHistory, request)
 }
 
 // Claim is a follower's proof of one burn. The bridge checks it, so a false one
@@ -160,7 +160,7 @@ type Claim struct {
 // Claims returns a claim for each of any number of burn requests, in order.
 func (f *Follower) Claims(ctx context.Context, ids ...protocol.Hash) ([]Claim, error) {
 	pages, err := askFollowerInPages(ctx, ids, func(ctx context.Context, ids []string) ([]Claim, error) {
-		page, err := call(ctx, f.nodes, followerPatience, followerStub.GetClaims, &kestrelv1.GetClaimsRequest{Ids: ids})
+		page, err := call(ctx, f.nodes, followerTimeout, followerStub.GetClaims, &kestrelv1.GetClaimsRequest{Ids: ids})
 		if err != nil {
 			return nil, err
 		}
@@ -180,7 +180,7 @@ func (f *Follower) Claims(ctx context.Context, ids ...protocol.Hash) ([]Claim, e
 func (f *Follower) ClaimsFor(ctx context.Context, recipient protocol.Key) ([]Claim, error) {
 	var all []Claim
 	for request := (&kestrelv1.GetClaimsRequest{Recipient: recipient.Hex()}); ; {
-		page, err := call(ctx, f.nodes, followerPatience, followerStub.GetClaims, request)
+		page, err := call(ctx, f.nodes, followerTimeout, followerStub.GetClaims, request)
 		if err != nil {
 			return nil, err
 		}

@@ -14,8 +14,8 @@ import (
 const (
 	// maxPendingTaps bounds what one Gate holds while the operator is away.
 	maxPendingTaps = 1 << 20
-	// gatewayPatience is how long a gateway gets to answer a question.
-	gatewayPatience = 3 * time.Second
+	// gatewayTimeout is how long a gateway gets to answer a question.
+	gatewayTimeout = 3 * time.Second
 	// defaultTapTime bounds a Tap whose context has no deadline.
 	defaultTapTime = time.Minute
 )
@@ -171,7 +171,7 @@ func awaitVerdict(ctx context.Context, send func(deadline time.Time, done func(p
 // Terms returns what a wallet needs in order to sign: the chain's parameters,
 // and its height, to set an expiry from.
 func (g *Gate) Terms(ctx context.Context) (protocol.Params, protocol.Height, error) {
-	terms, err := call(ctx, g.gateways, gatewayPatience, kestrelv1.GatewayServiceClient.GetTerms, &kestrelv1.GetTermsRequest{})
+	terms, err := call(ctx, g.gateways, gatewayTimeout, kestrelv1.GatewayServiceClient.GetTerms, &kestrelv1.GetTermsRequest{})
 	if err != nil {
 		return protocol.Params{}, 0, err
 	}
@@ -181,7 +181,7 @@ func (g *Gate) Terms(ctx context.Context) (protocol.Params, protocol.Height, err
 
 // Account returns a confirmed balance, and the lowest nonce above all used ones.
 func (g *Gate) Account(ctx context.Context, key protocol.Key) (protocol.Amount, protocol.Nonce, error) {
-	account, err := call(ctx, g.gateways, gatewayPatience, kestrelv1.GatewayServiceClient.GetConfirmedAccount,
+	account, err := call(ctx, g.gateways, gatewayTimeout, kestrelv1.GatewayServiceClient.GetConfirmedAccount,
 		&kestrelv1.GetConfirmedAccountRequest{Key: key.Hex()})
 	return protocol.Amount(account.GetBalance()), protocol.Nonce(account.GetNextNonce()), err
 }
@@ -189,6 +189,6 @@ func (g *Gate) Account(ctx context.Context, key protocol.Key) (protocol.Amount, 
 // Confirmation says whether a request is confirmed or was dropped. It fails with
 // protocol.NotFound if neither, or if the request has been final for a while.
 func (g *Gate) Confirmation(ctx context.Context, id protocol.Hash) (*kestrelv1.GetConfirmationResponse, error) {
-	return call(ctx, g.gateways, gatewayPatience, kestrelv1.GatewayServiceClient.GetConfirmation,
+	return call(ctx, g.gateways, gatewayTimeout, kestrelv1.GatewayServiceClient.GetConfirmation,
 		&kestrelv1.GetConfirmationRequest{Id: id.String()})
 }

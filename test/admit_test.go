@@ -44,7 +44,7 @@ func (s *station) mine(height protocol.Height) {
 	s.Helper()
 	for tip := s.tip().Height; tip < height; {
 		var err error
-		tip, err = s.base.Hurry(s.ctx, tip+1)
+		tip, err = s.base.Mine(s.ctx, tip+1)
 		s.must(err)
 	}
 }

@@ -35,5 +35,5 @@ func (a *app) mineCommand() *cobra.Command {
 func (r *rider) mine(ctx context.Context, base *client.Base, next protocol.Height) (protocol.Height, error) {
 	ctx, cancel := r.promptly(ctx)
 	defer cancel()
-	return base.Hurry(ctx, next)
+	return base.Mine(ctx, next)
 }

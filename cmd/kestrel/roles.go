@@ -55,7 +55,7 @@ func (a *app) sequencerCommand() *cobra.Command {
 			PeerListen: n.peerListen, SnapshotAfterBytes: n.snapshotAfterBytes, MaxBacklog: int(maxBacklog),
 		}
 		if n.allowFaults {
-			config.Conduct = censor.New()
+			config.FaultHooks = censor.New()
 		}
 		return sequencer.Run(ctx, n.env, config)
 	})

@@ -24,11 +24,11 @@ import (
 const maxUnanswered = 10_000
 
 type turnstile struct {
-	gate     *client.Gate
-	chain    protocol.Hash
-	vendor   protocol.Key
-	fare     protocol.Amount
-	patience time.Duration
+	gate    *client.Gate
+	chain   protocol.Hash
+	vendor  protocol.Key
+	fare    protocol.Amount
+	timeout time.Duration
 	// unanswered holds the taps that got no verdict, oldest first. Each may have been paid,
 	// and then only its own attempt can open a gate. A real gate would keep them on its disk.
 	unanswered []tap
@@ -45,7 +45,7 @@ func main() {
 	authority := flag.String("ca", "", "the operator's authority (default: the system's)")
 	vendor := flag.String("vendor", "", "the address that fares are paid to, the same for every gate of the network")
 	fare := flag.String("fare", "2.75", "the least that opens the gate")
-	patience := flag.Duration("patience", 500*time.Millisecond, "how long a rider is kept waiting")
+	timeout := flag.Duration("timeout", 500*time.Millisecond, "how long a rider is kept waiting")
 	flag.Parse()
 
 	options := []client.Option{client.WithStandby()}
@@ -55,10 +55,10 @@ func main() {
 		options = append(options, client.WithRoots(roots))
 	}
 	t := &turnstile{
-		gate:     client.NewGate(strings.Split(*gateways, ","), options...),
-		vendor:   must(protocol.ParseKey(*vendor)),
-		fare:     must(protocol.ParseAmount(*fare)),
-		patience: *patience,
+		gate:    client.NewGate(strings.Split(*gateways, ","), options...),
+		vendor:  must(protocol.ParseKey(*vendor)),
+		fare:    must(protocol.ParseAmount(*fare)),
+		timeout: *timeout,
 	}
 	defer t.gate.Close()
 	t.chain = must(t.connect())
@@ -95,7 +95,7 @@ func (t *turnstile) decide(signed []byte) string {
 		return "shut: that is not the fare"
 	}
 
-	ctx, cancel := context.WithTimeout(context.Background(), t.patience)
+	ctx, cancel := context.WithTimeout(context.Background(), t.timeout)
 	defer cancel()
 	current := t.takeTap(request.ID(t.chain))
 	_, err = t.gate.Admit(ctx, signed, current.attempt) // retries, and changes gateway, by itself

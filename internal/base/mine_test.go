@@ -18,19 +18,19 @@ func TestMiningOnDemandMakesOnlyTheNextBlockThroughAnyNode(t *testing.T) {
 		base := n.client([]string{address}, client.WithToken(adminToken))
 		next := protocol.Height(i + 1)
 		for _, step := range []struct{ ask, want protocol.Height }{{next + 1, next - 1}, {next, next}, {next, next}} {
-			if tip := must(base.Hurry(n.ctx, step.ask))(t); tip != step.want {
+			if tip := must(base.Mine(n.ctx, step.ask))(t); tip != step.want {
 				t.Fatalf("asking node %d for block %d left the tip at %d, not %d", i, step.ask, tip, step.want)
 			}
 		}
 	}
-	if _, err := n.client(n.apis).Hurry(n.ctx, 4); !errors.Is(err, protocol.Forbidden) {
+	if _, err := n.client(n.apis).Mine(n.ctx, 4); !errors.Is(err, protocol.Forbidden) {
 		t.Errorf("mining without the token gave %v", err)
 	}
 }
 
 func TestARealChainMinesNothingOnDemand(t *testing.T) {
 	n := startStill(t, 1, 0)
-	if _, err := n.base.Hurry(n.ctx, 1); !errors.Is(err, protocol.Forbidden) || n.tip().Height != 0 {
+	if _, err := n.base.Mine(n.ctx, 1); !errors.Is(err, protocol.Forbidden) || n.tip().Height != 0 {
 		t.Errorf("mining gave %v, and the tip is %d", err, n.tip().Height)
 	}
 }

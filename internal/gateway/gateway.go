@@ -59,7 +59,7 @@ type Config struct {
 // caller is whoever sent a request.
 type caller struct {
 	ctx    context.Context // ends when it hangs up
-	credit *credit
+	tokens *tokenBucket
 	line   *line // nil if it came another way
 }
 
@@ -70,22 +70,22 @@ type tap struct {
 	caller
 	arrived time.Time
 	reply   func(protocol.Position, error) // it never blocks
-	staked  bool                           // it is unchecked, against a stake from its credit
+	batched bool                           // it is unchecked, against a batchCost from its credit
 	// uncertain is set once a sequencer has been sent it and has not answered.
 	uncertain bool
 	lookedUp  bool // the archivist has taken it over
 }
 
 type gateway struct {
-	params    *protocol.Params
-	chain     protocol.Hash
-	unchecked chan *tap
-	poller    *poll.Poller
-	due       chan struct{} // what is unchecked should be made a group now
-	refused   func(listener.Reason)
-	screening chan struct{} // an element for each request that is being checked alone
-	uplink    *uplink
-	archivist *archivist
+	params         *protocol.Params
+	chain          protocol.Hash
+	unchecked      chan *tap
+	poller         *poll.Poller
+	due            chan struct{} // what is unchecked should be made a group now
+	refused        func(listener.Reason)
+	verifyingAlone chan struct{} // an element for each request that is being checked alone
+	uplink         *uplink
+	duplicates     *duplicateLookup
 
 	streams  prometheus.Gauge
 	waits    prometheus.Histogram
@@ -102,11 +102,11 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	defer runtime.KeepAlive(make([]byte, ballastSize))
 	g := &gateway{
 		params: &cfg.Params, chain: cfg.Params.Chain(), poller: poller, refused: env.APIListener.Refused,
-		unchecked: make(chan *tap, maxUnchecked), due: make(chan struct{}, 1), screening: make(chan struct{}, max(cfg.Workers/2, 1)),
+		unchecked: make(chan *tap, maxUnchecked), due: make(chan struct{}, 1), verifyingAlone: make(chan struct{}, max(cfg.Workers/2, 1)),
 	}
 	g.registerMetrics(env.Metrics)
-	g.archivist = newArchivist(env, g.chain, cfg.Followers)
-	g.uplink = newUplink(env, cfg.Sequencers, g.archivist.consult)
+	g.duplicates = newDuplicateLookup(env, g.chain, cfg.Followers)
+	g.uplink = newUplink(env, cfg.Sequencers, g.duplicates.enqueue)
 
 	tasks, ctx := errgroup.WithContext(ctx)
 	server := node.NewServer(env, g.describe)
@@ -116,7 +116,7 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	tasks.Go(func() error { return g.sweep(ctx) })
 	tasks.Go(func() error { return server.Run(ctx) })
 	tasks.Go(func() error { return g.uplink.run(ctx) })
-	tasks.Go(func() error { return g.archivist.run(ctx) })
+	tasks.Go(func() error { return g.duplicates.run(ctx) })
 	for range max(cfg.Workers, 1) {
 		tasks.Go(func() error { return g.check(ctx) })
 	}
@@ -155,7 +155,7 @@ func (g *gateway) decode(message tapMessage) (ordering.Tap, error) {
 func (g *gateway) accept(from caller, message tapMessage, reply func(answer)) {
 	t := &tap{caller: from, arrived: time.Now()}
 	t.reply = func(position protocol.Position, err error) {
-		t.credit.settle(err)
+		t.tokens.settle(err)
 		if err == nil {
 			g.waits.Observe(time.Since(t.arrived).Seconds())
 		} else {
@@ -173,13 +173,13 @@ func (g *gateway) accept(from caller, message tapMessage, reply func(answer)) {
 		t.reply(0, cmp.Or(g.uplink.health(), error(protocol.Busy))) // an outage fills a gateway too
 		return
 	}
-	if t.credit.behind(t.arrived) {
+	if t.tokens.behind(t.arrived) {
 		t.reply(0, protocol.Busy)
 		return
 	}
-	t.staked = t.credit.stake()
-	if !t.staked {
-		if err := g.screen(t); err != nil {
+	t.batched = t.tokens.take()
+	if !t.batched {
+		if err := g.verifyAlone(t); err != nil {
 			t.reply(0, err)
 			return
 		}
@@ -187,8 +187,8 @@ func (g *gateway) accept(from caller, message tapMessage, reply func(answer)) {
 	select {
 	case g.unchecked <- t:
 	default:
-		if t.staked {
-			t.credit.earn(stake)
+		if t.batched {
+			t.tokens.add(batchCost)
 		}
 		t.reply(0, protocol.Busy)
 	}
@@ -230,20 +230,20 @@ func (g *gateway) check(ctx context.Context) error {
 // dropForgeries answers the forged requests of a group, and returns the rest.
 func (g *gateway) dropForgeries(verifier *protocol.Verifier, group []*tap) []*tap {
 	for _, t := range group {
-		if t.staked {
+		if t.batched {
 			verifier.AddRequest(g.chain, &t.Request)
 		}
 	}
 	valid := verifier.Verify()
 	authentic := group[:0]
 	for _, t := range group {
-		if t.staked {
+		if t.batched {
 			forged := !valid[0]
 			if valid = valid[1:]; forged {
 				t.reply(0, protocol.BadSignature)
 				continue
 			}
-			t.credit.earn(stake)
+			t.tokens.add(batchCost)
 		}
 		authentic = append(authentic, t)
 	}

@@ -91,11 +91,11 @@ func (l *line) Readable() {
 // readAside reads a muted line, waiting wherever it must, and hands it back to the sweep.
 func (l *line) readAside() {
 	if !l.cutShort.IsZero() && time.Since(l.cutShort) > slowTurn {
-		l.credit.heldUp(l.cutShort)
+		l.tokens.heldUp(l.cutShort)
 	}
 	l.cutShort = time.Time{}
 	for l.ctx.Err() == nil {
-		l.credit.pace()
+		l.tokens.pace()
 		if err := l.receive(); errors.Is(err, poll.ErrNoInput) {
 			if l.socket.Spent() {
 				l.cutShort = time.Now()

@@ -9,12 +9,12 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-const queryTime = 2 * time.Second
+const queryTimeout = 2 * time.Second
 
 // Pay implements kestrelv1.GatewayServiceHandler.
 func (g *gateway) Pay(ctx context.Context, r *kestrelv1.PayRequest) (*kestrelv1.PayResponse, error) {
 	answered := make(chan answer, 1)
-	g.accept(caller{ctx: ctx, credit: new(credit)}, r, func(a answer) { answered <- a })
+	g.accept(caller{ctx: ctx, tokens: new(tokenBucket)}, r, func(a answer) { answered <- a })
 	g.poller.Wake()
 	select {
 	case a := <-answered:
@@ -46,7 +46,7 @@ func (g *gateway) GetConfirmedAccount(ctx context.Context, r *kestrelv1.GetConfi
 // GetConfirmation implements kestrelv1.GatewayServiceHandler.
 func (g *gateway) GetConfirmation(ctx context.Context, r *kestrelv1.GetConfirmationRequest) (*kestrelv1.GetConfirmationResponse, error) {
 	answer, err := g.query(ctx, &kestrelv1.QueryRequest{Question: &kestrelv1.QueryRequest_Confirmation{Confirmation: r}})
-	return g.archivist.review(ctx, r.GetId(), answer.GetConfirmation()), err
+	return g.duplicates.review(ctx, r.GetId(), answer.GetConfirmation()), err
 }
 
 func (g *gateway) query(ctx context.Context, query *kestrelv1.QueryRequest) (*kestrelv1.QueryResponse, error) {
@@ -54,7 +54,7 @@ func (g *gateway) query(ctx context.Context, query *kestrelv1.QueryRequest) (*ke
 	if leader == nil {
 		return nil, errNoSequencer
 	}
-	ctx, cancel := context.WithTimeout(ctx, queryTime)
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
 	answer, err := leader.Query(ctx, query)
 	if err = rpc.FromWire(err); protocol.CodeOf(err) == protocol.OutcomeUnknown {

@@ -41,11 +41,11 @@ func (a answer) describe(into *kestrelv1.TapResponse) *kestrelv1.TapResponse {
 }
 
 func (g *gateway) newStream(ctx context.Context, l *line, deliver func(answer)) stream {
-	return stream{caller: caller{ctx: ctx, credit: newCredit(), line: l}, gateway: g, open: make(chan struct{}, maxOpenTaps), deliver: deliver}
+	return stream{caller: caller{ctx: ctx, tokens: newTokenBucket(), line: l}, gateway: g, open: make(chan struct{}, maxOpenTaps), deliver: deliver}
 }
 
 // unhindered reports whether the next message can be taken at once.
-func (s *stream) unhindered() bool { return s.credit.good() && len(s.open) < maxOpenTaps }
+func (s *stream) unhindered() bool { return s.tokens.good() && len(s.open) < maxOpenTaps }
 
 // take acts on one message. Unless the stream is unhindered, that may take a while.
 func (s *stream) take(message *kestrelv1.TapRequest) {
@@ -56,12 +56,12 @@ func (s *stream) take(message *kestrelv1.TapRequest) {
 	}
 	tag := message.GetTag()
 	if tag == 0 && len(message.GetRequest()) == 0 {
-		s.credit.junk.Add(1)
+		s.tokens.invalid.Add(1)
 		s.deliver(answer{err: s.gateway.uplink.health()})
 		return
 	}
 	if tag == 0 {
-		s.credit.junk.Add(1)
+		s.tokens.invalid.Add(1)
 		s.deliver(answer{err: protocol.Malformed.With("tag 0 is a ping, and carries no request")})
 		return
 	}
@@ -196,7 +196,7 @@ func (g *gateway) Tap(ctx context.Context, wire *connectStream) error {
 }
 
 func (s *stream) receiveFrom(wire *connectStream) error {
-	for ; s.ctx.Err() == nil; s.credit.pace() {
+	for ; s.ctx.Err() == nil; s.tokens.pace() {
 		message, err := wire.Receive()
 		if errors.Is(err, io.EOF) {
 			return nil

@@ -21,11 +21,11 @@ const (
 	// holdTime is how long one is kept through a failover before its gate is told
 	// to try again.
 	holdTime = 2 * time.Second
-	// A gateway is cut off if it has been in touch with no replica for deafTime, which is three
+	// A gateway is cut off if it has been in touch with no replica for unreachableTime, which is three
 	// heartbeats, or with no leader for leaderlessTime, which is longer than an election.
-	deafTime       = 150 * time.Millisecond
-	leaderlessTime = 700 * time.Millisecond
-	expiryInterval = 100 * time.Millisecond
+	unreachableTime = 150 * time.Millisecond
+	leaderlessTime  = 700 * time.Millisecond
+	expiryInterval  = 100 * time.Millisecond
 	// searchInterval is how often the gateway looks for replicas that have joined.
 	searchInterval = time.Second
 	maxGroupSize   = 2048
@@ -43,7 +43,7 @@ type uplink struct {
 	env   *node.Env
 	first []string // the replicas that were known at the start
 	// consult finishes a request whose nonce was used, perhaps by itself, below a position.
-	consult func(*tap, protocol.Position)
+	lookUpDuplicate func(*tap, protocol.Position)
 
 	admission admission
 
@@ -59,8 +59,8 @@ type uplink struct {
 	touchedAny, touchedLeader time.Time // when it was last in touch, both ways
 }
 
-func newUplink(env *node.Env, addresses []string, consult func(*tap, protocol.Position)) *uplink {
-	return &uplink{env: env, first: addresses, consult: consult, sent: map[uint64][]*tap{}}
+func newUplink(env *node.Env, addresses []string, lookUpDuplicate func(*tap, protocol.Position)) *uplink {
+	return &uplink{env: env, first: addresses, lookUpDuplicate: lookUpDuplicate, sent: map[uint64][]*tap{}}
 }
 
 func (u *uplink) run(ctx context.Context) error {
@@ -106,7 +106,7 @@ func (u *uplink) current() (kestrelv1.SequencerServiceClient, protocol.Height) {
 func (u *uplink) health() error {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if time.Since(u.touchedAny) > deafTime || time.Since(u.touchedLeader) > leaderlessTime {
+	if time.Since(u.touchedAny) > unreachableTime || time.Since(u.touchedLeader) > leaderlessTime {
 		return errNoSequencer
 	}
 	return nil
@@ -233,7 +233,7 @@ func (u *uplink) answer(t *tap, place int, verdicts *kestrelv1.Verdicts) {
 	case failure == "" || t.uncertain && failure.Class() == protocol.TryAgain:
 		t.reply(0, errNoAnswer)
 	case failure == protocol.NonceUsed && verdicts.GetForgottenBelow() > 0:
-		u.consult(t, protocol.Position(verdicts.GetForgottenBelow()))
+		u.lookUpDuplicate(t, protocol.Position(verdicts.GetForgottenBelow()))
 	default:
 		t.reply(0, failure)
 	}

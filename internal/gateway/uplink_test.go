@@ -39,10 +39,10 @@ func TestAGatewayThatHearsButIsNotHeardFailsPings(t *testing.T) {
 		if err := healthAfter(0, pulseInterval); err != nil {
 			t.Fatal(err)
 		}
-		if healthAfter(2*deafTime, 2*deafTime) == nil {
+		if healthAfter(2*unreachableTime, 2*unreachableTime) == nil {
 			t.Fatal("it calls itself well")
 		}
-		if err := healthAfter(deafTime, 0); err != nil {
+		if err := healthAfter(unreachableTime, 0); err != nil {
 			t.Fatal(err)
 		}
 	})

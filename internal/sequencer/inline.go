@@ -16,7 +16,7 @@ import (
 // implements replica.Machine.
 type Inline struct {
 	*sequencer
-	steward *steward
+	batcher *batcher
 	service *service
 }
 
@@ -42,9 +42,9 @@ func NewInline(cfg Config, group Group, base Base, log *slog.Logger, nap func(),
 			}
 		},
 	})
-	in := &Inline{sequencer: s, steward: &steward{sequencer: s, commit: s.commit}, service: &service{sequencer: s, order: s.order}}
-	if cfg.Conduct != nil {
-		in.service.order, s.base = cfg.Conduct.WrapOrder(s.order), cfg.Conduct.WrapBase(base)
+	in := &Inline{sequencer: s, batcher: &batcher{sequencer: s, commit: s.commit}, service: &service{sequencer: s, order: s.order}}
+	if cfg.FaultHooks != nil {
+		in.service.order, s.base = cfg.FaultHooks.WrapOrder(s.order), cfg.FaultHooks.WrapBase(base)
 	}
 	return in
 }
@@ -62,7 +62,7 @@ func (in *Inline) Tip() *protocol.Header {
 }
 
 // Round is what the leader of a term does whenever it has heard from the base chain. Tip must not be nil.
-func (in *Inline) Round(ctx context.Context, term uint64) error { return in.steward.rounds(ctx, term) }
+func (in *Inline) Round(ctx context.Context, term uint64) error { return in.batcher.rounds(ctx, term) }
 
 // Order takes a group of taps as a gateway sends it.
 func (in *Inline) Order(encoded []byte, done func(ordering.Verdicts, error)) {

@@ -30,12 +30,12 @@ func (g promptGroup) Propose(command []byte, done func(any, error)) {
 // fillBacklog follows the tip, taps until it is told that the backlog is full, and returns what was confirmed.
 func (w *world) fillBacklog() (confirmed []protocol.Hash) {
 	w.t.Helper()
-	w.steward.MaxBacklog = smallBacklog
+	w.batcher.MaxBacklog = smallBacklog
 	w.round()
 	for len(confirmed) <= mostInBacklog {
 		payment := w.request(pay, int(w.nonce%2), int(1-w.nonce%2), 1)
 		var refusal error
-		w.steward.order([]ordering.Tap{{Request: *payment}}, func(_ ordering.Verdicts, err error) { refusal = err })
+		w.batcher.order([]ordering.Tap{{Request: *payment}}, func(_ ordering.Verdicts, err error) { refusal = err })
 		if protocol.CodeOf(refusal) == protocol.BacklogFull {
 			return confirmed
 		}
@@ -93,8 +93,8 @@ func TestReorgsMakeNoRoomForWhatWasNeverPosted(t *testing.T) {
 func TestWhatARebaseRunsAgainHasNeverBeenPosted(t *testing.T) {
 	w, _ := afterDroppedCatchUp(t)
 	w.mine(200)
-	if more := w.fillBacklog(); len(more) > 0 || w.standings["stale"] != 1 {
-		t.Fatalf("%d payments were confirmed on top of three backlogs, with the standings %v", len(more), w.standings)
+	if more := w.fillBacklog(); len(more) > 0 || w.syncStatuses["stale"] != 1 {
+		t.Fatalf("%d payments were confirmed on top of three backlogs, with the standings %v", len(more), w.syncStatuses)
 	}
 	w.mine(1)
 	if len(w.fillBacklog()) < fewestInBacklog {

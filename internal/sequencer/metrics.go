@@ -22,7 +22,7 @@ func newMetrics(registry prometheus.Registerer, s *sequencer) *metrics {
 	gauge("base_height", "The base chain's height, as last heard.", func() float64 { return float64(s.height()) })
 	gauge("backlog_limit_bytes", "The backlog beyond which gates are asked to try again.", func() float64 { return float64(s.backlogLimit()) })
 	gauge("paused", "1 while this leader confirms nothing because a confirmation could be dropped.", func() float64 {
-		if s.group.Status().Leading && s.heed(s.objection()) != nil {
+		if s.group.Status().Leading && s.unlessOverruled(s.pauseReason()) != nil {
 			return 1
 		}
 		return 0
@@ -39,7 +39,7 @@ func newMetrics(registry prometheus.Registerer, s *sequencer) *metrics {
 			Name: "kestrel_sequencer_rebases_total", Help: "Times that confirmed requests had to be run again.",
 		}, []string{"why"}),
 	}
-	for _, why := range []ordering.Standing{ordering.Stale, ordering.Diverged} {
+	for _, why := range []ordering.SyncStatus{ordering.Stale, ordering.Diverged} {
 		m.rebases.WithLabelValues(why.String()) // or the first rebase would not show as a rise
 	}
 	return m

@@ -18,7 +18,7 @@ type slowBase struct {
 func (b slowBase) Post(ctx context.Context, txs ...[]byte) []client.Result {
 	results := b.world.Post(ctx, txs...)
 	b.mine(b.blocksPerPost * len(txs))
-	b.steward.tip.set(new(b.tip()))
+	b.batcher.tip.set(new(b.tip()))
 	return results
 }
 
@@ -27,7 +27,7 @@ func (b slowBase) Post(ctx context.Context, txs ...[]byte) []client.Result {
 func afterOutage(t *testing.T, batches int) *world {
 	w := newWorld(t)
 	w.genesis.Params.BlockTime = 16 * time.Millisecond // so that a few batches take as many blocks as hundreds do at 2 s
-	for i := 0; len(w.steward.outlook().Tail) < batches; i++ {
+	for i := 0; len(w.batcher.view().Unfinalized) < batches; i++ {
 		w.confirm(w.request(protocol.KindPay, i%2, 1-i%2, 1))
 	}
 	w.mine(200)
@@ -36,16 +36,16 @@ func afterOutage(t *testing.T, batches int) *world {
 
 func TestOneRebaseIsEnoughForALargeBacklog(t *testing.T) {
 	w := afterOutage(t, 4)
-	w.steward.base = slowBase{w, 8}
+	w.batcher.base = slowBase{w, 8}
 	w.run(2)
-	if w.standings["stale"] != 1 {
-		t.Fatalf("the rebased batches went stale before they were all posted: %v", w.standings)
+	if w.syncStatuses["stale"] != 1 {
+		t.Fatalf("the rebased batches went stale before they were all posted: %v", w.syncStatuses)
 	}
 }
 
 func TestPostingStopsOnceTheTailIsStale(t *testing.T) {
 	w := afterOutage(t, 3)
-	w.steward.base = slowBase{w, 100}
+	w.batcher.base = slowBase{w, 100}
 	w.round()
 	if len(w.everPosted) != 1 {
 		t.Fatalf("%d batches were posted, and only the first could be taken", len(w.everPosted))

@@ -13,10 +13,10 @@ import (
 
 const dave = 3
 
-// deafBase takes batches and loses them.
-type deafBase struct{ *world }
+// lossyBase takes batches and loses them.
+type lossyBase struct{ *world }
 
-func (deafBase) Post(_ context.Context, txs ...[]byte) []client.Result {
+func (lossyBase) Post(_ context.Context, txs ...[]byte) []client.Result {
 	return make([]client.Result, len(txs))
 }
 
@@ -89,8 +89,8 @@ func TestNoCommandGrowsWithTheBacklog(t *testing.T) {
 			if limit := perStep*protocol.EntrySize + 2*protocol.HeaderSize; largest > limit {
 				t.Errorf("a command had %d bytes, and the limit is %d", largest, limit)
 			}
-			if tip := w.tip(); w.standings["stale"]+w.standings["diverged"] == 0 || tip.Inbox.Processed != tip.Queue.Length {
-				t.Errorf("with the standings %v, %d entries of %d are processed", w.standings, tip.Inbox.Processed, tip.Queue.Length)
+			if tip := w.tip(); w.syncStatuses["stale"]+w.syncStatuses["diverged"] == 0 || tip.Inbox.Processed != tip.Queue.Length {
+				t.Errorf("with the standings %v, %d entries of %d are processed", w.syncStatuses, tip.Inbox.Processed, tip.Queue.Length)
 			}
 			w.must(w.offer(w.request(pay, alice, bob, 1)))
 		})
@@ -135,8 +135,8 @@ func TestARebaseSurvivesACrashAfterEveryCommand(t *testing.T) {
 			w.force(5)
 			w.mine(100)
 			crashed = w.crashAfter(commands)
-			if w.steward.outlook().Rebasing {
-				_, err := w.steward.machine.Confirmation(survivor)
+			if w.batcher.view().Rebasing {
+				_, err := w.batcher.machine.Confirmation(survivor)
 				refusal, _ := w.apply(ordering.Order([]ordering.Tap{{Request: *w.request(pay, bob, carol, 1)}}, 0)).(error)
 				if protocol.CodeOf(err) != protocol.Unavailable || protocol.CodeOf(refusal) != protocol.Unavailable {
 					t.Fatalf("in the middle of a rebase a question got %v, and a tap %v", err, refusal)
@@ -195,7 +195,7 @@ func TestAFailoverAsksTheBaseChainNothing(t *testing.T) {
 		if entries == 0 {
 			w.restart(w.snapshot())
 		}
-		w.steward.inStep.set(0)
+		w.batcher.caughtUpTerm.set(0)
 		w.unreadable = true
 		w.round()
 		w.must(w.offer(w.request(pay, dave, bob, protocol.Amount(startingBalance+entries))))
@@ -238,7 +238,7 @@ func TestWithoutTheQueueItPostsAndThenStopsConfirming(t *testing.T) {
 func TestItStopsConfirmingWhileNothingIsPosted(t *testing.T) {
 	w := newWorld(t)
 	w.run(100)
-	w.steward.base = deafBase{w}
+	w.batcher.base = lossyBase{w}
 	sealed := w.tip().Height
 	for range 300 {
 		w.round()
@@ -248,7 +248,7 @@ func TestItStopsConfirmingWhileNothingIsPosted(t *testing.T) {
 		}
 		w.mine(1)
 	}
-	w.steward.base = w
+	w.batcher.base = w
 	w.run(int(repostAfter) + 2)
 	w.must(w.offer(w.request(pay, alice, bob, 1)))
 }
@@ -283,8 +283,8 @@ func TestAfterALongOutageTapsNeitherWaitNorAreRunAgain(t *testing.T) {
 	}
 	w.worstReorg()
 	w.run(untilFinal)
-	if w.standings["stale"] != 1 {
-		t.Fatalf("the reorg cost another rebase: %v", w.standings)
+	if w.syncStatuses["stale"] != 1 {
+		t.Fatalf("the reorg cost another rebase: %v", w.syncStatuses)
 	}
 }
 
@@ -297,9 +297,9 @@ func tapAfterOutage(t *testing.T, outage, burnAt, reorgAfter int) {
 	w.submit(drain)
 	w.run(60 - burnAt)
 	w.confirm(w.request(pay, alice, bob, startingBalance))
-	w.steward.base = deafBase{w}
+	w.batcher.base = lossyBase{w}
 	w.round()
-	leaked := w.steward.outlook().Tail
+	leaked := w.batcher.view().Unfinalized
 	w.mine(outage)
 	w.restart(w.snapshot())
 
@@ -317,7 +317,7 @@ func tapAfterOutage(t *testing.T, outage, burnAt, reorgAfter int) {
 	for range reorgAfter {
 		spendEverything()
 	}
-	if w.standings["stale"] > 0 {
+	if w.syncStatuses["stale"] > 0 {
 		w.worstReorg(leaked[len(leaked)-1]) // the batch that was abandoned
 	} else {
 		w.worstReorg()

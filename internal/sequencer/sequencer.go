@@ -71,9 +71,9 @@ type Config struct {
 	Base    []string // API addresses
 	Workers int      // cores for the audit, and for a rebase
 
-	SnapshotAfterBytes int64   // 0 for the default
-	MaxBacklog         int     // bytes confirmed and never posted, beyond which taps are asked to try again; 0 for the default
-	Conduct            Conduct // nil for an honest sequencer
+	SnapshotAfterBytes int64      // 0 for the default
+	MaxBacklog         int        // bytes confirmed and never posted, beyond which taps are asked to try again; 0 for the default
+	FaultHooks         FaultHooks // nil for an honest sequencer
 
 	// Tests lower these two, so that a short queue takes the paths of a long one. Each is 0 for the default.
 	StepEntries     int    // the most queue entries in one command, and about the most work
@@ -107,12 +107,12 @@ type Group interface {
 // not keep the taps, and done must be quick.
 type Order func(taps []ordering.Tap, done func(ordering.Verdicts, error))
 
-// Conduct lets a drill make a sequencer misbehave, by standing between the
+// FaultHooks lets a drill make a sequencer misbehave, by standing between the
 // honest code and the world.
-type Conduct interface {
+type FaultHooks interface {
 	WrapOrder(Order) Order
 	WrapBase(Base) Base
-	WrapObjection(error) error // to confirming taps; nil overrules it
+	WrapPauseReason(error) error // to confirming taps; nil overrules it
 	Serve(*node.Server)
 }
 
@@ -132,14 +132,14 @@ type sequencer struct {
 	machine *ordering.Machine
 	posted  protocol.BatchRef // the machine's newest batch that this replica has seen on any fork
 
-	tip        watched[*protocol.Header]  // nil until the base chain has been heard from
-	inStep     watched[uint64]            // the term in which this replica has caught up with it, or 0
-	sealed     watched[protocol.BatchRef] // the newest batch
-	progress   watched[ordering.Progress]
-	replayed   atomic.Bool // it has caught up with its group since the start
-	backlog    atomic.Int64
-	unanswered atomic.Int64
-	audited    atomic.Pointer[protocol.Commitment]
+	tip          watched[*protocol.Header]  // nil until the base chain has been heard from
+	caughtUpTerm watched[uint64]            // the term in which this replica has caught up with it, or 0
+	sealed       watched[protocol.BatchRef] // the newest batch
+	progress     watched[ordering.Progress]
+	replayed     atomic.Bool // it has caught up with its group since the start
+	backlog      atomic.Int64
+	unanswered   atomic.Int64
+	audited      atomic.Pointer[protocol.Commitment]
 }
 
 // Run runs a replica until ctx ends, or until it finds that it must not go on.
@@ -161,7 +161,7 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	audit, stopAudit := s.startAudit(halt)
 	defer stopAudit()
 	s.machine = ordering.New(cfg.Genesis, cfg.Signer, parallel.Workers(cfg.Workers), audit)
-	s.machine.StockUp(func(job func()) { go job() })
+	s.machine.Preallocate(func(job func()) { go job() })
 	s.metrics = newMetrics(env.Metrics, s)
 	s.replica, err = s.openReplica()
 	if err != nil {
@@ -176,7 +176,7 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	tasks.Go(func() error { return s.watchBase(ctx) })
 	tasks.Go(func() error { s.watchQueue(ctx); return nil })
 	tasks.Go(func() error { s.awaitReplay(ctx); return nil })
-	tasks.Go(func() error { return (&steward{sequencer: s, commit: s.commit}).run(ctx) })
+	tasks.Go(func() error { return (&batcher{sequencer: s, commit: s.commit}).run(ctx) })
 	if err := tasks.Wait(); err != nil {
 		return err
 	}
@@ -232,10 +232,10 @@ func (s *sequencer) openReplica() (*raft.Node, error) {
 
 func (s *sequencer) newServer() *node.Server {
 	server := node.NewServer(s.env, s.describe)
-	service := &service{sequencer: s, order: gather(s.order)}
-	if s.Conduct != nil {
-		service.order, s.base = s.Conduct.WrapOrder(service.order), s.Conduct.WrapBase(s.base)
-		s.Conduct.Serve(server)
+	service := &service{sequencer: s, order: coalesce(s.order)}
+	if s.FaultHooks != nil {
+		service.order, s.base = s.FaultHooks.WrapOrder(service.order), s.FaultHooks.WrapBase(s.base)
+		s.FaultHooks.Serve(server)
 	}
 	path, handler := kestrelv1.NewSequencerServiceHandler(service, node.Options(maxGroupBytes))
 	server.HandleForRole("gateway", path, handler)
@@ -340,10 +340,10 @@ func (s *sequencer) commit(ctx context.Context, command []byte) error {
 	return err
 }
 
-func (s *sequencer) outlook() ordering.Outlook {
+func (s *sequencer) view() ordering.View {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.machine.Outlook()
+	return s.machine.View()
 }
 
 // accepting reports whether this replica confirms requests. A new leader first
@@ -351,8 +351,8 @@ func (s *sequencer) outlook() ordering.Outlook {
 // confirm payments against balances that forced requests have since spent.
 func (s *sequencer) accepting() (term uint64, accepting bool) {
 	status := s.group.Status()
-	inStep, _ := s.inStep.get()
-	return status.Term, status.Leading && inStep == status.Term
+	caughtUpTerm, _ := s.caughtUpTerm.get()
+	return status.Term, status.Leading && caughtUpTerm == status.Term
 }
 
 func (s *sequencer) height() protocol.Height {
@@ -368,9 +368,9 @@ func (s *sequencer) order(taps []ordering.Tap, done func(ordering.Verdicts, erro
 		done(ordering.Verdicts{}, protocol.Unavailable)
 		return
 	}
-	objection := s.heed(s.objection())
-	if objection != nil {
-		done(ordering.Verdicts{}, objection)
+	pauseReason := s.unlessOverruled(s.pauseReason())
+	if pauseReason != nil {
+		done(ordering.Verdicts{}, pauseReason)
 		return
 	}
 	if s.backlog.Load() > s.backlogLimit() {

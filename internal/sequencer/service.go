@@ -58,10 +58,10 @@ func (s *service) orderLine(w http.ResponseWriter, r *http.Request) {
 	var response kestrelv1.OrderResponse
 	for {
 		leadershipChanged := s.replica.Changed()
-		_, standingChanged := s.inStep.get()
+		_, caughtUpChanged := s.caughtUpTerm.get()
 		response.Term, response.Accepting = s.accepting()
 		response.Height, response.UnheardMs = uint64(s.height()), uint64(heard.since().Milliseconds())
-		response.RestUs = uint64(min(time.Duration(s.lines.Load())*restPerLine, longestGatherTime).Microseconds())
+		response.RestUs = uint64(min(time.Duration(s.lines.Load())*restPerLine, longestCoalesceTime).Microseconds())
 		if line.Send(&response) != nil || line.Flush() != nil {
 			return
 		}
@@ -76,7 +76,7 @@ func (s *service) orderLine(w http.ResponseWriter, r *http.Request) {
 				response.Verdicts = append(response.Verdicts, <-answers)
 			}
 		case <-leadershipChanged:
-		case <-standingChanged:
+		case <-caughtUpChanged:
 		case <-ticker.C:
 		case <-ctx.Done():
 			return

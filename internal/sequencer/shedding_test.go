@@ -21,7 +21,7 @@ func (g *stuckGroup) Propose(_ []byte, done func(any, error)) { g.waiting = appe
 func TestALeaderThatIsBehindTakesOnNoMore(t *testing.T) {
 	w := newWorld(t)
 	w.round()
-	s := w.steward.sequencer
+	s := w.batcher.sequencer
 	group := new(stuckGroup)
 	s.group = group
 	taps := make([]ordering.Tap, 1024)

@@ -28,7 +28,7 @@ const (
 // world is a real base chain and a real sequencer with no network between them
 // and no clock: the test makes each move, so every run is repeatable.
 type world struct {
-	Base // the calls that the steward never makes are left nil
+	Base // the calls that the batcher never makes are left nil
 
 	t        *testing.T
 	genesis  *account.Genesis
@@ -45,23 +45,23 @@ type world struct {
 
 	everPosted []*protocol.Tx // batches, abandoned ones included
 
-	steward   *steward
-	standby   *ordering.Machine
-	auditErr  error
-	standings map[string]int
+	batcher      *batcher
+	standby      *ordering.Machine
+	auditErr     error
+	syncStatuses map[string]int
 
 	limits       Config                     // for each sequencer that is started
 	unreadable   bool                       // no entry can be read from the base chain
 	endRound     context.CancelFunc         // for a round that waits for entries in vain
 	checkpoints  int                        // how many were fetched
 	unseenBelow  protocol.Position          // that of the last of them
-	afterCommand func(command []byte) error // if set, runs after each of the steward's; an error ends the round
+	afterCommand func(command []byte) error // if set, runs after each of the batcher's; an error ends the round
 }
 
 func newWorld(t *testing.T) *world { return newWorldWithDeadline(t, protocol.MinDeadline) }
 
 func newWorldWithDeadline(t *testing.T, deadline protocol.Height) *world {
-	w := &world{t: t, signer: protocol.NewSigner([32]byte{99}), outcomes: map[protocol.Hash]protocol.Position{}, standings: map[string]int{}}
+	w := &world{t: t, signer: protocol.NewSigner([32]byte{99}), outcomes: map[protocol.Hash]protocol.Position{}, syncStatuses: map[string]int{}}
 	w.limits.StepEntries = 2 // so that a few entries take many steps
 	g := &protocol.Genesis{Params: protocol.Params{
 		Sequencer: w.signer.Key(), BlockTime: protocol.DefaultBlockTime, Deadline: deadline,
@@ -115,7 +115,7 @@ func (w *world) restart(snapshot []byte) {
 		w.must(s.Restore(bytes.NewReader(snapshot)))
 		w.must(w.standby.Restore(bytes.NewReader(snapshot)))
 	}
-	w.steward = &steward{sequencer: s, commit: func(_ context.Context, command []byte) error {
+	w.batcher = &batcher{sequencer: s, commit: func(_ context.Context, command []byte) error {
 		err, _ := w.apply(command).(error)
 		if err == nil && w.afterCommand != nil {
 			return w.afterCommand(command)
@@ -126,12 +126,12 @@ func (w *world) restart(snapshot []byte) {
 
 func (w *world) apply(command []byte) any {
 	w.standby.Apply(command)
-	return w.steward.Apply(command)
+	return w.batcher.Apply(command)
 }
 
 func (w *world) snapshot() []byte {
 	var leader, standby bytes.Buffer
-	w.must(w.steward.Snapshot()(&leader))
+	w.must(w.batcher.Snapshot()(&leader))
 	w.must(w.standby.Snapshot()(&standby))
 	if !bytes.Equal(leader.Bytes(), standby.Bytes()) {
 		w.t.Fatal("P6: two replicas differ after the same commands")
@@ -175,15 +175,15 @@ func (w *world) round() {
 
 func (w *world) tryRound() error {
 	tip := w.tip()
-	before := w.steward.outlook()
-	w.steward.tip.set(&tip)
-	w.standings[before.Standing(&w.genesis.Params, &tip).String()]++
+	before := w.batcher.view()
+	w.batcher.tip.set(&tip)
+	w.syncStatuses[before.SyncStatus(&w.genesis.Params, &tip).String()]++
 	var ctx context.Context
 	ctx, w.endRound = context.WithCancel(w.t.Context())
 	defer w.endRound()
 	for {
 		w.fillFeed()
-		err := w.steward.rounds(ctx, 1)
+		err := w.batcher.rounds(ctx, 1)
 		if err != nil || w.tip() != tip || !w.fillFeed() {
 			return err
 		}
@@ -196,13 +196,13 @@ func (w *world) fillFeed() (brought bool) {
 		return false
 	}
 	for {
-		end, moves := w.steward.feed.place()
+		end, moves := w.batcher.feed.place()
 		if int(end.Through)+1 >= len(w.fixed) {
 			return brought
 		}
 		block := w.fixed[end.Through+1]
 		entries := block.Entries()
-		taken, err := w.steward.feed.add(moves, entries[len(entries)-int(block.Queue.Length-end.Next):], block.Height)
+		taken, err := w.batcher.feed.add(moves, entries[len(entries)-int(block.Queue.Length-end.Next):], block.Height)
 		w.must(err)
 		if !taken {
 			return brought
@@ -214,7 +214,7 @@ func (w *world) fillFeed() (brought bool) {
 // offer taps as a gateway does, so that the leader may turn the tap away.
 func (w *world) offer(r *protocol.Request) (refusal error) {
 	w.attempts++
-	w.steward.order([]ordering.Tap{{Request: *r, Attempt: w.attempts}}, func(verdicts ordering.Verdicts, err error) {
+	w.batcher.order([]ordering.Tap{{Request: *r, Attempt: w.attempts}}, func(verdicts ordering.Verdicts, err error) {
 		refusal = err
 		if err == nil && verdicts.Each[0].Failure != "" {
 			refusal = verdicts.Each[0].Failure
@@ -323,7 +323,7 @@ func (w *world) wantFinal(id protocol.Hash) {
 
 func (w *world) wantDropped(id protocol.Hash, failure protocol.Code, provisional bool) {
 	w.t.Helper()
-	got, err := w.steward.machine.Confirmation(id)
+	got, err := w.batcher.machine.Confirmation(id)
 	if want := (ordering.Confirmation{Dropped: failure, Provisional: provisional}); err != nil || got != want {
 		w.t.Fatalf("the status is %+v (%v), not %+v", got, err, want)
 	}

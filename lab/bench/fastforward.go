@@ -59,7 +59,7 @@ func (s *Stage) makeBlocks(ctx context.Context, more func() bool, pause func(mad
 		}
 		pause(height - from.Height)
 		s.awaitNodes(ctx, height.Minus(fastForwardLead))
-		if height, err = s.Base.Hurry(ctx, height+1); err != nil {
+		if height, err = s.Base.Mine(ctx, height+1); err != nil {
 			return err
 		}
 	}

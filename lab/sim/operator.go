@@ -38,7 +38,7 @@ func (n *sequencerNode) begin() raft.Machine {
 	n.bornAt = n.fork.height()
 	// Small limits make a few entries take many steps, between any two of which a fault may come.
 	config := sequencer.Config{
-		Genesis: n.genesis, Signer: n.signer, Conduct: n.censor,
+		Genesis: n.genesis, Signer: n.signer, FaultHooks: n.censor,
 		StepEntries: pick(n.world, 2, 8, 0), CheckpointAfter: pick[uint64](n.world, 1, 0),
 	}
 	nap := func() { n.sleep(retryPause) }
@@ -59,7 +59,7 @@ func (n *sequencerNode) steward() {
 			continue
 		}
 		ctx := whileLeading{Context: context.Background(), node: n, term: status.Term, until: n.now + roundTime}
-		if n.inline.Machine().Outlook().Rebasing {
+		if n.inline.Machine().View().Rebasing {
 			n.reach("rebase resumed")
 		}
 		err := n.inline.Round(ctx, status.Term)
@@ -89,10 +89,10 @@ func (n *sequencerNode) applied(index uint64, result any, first bool) uint32 {
 	if verdicts, tap := result.(ordering.Verdicts); tap && first {
 		n.excuseTappedAgain(machine, verdicts)
 	} else if first {
-		outlook := machine.Outlook()
-		n.require(outlook.Clock <= n.params.Eligible(n.fork.height()), "P2: %s has softly processed the queue up to block %d", n.name, outlook.Clock)
-		n.noteOutlook(&outlook)
-		if outlook.Rebasing {
+		view := machine.View()
+		n.require(view.Clock <= n.params.Eligible(n.fork.height()), "P2: %s has softly processed the queue up to block %d", n.name, view.Clock)
+		n.noteView(&view)
+		if view.Rebasing {
 			n.checkSilence(machine)
 		} else {
 			n.checkConfirmations(machine)

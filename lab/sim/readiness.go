@@ -19,15 +19,15 @@ type readiness struct {
 	censoredAt protocol.Height // when it last did
 }
 
-// noteOutlook follows each command of the sequencer's that is not a tap.
-func (w *world) noteOutlook(outlook *ordering.Outlook) {
+// noteView follows each command of the sequencer's that is not a tap.
+func (w *world) noteView(view *ordering.View) {
 	r := &w.readiness
-	if outlook.Rebasing {
-		r.rebasedAt = outlook.Seen.Height
+	if view.Rebasing {
+		r.rebasedAt = view.Seen.Height
 	}
-	for _, batch := range outlook.Tail {
+	for _, batch := range view.Unfinalized {
 		if _, known := r.sealedAt[batch.ID]; !known {
-			r.sealedAt[batch.ID] = outlook.Seen.Height
+			r.sealedAt[batch.ID] = view.Seen.Height
 		}
 	}
 }
@@ -84,7 +84,7 @@ func (n *sequencerNode) watchTap() (confirmed func()) {
 
 // unmet returns a condition that the replica's machine does not meet, or nil.
 func (n *sequencerNode) unmet(conditions []condition) *condition {
-	clock := n.inline.Machine().Outlook().Clock
+	clock := n.inline.Machine().View().Clock
 	for _, entry := range n.fork.tip().model.Queue {
 		if entry.Height <= clock {
 			continue
@@ -102,7 +102,7 @@ func (n *sequencerNode) unmet(conditions []condition) *condition {
 // longUnposted reports whether a replica holds a batch that no fork has had, though it was sealed long before a tip.
 func (n *sequencerNode) longUnposted(tip *protocol.Header) bool {
 	r := &n.readiness
-	for _, batch := range n.inline.Machine().Outlook().Tail {
+	for _, batch := range n.inline.Machine().View().Unfinalized {
 		sealedAt, known := r.sealedAt[batch.ID]
 		if known && !r.mined[batch.ID] && sealedAt+n.params.Depths.Finality <= tip.Height {
 			return true

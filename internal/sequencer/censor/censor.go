@@ -21,7 +21,7 @@ import (
 // maxOrderBytes is room for the keys of some sixteen million riders.
 const maxOrderBytes = 512 << 20
 
-// Switch is a sequencer.Conduct that obeys CensorService. It starts out honest.
+// Switch is a sequencer.FaultHooks that obeys CensorService. It starts out honest.
 type Switch struct {
 	order atomic.Pointer[order]
 }
@@ -38,7 +38,7 @@ func New() *Switch {
 	return s
 }
 
-// Serve implements sequencer.Conduct.
+// Serve implements sequencer.FaultHooks.
 func (s *Switch) Serve(server *node.Server) {
 	server.HandleAdmin(kestrelv1.NewCensorServiceHandler(s, node.Options(maxOrderBytes)))
 }
@@ -56,7 +56,7 @@ func (s *Switch) Censor(_ context.Context, r *kestrelv1.CensorRequest) (*kestrel
 	return &kestrelv1.CensorResponse{}, nil
 }
 
-// WrapOrder implements sequencer.Conduct. Victims are told to try again, for ever.
+// WrapOrder implements sequencer.FaultHooks. Victims are told to try again, for ever.
 func (s *Switch) WrapOrder(honest sequencer.Order) sequencer.Order {
 	return func(taps []ordering.Tap, done func(ordering.Verdicts, error)) {
 		victims := s.order.Load().victims
@@ -82,19 +82,19 @@ func (s *Switch) WrapOrder(honest sequencer.Order) sequencer.Order {
 	}
 }
 
-// WrapObjection implements sequencer.Conduct. An honest sequencer stops confirming once it
+// WrapPauseReason implements sequencer.FaultHooks. An honest sequencer stops confirming once it
 // is far behind the queue. One that is behind on purpose does not.
-func (s *Switch) WrapObjection(objection error) error {
+func (s *Switch) WrapPauseReason(pauseReason error) error {
 	if s.order.Load().queue {
 		return nil
 	}
-	return objection
+	return pauseReason
 }
 
-// WrapBase implements sequencer.Conduct.
-func (s *Switch) WrapBase(honest sequencer.Base) sequencer.Base { return blinkered{honest, s} }
+// WrapBase implements sequencer.FaultHooks.
+func (s *Switch) WrapBase(honest sequencer.Base) sequencer.Base { return censoredBase{honest, s} }
 
-type blinkered struct {
+type censoredBase struct {
 	sequencer.Base
 	censor *Switch
 }
@@ -103,7 +103,7 @@ var errWithheld = errors.New("the next entry is withheld")
 
 // SubscribeQueue ends the queue before the first entry that nobody else has processed.
 // That is the most that a censor can do and still get its batches accepted.
-func (b blinkered) SubscribeQueue(ctx context.Context, from protocol.Height, next protocol.QueueIndex, handle client.QueueHandler) error {
+func (b censoredBase) SubscribeQueue(ctx context.Context, from protocol.Height, next protocol.QueueIndex, handle client.QueueHandler) error {
 	return b.Base.SubscribeQueue(ctx, from, next, func(entries []protocol.Entry, through protocol.Height) error {
 		if len(entries) == 0 || !b.censor.order.Load().queue {
 			return handle(entries, through)

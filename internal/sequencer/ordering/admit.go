@@ -5,7 +5,7 @@ import "github.com/kestrel-transit/kestrel/protocol"
 // Of all the admits of one payment, at most one attempt is confirmed (P11). From the time that
 // a payment first takes effect, one of these holds, and each says which attempt that is:
 //
-//   - it is in Machine.took, with the attempt;
+//   - it is in Machine.executed, with the attempt;
 //   - a rebase has undone it and not yet reached it. It is in rebase.before, and no tap is answered;
 //   - a rebase dropped it. It is in Machine.dropped, with the attempt;
 //   - it is final. Its nonce is used for ever, and no admit is confirmed.

@@ -19,11 +19,11 @@ const (
 	commandRerun
 )
 
-// ErrOvertaken is the result of a Command that was planned from an Outlook which
+// ErrOvertaken is the result of a Command that was planned from a View which
 // another has since changed. It had no effect.
 var ErrOvertaken = errors.New("the plan was overtaken by another")
 
-// errRebasing answers taps and questions while the soft state is not the confirmed one.
+// errRebasing answers taps and questions while the unsafe state is not the confirmed one.
 var errRebasing = protocol.Unavailable.With("the sequencer is rebasing")
 
 // Command is a [Step], or one of the parts of a rebase: [Stage], [Rewind], [Adopt] and [Rerun].
@@ -36,7 +36,7 @@ type Command interface {
 	apply(*Machine) error
 }
 
-// Encode returns a command that was planned from the Outlook of a revision, for a base tip.
+// Encode returns a command that was planned from the View of a revision, for a base tip.
 func Encode(revision uint64, tip Tip, command Command) []byte {
 	return codec.Encode(func(w *codec.Writer) {
 		w.Fixed([]byte{command.kind()})
@@ -171,7 +171,7 @@ func (s *Step) apply(m *Machine) error {
 	}
 	m.staged = nil // what a deposed leader left unfinished
 	m.learn(s.Entries, through)
-	if s.Clock > m.soft.Clock() {
+	if s.Clock > m.unsafeState.Clock() {
 		m.advance(s.Clock)
 	}
 	if m.rebase != nil {
@@ -185,18 +185,18 @@ func (s *Step) apply(m *Machine) error {
 	return nil
 }
 
-// finalize moves the batches that settlement has recorded from the tail to the anchor.
+// finalize moves the batches that settlement has recorded from the tail to the finalized state.
 func (m *Machine) finalize(settled protocol.Commitment) {
-	count := 1 + slices.IndexFunc(m.tail, func(b batch) bool { return b.tx.BatchRef() == settled.Batch })
+	count := 1 + slices.IndexFunc(m.unfinalized, func(b batch) bool { return b.tx.BatchRef() == settled.Batch })
 	if count == 0 {
 		return
 	}
-	done := m.tail[:count]
-	m.anchor.finalize(done, settled)
+	done := m.unfinalized[:count]
+	m.finalized.finalize(done, settled)
 	m.final = settled.Batch
 	m.forgotten = done[count-1].end
-	m.tail = slices.Clone(m.tail[count:])
-	m.took.forgetBelow(m.forgotten)
+	m.unfinalized = slices.Clone(m.unfinalized[count:])
+	m.executed.forgetBelow(m.forgotten)
 	if final := countForcedBelow(m.forced, m.forgotten); 2*final > len(m.forced) {
 		m.forced = slices.Clone(m.forced[final:]) // or the array of a backlog would be kept for ever
 	} else {

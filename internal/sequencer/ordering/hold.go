@@ -56,7 +56,7 @@ type Progress struct {
 
 // Progress describes the machine, given the newest batch that has been seen on any fork.
 func (m *Machine) Progress(posted protocol.BatchRef) Progress {
-	progress := Progress{Clock: m.soft.Clock(), Processed: m.soft.Processed().Length, PostBy: m.inheritedPostBy, HeldUntil: m.heldUntil}
+	progress := Progress{Clock: m.unsafeState.Clock(), Processed: m.unsafeState.Processed().Length, PostBy: m.inheritedPostBy, HeldUntil: m.heldUntil}
 	if unposted := m.after(posted); len(unposted) > 0 {
 		progress.PostBy = unposted[0].postBy
 	}
@@ -71,8 +71,8 @@ func (p Progress) MayLack(height protocol.Height, tip *protocol.Header) bool {
 // after returns the batches that follow one of the tail, or else all of them.
 func (m *Machine) after(ref protocol.BatchRef) []batch {
 	count := ref.Number - m.final.Number
-	if ref.Number <= m.final.Number || count > uint64(len(m.tail)) || m.tail[count-1].tx.ID != ref.ID {
-		return m.tail
+	if ref.Number <= m.final.Number || count > uint64(len(m.unfinalized)) || m.unfinalized[count-1].tx.ID != ref.ID {
+		return m.unfinalized
 	}
-	return m.tail[count:]
+	return m.unfinalized[count:]
 }

@@ -38,32 +38,32 @@ type Machine struct {
 	signer  protocol.Signer
 	urgent  parallel.Runner // for work that taps are waiting for
 
-	anchor *anchor
-	final  protocol.BatchRef // the last batch that the anchor was given
+	finalized *finalizedState
+	final     protocol.BatchRef // the last batch that the finalized state was given
 	// forgotten is the position after it. Which requests came before that is
 	// known only to those who keep all posted data.
 	forgotten protocol.Position
 
-	tail     []batch
-	open     *protocol.BatchBuilder
-	openedAt queuePlace
-	took     positions // of the tail and the open batch
-	forced   []forced  // those of them that came through the queue
-	soft     *rollup.State
-	dropped  bounded.Map[protocol.Hash, drop]
-	declined bounded.Map[attempt, protocol.Code]
+	unfinalized []batch
+	open        *protocol.BatchBuilder
+	openedAt    queuePlace
+	executed    positions // of the tail and the open batch
+	forced      []forced  // those of them that came through the queue
+	unsafeState *rollup.State
+	dropped     bounded.Map[protocol.Hash, drop]
+	declined    bounded.Map[attempt, protocol.Code]
 
-	marks
+	syncState
 	staged [][]byte // the pieces of a checkpoint, until a Rewind takes it
 	rebase *rebase  // nil unless one is under way
 
 	taps []Tap // room for those of one command
 
-	fullBatches *stock[*protocol.BatchBuilder]
+	fullBatches *pool[*protocol.BatchBuilder]
 }
 
 // marks is how far the machine has followed the base chain.
-type marks struct {
+type syncState struct {
 	known     Cursor          // the queue has been handed to both states up to here
 	seen      Tip             // the base tip that the last Command was made for
 	revision  uint64          // how many of those there have been
@@ -101,7 +101,7 @@ func countForcedBelow(entries []forced, position protocol.Position) int {
 
 // New returns the machine at genesis. A rebase takes its cores from urgent.
 func New(genesis *account.Genesis, signer protocol.Signer, urgent parallel.Runner, audit Audit) *Machine {
-	m := &Machine{genesis: genesis, signer: signer, urgent: urgent, anchor: &anchor{audit: audit}}
+	m := &Machine{genesis: genesis, signer: signer, urgent: urgent, finalized: &finalizedState{audit: audit}}
 	m.forgetFailures()
 	m.startFrom(settlement.Genesis(genesis))
 	return m
@@ -111,15 +111,15 @@ func (m *Machine) forgetFailures() {
 	m.dropped, m.declined = bounded.NewMap[protocol.Hash, drop](maxDropped), bounded.NewMap[attempt, protocol.Code](maxDeclined)
 }
 
-// startFrom makes checkpoint the anchor, with nothing after it.
+// startFrom makes checkpoint the finalized state, with nothing after it.
 func (m *Machine) startFrom(checkpoint settlement.Checkpoint) {
 	m.final, m.forgotten = checkpoint.Batch, checkpoint.State.Position()
-	m.soft = checkpoint.State.Clone()
-	m.soft.Unshare() // or the first second of taps would copy every account
-	m.anchor.replace(checkpoint)
-	m.tail = nil
+	m.unsafeState = checkpoint.State.Clone()
+	m.unsafeState.Unshare() // or the first second of taps would copy every account
+	m.finalized.replace(checkpoint)
+	m.unfinalized = nil
 	m.forced = nil
-	m.took = positions{floor: m.forgotten, stock: m.took.stock}
+	m.executed = positions{forgotten: m.forgotten, pool: m.executed.pool}
 	m.openBatch(0)
 }
 
@@ -180,7 +180,7 @@ func (m *Machine) warm(taps []Tap) {
 	for i := range taps {
 		keys[2*i], keys[2*i+1] = &taps[i].Request.From, &taps[i].Request.To
 	}
-	m.soft.Warm(keys[:2*len(taps)])
+	m.unsafeState.Warm(keys[:2*len(taps)])
 }
 
 // collect confirms a request that takes effect now, or has done so before.
@@ -191,14 +191,14 @@ func (m *Machine) collect(request *protocol.Request, id protocol.Hash, now proto
 
 // execute returns the entry of a request that takes effect now, or has done so and is not yet final.
 func (m *Machine) execute(request *protocol.Request, id protocol.Hash, admittedBy uint64, now protocol.Height) (applied, protocol.Code) {
-	op, receipt := m.soft.Offer(request, now)
+	op, receipt := m.unsafeState.Offer(request, now)
 	if receipt.Failure == "" {
 		entry := m.remember(applied{id: id, position: receipt.Position, admittedBy: admittedBy})
 		m.add(&op)
 		return entry, ""
 	}
 	if receipt.Failure == protocol.NonceUsed {
-		entry, found := m.took.find(id)
+		entry, found := m.executed.find(id)
 		if found { // by this very request
 			return entry, ""
 		}
@@ -208,7 +208,7 @@ func (m *Machine) execute(request *protocol.Request, id protocol.Hash, admittedB
 
 // advance processes the queue up to clock, which must be known.
 func (m *Machine) advance(clock protocol.Height) {
-	m.soft.Advance(clock, m.record)
+	m.unsafeState.Advance(clock, m.record)
 	op := protocol.Advance(clock)
 	m.add(&op)
 }
@@ -217,8 +217,8 @@ func (m *Machine) advance(clock protocol.Height) {
 func (m *Machine) learn(entries []protocol.Entry, through protocol.Height) {
 	m.known = Cursor{Through: through, Next: m.known.Next + protocol.QueueIndex(len(entries))}
 	if len(entries) > 0 {
-		m.soft.Enqueue(entries)
-		m.anchor.enqueue(entries)
+		m.unsafeState.Enqueue(entries)
+		m.finalized.enqueue(entries)
 	}
 }
 
@@ -230,14 +230,14 @@ func (m *Machine) add(op *protocol.Op) {
 }
 
 func (m *Machine) seal() {
-	tx := m.open.Seal(m.genesis.Chain, m.signer, m.Head(), m.soft.Processed())
+	tx := m.open.Seal(m.genesis.Chain, m.signer, m.Head(), m.unsafeState.Processed())
 	size := len(tx.Encoded)
-	if n := len(m.tail); n > 0 { // a block cuts one batch short, and says nothing about the next
-		size = max(size, len(m.tail[n-1].tx.Encoded))
+	if n := len(m.unfinalized); n > 0 { // a block cuts one batch short, and says nothing about the next
+		size = max(size, len(m.unfinalized[n-1].tx.Encoded))
 	}
 	postBy := cmp.Or(m.inheritedPostBy, m.seen.Height+m.genesis.Params.Depths.Finality)
 	m.inheritedPostBy = 0
-	m.tail = append(m.tail, batch{tx: tx, start: m.openedAt, end: m.soft.Position(), postBy: postBy})
+	m.unfinalized = append(m.unfinalized, batch{tx: tx, start: m.openedAt, end: m.unsafeState.Position(), postBy: postBy})
 	m.openBatch(size)
 }
 
@@ -251,14 +251,14 @@ func (m *Machine) openBatch(lastSize int) {
 }
 
 func (m *Machine) queuePlace() queuePlace {
-	return queuePlace{clock: m.soft.Clock(), processed: m.soft.Processed().Length}
+	return queuePlace{clock: m.unsafeState.Clock(), processed: m.unsafeState.Processed().Length}
 }
 
-// replay executes a sealed batch on the soft state, and adds it to the tail. The open batch must be empty.
+// replay executes a sealed batch on the unsafe state, and adds it to the tail. The open batch must be empty.
 func (m *Machine) replay(tx *protocol.Tx, forged []bool, postBy protocol.Height) {
 	var failed []int
 	place := 0
-	settlement.ExecuteOps(m.soft, tx.Batch.Ops, forged, func(r rollup.Receipt) {
+	settlement.ExecuteOps(m.unsafeState, tx.Batch.Ops, forged, func(r rollup.Receipt) {
 		m.record(r)
 		if r.Queued {
 			return
@@ -268,16 +268,16 @@ func (m *Machine) replay(tx *protocol.Tx, forged []bool, postBy protocol.Height)
 		}
 		place++
 	})
-	m.tail = append(m.tail, batch{tx: tx, forged: forged, failed: failed, start: m.openedAt, end: m.soft.Position(), postBy: postBy})
+	m.unfinalized = append(m.unfinalized, batch{tx: tx, forged: forged, failed: failed, start: m.openedAt, end: m.unsafeState.Position(), postBy: postBy})
 	m.openedAt = m.queuePlace()
 }
 
 // Head names the newest sealed batch.
 func (m *Machine) Head() protocol.BatchRef {
-	if len(m.tail) == 0 {
+	if len(m.unfinalized) == 0 {
 		return m.final
 	}
-	return m.tail[len(m.tail)-1].tx.BatchRef()
+	return m.unfinalized[len(m.unfinalized)-1].tx.BatchRef()
 }
 
 // record remembers forced requests too, since the same bytes may yet come
@@ -304,7 +304,7 @@ func (m *Machine) remember(entry applied) applied {
 		m.dropped.Set(entry.id, drop{admittedBy: dropped.admittedBy})
 	}
 	entry.admittedBy = cmp.Or(m.earlierAdmission(entry.id, dropped), entry.admittedBy)
-	m.took.add(entry)
+	m.executed.add(entry)
 	return entry
 }
 
@@ -313,11 +313,11 @@ func (m *Machine) Account(key *protocol.Key) (protocol.AccountLeaf, error) {
 	if m.rebase != nil {
 		return protocol.AccountLeaf{}, errRebasing
 	}
-	i, open := m.soft.Find(key)
+	i, open := m.unsafeState.Find(key)
 	if !open {
 		return protocol.AccountLeaf{}, protocol.UnknownAccount.With("%v has no account yet", key)
 	}
-	return m.soft.Leaf(i), nil
+	return m.unsafeState.Leaf(i), nil
 }
 
 // Confirmation is what the sequencer knows of a request that it once confirmed.
@@ -332,7 +332,7 @@ func (m *Machine) Confirmation(id protocol.Hash) (Confirmation, error) {
 	if m.rebase != nil {
 		return Confirmation{}, errRebasing
 	}
-	if entry, found := m.took.find(id); found {
+	if entry, found := m.executed.find(id); found {
 		return Confirmation{Position: entry.position}, nil
 	}
 	if d := m.dropped.Get(id); d.failure != "" {
@@ -352,7 +352,7 @@ func (m *Machine) Backlog(posted protocol.BatchRef) int {
 }
 
 // Keys returns the keys that the queue has numbered, as far as it is known.
-func (m *Machine) Keys() rollup.Keys { return m.soft.Keys() }
+func (m *Machine) Keys() rollup.Keys { return m.unsafeState.Keys() }
 
 // Known returns how far the machine has been given the queue.
 func (m *Machine) Known() Cursor { return m.known }
@@ -360,10 +360,10 @@ func (m *Machine) Known() Cursor { return m.known }
 // Reach returns the highest clock up to want that can be reached by processing count
 // of the known entries, and the rest of the block that holds the last of those.
 func (m *Machine) Reach(want protocol.Height, count int) protocol.Height {
-	if m.soft.WaitingCount() <= count {
+	if m.unsafeState.WaitingCount() <= count {
 		return want
 	}
-	for entry := range m.soft.Waiting() {
+	for entry := range m.unsafeState.Waiting() {
 		count--
 		if count <= 0 {
 			return min(want, entry.Height)

@@ -32,8 +32,8 @@ const (
 // The zero value is empty.
 type positions struct {
 	generations []generation // oldest first
-	floor       protocol.Position
-	stock       *stock[generation]
+	forgotten   protocol.Position
+	pool        *pool[generation]
 }
 
 type generation struct {
@@ -80,7 +80,7 @@ func (p *positions) begin() {
 	if n := len(p.generations); n > 0 {
 		size = min(2*cap(p.generations[n-1].entries), generationSize)
 	}
-	p.generations = append(p.generations, p.stock.take(size == generationSize, func() generation {
+	p.generations = append(p.generations, p.pool.take(size == generationSize, func() generation {
 		return newGeneration(size)
 	}))
 }
@@ -111,7 +111,7 @@ func (p *positions) findFrom(id protocol.Hash) []applied {
 			}
 			from := g.entries[slot&placeMask:]
 			// A replica that came from a snapshot has nothing below the floor, and all must agree.
-			if from[0].position < p.floor {
+			if from[0].position < p.forgotten {
 				return nil
 			}
 			return from
@@ -124,7 +124,7 @@ func (p *positions) findFrom(id protocol.Hash) []applied {
 func (p *positions) entries() entryRuns {
 	runs := make(entryRuns, len(p.generations))
 	for i, g := range p.generations {
-		runs[i] = g.entries[countBelow(g.entries, p.floor):]
+		runs[i] = g.entries[countBelow(g.entries, p.forgotten):]
 	}
 	return runs
 }
@@ -150,16 +150,16 @@ func (runs entryRuns) all(yield func(*applied) bool) {
 	}
 }
 
-func (p *positions) forgetBelow(floor protocol.Position) {
-	p.floor = floor
-	for len(p.generations) > 0 && countBelow(p.generations[0].entries, floor) == len(p.generations[0].entries) {
+func (p *positions) forgetBelow(forgotten protocol.Position) {
+	p.forgotten = forgotten
+	for len(p.generations) > 0 && countBelow(p.generations[0].entries, forgotten) == len(p.generations[0].entries) {
 		p.generations = slices.Delete(p.generations, 0, 1)
 	}
 }
 
 // below returns the entries that come before a position. Adding to the result does not change p.
 func (p *positions) below(end protocol.Position) positions {
-	kept := positions{floor: p.floor, stock: p.stock}
+	kept := positions{forgotten: p.forgotten, pool: p.pool}
 	for _, g := range p.generations {
 		if countBelow(g.entries, end) > 0 {
 			kept.generations = append(kept.generations, g)

@@ -12,12 +12,12 @@ func TestPositionsAreFoundUntilFinalOrCut(t *testing.T) {
 		binary.BigEndian.PutUint64(id[:], uint64(position))
 		return id
 	}
-	const floor, cut, end = generationSize + 10, 2*generationSize - 10, 2*generationSize + 10
-	p := positions{stock: newStock(func(job func()) { go job() }, touchGeneration)}
+	const forgotten, cut, end = generationSize + 10, 2*generationSize - 10, 2*generationSize + 10
+	p := positions{pool: newPool(func(job func()) { go job() }, touchGeneration)}
 	for position := range protocol.Position(end) {
 		p.add(applied{id: id(position), position: position})
 	}
-	p.forgetBelow(floor)
+	p.forgetBelow(forgotten)
 	if len(p.generations) != 2 {
 		t.Errorf("%d generations are kept, not 2", len(p.generations))
 	}
@@ -25,14 +25,14 @@ func TestPositionsAreFoundUntilFinalOrCut(t *testing.T) {
 	p = p.below(cut)
 	p.add(applied{id: id(end - 1), position: cut}) // run again, and now earlier
 	for position := range protocol.Position(end - 1) {
-		if got, found := p.find(id(position)); found != (floor <= position && position < cut) || found && got.position != position {
+		if got, found := p.find(id(position)); found != (forgotten <= position && position < cut) || found && got.position != position {
 			t.Fatalf("position %d is found (%v) at %d", position, found, got.position)
 		}
 	}
 	if got, found := p.find(id(end - 1)); !found || got.position != cut {
 		t.Errorf("a request that was run again is found (%v) at %d", found, got.position)
 	}
-	for position := protocol.Position(floor); position < end; position++ {
+	for position := protocol.Position(forgotten); position < end; position++ {
 		got, found := before.find(id(position))
 		if !found || got.position != position {
 			t.Fatalf("in the table from before the cut, position %d is found (%v) at %d", position, found, got.position)

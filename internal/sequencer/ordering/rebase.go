@@ -70,7 +70,7 @@ func (s *Stage) apply(m *Machine) error {
 // Rewind is the command that begins a rebase. It abandons whatever follows Keep.
 type Rewind struct {
 	Keep protocol.BatchRef // the newest batch of ours that is posted
-	// ToCheckpoint replaces the anchor and the kept batches by the checkpoint that has been
+	// ToCheckpoint replaces the finalized state and the kept batches by the checkpoint that has been
 	// staged. That must be without its waiting entries: Steps bring those, from its clock on.
 	ToCheckpoint bool
 	Queued       protocol.QueueIndex // the length of the queue at the tip
@@ -91,8 +91,8 @@ func (c *Rewind) read(r *codec.Reader, _ protocol.Hash) {
 }
 
 func (c *Rewind) apply(m *Machine) error {
-	outlook := m.Outlook()
-	if !outlook.Holds(c.Keep) {
+	view := m.View()
+	if !view.Holds(c.Keep) {
 		return fmt.Errorf("the rebase keeps batch %d, which is not in the tail", c.Keep.Number)
 	}
 	var checkpoint settlement.Checkpoint
@@ -105,16 +105,16 @@ func (c *Rewind) apply(m *Machine) error {
 	}
 	m.staged = nil
 	keep := int(c.Keep.Number - m.final.Number)
-	if keep < len(m.tail) {
-		m.holdWhileMinable(&m.tail[keep], c.Queued)
+	if keep < len(m.unfinalized) {
+		m.holdWhileMinable(&m.unfinalized[keep], c.Queued)
 		// A rebase must not make a sequencer that cannot post look as if it could.
-		m.inheritedPostBy = m.tail[keep].postBy
+		m.inheritedPostBy = m.unfinalized[keep].postBy
 	}
 	m.abandonAfter(keep)
 	if c.ToCheckpoint {
 		m.rewindToCheckpoint(checkpoint)
 	} else {
-		m.rewindToTail()
+		m.rewindToKept()
 	}
 	m.rebase.instead = m.Head().Number + 1
 	return nil
@@ -140,12 +140,12 @@ func (m *Machine) readStaged() (settlement.Checkpoint, error) {
 func (m *Machine) abandonAfter(keep int) {
 	keptEnd := m.forgotten
 	if keep > 0 {
-		keptEnd = m.tail[keep-1].end
+		keptEnd = m.unfinalized[keep-1].end
 	}
 	keptForced := countForcedBelow(m.forced, keptEnd)
-	next := &rebase{undone: slices.Clip(m.forced[keptForced:]), clock: m.soft.Clock()}
-	next.before = admissions{positions: m.took}
-	for _, b := range m.tail[keep:] {
+	next := &rebase{undone: slices.Clip(m.forced[keptForced:]), clock: m.unsafeState.Clock()}
+	next.before = admissions{positions: m.executed}
+	for _, b := range m.unfinalized[keep:] {
 		next.abandoned = append(next.abandoned, abandoned{ops: b.tx.Batch.Ops, failed: b.failed})
 	}
 	next.abandoned = append(next.abandoned, abandoned{ops: m.open.Ops()})
@@ -156,15 +156,15 @@ func (m *Machine) abandonAfter(keep int) {
 		next.before = unfinished.before // no tap has been answered since
 	}
 	m.rebase = next
-	m.tail = slices.Clone(m.tail[:keep])
+	m.unfinalized = slices.Clone(m.unfinalized[:keep])
 	m.forced = slices.Clone(m.forced[:keptForced])
-	m.took = m.took.below(keptEnd)
+	m.executed = m.executed.below(keptEnd)
 }
 
-func (m *Machine) rewindToTail() {
-	m.soft = m.anchor.clone()().State
-	for _, kept := range m.tail {
-		settlement.ExecuteOps(m.soft, kept.tx.Batch.Ops, kept.forged, nil)
+func (m *Machine) rewindToKept() {
+	m.unsafeState = m.finalized.clone()().State
+	for _, kept := range m.unfinalized {
+		settlement.ExecuteOps(m.unsafeState, kept.tx.Batch.Ops, kept.forged, nil)
 	}
 	m.openBatch(0)
 }
@@ -242,15 +242,15 @@ func (c *Rerun) apply(m *Machine) error {
 	}
 	if len(m.open.Ops()) == 0 && !r.rerunning {
 		// A checkpoint's clock may be a fallback's, which the next batch has to make up for.
-		m.advance(m.soft.Clock())
+		m.advance(m.unsafeState.Clock())
 	}
 	r.rerunning = true
 	// The queue alone numbers the keys, and it is known as far as when the operations were made.
-	again := &rerun{Machine: m, names: m.soft.Keys()}
+	again := &rerun{Machine: m, names: m.unsafeState.Keys()}
 	for work := 0; len(r.abandoned) > 0 && work < max(c.Limit, 1); r.abandoned = r.abandoned[1:] {
-		processed := m.soft.Processed().Length
+		processed := m.unsafeState.Processed().Length
 		work += again.runAgain(r.abandoned[0])
-		work += int(m.soft.Processed().Length - processed)
+		work += int(m.unsafeState.Processed().Length - processed)
 	}
 	if len(r.abandoned) > 0 {
 		return nil
@@ -278,7 +278,7 @@ func (m *Machine) recordEntryAgain(receipt *rollup.Receipt) {
 	id := receipt.Request.ID(m.genesis.Chain)
 	failedIn := m.Head().Number + 1
 	if hadEffect {
-		if _, found := m.took.find(id); !found { // an adopted batch may hold the same bytes
+		if _, found := m.executed.find(id); !found { // an adopted batch may hold the same bytes
 			m.markDropped(id, drop{failure: receipt.Failure, instead: failedIn})
 		}
 	} else if d := m.dropped.Get(id); d.failure != "" {
@@ -309,7 +309,7 @@ func (r *rerun) runAgain(old abandoned) int {
 	for _, op := range old.ops.All() {
 		if op.Kind == protocol.KindAdvance {
 			r.flush()
-			if op.Clock > r.soft.Clock() { // a payment after it may spend a deposit that it credits
+			if op.Clock > r.unsafeState.Clock() { // a payment after it may spend a deposit that it credits
 				r.advance(op.Clock)
 			}
 			continue

@@ -109,13 +109,13 @@ func TestAForcedPaymentsDropIsProvisionalUntilTheBatchInWhichItFailedIsFinal(t *
 				machine.rebase(plan{clock: 2, adopt: adopted})
 			}
 			machine.must(&ordering.Step{Seal: true})
-			tail := machine.Outlook().Tail
-			if len(tail) != 2 || tail[0].Batch.Shape.ClosingClock >= 3 {
-				t.Fatalf("the entry is not in the second of two batches: there are %d", len(tail))
+			unfinalized := machine.View().Unfinalized
+			if len(unfinalized) != 2 || unfinalized[0].Batch.Shape.ClosingClock >= 3 {
+				t.Fatalf("the entry is not in the second of two batches: there are %d", len(unfinalized))
 			}
 			for i, provisional := range []bool{true, false} {
 				// With a clock that no batch has, the audit does not compare the roots.
-				settled := protocol.Commitment{Batch: tail[i].BatchRef(), Clock: 1}
+				settled := protocol.Commitment{Batch: unfinalized[i].BatchRef(), Clock: 1}
 				machine.must(&ordering.Step{Seal: true, Header: protocol.Header{Settled: settled}})
 				machine.expect(id, ordering.Confirmation{Dropped: protocol.InsufficientFunds, Provisional: provisional})
 			}
@@ -141,7 +141,7 @@ func TestADropStaysProvisionalWhileItsAbandonedBatchCanBeMined(t *testing.T) {
 			m.Apply(ordering.Order([]ordering.Tap{{Request: request}}, 0))
 			m.must(&ordering.Step{Seal: true})
 		}
-		abandoned = m.Outlook().Tail
+		abandoned = m.View().Unfinalized
 		m.rebase(plan{clock: 1, entries: []protocol.Entry{{Height: 1, Request: forced}}})
 		m.expect(doomed.ID(genesis.Chain), ordering.Confirmation{Dropped: protocol.InsufficientFunds, Provisional: true})
 		return m, abandoned
@@ -151,7 +151,7 @@ func TestADropStaysProvisionalWhileItsAbandonedBatchCanBeMined(t *testing.T) {
 		m, abandoned := dropped(t)
 		m.rebase(plan{clock: 1, adopt: abandoned[:1]})
 		m.must(&ordering.Step{Seal: true})
-		for i, batch := range m.Outlook().Tail {
+		for i, batch := range m.View().Unfinalized {
 			// With a clock that no batch has, the audit does not compare the roots.
 			m.must(&ordering.Step{Seal: true, Header: protocol.Header{Settled: protocol.Commitment{Batch: batch.BatchRef(), Clock: 2}}})
 			m.expect(doomed.ID(genesis.Chain), ordering.Confirmation{Dropped: protocol.InsufficientFunds, Provisional: i == 0})
@@ -167,7 +167,7 @@ func TestADropStaysProvisionalWhileItsAbandonedBatchCanBeMined(t *testing.T) {
 	})
 }
 
-// steered is a machine that a test gives commands in the steward's place.
+// steered is a machine that a test gives commands in the batcher's place.
 type steered struct {
 	t *testing.T
 	*ordering.Machine
@@ -195,14 +195,14 @@ func (m steered) rebase(p plan) {
 		m.must(&ordering.Adopt{Tx: batch})
 	}
 	m.must(&ordering.Step{Entries: p.entries, Through: p.clock, Clock: p.clock})
-	for m.Outlook().Rebasing {
+	for m.View().Rebasing {
 		m.must(&ordering.Rerun{Limit: 1})
 	}
 }
 
 func (m steered) must(command ordering.Command) {
 	m.t.Helper()
-	if err := m.Apply(ordering.Encode(m.Outlook().Revision, ordering.Tip{}, command)); err != nil {
+	if err := m.Apply(ordering.Encode(m.View().Revision, ordering.Tip{}, command)); err != nil {
 		m.t.Fatal(err)
 	}
 }

@@ -12,15 +12,15 @@ import (
 )
 
 // Snapshot captures the machine. The function that it returns may be called
-// later, from any goroutine. The soft state is left out: it follows from the rest.
+// later, from any goroutine. The unsafe state is left out: it follows from the rest.
 func (m *Machine) Snapshot() func(io.Writer) error {
-	anchor := m.anchor.clone()
-	tail := slices.Clone(m.tail)
+	finalized := m.finalized.clone()
+	unfinalized := slices.Clone(m.unfinalized)
 	open := m.open.Ops()
-	took := m.took.entries()
+	executed := m.executed.entries()
 	dropped := m.dropped.History()
 	declined := m.declined.History()
-	marks := m.marks
+	syncState := m.syncState
 	staged := m.staged
 	var unfinished *rebase
 	var before entryRuns
@@ -30,15 +30,15 @@ func (m *Machine) Snapshot() func(io.Writer) error {
 	}
 	return func(out io.Writer) error {
 		return codec.Write(out, func(w *codec.Writer) {
-			anchor().Write(w)
-			w.Len(len(tail))
-			for _, b := range tail {
+			finalized().Write(w)
+			w.Len(len(unfinalized))
+			for _, b := range unfinalized {
 				writeBatch(w, b.tx, b.forged)
 				w.Uint(uint64(b.postBy))
 			}
 			w.Bytes(open)
-			writeAttempts(w, took)
-			marks.write(w)
+			writeAttempts(w, executed)
+			syncState.write(w)
 			w.Len(len(dropped))
 			for _, d := range dropped {
 				w.Fixed(d.Key[:])
@@ -68,14 +68,14 @@ func (m *Machine) Snapshot() func(io.Writer) error {
 // Restore replaces the machine by a snapshot. After an error it must not be used.
 func (m *Machine) Restore(in io.Reader) error {
 	return codec.Read(in, func(r *codec.Reader) {
-		anchor := settlement.ReadCheckpoint(r, m.genesis)
+		finalized := settlement.ReadCheckpoint(r, m.genesis)
 		if !r.OK() {
 			return
 		}
 		m.rebase = nil
 		m.staged = nil
 		m.forgetFailures()
-		m.startFrom(anchor)
+		m.startFrom(finalized)
 		for range r.Each {
 			tx, forged := readBatch(r, m.genesis.Chain)
 			postBy := r.Height()
@@ -84,12 +84,12 @@ func (m *Machine) Restore(in io.Reader) error {
 			}
 		}
 		open := protocol.Ops(r.Bytes())
-		settlement.ExecuteOps(m.soft, open, nil, m.record)
+		settlement.ExecuteOps(m.unsafeState, open, nil, m.record)
 		for _, op := range open.All() {
 			m.open.Add(op)
 		}
-		readAttempts(r, m.took.entries())
-		m.marks = readMarks(r)
+		readAttempts(r, m.executed.entries())
+		m.syncState = readSyncState(r)
 		for range r.Each {
 			m.dropped.Push(r.Hash(), drop{failure: protocol.Code(r.Bytes()), instead: r.Uint(), admittedBy: r.Uint()})
 		}
@@ -107,20 +107,20 @@ func (m *Machine) Restore(in io.Reader) error {
 }
 
 // writeAttempts leaves out the IDs and positions, which follow from the tail.
-func writeAttempts(w *codec.Writer, took entryRuns) {
-	w.Len(took.count())
-	for entry := range took.all {
+func writeAttempts(w *codec.Writer, executed entryRuns) {
+	w.Len(executed.count())
+	for entry := range executed.all {
 		w.Uint(entry.admittedBy)
 	}
 }
 
 // readAttempts fills in the entries that replaying the tail has just made, and that nothing shares yet.
-func readAttempts(r *codec.Reader, took entryRuns) {
+func readAttempts(r *codec.Reader, executed entryRuns) {
 	count := r.Uint()
-	if count != uint64(took.count()) {
-		r.Fail(fmt.Errorf("there are %d attempts for %d requests", count, took.count()))
+	if count != uint64(executed.count()) {
+		r.Fail(fmt.Errorf("there are %d attempts for %d requests", count, executed.count()))
 	}
-	for entry := range took.all {
+	for entry := range executed.all {
 		entry.admittedBy = r.Uint()
 	}
 }
@@ -141,7 +141,7 @@ func readAdmissions(r *codec.Reader) admissions {
 	return before
 }
 
-func (k *marks) write(w *codec.Writer) {
+func (k *syncState) write(w *codec.Writer) {
 	w.Uint(uint64(k.known.Through))
 	w.Uint(uint64(k.known.Next))
 	k.seen.write(w)
@@ -150,8 +150,8 @@ func (k *marks) write(w *codec.Writer) {
 	w.Uint(uint64(k.inheritedPostBy))
 }
 
-func readMarks(r *codec.Reader) marks {
-	return marks{
+func readSyncState(r *codec.Reader) syncState {
+	return syncState{
 		known:           Cursor{Through: r.Height(), Next: protocol.QueueIndex(r.Uint())},
 		seen:            readTip(r),
 		revision:        r.Uint(),

@@ -69,8 +69,8 @@ func BenchmarkRebase(b *testing.B) {
 	}
 	for b.Loop() {
 		var next ordering.Command = new(ordering.Rewind)
-		for rebasing := true; rebasing; rebasing = c.Outlook().Rebasing {
-			if err := c.Apply(ordering.Encode(c.Outlook().Revision, ordering.Tip{}, next)); err != nil {
+		for rebasing := true; rebasing; rebasing = c.View().Rebasing {
+			if err := c.Apply(ordering.Encode(c.View().Revision, ordering.Tip{}, next)); err != nil {
 				b.Fatal(err)
 			}
 			next = &ordering.Rerun{Limit: 16 << 10}
@@ -94,7 +94,7 @@ func BenchmarkBacklog(b *testing.B) {
 		var largest int
 		var longest, total time.Duration
 		apply := func(command ordering.Command) {
-			encoded := ordering.Encode(c.Outlook().Revision, ordering.Tip{}, command)
+			encoded := ordering.Encode(c.View().Revision, ordering.Tip{}, command)
 			start := time.Now()
 			if err := c.Apply(encoded); err != nil {
 				b.Fatal(err)

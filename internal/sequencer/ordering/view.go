@@ -27,16 +27,16 @@ func (t Tip) write(w *codec.Writer) {
 
 func readTip(r *codec.Reader) Tip { return Tip{Fork: r.Uint(), Height: r.Height()} }
 
-// Outlook is what the leader needs to know of the machine in order to plan its
+// View is what the leader needs to know of the machine in order to plan its
 // next Command. It does not change when the machine does.
-type Outlook struct {
-	Revision uint64
-	Seen     Tip
-	Final    protocol.BatchRef
-	Tail     []*protocol.Tx
-	Open     protocol.Shape
-	Clock    protocol.Height
-	Known    Cursor
+type View struct {
+	Revision    uint64
+	Seen        Tip
+	Final       protocol.BatchRef
+	Unfinalized []*protocol.Tx
+	Open        protocol.Shape
+	Clock       protocol.Height
+	Known       Cursor
 
 	Rebasing   bool
 	Rerunning  bool            // the rebase has got as far as a Rerun
@@ -46,14 +46,14 @@ type Outlook struct {
 	ends []protocol.Position // the positions after Final and after each batch of Tail
 }
 
-// Outlook describes the machine as it is now.
-func (m *Machine) Outlook() Outlook {
-	o := Outlook{
-		Revision: m.revision, Seen: m.seen, Final: m.final, Open: m.open.Shape(), Clock: m.soft.Clock(), Known: m.known,
+// View describes the machine as it is now.
+func (m *Machine) View() View {
+	o := View{
+		Revision: m.revision, Seen: m.seen, Final: m.final, Open: m.open.Shape(), Clock: m.unsafeState.Clock(), Known: m.known,
 		ends: []protocol.Position{m.forgotten},
 	}
-	for _, b := range m.tail {
-		o.Tail = append(o.Tail, b.tx)
+	for _, b := range m.unfinalized {
+		o.Unfinalized = append(o.Unfinalized, b.tx)
 		o.ends = append(o.ends, b.end)
 	}
 	if r := m.rebase; r != nil {
@@ -68,8 +68,8 @@ func (m *Machine) Outlook() Outlook {
 }
 
 // FinalByFallbacks returns how many entries fallbacks have processed since the inbox's latest
-// batch, which the outlook must Hold, in blocks that are final. The anchor has yet to process those.
-func (o *Outlook) FinalByFallbacks(tip *protocol.Header) uint64 {
+// batch, which the view must Hold, in blocks that are final. The finalized state has yet to process those.
+func (o *View) FinalByFallbacks(tip *protocol.Header) uint64 {
 	end := o.ends[tip.Inbox.Batch.Number-o.Final.Number]
 	if tip.Settled.Batch != tip.Inbox.Batch || tip.Settled.Position < end {
 		return 0
@@ -78,25 +78,25 @@ func (o *Outlook) FinalByFallbacks(tip *protocol.Header) uint64 {
 }
 
 // Holds reports whether ref is the last final batch or one of the tail.
-func (o *Outlook) Holds(ref protocol.BatchRef) bool {
+func (o *View) Holds(ref protocol.BatchRef) bool {
 	if ref.Number <= o.Final.Number {
 		return ref == o.Final
 	}
 	i := ref.Number - o.Final.Number - 1
-	return i < uint64(len(o.Tail)) && o.Tail[i].ID == ref.ID
+	return i < uint64(len(o.Unfinalized)) && o.Unfinalized[i].ID == ref.ID
 }
 
-// After returns the batches that follow one which the outlook Holds.
-func (o *Outlook) After(ref protocol.BatchRef) []*protocol.Tx {
-	return o.Tail[ref.Number-o.Final.Number:]
+// After returns the batches that follow one which the view Holds.
+func (o *View) After(ref protocol.BatchRef) []*protocol.Tx {
+	return o.Unfinalized[ref.Number-o.Final.Number:]
 }
 
 // Standing is how the tail relates to a base tip.
-type Standing uint8
+type SyncStatus uint8
 
 const (
-	// InStep: the inbox will take the tail's unposted end.
-	InStep Standing = iota
+	// InSync: the inbox will take the tail's unposted end.
+	InSync SyncStatus = iota
 	// Ahead: the machine has already acted on a later tip than this one.
 	Ahead
 	// Stale: the inbox would refuse the next batch, because it has grown too old
@@ -109,12 +109,12 @@ const (
 	Unfinished
 )
 
-func (s Standing) String() string {
+func (s SyncStatus) String() string {
 	return [...]string{"in step", "ahead", "stale", "diverged", "unfinished"}[s]
 }
 
 // Standing judges the tail against a tip. Stale and Diverged call for a Rewind.
-func (o *Outlook) Standing(params *protocol.Params, tip *protocol.Header) Standing {
+func (o *View) SyncStatus(params *protocol.Params, tip *protocol.Header) SyncStatus {
 	if TipOf(tip).Before(o.Seen) {
 		return Ahead
 	}
@@ -134,7 +134,7 @@ func (o *Outlook) Standing(params *protocol.Params, tip *protocol.Header) Standi
 	if o.Rebasing {
 		return Unfinished
 	}
-	return InStep
+	return InSync
 }
 
 // RebaseClocks returns the clock that a rebase has to start from, and the one that it

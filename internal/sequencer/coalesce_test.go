@@ -24,7 +24,7 @@ func echo(taps []ordering.Tap) ordering.Verdicts {
 func TestGroupsWaitOnlyBehindACommandAndNotForLong(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		commands := make(chan func(error), 8)
-		order := gather(func(taps []ordering.Tap, done func(ordering.Verdicts, error)) {
+		order := coalesce(func(taps []ordering.Tap, done func(ordering.Verdicts, error)) {
 			commands <- func(err error) { done(echo(taps), err) }
 		})
 		var failures []error
@@ -40,7 +40,7 @@ func TestGroupsWaitOnlyBehindACommandAndNotForLong(t *testing.T) {
 			t.Fatal("the second did not")
 		}
 		send()
-		time.Sleep(gatherTime)
+		time.Sleep(coalesceTime)
 		synctest.Wait()
 		if len(commands) != 2 {
 			t.Fatalf("%d commands went, not 2", len(commands))
@@ -60,7 +60,7 @@ func TestGroupsWaitOnlyBehindACommandAndNotForLong(t *testing.T) {
 func TestALargeCommandIsFollowedByALongerTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		went := make(chan time.Time, 1)
-		order := gather(func(taps []ordering.Tap, done func(ordering.Verdicts, error)) {
+		order := coalesce(func(taps []ordering.Tap, done func(ordering.Verdicts, error)) {
 			went <- time.Now()
 			done(echo(taps), nil)
 		})
@@ -68,7 +68,7 @@ func TestALargeCommandIsFollowedByALongerTime(t *testing.T) {
 			order(make([]ordering.Tap, taps), func(ordering.Verdicts, error) {})
 			return <-went
 		}
-		for taps, want := range map[int]time.Duration{30: 0, 80: time.Millisecond, 10_000: longestGatherTime} {
+		for taps, want := range map[int]time.Duration{30: 0, 80: time.Millisecond, 10_000: longestCoalesceTime} {
 			if first := send(taps); send(1).Sub(first) != want {
 				t.Errorf("after %d taps the next waited %v, not %v", taps, time.Since(first), want)
 			}
@@ -78,9 +78,9 @@ func TestALargeCommandIsFollowedByALongerTime(t *testing.T) {
 
 func TestEachGroupGetsItsOwnVerdictsAndKeepsItsTurn(t *testing.T) {
 	const gateways, groups = 8, 2000
-	var next [gateways]uint64 // guarded by the gatherer's calling one at a time
+	var next [gateways]uint64 // guarded by the coalescer's calling one at a time
 	var answered, senders sync.WaitGroup
-	order := gather(func(taps []ordering.Tap, done func(ordering.Verdicts, error)) {
+	order := coalesce(func(taps []ordering.Tap, done func(ordering.Verdicts, error)) {
 		for _, tap := range taps {
 			next[tap.Attempt%gateways]++
 			if tap.Attempt/gateways != next[tap.Attempt%gateways] {
@@ -115,7 +115,7 @@ func TestEachGroupGetsItsOwnVerdictsAndKeepsItsTurn(t *testing.T) {
 	answered.Wait()
 }
 
-// A Conduct that keeps some taps back adds verdicts of its own for them.
+// A FaultHooks that keeps some taps back adds verdicts of its own for them.
 func TestAGroupMayAddToItsVerdicts(t *testing.T) {
 	var second ordering.Verdicts
 	shareOut([]heldGroup{

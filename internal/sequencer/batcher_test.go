@@ -86,15 +86,15 @@ func TestReorgsCostNoRebase(t *testing.T) {
 		posted := w.tip().Inbox.Batch
 		w.reorg(chain.Reorg{Depth: 40, Growth: 8, Orphans: orphans})
 		w.run(1)
-		if now := w.steward.outlook(); !now.Holds(posted) || w.tip().Inbox.Batch.Number < posted.Number {
+		if now := w.batcher.view(); !now.Holds(posted) || w.tip().Inbox.Batch.Number < posted.Number {
 			t.Fatalf("orphans %d: the same batches were not posted again in the next block", orphans)
 		}
 		w.run(untilFinal)
 		for _, id := range confirmed {
 			w.wantFinal(id)
 		}
-		if w.standings["stale"]+w.standings["diverged"] > 0 {
-			t.Fatalf("orphans %d: %v", orphans, w.standings)
+		if w.syncStatuses["stale"]+w.syncStatuses["diverged"] > 0 {
+			t.Fatalf("orphans %d: %v", orphans, w.syncStatuses)
 		}
 	}
 }
@@ -156,7 +156,7 @@ func TestAbandonedBatchMinedAfterAll(t *testing.T) {
 		t.Fatal("the abandoned batch was not mined")
 	}
 	w.run(1)
-	if status, err := w.steward.machine.Confirmation(payment); err != nil || status.Dropped != "" {
+	if status, err := w.batcher.machine.Confirmation(payment); err != nil || status.Dropped != "" {
 		t.Fatalf("a payment that is posted has status %+v (%v)", status, err)
 	}
 	w.run(untilFinal)
@@ -251,8 +251,8 @@ func TestAnAdoptedForgeryIsNotRunAgain(t *testing.T) {
 	w.run(1)
 	everything := w.confirm(w.request(pay, alice, bob, startingBalance))
 	w.run(untilFinal)
-	if w.standings["diverged"] == 0 || w.standings["stale"] == 0 {
-		t.Fatalf("the batch was not adopted and then abandoned: %v", w.standings)
+	if w.syncStatuses["diverged"] == 0 || w.syncStatuses["stale"] == 0 {
+		t.Fatalf("the batch was not adopted and then abandoned: %v", w.syncStatuses)
 	}
 	for _, id := range []protocol.Hash{before, after, everything} {
 		w.wantFinal(id)
@@ -282,13 +282,13 @@ func playRandomHistories(t *testing.T, interrupted bool) {
 					w.crashAfter(1 + random.IntN(6))
 				}
 				confirmed = append(confirmed, w.randomMove(random)...)
-				if !interrupted && w.steward.outlook().Rebasing {
+				if !interrupted && w.batcher.view().Rebasing {
 					t.Fatal("a rebase that nothing interrupted is unfinished, and taps would be turned away")
 				}
 			}
 			w.run(untilFinal)
 			for _, id := range confirmed {
-				status, _ := w.steward.machine.Confirmation(id)
+				status, _ := w.batcher.machine.Confirmation(id)
 				position, final := w.outcomes[id]
 				if final && interrupted && position < w.unseenBelow && status.Dropped == protocol.NonceUsed && !status.Provisional {
 					continue // it lies inside a checkpoint, and a gateway asks a follower about such a drop
@@ -300,8 +300,8 @@ func playRandomHistories(t *testing.T, interrupted bool) {
 					reached["dropped"]++
 				}
 			}
-			for standing, count := range w.standings {
-				reached[standing] += count
+			for syncStatus, count := range w.syncStatuses {
+				reached[syncStatus] += count
 			}
 		})
 	}
@@ -318,7 +318,7 @@ func (w *world) randomMove(random *rand.Rand) (confirmed []protocol.Hash) {
 	case 0, 1, 2:
 		for range 4 {
 			r := request(pay, pay, pay, burn)
-			if !w.steward.outlook().Rebasing && w.tap(r).Failure == "" {
+			if !w.batcher.view().Rebasing && w.tap(r).Failure == "" {
 				confirmed = append(confirmed, r.ID(w.genesis.Chain))
 			}
 			if random.IntN(8) == 0 {

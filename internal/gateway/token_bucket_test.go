@@ -16,7 +16,7 @@ import (
 func TestForgeriesStayOutOfTheGroups(t *testing.T) { synctest.Test(t, forgeriesStayOutOfTheGroups) }
 
 func forgeriesStayOutOfTheGroups(t *testing.T) {
-	g := &gateway{uplink: new(uplink), unchecked: make(chan *tap, maxUnchecked), screening: make(chan struct{}, 1)}
+	g := &gateway{uplink: new(uplink), unchecked: make(chan *tap, maxUnchecked), verifyingAlone: make(chan struct{}, 1)}
 	g.registerMetrics(prometheus.NewRegistry())
 	request := protocol.Request{Kind: protocol.KindPay, To: devkeys.Numbered(1).Key(), Amount: 1}
 	request.Sign(g.chain, devkeys.Numbered(0))
@@ -24,12 +24,12 @@ func forgeriesStayOutOfTheGroups(t *testing.T) {
 	request.Amount++
 	forged := request.Encode(g.chain)
 
-	gate := newCredit()
+	gate := newTokenBucket()
 	refused := 0
 	// send stands in for the sequencer, and returns how many requests reached the checkers.
 	send := func(encoded []byte, count int, verdict error) (grouped int) {
 		for range count {
-			g.accept(caller{ctx: t.Context(), credit: gate}, &kestrelv1.TapRequest{Request: encoded}, func(a answer) {
+			g.accept(caller{ctx: t.Context(), tokens: gate}, &kestrelv1.TapRequest{Request: encoded}, func(a answer) {
 				if protocol.CodeOf(a.err) == protocol.BadSignature {
 					refused++
 				}
@@ -52,7 +52,7 @@ func forgeriesStayOutOfTheGroups(t *testing.T) {
 	}{
 		{"a new stream's flood", forged, 100, 4, nil},
 		{"its second flood", forged, 100, 0, nil},
-		{"its honest taps", honest, 3 * stake, 3 * stake, nil},
+		{"its honest taps", honest, 3 * batchCost, 3 * batchCost, nil},
 		{"its declined taps", honest, 100, 100, protocol.InsufficientFunds},
 		{"a flood on what it has earned", forged, 100, 3, nil},
 	} {
@@ -60,9 +60,9 @@ func forgeriesStayOutOfTheGroups(t *testing.T) {
 			t.Errorf("of %s, %d joined a group, want %d", step.what, got, step.want)
 		}
 	}
-	send([]byte("junk"), junkBurst+1, nil)
-	if gate.junk.Load() != junkBurst+1 {
-		t.Errorf("%d messages count as junk, want %d", gate.junk.Load(), junkBurst+1)
+	send([]byte("junk"), invalidBurst+1, nil)
+	if gate.invalid.Load() != invalidBurst+1 {
+		t.Errorf("%d messages count as junk, want %d", gate.invalid.Load(), invalidBurst+1)
 	}
 	if refused != 300 {
 		t.Errorf("%d of 300 forgeries were answered with bad_signature", refused)
@@ -71,22 +71,22 @@ func forgeriesStayOutOfTheGroups(t *testing.T) {
 
 func TestAStreamThatScreeningHoldsUpIsToldToTryAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g := &gateway{uplink: new(uplink), unchecked: make(chan *tap, maxUnchecked), screening: make(chan struct{}, 1)}
-		gate := new(credit)
+		g := &gateway{uplink: new(uplink), unchecked: make(chan *tap, maxUnchecked), verifyingAlone: make(chan struct{}, 1)}
+		gate := new(tokenBucket)
 		g.registerMetrics(prometheus.NewRegistry())
 		request := protocol.Request{Kind: protocol.KindPay, To: devkeys.Numbered(1).Key(), Amount: 1}
 		request.Sign(g.chain, devkeys.Numbered(0))
-		screen := func() (refusal error) {
-			g.accept(caller{ctx: t.Context(), credit: gate}, &kestrelv1.TapRequest{Request: request.Encode(g.chain)}, func(a answer) { refusal = a.err })
+		verifyAlone := func() (refusal error) {
+			g.accept(caller{ctx: t.Context(), tokens: gate}, &kestrelv1.TapRequest{Request: request.Encode(g.chain)}, func(a answer) { refusal = a.err })
 			return refusal
 		}
-		g.screening <- struct{}{}
-		time.AfterFunc(time.Second, func() { <-g.screening })
-		if slow, next := screen(), screen(); slow != nil || protocol.CodeOf(next) != protocol.Busy {
+		g.verifyingAlone <- struct{}{}
+		time.AfterFunc(time.Second, func() { <-g.verifyingAlone })
+		if slow, next := verifyAlone(), verifyAlone(); slow != nil || protocol.CodeOf(next) != protocol.Busy {
 			t.Fatalf("a tap that waited for a second got %v, and the one behind it %v", slow, next)
 		}
 		time.Sleep(time.Second)
-		if screen() != nil {
+		if verifyAlone() != nil {
 			t.Fatal("the stream is still turned away, a second later")
 		}
 	})

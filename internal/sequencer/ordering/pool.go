@@ -5,29 +5,29 @@ import "github.com/kestrel-transit/kestrel/protocol"
 // touchEvery elements are at most a page, for everything that is kept in stock.
 const touchEvery = 64
 
-// StockUp has the machine's large pieces of memory made before it needs them, by
+// Preallocate has the machine's large pieces of memory made before it needs them, by
 // jobs that aside may run on any goroutine. No result depends on when, or whether, it does.
 //
 // The heap grows with the tail, and the first write to each new page waits for the
 // kernel, and on a virtual machine for its host too. At ten times the peak that
 // would take much of the time that the one goroutine which executes has to spare.
-func (m *Machine) StockUp(aside func(job func())) {
-	m.fullBatches, m.took.stock = newStock(aside, touchBatch), newStock(aside, touchGeneration)
+func (m *Machine) Preallocate(aside func(job func())) {
+	m.fullBatches, m.executed.pool = newPool(aside, touchBatch), newPool(aside, touchGeneration)
 }
 
 // stock keeps one piece of the largest size ready. A nil stock keeps none.
-type stock[T any] struct {
+type pool[T any] struct {
 	aside func(job func())
 	touch func(T)
 	ready chan T
 }
 
-func newStock[T any](aside func(job func()), touch func(T)) *stock[T] {
-	return &stock[T]{aside: aside, touch: touch, ready: make(chan T, 1)}
+func newPool[T any](aside func(job func()), touch func(T)) *pool[T] {
+	return &pool[T]{aside: aside, touch: touch, ready: make(chan T, 1)}
 }
 
 // take returns what fresh does, and after a piece of the largest size has the next one made ready.
-func (s *stock[T]) take(largest bool, fresh func() T) T {
+func (s *pool[T]) take(largest bool, fresh func() T) T {
 	if s == nil || !largest {
 		return fresh()
 	}

@@ -10,12 +10,12 @@ import (
 var (
 	errCatchingUp = protocol.Unavailable.With("the sequencer is catching up with the base chain's queue")
 	errNotPosting = protocol.BacklogFull.With("the sequencer's batches are not reaching the base chain")
-	errHeld       = protocol.Unavailable.With("the sequencer is back from an outage, and waits until no reorg can change its state")
+	errReorgHold  = protocol.Unavailable.With("the sequencer is back from an outage, and waits until no reorg can change its state")
 )
 
 // objection says why a leader that has caught up should not confirm taps just now, or is nil.
-// It goes by the newest header and not by the steward, which may be stuck.
-func (s *sequencer) objection() error {
+// It goes by the newest header and not by the batcher, which may be stuck.
+func (s *sequencer) pauseReason() error {
 	tip, _ := s.tip.get()
 	progress, _ := s.progress.get()
 	switch {
@@ -26,7 +26,7 @@ func (s *sequencer) objection() error {
 	case progress.PostBy != 0 && tip.Height >= progress.PostBy:
 		return errNotPosting
 	case tip.Height < progress.HeldUntil:
-		return errHeld
+		return errReorgHold
 	}
 	return nil
 }
@@ -37,10 +37,10 @@ func (s *sequencer) farBehind(progress ordering.Progress, tip *protocol.Header) 
 	return progress.MayLack(s.params.Eligible(tip.Height).Minus(s.params.Depths.Finality), tip)
 }
 
-// heed returns an objection, unless a drill has made this sequencer one that ignores it.
-func (s *sequencer) heed(objection error) error {
-	if objection == nil || s.Conduct == nil {
-		return objection
+// unlessOverruled returns an objection, unless a drill has made this sequencer one that ignores it.
+func (s *sequencer) unlessOverruled(pauseReason error) error {
+	if pauseReason == nil || s.FaultHooks == nil {
+		return pauseReason
 	}
-	return s.Conduct.WrapObjection(objection)
+	return s.FaultHooks.WrapPauseReason(pauseReason)
 }

@@ -6,7 +6,7 @@ func TestAStockHandsOutEachPieceOnceHoweverLateItsJobsRun(t *testing.T) {
 	var jobs []func()
 	made := 0
 	touched := map[int]bool{}
-	s := newStock(func(job func()) { jobs = append(jobs, job) }, func(piece int) { touched[piece] = true })
+	s := newPool(func(job func()) { jobs = append(jobs, job) }, func(piece int) { touched[piece] = true })
 	take := func(largest bool) int { return s.take(largest, func() int { made++; return made }) }
 
 	take(false)

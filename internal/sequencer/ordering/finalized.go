@@ -20,30 +20,30 @@ type Audit struct {
 }
 
 // anchor is the state after the last final batch. Only jobs touch its engine.
-type anchor struct {
+type finalizedState struct {
 	audit  Audit
 	engine *settlement.Engine
 }
 
 // replace hashes the whole state now. Left to the first batch that becomes final,
 // that would come two minutes into the load, and its allocations would stall taps.
-func (a *anchor) replace(checkpoint settlement.Checkpoint) {
-	a.audit.Later(func() {
-		a.engine = settlement.NewEngine(checkpoint, a.audit.Run)
-		a.engine.Commit()
+func (f *finalizedState) replace(checkpoint settlement.Checkpoint) {
+	f.audit.Later(func() {
+		f.engine = settlement.NewEngine(checkpoint, f.audit.Run)
+		f.engine.Commit()
 	})
 }
 
-func (a *anchor) enqueue(entries []protocol.Entry) {
-	a.audit.Later(func() { a.engine.State.Enqueue(entries) })
+func (f *finalizedState) enqueue(entries []protocol.Entry) {
+	f.audit.Later(func() { f.engine.State.Enqueue(entries) })
 }
 
 // finalize executes batches that have become final, and compares the result with
 // settlement's. They differ if a gateway passed off a forgery as checked, or by
 // a bug; either way, what this sequencer confirms can no longer be believed.
-func (a *anchor) finalize(batches []batch, settled protocol.Commitment) {
-	a.audit.Later(func() {
-		engine := a.engine
+func (f *finalizedState) finalize(batches []batch, settled protocol.Commitment) {
+	f.audit.Later(func() {
+		engine := f.engine
 		for _, b := range batches {
 			settlement.ExecuteOps(engine.State, b.tx.Batch.Ops, b.forged, nil)
 		}
@@ -53,17 +53,17 @@ func (a *anchor) finalize(batches []batch, settled protocol.Commitment) {
 			return // a fallback came after the last batch; compare after the next
 		}
 		if ours := engine.Commit(); ours != settled {
-			a.audit.Report(ours, fmt.Errorf("the sequencer's state after batch %d differs from settlement's: it has %+v, and the base chain %+v",
+			f.audit.Report(ours, fmt.Errorf("the sequencer's state after batch %d differs from settlement's: it has %+v, and the base chain %+v",
 				settled.Batch.Number, ours, settled))
 			return
 		}
-		a.audit.Report(settled, nil)
+		f.audit.Report(settled, nil)
 	})
 }
 
 // clone returns a function that waits for a copy of the state as it is now.
-func (a *anchor) clone() func() settlement.Checkpoint {
+func (f *finalizedState) clone() func() settlement.Checkpoint {
 	copied := make(chan settlement.Checkpoint, 1)
-	a.audit.Later(func() { copied <- a.engine.Clone() })
+	f.audit.Later(func() { copied <- f.engine.Clone() })
 	return func() settlement.Checkpoint { return <-copied }
 }

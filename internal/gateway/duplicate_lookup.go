@@ -12,11 +12,11 @@ import (
 )
 
 const (
-	maxDoubts     = 16 << 10
-	doubtsPerCall = 256
-	consultTime   = 3 * time.Second
+	maxSuspects     = 16 << 10
+	suspectsPerCall = 256
+	lookupTimeout   = 3 * time.Second
 	// longestTurn is how long one call keeps the next waiting. A follower that is behind refuses
-	// a whole call for one request that is not final. With consultTime it bounds the calls in progress.
+	// a whole call for one request that is not final. With lookupTimeout it bounds the calls in progress.
 	longestTurn = 100 * time.Millisecond
 )
 
@@ -27,80 +27,80 @@ var errForgotten = protocol.OutcomeUnknown.With("its nonce is used, and no follo
 // was confirmed long ago, sent again, or a different one that must be refused.
 // The sequencer remembers only what is not yet final, which keeps its memory and
 // disk bounded; followers keep everything.
-type archivist struct {
+type duplicateLookup struct {
 	chain     protocol.Hash
 	followers *client.Follower
-	doubts    chan doubt
+	suspects  chan suspect
 }
 
-type doubt struct {
+type suspect struct {
 	tap            *tap
 	forgottenBelow protocol.Position
 }
 
-func newArchivist(env *node.Env, chain protocol.Hash, followers []string) *archivist {
-	return &archivist{chain: chain, followers: client.NewFollower(followers, client.WithDial(env.Dial), env.Discover("follower")), doubts: make(chan doubt, maxDoubts)}
+func newDuplicateLookup(env *node.Env, chain protocol.Hash, followers []string) *duplicateLookup {
+	return &duplicateLookup{chain: chain, followers: client.NewFollower(followers, client.WithDial(env.Dial), env.Discover("follower")), suspects: make(chan suspect, maxSuspects)}
 }
 
 // consult takes over a tap, and returns at once.
-func (a *archivist) consult(t *tap, forgottenBelow protocol.Position) {
+func (l *duplicateLookup) enqueue(t *tap, forgottenBelow protocol.Position) {
 	t.lookedUp = true
 	select {
-	case a.doubts <- doubt{t, forgottenBelow}:
+	case l.suspects <- suspect{t, forgottenBelow}:
 	default:
 		t.reply(0, errForgotten)
 	}
 }
 
-func (a *archivist) run(ctx context.Context) error {
-	defer a.followers.Close()
+func (l *duplicateLookup) run(ctx context.Context) error {
+	defer l.followers.Close()
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	for {
-		var doubts []doubt
+		var suspects []suspect
 		select {
-		case first := <-a.doubts:
-			doubts = drain(a.doubts, []doubt{first}, doubtsPerCall)
+		case first := <-l.suspects:
+			suspects = drain(l.suspects, []suspect{first}, suspectsPerCall)
 		case <-ctx.Done():
 			return nil
 		}
 		turn, end := context.WithTimeout(ctx, longestTurn)
 		calls.Go(func() {
 			defer end()
-			a.settle(ctx, doubts)
+			l.settle(ctx, suspects)
 		})
 		<-turn.Done()
 	}
 }
 
-func (a *archivist) settle(ctx context.Context, doubts []doubt) {
-	ids := make([]protocol.Hash, len(doubts))
-	for i, d := range doubts {
-		ids[i] = d.tap.Request.ID(a.chain)
+func (l *duplicateLookup) settle(ctx context.Context, suspects []suspect) {
+	ids := make([]protocol.Hash, len(suspects))
+	for i, s := range suspects {
+		ids[i] = s.tap.Request.ID(l.chain)
 	}
-	status := a.lookUp(ctx, ids...)
-	for i, d := range doubts {
+	status := l.lookUp(ctx, ids...)
+	for i, s := range suspects {
 		switch {
 		case status == nil:
-			d.tap.reply(0, errForgotten)
+			s.tap.reply(0, errForgotten)
 		case tookEffect(status.GetReceipts()[i]):
-			d.tap.reply(protocol.Position(status.GetReceipts()[i].GetPosition()), nil)
-		case protocol.Position(status.GetPostedPosition()) < d.forgottenBelow:
-			d.tap.reply(0, errForgotten)
+			s.tap.reply(protocol.Position(status.GetReceipts()[i].GetPosition()), nil)
+		case protocol.Position(status.GetPostedPosition()) < s.forgottenBelow:
+			s.tap.reply(0, errForgotten)
 		default:
-			d.tap.reply(0, protocol.NonceUsed)
+			s.tap.reply(0, protocol.NonceUsed)
 		}
 	}
 }
 
 // review checks a drop for a used nonce. A sequencer that started again
 // from a checkpoint cannot tell whether the request used it itself.
-func (a *archivist) review(ctx context.Context, id string, said *kestrelv1.GetConfirmationResponse) *kestrelv1.GetConfirmationResponse {
+func (l *duplicateLookup) review(ctx context.Context, id string, said *kestrelv1.GetConfirmationResponse) *kestrelv1.GetConfirmationResponse {
 	if said.GetDropped() != string(protocol.NonceUsed) {
 		return said
 	}
 	parsed, _ := protocol.ParseHash(id) // as the sequencer has
-	switch status := a.lookUp(ctx, parsed); {
+	switch status := l.lookUp(ctx, parsed); {
 	case status == nil:
 		return &kestrelv1.GetConfirmationResponse{Dropped: said.GetDropped(), Provisional: true}
 	case tookEffect(status.GetReceipts()[0]):
@@ -110,10 +110,10 @@ func (a *archivist) review(ctx context.Context, id string, said *kestrelv1.GetCo
 }
 
 // lookUp returns a receipt for each ID, or nil if no follower gave them.
-func (a *archivist) lookUp(ctx context.Context, ids ...protocol.Hash) *kestrelv1.GetStatusResponse {
-	ctx, cancel := context.WithTimeout(ctx, consultTime)
+func (l *duplicateLookup) lookUp(ctx context.Context, ids ...protocol.Hash) *kestrelv1.GetStatusResponse {
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
-	status, err := a.followers.UrgentStatus(ctx, ids...)
+	status, err := l.followers.UrgentStatus(ctx, ids...)
 	if err != nil || len(status.GetReceipts()) != len(ids) {
 		return nil
 	}

@@ -10,10 +10,10 @@ import (
 const (
 	// stake is what a request puts up in order to join a group. A confirmation earns
 	// 1, so a stream can spoil at most one group for each 16 of its confirmed taps.
-	stake = 16
+	batchCost = 16
 	// A new stream's credit is small, or a forger would simply reconnect.
-	openingCredit = 4 * stake
-	mostCredit    = 256 * stake
+	initialTokens = 4 * batchCost
+	maxTokens     = 256 * batchCost
 
 	// An honest stream may be held up for half of the time, or for heldUpBurst on end. Or
 	// under overload its taps would grow old in its socket, where no limit sees them.
@@ -24,9 +24,9 @@ const (
 
 	// Junk is a message that anyone can make for nothing: a ping, a request that
 	// cannot be read, or one from a key with no account. A stream is left unread
-	// for junkPause after each junkBurst of them.
-	junkBurst = 32
-	junkPause = junkBurst * time.Millisecond
+	// for invalidPause after each invalidBurst of them.
+	invalidBurst = 32
+	invalidPause = invalidBurst * time.Millisecond
 )
 
 // credit keeps a stream that forges away from the groups of those that do not.
@@ -41,77 +41,79 @@ const (
 // A request that cannot stake is screened first. Short of overload that changes no
 // answer, so a gate that has passed on some forgeries is only a little slower for a while.
 // The zero value has no credit.
-type credit struct {
-	balance, junk atomic.Int32
+type tokenBucket struct {
+	balance, invalid atomic.Int32
 	// rested is when the stream will have been read for as long as it was held up, by the
 	// screening of its authentic requests or for a turn. Only its reader touches it.
 	rested time.Time
 }
 
-func newCredit() *credit {
-	c := new(credit)
-	c.balance.Store(openingCredit)
-	return c
+func newTokenBucket() *tokenBucket {
+	b := new(tokenBucket)
+	b.balance.Store(initialTokens)
+	return b
 }
 
 // good reports whether the next request would be neither screened nor paced.
-func (c *credit) good() bool { return c.balance.Load() >= stake && c.junk.Load() < junkBurst }
+func (b *tokenBucket) good() bool {
+	return b.balance.Load() >= batchCost && b.invalid.Load() < invalidBurst
+}
 
 // stake reports whether there was enough. One goroutine calls it.
-func (c *credit) stake() bool {
-	if c.balance.Load() < stake {
+func (b *tokenBucket) take() bool {
+	if b.balance.Load() < batchCost {
 		return false
 	}
-	c.balance.Add(-stake)
+	b.balance.Add(-batchCost)
 	return true
 }
 
 // earn adds to the credit. Any goroutine may call it.
-func (c *credit) earn(amount int32) {
-	if c.balance.Load() < mostCredit {
-		c.balance.Add(amount)
+func (b *tokenBucket) add(amount int32) {
+	if b.balance.Load() < maxTokens {
+		b.balance.Add(amount)
 	}
 }
 
 // settle takes a request's answer into account. Any goroutine may call it.
-func (c *credit) settle(answer error) {
+func (b *tokenBucket) settle(answer error) {
 	switch protocol.CodeOf(answer) {
 	case "":
-		c.earn(1)
+		b.add(1)
 	case protocol.Malformed, protocol.TooLarge, protocol.WrongChain, protocol.WrongKind, protocol.UnknownAccount:
-		c.junk.Add(1)
+		b.invalid.Add(1)
 	}
 }
 
 // pace holds up the goroutine that reads a stream, for the junk that it has brought.
-func (c *credit) pace() {
-	if c.junk.Load() >= junkBurst {
-		c.junk.Add(-junkBurst)
-		time.Sleep(junkPause)
+func (b *tokenBucket) pace() {
+	if b.invalid.Load() >= invalidBurst {
+		b.invalid.Add(-invalidBurst)
+		time.Sleep(invalidPause)
 	}
 }
 
 // screen checks one signature on the caller's own goroutine, so its stream is not
 // read meanwhile and a flood backs up into the forger's socket. Callers take
 // turns on a share of the cores, one request each, so none can starve another.
-func (g *gateway) screen(t *tap) error {
+func (g *gateway) verifyAlone(t *tap) error {
 	select {
-	case g.screening <- struct{}{}:
-		defer func() { <-g.screening }()
+	case g.verifyingAlone <- struct{}{}:
+		defer func() { <-g.verifyingAlone }()
 	case <-t.ctx.Done():
 		return protocol.Busy
 	}
 	if !t.Request.Verify(g.chain) {
 		return protocol.BadSignature
 	}
-	t.credit.heldUp(t.arrived)
+	t.tokens.heldUp(t.arrived)
 	return nil
 }
 
 // heldUp records that the stream has had to wait from since until now.
-func (c *credit) heldUp(since time.Time) {
-	c.rested = since.Add(max(c.rested.Sub(since), 0) + 2*time.Since(since))
+func (b *tokenBucket) heldUp(since time.Time) {
+	b.rested = since.Add(max(b.rested.Sub(since), 0) + 2*time.Since(since))
 }
 
 // behind reports whether the stream has been held up so much that its taps are growing old.
-func (c *credit) behind(now time.Time) bool { return c.rested.Sub(now) > heldUpBurst }
+func (b *tokenBucket) behind(now time.Time) bool { return b.rested.Sub(now) > heldUpBurst }

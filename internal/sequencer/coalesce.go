@@ -9,21 +9,21 @@ import (
 )
 
 const (
-	// gatherTime is the least time between commands while one is under way. A command
+	// coalesceTime is the least time between commands while one is under way. A command
 	// costs each replica a few messages and wake-ups whatever its size, and without this
 	// there would be more commands with every gateway that is added.
-	gatherTime = 500 * time.Microsecond
+	coalesceTime = 500 * time.Microsecond
 	// A large command is followed by a longer time. Up to 80,000 taps a second each is
 	// then smaller than the last, and it comes to nothing. Beyond that cores are scarcer
 	// than milliseconds, and the time grows to its longest.
-	gatherTimePerTap  = time.Second / 80_000
-	longestGatherTime = 2 * time.Millisecond
+	coalesceTimePerTap  = time.Second / 80_000
+	longestCoalesceTime = 2 * time.Millisecond
 )
 
-// gatherer joins the groups of all gateways into commands. A group that finds the
+// coalescer joins the groups of all gateways into commands. A group that finds the
 // sequencer idle goes at once, unless a large command has only just gone, and the
 // others keep their order.
-type gatherer struct {
+type coalescer struct {
 	next Order
 
 	mu       sync.Mutex
@@ -42,8 +42,8 @@ type heldGroup struct {
 }
 
 // gather returns an Order that calls next less often.
-func gather(next Order) Order {
-	g := &gatherer{next: next}
+func coalesce(next Order) Order {
+	g := &coalescer{next: next}
 	g.timer = time.AfterFunc(time.Hour, func() { g.pass(func() {}) })
 	g.timer.Stop()
 	return func(taps []ordering.Tap, done func(ordering.Verdicts, error)) {
@@ -54,7 +54,7 @@ func gather(next Order) Order {
 }
 
 // pass makes a change, and then hands on what is held if it is time to.
-func (g *gatherer) pass(change func()) {
+func (g *coalescer) pass(change func()) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	change()
@@ -62,14 +62,14 @@ func (g *gatherer) pass(change func()) {
 		return
 	}
 	for len(g.groups) > 0 {
-		if left := time.Until(g.rested); left > 0 && (g.underWay > 0 || left > gatherTime) {
+		if left := time.Until(g.rested); left > 0 && (g.underWay > 0 || left > coalesceTime) {
 			g.timer.Reset(left)
 			return
 		}
 		taps := g.taps
 		groups := g.groups
 		g.taps, g.spare, g.groups = g.spare[:0], taps, nil
-		g.rested = time.Now().Add(min(max(time.Duration(len(taps))*gatherTimePerTap, gatherTime), longestGatherTime))
+		g.rested = time.Now().Add(min(max(time.Duration(len(taps))*coalesceTimePerTap, coalesceTime), longestCoalesceTime))
 		g.underWay = g.underWay + 1
 		g.passing = true
 		g.mu.Unlock()

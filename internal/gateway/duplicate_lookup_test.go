@@ -52,16 +52,16 @@ func silent(ctx context.Context, _ []string) error {
 	return ctx.Err()
 }
 
-func startArchivist(t *testing.T, followers, newcomers []string) *archivist {
+func startDuplicateLookup(t *testing.T, followers, newcomers []string) *duplicateLookup {
 	env := node.NewEnv("", slog.New(slog.DiscardHandler))
 	env.AddedNodes = func(string) []string { return newcomers }
-	a := newArchivist(env, protocol.Hash{}, followers)
+	a := newDuplicateLookup(env, protocol.Hash{}, followers)
 	go a.run(t.Context())
 	return a
 }
 
 // resend hands the archivist a payment, and returns where its verdict will come.
-func resend(a *archivist, request protocol.Request) <-chan error {
+func resend(a *duplicateLookup, request protocol.Request) <-chan error {
 	verdict := make(chan error, 1)
 	sent := &tap{reply: func(position protocol.Position, err error) {
 		if err == nil && position != finalAt {
@@ -70,7 +70,7 @@ func resend(a *archivist, request protocol.Request) <-chan error {
 		verdict <- err
 	}}
 	sent.Request = request
-	a.consult(sent, finalAt+1)
+	a.enqueue(sent, finalAt+1)
 	return verdict
 }
 
@@ -78,13 +78,13 @@ func TestAFinalPaymentIsConfirmedAgainWhileOneFollowerIsWell(t *testing.T) {
 	recovering := func(context.Context, []string) error { return protocol.Unavailable.With("catching up") }
 	for name, ill := range map[string]func(context.Context, []string) error{"silent": silent, "recovering": recovering} {
 		t.Run("the other is "+name, func(t *testing.T) {
-			a := startArchivist(t, []string{serveFollower(t, ill), serveFollower(t, well)}, nil)
+			a := startDuplicateLookup(t, []string{serveFollower(t, ill), serveFollower(t, well)}, nil)
 			if err := <-resend(a, protocol.Request{Kind: protocol.KindPay}); err != nil {
 				t.Fatal(err)
 			}
 		})
 		t.Run("it is new, and the old ones are "+name, func(t *testing.T) {
-			a := startArchivist(t, []string{serveFollower(t, ill), serveFollower(t, ill)}, []string{serveFollower(t, well)})
+			a := startDuplicateLookup(t, []string{serveFollower(t, ill), serveFollower(t, ill)}, []string{serveFollower(t, well)})
 			if err := <-resend(a, protocol.Request{Kind: protocol.KindPay}); err != nil {
 				t.Fatal(err)
 			}
@@ -93,15 +93,15 @@ func TestAFinalPaymentIsConfirmedAgainWhileOneFollowerIsWell(t *testing.T) {
 }
 
 func TestTheGateIsToldThatAFollowerWasAsked(t *testing.T) {
-	g := &gateway{uplink: new(uplink), unchecked: make(chan *tap, 1), screening: make(chan struct{}, 1)}
+	g := &gateway{uplink: new(uplink), unchecked: make(chan *tap, 1), verifyingAlone: make(chan struct{}, 1)}
 	g.registerMetrics(prometheus.NewRegistry())
 	request := protocol.Request{Kind: protocol.KindPay, To: devkeys.Numbered(1).Key(), Amount: 1}
 	request.Sign(g.chain, devkeys.Numbered(0))
 	answered := make(chan answer, 1)
 	message := &kestrelv1.TapRequest{Request: request.Encode(g.chain)}
-	g.accept(caller{ctx: t.Context(), credit: newCredit()}, message, func(a answer) { answered <- a })
+	g.accept(caller{ctx: t.Context(), tokens: newTokenBucket()}, message, func(a answer) { answered <- a })
 
-	startArchivist(t, []string{serveFollower(t, well)}, nil).consult(<-g.unchecked, finalAt+1)
+	startDuplicateLookup(t, []string{serveFollower(t, well)}, nil).enqueue(<-g.unchecked, finalAt+1)
 	if told := (<-answered).describe(new(kestrelv1.TapResponse)); !told.LookedUp || told.Position != finalAt {
 		t.Fatalf("the gate was told %v", told)
 	}
@@ -111,10 +111,10 @@ func TestTheGateIsToldThatAFollowerWasAsked(t *testing.T) {
 func TestADropForAUsedNonceIsCertainOnlyIfAFollowerAgrees(t *testing.T) {
 	said := &kestrelv1.GetConfirmationResponse{Dropped: string(protocol.NonceUsed)}
 	id := protocol.Hash{1}.String()
-	if got := startArchivist(t, []string{serveFollower(t, well)}, nil).review(t.Context(), id, said); got.Position != finalAt || got.Dropped != "" {
+	if got := startDuplicateLookup(t, []string{serveFollower(t, well)}, nil).review(t.Context(), id, said); got.Position != finalAt || got.Dropped != "" {
 		t.Errorf("a follower knows that it took effect, and the answer is %v", got)
 	}
-	if got := startArchivist(t, []string{serveFollower(t, silent)}, nil).review(t.Context(), id, said); got.Dropped != said.Dropped || !got.Provisional {
+	if got := startDuplicateLookup(t, []string{serveFollower(t, silent)}, nil).review(t.Context(), id, said); got.Dropped != said.Dropped || !got.Provisional {
 		t.Errorf("no follower answers, and the answer is %v", got)
 	}
 }
@@ -125,7 +125,7 @@ func TestADoubtThatNobodyCanSettleHoldsUpNoLaterOne(t *testing.T) {
 	final := protocol.Request{Kind: protocol.KindPay, Amount: 2}
 	var seen atomic.Bool
 	asked := make(chan struct{})
-	a := startArchivist(t, []string{serveFollower(t, func(_ context.Context, ids []string) error {
+	a := startDuplicateLookup(t, []string{serveFollower(t, func(_ context.Context, ids []string) error {
 		if !slices.Contains(ids, unknown.ID(protocol.Hash{}).String()) {
 			return nil
 		}
