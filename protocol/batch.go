@@ -46,8 +46,7 @@ func (b *Batch) appendMessage(out []byte, chain Hash) []byte {
 
 func decodeBatch(d *decoder) (*Batch, error) {
 	b := d.batchHead()
-	b.Ops = d.rest
-	d.rest = nil
+	b.Ops = d.TakeRest()
 	err := d.finish("batch")
 	if err != nil {
 		return nil, err
@@ -71,8 +70,8 @@ func VerifyBatchHead(chain Hash, sequencer Key, head []byte) (parent BatchRef, s
 	if err != nil {
 		return BatchRef{}, false
 	}
-	d := decoder{rest: body}
-	kind := Kind(d.byte())
+	d := newDecoder(body)
+	kind := Kind(d.Byte())
 	b := d.batchHead()
 	if kind != KindBatch || d.finish("batch's head") != nil {
 		return BatchRef{}, false

@@ -69,7 +69,7 @@ func (h *Header) Append(b []byte) []byte {
 
 // DecodeHeader reverses Append.
 func DecodeHeader(encoded []byte) (Header, error) {
-	d := decoder{rest: encoded}
+	d := newDecoder(encoded)
 	h := d.header()
 	return h, d.finish("header")
 }
@@ -161,9 +161,10 @@ func AppendTxs(b []byte, txs []*Tx) []byte {
 // DecodeTxs reverses AppendTxs.
 func DecodeTxs(chain Hash, encoded []byte) ([]*Tx, error) {
 	var txs []*Tx
-	for d := (decoder{rest: encoded}); len(d.rest) > 0; {
+	d := newDecoder(encoded)
+	for d.More() {
 		field := d.sized()
-		if d.failed {
+		if d.Failed() {
 			return nil, d.finish("list of transactions")
 		}
 		tx, err := DecodeTx(chain, field)

@@ -38,8 +38,8 @@ func (b *Burn) Append(out []byte) []byte {
 }
 
 func (d *decoder) burn() Burn {
-	kind := Kind(d.byte())
-	d.failed = d.failed || !kind.Burns()
+	kind := Kind(d.Byte())
+	d.Require(kind.Burns())
 	return Burn{Exit: kind == KindExit, Sender: AccountIndex(d.uint32()), Recipient: d.key(), Amount: d.amount(), Request: d.hash()}
 }
 
@@ -84,11 +84,11 @@ func DecodeClaim(chain Hash, encoded []byte) (Claim, error) {
 	if err != nil {
 		return Claim{}, err
 	}
-	d := decoder{rest: body}
-	if kind := Kind(d.byte()); kind != KindClaim {
+	d := newDecoder(body)
+	if kind := Kind(d.Byte()); kind != KindClaim {
 		return Claim{}, WrongKind.With("a %v is not a claim", kind)
 	}
-	claim := d.claim(make([]Hash, 0, min(len(d.rest)/len(Hash{}), MaxPathLength)))
+	claim := d.claim(make([]Hash, 0, min(len(d.Rest())/len(Hash{}), MaxPathLength)))
 	return claim, d.finish("claim")
 }
 
@@ -98,7 +98,7 @@ func (d *decoder) claim(path []Hash) Claim {
 	tag := d.uint64()
 	index := d.uint64()
 	size := d.uint64()
-	for len(d.rest) > 0 && len(path) < MaxPathLength && !d.failed {
+	for d.More() && len(path) < MaxPathLength {
 		path = append(path, d.hash())
 	}
 	return Claim{Burn: burn, Proof: Proof{Index: index, Size: size, Path: path}, Tag: tag}
@@ -135,8 +135,8 @@ func decodeClaim(d *decoder) (*PostedClaim, error) {
 // DecodeBurns reads burns that were appended one after another.
 func DecodeBurns(encoded []byte) ([]Burn, error) {
 	burns := make([]Burn, 0, len(encoded)/BurnSize)
-	d := decoder{rest: encoded}
-	for len(d.rest) > 0 && !d.failed {
+	d := newDecoder(encoded)
+	for d.More() {
 		burns = append(burns, d.burn())
 	}
 	return burns, d.finish("list of burns")

@@ -140,10 +140,10 @@ func DecodeGenesisOn(encoded []byte, run func(n int, job func(int))) (*Genesis, 
 	if err != nil {
 		return nil, err
 	}
-	d := decoder{rest: encoded[GenesisHeadSize:]}
+	d := newDecoder(encoded[GenesisHeadSize:])
 	keys := uint64(d.uint32())
 	opened := uint64(d.uint32())
-	if d.failed || opened > keys || uint64(len(d.rest)) != keys*allocationSize {
+	if d.Failed() || opened > keys || uint64(len(d.Rest())) != keys*allocationSize {
 		return nil, errDamagedGenesis
 	}
 	g := &Genesis{Params: params, Keys: make([]Key, keys), BaseBalances: make([]Amount, keys), Balances: make([]Amount, opened)}
@@ -152,7 +152,7 @@ func DecodeGenesisOn(encoded []byte, run func(n int, job func(int))) (*Genesis, 
 		if job == 0 { // the longest, so it starts first
 			faults[job] = checkAllocations(encoded[GenesisHeadSize:], params.Allocations)
 		} else {
-			faults[job] = g.decodeAllocations(d.rest, (job-1)*allocationsPerJob)
+			faults[job] = g.decodeAllocations(d.Rest(), (job-1)*allocationsPerJob)
 		}
 	})
 	if err := cmp.Or(faults...); err != nil {
@@ -175,9 +175,10 @@ func checkAllocations(encoded []byte, want Hash) error {
 
 // decodeAllocations does one job's share of all the allocations.
 func (g *Genesis) decodeAllocations(all []byte, first int) error {
-	d := decoder{rest: all[first*allocationSize:]}
+	d := newDecoder(all[first*allocationSize:])
 	for i := first; i < min(len(g.Keys), first+allocationsPerJob); i++ {
-		g.Keys[i], g.BaseBalances[i] = d.key(), d.amount()
+		g.Keys[i] = d.key()
+		g.BaseBalances[i] = d.amount()
 		if balance := d.amount(); i < len(g.Balances) {
 			g.Balances[i] = balance
 		} else if balance != 0 {

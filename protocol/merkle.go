@@ -30,9 +30,11 @@ func (p Proof) Root(leaf Hash) (Hash, bool) {
 	}
 	node := leaf
 	path := p.Path
-	for index, last := p.Index, p.Size-1; last > 0; index, last = index/2, last/2 {
+	for level := 0; (p.Size-1)>>level > 0; level++ {
+		index := p.Index >> level
+		last := (p.Size - 1) >> level
 		if index == last && index%2 == 0 {
-			continue
+			continue // the last node of its level has no sibling, and moves up as it is
 		}
 		if len(path) == 0 {
 			return Hash{}, false

@@ -58,10 +58,11 @@ type Ops []byte
 func (ops Ops) All() iter.Seq2[int, *Op] {
 	return func(yield func(int, *Op) bool) {
 		var op Op
-		for d := (decoder{rest: ops}); len(d.rest) > 0; {
-			offset := len(ops) - len(d.rest)
+		d := newDecoder(ops)
+		for d.More() {
+			offset := len(ops) - len(d.Rest())
 			d.op(&op)
-			if d.failed || !yield(offset, &op) {
+			if d.Failed() || !yield(offset, &op) {
 				return
 			}
 		}
@@ -91,8 +92,8 @@ func (s *Shape) Add(op *Op) {
 func (ops Ops) Shape() (Shape, error) {
 	var shape Shape
 	var op Op
-	d := decoder{rest: ops}
-	for len(d.rest) > 0 && !d.failed {
+	d := newDecoder(ops)
+	for d.More() {
 		d.op(&op)
 		shape.Add(&op)
 	}
@@ -100,24 +101,28 @@ func (ops Ops) Shape() (Shape, error) {
 }
 
 func (d *decoder) op(op *Op) {
-	*op = Op{Kind: Kind(d.byte())}
+	*op = Op{Kind: Kind(d.Byte())}
 	switch op.Kind {
 	case KindAdvance:
-		op.Clock = Height(d.varint())
+		op.Clock = Height(d.Varint())
 		return
 	case KindPay:
-		op.From, op.To = d.accountIndex(), d.accountIndex()
+		op.From = d.accountIndex()
+		op.To = d.accountIndex()
 	case KindBurn:
-		op.From, op.Recipient = d.accountIndex(), d.key()
+		op.From = d.accountIndex()
+		op.Recipient = d.key()
 	default:
-		d.failed = true
+		d.Require(false)
 	}
-	op.Amount, op.Nonce, op.Expiry = Amount(d.varint()), Nonce(d.varint()), Height(d.varint())
+	op.Amount = Amount(d.Varint())
+	op.Nonce = Nonce(d.Varint())
+	op.Expiry = Height(d.Varint())
 	op.Signature = d.signature()
 }
 
 func (d *decoder) accountIndex() AccountIndex {
-	index := d.varint()
-	d.failed = d.failed || index > math.MaxUint32
+	index := d.Varint()
+	d.Require(index <= math.MaxUint32)
 	return AccountIndex(index)
 }

@@ -177,12 +177,12 @@ func (p *Params) Append(b []byte) []byte {
 
 // DecodeParams reverses Append, and validates the result.
 func DecodeParams(encoded []byte) (Params, error) {
-	d := decoder{rest: encoded}
+	d := newDecoder(encoded)
 	p := Params{Salt: d.hash(), Depths: StandardDepths}
-	development := d.byte()
-	d.failed = d.failed || development > 1
-	p.Development, p.Sequencer = development == 1, d.key()
-	p.BlockTime, p.Deadline = time.Duration(d.uint64()), d.height()
+	p.Development = d.Bool()
+	p.Sequencer = d.key()
+	p.BlockTime = time.Duration(d.uint64())
+	p.Deadline = d.height()
 	for _, share := range p.Space.fields() {
 		*share = d.uint32()
 	}

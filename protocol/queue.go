@@ -21,9 +21,9 @@ func DecodeEntries(encoded []byte) ([]Entry, error) {
 	}
 	entries := make([]Entry, len(encoded)/EntrySize)
 	for i := range entries {
-		d := decoder{rest: encoded[i*EntrySize:][:EntrySize]}
+		d := newDecoder(encoded[i*EntrySize:][:EntrySize])
 		height := d.height()
-		request, err := DecodeRequestBody(d.rest)
+		request, err := DecodeRequestBody(d.Rest())
 		if err != nil {
 			return nil, err
 		}

@@ -139,9 +139,9 @@ func DecodeRequest(chain Hash, encoded []byte) (Request, error) {
 
 // DecodeRequestBody reverses AppendBody.
 func DecodeRequestBody(body []byte) (Request, error) {
-	d := decoder{rest: body}
+	d := newDecoder(body)
 	r := Request{
-		Kind: Kind(d.byte()), From: d.key(), To: d.key(),
+		Kind: Kind(d.Byte()), From: d.key(), To: d.key(),
 		Amount: d.amount(), Nonce: Nonce(d.uint64()), Expiry: d.height(), Signature: d.signature(),
 	}
 	if err := d.finish("request"); err != nil {

@@ -44,8 +44,8 @@ func DecodeTx(chain Hash, encoded []byte) (*Tx, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := decoder{rest: body}
-	tx := &Tx{Kind: Kind(d.byte()), Encoded: encoded}
+	d := newDecoder(body)
+	tx := &Tx{Kind: Kind(d.Byte()), Encoded: encoded}
 	named := encoded
 	switch tx.Kind {
 	case KindPay, KindBurn, KindTransfer, KindDeposit, KindExit:

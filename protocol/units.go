@@ -36,7 +36,7 @@ const (
 	Everything Amount = 0
 )
 
-// Minus returns h-blocks, floored at 0.
+// Minus returns h-blocks, or 0 if that would be negative.
 func (h Height) Minus(blocks Height) Height {
 	return h - min(h, blocks)
 }

@@ -2,7 +2,7 @@ package protocol
 
 import "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
-// VerifyGroupSize is how many signatures from strangers are best checked together.
+// VerifyGroupSize is how many signatures from untrusted clients are best checked together.
 // Larger groups are up to a fifth cheaper, but one forgery spoils the whole group.
 const VerifyGroupSize = 256
 

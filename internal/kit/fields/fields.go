@@ -1,0 +1,85 @@
+// Package fields decodes a flat message that is already in memory, and copies nothing.
+// It does the bounds checks for package protocol and for Raft's frames, each of which
+// adds its own types and byte order. Streams that do not fit in memory use package codec.
+package fields
+
+import "encoding/binary"
+
+// MaxFixed is the longest field of a fixed size: a signature.
+const MaxFixed = 64
+
+var zeros [MaxFixed]byte
+
+// Decoder reads fields off the front of a message. After the first failure it yields
+// zeros, so that a caller reads straight through and checks once, at the end.
+type Decoder struct {
+	rest   []byte
+	failed bool
+}
+
+// NewDecoder starts at the front of message. All that it returns points into message.
+func NewDecoder(message []byte) Decoder { return Decoder{rest: message} }
+
+// Failed reports whether a field was cut short, or a requirement was not met.
+func (d *Decoder) Failed() bool { return d.failed }
+
+// Rest returns the bytes that have not been read.
+func (d *Decoder) Rest() []byte { return d.rest }
+
+// More reports whether nothing has failed, and there is something left to read.
+func (d *Decoder) More() bool { return !d.failed && len(d.rest) > 0 }
+
+// Require fails the message unless condition holds.
+func (d *Decoder) Require(condition bool) {
+	if !condition {
+		d.failed = true
+	}
+}
+
+// Fixed returns the next n bytes, or n zeros that the caller must not change. The size
+// must not come from the message, and is at most MaxFixed.
+func (d *Decoder) Fixed(n int) []byte {
+	if d.failed || len(d.rest) < n {
+		d.failed = true
+		return zeros[:n]
+	}
+	field := d.rest[:n]
+	d.rest = d.rest[n:]
+	return field
+}
+
+// Bytes returns the next n bytes, or nil. The size may be any that the message claims.
+func (d *Decoder) Bytes(n uint64) []byte {
+	if d.failed || uint64(len(d.rest)) < n {
+		d.failed = true
+		return nil
+	}
+	field := d.rest[:n:n]
+	d.rest = d.rest[n:]
+	return field
+}
+
+// TakeRest returns all that has not been read, as a message's last field.
+func (d *Decoder) TakeRest() []byte { return d.Bytes(uint64(len(d.rest))) }
+
+// Byte reads one byte.
+func (d *Decoder) Byte() byte { return d.Fixed(1)[0] }
+
+// Bool reads a byte that must be 0 or 1.
+func (d *Decoder) Bool() bool {
+	value := d.Byte()
+	d.Require(value <= 1)
+	return value == 1
+}
+
+// Varint reads a LEB128 number, and accepts only its shortest form.
+func (d *Decoder) Varint() uint64 {
+	value, size := binary.Uvarint(d.rest)
+	padded := size > 1 && d.rest[size-1] == 0
+	if d.failed || size <= 0 || padded {
+		d.failed = true
+		return 0
+	}
+	d.rest = d.rest[size:]
+	return value
+}
