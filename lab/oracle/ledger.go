@@ -38,7 +38,8 @@ func NewLedger(genesis *protocol.Genesis, chain protocol.Hash) *Ledger {
 		l.purses.credit(fees.Account, 0)
 	}
 	start := l.Rollup.Commitment()
-	l.history, l.locked = []*protocol.Commitment{&start}, number(start.Supply)
+	l.history = []*protocol.Commitment{&start}
+	l.locked = number(start.Supply)
 	return l
 }
 
@@ -47,8 +48,11 @@ func (l *Ledger) Next() *Ledger {
 	next := *l
 	next.height = l.height + 1
 	next.block = nil
-	next.Rollup, next.Queue, next.purses = l.Rollup.Clone(), slices.Clone(l.Queue), maps.Clone(l.purses)
-	next.paid, next.history = slices.Clone(l.paid), slices.Clone(l.history)
+	next.Rollup = l.Rollup.Clone()
+	next.Queue = slices.Clone(l.Queue)
+	next.purses = maps.Clone(l.purses)
+	next.paid = slices.Clone(l.paid)
+	next.history = slices.Clone(l.history)
 	next.narrowed = l.Backlog() >= int(l.genesis.Params.Space.Backlog)
 	return &next
 }

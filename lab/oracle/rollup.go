@@ -41,8 +41,10 @@ func NewRollup(genesis *protocol.Genesis, chain protocol.Hash) *Rollup {
 // Clone returns an independent copy, for use by the same goroutine.
 func (r *Rollup) Clone() *Rollup {
 	c := *r
-	c.Outcomes, c.Burns = slices.Clone(r.Outcomes), slices.Clone(r.Burns)
-	c.keys, c.purses = slices.Clone(r.keys), maps.Clone(r.purses)
+	c.Outcomes = slices.Clone(r.Outcomes)
+	c.Burns = slices.Clone(r.Burns)
+	c.keys = slices.Clone(r.keys)
+	c.purses = maps.Clone(r.purses)
 	return &c
 }
 

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/devnet"
@@ -55,7 +56,10 @@ func bench(blockTime, length time.Duration, faults ...workload.Fault) func(strin
 				}
 			}
 		})
-		return []string{"bench", "--workload", dir, "--patience", "10s"}, err
+		if err != nil {
+			return nil, fmt.Errorf("writing the workload: %w", err)
+		}
+		return []string{"bench", "--workload", dir, "--patience", "10s"}, nil
 	}
 }
 
@@ -63,13 +67,14 @@ func bench(blockTime, length time.Duration, faults ...workload.Fault) func(strin
 func startCluster(ctx context.Context, program, workloadDir, dir string) (*devnet.Net, error) {
 	w, err := workload.Load(workloadDir)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("loading the workload: %w", err)
 	}
 	cluster, err := devnet.Create(devnet.Config{Binary: program, Dir: dir, Genesis: w.Genesis(parallel.EveryCore())})
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("creating a cluster: %w", err)
 	}
-	if _, err = cluster.Start(ctx, "all"); err == nil {
+	_, err = cluster.Start(ctx, "all")
+	if err == nil {
 		err = cluster.WaitReady(ctx)
 	}
 	if err != nil {

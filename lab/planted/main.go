@@ -115,7 +115,7 @@ func main() {
 func runAll(ctx context.Context, pattern string) error {
 	chosen, err := regexp.Compile(pattern)
 	if err != nil {
-		return err
+		return fmt.Errorf("reading the pattern of trials: %w", err)
 	}
 	var running errgroup.Group
 	running.SetLimit(trialsAtOnce)
@@ -131,7 +131,8 @@ func runAll(ctx context.Context, pattern string) error {
 			finding, err := t.run(ctx)
 			if err != nil {
 				failed.Add(1)
-				verdict, finding = "FAIL", err.Error()
+				verdict = "FAIL"
+				finding = err.Error()
 			}
 			fmt.Printf("%s %v (%v)\n       %s\n", verdict, &t, time.Since(began).Round(time.Second), finding)
 			return nil
@@ -148,7 +149,7 @@ func runAll(ctx context.Context, pattern string) error {
 func (t *trial) run(ctx context.Context) (finding string, err error) {
 	dir, err := os.MkdirTemp("", "kestrel-planted-")
 	if err != nil {
-		return "", err
+		return "", fmt.Errorf("making the trial's directory: %w", err)
 	}
 	defer func() {
 		if err != nil {

@@ -18,7 +18,7 @@ var patchedFile = regexp.MustCompile(`(?m)^\+\+\+ b/(\S+)`)
 func goWith(ctx context.Context, root, scratch string, patches []string, verb string, arguments ...string) error {
 	root, err := filepath.Abs(root)
 	if err != nil {
-		return err
+		return fmt.Errorf("finding the module: %w", err)
 	}
 	copies := map[string]string{} // by the original's path
 	for _, name := range patches {
@@ -29,7 +29,7 @@ func goWith(ctx context.Context, root, scratch string, patches []string, verb st
 	overlay := filepath.Join(scratch, "overlay.json")
 	encoded, _ := json.Marshal(map[string]any{"Replace": copies}) // strings always encode
 	if err := os.WriteFile(overlay, encoded, 0o644); err != nil {
-		return err
+		return fmt.Errorf("writing the overlay: %w", err)
 	}
 	return run(ctx, root, "go", slices.Concat([]string{verb, "-buildvcs=false", "-overlay", overlay}, arguments)...)
 }
@@ -38,7 +38,7 @@ func apply(ctx context.Context, root, scratch, name string, copies map[string]st
 	path := filepath.Join(root, "lab", "planted", name+".patch")
 	patch, err := os.ReadFile(path)
 	if err != nil {
-		return err
+		return fmt.Errorf("reading the patch: %w", err)
 	}
 	for _, match := range patchedFile.FindAllStringSubmatch(string(patch), -1) {
 		original := filepath.Join(root, match[1])
@@ -48,13 +48,13 @@ func apply(ctx context.Context, root, scratch, name string, copies map[string]st
 		}
 		source, err := os.ReadFile(original)
 		if err != nil {
-			return err
+			return fmt.Errorf("reading a file to patch: %w", err)
 		}
 		if err := os.MkdirAll(filepath.Dir(copied), 0o755); err != nil {
-			return err
+			return fmt.Errorf("making a directory for the copies: %w", err)
 		}
 		if err := os.WriteFile(copied, source, 0o644); err != nil {
-			return err
+			return fmt.Errorf("copying %s: %w", match[1], err)
 		}
 		copies[original] = copied
 	}

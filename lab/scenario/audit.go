@@ -256,7 +256,9 @@ func auditRules(parent, frame *Frame) error {
 	}
 	header := ledger.Header()
 	commitment := ledger.Rollup.Commitment()
-	header.Parent, header.TxHash, header.Fork = parent.Block.Hash(), protocol.TxHash(block.Txs), block.Fork
+	header.Parent = parent.Block.Hash()
+	header.TxHash = protocol.TxHash(block.Txs)
+	header.Fork = block.Fork
 	commitment.Height = header.Height
 	commitment.Batch = header.Inbox.Batch
 	var outcomes []oracle.Outcome

@@ -52,7 +52,8 @@ func Genesis(changes ...func(*protocol.Genesis)) *account.Genesis {
 // Crowd replaces the cast by rich riders, whose keys nobody holds.
 func Crowd(riders int) func(*protocol.Genesis) {
 	return func(g *protocol.Genesis) {
-		g.Keys, g.Balances = make([]protocol.Key, riders), slices.Repeat([]protocol.Amount{1 << 30}, riders)
+		g.Keys = make([]protocol.Key, riders)
+		g.Balances = slices.Repeat([]protocol.Amount{1 << 30}, riders)
 		g.BaseBalances = g.Balances
 		for i := range g.Keys {
 			point := sha256.Sum256(fmt.Append(nil, i))

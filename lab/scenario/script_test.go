@@ -341,7 +341,8 @@ func (s *script) claim(c command) []byte {
 	claim := must(s.Tip().Engine.ProveBurn(s.burnIndex(c.words[1]), option(c, "log", size)))
 	claim.Tag = uint64(len(s.messages))
 	claim.Burn.Amount = option(c, "amount", claim.Burn.Amount)
-	claim.Proof.Index, claim.Proof.Size = option(c, "index", claim.Proof.Index), option(c, "size", claim.Proof.Size)
+	claim.Proof.Index = option(c, "index", claim.Proof.Index)
+	claim.Proof.Size = option(c, "size", claim.Proof.Size)
 	if name, given := c.options["to"]; given {
 		claim.Burn.Recipient = key(name)
 	}

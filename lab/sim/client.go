@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"time"
 
@@ -81,7 +82,7 @@ func (c *baseClient) Block(ctx context.Context, height protocol.Height) (*protoc
 	return read(ctx, c, height, func(n *baseNode) (*protocol.Block, error) {
 		block, err := n.inline.Block(height)
 		if err != nil {
-			return nil, err
+			return nil, fmt.Errorf("reading block %d: %w", height, err)
 		}
 		c.require(c.fork.known[block.Hash()] != nil, "P8: %s serves a block %d that was never mined", n.name, height)
 		return protocol.DecodeBlock(c.genesis.Chain, block.Encode())
@@ -168,7 +169,7 @@ func (c *baseClient) Subscribe(ctx context.Context, cursor client.Subscription, 
 				next = n.tip().Height
 			}
 			p.messages, p.after.Next, p.after.Known, err = n.inline.Catchup(next, from.Known, eventsPerPoll)
-			return p, err
+			return p, err // as it is: the simulated transport passes it on unchanged
 		})
 		for i := 0; i < len(got.messages) && err == nil; i++ {
 			err = handle(c.event(got.messages[i]))

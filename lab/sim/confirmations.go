@@ -80,7 +80,8 @@ func (w *world) checkConfirmations(machine *ordering.Machine) {
 		if !c.dropped {
 			w.tell("%v is dropped: %s", c.id, string(status.Dropped))
 			w.reach("confirmation dropped")
-			c.dropped, c.clock = true, machine.View().Clock
+			c.dropped = true
+			c.clock = machine.View().Clock
 		}
 		if !status.Provisional {
 			w.reach("drop made certain")

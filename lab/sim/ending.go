@@ -14,7 +14,9 @@ const recoveryTime = maxDelay + 90*time.Second
 // end stops the faults, and requires that everything then comes right. In half the
 // runs the operator is gone for good; in some of the others it censors to the last.
 func (w *world) end() {
-	w.calm, w.operatorGone, w.network = true, w.chance(0.5), network{}
+	w.calm = true
+	w.operatorGone = w.chance(0.5)
+	w.network = network{}
 	w.tell("the faults end (the operator is gone: %v)", w.operatorGone)
 	w.orderCensor(&kestrelv1.CensorRequest{})
 	for _, m := range slices.Concat(w.ledger.members, w.operator.members) {

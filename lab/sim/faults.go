@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -163,7 +164,10 @@ func (w *world) cut(senders, receivers []*host, duration time.Duration) {
 func (h *host) String() string { return h.name }
 
 func (w *world) spoilNetwork() {
-	w.loss, w.delays, w.repeats, w.lostReplies = pick(w, 0, 0.02, 0.15), pick(w, 0, 0.02, 0.1), pick(w, 0, 0.2), pick(w, 0, 0.3)
+	w.loss = pick(w, 0, 0.02, 0.15)
+	w.delays = pick(w, 0, 0.02, 0.1)
+	w.repeats = pick(w, 0, 0.2)
+	w.lostReplies = pick(w, 0, 0.3)
 	w.tell("the network loses %v, delays %v and repeats %v, and loses %v of replies", w.loss, w.delays, w.repeats, w.lostReplies)
 	w.undo(w.long(), func() { w.network = network{cuts: w.cuts} })
 }
@@ -355,13 +359,14 @@ func (w *world) reorg() {
 	}
 	var id protocol.Hash
 	w.reach("reorg ordered")
-	id[0], id[1] = byte(w.reached["reorg ordered"]), byte(w.reached["reorg ordered"]>>8)
+	id[0] = byte(w.reached["reorg ordered"])
+	id[1] = byte(w.reached["reorg ordered"] >> 8)
 	timeMs := uint64(w.now.Milliseconds())
 	w.city.spawn(func() {
 		_, _ = ask(w.city.within(gatePatience), w.newClient(), func(n *baseNode) (any, error) {
 			command, err := n.inline.ReorgCommand(id, timeMs, order)
 			if err != nil {
-				return nil, err
+				return nil, fmt.Errorf("making a reorg's command: %w", err)
 			}
 			_, err = n.Commit(context.Background(), command)
 			return nil, membership.Err(err)
@@ -381,7 +386,8 @@ func (w *world) postdatedExit(key protocol.Key) *protocol.Tx {
 func (w *world) oldBatchesAfter(parent protocol.BatchRef) (line []*protocol.Tx) {
 	for _, tx := range w.fork.everPosted {
 		if tx.Batch.Parent == parent {
-			line, parent = append(line, tx), tx.BatchRef()
+			line = append(line, tx)
+			parent = tx.BatchRef()
 		}
 	}
 	return line

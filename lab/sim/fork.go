@@ -154,9 +154,13 @@ func (w *world) extend(block *protocol.Block) {
 	}
 	next.model.Close()
 	want := next.model.Header()
-	want.Parent, want.Fork, want.TimeMs, want.TxHash = parent.block.Hash(), block.Fork, block.TimeMs, protocol.TxHash(block.Txs)
+	want.Parent = parent.block.Hash()
+	want.Fork = block.Fork
+	want.TimeMs = block.TimeMs
+	want.TxHash = protocol.TxHash(block.Txs)
 	w.require(block.Header == want, "P6: block %d has the header\n%+v\nand not\n%+v", block.Height, &block.Header, &want)
-	f.frames, f.known[block.Hash()] = append(f.frames, next), next
+	f.frames = append(f.frames, next)
+	f.known[block.Hash()] = next
 	for _, tx := range block.Txs {
 		w.enter(next, tx)
 	}

@@ -113,7 +113,8 @@ func (g *group) leader() (leader *member) {
 func (g *group) spoil(m *member, old bool) {
 	m.halt(true)
 	kind := "empty"
-	m.disk, old = (&waltest.Disk{}), old && m.backup != nil
+	m.disk = &waltest.Disk{}
+	old = old && m.backup != nil
 	if old {
 		m.disk = m.backup.AfterPowerCut(g.random)
 		kind = "old"

@@ -93,7 +93,8 @@ func (m *member) boot() {
 	config := m.group.config
 	config.ID = m.id
 	config.Incarnation = m.identity
-	m.core, m.machine = core.New(config, recovered), m.role.begin()
+	m.core = core.New(config, recovered)
+	m.machine = m.role.begin()
 	m.after(m.upTo(tick), m.tick)
 	m.dispatch()
 }
@@ -255,14 +256,14 @@ func (m *member) encode(message *wire.Message) (encoded, state []byte, err error
 	if message.Kind == wire.KindSnapshot {
 		err = m.store.ReadSnapshot(message.Snapshot.Index, func(r io.Reader) (err error) {
 			state, err = io.ReadAll(r)
-			return err
+			return err // as it is: the simulated transport passes it on unchanged
 		})
 	}
 	var buffer bytes.Buffer
 	if err == nil {
 		err = wire.WriteMessage(&buffer, message)
 	}
-	return buffer.Bytes(), state, err
+	return buffer.Bytes(), state, err // as it is: the simulated transport passes it on unchanged
 }
 
 func (m *member) receive(from wire.ID, encoded, state []byte) bool {
@@ -273,7 +274,7 @@ func (m *member) receive(from wire.ID, encoded, state []byte) bool {
 	if message.Kind == wire.KindSnapshot {
 		if m.failed(m.store.ReceiveSnapshot(message.Snapshot, func(w io.Writer) error {
 			_, err := w.Write(state)
-			return err
+			return err // as it is: the simulated transport passes it on unchanged
 		})) {
 			return false
 		}

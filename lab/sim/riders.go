@@ -173,7 +173,7 @@ func (w *world) askAfterConfirmation(n *sequencerNode) {
 		query := &kestrelv1.QueryRequest{Question: &kestrelv1.QueryRequest_Confirmation{Confirmation: &kestrelv1.GetConfirmationRequest{Id: c.id.String()}}}
 		_, err := n.inline.Query(context.Background(), query)
 		w.require(!errors.Is(err, protocol.NotFound) || w.confirmationOf(c.request) != c || w.fixed(c.request), "P8: %s denies the confirmation of %v", n.name, c.id)
-		return nil, err
+		return nil, err // as it is: the simulated transport passes it on unchanged
 	})
 }
 
@@ -285,7 +285,7 @@ func (w *world) claim(r *rider) (holds bool) {
 		if err == nil {
 			h.claims, err = f.core.ClaimsFor(&r.key, 0, 1000)
 		}
-		return h, err
+		return h, err // as it is: the simulated transport passes it on unchanged
 	})
 	for _, claim := range found.claims.GetClaims() {
 		w.require(claim.Failure == nil, "P5: %s cannot prove final burn %s", f.name, claim.Id)

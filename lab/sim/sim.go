@@ -157,7 +157,8 @@ func (w *world) build() {
 	w.openBooks()
 
 	w.city = w.newHost("city", func() {}, func(bool) {})
-	w.ledger, w.operator = w.newGroup("base", pick(w, 3, 3, 5)), w.newGroup("sequencer", 3)
+	w.ledger = w.newGroup("base", pick(w, 3, 3, 5))
+	w.operator = w.newGroup("sequencer", 3)
 	for _, m := range w.ledger.members {
 		w.bases = append(w.bases, newBaseNode(m))
 	}

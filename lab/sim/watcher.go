@@ -62,7 +62,8 @@ func (f *watcher) boot() {
 	f.must(err)
 	f.core, err = follower.NewCore(f.genesis, from, f.history, parallel.Serial)
 	f.must(err)
-	f.freshness, f.bornAt = follower.NewFreshness(blockTime), f.fork.height()
+	f.freshness = follower.NewFreshness(blockTime)
+	f.bornAt = f.fork.height()
 	f.spawn(f.follow)
 	f.spawn(f.poll)
 }
@@ -87,7 +88,7 @@ func (f *watcher) follow() {
 			return f.core.Rewind(event.ReorgTo)
 		}
 		if err := f.core.Extend(event.Block); err != nil {
-			return err
+			return fmt.Errorf("following block %d: %w", event.Block.Height, err)
 		}
 		f.check()
 		return f.saveSometimes()
@@ -101,7 +102,7 @@ func (f *watcher) saveSometimes() error {
 	}
 	var encoded bytes.Buffer
 	if err := f.core.Checkpoint().Write(&encoded); err != nil {
-		return err
+		return fmt.Errorf("writing a checkpoint: %w", err)
 	}
 	f.disk.checkpoint = encoded.Bytes()
 	return f.history.Sync()

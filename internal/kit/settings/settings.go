@@ -103,7 +103,7 @@ type Config map[string]Table
 func Read(path string, roles []string) (Config, error) {
 	encoded, err := os.ReadFile(path)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("reading the settings: %w", err)
 	}
 	var config Config
 	if err := toml.Unmarshal(encoded, &config); err != nil {
@@ -158,7 +158,7 @@ func fill(flags *pflag.FlagSet, flag *pflag.Flag, origin Origin, text string) er
 		return nil
 	}
 	if err := flags.Set(flag.Name, text); err != nil {
-		return err
+		return err // as it is: pflag names the flag and the value, and the caller adds the origin
 	}
 	return flags.SetAnnotation(flag.Name, originKey, []string{origin.String()})
 }

@@ -46,7 +46,9 @@ func (s *shadowed) spend(t *rapid.T) {
 		t.Fatalf("spending gives %q", failure)
 	}
 	if possible {
-		s.balances[i], s.windows[i], s.changed[i] = s.balances[i]-amount, s.windows[i].Use(nonce), true
+		s.balances[i] = s.balances[i] - amount
+		s.windows[i] = s.windows[i].Use(nonce)
+		s.changed[i] = true
 	}
 }
 
@@ -97,7 +99,8 @@ func TestDirectoriesAndTheirClonesAreIndependent(t *testing.T) {
 		for range 80 {
 			n := rapid.IntRange(0, len(lists)-1).Draw(t, "directory")
 			if rapid.IntRange(0, 9).Draw(t, "clone") == 9 {
-				directories, lists = append(directories, directories[n].Clone()), append(lists, slices.Clone(lists[n]))
+				directories = append(directories, directories[n].Clone())
+				lists = append(lists, slices.Clone(lists[n]))
 			}
 			key := rapid.SampledFrom(keys).Draw(t, "key")
 			if !slices.Contains(lists[n], key) {

@@ -225,10 +225,11 @@ func ReadTable(r *codec.Reader) Table {
 		for n := r.Uint(); n > 0 && r.OK(); n-- {
 			nonces.Gaps = append(nonces.Gaps, protocol.Gap{From: protocol.Nonce(r.Uint()), To: protocol.Nonce(r.Uint())})
 		}
-		var ok bool
-		if total, ok = total.Plus(balance); !ok {
+		sum, fits := total.Plus(balance)
+		if !fits {
 			r.Fail(errors.New("the balances overflow"))
 		}
+		total = sum
 		t.set(t.Open(), balance, nonces)
 	}
 	clear(t.changed)

@@ -27,7 +27,8 @@ func Warm(d *Directory, t *Table, keys []*protocol.Key) (read uint64) {
 	// A key is nearly always in its home slot or the next.
 	var candidates [2 * WarmAtOnce]uint32
 	for i, at := range places {
-		candidates[2*i], candidates[2*i+1] = x.slots[at], x.slots[(at+1)&(len(x.slots)-1)]
+		candidates[2*i] = x.slots[at]
+		candidates[2*i+1] = x.slots[(at+1)&(len(x.slots)-1)]
 	}
 	for _, slot := range candidates[:2*len(places)] {
 		i := min(max(slot, 1), uint32(d.fromGenesis)) - 1

@@ -43,7 +43,8 @@ func TestTheBridgeNeverPaysMoreThanItHolds(t *testing.T) {
 	w := scenario.NewWorld(scenario.Genesis())
 	settled := w.Tip().Commitment
 	claim := protocol.Claim{Burn: protocol.Burn{Recipient: scenario.Dave.Key(), Amount: settled.Supply + 1}, Proof: protocol.Proof{Size: 1}}
-	settled.Burns, settled.BurnRoot = 1, claim.Burn.Hash()
+	settled.Burns = 1
+	settled.BurnRoot = claim.Burn.Hash()
 	tx, err := protocol.DecodeTx(w.Genesis.Chain, claim.Encode(w.Genesis.Chain))
 	if err != nil {
 		t.Fatal(err)

@@ -73,5 +73,6 @@ func (b *Bridge) checkFallback(clock, block protocol.Height) error {
 }
 
 func (b *Bridge) advance(clock protocol.Height) {
-	b.head.Inbox.Clock, b.head.Inbox.Processed = clock, b.marks[b.markAt(clock)].queue.Length
+	b.head.Inbox.Clock = clock
+	b.head.Inbox.Processed = b.marks[b.markAt(clock)].queue.Length
 }

@@ -1,5 +1,5 @@
 // Package chain is the base chain as a deterministic machine: a pool of waiting
-// transactions, the blocks that are cut from it, and reorgs. The ledger
+// transactions (the mempool), the blocks that are cut from it, and reorgs. A base node
 // replicates its three commands, Submit, Mine and Reorg, and adds only I/O.
 //
 // It keeps the bridge twice: at the tip, and at the newest block that no reorg
@@ -12,6 +12,7 @@
 package chain
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/rules/account"
@@ -168,7 +169,7 @@ func (c *Chain) Mine(timeMs uint64, batchBytes int, settled Settled) (Update, er
 func (c *Chain) MineAndAnnounce(timeMs uint64, batchBytes int, settled Settled, announce func()) (Update, error) {
 	var update Update
 	head := c.tip.Head()
-	commitment, err := settled(c.params.Eligible(head.Height + 1))
+	commitment, err := c.nextSettlement(settled)
 	if err != nil {
 		return update, err
 	}
@@ -183,6 +184,16 @@ func (c *Chain) MineAndAnnounce(timeMs uint64, batchBytes int, settled Settled, 
 	announce()
 	update.Results = append(update.Results, c.pool.tidy(c.tip)...)
 	return update, c.fix(&update)
+}
+
+// nextSettlement returns the commitment that the block after the tip has to record.
+func (c *Chain) nextSettlement(settled Settled) (protocol.Commitment, error) {
+	height := c.params.Eligible(c.tip.Head().Height + 1)
+	commitment, err := settled(height)
+	if err != nil {
+		return commitment, fmt.Errorf("waiting for the settlement of block %d: %w", height, err)
+	}
+	return commitment, nil
 }
 
 func (c *Chain) extend(draft *bridge.Draft, update *Update) error {

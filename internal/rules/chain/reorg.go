@@ -84,8 +84,11 @@ func (c *Chain) Reorg(r *Reorg, timeMs uint64, settled Settled) (Update, error) 
 		var err error
 		if i < len(update.Removed) {
 			commitment = update.Removed[i].Settled
-		} else if commitment, err = settled(c.params.Eligible(c.tip.Head().Height + 1)); err != nil {
-			return update, err
+		} else {
+			commitment, err = c.nextSettlement(settled)
+			if err != nil {
+				return update, err
+			}
 		}
 		draft := c.tip.Open(old.Fork+1, timeMs, commitment)
 		orphans = c.offer(orphans, draft, answer)

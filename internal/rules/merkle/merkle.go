@@ -1,5 +1,6 @@
 // Package merkle builds the trees whose proofs package protocol checks: the
-// state tree, whose leaves change, and the burn log, which only grows.
+// state tree, whose leaves change, and the burn log, which only grows. Their shape and
+// their paths are those of RFC 6962.
 package merkle
 
 import (
@@ -120,7 +121,8 @@ func (t *Tree) subtree(start, count int) protocol.Hash {
 		if count>>k&1 == 0 {
 			continue
 		}
-		if peak := t.node(k, end>>k-1); first {
+		peak := t.node(k, end>>k-1)
+		if first {
 			root = peak
 			first = false
 		} else {

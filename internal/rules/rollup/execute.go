@@ -101,7 +101,7 @@ func (s *State) Advance(clock protocol.Height, observe Observer) {
 		case protocol.KindExit:
 			s.exit(&entry.Request, id, &receipt)
 		default:
-			// Judged at its own height, so that no delay can make it expire.
+			// Its expiry is compared with its own height, so that no delay can make it expire.
 			s.spendRequest(&entry.Request, entry.Height, &receipt)
 		}
 		if observe != nil {
@@ -163,9 +163,12 @@ func (s *State) spendRequest(r *protocol.Request, now protocol.Height, receipt *
 	receipt.Sender = op.From
 	if r.Kind == protocol.KindBurn {
 		op.Recipient = r.To
-	} else if op.To, open = s.Find(&r.To); !open {
-		receipt.Failure = protocol.UnknownPayee
-		return op
+	} else {
+		op.To, open = s.Find(&r.To)
+		if !open {
+			receipt.Failure = protocol.UnknownPayee
+			return op
+		}
 	}
 	s.spend(&op, now, receipt)
 	return op

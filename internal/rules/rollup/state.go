@@ -125,7 +125,8 @@ func (s *State) Burned() protocol.Amount { return s.burned }
 // counts as a change to s.
 func (s *State) Clone() *State {
 	clone := *s
-	clone.keys, clone.accounts = s.keys.Clone(), s.accounts.Clone()
+	clone.keys = s.keys.Clone()
+	clone.accounts = s.accounts.Clone()
 	clone.waiting = s.waiting.clone()
 	clone.onBurn = nil
 	return &clone
@@ -154,7 +155,9 @@ func Read(r *codec.Reader, genesis *account.Genesis) *State {
 	if s.accounts.Len() > s.keys.Len() || s.accounts.Len() < len(genesis.Balances) {
 		r.Fail(errors.New("the accounts do not match their keys"))
 	}
-	s.clock, s.position, s.processed = r.Height(), protocol.Position(r.Uint()), r.QueueMark()
+	s.clock = r.Height()
+	s.position = protocol.Position(r.Uint())
+	s.processed = r.QueueMark()
 	s.waiting = readWaiting(r)
 	s.burns = merkle.ReadFrontier(r)
 	s.burned = r.Amount()
@@ -178,10 +181,11 @@ func (s *State) canCreditWaiting() bool {
 			continue
 		}
 		to, numbered := s.keys.Find(&r.To)
-		var fits bool
-		if supply, fits = supply.Plus(r.Amount); !fits || !numbered || int(to) > open {
+		sum, fits := supply.Plus(r.Amount)
+		if !fits || !numbered || int(to) > open {
 			return false
 		}
+		supply = sum
 		open = max(open, int(to)+1)
 	}
 	return true

@@ -53,7 +53,8 @@ const bunchSize = 64
 func inBunches(ops protocol.Ops, visit func([]protocol.Op)) {
 	var bunch []protocol.Op
 	for _, op := range ops.All() {
-		if bunch = append(bunch, *op); len(bunch) == bunchSize {
+		bunch = append(bunch, *op)
+		if len(bunch) == bunchSize {
 			visit(bunch)
 			bunch = bunch[:0]
 		}

@@ -88,7 +88,8 @@ func TestRootsDoNotDependOnCutsWorkersOrRestarts(t *testing.T) {
 			}
 			if rest = rest[size:]; rapid.Bool().Draw(t, "end the block") {
 				settle(txs...)
-				txs, engine = nil, drawRestart(t, engine, w.Genesis, run)
+				txs = nil
+				engine = drawRestart(t, engine, w.Genesis, run)
 			}
 		}
 		got := settle(txs...)
