@@ -18,6 +18,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/kestrel-transit/kestrel/internal/raft/recovery"
 	"github.com/kestrel-transit/kestrel/internal/raft/wire"
 )
 
@@ -26,14 +27,14 @@ const TicksPerHeartbeat = 4
 
 // Config is what a Core needs besides its disk's contents.
 type Config struct {
-	ID                 wire.ID
-	Members            []wire.Member // sorted; whom to poll if the disk names nobody
-	Incarnation               uint64        // random, and different at every start
-	BootstrapWhenAllEmpty   bool
-	Forward            bool
-	ElectionTicks      int // at least two heartbeats
-	SnapshotAfterBytes int64
-	Log                *slog.Logger
+	ID                    wire.ID
+	Members               []wire.Member // sorted; whom to poll if the disk names nobody
+	Incarnation           uint64        // random, and different at every start
+	BootstrapWhenAllEmpty bool
+	Forward               bool
+	ElectionTicks         int // at least two heartbeats
+	SnapshotAfterBytes    int64
+	Log                   *slog.Logger
 }
 
 // Work is what the driver has to do. Its parts are independent of each other.
@@ -53,10 +54,10 @@ type Work struct {
 
 // Task is one step of the state machine: Restore if set, Capture if set, and otherwise Entry.
 type Task struct {
-	Restore *wire.Snapshot // load this snapshot, and report Applied
+	Restore  *wire.Snapshot // load this snapshot, and report Applied
 	Snapshot *wire.Snapshot // begin this snapshot, and report Saved once it is durable
-	Entry   wire.Entry     // apply it if it is a command, and report Applied in any case
-	Done    Done           // if the entry is this member's proposal
+	Entry    wire.Entry     // apply it if it is a command, and report Applied in any case
+	Done     Done           // if the entry is this member's proposal
 }
 
 // Prune lets the segments before Segment and the snapshots before Index go.
@@ -90,7 +91,7 @@ type Core struct {
 
 	log       log
 	peers     peers
-	restart   restart
+	recovery  *recovery.Rule
 	election  election
 	fitness   fitness
 	disk      disk
@@ -127,7 +128,7 @@ func New(config Config, recovered wire.Recovered) *Core {
 	if recovered.Snapshot.Index > 0 {
 		c.work.Tasks = []Task{{Restore: &recovered.Snapshot}}
 	}
-	c.beginPoll()
+	c.startRecovery()
 	return c
 }
 
@@ -143,7 +144,7 @@ func (c *Core) Work() Work {
 func (c *Core) Status() Status {
 	return Status{
 		ID: c.config.ID, Leader: c.leader, Term: c.hard.Term,
-		Leading: c.leading(), Recovering: c.restart.reason,
+		Leading: c.leading(), Recovering: c.recovery.Reason(),
 		Committed: c.hard.Commit, Applied: c.machine.applied.Index,
 		Members: c.Membership().Members,
 	}
@@ -163,7 +164,9 @@ func (c *Core) Tick() {
 		}
 		return
 	}
-	c.restart.vouched = c.restart.vouched && c.leader == 0
+	if c.leader != 0 {
+		c.recovery.LeaderKnown()
+	}
 	c.tickElection()
 	c.tickFitness()
 	c.tickBarriers()
@@ -181,11 +184,10 @@ func (c *Core) Receive(m *wire.Message) {
 	}
 	current := c.meet(m)
 	switch {
-	case m.Kind == wire.KindPoll && c.founding(): // it will ask again
 	case m.Kind == wire.KindPoll:
-		c.send(m.From, &wire.Message{Kind: wire.KindAnswer, Number: m.Number, Report: c.report()})
+		c.answerPoll(m)
 	case m.Kind == wire.KindAnswer:
-		c.takeAnswer(m)
+		c.carryOut(c.recovery.Receive(m.From, m.Number, m.Report))
 	case m.Kind == wire.KindPing:
 		c.releaseHeartbeats()
 	case !current:

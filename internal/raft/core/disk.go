@@ -112,11 +112,11 @@ func (c *Core) Written(segment uint64) {
 	if done.batch.Install != nil {
 		c.work.Tasks = append(c.work.Tasks, Task{Restore: done.batch.Install})
 	}
-	if c.raft == nil { // it was the founding entry
-		c.advancePoll()
+	polling := c.raft == nil
+	c.carryOut(c.recovery.Synced(done.end))
+	if polling { // it was the bootstrap entry, which Raft did not ask for
 		return
 	}
-	c.liftFloor()
 	c.deliver(done.responses)
 	c.drain()
 	c.log.evict()

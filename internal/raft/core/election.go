@@ -41,10 +41,10 @@ func (c *Core) tickElection() {
 		c.promptLeader()
 		return
 	}
-	if c.belowFloor() || !c.membership.Has(c.config.ID) {
+	if c.recovery.BelowMinimum() || !c.membership.Has(c.config.ID) {
 		c.raft.ForgetLeader()
 		c.drain()
-		c.tickReview()
+		c.tickRepoll()
 		return
 	}
 	c.raft.Campaign()

@@ -2,7 +2,6 @@ package core
 
 import (
 	"maps"
-	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -114,17 +113,11 @@ func (c *Core) adopt(next wire.Membership) {
 // Membership returns the newest membership known to be committed. Before there
 // is any, it holds the configured members.
 func (c *Core) Membership() wire.Membership {
-	if c.restart.membership.Index >= c.membership.Index {
-		return c.restart.membership
-	}
-	return c.membership
+	return c.recovery.Membership(c.membership)
 }
 
 // Contacts returns everyone whom this member may speak to unasked. Where an ID
 // is repeated, the last address is the right one.
 func (c *Core) Contacts() []wire.Member {
-	if c.raft == nil {
-		return slices.Concat(c.config.Members, c.electorate())
-	}
-	return slices.Concat(c.membership.Members, c.Membership().Members)
+	return c.recovery.Contacts(c.membership)
 }

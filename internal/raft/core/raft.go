@@ -67,7 +67,7 @@ func (c *Core) receiveRaft(m *wire.Message) {
 			// Raft ignores a snapshot from before we joined, unless it finds us in there.
 			converted.Snapshot.Metadata.ConfState.Learners = []uint64{uint64(c.config.ID)}
 		}
-	case !c.sound(m) || !c.allowedByFloor(fields):
+	case !c.sound(m) || !c.allowedByRecovery(fields):
 		return
 	case kind == raftpb.MsgApp:
 		offered.entries = m.Entries

@@ -1,0 +1,213 @@
+package recovery
+
+import (
+	"slices"
+
+	"github.com/kestrel-transit/kestrel/internal/raft/wire"
+)
+
+// round is one round of the poll or of a re-poll.
+type round struct {
+	number   uint64 // counts up from the incarnation, so that no answer to an earlier one fits
+	answered []wire.ID
+	nonEmpty []wire.ID // those of answered whose disks hold a log
+	vouched  bool      // an administrator has vouched for one of answered
+}
+
+func (r *Rule) nextRound() { r.round = round{number: r.round.number + 1} }
+
+// asking is true during the poll and during a re-poll.
+func (r *Rule) asking() bool { return !r.joined || r.repoll.open && r.BelowMinimum() }
+
+// Polls returns the number of the round under way, and who has yet to answer it.
+// Polls may be lost, so the caller repeats them.
+func (r *Rule) Polls(committed wire.Membership) (number uint64, to []wire.ID) {
+	if !r.asking() {
+		return 0, nil
+	}
+	for _, member := range r.Contacts(committed) {
+		if member.ID != r.config.ID && !slices.Contains(to, member.ID) && !slices.Contains(r.round.answered, member.ID) {
+			to = append(to, member.ID)
+		}
+	}
+	return r.round.number, to
+}
+
+// Receive takes a peer's answer to the round with the given number.
+func (r *Rule) Receive(from wire.ID, number uint64, report wire.Report) Actions {
+	if !r.asking() || number != r.round.number || slices.Contains(r.round.answered, from) {
+		return Actions{}
+	}
+	r.foreign = slices.DeleteFunc(slices.Clone(r.foreign), func(id wire.ID) bool { return id == from })
+	ours := r.membership.BootstrapID
+	theirs := report.Current.BootstrapID
+	if ours != 0 && theirs != 0 && ours != theirs {
+		r.foreign = with(r.foreign, from)
+		r.explain()
+		return Actions{}
+	}
+	r.round.answered = with(r.round.answered, from)
+	if report.Durable.Index > 0 {
+		r.round.nonEmpty = with(r.round.nonEmpty, from)
+	}
+	if r.joined {
+		r.advanceRepoll(report)
+		return Actions{}
+	}
+	if report.Vouched {
+		r.round.vouched = true
+	}
+	r.learn(report)
+	return r.advance()
+}
+
+func (r *Rule) learn(report wire.Report) {
+	r.term = max(r.term, report.Term, report.Log.Term)
+	if r.minimum.Before(report.Log) {
+		r.minimum = report.Log
+	}
+	if r.bestDurable.Before(report.Durable) {
+		r.bestDurable = report.Durable
+	}
+	r.learnMembers(report)
+}
+
+func (r *Rule) learnMembers(report wire.Report) {
+	if report.Current.Index > r.membership.Index {
+		r.membership = report.Current
+	}
+	known := slices.ContainsFunc(r.proposed, func(m wire.Membership) bool {
+		return m.Index == report.Proposed.Index && slices.Equal(m.Members, report.Proposed.Members)
+	})
+	if !known {
+		r.proposed = with(r.proposed, report.Proposed)
+	}
+}
+
+// electorate is everyone who must answer. It includes those who are only proposed
+// as members: for all we know that is committed, and one of them leads.
+func (r *Rule) electorate() []wire.Member {
+	var members []wire.Member
+	for _, proposed := range r.proposed {
+		if proposed.Index > r.membership.Index {
+			members = append(members, proposed.Members...)
+		}
+	}
+	return append(members, r.membership.Members...)
+}
+
+// absentFrom returns the peers who must answer and are not among answered.
+func (r *Rule) absentFrom(answered []wire.ID) []wire.ID {
+	var absent []wire.ID
+	for _, member := range r.electorate() {
+		if member.ID != r.config.ID && !slices.Contains(answered, member.ID) && !slices.Contains(r.excused, member.ID) {
+			absent = append(absent, member.ID)
+		}
+	}
+	slices.Sort(absent)
+	return slices.Compact(absent)
+}
+
+// advance ends the poll or begins its next round, once this round is complete.
+func (r *Rule) advance() (actions Actions) {
+	defer r.explain()
+	if len(r.absentFrom(r.round.answered)) > 0 {
+		return actions
+	}
+	r.allEmpty = false
+	r.mostEmpty = false
+	// A peer that was learned of only in this round makes it a first round again.
+	firstRound := len(r.absentFrom(r.previous)) > 0
+	if !firstRound {
+		actions.Bootstrap = r.bootstrapIfDue()
+		r.allEmpty = r.minimum.Index == 0
+		r.mostEmpty = r.needsVouch()
+		// A group that has nothing but its first entry exists once most members have written that.
+		groupExists := r.minimum.Index > 1 || r.mostDisksHoldALog()
+		if groupExists && !r.mostEmpty {
+			r.join(&actions)
+			return actions
+		}
+	}
+	r.previous = r.round.answered
+	r.nextRound()
+	// The wait for a bootstrap or a vouch may be long, so later rounds go at the pace of heartbeats.
+	actions.Poll = firstRound
+	return actions
+}
+
+// join ends the poll.
+func (r *Rule) join(actions *Actions) {
+	r.joined = true
+	r.dropMinimumIfReached()
+	actions.Join = true
+	actions.Term = r.term
+}
+
+// needsVouch is invariant 6. Any majority may have committed without the rest. If one has
+// lost its disks, what is left may be far behind, and going on from it would rewrite history.
+// Only a group that can start again from nothing takes that risk unasked.
+func (r *Rule) needsVouch() bool {
+	if r.minimum.Index <= 1 || r.config.BootstrapWhenAllEmpty || r.round.vouched {
+		return false
+	}
+	if r.bestDurable.Before(r.minimum) {
+		return false // no disk reaches the minimum, which stops the group and gives a better reason
+	}
+	return r.mostDisksAreEmpty()
+}
+
+// mostDisksHoldALog goes by this round's answers, and by our own disk.
+func (r *Rule) mostDisksHoldALog() bool {
+	return r.mostMembers(func(id wire.ID) bool {
+		return slices.Contains(r.round.nonEmpty, id) || id == r.config.ID && r.durable.Index > 0
+	})
+}
+
+// mostDisksAreEmpty is true only of a majority that includes our own disk. It is
+// not the opposite of mostDisksHoldALog, since an excused member is neither.
+func (r *Rule) mostDisksAreEmpty() bool {
+	return r.durable.Index == 0 && r.mostMembers(func(id wire.ID) bool {
+		return id == r.config.ID || slices.Contains(r.round.answered, id) && !slices.Contains(r.round.nonEmpty, id)
+	})
+}
+
+func (r *Rule) mostMembers(counts func(wire.ID) bool) bool {
+	count := 0
+	for _, member := range r.membership.Members {
+		if counts(member.ID) {
+			count++
+		}
+	}
+	return 2*count > len(r.membership.Members)
+}
+
+// bootstrapIfDue returns the membership of a new group's first entry, if we are to write that now.
+// The entry counts as committed with no leader's help, so each member writes its own copy.
+func (r *Rule) bootstrapIfDue() *wire.Membership {
+	var first wire.Membership
+	switch {
+	case r.minimum.Index == 0 && r.mayChooseBootstrapID():
+		first = wire.Membership{BootstrapID: r.config.Incarnation, Index: 1, Members: r.config.Members}
+	case r.minimum.Index == 1 && r.membership.Index == 1 && !r.hasLog:
+		first = r.membership
+	default:
+		return nil
+	}
+	r.hasLog = true
+	r.learn(wire.Report{Log: wire.Position{Term: 1, Index: 1}, Current: first})
+	return &first
+}
+
+// mayChooseBootstrapID picks the first member that is not excused, so that a group has one ID.
+func (r *Rule) mayChooseBootstrapID() bool {
+	if !r.config.BootstrapWhenAllEmpty || r.membership.Index != 0 {
+		return false
+	}
+	for _, member := range r.config.Members {
+		if !slices.Contains(r.excused, member.ID) {
+			return member.ID == r.config.ID
+		}
+	}
+	return false
+}

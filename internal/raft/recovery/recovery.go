@@ -1,0 +1,256 @@
+// Package recovery is the restart rule: what a member must find out after every start
+// before it may take part in Raft. It is pure, with no I/O, clock or Raft library.
+// Package core feeds it answers and carries out its Actions.
+//
+// Raft assumes that a disk remembers. A member cannot tell whether its own is empty by
+// accident or restored from a backup, so each incarnation (one run of the process)
+// assumes that it has forgotten votes and acknowledgements. It goes through three states:
+//
+//	polling        outside Raft, asking every peer for its term and its log
+//	below minimum  inside Raft, but its own log is behind the best one reported
+//	recovered      its own log has caught up, and Raft's usual checks are enough
+//
+// # Invariants
+//
+//  1. A member joins Raft only when every peer has answered two successive rounds of this
+//     incarnation's poll. A peer is anyone in the newest committed membership reported, or
+//     in one proposed after it.
+//  2. It joins in a term no lower than any reported, with its vote in that term spent.
+//  3. Its minimum log position is no lower than any log reported. It votes for no log below
+//     the minimum, and does not campaign until its own durable log has reached it.
+//  4. Its own answers pass on the highest term and the minimum that it has been told of.
+//  5. The minimum falls only when the durable log reaches it, or to the best log on any disk
+//     in a later round that every peer answers and in which most disks hold a log.
+//  6. A member with an empty disk does not join when most disks are empty, unless the group
+//     may be bootstrapped from nothing anyway.
+//  7. One member chooses a new group's bootstrap ID, only when all disks are empty, and tells
+//     nobody before that is durable. An answer with another bootstrap ID counts for nothing.
+//
+// An administrator can override them: Excuse takes one peer out of 1 and 5, and Vouch ends
+// 1, 3 and 5 for this member and 6 for its peers.
+//
+// # Why that is enough
+//
+// The caller guarantees one thing more: a peer that has answered a poll counts nothing from
+// the poller's earlier incarnations (see peers in package core). So once the first round is
+// over, whatever those helped to commit is on other disks, and the second round finds it, as
+// long as only a minority of disks is bad. By 3 this member helps to elect no log that lacks
+// it, and by 2 it neither votes twice in a term nor acknowledges a deposed leader.
+//
+// The journal argues the rule in entry 006, and in 014 the re-poll of invariant 5.
+// lab/recoverymodel tries every order of events.
+package recovery
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/kestrel-transit/kestrel/internal/raft/wire"
+)
+
+// Config is fixed for one incarnation.
+type Config struct {
+	ID                    wire.ID
+	Members               []wire.Member // sorted; whom to poll if no disk names anybody
+	Incarnation           uint64        // random, and different at every start
+	BootstrapWhenAllEmpty bool
+}
+
+// Local is this member's own Raft state at the time of a call.
+type Local struct {
+	Term      uint64
+	Committed wire.Membership // the newest in its log that it knows to be committed
+	Newest    wire.Membership // the newest in its log
+}
+
+// Actions is what the caller must do after an input, in the order of the fields.
+type Actions struct {
+	// Bootstrap asks for wire.BootstrapBatch to be written with this ID and these members.
+	Bootstrap *wire.Membership
+	// Join starts Raft in Term, with the vote in that term spent. It is set once.
+	Join bool
+	Term uint64
+	// Poll says that a new round has begun, and need not wait for the next heartbeat.
+	Poll bool
+}
+
+// Rule is one incarnation's state. Its slices are never changed in place, so a copy is independent.
+type Rule struct {
+	config  Config
+	durable wire.Position // the end of our log on disk
+	hasLog  bool          // while polling: our log has an entry, durable or not
+	joined  bool
+
+	// What the reports add up to, our own included.
+	term        uint64            // the highest
+	minimum     wire.Position     // the best log; zero once we have joined and reached it
+	bestDurable wire.Position     // the best log that is on a disk, and not only passed on
+	membership  wire.Membership   // the newest committed
+	proposed    []wire.Membership // all that are not known to be committed
+
+	round    round
+	previous []wire.ID // who answered the round before
+	foreign  []wire.ID // whose last answer had another bootstrap ID
+	repoll   repoll
+
+	excused []wire.ID
+	vouched bool // for our own disk, until there is a leader
+
+	// Why the last complete round did not end the poll, and the same in words.
+	allEmpty, mostEmpty bool
+	reason              string
+}
+
+// Start begins the poll of a member whose whole log, ending at durable, is on its disk.
+func Start(config Config, durable wire.Position, local Local) (*Rule, Actions) {
+	r := &Rule{
+		config:     config,
+		durable:    durable,
+		hasLog:     durable.Index > 0,
+		membership: wire.Membership{Members: config.Members},
+		round:      round{number: config.Incarnation},
+	}
+	r.learn(r.report(local))
+	actions := r.advance()
+	actions.Poll = true
+	return r, actions
+}
+
+// BelowMinimum reports whether our durable log is behind the minimum. Such a member must not campaign.
+func (r *Rule) BelowMinimum() bool { return r.durable.Before(r.minimum) }
+
+// MayVoteFor reports whether a candidate whose log ends at last may have our vote or pre-vote.
+func (r *Rule) MayVoteFor(last wire.Position) bool { return !last.Before(r.minimum) }
+
+// Reason says why the rule holds this member back. It is empty once the member has recovered.
+func (r *Rule) Reason() string { return r.reason }
+
+// Membership returns the newer of committed and the newest reported. Before there
+// is any, it holds the configured members.
+func (r *Rule) Membership(committed wire.Membership) wire.Membership {
+	if r.membership.Index >= committed.Index {
+		return r.membership
+	}
+	return committed
+}
+
+// Contacts returns everyone whom this member may speak to unasked. Where an ID
+// is repeated, the last address is the right one.
+func (r *Rule) Contacts(committed wire.Membership) []wire.Member {
+	if !r.joined {
+		return slices.Concat(r.config.Members, r.electorate())
+	}
+	return slices.Concat(committed.Members, r.Membership(committed).Members)
+}
+
+// Answer returns our answer to a peer's poll, or false if the peer has to ask again.
+//
+// The member that chose the bootstrap ID is silent until the first entry is durable.
+// Otherwise it could crash and choose a second ID while word of the first goes round.
+func (r *Rule) Answer(local Local) (wire.Report, bool) {
+	if local.Committed.BootstrapID == r.config.Incarnation && r.durable.Index == 0 {
+		return wire.Report{}, false
+	}
+	return r.report(local), true
+}
+
+// report passes on our own minimum: what we once held may by now be on no disk,
+// and then the group must stop rather than go on without it.
+func (r *Rule) report(local Local) wire.Report {
+	report := wire.Report{
+		Term:    max(local.Term, r.term),
+		Log:     r.durable,
+		Durable: r.durable,
+		Current: r.Membership(local.Committed),
+		Vouched: r.vouched,
+	}
+	if r.BelowMinimum() {
+		report.Log = r.minimum
+	}
+	if local.Newest.Index > report.Current.Index {
+		report.Proposed = local.Newest
+	}
+	return report
+}
+
+// Synced reports that the log on our disk now ends at durable.
+func (r *Rule) Synced(durable wire.Position) Actions {
+	r.durable = durable
+	if !r.joined { // it was the first entry, which may complete a majority
+		return r.advance()
+	}
+	r.dropMinimumIfReached()
+	return Actions{}
+}
+
+// dropMinimumIfReached ends the rule once our own log enforces it.
+func (r *Rule) dropMinimumIfReached() {
+	if r.minimum.Index > 0 && !r.BelowMinimum() {
+		r.minimum = wire.Position{}
+		r.explain()
+	}
+}
+
+// Excuse is the administrator's word that a peer is dead. It leaves the peer out of
+// this incarnation's poll, if that is still going on.
+func (r *Rule) Excuse(id wire.ID) (Actions, error) {
+	if id == r.config.ID || !id.Valid() {
+		return Actions{}, fmt.Errorf("member %d cannot excuse member %d", r.config.ID, id)
+	}
+	if r.joined || slices.Contains(r.excused, id) {
+		return Actions{}, nil
+	}
+	r.excused = with(r.excused, id)
+	return r.advance(), nil
+}
+
+// Vouch is the administrator's word that our disk is current. It ends the poll,
+// drops the minimum, and lets empty peers start from our disk.
+func (r *Rule) Vouch() (Actions, error) {
+	if !r.joined && !r.hasLog {
+		return Actions{}, errors.New("an empty directory cannot be current: excuse the members that are dead instead")
+	}
+	r.minimum = wire.Position{}
+	r.vouched = true
+	var actions Actions
+	if !r.joined {
+		r.join(&actions)
+	}
+	r.explain()
+	return actions, nil
+}
+
+// LeaderKnown reports that the group has a leader. A vouch must not outlast that,
+// for our disk may fall behind afterwards.
+func (r *Rule) LeaderKnown() { r.vouched = false }
+
+func (r *Rule) explain() {
+	absent := r.absentFrom(r.round.answered)
+	var foreign []wire.ID
+	for _, id := range absent {
+		if slices.Contains(r.foreign, id) {
+			foreign = append(foreign, id)
+		}
+	}
+	switch {
+	case r.joined && r.BelowMinimum():
+		r.reason = fmt.Sprintf("waiting for a leader to bring the log up to entry %d of term %d, which a peer reported",
+			r.minimum.Index, r.minimum.Term)
+	case r.joined:
+		r.reason = ""
+	case len(foreign) > 0:
+		r.reason = fmt.Sprintf("members %v hold a group that was formed apart from this disk's: empty the obsolete directories", foreign)
+	case r.mostEmpty:
+		r.reason = "most members' directories are empty, so what is left may be out of date: if it is not, vouch for it"
+	case r.allEmpty && r.config.BootstrapWhenAllEmpty:
+		r.reason = "every member's directory is empty: waiting for the first member to form the group"
+	case r.allEmpty:
+		r.reason = "every member's directory is empty, and empty directories do not create this group"
+	default:
+		r.reason = fmt.Sprintf("waiting for members %v to answer the restart poll", absent)
+	}
+}
+
+// with returns list and then item, in memory of its own.
+func with[T any](list []T, item T) []T { return append(slices.Clip(list), item) }

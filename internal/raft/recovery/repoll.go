@@ -1,0 +1,43 @@
+package recovery
+
+import "github.com/kestrel-transit/kestrel/internal/raft/wire"
+
+// repoll is one more round of the poll, for a member below its minimum that no leader
+// comes for (invariant 5).
+//
+// A minimum may name an entry that was never committed, and has since been overwritten
+// or lost with its only disk. No leader could ever bring it. Any round after the
+// first finds every entry that our earlier incarnations helped to commit, so long as only
+// a minority of disks is bad. So the minimum may fall to the best log that is on a disk
+// now. Where most disks are plainly empty it stays, and the group waits for a Vouch.
+type repoll struct {
+	open bool
+	best wire.Position // on any disk, ours included
+}
+
+// Repoll begins a re-poll, unless one is under way or none is needed. The caller has
+// heard no leader for an election timeout, and sends Polls next.
+func (r *Rule) Repoll(local Local) {
+	if !r.joined || !r.BelowMinimum() || r.repoll.open {
+		return
+	}
+	r.nextRound()
+	r.repoll = repoll{open: true}
+	r.advanceRepoll(r.report(local))
+}
+
+func (r *Rule) advanceRepoll(report wire.Report) {
+	r.learnMembers(report)
+	if r.repoll.best.Before(report.Durable) {
+		r.repoll.best = report.Durable
+	}
+	if len(r.absentFrom(r.round.answered)) > 0 {
+		return
+	}
+	if r.mostDisksHoldALog() && r.repoll.best.Before(r.minimum) {
+		r.minimum = r.repoll.best
+		r.dropMinimumIfReached()
+		r.explain()
+	}
+	r.repoll = repoll{}
+}
