@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"slices"
 	"sync/atomic"
@@ -277,39 +276,4 @@ func (b *Base) Payouts(ctx context.Context, indexes ...protocol.BurnIndex) ([]pr
 		}
 	}
 	return heights, nil
-}
-
-// Reorg is an order to replace the newest blocks.
-type Reorg struct {
-	Depth, Growth protocol.Height // blocks to replace, and to add beyond the old height
-	Orphans       kestrelv1.Orphans
-	Seed          uint64          // for a shuffle
-	Forget        []protocol.Hash // orphans to drop in any case
-	Inject        [][]byte        // transactions to mine first
-}
-
-// Reorg carries out an order at most once, however often it has to be sent, and
-// does not wait for a node that is frozen. It needs [WithToken].
-func (b *Base) Reorg(ctx context.Context, order Reorg) (*kestrelv1.ReorgResponse, error) {
-	var id protocol.Hash
-	rand.Read(id[:])
-	request := &kestrelv1.ReorgRequest{
-		Id: id.String(), Depth: uint64(order.Depth), Growth: uint64(order.Growth),
-		Orphans: order.Orphans, Seed: order.Seed, Inject: order.Inject,
-	}
-	for _, orphan := range order.Forget {
-		request.Forget = append(request.Forget, orphan.String())
-	}
-	return hedge(ctx, b.nodes, func(ctx context.Context, stub baseStub) (*kestrelv1.ReorgResponse, error) {
-		ctx, cancel := whileAnswering(ctx, stub)
-		defer cancel()
-		return stub.Reorg(ctx, request)
-	})
-}
-
-// Mine makes a development chain's next block now, if that is the one at height,
-// and returns the height of the tip. It needs [WithToken].
-func (b *Base) Mine(ctx context.Context, height protocol.Height) (protocol.Height, error) {
-	response, err := call(withSilenceLimit(ctx, briefSilence), b.nodes, 0, baseStub.Hurry, &kestrelv1.HurryRequest{Height: uint64(height)})
-	return protocol.Height(response.GetTipHeight()), err
 }

@@ -186,9 +186,26 @@ func (g *Gate) Account(ctx context.Context, key protocol.Key) (protocol.Amount, 
 	return protocol.Amount(account.GetBalance()), protocol.Nonce(account.GetNextNonce()), err
 }
 
+// Confirmation is what the operator says of a request that it once confirmed.
+type Confirmation struct {
+	Position protocol.Position // where it took effect, unless it was dropped
+	// Dropped is empty unless the request had to be run again, after a fallback
+	// or a long outage, and then failed. It is the reason.
+	Dropped     protocol.Code
+	Provisional bool // a reorg could still bring back a batch that holds the dropped request
+}
+
 // Confirmation says whether a request is confirmed or was dropped. It fails with
 // protocol.NotFound if neither, or if the request has been final for a while.
-func (g *Gate) Confirmation(ctx context.Context, id protocol.Hash) (*kestrelv1.GetConfirmationResponse, error) {
-	return call(ctx, g.gateways, gatewayTimeout, kestrelv1.GatewayServiceClient.GetConfirmation,
-		&kestrelv1.GetConfirmationRequest{Id: id.String()})
+func (g *Gate) Confirmation(ctx context.Context, id protocol.Hash) (Confirmation, error) {
+	request := &kestrelv1.GetConfirmationRequest{Id: id.String()}
+	response, err := call(ctx, g.gateways, gatewayTimeout, kestrelv1.GatewayServiceClient.GetConfirmation, request)
+	if err != nil {
+		return Confirmation{}, err
+	}
+	return Confirmation{
+		Position:    protocol.Position(response.GetPosition()),
+		Dropped:     protocol.Code(response.GetDropped()),
+		Provisional: response.GetProvisional(),
+	}, nil
 }

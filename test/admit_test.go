@@ -130,7 +130,7 @@ func TestOneFareOpensOneGateThroughARebaseAndFinality(t *testing.T) {
 	// The reorg drops whatever the sequencer has posted, and the outage makes it all stale.
 	s.do("kill", "sequencer")
 	s.mine(1)
-	s.reorg(client.Reorg{Depth: 1, Orphans: kestrelv1.Orphans_ORPHANS_DROP})
+	s.reorg(client.Reorg{Depth: 1, Orphans: client.OrphansDrop})
 	forced := s.sign(protocol.KindPay, s.bob, s.metro, 1)
 	s.must(s.base.Post(s.ctx, forced.bytes)[0].Err)
 	s.mine(s.tip().Height + 1)

@@ -22,7 +22,6 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
 	"github.com/kestrel-transit/kestrel/lab/devnettest"
-	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -434,7 +433,7 @@ func TestExitCommandWithEveryoneElseDead(t *testing.T) {
 	s.check(result.Complete && result.Claimed >= startRollup+9_00, result)
 	s.check(s.tip().Queue.Length == 2, "more than one burn beside the deposit")
 
-	s.reorg(client.Reorg{Depth: protocol.MaxReorgDepth, Orphans: kestrelv1.Orphans_ORPHANS_DROP})
+	s.reorg(client.Reorg{Depth: protocol.MaxReorgDepth, Orphans: client.OrphansDrop})
 	s.wantBase(s.alice, startBase+startRollup+12_00)
 	s.laptop().says(exit+" --replay", "An exit goes like this", "nothing to take out")
 }
@@ -444,7 +443,7 @@ func TestExitCommandThroughReorgs(t *testing.T) {
 	w.waitBlocks(1) // the genesis cannot be replaced
 	w.skipTo(protocol.MaxReorgDepth)
 	run := w.laptop().start("exit alice --base %s", strings.Join(w.net.File().BaseAPIs(), ","))
-	drop := client.Reorg{Depth: protocol.MaxReorgDepth, Orphans: kestrelv1.Orphans_ORPHANS_DROP}
+	drop := client.Reorg{Depth: protocol.MaxReorgDepth, Orphans: client.OrphansDrop}
 
 	first := run.step("burn")
 	w.reorg(drop)

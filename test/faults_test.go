@@ -9,7 +9,6 @@ import (
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
-	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -19,8 +18,8 @@ const frequentSnapshots = 32 << 10
 
 func TestDeepestReorgLosesNoConfirmation(t *testing.T) {
 	t.Parallel()
-	for name, orphans := range map[string]kestrelv1.Orphans{
-		"remine": kestrelv1.Orphans_ORPHANS_REMINE, "shuffle": kestrelv1.Orphans_ORPHANS_SHUFFLE, "drop": kestrelv1.Orphans_ORPHANS_DROP,
+	for name, orphans := range map[string]client.Orphans{
+		"remine": client.OrphansRemine, "shuffle": client.OrphansShuffle, "drop": client.OrphansDrop,
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, devnet.Config{})

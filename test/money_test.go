@@ -7,7 +7,6 @@ import (
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
-	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -121,7 +120,7 @@ func (w *world) wantNoMoreThan(who *rider, limitAt func(protocol.Height) protoco
 	return final
 }
 
-func (w *world) reorg(order client.Reorg) *kestrelv1.ReorgResponse {
+func (w *world) reorg(order client.Reorg) client.ReorgResult {
 	w.Helper()
 	response, err := w.base.Reorg(w.ctx, order)
 	w.must(err)

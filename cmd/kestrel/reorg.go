@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"encoding/base64"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -11,7 +10,6 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/cli"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
-	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -33,7 +31,7 @@ func (a *app) reorgCommand() *cobra.Command {
 	inject := flags.StringSlice("inject", nil, "transactions in base64 to mine first, in place of orphans that conflict with them")
 
 	return a.adminCommand(command, func(ctx context.Context, r *rider, base *client.Base, _ []string) (err error) {
-		order.Orphans = kestrelv1.Orphans(kestrelv1.Orphans_value["ORPHANS_"+strings.ToUpper(orphans.value)])
+		order.Orphans = client.OrphansNamed(orphans.value)
 		order.Forget, err = rpc.ParseEach(*forget, protocol.ParseHash)
 		if err != nil {
 			return cli.Usagef("--forget takes IDs of 64 hexadecimal digits")
@@ -48,12 +46,12 @@ func (a *app) reorgCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		tip := func(h *kestrelv1.Header) map[string]any {
-			return map[string]any{"height": h.GetHeight(), "hash": h.GetHash()}
+		tip := func(h protocol.Header) map[string]any {
+			return map[string]any{"height": uint64(h.Height), "hash": h.Hash().String()}
 		}
 		rows := table{
-			{"old tip", done.OldTip.GetHeight(), done.OldTip.GetHash()},
-			{"new tip", done.NewTip.GetHeight(), done.NewTip.GetHash()},
+			{"old tip", uint64(done.OldTip.Height), done.OldTip.Hash().String()},
+			{"new tip", uint64(done.NewTip.Height), done.NewTip.Hash().String()},
 		}
 		return a.Print(map[string]any{"old_tip": tip(done.OldTip), "new_tip": tip(done.NewTip), "orphaned": done.Orphaned, "mined": done.Mined},
 			"%s\nThe old blocks held %s, and the new ones hold %d.", rows, counted(uint64(done.Orphaned), "transaction", "transactions"), done.Mined)

@@ -190,7 +190,7 @@ func TestTheQueueComesInPagesOfOneFork(t *testing.T) {
 	// The reorg comes while the first page is on its way.
 	shuffled := n.interrupted(func(before, after int64) bool {
 		if before < pieceSize/2 && after >= pieceSize/2 {
-			if _, err := n.base.Reorg(n.ctx, client.Reorg{Depth: 2, Orphans: kestrelv1.Orphans_ORPHANS_SHUFFLE, Seed: 1}); err != nil {
+			if _, err := n.base.Reorg(n.ctx, client.Reorg{Depth: 2, Orphans: client.OrphansShuffle, Seed: 1}); err != nil {
 				t.Error(err)
 			}
 		}

@@ -15,10 +15,10 @@ import (
 )
 
 func TestEachKindOfReorg(t *testing.T) {
-	const remine, shuffle, drop = kestrelv1.Orphans_ORPHANS_REMINE, kestrelv1.Orphans_ORPHANS_SHUFFLE, kestrelv1.Orphans_ORPHANS_DROP
+	const remine, shuffle, drop = client.OrphansRemine, client.OrphansShuffle, client.OrphansDrop
 	// Alice has paid bob 1, 10 and 100 in the oldest of the 40 blocks.
 	for name, c := range map[string]struct {
-		orphans        kestrelv1.Orphans
+		orphans        client.Orphans
 		forget, rival  bool
 		mined          uint64
 		paid           protocol.Amount
@@ -44,12 +44,12 @@ func TestEachKindOfReorg(t *testing.T) {
 				order.Inject = [][]byte{n.request(protocol.KindTransfer, alice, stranger, 7)}
 			}
 			response := must(n.base.Reorg(n.ctx, order))(t)
-			if response.OldTip.Hash != old.Hash().String() || response.NewTip.Height != 118 || response.Orphaned != 3 || response.Mined != c.mined {
+			if response.OldTip.Hash() != old.Hash() || response.NewTip.Height != 118 || response.Orphaned != 3 || response.Mined != c.mined {
 				t.Errorf("the answer is %v", response)
 			}
 			for i := range n.apis {
 				n.expectBalance(n.only(i), bob, funds+c.paid)
-				if tip := must(n.only(i).Header(n.ctx, 118))(t); tip.Hash().String() != response.NewTip.Hash {
+				if tip := must(n.only(i).Header(n.ctx, 118))(t); tip.Hash() != response.NewTip.Hash() {
 					t.Errorf("node %d is on another fork", i)
 				}
 			}
@@ -257,7 +257,7 @@ func TestLandSendsAgainWhatAReorgDrops(t *testing.T) {
 	if height := must(receive(n.ctx, seen))(t); height != 11 {
 		t.Fatalf("it first landed in block %d", height)
 	}
-	must(n.base.Reorg(n.ctx, client.Reorg{Depth: 3, Orphans: kestrelv1.Orphans_ORPHANS_DROP}))(t)
+	must(n.base.Reorg(n.ctx, client.Reorg{Depth: 3, Orphans: client.OrphansDrop}))(t)
 	awaitWaiter()
 	n.reach(19)
 	if result := must(receive(n.ctx, landed))(t); result.Err != nil || result.Height != 14 {

@@ -264,12 +264,12 @@ func (w *Wallet) askOperator(ctx context.Context, id protocol.Hash, known *Signe
 	status.Source = SourceOperator
 	if response.Dropped != "" {
 		status.State = StateDropped
-		status.Failure = protocol.Code(response.Dropped)
+		status.Failure = response.Dropped
 		status.Provisional = response.Provisional
 		return status, nil
 	}
 	status.State = StateConfirmed
-	status.Position = new(protocol.Position(response.Position))
+	status.Position = new(response.Position)
 	_ = w.verify(ctx, status) // a rebase can move a request, so the wrong position leaves it confirmed
 	return status, nil
 }

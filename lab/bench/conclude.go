@@ -194,8 +194,8 @@ func (r *run) inquire(ctx context.Context, rows []int, c *audit.Circumstances) b
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			c.Dropped[row] = status.GetDropped() != ""
-			explained = explained && (c.Dropped[row] && !status.GetProvisional() || unknown && lostUs > 0)
+			c.Dropped[row] = status.Dropped != ""
+			explained = explained && (c.Dropped[row] && !status.Provisional || unknown && lostUs > 0)
 			return nil
 		})
 	}

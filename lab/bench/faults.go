@@ -11,7 +11,6 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/lab/bench/audit"
 	"github.com/kestrel-transit/kestrel/lab/bench/workload"
-	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -139,8 +138,7 @@ func (r *run) reorg(ctx context.Context, fault *workload.Fault, seed uint64) err
 	deadlines := tapDeadlines{faults: r.workload.Faults, timeout: r.Timeout}
 	ctx, cancel := context.WithDeadline(ctx, r.wallTime(deadlines.of(r.Now())))
 	defer cancel()
-	orphans := kestrelv1.Orphans_value["ORPHANS_"+strings.ToUpper(cmp.Or(fault.Orphans, "remine"))]
-	_, err := r.Reorg(ctx, client.Reorg{Depth: fault.Depth, Growth: fault.Growth, Orphans: kestrelv1.Orphans(orphans), Seed: seed})
+	_, err := r.Reorg(ctx, client.Reorg{Depth: fault.Depth, Growth: fault.Growth, Orphans: client.OrphansNamed(fault.Orphans), Seed: seed})
 	if err == nil {
 		r.Note(workload.Reorg, deploy.Base)
 	}

@@ -10,9 +10,7 @@ import (
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
-	"github.com/kestrel-transit/kestrel/internal/rpc"
 	"github.com/kestrel-transit/kestrel/lab/bench/audit"
-	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -65,16 +63,15 @@ func (r *run) watchNode(ctx context.Context, node int) {
 
 // Reorg has the base chain carry out an order, and records the blocks that it removed.
 // One may have stood so briefly that no node's stream had it.
-func (s *Stage) Reorg(ctx context.Context, order client.Reorg) (*kestrelv1.ReorgResponse, error) {
-	response, err := s.Base.Reorg(ctx, order)
-	for _, encoded := range response.GetRemoved() {
-		header, err := rpc.ParseHeader(encoded)
-		if err != nil {
-			return nil, err
-		}
-		s.headerLog.note(&header)
+func (s *Stage) Reorg(ctx context.Context, order client.Reorg) (client.ReorgResult, error) {
+	result, err := s.Base.Reorg(ctx, order)
+	if err != nil {
+		return client.ReorgResult{}, err // as it is: callers say which reorg it was
 	}
-	return response, err
+	for i := range result.Removed {
+		s.headerLog.note(&result.Removed[i])
+	}
+	return result, nil
 }
 
 // leader returns the node that has got furthest, with its newest header.

@@ -13,7 +13,6 @@ import (
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/lab/bench/audit"
 	"github.com/kestrel-transit/kestrel/lab/bench/workload"
-	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -211,7 +210,7 @@ func (e *exodus) strike(ctx context.Context, s *stage) error {
 	if err := s.await(ctx, "half to be paid", func(tip *protocol.Header) bool { return tip.Claimed >= tip.Settled.Burned/2 }); err != nil {
 		return err
 	}
-	oldTip, newTip, err := s.reorg(ctx, client.Reorg{Depth: protocol.MaxReorgDepth, Orphans: kestrelv1.Orphans_ORPHANS_DROP})
+	oldTip, newTip, err := s.reorg(ctx, client.Reorg{Depth: protocol.MaxReorgDepth, Orphans: client.OrphansDrop})
 	if err != nil {
 		return err
 	}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
-	"github.com/kestrel-transit/kestrel/internal/rpc"
 	"github.com/kestrel-transit/kestrel/lab/bench/audit"
 	"github.com/kestrel-transit/kestrel/lab/bench/workload"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
@@ -130,7 +129,7 @@ func (r *reorg) dealt(f fate) int { return (len(r.ids) + int(fates-1-f)) / int(f
 
 // prepareAttack finds the deposits, and makes the order that deals out their fates.
 func (r *reorg) prepareAttack(h *audit.History) (order client.Reorg) {
-	order.Orphans = kestrelv1.Orphans_ORPHANS_SHUFFLE
+	order.Orphans = client.OrphansShuffle
 	for row := range h.Rows {
 		if h.Rows[row].Kind != workload.Deposit {
 			continue
@@ -161,11 +160,11 @@ func (r *reorg) backToBack(ctx context.Context, s *stage) error {
 	if err := s.await(ctx, "the next reorgs", reaches(s.tip().Height+calmBetween)); err != nil {
 		return err
 	}
-	shuffle := client.Reorg{Orphans: kestrelv1.Orphans_ORPHANS_SHUFFLE}
+	shuffle := client.Reorg{Orphans: client.OrphansShuffle}
 	if err := r.strike(ctx, s, shuffle); err != nil {
 		return err
 	}
-	if err := r.strike(ctx, s, client.Reorg{Orphans: kestrelv1.Orphans_ORPHANS_REMINE, Growth: protocol.MaxReorgGrowth}); err != nil {
+	if err := r.strike(ctx, s, client.Reorg{Orphans: client.OrphansRemine, Growth: protocol.MaxReorgGrowth}); err != nil {
 		return err
 	}
 	if err := s.await(ctx, "the repair to begin", reaches(r.forks[2].newTip.Height+1)); err != nil {
@@ -342,8 +341,5 @@ func (s *stage) reorg(ctx context.Context, order client.Reorg) (oldTip, newTip p
 	if err != nil {
 		return oldTip, newTip, fmt.Errorf("a reorg of %d blocks: %w", order.Depth, err)
 	}
-	if oldTip, err = rpc.ParseHeader(response.OldTip); err == nil {
-		newTip, err = rpc.ParseHeader(response.NewTip)
-	}
-	return oldTip, newTip, err
+	return response.OldTip, response.NewTip, nil
 }

@@ -46,9 +46,22 @@ func (c *Console) Faucet(ctx context.Context, request *kestrelv1.FaucetRequest) 
 func (c *Console) Reorg(ctx context.Context, request *kestrelv1.ConsoleReorgRequest) (*kestrelv1.ReorgResponse, error) {
 	order := client.Reorg{Depth: protocol.Height(request.Depth)}
 	if request.Drop {
-		order.Orphans = kestrelv1.Orphans_ORPHANS_DROP
+		order.Orphans = client.OrphansDrop
 	}
-	return c.base.Reorg(ctx, order)
+	result, err := c.base.Reorg(ctx, order)
+	if err != nil {
+		return nil, err // as it is: the page shows the base node's refusal
+	}
+	response := &kestrelv1.ReorgResponse{
+		OldTip:   rpc.Header(&result.OldTip),
+		NewTip:   rpc.Header(&result.NewTip),
+		Orphaned: result.Orphaned,
+		Mined:    result.Mined,
+	}
+	for i := range result.Removed {
+		response.Removed = append(response.Removed, rpc.Header(&result.Removed[i]))
+	}
+	return response, nil
 }
 
 // Censor implements kestrelv1.ConsoleServiceHandler.

@@ -25,8 +25,6 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
-	"github.com/kestrel-transit/kestrel/internal/rpc"
-	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -278,14 +276,13 @@ func (w *world) reorg() Reorg {
 		return Reorg{}
 	}
 	began := time.Now()
-	response, err := w.base.Reorg(w.ctx, client.Reorg{Depth: protocol.MaxReorgDepth, Orphans: kestrelv1.Orphans_ORPHANS_DROP})
+	response, err := w.base.Reorg(w.ctx, client.Reorg{Depth: protocol.MaxReorgDepth, Orphans: client.OrphansDrop})
 	if err != nil {
 		w.check("ordering the reorg", err)
 		return Reorg{}
 	}
-	oldTip, oldErr := rpc.ParseHeader(response.OldTip)
-	newTip, newErr := rpc.ParseHeader(response.NewTip)
-	w.check("reading the reorg's answer", errors.Join(oldErr, newErr))
+	oldTip := response.OldTip
+	newTip := response.NewTip
 	reorg := Reorg{
 		Height:   newTip.Height,
 		Depth:    len(response.Removed),
