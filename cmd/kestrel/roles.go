@@ -83,7 +83,7 @@ func (a *app) followerCommand() *cobra.Command {
 			return err
 		}
 		return follower.Run(ctx, n.env, follower.Config{
-			Genesis: genesis, Dir: n.data, Base: n.base, Roots: roots, PostFallbacks: !noFallbacks, Portal: portal, Workers: n.workers, MaxReplay: maxReplay,
+			Genesis: genesis, Dir: n.data, Base: n.base, Roots: roots, PostFallbacks: !noFallbacks, WebProxy: portal, Workers: n.workers, MaxReplay: maxReplay,
 		})
 	})
 	command.Flags().BoolVar(&noFallbacks, "no-fallbacks", false, "leave overdue queue entries for others to post")

@@ -68,7 +68,7 @@ func groupName(chain protocol.Hash) string { return role + " " + chain.String() 
 // Create makes dir one of the first members of a new chain. Run never does that
 // by itself, or nodes that had lost their disks would start a second history.
 func Create(dir string, chain protocol.Hash, id raft.ID, members []raft.Member) error {
-	lock, err := disk.Open(dir, role, diskFormat, chain)
+	lock, err := disk.Lock(dir, role, diskFormat, chain)
 	if err != nil {
 		return err
 	}
@@ -82,7 +82,7 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 
 // run leaves it to the caller when blocks are made, so that a test can make them by hand.
 func run(ctx context.Context, env *node.Env, cfg Config, mine func(*miner, context.Context) error) error {
-	lock, err := disk.Open(cfg.Dir, role, diskFormat, cfg.Genesis.Chain)
+	lock, err := disk.Lock(cfg.Dir, role, diskFormat, cfg.Genesis.Chain)
 	if err != nil {
 		return err
 	}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,6 +12,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/base/nullifiers"
 	"github.com/kestrel-transit/kestrel/internal/base/txindex"
 	"github.com/kestrel-transit/kestrel/internal/burnlog"
+	"github.com/kestrel-transit/kestrel/internal/disk"
 )
 
 // The folders of a node's directory, beside the replica's files.
@@ -37,7 +37,7 @@ func openStores(dir string, indexCacheBytes int64, log *slog.Logger) (stores, er
 	if err != nil {
 		return stores{}, fmt.Errorf("opening the archive: %w", err)
 	}
-	burns, err := openBurnLog(filepath.Join(dir, burnLogDir), log)
+	burns, err := openBurnLog(dir, log)
 	if err != nil {
 		return stores{}, err
 	}
@@ -54,15 +54,15 @@ func openStores(dir string, indexCacheBytes int64, log *slog.Logger) (stores, er
 }
 
 func openBurnLog(dir string, log *slog.Logger) (*burnlog.Log, error) {
-	burns, err := burnlog.Open(vfs.Default, dir)
+	burns, err := burnlog.Open(disk.Dir(dir), burnLogDir)
 	if !errors.Is(err, burnlog.ErrDamaged) {
 		return burns, err
 	}
 	log.Warn("the burn log is damaged, and will be made again", "error", err)
-	if err := os.RemoveAll(dir); err != nil {
+	if err := disk.Dir(dir).RemoveAll(burnLogDir); err != nil {
 		return nil, fmt.Errorf("removing the damaged burn log: %w", err)
 	}
-	return burnlog.Open(vfs.Default, dir)
+	return burnlog.Open(disk.Dir(dir), burnLogDir)
 }
 
 // close only spares the next start some work, so a failure is no reason to stop differently.

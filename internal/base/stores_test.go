@@ -5,16 +5,15 @@ import (
 	"errors"
 	"io"
 	"log/slog"
-	"os"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/kestrel-transit/kestrel/internal/base/archive"
 	"github.com/kestrel-transit/kestrel/internal/base/nullifiers"
 	"github.com/kestrel-transit/kestrel/internal/burnlog"
+	"github.com/kestrel-transit/kestrel/internal/disk"
+	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/rules/bridge"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -54,8 +53,8 @@ func TestDamagedNullifiersHaltTheNode(t *testing.T) {
 		"a snapshot": func(m *loneMachine) bool { return m.Snapshot()(io.Discard) == nil },
 	} {
 		t.Run(name, func(t *testing.T) {
-			file := must(os.CreateTemp(t.TempDir(), ""))(t)
-			scratch := func() (nullifiers.File, error) { return file, nil }
+			file := must(disk.TempFile(t.TempDir()))(t)
+			scratch := func() (disk.File, error) { return file, nil }
 			m := machineWith(t, stores{nullifiers: nullifiers.Config{Scratch: scratch, CachePages: 1}})
 			m.paid.Add(0)
 			m.paid.Add(1 << 20) // which sends the first to the file
@@ -79,13 +78,13 @@ func TestFetchedBurnsCountOnlyOnceTheyLeadToTheRoot(t *testing.T) {
 	for i := range burns {
 		burns[i].Amount = protocol.Amount(i + 1)
 	}
-	whole := must(burnlog.Open(vfs.NewMem(), "whole"))(t)
+	whole := must(burnlog.Open(new(disktest.Disk), "whole"))(t)
 	check := func(err error) { must(0, err)(t) }
 	check(whole.Append(0, burns))
 	settledAt := func(size protocol.BurnIndex) *protocol.Commitment {
 		return &protocol.Commitment{Burns: size, BurnRoot: must(whole.Root(size))(t)}
 	}
-	k := newBurnKeeper(must(burnlog.Open(vfs.NewMem(), "burns"))(t), make(chan struct{}), slog.New(slog.DiscardHandler))
+	k := newBurnKeeper(must(burnlog.Open(new(disktest.Disk), "burns"))(t), make(chan struct{}), slog.New(slog.DiscardHandler))
 	expect := func(when string, size, from, to protocol.BurnIndex) {
 		t.Helper()
 		gapFrom, gapTo := k.gap()

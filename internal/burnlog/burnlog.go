@@ -22,8 +22,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -40,8 +39,7 @@ const burnsPerWrite = 8192
 // Log is the burn log. All its methods may be called from any goroutine. Reads
 // wait only for Truncate and Close, and Append does not wait for Sync.
 type Log struct {
-	fs    vfs.FS
-	dir   string
+	dir   disk.FS
 	tiers [tierCount]tier
 	edge  atomic.Pointer[edge] // the one last used
 
@@ -56,14 +54,15 @@ type Log struct {
 	synced uint64 // the size that the head file holds; guarded by syncing
 }
 
-// Open opens the log in dir, or creates an empty one. The log has the burns that
+// Open opens the log in a subdirectory of parent, or creates an empty one. The log has the burns that
 // it had at the last Sync or Close. Open reads only the right edge of the tree:
 // damage elsewhere is reported by the call that meets it.
-func Open(fs vfs.FS, dir string) (*Log, error) {
-	if err := fs.MkdirAll(dir, 0o700); err != nil {
+func Open(parent disk.FS, name string) (*Log, error) {
+	dir, err := parent.Sub(name)
+	if err != nil {
 		return nil, fmt.Errorf("creating the burn log: %w", err)
 	}
-	l := &Log{fs: fs, dir: dir}
+	l := &Log{dir: dir}
 	if err := l.load(); err != nil {
 		return nil, errors.Join(err, l.closeFiles())
 	}
@@ -72,18 +71,17 @@ func Open(fs vfs.FS, dir string) (*Log, error) {
 
 func (l *Log) load() error {
 	for number := range l.tiers {
-		path := l.fs.PathJoin(l.dir, fmt.Sprintf("tier-%d", number))
-		file, err := l.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		file, err := l.dir.OpenOrCreate(fmt.Sprintf("tier-%d", number))
 		if err != nil {
 			return fmt.Errorf("opening the burn log: %w", err)
 		}
 		l.tiers[number].number = number
 		l.tiers[number].file = file
 	}
-	if err := errors.Join(syncDir(l.fs, l.dir), syncDir(l.fs, l.fs.PathDir(l.dir))); err != nil {
+	if err := l.dir.Sync(); err != nil {
 		return fmt.Errorf("syncing the burn log's directory: %w", err)
 	}
-	saved, err := readHead(l.fs, l.dir)
+	saved, err := readHead(l.dir)
 	if err != nil {
 		return err
 	}
@@ -249,7 +247,7 @@ func (l *Log) saveHead(size uint64) error {
 	if err != nil {
 		return err
 	}
-	if err := writeHead(l.fs, l.dir, head{size: size, root: root}); err != nil {
+	if err := writeHead(l.dir, head{size: size, root: root}); err != nil {
 		return fmt.Errorf("saving the burn log's size: %w", err)
 	}
 	l.synced = size

@@ -4,23 +4,23 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
-	"io"
 	"math/rand/v2"
 	"runtime"
 	"slices"
 	"sync"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"pgregory.net/rapid"
 
 	"github.com/kestrel-transit/kestrel/internal/burnlog"
+	"github.com/kestrel-transit/kestrel/internal/disk"
+	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/rules/merkle"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-const dir = "/burns"
+const dir = "burns"
 
 // someBurns returns burns that differ from each other, and from those of any other seed.
 func someBurns(seed, count int) []protocol.Burn {
@@ -51,7 +51,7 @@ func must(t fataler, err error) {
 	}
 }
 
-func open(t fataler, fs vfs.FS, dir string) *burnlog.Log {
+func open(t fataler, fs disk.FS, dir string) *burnlog.Log {
 	t.Helper()
 	log, err := burnlog.Open(fs, dir)
 	must(t, err)
@@ -85,7 +85,7 @@ func checkRoot(t fataler, log *burnlog.Log, tree *merkle.Tree, size int) {
 func TestEveryBurnAtEverySize(t *testing.T) {
 	burns := someBurns(0, 290)
 	tree := treeOf(burns)
-	log := open(t, vfs.NewMem(), dir)
+	log := open(t, new(disktest.Disk), dir)
 	for i := range burns {
 		must(t, log.Append(protocol.BurnIndex(i), burns[i:i+1]))
 		checkRoot(t, log, tree, i+1)
@@ -100,7 +100,7 @@ func TestEveryBurnAtEverySize(t *testing.T) {
 
 func TestWhatTheLogLacksIsRefused(t *testing.T) {
 	burns := someBurns(0, 20)
-	log := open(t, vfs.NewMem(), dir)
+	log := open(t, new(disktest.Disk), dir)
 	must(t, log.Append(0, burns))
 	if err := log.Append(21, burns); err == nil {
 		t.Error("a hole was accepted")
@@ -126,7 +126,7 @@ func TestWhatTheLogLacksIsRefused(t *testing.T) {
 // truncated or lost ones differ from them.
 func TestAppendsTruncationsAndPowerCuts(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		fs := vfs.NewCrashableMem()
+		fs := new(disktest.Disk)
 		log := open(t, fs, dir)
 		var burns []protocol.Burn
 		synced := 0
@@ -141,7 +141,7 @@ func TestAppendsTruncationsAndPowerCuts(t *testing.T) {
 				must(t, log.Truncate(protocol.BurnIndex(len(burns))))
 			case 2:
 				random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "cut"), 0))
-				fs = fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random})
+				fs = fs.AfterUnorderedPowerCut(50, random)
 				log = open(t, fs, dir)
 				burns = burns[:synced]
 			case 3:
@@ -174,29 +174,29 @@ func TestAppendsTruncationsAndPowerCuts(t *testing.T) {
 	})
 }
 
-func contentOf(t *testing.T, fs vfs.FS, path string) []byte {
-	file, err := fs.Open(path)
-	must(t, err)
-	defer file.Close()
-	content, err := io.ReadAll(file)
+func contentOf(t *testing.T, fs disk.FS, path string) []byte {
+	content, err := disk.ReadFile(fs, path)
 	must(t, err)
 	return content
 }
 
-func replace(t *testing.T, fs vfs.FS, path string, content []byte) {
-	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+func replace(t *testing.T, fs disk.FS, path string, content []byte) {
+	file, err := fs.Create(path)
 	must(t, err)
-	_, err = file.Write(slices.Clone(content))
+	_, err = file.WriteAt(content, 0)
 	must(t, errors.Join(err, file.Close()))
 }
 
 func TestDamageIsReportedAndNeverServed(t *testing.T) {
 	burns := someBurns(0, 300)
 	tree := treeOf(burns)
-	fs := vfs.NewMem()
+	fs := new(disktest.Disk)
 	log := open(t, fs, dir)
 	must(t, log.Append(0, burns))
 	must(t, log.Close())
+
+	files, err := fs.Sub(dir)
+	must(t, err)
 
 	// noticed opens the log and proves a burn of every tile.
 	noticed := func() bool {
@@ -210,9 +210,8 @@ func TestDamageIsReportedAndNeverServed(t *testing.T) {
 		}
 		return errors.Is(err, burnlog.ErrDamaged)
 	}
-	for _, name := range []string{"head", "tier-0", "tier-1", "tier-2"} {
-		path := fs.PathJoin(dir, name)
-		sound := contentOf(t, fs, path)
+	for _, path := range []string{"head", "tier-0", "tier-1", "tier-2"} {
+		sound := contentOf(t, files, path)
 		for at := 0; at < len(sound); at += 1 + len(sound)/200 {
 			flipped := slices.Clone(sound)
 			flipped[at] ^= 1 << (at % 8)
@@ -222,23 +221,23 @@ func TestDamageIsReportedAndNeverServed(t *testing.T) {
 				"zeros":         slices.Concat(sound[:at], make([]byte, len(sound)-at)),
 			}
 			for harm, content := range harms {
-				replace(t, fs, path, content)
+				replace(t, files, path, content)
 				if !slices.Equal(content, sound) && !noticed() {
-					t.Fatalf("%s at byte %d of %s went unnoticed", harm, at, name)
+					t.Fatalf("%s at byte %d of %s went unnoticed", harm, at, path)
 				}
 			}
 		}
-		replace(t, fs, path, sound)
+		replace(t, files, path, sound)
 	}
 	if noticed() {
 		t.Fatal("a sound log counts as damaged")
 	}
 
-	path := fs.PathJoin(dir, "tier-0")
-	misplaced := contentOf(t, fs, path)
+	path := "tier-0"
+	misplaced := contentOf(t, files, path)
 	stride := len(misplaced) / len(burns)
 	copy(misplaced[:stride], misplaced[stride:])
-	replace(t, fs, path, misplaced)
+	replace(t, files, path, misplaced)
 	if !noticed() {
 		t.Fatal("a burn in another's place went unnoticed")
 	}
@@ -251,7 +250,7 @@ func TestDamageIsReportedAndNeverServed(t *testing.T) {
 func TestProofsWhileTheLogGrowsAndSyncs(t *testing.T) {
 	burns := someBurns(0, 20_000)
 	tree := treeOf(burns)
-	log := open(t, vfs.NewMem(), dir)
+	log := open(t, new(disktest.Disk), dir)
 	must(t, log.Append(0, burns[:1]))
 	var readers sync.WaitGroup
 	for range 3 {
@@ -275,7 +274,7 @@ func TestProofsWhileTheLogGrowsAndSyncs(t *testing.T) {
 
 // P10: once the caches are full, more burns take no more memory.
 func TestMemoryDoesNotGrowWithTheLog(t *testing.T) {
-	log := open(t, vfs.Default, t.TempDir())
+	log := open(t, disk.Dir(t.TempDir()), dir)
 	defer log.Close()
 	burns := someBurns(0, 50_000)
 	heapAfter := func(blocks int) uint64 {
@@ -301,7 +300,7 @@ func TestMemoryDoesNotGrowWithTheLog(t *testing.T) {
 }
 
 func BenchmarkAppendBlock(b *testing.B) {
-	log := open(b, vfs.Default, b.TempDir())
+	log := open(b, disk.Dir(b.TempDir()), dir)
 	defer log.Close()
 	burns := someBurns(0, 100_000)
 	for b.Loop() {
@@ -310,7 +309,7 @@ func BenchmarkAppendBlock(b *testing.B) {
 }
 
 func BenchmarkProve(b *testing.B) {
-	log := open(b, vfs.Default, b.TempDir())
+	log := open(b, disk.Dir(b.TempDir()), dir)
 	defer log.Close()
 	burns := someBurns(0, 100_003)
 	for range 40 {

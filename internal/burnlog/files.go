@@ -5,12 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
 	"io/fs"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -26,7 +24,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // tier is one file of equal records, each followed by its checksum.
 type tier struct {
 	number int
-	file   vfs.File                          // nil once the log is closed
+	file   disk.File                         // nil once the log is closed
 	cache  [cachedTiles]atomic.Pointer[tile] // of complete tiles
 	last   atomic.Pointer[tile]              // the incomplete one at the end, as it was when last read
 }
@@ -63,7 +61,7 @@ func (t *tier) write(first uint64, count, size int, appendRecord func(out []byte
 	offset := int64(first) * int64(stride)
 	_, err := t.file.WriteAt(out, offset)
 	if err == nil && len(out) >= writeBackAfter {
-		_, err = t.file.SyncTo(offset + int64(len(out)))
+		err = t.file.StartWriteback(offset + int64(len(out)))
 	}
 	if err != nil {
 		return fmt.Errorf("writing tier %d of the burn log: %w", t.number, err)
@@ -128,8 +126,8 @@ const (
 )
 
 // readHead returns the head of an empty log if there is no file.
-func readHead(files vfs.FS, dir string) (head, error) {
-	file, err := files.Open(files.PathJoin(dir, headFile))
+func readHead(dir disk.FS) (head, error) {
+	file, err := dir.Open(headFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		return head{}, nil
 	}
@@ -138,7 +136,7 @@ func readHead(files vfs.FS, dir string) (head, error) {
 	}
 	defer file.Close()
 	encoded := make([]byte, headSize+crc32.Size)
-	if _, err := io.ReadFull(file, encoded); err != nil {
+	if _, err := file.ReadAt(encoded, 0); err != nil {
 		return head{}, fmt.Errorf("%w: reading its head: %v", ErrDamaged, err)
 	}
 	saved := head{size: binary.BigEndian.Uint64(encoded), root: protocol.Hash(encoded[8:])}
@@ -149,31 +147,9 @@ func readHead(files vfs.FS, dir string) (head, error) {
 }
 
 // writeHead replaces the head in one step, and durably.
-func writeHead(files vfs.FS, dir string, h head) error {
+func writeHead(dir disk.FS, h head) error {
 	encoded := binary.BigEndian.AppendUint64(nil, h.size)
 	encoded = append(encoded, h.root[:]...)
 	encoded = binary.BigEndian.AppendUint32(encoded, crc32.Checksum(encoded, castagnoli))
-
-	path := files.PathJoin(dir, headFile)
-	draft := path + ".tmp"
-	file, err := files.Create(draft, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(encoded)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := files.Rename(draft, path); err != nil {
-		return err
-	}
-	return syncDir(files, dir)
-}
-
-func syncDir(files vfs.FS, dir string) error {
-	handle, err := files.OpenDir(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(handle.Sync(), handle.Close())
+	return disk.Replace(dir, headFile, disk.Throttle{}, disk.Bytes(encoded))
 }

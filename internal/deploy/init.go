@@ -156,7 +156,7 @@ func (f *File) write(genesis *protocol.Genesis, keys seeds) error {
 			return err
 		}
 	}
-	if err := disk.Sync(filepath.Join(f.dir, dataDir)); err != nil {
+	if err := disk.SyncDir(filepath.Join(f.dir, dataDir)); err != nil {
 		return err
 	}
 	return f.save()

@@ -75,7 +75,7 @@ func (f *File) MoveData(name pki.Name, dir string) error {
 	if err := os.Rename(from, to); err != nil {
 		return err
 	}
-	err := errors.Join(disk.Sync(filepath.Dir(to)), disk.Sync(dir))
+	err := errors.Join(disk.SyncDir(filepath.Dir(to)), disk.SyncDir(dir))
 	_ = os.Remove(filepath.Dir(from)) // succeeds once the last node has left
 	return err
 }

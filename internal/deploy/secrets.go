@@ -147,7 +147,7 @@ func (f *File) writeSecrets(keys seeds) error {
 			return err
 		}
 	}
-	return disk.Sync(f.resolve(f.Paths.Secrets))
+	return disk.SyncDir(f.resolve(f.Paths.Secrets))
 }
 
 func (f *File) foundParty(party string) error {

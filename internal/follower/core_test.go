@@ -11,8 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/kestrel-transit/kestrel/internal/follower/history"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/rules/chain"
@@ -106,7 +104,7 @@ func TestAnExitIsKnownAsOneAtEveryStage(t *testing.T) {
 	s.mine(64, exit)
 	s.mine(129, s.batch())
 	s.save()
-	s.boot(s.disk.CrashClone(vfs.CrashCloneCfg{}))
+	s.boot(s.disk.Synced())
 	s.mine(129)
 
 	byID := must(s.Claims([]protocol.Hash{exit.ID})).Claims[0]
@@ -278,7 +276,7 @@ func TestFiftyThousandDepositsAreTakenBackAfterTwoReorgsAndACrash(t *testing.T) 
 	check(s.Rewind(0))
 	check(s.Extend(after(start, 1, txs[:9]...)))
 	s.save()
-	s.boot(s.disk.CrashClone(vfs.CrashCloneCfg{}))
+	s.boot(s.disk.Synced())
 	check(s.Extend(after(start, 2, txs[7])))
 
 	away.read(s.Core, nil, maxEvents, math.MaxInt)

@@ -59,7 +59,7 @@ type Config struct {
 	Base          []string       // API addresses of base nodes
 	Roots         *x509.CertPool // for those that are reached by https; nil for the system's
 	PostFallbacks bool
-	Portal        http.Handler // serves every path that the follower does not; may be nil
+	WebProxy      http.Handler // serves every path that the follower does not; may be nil
 	Workers       int          // cores for signatures, hashing and lookups; 0 for all
 	// MaxReplay is how many requests a follower that starts may have to replay before
 	// it answers from a checkpoint meanwhile. 0 is about a minute's work.
@@ -86,7 +86,7 @@ type follower struct {
 
 // Run follows the base chain and serves until ctx ends, or until it must halt.
 func Run(ctx context.Context, env *node.Env, cfg Config) error {
-	lock, err := disk.Open(cfg.Dir, role, diskFormat, cfg.Genesis.Chain)
+	lock, err := disk.Lock(cfg.Dir, role, diskFormat, cfg.Genesis.Chain)
 	if err != nil {
 		return err
 	}
@@ -104,8 +104,8 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	server := node.NewServer(env, f.describe)
 	server.Handle(kestrelv1.NewFollowerServiceHandler(f, node.Options(maxRequestSize)))
 	server.Handle(kestrelv1.NewExplorerServiceHandler(f, node.Options(maxRequestSize)))
-	if cfg.Portal != nil {
-		server.HandlePublic("/", cfg.Portal)
+	if cfg.WebProxy != nil {
+		server.HandlePublic("/", cfg.WebProxy)
 	}
 
 	tasks, running := errgroup.WithContext(ctx)

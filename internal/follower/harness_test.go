@@ -7,8 +7,7 @@ import (
 	"log/slog"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
 	"github.com/kestrel-transit/kestrel/internal/follower/history"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/rules/account"
@@ -42,18 +41,18 @@ func check(err error) {
 type machine struct {
 	*Core
 	genesis    *account.Genesis
-	disk       *vfs.MemFS
+	disk       *disktest.Disk
 	past       *history.History
 	checkpoint []byte
 }
 
 func newMachine(genesis *account.Genesis) *machine {
 	m := &machine{genesis: genesis}
-	m.boot(vfs.NewCrashableMem())
+	m.boot(new(disktest.Disk))
 	return m
 }
 
-func (m *machine) boot(disk *vfs.MemFS) {
+func (m *machine) boot(disk *disktest.Disk) {
 	m.stop()
 	var from *Checkpoint
 	var snapshot *history.Snapshot
@@ -61,7 +60,7 @@ func (m *machine) boot(disk *vfs.MemFS) {
 		from = must(DecodeCheckpoint(m.checkpoint, m.genesis))
 		snapshot = from.History
 	}
-	m.disk, m.past = disk, must(history.Open(disk, "/", snapshot))
+	m.disk, m.past = disk, must(history.Open(disk, snapshot))
 	m.Core = must(NewCore(m.genesis, from, m.past, parallel.Workers(2)))
 }
 

@@ -9,8 +9,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/internal/follower/history"
@@ -222,11 +220,11 @@ func (f *follower) fetchStandIn(ctx context.Context, dir string) (*store, error)
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(os.Mkdir(dir, 0o700), disk.Sync(f.Dir)); err != nil {
+	if err := errors.Join(os.Mkdir(dir, 0o700), disk.SyncDir(f.Dir)); err != nil {
 		return nil, err
 	}
 	fresh := newStore(dir, f.log)
-	fresh.history, err = history.Open(vfs.Default, dir, nil)
+	fresh.history, err = history.Open(disk.Dir(dir), nil)
 	if err != nil {
 		return nil, err
 	}

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
+	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
 	"github.com/kestrel-transit/kestrel/internal/follower/history"
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
@@ -54,8 +54,8 @@ func (p *pagedBurns) Payouts(_ context.Context, indexes ...protocol.BurnIndex) (
 }
 
 func standInFrom(w *scenario.World, from inheritance) (m *machine, err error) {
-	m = &machine{genesis: w.Genesis, disk: vfs.NewCrashableMem()}
-	m.past = must(history.Open(m.disk, "/", nil))
+	m = &machine{genesis: w.Genesis, disk: new(disktest.Disk)}
+	m.past = must(history.Open(m.disk, nil))
 	m.Core, err = newStandIn(context.Background(), w.Genesis, from, m.past, parallel.Workers(2))
 	return m, err
 }
@@ -143,7 +143,7 @@ func TestAStandInIsNoDifferentAfterAPowerCut(t *testing.T) {
 				m.save()
 			}
 			if cut {
-				m.boot(m.disk.CrashClone(vfs.CrashCloneCfg{}))
+				m.boot(m.disk.Synced())
 			}
 		}
 	})

@@ -2,14 +2,11 @@ package follower
 
 import (
 	"errors"
-	"io"
 	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/internal/follower/history"
@@ -47,7 +44,7 @@ func newStore(dir string, log *slog.Logger) *store {
 func openStore(dir string, genesis *account.Genesis, rebuild bool, run parallel.Runner, log *slog.Logger) (*store, error) {
 	s := newStore(dir, log)
 	if rebuild {
-		if err := errors.Join(os.RemoveAll(s.path), disk.Sync(dir)); err != nil {
+		if err := errors.Join(os.RemoveAll(s.path), disk.SyncDir(dir)); err != nil {
 			return nil, err
 		}
 	}
@@ -60,7 +57,7 @@ func openStore(dir string, genesis *account.Genesis, rebuild bool, run parallel.
 		snapshot = from.History
 		s.restorable = true
 	}
-	s.history, err = history.Open(vfs.Default, dir, snapshot)
+	s.history, err = history.Open(disk.Dir(dir), snapshot)
 	if err != nil {
 		return nil, err
 	}
@@ -135,7 +132,8 @@ func (s *store) save(checkpoint *Checkpoint, hurry <-chan struct{}) error {
 		return err
 	}
 	s.log.Debug("saving a checkpoint", "height", checkpoint.anchor.Height)
-	return disk.WriteFile(s.path, func(file io.Writer) error { return checkpoint.Write(disk.Unhurried(file, hurry)) })
+	throttle := disk.Throttle{Speed: disk.QuarterSpeed, Unthrottle: hurry}
+	return disk.Replace(disk.Dir(filepath.Dir(s.path)), checkpointFile, throttle, checkpoint.Write)
 }
 
 func (s *store) wait() (err error) {

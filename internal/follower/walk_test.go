@@ -7,10 +7,10 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"pgregory.net/rapid"
 
 	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
 	"github.com/kestrel-transit/kestrel/internal/rules/chain"
 	"github.com/kestrel-transit/kestrel/lab/scenario"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
@@ -78,10 +78,10 @@ func drawFault(t *rapid.T, m *machine) {
 		m.save()
 	case 13, 14:
 		survives := rapid.SampledFrom([]int{100, 70, 0}).Draw(t, "unsynced percent")
-		m.boot(m.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: survives, RNG: rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))}))
+		m.boot(m.disk.AfterUnorderedPowerCut(survives, rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))))
 	case 15:
 		m.checkpoint = nil
-		m.boot(vfs.NewCrashableMem())
+		m.boot(new(disktest.Disk))
 	}
 }
 

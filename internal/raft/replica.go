@@ -29,6 +29,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/internal/raft/core"
 	"github.com/kestrel-transit/kestrel/internal/raft/wal"
 	"github.com/kestrel-transit/kestrel/internal/raft/wire"
@@ -120,7 +121,7 @@ const (
 	largeSnapshotBytes        = defaultSnapshotAfterBytes
 	minSegmentBytes           = 64 << 10
 	maxSegmentBytes           = 32 << 20
-	minPeerTimeout               = time.Second
+	minPeerTimeout            = time.Second
 
 	// createdBootstrapID marks a group made by Create, whose members must all write the same first entry.
 	createdBootstrapID = 1
@@ -187,7 +188,7 @@ func Create(dir, group string, id ID, members []Member) error {
 }
 
 func openStore(dir, group string, id ID, segmentBytes int64) (*wal.Store, wire.Recovered, error) {
-	fs, err := wal.Directory(dir)
+	fs, err := disk.OpenDir(dir)
 	if err != nil {
 		return nil, wire.Recovered{}, err
 	}

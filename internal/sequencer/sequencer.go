@@ -147,7 +147,7 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	if cfg.Signer.Key() != cfg.Genesis.Params.Sequencer {
 		return protocol.WrongGenesis.With("the genesis names sequencer %v, and this is %v", cfg.Genesis.Params.Sequencer, cfg.Signer.Key())
 	}
-	lock, err := disk.Open(cfg.Dir, "sequencer", diskFormat, cfg.Genesis.Chain)
+	lock, err := disk.Lock(cfg.Dir, "sequencer", diskFormat, cfg.Genesis.Chain)
 	if err != nil {
 		return err
 	}
@@ -224,7 +224,7 @@ func (s *sequencer) openReplica() (*raft.Node, error) {
 		Listener: listener, Dial: s.env.Dial,
 		// The base chain has all that empty replicas need in order to start again.
 		BootstrapWhenAllEmpty: true,
-		Heartbeat:        heartbeat, ElectionTimeout: electionTimeout,
+		Heartbeat:             heartbeat, ElectionTimeout: electionTimeout,
 		SnapshotAfterBytes: cmp.Or(s.SnapshotAfterBytes, defaultSnapshotAfter),
 		Log:                s.env.Log, Metrics: s.env.Metrics,
 	}, s)

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
 	"github.com/kestrel-transit/kestrel/internal/raft/core"
-	"github.com/kestrel-transit/kestrel/internal/raft/wal/waltest"
 	"github.com/kestrel-transit/kestrel/internal/raft/wire"
 )
 
@@ -34,7 +34,7 @@ func (w *world) newGroup(name string, size int) *group {
 		ElectionTicks: electionTicks, SnapshotAfterBytes: pick[int64](w, 6<<10, 16<<10, 64<<10), Log: silent,
 	}}
 	for id := wire.ID(1); int(id) <= size; id++ {
-		m := &member{group: g, id: id, disk: &waltest.Disk{}}
+		m := &member{group: g, id: id, disk: &disktest.Disk{}}
 		m.host = w.newHost(fmt.Sprint(name, id), m.boot, m.crash)
 		g.members = append(g.members, m)
 		g.config.Members = append(g.config.Members, wire.Member{ID: id})
@@ -113,7 +113,7 @@ func (g *group) leader() (leader *member) {
 func (g *group) spoil(m *member, old bool) {
 	m.halt(true)
 	kind := "empty"
-	m.disk = &waltest.Disk{}
+	m.disk = &disktest.Disk{}
 	old = old && m.backup != nil
 	if old {
 		m.disk = m.backup.AfterPowerCut(g.random)

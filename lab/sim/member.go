@@ -8,10 +8,11 @@ import (
 	"io"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/internal/disk"
+	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
 	"github.com/kestrel-transit/kestrel/internal/raft"
 	"github.com/kestrel-transit/kestrel/internal/raft/core"
 	"github.com/kestrel-transit/kestrel/internal/raft/wal"
-	"github.com/kestrel-transit/kestrel/internal/raft/wal/waltest"
 	"github.com/kestrel-transit/kestrel/internal/raft/wire"
 )
 
@@ -38,8 +39,8 @@ type member struct {
 	id    wire.ID
 	role  role
 
-	disk           *waltest.Disk
-	backup         *waltest.Disk
+	disk           *disktest.Disk
+	backup         *disktest.Disk
 	extraWriteTime time.Duration
 	owes           uint64 // the index that it has to apply before a lost disk counts as made good
 
@@ -77,11 +78,11 @@ type role interface {
 }
 
 func (m *member) open() (*wal.Store, wire.Recovered, error) {
-	var disk wal.FS = m.disk
+	var files disk.FS = m.disk
 	if m.WrapDisk != nil {
-		disk = m.WrapDisk(disk)
+		files = m.WrapDisk(files)
 	}
-	return wal.Open(disk, m.group.name, m.id, segmentBytes)
+	return wal.Open(files, m.group.name, m.id, segmentBytes)
 }
 
 func (m *member) boot() {

@@ -28,7 +28,7 @@ import (
 	"runtime/debug"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/internal/raft/wal"
+	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/internal/raft/wire"
 	"github.com/kestrel-transit/kestrel/internal/rules/account"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/censor"
@@ -51,7 +51,7 @@ type Config struct {
 	Seed  uint64
 	Story io.Writer // if set, gets a line for each thing worth telling
 	// WrapDisk, if set, stands between each replica and its disk. A test plants bugs there.
-	WrapDisk func(wal.FS) wal.FS
+	WrapDisk func(disk.FS) disk.FS
 }
 
 // Report is what came of a run.

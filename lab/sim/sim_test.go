@@ -11,8 +11,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
-	"github.com/kestrel-transit/kestrel/internal/raft/wal"
 	"github.com/kestrel-transit/kestrel/lab/sim"
 )
 
@@ -94,12 +94,12 @@ func TestASeedRepeats(t *testing.T) {
 
 // forgetful is a disk on which one kind of sync is never called.
 type forgetful struct {
-	wal.FS
+	disk.FS
 	skip string
 }
 
 type forgetfulFile struct {
-	wal.File
+	disk.File
 	disk  forgetful
 	syncs int
 }
@@ -111,7 +111,7 @@ func (d forgetful) Sync() error {
 	return d.FS.Sync()
 }
 
-func (d forgetful) Create(name string) (wal.File, error) {
+func (d forgetful) Create(name string) (disk.File, error) {
 	file, err := d.FS.Create(name)
 	return &forgetfulFile{File: file, disk: d}, err
 }
@@ -131,7 +131,7 @@ func TestAMissingSyncIsCaught(t *testing.T) {
 		t.Run(skip, func(t *testing.T) {
 			t.Parallel()
 			for seed := uint64(1); seed < 16; seed++ {
-				report := sim.Run(sim.Config{Seed: seed, WrapDisk: func(disk wal.FS) wal.FS { return forgetful{disk, skip} }})
+				report := sim.Run(sim.Config{Seed: seed, WrapDisk: func(files disk.FS) disk.FS { return forgetful{files, skip} }})
 				if strings.Contains(fmt.Sprint(report.Failure), ": P8: ") && sim.Run(sim.Config{Seed: seed}).Failure == nil {
 					t.Logf("seed %d: %v", seed, report.Failure)
 					return

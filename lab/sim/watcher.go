@@ -6,9 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
 	"github.com/kestrel-transit/kestrel/internal/follower"
 	"github.com/kestrel-transit/kestrel/internal/follower/history"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
@@ -30,16 +29,16 @@ type watcher struct {
 }
 
 type watcherDisk struct {
-	files      *vfs.MemFS
+	files      *disktest.Disk
 	checkpoint []byte // which the real follower replaces atomically
 }
 
 // synced returns what would survive a power cut. The zero disk gives an empty one.
 func (d watcherDisk) synced() watcherDisk {
 	if d.files == nil {
-		return watcherDisk{files: vfs.NewCrashableMem()}
+		return watcherDisk{files: new(disktest.Disk)}
 	}
-	return watcherDisk{d.files.CrashClone(vfs.CrashCloneCfg{}), d.checkpoint}
+	return watcherDisk{d.files.Synced(), d.checkpoint}
 }
 
 func (w *world) newWatcher(number int) *watcher {
@@ -58,7 +57,7 @@ func (f *watcher) boot() {
 		snapshot = from.History
 		f.reach("follower resumed from a checkpoint")
 	}
-	f.history, err = history.Open(f.disk.files, "", snapshot)
+	f.history, err = history.Open(f.disk.files, snapshot)
 	f.must(err)
 	f.core, err = follower.NewCore(f.genesis, from, f.history, parallel.Serial)
 	f.must(err)

@@ -20,7 +20,6 @@ import (
 	"io/fs"
 	"iter"
 	"math"
-	"os"
 	"path/filepath"
 	"sync"
 
@@ -49,27 +48,24 @@ func (s segment) first() protocol.Height { return protocol.Height(s) * segmentBl
 // Archive is a directory of blocks. It is safe for concurrent use, and holds no
 // file open between calls. Reading a sound block never waits for a writer.
 type Archive struct {
-	dir string
+	dir disk.FS
 
 	writing  sync.Mutex
 	unsynced map[segment]bool // indexes only: a body is synced before its slot is written
 }
 
-// Open returns the archive in dir, which it creates if need be.
-func Open(dir string) (*Archive, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+// Open returns the archive at path, which it creates if need be.
+func Open(path string) (*Archive, error) {
+	dir, err := disk.OpenDir(path)
+	if err != nil {
 		return nil, err
 	}
-	return &Archive{dir: dir, unsynced: map[segment]bool{}}, disk.Sync(filepath.Dir(dir))
+	// The process that made the directory may have died before syncing its parent.
+	return &Archive{dir: dir, unsynced: map[segment]bool{}}, disk.SyncDir(filepath.Dir(path))
 }
 
-func (a *Archive) indexPath(s segment) string {
-	return filepath.Join(a.dir, fmt.Sprintf("%012d.index", s.first()))
-}
-
-func (a *Archive) bodiesPath(s segment) string {
-	return filepath.Join(a.dir, fmt.Sprintf("%012d.bodies", s.first()))
-}
+func (s segment) indexName() string  { return fmt.Sprintf("%012d.index", s.first()) }
+func (s segment) bodiesName() string { return fmt.Sprintf("%012d.bodies", s.first()) }
 
 // Header returns a block's header without touching its body.
 func (a *Archive) Header(height protocol.Height) (protocol.Header, error) {
@@ -122,7 +118,7 @@ func EncodeEntries(block *protocol.Block) (encoded []byte) {
 
 // read appends a range of one of a slot's extents, and erases the slot if that is damaged.
 func (a *Archive) read(b []byte, s *slot, e extent, offset, limit int) ([]byte, error) {
-	b, err := e.appendRange(b, a.bodiesPath(segmentOf(s.header.Height)), offset, limit)
+	b, err := e.appendRange(b, a.dir, segmentOf(s.header.Height).bodiesName(), offset, limit)
 	if errors.Is(err, ErrMissing) {
 		err = errors.Join(err, a.erase(s))
 	}
@@ -131,15 +127,15 @@ func (a *Archive) read(b []byte, s *slot, e extent, offset, limit int) ([]byte, 
 
 func (a *Archive) slot(height protocol.Height) (slot, error) {
 	encoded := make([]byte, slotSize)
-	if err := readAt(a.indexPath(segmentOf(height)), encoded, slotOffset(height)); err != nil {
+	if err := readAt(a.dir, segmentOf(height).indexName(), encoded, slotOffset(height)); err != nil {
 		return slot{}, err
 	}
 	return decodeSlot(encoded, height)
 }
 
 // readAt fills b, or says ErrMissing if the file does not reach that far.
-func readAt(path string, b []byte, offset int64) error {
-	file, err := os.Open(path)
+func readAt(dir disk.FS, name string, b []byte, offset int64) error {
+	file, err := dir.Open(name)
 	if err == nil {
 		defer file.Close()
 		_, err = file.ReadAt(b, offset)
@@ -158,7 +154,7 @@ func (a *Archive) erase(damaged *slot) error {
 	if current, err := a.slot(height); err != nil || current != *damaged {
 		return err
 	}
-	return update(a.indexPath(segmentOf(height)), func(index *os.File) error {
+	return a.update(segmentOf(height).indexName(), func(index disk.File) error {
 		_, err := index.WriteAt(make([]byte, slotSize), slotOffset(height))
 		return err
 	})
@@ -171,7 +167,7 @@ func (a *Archive) Holes(top protocol.Height) iter.Seq[protocol.Height] {
 		var index []byte
 		for height := top; ; height-- {
 			if height == top || segmentOf(height) != segmentOf(height+1) {
-				index, _ = os.ReadFile(a.indexPath(segmentOf(height))) // what cannot be read is a hole
+				index, _ = disk.ReadFile(a.dir, segmentOf(height).indexName()) // what cannot be read is a hole
 			}
 			err := ErrMissing
 			if start := int(slotOffset(height)); start+slotSize <= len(index) {
@@ -216,7 +212,7 @@ func (a *Archive) check(block *protocol.Block) error {
 		return fmt.Errorf("%w at height %d: %v and %v", ErrConflict, block.Height, s.header.Hash(), block.Hash())
 	}
 	for _, e := range []extent{s.body(), s.entries()} {
-		if _, err := e.appendRange(nil, a.bodiesPath(segmentOf(block.Height)), 0, e.size); err != nil {
+		if _, err := e.appendRange(nil, a.dir, segmentOf(block.Height).bodiesName(), 0, e.size); err != nil {
 			return err
 		}
 	}
@@ -225,14 +221,14 @@ func (a *Archive) check(block *protocol.Block) error {
 
 func (a *Archive) write(s segment, blocks []*protocol.Block) error {
 	var slots []slot
-	err := update(a.bodiesPath(s), func(bodies *os.File) (err error) {
+	err := a.update(s.bodiesName(), func(bodies disk.File) (err error) {
 		slots, err = appendBodies(bodies, blocks)
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	return update(a.indexPath(s), func(index *os.File) error {
+	return a.update(s.indexName(), func(index disk.File) error {
 		for i := range slots {
 			if _, err := index.WriteAt(slots[i].encode(), slotOffset(slots[i].header.Height)); err != nil {
 				return err
@@ -243,13 +239,13 @@ func (a *Archive) write(s segment, blocks []*protocol.Block) error {
 }
 
 // appendBodies writes after whatever the file holds, a torn tail included, and syncs.
-func appendBodies(file *os.File, blocks []*protocol.Block) ([]slot, error) {
-	end, err := file.Seek(0, io.SeekEnd)
+func appendBodies(file disk.File, blocks []*protocol.Block) ([]slot, error) {
+	end, err := file.Size()
 	if err != nil {
 		return nil, err
 	}
 	slots := make([]slot, len(blocks))
-	out := &disk.Trickle{To: file, Sync: file.Sync, Stride: disk.Stride}
+	out := disk.NewWriter(file, end, disk.Throttle{})
 	for i, block := range blocks {
 		body := block.Encode()[protocol.HeaderSize:]
 		entries := EncodeEntries(block)
@@ -271,16 +267,16 @@ func (a *Archive) Sync() error {
 	a.writing.Lock()
 	defer a.writing.Unlock()
 	for s := range a.unsynced {
-		if err := update(a.indexPath(s), (*os.File).Sync); err != nil {
+		if err := a.update(s.indexName(), disk.File.Sync); err != nil {
 			return err
 		}
 	}
 	clear(a.unsynced)
-	return disk.Sync(a.dir)
+	return a.dir.Sync()
 }
 
-func update(path string, change func(*os.File) error) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+func (a *Archive) update(name string, change func(disk.File) error) error {
+	file, err := a.dir.OpenOrCreate(name)
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -71,7 +72,7 @@ func TestBlocksComeInAnyOrderAndOutliveTheProcess(t *testing.T) {
 			blocks = append(blocks, block(height, int(height%3)*100))
 		}
 	}
-	blocks[7] = block(blocks[7].Height, 2*disk.Stride+1)
+	blocks[7] = block(blocks[7].Height, 2*disk.BytesPerSync+1)
 	dir := t.TempDir()
 	open(t, dir, blocks...)
 
@@ -90,7 +91,7 @@ func TestBlocksComeInAnyOrderAndOutliveTheProcess(t *testing.T) {
 func TestPuttingABlockAgainWritesNothing(t *testing.T) {
 	a := open(t, t.TempDir(), block(0, 100))
 	check(t, a.Put(block(0, 100)))
-	if info, err := os.Stat(a.bodiesPath(0)); err != nil || info.Size() != checksumSize+4+100 {
+	if info, err := os.Stat(pathOf(a, segment(0).bodiesName())); err != nil || info.Size() != checksumSize+4+100 {
 		t.Errorf("the bodies are now %v: %v", info, err)
 	}
 	if err := a.Put(block(0, 101)); !errors.Is(err, ErrConflict) {
@@ -107,10 +108,10 @@ func TestDamageMakesHolesThatPutMends(t *testing.T) {
 		}
 	}
 	cut := func(n int) func([]byte) []byte { return func(b []byte) []byte { return b[:len(b)-n] } }
-	index := (*Archive).indexPath
-	bodies := (*Archive).bodiesPath
+	index := segment.indexName
+	bodies := segment.bodiesName
 	for name, c := range map[string]struct {
-		file   func(*Archive, segment) string
+		file   func(segment) string
 		damage func([]byte) []byte
 		holes  []protocol.Height
 	}{
@@ -127,7 +128,7 @@ func TestDamageMakesHolesThatPutMends(t *testing.T) {
 			t.Run(name, func(t *testing.T) {
 				blocks := []*protocol.Block{block(0, 100), block(1, 100), block(2, 100)}
 				dir := t.TempDir()
-				edit(t, c.file(open(t, dir, blocks...), 0), c.damage)
+				edit(t, pathOf(open(t, dir, blocks...), c.file(0)), c.damage)
 				a := open(t, dir)
 				if readFirst {
 					for _, b := range blocks {
@@ -150,7 +151,7 @@ func TestDamageMakesHolesThatPutMends(t *testing.T) {
 
 func TestAHeaderIsReadWithoutItsBody(t *testing.T) {
 	a := open(t, t.TempDir(), block(0, 100))
-	check(t, os.Remove(a.bodiesPath(0)))
+	check(t, os.Remove(pathOf(a, segment(0).bodiesName())))
 	_, err := a.Header(0)
 	check(t, err)
 }
@@ -162,7 +163,7 @@ func reseal(slot []byte) []byte {
 
 func TestAnotherFormatIsNotOverwritten(t *testing.T) {
 	a := open(t, t.TempDir(), block(0, 100))
-	edit(t, a.indexPath(0), func(b []byte) []byte {
+	edit(t, pathOf(a, segment(0).indexName()), func(b []byte) []byte {
 		binary.BigEndian.PutUint32(b[versionAt:], version+1)
 		return reseal(b)
 	})
@@ -193,7 +194,7 @@ func TestEntriesAreReadApartFromTheirBlockAndMendedLikeIt(t *testing.T) {
 		}
 	}
 	expectEntries()
-	edit(t, a.bodiesPath(0), func(bodies []byte) []byte {
+	edit(t, pathOf(a, segment(0).bodiesName()), func(bodies []byte) []byte {
 		bodies[len(bodies)-1] ^= 1
 		return bodies
 	})
@@ -225,7 +226,7 @@ func TestAPieceReadsOnlyItsOwnPages(t *testing.T) {
 			expectPiece(offset, limit)
 		}
 	}
-	edit(t, a.bodiesPath(0), func(bodies []byte) []byte {
+	edit(t, pathOf(a, segment(0).bodiesName()), func(bodies []byte) []byte {
 		bodies[len(bodies)-1] ^= 1
 		return bodies
 	})
@@ -238,9 +239,11 @@ func TestAPieceReadsOnlyItsOwnPages(t *testing.T) {
 
 func TestAnotherBlocksSoundPagesAreNotTakenForALostOnes(t *testing.T) {
 	a := open(t, t.TempDir(), block(0, 100))
-	check(t, os.Truncate(a.bodiesPath(0), 0))
+	check(t, os.Truncate(pathOf(a, segment(0).bodiesName()), 0))
 	check(t, a.Put(block(1, 100)))
 	if _, err := a.Block(0); !errors.Is(err, ErrMissing) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func pathOf(a *Archive, name string) string { return filepath.Join(string(a.dir.(disk.Dir)), name) }

@@ -6,6 +6,8 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
+
+	"github.com/kestrel-transit/kestrel/internal/disk"
 )
 
 const (
@@ -56,7 +58,7 @@ func (e extent) write(out io.Writer, data []byte) error {
 }
 
 // appendRange appends up to limit bytes, from an offset on. It reads and checks only the pages that hold them.
-func (e extent) appendRange(b []byte, path string, from, limit int) ([]byte, error) {
+func (e extent) appendRange(b []byte, dir disk.FS, name string, from, limit int) ([]byte, error) {
 	length := min(limit, e.size-from)
 	if length <= 0 {
 		return b, nil
@@ -64,14 +66,14 @@ func (e extent) appendRange(b []byte, path string, from, limit int) ([]byte, err
 	firstPage := from / pageSize
 	endPage := pagesIn(from + length)
 	checksums := make([]byte, (endPage-firstPage)*checksumSize)
-	if err := readAt(path, checksums, e.offset+int64(firstPage*checksumSize)); err != nil {
+	if err := readAt(dir, name, checksums, e.offset+int64(firstPage*checksumSize)); err != nil {
 		return nil, err
 	}
 	start := firstPage * pageSize
 	size := min(endPage*pageSize, e.size) - start
 	b = slices.Grow(b, size)
 	pages := b[len(b) : len(b)+size]
-	if err := readAt(path, pages, e.dataOffset()+int64(start)); err != nil {
+	if err := readAt(dir, name, pages, e.dataOffset()+int64(start)); err != nil {
 		return nil, err
 	}
 	number := firstPage

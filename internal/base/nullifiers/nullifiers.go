@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -28,7 +29,7 @@ var (
 type Config struct {
 	// Scratch makes an empty file, whose contents are given up when it is closed.
 	// If it is nil, pages that leave the cache stay in memory.
-	Scratch    func() (File, error)
+	Scratch    func() (disk.File, error)
 	CachePages int // 0 for DefaultCachePages
 }
 

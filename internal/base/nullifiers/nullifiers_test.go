@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/kestrel-transit/kestrel/internal/disk"
+	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -48,7 +50,7 @@ func save(c *Capture, out io.Writer) error {
 }
 
 func TestACaptureIsOfOneMomentWhileTheSetGoesOn(t *testing.T) {
-	for name, scratch := range map[string]func() (File, error){"disk": TempFiles(t.TempDir()), "memory": nil} {
+	for name, scratch := range map[string]func() (disk.File, error){"disk": TempFiles(t.TempDir()), "memory": nil} {
 		t.Run(name, func(t *testing.T) {
 			config := Config{Scratch: scratch, CachePages: 3}
 			random := rand.New(rand.NewPCG(1, 2))
@@ -96,13 +98,13 @@ func TestACaptureOutlivesItsSetAndLeavesNoFile(t *testing.T) {
 
 // faultyFile passes each write through a fault.
 type faultyFile struct {
-	memoryFile
+	disk.File
 	fault func(b []byte, offset int64) (int, error)
 }
 
 func (f *faultyFile) WriteAt(b []byte, offset int64) (int, error) {
 	if f.fault == nil {
-		return f.memoryFile.WriteAt(b, offset)
+		return f.File.WriteAt(b, offset)
 	}
 	return f.fault(b, offset)
 }
@@ -117,16 +119,20 @@ func TestADamagedPageNeverSaysUnpaid(t *testing.T) {
 		{name: "a flipped bit", want: ErrDamaged, fault: func(b []byte, offset int64) (int, error) {
 			flipped := page(b)
 			flipped[0] ^= 2
-			return file.memoryFile.WriteAt(flipped[:], offset)
+			return file.File.WriteAt(flipped[:], offset)
 		}},
 		{name: "zeros", want: ErrDamaged, fault: func(_ []byte, offset int64) (int, error) {
-			return file.memoryFile.WriteAt(make([]byte, pageSize), offset)
+			return file.File.WriteAt(make([]byte, pageSize), offset)
 		}},
 		{name: "a lost write", want: ErrDamaged, fault: func(b []byte, _ int64) (int, error) { return len(b), nil }},
 		{name: "a full disk", want: syscall.ENOSPC, fault: func([]byte, int64) (int, error) { return 0, syscall.ENOSPC }},
 	} {
-		*file = faultyFile{memoryFile: memoryFile{}}
-		set := New(Config{Scratch: func() (File, error) { return file, nil }, CachePages: 1})
+		empty, err := new(disktest.Disk).Create("scratch")
+		if err != nil {
+			t.Fatal(err)
+		}
+		*file = faultyFile{File: empty}
+		set := New(Config{Scratch: func() (disk.File, error) { return file, nil }, CachePages: 1})
 		set.Add(0)
 		set.Add(burnsPerPage)
 		set.Add(1)

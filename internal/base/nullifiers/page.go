@@ -2,12 +2,10 @@ package nullifiers
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
-	"os"
 
+	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -30,32 +28,16 @@ func (p *page) bits() []byte      { return p[:checksumAt] }
 func (p *page) has(bit uint) bool { return p[bit/8]&(1<<(bit%8)) != 0 }
 func (p *page) set(bit uint)      { p[bit/8] |= 1 << (bit % 8) }
 
-// File is a scratch file. *os.File provides it.
-type File interface {
-	io.ReaderAt
-	io.WriterAt
-	io.Closer
-}
-
-// TempFiles returns a Config.Scratch for files in dir. They have no name, so
-// not even a crash leaves one behind.
-func TempFiles(dir string) func() (File, error) {
-	return func() (File, error) {
-		file, err := os.CreateTemp(dir, "nullifiers-")
-		if err != nil {
-			return nil, err
-		}
-		if err := os.Remove(file.Name()); err != nil {
-			return nil, errors.Join(err, file.Close())
-		}
-		return file, nil
-	}
+// TempFiles returns a Config.Scratch for nameless files in dir.
+func TempFiles(dir string) func() (disk.File, error) {
+	return func() (disk.File, error) { return disk.TempFile(dir) }
 }
 
 // pageFile holds pages by number. A page that was never written reads as zeros.
 type pageFile struct {
-	create func() (File, error)
-	file   File // nil until the first write
+	create func() (disk.File, error)
+	file   disk.File       // nil until the first write
+	memory map[uint64]page // in place of the file, if there is no create
 
 	// versions counts each page's writes, and goes into its checksum. So a write
 	// that the disk lost is caught too. It takes 1 byte for 32,736 burns.
@@ -71,10 +53,7 @@ func (f *pageFile) checksum(number uint64, p *page) uint32 {
 }
 
 func (f *pageFile) write(number uint64, p *page) error {
-	if f.file == nil && f.create == nil {
-		f.file = memoryFile{}
-	}
-	if f.file == nil {
+	if f.file == nil && f.create != nil {
 		file, err := f.create()
 		if err != nil {
 			return err
@@ -86,6 +65,13 @@ func (f *pageFile) write(number uint64, p *page) error {
 	}
 	f.versions[number] = f.versions[number]%255 + 1 // never 0 again
 	binary.BigEndian.PutUint32(p[checksumAt:], f.checksum(number, p))
+	if f.create == nil {
+		if f.memory == nil {
+			f.memory = map[uint64]page{}
+		}
+		f.memory[number] = *p
+		return nil
+	}
 	_, err := f.file.WriteAt(p[:], int64(number)*pageSize)
 	return err
 }
@@ -93,6 +79,10 @@ func (f *pageFile) write(number uint64, p *page) error {
 func (f *pageFile) read(number uint64, p *page) error {
 	if !f.holds(number) {
 		*p = page{}
+		return nil
+	}
+	if f.create == nil {
+		*p = f.memory[number]
 		return nil
 	}
 	n, err := f.file.ReadAt(p[:], int64(number)*pageSize)
@@ -110,20 +100,6 @@ func (f *pageFile) close() {
 		_ = f.file.Close() // nothing in it is wanted any more
 	}
 	f.file = nil
+	f.memory = nil
 	f.versions = nil
 }
-
-// memoryFile is a File of whole pages, by offset.
-type memoryFile map[int64]page
-
-func (f memoryFile) ReadAt(b []byte, offset int64) (int, error) {
-	p := f[offset]
-	return copy(b, p[:]), nil
-}
-
-func (f memoryFile) WriteAt(b []byte, offset int64) (int, error) {
-	f[offset] = page(b)
-	return len(b), nil
-}
-
-func (memoryFile) Close() error { return nil }

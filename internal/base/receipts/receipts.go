@@ -15,9 +15,10 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math"
-	"os"
+	"path/filepath"
 	"slices"
 
+	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -46,11 +47,11 @@ var outcomes = []protocol.Code{
 }
 
 // Table is a file of numbered records. It is safe for concurrent use.
-type Table struct{ file *os.File }
+type Table struct{ file disk.File }
 
 // Open returns the table at path, which it creates if need be.
 func Open(path string) (*Table, error) {
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	file, err := disk.Dir(filepath.Dir(path)).OpenOrCreate(filepath.Base(path))
 	if err != nil {
 		return nil, fmt.Errorf("opening a table of receipts: %w", err)
 	}

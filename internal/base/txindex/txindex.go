@@ -106,7 +106,7 @@ func (x *Index) options() *pebble.Options {
 		CacheSize:          x.cacheBytes,
 		MemTableSize:       uint64(x.cacheBytes / 4),
 		MaxOpenFiles:       maxOpenFiles,
-		BytesPerSync:       disk.Stride, // so that a log on the same disk finds little ahead of it
+		BytesPerSync:       disk.BytesPerSync, // so that a log on the same disk finds little ahead of it
 
 		// Keys are hashes, so every flush overlaps all that is below it. Letting more
 		// gather before a compaction rewrites the rest less often.

@@ -8,8 +8,7 @@ import (
 	"sort"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -38,7 +37,7 @@ func (s span) holds(at address) bool { return s.first <= at && at < s.seal() }
 // beyond the stored of any snapshot that is still in use, so what a crash leaves
 // there is written over before it is read.
 type branch struct {
-	file   vfs.File
+	file   disk.File
 	stored uint64 // how many spans the file holds
 	recent []span // those that follow; empty only if the branch is
 	cache  [cachedSpans]atomic.Pointer[numberedSpan]

@@ -24,9 +24,8 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/kestrel-transit/kestrel/internal/burnlog"
+	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/internal/follower/history/index"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -42,7 +41,7 @@ const slotsPerAccess = 1024
 // may read it while nobody is in Rewind or Finalize, or between Begin and Commit.
 // AddBurns and CheckBurns may run beside anything but Close.
 type History struct {
-	log    vfs.File
+	log    disk.File
 	index  *index.Index
 	burns  *burnlog.Log
 	damage atomic.Pointer[error]
@@ -169,7 +168,7 @@ func (d *Draft) write() {
 	// of megabytes, and every other sync on the disk would wait behind them. This
 	// only starts the writing, so the block does not wait for the disk.
 	if d.err == nil && len(h.buffer) >= slotsPerAccess*slotSize {
-		_, d.err = h.log.SyncTo(h.tail.next.offset())
+		d.err = h.log.StartWriteback(h.tail.next.offset())
 	}
 	h.buffer = h.buffer[:0]
 }

@@ -6,8 +6,8 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"github.com/kestrel-transit/kestrel/internal/disk"
+	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -25,10 +25,6 @@ func check(err error) {
 	}
 }
 
-func open(disk vfs.FS, from *Snapshot) (*History, error) {
-	return Open(disk, "/", from)
-}
-
 // add appends a block that observes the given IDs, and returns its hash.
 func add(h *History, fork uint64, ids ...protocol.Hash) protocol.Hash {
 	header := protocol.Header{Height: h.next(), Fork: fork}
@@ -40,31 +36,31 @@ func add(h *History, fork uint64, ids ...protocol.Hash) protocol.Hash {
 	return header.Hash()
 }
 
-func spoil(disk vfs.FS, at address) {
-	log := must(disk.OpenReadWrite("/receipts", vfs.WriteCategoryUnspecified))
+func spoil(files disk.FS, at address) {
+	log := must(files.Open(logFile))
 	must(log.WriteAt([]byte("spoilt"), at.offset()+10))
 	check(log.Close())
 }
 
 func TestWhatACrashLeavesBehindIsNotBelieved(t *testing.T) {
-	disk := vfs.NewMem()
-	h := must(open(disk, nil))
+	files := new(disktest.Disk)
+	h := must(Open(files, nil))
 	add(h, 0)
 	snapshot := h.Snapshot()
 	lost := protocol.Hash{31: 1}
 	add(h, 0, lost)
 	leftover := add(h, 0, protocol.Hash{31: 2})
 	check(errors.Join(h.Sync(), h.Close()))
-	spoil(disk, 2) // the index now knows more than the log, and a whole block lies beyond a hole
+	spoil(files, 2) // the index now knows more than the log, and a whole block lies beyond a hole
 
-	h = must(open(disk, snapshot))
+	h = must(Open(files, snapshot))
 	add(h, 1, protocol.Hash{31: 3}) // fills the hole exactly
 	if trace := must(h.Trace([]protocol.Hash{lost}))[0]; trace != (Trace{}) {
 		t.Errorf("a stale hint led to %+v", trace)
 	}
 	check(h.Close())
 
-	h = must(open(disk, nil))
+	h = must(Open(files, nil))
 	defer h.Close()
 	if _, found, err := h.FindBlock(leftover); found || err != nil {
 		t.Errorf("a block from before the crash came back as part of the log: %v", err)
@@ -72,7 +68,7 @@ func TestWhatACrashLeavesBehindIsNotBelieved(t *testing.T) {
 }
 
 func TestIDsThatEndAlikeAreKeptApart(t *testing.T) {
-	h := must(open(vfs.NewMem(), nil))
+	h := must(Open(new(disktest.Disk), nil))
 	defer h.Close()
 	add(h, 0, protocol.Hash{1})
 	add(h, 0, protocol.Hash{2})
@@ -83,11 +79,11 @@ func TestIDsThatEndAlikeAreKeptApart(t *testing.T) {
 }
 
 func TestDamageThatAReaderFindsStopsTheWriter(t *testing.T) {
-	disk := vfs.NewMem()
-	h := must(open(disk, nil))
+	files := new(disktest.Disk)
+	h := must(Open(files, nil))
 	defer h.Close()
 	add(h, 0, protocol.Hash{1})
-	spoil(disk, 1)
+	spoil(files, 1)
 	_, readErr := h.Trace([]protocol.Hash{{1}})
 	_, writeErr := h.Begin(&protocol.Header{Height: 1})
 	if !errors.Is(readErr, ErrDamaged) || !errors.Is(writeErr, ErrDamaged) {
@@ -96,16 +92,16 @@ func TestDamageThatAReaderFindsStopsTheWriter(t *testing.T) {
 }
 
 func TestASnapshotOfAnotherLogIsRefused(t *testing.T) {
-	disks := []vfs.FS{vfs.NewMem(), vfs.NewMem()}
+	disks := []disk.FS{new(disktest.Disk), new(disktest.Disk)}
 	snapshots := make([]*Snapshot, 2)
-	for i, disk := range disks {
-		h := must(open(disk, nil))
+	for i, files := range disks {
+		h := must(Open(files, nil))
 		add(h, 0, protocol.Hash{byte(i)})
 		add(h, 0)
 		snapshots[i] = h.Snapshot()
 		check(errors.Join(h.Sync(), h.Close()))
 	}
-	if _, err := open(disks[0], snapshots[1]); !errors.Is(err, ErrDamaged) {
+	if _, err := Open(disks[0], snapshots[1]); !errors.Is(err, ErrDamaged) {
 		t.Fatalf("opening gives %v", err)
 	}
 }
@@ -143,7 +139,7 @@ func TestAHugeBlockIsIndexedAsItIsWritten(t *testing.T) {
 		return id
 	}
 	const records = hintsPerAdd * 3 / 4 // each has two hints
-	h := must(Open(vfs.Default, dir, nil))
+	h := must(Open(disk.Dir(dir), nil))
 	draft := must(h.Begin(&protocol.Header{}))
 	for i := range records {
 		id := idOf(i)
@@ -158,7 +154,7 @@ func TestAHugeBlockIsIndexedAsItIsWritten(t *testing.T) {
 	snapshot := h.Snapshot()
 	check(h.Close()) // the index loses what it had not flushed
 
-	h = must(Open(vfs.Default, dir, snapshot))
+	h = must(Open(disk.Dir(dir), snapshot))
 	defer h.Close()
 	for _, i := range []int{0, hintsPerAdd/2 - 1, hintsPerAdd / 2, records - 1} {
 		if burn := must(h.Trace([]protocol.Hash{idOf(i)}))[0].Burn; burn == nil || burn.Burn != protocol.BurnIndex(i) {

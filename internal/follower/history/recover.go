@@ -9,9 +9,8 @@ import (
 	"math"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/kestrel-transit/kestrel/internal/burnlog"
+	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/internal/follower/history/index"
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -93,29 +92,29 @@ func ReadSnapshot(r *codec.Reader) *Snapshot {
 //
 // Without a snapshot the branch and the burn log are empty, and the index is built
 // anew from as much of the log as is sound, so that the orphans in that part are still known.
-func Open(fs vfs.FS, dir string, from *Snapshot) (*History, error) {
+func Open(dir disk.FS, from *Snapshot) (*History, error) {
 	if from == nil {
 		from = &Snapshot{tail: tail{next: 1}}
-		if err := errors.Join(fs.RemoveAll(fs.PathJoin(dir, indexDir)), fs.RemoveAll(fs.PathJoin(dir, burnsDir))); err != nil {
+		if err := errors.Join(dir.RemoveAll(indexDir), dir.RemoveAll(burnsDir)); err != nil {
 			return nil, fmt.Errorf("clearing the history: %w", err)
 		}
 	}
-	log, err := fs.OpenReadWrite(fs.PathJoin(dir, logFile), vfs.WriteCategoryUnspecified)
+	log, err := dir.OpenOrCreate(logFile)
 	if err != nil {
 		return nil, fmt.Errorf("opening the receipts: %w", err)
 	}
 	h := &History{log: log, heads: from.heads}
 	h.branch.stored = from.stored
 	h.branch.recent = from.recent
-	if err := h.load(fs, dir, from.tail); err != nil {
+	if err := h.load(dir, from.tail); err != nil {
 		return nil, errors.Join(err, h.Close())
 	}
 	return h, nil
 }
 
 // load opens all that belongs with the log.
-func (h *History) load(fs vfs.FS, dir string, synced tail) error {
-	spans, err := fs.OpenReadWrite(fs.PathJoin(dir, branchFile), vfs.WriteCategoryUnspecified)
+func (h *History) load(dir disk.FS, synced tail) error {
+	spans, err := dir.OpenOrCreate(branchFile)
 	if err != nil {
 		return fmt.Errorf("opening the branch: %w", err)
 	}
@@ -126,15 +125,15 @@ func (h *History) load(fs vfs.FS, dir string, synced tail) error {
 			return h.damaged(err)
 		}
 	}
-	h.burns, err = burnlog.Open(fs, fs.PathJoin(dir, burnsDir))
+	h.burns, err = burnlog.Open(dir, burnsDir)
 	if err != nil {
 		return h.fromBurnLog(err)
 	}
-	h.index, err = index.Open(fs, fs.PathJoin(dir, indexDir))
+	h.index, err = index.Open(dir, indexDir)
 	if err != nil {
 		return h.damaged(err)
 	}
-	return errors.Join(h.recover(synced), index.SyncDir(fs, dir))
+	return errors.Join(h.recover(synced), dir.Sync())
 }
 
 // recover finds the end of the log, and indexes what the index may have lost.

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kestrel-transit/kestrel/internal/raft/wal/waltest"
+	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
 	"github.com/kestrel-transit/kestrel/internal/raft/wire"
 )
 
@@ -25,14 +25,14 @@ type chaos struct {
 
 	isolated wire.ID
 	delayed  []packet
-	backups  map[wire.ID]*waltest.Disk
+	backups  map[wire.ID]*disktest.Disk
 	damaged  map[wire.ID]bool // given a bad disk, and not caught up since
 }
 
 func (c *chaos) play(seed uint64) (failure any) {
 	defer func() { failure = recover() }()
 	c.world = newWorld(seed, c.size)
-	c.backups = map[wire.ID]*waltest.Disk{}
+	c.backups = map[wire.ID]*disktest.Disk{}
 	c.damaged = map[wire.ID]bool{}
 	for range 30_000 {
 		c.step(c.nodes[c.random.IntN(c.size)])
@@ -132,7 +132,7 @@ func (c *chaos) restart(n *node) {
 		c.backups[n.id] = n.disk.AfterPowerCut(c.random)
 	case !c.badDisks || len(c.damaged) >= limit && !c.damaged[n.id]:
 	case choice == 1:
-		n.disk = &waltest.Disk{}
+		n.disk = &disktest.Disk{}
 		c.damaged[n.id] = true
 	case choice == 2:
 		n.disk = c.backups[n.id].AfterPowerCut(c.random)

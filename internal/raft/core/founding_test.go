@@ -3,7 +3,7 @@ package core_test
 import (
 	"testing"
 
-	"github.com/kestrel-transit/kestrel/internal/raft/wal/waltest"
+	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
 	"github.com/kestrel-transit/kestrel/internal/raft/wire"
 )
 
@@ -53,7 +53,7 @@ func TestAFirstEntryWhoseBatchWasTornStillNamesTheMembers(t *testing.T) {
 	w := newWorld(0, 3)
 	for _, n := range w.nodes {
 		w.crash(n)
-		n.disk = &waltest.Disk{}
+		n.disk = &disktest.Disk{}
 		_, err := n.open().Write(&wire.Batch{Entries: wire.BootstrapBatch(1, w.members).Entries})
 		must(err)
 		w.start(n)

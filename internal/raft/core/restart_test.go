@@ -7,7 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/kestrel-transit/kestrel/internal/raft/wal/waltest"
+	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
 	"github.com/kestrel-transit/kestrel/internal/raft/wire"
 )
 
@@ -25,7 +25,7 @@ func ledByFirst(size int) *world {
 
 func (w *world) wipe(n *node) {
 	w.crash(n)
-	n.disk = &waltest.Disk{}
+	n.disk = &disktest.Disk{}
 	w.start(n)
 }
 
@@ -96,7 +96,7 @@ func TestEmptyDisksDoNotElectAStaleSurvivorUnasked(t *testing.T) {
 	w.run(200, among(1, 2)) // member 3 misses a committed entry
 	w.crash(w.nodes[1])
 	w.wipe(w.nodes[0])
-	w.nodes[1].disk = &waltest.Disk{}
+	w.nodes[1].disk = &disktest.Disk{}
 	w.start(w.nodes[1])
 	w.run(400, everything)
 	if w.leader() != nil || !strings.Contains(w.nodes[0].Status().Recovering, "vouch") {

@@ -9,9 +9,9 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
 	"github.com/kestrel-transit/kestrel/internal/raft/core"
 	"github.com/kestrel-transit/kestrel/internal/raft/wal"
-	"github.com/kestrel-transit/kestrel/internal/raft/wal/waltest"
 	"github.com/kestrel-transit/kestrel/internal/raft/wire"
 )
 
@@ -44,7 +44,7 @@ type node struct {
 	*core.Core // nil while it is down
 	id         wire.ID
 	life       uint64
-	disk       *waltest.Disk
+	disk       *disktest.Disk
 	store      *wal.Store
 	write      *wire.Batch
 	tasks      []core.Task
@@ -66,7 +66,7 @@ func newWorld(seed uint64, size int) *world {
 	}
 	for id := range wire.ID(size) {
 		w.members = append(w.members, wire.Member{ID: id + 1})
-		w.nodes = append(w.nodes, &node{id: id + 1, disk: &waltest.Disk{}})
+		w.nodes = append(w.nodes, &node{id: id + 1, disk: &disktest.Disk{}})
 	}
 	for _, n := range w.nodes {
 		_, err := n.open().Write(new(wire.BootstrapBatch(1, w.members)))

@@ -7,12 +7,13 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/internal/raft/wire"
 )
 
 // tail is the segment being written. Only Write's caller touches it.
 type tail struct {
-	file   File
+	file   disk.File
 	end    wire.Place // of the next record
 	room   int64      // how much was filled with zeros in advance
 	batch  int64      // where the current batch began
@@ -163,7 +164,7 @@ func (s *Store) zeros(size int64) (*partial, error) {
 	// Small writes, because the kernel may cache a large one as one large page,
 	// all of which it would write out again for each small change.
 	page := make([]byte, 4<<10)
-	out := trickle(file)
+	out := disk.NewWriter(file, 0, disk.Throttle{Speed: disk.HalfSpeed})
 	for written := int64(0); written < size && err == nil; written += int64(len(page)) {
 		_, err = out.Write(page)
 	}
@@ -203,7 +204,7 @@ func (s *Store) Load(entry *wire.Entry) error {
 	return nil
 }
 
-func (s *Store) segment(number uint64) File {
+func (s *Store) segment(number uint64) disk.File {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.segments[number]

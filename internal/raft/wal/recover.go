@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/internal/raft/wire"
 )
 
@@ -87,7 +88,7 @@ type replay struct {
 
 // segment takes in a file's records up to the first bad one. Whether it was right
 // to stop there is for the next segment's opening record to say, or for checkTorn.
-func (r *replay) segment(file File, number uint64) error {
+func (r *replay) segment(file disk.File, number uint64) error {
 	size, err := file.Size()
 	if err != nil {
 		return err
@@ -221,7 +222,7 @@ func (r *replay) reconcile() (first wire.Batch, err error) {
 // unfinished batch. A disk may write a batch's sectors in any order, so good
 // records of the same batch prove nothing; one of a later batch proves that the
 // bad record had been synced.
-func checkTorn(file File, end wire.Place) error {
+func checkTorn(file disk.File, end wire.Place) error {
 	size, err := file.Size()
 	if err != nil {
 		return err

@@ -40,8 +40,8 @@ func (s *Store) writeSnapshot(prefix string, snapshot wire.Snapshot, write func(
 	return errors.Join(s.publish(file, fileName(prefix, snapshot.Index)), file.Close())
 }
 
-func fillSnapshot(file File, snapshot wire.Snapshot, write func(io.Writer) error) error {
-	out := &summingWriter{to: trickle(uncached{file})}
+func fillSnapshot(file disk.File, snapshot wire.Snapshot, write func(io.Writer) error) error {
+	out := &summingWriter{to: disk.NewWriter(file, 0, disk.Throttle{Speed: disk.HalfSpeed, Evict: true})}
 	buffer := bufio.NewWriterSize(out, pieceBytes)
 	if err := wire.WriteFrame(buffer, wire.AppendSnapshot(nil, snapshot), nil); err != nil {
 		return err
@@ -54,20 +54,6 @@ func fillSnapshot(file File, snapshot wire.Snapshot, write func(io.Writer) error
 	}
 	_, err := out.Write(binary.LittleEndian.AppendUint32(nil, out.sum))
 	return err
-}
-
-// trickle writes a new file so that the log's own syncs never find more than one stride ahead of them.
-func trickle(file File) io.Writer {
-	return &disk.Trickle{To: io.NewOffsetWriter(file, 0), Sync: file.SyncAndRest, Stride: disk.Stride}
-}
-
-// uncached keeps a large file out of the kernel's cache. Gigabytes that are cached and
-// then freed at once stall a virtual machine, while its host takes the memory back.
-type uncached struct{ File }
-
-func (f uncached) SyncAndRest() error {
-	defer f.Evict()
-	return f.File.SyncAndRest()
 }
 
 type summingWriter struct {
@@ -131,8 +117,8 @@ func (s *Store) withSnapshot(index uint64, use func(wire.Snapshot, io.Reader) er
 
 // checkedReader reads a snapshot file up to its trailer, and checks that in place of ending.
 type checkedReader struct {
-	fs          FS
-	file        File
+	fs          disk.FS
+	file        disk.File
 	name        string
 	offset, end int64
 	sum         uint32

@@ -26,6 +26,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/internal/raft/wire"
 )
 
@@ -56,21 +57,21 @@ var (
 
 // Store is an open directory.
 type Store struct {
-	fs           FS
+	fs           disk.FS
 	segmentBytes int64
 	partials     atomic.Uint64 // numbers the files under construction
 	tail         tail
 
 	mutex    sync.Mutex
-	segments map[uint64]File
-	spare    *partial // a segment full of zeros, ready for use
-	full     []File   // the segments that were ended since the last spare was prepared
+	segments map[uint64]disk.File
+	spare    *partial    // a segment full of zeros, ready for use
+	full     []disk.File // the segments that were ended since the last spare was prepared
 }
 
 // Open checks every record in the directory and returns what it holds. An empty
 // directory becomes this member's, with an empty log.
-func Open(fs FS, group string, id wire.ID, segmentBytes int64) (*Store, wire.Recovered, error) {
-	s := &Store{fs: fs, segmentBytes: segmentBytes, segments: map[uint64]File{}}
+func Open(fs disk.FS, group string, id wire.ID, segmentBytes int64) (*Store, wire.Recovered, error) {
+	s := &Store{fs: fs, segmentBytes: segmentBytes, segments: map[uint64]disk.File{}}
 	recovered, err := s.recover(fmt.Sprintf("member %d of %q, format %d", id, group, formatVersion))
 	if err != nil {
 		return nil, wire.Recovered{}, errors.Join(err, s.Close())
@@ -135,7 +136,7 @@ func (s *Store) checkIdentity(identity string) error {
 
 // partial is a file under construction.
 type partial struct {
-	File
+	disk.File
 	name string
 }
 
@@ -207,7 +208,7 @@ func (s *Store) removeGently(name string) error {
 	for size > shrinkBytes && err == nil {
 		size -= shrinkBytes
 		if err = file.Truncate(size); err == nil {
-			err = file.SyncAndRest()
+			err = disk.SyncAndRest(file)
 		}
 	}
 	return errors.Join(err, s.discard(&partial{file, doomed}))

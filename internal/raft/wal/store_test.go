@@ -12,8 +12,9 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/kestrel-transit/kestrel/internal/disk"
+	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
 	"github.com/kestrel-transit/kestrel/internal/raft/wal"
-	"github.com/kestrel-transit/kestrel/internal/raft/wal/waltest"
 	"github.com/kestrel-transit/kestrel/internal/raft/wire"
 )
 
@@ -21,7 +22,7 @@ const segmentBytes = 4 << 10
 
 var membership = wire.Membership{BootstrapID: 1, Index: 1, Members: []wire.Member{{ID: 1, Address: "a"}}}
 
-func open(fs wal.FS) (*wal.Store, wire.Recovered, error) {
+func open(fs disk.FS) (*wal.Store, wire.Recovered, error) {
 	return wal.Open(fs, "group", 1, segmentBytes)
 }
 
@@ -95,7 +96,7 @@ func (h *history) grow(count int) []wire.Entry {
 	return h.log[len(h.log)-count:]
 }
 
-func (h *history) verify(disk wal.FS) error {
+func (h *history) verify(disk disk.FS) error {
 	reopened, found, err := open(disk)
 	if err != nil {
 		return err
@@ -122,9 +123,9 @@ func (h *history) verify(disk wal.FS) error {
 }
 
 // powerCuts checks what a power cut would leave before every single operation on the disk.
-func powerCuts(seed uint64, wrap func(wal.FS) wal.FS) (failure error) {
+func powerCuts(seed uint64, wrap func(disk.FS) disk.FS) (failure error) {
 	h := &history{random: rand.New(rand.NewPCG(seed, 0)), term: 1}
-	disk := &waltest.Disk{}
+	disk := &disktest.Disk{}
 	disk.Fault = func() error {
 		after := disk.AfterPowerCut(h.random)
 		// And again, at one of the steps of the recovery itself.
@@ -151,31 +152,31 @@ func powerCuts(seed uint64, wrap func(wal.FS) wal.FS) (failure error) {
 
 func TestPowerCutAtEveryStepLosesNothingWritten(t *testing.T) {
 	for seed := range uint64(8) {
-		if err := powerCuts(seed, func(fs wal.FS) wal.FS { return fs }); err != nil {
+		if err := powerCuts(seed, func(fs disk.FS) disk.FS { return fs }); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
 	}
 }
 
-type neverSyncsDirectory struct{ wal.FS }
+type neverSyncsDirectory struct{ disk.FS }
 
 func (neverSyncsDirectory) Sync() error { return nil }
 
-type neverSyncsFiles struct{ wal.FS }
-type neverSynced struct{ wal.File }
+type neverSyncsFiles struct{ disk.FS }
+type neverSynced struct{ disk.File }
 
 func (neverSynced) Sync() error { return nil }
 
-func (fs neverSyncsFiles) Create(name string) (wal.File, error) {
+func (fs neverSyncsFiles) Create(name string) (disk.File, error) {
 	file, err := fs.FS.Create(name)
 	return neverSynced{file}, err
 }
 
 func TestPowerCutsCatchAMissingSync(t *testing.T) {
-	if powerCuts(0, func(fs wal.FS) wal.FS { return neverSyncsDirectory{fs} }) == nil {
+	if powerCuts(0, func(fs disk.FS) disk.FS { return neverSyncsDirectory{fs} }) == nil {
 		t.Error("no harm came of never syncing the directory")
 	}
-	if powerCuts(0, func(fs wal.FS) wal.FS { return neverSyncsFiles{fs} }) == nil {
+	if powerCuts(0, func(fs disk.FS) disk.FS { return neverSyncsFiles{fs} }) == nil {
 		t.Error("no harm came of never syncing a file")
 	}
 }
@@ -183,7 +184,7 @@ func TestPowerCutsCatchAMissingSync(t *testing.T) {
 func TestFullDiskFailsTheWriteAndLosesNothing(t *testing.T) {
 	for budget := range 80 {
 		h := &history{random: rand.New(rand.NewPCG(1, 0)), term: 1}
-		disk := &waltest.Disk{Fault: func() error {
+		disk := &disktest.Disk{Fault: func() error {
 			budget--
 			if budget < 0 {
 				return syscall.ENOSPC
@@ -203,9 +204,9 @@ func TestFullDiskFailsTheWriteAndLosesNothing(t *testing.T) {
 }
 
 // onDisk writes forty batches of one entry to a real directory, and returns the entries.
-func onDisk(t testing.TB) (dir string, fs wal.FS, entries []wire.Entry) {
+func onDisk(t testing.TB) (dir string, fs disk.FS, entries []wire.Entry) {
 	dir = t.TempDir()
-	fs, err := wal.Directory(dir)
+	fs, err := disk.OpenDir(dir)
 	check(t, err)
 	s, _, err := open(fs)
 	check(t, err)
@@ -282,7 +283,7 @@ func TestLoadTellsDamageFromPruning(t *testing.T) {
 }
 
 func TestSnapshotPrunedUnderItsReaderIsNotCorruption(t *testing.T) {
-	s, _, err := open(&waltest.Disk{})
+	s, _, err := open(&disktest.Disk{})
 	check(t, err)
 	check(t, s.SaveSnapshot(wire.Snapshot{Position: wire.Position{Term: 1, Index: 1}, Membership: membership}, func(w io.Writer) error {
 		_, err := w.Write(make([]byte, 20<<20))
@@ -301,7 +302,7 @@ func TestSnapshotPrunedUnderItsReaderIsNotCorruption(t *testing.T) {
 // FuzzOpen overwrites part of any one file. The store must refuse the directory, or return only true entries.
 func FuzzOpen(f *testing.F) {
 	h := &history{random: rand.New(rand.NewPCG(3, 0)), term: 1}
-	original := &waltest.Disk{}
+	original := &disktest.Disk{}
 	h.store, _, _ = open(original)
 	for range 30 {
 		check(f, h.step())

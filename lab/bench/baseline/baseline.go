@@ -8,7 +8,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/internal/raft/wal"
+	"github.com/kestrel-transit/kestrel/internal/disk"
 )
 
 const (
@@ -23,7 +23,7 @@ const (
 // each for at most limit. The first appends. The second writes over the first, as
 // a log does in a segment that was prepared for it, and so changes no metadata.
 func Syncs(ctx context.Context, dir string, limit time.Duration) (appends, overwrites []time.Duration, err error) {
-	fs, err := wal.Directory(dir)
+	fs, err := disk.OpenDir(dir)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -37,7 +37,7 @@ func Syncs(ctx context.Context, dir string, limit time.Duration) (appends, overw
 	return appends, overwrites, errors.Join(err, file.Close(), fs.Remove(probeFile))
 }
 
-func pass(ctx context.Context, file wal.File, writes int, limit time.Duration) (times []time.Duration, err error) {
+func pass(ctx context.Context, file disk.File, writes int, limit time.Duration) (times []time.Duration, err error) {
 	page := make([]byte, writeSize)
 	for end := time.Now().Add(limit); len(times) < writes && time.Now().Before(end) && ctx.Err() == nil; {
 		start := time.Now()

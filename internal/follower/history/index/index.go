@@ -13,10 +13,11 @@ package index
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/kestrel-transit/kestrel/internal/disk"
 )
 
 // ErrDamaged means that a run does not hold what was written.
@@ -43,8 +44,7 @@ func (p Pair) less(q Pair) bool { return p.Name < q.Name || p.Name == q.Name && 
 
 // Index is the set. One goroutine calls Add and Close, and any may call the rest.
 type Index struct {
-	fs  vfs.FS
-	dir string
+	dir disk.FS
 
 	closing  chan struct{}
 	workers  sync.WaitGroup
@@ -59,15 +59,16 @@ type Index struct {
 	failure error // of a flush or a merge
 }
 
-// Open opens the index in dir. It keeps the runs that follow from the first
-// without a gap, and deletes every other file.
-func Open(fs vfs.FS, dir string) (*Index, error) {
-	if err := fs.MkdirAll(dir, 0o700); err != nil {
-		return nil, err
-	}
-	names, err := fs.List(dir)
+// Open opens the index in a subdirectory of parent. It keeps the runs that follow from
+// the first without a gap, and deletes every other file.
+func Open(parent disk.FS, name string) (*Index, error) {
+	dir, err := parent.Sub(name)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("opening the index: %w", err)
+	}
+	names, err := dir.List()
+	if err != nil {
+		return nil, fmt.Errorf("opening the index: %w", err)
 	}
 	// A crash can leave a merged run beside its parts, so the widest goes first.
 	slices.SortFunc(names, func(a, b string) int {
@@ -75,12 +76,12 @@ func Open(fs vfs.FS, dir string) (*Index, error) {
 		y := parseLabel(b)
 		return cmp.Or(cmp.Compare(x.first, y.first), cmp.Compare(y.flushes, x.flushes))
 	})
-	x := &Index{fs: fs, dir: dir, closing: make(chan struct{})}
+	x := &Index{dir: dir, closing: make(chan struct{})}
 	x.merged = sync.NewCond(&x.mu)
 	for _, name := range names {
 		var r *run
 		if l := parseLabel(name); l.flushes == 0 || l.first != x.nextFlush() {
-			err = fs.RemoveAll(fs.PathJoin(dir, name))
+			err = dir.RemoveAll(name)
 		} else if r, err = x.openRun(l); err == nil {
 			x.runs = append(x.runs, r)
 			x.reach = l.reach
@@ -89,7 +90,7 @@ func Open(fs vfs.FS, dir string) (*Index, error) {
 			return nil, errors.Join(err, x.Close())
 		}
 	}
-	if err := SyncDir(fs, dir); err != nil {
+	if err := dir.Sync(); err != nil {
 		return nil, errors.Join(err, x.Close())
 	}
 	return x, nil
@@ -210,7 +211,7 @@ func (x *Index) merge(parts []*run) error {
 	x.startMerges()
 	x.mu.Unlock()
 	for _, part := range parts {
-		err = errors.Join(err, part.file.Close(), x.fs.Remove(x.path(part.label)))
+		err = errors.Join(err, part.file.Close(), x.dir.Remove(part.label.String()))
 	}
 	return err
 }
@@ -242,13 +243,4 @@ func (x *Index) Close() (err error) {
 		err = errors.Join(err, r.file.Close())
 	}
 	return err
-}
-
-// SyncDir makes a directory's new and renamed files survive a power cut.
-func SyncDir(fs vfs.FS, dir string) error {
-	handle, err := fs.OpenDir(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(handle.Sync(), handle.Close())
 }

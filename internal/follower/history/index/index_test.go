@@ -13,8 +13,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"pgregory.net/rapid"
+
+	"github.com/kestrel-transit/kestrel/internal/disk"
+	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
 )
 
 func must[T any](value T, err error) T {
@@ -69,8 +71,8 @@ func expect(t interface{ Fatalf(string, ...any) }, x *Index, added [][]Pair, fro
 func TestTheIndexIsASetWhateverIsFlushedMergedOrLost(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
-		disk := vfs.NewCrashableMem()
-		x := must(Open(disk, "/"))
+		files := new(disktest.Disk)
+		x := must(Open(files, "index"))
 		defer func() { check(x.Close()) }()
 		var added [][]Pair
 		var flushed int
@@ -82,9 +84,9 @@ func TestTheIndexIsASetWhateverIsFlushedMergedOrLost(t *testing.T) {
 				check(x.Flush())
 				flushed = len(added)
 			case step == 8:
-				disk = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random})
+				files = files.AfterUnorderedPowerCut(50, random)
 				check(x.Close())
-				if x = must(Open(disk, "/")); x.Reach() != uint64(flushed) {
+				if x = must(Open(files, "index")); x.Reach() != uint64(flushed) {
 					t.Fatalf("%d additions were flushed, and %d survived", flushed, x.Reach())
 				}
 				added = added[:flushed]
@@ -95,7 +97,7 @@ func TestTheIndexIsASetWhateverIsFlushedMergedOrLost(t *testing.T) {
 }
 
 func TestMemoryAndRunsStayFewWithoutBeingFlushed(t *testing.T) {
-	x := must(Open(vfs.NewMem(), "/"))
+	x := must(Open(new(disktest.Disk), "index"))
 	random := rand.New(rand.NewPCG(1, 1))
 	defer x.Close()
 	var samples [][]Pair
@@ -131,17 +133,17 @@ func TestDamageIsNeverTakenForAbsence(t *testing.T) {
 		"a page short":    func(b []byte) []byte { return b[:len(b)-pageSize] },
 		"an empty file":   func(b []byte) []byte { return nil },
 	} {
-		disk := vfs.NewMem()
-		x := must(Open(disk, "/"))
+		files := new(disktest.Disk)
+		x := must(Open(files, "index"))
 		check(errors.Join(x.Add(pairs, 1), x.Flush()))
 		whole := make([]byte, x.runs[0].pages*pageSize)
-		path := x.path(x.runs[0].label)
+		path := x.runs[0].label.String()
 		check(errors.Join(x.runs[0].read(whole, 0), x.Close()))
-		file := must(disk.Create(path, vfs.WriteCategoryUnspecified))
-		must(file.Write(damage(whole)))
+		file := must(x.dir.Create(path))
+		must(file.WriteAt(damage(whole), 0))
 		check(file.Close())
 
-		x = must(Open(disk, "/"))
+		x = must(Open(files, "index"))
 		var noticed bool
 		for _, p := range pairs[:500] {
 			found, err := values(x, p.Name, 0)
@@ -158,22 +160,27 @@ func TestDamageIsNeverTakenForAbsence(t *testing.T) {
 
 // slowMerges holds up the writing of every merged run until release is closed.
 type slowMerges struct {
-	vfs.FS
+	disk.FS
 	release chan struct{}
 }
 
-func (s slowMerges) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if parseLabel(strings.TrimSuffix(s.PathBase(name), ".tmp")).flushes > 1 {
+func (s slowMerges) Sub(name string) (disk.FS, error) {
+	sub, err := s.FS.Sub(name)
+	return slowMerges{FS: sub, release: s.release}, err
+}
+
+func (s slowMerges) Create(name string) (disk.File, error) {
+	if parseLabel(strings.TrimSuffix(name, ".tmp")).flushes > 1 {
 		<-s.release
 	}
-	return s.FS.Create(name, category)
+	return s.FS.Create(name)
 }
 
 // P10: each run is an open file, and each merge holds buffers.
 func TestRunsDoNotPileUpBehindSlowMerges(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		disk := slowMerges{FS: vfs.NewMem(), release: make(chan struct{})}
-		x := must(Open(disk, "/"))
+		files := slowMerges{FS: new(disktest.Disk), release: make(chan struct{})}
+		x := must(Open(files, "index"))
 		var added atomic.Int64
 		var writer sync.WaitGroup
 		writer.Go(func() {
@@ -186,7 +193,7 @@ func TestRunsDoNotPileUpBehindSlowMerges(t *testing.T) {
 		if added.Load() != maxRuns {
 			t.Errorf("%d runs were written while no merge could end", added.Load())
 		}
-		close(disk.release)
+		close(files.release)
 		writer.Wait()
 		if found := must(values(x, 7, 0)); len(found) != 2*maxRuns {
 			t.Errorf("%d values are left", len(found))

@@ -11,8 +11,6 @@ import (
 	"sort"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/kestrel-transit/kestrel/internal/disk"
 )
 
@@ -100,25 +98,24 @@ func (p *page) appendNamed(pairs []Pair, start Pair) ([]Pair, bool) {
 
 type run struct {
 	label
-	file    vfs.File
+	file    disk.File
 	pages   uint64
 	merging bool
 }
 
 func (r *run) isMerging() bool { return r.merging }
 
-func (x *Index) path(l label) string { return x.fs.PathJoin(x.dir, l.String()) }
-
 func (x *Index) openRun(l label) (*run, error) {
-	file, err := x.fs.Open(x.path(l), vfs.RandomReadsOption)
+	file, err := x.dir.Open(l.String())
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("opening a run: %w", err)
 	}
-	info, err := file.Stat()
+	size, err := file.Size()
 	if err != nil {
-		return nil, errors.Join(err, file.Close())
+		return nil, errors.Join(fmt.Errorf("opening a run: %w", err), file.Close())
 	}
-	return &run{label: l, file: file, pages: uint64(info.Size()) / pageSize}, nil
+	file.DisableReadahead()
+	return &run{label: l, file: file, pages: uint64(size) / pageSize}, nil
 }
 
 // read fills pages, starting with the one of the given number.
@@ -210,17 +207,13 @@ func (r *run) all() source {
 
 // writeRun writes the sources' pairs, at a pace that leaves the disk to others.
 func (x *Index) writeRun(l label, sources []source) (*run, error) {
-	draft := x.path(l) + ".tmp"
-	file, err := x.fs.Create(draft, vfs.WriteCategoryUnspecified)
+	throttle := disk.Throttle{Speed: disk.QuarterSpeed, Unthrottle: x.closing, WritebackOnly: true}
+	err := disk.Replace(x.dir, l.String(), throttle, func(file io.Writer) error {
+		out := bufio.NewWriterSize(untilClosed{out: file, closing: x.closing}, pagesPerAccess*pageSize)
+		return errors.Join(writePages(out, l, sources), out.Flush())
+	})
 	if err != nil {
-		return nil, err
-	}
-	out := bufio.NewWriterSize(disk.Unhurried(&draftRun{file: file, closing: x.closing}, x.closing), pagesPerAccess*pageSize)
-	if err := errors.Join(writePages(out, l, sources), out.Flush(), file.Sync(), file.Close()); err != nil {
-		return nil, errors.Join(err, x.fs.Remove(draft))
-	}
-	if err := errors.Join(x.fs.Rename(draft, x.path(l)), SyncDir(x.fs, x.dir)); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("writing run %v: %w", l, err)
 	}
 	return x.openRun(l)
 }
@@ -249,24 +242,17 @@ func writePages(out io.Writer, l label, sources []source) (err error) {
 	return errors.Join(failure, err)
 }
 
-// draftRun sends what is written on to the disk at once, so that the sync at the
-// end finds nothing to do, and gives up when the index is closed.
-type draftRun struct {
-	file    vfs.File
-	size    int64
+// untilClosed makes a flush or a merge give up when the index is closed.
+type untilClosed struct {
+	out     io.Writer
 	closing <-chan struct{}
 }
 
-func (d *draftRun) Write(pages []byte) (int, error) {
+func (w untilClosed) Write(pages []byte) (int, error) {
 	select {
-	case <-d.closing:
+	case <-w.closing:
 		return 0, errClosing
 	default:
+		return w.out.Write(pages)
 	}
-	n, err := d.file.Write(pages)
-	d.size += int64(n)
-	if err == nil {
-		_, err = d.file.SyncTo(d.size)
-	}
-	return n, err
 }

@@ -1,0 +1,52 @@
+package disk
+
+import (
+	"errors"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// Sync uses fdatasync, which skips the file system's journal when only data has changed.
+func (f osFile) Sync() error {
+	for {
+		err := unix.Fdatasync(int(f.Fd()))
+		if err == nil {
+			return nil
+		}
+		if !errors.Is(err, unix.EINTR) {
+			return &os.PathError{Op: "fdatasync", Path: f.Name(), Err: err}
+		}
+	}
+}
+
+// StartWriteback trusts sync_file_range only on ext4. Some file systems take the
+// call and do nothing, and some kernels lack it, so elsewhere this is a whole Sync.
+func (f osFile) StartWriteback(size int64) error {
+	fd := int(f.Fd())
+	var system unix.Statfs_t
+	if err := unix.Fstatfs(fd, &system); err != nil || system.Type != unix.EXT4_SUPER_MAGIC {
+		return f.Sync()
+	}
+	// Waiting for the previous writeback bounds how much can be on its way.
+	err := unix.SyncFileRange(fd, 0, size, unix.SYNC_FILE_RANGE_WAIT_BEFORE|unix.SYNC_FILE_RANGE_WRITE)
+	if errors.Is(err, unix.ENOSYS) || errors.Is(err, unix.EINTR) {
+		return f.Sync()
+	}
+	if err != nil {
+		return &os.PathError{Op: "sync_file_range", Path: f.Name(), Err: err}
+	}
+	return nil
+}
+
+func (f osFile) Evict()            { f.advise(unix.FADV_DONTNEED) }
+func (f osFile) DisableReadahead() { f.advise(unix.FADV_RANDOM) }
+
+// advise may fail unnoticed, as on a file that was closed meanwhile.
+func (f osFile) advise(advice int) {
+	conn, err := f.SyscallConn()
+	if err != nil {
+		return
+	}
+	_ = conn.Control(func(fd uintptr) { _ = unix.Fadvise(int(fd), 0, 0, advice) })
+}

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package disk
+
+func (f osFile) StartWriteback(int64) error { return f.Sync() }
+func (f osFile) Evict()                     {}
+func (f osFile) DisableReadahead()          {}
