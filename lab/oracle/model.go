@@ -67,13 +67,13 @@ func Root(leaves []protocol.Hash) protocol.Hash {
 
 // Window remembers every nonce that was ever used. It is a value: Use returns a new one.
 type Window struct {
-	floor protocol.Nonce   // the window has slid past everything below
-	used  []protocol.Nonce // ascending
+	lowest protocol.Nonce   // the window has slid past everything below
+	used   []protocol.Nonce // ascending
 }
 
 // Fresh reports whether nonce may be used.
 func (w Window) Fresh(nonce protocol.Nonce) bool {
-	return nonce >= w.floor && !slices.Contains(w.used, nonce)
+	return nonce >= w.lowest && !slices.Contains(w.used, nonce)
 }
 
 // Use returns the window after a fresh nonce is used.
@@ -87,7 +87,7 @@ func (w Window) Use(nonce protocol.Nonce) Window {
 func (w Window) Keep(count int) Window {
 	_, gaps := w.Summary()
 	if len(gaps) > count {
-		w.floor = gaps[len(gaps)-count-1].To
+		w.lowest = gaps[len(gaps)-count-1].To
 	}
 	return w
 }
@@ -95,7 +95,7 @@ func (w Window) Keep(count int) Window {
 // Summary returns one past the highest nonce used, and the fresh runs below it.
 func (w Window) Summary() (next protocol.Nonce, gaps []protocol.Gap) {
 	for _, nonce := range w.used {
-		if nonce > next && next >= w.floor {
+		if nonce > next && next >= w.lowest {
 			gaps = append(gaps, protocol.Gap{From: next, To: nonce})
 		}
 		next = nonce + 1

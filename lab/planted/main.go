@@ -186,7 +186,7 @@ func (t *trial) run(ctx context.Context) (finding string, err error) {
 	if err := json.NewDecoder(bytes.NewReader(output)).Decode(&report); err != nil || report.Violations == nil {
 		return "", fmt.Errorf("the check gave no report: %w\n%s%s", errors.Join(failure, err), output, &log)
 	}
-	return t.judge(report.Violations, failure)
+	return t.evaluate(report.Violations, failure)
 }
 
 // brokenPromise finds the complaints in a test's output.
@@ -195,16 +195,16 @@ var brokenPromise = regexp.MustCompile(`\bP\d+: .*`)
 func (t *trial) runTest(ctx context.Context, dir string) (finding string, err error) {
 	failure := goWith(ctx, ".", dir, t.patches, "test", append([]string{"-count=1"}, t.check.test...)...)
 	if failure == nil {
-		return t.judge(nil, nil)
+		return t.evaluate(nil, nil)
 	}
 	violations := brokenPromise.FindAllString(failure.Error(), -1)
 	if len(violations) == 0 {
 		return "", fmt.Errorf("the check names no promise: %w", failure)
 	}
-	return t.judge(violations, failure)
+	return t.evaluate(violations, failure)
 }
 
-func (t *trial) judge(violations []string, failure error) (string, error) {
+func (t *trial) evaluate(violations []string, failure error) (string, error) {
 	switch {
 	case t.patches == nil && (failure != nil || len(violations) > 0):
 		return "", fmt.Errorf("the unpatched program fails its check: %q", violations)

@@ -57,7 +57,7 @@ var sieges = []siege{
 	},
 	{
 		name: "claims", hostile: 2, share: 1, reorg: 1, script: "operator dust exits . . begin . . . .", blocks: 4, moves: 2,
-		reach: []string{"claim passed over", "her claim unwound", "a stranger claimed for her"},
+		reach: []string{"claim passed over", "her claim unwound", "somebody else claimed for her"},
 	},
 	{
 		name: "hoarded claims", hostile: 2, share: 1, reorg: 1, script: "operator dust exits " + strings.Repeat(". ", 16) + "begin . . . . claims", blocks: 3, moves: 1,
@@ -301,7 +301,7 @@ func (s *siegeSearch) claimAll(n *siegeNode) {
 		for _, frame := range n.Fork[n.Height().Minus(n.Genesis.Params.Depths.ProofLifetime):] {
 			if burns := frame.Block.Settled.Burns; burns > max(index, size) && !ledger.Paid(index) {
 				size = burns
-				s.submit(n, n.Claim(index, size, strangersTag))
+				s.submit(n, n.Claim(index, size, othersTag))
 			}
 		}
 	}
@@ -312,7 +312,7 @@ const postdated = 1000
 
 const (
 	ridersTag = iota
-	strangersTag
+	othersTag
 )
 
 func (s *siegeSearch) keepHabits(n *siegeNode) {
@@ -329,7 +329,7 @@ func (s *siegeSearch) keepHabits(n *siegeNode) {
 		burns := ledger.FinalBurns()
 		for i, burn := range burns {
 			if index := protocol.BurnIndex(i); burn.Recipient != s.rider.Key() && !ledger.Paid(index) {
-				s.submit(n, n.Claim(index, protocol.BurnIndex(len(burns)), strangersTag))
+				s.submit(n, n.Claim(index, protocol.BurnIndex(len(burns)), othersTag))
 			}
 		}
 	}
@@ -473,8 +473,8 @@ func (s *siegeSearch) note(n *siegeNode, update chain.Update, err error) {
 	for _, block := range update.Added {
 		for _, tx := range block.Txs {
 			s.reached[tx.Kind.String()]++
-			if tx.Claim != nil && tx.Claim.Burn.Recipient == s.rider.Key() && tx.Claim.Tag == strangersTag {
-				s.reached["a stranger claimed for her"]++
+			if tx.Claim != nil && tx.Claim.Burn.Recipient == s.rider.Key() && tx.Claim.Tag == othersTag {
+				s.reached["somebody else claimed for her"]++
 			}
 			if tx.Kind == protocol.KindExit {
 				s.noteExit(n, tx)

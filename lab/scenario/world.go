@@ -1,6 +1,6 @@
 // Package scenario runs the pure packages together, for tests. A World is a base
 // chain with settlement beside it, and audits every block that it makes against
-// package model and against promises P1 to P5 and P10. Three kinds of test drive it: the
+// package oracle and against promises P1 to P5 and P10. Three kinds of test drive it: the
 // scripts in testdata, random walks, and an exhaustive search.
 package scenario
 
@@ -112,7 +112,7 @@ func (w *World) follow(update chain.Update, err error) (chain.Update, error) {
 func (w *World) extend(block *protocol.Block) (err error) {
 	parent := w.Tip()
 	frame := &Frame{Block: block, Engine: settlement.NewEngine(parent.Engine.Clone(), parallel.Serial).KeepBurns(parent.Engine.Burns()...), Model: parent.Model.Next()}
-	frame.Commitment, err = frame.Engine.Settle(block, w.verify, func(batch *protocol.Tx, receipt rollup.Receipt) {
+	frame.Commitment, err = frame.Engine.Settle(block, w.verifySignatures, func(batch *protocol.Tx, receipt rollup.Receipt) {
 		frame.Receipts = append(frame.Receipts, Receipt{receipt, batch})
 	})
 	if err != nil {
@@ -125,7 +125,7 @@ func (w *World) extend(block *protocol.Block) (err error) {
 	return auditRules(parent, frame)
 }
 
-func (w *World) verify(state *rollup.State, batch *protocol.Tx) []bool {
+func (w *World) verifySignatures(state *rollup.State, batch *protocol.Tx) []bool {
 	if _, known := w.verdicts[batch.ID]; !known {
 		w.verdicts[batch.ID] = settlement.CheckSignatures(parallel.Serial)(state, batch)
 	}

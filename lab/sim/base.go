@@ -52,9 +52,9 @@ func (n *baseNode) mine() {
 func (n *baseNode) fill() {
 	for peers := n.newClient(); ; n.sleep(blocks(2)) {
 		if !n.complete() {
-			filled, _, err := n.inline.Backfill(context.Background(), impatient{peers})
+			filled, _, err := n.inline.Backfill(context.Background(), deadlineClient{peers})
 			n.must(err)
-			n.reached["old block filled in"] += filled
+			n.reached["old block backfilled"] += filled
 		}
 	}
 }
@@ -86,7 +86,7 @@ func (n *baseNode) complete() bool {
 	return true
 }
 
-// shelf is a ledger.Archive in memory, which may lose any block that it has not synced.
+// shelf is a base.Archive in memory, which may lose any block that it has not synced.
 type shelf struct {
 	blocks   map[protocol.Height]*protocol.Block
 	unsynced []protocol.Height

@@ -19,7 +19,7 @@ const (
 	// pollPause and eventsPerPoll make a subscription out of calls.
 	pollPause     = blockTime / 2
 	eventsPerPoll = 16
-	// current, as the height that a read reaches, calls for a barrier.
+	// current, as the height that a read reaches, calls for a read index.
 	current protocol.Height = math.MaxUint64
 )
 
@@ -30,7 +30,7 @@ type baseClient struct {
 	node int
 }
 
-func (w *world) newClient() *baseClient { return &baseClient{w, w.random.IntN(len(w.ledger.members))} }
+func (w *world) newClient() *baseClient { return &baseClient{w, w.random.IntN(len(w.base.members))} }
 
 func ask[T any](ctx context.Context, c *baseClient, serve func(*baseNode) (T, error)) (answer T, err error) {
 	for {
@@ -47,7 +47,7 @@ func ask[T any](ctx context.Context, c *baseClient, serve func(*baseNode) (T, er
 	}
 }
 
-// read asks about the blocks up to a height. As in the ledger's service, there is a barrier unless they are fixed.
+// read asks about the blocks up to a height. As in a base node's service, it takes a read index unless they are fixed.
 func read[T any](ctx context.Context, c *baseClient, height protocol.Height, serve func(*baseNode) (T, error)) (T, error) {
 	return ask(ctx, c, func(n *baseNode) (answer T, err error) {
 		if height > n.inline.Fixed() {
@@ -192,9 +192,9 @@ func (c *baseClient) event(message *kestrelv1.SubscribeResponse) client.Event {
 	return client.Event{Block: block}
 }
 
-// impatient gives up by the simulated clock, whatever deadline it is handed.
-type impatient struct{ *baseClient }
+// deadlineClient gives up by the simulated clock, whatever deadline it is handed.
+type deadlineClient struct{ *baseClient }
 
-func (c impatient) Block(_ context.Context, height protocol.Height) (*protocol.Block, error) {
+func (c deadlineClient) Block(_ context.Context, height protocol.Height) (*protocol.Block, error) {
 	return c.baseClient.Block(c.running.host.within(blocks(3)), height)
 }

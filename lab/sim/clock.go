@@ -25,11 +25,11 @@ type clock struct {
 }
 
 type event struct {
-	at     time.Duration
-	number uint64 // breaks ties
-	host   *host
-	life   int
-	do     func()
+	at          time.Duration
+	number      uint64 // breaks ties
+	host        *host
+	incarnation int
+	do          func()
 }
 
 type agenda []*event
@@ -53,7 +53,7 @@ func (w *world) step() {
 	w.now = e.at
 	w.note(uint64(e.at))
 	switch h := e.host; {
-	case !h.up || e.life != anyLife && e.life != h.life:
+	case !h.up || e.incarnation != anyIncarnation && e.incarnation != h.incarnation:
 	case h.paused:
 		h.backlog = append(h.backlog, e)
 	default:
@@ -69,14 +69,14 @@ type host struct {
 	onStart func()
 	onHalt  func(powerCut bool)
 
-	life       int // how often it has been started
-	up, paused bool
-	backlog    []*event // what fell due while it was paused
-	coroutines []*coroutine
+	incarnation int // how often it has been started
+	up, paused  bool
+	backlog     []*event // what fell due while it was paused
+	coroutines  []*coroutine
 }
 
-// anyLife marks an event for whichever process is running by then: a message.
-const anyLife = -1
+// anyIncarnation marks an event for whichever process is running by then: a message.
+const anyIncarnation = -1
 
 func (w *world) newHost(name string, onStart func(), onHalt func(powerCut bool)) *host {
 	h := &host{world: w, name: name, index: len(w.hosts), onStart: onStart, onHalt: onHalt}
@@ -84,19 +84,19 @@ func (w *world) newHost(name string, onStart func(), onHalt func(powerCut bool))
 	return h
 }
 
-func (h *host) plan(delay time.Duration, life int, do func()) {
+func (h *host) plan(delay time.Duration, incarnation int, do func()) {
 	h.planned++
-	heap.Push(&h.agenda, &event{at: h.now + delay, number: h.planned, host: h, life: life, do: do})
+	heap.Push(&h.agenda, &event{at: h.now + delay, number: h.planned, host: h, incarnation: incarnation, do: do})
 }
 
 // after does something later, unless the process has ended by then.
-func (h *host) after(delay time.Duration, do func()) { h.plan(delay, h.life, do) }
+func (h *host) after(delay time.Duration, do func()) { h.plan(delay, h.incarnation, do) }
 
 func (h *host) start() {
 	if !h.up {
 		h.tell("%s starts", h.name)
 		h.up = true
-		h.life = h.life + 1
+		h.incarnation = h.incarnation + 1
 		h.onStart()
 	}
 }
@@ -116,7 +116,7 @@ func (h *host) halt(powerCut bool) {
 // resume lets what piled up happen in any order, as a scheduler would.
 func (h *host) resume() {
 	for _, e := range h.backlog {
-		h.plan(h.upTo(time.Millisecond), e.life, e.do)
+		h.plan(h.upTo(time.Millisecond), e.incarnation, e.do)
 	}
 	h.paused = false
 	h.backlog = nil
@@ -167,20 +167,20 @@ func (w *world) sleep(duration time.Duration) {
 	c.suspend()
 }
 
-// await makes the running coroutine wait for the first call of done, or until its patience ends.
-func await[T any](w *world, patience time.Duration, begin func(done func(T, error))) (result T, err error) {
+// await makes the running coroutine wait for the first call of done, or until the timeout.
+func await[T any](w *world, timeout time.Duration, begin func(done func(T, error))) (result T, err error) {
 	c := w.running
-	life := w.running.host.life
+	incarnation := w.running.host.incarnation
 	answered := false
 	done := func(value T, failure error) {
 		if !answered {
 			answered = true
 			result = value
 			err = failure
-			c.host.plan(0, life, c.wake)
+			c.host.plan(0, incarnation, c.wake)
 		}
 	}
-	c.host.after(patience, func() { done(*new(T), errTimeout) })
+	c.host.after(timeout, func() { done(*new(T), errTimeout) })
 	begin(done)
 	c.suspend()
 	return result, err

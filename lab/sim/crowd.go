@@ -152,8 +152,8 @@ func (w *world) floodQueue() {
 	if w.chance(0.5) {
 		requests = append(requests, w.sign(anyone(), pick(w, protocol.KindPay, protocol.KindTransfer), anyone(), 1))
 	} else {
-		stranger := newRider("a stranger", [32]byte{byte(w.random.IntN(16)), 2})
-		requests = append(requests, w.sign(anyone(), protocol.KindBurn, stranger, w.cents(2*openingFee)))
+		outsider := newRider("an outsider", [32]byte{byte(w.random.IntN(16)), 2})
+		requests = append(requests, w.sign(anyone(), protocol.KindBurn, outsider, w.cents(2*openingFee)))
 	}
 	for _, request := range requests {
 		w.postAside(request.Encode(w.genesis.Chain))

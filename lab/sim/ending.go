@@ -19,7 +19,7 @@ func (w *world) end() {
 	w.network = network{}
 	w.tell("the faults end (the operator is gone: %v)", w.operatorGone)
 	w.orderCensor(&kestrelv1.CensorRequest{})
-	for _, m := range slices.Concat(w.ledger.members, w.operator.members) {
+	for _, m := range slices.Concat(w.base.members, w.operator.members) {
 		m.disk.Fault = nil
 		m.extraWriteTime = 0
 	}
@@ -44,7 +44,7 @@ func (w *world) end() {
 
 func (w *world) eventually(limit time.Duration, complaint string, holds func() bool) {
 	for until := w.now + limit; !holds(); w.sleep(blockTime) {
-		w.require(w.now < until, "%s%v%v", complaint, w.ledger, w.operator)
+		w.require(w.now < until, "%s%v%v", complaint, w.base, w.operator)
 	}
 }
 
@@ -96,7 +96,7 @@ func (w *world) exit() {
 // caughtUp returns a test of whether every node that should run has all that there is now.
 func (w *world) caughtUp() func() bool {
 	height := w.fork.height()
-	base := w.ledger.furthest()
+	base := w.base.furthest()
 	sequencer := w.operator.furthest()
 	lags := func(index uint64) func(*member) bool {
 		return func(m *member) bool {
@@ -104,7 +104,7 @@ func (w *world) caughtUp() func() bool {
 		}
 	}
 	return func() bool {
-		return !slices.ContainsFunc(w.ledger.members, lags(base)) &&
+		return !slices.ContainsFunc(w.base.members, lags(base)) &&
 			(w.operatorGone || !slices.ContainsFunc(w.operator.members, lags(sequencer))) &&
 			!slices.ContainsFunc(w.watchers, func(f *watcher) bool { return !f.current() || f.core.Progress().Tip.Height < height })
 	}

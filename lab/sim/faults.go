@@ -18,9 +18,9 @@ type fault struct {
 	do     func()
 }
 
-// hurt injects faults for some four deadlines. Each run leaves out some kinds and
+// injectFaults goes on for some four deadlines. Each run leaves out some kinds and
 // has its own pace, since a mix of everything mostly keeps a system down.
-func (w *world) hurt() {
+func (w *world) injectFaults() {
 	var menu []func()
 	for _, f := range []fault{
 		{6, w.kill}, {2, w.cutAllPower}, {4, w.pause}, {5, w.partition}, {3, w.spoilNetwork}, {2, w.breakDisk},
@@ -73,7 +73,7 @@ func (w *world) isOperator(h *host) bool {
 
 // anyMember favours leaders.
 func (w *world) anyMember() *member {
-	g := pick(w, w.ledger, w.operator)
+	g := pick(w, w.base, w.operator)
 	if leader := g.leader(); leader != nil && w.chance(0.4) {
 		return leader
 	}
@@ -176,7 +176,7 @@ func (w *world) spoilNetwork() {
 func (w *world) breakDisk() { w.anyMember().failDisk(w.random.IntN(20)) }
 
 func (w *world) backUp() {
-	for _, m := range slices.Concat(w.ledger.members, w.operator.members) {
+	for _, m := range slices.Concat(w.base.members, w.operator.members) {
 		if w.chance(0.6) {
 			m.backup = m.disk.AfterPowerCut(w.random)
 			m.role.backUp()
@@ -199,7 +199,7 @@ type moment uint8
 
 const (
 	elected moment = iota
-	joined         // its poll is over, and it is below its floor
+	joined         // its poll is over, and it is below its minimum log position
 	snapshotReceived
 	confirming
 	moments
@@ -363,7 +363,7 @@ func (w *world) reorg() {
 	id[1] = byte(w.reached["reorg ordered"] >> 8)
 	timeMs := uint64(w.now.Milliseconds())
 	w.city.spawn(func() {
-		_, _ = ask(w.city.within(gatePatience), w.newClient(), func(n *baseNode) (any, error) {
+		_, _ = ask(w.city.within(gateTimeout), w.newClient(), func(n *baseNode) (any, error) {
 			command, err := n.inline.ReorgCommand(id, timeMs, order)
 			if err != nil {
 				return nil, fmt.Errorf("making a reorg's command: %w", err)

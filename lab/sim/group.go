@@ -18,7 +18,7 @@ type group struct {
 	members []*member
 
 	log       []application     // by index from 1, as first applied anywhere
-	leaders   map[uint64]uint64 // the life that led each term
+	leaders   map[uint64]uint64 // the incarnation that led each term
 	rewound   bool              // every disk was lost, so log has begun again
 	lostDisks int               // since every lost disk was last made good
 }
@@ -85,9 +85,9 @@ func (g *group) observe(m *member) {
 		g.tell("%s leads term %d", m.name, status.Term)
 		m.reaches(elected)
 	}
-	if !m.floored && strings.HasPrefix(status.Recovering, "waiting for a leader") {
-		m.floored = true
-		g.reach("held back by a floor")
+	if !m.heldBack && strings.HasPrefix(status.Recovering, "waiting for a leader") {
+		m.heldBack = true
+		g.reach("held back by a minimum log position")
 		m.reaches(joined)
 	}
 	if m.owes > 0 && status.Recovering == "" && status.Applied >= m.owes && m.role.complete() {

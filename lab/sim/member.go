@@ -26,8 +26,8 @@ const (
 	maxWriteTime    = 60 * time.Millisecond
 	maxApplyTime    = 10 * time.Millisecond
 	maxSnapshotTime = 3 * time.Second
-	// proposalPatience is longer than any outcome takes, unless the process is paused.
-	proposalPatience = 2 * time.Minute
+	// proposalTimeout is longer than any outcome takes, unless the process is paused.
+	proposalTimeout = 2 * time.Minute
 )
 
 var errDisk = errors.New("the disk has failed")
@@ -54,18 +54,18 @@ type process struct {
 	identity uint64
 	write    *wire.Batch
 	tasks    []core.Task
-	barriers []barrier
-	floored  bool
+	reads    []pendingRead
+	heldBack bool
 }
 
-type barrier struct {
+type pendingRead struct {
 	round  uint64
 	passed func(struct{}, error)
 }
 
 // role is what a base node and a sequencer replica each add to a member.
 type role interface {
-	// begin starts a life, and returns the machine at genesis.
+	// begin starts an incarnation, and returns the machine at genesis.
 	begin() raft.Machine
 	// applied checks the machine after a command, and sums up its state. First is
 	// true if no other member has got this far.
@@ -167,8 +167,8 @@ func (m *member) dispatch() {
 	for _, failure := range work.Failures {
 		m.after(0, func() { failure.Done(nil, failure.Err) })
 	}
-	for ; len(m.barriers) > 0 && m.barriers[0].round <= m.core.ReadIndexDone(); m.barriers = m.barriers[1:] {
-		m.barriers[0].passed(struct{}{}, nil)
+	for ; len(m.reads) > 0 && m.reads[0].round <= m.core.ReadIndexDone(); m.reads = m.reads[1:] {
+		m.reads[0].passed(struct{}{}, nil)
 	}
 	m.group.observe(m)
 }
@@ -298,7 +298,7 @@ func (m *member) Propose(command []byte, done func(any, error)) {
 
 // Commit implements sequencer.Group.
 func (m *member) Commit(_ context.Context, command []byte) (any, error) {
-	return await(m.world, proposalPatience, func(done func(any, error)) { m.Propose(command, done) })
+	return await(m.world, proposalTimeout, func(done func(any, error)) { m.Propose(command, done) })
 }
 
 // ReadIndex implements sequencer.Group, and checks what a read index is for.
@@ -307,8 +307,8 @@ func (m *member) ReadIndex(context.Context) error {
 		return raft.ErrRecovering
 	}
 	needed := m.group.furthest()
-	_, err := await(m.world, callPatience, func(done func(struct{}, error)) {
-		m.barriers = append(m.barriers, barrier{m.core.ReadIndex(), done})
+	_, err := await(m.world, callTimeout, func(done func(struct{}, error)) {
+		m.reads = append(m.reads, pendingRead{m.core.ReadIndex(), done})
 		m.dispatch()
 	})
 	if applied := m.Status().Applied; err == nil && applied < needed {

@@ -5,8 +5,8 @@ import "time"
 const (
 	maxLatency = 40 * time.Millisecond
 	// maxDelay lets a message outlive an election, a restart and a scaled reorg.
-	maxDelay     = 30 * time.Second
-	callPatience = 3 * time.Second
+	maxDelay    = 30 * time.Second
+	callTimeout = 3 * time.Second
 )
 
 // network says what happens to messages.
@@ -32,7 +32,7 @@ func (h *host) send(to *host, arrive func()) bool {
 		if h.chance(h.delays) {
 			latency = maxDelay
 		}
-		to.plan(h.upTo(latency), anyLife, arrive)
+		to.plan(h.upTo(latency), anyIncarnation, arrive)
 	}
 	return true
 }
@@ -40,7 +40,7 @@ func (h *host) send(to *host, arrive func()) bool {
 // call runs serve as a coroutine on another host, as often as the request arrives.
 func call[T any](to *host, serve func() (T, error)) (T, error) {
 	from := to.running.host
-	return await(to.world, callPatience, func(done func(T, error)) {
+	return await(to.world, callTimeout, func(done func(T, error)) {
 		from.send(to, func() {
 			to.spawn(func() {
 				answer, err := serve()

@@ -47,12 +47,12 @@ func (n *sequencerNode) begin() raft.Machine {
 	})
 	n.spawn(func() { n.must(n.inline.WatchBase(context.Background())) })
 	n.spawn(func() { n.inline.WatchQueue(context.Background()) })
-	n.spawn(n.steward)
+	n.spawn(n.runBatcher)
 	return n.inline
 }
 
-// steward looks for work every little while.
-func (n *sequencerNode) steward() {
+// runBatcher looks for work every little while.
+func (n *sequencerNode) runBatcher() {
 	for ; ; n.sleep(retryPause) {
 		status := n.Status()
 		if !status.Leading || n.inline.Tip() == nil {
@@ -90,7 +90,7 @@ func (n *sequencerNode) applied(index uint64, result any, first bool) uint32 {
 		n.excuseTappedAgain(machine, verdicts)
 	} else if first {
 		view := machine.View()
-		n.require(view.Clock <= n.params.Eligible(n.fork.height()), "P2: %s has softly processed the queue up to block %d", n.name, view.Clock)
+		n.require(view.Clock <= n.params.Eligible(n.fork.height()), "P2: %s has, in its unsafe state, processed the queue up to block %d", n.name, view.Clock)
 		n.noteView(&view)
 		if view.Rebasing {
 			n.checkSilence(machine)
@@ -111,7 +111,7 @@ func (*sequencerNode) backUp()        {}
 func (*sequencerNode) spoil(bool)     {}
 func (*sequencerNode) complete() bool { return true }
 
-// rebaseLog tells of rebases, which are all that a steward's round logs.
+// rebaseLog tells of rebases, which are all that a batcher's round logs.
 type rebaseLog struct {
 	slog.Handler
 	node *sequencerNode

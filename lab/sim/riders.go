@@ -16,7 +16,7 @@ const (
 	riderCount      = 6
 	unopenedRiders  = 2 // have no rollup account until a deposit opens one
 	startingBalance = 300
-	gatePatience    = 10 * time.Second
+	gateTimeout     = 10 * time.Second
 )
 
 // rider is a wallet, and the gates at which it taps.
@@ -134,10 +134,10 @@ func (w *world) tap(request *protocol.Request) (answered bool) {
 // after another. It reports whether they were confirmed or refused.
 func (w *world) send(purpose ordering.Purpose, request *protocol.Request, attempt uint64) (answered bool) {
 	encoded := (&ordering.Tap{Request: *request, Attempt: attempt, Purpose: purpose}).Append(nil)
-	for until, turn := w.now+gatePatience, w.random.IntN(3); w.now < until && !answered; turn++ {
+	for until, turn := w.now+gateTimeout, w.random.IntN(3); w.now < until && !answered; turn++ {
 		n := w.sequencers[turn%len(w.sequencers)]
 		_, err := call(n.host, func() (any, error) {
-			return await(w, proposalPatience, func(done func(any, error)) {
+			return await(w, proposalTimeout, func(done func(any, error)) {
 				check := n.watchTap()
 				n.inline.Order(encoded, func(verdicts ordering.Verdicts, err error) {
 					if err == nil && purpose == ordering.Admit {
@@ -203,18 +203,18 @@ func (w *world) rival(r *rider) *protocol.Request {
 }
 
 func (w *world) post(tx []byte) error {
-	return w.newClient().Post(w.city.within(gatePatience), tx)[0].Err
+	return w.newClient().Post(w.city.within(gateTimeout), tx)[0].Err
 }
 
-// standing is what a base node tells a wallet that is leaving.
-type standing struct {
+// exitStatus is what a base node tells a wallet that is leaving.
+type exitStatus struct {
 	bridge.Activity
 	opened bool
 	tip    protocol.Header
 }
 
-func (w *world) standingOf(r *rider) standing {
-	answer, err := read(context.Background(), w.newClient(), current, func(n *baseNode) (s standing, _ error) {
+func (w *world) exitStatusOf(r *rider) exitStatus {
+	answer, err := read(context.Background(), w.newClient(), current, func(n *baseNode) (s exitStatus, _ error) {
 		s.Activity, s.opened = n.inline.Bridge().Activity(&r.key)
 		s.tip = n.tip()
 		return s, nil
@@ -233,10 +233,10 @@ func (w *world) leave(r *rider) {
 	r.leaving = true
 	defer func() { r.leaving = false }()
 
-	now := w.standingOf(r)
+	now := w.exitStatusOf(r)
 	begun := now.tip.Height
 	exit := w.signExit(r, begun)
-	for ; now.opened; now = w.standingOf(r) {
+	for ; now.opened; now = w.exitStatusOf(r) {
 		switch {
 		case now.LastExit <= begun:
 			if now.Turn > exit.SignedAt() {

@@ -2,9 +2,9 @@
 // it at random, and checks promises P1 to P11 after every step. Everything follows
 // from one seed, so a failure can be repeated and stepped through.
 //
-// The logic is the product's own: replica's core and store, the ledger's machine,
-// the sequencer with its steward, the censor, and the follower's core. This package
-// stands in only for what they wait on. Code that blocks, such as the steward, runs
+// The logic is the product's own: Raft's core and log, the base chain's machine,
+// the sequencer with its batcher, the censor, and the follower's core. This package
+// stands in only for what they wait on. Code that blocks, such as the batcher, runs
 // as a coroutine, so that one thing happens at a time.
 //
 //	clock, network       time, machines, coroutines, messages and calls
@@ -76,7 +76,7 @@ type world struct {
 	censor  *censor.Switch
 
 	city               *host // gates, phones and the administrator; it never fails
-	ledger, operator   *group
+	base, operator     *group
 	bases              []*baseNode
 	sequencers         []*sequencerNode
 	watchers           []*watcher
@@ -118,7 +118,7 @@ func Run(config Config) (report Report) {
 	over := false
 	w.city.spawn(func() {
 		w.commute()
-		w.hurt()
+		w.injectFaults()
 		w.end()
 		over = true
 	})
@@ -157,9 +157,9 @@ func (w *world) build() {
 	w.openBooks()
 
 	w.city = w.newHost("city", func() {}, func(bool) {})
-	w.ledger = w.newGroup("base", pick(w, 3, 3, 5))
+	w.base = w.newGroup("base", pick(w, 3, 3, 5))
 	w.operator = w.newGroup("sequencer", 3)
-	for _, m := range w.ledger.members {
+	for _, m := range w.base.members {
 		w.bases = append(w.bases, newBaseNode(m))
 	}
 	for _, m := range w.operator.members {

@@ -27,7 +27,7 @@ var rare = []string{
 	"run at the real depths", "confirmed", "confirmed again", "confirmation dropped", "drop made certain", "confirmation held to its position",
 	"ambush", "rebase: stale", "rebase: diverged", "rebase resumed", "checkpoint fetched", "all sequencer disks lost",
 	"reorg", "fallback mined", "last-call mined", "claim paid", "censorship",
-	"snapshot sent to a base", "snapshot sent to a sequencer", "old block filled in", "held back by a floor",
+	"snapshot sent to a base", "snapshot sent to a sequencer", "old block backfilled", "held back by a minimum log position",
 	"old disk of a base", "empty disk of a base", "old disk of a sequencer", "empty disk of a sequencer",
 	"power cut of all", "write cut short", "disk failed", "pause", "one-way partition", "reply lost",
 	"follower resumed from a checkpoint", "exit without the operator", "exit past a censor",

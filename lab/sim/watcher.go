@@ -115,7 +115,7 @@ func (f *watcher) poll() {
 		f.must(err)
 		f.freshness.Hear(&tip, asked)
 		if fallback := f.core.Fallback(); f.current() && f.postsFallbacks && fallback != nil {
-			f.spawn(func() { base.Post(f.within(callPatience), fallback.Encoded) })
+			f.spawn(func() { base.Post(f.within(callTimeout), fallback.Encoded) })
 		}
 	}
 }

@@ -135,7 +135,7 @@ func TestStatesAndTheirCopiesAgreeWithTheModel(t *testing.T) {
 	})
 }
 
-func TestOfferJudgesExpiryByTheLaterClock(t *testing.T) {
+func TestOfferComparesExpiryWithTheLaterClock(t *testing.T) {
 	r := scenario.Sign(genesis.Chain, scenario.Alice, protocol.Request{Kind: protocol.KindPay, To: scenario.Bob.Key(), Amount: 1, Expiry: 10}).Request
 	for _, c := range []struct {
 		clock, now protocol.Height
