@@ -104,20 +104,20 @@ func (a *app) runBench(command *cobra.Command, f *benchFlags) error {
 		var err error
 		f.Out, err = os.MkdirTemp("", "kestrel-bench-")
 		if err != nil {
-			return err
+			return fmt.Errorf("making a directory for the results: %w", err)
 		}
 		defer os.Remove(f.Out) // if nothing got written
 	}
 	if f.Workload == "" {
 		f.Workload = f.Out
 		if err := f.traffic.Generate(f.Out, f.blockTime); err != nil {
-			return err
+			return fmt.Errorf("generating a workload in %s: %w", f.Out, err)
 		}
 	}
 	if f.prepare {
 		arguments, err := bench.Prepare(f.Workload, f.Out)
 		if err != nil {
-			return err
+			return err // as it is: Prepare says what it was doing
 		}
 		return a.Print(map[string]any{"init": arguments}, "Make a cluster for it, adding your own addresses, with:\n  kestrel init %s", arguments)
 	}
@@ -139,17 +139,17 @@ func (a *app) runBench(command *cobra.Command, f *benchFlags) error {
 		var err error
 		f.Listener, err = net.Listen("tcp", f.listen)
 		if err != nil {
-			return err
+			return fmt.Errorf("listening for workers: %w", err)
 		}
 		defer f.Listener.Close()
 	}
 	result, err := bench.Run(command.Context(), f.Options)
 	if err != nil {
-		return err
+		return err // as it is: Run says what it was doing
 	}
 	report := &result.Report
 	if err := a.Print(report, "%s", report.Summary()); err != nil {
-		return err
+		return fmt.Errorf("printing the report: %w", err)
 	}
 	if !report.OK {
 		return errors.New("the run is not ok: see " + f.Out)
@@ -166,7 +166,7 @@ func (a *app) runWorker(command *cobra.Command, f *benchFlags, temporary bool) e
 	}
 	wait, err := bench.RunWorker(command.Context(), f.Options, f.coordinator)
 	if err != nil {
-		return err
+		return err // as it is: RunWorker says what it was doing
 	}
 	return a.Print(map[string]any{"wait_ms": wait}, "This share's waits were p50 %.2f, p99 %.2f and at most %.2f ms. The coordinator has the verdict.", wait.P50, wait.P99, wait.Max)
 }

@@ -81,11 +81,11 @@ func (a *app) runDrill(command *cobra.Command, d drill.Drill, config drill.Confi
 	verdict, err := d.Run(command.Context(), config)
 	display.clear()
 	if err != nil {
-		return err
+		return fmt.Errorf("drill %s: %w", d.Name, err)
 	}
 	page := filepath.Join(config.Out, report.File)
 	if err := a.Print(verdict, "%s\nThe report is %s", verdict.Summary(), page); err != nil {
-		return err
+		return fmt.Errorf("printing the verdict: %w", err)
 	}
 	if !verdict.OK {
 		return errors.New("the drill did not pass: see " + page)

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
@@ -53,9 +54,10 @@ func (r *run) measureBaselines(ctx context.Context) error {
 	if r.scratch != "" { // first, so that the disk is quiet again by the start
 		appends, overwrites, err := baseline.Syncs(ctx, r.scratch, syncTime)
 		if err != nil {
-			return err
+			return fmt.Errorf("timing the disk: %w", err)
 		}
-		r.baselines.Append, r.baselines.Overwrite = baselineOf(appends), baselineOf(overwrites)
+		r.baselines.Append = baselineOf(appends)
+		r.baselines.Overwrite = baselineOf(overwrites)
 	}
 	var gates []baseline.Pinger
 	for _, gate := range r.gates {

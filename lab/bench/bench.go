@@ -16,6 +16,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"os"
 	"runtime"
@@ -238,7 +239,7 @@ func newRun(options Options) *run {
 func (r *run) load() (err error) {
 	r.workload, err = workload.Load(r.Workload)
 	if err != nil {
-		return err
+		return fmt.Errorf("loading the workload: %w", err)
 	}
 	r.Timeout = cmp.Or(r.Timeout, baseTimeout+timeoutPerAccount*time.Duration(r.workload.Slots()))
 	return errors.Join(r.checkOptions(), os.MkdirAll(r.Out, 0o755))
@@ -328,7 +329,7 @@ func (r *run) play(ctx context.Context) findings {
 	senders.Go(func() { r.poster.run(sending) })
 	senders.Go(func() { r.claimer.run(sending) })
 	senders.Go(func() { r.sampleLags(sending) })
-	senders.Go(func() { r.sound(sending) })
+	senders.Go(func() { r.probeHeight(sending) })
 
 	script.Go(func() { r.dispatch(ctx) })
 	script.Go(r.collectAnswers)

@@ -51,12 +51,15 @@ func (r *run) findCluster(ctx context.Context) (_ *account.Genesis, err error) {
 	var genesis *protocol.Genesis
 	if r.Cluster == "" {
 		genesis = r.workload.Genesis(parallel.EveryCore())
-		err = r.create(genesis)
-	} else if r.File, err = deploy.Load(r.Cluster); err == nil {
+		if err := r.create(genesis); err != nil {
+			return nil, err
+		}
+	} else {
+		r.File, err = deploy.Load(r.Cluster)
+		if err != nil {
+			return nil, fmt.Errorf("reading the cluster's file: %w", err)
+		}
 		genesis = r.recallGenesis()
-	}
-	if err != nil {
-		return nil, err
 	}
 	options := []client.Option{r.File.Trust(deploy.Base)}
 	if token, err := r.File.AdminToken(deploy.Base); err == nil {
@@ -84,7 +87,7 @@ func (r *run) recallGenesis() *protocol.Genesis {
 func (r *run) create(genesis *protocol.Genesis) (err error) {
 	r.scratch, err = os.MkdirTemp(r.Out, "cluster-")
 	if err != nil {
-		return err
+		return fmt.Errorf("making a directory for the cluster: %w", err)
 	}
 	config := r.Local
 	sizes := r.workload.Cluster
@@ -109,7 +112,7 @@ func (r *run) adopt(ctx context.Context, genesis *protocol.Genesis) error {
 	defer cancel()
 	params, tip, err := r.Base.Chain(ctx)
 	if err != nil {
-		return err
+		return fmt.Errorf("asking the base chain for its parameters: %w", err)
 	}
 	genesis.Seal()
 	if want := &genesis.Params; params.Allocations != want.Allocations || params.BlockTime != want.BlockTime || params.Deadline != want.Deadline {
@@ -134,7 +137,7 @@ func (r *run) startCluster(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 4*r.Timeout)
 	defer cancel()
 	if _, err := r.Net.Start(ctx, "all"); err != nil {
-		return err
+		return fmt.Errorf("starting the nodes: %w", err)
 	}
 	if err := r.Net.WaitReady(ctx); err != nil {
 		return fmt.Errorf("%w; the logs are in %s", err, r.Net.LogDir())

@@ -90,7 +90,7 @@ func (r *run) catchUp(ctx context.Context) error {
 	defer cancel()
 	_, tip, err := r.Base.Chain(asking)
 	if err != nil {
-		return err
+		return fmt.Errorf("asking the base chain for its tip: %w", err)
 	}
 	return r.awaitHeight(ctx, tip.Height)
 }
@@ -105,7 +105,10 @@ func (r *run) awaitOutcomes(ctx context.Context, circumstances *audit.Circumstan
 		}
 		var unkept []int
 		var unanswered bool
-		r.Auditor.Inspect(func(*protocol.Header) { unkept, unanswered = r.History.Unkept(), r.History.Unanswered() })
+		r.Auditor.Inspect(func(*protocol.Header) {
+			unkept = r.History.Unkept()
+			unanswered = r.History.Unanswered()
+		})
 		if len(unkept) == 0 && !unanswered {
 			return rest, nil
 		}
@@ -190,7 +193,7 @@ func (r *run) inquire(ctx context.Context, rows []int, c *audit.Circumstances) b
 			status, err := gate.Confirmation(ctx, request.ID(r.History.Genesis.Chain))
 			unknown := errors.Is(err, protocol.NotFound)
 			if err != nil && !unknown {
-				return err
+				return fmt.Errorf("asking about the confirmation of row %d: %w", row, err)
 			}
 			mu.Lock()
 			defer mu.Unlock()
@@ -209,7 +212,7 @@ func (r *run) readState(ctx context.Context, height protocol.Height, found *find
 	if len(r.reachable(deploy.Follower)) == 0 {
 		r.heal(ctx, deploy.Follower)
 	}
-	all, err := r.finalRoster()
+	all, err := r.readMembership()
 	if err != nil {
 		return err
 	}
@@ -326,10 +329,13 @@ func (r *run) readBase(ctx context.Context, found *findings) error {
 	for first := 0; first < len(keys); first += keysPerReader {
 		readers.Go(func() error {
 			accounts, err := r.Base.Accounts(ctx, keys[first:min(first+keysPerReader, len(keys))]...)
+			if err != nil {
+				return fmt.Errorf("reading base balances from account %d on: %w", first, err)
+			}
 			for i, account := range accounts {
 				balances[first+i] = account.Balance
 			}
-			return err
+			return nil
 		})
 	}
 	readers.Go(func() error {
@@ -338,10 +344,13 @@ func (r *run) readBase(ctx context.Context, found *findings) error {
 			return nil
 		}
 		accounts, err := r.Base.Accounts(ctx, fees.Account)
+		if err != nil {
+			return fmt.Errorf("reading the fee account: %w", err)
+		}
 		for _, account := range accounts {
 			found.fees = account.Balance
 		}
-		return err
+		return nil
 	})
 	if err := readers.Wait(); err != nil {
 		return fmt.Errorf("reading balances from the base chain: %w", err)

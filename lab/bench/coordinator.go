@@ -74,7 +74,7 @@ func (r *run) awaitWorkers(ctx context.Context) error {
 	for range r.Workers {
 		conn, err := r.Listener.Accept()
 		if err != nil {
-			return err
+			return fmt.Errorf("waiting for a worker to connect: %w", err)
 		}
 		var said hello
 		worker := newPeer(ctx, conn)
@@ -96,7 +96,7 @@ func (r *run) awaitWorkers(ctx context.Context) error {
 	for _, worker := range r.workers {
 		// How long, and not when, so that the machines' clocks need not agree.
 		if err := worker.Encode(time.Until(r.StartAt)); err != nil {
-			return err
+			return fmt.Errorf("telling a worker when to start: %w", err)
 		}
 	}
 	return nil
@@ -119,7 +119,7 @@ func (r *run) collect(worker *peer, share Share) error {
 	for row := 0; ; {
 		var message upload
 		if err := worker.Decode(&message); err != nil {
-			return err
+			return fmt.Errorf("reading an upload: %w", err)
 		}
 		if message.Usage != nil {
 			r.mu.Lock()

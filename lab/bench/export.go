@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"math"
 	"path/filepath"
@@ -21,7 +22,7 @@ func (r *run) export(ctx context.Context) error {
 	defer cancel()
 	blocks, _, err := replay.Ledger(asking, r.Base, math.MaxUint64)
 	if err != nil {
-		return err
+		return fmt.Errorf("reading the base chain: %w", err)
 	}
 	return disk.WriteFile(filepath.Join(r.Out, exportFile), func(w io.Writer) error {
 		exporter := replay.NewExporter(w, r.History.Genesis.Genesis)
@@ -34,7 +35,7 @@ func (r *run) export(ctx context.Context) error {
 				return err
 			}
 			if err := exporter.Add(block); err != nil {
-				return err
+				return fmt.Errorf("exporting block %d: %w", block.Height, err)
 			}
 			last = block.Hash()
 		}

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/deploy"
@@ -46,7 +47,7 @@ func (s *Stage) MineEarly(ctx context.Context, interval time.Duration, more func
 func (s *Stage) makeBlocks(ctx context.Context, more func() bool, pause func(made protocol.Height)) error {
 	_, from, err := s.Base.Chain(ctx)
 	if err != nil {
-		return err
+		return fmt.Errorf("asking the base chain for its tip: %w", err)
 	}
 	s.fastForwarding.Store(true)
 	defer s.fastForwarding.Store(false)
@@ -60,7 +61,7 @@ func (s *Stage) makeBlocks(ctx context.Context, more func() bool, pause func(mad
 		pause(height - from.Height)
 		s.awaitNodes(ctx, height.Minus(fastForwardLead))
 		if height, err = s.Base.Mine(ctx, height+1); err != nil {
-			return err
+			return fmt.Errorf("mining a block early: %w", err)
 		}
 	}
 	// The miner has kept its own rhythm, so the next block comes early too.

@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -38,7 +39,7 @@ func (s *Stage) Note(do workload.Action, nodes ...string) {
 func (s *Stage) Do(ctx context.Context, do workload.Action, target string) error {
 	nodes, err := s.Net.Do(ctx, string(do), target)
 	s.Note(do, nodes...)
-	return err
+	return err // as it is: the callers name the fault
 }
 
 func (s *Stage) injected() []Injected {
@@ -75,7 +76,8 @@ func (r *run) injectAll(ctx context.Context) {
 		if fault.Do == workload.Reorg {
 			earlier := reorged
 			done := make(chan struct{})
-			reorged, holdUntil = done, time.Now().Add(reorgHold)
+			reorged = done
+			holdUntil = time.Now().Add(reorgHold)
 			go func() {
 				defer close(done)
 				<-earlier
@@ -109,7 +111,7 @@ func (r *run) inject(ctx context.Context, fault *workload.Fault, censor *censors
 		return r.Do(ctx, fault.Do, fault.Target)
 	}
 	if err := r.Net.Censor(ctx, censor.keys, censor.queue); err != nil {
-		return err
+		return fmt.Errorf("ordering the sequencer to censor: %w", err)
 	}
 	r.Note(fault.Do, deploy.Sequencer)
 	return nil

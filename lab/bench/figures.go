@@ -120,7 +120,9 @@ func (r *run) measureWaits(report *Report) []Second {
 	for i := range seconds {
 		from, to := w.span(i, 1)
 		s := &seconds[i]
-		s.Payments, s.Wait, s.Late = to-from, spreadOf(w.wait[from:to]), spreadOf(w.late[from:to])
+		s.Payments = to - from
+		s.Wait = spreadOf(w.wait[from:to])
+		s.Late = spreadOf(w.late[from:to])
 		if i < len(r.lags) {
 			l := r.lags[i]
 			s.Height = l.height
@@ -133,7 +135,8 @@ func (r *run) measureWaits(report *Report) []Second {
 		from, to := w.span(first, 5)
 		report.Worst5sP99 = max(report.Worst5sP99, spreadOf(w.wait[from:to]).P99)
 	}
-	report.Wait, report.Late = spreadOf(w.wait), spreadOf(w.late)
+	report.Wait = spreadOf(w.wait)
+	report.Late = spreadOf(w.late)
 	return seconds
 }
 

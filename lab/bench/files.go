@@ -41,7 +41,7 @@ func (r *Result) write(dir string, share Share) error {
 func writeCSV(dir, name, header string, lines func(*bufio.Writer)) error {
 	file, err := os.Create(filepath.Join(dir, name))
 	if err != nil {
-		return err
+		return fmt.Errorf("creating %s: %w", name, err)
 	}
 	out := bufio.NewWriterSize(file, 1<<20) // it keeps its first error for Flush
 	out.WriteString(header + "\n")

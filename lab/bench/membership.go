@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/deploy"
@@ -47,13 +48,13 @@ type finalMembership struct {
 	revoked []string
 }
 
-func (r *run) finalRoster() (finalMembership, error) {
+func (r *run) readMembership() (finalMembership, error) {
 	if r.Net != nil {
 		return finalMembership{nodes: r.reachable()}, nil
 	}
 	file, err := deploy.Load(r.Cluster)
 	if err != nil {
-		return finalMembership{}, err
+		return finalMembership{}, fmt.Errorf("reading the cluster's file again: %w", err)
 	}
 	return finalMembership{listedIn(file), file.Revoked}, nil
 }

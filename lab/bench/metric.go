@@ -3,6 +3,7 @@ package bench
 import (
 	"bufio"
 	"context"
+	"fmt"
 	"net/http"
 	"strconv"
 	"strings"
@@ -14,12 +15,12 @@ import (
 func (s *Stage) Metric(ctx context.Context, role, address, series string) (float64, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, rpc.URL(address)+"/metrics", nil)
 	if err != nil {
-		return 0, err
+		return 0, fmt.Errorf("making a request for the metrics of %s: %w", address, err)
 	}
 	request.Close = true
 	response, err := rpc.WithRoots(s.File.Roots(role), rpc.NewTransport(nil)).RoundTrip(request)
 	if err != nil {
-		return 0, err
+		return 0, fmt.Errorf("fetching the metrics of %s: %w", address, err)
 	}
 	defer response.Body.Close()
 	lines := bufio.NewScanner(response.Body)

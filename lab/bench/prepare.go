@@ -17,10 +17,10 @@ const accountsFile = "accounts.csv"
 func Prepare(dir, out string) (arguments string, err error) {
 	w, err := workload.Load(dir)
 	if err != nil {
-		return "", err
+		return "", fmt.Errorf("loading the workload: %w", err)
 	}
 	if err := os.MkdirAll(out, 0o755); err != nil {
-		return "", err
+		return "", fmt.Errorf("making the output directory: %w", err)
 	}
 	genesis := w.Genesis(parallel.EveryCore())
 	err = writeCSV(out, accountsFile, "account,rollup,base", func(out *bufio.Writer) {

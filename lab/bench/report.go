@@ -120,7 +120,8 @@ func (r *run) countRows(report *Report) {
 		}
 	}
 	seconds := max(r.workload.Span(), time.Second).Seconds()
-	report.Offered, report.Final = round(float64(r.sent.Load())/seconds), round(float64(report.Applied)/seconds)
+	report.Offered = round(float64(r.sent.Load()) / seconds)
+	report.Final = round(float64(report.Applied) / seconds)
 }
 
 func (r *run) measureCosts(report *Report, found *findings) {
@@ -129,7 +130,8 @@ func (r *run) measureCosts(report *Report, found *findings) {
 	report.PeakRSS = map[string]float64{}
 	report.CPUPerPayment = map[string]float64{}
 	for role, total := range r.usage() {
-		report.CPU[role], report.PeakRSS[role] = round(total.CPU.Seconds()), round(float64(total.PeakRSS)/(1<<20))
+		report.CPU[role] = round(total.CPU.Seconds())
+		report.PeakRSS[role] = round(float64(total.PeakRSS) / (1 << 20))
 		if report.Applied > 0 {
 			used := found.usageAfter[role].CPU - found.usageBefore[role].CPU
 			report.CPUPerPayment[role] = round(float64(used.Microseconds()) / float64(report.Applied))

@@ -76,7 +76,7 @@ func (r *run) follow(parent context.Context) {
 				break
 			}
 		}
-		return err
+		return err // as it is: the auditor names the block
 	})
 	if err := stages.Wait(); parent.Err() == nil {
 		r.Auditor.Violate(audit.Run, "the audit could not follow the base chain: %v", err)
@@ -111,12 +111,15 @@ func (r *run) subscribe(ctx context.Context, handle func(client.Event) error) (e
 			break
 		}
 	}
-	return err
+	if err != nil {
+		return fmt.Errorf("subscribing to blocks: %w", err)
+	}
+	return nil
 }
 
-// sound asks for the chain's height until ctx ends. The times in the headers of a cluster
+// probeHeight asks for the chain's height until ctx ends. The times in the headers of a cluster
 // that was already running are by other machines' clocks, and prove nothing about P2.
-func (r *run) sound(ctx context.Context) {
+func (r *run) probeHeight(ctx context.Context) {
 	if r.Net != nil || r.Workers > 0 { // a worker's answers are not timed by this clock either
 		return
 	}

@@ -73,7 +73,7 @@ func (r *run) register(ctx context.Context, background *sync.WaitGroup, address 
 	}
 	coordinator := newPeer(ctx, conn)
 	if err := coordinator.Encode(hello{Share: r.Share, Workload: r.identity(), Echo: r.baselines.Echo}); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("registering with the coordinator: %w", err)
 	}
 	var wait time.Duration
 	if err := coordinator.Decode(&wait); err != nil {
@@ -89,8 +89,11 @@ func (r *run) dialCoordinator(ctx context.Context, address string) (net.Conn, er
 	defer cancel()
 	for {
 		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-		if err == nil || !await.Sleep(ctx, progressInterval) {
-			return conn, err
+		if err == nil {
+			return conn, nil
+		}
+		if !await.Sleep(ctx, progressInterval) {
+			return nil, fmt.Errorf("connecting to the coordinator: %w", err)
 		}
 	}
 }
@@ -108,7 +111,7 @@ func (r *run) uploadAnswers(coordinator *peer) error {
 		}
 		if answers = append(answers, handed); len(answers) == answersPerMessage {
 			if err := coordinator.Encode(upload{Answers: answers}); err != nil {
-				return err
+				return fmt.Errorf("uploading answers: %w", err)
 			}
 			answers = answers[:0]
 		}

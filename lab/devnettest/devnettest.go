@@ -26,7 +26,7 @@ const (
 )
 
 // Binary returns the path of the kestrel program, which it builds on first use:
-// with the race detector, if the test has it.
+// with the race detector, if the test has it. Under -short it skips the test.
 func Binary(t testing.TB) string {
 	t.Helper()
 	return binary(t, RaceDetector())
@@ -40,6 +40,9 @@ func ShippedBinary(t testing.TB) string {
 
 func binary(t testing.TB, race bool) string {
 	t.Helper()
+	if testing.Short() {
+		t.Skip("it runs the kestrel program")
+	}
 	path, err := builds[race]()
 	if err != nil {
 		t.Fatal(err)
@@ -62,7 +65,7 @@ func build(race bool) (string, error) {
 	// Having looked at the sources keeps `go test` from reusing a result after they change.
 	for _, dir := range []string{"cmd", "internal", "web/dist"} {
 		if err := filepath.WalkDir(filepath.Join(root, dir), func(_ string, _ fs.DirEntry, err error) error { return err }); err != nil {
-			return "", err
+			return "", fmt.Errorf("listing the sources in %s: %w", dir, err)
 		}
 	}
 	path := filepath.Join(filepath.Dir(test), fmt.Sprint("kestrel-race-", race)) // `go test` removes that directory

@@ -97,7 +97,7 @@ func (a *attackClients) besiege(ctx context.Context, file *deploy.File, span tim
 func dialNarrow(ctx context.Context, address string) (net.Conn, error) {
 	conn, err := rpc.DialTCP(ctx, address)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("opening an attacker's connection: %w", err)
 	}
 	return conn, conn.(*net.TCPConn).SetWriteBuffer(socketBufferSize)
 }
@@ -124,7 +124,7 @@ func (a *attackClients) forge(ctx context.Context, n int, began time.Time, span 
 			request.Nonce++
 			_ = line.Send(&kestrelv1.TapRequest{Tag: uint64(i + 1), Request: request.Encode(a.file.Chain)}) // it only queues
 			if err := line.Flush(); err != nil {
-				return err
+				return fmt.Errorf("sending a forgery: %w", err)
 			}
 			a.forged.Add(1)
 		}

@@ -21,7 +21,7 @@ func backlogScript(c Config) *script {
 		requests := cmp.Or(c.Production.Count, c.scaled(backlogRequests))
 		found, err := lockout.Backlog(ctx, config, requests)
 		if err != nil {
-			return err
+			return fmt.Errorf("playing the backlog: %w", err)
 		}
 		f.judgeRun(&found.Run)
 		f.judgeBacklog(found, requests)

@@ -120,11 +120,11 @@ func (d Drill) Run(ctx context.Context, c Config) (*Verdict, error) {
 		return nil, err
 	}
 	if err := page.Write(c.Out); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("writing the report: %w", err)
 	}
 	encoded, err := json.MarshalIndent(verdict, "", "  ")
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("encoding the verdict: %w", err)
 	}
 	return verdict, os.WriteFile(filepath.Join(c.Out, "drill.json"), append(encoded, '\n'), 0o644)
 }
@@ -136,7 +136,7 @@ func (d Drill) play(ctx context.Context, c Config, s *script) (*Verdict, *report
 	}
 	began := time.Now()
 	if err := workload.Write(c.Out, s.spec, s.events); err != nil {
-		return nil, nil, err
+		return nil, nil, fmt.Errorf("writing the workload: %w", err)
 	}
 	c.Local.SnapshotAfterBytes = cmp.Or(c.Local.SnapshotAfterBytes, s.snapshotAfterBytes)
 	c.Local.Cores = s.cores
@@ -154,7 +154,7 @@ func (d Drill) play(ctx context.Context, c Config, s *script) (*Verdict, *report
 	}
 	result, err := bench.Run(ctx, options)
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, fmt.Errorf("playing the workload: %w", err)
 	}
 
 	o := newOutcome(c, result)
@@ -190,4 +190,13 @@ func (c Config) city(deadline protocol.Height) workload.Spec {
 		Accounts: uint64(c.scaled(fullAccounts)), Balance: workload.Riches, Gates: uint32(c.scaled(fullGates)),
 		BlockMs: uint32(c.BlockTime.Milliseconds()), Deadline: deadline,
 	}
+}
+
+// removeCluster deletes the disks and logs of a run that needs no looking into.
+func removeCluster(dir string) error {
+	err := os.RemoveAll(dir)
+	if err != nil {
+		return fmt.Errorf("removing the cluster's files: %w", err)
+	}
+	return nil
 }

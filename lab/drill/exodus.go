@@ -139,7 +139,10 @@ func (e *exodus) rebuild(ctx context.Context, s *stage) error {
 	defer cancel()
 	err := s.Net.WaitReady(ctx)
 	e.rebuilding = time.Since(began)
-	return err
+	if err != nil {
+		return fmt.Errorf("waiting for the wiped follower: %w", err)
+	}
+	return nil
 }
 
 func (e *exodus) claim(ctx context.Context, s *stage) error {
@@ -202,7 +205,10 @@ func (e *exodus) forge(ctx context.Context, s *stage) ([][]byte, error) {
 		tricks[i%len(tricks)](&claim.Claim)
 		forgeries = append(forgeries, claim.Encode(h.Genesis.Chain))
 	}
-	return forgeries, err
+	if err != nil {
+		return nil, fmt.Errorf("asking the rebuilt follower for proofs: %w", err)
+	}
+	return forgeries, nil
 }
 
 // strike drops the orphans, so that every rider who had been paid has to claim again.
@@ -216,7 +222,7 @@ func (e *exodus) strike(ctx context.Context, s *stage) error {
 	}
 	e.unwound = oldTip.Claimed - newTip.Claimed
 	if err := s.Do(ctx, workload.Kill, "base:leader"); err != nil {
-		return err
+		return fmt.Errorf("killing the base chain's leader: %w", err)
 	}
 	e.killed = s.Now()
 	return nil

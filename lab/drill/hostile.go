@@ -25,11 +25,11 @@ func hostileScript(Config) *script { return &script{instead: playHostile} }
 
 func playHostile(ctx context.Context, c Config) (*Verdict, *report.Page, error) {
 	if err := os.MkdirAll(c.Out, 0o755); err != nil {
-		return nil, nil, err
+		return nil, nil, fmt.Errorf("making the output directory: %w", err)
 	}
 	dir, err := os.MkdirTemp(c.Out, "cluster-")
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, fmt.Errorf("making a directory for the cluster: %w", err)
 	}
 	began := time.Now()
 	found, err := hostile.Run(ctx, hostile.Config{
@@ -46,7 +46,7 @@ func playHostile(ctx context.Context, c Config) (*Verdict, *report.Page, error) 
 	took := time.Since(began).Round(time.Second)
 	v := &Verdict{Drill: "hostile", OK: len(found.Violations) == 0, Targets: judgeHostile(found), Violations: found.Violations, Seconds: took.Seconds()}
 	if v.OK && !c.Keep {
-		err = os.RemoveAll(dir)
+		err = removeCluster(dir)
 	} else {
 		v.ClusterDir = dir
 	}

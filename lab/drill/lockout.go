@@ -53,12 +53,12 @@ func production(name, story string, play func(context.Context, lockout.Config, *
 		began := time.Now()
 		f := &findings{outcome: outcome{config: c}}
 		if err := play(ctx, config, f); err != nil {
-			return nil, nil, errors.Join(err, os.RemoveAll(config.Dir))
+			return nil, nil, errors.Join(err, removeCluster(config.Dir))
 		}
 		v := verdictOf(name, f.targets, c.fullSize(), time.Since(began))
 		v.Violations = f.run.Failures
 		if v.OK && !c.Keep {
-			err = os.RemoveAll(config.Dir)
+			err = removeCluster(config.Dir)
 		} else {
 			v.ClusterDir = config.Dir
 		}
@@ -106,10 +106,13 @@ func (c Config) productionConfig() (lockout.Config, error) {
 	}
 	err := os.MkdirAll(c.Out, 0o755)
 	if err != nil {
-		return config, err
+		return config, fmt.Errorf("making the output directory: %w", err)
 	}
 	config.Dir, err = os.MkdirTemp(c.Out, "cluster-")
-	return config, err
+	if err != nil {
+		return config, fmt.Errorf("making a directory for the cluster: %w", err)
+	}
+	return config, nil
 }
 
 const lockoutStory = "Riders with nothing on the base chain, and the last places in its order, run the exit tool. Meanwhile a botnet keeps every lane full, " +
@@ -120,7 +123,7 @@ func lockoutScript(Config) *script {
 	return production("lockout", lockoutStory, func(ctx context.Context, config lockout.Config, f *findings) error {
 		found, err := lockout.Lockout(ctx, config)
 		if err != nil {
-			return err
+			return fmt.Errorf("playing the lockout: %w", err)
 		}
 		f.judgeRun(&found.Run)
 		f.judgeVictims(found)

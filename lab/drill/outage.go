@@ -82,11 +82,11 @@ func (o *outage) direct(ctx context.Context, s *stage) error {
 		return err
 	}
 	if err := s.Do(ctx, workload.Kill, workload.Operator); err != nil {
-		return err
+		return fmt.Errorf("killing the operator: %w", err)
 	}
 	_, o.died, err = s.Base.Chain(ctx)
 	if err != nil {
-		return err
+		return fmt.Errorf("reading the tip at the operator's death: %w", err)
 	}
 	s.Cue()
 
@@ -104,11 +104,11 @@ func (o *outage) direct(ctx context.Context, s *stage) error {
 	}
 	_, o.returned, err = s.Base.Chain(ctx)
 	if err != nil {
-		return err
+		return fmt.Errorf("reading the tip at the operator's return: %w", err)
 	}
 	s.Cue()
 	if err := s.Do(ctx, workload.Start, workload.Operator); err != nil {
-		return err
+		return fmt.Errorf("starting the operator again: %w", err)
 	}
 	eligible := o.returned.Height - protocol.FinalityDepth
 	if err := s.await(ctx, "the backlog to be drained", func(tip *protocol.Header) bool { return tip.Inbox.BatchClock >= eligible }); err != nil {

@@ -63,7 +63,8 @@ func awaitQuietGateways(ctx context.Context, s *stage) error {
 		if answers, readErr = gatewayAnswers(ctx, s); readErr != nil || answers == before {
 			return true
 		}
-		before, next = answers, s.tip().Height+quietBlocks
+		before = answers
+		next = s.tip().Height + quietBlocks
 		return false
 	})
 	return errors.Join(err, readErr)

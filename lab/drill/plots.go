@@ -22,7 +22,8 @@ func (o *outcome) plots() (plots []report.Plot) {
 		XLabel: "seconds on the workload's clock", To: o.seen(never).Seconds(), Marks: o.marks(), Shades: o.shades(),
 	}
 	focused := frame
-	focused.From, focused.To = o.focus[0].Seconds(), o.focus[1].Seconds()
+	focused.From = o.focus[0].Seconds()
+	focused.To = o.focus[1].Seconds()
 	rows := o.History.Rows[firstRowAt(o.History.Rows, o.focus[0]):]
 	if slices.ContainsFunc(rows, func(row workload.Row) bool { return row.Kind.IsFare() }) {
 		plots = append(plots, o.plotWaits(focused))

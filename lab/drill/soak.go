@@ -29,7 +29,7 @@ func soakLanesScript(c Config) *script {
 	return production("soak-lanes", soakLanesStory, func(ctx context.Context, config lockout.Config, f *findings) error {
 		found, err := lockout.SoakLanes(ctx, config, cmp.Or(c.Production.Duration, soakDuration))
 		if err != nil {
-			return err
+			return fmt.Errorf("keeping the lanes full: %w", err)
 		}
 		f.judgeSoak(found)
 		f.judgeLanes(found.Loaded, lockout.Forced, lockout.Transfers, lockout.Deposits, lockout.Claims)
@@ -43,7 +43,7 @@ func soakHonestScript(c Config) *script {
 		pairs := (cmp.Or(c.Production.Count, c.scaled(soakCount)) + 1) / 2
 		found, err := lockout.SoakHonest(ctx, config, pairs)
 		if err != nil {
-			return err
+			return fmt.Errorf("playing honest top-ups and withdrawals: %w", err)
 		}
 		f.judgeSoak(found)
 		f.promise(exactly("Top-ups on the chain", pairs, lockout.Total(found.Blocks, lockout.Deposits)))

@@ -40,7 +40,10 @@ func (s *stage) metric(ctx context.Context, role, address, series string) (int, 
 	ctx, cancel := context.WithTimeout(ctx, leastTimeout)
 	defer cancel()
 	value, err := s.Metric(ctx, role, address, series)
-	return int(value), err
+	if err != nil {
+		return 0, fmt.Errorf("reading %s: %w", series, err)
+	}
+	return int(value), nil
 }
 
 // await lets blocks come at their own pace until something has happened.

@@ -34,7 +34,7 @@ type wallet struct {
 func newWallet(account int32) wallet {
 	seed := sha256.Sum256(fmt.Appendf(nil, "kestrel peer account %d", account))
 	key := crypto.ToECDSAUnsafe(seed[:])
-	return wallet{account, key, crypto.PubkeyToAddress(key.PublicKey)}
+	return wallet{account: account, key: key, address: crypto.PubkeyToAddress(key.PublicKey)}
 }
 
 // fundGenesis copies a genesis file, adding the workload's accounts and raising the gas limit.

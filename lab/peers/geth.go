@@ -47,21 +47,21 @@ func dialGeth(ctx context.Context, address string, w *workload, l load) (*geth, 
 	for range l.connections + 1 {
 		connection, err := rpc.DialContext(ctx, address)
 		if err != nil {
-			return nil, err
+			return nil, fmt.Errorf("connecting to %s: %w", address, err)
 		}
 		g.connections = append(g.connections, connection)
 	}
 	g.watcher = g.connections[l.connections]
 	var chain hexutil.Big
 	if err := g.watcher.CallContext(ctx, &chain, "eth_chainId"); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("asking for the chain's ID: %w", err)
 	}
 	g.sign(w.payments, types.NewEIP155Signer(chain.ToInt()))
 
 	heads := make(chan struct{ Hash common.Hash }, headBuffer)
 	subscription, err := g.watcher.EthSubscribe(ctx, heads, "newHeads")
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("subscribing to new blocks: %w", err)
 	}
 	go func() {
 		var err error
@@ -81,7 +81,8 @@ func dialGeth(ctx context.Context, address string, w *workload, l load) (*geth, 
 }
 
 func (g *geth) sign(payments []payment, signer types.Signer) {
-	g.wallets, g.transfers = make(map[int32]*wallet), make(map[*payment]*transfer)
+	g.wallets = make(map[int32]*wallet)
+	g.transfers = make(map[*payment]*transfer)
 	var wallets []*wallet
 	nonces := make(map[int32]uint64)
 	for i, p := range payments {
@@ -96,7 +97,8 @@ func (g *geth) sign(payments []payment, signer types.Signer) {
 	}
 	inParallel(len(wallets), func(i int) { *wallets[i] = newWallet(wallets[i].account) })
 	inParallel(len(payments), func(i int) {
-		p, t := payments[i], g.transfers[&payments[i]]
+		p := payments[i]
+		t := g.transfers[&payments[i]]
 		signed := types.MustSignNewTx(g.wallets[p.from].key, signer, &types.LegacyTx{
 			Nonce: t.nonce, To: &g.wallets[p.to].address, Value: wei(p.cents),
 			Gas: params.TxGas, GasPrice: big.NewInt(gasPrice),
@@ -121,7 +123,7 @@ func (g *geth) send(ctx context.Context, connection int, batch []*payment, confi
 func (g *geth) confirmBlock(ctx context.Context, hash common.Hash) error {
 	var block struct{ Transactions []common.Hash }
 	if err := g.watcher.CallContext(ctx, &block, "eth_getBlockByHash", hash, false); err != nil {
-		return err
+		return fmt.Errorf("fetching block %v: %w", hash, err)
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -137,7 +139,8 @@ func (g *geth) confirmBlock(ctx context.Context, hash common.Hash) error {
 func (g *geth) drain(context.Context) error {
 	for start := time.Now(); ; time.Sleep(10 * time.Millisecond) {
 		g.mutex.Lock()
-		left, failure := len(g.pending), g.failure
+		left := len(g.pending)
+		failure := g.failure
 		g.mutex.Unlock()
 		if left == 0 || failure != nil {
 			return failure
@@ -151,7 +154,8 @@ func (g *geth) drain(context.Context) error {
 // balances rounds up to whole cents, which gives back the fees: see weiPerCent.
 func (g *geth) balances(ctx context.Context, accounts []int32) (balances []int64, err error) {
 	for some := range slices.Chunk(accounts, askAtOnce) {
-		calls, answers := make([]rpc.BatchElem, len(some)), make([]hexutil.Big, len(some))
+		calls := make([]rpc.BatchElem, len(some))
+		answers := make([]hexutil.Big, len(some))
 		for i, account := range some {
 			calls[i] = rpc.BatchElem{Method: "eth_getBalance", Args: []any{g.wallets[account].address, "latest"}, Result: &answers[i]}
 		}
@@ -168,7 +172,7 @@ func (g *geth) balances(ctx context.Context, accounts []int32) (balances []int64
 
 func callAll(ctx context.Context, connection *rpc.Client, calls []rpc.BatchElem) error {
 	if err := connection.BatchCallContext(ctx, calls); err != nil {
-		return err
+		return fmt.Errorf("making %d calls in a batch: %w", len(calls), err)
 	}
 	for _, call := range calls {
 		if call.Error != nil {

@@ -24,7 +24,7 @@ func dialPostgres(ctx context.Context, address string, w *workload, l load, appe
 	for range l.connections {
 		connection, err := pgx.Connect(ctx, address)
 		if err != nil {
-			return nil, err
+			return nil, fmt.Errorf("connecting to PostgreSQL: %w", err)
 		}
 		p.connections = append(p.connections, connection)
 	}
@@ -35,7 +35,7 @@ func dialPostgres(ctx context.Context, address string, w *workload, l load, appe
 		"vacuum (freeze, analyze) fares.accounts",
 	} {
 		if _, err := p.connections[0].Exec(ctx, statement); err != nil {
-			return nil, err
+			return nil, fmt.Errorf("preparing the database: %w", err)
 		}
 	}
 	return p, nil
@@ -47,15 +47,19 @@ func (p *postgres) send(ctx context.Context, connection int, batch []*payment, c
 	if len(batch) == 1 {
 		row = p.connections[connection].QueryRow(ctx, "select fares.pay($1, $2, $3, $4)", batch[0].from, batch[0].to, batch[0].cents, p.live)
 	} else {
-		from, to, cents := make([]int32, len(batch)), make([]int32, len(batch)), make([]int64, len(batch))
+		from := make([]int32, len(batch))
+		to := make([]int32, len(batch))
+		cents := make([]int64, len(batch))
 		for i, payment := range batch {
-			from[i], to[i], cents[i] = payment.from, payment.to, payment.cents
+			from[i] = payment.from
+			to[i] = payment.to
+			cents[i] = payment.cents
 		}
 		row = p.connections[connection].QueryRow(ctx, "select fares.pay_many($1, $2, $3, $4)", from, to, cents, p.live)
 	}
 	var charged []int32
 	if err := row.Scan(&charged); err != nil { // Scan reads on to the end of the commit
-		return err
+		return fmt.Errorf("committing %d payments: %w", len(batch), err)
 	}
 	slices.Sort(charged)
 	for _, payment := range batch {
@@ -76,5 +80,8 @@ func (p *postgres) balances(ctx context.Context, accounts []int32) (balances []i
 		left join (
 			select vendor as id, sum(cents)::bigint as takings from fares.payments where not $2 group by vendor
 		) as earned using (id)`, accounts, p.live).Scan(&balances)
-	return balances, err
+	if err != nil {
+		return nil, fmt.Errorf("reading balances: %w", err)
+	}
+	return balances, nil
 }

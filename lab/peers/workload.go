@@ -33,7 +33,7 @@ type payment struct {
 func readWorkload(dir string, limit int) (*workload, error) {
 	spec, err := os.ReadFile(filepath.Join(dir, "workload.json"))
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("reading the workload's settings: %w", err)
 	}
 	w := new(workload)
 	if err := json.Unmarshal(spec, w); err != nil {
@@ -41,7 +41,7 @@ func readWorkload(dir string, limit int) (*workload, error) {
 	}
 	events, err := os.Open(filepath.Join(dir, "events.csv"))
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("opening the workload's events: %w", err)
 	}
 	defer events.Close()
 	rows := csv.NewReader(events)
@@ -73,11 +73,14 @@ func (w *workload) add(row []string) error {
 	for i, cell := range [...]string{row[0], row[3], row[4], row[5]} {
 		number, err := strconv.ParseUint(cell, 10, 63)
 		if err != nil {
-			return err
+			return fmt.Errorf("reading a row: %w", err)
 		}
 		cells[i] = int64(number)
 	}
-	at, from, to, cents := cells[0], cells[1], cells[2], cells[3]
+	at := cells[0]
+	from := cells[1]
+	to := cells[2]
+	cents := cells[3]
 	if max(from, to) >= int64(w.Accounts) {
 		return errors.New("no such account")
 	}
@@ -91,7 +94,8 @@ func (w *workload) add(row []string) error {
 func (w *workload) expected(played []payment) map[int32]int64 {
 	balances := make(map[int32]int64)
 	for _, p := range played {
-		balances[p.from], balances[p.to] = w.Balance, w.Balance
+		balances[p.from] = w.Balance
+		balances[p.to] = w.Balance
 	}
 	for _, p := range played {
 		if p.confirmed != 0 {

@@ -21,7 +21,8 @@ func (a *Auditor) Add(block *protocol.Block, seenUs int64) error {
 	if int(block.Height) != len(a.fork) || block.Parent != next.hash {
 		return a.halt("block %d does not follow the %d blocks before it", block.Height, len(a.fork))
 	}
-	next.seen, next.hash = len(a.seen), block.Hash()
+	next.seen = len(a.seen)
+	next.hash = block.Hash()
 	a.seen = append(a.seen, Block{Header: block.Header, SeenUs: seenUs, Canonical: true})
 	a.fork = append(a.fork, next)
 	for _, tx := range block.Txs {
@@ -61,7 +62,8 @@ func (a *Auditor) Rewind(to protocol.Height) error {
 			}
 		}
 		a.seen[a.fork[block.Height].seen].Canonical = false
-		a.fork, a.unfixed = a.fork[:block.Height], slices.Delete(a.unfixed, n-1, n)
+		a.fork = a.fork[:block.Height]
+		a.unfixed = slices.Delete(a.unfixed, n-1, n)
 	}
 	return nil
 }

@@ -239,7 +239,8 @@ func (h *History) Record(row int, atUs int64, position protocol.Position, err er
 	case protocol.CodeOf(err).Class() == protocol.Unknown:
 		answer.Reply = Unknown
 	default:
-		answer.Reply, answer.Reason = Refused, h.reason(protocol.CodeOf(err))
+		answer.Reply = Refused
+		answer.Reason = h.reason(protocol.CodeOf(err))
 	}
 }
 

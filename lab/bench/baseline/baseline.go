@@ -6,6 +6,7 @@ package baseline
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/disk"
@@ -25,11 +26,11 @@ const (
 func Syncs(ctx context.Context, dir string, limit time.Duration) (appends, overwrites []time.Duration, err error) {
 	fs, err := disk.OpenDir(dir)
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, fmt.Errorf("opening %s: %w", dir, err)
 	}
 	file, err := fs.Create(probeFile)
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, fmt.Errorf("creating a probe file in %s: %w", dir, err)
 	}
 	if appends, err = pass(ctx, file, maxWrites, limit); err == nil {
 		overwrites, err = pass(ctx, file, len(appends), limit)
@@ -42,10 +43,10 @@ func pass(ctx context.Context, file disk.File, writes int, limit time.Duration) 
 	for end := time.Now().Add(limit); len(times) < writes && time.Now().Before(end) && ctx.Err() == nil; {
 		start := time.Now()
 		if _, err := file.WriteAt(page, int64(len(times))*writeSize); err != nil {
-			return nil, err
+			return nil, fmt.Errorf("writing the probe file: %w", err)
 		}
 		if err := file.Sync(); err != nil {
-			return nil, err
+			return nil, fmt.Errorf("syncing the probe file: %w", err)
 		}
 		times = append(times, time.Since(start))
 	}

@@ -84,17 +84,17 @@ func Write(dir string, spec Spec, events iter.Seq[Event]) error {
 	}
 	text, err := json.MarshalIndent(spec, "", "  ")
 	if err != nil {
-		return err
+		return fmt.Errorf("encoding %s: %w", specFile, err)
 	}
 	if err := os.MkdirAll(dir, 0o755); err != nil {
-		return err
+		return fmt.Errorf("making the workload's directory: %w", err)
 	}
 	if err := os.WriteFile(filepath.Join(dir, specFile), append(text, '\n'), 0o644); err != nil {
-		return err
+		return fmt.Errorf("writing %s: %w", specFile, err)
 	}
 	file, err := os.Create(filepath.Join(dir, eventsFile))
 	if err != nil {
-		return err
+		return fmt.Errorf("creating %s: %w", eventsFile, err)
 	}
 	out := bufio.NewWriterSize(file, bufferSize) // it keeps its first error for Flush
 	out.WriteString(eventsHeader + "\n")

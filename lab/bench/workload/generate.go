@@ -76,7 +76,8 @@ func (t Traffic) Generate(dir string, blockTime time.Duration) error {
 func (t Traffic) faults() (faults []Fault) {
 	faultPairs := [][2]Action{{Kill, Start}, {Pause, Resume}, {Isolate, Heal}}
 	victims := [][2]string{{"sequencer:leader", "sequencer"}, {"gateway:0", "gateway"}, {"base:leader", "base"}}
-	for n, at := 0, failureInterval; t.Failures && at+failureTime < t.Duration; n, at = n+1, at+failureInterval {
+	for at := failureInterval; t.Failures && at+failureTime < t.Duration; at += failureInterval {
+		n := len(faults) / 2
 		pair := faultPairs[n/len(victims)%len(faultPairs)]
 		victim := victims[n%len(victims)]
 		faults = append(faults,

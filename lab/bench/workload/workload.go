@@ -100,7 +100,8 @@ func (l *loader) add(line []byte) error {
 		row.From = l.slot(e.From)
 		row.To = row.From
 	default:
-		row.From, row.To = l.slot(e.From), l.slot(e.To)
+		row.From = l.slot(e.From)
+		row.To = l.slot(e.To)
 	}
 	l.Rows = append(l.Rows, row)
 	return nil

@@ -72,12 +72,14 @@ func (p Plan) Events() iter.Seq[workload.Event] {
 	return func(yield func(workload.Event) bool) {
 		r := rows{Plan: p, Rand: rand.New(rand.NewPCG(p.Seed, 1)), exits: map[uint64]int{}}
 		end := p.Schedule().End.Seconds()
-		for row, at := uint64(0), 0.0; at < end; row, at = row+1, at+r.ExpFloat64()/p.Rate {
+		at := 0.0
+		for row := uint64(0); at < end; row++ {
 			event := r.draw(row)
 			event.AtUs = int64(at * 1e6)
 			if !yield(event) {
 				return
 			}
+			at += r.ExpFloat64() / p.Rate
 		}
 	}
 }
@@ -105,7 +107,8 @@ func (r *rows) draw(row uint64) workload.Event {
 	if r.IntN(crowding) == 0 {
 		among = min(among, crowd)
 	}
-	e.From, e.Amount = r.account(among), r.amount(e.Kind)
+	e.From = r.account(among)
+	e.Amount = r.amount(e.Kind)
 	if e.Kind == workload.Exit {
 		r.limitExits(&e)
 	}

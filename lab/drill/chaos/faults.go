@@ -193,7 +193,8 @@ func (t *track) do(action workload.Action, target string) {
 }
 
 func (t *track) add(fault workload.Fault) {
-	fault.AtMs, t.last = float64(t.now.Milliseconds()), t.now.Truncate(time.Millisecond)
+	fault.AtMs = float64(t.now.Milliseconds())
+	t.last = t.now.Truncate(time.Millisecond)
 	t.faults = append(t.faults, fault)
 }
 

@@ -64,7 +64,8 @@ type books struct {
 
 func newBooks(accounts int) *books {
 	b := &books{nonces: make([]protocol.Nonces, accounts), locked: protocol.Amount(accounts) * balance}
-	b.rollup, b.base = b.opening(), b.opening()
+	b.rollup = b.opening()
+	b.base = b.opening()
 	return b
 }
 

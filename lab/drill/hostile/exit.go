@@ -86,7 +86,8 @@ func (h *attackRun) obstructExit() {
 	replayed := h.operator("forcing the victim's old payments", protocol.NonceUsed)
 	for nonce := range protocol.Nonce(quota) {
 		fare := h.sign(pay, victim, vendor, 1, nonce)
-		fares, old = append(fares, h.carry(fare)), append(old, h.queued(replayed, fare))
+		fares = append(fares, h.carry(fare))
+		old = append(old, h.queued(replayed, fare))
 	}
 	surplus := h.sign(pay, victim, vendor, 1, protocol.Nonce(quota))
 	h.post(append(fares, h.carry(surplus))...)
@@ -160,7 +161,8 @@ func (h *attackRun) reckon() {
 		"P3: %d queue entries and %d posted requests have no receipt", len(h.replay.queued), len(h.replay.posted))
 	for _, exit := range h.exits {
 		claim := h.prove(exit.burn, h.finalBurns())
-		exit.Deadline, exit.Claimed = exit.Queued+h.params.Deadline, h.try(forBlock, honest("P5: the claim of an exit").with(claim.Encode(h.genesis.Chain)))
+		exit.Deadline = exit.Queued + h.params.Deadline
+		exit.Claimed = h.try(forBlock, honest("P5: the claim of an exit").with(claim.Encode(h.genesis.Chain)))
 		h.books.claim(exit.from, exit.Exit.Amount)
 		h.report.Exits = append(h.report.Exits, exit.Exit)
 	}

@@ -158,10 +158,11 @@ func (h *attackRun) create() (err error) {
 		}
 	})
 	h.books = newBooks(accounts)
-	genesis.Balances, genesis.BaseBalances = h.books.opening(), h.books.opening()
+	genesis.Balances = h.books.opening()
+	genesis.BaseBalances = h.books.opening()
 	h.net, err = devnet.Create(devnet.Config{Dir: h.Dir, Binary: h.Binary, Genesis: genesis})
 	if err != nil {
-		return err
+		return fmt.Errorf("creating the cluster: %w", err)
 	}
 	file := h.net.File()
 	token, tokenErr := file.AdminToken(deploy.Base)
@@ -170,8 +171,11 @@ func (h *attackRun) create() (err error) {
 	if cmp.Or(err, tokenErr, keyErr) != nil {
 		return errors.Join(err, tokenErr, keyErr, h.net.Close())
 	}
-	h.key, h.params, h.replay = key, &h.genesis.Params, newReplay(h.genesis, h.run)
-	h.base, h.rawClients = client.NewBase(file.BaseAPIs(), client.WithToken(token)), newRawClients(file.BaseAPIs())
+	h.key = key
+	h.params = &h.genesis.Params
+	h.replay = newReplay(h.genesis, h.run)
+	h.base = client.NewBase(file.BaseAPIs(), client.WithToken(token))
+	h.rawClients = newRawClients(file.BaseAPIs())
 	h.report.Accounts = accounts
 	return nil
 }
@@ -229,7 +233,9 @@ func (h *attackRun) watch() {
 			act.Gaps = append(act.Gaps, Gap{now.Sub(h.report.began), now.Sub(lastSeen)})
 			h.mu.Unlock()
 		}
-		last, lastSeen, lastMined = block, now, mined && !lastSeen.IsZero()
+		last = block
+		lastMined = mined && !lastSeen.IsZero()
+		lastSeen = now
 		return nil
 	}))
 }

@@ -55,7 +55,10 @@ func (h *attackRun) theft() {
 	redirected := unused
 	asBurn := unused
 	diverted := h.sign(burn, rider, rider, 500, 3)
-	raised.Amount, redirected.to, asBurn.Kind, diverted.To = balance/2, thief, burn, h.keyOf(thief)
+	raised.Amount = balance / 2
+	redirected.to = thief
+	asBurn.Kind = burn
+	diverted.To = h.keyOf(thief)
 	asPayment := h.sign(transfer, rider, thief, 100, 4)
 	asPayment.Kind = pay
 	nobody := h.nobody()

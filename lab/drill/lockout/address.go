@@ -2,6 +2,7 @@ package lockout
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"net/http"
 	"net/netip"
@@ -40,7 +41,7 @@ func loopback(network byte, n int) netip.Addr {
 func CheckAddresses() error {
 	listener, err := net.Listen("tcp", netip.AddrPortFrom(attackerAddress(0), 0).String())
 	if err != nil {
-		return err
+		return fmt.Errorf("listening on an attacker's loopback address: %w", err)
 	}
 	return listener.Close()
 }

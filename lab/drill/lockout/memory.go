@@ -133,11 +133,11 @@ func scrape(ctx context.Context, caller *http.Client, address string) (Sample, e
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, rpc.URL(address)+"/metrics", nil)
 	if err != nil {
-		return Sample{}, err
+		return Sample{}, fmt.Errorf("making a request for the metrics of %s: %w", address, err)
 	}
 	response, err := caller.Do(request)
 	if err != nil {
-		return Sample{}, err
+		return Sample{}, fmt.Errorf("fetching the metrics of %s: %w", address, err)
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {

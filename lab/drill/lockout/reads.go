@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"fmt"
 	"io"
 	"math"
 	"math/rand/v2"
@@ -25,10 +26,12 @@ const (
 	linkBytes = 500e6
 	readSize  = 32 << 10
 	// A reader asks again after 1/callsPerBlock of a block, at full size. A stream that it
-	// reads is cut after streamBlocks, and one that it does not after deafBlocks.
+	// reads is cut after streamBlocks, and one that it does not after unreadBlocks.
 	callsPerBlock = 20
 	streamBlocks  = 10
-	deafBlocks    = 30
+	unreadBlocks  = 30
+	// receiptsPerCall is the most that a node gives.
+	receiptsPerCall = 256
 )
 
 // read is one call that costs a node more to answer than an outsider to make.
@@ -74,6 +77,15 @@ var reads = []read{
 	}},
 	{name: "GetRollupAccount", procedure: kestrelv1.BaseServiceGetRollupAccountProcedure, request: func(w *world, _ *protocol.Header) proto.Message {
 		return &kestrelv1.GetRollupAccountRequest{Key: w.people.keys[rand.N(w.people.total())].String()}
+	}},
+	{name: "GetReceipts", procedure: kestrelv1.BaseServiceGetReceiptsProcedure, large: true, request: func(_ *world, tip *protocol.Header) proto.Message {
+		// Places far apart, so that each receipt is a read of its own from the disk.
+		request := &kestrelv1.GetReceiptsRequest{}
+		for range receiptsPerCall / 2 {
+			request.Positions = append(request.Positions, rand.N(uint64(tip.Settled.Position)+1))
+			request.QueueIndexes = append(request.QueueIndexes, rand.N(uint64(tip.Inbox.Processed)+1))
+		}
+		return request
 	}},
 	{name: "GetChain", procedure: kestrelv1.BaseServiceGetChainProcedure, request: func(*world, *protocol.Header) proto.Message {
 		return &kestrelv1.GetChainRequest{}
@@ -162,7 +174,7 @@ func (r *readers) repeat(ctx context.Context, caller caller, read read, counter 
 func newReadRequest(ctx context.Context, url string, read read, message proto.Message) (*http.Request, error) {
 	body, err := proto.Marshal(message)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("encoding a call of %s: %w", read.name, err)
 	}
 	contentType := "application/proto"
 	if read.stream {
@@ -171,7 +183,7 @@ func newReadRequest(ctx context.Context, url string, read read, message proto.Me
 	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url+read.procedure, bytes.NewReader(body))
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("making a call of %s: %w", read.name, err)
 	}
 	request.Header.Set("Content-Type", contentType)
 	return request, nil
@@ -203,7 +215,7 @@ func (r *readers) consume(ctx context.Context, body io.Reader) (total int64) {
 
 // ignore leaves the node to hold an answer.
 func (r *readers) ignore(ctx context.Context, _ io.Reader) int64 {
-	await.Sleep(ctx, deafBlocks*r.w.BlockTime)
+	await.Sleep(ctx, unreadBlocks*r.w.BlockTime)
 	return 0
 }
 

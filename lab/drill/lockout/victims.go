@@ -126,7 +126,7 @@ func (v *victims) runLibrary(victim int) error {
 	defer base.Close()
 	result, err := exit.Run(w.ctx, base, w.people.signer(w.people.firstVictim()+victim), exit.Options{})
 	if err != nil {
-		return err
+		return fmt.Errorf("the exit of victim %d: %w", victim, err)
 	}
 	if !result.Complete || result.BaseBalance != Owed {
 		return fmt.Errorf("the exit ended with %v on the base chain and %v on the rollup", result.BaseBalance, result.Left)
