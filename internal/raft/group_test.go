@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	groupName = "test"
-	patience  = 90 * time.Second
+	groupName   = "test"
+	testTimeout = 90 * time.Second
 	// quiet is how long a test watches for something that must not happen: ten election timeouts.
 	quiet = 1500 * time.Millisecond
 )
@@ -81,7 +81,7 @@ func (l *list) restored() bool {
 }
 
 // group is a group on real sockets and disks. A member's address is its name,
-// which the group's dialler maps to the port of its current life.
+// which the group's dialler maps to the port of its current incarnation.
 type group struct {
 	t       testing.TB
 	root    string
@@ -262,7 +262,7 @@ func (c lossyConn) Read(buffer []byte) (int, error) {
 
 func (g *group) eventually(what string, condition func() bool) {
 	g.t.Helper()
-	for deadline := time.Now().Add(patience); !condition(); time.Sleep(2 * time.Millisecond) {
+	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(2 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			for _, m := range g.running {
 				g.t.Logf("%+v", m.Status())
@@ -273,7 +273,7 @@ func (g *group) eventually(what string, condition func() bool) {
 }
 
 func (g *group) context() context.Context {
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	ctx, cancel := context.WithTimeout(context.Background(), testTimeout)
 	g.t.Cleanup(cancel)
 	return ctx
 }

@@ -29,7 +29,7 @@ type Node struct {
 	store   *wal.Store
 	metrics *metrics
 
-	ctx       context.Context // ends when the node must stop, and says why
+	ctx        context.Context // ends when the node must stop, and says why
 	stop       context.CancelCauseFunc
 	goroutines sync.WaitGroup
 	view       atomic.Pointer[view]
@@ -44,7 +44,7 @@ type Node struct {
 	core      *core.Core
 	transport *transport.Transport // nil until Run
 	tasks     []core.Task          // bounded by the core
-	reads  []pendingRead
+	reads     []pendingRead
 }
 
 // view is a status, and the channel that is closed when it changes in more than its indexes.
@@ -61,7 +61,8 @@ func Open(config Config, machine Machine) (_ *Node, err error) {
 			config.Listener.Close()
 		}
 	}()
-	if config, err = config.complete(); err != nil {
+	config, err = config.complete()
+	if err != nil {
 		return nil, err
 	}
 	segmentBytes := min(max(config.SnapshotAfterBytes/4, minSegmentBytes), maxSegmentBytes)
@@ -70,16 +71,24 @@ func Open(config Config, machine Machine) (_ *Node, err error) {
 		return nil, err
 	}
 	n := &Node{
-		config: config, machine: machine, store: files,
-		writes: make(chan *wire.Batch, 1), tasksReady: make(chan struct{}, 1),
-		spareWanted: make(chan struct{}, 1), prunes: make(chan core.Prune, 1),
+		config:      config,
+		machine:     machine,
+		store:       files,
+		writes:      make(chan *wire.Batch, 1),
+		tasksReady:  make(chan struct{}, 1),
+		spareWanted: make(chan struct{}, 1),
+		prunes:      make(chan core.Prune, 1),
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	n.core = core.New(core.Config{
-		ID: config.ID, Members: config.Members, Incarnation: 1 + rand.Uint64N(wire.MaxNumber),
-		BootstrapWhenAllEmpty: config.BootstrapWhenAllEmpty, Forward: config.Forward,
-		ElectionTicks:      int(config.ElectionTimeout / config.tick()),
-		SnapshotAfterBytes: config.SnapshotAfterBytes, Log: config.Log,
+		ID:                    config.ID,
+		Members:               config.Members,
+		Incarnation:           1 + rand.Uint64N(wire.MaxNumber),
+		BootstrapWhenAllEmpty: config.BootstrapWhenAllEmpty,
+		Forward:               config.Forward,
+		ElectionTicks:         int(config.ElectionTimeout / config.tick()),
+		SnapshotAfterBytes:    config.SnapshotAfterBytes,
+		Log:                   config.Log,
 	}, recovered)
 	n.view.Store(&view{n.core.Status(), make(chan struct{})})
 	n.metrics, err = newMetrics(config.Metrics, n.Status)
@@ -96,9 +105,14 @@ func (n *Node) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { n.stop(ErrStopped) })()
 	n.mutex.Lock()
 	n.transport = transport.Start(transport.Config{
-		Self: n.self(), Group: n.config.Group, Listener: n.config.Listener, Dial: n.config.Dial,
-		Redial: n.config.Heartbeat, Timeout: max(4*n.config.ElectionTimeout, minPeerTimeout),
-		Handler: peerHandler{n}, Log: n.config.Log,
+		Self:     n.self(),
+		Group:    n.config.Group,
+		Listener: n.config.Listener,
+		Dial:     n.config.Dial,
+		Redial:   n.config.Heartbeat,
+		Timeout:  max(4*n.config.ElectionTimeout, minPeerTimeout),
+		Handler:  peerHandler{n},
+		Log:      n.config.Log,
 	})
 	n.transport.SetContacts(n.core.Contacts())
 	n.mutex.Unlock()
@@ -154,7 +168,10 @@ func (n *Node) shutDown() error {
 	if cause := context.Cause(n.ctx); !errors.Is(cause, ErrStopped) {
 		return cause
 	}
-	return closing
+	if closing != nil {
+		return diskError(n.config.Dir, "closing the log", closing)
+	}
+	return nil
 }
 
 // step gives the core one input and starts the work that follows. It reports

@@ -10,11 +10,12 @@
 // This package is the shell: goroutines, a ticker and one lock. Below it are
 //
 //	core       every decision, synchronously, with no I/O
-//	store      the log and the snapshots, on a small file-system interface
+//	recovery   the restart rule alone, which core consults
+//	wal        the log and the snapshots, on a file-system interface
 //	transport  connections to peers
-//	wire       the values that those three share, and their encodings
+//	wire       the values that those share, and their encodings
 //
-// so that a simulation can run core and store with no shell at all.
+// so that a simulation can run core and wal with no shell at all.
 package raft
 
 import (
@@ -52,7 +53,7 @@ var (
 	// does not lead, and either does not forward or knows no leader.
 	ErrNotLeader = core.ErrNotLeader
 	// ErrBusy means that the command was certainly not applied: too much is
-	// waiting to be applied, or a handover or a member's removal is under way.
+	// waiting to be applied, or a leadership transfer or a member's removal is under way.
 	ErrBusy = core.ErrBusy
 	// ErrUnknown means that the command may or may not be applied: the leader
 	// changed, time ran out, or the node stopped.

@@ -102,7 +102,7 @@ func TestCutOffLeaderConfirmsNothingAndComesBack(t *testing.T) {
 	ctx, cancel := context.WithTimeout(context.Background(), quiet)
 	defer cancel()
 	if err := g.running[old].ReadIndex(ctx); !errors.Is(err, context.DeadlineExceeded) {
-		t.Fatalf("a barrier on the cut-off member returned %v", err)
+		t.Fatalf("a read index on the cut-off member returned %v", err)
 	}
 	g.isolate(old, false) // its old connections stay dead, so it has to notice and dial again
 	g.agree("before", "after")

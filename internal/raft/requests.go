@@ -49,8 +49,8 @@ func awaitResult(ctx context.Context, propose func(core.Done)) (any, error) {
 
 // pendingRead is shared by all who wait for one round.
 type pendingRead struct {
-	round  uint64
-	done chan struct{}
+	round uint64
+	done  chan struct{}
 }
 
 // ReadIndex returns once the local machine has applied everything that was committed
@@ -109,8 +109,11 @@ func (n *Node) changeMembers(ctx context.Context, edit func([]Member) []Member) 
 			return ErrStopped
 		}
 		members, err := wire.SortMembers(edit(slices.Clone(current.Members)))
-		if err != nil || slices.Equal(members, current.Members) {
-			return err
+		if err != nil {
+			return err // as it is: the reason is written for the administrator
+		}
+		if slices.Equal(members, current.Members) {
+			return nil
 		}
 		_, err = awaitResult(ctx, func(done core.Done) {
 			if !n.step(func(c *core.Core) { c.ProposeMembers(current, members, done) }) {
@@ -127,7 +130,7 @@ func (n *Node) changeMembers(ctx context.Context, edit func([]Member) []Member) 
 }
 
 // TransferLeadership returns once the given member leads. It works on any member.
-// While a handover is under way, proposals fail with ErrBusy.
+// While a transfer is under way, proposals fail with ErrBusy.
 func (n *Node) TransferLeadership(ctx context.Context, to ID) error {
 	for {
 		changed := n.Changed()
@@ -141,7 +144,7 @@ func (n *Node) TransferLeadership(ctx context.Context, to ID) error {
 			return fmt.Errorf("member %d is %w", to, ErrNotMember)
 		}
 		n.step(func(c *core.Core) { c.TransferLeadership(to) })
-		// An attempt lasts one timeout. Waiting longer keeps a dead successor from shutting out all proposals.
+		// An attempt lasts one timeout. Waiting longer keeps a dead transfer target from shutting out all proposals.
 		if err := n.pause(ctx, changed, 4*n.config.ElectionTimeout); err != nil {
 			return err
 		}
@@ -167,7 +170,7 @@ func (n *Node) pause(ctx context.Context, changed <-chan struct{}, limit time.Du
 func (n *Node) Excuse(id ID) error {
 	err := ErrStopped
 	n.step(func(c *core.Core) { err = c.Excuse(id) })
-	return err
+	return err // as it is: the refusal is written for the administrator
 }
 
 // Vouch is the administrator's word that this disk is current: the node stops
@@ -176,5 +179,5 @@ func (n *Node) Excuse(id ID) error {
 func (n *Node) Vouch() error {
 	err := ErrStopped
 	n.step(func(c *core.Core) { err = c.Vouch() })
-	return err
+	return err // as it is: the refusal is written for the administrator
 }

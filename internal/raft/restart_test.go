@@ -17,7 +17,7 @@ func (g *group) staysHeldBack(id raft.ID, reason string) {
 	g.eventually("the reason is "+reason, func() bool { return strings.Contains(node.Status().Recovering, reason) })
 	for end := time.Now().Add(quiet); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
 		if err := node.ReadIndex(g.context()); !errors.Is(err, raft.ErrRecovering) || !strings.Contains(err.Error(), reason) {
-			g.t.Fatalf("member %d's barrier returned %v, want a wait for %q", id, err, reason)
+			g.t.Fatalf("member %d's read index returned %v, want a wait for %q", id, err, reason)
 		}
 		if leader := node.Status().Leader; leader != 0 {
 			g.t.Fatalf("member %d follows %d", id, leader)

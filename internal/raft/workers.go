@@ -84,10 +84,12 @@ func (n *Node) runMachine() error {
 		n.tasks = nil
 		n.mutex.Unlock()
 		for len(tasks) > 0 && n.ctx.Err() == nil {
-			if err = n.runTask(tasks[0]); err != nil {
+			err = n.runTask(tasks[0])
+			if err != nil {
 				break
 			}
-			tasks[0], tasks = core.Task{}, tasks[1:]
+			tasks[0] = core.Task{}
+			tasks = tasks[1:]
 		}
 		abandon(tasks)
 		return err
@@ -234,8 +236,10 @@ func (h peerHandler) Load(entry *wire.Entry) error {
 
 func (h peerHandler) CopySnapshot(index uint64, to io.Writer) error {
 	return h.check("reading a snapshot", h.store.ReadSnapshot(index, func(state io.Reader) error {
-		_, err := io.Copy(to, state)
-		return err
+		if _, err := io.Copy(to, state); err != nil {
+			return fmt.Errorf("sending snapshot %d: %w", index, err)
+		}
+		return nil
 	}))
 }
 

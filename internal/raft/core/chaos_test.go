@@ -61,7 +61,7 @@ func (c *chaos) step(n *node) {
 	case choice < 985:
 		c.propose(n)
 	case choice < 995:
-		n.barriers = append(n.barriers, [2]uint64{n.ReadIndex(), c.furthest})
+		n.reads = append(n.reads, [2]uint64{n.ReadIndex(), c.furthest})
 		c.collect(n)
 	default:
 		c.upset(n)
@@ -161,7 +161,7 @@ func (c *chaos) heal() {
 	command := c.propose(leader)
 	c.run(50, everything)
 	for _, member := range leader.Status().Members {
-		if n := c.nodes[member.ID-1]; c.applied[command] == 0 || n.Status().Applied != c.furthest || len(n.barriers) > 0 {
+		if n := c.nodes[member.ID-1]; c.applied[command] == 0 || n.Status().Applied != c.furthest || len(n.reads) > 0 {
 			panic(fmt.Sprint("member ", n.id, " is left behind: ", c.statuses()))
 		}
 	}

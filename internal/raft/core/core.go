@@ -1,13 +1,13 @@
 // Package core is a replica without its I/O: Raft, the restart rule, and the
-// bookkeeping of proposals, barriers and snapshots. It has no goroutines and no
-// clock, and its only randomness comes from Config.Life, so the same calls
+// bookkeeping of proposals, reads and snapshots. It has no goroutines and no
+// clock, and its only randomness comes from Config.Incarnation, so the same calls
 // always give the same Work.
 //
 // A driver calls one method at a time (Tick, Receive, Propose, or a report that
 // some work is done), and then collects what there is to do with Work.
 //
-// The Raft library never sees a command. Its entries are stand-ins, and the real
-// ones stay in this package's log, or only on disk. So nothing here copies a
+// Entries are sideloaded: the Raft library sees only stubs, and the real entries
+// stay in this package's log, or only on disk. So nothing here copies a
 // command or waits for a read, however large the command or slow the follower.
 package core
 
@@ -52,7 +52,7 @@ type Work struct {
 	Failures []Failure
 }
 
-// Task is one step of the state machine: Restore if set, Capture if set, and otherwise Entry.
+// Task is one step of the state machine: Restore if set, Snapshot if set, and otherwise Entry.
 type Task struct {
 	Restore  *wire.Snapshot // load this snapshot, and report Applied
 	Snapshot *wire.Snapshot // begin this snapshot, and report Saved once it is durable
@@ -93,38 +93,38 @@ type Core struct {
 	peers     peers
 	recovery  *recovery.Rule
 	election  election
-	fitness   fitness
+	health    leaderHealth
 	disk      disk
 	machine   machine
 	proposals proposals
-	barriers  barriers
+	reads     readRounds
 
 	// membership is the one that Raft is using.
 	membership wire.Membership
 }
 
-// offer holds the real things behind the stand-ins that Raft is being shown.
+// offer holds the real things behind the stubs that Raft is being shown.
 type offer struct {
 	entries  []wire.Entry
 	snapshot wire.Snapshot
 }
 
-// New starts a member's life with what its disk held.
+// New starts a member's incarnation with what its disk held.
 func New(config Config, recovered wire.Recovered) *Core {
 	c := &Core{
 		config: config,
 		random: rand.New(rand.NewPCG(config.Incarnation, uint64(config.ID))),
 		hard:   recovered.State,
 		log:    log{base: recovered.Base, snapshot: recovered.Snapshot},
-		peers:  peers{known: map[wire.ID]*peer{}, issued: config.Incarnation},
+		peers:  peers{known: map[wire.ID]*peer{}, lastNonce: config.Incarnation},
 	}
 	c.log.append(recovered.Entries)
 	c.log.evict()
-	c.hard.Commit = max(c.hard.Commit, min(c.log.last().Index, 1)) // even if the founding batch was torn
+	c.hard.Commit = max(c.hard.Commit, min(c.log.last().Index, 1)) // even if the bootstrap batch was torn
 	c.disk = disk{durable: c.log.last(), commit: c.hard.Commit, segment: recovered.Segment}
 	c.membership = c.log.membershipAt(c.hard.Commit)
 	c.machine.pruneDue = true
-	c.scheduleCapture(recovered.Snapshot.Index)
+	c.scheduleSnapshot(recovered.Snapshot.Index)
 	if recovered.Snapshot.Index > 0 {
 		c.work.Tasks = []Task{{Restore: &recovered.Snapshot}}
 	}
@@ -143,10 +143,14 @@ func (c *Core) Work() Work {
 // Status describes the replica now.
 func (c *Core) Status() Status {
 	return Status{
-		ID: c.config.ID, Leader: c.leader, Term: c.hard.Term,
-		Leading: c.leading(), Recovering: c.recovery.Reason(),
-		Committed: c.hard.Commit, Applied: c.machine.applied.Index,
-		Members: c.Membership().Members,
+		ID:         c.config.ID,
+		Leader:     c.leader,
+		Term:       c.hard.Term,
+		Leading:    c.leading(),
+		Recovering: c.recovery.Reason(),
+		Committed:  c.hard.Commit,
+		Applied:    c.machine.applied.Index,
+		Members:    c.Membership().Members,
 	}
 }
 
@@ -168,8 +172,8 @@ func (c *Core) Tick() {
 		c.recovery.LeaderKnown()
 	}
 	c.tickElection()
-	c.tickFitness()
-	c.tickBarriers()
+	c.tickLeaderHealth()
+	c.tickReads()
 	if c.now%uint64(c.config.ElectionTicks) == 0 {
 		c.expireProposals()
 		c.saveCommitIfIdle()
@@ -182,7 +186,7 @@ func (c *Core) Receive(m *wire.Message) {
 	if m.From == c.config.ID {
 		return
 	}
-	current := c.meet(m)
+	current := c.checkSession(m)
 	switch {
 	case m.Kind == wire.KindPoll:
 		c.answerPoll(m)
@@ -190,9 +194,9 @@ func (c *Core) Receive(m *wire.Message) {
 		c.carryOut(c.recovery.Receive(m.From, m.Number, m.Report))
 	case m.Kind == wire.KindPing:
 		c.releaseHeartbeats()
-	case !current:
+	case !current: // tell the sender the session nonce that we expect
 		c.send(m.From, &wire.Message{Kind: wire.KindPing})
-	case c.raft == nil:
+	case c.raft == nil: // the restart rule keeps us out of Raft
 	case m.Kind == wire.KindRaft || m.Kind == wire.KindSnapshot:
 		c.receiveRaft(m)
 	case m.Kind == wire.KindForward:
@@ -233,7 +237,7 @@ func (c *Core) step(m *raftpb.Message, offered offer) error {
 	err := c.raft.Step(m)
 	c.drain()
 	c.offered = offer{}
-	return err
+	return err // as it is: callers ask only whether Raft took the input
 }
 
 func (c *Core) drain() {
@@ -242,7 +246,7 @@ func (c *Core) drain() {
 		if !raft.IsEmptySnap(ready.Snapshot) {
 			c.install(c.offered.snapshot)
 		}
-		c.append(c.offered.behind(ready.Entries))
+		c.append(c.offered.resolve(ready.Entries))
 		c.noteState(ready)
 		for _, m := range ready.Messages {
 			switch m.GetType() {
@@ -255,7 +259,7 @@ func (c *Core) drain() {
 			}
 		}
 		for _, state := range ready.ReadStates {
-			c.confirmBarrier(state)
+			c.confirmRead(state)
 		}
 	}
 }
@@ -276,11 +280,11 @@ func (c *Core) noteState(ready raft.Ready) {
 		c.role = ready.RaftState
 	}
 	if c.hard.Term != term {
-		c.barriers.heartbeat = 0
+		c.reads.heartbeat = 0
 	}
 	if c.leader != leader || c.hard.Term != term {
 		c.abandonProposals(func(p *proposal) bool { return !c.committed(p) })
-		c.barriers.retryAt = c.now
+		c.reads.retryAt = c.now
 		c.resetElection()
 	}
 }

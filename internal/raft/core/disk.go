@@ -50,7 +50,7 @@ func (c *Core) install(snapshot wire.Snapshot) {
 	c.membership = snapshot.Membership
 	c.nextWrite().batch = wire.Batch{Install: &snapshot}
 	c.abandonProposals(func(*proposal) bool { return true })
-	c.scheduleCapture(snapshot.Index)
+	c.scheduleSnapshot(snapshot.Index)
 	c.machine.pruneDue = true
 }
 
@@ -85,7 +85,8 @@ func (c *Core) startWrite() {
 	d.current = d.next
 	d.next = nil
 	d.lastWrite = c.now
-	d.current.batch.State, d.current.end = c.hard, c.log.last()
+	d.current.batch.State = c.hard
+	d.current.end = c.log.last()
 	c.work.Write = &d.current.batch
 }
 

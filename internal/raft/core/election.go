@@ -17,11 +17,11 @@ type election struct {
 // others' trust in the leader run out first, or they would ignore us.
 func (c *Core) resetElection() {
 	c.election.since = c.now
-	c.election.due = c.now + uint64(c.config.ElectionTicks) + TicksPerHeartbeat/2 + c.turn()
+	c.election.due = c.now + uint64(c.config.ElectionTicks) + TicksPerHeartbeat/2 + c.stagger()
 }
 
-// turn spaces out the members who may succeed the leader, so that they do not split the vote.
-func (c *Core) turn() (ticks uint64) {
+// stagger spaces out the members who may succeed the leader, so that they do not split the vote.
+func (c *Core) stagger() (ticks uint64) {
 	for _, member := range c.membership.Members {
 		if member.ID < c.config.ID && member.ID != c.leader {
 			ticks += 2 * TicksPerHeartbeat
@@ -38,7 +38,7 @@ func (c *Core) tickElection() {
 	}
 	c.raft.TickQuiesced() // counts time, and never campaigns
 	if c.now < c.election.due {
-		c.promptLeader()
+		c.pingLeader()
 		return
 	}
 	if c.recovery.BelowMinimum() || !c.membership.Has(c.config.ID) {

@@ -12,25 +12,25 @@ import (
 const oneElection = (5 + 2 + 1) * core.TicksPerHeartbeat
 
 // unanswered is run, and returns how many ticks had no proposal that was answered.
-func (w strained) unanswered(ticks int) int { return ticks - w.run(ticks) }
+func (w slowWorld) unanswered(ticks int) int { return ticks - w.run(ticks) }
 
 // busy returns a group whose log is long enough for an empty member to need a snapshot.
-func busy() strained {
-	w := strained{ledByFirst(3), map[*node]int{}, map[*node]int{}}
+func busy() slowWorld {
+	w := slowWorld{ledByFirst(3), map[*node]int{}, map[*node]int{}}
 	w.run(100)
 	return w
 }
 
-func TestAStrainedSurvivorDoesNotProlongAFailover(t *testing.T) {
-	for name, strain := range map[string]func(strained, *node){
-		"still replays":   func(w strained, n *node) { w.machineTicks[n] = forever },
-		"has a busy disk": func(w strained, n *node) { w.diskTicks[n] = core.TicksPerHeartbeat },
+func TestASlowSurvivorDoesNotProlongAFailover(t *testing.T) {
+	for name, slowDown := range map[string]func(slowWorld, *node){
+		"still replays":   func(w slowWorld, n *node) { w.machineTicks[n] = forever },
+		"has a busy disk": func(w slowWorld, n *node) { w.diskTicks[n] = core.TicksPerHeartbeat },
 	} {
 		for _, survivor := range []int{2, 3} {
 			t.Run(fmt.Sprint("member ", survivor, " ", name), func(t *testing.T) {
 				for phase := range core.TicksPerHeartbeat {
 					w := busy()
-					strain(w, w.nodes[survivor-1])
+					slowDown(w, w.nodes[survivor-1])
 					w.run(20 + phase)
 					w.crash(w.nodes[0])
 					if ticks := w.unanswered(100); ticks > oneElection {
@@ -64,7 +64,7 @@ func TestALeaderThatComesBackEmptyDoesNotDisturbItsSuccessor(t *testing.T) {
 // sends no heartbeat and commits nothing. So the window must be short in entries too.
 func TestAFollowerFarBehindIsSentSmallEntriesAFewAtATime(t *testing.T) {
 	const behind, window = 40_000, 20_000
-	w := strained{world: ledByFirst(3)}
+	w := slowWorld{world: ledByFirst(3)}
 	leader := w.nodes[0]
 	follower := w.nodes[2]
 	for i := range behind {

@@ -15,16 +15,16 @@ const (
 	maxCachedBytes = 32 << 20
 	// entryOverhead is added to each entry's size, so that limits on bytes bound numbers too.
 	entryOverhead = 128
-	// standInScale is how many real bytes one byte of a stand-in stands for.
+	// sideloadScale is how many real bytes one byte of a stub represents.
 	// Raft's limits on bytes are divided by it, and so keep their meaning.
-	standInScale = 1 << 10
-	// standInOverhead is added to each stand-in, so that Raft's limits bound numbers too. It
+	sideloadScale = 1 << 10
+	// sideloadOverhead is added to each stub, so that Raft's limits bound numbers too. It
 	// fills a follower's whole window in one step, and no heartbeat goes out meanwhile.
-	standInOverhead = 4
+	sideloadOverhead = 4
 )
 
-// standInData is what all stand-ins are cut from.
-var standInData [standInOverhead + wire.MaxCommandBytes/standInScale]byte
+// sideloadPadding is what all stubs are cut from.
+var sideloadPadding [sideloadOverhead + wire.MaxCommandBytes/sideloadScale]byte
 
 // log is the whole log, whether written yet or not.
 type log struct {
@@ -72,7 +72,7 @@ func (l *log) append(entries []wire.Entry) {
 	l.changes = slices.DeleteFunc(l.changes, func(m wire.Membership) bool { return m.Index >= first })
 	l.evicted = min(l.evicted, first-1)
 	for _, entry := range entries {
-		l.slots.push(slot{entry, l.costUpTo(entry.Index-1) + cost(entry.Size)})
+		l.slots.push(slot{Entry: entry, total: l.costUpTo(entry.Index-1) + cost(entry.Size)})
 		if entry.Kind == wire.EntryMembership && entry.Index > l.snapshot.Index {
 			change := entry.Membership()
 			change.Index = entry.Index
@@ -93,7 +93,8 @@ func (l *log) membershipAt(index uint64) wire.Membership {
 
 // evict drops the oldest commands that can be read back.
 func (l *log) evict() {
-	for l.evicted = max(l.evicted, l.base.Index); l.costAfter(l.evicted) > maxCachedBytes; l.evicted++ {
+	l.evicted = max(l.evicted, l.base.Index)
+	for l.costAfter(l.evicted) > maxCachedBytes {
 		next := l.at(l.evicted + 1)
 		if next.Place == (wire.Place{}) {
 			return
@@ -101,6 +102,7 @@ func (l *log) evict() {
 		if next.Kind == wire.EntryCommand {
 			next.Data = nil
 		}
+		l.evicted++
 	}
 }
 
@@ -109,30 +111,34 @@ func (l *log) compact(snapshot wire.Snapshot, slack int64) {
 	l.snapshot = snapshot
 	l.changes = slices.DeleteFunc(l.changes, func(m wire.Membership) bool { return m.Index <= snapshot.Index })
 	cutoff := l.costUpTo(snapshot.Index) - slack
-	if drop := sort.Search(l.slots.count, func(i int) bool { return l.slots.at(i).total > cutoff }); drop > 0 {
-		l.base, l.baseCost = l.slots.at(drop-1).Position, l.slots.at(drop-1).total
+	drop := sort.Search(l.slots.count, func(i int) bool { return l.slots.at(i).total > cutoff })
+	if drop > 0 {
+		lastDropped := l.slots.at(drop - 1)
+		l.base = lastDropped.Position
+		l.baseCost = lastDropped.total
 		l.slots.dropFirst(drop)
 	}
 }
 
-func standIn(entry wire.Entry) *raftpb.Entry {
-	stand := &raftpb.Entry{Term: &entry.Term, Index: &entry.Index}
+// sideload returns the stub that Raft sees in place of an entry, whose data stays with us.
+func sideload(entry wire.Entry) *raftpb.Entry {
+	stub := &raftpb.Entry{Term: &entry.Term, Index: &entry.Index}
 	if entry.Kind == wire.EntryMembership {
-		stand.Type = raftpb.EntryConfChange.Enum() // Raft does not campaign while one of these is unapplied
+		stub.Type = raftpb.EntryConfChange.Enum() // Raft does not campaign while one of these is unapplied
 	} else {
-		stand.Data = standInData[:standInOverhead+entry.Size/standInScale]
+		stub.Data = sideloadPadding[:sideloadOverhead+entry.Size/sideloadScale]
 	}
-	return stand
+	return stub
 }
 
-// behind returns the real entries for the stand-ins that Raft has appended. One
+// resolve returns the real entries for the stubs that Raft has appended. One
 // that was not offered is the blank with which a new leader opens its term.
-func (o offer) behind(stands []*raftpb.Entry) []wire.Entry {
-	entries := make([]wire.Entry, len(stands))
-	for i, stand := range stands {
-		entries[i].Position = wire.Position{Term: stand.GetTerm(), Index: stand.GetIndex()}
+func (o offer) resolve(stubs []*raftpb.Entry) []wire.Entry {
+	entries := make([]wire.Entry, len(stubs))
+	for i, stub := range stubs {
+		entries[i].Position = wire.Position{Term: stub.GetTerm(), Index: stub.GetIndex()}
 		if len(o.entries) > 0 {
-			entries[i] = o.entries[stand.GetIndex()-o.entries[0].Index]
+			entries[i] = o.entries[stub.GetIndex()-o.entries[0].Index]
 		}
 	}
 	return entries
@@ -148,22 +154,22 @@ func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 }
 
 func (s storage) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
-	// Raft counts each stand-in's encoding, of which this much is not its data.
+	// Raft counts each stub's encoding, of which this much is not its data.
 	const encodingBytes = 12
 	log := &s.core.log
 	if low <= log.base.Index {
 		return nil, raft.ErrCompacted
 	}
-	var stands []*raftpb.Entry
+	var stubs []*raftpb.Entry
 	for index, size := low, uint64(0); index < high; index++ {
-		stand := standIn(log.at(index).Entry)
-		size += uint64(len(stand.Data)) + encodingBytes
+		stub := sideload(log.at(index).Entry)
+		size += uint64(len(stub.Data)) + encodingBytes
 		if size > maxSize && index > low {
 			break
 		}
-		stands = append(stands, stand)
+		stubs = append(stubs, stub)
 	}
-	return slices.Clip(stands), nil
+	return slices.Clip(stubs), nil
 }
 
 func (s storage) Term(index uint64) (uint64, error) {
@@ -185,10 +191,10 @@ func (s storage) Snapshot() (*raftpb.Snapshot, error) {
 	if s.core.log.snapshot.Index == 0 {
 		return nil, raft.ErrSnapshotTemporarilyUnavailable
 	}
-	return snapshotStandIn(s.core.log.snapshot), nil
+	return sideloadSnapshot(s.core.log.snapshot), nil
 }
 
-func snapshotStandIn(snapshot wire.Snapshot) *raftpb.Snapshot {
+func sideloadSnapshot(snapshot wire.Snapshot) *raftpb.Snapshot {
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
 		Term: &snapshot.Term, Index: &snapshot.Index, ConfState: confState(snapshot.Membership),
 	}}

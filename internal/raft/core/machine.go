@@ -12,19 +12,19 @@ const maxPostponement = 3
 
 // machine tracks the state machine and its snapshots.
 type machine struct {
-	applied   wire.Position
-	handedOut []*raftpb.Message // each tells Raft that a run of entries has been applied
-	captureAt int64             // the log's cost at which the next snapshot is due
-	capturing bool
-	pruneDue  bool
+	applied      wire.Position
+	handedOut    []*raftpb.Message // each tells Raft that a run of entries has been applied
+	snapshotAt   int64             // the log's cost at which the next snapshot is due
+	snapshotting bool
+	pruneDue     bool
 }
 
 // handOut turns committed entries into tasks. A membership takes effect here
 // rather than in its turn, so that a slow machine does not delay it.
 func (c *Core) handOut(m *raftpb.Message) {
 	var entry wire.Entry
-	for _, stand := range m.Entries {
-		entry = c.log.at(stand.GetIndex()).Entry
+	for _, stub := range m.Entries {
+		entry = c.log.at(stub.GetIndex()).Entry
 		if entry.Kind == wire.EntryMembership && entry.Index > c.membership.Index {
 			c.adopt(c.log.membershipAt(entry.Index))
 		}
@@ -35,30 +35,30 @@ func (c *Core) handOut(m *raftpb.Message) {
 		c.work.Tasks = append(c.work.Tasks, task)
 	}
 	c.machine.handedOut = append(c.machine.handedOut, m.Responses...)
-	if c.captureDue(entry.Index) {
-		c.machine.capturing = true
-		c.scheduleCapture(entry.Index)
+	if c.snapshotDue(entry.Index) {
+		c.machine.snapshotting = true
+		c.scheduleSnapshot(entry.Index)
 		snapshot := wire.Snapshot{Position: entry.Position, Membership: c.log.membershipAt(entry.Index)}
 		c.work.Tasks = append(c.work.Tasks, Task{Snapshot: &snapshot})
 	}
 }
 
-// scheduleCapture adds up to a quarter to the interval, so that the members do not all load their disks at once.
-func (c *Core) scheduleCapture(after uint64) {
+// scheduleSnapshot adds up to a quarter to the interval, so that the members do not all load their disks at once.
+func (c *Core) scheduleSnapshot(after uint64) {
 	interval := c.config.SnapshotAfterBytes
-	c.machine.captureAt = c.log.costUpTo(after) + interval + c.random.Int64N(interval/4+1)
+	c.machine.snapshotAt = c.log.costUpTo(after) + interval + c.random.Int64N(interval/4+1)
 }
 
 // PostponeSnapshot asks for no snapshot until the log has grown by so many bytes
 // after an index, so that a large state is not written over and over for a short log.
 func (c *Core) PostponeSnapshot(after uint64, bytes int64) {
-	c.machine.captureAt = max(c.machine.captureAt, c.log.costUpTo(after)+bytes)
+	c.machine.snapshotAt = max(c.machine.snapshotAt, c.log.costUpTo(after)+bytes)
 }
 
-// captureDue holds back while a follower receives a snapshot: it will need the log that follows that one.
-func (c *Core) captureDue(index uint64) bool {
-	overdue := c.log.costUpTo(index) - c.machine.captureAt
-	if c.machine.capturing || overdue < 0 {
+// snapshotDue holds back while a follower receives a snapshot: it will need the log that follows that one.
+func (c *Core) snapshotDue(index uint64) bool {
+	overdue := c.log.costUpTo(index) - c.machine.snapshotAt
+	if c.machine.snapshotting || overdue < 0 {
 		return false
 	}
 	return overdue/maxPostponement >= c.config.SnapshotAfterBytes ||
@@ -72,17 +72,18 @@ func (c *Core) Applied(position wire.Position) {
 	if len(m.handedOut) > 0 {
 		response := m.handedOut[0]
 		if response.Entries[len(response.Entries)-1].GetIndex() <= position.Index {
-			m.handedOut[0], m.handedOut = nil, m.handedOut[1:]
+			m.handedOut[0] = nil
+			m.handedOut = m.handedOut[1:]
 			c.step(response, offer{})
 		}
 	}
-	c.passBarriers()
+	c.finishReads()
 	c.prune()
 }
 
-// Saved reports that a Task.Capture is durable.
+// Saved reports that a Task.Snapshot is durable.
 func (c *Core) Saved(snapshot wire.Snapshot) {
-	c.machine.capturing = false
+	c.machine.snapshotting = false
 	c.machine.pruneDue = true
 	if snapshot.Index > c.log.snapshot.Index {
 		c.log.compact(snapshot, c.config.SnapshotAfterBytes)

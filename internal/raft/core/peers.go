@@ -12,30 +12,33 @@ import (
 const (
 	// maxPeers bounds the senders remembered, members or not.
 	maxPeers = 8 * wire.MaxMembers
-	// placeholder is a voter who never acknowledges anything. See forget.
-	placeholder wire.ID = wire.MaxNumber + 1
+	// placeholderVoter is a voter who never acknowledges anything. See resetProgress.
+	placeholderVoter wire.ID = wire.MaxNumber + 1
 )
 
-// peers shuts out what a member said in an earlier life, and what was said to it.
+// peers shuts out what a member said in an earlier incarnation, and what was said to it.
 //
-// Lives are random, since an old disk would repeat a counter, so we cannot tell
-// which of two is the later. Instead we issue a new ticket whenever a peer's life
-// differs from the last one seen, and accept only messages that echo it. A life
-// that has ended cannot learn the new ticket; the one that is running soon will.
+// Incarnations are random, since an old disk would repeat a counter, so we cannot tell
+// which of two is the later. Instead we issue a new session nonce whenever a peer's
+// incarnation differs from the last one seen, and accept only messages that echo it. An
+// incarnation that has ended cannot learn the new nonce; the one that is running soon will.
+//
+// Invariant, on which package recovery relies: once we have answered a peer's poll, Raft
+// counts no acknowledgement from that peer's earlier incarnations (journal entry 006).
 type peers struct {
-	known  map[wire.ID]*peer
-	issued uint64 // the last ticket; they count up from our own life
+	known     map[wire.ID]*peer
+	lastNonce uint64 // session nonces count up from our own incarnation
 }
 
 type peer struct {
-	life      uint64 // 0 until it has spoken
-	ticket    uint64 // ours, for it to echo
-	echo      uint64 // its own, for us to echo
-	forwarded uint64 // the number of the last proposal that it forwarded
-	heard     uint64 // the tick of its last message
-	applied   uint64 // how far it last said that its machine had got; only the choice of an heir rests on it
+	incarnation  uint64 // 0 until it has spoken
+	sessionNonce uint64 // ours, for it to echo
+	nonceToEcho  uint64 // its own, for us to echo
+	forwarded    uint64 // the number of the last proposal that it forwarded
+	heard        uint64 // the tick of its last message
+	applied      uint64 // how far it last said that its machine had got; only the choice of a transfer target rests on it
 
-	withheld *wire.Message // the last heartbeat for this life of it, if that was not sent
+	withheld *wire.Message // the last heartbeat for this incarnation of it, if that was not sent
 }
 
 func (c *Core) peer(id wire.ID) *peer {
@@ -43,24 +46,24 @@ func (c *Core) peer(id wire.ID) *peer {
 		if len(c.peers.known) >= maxPeers {
 			maps.DeleteFunc(c.peers.known, func(id wire.ID, _ *peer) bool { return !c.membership.Has(id) })
 		}
-		c.peers.issued++
-		c.peers.known[id] = &peer{ticket: c.peers.issued}
+		c.peers.lastNonce++
+		c.peers.known[id] = &peer{sessionNonce: c.peers.lastNonce}
 	}
 	return c.peers.known[id]
 }
 
-// meet notes who sent a message, and reports whether it passes between current lives.
-func (c *Core) meet(m *wire.Message) bool {
+// checkSession notes who sent a message, and reports whether it passes between current incarnations.
+func (c *Core) checkSession(m *wire.Message) bool {
 	sender := c.peer(m.From)
-	if sender.life != 0 && sender.life != m.Incarnation {
-		c.peers.issued++
-		*sender = peer{ticket: c.peers.issued, echo: m.SessionNonce}
-		c.forget(m.From)
+	if sender.incarnation != 0 && sender.incarnation != m.Incarnation {
+		c.peers.lastNonce++
+		*sender = peer{sessionNonce: c.peers.lastNonce, nonceToEcho: m.SessionNonce}
+		c.resetProgress(m.From)
 	}
-	sender.life = m.Incarnation
-	sender.echo = m.SessionNonce
+	sender.incarnation = m.Incarnation
+	sender.nonceToEcho = m.SessionNonce
 	sender.heard = c.now
-	return m.EchoedNonce == sender.ticket
+	return m.EchoedNonce == sender.sessionNonce
 }
 
 func (c *Core) send(to wire.ID, m *wire.Message) {
@@ -68,23 +71,23 @@ func (c *Core) send(to wire.ID, m *wire.Message) {
 	m.From = c.config.ID
 	m.To = to
 	m.Incarnation = c.config.Incarnation
-	m.SessionNonce = receiver.ticket
-	m.EchoedNonce = receiver.echo
+	m.SessionNonce = receiver.sessionNonce
+	m.EchoedNonce = receiver.nonceToEcho
 	c.work.Messages = append(c.work.Messages, m)
 }
 
-// forget makes a leader believe nothing about what a peer holds. The library has
+// resetProgress makes a leader believe nothing about what a peer holds. The library has
 // no call for that, so we remove the peer and add it again, in this process only.
-// The placeholder sits in meanwhile: without it a group of four would for a
+// The placeholder voter sits in meanwhile: without it a group of four would for a
 // moment be a group of three, and commit what only two members hold.
-func (c *Core) forget(id wire.ID) {
+func (c *Core) resetProgress(id wire.ID) {
 	if c.role != raft.StateLeader || !c.membership.Has(id) {
 		return
 	}
-	c.changeVoter(raftpb.ConfChangeAddNode, placeholder)
+	c.changeVoter(raftpb.ConfChangeAddNode, placeholderVoter)
 	c.changeVoter(raftpb.ConfChangeRemoveNode, id)
 	c.changeVoter(raftpb.ConfChangeAddNode, id)
-	c.changeVoter(raftpb.ConfChangeRemoveNode, placeholder)
+	c.changeVoter(raftpb.ConfChangeRemoveNode, placeholderVoter)
 	c.drain()
 }
 

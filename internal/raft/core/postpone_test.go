@@ -2,9 +2,9 @@ package core_test
 
 import "testing"
 
-func TestPostponedCaptureWaitsForThatMuchLogAndThenComes(t *testing.T) {
-	// commandsUntilCapture counts on a group of one, which has no peer to wait for.
-	commandsUntilCapture := func(postponement int64) int {
+func TestPostponedSnapshotWaitsForThatMuchLogAndThenComes(t *testing.T) {
+	// commandsUntilSnapshot counts on a group of one, which has no peer to wait for.
+	commandsUntilSnapshot := func(postponement int64) int {
 		w := newWorld(1, 1)
 		w.run(100, everything)
 		n := w.leader()
@@ -22,11 +22,11 @@ func TestPostponedCaptureWaitsForThatMuchLogAndThenComes(t *testing.T) {
 		t.Fatalf("no snapshot came after a postponement of %d bytes", postponement)
 		return 0
 	}
-	usual := commandsUntilCapture(0)
-	if got := commandsUntilCapture(1); got != usual {
+	usual := commandsUntilSnapshot(0)
+	if got := commandsUntilSnapshot(1); got != usual {
 		t.Errorf("a short postponement moved the snapshot from command %d to %d", usual, got)
 	}
-	if got := commandsUntilCapture(32 << 10); got < 8*usual {
+	if got := commandsUntilSnapshot(32 << 10); got < 8*usual {
 		t.Errorf("a postponement of 16 intervals moved the snapshot only from command %d to %d", usual, got)
 	}
 }

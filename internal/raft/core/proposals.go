@@ -65,7 +65,8 @@ func (ps *proposals) take(number uint64) Done {
 	p := ps.waiting[i]
 	ps.cost -= p.cost
 	if i == 0 {
-		ps.waiting[0], ps.waiting = nil, ps.waiting[1:]
+		ps.waiting[0] = nil
+		ps.waiting = ps.waiting[1:]
 	} else {
 		ps.waiting = slices.Delete(ps.waiting, i, i+1)
 	}
@@ -128,18 +129,20 @@ func (c *Core) receiveForward(m *wire.Message) {
 
 // accept appends an entry to the leader's log, unless the leader has to refuse it for now.
 func (c *Core) accept(entry wire.Entry) bool {
-	if c.log.costAfter(c.machine.applied.Index) >= MaxBacklogBytes || c.removing() ||
-		entry.Kind == wire.EntryMembership && !c.mayChangeTo(entry.Membership()) {
+	if c.log.costAfter(c.machine.applied.Index) >= MaxBacklogBytes || c.removing() {
+		return false
+	}
+	if entry.Kind == wire.EntryMembership && !c.mayChangeTo(entry.Membership()) {
 		return false
 	}
 	entry.Position = wire.Position{Term: c.hard.Term, Index: c.log.last().Index + 1}
-	m := &raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(c.config.ID)), Entries: []*raftpb.Entry{standIn(entry)}}
-	return c.step(m, offer{entries: []wire.Entry{entry}}) == nil // refused while leadership is handed over
+	m := &raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(c.config.ID)), Entries: []*raftpb.Entry{sideload(entry)}}
+	return c.step(m, offer{entries: []wire.Entry{entry}}) == nil // refused while leadership is being transferred
 }
 
 // removing is true from when a member's removal is proposed until it takes effect.
 // An entry accepted in between could count that member's disk as one of its copies,
-// or end up there alone as a floor that nobody who may lead can reach.
+// or end up there alone as a minimum log position that nobody who may lead can reach.
 func (c *Core) removing() bool {
 	return len(c.log.membershipAt(c.log.last().Index).Members) < len(c.membership.Members)
 }
@@ -180,7 +183,7 @@ func (c *Core) committed(p *proposal) bool {
 
 func (c *Core) failProposal(number uint64, err error) {
 	if done := c.proposals.take(number); done != nil {
-		c.work.Failures = append(c.work.Failures, Failure{done, err})
+		c.work.Failures = append(c.work.Failures, Failure{Done: done, Err: err})
 	}
 }
 
@@ -194,7 +197,7 @@ func (c *Core) abandonProposals(chosen func(*proposal) bool) {
 	for _, p := range c.proposals.waiting {
 		if chosen(p) {
 			c.proposals.cost -= p.cost
-			c.work.Failures = append(c.work.Failures, Failure{p.done, ErrUnknown})
+			c.work.Failures = append(c.work.Failures, Failure{Done: p.done, Err: ErrUnknown})
 		} else {
 			kept = append(kept, p)
 		}

@@ -28,9 +28,9 @@ func (c *Core) startRaft() {
 		Storage:                   storage{c},
 		Applied:                   c.log.snapshot.Index,
 		AsyncStorageWrites:        true,
-		MaxSizePerMsg:             maxAppendBytes / standInScale,
-		MaxCommittedSizePerReady:  maxHandedOutBytes / standInScale,
-		MaxInflightBytes:          maxInflightBytes / standInScale,
+		MaxSizePerMsg:             maxAppendBytes / sideloadScale,
+		MaxCommittedSizePerReady:  maxHandedOutBytes / sideloadScale,
+		MaxInflightBytes:          maxInflightBytes / sideloadScale,
 		MaxInflightMsgs:           maxInflightMessages,
 		CheckQuorum:               true,
 		PreVote:                   true,
@@ -42,7 +42,7 @@ func (c *Core) startRaft() {
 		panic(err) // the configuration above is valid
 	}
 	c.raft = node
-	c.election.due = c.now + c.turn()
+	c.election.due = c.now + c.stagger()
 	c.drain()
 }
 
@@ -51,9 +51,16 @@ func (c *Core) receiveRaft(m *wire.Message) {
 	fields := m.Raft
 	kind := raftpb.MessageType(fields.Type)
 	converted := &raftpb.Message{
-		Type: &kind, From: new(uint64(m.From)), To: new(uint64(c.config.ID)),
-		Term: &fields.Term, LogTerm: &fields.LogTerm, Index: &fields.Index, Commit: &fields.Commit,
-		Reject: &fields.Reject, RejectHint: &fields.Hint, Context: []byte(fields.Context),
+		Type:       &kind,
+		From:       new(uint64(m.From)),
+		To:         new(uint64(c.config.ID)),
+		Term:       &fields.Term,
+		LogTerm:    &fields.LogTerm,
+		Index:      &fields.Index,
+		Commit:     &fields.Commit,
+		Reject:     &fields.Reject,
+		RejectHint: &fields.Hint,
+		Context:    []byte(fields.Context),
 	}
 	c.peer(m.From).applied = m.Number
 	var offered offer
@@ -62,17 +69,19 @@ func (c *Core) receiveRaft(m *wire.Message) {
 		if m.Snapshot.Term > fields.Term {
 			return
 		}
-		kind, converted.Snapshot, offered.snapshot = raftpb.MsgSnap, snapshotStandIn(m.Snapshot), m.Snapshot
+		converted.Type = raftpb.MsgSnap.Enum()
+		converted.Snapshot = sideloadSnapshot(m.Snapshot)
+		offered.snapshot = m.Snapshot
 		if !m.Snapshot.Membership.Has(c.config.ID) {
 			// Raft ignores a snapshot from before we joined, unless it finds us in there.
 			converted.Snapshot.Metadata.ConfState.Learners = []uint64{uint64(c.config.ID)}
 		}
-	case !c.sound(m) || !c.allowedByRecovery(fields):
+	case !c.plausible(m) || !c.allowedByRecovery(fields):
 		return
 	case kind == raftpb.MsgApp:
 		offered.entries = m.Entries
 		for _, entry := range m.Entries {
-			converted.Entries = append(converted.Entries, standIn(entry))
+			converted.Entries = append(converted.Entries, sideload(entry))
 		}
 	case kind == raftpb.MsgReadIndex || kind == raftpb.MsgReadIndexResp:
 		converted.Entries = []*raftpb.Entry{{Data: converted.Context}}
@@ -84,13 +93,13 @@ func (c *Core) receiveRaft(m *wire.Message) {
 	}
 }
 
-// sound reports whether a correct peer could have sent this. The library trusts
+// plausible reports whether a correct peer could have sent this. The library trusts
 // its peers, and panics on much that fails here.
-func (c *Core) sound(m *wire.Message) bool {
+func (c *Core) plausible(m *wire.Message) bool {
 	fields := m.Raft
 	kind := raftpb.MessageType(fields.Type)
 	if kind == raftpb.MsgReadIndex {
-		return fields.Term == 0 && c.canConfirmBarriers()
+		return fields.Term == 0 && c.canConfirmReads()
 	}
 	if fields.Term == 0 {
 		return false // it would pass for a local message
@@ -112,7 +121,7 @@ func (c *Core) sound(m *wire.Message) bool {
 		return otherTerm || fields.Index <= c.log.last().Index
 	case raftpb.MsgHeartbeatResp:
 		return otherTerm || fields.Context == "" ||
-			len(fields.Context) == 8 && binary.LittleEndian.Uint64([]byte(fields.Context)) <= c.barriers.heartbeat
+			len(fields.Context) == 8 && binary.LittleEndian.Uint64([]byte(fields.Context)) <= c.reads.heartbeat
 	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp,
 		raftpb.MsgTimeoutNow, raftpb.MsgReadIndexResp:
 		return true
@@ -120,15 +129,21 @@ func (c *Core) sound(m *wire.Message) bool {
 	return false
 }
 
-// sendRaft turns the library's message into ours, with real entries for the stand-ins.
+// sendRaft turns the library's message into ours, with real entries for the stubs.
 func (c *Core) sendRaft(m *raftpb.Message) {
 	to := wire.ID(m.GetTo())
-	if to == placeholder {
+	if to == placeholderVoter {
 		return
 	}
 	converted := &wire.Message{Number: c.machine.applied.Index, Raft: wire.Raft{
-		Type: uint8(m.GetType()), Term: m.GetTerm(), LogTerm: m.GetLogTerm(), Index: m.GetIndex(),
-		Commit: m.GetCommit(), Reject: m.GetReject(), Hint: m.GetRejectHint(), Context: string(m.Context),
+		Type:    uint8(m.GetType()),
+		Term:    m.GetTerm(),
+		LogTerm: m.GetLogTerm(),
+		Index:   m.GetIndex(),
+		Commit:  m.GetCommit(),
+		Reject:  m.GetReject(),
+		Hint:    m.GetRejectHint(),
+		Context: string(m.Context),
 	}}
 	switch m.GetType() {
 	case raftpb.MsgSnap:
@@ -144,17 +159,17 @@ func (c *Core) sendRaft(m *raftpb.Message) {
 			break
 		}
 		converted.Entries = make([]wire.Entry, len(m.Entries))
-		for i, stand := range m.Entries {
-			converted.Entries[i] = c.log.at(stand.GetIndex()).Entry
+		for i, stub := range m.Entries {
+			converted.Entries[i] = c.log.at(stub.GetIndex()).Entry
 		}
 	case raftpb.MsgReadIndex, raftpb.MsgReadIndexResp:
 		converted.Raft.Context = string(m.Entries[0].Data)
 	case raftpb.MsgHeartbeat:
 		if len(m.Context) == 8 {
-			c.barriers.heartbeat = binary.LittleEndian.Uint64(m.Context)
+			c.reads.heartbeat = binary.LittleEndian.Uint64(m.Context)
 		}
 	}
-	c.sendUnlessDeaf(to, converted)
+	c.sendIfQuorumActive(to, converted)
 }
 
 // anyPeer reports whether the leader's view of some member satisfies test.

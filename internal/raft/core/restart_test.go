@@ -39,7 +39,7 @@ func is(p packet, kind raftpb.MessageType) bool {
 
 func onlyPolls(p packet) bool { return p.Kind == wire.KindPoll || p.Kind == wire.KindAnswer }
 
-func TestNoVoteForALogBelowTheFloor(t *testing.T) {
+func TestNoVoteForALogBelowTheMinimum(t *testing.T) {
 	w := ledByFirst(3)
 	w.propose(w.nodes[0])
 	w.settle(among(1, 2))
@@ -55,7 +55,7 @@ func TestNoVoteForALogBelowTheFloor(t *testing.T) {
 	}
 }
 
-func TestNoCampaignBelowTheFloor(t *testing.T) {
+func TestNoCampaignBelowTheMinimum(t *testing.T) {
 	w := ledByFirst(3)
 	old := w.nodes[1].disk.AfterPowerCut(w.random)
 	w.propose(w.nodes[0])
@@ -70,7 +70,7 @@ func TestNoCampaignBelowTheFloor(t *testing.T) {
 	}
 }
 
-func TestTheFloorIsPassedOnAndOnlyVouchDropsIt(t *testing.T) {
+func TestTheMinimumIsPassedOnAndOnlyVouchDropsIt(t *testing.T) {
 	w := ledByFirst(3)
 	w.propose(w.nodes[0])
 	w.settle(among(1, 2))
@@ -111,7 +111,7 @@ func TestEmptyDisksDoNotElectAStaleSurvivorUnasked(t *testing.T) {
 }
 
 // In a group of four or five, the leader and one follower are not a majority.
-func TestAcknowledgementsOfAnEarlierLifeDoNotCount(t *testing.T) {
+func TestAcknowledgementsOfAnEarlierIncarnationDoNotCount(t *testing.T) {
 	for _, size := range []int{4, 5} {
 		for _, late := range []bool{false, true} {
 			w := ledByFirst(size)
@@ -128,7 +128,7 @@ func TestAcknowledgementsOfAnEarlierLifeDoNotCount(t *testing.T) {
 	}
 }
 
-func TestForgettingAPeerDoesNotShrinkTheMajority(t *testing.T) {
+func TestResettingAPeersProgressDoesNotShrinkTheMajority(t *testing.T) {
 	w := ledByFirst(4)
 	command := w.propose(w.nodes[0])
 	w.settle(among(1, 3))
@@ -156,7 +156,7 @@ func TestTheSecondRoundFindsWhatWasCommittedDuringTheFirst(t *testing.T) {
 	}
 	w.settle(onlyPolls)
 	if !strings.Contains(w.nodes[1].Status().Recovering, "up to entry 3") {
-		t.Fatalf("the floor misses a committed entry:%s", w.statuses())
+		t.Fatalf("the minimum log position misses a committed entry:%s", w.statuses())
 	}
 }
 
@@ -180,9 +180,9 @@ func TestTheVoteInTheHighestTermIsSpent(t *testing.T) {
 func (w *world) envelope(from, to wire.ID) *wire.Message {
 	sender := w.nodes[from-1]
 	receiver := w.nodes[to-1]
-	receiver.Receive(&wire.Message{Kind: wire.KindPoll, From: from, Incarnation: sender.life})
+	receiver.Receive(&wire.Message{Kind: wire.KindPoll, From: from, Incarnation: sender.incarnation})
 	answer := receiver.Work().Messages[0]
-	return &wire.Message{From: from, To: to, Incarnation: sender.life, EchoedNonce: answer.SessionNonce}
+	return &wire.Message{From: from, To: to, Incarnation: sender.incarnation, EchoedNonce: answer.SessionNonce}
 }
 
 func TestARestartedFollowerCostsNoElection(t *testing.T) {
@@ -235,7 +235,8 @@ func FuzzReceive(f *testing.F) {
 			n := w.nodes[b[0]%2]
 			m := *envelopes[b[0]%2]
 			small := func(i int) uint64 { return uint64(b[i] % 12) }
-			m.Kind, m.Number = wire.Kind(b[1]%9), small(5)
+			m.Kind = wire.Kind(b[1] % 9)
+			m.Number = small(5)
 			m.Raft = wire.Raft{
 				Type: b[2], Term: small(3), LogTerm: small(4), Index: small(5), Commit: small(6),
 				Reject: b[7]%2 == 1, Hint: small(7), Context: string(b[:b[8]%10]),
@@ -244,7 +245,8 @@ func FuzzReceive(f *testing.F) {
 			m.Snapshot = wire.Snapshot{Position: wire.Position{Term: 1 + small(4), Index: 1 + small(5)}, Membership: members}
 			for i := range uint64(b[9] % 3) {
 				entry := []wire.Entry{{Kind: wire.EntryCommand}, wire.MembershipEntry(members)}[b[8]%2]
-				entry.Position, entry.Proposal.Number = wire.Position{Term: small(7), Index: small(5) + i + 1}, small(8)
+				entry.Position = wire.Position{Term: small(7), Index: small(5) + i + 1}
+				entry.Proposal.Number = small(8)
 				m.Entries = append(m.Entries, entry)
 			}
 			n.Receive(&m)
@@ -271,8 +273,8 @@ func TestAProposedMemberIsPolledToo(t *testing.T) {
 	}
 }
 
-// Had it taken more entries, they would be the floor, and it could never lead again to deliver them.
-func TestARemovedLeaderLeavesNoFloorOutOfReach(t *testing.T) {
+// Had it taken more entries, they would be the minimum log position, and it could never lead again to deliver them.
+func TestARemovedLeaderLeavesNoMinimumOutOfReach(t *testing.T) {
 	w := ledByFirst(3)
 	leader := w.nodes[0]
 	leader.ProposeMembers(leader.Membership(), w.members[1:], func(any, error) {})
@@ -299,8 +301,8 @@ func TestAGroupOfOneDoesNotTrustItsSavedCommitIndex(t *testing.T) {
 	w.crash(n)
 	w.start(n)
 	w.settle(everything)
-	n.barriers = append(n.barriers, [2]uint64{n.ReadIndex(), w.furthest})
-	for len(n.barriers) > 0 { // collect panics if it passes too early
+	n.reads = append(n.reads, [2]uint64{n.ReadIndex(), w.furthest})
+	for len(n.reads) > 0 { // collect panics if it passes too early
 		w.finishWrite(n)
 		n.Tick()
 		w.collect(n)

@@ -24,11 +24,11 @@ type world struct {
 	nodes   []*node // nodes[0] is member 1
 	network []packet
 
-	formWhenAllEmpty bool
+	bootstrapWhenAllEmpty bool
 
 	history  map[uint64]uint32 // the machine's state at each index, as first seen anywhere
 	furthest uint64            // the last index applied anywhere
-	leaders  map[uint64]uint64 // the life that led each term
+	leaders  map[uint64]uint64 // the incarnation that led each term
 	refused  map[string]bool   // commands that were certainly not applied
 	applied  map[string]uint64 // the index of each command
 	commands int
@@ -41,16 +41,16 @@ type packet struct {
 }
 
 type node struct {
-	*core.Core // nil while it is down
-	id         wire.ID
-	life       uint64
-	disk       *disktest.Disk
-	store      *wal.Store
-	write      *wire.Batch
-	tasks      []core.Task
-	background []func()
-	barriers   [][2]uint64 // a round, and the index that it must cover
-	state      uint32      // the machine: a checksum of all commands
+	*core.Core  // nil while it is down
+	id          wire.ID
+	incarnation uint64
+	disk        *disktest.Disk
+	store       *wal.Store
+	write       *wire.Batch
+	tasks       []core.Task
+	background  []func()
+	reads       [][2]uint64 // a round, and the index that it must cover
+	state       uint32      // the machine: a checksum of all commands
 }
 
 func must(err error) {
@@ -85,9 +85,9 @@ func (n *node) open() *wal.Store {
 func (w *world) start(n *node) {
 	opened, recovered, err := wal.Open(n.disk, "group", n.id, segmentBytes)
 	must(err)
-	*n = node{id: n.id, disk: n.disk, store: opened, life: 1 + w.random.Uint64N(wire.MaxNumber)}
+	*n = node{id: n.id, disk: n.disk, store: opened, incarnation: 1 + w.random.Uint64N(wire.MaxNumber)}
 	n.Core = core.New(core.Config{
-		ID: n.id, Members: w.members, Incarnation: n.life, Forward: true, BootstrapWhenAllEmpty: w.formWhenAllEmpty,
+		ID: n.id, Members: w.members, Incarnation: n.incarnation, Forward: true, BootstrapWhenAllEmpty: w.bootstrapWhenAllEmpty,
 		ElectionTicks: 5 * core.TicksPerHeartbeat, SnapshotAfterBytes: 2 << 10, Log: slog.New(slog.DiscardHandler),
 	}, recovered)
 	w.collect(n)
@@ -125,14 +125,14 @@ func (w *world) collect(n *node) {
 	}
 	status := n.Status()
 	if status.Leader == n.id {
-		if life, led := w.leaders[status.Term]; led && life != n.life {
+		if incarnation, led := w.leaders[status.Term]; led && incarnation != n.incarnation {
 			panic(fmt.Sprint("two leaders in term ", status.Term))
 		}
-		w.leaders[status.Term] = n.life
+		w.leaders[status.Term] = n.incarnation
 	}
-	for ; len(n.barriers) > 0 && n.barriers[0][0] <= n.ReadIndexDone(); n.barriers = n.barriers[1:] {
-		if status.Applied < n.barriers[0][1] {
-			panic(fmt.Sprint("member ", n.id, " passed a barrier with a stale machine"))
+	for ; len(n.reads) > 0 && n.reads[0][0] <= n.ReadIndexDone(); n.reads = n.reads[1:] {
+		if status.Applied < n.reads[0][1] {
+			panic(fmt.Sprint("member ", n.id, " finished a read index with a stale machine"))
 		}
 	}
 }
@@ -230,7 +230,8 @@ func (w *world) runTask(n *node) {
 		if index, seen := w.applied[command]; w.refused[command] || seen && index != at.Index {
 			panic(fmt.Sprint("command ", command, " was applied twice, or after it was refused"))
 		}
-		w.applied[command], n.state = at.Index, wire.Checksum(n.state, task.Entry.Data)
+		w.applied[command] = at.Index
+		n.state = wire.Checksum(n.state, task.Entry.Data)
 	}
 	if state, seen := w.history[at.Index]; seen && state != n.state {
 		panic(fmt.Sprint("members disagree at index ", at.Index))

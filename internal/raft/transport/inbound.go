@@ -27,7 +27,8 @@ func (t *Transport) accept() {
 		select {
 		case slots <- struct{}{}:
 			t.goroutines.Go(func() {
-				t.config.Log.Debug("a peer's connection ended", "from", conn.RemoteAddr(), "error", t.serve(conn))
+				err := t.serve(conn)
+				t.config.Log.Debug("a peer's connection ended", "from", conn.RemoteAddr(), "error", err)
 				<-slots
 			})
 		default:
@@ -46,12 +47,12 @@ func (t *Transport) serve(conn net.Conn) error {
 		hangUp(conn)
 	})
 
-	// One deadline for the whole greeting, so that a trickle of bytes cannot hold a slot.
+	// One deadline for the whole handshake, so that a trickle of bytes cannot hold a slot.
 	handshake := time.AfterFunc(t.config.Timeout, end)
 	hello, err := wire.ReadHello(conn)
 	handshake.Stop()
 	if err != nil {
-		return err
+		return fmt.Errorf("in the handshake: %w", err)
 	}
 	reader := bufio.NewReaderSize(idleTimeoutReader{conn, t.config.Timeout}, bufferBytes)
 	if hello.Group != t.config.Group || hello.To != t.config.Self.ID || hello.From.ID == hello.To {
@@ -68,7 +69,7 @@ func (t *Transport) serve(conn net.Conn) error {
 	for {
 		m, err := wire.ReadMessage(reader)
 		if err != nil {
-			return err
+			return fmt.Errorf("receiving from member %d: %w", hello.From.ID, err)
 		}
 		m.From = hello.From.ID
 		m.To = hello.To
@@ -96,13 +97,13 @@ func (t *Transport) replyLast(conn net.Conn, reply byte) {
 
 // idleTimeoutReader fails after a silence, however long the whole of a large message takes.
 type idleTimeoutReader struct {
-	conn     net.Conn
+	conn    net.Conn
 	timeout time.Duration
 }
 
 func (r idleTimeoutReader) Read(buffer []byte) (int, error) {
 	if err := r.conn.SetReadDeadline(time.Now().Add(r.timeout)); err != nil {
-		return 0, err
+		return 0, fmt.Errorf("setting the read deadline: %w", err)
 	}
 	return r.conn.Read(buffer)
 }

@@ -78,7 +78,7 @@ func (t *Transport) pump(c *call, queue chan *wire.Message) error {
 // call is a connection that we dialled.
 type call struct {
 	ctx    context.Context // ends with the connection, and says why
-	mutex  sync.Mutex      // keeps signs of life out of the middle of a frame
+	mutex  sync.Mutex      // keeps keepalives out of the middle of a frame
 	buffer *bufio.Writer
 }
 
@@ -97,7 +97,7 @@ func (t *Transport) call(parent context.Context, peer wire.Member, use func(*cal
 	defer stop()
 	conn, err := t.config.Dial(dialing, peer.Address)
 	if err != nil {
-		return err
+		return fmt.Errorf("connecting to member %d: %w", peer.ID, err)
 	}
 	ctx, end := context.WithCancelCause(parent)
 	c := &call{ctx: ctx, buffer: bufio.NewWriterSize(conn, bufferBytes)}
@@ -124,7 +124,7 @@ func (t *Transport) call(parent context.Context, peer wire.Member, use func(*cal
 func readReplies(r io.Reader) error {
 	for reply := make([]byte, 1); ; {
 		if _, err := io.ReadFull(r, reply); err != nil {
-			return err
+			return fmt.Errorf("reading the peer's reply: %w", err)
 		}
 		switch reply[0] {
 		case replyAlive:

@@ -80,7 +80,7 @@ func copyChunks(to io.Writer, from io.Reader) error {
 			return nil
 		}
 		if _, err := to.Write(chunk[1:]); err != nil {
-			return err
+			return fmt.Errorf("storing a chunk: %w", err)
 		}
 	}
 }

@@ -3,7 +3,7 @@
 // Each peer is dialled twice: one lane for entries, which may be huge, and one
 // for everything else, so that heartbeats and votes never queue behind them. A
 // snapshot gets a connection of its own. Messages flow only from the dialler.
-// Both ends send signs of life and hang up after Patience without any, so a
+// Both ends send keepalives and hang up after Timeout without any, so a
 // connection that silently swallows data is replaced.
 //
 // Delivery is in order within a lane but not guaranteed: Raft repeats what matters.
@@ -51,7 +51,7 @@ type Config struct {
 	Listener net.Listener
 	Dial     func(ctx context.Context, address string) (net.Conn, error)
 	Redial   time.Duration // between attempts to connect
-	Timeout time.Duration // with a dial, or with a silent connection
+	Timeout  time.Duration // for a dial, or for a silent connection
 	Handler  Handler
 	Log      *slog.Logger
 }

@@ -21,16 +21,21 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 func Checksum(sum uint32, data []byte) uint32 { return crc32.Update(sum, castagnoli, data) }
 
 // WriteFrame writes head and tail as one frame: a length, a checksum and the
-// bytes. An empty frame is a sign of life, which ReadFrame skips.
+// bytes. An empty frame is a keepalive, which ReadFrame skips.
 func WriteFrame(w io.Writer, head, tail []byte) error {
 	start := make([]byte, frameHeaderBytes, frameHeaderBytes+len(head))
 	binary.LittleEndian.PutUint32(start, uint32(len(head)+len(tail)))
 	binary.LittleEndian.PutUint32(start[4:], Checksum(Checksum(0, head), tail))
-	if _, err := w.Write(append(start, head...)); err != nil || len(tail) == 0 {
-		return err
+	if _, err := w.Write(append(start, head...)); err != nil {
+		return fmt.Errorf("writing a frame: %w", err)
 	}
-	_, err := w.Write(tail)
-	return err
+	if len(tail) == 0 {
+		return nil
+	}
+	if _, err := w.Write(tail); err != nil {
+		return fmt.Errorf("writing a frame's %d bytes of data: %w", len(tail), err)
+	}
+	return nil
 }
 
 // ReadFrame returns the next frame that is not empty, in a new buffer.
@@ -39,7 +44,7 @@ func ReadFrame(r io.Reader, limit int) ([]byte, error) {
 	length := 0
 	for length == 0 {
 		if _, err := io.ReadFull(r, header[:]); err != nil {
-			return nil, err
+			return nil, err // as it is: io.EOF between frames is how a stream ends
 		}
 		length = int(binary.LittleEndian.Uint32(header[:]))
 	}
@@ -48,12 +53,13 @@ func ReadFrame(r io.Reader, limit int) ([]byte, error) {
 	}
 	frame := make([]byte, min(length, trustedFrameBytes))
 	if _, err := io.ReadFull(r, frame); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("reading a frame of %d bytes: %w", length, err)
 	}
 	if length > len(frame) {
 		whole := make([]byte, length)
-		if _, err := io.ReadFull(r, whole[copy(whole, frame):]); err != nil {
-			return nil, err
+		copy(whole, frame)
+		if _, err := io.ReadFull(r, whole[len(frame):]); err != nil {
+			return nil, fmt.Errorf("reading a frame of %d bytes: %w", length, err)
 		}
 		frame = whole
 	}

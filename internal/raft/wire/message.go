@@ -18,15 +18,15 @@ const (
 type Kind uint8
 
 const (
-	KindRaft      Kind = iota // Raft, with Entries if it appends; Number is the last entry that the sender has applied
-	KindSnapshot              // Raft.Term and Snapshot; the machine's state follows as a stream
-	KindPing                // nothing but the ticket that every message carries
-	KindPoll                  // Number names the round
-	KindAnswer                // Number repeats the poll's; Report
-	KindForward               // one of Entries, for the leader of Raft.Term
-	KindNotLeader             // Number names a forwarded proposal that was refused
-	KindBusy                  // likewise
-	KindTransferLeadership              // Number is the member who should lead
+	KindRaft               Kind = iota // Raft, with Entries if it appends; Number is the last entry that the sender has applied
+	KindSnapshot                       // Raft.Term and Snapshot; the machine's state follows as a stream
+	KindPing                           // nothing but the session nonce that every message carries
+	KindPoll                           // Number names the round
+	KindAnswer                         // Number repeats the poll's; Report
+	KindForward                        // one of Entries, for the leader of Raft.Term
+	KindNotLeader                      // Number names a forwarded proposal that was refused
+	KindBusy                           // likewise
+	KindTransferLeadership             // Number is the member who should lead
 	kindCount
 )
 
@@ -35,9 +35,9 @@ type Message struct {
 	Kind     Kind
 	From, To ID // known from the connection, and not encoded
 
-	// Incarnation is drawn at random each time the sender starts. Ticket is what the
-	// sender wants to see as Echo in the receiver's messages; it changes when
-	// the receiver's Life does, which shuts out the messages of earlier lives.
+	// Incarnation is drawn at random each time the sender starts. SessionNonce is what the
+	// sender wants to see as EchoedNonce in the receiver's messages. It changes when the
+	// receiver's Incarnation does, which shuts out the messages of earlier incarnations.
 	Incarnation, SessionNonce, EchoedNonce uint64
 
 	Number   uint64
@@ -58,7 +58,7 @@ type Raft struct {
 // Report answers the poll of a member that has just started.
 type Report struct {
 	Term     uint64
-	Log      Position   // Durable, or the sender's own floor if that is later
+	Log      Position   // Durable, or the sender's own minimum log position if that is later
 	Durable  Position   // the end of the log on its disk
 	Current  Membership // the newest known to be committed
 	Proposed Membership // the newest in the log beyond that, if any
@@ -76,7 +76,9 @@ func WriteMessage(w io.Writer, m *Message) error {
 		header = AppendSnapshot(header, m.Snapshot)
 	case KindAnswer:
 		header = appendNumbers(header, m.Report.Term, m.Report.Log.Term, m.Report.Log.Index, m.Report.Durable.Term, m.Report.Durable.Index)
-		header = appendBool(appendMembership(appendMembership(header, m.Report.Current), m.Report.Proposed), m.Report.Vouched)
+		header = appendMembership(header, m.Report.Current)
+		header = appendMembership(header, m.Report.Proposed)
+		header = appendBool(header, m.Report.Vouched)
 	}
 	if err := WriteFrame(w, header, nil); err != nil {
 		return err
@@ -118,16 +120,31 @@ func ReadMessage(r io.Reader) (*Message, error) {
 func decodeHeader(header []byte) (m *Message, entries uint64, err error) {
 	d := decoder{rest: header}
 	m = &Message{Kind: Kind(d.byte()), Raft: Raft{Type: d.byte()}}
-	m.Incarnation, m.SessionNonce, m.EchoedNonce, m.Number, entries = d.uint64(), d.uint64(), d.uint64(), d.uint64(), d.uint64()
-	m.Raft.Term, m.Raft.LogTerm, m.Raft.Index = d.number(), d.number(), d.number()
-	m.Raft.Commit, m.Raft.Hint = d.number(), d.number()
-	m.Raft.Reject, m.Raft.Context = d.bool(), d.name()
+	m.Incarnation = d.uint64()
+	m.SessionNonce = d.uint64()
+	m.EchoedNonce = d.uint64()
+	m.Number = d.uint64()
+	entries = d.uint64()
+	m.Raft.Term = d.number()
+	m.Raft.LogTerm = d.number()
+	m.Raft.Index = d.number()
+	m.Raft.Commit = d.number()
+	m.Raft.Hint = d.number()
+	m.Raft.Reject = d.bool()
+	m.Raft.Context = d.name()
 	d.require(m.Kind < kindCount && entries <= MaxMessageEntries)
 	switch m.Kind {
 	case KindSnapshot:
 		m.Snapshot = d.snapshot()
 	case KindAnswer:
-		m.Report = Report{Term: d.number(), Log: d.position(), Durable: d.position(), Current: d.membership(), Proposed: d.membership(), Vouched: d.bool()}
+		m.Report = Report{
+			Term:     d.number(),
+			Log:      d.position(),
+			Durable:  d.position(),
+			Current:  d.membership(),
+			Proposed: d.membership(),
+			Vouched:  d.bool(),
+		}
 	}
 	return m, entries, d.finish("message")
 }

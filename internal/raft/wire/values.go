@@ -50,8 +50,8 @@ type Membership struct {
 	// BootstrapID tells apart groups that were formed from nothing under the same
 	// name. Their logs reuse terms and indexes, and so must never meet.
 	BootstrapID uint64
-	Index    uint64   // of the entry that set it
-	Members  []Member // sorted by ID, and never modified
+	Index       uint64   // of the entry that set it
+	Members     []Member // sorted by ID, and never modified
 }
 
 // Has reports whether id is a member.

@@ -6,7 +6,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/raft/wire"
 )
 
-func TestAFloorThatWasOnlyOnOneLostDiskSinks(t *testing.T) {
+func TestAMinimumThatWasOnlyOnOneLostDiskFalls(t *testing.T) {
 	w := ledByFirst(3)
 	committed := w.propose(w.nodes[0])
 	w.settle(everything)
@@ -22,20 +22,20 @@ func TestAFloorThatWasOnlyOnOneLostDiskSinks(t *testing.T) {
 	}
 }
 
-func TestAReviewKeepsAFloorThatADiskReaches(t *testing.T) {
+func TestARepollKeepsAMinimumThatADiskReaches(t *testing.T) {
 	w := ledByFirst(3)
 	w.propose(w.nodes[0])
 	w.settle(among(1, 2))
 	w.wipe(w.nodes[1])
-	reviews := 0
+	repolls := 0
 	w.settle(onlyPolls)
 	w.run(200, func(p packet) bool {
 		if p.Kind == wire.KindAnswer && p.From == 1 {
-			reviews++
+			repolls++
 		}
 		return onlyPolls(p) || among(2, 3)(p)
 	})
-	if reviews == 0 || w.leader() != nil {
-		t.Fatalf("after %d reviews:%s", reviews, w.statuses())
+	if repolls == 0 || w.leader() != nil {
+		t.Fatalf("after %d re-polls:%s", repolls, w.statuses())
 	}
 }

@@ -7,8 +7,8 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/raft/core"
 )
 
-// strained is a world in which some members' disks or machines do not keep up.
-type strained struct {
+// slowWorld is a world in which some members' disks or machines do not keep up.
+type slowWorld struct {
 	*world
 	// diskTicks and machineTicks say how many ticks a member's writes and tasks take.
 	diskTicks, machineTicks map[*node]int
@@ -17,7 +17,7 @@ type strained struct {
 const forever = 1 << 30
 
 // run lets time pass, with a proposal at every tick, and returns how many were applied by whoever led.
-func (w strained) run(ticks int) (answered int) {
+func (w slowWorld) run(ticks int) (answered int) {
 	for tick := 1; tick <= ticks; tick++ {
 		if leader := w.leader(); leader != nil {
 			leader.Propose([]byte{byte(tick), byte(tick >> 8), byte(w.commands)}, func(_ any, err error) {
@@ -38,7 +38,7 @@ func (w strained) run(ticks int) (answered int) {
 	return answered
 }
 
-func (w strained) hop(tick int) {
+func (w slowWorld) hop(tick int) {
 	packets := w.network
 	w.network = nil
 	for _, p := range packets {
@@ -55,11 +55,11 @@ func (w strained) hop(tick int) {
 	}
 }
 
-func TestALeaderWithASlowDiskHandsOver(t *testing.T) {
+func TestALeaderWithASlowDiskTransfersLeadership(t *testing.T) {
 	for name, ticks := range map[string]int{"slow": 16, "hung": forever} {
 		t.Run(name, func(t *testing.T) {
 			w := ledByFirst(3)
-			slow := strained{world: w, diskTicks: map[*node]int{w.nodes[0]: ticks}}
+			slow := slowWorld{world: w, diskTicks: map[*node]int{w.nodes[0]: ticks}}
 			slow.run(100)
 			if leader := w.leader(); leader == nil || leader == w.nodes[0] {
 				t.Fatal("nobody has taken over from the member with the slow disk")
@@ -71,11 +71,11 @@ func TestALeaderWithASlowDiskHandsOver(t *testing.T) {
 	}
 }
 
-func TestALeaderThatStillReplaysHandsOver(t *testing.T) {
+func TestALeaderThatStillReplaysTransfersLeadership(t *testing.T) {
 	w := ledByFirst(3)
 	w.nodes[0].TransferLeadership(3)
 	w.run(50, everything)
-	replaying := strained{world: w, machineTicks: map[*node]int{w.nodes[0]: forever, w.nodes[1]: forever}}
+	replaying := slowWorld{world: w, machineTicks: map[*node]int{w.nodes[0]: forever, w.nodes[1]: forever}}
 	replaying.run(10)
 	w.nodes[2].TransferLeadership(1)
 	replaying.run(200)
@@ -84,10 +84,10 @@ func TestALeaderThatStillReplaysHandsOver(t *testing.T) {
 	}
 }
 
-func TestNoHandOverThatWouldNotHelp(t *testing.T) {
+func TestNoTransferThatWouldNotHelp(t *testing.T) {
 	for name, slow := range map[string][]int{"a follower is slow": {1}, "most are slow": {0, 1}, "all are slow": {0, 1, 2}} {
 		t.Run(name, func(t *testing.T) {
-			w := strained{world: ledByFirst(3), diskTicks: map[*node]int{}}
+			w := slowWorld{world: ledByFirst(3), diskTicks: map[*node]int{}}
 			for _, i := range slow {
 				w.diskTicks[w.nodes[i]] = 50
 			}
@@ -105,7 +105,8 @@ func TestSurvivorsThatAllReplayKeepOneLeaderUntilOneHasFinished(t *testing.T) {
 	for _, first := range []int{2, 3} {
 		t.Run(fmt.Sprint("member ", first, " finishes first"), func(t *testing.T) {
 			w := busy()
-			w.machineTicks[w.nodes[1]], w.machineTicks[w.nodes[2]] = forever, forever
+			w.machineTicks[w.nodes[1]] = forever
+			w.machineTicks[w.nodes[2]] = forever
 			w.run(10)
 			finisher := w.nodes[first-1]
 			term := w.nodes[0].Status().Term
@@ -133,6 +134,6 @@ func TestALeaderWithAHungDiskPassesOverAMemberThatIsFarBehind(t *testing.T) {
 	w.diskTicks[w.nodes[0]] = forever
 	w.run(100)
 	if w.leader() != w.nodes[2] || w.nodes[2].Status().Term != term+1 {
-		t.Fatalf("the member that was fit is at %+v, and the term was %d", w.nodes[2].Status(), term)
+		t.Fatalf("the member that was healthy is at %+v, and the term was %d", w.nodes[2].Status(), term)
 	}
 }

@@ -7,13 +7,13 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/raft/wire"
 )
 
-func TestAFounderThatCrashesBeforeItsFirstWriteFoundsAgain(t *testing.T) {
+func TestAMemberThatCrashesBeforeItsFirstWriteBootstrapsAgain(t *testing.T) {
 	w := newWorld(0, 3)
-	w.formWhenAllEmpty = true
+	w.bootstrapWhenAllEmpty = true
 	for _, n := range w.nodes {
 		w.wipe(n)
 	}
-	founder := w.nodes[0]
+	first := w.nodes[0]
 	for range 200 { // its disk never finishes
 		for ; len(w.network) > 0; w.network = w.network[1:] {
 			w.deliver(w.network[0], true)
@@ -23,21 +23,21 @@ func TestAFounderThatCrashesBeforeItsFirstWriteFoundsAgain(t *testing.T) {
 			w.collect(n)
 		}
 	}
-	if founder.write == nil || len(founder.tasks) > 0 {
+	if first.write == nil || len(first.tasks) > 0 {
 		t.Fatalf("member 1 should be writing the first entry, and not applying it yet:%s", w.statuses())
 	}
-	founder.write = nil
-	w.crash(founder)
-	w.start(founder)
+	first.write = nil
+	w.crash(first)
+	w.start(first)
 	w.run(200, everything)
 	if w.leader() == nil {
 		t.Fatalf("the group never forms:%s", w.statuses())
 	}
 }
 
-func TestAGroupFormsThoughItsFounderLosesItsDisk(t *testing.T) {
+func TestAGroupIsBootstrappedThoughItsFirstMemberLosesItsDisk(t *testing.T) {
 	w := newWorld(0, 3)
-	w.formWhenAllEmpty = true
+	w.bootstrapWhenAllEmpty = true
 	for _, n := range w.nodes {
 		w.wipe(n)
 	}

@@ -31,7 +31,7 @@ func atEveryPhase(size int, play func(w *world, phase int)) {
 	}
 }
 
-func TestADeafLeaderCostsHalfATimeoutMoreThanADeadOne(t *testing.T) {
+func TestALeaderThatHearsNobodyCostsHalfATimeoutMoreThanADeadOne(t *testing.T) {
 	const limit = electionTicks/2 + electionTicks + core.TicksPerHeartbeat
 	for size, allow := range map[int]func(packet) bool{3: unheard(2, 3), 5: unheard(2, 3, 4)} {
 		atEveryPhase(size, func(w *world, phase int) {

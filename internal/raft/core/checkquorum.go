@@ -7,17 +7,17 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/raft/wire"
 )
 
-// sendUnlessDeaf keeps a deaf leader quiet.
+// sendIfQuorumActive is an early check-quorum: it silences a leader that hears no majority.
 //
 // A leader that sends but does not hear can commit nothing, yet its messages put off
 // the election of one that could. The library takes up to two timeouts to notice, and
 // only then does the followers' timeout begin. So we start theirs early. To Raft these
 // messages are merely lost or late, and a leader that hears again in time keeps its term.
-func (c *Core) sendUnlessDeaf(to wire.ID, m *wire.Message) {
+func (c *Core) sendIfQuorumActive(to wire.ID, m *wire.Message) {
 	switch kind := raftpb.MessageType(m.Raft.Type); {
-	case kind == raftpb.MsgApp && c.deaf():
+	case kind == raftpb.MsgApp && !c.quorumActive():
 		return // Raft sends it again
-	case kind == raftpb.MsgHeartbeat && c.deaf():
+	case kind == raftpb.MsgHeartbeat && !c.quorumActive():
 		c.peer(to).withheld = m
 		return
 	case kind == raftpb.MsgHeartbeat:
@@ -26,30 +26,35 @@ func (c *Core) sendUnlessDeaf(to wire.ID, m *wire.Message) {
 	c.send(to, m)
 }
 
-// releaseHeartbeats answers a prompt at once, for the next heartbeat may be too late.
+// releaseHeartbeats answers a ping at once, for the next heartbeat may be too late.
 func (c *Core) releaseHeartbeats() {
 	for _, member := range c.membership.Members {
 		if m := c.peer(member.ID).withheld; m != nil && c.role == raft.StateLeader {
-			c.sendUnlessDeaf(member.ID, m)
+			c.sendIfQuorumActive(member.ID, m)
 		}
 	}
 }
 
-// deaf reports whether the leader has not heard from a majority for half an election timeout.
-func (c *Core) deaf() bool {
-	hears := 0
+// quorumActive reports whether the leader has heard from a majority within half an election timeout.
+func (c *Core) quorumActive() bool {
+	active := 0
 	for _, member := range c.membership.Members {
-		if member.ID == c.config.ID || c.now-max(c.peer(member.ID).heard, c.election.since) <= uint64(c.config.ElectionTicks)/2 {
-			hears++
+		if member.ID == c.config.ID {
+			active++
+			continue
+		}
+		silence := c.now - max(c.peer(member.ID).heard, c.election.since)
+		if silence <= uint64(c.config.ElectionTicks)/2 {
+			active++
 		}
 	}
-	return hears <= len(c.membership.Members)/2
+	return active > len(c.membership.Members)/2
 }
 
-// promptLeader gives a sign of life to a leader whose heartbeat is late. Followers
+// pingLeader speaks to a leader whose heartbeat is late. Followers
 // otherwise speak only when spoken to, so after a few lost messages each side would
 // wait for the other, until an election that nobody needed.
-func (c *Core) promptLeader() {
+func (c *Core) pingLeader() {
 	if c.leader != 0 && c.now-c.election.since > TicksPerHeartbeat {
 		c.send(c.leader, &wire.Message{Kind: wire.KindPing})
 	}
