@@ -15,7 +15,7 @@ import {
   type Page,
 } from "playwright-core";
 import type { Signer } from "../src/client";
-import { eventually, patienceMs } from "./harness";
+import { eventually, testTimeoutMs } from "./harness";
 
 export const phone = { width: 390, height: 844 };
 export const desktop = { width: 1180, height: 780 };
@@ -40,7 +40,7 @@ async function findChromium(): Promise<string> {
 }
 
 async function launchOptions(): Promise<LaunchOptions> {
-  return { executablePath: await findChromium(), args: ["--disable-gpu"], timeout: patienceMs };
+  return { executablePath: await findChromium(), args: ["--disable-gpu"], timeout: testTimeoutMs };
 }
 
 function contextOptions(origin: string): BrowserContextOptions {
@@ -64,7 +64,7 @@ export class Visitor {
     readonly context: BrowserContext,
     origin: string,
   ) {
-    context.setDefaultTimeout(patienceMs);
+    context.setDefaultTimeout(testTimeoutMs);
     context.on("weberror", (error) => this.#faults.push(`${error.error().stack}`));
     context.on("console", (line) => /Content.Security.Policy/.test(line.text()) && this.#faults.push(line.text()));
     context.on("request", (request) => {

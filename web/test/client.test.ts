@@ -37,7 +37,7 @@ test("the example pays a fare through a follower", async () => {
   const command = ["--import=tsx", "example.ts", `http://${cluster.report.followers[1]}`, payee];
   const example = promisify(execFile)(process.execPath, command, { cwd: `${repository}/web` });
   example.child.stdin!.end(named("ferry").secret());
-  await cluster.hurryUntil(async () => assert.notEqual(example.child.exitCode, null));
+  await cluster.mineUntil(async () => assert.notEqual(example.child.exitCode, null));
   assert.match((await example).stdout, /^confirmed \nfinal \n$/);
 });
 
@@ -58,7 +58,7 @@ function refusing(code: string, seen: string[] = []): Promise<Network> {
 }
 
 const stepTo = (exit: Exit, stage: string) =>
-  cluster.hurryUntil(async () => assert.equal((await exit.step())!.stage, stage));
+  cluster.mineUntil(async () => assert.equal((await exit.step())!.stage, stage));
 
 test("an exit needs only the base chain, outlasts a full pool and bad proofs, and claims her other burns", async () => {
   const [carol, store] = [named("carol"), memoryStore()];
@@ -68,13 +68,13 @@ test("an exit needs only the base chain, outlasts a full pool and bad proofs, an
   crowdedOut.begin();
   for (let block = 0; block < 3; block++) {
     assert.equal((await crowdedOut.step())!.stage, "send");
-    await cluster.hurry(1n);
+    await cluster.mine(1n);
   }
   assert.deepEqual(offered, [offered[0], offered[0], offered[0]]);
 
   const exit = new Exit(await baseAlone(), carol, store);
   await stepTo(exit, "finality");
-  await cluster.hurry(70n);
+  await cluster.mine(70n);
 
   const { base } = cluster.network.services;
   const amountAt = 33 + 5 + 33 + 7;
@@ -108,7 +108,7 @@ test("an exit is signed anew once its turn has passed, and another device adopts
   const { network } = cluster;
   const [newcomer, store] = [new Signer(), memoryStore()];
   await cluster.console.faucet({ key: newcomer.key });
-  await cluster.hurry(41n);
+  await cluster.mine(41n);
   const wallet = new Wallet(network, newcomer, memoryStore());
   const deposit = await wallet.topUp(5_00n);
   const crowdedOut = new Exit(await refusing("busy"), newcomer, store);
@@ -117,7 +117,7 @@ test("an exit is signed anew once its turn has passed, and another device adopts
 
   // The deposit that opens her account, and so her turn, moves above the height that she signed.
   await cluster.console.reorg({ depth: 20n, drop: true });
-  await cluster.hurry(2n);
+  await cluster.mine(2n);
   await wallet.sendAgain(deposit.id);
   const exit = new Exit(await baseAlone(), newcomer, store);
   await stepTo(exit, "queue");
@@ -130,9 +130,9 @@ test("an exit is signed anew once its turn has passed, and another device adopts
 
   // A deposit that is still in the queue when the exit is final sends it round again.
   await stepTo(exit, "finality");
-  await cluster.hurry(40n);
+  await cluster.mine(40n);
   await wallet.topUp(2_00n);
-  await cluster.hurryUntil(async () => assert.equal((await exit.step())!.round, 2));
+  await cluster.mineUntil(async () => assert.equal((await exit.step())!.round, 2));
   assert.equal((await network.rollupAccount(newcomer.key)).balance, 0n);
   await stepTo(exit, "finality");
   await stepTo(exit, "done");
@@ -144,9 +144,9 @@ test("a statement that does not add up is refused", async () => {
   const shop = new Signer();
   await cluster.console.faucet({ key: shop.key });
   await new Wallet(cluster.network, shop, memoryStore()).topUp(5_00n);
-  await cluster.hurryUntil(() => cluster.network.services.gateway.getConfirmedAccount({ key: shop.key }));
+  await cluster.mineUntil(() => cluster.network.services.gateway.getConfirmedAccount({ key: shop.key }));
   await new Wallet(cluster.network, named("dave"), memoryStore()).pay(shop.key, 2_00n);
-  await cluster.hurryUntil(async () => assert.equal((await readStatement(cluster.network, shop.key)).closing, 7_00n));
+  await cluster.mineUntil(async () => assert.equal((await readStatement(cluster.network, shop.key)).closing, 7_00n));
 
   const omitting = await lying("getHistory", ({ receipts }) => receipts.shift());
   const inflating = await lying("getHistory", ({ receipts }) => (receipts[0]!.amount += 1n));
@@ -182,11 +182,11 @@ test("an exit under censorship takes money that arrives behind its burn, too", a
   await cluster.console.censor({ keys: [bob.key] });
   const exit = new Exit(cluster.network, bob, memoryStore());
   exit.begin();
-  await cluster.hurryUntil(async () => assert.equal((await exit.step())!.stage, "finality"));
+  await cluster.mineUntil(async () => assert.equal((await exit.step())!.stage, "finality"));
   assert.equal((await new Wallet(cluster.network, named("alice"), memoryStore()).pay(bob.key, 7n)).state, "confirmed");
-  await cluster.hurryUntil(async () => assert.equal((await exit.step())!.round, 2));
-  await cluster.hurryUntil(async () => assert.equal((await exit.step())!.stage, "finality"));
-  await cluster.hurryUntil(async () => assert.equal((await exit.step())!.stage, "done"));
+  await cluster.mineUntil(async () => assert.equal((await exit.step())!.round, 2));
+  await cluster.mineUntil(async () => assert.equal((await exit.step())!.stage, "finality"));
+  await cluster.mineUntil(async () => assert.equal((await exit.step())!.stage, "done"));
   assert.deepEqual([exit.progress()!.amount, exit.progress()!.more], [100_07n, false]);
   assert.equal((await cluster.network.baseAccount(bob.key)).balance, 1100_07n);
 });

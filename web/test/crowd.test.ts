@@ -65,7 +65,7 @@ test("what wallets are told while nodes fail is what happens (P7, P8)", async (t
   await everyone((rider) =>
     eventually(async () => assert.equal((await walletOf(rider).tend(await network.tip()))[0]!.state, "queued")),
   );
-  await cluster.hurry(70n);
+  await cluster.mine(70n);
 
   const { pids } = cluster.report;
   const pay = async (rider: Rider) => {
@@ -89,7 +89,7 @@ test("what wallets are told while nodes fail is what happens (P7, P8)", async (t
   const unsettled = ({ state }: Activity) => !["final", "unsent"].includes(state);
   const tend = async (rider: Rider) => hear(rider, await walletOf(rider).tend(await network.tip()));
   await meanwhile(tend, () =>
-    cluster.hurryUntil(async () =>
+    cluster.mineUntil(async () =>
       assert.deepEqual(
         riders.flatMap(({ told }) => [...told.values()].filter(unsettled)),
         [],
@@ -121,14 +121,14 @@ test("everyone gets out to the cent, with no operator and a reorg at every stage
     await eventually(allAt("queue"));
     await reorg();
     await eventually(async () => assert.equal((await network.tip()).queueLength, BigInt(2 * size)));
-    await cluster.hurry(network.params.overdueAfter);
+    await cluster.mine(network.params.overdueAfter);
     await eventually(allAt("finality"));
     await reorg();
     await eventually(async () => assert.equal((await network.tip()).processed, BigInt(2 * size)));
-    await cluster.hurry(64n);
+    await cluster.mine(64n);
     await eventually(allAt("deepen"));
     await reorg();
-    await cluster.hurryUntil(allAt("done"));
+    await cluster.mineUntil(allAt("done"));
   });
 
   for (const rider of riders) {

@@ -36,7 +36,7 @@ test("all the money comes out with the operator killed, through closed pages and
   await rider.see("There is no key in this browser");
   await rider.check("exit-no-key");
   await rider.restore(bob);
-  await cluster.hurry(finalityDepth);
+  await cluster.mine(finalityDepth);
   await cluster.console.setOperator({ running: false });
 
   await rider.open("/exit.html");
@@ -58,25 +58,25 @@ test("all the money comes out with the operator killed, through closed pages and
   assert.equal((await network.tip()).queueLength, 0n);
   await rider.open("/exit.html");
   const entry = await burnHeight();
-  await cluster.hurryTo(entry + 90n);
+  await cluster.mineTo(entry + 90n);
   await rider.see(/1\smin \d+\ss left/);
   await rider.check("exit-waiting");
 
   // Nobody else will post the fallback.
   await rider.page.close();
-  await cluster.hurryTo(entry + network.params.overdueAfter + 1n);
+  await cluster.mineTo(entry + network.params.overdueAfter + 1n);
   assert.equal((await network.tip()).processed, 0n);
   await rider.open("/exit.html");
   await rider.see("this page processed it");
   const processed = await network.processedAt(entry, await network.tip());
   assert(processed < entry + network.params.deadline, "it was left to the last call");
-  await cluster.hurry(20n);
+  await cluster.mine(20n);
   await rider.see(/1\smin \d+\ss left/);
   await rider.check("exit-fell-back");
 
   // The wallet page carries the exit on as well.
   await rider.page.close();
-  await cluster.hurryTo(processed + finalityDepth);
+  await cluster.mineTo(processed + finalityDepth);
   assert.equal(await baseBalance(), before);
   await rider.open("/");
   await rider.see("Your money is on its way out");
@@ -96,7 +96,7 @@ test("all the money comes out with the operator killed, through closed pages and
     assert(height, "the burn is unpaid");
     return height;
   });
-  await cluster.hurryUntil(() => rider.sees("Your money is out"));
+  await cluster.mineUntil(() => rider.sees("Your money is out"));
   assert((await cluster.height()) >= claimed + deepestReorg);
   await rider.check("exit-done");
 
@@ -113,7 +113,7 @@ test("a gateway's lie and one fare cannot void an exit (P9)", async () => {
   const { network } = cluster;
   const carol = named("carol");
   await cluster.console.setOperator({ running: true });
-  await cluster.hurryUntil(() => network.services.gateway.getConfirmedAccount({ key: carol.key }));
+  await cluster.mineUntil(() => network.services.gateway.getConfirmedAccount({ key: carol.key }));
   const rider = await Visitor.at(browser, cluster.report.web);
   await rider.restore(carol);
   const fromHeight = await cluster.height();
@@ -132,7 +132,7 @@ test("a gateway's lie and one fare cannot void an exit (P9)", async () => {
   await rider.context.unrouteAll();
 
   await rider.open("/exit.html");
-  await cluster.hurryUntil(() => rider.sees("Your money is out"));
+  await cluster.mineUntil(() => rider.sees("Your money is out"));
   await rider.sees("$97.25");
   assert.equal((await network.baseAccount(carol.key)).balance, 1000_00n + 97_25n);
 

@@ -40,7 +40,7 @@ describe("on a quiet chain", () => {
 
   test("a deposit is followed into the queue, out by a reorg, and through a fallback (P1, P2, P3)", async () => {
     const visitor = await visit();
-    await cluster.hurry(10n);
+    await cluster.mine(10n);
     await seeFigure(visitor, "Locked", "$900.00");
     await seeFigure(visitor, "Next deadline", "None");
     await seeFigure(visitor, "Operator", "Up");
@@ -61,7 +61,7 @@ describe("on a quiet chain", () => {
     const height = (await cluster.network.find(kept.id))!;
     await seeFigure(visitor, "Operator", "Down");
     await visitor.see(`at block ${height + 192n}`);
-    await cluster.hurryTo(height + cluster.network.params.overdueAfter);
+    await cluster.mineTo(height + cluster.network.params.overdueAfter);
     await seeFigure(visitor, "Credited to balances", "$907.00");
     await visitor.see("Fallback, by anyone");
     await visitor.see(/Longest wait: 14\d of 192 blocks/);
@@ -72,7 +72,7 @@ describe("on a quiet chain", () => {
 
   test("search finds accounts and requests, by keyboard alone", async () => {
     const payment = await cluster.kestrel("pay dave erin 12.34");
-    await cluster.hurryUntil(async () => assert.equal((await cluster.kestrel(`status ${payment.id}`)).state, "final"));
+    await cluster.mineUntil(async () => assert.equal((await cluster.kestrel(`status ${payment.id}`)).state, "final"));
     const visitor = await visit();
     const { keyboard } = visitor.page;
     const tabTo = async (selector: string) => {
@@ -118,7 +118,7 @@ describe("on a quiet chain", () => {
       json.forks = [{ number: "9", blocks: json.blocks.slice(-41) }];
       await route.fulfill({ json });
     });
-    await cluster.hurry(finalityDepth);
+    await cluster.mine(finalityDepth);
     await eventually(async () => assert.equal(await visitor.page.getByText("Broken:").count(), 4));
     await visitor.see("They differ by $0.01");
     await visitor.page.unrouteAll({ behavior: "wait" });

@@ -1,6 +1,6 @@
 // A real cluster for the tests: `kestrel up`, built from this tree with the pages as they are in dist/.
 //
-// Blocks come every 2 s, and a test skips ahead by hurrying the chain. So it can stop at any height and
+// Blocks come every 2 s, and a test skips ahead by mining blocks on demand. So it can stop at any height and
 // look, and none depends on the machine being fast.
 
 import assert from "node:assert/strict";
@@ -19,7 +19,7 @@ export { named } from "../src/client/keys";
 
 export const repository = join(import.meta.dirname, "../..");
 /** How long anything may take, on a machine that is small and busy. */
-export const patienceMs = 90_000;
+export const testTimeoutMs = 90_000;
 
 const run = promisify(execFile);
 
@@ -76,7 +76,7 @@ export class Cluster {
 
   /** Kills every sequencer replica, gateway and follower, and erases their disks and their secrets. */
   async destroyOperator(): Promise<void> {
-    await this.console.setOperator({ running: false, followers: true }, { timeoutMs: patienceMs });
+    await this.console.setOperator({ running: false, followers: true }, { timeoutMs: testTimeoutMs });
     this.#operatorDestroyed = true;
     for (const [name, pid] of Object.entries(this.report.pids)) {
       if (!name.startsWith("base")) assert.throws(() => process.kill(pid, 0), /ESRCH/, `${name} is alive`);
@@ -93,7 +93,7 @@ export class Cluster {
   }
 
   /** Makes blocks at once up to a height, leaving neither the follower nor the operator, if it runs, behind. */
-  async hurryTo(height: bigint): Promise<void> {
+  async mineTo(height: bigint): Promise<void> {
     const token = readFileSync(join(this.scratch, ".kestrel/secrets/base/admin.token"), "utf8").trim();
     const headers = { Authorization: `Bearer ${token}` };
     const base = dial(BaseService, `http://${this.report.base[0]!.api}`);
@@ -110,13 +110,13 @@ export class Cluster {
     }
   }
 
-  async hurry(blocks: bigint): Promise<void> {
-    await this.hurryTo((await this.height()) + blocks);
+  async mine(blocks: bigint): Promise<void> {
+    await this.mineTo((await this.height()) + blocks);
   }
 
   /** Makes blocks until a check passes. */
-  async hurryUntil<Answer>(check: () => Promise<Answer>): Promise<Answer> {
-    return eventually(() => this.hurry(4n).then(check));
+  async mineUntil<Answer>(check: () => Promise<Answer>): Promise<Answer> {
+    return eventually(() => this.mine(4n).then(check));
   }
 }
 
@@ -132,9 +132,9 @@ function readReport(up: ChildProcess): Promise<Report> {
   });
 }
 
-/** Tries until there is no error, and throws the last one if patience runs out. */
+/** Tries until there is no error, and throws the last one at the timeout. */
 export async function eventually<Answer>(attempt: () => Promise<Answer>): Promise<Answer> {
-  const deadline = Date.now() + patienceMs;
+  const deadline = Date.now() + testTimeoutMs;
   for (let pauseMs = 2; ; pauseMs = Math.min(2 * pauseMs, 200)) {
     try {
       return await attempt();

@@ -59,13 +59,13 @@ function withWrongWord(passes: boolean): string {
 }
 
 /** Makes blocks until the exit that a page sends for a key is final. */
-async function hurryUntilExited(key: Key): Promise<void> {
+async function mineUntilExited(key: Key): Promise<void> {
   const status = () => cluster.network.exitStatus(key);
   await eventually(async () => assert((await status()).exitHeight > 0n));
   const { exitHeight } = await eventually(status);
-  await cluster.hurryTo(exitHeight + finalityDepth);
-  await cluster.hurryUntil(async () => assert((await status()).tip.clock >= exitHeight));
-  await cluster.hurry(finalityDepth);
+  await cluster.mineTo(exitHeight + finalityDepth);
+  await cluster.mineUntil(async () => assert((await status()).tip.clock >= exitHeight));
+  await cluster.mine(finalityDepth);
 }
 
 function withTypo(text: string): string {
@@ -180,7 +180,7 @@ test("a mistyped backup opens no wallet, even if its checksum passes", async () 
 
 test("a new phone takes an unused key, and moves all of a lost phone's money", async () => {
   const lost = await seed.phone(0);
-  await cluster.hurryUntil(async () => assert.equal((await cluster.network.rollupAccount(lost.key)).balance, 40_00n));
+  await cluster.mineUntil(async () => assert.equal((await cluster.network.rollupAccount(lost.key)).balance, 40_00n));
   secondPhone = await Visitor.at(browser, site);
   await secondPhone.open("/");
   await secondPhone.press("Restore from a backup");
@@ -200,8 +200,8 @@ test("a new phone takes an unused key, and moves all of a lost phone's money", a
   await secondPhone.open("about:blank");
   await cluster.console.reorg({ depth: 40n, drop: true });
   await secondPhone.open("/");
-  await hurryUntilExited(lost.key);
-  await cluster.hurryUntil(() => secondPhone.sees("has been moved here"));
+  await mineUntilExited(lost.key);
+  await cluster.mineUntil(() => secondPhone.sees("has been moved here"));
   await secondPhone.seeAmount("Base", "$97.98"); // less a transfer's fee, and that for opening an account
   await secondPhone.check("wallet-moved");
   assert.equal((await cluster.network.baseAccount(lost.key)).balance, 0n);
@@ -297,7 +297,7 @@ test("a lost phone is emptied with no operator", async () => {
   const lost = await seed.phone(unusedPhone(await findPhones(cluster.network, seed)));
   await cluster.console.faucet({ key: lost.key });
   await new Wallet(cluster.network, lost, memoryStore()).topUp(30_00n);
-  await cluster.hurryUntil(async () => assert.equal((await cluster.network.rollupAccount(lost.key)).balance, 30_00n));
+  await cluster.mineUntil(async () => assert.equal((await cluster.network.rollupAccount(lost.key)).balance, 30_00n));
   await cluster.console.setOperator({ running: false });
 
   const key = await keyOf(secondPhone);
@@ -305,9 +305,7 @@ test("a lost phone is emptied with no operator", async () => {
   await giveWords(secondPhone, words);
   await secondPhone.page.getByLabel("It is lost").last().check();
   await secondPhone.press("Done");
-  await hurryUntilExited(lost.key);
+  await mineUntilExited(lost.key);
   // Of the faucet's 100.00, the top-up cost 1.01, and each of two transfers 0.01.
-  await cluster.hurryUntil(async () =>
-    assert.equal((await cluster.network.baseAccount(key)).balance, 197_97n + 98_97n),
-  );
+  await cluster.mineUntil(async () => assert.equal((await cluster.network.baseAccount(key)).balance, 197_97n + 98_97n));
 });

@@ -131,7 +131,7 @@ test("a gateway that turns a fare away and raises the nonce can charge it only o
         const { id } = await wallet.pay(metro, fare);
         if (dismiss) wallet.forget(id);
         await eventually(async () => meanwhile?.(wallet));
-        await cluster.hurry(1n); // so that the next try is other bytes
+        await cluster.mine(1n); // so that the next try is other bytes
       }
       await cash(kept);
       assert.equal(await confirmedBalance(erin), balance - fare);
@@ -163,7 +163,7 @@ test("a declined fare that is charged after all holds up its replacement until t
 
   const wallet = new Wallet(cluster.network, dave, store);
   assert.equal((await wallet.pay(metro, fare + 1n)).failure, "nonce_used");
-  await cluster.hurryUntil(async () => {
+  await cluster.mineUntil(async () => {
     assert.equal((await tend(wallet)).find(({ id }) => id === declined.id)?.state, "final");
   });
   assert.equal(await confirmedBalance(dave), 100_00n - fare);
@@ -177,7 +177,7 @@ test("a payment that never happened is not called final, whatever the gateway an
   const network = await among({ gateway: { pay: confirm, getConfirmation }, follower: inventor(frank.key) });
   const wallet = new Wallet(network, frank, memoryStore());
   const { id } = await wallet.pay(metro, fare);
-  await cluster.hurry(70n);
+  await cluster.mine(70n);
   for (let polls = 0; polls < 2; polls++) {
     const [payment] = await eventually(() => tend(wallet));
     assert.equal(payment?.id, id);
@@ -197,7 +197,7 @@ test("a false receipt does not stop a payment that is in doubt from being sent, 
   const getStatus = async () => create(GetStatusResponseSchema, { receipts: [lie] });
   const wallet = new Wallet(await among({ follower: { getStatus } }), frank, store);
   const heard = new Set<string | undefined>();
-  await cluster.hurryUntil(async () => {
+  await cluster.mineUntil(async () => {
     heard.add((await tend(wallet))[0]?.state);
     assert(heard.has("final") || heard.has("declined") || heard.has("failed"));
   });
@@ -227,9 +227,9 @@ test("a follower's old proof, denial or refusal does not set the final balance",
   const carol = named("carol");
   const wallet = new Wallet(cluster.network, carol, memoryStore());
   assert.equal((await wallet.pay(metro, 60_00n)).state, "confirmed");
-  await cluster.hurry(50n);
+  await cluster.mine(50n);
   const old = await eventually(() => honest.follower.getAccount({ key: carol.key }));
-  await cluster.hurry(25n);
+  await cluster.mine(25n);
 
   const denial = async () => ({ ...old, height: await cluster.height(), final: undefined, proof: undefined });
   for (const getAccount of [async () => old, denial, refuse("unknown_account")]) {
@@ -251,7 +251,7 @@ test("a withdrawal is paid though the follower denies it", async () => {
   };
   const wallet = new Wallet(await among({ follower }), bob, memoryStore());
   await wallet.withdraw(7_00n);
-  await cluster.hurryUntil(async () => {
+  await cluster.mineUntil(async () => {
     const activity = await tend(wallet);
     await wallet.collect(activity);
     assert.equal(activity[0]!.state, "claimed");
@@ -292,7 +292,7 @@ test("a full store does not shut the way out", async () => {
   const store = Object.assign(memoryStore(), { setItem: () => assert.fail("the storage is full") });
   const exit = new Exit(cluster.network, named("carol"), store);
   exit.begin();
-  await cluster.hurryUntil(async () => assert.equal((await exit.step())!.stage, "finality"));
+  await cluster.mineUntil(async () => assert.equal((await exit.step())!.stage, "finality"));
 });
 
 test("a payment that another tab got through is not called unsent", async () => {
@@ -378,10 +378,10 @@ test("the wallet page tops up, pays and withdraws with a follower that refuses e
     await rider.press(`${action} $${amount}`);
     await rider.press("Done");
   }
-  await cluster.hurryUntil(() => rider.sees("Paid out"));
+  await cluster.mineUntil(() => rider.sees("Paid out"));
   await rider.seeAmount("Base", "$1,015.00");
   const topUp = rider.page.locator(".activity li", { hasText: "+$5.00" });
-  await cluster.hurryUntil(async () => assert.match(await topUp.innerText(), /Final(?! )/));
+  await cluster.mineUntil(async () => assert.match(await topUp.innerText(), /Final(?! )/));
   await rider.seeAmount("Final", "$85.00");
   await rider.check("wallet-no-follower");
   await rider.context.close();

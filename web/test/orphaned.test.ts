@@ -20,7 +20,7 @@ import {
 } from "../src/client";
 import { dialBaseNodes, parseNodeUrl } from "../src/client/basenodes";
 import { launch, Visitor } from "./browser";
-import { Cluster, eventually, patienceMs } from "./harness";
+import { Cluster, eventually, testTimeoutMs } from "./harness";
 
 const scratch = mkdtempSync(join(tmpdir(), "kestrel-orphaned-"));
 const profile = join(scratch, "profile");
@@ -46,7 +46,7 @@ const baseBalance = async (key: Key) => (await eventually(() => cluster.network.
 const phoneOf = async (words: string, number: number) => (await Seed.fromWords(words)).phone(number);
 
 async function topUpInPage(rider: Visitor, key: Key, amount: string): Promise<void> {
-  await cluster.console.faucet({ key }, { timeoutMs: patienceMs });
+  await cluster.console.faucet({ key }, { timeoutMs: testTimeoutMs });
   await rider.seeAmount("Base", "$100.00");
   await rider.press("Top up");
   await rider.see("You have $100.00 in your base account");
@@ -57,7 +57,7 @@ async function topUpInPage(rider: Visitor, key: Key, amount: string): Promise<vo
 }
 
 async function topUp(signer: Signer, amount: bigint): Promise<Key> {
-  await cluster.console.faucet({ key: signer.key }, { timeoutMs: patienceMs });
+  await cluster.console.faucet({ key: signer.key }, { timeoutMs: testTimeoutMs });
   const wallet = new Wallet(cluster.network, signer, memoryStore());
   await eventually(() => wallet.topUp(amount)); // it throws only if it has signed nothing
   await eventually(async () => assert((await cluster.network.baseAccount(signer.key)).opened, "not yet opened"));
@@ -89,8 +89,8 @@ before(async () => {
   beaKeys = [first, await topUp(await phoneOf(words, 17), 5_00n)];
 
   catKey = await topUp(await phoneOf(catWords, 0), 7_00n);
-  await cluster.hurry(finalityDepth + deepestReorg);
-  await cluster.hurryUntil(async () => assert.equal((await cluster.network.rollupAccount(catKey)).balance, 7_00n));
+  await cluster.mine(finalityDepth + deepestReorg);
+  await cluster.mineUntil(async () => assert.equal((await cluster.network.rollupAccount(catKey)).balance, 7_00n));
   await ann.seeAmount("Spendable", "$40.00");
 });
 
@@ -181,8 +181,8 @@ test("all their money comes out (P5)", async () => {
   for (const key of keys) {
     await eventually(async () => assert((await cluster.network.exitStatus(key)).exitHeight > 0n, "no exit is queued"));
   }
-  await cluster.hurry(cluster.network.params.deadline + finalityDepth);
-  for (const rider of [ann, bea, cat]) await cluster.hurryUntil(() => rider.sees("Your money is out"));
+  await cluster.mine(cluster.network.params.deadline + finalityDepth);
+  for (const rider of [ann, bea, cat]) await cluster.mineUntil(() => rider.sees("Your money is out"));
   for (const key of keys) {
     assert.equal(await baseBalance(key), 100_00n - fees);
     assert.equal((await eventually(() => cluster.network.rollupAccount(key))).balance, 0n);
@@ -192,6 +192,23 @@ test("all their money comes out (P5)", async () => {
   await bea.check("backup-done");
   const stored = await bea.page.evaluate(() => JSON.stringify(localStorage));
   assert(!stored.includes((await bea.page.locator(".secret").textContent())!), "the page has stored the words");
+});
+
+test("an emptied wallet with no follower does not say that nothing has happened", async () => {
+  // The first visit still lists her top-up, as it leaves the outbox. After that only a follower could.
+  const activity = await eventually(async () => {
+    const card = (await ann.open("/")).getByRole("region", { name: "Activity" });
+    await card
+      .getByText(/Top-up|Nothing yet|history cannot/)
+      .first()
+      .waitFor();
+    const text = await card.innerText();
+    assert.doesNotMatch(text, /Top-up/);
+    return text;
+  });
+  await ann.seeAmount("Final", "$0.00");
+  assert.match(activity, /history cannot be read just now/);
+  assert.doesNotMatch(activity, /Nothing yet/);
 });
 
 test("base money is sent on from the wallet, once, through a lost answer and a reorg", async () => {
@@ -217,11 +234,11 @@ test("base money is sent on from the wallet, once, through a lost answer and a r
   await eventually(async () => assert.equal(await baseBalance(shop), 20_00n));
 
   await ann.page.close();
-  await cluster.console.reorg({ depth: deepestReorg, drop: true }, { timeoutMs: patienceMs });
+  await cluster.console.reorg({ depth: deepestReorg, drop: true }, { timeoutMs: testTimeoutMs });
   assert.equal(await baseBalance(shop), 0n);
   await ann.open("/");
   const row = ann.page.locator(".line", { hasText: "$20.00 to" });
-  await cluster.hurryUntil(async () => assert.match(await row.innerText(), /Final/));
+  await cluster.mineUntil(async () => assert.match(await row.innerText(), /Final/));
   assert.equal(await baseBalance(shop), 20_00n);
   await ann.seeAmount("Base", "$77.98");
   await ann.check("sent-base");

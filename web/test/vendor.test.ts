@@ -68,7 +68,7 @@ test("a rider pays by the vendor's QR code, and the vendor sees it arrive", asyn
   await vendor.restore(shop);
   await vendor.open("/vendor.html");
   await vendor.see("cannot be paid until");
-  await cluster.hurryUntil(async () => assert.equal(await vendor.amount("Posted"), "$1.00"));
+  await cluster.mineUntil(async () => assert.equal(await vendor.amount("Posted"), "$1.00"));
   await vendor.page.getByLabel("Your name").fill("Café Falco");
   await vendor.page.getByLabel("Price").fill("3.20");
 
@@ -99,7 +99,7 @@ test("after a rush, a reorg and a cash-out, the statement reconciles with the fi
       for (let i = 0; i < paymentsEach; i++) await pay(wallet, BigInt(1 + (i % 70)));
     }),
   );
-  await cluster.hurry(2n);
+  await cluster.mine(2n);
   await cluster.console.reorg({ depth: 30n, drop: true });
   const takings = 4_20n + sum([...paid.values()]);
   await vendor.seeAmount("Confirmed", money(takings));
@@ -108,7 +108,7 @@ test("after a rush, a reorg and a cash-out, the statement reconciles with the fi
   await vendor.check("cash-out");
   await vendor.press("Cash out $100.00");
   await vendor.press("Done");
-  await cluster.hurryUntil(() => vendor.sees("Paid out"));
+  await cluster.mineUntil(() => vendor.sees("Paid out"));
   await vendor.seeAmount("Final", money(takings - 100_00n));
 
   // These are not final, so the statement must leave them out.

@@ -54,10 +54,10 @@ test("a top-up counts up to 64, and is not spendable before (P2)", async () => {
   await rider.see("$40.00 more is on its way");
 
   const entry = (await cluster.network.find((await rows().getAttribute("data-id"))!))!;
-  await cluster.hurryTo(entry + 30n);
+  await cluster.mineTo(entry + 30n);
   await eventually(() => shows("+$40.00", /Arriving\s+[3-6]\d of 64/));
   await rider.check("wallet-arriving");
-  await cluster.hurryTo(entry + 58n);
+  await cluster.mineTo(entry + 58n);
   await eventually(async () => assert.equal(await rider.amount("Spendable"), "$40.00"));
   assert((await cluster.height()) >= entry + 64n, "it was shown as spendable too early");
   await rider.seeAmount("Base", "$60.00");
@@ -73,12 +73,12 @@ test("a deposit that a reorg takes turns to reverted, and can be sent again", as
   await rider.check("wallet-reverted");
 
   await rider.open("/");
-  await cluster.hurry(70n);
+  await cluster.mine(70n);
   await eventually(() => shows("+$40.00", /Final/));
   await shows("+$15.00", /Reverted/);
   assert.equal(await rider.amount("Spendable"), "$40.00");
   await rider.press("Send again");
-  await cluster.hurryUntil(async () => assert.equal(await rider.amount("Spendable"), "$55.00"));
+  await cluster.mineUntil(async () => assert.equal(await rider.amount("Spendable"), "$55.00"));
 });
 
 test("a payment from a link is confirmed, posted and final, by keyboard alone", async () => {
@@ -93,7 +93,7 @@ test("a payment from a link is confirmed, posted and final, by keyboard alone", 
   await page.keyboard.press("Escape");
   await rider.seeAmount("Spendable", "$52.25");
   await eventually(() => shows("−$2.75", /Posted\s+\d+ of 64/));
-  await cluster.hurryUntil(() => shows("−$2.75", /Final(?! )/));
+  await cluster.mineUntil(() => shows("−$2.75", /Final(?! )/));
   await rider.seeAmount("Final", "$52.25");
   await page.reload();
   await rider.seeAmount("Spendable", "$52.25");
@@ -142,7 +142,7 @@ test("a withdrawal is claimed once it is final", async () => {
   await rider.press("Done");
   await rider.seeAmount("Spendable", "$41.15");
   assert.equal(await rider.amount("Base"), "$45.00");
-  await cluster.hurryUntil(() => shows("−$10.00", /Paid out/));
+  await cluster.mineUntil(() => shows("−$10.00", /Paid out/));
   await rider.seeAmount("Base", "$55.00");
 });
 
@@ -211,7 +211,7 @@ test("with the operator killed, a payment goes through the base chain (P3)", asy
   await rider.see("The operator is not answering");
   await rider.check("wallet-operator-away");
   const id = (await row("−$4.00").getAttribute("data-id"))!;
-  await cluster.hurryTo((await cluster.network.find(id))! + cluster.network.params.overdueAfter);
+  await cluster.mineTo((await cluster.network.find(id))! + cluster.network.params.overdueAfter);
   await rider.seeAmount("Spendable", "$34.65");
   const [receipt] = (await eventually(() => cluster.network.services.follower.getStatus({ ids: [id] }))).receipts;
   assert.equal(receipt!.poster, "fallback");

@@ -6,7 +6,7 @@ import { codeOf, unless } from "./errors";
 import type { Receipt } from "./gen/kestrel/v1/follower_pb";
 import { briefly, type Network } from "./network";
 import { checkReceipts, isWellFormed } from "./receipts";
-import { patiently } from "./rpc";
+import { withRetries } from "./rpc";
 import { burns, type Request } from "./transactions";
 
 export interface Balances {
@@ -84,7 +84,7 @@ export async function readBalances(network: Network, key: Key, tip: Header): Pro
 /** Asks the follower, and goes to a base node if that is silent, refuses, is behind or lies. */
 async function readPostedAndFinal(network: Network, key: Key, tip: Header) {
   try {
-    const { posted, final, observedDeposits } = await patiently(() => network.account(key, tip));
+    const { posted, final, observedDeposits } = await withRetries(() => network.account(key, tip));
     const opened = posted !== undefined;
     return { posted: posted?.balance ?? 0n, final: final?.balance ?? 0n, arriving: observedDeposits, opened };
   } catch (error) {

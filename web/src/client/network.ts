@@ -7,7 +7,7 @@ import { codeOf, KestrelError, unless } from "./errors";
 import type { FinalBurn as ListedBurn } from "./gen/kestrel/v1/base_pb";
 import type { NonceWindow } from "./nonces";
 import { accountLeaf, checkProof } from "./proofs";
-import { patiently, type Services } from "./rpc";
+import { withRetries, type Services } from "./rpc";
 import {
   type Burn,
   checkClaim,
@@ -126,7 +126,7 @@ export class Network {
   }
 
   async #timeOf(height: bigint): Promise<number> {
-    const time = this.#times.get(height) ?? (await patiently(() => this.header(height))).timeMs;
+    const time = this.#times.get(height) ?? (await withRetries(() => this.header(height))).timeMs;
     remember(this.#times, height, time);
     return time;
   }

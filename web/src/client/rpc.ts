@@ -12,7 +12,7 @@ import { decodeAddress } from "./keys";
 
 /** How long a unary call gets, unless its caller says otherwise. Streams last until they are aborted. */
 export const callTimeoutMs = 10_000;
-const patientPausesMs = [250, 500, 1000, 2000];
+const retryPausesMs = [250, 500, 1000, 2000];
 
 /** The URL at which each of the three parties answers. */
 export interface Endpoints {
@@ -87,8 +87,8 @@ export function sleep(ms: number): Promise<void> {
 }
 
 /** Asks a question again, a few times, while the answer is to try again. */
-export async function patiently<Answer>(ask: () => Promise<Answer>): Promise<Answer> {
-  for (const pauseMs of patientPausesMs) {
+export async function withRetries<Answer>(ask: () => Promise<Answer>): Promise<Answer> {
+  for (const pauseMs of retryPausesMs) {
     try {
       return await ask();
     } catch (error) {

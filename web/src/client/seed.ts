@@ -8,7 +8,7 @@ import { randomU64, toHex } from "./bytes";
 import { KestrelError } from "./errors";
 import { Signer } from "./keys";
 import type { Network } from "./network";
-import { patiently } from "./rpc";
+import { withRetries } from "./rpc";
 
 const wordCounts = [12, 24];
 const privateKeySize = 32;
@@ -92,12 +92,12 @@ export async function findPhones(network: Network, seed: Seed): Promise<Phone[]>
     const end = searchEnd(phones);
     const signers = await Promise.all(Array.from({ length: end - first }, (_, i) => seed.phone(first + i)));
     const keys = signers.map(({ key }) => key);
-    const { accounts } = await patiently(() => network.services.base.getBaseAccounts({ keys }));
+    const { accounts } = await withRetries(() => network.services.base.getBaseAccounts({ keys }));
     if (accounts.length !== keys.length) throw new KestrelError("unavailable", "a base node left out some accounts");
     for (const [i, { opened, balance: base, nextNonce }] of accounts.entries()) {
       if (!opened && base === 0n && nextNonce === 0n) continue;
       const signer = signers[i]!;
-      const balance = opened ? (await patiently(() => network.rollupAccount(signer.key))).balance : 0n;
+      const balance = opened ? (await withRetries(() => network.rollupAccount(signer.key))).balance : 0n;
       phones.push({ number: first + i, signer, opened, balance, base });
     }
     first = end;

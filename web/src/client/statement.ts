@@ -5,7 +5,7 @@ import { type Key, sum } from "./bytes";
 import { KestrelError } from "./errors";
 import type { Receipt } from "./gen/kestrel/v1/follower_pb";
 import type { Network } from "./network";
-import { patiently } from "./rpc";
+import { withRetries } from "./rpc";
 
 const pageSize = 1000;
 /** A browser holds the whole statement in memory. A longer history starts from a balance brought forward. */
@@ -40,7 +40,7 @@ export async function readStatement(network: Network, key: Key): Promise<Stateme
   const lines: StatementLine[] = [];
   let [cursor, balance] = ["", final.balance];
   do {
-    const page = await patiently(() => network.services.follower.getHistory({ key, cursor, limit: pageSize }));
+    const page = await withRetries(() => network.services.follower.getHistory({ key, cursor, limit: pageSize }));
     const receipts = page.receipts.filter((receipt) => !receipt.failure && receipt.position! < position);
     const times = await network.timesOf(receipts.map((receipt) => receipt.batchHeight!));
     for (const receipt of receipts) {

@@ -54,7 +54,7 @@ export class LiveExit {
     for (const { exit, progress, poll } of this.#keys) {
       exit.begin();
       progress.value = exit.progress();
-      poll.hurry();
+      poll.now();
     }
   }
 

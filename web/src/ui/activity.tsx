@@ -31,6 +31,7 @@ export function titleOf({ kind, from, to }: Activity, key: Key): [title: string,
 
 export function ActivityCard({ account, title, empty }: { account: LiveAccount; title: string; empty: string }) {
   const items = account.activity.value ?? [];
+  const whyEmpty = account.historyFailed.value ? "This account’s history cannot be read just now." : empty;
   return (
     <section class="card activity" aria-labelledby="activity">
       <h2 id="activity">{title}</h2>
@@ -41,7 +42,7 @@ export function ActivityCard({ account, title, empty }: { account: LiveAccount; 
           ))}
         </ul>
       ) : (
-        <p class="muted">{account.activity.value ? empty : "Loading…"}</p>
+        <p class="muted">{account.activity.value ? whyEmpty : "Loading…"}</p>
       )}
       {account.hasMore.value && <button onClick={() => account.showMore()}>Show older</button>}
       <Announcer account={account} />
@@ -88,7 +89,7 @@ export function Remedies(props: { item: Activity; account: LiveAccount; dismissa
   const { busy, fault, run } = useAction();
   const offer = (label: string, states: Activity["state"][], act: () => unknown) =>
     states.includes(state) && (
-      <button aria-disabled={busy} onClick={() => run(async () => (await act(), poll.hurry()))}>
+      <button aria-disabled={busy} onClick={() => run(async () => (await act(), poll.now()))}>
         {label}
       </button>
     );

@@ -31,7 +31,7 @@ export class LiveBase {
       await this.transfers.tend();
       this.recent.value = this.transfers.list();
     });
-    document.addEventListener("visibilitychange", () => this.poll.hurry());
+    document.addEventListener("visibilitychange", () => this.poll.now());
   }
 }
 
@@ -126,7 +126,7 @@ function SendAmount({ base, bill, fee }: { base: LiveBase; bill: Bill; fee: bigi
     if (cents > most) throw new Mistake(`You can send at most ${money(most)}.`);
     sent.value = await base.transfers.send(bill.to, cents);
     base.recent.value = base.transfers.list();
-    base.poll.hurry();
+    base.poll.now();
   }
   if (sent.value) {
     const latest = base.recent.value.find(({ id }) => id === sent.value!.id);

@@ -22,6 +22,8 @@ export class LiveAccount {
   readonly balances = signal<Balances | undefined>(undefined);
   readonly activity = signal<Activity[] | undefined>(undefined);
   readonly hasMore = signal(false);
+  /** The last read of the history failed, so an empty `activity` does not show that nothing has happened. */
+  readonly historyFailed = signal(false);
   readonly poll: Poll;
   #rows = rowsAtOnce;
   #history: Activity[] = [];
@@ -32,7 +34,7 @@ export class LiveAccount {
     readonly wallet?: Wallet,
   ) {
     this.poll = new Poll(network, async () => (document.hidden ? undefined : this.#refresh()));
-    document.addEventListener("visibilitychange", () => this.poll.hurry());
+    document.addEventListener("visibilitychange", () => this.poll.now());
   }
 
   /** The most that a gate would take: by the operator's word, or else by what it last posted, or else by a base node. */
@@ -43,7 +45,7 @@ export class LiveAccount {
 
   showMore(): void {
     this.#rows = Math.min(maxRows, 2 * this.#rows);
-    this.poll.hurry();
+    this.poll.now();
   }
 
   /** A follower that is still filling in its history knows balances already, so neither half waits on the other. */
@@ -73,6 +75,7 @@ export class LiveAccount {
       const settled = outbox.filter(({ kind, state }) => state === (burns(kind) ? "claimed" : "final"));
       this.#history = merge(settled, this.#history).slice(0, maxRows);
     }
+    this.historyFailed.value = failure !== undefined;
     this.activity.value = merge(outbox, this.#history);
     await this.wallet?.collect(this.activity.value);
     if (failure) throw followerTrouble(failure);

@@ -37,7 +37,7 @@ export function SendForm(props: SendProps) {
       throw new Mistake(`${total}You have only ${money(available)} ${source}.`);
     }
     sent.value = await send(account.wallet!, cents);
-    account.poll.hurry();
+    account.poll.now();
   }
   if (sent.value) return <Receipt account={account} sent={sent.value} />;
   return (

@@ -60,27 +60,27 @@ function Connecting({ failing = false }) {
 export class Poll {
   /** Why the work keeps failing, in words for people. */
   readonly trouble = signal("");
-  #hurry = () => {};
+  #wake = () => {};
 
   constructor(network: Network, work: () => Promise<void>) {
     this.#run(work, Math.min(slowestPollMs, Math.max(fastestPollMs, network.params.blockMs)));
   }
 
   /** Skips the next pause. */
-  hurry(): void {
-    this.#hurry();
+  now(): void {
+    this.#wake();
   }
 
   async #run(work: () => Promise<void>, pauseMs: number): Promise<never> {
     for (let failures = 0; ;) {
-      const hurried = new Promise<void>((resolve) => (this.#hurry = resolve));
+      const woken = new Promise<void>((resolve) => (this.#wake = resolve));
       try {
         await work();
         [failures, this.trouble.value] = [0, ""];
       } catch (error) {
         if (++failures > failuresToShrugOff || codeOf(error) === "bad_proof") this.trouble.value = explain(error);
       }
-      await Promise.race([sleep(pauseMs), hurried]);
+      await Promise.race([sleep(pauseMs), woken]);
     }
   }
 }

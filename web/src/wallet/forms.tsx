@@ -50,7 +50,7 @@ function Funding({ account }: { account: LiveAccount }) {
   }, []);
   async function draw() {
     await dial(ConsoleService, location.origin).faucet({ key: account.key });
-    account.poll.hurry();
+    account.poll.now();
   }
   if (hasFaucet.value) {
     return (
