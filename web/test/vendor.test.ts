@@ -4,7 +4,7 @@ import jsQR from "jsqr";
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import type { Browser } from "playwright-core";
-import { addressOf, type Key, memoryStore, Signer, Wallet } from "../src/client";
+import { type Activity, addressOf, type Key, memoryStore, Signer, Wallet } from "../src/client";
 import { sum } from "../src/client/bytes";
 import { money, parseMoney } from "../src/ui/format";
 import { launch, Visitor } from "./browser";
@@ -55,6 +55,18 @@ async function statement(visitor: Visitor) {
   return { opening: rows[0]!.balance, entries: rows.slice(1, -1), closing: rows.at(-1)!.balance };
 }
 
+/**
+ * Waits for the operator's verdict on a payment. A wallet that has heard nothing in a few tries answers "sending", and
+ * its page then sends the same bytes again. These wallets have no page, so this does that. Any other answer stands.
+ */
+function verdictOn(wallet: Wallet, payment: Activity): Promise<Activity> {
+  return eventually(async () => {
+    if (payment.state === "sending") payment = await wallet.sendAgain(payment.id);
+    assert.notEqual(payment.state, "sending");
+    return payment;
+  });
+}
+
 async function finalBalance(key: Key): Promise<bigint> {
   return BigInt((await cluster.kestrel(`balance ${addressOf(key)}`)).final);
 }
@@ -90,7 +102,7 @@ test("after a rush, a reorg and a cash-out, the statement reconciles with the fi
   const paid = new Map<string, bigint>();
   const wallets = riders.map((name) => new Wallet(cluster.network, named(name), memoryStore()));
   const pay = async (wallet: Wallet, amount: bigint) => {
-    const payment = await wallet.pay(shop.key, amount);
+    const payment = await verdictOn(wallet, await wallet.pay(shop.key, amount));
     assert.equal(payment.state, "confirmed");
     paid.set(payment.id, amount);
   };
