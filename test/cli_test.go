@@ -62,7 +62,9 @@ func (s shell) with(variable string) shell {
 
 func (s shell) command(format string, args ...any) *exec.Cmd {
 	command := exec.CommandContext(s.ctx, devnettest.Binary(s), strings.Fields(fmt.Sprintf(format, args...))...)
-	command.Env, command.Stdin, command.Stderr = s.env, strings.NewReader(s.input), s.Output()
+	command.Env = s.env
+	command.Stdin = strings.NewReader(s.input)
+	command.Stderr = s.Output()
 	return command
 }
 
@@ -128,7 +130,10 @@ func (s shell) start(format string, args ...any) stream {
 	stdout, err := command.StdoutPipe()
 	s.must(err)
 	s.must(command.Start())
-	s.Cleanup(func() { _, _ = command.Process.Kill(), command.Wait() })
+	s.Cleanup(func() {
+		_ = command.Process.Kill()
+		_ = command.Wait()
+	})
 	return stream{s, command, json.NewDecoder(stdout)}
 }
 
@@ -224,7 +229,7 @@ func TestCommandsKeepFailuresApart(t *testing.T) {
 		"transfer alice bob 1 --expiry 1":                protocol.Expired,
 		"withdraw alice 0":                               protocol.ZeroAmount,
 		"pay alice nobody 1":                             "unknown_name",
-		"pay alice " + stranger(0).Key().String() + " 1": protocol.UnknownPayee,
+		"pay alice " + unlisted(0).Key().String() + " 1": protocol.UnknownPayee,
 		"status " + protocol.Hash{1}.String():            protocol.NotFound,
 		"fallback":                                       protocol.NothingToProcess,
 		"reorg --depth 41":                               protocol.BadReorg,
@@ -277,8 +282,8 @@ func TestCommandsAtOnceNeverCollide(t *testing.T) {
 	s.wantFinal(s.bob, startRollup+7_00)
 }
 
-// deafBase passes calls on to a base node, but holds back its answers to Submit.
-func (w *world) deafBase(submitted chan<- struct{}) string {
+// unansweringBase passes calls on to a base node, but holds back its answers to Submit.
+func (w *world) unansweringBase(submitted chan<- struct{}) string {
 	target, err := url.Parse(rpc.URL(w.net.File().Base[0].API))
 	w.must(err)
 	proxy := httputil.NewSingleHostReverseProxy(target)
@@ -305,7 +310,7 @@ func (w *world) deafBase(submitted chan<- struct{}) string {
 func TestCommandWhoseAnswerIsLost(t *testing.T) {
 	s := newWorld(t, devnet.Config{}, "base").shell()
 	submitted := make(chan struct{})
-	transfer := s.start("transfer alice bob 1 --base %s", s.deafBase(submitted))
+	transfer := s.start("transfer alice bob 1 --base %s", s.unansweringBase(submitted))
 	select {
 	case <-submitted:
 	case <-s.ctx.Done():
@@ -466,24 +471,24 @@ func TestExitCommandThroughReorgs(t *testing.T) {
 
 func TestReplayCommand(t *testing.T) {
 	s := newWorld(t, devnet.Config{}).shell()
-	s.run("deposit alice 5 --to %v", stranger(0).Key())
+	s.run("deposit alice 5 --to %v", unlisted(0).Key())
 	paid := s.run("pay alice bob 2.75 --sign-only")
 	s.run("send %s", base64.StdEncoding.EncodeToString(paid.Request))
 	s.run("withdraw bob 1 --wait=final")
 
 	path := filepath.Join(t.TempDir(), "chain")
-	fromLedger := s.run("replay --export %s", path)
+	fromBase := s.run("replay --export %s", path)
 	fromFile := s.laptop().run("replay %s --workers 1", path)
-	header, err := s.base.Header(s.ctx, protocol.Height(fromLedger.Height))
+	header, err := s.base.Header(s.ctx, protocol.Height(fromBase.Height))
 	s.must(err)
 	var final struct {
 		StateRoot protocol.Hash `json:"state_root"`
 		BurnRoot  protocol.Hash `json:"burn_root"`
 		Burns     int
 	}
-	s.must(json.Unmarshal(fromLedger.Final, &final))
+	s.must(json.Unmarshal(fromBase.Final, &final))
 	s.check(final.StateRoot == header.Settled.StateRoot && final.BurnRoot == header.Settled.BurnRoot && final.Burns == 1, final)
-	s.check(bytes.Equal(fromFile.Final, fromLedger.Final) && bytes.Equal(fromFile.Posted, fromLedger.Posted), fromFile)
+	s.check(bytes.Equal(fromFile.Final, fromBase.Final) && bytes.Equal(fromFile.Posted, fromBase.Posted), fromFile)
 	s.says("replay --all "+path+" --base "+s.net.File().Base[0].API, final.StateRoot.String(), "every header agrees")
 
 	whole, err := os.ReadFile(path)

@@ -263,13 +263,13 @@ func TestStatusTellsFrozenFromDownAndDegradedFromFailing(t *testing.T) {
 	s.untilHealth(health.Healthy)
 }
 
-func TestHurrySkipsAWait(t *testing.T) {
+func TestMineSkipsAWait(t *testing.T) {
 	genesis := testGenesis()
 	genesis.Params.BlockTime = protocol.DefaultBlockTime
 	s := newWorld(t, devnet.Config{Genesis: genesis}).shell()
 	deposit := s.run("deposit alice 10")
 	before := s.tip().Height
-	hurried := s.run("mine 200")
-	s.check(hurried.Height >= uint64(before)+200, hurried) // which would outlast the test's patience, unhurried
+	mined := s.run("mine 200")
+	s.check(mined.Height >= uint64(before)+200, mined) // which would outlast the test's timeout at the usual pace
 	s.run("status %s --wait=posted", deposit.ID)
 }

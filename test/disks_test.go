@@ -121,7 +121,7 @@ func (w *world) wantWholeArchive(name string) {
 }
 
 // Nobody asks for the block. Left like that, all three copies could rot in turn.
-func TestARottenBlockIsMendedBeforeAnyoneReadsIt(t *testing.T) {
+func TestScrubRepairsACorruptBlockBeforeAnyoneReadsIt(t *testing.T) {
 	w := newWorld(t, devnet.Config{})
 	payment := w.tapped(w.sign(protocol.KindPay, w.alice, w.metro, 1))
 	w.final(payment)

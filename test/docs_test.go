@@ -39,7 +39,8 @@ func (s shell) paste(dir, script string) string {
 		addresses = append(addresses, fmt.Sprint("127.0.0.1:", 7400+i), address)
 	}
 	command := exec.CommandContext(s.ctx, "bash", "-e", "-o", "pipefail", "-c", strings.NewReplacer(addresses...).Replace(script))
-	command.Dir, command.Stderr = dir, s.Output()
+	command.Dir = dir
+	command.Stderr = s.Output()
 	command.Env = s.with("PATH=" + bin + ":" + os.Getenv("PATH")).with("KESTREL_PASSPHRASE=typed").env
 	output, err := command.Output()
 	if err != nil {
@@ -58,7 +59,7 @@ func (s shell) pasteAll(dir, path string) {
 		switch block.language {
 		case "sh":
 			output = s.paste(dir, block.text)
-			ran = ran + 1
+			ran++
 		case "text":
 			lines := strings.NewReplacer("…", ".*", "\n", `$(?s:.*?)^`).Replace(regexp.QuoteMeta(strings.TrimSpace(block.text)))
 			// Protocol Buffers puts spaces into its JSON in some builds and not in others, on purpose.
@@ -137,7 +138,7 @@ func TestTheGateGuideExplainsEveryCode(t *testing.T) {
 	for code, request := range map[protocol.Code][]byte{
 		protocol.Malformed: good.bytes[1:], protocol.TooLarge: append(slices.Clone(good.bytes), 0),
 		protocol.WrongChain: good.Encode(protocol.Hash{1}), protocol.BadSignature: forged,
-		protocol.UnknownAccount:    w.sign(protocol.KindPay, stranger(0), w.metro, 1).bytes,
+		protocol.UnknownAccount:    w.sign(protocol.KindPay, unlisted(0), w.metro, 1).bytes,
 		protocol.InsufficientFunds: pay(func(r *protocol.Request) { r.Amount = 2 * startRollup }),
 		protocol.Expired:           pay(func(r *protocol.Request) { r.Expiry = 0 }),
 		protocol.NonceUsed:         pay(func(r *protocol.Request) { r.Nonce = good.Nonce }),
@@ -148,7 +149,7 @@ func TestTheGateGuideExplainsEveryCode(t *testing.T) {
 			r.Kind = protocol.KindBurn
 			r.To = protocol.Key{1}
 		}),
-		protocol.UnknownPayee: pay(func(r *protocol.Request) { r.To = stranger(0).Key() }),
+		protocol.UnknownPayee: pay(func(r *protocol.Request) { r.To = unlisted(0).Key() }),
 	} {
 		provoke(code, request)
 	}

@@ -58,7 +58,7 @@ func TestExitWithNoSequencerEverStarted(t *testing.T) {
 	for name, lastCall := range map[string]bool{"a follower posts": false, "nobody posts": true} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, devnet.Config{NoFallbacks: lastCall}, "base", "follower")
-			newcomer := stranger(0) // who has nothing on the base chain
+			newcomer := unlisted(0) // who has nothing on the base chain
 			requests := []signed{
 				w.sign(protocol.KindDeposit, w.alice, newcomer, 1000),
 				w.sign(protocol.KindPay, newcomer, w.metro, 275),

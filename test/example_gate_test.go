@@ -41,7 +41,7 @@ func (w *world) buildExampleGate() (program string) {
 	return program
 }
 
-// startExampleGate returns once the gate has its line.
+// startExampleGate returns once the gate has its connection.
 func (w *world) startExampleGate(program string, gateways ...string) *exampleGate {
 	w.Helper()
 	process := exec.CommandContext(w.ctx, program, "--vendor", w.metro.Key().String(), "--gateways", strings.Join(gateways, ","))
@@ -127,14 +127,14 @@ func TestTheExampleGateOpensForNoStranger(t *testing.T) {
 
 	forged := w.sign(protocol.KindPay, w.bob, w.metro, gateFare).Request
 	forged.Amount++
-	strangers := []struct {
+	invalidFares := []struct {
 		what    string
 		request []byte
 		want    string
 	}{
 		{what: "a fare copied from a block", request: copied, want: gateUsed},
 		{what: "a forgery", request: forged.Encode(w.chain), want: "shut: bad_signature"},
-		{what: "an unknown key", request: w.sign(protocol.KindPay, stranger(0), w.metro, gateFare).bytes, want: "shut: unknown_account"},
+		{what: "an unknown key", request: w.sign(protocol.KindPay, unlisted(0), w.metro, gateFare).bytes, want: "shut: unknown_account"},
 		{what: "another payee's fare", request: w.sign(protocol.KindPay, w.bob, w.carol, gateFare).bytes, want: gateNotAFare},
 		{what: "a cent too little", request: w.sign(protocol.KindPay, w.bob, w.metro, gateFare-1).bytes, want: gateNotAFare},
 		{what: "a withdrawal", request: w.sign(protocol.KindBurn, w.bob, w.metro, gateFare).bytes, want: gateNotAFare},
@@ -147,7 +147,7 @@ func TestTheExampleGateOpensForNoStranger(t *testing.T) {
 	// Each gate is new, so that nothing rests on what one remembers.
 	wantAllShut := func(when string) {
 		gate := w.startExampleGate(program, w.net.File().Gateways...)
-		for _, s := range strangers {
+		for _, s := range invalidFares {
 			gate.wantVerdict(s.what+", "+when, s.request, s.want)
 		}
 	}
@@ -158,7 +158,7 @@ func TestTheExampleGateOpensForNoStranger(t *testing.T) {
 
 	gate = w.startExampleGate(program, w.net.File().Gateways...)
 	w.do("kill", deploy.Sequencer)
-	for _, s := range strangers {
+	for _, s := range invalidFares {
 		displayed := gate.show(s.request)
 		if displayed != s.want && displayed != gateNoAnswer {
 			t.Errorf("%s, with no sequencer: the gate displays %q", s.what, displayed)
@@ -202,7 +202,7 @@ func TestTheExampleGateOpensOnceForATornTap(t *testing.T) {
 }
 
 // lossyLink is a TCP proxy to a gateway. While it is losing, a gate can open
-// a line and send taps, but the line breaks in place of the first answer.
+// a connection and send taps, but it breaks in place of the first answer.
 type lossyLink struct {
 	address string
 	losing  atomic.Bool

@@ -113,7 +113,7 @@ func TestAnExitDownloadsLittleWhateverTheChainAndTheQueue(t *testing.T) {
 	for number := range uint64(*floodAccounts + idleAccounts) {
 		key := protocol.Key{1, 0xff, byte(number >> 16), byte(number >> 8), byte(number)}
 		if number < uint64(*floodAccounts) {
-			key = stranger(number).Key()
+			key = unlisted(number).Key()
 		}
 		genesis.Keys = append(genesis.Keys, key)
 		genesis.Balances = append(genesis.Balances, 10_00)
@@ -125,7 +125,7 @@ func TestAnExitDownloadsLittleWhateverTheChainAndTheQueue(t *testing.T) {
 
 	var flood [][]byte
 	for number := range uint64(*floodAccounts) {
-		attacker := stranger(number)
+		attacker := unlisted(number)
 		for range protocol.DefaultSpace.ForcedPerAccount {
 			flood = append(flood, w.sign(protocol.KindPay, attacker, w.metro, 1).bytes)
 			flood = append(flood, w.sign(protocol.KindBurn, attacker, w.alice, 1).bytes)

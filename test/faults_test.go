@@ -34,7 +34,7 @@ func TestDeepestReorgLosesNoConfirmation(t *testing.T) {
 	}
 }
 
-// Each drill hurts the leader of a group under payments, lets the others carry
+// Each drill injects a fault into the leader of a group under payments, lets the others carry
 // on, and brings it back. Then another node is killed, so that the group can go
 // on only if the one that came back really takes part (P7, P8).
 func TestLosingALeaderLosesNothing(t *testing.T) {
@@ -97,8 +97,8 @@ func TestFaultsTakeEffect(t *testing.T) {
 	w := newWorld(t, devnet.Config{}, "base")
 	const victim = "base:2"
 	address := w.net.File().Base[2].API
-	answers := func(patience time.Duration) bool {
-		ctx, cancel := context.WithTimeout(w.ctx, patience)
+	answers := func(timeout time.Duration) bool {
+		ctx, cancel := context.WithTimeout(w.ctx, timeout)
 		defer cancel()
 		_, err := client.Describe(ctx, address)
 		return err == nil
@@ -114,7 +114,7 @@ func TestFaultsTakeEffect(t *testing.T) {
 			w.do(action, victim)
 		}
 		if step.answers {
-			w.until("an answer after "+step.actions, func() bool { return answers(testPatience) })
+			w.until("an answer after "+step.actions, func() bool { return answers(testTimeout) })
 		} else if answers(500 * time.Millisecond) {
 			t.Fatalf("%s answered after %s", victim, step.actions)
 		}

@@ -201,7 +201,7 @@ func TestALostPhonesMoneyMovesToAPhoneInUse(t *testing.T) {
 
 func TestALostPhonesMoneyMovesToANewPhone(t *testing.T) {
 	genesis := testGenesis()
-	genesis.Params.Fees = protocol.Fees{Account: stranger(0).Key(), Flat: 1, Opening: 1_00}
+	genesis.Params.Fees = protocol.Fees{Account: unlisted(0).Key(), Flat: 1, Opening: 1_00}
 	s := losePhone(newWorld(t, devnet.Config{Genesis: genesis}))
 
 	// A thief finds nothing to spend, long before the sweep is over. It is stopped there, and run again.

@@ -251,14 +251,14 @@ func (w *world) holdingGateway() (string, <-chan heldTap) {
 	account := func(out http.ResponseWriter, r *http.Request) {
 		always(&kestrelv1.GetConfirmedAccountResponse{NextNonce: reported.Add(10)})(out, r)
 	}
-	line := func(out http.ResponseWriter, r *http.Request) {
-		line, err := rpc.AcceptFramed(out, r, 1<<10)
+	serveTaps := func(out http.ResponseWriter, r *http.Request) {
+		conn, err := rpc.AcceptFramed(out, r, 1<<10)
 		if err != nil {
 			return
 		}
-		defer line.Close()
+		defer conn.Close()
 		var tap kestrelv1.TapRequest
-		for line.Receive(&tap) == nil {
+		for conn.Receive(&tap) == nil {
 			response := &kestrelv1.TapResponse{Tag: tap.Tag}
 			if tap.Tag != 0 {
 				answer := make(chan error, 1)
@@ -270,13 +270,13 @@ func (w *world) holdingGateway() (string, <-chan heldTap) {
 					return
 				}
 			}
-			_ = line.Send(response)
-			_ = line.Flush()
+			_ = conn.Send(response)
+			_ = conn.Flush()
 		}
 	}
 	address := w.liar(w.net.File().Gateways[0], lies{
 		kestrelv1.GatewayServiceGetConfirmedAccountProcedure: http.HandlerFunc(account),
-		rpc.FramedTapPath: http.HandlerFunc(line),
+		rpc.FramedTapPath: http.HandlerFunc(serveTaps),
 	})
 	return address, taps
 }
@@ -429,7 +429,7 @@ func TestAGatewayCannotChargeADeclinedPaymentBesideItsReplacement(t *testing.T) 
 
 func TestARiderSendsOnHerBaseMoneyWithNoOperator(t *testing.T) {
 	genesis := testGenesis()
-	genesis.Params.Fees = protocol.Fees{Account: stranger(1).Key(), Flat: 1, Opening: 1_00}
+	genesis.Params.Fees = protocol.Fees{Account: unlisted(1).Key(), Flat: 1, Opening: 1_00}
 	w := newWorld(t, devnet.Config{Genesis: genesis}, "base")
 	s := w.laptop()
 	base := "--base " + w.net.File().Base[0].API

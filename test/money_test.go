@@ -12,11 +12,11 @@ import (
 
 func TestDepositPayBurnClaim(t *testing.T) {
 	w := newWorld(t, devnet.Config{})
-	newcomer := stranger(0)
+	newcomer := unlisted(0)
 	locked := w.tip().Locked
 
 	w.post(w.sign(protocol.KindDeposit, w.alice, newcomer, 1000).bytes)
-	w.until("the deposit to be credited", func() bool { return w.softBalance(newcomer) == 1000 })
+	w.until("the deposit to be credited", func() bool { return w.confirmedBalance(newcomer) == 1000 })
 	payment := w.sign(protocol.KindPay, newcomer, w.metro, 275)
 	burn := w.sign(protocol.KindBurn, newcomer, newcomer, 500)
 	w.tap(payment)
@@ -41,8 +41,8 @@ func TestDepositPayBurnClaim(t *testing.T) {
 	}
 }
 
-// softBalance returns a balance at the confirmed tier, or 0 before the account is open.
-func (w *world) softBalance(who *rider) protocol.Amount {
+// confirmedBalance returns a balance at the confirmed tier, or 0 before the account is open.
+func (w *world) confirmedBalance(who *rider) protocol.Amount {
 	w.Helper()
 	balance, _, err := w.gate.Account(w.ctx, who.Key())
 	if !errors.Is(err, protocol.UnknownAccount) && !errors.Is(err, protocol.NotFound) {
@@ -60,7 +60,7 @@ func TestDepositIsCreditedAt64AndNotAt63(t *testing.T) {
 	genesis := testGenesis()
 	genesis.Params.BlockTime = time.Second
 	w := newWorld(t, devnet.Config{Genesis: genesis})
-	newcomer := stranger(0)
+	newcomer := unlisted(0)
 	w.waitBlocks(1)
 	var heights []protocol.Height
 	for range deposits {
@@ -81,16 +81,16 @@ func TestDepositIsCreditedAt64AndNotAt63(t *testing.T) {
 
 	w.skipTo(heights[0] + protocol.FinalityDepth - 3)
 	w.until("a height at which 64 deep is credited and 63 deep is not", func() bool {
-		soft := w.softBalance(newcomer)
+		credited := w.confirmedBalance(newcomer)
 		tip := w.tip().Height // read second, so that the sequencer cannot have known a later one
-		if soft > eligibleAt(tip) {
-			t.Fatalf("P2: %d deposits are confirmed at height %d, when %d are eligible", soft, tip, eligibleAt(tip))
+		if credited > eligibleAt(tip) {
+			t.Fatalf("P2: %d deposits are confirmed at height %d, when %d are eligible", credited, tip, eligibleAt(tip))
 		}
 		if eligibleAt(tip) == deposits {
 			t.Fatal("no deposit was credited while it was 64 deep")
 		}
 		w.wantNoMoreThan(newcomer, eligibleAt)
-		return soft > eligibleAt(tip-1) && eligibleAt(tip+1) > soft
+		return credited > eligibleAt(tip-1) && eligibleAt(tip+1) > credited
 	})
 	w.until("every deposit to be final", func() bool {
 		w.reorg(client.Reorg{Depth: 1, Growth: 1})

@@ -69,13 +69,13 @@ func alive(pid int) bool {
 }
 
 func TestUpStartsResumesAndLeavesNoProcess(t *testing.T) {
-	ctx := takeTurn(t)
+	ctx := acquireSlot(t)
 	dir := t.TempDir()
 	// Nothing holds the cluster's ports while it is stopped, so they
 	// must lie below those that other tests' clusters draw from.
 	const ownPorts = "--port=8400"
 	var chain protocol.Hash
-	for life, signal := range []os.Signal{os.Interrupt, os.Kill, syscall.SIGTERM} {
+	for run, signal := range []os.Signal{os.Interrupt, os.Kill, syscall.SIGTERM} {
 		command, output := background(ctx, t, "up", "--dir", dir, ownPorts, "--block-time", testBlockTime.String(), "--deadline=192")
 		var report struct {
 			deploy.File
@@ -86,13 +86,13 @@ func TestUpStartsResumesAndLeavesNoProcess(t *testing.T) {
 		if err := output.Decode(&report); err != nil || len(report.PIDs) != 10 {
 			t.Fatalf("up reported %+v, %v", report, err)
 		}
-		if report.Resumed != (life > 0) || report.Resumed && report.Chain != chain {
-			t.Fatalf("in life %d of chain %v, up reported %+v", life, chain, report)
+		if report.Resumed != (run > 0) || report.Resumed && report.Chain != chain {
+			t.Fatalf("in run %d of chain %v, up reported %+v", run, chain, report)
 		}
 		chain = report.Chain
 		gate := client.NewGate(report.Gateways)
 		if balance, _, err := gate.Account(ctx, namedRider("alice").Key()); balance != 100_00-2_75 {
-			t.Errorf("in life %d, alice has %v, %v", life, balance, err)
+			t.Errorf("in run %d, alice has %v, %v", run, balance, err)
 		}
 		gate.Close()
 		wantExit(ctx, t, 1, protocol.DirectoryInUse, "up", "--dir", dir)
@@ -130,7 +130,7 @@ func TestNodesRefuseTheWrongDirectory(t *testing.T) {
 }
 
 func TestCommandsRefuseWhatIsUnsafe(t *testing.T) {
-	ctx := takeTurn(t)
+	ctx := acquireSlot(t)
 	dir := t.TempDir()
 	accounts := filepath.Join(t.TempDir(), "accounts.csv")
 	if err := os.WriteFile(accounts, []byte("account,rollup,base\n"+protocol.NewSigner([32]byte{1}).Key().String()+",10,5\n"), 0o600); err != nil {
@@ -163,7 +163,7 @@ func TestNewFollowerAndReplayReachTheSameRoots(t *testing.T) {
 	defer w.follower.Close()
 	load := w.startTraffic()
 	dave := namedRider("dave")
-	queued := []signed{w.sign(protocol.KindDeposit, dave, stranger(0), 10), w.sign(protocol.KindBurn, dave, dave, 20)}
+	queued := []signed{w.sign(protocol.KindDeposit, dave, unlisted(0), 10), w.sign(protocol.KindBurn, dave, dave, 20)}
 	for _, request := range queued {
 		w.post(request.bytes)
 	}
@@ -173,7 +173,7 @@ func TestNewFollowerAndReplayReachTheSameRoots(t *testing.T) {
 	w.final(queued...)
 	w.do("kill", "operator")
 
-	// A stranger's follower: it has the genesis and one base address, and borrows a free port.
+	// A third party's follower: it has the genesis and one base address, and borrows a free port.
 	follower, _ := background(w.ctx, t, "follower", "--dir", t.TempDir(), "--log-level=warn",
 		"--genesis", file.GenesisPath(), "--base", file.Base[1].API, "--listen", file.Followers[2])
 	w.wantRoot(file.Followers[2])

@@ -59,19 +59,19 @@ type flood struct{ confirmed, shed atomic.Int64 }
 
 // Sending bytes again costs the gateway as much as new ones, and the test far less.
 func (f *flood) pour(ctx context.Context, w *world, request signed) {
-	line, err := rpc.DialFramed(ctx, rpc.NewFramedTransport(nil), rpc.URL(w.api("gateway:0"))+rpc.FramedTapPath, 1<<10)
+	conn, err := rpc.DialFramed(ctx, rpc.NewFramedTransport(nil), rpc.URL(w.api("gateway:0"))+rpc.FramedTapPath, 1<<10)
 	if err != nil {
 		w.Error(err)
 		return
 	}
 	go func() {
-		for tag := uint64(1); line.Send(&kestrelv1.TapRequest{Tag: tag, Request: request.bytes}) == nil; tag++ {
-			if tag%64 == 0 && line.Flush() != nil {
+		for tag := uint64(1); conn.Send(&kestrelv1.TapRequest{Tag: tag, Request: request.bytes}) == nil; tag++ {
+			if tag%64 == 0 && conn.Flush() != nil {
 				return
 			}
 		}
 	}()
-	for answer := new(kestrelv1.TapResponse); line.Receive(answer) == nil; {
+	for answer := new(kestrelv1.TapResponse); conn.Receive(answer) == nil; {
 		switch err := rpc.Err(answer.GetFailure()); {
 		case err == nil:
 			f.confirmed.Add(1)

@@ -102,7 +102,7 @@ func TestADeposedLeaderServesNothingStale(t *testing.T) {
 				ask(w.ctx) // which opens the connection
 				w.do(drill[0], leader)
 				load.carriesOn()
-				floor := current()
+				atLeast := current()
 				answers := make(chan uint64, 16)
 				ctx, cancel := context.WithTimeout(w.ctx, 2*manyElections)
 				defer cancel()
@@ -112,8 +112,8 @@ func TestADeposedLeaderServesNothingStale(t *testing.T) {
 				load.flows()
 				w.do(drill[1], leader)
 				for range cap(answers) {
-					if answer := <-answers; answer != 0 && answer < floor {
-						w.Errorf("P8: %s answered %d when the truth had reached %d", leader, answer, floor)
+					if answer := <-answers; answer != 0 && answer < atLeast {
+						w.Errorf("P8: %s answered %d when the truth had reached %d", leader, answer, atLeast)
 					}
 				}
 			})
@@ -238,7 +238,8 @@ func TestARollingRestartLosesNothing(t *testing.T) {
 	var names []string
 	var nodes []*byHand
 	for _, node := range w.net.Nodes() {
-		names, nodes = append(names, node.Name), append(nodes, w.startByHand(node.Name))
+		names = append(names, node.Name)
+		nodes = append(nodes, w.startByHand(node.Name))
 	}
 	w.untilReady(names...)
 	load := w.startTraffic()

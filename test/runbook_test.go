@@ -149,14 +149,14 @@ func (s *site) forge(request protocol.Request) {
 	transport := rpc.NewFramedTransport(s.net.File().Dial(identity, rpc.DialTCP))
 	s.until("a replica to confirm the forgery", func() bool {
 		return slices.ContainsFunc(s.named(deploy.Sequencer), func(name string) bool {
-			line, err := rpc.DialFramed(s.ctx, transport, "http://"+s.api(name)+rpc.FramedOrderPath, 1<<10)
+			conn, err := rpc.DialFramed(s.ctx, transport, "http://"+s.api(name)+rpc.FramedOrderPath, 1<<10)
 			s.must(err)
-			defer line.Close()
-			s.must(line.Send(&kestrelv1.OrderRequest{Group: 1, Requests: (&ordering.Tap{Request: request, Attempt: 1}).Append(nil)}))
-			s.must(line.Flush())
+			defer conn.Close()
+			s.must(conn.Send(&kestrelv1.OrderRequest{Group: 1, Requests: (&ordering.Tap{Request: request, Attempt: 1}).Append(nil)}))
+			s.must(conn.Flush())
 			var answer kestrelv1.OrderResponse
 			for len(answer.Verdicts) == 0 {
-				s.must(line.Receive(&answer))
+				s.must(conn.Receive(&answer))
 			}
 			return answer.Verdicts[0].Failure == "" && len(answer.Verdicts[0].Failures) == 0
 		})

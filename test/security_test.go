@@ -62,12 +62,12 @@ func (w *world) showing(holder *deploy.File, node, role string) rpc.Dial {
 func (w *world) orderVia(dial rpc.Dial, address string) error {
 	ctx, hangUp := context.WithCancel(w.ctx)
 	defer hangUp()
-	line, err := rpc.DialFramed(ctx, rpc.NewFramedTransport(dial), "http://"+address+rpc.FramedOrderPath, 1<<10)
+	conn, err := rpc.DialFramed(ctx, rpc.NewFramedTransport(dial), "http://"+address+rpc.FramedOrderPath, 1<<10)
 	if err != nil {
 		return err
 	}
-	defer line.Close()
-	return line.Receive(new(kestrelv1.OrderResponse))
+	defer conn.Close()
+	return conn.Receive(new(kestrelv1.OrderResponse))
 }
 
 func TestOnlyAGatewayMayOrder(t *testing.T) {
@@ -99,7 +99,7 @@ func TestOnlyAGatewayMayOrder(t *testing.T) {
 	}
 }
 
-// isHeardAs greets member 0 of a group, and reports whether the replica itself answers.
+// isHeardAs does the handshake with member 0 of a group, and reports whether the replica itself answers.
 func (w *world) isHeardAs(dial rpc.Dial, role string, number int) bool {
 	w.Helper()
 	file := w.net.File()
@@ -270,7 +270,7 @@ func TestAPublicCertificateIsShownOnlyToThePublic(t *testing.T) {
 }
 
 func TestNodesRefuseKeysThatAreExposedOrNotTheirs(t *testing.T) {
-	ctx := takeTurn(t)
+	ctx := acquireSlot(t)
 	dir := t.TempDir()
 	try := func(status int, code protocol.Code, line string) {
 		t.Helper()
@@ -282,7 +282,7 @@ func TestNodesRefuseKeysThatAreExposedOrNotTheirs(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	for _, known := range []string{"alice", stranger(7).Key().String()} {
+	for _, known := range []string{"alice", unlisted(7).Key().String()} {
 		accounts := filepath.Join(t.TempDir(), "accounts.csv")
 		must(os.WriteFile(accounts, fmt.Appendf(nil, "account,rollup,base\n%s,10,5\n", known), 0o600))
 		try(1, protocol.BadKey, "init --accounts "+accounts)

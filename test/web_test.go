@@ -220,7 +220,7 @@ func upWorld(ctx context.Context, t *testing.T, flags ...string) (*world, browse
 }
 
 func TestOtherSitesCannotPressTheButtons(t *testing.T) {
-	w, page := upWorld(takeTurn(t), t)
+	w, page := upWorld(acquireSlot(t), t)
 	rebound := "evil.example" + page.origin[strings.LastIndex(page.origin, ":"):]
 	for name, headers := range map[string]map[string]string{
 		"another site":              {"Origin": "https://evil.example", "Sec-Fetch-Site": "cross-site"},
@@ -249,8 +249,8 @@ func TestOtherSitesCannotPressTheButtons(t *testing.T) {
 }
 
 func TestDemoHasEveryKindOfTrafficAndAFaucet(t *testing.T) {
-	w, page := upWorld(takeTurn(t), t, "--demo")
-	newcomer := stranger(5000).Key()
+	w, page := upWorld(acquireSlot(t), t, "--demo")
+	newcomer := unlisted(5000).Key()
 	gift, err := page.console.Faucet(w.ctx, &kestrelv1.FaucetRequest{Key: newcomer.String()})
 	w.must(err)
 	if accounts, err := w.base.Accounts(w.ctx, newcomer); err != nil || gift.Amount == 0 || uint64(accounts[0].Balance) != gift.Amount {

@@ -21,24 +21,27 @@ import (
 
 const (
 	testBlockTime = 50 * time.Millisecond
-	// testPatience is when a test is taken to hang. Most need a few seconds.
-	testPatience = 5 * time.Minute
-	pollEvery    = 10 * time.Millisecond
+	// testTimeout is when a test is taken to hang. Most need a few seconds.
+	testTimeout = 5 * time.Minute
+	pollEvery   = 10 * time.Millisecond
 
 	// What each named account starts with.
 	startRollup, startBase protocol.Amount = 1_000_000, 500_000
 )
 
-// turns keeps a small machine from running more clusters than it can carry.
-var turns = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))
+// clusterSlots keeps a small machine from running more clusters than it can carry.
+var clusterSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))
 
-// takeTurn makes the test parallel, and returns its context once there is room for it.
-func takeTurn(t *testing.T) context.Context {
+// acquireSlot makes the test parallel, and returns its context once there is room for it.
+func acquireSlot(t *testing.T) context.Context {
 	t.Parallel()
 	devnettest.Binary(t)
-	turns <- struct{}{}
-	ctx, cancel := context.WithTimeout(t.Context(), testPatience)
-	t.Cleanup(func() { cancel(); <-turns })
+	clusterSlots <- struct{}{}
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	t.Cleanup(func() {
+		cancel()
+		<-clusterSlots
+	})
 	return ctx
 }
 
@@ -53,8 +56,8 @@ func namedRider(name string) *rider {
 	return &rider{Signer: signer}
 }
 
-// stranger returns a rider that the genesis does not list.
-func stranger(number uint64) *rider { return &rider{Signer: devkeys.Numbered(number)} }
+// unlisted returns a rider that the genesis does not list.
+func unlisted(number uint64) *rider { return &rider{Signer: devkeys.Numbered(number)} }
 
 // signed is a request, ready to send.
 type signed struct {
@@ -97,7 +100,14 @@ func newWorld(t *testing.T, config devnet.Config, targets ...string) *world {
 }
 
 func emptyWorld(t *testing.T) *world {
-	return &world{T: t, ctx: takeTurn(t), alice: namedRider("alice"), bob: namedRider("bob"), carol: namedRider("carol"), metro: namedRider("metro")}
+	return &world{
+		T:     t,
+		ctx:   acquireSlot(t),
+		alice: namedRider("alice"),
+		bob:   namedRider("bob"),
+		carol: namedRider("carol"),
+		metro: namedRider("metro"),
+	}
 }
 
 // connect makes clients for the nodes that the cluster file lists now.
@@ -105,14 +115,16 @@ func (w *world) connect() {
 	file := w.net.File()
 	token, err := file.AdminToken(deploy.Base)
 	w.must(err)
-	w.base, w.gate, w.follower = client.NewBase(file.BaseAPIs(), client.WithToken(token)), client.NewGate(file.Gateways), client.NewFollower(file.Followers)
+	w.base = client.NewBase(file.BaseAPIs(), client.WithToken(token))
+	w.gate = client.NewGate(file.Gateways)
+	w.follower = client.NewFollower(file.Followers)
 	w.Cleanup(w.base.Close)
 	w.Cleanup(w.gate.Close)
 	w.Cleanup(w.follower.Close)
 }
 
 // untilCrash returns a context that also ends when a node crashes, so that the
-// test does not wait out its patience for an answer that will never come.
+// test does not wait out its timeout for an answer that will never come.
 func untilCrash(ctx context.Context, net *devnet.Net) context.Context {
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {
@@ -237,13 +249,13 @@ func (w *world) claimFor(burn signed) protocol.Claim {
 // wantFinal checks a final balance, by a proof against the base chain's header.
 func (w *world) wantFinal(who *rider, want protocol.Amount) {
 	w.Helper()
-	floor := uint64(w.tip().Height)
+	atLeast := uint64(w.tip().Height)
 	var account *kestrelv1.GetAccountResponse
 	w.until("a follower to catch up", func() bool {
 		var err error
 		account, err = w.follower.Account(w.ctx, who.Key(), w.base)
 		w.must(err)
-		return account.Height >= floor
+		return account.Height >= atLeast
 	})
 	if got := protocol.Amount(account.GetFinal().GetBalance()); got != want {
 		w.Errorf("the final balance of %.10v is %v, want %v", who.Key(), got, want)
@@ -272,11 +284,11 @@ func (w *world) wantBase(who *rider, want protocol.Amount) {
 // at a height no lower than what is final now (P6).
 func (w *world) wantRoot(address string) {
 	w.Helper()
-	floor := uint64(w.tip().Settled.Height)
+	atLeast := uint64(w.tip().Settled.Height)
 	var node *kestrelv1.GetNodeResponse
 	w.until(address+" to catch up", func() bool {
 		node, _ = client.Describe(w.ctx, address) // it may not be listening yet
-		return node != nil && node.NotReady == "" && node.FinalHeight >= floor
+		return node != nil && node.NotReady == "" && node.FinalHeight >= atLeast
 	})
 	recordedAt := protocol.Height(node.FinalHeight) + protocol.FinalityDepth
 	w.until("the block that records its root", func() bool { return w.tip().Height >= recordedAt })
