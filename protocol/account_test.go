@@ -53,3 +53,16 @@ func TestNoncesAgreeWithTheModel(t *testing.T) {
 		t.Error("the window never slid")
 	}
 }
+
+func TestGapsAreAlwaysHashedInTheSameOrder(t *testing.T) {
+	var nonces protocol.Nonces
+	for i := range protocol.Nonce(protocol.MaxGaps) {
+		nonces, _ = nonces.Spend(2*i + 1)
+	}
+	first := nonces.GapsHash()
+	for range 20 {
+		if nonces.GapsHash() != first {
+			t.Fatal("one window has two hashes")
+		}
+	}
+}

@@ -25,8 +25,9 @@ type check struct {
 const quickBlocks = 25 * time.Millisecond
 
 var (
-	search     = check{name: "the exhaustive search", test: []string{"./lab/scenario", "-run", "TestTheWayOutStaysOpen"}}
-	simulation = check{name: "the simulation", test: []string{"./lab/sim", "-run", "TestSeeds", "-seeds", "100"}}
+	interleavings = check{name: "the search of interleavings", test: []string{"./lab/scenario", "-run", "TestEveryInterleaving"}}
+	search        = check{name: "the exhaustive search", test: []string{"./lab/scenario", "-run", "TestTheWayOutStaysOpen"}}
+	simulation    = check{name: "the simulation", test: []string{"./lab/sim", "-run", "TestSeeds", "-seeds", "100"}}
 
 	hostile = check{name: "the hostile drill", prepare: func(string) ([]string, error) {
 		return []string{"drill", "hostile", "--scale", "0.002", "--block-time", "200ms"}, nil

@@ -48,7 +48,10 @@ const (
 )
 
 var trials = []trial{
-	{patches: nil, check: calm, caught: ""}, {patches: nil, check: apart, caught: ""}, {patches: nil, check: stormy, caught: ""}, {patches: nil, check: hostile, caught: ""},
+	{check: calm},
+	{patches: nil, check: apart},
+	{patches: nil, check: stormy},
+	{patches: nil, check: hostile},
 	{patches: []string{"inbox-credits-at-63"}, check: hostile, caught: `^P2: .* at depth 63$`},
 	{patches: []string{"sequencer-credits-at-63"}, check: calm, caught: `^P2: row \d+ was confirmed on top of a deposit`},
 	{patches: []string{"sequencer-credits-at-63"}, check: apart, caught: `^P2: row \d+ was confirmed on top of a deposit`},
@@ -61,7 +64,10 @@ var trials = []trial{
 	{patches: []string{"minted-cent", "no-solvency-check"}, check: hostile, caught: `^P1: account \d+ has`},
 	{patches: []string{"root-in-map-order"}, check: calm, caught: `^P6: `},
 
-	{patches: nil, check: search, caught: ""}, {patches: nil, check: simulation, caught: ""},
+	{check: interleavings},
+	{check: search},
+	{patches: nil, check: simulation},
+	{patches: []string{"burn-is-paid-twice"}, check: interleavings, caught: `^P5: `},
 	{patches: []string{"exit-keeps-its-turn"}, check: search, caught: wrongTurn},
 	{patches: []string{"exit-keeps-its-turn"}, check: simulation, caught: wrongTurn},
 	{patches: []string{"new-account-goes-first"}, check: search, caught: wrongTurn},

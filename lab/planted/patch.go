@@ -26,6 +26,11 @@ func goWith(ctx context.Context, root, scratch string, patches []string, verb st
 			return fmt.Errorf("%s.patch no longer applies, and must be made again: %w", name, err)
 		}
 	}
+	return goWithCopies(ctx, root, scratch, copies, verb, arguments...)
+}
+
+// goWithCopies runs the go command as if some files, given by their absolute paths, were replaced by others.
+func goWithCopies(ctx context.Context, root, scratch string, copies map[string]string, verb string, arguments ...string) error {
 	overlay := filepath.Join(scratch, "overlay.json")
 	encoded, _ := json.Marshal(map[string]any{"Replace": copies}) // strings always encode
 	if err := os.WriteFile(overlay, encoded, 0o644); err != nil {

@@ -11,6 +11,9 @@ import (
 const root = "../.."
 
 func TestEveryPatchIsTriedAndStillCompiles(t *testing.T) {
+	if testing.Short() {
+		t.Skip("builds the packages of each patch")
+	}
 	paths, _ := filepath.Glob("*.patch")
 	if len(paths) == 0 {
 		t.Fatal("there are no patches")

@@ -1,7 +1,7 @@
 // Package scenario runs the pure packages together, for tests. A World is a base
 // chain with settlement beside it, and audits every block that it makes against
 // package oracle and against promises P1 to P5 and P10. Three kinds of test drive it: the
-// scripts in testdata, random walks, and an exhaustive search.
+// scripts that README.md describes, random walks, and an exhaustive search.
 package scenario
 
 import (

@@ -1,5 +1,5 @@
-// Package sim runs the whole system on a simulated clock, network and disks, hurts
-// it at random, and checks promises P1 to P11 after every step. Everything follows
+// Package sim runs the whole system on a simulated clock, network and disks, injects
+// faults at random, and checks promises P1 to P11 after every step. Everything follows
 // from one seed, so a failure can be repeated and stepped through.
 //
 // The logic is the product's own: Raft's core and log, the base chain's machine,

@@ -10,8 +10,8 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// The rules themselves are tested in package scenario, where settlement runs
-// beside them. Here are the defences that an honest settlement never sets off.
+// The scripts in testdata test the rules with settlement running beside them.
+// Here are the defences that an honest settlement never sets off.
 
 func deposit(w *scenario.World, nonce protocol.Nonce) *protocol.Tx {
 	return scenario.Sign(w.Genesis.Chain, scenario.Carol, protocol.Request{

@@ -228,6 +228,27 @@ func TestABurnIsPaidOnceAtEveryDepth(t *testing.T) {
 	}
 }
 
+func TestAReorgThatDropsAClaimLetsItsBurnBePaidAgain(t *testing.T) {
+	c := newTestChain(t, 1, shares(8))
+	for _, burn := range []protocol.BurnIndex{4, 5} {
+		c.Submit(c.claim(0, burn, false, 1))
+		c.mine(t)
+	}
+	if _, err := c.Reorg(&Reorg{Depth: 1, Orphans: Drop}, 0, c.settled); err != nil {
+		t.Fatal(err)
+	}
+	if result, _, _ := c.Submit(c.claim(0, 4, false, 2)); !errors.Is(result.Err, protocol.AlreadyClaimed) {
+		t.Errorf("a second claim of the burn below the fork got %v", result.Err)
+	}
+	if result, waiting, _ := c.Submit(c.claim(0, 5, false, 2)); !waiting {
+		t.Errorf("a claim of the burn above the fork got %v", result.Err)
+	}
+	c.mine(t)
+	if claimed := c.Tip().Head().Claimed; claimed != 2 {
+		t.Errorf("%v is claimed", claimed)
+	}
+}
+
 func TestOnlyBlocksThatAreNotFinalAreRemembered(t *testing.T) {
 	c := newTestChain(t, 1, shares(8))
 	for nonce := range protocol.Nonce(500) {

@@ -2,7 +2,6 @@ package scenario
 
 import (
 	"cmp"
-	"flag"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -15,10 +14,11 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-var rewrite = flag.Bool("rewrite", false, "replace the transcripts in testdata with what the code does now")
-
-// TestScripts runs each file in testdata, whose README explains the commands.
-func TestScripts(t *testing.T) {
+// RunScripts runs each .txt file in the calling package's testdata, and compares what its
+// commands print with the transcript in the file. With REWRITE_SCRIPTS set, it replaces the
+// transcripts instead. README.md explains the commands.
+func RunScripts(t *testing.T) {
+	rewrite := os.Getenv("REWRITE_SCRIPTS") != ""
 	paths := must(filepath.Glob("testdata/*.txt"))
 	if len(paths) == 0 {
 		t.Fatal("there are no scripts")
@@ -28,7 +28,7 @@ func TestScripts(t *testing.T) {
 			t.Parallel()
 			want := strings.Split(string(must(os.ReadFile(path))), "\n")
 			got := transcribe(t, want)
-			if *rewrite {
+			if rewrite {
 				if err := os.WriteFile(path, []byte(strings.Join(got, "\n")), 0o644); err != nil {
 					t.Fatal(err)
 				}
@@ -370,7 +370,8 @@ func (s *script) send(name string) {
 			for _, out := range evicted {
 				s.say("%s makes way for %s: %s", s.names[out.ID], name, protocol.CodeOf(out.Err))
 			}
-			if err = result.Err; err == nil && !waiting {
+			err = result.Err
+			if err == nil && !waiting {
 				s.say("%s is already in block %d", name, result.Inclusion.Height)
 			}
 		}
