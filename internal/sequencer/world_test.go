@@ -12,11 +12,10 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/node"
 	"github.com/kestrel-transit/kestrel/internal/rules/account"
-	"github.com/kestrel-transit/kestrel/internal/rules/bridge"
 	"github.com/kestrel-transit/kestrel/internal/rules/chain"
 	"github.com/kestrel-transit/kestrel/internal/rules/rollup"
-	"github.com/kestrel-transit/kestrel/internal/rules/settlement"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
+	"github.com/kestrel-transit/kestrel/lab/basetest"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -37,10 +36,7 @@ type world struct {
 	attempts uint64
 	nonce    protocol.Nonce
 
-	chain    *chain.Chain
-	fixed    []*protocol.Block
-	engine   *settlement.Engine
-	settled  []protocol.Commitment
+	chain    *basetest.Chain
 	outcomes map[protocol.Hash]protocol.Position // of the requests that took effect in fixed blocks
 
 	everPosted []*protocol.Tx // batches, abandoned ones included
@@ -79,10 +75,12 @@ func newWorldWithDeadline(t *testing.T, deadline protocol.Height) *world {
 	var err error
 	w.genesis, err = account.IndexGenesis(g)
 	w.must(err)
-	w.engine = settlement.NewEngine(settlement.Genesis(w.genesis), parallel.Serial)
-	w.settled = []protocol.Commitment{w.engine.Commit()}
-	w.chain = chain.New(w.genesis, w.settled[0], &bridge.Bits{})
-	w.fixed = []*protocol.Block{{Header: w.chain.Fixed()}}
+	w.chain = basetest.NewChain(w.genesis, parallel.Serial)
+	w.chain.Observe = func(_ *protocol.Tx, r rollup.Receipt) {
+		if r.Failure == "" {
+			w.outcomes[r.Request.ID(w.genesis.Chain)] = r.Position
+		}
+	}
 	w.restart(nil)
 	return w
 }
@@ -139,7 +137,7 @@ func (w *world) snapshot() []byte {
 	return leader.Bytes()
 }
 
-func (w *world) tip() protocol.Header { return w.chain.Tip().Head() }
+func (w *world) tip() protocol.Header { return w.chain.Tip() }
 
 func (w *world) request(kind protocol.Kind, from, to int, amount protocol.Amount) *protocol.Request {
 	w.nonce++
@@ -197,10 +195,10 @@ func (w *world) fillFeed() (brought bool) {
 	}
 	for {
 		end, moves := w.batcher.feed.place()
-		if int(end.Through)+1 >= len(w.fixed) {
+		if int(end.Through)+1 >= len(w.chain.Fixed) {
 			return brought
 		}
-		block := w.fixed[end.Through+1]
+		block := w.chain.Fixed[end.Through+1]
 		entries := block.Entries()
 		taken, err := w.batcher.feed.add(moves, entries[len(entries)-int(block.Queue.Length-end.Next):], block.Height)
 		w.must(err)
@@ -258,34 +256,17 @@ func (w *world) run(blocks int) {
 // mine mines blocks with the sequencer away.
 func (w *world) mine(blocks int) {
 	for range blocks {
-		w.settle(w.chain.Mine(0, 0, w.commitment))
-	}
-}
-
-func (w *world) reorg(r chain.Reorg) { w.settle(w.chain.Reorg(&r, 0, w.commitment)) }
-
-func (w *world) commitment(h protocol.Height) (protocol.Commitment, error) { return w.settled[h], nil }
-
-func (w *world) settle(update chain.Update, err error) {
-	w.must(err)
-	for _, block := range update.Fixed {
-		commitment, err := w.engine.Settle(block, settlement.CheckSignatures(parallel.Serial), func(_ *protocol.Tx, r rollup.Receipt) {
-			if r.Failure == "" {
-				w.outcomes[r.Request.ID(w.genesis.Chain)] = r.Position
-			}
-		})
+		_, err := w.chain.Mine(0)
 		w.must(err)
-		w.fixed = append(w.fixed, block)
-		w.settled = append(w.settled, commitment)
 	}
 }
 
-func (w *world) block(height protocol.Height) *protocol.Block {
-	if int(height) < len(w.fixed) {
-		return w.fixed[height]
-	}
-	return w.chain.Recent()[int(height)-len(w.fixed)]
+func (w *world) reorg(r chain.Reorg) {
+	_, err := w.chain.Reorg(r)
+	w.must(err)
 }
+
+func (w *world) block(height protocol.Height) *protocol.Block { return w.chain.Block(height) }
 
 func (w *world) Header(_ context.Context, height protocol.Height) (protocol.Header, error) {
 	return w.block(height).Header, nil
@@ -297,8 +278,8 @@ func (w *world) Block(_ context.Context, height protocol.Height) (*protocol.Bloc
 
 func (w *world) CheckpointWithoutQueue(context.Context) ([]byte, error) {
 	w.checkpoints++
-	w.unseenBelow = w.engine.State.Position()
-	return codec.Encode(w.engine.WithoutQueue().Write), nil
+	w.unseenBelow = w.chain.Engine.State.Position()
+	return codec.Encode(w.chain.Engine.WithoutQueue().Write), nil
 }
 
 func (w *world) Post(_ context.Context, txs ...[]byte) (results []client.Result) {
@@ -308,7 +289,7 @@ func (w *world) Post(_ context.Context, txs ...[]byte) (results []client.Result)
 		if tx.Batch != nil {
 			w.everPosted = append(w.everPosted, tx)
 		}
-		result, _, _ := w.chain.Submit(tx)
+		result, _, _ := w.chain.Rules.Submit(tx)
 		results = append(results, client.Result{ID: tx.ID, Err: result.Err})
 	}
 	return results

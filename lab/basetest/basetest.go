@@ -1,6 +1,6 @@
-// Package basetest is a base chain in memory, for tests of its clients. It runs
-// the real rules and settlement, and makes a block only when asked to, so a test
-// sees the same heights on every run.
+// Package basetest is the base chain in memory, for tests. [Chain] runs the real rules
+// and settlement, and [Base] puts a client's methods in front of it. A block is made
+// only when a test asks for one, so it sees the same heights on every run.
 package basetest
 
 import (
@@ -16,9 +16,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/rules/account"
-	"github.com/kestrel-transit/kestrel/internal/rules/bridge"
 	"github.com/kestrel-transit/kestrel/internal/rules/chain"
-	"github.com/kestrel-transit/kestrel/internal/rules/settlement"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -32,13 +30,10 @@ type Base struct {
 	genesis   *protocol.Genesis
 	sequencer protocol.Signer
 
-	mu          sync.Mutex
-	chain       *chain.Chain
-	engine      *settlement.Engine
-	fixed       []*protocol.Block
-	commitments []protocol.Commitment
-	paid        map[protocol.BurnIndex]protocol.Height // in fixed blocks
-	nonce       protocol.Nonce
+	mu    sync.Mutex
+	chain *Chain
+	paid  map[protocol.BurnIndex]protocol.Height // in fixed blocks
+	nonce protocol.Nonce
 }
 
 // New starts a chain with the shortest deadline and the given accounts.
@@ -55,10 +50,7 @@ func New(t testing.TB, genesis *protocol.Genesis) *Base {
 	b.must(err)
 	b.Params = *params
 	b.ID = indexed.Chain
-	b.engine = settlement.NewEngine(settlement.Genesis(indexed), parallel.Workers(8)).KeepBurns()
-	b.commitments = append(b.commitments, b.engine.Commit())
-	b.chain = chain.New(indexed, b.commitments[0], &bridge.Bits{})
-	b.fixed = append(b.fixed, &protocol.Block{Header: b.chain.Fixed()})
+	b.chain = NewChain(indexed, parallel.Workers(8))
 	return b
 }
 
@@ -83,24 +75,20 @@ func (b *Base) must(err error) {
 func (b *Base) Tip() protocol.Header {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.chain.Tip().Head()
+	return b.chain.Tip()
 }
 
 // Mine makes blocks, and returns the results of the last.
 func (b *Base) Mine(blocks protocol.Height) (results []chain.Result) {
 	for range blocks {
-		results = b.update(func() (chain.Update, error) { return b.chain.Mine(0, 0, b.settled) })
+		results = b.update(func() (chain.Update, error) { return b.chain.Mine(0) })
 	}
 	return results
 }
 
 // Reorg replaces blocks.
 func (b *Base) Reorg(order chain.Reorg) {
-	b.update(func() (chain.Update, error) { return b.chain.Reorg(&order, 0, b.settled) })
-}
-
-func (b *Base) settled(height protocol.Height) (protocol.Commitment, error) {
-	return b.commitments[height], nil
+	b.update(func() (chain.Update, error) { return b.chain.Reorg(order) })
 }
 
 func (b *Base) update(command func() (chain.Update, error)) []chain.Result {
@@ -109,10 +97,6 @@ func (b *Base) update(command func() (chain.Update, error)) []chain.Result {
 	update, err := command()
 	b.must(err)
 	for _, block := range update.Fixed {
-		commitment, err := b.engine.Settle(block, settlement.CheckSignatures(parallel.Workers(8)), nil)
-		b.must(err)
-		b.fixed = append(b.fixed, block)
-		b.commitments = append(b.commitments, commitment)
 		for _, claim := range chain.DigestOf(block).Claims {
 			b.paid[claim.Burn] = block.Height
 		}
@@ -140,9 +124,9 @@ func (b *Base) Send(request *protocol.Request) client.Result {
 // been credited in a block that is fixed.
 func (b *Base) Op(r *protocol.Request) protocol.Op {
 	op := protocol.Op{Kind: r.Kind, Amount: r.Amount, Nonce: r.Nonce, Expiry: r.Expiry, Signature: r.Signature}
-	op.From, _ = b.engine.State.Find(&r.From)
+	op.From, _ = b.chain.Engine.State.Find(&r.From)
 	if r.Kind == protocol.KindPay {
-		op.To, _ = b.engine.State.Find(&r.To)
+		op.To, _ = b.chain.Engine.State.Find(&r.To)
 	} else {
 		op.Recipient = r.To
 	}
@@ -172,7 +156,7 @@ func (b *Base) Submit(_ context.Context, txs ...[]byte) []client.Result {
 	for i, encoded := range txs {
 		tx, err := protocol.DecodeTx(b.ID, encoded)
 		b.must(err)
-		if result, waits, _ := b.chain.Submit(tx); waits {
+		if result, waits, _ := b.chain.Rules.Submit(tx); waits {
 			waiting[tx.ID] = i
 		} else {
 			record(i, result)
@@ -200,20 +184,18 @@ func (b *Base) Genesis(context.Context) (*protocol.Genesis, error) { return b.ge
 func (b *Base) Checkpoint(context.Context) ([]byte, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return codec.Encode(b.engine.Checkpoint.Write), nil
+	return codec.Encode(b.chain.Engine.Checkpoint.Write), nil
 }
 
 // Block returns a block of the current fork.
 func (b *Base) Block(_ context.Context, height protocol.Height) (*protocol.Block, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	switch recent := b.chain.Recent(); {
-	case int(height) < len(b.fixed):
-		return b.fixed[height], nil
-	case int(height) < len(b.fixed)+len(recent):
-		return recent[int(height)-len(b.fixed)], nil
+	block := b.chain.Block(height)
+	if block == nil {
+		return nil, protocol.NotFound
 	}
-	return nil, protocol.NotFound
+	return block, nil
 }
 
 // Header returns a header of the current fork.
@@ -240,8 +222,8 @@ func (b *Base) Accounts(_ context.Context, keys ...protocol.Key) ([]client.BaseA
 	defer b.mu.Unlock()
 	accounts := make([]client.BaseAccount, len(keys))
 	for i := range keys {
-		accounts[i].Balance, accounts[i].NextNonce = b.chain.Tip().Account(&keys[i])
-		accounts[i].Opened = b.chain.Tip().Opened(&keys[i])
+		accounts[i].Balance, accounts[i].NextNonce = b.chain.Rules.Tip().Account(&keys[i])
+		accounts[i].Opened = b.chain.Rules.Tip().Opened(&keys[i])
 	}
 	return accounts, nil
 }
@@ -258,7 +240,7 @@ func (b *Base) Payouts(_ context.Context, indexes ...protocol.BurnIndex) ([]prot
 }
 
 func (b *Base) paidAt(index protocol.BurnIndex) protocol.Height {
-	if payout, recent := b.chain.Payout(index); recent {
+	if payout, recent := b.chain.Rules.Payout(index); recent {
 		return payout.Height
 	}
 	return b.paid[index]
@@ -268,7 +250,7 @@ func (b *Base) paidAt(index protocol.BurnIndex) protocol.Height {
 func (b *Base) Exit(ctx context.Context, key protocol.Key) (client.ExitStatus, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	tip := b.chain.Tip()
+	tip := b.chain.Rules.Tip()
 	activity, opened := tip.Activity(&key)
 	balance, _ := tip.Account(&key)
 	return client.ExitStatus{
@@ -281,7 +263,7 @@ func (b *Base) Exit(ctx context.Context, key protocol.Key) (client.ExitStatus, e
 func (b *Base) Burns(_ context.Context, recipient protocol.Key, from protocol.BurnIndex, limit int) (client.BurnPage, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	page := client.BurnPage{Tip: b.chain.Tip().Head(), Burns: b.finalBurns(recipient, from)}
+	page := client.BurnPage{Tip: b.chain.Tip(), Burns: b.finalBurns(recipient, from)}
 	limit = cmp.Or(limit, 64)
 	if len(page.Burns) > limit {
 		page.More = true
@@ -292,10 +274,10 @@ func (b *Base) Burns(_ context.Context, recipient protocol.Key, from protocol.Bu
 }
 
 func (b *Base) finalBurns(recipient protocol.Key, from protocol.BurnIndex) (burns []client.FinalBurn) {
-	size := b.chain.Tip().Head().Settled.Burns
+	size := b.chain.Tip().Settled.Burns
 	for index := from; index < size; index++ {
-		if b.engine.Burns()[index].Recipient == recipient && b.paid[index] == 0 {
-			claim, err := b.engine.ProveBurn(index, size)
+		if b.chain.Engine.Burns()[index].Recipient == recipient && b.paid[index] == 0 {
+			claim, err := b.chain.Engine.ProveBurn(index, size)
 			b.must(err)
 			burns = append(burns, client.FinalBurn{Claim: claim, Paid: b.paidAt(index)})
 		}
@@ -307,9 +289,9 @@ func (b *Base) finalBurns(recipient protocol.Key, from protocol.BurnIndex) (burn
 func (b *Base) RollupAccount(_ context.Context, key protocol.Key) (client.RollupAccount, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	state := b.commitments[len(b.commitments)-1]
+	state := b.chain.commitments[len(b.chain.commitments)-1]
 	account := client.RollupAccount{Height: state.Height, Clock: state.Clock, StateRoot: state.StateRoot}
-	if leaf, proof, err := b.engine.ProveAccount(&key); err == nil {
+	if leaf, proof, err := b.chain.Engine.ProveAccount(&key); err == nil {
 		account.Open = true
 		account.Leaf = leaf
 		account.Proof = proof

@@ -9,9 +9,8 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/rules/account"
-	"github.com/kestrel-transit/kestrel/internal/rules/bridge"
-	"github.com/kestrel-transit/kestrel/internal/rules/chain"
 	"github.com/kestrel-transit/kestrel/internal/rules/settlement"
+	"github.com/kestrel-transit/kestrel/lab/basetest"
 	"github.com/kestrel-transit/kestrel/lab/bench/workload"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -159,23 +158,16 @@ func (s *story) claim(engine *settlement.Engine, tip *protocol.Header, burn prot
 
 // mine makes the story's blocks, up to a height, from what a script sends after each tip.
 func (s *story) mine(last protocol.Height, script func(*protocol.Header, *settlement.Engine) []*protocol.Tx) {
-	engine := settlement.NewEngine(settlement.Genesis(s.Genesis), parallel.Serial).KeepBurns()
-	commitments := []protocol.Commitment{engine.Commit()}
-	base := chain.New(s.Genesis, commitments[0], &bridge.Bits{})
-	s.blocks = []*protocol.Block{{Header: base.Tip().Head()}}
+	base := basetest.NewChain(s.Genesis, parallel.Serial)
+	s.blocks = []*protocol.Block{{Header: base.Tip()}}
 	for height := protocol.Height(1); height <= last; height++ {
-		for _, tx := range script(new(base.Tip().Head()), engine) {
-			result, _, _ := base.Submit(tx)
+		for _, tx := range script(new(base.Tip()), base.Engine) {
+			result, _, _ := base.Rules.Submit(tx)
 			s.must(result.Err)
 		}
-		update, err := base.Mine(uint64(height)*blockUs/1000, 0, func(h protocol.Height) (protocol.Commitment, error) { return commitments[h], nil })
+		update, err := base.Mine(uint64(height) * blockUs / 1000)
 		s.must(err)
 		s.blocks = append(s.blocks, update.Added...)
-		for _, block := range update.Fixed {
-			commitment, err := engine.Settle(block, settlement.CheckSignatures(parallel.Serial), nil)
-			s.must(err)
-			commitments = append(commitments, commitment)
-		}
 	}
 }
 
