@@ -20,9 +20,9 @@ type Inline struct {
 	service *service
 }
 
-// NewInline returns a replica at genesis. It calls nap to let a little time pass, and halt if the audit fails.
+// NewInline returns a replica at genesis. It calls nap to let a little time pass, and halt if the replica must not go on.
 func NewInline(cfg Config, group Group, base Base, log *slog.Logger, nap func(), halt func(error)) *Inline {
-	s := &sequencer{Config: cfg, env: &node.Env{Log: log}, params: &cfg.Genesis.Params, group: group, base: base}
+	s := &sequencer{Config: cfg, env: &node.Env{Log: log}, params: &cfg.Genesis.Params, group: group, base: base, halt: halt}
 	s.await = func(ctx context.Context, changed <-chan struct{}) {
 		for ctx.Err() == nil {
 			select {
@@ -35,7 +35,8 @@ func NewInline(cfg Config, group Group, base Base, log *slog.Logger, nap func(),
 	}
 	s.metrics = newMetrics(nil, s)
 	s.machine = ordering.New(cfg.Genesis, cfg.Signer, parallel.Serial, ordering.Audit{
-		Later: func(job func()) { job() }, Run: parallel.Serial,
+		Later: ordering.AtOnce,
+		Run:   parallel.Serial,
 		Report: func(_ protocol.Commitment, err error) {
 			if err != nil {
 				halt(err)

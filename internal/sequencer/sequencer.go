@@ -42,9 +42,6 @@ const (
 	// defaultSnapshotAfter is about a minute of log at 30,000 payments a second. A restart
 	// executes all of it again, and with twice as much would not be done in 30 s.
 	defaultSnapshotAfter = 256 << 20
-	// diskFormat numbers the encoding of commands and snapshots. A log in an older one
-	// must be refused: replaying it would skip its taps as malformed, and say nothing.
-	diskFormat = 2
 	// DefaultMaxBacklog is some six million payments, or three minutes at peak.
 	DefaultMaxBacklog = 512 << 20
 	// maxUnanswered bounds the requests that are proposed and not yet executed. They
@@ -127,6 +124,8 @@ type sequencer struct {
 	feed    feed
 	// await returns once changed is closed or ctx has ended. A simulation has its own.
 	await func(ctx context.Context, changed <-chan struct{})
+	// halt ends the replica, with a cause that wraps ErrHalted.
+	halt func(cause error)
 
 	mu      sync.Mutex // taken once for each command, not for each payment
 	machine *ordering.Machine
@@ -147,7 +146,7 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	if cfg.Signer.Key() != cfg.Genesis.Params.Sequencer {
 		return protocol.WrongGenesis.With("the genesis names sequencer %v, and this is %v", cfg.Genesis.Params.Sequencer, cfg.Signer.Key())
 	}
-	lock, err := disk.Lock(cfg.Dir, "sequencer", diskFormat, cfg.Genesis.Chain)
+	lock, err := disk.Lock(cfg.Dir, "sequencer", ordering.FormatVersion, cfg.Genesis.Chain)
 	if err != nil {
 		return err
 	}
@@ -157,11 +156,18 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	ctx, halt := context.WithCancelCause(ctx)
 	defer halt(nil)
 
-	s := &sequencer{Config: cfg, env: env, params: &cfg.Genesis.Params, base: base, await: awaitChange}
-	audit, stopAudit := s.startAudit(halt)
+	s := &sequencer{
+		Config: cfg,
+		env:    env,
+		params: &cfg.Genesis.Params,
+		base:   base,
+		await:  awaitChange,
+		halt:   halt,
+	}
+	audit, stopAudit := s.startAudit()
 	defer stopAudit()
 	s.machine = ordering.New(cfg.Genesis, cfg.Signer, parallel.Workers(cfg.Workers), audit)
-	s.machine.Preallocate(func(job func()) { go job() })
+	s.machine.Preallocate(preallocator(func(job func()) { go job() }))
 	s.metrics = newMetrics(env.Metrics, s)
 	s.replica, err = s.openReplica()
 	if err != nil {
@@ -177,19 +183,24 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	tasks.Go(func() error { s.watchQueue(ctx); return nil })
 	tasks.Go(func() error { s.awaitReplay(ctx); return nil })
 	tasks.Go(func() error { return (&batcher{sequencer: s, commit: s.commit}).run(ctx) })
-	if err := tasks.Wait(); err != nil {
-		return err
+	err = tasks.Wait()
+	cause := context.Cause(ctx)
+	if errors.Is(cause, ErrHalted) {
+		return cause // as it is: it says why, and whatever failed afterwards follows from it
 	}
-	if cause := context.Cause(ctx); errors.Is(cause, ErrHalted) {
-		return cause
-	}
-	return nil
+	return err // as it is: each task says what it was doing
 }
 
-// ErrHalted marks the end of a replica whose state differs from settlement's.
-var ErrHalted = errors.New("the audit failed")
+// ErrHalted marks the end of a replica that a restart would not help: its state differs from
+// settlement's, or its log has an entry that this release cannot read.
+var ErrHalted = errors.New("the sequencer has halted")
 
-func (s *sequencer) startAudit(halt context.CancelCauseFunc) (audit ordering.Audit, stop func()) {
+func (s *sequencer) haltBecause(err error) {
+	s.env.Log.Error("halting", "error", err)
+	s.halt(fmt.Errorf("%w: %w", ErrHalted, err))
+}
+
+func (s *sequencer) startAudit() (audit ordering.Audit, stop func()) {
 	jobs := make(chan func(), maxAuditJobs)
 	var worker sync.WaitGroup
 	worker.Go(func() {
@@ -198,12 +209,18 @@ func (s *sequencer) startAudit(halt context.CancelCauseFunc) (audit ordering.Aud
 		}
 	})
 	audit = ordering.Audit{
-		Later: func(job func()) { jobs <- job },
-		Run:   parallel.Workers(s.Workers).Paced(func() int { return len(jobs) }),
+		Later: func(job func()) (wait func()) {
+			done := make(chan struct{})
+			jobs <- func() {
+				job()
+				close(done)
+			}
+			return func() { <-done }
+		},
+		Run: parallel.Workers(s.Workers).Paced(func() int { return len(jobs) }),
 		Report: func(state protocol.Commitment, err error) {
 			if err != nil {
-				s.env.Log.Error("halting", "error", err)
-				halt(fmt.Errorf("%w: %w", ErrHalted, err))
+				s.haltBecause(fmt.Errorf("the audit failed: %w", err))
 			}
 			s.audited.Store(&state)
 		},
@@ -283,6 +300,11 @@ func (s *sequencer) Apply(command []byte) any {
 	defer s.mu.Unlock()
 	result := s.machine.Apply(command)
 	if _, taps := result.(ordering.Verdicts); !taps {
+		err, _ := result.(error)
+		if errors.Is(err, ordering.ErrUnreadable) {
+			s.haltBecause(err)
+			return err // as it is: the machine's result
+		}
 		s.feed.follow(s.machine.Known())
 	}
 	s.publish()

@@ -94,7 +94,7 @@ func (w *world) must(err error) {
 
 // restart replaces the sequencer by one restored from a snapshot, or by an empty one.
 func (w *world) restart(snapshot []byte) {
-	audit := ordering.Audit{Later: func(job func()) { job() }, Run: parallel.Serial, Report: func(_ protocol.Commitment, err error) {
+	audit := ordering.Audit{Later: ordering.AtOnce, Run: parallel.Serial, Report: func(_ protocol.Commitment, err error) {
 		if err != nil {
 			w.auditErr = err
 		}

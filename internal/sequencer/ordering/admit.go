@@ -12,7 +12,7 @@ import "github.com/kestrel-transit/kestrel/protocol"
 //
 // The attempts are in the replicated log and in snapshots, and nowhere else: no batch or answer
 // holds one. Where one is lost, as with the disks, the payment has noAttempt and opens no gate.
-// Journal entry 075 has the reasons.
+// The reasons are in journal/decisions/075.
 
 // admit confirms a payment only to the attempt that executes it, or did.
 func (m *Machine) admit(tap *Tap, id protocol.Hash, now protocol.Height) Verdict {
@@ -44,7 +44,7 @@ func (m *Machine) earlierAdmission(id protocol.Hash, dropped drop) uint64 {
 }
 
 // admissions is the requests that were not final when a rebase began. It is the machine's
-// own table of that moment, so setting it aside costs nothing however long the tail is.
+// own table of that moment, so setting it aside costs nothing however much is unfinalized.
 type admissions struct {
 	positions
 	// next is the entries after the last that was found. Requests mostly come back in their

@@ -1,23 +1,17 @@
 package ordering
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
 
-	"github.com/kestrel-transit/kestrel/internal/kit/codec"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering/orderingpb"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-const (
-	commandOrder byte = iota + 1
-	commandStep
-	commandStage
-	commandRewind
-	commandAdopt
-	commandRerun
-)
+// ErrUnreadable is the result of a log entry that this release cannot read, and of all that is asked of the
+// machine afterwards. A newer replica may have executed the entry, so this one must halt and not skip it.
+var ErrUnreadable = errors.New("the log has an entry that this release cannot read")
 
 // ErrOvertaken is the result of a Command that was planned from a View which
 // another has since changed. It had no effect.
@@ -29,96 +23,70 @@ var errRebasing = protocol.Unavailable.With("the sequencer is rebasing")
 // Command is a [Step], or one of the parts of a rebase: [Stage], [Rewind], [Adopt] and [Rerun].
 // The size of each is bounded, however far behind the machine is.
 type Command interface {
-	kind() byte
-	write(*codec.Writer)
-	read(r *codec.Reader, chain protocol.Hash)
+	encode(into *orderingpb.Command)
 	// apply changes nothing if it returns an error.
 	apply(*Machine) error
 }
 
-// Encode returns a command that was planned from the View of a revision, for a base tip.
-func Encode(revision uint64, tip Tip, command Command) []byte {
-	return codec.Encode(func(w *codec.Writer) {
-		w.Fixed([]byte{command.kind()})
-		w.Uint(revision)
-		tip.write(w)
-		command.write(w)
-	})
+// Apply executes a log entry that [Order] or [Encode] returned. The result of the first is its
+// Verdicts, and that of the second is nil. Either is an error instead if the entry had no effect.
+func (m *Machine) Apply(entry []byte) any {
+	if m.halted != nil {
+		return m.halted
+	}
+	if len(entry) < prefixSize {
+		return m.halt(fmt.Errorf("it has only %d bytes", len(entry)))
+	}
+	version := entry[0]
+	if version != FormatVersion {
+		return m.halt(fmt.Errorf("it has version %d, not %d", version, FormatVersion))
+	}
+	kind := entry[1]
+	switch kind {
+	case kindTaps:
+		return m.applyTaps(entry[prefixSize:])
+	case kindCommand:
+		return m.applyCommand(entry[prefixSize:])
+	}
+	return m.halt(fmt.Errorf("it is of kind %d", kind))
 }
 
-// Apply executes a command. The result of an Order is its Verdicts, and that of any
-// other is nil. Either is an error instead if the command had no effect.
-func (m *Machine) Apply(encoded []byte) any {
-	if len(encoded) >= 9 && encoded[0] == commandOrder {
-		return m.applyOrder(encoded)
-	}
-	command := newCommand(encoded)
-	if command == nil {
-		return protocol.Malformed.With("not a sequencer command")
-	}
-	var revision uint64
-	var tip Tip
-	err := codec.Decode(encoded[1:], func(r *codec.Reader) {
-		revision = r.Uint()
-		tip = readTip(r)
-		command.read(r, m.genesis.Chain)
-	})
+// halt stops the machine for good. The cause is not wrapped, since its code
+// could pass for a refusal of taps that other replicas have executed.
+func (m *Machine) halt(cause error) error {
+	m.halted = fmt.Errorf("%w: %v", ErrUnreadable, cause)
+	return m.halted
+}
+
+func (m *Machine) applyTaps(body []byte) any {
+	taps, now, err := decodeOrder(m.taps[:0], body)
 	if err != nil {
-		return err
+		return m.halt(err)
 	}
-	if revision != m.revision {
+	m.taps = taps
+	if m.rebase != nil {
+		return errRebasing
+	}
+	return m.order(taps, now)
+}
+
+func (m *Machine) applyCommand(body []byte) error {
+	plan, err := decodeCommand(body, m.genesis.Chain)
+	if err != nil {
+		return m.halt(err)
+	}
+	if plan.revision != m.revision {
 		return ErrOvertaken
 	}
 	seenBefore := m.seen
-	m.seen = tip // the batches that the command seals are dated by it
-	err = command.apply(m)
+	m.seen = plan.tip // the batches that the command seals are dated by it
+	err = plan.command.apply(m)
 	if err != nil {
 		m.seen = seenBefore
 		return err
 	}
 	m.revision++
 	return nil
-}
-
-func newCommand(encoded []byte) Command {
-	if len(encoded) == 0 {
-		return nil
-	}
-	switch encoded[0] {
-	case commandStep:
-		return new(Step)
-	case commandStage:
-		return new(Stage)
-	case commandRewind:
-		return new(Rewind)
-	case commandAdopt:
-		return new(Adopt)
-	case commandRerun:
-		return new(Rerun)
-	}
-	return nil
-}
-
-// Order returns the command that executes taps, at base height now.
-func Order(taps []Tap, now protocol.Height) []byte {
-	command := append(make([]byte, 0, 9+len(taps)*TapSize), commandOrder)
-	command = binary.BigEndian.AppendUint64(command, uint64(now))
-	for i := range taps {
-		command = taps[i].Append(command)
-	}
-	return command
-}
-
-func (m *Machine) applyOrder(encoded []byte) any {
-	if m.rebase != nil {
-		return errRebasing
-	}
-	var err error
-	m.taps, err = DecodeTaps(m.taps[:0], encoded[9:])
-	if err != nil {
-		return err
-	}
-	return m.order(m.taps, protocol.Height(binary.BigEndian.Uint64(encoded[1:])))
 }
 
 // Cursor is a place in the base chain's queue. It may lie inside block Through+1,
@@ -139,26 +107,6 @@ type Step struct {
 	Seal   bool
 	Header protocol.Header   // the tip
 	Posted protocol.BatchRef // the newest batch that has been seen on any fork
-}
-
-func (*Step) kind() byte { return commandStep }
-
-func (s *Step) write(w *codec.Writer) {
-	w.Entries(s.Entries)
-	w.Uint(uint64(s.Through))
-	w.Uint(uint64(s.Clock))
-	writeBool(w, s.Seal)
-	w.Header(&s.Header)
-	w.BatchRef(s.Posted)
-}
-
-func (s *Step) read(r *codec.Reader, _ protocol.Hash) {
-	s.Entries = slices.Clone(r.Entries()) // they may be kept for long, and so without spare room
-	s.Through = r.Height()
-	s.Clock = r.Height()
-	s.Seal = readBool(r)
-	s.Header = r.Header()
-	s.Posted = r.BatchRef()
 }
 
 func (s *Step) apply(m *Machine) error {
@@ -185,7 +133,7 @@ func (s *Step) apply(m *Machine) error {
 	return nil
 }
 
-// finalize moves the batches that settlement has recorded from the tail to the finalized state.
+// finalize moves the batches that settlement has recorded into the finalized state.
 func (m *Machine) finalize(settled protocol.Commitment) {
 	count := 1 + slices.IndexFunc(m.unfinalized, func(b batch) bool { return b.tx.BatchRef() == settled.Batch })
 	if count == 0 {
@@ -203,13 +151,3 @@ func (m *Machine) finalize(settled protocol.Commitment) {
 		m.forced = m.forced[final:]
 	}
 }
-
-func writeBool(w *codec.Writer, value bool) {
-	if value {
-		w.Uint(1)
-	} else {
-		w.Uint(0)
-	}
-}
-
-func readBool(r *codec.Reader) bool { return r.Uint() != 0 }

@@ -12,14 +12,21 @@ import (
 // takes tens of milliseconds a block, which no tap should wait for.
 type Audit struct {
 	// Later runs jobs one at a time, in order, and may return before they have run.
-	Later func(job func())
+	// The function that it returns waits until this job has.
+	Later func(job func()) (wait func())
 	Run   parallel.Runner
 	// Report is called from a job, with a state that matches settlement's, or
 	// with an error, on which the node must halt.
 	Report func(protocol.Commitment, error)
 }
 
-// anchor is the state after the last final batch. Only jobs touch its engine.
+// AtOnce is an Audit.Later that runs each job before it returns.
+func AtOnce(job func()) (wait func()) {
+	job()
+	return func() {}
+}
+
+// finalizedState is the state after the last final batch. Only jobs touch its engine.
 type finalizedState struct {
 	audit  Audit
 	engine *settlement.Engine
@@ -63,7 +70,10 @@ func (f *finalizedState) finalize(batches []batch, settled protocol.Commitment) 
 
 // clone returns a function that waits for a copy of the state as it is now.
 func (f *finalizedState) clone() func() settlement.Checkpoint {
-	copied := make(chan settlement.Checkpoint, 1)
-	f.audit.Later(func() { copied <- f.engine.Clone() })
-	return func() settlement.Checkpoint { return <-copied }
+	var copied settlement.Checkpoint
+	wait := f.audit.Later(func() { copied = f.engine.Clone() })
+	return func() settlement.Checkpoint {
+		wait()
+		return copied
+	}
 }

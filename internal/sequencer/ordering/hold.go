@@ -3,9 +3,9 @@ package ordering
 import "github.com/kestrel-transit/kestrel/protocol"
 
 // A tap that is confirmed now must survive the deepest reorg (P7). It does if the state
-// before it is the same on every fork. That is in doubt in two cases, both of which
+// before it is the same on every fork. That is uncertain in two cases, both of which
 // follow an outage of about D−112 blocks, and the machine then names a height until which
-// no tap should be confirmed. Journal entry 054 has the argument.
+// no tap should be confirmed. The argument is in journal/decisions/054.
 //
 // Only queue entries can change what a batch does when it is run again, so in
 // neither case is there a hold if no entry has been queued since the batch began.
@@ -56,7 +56,12 @@ type Progress struct {
 
 // Progress describes the machine, given the newest batch that has been seen on any fork.
 func (m *Machine) Progress(posted protocol.BatchRef) Progress {
-	progress := Progress{Clock: m.unsafeState.Clock(), Processed: m.unsafeState.Processed().Length, PostBy: m.inheritedPostBy, HeldUntil: m.heldUntil}
+	progress := Progress{
+		Clock:     m.unsafeState.Clock(),
+		Processed: m.unsafeState.Processed().Length,
+		PostBy:    m.inheritedPostBy,
+		HeldUntil: m.heldUntil,
+	}
 	if unposted := m.after(posted); len(unposted) > 0 {
 		progress.PostBy = unposted[0].postBy
 	}
@@ -68,7 +73,7 @@ func (p Progress) MayLack(height protocol.Height, tip *protocol.Header) bool {
 	return p.Clock < height && p.Processed < tip.Queue.Length
 }
 
-// after returns the batches that follow one of the tail, or else all of them.
+// after returns the batches that follow an unfinalized one, or else all of them.
 func (m *Machine) after(ref protocol.BatchRef) []batch {
 	count := ref.Number - m.final.Number
 	if ref.Number <= m.final.Number || count > uint64(len(m.unfinalized)) || m.unfinalized[count-1].tx.ID != ref.ID {

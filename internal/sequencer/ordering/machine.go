@@ -4,13 +4,16 @@
 //
 // The machine holds the rollup twice:
 //
-//	anchor ──batch──batch── … ──batch──open batch──▶ soft
-//	final          the tail: not yet final           confirmed
+//	finalized state ──batch──batch── … ──batch──open batch──▶ unsafe state
+//	as settlement has it     the unfinalized batches          as gates are told
 //
 // The state after a sequencer batch depends only on the batches before it, since
 // the inbox accepts one only if it makes up for any fallback in between. So reorgs
-// and fallbacks never change the tail: either the inbox still takes its unposted
-// end, or that end is cut off and run again, which is a rebase.
+// and fallbacks never change the unfinalized batches: either the inbox still takes
+// those that are not posted, or they are cut off and run again, which is a rebase.
+//
+// The package is pure. Whatever runs on another goroutine goes through a hook that the caller
+// supplies: [Audit], [Preallocator] or a parallel.Runner.
 package ordering
 
 import (
@@ -32,7 +35,17 @@ const sealAtBytes = 512 << 10
 
 const _ = uint(protocol.MaxOpsSize - protocol.MaxOpSize - sealAtBytes) // a batch always fits
 
+// fullBatchSize is the most that a batch's operations take up.
+const fullBatchSize = sealAtBytes + protocol.MaxOpSize
+
 // Machine is one replica's state. It is not safe for concurrent use.
+//
+// Between log entries these hold (journal/decisions/053 and 075):
+//
+//   - executing the unfinalized batches and the open one on the finalized state gives the unsafe state;
+//   - the first unfinalized batch follows final, and each of the others follows the one before;
+//   - the unsafe state's clock <= known.Through;
+//   - executed has every payment or burn that took effect at or after the position forgotten, and no other.
 type Machine struct {
 	genesis *account.Genesis
 	signer  protocol.Signer
@@ -47,7 +60,7 @@ type Machine struct {
 	unfinalized []batch
 	open        *protocol.BatchBuilder
 	openedAt    queuePlace
-	executed    positions // of the tail and the open batch
+	executed    positions // of the unfinalized batches and the open batch
 	forced      []forced  // those of them that came through the queue
 	unsafeState *rollup.State
 	dropped     bounded.Map[protocol.Hash, drop]
@@ -59,10 +72,12 @@ type Machine struct {
 
 	taps []Tap // room for those of one command
 
-	fullBatches *pool[*protocol.BatchBuilder]
+	fullBatches pool[*protocol.BatchBuilder]
+
+	halted error // wraps ErrUnreadable; once it is set, nothing else changes
 }
 
-// marks is how far the machine has followed the base chain.
+// syncState is how far the machine has followed the base chain.
 type syncState struct {
 	known     Cursor          // the queue has been handed to both states up to here
 	seen      Tip             // the base tip that the last Command was made for
@@ -72,7 +87,7 @@ type syncState struct {
 	inheritedPostBy protocol.Height
 }
 
-// batch is a sealed batch of the tail.
+// batch is a sealed batch that is not yet final.
 type batch struct {
 	tx     *protocol.Tx
 	forged []bool // only in one adopted from the base chain,
@@ -108,12 +123,14 @@ func New(genesis *account.Genesis, signer protocol.Signer, urgent parallel.Runne
 }
 
 func (m *Machine) forgetFailures() {
-	m.dropped, m.declined = bounded.NewMap[protocol.Hash, drop](maxDropped), bounded.NewMap[attempt, protocol.Code](maxDeclined)
+	m.dropped = bounded.NewMap[protocol.Hash, drop](maxDropped)
+	m.declined = bounded.NewMap[attempt, protocol.Code](maxDeclined)
 }
 
 // startFrom makes checkpoint the finalized state, with nothing after it.
 func (m *Machine) startFrom(checkpoint settlement.Checkpoint) {
-	m.final, m.forgotten = checkpoint.Batch, checkpoint.State.Position()
+	m.final = checkpoint.Batch
+	m.forgotten = checkpoint.State.Position()
 	m.unsafeState = checkpoint.State.Clone()
 	m.unsafeState.Unshare() // or the first second of taps would copy every account
 	m.finalized.replace(checkpoint)
@@ -146,7 +163,7 @@ func (m *Machine) order(taps []Tap, now protocol.Height) Verdicts {
 		}
 		verdicts[i] = m.decide(&taps[i], now)
 	}
-	return Verdicts{verdicts, m.forgotten}
+	return Verdicts{Each: verdicts, ForgottenBelow: m.forgotten}
 }
 
 // decide answers one tap, and gives a copy of a declined one the same answer.
@@ -178,7 +195,8 @@ const tapsPerWarming = account.WarmAtOnce / 2
 func (m *Machine) warm(taps []Tap) {
 	var keys [account.WarmAtOnce]*protocol.Key
 	for i := range taps {
-		keys[2*i], keys[2*i+1] = &taps[i].Request.From, &taps[i].Request.To
+		keys[2*i] = &taps[i].Request.From
+		keys[2*i+1] = &taps[i].Request.To
 	}
 	m.unsafeState.Warm(keys[:2*len(taps)])
 }
@@ -244,9 +262,8 @@ func (m *Machine) seal() {
 // openBatch starts a batch with room for a little more than the last one held,
 // so that it seldom has to grow while a tap waits.
 func (m *Machine) openBatch(lastSize int) {
-	const full = sealAtBytes + protocol.MaxOpSize
-	size := min(lastSize+lastSize/8, full)
-	m.open = m.fullBatches.take(size == full, func() *protocol.BatchBuilder { return protocol.NewBatchBuilder(size) })
+	size := min(lastSize+lastSize/8, fullBatchSize)
+	m.open = m.fullBatches.take(size == fullBatchSize, func() *protocol.BatchBuilder { return protocol.NewBatchBuilder(size) })
 	m.openedAt = m.queuePlace()
 }
 
@@ -254,7 +271,7 @@ func (m *Machine) queuePlace() queuePlace {
 	return queuePlace{clock: m.unsafeState.Clock(), processed: m.unsafeState.Processed().Length}
 }
 
-// replay executes a sealed batch on the unsafe state, and adds it to the tail. The open batch must be empty.
+// replay executes a sealed batch on the unsafe state, and adds it to the unfinalized ones. The open batch must be empty.
 func (m *Machine) replay(tx *protocol.Tx, forged []bool, postBy protocol.Height) {
 	var failed []int
 	place := 0
@@ -268,7 +285,14 @@ func (m *Machine) replay(tx *protocol.Tx, forged []bool, postBy protocol.Height)
 		}
 		place++
 	})
-	m.unfinalized = append(m.unfinalized, batch{tx: tx, forged: forged, failed: failed, start: m.openedAt, end: m.unsafeState.Position(), postBy: postBy})
+	m.unfinalized = append(m.unfinalized, batch{
+		tx:     tx,
+		forged: forged,
+		failed: failed,
+		start:  m.openedAt,
+		end:    m.unsafeState.Position(),
+		postBy: postBy,
+	})
 	m.openedAt = m.queuePlace()
 }
 
@@ -308,10 +332,22 @@ func (m *Machine) remember(entry applied) applied {
 	return entry
 }
 
+// checkAnswerable fails while the unsafe state is not the confirmed one.
+func (m *Machine) checkAnswerable() error {
+	if m.halted != nil {
+		return m.halted
+	}
+	if m.rebase != nil {
+		return errRebasing
+	}
+	return nil
+}
+
 // Account returns an account's confirmed state.
 func (m *Machine) Account(key *protocol.Key) (protocol.AccountLeaf, error) {
-	if m.rebase != nil {
-		return protocol.AccountLeaf{}, errRebasing
+	err := m.checkAnswerable()
+	if err != nil {
+		return protocol.AccountLeaf{}, err
 	}
 	i, open := m.unsafeState.Find(key)
 	if !open {
@@ -329,8 +365,9 @@ type Confirmation struct {
 
 // Confirmation looks up a request that is not yet final.
 func (m *Machine) Confirmation(id protocol.Hash) (Confirmation, error) {
-	if m.rebase != nil {
-		return Confirmation{}, errRebasing
+	err := m.checkAnswerable()
+	if err != nil {
+		return Confirmation{}, err
 	}
 	if entry, found := m.executed.find(id); found {
 		return Confirmation{Position: entry.position}, nil
@@ -342,7 +379,7 @@ func (m *Machine) Confirmation(id protocol.Hash) (Confirmation, error) {
 }
 
 // Backlog returns the bytes that are confirmed and not in the batches up to posted.
-// If that is no batch of the tail, it is all that is not final.
+// If that is no unfinalized batch, it is all that is not final.
 func (m *Machine) Backlog(posted protocol.BatchRef) int {
 	backlog := len(m.open.Ops())
 	for _, b := range m.after(posted) {

@@ -2,57 +2,48 @@ package ordering
 
 import "github.com/kestrel-transit/kestrel/protocol"
 
-// touchEvery elements are at most a page, for everything that is kept in stock.
+// touchEvery elements are at most a page, for everything that is preallocated.
 const touchEvery = 64
 
-// Preallocate has the machine's large pieces of memory made before it needs them, by
-// jobs that aside may run on any goroutine. No result depends on when, or whether, it does.
+// Preallocator makes buffers of one kind before they are needed, by calling build on any goroutine.
+// The take that it returns never waits. It hands out a buffer that is ready, each at most once, or else nil.
+type Preallocator func(build func() any) (take func() any)
+
+// Preallocate has the machine's largest buffers made before it needs them. No result
+// depends on when, or whether, they are.
 //
-// The heap grows with the tail, and the first write to each new page waits for the
+// The heap grows with the unfinalized batches, and the first write to each new page waits for the
 // kernel, and on a virtual machine for its host too. At ten times the peak that
 // would take much of the time that the one goroutine which executes has to spare.
-func (m *Machine) Preallocate(aside func(job func())) {
-	m.fullBatches, m.executed.pool = newPool(aside, touchBatch), newPool(aside, touchGeneration)
-}
-
-// stock keeps one piece of the largest size ready. A nil stock keeps none.
-type pool[T any] struct {
-	aside func(job func())
-	touch func(T)
-	ready chan T
-}
-
-func newPool[T any](aside func(job func()), touch func(T)) *pool[T] {
-	return &pool[T]{aside: aside, touch: touch, ready: make(chan T, 1)}
-}
-
-// take returns what fresh does, and after a piece of the largest size has the next one made ready.
-func (s *pool[T]) take(largest bool, fresh func() T) T {
-	if s == nil || !largest {
-		return fresh()
-	}
-	defer s.aside(func() {
-		next := fresh()
-		s.touch(next)
-		select {
-		case s.ready <- next:
-		default:
-		}
+func (m *Machine) Preallocate(preallocator Preallocator) {
+	m.fullBatches.takeReady = preallocator(func() any {
+		builder := protocol.NewBatchBuilder(fullBatchSize)
+		touch(builder.Ops()) // it is empty, so all of its room lies in that slice's capacity
+		return builder
 	})
-	select {
-	case piece := <-s.ready:
-		return piece
-	default:
-		return fresh()
-	}
+	m.executed.pool.takeReady = preallocator(func() any {
+		g := newGeneration(generationSize)
+		touch(g.entries)
+		touch(g.slots)
+		return g
+	})
 }
 
-// touchBatch takes an empty batch, all of whose room lies in the capacity of its operations.
-func touchBatch(b *protocol.BatchBuilder) { touch(b.Ops()) }
+// pool has preallocated buffers of the largest size. The zero value has none.
+type pool[T any] struct {
+	takeReady func() any
+}
 
-func touchGeneration(g generation) {
-	touch(g.entries)
-	touch(g.slots)
+// take returns a preallocated buffer if the largest size is wanted and one is ready, and otherwise what fresh does.
+func (p pool[T]) take(largest bool, fresh func() T) T {
+	if p.takeReady == nil || !largest {
+		return fresh()
+	}
+	buffer, ready := p.takeReady().(T)
+	if !ready {
+		return fresh()
+	}
+	return buffer
 }
 
 // touch writes to every page of a slice that is all zeros, up to its capacity. It does not

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// generationSize is some nine seconds of payments at peak, so a full tail has 16
-	// generations. With a table for each batch it had hundreds, and after an outage,
+	// generationSize is some nine seconds of payments at peak, so all that is not final
+	// fills 16 generations. With a table for each batch it had hundreds, and after an outage,
 	// when most of what arrives is a second copy, searching them could not keep up.
 	generationSize = 1 << placeBits
 	// The first generations are smaller, so that a small chain takes little memory.
@@ -31,9 +31,9 @@ const (
 // appends to a list, and a small table catches up with that a few hundred at a time.
 // The zero value is empty.
 type positions struct {
-	generations []generation // oldest first
-	forgotten   protocol.Position
-	pool        *pool[generation]
+	generations []generation      // oldest first
+	forgotten   protocol.Position // entries below it count as absent
+	pool        pool[generation]
 }
 
 type generation struct {
@@ -110,7 +110,7 @@ func (p *positions) findFrom(id protocol.Hash) []applied {
 				continue
 			}
 			from := g.entries[slot&placeMask:]
-			// A replica that came from a snapshot has nothing below the floor, and all must agree.
+			// A replica that came from a snapshot has nothing below that position, and all must agree.
 			if from[0].position < p.forgotten {
 				return nil
 			}
@@ -120,7 +120,7 @@ func (p *positions) findFrom(id protocol.Hash) []applied {
 	return nil
 }
 
-// entries returns those from the floor on. Whatever p does later leaves them as they are.
+// entries returns those that are not forgotten. Whatever p does later leaves them as they are.
 func (p *positions) entries() entryRuns {
 	runs := make(entryRuns, len(p.generations))
 	for i, g := range p.generations {

@@ -13,7 +13,7 @@ func TestPositionsAreFoundUntilFinalOrCut(t *testing.T) {
 		return id
 	}
 	const forgotten, cut, end = generationSize + 10, 2*generationSize - 10, 2*generationSize + 10
-	p := positions{pool: newPool(func(job func()) { go job() }, touchGeneration)}
+	p := positions{pool: pool[generation]{takeReady: func() any { return newGeneration(generationSize) }}}
 	for position := range protocol.Position(end) {
 		p.add(applied{id: id(position), position: position})
 	}

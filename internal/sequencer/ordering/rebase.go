@@ -13,7 +13,7 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// rebase is what is left to do of a rebase, which makes the tail postable again:
+// rebase is what is left to do of a rebase, which makes the unfinalized batches postable again:
 //
 //	Stage …   a checkpoint of the base chain, piece by piece, if one is needed
 //	Rewind    to the newest batch of ours that is posted, or to that checkpoint
@@ -23,7 +23,7 @@ import (
 //
 // All of it is replicated, so a new leader or a restarted replica carries on from any
 // command. A further Rewind may come at any point, and loses nothing that was confirmed.
-// Journal entry 053 has the reasons.
+// The reasons are in journal/decisions/053.
 type rebase struct {
 	abandoned []abandoned     // what has yet to be run again, oldest first
 	undone    []forced        // forced requests that had taken effect, and have yet to be processed again
@@ -47,18 +47,6 @@ type Stage struct {
 	Piece []byte
 }
 
-func (*Stage) kind() byte { return commandStage }
-
-func (s *Stage) write(w *codec.Writer) {
-	writeBool(w, s.First)
-	w.Bytes(s.Piece)
-}
-
-func (s *Stage) read(r *codec.Reader, _ protocol.Hash) {
-	s.First = readBool(r)
-	s.Piece = r.Bytes()
-}
-
 func (s *Stage) apply(m *Machine) error {
 	if s.First {
 		m.staged = nil
@@ -76,24 +64,10 @@ type Rewind struct {
 	Queued       protocol.QueueIndex // the length of the queue at the tip
 }
 
-func (*Rewind) kind() byte { return commandRewind }
-
-func (c *Rewind) write(w *codec.Writer) {
-	w.BatchRef(c.Keep)
-	writeBool(w, c.ToCheckpoint)
-	w.Uint(uint64(c.Queued))
-}
-
-func (c *Rewind) read(r *codec.Reader, _ protocol.Hash) {
-	c.Keep = r.BatchRef()
-	c.ToCheckpoint = readBool(r)
-	c.Queued = protocol.QueueIndex(r.Uint())
-}
-
 func (c *Rewind) apply(m *Machine) error {
 	view := m.View()
 	if !view.Holds(c.Keep) {
-		return fmt.Errorf("the rebase keeps batch %d, which is not in the tail", c.Keep.Number)
+		return fmt.Errorf("the rebase keeps batch %d, which is neither the last final one nor unfinalized", c.Keep.Number)
 	}
 	var checkpoint settlement.Checkpoint
 	if c.ToCheckpoint {
@@ -128,7 +102,7 @@ func (m *Machine) readStaged() (settlement.Checkpoint, error) {
 	var checkpoint settlement.Checkpoint
 	err := codec.Read(io.MultiReader(pieces...), func(r *codec.Reader) { checkpoint = settlement.ReadCheckpoint(r, m.genesis) })
 	if err != nil {
-		return checkpoint, err
+		return checkpoint, fmt.Errorf("decoding its %d pieces: %w", len(pieces), err)
 	}
 	if checkpoint.State.WaitingCount() > 0 {
 		return checkpoint, errors.New("it holds waiting entries")
@@ -136,7 +110,7 @@ func (m *Machine) readStaged() (settlement.Checkpoint, error) {
 	return checkpoint, nil
 }
 
-// abandonAfter cuts the tail down to its first few batches, and sets the rest aside to be run again.
+// abandonAfter keeps the first few unfinalized batches, and sets the rest aside to be run again.
 func (m *Machine) abandonAfter(keep int) {
 	keptEnd := m.forgotten
 	if keep > 0 {
@@ -162,7 +136,8 @@ func (m *Machine) abandonAfter(keep int) {
 }
 
 func (m *Machine) rewindToKept() {
-	m.unsafeState = m.finalized.clone()().State
+	awaitClone := m.finalized.clone()
+	m.unsafeState = awaitClone().State
 	for _, kept := range m.unfinalized {
 		settlement.ExecuteOps(m.unsafeState, kept.tx.Batch.Ops, kept.forged, nil)
 	}
@@ -178,8 +153,10 @@ func (m *Machine) rewindToCheckpoint(checkpoint settlement.Checkpoint) {
 	})
 	m.known = Cursor{Through: checkpoint.State.Clock(), Next: checkpoint.State.Processed().Length}
 	m.startFrom(checkpoint)
-	for r := m.rebase; len(r.undone) > 0 && r.undone[0].index < m.known.Next; r.undone = r.undone[1:] {
+	r := m.rebase
+	for len(r.undone) > 0 && r.undone[0].index < m.known.Next {
 		m.markDropped(r.undone[0].id, inside)
+		r.undone = r.undone[1:]
 	}
 }
 
@@ -205,12 +182,6 @@ type Adopt struct {
 	Forged []bool
 }
 
-func (*Adopt) kind() byte { return commandAdopt }
-
-func (a *Adopt) write(w *codec.Writer) { writeBatch(w, a.Tx, a.Forged) }
-
-func (a *Adopt) read(r *codec.Reader, chain protocol.Hash) { a.Tx, a.Forged = readBatch(r, chain) }
-
 func (a *Adopt) apply(m *Machine) error {
 	if m.rebase == nil || m.rebase.rerunning || len(m.open.Ops()) > 0 {
 		return errOutOfTurn
@@ -229,12 +200,6 @@ type Rerun struct {
 	Limit int
 }
 
-func (*Rerun) kind() byte { return commandRerun }
-
-func (c *Rerun) write(w *codec.Writer) { w.Len(c.Limit) }
-
-func (c *Rerun) read(r *codec.Reader, _ protocol.Hash) { c.Limit = int(r.Uint()) }
-
 func (c *Rerun) apply(m *Machine) error {
 	r := m.rebase
 	if r == nil || m.known.Through < r.clock {
@@ -247,10 +212,12 @@ func (c *Rerun) apply(m *Machine) error {
 	r.rerunning = true
 	// The queue alone numbers the keys, and it is known as far as when the operations were made.
 	again := &rerun{Machine: m, names: m.unsafeState.Keys()}
-	for work := 0; len(r.abandoned) > 0 && work < max(c.Limit, 1); r.abandoned = r.abandoned[1:] {
+	work := 0
+	for len(r.abandoned) > 0 && work < max(c.Limit, 1) {
 		processed := m.unsafeState.Processed().Length
 		work += again.runAgain(r.abandoned[0])
 		work += int(m.unsafeState.Processed().Length - processed)
+		r.abandoned = r.abandoned[1:]
 	}
 	if len(r.abandoned) > 0 {
 		return nil

@@ -1,112 +1,161 @@
 package ordering
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"slices"
 
+	"github.com/kestrel-transit/kestrel/internal/kit/bounded"
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
+	"github.com/kestrel-transit/kestrel/internal/kit/versioned"
 	"github.com/kestrel-transit/kestrel/internal/rules/settlement"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering/orderingpb"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// Snapshot captures the machine. The function that it returns may be called
-// later, from any goroutine. The unsafe state is left out: it follows from the rest.
+// snapshot is the machine at one moment. It shares only what never changes. The unsafe state is
+// left out, since it follows from the rest.
+//
+// It is encoded as an orderingpb.SnapshotHead, with its length, and then the other fields in this order.
+type snapshot struct {
+	head        *orderingpb.SnapshotHead
+	finalized   func() settlement.Checkpoint
+	unfinalized []batch
+	open        protocol.Ops
+	executed    entryRuns
+	dropped     []bounded.Write[protocol.Hash, drop]
+	declined    []bounded.Write[attempt, protocol.Code]
+	staged      [][]byte
+	rebase      *rebase   // nil unless one is under way
+	admissions  entryRuns // of that rebase
+}
+
+// Snapshot captures the machine. The function that it returns may be called later, from any goroutine.
 func (m *Machine) Snapshot() func(io.Writer) error {
-	finalized := m.finalized.clone()
-	unfinalized := slices.Clone(m.unfinalized)
-	open := m.open.Ops()
-	executed := m.executed.entries()
-	dropped := m.dropped.History()
-	declined := m.declined.History()
-	syncState := m.syncState
-	staged := m.staged
-	var unfinished *rebase
-	var before entryRuns
-	if m.rebase != nil {
-		unfinished = new(*m.rebase) // the elements of its lists never change
-		before = m.rebase.before.entries()
+	halted := m.halted
+	if halted != nil {
+		// The snapshot would take the place of an entry that was never executed.
+		return func(io.Writer) error { return halted }
 	}
-	return func(out io.Writer) error {
-		return codec.Write(out, func(w *codec.Writer) {
-			finalized().Write(w)
-			w.Len(len(unfinalized))
-			for _, b := range unfinalized {
-				writeBatch(w, b.tx, b.forged)
-				w.Uint(uint64(b.postBy))
-			}
-			w.Bytes(open)
-			writeAttempts(w, executed)
-			syncState.write(w)
-			w.Len(len(dropped))
-			for _, d := range dropped {
-				w.Fixed(d.Key[:])
-				w.Bytes([]byte(d.Value.failure))
-				w.Uint(d.Value.instead)
-				w.Uint(d.Value.admittedBy)
-			}
-			w.Len(len(declined))
-			for _, d := range declined {
-				w.Fixed(d.Key.request[:])
-				w.Uint(d.Key.number)
-				w.Bytes([]byte(d.Value))
-			}
-			w.Len(len(staged))
-			for _, piece := range staged {
-				w.Bytes(piece)
-			}
-			writeBool(w, unfinished != nil)
-			if unfinished != nil {
-				unfinished.write(w)
-				writeAdmissions(w, before)
-			}
-		})
+	s := &snapshot{
+		head:        m.snapshotHead(),
+		finalized:   m.finalized.clone(),
+		unfinalized: slices.Clone(m.unfinalized),
+		open:        m.open.Ops(),
+		executed:    m.executed.entries(),
+		dropped:     m.dropped.History(),
+		declined:    m.declined.History(),
+		staged:      m.staged,
+	}
+	if m.rebase != nil {
+		s.rebase = new(*m.rebase) // the elements of its lists never change
+		s.admissions = m.rebase.before.entries()
+	}
+	return func(out io.Writer) error { return codec.Write(out, s.write) }
+}
+
+func (m *Machine) snapshotHead() *orderingpb.SnapshotHead {
+	head := &orderingpb.SnapshotHead{
+		Version:         FormatVersion,
+		KnownThrough:    uint64(m.known.Through),
+		KnownNext:       uint64(m.known.Next),
+		Seen:            encodeTip(m.seen),
+		Revision:        m.revision,
+		HeldUntil:       uint64(m.heldUntil),
+		InheritedPostBy: uint64(m.inheritedPostBy),
+	}
+	if m.rebase != nil {
+		head.Rebase = &orderingpb.Rebase{
+			Clock:     uint64(m.rebase.clock),
+			Instead:   m.rebase.instead,
+			Rerunning: m.rebase.rerunning,
+		}
+	}
+	return head
+}
+
+func (s *snapshot) write(w *codec.Writer) {
+	w.Bytes(versioned.Marshal(s.head))
+	s.finalized().Write(w)
+	w.Len(len(s.unfinalized))
+	for _, b := range s.unfinalized {
+		writeBatch(w, b.tx, b.forged)
+		w.Uint(uint64(b.postBy))
+	}
+	w.Bytes(s.open)
+	writeAttempts(w, s.executed)
+	w.Len(len(s.dropped))
+	for _, d := range s.dropped {
+		w.Fixed(d.Key[:])
+		w.Bytes([]byte(d.Value.failure))
+		w.Uint(d.Value.instead)
+		w.Uint(d.Value.admittedBy)
+	}
+	w.Len(len(s.declined))
+	for _, d := range s.declined {
+		w.Fixed(d.Key.request[:])
+		w.Uint(d.Key.number)
+		w.Bytes([]byte(d.Value))
+	}
+	w.Len(len(s.staged))
+	for _, piece := range s.staged {
+		w.Bytes(piece)
+	}
+	if s.rebase != nil {
+		s.rebase.write(w)
+		writeAdmissions(w, s.admissions)
 	}
 }
 
 // Restore replaces the machine by a snapshot. After an error it must not be used.
-func (m *Machine) Restore(in io.Reader) error {
-	return codec.Read(in, func(r *codec.Reader) {
-		finalized := settlement.ReadCheckpoint(r, m.genesis)
-		if !r.OK() {
-			return
+func (m *Machine) Restore(in io.Reader) error { return codec.Read(in, m.restore) }
+
+func (m *Machine) restore(r *codec.Reader) {
+	head := new(orderingpb.SnapshotHead)
+	r.Fail(versioned.Unmarshal(r.Bytes(), head, FormatVersion))
+	if !r.OK() {
+		return
+	}
+	finalized := settlement.ReadCheckpoint(r, m.genesis)
+	if !r.OK() {
+		return
+	}
+	m.rebase = nil
+	m.staged = nil
+	m.forgetFailures()
+	m.startFrom(finalized)
+	for range r.Each {
+		tx, forged := readBatch(r, m.genesis.Chain)
+		postBy := r.Height()
+		if r.OK() {
+			m.replay(tx, forged, postBy)
 		}
-		m.rebase = nil
-		m.staged = nil
-		m.forgetFailures()
-		m.startFrom(finalized)
-		for range r.Each {
-			tx, forged := readBatch(r, m.genesis.Chain)
-			postBy := r.Height()
-			if r.OK() {
-				m.replay(tx, forged, postBy)
-			}
-		}
-		open := protocol.Ops(r.Bytes())
-		settlement.ExecuteOps(m.unsafeState, open, nil, m.record)
-		for _, op := range open.All() {
-			m.open.Add(op)
-		}
-		readAttempts(r, m.executed.entries())
-		m.syncState = readSyncState(r)
-		for range r.Each {
-			m.dropped.Push(r.Hash(), drop{failure: protocol.Code(r.Bytes()), instead: r.Uint(), admittedBy: r.Uint()})
-		}
-		for range r.Each {
-			m.declined.Push(attempt{r.Hash(), r.Uint()}, protocol.Code(r.Bytes()))
-		}
-		for range r.Each {
-			m.staged = append(m.staged, r.Bytes())
-		}
-		if readBool(r) {
-			m.rebase = readRebase(r)
-			m.rebase.before = readAdmissions(r)
-		}
-	})
+	}
+	open := protocol.Ops(r.Bytes())
+	settlement.ExecuteOps(m.unsafeState, open, nil, m.record)
+	for _, op := range open.All() {
+		m.open.Add(op)
+	}
+	readAttempts(r, m.executed.entries())
+	m.syncState = decodeSyncState(head)
+	for range r.Each {
+		id := r.Hash()
+		m.dropped.Push(id, drop{failure: protocol.Code(r.Bytes()), instead: r.Uint(), admittedBy: r.Uint()})
+	}
+	for range r.Each {
+		declined := attempt{request: r.Hash(), number: r.Uint()}
+		m.declined.Push(declined, protocol.Code(r.Bytes()))
+	}
+	for range r.Each {
+		m.staged = append(m.staged, r.Bytes())
+	}
+	if head.GetRebase() != nil {
+		m.rebase = readRebase(r, head.GetRebase())
+		m.rebase.before = readAdmissions(r)
+	}
 }
 
-// writeAttempts leaves out the IDs and positions, which follow from the tail.
+// writeAttempts leaves out the IDs and positions, which follow from the batches.
 func writeAttempts(w *codec.Writer, executed entryRuns) {
 	w.Len(executed.count())
 	for entry := range executed.all {
@@ -114,7 +163,7 @@ func writeAttempts(w *codec.Writer, executed entryRuns) {
 	}
 }
 
-// readAttempts fills in the entries that replaying the tail has just made, and that nothing shares yet.
+// readAttempts fills in the entries that replaying the batches has just made, and that nothing shares yet.
 func readAttempts(r *codec.Reader, executed entryRuns) {
 	count := r.Uint()
 	if count != uint64(executed.count()) {
@@ -141,29 +190,18 @@ func readAdmissions(r *codec.Reader) admissions {
 	return before
 }
 
-func (k *syncState) write(w *codec.Writer) {
-	w.Uint(uint64(k.known.Through))
-	w.Uint(uint64(k.known.Next))
-	k.seen.write(w)
-	w.Uint(k.revision)
-	w.Uint(uint64(k.heldUntil))
-	w.Uint(uint64(k.inheritedPostBy))
-}
-
-func readSyncState(r *codec.Reader) syncState {
+func decodeSyncState(head *orderingpb.SnapshotHead) syncState {
 	return syncState{
-		known:           Cursor{Through: r.Height(), Next: protocol.QueueIndex(r.Uint())},
-		seen:            readTip(r),
-		revision:        r.Uint(),
-		heldUntil:       r.Height(),
-		inheritedPostBy: r.Height(),
+		known:           Cursor{Through: protocol.Height(head.GetKnownThrough()), Next: protocol.QueueIndex(head.GetKnownNext())},
+		seen:            decodeTip(head.GetSeen()),
+		revision:        head.GetRevision(),
+		heldUntil:       protocol.Height(head.GetHeldUntil()),
+		inheritedPostBy: protocol.Height(head.GetInheritedPostBy()),
 	}
 }
 
+// write writes the lists, which the snapshot's head leaves out.
 func (b *rebase) write(w *codec.Writer) {
-	w.Uint(uint64(b.clock))
-	w.Uint(b.instead)
-	writeBool(w, b.rerunning)
 	w.Len(len(b.abandoned))
 	for _, old := range b.abandoned {
 		w.Bytes(old.ops)
@@ -179,8 +217,8 @@ func (b *rebase) write(w *codec.Writer) {
 	}
 }
 
-func readRebase(r *codec.Reader) *rebase {
-	b := &rebase{clock: r.Height(), instead: r.Uint(), rerunning: readBool(r)}
+func readRebase(r *codec.Reader, head *orderingpb.Rebase) *rebase {
+	b := &rebase{clock: protocol.Height(head.GetClock()), instead: head.GetInstead(), rerunning: head.GetRerunning()}
 	for range r.Each {
 		old := abandoned{ops: r.Bytes()}
 		for range r.Each {
@@ -196,32 +234,23 @@ func readRebase(r *codec.Reader) *rebase {
 
 func writeBatch(w *codec.Writer, tx *protocol.Tx, forged []bool) {
 	w.Bytes(tx.Encoded)
-	var places []int
-	for i := range forged {
-		if forged[i] {
-			places = append(places, i)
-		}
-	}
+	places := forgedPlaces(forged)
 	w.Len(len(places))
-	for _, i := range places {
-		w.Uint(uint64(i))
+	for _, place := range places {
+		w.Uint(place)
 	}
 }
 
-func readBatch(r *codec.Reader, chain protocol.Hash) (tx *protocol.Tx, forged []bool) {
-	tx = r.Tx(chain)
-	if r.OK() && tx.Batch == nil {
-		r.Fail(errors.New("a batch was expected"))
-	}
+func readBatch(r *codec.Reader, chain protocol.Hash) (*protocol.Tx, []bool) {
+	tx := r.Tx(chain)
+	var places []uint64
 	for range r.Each {
-		if forged == nil {
-			forged = make([]bool, tx.Batch.Shape.Requests)
-		}
-		if i := r.Uint(); i < uint64(len(forged)) {
-			forged[i] = true
-		} else {
-			r.Fail(errors.New("a forgery lies outside its batch"))
-		}
+		places = append(places, r.Uint())
 	}
+	if !r.OK() {
+		return nil, nil
+	}
+	forged, err := forgedFlags(tx, places)
+	r.Fail(err)
 	return tx, forged
 }

@@ -1,7 +1,6 @@
 package ordering
 
 import (
-	"github.com/kestrel-transit/kestrel/internal/kit/codec"
 	"github.com/kestrel-transit/kestrel/internal/rules/bridge"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -13,19 +12,12 @@ type Tip struct {
 }
 
 // TipOf returns the place of a header among tips.
-func TipOf(h *protocol.Header) Tip { return Tip{h.Fork, h.Height} }
+func TipOf(h *protocol.Header) Tip { return Tip{Fork: h.Fork, Height: h.Height} }
 
 // Before reports whether t is an older tip than other.
 func (t Tip) Before(other Tip) bool {
 	return t.Fork < other.Fork || t.Fork == other.Fork && t.Height < other.Height
 }
-
-func (t Tip) write(w *codec.Writer) {
-	w.Uint(t.Fork)
-	w.Uint(uint64(t.Height))
-}
-
-func readTip(r *codec.Reader) Tip { return Tip{Fork: r.Uint(), Height: r.Height()} }
 
 // View is what the leader needs to know of the machine in order to plan its
 // next Command. It does not change when the machine does.
@@ -43,66 +35,71 @@ type View struct {
 	RerunClock protocol.Height // the queue must be known up to here for that
 	RerunBytes int             // what is still to be run again
 
-	ends []protocol.Position // the positions after Final and after each batch of Tail
+	ends []protocol.Position // the positions after Final and after each batch of Unfinalized
 }
 
 // View describes the machine as it is now.
 func (m *Machine) View() View {
-	o := View{
-		Revision: m.revision, Seen: m.seen, Final: m.final, Open: m.open.Shape(), Clock: m.unsafeState.Clock(), Known: m.known,
-		ends: []protocol.Position{m.forgotten},
+	v := View{
+		Revision: m.revision,
+		Seen:     m.seen,
+		Final:    m.final,
+		Open:     m.open.Shape(),
+		Clock:    m.unsafeState.Clock(),
+		Known:    m.known,
+		ends:     []protocol.Position{m.forgotten},
 	}
 	for _, b := range m.unfinalized {
-		o.Unfinalized = append(o.Unfinalized, b.tx)
-		o.ends = append(o.ends, b.end)
+		v.Unfinalized = append(v.Unfinalized, b.tx)
+		v.ends = append(v.ends, b.end)
 	}
 	if r := m.rebase; r != nil {
-		o.Rebasing = true
-		o.Rerunning = r.rerunning
-		o.RerunClock = r.clock
+		v.Rebasing = true
+		v.Rerunning = r.rerunning
+		v.RerunClock = r.clock
 		for _, old := range r.abandoned {
-			o.RerunBytes += len(old.ops)
+			v.RerunBytes += len(old.ops)
 		}
 	}
-	return o
+	return v
 }
 
 // FinalByFallbacks returns how many entries fallbacks have processed since the inbox's latest
 // batch, which the view must Hold, in blocks that are final. The finalized state has yet to process those.
-func (o *View) FinalByFallbacks(tip *protocol.Header) uint64 {
-	end := o.ends[tip.Inbox.Batch.Number-o.Final.Number]
+func (v *View) FinalByFallbacks(tip *protocol.Header) uint64 {
+	end := v.ends[tip.Inbox.Batch.Number-v.Final.Number]
 	if tip.Settled.Batch != tip.Inbox.Batch || tip.Settled.Position < end {
 		return 0
 	}
 	return uint64(tip.Settled.Position - end)
 }
 
-// Holds reports whether ref is the last final batch or one of the tail.
-func (o *View) Holds(ref protocol.BatchRef) bool {
-	if ref.Number <= o.Final.Number {
-		return ref == o.Final
+// Holds reports whether ref is the last final batch or an unfinalized one.
+func (v *View) Holds(ref protocol.BatchRef) bool {
+	if ref.Number <= v.Final.Number {
+		return ref == v.Final
 	}
-	i := ref.Number - o.Final.Number - 1
-	return i < uint64(len(o.Unfinalized)) && o.Unfinalized[i].ID == ref.ID
+	i := ref.Number - v.Final.Number - 1
+	return i < uint64(len(v.Unfinalized)) && v.Unfinalized[i].ID == ref.ID
 }
 
 // After returns the batches that follow one which the view Holds.
-func (o *View) After(ref protocol.BatchRef) []*protocol.Tx {
-	return o.Unfinalized[ref.Number-o.Final.Number:]
+func (v *View) After(ref protocol.BatchRef) []*protocol.Tx {
+	return v.Unfinalized[ref.Number-v.Final.Number:]
 }
 
-// Standing is how the tail relates to a base tip.
+// SyncStatus is how the unfinalized batches relate to a base tip.
 type SyncStatus uint8
 
 const (
-	// InSync: the inbox will take the tail's unposted end.
+	// InSync: the inbox will take those that are not posted yet.
 	InSync SyncStatus = iota
 	// Ahead: the machine has already acted on a later tip than this one.
 	Ahead
 	// Stale: the inbox would refuse the next batch, because it has grown too old
 	// or a fallback has overtaken it.
 	Stale
-	// Diverged: the inbox holds a batch that the tail does not. It was abandoned
+	// Diverged: the inbox holds a batch that the machine does not. It was abandoned
 	// in a rebase and mined after all, or the replicas have lost their disks.
 	Diverged
 	// Unfinished: a rebase is under way, and what it has done so far is good.
@@ -110,28 +107,28 @@ const (
 )
 
 func (s SyncStatus) String() string {
-	return [...]string{"in step", "ahead", "stale", "diverged", "unfinished"}[s]
+	return [...]string{"in sync", "ahead", "stale", "diverged", "unfinished"}[s]
 }
 
-// Standing judges the tail against a tip. Stale and Diverged call for a Rewind.
-func (o *View) SyncStatus(params *protocol.Params, tip *protocol.Header) SyncStatus {
-	if TipOf(tip).Before(o.Seen) {
+// SyncStatus compares the unfinalized batches with a tip. Stale and Diverged call for a Rewind.
+func (v *View) SyncStatus(params *protocol.Params, tip *protocol.Header) SyncStatus {
+	if TipOf(tip).Before(v.Seen) {
 		return Ahead
 	}
-	if !o.Holds(tip.Inbox.Batch) {
+	if !v.Holds(tip.Inbox.Batch) {
 		return Diverged
 	}
-	// Clocks only rise along the tail, so the first unposted batch decides.
-	next := o.Open
-	if unposted := o.After(tip.Inbox.Batch); len(unposted) > 0 {
+	// Clocks only rise from batch to batch, so the first unposted batch decides.
+	next := v.Open
+	if unposted := v.After(tip.Inbox.Batch); len(unposted) > 0 {
 		next = unposted[0].Batch.Shape
-	} else if o.Rebasing && !o.Rerunning {
+	} else if v.Rebasing && !v.Rerunning {
 		return Unfinished // the next batch holds no request yet, so it can still get any clock
 	}
 	if bridge.CheckClocks(params, &tip.Inbox, next, tip.Height+1) != nil {
 		return Stale
 	}
-	if o.Rebasing {
+	if v.Rebasing {
 		return Unfinished
 	}
 	return InSync
