@@ -1,7 +1,7 @@
 # The journal
 
-Why Kestrel is the way it is. An entry describes the code as it was when the entry was written, in the words of that time.
-Decisions and incidents share one series of numbers.
+Why Kestrel is the way it is. An entry describes the code as it was when the entry was written, in the words of that time:
+[the glossary](../docs/glossary.md#older-words) gives today's. Decisions and incidents share one series of numbers.
 
 ## Decisions
 
@@ -69,6 +69,12 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [080](decisions/080-what-a-page-trusts.md) | What may a page believe, and which nonce does a replacement take? |
 | [081](decisions/081-seed-on-the-phone.md) | Should a phone keep the seed? |
 | [082](decisions/082-key-access-without-the-operator.md) | How does a rider reach her key when the operator is gone? |
+| [095](decisions/095-signature-scheme.md) | Which signature scheme, and which rule for verifying it? |
+| [096](decisions/096-state-tree.md) | Which tree commits to the accounts? |
+| [097](decisions/097-batch-encoding.md) | How is a payment encoded in a batch? |
+| [098](decisions/098-rpc-framework.md) | Connect, gRPC or a protocol of our own? |
+| [099](decisions/099-gateways.md) | Why do gates talk to gateways, and not to the sequencer? |
+| [100](decisions/100-testscript-or-go-helpers.md) | testscript or Go helpers for the command line's tests? |
 
 ## Incidents
 
