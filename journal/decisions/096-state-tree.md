@@ -6,7 +6,7 @@ Only the chosen tree was ever built, so the case against the others is arithmeti
 ## The problem
 
 Every header carries a root over 4 million accounts. A block comes every 2 s and changes some 60,000 of them, or 600,000 at ten times the peak.
-A phone must be able to check a proof of its balance, and a reorg needs a cheap clone of the state ([007](007-clones-instead-of-undo.md)).
+A phone must be able to check a proof of its balance, and a reorg needs a cheap clone of the state ([007](007-clones-or-undo-log.md)).
 
 ## The options
 
