@@ -1,6 +1,8 @@
 package main
 
 import (
+	"fmt"
+
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-transit/kestrel/internal/cli"
@@ -26,10 +28,10 @@ Copy the file to the node's machine, and start or restart the node.`,
 			}
 			file, err := deploy.Load(a.dir)
 			if err != nil {
-				return err
+				return err // as it is: it names the cluster file, and the remedy
 			}
 			if err := file.Certify(name, hosts...); err != nil {
-				return err
+				return fmt.Errorf("certifying %v: %w", name, err)
 			}
 			path := file.CertificatePath(name)
 			return a.Print(map[string]any{"node": name.String(), "path": path}, "Wrote %s. Only %v should have it.", path, name)

@@ -21,7 +21,7 @@ func (r *rider) showCheckup(ctx context.Context, check bool) error {
 	o := health.Check(ctx, health.Cluster{Layout: &r.layout, Chain: r.Chain, Retired: r.retired, Trust: r.trust})
 	verdict := strings.Join(append([]string{string(o.Health)}, o.Problems...), "\n  - ")
 	if err := r.Print(o, "%s\n\n%s\n\n%s", chainFacts(o.Chain), nodeRows(o.Nodes), verdict); err != nil {
-		return err
+		return fmt.Errorf("printing the cluster's health: %w", err)
 	}
 	switch {
 	case check && o.Health == health.Failing:

@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -81,16 +79,17 @@ func (a *app) initCommand() *cobra.Command {
 			}
 			params.Fees, err = fees.Parse(params.Development)
 			if err != nil {
-				return err
+				return fmt.Errorf("reading the fees: %w", err)
 			}
 			if params.Space.Exits == 0 || params.Space.Backlog == 0 || params.Space.Accounts == 0 { // further down, zero would mean the default
 				return cli.Usagef("none of --exits-per-block, --max-waiting and --max-accounts can be 0")
 			}
 			genesis.Params = params
-			layout.Base, layout.Sequencers = withPeers(base), withPeers(sequencers)
+			layout.Base = deploy.WithPeerPorts(base)
+			layout.Sequencers = deploy.WithPeerPorts(sequencers)
 			file, err := deploy.Init(a.dir, layout, genesis)
 			if err != nil {
-				return err
+				return fmt.Errorf("starting the chain: %w", err)
 			}
 			return a.Print(file, "Wrote chain %v, with %d accounts, to %s.\n%s\n"+
 				"Start each node by its role and number, as in: kestrel base 0 --dir %[3]s\n"+
@@ -134,7 +133,7 @@ func (a *app) initTopology(path string, update bool) error {
 		"Hand " + filepath.Join(a.dir, deployment.Paths.Secrets, deploy.Base) + " to whoever runs the base chain, and keep no copy."
 	if update {
 		next = "Copy each folder over the one on its machine, leaving out data/.\n" +
-			"Running nodes find newcomers by themselves, and take up the rest when they next start."
+			"Running nodes find added nodes by themselves, and take up the rest when they next start."
 	}
 	return a.Print(deployment, "Chain %v\n\n%s\n\n%s", deployment.Chain, rows, next)
 }
@@ -142,7 +141,7 @@ func (a *app) initTopology(path string, update bool) error {
 func (a *app) deploy(path string, update bool) (*topology.Deployment, error) {
 	plan, err := topology.Read(path, checkSettings)
 	if err != nil {
-		return nil, err
+		return nil, err // as it is: it names the topology's file and line
 	} else if update {
 		return plan.Update(a.dir)
 	}
@@ -193,7 +192,7 @@ func readAccounts(path string, development bool) (*protocol.Genesis, error) {
 	}
 	file, err := os.Open(path)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("reading the accounts: %w", err)
 	}
 	defer file.Close()
 	genesis, err := deploy.ReadAccounts(file)
@@ -201,16 +200,4 @@ func readAccounts(path string, development bool) (*protocol.Genesis, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return genesis, nil
-}
-
-// withPeers gives each API address its peer address. It lets a malformed one
-// through, for cluster.Init to explain.
-func withPeers(addresses []string) []deploy.Replica {
-	var replicas []deploy.Replica
-	for _, address := range addresses {
-		host, port, _ := net.SplitHostPort(address)
-		number, _ := strconv.Atoi(port)
-		replicas = append(replicas, deploy.Replica{API: address, Peer: net.JoinHostPort(host, strconv.Itoa(number+deploy.PeerPortOffset))})
-	}
-	return replicas
 }

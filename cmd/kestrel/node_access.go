@@ -3,6 +3,7 @@ package main
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"fmt"
 	"net/netip"
 
 	"github.com/spf13/cobra"
@@ -55,7 +56,7 @@ func (n *nodeSetup) secure() error {
 	}
 	public, err := pki.OpenRenewable(access.certificate, access.key, n.env.Log)
 	if err != nil {
-		return err
+		return fmt.Errorf("loading --tls-cert and --tls-key: %w", err)
 	}
 	if err := n.useTLS(public.Current()); err != nil {
 		return err

@@ -39,7 +39,7 @@ func (a *app) configurable(command *cobra.Command) *cobra.Command {
 		// A supervised node inherits the variables of `kestrel up`, which are meant for other commands.
 		if supervised, _ := flags.GetBool("supervised"); !supervised {
 			if err := settings.FromEnvironment(flags); err != nil {
-				return err
+				return err // as it is: it names the variable
 			}
 		}
 		return a.readConfig(command, *path)
@@ -59,7 +59,7 @@ func (a *app) readConfig(command *cobra.Command, given string) error {
 	if errors.Is(err, fs.ErrNotExist) && given == "" {
 		return nil
 	} else if err != nil {
-		return err
+		return err // as it is: it names the config file
 	}
 	if err := applyTable(command.Flags(), config[command.Name()]); err != nil {
 		return fmt.Errorf("%s: [%s]: %w", path, command.Name(), err)
@@ -78,10 +78,10 @@ func applyTable(flags *pflag.FlagSet, table settings.Table) error {
 func checkSettings(role string, table settings.Table) error {
 	command, _, err := new(app).root().Find([]string{role})
 	if err != nil {
-		return err
+		return fmt.Errorf("finding the command of the role %s: %w", role, err)
 	}
 	if err := command.ParseFlags(nil); err != nil { // takes in the global flags
-		return err
+		return fmt.Errorf("preparing the flags of the role %s: %w", role, err)
 	}
 	return cmp.Or(applyTable(command.Flags(), table), command.ValidateFlagGroups())
 }

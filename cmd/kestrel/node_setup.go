@@ -84,32 +84,12 @@ func (a *app) roleCommand(role, short string, serve func(context.Context, *nodeS
 				return err
 			}
 			n.turns().Apply()
-			heedMemoryLimit(n.env.Log, memlimit.FromCgroup)
+			node.ApplyMemoryLimit(n.env.Log, memlimit.FromCgroup)
 			return markHalt(serve(command.Context(), n))
 		},
 	}
 	n.addFlags(command)
 	return command
-}
-
-// heapShare is the part of a memory limit that the Go runtime is told to keep within. The
-// rest is for what it does not see: sockets' buffers, Pebble's cache and pages not yet written.
-const heapShare = 0.85
-
-// heedMemoryLimit has the collector work harder as the process nears the limit of its
-// container or service, instead of growing until it is killed. GOMEMLIMIT overrides it.
-func heedMemoryLimit(log *slog.Logger, hardLimit func() (uint64, error)) {
-	if os.Getenv("GOMEMLIMIT") != "" {
-		return
-	}
-	limit, err := hardLimit()
-	if err != nil || limit == 0 {
-		log.Debug("found no memory limit", "reason", err)
-		return
-	}
-	soft := int64(heapShare * float64(limit))
-	debug.SetMemoryLimit(soft)
-	log.Info("keeping within the memory limit", "limit_mib", limit>>20, "heap_mib", soft>>20)
 }
 
 // markHalt tells a service manager which failures a restart would only repeat.
@@ -135,7 +115,8 @@ func (n *nodeSetup) addFlags(command *cobra.Command) {
 	flags.BoolVar(&n.allowFaults, "allow-faults", false, "for drills on a development chain: SIGUSR1 cuts the node off, SIGUSR2 heals it, and a sequencer can be told to censor")
 	flags.BoolVar(&n.supervised, "supervised", false, "end when standard input closes")
 	flags.BoolVar(&n.startCutOff, "isolated", false, "with --allow-faults: start cut off")
-	flags.Lookup("supervised").Hidden, flags.Lookup("isolated").Hidden = true, true
+	flags.Lookup("supervised").Hidden = true
+	flags.Lookup("isolated").Hidden = true
 	n.access.addFlags(command, n.role)
 	if n.role != deploy.Gateway {
 		flags.StringVar(&n.data, "data", "", "the node's data `directory` (default: data/"+n.role+"-N beside the cluster file)")
@@ -175,7 +156,7 @@ func (n *nodeSetup) locate(dir string) (err error) {
 	}
 	n.file, err = deploy.Load(cmp.Or(n.clusterPath, dir))
 	if err != nil {
-		return err
+		return err // as it is: it names the cluster file, and the remedy
 	}
 	addresses := n.file.APIs(n.role)
 	n.number, err = strconv.Atoi(n.node)
@@ -195,7 +176,7 @@ func (n *nodeSetup) locate(dir string) (err error) {
 	if err == nil && n.params.Chain() != n.file.Chain {
 		return protocol.WrongGenesis.With("%s is of chain %v, and the cluster file of chain %v", n.genesis, n.params.Chain(), n.file.Chain)
 	}
-	return err
+	return err // as it is: it says that it was reading the genesis
 }
 
 func (n *nodeSetup) locateAlone(dir string) (err error) {
@@ -205,7 +186,7 @@ func (n *nodeSetup) locateAlone(dir string) (err error) {
 	n.params, err = node.LoadParams(n.genesis)
 	n.listen = cmp.Or(n.listen, loneFollowerAddress)
 	n.data = cmp.Or(n.data, filepath.Join(dir, fmt.Sprintf("follower-%.8s", n.params.Chain().String())))
-	return err
+	return err // as it is: it says that it was reading the genesis
 }
 
 // surround builds the node's surroundings.
@@ -222,7 +203,8 @@ func (n *nodeSetup) surround(log *slog.Logger) error {
 	}
 	cable := new(isolate.Switch)
 	cable.Set(n.startCutOff)
-	n.env.Dial, n.env.Listen = cable.Dial(n.env.Dial), cable.Listen(n.env.Listen)
+	n.env.Dial = cable.Dial(n.env.Dial)
+	n.env.Listen = cable.Listen(n.env.Listen)
 	cable.ObeySignals(func(cut bool) {
 		log.Warn("drill: the network switch was worked", "isolated", cut)
 		if n.supervised {
@@ -240,7 +222,7 @@ func (n *nodeSetup) loadGenesis() (*account.Genesis, error) {
 	if err == nil && len(genesis.Keys) >= manyAccounts && os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(manyAccountsGCPercent)
 	}
-	return genesis, err
+	return genesis, err // as it is: it says that it was reading the genesis
 }
 
 func (a *app) logger(level slog.Level) *slog.Logger {

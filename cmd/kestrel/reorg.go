@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/base64"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -44,7 +45,7 @@ func (a *app) reorgCommand() *cobra.Command {
 		defer cancel()
 		done, err := base.Reorg(ctx, order)
 		if err != nil {
-			return err
+			return fmt.Errorf("replacing %d blocks: %w", order.Depth, err)
 		}
 		tip := func(h protocol.Header) map[string]any {
 			return map[string]any{"height": uint64(h.Height), "hash": h.Hash().String()}
@@ -63,7 +64,7 @@ func (a *app) adminCommand(command *cobra.Command, body func(context.Context, *r
 	tokenFile := command.Flags().String("token-file", "", "the token of the base chain's administrator (default: from --dir)")
 	return a.riderCommand(command, func(ctx context.Context, r *rider, args []string) error {
 		if err := r.NeedBase(); err != nil {
-			return err
+			return err // as it is: riderCommand turns it into a usage error
 		}
 		token, err := a.adminToken(*tokenFile)
 		if err != nil {

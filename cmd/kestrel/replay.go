@@ -38,14 +38,14 @@ func (a *app) replayCommand() *cobra.Command {
 		if len(args) > 0 {
 			audit.File = args[0]
 		} else if err := r.NeedBase(); err != nil {
-			return err
+			return err // as it is: riderCommand turns it into a usage error
 		}
 		if r.Base != nil {
 			r.OnlyBase()
 			promptly, cancel := r.promptly(ctx)
 			defer cancel()
 			if _, err := r.Terms(promptly); err != nil {
-				return err
+				return fmt.Errorf("asking for the chain's parameters: %w", err)
 			}
 			audit.Base = r.Base
 		}
@@ -68,7 +68,8 @@ func (a *app) runAudit(ctx context.Context, audit replay.Audit, all bool) error 
 	var previous replay.Roots
 	audit.Visit = func(roots replay.Roots, last protocol.Height) error {
 		changed := roots.StateRoot != previous.StateRoot || roots.BurnRoot != previous.BurnRoot
-		if previous = roots; all && changed {
+		previous = roots
+		if all && changed {
 			return a.Print(roots, "block %d  state root %v  burn root %v", roots.Height, roots.StateRoot, roots.BurnRoot)
 		}
 		if !all && last > 0 {
@@ -82,7 +83,7 @@ func (a *app) runAudit(ctx context.Context, audit replay.Audit, all bool) error 
 	if ctx.Err() != nil && err != nil {
 		return wallet.Unanswered("the base chain, or replay was stopped", err)
 	} else if err != nil {
-		return err
+		return fmt.Errorf("replaying: %w", err)
 	}
 	elapsed := time.Since(started)
 	if report.Speed != nil {

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -30,7 +31,7 @@ func (a *app) baseCommand() *cobra.Command {
 		}
 		exitPage, err := pages.LoadFile(web.Pages(), pages.StandaloneExit)
 		if err != nil {
-			return err
+			return fmt.Errorf("loading the exit page: %w", err)
 		}
 		return base.Run(ctx, n.env, base.Config{
 			Genesis: genesis, Dir: n.data, Peers: peers, Workers: n.workers,

@@ -11,7 +11,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/cli"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
@@ -106,11 +105,11 @@ func (a *app) findRoomForDemo() error {
 	if errors.Is(err, protocol.NotFound) {
 		return nil
 	} else if err != nil {
-		return err
+		return fmt.Errorf("looking for an earlier chain: %w", err)
 	}
 	genesis, err := node.LoadGenesis(file.GenesisPath())
 	if err != nil || console.HasDemoRiders(genesis.Genesis) {
-		return err
+		return err // as it is: it is nil, or says that it was reading the genesis
 	}
 	if a.dir != defaultDir {
 		return protocol.WrongGenesis.With("the chain in %s was not begun with --demo: use another --dir", a.dir)
@@ -130,7 +129,7 @@ func (u *upFlags) create(dir string) (local *devnet.Net, resumed bool, err error
 	}
 	u.params.Fees, err = u.fees.Parse(true)
 	if err != nil {
-		return nil, false, err
+		return nil, false, fmt.Errorf("reading the fees: %w", err)
 	}
 	config := devnet.Config{Dir: dir, FirstPort: u.port, NoFallbacks: u.noFallbacks}
 	if _, err := deploy.Load(dir); errors.Is(err, protocol.NotFound) {
@@ -139,7 +138,7 @@ func (u *upFlags) create(dir string) (local *devnet.Net, resumed bool, err error
 		console.Fund(config.Genesis, u.demo)
 	}
 	if local, err = devnet.Create(config); err != nil {
-		return nil, false, err
+		return nil, false, fmt.Errorf("preparing the cluster: %w", err)
 	}
 	has := local.Params()
 	if u.given("block-time") && has.BlockTime != u.params.BlockTime || u.given("deadline") && has.Deadline != u.params.Deadline {
@@ -169,7 +168,7 @@ func (a *app) bringUp(life context.Context, local *devnet.Net, resumed bool, u *
 	defer cancel()
 	a.Note("Starting %d nodes; their logs are in %s.", len(local.Nodes()), local.LogDir())
 	if _, err := local.Start(ctx, "all"); err != nil {
-		return err
+		return fmt.Errorf("starting the nodes: %w", err)
 	}
 	if err := local.WaitReady(ctx); err != nil {
 		return cli.CodeFailed.With("%v", err)
@@ -183,9 +182,9 @@ func (a *app) bringUp(life context.Context, local *devnet.Net, resumed bool, u *
 		report.PIDs[node.Name] = node.PID
 	}
 	if !resumed {
-		report.FirstPayment, err = payFirstFare(ctx, local.File())
+		report.FirstPayment, err = console.PayFirstFare(ctx, local.File(), firstFare)
 		if err != nil {
-			return err
+			return fmt.Errorf("paying the first fare: %w", err)
 		}
 	}
 	report.Web, err = a.openConsole(life, local, u)
@@ -193,17 +192,6 @@ func (a *app) bringUp(life context.Context, local *devnet.Net, resumed bool, u *
 		return err
 	}
 	return a.Print(report, "%s", a.welcome(report, local.Params()))
-}
-
-func payFirstFare(ctx context.Context, file *deploy.File) (protocol.Hash, error) {
-	gate := client.NewGate(file.Gateways)
-	defer gate.Close()
-	alice, _ := devkeys.Named("alice")
-	metro, _ := devkeys.Named("metro")
-	fare := protocol.Request{Kind: protocol.KindPay, To: metro.Key(), Amount: firstFare, Expiry: protocol.DefaultLifetime}
-	fare.Sign(file.Chain, alice)
-	_, err := gate.Admit(ctx, fare.Encode(file.Chain), client.NewAttempt())
-	return fare.ID(file.Chain), err
 }
 
 func (a *app) welcome(report upReport, params protocol.Params) string {

@@ -31,7 +31,7 @@ func (a *app) exitCommand() *cobra.Command {
 			return cli.Usagef("--rounds must be at least 1")
 		}
 		if err := r.NeedBase(); err != nil {
-			return err
+			return err // as it is: riderCommand turns it into a usage error
 		}
 		r.OnlyBase()
 		signer, err := r.signer(ctx, args[0])
@@ -47,7 +47,7 @@ func (a *app) exitCommand() *cobra.Command {
 		result, err := exit.Run(ctx, r.Base, signer, options)
 		progress.end()
 		if err != nil {
-			return err
+			return err // as it is: it tells the rider how the exit stands, and what to do
 		}
 		return a.printExit(result)
 	})
@@ -133,13 +133,13 @@ func (a *app) claimCommand() *cobra.Command {
 		defer cancel()
 		var burns wallet.Burns
 		if _, err := r.Terms(promptly); err != nil {
-			return err
+			return fmt.Errorf("asking for the chain's parameters: %w", err)
 		}
 		burns.ID, err = protocol.ParseHash(args[0])
 		if err != nil {
 			burns.Recipient, err = r.Address(promptly, args[0])
 			if err != nil {
-				return err
+				return fmt.Errorf("resolving the recipient: %w", err)
 			}
 		}
 		return r.claim(ctx, burns, wallet.Tier(wait.value))
@@ -151,14 +151,14 @@ func (r *rider) claim(ctx context.Context, burns wallet.Burns, tier wallet.Tier)
 	defer cancel()
 	claims, more, err := r.Prove(promptly, burns)
 	if err != nil {
-		return err
+		return fmt.Errorf("finding what to claim: %w", err)
 	}
 	if more {
 		defer r.Note("There may be more burns than one command claims. Run it again in %d blocks.", protocol.MaxReorgDepth)
 	}
 	payouts, err := r.Claim(promptly, claims)
 	if len(payouts) == 0 {
-		return err
+		return err // as it is: it is the base chain's verdict on the claim
 	}
 	if tier == wallet.TierFinal {
 		progress := countdown{app: r.app, blockTime: r.BlockTime()}
@@ -192,7 +192,7 @@ func (a *app) fallbackCommand() *cobra.Command {
 		defer cancel()
 		posted, err := r.PostFallback(ctx)
 		if err != nil {
-			return err
+			return fmt.Errorf("posting a fallback batch: %w", err)
 		}
 		return r.Print(posted, "posted in block %d: the queue is processed up to block %d, and that is final in %d blocks",
 			posted.Height, posted.Clock, protocol.FinalityDepth)

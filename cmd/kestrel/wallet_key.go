@@ -62,7 +62,7 @@ func (a *app) newKeyCommand(store *wallet.Store) *cobra.Command {
 	command.RunE = func(_ *cobra.Command, args []string) error {
 		root, err := seed.New()
 		if err != nil {
-			return err
+			return fmt.Errorf("making a key: %w", err)
 		}
 		passphrase, err := choosePassphrase()
 		if err != nil {
@@ -70,7 +70,7 @@ func (a *app) newKeyCommand(store *wallet.Store) *cobra.Command {
 		}
 		stored, err := store.AddPhone(args[0], root, 0, passphrase)
 		if err != nil {
-			return err
+			return fmt.Errorf("saving the key: %w", err)
 		}
 		a.Note("Saved in %s.\nWrite these words down, in order. They are the only way back to this money, and whoever has them can take it.\n\n%s\n",
 			stored.Path, numberWords(root.Words()))
@@ -116,7 +116,7 @@ func (a *app) restoreKeyCommand(store *wallet.Store) *cobra.Command {
 		}
 		root, err := seed.Read(backup)
 		if err != nil {
-			return err
+			return fmt.Errorf("reading the backup: %w", err)
 		}
 		passphrase, err := choosePassphrase()
 		if err != nil {
@@ -124,7 +124,7 @@ func (a *app) restoreKeyCommand(store *wallet.Store) *cobra.Command {
 		}
 		stored, err := store.AddPhone(args[0], root, seed.Phone(*phone), passphrase)
 		if err != nil {
-			return err
+			return fmt.Errorf("saving the key: %w", err)
 		}
 		a.Note("Saved phone %d in %s.\nOne wrong word in 16 passes the checksum, so see that your money is there: kestrel key phones %s", *phone, stored.Path, args[0])
 		if seed.Phone(*phone) >= seed.GapLimit {
@@ -148,7 +148,7 @@ func (a *app) readBackup(paths []string) ([]byte, error) {
 		return nil, cli.Usagef("there is no such file; to type the words, give only the NAME")
 	}
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("opening the backup: %w", err)
 	}
 	defer file.Close()
 	return io.ReadAll(io.LimitReader(file, maxBackupSize))
@@ -173,7 +173,7 @@ func (a *app) askForWords() ([]byte, error) {
 func (a *app) printWords(store *wallet.Store, who string) error {
 	root, err := store.Seed(who)
 	if err != nil {
-		return err
+		return fmt.Errorf("opening the seed: %w", err)
 	}
 	return a.Print(map[string]any{"words": root.Words()}, "%s", root.Words())
 }
@@ -181,7 +181,7 @@ func (a *app) printWords(store *wallet.Store, who string) error {
 func (a *app) exportKey(store *wallet.Store, who string) error {
 	private, err := store.PrivateKey(who)
 	if err != nil {
-		return err
+		return fmt.Errorf("opening the key: %w", err)
 	}
 	a.Note("This is unencrypted and has no checksum. For a backup, use `kestrel key backup`.")
 	text := hex.EncodeToString(private[:])
@@ -202,7 +202,7 @@ func (a *app) importKeyCommand(store *wallet.Store) *cobra.Command {
 		}
 		stored, err := store.Add(args[0], private, passphrase)
 		if err != nil {
-			return err
+			return fmt.Errorf("saving the key: %w", err)
 		}
 		a.Note("Saved in %s. A private key has no checksum, so see that this is the address you expect.", stored.Path)
 		return a.Print(stored, "%v", stored.Key)
@@ -223,7 +223,7 @@ func (a *app) readPrivateKey() (wallet.PrivateKey, error) {
 		text = string(read)
 	}
 	if err != nil {
-		return wallet.PrivateKey{}, err
+		return wallet.PrivateKey{}, fmt.Errorf("reading the private key: %w", err)
 	}
 	return wallet.ParsePrivateKey(text)
 }
@@ -267,7 +267,7 @@ func (a *app) showKey(store *wallet.Store, name string) error {
 func (a *app) listKeys(store *wallet.Store) error {
 	list, err := store.List()
 	if err != nil {
-		return err
+		return fmt.Errorf("listing the keys: %w", err)
 	}
 	a.Note("Development chains also know %s.", strings.Join(devkeys.Names, ", "))
 	rows := table{{"NAME", "ADDRESS", "PHONE", "PASSPHRASE"}}

@@ -26,17 +26,17 @@ func (a *app) phonesCommand() *cobra.Command {
 	return a.riderCommand(command, func(ctx context.Context, r *rider, args []string) error {
 		root, err := r.Store.Seed(args[0])
 		if err != nil {
-			return err
+			return fmt.Errorf("opening the seed: %w", err)
 		}
 		promptly, cancel := r.promptly(ctx)
 		defer cancel()
 		_, err = r.Terms(promptly)
 		if err != nil {
-			return err
+			return fmt.Errorf("asking for the chain's parameters: %w", err)
 		}
 		phones, err := r.Phones(promptly, root)
 		if err != nil {
-			return err
+			return fmt.Errorf("looking for the seed's phones: %w", err)
 		}
 		if len(phones) == 0 {
 			return protocol.NotFound.With("none of this seed's first %d phones has ever held money on this chain; if one should have, a word is wrong", seed.GapLimit)
@@ -94,13 +94,13 @@ func (a *app) sweepCommand() *cobra.Command {
 		defer cancel()
 		to, err := r.Address(promptly, args[1])
 		if err != nil {
-			return err
+			return fmt.Errorf("resolving the recipient: %w", err)
 		}
 		progress := &countdown{app: a, blockTime: r.BlockTime()}
 		swept, err := r.Sweep(ctx, signer, to, func(event exit.Event) { a.printStep(event, progress) })
 		progress.end()
 		if err != nil {
-			return err
+			return err // as it is: it tells the rider how the sweep stands, and what to do
 		}
 		if !swept.Complete {
 			return protocol.Busy.With("money is still arriving; run the same command again to move the rest")

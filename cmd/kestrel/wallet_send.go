@@ -54,7 +54,8 @@ func (a *app) orderCommand(group, use, short string, order wallet.Order) *cobra.
 		flags.StringVar(&to, "to", "", "who gets the money (default: the signer)")
 		_ = command.RegisterFlagCompletionFunc("to", completeName) // the flag exists
 	}
-	command.Args, command.ValidArgsFunction = cobra.ExactArgs(names+1), completeNames(names)
+	command.Args = cobra.ExactArgs(names + 1)
+	command.ValidArgsFunction = completeNames(names)
 	nonce := flags.Uint64("nonce", 0, "use this nonce (default: the next one)")
 	expiry := flags.Uint64("expiry", 0, "the last block at which it is valid (default: 43200 blocks ahead)")
 	signOnly := flags.Bool("sign-only", false, "print the signed bytes in base64, for curl or \"kestrel send\", and send nothing")
@@ -81,7 +82,7 @@ func (a *app) orderCommand(group, use, short string, order wallet.Order) *cobra.
 			tier = wallet.TierFinal
 		}
 		if err := r.CanAwait(tier); err != nil && !*signOnly {
-			return err
+			return err // as it is: riderCommand turns it into a usage error
 		}
 		signed, err := r.sign(ctx, args[0], cmp.Or(to, args[names-1]), order)
 		if err != nil {
@@ -146,13 +147,13 @@ func (r *rider) sign(ctx context.Context, from, to string, order wallet.Order) (
 	if to != from { // a key from a pipe can be read only once
 		order.To, err = r.Address(ctx, to)
 		if err != nil {
-			return nil, err
+			return nil, fmt.Errorf("resolving the payee: %w", err)
 		}
 	}
 	if order.Amount == protocol.Everything && !order.Kind.OnRollup() {
 		order.Amount, err = r.AllBaseMoney(ctx, signer.Key(), order)
 		if err != nil {
-			return nil, err
+			return nil, fmt.Errorf("working out how much \"all\" is: %w", err)
 		}
 	}
 	return r.Sign(ctx, signer, order)
@@ -172,13 +173,13 @@ func (a *app) sendCommand() *cobra.Command {
 			return cli.Usagef("the bytes are not base64: %v", err)
 		}
 		if err := r.CanAwait(wallet.Tier(wait.value)); err != nil {
-			return err
+			return err // as it is: riderCommand turns it into a usage error
 		}
 		promptly, cancel := r.promptly(ctx)
 		defer cancel()
 		signed, err := r.Decode(promptly, encoded, *force)
 		if err != nil {
-			return err
+			return fmt.Errorf("reading the signed request: %w", err)
 		}
 		return r.send(ctx, signed, wallet.Tier(wait.value))
 	})
@@ -209,7 +210,7 @@ func (r *rider) send(ctx context.Context, signed *wallet.Signed, tier wallet.Tie
 		if !signed.ToBase {
 			r.Note("The operator declined %v. The next payment or withdrawal takes its nonce, so only one of the two can be charged.", signed.ID)
 		}
-		return err
+		return err // as it is: it is the verdict on the request, with its remedy
 	}
 	resend := "kestrel send " + base64.StdEncoding.EncodeToString(signed.Encoded)
 	if signed.ToBase && signed.Kind.OnRollup() {

@@ -59,7 +59,8 @@ func (a *app) riderCommand(command *cobra.Command, body func(ctx context.Context
 			r.layout.Base = append(r.layout.Base, deploy.Replica{API: address})
 		}
 		origin := func(name string) settings.Origin { return settings.OriginOf(command.Flag(name)) }
-		if err := r.connect(origin("dir") >= max(origin("base"), origin("gateway"), origin("follower"))); err != nil {
+		useDir := origin("dir") >= max(origin("base"), origin("gateway"), origin("follower"))
+		if err := r.connect(useDir); err != nil {
 			return err
 		}
 		defer r.Close()
@@ -89,16 +90,18 @@ func (r *rider) connect(useDir bool) error {
 		if errors.Is(err, protocol.NotFound) {
 			return cli.Usagef("there is no cluster in %s; start one with `kestrel up`, or give --dir or --base", r.dir)
 		} else if err != nil {
-			return err
+			return err // as it is: it names the cluster file
 		}
-		r.roots[deploy.Base], r.roots[deploy.Operator] = file.Roots(deploy.Base), file.Roots(deploy.Gateway)
+		r.roots[deploy.Base] = file.Roots(deploy.Base)
+		r.roots[deploy.Operator] = file.Roots(deploy.Gateway)
 		r.Chain = file.Chain
 		given.Sequencers = file.Sequencers
 		if given.Base == nil && given.Gateways == nil && given.Followers == nil { // or else the numbers are not the file's
 			r.retired = file.Revoked
 		}
 		given.Base = orElse(given.Base, file.Base)
-		given.Gateways, given.Followers = orElse(given.Gateways, file.Gateways), orElse(given.Followers, file.Followers)
+		given.Gateways = orElse(given.Gateways, file.Gateways)
+		given.Followers = orElse(given.Followers, file.Followers)
 	}
 	if err := r.readAuthorities(); err != nil {
 		return err
@@ -115,14 +118,22 @@ func (r *rider) connect(useDir bool) error {
 	return nil
 }
 
-func (r *rider) readAuthorities() (err error) {
-	given := &r.authorities
-	for party, path := range map[string]string{deploy.Base: given.any, deploy.Operator: cmp.Or(given.operator, given.any)} {
-		if path != "" && err == nil {
-			r.roots[party], err = pki.ReadRoots(path)
-		}
+func (r *rider) readAuthorities() error {
+	paths := map[string]string{
+		deploy.Base:     r.authorities.any,
+		deploy.Operator: cmp.Or(r.authorities.operator, r.authorities.any),
 	}
-	return err
+	for party, path := range paths {
+		if path == "" {
+			continue
+		}
+		roots, err := pki.ReadRoots(path)
+		if err != nil {
+			return fmt.Errorf("loading --ca or --operator-ca: %w", err)
+		}
+		r.roots[party] = roots
+	}
+	return nil
 }
 
 func (r *rider) trust(role string) client.Option {
@@ -147,7 +158,7 @@ func (r *rider) signer(ctx context.Context, who string) (protocol.Signer, error)
 	promptly, cancel := r.promptly(ctx)
 	defer cancel()
 	if _, err := r.Terms(promptly); err != nil {
-		return protocol.Signer{}, err
+		return protocol.Signer{}, fmt.Errorf("asking for the chain's parameters: %w", err)
 	}
 	return r.Signer(ctx, who)
 }
@@ -189,7 +200,10 @@ func (a *app) readSecret(prompt string) (string, error) {
 	fmt.Fprintf(a.Stderr, "%s: ", prompt)
 	defer fmt.Fprintln(a.Stderr)
 	secret, err := term.ReadPassword(int(os.Stdin.Fd()))
-	return string(secret), err
+	if err != nil {
+		return string(secret), fmt.Errorf("reading from the terminal: %w", err)
+	}
+	return string(secret), nil
 }
 
 // completeNames completes the first count arguments with the names of keys.

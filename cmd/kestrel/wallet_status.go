@@ -46,11 +46,11 @@ func (a *app) balanceCommand() *cobra.Command {
 		defer cancel()
 		key, err := r.Address(ctx, args[0])
 		if err != nil {
-			return err
+			return fmt.Errorf("resolving the account: %w", err)
 		}
 		b, err := r.Balance(ctx, key)
 		if err != nil {
-			return err
+			return fmt.Errorf("asking for the balance: %w", err)
 		}
 		var rows table
 		row := func(tier string, amount *protocol.Amount, meaning, source string) {
@@ -106,11 +106,11 @@ func (a *app) historyCommand() *cobra.Command {
 		defer cancel()
 		key, err := r.Address(ctx, args[0])
 		if err != nil {
-			return err
+			return fmt.Errorf("resolving the account: %w", err)
 		}
 		history, next, err := r.History(ctx, key, *cursor, *limit)
 		if err != nil {
-			return err
+			return fmt.Errorf("asking for the history: %w", err)
 		}
 		rows := table{{"WHAT", "STATE", "ID"}}
 		name := r.Names()
@@ -138,7 +138,7 @@ func (a *app) watchCommand() *cobra.Command {
 		for i, who := range args {
 			keys[i], err = r.Address(promptly, who)
 			if err != nil {
-				return err
+				return fmt.Errorf("resolving account %d of those to watch: %w", i+1, err)
 			}
 		}
 		name := r.Names()
@@ -193,13 +193,13 @@ func (a *app) statusCommand() *cobra.Command {
 		defer cancel()
 		status, err := r.Status(promptly, id)
 		if err != nil {
-			return err
+			return err // as it is: it is the answer, such as that nobody knows of the request
 		}
 		if wait.value == "" {
 			return r.printStatus(status)
 		}
 		if err := r.CanAwait(wallet.Tier(wait.value)); err != nil {
-			return err
+			return err // as it is: riderCommand turns it into a usage error
 		}
 		if r.Base != nil || r.Gate != nil {
 			_, _ = r.Terms(promptly) // only to learn the pace of blocks

@@ -3,11 +3,8 @@ package main
 import (
 	"context"
 	"crypto/x509"
-	"errors"
 	"fmt"
-	"net"
 	"net/http"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -41,12 +38,13 @@ func (p *portalFlags) open(n *nodeSetup, baseRoots *x509.CertPool) (_ http.Handl
 		if p.gateways == nil {
 			gateways.Addresses = n.file.Gateways
 		}
-		gateways.Addresses, gateways.Roots = n.file.Tunnelled(gateways.Addresses), n.file.Roots(deploy.Gateway)
+		gateways.Addresses = n.file.Tunnelled(gateways.Addresses)
+		gateways.Roots = n.file.Roots(deploy.Gateway)
 	}
 	if p.authority != "" {
 		gateways.Roots, err = pki.ReadRoots(p.authority)
 		if err != nil {
-			return nil, err
+			return nil, fmt.Errorf("loading --operator-ca: %w", err)
 		}
 	}
 	publicBase := p.publicBase
@@ -65,14 +63,14 @@ func (a *app) openConsole(ctx context.Context, local *devnet.Net, u *upFlags) (u
 	}
 	front, err := console.New(local)
 	if err != nil {
-		return "", err
+		return "", fmt.Errorf("opening the console: %w", err)
 	}
 	if u.demo {
 		go front.RunDemoTraffic(ctx)
 	}
-	listener, err := listenFrom(u.webPort)
+	listener, err := console.Listen(u.webPort)
 	if err != nil {
-		return "", err
+		return "", fmt.Errorf("opening the console: %w", err)
 	}
 	go func() {
 		if err := front.Serve(ctx, listener); err != nil {
@@ -80,14 +78,4 @@ func (a *app) openConsole(ctx context.Context, local *devnet.Net, u *upFlags) (u
 		}
 	}()
 	return "http://" + listener.Addr().String(), nil
-}
-
-// listenFrom takes the first free port on loopback, where a browser counts plain
-// HTTP as secure and so needs no certificate.
-func listenFrom(port int) (net.Listener, error) {
-	for ; ; port++ { // it ends with an error for a port that does not exist
-		if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)); !errors.Is(err, syscall.EADDRINUSE) {
-			return listener, err
-		}
-	}
 }

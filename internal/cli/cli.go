@@ -122,6 +122,7 @@ func (o *Output) Note(format string, args ...any) {
 func (o *Output) fail(program string, err error) int {
 	code := CodeFor(err)
 	detail := strings.Replace(err.Error(), string(code)+": ", "", 1)
+	detail = strings.TrimSuffix(detail, ": "+string(code)) // a bare code that has been wrapped
 	switch {
 	case o.JSON:
 		_ = o.Print(map[string]any{"error": map[string]any{"code": code, "detail": detail}}, "") // nowhere left to complain

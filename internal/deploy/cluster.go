@@ -85,7 +85,7 @@ func Load(pathOrDir string) (*File, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, protocol.NotFound.With("there is no cluster at %s: `kestrel up` or `kestrel init` makes one", pathOrDir)
 	} else if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("reading the cluster file: %w", err)
 	}
 	file := &File{dir: filepath.Dir(path), path: path, newest: new(atomic.Pointer[Layout])}
 	if err := json.Unmarshal(encoded, file); err != nil {

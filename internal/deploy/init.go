@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
@@ -49,12 +50,17 @@ func Init(dir string, layout Layout, genesis *protocol.Genesis) (*File, error) {
 	if err := complete(genesis, protocol.NewSigner(keys.sequencer).Key()); err != nil {
 		return nil, err
 	}
-	if err := claim(dir); err != nil {
+	if err := reserveDir(dir); err != nil {
 		return nil, err
 	}
-	file := &File{Chain: genesis.Params.Chain(), Layout: layout, dir: dir, Paths: Paths{genesisFile, secretsDir}}
-	file.path = filepath.Join(dir, FileName)
-	file.newest = new(atomic.Pointer[Layout])
+	file := &File{
+		Chain:  genesis.Params.Chain(),
+		Layout: layout,
+		Paths:  Paths{Genesis: genesisFile, Secrets: secretsDir},
+		dir:    dir,
+		path:   filepath.Join(dir, FileName),
+		newest: new(atomic.Pointer[Layout]),
+	}
 	if err := file.write(genesis, keys); err != nil {
 		for _, name := range ownNames {
 			err = errors.Join(err, os.RemoveAll(filepath.Join(dir, name)))
@@ -77,7 +83,8 @@ func (l *Layout) checkAddresses() error {
 	addresses := l.Addresses()
 	for i, address := range addresses {
 		host, port, err := net.SplitHostPort(address)
-		if number, bad := strconv.ParseUint(port, 10, 16); err != nil || bad != nil || number == 0 {
+		number, portErr := strconv.ParseUint(port, 10, 16)
+		if err != nil || portErr != nil || number == 0 {
 			return protocol.Malformed.With("%q is not an address such as 10.0.0.1:7400", address)
 		}
 		if host == "" || net.ParseIP(host).IsUnspecified() {
@@ -102,7 +109,7 @@ func complete(genesis *protocol.Genesis, sequencer protocol.Key) error {
 		return err
 	}
 	if err := devkeys.Check(genesis); err != nil {
-		return err
+		return fmt.Errorf("checking the genesis: %w", err)
 	}
 	genesis.Seal()
 	_, err := account.IndexGenesisOn(genesis, parallel.EveryCore()) // finds a key that is listed twice
@@ -130,15 +137,15 @@ func CompleteSpace(space protocol.Space) protocol.Space {
 // ownNames is everything that Init puts in a directory.
 var ownNames = []string{FileName, genesisFile, secretsDir, dataDir, authorityFile(Base), authorityFile(Operator)}
 
-// claim makes sure that dir holds no chain, nor any part of one.
-func claim(dir string) error {
+// reserveDir makes sure that dir holds no chain, nor any part of one.
+func reserveDir(dir string) error {
 	for _, name := range ownNames {
 		if _, err := os.Lstat(filepath.Join(dir, name)); err == nil {
 			return protocol.DirectoryInUse.With("%s already exists, and a chain is never overwritten", filepath.Join(dir, name))
 		}
 	}
 	if err := os.MkdirAll(dir, 0o755); err != nil {
-		return err
+		return fmt.Errorf("making the chain's directory: %w", err)
 	}
 	return os.Mkdir(filepath.Join(dir, secretsDir), 0o700) // of two that race, only one gets past this
 }
@@ -149,15 +156,15 @@ func (f *File) write(genesis *protocol.Genesis, keys seeds) error {
 		return err
 	}
 	if err := disk.WriteBytes(f.GenesisPath(), genesis.Encode(), 0o644); err != nil {
-		return err
+		return fmt.Errorf("writing the genesis: %w", err)
 	}
 	for number := range f.Base {
 		if err := base.Create(f.DataDir(Base, number), f.Chain, MemberID(number), f.Members(Base)); err != nil {
-			return err
+			return fmt.Errorf("creating the data of base node %d: %w", number, err)
 		}
 	}
 	if err := disk.SyncDir(filepath.Join(f.dir, dataDir)); err != nil {
-		return err
+		return fmt.Errorf("syncing the base nodes' data: %w", err)
 	}
 	return f.save()
 }
@@ -165,7 +172,7 @@ func (f *File) write(genesis *protocol.Genesis, keys seeds) error {
 func (f *File) save() error {
 	encoded, err := json.MarshalIndent(f, "", "  ")
 	if err != nil {
-		return err
+		return fmt.Errorf("encoding the cluster file: %w", err)
 	}
 	return disk.WriteBytes(f.path, append(encoded, '\n'), 0o644)
 }

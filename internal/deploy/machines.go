@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -40,7 +41,9 @@ func (f *File) CanCertify(role string) bool {
 // in returns the same cluster, as another directory would hold it.
 func (f *File) in(dir string) *File {
 	there := *f
-	there.dir, there.path, there.Paths = dir, filepath.Join(dir, FileName), Paths{genesisFile, secretsDir}
+	there.dir = dir
+	there.path = filepath.Join(dir, FileName)
+	there.Paths = Paths{Genesis: genesisFile, Secrets: secretsDir}
 	return &there
 }
 
@@ -48,7 +51,7 @@ func (f *File) in(dir string) *File {
 func (f *File) Provision(name pki.Name, dir string) error {
 	there := f.in(dir)
 	if err := os.MkdirAll(there.secretPath(name.Role, ""), 0o700); err != nil {
-		return err
+		return fmt.Errorf("making a directory for the secrets of %v: %w", name, err)
 	}
 	needs := func(f *File) []string {
 		paths := []string{f.GenesisPath(), f.AuthorityPath(Base), f.AuthorityPath(Operator), f.CertificatePath(name)}
@@ -70,10 +73,10 @@ func (f *File) MoveData(name pki.Name, dir string) error {
 	from := f.DataDir(name.Role, name.Number)
 	to := f.in(dir).DataDir(name.Role, name.Number)
 	if err := os.MkdirAll(filepath.Dir(to), 0o700); err != nil {
-		return err
+		return fmt.Errorf("making a directory for the data of %v: %w", name, err)
 	}
 	if err := os.Rename(from, to); err != nil {
-		return err
+		return fmt.Errorf("moving the data of %v: %w", name, err)
 	}
 	err := errors.Join(disk.SyncDir(filepath.Dir(to)), disk.SyncDir(dir))
 	_ = os.Remove(filepath.Dir(from)) // succeeds once the last node has left
@@ -84,19 +87,19 @@ func (f *File) MoveData(name pki.Name, dir string) error {
 func copyFile(from, to string) error {
 	source, err := os.Open(from)
 	if err != nil {
-		return err
+		return fmt.Errorf("copying to %s: %w", to, err)
 	}
 	defer source.Close()
 	info, err := source.Stat()
 	if err != nil {
-		return err
+		return fmt.Errorf("copying to %s: %w", to, err)
 	}
 	err = disk.WriteFile(to, func(w io.Writer) error {
 		_, err := io.Copy(w, source)
-		return err
+		return err // as it is: WriteFile's caller names both files
 	})
 	if err != nil {
-		return err
+		return fmt.Errorf("copying %s to %s: %w", from, to, err)
 	}
 	return os.Chmod(to, info.Mode().Perm())
 }

@@ -68,7 +68,7 @@ func (f *File) AdminToken(role string) (string, error) { return ReadToken(f.Admi
 // ReadToken reads a secret that is one line of text.
 func ReadToken(path string) (string, error) {
 	content, err := pki.ReadSecret(path)
-	return strings.TrimSpace(string(content)), err
+	return strings.TrimSpace(string(content)), err // as it is: ReadSecret says what it was reading
 }
 
 func (f *File) secretPath(role, name string) string {
@@ -111,12 +111,13 @@ func (f *File) Certify(name pki.Name, hosts ...string) error {
 	if err != nil {
 		return protocol.Malformed.With("%v", err)
 	}
-	if hosts = append(slices.Clone(hosts), host); rpc.IsLoopback(addresses[name.Number]) {
+	hosts = append(slices.Clone(hosts), host)
+	if rpc.IsLoopback(addresses[name.Number]) {
 		hosts = append(hosts, "localhost")
 	}
 	authority, err := pki.ReadAuthority(f.secretPath(name.Role, authorityKeyFile))
 	if err != nil {
-		return err
+		return fmt.Errorf("reading the authority that signs %v: %w", name, err)
 	}
 	issued, err := authority.Issue(name, hosts...)
 	if err != nil {
@@ -128,7 +129,7 @@ func (f *File) Certify(name pki.Name, hosts ...string) error {
 func (f *File) writeSecrets(keys seeds) error {
 	f.Parties = map[string]Party{}
 	for _, party := range []string{Base, Operator} {
-		if err := f.foundParty(party); err != nil {
+		if err := f.createParty(party); err != nil {
 			return err
 		}
 	}
@@ -140,33 +141,33 @@ func (f *File) writeSecrets(keys seeds) error {
 		}
 	}
 	if err := disk.WriteBytes(f.secretPath(Sequencer, sequencerKeyFile), []byte(keys.sequencer.String()+"\n"), 0o600); err != nil {
-		return err
+		return fmt.Errorf("writing the sequencer's key: %w", err)
 	}
 	if keys.fees != nil {
 		if err := disk.WriteBytes(f.FeeKeyPath(), []byte(keys.fees.String()+"\n"), 0o600); err != nil {
-			return err
+			return fmt.Errorf("writing the fee account's key: %w", err)
 		}
 	}
 	return disk.SyncDir(f.resolve(f.Paths.Secrets))
 }
 
-func (f *File) foundParty(party string) error {
+func (f *File) createParty(party string) error {
 	if err := os.Mkdir(f.secretPath(party, ""), 0o700); err != nil {
-		return err
+		return fmt.Errorf("making a directory for the secrets of %s: %w", party, err)
 	}
 	authority, err := pki.NewAuthority(fmt.Sprintf("Kestrel %s, chain %.16s", party, f.Chain.String()))
 	if err != nil {
-		return err
+		return fmt.Errorf("making the authority of %s: %w", party, err)
 	}
 	key, err := authority.Encode()
 	if err != nil {
-		return err
+		return fmt.Errorf("encoding the authority of %s: %w", party, err)
 	}
 	token := random().String()
-	f.Parties[party] = Party{string(authority.Certificate()), node.TokenDigest(token)}
+	f.Parties[party] = Party{Authority: string(authority.Certificate()), Admin: node.TokenDigest(token)}
 	for name, secret := range map[string][]byte{authorityKeyFile: key, adminTokenFile: []byte(token + "\n")} {
 		if err := disk.WriteBytes(f.secretPath(party, name), secret, 0o600); err != nil {
-			return err
+			return fmt.Errorf("writing the %s of %s: %w", name, party, err)
 		}
 	}
 	return disk.WriteBytes(f.AuthorityPath(party), authority.Certificate(), 0o644)

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"net"
@@ -30,7 +31,10 @@ func (f *File) Identity(name pki.Name) (*pki.Identity, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, protocol.NotFound.With("there is no %s: copy it to this machine, or issue it with `kestrel certify %v`", path, name)
 	}
-	return identity, err
+	if err != nil {
+		return nil, fmt.Errorf("loading the certificate of %v: %w", name, err)
+	}
+	return identity, nil
 }
 
 // Secure gives a node's surroundings its certificate. From then on, what it
@@ -47,7 +51,10 @@ func (f *File) Secure(env *node.Env, name pki.Name, public *tls.Certificate) err
 	env.Gauge("kestrel_certificate_expiry_timestamp_seconds", "When the certificate that the node started with expires.",
 		func() float64 { return float64(identity.Expires().Unix()) })
 	peers := env.APIListener
-	peers.TLS, peers.Plaintext, peers.Check, peers.Limits = identity.PeerConfig(), nil, speaksForItself, listener.PeerLimits()
+	peers.TLS = identity.PeerConfig()
+	peers.Plaintext = nil
+	peers.Check = speaksForItself
+	peers.Limits = listener.PeerLimits()
 	env.APIListener.TLS = identity.APIConfig(public)
 	env.PeerListener = &peers
 	env.Admin = f.Parties[PartyOf(name.Role)].Admin
@@ -100,8 +107,11 @@ func (f *File) roleAt(address string) string {
 // without this check one member's key would be a majority.
 func speaksForItself(caller listener.Caller, conn io.Reader) error {
 	hello, err := wire.ReadHello(conn)
-	if err == nil && hello.From.ID != MemberID(caller.Node.Number) {
+	if err != nil {
+		return fmt.Errorf("reading the handshake of %v: %w", caller.Node, err)
+	}
+	if hello.From.ID != MemberID(caller.Node.Number) {
 		return protocol.Forbidden.With("%v claims to be member %d", caller.Node, MemberNumber(hello.From.ID))
 	}
-	return err
+	return nil
 }

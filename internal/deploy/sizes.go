@@ -1,5 +1,10 @@
 package deploy
 
+import (
+	"net"
+	"strconv"
+)
+
 // Sizes says how many nodes each role has.
 type Sizes struct{ Base, Sequencers, Gateways, Followers int }
 
@@ -24,4 +29,16 @@ func (s Sizes) Layout(addresses []string) Layout {
 		layout.Sequencers = append(layout.Sequencers, Replica{API: api, Peer: take(1)[0]})
 	}
 	return layout
+}
+
+// WithPeerPorts gives each API address its peer address. It lets a malformed one
+// through, for Init to explain.
+func WithPeerPorts(addresses []string) []Replica {
+	var replicas []Replica
+	for _, address := range addresses {
+		host, port, _ := net.SplitHostPort(address)
+		number, _ := strconv.Atoi(port)
+		replicas = append(replicas, Replica{API: address, Peer: net.JoinHostPort(host, strconv.Itoa(number+PeerPortOffset))})
+	}
+	return replicas
 }

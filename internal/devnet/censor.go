@@ -25,7 +25,8 @@ func (n *Net) Censor(ctx context.Context, keys []protocol.Key, queue bool) error
 	n.order = order
 	for _, m := range n.machines {
 		if node := m.describe(); node.Role == deploy.Sequencer && node.Running {
-			if delivered := n.sendOrder(m); node.Reachable() {
+			delivered := n.sendOrder(m)
+			if node.Reachable() {
 				awaited[node.Name] = delivered
 			}
 		}

@@ -119,11 +119,11 @@ func (n *Net) open() (err error) {
 	if n.config.Binary == "" {
 		n.config.Binary, err = os.Executable()
 		if err != nil {
-			return err
+			return fmt.Errorf("finding this program: %w", err)
 		}
 	}
 	if err := os.MkdirAll(n.LogDir(), 0o755); err != nil {
-		return err
+		return fmt.Errorf("making the directory for logs: %w", err)
 	}
 	lock := flock.New(filepath.Join(n.config.Dir, "devnet.lock"))
 	n.held = append(n.held, lock)
@@ -140,10 +140,13 @@ func (n *Net) open() (err error) {
 	}
 	n.params, err = node.LoadParams(n.file.GenesisPath())
 	if err != nil {
-		return err
+		return fmt.Errorf("opening the cluster in %s: %w", n.config.Dir, err)
 	}
 	n.adminToken, err = n.file.AdminToken(deploy.Operator)
-	return err
+	if err != nil {
+		return fmt.Errorf("reading the operator's token: %w", err)
+	}
+	return nil
 }
 
 func (n *Net) create() error {
@@ -157,13 +160,16 @@ func (n *Net) create() error {
 	c.Genesis = nil // it may be large, and has no use after this
 	genesis.Params.Development = !c.Production
 	n.file, err = deploy.Init(c.Dir, sizes.Layout(addresses), genesis)
-	return err
+	if err != nil {
+		return fmt.Errorf("starting the chain: %w", err)
+	}
+	return nil
 }
 
 func (n *Net) reopen() (err error) {
 	n.file, err = deploy.Load(n.config.Dir)
 	if err != nil {
-		return err
+		return err // as it is: it names the cluster file, and the remedy
 	}
 	for _, address := range n.file.Addresses() {
 		if err := n.reserve(address); err != nil {
@@ -224,7 +230,7 @@ func (n *Net) Usage() map[string]Usage {
 	n.eachLife(func(m *machine, p *process) {
 		total := usage[m.role]
 		used := p.measure()
-		usage[m.role] = Usage{total.CPU + used.CPU, max(total.PeakRSS, used.PeakRSS)}
+		usage[m.role] = Usage{CPU: total.CPU + used.CPU, PeakRSS: max(total.PeakRSS, used.PeakRSS)}
 	})
 	return usage
 }

@@ -2,6 +2,7 @@ package devnet
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -16,7 +17,7 @@ import (
 // Files are copied side by side, since the node may be waiting for us.
 func copyTree(from, to string) error {
 	if err := os.MkdirAll(from, 0o700); err != nil {
-		return err
+		return fmt.Errorf("making an empty disk: %w", err)
 	}
 	var copying errgroup.Group
 	copying.SetLimit(runtime.GOMAXPROCS(0))
@@ -37,18 +38,18 @@ func copyTree(from, to string) error {
 func copyFile(from, to string) (err error) {
 	source, err := os.Open(from)
 	if err != nil {
-		return err
+		return fmt.Errorf("copying a disk: %w", err)
 	}
 	defer source.Close()
 	target, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
-		return err
+		return fmt.Errorf("copying a disk: %w", err)
 	}
 	defer func() { err = errors.Join(err, target.Close()) }()
 
 	size, err := source.Seek(0, io.SeekEnd)
 	if err != nil {
-		return err
+		return fmt.Errorf("measuring a file to copy: %w", err)
 	}
 	for offset := int64(0); offset < size; {
 		start, end, err := nextData(source, offset, size)
@@ -61,7 +62,7 @@ func copyFile(from, to string) (err error) {
 			return err
 		}
 		if _, err := io.CopyN(target, source, end-start); err != nil {
-			return err
+			return fmt.Errorf("copying %s from byte %d: %w", from, start, err)
 		}
 		offset = end
 	}
@@ -77,5 +78,8 @@ func nextData(file *os.File, offset, size int64) (start, end int64, err error) {
 		return offset, size, nil // this file system does not know of holes
 	}
 	end, err = file.Seek(start, unix.SEEK_HOLE)
-	return start, end, err
+	if err != nil {
+		return 0, 0, fmt.Errorf("looking for a hole: %w", err)
+	}
+	return start, end, nil
 }

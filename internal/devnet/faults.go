@@ -124,7 +124,8 @@ func (n *Net) Leader(ctx context.Context, role string) (string, error) {
 			description, _ := probe(ctx, node.API) // one that does not answer does not lead
 			replica := description.GetReplica()
 			if replica.GetTerm() > newest {
-				leader, newest = "", replica.GetTerm() // any leader so far has been deposed
+				leader = "" // any leader so far has been deposed
+				newest = replica.GetTerm()
 			}
 			if replica.GetLeading() && replica.GetTerm() == newest {
 				leader = node.Name

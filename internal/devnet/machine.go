@@ -135,7 +135,7 @@ func (n *Net) wipe(ctx context.Context, m *machine) error {
 // backUp holds the process still while it copies, so that the copy is of one instant.
 func (*Net) backUp(ctx context.Context, m *machine) error {
 	if err := os.RemoveAll(m.backup); err != nil {
-		return err
+		return fmt.Errorf("removing the last backup of %s: %w", m.name(), err)
 	}
 	if p := m.process(); p != nil && !p.paused {
 		defer p.resume()

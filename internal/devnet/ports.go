@@ -20,7 +20,7 @@ const (
 func (n *Net) reserve(address string) error {
 	reservation, err := net.ListenPacket("udp", address)
 	if err != nil {
-		return err
+		return fmt.Errorf("reserving the port: %w", err)
 	}
 	if err := checkFree(address); err != nil {
 		reservation.Close()

@@ -46,17 +46,17 @@ type process struct {
 func startProcess(args, env []string, logPath string, config *Config) (*process, error) {
 	log, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("opening the node's log: %w", err)
 	}
 	defer log.Close()
 	stdin, lifeline, err := os.Pipe()
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("making the node's standard input: %w", err)
 	}
 	defer stdin.Close()
 	reports, stdout, err := os.Pipe()
 	if err != nil {
-		return nil, errors.Join(err, lifeline.Close())
+		return nil, fmt.Errorf("making the node's standard output: %w", errors.Join(err, lifeline.Close()))
 	}
 	defer stdout.Close()
 
@@ -209,7 +209,7 @@ func (p *process) measure() Usage {
 func (p *process) record(seen Usage) Usage {
 	p.usageMu.Lock()
 	defer p.usageMu.Unlock()
-	p.usage = Usage{max(p.usage.CPU, seen.CPU), max(p.usage.PeakRSS, seen.PeakRSS)}
+	p.usage = Usage{CPU: max(p.usage.CPU, seen.CPU), PeakRSS: max(p.usage.PeakRSS, seen.PeakRSS)}
 	return p.usage
 }
 

@@ -13,4 +13,6 @@ func confineChildren(int) error { return nil }
 // currentUsage reports nothing: macOS tells of another process only through cgo.
 func currentUsage(int) Usage { return Usage{} }
 
-func finalUsage(used *syscall.Rusage) Usage { return Usage{cpuTime(used), uint64(used.Maxrss)} }
+func finalUsage(used *syscall.Rusage) Usage {
+	return Usage{CPU: cpuTime(used), PeakRSS: uint64(used.Maxrss)}
+}

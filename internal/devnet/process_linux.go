@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"fmt"
 	"syscall"
 	"time"
 
@@ -22,7 +23,7 @@ func confineChildren(cores int) error {
 	}
 	var allowed unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
-		return err
+		return fmt.Errorf("asking which cores may be used: %w", err)
 	}
 	for core := 0; allowed.Count() > cores; core++ {
 		allowed.Clear(core)

@@ -90,7 +90,7 @@ type pacedStream struct {
 
 func (s pacedStream) Receive(message any) error {
 	if err := s.StreamingHandlerConn.Receive(message); err != nil {
-		return err
+		return err // as it is: Connect looks for io.EOF and for its own errors
 	}
 	return s.turns.Do(s.ctx, Caller(s.ctx).Source(), func() { time.Sleep(time.Millisecond) })
 }

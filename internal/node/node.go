@@ -4,6 +4,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -29,14 +30,14 @@ import (
 // Env is a node's surroundings. Every connection is made through Dial or Listen,
 // so that a drill can cut the process off from outside.
 type Env struct {
-	Address  string        // host:port for the API
-	Admin    protocol.Hash // the TokenDigest of the administrator's token; if zero, there is none
-	Dial     rpc.Dial
-	Listen   func(address string) (net.Listener, error)
-	APIListener     listener.Config  // guards the API
+	Address      string        // host:port for the API
+	Admin        protocol.Hash // the TokenDigest of the administrator's token; if zero, there is none
+	Dial         rpc.Dial
+	Listen       func(address string) (net.Listener, error)
+	APIListener  listener.Config  // guards the API
 	PeerListener *listener.Config // guards the peers' port, once the node has a certificate
-	Log      *slog.Logger
-	Metrics  *prometheus.Registry
+	Log          *slog.Logger
+	Metrics      *prometheus.Registry
 	// AddedNodes lists the nodes of a role that have joined the cluster since this one started.
 	AddedNodes func(role string) []string
 }
@@ -60,7 +61,7 @@ func NewEnv(address string, log *slog.Logger) *Env {
 		Listen: func(address string) (net.Listener, error) {
 			socket, err := new(net.ListenConfig).Listen(context.Background(), "tcp", address)
 			if err != nil {
-				return nil, err
+				return nil, fmt.Errorf("opening a port: %w", err)
 			}
 			return poll.Listener{Listener: socket}, nil
 		},
@@ -89,12 +90,12 @@ func LoadGenesis(path string) (*account.Genesis, error) {
 	}
 	file, err := os.Open(path)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("reading the genesis: %w", err)
 	}
 	defer file.Close()
 	size, err := file.Seek(0, io.SeekEnd)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("measuring the genesis: %w", err)
 	}
 	encoded, err := syscall.Mmap(int(file.Fd()), 0, int(size), syscall.PROT_READ, syscall.MAP_PRIVATE)
 	if err != nil {
@@ -112,7 +113,7 @@ func LoadGenesis(path string) (*account.Genesis, error) {
 func LoadParams(path string) (protocol.Params, error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return protocol.Params{}, err
+		return protocol.Params{}, fmt.Errorf("reading the genesis: %w", err)
 	}
 	defer file.Close()
 	head := make([]byte, protocol.GenesisHeadSize)

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -137,7 +138,7 @@ func (s *Server) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	s.env.Log.Info("serving", "address", socket.Addr().String())
 	if err := server.Serve(listener.New(socket, s.env.APIListener)); !errors.Is(err, http.ErrServerClosed) {
-		return err
+		return fmt.Errorf("serving the API at %s: %w", s.env.Address, err)
 	}
 	return nil
 }

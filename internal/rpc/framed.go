@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -50,13 +51,13 @@ type FramedConn struct {
 func DialFramed(ctx context.Context, transport http.RoundTripper, url string, maxSize int) (*FramedConn, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("making the upgrade request: %w", err)
 	}
 	request.Header.Set("Connection", "Upgrade")
 	request.Header.Set("Upgrade", lineProtocol)
 	response, err := transport.RoundTrip(request)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("upgrading %s: %w", url, err)
 	}
 	conn, upgraded := response.Body.(io.ReadWriteCloser)
 	if !upgraded {
@@ -81,7 +82,7 @@ func AcceptFramed(w http.ResponseWriter, r *http.Request, maxSize int) (*FramedC
 	w.WriteHeader(http.StatusSwitchingProtocols)
 	conn, buffered, err := http.NewResponseController(w).Hijack()
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("taking over the connection: %w", err)
 	}
 	controlSocket(conn, boundBackoff)
 	early, _ := buffered.Peek(buffered.Reader.Buffered()) // they are there
@@ -123,7 +124,7 @@ func (l *FramedConn) Receive(into proto.Message) error {
 		n, err := l.conn.Read(l.in[len(l.in):cap(l.in)])
 		l.in = l.in[:len(l.in)+n]
 		if n == 0 && err != nil {
-			return err
+			return err // as it is: callers look for io.EOF and timeouts, once in every poll
 		}
 	}
 }
@@ -132,7 +133,10 @@ func (l *FramedConn) Receive(into proto.Message) error {
 func (l *FramedConn) Send(message proto.Message) (err error) {
 	l.out = protowire.AppendVarint(l.out, uint64(proto.Size(message)))
 	l.out, err = proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(l.out, message)
-	return err
+	if err != nil {
+		return fmt.Errorf("encoding a message: %w", err)
+	}
+	return nil
 }
 
 // Flush writes the queued messages.
@@ -145,7 +149,7 @@ func (l *FramedConn) Flush() error {
 	if cap(l.out) > keptWriteSize {
 		l.out = nil // a burst must not leave every gate with a large buffer
 	}
-	return err
+	return err // as it is: it is a net.Conn's, on the path of every tap
 }
 
 // Close ends the Line, and any call that is waiting on it.

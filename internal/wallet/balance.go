@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -130,7 +131,7 @@ func (w *Wallet) askAccount(ctx context.Context, follower *client.Follower, key 
 func (w *Wallet) baseBalance(ctx context.Context, balance *Balance) (*protocol.Header, error) {
 	exits, err := w.Base.Exit(ctx, balance.Key)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("asking about the key's exits: %w", err)
 	}
 	tip := &exits.Tip
 	balance.Base = &exits.BaseBalance
@@ -140,7 +141,7 @@ func (w *Wallet) baseBalance(ctx context.Context, balance *Balance) (*protocol.H
 
 	account, err := w.Base.RollupAccount(ctx, balance.Key)
 	if err != nil {
-		return tip, err
+		return tip, fmt.Errorf("asking for the final balance: %w", err)
 	}
 	recorded := account.StateRoot == tip.Settled.StateRoot
 	if account.Height <= tip.Settled.Height && !recorded {

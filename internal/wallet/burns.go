@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/client"
@@ -31,7 +32,7 @@ func (w *Wallet) listBurns(ctx context.Context, key protocol.Key, exits []client
 	for seen := 0; page.More && seen < limit; seen += max(1, len(page.Burns)) {
 		page, err = w.Base.Burns(ctx, key, page.Next, limit-seen)
 		if err != nil {
-			return nil, false, err
+			return nil, false, fmt.Errorf("listing the burns that pay %v: %w", key, err)
 		}
 		for _, burn := range page.Burns {
 			listed := slices.ContainsFunc(exits, func(exit client.FinalBurn) bool { return exit.Claim.Index() == burn.Claim.Index() })
@@ -80,7 +81,7 @@ func (w *Wallet) findBurn(ctx context.Context, request *Status) (foundBurn, erro
 		}
 		page, err = w.Base.Burns(ctx, request.To, page.Next, 0)
 		if err != nil {
-			return foundBurn{}, err
+			return foundBurn{}, fmt.Errorf("listing the burns that pay %v: %w", request.To, err)
 		}
 		if page.Tip.Height < recordedAt {
 			return foundBurn{}, protocol.Unavailable.With("a base node is behind")
@@ -102,7 +103,7 @@ func (w *Wallet) readBurnLog(ctx context.Context, id protocol.Hash, first, end p
 		}
 		burns, err := w.Base.BurnLog(ctx, next, int(min(end-next, burnsScanned)))
 		if err != nil {
-			return foundBurn{}, err
+			return foundBurn{}, fmt.Errorf("reading the burn log from %d: %w", next, err)
 		}
 		if len(burns) == 0 {
 			return foundBurn{}, protocol.Unavailable.With("a base node is behind")
@@ -121,14 +122,14 @@ func (w *Wallet) readBurnLog(ctx context.Context, id protocol.Hash, first, end p
 func (w *Wallet) lookUpBurn(ctx context.Context, index protocol.BurnIndex, burn protocol.Burn) (foundBurn, error) {
 	page, err := w.Base.Burns(ctx, burn.Recipient, index, 1)
 	if err != nil {
-		return foundBurn{}, err
+		return foundBurn{}, fmt.Errorf("asking for the proof of burn %d: %w", index, err)
 	}
 	if len(page.Burns) > 0 && page.Burns[0].Claim.Index() == index {
 		return foundBurn{Burn: burn, paid: page.Burns[0].Paid, claim: &page.Burns[0].Claim}, nil
 	}
 	paid, err := w.Base.Payouts(ctx, index)
 	if err != nil {
-		return foundBurn{}, err
+		return foundBurn{}, fmt.Errorf("asking whether burn %d is paid: %w", index, err)
 	}
 	if paid[0] == 0 {
 		return foundBurn{}, protocol.Unavailable.With("the burn is neither paid nor listed for its recipient")
@@ -141,7 +142,7 @@ func (w *Wallet) lookUpBurn(ctx context.Context, index protocol.BurnIndex, burn 
 func (w *Wallet) searchBurnLog(ctx context.Context, id protocol.Hash) (foundBurn, error) {
 	_, tip, err := w.Base.Chain(ctx)
 	if err != nil {
-		return foundBurn{}, err
+		return foundBurn{}, fmt.Errorf("asking for the tip: %w", err)
 	}
 	for end := tip.Settled.Burns; end > 0; {
 		first := end - min(end, burnsScanned)

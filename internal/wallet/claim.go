@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 
 	"github.com/kestrel-transit/kestrel/internal/light"
@@ -139,7 +140,7 @@ func (w *Wallet) AwaitPayouts(ctx context.Context, payouts []Payout, report func
 func (w *Wallet) keepPayouts(ctx context.Context, payouts []Payout) (protocol.Height, error) {
 	_, tip, err := w.Base.Chain(ctx)
 	if err != nil {
-		return 0, err
+		return 0, fmt.Errorf("asking for the tip: %w", err)
 	}
 	indexes := make([]protocol.BurnIndex, len(payouts))
 	for i := range payouts {
@@ -156,7 +157,7 @@ func (w *Wallet) keepPayouts(ctx context.Context, payouts []Payout) (protocol.He
 		depth = min(depth, tip.Height.Minus(cmp.Or(height, tip.Height)))
 	}
 	w.Base.Submit(ctx, dropped...) // the next look shows what became of them
-	return depth, err
+	return depth, err              // as it is: AwaitPayouts says what it means for the rider
 }
 
 // Fallback is a fallback batch that a block took.

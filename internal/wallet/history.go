@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/client"
@@ -48,7 +49,7 @@ func (w *Wallet) askHistory(ctx context.Context, follower *client.Follower, key 
 	defer cancel()
 	page, err := follower.History(briefly, key, cursor, limit)
 	if err != nil {
-		return historyPage{}, err
+		return historyPage{}, fmt.Errorf("asking a follower: %w", err)
 	}
 	statuses := fromReceipts(page.Receipts, 0)
 	if err := w.verify(ctx, statuses...); err != nil {
@@ -102,7 +103,7 @@ func (w *Wallet) Watch(ctx context.Context, cursor string, keys []protocol.Key, 
 	for range w.followers() {
 		err := w.Follower.Watch(ctx, cursor, keys, relay)
 		if stopped != nil || ctx.Err() != nil {
-			return err
+			return err // as it is: it is the handler's own, or the end of ctx
 		}
 		failures = append(failures, err)
 		w.Follower.Skip()

@@ -17,10 +17,10 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// mostBelieved is the highest nonce that a wallet takes on the word of the operator or a
+// maxReportedNonce is the highest nonce that a wallet takes on the word of the operator or a
 // follower. One who could choose any would have the rider use up the last ones, and let
 // the window slide past all below: then she could never force a payment again.
-const mostBelieved protocol.Nonce = 1 << 62
+const maxReportedNonce protocol.Nonce = 1 << 62
 
 // Reserve hands out the greater of reported and the next nonce that this store
 // has not handed out. The network lags behind a request that is still being
@@ -40,9 +40,10 @@ func (s *Store) Reserve(chain protocol.Hash, key protocol.Key, kind protocol.Kin
 				return protocol.Malformed.With("the nonce counter %s is damaged; delete it", path)
 			}
 		} else if !errors.Is(err, fs.ErrNotExist) {
-			return err
+			return fmt.Errorf("reading the nonce counter: %w", err)
 		}
-		if nonce = max(nonce, reported); nonce > protocol.MaxNonce {
+		nonce = max(nonce, reported)
+		if nonce > protocol.MaxNonce {
 			return protocol.Overflow.With("the highest nonce has been used; choose an unused one with --nonce")
 		}
 		return disk.WriteFile(path, func(w io.Writer) error {
@@ -179,7 +180,7 @@ func (w *Wallet) reportedNonce(ctx context.Context, key protocol.Key, order *Ord
 		if errors.Is(err, protocol.UnknownAccount) {
 			return 0, protocol.UnknownAccount
 		}
-		return min(nonce, mostBelieved), Unanswered("the operator; `kestrel force` works without it", err)
+		return min(nonce, maxReportedNonce), Unanswered("the operator; `kestrel force` works without it", err)
 	}
 
 	// Forcing must work with the operator and the followers dead. They are asked all the
@@ -209,6 +210,6 @@ func (w *Wallet) reportedNonce(ctx context.Context, key protocol.Key, order *Ord
 	if err != nil {
 		return 0, Unanswered("the base chain", err)
 	}
-	hearsay := min(max(confirmed, posted), mostBelieved)
+	hearsay := min(max(confirmed, posted), maxReportedNonce)
 	return max(executed.Leaf.NextNonce, hearsay), nil
 }

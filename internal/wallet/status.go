@@ -134,14 +134,17 @@ func (s *Status) includedAt(at client.Inclusion, params *protocol.Params) {
 		s.postedAt(at.Height)
 		return
 	}
-	s.State, s.Depth = StateObserved, s.Height.Minus(at.Height)
+	s.State = StateObserved
+	s.Depth = s.Height.Minus(at.Height)
 	s.QueueHeight = at.Height
 	s.Deadline = at.Height + params.Deadline
 }
 
 // postedAt records the block in which a request took effect.
 func (s *Status) postedAt(height protocol.Height) {
-	s.State, s.BatchHeight, s.Depth = StatePosted, height, s.Height.Minus(height)
+	s.State = StatePosted
+	s.BatchHeight = height
+	s.Depth = s.Height.Minus(height)
 	if s.Depth >= protocol.FinalityDepth {
 		s.State = StateFinal
 	}
@@ -156,9 +159,12 @@ func (s *Status) advise() *Status {
 	case StateObserved:
 		s.adviseQueued()
 	case StateConfirmed:
-		s.Tier, s.Next = TierConfirmed, fmt.Sprintf("the operator posts it, and it is final %d blocks later", full)
+		s.Tier = TierConfirmed
+		s.Next = fmt.Sprintf("the operator posts it, and it is final %d blocks later", full)
 	case StatePosted:
-		s.Tier, s.BlocksLeft, s.Next = TierPosted, full-s.Depth, fmt.Sprintf("final in %d blocks", full-s.Depth)
+		s.Tier = TierPosted
+		s.BlocksLeft = full - s.Depth
+		s.Next = fmt.Sprintf("final in %d blocks", s.BlocksLeft)
 		if s.is(protocol.KindDeposit) {
 			s.State = StateCredited
 		}

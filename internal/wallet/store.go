@@ -131,7 +131,8 @@ func (s *Store) List() ([]Stored, error) {
 	for _, file := range files {
 		if name, isKey := strings.CutSuffix(file.Name(), keySuffix); isKey {
 			stored, showErr := s.Show(name)
-			if err = errors.Join(err, showErr); showErr == nil {
+			err = errors.Join(err, showErr)
+			if showErr == nil {
 				list = append(list, stored)
 			}
 		}
@@ -259,7 +260,7 @@ func (s *Store) read(name string) (keyFile, error) {
 		return keyFile{}, unknownName(name)
 	}
 	if err != nil {
-		return keyFile{}, err
+		return keyFile{}, fmt.Errorf("opening the key file: %w", err)
 	}
 	notKeyFile := protocol.Malformed.With("%s is not a key file; if it is a backup file, see `kestrel key restore`", path)
 
@@ -304,12 +305,12 @@ func unknownName(name string) error {
 func seal(secret, passphrase string) ([]byte, error) {
 	recipient, err := age.NewScryptRecipient(passphrase)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("deriving a key from the passphrase: %w", err)
 	}
 	var sealed bytes.Buffer
 	w, err := age.Encrypt(&sealed, recipient)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("starting the age file: %w", err)
 	}
 	_, err = io.WriteString(w, secret)
 	if err := errors.Join(err, w.Close()); err != nil {
@@ -338,11 +339,11 @@ func unseal(sealed []byte, passphrase string) (string, error) {
 // locked creates dir if need be, and runs work while no other process does so there.
 func locked(dir string, work func() error) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return err
+		return fmt.Errorf("making the wallet's directory: %w", err)
 	}
 	lock := flock.New(filepath.Join(dir, "lock"))
 	if err := lock.Lock(); err != nil {
-		return err
+		return fmt.Errorf("locking %s: %w", dir, err)
 	}
 	return errors.Join(work(), lock.Close())
 }

@@ -67,7 +67,7 @@ func (w *Wallet) Sweep(ctx context.Context, signer protocol.Signer, to protocol.
 
 	exited, err := exit.Run(ctx, w.Base, signer, exit.Options{Report: report})
 	if err != nil {
-		return Swept{}, err
+		return Swept{}, err // as it is: it tells the rider how the exit stands, and what to do
 	}
 	dust, err := s.moveBaseForGood(ctx)
 	if err != nil {
@@ -100,7 +100,7 @@ func (s *sweep) moveRollup(ctx context.Context) error {
 		return nil
 	}
 	if err != nil || balance == 0 {
-		return err
+		return err // as it is: it is nil, or shortcut says which step failed
 	}
 	order := Order{Kind: protocol.KindPay, To: s.to, Amount: balance}
 	text := fmt.Sprintf("the operator confirmed a payment of %v", balance)
@@ -109,7 +109,7 @@ func (s *sweep) moveRollup(ctx context.Context) error {
 		order = Order{Kind: protocol.KindBurn, To: s.to, Amount: protocol.Everything}
 		text = fmt.Sprintf("the recipient has no rollup account, so the operator confirmed a withdrawal of %v to its base account", balance)
 	} else if err != nil {
-		return err
+		return fmt.Errorf("asking for the recipient's account: %w", err)
 	}
 	_, err = s.send(ctx, order, text)
 	return err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -194,7 +195,7 @@ func (w *Wallet) followIncluded(ctx context.Context, params *protocol.Params, ti
 	if known == nil {
 		block, err := w.Base.Block(ctx, at.Height)
 		if err != nil {
-			return nil, err
+			return nil, fmt.Errorf("fetching block %d: %w", at.Height, err)
 		}
 		i := slices.IndexFunc(block.Txs, func(tx *protocol.Tx) bool { return tx.ID == id && tx.Request != nil })
 		if i < 0 {
@@ -211,7 +212,7 @@ func (w *Wallet) followIncluded(ctx context.Context, params *protocol.Params, ti
 	}
 	receipt, err := w.Base.QueueReceipt(ctx, at.QueueIndex)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("asking for the receipt of queue entry %d: %w", at.QueueIndex, err)
 	}
 	if receipt.ID == id {
 		w.adopt(ctx, status, &receipt)
@@ -221,7 +222,7 @@ func (w *Wallet) followIncluded(ctx context.Context, params *protocol.Params, ti
 	// No base node has executed its batch yet, or none has kept the receipt.
 	processed, err := light.ProcessedAt(ctx, w.Base, tip, at.Height)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("looking for the block that processed it: %w", err)
 	}
 	status.postedAt(processed)
 	status.Unjudged = known.Kind != protocol.KindDeposit
@@ -334,7 +335,8 @@ func (w *Wallet) Await(ctx context.Context, last *Status, signed *Signed, tier T
 		if err := w.Store.noteFailures(status); err != nil {
 			return last, err
 		}
-		if last = status; last.State == StateReverted && signed != nil && signed.ToBase {
+		last = status
+		if last.State == StateReverted && signed != nil && signed.ToBase {
 			report(last)
 			if status, err = w.Send(ctx, signed); err == nil {
 				last = status

@@ -214,7 +214,11 @@ func Unanswered(party string, err error) error {
 
 // Cause leaves out the note of a context's end, which clients join to their last failure.
 func Cause(err error) error {
-	if joined, ok := err.(interface{ Unwrap() []error }); ok {
+	type joinedError interface {
+		error
+		Unwrap() []error
+	}
+	if joined, ok := errors.AsType[joinedError](err); ok {
 		return joined.Unwrap()[0]
 	}
 	return err

@@ -121,7 +121,9 @@ func (n *Node) ask(ctx context.Context, chain protocol.Hash, trust client.Option
 		n.Reason = "a node of another role or chain is at its address"
 		return
 	}
-	n.Height, n.FinalHeight, n.StateRoot = protocol.Height(said.Height), protocol.Height(said.FinalHeight), said.StateRoot
+	n.Height = protocol.Height(said.Height)
+	n.FinalHeight = protocol.Height(said.FinalHeight)
+	n.StateRoot = said.StateRoot
 	switch replica := said.Replica; {
 	case said.NotReady != "":
 		n.State = Waiting

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -47,14 +48,14 @@ func (t *Topology) Create(dir string, genesis *protocol.Genesis) (*Deployment, e
 	genesis.Params = t.Params
 	file, err := deploy.Init(dir, t.layout(), genesis)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("starting the chain: %w", err)
 	}
 	// The disks that found the chain are moved and not copied. A spare set would
 	// start the chain over, if it were ever put on most of the base nodes.
 	for _, n := range t.Nodes {
 		if n.Name.Role == deploy.Base {
 			if err := file.MoveData(n.Name, filepath.Join(dir, machinesDir, n.Machine)); err != nil {
-				return nil, err
+				return nil, fmt.Errorf("handing the chain to machine %s: %w", n.Machine, err)
 			}
 		}
 	}
@@ -66,11 +67,11 @@ func (t *Topology) Create(dir string, genesis *protocol.Genesis) (*Deployment, e
 func (t *Topology) Update(dir string) (*Deployment, error) {
 	file, err := deploy.Load(dir)
 	if err != nil {
-		return nil, err
+		return nil, err // as it is: it names the cluster file, and the remedy
 	}
 	has, err := node.LoadParams(file.GenesisPath())
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("comparing the chain with the topology: %w", err)
 	}
 	if want := &t.Params; has.BlockTime != want.BlockTime || has.Deadline != want.Deadline || has.Development != want.Development {
 		return nil, protocol.WrongGenesis.With("the chain in %s has block-time %v, deadline %d and development %t for good", dir, has.BlockTime, has.Deadline, has.Development)
@@ -93,7 +94,7 @@ func (t *Topology) Update(dir string) (*Deployment, error) {
 		}
 	}
 	if err := file.Extend(t.layout()); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("updating the cluster file: %w", err)
 	}
 	return t.deploy(file)
 }
@@ -126,17 +127,17 @@ func writeFolder(file *deploy.File, folder string, nodes []Node) error {
 	config := settings.Config{}
 	for _, n := range nodes {
 		if err := file.Certify(n.Name, n.PublicNames...); err != nil {
-			return err
+			return fmt.Errorf("certifying %v: %w", n.Name, err)
 		}
 		if err := file.Provision(n.Name, folder); err != nil {
-			return err
+			return fmt.Errorf("filling the folder of %v: %w", n.Name, err)
 		}
 		config[n.Name.Role] = maps.Clone(n.Settings)
 		config[n.Name.Role]["node"] = n.Name.Number
 	}
 	encoded, err := toml.Marshal(config)
 	if err != nil {
-		return err
+		return fmt.Errorf("encoding the config of %s: %w", folder, err)
 	}
 	return disk.WriteBytes(filepath.Join(folder, settings.FileName), append([]byte(configHeading), encoded...), 0o644)
 }
@@ -150,12 +151,15 @@ func (t *Topology) writeTargets(dir, party string) error {
 	groups := []group{}
 	for _, n := range t.serving() {
 		if n.party() == party {
-			groups = append(groups, group{[]string{n.address(n.Port)}, map[string]string{"role": n.Name.Role, "node": n.Name.String()}})
+			groups = append(groups, group{
+				Targets: []string{n.address(n.Port)},
+				Labels:  map[string]string{"role": n.Name.Role, "node": n.Name.String()},
+			})
 		}
 	}
 	encoded, err := json.MarshalIndent(groups, "", "  ")
 	if err != nil {
-		return err
+		return fmt.Errorf("encoding the targets of %s: %w", party, err)
 	}
 	return disk.WriteBytes(filepath.Join(dir, party+"-targets.json"), append(encoded, '\n'), 0o644)
 }

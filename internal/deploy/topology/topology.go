@@ -116,7 +116,7 @@ func Read(path string, checkSettings func(role string, table settings.Table) err
 func decode(path string) (*document, error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("reading the topology: %w", err)
 	}
 	defer file.Close()
 	var written document
@@ -135,7 +135,9 @@ func decode(path string) (*document, error) {
 }
 
 func (n *Node) complete(name pki.Name, shared settings.Table) {
-	n.Name, n.Machine, n.Port = name, cmp.Or(n.Machine, n.Host), cmp.Or(n.Port, defaultPorts[name.Role])
+	n.Name = name
+	n.Machine = cmp.Or(n.Machine, n.Host)
+	n.Port = cmp.Or(n.Port, defaultPorts[name.Role])
 	if n.replicated() {
 		n.PeerPort = cmp.Or(n.PeerPort, n.Port+deploy.PeerPortOffset)
 	}

@@ -11,11 +11,13 @@ package console
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
@@ -52,7 +54,7 @@ func New(local *devnet.Net) (*Console, error) {
 	}
 	token, err := local.File().AdminToken(deploy.Base)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("reading the base administrator's token: %w", err)
 	}
 	base := client.NewBase(local.File().BaseAPIs(), local.File().Trust(deploy.Base), client.WithToken(token))
 	return &Console{local: local, base: base, faucet: newPurse(faucetAccount, local.File().Chain)}, nil
@@ -65,7 +67,7 @@ func (c *Console) Serve(ctx context.Context, listener net.Listener) error {
 	settings.Controls = true
 	site, err := pages.Load(web.Pages())
 	if err != nil {
-		return err
+		return fmt.Errorf("loading the console's pages: %w", err)
 	}
 	mux := http.NewServeMux()
 	for path, file := range site {
@@ -81,7 +83,7 @@ func (c *Console) Serve(ctx context.Context, listener net.Listener) error {
 	server := &http.Server{Handler: ownPagesOnly(mux), ReadHeaderTimeout: headerTimeout}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-		return err
+		return fmt.Errorf("serving the console: %w", err)
 	}
 	return nil
 }
@@ -110,7 +112,7 @@ func (c *Console) followerProxy() http.Handler {
 				break
 			}
 		}
-		return conn, err
+		return conn, err // as it is: the proxy answers every failure alike
 	}
 	return &httputil.ReverseProxy{
 		Rewrite:   func(r *httputil.ProxyRequest) { r.SetURL(&url.URL{Scheme: "http", Host: deploy.Follower}) },
@@ -118,5 +120,20 @@ func (c *Console) followerProxy() http.Handler {
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, _ error) {
 			http.Error(w, "no follower answers", http.StatusBadGateway)
 		},
+	}
+}
+
+// Listen takes the first free port from port upwards. It is on loopback, where a browser
+// counts plain HTTP as secure and so needs no certificate.
+func Listen(port int) (net.Listener, error) {
+	for ; ; port++ { // it ends with an error for a port that does not exist
+		listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
+		if errors.Is(err, syscall.EADDRINUSE) {
+			continue
+		}
+		if err != nil {
+			return nil, fmt.Errorf("looking for a free port: %w", err)
+		}
+		return listener, nil
 	}
 }

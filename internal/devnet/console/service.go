@@ -3,6 +3,7 @@ package console
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -29,11 +30,11 @@ func (c *Console) GetConsole(context.Context, *kestrelv1.GetConsoleRequest) (*ke
 func (c *Console) Faucet(ctx context.Context, request *kestrelv1.FaucetRequest) (*kestrelv1.FaucetResponse, error) {
 	key, err := rpc.ParseKey(request.Key)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("reading the key to pay: %w", err)
 	}
 	_, tip, err := c.base.Chain(ctx)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("asking for the tip: %w", err)
 	}
 	result := c.base.Submit(ctx, c.faucet.sign(protocol.KindTransfer, key, faucetGift, tip.Height))[0]
 	if errors.Is(result.Err, protocol.InsufficientFunds) {
@@ -68,7 +69,7 @@ func (c *Console) Reorg(ctx context.Context, request *kestrelv1.ConsoleReorgRequ
 func (c *Console) Censor(ctx context.Context, request *kestrelv1.ConsoleCensorRequest) (*kestrelv1.GetConsoleResponse, error) {
 	keys, err := rpc.ParseEach(request.Keys, rpc.ParseKey)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("reading the keys to censor: %w", err)
 	}
 	ctx, cancel := context.WithTimeout(ctx, orderPatience)
 	defer cancel()
@@ -87,12 +88,12 @@ func (c *Console) SetOperator(ctx context.Context, request *kestrelv1.SetOperato
 	return c.change(func() error {
 		_, err := c.local.Do(ctx, action, "operator")
 		if err != nil {
-			return err
+			return err // as it is: Do names the action and its target
 		}
 		if len(c.local.File().Followers) > 0 && (request.Running || request.Followers) {
 			_, err = c.local.Do(ctx, action, deploy.Follower)
 		}
-		return err
+		return err // as it is: Do names the action and its target
 	})
 }
 

@@ -2,6 +2,7 @@ package console
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -74,7 +75,7 @@ func (c *crowd) tap(ctx context.Context, request []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, actPatience)
 	defer cancel()
 	_, err := c.gate.Tap(ctx, request)
-	return err
+	return err // as it is: only its code is looked at
 }
 
 func (c *crowd) payFare(ctx context.Context, rider *purse, height protocol.Height) {
@@ -105,4 +106,19 @@ func (c *crowd) claim(ctx context.Context, rider *purse, _ protocol.Height) {
 	for _, claim := range claims {
 		c.base.Post(ctx, claim.Encode(rider.chain))
 	}
+}
+
+// PayFirstFare has alice pay metro on a new chain, and returns the payment's ID.
+func PayFirstFare(ctx context.Context, file *deploy.File, amount protocol.Amount) (protocol.Hash, error) {
+	gate := client.NewGate(file.Gateways)
+	defer gate.Close()
+	alice, _ := devkeys.Named("alice")
+	metro, _ := devkeys.Named("metro")
+	fare := protocol.Request{Kind: protocol.KindPay, To: metro.Key(), Amount: amount, Expiry: protocol.DefaultLifetime}
+	fare.Sign(file.Chain, alice)
+	_, err := gate.Admit(ctx, fare.Encode(file.Chain), client.NewAttempt())
+	if err != nil {
+		return protocol.Hash{}, fmt.Errorf("tapping at a gateway: %w", err)
+	}
+	return fare.ID(file.Chain), nil
 }

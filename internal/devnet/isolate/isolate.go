@@ -107,7 +107,7 @@ func (c *conn) Read(p []byte) (int, error) {
 		}
 		n, err := c.Conn.Read(p)
 		if c.cable.healed.Load() == nil {
-			return n, err
+			return n, err // as it is: a net.Conn's errors are compared and type-asserted
 		}
 		c.held = append(c.held, p[:n]...) // an error needs no keeping: the socket will give one again
 	}
@@ -203,5 +203,5 @@ func (c *conn) Close() error {
 		<-*healed
 		_ = c.Conn.Close() // its owner has long gone
 	}()
-	return err
+	return err // as it is: a net.Conn's errors are compared and type-asserted
 }

@@ -62,7 +62,7 @@ func Load(files fs.FS) (Site, error) {
 		}
 		return nil
 	})
-	return site, err
+	return site, err // as it is: LoadFile says what was being read
 }
 
 func (s Site) ServeHTTP(w http.ResponseWriter, r *http.Request) {

@@ -44,7 +44,7 @@ func (c *sequential) Read(p []byte) (int, error) {
 	if n > 0 && !c.socket.spend(readCost+time.Duration(lines)*lineCost) {
 		return 0, net.ErrClosed
 	}
-	return n, err
+	return n, err // as it is: net/http compares and type-asserts a net.Conn's errors
 }
 
 // NetConn returns the connection underneath, which closes without a farewell.

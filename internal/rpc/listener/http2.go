@@ -120,7 +120,7 @@ func (m *multiplexed) Read(p []byte) (int, error) {
 		return 0, net.ErrClosed
 	}
 	m.keepInStep()
-	return n, err
+	return n, err // as it is: net/http compares and type-asserts a net.Conn's errors
 }
 
 func costOf(f *frame) time.Duration {
@@ -149,7 +149,7 @@ func (m *multiplexed) Write(p []byte) (int, error) {
 	defer m.writing.Unlock()
 	n, err := m.Conn.Write(p)
 	m.outgoing.scan(p[:n], func(f *frame) { m.count(f, m.sent) })
-	return n, err
+	return n, err // as it is: net/http compares and type-asserts a net.Conn's errors
 }
 
 func (m *multiplexed) received(f *frame) {

@@ -37,8 +37,8 @@ type Limits struct {
 	// than 127.0.0.1 and ::1. 0 means no limit.
 	PerAddress, CallRate int
 	// HandshakeCores is how many handshakes may be computing at one moment.
-	HandshakeCores int
-	HandshakeTimeout  time.Duration
+	HandshakeCores   int
+	HandshakeTimeout time.Duration
 	// StallTimeout is how long a write may wait for a caller that does not read.
 	StallTimeout time.Duration
 	// Unread is how many bytes of answers may wait for all callers together.

@@ -37,12 +37,12 @@ type Reason string
 
 // The reasons, as they appear in metrics.
 const (
-	HandshakeFailed  Reason = "not_greeted" // silent, too slow, or with a bad certificate
-	Plaintext   Reason = "plaintext"
-	Full        Reason = "full"
-	AddressFull Reason = "address_full"
-	SlowReader  Reason = "slow_reader"
-	Evicted   Reason = "displaced" // by an address with fewer connections, when all were taken
+	HandshakeFailed Reason = "not_greeted" // silent, too slow, or with a bad certificate
+	Plaintext       Reason = "plaintext"
+	Full            Reason = "full"
+	AddressFull     Reason = "address_full"
+	SlowReader      Reason = "slow_reader"
+	Evicted         Reason = "displaced" // by an address with fewer connections, when all were taken
 	// TooManyStreams is for the address that has most of them open, when there is no room for more.
 	TooManyStreams Reason = "too_many_streams"
 	// WastefulTLS is for too many records that deliver nothing, or a handshake that is too long.
@@ -159,7 +159,7 @@ func (l *Listener) welcome(s *socket) {
 // greet finds out who is calling, and returns the connection as the server is to see it.
 func (l *Listener) greet(s *socket) (net.Conn, error) {
 	if err := s.SetDeadline(time.Now().Add(l.config.Limits.HandshakeTimeout)); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("setting the handshake's deadline: %w", err)
 	}
 	first, err := s.peek()
 	if err != nil {
@@ -181,7 +181,8 @@ func (l *Listener) greet(s *socket) (net.Conn, error) {
 		return nil, err
 	}
 	state := secured.ConnectionState()
-	s.caller.Encrypted, s.caller.Node = true, pki.NameOf(state)
+	s.caller.Encrypted = true
+	s.caller.Node = pki.NameOf(state)
 	s.records.delivered()
 	if s.caller.isNode() {
 		s.records = nil

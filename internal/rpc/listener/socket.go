@@ -3,6 +3,7 @@ package listener
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"io"
 	"net"
 	"net/netip"
@@ -88,7 +89,10 @@ type socket struct {
 func (s *socket) peek() (byte, error) {
 	s.peeked = make([]byte, 1)
 	_, err := io.ReadFull(s.Conn, s.peeked)
-	return s.peeked[0], err
+	if err != nil {
+		return 0, fmt.Errorf("reading the first byte: %w", err)
+	}
+	return s.peeked[0], nil
 }
 
 // watch ends the greeting of conn, which reads peeked again before anything new. If it is a
@@ -100,7 +104,7 @@ func (s *socket) watch(conn net.Conn, peeked *[]byte) (net.Conn, error) {
 	s.limitUnsent()
 	start := make([]byte, len("PRI")) // no request of HTTP/1.1 is shorter
 	if _, err := io.ReadFull(conn, start); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("reading the start of the first request: %w", err)
 	}
 	*peeked = append(start, *peeked...)
 	if strings.HasPrefix(preface, string(start)) {
@@ -117,7 +121,7 @@ func (s *socket) takingTurns(handshake func() error) error {
 	// one queue a crowd would all finish last, when their callers may have run out of patience.
 	// Among newcomers, each address has its turn.
 	if err := s.door.next.Do(s.ctx, s.caller.Source(), s.takeTurn); err != nil {
-		return err
+		return fmt.Errorf("waiting for a handshake slot: %w", err)
 	}
 	// In a crowd, the one whose turn comes has waited longest, and would be the next to be
 	// displaced. Then every handshake would be computed, and none finished.
@@ -126,7 +130,7 @@ func (s *socket) takingTurns(handshake func() error) error {
 	defer func() { s.handshaking = false; s.endTurn() }()
 	// One that has reset its connection can still be read, but an empty write tells.
 	if _, err := s.Conn.Write(nil); err != nil {
-		return err
+		return fmt.Errorf("probing the connection: %w", err)
 	}
 	return handshake()
 }
@@ -201,7 +205,7 @@ func (t *tunnel) readTLS(p []byte) (int, error) {
 	if n > 0 {
 		t.socket.records.delivered()
 	}
-	return n, err
+	return n, err // as it is: net/http compares and type-asserts a net.Conn's errors
 }
 
 // NetConn returns the connection underneath, which closes without a farewell.

@@ -3,6 +3,7 @@ package pki
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"fmt"
 	"io"
 	"os"
 
@@ -18,11 +19,11 @@ const maxSecretSize = 64 << 10
 func ReadSecret(path string) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("reading a secret: %w", err)
 	}
 	defer file.Close()
 	if info, err := file.Stat(); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("checking a secret's permissions: %w", err)
 	} else if info.Mode().IsRegular() && info.Mode().Perm()&0o077 != 0 {
 		return nil, KeyExposed.With("other users can get at %s; run `chmod 600 %[1]s`", path)
 	}
@@ -37,7 +38,7 @@ func ReadCertificate(chainPath, keyPath string) (*tls.Certificate, error) {
 	}
 	chain, err := os.ReadFile(chainPath)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("reading a certificate chain: %w", err)
 	}
 	certificate, err := tls.X509KeyPair(chain, key)
 	if err != nil {
@@ -52,7 +53,7 @@ func ReadRoots(paths ...string) (*x509.CertPool, error) {
 	for _, path := range paths {
 		encoded, err := os.ReadFile(path)
 		if err != nil {
-			return nil, err
+			return nil, fmt.Errorf("reading an authority's certificate: %w", err)
 		}
 		if !roots.AppendCertsFromPEM(encoded) {
 			return nil, protocol.Malformed.With("%s holds no certificate", path)

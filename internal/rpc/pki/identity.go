@@ -86,7 +86,7 @@ func (id *Identity) Call(ctx context.Context, conn net.Conn, role string, roots 
 	secured := tls.Client(conn, config)
 	if err := secured.HandshakeContext(ctx); err != nil {
 		_ = conn.Close()
-		return nil, err
+		return nil, fmt.Errorf("TLS handshake with the %s at %v: %w", role, conn.RemoteAddr(), err)
 	}
 	return secured, nil
 }

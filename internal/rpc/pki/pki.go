@@ -91,7 +91,10 @@ func (p pair) Certificate() []byte {
 // Encode returns the certificate and the private key, in PEM.
 func (p pair) Encode() ([]byte, error) {
 	key, err := x509.MarshalPKCS8PrivateKey(p.key)
-	return append(p.Certificate(), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...), err
+	if err != nil {
+		return nil, fmt.Errorf("encoding a private key: %w", err)
+	}
+	return append(p.Certificate(), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...), nil
 }
 
 // Issue returns a node's certificate and new private key, in PEM. The hosts are
@@ -123,16 +126,20 @@ func (a *Authority) Issue(name Name, hosts ...string) ([]byte, error) {
 func sign(issuer *pair, lifetime time.Duration, template *x509.Certificate) (pair, error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
-		return pair{}, err
+		return pair{}, fmt.Errorf("generating a key: %w", err)
 	}
 	if issuer == nil {
 		issuer = &pair{template, key}
 	}
-	template.NotBefore, template.NotAfter = time.Now().Add(-backdating), time.Now().Add(lifetime)
+	template.NotBefore = time.Now().Add(-backdating)
+	template.NotAfter = time.Now().Add(lifetime)
 	encoded, err := x509.CreateCertificate(rand.Reader, template, issuer.certificate, key.Public(), issuer.key)
 	if err != nil {
-		return pair{}, err
+		return pair{}, fmt.Errorf("signing the certificate of %s: %w", template.Subject.CommonName, err)
 	}
 	certificate, err := x509.ParseCertificate(encoded)
-	return pair{certificate, key}, err
+	if err != nil {
+		return pair{}, fmt.Errorf("reading back a new certificate: %w", err)
+	}
+	return pair{certificate: certificate, key: key}, nil
 }

@@ -2,6 +2,7 @@ package poll
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"os"
@@ -38,7 +39,7 @@ type Listener struct{ net.Listener }
 func (l Listener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if err != nil {
-		return nil, err
+		return nil, err // as it is: net/http type-asserts a net.Listener's errors
 	}
 	return &Socket{Conn: conn}, nil
 }
@@ -75,10 +76,14 @@ func (s *Socket) join(p *Poller, handler Handler) error {
 	defer s.mu.Unlock()
 	raw, err := s.Conn.(*net.TCPConn).SyscallConn()
 	if err != nil {
-		return err
+		return fmt.Errorf("reaching the socket's descriptor: %w", err)
 	}
-	if gone := raw.Control(func(fd uintptr) { s.descriptor, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) }); gone != nil || err != nil {
-		return errors.Join(gone, err)
+	var dupErr error
+	err = raw.Control(func(fd uintptr) {
+		s.descriptor, dupErr = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0)
+	})
+	if err != nil || dupErr != nil {
+		return fmt.Errorf("duplicating the socket's descriptor: %w", errors.Join(err, dupErr))
 	}
 	s.poller = p
 	s.handler = handler
@@ -106,7 +111,8 @@ func (s *Socket) Spent() bool { return s.spent }
 
 // TakeCount returns how many bytes were read since it was last called. It is for the reader.
 func (s *Socket) TakeCount() (read int) {
-	read, s.read = s.read, 0
+	read = s.read
+	s.read = 0
 	return read
 }
 
@@ -154,7 +160,9 @@ func (s *Socket) Read(p []byte) (int, error) {
 	defer s.mu.Unlock()
 	if s.closed {
 		return 0, net.ErrClosed
-	} else if p = p[:min(len(p), s.share)]; len(p) == 0 {
+	}
+	p = p[:min(len(p), s.share)]
+	if len(p) == 0 {
 		return 0, ErrNoInput
 	}
 	n, err := unix.Read(s.descriptor, p)

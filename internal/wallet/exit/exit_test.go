@@ -145,7 +145,8 @@ func TestWithNoOperator(t *testing.T) {
 		t.Errorf("it took %d blocks", took)
 	}
 
-	start, queue := w.Tip().Height, w.Tip().Queue
+	start = w.Tip().Height
+	queue := w.Tip().Queue
 	if again := w.exit("alice", onRollup+onBase); len(again.Payouts) != 0 || w.Tip().Queue != queue || again.Height-start > 30 {
 		t.Errorf("with nothing to take out, got %+v after %d blocks", again, again.Height-start)
 	}

@@ -27,7 +27,7 @@ type replayed struct {
 func (b *replayed) catchUp(ctx context.Context) (tip protocol.Header, err error) {
 	params, tip, err := b.Chain(ctx)
 	if err != nil {
-		return tip, err
+		return tip, fmt.Errorf("asking for the tip: %w", err)
 	}
 	if b.replayer == nil {
 		b.report(Event{Step: StepFetch, Text: "fetching the genesis from the base chain", Height: tip.Height})
@@ -69,7 +69,7 @@ func (b *replayed) prove(ctx context.Context, tip *protocol.Header, wanted func(
 	}
 	heights, err := b.Payouts(ctx, indexes...)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("asking which burns are paid: %w", err)
 	}
 	var burns []client.FinalBurn
 	for i, index := range indexes {
@@ -90,7 +90,7 @@ func (b *replayed) Exit(ctx context.Context, key protocol.Key) (client.ExitStatu
 	status, err := b.Base.Exit(ctx, key)
 	status.Burns = nil
 	if err != nil || status.LastExit == 0 { // nothing is downloaded before the exit is sent
-		return status, err
+		return status, err // as it is: it stands in for Base.Exit, whose caller says what was asked
 	}
 	if _, err := b.catchUp(ctx); err != nil {
 		return status, err

@@ -1,4 +1,4 @@
-package main
+package node
 
 import (
 	"log/slog"
@@ -23,7 +23,7 @@ func TestANodeKeepsItsHeapWithinItsCgroupsLimit(t *testing.T) {
 	} {
 		debug.SetMemoryLimit(math.MaxInt64)
 		t.Setenv("GOMEMLIMIT", c.variable)
-		heedMemoryLimit(slog.New(slog.DiscardHandler), func() (uint64, error) { return hard, c.err })
+		ApplyMemoryLimit(slog.New(slog.DiscardHandler), func() (uint64, error) { return hard, c.err })
 		if got := debug.SetMemoryLimit(-1); got != c.want {
 			t.Errorf("with %s the soft limit is %d, want %d", c.name, got, c.want)
 		}

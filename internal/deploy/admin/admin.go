@@ -1,0 +1,194 @@
+// Package admin is the administrator's side of MembershipService: it asks the nodes of a
+// cluster file about their groups, and changes those groups. `kestrel members` is built on it.
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/deploy"
+	"github.com/kestrel-transit/kestrel/internal/raft"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	describeTimeout = 2 * time.Second
+	changeTimeout   = 30 * time.Second
+)
+
+// ErrUnlisted is the error for a name that is not that of a replica.
+var ErrUnlisted = errors.New("the cluster file lists no base node or sequencer replica")
+
+// Change is one of the things that an administrator can do to a group.
+type Change struct {
+	Name string
+	// sendTo picks the nodes to tell, given the one that the change is about.
+	sendTo func(node, subject Status) bool
+	send   func(context.Context, kestrelv1.MembershipServiceClient, *kestrelv1.Member) error
+}
+
+func theLeader(node, _ Status) bool        { return node.Leads }
+func theOthers(node, subject Status) bool  { return node.Up && node.Name != subject.Name }
+func theSubject(node, subject Status) bool { return node.Up && node.Name == subject.Name }
+
+var (
+	// Add makes a node a member.
+	Add = Change{
+		Name:   "add",
+		sendTo: theLeader,
+		send: func(ctx context.Context, c kestrelv1.MembershipServiceClient, m *kestrelv1.Member) error {
+			_, err := c.AddMember(ctx, &kestrelv1.AddMemberRequest{Member: m})
+			return err // as it is: Apply takes the stable code out of it, and names the node
+		},
+	}
+	// Remove takes a node out of its group.
+	Remove = Change{
+		Name:   "remove",
+		sendTo: theLeader,
+		send: func(ctx context.Context, c kestrelv1.MembershipServiceClient, m *kestrelv1.Member) error {
+			_, err := c.RemoveMember(ctx, &kestrelv1.RemoveMemberRequest{Id: m.Id})
+			return err // as it is: Apply takes the stable code out of it, and names the node
+		},
+	}
+	// Lead transfers leadership to a node.
+	Lead = Change{
+		Name:   "lead",
+		sendTo: theLeader,
+		send: func(ctx context.Context, c kestrelv1.MembershipServiceClient, m *kestrelv1.Member) error {
+			_, err := c.TransferLeadership(ctx, &kestrelv1.TransferLeadershipRequest{Id: m.Id})
+			return err // as it is: Apply takes the stable code out of it, and names the node
+		},
+	}
+	// Excuse tells restarted members not to wait for a node.
+	Excuse = Change{
+		Name:   "excuse",
+		sendTo: theOthers,
+		send: func(ctx context.Context, c kestrelv1.MembershipServiceClient, m *kestrelv1.Member) error {
+			_, err := c.Excuse(ctx, &kestrelv1.ExcuseRequest{Id: m.Id})
+			return err // as it is: Apply takes the stable code out of it, and names the node
+		},
+	}
+	// Vouch tells a restarted node that its disk is current.
+	Vouch = Change{
+		Name:   "vouch",
+		sendTo: theSubject,
+		send: func(ctx context.Context, c kestrelv1.MembershipServiceClient, _ *kestrelv1.Member) error {
+			_, err := c.Vouch(ctx, &kestrelv1.VouchRequest{})
+			return err // as it is: Apply takes the stable code out of it, and names the node
+		},
+	}
+)
+
+// Status is what a node says of itself.
+type Status struct {
+	Name     string   `json:"name"`
+	API      string   `json:"api"`
+	Up       bool     `json:"up"`
+	NotReady string   `json:"not_ready,omitempty"`
+	Leads    bool     `json:"leads"`
+	Height   uint64   `json:"height"`
+	Term     uint64   `json:"term,omitempty"`
+	Members  []string `json:"members,omitempty"` // of its group, as far as it knows
+}
+
+// Describe asks all the nodes of a role at once, and returns their answers in order.
+func Describe(ctx context.Context, file *deploy.File, role string) []Status {
+	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
+	defer cancel()
+	nodes := make([]Status, len(file.APIs(role)))
+	var asking sync.WaitGroup
+	for number, address := range file.APIs(role) {
+		asking.Go(func() {
+			said, err := client.Describe(ctx, address, file.Trust(role))
+			node := Status{
+				Name:     fmt.Sprintf("%s:%d", role, number),
+				API:      address,
+				Up:       err == nil,
+				NotReady: said.GetNotReady(),
+				Leads:    said.GetReplica().GetLeading(),
+				Height:   said.GetHeight(),
+				Term:     said.GetReplica().GetTerm(),
+			}
+			for _, member := range said.GetReplica().GetMembers() {
+				node.Members = append(node.Members, strconv.Itoa(deploy.MemberNumber(raft.ID(member.Id))))
+			}
+			nodes[number] = node
+		})
+	}
+	asking.Wait()
+	return nodes
+}
+
+// Apply makes a change that is about a node such as "base:1", and returns the nodes that it told.
+func Apply(ctx context.Context, file *deploy.File, change Change, name string) (told []string, err error) {
+	role, _, _ := strings.Cut(name, ":")
+	token, err := file.AdminToken(role)
+	if err != nil {
+		return nil, fmt.Errorf("reading the administrator's token: %w", err)
+	}
+	nodes := Describe(ctx, file, role)
+	number := slices.IndexFunc(nodes, func(node Status) bool { return node.Name == name })
+	if number < 0 || file.Replicas(role) == nil {
+		return nil, fmt.Errorf("%w %q", ErrUnlisted, name)
+	}
+	member := &kestrelv1.Member{Id: uint64(deploy.MemberID(number)), Address: file.Replicas(role)[number].Peer}
+
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	transport := rpc.WithRoots(file.Roots(role), rpc.NewTransport(nil))
+	httpClient := &http.Client{Transport: rpc.WithToken(transport, token)}
+	var failures []error
+	for _, node := range nodes {
+		if !change.sendTo(node, nodes[number]) {
+			continue
+		}
+		told = append(told, node.Name)
+		service := kestrelv1.NewMembershipServiceClient(httpClient, rpc.URL(node.API))
+		if err := change.send(ctx, service, member); err != nil {
+			failures = append(failures, fmt.Errorf("telling %s: %w", node.Name, rpc.FromWire(err)))
+		}
+	}
+	if len(failures) > 0 {
+		return nil, errors.Join(failures...)
+	}
+	if told == nil {
+		return nil, protocol.Unavailable.With("no %s node can do that now; `kestrel members list` says why", role)
+	}
+	return told, nil
+}
+
+// Replace puts a running node in the place of a member that is dead for good. It removes
+// before it adds, so that the quorum never has to include the new node.
+func Replace(ctx context.Context, file *deploy.File, dead, replacement string) error {
+	role, _, _ := strings.Cut(dead, ":")
+	nodes := Describe(ctx, file, role)
+	answers := func(name string) bool {
+		return slices.ContainsFunc(nodes, func(node Status) bool { return node.Name == name && node.Up })
+	}
+	if answers(dead) { // excusing a member that lives could lose what only it holds
+		return protocol.Forbidden.With("%s still answers: add %s, and then remove %[1]s", dead, replacement)
+	}
+	if !answers(replacement) {
+		return protocol.Unavailable.With("no %s node %q answers: list it in the cluster file, certify it and start it", role, replacement)
+	}
+	if _, err := Apply(ctx, file, Excuse, dead); err != nil {
+		return fmt.Errorf("excusing %s: %w", dead, err)
+	}
+	if _, err := Apply(ctx, file, Remove, dead); err != nil {
+		return fmt.Errorf("removing %s: %w", dead, err)
+	}
+	if _, err := Apply(ctx, file, Add, replacement); err != nil {
+		return fmt.Errorf("adding %s: %w", replacement, err)
+	}
+	return nil
+}
