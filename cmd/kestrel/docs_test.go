@@ -48,19 +48,29 @@ func TestEveryCommandInTheDocsExists(t *testing.T) {
 	}
 }
 
+// A package counts as named by its last element or by its path, in backquotes. Generated ones need no mention.
 func TestTheArchitectureNamesEveryPackage(t *testing.T) {
 	text, err := os.ReadFile("../../docs/architecture.md")
 	if err != nil {
 		t.Fatal(err)
 	}
-	err = filepath.WalkDir("../../internal", func(path string, entry fs.DirEntry, err error) error {
-		sources, _ := filepath.Glob(filepath.Join(path, "*.go"))
-		if len(sources) > 0 && !strings.Contains(string(text), "`"+entry.Name()+"`") {
-			t.Errorf("it does not name %s", path)
+	repository := os.DirFS("../..")
+	for _, root := range []string{"internal", "lab"} {
+		err = fs.WalkDir(repository, root, func(dir string, entry fs.DirEntry, err error) error {
+			if err != nil || !entry.IsDir() {
+				return err
+			}
+			sources, _ := fs.Glob(repository, dir+"/*.go")
+			sources = slices.DeleteFunc(sources, func(name string) bool { return strings.HasSuffix(name, ".pb.go") })
+			isNamedAs := func(name string) bool { return strings.Contains(string(text), "`"+name+"`") }
+			names := []string{entry.Name(), dir, strings.TrimPrefix(dir, root+"/")}
+			if len(sources) > 0 && !slices.ContainsFunc(names, isNamedAs) {
+				t.Errorf("it does not name %s", dir)
+			}
+			return nil
+		})
+		if err != nil {
+			t.Fatal(err)
 		}
-		return err
-	})
-	if err != nil {
-		t.Fatal(err)
 	}
 }

@@ -12,23 +12,23 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-const checkupPatience = 3 * time.Second
+const healthTimeout = 3 * time.Second
 
-// showCheckup is `kestrel status` with no ID. With check, its exit status is the cluster's health.
-func (r *rider) showCheckup(ctx context.Context, check bool) error {
-	ctx, cancel := context.WithTimeout(ctx, cmp.Or(r.timeout, checkupPatience))
+// showHealth is `kestrel status` with no ID. With check, its exit status is the cluster's health.
+func (r *rider) showHealth(ctx context.Context, check bool) error {
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(r.timeout, healthTimeout))
 	defer cancel()
-	o := health.Check(ctx, health.Cluster{Layout: &r.layout, Chain: r.Chain, Retired: r.retired, Trust: r.trust})
-	verdict := strings.Join(append([]string{string(o.Health)}, o.Problems...), "\n  - ")
-	if err := r.Print(o, "%s\n\n%s\n\n%s", chainFacts(o.Chain), nodeRows(o.Nodes), verdict); err != nil {
+	report := health.Check(ctx, health.Cluster{Layout: &r.layout, Chain: r.Chain, Retired: r.retired, Trust: r.trust})
+	verdict := strings.Join(append([]string{string(report.Health)}, report.Problems...), "\n  - ")
+	if err := r.Print(report, "%s\n\n%s\n\n%s", chainFacts(report.Chain), nodeRows(report.Nodes), verdict); err != nil {
 		return fmt.Errorf("printing the cluster's health: %w", err)
 	}
 	switch {
-	case check && o.Health == health.Failing:
+	case check && report.Health == health.Failing:
 		return cli.ExitStatus(cli.ExitTryAgain)
-	case check && o.Health == health.Degraded:
+	case check && report.Health == health.Degraded:
 		return cli.ExitStatus(cli.ExitFailed)
-	case o.Chain == nil && r.Base != nil:
+	case report.Chain == nil && r.Base != nil:
 		return protocol.Unavailable.With("no answer from the base chain")
 	}
 	return nil

@@ -42,14 +42,14 @@ func (a *nodeAccess) addFlags(command *cobra.Command, role string) {
 // secure sets up the node's TLS and limits.
 func (n *nodeSetup) secure() error {
 	access := &n.access
-	entrance := &n.env.APIListener
+	config := &n.env.APIListener
 	if access.perAddress < 0 || access.callRate < 0 {
 		return cli.Usagef("--address-connections and --address-rate cannot be negative")
 	}
-	entrance.Limits.PerAddress = n.addressLimit("address-connections", access.perAddress)
-	entrance.Limits.CallRate = n.addressLimit("address-rate", access.callRate)
+	config.Limits.PerAddress = n.addressLimit("address-connections", access.perAddress)
+	config.Limits.CallRate = n.addressLimit("address-rate", access.callRate)
 	if access.plaintext {
-		entrance.Plaintext = func(netip.Addr) bool { return true }
+		config.Plaintext = func(netip.Addr) bool { return true }
 	}
 	if access.certificate == "" {
 		return n.useTLS(nil)
@@ -61,13 +61,13 @@ func (n *nodeSetup) secure() error {
 	if err := n.useTLS(public.Current()); err != nil {
 		return err
 	}
-	public.ShowIn(entrance.TLS)
+	public.ShowIn(config.TLS)
 	n.env.Gauge("kestrel_public_certificate_expiry_timestamp_seconds", "When the certificate in --tls-cert expires.",
 		func() float64 { return float64(public.Current().Leaf.NotAfter.Unix()) })
 	return nil
 }
 
-// useTLS shows strangers the public certificate, unless that is nil.
+// useTLS shows clients that are not nodes the public certificate, unless that is nil.
 func (n *nodeSetup) useTLS(public *tls.Certificate) error {
 	n.untunnelledBase = n.base
 	switch {

@@ -77,7 +77,7 @@ func (a *app) roleCommand(role, short string, serve func(context.Context, *nodeS
 			if err := n.locate(a.dir); err != nil {
 				return err
 			}
-			if err := n.surround(a.logger(n.logLevel)); err != nil {
+			if err := n.buildEnv(a.logger(n.logLevel)); err != nil {
 				return err
 			}
 			if err := n.secure(); err != nil {
@@ -189,8 +189,8 @@ func (n *nodeSetup) locateAlone(dir string) (err error) {
 	return err // as it is: it says that it was reading the genesis
 }
 
-// surround builds the node's surroundings.
-func (n *nodeSetup) surround(log *slog.Logger) error {
+// buildEnv builds the node's environment.
+func (n *nodeSetup) buildEnv(log *slog.Logger) error {
 	n.env = node.NewEnv(n.listen, log)
 	if n.role != deploy.Gateway {
 		n.env.WatchDisk(n.data)
@@ -240,5 +240,5 @@ func (n *nodeSetup) turns() await.Scheduling {
 	case n.role == deploy.Gateway || n.role == deploy.Sequencer:
 		return await.LowLatencyScheduling
 	}
-	return await.DefaultScheduling // and not what it inherited from a player
+	return await.DefaultScheduling // and not what it inherited from a load generator
 }

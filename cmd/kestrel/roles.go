@@ -34,10 +34,15 @@ func (a *app) baseCommand() *cobra.Command {
 			return fmt.Errorf("loading the exit page: %w", err)
 		}
 		return base.Run(ctx, n.env, base.Config{
-			Genesis: genesis, Dir: n.data, Peers: peers, Workers: n.workers,
-			ID: deploy.MemberID(n.number), Members: n.file.Members(deploy.Base),
-			PeerListen: n.peerListen, SnapshotAfterBytes: n.snapshotAfterBytes,
-			ExitPage: exitPage,
+			Genesis:            genesis,
+			Dir:                n.data,
+			Peers:              peers,
+			Workers:            n.workers,
+			ID:                 deploy.MemberID(n.number),
+			Members:            n.file.Members(deploy.Base),
+			PeerListen:         n.peerListen,
+			SnapshotAfterBytes: n.snapshotAfterBytes,
+			ExitPage:           exitPage,
 		})
 	})
 }
@@ -51,9 +56,16 @@ func (a *app) sequencerCommand() *cobra.Command {
 			return err
 		}
 		config := sequencer.Config{
-			Genesis: genesis, Dir: n.data, Signer: signer, Base: n.base, Workers: n.workers,
-			ID: deploy.MemberID(n.number), Members: n.file.Members(deploy.Sequencer),
-			PeerListen: n.peerListen, SnapshotAfterBytes: n.snapshotAfterBytes, MaxBacklog: int(maxBacklog),
+			Genesis:            genesis,
+			Dir:                n.data,
+			Signer:             signer,
+			Base:               n.base,
+			Workers:            n.workers,
+			ID:                 deploy.MemberID(n.number),
+			Members:            n.file.Members(deploy.Sequencer),
+			PeerListen:         n.peerListen,
+			SnapshotAfterBytes: n.snapshotAfterBytes,
+			MaxBacklog:         int(maxBacklog),
 		}
 		if n.allowFaults {
 			config.FaultHooks = censor.New()
@@ -67,7 +79,10 @@ func (a *app) sequencerCommand() *cobra.Command {
 func (a *app) gatewayCommand() *cobra.Command {
 	return a.roleCommand(deploy.Gateway, "Run a gateway, where gates connect", func(ctx context.Context, n *nodeSetup) error {
 		return gateway.Run(ctx, n.env, gateway.Config{
-			Params: n.params, Sequencers: n.file.Tunnelled(n.file.SequencerAPIs()), Followers: n.file.Tunnelled(n.file.Followers), Workers: n.workers,
+			Params:     n.params,
+			Sequencers: n.file.Tunnelled(n.file.SequencerAPIs()),
+			Followers:  n.file.Tunnelled(n.file.Followers),
+			Workers:    n.workers,
 		})
 	})
 }
@@ -75,16 +90,23 @@ func (a *app) gatewayCommand() *cobra.Command {
 func (a *app) followerCommand() *cobra.Command {
 	var noFallbacks bool
 	var maxReplay uint64
-	var pages portalFlags
+	var pages webProxyFlags
 	command := a.roleCommand(deploy.Follower, "Run a follower, which replays the posted data; anyone can", func(ctx context.Context, n *nodeSetup) error {
 		roots, rootsErr := n.baseRoots()
 		genesis, genesisErr := n.loadGenesis()
-		portal, portalErr := pages.open(n, roots)
-		if err := cmp.Or(rootsErr, genesisErr, portalErr); err != nil {
+		proxy, proxyErr := pages.open(n, roots)
+		if err := cmp.Or(rootsErr, genesisErr, proxyErr); err != nil {
 			return err
 		}
 		return follower.Run(ctx, n.env, follower.Config{
-			Genesis: genesis, Dir: n.data, Base: n.base, Roots: roots, PostFallbacks: !noFallbacks, WebProxy: portal, Workers: n.workers, MaxReplay: maxReplay,
+			Genesis:       genesis,
+			Dir:           n.data,
+			Base:          n.base,
+			Roots:         roots,
+			PostFallbacks: !noFallbacks,
+			WebProxy:      proxy,
+			Workers:       n.workers,
+			MaxReplay:     maxReplay,
 		})
 	})
 	command.Flags().BoolVar(&noFallbacks, "no-fallbacks", false, "leave overdue queue entries for others to post")

@@ -27,7 +27,7 @@ const (
 	upWebPort       = 7300
 	spareDemoDir    = defaultDir + "/demo"
 	demoBlockTime   = 200 * time.Millisecond
-	upPatience      = 5 * time.Minute
+	upTimeout       = 5 * time.Minute
 	upWatchInterval = 200 * time.Millisecond
 	firstFare       = protocol.Amount(2_75)
 )
@@ -93,7 +93,7 @@ censor a rider and kill the operator.`,
 	u.given = flags.Changed
 	flags.IntVar(&u.port, "port", upFirstPort, "a new cluster takes the first free ports from here on; 0 for anywhere")
 	flags.IntVar(&u.webPort, "web-port", upWebPort, "the pages take the first free port from here on; 0 for anywhere")
-	flags.BoolVar(&u.demo, "demo", false, "a fast chain (--block-time 200ms --deadline 192) with a crowd of riders on it")
+	flags.BoolVar(&u.demo, "demo", false, "a fast chain (--block-time 200ms --deadline 192) with simulated riders on it")
 	flags.BoolVar(&u.noFallbacks, "no-fallbacks", false, "the followers leave overdue queue entries for riders to post")
 	return command
 }
@@ -162,9 +162,9 @@ func (u *upFlags) asksForOtherFees(has protocol.Fees) bool {
 		u.given("fee-account") && has.Account != want.Account
 }
 
-// bringUp starts the nodes and the console, which runs until life ends.
-func (a *app) bringUp(life context.Context, local *devnet.Net, resumed bool, u *upFlags) (err error) {
-	ctx, cancel := context.WithTimeout(life, upPatience)
+// bringUp starts the nodes and the console, which runs until session ends.
+func (a *app) bringUp(session context.Context, local *devnet.Net, resumed bool, u *upFlags) (err error) {
+	ctx, cancel := context.WithTimeout(session, upTimeout)
 	defer cancel()
 	a.Note("Starting %d nodes; their logs are in %s.", len(local.Nodes()), local.LogDir())
 	if _, err := local.Start(ctx, "all"); err != nil {
@@ -187,7 +187,7 @@ func (a *app) bringUp(life context.Context, local *devnet.Net, resumed bool, u *
 			return fmt.Errorf("paying the first fare: %w", err)
 		}
 	}
-	report.Web, err = a.openConsole(life, local, u)
+	report.Web, err = a.openConsole(session, local, u)
 	if err != nil {
 		return err
 	}

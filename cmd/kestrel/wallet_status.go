@@ -181,7 +181,7 @@ func (a *app) statusCommand() *cobra.Command {
 	check := command.Flags().Bool("check", false, "exit with 1 if the cluster is degraded, and with 3 if it is failing")
 	return a.riderCommand(command, func(ctx context.Context, r *rider, args []string) error {
 		if len(args) == 0 {
-			return r.showCheckup(ctx, *check)
+			return r.showHealth(ctx, *check)
 		} else if *check {
 			return cli.Usagef("--check is about the cluster, and takes no ID")
 		}

@@ -16,14 +16,14 @@ import (
 	"github.com/kestrel-transit/kestrel/web"
 )
 
-// portalFlags says where a follower's pages send payments.
-type portalFlags struct {
+// webProxyFlags says where a follower's pages send payments.
+type webProxyFlags struct {
 	gateways   []string
 	authority  string
 	publicBase []string
 }
 
-func (p *portalFlags) addFlags(command *cobra.Command) {
+func (p *webProxyFlags) addFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringSliceVar(&p.gateways, "gateway", nil, "the `addresses` of gateways, for the wallet page to pay through (default: as in the cluster file)")
 	flags.StringSliceVar(&p.publicBase, "public-base", nil, "the `addresses` at which browsers reach base nodes, for the wallet page to call (default: those that this follower uses)")
@@ -31,9 +31,18 @@ func (p *portalFlags) addFlags(command *cobra.Command) {
 }
 
 // open returns what the follower serves to browsers.
-func (p *portalFlags) open(n *nodeSetup, baseRoots *x509.CertPool) (_ http.Handler, err error) {
-	base := webproxy.Nodes{Addresses: n.base, Roots: baseRoots, Dial: n.env.Dial, Newcomers: func() []string { return n.env.AddedNodes(deploy.Base) }}
-	gateways := webproxy.Nodes{Addresses: p.gateways, Dial: n.env.Dial, Newcomers: func() []string { return n.env.AddedNodes(deploy.Gateway) }}
+func (p *webProxyFlags) open(n *nodeSetup, baseRoots *x509.CertPool) (_ http.Handler, err error) {
+	base := webproxy.Nodes{
+		Addresses: n.base,
+		Roots:     baseRoots,
+		Dial:      n.env.Dial,
+		Newcomers: func() []string { return n.env.AddedNodes(deploy.Base) },
+	}
+	gateways := webproxy.Nodes{
+		Addresses: p.gateways,
+		Dial:      n.env.Dial,
+		Newcomers: func() []string { return n.env.AddedNodes(deploy.Gateway) },
+	}
 	if n.file != nil {
 		if p.gateways == nil {
 			gateways.Addresses = n.file.Gateways
@@ -51,7 +60,13 @@ func (p *portalFlags) open(n *nodeSetup, baseRoots *x509.CertPool) (_ http.Handl
 	if publicBase == nil {
 		publicBase = n.untunnelledBase
 	}
-	return webproxy.New(webproxy.Config{Params: n.params, Pages: web.Pages(), Base: base, Gateways: gateways, PublicBase: publicBase})
+	return webproxy.New(webproxy.Config{
+		Params:     n.params,
+		Pages:      web.Pages(),
+		Base:       base,
+		Gateways:   gateways,
+		PublicBase: publicBase,
+	})
 }
 
 // openConsole serves the pages and the buttons of a local cluster until ctx

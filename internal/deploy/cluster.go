@@ -71,7 +71,7 @@ type File struct {
 	Revoked []string `json:"revoked,omitempty"`
 
 	dir, path string
-	newest    *atomic.Pointer[Layout] // as Newcomers last read it
+	newest    *atomic.Pointer[Layout] // as AddedNodes last read it
 }
 
 // Load reads a cluster file, given its path or its directory. If there is

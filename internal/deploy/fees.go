@@ -57,7 +57,7 @@ func (s FeeSettings) Parse(development bool) (protocol.Fees, error) {
 	return fees, checkProductionFees(fees)
 }
 
-// checkProductionFees refuses to give away what a stranger could fill a node's memory with.
+// checkProductionFees refuses to give away what an attacker could fill a node's memory with.
 func checkProductionFees(fees protocol.Fees) error {
 	switch {
 	case fees.Flat == 0:

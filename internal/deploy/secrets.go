@@ -46,7 +46,7 @@ func PartyOf(role string) string {
 
 func authorityFile(party string) string { return party + "-ca.crt" }
 
-// AuthorityPath returns the file that a stranger needs in order to check a role's certificates.
+// AuthorityPath returns the file that a client needs in order to check a role's certificates.
 func (f *File) AuthorityPath(role string) string { return f.resolve(authorityFile(PartyOf(role))) }
 
 // CertificatePath returns where a node's certificate and key are.

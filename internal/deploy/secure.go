@@ -37,9 +37,9 @@ func (f *File) Identity(name pki.Name) (*pki.Identity, error) {
 	return identity, nil
 }
 
-// Secure gives a node's surroundings its certificate. From then on, what it
+// Secure gives a node's environment its certificate. From then on, what it
 // dials in the cluster is TLS with a node of the expected role, and its ports
-// know their callers. Strangers are shown public, unless that is nil.
+// know their callers. Other clients are shown public, unless that is nil.
 func (f *File) Secure(env *node.Env, name pki.Name, public *tls.Certificate) error {
 	identity, err := f.Identity(name)
 	if err != nil {
@@ -53,7 +53,7 @@ func (f *File) Secure(env *node.Env, name pki.Name, public *tls.Certificate) err
 	peers := env.APIListener
 	peers.TLS = identity.PeerConfig()
 	peers.Plaintext = nil
-	peers.Check = speaksForItself
+	peers.Check = checkPeerIdentity
 	peers.Limits = listener.PeerLimits()
 	env.APIListener.TLS = identity.APIConfig(public)
 	env.PeerListener = &peers
@@ -102,10 +102,10 @@ func (f *File) roleAt(address string) string {
 	return ""
 }
 
-// speaksForItself holds a peer to the member that its certificate names. Its
-// greeting decides whose votes and acknowledgements its messages count as, so
+// checkPeerIdentity holds a peer to the member that its certificate names. Its
+// handshake decides whose votes and acknowledgements its messages count as, so
 // without this check one member's key would be a majority.
-func speaksForItself(caller listener.Caller, conn io.Reader) error {
+func checkPeerIdentity(caller listener.Caller, conn io.Reader) error {
 	hello, err := wire.ReadHello(conn)
 	if err != nil {
 		return fmt.Errorf("reading the handshake of %v: %w", caller.Node, err)

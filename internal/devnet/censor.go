@@ -59,7 +59,7 @@ func (n *Net) sendOrder(m *machine) <-chan struct{} {
 		defer transport.CloseIdleConnections()
 		censor := kestrelv1.NewCensorServiceClient(&http.Client{Transport: rpc.WithToken(transport, n.adminToken)}, rpc.URL(m.api))
 		for {
-			if _, err := censor.Censor(p.life, order); err == nil || !await.Sleep(p.life, pollInterval) {
+			if _, err := censor.Censor(p.running, order); err == nil || !await.Sleep(p.running, pollInterval) {
 				return
 			}
 		}

@@ -1,5 +1,5 @@
 // Package devnet runs a whole cluster on one machine, each node a process with
-// its own sockets and directory, and hurts those processes on request.
+// its own sockets and directory, and injects faults into them on request.
 // `kestrel up`, `kestrel-lab bench` and the tests in test/ are all built on it.
 //
 // No node outlives its Net, however the owning process ends. Each reads a pipe
@@ -39,11 +39,11 @@ type Config struct {
 	Binary string // the kestrel program; by default, this executable
 
 	// Genesis starts a new chain, and is completed in place as
-	// cluster.Init describes. If it is nil, the chain in Dir is resumed, and the
+	// deploy.Init describes. If it is nil, the chain in Dir is resumed, and the
 	// sizes and FirstPort are ignored.
 	Genesis *protocol.Genesis
 	// Production makes the new chain one for real money: it charges fees, has no
-	// well-known keys, and its nodes cannot be hurried, isolated or told to censor.
+	// well-known keys, and its nodes cannot be isolated, or told to mine or censor.
 	Production bool
 	// How many nodes of each role there are; by default 3, 3, 2 and 2.
 	Base, Sequencers, Gateways, Followers int
@@ -105,7 +105,9 @@ func Create(config Config) (*Net, error) {
 		for number, address := range n.file.APIs(role) {
 			name := fmt.Sprintf("%s-%d", role, number)
 			n.machines = append(n.machines, &machine{
-				role: role, number: number, api: address,
+				role:   role,
+				number: number,
+				api:    address,
 				disk:   n.file.DataDir(role, number),
 				backup: filepath.Join(config.Dir, "backups", name),
 				log:    filepath.Join(n.LogDir(), name+".log"),
@@ -151,7 +153,12 @@ func (n *Net) open() (err error) {
 
 func (n *Net) create() error {
 	c := &n.config
-	sizes := deploy.Sizes{Base: cmp.Or(c.Base, 3), Sequencers: cmp.Or(c.Sequencers, 3), Gateways: cmp.Or(c.Gateways, 2), Followers: cmp.Or(c.Followers, 2)}
+	sizes := deploy.Sizes{
+		Base:       cmp.Or(c.Base, 3),
+		Sequencers: cmp.Or(c.Sequencers, 3),
+		Gateways:   cmp.Or(c.Gateways, 2),
+		Followers:  cmp.Or(c.Followers, 2),
+	}
 	addresses, err := n.reserveFree(sizes.Listeners(), c.FirstPort)
 	if err != nil {
 		return err
@@ -223,11 +230,11 @@ func (n *Net) WaitReady(ctx context.Context) error {
 	return nil
 }
 
-// Usage returns what each role has consumed, over all the lives of its nodes.
+// Usage returns what each role has consumed, over every process that its nodes have had.
 // Except on Linux, a process counts only once it has ended.
 func (n *Net) Usage() map[string]Usage {
 	usage := map[string]Usage{}
-	n.eachLife(func(m *machine, p *process) {
+	n.eachProcess(func(m *machine, p *process) {
 		total := usage[m.role]
 		used := p.measure()
 		usage[m.role] = Usage{CPU: total.CPU + used.CPU, PeakRSS: max(total.PeakRSS, used.PeakRSS)}
@@ -238,7 +245,7 @@ func (n *Net) Usage() map[string]Usage {
 // Crashes describes each process that ended without being told to, or failed
 // while stopping, with the end of its log.
 func (n *Net) Crashes() (crashes []error) {
-	n.eachLife(func(m *machine, p *process) {
+	n.eachProcess(func(m *machine, p *process) {
 		if p.ended() && p.crash != nil {
 			crashes = append(crashes, fmt.Errorf("%s %w", m.name(), p.crash))
 		}
@@ -246,11 +253,11 @@ func (n *Net) Crashes() (crashes []error) {
 	return crashes
 }
 
-func (n *Net) eachLife(visit func(*machine, *process)) {
+func (n *Net) eachProcess(visit func(*machine, *process)) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, m := range n.machines {
-		for _, p := range m.lives {
+		for _, p := range m.processes {
 			visit(m, p)
 		}
 	}

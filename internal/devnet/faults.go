@@ -23,15 +23,27 @@ type action struct {
 }
 
 var actions = map[string]action{
-	"kill":    {apply: (*Net).kill, applies: func(m *machine) bool { return m.describe().Running }, unless: "is not running", undoes: false},
-	"start":   {apply: (*Net).start, applies: func(m *machine) bool { return !m.describe().Running }, unless: "is running", undoes: true},
-	"pause":   {apply: (*Net).pause, applies: func(m *machine) bool { d := m.describe(); return d.Running && !d.Paused }, unless: "is paused or not running", undoes: false},
-	"resume":  {apply: (*Net).resume, applies: func(m *machine) bool { return m.describe().Paused }, unless: "is not paused", undoes: true},
-	"isolate": {apply: (*Net).isolate, applies: func(m *machine) bool { return !m.isolated }, unless: "is isolated", undoes: false},
-	"heal":    {apply: (*Net).heal, applies: func(m *machine) bool { return m.isolated }, unless: "is not isolated", undoes: true},
-	"wipe":    {apply: (*Net).wipe, applies: func(*machine) bool { return true }, unless: "", undoes: false},
-	"backup":  {apply: (*Net).backUp, applies: func(*machine) bool { return true }, unless: "", undoes: false},
+	"kill":    {apply: (*Net).kill, applies: isRunning, unless: "is not running"},
+	"start":   {apply: (*Net).start, applies: isStopped, unless: "is running", undoes: true},
+	"pause":   {apply: (*Net).pause, applies: canPause, unless: "is paused or not running"},
+	"resume":  {apply: (*Net).resume, applies: isPaused, unless: "is not paused", undoes: true},
+	"isolate": {apply: (*Net).isolate, applies: isConnected, unless: "is isolated"},
+	"heal":    {apply: (*Net).heal, applies: isIsolated, unless: "is not isolated", undoes: true},
+	"wipe":    {apply: (*Net).wipe, applies: always},
+	"backup":  {apply: (*Net).backUp, applies: always},
 	"restore": {apply: (*Net).restore, applies: (*machine).hasBackup, unless: "has no backup", undoes: true},
+}
+
+func always(*machine) bool        { return true }
+func isRunning(m *machine) bool   { return m.describe().Running }
+func isStopped(m *machine) bool   { return !isRunning(m) }
+func isPaused(m *machine) bool    { return m.describe().Paused }
+func isIsolated(m *machine) bool  { return m.isolated }
+func isConnected(m *machine) bool { return !m.isolated }
+
+func canPause(m *machine) bool {
+	node := m.describe()
+	return node.Running && !node.Paused
 }
 
 // Start is Do with the action "start". It does not wait: see WaitReady.

@@ -20,7 +20,7 @@ type machine struct {
 	api               string
 	disk, backup, log string
 
-	lives       []*process
+	processes   []*process
 	isolated    bool
 	hitAsLeader bool // a fault that was aimed at its group's leader fell on it
 }
@@ -29,8 +29,8 @@ func (m *machine) name() string { return fmt.Sprintf("%s:%d", m.role, m.number) 
 
 // process returns the process that is running, or nil.
 func (m *machine) process() *process {
-	if last := len(m.lives) - 1; last >= 0 && !m.lives[last].ended() {
-		return m.lives[last]
+	if last := len(m.processes) - 1; last >= 0 && !m.processes[last].ended() {
+		return m.processes[last]
 	}
 	return nil
 }
@@ -41,7 +41,7 @@ func (m *machine) describe() Node {
 		node.Running = true
 		node.Paused = p.paused
 		node.PID = p.pid
-	} else if len(m.lives) > 0 {
+	} else if len(m.processes) > 0 {
 		node.Crashed = m.latest().crash != nil
 	}
 	return node
@@ -52,7 +52,7 @@ func (m *machine) describe() Node {
 // and stall the taps in nine other processes.
 func (c *Config) coresPerNode() int { return cmp.Or(c.Cores, max(2, machineCores/4)) }
 
-// machineCores is read at the start, since a player gives up most of its own while it plays.
+// machineCores is read at the start, since the load generator gives up most of its own while it runs.
 var machineCores = runtime.GOMAXPROCS(0)
 
 func (n *Net) start(_ context.Context, m *machine) error {
@@ -82,7 +82,7 @@ func (n *Net) start(_ context.Context, m *machine) error {
 		return err
 	}
 	p.cut = m.isolated
-	m.lives = append(m.lives, p)
+	m.processes = append(m.processes, p)
 	if m.role == deploy.Sequencer && n.order != nil {
 		n.sendOrder(m)
 	}
@@ -104,7 +104,7 @@ func (*Net) resume(ctx context.Context, m *machine) error {
 }
 
 // latest returns the newest process, which may have crashed a moment ago.
-func (m *machine) latest() *process { return m.lives[len(m.lives)-1] }
+func (m *machine) latest() *process { return m.processes[len(m.processes)-1] }
 
 func (n *Net) isolate(ctx context.Context, m *machine) error {
 	if !n.params.Development {

@@ -30,7 +30,7 @@ func (n *Net) reserve(address string) error {
 	return nil
 }
 
-// checkFree knocks rather than binds. A socket that we bound and closed could
+// checkFree dials rather than binds. A socket that we bound and closed could
 // live on for a moment in a child that another goroutine is starting.
 func checkFree(address string) error {
 	if conn, err := net.DialTimeout("tcp", address, probeTimeout); err == nil {

@@ -19,18 +19,18 @@ import (
 )
 
 const (
-	// stopPatience is how long a node gets to stop by itself, before it is killed.
-	stopPatience = 10 * time.Second
+	// stopTimeout is how long a node gets to stop by itself, before it is killed.
+	stopTimeout = 10 * time.Second
 	// logTailSize is enough for a panic or a race report.
 	logTailSize = 8 << 10
 )
 
-// process is one life of a node.
+// process is one incarnation of a node.
 type process struct {
 	pid     int
 	handle  *os.Process
-	life    context.Context // ends once the process is gone
-	crash   error           // set before life ends
+	running context.Context // ends once the process is gone
+	crash   error           // set before running ends
 	doomed  atomic.Bool     // it has been told to end
 	stopped chan struct{}   // receives when all of its threads have stopped
 	reports chan string     // the lines that it writes with ReportSwitch
@@ -60,8 +60,8 @@ func startProcess(args, env []string, logPath string, config *Config) (*process,
 	}
 	defer stdout.Close()
 
-	life, end := context.WithCancel(context.Background())
-	p := &process{life: life, stopped: make(chan struct{}, 1), reports: make(chan string, 1)}
+	running, end := context.WithCancel(context.Background())
+	p := &process{running: running, stopped: make(chan struct{}, 1), reports: make(chan string, 1)}
 	started := make(chan error)
 	go p.readReports(reports)
 	go func() {
@@ -124,12 +124,12 @@ func (p *process) readReports(pipe *os.File) {
 	for lines := bufio.NewScanner(pipe); lines.Scan(); {
 		select {
 		case p.reports <- lines.Text():
-		case <-p.life.Done():
+		case <-p.running.Done():
 		}
 	}
 }
 
-func (p *process) ended() bool { return p.life.Err() != nil }
+func (p *process) ended() bool { return p.running.Err() != nil }
 
 // signal can fail only because the process has ended, which wait reports.
 func (p *process) signal(signal os.Signal) { _ = p.handle.Signal(signal) }
@@ -138,7 +138,7 @@ func (p *process) kill() {
 	p.measure() // the last chance to learn its peak
 	p.doomed.Store(true)
 	p.signal(syscall.SIGKILL)
-	<-p.life.Done()
+	<-p.running.Done()
 }
 
 func (p *process) terminate() {
@@ -147,8 +147,8 @@ func (p *process) terminate() {
 	p.signal(syscall.SIGTERM)
 	p.resume()
 	select {
-	case <-p.life.Done():
-	case <-time.After(stopPatience):
+	case <-p.running.Done():
+	case <-time.After(stopTimeout):
 		p.kill()
 	}
 }
@@ -190,7 +190,7 @@ func (p *process) setCut(ctx context.Context, cut bool) error {
 func receive[T any](ctx context.Context, p *process, from <-chan T) (value T, err error) {
 	select {
 	case value = <-from:
-	case <-p.life.Done():
+	case <-p.running.Done():
 		err = errors.New("the process has ended")
 	case <-ctx.Done():
 		err = ctx.Err()

@@ -13,8 +13,8 @@ import (
 const (
 	// bodyTimeout bounds the reading of a request that is not a stream.
 	bodyTimeout = time.Minute
-	// farewell is how long a call that is refused or aborted has to tell its caller why.
-	farewell = 250 * time.Millisecond
+	// refusalTimeout is how long a call that is refused or aborted has to tell its caller why.
+	refusalTimeout = 250 * time.Millisecond
 )
 
 // ErrEvicted is the cause with which a call's context ends if it was aborted.
@@ -40,7 +40,7 @@ func limitCalls(next http.Handler) http.Handler {
 		c := &call{ResponseWriter: w, caller: caller, cancel: cancel}
 		defer c.end()
 		// Over HTTP/2, a body of no stated length may be a stream that lasts for days.
-		if r.ContentLength > 0 || r.ContentLength < 0 && r.ProtoMajor == 1 {
+		if r.ContentLength > 0 || (r.ContentLength < 0 && r.ProtoMajor == 1) {
 			_ = c.SetReadDeadline(time.Now().Add(bodyTimeout)) // both protocols have deadlines
 		}
 		end, admitted := caller.OpenCall(c.abort)
@@ -58,8 +58,8 @@ func limitCalls(next http.Handler) http.Handler {
 	})
 }
 
-// payForCalls slows down the calls of HTTP/1.1, refused or not, as the door does those of HTTP/2.
-func payForCalls(next http.Handler) http.Handler {
+// throttleCalls slows down the calls of HTTP/1.1, refused or not, as the listener does those of HTTP/2.
+func throttleCalls(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.ProtoMajor == 1 && !callerOf(r).ThrottleCall(len(r.Header)) {
 			return
@@ -71,7 +71,7 @@ func payForCalls(next http.Handler) http.Handler {
 // turnAway refuses a call, whose stream must not linger.
 func turnAway(w http.ResponseWriter, r *http.Request, err error) {
 	if r.ProtoMajor == 2 {
-		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(farewell)) // it fails only if the connection is gone
+		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(refusalTimeout)) // it fails only if the connection is gone
 	}
 	refuse(w, r, err)
 }
@@ -103,7 +103,7 @@ func (c *call) abort() {
 		c.over = true
 		control := http.NewResponseController(c.ResponseWriter)
 		_ = control.SetReadDeadline(time.Now()) // either fails only if the connection is gone
-		_ = control.SetWriteDeadline(time.Now().Add(farewell))
+		_ = control.SetWriteDeadline(time.Now().Add(refusalTimeout))
 	}()
 }
 
@@ -133,7 +133,7 @@ func (c *call) setDeadline(set func(time.Time) error, deadline time.Time) error 
 	return set(deadline)
 }
 
-// Write tells the door what a call holds while it waits for its caller to read.
+// Write tells the listener what a call holds while it waits for its caller to read.
 func (c *call) Write(p []byte) (int, error) {
 	defer c.caller.TrackUnread(len(p))()
 	return c.ResponseWriter.Write(p)

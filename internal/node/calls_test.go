@@ -183,7 +183,7 @@ func TestReflectionWorksAndItsRequestsAreBounded(t *testing.T) {
 	if files, err := stream.FileContainingSymbol(kestrelv1.BaseServiceName); err != nil || len(files) == 0 {
 		t.Fatalf("got %d files: %v", len(files), err)
 	}
-	_, err := stream.FileContainingSymbol(protoreflect.FullName(strings.Repeat("a", 2*maxChoreSize)))
+	_, err := stream.FileContainingSymbol(protoreflect.FullName(strings.Repeat("a", 2*maxIntrospectionSize)))
 	if codeOnTheWire(err) != protocol.TooLarge {
 		t.Errorf("a long request got %.100v", err)
 	}
@@ -221,10 +221,10 @@ func TestMetricsAreGatheredOneAtATime(t *testing.T) {
 func TestACallCountsUntilItsShortAnswerIsRead(t *testing.T) {
 	const room = 4
 	url := serve(t, func(env *Env, _ *Server) { env.APIListener.Limits.Calls = room })
-	deaf := rpc.NewTransport(nil)
-	deaf.HTTP2.MaxReceiveBufferPerStream = 1
+	slowReader := rpc.NewTransport(nil)
+	slowReader.HTTP2.MaxReceiveBufferPerStream = 1
 	for call := range room + 1 {
-		response, err := (&http.Client{Transport: deaf}).Get(url + "/healthz")
+		response, err := (&http.Client{Transport: slowReader}).Get(url + "/healthz")
 		if err == nil {
 			defer response.Body.Close()
 		}

@@ -112,12 +112,12 @@ func (w *codeWriter) Write(p []byte) (int, error) {
 // among the trailers, or for gRPC-Web among the headers.
 func (w *codeWriter) Flush() {
 	for _, prefix := range [...]string{http.TrailerPrefix, ""} {
-		w.mendStatus(prefix)
+		w.rewriteStatus(prefix)
 	}
 	w.ResponseWriter.(http.Flusher).Flush()
 }
 
-func (w *codeWriter) mendStatus(prefix string) {
+func (w *codeWriter) rewriteStatus(prefix string) {
 	const statusKey, messageKey, detailsKey = "Grpc-Status", "Grpc-Message", "Grpc-Status-Details-Bin"
 	header := w.Header()
 	if header.Get(prefix+statusKey) == "" || header.Get(prefix+detailsKey) != "" {
@@ -129,10 +129,10 @@ func (w *codeWriter) mendStatus(prefix string) {
 	if coded == nil {
 		return
 	}
-	mended := headersOnly{}
-	_ = connect.NewErrorWriter().Write(mended, w.request, rpc.ToWire(coded)) // it writes no body for gRPC
+	rewritten := headersOnly{}
+	_ = connect.NewErrorWriter().Write(rewritten, w.request, rpc.ToWire(coded)) // it writes no body for gRPC
 	for _, key := range [...]string{statusKey, messageKey, detailsKey} {
-		header.Set(prefix+key, mended.Header().Get(key))
+		header.Set(prefix+key, rewritten.Header().Get(key))
 	}
 }
 

@@ -16,23 +16,26 @@ import (
 // So addresses take turns at them, on one core at most.
 
 const (
-	// maxChoreSize bounds a request for reflection or a health check.
-	maxChoreSize = 1 << 10
-	// maxChores may be in progress. While one waits, its connection may fill with unread bytes.
-	maxChores = 64
+	// maxIntrospectionSize bounds a request for reflection or a health check.
+	maxIntrospectionSize = 1 << 10
+	// maxIntrospectionCalls may be in progress. While one waits, its connection may fill with unread bytes.
+	maxIntrospectionCalls = 64
 )
 
-type chores struct {
+type introspectionLimits struct {
 	turns *fair.Scheduler
 	calls fair.Quota
 }
 
-func newChores() *chores {
-	return &chores{turns: fair.NewScheduler(1), calls: fair.Quota{Limit: maxChores, GracePeriod: time.Second}}
+func newIntrospectionLimits() *introspectionLimits {
+	return &introspectionLimits{
+		turns: fair.NewScheduler(1),
+		calls: fair.Quota{Limit: maxIntrospectionCalls, GracePeriod: time.Second},
+	}
 }
 
-// limit counts a handler's calls as chores.
-func (c *chores) limit(next http.Handler) http.Handler {
+// limit bounds a handler's calls in progress.
+func (c *introspectionLimits) limit(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		hold := c.calls.Take(callerOf(r).Source(), 1, Aborter(r.Context()))
 		if hold == nil {

@@ -1,4 +1,4 @@
-// Package node is what every Kestrel process has in common: its surroundings,
+// Package node is what every Kestrel process has in common: its environment,
 // and an HTTP server with health checks, reflection and metrics.
 package node
 
@@ -27,7 +27,7 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// Env is a node's surroundings. Every connection is made through Dial or Listen,
+// Env is a node's environment. Every connection is made through Dial or Listen,
 // so that a drill can cut the process off from outside.
 type Env struct {
 	Address      string        // host:port for the API
@@ -42,21 +42,30 @@ type Env struct {
 	AddedNodes func(role string) []string
 }
 
-// NewEnv returns surroundings with no certificate, in which only loopback is served.
+// NewEnv returns an environment with no certificate, in which only loopback is served.
 func NewEnv(address string, log *slog.Logger) *Env {
 	metrics := prometheus.NewRegistry()
 	// The live heap shows a leak long before resident memory does.
 	liveHeap := collectors.WithGoCollectorRuntimeMetrics(collectors.GoRuntimeMetricsRule{Matcher: regexp.MustCompile("^/gc/heap/live:bytes$")})
-	metrics.MustRegister(collectors.NewBuildInfoCollector(), collectors.NewGoCollector(liveHeap), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	metrics.MustRegister(
+		collectors.NewBuildInfoCollector(),
+		collectors.NewGoCollector(liveHeap),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+	)
 	refusals := promauto.With(metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "kestrel_connections_refused_total", Help: "Connections that were turned away or cut off.",
 	}, []string{"reason"})
 	return &Env{
-		Address: address, Dial: rpc.DialTCP, Log: log, Metrics: metrics,
+		Address:    address,
+		Dial:       rpc.DialTCP,
+		Log:        log,
+		Metrics:    metrics,
 		AddedNodes: func(string) []string { return nil },
 		APIListener: listener.Config{
-			Plaintext: netip.Addr.IsLoopback, Limits: listener.DefaultLimits(), Log: log,
-			Refused: func(reason listener.Reason) { refusals.WithLabelValues(string(reason)).Inc() },
+			Plaintext: netip.Addr.IsLoopback,
+			Limits:    listener.DefaultLimits(),
+			Log:       log,
+			Refused:   func(reason listener.Reason) { refusals.WithLabelValues(string(reason)).Inc() },
 		},
 		Listen: func(address string) (net.Listener, error) {
 			socket, err := new(net.ListenConfig).Listen(context.Background(), "tcp", address)
@@ -68,7 +77,7 @@ func NewEnv(address string, log *slog.Logger) *Env {
 	}
 }
 
-// Discover lets a client of a role turn to its newcomers.
+// Discover lets a client of a role turn to nodes that were added later.
 func (e *Env) Discover(role string) client.Option {
 	return client.WithDiscovery(func() []string { return e.AddedNodes(role) })
 }
@@ -104,7 +113,7 @@ func LoadGenesis(path string) (*account.Genesis, error) {
 	defer syscall.Munmap(encoded)
 	genesis, err := account.DecodeGenesis(encoded, parallel.EveryCore())
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("reading the genesis %s: %w", path, err)
 	}
 	return genesis, devkeys.Check(genesis.Genesis)
 }

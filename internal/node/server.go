@@ -35,23 +35,30 @@ const (
 
 // Server serves a node's API to Connect, gRPC and gRPC-Web clients on one port.
 type Server struct {
-	env      *Env
-	describe func() *kestrelv1.GetNodeResponse
-	mux      *http.ServeMux
-	services []string
-	public   map[string]bool // the patterns of mux that pages of any site may call
-	chores   *chores
+	env           *Env
+	describe      func() *kestrelv1.GetNodeResponse
+	mux           *http.ServeMux
+	services      []string
+	public        map[string]bool // the patterns of mux that pages of any site may call
+	introspection *introspectionLimits
 }
 
 // NewServer returns a server with the endpoints that every node has. describe
 // must answer at once; the node counts as healthy while NotReady is empty.
 func NewServer(env *Env, describe func() *kestrelv1.GetNodeResponse) *Server {
-	s := &Server{env: env, describe: describe, mux: http.NewServeMux(), public: map[string]bool{}, chores: newChores()}
+	s := &Server{
+		env:           env,
+		describe:      describe,
+		mux:           http.NewServeMux(),
+		public:        map[string]bool{},
+		introspection: newIntrospectionLimits(),
+	}
 	env.Gauge("kestrel_node_ready", "1 while the node can serve; /healthz says why not.", s.readiness)
 	s.Handle(kestrelv1.NewNodeServiceHandler(s, Options(1<<10)))
-	s.mux.Handle(grpchealth.NewHandler(s, Options(maxChoreSize)))
+	s.mux.Handle(grpchealth.NewHandler(s, Options(maxIntrospectionSize)))
 	s.mux.HandleFunc("GET /healthz", s.healthz)
-	s.mux.Handle("GET /metrics", s.chores.limit(inTurns(s.chores.turns, promhttp.HandlerFor(env.Metrics, promhttp.HandlerOpts{}))))
+	metrics := promhttp.HandlerFor(env.Metrics, promhttp.HandlerOpts{})
+	s.mux.Handle("GET /metrics", s.introspection.limit(inTurns(s.introspection.turns, metrics)))
 	s.mux.Handle("/debug/pprof/", requireAdmin(env.Admin, http.HandlerFunc(pprof.Index)))
 	s.mux.Handle("/debug/pprof/profile", requireAdmin(env.Admin, http.HandlerFunc(pprof.Profile)))
 	s.mux.Handle("/debug/pprof/trace", requireAdmin(env.Admin, http.HandlerFunc(pprof.Trace)))
@@ -110,11 +117,11 @@ func (s *Server) RestrictToAdmin(procedure string, service http.Handler) {
 // Run serves until ctx ends, which also ends every call in progress.
 func (s *Server) Run(ctx context.Context) error {
 	reflector := grpcreflect.NewStaticReflector(s.services...)
-	options := connect.WithHandlerOptions(Options(maxChoreSize), connect.WithInterceptors(pacedStreams{turns: s.chores.turns}))
+	options := connect.WithHandlerOptions(Options(maxIntrospectionSize), connect.WithInterceptors(pacedStreams{turns: s.introspection.turns}))
 	path, handler := grpcreflect.NewHandlerV1(reflector, options)
-	s.mux.Handle(path, s.chores.limit(handler))
+	s.mux.Handle(path, s.introspection.limit(handler))
 	path, handler = grpcreflect.NewHandlerV1Alpha(reflector, options)
-	s.mux.Handle(path, s.chores.limit(handler))
+	s.mux.Handle(path, s.introspection.limit(handler))
 
 	socket, err := s.env.Listen(s.env.Address)
 	if err != nil {
@@ -125,11 +132,17 @@ func (s *Server) Run(ctx context.Context) error {
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
 	server := &http.Server{
-		Handler: payForCalls(s.allowBrowsers(limitCalls(addMissingCodes(s.mux)))), Protocols: &protocols, ConnContext: withCaller,
-		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+		Handler:           throttleCalls(s.allowBrowsers(limitCalls(addMissingCodes(s.mux)))),
+		Protocols:         &protocols,
+		ConnContext:       withCaller,
+		ReadHeaderTimeout: headerTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    maxHeaderBytes,
 		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams: maxStreams, MaxReadFrameSize: maxFrameSize,
-			SendPingTimeout: pingAfter, WriteByteTimeout: writeTimeout,
+			MaxConcurrentStreams: maxStreams,
+			MaxReadFrameSize:     maxFrameSize,
+			SendPingTimeout:      pingAfter,
+			WriteByteTimeout:     writeTimeout,
 		},
 		ConnState:   listener.TrackConnState,
 		BaseContext: func(net.Listener) context.Context { return ctx },

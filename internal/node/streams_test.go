@@ -25,7 +25,7 @@ const (
 	endHeadersFlag = 0x4
 	ackFlag        = 0x1
 
-	streamsPatience = time.Minute
+	streamsTimeout = time.Minute
 )
 
 // Requests for "/" as HPACK spells them. HTTP/2 forbids the second's last field, so net/http
@@ -42,16 +42,16 @@ func appendFrame(b []byte, kind, flags byte, stream int, payload string) []byte 
 	return append(b, payload...)
 }
 
-// strangers is a server whose callers seem to come from other machines.
-type strangers struct {
+// remoteClients is a server whose callers seem to come from other machines.
+type remoteClients struct {
 	*testing.T
 	url     string
 	hosts   chan byte
 	refused chan listener.Reason
 }
 
-func serveStrangers(t *testing.T) *strangers {
-	s := &strangers{T: t, hosts: make(chan byte, 1), refused: make(chan listener.Reason, 1<<10)}
+func serveRemoteClients(t *testing.T) *remoteClients {
+	s := &remoteClients{T: t, hosts: make(chan byte, 1), refused: make(chan listener.Reason, 1<<10)}
 	s.url = serve(t, func(env *Env, server *Server) {
 		env.APIListener.Limits.Calls = 16
 		env.APIListener.Plaintext = func(netip.Addr) bool { return true }
@@ -65,14 +65,14 @@ func serveStrangers(t *testing.T) *strangers {
 
 // send opens a connection on which no answer has room for a body, and sends some frames.
 // It reports whether the server had read them all without hanging up.
-func (s *strangers) send(host byte, frames []byte) bool {
+func (s *remoteClients) send(host byte, frames []byte) bool {
 	s.hosts <- host
 	conn, err := net.Dial("tcp", strings.TrimPrefix(s.url, "http://"))
 	if err != nil {
 		s.Fatal(err)
 	}
 	s.Cleanup(func() { conn.Close() })
-	conn.SetDeadline(time.Now().Add(streamsPatience))
+	conn.SetDeadline(time.Now().Add(streamsTimeout))
 	const noWindow = "\x00\x04\x00\x00\x00\x00"
 	input := appendFrame([]byte("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"), settingsFrame, 0, 0, noWindow)
 	input = appendFrame(append(input, frames...), pingFrame, 0, 0, "all read")
@@ -90,7 +90,7 @@ func (s *strangers) send(host byte, frames []byte) bool {
 	return true
 }
 
-func (s *strangers) wantServed(host byte) {
+func (s *remoteClients) wantServed(host byte) {
 	s.Helper()
 	s.hosts <- host
 	response, err := (&http.Client{Transport: rpc.NewTransport(nil)}).Get(s.url + "/healthz")
@@ -117,7 +117,7 @@ func TestStreamsThatNoHandlerCountsAreBounded(t *testing.T) {
 		"unread uploads": {frames: unreadUpload, connections: 330},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := serveStrangers(t)
+			s := serveRemoteClients(t)
 			kept := 0
 			for kept < c.connections && s.send(1, c.frames) {
 				kept++
@@ -138,7 +138,7 @@ func TestStreamsThatNoHandlerCountsAreBounded(t *testing.T) {
 
 func TestStreamsThatHaveEndedAreNotCounted(t *testing.T) {
 	const moreThanRoom = 9000
-	s := serveStrangers(t)
+	s := serveRemoteClients(t)
 	s.hosts <- 1
 	client := &http.Client{Transport: rpc.NewTransport(nil)}
 	body := make([]byte, 32<<10)
@@ -156,14 +156,14 @@ func TestStreamsThatHaveEndedAreNotCounted(t *testing.T) {
 }
 
 func TestAnUnfinishedHeadOfManyFieldsIsNotKept(t *testing.T) {
-	s := serveStrangers(t)
+	s := serveRemoteClients(t)
 	s.hosts <- 1
 	conn, err := net.Dial("tcp", strings.TrimPrefix(s.url, "http://"))
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer conn.Close()
-	conn.SetDeadline(time.Now().Add(streamsPatience))
+	conn.SetDeadline(time.Now().Add(streamsTimeout))
 	answers := bufio.NewReader(conn)
 	wantStatus := func(request string, want int) {
 		t.Helper()

@@ -19,7 +19,7 @@ func SetBatchHead(header http.Header, tx []byte) {
 	}
 }
 
-// BatchHead returns what ShowBatchHead put there, or nil.
+// BatchHead returns what SetBatchHead put there, or nil.
 func BatchHead(header http.Header) []byte {
 	head, err := base64.StdEncoding.DecodeString(header.Get(batchHeadHeader))
 	if err != nil || len(head) != protocol.BatchHeadSize {

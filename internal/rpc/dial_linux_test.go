@@ -11,7 +11,7 @@ import (
 )
 
 // A dial may be given up after the kernel has connected, and its socket never becomes a
-// line. On loopback Linux connects inside the system call, so a dial that is given up
+// framed connection. On loopback Linux connects inside the system call, so a dial that is given up
 // just before that call is such a one.
 func TestAnAbandonedDialDoesNotKeepItsPort(t *testing.T) {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})

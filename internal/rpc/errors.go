@@ -1,5 +1,5 @@
 // Package rpc is what servers and clients share: the translation between package
-// protocol and the generated API, the transports that carry calls, and the [Line]
+// protocol and the generated API, the transports that carry calls, and the [FramedConn]
 // that carries taps.
 package rpc
 

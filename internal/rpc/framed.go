@@ -20,12 +20,12 @@ import (
 )
 
 const (
-	// FramedTapPath is where a gateway offers GatewayService.Tap as a Line.
+	// FramedTapPath is where a gateway offers GatewayService.Tap as a FramedConn.
 	FramedTapPath = "/kestrel.v1.GatewayService/Tap/line"
 	// FramedOrderPath is where a sequencer replica takes a gateway's checked taps.
 	FramedOrderPath = "/kestrel.v1.SequencerService/Order/line"
 
-	lineProtocol = "kestrel-line/1"
+	framedProtocol = "kestrel-line/1"
 	// The buffers are small because a gateway has two for each of its gates.
 	readSize      = 256
 	keptWriteSize = 4 << 10
@@ -43,10 +43,10 @@ type FramedConn struct {
 	taken   int
 	out     []byte
 	maxSize int
-	forget  func() bool // makes its context let go of a Line that was dialled
+	forget  func() bool // makes its context let go of a FramedConn that was dialled
 }
 
-// DialFramed opens a Line that takes messages of up to maxSize bytes, and is closed when
+// DialFramed opens a FramedConn that takes messages of up to maxSize bytes, and is closed when
 // ctx ends. The transport must speak HTTP/1.1.
 func DialFramed(ctx context.Context, transport http.RoundTripper, url string, maxSize int) (*FramedConn, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
@@ -54,7 +54,7 @@ func DialFramed(ctx context.Context, transport http.RoundTripper, url string, ma
 		return nil, fmt.Errorf("making the upgrade request: %w", err)
 	}
 	request.Header.Set("Connection", "Upgrade")
-	request.Header.Set("Upgrade", lineProtocol)
+	request.Header.Set("Upgrade", framedProtocol)
 	response, err := transport.RoundTrip(request)
 	if err != nil {
 		return nil, fmt.Errorf("upgrading %s: %w", url, err)
@@ -73,9 +73,9 @@ func DialFramed(ctx context.Context, transport http.RoundTripper, url string, ma
 
 // AcceptFramed takes over a request's connection. If it fails, it has answered the request.
 func AcceptFramed(w http.ResponseWriter, r *http.Request, maxSize int) (*FramedConn, error) {
-	w.Header().Set("Upgrade", lineProtocol)
-	if r.ProtoMajor != 1 || r.Header.Get("Upgrade") != lineProtocol {
-		http.Error(w, "this path is for an HTTP/1.1 upgrade to "+lineProtocol, http.StatusUpgradeRequired)
+	w.Header().Set("Upgrade", framedProtocol)
+	if r.ProtoMajor != 1 || r.Header.Get("Upgrade") != framedProtocol {
+		http.Error(w, "this path is for an HTTP/1.1 upgrade to "+framedProtocol, http.StatusUpgradeRequired)
 		return nil, protocol.Malformed
 	}
 	w.Header().Set("Connection", "Upgrade")
@@ -98,31 +98,31 @@ func controlSocket(conn net.Conn, f func(fd uintptr)) {
 	}
 }
 
-// NetConn returns the connection of a Line that was accepted.
-func (l *FramedConn) NetConn() net.Conn { return l.conn.(net.Conn) }
+// NetConn returns the connection of a FramedConn that was accepted.
+func (c *FramedConn) NetConn() net.Conn { return c.conn.(net.Conn) }
 
 // Receive reads the next message. It returns io.EOF if the other end has finished.
 // If reading fails nothing is lost, so after a timeout it may be called again.
-func (l *FramedConn) Receive(into proto.Message) error {
+func (c *FramedConn) Receive(into proto.Message) error {
 	for {
-		unread := l.in[l.taken:]
+		unread := c.in[c.taken:]
 		size, prefix := binary.Uvarint(unread)
 		switch {
 		case prefix < 0:
 			return protocol.Malformed.With("a message's length is not a varint")
-		case size > uint64(l.maxSize):
-			return protocol.TooLarge.With("a message has %d bytes, and may have %d", size, l.maxSize)
+		case size > uint64(c.maxSize):
+			return protocol.TooLarge.With("a message has %d bytes, and may have %d", size, c.maxSize)
 		case prefix > 0 && len(unread) >= prefix+int(size):
-			l.taken += prefix + int(size)
+			c.taken += prefix + int(size)
 			if err := proto.Unmarshal(unread[prefix:][:size], into); err != nil {
 				return protocol.Malformed.With("%v", err)
 			}
 			return nil
 		}
-		l.in = slices.Grow(append(l.in[:0], unread...), max(int(size), readSize))
-		l.taken = 0
-		n, err := l.conn.Read(l.in[len(l.in):cap(l.in)])
-		l.in = l.in[:len(l.in)+n]
+		c.in = slices.Grow(append(c.in[:0], unread...), max(int(size), readSize))
+		c.taken = 0
+		n, err := c.conn.Read(c.in[len(c.in):cap(c.in)])
+		c.in = c.in[:len(c.in)+n]
 		if n == 0 && err != nil {
 			return err // as it is: callers look for io.EOF and timeouts, once in every poll
 		}
@@ -130,9 +130,9 @@ func (l *FramedConn) Receive(into proto.Message) error {
 }
 
 // Send queues a message for the next Flush.
-func (l *FramedConn) Send(message proto.Message) (err error) {
-	l.out = protowire.AppendVarint(l.out, uint64(proto.Size(message)))
-	l.out, err = proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(l.out, message)
+func (c *FramedConn) Send(message proto.Message) (err error) {
+	c.out = protowire.AppendVarint(c.out, uint64(proto.Size(message)))
+	c.out, err = proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(c.out, message)
 	if err != nil {
 		return fmt.Errorf("encoding a message: %w", err)
 	}
@@ -140,22 +140,22 @@ func (l *FramedConn) Send(message proto.Message) (err error) {
 }
 
 // Flush writes the queued messages.
-func (l *FramedConn) Flush() error {
-	if len(l.out) == 0 {
+func (c *FramedConn) Flush() error {
+	if len(c.out) == 0 {
 		return nil
 	}
-	_, err := l.conn.Write(l.out)
-	l.out = l.out[:0]
-	if cap(l.out) > keptWriteSize {
-		l.out = nil // a burst must not leave every gate with a large buffer
+	_, err := c.conn.Write(c.out)
+	c.out = c.out[:0]
+	if cap(c.out) > keptWriteSize {
+		c.out = nil // a burst must not leave every gate with a large buffer
 	}
 	return err // as it is: it is a net.Conn's, on the path of every tap
 }
 
-// Close ends the Line, and any call that is waiting on it.
-func (l *FramedConn) Close() error {
-	if l.forget != nil {
-		l.forget()
+// Close ends the FramedConn, and any call that is waiting on it.
+func (c *FramedConn) Close() error {
+	if c.forget != nil {
+		c.forget()
 	}
-	return l.conn.Close()
+	return c.conn.Close()
 }

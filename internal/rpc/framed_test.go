@@ -69,25 +69,25 @@ func TestBadFramesGetTheirCodes(t *testing.T) {
 	}
 }
 
-func TestAClosedLineDoesNotKeepItsPort(t *testing.T) {
+func TestAClosedFramedConnectionDoesNotKeepItsPort(t *testing.T) {
 	accepted := make(chan struct{})
 	ended := make(chan error)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		line, err := AcceptFramed(w, r, 1)
+		framed, err := AcceptFramed(w, r, 1)
 		close(accepted)
 		if err == nil {
-			defer line.Close()
-			err = line.Receive(new(kestrelv1.TapRequest))
+			defer framed.Close()
+			err = framed.Receive(new(kestrelv1.TapRequest))
 		}
 		ended <- err
 	}))
 	defer server.Close()
-	line, err := DialFramed(t.Context(), NewFramedTransport(nil), server.URL, 1)
+	framed, err := DialFramed(t.Context(), NewFramedTransport(nil), server.URL, 1)
 	if err != nil {
 		t.Fatal(err)
 	}
 	<-accepted // a reset is reported to one read only, and until now that could be the HTTP server's
-	if err := errors.Join(line.Close(), <-ended); !errors.Is(err, syscall.ECONNRESET) {
+	if err := errors.Join(framed.Close(), <-ended); !errors.Is(err, syscall.ECONNRESET) {
 		t.Fatalf("it ended with %v, and only a reset frees the port at once", err)
 	}
 }

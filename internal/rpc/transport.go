@@ -47,13 +47,14 @@ func NewTransport(dial Dial) *http.Transport {
 	}
 }
 
-// lineHandshakeTime bounds a handshake, for which later attempts wait.
-const lineHandshakeTime = 5 * time.Second
+// framedHandshakeTimeout bounds a handshake, for which later attempts wait.
+const framedHandshakeTimeout = 5 * time.Second
 
-// dialForLine opens a connection that ends with a reset, since whoever closes a line has given
-// up on it. A polite close would hold its port for a minute, and gates that share an address would
+// dialNoLinger opens a connection that ends with a reset, since whoever closes a framed
+// connection has given up on it.
+// A polite close would hold its port for a minute, and gates that share an address would
 // run out in an outage. It is set before connecting, for a dial that times out may have connected.
-func dialForLine(ctx context.Context, address string) (net.Conn, error) {
+func dialNoLinger(ctx context.Context, address string) (net.Conn, error) {
 	noLinger := func(_, _ string, socket syscall.RawConn) error {
 		return socket.Control(func(fd uintptr) { turnOffLinger(syscall.SetsockoptLinger, fd) })
 	}
@@ -62,13 +63,13 @@ func dialForLine(ctx context.Context, address string) (net.Conn, error) {
 
 // turnOffLinger is generic because Windows has a type of its own for a socket.
 func turnOffLinger[Socket ~int | ~uintptr](set func(Socket, int, int, *syscall.Linger) error, fd uintptr) {
-	_ = set(Socket(fd), syscall.SOL_SOCKET, syscall.SO_LINGER, &syscall.Linger{Onoff: 1}) // without it the line still works
+	_ = set(Socket(fd), syscall.SOL_SOCKET, syscall.SO_LINGER, &syscall.Linger{Onoff: 1}) // without it the connection still works
 }
 
-// NewFramedTransport returns the HTTP/1.1 transport that DialLine needs. dial may be nil.
+// NewFramedTransport returns the HTTP/1.1 transport that DialFramed needs. dial may be nil.
 func NewFramedTransport(dial Dial) *http.Transport {
 	if dial == nil {
-		dial = dialForLine
+		dial = dialNoLinger
 	}
 	transport := NewTransport(func(ctx context.Context, address string) (net.Conn, error) {
 		conn, err := dial(ctx, address)
@@ -80,7 +81,7 @@ func NewFramedTransport(dial Dial) *http.Transport {
 	// A handshake goes on after its caller has given up. Against a gateway that is
 	// slow or paused, each new attempt would leave one more socket behind.
 	transport.MaxConnsPerHost = 1
-	transport.TLSHandshakeTimeout = lineHandshakeTime
+	transport.TLSHandshakeTimeout = framedHandshakeTimeout
 	transport.TLSClientConfig.NextProtos = []string{"http/1.1"}
 	// Taps are posted for all to read, so a post-quantum exchange would protect
 	// nothing, at half as much again for each of thousands of handshakes.

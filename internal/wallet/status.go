@@ -97,11 +97,19 @@ func describe(id protocol.Hash, r *protocol.Request) *Status {
 // fromReceipt restates a follower's receipt, which by itself is never final. What cannot be read is left out.
 func fromReceipt(r *kestrelv1.Receipt, height uint64) *Status {
 	s := &Status{
-		Kind: r.Kind, Amount: protocol.Amount(r.Amount), State: stateOfStage[r.Stage], Depth: protocol.Height(r.Depth),
-		Reverts: stateOfStage[r.Reverts], Failure: protocol.Code(r.Failure),
-		Height: protocol.Height(height), Position: (*protocol.Position)(r.Position),
-		QueueHeight: protocol.Height(r.GetQueueHeight()), Deadline: protocol.Height(r.GetDeadline()),
-		BatchHeight: protocol.Height(r.GetBatchHeight()), Poster: r.Poster, ClaimHeight: protocol.Height(r.GetClaimHeight()),
+		Kind:        r.Kind,
+		Amount:      protocol.Amount(r.Amount),
+		State:       stateOfStage[r.Stage],
+		Depth:       protocol.Height(r.Depth),
+		Reverts:     stateOfStage[r.Reverts],
+		Failure:     protocol.Code(r.Failure),
+		Height:      protocol.Height(height),
+		Position:    (*protocol.Position)(r.Position),
+		QueueHeight: protocol.Height(r.GetQueueHeight()),
+		Deadline:    protocol.Height(r.GetDeadline()),
+		BatchHeight: protocol.Height(r.GetBatchHeight()),
+		Poster:      r.Poster,
+		ClaimHeight: protocol.Height(r.GetClaimHeight()),
 	}
 	s.ID, _ = protocol.ParseHash(r.Id)
 	s.From, _ = rpc.ParseKey(r.From)

@@ -227,13 +227,13 @@ func (w *Wallet) followIncluded(ctx context.Context, params *protocol.Params, ti
 	status.postedAt(processed)
 	status.Unjudged = known.Kind != protocol.KindDeposit
 	if status.burns() && status.State == StateFinal {
-		return status, w.judgeBurn(ctx, status)
+		return status, w.resolveBurn(ctx, status)
 	}
 	return status, nil
 }
 
-// judgeBurn tells from the burn log alone how a final burn or exit went.
-func (w *Wallet) judgeBurn(ctx context.Context, status *Status) error {
+// resolveBurn tells from the burn log alone how a final burn or exit went.
+func (w *Wallet) resolveBurn(ctx context.Context, status *Status) error {
 	burn, err := w.findBurn(ctx, status)
 	switch {
 	case errors.Is(err, protocol.TooLarge):
@@ -297,9 +297,9 @@ func (w *Wallet) isAnswer(status *Status, tier Tier) bool {
 	return status.Reached(tier)
 }
 
-// revertedPatience is how many blocks a reverted request gets to come back, from
+// revertedTimeoutBlocks is how many blocks a reverted request gets to come back, from
 // the pool or from whoever holds its bytes.
-const revertedPatience = 16
+const revertedTimeoutBlocks = 16
 
 // Await reports a request's status until it reaches a tier, or is dropped for
 // good. Given the signed request, it puts back one that a reorg takes off the
@@ -312,8 +312,8 @@ func (w *Wallet) Await(ctx context.Context, last *Status, signed *Signed, tier T
 		}
 		if last.State != StateReverted || signed != nil {
 			unreverted = time.Now()
-		} else if time.Since(unreverted) > revertedPatience*w.BlockTime() {
-			return last, protocol.OutcomeUnknown.With("%v was reverted, and has not come back in %d blocks; it still can, if the same bytes are sent again", last.ID, revertedPatience)
+		} else if time.Since(unreverted) > revertedTimeoutBlocks*w.BlockTime() {
+			return last, protocol.OutcomeUnknown.With("%v was reverted, and has not come back in %d blocks; it still can, if the same bytes are sent again", last.ID, revertedTimeoutBlocks)
 		}
 		report(last)
 		if light.Pause(ctx, w.BlockTime()) != nil {

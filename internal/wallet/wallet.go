@@ -32,8 +32,8 @@ const (
 	CheckDeclined protocol.Code = "check_declined"
 )
 
-// patience is how long a party gets to answer when the wallet can do without it.
-const patience = 3 * time.Second
+// optionalTimeout is how long a party gets to answer when the wallet can do without it.
+const optionalTimeout = 3 * time.Second
 
 // Wallet is a rider's keys and connections. Any of the clients may be nil.
 type Wallet struct {
@@ -198,7 +198,7 @@ func need(present bool, what string) error {
 // optional bounds a question that, if dispensable, the wallet can do without.
 func optional(ctx context.Context, dispensable bool) (context.Context, context.CancelFunc) {
 	if dispensable {
-		return context.WithTimeout(ctx, patience)
+		return context.WithTimeout(ctx, optionalTimeout)
 	}
 	return context.WithCancel(ctx)
 }

@@ -25,24 +25,24 @@ const (
 	toleratedTime   = 30 * time.Second
 )
 
-// judge fills in Health and Problems from the rest.
-func (o *Report) judge() {
-	grave := slices.Concat(o.outages(), o.disagreements())
-	lesser := slices.Concat(o.lags(), o.absences())
-	o.Problems = append(append([]string{}, grave...), lesser...)
+// assess fills in Health and Problems from the rest.
+func (r *Report) assess() {
+	grave := slices.Concat(r.outages(), r.disagreements())
+	lesser := slices.Concat(r.lags(), r.absences())
+	r.Problems = append(append([]string{}, grave...), lesser...)
 	switch {
 	case len(grave) > 0:
-		o.Health = Failing
+		r.Health = Failing
 	case len(lesser) > 0:
-		o.Health = Degraded
+		r.Health = Degraded
 	default:
-		o.Health = Healthy
+		r.Health = Healthy
 	}
 }
 
 // count returns how many nodes of a role should serve, and how many do.
-func (o *Report) count(role string) (listed, serving int) {
-	for _, node := range o.Nodes {
+func (r *Report) count(role string) (listed, serving int) {
+	for _, node := range r.Nodes {
 		if node.role == role && node.State != Retired {
 			listed++
 			if node.Serves() {
@@ -55,22 +55,22 @@ func (o *Report) count(role string) (listed, serving int) {
 
 // outages judges the sequencer by its gateways: they are ready only while it
 // confirms, and can be reached from places where it cannot.
-func (o *Report) outages() (problems []string) {
-	if listed, _ := o.count(deploy.Base); listed > 0 && o.Chain == nil {
+func (r *Report) outages() (problems []string) {
+	if listed, _ := r.count(deploy.Base); listed > 0 && r.Chain == nil {
 		problems = append(problems, "no base node is serving: nothing becomes final, and nobody can exit")
-	} else if c := o.Chain; c != nil && c.AgeMs/c.BlockTimeMs > int64(c.tolerance()) {
+	} else if c := r.Chain; c != nil && c.AgeMs/c.BlockTimeMs > int64(c.tolerance()) {
 		problems = append(problems, fmt.Sprintf("the base chain has made no block for %d s, if this machine's clock is right", c.AgeMs/1000))
 	}
-	if listed, serving := o.count(deploy.Gateway); listed > 0 && serving == 0 {
+	if listed, serving := r.count(deploy.Gateway); listed > 0 && serving == 0 {
 		problems = append(problems, "no gateway is serving: gates get no confirmations")
 	}
 	return problems
 }
 
 // disagreements compares the nodes that happen to be at the same final block.
-func (o *Report) disagreements() (problems []string) {
+func (r *Report) disagreements() (problems []string) {
 	first := map[protocol.Height]Node{}
-	for _, node := range o.Nodes {
+	for _, node := range r.Nodes {
 		if node.StateRoot == "" {
 			continue
 		}
@@ -83,8 +83,8 @@ func (o *Report) disagreements() (problems []string) {
 	return problems
 }
 
-func (o *Report) lags() (problems []string) {
-	c := o.Chain
+func (r *Report) lags() (problems []string) {
+	c := r.Chain
 	if c == nil {
 		return nil
 	}
@@ -94,7 +94,7 @@ func (o *Report) lags() (problems []string) {
 	if c.PostingLag > c.tolerance() {
 		problems = append(problems, fmt.Sprintf("the sequencer's batches are %d blocks late", c.PostingLag))
 	}
-	for _, node := range o.Nodes {
+	for _, node := range r.Nodes {
 		if behind := c.Height.Minus(node.Height); node.Serves() && behind > c.tolerance() {
 			problems = append(problems, fmt.Sprintf("%s is %d blocks behind", node.Name, behind))
 		}
@@ -102,13 +102,13 @@ func (o *Report) lags() (problems []string) {
 	return problems
 }
 
-func (o *Report) absences() (problems []string) {
-	for _, node := range o.Nodes {
+func (r *Report) absences() (problems []string) {
+	for _, node := range r.Nodes {
 		if node.Serves() || node.State == Retired {
 			continue
 		}
 		problem := fmt.Sprintf("%s is %s", node.Name, node.State)
-		if _, serving := o.count(node.role); serving > 0 && node.State != Waiting && (node.role == deploy.Base || node.role == deploy.Sequencer) {
+		if _, serving := r.count(node.role); serving > 0 && node.State != Waiting && (node.role == deploy.Base || node.role == deploy.Sequencer) {
 			problem += ": restart no other member of its group meanwhile"
 		}
 		problems = append(problems, problem)

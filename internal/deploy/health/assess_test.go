@@ -45,7 +45,7 @@ func TestJudge(t *testing.T) {
 			{Name: "gateway:0", role: deploy.Gateway, State: Ready, Height: 999},
 		}}
 		c.spoil(o)
-		o.judge()
+		o.assess()
 		if o.Health != c.health || c.problem != "" && !strings.Contains(o.Problems[0], c.problem) {
 			t.Errorf("got %s %q, want %s %q", o.Health, o.Problems, c.health, c.problem)
 		}

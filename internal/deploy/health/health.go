@@ -88,26 +88,26 @@ type Cluster struct {
 
 // Check asks every node, and waits for none once ctx has ended.
 func Check(ctx context.Context, c Cluster) *Report {
-	o := &Report{}
+	r := &Report{}
 	for _, role := range deploy.Roles {
 		for number, address := range c.Layout.APIs(role) {
-			o.Nodes = append(o.Nodes, Node{Name: pki.Name{Role: role, Number: number}.String(), Address: address, State: Retired, role: role})
+			r.Nodes = append(r.Nodes, Node{Name: pki.Name{Role: role, Number: number}.String(), Address: address, State: Retired, role: role})
 		}
 	}
 	var questions sync.WaitGroup
-	for i := range o.Nodes {
-		if node := &o.Nodes[i]; !slices.Contains(c.Retired, node.Name) {
+	for i := range r.Nodes {
+		if node := &r.Nodes[i]; !slices.Contains(c.Retired, node.Name) {
 			questions.Go(func() { node.ask(ctx, c.Chain, c.Trust(node.role)) })
 		}
 	}
 	questions.Wait()
-	for _, node := range o.Nodes {
-		if node.chain != nil && (o.Chain == nil || node.chain.Height > o.Chain.Height) {
-			o.Chain = node.chain
+	for _, node := range r.Nodes {
+		if node.chain != nil && (r.Chain == nil || node.chain.Height > r.Chain.Height) {
+			r.Chain = node.chain
 		}
 	}
-	o.judge()
-	return o
+	r.assess()
+	return r
 }
 
 func (n *Node) ask(ctx context.Context, chain protocol.Hash, trust client.Option) {
@@ -163,11 +163,21 @@ func askChain(ctx context.Context, base *client.Base) *Chain {
 	}
 	settled := &tip.Settled
 	chain := &Chain{
-		ID: params.Chain(), BlockTimeMs: params.BlockTime.Milliseconds(), Deadline: params.Deadline,
-		Height: tip.Height, Reorgs: tip.Fork, Batches: tip.Inbox.Batch.Number,
-		PostingLag: params.PostingLag(&tip), Queued: tip.Queue.Length - tip.Inbox.Processed,
-		FinalHeight: settled.Height, StateRoot: settled.StateRoot, Accounts: settled.Accounts,
-		Locked: tip.Locked, Supply: settled.Supply, Burned: settled.Burned, Claimed: tip.Claimed,
+		ID:          params.Chain(),
+		BlockTimeMs: params.BlockTime.Milliseconds(),
+		Deadline:    params.Deadline,
+		Height:      tip.Height,
+		Reorgs:      tip.Fork,
+		Batches:     tip.Inbox.Batch.Number,
+		PostingLag:  params.PostingLag(&tip),
+		Queued:      tip.Queue.Length - tip.Inbox.Processed,
+		FinalHeight: settled.Height,
+		StateRoot:   settled.StateRoot,
+		Accounts:    settled.Accounts,
+		Locked:      tip.Locked,
+		Supply:      settled.Supply,
+		Burned:      settled.Burned,
+		Claimed:     tip.Claimed,
 	}
 	if tip.Height > 0 { // block 0 has no time
 		chain.AgeMs = max(0, time.Now().UnixMilli()-int64(tip.TimeMs))

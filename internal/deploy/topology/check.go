@@ -43,7 +43,7 @@ func (n *Node) checkForm() error {
 	return nil
 }
 
-// checkSafety gives every reason at once, so that the file need be mended only once.
+// checkSafety gives every reason at once, so that the file need be corrected only once.
 func (t *Topology) checkSafety() error {
 	nodes := t.serving()
 	var reasons []string

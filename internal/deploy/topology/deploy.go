@@ -50,7 +50,7 @@ func (t *Topology) Create(dir string, genesis *protocol.Genesis) (*Deployment, e
 	if err != nil {
 		return nil, fmt.Errorf("starting the chain: %w", err)
 	}
-	// The disks that found the chain are moved and not copied. A spare set would
+	// The disks that bootstrap the chain are moved and not copied. A spare set would
 	// start the chain over, if it were ever put on most of the base nodes.
 	for _, n := range t.Nodes {
 		if n.Name.Role == deploy.Base {

@@ -159,7 +159,7 @@ func TestAnUpdateOnlyAppendsAndRetires(t *testing.T) {
 	deployment, err := update(t, dir, replace...)
 	must(t, err)
 	if !slices.Equal(deployment.Revoked, []string{"base:2"}) || !slices.Equal(filesIn(dir, "d", "secrets"), []string{"base-3.pem"}) {
-		t.Errorf("revoked %v, and gave the newcomer %v", deployment.Revoked, filesIn(dir, "d", ""))
+		t.Errorf("revoked %v, and gave the added node %v", deployment.Revoked, filesIn(dir, "d", ""))
 	}
 	if files := slices.Concat(filesIn(dir, "d", "data"), filesIn(dir, "base-a.example.org", "data"), filesIn(dir, "base-c.example.org", "")); files != nil {
 		t.Errorf("an update wrote %v", files)

@@ -14,51 +14,51 @@ import (
 const (
 	faucetAccount = 0
 	faucetBalance = protocol.Amount(1_000_000_000_00)
-	crowdSize     = 24 // the accounts after the faucet's
-	crowdBalance  = protocol.Amount(100_00)
+	demoRiders    = 24 // the accounts after the faucet's
+	demoBalance   = protocol.Amount(100_00)
 )
 
 // Fund adds the faucet to a genesis in which every account is open, and the
-// riders of RunCrowd if they are wanted.
-func Fund(genesis *protocol.Genesis, crowd bool) {
-	if crowd {
-		for _, rider := range newCrowd(protocol.Hash{}) {
+// riders of RunDemoTraffic if they are wanted.
+func Fund(genesis *protocol.Genesis, withRiders bool) {
+	if withRiders {
+		for _, rider := range newDemoRiders(protocol.Hash{}) {
 			genesis.Keys = append(genesis.Keys, rider.Key())
 			genesis.BaseBalances = append(genesis.BaseBalances, 0)
-			genesis.Balances = append(genesis.Balances, crowdBalance)
+			genesis.Balances = append(genesis.Balances, demoBalance)
 		}
 	}
 	genesis.Keys = append(genesis.Keys, devkeys.Numbered(faucetAccount).Key())
 	genesis.BaseBalances = append(genesis.BaseBalances, faucetBalance)
 }
 
-// HasDemoRiders reports whether a genesis was endowed with the riders of RunCrowd.
+// HasDemoRiders reports whether a genesis was funded with the riders of RunDemoTraffic.
 func HasDemoRiders(genesis *protocol.Genesis) bool {
 	return slices.Contains(genesis.Keys[:len(genesis.Balances)], devkeys.Numbered(faucetAccount+1).Key())
 }
 
-// purse signs for one account. It is safe for concurrent use.
-type purse struct {
+// account signs for one account. It is safe for concurrent use.
+type account struct {
 	protocol.Signer
 	chain protocol.Hash
 	nonce atomic.Int64
 }
 
-func newPurse(account uint64, chain protocol.Hash) *purse {
-	p := &purse{Signer: devkeys.Numbered(account), chain: chain}
+func newAccount(number uint64, chain protocol.Hash) *account {
+	p := &account{Signer: devkeys.Numbered(number), chain: chain}
 	p.nonce.Store(time.Now().UnixMicro()) // above any that an earlier run has used
 	return p
 }
 
-func newCrowd(chain protocol.Hash) []*purse {
-	crowd := make([]*purse, crowdSize)
-	for i := range crowd {
-		crowd[i] = newPurse(faucetAccount+1+uint64(i), chain)
+func newDemoRiders(chain protocol.Hash) []*account {
+	riders := make([]*account, demoRiders)
+	for i := range riders {
+		riders[i] = newAccount(faucetAccount+1+uint64(i), chain)
 	}
-	return crowd
+	return riders
 }
 
-func (p *purse) sign(kind protocol.Kind, to protocol.Key, amount protocol.Amount, height protocol.Height) []byte {
+func (p *account) sign(kind protocol.Kind, to protocol.Key, amount protocol.Amount, height protocol.Height) []byte {
 	request := protocol.Request{Kind: kind, To: to, Amount: amount, Nonce: protocol.Nonce(p.nonce.Add(1)), Expiry: height + protocol.DefaultLifetime}
 	request.Sign(p.chain, p.Signer)
 	return request.Encode(p.chain)

@@ -41,7 +41,7 @@ const (
 type Console struct {
 	local  *devnet.Net
 	base   *client.Base // with the administrator's token
-	faucet *purse
+	faucet *account
 
 	mu    sync.Mutex // held while the switches change
 	order *kestrelv1.ConsoleCensorRequest
@@ -57,7 +57,7 @@ func New(local *devnet.Net) (*Console, error) {
 		return nil, fmt.Errorf("reading the base administrator's token: %w", err)
 	}
 	base := client.NewBase(local.File().BaseAPIs(), local.File().Trust(deploy.Base), client.WithToken(token))
-	return &Console{local: local, base: base, faucet: newPurse(faucetAccount, local.File().Chain)}, nil
+	return &Console{local: local, base: base, faucet: newAccount(faucetAccount, local.File().Chain)}, nil
 }
 
 // Serve answers on a loopback listener until ctx ends.

@@ -17,8 +17,8 @@ import (
 
 const (
 	faucetGift = protocol.Amount(100_00)
-	// orderPatience bounds the wait for sequencer replicas to take an order to censor.
-	orderPatience = 30 * time.Second
+	// censorTimeout bounds the wait for sequencer replicas to take an order to censor.
+	censorTimeout = 30 * time.Second
 )
 
 // GetConsole implements kestrelv1.ConsoleServiceHandler.
@@ -71,7 +71,7 @@ func (c *Console) Censor(ctx context.Context, request *kestrelv1.ConsoleCensorRe
 	if err != nil {
 		return nil, fmt.Errorf("reading the keys to censor: %w", err)
 	}
-	ctx, cancel := context.WithTimeout(ctx, orderPatience)
+	ctx, cancel := context.WithTimeout(ctx, censorTimeout)
 	defer cancel()
 	return c.change(func() error {
 		c.order = request // the cluster keeps trying to deliver it, even if this call gives up

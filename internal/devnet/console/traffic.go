@@ -16,11 +16,11 @@ import (
 
 const (
 	// Top-ups bring in a little more than fares and withdrawals take out, so the
-	// crowd never runs dry.
+	// riders never run dry.
 	topUpAmount    = protocol.Amount(50_00)
 	withdrawAmount = protocol.Amount(20_00)
-	// actPatience bounds one act, so that a dead operator holds nobody up for long.
-	actPatience = time.Second
+	// actTimeout bounds one act, so that a dead operator holds nobody up for long.
+	actTimeout = time.Second
 )
 
 // fares lists each vendor's price.
@@ -29,21 +29,23 @@ var fares = []struct {
 	price  protocol.Amount
 }{{"metro", 2_75}, {"metro", 2_75}, {"ferry", 4_50}, {"kiosk", 1_20}}
 
-// crowd is the riders of the demo. They are ordinary clients, and shrug off
+// traffic is made by the riders of the demo. They are ordinary clients, and shrug off
 // every failure: those are what the demo is there to cause.
-type crowd struct {
+type traffic struct {
 	*Console
-	riders   []*purse
+	riders   []*account
 	gate     *client.Gate
 	follower *client.Follower
 }
 
-// RunDemoTraffic makes light traffic of every kind until ctx ends. The chain must have a crowd.
+// RunDemoTraffic makes light traffic of every kind until ctx ends. The chain must have been funded with its riders.
 func (c *Console) RunDemoTraffic(ctx context.Context) {
 	file := c.local.File()
-	people := &crowd{
-		Console: c, riders: newCrowd(file.Chain),
-		gate: client.NewGate(file.Gateways, file.Trust(deploy.Gateway)), follower: client.NewFollower(file.Followers, file.Trust(deploy.Follower)),
+	people := &traffic{
+		Console:  c,
+		riders:   newDemoRiders(file.Chain),
+		gate:     client.NewGate(file.Gateways, file.Trust(deploy.Gateway)),
+		follower: client.NewFollower(file.Followers, file.Trust(deploy.Follower)),
 	}
 	defer people.gate.Close()
 	defer people.follower.Close()
@@ -57,7 +59,7 @@ func (c *Console) RunDemoTraffic(ctx context.Context) {
 }
 
 // repeat has one rider after another act, at random intervals around the mean.
-func (c *crowd) repeat(ctx context.Context, mean time.Duration, act func(context.Context, *purse, protocol.Height)) {
+func (c *traffic) repeat(ctx context.Context, mean time.Duration, act func(context.Context, *account, protocol.Height)) {
 	for turn := rand.N(len(c.riders)); await.Sleep(ctx, rand.N(2*mean)); turn++ {
 		if _, tip, err := c.base.Chain(ctx); err == nil {
 			act(ctx, c.riders[turn%len(c.riders)], tip.Height)
@@ -65,35 +67,35 @@ func (c *crowd) repeat(ctx context.Context, mean time.Duration, act func(context
 	}
 }
 
-func signFare(rider *purse, height protocol.Height) []byte {
+func signFare(rider *account, height protocol.Height) []byte {
 	fare := fares[rand.N(len(fares))]
 	vendor, _ := devkeys.Named(fare.vendor)
 	return rider.sign(protocol.KindPay, vendor.Key(), fare.price, height)
 }
 
-func (c *crowd) tap(ctx context.Context, request []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, actPatience)
+func (c *traffic) tap(ctx context.Context, request []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, actTimeout)
 	defer cancel()
 	_, err := c.gate.Tap(ctx, request)
 	return err // as it is: only its code is looked at
 }
 
-func (c *crowd) payFare(ctx context.Context, rider *purse, height protocol.Height) {
-	ctx, cancel := context.WithTimeout(ctx, actPatience)
+func (c *traffic) payFare(ctx context.Context, rider *account, height protocol.Height) {
+	ctx, cancel := context.WithTimeout(ctx, actTimeout)
 	defer cancel()
 	_, _ = c.gate.Admit(ctx, signFare(rider, height), client.NewAttempt())
 }
 
-func (c *crowd) forceFare(ctx context.Context, rider *purse, height protocol.Height) {
+func (c *traffic) forceFare(ctx context.Context, rider *account, height protocol.Height) {
 	c.base.Post(ctx, signFare(rider, height))
 }
 
-func (c *crowd) topUp(ctx context.Context, rider *purse, height protocol.Height) {
+func (c *traffic) topUp(ctx context.Context, rider *account, height protocol.Height) {
 	c.base.Post(ctx, c.faucet.sign(protocol.KindDeposit, rider.Key(), topUpAmount, height))
 }
 
 // withdraw asks the operator first, and goes to the queue if it will not answer.
-func (c *crowd) withdraw(ctx context.Context, rider *purse, height protocol.Height) {
+func (c *traffic) withdraw(ctx context.Context, rider *account, height protocol.Height) {
 	burn := rider.sign(protocol.KindBurn, rider.Key(), withdrawAmount, height)
 	if err := c.tap(ctx, burn); err != nil && protocol.CodeOf(err).Class() != protocol.Refused {
 		c.base.Post(ctx, burn)
@@ -101,7 +103,7 @@ func (c *crowd) withdraw(ctx context.Context, rider *purse, height protocol.Heig
 }
 
 // claim collects the rider's final burns, and so again any whose claim a reorg dropped.
-func (c *crowd) claim(ctx context.Context, rider *purse, _ protocol.Height) {
+func (c *traffic) claim(ctx context.Context, rider *account, _ protocol.Height) {
 	claims, _ := c.follower.ClaimsFor(ctx, rider.Key())
 	for _, claim := range claims {
 		c.base.Post(ctx, claim.Encode(rider.chain))

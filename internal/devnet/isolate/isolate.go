@@ -19,8 +19,8 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/rpc"
 )
 
-// dialPatience is how long a dial waits for the cut to heal before it times out.
-const dialPatience = time.Second
+// dialTimeout is how long a dial waits for the cut to heal before it times out.
+const dialTimeout = time.Second
 
 // Switch cuts and heals every connection made through it. The zero value is connected.
 type Switch struct {
@@ -44,7 +44,7 @@ func (s *Switch) Dial(next rpc.Dial) rpc.Dial {
 			case <-*healed:
 			case <-ctx.Done():
 				return nil, ctx.Err()
-			case <-time.After(dialPatience):
+			case <-time.After(dialTimeout):
 				return nil, &net.OpError{Op: "dial", Net: "tcp", Err: os.ErrDeadlineExceeded}
 			}
 		}

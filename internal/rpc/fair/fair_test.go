@@ -80,17 +80,17 @@ func TestEverNewSourcesStarveNobodyAndAreForgotten(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		var steady, next atomic.Int64
 		flood(ctx, s, host(0), 2, time.Millisecond, &steady)
-		var newcomers sync.WaitGroup
+		var newSources sync.WaitGroup
 		for range 4 {
-			newcomers.Go(func() {
+			newSources.Go(func() {
 				for next.Load() < 20_000 {
 					_ = s.Do(ctx, host(int(next.Add(1))), func() { time.Sleep(time.Millisecond) })
 				}
 			})
 		}
-		newcomers.Wait()
+		newSources.Wait()
 		if steady.Load() < 1000 {
-			t.Errorf("a steady source had %d turns beside 20,000 of newcomers", steady.Load())
+			t.Errorf("a steady source had %d turns beside 20,000 of new ones", steady.Load())
 		}
 		stop()
 		time.Sleep(time.Second)
@@ -117,11 +117,11 @@ func TestAFullQuotaTakesFromWhoHoldsMost(t *testing.T) {
 			t.Error("the largest holder got more of a full quota")
 		}
 		if take(3, "c") == nil || take(4, "d") == nil || take(5, "early") != nil {
-			t.Error("a newcomer must displace a larger holder, and only a larger one")
+			t.Error("a new source must evict a larger holder, and only a larger one")
 		}
 		time.Sleep(time.Minute)
 		if take(4, "one more") != nil || take(5, "e") == nil {
-			t.Error("a hold that has had its time must make way for a newcomer, and only for one")
+			t.Error("a hold that has had its time must make way for a new source, and only for one")
 		}
 		if want := []string{"first", "second", "modest"}; !slices.Equal(evicted, want) {
 			t.Errorf("evicted %v, want %v", evicted, want)
@@ -133,7 +133,7 @@ func TestAFullQuotaTakesFromWhoHoldsMost(t *testing.T) {
 	})
 }
 
-func TestDisplacingSparesTheNewestAndTheModest(t *testing.T) {
+func TestEvictingSparesTheNewestAndTheModest(t *testing.T) {
 	var q Quota
 	var evicted []int
 	for n, source := range []int{1, 2, 2, 2, 2} {

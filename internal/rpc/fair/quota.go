@@ -1,7 +1,6 @@
 package fair
 
 import (
-	"container/heap"
 	"container/list"
 	"sync"
 	"time"
@@ -10,16 +9,19 @@ import (
 // Quota bounds something that callers hold, such as bytes, calls or connections. One
 // source may use all of it. But when it is full, room is taken from the source that
 // holds most, so each of n sources can always have an nth.
+//
+// Whenever the mutex is free, used is the sum of the holders' sizes, each of those is the sum
+// of its holds' sizes, and holders and order have exactly the sources that have a hold.
 type Quota struct {
 	Limit int
 	// GracePeriod is how long a hold is safe from a source that has no other. Without that
-	// rule, enough sources with a little each would keep a newcomer out for ever.
+	// rule, enough sources with a little each would keep a new one out for ever.
 	GracePeriod time.Duration
 
 	mutex   sync.Mutex
 	used    int
 	holders map[Source]*holder
-	order   holderHeap
+	order   indexedHeap[*holder]
 	serial  uint64
 }
 
@@ -31,6 +33,16 @@ type holder struct {
 }
 
 func (h *holder) oldest() *Hold { return h.holds.Front().Value.(*Hold) }
+
+// before puts the largest holder first, and of equal ones that with the oldest hold.
+func (h *holder) before(other *holder) bool {
+	if h.size != other.size {
+		return h.size > other.size
+	}
+	return h.oldest().serial < other.oldest().serial
+}
+
+func (h *holder) position() *int { return &h.index }
 
 // Hold is a part of a Quota, until it is released or evicted.
 type Hold struct {
@@ -55,12 +67,18 @@ func (q *Quota) Take(source Source, size int, evict func()) *Hold {
 	return hold
 }
 
-// Add is like Take, but ignores the limit. It is for what exists already, and goes with [Hold.Displace].
+// Add is like Take, but ignores the limit. It is for what exists already, and goes with [Hold.EvictDownTo].
 func (q *Quota) Add(source Source, size int, evict func()) *Hold {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.serial++
-	hold := &Hold{quota: q, holder: q.holders[source], since: time.Now(), serial: q.serial, evict: evict}
+	hold := &Hold{
+		quota:  q,
+		holder: q.holders[source],
+		since:  time.Now(),
+		serial: q.serial,
+		evict:  evict,
+	}
 	if hold.holder != nil {
 		hold.place = hold.holder.holds.PushBack(hold)
 	} else {
@@ -70,7 +88,7 @@ func (q *Quota) Add(source Source, size int, evict func()) *Hold {
 		hold.holder = &holder{source: source}
 		hold.place = hold.holder.holds.PushBack(hold)
 		q.holders[source] = hold.holder
-		heap.Push(&q.order, hold.holder)
+		q.order.add(hold.holder)
 	}
 	q.resize(hold, size)
 	return hold
@@ -104,7 +122,7 @@ func (h *Hold) Grow(size int) bool {
 		return false
 	}
 	for q.used+size > q.Limit {
-		rival := q.order.largestExcept(h.holder)
+		rival := q.largestExcept(h.holder)
 		if rival == nil {
 			return false
 		}
@@ -131,7 +149,7 @@ func (h *Hold) EvictDownTo(limit int) {
 	for q.used > limit && len(q.order) > 0 {
 		rival := q.order[0]
 		if rival.oldest() == h {
-			rival = q.order.largestExcept(h.holder)
+			rival = q.largestExcept(h.holder)
 		}
 		if rival == nil {
 			return
@@ -163,61 +181,32 @@ func (q *Quota) resize(h *Hold, change int) {
 	q.used += change
 	h.size += change
 	h.holder.size += change
-	heap.Fix(&q.order, h.holder.index)
+	q.order.fix(h.holder)
 }
 
 func (q *Quota) remove(h *Hold) {
 	q.resize(h, -h.size)
 	if h.holder.holds.Len() == 1 {
-		heap.Remove(&q.order, h.holder.index)
+		q.order.remove(h.holder)
 		delete(q.holders, h.holder.source)
 	} else {
 		h.holder.holds.Remove(h.place)
-		heap.Fix(&q.order, h.holder.index)
+		q.order.fix(h.holder)
 	}
 	h.place = nil
 }
 
-// holderHeap has the largest holder at its top, and of equal ones that with the oldest hold.
-type holderHeap []*holder
-
-func (h holderHeap) largestExcept(except *holder) *holder {
+// largestExcept returns the holder that would be evicted from first, were it not for one
+// that is spared. It returns nil if there is no other.
+func (q *Quota) largestExcept(spared *holder) *holder {
+	order := q.order
 	switch {
-	case h[0] != except:
-		return h[0]
-	case len(h) == 1:
+	case order[0] != spared:
+		return order[0]
+	case len(order) == 1:
 		return nil
-	case len(h) > 2 && h.Less(2, 1):
-		return h[2]
+	case len(order) > 2 && order[2].before(order[1]): // the runner-up is a child of the top
+		return order[2]
 	}
-	return h[1]
-}
-
-func (h holderHeap) Len() int { return len(h) }
-
-func (h holderHeap) Less(i, j int) bool {
-	if h[i].size != h[j].size {
-		return h[i].size > h[j].size
-	}
-	return h[i].oldest().serial < h[j].oldest().serial
-}
-
-func (h holderHeap) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].index = i
-	h[j].index = j
-}
-
-func (h *holderHeap) Push(element any) {
-	added := element.(*holder)
-	added.index = len(*h)
-	*h = append(*h, added)
-}
-
-func (h *holderHeap) Pop() any {
-	last := len(*h) - 1
-	removed := (*h)[last]
-	(*h)[last] = nil
-	*h = (*h)[:last]
-	return removed
+	return order[1]
 }

@@ -1,10 +1,10 @@
 // Package fair shares a node's cores and memory among the addresses that call it, so
 // that what one caller waits for depends on how many others there are, and not on how
-// much they send. A [Scheduler] shares time, and a [Quota] shares room.
+// much they send. A [Scheduler] shares time, a [Quota] shares room, and a [Limiter]
+// shares a rate.
 package fair
 
 import (
-	"container/heap"
 	"container/list"
 	"context"
 	"net/netip"
@@ -39,7 +39,7 @@ type Scheduler struct {
 	// flows has every source that waits, runs, or is still ahead of the clock.
 	flows map[Source]*flow
 	// order has the flows that wait, and the idle ones, which are forgotten at its top.
-	order    flowHeap
+	order    indexedHeap[*flow]
 	arrivals uint64
 	busy     int // flows that wait or run
 }
@@ -50,10 +50,20 @@ type flow struct {
 	arrival uint64    // breaks ties, first come first served
 	waiting list.List // of chan struct{}, each closed to grant a turn
 	running int
-	index   int // in order, or -1
+	index   int // in order, or notInHeap
 }
 
 func (f *flow) idle() bool { return f.running == 0 && f.waiting.Len() == 0 }
+
+// before puts the flow that has used least first.
+func (f *flow) before(other *flow) bool {
+	if f.used != other.used {
+		return f.used < other.used
+	}
+	return f.arrival < other.arrival
+}
+
+func (f *flow) position() *int { return &f.index }
 
 // NewScheduler returns a Scheduler with so many slots.
 func NewScheduler(slots int) *Scheduler {
@@ -95,7 +105,7 @@ func (s *Scheduler) enqueue(source Source, granted chan struct{}) (*flow, *list.
 	defer s.mutex.Unlock()
 	f := s.flows[source]
 	if f == nil {
-		f = &flow{source: source, index: -1}
+		f = &flow{source: source, index: notInHeap}
 		s.flows[source] = f
 	}
 	if f.idle() {
@@ -110,7 +120,7 @@ func (s *Scheduler) enqueue(source Source, granted chan struct{}) (*flow, *list.
 	return f, place
 }
 
-// withdraw gives up a place in line, unless its turn has come already.
+// withdraw gives up a place in the queue, unless its turn has come already.
 func (s *Scheduler) withdraw(f *flow, place *list.Element, granted chan struct{}) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -146,10 +156,10 @@ func (s *Scheduler) finish(f *flow, took time.Duration) {
 func (s *Scheduler) reorder(f *flow) {
 	s.arrivals++
 	f.arrival = s.arrivals
-	if f.index < 0 {
-		heap.Push(&s.order, f)
+	if f.index == notInHeap {
+		s.order.add(f)
 	} else {
-		heap.Fix(&s.order, f.index)
+		s.order.fix(f)
 	}
 }
 
@@ -158,7 +168,7 @@ func (s *Scheduler) grant() {
 	for s.free > 0 && len(s.order) > 0 {
 		f := s.order[0]
 		if f.waiting.Len() == 0 {
-			heap.Pop(&s.order)
+			s.order.remove(f)
 			if f.running == 0 {
 				delete(s.flows, f.source)
 			}
@@ -167,40 +177,8 @@ func (s *Scheduler) grant() {
 		s.clock = max(s.clock, f.used)
 		s.free--
 		f.running++
-		close(f.waiting.Remove(f.waiting.Front()).(chan struct{}))
+		granted := f.waiting.Remove(f.waiting.Front()).(chan struct{})
+		close(granted)
 		s.reorder(f)
 	}
-}
-
-// flowHeap has the flow that has used least at its top.
-type flowHeap []*flow
-
-func (h flowHeap) Len() int { return len(h) }
-
-func (h flowHeap) Less(i, j int) bool {
-	if h[i].used != h[j].used {
-		return h[i].used < h[j].used
-	}
-	return h[i].arrival < h[j].arrival
-}
-
-func (h flowHeap) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].index = i
-	h[j].index = j
-}
-
-func (h *flowHeap) Push(element any) {
-	f := element.(*flow)
-	f.index = len(*h)
-	*h = append(*h, f)
-}
-
-func (h *flowHeap) Pop() any {
-	last := len(*h) - 1
-	f := (*h)[last]
-	(*h)[last] = nil
-	*h = (*h)[:last]
-	f.index = -1
-	return f
 }

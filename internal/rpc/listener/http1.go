@@ -15,19 +15,19 @@ const MaxFields = 128
 
 var errTooManyFields = errors.New("the request has too many header fields")
 
-// sequential is a stranger's connection of HTTP/1.1, inside its TLS if it has any. It ends
+// http1Conn is an untrusted client's connection of HTTP/1.1, inside its TLS if it has any. It ends
 // one whose head has too many lines, which net/http would keep until the head was complete.
 // Its reads are paid for, since a body can come a byte to each record or chunk.
-type sequential struct {
+type http1Conn struct {
 	net.Conn
 	socket *socket
 
-	hijacked atomic.Bool // it is a gate's line, which is paced by the gateway and must never wait here
+	hijacked atomic.Bool // it is a gate's framed connection, which is paced by the gateway and must never wait here
 	pastHead atomic.Bool
 	lines    atomic.Int32 // read since the last call ended
 }
 
-func (c *sequential) Read(p []byte) (int, error) {
+func (c *http1Conn) Read(p []byte) (int, error) {
 	if c.hijacked.Load() {
 		return c.Conn.Read(p)
 	}
@@ -41,19 +41,19 @@ func (c *sequential) Read(p []byte) (int, error) {
 	if inHead {
 		c.lines.Add(int32(lines))
 	}
-	if n > 0 && !c.socket.spend(readCost+time.Duration(lines)*lineCost) {
+	if n > 0 && !c.socket.chargeCPU(readCost+time.Duration(lines)*lineCost) {
 		return 0, net.ErrClosed
 	}
 	return n, err // as it is: net/http compares and type-asserts a net.Conn's errors
 }
 
-// NetConn returns the connection underneath, which closes without a farewell.
-func (c *sequential) NetConn() net.Conn { return c.socket }
+// NetConn returns the connection underneath, which closes without TLS's close_notify.
+func (c *http1Conn) NetConn() net.Conn { return c.socket }
 
-// TrackConnState must be the ConnState of an http.Server behind a door.
+// TrackConnState must be the ConnState of an http.Server behind a Listener.
 func TrackConnState(conn net.Conn, state http.ConnState) {
-	c, isSequential := conn.(*sequential)
-	if !isSequential {
+	c, isHTTP1 := conn.(*http1Conn)
+	if !isHTTP1 {
 		return
 	}
 	switch state {

@@ -80,9 +80,9 @@ func (s *frameScanner) wanted() int {
 	return frameHeaderSize
 }
 
-// multiplexed is a stranger's connection of HTTP/2, inside its TLS if it has any. Its streams
+// http2Conn is an untrusted client's connection of HTTP/2, inside its TLS if it has any. Its streams
 // and unread uploads are counted, and its frames are paid for.
-type multiplexed struct {
+type http2Conn struct {
 	net.Conn
 	socket *socket
 
@@ -101,14 +101,19 @@ type multiplexed struct {
 	hold     *fair.Hold
 }
 
-func newMultiplexed(conn net.Conn, s *socket) *multiplexed {
-	m := &multiplexed{Conn: conn, socket: s, incoming: frameScanner{skip: len(preface)}, open: map[uint32]struct{}{}}
-	m.hold = s.door.streams.Add(s.caller.Source(), 0, m.crowdOut)
+func newHTTP2Conn(conn net.Conn, s *socket) *http2Conn {
+	m := &http2Conn{
+		Conn:     conn,
+		socket:   s,
+		incoming: frameScanner{skip: len(preface)},
+		open:     map[uint32]struct{}{},
+	}
+	m.hold = s.listener.streams.Add(s.caller.Source(), 0, m.evict)
 	context.AfterFunc(s.ctx, m.hold.Release)
 	return m
 }
 
-func (m *multiplexed) Read(p []byte) (int, error) {
+func (m *http2Conn) Read(p []byte) (int, error) {
 	n, err := m.Conn.Read(p)
 	cost := readCost
 	m.incoming.scan(p[:n], func(f *frame) {
@@ -116,10 +121,10 @@ func (m *multiplexed) Read(p []byte) (int, error) {
 		m.ahead++
 		m.count(f, m.received)
 	})
-	if !m.socket.spend(cost) {
+	if !m.socket.chargeCPU(cost) {
 		return 0, net.ErrClosed
 	}
-	m.keepInStep()
+	m.applyBackpressure()
 	return n, err // as it is: net/http compares and type-asserts a net.Conn's errors
 }
 
@@ -135,8 +140,8 @@ func costOf(f *frame) time.Duration {
 	return frameCost
 }
 
-// keepInStep stops reading from a caller that goes on sending while it does not read.
-func (m *multiplexed) keepInStep() {
+// applyBackpressure stops reading from a caller that goes on sending while it does not read.
+func (m *http2Conn) applyBackpressure() {
 	if m.ahead >= framesAhead {
 		m.writing.Lock()
 		defer m.writing.Unlock()
@@ -144,7 +149,7 @@ func (m *multiplexed) keepInStep() {
 	}
 }
 
-func (m *multiplexed) Write(p []byte) (int, error) {
+func (m *http2Conn) Write(p []byte) (int, error) {
 	m.writing.Lock()
 	defer m.writing.Unlock()
 	n, err := m.Conn.Write(p)
@@ -152,7 +157,7 @@ func (m *multiplexed) Write(p []byte) (int, error) {
 	return n, err // as it is: net/http compares and type-asserts a net.Conn's errors
 }
 
-func (m *multiplexed) received(f *frame) {
+func (m *http2Conn) received(f *frame) {
 	switch f.kind() {
 	case headersFrame:
 		m.open[f.stream()] = struct{}{}
@@ -163,7 +168,7 @@ func (m *multiplexed) received(f *frame) {
 	}
 }
 
-func (m *multiplexed) sent(f *frame) {
+func (m *http2Conn) sent(f *frame) {
 	switch f.kind() {
 	case headersFrame, dataFrame:
 		if f.flags()&endStreamFlag != 0 {
@@ -183,7 +188,7 @@ func (m *multiplexed) sent(f *frame) {
 }
 
 // count applies a frame, and ends the connection if there is no room for what it then holds.
-func (m *multiplexed) count(f *frame, apply func(*frame)) {
+func (m *http2Conn) count(f *frame, apply func(*frame)) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	apply(f)
@@ -192,13 +197,13 @@ func (m *multiplexed) count(f *frame, apply func(*frame)) {
 		return
 	}
 	if !m.hold.Grow(size - m.held) {
-		m.crowdOut()
+		m.evict()
 	}
 	m.held = size
 }
 
-func (m *multiplexed) crowdOut() {
+func (m *http2Conn) evict() {
 	if m.socket.ctx.Err() == nil {
-		m.socket.door.refuse(m.socket, TooManyStreams)
+		m.socket.listener.refuse(m.socket, TooManyStreams)
 	}
 }

@@ -12,26 +12,26 @@ import (
 )
 
 const (
-	mostConnections = 64 << 10
-	mostHalfOpen    = 4 << 10
+	maxConnections = 64 << 10
+	maxHalfOpen    = 4 << 10
 	// usualFileLimit is assumed if the system will not say.
 	usualFileLimit = 1024
-	// Once connections or calls are full, and no address has more than one, a newcomer
+	// Once connections or calls are full, and no address has more than one, a new address
 	// takes the place of the oldest, if that has lasted this long.
-	connectionTenure = 10 * time.Second
-	callTenure       = 10 * time.Second
-	// patrolsPerStall is how many patrols in a row must find a write stuck.
-	patrolsPerStall = 4
+	connectionGrace = 10 * time.Second
+	callGrace       = 10 * time.Second
+	// checksPerStall is how many of the reaper's checks in a row must find a write stuck.
+	checksPerStall = 4
 )
 
-// Limits bounds what strangers can make a node hold or do. A caller that proves
-// to be a node is not counted, so a crowd cannot keep it out. Whatever is full makes
+// Limits bounds what clients can make a node hold or do. A caller that proves
+// to be a node is not counted, so a flood cannot keep it out. Whatever is full makes
 // room at the cost of the address that holds most of it.
 type Limits struct {
 	Connections int
 	// Calls is how many may be in progress, streams included.
 	Calls int
-	// HalfOpen is the further room for connections that are still being greeted.
+	// HalfOpen is the further room for connections whose handshake is not complete.
 	HalfOpen int
 	// PerAddress and CallRate, in calls a second, apply to each address other
 	// than 127.0.0.1 and ::1. 0 means no limit.
@@ -50,12 +50,17 @@ type Limits struct {
 func DefaultLimits() Limits {
 	files := syscall.Rlimit{Cur: usualFileLimit}
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files)
-	eighth := int(min(files.Cur/8, mostConnections))
+	eighth := int(min(files.Cur/8, maxConnections))
 	return Limits{
-		Connections: min(6*eighth, mostConnections), HalfOpen: min(eighth, mostHalfOpen),
-		Calls: mostConnections, PerAddress: 1024, CallRate: 2000,
-		HandshakeCores: max(1, runtime.GOMAXPROCS(0)/2), HandshakeTimeout: 10 * time.Second,
-		StallTimeout: 30 * time.Second, Unread: 1 << 30,
+		Connections:      min(6*eighth, maxConnections),
+		HalfOpen:         min(eighth, maxHalfOpen),
+		Calls:            maxConnections,
+		PerAddress:       1024,
+		CallRate:         2000,
+		HandshakeCores:   max(1, runtime.GOMAXPROCS(0)/2),
+		HandshakeTimeout: 10 * time.Second,
+		StallTimeout:     30 * time.Second,
+		Unread:           1 << 30,
 	}
 }
 
@@ -74,7 +79,7 @@ type source struct {
 	calls       *rate.Limiter // nil for no limit
 }
 
-// isOwnMachine leaves out the rest of 127.0.0.0/8, from which a drill plays strangers.
+// isOwnMachine leaves out the rest of 127.0.0.0/8, from which a drill plays untrusted clients.
 func isOwnMachine(address netip.Addr) bool {
 	return address == netip.AddrFrom4([4]byte{127, 0, 0, 1}) || address == netip.IPv6Loopback()
 }
@@ -86,14 +91,16 @@ func (l *Listener) arrive(s *socket) error {
 	if err := l.count(s); err != nil {
 		return err
 	}
+	// Half-open connections may also use whatever room the admitted ones leave.
 	limits := &l.config.Limits
-	l.holdHalfOpen(s).EvictDownTo(limits.Connections + limits.HalfOpen - l.strangers.Used())
+	room := limits.Connections + limits.HalfOpen - l.connections.Used()
+	l.holdHalfOpen(s).EvictDownTo(room)
 	return nil
 }
 
 // holdHalfOpen counts a connection as the newest of those that are half open.
 func (l *Listener) holdHalfOpen(s *socket) *fair.Hold {
-	// One that is closed here fails its greeting, which reports that.
+	// One that is closed here fails its handshake, which reports that.
 	hold := l.halfOpen.Add(s.caller.Source(), 1, func() { _ = s.Close() })
 	l.keep(s, hold)
 	return hold
@@ -122,11 +129,11 @@ func (l *Listener) count(s *socket) error {
 	return nil
 }
 
-// admit counts a connection that has been greeted.
+// admit counts a connection whose handshake is complete.
 func (l *Listener) admit(s *socket) error {
 	var hold *fair.Hold
 	if !s.caller.isNode() {
-		hold = l.strangers.Take(s.caller.Source(), 1, func() { l.refuse(s, Evicted) })
+		hold = l.connections.Take(s.caller.Source(), 1, func() { l.refuse(s, Evicted) })
 		if hold == nil {
 			return Full
 		}
@@ -167,10 +174,10 @@ func (l *Listener) leave(s *socket) {
 	}
 }
 
-// patrol cuts off callers that have stopped reading. A deadline on each write
+// reapSlowReaders cuts off callers that have stopped reading. A deadline on each write
 // would cost every tap a timer, and upset those that the server sets itself.
-func (l *Listener) patrol() {
-	ticks := time.NewTicker(l.config.Limits.StallTimeout / patrolsPerStall)
+func (l *Listener) reapSlowReaders() {
+	ticks := time.NewTicker(l.config.Limits.StallTimeout / checksPerStall)
 	defer ticks.Stop()
 	for {
 		select {
@@ -188,7 +195,7 @@ func (l *Listener) stalled() (stalled []*socket) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for s := range l.open {
-		if age := s.writing.Load(); age > patrolsPerStall {
+		if age := s.writing.Load(); age > checksPerStall {
 			stalled = append(stalled, s)
 		} else if age > 0 {
 			s.writing.CompareAndSwap(age, age+1)

@@ -1,10 +1,12 @@
-// Package listener stands between a listening socket and the server behind it. It
-// greets each connection on a goroutine of its own, and the server sees only
-// those that are secure, within the limits, and of a known [Caller]. So a stranger
-// who connects and says nothing holds a socket for a while, and nothing else.
+// Package listener wraps a listening socket with TLS, authentication and limits. It runs
+// each connection's handshake on a goroutine of its own, and the server sees only those
+// that are secure, within the limits, and of a known [Caller]. So a client that connects
+// and says nothing holds a socket for a while, and nothing else.
 //
-// Once a connection is in, the door costs it two atomic stores for each write. But it
-// follows a stranger's TLS records and HTTP/2 frames, to bound what those make the node hold and do.
+// A caller is a node if it shows a certificate of the cluster, and is untrusted if it is
+// neither a node nor on this machine. A node's connection costs two atomic stores for each
+// write. An untrusted client's TLS records and HTTP/2 frames are followed as well, to bound
+// what they make the node hold and do.
 package listener
 
 import (
@@ -37,12 +39,12 @@ type Reason string
 
 // The reasons, as they appear in metrics.
 const (
-	HandshakeFailed Reason = "not_greeted" // silent, too slow, or with a bad certificate
+	HandshakeFailed Reason = "handshake_failed" // silent, too slow, or with a bad certificate
 	Plaintext       Reason = "plaintext"
 	Full            Reason = "full"
 	AddressFull     Reason = "address_full"
 	SlowReader      Reason = "slow_reader"
-	Evicted         Reason = "displaced" // by an address with fewer connections, when all were taken
+	Evicted         Reason = "evicted" // by an address with fewer connections, when all were taken
 	// TooManyStreams is for the address that has most of them open, when there is no room for more.
 	TooManyStreams Reason = "too_many_streams"
 	// WastefulTLS is for too many records that deliver nothing, or a handshake that is too long.
@@ -51,7 +53,7 @@ const (
 
 func (r Reason) Error() string { return string(r) }
 
-// Config describes a door.
+// Config describes a Listener.
 type Config struct {
 	TLS *tls.Config // nil if the node has no certificate
 	// Plaintext says who may do without TLS. If it is nil, nobody may.
@@ -63,42 +65,47 @@ type Config struct {
 	Refused func(Reason) // counts; may be nil
 }
 
-// Listener is a net.Listener behind a door.
+// Listener is a net.Listener that accepts only the connections that pass its checks.
 type Listener struct {
 	net.Listener
-	config   Config
-	ctx      context.Context
-	stop     context.CancelFunc
-	admitted chan net.Conn
-	turns    chan struct{}   // an element for each handshake that is computing
-	next     *fair.Scheduler // picks the one newcomer that may wait for a turn
+	config         Config
+	ctx            context.Context
+	stop           context.CancelFunc
+	admitted       chan net.Conn
+	handshakeSlots chan struct{}   // an element for each handshake that is computing
+	handshakeQueue *fair.Scheduler // picks the one new connection that may wait for a slot
 
-	halfOpen  fair.Quota    // connections that are being greeted
-	strangers fair.Quota    // connections that were admitted, and are not of nodes
-	calls     fair.Quota    // in progress
-	unread    fair.Quota    // bytes of answers
-	streams   fair.Quota    // bytes that HTTP/2 holds for streams, whether or not they became calls
-	cpu       *fair.Limiter // paces the reading of connections; see cpu.go
+	halfOpen    fair.Quota    // connections whose handshake is not complete
+	connections fair.Quota    // connections that were admitted, and are not of nodes
+	calls       fair.Quota    // in progress
+	unread      fair.Quota    // bytes of answers
+	streams     fair.Quota    // bytes that HTTP/2 holds for streams, whether or not they became calls
+	cpu         *fair.Limiter // paces the reading of connections; see cpu.go
 
 	mu      sync.Mutex
 	open    map[*socket]struct{}
 	sources map[fair.Source]*source
 }
 
-// New puts a door in front of inner, and begins to greet its connections.
+// New wraps inner, and begins to accept its connections.
 func New(inner net.Listener, config Config) *Listener {
+	limits := config.Limits
 	l := &Listener{
-		Listener: inner, config: config, admitted: make(chan net.Conn),
-		turns: make(chan struct{}, config.Limits.HandshakeCores), next: fair.NewScheduler(1),
-		open: map[*socket]struct{}{}, sources: map[fair.Source]*source{},
-		strangers: fair.Quota{Limit: config.Limits.Connections, GracePeriod: connectionTenure},
-		calls:     fair.Quota{Limit: config.Limits.Calls, GracePeriod: callTenure},
-		streams:   fair.Quota{Limit: (config.Limits.Calls + spareStreams) * streamBytes, GracePeriod: callTenure},
-		cpu:       newCPULimiter(),
+		Listener:       inner,
+		config:         config,
+		admitted:       make(chan net.Conn),
+		handshakeSlots: make(chan struct{}, limits.HandshakeCores),
+		handshakeQueue: fair.NewScheduler(1),
+		connections:    fair.Quota{Limit: limits.Connections, GracePeriod: connectionGrace},
+		calls:          fair.Quota{Limit: limits.Calls, GracePeriod: callGrace},
+		streams:        fair.Quota{Limit: (limits.Calls + spareStreams) * streamBytes, GracePeriod: callGrace},
+		cpu:            newCPULimiter(),
+		open:           map[*socket]struct{}{},
+		sources:        map[fair.Source]*source{},
 	}
 	l.ctx, l.stop = context.WithCancel(context.Background())
 	go l.acceptAll()
-	go l.patrol()
+	go l.reapSlowReaders()
 	return l
 }
 
@@ -128,20 +135,20 @@ func (l *Listener) acceptAll() {
 			time.Sleep(acceptPause)
 			continue
 		}
-		s := &socket{Conn: conn, door: l}
+		s := &socket{Conn: conn, listener: l}
 		s.ctx, s.cancel = context.WithCancel(context.Background())
 		s.caller.socket = s
 		if err := l.arrive(s); err != nil {
 			l.refuse(s, err)
 			continue
 		}
-		go l.welcome(s)
+		go l.serve(s)
 	}
 }
 
-func (l *Listener) welcome(s *socket) {
+func (l *Listener) serve(s *socket) {
 	defer context.AfterFunc(l.ctx, func() { _ = s.Close() })()
-	conn, err := l.greet(s)
+	conn, err := l.handshake(s)
 	if err == nil {
 		err = l.admit(s)
 	}
@@ -156,8 +163,8 @@ func (l *Listener) welcome(s *socket) {
 	}
 }
 
-// greet finds out who is calling, and returns the connection as the server is to see it.
-func (l *Listener) greet(s *socket) (net.Conn, error) {
+// handshake finds out who is calling, and returns the connection as the server is to see it.
+func (l *Listener) handshake(s *socket) (net.Conn, error) {
 	if err := s.SetDeadline(time.Now().Add(l.config.Limits.HandshakeTimeout)); err != nil {
 		return nil, fmt.Errorf("setting the handshake's deadline: %w", err)
 	}
@@ -173,11 +180,11 @@ func (l *Listener) greet(s *socket) (net.Conn, error) {
 		return s.watch(s, &s.peeked)
 	}
 
-	if s.caller.isStranger() {
+	if s.caller.isUntrusted() {
 		s.records = &recordWatch{}
 	}
 	secured := tls.Server(s, l.config.TLS)
-	if err := s.takingTurns(secured.Handshake); err != nil {
+	if err := s.withHandshakeSlot(secured.Handshake); err != nil {
 		return nil, err
 	}
 	state := secured.ConnectionState()
@@ -187,7 +194,7 @@ func (l *Listener) greet(s *socket) (net.Conn, error) {
 	if s.caller.isNode() {
 		s.records = nil
 	}
-	if state.NegotiatedProtocol != "" && !s.caller.isStranger() {
+	if state.NegotiatedProtocol != "" && !s.caller.isUntrusted() {
 		return secured, s.SetDeadline(time.Time{}) // net/http looks for this very type
 	}
 	inside := &tunnel{Conn: secured, socket: s}
@@ -199,7 +206,7 @@ func (l *Listener) greet(s *socket) (net.Conn, error) {
 	return s.watch(inside, &inside.peeked)
 }
 
-// refuse logs below the usual level, or any stranger could fill the disk.
+// refuse logs below the usual level, or anybody could fill the disk.
 func (l *Listener) refuse(s *socket, err error) {
 	_ = s.Close()
 	reason, known := errors.AsType[Reason](err)

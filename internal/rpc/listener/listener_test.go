@@ -12,7 +12,7 @@ import (
 	"time"
 )
 
-const patience = time.Minute
+const testTimeout = time.Minute
 
 // street is a loopback listener whose callers seem to come from where the test says.
 type street struct {
@@ -39,139 +39,139 @@ func (s street) Accept() (net.Conn, error) {
 	return visitor{conn, <-s.origins}, nil
 }
 
-type porch struct {
+type harness struct {
 	*testing.T
-	door    *Listener
-	street  street
-	refused chan Reason
+	listener *Listener
+	street   street
+	refused  chan Reason
 }
 
-func newPorch(t *testing.T, adjust func(*Config)) *porch {
+func newHarness(t *testing.T, adjust func(*Config)) *harness {
 	inner, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	p := &porch{T: t, street: street{inner, make(chan netip.Addr, 16)}, refused: make(chan Reason, 16)}
+	h := &harness{T: t, street: street{inner, make(chan netip.Addr, 16)}, refused: make(chan Reason, 16)}
 	config := Config{
 		Plaintext: func(netip.Addr) bool { return true }, Limits: DefaultLimits(),
-		Log: slog.New(slog.DiscardHandler), Refused: func(r Reason) { p.refused <- r },
+		Log: slog.New(slog.DiscardHandler), Refused: func(r Reason) { h.refused <- r },
 	}
 	config.Limits.HandshakeTimeout = time.Hour
 	adjust(&config)
-	p.door = New(p.street, config)
-	watchdog := time.AfterFunc(patience, func() { p.door.Close() })
-	t.Cleanup(func() { watchdog.Stop(); p.door.Close() })
-	return p
+	h.listener = New(h.street, config)
+	watchdog := time.AfterFunc(testTimeout, func() { h.listener.Close() })
+	t.Cleanup(func() { watchdog.Stop(); h.listener.Close() })
+	return h
 }
 
-func (p *porch) knock(from, saying string) net.Conn {
-	p.Helper()
-	p.street.origins <- netip.MustParseAddr(from)
-	conn, err := net.Dial("tcp", p.street.Addr().String())
+func (h *harness) dial(from, saying string) net.Conn {
+	h.Helper()
+	h.street.origins <- netip.MustParseAddr(from)
+	conn, err := net.Dial("tcp", h.street.Addr().String())
 	if err != nil {
-		p.Fatal(err)
+		h.Fatal(err)
 	}
-	p.Cleanup(func() { conn.Close() })
-	conn.SetDeadline(time.Now().Add(patience))
+	h.Cleanup(func() { conn.Close() })
+	conn.SetDeadline(time.Now().Add(testTimeout))
 	io.WriteString(conn, saying)
 	return conn
 }
 
-// enter knocks, and returns the server's end.
-func (p *porch) enter(from string) net.Conn {
-	p.Helper()
-	p.knock(from, "GET")
-	conn, err := p.door.Accept()
+// connect dials, and returns the server's end.
+func (h *harness) connect(from string) net.Conn {
+	h.Helper()
+	h.dial(from, "GET")
+	conn, err := h.listener.Accept()
 	if err != nil {
-		p.Fatalf("%s was not let in: %v", from, err)
+		h.Fatalf("%s was not let in: %v", from, err)
 	}
-	p.Cleanup(func() { conn.Close() })
+	h.Cleanup(func() { conn.Close() })
 	said := make([]byte, 3)
 	io.ReadFull(conn, said)
 	if string(said) != "GET" || CallerOf(conn).Address.String() != from {
-		p.Fatalf("%v said %q", CallerOf(conn).Address, said)
+		h.Fatalf("%v said %q", CallerOf(conn).Address, said)
 	}
 	return conn
 }
 
 // wantEnded returns what the caller was told.
-func (p *porch) wantEnded(conn net.Conn, want Reason) string {
-	p.Helper()
+func (h *harness) wantEnded(conn net.Conn, want Reason) string {
+	h.Helper()
 	told, err := io.ReadAll(conn)
 	if errors.Is(err, os.ErrDeadlineExceeded) {
-		p.Fatalf("the connection is still open, want %s", want)
+		h.Fatalf("the connection is still open, want %s", want)
 	}
-	if got := <-p.refused; got != want {
-		p.Fatalf("it was ended as %s, want %s", got, want)
+	if got := <-h.refused; got != want {
+		h.Fatalf("it was ended as %s, want %s", got, want)
 	}
 	return string(told)
 }
 
 func TestPlaintextIsForLoopback(t *testing.T) {
-	p := newPorch(t, func(c *Config) { c.Plaintext = netip.Addr.IsLoopback })
-	if !CallerOf(p.enter("127.0.0.1")).Private() {
+	h := newHarness(t, func(c *Config) { c.Plaintext = netip.Addr.IsLoopback })
+	if !CallerOf(h.connect("127.0.0.1")).Private() {
 		t.Error("loopback is not private")
 	}
-	if told := p.wantEnded(p.knock("192.0.2.1", "GET"), Plaintext); !strings.Contains(told, "https://") {
+	if told := h.wantEnded(h.dial("192.0.2.1", "GET"), Plaintext); !strings.Contains(told, "https://") {
 		t.Errorf("the caller was told %q", told)
 	}
-	if CallerOf(newPorch(t, func(*Config) {}).enter("192.0.2.1")).Private() {
+	if CallerOf(newHarness(t, func(*Config) {}).connect("192.0.2.1")).Private() {
 		t.Error("plaintext from afar is private")
 	}
 }
 
 func TestConnectionsAreCounted(t *testing.T) {
-	p := newPorch(t, func(c *Config) {
+	h := newHarness(t, func(c *Config) {
 		c.Limits.Connections = 4
 		c.Limits.PerAddress = 1
 	})
-	first := p.enter("192.0.2.1")
-	p.wantEnded(p.knock("192.0.2.1", "GET"), AddressFull)
-	p.enter("2001:db8::1")
-	p.wantEnded(p.knock("2001:db8::2", "GET"), AddressFull)
-	p.enter("127.0.0.1")
-	p.enter("::1")
-	p.wantEnded(p.knock("192.0.2.2", "GET"), Full)
+	first := h.connect("192.0.2.1")
+	h.wantEnded(h.dial("192.0.2.1", "GET"), AddressFull)
+	h.connect("2001:db8::1")
+	h.wantEnded(h.dial("2001:db8::2", "GET"), AddressFull)
+	h.connect("127.0.0.1")
+	h.connect("::1")
+	h.wantEnded(h.dial("192.0.2.2", "GET"), Full)
 	first.Close()
 	first.Close()
-	p.enter("192.0.2.1")
-	p.wantEnded(p.knock("192.0.2.2", "GET"), Full)
+	h.connect("192.0.2.1")
+	h.wantEnded(h.dial("192.0.2.2", "GET"), Full)
 }
 
 func TestOnlyTheNodesOwnAddressHasNoLimit(t *testing.T) {
-	p := newPorch(t, func(c *Config) { c.Limits.PerAddress = 1 })
-	p.enter("127.0.0.1")
-	p.enter("127.0.0.1")
-	p.enter("127.1.0.1")
-	p.wantEnded(p.knock("127.1.0.1", "GET"), AddressFull)
+	h := newHarness(t, func(c *Config) { c.Limits.PerAddress = 1 })
+	h.connect("127.0.0.1")
+	h.connect("127.0.0.1")
+	h.connect("127.1.0.1")
+	h.wantEnded(h.dial("127.1.0.1", "GET"), AddressFull)
 }
 
 func TestTheOldestHalfOpenConnectionMakesWay(t *testing.T) {
-	p := newPorch(t, func(c *Config) {
+	h := newHarness(t, func(c *Config) {
 		c.Limits.Connections = 1
 		c.Limits.HalfOpen = 1
 	})
-	oldest := p.knock("192.0.2.1", "")
-	p.knock("192.0.2.1", "")
-	p.enter("192.0.2.2")
-	p.wantEnded(oldest, HandshakeFailed)
+	oldest := h.dial("192.0.2.1", "")
+	h.dial("192.0.2.1", "")
+	h.connect("192.0.2.2")
+	h.wantEnded(oldest, HandshakeFailed)
 }
 
 func TestSilenceIsNotWaitedOut(t *testing.T) {
-	p := newPorch(t, func(c *Config) { c.Limits.HandshakeTimeout = 10 * time.Millisecond })
-	p.wantEnded(p.knock("192.0.2.1", ""), HandshakeFailed)
+	h := newHarness(t, func(c *Config) { c.Limits.HandshakeTimeout = 10 * time.Millisecond })
+	h.wantEnded(h.dial("192.0.2.1", ""), HandshakeFailed)
 }
 
 func TestASlowReaderIsCutOff(t *testing.T) {
-	p := newPorch(t, func(c *Config) { c.Limits.StallTimeout = time.Second })
-	idle := p.enter("192.0.2.1")
-	deaf := p.enter("192.0.2.2")
-	deaf.SetDeadline(time.Now().Add(patience))
+	h := newHarness(t, func(c *Config) { c.Limits.StallTimeout = time.Second })
+	idle := h.connect("192.0.2.1")
+	slowReader := h.connect("192.0.2.2")
+	slowReader.SetDeadline(time.Now().Add(testTimeout))
 	var err error
 	for chunk := make([]byte, 1<<20); err == nil; {
-		_, err = deaf.Write(chunk)
+		_, err = slowReader.Write(chunk)
 	}
-	if !errors.Is(err, net.ErrClosed) || <-p.refused != SlowReader {
+	if !errors.Is(err, net.ErrClosed) || <-h.refused != SlowReader {
 		t.Errorf("writing ended with %v", err)
 	}
 	if _, err := idle.Write([]byte("still there")); err != nil {
@@ -180,11 +180,11 @@ func TestASlowReaderIsCutOff(t *testing.T) {
 }
 
 func TestAnAddressSharesOneRate(t *testing.T) {
-	p := newPorch(t, func(c *Config) { c.Limits.CallRate = 1 })
-	one := CallerOf(p.enter("192.0.2.1"))
-	same := CallerOf(p.enter("192.0.2.1"))
-	other := CallerOf(p.enter("192.0.2.2"))
-	local := CallerOf(p.enter("127.0.0.1"))
+	h := newHarness(t, func(c *Config) { c.Limits.CallRate = 1 })
+	one := CallerOf(h.connect("192.0.2.1"))
+	same := CallerOf(h.connect("192.0.2.1"))
+	other := CallerOf(h.connect("192.0.2.2"))
+	local := CallerOf(h.connect("127.0.0.1"))
 	if !one.AllowCall() || allowed(same, 10) > 2 || one.source != same.source {
 		t.Error("one address is not held to one call a second")
 	}
@@ -202,43 +202,43 @@ func allowed(caller Caller, calls int) (count int) {
 	return count
 }
 
-func TestAFullDoorTakesFromTheAddressWithMostConnections(t *testing.T) {
-	p := newPorch(t, func(c *Config) { c.Limits.Connections = 3 })
-	modest := p.enter("192.0.2.1")
-	oldest := p.knock("192.0.2.2", "GET")
-	if _, err := p.door.Accept(); err != nil {
+func TestAFullListenerTakesFromTheAddressWithMostConnections(t *testing.T) {
+	h := newHarness(t, func(c *Config) { c.Limits.Connections = 3 })
+	modest := h.connect("192.0.2.1")
+	oldest := h.dial("192.0.2.2", "GET")
+	if _, err := h.listener.Accept(); err != nil {
 		t.Fatal(err)
 	}
-	p.enter("192.0.2.2")
-	p.wantEnded(p.knock("192.0.2.2", "GET"), Full)
-	p.enter("192.0.2.3")
-	p.wantEnded(oldest, Evicted)
+	h.connect("192.0.2.2")
+	h.wantEnded(h.dial("192.0.2.2", "GET"), Full)
+	h.connect("192.0.2.3")
+	h.wantEnded(oldest, Evicted)
 	if _, err := modest.Write([]byte("still there")); err != nil {
 		t.Errorf("an address with one connection lost it: %v", err)
 	}
 }
 
-func TestAFloodOfHalfOpenConnectionsDisplacesOnlyItsOwn(t *testing.T) {
-	p := newPorch(t, func(c *Config) {
+func TestAFloodOfHalfOpenConnectionsEvictsOnlyItsOwn(t *testing.T) {
+	h := newHarness(t, func(c *Config) {
 		c.Limits.Connections = 1
 		c.Limits.HalfOpen = 2
 	})
-	slow := p.knock("192.0.2.1", "")
-	oldest := p.knock("192.0.2.2", "")
-	p.knock("192.0.2.2", "")
-	p.knock("192.0.2.2", "")
-	p.wantEnded(oldest, HandshakeFailed)
+	slow := h.dial("192.0.2.1", "")
+	oldest := h.dial("192.0.2.2", "")
+	h.dial("192.0.2.2", "")
+	h.dial("192.0.2.2", "")
+	h.wantEnded(oldest, HandshakeFailed)
 	io.WriteString(slow, "GET")
-	if conn, err := p.door.Accept(); err != nil || CallerOf(conn).Address.String() != "192.0.2.1" {
+	if conn, err := h.listener.Accept(); err != nil || CallerOf(conn).Address.String() != "192.0.2.1" {
 		t.Errorf("the slow caller was not let in: %v", err)
 	}
 }
 
 func TestUnreadAnswersCostTheAddressThatHasMost(t *testing.T) {
 	const size = 1 << 20
-	p := newPorch(t, func(c *Config) { c.Limits.Unread = 3 * size })
-	modest := p.enter("192.0.2.1")
-	hog := p.enter("192.0.2.2")
+	h := newHarness(t, func(c *Config) { c.Limits.Unread = 3 * size })
+	modest := h.connect("192.0.2.1")
+	hog := h.connect("192.0.2.2")
 	CallerOf(modest).TrackUnread(size)
 	for range 3 {
 		CallerOf(hog).TrackUnread(size)

@@ -37,23 +37,23 @@ func selfSigned(t testing.TB, computing func()) *tls.Config {
 	}
 }
 
-// secureDoor returns a door with the TLS of selfSigned.
-func secureDoor(t testing.TB, cores int, computing func()) *Listener {
+// secureListener returns a listener with the TLS of selfSigned.
+func secureListener(t testing.TB, cores int, computing func()) *Listener {
 	inner, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	config := Config{Limits: DefaultLimits(), Log: slog.New(slog.DiscardHandler), TLS: selfSigned(t, computing)}
 	config.Limits.HandshakeCores = cores
-	config.Limits.HandshakeTimeout = patience
-	door := New(inner, config)
-	t.Cleanup(func() { door.Close() })
-	return door
+	config.Limits.HandshakeTimeout = testTimeout
+	listener := New(inner, config)
+	t.Cleanup(func() { listener.Close() })
+	return listener
 }
 
 // call returns once the server has said something, or hung up, or the caller's time is over.
-func call(door *Listener, within time.Duration) error {
-	conn, err := net.DialTimeout("tcp", door.Addr().String(), within)
+func call(listener *Listener, within time.Duration) error {
+	conn, err := net.DialTimeout("tcp", listener.Addr().String(), within)
 	if err != nil {
 		return err
 	}
@@ -64,66 +64,66 @@ func call(door *Listener, within time.Duration) error {
 	return err
 }
 
-func greetAll(door *Listener) {
-	for conn, err := door.Accept(); err == nil; conn, err = door.Accept() {
+func acceptAll(listener *Listener) {
+	for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 		conn.Write([]byte{1})
 		conn.Close()
 	}
 }
 
-// held is a door with one turn, which a first caller keeps until release is called.
-func held(t *testing.T, each time.Duration) (door *Listener, computed *atomic.Int32, release func()) {
+// held is a listener with one handshake slot, which a first caller keeps until release is called.
+func held(t *testing.T, each time.Duration) (listener *Listener, computed *atomic.Int32, release func()) {
 	computed = new(atomic.Int32)
 	begun := make(chan struct{})
 	released := make(chan struct{})
-	door = secureDoor(t, 1, func() {
+	listener = secureListener(t, 1, func() {
 		if computed.Add(1) == 1 {
 			close(begun)
 			<-released
 		}
 		time.Sleep(each)
 	})
-	go call(door, patience)
+	go call(listener, testTimeout)
 	<-begun
-	return door, computed, func() { close(released) }
+	return listener, computed, func() { close(released) }
 }
 
-func awaitOpen(door *Listener, count int) {
+func awaitOpen(listener *Listener, count int) {
 	for open := 0; open < count; time.Sleep(10 * time.Millisecond) {
-		door.mu.Lock()
-		open = len(door.open)
-		door.mu.Unlock()
+		listener.mu.Lock()
+		open = len(listener.open)
+		listener.mu.Unlock()
 	}
 }
 
-func TestAHandshakeThatHasBegunDoesNotWaitForTheCrowd(t *testing.T) {
-	const crowd = 200
-	door, computed, release := held(t, 50*time.Millisecond)
-	for range crowd {
-		go call(door, patience)
+func TestAHandshakeThatHasBegunDoesNotWaitForNewOnes(t *testing.T) {
+	const others = 200
+	listener, computed, release := held(t, 50*time.Millisecond)
+	for range others {
+		go call(listener, testTimeout)
 	}
-	awaitOpen(door, 1+crowd)
+	awaitOpen(listener, 1+others)
 	release()
-	if _, err := door.Accept(); err != nil || computed.Load() > crowd/2 {
+	if _, err := listener.Accept(); err != nil || computed.Load() > others/2 {
 		t.Fatalf("the first to get in waited for %d handshakes: %v", computed.Load(), err)
 	}
 }
 
 func TestCallersThatHaveGoneCostNoHandshake(t *testing.T) {
-	door, computed, release := held(t, 0)
+	listener, computed, release := held(t, 0)
 	for range 10 {
-		call(door, 50*time.Millisecond)
+		call(listener, 50*time.Millisecond)
 	}
 	release()
-	go greetAll(door)
-	if err := call(door, patience); err != nil || computed.Load() != 2 {
+	go acceptAll(listener)
+	if err := call(listener, testTimeout); err != nil || computed.Load() != 2 {
 		t.Fatalf("two callers that stayed cost %d handshakes: %v", computed.Load(), err)
 	}
 }
 
-// BenchmarkCrowd has the gates of a gateway that has just come back all dial it, until they are in.
-func BenchmarkCrowd(b *testing.B) {
-	const gates, gatePatience, hopeless = 9000, 5 * time.Second, 30 * time.Second
+// BenchmarkReconnectStorm has the gates of a gateway that has just come back all dial it, until they are in.
+func BenchmarkReconnectStorm(b *testing.B) {
+	const gates, gateTimeout, hopeless = 9000, 5 * time.Second, 30 * time.Second
 	for _, c := range []struct {
 		cores  int
 		slower time.Duration // for each handshake
@@ -131,24 +131,24 @@ func BenchmarkCrowd(b *testing.B) {
 		b.Run(fmt.Sprintf("cores=%d/slower=%v", c.cores, c.slower), func(b *testing.B) {
 			for b.Loop() {
 				var computed atomic.Int32
-				door := secureDoor(b, c.cores, func() {
+				listener := secureListener(b, c.cores, func() {
 					computed.Add(1)
 					for began := time.Now(); time.Since(began) < c.slower; {
 					}
 				})
-				go greetAll(door)
+				go acceptAll(listener)
 				start := time.Now()
 				waits := make([]time.Duration, gates)
-				var crowd sync.WaitGroup
+				var dialling sync.WaitGroup
 				for i := range waits {
-					crowd.Go(func() {
-						for call(door, gatePatience) != nil && time.Since(start) < hopeless {
+					dialling.Go(func() {
+						for call(listener, gateTimeout) != nil && time.Since(start) < hopeless {
 							time.Sleep(time.Second / 2)
 						}
 						waits[i] = time.Since(start)
 					})
 				}
-				crowd.Wait()
+				dialling.Wait()
 				slices.Sort(waits)
 				b.ReportMetric(waits[gates/2].Seconds(), "s/median")
 				b.ReportMetric(waits[gates-1].Seconds(), "s/last")

@@ -26,7 +26,7 @@ const (
 	emptyRecordPeriod = time.Minute
 )
 
-// recordWatch follows the TLS records that a stranger sends. Their types are encrypted, so TLS
+// recordWatch follows the TLS records that an untrusted client sends. Their types are encrypted, so TLS
 // is given one record at a time: if it asks for the next before it has delivered a byte, the
 // last one was empty. Only the connection's reader uses it.
 type recordWatch struct {
@@ -87,8 +87,8 @@ func (w *recordWatch) delivered() {
 // readRecord reads no further than the end of the current record, and keeps the rest for later.
 func (s *socket) readRecord(p []byte) (int, error) {
 	if !s.records.mayRead(s.handshaking) {
-		if !s.handshaking { // a greeting that fails is reported anyway
-			s.door.refuse(s, WastefulTLS)
+		if !s.handshaking { // a handshake that fails is reported anyway
+			s.listener.refuse(s, WastefulTLS)
 		}
 		return 0, WastefulTLS
 	}

@@ -41,17 +41,17 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func newSecurePorch(t *testing.T, adjust func(*Config)) *porch {
-	return newPorch(t, func(c *Config) {
+func newSecureHarness(t *testing.T, adjust func(*Config)) *harness {
+	return newHarness(t, func(c *Config) {
 		c.TLS = selfSigned(t, func() {})
 		adjust(c)
 	})
 }
 
-// dialRaw returns both ends of a stranger's connection of HTTP/1.1.
-func dialRaw(t *testing.T) (p *porch, client *rawClient, server net.Conn) {
-	p = newSecurePorch(t, func(*Config) {})
-	client = &rawClient{conn: p.knock("192.0.2.1", "")}
+// dialRaw returns both ends of an untrusted client's connection of HTTP/1.1.
+func dialRaw(t *testing.T) (h *harness, client *rawClient, server net.Conn) {
+	h = newSecureHarness(t, func(*Config) {})
+	client = &rawClient{conn: h.dial("192.0.2.1", "")}
 	var keyLog bytes.Buffer
 	secured := tls.Client(client.conn, &tls.Config{InsecureSkipVerify: true, KeyLogWriter: &keyLog})
 	err := secured.Handshake()
@@ -65,10 +65,10 @@ func dialRaw(t *testing.T) (p *porch, client *rawClient, server net.Conn) {
 	client.secret = must(hex.DecodeString(strings.Fields(logged)[1]))
 	client.add(dataRecord, "GET")
 	client.flush()
-	server = must(p.door.Accept())
+	server = must(h.listener.Accept())
 	t.Cleanup(func() { server.Close() })
 	must(io.ReadFull(server, make([]byte, len("GET"))))
-	return p, client, server
+	return h, client, server
 }
 
 func (c *rawClient) derive(label string, size int) []byte {
@@ -107,7 +107,7 @@ func TestRecordsThatDeliverNothingEndAConnection(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			const rounds = 100
-			p, client, server := dialRaw(t)
+			h, client, server := dialRaw(t)
 			for range rounds {
 				waste(client)
 				client.add(dataRecord, "useful") // which makes TLS forget what came before
@@ -120,7 +120,7 @@ func TestRecordsThatDeliverNothingEndAConnection(t *testing.T) {
 			if read < emptyRecordBurst*len("useful") {
 				t.Errorf("it ended after only %d bytes: %v", read, err)
 			}
-			p.wantEnded(client.conn, "wasteful_tls")
+			h.wantEnded(client.conn, "wasteful_tls")
 		})
 	}
 }
@@ -146,7 +146,7 @@ func TestRecordsOfAnySizeAndAFewKeyUpdatesGetThrough(t *testing.T) {
 	}
 }
 
-// Without a limit the door waits for the rest of these, and gives a turn to every piece.
+// Without a limit the listener waits for the rest of these, and gives a turn to every piece.
 func TestAHandshakeMayNotDragOn(t *testing.T) {
 	const longHello = "\x16\x03\x01\x00\x04\x01\x00\xff\xff"
 	for name, pieces := range map[string]string{
@@ -154,48 +154,48 @@ func TestAHandshakeMayNotDragOn(t *testing.T) {
 		"large records": strings.Repeat("\x16\x03\x01\x20\x00"+strings.Repeat("\x00", 0x2000), 3),
 	} {
 		t.Run(name, func(t *testing.T) {
-			p := newSecurePorch(t, func(*Config) {})
-			p.wantEnded(p.knock("192.0.2.1", longHello+pieces), "wasteful_tls")
+			h := newSecureHarness(t, func(*Config) {})
+			h.wantEnded(h.dial("192.0.2.1", longHello+pieces), "wasteful_tls")
 		})
 	}
 }
 
-func TestABodyInTinyChunksIsPaidForButAGatesLineIsNot(t *testing.T) {
+func TestABodyInTinyChunksIsPaidForButAFramedConnectionIsNot(t *testing.T) {
 	const saved = 1000
 	body := strings.Repeat("1\r\nx\r\n", 10_000)
 	for state, pays := range map[http.ConnState]bool{http.StateActive: true, http.StateHijacked: false} {
-		p := newPorch(t, func(*Config) {})
-		p.door.cpu.Bucket = rate.NewLimiter(0, saved) // it never refills, so it shows what was paid
-		client := p.knock("192.0.2.1", "PUT")
-		server := must(p.door.Accept())
+		h := newHarness(t, func(*Config) {})
+		h.listener.cpu.Bucket = rate.NewLimiter(0, saved) // it never refills, so it shows what was paid
+		client := h.dial("192.0.2.1", "PUT")
+		server := must(h.listener.Accept())
 		defer server.Close()
 		TrackConnState(server, state)
 		go io.WriteString(client, body)
 		must(io.ReadFull(server, make([]byte, len("PUT")+len(body))))
-		paid := saved - p.door.cpu.Bucket.Tokens()
+		paid := saved - h.listener.cpu.Bucket.Tokens()
 		if (paid > 0) != pays {
-			t.Errorf("a connection that is %v paid %v installments", state, paid)
+			t.Errorf("a connection that is %v paid %v tokens", state, paid)
 		}
 	}
 }
 
-func TestAHandshakeThatHasBegunIsNotTheNextToBeDisplaced(t *testing.T) {
-	p := newSecurePorch(t, func(c *Config) {
+func TestAHandshakeThatHasBegunIsNotTheNextToBeEvicted(t *testing.T) {
+	h := newSecureHarness(t, func(c *Config) {
 		c.Limits.Connections = 1
 		c.Limits.HalfOpen = 1
 	})
-	rider := p.knock("192.0.2.1", "")
-	silent := p.knock("192.0.2.2", "")
-	for p.door.halfOpen.Used() < 2 {
+	rider := h.dial("192.0.2.1", "")
+	silent := h.dial("192.0.2.2", "")
+	for h.listener.halfOpen.Used() < 2 {
 		time.Sleep(time.Millisecond)
 	}
 	// This runs once the server has answered, and before the rider has.
-	crowdArrives := func(tls.ConnectionState) error {
-		p.knock("192.0.2.3", "")
-		<-p.refused
+	othersArrive := func(tls.ConnectionState) error {
+		h.dial("192.0.2.3", "")
+		<-h.refused
 		return nil
 	}
-	secured := tls.Client(rider, &tls.Config{InsecureSkipVerify: true, VerifyConnection: crowdArrives})
+	secured := tls.Client(rider, &tls.Config{InsecureSkipVerify: true, VerifyConnection: othersArrive})
 	go io.WriteString(secured, "GET")
 	ended := make(chan string, 2)
 	go func() {
@@ -207,9 +207,9 @@ func TestAHandshakeThatHasBegunIsNotTheNextToBeDisplaced(t *testing.T) {
 		ended <- "rider"
 	}()
 	if <-ended == "rider" {
-		t.Fatal("the rider was displaced in the middle of her handshake")
+		t.Fatal("the rider was evicted in the middle of her handshake")
 	}
-	server, err := p.door.Accept()
+	server, err := h.listener.Accept()
 	if err != nil {
 		t.Fatal(err)
 	}

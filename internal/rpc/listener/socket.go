@@ -32,9 +32,9 @@ func CallerOf(conn net.Conn) Caller {
 		return CallerOf(conn.NetConn())
 	case *tunnel:
 		return conn.socket.caller
-	case *multiplexed:
+	case *http2Conn:
 		return conn.socket.caller
-	case *sequential:
+	case *http1Conn:
 		return conn.socket.caller
 	case *socket:
 		return conn.caller
@@ -50,13 +50,13 @@ func (c Caller) Private() bool { return c.Encrypted || c.Address.IsLoopback() }
 
 // AllowCall counts one call against the caller's address, and reports whether it is within the rate.
 func (c Caller) AllowCall() bool {
-	return !c.isRated() || c.source.calls.Allow()
+	return !c.isRateLimited() || c.source.calls.Allow()
 }
 
-func (c Caller) isRated() bool { return c.isStranger() && c.source.calls != nil }
+func (c Caller) isRateLimited() bool { return c.isUntrusted() && c.source.calls != nil }
 
-// isStranger reports whether the caller is neither a node nor on this one's machine.
-func (c Caller) isStranger() bool { return !c.isNode() && c.source != nil }
+// isUntrusted reports whether the caller is neither a node nor on this one's machine.
+func (c Caller) isUntrusted() bool { return !c.isNode() && c.source != nil }
 
 // OpenCall counts a call as in progress until end is called, and reports whether there
 // was room for it. If it later has to make way for another address's, abort is called.
@@ -64,7 +64,7 @@ func (c Caller) OpenCall(abort func()) (end func(), admitted bool) {
 	if c.isNode() {
 		return func() {}, true
 	}
-	hold := c.socket.door.calls.Take(c.Source(), 1, abort)
+	hold := c.socket.listener.calls.Take(c.Source(), 1, abort)
 	return hold.Release, hold != nil
 }
 
@@ -73,17 +73,17 @@ func (c Caller) isNode() bool { return c.Node != pki.Name{} }
 // socket is a connection as it came from the network.
 type socket struct {
 	net.Conn
-	door   *Listener
-	caller Caller
-	hold   *fair.Hold      // as half open, and then as a stranger's; the door's lock guards it
-	ctx    context.Context // ends when it is closed
-	cancel context.CancelFunc
-	owed   atomic.Int64 // nanoseconds of work that no turn has paid for
+	listener *Listener
+	caller   Caller
+	hold     *fair.Hold      // as half open, and then as admitted; the listener's lock guards it
+	ctx      context.Context // ends when it is closed
+	cancel   context.CancelFunc
+	unbilled atomic.Int64 // nanoseconds of work that have not yet cost a token
 
 	peeked      []byte
 	handshaking bool
-	records     *recordWatch // nil, unless it carries the TLS of someone who may be a stranger
-	writing     atomic.Int32 // 0, or 1 more than the patrols that the write in progress has seen
+	records     *recordWatch // nil, unless it carries the TLS of a client that may prove untrusted
+	writing     atomic.Int32 // 0, or 1 more than the reaper's checks that the write in progress has seen
 }
 
 func (s *socket) peek() (byte, error) {
@@ -95,10 +95,10 @@ func (s *socket) peek() (byte, error) {
 	return s.peeked[0], nil
 }
 
-// watch ends the greeting of conn, which reads peeked again before anything new. If it is a
-// stranger's, it comes back as a connection whose frames or heads are followed.
+// watch ends the handshake of conn, which reads peeked again before anything new. If it is an
+// untrusted client's, it comes back as a connection whose frames or heads are followed.
 func (s *socket) watch(conn net.Conn, peeked *[]byte) (net.Conn, error) {
-	if !s.caller.isStranger() {
+	if !s.caller.isUntrusted() {
 		return conn, s.SetDeadline(time.Time{})
 	}
 	s.limitUnsent()
@@ -108,26 +108,29 @@ func (s *socket) watch(conn net.Conn, peeked *[]byte) (net.Conn, error) {
 	}
 	*peeked = append(start, *peeked...)
 	if strings.HasPrefix(preface, string(start)) {
-		return newMultiplexed(conn, s), s.SetDeadline(time.Time{})
+		return newHTTP2Conn(conn, s), s.SetDeadline(time.Time{})
 	}
-	return &sequential{Conn: conn, socket: s}, s.SetDeadline(time.Time{})
+	return &http1Conn{Conn: conn, socket: s}, s.SetDeadline(time.Time{})
 }
 
-// takingTurns runs a handshake, which holds one of the door's turns except while
-// it waits for the network. A crowd of new callers thus gets a bounded share of
+// withHandshakeSlot runs a handshake, which holds one of the listener's slots except while
+// it waits for the network. A burst of new callers thus gets a bounded share of
 // the cores, and a slow one keeps nobody waiting.
-func (s *socket) takingTurns(handshake func() error) error {
-	// Newcomers ask for a turn one at a time, and so cannot hold up those who have begun. In
-	// one queue a crowd would all finish last, when their callers may have run out of patience.
-	// Among newcomers, each address has its turn.
-	if err := s.door.next.Do(s.ctx, s.caller.Source(), s.takeTurn); err != nil {
+func (s *socket) withHandshakeSlot(handshake func() error) error {
+	// New connections ask for a slot one at a time, and so cannot hold up handshakes that have
+	// begun. In one queue, a burst of them would all finish last, when their callers may have
+	// timed out. Among new connections, each address has its turn.
+	if err := s.listener.handshakeQueue.Do(s.ctx, s.caller.Source(), s.acquireSlot); err != nil {
 		return fmt.Errorf("waiting for a handshake slot: %w", err)
 	}
-	// In a crowd, the one whose turn comes has waited longest, and would be the next to be
-	// displaced. Then every handshake would be computed, and none finished.
-	s.door.holdHalfOpen(s)
+	// Under load, the one whose turn comes has waited longest, and would be the next to be
+	// evicted. Then every handshake would be computed, and none finished.
+	s.listener.holdHalfOpen(s)
 	s.handshaking = true
-	defer func() { s.handshaking = false; s.endTurn() }()
+	defer func() {
+		s.handshaking = false
+		s.releaseSlot()
+	}()
 	// One that has reset its connection can still be read, but an empty write tells.
 	if _, err := s.Conn.Write(nil); err != nil {
 		return fmt.Errorf("probing the connection: %w", err)
@@ -135,8 +138,8 @@ func (s *socket) takingTurns(handshake func() error) error {
 	return handshake()
 }
 
-func (s *socket) takeTurn() { s.door.turns <- struct{}{} }
-func (s *socket) endTurn()  { <-s.door.turns }
+func (s *socket) acquireSlot() { s.listener.handshakeSlots <- struct{}{} }
+func (s *socket) releaseSlot() { <-s.listener.handshakeSlots }
 
 func (s *socket) Read(p []byte) (int, error) {
 	if s.records != nil {
@@ -150,16 +153,16 @@ func (s *socket) Read(p []byte) (int, error) {
 
 func (s *socket) readNetwork(p []byte) (int, error) {
 	if s.handshaking {
-		s.endTurn()
-		defer s.takeTurn()
+		s.releaseSlot()
+		defer s.acquireSlot()
 	}
 	return s.Conn.Read(p)
 }
 
 func (s *socket) Write(p []byte) (int, error) {
 	if s.handshaking {
-		s.endTurn()
-		defer s.takeTurn()
+		s.releaseSlot()
+		defer s.acquireSlot()
 	}
 	s.writing.Store(1)
 	defer s.writing.Store(0)
@@ -170,7 +173,7 @@ func (s *socket) Write(p []byte) (int, error) {
 func (s *socket) NetConn() net.Conn { return s.Conn }
 
 func (s *socket) Close() error {
-	s.door.leave(s)
+	s.listener.leave(s)
 	s.cancel()
 	if s.writing.Load() > 0 {
 		s.dropUnsent()
@@ -185,8 +188,8 @@ func (s *socket) explainPlaintext() {
 	}
 }
 
-// tunnel is TLS with no protocol negotiated, or a stranger's. Not being a *tls.Conn, it leaves
-// net/http to tell HTTP/1.1 from HTTP/2 by the first bytes, as for plaintext.
+// tunnel is TLS with no protocol negotiated, or an untrusted client's. Not being a *tls.Conn,
+// it leaves net/http to tell HTTP/1.1 from HTTP/2 by the first bytes, as for plaintext.
 type tunnel struct {
 	net.Conn
 	socket *socket
@@ -208,7 +211,7 @@ func (t *tunnel) readTLS(p []byte) (int, error) {
 	return n, err // as it is: net/http compares and type-asserts a net.Conn's errors
 }
 
-// NetConn returns the connection underneath, which closes without a farewell.
+// NetConn returns the connection underneath, which closes without TLS's close_notify.
 func (t *tunnel) NetConn() net.Conn { return t.socket }
 
 // peeker reads ahead in a connection.

@@ -11,7 +11,7 @@ func (c Caller) TrackUnread(size int) (taken func()) {
 	if size <= smallAnswer || c.isNode() {
 		return func() {}
 	}
-	l := c.socket.door
+	l := c.socket.listener
 	owed := l.unread.Add(c.Source(), size, func() { l.refuse(c.socket, SlowReader) })
 	owed.EvictDownTo(l.config.Limits.Unread)
 	return owed.Release
@@ -20,7 +20,7 @@ func (c Caller) TrackUnread(size int) (taken func()) {
 // UnreadBudget returns how many more bytes of answers may wait for the caller without any risk that it is
 // cut off: what is left of its address's share, were every address that is connected to use its own.
 func (c Caller) UnreadBudget() int {
-	l := c.socket.door
+	l := c.socket.listener
 	l.mu.Lock()
 	addresses := len(l.sources) + 1 // the node's own machine is not listed
 	l.mu.Unlock()

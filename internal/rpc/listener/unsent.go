@@ -8,10 +8,10 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/rpc/layers"
 )
 
-// mostUnsent is how many bytes the kernel may keep for a stranger beyond those that are on their
+// maxUnsent is how many bytes the kernel may keep for an untrusted client beyond those that are on their
 // way. Left alone it keeps megabytes for each that does not read, and a few thousand of those
 // use up the memory that all of the machine's connections share.
-const mostUnsent = 16 << 10
+const maxUnsent = 16 << 10
 
 func (s *socket) limitUnsent() {
 	tcp, found := layers.Find[*net.TCPConn](s.Conn)
@@ -24,7 +24,7 @@ func (s *socket) limitUnsent() {
 	}
 	// If either fails, the connection is gone or the system has no such option, and it works without.
 	_ = raw.Control(func(descriptor uintptr) {
-		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, mostUnsent)
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsent)
 	})
 }
 

@@ -14,9 +14,9 @@ import (
 )
 
 func TestTheKernelKeepsLittleForACallerThatDoesNotRead(t *testing.T) {
-	p := newPorch(t, func(*Config) {})
-	deaf := p.knock("192.0.2.1", "GET")
-	server := must(p.door.Accept())
+	h := newHarness(t, func(*Config) {})
+	slowReader := h.dial("192.0.2.1", "GET")
+	server := must(h.listener.Accept())
 	defer server.Close()
 	tcp, _ := layers.Find[*net.TCPConn](CallerOf(server).socket)
 	must(io.ReadFull(server, make([]byte, len("GET"))))
@@ -39,7 +39,7 @@ func TestTheKernelKeepsLittleForACallerThatDoesNotRead(t *testing.T) {
 		time.Sleep(time.Millisecond)
 	}
 	server.Close()
-	_, err = io.Copy(io.Discard, deaf)
+	_, err = io.Copy(io.Discard, slowReader)
 	if !errors.Is(err, syscall.ECONNRESET) {
 		t.Errorf("what was unsent outlived the connection, which ended with %v", err)
 	}

@@ -13,8 +13,8 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// handshakeTime is short because a node that dials has others to try.
-const handshakeTime = 5 * time.Second
+// handshakeTimeout is short because a node that dials has others to try.
+const handshakeTimeout = 5 * time.Second
 
 // Identity is a node's certificate, and whom the node believes.
 type Identity struct {
@@ -81,7 +81,7 @@ func (id *Identity) Call(ctx context.Context, conn net.Conn, role string, roots 
 	config.ServerName = role + roleDomain
 	config.RootCAs = roots
 	config.VerifyConnection = id.checkRevoked // TLS has checked a server's certificate by then
-	ctx, cancel := context.WithTimeout(ctx, handshakeTime)
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	secured := tls.Client(conn, config)
 	if err := secured.HandshakeContext(ctx); err != nil {

@@ -27,8 +27,8 @@ func identityUnder(authority *Authority) *Identity {
 	return &Identity{Name: name, certificate: new(issue(authority, name)), authority: roots}
 }
 
-// greet returns what the server makes of a client.
-func greet(server, client *tls.Config) (Name, error) {
+// handshake returns what the server makes of a client.
+func handshake(server, client *tls.Config) (Name, error) {
 	near, far := net.Pipe()
 	defer near.Close()
 	go func() {
@@ -64,7 +64,7 @@ func TestOnlyACertificateThatTheAuthorityItselfSignedNamesACaller(t *testing.T) 
 	identity := identityUnder(root)
 	for port, server := range map[string]*tls.Config{"API": identity.APIConfig(nil), "peers": identity.PeerConfig()} {
 		for description, c := range cases {
-			name, err := greet(server, &tls.Config{
+			name, err := handshake(server, &tls.Config{
 				InsecureSkipVerify:   true,
 				ServerName:           "base" + roleDomain,
 				GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &c.certificate, nil },
@@ -82,12 +82,12 @@ func TestACallerCannotChooseACostlyHandshake(t *testing.T) {
 		tls.X25519MLKEM768: true, tls.X25519: true, tls.CurveP256: true,
 		tls.CurveP384: false, tls.CurveP521: false,
 	} {
-		_, err := greet(server, &tls.Config{InsecureSkipVerify: true, CurvePreferences: []tls.CurveID{curve}})
+		_, err := handshake(server, &tls.Config{InsecureSkipVerify: true, CurvePreferences: []tls.CurveID{curve}})
 		if (err == nil) != admitted {
 			t.Errorf("%v: %v", curve, err)
 		}
 	}
-	_, err := greet(server, &tls.Config{InsecureSkipVerify: true, MaxVersion: tls.VersionTLS12})
+	_, err := handshake(server, &tls.Config{InsecureSkipVerify: true, MaxVersion: tls.VersionTLS12})
 	if err == nil {
 		t.Error("TLS 1.2 was accepted")
 	}

@@ -6,7 +6,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// socketsPerSweep bounds a sweep. The kernel offers the rest first in the next.
+// socketsPerSweep bounds a poll. The kernel offers the rest first in the next.
 const socketsPerSweep = 1024
 
 // kernel is an epoll instance.

@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// kernel uses poll, which every Unix has. It looks at every socket in every sweep,
+// kernel uses poll, which every Unix has. It looks at every socket in every poll,
 // which suits a developer's laptop and not 9,000 gates.
 type kernel struct {
 	wake func()

@@ -6,7 +6,7 @@
 // is woken by nothing while its owner is busy or resting, and then finds all that
 // arrived meanwhile in one system call.
 //
-// A connection starts out ordinary, so that TLS and HTTP can greet it as usual.
+// A connection starts out ordinary, so that TLS and HTTP can do their handshakes as usual.
 // [Poller.Watch] then changes the [Socket] underneath those layers into one that
 // never waits.
 package poll
@@ -25,7 +25,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/rpc/layers"
 )
 
-// socketsPerJob is how many ready sockets one goroutine serves. A sweep that finds more has
+// socketsPerJob is how many ready sockets one goroutine serves. A poll that finds more has
 // fallen behind, and alone it would stay so: the longer it takes, the more the next one finds.
 const socketsPerJob = 48
 
@@ -38,13 +38,13 @@ const (
 	room
 )
 
-// Poller watches sockets. One goroutine calls Sweep, and any may call the rest.
+// Poller watches sockets. One goroutine calls Poll, and any may call the rest.
 type Poller struct {
 	stallTime time.Duration
 	run       parallel.Runner
 	kernel    *kernel
-	bell      [2]int // a pipe, which ends a Sweep that waits
-	rung      atomic.Bool
+	wakePipe  [2]int // a byte in it ends a Poll that waits
+	woken     atomic.Bool
 	ready     []int
 	unsent    atomic.Int64 // the bytes that all sockets keep
 	maxUnsent int64
@@ -55,23 +55,28 @@ type Poller struct {
 
 // New returns a Poller that gives up on a connection which takes no bytes for stallTime.
 func New(stallTime time.Duration) (_ *Poller, err error) {
-	p := &Poller{stallTime: stallTime, maxUnsent: maxUnsent, run: parallel.EveryCore(), sockets: map[int]*Socket{}}
-	if err := unix.Pipe(p.bell[:]); err != nil {
+	p := &Poller{
+		stallTime: stallTime,
+		maxUnsent: maxUnsent,
+		run:       parallel.EveryCore(),
+		sockets:   map[int]*Socket{},
+	}
+	if err := unix.Pipe(p.wakePipe[:]); err != nil {
 		return nil, os.NewSyscallError("pipe", err)
 	}
 	p.kernel, err = newKernel(p.Wake)
 	if err == nil {
-		err = p.kernel.change(p.bell[0], nothing, input)
+		err = p.kernel.change(p.wakePipe[0], nothing, input)
 	}
 	if err != nil {
-		return nil, errors.Join(err, unix.Close(p.bell[0]), unix.Close(p.bell[1]))
+		return nil, errors.Join(err, unix.Close(p.wakePipe[0]), unix.Close(p.wakePipe[1]))
 	}
 	return p, nil
 }
 
 // Handler is told what happens to a socket.
 type Handler interface {
-	// Readable is called by Sweep, so every other socket waits for it to return.
+	// Readable is called by Poll, so every other socket waits for it to return.
 	// Calls for different sockets may overlap.
 	Readable()
 	// Stalled means that the other end has stopped reading.
@@ -90,7 +95,7 @@ func (p *Poller) Watch(conn net.Conn, handler Handler) (*Socket, error) {
 }
 
 // Poll waits until some socket has input or Wake is called, and serves all that are
-// ready. It shares a crowd of them among the cores.
+// ready. If they are many, it shares them among the cores.
 func (p *Poller) Poll() (err error) {
 	p.ready, err = p.kernel.wait(p.ready[:0])
 	if errors.Is(err, unix.EINTR) {
@@ -102,33 +107,33 @@ func (p *Poller) Poll() (err error) {
 
 func (p *Poller) serve(ready []int) {
 	for _, descriptor := range ready {
-		if descriptor == p.bell[0] {
+		if descriptor == p.wakePipe[0] {
 			_, _ = unix.Read(descriptor, make([]byte, 1)) // it is there
-			p.rung.Store(false)
+			p.woken.Store(false)
 			continue
 		}
 		p.mu.Lock()
 		s := p.sockets[descriptor]
 		p.mu.Unlock()
-		if s != nil && s.attend() {
+		if s != nil && s.handleReady() {
 			s.handler.Readable()
 		}
 	}
 }
 
-// Wake ends the Sweep that is waiting, or else keeps the next from waiting.
+// Wake ends the Poll that is waiting, or else keeps the next from waiting.
 func (p *Poller) Wake() {
-	if p.rung.Swap(true) {
+	if p.woken.Swap(true) {
 		return
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.sockets != nil {
-		_, _ = unix.Write(p.bell[1], []byte{0}) // the pipe is empty
+		_, _ = unix.Write(p.wakePipe[1], []byte{0}) // the pipe is empty
 	}
 }
 
-// Close closes every socket too. No Sweep may be running.
+// Close closes every socket too. No Poll may be running.
 func (p *Poller) Close() error {
 	p.mu.Lock()
 	sockets := p.sockets
@@ -137,7 +142,7 @@ func (p *Poller) Close() error {
 	for _, s := range sockets {
 		_ = s.Close() // its owner may have been first
 	}
-	return errors.Join(p.kernel.close(), unix.Close(p.bell[0]), unix.Close(p.bell[1]))
+	return errors.Join(p.kernel.close(), unix.Close(p.wakePipe[0]), unix.Close(p.wakePipe[1]))
 }
 
 func (p *Poller) add(s *Socket) error {

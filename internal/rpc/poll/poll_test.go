@@ -14,7 +14,7 @@ import (
 // echo is a handler that sends back what it reads.
 type echo struct {
 	socket  *Socket
-	largest int // the most that it read in one sweep
+	largest int // the most that it read in one poll
 	ended   chan error
 }
 
@@ -87,8 +87,8 @@ func TestASlowReaderIsHeldBackAndLosesNothing(t *testing.T) {
 	if !bytes.Equal(sent, echoed) {
 		t.Error("other bytes came back")
 	}
-	if e.largest > bytesPerSweep {
-		t.Errorf("it had %d bytes in one sweep", e.largest)
+	if e.largest > bytesPerPoll {
+		t.Errorf("it had %d bytes in one poll", e.largest)
 	}
 }
 
@@ -136,33 +136,33 @@ func TestAMutedSocketKeepsItsInput(t *testing.T) {
 	}
 }
 
-func TestACrowdInOneSweepIsAllServed(t *testing.T) {
+func TestManySocketsInOnePollAreAllServed(t *testing.T) {
 	p, err := New(time.Hour)
 	must(t, err)
 	defer p.Close()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	defer listener.Close()
-	crowd := make([]net.Conn, 2*socketsPerJob+1)
+	clients := make([]net.Conn, 2*socketsPerJob+1)
 	echoes := []*echo{}
-	for i := range crowd {
-		crowd[i], err = net.Dial("tcp", listener.Addr().String())
+	for i := range clients {
+		clients[i], err = net.Dial("tcp", listener.Addr().String())
 		must(t, err)
-		defer crowd[i].Close()
+		defer clients[i].Close()
 		near, err := Listener{listener}.Accept()
 		must(t, err)
 		e := &echo{ended: make(chan error, 2)}
 		e.socket, err = p.Watch(near, e)
 		must(t, err)
 		e.socket.Mute(false)
-		_, err = crowd[i].Write([]byte{byte(i)})
-		must(t, errors.Join(err, crowd[i].SetDeadline(time.Now().Add(time.Minute))))
+		_, err = clients[i].Write([]byte{byte(i)})
+		must(t, errors.Join(err, clients[i].SetDeadline(time.Now().Add(time.Minute))))
 		echoes = append(echoes, e)
 	}
 	for slices.ContainsFunc(echoes, func(e *echo) bool { return e.largest == 0 }) {
 		must(t, p.Poll())
 	}
-	for i, far := range crowd {
+	for i, far := range clients {
 		var back [1]byte
 		if _, err := far.Read(back[:]); err != nil || back[0] != byte(i) {
 			t.Errorf("socket %d got back %v, %v", i, back, err)

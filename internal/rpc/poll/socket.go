@@ -14,14 +14,14 @@ import (
 )
 
 const (
-	// bytesPerSweep is one socket's share of a sweep, so that none can keep the rest
+	// bytesPerPoll is one socket's share of a poll, so that none can keep the rest
 	// waiting. It is small because TLS can make every 27 bytes cost a change of keys.
-	bytesPerSweep = 1 << 10
-	// bytesAside is the share of a muted socket, which keeps nobody waiting.
-	bytesAside = 16 << 10
+	bytesPerPoll = 1 << 10
+	// bytesWhileMuted is the share of a muted socket, which keeps nobody waiting.
+	bytesWhileMuted = 16 << 10
 
 	// maxUnsent is what all sockets together may keep. Beyond it, one that needs more
-	// than smallUnsent is given up on, so those who do not read cannot hurt those who do.
+	// than smallUnsent is given up on, so those who do not read cannot harm those who do.
 	maxUnsent   = 256 << 20
 	smallUnsent = 4 << 10
 )
@@ -59,7 +59,7 @@ type Socket struct {
 	closed     bool
 	muted      bool
 	interest   interest
-	share      int  // bytes that may still be read in this sweep
+	share      int  // bytes that may still be read in this poll
 	spent      bool // the last read took the whole of the share
 	read       int  // bytes, since TakeCount
 	unsent     []byte
@@ -95,13 +95,13 @@ func (s *Socket) join(p *Poller, handler Handler) error {
 	return s.Conn.Close()
 }
 
-// Mute stops the calls to Readable and grants a share to read aside, or lets them begin again.
+// Mute stops the calls to Readable and grants a share to read on a slow path, or lets them begin again.
 func (s *Socket) Mute(muted bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.muted = muted
 	if muted {
-		s.share = bytesAside
+		s.share = bytesWhileMuted
 	}
 	s.register()
 }
@@ -137,15 +137,15 @@ func (s *Socket) register() {
 	}
 }
 
-// attend is the kernel's word that the socket is ready. It reports whether that is to be read.
-func (s *Socket) attend() bool {
+// handleReady is the kernel's word that the socket is ready. It reports whether that is to be read.
+func (s *Socket) handleReady() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch s.interest {
 	case room:
 		_ = s.send(s.unsent) // the next Read fails too
 	case input:
-		s.share = bytesPerSweep
+		s.share = bytesPerPoll
 		return true
 	}
 	return false
