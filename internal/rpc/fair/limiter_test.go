@@ -9,32 +9,43 @@ import (
 	"time"
 )
 
-func TestALimiterSharesItsRateHoweverManyCallsASourceQueues(t *testing.T) {
+// compete has a source with 100 calls waiting and one with 2 share 10,000 tokens, and returns what each got.
+func compete(t *testing.T, wait func(context.Context, *Limiter, Source) error) (flood, modest int64) {
+	var served [2]atomic.Int64
 	synctest.Test(t, func(t *testing.T) {
-		const perSecond, seconds = 1000, 10
-		limiter := NewLimiter(perSecond, 1)
+		limiter := NewLimiter(1000, 1)
 		ctx, stop := context.WithCancel(t.Context())
-		var served [2]atomic.Int64
 		var callers sync.WaitGroup
 		for source, calls := range []int{100, 2} {
 			for range calls {
 				callers.Go(func() {
-					for limiter.Wait(ctx, host(source), 1) == nil {
+					for wait(ctx, limiter, host(source)) == nil {
 						served[source].Add(1)
 					}
 				})
 			}
 		}
-		time.Sleep(seconds * time.Second)
+		time.Sleep(10 * time.Second)
 		stop()
 		callers.Wait()
-		const half = perSecond * seconds / 2
-		for source := range served {
-			if got := served[source].Load(); got < half*95/100 || got > half*105/100 {
-				t.Errorf("source %d had %d tokens, want about %d", source, got, half)
-			}
-		}
 	})
+	t.Logf("the flood had %d tokens, and the modest source %d", served[0].Load(), served[1].Load())
+	return served[0].Load(), served[1].Load()
+}
+
+func TestALimiterSharesItsRateHoweverManyCallsASourceQueues(t *testing.T) {
+	flood, modest := compete(t, func(ctx context.Context, l *Limiter, source Source) error { return l.Wait(ctx, source, 1) })
+	if min(flood, modest) < 4750 || max(flood, modest) > 5250 {
+		t.Error("each should have had about half")
+	}
+}
+
+// This is why a Limiter is more than its bucket: see journal/decisions/092.
+func TestABareBucketServesWhoeverQueuesMost(t *testing.T) {
+	flood, modest := compete(t, func(ctx context.Context, l *Limiter, _ Source) error { return l.Bucket.Wait(ctx) })
+	if flood < 10*modest {
+		t.Error("the bucket is fair by itself")
+	}
 }
 
 func TestHangingUpInATurnCancelsAWaitButNotACharge(t *testing.T) {

@@ -14,8 +14,8 @@ import (
 
 const testTimeout = time.Minute
 
-// street is a loopback listener whose callers seem to come from where the test says.
-type street struct {
+// disguisedListener is a loopback listener whose callers seem to come from where the test says.
+type disguisedListener struct {
 	net.Listener
 	origins chan netip.Addr
 }
@@ -31,7 +31,7 @@ func (v visitor) RemoteAddr() net.Addr {
 	return net.TCPAddrFromAddrPort(netip.AddrPortFrom(v.origin, 1))
 }
 
-func (s street) Accept() (net.Conn, error) {
+func (s disguisedListener) Accept() (net.Conn, error) {
 	conn, err := s.Listener.Accept()
 	if err != nil {
 		return nil, err
@@ -42,7 +42,7 @@ func (s street) Accept() (net.Conn, error) {
 type harness struct {
 	*testing.T
 	listener *Listener
-	street   street
+	inner    disguisedListener
 	refused  chan Reason
 }
 
@@ -51,14 +51,14 @@ func newHarness(t *testing.T, adjust func(*Config)) *harness {
 	if err != nil {
 		t.Fatal(err)
 	}
-	h := &harness{T: t, street: street{inner, make(chan netip.Addr, 16)}, refused: make(chan Reason, 16)}
+	h := &harness{T: t, inner: disguisedListener{inner, make(chan netip.Addr, 16)}, refused: make(chan Reason, 16)}
 	config := Config{
 		Plaintext: func(netip.Addr) bool { return true }, Limits: DefaultLimits(),
 		Log: slog.New(slog.DiscardHandler), Refused: func(r Reason) { h.refused <- r },
 	}
 	config.Limits.HandshakeTimeout = time.Hour
 	adjust(&config)
-	h.listener = New(h.street, config)
+	h.listener = New(h.inner, config)
 	watchdog := time.AfterFunc(testTimeout, func() { h.listener.Close() })
 	t.Cleanup(func() { watchdog.Stop(); h.listener.Close() })
 	return h
@@ -66,8 +66,8 @@ func newHarness(t *testing.T, adjust func(*Config)) *harness {
 
 func (h *harness) dial(from, saying string) net.Conn {
 	h.Helper()
-	h.street.origins <- netip.MustParseAddr(from)
-	conn, err := net.Dial("tcp", h.street.Addr().String())
+	h.inner.origins <- netip.MustParseAddr(from)
+	conn, err := net.Dial("tcp", h.inner.Addr().String())
 	if err != nil {
 		h.Fatal(err)
 	}
