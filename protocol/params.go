@@ -115,6 +115,10 @@ func (p *Params) Overdue(block Height) Height {
 	return block.Minus(p.Deadline - p.Depths.FallbackLead)
 }
 
+// FallbackLimit returns the highest clock that a fallback batch may have in the block after
+// tip. The fallback that is due names the newest waiting entry at or below it, if there is one.
+func (p *Params) FallbackLimit(tip Height) Height { return p.Overdue(tip + 1) }
+
 // OverdueAt returns the first block that takes a fallback for an entry.
 func (p *Params) OverdueAt(entry Height) Height { return entry + p.Deadline - p.Depths.FallbackLead }
 

@@ -323,7 +323,7 @@ func (c *Core) settleOldest() error {
 func (c *Core) Fallback() *protocol.Tx {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	clock, due := c.posted.NewestWaiting(c.genesis.Params.Overdue(c.tip.Height + 1))
+	clock, due := c.posted.NewestWaiting(c.genesis.Params.FallbackLimit(c.tip.Height))
 	if !due || c.Progress().Replaying {
 		return nil
 	}

@@ -64,7 +64,7 @@ func DueFallback(ctx context.Context, base Base, params *protocol.Params, tip *p
 	if tip.Queue.Length == tip.Inbox.Processed {
 		return 0, protocol.NothingToProcess.With("no entry is waiting in the queue")
 	}
-	overdue, err := base.Header(ctx, params.Overdue(tip.Height+1))
+	overdue, err := base.Header(ctx, params.FallbackLimit(tip.Height))
 	if err != nil {
 		return 0, err
 	}

@@ -214,10 +214,10 @@ func (r *run) follow(ctx context.Context) (next, error) {
 		r.tell(StepBurn, "carrying on with the exit in block %d", queued)
 	}
 	if queued > r.tip.Inbox.Clock {
-		overdue := r.params.OverdueAt(queued)
-		if r.tip.Height+1 >= overdue {
+		if queued <= r.params.FallbackLimit(r.tip.Height) {
 			return next{blocks: 1}, r.postFallback(ctx, queued)
 		}
+		overdue := r.params.OverdueAt(queued)
 		r.await(StepQueue, overdue, overdue-queued, "waiting in the queue")
 		return r.waitUntil(overdue-1, queued), nil
 	}
