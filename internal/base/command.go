@@ -2,20 +2,23 @@ package base
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 
-	"github.com/kestrel-transit/kestrel/internal/kit/codec"
+	"github.com/kestrel-transit/kestrel/internal/base/basepb"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/rules/chain"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// A command starts with its kind. A change of format takes a new number.
-const (
-	kindSubmit = 1 + iota
-	kindMine
-	kindReorg
-)
+// commandVersion must rise whenever a command's meaning changes (journal/decisions/088).
+const commandVersion = 1
+
+// command is an entry in the replicated log: a submitCommand, a mineCommand or a reorgCommand.
+type command interface {
+	// encode returns a basepb.Command.
+	encode() []byte
+}
 
 // submitCommand offers transactions to the mempool. The node that proposed it has
 // checked their signatures.
@@ -54,104 +57,137 @@ type reorgCommand struct {
 	checked protocol.Height // the proposer found nothing that it injects in a block up to this one
 }
 
-func (c submitCommand) write(w *codec.Writer) {
-	w.Uint(kindSubmit)
-	w.Len(len(c))
+func (c submitCommand) encode() []byte {
+	submit := &basepb.Submit{}
 	for _, call := range c {
-		w.Uint(call.series)
-		w.Uint(call.number)
-		writeTxs(w, call.txs)
-		w.Uint(uint64(call.checked))
+		submit.Submissions = append(submit.Submissions, &basepb.Submission{
+			Series:        call.series,
+			Attempt:       call.number,
+			Txs:           encodeTxs(call.txs),
+			CheckedHeight: uint64(call.checked),
+		})
 	}
+	return marshal(&basepb.Command{Version: commandVersion, Kind: &basepb.Command_Submit{Submit: submit}})
 }
 
-func (c mineCommand) write(w *codec.Writer) {
-	w.Uint(kindMine)
-	w.Uint(uint64(c.height))
-	w.Uint(c.fork)
-	w.Uint(c.timeMs)
-	w.Uint(c.batchBytes)
+func (c mineCommand) encode() []byte {
+	mine := &basepb.Mine{
+		TipHeight:  uint64(c.height),
+		TipFork:    c.fork,
+		TimeMs:     c.timeMs,
+		BatchBytes: c.batchBytes,
+	}
+	return marshal(&basepb.Command{Version: commandVersion, Kind: &basepb.Command_Mine{Mine: mine}})
 }
 
-func (c reorgCommand) write(w *codec.Writer) {
-	w.Uint(kindReorg)
-	w.Fixed(c.id[:])
-	w.Uint(c.timeMs)
-	w.Uint(uint64(c.order.Depth))
-	w.Uint(uint64(c.order.Growth))
-	w.Uint(uint64(c.order.Orphans))
-	w.Uint(c.order.Seed)
-	w.Len(len(c.order.Forget))
+func (c reorgCommand) encode() []byte {
+	reorg := &basepb.Reorg{
+		Id:            c.id[:],
+		TimeMs:        c.timeMs,
+		Depth:         uint64(c.order.Depth),
+		Growth:        uint64(c.order.Growth),
+		Orphans:       uint64(c.order.Orphans),
+		Seed:          c.order.Seed,
+		Inject:        encodeTxs(c.order.Inject),
+		CheckedHeight: uint64(c.checked),
+	}
 	for _, id := range c.order.Forget {
-		w.Fixed(id[:])
+		reorg.Forget = append(reorg.Forget, id[:])
 	}
-	writeTxs(w, c.order.Inject)
-	w.Uint(uint64(c.checked))
+	return marshal(&basepb.Command{Version: commandVersion, Kind: &basepb.Command_Reorg{Reorg: reorg}})
 }
 
-func writeTxs(w *codec.Writer, txs []*protocol.Tx) {
-	w.Len(len(txs))
-	for _, tx := range txs {
-		w.Bytes(tx.Encoded)
-	}
-}
-
-type command interface{ write(*codec.Writer) }
-
-func decodeCommand(encoded []byte, identity protocol.Hash, run parallel.Runner) (c command, err error) {
-	err = codec.Decode(encoded, func(r *codec.Reader) {
-		switch kind := r.Uint(); kind {
-		case kindSubmit:
-			c = readSubmit(r, identity, run)
-		case kindMine:
-			c = mineCommand{height: r.Height(), fork: r.Uint(), timeMs: r.Uint(), batchBytes: r.Uint()}
-		case kindReorg:
-			reorg := reorgCommand{id: r.Hash(), timeMs: r.Uint(), order: chain.Reorg{
-				Depth: r.Height(), Growth: r.Height(), Orphans: chain.Orphans(r.Uint()), Seed: r.Uint(),
-			}}
-			for range r.Each {
-				reorg.order.Forget = append(reorg.order.Forget, r.Hash())
-			}
-			reorg.order.Inject = decodeTxs(r, readTxs(r, nil), identity, run)
-			reorg.checked = r.Height()
-			c = reorg
-		default:
-			r.Fail(fmt.Errorf("this version knows no command of kind %d", kind))
-		}
-	})
-	return c, err
-}
-
-// readSubmit decodes the transactions of all its parts together. One part is too
-// small to share among the workers, and the next block waits until this is done.
-func readSubmit(r *codec.Reader, identity protocol.Hash, run parallel.Runner) (parts submitCommand) {
-	var encoded [][]byte
-	bounds := []int{0}
-	for range r.Each {
-		part := submission{attempt: attempt{r.Uint(), r.Uint()}}
-		encoded = readTxs(r, encoded)
-		part.checked = r.Height()
-		parts = append(parts, part)
-		bounds = append(bounds, len(encoded))
-	}
-	txs := decodeTxs(r, encoded, identity, run)
-	for i := range parts {
-		parts[i].txs = txs[bounds[i]:bounds[i+1]]
-	}
-	return parts
-}
-
-// readTxs appends transactions, each in memory of its own. Otherwise one that
-// stays in the mempool or in a block would keep its whole command alive.
-func readTxs(r *codec.Reader, encoded [][]byte) [][]byte {
-	for range r.Each {
-		encoded = append(encoded, r.Bytes())
+func encodeTxs(txs []*protocol.Tx) [][]byte {
+	encoded := make([][]byte, len(txs))
+	for i, tx := range txs {
+		encoded[i] = tx.Encoded
 	}
 	return encoded
 }
 
-// decodeTxs fails r if any is malformed.
-func decodeTxs(r *codec.Reader, encoded [][]byte, identity protocol.Hash, run parallel.Runner) []*protocol.Tx {
+// decodeCommand fails on whatever it does not fully understand, and the machine then halts.
+//
+// Protobuf copies each transaction into memory of its own. Otherwise one that stays in the
+// mempool or in a block would keep its whole command alive.
+func decodeCommand(encoded []byte, identity protocol.Hash, run parallel.Runner) (command, error) {
+	var message basepb.Command
+	err := unmarshal(encoded, &message, commandVersion)
+	if err != nil {
+		return nil, err
+	}
+	switch kind := message.Kind.(type) {
+	case *basepb.Command_Submit:
+		return decodeSubmit(kind.Submit, identity, run)
+	case *basepb.Command_Mine:
+		return mineCommand{
+			height:     protocol.Height(kind.Mine.TipHeight),
+			fork:       kind.Mine.TipFork,
+			timeMs:     kind.Mine.TimeMs,
+			batchBytes: kind.Mine.BatchBytes,
+		}, nil
+	case *basepb.Command_Reorg:
+		return decodeReorg(kind.Reorg, identity, run)
+	}
+	return nil, errors.New("a Command is of no kind")
+}
+
+// decodeSubmit decodes the transactions of all its submissions together. One submission is too
+// small to share among the workers, and the next block waits until this is done.
+func decodeSubmit(message *basepb.Submit, identity protocol.Hash, run parallel.Runner) (command, error) {
+	var encoded [][]byte
+	for _, call := range message.Submissions {
+		encoded = append(encoded, call.Txs...)
+	}
+	txs, err := decodeTxs(encoded, identity, run)
+	if err != nil {
+		return nil, fmt.Errorf("decoding a submitted transaction: %w", err)
+	}
+	c := make(submitCommand, len(message.Submissions))
+	for i, call := range message.Submissions {
+		c[i] = submission{
+			attempt: attempt{series: call.Series, number: call.Attempt},
+			txs:     txs[:len(call.Txs)],
+			checked: protocol.Height(call.CheckedHeight),
+		}
+		txs = txs[len(call.Txs):]
+	}
+	return c, nil
+}
+
+func decodeReorg(message *basepb.Reorg, identity protocol.Hash, run parallel.Runner) (command, error) {
+	id, err := decodeHash(message.Id)
+	if err != nil {
+		return nil, fmt.Errorf("decoding a reorg's id: %w", err)
+	}
+	var forget []protocol.Hash
+	for _, encoded := range message.Forget {
+		txID, err := decodeHash(encoded)
+		if err != nil {
+			return nil, fmt.Errorf("decoding what a reorg forgets: %w", err)
+		}
+		forget = append(forget, txID)
+	}
+	inject, err := decodeTxs(message.Inject, identity, run)
+	if err != nil {
+		return nil, fmt.Errorf("decoding what a reorg injects: %w", err)
+	}
+	return reorgCommand{
+		id:     id,
+		timeMs: message.TimeMs,
+		order: chain.Reorg{
+			Depth:   protocol.Height(message.Depth),
+			Growth:  protocol.Height(message.Growth),
+			Orphans: chain.Orphans(message.Orphans),
+			Seed:    message.Seed,
+			Forget:  forget,
+			Inject:  inject,
+		},
+		checked: protocol.Height(message.CheckedHeight),
+	}, nil
+}
+
+// decodeTxs fails if any is malformed.
+func decodeTxs(encoded [][]byte, identity protocol.Hash, run parallel.Runner) ([]*protocol.Tx, error) {
 	txs := make([]*protocol.Tx, len(encoded))
 	faults := make([]error, len(encoded))
 	run.Chunks(len(encoded), protocol.VerifyGroupSize, func(from, to int) {
@@ -159,6 +195,5 @@ func decodeTxs(r *codec.Reader, encoded [][]byte, identity protocol.Hash, run pa
 			txs[i], faults[i] = protocol.DecodeTx(identity, encoded[i])
 		}
 	})
-	r.Fail(cmp.Or(faults...))
-	return txs
+	return txs, cmp.Or(faults...)
 }

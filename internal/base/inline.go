@@ -37,7 +37,7 @@ func (in *Inline) SubmitCommand(tx *protocol.Tx) (command []byte, answer *chain.
 	if answers[0] != nil {
 		return nil, answers[0]
 	}
-	return codec.Encode(submitCommand{{txs: txs, checked: checked}}.write), nil
+	return submitCommand{{txs: txs, checked: checked}}.encode(), nil
 }
 
 // Refusal reads the result of a SubmitCommand.
@@ -45,7 +45,7 @@ func Refusal(result any) error { return result.([]outcome)[0].Err }
 
 // MineCommand makes a block, if tip is still the tip.
 func MineCommand(tip *protocol.Header, timeMs uint64) []byte {
-	return codec.Encode(mineCommand{height: tip.Height, fork: tip.Fork, timeMs: timeMs}.write)
+	return mineCommand{height: tip.Height, fork: tip.Fork, timeMs: timeMs}.encode()
 }
 
 // ReorgCommand replaces blocks, once for each id. It fails if the node cannot tell
@@ -55,7 +55,7 @@ func (in *Inline) ReorgCommand(id protocol.Hash, timeMs uint64, order chain.Reor
 	if err := in.service.dropInjectedDuplicates(&c); err != nil {
 		return nil, err
 	}
-	return codec.Encode(c.write), nil
+	return c.encode(), nil
 }
 
 // Err says why the machine has halted, if it has.

@@ -6,7 +6,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/kestrel-transit/kestrel/internal/kit/codec"
 	"github.com/kestrel-transit/kestrel/internal/node/membership"
 	"github.com/kestrel-transit/kestrel/internal/raft"
 	"github.com/kestrel-transit/kestrel/internal/rpc/fair"
@@ -118,7 +117,7 @@ func (in *intake) run(ctx context.Context) error {
 		}
 		// A result comes on the apply goroutine, before the next command. So the
 		// calls are among the waiters before any block can answer them.
-		in.group.Propose(codec.Encode(command.write), func(result any, err error) {
+		in.group.Propose(command.encode(), func(result any, err error) {
 			<-underWay
 			outcomes, applied := result.([]outcome)
 			for _, p := range parts {

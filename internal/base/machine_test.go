@@ -14,7 +14,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kestrel-transit/kestrel/internal/base/archive"
-	"github.com/kestrel-transit/kestrel/internal/kit/codec"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/rules/account"
 	"github.com/kestrel-transit/kestrel/internal/rules/bridge"
@@ -49,7 +48,7 @@ func (m *loneMachine) start(workers ...func(context.Context) error) {
 	}
 }
 
-func (m *loneMachine) apply(c command) any { return m.Apply(codec.Encode(c.write)) }
+func (m *loneMachine) apply(c command) any { return m.Apply(c.encode()) }
 
 func (m *loneMachine) mineTo(height protocol.Height) {
 	for tip := m.view.Load().tip; tip.Height < height && m.running.Err() == nil; tip = m.view.Load().tip {
@@ -210,8 +209,8 @@ func FuzzCommand(f *testing.F) {
 		submitCommand{{attempt: attempt{1, 2}, txs: txs, checked: 3}}, mineCommand{1, 2, 3, 4},
 		reorgCommand{id: protocol.Hash{1}, timeMs: 2, checked: 7, order: chain.Reorg{Depth: 3, Growth: 4, Orphans: chain.Drop, Seed: 5, Forget: []protocol.Hash{{6}}, Inject: txs}},
 	} {
-		encoded := codec.Encode(c.write)
-		if decoded := must(decodeCommand(encoded, identity, parallel.Serial))(f); !bytes.Equal(codec.Encode(decoded.write), encoded) {
+		encoded := c.encode()
+		if decoded := must(decodeCommand(encoded, identity, parallel.Serial))(f); !bytes.Equal(decoded.encode(), encoded) {
 			f.Fatalf("%+v came back as %+v", c, decoded)
 		}
 		f.Add(encoded)

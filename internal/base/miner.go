@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
-	"github.com/kestrel-transit/kestrel/internal/kit/codec"
 	"github.com/kestrel-transit/kestrel/internal/raft"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -85,7 +84,7 @@ func (m *miner) awaitStart(ctx context.Context, due time.Time) bool {
 
 // propose reports whether it made a block on tip.
 func (m *miner) propose(ctx context.Context, tip *protocol.Header, now time.Time) (bool, error) {
-	result, err := m.group.Commit(ctx, codec.Encode(m.nextBlock(tip, now).write))
+	result, err := m.group.Commit(ctx, m.nextBlock(tip, now).encode())
 	mined, _ := result.(bool)
 	return mined, err
 }

@@ -43,7 +43,7 @@ import (
 
 const (
 	role            = "base"
-	diskFormat      = 1
+	diskFormat      = 2
 	raftHeartbeat   = 50 * time.Millisecond
 	electionTimeout = 500 * time.Millisecond
 )

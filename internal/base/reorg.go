@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/internal/kit/codec"
 	"github.com/kestrel-transit/kestrel/internal/node/membership"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
 	"github.com/kestrel-transit/kestrel/internal/rules/chain"
@@ -23,7 +22,7 @@ func (s *service) Reorg(ctx context.Context, request *kestrelv1.ReorgRequest) (*
 	if err := s.dropInjectedDuplicates(&c); err != nil {
 		return nil, err
 	}
-	result, err := s.group.Commit(ctx, codec.Encode(c.write))
+	result, err := s.group.Commit(ctx, c.encode())
 	if err != nil {
 		return nil, membership.Err(err)
 	}

@@ -2,13 +2,11 @@ package base
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/internal/kit/codec"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/rules/account"
 	"github.com/kestrel-transit/kestrel/internal/rules/rollup"
@@ -238,28 +236,4 @@ func (s *settler) restore(ctx context.Context, from settled) error {
 		_, err = receive(ctx, done)
 	}
 	return err
-}
-
-func (s *settled) write(w *codec.Writer) {
-	s.checkpoint.Write(w)
-	w.Len(len(s.commitments))
-	for i := range s.commitments {
-		writeCommitment(w, &s.commitments[i])
-	}
-}
-
-func readSettled(r *codec.Reader, genesis *account.Genesis) settled {
-	s := settled{checkpoint: settlement.ReadCheckpoint(r, genesis)}
-	for range r.Each {
-		s.commitments = append(s.commitments, readCommitment(r))
-	}
-	if len(s.commitments) == 0 {
-		r.Fail(errors.New("settlement has no results"))
-	}
-	for i, c := range s.commitments {
-		if c.Height+protocol.Height(len(s.commitments)-1-i) != s.checkpoint.Height {
-			r.Fail(errors.New("settlement's results do not lead up to its checkpoint"))
-		}
-	}
-	return s
 }

@@ -3,21 +3,34 @@ package base
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/internal/base/basepb"
 	"github.com/kestrel-transit/kestrel/internal/base/nullifiers"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/internal/kit/bounded"
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
 	"github.com/kestrel-transit/kestrel/internal/rules/account"
 	"github.com/kestrel-transit/kestrel/internal/rules/chain"
+	"github.com/kestrel-transit/kestrel/internal/rules/settlement"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-const snapshotVersion = 6
+// A snapshot is these, in order. The long streams are flat, and each message has its length before it.
+//
+//	basepb.SnapshotHead
+//	the nullifiers
+//	the chain: its recent blocks, the bridge and the mempool
+//	settlement's checkpoint
+//	basepb.Commitments
+//	the latest attempt of each retried call
+//
+// snapshotVersion must rise whenever any of them changes (journal/decisions/088).
+const snapshotVersion = 7
 
 // Snapshot captures the chain at once. Settlement and the archive lag behind it,
 // so each gets a marker in its queue, and the writer waits for those.
@@ -46,7 +59,7 @@ func (m *machine) Snapshot() func(io.Writer) error {
 		}
 		// The log that this snapshot replaces is the only other copy of the fixed blocks, and of their burns.
 		if _, err := receive(m.running, archived); err != nil {
-			return err
+			return fmt.Errorf("waiting for the archive: %w", err)
 		}
 		return m.syncIndexes()
 	}
@@ -63,22 +76,21 @@ type capture struct {
 
 // write waits for nothing until the chain is written, since until then it keeps 40 blocks in memory.
 func (c *capture) write(ctx context.Context, w *codec.Writer, settledSoFar <-chan settled) error {
-	w.Uint(snapshotVersion)
+	head := &basepb.SnapshotHead{Version: snapshotVersion, GrowthRepaidAt: c.repaidAt}
+	for i := range c.reorgs {
+		head.Reorgs = append(head.Reorgs, encodeReorgAnswer(&c.reorgs[i]))
+	}
+	w.Bytes(marshal(head))
 	if err := c.paid.Write(w); err != nil {
-		return err
+		return fmt.Errorf("copying the nullifiers: %w", err)
 	}
 	c.writeChain(w)
 	c.writeChain = nil
 	s, err := receive(ctx, settledSoFar)
 	if err != nil {
-		return err
+		return fmt.Errorf("waiting for settlement: %w", err)
 	}
 	s.write(w)
-	w.Uint(c.repaidAt)
-	w.Len(len(c.reorgs))
-	for i := range c.reorgs {
-		c.reorgs[i].write(w)
-	}
 	w.Len(len(c.retries))
 	for _, retry := range c.retries {
 		w.Uint(retry.Key)
@@ -96,7 +108,7 @@ func (m *machine) Restore(in io.Reader) error {
 	}
 	if err := m.settler.restore(m.running, s.settled); err != nil {
 		s.paid.Close()
-		return err
+		return fmt.Errorf("restoring settlement: %w", err)
 	}
 	m.tipLock.Lock()
 	m.paid.Close()
@@ -122,74 +134,154 @@ type snapshot struct {
 	retries  bounded.Map[uint64, uint64]
 }
 
-func readSnapshot(in io.Reader, genesis *account.Genesis, scratch nullifiers.Config) (s snapshot, err error) {
-	err = codec.Read(in, func(r *codec.Reader) {
-		if version := r.Uint(); version != snapshotVersion {
-			r.Fail(fmt.Errorf("the snapshot has format %d, not %d", version, snapshotVersion))
+func readSnapshot(in io.Reader, genesis *account.Genesis, scratch nullifiers.Config) (snapshot, error) {
+	var s snapshot
+	err := codec.Read(in, func(r *codec.Reader) {
+		r.Fail(s.decodeHead(r.Bytes()))
+		if !r.OK() {
 			return
 		}
 		s.paid = nullifiers.Read(r, scratch)
-		s.chain, s.settled = chain.Read(r, genesis, s.paid), readSettled(r, genesis)
-		s.repaidAt = r.Uint()
-		for range r.Each {
-			s.reorgs = append(s.reorgs, readReorgAnswer(r))
-		}
+		s.chain = chain.Read(r, genesis, s.paid)
+		s.settled = readSettled(r, genesis)
 		s.retries = bounded.NewMap[uint64, uint64](rememberedRetries)
 		for range r.Each {
-			s.retries.Push(r.Uint(), r.Uint())
+			series := r.Uint()
+			number := r.Uint()
+			s.retries.Push(series, number)
 		}
 		if fixed := s.chain.Fixed().Height; fixed != s.settled.checkpoint.Height {
 			r.Fail(fmt.Errorf("block %d is fixed, but settlement is at %d", fixed, s.settled.checkpoint.Height))
 		}
 	})
-	if s.paid == nil {
-		return s, err
+	if s.paid != nil {
+		err = cmp.Or(s.paid.Err(), err)
+		if err != nil {
+			s.paid.Close()
+		}
 	}
-	err = cmp.Or(s.paid.Err(), err)
 	if err != nil {
-		s.paid.Close()
+		return snapshot{}, fmt.Errorf("reading the base chain's snapshot: %w", err)
 	}
-	return s, err
+	return s, nil
 }
 
-func (a *reorgAnswer) write(w *codec.Writer) {
-	w.Fixed(a.id[:])
-	w.Bytes([]byte(a.refusal))
-	w.Header(&a.oldTip)
-	w.Header(&a.newTip)
-	w.Uint(a.orphaned)
-	w.Uint(a.mined)
-	w.Len(len(a.removed))
-	for i := range a.removed {
-		w.Header(&a.removed[i])
+func (s *snapshot) decodeHead(encoded []byte) error {
+	var head basepb.SnapshotHead
+	err := unmarshal(encoded, &head, snapshotVersion)
+	if err != nil {
+		return err
+	}
+	s.repaidAt = head.GrowthRepaidAt
+	for _, message := range head.Reorgs {
+		answer, err := decodeReorgAnswer(message)
+		if err != nil {
+			return fmt.Errorf("decoding the answer to a reorg: %w", err)
+		}
+		s.reorgs = append(s.reorgs, answer)
+	}
+	return nil
+}
+
+func encodeReorgAnswer(answer *reorgAnswer) *basepb.ReorgAnswer {
+	message := &basepb.ReorgAnswer{
+		Id:          answer.id[:],
+		Refusal:     []byte(answer.refusal),
+		OldTip:      answer.oldTip.Append(nil),
+		NewTip:      answer.newTip.Append(nil),
+		OrphanedTxs: answer.orphaned,
+		MinedTxs:    answer.mined,
+	}
+	for i := range answer.removed {
+		message.RemovedHeaders = append(message.RemovedHeaders, answer.removed[i].Append(nil))
+	}
+	return message
+}
+
+func decodeReorgAnswer(message *basepb.ReorgAnswer) (reorgAnswer, error) {
+	id, idErr := decodeHash(message.Id)
+	oldTip, oldTipErr := protocol.DecodeHeader(message.OldTip)
+	newTip, newTipErr := protocol.DecodeHeader(message.NewTip)
+	answer := reorgAnswer{
+		id:       id,
+		refusal:  string(message.Refusal),
+		oldTip:   oldTip,
+		newTip:   newTip,
+		orphaned: message.OrphanedTxs,
+		mined:    message.MinedTxs,
+	}
+	for _, encoded := range message.RemovedHeaders {
+		header, err := protocol.DecodeHeader(encoded)
+		if err != nil {
+			return reorgAnswer{}, err
+		}
+		answer.removed = append(answer.removed, header)
+	}
+	return answer, cmp.Or(idErr, oldTipErr, newTipErr)
+}
+
+func (s *settled) write(w *codec.Writer) {
+	s.checkpoint.Write(w)
+	message := &basepb.Commitments{}
+	for i := range s.commitments {
+		message.Commitments = append(message.Commitments, encodeCommitment(&s.commitments[i]))
+	}
+	w.Bytes(marshal(message))
+}
+
+func readSettled(r *codec.Reader, genesis *account.Genesis) settled {
+	s := settled{checkpoint: settlement.ReadCheckpoint(r, genesis)}
+	var message basepb.Commitments
+	r.Fail(unmarshal(r.Bytes(), &message, snapshotVersion))
+	if len(message.Commitments) == 0 {
+		r.Fail(errors.New("settlement has no results"))
+	}
+	for i, encoded := range message.Commitments {
+		commitment, err := decodeCommitment(encoded)
+		r.Fail(err)
+		later := protocol.Height(len(message.Commitments) - 1 - i)
+		if commitment.Height+later != s.checkpoint.Height {
+			r.Fail(errors.New("settlement's results do not lead up to its checkpoint"))
+		}
+		s.commitments = append(s.commitments, commitment)
+	}
+	return s
+}
+
+func encodeCommitment(c *protocol.Commitment) *basepb.Commitment {
+	return &basepb.Commitment{
+		Height:      uint64(c.Height),
+		BatchNumber: c.Batch.Number,
+		BatchId:     c.Batch.ID[:],
+		Clock:       uint64(c.Clock),
+		Position:    uint64(c.Position),
+		Accounts:    c.Accounts,
+		StateRoot:   c.StateRoot[:],
+		Burns:       uint64(c.Burns),
+		BurnRoot:    c.BurnRoot[:],
+		Supply:      uint64(c.Supply),
+		Burned:      uint64(c.Burned),
 	}
 }
 
-func readReorgAnswer(r *codec.Reader) reorgAnswer {
-	a := reorgAnswer{id: r.Hash(), refusal: string(r.Bytes()), oldTip: r.Header(), newTip: r.Header(), orphaned: r.Uint(), mined: r.Uint()}
-	for range r.Each {
-		a.removed = append(a.removed, r.Header())
+func decodeCommitment(message *basepb.Commitment) (protocol.Commitment, error) {
+	batchID, batchErr := decodeHash(message.BatchId)
+	stateRoot, stateErr := decodeHash(message.StateRoot)
+	burnRoot, burnErr := decodeHash(message.BurnRoot)
+	err := cmp.Or(batchErr, stateErr, burnErr)
+	if err != nil {
+		return protocol.Commitment{}, fmt.Errorf("decoding the commitment to block %d: %w", message.Height, err)
 	}
-	return a
-}
-
-func writeCommitment(w *codec.Writer, c *protocol.Commitment) {
-	w.Uint(uint64(c.Height))
-	w.BatchRef(c.Batch)
-	w.Uint(uint64(c.Clock))
-	w.Uint(uint64(c.Position))
-	w.Uint(c.Accounts)
-	w.Fixed(c.StateRoot[:])
-	w.Uint(uint64(c.Burns))
-	w.Fixed(c.BurnRoot[:])
-	w.Uint(uint64(c.Supply))
-	w.Uint(uint64(c.Burned))
-}
-
-func readCommitment(r *codec.Reader) protocol.Commitment {
 	return protocol.Commitment{
-		Height: r.Height(), Batch: r.BatchRef(), Clock: r.Height(), Position: protocol.Position(r.Uint()),
-		Accounts: r.Uint(), StateRoot: r.Hash(), Burns: protocol.BurnIndex(r.Uint()), BurnRoot: r.Hash(),
-		Supply: r.Amount(), Burned: r.Amount(),
-	}
+		Height:    protocol.Height(message.Height),
+		Batch:     protocol.BatchRef{Number: message.BatchNumber, ID: batchID},
+		Clock:     protocol.Height(message.Clock),
+		Position:  protocol.Position(message.Position),
+		Accounts:  message.Accounts,
+		StateRoot: stateRoot,
+		Burns:     protocol.BurnIndex(message.Burns),
+		BurnRoot:  burnRoot,
+		Supply:    protocol.Amount(message.Supply),
+		Burned:    protocol.Amount(message.Burned),
+	}, nil
 }

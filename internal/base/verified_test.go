@@ -1,6 +1,7 @@
 package base
 
 import (
+	"hash/crc32"
 	"os"
 	"path/filepath"
 	"slices"
@@ -44,7 +45,9 @@ func TestARestartSkipsOnlySignaturesThatWereFoundGood(t *testing.T) {
 		t.Errorf("the third run checked blocks %v, and reached %+v in place of %+v", verified, got, want)
 	}
 	note := must(os.ReadFile(path))(t)
-	note[8] = 1 // as if the run began before the forgery
+	// As if the run began before the forgery, under the old checksum.
+	damaged := (&verifiedRange{from: 1, to: blocks + 1}).encode()
+	copy(note, damaged[:len(damaged)-crc32.Size])
 	if err := os.WriteFile(path, note, 0o600); err != nil {
 		t.Fatal(err)
 	}

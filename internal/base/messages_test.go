@@ -1,0 +1,107 @@
+package base
+
+import (
+	"bytes"
+	"context"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/kestrel-transit/kestrel/internal/base/basepb"
+	"github.com/kestrel-transit/kestrel/internal/kit/codec"
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
+	"github.com/kestrel-transit/kestrel/internal/rules/chain"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// futureField is a field that no message of this release has.
+var futureField = protowire.AppendBytes(protowire.AppendTag(nil, 99, protowire.BytesType), nil)
+
+func TestEveryFieldOfACommandComesBack(t *testing.T) {
+	identity := testGenesis(t, time.Second).Chain
+	txs := []*protocol.Tx{sampleTx(t, identity), must(protocol.DecodeTx(identity, protocol.NewFallback(identity, 3).Encoded))(t)}
+	order := chain.Reorg{Depth: 3, Growth: 4, Orphans: chain.Drop, Seed: 5, Forget: []protocol.Hash{{6}, {7}}, Inject: txs}
+	for _, c := range []command{
+		submitCommand{
+			{attempt: attempt{series: 1, number: 2}, txs: txs[:1], checked: 3},
+			{attempt: attempt{series: 4, number: 5}, txs: txs, checked: 6},
+		},
+		mineCommand{height: 1, fork: 2, timeMs: 3, batchBytes: 4},
+		reorgCommand{id: protocol.Hash{1}, timeMs: 2, order: order, checked: 8},
+	} {
+		decoded := must(decodeCommand(c.encode(), identity, parallel.Serial))(t)
+		if !reflect.DeepEqual(decoded, c) {
+			t.Errorf("%+v came back as %+v", c, decoded)
+		}
+	}
+}
+
+func TestACommandThatIsNotFullyUnderstoodHaltsTheNode(t *testing.T) {
+	extended := &basepb.Submission{}
+	extended.ProtoReflect().SetUnknown(futureField)
+	submit := &basepb.Command_Submit{Submit: &basepb.Submit{Submissions: []*basepb.Submission{{}, extended}}}
+	mine := &basepb.Command_Mine{Mine: &basepb.Mine{}}
+	reorg := &basepb.Command_Reorg{Reorg: &basepb.Reorg{Id: []byte{1}}}
+	noKind := marshal(&basepb.Command{Version: commandVersion})
+	for _, test := range []struct {
+		name    string
+		command []byte
+		reason  string
+	}{
+		{name: "a later version", command: marshal(&basepb.Command{Version: commandVersion + 1, Kind: mine}), reason: "knows only version"},
+		{name: "a new kind", command: append(bytes.Clone(noKind), futureField...), reason: "does not know"},
+		{name: "no kind", command: noKind, reason: "no kind"},
+		{name: "a new field deep inside", command: marshal(&basepb.Command{Version: commandVersion, Kind: submit}), reason: "does not know"},
+		{name: "a short hash", command: marshal(&basepb.Command{Version: commandVersion, Kind: reorg}), reason: "a hash has 1 bytes"},
+		{name: "a Mine from before protobuf", command: []byte{2, 0, 0, 0, 0}, reason: "decoding a Command"},
+	} {
+		m := newLoneMachine(t)
+		result := m.Apply(test.command)
+		cause := context.Cause(m.running)
+		if result != nil || cause == nil || !strings.Contains(cause.Error(), test.reason) {
+			t.Errorf("%s gave %v, and the node's state is %v", test.name, result, cause)
+		}
+	}
+}
+
+func TestASnapshotOfAnotherVersionIsRefused(t *testing.T) {
+	m := newLoneMachine(t)
+	head := marshal(&basepb.SnapshotHead{Version: snapshotVersion + 1})
+	err := m.Restore(bytes.NewReader(codec.Encode(func(w *codec.Writer) { w.Bytes(head) })))
+	if err == nil || !strings.Contains(err.Error(), "knows only version") {
+		t.Errorf("restoring gave %v", err)
+	}
+}
+
+func TestEveryFieldOfASnapshotsMessagesComesBack(t *testing.T) {
+	commitment := protocol.Commitment{
+		Height:    1,
+		Batch:     protocol.BatchRef{Number: 2, ID: protocol.Hash{3}},
+		Clock:     4,
+		Position:  5,
+		Accounts:  6,
+		StateRoot: protocol.Hash{7},
+		Burns:     8,
+		BurnRoot:  protocol.Hash{9},
+		Supply:    10,
+		Burned:    11,
+	}
+	if decoded := must(decodeCommitment(encodeCommitment(&commitment)))(t); decoded != commitment {
+		t.Errorf("%+v came back as %+v", commitment, decoded)
+	}
+	answer := reorgAnswer{
+		id:       protocol.Hash{1},
+		refusal:  "too deep",
+		oldTip:   protocol.Header{Height: 2},
+		newTip:   protocol.Header{Height: 3},
+		orphaned: 4,
+		mined:    5,
+		removed:  []protocol.Header{{Height: 6}, {Height: 7}},
+	}
+	if decoded := must(decodeReorgAnswer(encodeReorgAnswer(&answer)))(t); !reflect.DeepEqual(decoded, answer) {
+		t.Errorf("%+v came back as %+v", answer, decoded)
+	}
+}
