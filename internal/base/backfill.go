@@ -34,7 +34,7 @@ func (b *backfiller) run(ctx context.Context) error {
 		}
 		filled, left, err := b.backfill(ctx)
 		if err != nil {
-			return fmt.Errorf("filling in the archive: %w", err)
+			return fmt.Errorf("backfilling the archive: %w", err)
 		}
 		b.metrics.missingBlocks.Set(float64(left))
 		if filled+left > 0 {
@@ -49,7 +49,7 @@ func (b *backfiller) run(ctx context.Context) error {
 
 // backfill makes one pass over the archive. It fails only if the disk does.
 func (b *backfiller) backfill(ctx context.Context) (filled, left int, err error) {
-	fixed := &view{fixed: b.view.Load().fixed} // a pass is long, and must not pin the recent blocks
+	fixed := b.fixedView()
 	missing := 0
 	for height := range b.history.archive.Holes(fixed.fixed.Height) {
 		if b.lacks(fixed, height) {
@@ -73,7 +73,7 @@ func (b *backfiller) backfill(ctx context.Context) (filled, left int, err error)
 			continue
 		}
 		if err := b.history.archive.Put(block); err != nil {
-			return filled, left, err
+			return filled, left, fmt.Errorf("storing block %d: %w", height, err)
 		}
 		filled++
 	}
@@ -103,7 +103,8 @@ func (b *backfiller) fetch(ctx context.Context, v *view, height protocol.Height)
 	defer cancel()
 	block, err := b.peers.Block(fetching, height)
 	if err == nil && block.Hash() != want {
-		block, err = nil, fmt.Errorf("a peer sent %v instead of %v", block.Hash(), want)
+		err = fmt.Errorf("a peer sent %v instead of %v", block.Hash(), want)
+		block = nil
 	}
 	if err != nil && ctx.Err() == nil {
 		b.log.Warn("cannot fetch an old block", "height", height, "error", err)

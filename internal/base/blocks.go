@@ -3,6 +3,7 @@ package base
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
 	"math"
 	"sort"
 
@@ -69,8 +70,11 @@ func (s *service) StreamBlock(ctx context.Context, request *kestrelv1.StreamBloc
 			return err
 		}
 		err = stream.Send(&kestrelv1.StreamBlockResponse{Piece: piece})
-		if err != nil || last {
-			return err
+		if err != nil {
+			return fmt.Errorf("sending block %d: %w", height, err)
+		}
+		if last {
+			return nil
 		}
 	}
 }

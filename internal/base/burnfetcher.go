@@ -141,7 +141,7 @@ func (f *burnFetcher) rebuild(ctx context.Context) error {
 
 // nextBlock returns nil if the backfiller has yet to fetch the block.
 func (f *burnFetcher) nextBlock() *protocol.Block {
-	fixed := &view{fixed: f.view.Load().fixed}
+	fixed := f.fixedView()
 	if f.height >= fixed.fixed.Height {
 		return nil
 	}

@@ -21,6 +21,9 @@ var errBurnLogBehind = protocol.Unavailable.With("this node is still fetching ol
 
 // burnKeeper keeps the burn log in step with settlement. No rule depends on the log:
 // settlement has only its root, and that is what every burn here is checked against.
+//
+// Invariant: the first verified burns of the log lead to a root that settlement found, and
+// verified falls only when a damaged log is discarded.
 type burnKeeper struct {
 	burns *burnlog.Log
 	log   *slog.Logger
@@ -104,7 +107,7 @@ func (k *burnKeeper) fill(first protocol.BurnIndex, burns []protocol.Burn) error
 func (k *burnKeeper) join() error {
 	for len(k.held) > 0 && k.held[0].first <= k.burns.Len() {
 		if err := k.burns.Append(k.held[0].first, k.held[0].burns); err != nil {
-			return err
+			return fmt.Errorf("appending the burns from %d: %w", k.held[0].first, err)
 		}
 		k.held = slices.Delete(k.held, 0, 1)
 	}
@@ -113,7 +116,7 @@ func (k *burnKeeper) join() error {
 	}
 	root, err := k.burns.Root(k.want.size)
 	if err != nil {
-		return err
+		return fmt.Errorf("finding the root of %d burns: %w", k.want.size, err)
 	}
 	if root != k.want.root {
 		k.log.Warn("the burn log does not have settlement's root, and will be fetched again", "from", k.size(), "to", k.want.size)

@@ -60,7 +60,7 @@ func (s *service) GetCheckpoint(ctx context.Context, request *kestrelv1.GetCheck
 		wanted = wanted.WithoutQueue()
 	}
 	if err := codec.Write(out, wanted.Write); err != nil {
-		return err
+		return err // as it is: the stream or the caller's limits have failed, and that is the answer to the client
 	}
 	return out.Flush()
 }

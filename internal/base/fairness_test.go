@@ -240,6 +240,20 @@ func TestTheSmallPartsOfALargeCallNeedTurns(t *testing.T) {
 	}
 }
 
+// In one turn, a full call's reads of the disk would take longer than a turn can be charged for.
+func TestALongListOfReceiptsNeedsSeveralTurns(t *testing.T) {
+	n, small := startSharing(t, func(*shares) {})
+	ended, end := context.WithCancel(n.ctx) // so that it gets no further turn
+	end()
+	ctx := context.WithValue(ended, meteredKey{}, &meteredCall{shares: small, turns: small.turns, caller: new(listener.Caller)})
+	s := &service{machine: n.inside(0).machine, shares: small}
+	must(s.readReceipts(ctx, s.receipts.byPosition, make([]uint64, receiptsPerTurn), 1))(t)
+	_, err := s.readReceipts(ctx, s.receipts.byPosition, make([]uint64, maxReceiptsPerCall), 1)
+	if !errors.Is(err, errNoTurn) {
+		t.Errorf("a full call was read in one turn: %v", err)
+	}
+}
+
 // Cheap calls take no turn at the cores, so this is all that slows a flood of them.
 func TestAnswersBeyondTheNodesRateGoByTurns(t *testing.T) {
 	const calls = 100

@@ -38,7 +38,10 @@ func (n *network) withQueueReceipts() *kestrelv1.GetReceiptsRequest {
 	return request
 }
 
-// A node with three workers is flooded from 32 addresses, each with 8 calls at a time.
+// TestMeasureFloodsOfReads is a measurement, and asserts nothing. A node with three workers is
+// flooded from 32 addresses, each with 8 calls at a time. The attackers run in the same process.
+//
+//	go test ./internal/base -v -run MeasureFloods -floods
 func TestMeasureFloodsOfReads(t *testing.T) {
 	if !*measureFloods {
 		t.Skip("run with -floods")

@@ -53,14 +53,19 @@ type write struct {
 
 func newHistory(chain protocol.Hash, origin protocol.Header, blocks Archive) *history {
 	return &history{
-		chain: chain, origin: &protocol.Block{Header: origin}, archive: blocks, room: semaphore.NewWeighted(maxUnwrittenBytes),
-		writes: make(chan write, maxUnwritten), damaged: make(chan struct{}, 1), unwritten: map[protocol.Height]*protocol.Block{},
+		chain:     chain,
+		origin:    &protocol.Block{Header: origin},
+		archive:   blocks,
+		room:      semaphore.NewWeighted(maxUnwrittenBytes),
+		writes:    make(chan write, maxUnwritten),
+		damaged:   make(chan struct{}, 1),
+		unwritten: map[protocol.Height]*protocol.Block{},
 	}
 }
 
 func (h *history) add(ctx context.Context, block *protocol.Block) error {
 	if err := h.room.Acquire(ctx, roomFor(block)); err != nil {
-		return err
+		return fmt.Errorf("waiting for room to archive block %d: %w", block.Height, err)
 	}
 	h.mutex.Lock()
 	h.unwritten[block.Height] = block
@@ -120,7 +125,7 @@ func (h *history) store(blocks []*protocol.Block, synced chan struct{}) error {
 		return nil
 	}
 	if err := h.archive.Sync(); err != nil {
-		return err
+		return fmt.Errorf("syncing: %w", err)
 	}
 	close(synced)
 	return nil

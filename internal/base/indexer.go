@@ -56,7 +56,13 @@ type indexer struct {
 }
 
 func newIndexer(m *machine, disk *txindex.Index) *indexer {
-	x := &indexer{machine: m, answers: disk, disk: disk, wake: make(chan struct{}, 1), moved: make(chan struct{})}
+	x := &indexer{
+		machine: m,
+		answers: disk,
+		disk:    disk,
+		wake:    make(chan struct{}, 1),
+		moved:   make(chan struct{}),
+	}
 	if disk == nil {
 		x.answers = &txindex.Memory{}
 	}
@@ -74,7 +80,8 @@ func (x *indexer) add(ctx context.Context, block *protocol.Block) error {
 	extract := txindex.Extract(block)
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	switch count := len(x.held); {
+	count := len(x.held)
+	switch {
 	case count > 0 && x.held[count-1].Height+1 != block.Height: // a snapshot came between
 		x.held = nil
 	case count == maxUnindexed:
@@ -165,7 +172,7 @@ func (x *indexer) addBlock() (added bool, err error) {
 		return false, nil
 	}
 	if err := x.answers.AddBlock(block); err != nil {
-		return false, err
+		return false, fmt.Errorf("adding block %d: %w", block.Height, err)
 	}
 	x.announce()
 	return true, nil
@@ -179,7 +186,7 @@ func (x *indexer) find(height protocol.Height) *txindex.Block {
 		return x.held[i]
 	}
 	x.mutex.Unlock()
-	fixed := &view{fixed: x.machine.view.Load().fixed}
+	fixed := x.machine.fixedView()
 	if height > fixed.fixed.Height {
 		return nil
 	}
@@ -208,7 +215,7 @@ func (x *indexer) addBurns() (added bool, err error) {
 			from++
 		}
 		if err := x.disk.AddBurns(listed); err != nil {
-			return false, err
+			return false, fmt.Errorf("adding the burns below %d: %w", from, err)
 		}
 		x.announce()
 		added = true

@@ -2,6 +2,7 @@ package base
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"log/slog"
 
@@ -153,7 +154,7 @@ func (in *Inline) Catchup(next protocol.Height, known []protocol.Hash, limit int
 		if piece := message.GetBlock(); piece != nil {
 			whole, complete, err := joiner.Add(piece)
 			if err != nil {
-				return messages, c.next, c.known, err
+				return messages, c.next, c.known, fmt.Errorf("joining the pieces of a block: %w", err)
 			}
 			if !complete {
 				continue

@@ -33,8 +33,8 @@ const (
 	minTxBudget = 16 << 10
 )
 
-// intake gets prechecked transactions into the replicated mempool. It limits the rate of the log: over time
-// a node proposes no more than blocks could take, and addresses take turns at that.
+// intake gets prechecked transactions into the replicated mempool. It limits the rate of the
+// log: over time a node proposes no more than blocks could take, and addresses take turns at that.
 type intake struct {
 	*machine
 	group *raft.Node
@@ -44,6 +44,7 @@ type intake struct {
 	queue   chan *callPart
 }
 
+// budget is how fast a node may propose one kind of transaction, and how much at a time.
 type budget struct {
 	rate     *fair.Limiter
 	proposed *semaphore.Weighted // bytes whose proposal has not had its outcome
@@ -58,7 +59,7 @@ func newBudget(perBlock int, blockTime time.Duration, bytesProposed int64) *budg
 	}
 }
 
-// part is a part of one call: one batch, some other transactions, or only the call's attempt.
+// callPart is a part of one call: one batch, some other transactions, or only the call's attempt.
 type callPart struct {
 	submission
 	call   *submitCall
@@ -139,7 +140,8 @@ func (in *intake) run(ctx context.Context) error {
 
 // gather waits for one part, and takes along those that are queued behind it.
 func (in *intake) gather(ctx context.Context) (parts []*callPart, command submitCommand) {
-	for size := 0; len(parts) == 0 || size < proposalBytes && len(in.queue) > 0; {
+	size := 0
+	for len(parts) == 0 || (size < proposalBytes && len(in.queue) > 0) {
 		p, stopped := receive(ctx, in.queue)
 		if stopped != nil {
 			return nil, nil

@@ -17,7 +17,7 @@ const (
 	minDownloadRate = 128 << 10
 )
 
-// checkpoints lends out copies of the rollup's state. Each comes to take as much memory
+// checkpoints leases out copies of the rollup's state. Each comes to take as much memory
 // as the state itself, so there are at most maxCheckpoints, and further callers share the
 // newest. Nobody joins the older one, so it is free once its readers are through. A reader
 // that keeps minDownloadRate is never cut off, however long its download.
@@ -32,7 +32,7 @@ type lease struct {
 	inTheWay atomic.Bool // a caller had to share a copy for lack of this one's room
 }
 
-// acquire returns a lease, which must be given back. It calls take for a new copy.
+// acquire returns a lease, which must be released. It calls take for a new copy.
 func (c *checkpoints) acquire(take func() (settlement.Checkpoint, error)) (*lease, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -266,7 +267,7 @@ func (c *meteredCall) Read(p []byte) (int, error) {
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		return 0, rpc.ToWire(protocol.Busy.With("the request was too slow, or had to make way for another"))
 	case c.read <= freeBytes || c.complete && n == 0:
-		return n, err
+		return n, err // as it is: callers compare it with io.EOF
 	}
 	if c.upload == nil {
 		c.upload = c.shares.uploads.Add(c.caller.Source(), 0, node.Aborter(c.ctx))
@@ -278,7 +279,7 @@ func (c *meteredCall) Read(p []byte) (int, error) {
 		return 0, rpc.ToWire(errCrowded)
 	}
 	if c.complete || !c.hasMessage(err) {
-		return n, err
+		return n, err // as it is: callers compare it with io.EOF
 	}
 	c.complete = true
 	if c.read > smallMessage {
@@ -290,7 +291,7 @@ func (c *meteredCall) Read(p []byte) (int, error) {
 			return 0, rpc.ToWire(err)
 		}
 	}
-	return n, err
+	return n, err // as it is: callers compare it with io.EOF
 }
 
 // hasMessage reports whether the request's message has arrived, given the last read's error.
@@ -336,7 +337,7 @@ func (c *meteredCall) Write(p []byte) (written int, err error) {
 func (c *meteredCall) writeInTurn(piece []byte) (int, error) {
 	end, err := c.turns.Begin(c.ctx, c.caller.Source())
 	if err != nil {
-		return 0, err
+		return 0, fmt.Errorf("waiting for a turn to write: %w", err)
 	}
 	defer end()
 	slow := time.AfterFunc(answerPieceTime*time.Duration(len(piece))/answerPiece, end)

@@ -73,7 +73,12 @@ func newMachine(running context.Context, halt context.CancelCauseFunc, genesis *
 ) *machine {
 	settler, origin := newSettler(genesis, workers, metrics)
 	m := &machine{
-		running: running, halt: halt, genesis: genesis, workers: workers, log: log, metrics: metrics,
+		running: running,
+		halt:    halt,
+		genesis: genesis,
+		workers: workers,
+		log:     log,
+		metrics: metrics,
 		scratch: disk.nullifiers,
 		settler: settler,
 		paid:    nullifiers.New(disk.nullifiers),
@@ -180,7 +185,8 @@ func (m *machine) findBatch(tx *protocol.Tx) (protocol.Height, bool) {
 	}
 	for _, block := range m.chain.Recent() {
 		if block.Inbox.Batch.Number > tx.Batch.Parent.Number {
-			return block.Height, slices.ContainsFunc(leadingBatches(block), func(posted *protocol.Tx) bool { return posted.ID == tx.ID })
+			isSame := func(posted *protocol.Tx) bool { return posted.ID == tx.ID }
+			return block.Height, slices.ContainsFunc(leadingBatches(block), isSame)
 		}
 	}
 	return 0, false
@@ -232,13 +238,16 @@ func (m *machine) reorg(c reorgCommand) (reorgAnswer, error) {
 		}
 		m.publish(before.minedAt)
 		m.waiters.answer(update.Results)
-		answer.newTip, answer.orphaned, answer.mined = m.chain.Tip().Head(), countTxs(update.Removed), countTxs(update.Added)
+		answer.newTip = m.chain.Tip().Head()
+		answer.orphaned = countTxs(update.Removed)
+		answer.mined = countTxs(update.Added)
 		for _, block := range update.Removed {
 			answer.removed = append(answer.removed, block.Header)
 		}
 		m.log.Info("reorg", "depth", c.order.Depth, "height", answer.newTip.Height, "orphaned", answer.orphaned, "mined", answer.mined)
 	}
-	m.reorgs = append(m.reorgs[max(0, len(m.reorgs)+1-rememberedReorgs):], answer)
+	excess := max(0, len(m.reorgs)+1-rememberedReorgs)
+	m.reorgs = append(m.reorgs[excess:], answer)
 	return answer, nil
 }
 
@@ -297,6 +306,8 @@ func (m *machine) readTip(read func(*bridge.Bridge)) error {
 }
 
 // view is the chain's blocks at one moment. It never changes.
+//
+// Invariant: recent[i] is block fixed.Height+1+i, and the last of them is the tip.
 type view struct {
 	fixed, tip protocol.Header
 	recent     []*protocol.Block // above fixed; the others are in history
@@ -304,8 +315,18 @@ type view struct {
 	replaced   chan struct{}     // closed once there is a newer view
 }
 
+// fixedView returns a view of the fixed blocks alone, and has no tip. It is for long work,
+// which must not keep the recent blocks in memory.
+func (m *machine) fixedView() *view { return &view{fixed: m.view.Load().fixed} }
+
 func (m *machine) publish(minedAt time.Time) {
-	v := &view{fixed: m.chain.Fixed(), tip: m.chain.Tip().Head(), recent: m.chain.Recent(), minedAt: minedAt, replaced: make(chan struct{})}
+	v := &view{
+		fixed:    m.chain.Fixed(),
+		tip:      m.chain.Tip().Head(),
+		recent:   m.chain.Recent(),
+		minedAt:  minedAt,
+		replaced: make(chan struct{}),
+	}
 	m.metrics.observe(&m.genesis.Params, m.chain.Tip())
 	if old := m.view.Swap(v); old != nil {
 		close(old.replaced)

@@ -26,8 +26,11 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 	}
 	histogram := func(name, help string) prometheus.Histogram {
 		return factory.NewHistogram(prometheus.HistogramOpts{
-			Namespace: "kestrel", Subsystem: role, Name: name, Help: help,
-			Buckets: []float64{.001, .01, .03, .1, .3, 1, 1.8, 2.2, 3, 5, 10, 30},
+			Namespace: "kestrel",
+			Subsystem: role,
+			Name:      name,
+			Help:      help,
+			Buckets:   []float64{.001, .01, .03, .1, .3, 1, 1.8, 2.2, 3, 5, 10, 30},
 		})
 	}
 	return &metrics{
@@ -52,8 +55,10 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 
 		unverifiedBytes: gauge("unverified_batch_bytes", "Posted batches whose signatures this node had yet to check, when it last proposed a block."),
 		throttledBlocks: factory.NewCounter(prometheus.CounterOpts{
-			Namespace: "kestrel", Subsystem: role, Name: "throttled_blocks_total",
-			Help: "Blocks in which this node gave batches less than their share, because it was behind with them.",
+			Namespace: "kestrel",
+			Subsystem: role,
+			Name:      "throttled_blocks_total",
+			Help:      "Blocks in which this node gave batches less than their share, because it was behind with them.",
 		}),
 		unindexedBlocks: gauge("index_missing_blocks", "Fixed blocks whose requests and payouts this node has yet to index."),
 		unindexedBurns:  gauge("index_missing_burns", "Final burns that this node cannot yet list and prove."),

@@ -9,9 +9,9 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// Hurry implements kestrelv1.BaseServiceHandler. It is a call for each block and
-// not a change of pace, so there is no state to replicate, the caller can wait for
-// whoever has to keep up, and a caller that dies leaves the chain as it should be.
+// Hurry implements kestrelv1.BaseServiceHandler. It mines the next block now, for `kestrel mine`.
+// It is a call for each block and not a change of block time, so there is no state to replicate,
+// the caller can wait for whoever has to keep up, and a caller that dies leaves the chain as it should be.
 func (s *service) Hurry(ctx context.Context, request *kestrelv1.HurryRequest) (*kestrelv1.HurryResponse, error) {
 	params := &s.genesis.Params
 	if !params.Development {
@@ -25,7 +25,9 @@ func (s *service) Hurry(ctx context.Context, request *kestrelv1.HurryRequest) (*
 		if err := s.settler.await(ctx, params.Eligible(next)); err != nil {
 			return nil, err
 		}
-		if _, err := (&miner{s.machine, s.group}).propose(ctx, &v.tip, time.Now()); err != nil {
+		m := &miner{machine: s.machine, group: s.group}
+		_, err := m.propose(ctx, &v.tip, time.Now())
+		if err != nil {
 			return nil, membership.Err(err)
 		}
 	}

@@ -86,7 +86,7 @@ func (m *miner) awaitStart(ctx context.Context, due time.Time) bool {
 func (m *miner) propose(ctx context.Context, tip *protocol.Header, now time.Time) (bool, error) {
 	result, err := m.group.Commit(ctx, m.nextBlock(tip, now).encode())
 	mined, _ := result.(bool)
-	return mined, err
+	return mined, err // as it is: membership.Err turns it into the answer to a client
 }
 
 // nextBlock returns the command for a block on tip, with as many batches as this node can keep up with.
@@ -97,7 +97,12 @@ func (m *machine) nextBlock(tip *protocol.Header, now time.Time) mineCommand {
 	if batchBytes != 0 {
 		m.metrics.throttledBlocks.Inc()
 	}
-	return mineCommand{height: tip.Height, fork: tip.Fork, timeMs: uint64(now.UnixMilli()), batchBytes: uint64(batchBytes)}
+	return mineCommand{
+		height:     tip.Height,
+		fork:       tip.Fork,
+		timeMs:     uint64(now.UnixMilli()),
+		batchBytes: uint64(batchBytes),
+	}
 }
 
 // nextDue counts from when a block was due, so that small delays do not add up.

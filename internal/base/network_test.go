@@ -143,7 +143,8 @@ func (n *network) check(err error) {
 
 func (n *network) env(i int) *node.Env {
 	env := node.NewEnv(n.apis[i], slog.New(slog.NewTextHandler(n.Output(), nil)).With("node", i))
-	env.Admin, env.Dial = node.TokenDigest(adminToken), n.dialer(i)
+	env.Admin = node.TokenDigest(adminToken)
+	env.Dial = n.dialer(i)
 	env.APIListener.Limits.Unread = cmp.Or(n.unread, env.APIListener.Limits.Unread)
 	env.APIListener.Plaintext = func(netip.Addr) bool { return true }
 	env.Listen = func(address string) (net.Listener, error) {

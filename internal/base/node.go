@@ -1,28 +1,10 @@
-// Package base is a base node. Every rule is in package chain; this package
-// replicates that machine, and adds the clock, the disk and the API.
-//
-// The mempool is replicated too. A transaction enters the log once, in a Submit
-// command, and a block is then a Mine command of a dozen bytes from which every
-// node makes the same block. A Reorg is a third command, and so is atomic.
-//
-//	calls -> intake --Submit--+
-//	         miner  --Mine----+-> replica -> machine -> view -> reads, subscribers
-//	         admin  --Reorg---+                 |
-//	                                 fixed blocks +-> settler (roots, 24 blocks later) -> burn log
-//	                                              +-> history (the archive, and its holes)    |
-//	                                              +-> indexer (old answers, unpaid burns) <---+
-//
-// Callers take turns by address (limits.go), and a transaction reaches the intake only if
-// this node's own mempool would take it (submit.go). The verifier checks the signatures in
-// batches as the view shows them, and the miner gives batches less room while it is behind.
-//
-// Each box has a goroutine of its own, and only the machine's changes the chain.
 package base
 
 import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"path/filepath"
 	"runtime"
@@ -55,7 +37,7 @@ type Config struct {
 	ID                 raft.ID
 	Members            []raft.Member
 	PeerListen         string       // host:port for the other members
-	Peers              []string     // API addresses of the other base nodes, to fill in old blocks
+	Peers              []string     // API addresses of the other base nodes, to backfill old blocks
 	ExitPage           http.Handler // served to browsers, so that a rider needs none of the operator's pages; may be nil
 	Workers            int          // cores for signatures and hashing; 0 means all
 	SnapshotAfterBytes int64        // 0 means the default
@@ -70,7 +52,7 @@ func groupName(chain protocol.Hash) string { return role + " " + chain.String() 
 func Create(dir string, chain protocol.Hash, id raft.ID, members []raft.Member) error {
 	lock, err := disk.Lock(dir, role, diskFormat, chain)
 	if err != nil {
-		return err
+		return fmt.Errorf("opening the data directory: %w", err)
 	}
 	return errors.Join(raft.Create(dir, groupName(chain), id, members), lock.Close())
 }
@@ -84,7 +66,7 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 func run(ctx context.Context, env *node.Env, cfg Config, mine func(*miner, context.Context) error) error {
 	lock, err := disk.Lock(cfg.Dir, role, diskFormat, cfg.Genesis.Chain)
 	if err != nil {
-		return err
+		return fmt.Errorf("opening the data directory: %w", err)
 	}
 	defer lock.Close()
 	if cfg.Workers <= 0 {
@@ -103,25 +85,35 @@ func run(ctx context.Context, env *node.Env, cfg Config, mine func(*miner, conte
 	m.settler.verified = loadVerified(filepath.Join(cfg.Dir, verifiedFile))
 	group, err := openGroup(env, cfg, m)
 	if err != nil {
-		return err
+		return fmt.Errorf("starting Raft: %w", err)
 	}
 	peers := client.NewBase(cfg.Peers, client.WithDial(env.Dial), env.Discover(role))
 	defer peers.Close()
 	s := newService(m, group, cmp.Or(cfg.shares, newShares(cfg.Workers)))
 
-	var parts sync.WaitGroup
-	for _, part := range []func(context.Context) error{
-		group.Run, m.settler.run, m.verifyPosted(), m.history.run, s.intake.run, s.catchUp, newServer(env, s, cfg.ExitPage).Run,
-		m.indexer.run, (&burnFetcher{machine: m, peers: peers}).run,
-		(&backfiller{m, peers}).run, m.scrub, func(ctx context.Context) error { return mine(&miner{m, group}, ctx) },
-	} {
-		parts.Go(func() {
+	parts := []func(context.Context) error{
+		group.Run,
+		m.settler.run,
+		m.verifyPosted(),
+		m.history.run,
+		s.intake.run,
+		s.catchUp,
+		newServer(env, s, cfg.ExitPage).Run,
+		m.indexer.run,
+		(&burnFetcher{machine: m, peers: peers}).run,
+		(&backfiller{machine: m, peers: peers}).run,
+		m.scrub,
+		func(ctx context.Context) error { return mine(&miner{machine: m, group: group}, ctx) },
+	}
+	var started sync.WaitGroup
+	for _, part := range parts {
+		started.Go(func() {
 			if err := part(running); err != nil {
 				halt(err)
 			}
 		})
 	}
-	parts.Wait()
+	started.Wait()
 	if cause := context.Cause(running); !errors.Is(cause, context.Cause(ctx)) {
 		env.Log.Error("the base node has halted", "error", cause)
 		return cause
@@ -132,13 +124,21 @@ func run(ctx context.Context, env *node.Env, cfg Config, mine func(*miner, conte
 func openGroup(env *node.Env, cfg Config, m *machine) (*raft.Node, error) {
 	listener, err := env.ListenForPeers(cfg.PeerListen)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("listening for peers on %s: %w", cfg.PeerListen, err)
 	}
 	return raft.Open(raft.Config{
-		ID: cfg.ID, Members: cfg.Members, Group: groupName(cfg.Genesis.Chain), Dir: cfg.Dir,
-		Listener: listener, Dial: env.Dial, Forward: true,
-		Heartbeat: raftHeartbeat, ElectionTimeout: electionTimeout, SnapshotAfterBytes: cfg.SnapshotAfterBytes,
-		Log: env.Log, Metrics: env.Metrics,
+		ID:                 cfg.ID,
+		Members:            cfg.Members,
+		Group:              groupName(cfg.Genesis.Chain),
+		Dir:                cfg.Dir,
+		Listener:           listener,
+		Dial:               env.Dial,
+		Forward:            true,
+		Heartbeat:          raftHeartbeat,
+		ElectionTimeout:    electionTimeout,
+		SnapshotAfterBytes: cfg.SnapshotAfterBytes,
+		Log:                env.Log,
+		Metrics:            env.Metrics,
 	}, m)
 }
 

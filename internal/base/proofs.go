@@ -27,7 +27,7 @@ const (
 func (s *service) GetExit(ctx context.Context, request *kestrelv1.GetExitRequest) (*kestrelv1.GetExitResponse, error) {
 	key, err := rpc.ParseKey(request.Key)
 	if err != nil {
-		return nil, err
+		return nil, err // as it is: its text is the answer to the client
 	}
 	markBrief(ctx)
 	response := &kestrelv1.GetExitResponse{}
@@ -64,7 +64,7 @@ func (s *service) GetExit(ctx context.Context, request *kestrelv1.GetExitRequest
 func (s *service) GetBurns(ctx context.Context, request *kestrelv1.GetBurnsRequest) (*kestrelv1.GetBurnsResponse, error) {
 	recipient, err := rpc.ParseKey(request.Recipient)
 	if err != nil {
-		return nil, err
+		return nil, err // as it is: its text is the answer to the client
 	}
 	if _, err := s.current(ctx); err != nil {
 		return nil, err
@@ -101,7 +101,8 @@ type listing struct {
 // The two then fit if the index had every payout that the chain has forgotten, and
 // every burn that the tip makes final.
 func (s *service) listBurns(ctx context.Context, list func() (txindex.Page, error), read func(*bridge.Bridge)) (*listing, error) {
-	for deadline := time.Now().Add(indexTimeout); ; {
+	deadline := time.Now().Add(indexTimeout)
+	for {
 		if err := takeTurn(ctx); err != nil { // it lasts through the proofs that follow
 			return nil, err
 		}
@@ -160,7 +161,7 @@ func (s *service) proveBurns(listed *listing) ([]*kestrelv1.FinalBurn, error) {
 func (s *service) GetRollupAccount(ctx context.Context, request *kestrelv1.GetRollupAccountRequest) (*kestrelv1.GetRollupAccountResponse, error) {
 	key, err := rpc.ParseKey(request.Key)
 	if err != nil {
-		return nil, err
+		return nil, err // as it is: its text is the answer to the client
 	}
 	if _, err := s.current(ctx); err != nil {
 		return nil, err

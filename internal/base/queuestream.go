@@ -67,7 +67,13 @@ func (in *Inline) QueuePages(from protocol.Height, fromIndex protocol.QueueIndex
 		return nil, nil
 	}
 	var pages []*kestrelv1.SubscribeQueueResponse
-	r := queueRange{from: from, to: v.fixed.Height, fromIndex: fromIndex, enough: limit, room: limit}
+	r := queueRange{
+		from:      from,
+		to:        v.fixed.Height,
+		fromIndex: fromIndex,
+		enough:    limit,
+		room:      limit,
+	}
 	for {
 		page, err := in.service.readQueue(v, r)
 		if err != nil {

@@ -51,7 +51,7 @@ func (s *service) GetBaseAccounts(ctx context.Context, request *kestrelv1.GetBas
 	}
 	keys, err := rpc.ParseEach(request.Keys, rpc.ParseKey)
 	if err != nil {
-		return nil, err
+		return nil, err // as it is: its text is the answer to the client
 	}
 	response := &kestrelv1.GetBaseAccountsResponse{}
 	return response, s.readTip(func(tip *bridge.Bridge) {

@@ -3,6 +3,7 @@ package base
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"path/filepath"
 
@@ -18,6 +19,9 @@ const (
 	queueReceiptsFile = "queue-receipts-1"
 
 	maxReceiptsPerCall = 256
+	// receiptsPerTurn keeps a turn about as short as the read of a block's piece: a receipt
+	// takes up to five reads of the disk (journal/decisions/088).
+	receiptsPerTurn = 16
 )
 
 // receiptTables say what became of each request. No rule and no exit needs them, so a
@@ -31,11 +35,11 @@ type receiptTables struct {
 func openReceiptTables(dir string, log *slog.Logger) (*receiptTables, error) {
 	byPosition, err := receipts.Open(filepath.Join(dir, receiptsFile))
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("receipts by position: %w", err)
 	}
 	byQueueIndex, err := receipts.Open(filepath.Join(dir, queueReceiptsFile))
 	if err != nil {
-		return nil, errors.Join(err, byPosition.Close())
+		return nil, errors.Join(fmt.Errorf("receipts by queue index: %w", err), byPosition.Close())
 	}
 	return &receiptTables{byPosition: byPosition, byQueueIndex: byQueueIndex, log: log}, nil
 }
@@ -150,13 +154,31 @@ func (s *service) GetReceipts(ctx context.Context, request *kestrelv1.GetReceipt
 		return nil, err
 	}
 	response := &kestrelv1.GetReceiptsResponse{Tip: rpc.Header(&v.tip)}
-	for _, position := range request.Positions {
-		response.Receipts = append(response.Receipts, s.readReceipt(v, s.receipts.byPosition, position, uint64(executed.Position)))
+	byPosition, err := s.readReceipts(ctx, s.receipts.byPosition, request.Positions, uint64(executed.Position))
+	if err != nil {
+		return nil, err
 	}
-	for _, index := range request.QueueIndexes {
-		response.Receipts = append(response.Receipts, s.readReceipt(v, s.receipts.byQueueIndex, index, uint64(header.Inbox.Processed)))
+	byQueueIndex, err := s.readReceipts(ctx, s.receipts.byQueueIndex, request.QueueIndexes, uint64(header.Inbox.Processed))
+	if err != nil {
+		return nil, err
 	}
+	response.Receipts = append(byPosition, byQueueIndex...)
 	return response, nil
+}
+
+// readReceipts begins in the turn that the caller has, and takes more as it goes.
+func (s *service) readReceipts(ctx context.Context, table *receipts.Table, numbers []uint64, end uint64) ([]*kestrelv1.BaseReceipt, error) {
+	v := s.fixedView()
+	found := make([]*kestrelv1.BaseReceipt, len(numbers))
+	for i, number := range numbers {
+		if i > 0 && i%receiptsPerTurn == 0 {
+			if err := takeTurn(ctx); err != nil {
+				return nil, err
+			}
+		}
+		found[i] = s.readReceipt(v, table, number, end)
+	}
+	return found, nil
 }
 
 // readReceipt returns a receipt from a table in which those below end have been executed.

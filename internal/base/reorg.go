@@ -36,7 +36,10 @@ func (s *service) Reorg(ctx context.Context, request *kestrelv1.ReorgRequest) (*
 		return nil, protocol.BadReorg.With("%s", answer.refusal)
 	}
 	response := &kestrelv1.ReorgResponse{
-		OldTip: rpc.Header(&answer.oldTip), NewTip: rpc.Header(&answer.newTip), Orphaned: answer.orphaned, Mined: answer.mined,
+		OldTip:   rpc.Header(&answer.oldTip),
+		NewTip:   rpc.Header(&answer.newTip),
+		Orphaned: answer.orphaned,
+		Mined:    answer.mined,
 	}
 	for i := range answer.removed {
 		response.Removed = append(response.Removed, rpc.Header(&answer.removed[i]))
@@ -61,18 +64,25 @@ func (s *service) parseReorg(ctx context.Context, request *kestrelv1.ReorgReques
 	}
 	if request.Id == "" {
 		rand.Read(c.id[:])
-	} else if c.id, err = protocol.ParseHash(request.Id); err != nil {
-		return c, err
+	} else {
+		c.id, err = protocol.ParseHash(request.Id)
+		if err != nil {
+			return c, err
+		}
 	}
 	forget, err := rpc.ParseEach(request.Forget, protocol.ParseHash)
 	if err != nil {
-		return c, err
+		return c, err // as it is: its text is the answer to the client
 	}
 	inject, faults, err := s.check(ctx, request.Inject)
 	c.timeMs = uint64(time.Now().UnixMilli())
 	c.order = chain.Reorg{
-		Depth: protocol.Height(request.Depth), Growth: protocol.Height(request.Growth),
-		Orphans: orphans, Seed: request.Seed, Forget: forget, Inject: inject,
+		Depth:   protocol.Height(request.Depth),
+		Growth:  protocol.Height(request.Growth),
+		Orphans: orphans,
+		Seed:    request.Seed,
+		Forget:  forget,
+		Inject:  inject,
 	}
 	return c, cmp.Or(err, cmp.Or(faults...))
 }

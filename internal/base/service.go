@@ -35,7 +35,13 @@ type service struct {
 }
 
 func newService(m *machine, group *raft.Node, shares *shares) *service {
-	return &service{machine: m, group: group, intake: newIntake(m, group), shares: shares, sequencerShares: newSequencerShares()}
+	return &service{
+		machine:         m,
+		group:           group,
+		intake:          newIntake(m, group),
+		shares:          shares,
+		sequencerShares: newSequencerShares(),
+	}
 }
 
 // current returns a view that has everything committed before the call (P8).
@@ -92,7 +98,10 @@ func (s *service) describe() *kestrelv1.GetNodeResponse {
 	tip := s.view.Load().tip
 	status := s.group.Status()
 	response := &kestrelv1.GetNodeResponse{
-		Role: role, Chain: s.genesis.Chain.String(), Height: uint64(tip.Height), Replica: membership.Describe(s.group),
+		Role:    role,
+		Chain:   s.genesis.Chain.String(),
+		Height:  uint64(tip.Height),
+		Replica: membership.Describe(s.group),
 	}
 	switch {
 	case status.Recovering != "":
@@ -105,7 +114,8 @@ func (s *service) describe() *kestrelv1.GetNodeResponse {
 		response.NotReady = s.indexer.whyNotReady()
 	}
 	if final, err := s.settler.commitment(s.genesis.Params.Eligible(tip.Height)); err == nil {
-		response.FinalHeight, response.StateRoot = uint64(final.Height), final.StateRoot.String()
+		response.FinalHeight = uint64(final.Height)
+		response.StateRoot = final.StateRoot.String()
 	}
 	return response
 }

@@ -61,7 +61,10 @@ func (p *progress) newest() *protocol.Commitment { return &p.commitments[len(p.c
 // newSettler also returns the commitment to the genesis.
 func newSettler(genesis *account.Genesis, workers parallel.Runner, metrics *metrics) (*settler, protocol.Commitment) {
 	s := &settler{
-		metrics: metrics, unpaced: workers, jobs: make(chan func() error, maxSettlerJobs), clones: make(chan chan settlement.Checkpoint),
+		metrics: metrics,
+		unpaced: workers,
+		jobs:    make(chan func() error, maxSettlerJobs),
+		clones:  make(chan chan settlement.Checkpoint),
 	}
 	s.keepBurns = func(*protocol.Commitment, []protocol.Burn) error { return nil }
 	s.keepReceipts = func(*blockReceipts) {}
@@ -120,7 +123,7 @@ func (s *settler) add(ctx context.Context, block *protocol.Block) error {
 		start := time.Now()
 		commitment, err := s.settle(block, verify, receipts)
 		if err != nil {
-			return err
+			return fmt.Errorf("settling block %d: %w", block.Height, err)
 		}
 		s.keys.Store(new(s.engine.State.Keys()))
 		s.verifier.settled(block.Height)

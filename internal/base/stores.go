@@ -39,7 +39,7 @@ func openStores(dir string, indexCacheBytes int64, log *slog.Logger) (stores, er
 	}
 	burns, err := openBurnLog(dir, log)
 	if err != nil {
-		return stores{}, err
+		return stores{}, fmt.Errorf("opening the burn log: %w", err)
 	}
 	records, err := txindex.Open(vfs.Default, filepath.Join(dir, indexDir), indexCacheBytes, log)
 	if err != nil {
@@ -50,13 +50,19 @@ func openStores(dir string, indexCacheBytes int64, log *slog.Logger) (stores, er
 		return stores{}, errors.Join(err, burns.Close(), records.Close())
 	}
 	scratch := nullifiers.Config{Scratch: nullifiers.TempFiles(dir)}
-	return stores{blocks: blocks, nullifiers: scratch, index: records, burns: burns, receipts: receipts}, nil
+	return stores{
+		blocks:     blocks,
+		nullifiers: scratch,
+		index:      records,
+		burns:      burns,
+		receipts:   receipts,
+	}, nil
 }
 
 func openBurnLog(dir string, log *slog.Logger) (*burnlog.Log, error) {
 	burns, err := burnlog.Open(disk.Dir(dir), burnLogDir)
 	if !errors.Is(err, burnlog.ErrDamaged) {
-		return burns, err
+		return burns, err // as it is: the caller says what was being opened
 	}
 	log.Warn("the burn log is damaged, and will be made again", "error", err)
 	if err := disk.Dir(dir).RemoveAll(burnLogDir); err != nil {

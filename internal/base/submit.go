@@ -94,11 +94,12 @@ func (s *service) check(ctx context.Context, encoded [][]byte) (txs []*protocol.
 	endTurn(ctx)
 	txs = make([]*protocol.Tx, len(encoded))
 	faults = make([]error, len(encoded))
-	bounds := []int{0}
+	bounds := []int{0} // part i is encoded[bounds[i]:bounds[i+1]]
 	size := 0
 	for i := range encoded {
 		size += len(encoded[i])
-		if i+1 == len(encoded) || i+1-bounds[len(bounds)-1] == partTxs || size >= partBytes {
+		count := i + 1 - bounds[len(bounds)-1]
+		if i+1 == len(encoded) || count == partTxs || size >= partBytes {
 			bounds = append(bounds, i+1)
 			size = 0
 		}
@@ -218,7 +219,8 @@ func (s *service) precheck(ctx context.Context, call *submitCall, all []*protoco
 				rest.places = append(rest.places, places[i])
 				continue
 			}
-			if !fenced && (o.waiting || o.Err != nil && protocol.CodeOf(o.Err).Class() == protocol.Refused) {
+			refused := o.Err != nil && protocol.CodeOf(o.Err).Class() == protocol.Refused
+			if !fenced && (o.waiting || refused) {
 				rest = nil
 				return
 			}

@@ -39,7 +39,8 @@ func (s *service) Subscribe(ctx context.Context, request *kestrelv1.SubscribeReq
 	if err != nil {
 		return err
 	}
-	for sure := true; ; { // that the view is current: a heartbeat needs that, and uses it up
+	sure := true // that the view is current: a heartbeat needs that, and uses it up
+	for {
 		if c.next <= s.view.Load().tip.Height { // so there is a message, whose sending ends the turn
 			if err := takeTurn(ctx); err != nil {
 				return err
@@ -86,7 +87,7 @@ func (s *service) awaitNewView(ctx context.Context, replaced <-chan struct{}) (s
 func (s *service) openCursor(ctx context.Context, request *kestrelv1.SubscribeRequest) (*cursor, error) {
 	known, err := rpc.ParseEach(request.Known[:min(len(request.Known), knownHashes)], protocol.ParseHash)
 	if err != nil {
-		return nil, err
+		return nil, err // as it is: its text is the answer to the client
 	}
 	d, err := resumeDownload(request.Resume)
 	if err != nil {
@@ -136,7 +137,9 @@ func (s *service) advance(c *cursor, v *view) (*kestrelv1.SubscribeResponse, err
 			c.known = append(c.known, v.recent[height-v.fixed.Height-1].Parent)
 		}
 	}
-	c.next, c.known = c.next+1, slices.Insert(c.known[:min(len(c.known), knownHashes-1)], 0, c.download.block)
+	c.next++
+	kept := c.known[:min(len(c.known), knownHashes-1)]
+	c.known = slices.Insert(kept, 0, c.download.block)
 	return message, nil
 }
 

@@ -13,7 +13,8 @@ type submitCall struct {
 	wait    bool           // for a block, not only for the mempool
 	results []chain.Result // one for each transaction of the call
 	waiters []waiter       // likewise; nil until one waits
-	// pending counts what is still to come: the handler's own work, proposals and blocks' answers.
+	// Invariant: pending > 0 until done is closed.
+	// It counts what is still to come: the handler's own work, proposals and blocks' answers.
 	pending int
 	done    chan struct{} // closed once that is 0
 	left    bool          // its handler wants no more results
@@ -21,7 +22,13 @@ type submitCall struct {
 }
 
 func newSubmitCall(transactions int, attempt attempt, wait bool) *submitCall {
-	return &submitCall{attempt: attempt, wait: wait, results: make([]chain.Result, transactions), pending: 1, done: make(chan struct{})}
+	return &submitCall{
+		attempt: attempt,
+		wait:    wait,
+		results: make([]chain.Result, transactions),
+		pending: 1,
+		done:    make(chan struct{}),
+	}
 }
 
 // waiters is the calls on this node that wait for a block. A call takes its
