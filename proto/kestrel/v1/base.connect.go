@@ -123,8 +123,8 @@ type BaseServiceClient interface {
 	Subscribe(context.Context, *SubscribeRequest) (*connect.ServerStreamForClient[SubscribeResponse], error)
 	// Reorg replaces the newest blocks. It needs the administrator's token.
 	Reorg(context.Context, *ReorgRequest) (*ReorgResponse, error)
-	// Hurry makes the next block now, without waiting for its time. It needs the
-	// administrator's token, and a development chain.
+	// Hurry mines the next block now, without waiting for its time, as `kestrel mine`
+	// does. It needs the administrator's token, and a development chain.
 	Hurry(context.Context, *HurryRequest) (*HurryResponse, error)
 }
 
@@ -488,8 +488,8 @@ type BaseServiceHandler interface {
 	Subscribe(context.Context, *SubscribeRequest, *connect.ServerStream[SubscribeResponse]) error
 	// Reorg replaces the newest blocks. It needs the administrator's token.
 	Reorg(context.Context, *ReorgRequest) (*ReorgResponse, error)
-	// Hurry makes the next block now, without waiting for its time. It needs the
-	// administrator's token, and a development chain.
+	// Hurry mines the next block now, without waiting for its time, as `kestrel mine`
+	// does. It needs the administrator's token, and a development chain.
 	Hurry(context.Context, *HurryRequest) (*HurryResponse, error)
 }
 

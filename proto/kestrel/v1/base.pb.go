@@ -2048,9 +2048,9 @@ func (x *GetBurnLogResponse) GetBurns() []byte {
 type SubmitRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Transactions [][]byte               `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
-	NoWait       bool                   `protobuf:"varint,2,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"` // answer as soon as they are safely in the pool
-	// A client that retries gives all its tries one random series, and numbers them
-	// from 0. A try that turns up after a later one then has no effect.
+	NoWait       bool                   `protobuf:"varint,2,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"` // answer as soon as they are safely in the mempool
+	// A client that retries gives all its attempts one random series, and numbers them
+	// in `try`, from 0. An attempt that turns up after a later one then has no effect.
 	Series        uint64 `protobuf:"fixed64,3,opt,name=series,proto3" json:"series,omitempty"`
 	Try           uint64 `protobuf:"varint,4,opt,name=try,proto3" json:"try,omitempty"`
 	unknownFields protoimpl.UnknownFields

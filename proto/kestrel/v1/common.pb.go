@@ -253,7 +253,7 @@ func (x *Header) GetBurnRoot() string {
 	return ""
 }
 
-// Proof places a leaf in a Merkle tree.
+// Proof places a leaf in a Merkle tree: it is an audit path of RFC 6962.
 type Proof struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`

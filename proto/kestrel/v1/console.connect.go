@@ -54,7 +54,7 @@ type ConsoleServiceClient interface {
 	Faucet(context.Context, *FaucetRequest) (*FaucetResponse, error)
 	// Reorg replaces the newest blocks with as many others.
 	Reorg(context.Context, *ConsoleReorgRequest) (*ReorgResponse, error)
-	// Censor replaces the last order. An empty one relents.
+	// Censor replaces the last order. An empty one ends the censorship.
 	Censor(context.Context, *ConsoleCensorRequest) (*GetConsoleResponse, error)
 	// SetOperator kills every sequencer replica and gateway, or starts them again.
 	SetOperator(context.Context, *SetOperatorRequest) (*GetConsoleResponse, error)
@@ -166,7 +166,7 @@ type ConsoleServiceHandler interface {
 	Faucet(context.Context, *FaucetRequest) (*FaucetResponse, error)
 	// Reorg replaces the newest blocks with as many others.
 	Reorg(context.Context, *ConsoleReorgRequest) (*ReorgResponse, error)
-	// Censor replaces the last order. An empty one relents.
+	// Censor replaces the last order. An empty one ends the censorship.
 	Censor(context.Context, *ConsoleCensorRequest) (*GetConsoleResponse, error)
 	// SetOperator kills every sequencer replica and gateway, or starts them again.
 	SetOperator(context.Context, *SetOperatorRequest) (*GetConsoleResponse, error)

@@ -334,7 +334,7 @@ func (UnimplementedMembershipServiceHandler) Vouch(context.Context, *VouchReques
 
 // CensorServiceClient is a client for the kestrel.v1.CensorService service.
 type CensorServiceClient interface {
-	// Censor replaces the last order. An empty one relents.
+	// Censor replaces the last order. An empty one ends the censorship.
 	Censor(context.Context, *CensorRequest) (*CensorResponse, error)
 }
 
@@ -374,7 +374,7 @@ func (c *censorServiceClient) Censor(ctx context.Context, req *CensorRequest) (*
 
 // CensorServiceHandler is an implementation of the kestrel.v1.CensorService service.
 type CensorServiceHandler interface {
-	// Censor replaces the last order. An empty one relents.
+	// Censor replaces the last order. An empty one ends the censorship.
 	Censor(context.Context, *CensorRequest) (*CensorResponse, error)
 }
 

@@ -21,8 +21,8 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// OrderRequest and OrderResponse travel on a line, as taps can: a bare connection
-// that a gateway keeps to every replica.
+// OrderRequest and OrderResponse travel on a framed connection, as taps can. A
+// gateway keeps one to every replica.
 type OrderRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`      // the gateway's own number, repeated in the answer

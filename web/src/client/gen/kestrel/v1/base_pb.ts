@@ -984,15 +984,15 @@ export type SubmitRequest = Message<"kestrel.v1.SubmitRequest"> & {
   transactions: Uint8Array[];
 
   /**
-   * answer as soon as they are safely in the pool
+   * answer as soon as they are safely in the mempool
    *
    * @generated from field: bool no_wait = 2;
    */
   noWait: boolean;
 
   /**
-   * A client that retries gives all its tries one random series, and numbers them
-   * from 0. A try that turns up after a later one then has no effect.
+   * A client that retries gives all its attempts one random series, and numbers them
+   * in `try`, from 0. An attempt that turns up after a later one then has no effect.
    *
    * @generated from field: fixed64 series = 3;
    */
@@ -1517,8 +1517,8 @@ export const BaseService: GenService<{
     output: typeof ReorgResponseSchema;
   },
   /**
-   * Hurry makes the next block now, without waiting for its time. It needs the
-   * administrator's token, and a development chain.
+   * Hurry mines the next block now, without waiting for its time, as `kestrel mine`
+   * does. It needs the administrator's token, and a development chain.
    *
    * @generated from rpc kestrel.v1.BaseService.Hurry
    */

@@ -109,7 +109,7 @@ export const HeaderSchema: GenMessage<Header> = /*@__PURE__*/
   messageDesc(file_kestrel_v1_common, 1);
 
 /**
- * Proof places a leaf in a Merkle tree.
+ * Proof places a leaf in a Merkle tree: it is an audit path of RFC 6962.
  *
  * @generated from message kestrel.v1.Proof
  */

@@ -214,7 +214,7 @@ export const ConsoleService: GenService<{
     output: typeof ReorgResponseSchema;
   },
   /**
-   * Censor replaces the last order. An empty one relents.
+   * Censor replaces the last order. An empty one ends the censorship.
    *
    * @generated from rpc kestrel.v1.ConsoleService.Censor
    */

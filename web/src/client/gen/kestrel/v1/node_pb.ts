@@ -419,7 +419,7 @@ export const MembershipService: GenService<{
  */
 export const CensorService: GenService<{
   /**
-   * Censor replaces the last order. An empty one relents.
+   * Censor replaces the last order. An empty one ends the censorship.
    *
    * @generated from rpc kestrel.v1.CensorService.Censor
    */
