@@ -6,15 +6,17 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/base"
 	"github.com/kestrel-transit/kestrel/internal/rules/bridge"
+	"github.com/kestrel-transit/kestrel/lab/bench/audit"
 	"github.com/kestrel-transit/kestrel/lab/oracle"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // fork is the observer's book of the base chain, kept from whichever node applies a
-// command first. Package model says which operations succeed; the sums and the
-// promises are worked out here.
+// command first. Package model says which operations succeed; the checker holds the
+// blocks to the promises, and what needs balances or a node's insides is worked out here.
 type fork struct {
-	frames     []*frame // the current fork, by height
+	frames     []*frame            // the current fork, by height
+	checker    *audit.ChainChecker // has seen the same fork
 	known      map[protocol.Hash]*frame
 	effects    map[protocol.Signature]effect // of the requests that succeeded on the current fork
 	executed   []protocol.Entry              // the longest run of the queue that any fork has processed
@@ -60,6 +62,10 @@ func (w *world) openBooks() {
 		frames: []*frame{origin}, known: map[protocol.Hash]*frame{origin.block.Hash(): origin},
 		effects: map[protocol.Signature]effect{},
 	}
+	burnsAfter := func(height protocol.Height) []protocol.Burn { return w.fork.frames[height].model.Rollup.Burns }
+	w.fork.checker = audit.NewChainChecker(w.genesis.Genesis, burnsAfter, func(promise audit.Promise, format string, args ...any) {
+		w.require(false, string(promise)+": "+format, args...)
+	})
 	w.readiness = readiness{sealedAt: map[protocol.Hash]protocol.Height{}, mined: map[protocol.Hash]bool{}}
 }
 
@@ -137,6 +143,7 @@ func (w *world) unwind(to protocol.Height) {
 		}
 	}
 	f.frames = f.frames[:to+1]
+	f.checker.Rewind(to)
 }
 
 func (w *world) extend(block *protocol.Block) {
@@ -161,10 +168,10 @@ func (w *world) extend(block *protocol.Block) {
 	w.require(block.Header == want, "P6: block %d has the header\n%+v\nand not\n%+v", block.Height, &block.Header, &want)
 	f.frames = append(f.frames, next)
 	f.known[block.Hash()] = next
+	f.checker.Add(block)
 	for _, tx := range block.Txs {
 		w.enter(next, tx)
 	}
-	w.require(!next.waitsSince(block.Height.Minus(w.params.Deadline)), "P3: entry %d has missed its deadline", next.processed)
 	w.checkSolvency(next)
 	w.checkQueue(next, len(parent.model.Queue))
 	w.checkWaits(parent.model, next.model)
@@ -197,7 +204,6 @@ func (f *frame) waitsSince(height protocol.Height) bool {
 }
 
 func (w *world) enter(f *frame, tx *protocol.Tx) {
-	height := f.block.Height
 	switch {
 	case tx.IsFallback():
 		w.tell("a %v for block %d is mined", tx.Kind, tx.Clock)
@@ -212,13 +218,8 @@ func (w *world) enter(f *frame, tx *protocol.Tx) {
 				w.execute(f, w.signedAs(op.Signature), 0)
 			}
 		}
-		w.require(!f.waitsSince(height.Minus(w.params.Deadline-w.params.Depths.FallbackLead)), "P3: a batch in block %d skips an overdue entry", height)
 	case tx.Claim != nil:
-		final := w.fork.frames[height.Minus(w.params.Depths.Finality)].model.Rollup.Burns
-		index := tx.Claim.Index
-		w.require(int(index) < len(final) && final[index] == tx.Claim.Burn, "P5: block %d pays a claim for no final burn", height)
-		w.require(!slices.Contains(f.claimed, index), "P5: burn %d is paid twice", index)
-		f.claimed = append(f.claimed, index)
+		f.claimed = append(f.claimed, tx.Claim.Index)
 		w.reach("claim paid")
 		w.noteClaim(f, &tx.Claim.Burn)
 	}
@@ -238,7 +239,6 @@ func (w *world) noteClaim(f *frame, burn *protocol.Burn) {
 func (w *world) advance(f *frame, clock protocol.Height) {
 	for ; f.waitsSince(clock); f.processed++ {
 		entry := &f.model.Queue[f.processed]
-		w.require(f.block.Height >= entry.Height+w.params.Depths.Finality, "P2: an entry of block %d is processed in block %d", entry.Height, f.block.Height)
 		credited := w.execute(f, &entry.Request, entry.Height)
 		w.require(credited || entry.Request.Kind != protocol.KindDeposit, "P2: deposit %d was not credited", f.processed)
 		if f.processed == len(w.fork.executed) {

@@ -299,7 +299,7 @@ func (c *answerCheck) claim(row int) {
 	h := c.history
 	answer := &h.Answers[row]
 	burn := &h.Outcomes[h.Original(row)]
-	_, paid := c.paid[protocol.BurnIndex(burn.Burn)]
+	paid := c.chain.Paid(protocol.BurnIndex(burn.Burn))
 	switch applied, code := h.Outcomes[row].Effect == Applied, h.Code(answer.Reason); {
 	case burn.Effect == Applied && !paid:
 		c.violations.add(Exits, "row %d claims a final burn, which was never paid", row)

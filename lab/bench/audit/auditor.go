@@ -17,11 +17,11 @@ type Auditor struct {
 	params     *protocol.Params
 	violations violations
 
-	seen    []Block                         // every block, on any fork
-	fork    []level                         // the current fork, by height
-	unfixed []*protocol.Block               // the blocks above the engine's height
-	paid    map[protocol.BurnIndex]struct{} // the burns claimed on this fork
-	reorgs  bool                            // some block came after a reorg
+	seen    []Block           // every block, on any fork
+	fork    []level           // the current fork, by height
+	unfixed []*protocol.Block // the blocks above the engine's height
+	chain   *ChainChecker
+	reorgs  bool // some block came after a reorg
 	rebases bool
 	// finalBurns is the most that any header has settled. In the middle of a reorg the tip has fewer.
 	finalBurns protocol.BurnIndex
@@ -41,14 +41,11 @@ type Block struct {
 	Canonical bool
 }
 
-// level is the auditor's own account of a fork, up to one block.
+// level is one block of the current fork.
 type level struct {
-	seen            int // the block's place in Auditor.seen
-	hash            protocol.Hash
-	locked, claimed protocol.Amount
-	queue           protocol.QueueMark
-	clock           protocol.Height
-	busy            protocol.Height // the last block that moved money or asked to
+	seen int // the block's place in Auditor.seen
+	hash protocol.Hash
+	busy protocol.Height // the last block that moved money or asked to
 }
 
 // credit is where the deposits of one block begin in the order of execution.
@@ -63,10 +60,15 @@ type Posted struct{ Bytes, Requests int }
 // New returns an auditor that awaits block 0.
 func New(history *History, run parallel.Runner) *Auditor {
 	engine := settlement.NewEngine(settlement.Genesis(history.Genesis), run).KeepBurns() // for the proofs that no follower gives
-	return &Auditor{
-		history: history, params: &history.Genesis.Params, paid: map[protocol.BurnIndex]struct{}{},
-		engine: engine, commitments: []protocol.Commitment{engine.Commit()}, model: newModel(history.Genesis),
+	a := &Auditor{
+		history:     history,
+		params:      &history.Genesis.Params,
+		engine:      engine,
+		commitments: []protocol.Commitment{engine.Commit()},
+		model:       newModel(history.Genesis),
 	}
+	a.chain = NewChainChecker(history.Genesis.Genesis, a.burnsAfter, a.violations.add)
+	return a
 }
 
 // Violate records a broken promise that the caller found.

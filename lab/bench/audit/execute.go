@@ -47,7 +47,7 @@ func (a *Auditor) execute(block *protocol.Block) error {
 		a.violations.add(Solvency, "after block %d balances are %d and burns %d; the model has %d and %d",
 			block.Height, commitment.Supply, commitment.Burned, m.supply, m.burned)
 	}
-	if waiting := a.fork[block.Height].queue.Length - block.Inbox.Processed; len(a.queue) != int(waiting) {
+	if waiting := a.chain.Queued(block.Height) - block.Inbox.Processed; len(a.queue) != int(waiting) {
 		a.violations.add(Forced, "after block %d, %d queue entries have no receipt, and the header says %d", block.Height, len(a.queue), waiting)
 	}
 	return err

@@ -173,7 +173,7 @@ func (h *attackRun) create() (err error) {
 	}
 	h.key = key
 	h.params = &h.genesis.Params
-	h.replay = newReplay(h.genesis, h.run)
+	h.replay = h.newReplay()
 	h.base = client.NewBase(file.BaseAPIs(), client.WithToken(token))
 	h.rawClients = newRawClients(file.BaseAPIs())
 	h.report.Accounts = accounts

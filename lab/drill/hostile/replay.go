@@ -1,10 +1,9 @@
 package hostile
 
 import (
-	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
-	"github.com/kestrel-transit/kestrel/internal/rules/account"
 	"github.com/kestrel-transit/kestrel/internal/rules/rollup"
 	"github.com/kestrel-transit/kestrel/internal/rules/settlement"
+	"github.com/kestrel-transit/kestrel/lab/bench/audit"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -15,15 +14,26 @@ type replay struct {
 	verify   settlement.SignatureVerifier
 	verdicts map[protocol.Hash][]bool // by the hash of the operations, which the batches of bad signatures share
 
+	checker    *audit.ChainChecker
+	burnCounts []int // after each block
+
 	posted []*Attack                 // what each payment or burn in a batch must come to, in order
 	queued map[protocol.Hash]*Attack // and each queue entry
 }
 
-func newReplay(genesis *account.Genesis, run parallel.Runner) *replay {
-	return &replay{
-		Engine: settlement.NewEngine(settlement.Genesis(genesis), run).KeepBurns(), verify: settlement.CheckSignatures(run),
-		verdicts: map[protocol.Hash][]bool{}, queued: map[protocol.Hash]*Attack{},
+func (h *attackRun) newReplay() *replay {
+	r := &replay{
+		Engine:     settlement.NewEngine(settlement.Genesis(h.genesis), h.run).KeepBurns(),
+		verify:     settlement.CheckSignatures(h.run),
+		verdicts:   map[protocol.Hash][]bool{},
+		burnCounts: []int{0},
+		queued:     map[protocol.Hash]*Attack{},
 	}
+	burnsAfter := func(height protocol.Height) []protocol.Burn { return r.Burns()[:r.burnCounts[height]] }
+	r.checker = audit.NewChainChecker(h.genesis.Genesis, burnsAfter, func(promise audit.Promise, format string, args ...any) {
+		h.fail(string(promise)+": "+format, args...)
+	})
+	return r
 }
 
 func (r *replay) judge(state *rollup.State, batch *protocol.Tx) []bool {
@@ -44,10 +54,14 @@ func (h *attackRun) finalize(height protocol.Height) {
 		if !h.check(err) {
 			return
 		}
+		h.replay.checker.Add(block)
 		commitment, err := h.replay.Settle(block, h.replay.judge, func(batch *protocol.Tx, receipt rollup.Receipt) {
 			h.judgeReceipt(block.Height, batch, &receipt)
 		})
-		h.check(err)
+		if !h.check(err) {
+			return
+		}
+		h.replay.burnCounts = append(h.replay.burnCounts, len(h.replay.Burns()))
 		h.require(block.Height < settled.Height || commitment == settled, "P6: the base nodes settle %+v, and a replay gives %+v", settled, commitment)
 	}
 }
@@ -58,8 +72,9 @@ func (h *attackRun) judgeReceipt(height protocol.Height, batch *protocol.Tx, rec
 		id := receipt.Request.ID(h.genesis.Chain)
 		attack = r.queued[id]
 		delete(r.queued, id)
-		h.require(height >= receipt.QueuedAt+protocol.FinalityDepth, "P2: block %d processes an entry of block %d", height, receipt.QueuedAt)
-		h.require(height <= receipt.QueuedAt+h.params.Deadline, "P3: an entry of block %d had to wait for block %d", receipt.QueuedAt, height)
+		// The checker has held the batch to P2 and P3. They hold for the entry too if it ran with that batch.
+		onTime := r.checker.Processed(height-1) <= receipt.QueueIndex && receipt.QueueIndex < r.checker.Processed(height)
+		h.require(onTime, "P2, P3: entry %d, of block %d, ran in block %d, whose batches do not reach it", receipt.QueueIndex, receipt.QueuedAt, height)
 		for _, exit := range h.exits {
 			if exit.id == id {
 				exit.Processed = height
