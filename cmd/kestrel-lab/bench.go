@@ -99,6 +99,16 @@ func (a *app) runBench(command *cobra.Command, f *benchFlags) error {
 	if err := f.parse(); err != nil {
 		return err
 	}
+	// First, since a large workload takes minutes to generate.
+	if f.Cluster == "" && !f.prepare {
+		program, remove, err := a.findKestrel(command.Context())
+		if err != nil {
+			return err
+		}
+		defer remove()
+		f.Local.Binary = program
+	}
+
 	temporary := f.Out == ""
 	if temporary {
 		var err error
@@ -120,15 +130,6 @@ func (a *app) runBench(command *cobra.Command, f *benchFlags) error {
 			return err // as it is: Prepare says what it was doing
 		}
 		return a.Print(map[string]any{"init": arguments}, "Make a cluster for it, adding your own addresses, with:\n  kestrel init %s", arguments)
-	}
-
-	if f.Cluster == "" {
-		program, remove, err := a.findKestrel(command.Context())
-		if err != nil {
-			return err
-		}
-		defer remove()
-		f.Local.Binary = program
 	}
 
 	f.Progress = a.benchNotes()
