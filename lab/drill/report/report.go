@@ -6,6 +6,7 @@ package report
 import (
 	"bytes"
 	_ "embed"
+	"fmt"
 	"html/template"
 	"os"
 	"path/filepath"
@@ -55,19 +56,26 @@ type Row struct {
 var pageSource string
 
 var pageTemplate = template.Must(template.New(File).Funcs(template.FuncMap{
-	"svg": func(p Plot) template.HTML { return template.HTML(p.SVG()) }, // which escapes its own text
+	"svg": func(p Plot) (template.HTML, error) {
+		svg, err := p.SVG() // which escapes its own text
+		return template.HTML(svg), err
+	},
 }).Parse(pageSource))
 
 // Write puts the page and its plots in dir.
 func (p *Page) Write(dir string) error {
 	for _, plot := range p.Plots {
-		if err := os.WriteFile(filepath.Join(dir, plot.Name+".svg"), []byte(plot.SVG()), 0o644); err != nil {
+		svg, err := plot.SVG()
+		if err != nil {
 			return err
+		}
+		if err := os.WriteFile(filepath.Join(dir, plot.Name+".svg"), []byte(svg), 0o644); err != nil {
+			return fmt.Errorf("saving the plot %s: %w", plot.Name, err)
 		}
 	}
 	var page bytes.Buffer
 	if err := pageTemplate.Execute(&page, p); err != nil {
-		return err
+		return fmt.Errorf("filling in the page: %w", err)
 	}
 	return os.WriteFile(filepath.Join(dir, File), page.Bytes(), 0o644)
 }
