@@ -2,40 +2,21 @@ package report
 
 import (
 	"fmt"
-	"image/color"
+	"html"
 	"math"
-	"strconv"
 	"strings"
-
-	"gonum.org/v1/plot"
-	"gonum.org/v1/plot/font"
-	"gonum.org/v1/plot/plotter"
-	"gonum.org/v1/plot/text"
-	"gonum.org/v1/plot/vg"
-	"gonum.org/v1/plot/vg/draw"
-	"gonum.org/v1/plot/vg/vgsvg"
 )
 
-// The layout of a plot, in points.
+// The layout of a plot, in pixels.
 const (
-	width, height = 720, 250
-	legendWidth   = 150
-	// markRows is how many labels of marks may stand above one another.
-	markRows = 4
+	width, height = 960, 330
+	left, right   = 56, width - 16
+	top, bottom   = 64, height - 40
+	letterWidth   = 6.6 // enough for any sans-serif at 12 pixels
+	markRows      = 4
 )
 
-var (
-	lineColours = []color.Color{rgb(0x1f6feb), rgb(0xe07b00), rgb(0x1a8f5a), rgb(0x8250df), rgb(0x7b8794)}
-	gridColour  = rgb(0xe0e4e8)
-	shadeColour = rgb(0xeceff3)
-	limitColour = rgb(0x52606d)
-	markColour  = rgb(0xc62828)
-	sansSerif   = font.Font{Typeface: "Liberation", Variant: "Sans"}
-)
-
-func rgb(hex uint32) color.Color {
-	return color.RGBA{R: uint8(hex >> 16), G: uint8(hex >> 8), B: uint8(hex), A: 0xff}
-}
+var colours = []string{"#1f6feb", "#e07b00", "#1a8f5a", "#8250df", "#7b8794"}
 
 // Plot is some lines over one span of time.
 type Plot struct {
@@ -73,191 +54,150 @@ type Shade struct {
 	Label    string
 }
 
-// SVG returns the plot as a document that can also be put straight into HTML.
-func (p *Plot) SVG() (string, error) {
-	figure := p.newFigure()
-	legend := plot.NewLegend()
-	legend.Top = true
-	legend.Left = true
-	legend.TextStyle.Font = font.From(sansSerif, 9)
-	bottom := figure.Y.Min
-	top := figure.Y.Max
-
-	for i, shade := range p.visibleShades() {
-		area := &plotter.Polygon{Color: shadeColour}
-		area.XYs = []plotter.XYs{{{X: shade.From, Y: bottom}, {X: shade.To, Y: bottom}, {X: shade.To, Y: top}, {X: shade.From, Y: top}}}
-		figure.Add(area)
-		if i == 0 {
-			legend.Add(p.Shades[0].Label, area)
-		}
-	}
-	figure.Add(&plotter.Grid{Horizontal: draw.LineStyle{Color: gridColour, Width: 0.75}})
-	for i, line := range p.Lines {
-		style := draw.LineStyle{Color: lineColours[i%len(lineColours)], Width: 1.4}
-		legend.Add(line.Label, &plotter.Line{LineStyle: style})
-		for _, run := range p.unbrokenRuns(line, bottom, top) {
-			figure.Add(p.plotterOf(run, style))
-		}
-	}
-	figure.Add(rules{p})
-
-	svg := vgsvg.New(width, height)
-	canvas := draw.New(svg)
-	figure.Draw(draw.Crop(canvas, 0, -legendWidth, 0, 0))
-	legend.Draw(draw.Crop(canvas, width-legendWidth+8, 0, 0, -20))
-	var document strings.Builder
-	if _, err := svg.WriteTo(&document); err != nil {
-		return "", fmt.Errorf("drawing the plot %s: %w", p.Name, err)
-	}
-	_, element, _ := strings.Cut(document.String(), "<svg") // HTML has no place for an XML declaration
-	return "<svg" + element, nil
+// canvas is a plot being drawn.
+type canvas struct {
+	strings.Builder
+	*Plot
+	x, y axis
 }
 
-// newFigure returns the title and the axes.
-func (p *Plot) newFigure() *plot.Plot {
-	figure := plot.New()
-	figure.Title.Text = p.Title
-	figure.Title.TextStyle.Font = font.From(sansSerif, 12)
-	figure.Title.Padding = 6
-	figure.X.Label.Text = p.XLabel
-	figure.X.Min = p.From
-	figure.X.Max = max(p.To, p.From+1)
-	figure.Y.Min, figure.Y.Max = p.verticalRange()
-	figure.Y.Tick.Marker = shortTicks{plot.DefaultTicks{}}
-	if p.Log {
-		figure.Y.Scale = plot.LogScale{}
-		figure.Y.Tick.Marker = shortTicks{plot.LogTicks{}}
+// SVG returns the plot as a document that can also be put straight into HTML.
+func (p *Plot) SVG() string {
+	c := &canvas{Plot: p, x: axis{low: p.From, high: max(p.To, p.From+1), first: left, last: right}, y: p.verticalAxis()}
+	fmt.Fprintf(c, `<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %d %d" role="img" font-family="system-ui, sans-serif" font-size="12">`+"\n", width, height)
+	fmt.Fprintf(c, `<title>%s</title><rect width="100%%" height="100%%" fill="#fff"/>`+"\n", html.EscapeString(p.Title))
+	c.text(0, 18, `font-size="16" font-weight="600" fill="#1f2933"`, p.Title)
+	for _, shade := range p.Shades {
+		from := c.x.pixel(shade.From)
+		to := c.x.pixel(shade.To)
+		fmt.Fprintf(c, `<rect x="%.1f" y="%d" width="%.1f" height="%d" fill="#f0f2f5"/>`+"\n", from, top, to-from, bottom-top)
 	}
-	for _, axis := range []*plot.Axis{&figure.X, &figure.Y} {
-		axis.Label.TextStyle.Font = font.From(sansSerif, 9)
-		axis.Tick.Label.Font = font.From(sansSerif, 9)
+	c.drawGrid()
+	for i, line := range p.Lines {
+		c.drawLine(line, colours[i%len(colours)])
 	}
-	return figure
+	c.drawMarks()
+	c.drawLegend()
+	return c.String() + "</svg>\n"
 }
 
 func (p *Plot) shows(x float64) bool { return p.From <= x && x <= p.To }
 
-// verticalRange covers the limits and every finite value. A logarithmic one ends at powers of ten.
-func (p *Plot) verticalRange() (bottom, top float64) {
-	bottom = 1
-	top = 1
+func (p *Plot) verticalAxis() axis {
+	a := axis{high: 1, first: bottom, last: top, log: p.Log}
+	if p.Log {
+		a.low = 1
+	}
 	for _, limit := range p.Limits {
-		top = max(top, limit.At)
+		a.high = max(a.high, 1.1*limit.At)
 	}
 	for _, line := range p.Lines {
 		for _, point := range line.Points {
 			if p.shows(point.X) && point.Y > 0 && !math.IsInf(point.Y, 0) {
-				bottom = min(bottom, point.Y)
-				top = max(top, point.Y)
+				a.low = min(a.low, point.Y)
+				a.high = max(a.high, point.Y)
 			}
 		}
 	}
-	top *= 1.1
-	if !p.Log {
-		return 0, top
-	}
-	return math.Pow(10, math.Floor(math.Log10(bottom))), math.Pow(10, math.Ceil(math.Log10(top)))
+	return a.widen()
 }
 
-func (p *Plot) visibleShades() (visible []Shade) {
-	for _, shade := range p.Shades {
-		if shade.From < p.To && shade.To > p.From {
-			visible = append(visible, Shade{From: max(shade.From, p.From), To: min(shade.To, p.To)})
-		}
-	}
-	return visible
+func (c *canvas) text(x, y float64, attributes, text string) {
+	fmt.Fprintf(c, `<text x="%.1f" y="%.1f" %s>%s</text>`+"\n", x, y, attributes, html.EscapeString(text))
 }
 
-// unbrokenRuns splits a line at its gaps, and puts what is off the scale on the edge.
-// The library takes only finite values, and only positive ones on a logarithmic scale.
-func (p *Plot) unbrokenRuns(line Line, bottom, top float64) (runs []plotter.XYs) {
-	broken := true
+func (c *canvas) rule(x1, y1, x2, y2 float64, attributes string) {
+	fmt.Fprintf(c, `<path d="M%.1f %.1fL%.1f %.1f" %s/>`+"\n", x1, y1, x2, y2, attributes)
+}
+
+func (c *canvas) drawGrid() {
+	for _, value := range c.y.ticks() {
+		y := c.y.pixel(value)
+		c.rule(left, y, right, y, `stroke="#e0e4e8"`)
+		c.text(left-8, y+4, `text-anchor="end" fill="#616e7c"`, short(value))
+	}
+	for _, value := range c.x.ticks() {
+		x := c.x.pixel(value)
+		c.rule(x, bottom, x, bottom+4, `stroke="#9aa5b1"`)
+		c.text(x, bottom+18, `text-anchor="middle" fill="#616e7c"`, short(value))
+	}
+	c.text((left+right)/2, height-4, `text-anchor="middle" fill="#616e7c"`, c.XLabel)
+}
+
+func (c *canvas) drawLine(line Line, colour string) {
+	var path strings.Builder
+	var lastX, lastY float64
+	drawing := false
 	for _, point := range line.Points {
-		if math.IsNaN(point.Y) || !p.shows(point.X) {
-			broken = true
+		if math.IsNaN(point.Y) || !c.shows(point.X) {
+			drawing = false
 			continue
 		}
-		if broken {
-			runs = append(runs, nil)
-			broken = false
-		}
-		last := len(runs) - 1
-		runs[last] = append(runs[last], plotter.XY{X: point.X, Y: min(max(point.Y, bottom), top)})
-	}
-	return runs
-}
-
-func (p *Plot) plotterOf(run plotter.XYs, style draw.LineStyle) plot.Plotter {
-	if len(run) == 1 {
-		return &plotter.Scatter{XYs: run, GlyphStyle: draw.GlyphStyle{Color: style.Color, Radius: style.Width, Shape: draw.CircleGlyph{}}}
-	}
-	line := &plotter.Line{XYs: run, LineStyle: style}
-	if p.Steps {
-		line.StepStyle = plotter.PostStep
-	}
-	return line
-}
-
-// rules draws a plot's limits and marks.
-type rules struct{ of *Plot }
-
-// Plot gives each mark's label the first row in which it covers no other.
-func (r rules) Plot(c draw.Canvas, figure *plot.Plot) {
-	toX, toY := figure.Transforms(&c)
-	label := figure.X.Tick.Label
-	label.Color = limitColour
-	label.XAlign = text.XRight
-	label.YAlign = text.YBottom
-	for _, limit := range r.of.Limits {
-		y := toY(limit.At)
-		c.StrokeLine2(draw.LineStyle{Color: limitColour, Width: 0.75, Dashes: []vg.Length{1.5, 3}}, c.Min.X, y, c.Max.X, y)
-		c.FillText(label, vg.Point{X: c.Max.X, Y: y + 2}, limit.Label)
-	}
-
-	label.Color = markColour
-	label.XAlign = text.XLeft
-	label.YAlign = text.YTop
-	var taken [markRows]vg.Length
-	for _, mark := range r.of.Marks {
-		if !r.of.shows(mark.At) {
+		x := c.x.pixel(point.X)
+		y := c.y.pixel(point.Y)
+		switch {
+		case !drawing:
+			fmt.Fprintf(&path, "M%.1f %.1fh0", x, y) // so that a lone point shows as a dot
+		case math.Abs(x-lastX)+math.Abs(y-lastY) < 1:
 			continue
+		case c.Steps:
+			fmt.Fprintf(&path, "H%.1fV%.1f", x, y)
+		default:
+			fmt.Fprintf(&path, "L%.1f %.1f", x, y)
 		}
-		x := toX(mark.At)
-		c.StrokeLine2(draw.LineStyle{Color: markColour, Width: 0.6, Dashes: []vg.Length{3, 2}}, x, c.Min.Y, x, c.Max.Y)
-		length := label.Width(mark.Label)
-		start := min(x+3, c.Max.X-length)
-		for row := range markRows {
+		lastX = x
+		lastY = y
+		drawing = true
+	}
+	fmt.Fprintf(c, `<path d="%s" fill="none" stroke="%s" stroke-width="1.8" stroke-linejoin="round" stroke-linecap="round"/>`+"\n", path.String(), colour)
+}
+
+// drawMarks gives each label the first row in which it covers no other.
+func (c *canvas) drawMarks() {
+	const halo = ` stroke="#fff" stroke-width="3" paint-order="stroke"`
+	for _, limit := range c.Limits {
+		y := c.y.pixel(limit.At)
+		c.rule(left, y, right, y, `stroke="#52606d" stroke-dasharray="2 4"`)
+		c.text(right, y-5, `text-anchor="end" fill="#52606d"`+halo, limit.Label)
+	}
+	for _, mark := range c.Marks {
+		if x := c.x.pixel(mark.At); c.shows(mark.At) {
+			c.rule(x, top-14, x, bottom, `stroke="#c62828" stroke-dasharray="4 3" opacity=".7"`)
+		}
+	}
+	var taken [markRows]float64
+	for _, mark := range c.Marks {
+		start := c.x.pixel(mark.At) + 4
+		length := letterWidth * float64(len(mark.Label))
+		anchor := start
+		attributes := `fill="#c62828"`
+		if start+length > width {
+			start, anchor, attributes = start-8-length, start-8, `text-anchor="end" fill="#c62828"`
+		}
+		for row := 0; row < markRows && c.shows(mark.At); row++ {
 			if taken[row] <= start {
 				taken[row] = start + length
-				c.FillText(label, vg.Point{X: start, Y: c.Max.Y - 11*vg.Length(row)}, mark.Label)
+				c.text(anchor, float64(top-4+15*row), attributes+halo, mark.Label)
 				break
 			}
 		}
 	}
 }
 
-// shortTicks writes 2500000 as 2.5M.
-type shortTicks struct{ plot.Ticker }
-
-func (s shortTicks) Ticks(low, high float64) []plot.Tick {
-	ticks := s.Ticker.Ticks(low, high)
-	for i, tick := range ticks {
-		if !tick.IsMinor() {
-			ticks[i].Label = short(tick.Value)
+func (c *canvas) drawLegend() {
+	x := float64(left)
+	entry := func(stroke, label string) {
+		c.rule(x, 34, x+18, 34, stroke)
+		c.text(x+24, 38, `fill="#323f4b"`, label)
+		x += 42 + letterWidth*float64(len(label))
+	}
+	for i, line := range c.Lines {
+		entry(`stroke-width="3" stroke="`+colours[i%len(colours)]+`"`, line.Label)
+	}
+	for _, shade := range c.Shades {
+		if shade.From < c.To && shade.To > c.From {
+			entry(`stroke-width="12" stroke="#e6e9ed"`, c.Shades[0].Label)
+			break
 		}
 	}
-	return ticks
-}
-
-func short(value float64) string {
-	suffix := ""
-	if math.Abs(value) >= 10_000 {
-		for _, larger := range []string{"k", "M", "G", "T"} {
-			if math.Abs(value) >= 1000 {
-				value /= 1000
-				suffix = larger
-			}
-		}
-	}
-	return strconv.FormatFloat(value, 'g', 6, 64) + suffix
 }

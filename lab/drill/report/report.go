@@ -6,7 +6,6 @@ package report
 import (
 	"bytes"
 	_ "embed"
-	"fmt"
 	"html/template"
 	"os"
 	"path/filepath"
@@ -56,26 +55,19 @@ type Row struct {
 var pageSource string
 
 var pageTemplate = template.Must(template.New(File).Funcs(template.FuncMap{
-	"svg": func(p Plot) (template.HTML, error) {
-		svg, err := p.SVG() // which escapes its own text
-		return template.HTML(svg), err
-	},
+	"svg": func(p Plot) template.HTML { return template.HTML(p.SVG()) }, // which escapes its own text
 }).Parse(pageSource))
 
 // Write puts the page and its plots in dir.
 func (p *Page) Write(dir string) error {
 	for _, plot := range p.Plots {
-		svg, err := plot.SVG()
-		if err != nil {
+		if err := os.WriteFile(filepath.Join(dir, plot.Name+".svg"), []byte(plot.SVG()), 0o644); err != nil {
 			return err
-		}
-		if err := os.WriteFile(filepath.Join(dir, plot.Name+".svg"), []byte(svg), 0o644); err != nil {
-			return fmt.Errorf("saving the plot %s: %w", plot.Name, err)
 		}
 	}
 	var page bytes.Buffer
 	if err := pageTemplate.Execute(&page, p); err != nil {
-		return fmt.Errorf("filling in the page: %w", err)
+		return err
 	}
 	return os.WriteFile(filepath.Join(dir, File), page.Bytes(), 0o644)
 }

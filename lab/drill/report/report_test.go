@@ -5,6 +5,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -32,6 +33,22 @@ func TestAwkwardPlotsAreStillWellFormed(t *testing.T) {
 			if strings.Contains(string(text), bad) {
 				t.Errorf("%s contains %s", name, bad)
 			}
+		}
+	}
+}
+
+func TestTicksAreRoundAndCoverTheValues(t *testing.T) {
+	for want, a := range map[string]axis{
+		"0 200k 400k 600k 800k 1M": {high: 940_000},
+		"0 0.2 0.4 0.6 0.8 1":      {high: 1},
+		"0.1 1 10 100 1000 10k":    {low: 0.4, high: 6000, log: true},
+	} {
+		var labels []string
+		for _, tick := range a.widen().ticks() {
+			labels = append(labels, short(tick))
+		}
+		if !slices.Equal(labels, strings.Fields(want)) {
+			t.Errorf("%+v has the ticks %v, not %s", a, labels, want)
 		}
 	}
 }
