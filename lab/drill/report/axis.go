@@ -23,7 +23,8 @@ func (a axis) widen() axis {
 		return a
 	}
 	step := a.step()
-	a.low, a.high = math.Floor(a.low/step)*step, math.Ceil(a.high/step)*step
+	a.low = math.Floor(a.low/step) * step
+	a.high = math.Ceil(a.high/step) * step
 	return a
 }
 

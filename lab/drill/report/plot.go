@@ -172,7 +172,10 @@ func (c *canvas) drawMarks() {
 		anchor := start
 		attributes := `fill="#c62828"`
 		if start+length > width {
-			start, anchor, attributes = start-8-length, start-8, `text-anchor="end" fill="#c62828"`
+			// The label goes to the left of its mark.
+			anchor = start - 8
+			start = anchor - length
+			attributes = `text-anchor="end" fill="#c62828"`
 		}
 		for row := 0; row < markRows && c.shows(mark.At); row++ {
 			if taken[row] <= start {

@@ -1,11 +1,12 @@
 // Package report writes the page that a drill leaves behind: one HTML file that
 // needs no script and no network, and each of its plots as an SVG file as well.
-// It knows nothing of what the figures mean.
+// It knows nothing of what the figures mean. journal/decisions/093 says why it uses no plotting library.
 package report
 
 import (
 	"bytes"
 	_ "embed"
+	"fmt"
 	"html/template"
 	"os"
 	"path/filepath"
@@ -62,12 +63,12 @@ var pageTemplate = template.Must(template.New(File).Funcs(template.FuncMap{
 func (p *Page) Write(dir string) error {
 	for _, plot := range p.Plots {
 		if err := os.WriteFile(filepath.Join(dir, plot.Name+".svg"), []byte(plot.SVG()), 0o644); err != nil {
-			return err
+			return fmt.Errorf("saving the plot %s: %w", plot.Name, err)
 		}
 	}
 	var page bytes.Buffer
 	if err := pageTemplate.Execute(&page, p); err != nil {
-		return err
+		return fmt.Errorf("filling in the page: %w", err)
 	}
 	return os.WriteFile(filepath.Join(dir, File), page.Bytes(), 0o644)
 }
