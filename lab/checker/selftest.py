@@ -414,6 +414,8 @@ def main(directory):
         results.append((f"{rule} is caught, with the chain", rule in check(record, iter(export)).counts))
     for what, passed in results:
         print("ok    " if passed else "FAILED", what)
+    if not has_reads:
+        print(f"not tried: {len(READER_CASES)} cases that need the files of reader.py, from a run on a cluster that it can read")
     return not all(passed for _, passed in results)
 
 

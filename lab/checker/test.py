@@ -1,0 +1,47 @@
+#!/usr/bin/env python3
+"""Test the checker, and test Kestrel with it. `make test-checker` runs this.
+
+    test.py KESTREL_LAB
+
+It plays a specimen for selftest.py to doctor, and then a workload full of faults for check.py.
+The records are kept if anything fails.
+"""
+
+import shutil
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+FAULTY = "fare-dodgers"  # kills, pauses, a partition, a reorg and a lost disk, in 24 s
+
+
+def passes(script, *arguments):
+    print(script, *arguments, flush=True)
+    return subprocess.run([sys.executable, "-B", HERE / script, *arguments]).returncode == 0
+
+
+def plays(kestrel_lab, name, directory):
+    if passes("play.py", kestrel_lab, name, directory):
+        return True
+    log = directory / "bench.log"
+    if log.exists():
+        print(log.read_text())
+    return False
+
+
+def main(kestrel_lab):
+    records = Path(tempfile.mkdtemp(prefix="kestrel-checker-"))
+    specimen = records / "specimen"
+    faulty = records / FAULTY
+    passed = (plays(kestrel_lab, "specimen", specimen) and passes("selftest.py", specimen)
+              and plays(kestrel_lab, FAULTY, faulty) and passes("check.py", faulty, "--chain", faulty / "chain.bin"))
+    if not passed:
+        return f"FAILED: the records are in {records}"
+    shutil.rmtree(records)
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main(sys.argv[1]) if len(sys.argv) == 2 else __doc__)
