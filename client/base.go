@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 
@@ -46,12 +47,15 @@ func (b *Base) Chain(ctx context.Context) (protocol.Params, protocol.Header, err
 	}
 	params, err := protocol.DecodeParams(response.Params)
 	if err != nil {
-		return protocol.Params{}, protocol.Header{}, err
+		return protocol.Params{}, protocol.Header{}, fmt.Errorf("reading the chain's parameters: %w", err)
 	}
 	chain := params.Chain()
 	b.chain.CompareAndSwap(nil, &chain)
 	tip, err := rpc.ParseHeader(response.Tip)
-	return params, tip, err
+	if err != nil {
+		return protocol.Params{}, protocol.Header{}, fmt.Errorf("reading the chain's tip: %w", err)
+	}
+	return params, tip, nil
 }
 
 // identity returns the chain's identity, without which no block can be decoded.
@@ -97,7 +101,8 @@ func downloadChunks[Request, Response any](ctx context.Context, nodes *endpoints
 			return err
 		}
 		defer stream.Close()
-		for chunks = nil; stream.Receive(); {
+		chunks = nil
+		for stream.Receive() {
 			chunks = append(chunks, chunk(stream.Msg()))
 		}
 		return stream.Err()
@@ -132,7 +137,7 @@ func (b *Base) Block(ctx context.Context, height protocol.Height) (*protocol.Blo
 	var pieces rpc.BlockJoiner // it outlives an attempt, so the next goes on where that one broke off
 	encoded, complete, err := pieces.Add(first)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("reading the first piece of block %d: %w", height, err)
 	}
 	if complete {
 		return protocol.DecodeBlock(chain, encoded)
@@ -158,7 +163,7 @@ func finishBlock(ctx context.Context, stub baseStub, height protocol.Height, pie
 	defer cancel()
 	stream, err := stub.StreamBlock(ctx, &kestrelv1.StreamBlockRequest{Height: uint64(height), Resume: pieces.Partial()})
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("asking for the rest of block %d: %w", height, err)
 	}
 	defer func() {
 		cancel() // first, or Close would wait to drain the stream
@@ -174,7 +179,7 @@ func finishBlock(ctx context.Context, stub baseStub, height protocol.Height, pie
 		}
 	}
 	if err := stream.Err(); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("receiving block %d: %w", height, err)
 	}
 	return nil, protocol.Unavailable.With("the stream of block %d ended early", height)
 }
@@ -201,7 +206,7 @@ func (b *Base) Queue(ctx context.Context, from, to protocol.Height, limit int) (
 		}
 		page, err := protocol.DecodeEntries(response.Entries)
 		if err != nil {
-			return nil, 0, err
+			return nil, 0, fmt.Errorf("reading the queue from block %d: %w", request.FromHeight, err)
 		}
 		entries = append(entries, page...)
 		if response.Cut == nil {
@@ -253,7 +258,7 @@ type Inclusion struct {
 // FindRequest locates a transfer, deposit or forced request, or returns protocol.NotFound.
 func (b *Base) FindRequest(ctx context.Context, id protocol.Hash) (Inclusion, error) {
 	response, err := call(withSilenceLimit(ctx, briefSilence), b.nodes, 0, baseStub.FindRequest, &kestrelv1.FindRequestRequest{Id: id.String()})
-	return Inclusion{protocol.Height(response.GetHeight()), protocol.QueueIndex(response.GetQueueIndex())}, err
+	return Inclusion{Height: protocol.Height(response.GetHeight()), QueueIndex: protocol.QueueIndex(response.GetQueueIndex())}, err
 }
 
 // Payouts returns, for each burn, the height of the block that paid it, or 0.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"math"
 
 	"github.com/kestrel-transit/kestrel/internal/rpc"
@@ -82,7 +83,7 @@ func (b *Base) parseBurns(ctx context.Context, header *kestrelv1.Header, listed 
 	}
 	tip, err := rpc.ParseHeader(header)
 	if err != nil {
-		return protocol.Header{}, nil, err
+		return protocol.Header{}, nil, fmt.Errorf("reading the tip that came with the burns: %w", err)
 	}
 	burns := make([]FinalBurn, len(listed))
 	for i, burn := range listed {
@@ -155,7 +156,7 @@ func parseRollupAccount(key protocol.Key, response *kestrelv1.GetRollupAccountRe
 	}
 	account.Proof, err = rpc.ParseProof(response.Proof)
 	if err != nil {
-		return RollupAccount{}, err
+		return RollupAccount{}, fmt.Errorf("reading the proof of account %v: %w", key, err)
 	}
 	state := protocol.Commitment{Height: account.Height, Accounts: account.Proof.Size, StateRoot: account.StateRoot}
 	return account, account.Leaf.Verify(account.Proof, &state)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -33,7 +34,7 @@ func (s *queueStream) follow(ctx context.Context, stub baseStub) (progressed boo
 	defer cancel()
 	stream, err := stub.SubscribeQueue(ctx, &kestrelv1.SubscribeQueueRequest{FromHeight: uint64(s.through + 1), FromIndex: uint64(s.next)})
 	if err != nil {
-		return false, err
+		return false, fmt.Errorf("subscribing to the queue from block %d: %w", s.through+1, err)
 	}
 	defer func() {
 		cancel() // first, or Close would wait to drain a stream that never ends
@@ -56,7 +57,7 @@ func (s *queueStream) follow(ctx context.Context, stub baseStub) (progressed boo
 		s.stopped = s.handle(entries, s.through)
 	}
 	if err := stream.Err(); err != nil {
-		return progressed, err
+		return progressed, fmt.Errorf("receiving the queue after block %d: %w", s.through, err)
 	}
 	return progressed, protocol.Unavailable.With("the stream of entries ended")
 }

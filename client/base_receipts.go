@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/rpc"
@@ -87,7 +88,7 @@ func mergeReceipts(chain protocol.Hash, earlier []Receipt, response *kestrelv1.G
 	}
 	tip, err := rpc.ParseHeader(response.Tip)
 	if err != nil {
-		return earlier, err
+		return earlier, fmt.Errorf("reading the tip that came with the receipts: %w", err)
 	}
 	merged := make([]Receipt, count)
 	for i, sent := range response.Receipts {

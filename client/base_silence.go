@@ -48,7 +48,7 @@ func withSilenceLimit(ctx context.Context, limit time.Duration) context.Context 
 }
 
 // withGrowingSilenceLimit is for the calls that an exit depends on. Each waits for a turn at
-// the node, and giving up loses its place, so a long enough line would keep it out for good.
+// the node, and giving up loses its place, so a long enough queue would keep it out for good.
 func withGrowingSilenceLimit(ctx context.Context, first time.Duration) context.Context {
 	return context.WithValue(ctx, silenceKey{}, &silenceLimit{first: first, grows: true})
 }
@@ -71,7 +71,7 @@ func (w silenceWatcher) Do(request *http.Request) (*http.Response, error) {
 	alarm.Stop()
 	if err != nil {
 		cancel()
-		return nil, err
+		return nil, err // as it is: Connect looks for the HTTP client's own error
 	}
 	response.Body = &watchedBody{body: response.Body, limit: limit, alarm: alarm, cancel: cancel}
 	return response, nil

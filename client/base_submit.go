@@ -64,7 +64,7 @@ func (b *Base) submit(ctx context.Context, txs [][]byte, noWait bool) []Result {
 			flush()
 		}
 		page = append(page, i)
-		size = size + len(tx)
+		size += len(tx)
 	}
 	flush()
 	_ = calls.Wait() // failures are in the results
@@ -94,7 +94,8 @@ func (b *Base) submitPage(ctx context.Context, txs [][]byte, pending []int, noWa
 			callFailure = lessCertain(callFailure, rpc.FromWire(err))
 			return err
 		}
-		if pending = recordResults(response.Results, pending, results); len(pending) > 0 {
+		pending = recordResults(response.Results, pending, results)
+		if len(pending) > 0 {
 			return results[pending[0]].Err
 		}
 		return nil
@@ -119,10 +120,12 @@ func recordResults(answers []*kestrelv1.SubmitResult, sent []int, results []Resu
 		i := sent[n]
 		err := rpc.Err(answer.Failure)
 		if err != nil && protocol.CodeOf(err).Class() != protocol.Refused {
-			again, err = append(again, i), lessCertain(results[i].Err, err)
+			again = append(again, i)
+			err = lessCertain(results[i].Err, err)
 		}
 		id, _ := protocol.ParseHash(answer.Id) // a malformed transaction has none
-		results[i] = Result{ID: id, Inclusion: Inclusion{protocol.Height(answer.Height), protocol.QueueIndex(answer.QueueIndex)}, Err: err}
+		at := Inclusion{Height: protocol.Height(answer.Height), QueueIndex: protocol.QueueIndex(answer.QueueIndex)}
+		results[i] = Result{ID: id, Inclusion: at, Err: err}
 	}
 	return again
 }
@@ -155,11 +158,13 @@ func (b *Base) Land(ctx context.Context, tx []byte, until func(at Inclusion, tip
 		// and went while Submit waited. The count of forks always shows it.
 		if previous == nil || block.Fork != previous.Fork && block.Height <= at.Height {
 			result := b.Submit(ctx, tx)[0]
-			if at = result.Inclusion; result.Err != nil {
+			at = result.Inclusion
+			if result.Err != nil {
 				return result.Err
 			}
 		}
-		if previous = block; block.Height >= at.Height && until(at, block.Height) {
+		previous = block
+		if block.Height >= at.Height && until(at, block.Height) {
 			return landed
 		}
 		return nil

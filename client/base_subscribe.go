@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -89,7 +90,7 @@ func (s *blockStream) follow(ctx context.Context, stub baseStub) (progressed boo
 	defer cancel()
 	stream, err := stub.Subscribe(ctx, request)
 	if err != nil {
-		return false, err
+		return false, fmt.Errorf("subscribing to blocks: %w", err)
 	}
 	defer func() {
 		cancel() // first, or Close would wait to drain a stream that never ends
@@ -106,7 +107,7 @@ func (s *blockStream) follow(ctx context.Context, stub baseStub) (progressed boo
 		}
 	}
 	if err := stream.Err(); err != nil {
-		return progressed, err
+		return progressed, fmt.Errorf("receiving blocks: %w", err)
 	}
 	return progressed, protocol.Unavailable.With("the stream of blocks ended")
 }
@@ -141,7 +142,8 @@ func (s *blockStream) advance(message *kestrelv1.SubscribeResponse) (event Event
 		if len(s.Known) == 0 && block.Height > 0 {
 			s.Known = []protocol.Hash{block.Parent}
 		}
-		s.Next, s.Known = s.Next+1, slices.Insert(s.Known[:min(len(s.Known), knownHashes-1)], 0, block.Hash())
+		s.Next++
+		s.Known = slices.Insert(s.Known[:min(len(s.Known), knownHashes-1)], 0, block.Hash())
 		event.Block = block
 	}
 	return event, true, nil
@@ -151,11 +153,17 @@ func (s *blockStream) advance(message *kestrelv1.SubscribeResponse) (event Event
 func (s *blockStream) decode(piece *kestrelv1.GetBlockResponse) (*protocol.Block, error) {
 	if s.HeadersOnly {
 		header, err := rpc.ParseHeader(piece.GetHeader())
-		return &protocol.Block{Header: header}, err
+		if err != nil {
+			return nil, fmt.Errorf("reading a header: %w", err)
+		}
+		return &protocol.Block{Header: header}, nil
 	}
 	encoded, complete, err := s.pieces.Add(piece)
+	if err != nil {
+		return nil, fmt.Errorf("joining a block's pieces: %w", err)
+	}
 	if !complete {
-		return nil, err
+		return nil, nil
 	}
 	return protocol.DecodeBlock(s.chain, encoded)
 }

@@ -20,7 +20,7 @@ import (
 const (
 	firstPause   = 10 * time.Millisecond
 	longestPause = 500 * time.Millisecond
-	// hedgeDelay is how long a node has in a race before the next is asked as well.
+	// hedgeDelay is how long a node has in a hedged request before the next is asked as well.
 	hedgeDelay = 100 * time.Millisecond
 	// maxResponseSize is above the largest block that any genesis allows.
 	maxResponseSize = 1 << 30
@@ -41,9 +41,13 @@ type endpoints[Stub any] struct {
 
 func newEndpoints[Stub any](addresses []string, opts []Option, newStub func(connect.HTTPClient, string, ...connect.ClientOption) Stub) *endpoints[Stub] {
 	httpClient, closeIdle := newHTTPClient(opts)
-	e := &endpoints[Stub]{close: closeIdle, discover: gatherOptions(opts).discover, newStub: func(address string) Stub {
-		return newStub(httpClient, rpc.URL(address), connect.WithReadMaxBytes(maxResponseSize))
-	}}
+	e := &endpoints[Stub]{
+		close:    closeIdle,
+		discover: gatherOptions(opts).discover,
+		newStub: func(address string) Stub {
+			return newStub(httpClient, rpc.URL(address), connect.WithReadMaxBytes(maxResponseSize))
+		},
+	}
 	e.learn(addresses)
 	return e
 }
@@ -54,7 +58,8 @@ func (e *endpoints[Stub]) learn(addresses []string) []Stub {
 	defer e.mu.Unlock()
 	for _, address := range addresses {
 		if !slices.Contains(e.addresses, address) {
-			e.addresses, e.stubs = append(e.addresses, address), append(e.stubs, e.newStub(address))
+			e.addresses = append(e.addresses, address)
+			e.stubs = append(e.stubs, e.newStub(address))
 		}
 	}
 	return e.stubs
@@ -69,7 +74,7 @@ func (e *endpoints[Stub]) rediscover() []Stub {
 }
 
 // retry runs attempt against one node after another, until it succeeds, is
-// refused, or ctx ends. Each attempt gets patience, or all of ctx if that is 0.
+// refused, or ctx ends. Each attempt gets timeout, or all of ctx if that is 0.
 func (e *endpoints[Stub]) retry(ctx context.Context, timeout time.Duration, attempt func(context.Context, Stub) error) error {
 	stubs := e.learn(nil)
 	if len(stubs) == 0 {
@@ -77,11 +82,12 @@ func (e *endpoints[Stub]) retry(ctx context.Context, timeout time.Duration, atte
 	}
 	var pauses backoff
 	var worst error
-	for attempts, distrusted := 1, 0; ; attempts++ {
+	distrusted := 0
+	for attempts := 1; ; attempts++ {
 		current := e.current.Load()
 		err := rpc.FromWire(withTimeout(ctx, timeout, stubs[current%uint64(len(stubs))], attempt))
 		if err == nil || protocol.CodeOf(err).Class() == protocol.Refused {
-			return err
+			return err // as it is: a node's refusal is the caller's answer
 		}
 		if distrust, is := errors.AsType[*tls.CertificateVerificationError](err); is {
 			distrusted++
@@ -109,7 +115,7 @@ func call[Stub, Request, Response any](ctx context.Context, e *endpoints[Stub], 
 	return response, err
 }
 
-// race is for a request that is safe to have at several nodes at once. It asks one
+// hedge makes a hedged request, for one that is safe to have at several nodes at once. It asks one
 // more every hedgeDelay, and returns the first success or refusal. Later calls begin
 // with the node that succeeded.
 func hedge[Stub, Response any](ctx context.Context, e *endpoints[Stub], attempt func(context.Context, Stub) (Response, error)) (Response, error) {
@@ -140,11 +146,14 @@ func hedge[Stub, Response any](ctx context.Context, e *endpoints[Stub], attempt 
 	stubs := e.learn(nil)
 	first := e.current.Load() % uint64(max(len(stubs), 1)) // with no node, retry has the error to give
 	var worst result
-	for started, ended := 0, 0; ; {
+	started := 0
+	ended := 0
+	for {
 		var next <-chan time.Time
 		if started < len(stubs) && ctx.Err() == nil || started == 0 {
 			go run(stubs, first+uint64(started))
-			started, next = started+1, time.After(hedgeDelay)
+			started++
+			next = time.After(hedgeDelay)
 		}
 		select {
 		case <-next:
@@ -156,7 +165,8 @@ func hedge[Stub, Response any](ctx context.Context, e *endpoints[Stub], attempt 
 			if r.err == nil || protocol.CodeOf(r.err).Class() == protocol.Refused {
 				return r.response, r.err
 			}
-			ended, worst.err = ended+1, lessCertain(worst.err, r.err)
+			ended++
+			worst.err = lessCertain(worst.err, r.err)
 			if ended == started {
 				return worst.response, worst.err
 			}

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -179,7 +180,8 @@ func (f *Follower) Claims(ctx context.Context, ids ...protocol.Hash) ([]Claim, e
 // ClaimsFor returns a claim for every final burn that recipient is still owed.
 func (f *Follower) ClaimsFor(ctx context.Context, recipient protocol.Key) ([]Claim, error) {
 	var all []Claim
-	for request := (&kestrelv1.GetClaimsRequest{Recipient: recipient.Hex()}); ; {
+	request := &kestrelv1.GetClaimsRequest{Recipient: recipient.Hex()}
+	for {
 		page, err := call(ctx, f.nodes, followerTimeout, followerStub.GetClaims, request)
 		if err != nil {
 			return nil, err
@@ -188,7 +190,8 @@ func (f *Follower) ClaimsFor(ctx context.Context, recipient protocol.Key) ([]Cla
 		if err != nil {
 			return nil, err
 		}
-		if all = append(all, claims...); page.GetNextIndex() <= request.FromIndex {
+		all = append(all, claims...)
+		if page.GetNextIndex() <= request.FromIndex {
 			return all, nil
 		}
 		request.FromIndex = page.GetNextIndex()
@@ -249,17 +252,18 @@ func (f *Follower) Watch(ctx context.Context, cursor string, keys []protocol.Key
 		defer cancel()
 		stream, err := stub.Watch(ctx, request)
 		if err != nil {
-			return err
+			return fmt.Errorf("subscribing to a follower's events: %w", err)
 		}
 		defer stream.Close()
 		for stream.Receive() {
-			if stopped = handle(stream.Msg()); stopped != nil {
+			stopped = handle(stream.Msg())
+			if stopped != nil {
 				return nil
 			}
 			request.Cursor = stream.Msg().Cursor
 		}
 		if err := stream.Err(); err != nil {
-			return err
+			return fmt.Errorf("receiving a follower's events: %w", err)
 		}
 		return protocol.Unavailable.With("the follower ended the stream")
 	})

@@ -47,7 +47,8 @@ func NewGate(addresses []string, opts ...Option) *Gate {
 	o := gatherOptions(opts)
 	g := &Gate{
 		gateways:  newEndpoints(addresses, opts, kestrelv1.NewGatewayServiceClient),
-		transport: o.secure(rpc.NewFramedTransport(o.dial)), lines: newLines(addresses, 1+o.standbys),
+		transport: o.secure(rpc.NewFramedTransport(o.dial)),
+		lines:     newLines(addresses, 1+o.standbys),
 	}
 	g.life, g.stop = context.WithCancel(context.Background())
 	g.connected, g.connect = context.WithCancel(context.Background())

@@ -123,8 +123,10 @@ func (b *tapBook) answer(tag uint64, err error, now time.Time) *tap {
 		if len(b.parked) == 0 {
 			b.retryAt = now.Add(b.pauses.next())
 		}
-		t.sent, b.sent = false, b.sent-1
-		t.failure, b.parked = lessCertain(t.failure, err), append(b.parked, t)
+		t.sent = false
+		b.sent--
+		t.failure = lessCertain(t.failure, err)
+		b.parked = append(b.parked, t)
 		if protocol.CodeOf(err) == protocol.Busy {
 			b.window.busy = now
 		}
@@ -140,7 +142,8 @@ func (b *tapBook) settle(tag uint64, err error, now time.Time) *tap {
 		return nil
 	}
 	if t.sent {
-		t.sent, b.sent = false, b.sent-1
+		t.sent = false
+		b.sent--
 	}
 	delete(b.pending, tag)
 	b.pauses = backoff{}
@@ -225,6 +228,7 @@ func (b *tapBook) expire(now time.Time, all bool) []*tap {
 		expired = append(expired, t)
 	}
 	gone := func(t *tap) bool { return !b.isPending(t) }
-	b.outbox, b.parked = slices.DeleteFunc(b.outbox, gone), slices.DeleteFunc(b.parked, gone)
+	b.outbox = slices.DeleteFunc(b.outbox, gone)
+	b.parked = slices.DeleteFunc(b.parked, gone)
 	return expired
 }

@@ -52,7 +52,9 @@ func TestAGateKeepsTapsBackFromAGatewayThatIsFarBehind(t *testing.T) {
 		for _, tap := range sent {
 			book.answer(tap.tag, nil, tap.sentAt.Add(wait))
 		}
-		if sent, wait = send(0), 0; len(sent) != want {
+		sent = send(0)
+		wait = 0
+		if len(sent) != want {
 			t.Fatalf("it sent %d taps, and not %d", len(sent), want)
 		}
 	}
@@ -70,7 +72,8 @@ func TestATapThatWasKeptBackSaysWhetherItEverLeft(t *testing.T) {
 	book.takeOutbox(nil)
 	book.streamLost()
 	book.answer(left.tag, protocol.Busy, time.Now().Add(time.Hour)) // too late to say what became of it
-	left.lastTry, stayed.lastTry = time.Time{}, time.Time{}
+	left.lastTry = time.Time{}
+	stayed.lastTry = time.Time{}
 	if sent := book.takeOutbox(nil); len(sent) != 0 {
 		t.Fatalf("%d taps were sent too late to be answered", len(sent))
 	}

@@ -39,7 +39,8 @@ func newStubGatewayFor(t *testing.T, answer func(*kestrelv1.TapRequest) *kestrel
 			}
 			if response := answer(tap); response != nil {
 				response.Tag = tap.Tag
-				_, _ = line.Send(response), line.Flush()
+				_ = line.Send(response)
+				_ = line.Flush()
 			}
 		}
 	}))

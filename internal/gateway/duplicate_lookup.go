@@ -23,7 +23,7 @@ const (
 // errForgotten is not "try again": the request may well have taken effect.
 var errForgotten = protocol.OutcomeUnknown.With("its nonce is used, and no follower could say whether by this request or another")
 
-// archivist settles one doubt. A request whose nonce is used is either one that
+// duplicateLookup asks followers about requests whose nonce is used. Each is either one that
 // was confirmed long ago, sent again, or a different one that must be refused.
 // The sequencer remembers only what is not yet final, which keeps its memory and
 // disk bounded; followers keep everything.
@@ -33,20 +33,25 @@ type duplicateLookup struct {
 	suspects  chan suspect
 }
 
+// suspect is a request that may be a duplicate of a final one.
 type suspect struct {
 	tap            *tap
 	forgottenBelow protocol.Position
 }
 
 func newDuplicateLookup(env *node.Env, chain protocol.Hash, followers []string) *duplicateLookup {
-	return &duplicateLookup{chain: chain, followers: client.NewFollower(followers, client.WithDial(env.Dial), env.Discover("follower")), suspects: make(chan suspect, maxSuspects)}
+	return &duplicateLookup{
+		chain:     chain,
+		followers: client.NewFollower(followers, client.WithDial(env.Dial), env.Discover("follower")),
+		suspects:  make(chan suspect, maxSuspects),
+	}
 }
 
-// consult takes over a tap, and returns at once.
+// enqueue takes over a tap, and returns at once.
 func (l *duplicateLookup) enqueue(t *tap, forgottenBelow protocol.Position) {
 	t.lookedUp = true
 	select {
-	case l.suspects <- suspect{t, forgottenBelow}:
+	case l.suspects <- suspect{tap: t, forgottenBelow: forgottenBelow}:
 	default:
 		t.reply(0, errForgotten)
 	}
@@ -100,7 +105,8 @@ func (l *duplicateLookup) review(ctx context.Context, id string, said *kestrelv1
 		return said
 	}
 	parsed, _ := protocol.ParseHash(id) // as the sequencer has
-	switch status := l.lookUp(ctx, parsed); {
+	status := l.lookUp(ctx, parsed)
+	switch {
 	case status == nil:
 		return &kestrelv1.GetConfirmationResponse{Dropped: said.GetDropped(), Provisional: true}
 	case tookEffect(status.GetReceipts()[0]):

@@ -60,7 +60,7 @@ func startDuplicateLookup(t *testing.T, followers, newcomers []string) *duplicat
 	return a
 }
 
-// resend hands the archivist a payment, and returns where its verdict will come.
+// resend hands the duplicate lookup a payment, and returns where its verdict will come.
 func resend(a *duplicateLookup, request protocol.Request) <-chan error {
 	verdict := make(chan error, 1)
 	sent := &tap{reply: func(position protocol.Position, err error) {
@@ -120,7 +120,7 @@ func TestADropForAUsedNonceIsCertainOnlyIfAFollowerAgrees(t *testing.T) {
 }
 
 // A follower that is behind answers for what is final, and for nothing else.
-func TestADoubtThatNobodyCanSettleHoldsUpNoLaterOne(t *testing.T) {
+func TestALookupThatNobodyCanSettleHoldsUpNoLaterOne(t *testing.T) {
 	unknown := protocol.Request{Kind: protocol.KindPay, Amount: 1}
 	final := protocol.Request{Kind: protocol.KindPay, Amount: 2}
 	var seen atomic.Bool

@@ -1,16 +1,17 @@
-// Package gateway is the operator's front door. It holds the gates' connections,
+// Package gateway is where gates reach the operator. It holds their connections,
 // checks signatures so that the sequencer does not have to, and hides a failover
 // by sending again whatever the old leader left unanswered. It keeps nothing on
 // disk, so there can be any number of gateways and any may be killed.
 //
-//	gates ─▶ sweep ─▶ checkers ─▶ uplink ─▶ the sequencer's leader
-//	  ▲                             │
-//	  └────────── answers ◀─────────┴─▶ archivist ─▶ a follower (old collects only)
+//	gates ─▶ sweep ─▶ verifiers ─▶ uplink ─▶ the sequencer's leader
+//	  ▲                              │
+//	  └────────── answers ◀──────────┴─▶ duplicate lookup ─▶ a follower (old collects only)
 package gateway
 
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"runtime"
@@ -31,7 +32,7 @@ import (
 )
 
 const (
-	// maxUnchecked bounds the requests that wait for a checker. Beyond it the
+	// maxUnchecked bounds the requests that wait for a verifier. Beyond it the
 	// gateway is short of cores, and sheds load at the price of reading it.
 	maxUnchecked   = 16 << 10
 	maxMessageSize = 1 << 10
@@ -70,10 +71,10 @@ type tap struct {
 	caller
 	arrived time.Time
 	reply   func(protocol.Position, error) // it never blocks
-	batched bool                           // it is unchecked, against a batchCost from its credit
+	inGroup bool                           // its signature is to be verified with a group, and has cost groupCost tokens
 	// uncertain is set once a sequencer has been sent it and has not answered.
 	uncertain bool
-	lookedUp  bool // the archivist has taken it over
+	lookedUp  bool // the duplicate lookup has taken it over
 }
 
 type gateway struct {
@@ -96,13 +97,18 @@ type gateway struct {
 func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	poller, err := poll.New(env.APIListener.Limits.StallTimeout)
 	if err != nil {
-		return err
+		return fmt.Errorf("creating the poller for gates' sockets: %w", err)
 	}
 	defer poller.Close()
 	defer runtime.KeepAlive(make([]byte, ballastSize))
 	g := &gateway{
-		params: &cfg.Params, chain: cfg.Params.Chain(), poller: poller, refused: env.APIListener.Refused,
-		unchecked: make(chan *tap, maxUnchecked), due: make(chan struct{}, 1), verifyingAlone: make(chan struct{}, max(cfg.Workers/2, 1)),
+		params:         &cfg.Params,
+		chain:          cfg.Params.Chain(),
+		poller:         poller,
+		refused:        env.APIListener.Refused,
+		unchecked:      make(chan *tap, maxUnchecked),
+		due:            make(chan struct{}, 1),
+		verifyingAlone: make(chan struct{}, max(cfg.Workers/2, 1)),
 	}
 	g.registerMetrics(env.Metrics)
 	g.duplicates = newDuplicateLookup(env, g.chain, cfg.Followers)
@@ -118,7 +124,7 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	tasks.Go(func() error { return g.uplink.run(ctx) })
 	tasks.Go(func() error { return g.duplicates.run(ctx) })
 	for range max(cfg.Workers, 1) {
-		tasks.Go(func() error { return g.check(ctx) })
+		tasks.Go(func() error { return g.verify(ctx) })
 	}
 	return tasks.Wait()
 }
@@ -151,7 +157,7 @@ func (g *gateway) decode(message tapMessage) (ordering.Tap, error) {
 }
 
 // accept takes in a tap. It calls reply once, perhaps before it returns.
-// It holds up a caller that has no credit.
+// It holds up a caller whose token bucket is empty.
 func (g *gateway) accept(from caller, message tapMessage, reply func(answer)) {
 	t := &tap{caller: from, arrived: time.Now()}
 	t.reply = func(position protocol.Position, err error) {
@@ -177,8 +183,8 @@ func (g *gateway) accept(from caller, message tapMessage, reply func(answer)) {
 		t.reply(0, protocol.Busy)
 		return
 	}
-	t.batched = t.tokens.take()
-	if !t.batched {
+	t.inGroup = t.tokens.take()
+	if !t.inGroup {
 		if err := g.verifyAlone(t); err != nil {
 			t.reply(0, err)
 			return
@@ -187,8 +193,8 @@ func (g *gateway) accept(from caller, message tapMessage, reply func(answer)) {
 	select {
 	case g.unchecked <- t:
 	default:
-		if t.batched {
-			t.tokens.add(batchCost)
+		if t.inGroup {
+			t.tokens.add(groupCost)
 		}
 		t.reply(0, protocol.Busy)
 	}
@@ -200,7 +206,7 @@ func (g *gateway) sweep(ctx context.Context) error {
 	defer context.AfterFunc(ctx, g.poller.Wake)()
 	for grouped := time.Now(); ctx.Err() == nil; await.Nap(groupInterval - time.Since(grouped)) {
 		if err := g.poller.Poll(); err != nil {
-			return err
+			return fmt.Errorf("polling the gates' sockets: %w", err)
 		}
 		if len(g.unchecked) > 0 {
 			await.Wake(g.due)
@@ -210,8 +216,8 @@ func (g *gateway) sweep(ctx context.Context) error {
 	return nil
 }
 
-// check verifies signatures, a group at a time.
-func (g *gateway) check(ctx context.Context) error {
+// verify checks signatures, a group at a time.
+func (g *gateway) verify(ctx context.Context) error {
 	var verifier protocol.Verifier
 	var group []*tap
 	for {
@@ -220,8 +226,9 @@ func (g *gateway) check(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		}
-		if group = drain(g.unchecked, group[:0], protocol.VerifyGroupSize); len(group) == protocol.VerifyGroupSize {
-			await.Wake(g.due) // there may be more, for another checker
+		group = drain(g.unchecked, group[:0], protocol.VerifyGroupSize)
+		if len(group) == protocol.VerifyGroupSize {
+			await.Wake(g.due) // there may be more, for another verifier
 		}
 		g.uplink.send(g.dropForgeries(&verifier, group))
 	}
@@ -230,20 +237,21 @@ func (g *gateway) check(ctx context.Context) error {
 // dropForgeries answers the forged requests of a group, and returns the rest.
 func (g *gateway) dropForgeries(verifier *protocol.Verifier, group []*tap) []*tap {
 	for _, t := range group {
-		if t.batched {
+		if t.inGroup {
 			verifier.AddRequest(g.chain, &t.Request)
 		}
 	}
 	valid := verifier.Verify()
 	authentic := group[:0]
 	for _, t := range group {
-		if t.batched {
+		if t.inGroup {
 			forged := !valid[0]
-			if valid = valid[1:]; forged {
+			valid = valid[1:]
+			if forged {
 				t.reply(0, protocol.BadSignature)
 				continue
 			}
-			t.tokens.add(batchCost)
+			t.tokens.add(groupCost)
 		}
 		authentic = append(authentic, t)
 	}

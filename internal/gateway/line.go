@@ -21,7 +21,7 @@ const (
 	flushesPerCore = 16
 )
 
-// line is a gate's stream over an api.Line. It has no goroutine of its own: the
+// line is a gate's stream over an rpc.FramedConn. It has no goroutine of its own: the
 // gateway's sweep reads it, and whoever has an answer writes it. Only when a line
 // has to be held up is it muted and given a goroutine, to do the waiting on.
 type line struct {
@@ -42,7 +42,7 @@ type line struct {
 	corked   bool // more answers may follow, and whoever corked it will flush
 }
 
-// tapLine serves GatewayService.Tap as an api.Line. The line outlives the request,
+// tapLine serves GatewayService.Tap as an rpc.FramedConn. The line outlives the request,
 // whose buffers are larger than all that it needs.
 func (g *gateway) tapLine(life context.Context, w http.ResponseWriter, r *http.Request) {
 	wire, err := rpc.AcceptFramed(w, r, maxMessageSize)
@@ -116,7 +116,7 @@ func (l *line) receive() error {
 	if err == nil {
 		l.unexplained = max(0, l.unexplained-len(l.message.GetRequest())-wrappingSize)
 	}
-	return err
+	return err // as it is: poll.ErrNoInput ends every turn, on the hot path
 }
 
 // end hangs up. The end of the input counts as a hang-up by the gate: a socket cannot

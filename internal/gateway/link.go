@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"sync/atomic"
@@ -46,8 +47,12 @@ type link struct {
 func newLink(env *node.Env, u *uplink, address string) *link {
 	queries := rpc.NewTransport(env.Dial)
 	return &link{
-		uplink: u, log: env.Log.With("sequencer", address), wake: make(chan struct{}, 1),
-		url: rpc.URL(address) + rpc.FramedOrderPath, lines: rpc.NewFramedTransport(env.Dial), queries: queries,
+		uplink:    u,
+		log:       env.Log.With("sequencer", address),
+		wake:      make(chan struct{}, 1),
+		url:       rpc.URL(address) + rpc.FramedOrderPath,
+		lines:     rpc.NewFramedTransport(env.Dial),
+		queries:   queries,
 		sequencer: kestrelv1.NewSequencerServiceClient(&http.Client{Transport: queries}, rpc.URL(address)),
 	}
 }
@@ -76,7 +81,7 @@ func (l *link) stream(ctx context.Context) (heard bool, err error) {
 	defer silence.Stop()
 	line, err := rpc.DialFramed(ctx, l.lines, l.url, maxVerdictsSize)
 	if err != nil {
-		return false, err
+		return false, fmt.Errorf("connecting: %w", err)
 	}
 	sent := make(chan struct{})
 	go func() {

@@ -60,5 +60,5 @@ func (g *gateway) query(ctx context.Context, query *kestrelv1.QueryRequest) (*ke
 	if err = rpc.FromWire(err); protocol.CodeOf(err) == protocol.OutcomeUnknown {
 		return nil, protocol.Unavailable.With("the sequencer did not answer")
 	}
-	return answer, err
+	return answer, err // as it is: the sequencer's refusal is the answer to the client
 }

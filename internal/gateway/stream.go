@@ -36,12 +36,20 @@ type answer struct {
 }
 
 func (a answer) describe(into *kestrelv1.TapResponse) *kestrelv1.TapResponse {
-	into.Tag, into.Position, into.Failure, into.LookedUp = a.tag, uint64(a.position), rpc.Failure(a.err), a.lookedUp
+	into.Tag = a.tag
+	into.Position = uint64(a.position)
+	into.Failure = rpc.Failure(a.err)
+	into.LookedUp = a.lookedUp
 	return into
 }
 
 func (g *gateway) newStream(ctx context.Context, l *line, deliver func(answer)) stream {
-	return stream{caller: caller{ctx: ctx, tokens: newTokenBucket(), line: l}, gateway: g, open: make(chan struct{}, maxOpenTaps), deliver: deliver}
+	return stream{
+		caller:  caller{ctx: ctx, tokens: newTokenBucket(), line: l},
+		gateway: g,
+		open:    make(chan struct{}, maxOpenTaps),
+		deliver: deliver,
+	}
 }
 
 // unhindered reports whether the next message can be taken at once.
@@ -174,7 +182,7 @@ func (g *gateway) Tap(ctx context.Context, wire *connectStream) error {
 	send := func(a answer) error {
 		err := wire.Send(a.describe(&response))
 		<-s.open
-		return err
+		return err // as it is: it is Connect's own, and goes back to Connect
 	}
 	var result error
 	// A gate that has closed its side, or sent something unreadable, is still owed its answers.
@@ -201,7 +209,7 @@ func (s *stream) receiveFrom(wire *connectStream) error {
 		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
-			return err
+			return err // as it is: it is sent to the gate
 		}
 		s.takeAside(message)
 	}

@@ -8,12 +8,12 @@ import (
 )
 
 const (
-	// stake is what a request puts up in order to join a group. A confirmation earns
-	// 1, so a stream can spoil at most one group for each 16 of its confirmed taps.
-	batchCost = 16
-	// A new stream's credit is small, or a forger would simply reconnect.
-	initialTokens = 4 * batchCost
-	maxTokens     = 256 * batchCost
+	// groupCost is the tokens that a request takes in order to join a group. A confirmation adds
+	// one, so a stream can spoil at most one group for each 16 of its confirmed taps.
+	groupCost = 16
+	// A new stream has few tokens, or a forger would simply reconnect.
+	initialTokens = 4 * groupCost
+	maxTokens     = 256 * groupCost
 
 	// An honest stream may be held up for half of the time, or for heldUpBurst on end. Or
 	// under overload its taps would grow old in its socket, where no limit sees them.
@@ -22,56 +22,58 @@ const (
 	// What shows it is that a stream with more to read waits over slowTurn for its next turn.
 	slowTurn = 10 * time.Millisecond
 
-	// Junk is a message that anyone can make for nothing: a ping, a request that
+	// An invalid message is one that anyone can make for nothing: a ping, a request that
 	// cannot be read, or one from a key with no account. A stream is left unread
 	// for invalidPause after each invalidBurst of them.
 	invalidBurst = 32
 	invalidPause = invalidBurst * time.Millisecond
 )
 
-// credit keeps a stream that forges away from the groups of those that do not.
+// tokenBucket keeps a stream that forges away from the groups of those that do not.
+// Confirmations refill it, and time does not.
 //
-// Signatures are checked in groups at half the cost, but one forgery makes its
-// whole group be checked again, one by one. So a request joins a group unseen
-// only against a stake, which is lost if it proves forged. The stake is taken
-// beforehand because a forger can send thousands before the first verdict. It
-// comes back with that verdict, and not with the sequencer's: or else a slow
-// sequencer would use up every honest stream's credit, and triple the checking.
+// Signatures are verified in groups at half the cost, but one forgery makes its
+// whole group be verified again, one by one. So a request joins a group only by
+// taking tokens, which are lost if it proves forged. They are taken beforehand
+// because a forger can send thousands before the first signature is verified. They
+// come back when it is, and not with the sequencer's verdict: or else a slow
+// sequencer would empty every honest stream's bucket, and triple the verifying.
 //
-// A request that cannot stake is screened first. Short of overload that changes no
+// A request that finds too few tokens is verified alone. Short of overload that changes no
 // answer, so a gate that has passed on some forgeries is only a little slower for a while.
-// The zero value has no credit.
+// The zero value is empty.
 type tokenBucket struct {
-	balance, invalid atomic.Int32
-	// rested is when the stream will have been read for as long as it was held up, by the
-	// screening of its authentic requests or for a turn. Only its reader touches it.
+	level   atomic.Int32
+	invalid atomic.Int32 // messages that the stream has not been paused for yet
+	// rested is when the stream will have been read for as long as it was held up, while its
+	// authentic requests were verified alone or it waited for a turn. Only its reader touches it.
 	rested time.Time
 }
 
 func newTokenBucket() *tokenBucket {
 	b := new(tokenBucket)
-	b.balance.Store(initialTokens)
+	b.level.Store(initialTokens)
 	return b
 }
 
-// good reports whether the next request would be neither screened nor paced.
+// good reports whether the next request would be neither verified alone nor paused.
 func (b *tokenBucket) good() bool {
-	return b.balance.Load() >= batchCost && b.invalid.Load() < invalidBurst
+	return b.level.Load() >= groupCost && b.invalid.Load() < invalidBurst
 }
 
-// stake reports whether there was enough. One goroutine calls it.
+// take takes groupCost tokens, and reports whether there were enough. One goroutine calls it.
 func (b *tokenBucket) take() bool {
-	if b.balance.Load() < batchCost {
+	if b.level.Load() < groupCost {
 		return false
 	}
-	b.balance.Add(-batchCost)
+	b.level.Add(-groupCost)
 	return true
 }
 
-// earn adds to the credit. Any goroutine may call it.
+// add adds tokens. Any goroutine may call it.
 func (b *tokenBucket) add(amount int32) {
-	if b.balance.Load() < maxTokens {
-		b.balance.Add(amount)
+	if b.level.Load() < maxTokens {
+		b.level.Add(amount)
 	}
 }
 
@@ -85,7 +87,7 @@ func (b *tokenBucket) settle(answer error) {
 	}
 }
 
-// pace holds up the goroutine that reads a stream, for the junk that it has brought.
+// pace holds up the goroutine that reads a stream, for the invalid messages that it has brought.
 func (b *tokenBucket) pace() {
 	if b.invalid.Load() >= invalidBurst {
 		b.invalid.Add(-invalidBurst)
@@ -93,7 +95,7 @@ func (b *tokenBucket) pace() {
 	}
 }
 
-// screen checks one signature on the caller's own goroutine, so its stream is not
+// verifyAlone checks one signature on the caller's own goroutine, so its stream is not
 // read meanwhile and a flood backs up into the forger's socket. Callers take
 // turns on a share of the cores, one request each, so none can starve another.
 func (g *gateway) verifyAlone(t *tap) error {

@@ -26,7 +26,7 @@ func forgeriesStayOutOfTheGroups(t *testing.T) {
 
 	gate := newTokenBucket()
 	refused := 0
-	// send stands in for the sequencer, and returns how many requests reached the checkers.
+	// send stands in for the sequencer, and returns how many requests reached the verifiers.
 	send := func(encoded []byte, count int, verdict error) (grouped int) {
 		for range count {
 			g.accept(caller{ctx: t.Context(), tokens: gate}, &kestrelv1.TapRequest{Request: encoded}, func(a answer) {
@@ -52,7 +52,7 @@ func forgeriesStayOutOfTheGroups(t *testing.T) {
 	}{
 		{"a new stream's flood", forged, 100, 4, nil},
 		{"its second flood", forged, 100, 0, nil},
-		{"its honest taps", honest, 3 * batchCost, 3 * batchCost, nil},
+		{"its honest taps", honest, 3 * groupCost, 3 * groupCost, nil},
 		{"its declined taps", honest, 100, 100, protocol.InsufficientFunds},
 		{"a flood on what it has earned", forged, 100, 3, nil},
 	} {
@@ -60,16 +60,16 @@ func forgeriesStayOutOfTheGroups(t *testing.T) {
 			t.Errorf("of %s, %d joined a group, want %d", step.what, got, step.want)
 		}
 	}
-	send([]byte("junk"), invalidBurst+1, nil)
+	send([]byte("oops"), invalidBurst+1, nil)
 	if gate.invalid.Load() != invalidBurst+1 {
-		t.Errorf("%d messages count as junk, want %d", gate.invalid.Load(), invalidBurst+1)
+		t.Errorf("%d messages count as invalid, want %d", gate.invalid.Load(), invalidBurst+1)
 	}
 	if refused != 300 {
 		t.Errorf("%d of 300 forgeries were answered with bad_signature", refused)
 	}
 }
 
-func TestAStreamThatScreeningHoldsUpIsToldToTryAgain(t *testing.T) {
+func TestAStreamThatVerifyingAloneHoldsUpIsToldToTryAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := &gateway{uplink: new(uplink), unchecked: make(chan *tap, maxUnchecked), verifyingAlone: make(chan struct{}, 1)}
 		gate := new(tokenBucket)

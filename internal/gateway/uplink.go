@@ -36,13 +36,13 @@ var (
 	errNoAnswer    = protocol.OutcomeUnknown.With("the sequencer was sent the request and did not answer")
 )
 
-// uplink takes checked requests to the sequencer's leader. It keeps a line to
-// every replica and each reports its own standing, so the gateway turns to a new
+// uplink takes checked requests to the sequencer's leader. It keeps a connection to
+// every replica and each reports whether it is accepting, so the gateway turns to a new
 // leader the moment it is elected, without waiting for the old one to time out.
 type uplink struct {
 	env   *node.Env
 	first []string // the replicas that were known at the start
-	// consult finishes a request whose nonce was used, perhaps by itself, below a position.
+	// lookUpDuplicate finishes a request whose nonce was used, perhaps by itself, below a position.
 	lookUpDuplicate func(*tap, protocol.Position)
 
 	admission admission
@@ -80,7 +80,9 @@ func (u *uplink) run(ctx context.Context) error {
 		}
 	}
 	connect(u.first)
-	for expiries, searches := time.Tick(expiryInterval), time.Tick(searchInterval); ; {
+	expiries := time.Tick(expiryInterval)
+	searches := time.Tick(searchInterval)
+	for {
 		select {
 		case <-searches:
 			connect(u.env.AddedNodes("sequencer"))
@@ -156,7 +158,7 @@ func (u *uplink) nextGroup(l *link, request *kestrelv1.OrderRequest) bool {
 	return true
 }
 
-// heard takes in a replica's message. An empty one stands for a lost line.
+// heard takes in a replica's message. An empty one stands for a lost connection.
 func (u *uplink) heard(l *link, response *kestrelv1.OrderResponse) {
 	groups := make([][]*tap, len(response.GetVerdicts()))
 	u.mu.Lock()
@@ -180,7 +182,8 @@ func (u *uplink) heard(l *link, response *kestrelv1.OrderResponse) {
 	}
 	u.height = max(u.height, protocol.Height(response.GetHeight()))
 	if l.term != response.GetTerm() || l.accepting != response.GetAccepting() {
-		l.term, l.accepting = response.GetTerm(), response.GetAccepting()
+		l.term = response.GetTerm()
+		l.accepting = response.GetAccepting()
 		u.chooseLeader()
 	}
 	u.mu.Unlock()

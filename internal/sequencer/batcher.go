@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
@@ -23,7 +24,7 @@ const (
 )
 
 // batcher is the leader's dealings with the base chain. For each new tip, batch or page of
-// entries it does a round: rebase if the inbox would refuse the tail, advance and seal, post.
+// entries it does a round: rebase if the inbox would refuse the next batch, advance and seal, post.
 // What it remembers only saves work, so a new leader needs none of it.
 type batcher struct {
 	*sequencer
@@ -104,7 +105,8 @@ func (b *batcher) round(ctx context.Context, term uint64, tip *protocol.Header) 
 		b.misses = 0
 	}
 	view := b.view()
-	switch syncStatus := view.SyncStatus(b.params, tip); syncStatus {
+	syncStatus := view.SyncStatus(b.params, tip)
+	switch syncStatus {
 	case ordering.Ahead:
 		b.setAccepting(term, !view.Rebasing && b.caughtUp(term, tip))
 		return false, b.postUnheard(ctx, tip)
@@ -140,7 +142,8 @@ func (b *batcher) caughtUp(term uint64, tip *protocol.Header) bool {
 }
 
 func (b *batcher) setAccepting(term uint64, caughtUp bool) {
-	if caughtUp || b.unlessOverruled(errCatchingUp) == nil && !b.view().Rebasing {
+	// A drill's fault hooks may have it confirm though it is behind, but never in the middle of a rebase.
+	if caughtUp || (b.unlessOverruled(errCatchingUp) == nil && !b.view().Rebasing) {
 		b.caughtUpTerm.set(term)
 	} else {
 		b.caughtUpTerm.set(0)
@@ -161,7 +164,8 @@ func (b *batcher) step(ctx context.Context, term uint64, view *ordering.View, ti
 	// A batch is sealed once it has every eligible entry, since its clock is what keeps it valid.
 	// Requests do not wait for that.
 	caughtUpTerm, _ := b.caughtUpTerm.get()
-	step.Seal = step.Clock == eligible || view.Open.Requests > 0 && (fresh || caughtUpTerm != term)
+	requestsAreDue := view.Open.Requests > 0 && (fresh || caughtUpTerm != term)
+	step.Seal = step.Clock == eligible || requestsAreDue
 	step.Header = *tip
 	step.Posted = b.everPosted(tip)
 	err = b.replicate(ctx, view, tip, &step)
@@ -238,7 +242,7 @@ func (b *batcher) post(ctx context.Context, tip *protocol.Header) error {
 		if oldest { // later batches do not count, or one a block would keep a lost one from being sent again
 			b.movedAt = b.height()
 		}
-		// A long tail takes many blocks to send. If the rest can no longer land, the
+		// A long backlog takes many blocks to send. If the rest can no longer land, the
 		// next round should know at once, and the new tip is what starts it.
 		if now, _ := b.tip.get(); now != nil && (now.Fork != tip.Fork || view.SyncStatus(b.params, now) == ordering.Stale) {
 			return nil
@@ -262,7 +266,7 @@ func (b *batcher) postSome(ctx context.Context, batches []*protocol.Tx, limit in
 	for i, result := range b.base.Post(ctx, encoded...) {
 		// WrongParent says that the inbox is past this number, and the next header will say by which batch.
 		if result.Err != nil && protocol.CodeOf(result.Err) != protocol.WrongParent {
-			return result.Err
+			return fmt.Errorf("posting batch %d: %w", batches[i].BatchRef().Number, result.Err)
 		}
 		b.sent = batches[i].BatchRef()
 		b.metrics.posted.Add(float64(len(encoded[i])))

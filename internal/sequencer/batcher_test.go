@@ -57,7 +57,7 @@ func TestLateCopyOfADeclinedTapIsDeclinedToo(t *testing.T) {
 	if late := w.deliver(tap).Each[0]; declined.Failure != protocol.InsufficientFunds || late != declined {
 		t.Fatalf("P8: the gate heard %+v, and the late copy got %+v", declined, late)
 	}
-	w.confirm(&tap.Request) // presented afresh, it is judged afresh
+	w.confirm(&tap.Request) // presented afresh, it is executed afresh
 }
 
 func TestDepositIsSpendableAt64AndNotAt63(t *testing.T) {
@@ -107,7 +107,8 @@ func overtaken(t *testing.T) (w *world, doomed, survivor protocol.Hash) {
 	w.submit(w.request(burn, alice, alice, protocol.Everything))
 	w.mine(1)
 	entry := w.tip().Height
-	doomed, survivor = w.confirm(w.request(pay, alice, bob, 10)), w.confirm(w.request(pay, carol, bob, 10))
+	doomed = w.confirm(w.request(pay, alice, bob, 10))
+	survivor = w.confirm(w.request(pay, carol, bob, 10))
 	w.mine(untilOverdue)
 	w.Post(t.Context(), protocol.NewFallback(w.genesis.Chain, entry).Encoded)
 	w.mine(1)
@@ -182,7 +183,7 @@ func TestLandsABatchWhileEntriesFallDueEveryBlock(t *testing.T) {
 }
 
 func TestOldAndEmptyDisksContradictNothingPosted(t *testing.T) {
-	for _, blocksSince := range []int{5, 200} { // within the tail, and far beyond it
+	for _, blocksSince := range []int{5, 200} { // within the unfinalized batches, and far beyond them
 		for _, empty := range []bool{false, true} {
 			w := newWorld(t)
 			w.submit(w.request(deposit, alice, newcomer, 50))
@@ -221,7 +222,7 @@ func TestHaltsIfAGatewayPassesOffAForgery(t *testing.T) {
 	}
 }
 
-func TestAdoptsAForgeryAsSettlementJudgesIt(t *testing.T) {
+func TestAdoptsAForgeryAsSettlementExecutesIt(t *testing.T) {
 	w := newWorld(t)
 	forgery := w.request(pay, alice, bob, 10)
 	forgery.Amount++

@@ -41,44 +41,48 @@ type heldGroup struct {
 	done func(ordering.Verdicts, error)
 }
 
-// gather returns an Order that calls next less often.
+// coalesce returns an Order that calls next less often.
 func coalesce(next Order) Order {
-	g := &coalescer{next: next}
-	g.timer = time.AfterFunc(time.Hour, func() { g.pass(func() {}) })
-	g.timer.Stop()
+	c := &coalescer{next: next}
+	c.timer = time.AfterFunc(time.Hour, func() { c.pass(func() {}) })
+	c.timer.Stop()
 	return func(taps []ordering.Tap, done func(ordering.Verdicts, error)) {
-		g.pass(func() {
-			g.taps, g.groups = append(g.taps, taps...), append(g.groups, heldGroup{len(taps), done})
+		c.pass(func() {
+			c.taps = append(c.taps, taps...)
+			c.groups = append(c.groups, heldGroup{taps: len(taps), done: done})
 		})
 	}
 }
 
 // pass makes a change, and then hands on what is held if it is time to.
-func (g *coalescer) pass(change func()) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
+func (c *coalescer) pass(change func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	change()
-	if g.passing {
+	if c.passing {
 		return
 	}
-	for len(g.groups) > 0 {
-		if left := time.Until(g.rested); left > 0 && (g.underWay > 0 || left > coalesceTime) {
-			g.timer.Reset(left)
+	for len(c.groups) > 0 {
+		if left := time.Until(c.rested); left > 0 && (c.underWay > 0 || left > coalesceTime) {
+			c.timer.Reset(left)
 			return
 		}
-		taps := g.taps
-		groups := g.groups
-		g.taps, g.spare, g.groups = g.spare[:0], taps, nil
-		g.rested = time.Now().Add(min(max(time.Duration(len(taps))*coalesceTimePerTap, coalesceTime), longestCoalesceTime))
-		g.underWay = g.underWay + 1
-		g.passing = true
-		g.mu.Unlock()
-		g.next(taps, func(verdicts ordering.Verdicts, err error) {
+		taps := c.taps
+		groups := c.groups
+		c.taps = c.spare[:0]
+		c.spare = taps
+		c.groups = nil
+		pause := max(time.Duration(len(taps))*coalesceTimePerTap, coalesceTime)
+		c.rested = time.Now().Add(min(pause, longestCoalesceTime))
+		c.underWay++
+		c.passing = true
+		c.mu.Unlock()
+		c.next(taps, func(verdicts ordering.Verdicts, err error) {
 			shareOut(groups, verdicts, err)
-			g.pass(func() { g.underWay-- })
+			c.pass(func() { c.underWay-- })
 		})
-		g.mu.Lock()
-		g.passing = false
+		c.mu.Lock()
+		c.passing = false
 	}
 }
 
@@ -87,7 +91,8 @@ func shareOut(groups []heldGroup, all ordering.Verdicts, err error) {
 		own := ordering.Verdicts{ForgottenBelow: all.ForgottenBelow}
 		if err == nil {
 			// With no spare capacity, or adding to one share would overwrite the next.
-			own.Each, all.Each = slices.Clip(all.Each[:group.taps]), all.Each[group.taps:]
+			own.Each = slices.Clip(all.Each[:group.taps])
+			all.Each = all.Each[group.taps:]
 		}
 		group.done(own, err)
 	}

@@ -13,7 +13,7 @@ import (
 
 // Inline is a replica with no goroutines, timers or sockets of its own, for a
 // simulation. It waits only inside calls to its Group and its Base, and it
-// implements replica.Machine.
+// implements raft.Machine.
 type Inline struct {
 	*sequencer
 	batcher *batcher
@@ -22,7 +22,14 @@ type Inline struct {
 
 // NewInline returns a replica at genesis. It calls nap to let a little time pass, and halt if the replica must not go on.
 func NewInline(cfg Config, group Group, base Base, log *slog.Logger, nap func(), halt func(error)) *Inline {
-	s := &sequencer{Config: cfg, env: &node.Env{Log: log}, params: &cfg.Genesis.Params, group: group, base: base, halt: halt}
+	s := &sequencer{
+		Config: cfg,
+		env:    &node.Env{Log: log},
+		params: &cfg.Genesis.Params,
+		group:  group,
+		base:   base,
+		halt:   halt,
+	}
 	s.await = func(ctx context.Context, changed <-chan struct{}) {
 		for ctx.Err() == nil {
 			select {
@@ -43,9 +50,14 @@ func NewInline(cfg Config, group Group, base Base, log *slog.Logger, nap func(),
 			}
 		},
 	})
-	in := &Inline{sequencer: s, batcher: &batcher{sequencer: s, commit: s.commit}, service: &service{sequencer: s, order: s.order}}
+	in := &Inline{
+		sequencer: s,
+		batcher:   &batcher{sequencer: s, commit: s.commit},
+		service:   &service{sequencer: s, order: s.order},
+	}
 	if cfg.FaultHooks != nil {
-		in.service.order, s.base = cfg.FaultHooks.WrapOrder(s.order), cfg.FaultHooks.WrapBase(base)
+		in.service.order = cfg.FaultHooks.WrapOrder(s.order)
+		s.base = cfg.FaultHooks.WrapBase(base)
 	}
 	return in
 }

@@ -43,7 +43,7 @@ func TestOneRebaseIsEnoughForALargeBacklog(t *testing.T) {
 	}
 }
 
-func TestPostingStopsOnceTheTailIsStale(t *testing.T) {
+func TestPostingStopsOnceTheBatchesAreStale(t *testing.T) {
 	w := afterOutage(t, 3)
 	w.batcher.base = slowBase{w, 100}
 	w.round()

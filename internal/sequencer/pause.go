@@ -13,7 +13,7 @@ var (
 	errReorgHold  = protocol.Unavailable.With("the sequencer is back from an outage, and waits until no reorg can change its state")
 )
 
-// objection says why a leader that has caught up should not confirm taps just now, or is nil.
+// pauseReason says why a leader that has caught up should not confirm taps just now, or is nil.
 // It goes by the newest header and not by the batcher, which may be stuck.
 func (s *sequencer) pauseReason() error {
 	tip, _ := s.tip.get()
@@ -37,10 +37,10 @@ func (s *sequencer) farBehind(progress ordering.Progress, tip *protocol.Header) 
 	return progress.MayLack(s.params.Eligible(tip.Height).Minus(s.params.Depths.Finality), tip)
 }
 
-// unlessOverruled returns an objection, unless a drill has made this sequencer one that ignores it.
-func (s *sequencer) unlessOverruled(pauseReason error) error {
-	if pauseReason == nil || s.FaultHooks == nil {
-		return pauseReason
+// unlessOverruled returns a reason to pause, unless a drill has made this sequencer one that ignores it.
+func (s *sequencer) unlessOverruled(reason error) error {
+	if reason == nil || s.FaultHooks == nil {
+		return reason
 	}
-	return s.FaultHooks.WrapPauseReason(pauseReason)
+	return s.FaultHooks.WrapPauseReason(reason)
 }

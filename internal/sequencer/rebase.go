@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// firstMargin is how many blocks a short rebased tail is given to get posted.
+	// firstMargin is how many blocks a few rebased batches are given to get posted.
 	firstMargin protocol.Height = 16
 	// rebaseRate is the bytes a second that we count on running again and posting.
 	// It is about half of what a rented machine managed.
@@ -25,11 +25,12 @@ const (
 
 var errMoved = errors.New("the base chain moved while it was being read")
 
-// rebase makes the tail postable again, or finishes doing so. The one path serves a batch that went
+// rebase makes the unfinalized batches postable again, or finishes doing so. The one path serves a batch that went
 // stale, a fallback that got ahead, the return from an outage, and empty disks. Each of its commands
 // is small, and whoever leads next can carry on after any of them.
 func (b *batcher) rebase(ctx context.Context, view *ordering.View, why ordering.SyncStatus, tip *protocol.Header) error {
-	if why != ordering.Unfinished || tip.Settled.Clock > view.Clock && b.backlogIsLong(view, tip) {
+	// An unfinished rebase begins again only if a checkpoint has become the quicker way.
+	if why != ordering.Unfinished || (tip.Settled.Clock > view.Clock && b.backlogIsLong(view, tip)) {
 		err := b.rewind(ctx, view, why, tip)
 		if err != nil {
 			return fmt.Errorf("going back to the posted order: %w", err)
@@ -66,7 +67,7 @@ func (b *batcher) rewind(ctx context.Context, view *ordering.View, why ordering.
 		var err error
 		rewind.Keep, err = b.lastShared(ctx, view, tip)
 		if err != nil {
-			return err
+			return fmt.Errorf("finding our newest posted batch: %w", err)
 		}
 		// If they parted before the final batch, there may be any amount of history to
 		// catch up on. The base chain's checkpoint costs the same however much it is.
@@ -85,7 +86,7 @@ func (b *batcher) rewind(ctx context.Context, view *ordering.View, why ordering.
 	}
 	adopt, err := b.postedAfter(ctx, from, tip)
 	if err != nil {
-		return err
+		return fmt.Errorf("fetching the posted batches after %d: %w", from.Number, err)
 	}
 	b.env.Log.Warn("rebasing", "why", why.String(), "height", tip.Height, "keep", rewind.Keep.Number,
 		"from_checkpoint", rewind.ToCheckpoint, "adopt", len(adopt))
@@ -96,15 +97,21 @@ func (b *batcher) rewind(ctx context.Context, view *ordering.View, why ordering.
 	for piece := range slices.Chunk(checkpoint, b.stepEntries()*protocol.EntrySize) {
 		err := b.replicate(ctx, view, tip, &ordering.Stage{First: first, Piece: piece})
 		if err != nil {
-			return err
+			return fmt.Errorf("staging a checkpoint: %w", err)
 		}
 		first = false
 	}
 	err = b.replicate(ctx, view, tip, &rewind)
-	for i := 0; i < len(adopt) && err == nil; i++ {
-		err = b.adopt(ctx, view, tip, adopt[i])
+	if err != nil {
+		return fmt.Errorf("rewinding to batch %d: %w", rewind.Keep.Number, err)
 	}
-	return err
+	for _, batch := range adopt {
+		err := b.adopt(ctx, view, tip, batch)
+		if err != nil {
+			return fmt.Errorf("adopting batch %d: %w", batch.BatchRef().Number, err)
+		}
+	}
+	return nil
 }
 
 // fetchCheckpoint returns a checkpoint that includes the batch to keep, and its latest batch.
@@ -206,7 +213,8 @@ func (b *batcher) replicateOrAwait(
 // then. It doubles whenever not even the first was.
 func (b *batcher) margin(view *ordering.View) protocol.Height {
 	work := time.Duration(view.RerunBytes) * time.Second / rebaseRate
-	return (firstMargin + protocol.Height(work/b.params.BlockTime)) << min(max(b.misses-1, 0), 8)
+	doublings := min(max(b.misses-1, 0), 8)
+	return (firstMargin + protocol.Height(work/b.params.BlockTime)) << doublings
 }
 
 // lastShared returns the newest batch of ours that is posted.
@@ -221,7 +229,7 @@ func (b *batcher) lastShared(ctx context.Context, view *ordering.View, tip *prot
 	for low < high {
 		middle, err := b.base.Header(ctx, (low+high)/2)
 		if err != nil {
-			return protocol.BatchRef{}, err
+			return protocol.BatchRef{}, fmt.Errorf("fetching header %d: %w", (low+high)/2, err)
 		}
 		if middle.Inbox.Batch.Number >= highest {
 			high = middle.Height
@@ -252,7 +260,7 @@ func (b *batcher) batchesIn(ctx context.Context, height protocol.Height) ([]*pro
 	}
 	block, err := b.base.Block(ctx, height)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("fetching block %d: %w", height, err)
 	}
 	return slices.DeleteFunc(block.Txs, func(tx *protocol.Tx) bool { return tx.Batch == nil }), nil
 }

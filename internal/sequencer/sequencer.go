@@ -1,6 +1,6 @@
 // Package sequencer is the process that orders and confirms payments. It
 // replicates an [ordering.Machine], feeds it what gateways send, and keeps it in
-// step with the base chain.
+// sync with the base chain.
 //
 // A request is replicated first and executed after. So there is no speculative
 // state to undo when a leader is deposed, and an answer exists only once most
@@ -92,7 +92,7 @@ type Base interface {
 	Post(ctx context.Context, txs ...[]byte) []client.Result
 }
 
-// Group is what the sequencer needs of replication. *replica.Node provides it.
+// Group is what the sequencer needs of replication. *raft.Node provides it.
 type Group interface {
 	Status() raft.Status
 	Propose(command []byte, done func(result any, err error))
@@ -104,12 +104,12 @@ type Group interface {
 // not keep the taps, and done must be quick.
 type Order func(taps []ordering.Tap, done func(ordering.Verdicts, error))
 
-// FaultHooks lets a drill make a sequencer misbehave, by standing between the
+// FaultHooks let a drill make a sequencer misbehave, by standing between the
 // honest code and the world.
 type FaultHooks interface {
 	WrapOrder(Order) Order
 	WrapBase(Base) Base
-	WrapPauseReason(error) error // to confirming taps; nil overrules it
+	WrapPauseReason(error) error // returning nil overrules the reason to stop confirming
 	Serve(*node.Server)
 }
 
@@ -148,7 +148,7 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	}
 	lock, err := disk.Lock(cfg.Dir, "sequencer", ordering.FormatVersion, cfg.Genesis.Chain)
 	if err != nil {
-		return err
+		return fmt.Errorf("opening the sequencer's data directory: %w", err)
 	}
 	defer lock.Close()
 	base := client.NewBase(cfg.Base, client.WithDial(env.Dial), env.Discover("base"))
@@ -182,7 +182,8 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	tasks.Go(func() error { return s.watchBase(ctx) })
 	tasks.Go(func() error { s.watchQueue(ctx); return nil })
 	tasks.Go(func() error { s.awaitReplay(ctx); return nil })
-	tasks.Go(func() error { return (&batcher{sequencer: s, commit: s.commit}).run(ctx) })
+	batcher := &batcher{sequencer: s, commit: s.commit}
+	tasks.Go(func() error { return batcher.run(ctx) })
 	err = tasks.Wait()
 	cause := context.Cause(ctx)
 	if errors.Is(cause, ErrHalted) {
@@ -234,16 +235,22 @@ func (s *sequencer) startAudit() (audit ordering.Audit, stop func()) {
 func (s *sequencer) openReplica() (*raft.Node, error) {
 	listener, err := s.env.ListenForPeers(s.PeerListen)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("listening for the other replicas: %w", err)
 	}
 	return raft.Open(raft.Config{
-		ID: s.ID, Members: s.Members, Group: "sequencer/" + s.Genesis.Chain.String(), Dir: s.Dir,
-		Listener: listener, Dial: s.env.Dial,
+		ID:       s.ID,
+		Members:  s.Members,
+		Group:    "sequencer/" + s.Genesis.Chain.String(),
+		Dir:      s.Dir,
+		Listener: listener,
+		Dial:     s.env.Dial,
 		// The base chain has all that empty replicas need in order to start again.
 		BootstrapWhenAllEmpty: true,
-		Heartbeat:             heartbeat, ElectionTimeout: electionTimeout,
-		SnapshotAfterBytes: cmp.Or(s.SnapshotAfterBytes, defaultSnapshotAfter),
-		Log:                s.env.Log, Metrics: s.env.Metrics,
+		Heartbeat:             heartbeat,
+		ElectionTimeout:       electionTimeout,
+		SnapshotAfterBytes:    cmp.Or(s.SnapshotAfterBytes, defaultSnapshotAfter),
+		Log:                   s.env.Log,
+		Metrics:               s.env.Metrics,
 	}, s)
 }
 
@@ -251,13 +258,14 @@ func (s *sequencer) newServer() *node.Server {
 	server := node.NewServer(s.env, s.describe)
 	service := &service{sequencer: s, order: coalesce(s.order)}
 	if s.FaultHooks != nil {
-		service.order, s.base = s.FaultHooks.WrapOrder(service.order), s.FaultHooks.WrapBase(s.base)
+		service.order = s.FaultHooks.WrapOrder(service.order)
+		s.base = s.FaultHooks.WrapBase(s.base)
 		s.FaultHooks.Serve(server)
 	}
 	path, handler := kestrelv1.NewSequencerServiceHandler(service, node.Options(maxGroupBytes))
 	server.HandleForRole("gateway", path, handler)
-	// What comes down this line counts as checked.
-	server.HandleFunc("GET "+rpc.FramedOrderPath, node.RequireRole("gateway", http.HandlerFunc(service.orderLine)).ServeHTTP)
+	// What comes over this connection counts as checked.
+	server.HandleFunc("GET "+rpc.FramedOrderPath, node.RequireRole("gateway", http.HandlerFunc(service.serveGateway)).ServeHTTP)
 	server.HandleAdmin(membership.Handler(s.replica))
 	return server
 }
@@ -276,10 +284,10 @@ func (s *sequencer) watchBase(ctx context.Context) error {
 		}
 		return nil
 	})
-	if ctx.Err() != nil {
+	if ctx.Err() != nil || err == nil {
 		return nil
 	}
-	return err
+	return fmt.Errorf("following the base chain's headers: %w", err)
 }
 
 // awaitReplay keeps a replica that could not take over yet from looking ready,
@@ -294,7 +302,7 @@ func (s *sequencer) awaitReplay(ctx context.Context) {
 	s.env.Log.Info("caught up")
 }
 
-// Apply implements replica.Machine.
+// Apply implements raft.Machine.
 func (s *sequencer) Apply(command []byte) any {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -333,20 +341,20 @@ func (s *sequencer) measureBacklog(onChain protocol.BatchRef) {
 	s.backlog.Store(int64(backlog))
 }
 
-// Snapshot implements replica.Machine.
+// Snapshot implements raft.Machine.
 func (s *sequencer) Snapshot() func(io.Writer) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.machine.Snapshot()
 }
 
-// Restore implements replica.Machine.
+// Restore implements raft.Machine.
 func (s *sequencer) Restore(r io.Reader) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	err := s.machine.Restore(r)
 	if err != nil {
-		return err
+		return fmt.Errorf("restoring the ordering machine: %w", err)
 	}
 	s.feed.follow(s.machine.Known())
 	s.publish()
@@ -418,13 +426,18 @@ func (s *sequencer) order(taps []ordering.Tap, done func(ordering.Verdicts, erro
 func (s *sequencer) describe() *kestrelv1.GetNodeResponse {
 	status := s.replica.Status()
 	described := &kestrelv1.GetNodeResponse{
-		Role: "sequencer", Chain: s.Genesis.Chain.String(), Height: uint64(s.height()), Replica: membership.Describe(s.replica),
+		Role:    "sequencer",
+		Chain:   s.Genesis.Chain.String(),
+		Height:  uint64(s.height()),
+		Replica: membership.Describe(s.replica),
 	}
 	if audited := s.audited.Load(); audited != nil {
-		described.FinalHeight, described.StateRoot = uint64(audited.Height), audited.StateRoot.String()
+		described.FinalHeight = uint64(audited.Height)
+		described.StateRoot = audited.StateRoot.String()
 	}
 	tip, _ := s.tip.get()
-	switch _, accepting := s.accepting(); {
+	_, accepting := s.accepting()
+	switch {
 	case status.Recovering != "":
 		described.NotReady = status.Recovering
 	case status.Leader == 0:

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -16,39 +17,40 @@ import (
 const (
 	maxGroupBytes = 1 << 20
 	// maxOpenGroups bounds one gateway's groups whose answers it has not been
-	// sent. Beyond it the line is not read, which pushes back on the gateway.
+	// sent. Beyond it the connection is not read, which pushes back on the gateway.
 	maxOpenGroups = 4096
 	// statusInterval lets a gateway tell a quiet replica from a dead connection.
 	statusInterval = 50 * time.Millisecond
-	// restPerLine has all gateways together send some 8,000 groups a second at most. Each
-	// costs the leader a packet and a wake-up, and more would only wait to be gathered.
-	restPerLine = 125 * time.Microsecond
+	// restPerGateway has all gateways together send some 8,000 groups a second at most. Each
+	// costs the leader a packet and a wake-up, and more would only wait to be coalesced.
+	restPerGateway = 125 * time.Microsecond
 )
 
 // service is what gateways talk to.
 type service struct {
 	*sequencer
-	order Order
-	lines atomic.Int64 // open now
+	order    Order
+	gateways atomic.Int64 // connected now
 }
 
-// orderLine serves a gateway's line until either side ends it.
-func (s *service) orderLine(w http.ResponseWriter, r *http.Request) {
-	line, err := rpc.AcceptFramed(w, r, maxGroupBytes)
+// serveGateway serves a gateway's framed connection until either side ends it.
+func (s *service) serveGateway(w http.ResponseWriter, r *http.Request) {
+	conn, err := rpc.AcceptFramed(w, r, maxGroupBytes)
 	if err != nil {
 		return
 	}
-	s.lines.Add(1)
-	defer s.lines.Add(-1)
+	s.gateways.Add(1)
+	defer s.gateways.Add(-1)
 	ctx, stop := context.WithCancel(r.Context())
 	defer stop()
-	context.AfterFunc(ctx, func() { _ = line.Close() })
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	open := make(chan struct{}, maxOpenGroups)
 	answers := make(chan *kestrelv1.Verdicts, maxOpenGroups) // so that the apply goroutine never waits here
 	heard := &lastHeard{opened: time.Now()}
 	go func() {
 		defer stop()
-		if err := s.receiveGroups(ctx, line, heard, open, answers); protocol.CodeOf(err).Class() == protocol.Refused {
+		err := s.receiveGroups(ctx, conn, heard, open, answers)
+		if protocol.CodeOf(err).Class() == protocol.Refused {
 			s.env.Log.Warn("hanging up on a gateway", "error", err)
 		}
 	}()
@@ -60,9 +62,10 @@ func (s *service) orderLine(w http.ResponseWriter, r *http.Request) {
 		leadershipChanged := s.replica.Changed()
 		_, caughtUpChanged := s.caughtUpTerm.get()
 		response.Term, response.Accepting = s.accepting()
-		response.Height, response.UnheardMs = uint64(s.height()), uint64(heard.since().Milliseconds())
-		response.RestUs = uint64(min(time.Duration(s.lines.Load())*restPerLine, longestCoalesceTime).Microseconds())
-		if line.Send(&response) != nil || line.Flush() != nil {
+		response.Height = uint64(s.height())
+		response.UnheardMs = uint64(heard.since().Milliseconds())
+		response.RestUs = uint64(min(time.Duration(s.gateways.Load())*restPerGateway, longestCoalesceTime).Microseconds())
+		if conn.Send(&response) != nil || conn.Flush() != nil {
 			return
 		}
 		for range response.Verdicts {
@@ -84,7 +87,7 @@ func (s *service) orderLine(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// lastHeard is when a line last brought anything. Any goroutine may use it.
+// lastHeard is when a connection last brought anything. Any goroutine may use it.
 type lastHeard struct {
 	opened time.Time
 	after  atomic.Int64
@@ -95,19 +98,21 @@ func (h *lastHeard) since() time.Duration {
 	return time.Since(h.opened.Add(time.Duration(h.after.Load())))
 }
 
-func (s *service) receiveGroups(ctx context.Context, line *rpc.FramedConn, heard *lastHeard, open chan<- struct{}, answers chan<- *kestrelv1.Verdicts) error {
+func (s *service) receiveGroups(ctx context.Context, conn *rpc.FramedConn, heard *lastHeard, open chan<- struct{}, answers chan<- *kestrelv1.Verdicts) error {
 	var taps []ordering.Tap
-	for request := new(kestrelv1.OrderRequest); ; {
-		if err := line.Receive(request); err != nil {
-			return err
+	request := new(kestrelv1.OrderRequest)
+	for {
+		if err := conn.Receive(request); err != nil {
+			return fmt.Errorf("receiving a group of taps: %w", err)
 		}
 		heard.mark()
 		if len(request.GetRequests()) == 0 {
 			continue
 		}
 		var err error
-		if taps, err = ordering.DecodeTaps(taps[:0], request.GetRequests()); err != nil {
-			return err
+		taps, err = ordering.DecodeTaps(taps[:0], request.GetRequests())
+		if err != nil {
+			return fmt.Errorf("decoding group %d: %w", request.GetGroup(), err)
 		}
 		select {
 		case open <- struct{}{}:
@@ -123,8 +128,10 @@ func (s *service) receiveGroups(ctx context.Context, line *rpc.FramedConn, heard
 
 func describeVerdicts(group uint64, verdicts ordering.Verdicts, err error) *kestrelv1.Verdicts {
 	described := &kestrelv1.Verdicts{
-		Group: group, Failure: string(protocol.CodeOf(err)),
-		Positions: make([]uint64, len(verdicts.Each)), ForgottenBelow: uint64(verdicts.ForgottenBelow),
+		Group:          group,
+		Failure:        string(protocol.CodeOf(err)),
+		Positions:      make([]uint64, len(verdicts.Each)),
+		ForgottenBelow: uint64(verdicts.ForgottenBelow),
 	}
 	for i, verdict := range verdicts.Each {
 		described.Positions[i] = uint64(verdict.Position)
@@ -140,7 +147,7 @@ func describeVerdicts(group uint64, verdicts ordering.Verdicts, err error) *kest
 
 // Query implements kestrelv1.SequencerServiceHandler.
 func (s *service) Query(ctx context.Context, query *kestrelv1.QueryRequest) (*kestrelv1.QueryResponse, error) {
-	// A leader that was paused still believes that it leads; the barrier finds out (P8).
+	// A leader that was paused still believes that it leads; a read index finds out (P8).
 	if err := s.group.ReadIndex(ctx); err != nil {
 		return nil, membership.Err(err)
 	}
@@ -152,19 +159,29 @@ func (s *service) Query(ctx context.Context, query *kestrelv1.QueryRequest) (*ke
 	if asked := query.GetAccount(); asked != nil {
 		key, err := rpc.ParseKey(asked.GetKey())
 		if err != nil {
-			return nil, err
+			return nil, err // as it is: it is the answer to the client
 		}
 		account, err := s.machine.Account(&key)
+		if err != nil {
+			return nil, err // as it is: it is the answer to the client
+		}
 		return &kestrelv1.QueryResponse{Account: &kestrelv1.GetConfirmedAccountResponse{
-			Balance: uint64(account.Balance), NextNonce: uint64(account.NextNonce), Tier: kestrelv1.Tier_TIER_CONFIRMED,
-		}}, err
+			Balance:   uint64(account.Balance),
+			NextNonce: uint64(account.NextNonce),
+			Tier:      kestrelv1.Tier_TIER_CONFIRMED,
+		}}, nil
 	}
 	id, err := protocol.ParseHash(query.GetConfirmation().GetId())
 	if err != nil {
 		return nil, err
 	}
 	found, err := s.machine.Confirmation(id)
+	if err != nil {
+		return nil, err // as it is: it is the answer to the client
+	}
 	return &kestrelv1.QueryResponse{Confirmation: &kestrelv1.GetConfirmationResponse{
-		Position: uint64(found.Position), Dropped: string(found.Dropped), Provisional: found.Provisional,
-	}}, err
+		Position:    uint64(found.Position),
+		Dropped:     string(found.Dropped),
+		Provisional: found.Provisional,
+	}}, nil
 }

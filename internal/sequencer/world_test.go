@@ -102,12 +102,14 @@ func (w *world) restart(snapshot []byte) {
 	env := node.NewEnv("", slog.New(slog.DiscardHandler))
 	s := &sequencer{Config: w.limits, env: env, params: &w.genesis.Params, base: w, group: promptGroup{world: w}}
 	s.Genesis = w.genesis
+	s.halt = func(cause error) { w.t.Fatal(cause) }
 	s.await = func(context.Context, <-chan struct{}) {
 		if !w.fillFeed() {
 			w.endRound()
 		}
 	}
-	s.machine, w.standby = ordering.New(w.genesis, w.signer, parallel.Workers(3), audit), ordering.New(w.genesis, w.signer, parallel.Serial, audit)
+	s.machine = ordering.New(w.genesis, w.signer, parallel.Workers(3), audit)
+	w.standby = ordering.New(w.genesis, w.signer, parallel.Serial, audit)
 	s.metrics = newMetrics(env.Metrics, s)
 	if snapshot != nil {
 		w.must(s.Restore(bytes.NewReader(snapshot)))

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 
@@ -110,7 +111,7 @@ func (b censoredBase) SubscribeQueue(ctx context.Context, from protocol.Height, 
 		}
 		_, tip, err := b.Chain(ctx)
 		if err != nil {
-			return err
+			return fmt.Errorf("asking how far the inbox has processed the queue: %w", err)
 		}
 		first := slices.IndexFunc(entries, func(e protocol.Entry) bool { return e.Height > tip.Inbox.Clock })
 		if first < 0 {
