@@ -49,9 +49,12 @@ func (t *tail) write(batch *wire.Batch) error {
 	}
 	t.record(recordState, wire.AppendHardState(t.head[:0], batch.State), nil)
 	if err := t.buffer.Flush(); err != nil {
-		return err
+		return fmt.Errorf("appending to segment %d: %w", t.end.Segment, err)
 	}
-	return t.file.Sync()
+	if err := t.file.Sync(); err != nil {
+		return fmt.Errorf("syncing segment %d: %w", t.end.Segment, err)
+	}
+	return nil
 }
 
 func (t *tail) start() {
@@ -65,8 +68,10 @@ func (t *tail) start() {
 // record buffers one record. The buffer keeps any error for Flush.
 func (t *tail) record(kind recordKind, head, data []byte) {
 	header := recordHeader{
-		kind: kind, length: int64(len(head) + len(data)), batch: t.batch,
-		sum: wire.Checksum(wire.Checksum(0, head), data),
+		kind:   kind,
+		length: int64(len(head) + len(data)),
+		batch:  t.batch,
+		sum:    wire.Checksum(wire.Checksum(0, head), data),
 	}
 	encoded := header.encode(t.end)
 	var padding [recordAlignment]byte
@@ -121,7 +126,7 @@ func (s *Store) roll(file *partial, room int64) error {
 	t.start()
 	t.record(recordOpening, binary.LittleEndian.AppendUint64(nil, uint64(previous.Offset)), nil)
 	if err := t.buffer.Flush(); err != nil {
-		return err
+		return fmt.Errorf("starting segment %d: %w", t.end.Segment, err)
 	}
 	return s.publish(file, fileName(segmentPrefix, t.end.Segment))
 }

@@ -17,7 +17,7 @@ import (
 func (s *Store) recover(identity string) (wire.Recovered, error) {
 	names, err := s.fs.List()
 	if err != nil {
-		return wire.Recovered{}, err
+		return wire.Recovered{}, fmt.Errorf("listing the files: %w", err)
 	}
 	for _, name := range names {
 		if strings.HasPrefix(name, partialPrefix) || strings.HasPrefix(name, receivedPrefix) {
@@ -25,7 +25,7 @@ func (s *Store) recover(identity string) (wire.Recovered, error) {
 		}
 	}
 	if err != nil {
-		return wire.Recovered{}, err
+		return wire.Recovered{}, fmt.Errorf("removing unfinished files: %w", err)
 	}
 	if err := s.claim(identity, names); err != nil {
 		return wire.Recovered{}, err
@@ -56,7 +56,7 @@ func (s *Store) replaySegments(r *replay, numbers []uint64) error {
 	for _, number := range numbers {
 		file, err := s.fs.Open(fileName(segmentPrefix, number))
 		if err != nil {
-			return err
+			return fmt.Errorf("opening segment %d: %w", number, err)
 		}
 		s.segments[number] = file
 		if err := r.segment(file, number); err != nil {
@@ -72,9 +72,9 @@ func (s *Store) replaySegments(r *replay, numbers []uint64) error {
 		return err
 	}
 	// The sync matters even with nothing to cut: a killed process leaves its last
-	// batch in the kernel's cache, and we are about to vouch for it.
+	// batch in the kernel's cache, and we are about to report it as durable.
 	if err := s.tail.file.Truncate(r.end.Offset); err != nil {
-		return err
+		return fmt.Errorf("cutting the torn end off segment %d: %w", r.end.Segment, err)
 	}
 	return s.tail.file.Sync()
 }
@@ -91,7 +91,7 @@ type replay struct {
 func (r *replay) segment(file disk.File, number uint64) error {
 	size, err := file.Size()
 	if err != nil {
-		return err
+		return fmt.Errorf("measuring segment %d: %w", number, err)
 	}
 	previous := r.end
 	r.end = wire.Place{Segment: number}
@@ -128,7 +128,7 @@ func (r *replay) next(reader io.Reader, size int64) (recordHeader, []byte, error
 		return recordHeader{}, nil, nil
 	}
 	if _, err := io.ReadFull(reader, encoded[:]); err != nil {
-		return recordHeader{}, nil, err
+		return recordHeader{}, nil, fmt.Errorf("reading segment %d at byte %d: %w", r.end.Segment, r.end.Offset, err)
 	}
 	header, valid := decodeRecordHeader(encoded[:], r.end)
 	if !valid || r.end.Offset+header.span() > size {
@@ -137,7 +137,7 @@ func (r *replay) next(reader io.Reader, size int64) (recordHeader, []byte, error
 	padded := int(header.span() - recordHeaderBytes)
 	r.body = slices.Grow(r.body[:0], padded)[:padded]
 	if _, err := io.ReadFull(reader, r.body); err != nil {
-		return recordHeader{}, nil, err
+		return recordHeader{}, nil, fmt.Errorf("reading segment %d at byte %d: %w", r.end.Segment, r.end.Offset, err)
 	}
 	if body := r.body[:header.length]; wire.Checksum(0, body) == header.sum {
 		return header, body, nil
@@ -149,12 +149,12 @@ func (r *replay) record(kind recordKind, body []byte) (err error) {
 	switch kind {
 	case recordState:
 		r.State, err = wire.DecodeHardState(body)
-		return err
+		return err // as it is: the caller adds the place
 	case recordInstall:
 		snapshot, err := wire.DecodeSnapshot(body)
 		r.Base = snapshot.Position
 		r.Entries = nil
-		return err
+		return err // as it is: the caller adds the place
 	case recordEntry:
 		return r.entry(body)
 	}
@@ -164,7 +164,7 @@ func (r *replay) record(kind recordKind, body []byte) (err error) {
 func (r *replay) entry(body []byte) error {
 	entry, err := wire.DecodeEntry(body)
 	if err != nil {
-		return err
+		return err // as it is: the caller adds the place
 	}
 	entry.Place = r.end
 	if entry.Kind == wire.EntryMembership {
@@ -225,13 +225,13 @@ func (r *replay) reconcile() (first wire.Batch, err error) {
 func checkTorn(file disk.File, end wire.Place) error {
 	size, err := file.Size()
 	if err != nil {
-		return err
+		return fmt.Errorf("measuring segment %d: %w", end.Segment, err)
 	}
 	reader := bufio.NewReader(io.NewSectionReader(file, end.Offset, size-end.Offset))
 	for at := end; at.Offset+recordHeaderBytes <= size; at.Offset += recordAlignment {
 		encoded, err := reader.Peek(recordHeaderBytes)
 		if err != nil {
-			return err
+			return fmt.Errorf("reading segment %d at byte %d: %w", at.Segment, at.Offset, err)
 		}
 		if header, valid := decodeRecordHeader(encoded, at); valid && header.batch > end.Offset {
 			return corruptAt(end, "a record is damaged, and later ones are intact")

@@ -44,16 +44,18 @@ func fillSnapshot(file disk.File, snapshot wire.Snapshot, write func(io.Writer) 
 	out := &summingWriter{to: disk.NewWriter(file, 0, disk.Throttle{Speed: disk.HalfSpeed, Evict: true})}
 	buffer := bufio.NewWriterSize(out, pieceBytes)
 	if err := wire.WriteFrame(buffer, wire.AppendSnapshot(nil, snapshot), nil); err != nil {
-		return err
+		return fmt.Errorf("writing the head: %w", err)
 	}
 	if err := write(buffer); err != nil {
-		return err
+		return fmt.Errorf("writing the machine's state: %w", err)
 	}
 	if err := buffer.Flush(); err != nil {
-		return err
+		return fmt.Errorf("writing the end of the machine's state: %w", err)
 	}
-	_, err := out.Write(binary.LittleEndian.AppendUint32(nil, out.sum))
-	return err
+	if _, err := out.Write(binary.LittleEndian.AppendUint32(nil, out.sum)); err != nil {
+		return fmt.Errorf("writing the checksum: %w", err)
+	}
+	return nil
 }
 
 type summingWriter struct {
@@ -64,7 +66,7 @@ type summingWriter struct {
 func (w *summingWriter) Write(data []byte) (int, error) {
 	written, err := w.to.Write(data)
 	w.sum = wire.Checksum(w.sum, data[:written])
-	return written, err
+	return written, err // as it is: a writer passes on the error of the one below it
 }
 
 // ReadSnapshot lends read the machine's state as of index, and returns its error.
@@ -76,8 +78,10 @@ func (s *Store) ReadSnapshot(index uint64, read func(io.Reader) error) error {
 // VerifySnapshot reads a snapshot to its end.
 func (s *Store) VerifySnapshot(index uint64) error {
 	return s.ReadSnapshot(index, func(state io.Reader) error {
-		_, err := io.Copy(io.Discard, state)
-		return err
+		if _, err := io.Copy(io.Discard, state); err != nil {
+			return fmt.Errorf("verifying the checksum: %w", err)
+		}
+		return nil
 	})
 }
 
@@ -95,18 +99,18 @@ func (s *Store) withSnapshot(index uint64, use func(wire.Snapshot, io.Reader) er
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%s: %w", name, ErrPruned)
 	} else if err != nil {
-		return err
+		return fmt.Errorf("opening snapshot %d: %w", index, err)
 	}
 	defer file.Close()
 	size, err := file.Size()
 	if err != nil {
-		return err
+		return fmt.Errorf("measuring %s: %w", name, err)
 	}
 	checked := &checkedReader{fs: s.fs, file: file, name: name, end: size - trailerBytes}
 	reader := bufio.NewReaderSize(checked, int(min(size, pieceBytes)))
 	frame, err := wire.ReadFrame(reader, maxDescriptionBytes)
 	if errors.Is(err, ErrPruned) {
-		return err
+		return err // as it is: it names the file
 	}
 	snapshot, malformed := wire.DecodeSnapshot(frame)
 	if err != nil || malformed != nil || snapshot.Index != index {

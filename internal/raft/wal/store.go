@@ -109,7 +109,7 @@ func (s *Store) claim(identity string, names []string) error {
 	}
 	defer file.Close()
 	if err := wire.WriteFrame(io.NewOffsetWriter(file, 0), []byte(identity), nil); err != nil {
-		return err
+		return fmt.Errorf("writing %s: %w", identityName, err)
 	}
 	return s.publish(file, identityName)
 }
@@ -117,12 +117,12 @@ func (s *Store) claim(identity string, names []string) error {
 func (s *Store) checkIdentity(identity string) error {
 	file, err := s.fs.Open(identityName)
 	if err != nil {
-		return err
+		return fmt.Errorf("checking whose directory this is: %w", err)
 	}
 	defer file.Close()
 	content, err := io.ReadAll(io.NewSectionReader(file, 0, maxIdentityBytes))
 	if err != nil {
-		return err
+		return fmt.Errorf("reading %s: %w", identityName, err)
 	}
 	found, err := wire.ReadFrame(bytes.NewReader(content), maxIdentityBytes)
 	if err != nil {
@@ -143,13 +143,16 @@ type partial struct {
 func (s *Store) begin() (*partial, error) {
 	name := fileName(partialPrefix, s.partials.Add(1))
 	file, err := s.fs.Create(name)
-	return &partial{file, name}, err
+	if err != nil {
+		return nil, fmt.Errorf("starting a new file: %w", err)
+	}
+	return &partial{File: file, name: name}, nil
 }
 
 // publish makes the file durable, and then its real name. It stays open.
 func (s *Store) publish(file *partial, name string) error {
 	if err := file.Sync(); err != nil {
-		return err
+		return fmt.Errorf("syncing the new %s: %w", name, err)
 	}
 	return s.rename(file.name, name)
 }
@@ -160,7 +163,7 @@ func (s *Store) discard(file *partial) error {
 
 func (s *Store) rename(from, to string) error {
 	if err := s.fs.Rename(from, to); err != nil {
-		return err
+		return fmt.Errorf("naming %s: %w", to, err)
 	}
 	return s.fs.Sync()
 }
@@ -170,7 +173,7 @@ func (s *Store) rename(from, to string) error {
 func (s *Store) Prune(segment, index uint64) error {
 	names, err := s.fs.List()
 	if err != nil {
-		return err
+		return fmt.Errorf("listing the files: %w", err)
 	}
 	var obsolete []string
 	for _, number := range numbered(names, segmentPrefix) {
@@ -202,16 +205,17 @@ func (s *Store) removeGently(name string) error {
 	}
 	file, err := s.fs.Open(doomed)
 	if err != nil {
-		return err
+		return fmt.Errorf("opening %s to delete it: %w", name, err)
 	}
 	size, err := file.Size()
 	for size > shrinkBytes && err == nil {
 		size -= shrinkBytes
-		if err = file.Truncate(size); err == nil {
+		err = file.Truncate(size)
+		if err == nil {
 			err = disk.SyncAndRest(file)
 		}
 	}
-	return errors.Join(err, s.discard(&partial{file, doomed}))
+	return errors.Join(err, s.discard(&partial{File: file, name: doomed}))
 }
 
 func fileName(prefix string, number uint64) string { return fmt.Sprintf("%s%020d", prefix, number) }

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+
+	"github.com/kestrel-transit/kestrel/internal/kit/fields"
 )
 
 // EntryHeaderBytes is the length of what precedes an entry's data.
@@ -17,18 +19,22 @@ func AppendEntryHeader(to []byte, e Entry) []byte {
 
 // DecodeEntry decodes a header and the data after it. The entry's Data points into encoded.
 func DecodeEntry(encoded []byte) (Entry, error) {
-	d := decoder{rest: encoded}
-	e := Entry{Position: d.position(), Proposal: ProposalID{d.uint64(), d.uint64()}, Kind: EntryKind(d.byte())}
-	e.Data = slices.Clip(d.rest)
-	e.Size = len(d.rest)
+	d := newDecoder(encoded)
+	e := Entry{
+		Position: d.position(),
+		Proposal: ProposalID{Incarnation: d.uint64(), Number: d.uint64()},
+		Kind:     EntryKind(d.Byte()),
+	}
+	e.Data = slices.Clip(d.Rest())
+	e.Size = len(d.Rest())
 	switch e.Kind {
 	case EntryBlank:
 	case EntryCommand:
-		d.take(e.Size)
+		d.TakeRest()
 	case EntryMembership:
-		d.require(len(d.membership().Members) > 0)
+		d.Require(len(d.membership().Members) > 0)
 	default:
-		d.require(false)
+		d.Require(false)
 	}
 	return e, d.finish("entry")
 }
@@ -40,7 +46,7 @@ func AppendHardState(to []byte, state HardState) []byte {
 
 // DecodeHardState is the inverse of AppendHardState.
 func DecodeHardState(encoded []byte) (HardState, error) {
-	d := decoder{rest: encoded}
+	d := newDecoder(encoded)
 	state := HardState{Term: d.number(), Vote: ID(d.number()), Commit: d.number()}
 	return state, d.finish("hard state")
 }
@@ -52,7 +58,7 @@ func AppendSnapshot(to []byte, snapshot Snapshot) []byte {
 
 // DecodeSnapshot is the inverse of AppendSnapshot.
 func DecodeSnapshot(encoded []byte) (Snapshot, error) {
-	d := decoder{rest: encoded}
+	d := newDecoder(encoded)
 	snapshot := d.snapshot()
 	return snapshot, d.finish("snapshot description")
 }
@@ -83,56 +89,31 @@ func appendMembership(to []byte, m Membership) []byte {
 	return to
 }
 
-// A decoder remembers its first failure and yields zeros from then on, so that
-// its users read straight through and check once.
-type decoder struct {
-	rest   []byte
-	failed bool
-}
+// A decoder adds this package's types and byte order to fields.Decoder. It yields zeros
+// after its first failure, so that its users read straight through and check once.
+type decoder struct{ fields.Decoder }
 
-func (d *decoder) require(condition bool) {
-	if !condition {
-		d.failed = true
-		d.rest = nil
-	}
-}
+func newDecoder(encoded []byte) *decoder { return &decoder{fields.NewDecoder(encoded)} }
 
 func (d *decoder) finish(what string) error {
-	if d.failed || len(d.rest) > 0 {
+	if d.Failed() || d.More() {
 		return fmt.Errorf("%w: %s", ErrMalformed, what)
 	}
 	return nil
 }
 
-func (d *decoder) take(count int) []byte {
-	d.require(count <= len(d.rest))
-	if d.failed {
-		return make([]byte, min(count, 8))
-	}
-	taken := d.rest[:count]
-	d.rest = d.rest[count:]
-	return taken
-}
-
-func (d *decoder) byte() byte     { return d.take(1)[0] }
-func (d *decoder) uint64() uint64 { return binary.LittleEndian.Uint64(d.take(8)) }
-func (d *decoder) name() string   { return string(d.take(int(d.byte()))) }
-
-func (d *decoder) bool() bool {
-	value := d.byte()
-	d.require(value <= 1)
-	return value == 1
-}
+func (d *decoder) uint64() uint64 { return binary.LittleEndian.Uint64(d.Fixed(8)) }
+func (d *decoder) name() string   { return string(d.Bytes(uint64(d.Byte()))) }
 
 func (d *decoder) number() uint64 {
 	number := d.uint64()
-	d.require(number <= MaxNumber)
+	d.Require(number <= MaxNumber)
 	return number
 }
 
 func (d *decoder) id() ID {
 	id := ID(d.uint64())
-	d.require(id.Valid())
+	d.Require(id.Valid())
 	return id
 }
 
@@ -140,17 +121,17 @@ func (d *decoder) position() Position { return Position{Term: d.number(), Index:
 
 func (d *decoder) membership() Membership {
 	m := Membership{BootstrapID: d.uint64(), Index: d.number()}
-	count := int(d.byte())
-	d.require(count <= MaxMembers)
-	for i := 0; i < count && !d.failed; i++ {
+	count := int(d.Byte())
+	d.Require(count <= MaxMembers)
+	for i := 0; i < count && !d.Failed(); i++ {
 		m.Members = append(m.Members, Member{ID: d.id(), Address: d.name()})
-		d.require(i == 0 || m.Members[i-1].ID < m.Members[i].ID)
+		d.Require(i == 0 || m.Members[i-1].ID < m.Members[i].ID)
 	}
 	return m
 }
 
 func (d *decoder) snapshot() Snapshot {
 	snapshot := Snapshot{Position: d.position(), Membership: d.membership()}
-	d.require(snapshot.Term > 0 && snapshot.Index > 0 && len(snapshot.Membership.Members) > 0)
+	d.Require(snapshot.Term > 0 && snapshot.Index > 0 && len(snapshot.Membership.Members) > 0)
 	return snapshot
 }

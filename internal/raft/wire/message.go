@@ -118,8 +118,8 @@ func ReadMessage(r io.Reader) (*Message, error) {
 }
 
 func decodeHeader(header []byte) (m *Message, entries uint64, err error) {
-	d := decoder{rest: header}
-	m = &Message{Kind: Kind(d.byte()), Raft: Raft{Type: d.byte()}}
+	d := newDecoder(header)
+	m = &Message{Kind: Kind(d.Byte()), Raft: Raft{Type: d.Byte()}}
 	m.Incarnation = d.uint64()
 	m.SessionNonce = d.uint64()
 	m.EchoedNonce = d.uint64()
@@ -130,9 +130,9 @@ func decodeHeader(header []byte) (m *Message, entries uint64, err error) {
 	m.Raft.Index = d.number()
 	m.Raft.Commit = d.number()
 	m.Raft.Hint = d.number()
-	m.Raft.Reject = d.bool()
+	m.Raft.Reject = d.Bool()
 	m.Raft.Context = d.name()
-	d.require(m.Kind < kindCount && entries <= MaxMessageEntries)
+	d.Require(m.Kind < kindCount && entries <= MaxMessageEntries)
 	switch m.Kind {
 	case KindSnapshot:
 		m.Snapshot = d.snapshot()
@@ -143,7 +143,7 @@ func decodeHeader(header []byte) (m *Message, entries uint64, err error) {
 			Durable:  d.position(),
 			Current:  d.membership(),
 			Proposed: d.membership(),
-			Vouched:  d.bool(),
+			Vouched:  d.Bool(),
 		}
 	}
 	return m, entries, d.finish("message")
@@ -169,7 +169,7 @@ func ReadHello(r io.Reader) (Hello, error) {
 	if err != nil {
 		return Hello{}, err
 	}
-	d := decoder{rest: frame}
+	d := newDecoder(frame)
 	if magic := d.name(); magic != helloMagic {
 		return Hello{}, fmt.Errorf("%w: the peer speaks %q, not %q", ErrMalformed, magic, helloMagic)
 	}

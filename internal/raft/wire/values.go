@@ -115,7 +115,7 @@ func MembershipEntry(next Membership) Entry {
 
 // Membership decodes the data of an EntryMembership, which DecodeEntry has checked.
 func (e Entry) Membership() Membership {
-	return (&decoder{rest: e.Data}).membership()
+	return newDecoder(e.Data).membership()
 }
 
 // HardState is what Raft must remember besides its log.
