@@ -1,0 +1,479 @@
+package recovery_test
+
+import (
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-transit/kestrel/internal/raft/recovery"
+	"github.com/kestrel-transit/kestrel/internal/raft/wire"
+)
+
+const (
+	incarnation = 1000
+	bootstrapID = 7
+)
+
+var (
+	three = group(1, 1, 2, 3)
+	five  = group(1, 1, 2, 3, 4, 5)
+	empty wire.Report
+)
+
+func group(index uint64, ids ...wire.ID) wire.Membership {
+	membership := wire.Membership{BootstrapID: bootstrapID, Index: index}
+	for _, id := range ids {
+		membership.Members = append(membership.Members, wire.Member{ID: id})
+	}
+	return membership
+}
+
+func at(term, index uint64) wire.Position { return wire.Position{Term: term, Index: index} }
+
+// holding is the report of a recovered member of three whose log ends at the given entry.
+func holding(term, index uint64) wire.Report {
+	return wire.Report{Term: term, Log: at(term, index), Durable: at(term, index), Current: three}
+}
+
+// member is the rule, and what its caller would keep.
+type member struct {
+	*recovery.Rule
+	t          *testing.T
+	local      recovery.Local
+	last       recovery.Actions
+	joined     bool
+	bootstraps []wire.Membership
+}
+
+// restart starts member 1 of three, with the disk that own describes.
+func restart(t *testing.T, own wire.Report) *member {
+	return start(t, recovery.Config{ID: 1, Members: three.Members}, own)
+}
+
+func start(t *testing.T, config recovery.Config, own wire.Report) *member {
+	config.Incarnation = incarnation
+	m := &member{t: t, local: recovery.Local{Term: own.Term, Committed: own.Current, Newest: own.Proposed}}
+	rule, actions := recovery.Start(config, own.Durable, m.local)
+	m.Rule = rule
+	m.do(actions)
+	return m
+}
+
+func (m *member) do(actions recovery.Actions) {
+	m.last = actions
+	if actions.Bootstrap != nil {
+		m.bootstraps = append(m.bootstraps, *actions.Bootstrap)
+		m.local.Committed = *actions.Bootstrap
+	}
+	if actions.Join {
+		if m.joined {
+			m.t.Fatal("it joined twice")
+		}
+		m.joined = true
+		m.local.Term = actions.Term
+	}
+}
+
+func (m *member) must(actions recovery.Actions, err error) {
+	m.t.Helper()
+	if err != nil {
+		m.t.Fatal(err)
+	}
+	m.do(actions)
+}
+
+func (m *member) hear(from wire.ID, report wire.Report) {
+	number, _ := m.Polls(m.local.Committed)
+	m.do(m.Receive(from, number, report))
+}
+
+// rounds gives it the same answers so many times, from its peers in the order of their IDs.
+func (m *member) rounds(count int, reports ...wire.Report) {
+	for range count {
+		_, peers := m.Polls(m.local.Committed)
+		for i, report := range reports {
+			m.hear(peers[i], report)
+		}
+	}
+}
+
+func (m *member) wantPolling(reason string, peers ...wire.ID) {
+	m.t.Helper()
+	_, polled := m.Polls(m.local.Committed)
+	if m.joined || !slices.Equal(polled, peers) || !strings.Contains(m.Reason(), reason) {
+		m.t.Fatalf("joined: %v, polling %v, %q; want it polling %v, %q", m.joined, polled, m.Reason(), peers, reason)
+	}
+}
+
+func (m *member) wantMinimum(minimum wire.Position) {
+	m.t.Helper()
+	report, _ := m.Answer(m.local)
+	if !m.joined || !m.BelowMinimum() || report.Log != minimum || !strings.Contains(m.Reason(), "waiting for a leader") {
+		m.t.Fatalf("joined: %v, reporting %v, %q; want it below %v", m.joined, report.Log, m.Reason(), minimum)
+	}
+	if !m.MayVoteFor(minimum) || m.MayVoteFor(at(minimum.Term, minimum.Index-1)) {
+		m.t.Fatalf("its votes do not begin at %v", minimum)
+	}
+}
+
+func (m *member) wantRecovered() {
+	m.t.Helper()
+	_, polled := m.Polls(m.local.Committed)
+	if !m.joined || m.BelowMinimum() || !m.MayVoteFor(wire.Position{}) || m.Reason() != "" || len(polled) > 0 {
+		m.t.Fatalf("joined: %v, polling %v, %q; want it recovered", m.joined, polled, m.Reason())
+	}
+}
+
+// Invariant 1.
+
+func TestEveryPeerMustAnswerTwice(t *testing.T) {
+	m := restart(t, holding(2, 5))
+	for round := range 2 {
+		if !m.last.Poll {
+			t.Fatalf("round %d waits for a heartbeat", round)
+		}
+		m.wantPolling("members [2 3]", 2, 3)
+		m.hear(2, holding(2, 5))
+		m.hear(2, holding(2, 5))
+		m.wantPolling("members [3]", 3)
+		m.hear(3, holding(2, 5))
+	}
+	m.wantRecovered()
+}
+
+func TestAnswersToOtherRoundsAndIncarnationsDoNotCount(t *testing.T) {
+	m := restart(t, holding(2, 5))
+	first, _ := m.Polls(three)
+	if first != incarnation {
+		t.Fatalf("the first round is %d, which another incarnation could use too", first)
+	}
+	m.rounds(1, holding(2, 5), holding(2, 5))
+	for _, number := range []uint64{0, first, first + 2} {
+		m.do(m.Receive(2, number, holding(2, 5)))
+	}
+	m.wantPolling("members [2 3]", 2, 3)
+}
+
+func TestAPeerLearnedOfLateMustAnswerTwiceToo(t *testing.T) {
+	committed := holding(2, 5)
+	committed.Current = group(4, 1, 2, 3, 4)
+	proposed := holding(2, 5)
+	proposed.Proposed = group(4, 1, 2, 3, 4)
+	for _, news := range []wire.Report{committed, proposed} {
+		m := restart(t, holding(2, 5))
+		m.rounds(1, holding(2, 5), holding(2, 5))
+		m.rounds(1, news, holding(2, 5))
+		m.wantPolling("members [4]", 4)
+		m.hear(4, holding(2, 5))
+		m.wantPolling("members [2 3 4]", 2, 3, 4)
+		m.rounds(1, news, holding(2, 5), holding(2, 5))
+		m.wantRecovered()
+	}
+}
+
+func TestAMemberProposedInOurOwnLogIsPolledUntilALaterMembershipDropsIt(t *testing.T) {
+	own := holding(2, 5)
+	own.Proposed = group(4, 1, 2, 3, 4)
+	m := restart(t, own)
+	m.wantPolling("members [2 3 4]", 2, 3, 4)
+	later := holding(2, 5)
+	later.Current = group(5, 1, 2, 3)
+	m.rounds(2, later, holding(2, 5))
+	m.wantRecovered()
+}
+
+func TestAGroupOfOneJoinsAtOnce(t *testing.T) {
+	own := holding(2, 5)
+	own.Current = group(1, 1)
+	start(t, recovery.Config{ID: 1, Members: own.Current.Members}, own).wantRecovered()
+}
+
+// Invariant 2.
+
+func TestItJoinsInTheHighestTermOfAnyReport(t *testing.T) {
+	high := holding(2, 5)
+	high.Term = 9
+	for place := range 3 {
+		reports := []wire.Report{holding(2, 5), holding(2, 5), holding(2, 5)}
+		reports[place] = high
+		m := restart(t, reports[0])
+		m.rounds(1, reports[1:]...)
+		m.rounds(1, holding(2, 5), holding(2, 5))
+		if !m.joined || m.local.Term != 9 {
+			t.Errorf("member %d was in term 9, and it joined: %v, in term %d", place+1, m.joined, m.local.Term)
+		}
+	}
+}
+
+// Invariant 3.
+
+func TestTheMinimumIsTheBestLogByTermAndThenByIndex(t *testing.T) {
+	m := restart(t, holding(2, 5))
+	m.rounds(1, holding(3, 6), holding(2, 90))
+	m.rounds(1, holding(3, 7), holding(2, 90))
+	m.wantMinimum(at(3, 7))
+	if m.MayVoteFor(at(2, 90)) || !m.MayVoteFor(at(4, 6)) {
+		t.Fatal("it compares logs by their length")
+	}
+}
+
+func TestTheMinimumEndsForGoodWhenTheDurableLogReachesIt(t *testing.T) {
+	m := restart(t, holding(2, 5))
+	m.rounds(2, holding(3, 7), holding(2, 5))
+	m.do(m.Synced(at(3, 6)))
+	m.wantMinimum(at(3, 7))
+	m.do(m.Synced(at(3, 7)))
+	m.wantRecovered()
+	m.do(m.Synced(at(2, 5))) // a later leader has overwritten the entries
+	m.wantRecovered()
+}
+
+// Invariant 4.
+
+func TestItPassesOnWhatItHasBeenTold(t *testing.T) {
+	m := restart(t, holding(2, 5))
+	told := holding(3, 7)
+	told.Term = 4
+	told.Current = group(6, 1, 2, 3)
+	m.hear(2, told)
+	want := wire.Report{Term: 4, Log: at(3, 7), Durable: at(2, 5), Current: told.Current}
+	if got, ready := m.Answer(m.local); !ready || !reflect.DeepEqual(got, want) {
+		t.Fatalf("got %+v, want %+v", got, want)
+	}
+	want.Term = 8
+	want.Current = group(7, 1, 2)
+	want.Proposed = group(8, 1)
+	if got, _ := m.Answer(recovery.Local{Term: 8, Committed: want.Current, Newest: want.Proposed}); !reflect.DeepEqual(got, want) {
+		t.Fatalf("once Raft knows better, got %+v, want %+v", got, want)
+	}
+}
+
+// Invariant 5.
+
+func TestARepollLowersTheMinimumToTheBestLogOnADisk(t *testing.T) {
+	m := restart(t, holding(2, 5))
+	m.rounds(2, holding(3, 9), holding(2, 5))
+	old := uint64(incarnation + 1)
+	relayed := holding(2, 5)
+	relayed.Log = at(3, 9)
+
+	m.do(m.Receive(2, old, relayed)) // no re-poll is under way
+	m.Repoll(m.local)
+	m.do(m.Receive(2, old, relayed))
+	m.hear(3, holding(3, 7))
+	m.wantMinimum(at(3, 9))
+	m.Repoll(m.local) // one is under way, and goes on
+	m.hear(2, relayed)
+	m.wantMinimum(at(3, 7))
+
+	m.Repoll(m.local)
+	m.rounds(1, holding(4, 20), holding(2, 5))
+	m.wantMinimum(at(3, 7))
+
+	m.Repoll(m.local)
+	m.rounds(1, holding(2, 4), empty)
+	m.wantRecovered()
+}
+
+func TestARepollLowersNothingIfMostDisksAreEmpty(t *testing.T) {
+	m := restart(t, holding(2, 5))
+	m.rounds(2, holding(3, 9), holding(2, 5))
+	m.Repoll(m.local)
+	m.rounds(1, empty, empty)
+	m.wantMinimum(at(3, 9))
+}
+
+func TestHalfOfTheDisksAreNotMost(t *testing.T) {
+	own := holding(2, 5)
+	own.Current = group(2, 1, 2, 3, 4)
+	m := restart(t, own)
+	m.rounds(2, holding(3, 9), own, own)
+	m.Repoll(m.local)
+	m.rounds(1, own, empty, empty)
+	m.wantMinimum(at(3, 9))
+}
+
+func TestARepollWaitsForANewMember(t *testing.T) {
+	m := restart(t, holding(2, 5))
+	m.rounds(2, holding(3, 9), holding(2, 5))
+	m.Repoll(m.local)
+	grown := holding(2, 5)
+	grown.Current = group(4, 1, 2, 3, 4)
+	m.rounds(1, grown, grown)
+	m.wantMinimum(at(3, 9))
+	m.hear(4, holding(3, 8))
+	m.wantMinimum(at(3, 8))
+}
+
+// Invariant 6.
+
+func TestAnEmptyMajorityWaitsForAVouch(t *testing.T) {
+	m := restart(t, empty)
+	m.rounds(3, empty, holding(2, 5))
+	m.wantPolling("vouch for it", 2, 3)
+	if m.last.Poll {
+		t.Fatal("it polls without a pause")
+	}
+	vouched := holding(2, 5)
+	vouched.Vouched = true
+	m.rounds(1, empty, vouched)
+	m.wantMinimum(at(2, 5))
+}
+
+func TestAVouchCountsOnlyInItsOwnRound(t *testing.T) {
+	vouched := holding(2, 5)
+	vouched.Vouched = true
+	m := restart(t, empty)
+	m.rounds(1, empty, vouched)
+	m.rounds(1, empty, holding(2, 5))
+	m.wantPolling("vouch for it", 2, 3)
+}
+
+func TestWhoNeedsNoVouch(t *testing.T) {
+	t.Run("an empty minority", func(t *testing.T) {
+		m := restart(t, empty)
+		m.rounds(2, holding(2, 4), holding(2, 5))
+		m.wantMinimum(at(2, 5))
+	})
+	t.Run("the survivor", func(t *testing.T) {
+		m := restart(t, holding(2, 5))
+		m.rounds(2, empty, empty)
+		m.wantRecovered()
+	})
+	t.Run("a group that may start from nothing", func(t *testing.T) {
+		m := start(t, recovery.Config{ID: 1, Members: three.Members, BootstrapWhenAllEmpty: true}, empty)
+		m.rounds(2, empty, holding(2, 5))
+		m.wantMinimum(at(2, 5))
+	})
+	t.Run("a group that its minimum stops", func(t *testing.T) {
+		relayed := holding(2, 5)
+		relayed.Log = at(3, 9)
+		m := restart(t, empty)
+		m.rounds(2, empty, relayed)
+		m.wantMinimum(at(3, 9))
+		if m.local.Term != 3 {
+			t.Fatalf("it joined in term %d, below that of a log", m.local.Term)
+		}
+	})
+}
+
+// Invariant 7.
+
+func TestEmptyDisksMakeNoGroupUnlessAllowed(t *testing.T) {
+	m := restart(t, empty)
+	m.rounds(3, empty, empty)
+	m.wantPolling("do not create this group", 2, 3)
+}
+
+func TestTheFirstMemberBootstrapsOnceAndIsSilentUntilThatIsDurable(t *testing.T) {
+	m := start(t, recovery.Config{ID: 1, Members: three.Members, BootstrapWhenAllEmpty: true}, empty)
+	m.rounds(1, empty, empty)
+	if len(m.bootstraps) > 0 {
+		t.Fatal("it bootstrapped after one round")
+	}
+	m.rounds(3, empty, empty)
+	first := wire.Membership{BootstrapID: incarnation, Index: 1, Members: three.Members}
+	if !reflect.DeepEqual(m.bootstraps, []wire.Membership{first}) {
+		t.Fatalf("it bootstrapped %+v", m.bootstraps)
+	}
+	if _, ready := m.Answer(m.local); ready {
+		t.Fatal("it tells of an entry that a crash would lose")
+	}
+	m.do(m.Synced(at(1, 1)))
+	copied, ready := m.Answer(m.local)
+	if !ready {
+		t.Fatal("it stays silent")
+	}
+	m.rounds(1, empty, empty)
+	m.wantPolling("", 2, 3)
+	m.rounds(1, copied, empty)
+	m.wantRecovered()
+}
+
+func TestOthersWaitForTheFirstMemberAndCopyItsEntry(t *testing.T) {
+	m := start(t, recovery.Config{ID: 2, Members: three.Members, BootstrapWhenAllEmpty: true}, empty)
+	m.rounds(3, empty, empty)
+	m.wantPolling("waiting for the first member", 1, 3)
+	m.rounds(2, holding(1, 1), empty)
+	m.wantPolling("", 1, 3)
+	if !reflect.DeepEqual(m.bootstraps, []wire.Membership{three}) {
+		t.Fatalf("it bootstrapped %+v", m.bootstraps)
+	}
+	m.do(m.Synced(at(1, 1)))
+	m.rounds(1, holding(1, 1), empty)
+	m.wantRecovered()
+}
+
+func TestAnExcusedFirstMemberLeavesTheBootstrapToTheNext(t *testing.T) {
+	m := start(t, recovery.Config{ID: 2, Members: three.Members, BootstrapWhenAllEmpty: true}, empty)
+	m.must(m.Excuse(1))
+	m.hear(3, empty)
+	m.hear(3, empty)
+	if len(m.bootstraps) != 1 {
+		t.Fatalf("it bootstrapped %+v", m.bootstraps)
+	}
+}
+
+func TestAnAnswerFromAnotherBootstrapCountsForNothing(t *testing.T) {
+	foreign := holding(9, 90)
+	foreign.Current.BootstrapID++
+	m := restart(t, holding(2, 5))
+	m.rounds(1, foreign, holding(2, 5))
+	m.wantPolling("members [2] hold a group that was formed apart", 2)
+	m.hear(2, empty)
+	m.wantPolling("waiting for members [2 3]", 2, 3)
+	m.rounds(1, empty, holding(2, 5))
+	m.wantRecovered()
+}
+
+// The administrator's overrides.
+
+func TestExcuseLeavesOutOnlyThatPeer(t *testing.T) {
+	own := holding(2, 5)
+	own.Current = five
+	m := start(t, recovery.Config{ID: 1, Members: five.Members}, own)
+	for _, id := range []wire.ID{0, 1} {
+		if _, err := m.Excuse(id); err == nil {
+			t.Errorf("it excused member %d", id)
+		}
+	}
+	m.must(m.Excuse(5))
+	m.rounds(1, own, own, own)
+	m.rounds(1, holding(3, 7), own)
+	m.wantPolling("members [4]", 4, 5)
+	m.must(m.Excuse(4))
+	m.wantMinimum(at(3, 7))
+}
+
+func TestExcuseDoesNothingAfterThePoll(t *testing.T) {
+	m := restart(t, holding(2, 5))
+	m.rounds(2, holding(2, 5), holding(3, 7))
+	m.must(m.Excuse(3))
+	m.Repoll(m.local)
+	m.hear(2, holding(2, 5))
+	m.wantMinimum(at(3, 7))
+}
+
+func TestVouchEndsTheRuleAndIsPassedOnUntilThereIsALeader(t *testing.T) {
+	for rounds := 1; rounds <= 2; rounds++ {
+		m := restart(t, holding(2, 5))
+		m.rounds(rounds, holding(3, 7), holding(2, 5))
+		m.must(m.Vouch())
+		m.wantRecovered()
+		before, _ := m.Answer(m.local)
+		m.LeaderKnown()
+		after, _ := m.Answer(m.local)
+		if !before.Vouched || after.Vouched || m.local.Term != 3 {
+			t.Fatalf("in term %d it reported %+v, and then %+v", m.local.Term, before, after)
+		}
+	}
+}
+
+func TestNobodyCanVouchForAnEmptyDisk(t *testing.T) {
+	m := restart(t, empty)
+	if _, err := m.Vouch(); err == nil {
+		t.Fatal("it was accepted")
+	}
+	m.wantPolling("members [2 3]", 2, 3)
+}
