@@ -70,7 +70,7 @@ var (
 	ErrExists = errors.New("the directory holds a group already")
 	// ErrCorrupt means that data which had been synced is damaged or missing.
 	ErrCorrupt = wal.ErrCorrupt
-	// ErrForeign means that the directory is another group's or another member's.
+	// ErrForeign means that the directory is another group's or another member's, or has another format.
 	ErrForeign = wal.ErrForeign
 )
 
@@ -191,7 +191,7 @@ func Create(dir, group string, id ID, members []Member) error {
 func openStore(dir, group string, id ID, segmentBytes int64) (*wal.Store, wire.Recovered, error) {
 	fs, err := disk.OpenDir(dir)
 	if err != nil {
-		return nil, wire.Recovered{}, err
+		return nil, wire.Recovered{}, diskError(dir, "opening the directory", err)
 	}
 	files, recovered, err := wal.Open(fs, group, id, segmentBytes)
 	if err != nil {

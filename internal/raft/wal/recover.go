@@ -14,7 +14,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/raft/wire"
 )
 
-func (s *Store) recover(identity string) (wire.Recovered, error) {
+func (s *Store) recover(identity wire.Identity) (wire.Recovered, error) {
 	names, err := s.fs.List()
 	if err != nil {
 		return wire.Recovered{}, fmt.Errorf("listing the files: %w", err)

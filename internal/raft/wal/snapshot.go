@@ -12,12 +12,9 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/raft/wire"
 )
 
-// A snapshot file is a frame with its description, the machine's state, and a
+// A snapshot file is a frame with its head, the machine's state, and a
 // checksum of all that comes before it.
-const (
-	maxDescriptionBytes = 16 << 10
-	trailerBytes        = 4
-)
+const trailerBytes = 4
 
 // SaveSnapshot durably stores what write produces as this member's own snapshot.
 func (s *Store) SaveSnapshot(snapshot wire.Snapshot, write func(io.Writer) error) error {
@@ -43,7 +40,7 @@ func (s *Store) writeSnapshot(prefix string, snapshot wire.Snapshot, write func(
 func fillSnapshot(file disk.File, snapshot wire.Snapshot, write func(io.Writer) error) error {
 	out := &summingWriter{to: disk.NewWriter(file, 0, disk.Throttle{Speed: disk.HalfSpeed, Evict: true})}
 	buffer := bufio.NewWriterSize(out, pieceBytes)
-	if err := wire.WriteFrame(buffer, wire.AppendSnapshot(nil, snapshot), nil); err != nil {
+	if err := wire.WriteSnapshotHead(buffer, snapshot); err != nil {
 		return fmt.Errorf("writing the head: %w", err)
 	}
 	if err := write(buffer); err != nil {
@@ -108,13 +105,15 @@ func (s *Store) withSnapshot(index uint64, use func(wire.Snapshot, io.Reader) er
 	}
 	checked := &checkedReader{fs: s.fs, file: file, name: name, end: size - trailerBytes}
 	reader := bufio.NewReaderSize(checked, int(min(size, pieceBytes)))
-	frame, err := wire.ReadFrame(reader, maxDescriptionBytes)
+	snapshot, err := wire.ReadSnapshotHead(reader)
 	if errors.Is(err, ErrPruned) {
 		return err // as it is: it names the file
 	}
-	snapshot, malformed := wire.DecodeSnapshot(frame)
-	if err != nil || malformed != nil || snapshot.Index != index {
-		return fmt.Errorf("%w: %s: the description is damaged", ErrCorrupt, name)
+	if errors.Is(err, wire.ErrVersion) {
+		return fmt.Errorf("%w: %s was %w", ErrForeign, name, err)
+	}
+	if err != nil || snapshot.Index != index {
+		return fmt.Errorf("%w: %s: the head is damaged", ErrCorrupt, name)
 	}
 	return use(snapshot, reader)
 }

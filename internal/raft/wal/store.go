@@ -37,7 +37,6 @@ const (
 	receivedPrefix = "raft-received-"
 	partialPrefix  = "raft-partial-"
 
-	formatVersion    = 1
 	maxIdentityBytes = 2 << 10
 
 	// pieceBytes is how much is read or written in one call.
@@ -72,7 +71,7 @@ type Store struct {
 // directory becomes this member's, with an empty log.
 func Open(fs disk.FS, group string, id wire.ID, segmentBytes int64) (*Store, wire.Recovered, error) {
 	s := &Store{fs: fs, segmentBytes: segmentBytes, segments: map[uint64]disk.File{}}
-	recovered, err := s.recover(fmt.Sprintf("member %d of %q, format %d", id, group, formatVersion))
+	recovered, err := s.recover(wire.Identity{Group: group, Member: id})
 	if err != nil {
 		return nil, wire.Recovered{}, errors.Join(err, s.Close())
 	}
@@ -96,7 +95,7 @@ func (s *Store) Close() error {
 }
 
 // claim checks the directory's identity, or writes it if the directory has no log.
-func (s *Store) claim(identity string, names []string) error {
+func (s *Store) claim(identity wire.Identity, names []string) error {
 	if slices.Contains(names, identityName) {
 		return s.checkIdentity(identity)
 	}
@@ -108,13 +107,13 @@ func (s *Store) claim(identity string, names []string) error {
 		return err
 	}
 	defer file.Close()
-	if err := wire.WriteFrame(io.NewOffsetWriter(file, 0), []byte(identity), nil); err != nil {
+	if err := wire.WriteIdentity(io.NewOffsetWriter(file, 0), identity); err != nil {
 		return fmt.Errorf("writing %s: %w", identityName, err)
 	}
 	return s.publish(file, identityName)
 }
 
-func (s *Store) checkIdentity(identity string) error {
+func (s *Store) checkIdentity(identity wire.Identity) error {
 	file, err := s.fs.Open(identityName)
 	if err != nil {
 		return fmt.Errorf("checking whose directory this is: %w", err)
@@ -124,11 +123,14 @@ func (s *Store) checkIdentity(identity string) error {
 	if err != nil {
 		return fmt.Errorf("reading %s: %w", identityName, err)
 	}
-	found, err := wire.ReadFrame(bytes.NewReader(content), maxIdentityBytes)
+	found, err := wire.ReadIdentity(bytes.NewReader(content))
+	if errors.Is(err, wire.ErrVersion) {
+		return fmt.Errorf("%w: %s was %w", ErrForeign, identityName, err)
+	}
 	if err != nil {
 		return fmt.Errorf("%w: %s: %v", ErrCorrupt, identityName, err)
 	}
-	if string(found) != identity {
+	if found != identity {
 		return fmt.Errorf("%w: it is that of %s, and this is %s", ErrForeign, found, identity)
 	}
 	return nil

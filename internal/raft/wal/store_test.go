@@ -326,3 +326,18 @@ func FuzzOpen(f *testing.F) {
 		}
 	})
 }
+
+func TestADirectoryOfTheFirstFormatIsRefused(t *testing.T) {
+	files := &disktest.Disk{}
+	identity, err := files.Create("raft-identity")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := wire.WriteFrame(io.NewOffsetWriter(identity, 0), []byte(`member 1 of "group", format 1`), nil); err != nil {
+		t.Fatal(err)
+	}
+	_, _, err = wal.Open(files, "group", 1, 4<<10)
+	if !errors.Is(err, wal.ErrForeign) || !errors.Is(err, wire.ErrVersion) {
+		t.Fatalf("got %v", err)
+	}
+}

@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"fmt"
 	"io"
 )
 
@@ -11,7 +10,6 @@ const (
 	MaxMessageBytes   = MaxCommandBytes + 64<<20
 
 	maxHeaderBytes = 16 << 10
-	helloMagic     = "kestrel peer 1"
 )
 
 // Kind says which of a Message's fields matter.
@@ -147,32 +145,4 @@ func decodeHeader(header []byte) (m *Message, entries uint64, err error) {
 		}
 	}
 	return m, entries, d.finish("message")
-}
-
-// Hello opens every connection.
-type Hello struct {
-	Group string
-	From  Member // the address lets a replica answer a member that it has not heard of yet
-	To    ID
-}
-
-// WriteHello writes hello as one frame.
-func WriteHello(w io.Writer, hello Hello) error {
-	frame := appendName(appendName(nil, helloMagic), hello.Group)
-	frame = appendName(appendNumbers(frame, uint64(hello.From.ID)), hello.From.Address)
-	return WriteFrame(w, appendNumbers(frame, uint64(hello.To)), nil)
-}
-
-// ReadHello is the inverse of WriteHello.
-func ReadHello(r io.Reader) (Hello, error) {
-	frame, err := ReadFrame(r, maxHeaderBytes)
-	if err != nil {
-		return Hello{}, err
-	}
-	d := newDecoder(frame)
-	if magic := d.name(); magic != helloMagic {
-		return Hello{}, fmt.Errorf("%w: the peer speaks %q, not %q", ErrMalformed, magic, helloMagic)
-	}
-	hello := Hello{Group: d.name(), From: Member{ID: d.id(), Address: d.name()}, To: d.id()}
-	return hello, d.finish("hello")
 }

@@ -1,6 +1,7 @@
 // Package wire defines the values that a replica keeps on disk and sends to its
-// peers, with their encodings. Integers are little-endian and fixed-width. Every
-// decoder checks its input fully and returns ErrMalformed rather than panic.
+// peers, with their encodings. What opens a connection, a directory or a snapshot is
+// protobuf with a version. Messages and log entries are flat, with little-endian
+// integers of fixed width. Every decoder checks its input fully, and never panics.
 package wire
 
 import (
@@ -22,7 +23,7 @@ const (
 	MaxNumber = 1 << 62
 )
 
-// ErrMalformed is wrapped by every decoding error.
+// ErrMalformed is wrapped by every decoding error but ErrVersion.
 var ErrMalformed = errors.New("malformed data")
 
 // ID names a member of a group. IDs start at 1.

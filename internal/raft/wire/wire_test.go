@@ -77,15 +77,7 @@ func FuzzEntry(f *testing.F) {
 	canonical(f, DecodeEntry, func(to []byte, e Entry) []byte { return append(AppendEntryHeader(to, e), e.Data...) }, messages[0].Entries...)
 }
 
-// FuzzHello and FuzzMessage frame their input, or nearly all of it would stop at the checksum.
-func FuzzHello(f *testing.F) {
-	canonical(f, func(body []byte) (Hello, error) { return ReadHello(framed(body)) }, func(_ []byte, hello Hello) []byte {
-		var buffer bytes.Buffer
-		WriteHello(&buffer, hello)
-		return buffer.Bytes()[frameHeaderBytes:]
-	}, Hello{"group", Member{1, "a:1"}, 2})
-}
-
+// FuzzMessage frames its input, or nearly all of it would stop at the checksum.
 func FuzzMessage(f *testing.F) {
 	for _, m := range messages {
 		header, _ := ReadFrame(bytes.NewReader(encode(m)), maxHeaderBytes)
