@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"fmt"
 	"reflect"
 	"slices"
 	"strings"
@@ -109,7 +110,8 @@ func (m *member) wantPolling(reason string, peers ...wire.ID) {
 func (m *member) wantMinimum(minimum wire.Position) {
 	m.t.Helper()
 	report, _ := m.Answer(m.local)
-	if !m.joined || !m.BelowMinimum() || report.Log != minimum || !strings.Contains(m.Reason(), "waiting for a leader") {
+	reason := fmt.Sprintf("up to entry %d of term %d", minimum.Index, minimum.Term)
+	if !m.joined || !m.BelowMinimum() || report.Log != minimum || !strings.Contains(m.Reason(), reason) {
 		m.t.Fatalf("joined: %v, reporting %v, %q; want it below %v", m.joined, report.Log, m.Reason(), minimum)
 	}
 	if !m.MayVoteFor(minimum) || m.MayVoteFor(at(minimum.Term, minimum.Index-1)) {
@@ -183,6 +185,31 @@ func TestAMemberProposedInOurOwnLogIsPolledUntilALaterMembershipDropsIt(t *testi
 	m.wantRecovered()
 }
 
+func TestRivalProposalsArePolledUntilOneIsCommitted(t *testing.T) {
+	own := holding(2, 5)
+	own.Proposed = group(4, 1, 2, 3, 4)
+	rival := holding(2, 5)
+	rival.Proposed = group(4, 1, 2, 3, 5)
+	m := restart(t, own)
+	m.hear(2, rival)
+	m.wantPolling("members [3 4 5]", 3, 4, 5)
+	settled := holding(2, 5)
+	settled.Current = rival.Proposed
+	m.hear(3, settled)
+	m.wantPolling("members [5]", 5)
+}
+
+func TestAfterThePollItsContactsAreTheMembers(t *testing.T) {
+	own := holding(2, 5)
+	own.Current = group(4, 1, 2)
+	m := restart(t, own)
+	m.wantPolling("members [2]", 2, 3)
+	m.rounds(2, own)
+	if contacts := m.Contacts(own.Current); slices.Contains(contacts, wire.Member{ID: 3}) {
+		t.Fatalf("a removed member is among %v", contacts)
+	}
+}
+
 func TestAGroupOfOneJoinsAtOnce(t *testing.T) {
 	own := holding(2, 5)
 	own.Current = group(1, 1)
@@ -249,7 +276,37 @@ func TestItPassesOnWhatItHasBeenTold(t *testing.T) {
 	}
 }
 
+func TestACommittedMembershipIsNotReportedAsProposed(t *testing.T) {
+	report, _ := restart(t, holding(2, 5)).Answer(recovery.Local{Committed: three, Newest: three})
+	if report.Proposed.Index != 0 {
+		t.Fatalf("got %+v", report)
+	}
+}
+
 // Invariant 5.
+
+func TestARepollComesOnlyWhenAskedForAfterThePoll(t *testing.T) {
+	m := restart(t, holding(2, 5))
+	m.hear(2, holding(3, 9))
+	m.Repoll(m.local)
+	m.wantPolling("members [3]", 3)
+	m.hear(3, holding(2, 5))
+	m.rounds(1, holding(3, 9), holding(2, 5))
+	m.Repoll(m.local)
+	m.rounds(1, holding(3, 9), holding(2, 5))
+	if _, polled := m.Polls(three); len(polled) > 0 {
+		t.Fatalf("after the re-poll it still asks %v", polled)
+	}
+}
+
+func TestARepollCountsOurOwnDiskAsItWasAtTheStart(t *testing.T) {
+	m := restart(t, holding(2, 5))
+	m.rounds(2, holding(3, 9), holding(2, 4))
+	m.Repoll(m.local)
+	m.do(m.Synced(at(2, 3)))
+	m.rounds(1, holding(2, 4), holding(2, 4))
+	m.wantMinimum(at(2, 5))
+}
 
 func TestARepollLowersTheMinimumToTheBestLogOnADisk(t *testing.T) {
 	m := restart(t, holding(2, 5))
@@ -310,7 +367,7 @@ func TestARepollWaitsForANewMember(t *testing.T) {
 
 func TestAnEmptyMajorityWaitsForAVouch(t *testing.T) {
 	m := restart(t, empty)
-	m.rounds(3, empty, holding(2, 5))
+	m.rounds(3, holding(2, 5), empty)
 	m.wantPolling("vouch for it", 2, 3)
 	if m.last.Poll {
 		t.Fatal("it polls without a pause")
@@ -358,7 +415,26 @@ func TestWhoNeedsNoVouch(t *testing.T) {
 	})
 }
 
+func TestNewsOfAnotherMemberChangesTheReason(t *testing.T) {
+	grown := holding(2, 5)
+	grown.Current = group(4, 1, 2, 3, 4)
+	for _, before := range []wire.Report{empty, holding(2, 5)} {
+		m := restart(t, empty)
+		m.rounds(2, before, empty)
+		m.rounds(1, grown, empty)
+		m.hear(4, grown)
+		m.wantPolling("waiting for members [2 3 4]", 2, 3, 4)
+	}
+}
+
 // Invariant 7.
+
+func TestAGroupOfOneJoinsOnceItsFirstEntryIsDurable(t *testing.T) {
+	m := start(t, recovery.Config{ID: 1, Members: group(1, 1).Members, BootstrapWhenAllEmpty: true}, empty)
+	m.wantPolling("")
+	m.do(m.Synced(at(1, 1)))
+	m.wantRecovered()
+}
 
 func TestEmptyDisksMakeNoGroupUnlessAllowed(t *testing.T) {
 	m := restart(t, empty)
@@ -419,7 +495,8 @@ func TestAnAnswerFromAnotherBootstrapCountsForNothing(t *testing.T) {
 	foreign := holding(9, 90)
 	foreign.Current.BootstrapID++
 	m := restart(t, holding(2, 5))
-	m.rounds(1, foreign, holding(2, 5))
+	m.hear(3, holding(2, 5))
+	m.hear(2, foreign)
 	m.wantPolling("members [2] hold a group that was formed apart", 2)
 	m.hear(2, empty)
 	m.wantPolling("waiting for members [2 3]", 2, 3)
