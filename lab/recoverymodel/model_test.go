@@ -1,4 +1,4 @@
-package model
+package recoverymodel
 
 import (
 	"flag"
@@ -53,12 +53,15 @@ func TestTheSecondRoundIsNeededAndEnoughForTwoLostDisks(t *testing.T) {
 			c := Config{Members: 5, Terms: 2, Campaigns: 1, Restarts: 2, BadDisks: 2, Without: without}
 			result := c.search(c.after(
 				step{action: replicate, who: 0, peer: 0, term: 1}, step{action: replicate, who: 0, peer: 1, term: 1},
-				step{action: spoil, who: 1}, step{action: poll, who: 1, peer: 2},
+				step{action: restartWithBadDisk, who: 1}, step{action: poll, who: 1, peer: 2},
 				step{action: replicate, who: 0, peer: 2, term: 1}, step{action: commit, who: 0},
 			), func(*state) {})
 			if without == 0 {
 				wantNothing(t, result)
-			} else if t.Logf("after %d states:%s", result.States, result.Lost); result.Lost == "" {
+				return
+			}
+			t.Logf("after %d states:%s", result.States, result.Lost)
+			if result.Lost == "" {
 				t.Error("no entry was lost")
 			}
 		})
@@ -73,10 +76,10 @@ func (c *Config) after(steps ...step) state {
 	return s
 }
 
-func TestWithoutReviewsAGroupCanWaitForEver(t *testing.T) {
+func TestWithoutRepollsAGroupCanWaitForEver(t *testing.T) {
 	for name, c := range map[string]Config{
-		"after one lost disk": {Members: 3, Terms: 1, Restarts: 2, BadDisks: 1, Without: Review},
-		"after none":          {Members: 3, Terms: 3, Restarts: 2, Without: Review},
+		"after one lost disk": {Members: 3, Terms: 1, Restarts: 2, BadDisks: 1, Without: Repoll},
+		"after none":          {Members: 3, Terms: 3, Restarts: 2, Without: Repoll},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -95,12 +98,12 @@ func TestEachPartIsNeeded(t *testing.T) {
 		Config
 		part Part
 	}{
-		"the whole rule":         {three, Poll},
-		"the highest term":       {three, HighestTerm},
-		"the spent vote":         {three, SpentVote},
-		"the floor on votes":     {three, FloorOnVotes},
-		"the floor on campaigns": {three, FloorOnCampaigns},
-		"forgetting":             {Config{Members: 5, Terms: 2, Campaigns: 1, Restarts: 1, BadDisks: 1}, Forget},
+		"the whole rule":           {three, Poll},
+		"the highest term":         {three, HighestTerm},
+		"the spent vote":           {three, SpentVote},
+		"the minimum on votes":     {three, MinimumOnVotes},
+		"the minimum on campaigns": {three, MinimumOnCampaigns},
+		"forgetting":               {Config{Members: 5, Terms: 2, Campaigns: 1, Restarts: 1, BadDisks: 1}, Forget},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -120,7 +123,7 @@ func TestWithAnOldDiskAndTheLeaderDownThreeWait(t *testing.T) {
 		s := c.after(step{action: replicate, who: 0, peer: 0, term: 1}, step{action: replicate, who: 0, peer: 1, term: 1}, step{action: commit, who: 0})
 		s.members[0].role = down
 		s.members[0].heard = 0
-		c.take(&s, step{action: spoil, who: 1, term: 1})
+		c.take(&s, step{action: restartWithBadDisk, who: 1, term: 1})
 
 		var led, stuck bool
 		result := c.search(s, func(s *state) {

@@ -1,4 +1,4 @@
-package model
+package recoverymodel
 
 import (
 	"fmt"
@@ -37,7 +37,7 @@ func (c *Config) search(start state, observe func(*state)) (result Result) {
 		index := result.States
 		result.States++
 		observe(s)
-		c.judge(s, &result, func() Trace { return trace(visits, index) })
+		c.check(s, &result, func() Trace { return trace(visits, index) })
 		steps = c.steps(s, steps[:0])
 		for _, e := range steps {
 			next := *s
@@ -55,7 +55,7 @@ func (c *Config) search(start state, observe func(*state)) (result Result) {
 	return result
 }
 
-func (c *Config) judge(s *state, result *Result, way func() Trace) {
+func (c *Config) check(s *state, result *Result, way func() Trace) {
 	note := func(first *Trace) {
 		if *first == "" {
 			*first = way()
@@ -80,7 +80,7 @@ func trace(visits []visit, index int) Trace {
 	return Trace("\n\t(the start)" + strings.Join(lines, ""))
 }
 
-// commitsAgain looks for a way on with no more faults: the polls and reviews finish, and
+// commitsAgain looks for a way on with no more faults: the polls and re-polls finish, and
 // some member wins a new term, commits in it and loses nothing.
 func (c *Config) commitsAgain(s state) bool {
 	var term uint8
@@ -90,8 +90,8 @@ func (c *Config) commitsAgain(s state) bool {
 		term = max(term, s.members[who].term+1)
 	}
 	for who := range int8(c.Members) {
-		for round := 0; round < 2 && s.members[who].floor > 0; round++ { // the one under way may have old answers
-			c.toAll(&s, step{action: review, who: who})
+		for round := 0; round < 2 && s.members[who].minimum > 0; round++ { // the one under way may have old answers
+			c.toAll(&s, step{action: repoll, who: who})
 		}
 	}
 	for who := range int8(c.Members) {
@@ -110,7 +110,7 @@ func (c *Config) commitsAgain(s state) bool {
 
 func (c *Config) toAll(s *state, e step) {
 	for e.peer = 0; int(e.peer) < c.Members; e.peer++ {
-		if e.action != poll && e.action != review || !s.members[e.who].heard.has(int(e.peer)) {
+		if e.action != poll && e.action != repoll || !s.members[e.who].heard.has(int(e.peer)) {
 			c.take(s, e)
 		}
 	}
@@ -140,7 +140,7 @@ func (c *Config) key(s *state) key {
 	var ranks [maxMembers]uint64
 	for i := range c.Members {
 		m := &s.members[i]
-		packed[i] = uint32(m.reviewed)<<22 | uint32(m.log)<<14 | uint32(m.role)<<11 | uint32(m.term)<<8 | uint32(m.floor)<<5 |
+		packed[i] = uint32(m.repolled)<<22 | uint32(m.log)<<14 | uint32(m.role)<<11 | uint32(m.term)<<8 | uint32(m.minimum)<<5 |
 			uint32(m.reported)<<2 | bit(m.voted)<<1 | bit(m.damaged)
 	}
 	for i := range c.Members {

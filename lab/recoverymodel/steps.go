@@ -1,4 +1,4 @@
-package model
+package recoverymodel
 
 import "fmt"
 
@@ -11,9 +11,9 @@ const (
 	replicate
 	commit
 	poll
-	review
+	repoll
 	restart
-	spoil
+	restartWithBadDisk
 )
 
 // step is one event. What the fields after who mean is plainest in String.
@@ -38,7 +38,7 @@ func (e step) String() string {
 		return fmt.Sprintf("%d counts acknowledgements and commits", e.who)
 	case poll:
 		return fmt.Sprintf("%d polls %d", e.who, e.peer)
-	case review:
+	case repoll:
 		return fmt.Sprintf("%d asks %d what its disk holds now", e.who, e.peer)
 	case restart:
 		return fmt.Sprintf("%d restarts", e.who)
@@ -64,8 +64,8 @@ func (c *Config) steps(s *state, steps []step) []step {
 				}
 			case m.polling():
 				steps = append(steps, step{action: poll, who: who, peer: peer})
-			case m.floor > 0 && peer != who:
-				steps = append(steps, step{action: review, who: who, peer: peer})
+			case m.minimum > 0 && peer != who:
+				steps = append(steps, step{action: repoll, who: who, peer: peer})
 			}
 		}
 		switch m.role {
@@ -88,11 +88,11 @@ func (c *Config) restarts(s *state, who int8, steps []step) []step {
 	if s.badDisks >= c.BadDisks {
 		return steps
 	}
-	steps = append(steps, step{action: spoil, who: who})
+	steps = append(steps, step{action: restartWithBadDisk, who: who})
 	for term := uint8(1); c.OldDisks && term <= s.members[who].term; term++ {
 		for ending := range term + 1 {
 			if old := s.opened[ending]; old.term() == ending {
-				steps = append(steps, step{action: spoil, who: who, term: term, log: old})
+				steps = append(steps, step{action: restartWithBadDisk, who: who, term: term, log: old})
 			}
 		}
 	}
@@ -106,7 +106,7 @@ func (c *Config) take(s *state, e step) {
 	m := &s.members[who]
 	switch e.action {
 	case campaign:
-		if m.inRaft() && (m.floor == 0 || !c.has(FloorOnCampaigns)) {
+		if m.inRaft() && (m.minimum == 0 || !c.has(MinimumOnCampaigns)) {
 			m.role = candidate
 			m.term = e.term
 			m.voted = true
@@ -126,11 +126,11 @@ func (c *Config) take(s *state, e step) {
 		}
 	case poll:
 		c.poll(s, who, peer)
-	case review:
-		c.review(s, who, peer)
+	case repoll:
+		c.repoll(s, who, peer)
 	case restart:
 		c.begin(s, who, member{log: s.durable(who), term: m.term, voted: m.voted, damaged: m.damaged})
-	case spoil:
+	case restartWithBadDisk:
 		s.badDisks++
 		c.begin(s, who, member{log: e.log, term: e.term, damaged: true})
 	}
@@ -157,7 +157,7 @@ func (m *member) follow() {
 }
 
 func (c *Config) vote(asker, voter *member, voterIndex int) {
-	if asker.role != candidate || c.has(FloorOnVotes) && asker.log.term() < voter.floor {
+	if asker.role != candidate || c.has(MinimumOnVotes) && asker.log.term() < voter.minimum {
 		return
 	}
 	if voter.hear(asker.term) && !voter.voted && asker.log.term() >= voter.log.term() {
@@ -200,11 +200,14 @@ func (c *Config) replicate(s *state, who, peer int, through uint8) {
 	s.settle(peer)
 }
 
-// begin starts a member's next life with what its disk holds.
+// begin starts a member's next incarnation with what its disk holds.
 func (c *Config) begin(s *state, who int, m member) {
 	s.restarts++
 	if c.has(Poll) {
-		m.role, m.heard, m.floor, m.reported = firstRound, 1<<who, m.log.term(), m.term
+		m.role = firstRound
+		m.heard = 1 << who
+		m.minimum = m.log.term()
+		m.reported = m.term
 		m.voted = m.voted && !c.has(SpentVote) // no longer matters, and would tell equal states apart
 	}
 	s.members[who] = m
@@ -220,10 +223,10 @@ func (c *Config) poll(s *state, who, peer int) {
 	if asked.role == leader && c.has(Forget) {
 		asked.heard &^= 1 << who
 	}
-	m.floor = max(m.floor, s.durable(peer).term())
+	m.minimum = max(m.minimum, s.durable(peer).term())
 	m.reported = max(m.reported, asked.term)
 	if c.has(Relay) {
-		m.floor = max(m.floor, asked.floor)
+		m.minimum = max(m.minimum, asked.minimum)
 		m.reported = max(m.reported, asked.reported)
 	}
 	m.heard |= 1 << peer
@@ -237,23 +240,27 @@ func (c *Config) poll(s *state, who, peer int) {
 			m.term = m.reported
 			m.voted = false
 		}
-		m.role, m.heard, m.reported, m.voted = follower, 0, 0, m.voted || c.has(SpentVote)
+		m.role = follower
+		m.heard = 0
+		m.reported = 0
+		m.voted = m.voted || c.has(SpentVote)
 		s.settle(who)
 	}
 }
 
-// review always may lower the floor. The real one does so only if most disks are not
+// repoll always may lower the minimum. The real one does so only if most disks are not
 // empty, which they are not while only a minority is bad.
-func (c *Config) review(s *state, who, peer int) {
+func (c *Config) repoll(s *state, who, peer int) {
 	m := &s.members[who]
-	if m.role != follower || m.floor == 0 || who == peer || s.members[peer].role == down || !c.has(Review) {
+	if m.role != follower || m.minimum == 0 || who == peer || s.members[peer].role == down || !c.has(Repoll) {
 		return
 	}
-	m.heard, m.reviewed = m.heard|1<<peer, max(m.reviewed, s.durable(peer).term())
+	m.heard |= 1 << peer
+	m.repolled = max(m.repolled, s.durable(peer).term())
 	if m.heard.size() == c.Members-1 {
-		m.floor = min(m.floor, m.reviewed)
+		m.minimum = min(m.minimum, m.repolled)
 		m.heard = 0
-		m.reviewed = 0
+		m.repolled = 0
 		s.settle(who)
 	}
 }

@@ -1,5 +1,6 @@
-// Package model is the restart rule of package core, made small enough that
-// every order of events can be tried.
+// Package recoverymodel is Raft and the restart rule of package recovery, made small
+// enough that every order of events can be tried. One of its tests holds the real rule
+// to the model, step by step.
 //
 // A group begins just after member 0 has won term 1. Each leader writes one
 // entry, and may send it before its own disk has it. A request takes effect at
@@ -11,7 +12,7 @@
 // Left out are changes of membership, snapshots, and the administrator's Excuse
 // and Vouch. Pre-votes and leases only forbid steps, so leaving them out hides
 // no lost entry.
-package model
+package recoverymodel
 
 import "math/bits"
 
@@ -34,14 +35,14 @@ const (
 	HighestTerm
 	// SpentVote: do not vote in that term.
 	SpentVote
-	// FloorOnVotes: vote for no log below the best reported.
-	FloorOnVotes
-	// FloorOnCampaigns: do not campaign with such a log.
-	FloorOnCampaigns
-	// Relay: pass on, when polled, the floor and the term that one has been told of.
+	// MinimumOnVotes: vote for no log below the best reported.
+	MinimumOnVotes
+	// MinimumOnCampaigns: do not campaign with such a log.
+	MinimumOnCampaigns
+	// Relay: pass on, when polled, the minimum and the term that one has been told of.
 	Relay
-	// Review: while below the floor, ask everyone again, and lower it to the best log on any disk.
-	Review
+	// Repoll: while below the minimum, ask everyone again, and lower it to the best log on any disk.
+	Repoll
 )
 
 // Config bounds a search.
@@ -90,11 +91,11 @@ type member struct {
 	term  uint8
 	voted bool
 	// heard is who has voted for a candidate, acknowledged a leader's entry (itself
-	// included, once that is on its disk), or answered this round of a poll or a review.
+	// included, once that is on its disk), or answered this round of a poll or a re-poll.
 	heard    set
-	floor    uint8 // the term of the best log reported; 0 once its own has reached it
+	minimum  uint8 // the term of the best log reported; 0 once its own has reached it
 	reported uint8 // the highest term reported
-	reviewed uint8 // the term of the best log on disk that this review has found
+	repolled uint8 // the term of the best log on disk that this re-poll has found
 	damaged  bool  // given a bad disk and not caught up since, which it cannot know
 }
 
@@ -133,15 +134,15 @@ func (s *state) durable(i int) log {
 	return m.log
 }
 
-// settle lifts the floor of a member whose log has reached it.
+// settle drops the minimum of a member whose log has reached it.
 func (s *state) settle(i int) {
 	m := &s.members[i]
-	if m.inRaft() && s.durable(i).term() >= m.floor {
-		if m.floor > 0 && m.role == follower {
+	if m.inRaft() && s.durable(i).term() >= m.minimum {
+		if m.minimum > 0 && m.role == follower {
 			m.heard = 0
 		}
-		m.floor = 0
-		m.reviewed = 0
+		m.minimum = 0
+		m.repolled = 0
 		m.damaged = false
 	}
 	for i := range s.members {
