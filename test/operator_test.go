@@ -183,7 +183,7 @@ func TestNewFollowerAndReplayReachTheSameRoots(t *testing.T) {
 	w.must(err)
 	tip := w.tip()
 	for _, workers := range []int{1, 4} {
-		blocks, _, err := replay.Ledger(w.ctx, w.base, tip.Height)
+		blocks, _, err := replay.BaseChain(w.ctx, w.base, tip.Height)
 		w.must(err)
 		replayer := replay.New(genesis, workers)
 		w.must(replayer.Run(w.ctx, blocks, func(*protocol.Block) error { return nil }))

@@ -33,15 +33,15 @@ func (p *webProxyFlags) addFlags(command *cobra.Command) {
 // open returns what the follower serves to browsers.
 func (p *webProxyFlags) open(n *nodeSetup, baseRoots *x509.CertPool) (_ http.Handler, err error) {
 	base := webproxy.Nodes{
-		Addresses: n.base,
-		Roots:     baseRoots,
-		Dial:      n.env.Dial,
-		Newcomers: func() []string { return n.env.AddedNodes(deploy.Base) },
+		Addresses:  n.base,
+		Roots:      baseRoots,
+		Dial:       n.env.Dial,
+		AddedNodes: func() []string { return n.env.AddedNodes(deploy.Base) },
 	}
 	gateways := webproxy.Nodes{
-		Addresses: p.gateways,
-		Dial:      n.env.Dial,
-		Newcomers: func() []string { return n.env.AddedNodes(deploy.Gateway) },
+		Addresses:  p.gateways,
+		Dial:       n.env.Dial,
+		AddedNodes: func() []string { return n.env.AddedNodes(deploy.Gateway) },
 	}
 	if n.file != nil {
 		if p.gateways == nil {

@@ -30,6 +30,9 @@ import (
 // be had again from the chain: remove the directory, or Truncate the log to zero.
 var ErrDamaged = errors.New("the burn log is damaged")
 
+// ErrVersion means that the log is sound, but in a format that this release does not know.
+var ErrVersion = errors.New("the burn log has an unknown format")
+
 // ErrClosed is the answer of a log that has been closed.
 var ErrClosed = errors.New("the burn log is closed")
 

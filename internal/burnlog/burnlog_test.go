@@ -4,15 +4,18 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"math/rand/v2"
 	"runtime"
 	"slices"
 	"sync"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
 	"github.com/kestrel-transit/kestrel/internal/burnlog"
+	"github.com/kestrel-transit/kestrel/internal/burnlog/burnlogpb"
 	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
@@ -328,4 +331,16 @@ func BenchmarkProve(b *testing.B) {
 			must(b, err)
 		}
 	})
+}
+
+func TestAnUnknownVersionIsRefusedAndIsNotDamage(t *testing.T) {
+	fs := new(disktest.Disk)
+	files, err := fs.Sub(dir)
+	must(t, err)
+	head, err := proto.Marshal(&burnlogpb.Head{Version: 2})
+	must(t, err)
+	replace(t, files, "head", binary.BigEndian.AppendUint32(head, crc32.Checksum(head, crc32.MakeTable(crc32.Castagnoli))))
+	if _, err := burnlog.Open(fs, dir); !errors.Is(err, burnlog.ErrVersion) || errors.Is(err, burnlog.ErrDamaged) {
+		t.Fatalf("opening says %v", err)
+	}
 }

@@ -5,10 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"io/fs"
 	"sync/atomic"
 
+	"github.com/kestrel-transit/kestrel/internal/burnlog/burnlogpb"
 	"github.com/kestrel-transit/kestrel/internal/disk"
+	"github.com/kestrel-transit/kestrel/internal/kit/versioned"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -121,8 +124,10 @@ type head struct {
 }
 
 const (
-	headFile = "head"
-	headSize = 8 + hashSize
+	headFile    = "head"
+	maxHeadSize = 4 << 10
+	// version changes with the layout of the head or of the tiers.
+	version = 1
 )
 
 // readHead returns the head of an empty log if there is no file.
@@ -135,21 +140,32 @@ func readHead(dir disk.FS) (head, error) {
 		return head{}, fmt.Errorf("opening the burn log's head: %w", err)
 	}
 	defer file.Close()
-	encoded := make([]byte, headSize+crc32.Size)
-	if _, err := file.ReadAt(encoded, 0); err != nil {
+	encoded, err := io.ReadAll(io.NewSectionReader(file, 0, maxHeadSize))
+	if err != nil {
 		return head{}, fmt.Errorf("%w: reading its head: %v", ErrDamaged, err)
 	}
-	saved := head{size: binary.BigEndian.Uint64(encoded), root: protocol.Hash(encoded[8:])}
-	if binary.BigEndian.Uint32(encoded[headSize:]) != crc32.Checksum(encoded[:headSize], castagnoli) || saved.size > maxSize {
+	return decodeHead(encoded)
+}
+
+func decodeHead(encoded []byte) (head, error) {
+	bodySize := len(encoded) - crc32.Size
+	if bodySize <= 0 || binary.BigEndian.Uint32(encoded[bodySize:]) != crc32.Checksum(encoded[:bodySize], castagnoli) {
 		return head{}, fmt.Errorf("%w: its head does not match its checksum", ErrDamaged)
 	}
-	return saved, nil
+	var saved burnlogpb.Head
+	if err := versioned.Unmarshal(encoded[:bodySize], &saved, version); err != nil {
+		// The checksum held, so another release wrote this.
+		return head{}, fmt.Errorf("%w: %v", ErrVersion, err)
+	}
+	if saved.Size > maxSize || len(saved.Root) != hashSize {
+		return head{}, fmt.Errorf("%w: its head makes no sense", ErrDamaged)
+	}
+	return head{size: saved.Size, root: protocol.Hash(saved.Root)}, nil
 }
 
 // writeHead replaces the head in one step, and durably.
 func writeHead(dir disk.FS, h head) error {
-	encoded := binary.BigEndian.AppendUint64(nil, h.size)
-	encoded = append(encoded, h.root[:]...)
+	encoded := versioned.Marshal(&burnlogpb.Head{Version: version, Size: h.size, Root: h.root[:]})
 	encoded = binary.BigEndian.AppendUint32(encoded, crc32.Checksum(encoded, castagnoli))
 	return disk.Replace(dir, headFile, disk.Throttle{}, disk.Bytes(encoded))
 }

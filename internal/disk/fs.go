@@ -2,8 +2,8 @@
 // ([FS]), the one throttled writer ([Writer]), atomic replacement of a file ([Replace]),
 // and the lock on a data directory ([Lock]).
 //
-// Package disktest implements FS in memory, with power cuts. journal/086 says why
-// the interface is not Pebble's.
+// Package disktest implements FS in memory, with power cuts. journal/decisions/086 says
+// why the interface is not Pebble's.
 package disk
 
 import (

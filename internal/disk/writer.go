@@ -7,7 +7,7 @@ import (
 
 const (
 	// BytesPerSync suits a disk that a log shares. A virtual disk may serve one request
-	// at a time, and a write of two megabytes then holds up a tap for 3 ms (journal/032).
+	// at a time, and a write of two megabytes then holds up a tap for 3 ms (journal/incidents/032).
 	BytesPerSync = 256 << 10
 	// maxRest bounds each pause, so that bulk work ends even on a slow disk.
 	maxRest = 20 * time.Millisecond

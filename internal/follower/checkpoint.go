@@ -8,28 +8,38 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/kestrel-transit/kestrel/internal/follower/followerpb"
 	"github.com/kestrel-transit/kestrel/internal/follower/history"
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
+	"github.com/kestrel-transit/kestrel/internal/kit/versioned"
 	"github.com/kestrel-transit/kestrel/internal/rules/account"
 	"github.com/kestrel-transit/kestrel/internal/rules/settlement"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-const readBufferSize = 256 << 10
+const (
+	// checkpointVersion changes with the layout of anything in the file (see followerpb.CheckpointHead).
+	checkpointVersion = 1
+	readBufferSize    = 256 << 10
+)
+
+// ErrVersion means that a sound checkpoint was written in a format that this release
+// does not know. That is not damage, so the follower stops and leaves the files alone.
+var ErrVersion = errors.New("the checkpoint has an unknown format")
 
 // Checkpoint is what a Core needs to start again from its final block. It holds
 // no unfinal state: a restart is a reorg of everything above that block.
 type Checkpoint struct {
 	History *history.Snapshot
 
-	final    settlement.Checkpoint
-	anchor   protocol.Header
-	tip      protocol.Header // as in Progress
-	position protocol.Position
-	// verdicts spares a restart two minutes of signatures, which are most of its work.
-	verdicts map[protocol.BatchRef][]bool
-	// inherited is as in Core. Without it a stand-in's history would pass for a whole one.
-	inherited *origin
+	final       settlement.Checkpoint
+	finalHeader protocol.Header
+	tip         protocol.Header // as in Progress
+	position    protocol.Position
+	// signatures spares a restart two minutes of signatures, which are most of its work.
+	signatures map[protocol.BatchRef][]bool
+	// syncedFrom is as in Core. Without it a provisional Core's history would pass for a whole one.
+	syncedFrom *origin
 }
 
 // Checkpoint takes a checkpoint, which later blocks do not change.
@@ -37,29 +47,81 @@ func (c *Core) Checkpoint() *Checkpoint {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	progress := c.Progress()
-	return &Checkpoint{History: c.history.Snapshot(), final: c.final.Clone(), anchor: c.anchor, tip: progress.Tip, position: progress.Position, verdicts: c.verdicts.saved(), inherited: c.inherited}
+	return &Checkpoint{
+		History:     c.history.Snapshot(),
+		final:       c.final.Clone(),
+		finalHeader: c.finalHeader,
+		tip:         progress.Tip,
+		position:    progress.Position,
+		signatures:  c.signatures.saved(),
+		syncedFrom:  c.syncedFrom,
+	}
 }
 
 // Write writes the checkpoint, followed by its checksum.
 func (c *Checkpoint) Write(out io.Writer) error {
 	sum := sha256.New()
 	err := codec.Write(io.MultiWriter(out, sum), func(w *codec.Writer) {
+		w.Bytes(versioned.Marshal(c.head()))
 		c.History.Write(w)
 		c.final.Write(w)
-		w.Header(&c.anchor)
-		w.Header(&c.tip)
-		w.Uint(uint64(c.position))
-		writeVerdicts(w, c.verdicts)
-		if from := c.inherited; from != nil {
-			w.Uint(uint64(from.Height))
-			w.Uint(uint64(from.Position))
-			w.Uint(from.Accounts)
-		}
 	})
-	if err == nil {
-		_, err = out.Write(sum.Sum(nil))
+	if err != nil {
+		return fmt.Errorf("writing the checkpoint of block %d: %w", c.finalHeader.Height, err)
 	}
-	return err
+	if _, err := out.Write(sum.Sum(nil)); err != nil {
+		return fmt.Errorf("writing the checkpoint's checksum: %w", err)
+	}
+	return nil
+}
+
+func (c *Checkpoint) head() *followerpb.CheckpointHead {
+	head := &followerpb.CheckpointHead{
+		Version:     checkpointVersion,
+		FinalHeader: c.finalHeader.Append(nil),
+		TipHeader:   c.tip.Append(nil),
+		Position:    uint64(c.position),
+	}
+	for batch, forged := range c.signatures {
+		checked := &followerpb.CheckedBatch{Number: batch.Number, Id: batch.ID[:], Forged: forged}
+		head.CheckedBatches = append(head.CheckedBatches, checked)
+	}
+	if from := c.syncedFrom; from != nil {
+		head.SyncedFrom = &followerpb.Origin{Height: uint64(from.Height), Position: uint64(from.Position), Accounts: from.Accounts}
+	}
+	return head
+}
+
+// decodeHead reverses head.
+func (c *Checkpoint) decodeHead(encoded []byte) error {
+	var head followerpb.CheckpointHead
+	err := versioned.Unmarshal(encoded, &head, checkpointVersion)
+	if err != nil && head.Version != 0 { // the checksum held, so another release wrote this
+		return fmt.Errorf("%w: %v", ErrVersion, err)
+	}
+	if err != nil {
+		return fmt.Errorf("decoding its head: %w", err)
+	}
+	c.finalHeader, err = protocol.DecodeHeader(head.FinalHeader)
+	if err != nil {
+		return fmt.Errorf("decoding its final header: %w", err)
+	}
+	c.tip, err = protocol.DecodeHeader(head.TipHeader)
+	if err != nil {
+		return fmt.Errorf("decoding its tip's header: %w", err)
+	}
+	c.position = protocol.Position(head.Position)
+	c.signatures = map[protocol.BatchRef][]bool{}
+	for _, batch := range head.CheckedBatches {
+		if len(batch.Id) != len(protocol.Hash{}) {
+			return fmt.Errorf("the ID of batch %d has %d bytes", batch.Number, len(batch.Id))
+		}
+		c.signatures[protocol.BatchRef{Number: batch.Number, ID: protocol.Hash(batch.Id)}] = batch.Forged
+	}
+	if from := head.SyncedFrom; from != nil {
+		c.syncedFrom = &origin{Height: protocol.Height(from.Height), Position: protocol.Position(from.Position), Accounts: from.Accounts}
+	}
+	return nil
 }
 
 // DecodeCheckpoint is ReadCheckpoint for one that is in memory.
@@ -67,8 +129,8 @@ func DecodeCheckpoint(encoded []byte, genesis *account.Genesis) (*Checkpoint, er
 	return ReadCheckpoint(bytes.NewReader(encoded), int64(len(encoded)), genesis)
 }
 
-// ReadCheckpoint reverses Write, or fails with history.ErrDamaged. It reads the
-// file twice, so as neither to hold all its bytes nor to decode any unchecked.
+// ReadCheckpoint reverses Write, or fails with history.ErrDamaged or ErrVersion. It reads
+// the file twice, so as neither to hold all its bytes nor to decode any unchecked.
 func ReadCheckpoint(file io.ReaderAt, size int64, genesis *account.Genesis) (*Checkpoint, error) {
 	bodySize := max(0, size-sha256.Size)
 	sum := sha256.New()
@@ -83,19 +145,24 @@ func ReadCheckpoint(file io.ReaderAt, size int64, genesis *account.Genesis) (*Ch
 	var c Checkpoint
 	body := bufio.NewReaderSize(io.NewSectionReader(file, 0, bodySize), readBufferSize)
 	err := codec.Read(body, func(r *codec.Reader) {
-		c = Checkpoint{
-			History: history.ReadSnapshot(r), final: settlement.ReadCheckpoint(r, genesis),
-			anchor: r.Header(), tip: r.Header(), position: protocol.Position(r.Uint()), verdicts: readVerdicts(r),
+		if err := c.decodeHead(r.Bytes()); err != nil {
+			r.Fail(err)
+			return
 		}
-		var first protocol.Height
-		if r.More() {
-			c.inherited = &origin{Height: r.Height(), Position: protocol.Position(r.Uint()), Accounts: r.Uint()}
-			first = c.inherited.Height
+		c.History = history.ReadSnapshot(r)
+		c.final = settlement.ReadCheckpoint(r, genesis)
+		var first protocol.Height // of the history
+		if c.syncedFrom != nil {
+			first = c.syncedFrom.Height
 		}
-		if c.anchor.Height != c.final.Height || c.anchor.Height < first || !c.History.CanRewindTo(uint64(c.anchor.Height-first)) {
+		final := c.finalHeader.Height
+		if final != c.final.Height || final < first || !c.History.CanRewindTo(uint64(final-first)) {
 			r.Fail(errors.New("its parts are of different heights"))
 		}
 	})
+	if errors.Is(err, ErrVersion) {
+		return nil, err // as it is: it says what was read
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: reading the checkpoint: %v", history.ErrDamaged, err)
 	}

@@ -26,20 +26,20 @@ var ErrDiverged = errors.New("the follower and the base chain disagree")
 // in, and answers come out. One goroutine calls Extend, Rewind, Checkpoint and
 // Close, while any number of others call Check or ask questions.
 type Core struct {
-	genesis  *account.Genesis
-	run      parallel.Runner
-	checking parallel.Runner // for Check
-	progress atomic.Pointer[Progress]
-	numbered atomic.Pointer[numbered]
-	verdicts verdicts
-	// inherited is the checkpoint that a stand-in started from, and otherwise nil.
-	inherited *origin
+	genesis    *account.Genesis
+	run        parallel.Runner
+	checking   parallel.Runner // for Check
+	progress   atomic.Pointer[Progress]
+	keysAtTip  atomic.Pointer[keysAtHeight]
+	signatures signatureCache
+	// syncedFrom is the checkpoint that a provisional Core started from, and otherwise nil.
+	syncedFrom *origin
 
 	// Only the goroutine that feeds the Core uses these.
-	anchor   protocol.Header  // of the final block
-	recent   []keptBlock      // the blocks above it
-	receipts []pending        // on their way into the history,
-	records  []history.Record // and room for what they become
+	finalHeader protocol.Header  // of the final block
+	recent      []keptBlock      // the blocks above it
+	receipts    []pending        // on their way into the history,
+	records     []history.Record // and room for what they become
 
 	mu       sync.RWMutex
 	history  *history.History // nil once the Core is closed or has failed
@@ -76,9 +76,9 @@ func keep(block *protocol.Block) keptBlock {
 	return kept
 }
 
-func (b keptBlock) execute(state *rollup.State, judge settlement.SignatureVerifier, observe settlement.Observer) {
+func (b keptBlock) execute(state *rollup.State, verify settlement.SignatureVerifier, observe settlement.Observer) {
 	state.Enqueue(b.entries)
-	settlement.ExecuteBlock(state, b.batches, judge, observe)
+	settlement.ExecuteBlock(state, b.batches, verify, observe)
 }
 
 // incoming is the sum of the waiting deposits to each key that has any.
@@ -120,31 +120,31 @@ func NewCore(genesis *account.Genesis, from *Checkpoint, past *history.History, 
 	if from != nil {
 		c.final = settlement.NewEngine(from.final, run)
 		c.settled = c.final.Commit()
-		c.anchor = from.anchor
-		c.verdicts.restore(from.verdicts, from.tip.Height)
+		c.finalHeader = from.finalHeader
+		c.signatures.restore(from.signatures, from.tip.Height)
 		if from.tip.Settled != c.settled {
 			return nil, fmt.Errorf("%w: the checkpoint's state does not have its header's roots", history.ErrDamaged)
 		}
 		if err := past.CheckBurns(&c.settled); err != nil {
-			return nil, err
+			return nil, fmt.Errorf("checking the burn log against the checkpoint: %w", err)
 		}
-		c.inherited = from.inherited
-		if c.inherited != nil {
-			past.StartAt(c.inherited.Height, c.inherited.Position)
+		c.syncedFrom = from.syncedFrom
+		if c.syncedFrom != nil {
+			past.StartAt(c.syncedFrom.Height, c.syncedFrom.Position)
 		}
 		return c, c.start(from.tip, from.position)
 	}
 	c.final = settlement.NewEngine(settlement.Genesis(genesis), run)
 	c.settled = c.final.Commit()
-	c.anchor = bridge.New(genesis, c.settled, &bridge.Bits{}).Head()
-	draft, err := past.Begin(&c.anchor)
+	c.finalHeader = bridge.New(genesis, c.settled, &bridge.Bits{}).Head()
+	draft, err := past.Begin(&c.finalHeader)
 	if err == nil {
 		err = draft.Commit()
 	}
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("recording the genesis block: %w", err)
 	}
-	return c, c.start(c.anchor, 0)
+	return c, c.start(c.finalHeader, 0)
 }
 
 func emptyCore(genesis *account.Genesis, past *history.History, run parallel.Runner) *Core {
@@ -156,12 +156,12 @@ func (c *Core) start(tip protocol.Header, position protocol.Position) error {
 	c.progress.Store(&Progress{Tip: tip, Position: position, Outdated: make(chan struct{})})
 	// This is the only pass over all the waiting entries. Blocks and reorgs adjust its sums.
 	c.posted = c.final.State.Clone()
-	c.tip = c.anchor
+	c.tip = c.finalHeader
 	for entry := range c.posted.Waiting() {
 		c.queue.Add(entry)
 		c.incoming.add(&entry.Request)
 	}
-	return c.change(func() error { return c.history.Rewind(c.anchor.Height) })
+	return c.change(func() error { return c.history.Rewind(c.finalHeader.Height) })
 }
 
 // Progress answers at once, whatever the Core is busy with.
@@ -173,7 +173,7 @@ func (c *Core) Resume() (next protocol.Height, known []protocol.Hash) {
 	for _, block := range slices.Backward(c.recent) {
 		known = append(known, block.batches.Hash())
 	}
-	known = append(known, c.anchor.Hash())
+	known = append(known, c.finalHeader.Hash())
 	return c.tip.Height + 1, known[:min(len(known), int(c.genesis.Params.Depths.Reorg)+1)]
 }
 
@@ -198,26 +198,26 @@ func (c *Core) Extend(block *protocol.Block) error {
 			return err
 		}
 		c.queue = c.queue.After(c.settled.Clock)
-		return c.history.Finalize(c.anchor.Height)
+		return c.history.Finalize(c.finalHeader.Height)
 	})
 }
 
 // Rewind drops the blocks above height. After an error the Core can only be closed.
 func (c *Core) Rewind(height protocol.Height) error {
-	if height < c.anchor.Height {
-		return fmt.Errorf("%w: a reorg to height %d reaches below the final block %d (P4)", ErrDiverged, height, c.anchor.Height)
+	if height < c.finalHeader.Height {
+		return fmt.Errorf("%w: a reorg to height %d reaches below the final block %d (P4)", ErrDiverged, height, c.finalHeader.Height)
 	}
-	staying := min(len(c.recent), int(height-c.anchor.Height))
+	staying := min(len(c.recent), int(height-c.finalHeader.Height))
 	orphans := c.recent[staying:]
-	c.verdicts.keepOnly(c.recent)
+	c.signatures.keepOnly(c.recent)
 	c.recent = slices.Clone(c.recent[:staying])
 
 	c.mu.Lock()
 	posted := c.final.State.Clone()
 	c.mu.Unlock()
-	tip := c.anchor
+	tip := c.finalHeader
 	for _, block := range c.recent {
-		block.execute(posted, c.judge, nil)
+		block.execute(posted, c.verifySignatures, nil)
 		tip = block.batches.Header
 	}
 	return c.change(func() error {
@@ -266,7 +266,7 @@ func (c *Core) change(update func() error) error {
 		c.history = nil
 		return err
 	}
-	c.numbered.Store(&numbered{c.tip.Height, c.posted.Keys()})
+	c.keysAtTip.Store(&keysAtHeight{c.tip.Height, c.posted.Keys()})
 	old := c.Progress()
 	next := &Progress{Tip: c.tip, Position: c.posted.Position(), Outdated: make(chan struct{})}
 	if c.tip.Height < old.Tip.Height {
@@ -285,12 +285,12 @@ func (c *Core) settle(tip *protocol.Block) error {
 	if recorded.Height != c.genesis.Params.Eligible(tip.Height) {
 		return fmt.Errorf("%w: block %d records the settlement of block %d", ErrDiverged, tip.Height, recorded.Height)
 	}
-	if recorded.Height > c.anchor.Height {
+	if recorded.Height > c.finalHeader.Height {
 		if err := c.settleOldest(); err != nil {
 			return err
 		}
 	}
-	if recorded.Height == c.anchor.Height && recorded != c.settled {
+	if recorded.Height == c.finalHeader.Height && recorded != c.settled {
 		return fmt.Errorf("%w (P6): block %d records %+v, and the follower computed %+v", ErrDiverged, tip.Height, recorded, c.settled)
 	}
 	return nil
@@ -301,19 +301,19 @@ func (c *Core) settleOldest() error {
 	block := c.recent[0]
 	firstBurn := c.settled.Burns
 	c.final.State.Enqueue(block.entries)
-	settled, err := c.final.Settle(block.batches, c.judge, nil)
+	settled, err := c.final.Settle(block.batches, c.verifySignatures, nil)
 	if err != nil {
 		return err
 	}
 	c.settled = settled
-	c.anchor = block.batches.Header
+	c.finalHeader = block.batches.Header
 	c.recent = slices.Delete(c.recent, 0, 1)
-	c.verdicts.forgetUpTo(settled.Height)
+	c.signatures.forgetUpTo(settled.Height)
 	if settled.Burns == firstBurn {
 		return nil
 	}
 	if err := c.history.AddBurns(firstBurn, c.final.NewBurns); err != nil {
-		return err
+		return fmt.Errorf("storing the burns of block %d: %w", settled.Height, err)
 	}
 	return c.history.CheckBurns(&settled)
 }

@@ -152,19 +152,19 @@ func TestABurnBelowTheFeeSaysSo(t *testing.T) {
 }
 
 // P10: the operator never lets a batch become final, so their numbers never rise.
-func TestVerdictsOfOrphanedBatchesAreForgotten(t *testing.T) {
+func TestCachedChecksOfOrphanedBatchesAreForgotten(t *testing.T) {
 	s := newStage(t)
 	for nonce := range protocol.Nonce(20) {
 		s.mine(s.world.Height()+1, s.batch(request(s.genesis.Chain, protocol.KindPay, scenario.Alice, scenario.Bob, 1, nonce)))
 		must(s.world.Reorg(&chain.Reorg{Depth: 1, Orphans: chain.Drop}))
 		s.feed(s.world, math.MaxInt)
-		if kept := len(s.Checkpoint().verdicts); kept != 1 {
-			t.Fatalf("after %d reorgs of one batch each, %d verdicts are kept", nonce+1, kept)
+		if kept := len(s.Checkpoint().signatures); kept != 1 {
+			t.Fatalf("after %d reorgs of one batch each, %d cached checks are kept", nonce+1, kept)
 		}
 	}
 	s.mine(s.world.Height() + protocol.FinalityDepth)
-	if kept := len(s.Checkpoint().verdicts); kept != 0 {
-		t.Fatalf("%d verdicts outlive the finality of their heights", kept)
+	if kept := len(s.Checkpoint().signatures); kept != 0 {
+		t.Fatalf("%d cached checks outlive the finality of their heights", kept)
 	}
 }
 
@@ -184,7 +184,7 @@ func TestTheOccurrenceThatTookEffectWins(t *testing.T) {
 	}
 }
 
-func TestSignaturesAreNotJudgedBeforeTheirKeysAreCertain(t *testing.T) {
+func TestSignaturesAreNotVerifiedBeforeTheirKeysAreCertain(t *testing.T) {
 	s := newStage(t)
 	s.mine(1, request(s.genesis.Chain, protocol.KindDeposit, scenario.Carol, scenario.Carol, 10, 0))
 	must(s.world.Reorg(&chain.Reorg{Depth: 1, Orphans: chain.Drop}))
@@ -252,7 +252,10 @@ func TestAFollowerHaltsOnABlockThatItCannotBelieve(t *testing.T) {
 // after makes a block by hand. Settlement does not move in the first 64.
 func after(parent protocol.Header, fork uint64, txs ...*protocol.Tx) *protocol.Block {
 	block := &protocol.Block{Header: parent, Txs: txs}
-	block.Height, block.Parent, block.Fork, block.TxHash = parent.Height+1, parent.Hash(), fork, protocol.TxHash(txs)
+	block.Height = parent.Height + 1
+	block.Parent = parent.Hash()
+	block.Fork = fork
+	block.TxHash = protocol.TxHash(txs)
 	block.Queue.Length += protocol.QueueIndex(len(block.Entries()))
 	return block
 }
@@ -399,18 +402,18 @@ func TestWhenAFollowerCountsAsBehind(t *testing.T) {
 		}
 	}
 	expect("before any word", true, 500, 0, 0)
-	f.Hear(&protocol.Header{Height: 500}, start)
+	f.RecordTip(&protocol.Header{Height: 500}, start)
 	expect("one block short after a start", true, 499, 0, 0)
 	expect("caught up", false, 500, 0, 0)
-	f.Hear(&protocol.Header{Height: 600}, start.Add(2*time.Second))
+	f.RecordTip(&protocol.Header{Height: 600}, start.Add(2*time.Second))
 	expect("two seconds of lag", false, 500, 0, 2*time.Second)
-	f.Hear(&protocol.Header{Height: 601}, start.Add(3*time.Second))
+	f.RecordTip(&protocol.Header{Height: 601}, start.Add(3*time.Second))
 	expect("more than that", true, 500, 0, 3*time.Second)
-	f.Hear(&protocol.Header{Height: 601, Fork: 1}, start.Add(4*time.Second))
+	f.RecordTip(&protocol.Header{Height: 601, Fork: 1}, start.Add(4*time.Second))
 	expect("on an abandoned fork", true, 601, 0, 4*time.Second)
 	expect("on the new one", false, 601, 1, 4*time.Second)
 	expect("after a silence", true, 601, 1, 10*time.Second)
-	f.Hear(&protocol.Header{Height: 610, Fork: 1}, start.Add(11*time.Second))
+	f.RecordTip(&protocol.Header{Height: 610, Fork: 1}, start.Add(11*time.Second))
 	expect("one block short after that", true, 609, 1, 11*time.Second)
 }
 
@@ -434,8 +437,8 @@ func FuzzCursors(f *testing.F) {
 	tip := m.Progress().Tip
 	f.Add(must(m.Events("", nil, 1)).Cursor, tip.Fork, uint64(tip.Height), uint64(1), uint64(3), uint64(1))
 	f.Add(must(m.History(&alice, "", 1)).Cursor, uint64(0), uint64(2), uint64(math.MaxUint64), uint64(1), uint64(math.MaxUint64))
-	f.Fuzz(func(t *testing.T, text string, fork, height, told, finalHeight, finalTold uint64) {
-		forged := cursor{fork, protocol.Height(height), tip.Hash(), told, protocol.Height(finalHeight), finalTold}
+	f.Fuzz(func(t *testing.T, text string, fork, height, told, finalHeight, finalDelivered uint64) {
+		forged := cursor{fork, protocol.Height(height), tip.Hash(), told, protocol.Height(finalHeight), finalDelivered}
 		_, historyErr := m.History(&alice, text, 5)
 		_, textErr := m.Events(text, nil, 50)
 		_, forgedErr := m.Events(forged.encode(m.genesis.Chain), nil, 50)
@@ -456,7 +459,7 @@ func FuzzCheckpoint(f *testing.F) {
 			t.Fatalf("without its checksum, a checkpoint gives %v", err)
 		}
 		sum := sha256.Sum256(body)
-		if _, err := DecodeCheckpoint(append(bytes.Clone(body), sum[:]...), m.genesis); err != nil && !errors.Is(err, history.ErrDamaged) {
+		if _, err := DecodeCheckpoint(append(bytes.Clone(body), sum[:]...), m.genesis); err != nil && !errors.Is(err, history.ErrDamaged) && !errors.Is(err, ErrVersion) {
 			t.Fatalf("with it, %v", err)
 		}
 	})

@@ -16,15 +16,15 @@ const chainTagSize = 8
 // some block, and how much of that is final. It names nothing that is private to
 // one follower, so any other can take it up.
 type cursor struct {
-	fork   uint64 // the newest that the subscriber has heard of
-	height protocol.Height
-	block  protocol.Hash
-	told   uint64 // how many of that block's records
+	fork      uint64 // the newest that the subscriber has heard of
+	height    protocol.Height
+	block     protocol.Hash
+	delivered uint64 // how many of that block's records
 
 	// Finality has a place of its own because it never goes back. The new fork's
 	// blocks make the same old ones final, which must not be announced again.
-	final     protocol.Height // announced in full
-	finalTold uint64          // of the block after it
+	final          protocol.Height // announced in full
+	finalDelivered uint64          // of the block after it
 }
 
 func (c *cursor) encode(chain protocol.Hash) string {
@@ -33,9 +33,9 @@ func (c *cursor) encode(chain protocol.Hash) string {
 		w.Uint(c.fork)
 		w.Uint(uint64(c.height))
 		w.Fixed(c.block[:])
-		w.Uint(c.told)
+		w.Uint(c.delivered)
 		w.Uint(uint64(c.final))
-		w.Uint(c.finalTold)
+		w.Uint(c.finalDelivered)
 	}))
 }
 
@@ -47,11 +47,18 @@ func decodeCursor(chain protocol.Hash, text string) (c cursor, err error) {
 	if err == nil {
 		err = codec.Decode(encoded, func(r *codec.Reader) {
 			r.Fixed(tag)
-			c = cursor{fork: r.Uint(), height: r.Height(), block: r.Hash(), told: r.Uint(), final: r.Height(), finalTold: r.Uint()}
+			c = cursor{
+				fork:           r.Uint(),
+				height:         r.Height(),
+				block:          r.Hash(),
+				delivered:      r.Uint(),
+				final:          r.Height(),
+				finalDelivered: r.Uint(),
+			}
 		})
 	}
 	switch {
-	case err != nil || c.final > c.height || c.final == c.height && c.finalTold > 0:
+	case err != nil || c.final > c.height || c.final == c.height && c.finalDelivered > 0:
 		return cursor{}, errBadCursor
 	case !bytes.HasPrefix(chain[:], tag):
 		return cursor{}, protocol.WrongChain.With("the cursor is from another chain")

@@ -1,6 +1,7 @@
 package follower
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/follower/history"
@@ -32,8 +33,11 @@ type Page struct {
 func (c *Core) Events(after string, filter Filter, limit uint64) (Page, error) {
 	return readTip(c, func() (Page, error) {
 		p := &pager{
-			history: c.history, params: &c.genesis.Params, filter: filter, budget: limit,
-			page: Page{WatchResponse: &kestrelv1.WatchResponse{}},
+			history: c.history,
+			params:  &c.genesis.Params,
+			filter:  filter,
+			budget:  limit,
+			page:    Page{WatchResponse: &kestrelv1.WatchResponse{}},
 		}
 		err := c.place(p, after)
 		for err == nil && p.budget > 0 && !p.page.CaughtUp {
@@ -42,7 +46,8 @@ func (c *Core) Events(after string, filter Filter, limit uint64) (Page, error) {
 		p.at.fork = c.tip.Fork
 		p.at.height = p.block.Height
 		p.at.block = p.block.Hash
-		p.page.Height, p.page.Cursor = uint64(p.at.height), p.at.encode(c.genesis.Chain)
+		p.page.Height = uint64(p.at.height)
+		p.page.Cursor = p.at.encode(c.genesis.Chain)
 		return p.page, err
 	})
 }
@@ -57,7 +62,7 @@ func (c *Core) place(p *pager, text string) (err error) {
 	if err != nil {
 		return err
 	}
-	if from := c.inherited; from != nil && (p.at.final < from.Height || p.at.height <= from.Height) {
+	if from := c.syncedFrom; from != nil && (p.at.final < from.Height || p.at.height <= from.Height) {
 		return c.incomplete()
 	}
 	// Only a follower that has got as far as the cursor can call its block an orphan.
@@ -67,16 +72,16 @@ func (c *Core) place(p *pager, text string) (err error) {
 	var known bool
 	p.block, known, err = c.history.FindBlock(p.at.block)
 	if err != nil {
-		return err
+		return fmt.Errorf("finding the cursor's block: %w", err)
 	}
 	if known {
-		if p.block.Height != p.at.height || p.at.told > p.block.Records {
+		if p.block.Height != p.at.height || p.at.delivered > p.block.Records {
 			return errBadCursor
 		}
 		return nil
 	}
 	// The fork is unknown, but cannot have begun below these blocks.
-	sound := max(p.at.height.Minus(p.params.Depths.Reorg), p.at.final+protocol.Height(min(p.at.finalTold, 1)))
+	sound := max(p.at.height.Minus(p.params.Depths.Reorg), p.at.final+protocol.Height(min(p.at.finalDelivered, 1)))
 	p.page.VoidAbove = new(uint64(sound))
 	p.budget = 0 // a message of its own, so that nobody can handle the events first
 	return p.skipTo(sound)
@@ -99,79 +104,86 @@ func (p *pager) step(tip protocol.Height) error {
 	onBranch, err := p.history.OnBranch(&p.block)
 	switch {
 	case err != nil:
-		return err
+		return fmt.Errorf("finding block %d on the branch: %w", p.block.Height, err)
 	case !onBranch:
 		return p.retract()
-	case p.at.told < p.block.Records:
-		return p.tell(&p.block, &p.at.told, func(*history.Record) bool { return true })
+	case p.at.delivered < p.block.Records:
+		return p.deliver(&p.block, &p.at.delivered, func(*history.Record) bool { return true })
 	case p.at.final < p.params.Eligible(p.block.Height):
 		return p.finalize()
 	case p.block.Height < tip:
 		p.budget--
-		p.at.told = 0
+		p.at.delivered = 0
 		p.block, err = p.history.BlockAt(p.block.Height + 1)
-		return err
+		return err // as it is: its code and text reach the subscriber
 	}
 	p.page.CaughtUp = true
 	return nil
 }
 
-// skipTo counts everything up to and in a block of the current chain as told.
+// skipTo counts everything up to and in a block of the current chain as delivered.
 func (p *pager) skipTo(height protocol.Height) (err error) {
 	p.block, err = p.history.BlockAt(height)
-	p.at.told = p.block.Records
-	return err
+	p.at.delivered = p.block.Records
+	return err // as it is: its code and text reach the subscriber
 }
 
-// retract takes back what was told of an orphan, newest first, and then steps
+// retract takes back what was delivered of an orphan, newest first, and then steps
 // down to its parent. The log has that too, since it never skips a block.
 func (p *pager) retract() error {
-	if p.at.told == 0 {
+	if p.at.delivered == 0 {
 		parent, known, err := p.history.FindBlock(p.block.Parent)
 		if err == nil && !known {
 			err = history.ErrDamaged
 		}
 		p.block = parent
-		p.at.told = parent.Records
+		p.at.delivered = parent.Records
 		p.budget--
 		return err
 	}
-	count := min(p.at.told, p.budget)
-	p.at.told = p.at.told - count
-	p.budget = p.budget - count
-	records, err := p.history.Records(&p.block, p.at.told, count)
+	count := min(p.at.delivered, p.budget)
+	p.at.delivered -= count
+	p.budget -= count
+	records, err := p.history.Records(&p.block, p.at.delivered, count)
 	for i := range slices.Backward(records) {
 		if p.filter.wants(&records[i]) {
 			p.page.Events = append(p.page.Events, revert(p.params, &records[i], p.block.Height))
 		}
 	}
-	return err
+	if err != nil {
+		return fmt.Errorf("reading the records of orphaned block %d: %w", p.block.Height, err)
+	}
+	return nil
 }
 
 // finalize announces the receipts of the next block that has become final.
 func (p *pager) finalize() error {
 	block, err := p.history.BlockAt(p.at.final + 1)
 	if err != nil {
-		return err
+		return err // as it is: its code and text reach the subscriber
 	}
-	if p.at.finalTold < block.Records {
-		return p.tell(&block, &p.at.finalTold, func(r *history.Record) bool { return r.Step == history.Executed })
+	if p.at.finalDelivered < block.Records {
+		return p.deliver(&block, &p.at.finalDelivered, func(r *history.Record) bool { return r.Step == history.Executed })
 	}
 	p.at.final = block.Height
-	p.at.finalTold = 0
+	p.at.finalDelivered = 0
 	p.budget--
 	return nil
 }
 
-// tell describes the next records of a block, as they stand at the cursor's height.
-func (p *pager) tell(block *history.Block, told *uint64, news func(*history.Record) bool) error {
-	count := min(block.Records-*told, p.budget)
-	records, err := p.history.Records(block, *told, count)
-	*told, p.budget = *told+count, p.budget-count
+// deliver describes the next records of a block, as they stand at the cursor's height.
+func (p *pager) deliver(block *history.Block, delivered *uint64, wanted func(*history.Record) bool) error {
+	count := min(block.Records-*delivered, p.budget)
+	records, err := p.history.Records(block, *delivered, count)
+	*delivered += count
+	p.budget -= count
 	for i := range records {
-		if r := &records[i]; news(r) && p.filter.wants(r) {
+		if r := &records[i]; wanted(r) && p.filter.wants(r) {
 			p.page.Events = append(p.page.Events, describe(p.params, r, block.Height, p.block.Height))
 		}
 	}
-	return err
+	if err != nil {
+		return fmt.Errorf("reading the records of block %d: %w", block.Height, err)
+	}
+	return nil
 }

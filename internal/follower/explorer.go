@@ -20,11 +20,11 @@ func (f *follower) GetOverview(_ context.Context, request *kestrelv1.GetOverview
 	if err == nil {
 		answer.Behind = f.freshness.Behind(f.progress(), time.Now())
 	}
-	return answer, err
+	return answer, err // as it is: its code and text reach the client
 }
 
-// extendInView is Extend, for a Core whose blocks a tracker is to be told of.
-func (c *Core) extendInView(block *protocol.Block, tracker *overview.Tracker) error {
+// extendAndTrack is Extend, for a Core whose blocks a tracker is to be told of.
+func (c *Core) extendAndTrack(block *protocol.Block, tracker *overview.Tracker) error {
 	before := c.books()
 	if err := c.Extend(block); err != nil {
 		return err
@@ -38,7 +38,7 @@ func (c *Core) books() overview.Books {
 	defer c.mu.RUnlock()
 	return overview.Books{
 		Waiting:      c.queue.After(c.posted.Clock()),
-		FinalWaiting: c.queue.UpTo(c.anchor.Height),
+		FinalWaiting: c.queue.UpTo(c.finalHeader.Height),
 		Burned:       c.posted.Burned(),
 		Position:     c.posted.Position(),
 	}

@@ -78,8 +78,8 @@ func TestAQueryDoesNotWaitBehindAnotherAddressesLine(t *testing.T) {
 	const room = 50
 	m := newMachine(scenario.Genesis())
 	defer m.stop()
-	f := &follower{freshness: NewFreshness(time.Second), turns: fair.NewScheduler(1), waiting: fair.Quota{Limit: room * callWeight, GracePeriod: tenure}}
-	f.whole.Store(&feeder{core: m.Core})
+	f := &follower{freshness: NewFreshness(time.Second), scheduler: fair.NewScheduler(1), waiting: fair.Quota{Limit: room * callWeight, GracePeriod: gracePeriod}}
+	f.full.Store(&feeder{core: m.Core})
 
 	// Each query says whose it is, and then lasts until the test lets it go.
 	running := make(chan netip.Addr)
@@ -113,7 +113,7 @@ func TestAQueryDoesNotWaitBehindAnotherAddressesLine(t *testing.T) {
 	for range room {
 		call(flood)
 	}
-	<-refused // so the line is full
+	<-refused // so the queue is full
 
 	// The rider's first call takes the room of the one that is running, which goes on.
 	// Her second takes that of one that waits.

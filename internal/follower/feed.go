@@ -2,6 +2,7 @@ package follower
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -14,8 +15,8 @@ import (
 const (
 	// requestsPerStep is how many in a block make it worth two more cores.
 	requestsPerStep = 100_000
-	// blocksInHand is the lag of a follower that keeps up: it checks one block and executes another.
-	blocksInHand = 2
+	// blocksInFlight is the lag of a follower that keeps up: it checks one block and executes another.
+	blocksInFlight = 2
 )
 
 // feeder takes one Core along the base chain, on no more cores than that needs.
@@ -24,13 +25,13 @@ type feeder struct {
 	core     *Core
 	overview *overview.Tracker
 	requests atomic.Int64 // in the newest block
-	answers  atomic.Bool  // of a stand-in: it has taken over
+	active   atomic.Bool  // of a provisional Core: it has taken over
 }
 
 // newFeeder takes a Core that nobody else has yet. It was loaded at full speed.
 func (f *follower) newFeeder(core *Core, tracker *overview.Tracker) *feeder {
 	fed := &feeder{follower: f, core: core, overview: tracker}
-	core.checking = core.run.Spread(core.genesis.Params.BlockTime, func() int { return int(fed.lag()) - blocksInHand })
+	core.checking = core.run.Spread(core.genesis.Params.BlockTime, func() int { return int(fed.lag()) - blocksInFlight })
 	core.run = core.run.Paced(fed.urgency)
 	core.final.Run = core.run
 	return fed
@@ -43,7 +44,7 @@ func (f *feeder) urgency() int {
 }
 
 // executed is the Core's real tip, which is below its Progress while it replays.
-func (f *feeder) executed() protocol.Height { return f.core.numbered.Load().height }
+func (f *feeder) executed() protocol.Height { return f.core.keysAtTip.Load().height }
 
 func (f *feeder) lag() protocol.Height { return f.freshness.baseTip().Height.Minus(f.executed()) }
 
@@ -71,7 +72,10 @@ func (f *feeder) run(ctx context.Context, between func() error) error {
 		if running.Err() != nil {
 			return nil
 		}
-		return err
+		if err != nil {
+			return fmt.Errorf("subscribing to the blocks from %d: %w", next, err)
+		}
+		return nil
 	})
 	stages.Go(func() error {
 		defer close(checked)
@@ -83,16 +87,16 @@ func (f *feeder) run(ctx context.Context, between func() error) error {
 		}
 		return nil
 	})
-	stages.Go(func() (err error) {
+	stages.Go(func() error {
 		for event := range checked {
-			if err = between(); err == nil {
-				err = f.apply(event)
+			if err := between(); err != nil {
+				return err
 			}
-			if err != nil {
-				break
+			if err := f.apply(event); err != nil {
+				return err
 			}
 		}
-		return err
+		return nil
 	})
 	return stages.Wait()
 }
@@ -120,7 +124,7 @@ func (f *feeder) apply(event client.Event) error {
 		}
 		return f.core.Rewind(event.ReorgTo)
 	case event.Block != nil:
-		return f.core.extendInView(event.Block, f.overview)
+		return f.core.extendAndTrack(event.Block, f.overview)
 	}
 	return nil
 }

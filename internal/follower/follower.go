@@ -13,7 +13,7 @@
 // its checkpoints, knows when it is too far behind to be believed, serves the
 // API, and posts fallback batches. Everything on disk can be computed again, so
 // damage costs a rebuild and no more. While a follower with a long way to go
-// replays, a stand-in answers from a base node's checkpoint (see standin.go).
+// replays, a provisional Core answers from a base node's checkpoint (see checkpointsync.go).
 package follower
 
 import (
@@ -21,6 +21,7 @@ import (
 	"context"
 	"crypto/x509"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"runtime"
@@ -45,11 +46,11 @@ import (
 
 const (
 	role       = "follower"
-	diskFormat = 1
+	diskFormat = 2
 	// pollInterval is how often the base chain is asked for its tip.
 	pollInterval = 250 * time.Millisecond
-	// postPatience bounds one attempt to post a fallback, after which a newer one may be due.
-	postPatience = 5 * time.Second
+	// postTimeout bounds one attempt to post a fallback, after which a newer one may be due.
+	postTimeout = 5 * time.Second
 )
 
 // Config describes a follower.
@@ -68,16 +69,16 @@ type Config struct {
 
 type follower struct {
 	Config
-	log       *slog.Logger
-	base      *client.Base
-	freshness *Freshness
-	overview  *overview.Tracker
-	whole     atomic.Pointer[feeder] // nil until the first Core has been loaded
-	standIn   atomic.Pointer[feeder] // nil unless there is one
+	log         *slog.Logger
+	base        *client.Base
+	freshness   *Freshness
+	overview    *overview.Tracker
+	full        atomic.Pointer[feeder] // nil until the first Core has been loaded
+	provisional atomic.Pointer[feeder] // nil unless there is one
 
-	turns    *fair.Scheduler // for queries
-	waiting  fair.Quota      // queries, until they have had their turn
-	watchers fair.Quota
+	scheduler *fair.Scheduler // for queries
+	waiting   fair.Quota      // queries, until they have had their turn
+	watchers  fair.Quota
 
 	reorgs    prometheus.Counter
 	rebuilds  prometheus.Counter
@@ -88,16 +89,19 @@ type follower struct {
 func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	lock, err := disk.Lock(cfg.Dir, role, diskFormat, cfg.Genesis.Chain)
 	if err != nil {
-		return err
+		return err // as it is: it names the directory and what is wrong with it
 	}
 	defer lock.Close()
 	cfg.Workers = cmp.Or(cfg.Workers, runtime.GOMAXPROCS(0))
 	f := &follower{
-		Config: cfg, log: env.Log, base: client.NewBase(cfg.Base, client.WithDial(env.Dial), client.WithRoots(cfg.Roots), env.Discover("base")),
-		freshness: NewFreshness(cfg.Genesis.Params.BlockTime), overview: overview.New(cfg.Genesis.Params),
-		turns:    fair.NewScheduler(maxQueries),
-		waiting:  fair.Quota{Limit: maxWaiting, GracePeriod: tenure},
-		watchers: fair.Quota{Limit: maxWatchers, GracePeriod: tenure},
+		Config:    cfg,
+		log:       env.Log,
+		base:      client.NewBase(cfg.Base, client.WithDial(env.Dial), client.WithRoots(cfg.Roots), env.Discover("base")),
+		freshness: NewFreshness(cfg.Genesis.Params.BlockTime),
+		overview:  overview.New(cfg.Genesis.Params),
+		scheduler: fair.NewScheduler(maxQueries),
+		waiting:   fair.Quota{Limit: maxWaiting, GracePeriod: gracePeriod},
+		watchers:  fair.Quota{Limit: maxWatchers, GracePeriod: gracePeriod},
 	}
 	defer f.base.Close()
 	f.registerMetrics(env.Metrics)
@@ -129,7 +133,7 @@ func (f *follower) follow(ctx context.Context) error {
 		f.log.Error("rebuilding from the base chain", "error", err)
 		f.rebuilds.Inc()
 		if rebuild { // a disk that keeps failing must not make this spin
-			pause(ctx, nil, silenceLimit-time.Since(began))
+			pause(ctx, nil, staleAfter-time.Since(began))
 		}
 		if ctx.Err() != nil {
 			return nil
@@ -144,20 +148,20 @@ func (f *follower) followFromDisk(ctx context.Context, rebuild bool) (err error)
 	}
 	defer func() { err = errors.Join(err, store.close()) }()
 	feeder := f.newFeeder(store.core, f.overview)
-	f.whole.Store(feeder)
+	f.full.Store(feeder)
 	f.log.Info("following the base chain", "from", store.core.tip.Height+1)
 
 	// A base node of another chain would seem to have reorged the genesis away.
 	if err := f.askTip(ctx); err != nil || ctx.Err() != nil {
 		return err
 	}
-	var covering sync.WaitGroup
-	defer covering.Wait()
+	var syncing sync.WaitGroup
+	defer syncing.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	covering.Go(func() { f.cover(ctx, store.core) })
+	syncing.Go(func() { f.checkpointSync(ctx, store.core) })
 	err = feeder.run(ctx, func() error {
-		feeder.giveWay(ctx)
+		feeder.yieldToProvisional(ctx)
 		return f.saveIfDue(store)
 	})
 	if err != nil {
@@ -173,10 +177,11 @@ func (f *follower) saveIfDue(s *store) error {
 
 // poll keeps asking the base chain for its tip.
 func (f *follower) poll(ctx context.Context) error {
-	for ; ctx.Err() == nil; pause(ctx, nil, pollInterval) {
+	for ctx.Err() == nil {
 		if err := f.askTip(ctx); err != nil {
 			return err
 		}
+		pause(ctx, nil, pollInterval)
 	}
 	return nil
 }
@@ -189,11 +194,11 @@ func (f *follower) askTip(ctx context.Context) error {
 	case ctx.Err() != nil:
 		return nil
 	case err != nil:
-		return err
+		return fmt.Errorf("asking for the base chain's tip: %w", err)
 	case params.Chain() != f.Genesis.Chain:
 		return protocol.WrongGenesis.With("the base chain is %v, and the genesis file is of %v", params.Chain(), f.Genesis.Chain)
 	}
-	f.freshness.Hear(&tip, asked)
+	f.freshness.RecordTip(&tip, asked)
 	return nil
 }
 
@@ -204,7 +209,7 @@ func (f *follower) postFallbacks(ctx context.Context) {
 	for ctx.Err() == nil {
 		outdated := f.progress().Outdated
 		if tx := f.fallback(); tx != nil {
-			attempt, cancel := context.WithTimeout(ctx, postPatience)
+			attempt, cancel := context.WithTimeout(ctx, postTimeout)
 			err := f.base.Post(attempt, tx.Encoded)[0].Err
 			cancel()
 			if err != nil {
@@ -231,10 +236,10 @@ func (f *follower) fallback() *protocol.Tx {
 
 // serving returns the feeder of the Core that answers, or nil while there is none.
 func (f *follower) serving() *feeder {
-	if standIn := f.standIn.Load(); standIn != nil && standIn.answers.Load() {
-		return standIn
+	if provisional := f.provisional.Load(); provisional != nil && provisional.active.Load() {
+		return provisional
 	}
-	return f.whole.Load()
+	return f.full.Load()
 }
 
 func (f *follower) answering() *Core {
@@ -258,7 +263,8 @@ func (f *follower) describe() *kestrelv1.GetNodeResponse {
 		progress := core.Progress()
 		description.NotReady = f.freshness.Behind(progress, time.Now())
 		description.Height = uint64(progress.Tip.Height)
-		description.FinalHeight, description.StateRoot = uint64(progress.Tip.Settled.Height), progress.Tip.Settled.StateRoot.String()
+		description.FinalHeight = uint64(progress.Tip.Settled.Height)
+		description.StateRoot = progress.Tip.Settled.StateRoot.String()
 	}
 	return description
 }

@@ -323,7 +323,7 @@ func TestOldAndDamagedDisksCostOnlyTime(t *testing.T) {
 	}
 }
 
-// A proxy holds back the subscription from block 1, so that the stand-in has to answer.
+// A proxy holds back the subscription from block 1, so that the provisional Core has to answer.
 func TestAnEmptyFollowerAnswersFromACheckpointUntilItsHistoryIsWhole(t *testing.T) {
 	n := newNetwork(t, 10*time.Millisecond)
 	bob := scenario.Bob.Key()
@@ -340,7 +340,7 @@ func TestAnEmptyFollowerAnswersFromACheckpointUntilItsHistoryIsWhole(t *testing.
 	n.followerNode.start(t, n.withholdGenesis(release), func(ctx context.Context, env *node.Env) error { return Run(ctx, env, cfg) })
 	early := must(n.follower.Account(n.ctx, bob, n.base))
 	claims := must(n.follower.ClaimsFor(n.ctx, bob))
-	if early.Final.GetBalance() != 407 || len(claims) != 1 || n.metric("unfilled_blocks") == "0" {
+	if early.Final.GetBalance() != 407 || len(claims) != 1 || n.metric("backfill_remaining_blocks") == "0" {
 		t.Fatalf("from a checkpoint, the account is %v and the claims %v", early, claims)
 	}
 	check(n.base.Submit(n.ctx, claims[0].Claim.Encode(cfg.Genesis.Chain))[0].Err)
@@ -358,11 +358,11 @@ func TestAnEmptyFollowerAnswersFromACheckpointUntilItsHistoryIsWhole(t *testing.
 	n.await(burn, claimed)
 	late := must(n.follower.Account(n.ctx, bob, n.base))
 	past := must(n.follower.History(n.ctx, bob, "", 0))
-	if late.Height < early.Height || len(past.Receipts) != 2 || past.Cursor != "" || n.metric("unfilled_blocks") != "0" {
+	if late.Height < early.Height || len(past.Receipts) != 2 || past.Cursor != "" || n.metric("backfill_remaining_blocks") != "0" {
 		t.Fatalf("with its history, the follower says %v and %v", late, past)
 	}
-	n.until("the stand-in's files to go", func() bool {
-		_, err := os.Stat(filepath.Join(cfg.Dir, standInDir))
+	n.until("the provisional Core's files to go", func() bool {
+		_, err := os.Stat(filepath.Join(cfg.Dir, checkpointSyncDir))
 		return errors.Is(err, os.ErrNotExist)
 	})
 }
@@ -390,9 +390,9 @@ func TestAFollowerThatAnsweredFromACheckpointNeedsNoOtherAfterACrash(t *testing.
 	before := startIn(first, 1)
 	check(os.CopyFS(crashed, os.DirFS(first))) // with nothing that it would save on its way out
 	check(os.CopyFS(damaged, os.DirFS(first)))
-	check(os.Truncate(filepath.Join(damaged, standInDir, "receipts"), 0))
+	check(os.Truncate(filepath.Join(damaged, checkpointSyncDir, "receipts"), 0))
 	if answer := startIn(damaged, 1); answer.Final.GetBalance() != 507 {
-		t.Fatalf("with a damaged stand-in, the account is %v", answer)
+		t.Fatalf("with a damaged provisional Core, the account is %v", answer)
 	}
 
 	const neverFetch = math.MaxUint64
@@ -414,7 +414,9 @@ func (n *network) withholdGenesis(release <-chan struct{}) *process {
 	transport := rpc.NewTransport(n.baseNode.dial)
 	n.t.Cleanup(transport.CloseIdleConnections)
 	relay := httputil.NewSingleHostReverseProxy(must(url.Parse(rpc.URL(n.baseNode.address))))
-	relay.Transport, relay.FlushInterval, relay.ErrorLog = transport, -1, log.New(io.Discard, "", 0)
+	relay.Transport = transport
+	relay.FlushInterval = -1
+	relay.ErrorLog = log.New(io.Discard, "", 0)
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == kestrelv1.BaseServiceSubscribeProcedure {
 			const envelope = 5

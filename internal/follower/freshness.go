@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// silenceLimit is how long word of the base chain's tip counts as recent.
-	silenceLimit = 5 * time.Second
+	// staleAfter is how long word of the base chain's tip counts as recent.
+	staleAfter = 5 * time.Second
 	// A follower may trail by the greater of these without counting as behind.
 	// The second is for chains whose blocks come faster than a scheduler's hiccups.
 	lagBlocks = 4
@@ -26,9 +26,9 @@ type Freshness struct {
 	mu    sync.Mutex
 	asked time.Time // when the latest question that got an answer was put
 	tip   protocol.Header
-	// floor is the tip as it was after a start or a silence. The follower must
+	// minHeight is the tip as it was after a start or a silence. The follower must
 	// reach it in full (P8), or it could answer from below its own earlier answers.
-	floor protocol.Height
+	minHeight protocol.Height
 }
 
 // NewFreshness returns one that has heard nothing yet.
@@ -36,15 +36,15 @@ func NewFreshness(blockTime time.Duration) *Freshness {
 	return &Freshness{tolerance: max(lagBlocks, protocol.Height(lagTime/blockTime))}
 }
 
-// Hear notes the answer to a question that was put at the given time.
-func (f *Freshness) Hear(tip *protocol.Header, asked time.Time) {
+// RecordTip notes the answer to a question that was put at the given time.
+func (f *Freshness) RecordTip(tip *protocol.Header, asked time.Time) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if tip.Fork > f.tip.Fork || tip.Fork == f.tip.Fork && tip.Height > f.tip.Height {
 		f.tip = *tip
 	}
-	if asked.Sub(f.asked) > silenceLimit {
-		f.floor = f.tip.Height
+	if asked.Sub(f.asked) > staleAfter {
+		f.minHeight = f.tip.Height
 	}
 	if asked.After(f.asked) {
 		f.asked = asked
@@ -70,11 +70,11 @@ func (f *Freshness) Behind(progress *Progress, now time.Time) string {
 	switch tip := &progress.Tip; {
 	case f.asked.IsZero():
 		return "has not reached the base chain yet"
-	case now.Sub(f.asked) > silenceLimit:
+	case now.Sub(f.asked) > staleAfter:
 		return fmt.Sprintf("has not heard from the base chain for %v", now.Sub(f.asked).Round(time.Second))
 	case progress.Replaying:
 		return replaying(progress)
-	case tip.Height < f.floor || tip.Height+f.tolerance < f.tip.Height:
+	case tip.Height < f.minHeight || tip.Height+f.tolerance < f.tip.Height:
 		return fmt.Sprintf("catching up: at block %d of %d", tip.Height, f.tip.Height)
 	case tip.Fork < f.tip.Fork:
 		return fmt.Sprintf("catching up: at block %d, and there has been a reorg since", tip.Height)

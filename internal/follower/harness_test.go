@@ -60,7 +60,8 @@ func (m *machine) boot(disk *disktest.Disk) {
 		from = must(DecodeCheckpoint(m.checkpoint, m.genesis))
 		snapshot = from.History
 	}
-	m.disk, m.past = disk, must(history.Open(disk, snapshot))
+	m.disk = disk
+	m.past = must(history.Open(disk, snapshot))
 	m.Core = must(NewCore(m.genesis, from, m.past, parallel.Workers(2)))
 }
 

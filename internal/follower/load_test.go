@@ -76,7 +76,7 @@ func lastBatch(txs []*protocol.Tx) (last protocol.BatchRef) {
 func (c *Core) takeAsChecked(block *protocol.Block) {
 	for _, tx := range block.Txs {
 		if tx.Batch != nil {
-			c.verdicts.set(tx.BatchRef(), nil, block.Height)
+			c.signatures.set(tx.BatchRef(), nil, block.Height)
 		}
 	}
 }
@@ -125,13 +125,15 @@ func (l *load) play(blocks iter.Seq[*protocol.Block], checkInstead func(protocol
 	for block := range checked {
 		began := time.Now()
 		if block.Height == protocol.FinalityDepth+1 {
-			settling, l.cpu = began, cpuTime()
+			settling = began
+			l.cpu = cpuTime()
 		}
 		// Checkpoints come as often as they would if the blocks came on time.
 		check(errors.Join(l.core.Extend(block), l.saveIfDue(time.Now().Add(time.Duration(block.Height)*protocol.DefaultBlockTime), false)))
 		l.took = append(l.took, time.Since(began))
 	}
-	l.wall, l.cpu = time.Since(settling), cpuTime()-l.cpu
+	l.wall = time.Since(settling)
+	l.cpu = cpuTime() - l.cpu
 }
 
 func cpuTime() time.Duration {

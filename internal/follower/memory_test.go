@@ -166,7 +166,7 @@ func (tr traffic) heaps(t testing.TB) (early, late int64) {
 	tracker := overview.New(genesis.Params)
 	for block := range blocks {
 		store.core.takeAsChecked(block)
-		check(store.core.extendInView(block, tracker))
+		check(store.core.extendAndTrack(block, tracker))
 		height := block.Height // so that the block itself is not counted
 		if height == tr.early {
 			check(store.saveNow())

@@ -26,9 +26,9 @@ func (f *follower) registerMetrics(registry *prometheus.Registry) {
 	gauge("queue_depth", "Deposits and forced requests that no batch has processed.", func(p *Progress) uint64 {
 		return uint64(p.Tip.Queue.Length - p.Tip.Inbox.Processed)
 	})
-	gauge("unfilled_blocks", "Blocks whose receipts are still being filled in, after a start from a checkpoint.", func(*Progress) uint64 {
-		if standIn := f.standIn.Load(); standIn != nil {
-			return uint64(standIn.executed().Minus(f.whole.Load().executed()))
+	gauge("backfill_remaining_blocks", "Blocks whose receipts are still to be backfilled, after a checkpoint sync.", func(*Progress) uint64 {
+		if provisional := f.provisional.Load(); provisional != nil {
+			return uint64(provisional.executed().Minus(f.full.Load().executed()))
 		}
 		return 0
 	})

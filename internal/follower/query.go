@@ -26,7 +26,8 @@ func read[Answer any](c *Core, query func() (Answer, error)) (answer Answer, err
 	if c.history == nil {
 		return answer, errRebuilding
 	}
-	if answer, err = query(); errors.Is(err, history.ErrDamaged) {
+	answer, err = query()
+	if errors.Is(err, history.ErrDamaged) {
 		err = errRebuilding // the next block will set that off
 	}
 	return answer, err
@@ -54,14 +55,20 @@ func (c *Core) Account(key *protocol.Key) (*kestrelv1.GetAccountResponse, error)
 			response.Posted = accountState(c.posted.Leaf(i), kestrelv1.Tier_TIER_POSTED)
 		}
 		if leaf, proof, err := c.final.ProveAccount(key); err == nil {
-			response.Final, response.Proof = accountState(leaf, kestrelv1.Tier_TIER_FINAL), rpc.Proof(proof)
+			response.Final = accountState(leaf, kestrelv1.Tier_TIER_FINAL)
+			response.Proof = rpc.Proof(proof)
 		}
 		return response, nil
 	})
 }
 
 func accountState(leaf protocol.AccountLeaf, tier kestrelv1.Tier) *kestrelv1.AccountState {
-	return &kestrelv1.AccountState{Balance: uint64(leaf.Balance), NextNonce: uint64(leaf.NextNonce), GapsHash: leaf.GapsHash.String(), Tier: tier}
+	return &kestrelv1.AccountState{
+		Balance:   uint64(leaf.Balance),
+		NextNonce: uint64(leaf.NextNonce),
+		GapsHash:  leaf.GapsHash.String(),
+		Tier:      tier,
+	}
 }
 
 // Accounts returns up to limit final balances, starting with account from.
@@ -92,7 +99,7 @@ func (c *Core) Status(ids []protocol.Hash, behind string) (*kestrelv1.GetStatusR
 		if behind != "" && (len(ids) == 0 || slices.ContainsFunc(traces, c.mayChange)) {
 			return nil, protocol.Unavailable.With("%s", behind)
 		}
-		if c.inherited != nil && slices.ContainsFunc(traces, mayPredate) {
+		if c.syncedFrom != nil && slices.ContainsFunc(traces, mayPredate) {
 			return nil, c.incomplete()
 		}
 		response := &kestrelv1.GetStatusResponse{Height: uint64(progress.Tip.Height), PostedPosition: uint64(c.posted.Position())}
@@ -118,13 +125,13 @@ func (c *Core) trace(ids []protocol.Hash) ([]history.Trace, error) {
 // includes a failure, since the same bytes may yet be posted again and succeed.
 func (c *Core) mayChange(trace history.Trace) bool {
 	final := func(found *history.Found) bool { return found != nil && found.Height <= c.settled.Height }
-	return !final(trace.Standing) || !trace.Standing.TookEffect() || trace.Standing.Burned() && !final(trace.Claim)
+	return !final(trace.Outcome) || !trace.Outcome.TookEffect() || trace.Outcome.Burned() && !final(trace.Claim)
 }
 
 func (c *Core) status(id protocol.Hash, trace history.Trace, tip protocol.Height) *kestrelv1.Receipt {
 	switch {
-	case trace.Standing != nil:
-		receipt := describe(&c.genesis.Params, &trace.Standing.Record, trace.Standing.Height, tip)
+	case trace.Outcome != nil:
+		receipt := describe(&c.genesis.Params, &trace.Outcome.Record, trace.Outcome.Height, tip)
 		if trace.Claim != nil {
 			receipt.Stage = kestrelv1.Stage_STAGE_CLAIMED
 			receipt.ClaimHeight = new(uint64(trace.Claim.Height))
@@ -133,14 +140,22 @@ func (c *Core) status(id protocol.Hash, trace history.Trace, tip protocol.Height
 	case trace.Orphaned != nil:
 		// Where it stood on the lost fork says nothing about this one.
 		lost := revert(&c.genesis.Params, trace.Orphaned, 1)
-		return &kestrelv1.Receipt{Id: lost.Id, Stage: lost.Stage, Reverts: lost.Reverts, Kind: lost.Kind, From: lost.From, To: lost.To, Amount: lost.Amount}
+		return &kestrelv1.Receipt{
+			Id:      lost.Id,
+			Stage:   lost.Stage,
+			Reverts: lost.Reverts,
+			Kind:    lost.Kind,
+			From:    lost.From,
+			To:      lost.To,
+			Amount:  lost.Amount,
+		}
 	}
 	return &kestrelv1.Receipt{Id: id.String()}
 }
 
 // History returns up to limit of an account's receipts, newest first. A cursor
 // names the next one by position and ID, so any follower can take it up. Where a
-// stand-in's receipts end, it names the last one instead, and is marked as older.
+// provisional Core's receipts end, it names the last one instead, and is marked as older.
 func (c *Core) History(key *protocol.Key, cursor string, limit int) (*kestrelv1.GetHistoryResponse, error) {
 	return readTip(c, func() (*kestrelv1.GetHistoryResponse, error) {
 		account, open := c.posted.Find(key)
@@ -156,10 +171,10 @@ func (c *Core) History(key *protocol.Key, cursor string, limit int) (*kestrelv1.
 		}
 		switch {
 		case err != nil:
-			return nil, err
+			return nil, fmt.Errorf("reading the history of account %d: %w", account, err)
 		case next != nil:
 			response.Cursor = historyCursor(next)
-		case c.inherited != nil && uint64(account) < c.inherited.Accounts:
+		case c.syncedFrom != nil && uint64(account) < c.syncedFrom.Accounts:
 			if last == nil {
 				return nil, c.incomplete()
 			}
@@ -186,12 +201,12 @@ func (c *Core) historyFrom(account protocol.AccountIndex, cursor string) (*histo
 	if positionErr != nil || idErr != nil {
 		return nil, protocol.Malformed.With("this is not a cursor of a history")
 	}
-	if c.inherited != nil && protocol.Position(position) < c.inherited.Position {
+	if c.syncedFrom != nil && protocol.Position(position) < c.syncedFrom.Position {
 		return nil, c.incomplete()
 	}
 	found, err := c.history.At(protocol.Position(position))
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("reading the receipt at position %d: %w", position, err)
 	}
 	if found != nil && found.ID == id {
 		if _, listed := found.PartyOf(account); listed && older {
@@ -214,7 +229,7 @@ func (c *Core) ClaimsFor(recipient *protocol.Key, from protocol.BurnIndex, limit
 	return readTip(c, func() (*kestrelv1.GetClaimsResponse, error) {
 		candidates, err := c.history.BurnsFor(recipient, from, limit)
 		if err != nil {
-			return nil, err
+			return nil, fmt.Errorf("listing the burns from %d: %w", from, err)
 		}
 		var ids []protocol.Hash
 		for _, index := range candidates {
@@ -223,7 +238,7 @@ func (c *Core) ClaimsFor(recipient *protocol.Key, from protocol.BurnIndex, limit
 			}
 			burn, err := c.history.Burn(index)
 			if err != nil {
-				return nil, err
+				return nil, err // as it is: its code and text reach the client
 			}
 			if burn.Recipient == *recipient {
 				ids = append(ids, burn.Request)
@@ -273,7 +288,7 @@ func (c *Core) proveBurn(id protocol.Hash, trace history.Trace) (*kestrelv1.Clai
 	}
 	claim, err := c.history.ProveBurn(index, c.settled.Burns)
 	if err != nil {
-		return nil, err
+		return nil, err // as it is: its code and text reach the client
 	}
 	proof.Transaction = claim.Encode(c.genesis.Chain)
 	proof.Claimed = trace.Claim != nil

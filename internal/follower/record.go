@@ -1,6 +1,7 @@
 package follower
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/follower/history"
@@ -26,9 +27,9 @@ type pending struct {
 func (c *Core) post(block *protocol.Block, kept keptBlock) error {
 	draft, err := c.history.Begin(&block.Header)
 	if err != nil {
-		return err
+		return fmt.Errorf("recording block %d: %w", block.Height, err)
 	}
-	kept.execute(c.posted, c.judge, func(batch *protocol.Tx, receipt rollup.Receipt) {
+	kept.execute(c.posted, c.verifySignatures, func(batch *protocol.Tx, receipt rollup.Receipt) {
 		c.receipts = append(c.receipts, pending{batch.Kind, receipt})
 		if len(c.receipts) == receiptsPerRound {
 			c.record(draft)
@@ -45,15 +46,26 @@ func (c *Core) post(block *protocol.Block, kept keptBlock) error {
 	for _, tx := range block.Txs {
 		if r := tx.Request; tx.Kind.Queued() {
 			record = history.Record{
-				Step: history.Observed, ID: tx.ID, Kind: r.Kind, From: r.From, To: r.To, Amount: r.Amount,
-				Queued: true, QueueIndex: next, QueuedAt: block.Height,
+				Step:       history.Observed,
+				ID:         tx.ID,
+				Kind:       r.Kind,
+				From:       r.From,
+				To:         r.To,
+				Amount:     r.Amount,
+				Queued:     true,
+				QueueIndex: next,
+				QueuedAt:   block.Height,
 			}
 			draft.Add(record)
 			next++
 		} else if claim := tx.Claim; claim != nil {
 			record = history.Record{
-				Step: history.Claimed, ID: claim.Burn.Request, Kind: kindOf(&claim.Burn),
-				To: claim.Burn.Recipient, Amount: claim.Burn.Amount, Burn: claim.Index,
+				Step:   history.Claimed,
+				ID:     claim.Burn.Request,
+				Kind:   kindOf(&claim.Burn),
+				To:     claim.Burn.Recipient,
+				Amount: claim.Burn.Amount,
+				Burn:   claim.Index,
 			}
 			draft.Add(record)
 		}
@@ -87,9 +99,19 @@ func (c *Core) record(draft *history.Draft) {
 func (c *Core) executed(poster protocol.Kind, receipt *rollup.Receipt) history.Record {
 	r := &receipt.Request
 	record := history.Record{
-		Step: history.Executed, ID: r.ID(c.genesis.Chain), Kind: r.Kind, From: r.From, To: r.To, Amount: receipt.Moved,
-		Failure: receipt.Failure, Poster: poster, Position: receipt.Position, Burn: receipt.Burn,
-		Queued: receipt.Queued, QueueIndex: receipt.QueueIndex, QueuedAt: receipt.QueuedAt,
+		Step:       history.Executed,
+		ID:         r.ID(c.genesis.Chain),
+		Kind:       r.Kind,
+		From:       r.From,
+		To:         r.To,
+		Amount:     receipt.Moved,
+		Failure:    receipt.Failure,
+		Poster:     poster,
+		Position:   receipt.Position,
+		Burn:       receipt.Burn,
+		Queued:     receipt.Queued,
+		QueueIndex: receipt.QueueIndex,
+		QueuedAt:   receipt.QueuedAt,
 	}
 	if receipt.Failure != "" {
 		record.Amount = r.Amount
@@ -109,14 +131,20 @@ func (c *Core) executed(poster protocol.Kind, receipt *rollup.Receipt) history.R
 // reached tip.
 func describe(params *protocol.Params, r *history.Record, height, tip protocol.Height) *kestrelv1.Receipt {
 	receipt := &kestrelv1.Receipt{
-		Id: r.ID.String(), Kind: r.Kind.String(), To: r.To.String(), Amount: uint64(r.Amount), Failure: string(r.Failure),
-		Depth: uint64(min(tip-height, params.Depths.Finality)),
+		Id:      r.ID.String(),
+		Kind:    r.Kind.String(),
+		To:      r.To.String(),
+		Amount:  uint64(r.Amount),
+		Failure: string(r.Failure),
+		Depth:   uint64(min(tip-height, params.Depths.Finality)),
 	}
 	switch r.Step {
 	case history.Observed:
-		receipt.Stage, receipt.From = kestrelv1.Stage_STAGE_OBSERVED, r.From.String()
+		receipt.Stage = kestrelv1.Stage_STAGE_OBSERVED
+		receipt.From = r.From.String()
 	case history.Executed:
-		receipt.Stage, receipt.From = kestrelv1.Stage_STAGE_POSTED, r.From.String()
+		receipt.Stage = kestrelv1.Stage_STAGE_POSTED
+		receipt.From = r.From.String()
 		receipt.Position = new(uint64(r.Position))
 		receipt.BatchHeight = new(uint64(height))
 		receipt.Poster = overview.Posters[r.Poster]
@@ -142,6 +170,8 @@ func describe(params *protocol.Params, r *history.Record, height, tip protocol.H
 // revert takes back a record of the orphaned block at height.
 func revert(params *protocol.Params, r *history.Record, height protocol.Height) *kestrelv1.Receipt {
 	receipt := describe(params, r, height, height)
-	receipt.Stage, receipt.Reverts, receipt.Depth = kestrelv1.Stage_STAGE_REVERTED, receipt.Stage, 0
+	receipt.Reverts = receipt.Stage
+	receipt.Stage = kestrelv1.Stage_STAGE_REVERTED
+	receipt.Depth = 0
 	return receipt
 }

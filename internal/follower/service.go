@@ -16,12 +16,12 @@ import (
 )
 
 const (
-	maxRequestSize = 512 << 10
-	maxNames       = 4096 // IDs or keys in one request
-	maxAccounts    = 64 << 10
-	maxReceipts    = 1000
-	usualReceipts  = 100
-	maxEvents      = 2048 // in one message, which makes it less than 1 MB
+	maxRequestSize  = 512 << 10
+	maxNames        = 4096 // IDs or keys in one request
+	maxAccounts     = 64 << 10
+	maxReceipts     = 1000
+	defaultReceipts = 100
+	maxEvents       = 2048 // in one message, which makes it less than 1 MB
 
 	// maxQueries bounds the calls being worked on, and so the memory of their
 	// answers and how long a block waits for them. Others wait, and take turns by address.
@@ -32,20 +32,23 @@ const (
 	callWeight = 64
 	// maxWatchers bounds the streams, each of which reads every record.
 	maxWatchers = 1024
-	// tenure is how long an address's only call or stream is safe from a newcomer, when there is no room for both.
-	tenure = time.Minute
+	// gracePeriod is how long an address's only call or stream is safe from eviction by a new one, when there is no room for both.
+	gracePeriod = time.Minute
 	// A stream sits out a reorg or a hiccup for this long before it gives up, and
 	// sends its subscriber to another follower.
-	watchPatience = 5 * time.Second
-	watchRetry    = 50 * time.Millisecond
+	watchTimeout = 5 * time.Second
+	watchRetry   = 50 * time.Millisecond
 )
 
 // GetProgress implements kestrelv1.FollowerServiceHandler.
 func (f *follower) GetProgress(context.Context, *kestrelv1.GetProgressRequest) (*kestrelv1.GetProgressResponse, error) {
 	progress := f.progress()
 	return &kestrelv1.GetProgressResponse{
-		Tip: rpc.Header(&progress.Tip), BaseHeight: uint64(f.freshness.baseHeight(progress)), PostedPosition: uint64(progress.Position),
-		FinalHeight: uint64(progress.Tip.Settled.Height), StateRoot: progress.Tip.Settled.StateRoot.String(),
+		Tip:            rpc.Header(&progress.Tip),
+		BaseHeight:     uint64(f.freshness.baseHeight(progress)),
+		PostedPosition: uint64(progress.Position),
+		FinalHeight:    uint64(progress.Tip.Settled.Height),
+		StateRoot:      progress.Tip.Settled.StateRoot.String(),
 	}, nil
 }
 
@@ -53,7 +56,7 @@ func (f *follower) GetProgress(context.Context, *kestrelv1.GetProgressRequest) (
 func (f *follower) GetAccount(ctx context.Context, request *kestrelv1.GetAccountRequest) (*kestrelv1.GetAccountResponse, error) {
 	key, err := rpc.ParseKey(request.Key)
 	if err != nil {
-		return nil, err
+		return nil, err // as it is: its code and text reach the client
 	}
 	return askCurrent(ctx, f, 0, func(core *Core) (*kestrelv1.GetAccountResponse, error) { return core.Account(&key) })
 }
@@ -79,9 +82,9 @@ func (f *follower) GetStatus(ctx context.Context, request *kestrelv1.GetStatusRe
 func (f *follower) GetHistory(ctx context.Context, request *kestrelv1.GetHistoryRequest) (*kestrelv1.GetHistoryResponse, error) {
 	key, err := rpc.ParseKey(request.Key)
 	if err != nil {
-		return nil, err
+		return nil, err // as it is: its code and text reach the client
 	}
-	limit := int(min(cmp.Or(request.Limit, usualReceipts), maxReceipts))
+	limit := int(min(cmp.Or(request.Limit, defaultReceipts), maxReceipts))
 	return askCurrent(ctx, f, 0, func(core *Core) (*kestrelv1.GetHistoryResponse, error) {
 		return core.History(&key, request.Cursor, limit)
 	})
@@ -101,7 +104,7 @@ func (f *follower) GetClaims(ctx context.Context, request *kestrelv1.GetClaimsRe
 	}
 	recipient, err := rpc.ParseKey(request.Recipient)
 	if err != nil {
-		return nil, err
+		return nil, err // as it is: its code and text reach the client
 	}
 	return askCurrent(ctx, f, 0, func(core *Core) (*kestrelv1.GetClaimsResponse, error) {
 		return core.ClaimsFor(&recipient, protocol.BurnIndex(request.FromIndex), maxNames)
@@ -119,12 +122,14 @@ func (f *follower) Watch(ctx context.Context, request *kestrelv1.WatchRequest, s
 	for _, key := range keys {
 		filter[key] = true
 	}
-	ctx, leave, err := occupy(ctx, &f.watchers, 1)
+	ctx, leave, err := acquireQuota(ctx, &f.watchers, 1)
 	if err != nil {
 		return err
 	}
 	defer leave()
-	for cursor, sent := request.Cursor, ""; ctx.Err() == nil; {
+	cursor := request.Cursor
+	var sent string // the cursor of the last message
+	for ctx.Err() == nil {
 		outdated := f.progress().Outdated
 		page, err := f.nextPage(ctx, cursor, filter)
 		if err != nil {
@@ -133,23 +138,25 @@ func (f *follower) Watch(ctx context.Context, request *kestrelv1.WatchRequest, s
 		cursor = page.Cursor
 		if sent == "" || len(page.Events) > 0 || page.VoidAbove != nil || page.CaughtUp && cursor != sent {
 			if err := stream.Send(page.WatchResponse); err != nil {
-				return err
+				return err // as it is: Connect goes by its type
 			}
 			sent = cursor
 		}
 		if page.CaughtUp {
-			pause(ctx, outdated, silenceLimit) // and then check that the silence is the chain's
+			pause(ctx, outdated, staleAfter) // and then check that the silence is the chain's
 		}
 	}
 	return whyEnded(ctx)
 }
 
 func (f *follower) nextPage(ctx context.Context, cursor string, filter Filter) (Page, error) {
-	for deadline := time.Now().Add(watchPatience); ; pause(ctx, nil, watchRetry) {
+	deadline := time.Now().Add(watchTimeout)
+	for {
 		page, err := askCurrent(ctx, f, 0, func(core *Core) (Page, error) { return core.Events(cursor, filter, maxEvents) })
 		if !errors.Is(err, protocol.Unavailable) || ctx.Err() != nil || time.Now().After(deadline) {
 			return page, err
 		}
+		pause(ctx, nil, watchRetry)
 	}
 }
 
@@ -162,16 +169,16 @@ func pause(ctx context.Context, wake <-chan struct{}, atMost time.Duration) {
 	}
 }
 
-var errNoRoom = protocol.Busy.With("this follower is full, and your address has had its share")
+var errOverQuota = protocol.Busy.With("this follower is full, and your address has had its share")
 
-// occupy takes room for a call until leave is called. The context that it returns ends
+// acquireQuota takes room for a call until leave is called. The context that it returns ends
 // if the room is taken away again, for an address that has less.
-func occupy(call context.Context, room *fair.Quota, size int) (ctx context.Context, leave func(), err error) {
+func acquireQuota(call context.Context, room *fair.Quota, size int) (ctx context.Context, leave func(), err error) {
 	ctx, cancel := context.WithCancelCause(call)
-	hold := room.Take(node.Caller(call).Source(), size, func() { cancel(errNoRoom) })
+	hold := room.Take(node.Caller(call).Source(), size, func() { cancel(errOverQuota) })
 	if hold == nil {
 		cancel(nil)
-		return nil, nil, errNoRoom
+		return nil, nil, errOverQuota
 	}
 	return ctx, func() {
 		hold.Release()
@@ -181,20 +188,20 @@ func occupy(call context.Context, room *fair.Quota, size int) (ctx context.Conte
 
 // whyEnded is the answer to a call whose context has ended.
 func whyEnded(ctx context.Context) error {
-	if context.Cause(ctx) == errNoRoom {
-		return errNoRoom
+	if context.Cause(ctx) == errOverQuota {
+		return errOverQuota
 	}
 	return protocol.Unavailable.With("the call was ended")
 }
 
 // ask gives a query about so many IDs its turn, and tells it why the follower is behind, if it is.
 func ask[Answer any](call context.Context, f *follower, ids int, query func(core *Core, behind string) (Answer, error)) (answer Answer, err error) {
-	ctx, leave, err := occupy(call, &f.waiting, callWeight+ids)
+	ctx, leave, err := acquireQuota(call, &f.waiting, callWeight+ids)
 	if err != nil {
 		return answer, err
 	}
 	defer leave()
-	endTurn, err := f.turns.Begin(ctx, node.Caller(ctx).Source())
+	endTurn, err := f.scheduler.Begin(ctx, node.Caller(ctx).Source())
 	if err != nil {
 		return answer, whyEnded(ctx)
 	}

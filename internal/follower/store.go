@@ -2,6 +2,7 @@ package follower
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -30,9 +31,9 @@ type store struct {
 	restorable   bool // it was loaded from a checkpoint, or saveNow has written one
 	savedCurrent bool // a save has begun while the Core was current
 
-	saved  time.Time
-	hurry  chan struct{} // closed to make the save in progress finish at full speed
-	saving chan error    // the outcome of the save in progress; nil if there is none
+	saved      time.Time
+	unthrottle chan struct{} // closed to make the save in progress finish at full speed
+	saving     chan error    // the outcome of the save in progress; nil if there is none
 }
 
 func newStore(dir string, log *slog.Logger) *store {
@@ -45,7 +46,7 @@ func openStore(dir string, genesis *account.Genesis, rebuild bool, run parallel.
 	s := newStore(dir, log)
 	if rebuild {
 		if err := errors.Join(os.RemoveAll(s.path), disk.SyncDir(dir)); err != nil {
-			return nil, err
+			return nil, fmt.Errorf("removing the checkpoint, to rebuild: %w", err)
 		}
 	}
 	from, err := loadCheckpoint(s.path, genesis)
@@ -59,7 +60,7 @@ func openStore(dir string, genesis *account.Genesis, rebuild bool, run parallel.
 	}
 	s.history, err = history.Open(disk.Dir(dir), snapshot)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("opening the history in %s: %w", dir, err)
 	}
 	s.core, err = NewCore(genesis, from, s.history, run)
 	if err != nil {
@@ -105,11 +106,11 @@ func (s *store) saveIfDue(now time.Time, current bool) error {
 
 func (s *store) startSaving() {
 	checkpoint := s.core.Checkpoint()
-	hurry := make(chan struct{})
+	unthrottle := make(chan struct{})
 	done := make(chan error, 1)
 	s.saving = done
-	s.hurry = hurry
-	go func() { done <- s.save(checkpoint, hurry) }()
+	s.unthrottle = unthrottle
+	go func() { done <- s.save(checkpoint, unthrottle) }()
 }
 
 // saveNow saves, and waits for that.
@@ -127,18 +128,18 @@ func (s *store) saveNow() error {
 }
 
 // save syncs the history first, so that no checkpoint is ever ahead of it.
-func (s *store) save(checkpoint *Checkpoint, hurry <-chan struct{}) error {
+func (s *store) save(checkpoint *Checkpoint, unthrottle <-chan struct{}) error {
 	if err := s.history.Sync(); err != nil {
-		return err
+		return fmt.Errorf("saving a checkpoint: %w", err)
 	}
-	s.log.Debug("saving a checkpoint", "height", checkpoint.anchor.Height)
-	throttle := disk.Throttle{Speed: disk.QuarterSpeed, Unthrottle: hurry}
+	s.log.Debug("saving a checkpoint", "height", checkpoint.finalHeader.Height)
+	throttle := disk.Throttle{Speed: disk.QuarterSpeed, Unthrottle: unthrottle}
 	return disk.Replace(disk.Dir(filepath.Dir(s.path)), checkpointFile, throttle, checkpoint.Write)
 }
 
 func (s *store) wait() (err error) {
 	if s.saving != nil {
-		close(s.hurry)
+		close(s.unthrottle)
 		err = <-s.saving
 		s.saving = nil
 	}

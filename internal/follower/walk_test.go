@@ -53,7 +53,9 @@ func TestRandomWalksAgreeWithTheChain(t *testing.T) {
 			t.Fatal("the subscriber cannot catch up")
 		}
 		auditSubscriber(t, w, s, everyone)
-		retractions, voids, claims = retractions+s.retractions, voids+s.voids, claims+len(paidBurns(w))
+		retractions += s.retractions
+		voids += s.voids
+		claims += len(paidBurns(w))
 	})
 	t.Logf("%d retractions, %d void markers, %d claims", retractions, voids, claims)
 }

@@ -2,6 +2,7 @@ package light
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
@@ -41,7 +42,7 @@ func FetchSnapshot(ctx context.Context, base Base, genesis *account.Genesis, run
 	}
 	var checkpoint settlement.Checkpoint
 	if err := codec.Decode(encoded, func(r *codec.Reader) { checkpoint = settlement.ReadCheckpoint(r, genesis) }); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("decoding a base node's checkpoint: %w", err)
 	}
 	return NewSnapshot(settlement.NewEngine(checkpoint, run)), nil
 }

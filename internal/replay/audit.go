@@ -40,7 +40,16 @@ type Roots struct {
 }
 
 func rootsOf(c protocol.Commitment) Roots {
-	return Roots{Height: c.Height, StateRoot: c.StateRoot, BurnRoot: c.BurnRoot, Position: c.Position, Accounts: c.Accounts, Supply: c.Supply, Burns: c.Burns, Burned: c.Burned}
+	return Roots{
+		Height:    c.Height,
+		StateRoot: c.StateRoot,
+		BurnRoot:  c.BurnRoot,
+		Position:  c.Position,
+		Accounts:  c.Accounts,
+		Supply:    c.Supply,
+		Burns:     c.Burns,
+		Burned:    c.Burned,
+	}
 }
 
 // Report is the result of an audit that found nothing wrong.
@@ -74,7 +83,8 @@ func (a *Audit) Run(ctx context.Context) (Report, error) {
 	if err == nil {
 		speed.Took = time.Since(start)
 		speed.Replay = float64(report.Signatures) / speed.Took.Seconds()
-		speed.After, report.Speed = bareRate(), &speed
+		speed.After = bareRate()
+		report.Speed = &speed
 	}
 	return report, err
 }
@@ -82,7 +92,7 @@ func (a *Audit) Run(ctx context.Context) (Report, error) {
 func (a *Audit) run(ctx context.Context) (report Report, err error) {
 	var from source
 	if a.File == "" {
-		from, err = a.fromLedger(ctx)
+		from, err = a.fromBase(ctx)
 	} else {
 		var handle *os.File
 		if handle, err = os.Open(a.File); err == nil {
@@ -101,16 +111,16 @@ func (a *Audit) run(ctx context.Context) (report Report, err error) {
 		report, err = a.check(ctx, from, exporter.Add)
 		return errors.Join(err, exporter.Close(report.Hash))
 	})
-	return report, err
+	return report, err // as it is: it is usually the audit's verdict, which the export is no part of
 }
 
-func (a *Audit) fromLedger(ctx context.Context) (from source, err error) {
+func (a *Audit) fromBase(ctx context.Context) (from source, err error) {
 	params, _, err := a.Base.Chain(ctx)
 	if err == nil {
 		from.genesis, err = light.FetchGenesis(ctx, a.Base, params.Chain())
 	}
 	if err == nil {
-		from.blocks, from.last, err = Ledger(ctx, a.Base, a.To)
+		from.blocks, from.last, err = BaseChain(ctx, a.Base, a.To)
 	}
 	return from, err
 }
@@ -139,8 +149,12 @@ func (a *Audit) check(ctx context.Context, from source, keep func(*protocol.Bloc
 		return Report{}, err
 	}
 	report := Report{
-		Chain: from.genesis.Chain, Height: head.Height, Hash: head.Hash(),
-		Final: rootsOf(head.Settled), Posted: rootsOf(r.Posted()), Signatures: r.Signatures(),
+		Chain:      from.genesis.Chain,
+		Height:     head.Height,
+		Hash:       head.Hash(),
+		Final:      rootsOf(head.Settled),
+		Posted:     rootsOf(r.Posted()),
+		Signatures: r.Signatures(),
 	}
 	if a.Base != nil {
 		report.Anchored = new(protocol.Height)

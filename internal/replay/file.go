@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"iter"
 
@@ -35,14 +36,18 @@ func (e *Exporter) Add(block *protocol.Block) error { return e.record(block.Enco
 
 // Close ends the export, given the hash of its last block.
 func (e *Exporter) Close(last protocol.Hash) error {
-	_, _ = e.record(nil), e.record(last[:])
+	_ = e.record(nil)
+	_ = e.record(last[:])
 	return e.out.Flush()
 }
 
 func (e *Exporter) record(b []byte) error {
 	_, _ = e.out.Write(binary.BigEndian.AppendUint64(nil, uint64(len(b))))
 	_, err := e.out.Write(b)
-	return err
+	if err != nil {
+		return fmt.Errorf("writing the export: %w", err)
+	}
+	return nil
 }
 
 // File is an export being read.
@@ -122,5 +127,8 @@ func (f *File) record() ([]byte, error) {
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		return nil, Mismatch.With("the file is cut short")
 	}
-	return record, err
+	if err != nil {
+		return record, fmt.Errorf("reading the export: %w", err)
+	}
+	return record, nil
 }

@@ -81,18 +81,18 @@ func (r *Replayer) hash(height protocol.Height) *protocol.Hash {
 	return &r.hashes[int(height)%len(r.hashes)]
 }
 
-// verified is a block whose signatures have all been judged.
+// verified is a block whose signatures have all been checked.
 type verified struct {
-	block      *protocol.Block
-	judge      settlement.SignatureVerifier
-	signatures int
+	block             *protocol.Block
+	signatureVerifier settlement.SignatureVerifier
+	signatures        int
 }
 
 // Run checks the blocks that follow Head, and calls visit after each.
 func (r *Replayer) Run(ctx context.Context, blocks iter.Seq[Load], visit func(*protocol.Block) error) error {
 	stages, ctx := errgroup.WithContext(ctx)
-	loaded := newLine[*protocol.Block]()
-	judged := newLine[verified]()
+	loaded := newPipeline[*protocol.Block]()
+	checked := newPipeline[verified]()
 	stages.Go(func() error {
 		defer close(loaded)
 		for load := range blocks {
@@ -103,16 +103,16 @@ func (r *Replayer) Run(ctx context.Context, blocks iter.Seq[Load], visit func(*p
 		return nil
 	})
 	stages.Go(func() error {
-		defer close(judged)
+		defer close(checked)
 		for wait := range loaded {
-			if err := judged.start(ctx, r.verifier(wait())); err != nil {
+			if err := checked.start(ctx, r.verifier(wait())); err != nil {
 				return err
 			}
 		}
 		return nil
 	})
 	stages.Go(func() error {
-		for wait := range judged {
+		for wait := range checked {
 			next, err := wait()
 			if err == nil {
 				err = r.execute(next)
@@ -130,7 +130,7 @@ func (r *Replayer) Run(ctx context.Context, blocks iter.Seq[Load], visit func(*p
 }
 
 // verifier numbers the accounts that a block opens, and returns the job that
-// checks its signatures. A failure to load is passed down the line, so that the
+// checks its signatures. A failure to load is passed down the pipeline, so that the
 // first bad block is the one reported.
 func (r *Replayer) verifier(block *protocol.Block, err error) func() (verified, error) {
 	if err != nil {
@@ -153,7 +153,7 @@ func (r *Replayer) verify(block *protocol.Block, keys rollup.Keys) (verified, er
 	r.run.Chunks(len(valid), protocol.VerifyGroupSize, func(from, to int) {
 		copy(valid[from:], protocol.VerifyTxs(r.genesis.Chain, r.genesis.Params.Sequencer, block.Txs[from:to]))
 	})
-	result := verified{block: block, judge: settlement.CheckAhead(r.run, keys, block.Txs)}
+	result := verified{block: block, signatureVerifier: settlement.CheckAhead(r.run, keys, block.Txs)}
 	for i, tx := range block.Txs {
 		switch {
 		case !valid[i]:
@@ -179,8 +179,9 @@ func (r *Replayer) execute(next verified) error {
 	if err := r.bridge.Replay(block); err != nil {
 		return Mismatch.With("%v", err)
 	}
-	commitment, err := r.engine.Settle(block, next.judge, nil)
-	*r.commitment(height), *r.hash(height) = commitment, block.Hash()
+	commitment, err := r.engine.Settle(block, next.signatureVerifier, nil)
+	*r.commitment(height) = commitment
+	*r.hash(height) = block.Hash()
 	r.signatures += uint64(next.signatures)
 	return err
 }
@@ -189,13 +190,13 @@ func describe(c *protocol.Commitment) string {
 	return fmt.Sprintf("state root %v and burn root %v after block %d (position %d, supply %v)", c.StateRoot, c.BurnRoot, c.Height, c.Position, c.Supply)
 }
 
-// line holds jobs that run at once and are collected in the order they started.
-type line[T any] chan func() (T, error)
+// pipeline holds jobs that run at once and are collected in the order they started.
+type pipeline[T any] chan func() (T, error)
 
-func newLine[T any]() line[T] { return make(line[T], blocksAhead) }
+func newPipeline[T any]() pipeline[T] { return make(pipeline[T], blocksAhead) }
 
-// start waits for room in the line, and runs job in the background.
-func (l line[T]) start(ctx context.Context, job func() (T, error)) error {
+// start waits for room in the pipeline, and runs job in the background.
+func (l pipeline[T]) start(ctx context.Context, job func() (T, error)) error {
 	var value T
 	var err error
 	done := make(chan struct{})

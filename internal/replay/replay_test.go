@@ -121,7 +121,7 @@ func TestEveryChangeToAFileIsCaught(t *testing.T) {
 	}
 }
 
-// liar changes one block, and mends every hash after it, as lying base nodes could.
+// liar changes one block, and repairs every hash after it, as lying base nodes could.
 type liar struct {
 	*basetest.Base
 	blocks []*protocol.Block

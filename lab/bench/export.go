@@ -20,7 +20,7 @@ func (r *run) export(ctx context.Context) error {
 	r.enter("exporting the chain")
 	asking, cancel := context.WithTimeout(ctx, r.Timeout)
 	defer cancel()
-	blocks, _, err := replay.Ledger(asking, r.Base, math.MaxUint64)
+	blocks, _, err := replay.BaseChain(asking, r.Base, math.MaxUint64)
 	if err != nil {
 		return fmt.Errorf("reading the base chain: %w", err)
 	}

@@ -113,7 +113,7 @@ func (f *watcher) poll() {
 		asked := f.wallClock()
 		_, tip, err := base.Chain(context.Background())
 		f.must(err)
-		f.freshness.Hear(&tip, asked)
+		f.freshness.RecordTip(&tip, asked)
 		if fallback := f.core.Fallback(); f.current() && f.postsFallbacks && fallback != nil {
 			f.spawn(func() { base.Post(f.within(callTimeout), fallback.Encoded) })
 		}

@@ -10,7 +10,7 @@
 //
 // Every block can be had again, from the replicated log or from a peer, so there
 // is no recovery. A block that was never written, was torn by a power cut or has
-// rotted is simply missing: Holes lists it, and Put mends it.
+// rotted is simply missing: Holes lists it, and Put repairs it.
 package archive
 
 import (
@@ -58,7 +58,7 @@ type Archive struct {
 func Open(path string) (*Archive, error) {
 	dir, err := disk.OpenDir(path)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("opening the directory: %w", err)
 	}
 	// The process that made the directory may have died before syncing its parent.
 	return &Archive{dir: dir, unsynced: map[segment]bool{}}, disk.SyncDir(filepath.Dir(path))
@@ -143,10 +143,10 @@ func readAt(dir disk.FS, name string, b []byte, offset int64) error {
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) {
 		return ErrMissing
 	}
-	return err
+	return err // as it is: it is nil, or names the operation and the path
 }
 
-// erase empties a slot, unless it has been mended since it was read.
+// erase empties a slot, unless it has been repaired since it was read.
 func (a *Archive) erase(damaged *slot) error {
 	a.writing.Lock()
 	defer a.writing.Unlock()
@@ -156,7 +156,7 @@ func (a *Archive) erase(damaged *slot) error {
 	}
 	return a.update(segmentOf(height).indexName(), func(index disk.File) error {
 		_, err := index.WriteAt(make([]byte, slotSize), slotOffset(height))
-		return err
+		return err // as it is: it names the operation and the path
 	})
 }
 
@@ -231,7 +231,7 @@ func (a *Archive) write(s segment, blocks []*protocol.Block) error {
 	return a.update(s.indexName(), func(index disk.File) error {
 		for i := range slots {
 			if _, err := index.WriteAt(slots[i].encode(), slotOffset(slots[i].header.Height)); err != nil {
-				return err
+				return fmt.Errorf("writing the slot of block %d: %w", slots[i].header.Height, err)
 			}
 		}
 		return nil
@@ -242,7 +242,7 @@ func (a *Archive) write(s segment, blocks []*protocol.Block) error {
 func appendBodies(file disk.File, blocks []*protocol.Block) ([]slot, error) {
 	end, err := file.Size()
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("finding the end of the bodies: %w", err)
 	}
 	slots := make([]slot, len(blocks))
 	out := disk.NewWriter(file, end, disk.Throttle{})
@@ -278,7 +278,7 @@ func (a *Archive) Sync() error {
 func (a *Archive) update(name string, change func(disk.File) error) error {
 	file, err := a.dir.OpenOrCreate(name)
 	if err != nil {
-		return err
+		return fmt.Errorf("updating the archive: %w", err)
 	}
 	return errors.Join(change(file), file.Close())
 }

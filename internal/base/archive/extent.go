@@ -51,10 +51,13 @@ func (e extent) write(out io.Writer, data []byte) error {
 		checksums = binary.BigEndian.AppendUint32(checksums, e.checksum(len(checksums)/checksumSize, page))
 	}
 	if _, err := out.Write(checksums); err != nil {
-		return err
+		return fmt.Errorf("writing the checksums of a block's %s: %w", e.name, err)
 	}
 	_, err := out.Write(data)
-	return err
+	if err != nil {
+		return fmt.Errorf("writing a block's %s: %w", e.name, err)
+	}
+	return nil
 }
 
 // appendRange appends up to limit bytes, from an offset on. It reads and checks only the pages that hold them.

@@ -73,7 +73,7 @@ func (f *pageFile) write(number uint64, p *page) error {
 		return nil
 	}
 	_, err := f.file.WriteAt(p[:], int64(number)*pageSize)
-	return err
+	return err // as it is: the callers say which page
 }
 
 func (f *pageFile) read(number uint64, p *page) error {

@@ -65,7 +65,10 @@ func (t *Table) Put(first uint64, records []Record) error {
 		records[i].encode(encoded[i*recordSize:][:recordSize], first+uint64(i))
 	}
 	_, err := t.file.WriteAt(encoded, int64(first)*recordSize)
-	return err
+	if err != nil {
+		return fmt.Errorf("writing the receipts from %d: %w", first, err)
+	}
+	return nil
 }
 
 // Get returns a record, or false if the table has no sound copy of it.

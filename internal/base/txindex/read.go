@@ -1,6 +1,7 @@
 package txindex
 
 import (
+	"fmt"
 	"math"
 	"slices"
 
@@ -58,7 +59,7 @@ func (x *Index) Exits(recipient protocol.Key, limit int) (page Page, err error) 
 		page.Reach = x.Reach()
 		exits, err := db.NewIter(nil)
 		if err != nil {
-			return err
+			return fmt.Errorf("listing exits: %w", err)
 		}
 		list := listKey(recipient, true)
 		for exits.SeekPrefixGE(list.slice()); exits.Valid() && len(page.Burns) < limit; exits.Next() {
@@ -128,7 +129,7 @@ func scan(db *pebble.DB, list key, from protocol.BurnIndex, limit, budget int) (
 		},
 	})
 	if err != nil {
-		return page, err
+		return page, fmt.Errorf("listing burns from %d: %w", from, err)
 	}
 	state := burns.SeekGEWithLimit(start.slice(), pauseAt.slice())
 	for state == pebble.IterValid && len(page.Burns) < limit {

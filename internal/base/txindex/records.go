@@ -158,7 +158,7 @@ func get(db pebble.Reader, k key, numbers []uint64) (found bool, err error) {
 		return false, nil
 	}
 	if err != nil {
-		return false, err
+		return false, fmt.Errorf("reading key %x: %w", k.slice(), err)
 	}
 	defer closer.Close()
 	for i := range numbers {

@@ -3,7 +3,7 @@
 //
 // No rule depends on it, and all of it can be made again from the archive and the
 // burn log. So it has no write-ahead log: a crash takes it back to its last flush,
-// and its Reach says how far that was. Damage is mended by starting again.
+// and its Reach says how far that was. Damage is repaired by starting again.
 //
 // journal/decisions/059 has the measurements behind the choice of Pebble and its settings.
 package txindex
@@ -209,7 +209,10 @@ func (x *Index) Reset() error {
 func (x *Index) Flush() error {
 	return x.use(func(db *pebble.DB) error {
 		_, err := db.AsyncFlush()
-		return err
+		if err != nil {
+			return fmt.Errorf("starting a flush: %w", err)
+		}
+		return nil
 	})
 }
 
@@ -231,10 +234,10 @@ func (x *Index) Close() error {
 
 // awaitFlush gives up in the end, since Pebble retries for ever on a full disk.
 func awaitFlush(flushed <-chan struct{}) {
-	const patience = 10 * time.Second
+	const timeout = 10 * time.Second
 	select {
 	case <-flushed:
-	case <-time.After(patience):
+	case <-time.After(timeout):
 	}
 }
 

@@ -71,7 +71,7 @@ func withoutPaid(db *pebble.DB, burns []Burn, reach *Reach) ([]Burn, error) {
 	to := payoutKey(burns[len(burns)-1].Index + 1)
 	payouts, err := db.NewIter(&pebble.IterOptions{LowerBound: from.slice(), UpperBound: to.slice()})
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("listing the payouts from burn %d: %w", first, err)
 	}
 	paid := make([]bool, len(burns))
 	for payouts.First(); payouts.Valid(); payouts.Next() {

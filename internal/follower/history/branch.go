@@ -26,9 +26,9 @@ type span struct {
 	position protocol.Position // the next after this block
 }
 
-func (s span) seal() address { return s.first + address(s.records) }
+func (s span) trailer() address { return s.first + address(s.records) }
 
-func (s span) holds(at address) bool { return s.first <= at && at < s.seal() }
+func (s span) holds(at address) bool { return s.first <= at && at < s.trailer() }
 
 // branch is the spans of the current chain, numbered from its first block. Those
 // that no reorg can reach are in a file, and only the others are in memory.

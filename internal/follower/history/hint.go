@@ -12,7 +12,7 @@ import (
 // a counter. Names that end alike cost a wasted read, and nothing worse.
 const (
 	tableRequests   = iota // request ID -> address of a record
-	tableBlocks            // block hash -> address of its seal
+	tableBlocks            // block hash -> address of its trailer
 	tableRecipients        // key -> index of a burn that pays it
 
 	rankShift  = 8 * counterSize
@@ -27,7 +27,10 @@ const (
 )
 
 func hint[N ~uint64](table uint64, name []byte, rank uint64, counter N) index.Pair {
-	return index.Pair{Name: binary.BigEndian.Uint64(name[len(name)-8:]), Value: table<<tableShift | rank<<rankShift | uint64(counter)}
+	return index.Pair{
+		Name:  binary.BigEndian.Uint64(name[len(name)-8:]),
+		Value: table<<tableShift | rank<<rankShift | uint64(counter),
+	}
 }
 
 // hintsPerAdd is how many hints of one block gather before the index gets them. The
@@ -55,10 +58,10 @@ func (h *History) hintRecord(r *Record, at, first address) error {
 
 // indexBlock hands the index a block's hints, and the address that they reach to.
 func (h *History) indexBlock(block *Block) error {
-	seal := block.first + address(block.Records)
-	hints := append(h.hints, hint(tableBlocks, block.Hash[:], rankDecisive, seal))
+	trailer := block.first + address(block.Records)
+	hints := append(h.hints, hint(tableBlocks, block.Hash[:], rankDecisive, trailer))
 	h.hints = hints[:0]
-	return h.indexed(h.index.Add(hints, uint64(seal+1)))
+	return h.indexed(h.index.Add(hints, uint64(trailer+1)))
 }
 
 // indexed passes on an error of the index, and remembers it if it is damage.
@@ -84,7 +87,7 @@ func (h *History) eachHint(table uint64, name []byte, from uint64, visit func(ra
 
 // hinted reads the slot that a hint leads to. It is nil unless it is of the sort
 // wanted, since a crash can leave hints to slots that were lost, and then reused.
-func (h *History) hinted(at address, wantSeal bool) ([]byte, error) {
+func (h *History) hinted(at address, wantTrailer bool) ([]byte, error) {
 	if at == 0 || at >= h.tail.next {
 		return nil, nil
 	}
@@ -95,7 +98,7 @@ func (h *History) hinted(at address, wantSeal bool) ([]byte, error) {
 	if _, ok := openSlot(slot); !ok {
 		return nil, h.damaged(fmt.Errorf("slot %d: %w", at, errBadSlot))
 	}
-	if isSeal(slot) != wantSeal {
+	if isTrailer(slot) != wantTrailer {
 		return nil, nil
 	}
 	return slot, nil

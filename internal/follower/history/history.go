@@ -2,7 +2,7 @@
 // that it has seen.
 //
 // It has four parts. The log is one file of equal slots: a block's records,
-// then its seal. Nothing is ever taken out of it, so a block that a reorg
+// then its trailer. Nothing is ever taken out of it, so a block that a reorg
 // orphaned can still be read, and taken back record by record. The branch says
 // which of the log's blocks are the current chain, and where each account's
 // newest record is; records link back to the account's earlier ones. The index
@@ -98,7 +98,8 @@ func (h *History) Begin(header *protocol.Header) (*Draft, error) {
 		return nil, err
 	}
 	if found {
-		d.known, d.block.first = &known, known.first
+		d.known = &known
+		d.block.first = known.first
 	} else {
 		d.block.first = h.tail.next
 		h.hints = h.hints[:0]
@@ -264,12 +265,12 @@ func (h *History) spanAt(height protocol.Height) (span, bool, error) {
 	return s, true, nil
 }
 
-func (h *History) readSeal(at address) (Block, error) {
+func (h *History) readTrailer(at address) (Block, error) {
 	slot, err := h.readSlots(at, 1)
 	if err != nil {
 		return Block{}, err
 	}
-	block, err := decodeSeal(slot)
+	block, err := decodeTrailer(slot)
 	if err != nil {
 		return Block{}, h.damaged(fmt.Errorf("slot %d: %w", at, err))
 	}

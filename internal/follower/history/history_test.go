@@ -73,7 +73,7 @@ func TestIDsThatEndAlikeAreKeptApart(t *testing.T) {
 	add(h, 0, protocol.Hash{1})
 	add(h, 0, protocol.Hash{2})
 	traces := must(h.Trace([]protocol.Hash{{1}, {2}, {3}}))
-	if traces[0].Standing.Height != 0 || traces[1].Standing.Height != 1 || traces[2].Standing != nil {
+	if traces[0].Outcome.Height != 0 || traces[1].Outcome.Height != 1 || traces[2].Outcome != nil {
 		t.Fatalf("the traces are %+v", traces)
 	}
 }
@@ -113,18 +113,18 @@ func FuzzSlot(f *testing.F) {
 		Parties: [2]Party{{true, 8, 9}, {true, 1 << 31, 1 << 40}}, height: 10,
 	}
 	block := Block{Height: 1, Hash: protocol.Hash{2}, Parent: protocol.Hash{3}, Records: 4, first: 5, sum: 6}
-	if must(decodeRecord(record.appendSlot(nil))) != record || must(decodeSeal(block.appendSlot(nil))) != block {
+	if must(decodeRecord(record.appendSlot(nil))) != record || must(decodeTrailer(block.appendSlot(nil))) != block {
 		f.Fatal("a slot does not read as it was written")
 	}
 	f.Add(record.appendSlot(nil))
 	f.Add(block.appendSlot(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		// The second has its checksum mended, to let the fuzzer past it.
+		// The second has its checksum repaired, to let the fuzzer past it.
 		for _, slot := range [][]byte{data, closeSlot(bytes.Clone(data[:min(len(data), bodySize)]), 0)} {
 			if r, err := decodeRecord(slot); err == nil && must(decodeRecord(r.appendSlot(nil))) != r {
 				t.Fatalf("%+v does not survive being written", r)
 			}
-			if b, err := decodeSeal(slot); err == nil && must(decodeSeal(b.appendSlot(nil))) != b {
+			if b, err := decodeTrailer(slot); err == nil && must(decodeTrailer(b.appendSlot(nil))) != b {
 				t.Fatalf("%+v does not survive being written", b)
 			}
 		}
@@ -143,7 +143,7 @@ func TestAHugeBlockIsIndexedAsItIsWritten(t *testing.T) {
 	draft := must(h.Begin(&protocol.Header{}))
 	for i := range records {
 		id := idOf(i)
-		record := Record{Step: Inherited, ID: id, Burn: protocol.BurnIndex(i)}
+		record := Record{Step: Imported, ID: id, Burn: protocol.BurnIndex(i)}
 		copy(record.To[1:], id[:])
 		draft.Add(record)
 		if len(h.hints) > hintsPerAdd {

@@ -14,10 +14,10 @@ type Found struct {
 
 // Trace is what the history knows of one request. Any field may be nil.
 type Trace struct {
-	// Standing is the record on the branch that says how the request stands. The
+	// Outcome is the record on the branch that says how the request stands. The
 	// same bytes can be posted many times, so it is the one that took effect; or
 	// else the latest that came through the queue; or else the first failure.
-	Standing *Found
+	Outcome  *Found
 	Burn     *Found // the record of its adding to the burn log
 	Claim    *Found
 	Orphaned *Record // the first of its records in a block that is off the branch
@@ -28,11 +28,11 @@ func (t *Trace) add(found *Found) {
 		t.Burn = found
 	}
 	switch {
-	case found.Step == Inherited: // which says nothing of how or when
+	case found.Step == Imported: // which says nothing of how or when
 	case found.Step == Claimed:
 		t.Claim = found
-	case t.Standing == nil || !t.Standing.TookEffect() && (found.TookEffect() || found.Queued):
-		t.Standing = found
+	case t.Outcome == nil || !t.Outcome.TookEffect() && (found.TookEffect() || found.Queued):
+		t.Outcome = found
 	}
 }
 
@@ -70,7 +70,7 @@ func (h *History) trace(id *protocol.Hash, trace *Trace) error {
 			trace.Orphaned = &record
 		}
 		// A hint that a crash left behind may rank a failure first, so go by the hint's own rank.
-		return rank == rankDecisive || trace.Standing == nil, nil
+		return rank == rankDecisive || trace.Outcome == nil, nil
 	})
 }
 
@@ -98,7 +98,7 @@ func (h *History) FindBlock(hash protocol.Hash) (block Block, found bool, err er
 	err = h.eachHint(tableBlocks, hash[:], 0, func(_, at uint64) (bool, error) {
 		slot, err := h.hinted(address(at), true)
 		if slot != nil {
-			block, err = decodeSeal(slot)
+			block, err = decodeTrailer(slot)
 			found = block.Hash == hash
 		}
 		return !found, err
@@ -115,7 +115,7 @@ func (h *History) BlockAt(height protocol.Height) (Block, error) {
 	if !reached {
 		return Block{}, protocol.NotFound.With("the history has no block %d", height)
 	}
-	return h.readSeal(s.seal())
+	return h.readTrailer(s.trailer())
 }
 
 // OnBranch reports whether a block is part of the current chain.

@@ -13,11 +13,11 @@ import (
 type Step uint8
 
 const (
-	Executed  Step = iota + 1 // a batch processed it, with or without effect
-	Observed                  // it joined the queue
-	Claimed                   // the bridge paid out its burn
-	sealed                    // no step: the slot is a block's seal
-	Inherited                 // it is a burn from before the history starts
+	Executed    Step = iota + 1 // a batch processed it, with or without effect
+	Observed                    // it joined the queue
+	Claimed                     // the bridge paid out its burn
+	stepTrailer                 // no step: the slot is a block's trailer
+	Imported                    // it is a burn from before the history starts
 )
 
 // Record is one thing that one block did with one request.
@@ -52,12 +52,12 @@ type Party struct {
 // TookEffect reports whether the request moved money here, as it can only once.
 func (r *Record) TookEffect() bool { return r.Step == Executed && r.Failure == "" }
 
-// Burned reports whether the request added to the burn log here, or is Inherited.
+// Burned reports whether the request added to the burn log here, or is Imported.
 func (r *Record) Burned() bool {
-	return r.TookEffect() && r.Kind.Burns() || r.Step == Inherited
+	return r.TookEffect() && r.Kind.Burns() || r.Step == Imported
 }
 
-// Block is a block that the log holds, on any fork. It is stored as a seal
+// Block is a block that the log holds, on any fork. It is stored as a trailer
 // after its records, which do not count without it.
 type Block struct {
 	Height       protocol.Height
@@ -131,15 +131,19 @@ func decodeRecord(slot []byte) (Record, error) {
 	r := Record{Step: Step(head[0]), Kind: protocol.Kind(head[1]), Poster: protocol.Kind(head[2])}
 	failure := int(head[3])
 	flags := head[4]
-	if r.Step < Executed || r.Step > Inherited || r.Step == sealed || failure >= len(failures) {
+	if r.Step < Executed || r.Step > Imported || r.Step == stepTrailer || failure >= len(failures) {
 		return Record{}, errBadSlot
 	}
 	r.Failure = failures[failure]
 	r.Queued = flags&flagQueued != 0
-	r.ID, r.From, r.To = f.hash(), protocol.Key(f.take(protocol.KeySize)), protocol.Key(f.take(protocol.KeySize))
+	r.ID = f.hash()
+	r.From = protocol.Key(f.take(protocol.KeySize))
+	r.To = protocol.Key(f.take(protocol.KeySize))
 	r.Amount = protocol.Amount(binary.BigEndian.Uint64(f.take(8)))
-	r.Position, r.Burn = protocol.Position(f.counter()), protocol.BurnIndex(f.counter())
-	r.QueueIndex, r.QueuedAt = protocol.QueueIndex(f.counter()), protocol.Height(f.counter())
+	r.Position = protocol.Position(f.counter())
+	r.Burn = protocol.BurnIndex(f.counter())
+	r.QueueIndex = protocol.QueueIndex(f.counter())
+	r.QueuedAt = protocol.Height(f.counter())
 	r.height = protocol.Height(f.counter())
 	r.Parties[0] = Party{Listed: flags&flagFirstParty != 0, Account: protocol.AccountIndex(f.uint32()), previous: address(f.counter())}
 	r.Parties[1] = Party{Listed: flags&flagSecondParty != 0, Account: protocol.AccountIndex(f.uint32()), previous: address(f.counter())}
@@ -148,23 +152,27 @@ func decodeRecord(slot []byte) (Record, error) {
 
 func (block *Block) appendSlot(b []byte) []byte {
 	start := len(b)
-	b = append(append(append(b, byte(sealed)), block.Hash[:]...), block.Parent[:]...)
+	b = append(append(append(b, byte(stepTrailer)), block.Hash[:]...), block.Parent[:]...)
 	b = appendCounter(appendCounter(appendCounter(b, block.Height), block.Records), block.first)
 	return closeSlot(binary.BigEndian.AppendUint32(b, block.sum), start)
 }
 
-func decodeSeal(slot []byte) (Block, error) {
+func decodeTrailer(slot []byte) (Block, error) {
 	f, ok := openSlot(slot)
-	if !ok || Step(f.take(1)[0]) != sealed {
+	if !ok || Step(f.take(1)[0]) != stepTrailer {
 		return Block{}, errBadSlot
 	}
 	return Block{
-		Hash: f.hash(), Parent: f.hash(), Height: protocol.Height(f.counter()),
-		Records: f.counter(), first: address(f.counter()), sum: f.uint32(),
+		Hash:    f.hash(),
+		Parent:  f.hash(),
+		Height:  protocol.Height(f.counter()),
+		Records: f.counter(),
+		first:   address(f.counter()),
+		sum:     f.uint32(),
 	}, nil
 }
 
-func isSeal(slot []byte) bool { return Step(slot[0]) == sealed }
+func isTrailer(slot []byte) bool { return Step(slot[0]) == stepTrailer }
 
 // closeSlot pads the slot that begins at start, and appends its checksum.
 func closeSlot(b []byte, start int) []byte {

@@ -167,7 +167,7 @@ func (h *History) tailAt(next address) (tail, error) {
 	if next <= 1 {
 		return tail{next: 1}, nil
 	}
-	block, err := h.readSeal(next - 1)
+	block, err := h.readTrailer(next - 1)
 	return tail{next, crc32.Update(block.sum, castagnoli, block.appendSlot(nil))}, err
 }
 
@@ -183,7 +183,7 @@ func (h *History) recoverBlock(slots io.Reader) error {
 		at := end.next
 		before := end.sum
 		end = tail{at + 1, crc32.Update(before, castagnoli, slot)}
-		if !isSeal(slot) {
+		if !isTrailer(slot) {
 			record, err := decodeRecord(slot)
 			if err != nil {
 				return err
@@ -193,7 +193,7 @@ func (h *History) recoverBlock(slots io.Reader) error {
 			}
 			continue
 		}
-		block, err := decodeSeal(slot)
+		block, err := decodeTrailer(slot)
 		if err != nil || block.sum != before || block.first != h.tail.next || block.first+address(block.Records) != at {
 			return errBadSlot
 		}

@@ -4,7 +4,7 @@
 //
 // The follower pays one pass over each block's list of transactions for it, and
 // never looks inside a batch. The queue, which may hold millions of entries, is
-// known by one tally for each block. Readers share an immutable picture, so no
+// known by one tally for each block. Readers share an immutable view, so no
 // number of them holds up a block.
 package overview
 
@@ -37,7 +37,7 @@ type Tracker struct {
 	params protocol.Params
 	blocks []block
 	forks  []*kestrelv1.Fork
-	shown  atomic.Pointer[picture]
+	shown  atomic.Pointer[view]
 }
 
 type block struct {
@@ -46,8 +46,8 @@ type block struct {
 	summary *kestrelv1.BlockSummary
 }
 
-// picture is the chain at one tip.
-type picture struct {
+// view is the chain at one tip.
+type view struct {
 	tip    protocol.Header
 	blocks []block
 	forks  []*kestrelv1.Fork
@@ -70,8 +70,8 @@ func (t *Tracker) Add(next *protocol.Block, before, after Books) {
 	if shown := t.shown.Load(); shown != nil && next.Height < shown.tip.Height {
 		return
 	}
-	tip := next.Header // a copy, so that the picture does not keep the block's body alive
-	t.shown.Store(&picture{tip: tip, blocks: t.blocks, forks: t.forks, totals: sync.OnceValues(func() (*kestrelv1.QueueSummary, *kestrelv1.Money) {
+	tip := next.Header // a copy, so that the view does not keep the block's body alive
+	t.shown.Store(&view{tip: tip, blocks: t.blocks, forks: t.forks, totals: sync.OnceValues(func() (*kestrelv1.QueueSummary, *kestrelv1.Money) {
 		return summarizeQueue(after.Waiting, t.params.Deadline), countMoney(&tip, after)
 	})})
 }
@@ -84,7 +84,7 @@ func (t *Tracker) abandon(orphans []block, reorgs uint64) {
 	t.forks = appendKeeping(t.forks, fork, keptForks)
 }
 
-// appendKeeping returns a new list, since pictures share the old one.
+// appendKeeping returns a new list, since views share the old one.
 func appendKeeping[Item any](list []Item, item Item, most int) []Item {
 	return slices.Concat(list[max(0, len(list)+1-most):], []Item{item})
 }

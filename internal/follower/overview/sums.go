@@ -19,7 +19,9 @@ var Posters = map[protocol.Kind]string{
 // are too young for any batch to process.
 func summarize(block *protocol.Block, waiting Queue, position protocol.Position) *kestrelv1.BlockSummary {
 	summary := &kestrelv1.BlockSummary{
-		Height: uint64(block.Height), TimeMs: block.TimeMs, RequestsSoFar: uint64(position) - uint64(block.Inbox.Processed),
+		Height:        uint64(block.Height),
+		TimeMs:        block.TimeMs,
+		RequestsSoFar: uint64(position) - uint64(block.Inbox.Processed),
 	}
 	for _, tx := range block.Txs {
 		switch tx.Kind {
@@ -85,7 +87,10 @@ func countMoney(tip *protocol.Header, books Books) *kestrelv1.Money {
 	credited := books.FinalWaiting.UpTo(tip.Inbox.Clock).deposited()
 	burned := books.Burned - tip.Settled.Burned
 	return &kestrelv1.Money{
-		Locked: uint64(tip.Locked), Uncredited: uint64(books.Waiting.deposited()), Balances: uint64(tip.Settled.Supply + credited - burned),
-		Unclaimed: uint64(books.Burned - tip.Claimed), Claimed: uint64(tip.Claimed),
+		Locked:     uint64(tip.Locked),
+		Uncredited: uint64(books.Waiting.deposited()),
+		Balances:   uint64(tip.Settled.Supply + credited - burned),
+		Unclaimed:  uint64(books.Burned - tip.Claimed),
+		Claimed:    uint64(tip.Claimed),
 	}
 }

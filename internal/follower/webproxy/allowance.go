@@ -17,13 +17,13 @@ const (
 	costBurst     = 100
 	// maxCallsAtOnce counts those that wait for their turn, and those that wait for a node.
 	maxCallsAtOnce = 1024
-	// callTenure is how long a call is safe from a newcomer while every address holds just one.
-	callTenure = time.Second
+	// callGracePeriod is how long a call is safe from eviction while every address holds just one.
+	callGracePeriod = time.Second
 )
 
 var errCrowdedOut = protocol.Busy.With("this follower is relaying all that it can, and your address has had its share")
 
-// allowance shares the calls to one party among the addresses that they come from.
+// allowance shares the calls to one upstream among the addresses that they come from.
 // An address alone may use all of it. Each of n addresses can always have an nth.
 type allowance struct {
 	open fair.Quota
@@ -32,7 +32,7 @@ type allowance struct {
 
 func newAllowance() *allowance {
 	return &allowance{
-		open: fair.Quota{Limit: maxCallsAtOnce, GracePeriod: callTenure},
+		open: fair.Quota{Limit: maxCallsAtOnce, GracePeriod: callGracePeriod},
 		rate: fair.NewLimiter(costPerSecond, costBurst),
 	}
 }

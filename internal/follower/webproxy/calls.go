@@ -19,9 +19,9 @@ const (
 	// itemsPerCost is how many of them cost as much as a call does.
 	itemsPerCost = 4
 
-	// readPatience and writePatience are how long one node may take to answer.
-	readPatience  = 3 * time.Second
-	writePatience = 5 * time.Second
+	// readTimeout and writeTimeout are how long one node may take to answer.
+	readTimeout  = 3 * time.Second
+	writeTimeout = 5 * time.Second
 )
 
 type (
@@ -29,31 +29,31 @@ type (
 	gatewayStub = kestrelv1.GatewayServiceClient
 )
 
-var question = manner{patience: readPatience, repeatable: true}
+var readPolicy = callPolicy{timeout: readTimeout, repeatable: true}
 
 // relayBase lists what a page may ask of the base chain. There are no streams
 // among them: a browser has six connections to a host, for all its tabs together.
 func relayBase(mux *http.ServeMux, nodes Nodes, blockTime time.Duration) {
-	base := newParty("base node", nodes, maxBaseRequest, kestrelv1.NewBaseServiceClient)
-	relay(mux, base, kestrelv1.BaseServiceGetChainProcedure, baseStub.GetChain, question)
-	relay(mux, base, kestrelv1.BaseServiceGetBlockProcedure, getHeader, question)
-	relay(mux, base, kestrelv1.BaseServiceGetBaseAccountsProcedure, baseStub.GetBaseAccounts, question)
-	relay(mux, base, kestrelv1.BaseServiceFindRequestProcedure, baseStub.FindRequest, question)
-	relay(mux, base, kestrelv1.BaseServiceGetPayoutsProcedure, baseStub.GetPayouts, question)
-	relay(mux, base, kestrelv1.BaseServiceGetExitProcedure, baseStub.GetExit, question)
-	relay(mux, base, kestrelv1.BaseServiceGetRollupAccountProcedure, baseStub.GetRollupAccount, question)
-	relay(mux, base, kestrelv1.BaseServiceGetReceiptsProcedure, baseStub.GetReceipts, question)
-	relay(mux, base, kestrelv1.BaseServiceGetBurnsProcedure, baseStub.GetBurns, question)
-	relay(mux, base, kestrelv1.BaseServiceSubmitProcedure, baseStub.Submit, manner{patience: writePatience + blockTime})
+	base := newUpstream("base node", nodes, maxBaseRequest, kestrelv1.NewBaseServiceClient)
+	relay(mux, base, kestrelv1.BaseServiceGetChainProcedure, baseStub.GetChain, readPolicy)
+	relay(mux, base, kestrelv1.BaseServiceGetBlockProcedure, getHeader, readPolicy)
+	relay(mux, base, kestrelv1.BaseServiceGetBaseAccountsProcedure, baseStub.GetBaseAccounts, readPolicy)
+	relay(mux, base, kestrelv1.BaseServiceFindRequestProcedure, baseStub.FindRequest, readPolicy)
+	relay(mux, base, kestrelv1.BaseServiceGetPayoutsProcedure, baseStub.GetPayouts, readPolicy)
+	relay(mux, base, kestrelv1.BaseServiceGetExitProcedure, baseStub.GetExit, readPolicy)
+	relay(mux, base, kestrelv1.BaseServiceGetRollupAccountProcedure, baseStub.GetRollupAccount, readPolicy)
+	relay(mux, base, kestrelv1.BaseServiceGetReceiptsProcedure, baseStub.GetReceipts, readPolicy)
+	relay(mux, base, kestrelv1.BaseServiceGetBurnsProcedure, baseStub.GetBurns, readPolicy)
+	relay(mux, base, kestrelv1.BaseServiceSubmitProcedure, baseStub.Submit, callPolicy{timeout: writeTimeout + blockTime})
 }
 
 // relayGateways lists what a page may ask of the operator.
 func relayGateways(mux *http.ServeMux, nodes Nodes) {
-	gateways := newParty("gateway", nodes, maxGatewayRequest, kestrelv1.NewGatewayServiceClient)
-	relay(mux, gateways, kestrelv1.GatewayServiceGetTermsProcedure, gatewayStub.GetTerms, question)
-	relay(mux, gateways, kestrelv1.GatewayServiceGetConfirmedAccountProcedure, gatewayStub.GetConfirmedAccount, question)
-	relay(mux, gateways, kestrelv1.GatewayServiceGetConfirmationProcedure, gatewayStub.GetConfirmation, question)
-	relay(mux, gateways, kestrelv1.GatewayServicePayProcedure, gatewayStub.Pay, manner{patience: writePatience})
+	gateways := newUpstream("gateway", nodes, maxGatewayRequest, kestrelv1.NewGatewayServiceClient)
+	relay(mux, gateways, kestrelv1.GatewayServiceGetTermsProcedure, gatewayStub.GetTerms, readPolicy)
+	relay(mux, gateways, kestrelv1.GatewayServiceGetConfirmedAccountProcedure, gatewayStub.GetConfirmedAccount, readPolicy)
+	relay(mux, gateways, kestrelv1.GatewayServiceGetConfirmationProcedure, gatewayStub.GetConfirmation, readPolicy)
+	relay(mux, gateways, kestrelv1.GatewayServicePayProcedure, gatewayStub.Pay, callPolicy{timeout: writeTimeout})
 }
 
 // getHeader leaves out the block's body, which at peak is 5 MB.

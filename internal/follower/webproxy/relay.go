@@ -22,16 +22,16 @@ const maxAnswer = 1 << 20
 
 // Nodes says how to reach the nodes of one role.
 type Nodes struct {
-	Addresses []string
-	Newcomers func() []string // those that joined later; asked when all of Addresses fail; may be nil
-	Dial      rpc.Dial
-	Roots     *x509.CertPool // nil for the system's
+	Addresses  []string
+	AddedNodes func() []string // those that joined later; asked when all of Addresses fail; may be nil
+	Dial       rpc.Dial
+	Roots      *x509.CertPool // nil for the system's
 }
 
-// party is the nodes of one role, as the relay uses them. Each party has an
+// upstream is the nodes of one role, as the relay uses them. Each upstream has an
 // allowance of its own, so that callers who wait for a hung operator take no
 // room from those who are leaving through the base chain.
-type party[Stub any] struct {
+type upstream[Stub any] struct {
 	Nodes
 	name       string
 	maxRequest int
@@ -40,16 +40,16 @@ type party[Stub any] struct {
 	order      atomic.Pointer[[]string] // in which the nodes are tried
 }
 
-// manner is how a call is passed on.
-type manner struct {
-	patience time.Duration
+// callPolicy is how a call is passed on.
+type callPolicy struct {
+	timeout time.Duration
 	// A call that is not repeatable goes to a second node only if the first surely
 	// did nothing. A node that was merely paused may act on it later, and only the
 	// caller can number its tries so that a late one has no effect.
 	repeatable bool
 }
 
-func newParty[Stub any](name string, nodes Nodes, maxRequest int, newStub func(connect.HTTPClient, string, ...connect.ClientOption) Stub) *party[Stub] {
+func newUpstream[Stub any](name string, nodes Nodes, maxRequest int, newStub func(connect.HTTPClient, string, ...connect.ClientOption) Stub) *upstream[Stub] {
 	dial := func(ctx context.Context, address string) (net.Conn, error) {
 		conn, err := nodes.Dial(ctx, address)
 		if err != nil {
@@ -58,16 +58,16 @@ func newParty[Stub any](name string, nodes Nodes, maxRequest int, newStub func(c
 		return conn, nil
 	}
 	client := &http.Client{Transport: rpc.WithRoots(nodes.Roots, rpc.NewTransport(dial))}
-	p := &party[Stub]{Nodes: nodes, name: name, maxRequest: maxRequest, allowance: newAllowance(), stubFor: func(address string) Stub {
+	u := &upstream[Stub]{Nodes: nodes, name: name, maxRequest: maxRequest, allowance: newAllowance(), stubFor: func(address string) Stub {
 		return newStub(client, rpc.URL(address), connect.WithReadMaxBytes(maxAnswer))
 	}}
-	p.order.Store(&nodes.Addresses)
-	return p
+	u.order.Store(&nodes.Addresses)
+	return u
 }
 
-// relay serves one procedure by calling it on the party's nodes.
-func relay[Stub, Request, Response any](mux *http.ServeMux, p *party[Stub], procedure string,
-	method func(Stub, context.Context, *Request) (*Response, error), how manner,
+// relay serves one procedure by calling it on the upstream's nodes.
+func relay[Stub, Request, Response any](mux *http.ServeMux, u *upstream[Stub], procedure string,
+	method func(Stub, context.Context, *Request) (*Response, error), policy callPolicy,
 ) {
 	serve := func(ctx context.Context, request *connect.Request[Request]) (*connect.Response[Response], error) {
 		cost, err := limitCall(request.Msg)
@@ -79,18 +79,18 @@ func relay[Stub, Request, Response any](mux *http.ServeMux, p *party[Stub], proc
 			response, err = method(stub, ctx, request.Msg)
 			return err
 		}
-		err = p.allowance.do(ctx, request.Peer().Addr, cost, func(ctx context.Context) error { return p.each(ctx, how, call) })
+		err = u.allowance.do(ctx, request.Peer().Addr, cost, func(ctx context.Context) error { return u.each(ctx, policy, call) })
 		return connect.NewResponse(response), err
 	}
-	mux.Handle("POST "+procedure, connect.NewUnaryHandler(procedure, serve, node.Options(p.maxRequest)))
+	mux.Handle("POST "+procedure, connect.NewUnaryHandler(procedure, serve, node.Options(u.maxRequest)))
 }
 
 // each makes a call on one node after another until one answers, and on none twice.
-func (p *party[Stub]) each(ctx context.Context, how manner, call func(context.Context, Stub) error) error {
-	err := protocol.Unavailable.With("this follower knows of no %s", p.name)
-	for address := range p.inOrder {
-		attempt, cancel := context.WithTimeout(ctx, how.patience)
-		err = p.explain(call(attempt, p.stubFor(address)), how)
+func (u *upstream[Stub]) each(ctx context.Context, policy callPolicy, call func(context.Context, Stub) error) error {
+	err := protocol.Unavailable.With("this follower knows of no %s", u.name)
+	for address := range u.inOrder {
+		attempt, cancel := context.WithTimeout(ctx, policy.timeout)
+		err = u.explain(call(attempt, u.stubFor(address)), policy)
 		cancel()
 		class := protocol.CodeOf(err).Class()
 		if class == protocol.Refused { // or answered
@@ -99,7 +99,7 @@ func (p *party[Stub]) each(ctx context.Context, how manner, call func(context.Co
 		if errors.Is(context.Cause(ctx), errCrowdedOut) { // which is not the node's fault
 			return err
 		}
-		p.sendToBack(address)
+		u.sendToBack(address)
 		if class == protocol.Unknown || ctx.Err() != nil {
 			return err
 		}
@@ -108,37 +108,38 @@ func (p *party[Stub]) each(ctx context.Context, how manner, call func(context.Co
 }
 
 // explain gives a failed call its stable code.
-func (p *party[Stub]) explain(err error, how manner) error {
-	if err = rpc.FromWire(err); err == nil {
+func (u *upstream[Stub]) explain(err error, policy callPolicy) error {
+	err = rpc.FromWire(err)
+	if err == nil {
 		return nil
 	}
 	switch {
 	case protocol.CodeOf(err) != protocol.OutcomeUnknown:
 		return rpc.Err(rpc.Failure(err))
-	case !how.repeatable:
-		return protocol.OutcomeUnknown.With("a %s did not answer: send the same bytes again", p.name)
+	case !policy.repeatable:
+		return protocol.OutcomeUnknown.With("a %s did not answer: send the same bytes again", u.name)
 	case connect.CodeOf(err) == connect.CodeResourceExhausted:
-		return protocol.TooLarge.With("the answer is over %d bytes: ask a %s itself", maxAnswer, p.name)
+		return protocol.TooLarge.With("the answer is over %d bytes: ask a %s itself", maxAnswer, u.name)
 	}
-	return protocol.Unavailable.With("no %s answers", p.name)
+	return protocol.Unavailable.With("no %s answers", u.name)
 }
 
 // inOrder yields the nodes that have never failed, and then the others, with the
 // latest to fail last. So a node that hangs costs one wait, and not one a call.
-// Newcomers are looked for only once all of those have been of no use.
-func (p *party[Stub]) inOrder(yield func(address string) bool) {
-	known := *p.order.Load()
+// Added nodes are looked for only once all of those have been of no use.
+func (u *upstream[Stub]) inOrder(yield func(address string) bool) {
+	known := *u.order.Load()
 	for _, address := range known {
 		if !yield(address) {
 			return
 		}
 	}
-	if p.Newcomers == nil {
+	if u.AddedNodes == nil {
 		return
 	}
-	for _, address := range p.Newcomers() {
+	for _, address := range u.AddedNodes() {
 		if !slices.Contains(known, address) {
-			p.sendToBack(address)
+			u.sendToBack(address)
 			if !yield(address) {
 				return
 			}
@@ -147,7 +148,7 @@ func (p *party[Stub]) inOrder(yield func(address string) bool) {
 }
 
 // sendToBack may lose a race with itself, which costs the next caller one attempt.
-func (p *party[Stub]) sendToBack(address string) {
-	others := slices.DeleteFunc(slices.Clone(*p.order.Load()), func(other string) bool { return other == address })
-	p.order.Store(new(append(others, address)))
+func (u *upstream[Stub]) sendToBack(address string) {
+	others := slices.DeleteFunc(slices.Clone(*u.order.Load()), func(other string) bool { return other == address })
+	u.order.Store(new(append(others, address)))
 }

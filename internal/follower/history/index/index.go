@@ -8,6 +8,8 @@
 // few blocks as a run, and four runs are merged into one. A name says which page
 // of a run it is on, so a search reads one page of each, and the memory in use
 // does not grow with the set.
+//
+// It is a log-structured merge tree with size-tiered compaction. journal/decisions/087 sets it beside Pebble.
 package index
 
 import (
@@ -50,13 +52,13 @@ type Index struct {
 	workers  sync.WaitGroup
 	flushing sync.Mutex
 
-	mu      sync.RWMutex
-	merged  *sync.Cond // on mu; signalled when a merge has ended
-	runs    []*run     // oldest first
-	leaving memory     // being written
-	fresh   memory
-	reach   uint64
-	failure error // of a flush or a merge
+	mu        sync.RWMutex
+	merged    *sync.Cond // on mu; signalled when a merge has ended
+	runs      []*run     // oldest first
+	immutable memory     // being flushed
+	fresh     memory
+	reach     uint64
+	failure   error // of a flush or a merge
 }
 
 // Open opens the index in a subdirectory of parent. It keeps the runs that follow from
@@ -149,12 +151,12 @@ func (x *Index) flush() error {
 		x.mu.Unlock()
 		return failure
 	}
-	x.leaving = x.fresh
+	x.immutable = x.fresh
 	x.fresh = nil
-	l := label{first: x.nextFlush(), flushes: 1, pairs: uint64(x.leaving.size()), reach: x.reach}
+	l := label{first: x.nextFlush(), flushes: 1, pairs: uint64(x.immutable.size()), reach: x.reach}
 	x.mu.Unlock()
 
-	r, err := x.writeRun(l, x.leaving.all())
+	r, err := x.writeRun(l, x.immutable.all())
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	if err != nil {
@@ -162,7 +164,7 @@ func (x *Index) flush() error {
 		return err
 	}
 	x.runs = append(x.runs, r)
-	x.leaving = nil
+	x.immutable = nil
 	x.startMerges()
 	return nil
 }
@@ -222,7 +224,7 @@ func (x *Index) Each(name, from uint64, visit func(value uint64) bool) error {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
 	start := Pair{name, from}
-	sources := x.leaving.find(x.fresh.find(nil, start), start)
+	sources := x.immutable.find(x.fresh.find(nil, start), start)
 	for _, r := range x.runs {
 		found, err := r.find(start)
 		if err != nil {

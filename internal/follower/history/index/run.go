@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"io"
 	"math/bits"
+	"slices"
 	"sort"
 	"sync"
 
@@ -123,12 +124,13 @@ func (r *run) read(pages []byte, number uint64) error {
 	if n, err := r.file.ReadAt(pages, int64(number)*pageSize); n < len(pages) {
 		return fmt.Errorf("%w: reading page %d of %v: %v", ErrDamaged, number, r.label, err)
 	}
-	for ; len(pages) > 0; pages, number = pages[pageSize:], number+1 {
-		p := (*page)(pages)
+	for encoded := range slices.Chunk(pages, pageSize) {
+		p := (*page)(encoded)
 		cutShort := number == r.pages-1 && (p.full() || r.pages < r.homes())
 		if binary.LittleEndian.Uint32(p[sumAt:]) != p.sum(number) || p.count() > pageCapacity || cutShort {
 			return fmt.Errorf("%w: page %d of %v", ErrDamaged, number, r.label)
 		}
+		number++
 	}
 	return nil
 }
@@ -138,7 +140,8 @@ func (r *run) read(pages []byte, number uint64) error {
 func (r *run) seek(p *page, start Pair) (number uint64, err error) {
 	passed := func(n uint64) bool {
 		if err == nil {
-			number, err = n, r.read(p[:], n)
+			number = n
+			err = r.read(p[:], n)
 		}
 		return err == nil && p.before(start)
 	}
@@ -148,8 +151,11 @@ func (r *run) seek(p *page, start Pair) (number uint64, err error) {
 		low = high + 1
 		high = min(high+step, r.pages-1)
 	}
-	if found := low + uint64(sort.Search(int(high-low), func(i int) bool { return !passed(low + uint64(i)) })); found != number {
-		passed(found)
+	// The page is now among low..high.
+	steps := sort.Search(int(high-low), func(i int) bool { return !passed(low + uint64(i)) })
+	found := low + uint64(steps)
+	if found != number {
+		passed(found) // which leaves that page in p
 	}
 	return number, err
 }
@@ -224,7 +230,8 @@ func writePages(out io.Writer, l label, sources []source) (err error) {
 	turn := func() {
 		binary.LittleEndian.PutUint32(p[sumAt:], p.sum(number))
 		_, err = out.Write(p[:])
-		*p, number = page{}, number+1
+		*p = page{}
+		number++
 	}
 	failure := interleave(sources, func(pair Pair) bool {
 		for home := l.home(pair.Name); number < home && err == nil; {

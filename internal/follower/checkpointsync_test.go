@@ -21,13 +21,13 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// inherit returns what a base node would give for a block that is fixed.
-func inherit(w *scenario.World, height protocol.Height) inheritance {
+// syncSourceAt returns what a base node would give for a block that is fixed.
+func syncSourceAt(w *scenario.World, height protocol.Height) syncSource {
 	var checkpoint settlement.Checkpoint
 	check(codec.Decode(codec.Encode(w.Fork[height].Engine.Checkpoint.Write), func(r *codec.Reader) { checkpoint = settlement.ReadCheckpoint(r, w.Genesis) }))
-	return inheritance{
+	return syncSource{
 		snapshot: light.NewSnapshot(settlement.NewEngine(checkpoint, parallel.Serial)),
-		anchor:   w.Fork[height].Block.Header,
+		header:   w.Fork[height].Block.Header,
 		burns:    &pagedBurns{burns: slices.Clone(w.Tip().Engine.Burns()), paid: paidBurns(w)},
 	}
 }
@@ -53,32 +53,32 @@ func (p *pagedBurns) Payouts(_ context.Context, indexes ...protocol.BurnIndex) (
 	return heights, nil
 }
 
-func standInFrom(w *scenario.World, from inheritance) (m *machine, err error) {
+func provisionalFrom(w *scenario.World, from syncSource) (m *machine, err error) {
 	m = &machine{genesis: w.Genesis, disk: new(disktest.Disk)}
 	m.past = must(history.Open(m.disk, nil))
-	m.Core, err = newStandIn(context.Background(), w.Genesis, from, m.past, parallel.Workers(2))
+	m.Core, err = newProvisionalCore(context.Background(), w.Genesis, from, m.past, parallel.Workers(2))
 	return m, err
 }
 
-// twins asks a follower and its stand-in the same questions.
+// twins asks a follower and its provisional Core the same questions.
 type twins struct {
-	t                 *rapid.T
-	whole, standIn    *machine
-	answered, refused *int
+	t                  *rapid.T
+	whole, provisional *machine
+	answered, refused  *int
 }
 
-// same returns the stand-in's answer, which must be the other's. It is nil if the
-// stand-in refuses, which only some questions allow.
+// same returns the provisional Core's answer, which must be the other's. It is nil if the
+// provisional Core refuses, which only some questions allow.
 func same[Answer proto.Message](tw twins, mayRefuse bool, ask func(*Core) (Answer, error)) (answer Answer) {
 	want, wantErr := ask(tw.whole.Core)
-	got, err := ask(tw.standIn.Core)
+	got, err := ask(tw.provisional.Core)
 	if mayRefuse && errors.Is(err, protocol.Unavailable) {
 		*tw.refused++
 		return answer
 	}
 	*tw.answered++
 	if protocol.CodeOf(err) != protocol.CodeOf(wantErr) || !proto.Equal(got, want) {
-		tw.t.Fatalf("the stand-in says %v, %v\nand not %v, %v", got, err, want, wantErr)
+		tw.t.Fatalf("the provisional Core says %v, %v\nand not %v, %v", got, err, want, wantErr)
 	}
 	return got
 }
@@ -87,7 +87,7 @@ func (tw twins) compare(w *scenario.World, cursors []string) {
 	for _, frame := range w.Fork {
 		for _, r := range frame.Receipts {
 			ids := []protocol.Hash{r.Request.ID(w.Genesis.Chain)}
-			recent := frame.Block.Height > tw.standIn.inherited.Height
+			recent := frame.Block.Height > tw.provisional.syncedFrom.Height
 			same(tw, !recent || r.Failure != "", func(c *Core) (*kestrelv1.GetStatusResponse, error) { return c.Status(ids, "") })
 			same(tw, false, func(c *Core) (*kestrelv1.GetClaimsResponse, error) { return c.Claims(ids) })
 		}
@@ -97,7 +97,7 @@ func (tw twins) compare(w *scenario.World, cursors []string) {
 		same(tw, false, func(c *Core) (*kestrelv1.GetAccountResponse, error) { return c.Account(&key) })
 		tw.compareHistory(&key)
 	}
-	auditClaims(tw.t, w, tw.standIn.Core)
+	auditClaims(tw.t, w, tw.provisional.Core)
 	for _, cursor := range cursors {
 		same(tw, true, func(c *Core) (*kestrelv1.WatchResponse, error) {
 			page, err := c.Events(cursor, nil, maxEvents)
@@ -106,7 +106,7 @@ func (tw twins) compare(w *scenario.World, cursors []string) {
 	}
 }
 
-// compareHistory reads from the stand-in as far as it goes, and then from the other.
+// compareHistory reads from the provisional Core as far as it goes, and then from the other.
 func (tw twins) compareHistory(key *protocol.Key) {
 	want, err := tw.whole.History(key, "", maxReceipts)
 	if err != nil {
@@ -114,13 +114,15 @@ func (tw twins) compareHistory(key *protocol.Key) {
 	}
 	var got []*kestrelv1.Receipt
 	for cursor := ""; ; {
-		page, err := tw.standIn.History(key, cursor, 2)
+		page, err := tw.provisional.History(key, cursor, 2)
 		if errors.Is(err, protocol.Unavailable) {
-			if page = must(tw.whole.History(key, cursor, 2)); len(page.Receipts) > 0 && page.Receipts[0].GetBatchHeight() > uint64(tw.standIn.inherited.Height) {
-				tw.t.Fatalf("the stand-in refuses %v", page)
+			if page = must(tw.whole.History(key, cursor, 2)); len(page.Receipts) > 0 && page.Receipts[0].GetBatchHeight() > uint64(tw.provisional.syncedFrom.Height) {
+				tw.t.Fatalf("the provisional Core refuses %v", page)
 			}
 		}
-		if got, cursor = append(got, page.Receipts...), page.Cursor; cursor == "" {
+		got = append(got, page.Receipts...)
+		cursor = page.Cursor
+		if cursor == "" {
 			break
 		}
 	}
@@ -129,16 +131,16 @@ func (tw twins) compareHistory(key *protocol.Key) {
 	}
 }
 
-func TestAStandInAnswersAsTheWholeHistoryWouldOrNotAtAll(t *testing.T) {
+func TestAProvisionalCoreAnswersAsTheWholeHistoryWouldOrNotAtAll(t *testing.T) {
 	walkTwins(t, func(twins) {})
 }
 
 // Both lose power together, since a power cut makes any follower forget the orphans that it had not synced.
-func TestAStandInIsNoDifferentAfterAPowerCut(t *testing.T) {
+func TestAProvisionalCoreIsNoDifferentAfterAPowerCut(t *testing.T) {
 	walkTwins(t, func(tw twins) {
-		save := tw.standIn.checkpoint == nil || rapid.Bool().Draw(tw.t, "save")
+		save := tw.provisional.checkpoint == nil || rapid.Bool().Draw(tw.t, "save")
 		cut := rapid.IntRange(0, 4).Draw(tw.t, "power") == 0
-		for _, m := range []*machine{tw.whole, tw.standIn} {
+		for _, m := range []*machine{tw.whole, tw.provisional} {
 			if save {
 				m.save()
 			}
@@ -162,40 +164,40 @@ func walkTwins(t *testing.T, then func(twins)) {
 		}
 		whole.feed(w, math.MaxInt)
 		cursors := []string{"", (&cursor{block: w.Fork[0].Block.Hash()}).encode(w.Genesis.Chain)}
-		standIn := must(standInFrom(w, inherit(w, w.Chain.Fixed().Height)))
-		defer standIn.stop()
-		burns += int(standIn.settled.Burns)
+		provisional := must(provisionalFrom(w, syncSourceAt(w, w.Chain.Fixed().Height)))
+		defer provisional.stop()
+		burns += int(provisional.settled.Burns)
 		for range 20 {
 			whole.feed(w, math.MaxInt)
-			standIn.feed(w, math.MaxInt)
-			if !standIn.Progress().Replaying {
-				cursors = append(cursors, must(standIn.Events("", nil, 1)).Cursor)
-				tw := twins{t, whole, standIn, &answered, &refused}
+			provisional.feed(w, math.MaxInt)
+			if !provisional.Progress().Replaying {
+				cursors = append(cursors, must(provisional.Events("", nil, 1)).Cursor)
+				tw := twins{t, whole, provisional, &answered, &refused}
 				tw.compare(w, cursors)
 				then(tw)
 			}
 			drawBlocks(t, w)
 		}
 	})
-	t.Logf("%d answers, %d refusals, %d burns inherited", answered, refused, burns)
+	t.Logf("%d answers, %d refusals, %d burns imported", answered, refused, burns)
 }
 
-func TestAStandInBelievesNoCheckpointThatAHeaderHasNotVouchedFor(t *testing.T) {
+func TestAProvisionalCoreBelievesNoCheckpointThatAHeaderHasNotVouchedFor(t *testing.T) {
 	s := newStage(t)
 	bob := scenario.Bob.Key()
 	s.mine(50, request(s.genesis.Chain, protocol.KindDeposit, scenario.Carol, scenario.Dave, 10, 0))
 	s.mine(74)
 
-	from := inherit(s.world, 10)
+	from := syncSourceAt(s.world, 10)
 	from.snapshot.State.Enqueue([]protocol.Entry{{Height: 10, Request: protocol.Request{Kind: protocol.KindDeposit, To: bob, Amount: 1}}})
-	if _, err := standInFrom(s.world, from); !errors.Is(err, protocol.BadProof) {
+	if _, err := provisionalFrom(s.world, from); !errors.Is(err, protocol.BadProof) {
 		t.Fatalf("a deposit that was never made gives %v", err)
 	}
 
-	from = inherit(s.world, 10)
+	from = syncSourceAt(s.world, 10)
 	from.snapshot.State.Apply(&protocol.Op{Kind: protocol.KindPay, To: 1, Amount: 1, Expiry: scenario.Never}, false, nil)
 	from.snapshot = light.NewSnapshot(from.snapshot.Engine)
-	robbed := must(standInFrom(s.world, from))
+	robbed := must(provisionalFrom(s.world, from))
 	defer robbed.stop()
 	robbed.feed(s.world, 63)
 	if answer, err := robbed.Account(&bob); !errors.Is(err, protocol.Unavailable) {
@@ -206,7 +208,7 @@ func TestAStandInBelievesNoCheckpointThatAHeaderHasNotVouchedFor(t *testing.T) {
 	}
 }
 
-func TestAStandInBelievesNoBurnThatItsCheckpointDoesNotCover(t *testing.T) {
+func TestAProvisionalCoreBelievesNoBurnThatItsCheckpointDoesNotCover(t *testing.T) {
 	s := newStage(t)
 	var burns []*protocol.Tx
 	for nonce := range protocol.Nonce(5) {
@@ -214,27 +216,27 @@ func TestAStandInBelievesNoBurnThatItsCheckpointDoesNotCover(t *testing.T) {
 	}
 	s.mine(74, s.batch(burns...))
 	for i := range burns {
-		from := inherit(s.world, 10)
+		from := syncSourceAt(s.world, 10)
 		from.burns.(*pagedBurns).burns[i].Recipient = scenario.Carol.Key()
-		if _, err := standInFrom(s.world, from); !errors.Is(err, protocol.BadProof) {
+		if _, err := provisionalFrom(s.world, from); !errors.Is(err, protocol.BadProof) {
 			t.Fatalf("burn %d with another recipient gives %v", i, err)
 		}
 	}
 }
 
-func TestAStandInDoesNotTakeARepeatForTheRequestItself(t *testing.T) {
+func TestAProvisionalCoreDoesNotTakeARepeatForTheRequestItself(t *testing.T) {
 	s := newStage(t)
 	reposted := request(s.genesis.Chain, protocol.KindPay, scenario.Alice, scenario.Bob, 1, 0)
 	forced := request(s.genesis.Chain, protocol.KindPay, scenario.Alice, scenario.Bob, 1, 1)
 	s.mine(20, s.batch(reposted, forced))
 	s.mine(74, s.batch(reposted), forced)
-	standIn := must(standInFrom(s.world, inherit(s.world, 10)))
-	defer standIn.stop()
-	standIn.feed(s.world, math.MaxInt)
-	must(standIn.Status(nil, ""))
+	provisional := must(provisionalFrom(s.world, syncSourceAt(s.world, 10)))
+	defer provisional.stop()
+	provisional.feed(s.world, math.MaxInt)
+	must(provisional.Status(nil, ""))
 	for _, tx := range []*protocol.Tx{reposted, forced} {
 		s.expect(tx, final, 64)
-		if status, err := standIn.Status([]protocol.Hash{tx.ID}, ""); !errors.Is(err, protocol.Unavailable) {
+		if status, err := provisional.Status([]protocol.Hash{tx.ID}, ""); !errors.Is(err, protocol.Unavailable) {
 			t.Errorf("of a payment that was final before its checkpoint, it says %v, %v", status, err)
 		}
 	}

@@ -215,20 +215,20 @@ func TestWithNobodyToSendToNothingHappened(t *testing.T) {
 	}
 }
 
-func TestANewcomerStandsIn(t *testing.T) {
-	newcomer := newFakeBase(t, answers)
-	_, stub := serve(t, Nodes{Addresses: []string{deadAddress}, Newcomers: func() []string { return []string{newcomer.address} }})
+func TestAnAddedNodeTakesOver(t *testing.T) {
+	added := newFakeBase(t, answers)
+	_, stub := serve(t, Nodes{Addresses: []string{deadAddress}, AddedNodes: func() []string { return []string{added.address} }})
 	_, err := stub.GetBlock(t.Context(), &kestrelv1.GetBlockRequest{})
 	wantCode(t, err, "")
 }
 
 // callFrom makes a call as if from an address, and returns the HTTP status.
-func callFrom(ctx context.Context, portal http.Handler, address, procedure string) int {
+func callFrom(ctx context.Context, proxy http.Handler, address, procedure string) int {
 	request := httptest.NewRequestWithContext(ctx, http.MethodPost, procedure, strings.NewReader("{}"))
 	request.Header.Set("Content-Type", "application/json")
 	request.RemoteAddr = address
 	response := httptest.NewRecorder()
-	portal.ServeHTTP(response, request)
+	proxy.ServeHTTP(response, request)
 	return response.Code
 }
 
@@ -250,7 +250,7 @@ func TestNoCallersCanShutOthersOut(t *testing.T) {
 				return hangs(ctx)
 			}
 			nodes := Nodes{Addresses: []string{base.address}, Dial: rpc.DialTCP}
-			portal, err := New(Config{Params: protocol.Params{BlockTime: time.Hour}, Base: nodes, Pages: fstest.MapFS{}})
+			proxy, err := New(Config{Params: protocol.Params{BlockTime: time.Hour}, Base: nodes, Pages: fstest.MapFS{}})
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -260,7 +260,7 @@ func TestNoCallersCanShutOthersOut(t *testing.T) {
 			defer stop()
 			for call := range floodCalls {
 				flood.Go(func() {
-					callFrom(ctx, portal, addressOf(call), kestrelv1.BaseServiceSubmitProcedure)
+					callFrom(ctx, proxy, addressOf(call), kestrelv1.BaseServiceSubmitProcedure)
 					ended.Add(1)
 				})
 			}
@@ -268,7 +268,7 @@ func TestNoCallersCanShutOthersOut(t *testing.T) {
 				time.Sleep(time.Millisecond)
 			}
 			for range 20 {
-				if status := callFrom(ctx, portal, "198.51.100.1:1", kestrelv1.BaseServiceGetBlockProcedure); status != http.StatusOK {
+				if status := callFrom(ctx, proxy, "198.51.100.1:1", kestrelv1.BaseServiceGetBlockProcedure); status != http.StatusOK {
 					t.Fatalf("a rider got status %d", status)
 				}
 			}

@@ -12,6 +12,7 @@ package webproxy
 
 import (
 	"encoding/json"
+	"fmt"
 	"io/fs"
 	"net/http"
 
@@ -24,7 +25,7 @@ import (
 // ConfigPath is where a page finds its Settings.
 const ConfigPath = "/config.json"
 
-// Config describes a portal.
+// Config describes a web proxy.
 type Config struct {
 	Params         protocol.Params
 	Pages          fs.FS
@@ -48,8 +49,13 @@ type Settings struct {
 // SettingsOf describes a chain.
 func SettingsOf(params protocol.Params, publicBase []string, operator bool) Settings {
 	settings := Settings{
-		Chain: params.Chain(), Params: params.Append(nil), BlockTimeMs: params.BlockTime.Milliseconds(), Deadline: params.Deadline,
-		Development: params.Development, Operator: operator, Accounts: map[string]string{},
+		Chain:       params.Chain(),
+		Params:      params.Append(nil),
+		BlockTimeMs: params.BlockTime.Milliseconds(),
+		Deadline:    params.Deadline,
+		Development: params.Development,
+		Operator:    operator,
+		Accounts:    map[string]string{},
 	}
 	settings.BaseNodes = make([]string, len(publicBase))
 	for i, address := range publicBase {
@@ -75,7 +81,7 @@ func (s Settings) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 func New(config Config) (http.Handler, error) {
 	site, err := pages.Load(config.Pages)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("loading the web pages: %w", err)
 	}
 	mux := http.NewServeMux()
 	mux.Handle("/", site)

@@ -2,6 +2,7 @@ package replay
 
 import (
 	"context"
+	"fmt"
 	"iter"
 
 	"github.com/kestrel-transit/kestrel/internal/light"
@@ -20,14 +21,14 @@ func Fixed(base light.Base, from, to protocol.Height) iter.Seq[Load] {
 	}
 }
 
-// Ledger yields the base chain's blocks from 1 up to its tip, or to limit if that
+// BaseChain yields the base chain's blocks from 1 up to its tip, or to limit if that
 // is lower, and says which is the last. The blocks that a reorg could replace
 // are fetched first, so that a long replay ends on the fork that it started on.
-func Ledger(ctx context.Context, base light.Base, limit protocol.Height) (iter.Seq[Load], protocol.Height, error) {
+func BaseChain(ctx context.Context, base light.Base, limit protocol.Height) (iter.Seq[Load], protocol.Height, error) {
 	for {
 		_, tip, err := base.Chain(ctx)
 		if err != nil {
-			return nil, 0, err
+			return nil, 0, fmt.Errorf("asking for the base chain's tip: %w", err)
 		}
 		last := min(limit, tip.Height)
 		fixed := min(last, tip.Height.Minus(protocol.MaxReorgDepth))
@@ -35,7 +36,7 @@ func Ledger(ctx context.Context, base light.Base, limit protocol.Height) (iter.S
 		for height := fixed + 1; height <= last; height++ {
 			block, err := base.Block(ctx, height)
 			if err != nil {
-				return nil, 0, err
+				return nil, 0, fmt.Errorf("fetching block %d: %w", height, err)
 			}
 			recent = append(recent, block)
 		}
@@ -71,7 +72,7 @@ func (r *Replayer) Anchor(ctx context.Context, base light.Base) (protocol.Height
 		if protocol.CodeOf(err) == protocol.NotFound {
 			return 0, Mismatch.With("the base chain has no block %d", last-depth)
 		} else if err != nil {
-			return 0, err
+			return 0, fmt.Errorf("fetching header %d: %w", last-depth, err)
 		}
 		if header.Hash() == *r.hash(header.Height) {
 			return header.Height, nil
