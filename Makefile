@@ -12,7 +12,7 @@ WEB_TOOLS := web/node_modules/.package-lock.json
 TESTFLAGS ?=
 FUZZTIME ?= 10s
 
-.PHONY: build check-deploy web test test-go test-web lint generate fuzz planted
+.PHONY: build quick check-deploy web test test-go test-web lint generate fuzz planted
 
 # Without cgo the cache of a base node's index is on Go's heap, where the memory limit counts it (journal/decisions/059).
 build:
@@ -24,6 +24,18 @@ web: $(WEB_TOOLS)
 
 $(WEB_TOOLS): web/package-lock.json
 	cd web && npm ci
+
+# The inner loop, for under a minute on two cores: the packages that decide things, without
+# their long searches. `go test -short ./...` runs all that starts no cluster, in some minutes.
+QUICK := ./client ./protocol ./cmd/... ./internal/kit/... ./internal/rules/... \
+	./internal/sequencer/... ./internal/gateway ./internal/rpc/fair \
+	./internal/raft/core ./internal/raft/recovery ./internal/raft/wire \
+	./internal/light ./internal/replay ./internal/wallet ./lab/scenario ./lab/bench/audit
+LONG_SEARCHES := TestRandomHistories|TestEveryInterleaving|TestTheWayOutStaysOpen
+
+# Some of them mostly wait, so more run at once than there may be cores.
+quick:
+	go test -short -p 4 -skip '$(LONG_SEARCHES)' $(TESTFLAGS) $(QUICK)
 
 test: test-go test-web
 
