@@ -7,6 +7,9 @@
 // safe. Errors carry a [protocol.Code]: its Class says whether the input was
 // refused, may be tried again, or has an outcome that is not known.
 //
+// [Base] and [Gate] take and return plain Go types. A follower's accounts, receipts and
+// events, and [Describe], are the API's own messages, from package kestrelv1.
+//
 // An address is a URL, or host:port. The latter means https, except on loopback.
 package client
 

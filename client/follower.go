@@ -52,9 +52,36 @@ func (f *Follower) Each() []*Follower {
 // Skip makes the next call begin with another follower, for a caller who distrusts the last.
 func (f *Follower) Skip() { f.nodes.current.Add(1) }
 
+// Progress is how far a follower has got.
+type Progress struct {
+	Tip            protocol.Header   // the newest block that it has executed
+	BaseHeight     protocol.Height   // the newest that it has heard of
+	FinalHeight    protocol.Height   // the newest that is final
+	StateRoot      protocol.Hash     // at FinalHeight, as the follower computed it
+	PostedPosition protocol.Position // the requests and entries executed up to Tip
+}
+
 // Progress says how far a follower has got, even one that is behind.
-func (f *Follower) Progress(ctx context.Context) (*kestrelv1.GetProgressResponse, error) {
-	return call(ctx, f.nodes, followerTimeout, followerStub.GetProgress, &kestrelv1.GetProgressRequest{})
+func (f *Follower) Progress(ctx context.Context) (Progress, error) {
+	response, err := call(ctx, f.nodes, followerTimeout, followerStub.GetProgress, &kestrelv1.GetProgressRequest{})
+	if err != nil {
+		return Progress{}, err
+	}
+	tip, err := rpc.ParseHeader(response.GetTip())
+	if err != nil {
+		return Progress{}, fmt.Errorf("reading a follower's tip: %w", err)
+	}
+	root, err := protocol.ParseHash(response.GetStateRoot())
+	if err != nil {
+		return Progress{}, fmt.Errorf("reading a follower's state root: %w", err)
+	}
+	return Progress{
+		Tip:            tip,
+		BaseHeight:     protocol.Height(response.GetBaseHeight()),
+		FinalHeight:    protocol.Height(response.GetFinalHeight()),
+		StateRoot:      root,
+		PostedPosition: protocol.Position(response.GetPostedPosition()),
+	}, nil
 }
 
 // Account returns an account's posted and final state. Unless base is nil, the

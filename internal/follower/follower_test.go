@@ -310,7 +310,7 @@ func TestOldAndDamagedDisksCostOnlyTime(t *testing.T) {
 		status := must(n.follower.Status(n.ctx, first, second))
 		answer := must(n.follower.Account(n.ctx, scenario.Bob.Key(), n.base))
 		past := must(n.follower.History(n.ctx, scenario.Bob.Key(), "", 0))
-		if status.Receipts[0].Stage != final || status.Receipts[1].Stage != final || answer.Final.Balance != 503 || answer.Height < height || len(past.Receipts) != 2 {
+		if status.Receipts[0].Stage != final || status.Receipts[1].Stage != final || answer.Final.Balance != 503 || answer.Height < uint64(height) || len(past.Receipts) != 2 {
 			t.Fatalf("after %s at block %d, the follower says %v, %v and %v", fault.name, height, status, answer, past)
 		}
 		claims := must(n.follower.ClaimsFor(n.ctx, scenario.Alice.Key()))
