@@ -16,7 +16,7 @@ const module = "github.com/kestrel-transit/kestrel/"
 // pure lists the packages whose results depend on their input alone (P6).
 var pure = []string{
 	"protocol", "internal/rules/account", "internal/kit/bounded", "internal/rules/bridge", "internal/rules/chain", "internal/kit/codec", "internal/kit/fields",
-	"internal/rules/merkle", "internal/rules/rollup", "internal/rules/settlement", "internal/sequencer/ordering",
+	"internal/rules/merkle", "internal/rules/rollup", "internal/rules/settlement", "internal/sequencer/ordering", "internal/raft/recovery",
 }
 
 // harmless lists all else that they may import. Cores come only through package parallel.
@@ -24,7 +24,7 @@ var harmless = []string{
 	"bufio", "bytes", "cmp", "container/heap", "crypto/sha256", "encoding/binary", "encoding/hex", "errors", "fmt", "hash", "hash/maphash", "io",
 	"iter", "maps", "math", "math/bits", "slices", "sort", "strconv", "strings", "time",
 	"github.com/btcsuite/btcd/btcutil/bech32", "github.com/oasisprotocol/curve25519-voi/primitives/ed25519", module + "internal/kit/parallel",
-	module + "internal/kit/versioned", module + "internal/sequencer/ordering/orderingpb",
+	module + "internal/kit/versioned", module + "internal/sequencer/ordering/orderingpb", module + "internal/raft/wire",
 }
 
 // partlyHarmless lists all that they may use of the packages that can also do harm.

@@ -521,6 +521,9 @@ func TestExcuseLeavesOutOnlyThatPeer(t *testing.T) {
 	m.wantPolling("members [4]", 4, 5)
 	m.must(m.Excuse(4))
 	m.wantMinimum(at(3, 7))
+	if _, polled := m.Polls(five); len(polled) > 0 {
+		t.Fatalf("after the poll it still asks %v", polled)
+	}
 }
 
 func TestExcuseDoesNothingAfterThePoll(t *testing.T) {

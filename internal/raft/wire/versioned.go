@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kestrel-transit/kestrel/internal/kit/versioned"
 	"github.com/kestrel-transit/kestrel/internal/raft/wire/wirepb"
 )
 
@@ -102,40 +103,21 @@ func ReadSnapshotHead(r io.Reader) (Snapshot, error) {
 	return Snapshot{Position: Position{Term: head.Term, Index: head.Index}, Membership: membership}, nil
 }
 
-type versioned interface {
-	proto.Message
-	GetVersion() uint32
-}
-
-func writeVersioned(w io.Writer, message versioned) error {
-	encoded, err := proto.Marshal(message)
-	if err != nil {
-		return fmt.Errorf("encoding %s: %w", proto.MessageName(message), err)
-	}
-	return WriteFrame(w, encoded, nil)
+func writeVersioned(w io.Writer, message proto.Message) error {
+	return WriteFrame(w, versioned.Marshal(message), nil)
 }
 
 // readVersioned reads one frame into message. The frame's checksum has ruled out damage,
 // so whatever does not parse is another format, such as the first, which was not protobuf.
-func readVersioned(r io.Reader, message versioned) error {
+func readVersioned(r io.Reader, message proto.Message) error {
 	frame, err := ReadFrame(r, maxHeaderBytes)
 	if err != nil {
 		return err
 	}
-	err = proto.Unmarshal(frame, message)
-	switch {
-	case err != nil || message.GetVersion() == 0:
-		return fmt.Errorf("%w: it has no version, and this one reads version %d", ErrVersion, FormatVersion)
-	case message.GetVersion() != FormatVersion:
-		return fmt.Errorf("%w: it is version %d, and this one reads version %d", ErrVersion, message.GetVersion(), FormatVersion)
-	case hasUnknownFields(message):
-		return fmt.Errorf("%w: it has fields that version %d does not", ErrVersion, FormatVersion)
+	if err := versioned.Unmarshal(frame, message, FormatVersion); err != nil {
+		return fmt.Errorf("%w: %w", ErrVersion, err)
 	}
 	return nil
-}
-
-func hasUnknownFields(message proto.Message) bool {
-	return len(message.ProtoReflect().GetUnknown()) > 0
 }
 
 func memberToProto(member Member) *wirepb.Member {
@@ -144,7 +126,7 @@ func memberToProto(member Member) *wirepb.Member {
 
 func memberFromProto(message *wirepb.Member) (member Member, valid bool) {
 	member = Member{ID: ID(message.GetId()), Address: string(message.GetAddress())}
-	return member, member.ID.Valid() && len(member.Address) <= MaxNameBytes && !hasUnknownFields(message)
+	return member, member.ID.Valid() && len(member.Address) <= MaxNameBytes
 }
 
 func membershipFromProto(message *wirepb.Membership) (membership Membership, valid bool) {
@@ -160,5 +142,5 @@ func membershipFromProto(message *wirepb.Membership) (membership Membership, val
 	if err != nil || !slices.Equal(sorted, membership.Members) {
 		return Membership{}, false
 	}
-	return membership, membership.Index <= MaxNumber && !hasUnknownFields(message)
+	return membership, membership.Index <= MaxNumber
 }
