@@ -76,13 +76,26 @@ func DecodeHeader(encoded []byte) (Header, error) {
 
 func (d *decoder) header() Header {
 	return Header{
-		Height: d.height(), Parent: d.hash(), Fork: d.uint64(), TimeMs: d.uint64(), TxHash: d.hash(),
-		Locked: d.amount(), Claimed: d.amount(), Queue: d.queueMark(),
-		Inbox: Inbox{Batch: d.batchRef(), BatchClock: d.height(), Clock: d.height(), Processed: QueueIndex(d.uint64())},
+		Height:  d.height(),
+		Parent:  d.hash(),
+		Fork:    d.uint64(),
+		TimeMs:  d.uint64(),
+		TxHash:  d.hash(),
+		Locked:  d.amount(),
+		Claimed: d.amount(),
+		Queue:   d.queueMark(),
+		Inbox:   Inbox{Batch: d.batchRef(), BatchClock: d.height(), Clock: d.height(), Processed: QueueIndex(d.uint64())},
 		Settled: Commitment{
-			Height: d.height(), Batch: d.batchRef(), Clock: d.height(), Position: Position(d.uint64()),
-			Accounts: d.uint64(), StateRoot: d.hash(), Burns: BurnIndex(d.uint64()), BurnRoot: d.hash(),
-			Supply: d.amount(), Burned: d.amount(),
+			Height:    d.height(),
+			Batch:     d.batchRef(),
+			Clock:     d.height(),
+			Position:  Position(d.uint64()),
+			Accounts:  d.uint64(),
+			StateRoot: d.hash(),
+			Burns:     BurnIndex(d.uint64()),
+			BurnRoot:  d.hash(),
+			Supply:    d.amount(),
+			Burned:    d.amount(),
 		},
 	}
 }

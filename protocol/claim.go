@@ -40,7 +40,13 @@ func (b *Burn) Append(out []byte) []byte {
 func (d *decoder) burn() Burn {
 	kind := Kind(d.Byte())
 	d.Require(kind.Burns())
-	return Burn{Exit: kind == KindExit, Sender: AccountIndex(d.uint32()), Recipient: d.key(), Amount: d.amount(), Request: d.hash()}
+	return Burn{
+		Exit:      kind == KindExit,
+		Sender:    AccountIndex(d.uint32()),
+		Recipient: d.key(),
+		Amount:    d.amount(),
+		Request:   d.hash(),
+	}
 }
 
 // Claim asks the bridge to pay out a burn. It needs no signature, because it

@@ -146,7 +146,12 @@ func DecodeGenesisOn(encoded []byte, run func(n int, job func(int))) (*Genesis, 
 	if d.Failed() || opened > keys || uint64(len(d.Rest())) != keys*allocationSize {
 		return nil, errDamagedGenesis
 	}
-	g := &Genesis{Params: params, Keys: make([]Key, keys), BaseBalances: make([]Amount, keys), Balances: make([]Amount, opened)}
+	g := &Genesis{
+		Params:       params,
+		Keys:         make([]Key, keys),
+		BaseBalances: make([]Amount, keys),
+		Balances:     make([]Amount, opened),
+	}
 	faults := make([]error, 1+(keys+allocationsPerJob-1)/allocationsPerJob)
 	run(len(faults), func(job int) {
 		if job == 0 { // the longest, so it starts first

@@ -45,7 +45,11 @@ type Depths struct {
 
 // StandardDepths are the only depths that a genesis may have.
 var StandardDepths = Depths{
-	Reorg: MaxReorgDepth, Growth: MaxReorgGrowth, Finality: FinalityDepth, FallbackLead: FallbackLead, ProofLifetime: ProofLifetime,
+	Reorg:         MaxReorgDepth,
+	Growth:        MaxReorgGrowth,
+	Finality:      FinalityDepth,
+	FallbackLead:  FallbackLead,
+	ProofLifetime: ProofLifetime,
 }
 
 // Space is what the base chain has room for. Each kind of transaction has a share
@@ -73,9 +77,17 @@ type Space struct {
 
 // DefaultSpace takes 400,000 payments a second, and a million exits a minute.
 var DefaultSpace = Space{
-	BatchBytes: 64 << 20, Batches: 256, Fallbacks: 256,
-	Transfers: 32 << 10, Deposits: 32 << 10, Forced: 40 << 10, Exits: 40 << 10, Claims: 64 << 10,
-	ForcedPerAccount: 64, Backlog: 4 << 20, Accounts: MaxAccounts,
+	BatchBytes:       64 << 20,
+	Batches:          256,
+	Fallbacks:        256,
+	Transfers:        32 << 10,
+	Deposits:         32 << 10,
+	Forced:           40 << 10,
+	Exits:            40 << 10,
+	Claims:           64 << 10,
+	ForcedPerAccount: 64,
+	Backlog:          4 << 20,
+	Accounts:         MaxAccounts,
 }
 
 func (s *Space) shares() []*uint32 {

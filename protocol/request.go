@@ -141,8 +141,13 @@ func DecodeRequest(chain Hash, encoded []byte) (Request, error) {
 func DecodeRequestBody(body []byte) (Request, error) {
 	d := newDecoder(body)
 	r := Request{
-		Kind: Kind(d.Byte()), From: d.key(), To: d.key(),
-		Amount: d.amount(), Nonce: Nonce(d.uint64()), Expiry: d.height(), Signature: d.signature(),
+		Kind:      Kind(d.Byte()),
+		From:      d.key(),
+		To:        d.key(),
+		Amount:    d.amount(),
+		Nonce:     Nonce(d.uint64()),
+		Expiry:    d.height(),
+		Signature: d.signature(),
 	}
 	if err := d.finish("request"); err != nil {
 		return Request{}, err

@@ -38,7 +38,12 @@ type Base struct {
 
 // New starts a chain with the shortest deadline and the given accounts.
 func New(t testing.TB, genesis *protocol.Genesis) *Base {
-	b := &Base{t: t, genesis: genesis, paid: map[protocol.BurnIndex]protocol.Height{}, sequencer: protocol.NewSigner([32]byte{1})}
+	b := &Base{
+		t:         t,
+		genesis:   genesis,
+		paid:      map[protocol.BurnIndex]protocol.Height{},
+		sequencer: protocol.NewSigner([32]byte{1}),
+	}
 	params := &genesis.Params
 	params.Sequencer = b.sequencer.Key()
 	params.BlockTime = time.Millisecond
@@ -106,7 +111,13 @@ func (b *Base) update(command func() (chain.Update, error)) []chain.Result {
 
 // Sign returns a request between two named keys, with a nonce that it has not used before.
 func (b *Base) Sign(kind protocol.Kind, from, to string, amount protocol.Amount) *protocol.Request {
-	request := &protocol.Request{Kind: kind, To: Signer(to).Key(), Amount: amount, Nonce: b.nonce, Expiry: protocol.DefaultLifetime}
+	request := &protocol.Request{
+		Kind:   kind,
+		To:     Signer(to).Key(),
+		Amount: amount,
+		Nonce:  b.nonce,
+		Expiry: protocol.DefaultLifetime,
+	}
 	b.nonce++
 	request.Sign(b.ID, Signer(from))
 	return request
@@ -254,8 +265,13 @@ func (b *Base) Exit(ctx context.Context, key protocol.Key) (client.ExitStatus, e
 	activity, opened := tip.Activity(&key)
 	balance, _ := tip.Account(&key)
 	return client.ExitStatus{
-		Tip: tip.Head(), Opened: opened, Turn: activity.Turn, LastExit: activity.LastExit, LastDeposit: activity.LastDeposit, BaseBalance: balance,
-		Burns: slices.DeleteFunc(b.finalBurns(key, 0), func(burn client.FinalBurn) bool { return !burn.Claim.Burn.Exit }),
+		Tip:         tip.Head(),
+		Opened:      opened,
+		Turn:        activity.Turn,
+		LastExit:    activity.LastExit,
+		LastDeposit: activity.LastDeposit,
+		BaseBalance: balance,
+		Burns:       slices.DeleteFunc(b.finalBurns(key, 0), func(burn client.FinalBurn) bool { return !burn.Claim.Burn.Exit }),
 	}, ctx.Err()
 }
 

@@ -142,10 +142,15 @@ func (l *Ledger) Close() (lastCall protocol.Height) {
 // TimeMs and TxHash are left zero.
 func (l *Ledger) Header() protocol.Header {
 	return protocol.Header{
-		Height: l.height, Locked: cents(l.locked), Claimed: cents(l.claimed), Queue: l.mark(l.height),
+		Height:  l.height,
+		Locked:  cents(l.locked),
+		Claimed: cents(l.claimed),
+		Queue:   l.mark(l.height),
 		Inbox: protocol.Inbox{
-			Batch: l.batch, BatchClock: l.batchClock,
-			Clock: l.Rollup.clock, Processed: protocol.QueueIndex(l.Rollup.processed),
+			Batch:      l.batch,
+			BatchClock: l.batchClock,
+			Clock:      l.Rollup.clock,
+			Processed:  protocol.QueueIndex(l.Rollup.processed),
 		},
 		Settled: *l.settled(),
 	}

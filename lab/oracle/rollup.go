@@ -68,8 +68,13 @@ func (r *Rollup) posted(op protocol.Op) Outcome {
 		return Outcome{Failure: protocol.UnknownAccount}
 	}
 	request := protocol.Request{
-		Kind: op.Kind, From: r.keys[op.From], To: op.Recipient,
-		Amount: op.Amount, Nonce: op.Nonce, Expiry: op.Expiry, Signature: op.Signature,
+		Kind:      op.Kind,
+		From:      r.keys[op.From],
+		To:        op.Recipient,
+		Amount:    op.Amount,
+		Nonce:     op.Nonce,
+		Expiry:    op.Expiry,
+		Signature: op.Signature,
 	}
 	if op.Kind == protocol.KindPay {
 		if int(op.To) >= len(r.keys) {
@@ -177,8 +182,13 @@ func (r *Rollup) Commitment() protocol.Commitment {
 		burned = plus(burned, burn.Amount)
 	}
 	return protocol.Commitment{
-		Clock: r.clock, Position: protocol.Position(len(r.Outcomes)),
-		Accounts: uint64(len(accounts)), StateRoot: Root(accounts), Supply: cents(supply),
-		Burns: protocol.BurnIndex(len(burns)), BurnRoot: Root(burns), Burned: cents(burned),
+		Clock:     r.clock,
+		Position:  protocol.Position(len(r.Outcomes)),
+		Accounts:  uint64(len(accounts)),
+		StateRoot: Root(accounts),
+		Supply:    cents(supply),
+		Burns:     protocol.BurnIndex(len(burns)),
+		BurnRoot:  Root(burns),
+		Burned:    cents(burned),
 	}
 }

@@ -35,8 +35,12 @@ func Signer(name string) protocol.Signer { return protocol.NewSigner(sha256.Sum2
 func Genesis(changes ...func(*protocol.Genesis)) *account.Genesis {
 	g := &protocol.Genesis{
 		Params: protocol.Params{
-			Development: true, Sequencer: Operator.Key(), BlockTime: protocol.DefaultBlockTime,
-			Deadline: protocol.MinDeadline, Space: protocol.DefaultSpace, Depths: protocol.StandardDepths,
+			Development: true,
+			Sequencer:   Operator.Key(),
+			BlockTime:   protocol.DefaultBlockTime,
+			Deadline:    protocol.MinDeadline,
+			Space:       protocol.DefaultSpace,
+			Depths:      protocol.StandardDepths,
 		},
 		Keys:         []protocol.Key{Alice.Key(), Bob.Key(), Carol.Key()},
 		BaseBalances: []protocol.Amount{1000, 0, 1000},
@@ -66,7 +70,13 @@ func Crowd(riders int) func(*protocol.Genesis) {
 func Scaled(reorg, growth protocol.Height) func(*protocol.Genesis) {
 	return func(g *protocol.Genesis) {
 		span := reorg + max(growth, 1) // plain mining grows the chain too
-		g.Params.Depths = protocol.Depths{Reorg: reorg, Growth: growth, Finality: span, FallbackLead: span, ProofLifetime: protocol.ProofLifetime}
+		g.Params.Depths = protocol.Depths{
+			Reorg:         reorg,
+			Growth:        growth,
+			Finality:      span,
+			FallbackLead:  span,
+			ProofLifetime: protocol.ProofLifetime,
+		}
 		g.Params.Deadline = 3 * span
 	}
 }
@@ -86,7 +96,11 @@ func Sign(chain protocol.Hash, from protocol.Signer, r protocol.Request) *protoc
 
 // Exit returns the exit that signs a height, as a transaction.
 func Exit(chain protocol.Hash, from protocol.Signer, height protocol.Height) *protocol.Tx {
-	return Sign(chain, from, protocol.Request{Kind: protocol.KindExit, To: from.Key(), Expiry: height + protocol.ExitLifetime})
+	return Sign(chain, from, protocol.Request{
+		Kind:   protocol.KindExit,
+		To:     from.Key(),
+		Expiry: height + protocol.ExitLifetime,
+	})
 }
 
 // must is for steps that only a mistake in a test can make fail.

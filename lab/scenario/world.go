@@ -47,11 +47,21 @@ type Receipt struct {
 // NewWorld starts at block 0.
 func NewWorld(genesis *account.Genesis) *World {
 	engine := settlement.NewEngine(settlement.Genesis(genesis), parallel.Serial).KeepBurns()
-	start := &Frame{Engine: engine, Commitment: engine.Commit(), Model: oracle.NewLedger(genesis.Genesis, genesis.Chain)}
+	start := &Frame{
+		Engine:     engine,
+		Commitment: engine.Commit(),
+		Model:      oracle.NewLedger(genesis.Genesis, genesis.Chain),
+	}
 	paid := &bridge.Bits{}
 	base := chain.New(genesis, start.Commitment, paid)
 	start.Block = &protocol.Block{Header: base.Tip().Head()}
-	return &World{Genesis: genesis, Chain: base, Paid: paid, Fork: []*Frame{start}, verdicts: map[protocol.Hash][]bool{}}
+	return &World{
+		Genesis:  genesis,
+		Chain:    base,
+		Paid:     paid,
+		Fork:     []*Frame{start},
+		verdicts: map[protocol.Hash][]bool{},
+	}
 }
 
 // Clone returns a world whose future is its own.
@@ -111,7 +121,11 @@ func (w *World) follow(update chain.Update, err error) (chain.Update, error) {
 
 func (w *World) extend(block *protocol.Block) (err error) {
 	parent := w.Tip()
-	frame := &Frame{Block: block, Engine: settlement.NewEngine(parent.Engine.Clone(), parallel.Serial).KeepBurns(parent.Engine.Burns()...), Model: parent.Model.Next()}
+	frame := &Frame{
+		Block:  block,
+		Engine: settlement.NewEngine(parent.Engine.Clone(), parallel.Serial).KeepBurns(parent.Engine.Burns()...),
+		Model:  parent.Model.Next(),
+	}
 	frame.Commitment, err = frame.Engine.Settle(block, w.verifySignatures, func(batch *protocol.Tx, receipt rollup.Receipt) {
 		frame.Receipts = append(frame.Receipts, Receipt{receipt, batch})
 	})
@@ -155,7 +169,14 @@ func (w *World) Op(r *protocol.Request) protocol.Op {
 			keys.Add(&entry.Request.To)
 		}
 	}
-	op := protocol.Op{Kind: r.Kind, From: keys.Add(&r.From), Amount: r.Amount, Nonce: r.Nonce, Expiry: r.Expiry, Signature: r.Signature}
+	op := protocol.Op{
+		Kind:      r.Kind,
+		From:      keys.Add(&r.From),
+		Amount:    r.Amount,
+		Nonce:     r.Nonce,
+		Expiry:    r.Expiry,
+		Signature: r.Signature,
+	}
 	if r.Kind == protocol.KindPay {
 		op.To = keys.Add(&r.To)
 	} else {

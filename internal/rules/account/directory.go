@@ -102,7 +102,7 @@ func (d *Directory) Add(key *protocol.Key) protocol.AccountIndex {
 // Clone returns a directory that is independent of d from now on.
 func (d *Directory) Clone() Directory {
 	clone := *d
-	clone.later = index{slices.Clip(d.later.keys), slices.Clone(d.later.slots)}
+	clone.later = index{keys: slices.Clip(d.later.keys), slots: slices.Clone(d.later.slots)}
 	return clone
 }
 

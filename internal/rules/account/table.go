@@ -146,7 +146,7 @@ func (t *Table) CheckSpend(i protocol.AccountIndex, nonce protocol.Nonce, amount
 
 func (t *Table) set(i protocol.AccountIndex, balance protocol.Amount, nonces protocol.Nonces) {
 	p := t.writable(i)
-	p.rows[i%PageSize] = row{balance, nonces.Next}
+	p.rows[i%PageSize] = row{balance: balance, next: nonces.Next}
 	switch {
 	case len(nonces.Gaps) == 0:
 		delete(p.gaps, i)
@@ -171,7 +171,7 @@ func (t *Table) Unshare() {
 
 func (t *Table) own(n int) *page {
 	if !t.owned[n] {
-		t.pages[n] = page{slices.Clone(t.pages[n].rows), maps.Clone(t.pages[n].gaps)}
+		t.pages[n] = page{rows: slices.Clone(t.pages[n].rows), gaps: maps.Clone(t.pages[n].gaps)}
 		t.owned[n] = true
 	}
 	return &t.pages[n]
@@ -197,7 +197,12 @@ func (t *Table) TakeChanged() []int {
 // write to t.
 func (t *Table) Clone() Table {
 	clear(t.owned)
-	return Table{pages: slices.Clone(t.pages), owned: slices.Clone(t.owned), changed: slices.Clone(t.changed), length: t.length}
+	return Table{
+		pages:   slices.Clone(t.pages),
+		owned:   slices.Clone(t.owned),
+		changed: slices.Clone(t.changed),
+		length:  t.length,
+	}
 }
 
 // Write writes every account.

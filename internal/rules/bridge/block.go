@@ -78,13 +78,18 @@ type quota struct {
 func (b *Bridge) Open(fork, timeMs uint64, settled protocol.Commitment) *Draft {
 	h := &b.head
 	h.Parent = h.Hash()
-	h.Height = h.Height + 1
+	h.Height++
 	h.Fork = fork
 	h.TimeMs = timeMs
 	h.Settled = settled
 	b.recordRoot()
 	b.marks = b.marks[b.markAt(settled.Clock):]
-	return &Draft{bridge: b, room: b.NextShares(), batchLimit: int(b.params.Space.BatchBytes), forced: map[quota]uint32{}}
+	return &Draft{
+		bridge:     b,
+		room:       b.NextShares(),
+		batchLimit: int(b.params.Space.BatchBytes),
+		forced:     map[quota]uint32{},
+	}
 }
 
 // NextShares returns how many transactions of each lane the next block takes.
@@ -153,7 +158,8 @@ func (d *Draft) Add(tx *protocol.Tx) error {
 func (d *Draft) Close() (*protocol.Block, error) {
 	b := d.bridge
 	// P3: whatever reaches its deadline now is processed, with or without room.
-	if due := b.marks[b.markAt(b.head.Height.Minus(b.params.Deadline))]; due.queue.Length > b.head.Inbox.Processed {
+	due := b.marks[b.markAt(b.head.Height.Minus(b.params.Deadline))]
+	if due.queue.Length > b.head.Inbox.Processed {
 		b.advance(due.height)
 		d.txs = append(d.txs, protocol.NewLastCall(b.chain, due.height))
 	}

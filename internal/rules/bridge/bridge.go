@@ -16,7 +16,10 @@ import (
 // ErrBroken marks the violation of an invariant. The node that sees it must halt.
 var ErrBroken = errors.New("the bridge is broken")
 
-// Bridge is the base chain's state after some block.
+// Bridge is the base chain's state after some block. In its head, after every block:
+//
+//	Claimed <= Settled.Burned <= Settled.Supply + Settled.Burned <= Locked   (P1)
+//	Settled.Clock <= Inbox.Clock, and Inbox.Processed <= Queue.Length
 type Bridge struct {
 	params *protocol.Params
 	chain  protocol.Hash

@@ -57,7 +57,8 @@ func (b *Bridge) checkDebit(r *protocol.Request, block protocol.Height) (from pr
 	if !found {
 		return 0, 0, protocol.InsufficientFunds
 	}
-	fee = b.params.Fees.Of(opensBase || isDeposit && !b.opened.Has(&r.To))
+	opensRollup := isDeposit && !b.opened.Has(&r.To)
+	fee = b.params.Fees.Of(opensBase || opensRollup)
 	if _, fault := b.funds.CheckSpend(from, r.Nonce, r.Amount+fee, r.Expiry < block); fault != "" {
 		return 0, 0, fault
 	}

@@ -45,7 +45,12 @@ func Read(r *codec.Reader, genesis *account.Genesis, paid Nullifiers) *Bridge {
 	b.opened.Read(r)
 	b.activities = readActivities(r, b.opened.Len())
 	for range r.Each {
-		b.marks = append(b.marks, mark{height: r.Height(), queue: r.QueueMark(), exits: protocol.QueueIndex(r.Uint()), locked: r.Amount()})
+		b.marks = append(b.marks, mark{
+			height: r.Height(),
+			queue:  r.QueueMark(),
+			exits:  protocol.QueueIndex(r.Uint()),
+			locked: r.Amount(),
+		})
 	}
 	for range r.Each {
 		b.roots = append(b.roots, burnRoot{size: protocol.BurnIndex(r.Uint()), root: r.Hash(), since: r.Height()})

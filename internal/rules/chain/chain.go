@@ -27,13 +27,16 @@ type Settled func(protocol.Height) (protocol.Commitment, error)
 
 // Chain is the base chain on its current fork. Any number of goroutines may
 // read a Chain that nobody is changing.
+//
+// Between commands, replaying recent onto fixed gives tip, and recent is no longer
+// than the deepest reorg. The index covers recent and every other block that is not final.
 type Chain struct {
 	params *protocol.Params
 	fixed  *bridge.Bridge
 	recent []*protocol.Block // everything above fixed
 	tip    *bridge.Bridge
 	paid   *overlay // the tip's nullifiers
-	memory memory
+	index  recentIndex
 	pool   *pool
 }
 
@@ -55,7 +58,11 @@ type Update struct {
 // New returns a chain of block 0 alone, given settlement's commitment to the genesis.
 // The nullifiers must be empty. Only fixed blocks add to them.
 func New(genesis *account.Genesis, settled protocol.Commitment, paid bridge.Nullifiers) *Chain {
-	c := &Chain{params: &genesis.Params, fixed: bridge.New(genesis, settled, paid), pool: newPool(&genesis.Params.Space)}
+	c := &Chain{
+		params: &genesis.Params,
+		fixed:  bridge.New(genesis, settled, paid),
+		pool:   newPool(&genesis.Params.Space),
+	}
 	c.rewindTip(paid)
 	return c
 }
@@ -92,12 +99,12 @@ func (c *Chain) Forgotten() protocol.Height { return c.params.Eligible(c.tip.Hea
 
 // FindRequest says where a request is, if that is above Forgotten.
 func (c *Chain) FindRequest(id protocol.Hash) (Inclusion, bool) {
-	return c.memory.request(id)
+	return c.index.request(id)
 }
 
 // Payout returns the payout of a burn, if it was claimed above Forgotten.
 func (c *Chain) Payout(index protocol.BurnIndex) (Payout, bool) {
-	return c.memory.payout(index)
+	return c.index.payout(index)
 }
 
 // IsPaid reports whether a burn has been claimed, however long ago.
@@ -199,7 +206,7 @@ func (c *Chain) nextSettlement(settled Settled) (protocol.Commitment, error) {
 func (c *Chain) extend(draft *bridge.Draft, update *Update) error {
 	block, err := draft.Close()
 	c.recent = append(c.recent, block)
-	c.memory.remember(DigestOf(block))
+	c.index.remember(DigestOf(block))
 	update.Added = append(update.Added, block)
 	return err
 }
@@ -213,18 +220,20 @@ func (c *Chain) fix(update *Update) error {
 		return err
 	}
 	for _, block := range update.Fixed {
-		for _, claim := range c.memory.blocks[c.memory.below(block.Height)-1].Claims {
+		// The fixed nullifiers have these now, so the overlay need not.
+		digest := &c.index.blocks[c.index.below(block.Height)-1]
+		for _, claim := range digest.Claims {
 			delete(c.paid.recent, claim.Burn)
 		}
 	}
-	c.memory.forgetThrough(c.Forgotten())
+	c.index.forgetThrough(c.Forgotten())
 	return nil
 }
 
 func replay(onto *bridge.Bridge, blocks []*protocol.Block) error {
 	for _, block := range blocks {
 		if err := onto.Replay(block); err != nil {
-			return err
+			return fmt.Errorf("replaying block %d: %w", block.Height, err)
 		}
 	}
 	return nil

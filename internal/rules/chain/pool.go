@@ -242,12 +242,16 @@ func (p *pool) expire(lane *lane, height protocol.Height, answer func(*item, Res
 // answers what was waiting here and has been mined from among the orphans, which would
 // otherwise be mined again once the chain had forgotten its block.
 func (p *pool) relocate(c *Chain) (results []Result) {
+	isMined := func(it *item) bool {
+		_, mined := c.Find(it.tx)
+		return mined
+	}
 	for kind := range p.lanes {
 		lane := &p.lanes[kind]
 		for _, line := range lane.worst {
 			line.locate(c.tip)
 		}
-		for _, it := range inArrivalOrder(lane.all, func(it *item) bool { _, mined := c.Find(it.tx); return mined }) {
+		for _, it := range inArrivalOrder(lane.all, isMined) {
 			inclusion, _ := c.Find(it.tx)
 			results = append(results, Result{ID: it.tx.ID, Inclusion: inclusion})
 			p.release(it)
@@ -294,7 +298,8 @@ func (c *Chain) try(it *item, draft *bridge.Draft, check func(*protocol.Tx) erro
 	}
 	err := check(it.tx)
 	code := protocol.CodeOf(err)
-	waits = err != nil && (code.Class() == protocol.TryAgain || code.Early() && draft.Head().Height <= it.until)
+	mayWaitEarly := code.Early() && draft.Head().Height <= it.until
+	waits = err != nil && (code.Class() == protocol.TryAgain || mayWaitEarly)
 	return Result{ID: it.tx.ID, Err: err}, waits
 }
 
@@ -306,7 +311,8 @@ func (c *Chain) offer(items []*item, draft *bridge.Draft, answer func(*item, Res
 	needRoom := map[protocol.Hash]bool{}
 	for _, it := range inMiningOrder(items) {
 		result, waits := c.try(it, draft, draft.Add)
-		if batch := it.tx.Batch; batch != nil && result.Err != nil && (errors.Is(result.Err, protocol.Busy) || needRoom[batch.Parent.ID]) {
+		refusedBatch := it.tx.Batch != nil && result.Err != nil
+		if refusedBatch && (errors.Is(result.Err, protocol.Busy) || needRoom[it.tx.Batch.Parent.ID]) {
 			needRoom[it.tx.ID] = true
 			waits = true
 		}

@@ -61,7 +61,7 @@ func (c *Chain) Reorg(r *Reorg, timeMs uint64, settled Settled) (Update, error) 
 	old := c.tip.Head()
 	shared := len(c.recent) - int(r.Depth)
 	update := Update{Removed: c.recent[shared:]}
-	c.memory.orphanAbove(old.Height - r.Depth)
+	c.index.orphanAbove(old.Height - r.Depth)
 	c.recent = slices.Clone(c.recent[:shared])
 	c.rewindTip(c.paid.fixed)
 	if err := replay(c.tip, c.recent); err != nil {
@@ -154,8 +154,8 @@ func (r *Reorg) offers(removed []*protocol.Block) [][]*protocol.Tx {
 				offers[i] = append(offers[i], tx)
 			default:
 				rank := r.rank(tx)
-				to := int(rank>>48) * len(offers) >> 16
-				shuffled[to] = append(shuffled[to], ranked{rank, tx})
+				to := int(rank>>48) * len(offers) >> 16 // the top 16 bits, as a fraction of the new blocks
+				shuffled[to] = append(shuffled[to], ranked{rank: rank, tx: tx})
 			}
 		}
 	}

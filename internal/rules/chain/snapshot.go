@@ -21,7 +21,7 @@ func (c *Chain) Clone(paid bridge.Nullifiers) *Chain {
 		recent: c.Recent(),
 		tip:    c.tip.Clone(tipPaid),
 		paid:   tipPaid,
-		memory: c.memory.clone(),
+		index:  c.index.clone(),
 		pool:   newPool(&c.params.Space),
 	}
 	for _, it := range sortByArrival(c.pool.items()) {
@@ -35,7 +35,7 @@ func (c *Chain) Clone(paid bridge.Nullifiers) *Chain {
 // of each block as it writes it, so that a slow disk does not hold 40 more of them in memory.
 func (c *Chain) Snapshot() func(*codec.Writer) {
 	fixed := c.fixed.Clone(nil)
-	digests := c.memory.digestsThrough(c.Fixed().Height)
+	digests := c.index.digestsThrough(c.Fixed().Height)
 	recent := slices.Clone(c.recent)
 	waiting := c.pool.items()
 	return func(w *codec.Writer) {
@@ -66,13 +66,13 @@ func (c *Chain) Snapshot() func(*codec.Writer) {
 func Read(r *codec.Reader, genesis *account.Genesis, paid bridge.Nullifiers) *Chain {
 	c := &Chain{params: &genesis.Params, fixed: bridge.Read(r, genesis, paid), pool: newPool(&genesis.Params.Space)}
 	for range r.Each {
-		c.memory.remember(readDigest(r))
+		c.index.remember(readDigest(r))
 	}
 	for range r.Each {
 		block, err := protocol.DecodeBlock(genesis.Chain, r.Bytes())
 		r.Fail(err)
 		if r.OK() {
-			c.memory.remember(DigestOf(block))
+			c.index.remember(DigestOf(block))
 			c.recent = append(c.recent, block)
 		}
 	}

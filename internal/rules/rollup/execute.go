@@ -90,8 +90,11 @@ func (s *State) Advance(clock protocol.Height, observe Observer) {
 		}
 		id := entry.Request.ID(s.chain)
 		receipt := Receipt{
-			Position: s.position, Request: entry.Request,
-			Queued: true, QueueIndex: s.processed.Length, QueuedAt: entry.Height,
+			Position:   s.position,
+			Request:    entry.Request,
+			Queued:     true,
+			QueueIndex: s.processed.Length,
+			QueuedAt:   entry.Height,
 		}
 		s.position++
 		s.processed = s.processed.Extend(entry.Height, id)
@@ -137,7 +140,13 @@ func (s *State) exit(r *protocol.Request, id protocol.Hash, receipt *Receipt) {
 		return
 	}
 	s.accounts.Empty(from, s.fees)
-	receipt.Burn = s.burn(protocol.Burn{Exit: true, Sender: from, Recipient: r.From, Amount: receipt.Moved, Request: id})
+	receipt.Burn = s.burn(protocol.Burn{
+		Exit:      true,
+		Sender:    from,
+		Recipient: r.From,
+		Amount:    receipt.Moved,
+		Request:   id,
+	})
 }
 
 // burn appends to the log money that has left an account, and returns its index.
@@ -200,7 +209,12 @@ func (s *State) spend(op *protocol.Op, now protocol.Height, receipt *Receipt) {
 		return
 	}
 	request := s.Request(op)
-	receipt.Burn = s.burn(protocol.Burn{Sender: op.From, Recipient: op.Recipient, Amount: amount, Request: request.ID(s.chain)})
+	receipt.Burn = s.burn(protocol.Burn{
+		Sender:    op.From,
+		Recipient: op.Recipient,
+		Amount:    amount,
+		Request:   request.ID(s.chain),
+	})
 }
 
 // isBelowFee reports whether op is a burn whose claim might have to open a base

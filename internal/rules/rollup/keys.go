@@ -23,7 +23,14 @@ func (s *State) Request(op *protocol.Op) protocol.Request {
 
 // Request returns the signed request that a payment or burn stands for.
 func (k *Keys) Request(op *protocol.Op) protocol.Request {
-	r := protocol.Request{Kind: op.Kind, To: op.Recipient, Amount: op.Amount, Nonce: op.Nonce, Expiry: op.Expiry, Signature: op.Signature}
+	r := protocol.Request{
+		Kind:      op.Kind,
+		To:        op.Recipient,
+		Amount:    op.Amount,
+		Nonce:     op.Nonce,
+		Expiry:    op.Expiry,
+		Signature: op.Signature,
+	}
 	if from := k.key(op.From); from != nil {
 		r.From = *from
 	}
@@ -35,9 +42,11 @@ func (k *Keys) Request(op *protocol.Op) protocol.Request {
 
 // key returns nil for an index that has none.
 func (k *Keys) key(i protocol.AccountIndex) *protocol.Key {
-	if later := int(i) - len(k.genesis); later < 0 {
+	later := int(i) - len(k.genesis)
+	switch {
+	case later < 0:
 		return &k.genesis[i]
-	} else if later < len(k.later) {
+	case later < len(k.later):
 		return &k.later[later]
 	}
 	return nil

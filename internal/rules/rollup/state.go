@@ -103,7 +103,12 @@ func (s *State) SumOfPage(n int) protocol.Amount { return s.accounts.SumOfPage(n
 // Leaf returns all that the state tree holds about an open account.
 func (s *State) Leaf(i protocol.AccountIndex) protocol.AccountLeaf {
 	nonces := s.accounts.Nonces(i)
-	return protocol.AccountLeaf{Key: *s.keys.Key(i), Balance: s.Balance(i), NextNonce: nonces.Next, GapsHash: nonces.GapsHash()}
+	return protocol.AccountLeaf{
+		Key:       *s.keys.Key(i),
+		Balance:   s.Balance(i),
+		NextNonce: nonces.Next,
+		GapsHash:  nonces.GapsHash(),
+	}
 }
 
 // TakeChanged returns the accounts changed since it was last called, ascending.

@@ -102,10 +102,16 @@ func (e *Engine) Commit() protocol.Commitment {
 		return leaf.Hash()
 	}, e.Run)
 	return protocol.Commitment{
-		Height: e.Height, Batch: e.Batch, Clock: state.Clock(), Position: state.Position(),
-		Accounts: uint64(state.Accounts()), StateRoot: e.accounts.Root(state.Accounts()),
-		Burns: state.BurnCount(), BurnRoot: state.BurnRoot(),
-		Supply: supply, Burned: state.Burned(),
+		Height:    e.Height,
+		Batch:     e.Batch,
+		Clock:     state.Clock(),
+		Position:  state.Position(),
+		Accounts:  uint64(state.Accounts()),
+		StateRoot: e.accounts.Root(state.Accounts()),
+		Burns:     state.BurnCount(),
+		BurnRoot:  state.BurnRoot(),
+		Supply:    supply,
+		Burned:    state.Burned(),
 	}
 }
 
@@ -115,7 +121,9 @@ func (e *Engine) recount(changed []int) protocol.Amount {
 	accounts := e.State.Accounts()
 	var stale []int
 	for _, i := range changed {
-		if page := i / account.PageSize; page < len(e.supplies) && (len(stale) == 0 || stale[len(stale)-1] != page) {
+		page := i / account.PageSize
+		listed := len(stale) > 0 && stale[len(stale)-1] == page
+		if page < len(e.supplies) && !listed {
 			stale = append(stale, page)
 		}
 	}

@@ -30,14 +30,15 @@ func ExecuteBlock(state *rollup.State, block *protocol.Block, verify SignatureVe
 // ExecuteOps runs a batch's operations on state, given a SignatureVerifier's verdict.
 func ExecuteOps(state *rollup.State, ops protocol.Ops, forged []bool, observe rollup.Observer) {
 	requests := 0
-	inBunches(ops, func(bunch []protocol.Op) {
-		state.Touch(bunch)
+	inChunks(ops, func(chunk []protocol.Op) {
+		state.Touch(chunk)
 		if observe != nil {
 			keys := state.Keys()
-			keys.Touch(bunch)
+			keys.Touch(chunk)
 		}
-		for i := range bunch {
-			if op := &bunch[i]; op.Kind == protocol.KindAdvance {
+		for i := range chunk {
+			op := &chunk[i]
+			if op.Kind == protocol.KindAdvance {
 				state.Advance(op.Clock, observe)
 			} else {
 				state.Apply(op, requests < len(forged) && forged[requests], observe)
@@ -47,17 +48,17 @@ func ExecuteOps(state *rollup.State, ops protocol.Ops, forged []bool, observe ro
 	})
 }
 
-// bunchSize operations have their accounts fetched from memory together.
-const bunchSize = 64
+// chunkSize operations have their accounts fetched from memory together.
+const chunkSize = 64
 
-func inBunches(ops protocol.Ops, visit func([]protocol.Op)) {
-	var bunch []protocol.Op
+func inChunks(ops protocol.Ops, visit func([]protocol.Op)) {
+	var chunk []protocol.Op
 	for _, op := range ops.All() {
-		bunch = append(bunch, *op)
-		if len(bunch) == bunchSize {
-			visit(bunch)
-			bunch = bunch[:0]
+		chunk = append(chunk, *op)
+		if len(chunk) == chunkSize {
+			visit(chunk)
+			chunk = chunk[:0]
 		}
 	}
-	visit(bunch)
+	visit(chunk)
 }

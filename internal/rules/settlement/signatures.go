@@ -86,14 +86,14 @@ func cut(ops protocol.Ops, forged []bool) (groups []group) {
 			continue
 		}
 		if requests == size {
-			groups = append(groups, group{ops[start:offset], forged[:size]})
+			groups = append(groups, group{ops: ops[start:offset], forged: forged[:size]})
 			start = offset
 			requests = 0
 			forged = forged[size:]
 		}
 		requests++
 	}
-	return append(groups, group{ops[start:], forged})
+	return append(groups, group{ops: ops[start:], forged: forged})
 }
 
 func (g group) verify(keys *rollup.Keys, oneByOne bool) {

@@ -54,7 +54,11 @@ func DigestOf(block *protocol.Block) Digest {
 			next--
 		}
 	}
-	digest := Digest{Height: block.Height, Requests: make([]IncludedRequest, 0, requests), Claims: make([]PaidClaim, 0, claims)}
+	digest := Digest{
+		Height:   block.Height,
+		Requests: make([]IncludedRequest, 0, requests),
+		Claims:   make([]PaidClaim, 0, claims),
+	}
 	for _, tx := range block.Txs {
 		switch {
 		case tx.Kind.Queued():
@@ -94,12 +98,12 @@ func readDigest(r *codec.Reader) Digest {
 	return d
 }
 
-// memory holds the first answers of the blocks that are not yet final. That is 24
+// recentIndex holds the first answers of the blocks that are not yet final. That is 24
 // blocks more than a reorg can reach, in which a node's index on disk takes them over.
 //
 // The tables only point into the digests. So a reorg just takes its orphans' digests away,
 // and their millions of keys are swept out later, a block's worth at a time.
-type memory struct {
+type recentIndex struct {
 	requests pointerTable // by ID
 	payouts  pointerTable // by burn
 
@@ -116,31 +120,31 @@ type remembered struct {
 // pointer names an element of a digest.
 type pointer struct{ serial, element uint32 }
 
-func (m *memory) clone() memory {
-	return memory{
-		requests: m.requests.clone(),
-		payouts:  m.payouts.clone(),
-		blocks:   slices.Clone(m.blocks),
-		stale:    slices.Clone(m.stale),
-		serial:   m.serial,
+func (x *recentIndex) clone() recentIndex {
+	return recentIndex{
+		requests: x.requests.clone(),
+		payouts:  x.payouts.clone(),
+		blocks:   slices.Clone(x.blocks),
+		stale:    slices.Clone(x.stale),
+		serial:   x.serial,
 	}
 }
 
 // follow returns the digest that a pointer leads into, or nil if that was an orphan's.
-func (m *memory) follow(p pointer) *Digest {
-	i, found := slices.BinarySearchFunc(m.blocks, p.serial, func(block remembered, serial uint32) int {
+func (x *recentIndex) follow(p pointer) *Digest {
+	i, found := slices.BinarySearchFunc(x.blocks, p.serial, func(block remembered, serial uint32) int {
 		return int(int32(block.serial - serial)) // serials may wrap around
 	})
 	if !found {
 		return nil
 	}
-	return &m.blocks[i].Digest
+	return &x.blocks[i].Digest
 }
 
 // request finds a request. Should it be in two blocks, every replica finds the later.
-func (m *memory) request(id protocol.Hash) (inclusion Inclusion, found bool) {
-	for p := range m.requests.candidates(hashOf(id)) {
-		d := m.follow(p)
+func (x *recentIndex) request(id protocol.Hash) (inclusion Inclusion, found bool) {
+	for p := range x.requests.candidates(hashOf(id)) {
+		d := x.follow(p)
 		if d != nil && d.Requests[p.element].ID == id && d.Height > inclusion.Height {
 			inclusion = Inclusion{Height: d.Height, QueueIndex: d.Requests[p.element].QueueIndex}
 			found = true
@@ -149,9 +153,9 @@ func (m *memory) request(id protocol.Hash) (inclusion Inclusion, found bool) {
 	return inclusion, found
 }
 
-func (m *memory) payout(burn protocol.BurnIndex) (Payout, bool) {
-	for p := range m.payouts.candidates(hashOf(burn)) {
-		d := m.follow(p)
+func (x *recentIndex) payout(burn protocol.BurnIndex) (Payout, bool) {
+	for p := range x.payouts.candidates(hashOf(burn)) {
+		d := x.follow(p)
 		if d != nil && d.Claims[p.element].Burn == burn {
 			return Payout{Height: d.Height, Tag: d.Claims[p.element].Tag}, true
 		}
@@ -160,61 +164,61 @@ func (m *memory) payout(burn protocol.BurnIndex) (Payout, bool) {
 }
 
 // remember adds the next block.
-func (m *memory) remember(d Digest) {
+func (x *recentIndex) remember(d Digest) {
 	for i := range d.Requests {
-		m.requests.add(hashOf(d.Requests[i].ID), pointer{serial: m.serial, element: uint32(i)})
+		x.requests.add(hashOf(d.Requests[i].ID), pointer{serial: x.serial, element: uint32(i)})
 	}
 	for i, claim := range d.Claims {
-		m.payouts.add(hashOf(claim.Burn), pointer{serial: m.serial, element: uint32(i)})
+		x.payouts.add(hashOf(claim.Burn), pointer{serial: x.serial, element: uint32(i)})
 	}
-	m.blocks = append(m.blocks, remembered{Digest: d, serial: m.serial})
-	m.serial++
+	x.blocks = append(x.blocks, remembered{Digest: d, serial: x.serial})
+	x.serial++
 }
 
 // below returns how many of the blocks are at or below a height.
-func (m *memory) below(height protocol.Height) int {
-	return sort.Search(len(m.blocks), func(i int) bool { return m.blocks[i].Height > height })
+func (x *recentIndex) below(height protocol.Height) int {
+	return sort.Search(len(x.blocks), func(i int) bool { return x.blocks[i].Height > height })
 }
 
 // orphanAbove forgets the blocks above a height. What an earlier reorg left is swept
 // now, so that no series of reorgs can make it pile up.
-func (m *memory) orphanAbove(height protocol.Height) {
-	for _, block := range m.stale {
-		m.sweep(block)
+func (x *recentIndex) orphanAbove(height protocol.Height) {
+	for _, block := range x.stale {
+		x.sweep(block)
 	}
-	kept := m.below(height)
-	m.stale = slices.Clone(m.blocks[kept:])
-	m.blocks = slices.Delete(m.blocks, kept, len(m.blocks))
+	kept := x.below(height)
+	x.stale = slices.Clone(x.blocks[kept:])
+	x.blocks = slices.Delete(x.blocks, kept, len(x.blocks))
 }
 
 // forgetThrough forgets the blocks up to a height, and sweeps out one orphan.
-func (m *memory) forgetThrough(height protocol.Height) {
-	old := m.below(height)
-	for _, block := range m.blocks[:old] {
-		m.sweep(block)
+func (x *recentIndex) forgetThrough(height protocol.Height) {
+	old := x.below(height)
+	for _, block := range x.blocks[:old] {
+		x.sweep(block)
 	}
-	m.blocks = slices.Delete(m.blocks, 0, old)
-	if len(m.stale) > 0 {
-		m.sweep(m.stale[0])
-		m.stale = slices.Delete(m.stale, 0, 1)
+	x.blocks = slices.Delete(x.blocks, 0, old)
+	if len(x.stale) > 0 {
+		x.sweep(x.stale[0])
+		x.stale = slices.Delete(x.stale, 0, 1)
 	}
 }
 
 // sweep removes the pointers into a block.
-func (m *memory) sweep(block remembered) {
+func (x *recentIndex) sweep(block remembered) {
 	for i := range block.Requests {
-		m.requests.remove(hashOf(block.Requests[i].ID), pointer{serial: block.serial, element: uint32(i)})
+		x.requests.remove(hashOf(block.Requests[i].ID), pointer{serial: block.serial, element: uint32(i)})
 	}
 	for i, claim := range block.Claims {
-		m.payouts.remove(hashOf(claim.Burn), pointer{serial: block.serial, element: uint32(i)})
+		x.payouts.remove(hashOf(claim.Burn), pointer{serial: block.serial, element: uint32(i)})
 	}
 }
 
 // digestsThrough returns those of the blocks up to a height, which never change.
-func (m *memory) digestsThrough(height protocol.Height) []Digest {
-	digests := make([]Digest, m.below(height))
+func (x *recentIndex) digestsThrough(height protocol.Height) []Digest {
+	digests := make([]Digest, x.below(height))
 	for i := range digests {
-		digests[i] = m.blocks[i].Digest
+		digests[i] = x.blocks[i].Digest
 	}
 	return digests
 }
