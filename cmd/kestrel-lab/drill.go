@@ -35,7 +35,8 @@ reported apart, and judged only at full size, which needs a large machine: try
 --scale first. docs/drills.md has the details.`,
 		Example: `  kestrel-lab drill reorg --scale 0.01 --block-time 200ms
   kestrel-lab drill outage-fallback --real-time --out hour/`,
-		Args: cobra.ExactArgs(1), ValidArgs: names,
+		Args:      cobra.ExactArgs(1),
+		ValidArgs: names,
 		RunE: func(command *cobra.Command, args []string) error {
 			d, found := drill.Find(args[0])
 			if !found {

@@ -28,7 +28,7 @@ type Baselines struct {
 // Baseline describes the times of one bare operation.
 type Baseline struct {
 	Samples int `json:"samples"`
-	Spread
+	Percentiles
 }
 
 func baselineOf(times []time.Duration) Baseline {
@@ -39,7 +39,7 @@ func baselineOf(times []time.Duration) Baseline {
 			us[i] = forever
 		}
 	}
-	return Baseline{len(times), spreadOf(us)}
+	return Baseline{len(times), percentilesOf(us)}
 }
 
 // measureBaselines does nothing unless they were asked for, mean something, and fit in before the start.

@@ -167,7 +167,7 @@ type run struct {
 	workload *workload.Workload
 	scratch  string // the directory of a cluster that the run started
 
-	signatures []*signatures // for each lane
+	signatures []*signatures // for each shard
 	gates      []*client.Gate
 	poster     *poster
 	claimer    *claimer
@@ -257,8 +257,8 @@ func (r *run) sign(ctx context.Context, background *sync.WaitGroup) error {
 	r.History = audit.NewHistory(r.workload, genesis, expiry)
 
 	r.enter("signing")
-	for _, lane := range lanesOf(r.workload, r.Share) {
-		signed := newSignatures(r.History, lane)
+	for _, shard := range shardsOf(r.workload, r.Share) {
+		signed := newSignatures(r.History, shard)
 		r.signatures = append(r.signatures, signed)
 		background.Go(func() { signed.make(ctx, parallel.EveryCore()) })
 		if err := signed.awaitHeadStart(ctx); err != nil {

@@ -455,7 +455,7 @@ func TestRecordHasTheBlocksThatAFrozenNodeMissed(t *testing.T) {
 	}
 }
 
-// So many fares in one second take two lanes, and the audit then waits until they are sent.
+// So many fares in one second take two shards, and the audit then waits until they are sent.
 func TestAnAuditThatWaitsStillJudgesEveryRow(t *testing.T) {
 	dir := t.TempDir()
 	traffic := workload.Traffic{Accounts: 5000, Gates: 8, Rate: 42_000, Duration: time.Second, Seed: 1}

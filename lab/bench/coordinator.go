@@ -79,7 +79,7 @@ func (r *run) awaitWorkers(ctx context.Context) error {
 		var said hello
 		worker := newPeer(ctx, conn)
 		if err := worker.Decode(&said); err != nil {
-			return fmt.Errorf("greeting the worker at %v: %w", conn.RemoteAddr(), err)
+			return fmt.Errorf("reading the hello of the worker at %v: %w", conn.RemoteAddr(), err)
 		}
 		switch share := said.Share; {
 		case said.Workload != r.identity():

@@ -28,8 +28,8 @@ const (
 	timedLeastBlockTime = time.Second
 	// leastGeneratorCores leaves room for the audit beside 120,000 taps a second.
 	leastGeneratorCores = 8
-	// coresPerLane is added for each further lane. On a busy machine a thread often waits for a core.
-	coresPerLane = 2
+	// coresPerShard is added for each further shard. On a busy machine a thread often waits for a core.
+	coresPerShard = 2
 	// generatorHeadroom is a heap size beyond which a load generator lets no more garbage pile up than usual.
 	generatorHeadroom = 24 << 30
 )
@@ -49,7 +49,7 @@ func (r *run) keepOutOfTheWay() (undo func()) {
 	if cores <= leastGeneratorCores {
 		return func() {}
 	}
-	runtime.GOMAXPROCS(min(max(cores/4, leastGeneratorCores)+coresPerLane*(len(r.signatures)-1), cores))
+	runtime.GOMAXPROCS(min(max(cores/4, leastGeneratorCores)+coresPerShard*(len(r.signatures)-1), cores))
 	// On fewer cores a collection holds up the load generator's own taps for longer, so it has fewer.
 	var memory runtime.MemStats
 	runtime.ReadMemStats(&memory)
@@ -66,20 +66,20 @@ func (r *run) dispatch(ctx context.Context) {
 	defer r.keepOutOfTheWay()()
 	r.dispatching.Store(true)
 	defer r.dispatching.Store(false)
-	var lanes sync.WaitGroup
+	var shards sync.WaitGroup
 	for _, signed := range r.signatures {
-		lanes.Go(func() { r.dispatchLane(ctx, signed) })
+		shards.Go(func() { r.dispatchShard(ctx, signed) })
 	}
-	lanes.Wait()
+	shards.Wait()
 	r.awaitTime(ctx, r.workload.Span()) // other load generators may have later rows
 }
 
-func (r *run) dispatchLane(ctx context.Context, signed *signatures) {
+func (r *run) dispatchShard(ctx context.Context, signed *signatures) {
 	w := r.workload
 	deadlines := tapDeadlines{faults: w.Faults, timeout: cmp.Or(r.TapTimeout, r.Timeout)}
 	for i := range w.Rows {
 		row := &w.Rows[i]
-		if !signed.lane.has(i) {
+		if !signed.shard.has(i) {
 			continue
 		}
 		var encoded []byte

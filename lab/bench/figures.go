@@ -33,8 +33,8 @@ func (m Ms) MarshalJSON() ([]byte, error) {
 	return []byte(m.String()), nil
 }
 
-// Spread describes a set of times. It is all zeros for an empty set.
-type Spread struct {
+// Percentiles describes a set of times. It is all zeros for an empty set.
+type Percentiles struct {
 	P50  Ms `json:"p50"`
 	P99  Ms `json:"p99"`
 	P999 Ms `json:"p999"`
@@ -44,8 +44,8 @@ type Spread struct {
 // forever is the wait of a tap that was never judged, in microseconds.
 const forever = math.MaxInt64
 
-// spreadOf sorts times, which are in microseconds.
-func spreadOf(times []int64) Spread {
+// percentilesOf sorts times, which are in microseconds.
+func percentilesOf(times []int64) Percentiles {
 	slices.Sort(times)
 	at := func(perMille int) Ms {
 		us := percentile(times, perMille)
@@ -54,7 +54,7 @@ func spreadOf(times []int64) Spread {
 		}
 		return Ms(us) / 1000
 	}
-	return Spread{P50: at(500), P99: at(990), P999: at(999), Max: at(1000)}
+	return Percentiles{P50: at(500), P99: at(990), P999: at(999), Max: at(1000)}
 }
 
 // percentile returns the least of the sorted values that at least so many in a thousand do not exceed.
@@ -68,7 +68,7 @@ func percentile[T cmp.Ordered](sorted []T, perMille int) (value T) {
 // Second is one second on the clock: the payments that were due in it, and the chain at its end.
 type Second struct {
 	Payments   int
-	Wait, Late Spread
+	Wait, Late Percentiles
 
 	Height        protocol.Height
 	Queued        protocol.QueueIndex // entries that no batch has processed
@@ -76,13 +76,13 @@ type Second struct {
 	FollowerLag   protocol.Height     // blocks that the slowest follower has not executed
 }
 
-// waits holds the times of a share's pay and admit rows, in row order.
-type waits struct {
+// latencies holds the latencies (called waits in the files) of a share's pay and admit rows, in row order.
+type latencies struct {
 	wait, late []int64
 	ends       []int // where each second's rows end
 }
 
-func (r *run) waits() (w waits) {
+func (r *run) latencies() (w latencies) {
 	h := r.History
 	for i, row := range h.Rows {
 		if !row.Kind.IsFare() || !r.Share.Plays(h.Workload, i) {
@@ -103,7 +103,7 @@ func (r *run) waits() (w waits) {
 }
 
 // span returns where the rows of some seconds are.
-func (w *waits) span(first, seconds int) (from, to int) {
+func (w *latencies) span(first, seconds int) (from, to int) {
 	start := func(second int) int {
 		if second = min(second, len(w.ends)); second == 0 {
 			return 0
@@ -115,14 +115,14 @@ func (w *waits) span(first, seconds int) (from, to int) {
 
 // measureWaits sorts in place, so it goes from the shortest spans to the longest.
 func (r *run) measureWaits(report *Report) []Second {
-	w := r.waits()
+	w := r.latencies()
 	seconds := make([]Second, max(len(w.ends), len(r.lags)))
 	for i := range seconds {
 		from, to := w.span(i, 1)
 		s := &seconds[i]
 		s.Payments = to - from
-		s.Wait = spreadOf(w.wait[from:to])
-		s.Late = spreadOf(w.late[from:to])
+		s.Wait = percentilesOf(w.wait[from:to])
+		s.Late = percentilesOf(w.late[from:to])
 		if i < len(r.lags) {
 			l := r.lags[i]
 			s.Height = l.height
@@ -133,10 +133,10 @@ func (r *run) measureWaits(report *Report) []Second {
 	}
 	for first := 0; first < len(w.ends); first += 5 {
 		from, to := w.span(first, 5)
-		report.Worst5sP99 = max(report.Worst5sP99, spreadOf(w.wait[from:to]).P99)
+		report.Worst5sP99 = max(report.Worst5sP99, percentilesOf(w.wait[from:to]).P99)
 	}
-	report.Wait = spreadOf(w.wait)
-	report.Late = spreadOf(w.late)
+	report.Wait = percentilesOf(w.wait)
+	report.Late = percentilesOf(w.late)
 	return seconds
 }
 
@@ -177,7 +177,7 @@ func (r *run) measureBlocks(report *Report, blocks []audit.Block) {
 			previousUs = block.SeenUs
 		}
 	}
-	spread := spreadOf(intervals)
+	spread := percentilesOf(intervals)
 	report.BlockP50 = spread.P50
 	report.BlockP99 = spread.P99
 	report.BlockMax = spread.Max

@@ -49,13 +49,13 @@ func writeCSV(dir, name, header string, lines func(*bufio.Writer)) error {
 	return errors.Join(out.Flush(), file.Close())
 }
 
-// line builds a line of a file that may have millions of them.
-type line []byte
+// csvLine builds a line of a file that may have millions of them.
+type csvLine []byte
 
-func (l line) text(text string) line { return append(append(l, ','), text...) }
+func (l csvLine) text(text string) csvLine { return append(append(l, ','), text...) }
 
 // number adds a cell, which stays empty unless it applies.
-func (l line) number(applies bool, n uint64) line {
+func (l csvLine) number(applies bool, n uint64) csvLine {
 	if l = append(l, ','); applies {
 		return strconv.AppendUint(l, n, 10)
 	}
@@ -85,7 +85,7 @@ func (r *Result) writeHistory(out *bufio.Writer, share Share) {
 		outcome := &h.Outcomes[i]
 		included := outcome.Effect != audit.Absent
 		executed := included && row.Kind != workload.Claim
-		l := line(strconv.AppendInt(out.AvailableBuffer(), int64(i), 10))
+		l := csvLine(strconv.AppendInt(out.AvailableBuffer(), int64(i), 10))
 		l = l.number(answer.Reply > audit.Unknown, uint64(answer.AtUs))
 		l = append(l.text(replies[answer.Reply]), h.Code(answer.Reason)...)
 		l = append(l.text(effects[outcome.Effect]), h.Code(outcome.Reason)...)
@@ -106,7 +106,7 @@ func (r *Result) writeBalances(out *bufio.Writer) {
 	}
 	slices.SortFunc(slots[h.Accounts:], func(a, b uint32) int { return cmp.Compare(h.Account(a), h.Account(b)) })
 	for _, slot := range slots {
-		l := line(strconv.AppendUint(out.AvailableBuffer(), h.Account(slot), 10))
+		l := csvLine(strconv.AppendUint(out.AvailableBuffer(), h.Account(slot), 10))
 		for _, column := range [][]protocol.Amount{r.Rollup, r.Base} {
 			if column == nil {
 				l = l.text("")

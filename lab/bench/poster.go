@@ -20,8 +20,8 @@ const (
 	gatherings   = 64
 	postsPerCall = 4096
 	// callsAtOnce bounds an outbox's retries while the base chain is down. Each call waits for a block.
-	callsAtOnce   = 4 * gatherings
-	sweepInterval = 50 * time.Millisecond
+	callsAtOnce    = 4 * gatherings
+	reviewInterval = 50 * time.Millisecond
 )
 
 // A call lasts until its slowest transaction has an answer. So exits and their claims
@@ -116,7 +116,7 @@ func (p *poster) run(ctx context.Context) {
 	for i := range p.outboxes {
 		work.Go(func() { p.deliver(ctx, &p.outboxes[i]) })
 	}
-	p.sweepAll(ctx)
+	p.reviewEachTip(ctx)
 	work.Wait()
 }
 
@@ -240,19 +240,19 @@ func (p *poster) finish(row int) {
 	p.open.Add(-1)
 }
 
-func (p *poster) sweepAll(ctx context.Context) {
-	for swept := (protocol.Header{}); await.Sleep(ctx, sweepInterval); {
-		if tip := p.generator.Auditor.Status().Tip; tip != swept {
-			swept = tip
-			p.sweep()
+func (p *poster) reviewEachTip(ctx context.Context) {
+	for reviewed := (protocol.Header{}); await.Sleep(ctx, reviewInterval); {
+		if tip := p.generator.Auditor.Status().Tip; tip != reviewed {
+			reviewed = tip
+			p.review()
 		}
 	}
 }
 
-// sweep lets go of the rows that are safe, and sends again those that a reorg
+// review lets go of the rows that are safe, and sends again those that a reorg
 // dropped. It looks at the chain and not at reorg events, because a block can
 // come and go without a subscriber ever seeing it.
-func (p *poster) sweep() {
+func (p *poster) review() {
 	p.mu.Lock()
 	posts := p.accepted
 	deferred := p.deferred

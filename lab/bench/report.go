@@ -31,10 +31,10 @@ type Report struct {
 	Offered  float64 `json:"offered_per_s"`
 	Final    float64 `json:"final_per_s"`
 
-	Wait       Spread    `json:"wait_ms"`
-	Worst5sP99 Ms        `json:"worst_5s_p99_ms"`
-	Late       Spread    `json:"late_ms"`
-	Baselines  Baselines `json:"floors_ms,omitzero"`
+	Wait       Percentiles `json:"wait_ms"`
+	Worst5sP99 Ms          `json:"worst_5s_p99_ms"`
+	Late       Percentiles `json:"late_ms"`
+	Baselines  Baselines   `json:"floors_ms,omitzero"`
 
 	PostLagP99      protocol.Height `json:"post_lag_blocks_p99"`
 	SettlementLag   Lag             `json:"settlement_lag_blocks"`
@@ -65,16 +65,31 @@ type Report struct {
 // result runs the last checks, and works out the figures. All else has stopped.
 func (r *run) result(found findings) *Result {
 	result := &Result{
-		History: r.History, Blocks: r.Auditor.Blocks(), Faults: r.injected(), Start: r.Start,
-		Clock: r.clockAt, FastForwarded: r.fastForwarded, Rollup: found.rollup, Base: found.base, Dropped: found.circumstances.Dropped,
+		History:       r.History,
+		Blocks:        r.Auditor.Blocks(),
+		Faults:        r.injected(),
+		Start:         r.Start,
+		Clock:         r.clockAt,
+		FastForwarded: r.fastForwarded,
+		Rollup:        found.rollup,
+		Base:          found.base,
+		Dropped:       found.circumstances.Dropped,
 	}
 	result.Headers = r.headerLog.merge(result.Blocks)
 	status := r.Auditor.Status()
 	report := &result.Report
 	*report = Report{
-		Name: r.workload.Name, ConfirmedNotFinal: len(r.History.Unkept()), OwnProofs: r.claimer.ownProofs,
-		CauseToRebase: status.Rebases, Locked: status.Tip.Locked, Claimed: status.Tip.Claimed, Fees: found.fees,
-		StateHeight: found.rootsHeight, StateRoots: map[string]string{}, Retired: found.retired, Baselines: r.baselines,
+		Name:              r.workload.Name,
+		ConfirmedNotFinal: len(r.History.Unkept()),
+		OwnProofs:         r.claimer.ownProofs,
+		CauseToRebase:     status.Rebases,
+		Locked:            status.Tip.Locked,
+		Claimed:           status.Tip.Claimed,
+		Fees:              found.fees,
+		StateHeight:       found.rootsHeight,
+		StateRoots:        map[string]string{},
+		Retired:           found.retired,
+		Baselines:         r.baselines,
 	}
 	if found.roots != nil {
 		report.StateRoots = found.roots

@@ -12,24 +12,29 @@ import (
 const (
 	signaturesPerChunk = 1 << 15
 	signaturesPerJob   = 128
-	// chunksAhead makes 67 million signatures, 4 GiB, for all lanes together. A workload
+	// chunksAhead makes 67 million signatures, 4 GiB, for all shards together. A workload
 	// with no more rows than that costs no signing at all while the clock runs.
 	chunksAhead = 2048
 )
 
-// signatures makes the signatures of a lane's rows, claims and exits aside, in row order
+// signatures makes the signatures of a shard's rows, claims and exits aside, in row order
 // and ahead of need. A private key is derived again for each row, which doubles
 // the work but spares the collector millions of live objects.
 type signatures struct {
 	history   *audit.History
-	lane      lane
+	shard     shard
 	chunks    chan []protocol.Signature
 	headStart chan struct{} // closed once chunks is full, or all is signed
 	current   []protocol.Signature
 }
 
-func newSignatures(history *audit.History, lane lane) *signatures {
-	return &signatures{history: history, lane: lane, chunks: make(chan []protocol.Signature, chunksAhead/lane.of), headStart: make(chan struct{})}
+func newSignatures(history *audit.History, shard shard) *signatures {
+	return &signatures{
+		history:   history,
+		shard:     shard,
+		chunks:    make(chan []protocol.Signature, chunksAhead/shard.of),
+		headStart: make(chan struct{}),
+	}
 }
 
 func (s *signatures) make(ctx context.Context, run parallel.Runner) {
@@ -39,7 +44,7 @@ func (s *signatures) make(ctx context.Context, run parallel.Runner) {
 	for next := 0; next < len(h.Rows); {
 		var rows []int
 		for ; next < len(h.Rows) && len(rows) < signaturesPerChunk; next++ {
-			if h.Rows[next].Kind.Presigned() && s.lane.has(next) {
+			if h.Rows[next].Kind.Presigned() && s.shard.has(next) {
 				rows = append(rows, next)
 			}
 		}

@@ -263,8 +263,14 @@ func (r *run) reportProgress() (stop func()) {
 					tip = r.Auditor.Status().Tip
 				}
 				progress = Progress{
-					Phase: now.name, Elapsed: r.Now(), Span: r.workload.Span(), Rows: len(r.workload.Rows),
-					Sent: int(r.sent.Load()), Answered: int(r.answered.Load()), Faults: r.injected(), Tip: tip,
+					Phase:    now.name,
+					Elapsed:  r.Now(),
+					Span:     r.workload.Span(),
+					Rows:     len(r.workload.Rows),
+					Sent:     int(r.sent.Load()),
+					Answered: int(r.answered.Load()),
+					Faults:   r.injected(),
+					Tip:      tip,
 				}
 			}
 			r.Progress(progress)

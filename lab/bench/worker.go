@@ -15,7 +15,7 @@ import (
 
 // RunWorker sends the taps of a share for the coordinator at an address, and checks
 // nothing. It returns their waits, and leaves those of each second in Out.
-func RunWorker(ctx context.Context, options Options, address string) (Spread, error) {
+func RunWorker(ctx context.Context, options Options, address string) (Percentiles, error) {
 	r := newRun(options)
 	r.Share.Of = max(r.Share.Of, 1)
 	r.Share.part = onlyTaps
@@ -27,7 +27,7 @@ func RunWorker(ctx context.Context, options Options, address string) (Spread, er
 	defer r.close()
 	coordinator, err := r.register(ctx, &background, address)
 	if err != nil {
-		return Spread{}, err
+		return Percentiles{}, err
 	}
 
 	r.enter("playing")
@@ -42,10 +42,10 @@ func RunWorker(ctx context.Context, options Options, address string) (Spread, er
 	var result Result
 	result.Seconds = r.measureWaits(&result.Report)
 	if err := writeCSV(r.Out, secondsFile, secondsHeader, result.writeSeconds); err != nil {
-		return Spread{}, err
+		return Percentiles{}, err
 	}
 	if err := r.uploadAnswers(coordinator); err != nil {
-		return Spread{}, err
+		return Percentiles{}, err
 	}
 	return result.Report.Wait, coordinator.Encode(upload{Usage: &used})
 }
@@ -105,7 +105,13 @@ func (r *run) uploadAnswers(coordinator *peer) error {
 			continue
 		}
 		answer := &r.History.Answers[row]
-		handed := uploadedAnswer{Sent: answer.Reply != audit.Unsent, AtUs: answer.AtUs, LateUs: answer.LateUs, Position: answer.Position, Failure: r.History.Code(answer.Reason)}
+		handed := uploadedAnswer{
+			Sent:     answer.Reply != audit.Unsent,
+			AtUs:     answer.AtUs,
+			LateUs:   answer.LateUs,
+			Position: answer.Position,
+			Failure:  r.History.Code(answer.Reason),
+		}
 		if answer.Reply == audit.Unknown {
 			handed.Failure = protocol.OutcomeUnknown
 		}

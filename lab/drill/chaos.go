@@ -18,8 +18,11 @@ const leastChaosRate = 400
 // chaosScript leaves the faults to the workload, so that `kestrel-lab bench` can play it again.
 func chaosScript(c Config) *script {
 	plan := chaos.Plan{
-		Seed: c.Seed, Accounts: uint64(c.scaled(fullAccounts)), Gates: uint32(c.scaled(fullGates)),
-		Rate: float64(max(leastChaosRate, c.scaled(fullRate))), BlockTime: c.BlockTime,
+		Seed:      c.Seed,
+		Accounts:  uint64(c.scaled(fullAccounts)),
+		Gates:     uint32(c.scaled(fullGates)),
+		Rate:      float64(max(leastChaosRate, c.scaled(fullRate))),
+		BlockTime: c.BlockTime,
 	}
 	schedule := plan.Schedule()
 	return &script{
@@ -27,8 +30,11 @@ func chaosScript(c Config) *script {
 			"killed, paused, cut off, wiped and put back on old disks, the chain reorganizes and the operator censors, all at random and on top of each other. "+
 			"In the end the sequencer stays away until entries of the queue are overdue, and then comes back.",
 			schedule.End.Round(time.Second), plan.Rate),
-		spec: plan.Spec(), events: plan.Events(), judge: judgeChaos,
-		cues: []time.Duration{schedule.Back}, direct: func(ctx context.Context, s *stage) error { return outlastQueue(ctx, s, &schedule) },
+		spec:   plan.Spec(),
+		events: plan.Events(),
+		judge:  judgeChaos,
+		cues:   []time.Duration{schedule.Back},
+		direct: func(ctx context.Context, s *stage) error { return outlastQueue(ctx, s, &schedule) },
 		// Every few seconds, or a node that comes back would only ever replay the log.
 		snapshotAfterBytes: int64(plan.Rate) * int64(protocol.RequestSize) * int64(1+c.Seed%8),
 	}

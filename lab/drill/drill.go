@@ -142,8 +142,14 @@ func (d Drill) play(ctx context.Context, c Config, s *script) (*Verdict, *report
 	c.Local.Cores = s.cores
 	directed := s.direct == nil
 	options := bench.Options{
-		Workload: c.Out, Out: c.Out, Local: c.Local, Keep: c.Keep, Progress: c.Progress, Cues: s.cues,
-		ProofTimeout: leastTimeout, TapTimeout: s.tapTimeout,
+		Workload:     c.Out,
+		Out:          c.Out,
+		Local:        c.Local,
+		Keep:         c.Keep,
+		Progress:     c.Progress,
+		Cues:         s.cues,
+		ProofTimeout: leastTimeout,
+		TapTimeout:   s.tapTimeout,
 	}
 	if !directed {
 		options.Hook = func(ctx context.Context, playing *bench.Stage) error {
@@ -187,8 +193,11 @@ func (c Config) blocks(n protocol.Height) time.Duration { return time.Duration(n
 // city returns the chain that every drill starts from.
 func (c Config) city(deadline protocol.Height) workload.Spec {
 	return workload.Spec{
-		Accounts: uint64(c.scaled(fullAccounts)), Balance: workload.Riches, Gates: uint32(c.scaled(fullGates)),
-		BlockMs: uint32(c.BlockTime.Milliseconds()), Deadline: deadline,
+		Accounts: uint64(c.scaled(fullAccounts)),
+		Balance:  workload.Riches,
+		Gates:    uint32(c.scaled(fullGates)),
+		BlockMs:  uint32(c.BlockTime.Milliseconds()),
+		Deadline: deadline,
 	}
 }
 

@@ -20,8 +20,11 @@ func (c Config) fares(from, to time.Duration) iter.Seq[workload.Event] {
 // faresAt is fares, at so many a second.
 func (c Config) faresAt(rate int, from, to time.Duration) iter.Seq[workload.Event] {
 	traffic := workload.Traffic{
-		Accounts: uint64(c.scaled(fullAccounts)), Gates: uint32(c.scaled(fullGates)), Rate: float64(rate),
-		Duration: to - from, Seed: c.Seed + uint64(from),
+		Accounts: uint64(c.scaled(fullAccounts)),
+		Gates:    uint32(c.scaled(fullGates)),
+		Rate:     float64(rate),
+		Duration: to - from,
+		Seed:     c.Seed + uint64(from),
 	}
 	return func(yield func(workload.Event) bool) {
 		for event := range traffic.Payments() {

@@ -75,8 +75,11 @@ func newExodus(c Config, faults bool, twist string) (*exodus, *script) {
 			"batches make those final. The followers are wiped too, and rebuilt from the base chain to serve the proofs. Every rider then sends a claim, "+
 			"one in %d sends a second through another base node, and a thief sends %s forged ones.%s",
 			commas(len(e.riders)), spec.Deadline, duplicateOneIn, commas(c.scaled(exodusForgeries)), twist),
-		spec: spec, events: merged(c.fares(0, e.lull), burns, e.claimRows()),
-		cues: []time.Duration{e.burns, e.claims}, direct: e.direct, judge: e.judge,
+		spec:   spec,
+		events: merged(c.fares(0, e.lull), burns, e.claimRows()),
+		cues:   []time.Duration{e.burns, e.claims},
+		direct: e.direct,
+		judge:  e.judge,
 	}
 }
 

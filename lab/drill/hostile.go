@@ -33,7 +33,10 @@ func playHostile(ctx context.Context, c Config) (*Verdict, *report.Page, error) 
 	}
 	began := time.Now()
 	found, err := hostile.Run(ctx, hostile.Config{
-		Dir: dir, Binary: c.Local.Binary, Scale: c.Scale, BlockTime: c.BlockTime,
+		Dir:       dir,
+		Binary:    c.Local.Binary,
+		Scale:     c.Scale,
+		BlockTime: c.BlockTime,
 		Announce: func(act string) {
 			if c.Progress != nil {
 				c.Progress(bench.Progress{Phase: act})
@@ -44,15 +47,25 @@ func playHostile(ctx context.Context, c Config) (*Verdict, *report.Page, error) 
 		return nil, nil, errors.Join(err, os.RemoveAll(dir))
 	}
 	took := time.Since(began).Round(time.Second)
-	v := &Verdict{Drill: "hostile", OK: len(found.Violations) == 0, Targets: judgeHostile(found), Violations: found.Violations, Seconds: took.Seconds()}
+	v := &Verdict{
+		Drill:      "hostile",
+		OK:         len(found.Violations) == 0,
+		Targets:    judgeHostile(found),
+		Violations: found.Violations,
+		Seconds:    took.Seconds(),
+	}
 	if v.OK && !c.Keep {
 		err = removeCluster(dir)
 	} else {
 		v.ClusterDir = dir
 	}
 	return v, &report.Page{
-		Title: "Kestrel drill: hostile", Story: hostileStory, Verdicts: v.headlines(), Problems: v.Violations,
-		Tables: v.tables(), Plots: []report.Plot{plotHostile(found, took)},
+		Title:    "Kestrel drill: hostile",
+		Story:    hostileStory,
+		Verdicts: v.headlines(),
+		Problems: v.Violations,
+		Tables:   v.tables(),
+		Plots:    []report.Plot{plotHostile(found, took)},
 		Footnote: fmt.Sprintf("scale %g, %v blocks, %s accounts; one machine with %d cores (%s/%s); %v of wall time",
 			c.Scale, c.BlockTime, commas(found.Accounts), runtime.NumCPU(), runtime.GOOS, runtime.GOARCH, took),
 	}, err

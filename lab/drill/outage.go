@@ -70,8 +70,11 @@ func newOutage(c Config, deadline protocol.Height, nodes workload.Cluster, rescu
 		story: fmt.Sprintf("Every sequencer and gateway is killed under load, and stays down for %s while %s forced requests pile up, with D = %s. %s "+
 			"The operator then starts again, into %s payments a second.",
 			blockCount(outageBlocks), commas(len(riders)), commas(int(deadline)), twist, commas(c.scaled(fullRate))),
-		spec: spec, events: merged(c.fares(0, o.lull), forced, c.fares(o.back, o.end)),
-		cues: []time.Duration{o.down, o.back}, direct: o.direct, judge: o.judge,
+		spec:   spec,
+		events: merged(c.fares(0, o.lull), forced, c.fares(o.back, o.end)),
+		cues:   []time.Duration{o.down, o.back},
+		direct: o.direct,
+		judge:  o.judge,
 	}
 }
 

@@ -48,9 +48,12 @@ func overloadScript(c Config) *script {
 	return &script{
 		story: fmt.Sprintf("The whole cluster is confined to %d of the machine's cores. For %v riders tap %s times a second, and each gives up after %v. "+
 			"Before and after, they tap %s times a second.", cores, o.end-o.begin, commas(floodRate), riderTimeout, commas(calm)),
-		spec:   town.city(protocol.DefaultDeadline),
-		events: merged(town.faresAt(calm, 0, o.over), town.faresAt(floodRate-calm, o.begin, o.end)),
-		cores:  cores, tapTimeout: riderTimeout, direct: o.direct, judge: o.judge,
+		spec:       town.city(protocol.DefaultDeadline),
+		events:     merged(town.faresAt(calm, 0, o.over), town.faresAt(floodRate-calm, o.begin, o.end)),
+		cores:      cores,
+		tapTimeout: riderTimeout,
+		direct:     o.direct,
+		judge:      o.judge,
 	}
 }
 

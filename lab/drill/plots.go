@@ -19,7 +19,10 @@ func (o *outcome) plots() (plots []report.Plot) {
 		return nil
 	}
 	frame := report.Plot{
-		XLabel: "seconds on the workload's clock", To: o.seen(never).Seconds(), Marks: o.marks(), Shades: o.shades(),
+		XLabel: "seconds on the workload's clock",
+		To:     o.seen(never).Seconds(),
+		Marks:  o.marks(),
+		Shades: o.shades(),
 	}
 	focused := frame
 	focused.From = o.focus[0].Seconds()

@@ -77,7 +77,10 @@ func reorgScript(c Config) *script {
 			"have been shown. A third are gone for good, a third are double-spent on the base chain, and a third are mined again at other heights. "+
 			"Soon after, three more 40-block reorgs come back to back. One subscriber is disconnected through all four.",
 			commas(c.scaled(fullRate)), commas(len(riders))),
-		spec: spec, events: merged(c.fares(0, r.end), deposits), direct: r.direct, judge: r.judge,
+		spec:   spec,
+		events: merged(c.fares(0, r.end), deposits),
+		direct: r.direct,
+		judge:  r.judge,
 	}
 }
 
@@ -181,7 +184,12 @@ func (r *reorg) strike(ctx context.Context, s *stage, order client.Reorg) error 
 	order.Forget = slices.Concat(order.Forget, r.batches.all())
 	oldTip, newTip, err := s.reorg(ctx, order)
 	if err == nil {
-		r.forks = append(r.forks, fork{at: at, oldTip: oldTip, newTip: newTip, unposted: r.batches.payments(newTip.Inbox.Batch.Number, oldTip.Inbox.Batch.Number)})
+		r.forks = append(r.forks, fork{
+			at:       at,
+			oldTip:   oldTip,
+			newTip:   newTip,
+			unposted: r.batches.payments(newTip.Inbox.Batch.Number, oldTip.Inbox.Batch.Number),
+		})
 	}
 	return err
 }
@@ -246,7 +254,8 @@ func (r *reorg) judgeDeposits(out *outcome) {
 		if applied(outcome) {
 			shortest = min(shortest, protocol.Height(outcome.BatchHeight-outcome.Height))
 		}
-		if shown := r.subscribers[0].deposits[r.ids[i].String()]; shown != nil && applied(outcome) && shown.firstHeight != protocol.Height(outcome.Height) {
+		shown := r.subscribers[0].deposits[r.ids[i].String()]
+		if shown != nil && applied(outcome) && shown.firstHeight != protocol.Height(outcome.Height) {
 			moved++
 		}
 	}

@@ -33,7 +33,10 @@ func siegeScript(c Config) *script {
 	s.end = s.begin + max(c.blocks(30), 5*time.Second)
 	attackers := func(full int) int { return max(c.scaled(full), leastAttackers) }
 	s.attackClients = &attackClients{
-		rate: attackers(siegeForgeries), forgers: attackers(siegeForgers), slowReaders: attackers(siegeSlowReaders), halfOpen: attackers(siegeHalfOpen),
+		rate:        attackers(siegeForgeries),
+		forgers:     attackers(siegeForgers),
+		slowReaders: attackers(siegeSlowReaders),
+		halfOpen:    attackers(siegeHalfOpen),
 	}
 	riders := c.riders(c.scaled(siegeRelayed) * int((s.end-s.begin)/time.Second))
 	relayed := evenly(len(riders), s.begin, s.end, func(i int) workload.Event {
@@ -43,7 +46,10 @@ func siegeScript(c Config) *script {
 		story: fmt.Sprintf("While gates take %s payments a second, outsiders send the gateways %s forged ones a second over %s connections, "+
 			"hold %s more on which they send but never read, and leave %s half open at every port of every node. Honest gates pass on some forgeries too.",
 			commas(c.scaled(fullRate)), commas(s.attackClients.rate), commas(s.attackClients.forgers), commas(s.attackClients.slowReaders), commas(s.attackClients.halfOpen)),
-		spec: c.city(protocol.DefaultDeadline), events: merged(c.fares(0, s.end), relayed), direct: s.direct, judge: s.judge,
+		spec:   c.city(protocol.DefaultDeadline),
+		events: merged(c.fares(0, s.end), relayed),
+		direct: s.direct,
+		judge:  s.judge,
 	}
 }
 

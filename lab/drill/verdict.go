@@ -139,7 +139,12 @@ func (o *outcome) page(v *Verdict, story string) *report.Page {
 	setting := fmt.Sprintf("seed %d, scale %g, %v blocks, %s accounts; one machine with %d cores (%s/%s); %v of wall time",
 		c.Seed, c.Scale, c.BlockTime, commas(int(o.History.Accounts)), runtime.NumCPU(), runtime.GOOS, runtime.GOARCH, time.Duration(v.Seconds)*time.Second)
 	return &report.Page{
-		Title: "Kestrel drill: " + v.Drill, Story: story, Verdicts: v.headlines(), Problems: v.Violations,
-		Tables: v.tables(), Plots: o.plots(), Footnote: setting + "\n\n" + o.Report.Summary(),
+		Title:    "Kestrel drill: " + v.Drill,
+		Story:    story,
+		Verdicts: v.headlines(),
+		Problems: v.Violations,
+		Tables:   v.tables(),
+		Plots:    o.plots(),
+		Footnote: setting + "\n\n" + o.Report.Summary(),
 	}
 }

@@ -100,8 +100,11 @@ func (g *geth) sign(payments []payment, signer types.Signer) {
 		p := payments[i]
 		t := g.transfers[&payments[i]]
 		signed := types.MustSignNewTx(g.wallets[p.from].key, signer, &types.LegacyTx{
-			Nonce: t.nonce, To: &g.wallets[p.to].address, Value: wei(p.cents),
-			Gas: params.TxGas, GasPrice: big.NewInt(gasPrice),
+			Nonce:    t.nonce,
+			To:       &g.wallets[p.to].address,
+			Value:    wei(p.cents),
+			Gas:      params.TxGas,
+			GasPrice: big.NewInt(gasPrice),
 		})
 		t.hash = signed.Hash()
 		t.raw, _ = signed.MarshalBinary() // fails only for negative numbers

@@ -85,7 +85,10 @@ func (w *workload) add(row []string) error {
 		return errors.New("no such account")
 	}
 	w.payments = append(w.payments, payment{
-		at: time.Duration(at) * time.Microsecond, from: int32(from), to: int32(to), cents: cents,
+		at:    time.Duration(at) * time.Microsecond,
+		from:  int32(from),
+		to:    int32(to),
+		cents: cents,
 	})
 	return nil
 }

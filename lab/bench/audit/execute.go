@@ -165,8 +165,14 @@ func (e *execution) record(row int, batch *protocol.Tx, receipt *rollup.Receipt)
 		return
 	}
 	*outcome = Outcome{
-		Position: receipt.Position, Moved: receipt.Moved, Height: outcome.Height, BatchHeight: uint32(e.height),
-		QueueIndex: uint32(receipt.QueueIndex), Burn: uint32(receipt.Burn),
-		Effect: effect, Reason: e.history.reason(receipt.Failure), Poster: batch.Kind,
+		Position:    receipt.Position,
+		Moved:       receipt.Moved,
+		Height:      outcome.Height,
+		BatchHeight: uint32(e.height),
+		QueueIndex:  uint32(receipt.QueueIndex),
+		Burn:        uint32(receipt.Burn),
+		Effect:      effect,
+		Reason:      e.history.reason(receipt.Failure),
+		Poster:      batch.Kind,
 	}
 }

@@ -107,10 +107,18 @@ type Reason uint8
 func NewHistory(w *workload.Workload, genesis *account.Genesis, expiry protocol.Height) *History {
 	rows := len(w.Rows)
 	h := &History{
-		Workload: w, Genesis: genesis, Answers: make([]Answer, rows), Outcomes: make([]Outcome, rows),
-		expiry: expiry, nonces: make([]uint32, rows), bySender: make([]uint32, rows),
-		series: make([]uint32, 2*w.Slots()+1), fingerprints: make([]atomic.Uint64, rows), codes: []protocol.Code{""},
-		exits: map[exitName]signedExit{}, repeats: map[int][]int{},
+		Workload:     w,
+		Genesis:      genesis,
+		Answers:      make([]Answer, rows),
+		Outcomes:     make([]Outcome, rows),
+		expiry:       expiry,
+		nonces:       make([]uint32, rows),
+		bySender:     make([]uint32, rows),
+		series:       make([]uint32, 2*w.Slots()+1),
+		fingerprints: make([]atomic.Uint64, rows),
+		codes:        []protocol.Code{""},
+		exits:        map[exitName]signedExit{},
+		repeats:      map[int][]int{},
 	}
 	for i, row := range w.Rows {
 		if row.Kind.Repeats() {
@@ -159,8 +167,12 @@ func (h *History) Request(row int) protocol.Request {
 		kind = protocol.KindDeposit
 	}
 	return protocol.Request{
-		Kind: kind, From: h.Genesis.Keys[r.From], To: h.Genesis.Keys[r.To],
-		Amount: r.Amount, Nonce: protocol.Nonce(h.nonces[row]), Expiry: h.expiry,
+		Kind:   kind,
+		From:   h.Genesis.Keys[r.From],
+		To:     h.Genesis.Keys[r.To],
+		Amount: r.Amount,
+		Nonce:  protocol.Nonce(h.nonces[row]),
+		Expiry: h.expiry,
 	}
 }
 

@@ -144,7 +144,11 @@ func (m *model) spend(s spending, chain protocol.Hash) protocol.Amount {
 		return amount
 	}
 	m.burns = append(m.burns, protocol.Burn{
-		Exit: s.Kind == protocol.KindExit, Sender: sender.index, Recipient: s.To, Amount: amount, Request: s.ID(chain),
+		Exit:      s.Kind == protocol.KindExit,
+		Sender:    sender.index,
+		Recipient: s.To,
+		Amount:    amount,
+		Request:   s.ID(chain),
 	})
 	m.supply = m.supply - amount
 	m.burned = m.burned + amount

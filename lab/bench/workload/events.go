@@ -148,9 +148,11 @@ func rowError(row int, err error) error {
 func parseEvent(line []byte) (Event, error) {
 	c := cells{rest: line}
 	event := Event{
-		AtUs: int64(c.number("at_us", uint64(maxSpan.Microseconds()))), Kind: c.kind(),
-		Gate: uint32(c.number("gate", math.MaxUint32)),
-		From: c.number("from", math.MaxUint64), To: c.number("to", math.MaxUint64),
+		AtUs:   int64(c.number("at_us", uint64(maxSpan.Microseconds()))),
+		Kind:   c.kind(),
+		Gate:   uint32(c.number("gate", math.MaxUint32)),
+		From:   c.number("from", math.MaxUint64),
+		To:     c.number("to", math.MaxUint64),
 		Amount: protocol.Amount(c.number("amount", uint64(protocol.MaxAmount))),
 	}
 	return event, c.err

@@ -67,8 +67,12 @@ func (t Traffic) Generate(dir string, blockTime time.Duration) error {
 	}
 	return Write(dir, Spec{
 		Name:     fmt.Sprintf("%g fares a second for %v, seed %d", t.Rate, t.Duration, t.Seed),
-		Accounts: t.Accounts, Balance: Riches, Gates: t.Gates,
-		BlockMs: uint32(blockTime.Milliseconds()), Deadline: protocol.DefaultDeadline, Faults: t.faults(),
+		Accounts: t.Accounts,
+		Balance:  Riches,
+		Gates:    t.Gates,
+		BlockMs:  uint32(blockTime.Milliseconds()),
+		Deadline: protocol.DefaultDeadline,
+		Faults:   t.faults(),
 	}, t.Payments())
 }
 
@@ -107,8 +111,11 @@ func (t Traffic) Payments() iter.Seq[Event] {
 				senders = min(senders, hotSenders)
 			}
 			fare := Event{
-				AtUs: int64(at * 1e6), Kind: Admit, Gate: random.Uint32N(t.Gates),
-				From: vendors + random.Uint64N(senders), To: vendor.Uint64(),
+				AtUs:   int64(at * 1e6),
+				Kind:   Admit,
+				Gate:   random.Uint32N(t.Gates),
+				From:   vendors + random.Uint64N(senders),
+				To:     vendor.Uint64(),
 				Amount: protocol.Amount(lowestFare + random.Uint64N(highestFare-lowestFare+1)),
 			}
 			if t.Shape == OneVendor && random.Float64() < crowdedShare {

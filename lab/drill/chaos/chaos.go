@@ -45,18 +45,26 @@ type Plan struct {
 	BlockTime time.Duration
 }
 
-// pace stretches a time for a large chain, whose nodes take longer to come back.
-func (p Plan) pace(d time.Duration) time.Duration { return d * time.Duration(1+p.Accounts/1_000_000) }
+// stretch lengthens a time for a large chain, whose nodes take longer to come back.
+func (p Plan) stretch(d time.Duration) time.Duration { return d * time.Duration(1+p.Accounts/1_000_000) }
 
 // Duration returns for how long the faults of the first act begin.
-func (p Plan) Duration() time.Duration { return p.pace(30 * time.Second) }
+func (p Plan) Duration() time.Duration { return p.stretch(30 * time.Second) }
 
 // Spec returns the chain and the faults.
 func (p Plan) Spec() workload.Spec {
 	return workload.Spec{
-		Name: fmt.Sprint("chaos-", p.Seed), Accounts: p.Accounts, Balance: balance, BaseBalance: baseBalance,
-		Gates: p.Gates, BlockMs: uint32(p.BlockTime.Milliseconds()), Deadline: protocol.MinDeadline, Fee: fee, OpeningFee: openingFee,
-		Cluster: workload.Cluster{NoFallbacks: p.Seed%3 == 0}, Faults: p.Schedule().Faults,
+		Name:        fmt.Sprint("chaos-", p.Seed),
+		Accounts:    p.Accounts,
+		Balance:     balance,
+		BaseBalance: baseBalance,
+		Gates:       p.Gates,
+		BlockMs:     uint32(p.BlockTime.Milliseconds()),
+		Deadline:    protocol.MinDeadline,
+		Fee:         fee,
+		OpeningFee:  openingFee,
+		Cluster:     workload.Cluster{NoFallbacks: p.Seed%3 == 0},
+		Faults:      p.Schedule().Faults,
 	}
 }
 

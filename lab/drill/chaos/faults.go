@@ -65,7 +65,7 @@ func (p Plan) Schedule() (s Schedule) {
 	newTrack(workload.Sequencer, (*track).censor)
 
 	// The sequencer gets time to come back first, so that it goes with confirmations that it has not posted.
-	s.Down = max(p.Duration(), sequencer.last+p.pace(longestWait))
+	s.Down = max(p.Duration(), sequencer.last+p.stretch(longestWait))
 	sequencer.now = s.Down
 	sequencer.do(pick(sequencer.Rand, interruptions...), sequencer.role)
 	s.Back = s.Down + p.Duration()/3
@@ -158,9 +158,11 @@ func (t *track) heal() {
 
 func (t *track) reorg() {
 	t.add(workload.Fault{
-		Do: workload.Reorg, Target: t.role, Orphans: pick(t.Rand, "remine", "shuffle", "drop"),
-		Depth:  pick(t.Rand, protocol.MaxReorgDepth, 1+protocol.Height(t.Uint64N(uint64(protocol.MaxReorgDepth)))),
-		Growth: pick(t.Rand, 0, protocol.Height(t.Uint64N(uint64(protocol.MaxReorgGrowth)+1))),
+		Do:      workload.Reorg,
+		Target:  t.role,
+		Orphans: pick(t.Rand, "remine", "shuffle", "drop"),
+		Depth:   pick(t.Rand, protocol.MaxReorgDepth, 1+protocol.Height(t.Uint64N(uint64(protocol.MaxReorgDepth)))),
+		Growth:  pick(t.Rand, 0, protocol.Height(t.Uint64N(uint64(protocol.MaxReorgGrowth)+1))),
 	})
 	if t.IntN(3) == 0 {
 		t.reorg()
@@ -199,11 +201,11 @@ func (t *track) add(fault workload.Fault) {
 }
 
 func (t *track) wait() {
-	t.now += t.pace(time.Duration(float64(shortestWait) * math.Pow(float64(longestWait/shortestWait), t.Float64())))
+	t.now += t.stretch(time.Duration(float64(shortestWait) * math.Pow(float64(longestWait/shortestWait), t.Float64())))
 }
 
 // rest is the gap between episodes: usually, but not always, time to recover.
-func (t *track) rest() { t.now += t.pace(time.Duration(t.Int64N(int64(2 * longestWait)))) }
+func (t *track) rest() { t.now += t.stretch(time.Duration(t.Int64N(int64(2 * longestWait)))) }
 
 func (t *track) node() string {
 	return fmt.Sprint(t.role, ":", t.IntN(workload.Cluster{}.Count(t.role)))

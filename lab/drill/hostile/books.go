@@ -47,8 +47,14 @@ func (h *attackRun) encode(o order) []byte { return o.Encode(h.genesis.Chain) }
 
 func (o order) op() protocol.Op {
 	return protocol.Op{
-		Kind: o.Kind, From: o.from, To: o.to, Recipient: o.To,
-		Amount: o.Amount, Nonce: o.Nonce, Expiry: o.Expiry, Signature: o.Signature,
+		Kind:      o.Kind,
+		From:      o.from,
+		To:        o.to,
+		Recipient: o.To,
+		Amount:    o.Amount,
+		Nonce:     o.Nonce,
+		Expiry:    o.Expiry,
+		Signature: o.Signature,
 	}
 }
 

@@ -82,12 +82,12 @@ func (b *backlog) outage(requests int) {
 	defer gate.Close()
 	_, err := gate.Tap(b.ctx, b.encode(b.people.dust(0)))
 	b.check("the tap before the outage", err)
-	b.awaitRecord("the first batch", b.pace.tip().Height+recoveryTimeout, func(r *record) bool {
+	b.awaitRecord("the first batch", b.headers.tip().Height+recoveryTimeout, func(r *record) bool {
 		return r.blocks[r.height()].Inbox.Batch.Number > 0
 	})
 	_, err = b.net.Do(b.ctx, "kill", "operator")
 	b.check("killing the operator", err)
-	b.report.Died = b.pace.tip()
+	b.report.Died = b.headers.tip()
 	b.say("block %d: the operator is dead", b.report.Died.Height)
 
 	flooding, stop := context.WithCancel(b.ctx)
@@ -95,7 +95,7 @@ func (b *backlog) outage(requests int) {
 	b.launch(flooding, overfill(Forced, b.params.Space.Forced, b.forcedRequest), b.takeAddresses(2))
 	b.launch(flooding, b.cheats(requests), b.takeAddresses(1))
 	for done := 0; done < requests && b.going(); {
-		b.awaitRecord("more forced requests", b.pace.tip().Height+timeout, func(r *record) bool {
+		b.awaitRecord("more forced requests", b.headers.tip().Height+timeout, func(r *record) bool {
 			before := done
 			done = r.total(Forced)
 			return done > before
@@ -111,7 +111,7 @@ func (b *backlog) cheats(requests int) *flood {
 	cheats := b.tappers / 2
 	var made atomic.Int64
 	return &flood{name: "the cheats' burns", perBlock: cheats, burst: cheats, persistent: true, page: func(_, count int) (txs [][]byte) {
-		due := int64(min(cheats, int(b.pace.tip().Queue.Length)*cheats/requests))
+		due := int64(min(cheats, int(b.headers.tip().Queue.Length)*cheats/requests))
 		for cheat := made.Load(); cheat < due && len(txs) < count; cheat = made.Load() {
 			if made.CompareAndSwap(cheat, cheat+1) {
 				rider := b.people.firstRider() + 2*int(cheat)
@@ -124,7 +124,7 @@ func (b *backlog) cheats(requests int) *flood {
 
 func (b *backlog) recovery() {
 	report := &b.report
-	report.Returned = b.pace.tip()
+	report.Returned = b.headers.tip()
 	b.say("block %d: the operator starts, with %d entries waiting", report.Returned.Height, report.Returned.Queue.Length-report.Returned.Inbox.Processed)
 	started := time.Now()
 	tapping, stop := context.WithCancel(b.ctx)
@@ -161,7 +161,7 @@ func (b *backlog) recovery() {
 	b.awaitRecord("the batches to be posted again", reorg.Height+recoveryTimeout, func(r *record) bool {
 		return slices.ContainsFunc(r.blocks[reorg.Height:], func(b Block) bool { return b.BatchOps > 0 })
 	})
-	b.awaitHeight(b.pace.tip().Height + tapsAfterReorg)
+	b.awaitHeight(b.headers.tip().Height + tapsAfterReorg)
 }
 
 // reorgBehindItsBack keeps the sequencer still until a fallback is on the new fork. The two
@@ -207,11 +207,11 @@ func (b *backlog) answered(encoded []byte, verdict error, after time.Duration) {
 // follower, which has only the base chain to go by, what became of each.
 func (b *backlog) audit() {
 	b.say("waiting for %d confirmed taps to be final", len(b.confirmed))
-	b.awaitHeight(b.pace.tip().Height + protocol.FinalityDepth)
+	b.awaitHeight(b.headers.tip().Height + protocol.FinalityDepth)
 	follower := client.NewFollower(b.net.File().Followers)
 	defer follower.Close()
 	open := b.confirmed
-	for limit := b.pace.tip().Height + timeout; len(open) > 0 && b.going(); {
+	for limit := b.headers.tip().Height + timeout; len(open) > 0 && b.going(); {
 		status, err := follower.Status(b.ctx, open...)
 		if err != nil {
 			b.check("asking a follower about the taps", err)
@@ -230,7 +230,7 @@ func (b *backlog) audit() {
 			return
 		}
 		if len(open) > 0 {
-			b.awaitHeight(b.pace.tip().Height + tapsAfterReorg)
+			b.awaitHeight(b.headers.tip().Height + tapsAfterReorg)
 		}
 	}
 }

@@ -54,7 +54,7 @@ func (w *world) forcedRequest(n int) []byte {
 // account can have only one on its way, so this lane cannot be kept full for ever.
 func (w *world) floodExits(ctx context.Context, addresses []netip.Addr) {
 	exits := overfill(Exits, w.params.Space.Exits, func(n int) []byte {
-		exit := protocol.NewExit(w.chain, w.people.signer(n%w.people.botnet), w.pace.tip().Height)
+		exit := protocol.NewExit(w.chain, w.people.signer(n%w.people.botnet), w.headers.tip().Height)
 		return exit.Encode(w.chain)
 	})
 	exits.persistent = true
@@ -90,7 +90,7 @@ func (w *world) floodForgedExits(ctx context.Context) {
 				Kind:      protocol.KindExit,
 				From:      victim,
 				To:        victim,
-				Expiry:    w.pace.tip().Height + protocol.ExitLifetime,
+				Expiry:    w.headers.tip().Height + protocol.ExitLifetime,
 				Signature: signature,
 			}
 			return forgery.Encode(w.chain)
@@ -109,7 +109,7 @@ func (w *world) floodFallbacks(ctx context.Context, addresses []netip.Addr) {
 		perBlock: poolBlocks * share,
 		burst:    poolBlocks * share,
 		page: each(func(n int) []byte {
-			clock := w.params.Overdue(w.pace.tip().Height) + margin + protocol.Height(n%waiting)
+			clock := w.params.Overdue(w.headers.tip().Height) + margin + protocol.Height(n%waiting)
 			return protocol.NewFallback(w.chain, clock).Encoded
 		}),
 	}, addresses)

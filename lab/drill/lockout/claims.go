@@ -57,7 +57,7 @@ func (c *claimer) follow(ctx context.Context) {
 	w := c.w
 	bases := w.clientsAt(observerAddresses(2))
 	for {
-		tip := w.pace.await(ctx, func(tip *protocol.Header) bool { return int(tip.Settled.Burns) > c.size })
+		tip := w.headers.await(ctx, func(tip *protocol.Header) bool { return int(tip.Settled.Burns) > c.size })
 		var fresh []protocol.Burn
 		for missing := int(tip.Settled.Burns) - c.size; len(fresh) < missing; {
 			burns, err := bases.next().BurnLog(ctx, protocol.BurnIndex(c.size+len(fresh)), missing-len(fresh))
@@ -120,7 +120,7 @@ func (c *claimer) page(_, count int) [][]byte {
 func (c *claimer) choose(count int) (indexes []int) {
 	c.cursors.Lock()
 	defer c.cursors.Unlock()
-	if fork := c.w.pace.tip().Fork; fork != c.fork {
+	if fork := c.w.headers.tip().Fork; fork != c.fork {
 		c.fork = fork
 		c.nextOther = max(0, c.nextOther-c.replayLength())
 	}

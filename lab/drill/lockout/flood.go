@@ -73,7 +73,7 @@ func each(tx func(n int) []byte) func(n, count int) [][]byte {
 func (w *world) launch(ctx context.Context, f *flood, addresses []netip.Addr) {
 	f.answers = map[protocol.Code]int{}
 	f.allowance = f.burst
-	f.height = w.pace.tip().Height
+	f.height = w.headers.tip().Height
 	w.floods = append(w.floods, f)
 	for i, address := range addresses {
 		caller := w.callerAt(address, i)
@@ -87,19 +87,19 @@ func (w *world) launch(ctx context.Context, f *flood, addresses []netip.Addr) {
 
 func (w *world) pour(ctx context.Context, f *flood, stub kestrelv1.BaseServiceClient) {
 	for ctx.Err() == nil {
-		tip := w.pace.tip()
+		tip := w.headers.tip()
 		var txs [][]byte
 		if n, count := f.take(tip.Height); count > 0 {
 			txs = f.page(n, count)
 			f.giveBack(count - len(txs))
 		}
 		if len(txs) == 0 {
-			w.pace.next(ctx, &tip)
+			w.headers.next(ctx, &tip)
 			continue
 		}
 		for txs = f.send(ctx, stub, txs); len(txs) > 0; txs = f.send(ctx, stub, txs) {
-			tip = w.pace.tip()
-			w.pace.next(ctx, &tip) // only a block makes room
+			tip = w.headers.tip()
+			w.headers.next(ctx, &tip) // only a block makes room
 		}
 	}
 }

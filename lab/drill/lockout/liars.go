@@ -43,7 +43,7 @@ func (w *world) startLiars() *liars {
 	return l
 }
 
-func (l *liars) height() uint64 { return uint64(l.w.pace.tip().Height + protocol.ExitLifetime) }
+func (l *liars) height() uint64 { return uint64(l.w.headers.tip().Height + protocol.ExitLifetime) }
 
 func (l *liars) GetTerms(context.Context, *kestrelv1.GetTermsRequest) (*kestrelv1.GetTermsResponse, error) {
 	return &kestrelv1.GetTermsResponse{Chain: l.w.chain.String(), Params: l.w.params.Append(nil), Height: l.height()}, nil

@@ -101,7 +101,7 @@ func (l *lockout) play() {
 	if !l.going() {
 		return
 	}
-	l.report.Began = l.pace.tip().Height
+	l.report.Began = l.headers.tip().Height
 	l.say("block %d: %d riders begin to leave", l.report.Began, l.people.victims)
 	l.victims.leave(l.liars)
 
@@ -124,7 +124,7 @@ func (l *lockout) play() {
 	l.awaitRecord("every victim to be paid", limit, func(r *record) bool { return r.victimsPaid() == l.people.victims })
 
 	stopAttack()
-	l.report.Ended = l.pace.tip().Height
+	l.report.Ended = l.headers.tip().Height
 	if !l.going() {
 		return
 	}
@@ -141,7 +141,7 @@ func (l *lockout) play() {
 
 // awaitFull waits for a new block in which a lane is full.
 func (w *world) awaitFull(lane Lane) {
-	tip := w.pace.tip().Height
+	tip := w.headers.tip().Height
 	w.awaitRecord("a block full of "+lane.String(), tip+timeout, func(r *record) bool {
 		return slices.ContainsFunc(r.blocks, func(b Block) bool { return b.Height > tip && b.Full(lane) })
 	})

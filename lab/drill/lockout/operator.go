@@ -78,13 +78,13 @@ func (o *operator) run(ctx context.Context) {
 	w := o.w
 	// A tenth more than can be claimed, so that claims wait in the pool.
 	dustPerBlock := int(w.params.Space.Claims + w.params.Space.Claims/10)
-	for tip := w.pace.tip(); ctx.Err() == nil; {
+	for tip := w.headers.tip(); ctx.Err() == nil; {
 		o.followInbox(&tip)
 		if clock, valid := o.clock(&tip); valid {
 			o.post(ctx, clock)
 		}
 		previous := tip.Height
-		tip = w.pace.next(ctx, &tip)
+		tip = w.headers.next(ctx, &tip)
 		o.dustOwed += dustPerBlock * int(tip.Height.Minus(previous))
 	}
 }

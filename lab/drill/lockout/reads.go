@@ -150,7 +150,7 @@ func (w *world) floodReads(ctx context.Context) *readers {
 func (r *readers) repeat(ctx context.Context, caller caller, read read, counter *readCounter, receive func(context.Context, io.Reader) int64) {
 	defer caller.CloseIdleConnections()
 	for await.Sleep(ctx, r.pause) {
-		tip := r.w.pace.tip()
+		tip := r.w.headers.tip()
 		request, err := newReadRequest(ctx, caller.url, read, read.request(r.w, &tip))
 		if err != nil {
 			r.w.check("making a read", err)

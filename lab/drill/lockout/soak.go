@@ -90,7 +90,7 @@ func SoakHonest(ctx context.Context, config Config, pairs int) (*SoakReport, err
 
 		// However slowly it goes, it goes on while each stretch of blocks brings progress.
 		for done := 0; done < 2*pairs && w.going(); {
-			w.awaitRecord("more top-ups or claims", w.pace.tip().Height+timeout, func(r *record) bool {
+			w.awaitRecord("more top-ups or claims", w.headers.tip().Height+timeout, func(r *record) bool {
 				before := done
 				done = r.total(Deposits) + r.total(Claims)
 				return done > before

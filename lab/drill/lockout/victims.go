@@ -110,7 +110,7 @@ func (v *victims) leave(liars *liars) {
 		v.running.Go(func() {
 			defer v.done.Add(1)
 			await.Sleep(w.ctx, arrivalBlocks*w.BlockTime*time.Duration(victim)/time.Duration(w.people.victims))
-			v.started[victim] = w.pace.tip().Height
+			v.started[victim] = w.headers.tip().Height
 			if victim < commandLineVictims {
 				v.errs[victim] = v.runCommand(victim, liars)
 			} else {

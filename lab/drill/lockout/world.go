@@ -106,10 +106,10 @@ type world struct {
 	base      *client.Base
 	baseRoots *x509.CertPool
 
-	pace   *pace
-	record *record
-	memory *watchdog
-	floods []*flood
+	headers *tipFollower
+	record  *record
+	memory  *watchdog
+	floods  []*flood
 	// addressesTaken counts the attackers' addresses that have a use.
 	addressesTaken int
 
@@ -162,7 +162,7 @@ func newWorld(ctx context.Context, config Config, cast cast, diskBytes float64) 
 	w.base = client.NewBase(w.net.File().BaseAPIs(), client.WithToken(token))
 	w.baseRoots = w.net.File().Roots(deploy.Base)
 	w.ctx, w.stop = context.WithCancelCause(ctx)
-	w.pace = newPace()
+	w.headers = newTipFollower()
 	w.record = newRecord(&w.params, w.people)
 	w.memory = newWatchdog(w)
 	return w, nil
@@ -195,7 +195,7 @@ func (w *world) finish() Run {
 		Accounts: w.people.total(),
 		Limits:   w.Memory,
 		Blocks:   w.record.blocks,
-		Gaps:     w.pace.gaps,
+		Gaps:     w.headers.gaps,
 		Memory:   w.memory.nodes,
 		Usage:    w.net.Usage(),
 	}
@@ -212,9 +212,9 @@ func (w *world) finish() Run {
 
 func (w *world) reportProgress() {
 	for await.Sleep(w.ctx, progressInterval) {
-		tip := w.pace.tip()
+		tip := w.headers.tip()
 		w.say("%s; %d entries wait; longest gap %.2f s; %s",
-			w.record.latest(), tip.Queue.Length-tip.Inbox.Processed, w.pace.takeLongest().Seconds(), w.memory.latest())
+			w.record.latest(), tip.Queue.Length-tip.Inbox.Processed, w.headers.takeLongest().Seconds(), w.memory.latest())
 	}
 }
 
@@ -237,7 +237,7 @@ func (w *world) check(doing string, err error) {
 
 // awaitHeight returns once the chain is that high, or the run has ended.
 func (w *world) awaitHeight(height protocol.Height) {
-	w.pace.await(w.ctx, func(tip *protocol.Header) bool { return tip.Height >= height })
+	w.headers.await(w.ctx, func(tip *protocol.Header) bool { return tip.Height >= height })
 }
 
 // awaitRecord returns once done is true of the blocks that have been read. It
@@ -254,7 +254,7 @@ func (w *world) awaitRecord(what string, limit protocol.Height, done func(*recor
 		if height > limit {
 			w.fail("by block %d, the drill was still waiting for %s", height, what)
 		}
-		if w.pace.tip().Height > height+timeout {
+		if w.headers.tip().Height > height+timeout {
 			w.fail("the drill could not read the blocks after %d", height)
 		}
 		await.Sleep(w.ctx, w.BlockTime/10)

@@ -22,8 +22,8 @@ type Gap struct {
 	Reorg bool
 }
 
-// pace follows the tip by headers alone, so it is not held up by full blocks.
-type pace struct {
+// tipFollower follows the tip by headers alone, so it is not held up by full blocks.
+type tipFollower struct {
 	mu      sync.Mutex
 	header  protocol.Header
 	changed chan struct{} // closed and replaced with each header
@@ -31,16 +31,16 @@ type pace struct {
 	longest time.Duration
 }
 
-func newPace() *pace { return &pace{changed: make(chan struct{})} }
+func newTipFollower() *tipFollower { return &tipFollower{changed: make(chan struct{})} }
 
-func (p *pace) tip() protocol.Header {
+func (p *tipFollower) tip() protocol.Header {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.header
 }
 
 // await returns the first tip of which done is true, or any if ctx has ended.
-func (p *pace) await(ctx context.Context, done func(*protocol.Header) bool) protocol.Header {
+func (p *tipFollower) await(ctx context.Context, done func(*protocol.Header) bool) protocol.Header {
 	for {
 		p.mu.Lock()
 		tip := p.header
@@ -58,12 +58,12 @@ func (p *pace) await(ctx context.Context, done func(*protocol.Header) bool) prot
 }
 
 // next returns the first tip that is newer than the given one.
-func (p *pace) next(ctx context.Context, after *protocol.Header) protocol.Header {
+func (p *tipFollower) next(ctx context.Context, after *protocol.Header) protocol.Header {
 	return p.await(ctx, func(tip *protocol.Header) bool { return tip.Height != after.Height || tip.Fork != after.Fork })
 }
 
 // takeLongest returns the longest gap since it was last called.
-func (p *pace) takeLongest() time.Duration {
+func (p *tipFollower) takeLongest() time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	longest := p.longest
@@ -87,7 +87,7 @@ func (w *world) followHeaders() {
 		stalled.Reset(stallTime)
 		header := event.Block.Header
 		now := time.Now()
-		p := w.pace
+		p := w.headers
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		if header.Height > mined.Height {

@@ -6,9 +6,9 @@ import (
 	"github.com/kestrel-transit/kestrel/lab/bench/workload"
 )
 
-func TestLanesDivideAShareAndKeepWhatMustStayInOrder(t *testing.T) {
+func TestShardsDivideAShareAndKeepWhatMustStayInOrder(t *testing.T) {
 	w := new(workload.Workload)
-	for i := range uint32(10 * tapsPerLane) {
+	for i := range uint32(10 * tapsPerShard) {
 		row := workload.Row{AtUs: int64(i), Kind: workload.Pay, Gate: i % 101, From: i % 7}
 		switch i % 10 {
 		case 3:
@@ -20,32 +20,32 @@ func TestLanesDivideAShareAndKeepWhatMustStayInOrder(t *testing.T) {
 		w.Rows = append(w.Rows, row)
 	}
 	share := Share{Index: 1, Of: 2}
-	lanes := lanesOf(w, share)
-	if len(lanes) != 5 {
-		t.Fatalf("four and a half lanes' worth of taps got %d", len(lanes))
+	shards := shardsOf(w, share)
+	if len(shards) != 5 {
+		t.Fatalf("four and a half shards' worth of taps got %d", len(shards))
 	}
-	laneOf := map[uint32]uint32{} // by the gate of the original
+	shardOf := map[uint32]uint32{} // by the gate of the original
 	for row := range w.Rows {
 		var holders []uint32
-		for _, l := range lanes {
+		for _, l := range shards {
 			if l.has(row) {
 				holders = append(holders, l.index)
 			}
 		}
 		if len(holders) > 1 || (len(holders) == 1) != share.Plays(w, row) {
-			t.Fatalf("row %d is in the lanes %v", row, holders)
+			t.Fatalf("row %d is in the shards %v", row, holders)
 		}
 		for _, holder := range holders {
 			gate := w.Rows[w.Original(row)].Gate
-			want, known := laneOf[gate]
+			want, known := shardOf[gate]
 			if !w.Rows[row].Kind.AtGate() {
 				want = 0
 			} else if !known {
 				want = holder
-				laneOf[gate] = holder
+				shardOf[gate] = holder
 			}
 			if holder != want {
-				t.Fatalf("row %d is in lane %d, and the rows before it in lane %d", row, holder, want)
+				t.Fatalf("row %d is in shard %d, and the rows before it in shard %d", row, holder, want)
 			}
 		}
 	}

@@ -1,0 +1,46 @@
+package bench
+
+import (
+	"time"
+
+	"github.com/kestrel-transit/kestrel/lab/bench/workload"
+)
+
+const (
+	// tapsPerShard is what one goroutine is given to send in a second. That is a sixth of a core,
+	// so it soon catches up after it has had to wait for one.
+	tapsPerShard = 40_000
+	maxShards    = 8
+)
+
+// shard is the rows of a share that one goroutine sends, in their order. Gates are dealt
+// out in turn, a resend or readmit stays with its original, and all other rows are in the first shard.
+type shard struct {
+	workload  *workload.Workload
+	share     Share
+	index, of uint32
+}
+
+// shardsOf divides a share into as few shards as its average rate allows.
+func shardsOf(w *workload.Workload, share Share) []shard {
+	taps := 0
+	for row := range w.Rows {
+		if w.Rows[row].Kind.AtGate() && share.Plays(w, row) {
+			taps++
+		}
+	}
+	rate := int(float64(taps) / max(w.Span(), time.Second).Seconds())
+	shards := make([]shard, min(1+rate/tapsPerShard, maxShards))
+	for i := range shards {
+		shards[i] = shard{workload: w, share: share, index: uint32(i), of: uint32(len(shards))}
+	}
+	return shards
+}
+
+func (l shard) has(row int) bool {
+	var turn uint32
+	if w := l.workload; w.Rows[row].Kind.AtGate() {
+		turn = w.Rows[w.Original(row)].Gate / max(l.share.Of, 1)
+	}
+	return turn%l.of == l.index && l.share.Plays(l.workload, row)
+}
