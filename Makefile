@@ -12,7 +12,7 @@ WEB_TOOLS := web/node_modules/.package-lock.json
 TESTFLAGS ?=
 FUZZTIME ?= 10s
 
-.PHONY: build quick check-deploy web test test-go test-web lint generate fuzz planted
+.PHONY: build quick check-deploy web test test-go test-web test-checker lint generate fuzz planted
 
 # Without cgo the cache of a base node's index is on Go's heap, where the memory limit counts it (journal/decisions/059).
 build:
@@ -37,7 +37,7 @@ LONG_SEARCHES := TestRandomHistories|TestEveryInterleaving|TestTheWayOutStaysOpe
 quick:
 	go test -short -p 4 -skip '$(LONG_SEARCHES)' $(TESTFLAGS) $(QUICK)
 
-test: test-go test-web
+test: test-go test-web test-checker
 
 # The timeout allows for two cores, where clusters take turns.
 test-go:
@@ -46,6 +46,10 @@ test-go:
 # Fails if web/dist is stale. Uses the system's Chromium, or else one that npm installs.
 test-web: $(WEB_TOOLS)
 	cd web && npm run check && npm test
+
+# The independent checker: its self-test, and its verdict on a run with faults. Needs Python 3.10 and no package.
+test-checker: build
+	python3 -B lab/checker/test.py bin/kestrel-lab
 
 # Vet's findings go to standard error. Its standard output is empty, and Go 1.26
 # complains at length if that is a file which make has opened for appending.

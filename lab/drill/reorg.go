@@ -322,7 +322,8 @@ func (l *batchLog) add(block *protocol.Block) {
 	defer l.mu.Unlock()
 	for _, tx := range block.Txs {
 		if tx.Batch != nil {
-			l.ids, l.requests[uint64(tx.BatchRef().Number)] = append(l.ids, tx.ID), tx.Batch.Shape.Requests
+			l.ids = append(l.ids, tx.ID)
+			l.requests[uint64(tx.BatchRef().Number)] = tx.Batch.Shape.Requests
 		}
 	}
 }

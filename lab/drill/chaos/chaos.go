@@ -46,7 +46,9 @@ type Plan struct {
 }
 
 // stretch lengthens a time for a large chain, whose nodes take longer to come back.
-func (p Plan) stretch(d time.Duration) time.Duration { return d * time.Duration(1+p.Accounts/1_000_000) }
+func (p Plan) stretch(d time.Duration) time.Duration {
+	return d * time.Duration(1+p.Accounts/1_000_000)
+}
 
 // Duration returns for how long the faults of the first act begin.
 func (p Plan) Duration() time.Duration { return p.stretch(30 * time.Second) }
