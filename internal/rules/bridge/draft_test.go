@@ -204,3 +204,26 @@ func TestAProofAgainstTheLatestBurnRootNeverExpires(t *testing.T) {
 		t.Errorf("it expires after block %d", expiry)
 	}
 }
+
+func TestReplayRefusesATransactionThatTheHeaderLeavesOut(t *testing.T) {
+	w := scenario.NewWorld(scenario.Genesis())
+	parent := w.Bridge()
+	mine(t, w)
+	block := *w.Tip().Block
+	block.Txs = []*protocol.Tx{request(w, protocol.KindTransfer, scenario.Bob, scenario.Alice, 0)}
+	if err := parent.Replay(&block); !errors.Is(err, bridge.ErrBroken) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestTheBridgeForgetsTheQueueOnceItIsSettled(t *testing.T) {
+	w := scenario.NewWorld(scenario.Genesis(scenario.Scaled(1, 1)))
+	var sizes []int
+	for nonce := range protocol.Nonce(40) {
+		mine(t, w, deposit(w, nonce))
+		sizes = append(sizes, len(codec.Encode(w.Chain.Tip().Write)))
+	}
+	if sizes[39] != sizes[19] {
+		t.Errorf("under a steady load its size goes %v", sizes)
+	}
+}

@@ -60,3 +60,64 @@ func TestNoBlockIsMadeOnAMissingOrInsolventSettlement(t *testing.T) {
 		}
 	}
 }
+
+func (c *testChain) batch(parent protocol.BatchRef) *protocol.Tx {
+	builder := protocol.NewBatchBuilder(0)
+	builder.Add(&protocol.Op{Kind: protocol.KindBurn})
+	return builder.Seal(c.genesis.Chain, protocol.NewSigner([32]byte{}), parent, protocol.QueueMark{})
+}
+
+func TestABatchWaitsForItsParentAndForRoom(t *testing.T) {
+	c := newTestChain(t, 1, shares(8))
+	parent := c.batch(protocol.BatchRef{})
+	child := c.batch(parent.BatchRef())
+	c.Submit(child)
+	if results := c.mine(t).Results; len(results) > 0 {
+		t.Fatalf("a batch that overtook its parent gets %+v", results)
+	}
+	c.Submit(parent)
+	for _, want := range []*protocol.Tx{parent, child} {
+		var announced protocol.Height
+		update, err := c.MineAndAnnounce(0, len(want.Encoded), c.settled, func() { announced = c.height() })
+		if err != nil || !slices.Equal(update.Added[0].Txs, []*protocol.Tx{want}) || announced != c.height() {
+			t.Fatalf("with room for one batch, block %d gives %+v and announces block %d: %v", c.height(), update.Results, announced, err)
+		}
+	}
+}
+
+// A node keeps only the settlements that it has yet to record.
+func TestAReorgAsksOnlyForNewSettlements(t *testing.T) {
+	c := newTestChain(t, 1, shares(8))
+	for c.height() < 2*protocol.FinalityDepth {
+		c.mine(t)
+	}
+	recorded := c.Tip().Head().Settled.Height
+	_, err := c.Reorg(&Reorg{Depth: 3, Growth: 1}, 0, func(height protocol.Height) (protocol.Commitment, error) {
+		if height <= recorded {
+			t.Errorf("it asks again for block %d", height)
+		}
+		return c.settled(height)
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := c.CheckReorg(&Reorg{Depth: 1, Orphans: Drop + 1}); !errors.Is(err, protocol.BadReorg) {
+		t.Errorf("an unknown way to treat orphans gets %v", err)
+	}
+}
+
+func TestAReorgThatDropsAnExitGivesBackItsTurn(t *testing.T) {
+	c := newTestChain(t, 1, shares(8))
+	exit := c.exit(0, c.height())
+	c.Submit(exit)
+	c.mine(t)
+	if _, err := c.Reorg(&Reorg{Depth: 1, Orphans: Drop}, 0, c.settled); err != nil {
+		t.Fatal(err)
+	}
+	if activity := c.Tip().ActivityAt(0); activity != (bridge.Activity{}) {
+		t.Errorf("the account still has %+v", activity)
+	}
+	if result, waiting, _ := c.Submit(exit); !waiting {
+		t.Errorf("the same exit gets %+v", result)
+	}
+}
