@@ -240,7 +240,7 @@ func (f *follower) fetchProvisional(ctx context.Context, dir string) (*store, er
 		return nil, fmt.Errorf("creating the checkpoint sync's directory: %w", err)
 	}
 	fresh := newStore(dir, f.log)
-	fresh.history, err = history.Open(disk.Dir(dir), nil)
+	fresh.history, err = history.Open(fresh.dir, nil)
 	if err != nil {
 		return nil, fmt.Errorf("creating a history for the checkpoint sync: %w", err)
 	}

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/disk"
@@ -25,7 +23,7 @@ const (
 type store struct {
 	core    *Core
 	history *history.History
-	path    string // of the checkpoint
+	dir     disk.FS
 	log     *slog.Logger
 
 	restorable   bool // it was loaded from a checkpoint, or saveNow has written one
@@ -37,7 +35,7 @@ type store struct {
 }
 
 func newStore(dir string, log *slog.Logger) *store {
-	return &store{path: filepath.Join(dir, checkpointFile), log: log, saved: time.Now()}
+	return &store{dir: disk.Dir(dir), log: log, saved: time.Now()}
 }
 
 // openStore loads a directory, or fails with history.ErrDamaged. To rebuild is to
@@ -45,11 +43,11 @@ func newStore(dir string, log *slog.Logger) *store {
 func openStore(dir string, genesis *account.Genesis, rebuild bool, run parallel.Runner, log *slog.Logger) (*store, error) {
 	s := newStore(dir, log)
 	if rebuild {
-		if err := errors.Join(os.RemoveAll(s.path), disk.SyncDir(dir)); err != nil {
+		if err := errors.Join(s.dir.RemoveAll(checkpointFile), s.dir.Sync()); err != nil {
 			return nil, fmt.Errorf("removing the checkpoint, to rebuild: %w", err)
 		}
 	}
-	from, err := loadCheckpoint(s.path, genesis)
+	from, err := loadCheckpoint(s.dir, genesis)
 	if err != nil {
 		return nil, err
 	}
@@ -58,7 +56,7 @@ func openStore(dir string, genesis *account.Genesis, rebuild bool, run parallel.
 		snapshot = from.History
 		s.restorable = true
 	}
-	s.history, err = history.Open(disk.Dir(dir), snapshot)
+	s.history, err = history.Open(s.dir, snapshot)
 	if err != nil {
 		return nil, fmt.Errorf("opening the history in %s: %w", dir, err)
 	}
@@ -70,8 +68,8 @@ func openStore(dir string, genesis *account.Genesis, rebuild bool, run parallel.
 }
 
 // loadCheckpoint returns nil if there is no such file.
-func loadCheckpoint(path string, genesis *account.Genesis) (*Checkpoint, error) {
-	file, err := os.Open(path)
+func loadCheckpoint(dir disk.FS, genesis *account.Genesis) (*Checkpoint, error) {
+	file, err := dir.Open(checkpointFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
@@ -79,11 +77,11 @@ func loadCheckpoint(path string, genesis *account.Genesis) (*Checkpoint, error) 
 		return nil, errors.Join(history.ErrDamaged, err)
 	}
 	defer file.Close()
-	info, err := file.Stat()
+	size, err := file.Size()
 	if err != nil {
 		return nil, errors.Join(history.ErrDamaged, err)
 	}
-	return ReadCheckpoint(file, info.Size(), genesis)
+	return ReadCheckpoint(file, size, genesis)
 }
 
 // saveIfDue starts a save in the background, and reports the failure of an earlier one.
@@ -134,7 +132,7 @@ func (s *store) save(checkpoint *Checkpoint, unthrottle <-chan struct{}) error {
 	}
 	s.log.Debug("saving a checkpoint", "height", checkpoint.finalHeader.Height)
 	throttle := disk.Throttle{Speed: disk.QuarterSpeed, Unthrottle: unthrottle}
-	return disk.Replace(disk.Dir(filepath.Dir(s.path)), checkpointFile, throttle, checkpoint.Write)
+	return disk.Replace(s.dir, checkpointFile, throttle, checkpoint.Write)
 }
 
 func (s *store) wait() (err error) {

@@ -95,7 +95,8 @@ func (a *Audit) run(ctx context.Context) (report Report, err error) {
 		from, err = a.fromBase(ctx)
 	} else {
 		var handle *os.File
-		if handle, err = os.Open(a.File); err == nil {
+		handle, err = os.Open(a.File)
+		if err == nil {
 			defer handle.Close()
 			from, err = a.fromFile(handle)
 		}
