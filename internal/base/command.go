@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/base/basepb"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
+	"github.com/kestrel-transit/kestrel/internal/kit/versioned"
 	"github.com/kestrel-transit/kestrel/internal/rules/chain"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -67,7 +68,7 @@ func (c submitCommand) encode() []byte {
 			CheckedHeight: uint64(call.checked),
 		})
 	}
-	return marshal(&basepb.Command{Version: commandVersion, Kind: &basepb.Command_Submit{Submit: submit}})
+	return versioned.Marshal(&basepb.Command{Version: commandVersion, Kind: &basepb.Command_Submit{Submit: submit}})
 }
 
 func (c mineCommand) encode() []byte {
@@ -77,7 +78,7 @@ func (c mineCommand) encode() []byte {
 		TimeMs:     c.timeMs,
 		BatchBytes: c.batchBytes,
 	}
-	return marshal(&basepb.Command{Version: commandVersion, Kind: &basepb.Command_Mine{Mine: mine}})
+	return versioned.Marshal(&basepb.Command{Version: commandVersion, Kind: &basepb.Command_Mine{Mine: mine}})
 }
 
 func (c reorgCommand) encode() []byte {
@@ -94,7 +95,7 @@ func (c reorgCommand) encode() []byte {
 	for _, id := range c.order.Forget {
 		reorg.Forget = append(reorg.Forget, id[:])
 	}
-	return marshal(&basepb.Command{Version: commandVersion, Kind: &basepb.Command_Reorg{Reorg: reorg}})
+	return versioned.Marshal(&basepb.Command{Version: commandVersion, Kind: &basepb.Command_Reorg{Reorg: reorg}})
 }
 
 func encodeTxs(txs []*protocol.Tx) [][]byte {
@@ -111,7 +112,7 @@ func encodeTxs(txs []*protocol.Tx) [][]byte {
 // mempool or in a block would keep its whole command alive.
 func decodeCommand(encoded []byte, identity protocol.Hash, run parallel.Runner) (command, error) {
 	var message basepb.Command
-	err := unmarshal(encoded, &message, commandVersion)
+	err := versioned.Unmarshal(encoded, &message, commandVersion)
 	if err != nil {
 		return nil, err
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/base/basepb"
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
+	"github.com/kestrel-transit/kestrel/internal/kit/versioned"
 	"github.com/kestrel-transit/kestrel/internal/rules/chain"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -45,17 +46,17 @@ func TestACommandThatIsNotFullyUnderstoodHaltsTheNode(t *testing.T) {
 	submit := &basepb.Command_Submit{Submit: &basepb.Submit{Submissions: []*basepb.Submission{{}, extended}}}
 	mine := &basepb.Command_Mine{Mine: &basepb.Mine{}}
 	reorg := &basepb.Command_Reorg{Reorg: &basepb.Reorg{Id: []byte{1}}}
-	noKind := marshal(&basepb.Command{Version: commandVersion})
+	noKind := versioned.Marshal(&basepb.Command{Version: commandVersion})
 	for _, test := range []struct {
 		name    string
 		command []byte
 		reason  string
 	}{
-		{name: "a later version", command: marshal(&basepb.Command{Version: commandVersion + 1, Kind: mine}), reason: "knows only version"},
+		{name: "a later version", command: versioned.Marshal(&basepb.Command{Version: commandVersion + 1, Kind: mine}), reason: "knows only version"},
 		{name: "a new kind", command: append(bytes.Clone(noKind), futureField...), reason: "does not know"},
 		{name: "no kind", command: noKind, reason: "no kind"},
-		{name: "a new field deep inside", command: marshal(&basepb.Command{Version: commandVersion, Kind: submit}), reason: "does not know"},
-		{name: "a short hash", command: marshal(&basepb.Command{Version: commandVersion, Kind: reorg}), reason: "a hash has 1 bytes"},
+		{name: "a new field deep inside", command: versioned.Marshal(&basepb.Command{Version: commandVersion, Kind: submit}), reason: "does not know"},
+		{name: "a short hash", command: versioned.Marshal(&basepb.Command{Version: commandVersion, Kind: reorg}), reason: "a hash has 1 bytes"},
 		{name: "a Mine from before protobuf", command: []byte{2, 0, 0, 0, 0}, reason: "decoding a Command"},
 	} {
 		m := newLoneMachine(t)
@@ -69,7 +70,7 @@ func TestACommandThatIsNotFullyUnderstoodHaltsTheNode(t *testing.T) {
 
 func TestASnapshotOfAnotherVersionIsRefused(t *testing.T) {
 	m := newLoneMachine(t)
-	head := marshal(&basepb.SnapshotHead{Version: snapshotVersion + 1})
+	head := versioned.Marshal(&basepb.SnapshotHead{Version: snapshotVersion + 1})
 	err := m.Restore(bytes.NewReader(codec.Encode(func(w *codec.Writer) { w.Bytes(head) })))
 	if err == nil || !strings.Contains(err.Error(), "knows only version") {
 		t.Errorf("restoring gave %v", err)

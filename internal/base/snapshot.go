@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/internal/kit/bounded"
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
+	"github.com/kestrel-transit/kestrel/internal/kit/versioned"
 	"github.com/kestrel-transit/kestrel/internal/rules/account"
 	"github.com/kestrel-transit/kestrel/internal/rules/chain"
 	"github.com/kestrel-transit/kestrel/internal/rules/settlement"
@@ -80,7 +81,7 @@ func (c *capture) write(ctx context.Context, w *codec.Writer, settledSoFar <-cha
 	for i := range c.reorgs {
 		head.Reorgs = append(head.Reorgs, encodeReorgAnswer(&c.reorgs[i]))
 	}
-	w.Bytes(marshal(head))
+	w.Bytes(versioned.Marshal(head))
 	if err := c.paid.Write(w); err != nil {
 		return fmt.Errorf("copying the nullifiers: %w", err)
 	}
@@ -168,7 +169,7 @@ func readSnapshot(in io.Reader, genesis *account.Genesis, scratch nullifiers.Con
 
 func (s *snapshot) decodeHead(encoded []byte) error {
 	var head basepb.SnapshotHead
-	err := unmarshal(encoded, &head, snapshotVersion)
+	err := versioned.Unmarshal(encoded, &head, snapshotVersion)
 	if err != nil {
 		return err
 	}
@@ -226,13 +227,13 @@ func (s *settled) write(w *codec.Writer) {
 	for i := range s.commitments {
 		message.Commitments = append(message.Commitments, encodeCommitment(&s.commitments[i]))
 	}
-	w.Bytes(marshal(message))
+	w.Bytes(versioned.Marshal(message))
 }
 
 func readSettled(r *codec.Reader, genesis *account.Genesis) settled {
 	s := settled{checkpoint: settlement.ReadCheckpoint(r, genesis)}
 	var message basepb.Commitments
-	r.Fail(unmarshal(r.Bytes(), &message, snapshotVersion))
+	r.Fail(versioned.Unmarshal(r.Bytes(), &message, snapshotVersion))
 	if len(message.Commitments) == 0 {
 		r.Fail(errors.New("settlement has no results"))
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/internal/base/basepb"
+	"github.com/kestrel-transit/kestrel/internal/kit/versioned"
 	"github.com/kestrel-transit/kestrel/internal/rules/rollup"
 	"github.com/kestrel-transit/kestrel/internal/rules/settlement"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -38,14 +39,14 @@ func loadVerified(path string) verifiedRange {
 		return empty
 	}
 	var message basepb.VerifiedRange
-	if unmarshal(encoded, &message, verifiedVersion) != nil {
+	if versioned.Unmarshal(encoded, &message, verifiedVersion) != nil {
 		return empty
 	}
 	return verifiedRange{path: path, from: protocol.Height(message.From), to: protocol.Height(message.To)}
 }
 
 func (r *verifiedRange) encode() []byte {
-	encoded := marshal(&basepb.VerifiedRange{Version: verifiedVersion, From: uint64(r.from), To: uint64(r.to)})
+	encoded := versioned.Marshal(&basepb.VerifiedRange{Version: verifiedVersion, From: uint64(r.from), To: uint64(r.to)})
 	return binary.BigEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded))
 }
 
