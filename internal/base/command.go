@@ -114,7 +114,7 @@ func decodeCommand(encoded []byte, identity protocol.Hash, run parallel.Runner) 
 	var message basepb.Command
 	err := versioned.Unmarshal(encoded, &message, commandVersion)
 	if err != nil {
-		return nil, err
+		return nil, err // as it is: it names the message and what is wrong with it
 	}
 	switch kind := message.Kind.(type) {
 	case *basepb.Command_Submit:

@@ -171,7 +171,7 @@ func (s *snapshot) decodeHead(encoded []byte) error {
 	var head basepb.SnapshotHead
 	err := versioned.Unmarshal(encoded, &head, snapshotVersion)
 	if err != nil {
-		return err
+		return err // as it is: it names the message and what is wrong with it
 	}
 	s.repaidAt = head.GrowthRepaidAt
 	for _, message := range head.Reorgs {
