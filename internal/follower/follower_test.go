@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"io/fs"
 	"log"
 	"log/slog"
 	"math"
@@ -388,8 +389,8 @@ func TestAFollowerThatAnsweredFromACheckpointNeedsNoOtherAfterACrash(t *testing.
 	crashed := t.TempDir()
 	damaged := t.TempDir()
 	before := startIn(first, 1)
-	check(os.CopyFS(crashed, os.DirFS(first))) // with nothing that it would save on its way out
-	check(os.CopyFS(damaged, os.DirFS(first)))
+	copyAsIfCrashed(first, crashed) // with nothing that it would save on its way out
+	copyAsIfCrashed(first, damaged)
 	check(os.Truncate(filepath.Join(damaged, checkpointSyncDir, "receipts"), 0))
 	if answer := startIn(damaged, 1); answer.Final.GetBalance() != 507 {
 		t.Fatalf("with a damaged provisional Core, the account is %v", answer)
@@ -498,5 +499,28 @@ func TestBadInputGetsAStableCode(t *testing.T) {
 		if protocol.CodeOf(test.err) != test.want {
 			t.Errorf("%s gives %v, not %v", name, test.err, test.want)
 		}
+	}
+}
+
+// copyAsIfCrashed copies the directory of a follower that is running. The checkpoints go first, since
+// a real crash never leaves one ahead of its history. A file may be renamed or merged away meanwhile.
+func copyAsIfCrashed(from, to string) {
+	for _, checkpoints := range []bool{true, false} {
+		check(fs.WalkDir(os.DirFS(from), ".", func(path string, entry fs.DirEntry, err error) error {
+			if err != nil {
+				return err
+			}
+			if entry.IsDir() {
+				return os.MkdirAll(filepath.Join(to, path), 0o700)
+			}
+			if (entry.Name() == checkpointFile) != checkpoints {
+				return nil
+			}
+			content, err := os.ReadFile(filepath.Join(from, path))
+			if errors.Is(err, fs.ErrNotExist) {
+				return nil
+			}
+			return errors.Join(err, os.WriteFile(filepath.Join(to, path), content, 0o600))
+		}))
 	}
 }
