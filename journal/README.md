@@ -69,6 +69,14 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [080](decisions/080-what-a-page-trusts.md) | What may a page believe, and which nonce does a replacement take? |
 | [081](decisions/081-seed-on-the-phone.md) | Should a phone keep the seed? |
 | [082](decisions/082-key-access-without-the-operator.md) | How does a rider reach her key when the operator is gone? |
+| [084](decisions/084-how-is-the-restart-rule-tested-alone.md) | How is the restart rule tested alone? |
+| [086](decisions/086-one-file-system-interface.md) | Pebble's file-system interface, or our own? |
+| [087](decisions/087-pebble-for-the-history-index-at-a-million.md) | Could Pebble replace the follower's history index, at a million payments a second? |
+| [088](decisions/088-base-formats-and-receipt-turns.md) | Protobuf or flat encodings for a base node's commands and snapshots? |
+| [089](decisions/089-unreadable-sequencer-commands.md) | What does a sequencer replica do with a command that it cannot read? |
+| [092](decisions/092-one-rate-limiter.md) | How should a node share a rate among addresses? |
+| [093](decisions/093-plots.md) | gonum/plot or our own SVG for a drill's plots? |
+| [094](decisions/094-one-checker.md) | Which checks of the promises can be shared? |
 | [095](decisions/095-signature-scheme.md) | Which signature scheme, and which rule for verifying it? |
 | [096](decisions/096-state-tree.md) | Which tree commits to the accounts? |
 | [097](decisions/097-batch-encoding.md) | How is a payment encoded in a batch? |
