@@ -74,6 +74,8 @@ Each is titled by its question, and gives the problem, the options with their nu
 | [087](decisions/087-pebble-for-the-history-index-at-a-million.md) | Could Pebble replace the follower's history index, at a million payments a second? |
 | [088](decisions/088-base-formats-and-receipt-turns.md) | Protobuf or flat encodings for a base node's commands and snapshots? |
 | [089](decisions/089-unreadable-sequencer-commands.md) | What does a sequencer replica do with a command that it cannot read? |
+| [090](decisions/090-tests-of-the-rules.md) | Where should the tests of a rule live, and how do we know that they work? |
+| [091](decisions/091-one-of-each-in-the-rules.md) | Which of the decoders, chains, fallback searches and models are really the same? |
 | [092](decisions/092-one-rate-limiter.md) | How should a node share a rate among addresses? |
 | [093](decisions/093-plots.md) | gonum/plot or our own SVG for a drill's plots? |
 | [094](decisions/094-one-checker.md) | Which checks of the promises can be shared? |
