@@ -1,13 +1,14 @@
 // What anyone may read about an account: its money at each tier, and what it has sent and received.
 
-import type { Hash, Key } from "./bytes";
+import type { Activity } from "./activity";
+import type { Key } from "./bytes";
 import type { Header } from "./chain";
 import { codeOf, unless } from "./errors";
 import type { Receipt } from "./gen/kestrel/v1/follower_pb";
 import { briefly, type Network } from "./network";
 import { checkReceipts, isWellFormed } from "./receipts";
 import { withRetries } from "./rpc";
-import { burns, type Request } from "./transactions";
+import { burns } from "./transactions";
 
 export interface Balances {
   /** The operator's word, and what a gate lets you spend. Absent while the operator does not answer. */
@@ -29,38 +30,6 @@ export interface Balances {
   open: boolean;
   /** What a top-up costs now, on top of its amount. */
   topUpFee: bigint;
-}
-
-/** Where a request stands. */
-export type State =
-  | "sending" // it may or may not have arrived, and the same bytes are being sent again
-  | "unsent" // nobody could take it
-  | "declined" // by the word of where it was sent
-  | "confirmed"
-  | "dropped" // confirmed, but then run again after an outage, and failed
-  | "queued" // in the base chain's queue
-  | "reverted" // a reorg took it out of the queue
-  | "processed" // the queue has got past it, and nobody has said yet how it went
-  | "posted"
-  | "failed" // a base node shows that it had no effect
-  | "unknown" // its nonce is used, and nobody has shown by which request
-  | "unchecked" // a follower calls it final, and the base node has no record to check that by
-  | "disputed" // a follower calls it final, and the base chain does not bear that out
-  | "final" // a base node executed these very bytes with effect, 64 or more blocks ago
-  | "claimed"; // and the base chain has paid the burn
-
-export interface Activity extends Pick<Request, "kind" | "from" | "to" | "amount"> {
-  id: Hash;
-  state: State;
-  /** Blocks on top of its queue entry while queued, of its batch while posted, and of its claim once claimed. */
-  depth: bigint;
-  /** The code, if it was declined, was dropped or failed. */
-  failure?: string;
-  /** Whether this wallet sent it to the base chain, and not to the operator. */
-  forced?: boolean;
-  /** Its place in the burn log, once a base node shows it there as final. */
-  burnIndex?: bigint;
-  timeMs: number;
 }
 
 export async function readBalances(network: Network, key: Key, tip: Header): Promise<Balances> {
@@ -106,11 +75,6 @@ export async function readHistory(network: Network, key: Key, limit: number, tip
   const times = await network.timesOf(outcomes.map(({ batchHeight }) => batchHeight));
   const activity: Activity[] = outcomes.map((outcome) => ({ ...outcome, timeMs: times.get(outcome.batchHeight)! }));
   return { activity, more: Boolean(page?.cursor) };
-}
-
-/** Two answers may be a block apart, so a height can lie above the tip. */
-export function depthOf(height: bigint, tip: Header): bigint {
-  return height < tip.height ? tip.height - height : 0n;
 }
 
 /** What a request that took effect did to a key's balance on the rollup. */

@@ -1,6 +1,7 @@
 // Kestrel's client for browsers and Node.js, written from docs/protocol.md. web/README.md has an example.
 
-export { type Activity, type Balances, readBalances, readHistory, type State } from "./account";
+export { type Balances, readBalances, readHistory } from "./account";
+export type { Activity, State } from "./activity";
 export { dialBaseNodes } from "./basenodes";
 export type { Hash, Key } from "./bytes";
 export { deepestReorg, finalityDepth, type Header, type Params } from "./chain";

@@ -3,7 +3,7 @@
 // Each request is stored under a name of its own. Tabs see each other's writes late, so with one list for all,
 // a tab that updated one request could erase another that it had not seen yet.
 
-import type { State } from "./account";
+import type { State } from "./activity";
 import type { Hash } from "./bytes";
 import { KestrelError } from "./errors";
 import { forgiving, fromText, type Store, toText } from "./store";

@@ -1,7 +1,7 @@
 // Checks a follower's receipts against the base chain. A follower only says where to look: whatever is
 // called final or paid out here is what a base node executed at that place, in a batch that is deep enough.
 
-import { type Activity, depthOf } from "./account";
+import { type Activity, depthOf } from "./activity";
 import { finalityDepth, type Header } from "./chain";
 import { type Receipt, Stage } from "./gen/kestrel/v1/follower_pb";
 import type { Execution, Network } from "./network";

@@ -4,7 +4,7 @@
 // answer or a closed page cannot charge anyone twice. It stays in the outbox until nothing can change it, and
 // only the base chain can say so: gateways and followers give earlier news, and hints of where to look.
 
-import { type Activity, depthOf, type State } from "./account";
+import { type Activity, depthOf, type State } from "./activity";
 import { fromHex, type Hash, type Key, max, randomU64, toHex } from "./bytes";
 import { deepestReorg, finalityDepth, type Header } from "./chain";
 import { classOf, codeOf, KestrelError, unless } from "./errors";
