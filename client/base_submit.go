@@ -35,7 +35,7 @@ type Result struct {
 // other than a refusal. A list too long for one call may be mined out of order.
 func (b *Base) Submit(ctx context.Context, txs ...[]byte) []Result { return b.submit(ctx, txs, false) }
 
-// Post is like Submit, but returns once the transactions are safely in the pool.
+// Post is like Submit, but returns once the transactions are safely in the mempool.
 // A block may still refuse them.
 func (b *Base) Post(ctx context.Context, txs ...[]byte) []Result { return b.submit(ctx, txs, true) }
 

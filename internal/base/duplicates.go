@@ -108,11 +108,11 @@ func (m *machine) mayBeForgotten(tx *protocol.Tx) bool {
 		_, next := tip.Account(&tx.Request.From)
 		return tx.Request.Nonce < next && tip.Precheck(tx) != nil
 	case protocol.KindPay, protocol.KindBurn:
-		standing, _ := tip.Activity(&tx.Request.From)
-		return standing.ForcedTurn > 0
+		activity, _ := tip.Activity(&tx.Request.From)
+		return activity.ForcedTurn > 0
 	case protocol.KindExit: // a block that took it is above the height that it signs
-		standing, _ := tip.Activity(&tx.Request.From)
-		return tx.Request.SignedAt() < min(standing.LastExit, forgotten)
+		activity, _ := tip.Activity(&tx.Request.From)
+		return tx.Request.SignedAt() < min(activity.LastExit, forgotten)
 	case protocol.KindClaim:
 		if err := tip.CheckProof(tx.Claim); err != nil && !errors.Is(err, protocol.StaleProof) {
 			return false

@@ -34,12 +34,12 @@ func (s *service) GetExit(ctx context.Context, request *kestrelv1.GetExitRequest
 	var tip protocol.Header
 	readAccount := func(state *bridge.Bridge) {
 		tip = state.Head()
-		standing, opened := state.Activity(&key)
+		activity, opened := state.Activity(&key)
 		balance, _ := state.Account(&key)
 		response.Opened = opened
-		response.Turn = uint64(standing.Turn)
-		response.ExitHeight = uint64(standing.LastExit)
-		response.DepositHeight = uint64(standing.LastDeposit)
+		response.Turn = uint64(activity.Turn)
+		response.ExitHeight = uint64(activity.LastExit)
+		response.DepositHeight = uint64(activity.LastDeposit)
 		response.BaseBalance = uint64(balance)
 	}
 	if err := s.lookUp(ctx, 1, readAccount); err != nil {

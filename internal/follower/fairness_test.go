@@ -73,7 +73,7 @@ func TestOneAddressCannotTakeEveryStream(t *testing.T) {
 	}
 }
 
-func TestAQueryDoesNotWaitBehindAnotherAddressesLine(t *testing.T) {
+func TestAQueryDoesNotWaitBehindAnotherAddressesQueue(t *testing.T) {
 	t.Parallel()
 	const room = 50
 	m := newMachine(scenario.Genesis())

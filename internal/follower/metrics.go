@@ -16,7 +16,7 @@ func (f *follower) registerMetrics(registry *prometheus.Registry) {
 	}
 	f.reorgs = counter("reorgs_total", "Reorgs that the follower was told of.")
 	f.rebuilds = counter("rebuilds_total", "Times that the disk was found damaged.")
-	f.fallbacks = counter("fallbacks_posted_total", "Fallback batches that the base chain took into its pool.")
+	f.fallbacks = counter("fallbacks_posted_total", "Fallback batches that the base chain took into its mempool.")
 	gauge("height", "The newest block executed.", func(p *Progress) uint64 { return uint64(p.Tip.Height) })
 	gauge("final_height", "The newest block settled.", func(p *Progress) uint64 { return uint64(p.Tip.Settled.Height) })
 	gauge("posted_position", "Requests and queue entries executed.", func(p *Progress) uint64 { return uint64(p.Position) })

@@ -1,5 +1,5 @@
 // Package raft keeps a state machine the same on a small group of machines,
-// using etcd's Raft. The base ledger and the sequencer are both built on it.
+// using etcd's Raft. The base chain and the sequencer are both built on it.
 //
 // Beyond Raft it enforces the restart rule (promise P8): a disk may be empty or
 // old without anyone knowing, so after every start a member polls all of its

@@ -94,7 +94,7 @@ func TestWhatARebaseRunsAgainHasNeverBeenPosted(t *testing.T) {
 	w, _ := afterDroppedCatchUp(t)
 	w.mine(200)
 	if more := w.fillBacklog(); len(more) > 0 || w.syncStatuses["stale"] != 1 {
-		t.Fatalf("%d payments were confirmed on top of three backlogs, with the standings %v", len(more), w.syncStatuses)
+		t.Fatalf("%d payments were confirmed on top of three backlogs, with the sync statuses %v", len(more), w.syncStatuses)
 	}
 	w.mine(1)
 	if len(w.fillBacklog()) < fewestInBacklog {

@@ -90,7 +90,7 @@ func TestNoCommandGrowsWithTheBacklog(t *testing.T) {
 				t.Errorf("a command had %d bytes, and the limit is %d", largest, limit)
 			}
 			if tip := w.tip(); w.syncStatuses["stale"]+w.syncStatuses["diverged"] == 0 || tip.Inbox.Processed != tip.Queue.Length {
-				t.Errorf("with the standings %v, %d entries of %d are processed", w.syncStatuses, tip.Inbox.Processed, tip.Queue.Length)
+				t.Errorf("with the sync statuses %v, %d entries of %d are processed", w.syncStatuses, tip.Inbox.Processed, tip.Queue.Length)
 			}
 			w.must(w.offer(w.request(pay, alice, bob, 1)))
 		})

@@ -261,7 +261,7 @@ func (r *run) sign(ctx context.Context, background *sync.WaitGroup) error {
 		signed := newSignatures(r.History, shard)
 		r.signatures = append(r.signatures, signed)
 		background.Go(func() { signed.make(ctx, parallel.EveryCore()) })
-		if err := signed.awaitHeadStart(ctx); err != nil {
+		if err := signed.awaitReady(ctx); err != nil {
 			return err
 		}
 	}

@@ -369,7 +369,7 @@ func TestSequencerDisksLost(t *testing.T) {
 		rows: baseRows, traffic: 3 * time.Second}.play(t)
 }
 
-func TestBaseChainLeftDownIsMended(t *testing.T) {
+func TestBaseChainLeftDownIsHealed(t *testing.T) {
 	t.Parallel()
 	_, out := script{faults: faults(fault(100, "kill", "base:0"), fault(100, "isolate", "base:1")), rows: baseRows, traffic: time.Second / 2}.play(t)
 	wantLines(t, out, "faults.csv", `\d+,start,base:0`, `\d+,heal,base:1`)

@@ -21,19 +21,19 @@ const (
 // and ahead of need. A private key is derived again for each row, which doubles
 // the work but spares the collector millions of live objects.
 type signatures struct {
-	history   *audit.History
-	shard     shard
-	chunks    chan []protocol.Signature
-	headStart chan struct{} // closed once chunks is full, or all is signed
-	current   []protocol.Signature
+	history *audit.History
+	shard   shard
+	chunks  chan []protocol.Signature
+	ready   chan struct{} // closed once chunks is full, or all is signed
+	current []protocol.Signature
 }
 
 func newSignatures(history *audit.History, shard shard) *signatures {
 	return &signatures{
-		history:   history,
-		shard:     shard,
-		chunks:    make(chan []protocol.Signature, chunksAhead/shard.of),
-		headStart: make(chan struct{}),
+		history: history,
+		shard:   shard,
+		chunks:  make(chan []protocol.Signature, chunksAhead/shard.of),
+		ready:   make(chan struct{}),
 	}
 }
 
@@ -64,11 +64,11 @@ func (s *signatures) make(ctx context.Context, run parallel.Runner) {
 		}
 		made++
 		if made == cap(s.chunks) {
-			close(s.headStart)
+			close(s.ready)
 		}
 	}
 	if made < cap(s.chunks) {
-		close(s.headStart)
+		close(s.ready)
 	}
 }
 
@@ -76,9 +76,9 @@ func signedRequest(h *audit.History, row int) protocol.Request {
 	return h.Sign(row, devkeys.Numbered(h.Account(h.Rows[h.Original(row)].From)))
 }
 
-func (s *signatures) awaitHeadStart(ctx context.Context) error {
+func (s *signatures) awaitReady(ctx context.Context) error {
 	select {
-	case <-s.headStart:
+	case <-s.ready:
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()

@@ -21,7 +21,7 @@ func (r *Report) Summary() string {
 	row("  sent late by", "p50 %.2f, p99 %.2f, max %.2f", r.Late.P50, r.Late.P99, r.Late.Max)
 	baseline := func(label string, f Baseline) {
 		if f.Samples > 0 {
-			row("  floor: "+label, "p50 %.2f, p99 %.2f, in %d tries", f.P50, f.P99, f.Samples)
+			row("  baseline: "+label, "p50 %.2f, p99 %.2f, in %d tries", f.P50, f.P99, f.Samples)
 		}
 	}
 	baseline("echo", r.Baselines.Echo)

@@ -150,7 +150,7 @@ func (o *outcome) judgeConfirmations() {
 func (o *outcome) judgeBlockGaps() {
 	limit := bench.Ms(o.config.BlockTime.Milliseconds()) * 5 / 4
 	r := &o.Report
-	o.speed("Time between blocks that were not hurried: the longest", fmt.Sprintf("at most %.0f ms", limit),
+	o.speed("Time between blocks that were not mined early: the longest", fmt.Sprintf("at most %.0f ms", limit),
 		fmt.Sprintf("%.0f ms (median %.0f)", r.BlockMax, r.BlockP50), r.BlockMax <= limit)
 	longest := 0.0
 	for _, gap := range o.gaps(madeUs) {

@@ -60,7 +60,7 @@ func bench(blockTime, length time.Duration, faults ...workload.Fault) func(strin
 		if err != nil {
 			return nil, fmt.Errorf("writing the workload: %w", err)
 		}
-		return []string{"bench", "--workload", dir, "--patience", "10s"}, nil
+		return []string{"bench", "--workload", dir, "--timeout", "10s"}, nil
 	}
 }
 

@@ -100,7 +100,7 @@ func TestPuttingABlockAgainWritesNothing(t *testing.T) {
 	expectBlocks(t, a, block(0, 100))
 }
 
-func TestDamageMakesHolesThatPutMends(t *testing.T) {
+func TestDamageMakesHolesThatPutRepairs(t *testing.T) {
 	flip := func(at int) func([]byte) []byte {
 		return func(b []byte) []byte {
 			b[at] ^= 1
@@ -183,7 +183,7 @@ func FuzzSlot(f *testing.F) {
 	})
 }
 
-func TestEntriesAreReadApartFromTheirBlockAndMendedLikeIt(t *testing.T) {
+func TestEntriesAreReadApartFromTheirBlockAndRepairedLikeIt(t *testing.T) {
 	b := block(1, 100)
 	b.Txs = append(b.Txs, &protocol.Tx{Kind: protocol.KindExit, Encoded: []byte{1}, Request: &protocol.Request{Kind: protocol.KindExit}})
 	a := open(t, t.TempDir(), block(0, 100), b)

@@ -7,7 +7,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 )
 
-func TestJudge(t *testing.T) {
+func TestAssess(t *testing.T) {
 	const base, otherBase, sequencer, gateway = 0, 1, 2, 3
 	for _, c := range []struct {
 		spoil   func(*Report)

@@ -73,7 +73,7 @@ func TestEachMachineGetsItsOwnSecretsAlone(t *testing.T) {
 		}
 	}
 	if _, err := os.Stat(filepath.Join(dir, "data")); err == nil || filesIn(dir, "base-b.example.org", "data/base-1") == nil {
-		t.Error("the founding disks were not moved to their machines")
+		t.Error("the bootstrap disks were not moved to their machines")
 	}
 
 	folder := filepath.Join(dir, machinesDir, "edge-b.example.org")

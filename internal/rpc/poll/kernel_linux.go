@@ -6,13 +6,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// socketsPerSweep bounds a poll. The kernel offers the rest first in the next.
-const socketsPerSweep = 1024
+// socketsPerPoll bounds a poll. The kernel offers the rest first in the next.
+const socketsPerPoll = 1024
 
 // kernel is an epoll instance.
 type kernel struct {
 	descriptor int
-	events     [socketsPerSweep]unix.EpollEvent
+	events     [socketsPerPoll]unix.EpollEvent
 }
 
 func newKernel(func()) (*kernel, error) {

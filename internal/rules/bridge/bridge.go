@@ -1,5 +1,5 @@
 // Package bridge holds the base chain's rules: base accounts, the locked funds,
-// the queue with its turns, the inbox and the nullifiers.
+// the forced inclusion queue with its turns, the inbox and the nullifiers.
 //
 // A Bridge only moves forward, a block at a time. There is no undo that could
 // forget something: a reorg starts again from a clone taken below the fork.
@@ -115,7 +115,7 @@ func (b *Bridge) OldestWaiting() (height protocol.Height, found bool) {
 
 // Precheck refuses what the next block would refuse and anyone can send for
 // nothing. Left to pile up unexamined, it would keep real exits, deposits and
-// batches out of the pool.
+// batches out of the mempool.
 func (b *Bridge) Precheck(tx *protocol.Tx) error { return b.precheck(tx, b.head.Height+1) }
 
 func (b *Bridge) precheck(tx *protocol.Tx, block protocol.Height) (err error) {

@@ -65,7 +65,7 @@ func (b *Bridge) checkDebit(r *protocol.Request, block protocol.Height) (from pr
 	return from, fee, nil
 }
 
-// force queues a payment or burn. It asks for no fee, and does not ask whether
+// force queues a payment or burn for forced inclusion. It asks for no fee, and does not ask whether
 // the request will succeed.
 func (d *Draft) force(tx *protocol.Tx) error {
 	b := d.bridge

@@ -1,5 +1,5 @@
-// Package chain is the base chain as a deterministic machine: a pool of waiting
-// transactions (the mempool), the blocks that are cut from it, and reorgs. A base node
+// Package chain is the base chain as a deterministic machine: a mempool of waiting
+// transactions, the blocks that are cut from it, and reorgs. A base node
 // replicates its three commands, Submit, Mine and Reorg, and adds only I/O.
 //
 // It keeps the bridge twice: at the tip, and at the newest block that no reorg
@@ -31,13 +31,13 @@ type Settled func(protocol.Height) (protocol.Commitment, error)
 // Between commands, replaying recent onto fixed gives tip, and recent is no longer
 // than the deepest reorg. The index covers recent and every other block that is not final.
 type Chain struct {
-	params *protocol.Params
-	fixed  *bridge.Bridge
-	recent []*protocol.Block // everything above fixed
-	tip    *bridge.Bridge
-	paid   *overlay // the tip's nullifiers
-	index  recentIndex
-	pool   *pool
+	params  *protocol.Params
+	fixed   *bridge.Bridge
+	recent  []*protocol.Block // everything above fixed
+	tip     *bridge.Bridge
+	paid    *overlay // the tip's nullifiers
+	index   recentIndex
+	mempool *mempool
 }
 
 // Result is the final answer to a transaction on the current fork.
@@ -52,16 +52,16 @@ type Update struct {
 	Removed []*protocol.Block // orphaned by a reorg
 	Added   []*protocol.Block
 	Fixed   []*protocol.Block // now out of every reorg's reach: to archive and settle
-	Results []Result          // for the transactions that left the pool
+	Results []Result          // for the transactions that left the mempool
 }
 
 // New returns a chain of block 0 alone, given settlement's commitment to the genesis.
 // The nullifiers must be empty. Only fixed blocks add to them.
 func New(genesis *account.Genesis, settled protocol.Commitment, paid bridge.Nullifiers) *Chain {
 	c := &Chain{
-		params: &genesis.Params,
-		fixed:  bridge.New(genesis, settled, paid),
-		pool:   newPool(&genesis.Params.Space),
+		params:  &genesis.Params,
+		fixed:   bridge.New(genesis, settled, paid),
+		mempool: newMempool(&genesis.Params.Space),
 	}
 	c.rewindTip(paid)
 	return c
@@ -83,13 +83,13 @@ func (c *Chain) Fixed() protocol.Header { return c.fixed.Head() }
 // change the slice.
 func (c *Chain) Recent() []*protocol.Block { return slices.Clip(c.recent) }
 
-// Waiting returns how many transactions are in the pool.
-func (c *Chain) Waiting() int { return len(c.pool.ids) }
+// Waiting returns how many transactions are in the mempool.
+func (c *Chain) Waiting() int { return len(c.mempool.ids) }
 
 // NextBlockTxs returns about how many of them the next block would take.
 func (c *Chain) NextBlockTxs() (count int) {
 	for lane, share := range c.tip.NextShares() {
-		count += min(c.pool.lanes[lane].count, share)
+		count += min(c.mempool.lanes[lane].count, share)
 	}
 	return count
 }
@@ -126,13 +126,13 @@ func (c *Chain) Find(tx *protocol.Tx) (Inclusion, bool) {
 }
 
 // Precheck returns what Submit would, and whether that would add the transaction to the
-// pool. It changes nothing.
+// mempool. It changes nothing.
 func (c *Chain) Precheck(tx *protocol.Tx) (result Result, waiting, admissible bool) {
 	result, waiting, isNew := c.precheck(tx)
 	if !isNew {
 		return result, waiting, false
 	}
-	_, result.Err = c.pool.place(tx, c.tip)
+	_, result.Err = c.mempool.place(tx, c.tip)
 	return result, result.Err == nil, result.Err == nil
 }
 
@@ -141,7 +141,7 @@ func (c *Chain) precheck(tx *protocol.Tx) (result Result, waiting, isNew bool) {
 	if inclusion, found := c.Find(tx); found {
 		return Result{ID: tx.ID, Inclusion: inclusion}, false, false
 	}
-	if c.pool.has(tx.ID) { // a block may yet take it, so it must not be refused
+	if c.mempool.has(tx.ID) { // a block may yet take it, so it must not be refused
 		return Result{ID: tx.ID}, true, false
 	}
 	err := c.tip.Precheck(tx)
@@ -160,11 +160,11 @@ func (c *Chain) Submit(tx *protocol.Tx) (result Result, waiting bool, evicted []
 	if tx.Batch != nil { // it may have overtaken its parent on the way here
 		until = c.tip.Head().Height + earlyBlocks
 	}
-	evicted, err := c.pool.admit(tx, until, c.tip)
+	evicted, err := c.mempool.admit(tx, until, c.tip)
 	return Result{ID: tx.ID, Err: err}, err == nil, evicted
 }
 
-// Mine makes the next block from the pool, with at most batchBytes of batches, or with
+// Mine makes the next block from the mempool, with at most batchBytes of batches, or with
 // all that the rules allow if that is 0. After an error the node must halt.
 func (c *Chain) Mine(timeMs uint64, batchBytes int, settled Settled) (Update, error) {
 	return c.MineAndAnnounce(timeMs, batchBytes, settled, func() {})
@@ -184,12 +184,12 @@ func (c *Chain) MineAndAnnounce(timeMs uint64, batchBytes int, settled Settled, 
 	if batchBytes > 0 {
 		draft.LimitBatches(batchBytes)
 	}
-	update.Results = c.pool.drain(c, draft)
+	update.Results = c.mempool.drain(c, draft)
 	if err := c.extend(draft, &update); err != nil {
 		return update, err
 	}
 	announce()
-	update.Results = append(update.Results, c.pool.tidy(c.tip)...)
+	update.Results = append(update.Results, c.mempool.tidy(c.tip)...)
 	return update, c.fix(&update)
 }
 

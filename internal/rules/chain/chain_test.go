@@ -180,15 +180,15 @@ func TestOneSenderCannotFillALane(t *testing.T) {
 }
 
 func TestWhatMakesWayIsToldSo(t *testing.T) {
-	c := newTestChain(t, poolBlocks+2, shares(1))
-	for from := 1; from <= poolBlocks; from++ {
+	c := newTestChain(t, mempoolBlocks+2, shares(1))
+	for from := 1; from <= mempoolBlocks; from++ {
 		c.Submit(c.exit(from, 0))
 	}
-	if result, _, _ := c.Submit(c.exit(poolBlocks+1, 0)); !errors.Is(result.Err, protocol.Busy) {
+	if result, _, _ := c.Submit(c.exit(mempoolBlocks+1, 0)); !errors.Is(result.Err, protocol.Busy) {
 		t.Errorf("one behind all in a full lane got %v", result.Err)
 	}
 	_, waiting, evicted := c.Submit(c.exit(0, 0))
-	if !waiting || len(evicted) != 1 || evicted[0].ID != c.exit(poolBlocks, 0).ID || !errors.Is(evicted[0].Err, protocol.Busy) {
+	if !waiting || len(evicted) != 1 || evicted[0].ID != c.exit(mempoolBlocks, 0).ID || !errors.Is(evicted[0].Err, protocol.Busy) {
 		t.Errorf("one ahead of all evicted %+v", evicted)
 	}
 	_, waiting, evicted = c.Submit(c.exit(0, 1))
@@ -340,7 +340,7 @@ func BenchmarkFullLanes(b *testing.B) {
 		}
 		submitting += time.Since(start)
 	}
-	submit(refill(poolBlocks))
+	submit(refill(mempoolBlocks))
 	submitting = 0
 	for b.Loop() {
 		c.mine(b)

@@ -10,10 +10,10 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// item is a transaction in the pool.
+// item is a transaction in the mempool.
 type item struct {
 	tx      *protocol.Tx
-	arrival uint64          // orders all the items of a pool
+	arrival uint64          // orders all the items of a mempool
 	expiry  protocol.Height // the last block that could take it
 	until   protocol.Height // the last block after which it may wait on, if it is early
 	orphan  bool            // it is offered by a reorg, and may be in one of the blocks that stay

@@ -12,32 +12,32 @@ import (
 )
 
 const (
-	// poolBlocks bounds each lane of the pool, in blocks' worth of transactions.
-	poolBlocks = 8
+	// mempoolBlocks bounds each lane of the mempool, in blocks' worth of transactions.
+	mempoolBlocks = 8
 	// A wide lane holds only wideLaneBlocks, or wideLane transactions if that is more.
 	// Making a block takes time for all that waits, and nobody's wait depends on how
 	// much can: whoever is turned away sends again, and is as far ahead as before.
 	wideLaneBlocks = 2
 	wideLane       = 64 << 10
 	// earlyBlocks is how long a transaction that came too early may wait. It
-	// outlasts a full pool, so a batch is not dropped while its parent waits.
-	earlyBlocks protocol.Height = 2 * poolBlocks
+	// outlasts a full mempool, so a batch is not dropped while its parent waits.
+	earlyBlocks protocol.Height = 2 * mempoolBlocks
 )
 
 var (
 	errLaneFull   = protocol.Busy.With("the pool is full of transactions that go ahead of it")
-	errLineFull   = protocol.QuotaExceeded.With("this account has %d blocks' quota waiting", poolBlocks)
+	errLineFull   = protocol.QuotaExceeded.With("this account has %d blocks' quota waiting", mempoolBlocks)
 	errRivalClaim = protocol.QuotaExceeded.With("another claim of this burn is waiting")
 	errSuperseded = protocol.Superseded.With("another exit of this account, signed no earlier, is waiting")
 )
 
-// pool holds the transactions that wait for a block, and decides who goes next.
+// mempool holds the transactions that wait for a block, and decides who goes next.
 //
 // Each lane serves its owners round-robin, and in each round by their turns (see
 // bridge.Activity). A full lane evicts what it would serve last, and refuses only what
 // would come later still. So how long a rider waits depends on how many accounts there
 // are, and not on how fast they send (P9). journal/decisions/048 has the argument.
-type pool struct {
+type mempool struct {
 	space *protocol.Space
 	room  [bridge.Lanes]int
 	lanes [bridge.Lanes]lane
@@ -48,16 +48,16 @@ type pool struct {
 	arrivals   uint64
 }
 
-func newPool(space *protocol.Space) *pool {
-	p := &pool{space: space, ids: map[protocol.Hash]struct{}{}, burns: map[protocol.BurnIndex]struct{}{}}
+func newMempool(space *protocol.Space) *mempool {
+	p := &mempool{space: space, ids: map[protocol.Hash]struct{}{}, burns: map[protocol.BurnIndex]struct{}{}}
 	for i, share := range bridge.Shares(space) {
-		p.room[i] = min(poolBlocks*share, max(wideLaneBlocks*share, wideLane))
+		p.room[i] = min(mempoolBlocks*share, max(wideLaneBlocks*share, wideLane))
 		p.lanes[i].lines = map[owner]*line{}
 	}
 	return p
 }
 
-func (p *pool) has(id protocol.Hash) bool {
+func (p *mempool) has(id protocol.Hash) bool {
 	_, waiting := p.ids[id]
 	return waiting
 }
@@ -72,7 +72,7 @@ type placement struct {
 }
 
 // place finds room for a new transaction within the limits, and changes nothing.
-func (p *pool) place(tx *protocol.Tx, tip *bridge.Bridge) (placement, error) {
+func (p *mempool) place(tx *protocol.Tx, tip *bridge.Bridge) (placement, error) {
 	kind := bridge.LaneOf(tx.Kind)
 	at := placement{lane: &p.lanes[kind], line: p.lineOf(tx, tip)}
 	waiting := len(at.line.items)
@@ -83,11 +83,11 @@ func (p *pool) place(tx *protocol.Tx, tip *bridge.Bridge) (placement, error) {
 		}
 		at.displaced = at.line
 		at.why = errSuperseded
-	case tx.Kind.OnRollup() && waiting >= poolBlocks*int(p.space.ForcedPerAccount):
+	case tx.Kind.OnRollup() && waiting >= mempoolBlocks*int(p.space.ForcedPerAccount):
 		return at, errLineFull
 	case tx.Claim != nil && p.isClaimed(tx.Claim.Index):
 		return at, errRivalClaim
-	case tx.Batch != nil && p.batchBytes >= poolBlocks*int(p.space.BatchBytes):
+	case tx.Batch != nil && p.batchBytes >= mempoolBlocks*int(p.space.BatchBytes):
 		return at, errLaneFull
 	case at.lane.count >= p.room[kind]:
 		worst := at.lane.worst[0]
@@ -100,13 +100,13 @@ func (p *pool) place(tx *protocol.Tx, tip *bridge.Bridge) (placement, error) {
 	return at, nil
 }
 
-func (p *pool) isClaimed(burn protocol.BurnIndex) bool {
+func (p *mempool) isClaimed(burn protocol.BurnIndex) bool {
 	_, waiting := p.burns[burn]
 	return waiting
 }
 
 // lineOf returns the line of a transaction's owner, or a new one that is in no lane.
-func (p *pool) lineOf(tx *protocol.Tx, tip *bridge.Bridge) *line {
+func (p *mempool) lineOf(tx *protocol.Tx, tip *bridge.Bridge) *line {
 	owner := ownerOf(tx)
 	found := p.lanes[bridge.LaneOf(tx.Kind)].lines[owner]
 	if found == nil {
@@ -118,7 +118,7 @@ func (p *pool) lineOf(tx *protocol.Tx, tip *bridge.Bridge) *line {
 
 // admit adds a new transaction, which may wait on through block until if it is early.
 // It returns the result of the one that had to make way, if any did.
-func (p *pool) admit(tx *protocol.Tx, until protocol.Height, tip *bridge.Bridge) (evicted []Result, err error) {
+func (p *mempool) admit(tx *protocol.Tx, until protocol.Height, tip *bridge.Bridge) (evicted []Result, err error) {
 	at, err := p.place(tx, tip)
 	if err != nil {
 		return nil, err
@@ -132,7 +132,7 @@ func (p *pool) admit(tx *protocol.Tx, until protocol.Height, tip *bridge.Bridge)
 	return evicted, nil
 }
 
-func (p *pool) add(to *line, it item) {
+func (p *mempool) add(to *line, it item) {
 	it.arrival = p.arrivals
 	p.arrivals++
 	p.lanes[bridge.LaneOf(it.tx.Kind)].push(to, &it)
@@ -146,7 +146,7 @@ func (p *pool) add(to *line, it item) {
 }
 
 // release stops counting an item.
-func (p *pool) release(it *item) {
+func (p *mempool) release(it *item) {
 	it.gone = true
 	delete(p.ids, it.tx.ID)
 	if it.tx.Claim != nil {
@@ -157,15 +157,15 @@ func (p *pool) release(it *item) {
 	}
 }
 
-// drain fills a draft, and returns the results of all that leaves the pool. The pool needs tidying afterwards.
-func (p *pool) drain(c *Chain, draft *bridge.Draft) (results []Result) {
+// drain fills a draft, and returns the results of all that leaves the mempool. The mempool needs tidying afterwards.
+func (p *mempool) drain(c *Chain, draft *bridge.Draft) (results []Result) {
 	answer := p.answerInto(&results)
 	c.offer(p.choose(c, draft, answer), draft, answer)
 	return results
 }
 
-// tidy readies the pool for the block after the tip, and returns the results of what has expired.
-func (p *pool) tidy(tip *bridge.Bridge) (results []Result) {
+// tidy readies the mempool for the block after the tip, and returns the results of what has expired.
+func (p *mempool) tidy(tip *bridge.Bridge) (results []Result) {
 	answer := p.answerInto(&results)
 	for kind := range p.lanes {
 		lane := &p.lanes[kind]
@@ -176,7 +176,7 @@ func (p *pool) tidy(tip *bridge.Bridge) (results []Result) {
 }
 
 // answerInto returns a function that lets an item go, and adds its result to results.
-func (p *pool) answerInto(results *[]Result) func(*item, Result) {
+func (p *mempool) answerInto(results *[]Result) func(*item, Result) {
 	return func(it *item, result Result) {
 		*results = append(*results, result)
 		p.release(it)
@@ -186,7 +186,7 @@ func (p *pool) answerInto(results *[]Result) func(*item, Result) {
 // choose returns what a block is to be offered. Priority decides only who gets a place:
 // within the block, transactions keep the order in which they came. One that the block
 // would refuse is answered at once, so that it takes nobody's place.
-func (p *pool) choose(c *Chain, draft *bridge.Draft, answer func(*item, Result)) (chosen []*item) {
+func (p *mempool) choose(c *Chain, draft *bridge.Draft, answer func(*item, Result)) (chosen []*item) {
 	for kind := range bridge.Lanes {
 		if kind == bridge.LaneBatches { // which of them fit depends on their parents
 			chosen = slices.AppendSeq(chosen, p.lanes[kind].all)
@@ -218,7 +218,7 @@ func (p *pool) choose(c *Chain, draft *bridge.Draft, answer func(*item, Result))
 
 // expire answers what no block after this one can take. Otherwise a lane could be
 // kept full of transactions that go ahead of a rider's and never use up their turns.
-func (p *pool) expire(lane *lane, height protocol.Height, answer func(*item, Result)) {
+func (p *mempool) expire(lane *lane, height protocol.Height, answer func(*item, Result)) {
 	if lane.soonest > height {
 		return
 	}
@@ -241,7 +241,7 @@ func (p *pool) expire(lane *lane, height protocol.Height, answer func(*item, Res
 // relocate follows a reorg, which may have changed any account's index or turn. It
 // answers what was waiting here and has been mined from among the orphans, which would
 // otherwise be mined again once the chain had forgotten its block.
-func (p *pool) relocate(c *Chain) (results []Result) {
+func (p *mempool) relocate(c *Chain) (results []Result) {
 	isMined := func(it *item) bool {
 		_, mined := c.Find(it.tx)
 		return mined
@@ -273,7 +273,7 @@ func inArrivalOrder(items iter.Seq[*item], match func(*item) bool) (matched []*i
 }
 
 // items returns a copy of every item, in no particular order.
-func (p *pool) items() []item {
+func (p *mempool) items() []item {
 	items := make([]item, 0, len(p.ids))
 	for kind := range p.lanes {
 		for it := range p.lanes[kind].all {

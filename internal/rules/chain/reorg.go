@@ -71,7 +71,7 @@ func (c *Chain) Reorg(r *Reorg, timeMs uint64, settled Settled) (Update, error) 
 	offers := r.offers(update.Removed)
 	update.Results = make([]Result, 0, count(offers))
 	answer := func(_ *item, result Result) { update.Results = append(update.Results, result) }
-	// A plain list and not a pool, whose limits do not apply to orphans: counting a
+	// A plain list and not a mempool, whose limits do not apply to orphans: counting a
 	// million of them in and out again would take longer than mining them.
 	var orphans []*item
 	for i := range offers {
@@ -96,24 +96,24 @@ func (c *Chain) Reorg(r *Reorg, timeMs uint64, settled Settled) (Update, error) 
 			return update, err
 		}
 	}
-	update.Results = append(update.Results, c.pool.relocate(c)...)
+	update.Results = append(update.Results, c.mempool.relocate(c)...)
 	update.Results = append(update.Results, c.readmit(orphans)...)
 	return update, c.fix(&update)
 }
 
-// readmit puts in the pool the orphans that found no place in the new blocks, and
-// returns the results of whatever the pool refuses. They are prechecked like any others:
+// readmit puts in the mempool the orphans that found no place in the new blocks, and
+// returns the results of whatever the mempool refuses. They are prechecked like any others:
 // one that is early would hold a place, and could keep a rider's exit or claim out (P9).
 func (c *Chain) readmit(orphans []*item) (results []Result) {
 	for _, orphan := range orphans {
-		if c.pool.has(orphan.tx.ID) {
+		if c.mempool.has(orphan.tx.ID) {
 			continue
 		}
 		if err := c.tip.Precheck(orphan.tx); err != nil {
 			results = append(results, Result{ID: orphan.tx.ID, Err: err})
 			continue
 		}
-		evicted, err := c.pool.admit(orphan.tx, orphan.until, c.tip)
+		evicted, err := c.mempool.admit(orphan.tx, orphan.until, c.tip)
 		results = append(results, evicted...)
 		if err != nil {
 			results = append(results, Result{ID: orphan.tx.ID, Err: err})

@@ -16,16 +16,16 @@ import (
 func (c *Chain) Clone(paid bridge.Nullifiers) *Chain {
 	tipPaid := &overlay{fixed: paid, recent: maps.Clone(c.paid.recent)}
 	clone := &Chain{
-		params: c.params,
-		fixed:  c.fixed.Clone(paid),
-		recent: c.Recent(),
-		tip:    c.tip.Clone(tipPaid),
-		paid:   tipPaid,
-		index:  c.index.clone(),
-		pool:   newPool(&c.params.Space),
+		params:  c.params,
+		fixed:   c.fixed.Clone(paid),
+		recent:  c.Recent(),
+		tip:     c.tip.Clone(tipPaid),
+		paid:    tipPaid,
+		index:   c.index.clone(),
+		mempool: newMempool(&c.params.Space),
 	}
-	for _, it := range sortByArrival(c.pool.items()) {
-		clone.pool.add(clone.pool.lineOf(it.tx, clone.tip), it)
+	for _, it := range sortByArrival(c.mempool.items()) {
+		clone.mempool.add(clone.mempool.lineOf(it.tx, clone.tip), it)
 	}
 	return clone
 }
@@ -37,7 +37,7 @@ func (c *Chain) Snapshot() func(*codec.Writer) {
 	fixed := c.fixed.Clone(nil)
 	digests := c.index.digestsThrough(c.Fixed().Height)
 	recent := slices.Clone(c.recent)
-	waiting := c.pool.items()
+	waiting := c.mempool.items()
 	return func(w *codec.Writer) {
 		fixed.Write(w)
 		w.Len(len(digests))
@@ -64,7 +64,7 @@ func (c *Chain) Snapshot() func(*codec.Writer) {
 // Read reads what a Snapshot wrote, given the nullifiers as they were then. The tip is
 // not stored: it is replayed.
 func Read(r *codec.Reader, genesis *account.Genesis, paid bridge.Nullifiers) *Chain {
-	c := &Chain{params: &genesis.Params, fixed: bridge.Read(r, genesis, paid), pool: newPool(&genesis.Params.Space)}
+	c := &Chain{params: &genesis.Params, fixed: bridge.Read(r, genesis, paid), mempool: newMempool(&genesis.Params.Space)}
 	for range r.Each {
 		c.index.remember(readDigest(r))
 	}
@@ -83,11 +83,11 @@ func Read(r *codec.Reader, genesis *account.Genesis, paid bridge.Nullifiers) *Ch
 	r.Fail(replay(c.tip, c.recent))
 	for range r.Each {
 		it := item{tx: r.Tx(genesis.Chain), expiry: r.Height(), until: r.Height()}
-		if r.OK() && c.pool.has(it.tx.ID) {
+		if r.OK() && c.mempool.has(it.tx.ID) {
 			r.Fail(errors.New("a transaction is in the pool twice"))
 		}
 		if r.OK() {
-			c.pool.add(c.pool.lineOf(it.tx, c.tip), it)
+			c.mempool.add(c.mempool.lineOf(it.tx, c.tip), it)
 		}
 	}
 	return c

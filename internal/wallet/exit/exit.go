@@ -1,5 +1,5 @@
-// Package exit gets all of a rider's money out of the rollup with nothing but a
-// key and the base chain (P5, P9).
+// Package exit is the escape hatch. It gets all of a rider's money out of the rollup
+// with nothing but a key and the base chain (P5, P9).
 //
 // It keeps no state of its own. It looks at how the key stands on the chain, and
 // supplies whatever is missing: an exit, a fallback batch, a claim. So a first run,

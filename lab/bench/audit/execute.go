@@ -41,7 +41,7 @@ func (a *Auditor) execute(block *protocol.Block) error {
 	}
 	a.queue = append(a.queue, block.Entries()...)
 	e := execution{Auditor: a, height: block.Height}
-	commitment, err := a.engine.Settle(block, e.judge, e.observe)
+	commitment, err := a.engine.Settle(block, e.verifySignatures, e.observe)
 	a.commitments = append(a.commitments, commitment)
 	if m := a.model; commitment.Supply != m.supply || commitment.Burned != m.burned {
 		a.violations.add(Solvency, "after block %d balances are %d and burns %d; the model has %d and %d",
@@ -61,8 +61,8 @@ func (a *Auditor) checkExit(block *protocol.Header, exit *protocol.Request) {
 	}
 }
 
-// judge is a settlement.Judge that verifies only the signatures of outsiders.
-func (e *execution) judge(state *rollup.State, tx *protocol.Tx) []bool {
+// verifySignatures is a settlement.SignatureVerifier that verifies only the signatures of outsiders.
+func (e *execution) verifySignatures(state *rollup.State, tx *protocol.Tx) []bool {
 	requests := tx.Batch.Shape.Requests
 	if requests > 0 {
 		e.posted.Bytes = e.posted.Bytes + len(tx.Encoded)

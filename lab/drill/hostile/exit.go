@@ -187,7 +187,7 @@ func (h *attackRun) dayLater() {
 	}
 	chain := h.genesis.Chain
 	now := h.tip().Height
-	old := h.prove(vendorsBurn, mobsBurns)
+	old := h.prove(vendorsBurn, attackersBurns)
 	fresh := h.prove(vendorsBurn, h.finalBurns())
 	h.skipTo(now + max(protocol.ProofLifetime, protocol.ExitLifetime))
 	h.try(forBlock,

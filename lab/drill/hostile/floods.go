@@ -196,10 +196,10 @@ func (h *attackRun) floodWithOrders(attack *Attack, kind protocol.Kind, nonce pr
 func (h *attackRun) floodWithClaims() {
 	attack := h.outsider("a flood of claims", protocol.Busy)
 	burns := h.finalBurns()
-	h.flood(attack, h.params.Space.Claims, int(burns-mobsBurns), func(first, count int) ([][]byte, func(int)) {
+	h.flood(attack, h.params.Space.Claims, int(burns-attackersBurns), func(first, count int) ([][]byte, func(int)) {
 		txs := make([][]byte, count)
 		for i := range txs {
-			claim := h.prove(mobsBurns+protocol.BurnIndex(first+i), burns)
+			claim := h.prove(attackersBurns+protocol.BurnIndex(first+i), burns)
 			txs[i] = claim.Encode(h.genesis.Chain)
 		}
 		return txs, func(i int) { h.books.claim(botnet+protocol.AccountIndex(first+i), 1) }

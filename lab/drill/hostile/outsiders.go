@@ -61,7 +61,7 @@ const (
 	ridersBurn protocol.BurnIndex = iota
 	vendorsBurn
 	newcomersBurn
-	mobsBurns // the first of them
+	attackersBurns // the first of them
 )
 
 // falseClaims tries to be paid for the rider's burn, and to have it paid twice.
@@ -90,7 +90,7 @@ func (h *attackRun) falseClaims() {
 	h.try(forBlock, honest("a claim, relayed by an outsider").with(genuine.Encode(chain)),
 		h.outsider("two claims of one burn in one block", protocol.QuotaExceeded).with(variant(func(c *protocol.Claim) { c.Tag = 1 })))
 
-	older := h.prove(ridersBurn, mobsBurns)
+	older := h.prove(ridersBurn, attackersBurns)
 	older.Tag = 2
 	h.try(forBlock,
 		h.outsider("a paid claim, with another tag", protocol.AlreadyClaimed).with(variant(func(c *protocol.Claim) { c.Tag = 1 })),
