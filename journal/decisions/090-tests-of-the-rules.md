@@ -34,7 +34,7 @@ Each is caught by a test with fixed input, so that check does not depend on luck
 
     go test ./lab/planted -run Mutants -timeout 1h -mutate internal/rules/bridge/claim.go
 
-Of the 25 that survive, 16 change only speed or memory, or nothing that can be reached. Nine are real gaps in the chain's own tests: three pass on an error from
+Of the 25 that survive, 16 change only speed or memory, or nothing that can be reached. Nine were real gaps in the chain's own tests, which `orphans_test.go` has since closed: three pass on an error from
 replaying the chain's own blocks, four concern orphans that find the pool full or are in it already, and two the order of shuffled orphans within a block.
 The other files, the pool among them, were not mutated.
 
