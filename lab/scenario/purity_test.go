@@ -24,8 +24,17 @@ var harmless = []string{
 	"bufio", "bytes", "cmp", "container/heap", "crypto/sha256", "encoding/binary", "encoding/hex", "errors", "fmt", "hash", "hash/maphash", "io",
 	"iter", "maps", "math", "math/bits", "slices", "sort", "strconv", "strings", "time",
 	"github.com/btcsuite/btcd/btcutil/bech32", "github.com/oasisprotocol/curve25519-voi/primitives/ed25519", module + "internal/kit/parallel",
-	module + "internal/kit/versioned", module + "internal/sequencer/ordering/orderingpb", module + "internal/raft/wire",
+	module + "internal/sequencer/ordering/orderingpb",
 }
+
+// encoders are pure too, and they alone may import what is in encoding.
+var (
+	encoders = []string{"internal/kit/versioned", "internal/raft/wire"}
+	encoding = []string{
+		"hash/crc32", "google.golang.org/protobuf/proto", "google.golang.org/protobuf/reflect/protoreflect",
+		module + "internal/raft/wire/wirepb",
+	}
+)
 
 // partlyHarmless lists all that they may use of the packages that can also do harm.
 var partlyHarmless = map[string][]string{
@@ -35,7 +44,14 @@ var partlyHarmless = map[string][]string{
 }
 
 func TestPurePackagesHaveNoClockRandomnessGoroutinesOrIO(t *testing.T) {
-	for _, directory := range pure {
+	for _, directory := range slices.Concat(pure, encoders) {
+		imports := slices.Clone(harmless)
+		for _, other := range slices.Concat(pure, encoders) {
+			imports = append(imports, module+other)
+		}
+		if slices.Contains(encoders, directory) {
+			imports = append(imports, encoding...)
+		}
 		paths := must(filepath.Glob("../../" + directory + "/*.go"))
 		if len(paths) == 0 {
 			t.Errorf("%s has no files", directory)
@@ -46,7 +62,7 @@ func TestPurePackagesHaveNoClockRandomnessGoroutinesOrIO(t *testing.T) {
 			}
 			files := token.NewFileSet()
 			for node := range ast.Preorder(must(parser.ParseFile(files, path, nil, 0))) {
-				if what := impurity(node); what != "" {
+				if what := impurity(node, imports); what != "" {
 					t.Errorf("%v: a pure package has %s", files.Position(node.Pos()), what)
 				}
 			}
@@ -54,13 +70,13 @@ func TestPurePackagesHaveNoClockRandomnessGoroutinesOrIO(t *testing.T) {
 	}
 }
 
-func impurity(node ast.Node) string {
+func impurity(node ast.Node, imports []string) string {
 	switch node := node.(type) {
 	case *ast.GoStmt, *ast.SelectStmt, *ast.ChanType:
 		return "a goroutine or channel"
 	case *ast.ImportSpec:
 		path := must(strconv.Unquote(node.Path.Value))
-		if node.Name != nil || !slices.Contains(harmless, path) && !slices.Contains(pure, strings.TrimPrefix(path, module)) {
+		if node.Name != nil || !slices.Contains(imports, path) {
 			return "an import of " + path
 		}
 	case *ast.SelectorExpr:
