@@ -18,7 +18,7 @@ The other direction is checked too, since a sequencer that said `already_used` t
 
 **A wrong guess.** That second rule first held that a row which was declined had never executed its payment. With admits added to *frozen-operator* and *edge-of-overdue*
 it fired once in each, in 254,000 rows. Both fit one story: a resend executed the payment and its answer was lost, a rebase dropped it, the resend's retry was declined, and the admit
-was told `already_used`, as the sequencer says of a dropped payment. Both checkers now allow that, if the payment has a second row and could have failed.
+was told `already_used`, as the sequencer says of a dropped payment. Both checkers now allow that, if the payment could have failed and has a second row that was told something else.
 
 **A rider can pay and stay shut.** If her confirmation is lost and the retry comes after finality, it is `spent`. That is the design, so the check allows it, but only then,
 or after lost disks or a rebase. It counts as an infinite wait. It happened to 11 fares in the 251,201 rows of *rich-chaos-1*. With 2 s blocks it takes over two minutes; with the 20 ms blocks of most tests it takes 1.3 s. So the tests that expect

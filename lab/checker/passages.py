@@ -59,7 +59,8 @@ def check_used(r, verdict, facts, reasons, row, allowance_us):
     if r.answer[row] == "refused:spent" and reasons.ever(original, "nonce_used"):
         return
     reordered = facts.rebased or facts.disks_lost_at > -inf
-    if reordered and original in r.resends and any(reasons.ever(original, code) for code in DROPS):
+    told_otherwise = any(r.answer[attempt] not in USED for attempt in r.attempts(row))
+    if reordered and told_otherwise and any(reasons.ever(original, code) for code in DROPS):
         return  # another row may have executed it unheard, and been declined when it tried again
     if r.outcome[original] != "applied" and facts.one_order:
         verdict.broken("P11.used", "its payment never took effect", row)

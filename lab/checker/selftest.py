@@ -223,6 +223,14 @@ def open_for_a_fare_from_a_block(r):
     change(r, row, answer="confirmed", answered=r.at[row], confirmed_position=r.position[r.sender[row]])
 
 
+def blame_each_other_after_a_rebase(r):
+    """For a fare that could not be paid: each gate is told that another used it."""
+    r.report["cause_to_rebase"] = True
+    row = find(r, "readmit", "absent", where=lambda row: r.outcome[r.sender[row]] != "applied")
+    for attempt in r.attempts(row):
+        change(r, attempt, answer="refused:already_used")
+
+
 RECORD_CASES = [
     ("P1.solvent", lambda r: change_block(r, abandoned(r), claimed=abandoned(r).locked)),
     ("P1.totals", lambda r: change_block(r, r.chain[90], locked=r.chain[90].locked + 1)),
@@ -291,6 +299,7 @@ RECORD_CASES = [
     ("P11.used", lambda r: change(r, find(r, "admit"), answer="refused:already_used")),
     ("P11.used", lambda r: change(r, find(r, "admit"), answer="refused:spent")),
     ("P11.used", lambda r: change(r, find(r, "admit", "absent"), answer="refused:spent")),
+    ("P11.used", blame_each_other_after_a_rebase),
     ("P8.reason", lambda r: change(r, find(r, "resend", "absent", "confirmed"), answer="refused:already_used")),
     ("run.format", lambda r: r.row.pop()),
     ("run.report", lambda r: r.report["wait_ms"].update(p99=0.001)),

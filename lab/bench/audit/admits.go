@@ -86,6 +86,12 @@ func (c *answerCheck) refusedAsUsed(row int) bool {
 	return code == protocol.AlreadyUsed || code == protocol.Spent
 }
 
+// allRefusedAsUsed reports whether that is so of a row and of all that repeat it.
+func (c *answerCheck) allRefusedAsUsed(original int) bool {
+	toldOtherwise := func(row int) bool { return !c.refusedAsUsed(row) }
+	return !toldOtherwise(original) && !slices.ContainsFunc(c.history.repeats[original], toldOtherwise)
+}
+
 // used checks that already_used or spent can be true, for either leaves a rider at a shut gate.
 func (c *answerCheck) used(row int, code protocol.Code) {
 	h := c.history
@@ -94,7 +100,7 @@ func (c *answerCheck) used(row int, code protocol.Code) {
 	switch {
 	case code == protocol.Spent && c.couldBe(original, protocol.NonceUsed):
 		// The window of nonces slid past it.
-	case c.reordered() && len(h.repeats[original]) > 0 && c.canFailAgain(original):
+	case c.reordered() && !c.allRefusedAsUsed(original) && c.canFailAgain(original):
 		// Another row may have executed it unheard, and been declined when it tried again.
 	case !applied && !c.reordered() && !c.OperatorGone:
 		c.violations.add(OnePassage, "row %d was refused with %s, and its payment never took effect", row, code)

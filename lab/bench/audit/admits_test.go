@@ -175,6 +175,11 @@ func TestAdmitsThatBreakThePromise(t *testing.T) {
 			s.tell(loneFare, protocol.AlreadyUsed)
 			s.loseDisks(2 * tappedUs)
 		}},
+		"after a rebase, each rival is told that the other used it": {"P11 no row can have used", func(s *story) {
+			s.overtake()
+			s.tell(tooDear, protocol.AlreadyUsed)
+			s.tell(tooDearAgain, protocol.AlreadyUsed)
+		}},
 		"both rivals lose":                          {"P11 no row can have used", func(s *story) { s.tell(riskyFare, protocol.AlreadyUsed) }},
 		"used, and never paid":                      {"P11 never took effect", func(s *story) { s.tell(tooDearAgain, protocol.AlreadyUsed) }},
 		"spent, and never paid":                     {"P11 never took effect", func(s *story) { s.tell(tooDearAgain, protocol.Spent) }},
