@@ -8,6 +8,8 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 )
 
 // An empty field is two bytes on the wire and dozens once decoded. So a request may have
@@ -73,6 +75,8 @@ func (jsonCodec) Unmarshal(encoded []byte, message any) error {
 	if err := checkFields(bytes.Count(encoded, []byte(",")), encoded); err != nil {
 		return err
 	}
-	// A newer client may know fields that this node does not.
-	return protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(encoded, message.(proto.Message))
+	// A newer client may know fields that this node does not. But a tap is understood whole or refused:
+	// with a misspelt purpose discarded it would be a collect, which is confirmed for any copy of a fare (P11).
+	_, isTap := message.(interface{ GetPurpose() kestrelv1.Purpose })
+	return protojson.UnmarshalOptions{DiscardUnknown: !isTap}.Unmarshal(encoded, message.(proto.Message))
 }
