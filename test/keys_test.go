@@ -155,6 +155,13 @@ func losePhone(w *world) shell {
 	return replacement
 }
 
+// A sweep to a new phone begins with such a burn, and may be stopped before it claims.
+func TestAPhoneThatHasOnlyABurnIsFound(t *testing.T) {
+	s := losePhone(newWorld(t, devnet.Config{}))
+	s.run("withdraw mine:0 all --to mine --wait=final")
+	s.wantPhones("mine", map[int]protocol.Amount{0: 20_00, 1: 0})
+}
+
 // money is what a key has on each layer.
 type money struct{ rollup, base protocol.Amount }
 

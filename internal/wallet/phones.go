@@ -1,8 +1,10 @@
 package wallet
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"sync"
 
 	"github.com/kestrel-transit/kestrel/internal/wallet/seed"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -26,18 +28,43 @@ func (w *Wallet) Phones(ctx context.Context, root *seed.Seed) ([]Phone, error) {
 		for number := next; number < searchEnd(phones); number++ {
 			keys = append(keys, root.Signer(number).Key())
 		}
-		accounts, err := w.Base.Accounts(ctx, keys...)
+		used, err := w.whichUsed(ctx, keys)
 		if err != nil {
 			return nil, Unanswered("the base chain", err)
 		}
-		for i, account := range accounts {
-			if account.Opened || account.Balance > 0 || account.NextNonce > 0 {
+		for i := range keys {
+			if used[i] {
 				phones = append(phones, Phone{Number: next, Key: keys[i]})
 			}
 			next++
 		}
 	}
 	return phones, nil
+}
+
+// whichUsed says of each key whether it has held money. A burn opens no account until it is
+// claimed, and may be all that a new phone has, since a sweep to one begins with a burn.
+func (w *Wallet) whichUsed(ctx context.Context, keys []protocol.Key) ([]bool, error) {
+	accounts, err := w.Base.Accounts(ctx, keys...)
+	if err != nil {
+		return nil, fmt.Errorf("asking for the accounts: %w", err)
+	}
+	used := make([]bool, len(keys))
+	failures := make([]error, len(keys))
+	var asking sync.WaitGroup
+	for i, account := range accounts {
+		if account.Opened || account.Balance > 0 || account.NextNonce > 0 {
+			used[i] = true
+			continue
+		}
+		asking.Go(func() {
+			page, err := w.Base.Burns(ctx, keys[i], 0, 1)
+			used[i] = len(page.Burns) > 0
+			failures[i] = err
+		})
+	}
+	asking.Wait()
+	return used, cmp.Or(failures...)
 }
 
 // searchEnd returns the first number that a search need not look at, given what it has found.

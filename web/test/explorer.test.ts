@@ -125,6 +125,8 @@ describe("on a quiet chain", () => {
     await visitor.page.route("**/kestrel.v1.*/*", (route) => route.abort());
     await visitor.see("No follower answers");
     await seeFigure(visitor, "Operator", "Unknown");
+    await visitor.sees("no news of its batches");
+    assert.equal(await visitor.page.getByText("posting batches").count(), 0);
     await visitor.check("explorer-broken");
   });
 });

@@ -12,6 +12,7 @@ import {
   type Key,
   memoryStore,
   Move,
+  newWords,
   parseAddress,
   Seed,
   Wallet,
@@ -97,6 +98,37 @@ test("a mistyped address is refused before anything is signed, typed or in a lin
     await rider.open(`/${page}.html#${withTypo(addressOf(metro))}`);
     await rider.see("That address has a typo");
   }
+  await rider.context.close();
+});
+
+test("the words find money that was on its way to a new phone when that one was lost too", async () => {
+  const backup = newWords();
+  const phones = await Seed.fromWords(backup);
+  const [lost, { key }] = await Promise.all([phones.phone(0), phones.phone(9)]);
+  const { network } = cluster;
+  await new Wallet(network, named("frank"), memoryStore()).topUp(30_00n, lost.key);
+  await cluster.mineUntil(async () => assert.equal((await network.rollupAccount(lost.key)).balance, 30_00n));
+  // The move gets as far as its burn. There is no base money to send on, so the new key has no account at all.
+  const move = new Move(network, lost, key, memoryStore());
+  move.begin();
+  await eventually(async () => {
+    await move.step();
+    assert.equal((await network.services.gateway.getConfirmedAccount({ key: lost.key })).balance, 0n);
+  });
+  await cluster.mineUntil(async () => assert.equal((await network.burnsFor(key, 0n)).burns.length, 1));
+  const found = await findPhones(network, phones);
+  assert.deepEqual(
+    found.map(({ number }) => number),
+    [0, 9],
+  );
+
+  const rider = await Visitor.at(browser, `http://${cluster.report.base[0]!.api}`);
+  await rider.open("/");
+  await rider.page.getByLabel("Or type your words").fill(backup);
+  await rider.press("Find my money");
+  await rider.see("This also collects $30.00");
+  await rider.press("Get my money out");
+  await cluster.mineUntil(async () => assert.equal((await network.baseAccount(key)).balance, 29_00n));
   await rider.context.close();
 });
 

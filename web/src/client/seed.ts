@@ -4,7 +4,7 @@ import { hkdf } from "@noble/hashes/hkdf.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { generateMnemonic, mnemonicToSeed, validateMnemonic } from "@scure/bip39";
 import { wordlist } from "@scure/bip39/wordlists/english.js";
-import { randomU64, toHex } from "./bytes";
+import { randomU64, sum, toHex } from "./bytes";
 import { KestrelError } from "./errors";
 import { Signer } from "./keys";
 import type { Network } from "./network";
@@ -81,6 +81,8 @@ export interface Phone {
   balance: bigint;
   /** On the base chain. */
   base: bigint;
+  /** In final burns that pay it, as far as their first page goes. */
+  unclaimed: bigint;
 }
 
 /** The phones of a seed that have ever held money, in order. It calls only the base chain. */
@@ -94,11 +96,15 @@ export async function findPhones(network: Network, seed: Seed): Promise<Phone[]>
     const keys = signers.map(({ key }) => key);
     const { accounts } = await withRetries(() => network.services.base.getBaseAccounts({ keys }));
     if (accounts.length !== keys.length) throw new KestrelError("unavailable", "a base node left out some accounts");
+    // A burn opens no account until it is claimed, and may be all that a new phone has: a move begins with one.
+    const pages = await Promise.all(keys.map((key) => withRetries(() => network.burnsFor(key, 0n))));
     for (const [i, { opened, balance: base, nextNonce }] of accounts.entries()) {
-      if (!opened && base === 0n && nextNonce === 0n) continue;
+      const { burns } = pages[i]!;
+      if (!opened && base === 0n && nextNonce === 0n && burns.length === 0) continue;
+      const unclaimed = sum(burns.filter(({ paidHeight }) => paidHeight === 0n).map(({ claim }) => claim.amount));
       const signer = signers[i]!;
       const balance = opened ? (await withRetries(() => network.rollupAccount(signer.key))).balance : 0n;
-      phones.push({ number: first + i, signer, opened, balance, base });
+      phones.push({ number: first + i, signer, opened, balance, base, unclaimed });
     }
     first = end;
   }

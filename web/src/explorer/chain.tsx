@@ -2,7 +2,7 @@
 
 import { deepestReorg, finalityDepth } from "../client/chain";
 import type { BlockSummary } from "../client/gen/kestrel/v1/explorer_pb";
-import { operatorAnswers } from "./live";
+import { operatorAnswers, trouble } from "./live";
 import { count, counted, Legend, percent, Pledge, posters, Stat, time, Timeline } from "./parts";
 import { params } from "./settings";
 import { paymentsIn, paymentsPerSecond, type View } from "./view";
@@ -60,7 +60,9 @@ export function Chain({ view }: { view: View }) {
 function Operator({ view: { blocks, tip } }: { view: View }) {
   const last = blocks.filter((block) => block.postings.some(({ poster }) => poster === "sequencer")).at(-1);
   const silence = tip.height - (last?.height ?? 0n);
-  const note = !last ? "no recent batch" : silence <= 2n ? "posting batches" : `last batch ${time(silence)} ago`;
+  const seen = !last ? "no recent batch" : silence <= 2n ? "posting batches" : `last batch ${time(silence)} ago`;
+  // The lamp is live, so what stands under it must not come from a view that has stopped.
+  const note = trouble.value ? "no news of its batches" : seen;
   const answers = operatorAnswers.value;
   return (
     <Stat label="Operator" note={note}>

@@ -6,7 +6,7 @@ import { signal } from "@preact/signals";
 import { render } from "preact";
 import { findPhones, KestrelError, type Network, parseWords, type Phone, Saved, Seed, sleep } from "../client";
 import { fetchParams, parseNodeUrl } from "../client/basenodes";
-import { toHex } from "../client/bytes";
+import { sum, toHex } from "../client/bytes";
 import { LiveExit } from "../exit/live";
 import { ExitPanel } from "../exit/panel";
 import { type Backup, backupElementId, parseBackup, readBackup } from "../ui/backup";
@@ -14,7 +14,7 @@ import { BaseAccount, LiveBase } from "../ui/base";
 import { BaseNodes, noBaseNode } from "../ui/basenodes";
 import { type Connection, networkOf, paramsOf, siteConnection } from "../ui/connection";
 import { Form, Mistake } from "../ui/controls";
-import { shortAddress } from "../ui/format";
+import { money, shortAddress } from "../ui/format";
 import icon from "../ui/icon.svg";
 import { explain } from "../ui/words";
 import "../ui/style.css";
@@ -126,9 +126,13 @@ function Searching() {
 }
 
 function Found({ exit, phones }: Accounts) {
+  const unclaimed = sum(phones.map(({ phone }) => phone.unclaimed));
   return (
     <>
       <ExitPanel exit={exit} />
+      {unclaimed > 0n && !exit.progress && (
+        <p class="notice info">This also collects {money(unclaimed)} that has been withdrawn and not yet paid out.</p>
+      )}
       <p class="small muted">
         This backup has {phones.length === 1 ? "one phone" : `${phones.length} phones`}. Each one’s money goes to its
         own base account, from which you can send it on.

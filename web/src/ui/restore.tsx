@@ -199,6 +199,7 @@ function PhoneChoice({ phone, keepable }: { phone: Phone; keepable: boolean }) {
       </legend>
       <p>
         <b class="number">{money(phone.balance)}</b> to spend, and {money(phone.base)} in its base account
+        {phone.unclaimed > 0n && `, with ${money(phone.unclaimed)} more to collect`}
       </p>
       {usual === "leave" && choice("leave", "I still use it: leave it alone")}
       {choice("empty", "It is lost: move its money here")}
