@@ -2,6 +2,7 @@ package test
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
@@ -403,6 +404,25 @@ func TestWatchAndReorgCommands(t *testing.T) {
 
 	s.must(watch.process.Process.Signal(os.Interrupt))
 	watch.wantStatus(0)
+}
+
+// A claim is the one step after finality whose event has no position to check.
+func TestWatchGoesOnPastAClaim(t *testing.T) {
+	s := newWorld(t, devnet.Config{}).shell()
+	watch := s.start("watch alice")
+	watch.next("its first line", func(answer) bool { return true })
+	burn := s.run("withdraw alice 3 --wait=posted")
+	s.skipTo(s.tip().Height + protocol.FinalityDepth)
+	s.run("claim alice")
+
+	// A base node that is slow to answer leaves an event unverified, so either state will do.
+	watch.next("the claim", func(line answer) bool {
+		return slices.ContainsFunc(line.Events, func(raw json.RawMessage) bool {
+			var event struct{ ID, State, Reported string }
+			return json.Unmarshal(raw, &event) == nil && event.ID == burn.ID && cmp.Or(event.Reported, event.State) == "claimed"
+		})
+	})
+	watch.event(s.run("deposit alice 5").ID, "observed")
 }
 
 func TestStatusStopsWaitingForARevertedDeposit(t *testing.T) {

@@ -169,6 +169,15 @@ func TestAFollowerCannotFoolTheCommandLine(t *testing.T) {
 		}
 	})
 
+	t.Run("an invented claim", func(t *testing.T) {
+		s := root.within(t)
+		for _, id := range []protocol.Hash{invented, burn.id} { // the only burn, which nobody has claimed
+			claim := &kestrelv1.Receipt{Id: id.String(), Stage: kestrelv1.Stage_STAGE_CLAIMED, BurnIndex: new(uint64(0)), ClaimHeight: new(uint64(1))}
+			watch := s.start("watch alice %s --follower %s", base, s.lyingFollower(claim))
+			s.check(finals(watch.next("its first line", func(answer) bool { return true })) == nil, "a claimed event")
+		}
+	})
+
 	t.Run("no base node", func(t *testing.T) {
 		s := root.within(t)
 		liar := s.lyingFollower(million(invented, genuine.Position))

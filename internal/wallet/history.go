@@ -118,7 +118,11 @@ func (w *Wallet) Watch(ctx context.Context, cursor string, keys []protocol.Key, 
 func (w *Wallet) verifyEvents(ctx context.Context, events []*Status) error {
 	var final, unclaimed []*Status
 	for _, event := range events {
-		if event.State == StateUnverified {
+		if event.Reported == StateClaimed && event.Position == nil && event.burnIndex != nil {
+			if err := w.verifyClaim(ctx, event); err != nil {
+				return err
+			}
+		} else if event.State == StateUnverified {
 			final = append(final, event)
 		}
 		if event.Reported == StateFinal {

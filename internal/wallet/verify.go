@@ -99,6 +99,35 @@ func (w *Wallet) verify(ctx context.Context, reports ...*Status) error {
 	return verdict
 }
 
+// verifyClaim is verify for the event of a claim, which has its burn's index and no position.
+// One that the base chain has not paid stays unverified, since a reorg may have taken it since.
+func (w *Wallet) verifyClaim(ctx context.Context, event *Status) error {
+	if w.Base == nil {
+		return nil
+	}
+	ctx, cancel := optional(ctx, true)
+	defer cancel()
+	burns, err := w.Base.BurnLog(ctx, *event.burnIndex, 1)
+	if err != nil || len(burns) == 0 {
+		return nil
+	}
+	burn := burns[0]
+	if burn.Request != event.ID {
+		return errContradicted
+	}
+	paid, err := w.Base.Payouts(ctx, *event.burnIndex)
+	if err != nil || paid[0] == 0 {
+		return nil
+	}
+	kind := protocol.KindBurn
+	if burn.Exit {
+		kind = protocol.KindExit
+	}
+	*event = Status{ID: event.ID, Kind: kind.String(), To: burn.Recipient, Source: SourceBase, Height: event.Height}
+	event.takeBurn(foundBurn{Burn: burn, paid: paid[0]})
+	return nil
+}
+
 // namesNoAccount reports whether an operation that failed so may have named an index that had
 // no key. Its ID then depends on whether the index has got one since, so honest nodes can differ.
 func namesNoAccount(failure protocol.Code) bool {
