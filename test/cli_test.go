@@ -45,7 +45,10 @@ type answer struct {
 	Confirmed, Posted, Final, Base, Observed      json.RawMessage
 	Proved, Complete, Encrypted, Unjudged         bool
 	History, Events, Payouts, Keys, Nodes, Stages []json.RawMessage
-	Error                                         struct{ Code protocol.Code }
+	Error                                         struct {
+		Code   protocol.Code
+		Detail string
+	}
 }
 
 // shell returns a shell that knows the cluster's directory.

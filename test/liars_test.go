@@ -389,6 +389,43 @@ func TestAGatewayCannotChargeADeclinedPaymentBesideItsReplacement(t *testing.T) 
 		s.run("pay carol metro 1 %s", honest)
 	})
 
+	t.Run("declined, and another falsely confirmed", func(t *testing.T) {
+		s := root.within(t)
+		declined := s.payLiar("pay ferry metro 20")
+		declined.answer(protocol.InsufficientFunds, 1)
+		s.payLiar("pay ferry metro 1").answer(nil, 0)
+		repeat := s.payLiar("pay ferry metro 20")
+		repeat.answer(protocol.InsufficientFunds, 1)
+		s.runAnyway(declined, repeat)
+		s.wantConfirmed(namedRider("ferry"), startRollup-20_00)
+		s.until("the wallet to learn of the charge", func() bool {
+			status, got := s.try("pay ferry metro 20 %s", honest)
+			s.check(status != 0, got)
+			return got.Error.Code == "check_declined"
+		})
+		s.run("pay ferry metro 20 %s", honest)
+		s.wantConfirmed(namedRider("ferry"), startRollup-40_00)
+	})
+
+	t.Run("declined, and another truly confirmed", func(t *testing.T) {
+		s := root.within(t)
+		gateway := "--gateway " + s.net.File().Gateways[0] // with no base node, nothing is proved however slow the test is
+		s.payLiar("pay kiosk metro 20").answer(protocol.InsufficientFunds, 1)
+		s.run("pay kiosk metro 1 %s", gateway)
+		for range 2 {
+			status, got := s.try("pay kiosk metro 20 %s", gateway)
+			s.check(status == 1 && got.Error.Code == protocol.NonceUsed && strings.Contains(got.Error.Detail, "repeats a declined"), got)
+			s.run("pay kiosk metro 1 %s", gateway)
+			s.run("pay kiosk metro 2 %s", gateway)
+		}
+		s.until("the proof that the other payment used the nonce", func() bool {
+			status, got := s.try("pay kiosk metro 20 %s", honest)
+			s.check(got.Error.Code != "check_declined", got)
+			return status == 0
+		})
+		s.wantConfirmed(namedRider("kiosk"), startRollup-27_00)
+	})
+
 	t.Run("unanswered, then denied", func(t *testing.T) {
 		s := root.within(t)
 		held := s.payLiar("pay dave metro 2.75")

@@ -87,17 +87,23 @@ func (w *Wallet) signWithNextNonce(ctx context.Context, chain protocol.Hash, sig
 }
 
 // chooseNonce returns the nonce of the declined request that an order most likely replaces, or else a new one.
+// A nonce that is no longer open goes only to a repeat of the very payment that was declined.
 func (s *Store) chooseNonce(box outbox, chain protocol.Hash, key protocol.Key, order *Order, reported protocol.Nonce) (protocol.Nonce, error) {
+	const unrelated, samePayee, repeatOfTaken, repeatOfOpen = 0, 1, 2, 3
 	likeness := func(item *outgoing) int {
 		switch {
 		case item.request.Kind != order.Kind || item.request.To != order.To:
-			return 0
+			return unrelated
 		case item.request.Amount != order.Amount:
-			return 1
+			return samePayee
+		case !box.isOpen(item.slot):
+			return repeatOfTaken
 		}
-		return 2
+		return repeatOfOpen
 	}
-	if declined := box.declined(chain, key); len(declined) > 0 {
+	declined := box.declined(chain, key)
+	declined.remove(func(item *outgoing) bool { return likeness(item) != repeatOfTaken && !box.isOpen(item.slot) })
+	if len(declined) > 0 {
 		replaced := slices.MaxFunc(declined, func(a, b *outgoing) int { return cmp.Compare(likeness(a), likeness(b)) })
 		return replaced.slot.nonce, nil
 	}
@@ -110,7 +116,8 @@ func (s *Store) chooseNonce(box outbox, chain protocol.Hash, key protocol.Key, o
 }
 
 // checkDeclined lets go of the declined nonces that a base node shows to be used. Each may
-// have been used by the very payment that the rider is about to replace, so it then fails, once.
+// have been used by the very payment that the rider is about to replace, so it then fails, once,
+// unless a base node also shows that it was used by a payment which she was told was taken.
 func (w *Wallet) checkDeclined(ctx context.Context, chain protocol.Hash, key protocol.Key) error {
 	box, _ := w.Store.readOutbox() // signing reads it again, and reports a failure
 	declined := box.declined(chain, key)
@@ -130,24 +137,36 @@ func (w *Wallet) checkDeclined(ctx context.Context, chain protocol.Hash, key pro
 	if len(declined) == 0 {
 		return nil
 	}
-	warning := w.warnOf(ctx, declined)
-	err = w.Store.updateOutbox(func(box *outbox) error {
-		for _, item := range declined {
-			box.forget(item.slot)
+	used := map[slot]bool{}
+	for _, item := range declined {
+		used[item.slot] = true
+	}
+	for s := range used {
+		taken := box.inSlot(s)
+		taken.remove(box.awaitsRepeat)
+		if len(w.charged(ctx, taken)) > 0 {
+			declined.forget(s)
 		}
+	}
+	var warning error
+	if len(declined) > 0 {
+		warning = w.warnOf(ctx, declined)
+	}
+	err = w.Store.updateOutbox(func(box *outbox) error {
+		box.remove(func(item *outgoing) bool { return item.Declined && used[item.slot] })
 		return nil
 	})
-	if err != nil {
+	if err != nil && warning != nil {
 		return fmt.Errorf("%w (and the outbox cannot be written: %v)", warning, err)
 	}
-	return warning
+	return cmp.Or(warning, err)
 }
 
-// warnOf says which of some declined requests, whose nonces are used, were charged.
-func (w *Wallet) warnOf(ctx context.Context, declined outbox) error {
+// charged describes those of some requests that a base node shows to have taken effect.
+func (w *Wallet) charged(ctx context.Context, requests outbox) []string {
 	name := w.Names()
 	var questions []question[string]
-	for _, item := range declined {
+	for _, item := range requests {
 		questions = append(questions, func(ctx context.Context) (string, error) {
 			status, err := w.status(ctx, item.id, &Signed{Request: item.request})
 			if err != nil || status.rank() != rankSuccess {
@@ -157,6 +176,13 @@ func (w *Wallet) warnOf(ctx context.Context, declined outbox) error {
 		})
 	}
 	charged, _ := askAll(ctx, questions, func(string) bool { return false })
+	return charged
+}
+
+// warnOf says which of some declined requests, whose nonces are used, were charged.
+func (w *Wallet) warnOf(ctx context.Context, declined outbox) error {
+	name := w.Names()
+	charged := w.charged(ctx, declined)
 	const remedy = "Nothing was signed. If this is a new payment, and not the same one again, run the command once more"
 	if len(charged) > 0 {
 		return CheckDeclined.With("a request that was declined has been charged after all: %s. %s", strings.Join(charged, ", "), remedy)

@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -25,7 +26,8 @@ const (
 //
 // A declined request stays valid until its nonce is used, and whoever declined it has its
 // bytes. So a nonce all of whose requests were declined is open: the next request takes
-// it, and then at most one of them can be charged (journal/decisions/078).
+// it, and then at most one of them can be charged. If that one is a different payment, its
+// confirmation may be false, so a repeat of the declined one still takes the nonce (journal/decisions/078).
 type outbox []*outgoing
 
 // outgoing is one request, and what the rider was last told of it.
@@ -56,6 +58,11 @@ func (o *outgoing) decode() (err error) {
 	return err
 }
 
+// order returns what a request is for. Requests with equal orders are the same payment to the rider.
+func (o *outgoing) order() Order {
+	return Order{Kind: o.request.Kind, To: o.request.To, Amount: o.request.Amount}
+}
+
 // find returns the request with an ID, or nil.
 func (box outbox) find(id protocol.Hash) *outgoing {
 	for _, item := range box {
@@ -74,10 +81,17 @@ func (box outbox) isOpen(s slot) bool {
 	return !slices.ContainsFunc(box, func(item *outgoing) bool { return item.slot == s && !item.Declined })
 }
 
-// declined returns an account's requests whose nonces are open.
+// awaitsRepeat reports whether a request was declined, and the same payment has not been taken in its slot.
+func (box outbox) awaitsRepeat(item *outgoing) bool {
+	return item.Declined && !slices.ContainsFunc(box, func(other *outgoing) bool {
+		return !other.Declined && other.slot == item.slot && other.order() == item.order()
+	})
+}
+
+// declined returns an account's requests that await a repeat.
 func (box outbox) declined(chain protocol.Hash, key protocol.Key) outbox {
 	return slices.DeleteFunc(slices.Clone(box), func(item *outgoing) bool {
-		return item.slot.chain != chain || item.slot.key != key || !box.isOpen(item.slot)
+		return item.slot.chain != chain || item.slot.key != key || !box.awaitsRepeat(item)
 	})
 }
 
@@ -88,13 +102,16 @@ func (box *outbox) put(item *outgoing) error {
 	}
 	box.remove(func(other *outgoing) bool { return other.id == item.id })
 	rivals := box.inSlot(item.slot)
-	oldestDeclined := slices.IndexFunc(rivals, func(rival *outgoing) bool { return rival.Declined })
-	if len(rivals) >= declinedPerNonce && oldestDeclined >= 0 {
-		box.remove(func(other *outgoing) bool { return other == rivals[oldestDeclined] })
+	if spare := rivals.leastNeeded(); len(rivals) >= declinedPerNonce && spare != nil {
+		box.remove(func(other *outgoing) bool { return other == spare })
+	}
+	kept := map[slot]bool{item.slot: true}
+	for _, other := range *box {
+		kept[other.slot] = kept[other.slot] || box.awaitsRepeat(other)
 	}
 	// A slot is forgotten whole, or its declined requests would open it again.
 	for len(*box) >= outboxSize {
-		oldest := slices.IndexFunc(*box, func(other *outgoing) bool { return !other.Declined && other.slot != item.slot })
+		oldest := slices.IndexFunc(*box, func(other *outgoing) bool { return !kept[other.slot] })
 		if oldest < 0 {
 			break
 		}
@@ -102,6 +119,22 @@ func (box *outbox) put(item *outgoing) error {
 	}
 	*box = append(*box, item)
 	return nil
+}
+
+// leastNeeded returns the oldest declined request of a slot that has been repeated, or else the oldest
+// declined one, or nil. So refusing one payment again and again cannot push out another.
+func (box outbox) leastNeeded() *outgoing {
+	var oldest *outgoing
+	for i, item := range box {
+		if !item.Declined {
+			continue
+		}
+		if slices.ContainsFunc(box[i+1:], func(later *outgoing) bool { return later.order() == item.order() }) {
+			return item
+		}
+		oldest = cmp.Or(oldest, item)
+	}
+	return oldest
 }
 
 func (box *outbox) forget(s slot) { box.remove(func(item *outgoing) bool { return item.slot == s }) }

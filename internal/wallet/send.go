@@ -181,17 +181,24 @@ func (w *Wallet) noteAnswer(signed *Signed, status *Status, answer error) error 
 	if answer == nil {
 		item.Position = status.Position
 	}
+	var repeatsTaken bool
 	err := w.Store.updateOutbox(func(box *outbox) error {
 		if earlier := box.find(signed.ID); earlier != nil {
 			item.Position = cmp.Or(item.Position, earlier.Position)
 		}
-		return box.put(item)
+		err := box.put(item)
+		repeatsTaken = box.awaitsRepeat(item) && !box.isOpen(item.slot)
+		return err
 	})
 	switch {
 	case answer == nil:
 		return nil // it has been taken, whatever the disk did; the position would only have saved asking a follower
 	case err != nil:
 		return errUnrecorded(signed.ID, err)
+	case code == protocol.NonceUsed && repeatsTaken:
+		return code.With("this repeats a declined payment, whose nonce %d then went to a different one. So that you cannot be charged twice, "+
+			"it must wait until a base node (--base) shows which of them used the nonce, in some %d blocks. "+
+			"Try again then; other payments need not wait", signed.Nonce, protocol.MaxReorgDepth)
 	case code == protocol.NonceUsed && !signed.ToBase:
 		return code.With("the operator says that another request has used nonce %d. That could be a payment which it declined, "+
 			"so the wallet keeps this nonce until a base node shows that it is used, in some %d blocks. "+

@@ -40,5 +40,12 @@ Three things were missing from the first design.
 - With two nonces open, the replacement of one payment may take the other's. The wallet matches payee and amount first.
 - Once the nonce is proved used, moving on in silence is the attack itself, 40 blocks later. So that payment stops, once, with `check_declined`.
 
-The price is paid when two devices share a key and collide: the loser waits some 40 blocks for the proof. A confirmation does close a nonce, although it is only the operator's word, since
+The price is paid when two devices share a key and collide: the loser waits some 40 blocks for the proof. A confirmation does close a nonce to other payments, although it is only the operator's word, since
 otherwise every payment after a decline would wait as long. A false one lets the operator charge the declined request *instead of* the confirmed one, never both.
+
+We thought that was enough, and a later review showed that it was not. A gateway declined 20.00, falsely confirmed the 1.00 that took its nonce, and got the repeated 20.00
+under a new nonce. It ran both, and the rider paid 40.00. So now a confirmation closes a nonce to a declined payment only if it is of that same payment: kind, payee and amount.
+That keeps daily fares flowing. Otherwise a repeat takes the old nonce until it is proved used, and an honest operator refuses it for those 40 blocks.
+If a base node's receipt then shows that the confirmed payment used the nonce, the wallet goes on in silence; if not, it stops once with `check_declined`.
+
+Forgetting must not undo this. The outbox keeps such a nonce however many payments follow, and of the 32 requests that it holds for one nonce it first drops those that were repeated.
