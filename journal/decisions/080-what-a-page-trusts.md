@@ -30,8 +30,13 @@ For the same reason nothing that a follower says is stored.
 
 The price: if the declined fare is charged after all, or another device takes its nonce, payments fail with `nonce_used` for some 40 blocks. Then one is stopped, unsigned, with `check_declined`.
 
-One nonce can cancel only for the next payment. If she buys something else first, and later pays the fare again, a hostile operator can run both fares in place of the
-other purchase, which it had confirmed. The wallet shows that purchase as failed.
+At first a nonce went only to the next payment. So a gateway could decline 20.00, falsely confirm a purchase of 1.00 under the same nonce, get the repeated 20.00 under a fresh one,
+and charge 40.00, as a test showed. Now a *repeat* (the same kind, payee and amount) takes the declined nonce even if a different request was confirmed under it.
+Only the confirmation of a repeat closes the nonce early, since daily fares must flow. Once a base node shows the nonce as used, the repeat takes a fresh one: silently if a
+base node's receipt shows that the other request used it, and otherwise after one `check_declined`.
+
+The price: an honest operator refuses such a repeat for some 40 blocks, and the page says so. Other payments are not held up.
+And the outbox keeps one dismissed request for each different payment, not for each nonce, so 256 different ones that are all turned away fill it until they expire.
 
 ## Two tabs
 

@@ -22,6 +22,7 @@ import {
 import { GetReceiptsResponseSchema } from "../src/client/gen/kestrel/v1/base_pb";
 import { GetStatusResponseSchema, ReceiptSchema, Stage } from "../src/client/gen/kestrel/v1/follower_pb";
 import { GetConfirmationResponseSchema, PayResponseSchema } from "../src/client/gen/kestrel/v1/gateway_pb";
+import { statusOf } from "../src/ui/words";
 import { launch, Visitor } from "./browser";
 import { Cluster, eventually, named } from "./harness";
 
@@ -169,6 +170,70 @@ test("a declined fare that is charged after all holds up its replacement until t
   assert.equal(await confirmedBalance(dave), 100_00n - fare);
   await assert.rejects(wallet.pay(metro, fare), { code: "check_declined" });
   assert.equal((await wallet.pay(metro, fare)).state, "confirmed");
+});
+
+/** Has a gateway decline 20.00, and then confirm 1.00 under the same nonce without running it. */
+async function declineThenConfirm(rider: Signer, meanwhile?: (wallet: Wallet, declined: Activity) => Promise<void>) {
+  let answer: Services["gateway"]["pay"] = refuse("expired");
+  const { kept, gateway } = hoarder((call) => answer(call));
+  const wallet = new Wallet(await among({ gateway }), rider, memoryStore());
+  const declined = await wallet.pay(metro, 20_00n);
+  await meanwhile?.(wallet, declined);
+  answer = confirm;
+  assert.equal((await wallet.pay(metro, 1_00n)).state, "confirmed");
+  return { wallet, kept };
+}
+
+test("a declined payment that is repeated after another is charged only once", async (t) => {
+  const erin = named("erin");
+  await t.test("though the other was falsely confirmed", async () => {
+    const balance = await confirmedBalance(erin);
+    const { wallet, kept } = await declineThenConfirm(erin);
+    await wallet.pay(metro, 20_00n);
+    await cash(kept);
+    assert.equal(await confirmedBalance(erin), balance - 20_00n);
+  });
+
+  await t.test("though she dismissed it, and a later one too", async () => {
+    const balance = await confirmedBalance(erin);
+    const { wallet, kept } = await declineThenConfirm(erin, async (wallet, { id }) => {
+      wallet.forget(id);
+      await cluster.mine(1n); // so that the later one expires last
+      wallet.forget((await wallet.pay(metro, 2_00n)).id);
+    });
+    await wallet.pay(metro, 20_00n);
+    await cash(kept);
+    assert.equal(await confirmedBalance(erin), balance - 20_00n);
+  });
+
+  await t.test("and she is warned once if its nonce is used, and not by the other", async () => {
+    const { wallet, kept } = await declineThenConfirm(erin);
+    await cash(kept);
+    const { nextNonce } = await honest.gateway.getConfirmedAccount({ key: erin.key });
+    await cluster.mineUntil(async () =>
+      assert.equal((await cluster.network.nonceWindow(erin.key)).nextNonce, nextNonce),
+    );
+    assert.equal((await wallet.pay(metro, fare)).state, "confirmed");
+    await assert.rejects(wallet.pay(metro, 20_00n), { code: "check_declined" });
+    assert.equal((await wallet.pay(metro, 20_00n)).state, "confirmed");
+  });
+});
+
+test("with an honest operator, such a repeat waits for the base chain, and holds up no other payment", async () => {
+  const [dave, store] = [named("dave"), memoryStore()];
+  const balance = await confirmedBalance(dave);
+  await new Wallet(await among({ gateway: { pay: refuse("expired") } }), dave, store).pay(metro, 20_00n);
+  const wallet = new Wallet(cluster.network, dave, store);
+  assert.equal((await wallet.pay(metro, 1_00n)).state, "confirmed");
+  const refused = await wallet.pay(metro, 20_00n);
+  assert.equal(refused.failure, "nonce_used");
+  assert.match(statusOf(refused, cluster.network.params).next, /Try it again in/);
+  for (const amount of [1_00n, fare, fare]) assert.equal((await wallet.pay(metro, amount)).state, "confirmed");
+
+  const { nextNonce } = await honest.gateway.getConfirmedAccount({ key: dave.key });
+  await cluster.mineUntil(async () => assert.equal((await cluster.network.nonceWindow(dave.key)).nextNonce, nextNonce));
+  assert.equal((await wallet.pay(metro, 20_00n)).state, "confirmed");
+  assert.equal(await confirmedBalance(dave), balance - 22_00n - 2n * fare);
 });
 
 test("a payment that never happened is not called final, whatever the gateway and the follower say", async () => {

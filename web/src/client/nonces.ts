@@ -21,6 +21,13 @@ export interface NonceWindow {
   gaps: { from: bigint; to: bigint }[];
 }
 
+/** What makes one request a repeat of another. */
+export type Purpose = Pick<Request, "kind" | "to" | "amount">;
+
+export function samePurpose(a: Purpose, b: Purpose): boolean {
+  return a.kind === b.kind && a.to === b.to && a.amount === b.amount;
+}
+
 export function isUsed({ nextNonce, gaps }: NonceWindow, nonce: bigint): boolean {
   return nonce < nextNonce && !gaps.some(({ from, to }) => from <= nonce && nonce < to);
 }
@@ -33,17 +40,19 @@ export function unreplaced(items: Outgoing[]): Outgoing[] {
 }
 
 /**
+ * The requests that were turned away, and that `wanted` repeats. Only a repeat can replace them in this sense:
+ * the confirmation of a different request under their nonce may be a lie.
+ */
+export function repeatedBy(wanted: Purpose, items: Outgoing[]): Outgoing[] {
+  return unreplaced(items.filter((item) => samePurpose(item, wanted)));
+}
+
+/**
  * Chooses the nonce of a new request. `items` are the outbox's requests on the rollup, newest first, and
  * `reported` is the next nonce by the word of a gateway or a follower.
  */
-export function chooseNonce(
-  wanted: Pick<Request, "to" | "amount">,
-  items: Outgoing[],
-  nonces: NonceWindow,
-  reported: bigint,
-): bigint {
-  const spare = unreplaced(items).filter(({ nonce }) => !isUsed(nonces, nonce));
-  const replaced = spare.find(({ to, amount }) => to === wanted.to && amount === wanted.amount) ?? spare[0];
+export function chooseNonce(wanted: Purpose, items: Outgoing[], nonces: NonceWindow, reported: bigint): bigint {
+  const replaced = [...repeatedBy(wanted, items), ...unreplaced(items)].find(({ nonce }) => !isUsed(nonces, nonce));
   if (replaced) return replaced.nonce;
   const believed = reported < mostBelieved ? reported : mostBelieved;
   return max(believed, nonces.nextNonce, ...items.map(({ nonce }) => nonce + 1n));

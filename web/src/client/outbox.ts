@@ -32,7 +32,8 @@ export interface Outgoing extends Request {
   resent?: boolean;
   /**
    * The rider was told that it did not go through, so she may pay again. Its bytes are still valid, and
-   * so its nonce goes to her next request. No later word from a gateway or a follower clears this.
+   * so its nonce goes to her next request, and to any repeat of it.
+   * No later word from a gateway or a follower clears this.
    */
   replaceable?: boolean;
   /** The base chain has shown that another request used its nonce. */

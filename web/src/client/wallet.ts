@@ -11,7 +11,7 @@ import { classOf, codeOf, KestrelError, unless } from "./errors";
 import type { Receipt } from "./gen/kestrel/v1/follower_pb";
 import type { Signer } from "./keys";
 import { briefly, type Execution, type Network, type QueueEntry } from "./network";
-import { chooseNonce, isUsed, type NonceWindow, unreplaced } from "./nonces";
+import { chooseNonce, isUsed, type NonceWindow, type Purpose, repeatedBy, samePurpose, unreplaced } from "./nonces";
 import { Outbox, type Outgoing } from "./outbox";
 import { describeExecution, isProcessed } from "./receipts";
 import { sleep } from "./rpc";
@@ -83,8 +83,9 @@ export class Wallet {
     const item = this.#outbox.get(id);
     if (!item) return;
     if (item.kind === "deposit" || !item.replaceable) return this.#outbox.remove(id);
-    // The one that expires last is enough to remember a nonce by, so dismissed requests cannot fill the outbox.
-    const twins = this.#outbox.list().filter((other) => other.dismissed && other.nonce === item.nonce);
+    // Of the tries at one payment, the one that expires last is enough to remember, so they cannot fill the outbox.
+    const dismissed = this.#outbox.list().filter((other) => other.dismissed);
+    const twins = dismissed.filter((other) => other.nonce === item.nonce && samePurpose(other, item));
     if (twins.some((twin) => twin.id !== id && twin.expiry >= item.expiry)) return this.#outbox.remove(id);
     this.#outbox.update(item, { dismissed: true });
     for (const twin of twins.filter((twin) => twin.id !== id)) this.#outbox.remove(twin.id);
@@ -131,11 +132,13 @@ export class Wallet {
       this.#reportedNonce(onBase),
       onBase ? undefined : this.network.nonceWindow(key),
     ]);
+    const wanted = { kind, to, amount };
+    if (nonces) await this.#releaseRepeated(wanted, nonces, tip);
     const all = this.#outbox.list();
     if (all.length >= maxOutbox) throw new KestrelError("busy", "too many requests are not yet final");
     const items = all.filter((item) => (item.kind === "deposit") === onBase);
-    if (nonces) this.#warnOfLateCharges(items, nonces);
-    const nonce = nonces ? chooseNonce({ to, amount }, items, nonces, reported) : depositNonce(items, reported);
+    if (nonces) this.#warnOfLateCharges(wanted, items, nonces);
+    const nonce = nonces ? chooseNonce(wanted, items, nonces, reported) : depositNonce(items, reported);
 
     const request = { kind, from: key, to, amount, nonce, expiry: tip.height + lifetime };
     const encoded = signRequest(this.network.params.chain, this.signer, request);
@@ -164,9 +167,20 @@ export class Wallet {
     return account?.posted?.nextNonce ?? 0n;
   }
 
+  /** Ends the requests that `wanted` repeats, if a base node shows that a different one has used their nonce. */
+  async #releaseRepeated(wanted: Purpose, nonces: NonceWindow, tip: Header): Promise<void> {
+    const used = this.#outbox.list().filter(({ kind, nonce }) => kind !== "deposit" && isUsed(nonces, nonce));
+    const late = repeatedBy(wanted, used);
+    const rivals = used.filter((item) => !samePurpose(item, wanted) && late.some(({ nonce }) => nonce === item.nonce));
+    if (rivals.length === 0) return;
+    const evidence = await this.#gather(rivals, tip);
+    const winners = rivals.filter((rival) => tookEffect(evidence.get(rival)!));
+    for (const item of late) if (winners.some(({ nonce }) => nonce === item.nonce)) this.#cancel(item);
+  }
+
   /** Throws, once, if a request that was turned away has lost its nonce: a new one could no longer cancel it. */
-  #warnOfLateCharges(items: Outgoing[], nonces: NonceWindow): void {
-    const late = unreplaced(items).filter(({ nonce }) => isUsed(nonces, nonce));
+  #warnOfLateCharges(wanted: Purpose, items: Outgoing[], nonces: NonceWindow): void {
+    const late = [...repeatedBy(wanted, items), ...unreplaced(items)].filter(({ nonce }) => isUsed(nonces, nonce));
     if (late.length === 0) return;
     for (const item of late) this.#outbox.update(item, { replaceable: false, dismissed: false });
     throw new KestrelError("check_declined", "a request that was turned away may have been charged after all");

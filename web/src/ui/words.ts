@@ -1,6 +1,6 @@
 // Everything that the pages say about a request or a failure, in one place and in plain words.
 
-import { type Activity, codeOf, finalityDepth, KestrelError, type Params } from "../client";
+import { type Activity, codeOf, deepestReorg, finalityDepth, KestrelError, type Params } from "../client";
 import { burns } from "../client/transactions";
 import { wait } from "./format";
 
@@ -50,6 +50,10 @@ export function statusOf({ kind, state, depth, failure, forced }: Activity, { bl
   const toBase = burns(kind) ? ", then paid to your base account" : "";
   const party = forced ? "base chain" : "operator";
   const replace = kind === "deposit" ? "" : " Your next payment replaces it, so only one can be charged.";
+  const held =
+    ` Try it again in ${wait(deepestReorg, blockMs)}, when the base chain shows which request that was.` +
+    " The wait keeps you from being charged twice.";
+  const advice = kind !== "deposit" && failure === "nonce_used" ? held : replace;
   switch (state) {
     case "sending":
       return {
@@ -60,7 +64,7 @@ export function statusOf({ kind, state, depth, failure, forced }: Activity, { bl
     case "unsent":
       return { label: "Not sent", tone: "bad", next: `The ${party} could not be reached.${replace}` };
     case "declined":
-      return { label: "Declined", tone: "bad", next: `${reason(failure)} The ${party} says no money moved.${replace}` };
+      return { label: "Declined", tone: "bad", next: `${reason(failure)} The ${party} says no money moved.${advice}` };
     case "dropped":
       return {
         label: "Dropped",
