@@ -51,7 +51,7 @@ type Config struct {
 	FirstPort int
 
 	NoFallbacks        bool  // followers do not post fallback batches
-	SnapshotAfterBytes int64 // 0 for a quarter of the machine
+	SnapshotAfterBytes int64 // 0 leaves it to the nodes
 	Workers            int   // cores for each node's signatures and hashing; 0 leaves it to the nodes
 	// Cores, if set, is how many cores all the nodes have to share. macOS cannot enforce
 	// that, so there it only limits the threads of each.
