@@ -22,7 +22,7 @@ const pieceSize = 256 << 10
 // leastPiece is too small to be counted as unread, even with a block's header.
 const leastPiece = 3 << 10
 
-// pieceSizeFor returns the size of a call's next piece. Among thousands of addresses it is smaller,
+// pieceSizeFor returns the size of a call's next piece. It is smaller when thousands leave answers unread,
 // so that one who reads is never over her share. A piece is counted twice, as a message and
 // encoded, and half of the room is left for her other downloads.
 func pieceSizeFor(ctx context.Context) int {

@@ -129,6 +129,28 @@ func (c throttledConn) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// Each piece waits for a turn, so small ones would make a follower fall behind whenever many riders call.
+func TestIdleConnectionsDoNotShrinkAReadersPieces(t *testing.T) {
+	const (
+		idlers = 250
+		room   = 96 << 20
+	)
+	t.Parallel()
+	n := startStill(t, 1, 0)
+	n.stop(0)
+	n.unread = room
+	n.start(0)
+	n.reach(1)
+	height := n.mineLarge(1 << 20)
+	for host := range byte(idlers) {
+		must(n.caller(host).GetChain(n.ctx, &kestrelv1.GetChainRequest{}))(t) // and it stays connected
+	}
+	piece := must(n.caller(idlers).GetBlock(n.ctx, &kestrelv1.GetBlockRequest{Height: uint64(height)}))(t)
+	if len(piece.Block) != pieceSize {
+		t.Errorf("with nothing left unread, a piece has %d bytes and not %d", len(piece.Block), pieceSize)
+	}
+}
+
 // An equal share of the room is here far less than a piece of the usual size, as it is among
 // thousands of addresses. Whoever is within her share is never the one to be cut off.
 func TestAmongManyAddressesEachPieceFitsTheReadersShare(t *testing.T) {

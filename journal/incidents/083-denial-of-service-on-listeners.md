@@ -40,6 +40,10 @@ The address that has most unread is cut off, so attackers held a little less tha
 A piece is now a quarter of what is left of its address's share, so a reader is never the largest. A download then holds so little that every connection can have one.
 Fixed small pieces were not chosen, since each waits for a turn.
 
+That very cost then showed in the lockout drill at full size. Its 10,000 riders' connections cut every piece from 256 KiB to 26, though they had nothing unread, and the drill's own reader
+fell 147 blocks behind. So an address may now count on a 64th of the free room, if that is more than its share. With the room full, nothing has changed.
+Several pieces in one turn were not built: the work on all but the first would have been charged to nobody.
+
 ## What held
 
 With blocks of 1 s, for 200 s or more, and 2,000 hostile accounts: 7 million dust burns to one key, 6 million deposits to it, and 5 million payments and transfers

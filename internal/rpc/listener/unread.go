@@ -17,12 +17,19 @@ func (c Caller) TrackUnread(size int) (taken func()) {
 	return owed.Release
 }
 
-// UnreadBudget returns how many more bytes of answers may wait for the caller without any risk that it is
-// cut off: what is left of its address's share, were every address that is connected to use its own.
+// freeRoomDivisor says what part of the room that nobody is using one address may count on.
+const freeRoomDivisor = 64
+
+// UnreadBudget returns how many more bytes of answers may wait for the caller. That is what is left of
+// its address's share, were every address that is connected to use its own, and within that it is never
+// cut off. Most connections use none, so while there is room to spare it is a small part of that instead.
 func (c Caller) UnreadBudget() int {
 	l := c.socket.listener
 	l.mu.Lock()
 	addresses := len(l.sources) + 1 // the node's own machine is not listed
 	l.mu.Unlock()
-	return l.config.Limits.Unread/addresses - l.unread.UsedBy(c.Source())
+	room := l.config.Limits.Unread
+	share := room / addresses
+	spare := (room - l.unread.Used()) / freeRoomDivisor
+	return max(share, spare) - l.unread.UsedBy(c.Source())
 }
