@@ -135,7 +135,6 @@ func TestIdleConnectionsDoNotShrinkAReadersPieces(t *testing.T) {
 		idlers = 250
 		room   = 96 << 20
 	)
-	t.Parallel()
 	n := startStill(t, 1, 0)
 	n.stop(0)
 	n.unread = room
