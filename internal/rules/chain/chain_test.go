@@ -257,8 +257,8 @@ func TestOnlyBlocksThatAreNotFinalAreRemembered(t *testing.T) {
 		c.mine(t)
 	}
 	const window = int(protocol.FinalityDepth)
-	if c.index.requests.count != window || c.index.payouts.count != window || len(c.Chain.paid.recent) != int(protocol.MaxReorgDepth) {
-		t.Errorf("it holds %d requests, %d payouts and %d nullifiers", c.index.requests.count, c.index.payouts.count, len(c.Chain.paid.recent))
+	if c.index.requests.count() != window || c.index.payouts.count() != window || len(c.Chain.paid.recent) != int(protocol.MaxReorgDepth) {
+		t.Errorf("it holds %d requests, %d payouts and %d nullifiers", c.index.requests.count(), c.index.payouts.count(), len(c.Chain.paid.recent))
 	}
 	oldest, found := c.FindRequest(c.send(protocol.KindTransfer, 0, protocol.Nonce(500-window), far).ID)
 	if !found || oldest.Height != c.Forgotten()+1 {

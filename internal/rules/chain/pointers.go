@@ -15,12 +15,49 @@ func hashOf[Key comparable](key Key) uint32 {
 	return max(uint32(maphash.Comparable(seed, key)), 1)
 }
 
-// pointerTable is a hash table with linear probing that holds no keys: its caller follows
-// the pointers to compare them. A removal leaves no tombstone, so the table's size depends
-// only on the most that it ever held. A Go map under the same churn goes on growing (journal/decisions/074).
+// shardBits is how many of a hash's top bits choose its shard.
+const shardBits = 5
+
+// pointerTable is a hash table that holds no keys: its caller follows the pointers to compare them.
+// A removal leaves no tombstone, so its size depends only on the most that it ever held. A Go map
+// under the same churn goes on growing (journal/decisions/074).
 //
-// At most half the slots are taken, and no free slot lies between an entry's home and the entry.
-type pointerTable struct {
+// A block waits while a shard doubles. They all fill at one pace, so each does that at a different load.
+type pointerTable [1 << shardBits]shard
+
+func (t *pointerTable) clone() pointerTable {
+	clone := *t
+	for i := range clone {
+		clone[i].slots = slices.Clone(clone[i].slots)
+	}
+	return clone
+}
+
+func shardOf(hash uint32) int { return int(hash >> (32 - shardBits)) }
+
+// candidates yields the pointers that were added under a hash, in no particular order.
+func (t *pointerTable) candidates(hash uint32) iter.Seq[pointer] {
+	return t[shardOf(hash)].candidates(hash)
+}
+
+func (t *pointerTable) add(hash uint32, to pointer) {
+	number := shardOf(hash)
+	s := &t[number]
+	// The highest load runs from a third in the first shard to nearly two thirds in the last.
+	if (s.count+1)*3*len(t) > len(s.slots)*(len(t)+number) {
+		s.double()
+	}
+	s.place(slot{hash: hash, to: to})
+	s.count++
+}
+
+// remove takes out what add put in.
+func (t *pointerTable) remove(hash uint32, to pointer) {
+	t[shardOf(hash)].remove(hash, to)
+}
+
+// shard uses linear probing. It always has a free slot, and none lies between an entry's home and the entry.
+type shard struct {
 	slots []slot // a power of two of them, or none
 	count int
 }
@@ -30,66 +67,60 @@ type slot struct {
 	to   pointer
 }
 
-func (t *pointerTable) clone() pointerTable {
-	return pointerTable{slots: slices.Clone(t.slots), count: t.count}
-}
-
 // wrap turns a hash into its home slot, and any other number into a slot too.
-func (t *pointerTable) wrap(at uint32) uint32 { return at & uint32(len(t.slots)-1) }
+func (s *shard) wrap(at uint32) uint32 { return at & uint32(len(s.slots)-1) }
 
-// candidates yields the pointers that were added under a hash, in no particular order.
-func (t *pointerTable) candidates(hash uint32) iter.Seq[pointer] {
+func (s *shard) candidates(hash uint32) iter.Seq[pointer] {
 	return func(yield func(pointer) bool) {
-		if t.count == 0 {
+		if s.count == 0 {
 			return
 		}
-		for at := t.wrap(hash); t.slots[at].hash != 0; at = t.wrap(at + 1) {
-			if t.slots[at].hash == hash && !yield(t.slots[at].to) {
+		for at := s.wrap(hash); s.slots[at].hash != 0; at = s.wrap(at + 1) {
+			if s.slots[at].hash == hash && !yield(s.slots[at].to) {
 				return
 			}
 		}
 	}
 }
 
-func (t *pointerTable) add(hash uint32, to pointer) {
-	t.count++
-	if 2*t.count > len(t.slots) {
-		old := t.slots
-		t.slots = make([]slot, max(2, 2*len(old)))
-		for _, entry := range old {
-			if entry.hash != 0 {
-				t.place(entry)
-			}
+func (s *shard) double() {
+	old := s.slots
+	s.slots = make([]slot, max(4, 2*len(old)))
+	for _, entry := range old {
+		if entry.hash != 0 {
+			s.place(entry)
 		}
 	}
-	t.place(slot{hash: hash, to: to})
 }
 
-func (t *pointerTable) place(entry slot) {
-	at := t.wrap(entry.hash)
-	for t.slots[at].hash != 0 {
-		at = t.wrap(at + 1)
+func (s *shard) place(entry slot) {
+	at := s.wrap(entry.hash)
+	for s.slots[at].hash != 0 {
+		at = s.wrap(at + 1)
 	}
-	t.slots[at] = entry
+	s.slots[at] = entry
 }
 
-// remove takes out what add put in, and closes the hole with later entries that may stand there.
-func (t *pointerTable) remove(hash uint32, to pointer) {
-	hole := t.wrap(hash)
-	for t.slots[hole] != (slot{hash: hash, to: to}) {
-		if t.slots[hole].hash == 0 {
+// remove closes the hole with later entries that may stand there.
+func (s *shard) remove(hash uint32, to pointer) {
+	if s.count == 0 {
+		return
+	}
+	hole := s.wrap(hash)
+	for s.slots[hole] != (slot{hash: hash, to: to}) {
+		if s.slots[hole].hash == 0 {
 			return
 		}
-		hole = t.wrap(hole + 1)
+		hole = s.wrap(hole + 1)
 	}
-	for at := t.wrap(hole + 1); t.slots[at].hash != 0; at = t.wrap(at + 1) {
-		fromHome := t.wrap(at - t.slots[at].hash)
-		fromHole := t.wrap(at - hole)
+	for at := s.wrap(hole + 1); s.slots[at].hash != 0; at = s.wrap(at + 1) {
+		fromHome := s.wrap(at - s.slots[at].hash)
+		fromHole := s.wrap(at - hole)
 		if fromHome >= fromHole {
-			t.slots[hole] = t.slots[at]
+			s.slots[hole] = s.slots[at]
 			hole = at
 		}
 	}
-	t.slots[hole] = slot{}
-	t.count--
+	s.slots[hole] = slot{}
+	s.count--
 }
