@@ -15,6 +15,12 @@ in `chain.memory.remember`. Its two maps held 64 blocks' keys all along. But eve
 
 In the tenth minute the node's highest live heap was 4,142 MiB with the maps and 3,807 with the table, and its resident memory 6,476 and 5,999 MiB. That is one run of each.
 
+## What it broke
+
+The first table was one array. With every lane full it doubled to 200 MB at about block 40, inside the making of that block, and in two runs of the lockout drill the wait for a header was 3.2 and 4.4 s just then.
+A Go map grows in small parts, and we had given that up unawares. The table is now 32 shards, each of which doubles at a different load. In `BenchmarkPointerTableSlowestBlock`,
+on a busy machine, the slowest block's additions took 270 to 366 ms before, and 48 to 56 now. That is far less than the drill's delay, so the rest would have to be the collector and fresh pages.
+
 ## A wrong guess
 
 We expected this to bring the soak within its 10%. It did not: the base node grew by 17.3%, where it had by 18.9% in half the time. Two causes remain, and both end.
