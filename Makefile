@@ -8,8 +8,9 @@ GENERATORS := github.com/bufbuild/buf/cmd/buf@v1.75.0 \
 TOOLS := $(CURDIR)/bin/tools
 WEB_TOOLS := web/node_modules/.package-lock.json
 
-# Extra flags for `go test`, and how long `make fuzz` spends on each target.
+# Extra flags for `go test`, its packages, and how long `make fuzz` spends on each target.
 TESTFLAGS ?=
+PACKAGES ?= ./...
 FUZZTIME ?= 10s
 
 .PHONY: build quick check-deploy web test test-go test-web test-checker lint generate fuzz planted
@@ -41,7 +42,7 @@ test: test-go test-web test-checker
 
 # The timeout allows for two cores, where clusters take turns.
 test-go:
-	go test -timeout 45m $(TESTFLAGS) ./...
+	go test -timeout 45m $(TESTFLAGS) $(PACKAGES)
 
 # Fails if web/dist is stale. Uses the system's Chromium, or else one that npm installs.
 test-web: $(WEB_TOOLS)
