@@ -3,6 +3,7 @@ package replay
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"iter"
 	"os"
@@ -115,15 +116,20 @@ func (a *Audit) run(ctx context.Context) (report Report, err error) {
 	return report, err // as it is: it is usually the audit's verdict, which the export is no part of
 }
 
-func (a *Audit) fromBase(ctx context.Context) (from source, err error) {
+func (a *Audit) fromBase(ctx context.Context) (source, error) {
 	params, _, err := a.Base.Chain(ctx)
-	if err == nil {
-		from.genesis, err = light.FetchGenesis(ctx, a.Base, params.Chain())
+	if err != nil {
+		return source{}, fmt.Errorf("asking a base node for its chain: %w", err)
 	}
-	if err == nil {
-		from.blocks, from.last, err = BaseChain(ctx, a.Base, a.To)
+	genesis, err := light.FetchGenesis(ctx, a.Base, params.Chain())
+	if err != nil {
+		return source{}, fmt.Errorf("fetching the genesis: %w", err)
 	}
-	return from, err
+	blocks, last, err := BaseChain(ctx, a.Base, a.To)
+	if err != nil {
+		return source{}, err
+	}
+	return source{genesis: genesis, blocks: blocks, last: last}, nil
 }
 
 func (a *Audit) fromFile(r io.Reader) (source, error) {
