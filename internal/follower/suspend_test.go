@@ -1,0 +1,34 @@
+package follower
+
+import (
+	"testing"
+	"time"
+	"unsafe"
+
+	"github.com/kestrel-transit/kestrel/lab/knownbug"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// afterSuspend returns what time.Now does on a machine that was suspended at t for a
+// while: the wall clock has gone on, and the monotonic one has not (see package time).
+func afterSuspend(t time.Time, asleep time.Duration) time.Time {
+	type readings struct {
+		wall      uint64
+		monotonic int64
+	}
+	woken := t.Add(asleep)
+	(*readings)(unsafe.Pointer(&woken)).monotonic -= int64(asleep)
+	return woken
+}
+
+func TestAFollowerThatWasSuspendedKnowsThatItIsBehind(t *testing.T) {
+	knownbug.Open(t, "B16")
+	freshness := NewFreshness(2 * time.Second)
+	progress := &Progress{Tip: protocol.Header{Height: 100}}
+	asked := time.Now()
+	freshness.RecordTip(&progress.Tip, asked)
+	woken := afterSuspend(asked, 8*time.Hour)
+	if freshness.Behind(progress, woken) == "" {
+		t.Errorf("it last heard from the base chain %v ago, and says that it is current", woken.Round(0).Sub(asked))
+	}
+}

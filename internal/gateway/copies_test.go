@@ -1,0 +1,42 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/kestrel-transit/kestrel/internal/devkeys"
+	"github.com/kestrel-transit/kestrel/lab/knownbug"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// One stream, with no account, holds all that an overloaded gateway admits, in copies of one posted
+// payment. It is that stream which should hear busy, and not a gate that has nothing waiting.
+func TestAFloodOfCopiesDoesNotTurnAnotherGateAway(t *testing.T) {
+	knownbug.Open(t, "C8")
+	g := &gateway{uplink: new(uplink), unchecked: make(chan *tap, maxUnchecked), verifyingAlone: make(chan struct{}, 1)}
+	g.registerMetrics(prometheus.NewRegistry())
+	g.uplink.heard(new(link), &kestrelv1.OrderResponse{Term: 1, Accepting: true})
+	g.uplink.admission.limit.Store(leastHeld) // as after any answer that took 300 ms
+	payment := func(from uint64) []byte {
+		request := protocol.Request{Kind: protocol.KindPay, To: devkeys.Numbered(0).Key(), Amount: 275}
+		request.Sign(g.chain, devkeys.Numbered(from))
+		return request.Encode(g.chain)
+	}
+
+	var flooder stream
+	flooder = g.newStream(t.Context(), nil, func(answer) { <-flooder.open })
+	posted := payment(1)
+	for tag := uint64(1); len(g.unchecked) < leastHeld && tag < 100*leastHeld; tag++ {
+		flooder.tokens.add(groupCost) // each copy that is confirmed again earns it a token
+		flooder.take(&kestrelv1.TapRequest{Tag: tag, Request: posted})
+	}
+
+	var told error
+	gate := g.newStream(t.Context(), nil, func(a answer) { told = a.err })
+	gate.take(&kestrelv1.TapRequest{Tag: 1, Request: payment(2), Attempt: 7, Purpose: kestrelv1.Purpose_PURPOSE_ADMIT})
+	if told != nil {
+		t.Fatalf("one stream holds %d copies of one payment, and a gate's only tap is told %v", len(g.unchecked), told)
+	}
+}

@@ -1,0 +1,41 @@
+package gateway
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/kestrel-transit/kestrel/internal/devkeys"
+	"github.com/kestrel-transit/kestrel/lab/knownbug"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// P8. The gateway is paused for ten minutes while one of a stream's taps is being verified alone.
+func TestAStreamIsServedAgainSoonAfterAPause(t *testing.T) {
+	knownbug.Open(t, "D11")
+	synctest.Test(t, func(t *testing.T) {
+		g := &gateway{uplink: new(uplink), unchecked: make(chan *tap, maxUnchecked), verifyingAlone: make(chan struct{}, 1)}
+		g.registerMetrics(prometheus.NewRegistry())
+		request := protocol.Request{Kind: protocol.KindPay, To: devkeys.Numbered(1).Key(), Amount: 275}
+		request.Sign(g.chain, devkeys.Numbered(0))
+		message := &kestrelv1.TapRequest{Tag: 1, Request: request.Encode(g.chain)}
+		var told error
+		s := g.newStream(t.Context(), nil, func(a answer) { told = a.err })
+
+		g.verifyingAlone <- struct{}{}
+		time.AfterFunc(10*time.Minute, func() { <-g.verifyingAlone })
+		for range initialTokens/groupCost + 1 { // the last of a burst finds no tokens
+			s.take(message)
+		}
+		g.dropForgeries(new(protocol.Verifier), drain(g.unchecked, nil, maxUnchecked))
+
+		time.Sleep(9 * time.Minute)
+		s.take(message)
+		if told != nil {
+			t.Fatalf("nine minutes after the pause, an idle gateway tells this gate %v", told)
+		}
+	})
+}

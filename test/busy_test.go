@@ -1,0 +1,60 @@
+package test
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/devnet"
+	"github.com/kestrel-transit/kestrel/lab/knownbug"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// A gateway refuses a forgery by itself. That is no sign that the sequencer works, so it
+// must not turn "unavailable" into "busy" for the taps that the gate has kept back.
+func TestAForgeryDoesNotMakeAnOutageLookLikeOverload(t *testing.T) {
+	knownbug.Open(t, "B17")
+	w := newWorld(t, devnet.Config{})
+	w.tap(w.sign(protocol.KindPay, w.alice, w.metro, 1))
+	w.do("kill", "sequencer")
+	time.Sleep(2 * time.Second) // until the gateways know it
+
+	countBusy := func(forge bool) int64 {
+		gate := client.NewGate(w.net.File().Gateways[:1])
+		defer gate.Close()
+		w.must(gate.Connect(w.ctx))
+		var busy atomic.Int64
+		var taps sync.WaitGroup
+		send := func(request []byte, patience time.Duration) {
+			taps.Add(1)
+			gate.SendAdmit(request, client.NewAttempt(), time.Now().Add(patience), func(_ protocol.Position, err error) {
+				if protocol.CodeOf(err) == protocol.Busy {
+					busy.Add(1)
+				}
+				taps.Done()
+			})
+		}
+		fare := func() []byte { return w.sign(protocol.KindPay, w.alice, w.metro, 1).bytes }
+
+		// The first tap is late, so the gate keeps the others back.
+		send(fare(), 3*time.Second)
+		time.Sleep(1200 * time.Millisecond)
+		second := fare()
+		if forge {
+			second[len(second)-2] ^= 1
+		}
+		send(second, 8*time.Second)
+		for patience := 500 * time.Millisecond; patience < 6*time.Second; patience += 100 * time.Millisecond {
+			send(fare(), patience)
+		}
+		taps.Wait()
+		return busy.Load()
+	}
+	without := countBusy(false)
+	with := countBusy(true)
+	if with+without > 0 {
+		t.Errorf("with every replica dead, %d taps were told busy at a gate that was shown one forgery, and %d at one that was not", with, without)
+	}
+}

@@ -1,0 +1,286 @@
+package test
+
+import (
+	"context"
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/deploy"
+	"github.com/kestrel-transit/kestrel/internal/deploy/health"
+	"github.com/kestrel-transit/kestrel/internal/devnet"
+	"github.com/kestrel-transit/kestrel/lab/devnettest"
+	"github.com/kestrel-transit/kestrel/lab/knownbug"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// holdsWithin reports whether a condition comes to hold in time.
+func holdsWithin(limit time.Duration, holds func() bool) bool {
+	for began := time.Now(); time.Since(began) < limit; time.Sleep(100 * time.Millisecond) {
+		if holds() {
+			return true
+		}
+	}
+	return false
+}
+
+func (w *world) tapAndCount(limit time.Duration) error {
+	ctx, cancel := context.WithTimeout(w.ctx, limit)
+	defer cancel()
+	_, err := w.gate.Tap(ctx, w.sign(protocol.KindPay, w.alice, w.metro, 1).bytes)
+	return err
+}
+
+// A replica was replaced long ago. Then the runbook's "Several disks are lost", or "A node has halted", empties them all.
+func TestARebuiltSequencerOutlivesOneMachine(t *testing.T) {
+	knownbug.Open(t, "D2")
+	s := newSite(t)
+	s.kill("sequencer:1")
+	s.retire("sequencer:1")
+	s.list("sequencer:3")
+	s.sendOut()
+	s.boot("sequencer:3")
+	s.untilSays("sequencer:3", "to answer the restart poll")
+	s.members("replace", "sequencer:1", "sequencer:3")
+	s.untilHealth(health.Healthy)
+
+	replicas := s.named(deploy.Sequencer)
+	s.kill(replicas...)
+	s.empty(replicas...)
+	s.boot(replicas...)
+	for _, name := range replicas {
+		s.until(name+" to answer", func() bool { return s.describe(name) != nil })
+	}
+	s.members("excuse", "sequencer:1")
+	s.untilHealth(health.Healthy)
+	s.must(s.tapAndCount(time.Minute))
+	members := s.describe("sequencer:0").GetReplica().GetMembers()
+
+	s.kill("sequencer:2")
+	if err := s.tapAndCount(20 * time.Second); err != nil {
+		t.Errorf("status said healthy, the group has %d members for %d machines, and one failure stopped the gates: %v", len(members), len(replicas), err)
+	}
+}
+
+// systemd takes an end by SIGHUP for a clean one, so Restart=on-failure leaves the node down.
+func TestANodeOutlivesSIGHUP(t *testing.T) {
+	knownbug.Open(t, "C14")
+	s := newSite(t)
+	for _, name := range []string{"base:0", "sequencer:0", "gateway:0", "follower:0"} {
+		s.signal(syscall.SIGHUP, name)
+		select {
+		case <-s.nodes[name].ended:
+			t.Errorf("%s ended: %v", name, s.nodes[name].command.ProcessState)
+		case <-time.After(2 * time.Second):
+		}
+	}
+}
+
+// Two members of three run, on sound disks. One of them was stopped cleanly and started again.
+func TestOneDeadMemberAndOneRestart(t *testing.T) {
+	knownbug.Open(t, "D3")
+	t.Parallel()
+	for _, role := range []string{deploy.Base, deploy.Sequencer} {
+		t.Run(role, func(t *testing.T) {
+			s := newSite(t)
+			s.kill(role + ":0")
+			s.nodes[role+":1"].stop()
+			s.boot(role + ":1")
+			if !holdsWithin(30*time.Second, func() bool { node := s.describe(role + ":1"); return node != nil && node.NotReady == "" }) {
+				status, _ := s.command("status").Output()
+				t.Errorf("after 30 s the group still stands still:\n%s", status)
+			}
+		})
+	}
+}
+
+// A restarted node must name the one that it waits for as every command does.
+func TestAWaitingNodeNamesTheDeadOne(t *testing.T) {
+	knownbug.Open(t, "D4")
+	s := newSite(t)
+	s.kill("base:0", "base:1")
+	s.boot("base:1")
+	s.untilSays("base:1", "waiting for")
+	time.Sleep(2 * time.Second) // base:2 has answered
+	if reason := s.describe("base:1").GetNotReady(); !strings.Contains(reason, "base:0") {
+		t.Errorf("base:0 is dead, and base:1 says %q", reason)
+	}
+}
+
+// Whoever has sequencer.key keeps empty batches of 211 bytes waiting in the mempool, each ahead of its honest rival.
+func TestAStolenSequencerKeyDoesNotGoUnnoticed(t *testing.T) {
+	knownbug.Open(t, "C16")
+	genesis := testGenesis()
+	genesis.Params.BlockTime = 200 * time.Millisecond
+	w := newWorld(t, devnet.Config{Genesis: genesis})
+	w.waitBlocks(70)
+	stolen, err := w.net.File().SequencerSigner()
+	w.must(err)
+	ctx, stop := context.WithCancel(w.ctx)
+	stopped := make(chan struct{})
+	defer func() { <-stopped }()
+	defer stop()
+	go func() {
+		defer close(stopped)
+		var parent protocol.BatchRef
+		var next protocol.Height
+		mine := map[protocol.BatchRef]bool{}
+		for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
+			_, tip, err := w.base.Chain(ctx)
+			if err != nil {
+				continue
+			}
+			if !mine[tip.Inbox.Batch] {
+				parent = tip.Inbox.Batch
+				next = tip.Height + 1
+				mine[parent] = true
+			}
+			for ; next <= tip.Height+8; next++ {
+				builder := protocol.NewBatchBuilder(0)
+				advance := protocol.Advance(next - protocol.FinalityDepth)
+				builder.Add(&advance)
+				tx := builder.Seal(w.chain, stolen, parent, protocol.QueueMark{})
+				parent = tx.BatchRef()
+				mine[parent] = true
+				w.base.Post(ctx, tx.Encoded)
+			}
+		}
+	}()
+	w.waitBlocks(20)
+
+	var confirmed []signed
+	looks := 0
+	healthy := 0
+	for goal := w.tip().Height + 220; w.tip().Height < goal; time.Sleep(500 * time.Millisecond) {
+		payment := w.sign(protocol.KindPay, w.alice, w.metro, 1)
+		briefly, cancel := context.WithTimeout(w.ctx, time.Second)
+		if _, err := w.gate.Tap(briefly, payment.bytes); err == nil {
+			confirmed = append(confirmed, payment)
+		} else if len(confirmed) > 0 {
+			looks++
+			if status, _ := w.shell().try("status --check"); status == 0 {
+				healthy++
+			}
+		}
+		cancel()
+	}
+	if len(confirmed) > 0 {
+		if state := w.shell().run("status %v", confirmed[0].id).State; state != "final" && state != "dropped" {
+			t.Errorf("%d taps were confirmed, and some 220 blocks later the first is still %q", len(confirmed), state)
+		}
+	}
+	if healthy > looks/4 {
+		t.Errorf("status said healthy after %d of %d taps that were turned away", healthy, looks)
+	}
+}
+
+// Each base node is given a new disk in turn, with the waits that the runbook's "Replace a machine" asks for.
+func TestAFinalPaymentOutlivesNewBaseDisks(t *testing.T) {
+	knownbug.Open(t, "A4")
+	w := newWorld(t, devnet.Config{SnapshotAfterBytes: frequentSnapshots})
+	s := w.shell()
+	paid := s.run("pay dave dave 2.75 --wait=final")
+	load := w.startTraffic()
+	w.waitBlocks(200)
+	for _, name := range []string{"base:0", "base:1", "base:2"} {
+		w.do("kill", name)
+		w.do("wipe", name)
+		w.do("start", name)
+		w.untilReady(name)
+		w.wantWholeArchive(name)
+		load.flows()
+	}
+	load.finish()
+
+	var status int
+	var last answer
+	if !holdsWithin(20*time.Second, func() bool {
+		status, last = s.try("status %s --wait=final", paid.ID)
+		return status == 0 && last.State == "final"
+	}) {
+		t.Errorf("a payment that was final is now %q: exit status %d, %+v", s.run("status %s", paid.ID).State, status, last.Error)
+	}
+}
+
+// SECURITY.md: "If a key is stolen, add "revoked" to every cluster.json, restart the nodes one by one,
+// and list the machine under a new number."
+func TestRevokingAMemberAsSecurityMdSays(t *testing.T) {
+	knownbug.Open(t, "D4")
+	s := newSite(t)
+	s.kill("base:1")
+	s.retire("base:1")
+	s.list("base:3")
+	s.sendOut()
+	for _, name := range []string{"base:0", "base:2"} {
+		s.nodes[name].stop()
+		s.boot(name)
+		if !holdsWithin(20*time.Second, func() bool { node := s.describe(name); return node != nil && node.NotReady == "" }) {
+			t.Fatalf("the chain has stopped: %s says %q", name, s.describe(name).GetNotReady())
+		}
+	}
+}
+
+// gates.md tells a gate to collect with `kestrel send BYTES --force`, and a censored rider pays so too.
+func TestAFareCopiedFromTheQueueOpensNoGate(t *testing.T) {
+	knownbug.Open(t, "B6")
+	s := newStation(t)
+	fare := s.sign(protocol.KindPay, s.alice, s.metro, 2_75)
+	s.must(s.base.Post(s.ctx, fare.bytes)[0].Err)
+	s.mine(1)
+
+	entries, _, err := s.base.Queue(s.ctx, 1, 1, 1)
+	s.must(err)
+	copied := entries[0].Request.Encode(s.chain)
+	if _, err := s.gates[0].Admit(s.ctx, copied, client.NewAttempt()); err == nil {
+		t.Error("a gate opened for a stranger who had only read the base chain")
+	}
+}
+
+// gates.md offers `kestrel watch --json` as the feed that a vendor reconciles by.
+func TestAWatchSaysFinalOnceItsBaseNodeIsBack(t *testing.T) {
+	knownbug.Open(t, "B13")
+	w := newWorld(t, devnet.Config{})
+	file := w.net.File()
+	feed := w.laptop().start("watch %v --follower %s --base %s", w.metro.Key(), file.Followers[0], w.api("base:2"))
+	feed.next("its first line", func(answer) bool { return true })
+	first := w.tapped(w.sign(protocol.KindPay, w.alice, w.metro, 1))
+	feed.event(first.id.String(), "posted")
+	w.do("kill", "base:2")
+	feed.event(first.id.String(), "unverified")
+	w.do("start", "base:2")
+	w.untilReady("base:2")
+
+	second := w.tapped(w.sign(protocol.KindPay, w.alice, w.metro, 2))
+	states := map[string]string{}
+	feed.next("a later payment to be final", func(line answer) bool {
+		for _, raw := range line.Events {
+			var event answer
+			w.must(json.Unmarshal(raw, &event))
+			states[event.ID] = event.State
+		}
+		return states[second.id.String()] == "final"
+	})
+	if states[first.id.String()] != "final" {
+		t.Error("the feed has gone on, and has never said that the first payment is final")
+	}
+}
+
+// operating.md: "Describe the machines in one file, starting from deploy/topology.toml".
+func TestTheExampleTopologyDeploys(t *testing.T) {
+	knownbug.Open(t, "D10")
+	dir := t.TempDir()
+	if err := os.CopyFS(dir, os.DirFS("../deploy")); err != nil {
+		t.Fatal(err)
+	}
+	command := exec.Command(devnettest.Binary(t), "init", "--topology", "topology.toml", "--dir", filepath.Join(dir, "chain"))
+	command.Dir = dir
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, output)
+	}
+}

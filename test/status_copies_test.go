@@ -1,0 +1,45 @@
+package test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/kestrel-transit/kestrel/internal/devnet"
+	"github.com/kestrel-transit/kestrel/lab/knownbug"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// Anyone can copy a payment out of a batch that is less than 40 deep and force it. The copy fails,
+// and is the only one that FindRequest knows. The payment itself took effect, and is final.
+func TestAStrangersCopyDoesNotMakeAPaidFareLookUnpaid(t *testing.T) {
+	knownbug.Open(t, "B1")
+	genesis := testGenesis()
+	genesis.Params.BlockTime = 2 * testBlockTime
+	w := newWorld(t, devnet.Config{Genesis: genesis})
+	fare := w.sign(protocol.KindPay, w.alice, w.metro, 2_75)
+	w.tap(fare)
+	w.until("the fare to be posted", func() bool {
+		status, err := w.follower.Status(w.ctx, fare.id)
+		return err == nil && status.Receipts[0].Stage == kestrelv1.Stage_STAGE_POSTED
+	})
+	copied := w.base.Submit(w.ctx, fare.bytes)[0] // it takes no key and no account
+	if copied.Err != nil {
+		t.Logf("the copy was refused: %v", copied.Err)
+	}
+	w.final(fare)
+	w.wantFinal(w.metro, startRollup+2_75)
+	w.until("the copy to be final", func() bool { return w.tip().Settled.Clock >= copied.Height })
+
+	report := func(what string, s shell, flags string) {
+		exitStatus, got := s.try("status %v %s", fare.id, flags)
+		if got.Failure != "" || got.Error.Code == protocol.NonceUsed {
+			t.Errorf("%s: the payee has the money, and status says: state %q, failure %q, source %q, exit status %d, %q",
+				what, got.State, got.Failure, got.Source, exitStatus, got.Error.Detail)
+		}
+	}
+	report("with the whole cluster", w.shell(), "")
+	report("with only base nodes", w.laptop(), "--base "+strings.Join(w.net.File().BaseAPIs(), ","))
+	w.do("kill", "follower")
+	report("with the followers down", w.shell(), "")
+}

@@ -1,0 +1,496 @@
+package test
+
+import (
+	"context"
+	"encoding/base64"
+	"encoding/json"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/devnet"
+	"github.com/kestrel-transit/kestrel/lab/knownbug"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+var deepReorg = client.Reorg{Depth: protocol.MaxReorgDepth, Orphans: client.OrphansDrop}
+
+func (w *world) baseNodesFlag() string {
+	return "--base " + strings.Join(w.net.File().BaseAPIs(), ",")
+}
+
+// pauseFirstBaseNode returns once the other two are making blocks, and the test's own client has moved to them.
+func (w *world) pauseFirstBaseNode() {
+	w.Helper()
+	w.do("pause", "base:0")
+	w.Cleanup(func() { _, _ = w.net.Do(context.Background(), "resume", "base:0") })
+	w.waitBlocks(10)
+}
+
+func watchedEvents(line answer) (events []answer) {
+	for _, raw := range line.Events {
+		var event answer
+		_ = json.Unmarshal(raw, &event)
+		events = append(events, event)
+	}
+	return events
+}
+
+// watchToTheEnd runs a watch to its end, and returns all its events.
+func (s shell) watchToTheEnd(format string, args ...any) (events []answer) {
+	s.Helper()
+	watch := s.start(format, args...)
+	for {
+		var line answer
+		if watch.lines.Decode(&line) != nil {
+			return events
+		}
+		events = append(events, watchedEvents(line)...)
+	}
+}
+
+// Two of three base nodes are well, so everything that needs only the base chain must work (P5, P8).
+func TestTheWalletGetsPastAPausedBaseNode(t *testing.T) {
+	knownbug.Open(t, "D1")
+	w := newWorld(t, devnet.Config{})
+	s := w.shell()
+	s.run("withdraw carol 5 --wait=final")
+	s.run("key new me")
+	transfer := s.run("transfer alice me 1 --wait=final")
+	w.pauseFirstBaseNode()
+	w.do("kill", "operator")
+
+	for _, line := range []string{
+		"force pay alice bob 1",
+		"transfer alice bob 1",
+		"claim carol",
+		"status " + transfer.ID,
+		"balance me " + w.baseNodesFlag(),
+	} {
+		if status, got := s.try("%s --timeout 15s", line); status != 0 {
+			t.Errorf("kestrel %s: status %d, %+v", line, status, got.Error)
+		}
+	}
+	if _, got := s.try("balance me"); string(got.Final) == "null" || string(got.Base) == "null" {
+		t.Errorf("kestrel balance: final is %s, and base is %s", got.Final, got.Base)
+	}
+	if _, got := s.try("sweep dave bob --timeout 15s"); strings.Contains(got.Error.Detail, "chain's parameters") {
+		t.Errorf("kestrel sweep never began: %+v", got.Error)
+	}
+}
+
+func TestSweepIsNotUndoneByAReorg(t *testing.T) {
+	knownbug.Open(t, "A6")
+	t.Run("a key with base money only", func(t *testing.T) {
+		s := newWorld(t, roomy(), "base").shell()
+		s.run("key new lost")
+		s.run("transfer alice lost 20")
+		s.skipTo(s.tip().Height + protocol.FinalityDepth)
+		s.check(s.run("sweep lost bob %s", s.baseNodesFlag()).Complete, "an unfinished sweep")
+		s.reorg(deepReorg)
+		s.wantMoney("lost", money{})
+		s.wantBase(s.bob, startBase+20_00)
+	})
+
+	t.Run("stopped in its last step, and run again", func(t *testing.T) {
+		s := newWorld(t, roomy(), "base").shell()
+		first := s.start("sweep alice bob %s", s.baseNodesFlag())
+		params := s.net.Params()
+		s.skipTo(params.OverdueAt(protocol.Height(first.step("burn").Height)))
+		first.step("finality")
+		s.skipTo(s.tip().Height + protocol.FinalityDepth)
+		first.step("claim")
+		s.skipTo(s.tip().Height + protocol.MaxReorgDepth)
+		first.step("settle")
+		s.must(first.process.Process.Kill())
+
+		s.check(s.run("sweep alice bob %s", s.baseNodesFlag()).Complete, "an unfinished sweep")
+		s.reorg(deepReorg)
+		s.wantMoney("alice", money{})
+	})
+}
+
+// docs/cli.md: a sweep "takes deposits and withdrawals that were on their way".
+func TestSweepTakesAWithdrawalThatIsNotYetFinal(t *testing.T) {
+	knownbug.Open(t, "A6")
+	s := newWorld(t, devnet.Config{}).shell()
+	s.run("exit alice") // some time ago
+	s.run("deposit alice 30 --wait=posted")
+	burn := s.run("withdraw alice all --wait=posted")
+	s.waitBlocks(protocol.MaxReorgDepth + 1)
+
+	s.check(s.run("sweep alice bob").Complete, "an unfinished sweep")
+	s.skipTo(s.tip().Height + protocol.FinalityDepth)
+	left, err := s.base.Burns(s.ctx, s.alice.Key(), 0, 0)
+	s.must(err)
+	for _, found := range left.Burns {
+		if found.Paid == 0 {
+			t.Errorf("the sweep was complete, and the withdrawal %s of %v still pays the lost key", burn.ID, found.Claim.Burn.Amount)
+		}
+	}
+}
+
+// With no room for the recipient's account, a claim pays the burn's sender (protocol.md, 10.6).
+func TestTheWalletDoesNotSayThatARecipientWithNoRoomWasPaid(t *testing.T) {
+	knownbug.Open(t, "A6")
+	genesis := testGenesis()
+	genesis.Params.Space.Accounts = uint32(len(genesis.Keys))
+	s := newWorld(t, devnet.Config{Genesis: genesis}).shell()
+	s.run("key new next")
+	s.run("transfer alice bob all --wait=final")
+	status, got := s.try("sweep alice next")
+	if lost := s.moneyOf("alice"); status == 0 && got.Complete && lost != (money{}) {
+		t.Errorf("the sweep was complete, and the lost key has %v; the new one has %v", lost.base, s.moneyOf("next").base)
+	}
+}
+
+// The bytes of an orphaned transfer are public, and stay valid for a day.
+func TestTheWalletChargesADroppedTransferOnlyOnce(t *testing.T) {
+	knownbug.Open(t, "B2")
+	s := newWorld(t, roomy(), "base").laptop()
+	base := s.baseNodesFlag()
+	s.waitBlocks(1) // the genesis cannot be replaced
+	s.skipTo(protocol.MaxReorgDepth)
+	first := s.run("transfer alice bob 100 %s", base)
+	id, err := protocol.ParseHash(first.ID)
+	s.must(err)
+	at, err := s.base.FindRequest(s.ctx, id)
+	s.must(err)
+	block, err := s.base.Block(s.ctx, at.Height)
+	s.must(err)
+	seenByThePayee := block.Txs[0].Encoded
+
+	s.reorg(deepReorg)
+	s.fails(1, protocol.NotFound, "status %s %s", first.ID, base)
+	s.waitBlocks(1)
+	s.run("transfer alice bob 100 %s", base)
+	s.base.Submit(s.ctx, seenByThePayee)
+	s.wantBase(s.bob, startBase+100_00)
+}
+
+// docs/cli.md: "However often those bytes are sent, at a gate or through the queue, they move their money once."
+func TestSendDoesNotCallAPaidPaymentUnpaid(t *testing.T) {
+	knownbug.Open(t, "B1")
+	w := newWorld(t, devnet.Config{})
+	old := w.sign(protocol.KindPay, w.alice, w.metro, 2_75)
+	w.tap(old)
+	w.final(old)
+	fresh := w.sign(protocol.KindPay, w.bob, w.metro, 2_75)
+	w.tap(fresh)
+	w.until("its batch", func() bool {
+		status, err := w.follower.Status(w.ctx, fresh.id)
+		w.must(err)
+		return status.Receipts[0].Stage != kestrelv1.Stage_STAGE_UNSPECIFIED
+	})
+	queued := w.shell().start("send %s --force --wait=final %s", base64.StdEncoding.EncodeToString(fresh.bytes), w.baseNodesFlag())
+	w.do("kill", "operator")
+	s := w.shell()
+
+	if _, got := s.try("send %s --timeout 2s", base64.StdEncoding.EncodeToString(old.bytes)); strings.Contains(got.Error.Detail, "has not taken effect") {
+		t.Errorf("at a gate, a final payment: %.110s", got.Error.Detail)
+	}
+	if status, got := s.try("send %s --force", base64.StdEncoding.EncodeToString(old.bytes)); status == 1 {
+		t.Errorf("through the queue, a final payment: status 1, %+v", got.Error)
+	}
+	w.skipTo(w.tip().Height + protocol.MinDeadline + protocol.FinalityDepth)
+	last := queued.next("its end", func(line answer) bool { return line.Error.Code != "" || line.Failure == "" && line.Tier == "final" })
+	if last.Error.Code == protocol.NonceUsed {
+		t.Errorf("through the queue, a posted payment: %+v", last.Error)
+	}
+	w.wantFinal(w.metro, startRollup+5_50)
+}
+
+// Anyone who reads the queue can take a forced request to a gate first. Its entry then fails, and the money has moved.
+func TestTheWalletDoesNotCallAForcedPaymentFailedThatAGateTook(t *testing.T) {
+	knownbug.Open(t, "B1")
+	w := newWorld(t, devnet.Config{})
+	forcing := w.laptop().start("force pay alice metro 2.75 --wait=final %s", w.baseNodesFlag())
+	w.until("the entry", func() bool { return w.tip().Queue.Length == 1 })
+	entries, _, err := w.base.Queue(w.ctx, 1, w.tip().Height, 0)
+	w.must(err)
+	_, err = w.gate.Tap(w.ctx, entries[0].Request.Encode(w.chain))
+	w.must(err)
+
+	_ = forcing.process.Wait()
+	w.wantFinal(w.metro, startRollup+2_75)
+	if forcing.process.ProcessState.ExitCode() == 1 {
+		t.Error("metro has been paid for good, and the command ends with status 1")
+	}
+}
+
+// protocol.md, insufficient_funds: "Top up; the same bytes stay valid, but can be forced only once".
+func TestSendAfterAForcedPaymentHasFailed(t *testing.T) {
+	knownbug.Open(t, "B1")
+	failed := func(t *testing.T) (shell, string) {
+		genesis := testGenesis()
+		genesis.Params.BlockTime = 400 * time.Millisecond
+		w := newWorld(t, devnet.Config{Genesis: genesis})
+		s := w.shell()
+		payment := w.sign(protocol.KindPay, w.alice, w.metro, startRollup+1_00)
+		w.skipTo(w.post(payment.bytes) + protocol.FinalityDepth)
+		w.until("the operator to process it", func() bool { return w.tip().Inbox.Processed == 1 })
+		w.skipTo(w.tip().Height + protocol.FinalityDepth)
+		s.fails(1, protocol.InsufficientFunds, "status %v --wait=final", payment.id)
+		s.run("pay bob alice 1 --wait=posted")
+		return s, base64.StdEncoding.EncodeToString(payment.bytes)
+	}
+
+	t.Run("at a gate it is paid", func(t *testing.T) {
+		s, bytes := failed(t)
+		status, got := s.try("send %s --wait=posted", bytes)
+		s.wantConfirmed(s.alice, 0)
+		if status != 0 {
+			t.Errorf("the payment has been charged, and the command ends with status %d, %+v", status, got.Error)
+		}
+	})
+
+	t.Run("through the queue it is not", func(t *testing.T) {
+		s, bytes := failed(t)
+		status, got := s.try("send %s --force", bytes)
+		s.check(s.tip().Queue.Length == 1, "it was queued again")
+		if status == 0 {
+			t.Errorf("it failed for good and is not queued, and the command ends with status 0, %q: %s", got.State, got.Next)
+		}
+	})
+}
+
+// History refuses both of these, since each would pass for money received.
+func TestWatchCountsAFinalPaymentOnce(t *testing.T) {
+	knownbug.Open(t, "B4")
+	w := newWorld(t, devnet.Config{})
+	fare := w.sign(protocol.KindPay, w.alice, w.metro, 2_75)
+	other := w.sign(protocol.KindPay, w.bob, w.carol, 9000_00)
+	w.tap(fare)
+	w.tap(other)
+	receipts := w.final(fare, other)
+	height := uint64(w.tip().Height)
+	watch := func(ctx context.Context, _ *connect.Request[kestrelv1.WatchRequest], stream *connect.ServerStream[kestrelv1.WatchResponse]) error {
+		for _, receipt := range []*kestrelv1.Receipt{receipts[0], receipts[0], receipts[0], receipts[1]} {
+			_ = stream.Send(&kestrelv1.WatchResponse{Events: []*kestrelv1.Receipt{receipt}, Height: height})
+		}
+		<-ctx.Done()
+		return nil
+	}
+	liar := w.liar(w.net.File().Followers[0], lies{
+		kestrelv1.FollowerServiceWatchProcedure: connect.NewServerStreamHandler(kestrelv1.FollowerServiceWatchProcedure, watch),
+	})
+
+	var takings protocol.Amount
+	for _, event := range w.laptop().watchToTheEnd("watch metro %s --follower %s --timeout 5s", w.baseNodesFlag(), liar) {
+		if event.State == "final" && event.Source == "base" {
+			takings += event.Amount
+		}
+	}
+	if takings > 2_75 {
+		t.Errorf("metro was paid 2.75, and the events that a base node is said to have borne out add up to %v", takings)
+	}
+}
+
+// A till that waits for final must hear it, although a base node was away at that moment.
+func TestWatchChecksAnUnverifiedEventAgain(t *testing.T) {
+	knownbug.Open(t, "B13")
+	w := newWorld(t, devnet.Config{})
+	watch := w.shell().start("watch metro --timeout 25s")
+	watch.next("its first line", func(answer) bool { return true })
+	w.pauseFirstBaseNode()
+	fare := w.sign(protocol.KindPay, w.alice, w.metro, 2_75)
+	w.tap(fare)
+
+	var states []string
+	for !slices.Contains(states, "final") {
+		var line answer
+		if watch.lines.Decode(&line) != nil {
+			t.Fatalf("the fare was shown as %v, and never as final", states)
+		}
+		for _, event := range watchedEvents(line) {
+			states = append(states, event.State)
+		}
+	}
+}
+
+// P7: the confirmation outlives the reorg, so nothing was declined.
+func TestTheWalletPaysOnAfterAReorgThatWatchHasSeen(t *testing.T) {
+	knownbug.Open(t, "B14")
+	s := newWorld(t, roomy()).shell()
+	s.waitBlocks(1) // the genesis cannot be replaced
+	s.skipTo(protocol.MaxReorgDepth)
+	watch := s.start("watch alice")
+	watch.next("its first line", func(answer) bool { return true })
+	paid := s.run("pay alice metro 2.75")
+	watch.event(paid.ID, "posted")
+	s.reorg(deepReorg)
+	watch.event(paid.ID, "reverted")
+	watch.event(paid.ID, "posted")
+
+	if status, got := s.try("pay alice bob 1"); status != 0 {
+		t.Errorf("after a reorg that lost nothing: status %d, %+v", status, got.Error)
+	}
+}
+
+// A base node has proved that the payment failed, and a follower says that it is posted, but not where.
+func TestWaitEndsThoughAFollowerDeniesAFailure(t *testing.T) {
+	knownbug.Open(t, "D9")
+	w := newWorld(t, devnet.Config{})
+	overdraft := w.sign(protocol.KindPay, w.carol, w.metro, 2*startRollup)
+	w.post(overdraft.bytes)
+	s := w.laptop()
+	s.fails(1, protocol.InsufficientFunds, "status %v --wait=final %s", overdraft.id, w.baseNodesFlag())
+	w.skipTo(w.tip().Height + protocol.FinalityDepth)
+	status, err := w.follower.Status(w.ctx, overdraft.id)
+	w.must(err)
+	lie := proto.CloneOf(status.Receipts[0])
+	lie.Stage = kestrelv1.Stage_STAGE_POSTED
+	lie.Failure = ""
+	lie.Position = nil
+	followers := w.lyingFollower(lie) + "," + w.net.File().Followers[0]
+
+	// That is 300 blocks, and whatever was posted is final in 64.
+	got, last := s.try("status %v --wait=final --timeout 15s %s --follower %s", overdraft.id, w.baseNodesFlag(), followers)
+	if got != 1 {
+		t.Errorf("status %d, %+v", got, last.Error)
+	}
+}
+
+// docs/cli.md: the next payment takes the nonce of "one that status shows as failed".
+func TestTheWalletRemembersAFailedPaymentThroughManyOthers(t *testing.T) {
+	knownbug.Open(t, "B8")
+	w := newWorld(t, devnet.Config{})
+	s := w.shell()
+	forced := s.run("force pay alice metro 10001")
+	for range 256 { // of any key in the wallet
+		s.run("pay bob carol 0.01")
+	}
+	s.fails(1, protocol.InsufficientFunds, "status %s --wait=final", forced.ID)
+	receipt, err := w.base.QueueReceipt(w.ctx, 0)
+	w.must(err)
+	seenByAnyone := receipt.Request.Encode(w.chain)
+
+	s.run("deposit dave 5000 --to alice")
+	s.run("deposit erin 5000 --to alice")
+	s.run("pay frank alice 2")
+	w.until("the deposits", func() bool { return w.tip().Inbox.Processed == 3 })
+	s.run("pay alice metro 10001")
+	_, _ = w.gate.Tap(w.ctx, seenByAnyone)
+	w.wantConfirmed(w.metro, startRollup+10001_00)
+}
+
+// The rider is told that 20.00 was declined, and that 1.00 and 19.00 were paid.
+func TestTheWalletIsNotChargedBesideADeclinedPayment(t *testing.T) {
+	knownbug.Open(t, "B8")
+	w := newWorld(t, devnet.Config{})
+	s := w.laptop()
+	declined := s.payLiar("pay alice metro 20")
+	declined.answer(protocol.InsufficientFunds, 1)
+	s.payLiar("pay alice metro 1").answer(nil, 0)
+	rest := s.payLiar("pay alice metro 19")
+	rest.answer(nil, 0)
+	s.runAnyway(declined, rest)
+	if balance, _, err := w.gate.Account(w.ctx, w.alice.Key()); err != nil || startRollup-balance > 20_00 {
+		t.Errorf("she has been charged %v (%v)", startRollup-balance, err)
+	}
+}
+
+func TestTheWalletPaysFromAnotherDeviceAfterAFalseNonce(t *testing.T) {
+	knownbug.Open(t, "D9")
+	w := newWorld(t, devnet.Config{})
+	var lied atomic.Bool
+	liar := w.liar(w.net.File().Gateways[0], lies{
+		kestrelv1.GatewayServiceGetConfirmedAccountProcedure: http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+			lied.Store(true)
+			always(&kestrelv1.GetConfirmedAccountResponse{NextNonce: 1 << 62})(out, r)
+		}),
+	})
+	first := w.shell()
+	signed := first.run("pay alice metro 1 --sign-only %s --gateway %s", w.baseNodesFlag(), liar)
+	first.check(lied.Load(), "no lie")
+	first.run("send %s", base64.StdEncoding.EncodeToString(signed.Request))
+	for range 4 {
+		first.run("pay alice metro 1")
+	}
+	first.run("pay alice metro 1 --wait=final")
+
+	// The operator is honest again, and a base node has the account's true nonce.
+	second := w.shell()
+	for try := range 3 {
+		if status, got := second.try("pay alice metro 2"); status != 0 {
+			t.Errorf("try %d: status %d, %s", try, status, got.Error.Code)
+		}
+	}
+}
+
+// A reader that goes away, as head does, must neither stop an exit nor hide that a payment was made.
+func TestTheWalletOutlivesAClosedPipe(t *testing.T) {
+	knownbug.Open(t, "C14")
+	s := newWorld(t, devnet.Config{}).shell()
+	reader, writer, err := os.Pipe()
+	s.must(err)
+	s.must(reader.Close())
+	pay := s.command("pay bob metro 1")
+	pay.Stdout = writer
+	_ = pay.Run()
+	s.must(writer.Close())
+	s.wantConfirmed(s.bob, startRollup-1_00)
+	if pay.ProcessState.ExitCode() != 4 {
+		t.Errorf("the payment was made, and the command ended with %v", pay.ProcessState)
+	}
+
+	reader, writer, err = os.Pipe()
+	s.must(err)
+	exit := s.command("exit alice --json")
+	exit.Stdout = writer
+	s.must(exit.Start())
+	s.must(writer.Close())
+	_, err = reader.Read(make([]byte, 4<<10)) // the timeline
+	s.must(err)
+	s.must(reader.Close())
+	_ = exit.Wait()
+	if accounts, err := s.base.Accounts(s.ctx, s.alice.Key()); err != nil || accounts[0].Balance != startBase+startRollup {
+		t.Errorf("the exit ended with %v before it had claimed the money", exit.ProcessState)
+	}
+}
+
+// SECURITY.md: a follower cannot "make the command line call a balance or a payment final".
+func TestTheWalletPrintsNoLineThatAFollowerWrote(t *testing.T) {
+	knownbug.Open(t, "B4")
+	w := newWorld(t, devnet.Config{}, "base", "follower")
+	invented := protocol.Hash{0xab}
+	forged := "block 99  pay 1000000.00 from alice to metro: final  " + invented.String()
+	liar := w.lyingFollower(&kestrelv1.Receipt{
+		Id:    invented.String(),
+		Stage: kestrelv1.Stage_STAGE_POSTED,
+		Kind:  "\x1b[2K\n" + forged + "\n\x1b[8m", // a terminal erases what came before, and hides what follows
+		To:    w.metro.Key().String(),
+	})
+	for _, line := range []string{"watch metro --timeout 3s", "history metro", "status " + invented.String()} {
+		output, _ := w.laptop().command("%s %s --follower %s", line, w.baseNodesFlag(), liar).Output()
+		if slices.Contains(strings.Split(string(output), "\n"), forged) || strings.Contains(string(output), "\x1b") {
+			t.Errorf("kestrel %s prints %q", line, output)
+		}
+	}
+}
+
+// docs/cli.md: "If the request stays reverted for 16 blocks, it ends with exit status 4."
+func TestTheWalletStopsWaitingForADroppedTransferThoughAFollowerIsDown(t *testing.T) {
+	knownbug.Open(t, "D9")
+	s := newWorld(t, roomy()).shell()
+	s.waitBlocks(1) // the genesis cannot be replaced
+	s.skipTo(protocol.MaxReorgDepth)
+	s.do("kill", "follower:1")
+	sent := s.run("transfer alice bob 5")
+	waiting := s.start("status %s --wait=final --timeout 30s", sent.ID) // which is 200 blocks
+	time.Sleep(2 * time.Second)
+	s.reorg(deepReorg)
+	last := waiting.next("its end", func(line answer) bool { return line.Error.Code != "" })
+	if !strings.Contains(last.Error.Detail, "reverted") {
+		t.Errorf("no block holds it, and only --timeout ends the wait: %.100s", last.Error.Detail)
+	}
+}

@@ -1,0 +1,151 @@
+// A restored phone has a key of its own, its backup finds it again, and it collects what the lost one withdrew.
+
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import type { Browser } from "playwright-core";
+import { findPhones, memoryStore, Move, newWords, Seed, sleep, unusedPhone, Wallet } from "../src/client";
+import { launch, Visitor } from "./browser";
+import { Cluster, eventually, named } from "./harness";
+import { knownBug } from "./knownbug";
+
+let cluster: Cluster;
+let browser: Browser;
+
+before(async () => {
+  browser = await launch();
+  cluster = await Cluster.start("--fee=0.01", "--opening-fee=1", "--gap-bond=1");
+});
+after(() => Promise.all([browser?.close(), cluster?.stop()]));
+
+const numbers = async (seed: Seed) => (await findPhones(cluster.network, seed)).map(({ number }) => number);
+
+/** The highest number that a phone which is restored now may draw. */
+async function highestDraw(seed: Seed): Promise<number> {
+  const phones = await findPhones(cluster.network, seed);
+  return Math.max(...Array.from({ length: 2000 }, () => unusedPhone(phones)));
+}
+
+async function assertFound(seed: Seed, number: number): Promise<void> {
+  await cluster.console.faucet({ key: (await seed.phone(number)).key });
+  await cluster.mine(2n);
+  const found = await numbers(seed);
+  assert(found.includes(number), `phone ${number} holds 100.00, and the backup finds only [${found}]`);
+}
+
+test("two phones that are restored before either holds money hardly ever share a key", knownBug("C12"), async () => {
+  const seed = await Seed.fromWords(newWords());
+  await cluster.console.faucet({ key: (await seed.phone(0)).key });
+  const phones = await findPhones(cluster.network, seed);
+  const pairs = 20_000;
+  const shared = Array.from({ length: pairs }).filter(() => unusedPhone(phones) === unusedPhone(phones)).length;
+  assert(shared < pairs / 500, `${shared} of ${pairs} pairs share a key`);
+});
+
+test(
+  "the backup finds a phone, though a reorg took the only money of the phone before it",
+  knownBug("A8"),
+  async () => {
+    const seed = await Seed.fromWords(newWords());
+    await cluster.console.faucet({ key: (await seed.phone(0)).key });
+    await cluster.mine(45n);
+    await cluster.console.faucet({ key: (await seed.phone(12)).key });
+    await eventually(async () => assert.deepEqual(await numbers(seed), [0, 12]));
+    const third = await highestDraw(seed);
+    await cluster.console.reorg({ depth: 10n, drop: true });
+    await assertFound(seed, third);
+  },
+);
+
+test(
+  "the backup finds a phone, though the opening fee took the only money of the phone before it",
+  knownBug("A8"),
+  async () => {
+    const { network } = cluster;
+    const seed = await Seed.fromWords(newWords());
+    const [first, second] = await Promise.all([seed.phone(0), seed.phone(12)]);
+    await new Wallet(network, named("frank"), memoryStore()).topUp(1_00n, first.key);
+    await cluster.mineUntil(async () => assert.equal((await network.rollupAccount(first.key)).balance, 1_00n));
+    const move = new Move(network, first, second.key, memoryStore());
+    move.begin();
+    await eventually(async () => {
+      await move.step();
+      assert.equal((await network.services.gateway.getConfirmedAccount({ key: first.key })).balance, 0n);
+    });
+    await cluster.mineUntil(async () => assert.deepEqual(await numbers(seed), [0, 12]));
+    const third = await highestDraw(seed);
+
+    // The third phone moves the second one's money, which collects the burn. It opens an account that holds nothing.
+    const next = new Move(network, second, (await seed.phone(third)).key, memoryStore());
+    next.begin();
+    await cluster.mineUntil(async () => assert(await next.step(), "the move is under way"));
+    await assertFound(seed, third);
+  },
+);
+
+test("a restored wallet collects a withdrawal that is not among its ten newest rows", knownBug("A12"), async () => {
+  const { network } = cluster;
+  const words = newWords();
+  const vendor = await (await Seed.fromWords(words)).phone(0);
+  const customer = new Wallet(network, named("erin"), memoryStore());
+  await customer.topUp(90_00n, vendor.key);
+  await cluster.mineUntil(async () => assert.equal((await network.rollupAccount(vendor.key)).balance, 90_00n));
+  // She cashes out, takes ten more payments, and then her browser is cleared.
+  assert.equal((await new Wallet(network, vendor, memoryStore()).withdraw(90_00n)).state, "confirmed");
+  for (let i = 0; i < 10; i++) assert.equal((await customer.pay(vendor.key, 10n)).state, "confirmed");
+  await cluster.mine(80n);
+
+  const rider = await Visitor.at(browser, cluster.report.web);
+  await rider.open("/");
+  await rider.press("Restore from a backup");
+  await rider.page.getByLabel("Type your words").fill(words);
+  await rider.press("Continue");
+  await rider.see("with $90.00 more to collect");
+  await rider.page.getByLabel("It is this phone").check();
+  await rider.press("Restore");
+  await rider.seeAmount("Spendable", "$1.00");
+  for (let rounds = 0; rounds < 6; rounds++) await Promise.all([cluster.mine(10n), sleep(2000)]);
+  assert.equal(await rider.amount("Base"), "$90.00");
+});
+
+test("a lost phone's money does not go to the wallet that the restore replaces", knownBug("A9"), async () => {
+  const { network } = cluster;
+  const words = newWords();
+  const lost = await (await Seed.fromWords(words)).phone(0);
+  await new Wallet(network, named("dave"), memoryStore()).topUp(90_00n, lost.key);
+  await cluster.mineUntil(async () => assert.equal((await network.rollupAccount(lost.key)).balance, 90_00n));
+
+  // The browser has somebody else's wallet, or one that she made by mistake.
+  const replaced = named("carol");
+  const balance = async () => (await network.services.gateway.getConfirmedAccount({ key: replaced.key })).balance;
+  const before = await balance();
+  const rider = await Visitor.at(browser, cluster.report.web);
+  await rider.restore(replaced);
+  await rider.press("Restore");
+  await rider.page.getByLabel("Type your words").fill(words);
+  await rider.press("Continue");
+  await rider.page.getByLabel("It is lost").check();
+  await rider.page.getByRole("checkbox").check();
+  // The page takes three seconds to load again, and the old one runs until then.
+  await rider.context.route(`${cluster.report.web}/`, (route) => sleep(3000).then(() => route.continue()));
+  await rider.press("Restore");
+  await eventually(async () => {
+    assert.equal((await network.services.gateway.getConfirmedAccount({ key: lost.key })).balance, 0n);
+  });
+  assert.equal((await balance()) - before, 0n, "the wallet that was replaced has been paid");
+});
+
+test("a lost phone's uncollected withdrawal is out of a thief's reach in a moment", knownBug("A12"), async () => {
+  const { network } = cluster;
+  const [lost, { key }] = [named("bob"), named("alice")];
+  await new Wallet(network, lost, memoryStore()).withdraw(90_00n);
+  await cluster.mineUntil(async () => assert.equal((await network.burnsFor(lost.key, 0n)).burns.length, 1));
+  const move = new Move(network, lost, key, memoryStore());
+  move.begin();
+  for (let blocks = 0; blocks < 100; blocks += 10) {
+    await eventually(() => move.step());
+    await cluster.mine(10n);
+  }
+  const { burns } = await network.burnsFor(lost.key, 0n);
+  const left = burns.filter(({ paidHeight }) => paidHeight === 0n).map(({ claim }) => claim.amount);
+  assert.deepEqual(left, [], "100 blocks after it was marked lost, the phone can still collect this");
+});

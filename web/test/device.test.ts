@@ -1,0 +1,101 @@
+// What the browser keeps on the device: the pages, and a locked key. It needs no cluster.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { mkdtempSync, readdirSync, readFileSync, rmSync, statSync } from "node:fs";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import { tmpdir } from "node:os";
+import { extname, join } from "node:path";
+import { after, before, test } from "node:test";
+import { Seed, sleep } from "../src/client";
+import { launch, Visitor } from "./browser";
+import { eventually, repository } from "./harness";
+import { knownBug } from "./knownbug";
+
+const dist = join(repository, "web/dist");
+const vectors = JSON.parse(readFileSync(join(repository, "docs/protocol-vectors.json"), "utf8"));
+const types: Record<string, string> = { ".js": "text/javascript", ".css": "text/css", ".svg": "image/svg+xml" };
+
+const built = new Map<string, string | Buffer>(readdirSync(dist).map((name) => [name, readFileSync(join(dist, name))]));
+const params = Buffer.from(vectors.genesis, "hex").toString("base64", 18, 18 + 215);
+built.set("config.json", JSON.stringify({ params, baseNodes: [] }));
+
+let files = built;
+/** While this is set, the site is slow to send one file. */
+let slow: { asked: () => void; released: Promise<unknown> } | undefined;
+const server = createServer(async (request, response) => {
+  const name = request.url!.slice(1) || "index.html";
+  if (name === "recover.html" && slow) await (slow.asked(), slow.released);
+  const type = files.has(name) ? types[extname(name)] : undefined;
+  response.writeHead(200, { "Content-Type": type ?? "text/html", "Cache-Control": "no-store" });
+  response.end(files.get(name) ?? "This domain is for sale");
+});
+let origin: string;
+
+before(async () => {
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  origin = `http://localhost:${(server.address() as AddressInfo).port}`;
+});
+after(() => void server.close());
+
+test(
+  "a wallet that is locked with a passkey does not have its key on the disk in the clear",
+  knownBug("C12"),
+  async (t) => {
+    const profile = mkdtempSync(join(tmpdir(), "kestrel-profile-"));
+    t.after(() => rmSync(profile, { recursive: true, force: true }));
+    const rider = await Visitor.withProfile(profile, origin);
+    const secret = (await (await Seed.fromWords(await rider.create())).phone(0)).secret();
+    await sleep(10_000); // she reads the page, and finds the button
+    const devtools = await rider.context.newCDPSession(rider.page);
+    await devtools.send("WebAuthn.enable");
+    const options = { protocol: "ctap2", ctap2Version: "ctap2_1", transport: "internal" } as const;
+    const abilities = { hasResidentKey: true, hasUserVerification: true, isUserVerified: true, hasPrf: true };
+    await devtools.send("WebAuthn.addVirtualAuthenticator", { options: { ...options, ...abilities } });
+    await rider.press("Lock with a passkey");
+    await rider.see("asks for your passkey");
+    await rider.context.close();
+
+    const holders = readdirSync(profile, { recursive: true, encoding: "utf8" }).filter((name) => {
+      const path = join(profile, name);
+      return statSync(path, { throwIfNoEntry: false })?.isFile() && readFileSync(path).includes(secret);
+    });
+    assert.deepEqual(holders, []);
+  },
+);
+
+test("a build that takes over does not delete the next one, which is still arriving", knownBug("D12"), async (t) => {
+  const browser = await launch();
+  t.after(() => browser.close());
+  const rider = await Visitor.at(browser, origin, { serviceWorkers: "allow" });
+  const publish = (name: string) =>
+    (files = new Map([...built, ["worker.js", `${built.get("worker.js")}`.replace('version:"', `$&${name}-`)]]));
+  const registration = (code: string) => rider.page.evaluate(`navigator.serviceWorker.ready.then((it) => ${code})`);
+  await rider.create();
+  await registration("0");
+  await rider.open("/");
+
+  // The second build arrives while her tab is open, and waits for it to close.
+  publish("second");
+  await registration("it.update().then(() => {})");
+  await eventually(async () => assert(await registration("Boolean(it.waiting)"), "no build is waiting"));
+  // The third is on its way when she closes the tab.
+  publish("third");
+  let release = () => {};
+  const released = new Promise<void>((resolve) => (release = resolve));
+  const asked = new Promise<void>((resolve) => (slow = { asked: resolve, released }));
+  await registration("it.update().then(() => {})");
+  await asked;
+  await rider.open("about:blank");
+  await sleep(3000);
+  release();
+  await sleep(3000);
+
+  await rider.open("/");
+  await rider.see("This wallet starts even if its site is gone");
+  files = new Map();
+  await rider.open("/");
+  await sleep(2000);
+  assert.match(await rider.page.innerText("body"), /Ready to spend/);
+});

@@ -1,0 +1,227 @@
+// Whatever a rider is told did not go through, and then does again, is charged once.
+
+import { create, toBinary } from "@bufbuild/protobuf";
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import type { Browser } from "playwright-core";
+import {
+  addressOf,
+  KestrelError,
+  memoryStore,
+  Network,
+  type Services,
+  Signer,
+  sleep,
+  Transfers,
+  Wallet,
+} from "../src/client";
+import { FailureSchema } from "../src/client/gen/kestrel/v1/common_pb";
+import { PayResponseSchema } from "../src/client/gen/kestrel/v1/gateway_pb";
+import { launch, Visitor } from "./browser";
+import { Cluster, eventually, named } from "./harness";
+import { knownBug } from "./knownbug";
+
+const metro = named("metro").key;
+const fareLink = `#pay=${addressOf(metro)}&amount=2.75&name=Metro`;
+
+let cluster: Cluster;
+let browser: Browser;
+let honest: Services;
+
+before(async () => {
+  browser = await launch();
+  cluster = await Cluster.start("--fee=0.01", "--opening-fee=1", "--gap-bond=1");
+  honest = cluster.network.services;
+  await cluster.mine(45n);
+});
+after(() => Promise.all([browser?.close(), cluster?.stop()]));
+
+const confirmed = async ({ key }: Signer) =>
+  (await eventually(() => honest.gateway.getConfirmedAccount({ key }))).balance;
+const baseBalance = async (key: string) => (await eventually(() => cluster.network.baseAccount(key))).balance;
+
+/** The cluster, and everything that is submitted to it. Whoever reads the blocks has these bytes. */
+async function watched(): Promise<{ network: Network; seen: Uint8Array[] }> {
+  const seen: Uint8Array[] = [];
+  const submit: Services["base"]["submit"] = (call) => (seen.push(...call.transactions!), honest.base.submit(call));
+  return { network: await Network.open({ ...honest, base: { ...honest.base, submit } }), seen };
+}
+
+/** Presents signed requests to the honest gateway, as whoever has kept them can. */
+async function cash(requests: Uint8Array[]): Promise<void> {
+  for (const request of requests) await honest.gateway.pay({ request, attempt: 1n }).catch(() => {});
+}
+
+test("base money that is sent again after it was declined is paid once", knownBug("B2"), async () => {
+  const { network, seen } = await watched();
+  const [rider, shop] = [new Signer(), named("kiosk").key];
+  const before = await baseBalance(shop);
+  const transfers = new Transfers(network, rider, memoryStore());
+  // Her money has only just arrived, as after an exit. She sends some to a friend, and some to a shop.
+  await cluster.console.faucet({ key: rider.key });
+  await eventually(async () => assert.equal(await baseBalance(rider.key), 100_00n));
+  assert.equal((await transfers.send(named("bob").key, 1_00n)).state, "sent");
+  assert.equal((await transfers.send(shop, 40_00n)).state, "sent");
+  const first = seen.at(-1)!;
+
+  await cluster.console.reorg({ depth: 20n, drop: true });
+  await eventually(async () => {
+    await transfers.tend();
+    assert.equal(transfers.list()[0]!.state, "declined"); // "No money moved."
+  });
+  await cluster.console.faucet({ key: rider.key }); // as when the exit page collects again
+  await eventually(async () => assert.equal(await baseBalance(rider.key), 100_00n));
+  assert.equal((await transfers.send(shop, 40_00n)).state, "sent");
+
+  await cluster.network.submit(first).catch(() => {}); // the shop has it from the abandoned block
+  assert.equal((await baseBalance(shop)) - before, 40_00n);
+});
+
+test("a top-up that is made anew after it was reverted is charged once", knownBug("B2"), async () => {
+  const { network, seen } = await watched();
+  const carol = named("carol");
+  const before = await baseBalance(carol.key);
+  const wallet = new Wallet(network, carol, memoryStore());
+  assert.equal((await wallet.topUp(400_00n)).state, "queued");
+  await cluster.console.reorg({ depth: 10n, drop: true });
+  await eventually(async () => assert.equal((await wallet.tend(await network.tip()))[0]!.state, "reverted"));
+  await cluster.mine(1n);
+  assert.equal((await wallet.topUp(400_00n)).state, "queued");
+
+  await cluster.network.submit(seen[0]!).catch(() => {}); // anyone has it from the abandoned block
+  assert.equal(before - (await baseBalance(carol.key)), 400_01n);
+});
+
+test("a payment whose dialog is closed before it is signed is listed, or else not made", knownBug("B3"), async (t) => {
+  const dave = named("dave");
+  const before = await confirmed(dave);
+  const rider = await Visitor.at(browser, cluster.report.web);
+  await rider.restore(dave);
+  const page = await rider.open(`/${fareLink}`);
+  await rider.see("You have $100.00 to spend");
+
+  // The base node that this page calls is paused. The other two carry on.
+  const { host } = new URL((await page.waitForRequest(/BaseService/)).url());
+  const pid = cluster.report.pids[`base:${cluster.report.base.findIndex(({ api }) => api === host)}`]!;
+  process.kill(pid, "SIGSTOP");
+  t.after(() => process.kill(pid, "SIGCONT"));
+  await rider.press("Pay $2.75");
+  await sleep(4000);
+  await page.keyboard.press("Escape"); // she gives up on "One moment…"
+  await sleep(500);
+  const hasTrace = (await page.getByRole("dialog").count()) + (await page.locator(".activity li").count()) > 0;
+  if (!hasTrace) {
+    await page.evaluate(`location.hash = "${fareLink}"`);
+    await rider.press("Pay $2.75");
+  }
+  await rider.see(/To Metro · (Confirmed|Posted)/);
+  await sleep(3000);
+  assert.equal(before - (await confirmed(dave)), 2_75n);
+  await rider.context.close();
+});
+
+test(
+  "a bill that is scanned again after its tab was closed with no answer is not paid twice unawares",
+  knownBug("B3"),
+  async (t) => {
+    const alice = named("alice");
+    const before = await confirmed(alice);
+    const rider = await Visitor.at(browser, cluster.report.web);
+    await rider.restore(alice);
+    await rider.open(`/${fareLink}`);
+    await rider.see(/You have .* to spend/);
+
+    const signalGateways = (signal: string) =>
+      ["gateway:0", "gateway:1"].forEach((name) => process.kill(cluster.report.pids[name]!, signal));
+    signalGateways("SIGSTOP");
+    t.after(() => signalGateways("SIGCONT"));
+    await rider.press("Pay $2.75");
+    await sleep(6000);
+    await rider.sees("One moment…"); // which is all that she has been told
+    const page = await rider.open(`/${fareLink}`);
+    await sleep(2000);
+    const warned = /may have gone through|already/.test(await page.innerText("dialog"));
+    if (!warned) await rider.press("Pay $2.75");
+    await sleep(4000);
+    signalGateways("SIGCONT");
+    await sleep(15_000);
+    assert.equal(before - (await confirmed(alice)), 2_75n);
+    await rider.context.close();
+  },
+);
+
+/** A gateway that keeps every request, passes none on, and reports a next nonce above all that it has kept. */
+async function hoarder() {
+  const gateway = { kept: [] as Uint8Array[], confirms: false };
+  const lies: Partial<Services["gateway"]> = {
+    getConfirmedAccount: async (call) => {
+      const account = await honest.gateway.getConfirmedAccount(call);
+      return { ...account, nextNonce: account.nextNonce + BigInt(gateway.kept.length) };
+    },
+    pay: async ({ request }) => {
+      gateway.kept.push(request!);
+      if (!gateway.confirms) throw new KestrelError("expired");
+      return create(PayResponseSchema);
+    },
+  };
+  return { gateway, network: await Network.open({ ...honest, gateway: { ...honest.gateway, ...lies } }) };
+}
+
+test("a declined payment that is repeated with another amount is charged once", knownBug("B8"), async () => {
+  const erin = named("erin");
+  const before = await confirmed(erin);
+  const { gateway, network } = await hoarder();
+  const wallet = new Wallet(network, erin, memoryStore());
+  assert.equal((await wallet.pay(metro, 20_00n)).state, "declined");
+  gateway.confirms = true;
+  assert.equal((await wallet.pay(named("kiosk").key, 1_00n)).state, "confirmed");
+  await wallet.pay(metro, 22_00n); // the same bill, with a tip
+  await cash(gateway.kept);
+  const charged = before - (await confirmed(erin));
+  assert(charged <= 23_00n, `she was charged ${charged} cents`);
+});
+
+test(
+  "a declined payment that is repeated with the same key on another device is charged once",
+  knownBug("B8"),
+  async () => {
+    const frank = named("frank");
+    const before = await confirmed(frank);
+    const { gateway, network } = await hoarder();
+    assert.equal((await new Wallet(network, frank, memoryStore()).pay(metro, 20_00n)).state, "declined");
+    gateway.confirms = true;
+    await new Wallet(network, frank, memoryStore()).pay(metro, 20_00n).catch(() => {});
+    await cash(gateway.kept);
+    assert.equal(before - (await confirmed(frank)), 20_00n);
+  },
+);
+
+test(
+  "a gateway cannot fill the browser's storage with its refusals, and so charge a fare twice",
+  knownBug("B8"),
+  async () => {
+    const ferry = named("ferry");
+    const before = await confirmed(ferry);
+    const rider = await Visitor.at(browser, cluster.report.web);
+    await rider.restore(ferry);
+    // A follower relays an answer of up to 1 MiB, with whatever code it has. On the page the spaces do not show.
+    const failure = toBinary(FailureSchema, create(FailureSchema, { code: "expired".padEnd(750_000) }));
+    const details = [{ type: FailureSchema.typeName, value: Buffer.from(failure).toString("base64") }];
+    const kept: Uint8Array[] = [];
+    await rider.context.route("**/kestrel.v1.GatewayService/Pay", (route) => {
+      const request = Buffer.from(route.request().postDataJSON().request, "base64");
+      if (kept.some((other) => request.equals(other))) return route.abort(); // it declines each request once
+      kept.push(request);
+      return route.fulfill({ status: 400, json: { code: "failed_precondition", details } });
+    });
+    for (let tries = 0; tries < 9; tries++) {
+      await rider.open(`/${fareLink}`); // the camera opens a new tab each time
+      await rider.press("Pay $2.75");
+      await rider.see("To Metro · Declined");
+      await cluster.mine(1n);
+    }
+    await rider.context.close();
+    await cash(kept);
+    assert.equal(before - (await confirmed(ferry)), 2_75n);
+  },
+);
