@@ -13,7 +13,7 @@ import (
 )
 
 // commandVersion must rise whenever a command's meaning changes (journal/decisions/088).
-const commandVersion = 1
+const commandVersion = 2
 
 // command is an entry in the replicated log: a submitCommand, a mineCommand or a reorgCommand.
 type command interface {

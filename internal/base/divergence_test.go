@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -14,7 +13,6 @@ import (
 // one node restarts. It reads her place in the mempool from its snapshot, the others remember
 // it from the reorg, and the next full block is a different one on that node.
 func TestARestartedNodeMakesTheSameBlocksAsItsPeers(t *testing.T) {
-	knownbug.Open(t, "A1")
 	space := protocol.DefaultSpace
 	quota := int(space.ForcedPerAccount)
 	g := &protocol.Genesis{Params: protocol.Params{

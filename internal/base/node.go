@@ -25,7 +25,7 @@ import (
 
 const (
 	role            = "base"
-	diskFormat      = 2
+	diskFormat      = 3
 	raftHeartbeat   = 50 * time.Millisecond
 	electionTimeout = 500 * time.Millisecond
 )

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/rules/account"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -84,7 +83,6 @@ func reopenAfterReorg(t *testing.T) *network {
 
 // P6 and P8: a node that restarts makes the same blocks as those that did not.
 func TestARestartedNodeMakesTheSameBlockAsItsPeers(t *testing.T) {
-	knownbug.Open(t, "A1")
 	n := reopenAfterReorg(t)
 	restarted := (n.leader() + 1) % 3
 	n.stop(restarted)
@@ -107,7 +105,6 @@ func TestARestartedNodeMakesTheSameBlockAsItsPeers(t *testing.T) {
 
 // P4 and P8: after a power cut, the chain comes back with the blocks that were final.
 func TestTheChainComesBackFromAPowerCut(t *testing.T) {
-	knownbug.Open(t, "A1")
 	n := reopenAfterReorg(t)
 	height := n.tip().Height + 1
 	n.reach(height + protocol.FinalityDepth)

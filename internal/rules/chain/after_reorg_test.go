@@ -12,7 +12,6 @@ import (
 // Nobody is hostile here. A reorg drops a newcomer's deposit while her forced payment waits in a
 // crowded lane, and the deposit is sent again.
 func TestASnapshotKeepsThePlaceOfAnAccountThatAReorgUnopened(t *testing.T) {
-	knownbug.Open(t, "A1")
 	c := newTestChain(t, 2, shares(1))
 	deposit := func(to protocol.Key, nonce protocol.Nonce) *protocol.Tx {
 		return c.request(protocol.Request{Kind: protocol.KindDeposit, From: c.keys[0], To: to, Amount: 1, Nonce: nonce, Expiry: far})

@@ -41,6 +41,9 @@ func ownerOf(tx *protocol.Tx) owner {
 }
 
 // line is one owner's waiting transactions, oldest first.
+//
+// Invariant: between commands, account and turn are what locate would find at the tip. A snapshot
+// holds neither, so otherwise a node that read one would make other blocks than its peers (A1).
 type line struct {
 	owner   owner
 	items   []*item
@@ -168,6 +171,9 @@ func (l *lane) tidy(tip *bridge.Bridge) {
 			line.items = slices.Clone(line.items)
 		}
 		l.count += len(line.items)
+		if line.account == protocol.MaxAccounts { // a block may have opened it again
+			line.locate(tip)
+		}
 		line.readTurn(tip)
 		return false
 	})

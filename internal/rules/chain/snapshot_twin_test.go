@@ -7,13 +7,11 @@ import (
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // This is TestASnapshotBehavesAsTheOriginal with accounts that deposits open, and reorgs close again.
 func TestASnapshotBehavesAsTheOriginalWhenDepositsOpenAccounts(t *testing.T) {
-	knownbug.Open(t, "A1")
 	const funded, later, histories = 4, 6, 60
 	diverged := 0
 	for seed := range uint64(histories) {
