@@ -6,13 +6,11 @@ import (
 	"math"
 	"testing"
 
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // An export from a stranger is a mismatch, and no panic. Its deposits need not even be signed.
 func TestAnExportWhoseDepositsOverflowIsAMismatch(t *testing.T) {
-	knownbug.Open(t, "C14")
 	genesis := &protocol.Genesis{Params: protocol.Params{
 		Sequencer: protocol.NewSigner([32]byte{1}).Key(),
 		BlockTime: protocol.DefaultBlockTime,

@@ -140,6 +140,9 @@ func (r *Replayer) verifier(block *protocol.Block, err error) func() (verified, 
 		_, open := r.keys.Find(&e.Request.To)
 		return open || e.Request.Kind != protocol.KindDeposit
 	})
+	for i := range opening {
+		opening[i].Request.Amount = 0 // nothing has checked it yet, and only the key matters here
+	}
 	if len(opening) > 0 {
 		r.keys.Enqueue(opening)
 		r.keys.Advance(block.Height, nil)
