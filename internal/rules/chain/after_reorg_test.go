@@ -51,7 +51,6 @@ func TestASnapshotKeepsThePlaceOfAnAccountThatAReorgUnopened(t *testing.T) {
 // Section 12: after a refusal, the attempt has had no effect. A reorg injects a transfer that is
 // also waiting in the mempool. Its first block refuses it, and that answer goes to whoever waits.
 func TestWhatAReorgRefusesIsNotMinedAfterwards(t *testing.T) {
-	knownbug.Open(t, "B15")
 	c := newTestChain(t, 2, shares(8))
 	payee := protocol.Key{1, 2}
 	c.Submit(c.request(protocol.Request{Kind: protocol.KindTransfer, From: c.keys[0], To: payee, Amount: 5, Expiry: far}))

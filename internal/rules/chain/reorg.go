@@ -98,6 +98,10 @@ func (c *Chain) Reorg(r *Reorg, timeMs uint64, settled Settled) (Update, error) 
 	}
 	update.Results = append(update.Results, c.mempool.relocate(c)...)
 	update.Results = append(update.Results, c.readmit(orphans)...)
+	// What is injected may be in the mempool too. A block may yet take that copy, so it must not be refused.
+	update.Results = slices.DeleteFunc(update.Results, func(result Result) bool {
+		return result.Err != nil && c.mempool.has(result.ID)
+	})
 	return update, c.fix(&update)
 }
 
