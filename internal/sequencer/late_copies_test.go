@@ -34,7 +34,6 @@ func worldWithFees(t *testing.T) *world {
 // Section 12: after a refusal "this attempt had no effect". A burn of everything to another key
 // is below_fee while the balance is small, and that changes with the next payment to its sender.
 func TestALateCopyOfABurnRefusedAsBelowFeeIsRefusedToo(t *testing.T) {
-	knownbug.Open(t, "B5")
 	w := worldWithFees(t)
 	w.confirm(w.request(pay, alice, bob, startingBalance-50))
 	withdrawal := ordering.Tap{Request: *w.request(burn, alice, carol, protocol.Everything), Attempt: firstGate}
@@ -68,5 +67,32 @@ func TestAFloodOfDeclinedTapsDoesNotReviveARefusedOne(t *testing.T) {
 	afresh := w.deliver(ordering.Tap{Request: *fare, Attempt: secondGate, Purpose: ordering.Admit}).Each[0]
 	if late.Failure != protocol.InsufficientFunds || afresh.Failure != "" {
 		t.Fatalf("the late copy of the refused attempt got %+v, and the rider who showed the fare again got %+v", late, afresh)
+	}
+}
+
+// Section 12: after a refusal "this attempt had no effect". A rebase can free a nonce, by dropping the request that used it.
+func TestALateCopyOfATapRefusedForItsNonceIsRefusedAfterARebase(t *testing.T) {
+	for purpose, refusal := range map[ordering.Purpose]protocol.Code{ordering.Collect: protocol.NonceUsed, ordering.Admit: protocol.Spent} {
+		t.Run(string(refusal), func(t *testing.T) {
+			w := newWorld(t)
+			w.run(100)
+			w.submit(w.request(pay, alice, carol, 1))
+			rival := w.request(pay, alice, bob, startingBalance)
+			w.confirm(rival)
+			w.nonce--
+			refused := ordering.Tap{Request: *w.request(pay, alice, bob, 10), Attempt: firstGate, Purpose: purpose}
+			if told := w.deliver(refused).Each[0]; told.Failure != refusal {
+				t.Fatalf("the second request with one nonce got %+v", told)
+			}
+			w.mine(int(protocol.MinDeadline) + 1)
+			w.run(untilFinal)
+			w.wantDropped(rival.ID(w.genesis.Chain), protocol.InsufficientFunds, false)
+
+			w.restart(w.snapshot())
+			if late := w.deliver(refused).Each[0]; late.Failure != refusal {
+				t.Fatalf("the rider was told %s, and a late copy got %+v", refusal, late)
+			}
+			w.confirm(&refused.Request) // with a new attempt
+		})
 	}
 }

@@ -180,12 +180,28 @@ func (m *Machine) decide(tap *Tap, now protocol.Height) Verdict {
 	} else {
 		verdict = m.collect(&tap.Request, id, now)
 	}
-	switch verdict.Failure {
-	// Short of a rebase no other refusal can change. Expired can, for a new leader may be a block behind the old.
-	case protocol.Expired, protocol.InsufficientFunds, protocol.UnknownAccount, protocol.UnknownPayee:
+	if m.mustRemember(id, verdict.Failure) {
 		m.declined.Set(this, verdict.Failure)
 	}
 	return verdict
+}
+
+// mustRemember reports whether a copy of a refused tap could take effect, if it were judged afresh.
+// It names the exceptions, so that a new refusal is remembered unless someone shows that it need not be.
+func (m *Machine) mustRemember(id protocol.Hash, failure protocol.Code) bool {
+	switch failure {
+	case "":
+		return false
+	case protocol.BadKey, protocol.ZeroAmount, protocol.Overflow:
+		return false // these follow from the bytes alone
+	case protocol.AlreadyUsed:
+		return false // the payment keeps the attempt that it had, through any rebase
+	case protocol.NonceUsed, protocol.Spent:
+		// A rebase frees the nonce if it drops the request that used it. But if this is
+		// the one that was dropped, it was confirmed, and a reorg may yet bring it back.
+		return m.dropped.Get(id).failure == ""
+	}
+	return true // even Expired, for a new leader may be a block behind the old
 }
 
 const tapsPerWarming = account.WarmAtOnce / 2
