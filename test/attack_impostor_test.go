@@ -46,7 +46,6 @@ func impostorSequencer(w http.ResponseWriter, r *http.Request) {
 // SECURITY.md: "a node that dials requires the role that it meant to reach", and whoever holds nothing cannot "pose as a node".
 // An administrator adds a replica to cluster.json at a wrong address, and then corrects it.
 func TestAGatewayNeverBelievesASequencerWithoutACertificate(t *testing.T) {
-	knownbug.Open(t, "C3")
 	w := productionWorld(t, devnet.Config{Base: 1, Sequencers: 1, Gateways: 1, Followers: 1}, time.Second, 0)
 	spare, err := w.net.SpareAddresses(3)
 	w.must(err)

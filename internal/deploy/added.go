@@ -4,14 +4,25 @@ package deploy
 // been appended to it since f was loaded, as Tunnelled gives them. This is how a
 // running node finds a machine that replaces another. It takes nothing else from
 // the new file, least of all its authorities, and nothing from one that it cannot read.
+//
+// Callers keep what they are given, and go on dialling it whatever the file says later.
+// So an address keeps its first role for as long as the process runs: with none Dial
+// would drop TLS, and with another it would take a follower's certificate for a sequencer's.
 func (f *File) AddedNodes(role string) []string {
-	if newer, err := Load(f.path); err == nil && newer.Chain == f.Chain {
-		f.newest.Store(&newer.Layout)
-	}
-	newest := f.newest.Load()
-	if newest == nil {
+	newer, err := Load(f.path)
+	if err != nil || newer.Chain != f.Chain {
 		return nil
 	}
-	listed := newest.APIs(role)
-	return f.Tunnelled(listed[min(len(listed), len(f.APIs(role))):])
+	listed := newer.APIs(role)
+	var added []string
+	for _, address := range listed[min(len(listed), len(f.APIs(role))):] {
+		if !isHostAndPort(address) {
+			continue
+		}
+		f.added.LoadOrStore(address, role)
+		if f.roleAt(address) == role {
+			added = append(added, address)
+		}
+	}
+	return f.Tunnelled(added)
 }

@@ -19,7 +19,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"sync/atomic"
+	"sync"
 
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -71,7 +71,7 @@ type File struct {
 	Revoked []string `json:"revoked,omitempty"`
 
 	dir, path string
-	newest    *atomic.Pointer[Layout] // as AddedNodes last read it
+	added     *sync.Map // from each address that AddedNodes has ever returned to its role
 }
 
 // Load reads a cluster file, given its path or its directory. If there is
@@ -87,7 +87,7 @@ func Load(pathOrDir string) (*File, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("reading the cluster file: %w", err)
 	}
-	file := &File{dir: filepath.Dir(path), path: path, newest: new(atomic.Pointer[Layout])}
+	file := &File{dir: filepath.Dir(path), path: path, added: new(sync.Map)}
 	if err := json.Unmarshal(encoded, file); err != nil {
 		return nil, protocol.Malformed.With("%s is not a cluster file: %v", path, err)
 	}

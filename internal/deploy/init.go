@@ -11,7 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"sync/atomic"
+	"sync"
 
 	"github.com/kestrel-transit/kestrel/internal/base"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
@@ -59,7 +59,7 @@ func Init(dir string, layout Layout, genesis *protocol.Genesis) (*File, error) {
 		Paths:  Paths{Genesis: genesisFile, Secrets: secretsDir},
 		dir:    dir,
 		path:   filepath.Join(dir, FileName),
-		newest: new(atomic.Pointer[Layout]),
+		added:  new(sync.Map),
 	}
 	if err := file.write(genesis, keys); err != nil {
 		for _, name := range ownNames {

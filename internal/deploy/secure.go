@@ -1,7 +1,6 @@
 package deploy
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -10,8 +9,11 @@ import (
 	"io"
 	"io/fs"
 	"net"
+	"net/url"
 	"slices"
+	"strings"
 	"time"
+	"unicode"
 
 	"github.com/kestrel-transit/kestrel/internal/node"
 	"github.com/kestrel-transit/kestrel/internal/raft/wire"
@@ -41,6 +43,9 @@ func (f *File) Identity(name pki.Name) (*pki.Identity, error) {
 // dials in the cluster is TLS with a node of the expected role, and its ports
 // know their callers. Other clients are shown public, unless that is nil.
 func (f *File) Secure(env *node.Env, name pki.Name, public *tls.Certificate) error {
+	if err := f.checkAddresses(); err != nil {
+		return err
+	}
 	identity, err := f.Identity(name)
 	if err != nil {
 		return err
@@ -93,13 +98,40 @@ func (f *File) Tunnelled(addresses []string) []string {
 
 // roleAt returns the role whose API is at an address, or "".
 func (f *File) roleAt(address string) string {
-	newest := cmp.Or(f.newest.Load(), &f.Layout)
 	for _, role := range Roles {
-		if slices.Contains(f.APIs(role), address) || slices.Contains(newest.APIs(role), address) {
+		if slices.Contains(f.APIs(role), address) {
 			return role
 		}
 	}
+	if role, known := f.added.Load(address); known {
+		return role.(string)
+	}
 	return ""
+}
+
+// checkAddresses makes sure that Dial will know the role of every node that is listed.
+func (f *File) checkAddresses() error {
+	for _, role := range Roles {
+		for number, address := range f.APIs(role) {
+			if !isHostAndPort(address) {
+				return protocol.Malformed.With("%s lists %s:%d at %q, which is not host:port in ASCII", f.path, role, number, address)
+			}
+			if other := f.roleAt(address); other != role {
+				return protocol.Malformed.With("%s lists %s as both a %s node and a %s", f.path, address, other, role)
+			}
+		}
+	}
+	return nil
+}
+
+// isHostAndPort reports whether net/http dials an address just as it is written. It would
+// add a port, drop a path and respell other alphabets, and Dial would not recognize the result.
+func isHostAndPort(address string) bool {
+	parsed, err := url.Parse("http://" + address)
+	if err != nil || parsed.Port() == "" || net.JoinHostPort(parsed.Hostname(), parsed.Port()) != address {
+		return false
+	}
+	return !strings.ContainsFunc(address, func(r rune) bool { return r > unicode.MaxASCII })
 }
 
 // checkPeerIdentity holds a peer to the member that its certificate names. Its
