@@ -111,7 +111,6 @@ func TestABodyOfNoStatedLengthHasOneMinute(t *testing.T) {
 
 // P10. Strangers fill a gateway's connections with gates' streams, have some evicted, and all leave.
 func TestAGatewayForgetsTheStreamsThatItEvicts(t *testing.T) {
-	knownbug.Open(t, "C4")
 	const (
 		room    = 1536 // the gateway's connections, with 2,048 files
 		rounds  = 20

@@ -11,14 +11,12 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/node"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
 	"github.com/kestrel-transit/kestrel/internal/rpc/poll"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 )
 
 // P10. When the listener is full it closes a connection of the address that holds most. Two
 // addresses take turns at pushing each other out, and hang up on all that is left at the end.
 func TestAConnectionThatTheListenerEvictsIsForgotten(t *testing.T) {
-	knownbug.Open(t, "C4")
 	const room, rounds = 64, 100
 	socket, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {

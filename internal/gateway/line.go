@@ -137,6 +137,9 @@ func (l *line) Stalled() {
 	l.hangUp()
 }
 
+// Closed implements poll.Handler. The listener closes a connection that it evicts, and no read will ever say so.
+func (l *line) Closed() { l.hangUp() }
+
 func (l *line) send(a answer) {
 	l.write(a)
 	<-l.open

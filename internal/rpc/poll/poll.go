@@ -81,6 +81,8 @@ type Handler interface {
 	Readable()
 	// Stalled means that the other end has stopped reading.
 	Stalled()
+	// Closed is called once, whoever closes the socket. It must not block, or use the socket.
+	Closed()
 }
 
 // Watch takes over the socket under conn, which came from a [Listener] and may have

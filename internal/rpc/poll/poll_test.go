@@ -21,6 +21,7 @@ type echo struct {
 var errStalled = errors.New("stalled")
 
 func (e *echo) Stalled() { e.ended <- errStalled }
+func (e *echo) Closed()  {}
 
 func (e *echo) Readable() {
 	n, err := io.Copy(e.socket, e.socket)

@@ -248,5 +248,6 @@ func (s *Socket) Close() error {
 	s.closed = true
 	s.keep(nil)
 	s.poller.remove(s)
+	s.handler.Closed()
 	return unix.Close(s.descriptor)
 }
