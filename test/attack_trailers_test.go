@@ -9,7 +9,6 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 )
 
@@ -50,7 +49,6 @@ func (c *rawHTTP2) upload(stream uint32, body []byte) error {
 // P10, and docs/bounds.md: requests take at most 0.8 GB at a base node, "with their buffers and decoded copies".
 // gRPC-Web lets a body end with trailers. Connect parses them into a map, which it keeps until the call ends.
 func TestTrailersCannotFillABaseNodesMemory(t *testing.T) {
-	knownbug.Open(t, "C1")
 	const calls, mostMiB = 8, 800
 	w := productionWorld(t, devnet.Config{Base: 1}, time.Second, 0, deploy.Base)
 	address := w.net.File().BaseAPIs()[0]
@@ -83,7 +81,6 @@ func TestTrailersCannotFillABaseNodesMemory(t *testing.T) {
 // P10. The refusal of a message that is not good JSON quotes the bad value, whole, and gRPC puts that
 // among the headers. No limit counts headers, and HTTP/2 keeps their buffers while the connection lasts.
 func TestARefusalThatQuotesItsRequestCannotFillABaseNodesMemory(t *testing.T) {
-	knownbug.Open(t, "C1")
 	const calls, mostMiB = 12, 800
 	w := productionWorld(t, devnet.Config{Base: 1}, time.Second, 0, deploy.Base)
 	address := w.net.File().BaseAPIs()[0]

@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/node"
@@ -149,7 +148,6 @@ func hold(ctx context.Context, quota *fair.Quota, size int, what string) (*fair.
 // were all in memory, and has large messages decoded and written in their caller's turns.
 func (s *service) meter(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		contentType := r.Header.Get("Content-Type")
 		shares := s.sharesFor(r)
 		call := &meteredCall{
 			ResponseWriter: w,
@@ -161,7 +159,7 @@ func (s *service) meter(next http.Handler) http.Handler {
 			body:           r.Body,
 			multiplexed:    r.ProtoMajor == 2,
 			limit:          maxRequestSize(r.URL.Path),
-			enveloped:      strings.HasPrefix(contentType, "application/grpc") || strings.HasPrefix(contentType, "application/connect"),
+			enveloped:      node.IsEnveloped(r),
 		}
 		defer call.releaseRequest()
 		defer call.endTurn()
@@ -173,12 +171,8 @@ func (s *service) meter(next http.Handler) http.Handler {
 
 type meteredKey struct{}
 
-const (
-	// envelopeSize is the flags and the length that gRPC and streams put before a message.
-	envelopeSize = 5
-	// receiveWindow is how much net/http accepts on an HTTP/2 connection ahead of its handlers.
-	receiveWindow = 1 << 20
-)
+// receiveWindow is how much net/http accepts on an HTTP/2 connection ahead of its handlers.
+const receiveWindow = 1 << 20
 
 // meteredCall is a call's request body and its ResponseWriter. Only its handler's goroutine uses it.
 type meteredCall struct {
@@ -196,7 +190,7 @@ type meteredCall struct {
 	body        io.ReadCloser
 	limit       int
 	enveloped   bool
-	envelope    [envelopeSize]byte
+	envelope    [node.EnvelopeSize]byte
 	read        int
 	complete    bool
 	upload      *fair.Hold
@@ -259,10 +253,10 @@ var errCrowded = protocol.Busy.With("too many bytes are on their way to the memp
 func (c *meteredCall) Read(p []byte) (int, error) {
 	c.endTurn() // if its message was complete, that has been decoded
 	n, err := c.body.Read(p)
-	copy(c.envelope[min(c.read, envelopeSize):], p[:n])
+	copy(c.envelope[min(c.read, node.EnvelopeSize):], p[:n])
 	c.read += n
 	switch {
-	case c.read > c.limit+envelopeSize:
+	case c.read > c.limit+node.EnvelopeSize:
 		return 0, rpc.ToWire(protocol.TooLarge.With("a request of this kind has at most %d bytes", c.limit))
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		return 0, rpc.ToWire(protocol.Busy.With("the request was too slow, or had to make way for another"))
@@ -297,7 +291,7 @@ func (c *meteredCall) Read(p []byte) (int, error) {
 // hasMessage reports whether the request's message has arrived, given the last read's error.
 func (c *meteredCall) hasMessage(err error) bool {
 	if c.enveloped {
-		return c.read-envelopeSize >= int(binary.BigEndian.Uint32(c.envelope[1:]))
+		return c.read-node.EnvelopeSize >= int(binary.BigEndian.Uint32(c.envelope[1:]))
 	}
 	return errors.Is(err, io.EOF)
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kestrel-transit/kestrel/internal/rpc"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 )
 
@@ -56,7 +57,8 @@ func (binaryCodec) Unmarshal(encoded []byte, message any) error {
 			return err
 		}
 	}
-	return proto.Unmarshal(encoded, message.(proto.Message))
+	// An unknown field would be kept with the message, which may outlast the count of its bytes.
+	return proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(encoded, message.(proto.Message))
 }
 
 // jsonCodec is binaryCodec for JSON.
@@ -78,5 +80,9 @@ func (jsonCodec) Unmarshal(encoded []byte, message any) error {
 	// A newer client may know fields that this node does not. But a tap is understood whole or refused:
 	// with a misspelt purpose discarded it would be a collect, which is confirmed for any copy of a fare (P11).
 	_, isTap := message.(interface{ GetPurpose() kestrelv1.Purpose })
-	return protojson.UnmarshalOptions{DiscardUnknown: !isTap}.Unmarshal(encoded, message.(proto.Message))
+	err := protojson.UnmarshalOptions{DiscardUnknown: !isTap}.Unmarshal(encoded, message.(proto.Message))
+	if err != nil {
+		return errors.New(rpc.Shorten(err.Error())) // it quotes the bad value, however long
+	}
+	return nil
 }

@@ -34,7 +34,8 @@ func codeFor(status connect.Code, message string) error {
 	case status == connect.CodeResourceExhausted,
 		status == connect.CodeInvalidArgument && strings.Contains(message, tooManyFields):
 		return protocol.TooLarge.With("%s", message)
-	case status == connect.CodeInvalidArgument:
+	case status == connect.CodeInvalidArgument,
+		len(message) > rpc.MaxDetailSize: // it quotes a header, and will be cut short once it has a code
 		return protocol.Malformed.With("%s", message)
 	}
 	return nil

@@ -132,7 +132,7 @@ func (s *Server) Run(ctx context.Context) error {
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
 	server := &http.Server{
-		Handler:           throttleCalls(s.allowBrowsers(limitCalls(addMissingCodes(s.mux)))),
+		Handler:           throttleCalls(s.allowBrowsers(limitCalls(addMissingCodes(checkEnvelopes(s.mux))))),
 		Protocols:         &protocols,
 		ConnContext:       withCaller,
 		ReadHeaderTimeout: headerTimeout,

@@ -5,6 +5,7 @@ package rpc
 
 import (
 	"errors"
+	"strings"
 
 	"connectrpc.com/connect"
 
@@ -12,17 +13,30 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
+// MaxDetailSize bounds the explanation of an error that is sent to a caller. It may quote her request,
+// and gRPC puts it among the headers, whose buffers last as long as the connection.
+const MaxDetailSize = 1 << 10
+
+// Shorten cuts a text down to MaxDetailSize. What it returns does not keep a longer text in memory.
+func Shorten(text string) string {
+	const mark = "..."
+	if len(text) <= MaxDetailSize {
+		return text
+	}
+	return strings.ToValidUTF8(text[:MaxDetailSize-len(mark)], "") + mark
+}
+
 // Failure describes err for a message. It is nil if err is.
 func Failure(err error) *kestrelv1.Failure {
 	if err == nil {
 		return nil
 	}
 	if detailed, ok := errors.AsType[*protocol.Error](err); ok {
-		return &kestrelv1.Failure{Code: string(detailed.Code), Detail: detailed.Detail}
+		return &kestrelv1.Failure{Code: string(detailed.Code), Detail: Shorten(detailed.Detail)}
 	}
 	failure := &kestrelv1.Failure{Code: string(protocol.CodeOf(err))}
 	if err.Error() != failure.Code {
-		failure.Detail = err.Error()
+		failure.Detail = Shorten(err.Error())
 	}
 	return failure
 }
@@ -44,8 +58,12 @@ func ToWire(err error) error {
 	if _, already := errors.AsType[*connect.Error](err); err == nil || already {
 		return err
 	}
+	failure := Failure(err)
+	if len(err.Error()) > MaxDetailSize {
+		err = Err(failure)
+	}
 	wire := connect.NewError(status(protocol.CodeOf(err)), err)
-	if detail, err := connect.NewErrorDetail(Failure(err)); err == nil {
+	if detail, err := connect.NewErrorDetail(failure); err == nil {
 		wire.AddDetail(detail)
 	}
 	return wire
