@@ -68,7 +68,7 @@ func (b *Base) Reorg(ctx context.Context, order Reorg) (ReorgResult, error) {
 	for _, orphan := range order.Forget {
 		request.Forget = append(request.Forget, orphan.String())
 	}
-	response, err := hedge(ctx, b.nodes, func(ctx context.Context, stub baseStub) (*kestrelv1.ReorgResponse, error) {
+	response, err := hedge(ctx, b.nodes, hedgeDelay, func(ctx context.Context, stub baseStub) (*kestrelv1.ReorgResponse, error) {
 		ctx, cancel := whileAnswering(ctx, stub)
 		defer cancel()
 		return stub.Reorg(ctx, request)

@@ -22,6 +22,8 @@ const (
 	longestPause = 500 * time.Millisecond
 	// hedgeDelay is how long a node has in a hedged request before the next is asked as well.
 	hedgeDelay = 100 * time.Millisecond
+	// briefHedgeDelay is the same under WithHedging. It lets five nodes be asked well within briefSilence.
+	briefHedgeDelay = 500 * time.Millisecond
 	// maxResponseSize is above the largest block that any genesis allows.
 	maxResponseSize = 1 << 30
 )
@@ -104,10 +106,24 @@ func (e *endpoints[Stub]) retry(ctx context.Context, timeout time.Duration, atte
 	}
 }
 
-// call is retry for a single request and response.
+type hedgingKey struct{}
+
+// WithHedging is for questions whose deadline is too short to wait out a node that is silent.
+// Under the context that it returns, a question that a node has not answered in half a second
+// goes to the next as well, and later calls begin with the node that answered.
+func WithHedging(ctx context.Context) context.Context {
+	return context.WithValue(ctx, hedgingKey{}, true)
+}
+
+// call is retry for a single request and response, which must be safe to have at several nodes at once.
 func call[Stub, Request, Response any](ctx context.Context, e *endpoints[Stub], timeout time.Duration,
 	method func(Stub, context.Context, Request) (Response, error), request Request,
 ) (response Response, err error) {
+	if ctx.Value(hedgingKey{}) != nil {
+		return hedge(ctx, e, briefHedgeDelay, func(ctx context.Context, stub Stub) (Response, error) {
+			return method(stub, ctx, request)
+		})
+	}
 	err = e.retry(ctx, timeout, func(ctx context.Context, stub Stub) (err error) {
 		response, err = method(stub, ctx, request)
 		return err
@@ -116,9 +132,9 @@ func call[Stub, Request, Response any](ctx context.Context, e *endpoints[Stub], 
 }
 
 // hedge makes a hedged request, for one that is safe to have at several nodes at once. It asks one
-// more every hedgeDelay, and returns the first success or refusal. Later calls begin
+// more after each delay, and returns the first success or refusal. Later calls begin
 // with the node that succeeded.
-func hedge[Stub, Response any](ctx context.Context, e *endpoints[Stub], attempt func(context.Context, Stub) (Response, error)) (Response, error) {
+func hedge[Stub, Response any](ctx context.Context, e *endpoints[Stub], delay time.Duration, attempt func(context.Context, Stub) (Response, error)) (Response, error) {
 	type result struct {
 		response Response
 		err      error
@@ -153,7 +169,7 @@ func hedge[Stub, Response any](ctx context.Context, e *endpoints[Stub], attempt 
 		if started < len(stubs) && ctx.Err() == nil || started == 0 {
 			go run(stubs, first+uint64(started))
 			started++
-			next = time.After(hedgeDelay)
+			next = time.After(delay)
 		}
 		select {
 		case <-next:

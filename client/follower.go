@@ -147,7 +147,7 @@ func (f *Follower) Status(ctx context.Context, ids ...protocol.Hash) (*kestrelv1
 // not wait for a follower that is slow or silent, but soon asks the others as well.
 func (f *Follower) UrgentStatus(ctx context.Context, ids ...protocol.Hash) (*kestrelv1.GetStatusResponse, error) {
 	return gatherStatus(ctx, ids, func(ctx context.Context, ids []string) (*kestrelv1.GetStatusResponse, error) {
-		return hedge(ctx, f.nodes, func(ctx context.Context, stub followerStub) (*kestrelv1.GetStatusResponse, error) {
+		return hedge(ctx, f.nodes, hedgeDelay, func(ctx context.Context, stub followerStub) (*kestrelv1.GetStatusResponse, error) {
 			return stub.GetStatus(ctx, &kestrelv1.GetStatusRequest{Ids: ids})
 		})
 	})

@@ -60,7 +60,6 @@ func (s shell) watchToTheEnd(format string, args ...any) (events []answer) {
 
 // Two of three base nodes are well, so everything that needs only the base chain must work (P5, P8).
 func TestTheWalletGetsPastAPausedBaseNode(t *testing.T) {
-	knownbug.Open(t, "D1")
 	w := newWorld(t, devnet.Config{})
 	s := w.shell()
 	s.run("withdraw carol 5 --wait=final")

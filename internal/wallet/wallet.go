@@ -88,19 +88,7 @@ func (w *Wallet) Terms(ctx context.Context) (*Terms, error) {
 	if w.terms != nil {
 		return w.terms, nil
 	}
-	var terms Terms
-	err := NoEndpoint.With("this needs the address of a base node (--base) or of a gateway (--gateway)")
-	if w.Base != nil {
-		ctx, cancel := optional(ctx, w.Gate != nil)
-		defer cancel()
-		var tip protocol.Header
-		terms.Params, tip, err = w.Base.Chain(ctx)
-		terms.Height = tip.Height
-		terms.fromBase = err == nil
-	}
-	if err != nil && w.Gate != nil {
-		terms.Params, terms.Height, err = w.Gate.Terms(ctx)
-	}
+	terms, err := w.askTerms(ctx)
 	if err != nil {
 		return nil, Unanswered("the chain", err)
 	}
@@ -109,6 +97,45 @@ func (w *Wallet) Terms(ctx context.Context) (*Terms, error) {
 	}
 	w.terms = &terms
 	return w.terms, nil
+}
+
+// askTerms gives the base chain a head start, and goes on asking it while it asks the operator.
+func (w *Wallet) askTerms(ctx context.Context) (Terms, error) {
+	type answer struct {
+		terms Terms
+		err   error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	headStart, endHeadStart := context.WithTimeout(ctx, optionalTimeout)
+	defer endHeadStart()
+	defer cancel() // first, so that the operator is not asked once the base chain has answered
+	answers := make(chan answer, 2)
+	asked := 0
+	if base := w.Base; base != nil {
+		asked++
+		go func() {
+			params, tip, err := base.Chain(client.WithHedging(ctx))
+			answers <- answer{terms: Terms{Params: params, Height: tip.Height, fromBase: true}, err: err}
+			if err != nil {
+				endHeadStart()
+			}
+		}()
+	} else {
+		endHeadStart()
+	}
+	if gate := w.Gate; gate != nil {
+		asked++
+		go func() {
+			<-headStart.Done()
+			params, height, err := gate.Terms(client.WithHedging(ctx))
+			answers <- answer{terms: Terms{Params: params, Height: height}, err: err}
+		}()
+	}
+	last := answer{err: NoEndpoint.With("this needs the address of a base node (--base) or of a gateway (--gateway)")}
+	for ; asked > 0 && last.err != nil; asked-- {
+		last = <-answers
+	}
+	return last.terms, last.err
 }
 
 // Address resolves an address, or anything that Signer does.
@@ -198,7 +225,7 @@ func need(present bool, what string) error {
 // optional bounds a question that, if dispensable, the wallet can do without.
 func optional(ctx context.Context, dispensable bool) (context.Context, context.CancelFunc) {
 	if dispensable {
-		return context.WithTimeout(ctx, optionalTimeout)
+		return context.WithTimeout(client.WithHedging(ctx), optionalTimeout)
 	}
 	return context.WithCancel(ctx)
 }
