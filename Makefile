@@ -13,7 +13,7 @@ TESTFLAGS ?=
 PACKAGES ?= ./...
 FUZZTIME ?= 10s
 
-.PHONY: build quick check-deploy web test test-go test-web test-checker lint generate fuzz planted
+.PHONY: build quick check-deploy web test test-go test-web test-checker lint generate fuzz planted known-bugs
 
 # Without cgo the cache of a base node's index is on Go's heap, where the memory limit counts it (journal/decisions/059).
 build:
@@ -77,6 +77,10 @@ check-deploy:
 	@command -v systemd-analyze >/dev/null || { echo "no systemd here: the unit was not checked"; exit 0; }; \
 	mkdir -p bin && sed 's|/usr/local/bin/kestrel|/bin/true|' deploy/systemd/kestrel@.service >bin/kestrel@.service && \
 	systemd-analyze verify --recursive-errors=no bin/kestrel@.service && echo "the systemd unit is valid"
+
+# Runs the tests of open bugs, which are expected to fail, and says which still do. BUGS="B6 C7" picks some.
+known-bugs: $(WEB_TOOLS)
+	go run ./lab/knownbug/report -promtool $(PROMTOOL) $(BUGS)
 
 # Builds kestrel with each bug in lab/planted, and shows what catches it. Needs git.
 planted:
