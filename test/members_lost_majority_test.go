@@ -9,7 +9,6 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/lab/devnettest"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -17,7 +16,6 @@ import (
 // nodes then wait for a vouch. They do if both machines come back at their old addresses. If one is
 // replaced, its lost disk is not counted as empty, and the stale survivor replaces final blocks.
 func TestReplacingOneOfTwoLostBaseMachinesStillNeedsAVouch(t *testing.T) {
-	knownbug.Open(t, "A5")
 	w := newWorld(t, devnet.Config{}, deploy.Base)
 	w.do("isolate", "base:2")
 	height := w.post(w.sign(protocol.KindTransfer, w.alice, w.bob, 5).bytes)

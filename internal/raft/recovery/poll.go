@@ -119,9 +119,11 @@ func (r *Rule) advance() (actions Actions) {
 	// A peer that was learned of only in this round makes it a first round again.
 	firstRound := len(r.absentFrom(r.previous)) > 0
 	if !firstRound {
-		actions.Bootstrap = r.bootstrapIfDue()
-		r.allEmpty = r.minimum.Index == 0
 		r.mostEmpty = r.needsVouch()
+		if !r.mostEmpty {
+			actions.Bootstrap = r.bootstrapIfDue()
+		}
+		r.allEmpty = r.minimum.Index == 0
 		// A group that has nothing but its first entry exists once most members have written that.
 		groupExists := r.minimum.Index > 1 || r.mostDisksHoldALog()
 		if groupExists && !r.mostEmpty {
@@ -148,13 +150,13 @@ func (r *Rule) join(actions *Actions) {
 // lost its disks, what is left may be far behind, and going on from it would rewrite history.
 // Only a group that can start again from nothing takes that risk unasked.
 func (r *Rule) needsVouch() bool {
-	if r.minimum.Index <= 1 || r.config.BootstrapWhenAllEmpty || r.round.vouched {
+	if r.minimum.Index == 0 || r.config.BootstrapWhenAllEmpty || r.round.vouched {
 		return false
 	}
 	if r.bestDurable.Before(r.minimum) {
 		return false // no disk reaches the minimum, which stops the group and gives a better reason
 	}
-	return r.mostDisksAreEmpty()
+	return r.mostDisksAreLost()
 }
 
 // mostDisksHoldALog goes by this round's answers, and by our own disk.
@@ -164,12 +166,10 @@ func (r *Rule) mostDisksHoldALog() bool {
 	})
 }
 
-// mostDisksAreEmpty is true only of a majority that includes our own disk. It is
-// not the opposite of mostDisksHoldALog, since an excused member is neither.
-func (r *Rule) mostDisksAreEmpty() bool {
-	return r.durable.Index == 0 && r.mostMembers(func(id wire.ID) bool {
-		return id == r.config.ID || slices.Contains(r.round.answered, id) && !slices.Contains(r.round.nonEmpty, id)
-	})
+// mostDisksAreLost goes by a complete round, and is true only if our own disk is empty.
+// An excused member's disk is as lost as an empty one.
+func (r *Rule) mostDisksAreLost() bool {
+	return r.durable.Index == 0 && r.mostMembers(func(id wire.ID) bool { return !slices.Contains(r.round.nonEmpty, id) })
 }
 
 func (r *Rule) mostMembers(counts func(wire.ID) bool) bool {

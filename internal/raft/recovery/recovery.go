@@ -21,8 +21,8 @@
 //  4. Its own answers pass on the highest term and the minimum that it has been told of.
 //  5. The minimum falls only when the durable log reaches it, or to the best log on any disk
 //     in a later round that every peer answers and in which most disks hold a log.
-//  6. A member with an empty disk does not join when most disks are empty, unless the group
-//     may be bootstrapped from nothing anyway.
+//  6. A member with an empty disk does not join when most disks are empty or excused, unless
+//     the group may be bootstrapped from nothing anyway.
 //  7. One member chooses a new group's bootstrap ID, only when all disks are empty, and tells
 //     nobody before that is durable. An answer with another bootstrap ID counts for nothing.
 //
@@ -242,7 +242,7 @@ func (r *Rule) explain() {
 	case len(foreign) > 0:
 		r.reason = fmt.Sprintf("members %v hold a group that was formed apart from this disk's: empty the obsolete directories", foreign)
 	case r.mostEmpty:
-		r.reason = "most members' directories are empty, so what is left may be out of date: if it is not, vouch for it"
+		r.reason = "most members' directories are empty or gone, so what is left may be out of date: if it is not, vouch for it"
 	case r.allEmpty && r.config.BootstrapWhenAllEmpty:
 		r.reason = "every member's directory is empty: waiting for the first member to form the group"
 	case r.allEmpty:

@@ -557,3 +557,32 @@ func TestNobodyCanVouchForAnEmptyDisk(t *testing.T) {
 	}
 	m.wantPolling("members [2 3]", 2, 3)
 }
+
+func TestAnExcusedMembersDiskCountsAsLost(t *testing.T) {
+	m := restart(t, empty)
+	m.must(m.Excuse(2))
+	for range 3 {
+		m.hear(3, holding(2, 5))
+	}
+	m.wantPolling("vouch for it", 2, 3)
+	vouched := holding(2, 5)
+	vouched.Vouched = true
+	m.hear(3, vouched)
+	m.wantMinimum(at(2, 5))
+}
+
+// The survivor may have been cut off since the day on which the chain was made.
+func TestAnEmptyMajorityCopiesNoFirstEntryUnasked(t *testing.T) {
+	m := restart(t, empty)
+	m.rounds(3, empty, holding(1, 1))
+	m.wantPolling("vouch for it", 2, 3)
+	if len(m.bootstraps) > 0 {
+		t.Fatalf("it copied %+v", m.bootstraps)
+	}
+	vouched := holding(1, 1)
+	vouched.Vouched = true
+	m.rounds(1, empty, vouched)
+	m.do(m.Synced(at(1, 1)))
+	m.rounds(1, empty, vouched)
+	m.wantRecovered()
+}
