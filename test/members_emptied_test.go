@@ -7,7 +7,6 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -15,7 +14,6 @@ import (
 // has heard of the old log from the last before that one is emptied. It passes that on, and then
 // all three wait for ever for an entry that no disk has. Restarting them in turn keeps it alive.
 func TestReplicasThatAreEmptiedInTurnRebuild(t *testing.T) {
-	knownbug.Open(t, "D2")
 	w := newWorld(t, devnet.Config{})
 	w.final(w.tapped(w.sign(protocol.KindPay, w.alice, w.metro, 1)))
 	names := []string{"sequencer:0", "sequencer:1", "sequencer:2"}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/deploy/health"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -54,7 +53,6 @@ func wantATap(s *site, when string) {
 
 // The new group counts the retired machine as a fourth member, so it needs all three of the others.
 func TestARebuiltSequencerOutlivesOneMachineAfterAReplacement(t *testing.T) {
-	knownbug.Open(t, "D2")
 	s := newSite(t)
 	replaceThenEmpty(s, 1)
 	s.untilHealth(health.Healthy)
@@ -64,7 +62,6 @@ func TestARebuiltSequencerOutlivesOneMachineAfterAReplacement(t *testing.T) {
 
 // The new group would have six members, three of them retired, so it never has a majority.
 func TestTheSequencerRebuildsOnceEveryMachineHasBeenReplaced(t *testing.T) {
-	knownbug.Open(t, "D2")
 	s := newSite(t)
 	replaceThenEmpty(s, 3)
 	wantATap(s, "with three empty replicas running, and the three retired ones excused")

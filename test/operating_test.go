@@ -39,7 +39,6 @@ func (w *world) tapAndCount(limit time.Duration) error {
 
 // A replica was replaced long ago. Then the runbook's "Several disks are lost", or "A node has halted", empties them all.
 func TestARebuiltSequencerOutlivesOneMachine(t *testing.T) {
-	knownbug.Open(t, "D2")
 	s := newSite(t)
 	s.kill("sequencer:1")
 	s.retire("sequencer:1")

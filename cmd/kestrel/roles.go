@@ -62,7 +62,7 @@ func (a *app) sequencerCommand() *cobra.Command {
 			Base:               n.base,
 			Workers:            n.workers,
 			ID:                 deploy.MemberID(n.number),
-			Members:            n.file.Members(deploy.Sequencer),
+			Members:            n.file.ServingMembers(deploy.Sequencer),
 			PeerListen:         n.peerListen,
 			SnapshotAfterBytes: n.snapshotAfterBytes,
 			MaxBacklog:         int(maxBacklog),

@@ -1,6 +1,11 @@
 package deploy
 
-import "github.com/kestrel-transit/kestrel/internal/raft"
+import (
+	"slices"
+
+	"github.com/kestrel-transit/kestrel/internal/raft"
+	"github.com/kestrel-transit/kestrel/internal/rpc/pki"
+)
 
 // MemberID returns the ID that a node has in its replicated group. People count
 // nodes from 0, but Raft keeps the ID 0 for "nobody".
@@ -17,4 +22,12 @@ func (l *Layout) Members(role string) []raft.Member {
 		members = append(members, raft.Member{ID: MemberID(number), Address: node.Peer})
 	}
 	return members
+}
+
+// ServingMembers is Members without the retired, whom no node talks to. A group
+// that forms again from empty directories is made of these.
+func (f *File) ServingMembers(role string) []raft.Member {
+	return slices.DeleteFunc(f.Members(role), func(member raft.Member) bool {
+		return slices.Contains(f.Revoked, pki.Name{Role: role, Number: MemberNumber(member.ID)}.String())
+	})
 }

@@ -28,7 +28,7 @@ const (
 // assess fills in Health and Problems from the rest.
 func (r *Report) assess() {
 	grave := slices.Concat(r.outages(), r.disagreements())
-	lesser := slices.Concat(r.lags(), r.absences())
+	lesser := slices.Concat(r.lags(), r.absences(), r.retiredMembers())
 	r.Problems = append(append([]string{}, grave...), lesser...)
 	switch {
 	case len(grave) > 0:
@@ -112,6 +112,18 @@ func (r *Report) absences() (problems []string) {
 			problem += ": restart no other member of its group meanwhile"
 		}
 		problems = append(problems, problem)
+	}
+	return problems
+}
+
+// retiredMembers finds the machines that are gone, and still count in their group's every majority.
+func (r *Report) retiredMembers() (problems []string) {
+	for _, node := range r.Nodes {
+		counts := func(other Node) bool { return other.Serves() && slices.Contains(other.members, node.Name) }
+		if node.State == Retired && slices.ContainsFunc(r.Nodes, counts) {
+			problems = append(problems, fmt.Sprintf(
+				"%s is retired and still a member: run `kestrel members replace` or `remove`, and restart no other member before that", node.Name))
+		}
 	}
 	return problems
 }

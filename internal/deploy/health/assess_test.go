@@ -29,6 +29,10 @@ func TestAssess(t *testing.T) {
 			o.Nodes[otherBase].StateRoot = "b"
 		}, Healthy, ""},
 		{func(o *Report) { o.Nodes[otherBase].State = Silent }, Degraded, "base:1 is silent: restart no other"},
+		{func(o *Report) {
+			o.Nodes[base].members = []string{"base:0", "base:1"}
+			o.Nodes[otherBase].State = Retired
+		}, Degraded, "base:1 is retired and still a member"},
 		{func(o *Report) { o.Nodes[sequencer].State = Down }, Degraded, "sequencer:0 is down"},
 		{func(o *Report) { o.Nodes[gateway].Height = 984 }, Degraded, "gateway:0 is 16 blocks behind"},
 		{func(o *Report) { o.Chain.DueAt = 1048 }, Degraded, "48 blocks to its deadline"},

@@ -15,6 +15,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
+	"github.com/kestrel-transit/kestrel/internal/raft"
 	"github.com/kestrel-transit/kestrel/internal/rpc/pki"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -71,8 +72,9 @@ type Node struct {
 	FinalHeight protocol.Height `json:"final_height,omitempty"`
 	StateRoot   string          `json:"state_root,omitempty"` // its own, at FinalHeight
 
-	role  string
-	chain *Chain // as a base node has it
+	role    string
+	chain   *Chain   // as a base node has it
+	members []string // of its group, as a replica has them
 }
 
 // Serves reports whether the node does its job.
@@ -124,6 +126,9 @@ func (n *Node) ask(ctx context.Context, chain protocol.Hash, trust client.Option
 	n.Height = protocol.Height(said.Height)
 	n.FinalHeight = protocol.Height(said.FinalHeight)
 	n.StateRoot = said.StateRoot
+	for _, member := range said.GetReplica().GetMembers() {
+		n.members = append(n.members, pki.Name{Role: n.role, Number: deploy.MemberNumber(raft.ID(member.Id))}.String())
+	}
 	switch replica := said.Replica; {
 	case said.NotReady != "":
 		n.State = Waiting

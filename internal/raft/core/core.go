@@ -172,6 +172,9 @@ func (c *Core) Tick() {
 		c.recovery.LeaderKnown()
 	}
 	c.tickElection()
+	if c.raft == nil { // the restart rule has begun again
+		return
+	}
 	c.tickLeaderHealth()
 	c.tickReads()
 	if c.now%uint64(c.config.ElectionTicks) == 0 {
@@ -190,6 +193,8 @@ func (c *Core) Receive(m *wire.Message) {
 	switch {
 	case m.Kind == wire.KindPoll:
 		c.answerPoll(m)
+	case m.Kind == wire.KindAnswer && !current: // it may tell of a disk that is gone, so ask again
+		c.sendPolls()
 	case m.Kind == wire.KindAnswer:
 		c.carryOut(c.recovery.Receive(m.From, m.Number, m.Report))
 	case m.Kind == wire.KindPing:

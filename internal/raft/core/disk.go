@@ -35,6 +35,7 @@ func (c *Core) append(entries []wire.Entry) {
 		return
 	}
 	c.log.append(entries)
+	c.recovery.Appended()
 	batch := &c.nextWrite().batch
 	batch.Entries = append(batch.Entries, entries...)
 	for _, entry := range entries {
@@ -47,6 +48,7 @@ func (c *Core) append(entries []wire.Entry) {
 // install replaces the log with a leader's snapshot.
 func (c *Core) install(snapshot wire.Snapshot) {
 	c.log = log{base: snapshot.Position, snapshot: snapshot}
+	c.recovery.Appended()
 	c.membership = snapshot.Membership
 	c.nextWrite().batch = wire.Batch{Install: &snapshot}
 	c.abandonProposals(func(*proposal) bool { return true })

@@ -46,6 +46,18 @@ func (c *Core) startRaft() {
 	c.drain()
 }
 
+// stopRaft takes a member whose log is empty out of Raft again.
+func (c *Core) stopRaft() {
+	c.raft = nil
+	c.leader = 0
+	c.abandonProposals(func(*proposal) bool { return true })
+	for _, pending := range []*write{c.disk.current, c.disk.next} {
+		if pending != nil {
+			pending.responses = nil
+		}
+	}
+}
+
 // receiveRaft turns a peer's message into the library's, and steps it if that is safe.
 func (c *Core) receiveRaft(m *wire.Message) {
 	fields := m.Raft

@@ -30,6 +30,9 @@ func (c *Core) local() recovery.Local {
 }
 
 func (c *Core) carryOut(actions recovery.Actions) {
+	if actions.Leave {
+		c.stopRaft()
+	}
 	if first := actions.Bootstrap; first != nil {
 		batch := wire.BootstrapBatch(first.BootstrapID, first.Members)
 		c.append(batch.Entries)
@@ -37,7 +40,7 @@ func (c *Core) carryOut(actions recovery.Actions) {
 		c.membership = c.log.membershipAt(batch.State.Commit)
 	}
 	if actions.Join {
-		c.hard.Term = actions.Term
+		c.hard.Term = max(c.hard.Term, actions.Term) // ours is the higher only after a Leave
 		c.hard.Vote = c.config.ID // spent: an earlier incarnation may have given it to anyone
 		c.startRaft()
 	}
@@ -62,7 +65,7 @@ func (c *Core) answerPoll(poll *wire.Message) {
 // tickRepoll runs while the election timeout has passed and this member may not campaign.
 func (c *Core) tickRepoll() {
 	if c.now%TicksPerHeartbeat == 0 {
-		c.recovery.Repoll(c.local())
+		c.carryOut(c.recovery.Repoll(c.local()))
 		c.sendPolls()
 	}
 }

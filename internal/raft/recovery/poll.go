@@ -12,6 +12,7 @@ type round struct {
 	answered []wire.ID
 	nonEmpty []wire.ID // those of answered whose disks hold a log
 	vouched  bool      // an administrator has vouched for one of answered
+	awaited  bool      // one of answered holds a log, or is waiting for one
 }
 
 func (r *Rule) nextRound() { r.round = round{number: r.round.number + 1} }
@@ -50,9 +51,15 @@ func (r *Rule) Receive(from wire.ID, number uint64, report wire.Report) Actions 
 	if report.Durable.Index > 0 {
 		r.round.nonEmpty = with(r.round.nonEmpty, from)
 	}
+	if report.Log.Index > 0 {
+		r.round.awaited = true
+	}
+	if r.config.BootstrapWhenAllEmpty && report.Durable.Index == 0 {
+		// Empty members that told each other of a log would keep word of it alive for ever.
+		report = wire.Report{Term: max(report.Term, report.Log.Term)}
+	}
 	if r.joined {
-		r.advanceRepoll(report)
-		return Actions{}
+		return r.advanceRepoll(report)
 	}
 	if report.Vouched {
 		r.round.vouched = true
@@ -118,6 +125,9 @@ func (r *Rule) advance() (actions Actions) {
 	r.mostEmpty = false
 	// A peer that was learned of only in this round makes it a first round again.
 	firstRound := len(r.absentFrom(r.previous)) > 0
+	if !firstRound && r.logIsGone() {
+		return r.startOver()
+	}
 	if !firstRound {
 		r.mostEmpty = r.needsVouch()
 		if !r.mostEmpty {
@@ -144,6 +154,26 @@ func (r *Rule) join(actions *Actions) {
 	r.dropMinimumIfReached()
 	actions.Join = true
 	actions.Term = r.term
+}
+
+// logIsGone goes by a complete round. It reports whether we wait for a log of which no
+// disk holds any part, in a group that may start from nothing.
+func (r *Rule) logIsGone() bool {
+	return r.config.BootstrapWhenAllEmpty && r.minimum.Index > 0 && !r.hasLog && len(r.round.nonEmpty) == 0
+}
+
+// startOver is invariant 8. It is as safe as a restart, since a member with no log has acknowledged nothing.
+func (r *Rule) startOver() Actions {
+	actions := Actions{Leave: r.joined, Poll: true}
+	*r = Rule{
+		config:     r.config,
+		term:       r.term,
+		membership: wire.Membership{Members: r.config.Members},
+		round:      round{number: r.round.number + 1},
+		excused:    r.excused,
+	}
+	r.explain()
+	return actions
 }
 
 // needsVouch is invariant 6. Any majority may have committed without the rest. If one has
@@ -187,8 +217,8 @@ func (r *Rule) mostMembers(counts func(wire.ID) bool) bool {
 func (r *Rule) bootstrapIfDue() *wire.Membership {
 	var first wire.Membership
 	switch {
-	case r.minimum.Index == 0 && r.mayChooseBootstrapID():
-		first = wire.Membership{BootstrapID: r.config.Incarnation, Index: 1, Members: r.config.Members}
+	case r.minimum.Index == 0 && !r.round.awaited && r.mayChooseBootstrapID():
+		first = wire.Membership{BootstrapID: r.config.Incarnation, Index: 1, Members: r.firstMembers()}
 	case r.minimum.Index == 1 && r.membership.Index == 1 && !r.hasLog:
 		first = r.membership
 	default:
@@ -204,10 +234,11 @@ func (r *Rule) mayChooseBootstrapID() bool {
 	if !r.config.BootstrapWhenAllEmpty || r.membership.Index != 0 {
 		return false
 	}
-	for _, member := range r.config.Members {
-		if !slices.Contains(r.excused, member.ID) {
-			return member.ID == r.config.ID
-		}
-	}
-	return false
+	first := r.firstMembers()
+	return len(first) > 0 && first[0].ID == r.config.ID
+}
+
+// firstMembers returns a new group's members. One that is excused would count in every majority, and never vote.
+func (r *Rule) firstMembers() []wire.Member {
+	return slices.DeleteFunc(slices.Clone(r.config.Members), func(m wire.Member) bool { return slices.Contains(r.excused, m.ID) })
 }

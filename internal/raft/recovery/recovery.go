@@ -19,12 +19,16 @@
 //  3. Its minimum log position is no lower than any log reported. It votes for no log below
 //     the minimum, and does not campaign until its own durable log has reached it.
 //  4. Its own answers pass on the highest term and the minimum that it has been told of.
+//     Where the group may be bootstrapped from nothing, nobody takes a minimum from an empty disk.
 //  5. The minimum falls only when the durable log reaches it, or to the best log on any disk
-//     in a later round that every peer answers and in which most disks hold a log.
+//     in a later round that every peer answers and in which most disks hold a log. Where the
+//     group may be bootstrapped from nothing, one such disk is enough.
 //  6. A member with an empty disk does not join when most disks are empty or excused, unless
 //     the group may be bootstrapped from nothing anyway.
 //  7. One member chooses a new group's bootstrap ID, only when all disks are empty, and tells
 //     nobody before that is durable. An answer with another bootstrap ID counts for nothing.
+//  8. Where the group may be bootstrapped from nothing, an empty member that finds every disk
+//     empty forgets the old group and polls again. No new one is formed until all have.
 //
 // An administrator can override them: Excuse takes one peer out of 1 and 5, and Vouch ends
 // 1, 3 and 5 for this member and 6 for its peers.
@@ -66,9 +70,11 @@ type Local struct {
 
 // Actions is what the caller must do after an input, in the order of the fields.
 type Actions struct {
+	// Leave stops Raft, whose log is empty, because the poll begins again.
+	Leave bool
 	// Bootstrap asks for wire.BootstrapBatch to be written with this ID and these members.
 	Bootstrap *wire.Membership
-	// Join starts Raft in Term, with the vote in that term spent. It is set once.
+	// Join starts Raft in Term, with the vote in that term spent. It is set again only after Leave.
 	Join bool
 	Term uint64
 	// Poll says that a new round has begun, and need not wait for the next heartbeat.
@@ -79,7 +85,7 @@ type Actions struct {
 type Rule struct {
 	config  Config
 	durable wire.Position // the end of our log on disk
-	hasLog  bool          // while polling: our log has an entry, durable or not
+	hasLog  bool          // our log has an entry, durable or not
 	joined  bool
 
 	// What the reports add up to, our own included.
@@ -174,6 +180,9 @@ func (r *Rule) report(local Local) wire.Report {
 	return report
 }
 
+// Appended reports that our log has an entry or a snapshot, which may not be durable yet.
+func (r *Rule) Appended() { r.hasLog = true }
+
 // Synced reports that the log on our disk now ends at durable.
 func (r *Rule) Synced(durable wire.Position) Actions {
 	r.durable = durable
@@ -208,7 +217,8 @@ func (r *Rule) Excuse(id wire.ID) (Actions, error) {
 // Vouch is the administrator's word that our disk is current. It ends the poll,
 // drops the minimum, and lets empty peers start from our disk.
 func (r *Rule) Vouch() (Actions, error) {
-	if !r.joined && !r.hasLog {
+	// Where the minimum falls by itself, an empty member needs it in order to notice that the log is gone.
+	if !r.hasLog && (!r.joined || r.config.BootstrapWhenAllEmpty) {
 		return Actions{}, errors.New("an empty directory cannot be current: excuse the members that are dead instead")
 	}
 	r.minimum = wire.Position{}

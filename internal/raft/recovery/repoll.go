@@ -9,7 +9,8 @@ import "github.com/kestrel-transit/kestrel/internal/raft/wire"
 // or lost with its only disk. No leader could ever bring it. Any round after the
 // first finds every entry that our earlier incarnations helped to commit, so long as only
 // a minority of disks is bad. So the minimum may fall to the best log that is on a disk
-// now. Where most disks are plainly empty it stays, and the group waits for a Vouch.
+// now. Where most disks are plainly empty it stays, and the group waits for a Vouch,
+// unless it is one that may start from nothing.
 type repoll struct {
 	open bool
 	best wire.Position // on any disk, ours included
@@ -17,27 +18,32 @@ type repoll struct {
 
 // Repoll begins a re-poll, unless one is under way or none is needed. The caller has
 // heard no leader for an election timeout, and sends Polls next.
-func (r *Rule) Repoll(local Local) {
+func (r *Rule) Repoll(local Local) Actions {
 	if !r.joined || !r.BelowMinimum() || r.repoll.open {
-		return
+		return Actions{}
 	}
 	r.nextRound()
 	r.repoll = repoll{open: true}
-	r.advanceRepoll(r.report(local))
+	return r.advanceRepoll(r.report(local))
 }
 
-func (r *Rule) advanceRepoll(report wire.Report) {
+func (r *Rule) advanceRepoll(report wire.Report) Actions {
 	r.learnMembers(report)
 	if r.repoll.best.Before(report.Durable) {
 		r.repoll.best = report.Durable
 	}
 	if len(r.absentFrom(r.round.answered)) > 0 {
-		return
+		return Actions{}
 	}
-	if r.mostDisksHoldALog() && r.repoll.best.Before(r.minimum) {
+	if r.logIsGone() {
+		return r.startOver()
+	}
+	mayFall := r.mostDisksHoldALog() || r.config.BootstrapWhenAllEmpty && r.repoll.best.Index > 0
+	if mayFall && r.repoll.best.Before(r.minimum) {
 		r.minimum = r.repoll.best
 		r.dropMinimumIfReached()
 		r.explain()
 	}
 	r.repoll = repoll{}
+	return Actions{}
 }

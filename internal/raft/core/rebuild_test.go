@@ -1,0 +1,136 @@
+package core_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
+	"github.com/kestrel-transit/kestrel/internal/raft/wire"
+)
+
+// forgetThePast accepts the loss of all that was committed.
+func (w *world) forgetThePast() {
+	clear(w.history)
+	clear(w.leaders)
+	clear(w.applied)
+	w.furthest = 0
+}
+
+func TestMembersThatHaveJoinedFormAgainWhenTheLastDiskIsEmptied(t *testing.T) {
+	w := ledByFirst(3)
+	w.bootstrapWhenAllEmpty = true
+	w.wipe(w.nodes[1])
+	w.wipe(w.nodes[2])
+	w.run(20, onlyPolls)
+	if !strings.Contains(w.nodes[1].Status().Recovering, "waiting for a leader") {
+		t.Fatalf("member 2 should have joined:%s", w.statuses())
+	}
+	w.wipe(w.nodes[0])
+	w.forgetThePast()
+	if w.nodes[1].Vouch() == nil {
+		t.Error("an empty disk was vouched for")
+	}
+	w.run(200, everything)
+	if w.leader() == nil {
+		t.Fatalf("the group never forms:%s", w.statuses())
+	}
+}
+
+func TestAGroupThatMayStartFromNothingGoesOnFromTheBestDiskThatIsLeft(t *testing.T) {
+	w := ledByFirst(3)
+	w.bootstrapWhenAllEmpty = true
+	w.propose(w.nodes[0])
+	w.settle(among(1, 2))
+	w.wipe(w.nodes[1])
+	w.settle(onlyPolls)
+	w.wipe(w.nodes[0])
+	w.forgetThePast()
+	w.run(200, everything)
+	if w.leader() != w.nodes[2] {
+		t.Fatalf("member 3 has the only log, and should lead:%s", w.statuses())
+	}
+}
+
+func TestANewGroupLeavesOutTheExcused(t *testing.T) {
+	w := ledByFirst(4)
+	w.bootstrapWhenAllEmpty = true
+	w.crash(w.nodes[0])
+	for _, n := range w.up() {
+		w.wipe(n)
+		must(n.Excuse(1))
+		w.collect(n)
+	}
+	w.forgetThePast()
+	w.run(200, everything)
+	if leader := w.leader(); leader == nil || !slices.Equal(leader.Status().Members, w.members[1:]) {
+		t.Fatalf("want a group of members 2, 3 and 4:%s", w.statuses())
+	}
+}
+
+// rebuild empties every disk, again and again, each at a moment of its own and amid the usual faults.
+func (c *chaos) rebuild(seed uint64) (failure any) {
+	defer func() { failure = recover() }()
+	c.world = newWorld(seed, c.size)
+	c.bootstrapWhenAllEmpty = true
+	c.backups = map[wire.ID]*disktest.Disk{}
+	c.damaged = map[wire.ID]bool{}
+	steps := func(count int) {
+		for range count {
+			c.forgetThePast()
+			c.step(c.nodes[c.random.IntN(c.size)])
+		}
+	}
+	for range 3 {
+		steps(c.random.IntN(2000))
+		for _, i := range c.random.Perm(c.size) {
+			c.crash(c.nodes[i])
+			c.nodes[i].disk = &disktest.Disk{}
+			c.start(c.nodes[i])
+			steps(c.random.IntN(1 << c.random.IntN(9)))
+		}
+	}
+	c.forgetThePast()
+	for _, n := range c.up() {
+		n.reads = nil
+	}
+	c.heal()
+	return nil
+}
+
+func TestRandomRebuilds(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		t.Run(fmt.Sprint(size, " members"), func(t *testing.T) {
+			t.Parallel()
+			for seed := range 3 * *seeds {
+				if failure := (&chaos{size: size}).rebuild(seed); failure != nil {
+					t.Errorf("seed %d: %v", seed, failure)
+				}
+			}
+		})
+	}
+}
+
+// Member 1 has chosen a second bootstrap ID by the time that word of its first arrives.
+func TestAnAnswerFromAnEarlierIncarnationDoesNotSplitANewGroup(t *testing.T) {
+	w := newWorld(0, 3)
+	w.bootstrapWhenAllEmpty = true
+	for _, n := range w.nodes {
+		w.wipe(n)
+	}
+	var late []packet
+	w.run(50, func(p packet) bool {
+		if p.Report.Durable.Index > 0 && p.To == 3 {
+			late = append(late, p)
+		}
+		return p.Report.Durable.Index == 0
+	})
+	w.wipe(w.nodes[0])
+	w.run(50, func(p packet) bool { return p.Kind != wire.KindAnswer || p.From != 1 })
+	w.network = append(w.network, late...)
+	w.run(200, everything)
+	if len(late) == 0 || w.leader() == nil {
+		t.Fatalf("after %d late answers:%s", len(late), w.statuses())
+	}
+}
