@@ -12,7 +12,7 @@ import (
 )
 
 // replaceThenEmpty follows two procedures of the runbook: it replaces so many of the sequencer's
-// machines, and then starts all replicas empty and excuses those that were replaced.
+// machines, and then starts all replicas empty. Nobody has to excuse those that were replaced.
 func replaceThenEmpty(s *site, replaced int) {
 	for number := range replaced {
 		dead := fmt.Sprint(deploy.Sequencer, ":", number)
@@ -31,10 +31,7 @@ func replaceThenEmpty(s *site, replaced int) {
 	s.empty(replicas...)
 	s.boot(replicas...)
 	for _, name := range replicas {
-		s.untilSays(name, "to answer the restart poll")
-	}
-	for number := range replaced {
-		s.members("excuse", fmt.Sprint(deploy.Sequencer, ":", number))
+		s.until(name+" to answer", func() bool { return s.describe(name) != nil })
 	}
 }
 
@@ -64,5 +61,5 @@ func TestARebuiltSequencerOutlivesOneMachineAfterAReplacement(t *testing.T) {
 func TestTheSequencerRebuildsOnceEveryMachineHasBeenReplaced(t *testing.T) {
 	s := newSite(t)
 	replaceThenEmpty(s, 3)
-	wantATap(s, "with three empty replicas running, and the three retired ones excused")
+	wantATap(s, "with three empty replicas running, and three retired")
 }
