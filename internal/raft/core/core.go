@@ -120,7 +120,7 @@ func New(config Config, recovered wire.Recovered) *Core {
 	}
 	c.log.append(recovered.Entries)
 	c.log.evict()
-	c.hard.Commit = max(c.hard.Commit, min(c.log.last().Index, 1)) // even if the bootstrap batch was torn
+	c.hard.Commit = max(c.hard.Commit, c.log.provenCommitted()) // a power cut may have torn the commit index off its batch
 	c.disk = disk{durable: c.log.last(), commit: c.hard.Commit, segment: recovered.Segment}
 	c.membership = c.log.membershipAt(c.hard.Commit)
 	c.machine.pruneDue = true

@@ -91,6 +91,16 @@ func (l *log) membershipAt(index uint64) wire.Membership {
 	return l.snapshot.Membership
 }
 
+// provenCommitted returns an index that the entries alone show to be committed. The first always
+// is, and a change of membership is proposed only once the one before it is committed.
+// Starting from there, a member's quorum is at most one change behind its log.
+func (l *log) provenCommitted() uint64 {
+	if count := len(l.changes); count > 1 {
+		return l.changes[count-2].Index
+	}
+	return min(l.last().Index, 1)
+}
+
 // evict drops the oldest commands that can be read back.
 func (l *log) evict() {
 	l.evicted = max(l.evicted, l.base.Index)

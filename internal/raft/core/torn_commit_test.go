@@ -7,14 +7,12 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
 	"github.com/kestrel-transit/kestrel/internal/raft/wal"
 	"github.com/kestrel-transit/kestrel/internal/raft/wire"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 )
 
 // A group grows from three to five while member 1 is away. Member 1 then gets both changes in one
 // batch, of which a power cut takes only the last record: the one with the commit index. So it
 // starts with the whole log, and still counts its quorum among three. No disk is old or empty.
 func TestATornCommitIndexDoesNotSplitAGroupThatHasGrown(t *testing.T) {
-	knownbug.Open(t, "A11")
 	for padding := range 12 { // until the commit index lies in a sector of its own
 		w := ledByFirst(3)
 		w.nodes[0].TransferLeadership(3)
