@@ -181,7 +181,6 @@ func TestAStolenSequencerKeyDoesNotGoUnnoticed(t *testing.T) {
 
 // Each base node is given a new disk in turn, with the waits that the runbook's "Replace a machine" asks for.
 func TestAFinalPaymentOutlivesNewBaseDisks(t *testing.T) {
-	knownbug.Open(t, "A4")
 	w := newWorld(t, devnet.Config{SnapshotAfterBytes: frequentSnapshots})
 	s := w.shell()
 	paid := s.run("pay dave dave 2.75 --wait=final")

@@ -5,14 +5,12 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/devnet"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // The base nodes' disks are replaced one at a time, as docs/runbook.md says. Every block is
 // still there, so a payment that was final before must still be final.
 func TestAFinalPaymentStaysFinalWhenEachBaseDiskIsReplaced(t *testing.T) {
-	knownbug.Open(t, "A4")
 	w := newWorld(t, devnet.Config{SnapshotAfterBytes: frequentSnapshots})
 	payment := w.sign(protocol.KindPay, w.alice, w.metro, 275)
 	w.tap(payment)

@@ -5,14 +5,12 @@ import (
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/internal/devnet"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 )
 
 // The base machines are replaced one at a time, and each time we wait for all that the runbook
-// names. No node fetches the receipts of the blocks that its snapshot skipped, so in the end
-// none has them, and a payment that was final is never shown as final again.
+// names. Each node must have fetched the receipts of the blocks that its snapshot skipped, or in
+// the end none has them, and a payment that was final is never shown as final again.
 func TestAFinalPaymentStaysFinalWhenEveryBaseMachineIsReplaced(t *testing.T) {
-	knownbug.Open(t, "A4")
 	w := newWorld(t, devnet.Config{SnapshotAfterBytes: frequentSnapshots})
 	s := w.shell()
 	load := w.startTraffic()

@@ -116,6 +116,14 @@ groups:
           summary: "{{ $labels.node }} lacks {{ $value }} old blocks."
           runbook: docs/runbook.md#kestrelarchiveincomplete
 
+      - alert: KestrelReceiptsIncomplete
+        expr: kestrel_base_missing_receipts > 0
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} lacks {{ $value }} old receipts."
+          runbook: docs/runbook.md#kestrelreceiptsincomplete
+
       - alert: KestrelDiskFilling
         expr: predict_linear(kestrel_disk_free_bytes[6h], 3 * 24 * 3600) < 0
         for: 1h

@@ -36,7 +36,7 @@ func (b *backfiller) run(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("backfilling the archive: %w", err)
 		}
-		b.metrics.missingBlocks.Set(float64(left))
+		b.noteMissing(left)
 		if filled+left > 0 {
 			b.log.Info("fetched old blocks from peers", "blocks", filled, "still_missing", left)
 		}
@@ -54,6 +54,7 @@ func (b *backfiller) backfill(ctx context.Context) (filled, left int, err error)
 	for height := range b.history.archive.Holes(fixed.fixed.Height) {
 		if b.lacks(fixed, height) {
 			missing++
+			b.noteMissing(max(missing, int(b.history.missing.Load()))) // at once, since the search may take long
 		}
 	}
 	if missing == 0 {
@@ -63,7 +64,7 @@ func (b *backfiller) backfill(ctx context.Context) (filled, left int, err error)
 		if ctx.Err() != nil {
 			break
 		}
-		b.metrics.missingBlocks.Set(float64(missing - filled))
+		b.noteMissing(missing - filled)
 		if !b.lacks(fixed, height) {
 			continue
 		}
@@ -78,6 +79,11 @@ func (b *backfiller) backfill(ctx context.Context) (filled, left int, err error)
 		filled++
 	}
 	return filled, left, b.history.archive.Sync()
+}
+
+func (b *backfiller) noteMissing(blocks int) {
+	b.history.missing.Store(int64(blocks))
+	b.metrics.missingBlocks.Set(float64(blocks))
 }
 
 // lacks tells a hole from a block that was only on its way to the disk.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -40,6 +41,7 @@ type history struct {
 	writes  chan write
 	room    *semaphore.Weighted // for the bytes of the unwritten blocks
 	damaged chan struct{}       // wakes the backfiller
+	missing atomic.Int64        // the blocks that the backfiller has found to be lacking, and has yet to fetch
 
 	mutex     sync.Mutex
 	unwritten map[protocol.Height]*protocol.Block
@@ -167,6 +169,15 @@ func (h *history) block(v *view, height protocol.Height) (*protocol.Block, error
 	}
 	block, err := protocol.DecodeBlock(h.chain, encoded)
 	return block, h.asUnavailable(height, err)
+}
+
+// whyNotReady is empty if the node has every block, for all that it knows. A receipt is
+// read from its block, so without that it cannot be shown.
+func (h *history) whyNotReady() string {
+	if missing := h.missing.Load(); missing > 0 {
+		return fmt.Sprintf("fetching old blocks, %d to go", missing)
+	}
+	return ""
 }
 
 // asUnavailable sends the caller to another node, whatever is wrong with this one's archive.

@@ -94,6 +94,7 @@ func newMachine(running context.Context, halt context.CancelCauseFunc, genesis *
 	if disk.receipts != nil {
 		m.receipts = disk.receipts
 		settler.keepReceipts = m.receipts.add
+		settler.expectReceipts = m.receipts.expect
 	}
 	m.publish(time.Now())
 	return m

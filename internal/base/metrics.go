@@ -15,6 +15,7 @@ type metrics struct {
 	unindexedBlocks, unindexedBurns                                  prometheus.Gauge
 	blockInterval, buildSeconds, settleSeconds                       prometheus.Histogram
 
+	receiptsRebuilt prometheus.Gauge
 	unverifiedBytes prometheus.Gauge
 	throttledBlocks prometheus.Counter
 }
@@ -53,6 +54,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		buildSeconds:  histogram("build_seconds", "Time to make a block or carry out a reorg."),
 		settleSeconds: histogram("settle_seconds", "Time to settle a block."),
 
+		receiptsRebuilt: gauge("receipts_rebuilt_height", "The block that this node last executed again, to make receipts that no peer has."),
 		unverifiedBytes: gauge("unverified_batch_bytes", "Posted batches whose signatures this node had yet to check, when it last proposed a block."),
 		throttledBlocks: factory.NewCounter(prometheus.CounterOpts{
 			Namespace: "kestrel",

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/base/txindex"
 	"github.com/kestrel-transit/kestrel/internal/disk"
@@ -89,6 +91,10 @@ func run(ctx context.Context, env *node.Env, cfg Config, mine func(*miner, conte
 	}
 	peers := client.NewBase(cfg.Peers, client.WithDial(env.Dial), env.Discover(role))
 	defer peers.Close()
+	receiptPeers := newReceiptPeers(env, cfg)
+	defer receiptPeers.http.CloseIdleConnections()
+	env.Gauge("kestrel_base_missing_receipts", "Old receipts that this node has yet to check, fetch or make again.",
+		func() float64 { return float64(m.receipts.missing()) })
 	s := newService(m, group, cmp.Or(cfg.shares, newShares(cfg.Workers)))
 
 	parts := []func(context.Context) error{
@@ -102,7 +108,9 @@ func run(ctx context.Context, env *node.Env, cfg Config, mine func(*miner, conte
 		m.indexer.run,
 		(&burnFetcher{machine: m, peers: peers}).run,
 		(&backfiller{machine: m, peers: peers}).run,
+		(&receiptFetcher{machine: m, peers: receiptPeers}).run,
 		m.scrub,
+		m.scrubReceipts,
 		func(ctx context.Context) error { return mine(&miner{machine: m, group: group}, ctx) },
 	}
 	var started sync.WaitGroup
@@ -151,6 +159,8 @@ func newServer(env *node.Env, s *service, exitPage http.Handler) *node.Server {
 	server.Handle(path, s.meter(handler))
 	server.RestrictToAdmin(kestrelv1.BaseServiceReorgProcedure, handler)
 	server.RestrictToAdmin(kestrelv1.BaseServiceHurryProcedure, handler)
+	records := connect.NewUnaryHandlerSimple(getRecordsProcedure, s.getRecords, node.Options(maxMessageSize))
+	server.HandleFunc(getRecordsProcedure, s.meter(records).ServeHTTP)
 	server.HandleAdmin(membership.Handler(s.group))
 	if exitPage != nil {
 		for _, pattern := range []string{"GET /{$}", "GET /exit", "GET /exit.html"} {

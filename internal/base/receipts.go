@@ -5,9 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"path/filepath"
+	"slices"
+	"sync/atomic"
 
 	"github.com/kestrel-transit/kestrel/internal/base/receipts"
+	"github.com/kestrel-transit/kestrel/internal/disk"
+	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
 	"github.com/kestrel-transit/kestrel/internal/rules/rollup"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
@@ -25,23 +28,67 @@ const (
 )
 
 // receiptTables say what became of each request. No rule and no exit needs them, so a
-// failure to write is no reason to halt: callers hear that the record is missing.
+// failure to write is no reason to halt. It leaves a gap, like a snapshot that skips blocks and
+// like damage, and the node is not ready until the receiptFetcher has closed every gap.
 type receiptTables struct {
 	byPosition   *receipts.Table
 	byQueueIndex *receipts.Table // has the queue's entries again, for whoever knows no position
 	log          *slog.Logger
+	wake         chan struct{} // wakes the fetcher
+	// executing is set once no peer could fill a gap, and the archive is being executed again.
+	executing atomic.Bool
 }
 
-func openReceiptTables(dir string, log *slog.Logger) (*receiptTables, error) {
-	byPosition, err := receipts.Open(filepath.Join(dir, receiptsFile))
+func openReceiptTables(dir disk.FS, log *slog.Logger) (*receiptTables, error) {
+	byPosition, err := receipts.Open(dir, receiptsFile)
 	if err != nil {
 		return nil, fmt.Errorf("receipts by position: %w", err)
 	}
-	byQueueIndex, err := receipts.Open(filepath.Join(dir, queueReceiptsFile))
+	byQueueIndex, err := receipts.Open(dir, queueReceiptsFile)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("receipts by queue index: %w", err), byPosition.Close())
 	}
-	return &receiptTables{byPosition: byPosition, byQueueIndex: byQueueIndex, log: log}, nil
+	return &receiptTables{byPosition: byPosition, byQueueIndex: byQueueIndex, log: log, wake: make(chan struct{}, 1)}, nil
+}
+
+func (t *receiptTables) tables() []*receipts.Table {
+	return []*receipts.Table{t.byPosition, t.byQueueIndex}
+}
+
+// missing returns how many records are in gaps: the node lacks them, or has yet to check them.
+func (t *receiptTables) missing() (count uint64) {
+	for _, table := range t.tables() {
+		for _, gap := range table.Gaps() {
+			count += gap.Len()
+		}
+	}
+	return count
+}
+
+// reportGaps must follow whatever may have made a gap.
+func (t *receiptTables) reportGaps() {
+	if t.missing() > 0 {
+		await.Wake(t.wake)
+	}
+}
+
+// whyNotReady is empty if the node has every receipt, for all that it knows.
+func (t *receiptTables) whyNotReady() string {
+	missing := t.missing()
+	switch {
+	case missing == 0:
+		return ""
+	case t.executing.Load():
+		return fmt.Sprintf("making old receipts again from the archive, %d to go", missing)
+	}
+	return fmt.Sprintf("fetching old receipts, %d to go", missing)
+}
+
+// expect is given the state of a snapshot, which has none of the receipts that led to it.
+func (t *receiptTables) expect(state *rollup.State) {
+	t.byPosition.Expect(uint64(state.Position()))
+	t.byQueueIndex.Expect(uint64(state.Processed().Length))
+	t.reportGaps()
 }
 
 func (t *receiptTables) add(block *blockReceipts) {
@@ -53,12 +100,14 @@ func (t *receiptTables) add(block *blockReceipts) {
 	if err != nil {
 		t.log.Warn("cannot keep the receipts of a block", "height", block.height, "error", err)
 	}
+	t.reportGaps()
 }
 
 func (t *receiptTables) sync() {
 	if err := errors.Join(t.byPosition.Sync(), t.byQueueIndex.Sync()); err != nil {
 		t.log.Warn("cannot sync the receipts", "error", err)
 	}
+	t.reportGaps()
 }
 
 func (t *receiptTables) close() error {
@@ -163,6 +212,11 @@ func (s *service) GetReceipts(ctx context.Context, request *kestrelv1.GetReceipt
 		return nil, err
 	}
 	response.Receipts = append(byPosition, byQueueIndex...)
+	// What is on its way from a peer is unavailable, like a block. What no peer could give may
+	// take long, so it is called missing, and the caller still gets the rest.
+	if !s.receipts.executing.Load() && slices.ContainsFunc(response.Receipts, (*kestrelv1.BaseReceipt).GetMissing) {
+		return nil, protocol.Unavailable.With("this node is still fetching old receipts")
+	}
 	return response, nil
 }
 
@@ -187,6 +241,9 @@ func (s *service) readReceipt(v *view, table *receipts.Table, number, end uint64
 		return &kestrelv1.BaseReceipt{}
 	}
 	record, found := table.Get(number)
+	if !found {
+		s.receipts.reportGaps()
+	}
 	if !found || record.BatchHeight > v.fixed.Height {
 		return &kestrelv1.BaseReceipt{Missing: true}
 	}

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/rules/rollup"
 	"github.com/kestrel-transit/kestrel/internal/rules/settlement"
@@ -87,7 +88,7 @@ func BenchmarkKeepingReceipts(b *testing.B) {
 	crowd := scenario.Genesis(scenario.Crowd(4_000_000))
 	for _, keep := range []bool{false, true} {
 		b.Run(fmt.Sprint("keep=", keep), func(b *testing.B) {
-			tables := must(openReceiptTables(b.TempDir(), slog.Default()))(b)
+			tables := must(openReceiptTables(disk.Dir(b.TempDir()), slog.Default()))(b)
 			defer tables.close()
 			engine := settlement.NewEngine(settlement.Genesis(crowd), parallel.Serial)
 			engine.Commit()

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 
+	"github.com/kestrel-transit/kestrel/internal/base/receipts"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -15,6 +16,9 @@ const (
 	scrubsPerBlock = 4
 	// scrubRest is the block times between passes, which keeps a short chain from being read without end.
 	scrubRest = 256
+	// receiptScrubsPerBlock is how many pieces of receipts are checked in the time of one new
+	// block. That is over four times what a block adds at peak, and 2.6 MB/s.
+	receiptScrubsPerBlock = 20
 )
 
 // scrub reads the archive round and round. The backfiller repairs a block only once a
@@ -29,6 +33,27 @@ func (m *machine) scrub(ctx context.Context) error {
 			height := (first + i) % blocks
 			if err := m.history.inspect(m.view.Load(), height); err != nil {
 				m.log.Warn("the archive has no sound copy of a block", "height", height, "error", err)
+			}
+		}
+	}
+	return nil
+}
+
+// scrubReceipts is scrub for the tables of receipts, in which it leaves a gap where it finds damage.
+func (m *machine) scrubReceipts(ctx context.Context) error {
+	blockTime := m.genesis.Params.BlockTime
+	for await.Sleep(ctx, scrubRest*blockTime) {
+		for _, table := range m.receipts.tables() {
+			end := table.End()
+			pieces := (end + recordsPerPiece - 1) / recordsPerPiece
+			first := rand.N(max(pieces, 1))
+			for i := uint64(0); i < pieces && await.Sleep(ctx, blockTime/receiptScrubsPerBlock); i++ {
+				from := (first + i) % pieces * recordsPerPiece
+				piece := receipts.Range{From: from, To: min(from+recordsPerPiece, end)}
+				if !table.Lacks(piece) && !table.Check(piece) {
+					m.log.Warn("some receipts are damaged, and will be fetched again", "table", table.Name(), "from", piece.From, "to", piece.To)
+					m.receipts.reportGaps()
+				}
 			}
 		}
 	}

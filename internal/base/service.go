@@ -1,6 +1,7 @@
 package base
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -111,7 +112,7 @@ func (s *service) describe() *kestrelv1.GetNodeResponse {
 	case !s.caughtUp.Load():
 		response.NotReady = "catching up"
 	default:
-		response.NotReady = s.indexer.whyNotReady()
+		response.NotReady = cmp.Or(s.indexer.whyNotReady(), s.history.whyNotReady(), s.receipts.whyNotReady())
 	}
 	if final, err := s.settler.commitment(s.genesis.Params.Eligible(tip.Height)); err == nil {
 		response.FinalHeight = uint64(final.Height)

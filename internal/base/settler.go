@@ -47,7 +47,8 @@ type settler struct {
 	spent     atomic.Pointer[rollup.State]                      // a recent copy of the state, for its nonces
 	keepBurns func(*protocol.Commitment, []protocol.Burn) error // is given each block's, before its commitment is published
 
-	keepReceipts func(*blockReceipts) // likewise
+	keepReceipts   func(*blockReceipts) // likewise
+	expectReceipts func(*rollup.State)  // is given a snapshot's state, before its commitment is published
 }
 
 // progress is the newest commitments, for consecutive heights. It never changes.
@@ -68,6 +69,7 @@ func newSettler(genesis *account.Genesis, workers parallel.Runner, metrics *metr
 	}
 	s.keepBurns = func(*protocol.Commitment, []protocol.Burn) error { return nil }
 	s.keepReceipts = func(*blockReceipts) {}
+	s.expectReceipts = func(*rollup.State) {}
 	s.later = func(ctx context.Context, job func() error) error { return send(ctx, s.jobs, job) }
 	s.verifier = newVerifier(func() rollup.Keys { return *s.keys.Load() })
 	s.paced = workers.Paced(func() int { return len(s.jobs) })
@@ -231,6 +233,7 @@ func (s *settler) restore(ctx context.Context, from settled) error {
 		if err := s.keepBurns(&from.commitments[len(from.commitments)-1], nil); err != nil {
 			return err
 		}
+		s.expectReceipts(s.engine.State)
 		s.publish(from.commitments)
 		close(done)
 		return nil

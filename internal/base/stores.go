@@ -45,7 +45,7 @@ func openStores(dir string, indexCacheBytes int64, log *slog.Logger) (stores, er
 	if err != nil {
 		return stores{}, errors.Join(err, burns.Close())
 	}
-	receipts, err := openReceiptTables(dir, log)
+	receipts, err := openReceiptTables(disk.Dir(dir), log)
 	if err != nil {
 		return stores{}, errors.Join(err, burns.Close(), records.Close())
 	}

@@ -24,6 +24,7 @@ without the records and 219 to 244 ms with them, on a busy Xeon. That is off the
 **What it does not give.**
 
 - A node that is refilled from a snapshot has no records of the blocks that it skipped, and does not fetch them. Clients ask the others. If none has one, the payment stays `unverified`.
+  That was [a bug](../bugs/A4-new-base-disks-lost-every-old-receipt.md), and they are now fetched or made again.
 - A base node cannot find a gate's payment by its ID. The payer's wallet keeps the position, but if every follower hides somebody else's payment, the answer is `not_found`, and says whose word that is.
 - A failure is proved for one position. That the same bytes succeeded nowhere else is the followers' word.
 

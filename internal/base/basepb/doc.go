@@ -1,3 +1,4 @@
 // Package basepb holds a base node's private formats: the commands in its replicated log, the
-// messages in its snapshots, and its note of verified blocks. They are no part of the public API.
+// messages in its snapshots, its note of verified blocks, and the call by which its peers copy
+// receipts. They are no part of the public API.
 package basepb

@@ -2,23 +2,21 @@
 //
 // Headers commit to the state, and the archive has the requests, but neither says whether
 // one payment took effect. A record adds that, and points into the archive for the rest.
-// Records have a fixed size, so each is found by arithmetic, and nothing is held in memory.
+// Records have a fixed size, so each is found by arithmetic, and none is held in memory.
 //
 // Only blocks that no reorg can reach are executed, so a record never changes, and writing
 // it again is harmless. One that was never written, is torn or has rotted fails its
-// checksum, and is simply missing. journal/decisions/078 has the alternatives.
+// checksum, and is simply missing. A table keeps track of its gaps, where records may be
+// missing, for its owner to fill. journal/decisions/078 has the alternatives.
 package receipts
 
 import (
 	"encoding/binary"
-	"errors"
-	"fmt"
 	"hash/crc32"
+	"iter"
 	"math"
-	"path/filepath"
 	"slices"
 
-	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -32,9 +30,10 @@ type Record struct {
 	Place uint32
 }
 
-// A record is: outcome u8, batch height u56, blocks in the queue u32, place u32, checksum u32.
+// RecordSize is the bytes of a record: outcome u8, batch height u56, blocks in the queue u32, place u32, checksum u32.
+const RecordSize = 20
+
 const (
-	recordSize = 20
 	checksumAt = 16
 	heightBits = 56
 )
@@ -46,40 +45,8 @@ var outcomes = []protocol.Code{
 	protocol.BadKey, protocol.NonceUsed, protocol.Expired, protocol.InsufficientFunds, protocol.BelowFee,
 }
 
-// Table is a file of numbered records. It is safe for concurrent use.
-type Table struct{ file disk.File }
-
-// Open returns the table at path, which it creates if need be.
-func Open(path string) (*Table, error) {
-	file, err := disk.Dir(filepath.Dir(path)).OpenOrCreate(filepath.Base(path))
-	if err != nil {
-		return nil, fmt.Errorf("opening a table of receipts: %w", err)
-	}
-	return &Table{file: file}, nil
-}
-
-// Put writes records with consecutive numbers. They survive a power cut only after Sync.
-func (t *Table) Put(first uint64, records []Record) error {
-	encoded := make([]byte, len(records)*recordSize)
-	for i := range records {
-		records[i].encode(encoded[i*recordSize:][:recordSize], first+uint64(i))
-	}
-	_, err := t.file.WriteAt(encoded, int64(first)*recordSize)
-	if err != nil {
-		return fmt.Errorf("writing the receipts from %d: %w", first, err)
-	}
-	return nil
-}
-
-// Get returns a record, or false if the table has no sound copy of it.
-func (t *Table) Get(number uint64) (Record, bool) {
-	if number >= math.MaxInt64/recordSize {
-		return Record{}, false
-	}
-	encoded := make([]byte, recordSize)
-	if _, err := t.file.ReadAt(encoded, int64(number)*recordSize); err != nil {
-		return Record{}, false
-	}
+// decode returns false unless encoded starts with a sound record of that number.
+func decode(encoded []byte, number uint64) (Record, bool) {
 	outcome := int(encoded[0])
 	if outcome == 0 || outcome >= len(outcomes) || binary.BigEndian.Uint32(encoded[checksumAt:]) != checksum(encoded, number) {
 		return Record{}, false
@@ -95,11 +62,25 @@ func (t *Table) Get(number uint64) (Record, bool) {
 	return record, true
 }
 
-// Sync makes every record that has been put survive a power cut.
-func (t *Table) Sync() error { return t.file.Sync() }
-
-// Close syncs and closes the table.
-func (t *Table) Close() error { return errors.Join(t.file.Sync(), t.file.Close()) }
+// soundRuns yields the runs of sound records among some with consecutive numbers.
+func soundRuns(first uint64, encoded []byte) iter.Seq[Range] {
+	return func(yield func(Range) bool) {
+		run := Range{first, first}
+		for ; len(encoded) >= RecordSize; encoded = encoded[RecordSize:] {
+			if _, sound := decode(encoded, run.To); sound {
+				run.To++
+				continue
+			}
+			if run.Len() > 0 && !yield(run) {
+				return
+			}
+			run = Range{run.To + 1, run.To + 1}
+		}
+		if run.Len() > 0 {
+			yield(run)
+		}
+	}
+}
 
 // encode leaves a hole for a record that the format cannot hold.
 func (r *Record) encode(out []byte, number uint64) {

@@ -6,12 +6,13 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 func TestARecordIsRightOrMissing(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "table")
-	table, err := Open(path)
+	table, err := Open(disk.Dir(filepath.Dir(path)), filepath.Base(path))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -38,7 +39,7 @@ func TestARecordIsRightOrMissing(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for bit := 6 * recordSize * 8; bit < len(sound)*8; bit++ {
+	for bit := 6 * RecordSize * 8; bit < len(sound)*8; bit++ {
 		sound[bit/8] ^= 1 << (bit % 8)
 		if err := os.WriteFile(path, sound, 0o600); err != nil {
 			t.Fatal(err)

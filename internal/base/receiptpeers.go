@@ -1,0 +1,81 @@
+package base
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/kestrel-transit/kestrel/internal/base/basepb"
+	"github.com/kestrel-transit/kestrel/internal/base/receipts"
+	"github.com/kestrel-transit/kestrel/internal/node"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	// getRecordsProcedure is how base nodes copy each other's receipts. It sends a private
+	// format, and is no part of the public API.
+	getRecordsProcedure = "/kestrel.private.base.PeerService/GetRecords"
+	// recordsPerPiece is how many receipts are read, sent or written at once.
+	recordsPerPiece = pieceSize / receipts.RecordSize
+	// recordsTimeout is how long a peer has to send a piece, before the next is asked.
+	recordsTimeout = 5 * time.Second
+)
+
+// getRecords needs no read index: only fixed blocks are executed, so a record is right for ever.
+func (s *service) getRecords(ctx context.Context, request *basepb.GetRecordsRequest) (*basepb.GetRecordsResponse, error) {
+	if !bytes.Equal(request.Chain, s.genesis.Chain[:]) {
+		return nil, protocol.WrongChain.With("this node has the receipts of chain %v", s.genesis.Chain)
+	}
+	tables := s.receipts.tables()
+	i := slices.IndexFunc(tables, func(table *receipts.Table) bool { return table.Name() == request.Table })
+	if i < 0 {
+		return nil, protocol.NotFound.With("this node has no such table of receipts")
+	}
+	if err := takeTurn(ctx); err != nil {
+		return nil, err
+	}
+	end := tables[i].End()
+	first := min(request.First, end)
+	count := min(uint64(request.Count), uint64(pieceSizeFor(ctx)/receipts.RecordSize), end-first)
+	return &basepb.GetRecordsResponse{Records: tables[i].Read(receipts.Range{From: first, To: first + count})}, nil
+}
+
+// receiptPeers asks one base node at a time for its receipts. Unlike a block or a burn, a
+// receipt is checked against no root: it is a peer's word, as the snapshot that skipped it was.
+type receiptPeers struct {
+	chain     protocol.Hash
+	http      *http.Client
+	addresses func() []string
+}
+
+func newReceiptPeers(env *node.Env, cfg Config) *receiptPeers {
+	return &receiptPeers{
+		chain:     cfg.Genesis.Chain,
+		http:      &http.Client{Transport: rpc.NewTransport(env.Dial)},
+		addresses: func() []string { return slices.Concat(cfg.Peers, env.AddedNodes(role)) },
+	}
+}
+
+// records returns the start of a range as a peer has it, which may be nothing.
+func (p *receiptPeers) records(ctx context.Context, address, table string, wanted receipts.Range) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, recordsTimeout)
+	defer cancel()
+	url := rpc.URL(address) + getRecordsProcedure
+	stub := connect.NewClient[basepb.GetRecordsRequest, basepb.GetRecordsResponse](p.http, url, connect.WithReadMaxBytes(2*pieceSize))
+	request := &basepb.GetRecordsRequest{Chain: p.chain[:], Table: table, First: wanted.From, Count: uint32(wanted.Len())}
+	response, err := stub.CallUnary(ctx, connect.NewRequest(request))
+	if err != nil {
+		return nil, fmt.Errorf("asking %s: %w", address, rpc.FromWire(err))
+	}
+	records := response.Msg.Records
+	if len(records)%receipts.RecordSize != 0 || uint64(len(records)) > wanted.Len()*receipts.RecordSize {
+		return nil, fmt.Errorf("%s sent %d bytes for %d receipts", address, len(records), wanted.Len())
+	}
+	return records, nil
+}
