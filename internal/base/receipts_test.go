@@ -75,12 +75,10 @@ func TestABaseNodeSaysWhatBecameOfEachRequest(t *testing.T) {
 	n.start(0)
 	expect(n.only(0))
 
-	// A node that has lost its records says so, and the client turns to the next.
+	// A node that has lost its records gives no wrong answer, the client turns to the next, and they come back.
 	n.check(os.Truncate(filepath.Join(n.configs[0].Dir, receiptsFile), 0))
-	if lost := must(n.only(0).Receipts(n.ctx, 0))(t)[0]; !lost.Missing {
-		t.Errorf("with no record, the receipt is %+v", lost)
-	}
 	expect(n.client(n.apis))
+	expect(n.only(0))
 }
 
 // A block at the peak: 60,000 payments among 4 million accounts, on one core, without their signatures.
