@@ -1,0 +1,198 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/deploy"
+)
+
+// These follow the runbook's procedures under load. Each ends with one member dead, to show that the group is whole again.
+
+// administer runs a command of the runbook, and again for as long as it says to try again.
+func (in *injection) administer(arguments ...string) (worked bool) {
+	const tryAgain, outcomeUnknown = 3, 4
+	change := Command{Name: strings.Join(arguments, " "), Status: tryAgain}
+	start := in.now()
+	for ; (change.Status == tryAgain || change.Status == outcomeUnknown) && in.now() < start+time.Minute; time.Sleep(200 * time.Millisecond) {
+		ctx, cancel := context.WithTimeout(in.living, time.Minute)
+		command := in.command(ctx, arguments...)
+		output, _ := command.Output() // the exit status says enough
+		cancel()
+		change.Status = command.ProcessState.ExitCode()
+		change.Output = strings.TrimSpace(string(output))
+	}
+	change.Span = in.since(start)
+	in.say("kestrel %s ended with %d", change.Name, change.Status)
+	in.note(func(r *Record) { r.Changes = append(r.Changes, change) })
+	return change.Status == 0
+}
+
+// awaitNode waits until a node answers or, if ready is set, until it is ready.
+func (in *injection) awaitNode(m *machine, ready bool) {
+	for start := in.now(); in.now() < start+readyFromEmptyDisk && !m.dead(); time.Sleep(100 * time.Millisecond) {
+		if node, err := in.describe(m); err == nil && node.GetReplica() != nil && (!ready || node.GetNotReady() == "") {
+			return
+		}
+	}
+}
+
+func (in *injection) editClusterFile(edit func(*deploy.File)) {
+	file, err := deploy.Load(in.dir)
+	must(err)
+	edit(file)
+	encoded, err := json.Marshal(file)
+	must(err)
+	path := filepath.Join(in.dir, deploy.FileName)
+	must(os.WriteFile(path+".new", encoded, 0o644))
+	must(os.Rename(path+".new", path))
+}
+
+// appendMember lists and certifies a new node, on the host of the one that it is to replace.
+func (in *injection) appendMember(old *machine) *machine {
+	m := &machine{role: old.role, name: old.name, host: old.host, flags: old.flags, inside: old.inside}
+	in.editClusterFile(func(file *deploy.File) {
+		group := &file.Sequencers
+		if m.role == "base" {
+			group = &file.Base
+		}
+		m.number = len(*group)
+		m.api = fmt.Sprintf("%s:%d", m.host, 8000+m.number)
+		*group = append(*group, deploy.WithPeerPorts([]string{m.api})...)
+		m.data = file.DataDir(m.role, m.number)
+	})
+	in.administer("certify", m.member())
+	return m
+}
+
+func (in *injection) markRetired(member string) {
+	in.editClusterFile(func(file *deploy.File) { file.Revoked = append(file.Revoked, member) })
+	in.retired = append(in.retired, member)
+}
+
+// takeOver gives a machine, whose node has stopped for good, to its successor.
+func (m *machine) takeOver(successor *machine) {
+	must(os.RemoveAll(m.data))
+	m.number = successor.number
+	m.data = successor.data
+	m.process = successor.process
+	m.backup = ""
+	m.newAPI.Store(&successor.api)
+}
+
+// leaving chooses a member to replace. One base node always stays, for commands that were started with the old addresses.
+func (in *injection) leaving() (m *machine, group []*machine) {
+	if in.random.IntN(2) == 0 {
+		return pick(in.random, in.base[1:]), in.base
+	}
+	return in.victim(in.sequencers), in.sequencers
+}
+
+func others(group []*machine, m *machine) []*machine {
+	return slices.DeleteFunc(slices.Clone(group), func(other *machine) bool { return other == m })
+}
+
+// outliveOne kills a member once all is well. The group must go on, which it cannot if it still counts a retired one.
+func (in *injection) outliveOne(group []*machine) {
+	if !in.awaitHealth(readyFromEmptyDisk) {
+		return
+	}
+	m := in.victim(group)
+	m.stop(syscall.SIGKILL)
+	in.fault = Fault{Name: in.fault.Name, Membership: true}
+	in.bear("is followed by the death of %s", m.name)
+	in.start(m)
+}
+
+// vouch restarts one member while another is dead, and vouches for its disk, which is as it left it.
+func (in *injection) vouch() {
+	group := pick(in.random, [][]*machine{in.base, in.sequencers})
+	dead := in.victim(group)
+	restarted := pick(in.random, others(group, dead))
+	end := in.begin("%s is dead while %s restarts", dead.name, restarted.name)
+	in.killAll(dead, restarted)
+	in.start(restarted)
+	in.awaitNode(restarted, false)
+	in.administer("members", "vouch", restarted.member())
+	end()
+	in.fault.Membership = true
+	in.bear("for %s, while %s stays dead", restarted.name, dead.name)
+	in.start(dead)
+}
+
+func (in *injection) replace() {
+	m, group := in.leaving()
+	in.replaceDead(m, group)
+	in.outliveOne(group)
+}
+
+// replaceDead replaces a member that is dead for good. Sometimes another has restarted, and waits for it.
+func (in *injection) replaceDead(m *machine, group []*machine) {
+	in.takeDisk(m.role)
+	in.fault.Restored = m.name
+	defer in.begin("%s, which is %s, is dead for good", m.name, m.member())()
+	dead := m.member()
+	m.stop(syscall.SIGKILL)
+	if in.random.IntN(2) == 0 {
+		restarted := pick(in.random, others(group, m))
+		in.say("%s restarts", restarted.name)
+		restarted.stop(syscall.SIGKILL)
+		in.start(restarted)
+		in.awaitNode(restarted, false)
+	}
+	in.markRetired(dead)
+	m.takeOver(in.appendMember(m))
+	in.start(m)
+	in.awaitNode(m, false)
+	in.administer("members", "replace", dead, m.member())
+}
+
+// retire adds a new member, and then removes one that still works.
+func (in *injection) retire() {
+	m, group := in.leaving()
+	in.takeDisk(m.role)
+	end := in.begin("%s, which is %s", m.name, m.member())
+	successor := in.appendMember(m)
+	in.start(successor)
+	in.awaitNode(successor, false)
+	in.administer("members", "add", successor.member())
+	in.awaitNode(successor, true)
+	in.administer("members", "remove", m.member())
+	m.stop(syscall.SIGKILL)
+	in.markRetired(m.member())
+	m.takeOver(successor)
+	end()
+	in.outliveOne(group)
+}
+
+// rebuild loses every disk of a sequencer that has had a member replaced.
+func (in *injection) rebuild() {
+	in.replaceDead(pick(in.random, in.sequencers), in.sequencers)
+	if !in.awaitHealth(readyFromEmptyDisk) {
+		return
+	}
+	in.fault.Restored = ""
+	in.sequencerDisks()
+	in.outliveOne(in.sequencers)
+}
+
+// excuseRetired does as the runbook says for empty replicas, which wait for every entry of the cluster file.
+func (in *injection) excuseRetired(role string) {
+	for _, member := range in.retired {
+		if strings.HasPrefix(member, role) {
+			for _, m := range in.sequencers {
+				in.awaitNode(m, false)
+			}
+			in.administer("members", "excuse", member)
+		}
+	}
+}
