@@ -11,7 +11,6 @@ import (
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -19,7 +18,6 @@ import (
 // log does not. A lease stands for that: it blocks every open for 45 s. The leader's machine stops,
 // its heartbeats go on, and two sound nodes make no block.
 func TestALeaderWhoseArchiveHangsGivesUpTheLead(t *testing.T) {
-	knownbug.Open(t, "D5")
 	w := newWorld(t, devnet.Config{}, deploy.Base)
 	w.waitBlocks(protocol.FinalityDepth)
 	leader, second, _ := w.group(deploy.Base)

@@ -13,7 +13,6 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/internal/rpc/pki"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -39,7 +38,6 @@ func (w *world) issueShortLived(name pki.Name, expires time.Time) {
 // Connections outlive certificates, so a leader whose certificate has run out keeps its
 // peers. But no gateway can connect to it again, and it never gives up the lead.
 func TestOneExpiredReplicaDoesNotShutTheGates(t *testing.T) {
-	knownbug.Open(t, "D5")
 	w := newWorld(t, devnet.Config{})
 	expires := time.Now().Add(15 * time.Second)
 	w.do("kill", "sequencer:0")

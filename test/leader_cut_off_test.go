@@ -15,7 +15,6 @@ import (
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -75,7 +74,6 @@ func (r *cuttableRoute) clusterFile(w *world, replica int) (path string) {
 
 // P8. One replica of three starts with no route to the base chain. Whoever wins the election, the other two can serve.
 func TestOneReplicaThatNeverReachesTheBaseChainStopsNoGate(t *testing.T) {
-	knownbug.Open(t, "A3")
 	w := newWorld(t, devnet.Config{}, "base")
 	w.do("start", "gateway")
 	cutOff := (&cuttableRoute{down: true}).clusterFile(w, 0)
@@ -98,7 +96,6 @@ func TestOneReplicaThatNeverReachesTheBaseChainStopsNoGate(t *testing.T) {
 // P7 and P8. One machine, the leader's, loses its route to the base chain. The other two replicas keep
 // theirs, and see every block go by without a batch. Alice takes all her money out, and goes on riding.
 func TestOneReplicaThatLosesTheBaseChainCostsNoConfirmation(t *testing.T) {
-	knownbug.Open(t, "A3")
 	w := newWorld(t, devnet.Config{}, "base")
 	routes := []*cuttableRoute{{}, {}, {}}
 	for i, route := range routes {

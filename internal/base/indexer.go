@@ -95,10 +95,7 @@ func (x *indexer) add(ctx context.Context, block *protocol.Block) error {
 // awaitRoom returns once add would not wait.
 func (x *indexer) awaitRoom(ctx context.Context) error {
 	for {
-		x.mutex.Lock()
-		moved := x.moved
-		full := len(x.held) == maxUnindexed && x.held[0].Height <= x.answers.Reach().Height+1
-		x.mutex.Unlock()
+		full, moved := x.full()
 		if !full {
 			return nil
 		}
@@ -106,6 +103,13 @@ func (x *indexer) awaitRoom(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// full reports whether add would wait, and returns a channel that is closed when that may have changed.
+func (x *indexer) full() (full bool, moved <-chan struct{}) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return len(x.held) == maxUnindexed && x.held[0].Height <= x.answers.Reach().Height+1, x.moved
 }
 
 // nextMove returns a channel that is closed when the index's reach next changes.

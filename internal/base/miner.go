@@ -59,6 +59,16 @@ func (m *miner) lead(ctx context.Context, term uint64) {
 	}
 }
 
+// minable returns the height of the next block, or that of the tip while lead would have to wait before it made one.
+func (m *machine) minable() protocol.Height {
+	tip := m.view.Load().tip.Height
+	full, _ := m.indexer.full()
+	if full || m.settler.progress.Load().newest().Height < m.genesis.Params.Eligible(tip+1) {
+		return tip
+	}
+	return tip + 1
+}
+
 const (
 	// txBuildTime is about what each transaction adds to the time until a block is announced.
 	txBuildTime = 4 * time.Microsecond

@@ -145,8 +145,12 @@ func openGroup(env *node.Env, cfg Config, m *machine) (*raft.Node, error) {
 		Heartbeat:          raftHeartbeat,
 		ElectionTimeout:    electionTimeout,
 		SnapshotAfterBytes: cfg.SnapshotAfterBytes,
-		Log:                env.Log,
-		Metrics:            env.Metrics,
+		Condition: func() raft.Condition {
+			return raft.Condition{Obstacle: env.CertificateFault(), Progress: uint64(m.minable())}
+		},
+		Stalled: "its settlement or its index holds up the next block, and a peer's does not",
+		Log:     env.Log,
+		Metrics: env.Metrics,
 	}, m)
 }
 

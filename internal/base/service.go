@@ -111,6 +111,8 @@ func (s *service) describe() *kestrelv1.GetNodeResponse {
 		response.NotReady = "no leader is known"
 	case !s.caughtUp.Load():
 		response.NotReady = "catching up"
+	case status.Unable != "":
+		response.NotReady = status.Unable
 	default:
 		response.NotReady = cmp.Or(s.indexer.whyNotReady(), s.history.whyNotReady(), s.receipts.whyNotReady())
 	}

@@ -65,6 +65,7 @@ func (f *File) Secure(env *node.Env, name pki.Name, public *tls.Certificate) err
 	env.Admin = f.Parties[PartyOf(name.Role)].Admin
 	env.Dial = f.Dial(identity, env.Dial)
 	env.AddedNodes = f.AddedNodes
+	env.CertificateFault = func() string { return identity.Fault(time.Now()) }
 	return nil
 }
 

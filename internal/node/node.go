@@ -40,6 +40,8 @@ type Env struct {
 	Metrics      *prometheus.Registry
 	// AddedNodes lists the nodes of a role that have joined the cluster since this one started.
 	AddedNodes func(role string) []string
+	// CertificateFault says why the node's certificate is no good just now, or is empty if it is.
+	CertificateFault func() string
 }
 
 // NewEnv returns an environment with no certificate, in which only loopback is served.
@@ -56,11 +58,12 @@ func NewEnv(address string, log *slog.Logger) *Env {
 		Name: "kestrel_connections_refused_total", Help: "Connections that were turned away or cut off.",
 	}, []string{"reason"})
 	return &Env{
-		Address:    address,
-		Dial:       rpc.DialTCP,
-		Log:        log,
-		Metrics:    metrics,
-		AddedNodes: func(string) []string { return nil },
+		Address:          address,
+		Dial:             rpc.DialTCP,
+		Log:              log,
+		Metrics:          metrics,
+		AddedNodes:       func(string) []string { return nil },
+		CertificateFault: func() string { return "" },
 		APIListener: listener.Config{
 			Plaintext: netip.Addr.IsLoopback,
 			Limits:    listener.DefaultLimits(),

@@ -47,7 +47,7 @@ type Node struct {
 	reads     []pendingRead
 }
 
-// view is a status, and the channel that is closed when it changes in more than its indexes.
+// view is a status, and the channel that is closed when it changes in more than its indexes and Unable.
 type view struct {
 	Status
 	changed chan struct{}
@@ -88,6 +88,8 @@ func Open(config Config, machine Machine) (_ *Node, err error) {
 		Forward:               config.Forward,
 		ElectionTicks:         int(config.ElectionTimeout / config.tick()),
 		SnapshotAfterBytes:    config.SnapshotAfterBytes,
+		ProgressSlack:         config.ProgressSlack,
+		Stalled:               config.Stalled,
 		Log:                   config.Log,
 	}, recovered)
 	n.view.Store(&view{n.core.Status(), make(chan struct{})})
@@ -116,7 +118,7 @@ func (n *Node) Run(ctx context.Context) error {
 	})
 	n.transport.SetContacts(n.core.Contacts())
 	n.mutex.Unlock()
-	for _, worker := range []func() error{n.writeLog, n.runMachine, n.prepareSpares, n.pruneFiles, n.logChanges} {
+	for _, worker := range []func() error{n.writeLog, n.runMachine, n.prepareSpares, n.pruneFiles, n.logChanges, n.watchCondition} {
 		n.spawn(worker)
 	}
 
@@ -244,7 +246,7 @@ func (n *Node) publish(status Status) bool {
 	old := n.view.Load()
 	if status.Leader == old.Leader && status.Term == old.Term && status.Leading == old.Leading &&
 		status.Recovering == old.Recovering && slices.Equal(status.Members, old.Members) {
-		if status.Committed != old.Committed || status.Applied != old.Applied {
+		if status.Committed != old.Committed || status.Applied != old.Applied || status.Unable != old.Unable {
 			n.view.Store(&view{status, old.changed})
 		}
 		return false

@@ -43,6 +43,8 @@ type (
 	Member = wire.Member
 	// Status describes a node at one moment.
 	Status = core.Status
+	// Condition is what a node's owner knows of whether it could do a leader's job.
+	Condition = core.Condition
 )
 
 // MaxCommandBytes is the size of the largest command.
@@ -112,8 +114,14 @@ type Config struct {
 	// As much again is kept on disk for slow followers. After a snapshot larger than
 	// that default, the next one waits for as much log as its own size.
 	SnapshotAfterBytes int64
-	Log                *slog.Logger          // may be nil
-	Metrics            prometheus.Registerer // may be nil
+	// Condition, unless it is nil, is called at every heartbeat and must be quick. A leader gives way
+	// to a peer that could do its job if it has an Obstacle, if only the peer is Reached, or if its
+	// Progress stands still while the peer's is more than ProgressSlack ahead. Stalled says what that last means.
+	Condition     func() Condition
+	ProgressSlack uint64
+	Stalled       string
+	Log           *slog.Logger          // may be nil
+	Metrics       prometheus.Registerer // may be nil
 }
 
 const (

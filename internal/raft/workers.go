@@ -212,6 +212,18 @@ func (n *Node) logChanges() error {
 	}
 }
 
+// watchCondition keeps the core told of the owner's condition.
+func (n *Node) watchCondition() error {
+	for n.config.Condition != nil {
+		condition := n.config.Condition()
+		n.step(func(c *core.Core) { c.SetCondition(condition) })
+		if !await.Sleep(n.ctx, n.config.Heartbeat) {
+			break
+		}
+	}
+	return nil
+}
+
 // peerHandler is the node as its transport sees it.
 type peerHandler struct{ *Node }
 

@@ -263,7 +263,9 @@ func (b *batcher) postSome(ctx context.Context, batches []*protocol.Tx, limit in
 		}
 		encoded = append(encoded, batch.Encoded)
 	}
+	b.posts.sending(batches[0], b.height())
 	for i, result := range b.base.Post(ctx, encoded...) {
+		b.posts.ended(result.Err)
 		// WrongParent says that the inbox is past this number, and the next header will say by which batch.
 		if result.Err != nil && protocol.CodeOf(result.Err) != protocol.WrongParent {
 			return fmt.Errorf("posting batch %d: %w", batches[i].BatchRef().Number, result.Err)

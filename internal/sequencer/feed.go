@@ -81,6 +81,13 @@ func (f *feed) endsBelow(height protocol.Height) bool {
 	return f.ended && f.end.Through < height
 }
 
+// reach returns the height up to which the queue has been read, and whether there is no room for more.
+func (f *feed) reach() (through protocol.Height, full bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.end.Through, len(f.entries) >= feedEntries
+}
+
 func (f *feed) place() (end ordering.Cursor, moves uint64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()

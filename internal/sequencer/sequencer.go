@@ -139,6 +139,8 @@ type sequencer struct {
 	backlog      atomic.Int64
 	unanswered   atomic.Int64
 	audited      atomic.Pointer[protocol.Commitment]
+	posts        pendingPost
+	gatewayHeard lastGateway
 }
 
 // Run runs a replica until ctx ends, or until it finds that it must not go on.
@@ -181,6 +183,7 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	tasks.Go(func() error { return server.Run(ctx) })
 	tasks.Go(func() error { return s.watchBase(ctx) })
 	tasks.Go(func() error { s.watchQueue(ctx); return nil })
+	tasks.Go(func() error { s.probePosting(ctx); return nil })
 	tasks.Go(func() error { s.awaitReplay(ctx); return nil })
 	batcher := &batcher{sequencer: s, commit: s.commit}
 	tasks.Go(func() error { return batcher.run(ctx) })
@@ -249,6 +252,9 @@ func (s *sequencer) openReplica() (*raft.Node, error) {
 		Heartbeat:             heartbeat,
 		ElectionTimeout:       electionTimeout,
 		SnapshotAfterBytes:    cmp.Or(s.SnapshotAfterBytes, defaultSnapshotAfter),
+		Condition:             s.condition,
+		ProgressSlack:         hearingSlack,
+		Stalled:               "it hears no more of the base chain, and a peer does",
 		Log:                   s.env.Log,
 		Metrics:               s.env.Metrics,
 	}, s)
@@ -446,6 +452,8 @@ func (s *sequencer) describe() *kestrelv1.GetNodeResponse {
 		described.NotReady = "replaying its log"
 	case tip == nil:
 		described.NotReady = "the base chain has not been heard from"
+	case status.Unable != "":
+		described.NotReady = status.Unable
 	case status.Leader == status.ID && !accepting:
 		described.NotReady = "catching up with the base chain"
 	}

@@ -106,6 +106,7 @@ func (s *service) receiveGroups(ctx context.Context, conn *rpc.FramedConn, heard
 			return fmt.Errorf("receiving a group of taps: %w", err)
 		}
 		heard.mark()
+		s.gatewayHeard.mark()
 		if len(request.GetRequests()) == 0 {
 			continue
 		}

@@ -34,6 +34,8 @@ type Config struct {
 	Forward               bool
 	ElectionTicks         int // at least two heartbeats
 	SnapshotAfterBytes    int64
+	ProgressSlack         uint64 // by how much a peer's Condition.Progress may be greater, and not count as ahead
+	Stalled               string // what it means that Condition.Progress stands still while a peer is ahead
 	Log                   *slog.Logger
 }
 
@@ -71,7 +73,9 @@ type Status struct {
 	// term, and therefore everything that earlier leaders committed.
 	Leading bool
 	// Recovering says why the restart rule holds this member back. It is empty if it does not.
-	Recovering         string
+	Recovering string
+	// Unable says why this member could not do a leader's job, once that has lasted a while. It is empty if it could.
+	Unable             string
 	Committed, Applied uint64
 	Members            []wire.Member // sorted by ID; shared, so not to be modified
 }
@@ -94,6 +98,7 @@ type Core struct {
 	recovery  *recovery.Rule
 	election  election
 	health    leaderHealth
+	ability   ability
 	disk      disk
 	machine   machine
 	proposals proposals
@@ -148,6 +153,7 @@ func (c *Core) Status() Status {
 		Term:       c.hard.Term,
 		Leading:    c.leading(),
 		Recovering: c.recovery.Reason(),
+		Unable:     c.ability.fault,
 		Committed:  c.hard.Commit,
 		Applied:    c.machine.applied.Index,
 		Members:    c.Membership().Members,
@@ -176,6 +182,7 @@ func (c *Core) Tick() {
 		return
 	}
 	c.tickLeaderHealth()
+	c.tickAbility()
 	c.tickReads()
 	if c.now%uint64(c.config.ElectionTicks) == 0 {
 		c.expireProposals()

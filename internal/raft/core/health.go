@@ -1,9 +1,6 @@
 package core
 
 import (
-	"cmp"
-	"slices"
-
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
@@ -26,10 +23,33 @@ const (
 // its heartbeats go out on time. The measure is not speed, which no constant would
 // suit, but whether the others have committed what the leader has not yet caught up with.
 type leaderHealth struct {
-	recentCommit  uint64 // the commit index one heartbeat ago
-	laggingTicks  int    // ticks spent behind recentCommit, less those spent level with it
-	transfers     int
-	transferredAt uint64
+	recentCommit uint64 // the commit index one heartbeat ago
+	laggingTicks int    // ticks spent behind recentCommit, less those spent level with it
+	transfers    backoff
+}
+
+// backoff counts a member's recent transfers.
+type backoff struct {
+	count int
+	at    uint64
+}
+
+func (b *backoff) recent(c *Core) int {
+	if c.now-b.at > backoffResetTimeouts*uint64(c.config.ElectionTicks) {
+		return 0
+	}
+	return b.count
+}
+
+// tolerance returns the ticks of an election timeout, doubled for each recent transfer.
+func (b *backoff) tolerance(c *Core) int {
+	return c.config.ElectionTicks << min(b.recent(c), maxBackoffShift)
+}
+
+func (c *Core) giveWay(target wire.ID, why string, transfers *backoff) {
+	c.config.Log.Warn("transferring leadership", "to", target, "why", why)
+	*transfers = backoff{count: transfers.recent(c) + 1, at: c.now}
+	c.TransferLeadership(target)
 }
 
 func (c *Core) tickLeaderHealth() {
@@ -37,10 +57,7 @@ func (c *Core) tickLeaderHealth() {
 	if c.now%TicksPerHeartbeat != 0 {
 		return
 	}
-	if c.now-h.transferredAt > backoffResetTimeouts*uint64(c.config.ElectionTicks) {
-		h.transfers = 0
-	}
-	tolerance := c.config.ElectionTicks << min(h.transfers, maxBackoffShift)
+	tolerance := h.transfers.tolerance(c)
 	why := c.whyLagging()
 	quiet := h.recentCommit == c.hard.Commit
 	h.recentCommit = c.hard.Commit
@@ -60,16 +77,13 @@ func (c *Core) tickLeaderHealth() {
 		return
 	}
 	if target := c.transferTarget(); target != 0 {
-		c.config.Log.Warn("transferring leadership", "to", target, "why", why)
 		h.laggingTicks = 0
-		h.transfers = h.transfers + 1
-		h.transferredAt = c.now
-		c.TransferLeadership(target)
+		c.giveWay(target, why, &h.transfers)
 	}
 }
 
 // whyLagging says how this member trails recentCommit, if it does. A machine that is slow in
-// mid-term does not count: the same commands make every other machine slow too.
+// mid-term does not count: the same commands make every other machine slow too. One that is stuck is left to [ability].
 func (c *Core) whyLagging() string {
 	switch {
 	case c.disk.durable.Index < c.health.recentCommit:
@@ -81,18 +95,19 @@ func (c *Core) whyLagging() string {
 }
 
 // transferTarget returns the next member in the circle of IDs that is better placed to lead, or 0:
-// its disk holds all that is committed, and it has nothing left to replay.
+// its disk holds all that is committed, and it has nothing left to replay. One that would have to
+// give the lead back does not count.
 func (c *Core) transferTarget() wire.ID {
 	var able []wire.ID
 	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if wire.ID(id) != c.config.ID && progress.Match >= c.hard.Commit && c.hasReplayed(wire.ID(id)) {
+		if wire.ID(id) != c.config.ID && progress.Match >= c.hard.Commit && c.hasReplayed(wire.ID(id)) && c.wouldKeepLead(c.peer(wire.ID(id))) {
 			able = append(able, wire.ID(id))
 		}
 	})
 	if len(able) == 0 {
 		return 0
 	}
-	return slices.MinFunc(able, func(a, b wire.ID) int { return cmp.Compare(a-c.config.ID, b-c.config.ID) }) // lower IDs wrap round
+	return c.nextInCircle(able)
 }
 
 // hasReplayed reports whether a peer's machine has come into this term, and is no further back than ours.

@@ -31,12 +31,13 @@ type peers struct {
 }
 
 type peer struct {
-	incarnation  uint64 // 0 until it has spoken
-	sessionNonce uint64 // ours, for it to echo
-	nonceToEcho  uint64 // its own, for us to echo
-	forwarded    uint64 // the number of the last proposal that it forwarded
-	heard        uint64 // the tick of its last message
-	applied      uint64 // how far it last said that its machine had got; only the choice of a transfer target rests on it
+	incarnation  uint64       // 0 until it has spoken
+	sessionNonce uint64       // ours, for it to echo
+	nonceToEcho  uint64       // its own, for us to echo
+	forwarded    uint64       // the number of the last proposal that it forwarded
+	heard        uint64       // the tick of its last message
+	applied      uint64       // how far it last said that its machine had got; only the choice of a transfer target rests on it
+	ability      wire.Ability // likewise
 
 	withheld *wire.Message // the last heartbeat for this incarnation of it, if that was not sent
 }

@@ -75,6 +75,7 @@ func (c *Core) receiveRaft(m *wire.Message) {
 		Context:    []byte(fields.Context),
 	}
 	c.peer(m.From).applied = m.Number
+	c.peer(m.From).ability = m.Ability
 	var offered offer
 	switch {
 	case m.Kind == wire.KindSnapshot:
@@ -147,7 +148,7 @@ func (c *Core) sendRaft(m *raftpb.Message) {
 	if to == placeholderVoter {
 		return
 	}
-	converted := &wire.Message{Number: c.machine.applied.Index, Raft: wire.Raft{
+	converted := &wire.Message{Number: c.machine.applied.Index, Ability: c.reportAbility(), Raft: wire.Raft{
 		Type:    uint8(m.GetType()),
 		Term:    m.GetTerm(),
 		LogTerm: m.GetLogTerm(),

@@ -40,6 +40,7 @@ type Message struct {
 
 	Number   uint64
 	Raft     Raft
+	Ability  Ability // of the sender of a KindRaft or a KindSnapshot
 	Entries  []Entry
 	Snapshot Snapshot
 	Report   Report
@@ -51,6 +52,13 @@ type Raft struct {
 	Term, LogTerm, Index, Commit, Hint uint64
 	Reject                             bool
 	Context                            string
+}
+
+// Ability says how well a member could do a leader's job.
+type Ability struct {
+	Progress uint64 // with its work outside the log
+	Unable   bool
+	Reached  bool // by some client
 }
 
 // Report answers the poll of a member that has just started.
@@ -69,6 +77,8 @@ func WriteMessage(w io.Writer, m *Message) error {
 	header = appendNumbers(header, m.Incarnation, m.SessionNonce, m.EchoedNonce, m.Number, uint64(len(m.Entries)),
 		m.Raft.Term, m.Raft.LogTerm, m.Raft.Index, m.Raft.Commit, m.Raft.Hint)
 	header = appendName(appendBool(header, m.Raft.Reject), m.Raft.Context)
+	header = appendNumbers(header, m.Ability.Progress)
+	header = appendBool(appendBool(header, m.Ability.Unable), m.Ability.Reached)
 	switch m.Kind {
 	case KindSnapshot:
 		header = AppendSnapshot(header, m.Snapshot)
@@ -130,6 +140,7 @@ func decodeHeader(header []byte) (m *Message, entries uint64, err error) {
 	m.Raft.Hint = d.number()
 	m.Raft.Reject = d.Bool()
 	m.Raft.Context = d.name()
+	m.Ability = Ability{Progress: d.number(), Unable: d.Bool(), Reached: d.Bool()}
 	d.Require(m.Kind < kindCount && entries <= MaxMessageEntries)
 	switch m.Kind {
 	case KindSnapshot:

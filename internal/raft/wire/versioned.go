@@ -12,9 +12,13 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/raft/wire/wirepb"
 )
 
-// FormatVersion begins every connection, directory and snapshot. It covers the flat
+// FormatVersion begins every directory and snapshot. It covers the flat
 // encodings that follow, so a change to any of them must raise it.
 const FormatVersion = 2
+
+// PeerVersion begins every connection. It rises with FormatVersion, and by itself when only
+// the messages change, so that such a release can still read its directory.
+const PeerVersion = 3
 
 // ErrVersion means that data is in a format that this release does not read.
 var ErrVersion = errors.New("written by a release with another format")
@@ -29,7 +33,7 @@ type Hello struct {
 // WriteHello writes hello as one frame.
 func WriteHello(w io.Writer, hello Hello) error {
 	return writeVersioned(w, &wirepb.Hello{
-		Version: FormatVersion,
+		Version: PeerVersion,
 		Group:   []byte(hello.Group),
 		From:    memberToProto(hello.From),
 		To:      uint64(hello.To),
@@ -39,7 +43,7 @@ func WriteHello(w io.Writer, hello Hello) error {
 // ReadHello is the inverse of WriteHello.
 func ReadHello(r io.Reader) (Hello, error) {
 	var message wirepb.Hello
-	if err := readVersioned(r, &message); err != nil {
+	if err := readVersioned(r, &message, PeerVersion); err != nil {
 		return Hello{}, err
 	}
 	from, valid := memberFromProto(message.From)
@@ -70,7 +74,7 @@ func WriteIdentity(w io.Writer, identity Identity) error {
 // ReadIdentity is the inverse of WriteIdentity.
 func ReadIdentity(r io.Reader) (Identity, error) {
 	var message wirepb.Identity
-	if err := readVersioned(r, &message); err != nil {
+	if err := readVersioned(r, &message, FormatVersion); err != nil {
 		return Identity{}, err
 	}
 	return Identity{Group: string(message.Group), Member: ID(message.Member)}, nil
@@ -93,7 +97,7 @@ func WriteSnapshotHead(w io.Writer, snapshot Snapshot) error {
 // ReadSnapshotHead is the inverse of WriteSnapshotHead.
 func ReadSnapshotHead(r io.Reader) (Snapshot, error) {
 	var head wirepb.SnapshotHead
-	if err := readVersioned(r, &head); err != nil {
+	if err := readVersioned(r, &head, FormatVersion); err != nil {
 		return Snapshot{}, err
 	}
 	membership, valid := membershipFromProto(head.Membership)
@@ -109,12 +113,12 @@ func writeVersioned(w io.Writer, message proto.Message) error {
 
 // readVersioned reads one frame into message. The frame's checksum has ruled out damage,
 // so whatever does not parse is another format, such as the first, which was not protobuf.
-func readVersioned(r io.Reader, message proto.Message) error {
+func readVersioned(r io.Reader, message proto.Message, version uint32) error {
 	frame, err := ReadFrame(r, maxHeaderBytes)
 	if err != nil {
 		return err
 	}
-	if err := versioned.Unmarshal(frame, message, FormatVersion); err != nil {
+	if err := versioned.Unmarshal(frame, message, version); err != nil {
 		return fmt.Errorf("%w: %w", ErrVersion, err)
 	}
 	return nil

@@ -28,7 +28,8 @@ func TestAnotherFormatIsRefusedAsSuch(t *testing.T) {
 		"the first format's hello":    []byte("\x0ekestrel peer 1\x01g"),
 		"the first format's identity": []byte(`member 1 of "g", format 1`),
 		"the first format's head":     AppendSnapshot(nil, snapshot),
-		"a later version":             marshal(t, &wirepb.Identity{Version: FormatVersion + 1}),
+		"a later version":             marshal(t, &wirepb.Identity{Version: max(FormatVersion, PeerVersion) + 1}),
+		"a hello's unknown field":     append(marshal(t, &wirepb.Identity{Version: PeerVersion}), field15...),
 		"an unknown field":            append(marshal(t, &wirepb.Identity{Version: FormatVersion}), field15...),
 	} {
 		_, hello := ReadHello(framed(body))
@@ -39,6 +40,13 @@ func TestAnotherFormatIsRefusedAsSuch(t *testing.T) {
 				t.Errorf("%s: got %v", name, err)
 			}
 		}
+	}
+}
+
+func TestAPeerWhoseMessagesLackItsAbilityIsRefused(t *testing.T) {
+	old := marshal(t, &wirepb.Hello{Version: 2, From: &wirepb.Member{Id: 1}, To: 2})
+	if _, err := ReadHello(framed(old)); !errors.Is(err, ErrVersion) {
+		t.Fatalf("got %v", err)
 	}
 }
 

@@ -15,6 +15,8 @@ var (
 			{Position: Position{4, 7}, Kind: EntryCommand, Proposal: ProposalID{8, 9}, Size: 3, Data: []byte("pay")},
 			MembershipEntry(members),
 		}},
+		{Kind: KindRaft, Ability: Ability{Progress: 9, Unable: true}},
+		{Kind: KindRaft, Ability: Ability{Reached: true}},
 		{Kind: KindSnapshot, Snapshot: snapshot},
 		{Kind: KindAnswer, Number: 5, Report: Report{Term: 3, Log: Position{2, 9}, Durable: Position{1, 7}, Current: members}},
 	}

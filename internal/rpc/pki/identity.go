@@ -22,6 +22,7 @@ type Identity struct {
 	certificate *tls.Certificate
 	authority   *x509.CertPool
 	revoked     []string
+	chain       []*x509.Certificate // from its own to the authority's
 }
 
 // LoadIdentity reads a node's certificate, and checks that others will take it
@@ -32,13 +33,28 @@ func LoadIdentity(path string, name Name, authority *x509.CertPool, revoked []st
 	if err != nil {
 		return nil, err
 	}
-	if _, err := certificate.Leaf.Verify(x509.VerifyOptions{Roots: authority}); err != nil {
+	chains, err := certificate.Leaf.Verify(x509.VerifyOptions{Roots: authority})
+	if err != nil {
 		return nil, protocol.BadKey.With("%s: %v; `kestrel certify %v` issues a new one", path, err, name)
 	}
 	if subject := certificate.Leaf.Subject.CommonName; subject != name.String() {
 		return nil, protocol.BadKey.With("%s belongs to %s, and this is %v", path, subject, name)
 	}
-	return &Identity{Name: name, certificate: certificate, authority: authority, revoked: revoked}, nil
+	return &Identity{Name: name, certificate: certificate, authority: authority, revoked: revoked, chain: chains[0]}, nil
+}
+
+// Fault says why the certificate is no good at a time, or is empty if it is. Connections
+// outlive a certificate, so nothing else would tell a node that it can make no new one.
+func (id *Identity) Fault(now time.Time) string {
+	for _, certificate := range id.chain {
+		switch {
+		case now.After(certificate.NotAfter):
+			return "its certificate has expired, or its date is wrong"
+		case now.Before(certificate.NotBefore):
+			return "its date is wrong: it is before its certificate was issued"
+		}
+	}
+	return ""
 }
 
 // Expires returns when others will stop accepting the certificate.

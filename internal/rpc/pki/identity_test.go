@@ -4,8 +4,12 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"encoding/pem"
 	"net"
+	"os"
+	"path/filepath"
 	"testing"
+	"time"
 )
 
 func must[T any](value T, err error) T {
@@ -90,5 +94,22 @@ func TestACallerCannotChooseACostlyHandshake(t *testing.T) {
 	_, err := handshake(server, &tls.Config{InsecureSkipVerify: true, MaxVersion: tls.VersionTLS12})
 	if err == nil {
 		t.Error("TLS 1.2 was accepted")
+	}
+}
+
+func TestAnIdentityKnowsWhenItsCertificateIsNoGood(t *testing.T) {
+	made := identityUnder(must(NewAuthority("root")))
+	path := filepath.Join(t.TempDir(), "node.pem")
+	encoded := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: made.certificate.Certificate[0]})
+	key := pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must(x509.MarshalPKCS8PrivateKey(made.certificate.PrivateKey))})
+	if err := os.WriteFile(path, append(encoded, key...), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	identity := must(LoadIdentity(path, made.Name, made.authority, nil))
+	now := time.Now()
+	for at, good := range map[time.Time]bool{now: true, now.Add(-40 * day): false, identity.Expires().Add(time.Second): false} {
+		if fault := identity.Fault(at); (fault == "") != good {
+			t.Errorf("at %v its fault is %q", at, fault)
+		}
 	}
 }

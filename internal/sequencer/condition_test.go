@@ -1,0 +1,41 @@
+package sequencer
+
+import (
+	"testing"
+
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+func TestAReplicaThatHearsHeadersAndCannotReadTheQueueMakesNoProgress(t *testing.T) {
+	w := newWorld(t)
+	w.run(100)
+	w.round()
+	sound := w.batcher.condition()
+	if sound.Obstacle != "" || sound.Progress != uint64(w.tip().Height) {
+		t.Fatalf("at height %d a sound replica is in the condition %+v", w.tip().Height, sound)
+	}
+	w.unreadable = true
+	w.run(20)
+	if now := w.batcher.condition(); now != sound {
+		t.Fatalf("its condition went from %+v to %+v", sound, now)
+	}
+}
+
+func TestOnlyAPostThatTheInboxHasNotJudgedIsOverdue(t *testing.T) {
+	for outcome, overdue := range map[error]bool{
+		nil: false, protocol.WrongParent: false, protocol.SkipsOverdue: false, protocol.BehindFallback: false,
+		protocol.Unavailable: true, protocol.OutcomeUnknown: true, protocol.Forbidden: true, protocol.TooLarge: true,
+	} {
+		var posts pendingPost
+		for height := range unansweredBlocks {
+			posts.sending(new(protocol.Tx), height)
+			posts.ended(outcome)
+			if posts.overdue(height) != nil {
+				t.Fatalf("%v: it is overdue after %d blocks", outcome, height)
+			}
+		}
+		if got := posts.overdue(unansweredBlocks) != nil; got != overdue {
+			t.Errorf("%v: overdue is %v", outcome, got)
+		}
+	}
+}
