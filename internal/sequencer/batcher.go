@@ -36,6 +36,8 @@ type batcher struct {
 	inbox   protocol.BatchRef // where it moved to
 	misses  int               // rebases since then
 	rebased bool              // no Step has followed the last one yet
+
+	checkpointAt protocol.Height // before which an unfinished rebase asks for no other checkpoint
 }
 
 func (b *batcher) run(ctx context.Context) error {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/internal/rules/chain"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
 	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -27,7 +28,6 @@ func (b *meteredBase) Block(ctx context.Context, height protocol.Height) (*proto
 // P8. A reorg mines a batch that the sequencer had abandoned, and then the operator is away for long. A round
 // gets roundTime, which at 5 ms for a block is 24,000 of them. Here it gets 2,000, and the outage is as much shorter.
 func TestADivergedSequencerComesBackFromAnOutageOfAnyLength(t *testing.T) {
-	knownbug.Open(t, "D8")
 	w := newWorld(t)
 	w.run(100)
 	w.confirm(w.request(pay, alice, bob, 10))
@@ -76,7 +76,6 @@ func (b *pinnedBase) CheckpointWithoutQueue(context.Context) ([]byte, error) {
 
 // P8. Anyone can make a base node's checkpoint old, by downloading two slowly (internal/base/leases.go).
 func TestAnOldCheckpointDoesNotKeepTheSequencerFromComingBack(t *testing.T) {
-	knownbug.Open(t, "D8")
 	w := newWorld(t)
 	w.limits.CheckpointAfter = 100
 	w.restart(nil)
@@ -119,5 +118,37 @@ func TestACertainDropThatWasForcedLaterIsNotReportedAsDropped(t *testing.T) {
 	// A gateway asks a follower about a drop for nonce_used, and passes any other on.
 	if status, _ := w.batcher.machine.Confirmation(id); status.Dropped != "" && status.Dropped != protocol.NonceUsed {
 		t.Fatalf("the payment is final, and its status is %+v", status)
+	}
+}
+
+// P8. The checkpoint that a base node is stuck with may be from before the sequencer's last batch.
+func TestACheckpointFromBeforeTheLastBatchDoesNotKeepTheSequencerFromComingBack(t *testing.T) {
+	w := newWorld(t)
+	w.limits.CheckpointAfter = 100
+	w.restart(nil)
+	w.run(100)
+	pinned, err := w.CheckpointWithoutQueue(t.Context())
+	w.must(err)
+	w.run(10)
+	w.force(600)
+	w.mine(int(protocol.MinDeadline) + untilFinal)
+
+	w.batcher.base = &pinnedBase{world: w, checkpoint: pinned}
+	w.round()
+	later := w.confirm(w.request(pay, alice, bob, 1))
+	w.must(w.offer(w.request(pay, alice, bob, 1)))
+	w.run(untilFinal)
+	w.wantFinal(later)
+}
+
+// A new leader that lags may hear a reorg's blocks one by one, and take one in the middle for the tip.
+func TestABlockInTheMiddleOfAReorgCausesNoRebase(t *testing.T) {
+	w := newWorld(t)
+	w.run(100)
+	w.reorg(chain.Reorg{Depth: 20, Orphans: chain.Drop})
+	middle := w.block(w.tip().Height - 15).Header
+	view := w.batcher.view()
+	if status := view.SyncStatus(&w.genesis.Params, &middle); status != ordering.Ahead {
+		t.Fatalf("by block %d of fork %d the sequencer is %v", middle.Height, middle.Fork, status)
 	}
 }

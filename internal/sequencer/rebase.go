@@ -30,7 +30,10 @@ var errMoved = errors.New("the base chain moved while it was being read")
 // is small, and whoever leads next can carry on after any of them.
 func (b *batcher) rebase(ctx context.Context, view *ordering.View, why ordering.SyncStatus, tip *protocol.Header) error {
 	// An unfinished rebase begins again only if a checkpoint has become the quicker way.
-	if why != ordering.Unfinished || (tip.Settled.Clock > view.Clock && b.backlogIsLong(view, tip)) {
+	mayBeQuicker := func() bool {
+		return tip.Height >= b.checkpointAt && tip.Settled.Clock > view.Clock && b.backlogIsLong(view, tip)
+	}
+	if why != ordering.Unfinished || mayBeQuicker() {
 		err := b.rewind(ctx, view, why, tip)
 		if err != nil {
 			return fmt.Errorf("going back to the posted order: %w", err)
@@ -78,10 +81,19 @@ func (b *batcher) rewind(ctx context.Context, view *ordering.View, why ordering.
 	from := rewind.Keep
 	var checkpoint []byte
 	if rewind.ToCheckpoint {
-		var err error
-		checkpoint, from, err = b.fetchCheckpoint(ctx, rewind.Keep)
+		encoded, fetched, err := b.fetchCheckpoint(ctx)
 		if err != nil {
 			return err
+		}
+		// A base node's checkpoint may be hours old, and stay so. The rebase then goes on without it.
+		b.checkpointAt = tip.Height + b.params.Depths.Finality
+		rewind.ToCheckpoint = fetched.Batch.Number >= rewind.Keep.Number
+		if why == ordering.Unfinished && (!rewind.ToCheckpoint || fetched.State.Clock() <= view.Clock) {
+			return nil
+		}
+		if rewind.ToCheckpoint {
+			checkpoint = encoded
+			from = fetched.Batch
 		}
 	}
 	adopt, err := b.postedAfter(ctx, from, tip)
@@ -114,21 +126,17 @@ func (b *batcher) rewind(ctx context.Context, view *ordering.View, why ordering.
 	return nil
 }
 
-// fetchCheckpoint returns a checkpoint that includes the batch to keep, and its latest batch.
-func (b *batcher) fetchCheckpoint(ctx context.Context, keep protocol.BatchRef) ([]byte, protocol.BatchRef, error) {
-	encoded, err := b.base.CheckpointWithoutQueue(ctx)
+// fetchCheckpoint returns a base node's checkpoint, encoded and decoded.
+func (b *batcher) fetchCheckpoint(ctx context.Context) (encoded []byte, checkpoint settlement.Checkpoint, err error) {
+	encoded, err = b.base.CheckpointWithoutQueue(ctx)
 	if err != nil {
-		return nil, protocol.BatchRef{}, fmt.Errorf("fetching a checkpoint: %w", err)
+		return nil, checkpoint, fmt.Errorf("fetching a checkpoint: %w", err)
 	}
-	var checkpoint settlement.Checkpoint
 	err = codec.Decode(encoded, func(r *codec.Reader) { checkpoint = settlement.ReadCheckpoint(r, b.Genesis) })
 	if err != nil {
-		return nil, protocol.BatchRef{}, fmt.Errorf("decoding a checkpoint: %w", err)
+		return nil, checkpoint, fmt.Errorf("decoding a checkpoint: %w", err)
 	}
-	if checkpoint.Batch.Number < keep.Number {
-		return nil, protocol.BatchRef{}, errMoved
-	}
-	return encoded, checkpoint.Batch, nil
+	return encoded, checkpoint, nil
 }
 
 // postedAfter returns the batches that follow one in the inbox, oldest first.
@@ -139,10 +147,11 @@ func (b *batcher) postedAfter(ctx context.Context, from protocol.BatchRef, tip *
 	var posted []*protocol.Tx
 	next := tip.Inbox.Batch
 	for height := tip.Height; next != from; height-- {
-		batches, err := b.batchesIn(ctx, height)
+		batches, at, err := b.newestBatches(ctx, height)
 		if err != nil {
 			return nil, err
 		}
+		height = at
 		for _, batch := range slices.Backward(batches) {
 			if next == from {
 				break
@@ -222,23 +231,14 @@ func (b *batcher) lastShared(ctx context.Context, view *ordering.View, tip *prot
 	if len(view.Unfinalized) == 0 {
 		return view.Final, nil
 	}
-	// Bisect for the block that holds the batch with our highest number, or the tip.
 	highest := view.Final.Number + uint64(len(view.Unfinalized))
-	low := protocol.Height(0)
-	high := tip.Height
-	for low < high {
-		middle, err := b.base.Header(ctx, (low+high)/2)
-		if err != nil {
-			return protocol.BatchRef{}, fmt.Errorf("fetching header %d: %w", (low+high)/2, err)
-		}
-		if middle.Inbox.Batch.Number >= highest {
-			high = middle.Height
-		} else {
-			low = middle.Height + 1
-		}
+	height, err := b.blockOfBatch(ctx, min(highest, tip.Inbox.Batch.Number), tip.Height)
+	if err != nil {
+		return protocol.BatchRef{}, err
 	}
-	for height := high; ; height-- {
-		batches, err := b.batchesIn(ctx, height)
+	for ; ; height-- {
+		var batches []*protocol.Tx
+		batches, height, err = b.newestBatches(ctx, height)
 		if err != nil {
 			return protocol.BatchRef{}, err
 		}
@@ -253,14 +253,42 @@ func (b *batcher) lastShared(ctx context.Context, view *ordering.View, tip *prot
 	}
 }
 
-// batchesIn returns a block's sequencer batches, for a search that walks down the chain.
-func (b *batcher) batchesIn(ctx context.Context, height protocol.Height) ([]*protocol.Tx, error) {
-	if height == 0 {
-		return nil, errMoved // it passed what it was looking for
+// blockOfBatch returns the height of the block that holds the batch of a number, which is no higher than top.
+// It strides down from there before it bisects, since a base node may lack its oldest blocks.
+func (b *batcher) blockOfBatch(ctx context.Context, number uint64, top protocol.Height) (protocol.Height, error) {
+	low := protocol.Height(0)
+	high := top
+	for stride := protocol.Height(1); low < high; stride = min(2*stride, top) {
+		height := max((low+high)/2, high.Minus(stride))
+		header, err := b.base.Header(ctx, height)
+		if err != nil {
+			return 0, fmt.Errorf("fetching header %d: %w", height, err)
+		}
+		if header.Inbox.Batch.Number >= number {
+			high = height
+		} else {
+			low = height + 1
+		}
 	}
-	block, err := b.base.Block(ctx, height)
-	if err != nil {
-		return nil, fmt.Errorf("fetching block %d: %w", height, err)
+	return high, nil
+}
+
+// newestBatches returns the sequencer batches of the newest block up to a height that has any, and that block's
+// height. It is for a search that walks down the chain, and so does not read an outage's blocks, however many there are.
+func (b *batcher) newestBatches(ctx context.Context, top protocol.Height) ([]*protocol.Tx, protocol.Height, error) {
+	for height := top; height > 0; {
+		block, err := b.base.Block(ctx, height)
+		if err != nil {
+			return nil, 0, fmt.Errorf("fetching block %d: %w", height, err)
+		}
+		batches := slices.DeleteFunc(block.Txs, func(tx *protocol.Tx) bool { return tx.Batch == nil })
+		if len(batches) > 0 {
+			return batches, height, nil
+		}
+		height, err = b.blockOfBatch(ctx, block.Inbox.Batch.Number, height-1)
+		if err != nil {
+			return nil, 0, err
+		}
 	}
-	return slices.DeleteFunc(block.Txs, func(tx *protocol.Tx) bool { return tx.Batch == nil }), nil
+	return nil, 0, errMoved // it passed what it was looking for
 }

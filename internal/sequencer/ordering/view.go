@@ -112,7 +112,8 @@ func (s SyncStatus) String() string {
 
 // SyncStatus compares the unfinalized batches with a tip. Stale and Diverged call for a Rewind.
 func (v *View) SyncStatus(params *protocol.Params, tip *protocol.Header) SyncStatus {
-	if TipOf(tip).Before(v.Seen) {
+	// No reorg shortens the chain, so a lower block of a later fork was never a tip.
+	if TipOf(tip).Before(v.Seen) || tip.Height < v.Seen.Height {
 		return Ahead
 	}
 	if !v.Holds(tip.Inbox.Batch) {
