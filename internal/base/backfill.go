@@ -1,8 +1,11 @@
 package base
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"iter"
+	"sync"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
@@ -13,6 +16,9 @@ const (
 	fetchTimeout = 30 * time.Second
 	// scanPause keeps a block that nobody has from costing a scan for every read of it.
 	scanPause = time.Second
+	// So many old blocks share a round trip and a sync, or so many bytes of them.
+	maxBackfillBlocks = 128
+	maxBackfillBytes  = 32 << 20
 )
 
 // Peers are the other base nodes. *client.Base provides it.
@@ -25,6 +31,16 @@ type Peers interface {
 type backfiller struct {
 	*machine
 	peers Peers
+	// preview finds the sizes of blocks, and the small blocks themselves. Without it, as
+	// in a simulation, blocks are fetched one at a time.
+	preview func(context.Context, []oldBlock)
+}
+
+// oldBlock is a block that the archive lacks.
+type oldBlock struct {
+	height protocol.Height
+	size   int             // of its encoding, or 0 if that is not known
+	block  *protocol.Block // nil until it has come
 }
 
 func (b *backfiller) run(ctx context.Context) error {
@@ -60,25 +76,44 @@ func (b *backfiller) backfill(ctx context.Context) (filled, left int, err error)
 	if missing == 0 {
 		return 0, 0, nil
 	}
-	for height := range b.history.archive.Holes(fixed.fixed.Height) {
+	for run := range b.runs(fixed) {
 		if ctx.Err() != nil {
 			break
 		}
 		b.noteMissing(missing - filled)
-		if !b.lacks(fixed, height) {
-			continue
+		stored, err := b.fill(ctx, fixed, run)
+		filled += stored
+		left += len(run) - stored
+		if err != nil {
+			return filled, left, err
 		}
-		block := b.fetch(ctx, fixed, height)
-		if block == nil {
-			left++
-			continue
-		}
-		if err := b.history.archive.Put(block); err != nil {
-			return filled, left, fmt.Errorf("storing block %d: %w", height, err)
-		}
-		filled++
 	}
 	return filled, left, b.history.archive.Sync()
+}
+
+// runs yields the blocks that the archive lacks, from the newest down, in runs of consecutive ones.
+func (b *backfiller) runs(v *view) iter.Seq[[]oldBlock] {
+	return func(yield func([]oldBlock) bool) {
+		var run []oldBlock
+		end := func() bool {
+			ended := run
+			run = nil
+			return len(ended) == 0 || yield(ended)
+		}
+		for height := range b.history.archive.Holes(v.fixed.Height) {
+			if !b.lacks(v, height) {
+				continue
+			}
+			if len(run) > 0 && run[len(run)-1].height != height+1 && !end() {
+				return
+			}
+			run = append(run, oldBlock{height: height})
+			if (len(run) == maxBackfillBlocks || b.preview == nil) && !end() {
+				return
+			}
+		}
+		end()
+	}
 }
 
 func (b *backfiller) noteMissing(blocks int) {
@@ -95,23 +130,79 @@ func (b *backfiller) lacks(v *view, height protocol.Height) bool {
 	return err != nil
 }
 
-// fetch returns a block, or nil if it cannot be had or checked for now.
-func (b *backfiller) fetch(ctx context.Context, v *view, height protocol.Height) *protocol.Block {
+// fill stores a run's blocks, down to the first that cannot be had or checked for now.
+func (b *backfiller) fill(ctx context.Context, v *view, run []oldBlock) (stored int, err error) {
 	want := v.fixed.Hash()
-	if height < v.fixed.Height {
-		child, err := b.history.header(v, height+1)
+	if run[0].height < v.fixed.Height {
+		child, err := b.history.header(v, run[0].height+1)
 		if err != nil {
-			return nil
+			return 0, nil
 		}
 		want = child.Parent
 	}
+	if len(run) > 1 {
+		b.preview(ctx, run)
+	}
+	for stored < len(run) {
+		batch := nextBatch(run[stored:])
+		b.fetchAll(ctx, batch)
+		var linked []*protocol.Block
+		for _, old := range batch {
+			if old.block != nil && old.block.Hash() != want {
+				b.log.Warn("a peer sent the wrong old block", "height", old.height, "hash", old.block.Hash(), "want", want)
+				old.block = b.fetch(ctx, old.height) // it may have been the peer that was asked for previews
+			}
+			if old.block == nil || old.block.Hash() != want {
+				break
+			}
+			linked = append(linked, old.block)
+			want = old.block.Parent
+		}
+		if err := b.history.archive.Put(linked...); err != nil {
+			return stored, fmt.Errorf("storing the blocks from %d down: %w", batch[0].height, err)
+		}
+		stored += len(linked)
+		if len(linked) < len(batch) {
+			break
+		}
+		clear(batch) // which lets go of the blocks
+	}
+	return stored, nil
+}
+
+// nextBatch returns as many blocks as fit in maxBackfillBytes, and at least one. One of unknown size goes alone.
+func nextBatch(run []oldBlock) []oldBlock {
+	size := 0
+	for i, old := range run {
+		size += cmp.Or(old.size, maxBackfillBytes)
+		if i > 0 && size > maxBackfillBytes {
+			return run[:i]
+		}
+	}
+	return run
+}
+
+// fetchAll fetches at once those blocks that did not come whole in their previews.
+func (b *backfiller) fetchAll(ctx context.Context, batch []oldBlock) {
+	var fetches sync.WaitGroup
+	for i := range batch {
+		fetch := func() { batch[i].block = b.fetch(ctx, batch[i].height) }
+		switch {
+		case batch[i].block != nil:
+		case len(batch) == 1: // a simulation has no goroutines
+			fetch()
+		default:
+			fetches.Go(fetch)
+		}
+	}
+	fetches.Wait()
+}
+
+// fetch returns a block that has yet to be checked, or nil if it cannot be had for now.
+func (b *backfiller) fetch(ctx context.Context, height protocol.Height) *protocol.Block {
 	fetching, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	block, err := b.peers.Block(fetching, height)
-	if err == nil && block.Hash() != want {
-		err = fmt.Errorf("a peer sent %v instead of %v", block.Hash(), want)
-		block = nil
-	}
 	if err != nil && ctx.Err() == nil {
 		b.log.Warn("cannot fetch an old block", "height", height, "error", err)
 	}

@@ -46,11 +46,12 @@
 //	verified.go     remembers across restarts which blocks were verified
 //	settler.go      executes the batches, and finds the state roots
 //	history.go      writes fixed blocks to the archive, and reads blocks of any age
+//	peers.go        the calls by which a node copies old blocks and receipts from one peer
 //	backfill.go     fetches from peers the blocks that the archive lacks
 //	scrub.go        reads the archive and the receipts in the background, to find damage
 //	burns.go        keeps the burn log in step with settlement
 //	burnfetcher.go  closes gaps in the burn log
-//	receiptfetcher.go  closes gaps in the receipts; receiptpeers.go is how nodes copy them
+//	receiptfetcher.go  closes gaps in the receipts
 //	indexer.go      indexes old requests, payouts and unpaid burns
 //
 // # Reads

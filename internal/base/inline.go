@@ -108,7 +108,7 @@ func (in *Inline) index() {
 // Backfill fetches from peers what the archive lacks, and returns how much that was and how much is left.
 func (in *Inline) Backfill(ctx context.Context, peers Peers) (filled, left int, err error) {
 	defer in.index()
-	return (&backfiller{in.service.machine, peers}).backfill(ctx)
+	return (&backfiller{machine: in.service.machine, peers: peers}).backfill(ctx)
 }
 
 // Bridge returns the state at the tip, for looking at between commands.

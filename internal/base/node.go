@@ -91,8 +91,8 @@ func run(ctx context.Context, env *node.Env, cfg Config, mine func(*miner, conte
 	}
 	peers := client.NewBase(cfg.Peers, client.WithDial(env.Dial), env.Discover(role))
 	defer peers.Close()
-	receiptPeers := newReceiptPeers(env, cfg)
-	defer receiptPeers.http.CloseIdleConnections()
+	direct := newDirectPeers(env, cfg)
+	defer direct.http.CloseIdleConnections()
 	env.Gauge("kestrel_base_missing_receipts", "Old receipts that this node has yet to check, fetch or make again.",
 		func() float64 { return float64(m.receipts.missing()) })
 	s := newService(m, group, cmp.Or(cfg.shares, newShares(cfg.Workers)))
@@ -107,8 +107,8 @@ func run(ctx context.Context, env *node.Env, cfg Config, mine func(*miner, conte
 		newServer(env, s, cfg.ExitPage).Run,
 		m.indexer.run,
 		(&burnFetcher{machine: m, peers: peers}).run,
-		(&backfiller{machine: m, peers: peers}).run,
-		(&receiptFetcher{machine: m, peers: receiptPeers}).run,
+		(&backfiller{machine: m, peers: peers, preview: direct.preview}).run,
+		(&receiptFetcher{machine: m, peers: direct}).run,
 		m.scrub,
 		m.scrubReceipts,
 		func(ctx context.Context) error { return mine(&miner{machine: m, group: group}, ctx) },

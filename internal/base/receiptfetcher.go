@@ -30,7 +30,7 @@ const (
 // It works on one piece or block at a time, and holds no lock that a new block needs.
 type receiptFetcher struct {
 	*machine
-	peers *receiptPeers
+	peers *directPeers
 
 	peer     int                        // the one to ask first
 	below    map[*receipts.Table]uint64 // how far down a pass had come, when it was cut short

@@ -270,7 +270,7 @@ func TestAPeerSendsAPieceOfItsOwnChainsReceipts(t *testing.T) {
 	n.reach(1)
 	table := n.inside(0).receipts.byPosition
 	n.check(table.Put(0, make([]receipts.Record, 2*recordsPerPiece+1)))
-	peers := &receiptPeers{chain: n.genesis.Chain, http: &http.Client{Transport: rpc.NewTransport(n.dialer(outside))}}
+	peers := &directPeers{chain: n.genesis.Chain, http: &http.Client{Transport: rpc.NewTransport(n.dialer(outside))}}
 	defer peers.http.CloseIdleConnections()
 	if all := must(peers.records(n.ctx, n.apis[0], receiptsFile, receipts.Range{To: 1 << 31}))(t); len(all) == 0 || len(all) > pieceSize {
 		t.Errorf("P10: it sent %d bytes", len(all))

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -14,6 +15,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/base/receipts"
 	"github.com/kestrel-transit/kestrel/internal/node"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -23,8 +25,8 @@ const (
 	getRecordsProcedure = "/kestrel.private.base.PeerService/GetRecords"
 	// recordsPerPiece is how many receipts are read, sent or written at once.
 	recordsPerPiece = pieceSize / receipts.RecordSize
-	// recordsTimeout is how long a peer has to send a piece, before the next is asked.
-	recordsTimeout = 5 * time.Second
+	// pieceTimeout is how long a peer has to send a piece, before the next is asked.
+	pieceTimeout = 5 * time.Second
 )
 
 // getRecords needs no read index: only fixed blocks are executed, so a record is right for ever.
@@ -46,25 +48,27 @@ func (s *service) getRecords(ctx context.Context, request *basepb.GetRecordsRequ
 	return &basepb.GetRecordsResponse{Records: tables[i].Read(receipts.Range{From: first, To: first + count})}, nil
 }
 
-// receiptPeers asks one base node at a time for its receipts. Unlike a block or a burn, a
-// receipt is checked against no root: it is a peer's word, as the snapshot that skipped it was.
-type receiptPeers struct {
+// directPeers asks one base node at a time, and only once, for what it has of the past.
+type directPeers struct {
 	chain     protocol.Hash
 	http      *http.Client
 	addresses func() []string
+
+	previewed int // the peer to ask for previews; only the backfiller touches it
 }
 
-func newReceiptPeers(env *node.Env, cfg Config) *receiptPeers {
-	return &receiptPeers{
+func newDirectPeers(env *node.Env, cfg Config) *directPeers {
+	return &directPeers{
 		chain:     cfg.Genesis.Chain,
 		http:      &http.Client{Transport: rpc.NewTransport(env.Dial)},
 		addresses: func() []string { return slices.Concat(cfg.Peers, env.AddedNodes(role)) },
 	}
 }
 
-// records returns the start of a range as a peer has it, which may be nothing.
-func (p *receiptPeers) records(ctx context.Context, address, table string, wanted receipts.Range) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, recordsTimeout)
+// records returns the start of a range as a peer has it, which may be nothing. Unlike a block or a
+// burn, a receipt is checked against no root: it is a peer's word, as the snapshot that skipped it was.
+func (p *directPeers) records(ctx context.Context, address, table string, wanted receipts.Range) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, pieceTimeout)
 	defer cancel()
 	url := rpc.URL(address) + getRecordsProcedure
 	stub := connect.NewClient[basepb.GetRecordsRequest, basepb.GetRecordsResponse](p.http, url, connect.WithReadMaxBytes(2*pieceSize))
@@ -78,4 +82,32 @@ func (p *receiptPeers) records(ctx context.Context, address, table string, wante
 		return nil, fmt.Errorf("%s sent %d bytes for %d receipts", address, len(records), wanted.Len())
 	}
 	return records, nil
+}
+
+// preview asks a peer for the first pieces of some blocks, all at once. If it lacks any, the next peer is asked next time.
+func (p *directPeers) preview(ctx context.Context, blocks []oldBlock) {
+	addresses := p.addresses()
+	if len(addresses) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, pieceTimeout)
+	defer cancel()
+	stub := kestrelv1.NewBaseServiceClient(p.http, rpc.URL(addresses[p.previewed%len(addresses)]), connect.WithReadMaxBytes(2*pieceSize))
+	var calls sync.WaitGroup
+	for i := range blocks {
+		calls.Go(func() {
+			piece, err := stub.GetBlock(ctx, &kestrelv1.GetBlockRequest{Height: uint64(blocks[i].height)})
+			if err != nil {
+				return
+			}
+			blocks[i].size = int(min(piece.Size, maxBackfillBytes))
+			if uint64(len(piece.Block)) == piece.Size {
+				blocks[i].block, _ = protocol.DecodeBlock(p.chain, piece.Block) // if it is none, it is fetched again
+			}
+		})
+	}
+	calls.Wait()
+	if slices.ContainsFunc(blocks, func(block oldBlock) bool { return block.size == 0 }) {
+		p.previewed++
+	}
 }

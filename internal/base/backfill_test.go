@@ -1,0 +1,139 @@
+package base
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/kestrel-transit/kestrel/internal/rpc"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// countingArchive counts the writes, each of which costs a sync.
+type countingArchive struct {
+	Archive
+	puts, largest int
+}
+
+func (a *countingArchive) Put(blocks ...*protocol.Block) error {
+	a.puts++
+	a.largest = max(a.largest, len(blocks))
+	return a.Archive.Put(blocks...)
+}
+
+// emptied returns a backfiller whose archive lacks every block up to top.
+func emptied(t *testing.T, top protocol.Header) (*backfiller, *countingArchive) {
+	m := machineWith(t, stores{})
+	blocks := &countingArchive{Archive: m.history.archive}
+	m.history.archive = blocks
+	m.view.Store(&view{fixed: top})
+	return &backfiller{machine: m.machine}, blocks
+}
+
+// crowd holds up whoever comes until there are enough of them at once, and nobody after that.
+type crowd struct {
+	waiting atomic.Int64
+	once    sync.Once
+	enough  chan struct{}
+}
+
+func (c *crowd) join(ctx context.Context, size int64) error {
+	defer c.waiting.Add(-1)
+	if c.waiting.Add(1) >= size {
+		c.once.Do(func() { close(c.enough) })
+	}
+	_, err := receive(ctx, c.enough)
+	return err
+}
+
+type roundTripper func(*http.Request) (*http.Response, error)
+
+func (f roundTripper) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }
+
+type peersFunc func(context.Context, protocol.Height) (*protocol.Block, error)
+
+func (f peersFunc) Block(ctx context.Context, height protocol.Height) (*protocol.Block, error) {
+	return f(ctx, height)
+}
+
+func TestOldBlocksShareRoundTripsAndSyncs(t *testing.T) {
+	n := startStill(t, 1, 0)
+	n.mine(n.transfer(1))
+	n.reach(2*maxBackfillBlocks + 10)
+	top := n.fixedNow()
+	expectFilled := func(t *testing.T, b *backfiller, want, wantLeft int) {
+		t.Helper()
+		filled, left, err := b.backfill(n.ctx)
+		if filled != want || left != wantLeft || err != nil {
+			t.Fatalf("it filled %d blocks and left %d, want %d and %d: %v", filled, left, want, wantLeft, err)
+		}
+		for height := top.Height; height > protocol.Height(wantLeft); height-- {
+			if must(b.history.archive.Header(height))(t) != must(n.base.Header(n.ctx, height))(t) {
+				t.Fatalf("it has another block %d", height)
+			}
+		}
+	}
+
+	t.Run("small blocks", func(t *testing.T) {
+		b, blocks := emptied(t, top)
+		transport := rpc.NewTransport(n.dialer(outside))
+		defer transport.CloseIdleConnections()
+		calls := &crowd{enough: make(chan struct{})}
+		distant := roundTripper(func(r *http.Request) (*http.Response, error) {
+			_ = calls.join(r.Context(), maxBackfillBlocks) // if the call has ended, the transport says so
+			return transport.RoundTrip(r)
+		})
+		direct := &directPeers{chain: n.genesis.Chain, http: &http.Client{Transport: distant}, addresses: func() []string { return n.apis }}
+		b.peers = n.base
+		b.preview = direct.preview
+		expectFilled(t, b, int(top.Height), 0)
+		if blocks.largest != maxBackfillBlocks {
+			t.Errorf("%d blocks took %d writes, of at most %d each", top.Height, blocks.puts, blocks.largest)
+		}
+	})
+
+	t.Run("large blocks", func(t *testing.T) {
+		const together = 8
+		b, blocks := emptied(t, top)
+		b.preview = func(_ context.Context, run []oldBlock) {
+			for i := range run {
+				run[i].size = maxBackfillBytes / together
+			}
+		}
+		calls := &crowd{enough: make(chan struct{})}
+		b.peers = peersFunc(func(_ context.Context, height protocol.Height) (*protocol.Block, error) {
+			if err := calls.join(n.ctx, together); err != nil {
+				return nil, err
+			}
+			return n.base.Block(n.ctx, height)
+		})
+		expectFilled(t, b, int(top.Height), 0)
+		if blocks.largest != together {
+			t.Errorf("P10: %d blocks were held at once, and %d fit", blocks.largest, together)
+		}
+	})
+
+	t.Run("a false block", func(t *testing.T) {
+		const forged = 200
+		b, _ := emptied(t, top)
+		lying := func(ctx context.Context, height protocol.Height) (*protocol.Block, error) {
+			block, err := n.base.Block(ctx, height)
+			if err == nil && height == forged {
+				block.TimeMs++
+			}
+			return block, err
+		}
+		b.peers = peersFunc(lying)
+		b.preview = func(ctx context.Context, run []oldBlock) {
+			for i := range run {
+				run[i].size = 1
+				run[i].block, _ = lying(ctx, run[i].height)
+			}
+		}
+		expectFilled(t, b, int(top.Height)-forged, forged)
+		b.peers = n.base // so that only the previews lie
+		expectFilled(t, b, forged, 0)
+	})
+}

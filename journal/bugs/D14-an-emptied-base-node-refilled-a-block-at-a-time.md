@@ -1,0 +1,27 @@
+# D14: An emptied base node refilled one block at a time
+
+## How it showed
+
+An internal review emptied a base node of a chain with 154,000 small blocks. It was ready after 4.5 minutes, on loopback. By arithmetic a year's chain would take
+8 hours so, and over 5 days at a round trip of 30 ms. No document gave such a time, and the target is 2 minutes.
+
+## Cause
+
+The backfiller asked for a block, checked it against its child, and wrote it with a sync, before it asked for the next.
+
+## Fix
+
+It asks one peer for the first pieces of 128 blocks at once. That gives their sizes, and all of each small one. It fetches the larger ones together, as many as fit in 32 MiB.
+It then checks them from the newest down, as before, and writes them with one sync. A block whose size it could not learn goes alone, by the old way.
+The simulation has no goroutines, and still fetches one at a time.
+
+The time still grows with the chain's age, since a ready node has every block. So an old chain does not meet the 2 minutes, and cannot while its archive is more than
+the link carries in that time. The runbook and the page on reliability now say so. The index still waits until the oldest block has come.
+
+## Cost
+
+A refill holds up to 64 MiB of blocks, where it held one block. The first 256 KiB of a larger block are sent twice. No format or protocol changed.
+
+## Tests
+
+`TestOldBlocksShareRoundTripsAndSyncs` requires 128 calls at once and one write for them, the bound on large blocks, and that nothing is stored from a false block down.
