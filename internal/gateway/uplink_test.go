@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 func TestTapsOfAGateThatHungUpGoNoFurther(t *testing.T) {
@@ -68,4 +69,40 @@ func TestALinkRestsOnlyAsLongAsItHelps(t *testing.T) {
 			}
 		}
 	})
+}
+
+// "Try again" promises that the attempt had no effect, which nobody knows of a tap that a sequencer was sent.
+func TestATapThatASequencerWasSentIsNeverToldToTryAgain(t *testing.T) {
+	accepting := func(term uint64) *kestrelv1.OrderResponse {
+		return &kestrelv1.OrderResponse{Term: term, Accepting: true}
+	}
+	for name, then := range map[string]func(u *uplink, first, second *link){
+		"its leader is silent": func(*uplink, *link, *link) {},
+		"its leader is lost": func(u *uplink, first, _ *link) {
+			u.heard(first, &kestrelv1.OrderResponse{})
+		},
+		"the next leader is full": func(u *uplink, _, second *link) {
+			u.heard(second, accepting(2))
+			var request kestrelv1.OrderRequest
+			u.nextGroup(second, &request)
+			full := accepting(2)
+			full.Verdicts = []*kestrelv1.Verdicts{{Group: request.Group, Failure: string(protocol.BacklogFull)}}
+			u.heard(second, full)
+		},
+	} {
+		first := &link{}
+		second := &link{}
+		u := &uplink{links: []*link{first, second}, sent: map[uint64][]*tap{}}
+		u.heard(first, accepting(1))
+		var told []protocol.Code
+		reply := func(_ protocol.Position, err error) { told = append(told, protocol.CodeOf(err)) }
+		u.send([]*tap{{caller: caller{ctx: t.Context()}, arrived: time.Now(), reply: reply}})
+		u.nextGroup(first, new(kestrelv1.OrderRequest))
+
+		then(u, first, second)
+		u.expire(time.Now().Add(holdTime))
+		if len(told) != 1 || told[0] != protocol.OutcomeUnknown {
+			t.Errorf("%s, and it is told %q", name, told)
+		}
+	}
 }
