@@ -175,7 +175,6 @@ func TestARestartedGatewayGetsItsGatesBack(t *testing.T) {
 
 // A gateway refuses a forgery by itself, with no sequencer. That is no sign that it is only overloaded.
 func TestAForgeryDoesNotMakeAnOutageLookLikeAnOverload(t *testing.T) {
-	knownbug.Open(t, "B17")
 	book := tapBook{window: window{size: 1}}
 	now := time.Now()
 	book.add(&tap{deadline: now.Add(time.Hour)})

@@ -48,7 +48,7 @@ type tapBook struct {
 	sent    int
 	window  window
 	pace    pace
-	worked  time.Time // when the gateway last gave a verdict, or said that it was busy
+	worked  time.Time // when the gateway last passed on a verdict, or said that it was busy
 
 	parked  []*tap
 	pauses  backoff
@@ -110,7 +110,7 @@ func (b *tapBook) isPending(t *tap) bool { return b.pending[t.tag] != nil }
 
 // answer records an answer on the current stream, and returns the tap if that was its last.
 func (b *tapBook) answer(tag uint64, err error, now time.Time) *tap {
-	if isVerdict(err) && tag != 0 || protocol.CodeOf(err) == protocol.Busy {
+	if tag != 0 && isSequencersVerdict(err) || protocol.CodeOf(err) == protocol.Busy {
 		b.worked = now
 	}
 	t := b.pending[tag]
@@ -152,6 +152,15 @@ func (b *tapBook) settle(tag uint64, err error, now time.Time) *tap {
 }
 
 func isVerdict(err error) bool { return err == nil || protocol.CodeOf(err).Class() == protocol.Refused }
+
+// isSequencersVerdict leaves out the refusals that a gateway gives by itself, in an outage too.
+func isSequencersVerdict(err error) bool {
+	switch protocol.CodeOf(err) {
+	case protocol.Malformed, protocol.TooLarge, protocol.WrongChain, protocol.WrongKind, protocol.BadSignature:
+		return false
+	}
+	return isVerdict(err)
+}
 
 // retryOne moves the longest parked tap to the outbox, if it is time.
 func (b *tapBook) retryOne(now time.Time) {

@@ -8,14 +8,12 @@ import (
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // A gateway refuses a forgery by itself. That is no sign that the sequencer works, so it
 // must not turn "unavailable" into "busy" for the taps that the gate has kept back.
 func TestAForgeryDoesNotMakeAnOutageLookLikeOverload(t *testing.T) {
-	knownbug.Open(t, "B17")
 	w := newWorld(t, devnet.Config{})
 	w.tap(w.sign(protocol.KindPay, w.alice, w.metro, 1))
 	w.do("kill", "sequencer")

@@ -96,13 +96,15 @@ func (s *service) catchUp(ctx context.Context) error {
 }
 
 func (s *service) describe() *kestrelv1.GetNodeResponse {
-	tip := s.view.Load().tip
+	view := s.view.Load()
+	tip := view.tip
 	status := s.group.Status()
 	response := &kestrelv1.GetNodeResponse{
-		Role:    role,
-		Chain:   s.genesis.Chain.String(),
-		Height:  uint64(tip.Height),
-		Replica: membership.Describe(s.group),
+		Role:     role,
+		Chain:    s.genesis.Chain.String(),
+		Height:   uint64(tip.Height),
+		TipAgeMs: uint64(time.Since(view.minedAt).Milliseconds()),
+		Replica:  membership.Describe(s.group),
 	}
 	switch {
 	case status.Recovering != "":

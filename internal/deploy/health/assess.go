@@ -59,7 +59,7 @@ func (r *Report) outages() (problems []string) {
 	if listed, _ := r.count(deploy.Base); listed > 0 && r.Chain == nil {
 		problems = append(problems, "no base node is serving: nothing becomes final, and nobody can exit")
 	} else if c := r.Chain; c != nil && c.AgeMs/c.BlockTimeMs > int64(c.tolerance()) {
-		problems = append(problems, fmt.Sprintf("the base chain has made no block for %d s, if this machine's clock is right", c.AgeMs/1000))
+		problems = append(problems, fmt.Sprintf("the base chain has made no block for %d s", c.AgeMs/1000))
 	}
 	if listed, serving := r.count(deploy.Gateway); listed > 0 && serving == 0 {
 		problems = append(problems, "no gateway is serving: gates get no confirmations")

@@ -10,7 +10,6 @@ import (
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/lab/scenario"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -37,9 +36,40 @@ func (b *slowClock) GetNode(context.Context, *kestrelv1.GetNodeRequest) (*kestre
 }
 
 func TestALeadersSlowClockIsNoOutage(t *testing.T) {
-	knownbug.Open(t, "B17")
 	node := &slowClock{params: scenario.Genesis().Params, began: time.Now()}
 	node.params.BlockTime = 100 * time.Millisecond
+	report := checkBaseNode(t, node)
+	if report.Health == Failing {
+		t.Errorf("a chain that makes a block every 100 ms is %s: %q", report.Health, report.Problems)
+	}
+}
+
+// stalledAhead made its last block a minute ago, with a wall clock that is an hour ahead.
+type stalledAhead struct{ slowClock }
+
+func (b *stalledAhead) GetChain(context.Context, *kestrelv1.GetChainRequest) (*kestrelv1.GetChainResponse, error) {
+	tip := &protocol.Header{Height: 1, TimeMs: uint64(time.Now().Add(59 * time.Minute).UnixMilli())}
+	return &kestrelv1.GetChainResponse{Chain: b.params.Chain().String(), Params: b.params.Append(nil), Tip: rpc.Header(tip)}, nil
+}
+
+func (b *stalledAhead) GetNode(context.Context, *kestrelv1.GetNodeRequest) (*kestrelv1.GetNodeResponse, error) {
+	return &kestrelv1.GetNodeResponse{Role: deploy.Base, Height: 1, TipAgeMs: 60_000}, nil
+}
+
+func TestALeadersFastClockHidesNoOutage(t *testing.T) {
+	node := &stalledAhead{slowClock{params: scenario.Genesis().Params}}
+	node.params.BlockTime = 100 * time.Millisecond
+	if report := checkBaseNode(t, node); report.Health != Failing {
+		t.Errorf("a chain that has made no block for a minute is %s", report.Health)
+	}
+}
+
+type baseNode interface {
+	kestrelv1.BaseServiceHandler
+	kestrelv1.NodeServiceHandler
+}
+
+func checkBaseNode(t *testing.T, node baseNode) *Report {
 	mux := http.NewServeMux()
 	mux.Handle(kestrelv1.NewBaseServiceHandler(node))
 	mux.Handle(kestrelv1.NewNodeServiceHandler(node))
@@ -59,7 +89,5 @@ func TestALeadersSlowClockIsNoOutage(t *testing.T) {
 	if report.Chain == nil {
 		t.Fatalf("the node was not understood: %+v", report)
 	}
-	if report.Health == Failing {
-		t.Errorf("a chain that makes a block every 100 ms is %s: %q", report.Health, report.Problems)
-	}
+	return report
 }

@@ -11,7 +11,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
@@ -35,7 +34,7 @@ type Chain struct {
 	BlockTimeMs int64               `json:"block_time_ms"`
 	Deadline    protocol.Height     `json:"deadline"`
 	Height      protocol.Height     `json:"height"`
-	AgeMs       int64               `json:"age_ms"` // of the tip, by this machine's clock
+	AgeMs       int64               `json:"age_ms"` // of the tip, as its node has timed it
 	Reorgs      uint64              `json:"reorgs"`
 	Batches     uint64              `json:"batches"`
 	PostingLag  protocol.Height     `json:"posting_lag"`
@@ -144,7 +143,7 @@ func (n *Node) ask(ctx context.Context, chain protocol.Hash, trust client.Option
 	if n.role == deploy.Base && n.Serves() {
 		base := client.NewBase([]string{n.Address}, trust)
 		defer base.Close()
-		n.chain = askChain(ctx, base)
+		n.chain = askChain(ctx, base, int64(said.TipAgeMs))
 	}
 }
 
@@ -161,7 +160,7 @@ func explain(ctx context.Context, err error) (State, string) {
 	return Down, err.Error()
 }
 
-func askChain(ctx context.Context, base *client.Base) *Chain {
+func askChain(ctx context.Context, base *client.Base, ageMs int64) *Chain {
 	params, tip, err := base.Chain(ctx)
 	if err != nil {
 		return nil
@@ -172,6 +171,7 @@ func askChain(ctx context.Context, base *client.Base) *Chain {
 		BlockTimeMs: params.BlockTime.Milliseconds(),
 		Deadline:    params.Deadline,
 		Height:      tip.Height,
+		AgeMs:       ageMs,
 		Reorgs:      tip.Fork,
 		Batches:     tip.Inbox.Batch.Number,
 		PostingLag:  params.PostingLag(&tip),
@@ -183,9 +183,6 @@ func askChain(ctx context.Context, base *client.Base) *Chain {
 		Supply:      settled.Supply,
 		Burned:      settled.Burned,
 		Claimed:     tip.Claimed,
-	}
-	if tip.Height > 0 { // block 0 has no time
-		chain.AgeMs = max(0, time.Now().UnixMilli()-int64(tip.TimeMs))
 	}
 	if chain.Queued > 0 {
 		if oldest, _, err := base.Queue(ctx, tip.Inbox.Clock+1, tip.Height, 1); err == nil && len(oldest) > 0 {

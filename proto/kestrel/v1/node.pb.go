@@ -65,8 +65,10 @@ type GetNodeResponse struct {
 	Height   uint64                 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`                    // of the base chain, as far as this node knows
 	Replica  *Replica               `protobuf:"bytes,5,opt,name=replica,proto3" json:"replica,omitempty"`                   // base nodes and sequencer replicas only
 	// The newest final state that this node has computed itself, if it computes any.
-	FinalHeight   uint64 `protobuf:"varint,6,opt,name=final_height,json=finalHeight,proto3" json:"final_height,omitempty"`
-	StateRoot     string `protobuf:"bytes,7,opt,name=state_root,json=stateRoot,proto3" json:"state_root,omitempty"`
+	FinalHeight uint64 `protobuf:"varint,6,opt,name=final_height,json=finalHeight,proto3" json:"final_height,omitempty"`
+	StateRoot   string `protobuf:"bytes,7,opt,name=state_root,json=stateRoot,proto3" json:"state_root,omitempty"`
+	// A base node's only: how long ago it last saw a block made, or else started. No wall clock has a part in it.
+	TipAgeMs      uint64 `protobuf:"varint,8,opt,name=tip_age_ms,json=tipAgeMs,proto3" json:"tip_age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -148,6 +150,13 @@ func (x *GetNodeResponse) GetStateRoot() string {
 		return x.StateRoot
 	}
 	return ""
+}
+
+func (x *GetNodeResponse) GetTipAgeMs() uint64 {
+	if x != nil {
+		return x.TipAgeMs
+	}
+	return 0
 }
 
 type Replica struct {
@@ -780,7 +789,7 @@ const file_kestrel_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"\x15kestrel/v1/node.proto\x12\n" +
 	"kestrel.v1\"\x10\n" +
-	"\x0eGetNodeRequest\"\xe1\x01\n" +
+	"\x0eGetNodeRequest\"\xff\x01\n" +
 	"\x0fGetNodeResponse\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\tR\x05chain\x12\x1b\n" +
@@ -789,7 +798,9 @@ const file_kestrel_v1_node_proto_rawDesc = "" +
 	"\areplica\x18\x05 \x01(\v2\x13.kestrel.v1.ReplicaR\areplica\x12!\n" +
 	"\ffinal_height\x18\x06 \x01(\x04R\vfinalHeight\x12\x1d\n" +
 	"\n" +
-	"state_root\x18\a \x01(\tR\tstateRoot\"\xc5\x01\n" +
+	"state_root\x18\a \x01(\tR\tstateRoot\x12\x1c\n" +
+	"\n" +
+	"tip_age_ms\x18\b \x01(\x04R\btipAgeMs\"\xc5\x01\n" +
 	"\aReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x12\x12\n" +
