@@ -45,7 +45,6 @@ func TestAPaymentCopiedFromTheQueueOpensNoGate(t *testing.T) {
 
 // The example is "a whole gate", and its input is whatever a phone hands over.
 func TestTheExampleGateOutlivesALongLine(t *testing.T) {
-	knownbug.Open(t, "C14")
 	w := newWorld(t, devnet.Config{}, "base", "sequencer", "gateway")
 	gate := w.startExampleGate(w.buildExampleGate(), w.net.File().Gateways...)
 	gate.wantVerdict("50,000 bytes", bytes.Repeat([]byte{1}, 50_000), "shut: too_large")

@@ -69,7 +69,6 @@ func TestARebuiltSequencerOutlivesOneMachine(t *testing.T) {
 
 // systemd takes an end by SIGHUP for a clean one, so Restart=on-failure leaves the node down.
 func TestANodeOutlivesSIGHUP(t *testing.T) {
-	knownbug.Open(t, "C14")
 	s := newSite(t)
 	for _, name := range []string{"base:0", "sequencer:0", "gateway:0", "follower:0"} {
 		s.signal(syscall.SIGHUP, name)

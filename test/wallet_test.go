@@ -428,7 +428,6 @@ func TestTheWalletPaysFromAnotherDeviceAfterAFalseNonce(t *testing.T) {
 
 // A reader that goes away, as head does, must neither stop an exit nor hide that a payment was made.
 func TestTheWalletOutlivesAClosedPipe(t *testing.T) {
-	knownbug.Open(t, "C14")
 	s := newWorld(t, devnet.Config{}).shell()
 	reader, writer, err := os.Pipe()
 	s.must(err)

@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
 	"strconv"
+	"syscall"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/spf13/cobra"
@@ -68,9 +70,11 @@ func (a *app) roleCommand(role, short string, serve func(context.Context, *nodeS
 	n := &nodeSetup{role: role}
 	command := &cobra.Command{
 		Use: role + " [N]", Short: short, GroupID: groupOperator, Args: cobra.MaximumNArgs(1),
-		Long:    short + ".\nN is its place in the cluster file, from 0. It serves until Ctrl-C or SIGTERM.",
+		Long:    short + ".\nN is its place in the cluster file, from 0. It serves until Ctrl-C or SIGTERM, and ignores SIGHUP.",
 		Example: fmt.Sprintf("  kestrel %s --dir /var/lib/kestrel\n  kestrel %[1]s 0 --cluster /etc/kestrel/cluster.json", role),
 		RunE: func(command *cobra.Command, _ []string) error {
+			// Hooks that renew certificates send it, and a service manager takes an end by it for a clean one.
+			signal.Ignore(syscall.SIGHUP)
 			if n.supervised {
 				devnet.ExitWithSupervisor()
 			}

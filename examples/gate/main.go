@@ -10,6 +10,7 @@ import (
 	"encoding/base64"
 	"flag"
 	"fmt"
+	"io"
 	"log"
 	"os"
 	"slices"
@@ -63,14 +64,27 @@ func main() {
 	defer t.gate.Close()
 	t.chain = must(t.connect())
 
-	phone := bufio.NewScanner(os.Stdin)
-	for phone.Scan() {
-		signed, _ := base64.StdEncoding.DecodeString(phone.Text()) // what is not base64 will not be a request either
+	for phone := bufio.NewReader(os.Stdin); ; {
+		line, err := readLine(phone)
+		if err == io.EOF {
+			return
+		} else if err != nil {
+			log.Fatalf("reading the phone: %v", err)
+		}
+		signed, _ := base64.StdEncoding.DecodeString(line) // what is not base64 will not be a request either
 		fmt.Println(t.decide(signed))
 	}
-	if phone.Err() != nil {
-		log.Fatalf("reading the phone: %v", phone.Err())
+}
+
+// readLine returns as much of a line as fits the reader's buffer, which is far more than
+// any payment, and skips the rest. A phone may hand over anything.
+func readLine(phone *bufio.Reader) (string, error) {
+	start, more, err := phone.ReadLine()
+	line := string(start)
+	for more && err == nil {
+		_, more, err = phone.ReadLine()
 	}
+	return line, err // as it is: the caller compares it with io.EOF
 }
 
 // connect opens the line before the first rider comes, and learns which chain this is.

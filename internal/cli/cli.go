@@ -54,6 +54,8 @@ func Main(run func(ctx context.Context, args []string, stdout, stderr io.Writer)
 	cobra.EnableCommandSorting = false
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second Ctrl-C does not wait for a tidy end
+	// A write to a closed pipe then fails, and does not kill a command that has money on its way.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	os.Exit(run(ctx, os.Args[1:], os.Stdout, os.Stderr))
 }
 

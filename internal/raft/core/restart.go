@@ -41,7 +41,7 @@ func (c *Core) carryOut(actions recovery.Actions) {
 	}
 	if actions.Join {
 		c.hard.Term = max(c.hard.Term, actions.Term) // ours is the higher only after a Leave
-		c.hard.Vote = c.config.ID // spent: an earlier incarnation may have given it to anyone
+		c.hard.Vote = c.config.ID                    // spent: an earlier incarnation may have given it to anyone
 		c.startRaft()
 	}
 	if actions.Poll {
