@@ -88,7 +88,6 @@ func TestTheWalletGetsPastAPausedBaseNode(t *testing.T) {
 }
 
 func TestSweepIsNotUndoneByAReorg(t *testing.T) {
-	knownbug.Open(t, "A6")
 	t.Run("a key with base money only", func(t *testing.T) {
 		s := newWorld(t, roomy(), "base").shell()
 		s.run("key new lost")
@@ -120,7 +119,6 @@ func TestSweepIsNotUndoneByAReorg(t *testing.T) {
 
 // docs/cli.md: a sweep "takes deposits and withdrawals that were on their way".
 func TestSweepTakesAWithdrawalThatIsNotYetFinal(t *testing.T) {
-	knownbug.Open(t, "A6")
 	s := newWorld(t, devnet.Config{}).shell()
 	s.run("exit alice") // some time ago
 	s.run("deposit alice 30 --wait=posted")
@@ -140,7 +138,6 @@ func TestSweepTakesAWithdrawalThatIsNotYetFinal(t *testing.T) {
 
 // With no room for the recipient's account, a claim pays the burn's sender (protocol.md, 10.6).
 func TestTheWalletDoesNotSayThatARecipientWithNoRoomWasPaid(t *testing.T) {
-	knownbug.Open(t, "A6")
 	genesis := testGenesis()
 	genesis.Params.Space.Accounts = uint32(len(genesis.Keys))
 	s := newWorld(t, devnet.Config{Genesis: genesis}).shell()
@@ -150,6 +147,16 @@ func TestTheWalletDoesNotSayThatARecipientWithNoRoomWasPaid(t *testing.T) {
 	if lost := s.moneyOf("alice"); status == 0 && got.Complete && lost != (money{}) {
 		t.Errorf("the sweep was complete, and the lost key has %v; the new one has %v", lost.base, s.moneyOf("next").base)
 	}
+}
+
+func TestAClaimThatPaysTheSenderSaysSo(t *testing.T) {
+	genesis := testGenesis()
+	genesis.Params.Space.Accounts = uint32(len(genesis.Keys))
+	s := newWorld(t, devnet.Config{Genesis: genesis}).shell()
+	s.run("key new next")
+	s.run("withdraw alice 5 --to next --wait=final")
+	s.fails(1, protocol.AccountLimit, "claim next")
+	s.wantBase(s.alice, startBase+5_00)
 }
 
 // The bytes of an orphaned transfer are public, and stay valid for a day.

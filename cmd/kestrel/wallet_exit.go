@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -104,7 +105,7 @@ func (a *app) printExit(result exit.Result) error {
 		}
 	}
 	if result.Complete {
-		text += fmt.Sprintf(" At block %d this key has nothing on the rollup, and %v on the base chain.", result.Height, result.BaseBalance)
+		text += fmt.Sprintf(" At block %d this key had nothing on the rollup, and it now has %v on the base chain.", result.AsOf, result.BaseBalance)
 	}
 	if result.BaseBalance > 0 {
 		defer a.Note("`kestrel transfer` sends base money on, and needs only a base node. `kestrel deposit` puts it back on the rollup.")
@@ -167,6 +168,15 @@ func (r *rider) claim(ctx context.Context, burns wallet.Burns, tier wallet.Tier)
 		}), err)
 		progress.end()
 	}
+	// This has its own time, so that a wait which was cut short still says what was claimed.
+	promptly, cancel = r.promptly(context.WithoutCancel(ctx))
+	defer cancel()
+	if markErr := r.MarkReturned(promptly, payouts); markErr != nil {
+		return protocol.OutcomeUnknown.With("the claim was paid, but no base node says whether to its recipient (%v); see `kestrel balance`", wallet.Cause(markErr))
+	}
+	if slices.ContainsFunc(payouts, func(payout wallet.Payout) bool { return payout.Returned }) {
+		err = cmp.Or(err, protocol.AccountLimit.With("the chain has no room for the recipient's account, so the money went back to the base account of whoever withdrew it"))
+	}
 	printErr := r.printPayouts(payouts)
 	return cmp.Or(err, unreported(printErr, "the claim was paid"))
 }
@@ -176,6 +186,10 @@ func (r *rider) printPayouts(payouts []wallet.Payout) error {
 	var total protocol.Amount
 	name := r.Names()
 	for _, p := range payouts {
+		if p.Returned {
+			lines = append(lines, fmt.Sprintf("returned %v to its sender in block %d (%s): burn %v", p.Amount, p.Height, p.Tier, p.Burn))
+			continue
+		}
 		total += p.Amount
 		lines = append(lines, fmt.Sprintf("claimed %v for %s in block %d (%s): burn %v", p.Amount, name(p.Recipient), p.Height, p.Tier, p.Burn))
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 
+	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/light"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -26,6 +27,8 @@ type Payout struct {
 	Amount    protocol.Amount    `json:"amount"`
 	Height    protocol.Height    `json:"claim_height"`
 	Tier      Tier               `json:"tier"`
+	// Returned says that the chain had no room for the recipient's account, and paid the burn's sender.
+	Returned bool `json:"returned,omitempty"`
 
 	claim []byte
 }
@@ -51,11 +54,7 @@ func (w *Wallet) Prove(ctx context.Context, burns Burns) (claims []protocol.Clai
 	if err != nil {
 		return nil, false, Unanswered("the base chain", err)
 	}
-	for _, burn := range listed {
-		if burn.Paid == 0 {
-			claims = append(claims, burn.Claim)
-		}
-	}
+	claims = unpaidClaims(listed)
 	switch {
 	case len(claims) > 0:
 		return claims, more, nil
@@ -63,6 +62,15 @@ func (w *Wallet) Prove(ctx context.Context, burns Burns) (claims []protocol.Clai
 		return nil, false, protocol.Busy.With("the first %d burns have just been paid; any others can be claimed in %d blocks", len(listed), protocol.MaxReorgDepth)
 	}
 	return nil, false, protocol.NotFound.With("no final burn is waiting to be claimed")
+}
+
+func unpaidClaims(burns []client.FinalBurn) (claims []protocol.Claim) {
+	for _, burn := range burns {
+		if burn.Paid == 0 {
+			claims = append(claims, burn.Claim)
+		}
+	}
+	return claims
 }
 
 // proveRequest finds a request's burn. Its status says where to look, but only the base
@@ -89,7 +97,7 @@ func (w *Wallet) proveRequest(ctx context.Context, id protocol.Hash) (protocol.C
 	case err != nil:
 		return protocol.Claim{}, Unanswered("the base chain", err)
 	case burn.paid != 0:
-		return protocol.Claim{}, protocol.AlreadyClaimed.With("block %d paid %v to %v", burn.paid, burn.Amount, burn.Recipient)
+		return protocol.Claim{}, protocol.AlreadyClaimed.With("block %d paid out this burn of %v", burn.paid, burn.Amount)
 	}
 	return *burn.claim, nil
 }
@@ -114,6 +122,54 @@ func (w *Wallet) Claim(ctx context.Context, claims []protocol.Claim) ([]Payout, 
 		err = cmp.Or(err, result.Err)
 	}
 	return payouts, err
+}
+
+// MarkReturned finds out whether some payouts, all for one recipient, went back to their senders (protocol.md, 10.6).
+// They did if the recipient shows no sign of an account, though it was sent more than the fee for opening one.
+func (w *Wallet) MarkReturned(ctx context.Context, payouts []Payout) error {
+	indexes := make([]protocol.BurnIndex, len(payouts))
+	for i := range payouts {
+		indexes[i] = payouts[i].Index
+	}
+	for {
+		params, before, err := w.Base.Chain(ctx)
+		if err != nil {
+			return fmt.Errorf("asking for the tip: %w", err)
+		}
+		heights, err := w.Base.Payouts(ctx, indexes...)
+		if err != nil {
+			return fmt.Errorf("asking which burns are paid: %w", err)
+		}
+		accounts, err := w.Base.Accounts(ctx, payouts[0].Recipient)
+		if err != nil {
+			return fmt.Errorf("asking for the recipient's account: %w", err)
+		}
+		if hasBeenUsed(accounts[0]) {
+			return nil
+		}
+		_, after, err := w.Base.Chain(ctx)
+		if err != nil {
+			return fmt.Errorf("asking for the tip: %w", err)
+		}
+		if after.Fork != before.Fork { // a reorg may have emptied the account again
+			continue
+		}
+		var paid protocol.Amount
+		for i := range payouts {
+			if heights[i] != 0 {
+				paid += payouts[i].Amount
+			}
+		}
+		for i := range payouts {
+			payouts[i].Returned = heights[i] != 0 && paid > params.Fees.Opening
+		}
+		return nil
+	}
+}
+
+// hasBeenUsed reports whether an account shows that it exists. One that the opening fee left empty does not.
+func hasBeenUsed(account client.BaseAccount) bool {
+	return account.Opened || account.Balance > 0 || account.NextNonce > 0
 }
 
 // AwaitPayouts reports the depth of the newest claim until all are final, and

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/internal/light"
 	"github.com/kestrel-transit/kestrel/internal/wallet/exit"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -15,18 +16,21 @@ const (
 	StepAsk     exit.Step = "ask"     // waiting for the operator
 	StepMoved   exit.Step = "moved"   // a request was taken
 	StepSkipped exit.Step = "skipped" // a shortcut failed, and a later step makes up for it
-	StepSettle  exit.Step = "settle"  // waiting for a claim or the last transfer to be final
+	StepSettle  exit.Step = "settle"  // waiting until no reorg can undo the last claim or transfer
 )
 
 // shortcutTimeout bounds each of a sweep's first steps, so that a silent operator cannot hold up its exit.
 const shortcutTimeout = 30 * time.Second
 
+// maxLastMoves bounds the claims and transfers that follow a sweep's exit, because anyone can keep paying the key.
+const maxLastMoves = 32
+
 // Swept is how a sweep ended.
 type Swept struct {
 	From protocol.Key `json:"from"`
 	To   protocol.Key `json:"to"`
-	// Complete is false if money kept arriving on the rollup, or more burns are waiting
-	// than one run claims. Another sweep takes the rest.
+	// Complete says that From had nothing but Dust in a block that no reorg can reach. It is false
+	// if money kept arriving, or more burns are waiting than one run claims. Another sweep takes the rest.
 	Complete bool `json:"complete"`
 	// Dust is what stays in From's base account, because the fee for moving it is no less.
 	Dust protocol.Amount `json:"dust"`
@@ -69,16 +73,15 @@ func (w *Wallet) Sweep(ctx context.Context, signer protocol.Signer, to protocol.
 	if err != nil {
 		return Swept{}, err // as it is: it tells the rider how the exit stands, and what to do
 	}
-	dust, err := s.moveBaseForGood(ctx)
-	if err != nil {
-		return Swept{}, fmt.Errorf("passing on the base balance (run the same command again, and it carries on): %w", err)
+	swept, err := s.settle(ctx)
+	if errors.Is(err, protocol.AccountLimit) {
+		return Swept{}, protocol.AccountLimit.With("the chain has no room for the recipient's account, so the money is still on the old key; sweep it to a key that has an account")
 	}
-	moreBurns, err := s.claimForRecipient(ctx)
 	if err != nil {
-		return Swept{}, fmt.Errorf("claiming for the recipient (run the same command again, and it carries on): %w", err)
+		return Swept{}, fmt.Errorf("passing on the money (run the same command again, and it carries on): %w", err)
 	}
-	complete := exited.Complete && !exited.MoreBurns && !moreBurns
-	return Swept{From: signer.Key(), To: to, Complete: complete, Dust: dust}, nil
+	swept.Complete = swept.Complete && exited.Complete
+	return swept, nil
 }
 
 // shortcut runs a step whose failure costs only time.
@@ -111,90 +114,164 @@ func (s *sweep) moveRollup(ctx context.Context) error {
 	} else if err != nil {
 		return fmt.Errorf("asking for the recipient's account: %w", err)
 	}
-	_, err = s.send(ctx, order, text)
-	return err
+	return s.send(ctx, order, text)
 }
 
-// sent is a request that was taken.
-type sent struct {
-	signed *Signed
-	status *Status
-}
-
-func (s *sweep) send(ctx context.Context, order Order, text string) (*sent, error) {
+func (s *sweep) send(ctx context.Context, order Order, text string) error {
 	signed, err := s.Sign(ctx, s.signer, order)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	status, err := s.Send(ctx, signed)
-	if err != nil {
-		return nil, err
+	if _, err := s.Send(ctx, signed); err != nil {
+		return err
 	}
 	s.report(exit.Event{Step: StepMoved, ID: signed.ID, Text: text})
-	return &sent{signed: signed, status: status}, nil
+	return nil
 }
 
 // moveBase transfers the base balance, less the fee. If that leaves nothing, it sends nothing and returns the balance as dust.
-func (s *sweep) moveBase(ctx context.Context) (transfer *sent, dust protocol.Amount, err error) {
+func (s *sweep) moveBase(ctx context.Context) (found bool, dust protocol.Amount, err error) {
 	terms, err := s.Terms(ctx)
 	if err != nil {
-		return nil, 0, err
+		return false, 0, err
 	}
 	accounts, err := s.Base.Accounts(ctx, s.signer.Key())
 	if err != nil {
-		return nil, 0, Unanswered("the base chain", err)
+		return false, 0, Unanswered("the base chain", err)
 	}
 	balance := accounts[0].Balance
 	fee, err := s.fee(ctx, &terms.Params.Fees, &protocol.Request{Kind: protocol.KindTransfer, To: s.to})
 	if err != nil {
-		return nil, 0, err
+		return false, 0, err
 	}
 	if balance <= fee {
-		return nil, balance, nil
+		return false, balance, nil
 	}
-	order := Order{Kind: protocol.KindTransfer, To: s.to, Amount: balance - fee}
-	transfer, err = s.send(ctx, order, fmt.Sprintf("transferred %v on the base chain, for a fee of %v", order.Amount, fee))
-	return transfer, 0, err
+	// With the chain's own next nonce, it takes the place of a transfer that a reorg has dropped.
+	order := Order{Kind: protocol.KindTransfer, To: s.to, Amount: balance - fee, Nonce: &accounts[0].NextNonce}
+	return true, 0, s.send(ctx, order, fmt.Sprintf("transferred %v on the base chain, for a fee of %v", order.Amount, fee))
 }
 
-// moveBaseForGood is moveBase, but returns only once the transfer is final.
-func (s *sweep) moveBaseForGood(ctx context.Context) (dust protocol.Amount, err error) {
-	transfer, dust, err := s.moveBase(ctx)
-	if err != nil || transfer == nil {
-		return dust, err
+// settle moves whatever the base chain has for the key, until a block in which it had nothing is out of a reorg's
+// reach. It goes by that block and not by what it has sent, since the last transfer may be another run's.
+func (s *sweep) settle(ctx context.Context) (Swept, error) {
+	swept := Swept{From: s.signer.Key(), To: s.to}
+	var empty *protocol.Header // every look since this block has found nothing
+	for moves := 0; moves < maxLastMoves; {
+		look, err := s.moveRest(ctx)
+		if err != nil {
+			return Swept{}, err
+		}
+		if look.found {
+			moves++
+			empty = nil
+		} else if look.oneFork {
+			empty, err = s.keepIfOnChain(ctx, empty, &look.tip)
+			if err != nil {
+				return Swept{}, err
+			}
+			blocksLeft := (empty.Height + protocol.MaxReorgDepth).Minus(look.tip.Height)
+			if blocksLeft == 0 {
+				arrived, err := s.hasRollupMoney(ctx)
+				swept.Complete = !arrived && !look.moreBurns
+				swept.Dust = look.dust
+				return swept, err
+			}
+			s.report(exit.Event{Step: StepSettle, Text: "making sure that it stays moved", BlocksLeft: blocksLeft, Blocks: protocol.MaxReorgDepth})
+		}
+		if err := light.Pause(ctx, s.BlockTime()); err != nil {
+			return Swept{}, protocol.OutcomeUnknown.With("a reorg could still give money back to the old key (%v)", Cause(err))
+		}
 	}
-	_, err = s.Await(ctx, transfer.status, transfer.signed, TierFinal, func(status *Status) {
-		s.reportWait("transferred, not yet final", status.BlocksLeft)
-	})
-	return 0, err
+	return swept, nil
 }
 
-// claimForRecipient collects the burn that this sweep, or an earlier one that was stopped, made.
-// The operator ran that burn before the exit, so it is final by now.
-func (s *sweep) claimForRecipient(ctx context.Context) (more bool, err error) {
-	claims, more, err := s.Prove(ctx, Burns{Recipient: s.to})
-	if errors.Is(err, protocol.NotFound) {
-		return false, nil
-	}
+// look is what one call of moveRest saw.
+type look struct {
+	found     bool // there was something to move
+	moreBurns bool
+	dust      protocol.Amount
+	tip       protocol.Header // at its end
+	oneFork   bool            // no reorg came between its questions, so what they showed to be done is done at tip
+}
+
+// moveRest claims the burns of both keys, and then transfers the base balance. In that order,
+// since a claim pays the burn's sender if there is no room for its recipient's account.
+func (s *sweep) moveRest(ctx context.Context) (look, error) {
+	var seen look
+	_, first, err := s.Base.Chain(ctx)
 	if err != nil {
-		return false, err
+		return look{}, Unanswered("the base chain", err)
+	}
+	for _, key := range []protocol.Key{s.to, s.signer.Key()} {
+		found, more, err := s.claimFor(ctx, key)
+		if err != nil && !isOvertaken(err) {
+			return look{}, err
+		}
+		seen.found = seen.found || found
+		seen.moreBurns = seen.moreBurns || more
+	}
+	found, dust, err := s.moveBase(ctx)
+	if err != nil && !isOvertaken(err) {
+		return look{}, err
+	}
+	seen.found = seen.found || found
+	seen.dust = dust
+	_, seen.tip, err = s.Base.Chain(ctx)
+	seen.oneFork = seen.tip.Fork == first.Fork
+	return seen, Unanswered("the base chain", err)
+}
+
+// isOvertaken reports whether a claim or transfer was refused because a reorg, or somebody else, came after the look.
+func isOvertaken(err error) bool {
+	switch protocol.CodeOf(err) {
+	case protocol.AlreadyClaimed, protocol.InsufficientFunds, protocol.NonceUsed:
+		return true
+	}
+	return false
+}
+
+// claimFor claims the final burns that pay a key, and says whether it found any that were unpaid.
+func (s *sweep) claimFor(ctx context.Context, key protocol.Key) (found, more bool, err error) {
+	listed, more, err := s.listBurns(ctx, key, nil, burnsClaimed)
+	if err != nil {
+		return false, false, Unanswered("the base chain", err)
+	}
+	claims := unpaidClaims(listed)
+	if len(claims) == 0 {
+		return false, more, nil
 	}
 	payouts, err := s.Claim(ctx, claims)
-	if err != nil && !errors.Is(err, protocol.AlreadyClaimed) { // whoever claims a burn, its recipient is paid
-		return false, err
-	}
 	for _, payout := range payouts {
-		s.report(exit.Event{Step: StepMoved, ID: payout.Burn, Text: fmt.Sprintf("claimed %v for the recipient", payout.Amount)})
+		s.report(exit.Event{Step: StepMoved, ID: payout.Burn, Text: fmt.Sprintf("claimed a withdrawal of %v", payout.Amount)})
 	}
-	if len(payouts) == 0 {
-		return more, nil
-	}
-	err = s.AwaitPayouts(ctx, payouts, func(depth protocol.Height) {
-		s.reportWait("claimed, not yet final", protocol.FinalityDepth-depth)
-	})
-	return more, err
+	return true, more, err
 }
 
-func (s *sweep) reportWait(text string, blocksLeft protocol.Height) {
-	s.report(exit.Event{Step: StepSettle, Text: text, BlocksLeft: blocksLeft, Blocks: protocol.FinalityDepth})
+// keepIfOnChain returns block, or tip if there is none or a reorg has replaced it.
+func (s *sweep) keepIfOnChain(ctx context.Context, block, tip *protocol.Header) (*protocol.Header, error) {
+	if block == nil {
+		return tip, nil
+	}
+	now, err := s.Base.Header(ctx, block.Height)
+	if err != nil {
+		return nil, Unanswered("the base chain", err)
+	}
+	if now != *block {
+		return tip, nil
+	}
+	return block, nil
+}
+
+// hasRollupMoney reports whether a payment or a deposit has come for the key since its exit.
+func (s *sweep) hasRollupMoney(ctx context.Context) (bool, error) {
+	account, err := s.Base.RollupAccount(ctx, s.signer.Key())
+	if err != nil {
+		return false, Unanswered("the base chain", err)
+	}
+	status, err := s.Base.Exit(ctx, s.signer.Key())
+	if err != nil {
+		return false, Unanswered("the base chain", err)
+	}
+	return account.Leaf.Balance > 0 || status.LastDeposit > account.Clock || status.Pending(), nil
 }

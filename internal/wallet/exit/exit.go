@@ -49,9 +49,12 @@ type Result struct {
 	BaseBalance protocol.Amount `json:"base_balance"`
 	// Complete is false if money kept arriving until the rounds ran out. Left is then
 	// the least that remains on the rollup. A payment that reaches the account in the
-	// last 40 blocks of a run, or later, is left for the next one.
+	// last 40 blocks of a run, or later, is left for the next one. So is a withdrawal
+	// that is made after the run began, and is not yet final at its end.
 	Complete bool            `json:"complete"`
 	Left     protocol.Amount `json:"left"`
+	// AsOf is the block of which Complete and Left are true. No reorg can reach it.
+	AsOf protocol.Height `json:"as_of"`
 	// MoreBurns says that more withdrawals pay this key than one run claims.
 	MoreBurns bool `json:"more_burns"`
 }
@@ -76,6 +79,10 @@ type run struct {
 	looked    bool            // since then it has found the account empty, and listed its burns
 	moreBurns bool
 	sent      bool // something may have reached the chain
+
+	started  protocol.Height // the tip at its start
+	emptyAt  protocol.Height // the first block from then on at which it knew the account to be empty; 0 until it does
+	listedTo protocol.Height // the newest block whose burns were final when it last listed them
 }
 
 // processed is the block that processed an exit, as found on one fork.
@@ -111,6 +118,7 @@ func (r *run) run(ctx context.Context) (Result, error) {
 	}
 	r.params = params
 	r.chain = params.Chain()
+	r.started = tip.Height
 	r.since = tip.Height
 	for {
 		r.status, err = r.base.Exit(ctx, r.key)
@@ -152,6 +160,7 @@ func (r *run) step(ctx context.Context) (next, error) {
 		r.rounds++
 		r.since = r.tip.Height
 		r.looked = false
+		r.emptyAt = 0
 	}
 	if status.Opened && status.LastExit == 0 { // it costs nothing, so there is no need to ask first
 		return r.sendExit(ctx)
@@ -288,7 +297,39 @@ func (r *run) finish(ctx context.Context) (next, error) {
 			return r.waitUntil(until, 0), nil
 		}
 	}
-	return next{result: r.result(!holdsMoney, account.Leaf.Balance)}, nil
+	if !holdsMoney {
+		r.emptyAt = cmp.Or(r.emptyAt, max(r.started, account.Height))
+		listed, err := r.hasListedAll(ctx)
+		if err != nil {
+			return next{}, err
+		}
+		if !listed {
+			return r.awaitWithdrawals(), nil
+		}
+	}
+	return next{result: r.result(!holdsMoney, &account)}, nil
+}
+
+// hasListedAll reports whether the last listing covers every burn up to a block, of this run's
+// time, in which the account was empty. Money that has left an account is in no answer of a
+// base node until its burn is final, so an empty account alone shows nothing.
+func (r *run) hasListedAll(ctx context.Context) (bool, error) {
+	emptiedByExit := r.rounds > 0 && r.status.LastExit+protocol.FinalityDepth >= r.started
+	if emptiedByExit || r.listedTo >= r.emptyAt { // it lists them when an exit has become final
+		return true, nil
+	}
+	return r.isQuietSince(ctx, r.listedTo)
+}
+
+// awaitWithdrawals has the burns listed again once those up to emptyAt are final.
+func (r *run) awaitWithdrawals() next {
+	until := r.emptyAt + protocol.FinalityDepth
+	if r.tip.Height >= until {
+		r.looked = false
+		return next{blocks: 1}
+	}
+	r.await(StepCheck, until, protocol.FinalityDepth, "making sure that no withdrawal is on its way")
+	return r.waitUntil(until, 0)
 }
 
 // isQuietSince reports whether no batch has been posted after a block, so that no balance has changed.
@@ -300,14 +341,15 @@ func (r *run) isQuietSince(ctx context.Context, height protocol.Height) (bool, e
 	return header.Inbox == r.tip.Inbox, nil
 }
 
-func (r *run) result(complete bool, left protocol.Amount) *Result {
+func (r *run) result(complete bool, account *client.RollupAccount) *Result {
 	result := &Result{
 		Key:         r.key,
 		Height:      r.tip.Height,
 		Payouts:     r.payouts.sorted(),
 		BaseBalance: r.status.BaseBalance,
 		Complete:    complete,
-		Left:        left,
+		Left:        account.Leaf.Balance,
+		AsOf:        account.Height,
 		MoreBurns:   r.moreBurns,
 	}
 	for _, payout := range result.Payouts {

@@ -411,3 +411,22 @@ func TestDustBurnsToTheKeyDoNotHoldItUp(t *testing.T) {
 		t.Errorf("after %d blocks, more burns is %v", result.Height-start, result.MoreBurns)
 	}
 }
+
+// A burn is in no answer of a base node until it is final, and the account that it left is empty long before.
+func TestAWithdrawalOnItsWayIsWaitedFor(t *testing.T) {
+	for _, depth := range []protocol.Height{0, protocol.MaxReorgDepth + 1, protocol.FinalityDepth - 2} {
+		t.Run(fmt.Sprint("her own, at depth ", depth), func(t *testing.T) {
+			w := newWorld(t)
+			w.exit("alice", onRollup+onBase)
+			w.PostBatch(w.Op(w.Sign(protocol.KindPay, "bob", "alice", 7_00)), w.Op(w.Sign(protocol.KindBurn, "alice", "alice", 7_00)))
+			w.Mine(depth)
+			w.exit("alice", onRollup+onBase+7_00)
+		})
+		t.Run(fmt.Sprint("to a key with no account, at depth ", depth), func(t *testing.T) {
+			w := newWorld(t)
+			w.PostBatch(w.Op(w.Sign(protocol.KindBurn, "bob", "newcomer", 7_00)))
+			w.Mine(depth)
+			w.exit("newcomer", 7_00)
+		})
+	}
+}
