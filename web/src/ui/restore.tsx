@@ -158,7 +158,7 @@ function ChoosePhones({ network, opened }: { network: Network; opened: Opened })
     if (!own || isLocked()) adopt(signer, number);
     for (const lost of chosen("empty")) {
       new Move(network, lost.signer, signer.key, localStorage).begin();
-      await keepUntilEmptied(lost.signer);
+      await keepUntilEmptied(lost.signer, signer.key);
     }
     location.reload();
   }

@@ -53,11 +53,15 @@ export function reloadOnNewKey(): void {
   });
 }
 
-/** The other phones whose money is being moved here. */
-export async function phonesBeingEmptied(): Promise<Signer[]> {
+/**
+ * The other phones whose money is being moved to a key. A page runs on for a while after a restore has replaced its
+ * wallet, so this and the next ones name the key: that page must not pay the new wallet's phones to the old key.
+ */
+export async function phonesBeingEmptied(to: Key): Promise<Signer[]> {
   const vault = saved.get();
-  const cipher = vault?.lock && unlocked!.cipher;
-  const secrets = (vault?.emptying ?? []).map(({ secret }) => cipher?.decrypt(secret) ?? secret);
+  if (vault?.phone?.key !== to) return [];
+  const cipher = vault.lock && unlocked!.cipher;
+  const secrets = (vault.emptying ?? []).map(({ secret }) => cipher?.decrypt(secret) ?? secret);
   return (await Promise.all(secrets)).map((secret) => new Signer(secret));
 }
 
@@ -65,13 +69,15 @@ export function isBeingEmptied(key: Key): boolean {
   return saved.get()?.emptying?.some((other) => other.key === key) ?? false;
 }
 
-export async function keepUntilEmptied(signer: Signer): Promise<void> {
+export async function keepUntilEmptied(signer: Signer, to: Key): Promise<void> {
   const secret = hasLock() ? await unlocked!.cipher.encrypt(signer.secret()) : signer.secret();
-  forgetEmptied(signer.key);
+  if (savedPhone()?.key !== to) throw new Mistake("The wallet changed meanwhile. Reload, and try again.");
+  forgetEmptied(signer.key, to);
   saved.update((vault) => vault && { ...vault, emptying: [...(vault.emptying ?? []), { key: signer.key, secret }] });
 }
 
-export function forgetEmptied(key: Key): void {
+export function forgetEmptied(key: Key, to: Key): void {
+  if (savedPhone()?.key !== to) return;
   saved.update((vault) => vault && { ...vault, emptying: vault.emptying?.filter((other) => other.key !== key) });
 }
 

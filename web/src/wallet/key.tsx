@@ -180,12 +180,12 @@ export class Moves {
 
   constructor(network: Network, to: Key) {
     this.poll = new Poll(network, async () => {
-      const signers = await vault.phonesBeingEmptied();
+      const signers = await vault.phonesBeingEmptied(to);
       this.underWay.value = signers.map(({ key }) => key);
       const steps = signers.map(async (signer) => {
         const done = await new Move(network, signer, to, localStorage).step();
         if (!done) return;
-        vault.forgetEmptied(signer.key);
+        vault.forgetEmptied(signer.key, to);
         this.underWay.value = this.underWay.value.filter((key) => key !== signer.key);
         this.finished.value = [...this.finished.value, signer.key];
       });
