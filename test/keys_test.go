@@ -127,7 +127,7 @@ func TestWordsRestoreEveryPhone(t *testing.T) {
 	s.check(len(strings.Fields(made.Words)) == 12 && s.run("key backup me").Words == made.Words, made)
 	s.says("key new other", "Write these words down", "12. ")
 
-	// A search goes on for 20 numbers past the last phone that it found, and money goes nowhere else.
+	// Money goes to no phone that is more than 20 numbers past the last one that a search finds.
 	s.fails(1, "unknown_name", "transfer alice me:39 1")
 	s.run("transfer alice me:19 1")
 	s.fails(1, "unknown_name", "transfer alice me:40 1")
@@ -141,6 +141,27 @@ func TestWordsRestoreEveryPhone(t *testing.T) {
 	elsewhere.wantPhones("first", map[int]protocol.Amount{19: 1_00, 39: 0})
 	elsewhere.run("transfer later bob 1")
 	s.wantBase(s.bob, startBase+1_00)
+}
+
+// Whatever numbers the wallet allows, no reorg may put a phone with money out of a search's reach.
+func TestAPhoneIsFoundThoughAReorgEmptiesThoseBeforeIt(t *testing.T) {
+	s := newWorld(t, devnet.Config{}, "base").shell()
+	s.run("key new me")
+	s.run("transfer alice me:19 1")
+	s.run("transfer alice me:39 1")
+	s.run("transfer alice me:59 1")
+	s.fails(1, "unknown_name", "transfer alice me:60 1")
+
+	// This seed is as a reorg would leave that one, if it mined only the last transfer again.
+	s.run("key new other")
+	s.run("transfer bob %s 1", s.run("key show other:59").Key)
+	s.wantPhones("other", map[int]protocol.Amount{59: 1_00})
+
+	// An account on the rollup lasts, so a search can go on from there.
+	s.run("deposit carol 1 --to me:59")
+	s.skipTo(s.tip().Height + protocol.MinDeadline + protocol.FinalityDepth)
+	s.moneyOf("me:59")
+	s.run("transfer bob me:79 1")
 }
 
 // losePhone gives phone 0 of a new seed 30.00 on the rollup and 20.00 on the base chain. It

@@ -128,7 +128,7 @@ func (a *app) restoreKeyCommand(store *wallet.Store) *cobra.Command {
 		}
 		a.Note("Saved phone %d in %s.\nOne wrong word in 16 passes the checksum, so see that your money is there: kestrel key phones %s", *phone, stored.Path, args[0])
 		if seed.Phone(*phone) >= seed.GapLimit {
-			a.Note("If that does not list this phone, send it no money: a search stops after %d unused numbers.", seed.GapLimit)
+			a.Note("If that does not list this phone, send it no money: a search stops after %d unused numbers.", seed.SearchGap)
 		}
 		return a.Print(stored, "%v", stored.Key)
 	}

@@ -39,7 +39,7 @@ func (a *app) phonesCommand() *cobra.Command {
 			return fmt.Errorf("looking for the seed's phones: %w", err)
 		}
 		if len(phones) == 0 {
-			return protocol.NotFound.With("none of this seed's first %d phones has ever held money on this chain; if one should have, a word is wrong", seed.GapLimit)
+			return protocol.NotFound.With("none of this seed's first %d phones has ever held money on this chain; if one should have, a word is wrong", seed.SearchGap)
 		}
 		var list []phoneRow
 		rows := table{{"PHONE", "ADDRESS", "CONFIRMED", "FINAL", "UNCLAIMED", "BASE"}}

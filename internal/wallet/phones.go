@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/kestrel-transit/kestrel/internal/wallet/seed"
@@ -53,7 +54,7 @@ func (w *Wallet) whichUsed(ctx context.Context, keys []protocol.Key) ([]bool, er
 	failures := make([]error, len(keys))
 	var asking sync.WaitGroup
 	for i, account := range accounts {
-		if account.Opened || account.Balance > 0 || account.NextNonce > 0 {
+		if hasBeenUsed(account) {
 			used[i] = true
 			continue
 		}
@@ -70,12 +71,32 @@ func (w *Wallet) whichUsed(ctx context.Context, keys []protocol.Key) ([]bool, er
 // searchEnd returns the first number that a search need not look at, given what it has found.
 func searchEnd(found []Phone) seed.Phone {
 	if len(found) == 0 {
-		return seed.GapLimit
+		return seed.SearchGap
 	}
-	return min(found[len(found)-1].Number+1+seed.GapLimit, seed.MaxPhones)
+	return min(found[len(found)-1].Number+1+seed.SearchGap, seed.MaxPhones)
 }
 
-// checkFindable refuses a phone that a search would stop short of, such as savings:100
+// newPhonesEnd returns the first number that a new phone may not take. Of all that makes a phone count as used,
+// only an account on the rollup, as a base node has executed it, is sure to last. So a search must reach
+// the new phone from one that has such an account, whatever becomes of those between.
+func (w *Wallet) newPhonesEnd(ctx context.Context, found []Phone) (seed.Phone, error) {
+	if len(found) == 0 {
+		return seed.GapLimit, nil
+	}
+	end := found[len(found)-1].Number + 1 + seed.GapLimit
+	for i, phone := range slices.Backward(found) {
+		account, err := w.Base.RollupAccount(ctx, phone.Key)
+		if err != nil {
+			return 0, Unanswered("the base chain", err)
+		}
+		if account.Open {
+			return min(end, searchEnd(found[:i+1])), nil
+		}
+	}
+	return min(end, searchEnd(nil)), nil
+}
+
+// checkFindable refuses a phone that a search might stop short of, such as savings:100
 // typed for savings:10. Money sent there would seem lost to whoever restores the seed.
 func (w *Wallet) checkFindable(ctx context.Context, who string) error {
 	_, phone := splitPhone(who)
@@ -90,9 +111,15 @@ func (w *Wallet) checkFindable(ctx context.Context, who string) error {
 	if err != nil {
 		return fmt.Errorf("looking for the seed's phones: %w", err)
 	}
-	end := searchEnd(phones)
+	if slices.ContainsFunc(phones, func(used Phone) bool { return used.Number == *phone }) {
+		return nil
+	}
+	end, err := w.newPhonesEnd(ctx, phones)
+	if err != nil {
+		return fmt.Errorf("looking for the seed's accounts: %w", err)
+	}
 	if *phone >= end {
-		return UnknownName.With("a restored wallet would not find phone %d; choose one below %d", *phone, end)
+		return UnknownName.With("a restored wallet might not find phone %d; choose one below %d", *phone, end)
 	}
 	return nil
 }

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import type { Browser } from "playwright-core";
-import { findPhones, memoryStore, Move, newWords, Seed, sleep, unusedPhone, Wallet } from "../src/client";
+import { findPhones, memoryStore, Move, newWords, type Phone, Seed, sleep, unusedPhone, Wallet } from "../src/client";
 import { launch, Visitor } from "./browser";
 import { Cluster, eventually, named } from "./harness";
 import { knownBug } from "./knownbug";
@@ -41,46 +41,52 @@ test("two phones that are restored before either holds money hardly ever share a
   assert(shared < pairs / 500, `${shared} of ${pairs} pairs share a key`);
 });
 
-test(
-  "the backup finds a phone, though a reorg took the only money of the phone before it",
-  knownBug("A8"),
-  async () => {
-    const seed = await Seed.fromWords(newWords());
-    await cluster.console.faucet({ key: (await seed.phone(0)).key });
-    await cluster.mine(45n);
-    await cluster.console.faucet({ key: (await seed.phone(12)).key });
-    await eventually(async () => assert.deepEqual(await numbers(seed), [0, 12]));
-    const third = await highestDraw(seed);
-    await cluster.console.reorg({ depth: 10n, drop: true });
-    await assertFound(seed, third);
-  },
-);
+test("the backup finds a phone, though a reorg took the only money of the phone before it", async () => {
+  const seed = await Seed.fromWords(newWords());
+  await cluster.console.faucet({ key: (await seed.phone(0)).key });
+  await cluster.mine(45n);
+  await cluster.console.faucet({ key: (await seed.phone(12)).key });
+  await eventually(async () => assert.deepEqual(await numbers(seed), [0, 12]));
+  const third = await highestDraw(seed);
+  await cluster.console.reorg({ depth: 10n, drop: true });
+  await assertFound(seed, third);
+});
 
-test(
-  "the backup finds a phone, though the opening fee took the only money of the phone before it",
-  knownBug("A8"),
-  async () => {
-    const { network } = cluster;
-    const seed = await Seed.fromWords(newWords());
-    const [first, second] = await Promise.all([seed.phone(0), seed.phone(12)]);
-    await new Wallet(network, named("frank"), memoryStore()).topUp(1_00n, first.key);
-    await cluster.mineUntil(async () => assert.equal((await network.rollupAccount(first.key)).balance, 1_00n));
-    const move = new Move(network, first, second.key, memoryStore());
-    move.begin();
-    await eventually(async () => {
-      await move.step();
-      assert.equal((await network.services.gateway.getConfirmedAccount({ key: first.key })).balance, 0n);
-    });
-    await cluster.mineUntil(async () => assert.deepEqual(await numbers(seed), [0, 12]));
-    const third = await highestDraw(seed);
+test("the backup finds a phone, though the opening fee took the only money of the phone before it", async () => {
+  const { network } = cluster;
+  const seed = await Seed.fromWords(newWords());
+  const [first, second] = await Promise.all([seed.phone(0), seed.phone(12)]);
+  await new Wallet(network, named("frank"), memoryStore()).topUp(1_00n, first.key);
+  await cluster.mineUntil(async () => assert.equal((await network.rollupAccount(first.key)).balance, 1_00n));
+  const move = new Move(network, first, second.key, memoryStore());
+  move.begin();
+  await eventually(async () => {
+    await move.step();
+    assert.equal((await network.services.gateway.getConfirmedAccount({ key: first.key })).balance, 0n);
+  });
+  await cluster.mineUntil(async () => assert.deepEqual(await numbers(seed), [0, 12]));
+  const third = await highestDraw(seed);
 
-    // The third phone moves the second one's money, which collects the burn. It opens an account that holds nothing.
-    const next = new Move(network, second, (await seed.phone(third)).key, memoryStore());
-    next.begin();
-    await cluster.mineUntil(async () => assert(await next.step(), "the move is under way"));
-    await assertFound(seed, third);
-  },
-);
+  // The third phone moves the second one's money, which collects the burn. It opens an account that holds nothing.
+  const next = new Move(network, second, (await seed.phone(third)).key, memoryStore());
+  next.begin();
+  await cluster.mineUntil(async () => assert(await next.step(), "the move is under way"));
+  await assertFound(seed, third);
+});
+
+test("the backup finds a phone, though all the phones before it have ceased to count as used", async () => {
+  const seed = await Seed.fromWords(newWords());
+  const signer = await seed.phone(0);
+  // Each took the highest number that it could, and had only base money, which a reorg then took.
+  const phones: Phone[] = [];
+  const draw = () => Math.max(...Array.from({ length: 2000 }, () => unusedPhone(phones)));
+  for (let i = 0; i < 6; i++) {
+    phones.push({ number: draw(), signer, opened: false, lasting: false, balance: 0n, base: 1n, unclaimed: 0n });
+    phones.sort((a, b) => a.number - b.number);
+  }
+  assert.equal(new Set(phones.map(({ number }) => number)).size, 6);
+  await assertFound(seed, phones.at(-1)!.number);
+});
 
 test("a restored wallet collects a withdrawal that is not among its ten newest rows", knownBug("A12"), async () => {
   const { network } = cluster;
@@ -107,7 +113,7 @@ test("a restored wallet collects a withdrawal that is not among its ten newest r
   assert.equal(await rider.amount("Base"), "$90.00");
 });
 
-test("a lost phone's money does not go to the wallet that the restore replaces", knownBug("A9"), async () => {
+test("a lost phone's money does not go to the wallet that the restore replaces", async () => {
   const { network } = cluster;
   const words = newWords();
   const lost = await (await Seed.fromWords(words)).phone(0);

@@ -26,8 +26,10 @@ const entropyBits = 128 // which makes 12 words
 type Phone uint32
 
 const (
-	// GapLimit is how many unused phones in a row end a search for a seed's phones, as in BIP-44.
+	// GapLimit is how far past the last used phone a new one may be, as in BIP-44.
 	GapLimit Phone = 20
+	// SearchGap is how many unused phones in a row end a search. It is more, since a phone can cease to count as used.
+	SearchGap Phone = 60
 	// MaxPhones ends a search even if a base node says that every key is in use.
 	MaxPhones Phone = 2000
 )

@@ -153,12 +153,12 @@ export class Network {
   }
 
   /** A rollup account as a base node has executed it, some 40 blocks below the tip, and the clock at that time. */
-  async rollupAccount(key: Key): Promise<{ clock: bigint; balance: bigint; nextNonce: bigint }> {
+  async rollupAccount(key: Key): Promise<{ clock: bigint; open: boolean; balance: bigint; nextNonce: bigint }> {
     const account = await this.services.base.getRollupAccount({ key });
     const { clock, proof, stateRoot, balance, nextNonce } = account;
-    if (!proof) return { clock, balance: 0n, nextNonce: 0n };
+    if (!proof) return { clock, open: false, balance: 0n, nextNonce: 0n };
     checkProof(accountLeaf(key, account), proof, proof.size, stateRoot);
-    return { clock, balance, nextNonce };
+    return { clock, open: true, balance, nextNonce };
   }
 
   async nonceWindow(key: Key): Promise<NonceWindow> {

@@ -12,8 +12,10 @@ import { withRetries } from "./rpc";
 
 const wordCounts = [12, 24];
 const privateKeySize = 32;
-/** A search for a seed's phones ends after this many unused numbers in a row, as in BIP-44. */
+/** How far past the last used phone a new one may be, as in BIP-44. */
 const gapLimit = 20;
+/** A search ends after this many unused numbers in a row. It is more, since a phone can cease to count as used. */
+const searchGap = 60;
 /** Ends the search even if a base node says that every key is in use. */
 const maxPhones = 2000;
 
@@ -77,6 +79,8 @@ export interface Phone {
   signer: Signer;
   /** Whether it has a rollup account, or a queued deposit that opens one. */
   opened: boolean;
+  /** Whether that account is out of a reorg's reach. Nothing else that makes a phone count as used is sure to last. */
+  lasting: boolean;
   /** On the rollup, some 40 blocks ago, which is the newest that a base node knows. */
   balance: bigint;
   /** On the base chain. */
@@ -103,8 +107,9 @@ export async function findPhones(network: Network, seed: Seed): Promise<Phone[]>
       if (!opened && base === 0n && nextNonce === 0n && burns.length === 0) continue;
       const unclaimed = sum(burns.filter(({ paidHeight }) => paidHeight === 0n).map(({ claim }) => claim.amount));
       const signer = signers[i]!;
-      const balance = opened ? (await withRetries(() => network.rollupAccount(signer.key))).balance : 0n;
-      phones.push({ number: first + i, signer, opened, balance, base, unclaimed });
+      const account = opened ? await withRetries(() => network.rollupAccount(signer.key)) : undefined;
+      const { open: lasting = false, balance = 0n } = account ?? {};
+      phones.push({ number: first + i, signer, opened, lasting, balance, base, unclaimed });
     }
     first = end;
   }
@@ -113,15 +118,20 @@ export async function findPhones(network: Network, seed: Seed): Promise<Phone[]>
 
 /** The first number that a search need not look at, given the phones that it has found. */
 function searchEnd(phones: Phone[]): number {
-  return (phones.at(-1)?.number ?? -1) + 1 + gapLimit;
+  return (phones.at(-1)?.number ?? -1) + 1 + searchGap;
 }
 
 /**
- * A number for a new phone, which a later search will reach. The chain cannot show a phone that has yet to hold money,
- * so this is drawn at random: two such phones would otherwise always share a key. It is never 0, the first phone's.
+ * A number for a new phone, which a later search will reach from a lasting phone, whatever becomes of those between.
+ * The chain cannot show a phone that has yet to hold money, so this is drawn at random: two such phones would
+ * otherwise always share a key. It is never 0, the first phone's.
  */
 export function unusedPhone(phones: Phone[]): number {
-  const lowest = (phones.at(-1)?.number ?? 0) + 1;
-  const choices = searchEnd(phones) - lowest;
-  return lowest + Number(randomU64() % BigInt(choices));
+  const afterLast = (phones.at(-1)?.number ?? -1) + 1;
+  const end = Math.min(afterLast + gapLimit, searchEnd(phones.filter(({ lasting }) => lasting)), maxPhones);
+  const used = new Set(phones.map(({ number }) => number));
+  const unused = Array.from({ length: end - 1 }, (_, i) => i + 1).filter((number) => !used.has(number));
+  const choices = unused.slice(-gapLimit);
+  if (choices.length === 0) throw new KestrelError("too_large", "this backup has no number left for another phone");
+  return choices[Number(randomU64() % BigInt(choices.length))]!;
 }
