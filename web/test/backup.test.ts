@@ -140,7 +140,7 @@ test("a lost phone's money does not go to the wallet that the restore replaces",
   assert.equal((await balance()) - before, 0n, "the wallet that was replaced has been paid");
 });
 
-test("a lost phone's uncollected withdrawal is out of a thief's reach in a moment", knownBug("A12"), async () => {
+test("a lost phone's uncollected withdrawal is out of a thief's reach in a moment", async () => {
   const { network } = cluster;
   const [lost, { key }] = [named("bob"), named("alice")];
   await new Wallet(network, lost, memoryStore()).withdraw(90_00n);

@@ -5,6 +5,7 @@ import { after, before, test } from "node:test";
 import type { Browser } from "playwright-core";
 import {
   connect,
+  deepestReorg,
   Exit,
   finalityDepth,
   memoryStore,
@@ -13,7 +14,7 @@ import {
   newWords,
   readHistory,
   Seed,
-  type Signer,
+  Signer,
   sleep,
   Wallet,
 } from "../src/client";
@@ -67,7 +68,7 @@ async function assertCollected(rider: Visitor, words: string, payee: Signer): Pr
   assert.deepEqual(await unclaimed(payee), [], page);
 }
 
-test("a page that has seen one exit through collects a later withdrawal", knownBug("A7"), async () => {
+test("a page that has seen one exit through collects a later withdrawal", async () => {
   const words = newWords();
   const phone = await (await Seed.fromWords(words)).phone(0);
   await topUp(phone, 5_00n);
@@ -84,31 +85,67 @@ test("a page that has seen one exit through collects a later withdrawal", knownB
   await assertCollected(rider, words, phone);
 });
 
-test(
-  "an exit that begins while a lost phone's money is on its way to a new phone collects it",
-  knownBug("A7"),
-  async () => {
-    const words = newWords();
-    const seed = await Seed.fromWords(words);
-    const [lost, next] = await Promise.all([seed.phone(0), seed.phone(9)]);
-    await topUp(lost, 90_00n);
-    // The move burns the balance to the new phone and sends on the base money. Then that phone is gone too.
-    const move = new Move(cluster.network, lost, next.key, memoryStore());
-    move.begin();
-    await eventually(async () => {
-      await move.step();
-      assert.equal((await cluster.network.services.gateway.getConfirmedAccount({ key: lost.key })).balance, 0n);
-    });
+test("an exit that begins while a lost phone's money is on its way to a new phone collects it", async () => {
+  const words = newWords();
+  const seed = await Seed.fromWords(words);
+  const [lost, next] = await Promise.all([seed.phone(0), seed.phone(9)]);
+  await topUp(lost, 90_00n);
+  // The move burns the balance to the new phone and sends on the base money. Then that phone is gone too.
+  const move = new Move(cluster.network, lost, next.key, memoryStore());
+  move.begin();
+  await eventually(async () => {
+    await move.step();
+    assert.equal((await cluster.network.services.gateway.getConfirmedAccount({ key: lost.key })).balance, 0n);
+  });
 
-    const rider = await atBaseNode();
-    await giveWords(rider, words);
-    await rider.sees("This backup has 2 phones");
-    await rider.press("Get my money out");
-    await sleep(3000);
-    await cluster.mineUntil(() => rider.sees(/Your money is out|Nothing left to take out/));
-    await assertCollected(rider, words, next);
-  },
-);
+  const rider = await atBaseNode();
+  await giveWords(rider, words);
+  await rider.sees("This backup has 2 phones");
+  await rider.press("Get my money out");
+  await sleep(3000);
+  await cluster.mineUntil(() => rider.sees(/Your money is out|Nothing left to take out/));
+  await assertCollected(rider, words, next);
+});
+
+test("one press collects for a phone that shows only once the burn to it is final", async () => {
+  const words = newWords();
+  const seed = await Seed.fromWords(words);
+  const [lost, next] = await Promise.all([seed.phone(0), seed.phone(9)]);
+  const payer = new Wallet(cluster.network, named("erin"), memoryStore());
+  await payer.topUp(90_00n, lost.key);
+  await cluster.mineUntil(async () => assert.equal((await cluster.network.rollupAccount(lost.key)).balance, 90_00n));
+  assert.equal((await new Wallet(cluster.network, lost, memoryStore()).withdraw(90_00n, next.key)).state, "confirmed");
+
+  const rider = await atBaseNode();
+  await giveWords(rider, words);
+  await rider.press("Get my money out");
+  await cluster.mineUntil(async () => assert((await cluster.network.exitStatus(lost.key)).exitHeight > 0n, "no exit"));
+  await cluster.mine(2n * finalityDepth);
+  await cluster.mineUntil(() => rider.sees(/Your money is out|Nothing left to take out/));
+  await cluster.console.reorg({ depth: deepestReorg, drop: true });
+  assert.equal((await cluster.network.baseAccount(next.key)).balance, 89_00n, await headline(rider));
+  await rider.sees("This backup has 2 phones");
+  await rider.context.close();
+});
+
+test("a move is not over while a reorg can give the money back, though another device sent it", async () => {
+  const { network } = cluster;
+  const [lost, { key }] = [new Signer(), named("alice")];
+  await cluster.console.faucet({ key: lost.key });
+  await cluster.mine(deepestReorg + 1n);
+  const elsewhere = new Move(network, lost, key, memoryStore());
+  elsewhere.begin();
+  await eventually(async () => {
+    await elsewhere.step();
+    assert.equal((await network.baseAccount(lost.key)).balance, 0n);
+  });
+
+  const move = new Move(network, lost, key, memoryStore());
+  move.begin();
+  await cluster.mineUntil(async () => assert(await move.step(), "the move is under way"));
+  await cluster.console.reorg({ depth: deepestReorg, drop: true });
+  assert.equal((await network.baseAccount(lost.key)).balance, 0n);
+});
 
 test("opening the page long after an exit has been paid does not start another", knownBug("B12"), async () => {
   const words = newWords();

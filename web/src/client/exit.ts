@@ -50,6 +50,10 @@ export interface ExitProgress {
 }
 
 interface ExitRecord {
+  /** The tip at its first step. Any burn that was on its way to her by then is final 64 blocks later. */
+  startedAt?: bigint;
+  /** It sends no exit, and only sees her burns paid. */
+  onlyClaims?: boolean;
   /** The settled clock when this round began. Any exit of hers above it will do, whoever sent it. */
   floor?: bigint;
   /** The height that this round's exit signs. The same height gives the same bytes. */
@@ -60,6 +64,16 @@ interface ExitRecord {
   listed?: "all" | "some";
   progress: ExitProgress;
 }
+
+const unstarted: ExitProgress = {
+  stage: "send",
+  round: 1,
+  blocksLeft: 1n,
+  fellBack: false,
+  amount: 0n,
+  expected: 0n,
+  more: false,
+};
 
 export class Exit {
   readonly #saved: Saved<ExitRecord | null>;
@@ -106,16 +120,14 @@ export class Exit {
   /** Starts an exit, unless one is under way. Nothing is sent until the first step. */
   begin(): void {
     if ((this.progress()?.stage ?? "done") !== "done") return;
-    const progress: ExitProgress = {
-      stage: "send",
-      round: 1,
-      blocksLeft: 1n,
-      fellBack: false,
-      amount: 0n,
-      expected: 0n,
-      more: false,
-    };
-    this.#saved.set({ burns: [], progress });
+    this.#saved.set({ burns: [], progress: unstarted });
+  }
+
+  /** Unless an exit is under way, sees the final burns that pay her paid, as a part of the last. It burns nothing. */
+  collect(): void {
+    if ((this.progress()?.stage ?? "done") !== "done") return;
+    const { burns = [], progress = unstarted } = this.#saved.get() ?? {};
+    this.#saved.set({ burns, startedAt: 0n, onlyClaims: true, progress: { ...progress, stage: "claim" } });
   }
 
   /** Forgets an exit that is done. */
@@ -136,13 +148,16 @@ export class Exit {
     if ((this.progress()?.stage ?? "done") === "done") return this.progress();
     const status = await this.network.exitStatus(this.signer.key);
     const { tip, opened, exitHeight } = status;
-    const record = this.#update(({ floor }) => ({ floor: floor ?? tip.settled.clock }));
+    const record = this.#update(({ floor = tip.settled.clock, startedAt = tip.height }) => ({ floor, startedAt }));
     if (!record) return this.progress();
 
-    if (opened && exitHeight <= record.floor!) {
+    if (opened && exitHeight <= record.floor! && !record.onlyClaims) {
       await this.#send(status, record.signedAt);
     } else if (exitHeight > tip.settled.clock) {
       await this.#follow(exitHeight, tip);
+    } else if (tip.settled.height < record.startedAt!) {
+      // A withdrawal to her shows only once it is final, even if she has no account to exit from.
+      this.#report({ stage: "finality", blocksLeft: until(record.startedAt! + finalityDepth, tip) });
     } else {
       await this.#finish(status, record);
       return this.progress();
@@ -205,7 +220,8 @@ export class Exit {
     const account = await this.network.rollupAccount(this.signer.key);
     if (account.clock < status.exitHeight) throw new KestrelError("unavailable", "a base node is behind");
     const arrived = account.balance > 0n || status.depositHeight > account.clock;
-    if (arrived && record.progress.round < maxRounds) return this.#goRoundAgain(record, account.balance, tip);
+    const mayGoRound = record.progress.round < maxRounds && !record.onlyClaims;
+    if (arrived && mayGoRound) return this.#goRoundAgain(record, account.balance, tip);
     await this.#awaitPayouts(status, arrived);
   }
 

@@ -4,18 +4,18 @@
 // its answer: the lost key also exits, and whatever reaches its base account is sent on. Every request signed here pays
 // the rider's own key, so signing one twice does no harm, and each step can work from what the chain shows.
 
-import type { Key } from "./bytes";
+import type { Hash, Key } from "./bytes";
 import { deepestReorg, type Header } from "./chain";
 import { Exit } from "./exit";
 import type { Signer } from "./keys";
 import { briefly, type Network } from "./network";
-import { Saved, type Store } from "./store";
-import { checkClaim, everything, lifetime, type Request, signRequest } from "./transactions";
+import { forgiving, Saved, type Store } from "./store";
+import { everything, lifetime, type Request, signRequest } from "./transactions";
 
 export class Move {
   readonly #exit: Exit;
-  /** The height at which the lost key's base account was last seen to hold money. */
-  readonly #sweptAt: Saved<bigint | null>;
+  /** A block at which the base chain had nothing for the lost key, if every step since has found the same. */
+  readonly #emptyAt: Saved<{ height: bigint; hash: Hash } | null>;
 
   constructor(
     private readonly network: Network,
@@ -24,12 +24,13 @@ export class Move {
     store: Store,
   ) {
     this.#exit = new Exit(network, from, store);
-    this.#sweptAt = new Saved(store, `kestrel.move.${network.params.chain}.${from.key}`, null);
+    this.#emptyAt = new Saved(forgiving(store), `kestrel.emptied.${network.params.chain}.${from.key}`, null);
   }
 
   /** Nothing is sent until the first step. */
   begin(): void {
     this.#exit.begin();
+    this.#emptyAt.set(null);
   }
 
   /** Does what the chain lacks. Call it about once a block, whatever it throws, until it returns true. */
@@ -40,16 +41,44 @@ export class Move {
     if (stage === "send" || stage === "queue") {
       await this.#askOperator(tip).catch(() => {}); // the exit takes whatever this does not
     }
-    // One that keeps failing must not hold up the others.
-    const results = await Promise.allSettled([this.#exit.step(), this.#sweepBase(tip), this.#claim()]);
-    for (const result of results) {
-      if (result.status === "rejected") throw result.reason;
+    // One that keeps failing must not hold up the other.
+    const [exit, moved] = await Promise.allSettled([this.#exit.step(), this.#moveRest(tip)]);
+    if (exit.status === "rejected") throw exit.reason;
+    if (moved.status === "rejected") throw moved.reason;
+    if (moved.value || (stage !== "deepen" && stage !== "done")) {
+      this.#emptyAt.set(null);
+      return false;
     }
-    const busy = results.slice(1).some((result) => result.status === "fulfilled" && result.value);
-    if (stage !== "done" || busy) return false;
+    if (!(await this.#isEmptyForGood(tip)) || stage !== "done") return false;
+    if (await this.#hasRollupMoney()) {
+      this.begin();
+      return false;
+    }
     this.#exit.dismiss();
-    this.#sweptAt.set(null);
+    this.#emptyAt.set(null);
     return true;
+  }
+
+  /**
+   * After a look that began at a tip and found nothing to move: whether a block in which that was so is out of a reorg's
+   * reach. It goes by that block and not by what it has sent, since the last transfer may be another device's.
+   */
+  async #isEmptyForGood(before: Header): Promise<boolean> {
+    const { height, hash, fork } = await this.network.tip();
+    if (fork !== before.fork) return false;
+    const empty = this.#emptyAt.get();
+    if (empty && (await this.network.header(empty.height)).hash === empty.hash) {
+      return height >= empty.height + deepestReorg;
+    }
+    this.#emptyAt.set({ height, hash });
+    return false;
+  }
+
+  /** Whether the lost key has money that its exit did not take. */
+  async #hasRollupMoney(): Promise<boolean> {
+    const account = await this.network.rollupAccount(this.from.key);
+    const { tip, depositHeight, exitHeight } = await this.network.exitStatus(this.from.key);
+    return account.balance > 0n || depositHeight > account.clock || exitHeight > tip.settled.clock;
   }
 
   /** Pays the balance over, or burns it to the new key if that has no rollup account to pay yet. */
@@ -65,29 +94,31 @@ export class Move {
     }
   }
 
-  /** Sends on the lost key's base money. Says whether there was any, or a reorg could still bring some back. */
+  /**
+   * Claims the burns of both keys, since a thief could claim the lost one's at any time, and then sends on the base
+   * money. In that order, since a claim pays the burn's sender if there is no room for its recipient's account.
+   * Says whether there was anything to do.
+   */
+  async #moveRest(tip: Header): Promise<boolean> {
+    const pages = await Promise.allSettled([this.to, this.from.key].map((key) => this.network.claimPage(key, 0n)));
+    let moved = await this.#sweepBase(tip);
+    for (const page of pages) {
+      if (page.status === "rejected") throw page.reason;
+      moved ||= page.value.unpaid || page.value.next !== undefined;
+    }
+    return moved;
+  }
+
+  /** Sends on the lost key's base money, and says whether there was any. */
   async #sweepBase(tip: Header): Promise<boolean> {
     const [from, to] = await Promise.all([this.network.baseAccount(this.from.key), this.network.baseAccount(this.to)]);
     const { flat, opening } = this.network.params.fees;
     const hasBaseAccount = to.opened || to.balance > 0n || to.nextNonce > 0n;
     const fee = hasBaseAccount ? flat : flat + opening;
-    if (from.balance > fee) {
-      this.#sweptAt.set(tip.height);
-      const height = await this.network.submit(this.#sign("transfer", from.balance - fee, from.nextNonce, tip));
-      this.#sweptAt.set(height);
-      return true;
-    }
-    const sweptAt = this.#sweptAt.get();
-    return sweptAt !== null && tip.height <= sweptAt + deepestReorg;
-  }
-
-  /** Claims the final burns that pay the new key. Says whether any is not yet paid for good. */
-  async #claim(): Promise<boolean> {
-    const { tip, burns } = await this.network.burnsFor(this.to, 0n);
-    const unpaid = burns.filter(({ paidHeight }) => paidHeight === 0n).map(({ claim }) => claim);
-    unpaid.forEach((claim) => checkClaim(claim, tip));
-    await this.network.collect(unpaid);
-    return burns.length > 0;
+    if (from.balance <= fee) return false;
+    this.#emptyAt.set(null); // the answer may be lost
+    await this.network.submit(this.#sign("transfer", from.balance - fee, from.nextNonce, tip));
+    return true;
   }
 
   #sign(kind: Request["kind"], amount: bigint, nonce: bigint, tip: Header): Uint8Array {

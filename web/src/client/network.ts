@@ -143,8 +143,12 @@ export class Network {
   }
 
   /** A page of the final burns that pay a key and are not yet paid for good, and where the next page starts. */
-  async burnsFor(recipient: Key, fromIndex: bigint): Promise<{ tip: Header; burns: FinalBurn[]; next?: bigint }> {
-    const { tip, burns, nextIndex } = await this.services.base.getBurns({ recipient, fromIndex });
+  async burnsFor(
+    recipient: Key,
+    fromIndex: bigint,
+    limit?: number,
+  ): Promise<{ tip: Header; burns: FinalBurn[]; next?: bigint }> {
+    const { tip, burns, nextIndex } = await this.services.base.getBurns({ recipient, fromIndex, limit });
     return { tip: decodeHeader(tip?.encoded ?? new Uint8Array()), burns: this.#decodeBurns(burns), next: nextIndex };
   }
 
@@ -296,6 +300,15 @@ export class Network {
     if (!unpaid) return;
     checkClaim(unpaid.claim, tip);
     await this.post([encodeClaim(this.params.chain, unpaid.claim)], claimSetbacks);
+  }
+
+  /** Claims a page of the final burns that pay a key. Says whether any was unpaid, and where the next page starts. */
+  async claimPage(recipient: Key, fromIndex: bigint, limit?: number): Promise<{ unpaid: boolean; next?: bigint }> {
+    const { tip, burns, next } = await this.burnsFor(recipient, fromIndex, limit);
+    const unpaid = burns.filter(({ paidHeight }) => paidHeight === 0n).map(({ claim }) => claim);
+    unpaid.forEach((claim) => checkClaim(claim, tip));
+    await this.collect(unpaid);
+    return { unpaid: unpaid.length > 0, next };
   }
 
   /** Offers the claims of those burns that the base chain has not paid. Call it, with new proofs, until it has. */

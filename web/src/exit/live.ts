@@ -1,5 +1,5 @@
 import { signal } from "@preact/signals";
-import { Exit, type ExitProgress, exitStages, type Network, type Signer, sleep } from "../client";
+import { deepestReorg, Exit, type ExitProgress, exitStages, type Network, type Signer, sleep } from "../client";
 import { max, sum } from "../client/bytes";
 import { Poll } from "../ui/session";
 
@@ -8,37 +8,55 @@ const estimateEveryMs = 60_000;
 
 /** The exits of one or more keys, carried on and shown as one. */
 export class LiveExit {
-  readonly #keys: KeyExit[];
+  readonly #keys = signal<KeyExit[]>([]);
+  /** Whether it has looked for money that is left, since the last exit ended. */
+  readonly #checked = signal(false);
+  readonly #checking: Poll;
+  /** It collects what that finds only once a press, since anyone can keep burning money to a key. */
+  #hasCollected = false;
+  #presses = 0;
 
+  /** `findSigners` looks for the keys again: a phone whose only money is a burn shows once that is final. */
   constructor(
     readonly network: Network,
     signers: Signer[],
+    private readonly findSigners = async () => signers,
   ) {
-    this.#keys = signers.map((signer) => new KeyExit(network, signer));
+    this.#add(signers);
+    this.#checking = new Poll(network, () => this.#check());
   }
 
   timeline(): ReturnType<Exit["timeline"]> {
-    return this.#keys[0]!.exit.timeline();
+    return this.#keys.value[0]!.exit.timeline();
   }
 
   /** One that keeps failing, if any does. */
   get poll(): Poll {
-    return (this.#keys.find(({ poll }) => poll.trouble.value) ?? this.#keys[0]!).poll;
+    return this.#keys.value.find(({ poll }) => poll.trouble.value)?.poll ?? this.#checking;
   }
 
   /** What the accounts held some 40 blocks ago, once that is known of all. */
   get balance(): bigint | undefined {
-    const balances = this.#keys.map(({ balance }) => balance.value).filter((balance) => balance !== undefined);
-    return balances.length === this.#keys.length ? sum(balances) : undefined;
+    const balances = this.#keys.value.map(({ balance }) => balance.value);
+    return balances.every((balance) => balance !== undefined) ? sum(balances) : undefined;
+  }
+
+  /** What final burns have yet to pay the keys, as far as their first pages go. It is stale while an exit is under way. */
+  get unclaimed(): bigint {
+    return sum(this.#keys.value.map(({ unclaimed }) => unclaimed.value));
+  }
+
+  /** Once every exit is done and it has looked again: what the keys still have to take out. */
+  get left(): bigint | undefined {
+    return this.#checked.value ? (this.balance ?? 0n) + this.unclaimed : undefined;
   }
 
   /** The stage of the exit that is furthest behind, and the amounts of all. */
   get progress(): ExitProgress | undefined {
-    const all = this.#keys.map(({ progress }) => progress.value).filter((progress) => progress !== undefined);
+    const all = this.#keys.value.map(({ progress }) => progress.value).filter((progress) => progress !== undefined);
     const stage = exitStages.find((stage) => all.some((progress) => progress.stage === stage)) ?? "done";
     const last = all.filter((progress) => progress.stage === stage);
-    // A key that was found after the others had left has yet to begin, so the money is not all out.
-    if (all.length === 0 || (stage === "done" && all.length < this.#keys.length)) return undefined;
+    if (all.length === 0) return undefined;
     return {
       stage,
       round: Math.max(...last.map(({ round }) => round)),
@@ -51,15 +69,40 @@ export class LiveExit {
   }
 
   begin(): void {
-    for (const { exit, progress, poll } of this.#keys) {
-      exit.begin();
-      progress.value = exit.progress();
-      poll.now();
-    }
+    this.#presses++;
+    this.#hasCollected = false;
+    this.#checked.value = false;
+    for (const key of this.#keys.value) key.change((exit) => exit.begin());
   }
 
+  /** Forgets the exits, if all are done. */
   dismiss(): void {
-    for (const { exit } of this.#keys) exit.dismiss();
+    if (this.progress?.stage !== "done") return;
+    for (const key of this.#keys.value) key.change((exit) => exit.dismiss());
+  }
+
+  #add(signers: Signer[]): void {
+    const known = this.#keys.value;
+    const added = signers.filter(({ key }) => !known.some(({ signer }) => signer.key === key));
+    this.#keys.value = [...known, ...added.map((signer) => new KeyExit(this.network, signer))];
+  }
+
+  /**
+   * One key's money may have been on its way to another, whose own exit ended first. Any such burn ran before its
+   * sender's exit, so it is final once all the exits are done, and only a look from then on shows that nothing is left.
+   */
+  async #check(): Promise<void> {
+    const presses = this.#presses;
+    const isDone = () => this.progress?.stage === "done" && this.#presses === presses;
+    if (!isDone()) this.#checked.value = false;
+    if (!isDone() || this.#checked.value) return;
+    this.#add(await this.findSigners());
+    await Promise.all(this.#keys.value.map((key) => key.look()));
+    if (!isDone()) return;
+    const owed = this.#hasCollected ? [] : this.#keys.value.filter(({ unsettled }) => unsettled);
+    for (const key of owed) key.change((exit) => exit.collect());
+    this.#hasCollected = true;
+    this.#checked.value = owed.length === 0;
   }
 }
 
@@ -68,16 +111,34 @@ class KeyExit {
   readonly exit: Exit;
   readonly progress = signal<ExitProgress | undefined>(undefined);
   readonly balance = signal<bigint | undefined>(undefined);
+  readonly unclaimed = signal(0n);
+  /** Whether any burn that pays it is unpaid, or has a payout that a reorg could undo. */
+  unsettled = false;
   readonly poll: Poll;
   #estimatedAtMs = 0;
 
   constructor(
     private readonly network: Network,
-    signer: Signer,
+    readonly signer: Signer,
   ) {
     this.exit = new Exit(network, signer, localStorage);
     this.progress.value = this.exit.progress();
     this.poll = new Poll(network, () => this.#step());
+  }
+
+  change(act: (exit: Exit) => void): void {
+    act(this.exit);
+    this.progress.value = this.exit.progress();
+    this.poll.now();
+  }
+
+  /** Reads what the key has to take out. */
+  async look(): Promise<void> {
+    this.balance.value = await this.exit.estimate();
+    const { tip, burns } = await this.network.burnsFor(this.signer.key, 0n);
+    const unpaid = burns.filter(({ paidHeight }) => paidHeight === 0n);
+    this.unclaimed.value = sum(unpaid.map(({ claim }) => claim.amount));
+    this.unsettled = unpaid.length > 0 || burns.some(({ paidHeight }) => tip.height < paidHeight + deepestReorg);
   }
 
   async #step(): Promise<void> {
@@ -86,7 +147,9 @@ class KeyExit {
     await exit.step().finally(() => (progress.value = exit.progress()));
     const stage = progress.value?.stage;
     const underWay = stage !== undefined && stage !== "done";
-    if (!underWay || stage !== before || Date.now() > this.#estimatedAtMs + estimateEveryMs) {
+    if (!underWay) {
+      await this.look();
+    } else if (stage !== before || Date.now() > this.#estimatedAtMs + estimateEveryMs) {
       this.balance.value = await exit.estimate();
       progress.value = exit.progress();
       this.#estimatedAtMs = Date.now();

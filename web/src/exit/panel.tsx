@@ -18,7 +18,7 @@ const words = {
 };
 
 export function ExitPanel({ exit }: { exit: LiveExit }) {
-  const { progress, balance, poll } = exit;
+  const { progress, unclaimed, poll } = exit;
   const { params } = exit.network;
   const done = progress?.stage === "done";
   const [shortest, longest] = [0, 1].map((end) => sum(exitStages.map((stage) => exit.timeline()[stage][end]!)));
@@ -28,10 +28,15 @@ export function ExitPanel({ exit }: { exit: LiveExit }) {
       <Trouble poll={poll} />
       <Summary exit={exit} />
       <Timeline exit={exit} />
-      {(!progress || (done && (progress.more || Boolean(balance)))) && (
+      {(!progress || done) && (
         <>
+          {unclaimed > 0n && (
+            <p class="notice info">
+              This also collects {money(unclaimed)} that has been withdrawn and not yet paid out.
+            </p>
+          )}
           <p class="small muted">
-            {done && balance ? `You have another ${money(balance)}. ` : ""}
+            {done ? "Press again for any money that has come since. " : ""}
             It takes {time(shortest)} to {time(longest)}, costs nothing, and cannot be called off.
           </p>
           <button class="primary large" onClick={() => exit.begin()}>
@@ -52,16 +57,24 @@ export function ExitPanel({ exit }: { exit: LiveExit }) {
 }
 
 function Summary({ exit }: { exit: LiveExit }) {
-  const { progress, balance } = exit;
+  const { progress, balance, left } = exit;
   const { params } = exit.network;
   let title = "Get my money out";
   let note = `As of ${wait(deepestReorg, params.blockMs)} ago. All of it goes to your base account, with no operator.`;
   let amount = balance;
-  if (progress?.stage === "done") {
+  if (progress?.stage === "done" && left === undefined) {
+    amount = progress.amount;
+    title = "One last look";
+    note = "Making sure that nothing has been left behind.";
+  } else if (progress?.stage === "done" && (progress.more || left)) {
+    amount = left || undefined;
+    title = "There is more to take out";
+    note = "Press the button below for it.";
+    if (progress.amount > 0n) note += ` The first ${money(progress.amount)} went to your base account, for good.`;
+  } else if (progress?.stage === "done") {
     amount = progress.amount;
     title = amount > 0n ? "Your money is out" : "Nothing left to take out";
     note = amount > 0n ? "It is in your base account, for good." : "Anything that you had is in your base account.";
-    if (progress.more) note += " More came in than one go could take.";
   } else if (progress) {
     const later = exitStages.slice(exitStages.indexOf(progress.stage) + 1);
     const blocks = progress.blocksLeft + sum(later.map((stage) => exit.timeline()[stage][1]));

@@ -4,9 +4,19 @@
 import "./storage";
 import { signal } from "@preact/signals";
 import { render } from "preact";
-import { findPhones, KestrelError, type Network, parseWords, type Phone, Saved, Seed, sleep } from "../client";
+import {
+  findPhones,
+  KestrelError,
+  type Network,
+  parseWords,
+  type Phone,
+  Saved,
+  Seed,
+  type Signer,
+  sleep,
+} from "../client";
 import { fetchParams, parseNodeUrl } from "../client/basenodes";
-import { sum, toHex } from "../client/bytes";
+import { toHex } from "../client/bytes";
 import { LiveExit } from "../exit/live";
 import { ExitPanel } from "../exit/panel";
 import { type Backup, backupElementId, parseBackup, readBackup } from "../ui/backup";
@@ -14,7 +24,7 @@ import { BaseAccount, LiveBase } from "../ui/base";
 import { BaseNodes, noBaseNode } from "../ui/basenodes";
 import { type Connection, networkOf, paramsOf, siteConnection } from "../ui/connection";
 import { Form, Mistake } from "../ui/controls";
-import { money, shortAddress } from "../ui/format";
+import { shortAddress } from "../ui/format";
 import icon from "../ui/icon.svg";
 import { explain } from "../ui/words";
 import "../ui/style.css";
@@ -59,7 +69,7 @@ async function search(network: Network, seed: Seed): Promise<void> {
   while (session.value?.network === network) {
     try {
       const phones = await findPhones(network, seed);
-      if (phones.length > 0 && session.value?.network === network) return show(network, phones);
+      if (phones.length > 0 && session.value?.network === network) return show(network, seed, phones);
       searchTrouble.value = embedded
         ? "No phone of this backup has held money yet."
         : "These words have never held money on this chain. Check each word, and the base node.";
@@ -70,12 +80,22 @@ async function search(network: Network, seed: Seed): Promise<void> {
   }
 }
 
-function show(network: Network, phones: Phone[]): void {
-  const signers = phones.map(({ signer }) => signer);
-  accounts.value = {
-    exit: new LiveExit(network, signers),
-    phones: phones.map((phone) => ({ phone, base: new LiveBase(network, phone.signer) })),
-  };
+function show(network: Network, seed: Seed, found: Phone[]): void {
+  let phones: Accounts["phones"] = [];
+  /** Lists any of some phones that are new, and returns the keys of all. */
+  function add(found: Phone[]): Signer[] {
+    const added = found.filter(({ number }) => !phones.some(({ phone }) => phone.number === number));
+    phones = [...phones, ...added.map((phone) => ({ phone, base: new LiveBase(network, phone.signer) }))];
+    return phones.map(({ phone }) => phone.signer);
+  }
+  async function findAgain(): Promise<Signer[]> {
+    const signers = add(await findPhones(network, seed));
+    accounts.value = { exit, phones };
+    return signers;
+  }
+  const exit: LiveExit = new LiveExit(network, add(found), findAgain);
+  exit.dismiss(); // one that ended at an earlier visit says nothing of today's money
+  accounts.value = { exit, phones };
 }
 
 function Page() {
@@ -126,13 +146,9 @@ function Searching() {
 }
 
 function Found({ exit, phones }: Accounts) {
-  const unclaimed = sum(phones.map(({ phone }) => phone.unclaimed));
   return (
     <>
       <ExitPanel exit={exit} />
-      {unclaimed > 0n && !exit.progress && (
-        <p class="notice info">This also collects {money(unclaimed)} that has been withdrawn and not yet paid out.</p>
-      )}
       <p class="small muted">
         This backup has {phones.length === 1 ? "one phone" : `${phones.length} phones`}. Each one’s money goes to its
         own base account, from which you can send it on.

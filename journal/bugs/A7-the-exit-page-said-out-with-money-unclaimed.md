@@ -1,0 +1,31 @@
+# The exit page said "Your money is out", with no button, while money was unclaimed
+
+## How it showed
+
+A rider had used the backup file's page once. Later she withdrew 90.00 and lost her phone. The page showed the old "Your money is out", had no button, and did not mention the 90.00.
+It was the same at a first visit, if a lost phone's burn to a new phone was not yet final. No reload brought the button back.
+
+Looking for the command line's A6 in the pages showed one more. A wallet said that a lost phone's money "has been moved here" while another device's transfer of it was one block deep.
+By reading, it also said so when the exit had ended with money left.
+
+## Cause
+
+The record of a finished exit was kept for good and shown as the present. The button came back only for a rollup balance. An exit listed burns once, perhaps before those on their way were final,
+and the page looked for phones once. A move waited only for the transfers that it had sent itself.
+
+## Fix
+
+- An exit does not end until the burns that were on their way at its start are final, even for a key with no rollup account.
+- When all the exits are done, the page looks again for phones and for burns, and sees any that it finds paid for good, before it says "out". A burn from one of her phones to another ran before the sender's exit, so it is final by then.
+  It does that once a press, because anyone can keep burning money to a key. Whatever is left, or comes later, it shows under "There is more to take out".
+- The button is always there when no exit is under way, beside the amount that is unclaimed. The backup's page forgets an exit that ended at an earlier visit.
+- A move ends only when a block in which there was nothing to claim or send on is 40 deep and still has the same hash. If the lost key has rollup money by then, it exits again.
+
+## Cost
+
+An exit or a move for a key with no rollup account takes at least 64 blocks, where it could end at once. An idle exit page makes one more call for each key at each poll.
+A move keeps its place under a new name in the browser's storage; one that was under way loses at most 40 blocks.
+
+## Tests
+
+In `web/test/exit-again.test.ts`: "a page that has seen one exit through…", "an exit that begins while…", "one press collects for a phone…" and "a move is not over while…".
