@@ -18,6 +18,7 @@ import {
   sleep,
   Wallet,
 } from "../src/client";
+import { exitLifetime } from "../src/client/transactions";
 import { launch, Visitor } from "./browser";
 import { Cluster, eventually, named } from "./harness";
 import { knownBug } from "./knownbug";
@@ -147,7 +148,7 @@ test("a move is not over while a reorg can give the money back, though another d
   assert.equal((await network.baseAccount(lost.key)).balance, 0n);
 });
 
-test("opening the page long after an exit has been paid does not start another", knownBug("B12"), async () => {
+test("opening the page long after an exit has been paid does not start another", async () => {
   const words = newWords();
   const phone = await (await Seed.fromWords(words)).phone(0);
   await topUp(phone, 5_00n);
@@ -171,6 +172,35 @@ test("opening the page long after an exit has been paid does not start another",
   await cluster.mine(2n);
   const now = await cluster.network.exitStatus(phone.key);
   assert.equal(now.exitHeight, exitHeight, `a second exit was queued. The page says "${await headline(rider)}"`);
+});
+
+test("an exit that was begun for a key with no account does not take a later top-up", async () => {
+  const phone = new Signer();
+  const exit = new Exit(cluster.network, phone, memoryStore());
+  exit.begin();
+  await eventually(() => exit.step());
+  await topUp(phone, 90_00n);
+  await cluster.mineUntil(async () => assert.equal((await exit.step())?.stage, "done"));
+  assert.equal((await cluster.network.exitStatus(phone.key)).exitHeight, 0n);
+  assert(exit.progress()!.more, "it does not say that money is left");
+});
+
+test("an exit that never reached a block is not signed anew a day later", async () => {
+  const [phone, store] = [named("carol"), memoryStore()];
+  const network = new Network(cluster.network.services, cluster.network.params);
+  let offers = 0;
+  network.post = async (transactions) => void (offers += transactions.length);
+  const exit = new Exit(network, phone, store);
+  exit.begin();
+  await eventually(() => exit.step());
+  assert.equal(offers, 1);
+
+  network.exitStatus = async (key) => {
+    const status = await cluster.network.exitStatus(key);
+    return { ...status, tip: { ...status.tip, height: status.tip.height + exitLifetime + 1n } };
+  };
+  await eventually(() => exit.step());
+  assert.equal(offers, 1);
 });
 
 test(

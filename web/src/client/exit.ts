@@ -52,6 +52,8 @@ export interface ExitProgress {
 interface ExitRecord {
   /** The tip at its first step. Any burn that was on its way to her by then is final 64 blocks later. */
   startedAt?: bigint;
+  /** The tip at the last step that found this round's exit still to come, or not yet final. */
+  waitingAt?: bigint;
   /** It sends no exit, and only sees her burns paid. */
   onlyClaims?: boolean;
   /** The settled clock when this round began. Any exit of hers above it will do, whoever sent it. */
@@ -151,7 +153,12 @@ export class Exit {
     const record = this.#update(({ floor = tip.settled.clock, startedAt = tip.height }) => ({ floor, startedAt }));
     if (!record) return this.progress();
 
-    if (opened && exitHeight <= record.floor! && !record.onlyClaims) {
+    const unsent = opened && exitHeight <= record.floor! && !record.onlyClaims;
+    if (unsent && hasLapsed(record, tip)) {
+      this.#update(() => ({ onlyClaims: true }));
+      return this.step();
+    }
+    if (unsent) {
       await this.#send(status, record.signedAt);
     } else if (exitHeight > tip.settled.clock) {
       await this.#follow(exitHeight, tip);
@@ -162,6 +169,7 @@ export class Exit {
       await this.#finish(status, record);
       return this.progress();
     }
+    this.#update(() => ({ waitingAt: tip.height }));
     await this.#claim(status.burns, tip); // earlier exits need not wait for this one
     return this.progress();
   }
@@ -220,13 +228,13 @@ export class Exit {
     const account = await this.network.rollupAccount(this.signer.key);
     if (account.clock < status.exitHeight) throw new KestrelError("unavailable", "a base node is behind");
     const arrived = account.balance > 0n || status.depositHeight > account.clock;
-    const mayGoRound = record.progress.round < maxRounds && !record.onlyClaims;
+    const mayGoRound = record.progress.round < maxRounds && !record.onlyClaims && !mayBeOver(record, status);
     if (arrived && mayGoRound) return this.#goRoundAgain(record, account.balance, tip);
     await this.#awaitPayouts(status, arrived);
   }
 
   #goRoundAgain({ progress }: ExitRecord, expected: bigint, tip: Header): void {
-    this.#update(() => ({ floor: tip.settled.clock, signedAt: undefined, listed: undefined }));
+    this.#update(() => ({ floor: tip.settled.clock, signedAt: undefined, listed: undefined, waitingAt: tip.height }));
     this.#report({ stage: "send", blocksLeft: 1n, round: progress.round + 1, fellBack: false, expected });
   }
 
@@ -265,7 +273,7 @@ export class Exit {
   /** Notes some burns, and offers a claim for each that is unpaid. */
   async #claim(listed: FinalBurn[], tip: Header): Promise<void> {
     // One that an earlier exit has only just seen paid for good may still be listed, and must not count twice.
-    const burns = listed.filter(({ paidHeight }) => paidHeight === 0n || tip.height < paidHeight + deepestReorg);
+    const burns = listed.filter((burn) => !isPaidForGood(burn, tip));
     if (burns.length === 0) return;
     burns.forEach(({ claim }) => checkClaim(claim, tip));
     this.#update((record) => {
@@ -278,6 +286,24 @@ export class Exit {
     const claims = unpaid.map(({ claim }) => encodeClaim(this.network.params.chain, claim));
     await this.network.post(claims, claimSetbacks);
   }
+}
+
+/**
+ * Whether another device may have seen this round through while this one was closed. Money that she has put in since
+ * is not for this exit to take. No device is done until 40 blocks after the exit is final, and its burn is paid for good.
+ */
+function mayBeOver({ waitingAt }: ExitRecord, { tip, burns }: ExitStatus): boolean {
+  const watched = waitingAt !== undefined && tip.height <= waitingAt + deepestReorg;
+  return !watched && burns.every((burn) => isPaidForGood(burn, tip));
+}
+
+/** Whether the page was closed for too long to send an exit unasked: beyond the life of the one that it signed, if it did. */
+function hasLapsed({ signedAt, waitingAt = signedAt }: ExitRecord, tip: Header): boolean {
+  return waitingAt !== undefined && tip.height > waitingAt + (signedAt === undefined ? deepestReorg : exitLifetime);
+}
+
+function isPaidForGood({ paidHeight }: FinalBurn, tip: Header): boolean {
+  return paidHeight !== 0n && tip.height >= paidHeight + deepestReorg;
 }
 
 /** Whether a burn is among those of her exits. */

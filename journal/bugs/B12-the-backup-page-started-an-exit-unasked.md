@@ -1,0 +1,24 @@
+# Opening the backup's page started an exit that nobody had asked for
+
+## How it showed
+
+A rider pressed the button on the backup's page and closed it, and her phone finished the exit. She topped up again. When she next opened the page, it emptied her account into her base account.
+
+## Cause
+
+The page's record still said that an exit was under way, and an exit goes round again for money that has arrived meanwhile. Nothing bounded "meanwhile".
+
+## Fix
+
+An exit goes round again only if no device can have finished it: its burn is not yet paid for good, or this page saw it pending at most 40 blocks ago. Otherwise it ends, says that there is more to take out, and offers the button.
+
+Two more ways to the same surprise are closed. A record whose exit never reached a block signs no new one if the page was closed for longer than an exit's life, a day.
+A record that had signed nothing, as for a key with no account, signs nothing if the page was closed for over 40 blocks. Both still claim her burns.
+
+## Cost
+
+In those cases, money that is left takes another press. The stored record gains a field, and an older record is read as one whose page has been closed for long.
+
+## Tests
+
+In `web/test/exit-again.test.ts`: "opening the page long after an exit…", "an exit that was begun for a key with no account…" and "an exit that never reached a block…".
