@@ -60,6 +60,11 @@ func (f *fakeBase) GetBlock(ctx context.Context, r *kestrelv1.GetBlockRequest) (
 	return &kestrelv1.GetBlockResponse{Block: []byte("a body")}, f.behaviour(ctx)
 }
 
+// GetBurnLog answers with as many bytes as the limit that it was given.
+func (f *fakeBase) GetBurnLog(_ context.Context, r *kestrelv1.GetBurnLogRequest) (*kestrelv1.GetBurnLogResponse, error) {
+	return &kestrelv1.GetBurnLogResponse{Burns: make([]byte, r.Limit)}, nil
+}
+
 // GetBurns answers with as many bytes as the first index, and with the limit that it was given.
 func (f *fakeBase) GetBurns(_ context.Context, r *kestrelv1.GetBurnsRequest) (*kestrelv1.GetBurnsResponse, error) {
 	burn := &kestrelv1.FinalBurn{Claim: make([]byte, r.FromIndex)}
@@ -139,7 +144,7 @@ func TestOnlyListedCallsAreRelayedAndNoHeader(t *testing.T) {
 	url, _ := serve(t, Nodes{Addresses: []string{base.address}})
 	for _, path := range []string{
 		kestrelv1.BaseServiceReorgProcedure, kestrelv1.BaseServiceHurryProcedure, kestrelv1.BaseServiceSubscribeProcedure,
-		kestrelv1.BaseServiceGetQueueProcedure, kestrelv1.BaseServiceGetBurnLogProcedure,
+		kestrelv1.BaseServiceGetQueueProcedure,
 		kestrelv1.BaseServiceGetCheckpointProcedure, kestrelv1.MembershipServiceRemoveMemberProcedure, kestrelv1.CensorServiceCensorProcedure,
 		kestrelv1.SequencerServiceQueryProcedure, kestrelv1.ConsoleServiceFaucetProcedure, kestrelv1.BaseServiceGetBlockProcedure + "/../Reorg",
 	} {
@@ -164,6 +169,17 @@ func TestSizesAreBounded(t *testing.T) {
 	answer, err := stub.GetBurns(t.Context(), &kestrelv1.GetBurnsRequest{Limit: 1024})
 	if answer.GetNextIndex() != maxItems {
 		t.Errorf("asked for a long page, the base node got %v, %v", answer, err)
+	}
+}
+
+// A page reads one entry of the burn log to check a withdrawal. A base node's own pages are 48 times as long as these.
+func TestTheBurnLogIsRelayedInShortPages(t *testing.T) {
+	_, stub := serve(t, Nodes{Addresses: []string{newFakeBase(t, answers).address}})
+	for asked, want := range map[uint32]int{0: maxItems, 1: 1, 3072: maxItems} {
+		answer, err := stub.GetBurnLog(t.Context(), &kestrelv1.GetBurnLogRequest{Limit: asked})
+		if got := len(answer.GetBurns()); got != want {
+			t.Errorf("asked for %d, the base node got %d, %v", asked, got, err)
+		}
 	}
 }
 
