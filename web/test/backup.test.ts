@@ -88,7 +88,7 @@ test("the backup finds a phone, though all the phones before it have ceased to c
   await assertFound(seed, phones.at(-1)!.number);
 });
 
-test("a restored wallet collects a withdrawal that is not among its ten newest rows", knownBug("A12"), async () => {
+test("a restored wallet collects a withdrawal that is not among its ten newest rows", async () => {
   const { network } = cluster;
   const words = newWords();
   const vendor = await (await Seed.fromWords(words)).phone(0);

@@ -21,7 +21,6 @@ import {
 import { exitLifetime } from "../src/client/transactions";
 import { launch, Visitor } from "./browser";
 import { Cluster, eventually, named } from "./harness";
-import { knownBug } from "./knownbug";
 
 let cluster: Cluster;
 let browser: Browser;
@@ -203,17 +202,13 @@ test("an exit that never reached a block is not signed anew a day later", async 
   assert.equal(offers, 1);
 });
 
-test(
-  "a wallet whose base node is a follower's relay, as with deploy/compose, checks a withdrawal",
-  knownBug("A12"),
-  async () => {
-    const { web } = cluster.report;
-    const relayed = await Network.open(connect({ base: web, gateway: web, follower: web }));
-    const bob = named("bob");
-    await new Wallet(relayed, bob, memoryStore()).withdraw(7_00n);
-    await cluster.mineUntil(async () => assert.deepEqual(await unclaimed(bob), [7_00n]));
-    await cluster.mine(2n);
-    const { activity } = await eventually(async () => readHistory(relayed, bob.key, 10, await relayed.tip()));
-    assert.equal(activity[0]!.state, "final");
-  },
-);
+test("a wallet whose base node is a follower's relay, as with deploy/compose, checks a withdrawal", async () => {
+  const { web } = cluster.report;
+  const relayed = await Network.open(connect({ base: web, gateway: web, follower: web }));
+  const bob = named("bob");
+  await new Wallet(relayed, bob, memoryStore()).withdraw(7_00n);
+  await cluster.mineUntil(async () => assert.deepEqual(await unclaimed(bob), [7_00n]));
+  await cluster.mine(2n);
+  const { activity } = await eventually(async () => readHistory(relayed, bob.key, 10, await relayed.tip()));
+  assert.equal(activity[0]!.state, "final");
+});

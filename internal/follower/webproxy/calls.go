@@ -44,6 +44,7 @@ func relayBase(mux *http.ServeMux, nodes Nodes, blockTime time.Duration) {
 	relay(mux, base, kestrelv1.BaseServiceGetRollupAccountProcedure, baseStub.GetRollupAccount, readPolicy)
 	relay(mux, base, kestrelv1.BaseServiceGetReceiptsProcedure, baseStub.GetReceipts, readPolicy)
 	relay(mux, base, kestrelv1.BaseServiceGetBurnsProcedure, baseStub.GetBurns, readPolicy)
+	relay(mux, base, kestrelv1.BaseServiceGetBurnLogProcedure, baseStub.GetBurnLog, readPolicy)
 	relay(mux, base, kestrelv1.BaseServiceSubmitProcedure, baseStub.Submit, callPolicy{timeout: writeTimeout + blockTime})
 }
 
@@ -76,6 +77,9 @@ func limitCall(request any) (cost int, err error) {
 	case *kestrelv1.GetReceiptsRequest:
 		items = len(request.Positions) + len(request.QueueIndexes)
 	case *kestrelv1.GetBurnsRequest:
+		request.Limit = min(cmp.Or(request.Limit, maxItems), maxItems)
+		items = int(request.Limit)
+	case *kestrelv1.GetBurnLogRequest:
 		request.Limit = min(cmp.Or(request.Limit, maxItems), maxItems)
 		items = int(request.Limit)
 	}

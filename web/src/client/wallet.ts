@@ -19,6 +19,8 @@ import type { Store } from "./store";
 import { burns, idOf, lifetime, type Request, signRequest } from "./transactions";
 
 const maxOutbox = 256;
+/** Every open wallet asks for this many burns at every poll, and a relay charges by the size of the page. */
+const burnsAtOnce = 8;
 /** A sequencer's failover is over well within these pauses between tries. */
 const retryPausesMs = [200, 500, 1000];
 /** The states that tell a rider that a request did not go through. */
@@ -43,6 +45,7 @@ interface Evidence {
 export class Wallet {
   readonly #outbox: Outbox;
   readonly #sending = new Set<Hash>();
+  #collectFrom = 0n;
 
   constructor(
     private readonly network: Network,
@@ -107,11 +110,16 @@ export class Wallet {
     return activity.filter((_, i) => !items[i]!.dismissed);
   }
 
-  /** Claims those of the listed burns that are final. Call it again until they are listed as claimed. */
+  /**
+   * Claims those of the listed burns that are final, and the next few of all that pay this key, which a base node
+   * knows whatever is listed. Call it again and again.
+   */
   async collect(activity: Activity[]): Promise<void> {
     for (const { to, state, burnIndex } of activity) {
       if (state === "final" && burnIndex !== undefined) await this.network.claim(to, burnIndex);
     }
+    const { next = 0n } = await this.network.claimPage(this.signer.key, this.#collectFrom, burnsAtOnce);
+    this.#collectFrom = next;
   }
 
   async #order(kind: Request["kind"], to: Key, amount: bigint): Promise<Activity> {
