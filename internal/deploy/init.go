@@ -144,7 +144,7 @@ func reserveDir(dir string) error {
 			return protocol.DirectoryInUse.With("%s already exists, and a chain is never overwritten", filepath.Join(dir, name))
 		}
 	}
-	if err := os.MkdirAll(dir, 0o755); err != nil {
+	if err := disk.MakeDirs(dir, 0o755); err != nil {
 		return fmt.Errorf("making the chain's directory: %w", err)
 	}
 	return os.Mkdir(filepath.Join(dir, secretsDir), 0o700) // of two that race, only one gets past this

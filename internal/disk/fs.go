@@ -54,13 +54,30 @@ type Dir string
 
 // OpenDir returns the real directory at path, which it creates durably if need be.
 func OpenDir(path string) (FS, error) {
-	if _, err := os.Stat(path); err == nil {
-		return Dir(path), nil
-	}
-	if err := os.MkdirAll(path, 0o700); err != nil {
+	if err := MakeDirs(path, 0o700); err != nil {
 		return nil, fmt.Errorf("creating a directory: %w", err)
 	}
-	return Dir(path), SyncDir(filepath.Dir(filepath.Clean(path)))
+	return Dir(path), nil
+}
+
+// MakeDirs is [os.MkdirAll], but each directory that it creates survives a power cut.
+func MakeDirs(path string, mode os.FileMode) error {
+	var parents []string // of those that are missing
+	for dir := filepath.Clean(path); dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
+		if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
+			break
+		}
+		parents = append(parents, filepath.Dir(dir))
+	}
+	if err := os.MkdirAll(path, mode); err != nil {
+		return err // as it is: it names the operation and the path
+	}
+	for _, parent := range parents {
+		if err := SyncDir(parent); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // SyncDir makes a directory's new and renamed files survive a power cut.

@@ -17,7 +17,7 @@ import (
 // second process, another role or chain, and a format that the role no longer writes.
 // It creates dir if need be. Closing the result, or the end of the process, unlocks it.
 func Lock(dir, role string, format int, chain protocol.Hash) (io.Closer, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := MakeDirs(dir, 0o700); err != nil {
 		return nil, fmt.Errorf("creating the data directory: %w", err)
 	}
 	lock := flock.New(filepath.Join(dir, "lock"))

@@ -338,7 +338,7 @@ func unseal(sealed []byte, passphrase string) (string, error) {
 
 // locked creates dir if need be, and runs work while no other process does so there.
 func locked(dir string, work func() error) error {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := disk.MakeDirs(dir, 0o700); err != nil {
 		return fmt.Errorf("making the wallet's directory: %w", err)
 	}
 	lock := flock.New(filepath.Join(dir, "lock"))
