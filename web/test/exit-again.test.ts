@@ -123,7 +123,8 @@ test("one press collects for a phone that shows only once the burn to it is fina
   await cluster.mine(2n * finalityDepth);
   await cluster.mineUntil(() => rider.sees(/Your money is out|Nothing left to take out/));
   await cluster.console.reorg({ depth: deepestReorg, drop: true });
-  assert.equal((await cluster.network.baseAccount(next.key)).balance, 89_00n, await headline(rider));
+  const { balance } = await eventually(() => cluster.network.baseAccount(next.key));
+  assert.equal(balance, 89_00n, await headline(rider));
   await rider.sees("This backup has 2 phones");
   await rider.context.close();
 });
@@ -144,7 +145,7 @@ test("a move is not over while a reorg can give the money back, though another d
   move.begin();
   await cluster.mineUntil(async () => assert(await move.step(), "the move is under way"));
   await cluster.console.reorg({ depth: deepestReorg, drop: true });
-  assert.equal((await network.baseAccount(lost.key)).balance, 0n);
+  assert.equal((await eventually(() => network.baseAccount(lost.key))).balance, 0n);
 });
 
 test("opening the page long after an exit has been paid does not start another", async () => {
