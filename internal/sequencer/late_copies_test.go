@@ -50,7 +50,6 @@ func TestALateCopyOfABurnRefusedAsBelowFeeIsRefusedToo(t *testing.T) {
 
 // The same sentence. Taps from a key with no account cost their sender nothing.
 func TestAFloodOfDeclinedTapsDoesNotReviveARefusedOne(t *testing.T) {
-	knownbug.Open(t, "B11")
 	w := worldWithFees(t)
 	fare := w.request(pay, alice, bob, startingBalance+1)
 	w.wantAdmit(fare, firstGate, protocol.InsufficientFunds)
@@ -95,4 +94,36 @@ func TestALateCopyOfATapRefusedForItsNonceIsRefusedAfterARebase(t *testing.T) {
 			w.confirm(&refused.Request) // with a new attempt
 		})
 	}
+}
+
+// flood has many attempts of one request declined.
+func (w *world) flood(request *protocol.Request) {
+	taps := make([]ordering.Tap, 1<<18)
+	for i := range taps {
+		taps[i] = ordering.Tap{Request: *request, Attempt: uint64(1 + i)}
+	}
+	w.apply(ordering.Order(taps, w.tip().Height))
+}
+
+func TestAFloodFromAnOpenAccountRevivesNoOtherRidersTapEvenAfterARestart(t *testing.T) {
+	w := newWorld(t)
+	fare := w.request(pay, alice, bob, startingBalance+1)
+	w.wantAdmit(fare, firstGate, protocol.InsufficientFunds)
+	w.flood(w.request(pay, dave, bob, startingBalance+1))
+	w.restart(w.snapshot())
+	w.confirm(w.request(pay, carol, alice, 1))
+	w.wantAdmit(fare, firstGate, protocol.InsufficientFunds)
+	w.wantAdmit(fare, secondGate, "")
+}
+
+// Keys cost nothing, so the sequencer cannot keep a place for each. It would have to know how old a copy is.
+func TestAFloodDoesNotReviveTheTapOfARiderWhoHadNoAccount(t *testing.T) {
+	knownbug.Open(t, "B11")
+	w := newWorld(t)
+	w.submit(w.request(protocol.KindDeposit, newcomer, newcomer, 500))
+	fare := w.request(pay, newcomer, bob, 275)
+	w.wantAdmit(fare, firstGate, protocol.UnknownAccount)
+	w.flood(w.request(pay, dave, bob, startingBalance+1))
+	w.run(100)
+	w.wantAdmit(fare, firstGate, protocol.UnknownAccount)
 }

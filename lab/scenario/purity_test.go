@@ -21,7 +21,8 @@ var pure = []string{
 
 // harmless lists all else that they may import. Cores come only through package parallel.
 var harmless = []string{
-	"bufio", "bytes", "cmp", "container/heap", "crypto/sha256", "encoding/binary", "encoding/hex", "errors", "fmt", "hash", "hash/maphash", "io",
+	"bufio", "bytes", "cmp", "container/heap", "container/list", "crypto/sha256",
+	"encoding/binary", "encoding/hex", "errors", "fmt", "hash", "hash/maphash", "io",
 	"iter", "maps", "math", "math/bits", "slices", "sort", "strconv", "strings", "time",
 	"github.com/btcsuite/btcd/btcutil/bech32", "github.com/oasisprotocol/curve25519-voi/primitives/ed25519", module + "internal/kit/parallel",
 	module + "internal/sequencer/ordering/orderingpb",

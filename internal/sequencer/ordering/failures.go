@@ -4,10 +4,7 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-const (
-	maxDropped  = 1 << 20
-	maxDeclined = 1 << 18
-)
+const maxDropped = 1 << 20
 
 // drop is why a confirmed request failed when a rebase ran it again (P7). With
 // no failure, it has since succeeded after all.
@@ -16,10 +13,4 @@ type drop struct {
 	instead uint64 // it is provisional until the batch of this number is final
 	// admittedBy is as in applied. It outlasts the drop, for the gate has opened.
 	admittedBy uint64
-}
-
-// attempt is one presentation of a request, however many copies retries make of it.
-type attempt struct {
-	request protocol.Hash
-	number  uint64
 }

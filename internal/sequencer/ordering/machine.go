@@ -64,7 +64,7 @@ type Machine struct {
 	forced      []forced  // those of them that came through the queue
 	unsafeState *rollup.State
 	dropped     bounded.Map[protocol.Hash, drop]
-	declined    bounded.Map[attempt, protocol.Code]
+	declined    declines
 
 	syncState
 	staged [][]byte // the pieces of a checkpoint, until a Rewind takes it
@@ -124,7 +124,7 @@ func New(genesis *account.Genesis, signer protocol.Signer, urgent parallel.Runne
 
 func (m *Machine) forgetFailures() {
 	m.dropped = bounded.NewMap[protocol.Hash, drop](maxDropped)
-	m.declined = bounded.NewMap[attempt, protocol.Code](maxDeclined)
+	m.declined = newDeclines()
 }
 
 // startFrom makes checkpoint the finalized state, with nothing after it.
@@ -170,7 +170,7 @@ func (m *Machine) order(taps []Tap, now protocol.Height) Verdicts {
 func (m *Machine) decide(tap *Tap, now protocol.Height) Verdict {
 	id := tap.Request.ID(m.genesis.Chain)
 	this := attempt{request: id, number: tap.Attempt}
-	declined := m.declined.Get(this)
+	declined := m.declined.get(&tap.Request.From, this)
 	if declined != "" {
 		return Verdict{Failure: declined}
 	}
@@ -181,7 +181,7 @@ func (m *Machine) decide(tap *Tap, now protocol.Height) Verdict {
 		verdict = m.collect(&tap.Request, id, now)
 	}
 	if m.mustRemember(id, verdict.Failure) {
-		m.declined.Set(this, verdict.Failure)
+		m.declined.add(&tap.Request.From, this, verdict.Failure)
 	}
 	return verdict
 }

@@ -24,7 +24,7 @@ type snapshot struct {
 	open        protocol.Ops
 	executed    entryRuns
 	dropped     []bounded.Write[protocol.Hash, drop]
-	declined    []bounded.Write[attempt, protocol.Code]
+	declined    func(*codec.Writer)
 	staged      [][]byte
 	rebase      *rebase   // nil unless one is under way
 	admissions  entryRuns // of that rebase
@@ -44,7 +44,7 @@ func (m *Machine) Snapshot() func(io.Writer) error {
 		open:        m.open.Ops(),
 		executed:    m.executed.entries(),
 		dropped:     m.dropped.History(),
-		declined:    m.declined.History(),
+		declined:    m.declined.capture(),
 		staged:      m.staged,
 	}
 	if m.rebase != nil {
@@ -91,12 +91,7 @@ func (s *snapshot) write(w *codec.Writer) {
 		w.Uint(d.Value.instead)
 		w.Uint(d.Value.admittedBy)
 	}
-	w.Len(len(s.declined))
-	for _, d := range s.declined {
-		w.Fixed(d.Key.request[:])
-		w.Uint(d.Key.number)
-		w.Bytes([]byte(d.Value))
-	}
+	s.declined(w)
 	w.Len(len(s.staged))
 	for _, piece := range s.staged {
 		w.Bytes(piece)
@@ -142,10 +137,7 @@ func (m *Machine) restore(r *codec.Reader) {
 		id := r.Hash()
 		m.dropped.Push(id, drop{failure: protocol.Code(r.Bytes()), instead: r.Uint(), admittedBy: r.Uint()})
 	}
-	for range r.Each {
-		declined := attempt{request: r.Hash(), number: r.Uint()}
-		m.declined.Push(declined, protocol.Code(r.Bytes()))
-	}
+	m.declined.read(r)
 	for range r.Each {
 		m.staged = append(m.staged, r.Bytes())
 	}
