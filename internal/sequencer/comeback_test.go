@@ -6,7 +6,6 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/rules/chain"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -96,7 +95,6 @@ func TestAnOldCheckpointDoesNotKeepTheSequencerFromComingBack(t *testing.T) {
 
 // GetConfirmation must not call a payment dropped for certain when it is final.
 func TestACertainDropThatWasForcedLaterIsNotReportedAsDropped(t *testing.T) {
-	knownbug.Open(t, "B10")
 	w := newWorld(t)
 	w.limits.CheckpointAfter = 1
 	w.restart(nil)
@@ -151,4 +149,28 @@ func TestABlockInTheMiddleOfAReorgCausesNoRebase(t *testing.T) {
 	if status := view.SyncStatus(&w.genesis.Params, &middle); status != ordering.Ahead {
 		t.Fatalf("by block %d of fork %d the sequencer is %v", middle.Height, middle.Fork, status)
 	}
+}
+
+func TestACertainDropKeepsItsReasonPastACheckpointThatCannotHoldIt(t *testing.T) {
+	w := newWorld(t)
+	w.limits.CheckpointAfter = 1
+	w.restart(nil)
+	w.run(100)
+	w.confirm(w.request(pay, alice, bob, 1))
+	w.run(2)
+	w.submit(w.request(burn, alice, alice, protocol.Everything))
+	id := w.confirm(w.request(pay, alice, bob, 10))
+	w.mine(int(protocol.MinDeadline) + 1)
+	w.run(untilFinal)
+	w.wantDropped(id, protocol.InsufficientFunds, false)
+
+	w.restart(w.snapshot())
+	fetched := w.checkpoints
+	w.force(5)
+	w.mine(int(protocol.MinDeadline) + untilFinal)
+	w.run(2)
+	if w.checkpoints == fetched {
+		t.Fatal("no checkpoint was fetched")
+	}
+	w.wantDropped(id, protocol.InsufficientFunds, false)
 }

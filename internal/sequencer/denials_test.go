@@ -61,7 +61,6 @@ func TestAConfirmationLostWithTheDisksIsNotDenied(t *testing.T) {
 
 // P7: "its status then says dropped". The default backlog is six million payments, and the book of drops holds one.
 func TestEveryDropOfALargeRebaseIsReported(t *testing.T) {
-	knownbug.Open(t, "B10")
 	w := newWorld(t)
 	w.limits.StepEntries = 0
 	w.restart(nil)

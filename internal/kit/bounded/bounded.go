@@ -24,6 +24,12 @@ func NewMap[K, V comparable](limit int) Map[K, V] {
 	return Map[K, V]{limit: limit, byKey: map[K]int{}}
 }
 
+// Limit returns how many writes are remembered.
+func (m *Map[K, V]) Limit() int { return m.limit }
+
+// Grow raises the limit, unless it is that high already.
+func (m *Map[K, V]) Grow(limit int) { m.limit = max(m.limit, limit) }
+
 // Get returns the zero value for a key that is not remembered.
 func (m *Map[K, V]) Get(key K) (value V) {
 	if number, found := m.byKey[key]; found {

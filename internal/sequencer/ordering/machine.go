@@ -389,9 +389,9 @@ func (m *Machine) Confirmation(id protocol.Hash) (Confirmation, error) {
 		return Confirmation{Position: entry.position}, nil
 	}
 	if d := m.dropped.Get(id); d.failure != "" {
-		return Confirmation{Dropped: d.failure, Provisional: m.final.Number < d.instead}, nil
+		return Confirmation{Dropped: d.failure, Provisional: m.isProvisional(d)}, nil
 	}
-	return Confirmation{}, protocol.NotFound.With("the sequencer has no record of it: it was never confirmed, or is final")
+	return Confirmation{}, protocol.NotFound.With("the sequencer has no record of it: it is final, was never confirmed, or has been forgotten, as with lost disks")
 }
 
 // Backlog returns the bytes that are confirmed and not in the batches up to posted.

@@ -130,6 +130,7 @@ func (m *Machine) abandonAfter(keep int) {
 		next.before = unfinished.before // no tap has been answered since
 	}
 	m.rebase = next
+	m.dropped.Grow(maxDropped + next.before.entries().count())
 	m.unfinalized = slices.Clone(m.unfinalized[:keep])
 	m.forced = slices.Clone(m.forced[:keptForced])
 	m.executed = m.executed.below(keptEnd)
@@ -148,8 +149,12 @@ func (m *Machine) rewindToKept() {
 // NonceUsed as the reason for each drop that may lie there, about which a gateway asks a follower.
 func (m *Machine) rewindToCheckpoint(checkpoint settlement.Checkpoint) {
 	inside := drop{failure: protocol.NonceUsed, instead: checkpoint.Batch.Number + 1}
-	m.amendProvisionalDrops(func(d drop) drop {
-		return drop{failure: inside.failure, instead: max(d.instead, inside.instead)}
+	m.amendDrops(func(d drop) drop {
+		// Even a drop that is certain leaves the bytes valid, and its payee may have forced them since.
+		if m.isProvisional(d) || d.failure == protocol.NonceUsed || hasUsedNonce(checkpoint.State, d) {
+			return drop{failure: inside.failure, instead: max(d.instead, inside.instead)}
+		}
+		return d
 	})
 	m.known = Cursor{Through: checkpoint.State.Clock(), Next: checkpoint.State.Processed().Length}
 	m.startFrom(checkpoint)
@@ -166,10 +171,20 @@ func (m *Machine) markDropped(id protocol.Hash, d drop) {
 	m.dropped.Set(id, d)
 }
 
-func (m *Machine) amendProvisionalDrops(amend func(drop) drop) {
+func hasUsedNonce(state *rollup.State, d drop) bool {
+	if int(d.sender) >= state.Accounts() {
+		return false
+	}
+	_, fresh := state.Nonces(d.sender).Spend(d.nonce)
+	return !fresh
+}
+
+func (m *Machine) isProvisional(d drop) bool { return d.instead > m.final.Number }
+
+func (m *Machine) amendDrops(amend func(drop) drop) {
 	for _, write := range m.dropped.History() {
 		d := m.dropped.Get(write.Key)
-		if d == write.Value && d.failure != "" && d.instead > m.final.Number {
+		if d == write.Value && d.failure != "" {
 			m.markDropped(write.Key, amend(d))
 		}
 	}
@@ -224,8 +239,11 @@ func (c *Rerun) apply(m *Machine) error {
 	}
 	// The batch that was to make an earlier drop certain may now be the abandoned
 	// one, whose successors can still be mined.
-	m.amendProvisionalDrops(func(d drop) drop {
-		return drop{failure: d.failure, instead: max(d.instead, r.instead)}
+	m.amendDrops(func(d drop) drop {
+		if m.isProvisional(d) {
+			d.instead = max(d.instead, r.instead)
+		}
+		return d
 	})
 	m.rebase = nil
 	return nil
@@ -246,10 +264,11 @@ func (m *Machine) recordEntryAgain(receipt *rollup.Receipt) {
 	failedIn := m.Head().Number + 1
 	if hadEffect {
 		if _, found := m.executed.find(id); !found { // an adopted batch may hold the same bytes
-			m.markDropped(id, drop{failure: receipt.Failure, instead: failedIn})
+			m.markDropped(id, drop{failure: receipt.Failure, instead: failedIn, sender: receipt.Sender, nonce: receipt.Request.Nonce})
 		}
 	} else if d := m.dropped.Get(id); d.failure != "" {
-		m.markDropped(id, drop{failure: d.failure, instead: max(d.instead, failedIn)})
+		d.instead = max(d.instead, failedIn)
+		m.markDropped(id, d)
 	}
 }
 
@@ -313,7 +332,7 @@ func (r *rerun) flush() {
 		}
 		verdict := r.collect(&taps[i].Request, ids[i], 0)
 		if verdict.Failure != "" {
-			r.markDropped(ids[i], drop{failure: verdict.Failure, instead: r.rebase.instead})
+			r.markDropped(ids[i], drop{failure: verdict.Failure, instead: r.rebase.instead, sender: r.ops[i].From, nonce: r.ops[i].Nonce})
 		}
 	}
 	r.ops = r.ops[:0]

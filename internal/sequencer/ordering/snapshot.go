@@ -24,6 +24,7 @@ type snapshot struct {
 	open        protocol.Ops
 	executed    entryRuns
 	dropped     []bounded.Write[protocol.Hash, drop]
+	dropLimit   int
 	declined    func(*codec.Writer)
 	staged      [][]byte
 	rebase      *rebase   // nil unless one is under way
@@ -44,6 +45,7 @@ func (m *Machine) Snapshot() func(io.Writer) error {
 		open:        m.open.Ops(),
 		executed:    m.executed.entries(),
 		dropped:     m.dropped.History(),
+		dropLimit:   m.dropped.Limit(),
 		declined:    m.declined.capture(),
 		staged:      m.staged,
 	}
@@ -84,12 +86,15 @@ func (s *snapshot) write(w *codec.Writer) {
 	}
 	w.Bytes(s.open)
 	writeAttempts(w, s.executed)
+	w.Len(s.dropLimit)
 	w.Len(len(s.dropped))
 	for _, d := range s.dropped {
 		w.Fixed(d.Key[:])
 		w.Bytes([]byte(d.Value.failure))
 		w.Uint(d.Value.instead)
 		w.Uint(d.Value.admittedBy)
+		w.Uint(uint64(d.Value.sender))
+		w.Uint(uint64(d.Value.nonce))
 	}
 	s.declined(w)
 	w.Len(len(s.staged))
@@ -133,9 +138,16 @@ func (m *Machine) restore(r *codec.Reader) {
 	}
 	readAttempts(r, m.executed.entries())
 	m.syncState = decodeSyncState(head)
+	m.dropped.Grow(int(r.Uint()))
 	for range r.Each {
 		id := r.Hash()
-		m.dropped.Push(id, drop{failure: protocol.Code(r.Bytes()), instead: r.Uint(), admittedBy: r.Uint()})
+		m.dropped.Push(id, drop{
+			failure:    protocol.Code(r.Bytes()),
+			instead:    r.Uint(),
+			admittedBy: r.Uint(),
+			sender:     protocol.AccountIndex(r.Uint()),
+			nonce:      protocol.Nonce(r.Uint()),
+		})
 	}
 	m.declined.read(r)
 	for range r.Each {
