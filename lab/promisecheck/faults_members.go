@@ -76,7 +76,6 @@ func (in *injection) appendMember(old *machine) *machine {
 
 func (in *injection) markRetired(member string) {
 	in.editClusterFile(func(file *deploy.File) { file.Revoked = append(file.Revoked, member) })
-	in.retired = append(in.retired, member)
 }
 
 // takeOver gives a machine, whose node has stopped for good, to its successor.
@@ -183,16 +182,4 @@ func (in *injection) rebuild() {
 	in.fault.Restored = ""
 	in.sequencerDisks()
 	in.outliveOne(in.sequencers)
-}
-
-// excuseRetired does as the runbook says for empty replicas, which wait for every entry of the cluster file.
-func (in *injection) excuseRetired(role string) {
-	for _, member := range in.retired {
-		if strings.HasPrefix(member, role) {
-			for _, m := range in.sequencers {
-				in.awaitNode(m, false)
-			}
-			in.administer("members", "excuse", member)
-		}
-	}
 }
