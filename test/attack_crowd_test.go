@@ -28,7 +28,6 @@ import (
 // SECURITY.md: a request has 128 header fields, and is "closed if the head is unfinished". The listener takes
 // any connection that begins with PRI for HTTP/2, and net/http serves "PRINT / HTTP/1.1" as HTTP/1.1.
 func TestTheLimitsOfHTTP1HoldWhateverTheFirstMethod(t *testing.T) {
-	knownbug.Open(t, "C6")
 	const connections = 1000
 	w := productionWorld(t, devnet.Config{Base: 1}, time.Second, 0, deploy.Base)
 	address := w.net.File().BaseAPIs()[0]

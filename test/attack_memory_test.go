@@ -86,7 +86,6 @@ func TestUnfinishedRequestsCannotFillAFollowersMemory(t *testing.T) {
 
 // SECURITY.md: a request's body has one minute, and is then closed.
 func TestABodyOfNoStatedLengthHasOneMinute(t *testing.T) {
-	knownbug.Open(t, "C6")
 	w := productionWorld(t, devnet.Config{Base: 1, Followers: 1}, time.Second, 0, deploy.Base, deploy.Follower)
 	conn, err := w.rawHTTP2(1, deploy.Follower, w.net.File().Followers[0])
 	w.must(err)

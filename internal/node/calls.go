@@ -39,8 +39,8 @@ func limitCalls(next http.Handler) http.Handler {
 		ctx, cancel := context.WithCancelCause(r.Context())
 		c := &call{ResponseWriter: w, caller: caller, cancel: cancel}
 		defer c.end()
-		// Over HTTP/2, a body of no stated length may be a stream that lasts for days.
-		if r.ContentLength > 0 || (r.ContentLength < 0 && r.ProtoMajor == 1) {
+		lastsForDays := r.ProtoMajor == 2 && r.ContentLength < 0 && takesManyMessages(r.URL.Path)
+		if r.ContentLength != 0 && !lastsForDays {
 			_ = c.SetReadDeadline(time.Now().Add(bodyTimeout)) // both protocols have deadlines
 		}
 		end, admitted := caller.OpenCall(c.abort)

@@ -102,12 +102,17 @@ func (s *socket) watch(conn net.Conn, peeked *[]byte) (net.Conn, error) {
 		return conn, s.SetDeadline(time.Time{})
 	}
 	s.limitUnsent()
-	start := make([]byte, len("PRI")) // no request of HTTP/1.1 is shorter
-	if _, err := io.ReadFull(conn, start); err != nil {
-		return nil, fmt.Errorf("reading the start of the first request: %w", err)
+	// Like net/http, this takes anything but the whole preface for HTTP/1.1.
+	start := make([]byte, 0, len(preface))
+	for len(start) < len(preface) && strings.HasPrefix(preface, string(start)) {
+		n, err := io.ReadAtLeast(conn, start[len(start):len(preface)], 1)
+		if err != nil {
+			return nil, fmt.Errorf("reading the start of the first request: %w", err)
+		}
+		start = start[:len(start)+n]
 	}
 	*peeked = append(start, *peeked...)
-	if strings.HasPrefix(preface, string(start)) {
+	if string(start) == preface {
 		return newHTTP2Conn(conn, s), s.SetDeadline(time.Time{})
 	}
 	return &http1Conn{Conn: conn, socket: s}, s.SetDeadline(time.Time{})

@@ -1,0 +1,29 @@
+# There were more ways to use up a node's memory
+
+This bug is partly fixed, and is still open.
+
+## How it showed
+
+- After a first request whose method began with `PRI`, an unfinished head of HTTP/1.1 held 485 KiB, where it should hold 1.
+- Over HTTP/2, a body of no stated length could stay unfinished for ever.
+- 3,072 unfinished calls from one address held 1.6 GiB at a follower, and it may have 65,536.
+- A follower's answer of 8 KB, compressed, took 1.1 GiB in a wallet or a gateway.
+- By arithmetic, a base node's bounds add up to 40 GiB, where 24 are advised.
+
+## Cause
+
+The listener told the protocols apart by three bytes, and net/http by the whole preface. Any body of no stated length was taken for a stream.
+Only base nodes count the bytes that a handler has read. Clients accept 1 GiB from anyone, with no bound on fields.
+
+## Fix
+
+The listener compares the whole preface. Every body has its minute, except those of `Tap` and reflection. The last three are not fixed.
+
+## Cost
+
+None.
+
+## Tests
+
+`TestTheLimitsOfHTTP1HoldWhateverTheFirstMethod` and `TestABodyOfNoStatedLengthHasOneMinute` pass.
+`TestUnfinishedRequestsCannotFillAFollowersMemory` and `TestWalletAndGatewayOutliveAFollowersHugeAnswer` are expected to fail.
