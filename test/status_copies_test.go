@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/internal/devnet"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -13,7 +12,6 @@ import (
 // Anyone can copy a payment out of a batch that is less than 40 deep and force it. The copy fails,
 // and is the only one that FindRequest knows. The payment itself took effect, and is final.
 func TestAStrangersCopyDoesNotMakeAPaidFareLookUnpaid(t *testing.T) {
-	knownbug.Open(t, "B1")
 	genesis := testGenesis()
 	genesis.Params.BlockTime = 2 * testBlockTime
 	w := newWorld(t, devnet.Config{Genesis: genesis})

@@ -7,7 +7,6 @@ import (
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -30,7 +29,6 @@ func awaitFinalEntry(w *world, queuedAt protocol.Height) {
 // docs/gates.md tells a gate that got no verdict to force the same bytes. If the tap had gone through,
 // the queue's copy fails with nonce_used, and that is the only receipt that a base node can find by ID.
 func TestAPaymentBothTappedAndForcedIsNotCalledFailed(t *testing.T) {
-	knownbug.Open(t, "B1")
 	w := newWorld(t, devnet.Config{})
 	payment := w.sign(protocol.KindPay, w.alice, w.metro, 275)
 	queuedAt := w.post(payment.bytes)
@@ -48,7 +46,6 @@ func TestAPaymentBothTappedAndForcedIsNotCalledFailed(t *testing.T) {
 
 // A forced payment that fails stays valid. Once the operator has confirmed the same bytes, the old failure is not the answer.
 func TestAFailedForcedPaymentThatIsPaidLaterIsNotCalledFailed(t *testing.T) {
-	knownbug.Open(t, "B1")
 	w := newWorld(t, devnet.Config{})
 	payment := w.sign(protocol.KindPay, w.alice, w.metro, startRollup+1)
 	awaitFinalEntry(w, w.post(payment.bytes))
@@ -63,7 +60,6 @@ func TestAFailedForcedPaymentThatIsPaidLaterIsNotCalledFailed(t *testing.T) {
 // Anyone can copy a forced payment from its block and collect it at a gate, its payee too. The rider,
 // who has only base nodes, must not then be told that it failed.
 func TestAForcedPaymentThatItsPayeeCollectsIsNotCalledFailed(t *testing.T) {
-	knownbug.Open(t, "B1")
 	w := newWorld(t, devnet.Config{})
 	rider := w.laptop()
 	base := w.net.File().BaseAPIs()[0]
@@ -87,4 +83,33 @@ func TestAForcedPaymentThatItsPayeeCollectsIsNotCalledFailed(t *testing.T) {
 	if exit == 1 {
 		t.Errorf("the payee has the money, but `kestrel force pay` ends with 1, which means failed: %+v", last.Error)
 	}
+}
+
+// A failure is the answer only with proof that no other run of the same bytes has succeeded.
+func TestAFailureIsTheFateOfARequestOnlyWithProof(t *testing.T) {
+	w := newWorld(t, devnet.Config{})
+	s := w.shell()
+	replaced := s.run("force pay carol metro 20000")
+	payment := w.sign(protocol.KindPay, w.alice, w.metro, startRollup+1)
+	queuedAt := w.post(payment.bytes)
+	w.until("the queue entries to be final", func() bool { return w.tip().Settled.Clock >= queuedAt })
+	saysFailed := func(id string) {
+		t.Helper()
+		w.until("the failure of "+id, func() bool { return s.answered("status %s", id).Failure == string(protocol.InsufficientFunds) })
+	}
+	saysFailed(replaced.ID)
+
+	// Its own wallet knows which request has used the nonce since, and no other does.
+	s.run("pay carol metro 1 --wait=final")
+	saysFailed(replaced.ID)
+	stranger := w.shell().answered("status %s", replaced.ID)
+	s.check(stranger.Unjudged && stranger.Failure == "", stranger)
+
+	// The operator may be all that knows of a success, so its silence proves nothing.
+	w.tap(w.sign(protocol.KindPay, w.bob, w.alice, 1))
+	w.do("kill", "follower")
+	w.tap(payment)
+	w.do("kill", "operator")
+	got := s.answered("status %v", payment.id)
+	s.check(got.Unjudged && got.Failure == "", got)
 }

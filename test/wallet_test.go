@@ -185,7 +185,6 @@ func TestTheWalletChargesADroppedTransferOnlyOnce(t *testing.T) {
 
 // docs/cli.md: "However often those bytes are sent, at a gate or through the queue, they move their money once."
 func TestSendDoesNotCallAPaidPaymentUnpaid(t *testing.T) {
-	knownbug.Open(t, "B1")
 	w := newWorld(t, devnet.Config{})
 	old := w.sign(protocol.KindPay, w.alice, w.metro, 2_75)
 	w.tap(old)
@@ -217,7 +216,6 @@ func TestSendDoesNotCallAPaidPaymentUnpaid(t *testing.T) {
 
 // Anyone who reads the queue can take a forced request to a gate first. Its entry then fails, and the money has moved.
 func TestTheWalletDoesNotCallAForcedPaymentFailedThatAGateTook(t *testing.T) {
-	knownbug.Open(t, "B1")
 	w := newWorld(t, devnet.Config{})
 	forcing := w.laptop().start("force pay alice metro 2.75 --wait=final %s", w.baseNodesFlag())
 	w.until("the entry", func() bool { return w.tip().Queue.Length == 1 })
@@ -235,7 +233,6 @@ func TestTheWalletDoesNotCallAForcedPaymentFailedThatAGateTook(t *testing.T) {
 
 // protocol.md, insufficient_funds: "Top up; the same bytes stay valid, but can be forced only once".
 func TestSendAfterAForcedPaymentHasFailed(t *testing.T) {
-	knownbug.Open(t, "B1")
 	failed := func(t *testing.T) (shell, string) {
 		genesis := testGenesis()
 		genesis.Params.BlockTime = 400 * time.Millisecond

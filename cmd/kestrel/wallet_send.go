@@ -201,6 +201,7 @@ func sealedOf(signed *wallet.Signed) sealed {
 func (r *rider) send(ctx context.Context, signed *wallet.Signed, tier wallet.Tier) error {
 	promptly, cancel := r.promptly(ctx)
 	defer cancel()
+	first := signed.Unsent()
 	status, err := r.Send(promptly, signed)
 	if err == nil {
 		return r.await(ctx, status, signed, tier)
@@ -212,6 +213,9 @@ func (r *rider) send(ctx context.Context, signed *wallet.Signed, tier wallet.Tie
 		}
 		return err // as it is: it is the verdict on the request, with its remedy
 	}
+	if errors.Is(err, wallet.ErrNonceUsed) {
+		return fmt.Errorf("%w. Signing another could pay twice; see `kestrel status %v`, with a follower", err, signed.ID)
+	}
 	resend := "kestrel send " + base64.StdEncoding.EncodeToString(signed.Encoded)
 	if signed.ToBase && signed.Kind.OnRollup() {
 		resend += " --force"
@@ -220,6 +224,9 @@ func (r *rider) send(ctx context.Context, signed *wallet.Signed, tier wallet.Tie
 		_ = r.Print(sealedOf(signed), "") // the error follows
 	}
 	fate := "has not taken effect"
+	if !first {
+		fate = "was not taken this time, which says nothing of any earlier time"
+	}
 	if code.Class() == protocol.Unknown {
 		fate = "may or may not have taken effect, and signing another could pay twice"
 	}

@@ -115,7 +115,7 @@ func (a *app) historyCommand() *cobra.Command {
 		rows := table{{"WHAT", "STATE", "ID"}}
 		name := r.Names()
 		for _, status := range history {
-			rows.add(whatMoves(status, name), whereItStands(status), status.ID)
+			rows.add(whatMoves(status, name), whereRunStands(status), status.ID)
 		}
 		if next != "" {
 			defer r.Note("For older ones, add --cursor %s", next)
@@ -164,7 +164,7 @@ func (r *rider) printUpdate(update wallet.Update, first bool, name func(protocol
 		lines = append(lines, fmt.Sprintf("reverted: everything above block %d that is not final; what survived follows", *update.VoidAbove))
 	}
 	for _, status := range update.Events {
-		lines = append(lines, fmt.Sprintf("block %d  %s: %s  %v", update.Height, whatMoves(status, name), whereItStands(status), status.ID))
+		lines = append(lines, fmt.Sprintf("block %d  %s: %s  %v", update.Height, whatMoves(status, name), whereRunStands(status), status.ID))
 	}
 	if len(lines) == 0 && !(first && r.JSON) {
 		return nil
@@ -238,6 +238,11 @@ func whatMoves(s *wallet.Status, name func(protocol.Key) string) string {
 	return fmt.Sprintf("%s %s from %s to %s", s.Kind, amount, name(s.From), name(s.To))
 }
 
+// whereRunStands is whereItStands for a line of a history or a feed. The same bytes may have another line, and have succeeded there.
+func whereRunStands(s *wallet.Status) string {
+	return strings.Replace(whereItStands(s), ", failed: ", ", this run failed: ", 1)
+}
+
 func whereItStands(s *wallet.Status) string {
 	text := string(s.State)
 	switch s.State {
@@ -257,7 +262,9 @@ func whereItStands(s *wallet.Status) string {
 	if s.Failure != "" {
 		text += fmt.Sprintf(", failed: %s", s.Failure)
 	}
-	if s.Unjudged {
+	if s.RunFailure != "" {
+		text += ", outcome unknown"
+	} else if s.Unjudged {
 		text += ", success not yet known"
 	}
 	return text + whoseWord(s)

@@ -58,7 +58,7 @@ func (w *Wallet) askHistory(ctx context.Context, follower *client.Follower, key 
 	// A real payment that is listed twice, or is between two other accounts, would pass for money received.
 	listed := map[protocol.Position]bool{}
 	for _, status := range statuses {
-		status.advise()
+		status.adviseAsRun()
 		if status.Source != SourceBase {
 			continue
 		}
@@ -139,7 +139,7 @@ func (w *Wallet) verifyEvents(ctx context.Context, events []*Status) error {
 		}
 	}
 	for _, event := range events {
-		event.advise()
+		event.adviseAsRun()
 	}
 	return nil
 }

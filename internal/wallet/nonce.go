@@ -130,10 +130,7 @@ func (w *Wallet) checkDeclined(ctx context.Context, chain protocol.Hash, key pro
 	if err != nil {
 		return nil // nothing is proved, so the nonces are used again
 	}
-	declined.remove(func(item *outgoing) bool {
-		_, fresh := nonces.Spend(min(item.slot.nonce, protocol.MaxNonce))
-		return fresh && item.slot.nonce <= protocol.MaxNonce
-	})
+	declined.remove(func(item *outgoing) bool { return isFresh(nonces, item.slot.nonce) })
 	if len(declined) == 0 {
 		return nil
 	}

@@ -178,7 +178,7 @@ func (s *Store) updateOutbox(change func(*outbox) error) error {
 func (s *Store) noteFailures(statuses ...*Status) error {
 	var failed []protocol.Hash
 	for _, status := range statuses {
-		if status.Failure != "" || status.State == StateReverted && status.Reverts != StateClaimed {
+		if status.Failure != "" || status.RunFailure != "" || status.State == StateReverted && status.Reverts != StateClaimed {
 			failed = append(failed, status.ID)
 		}
 	}

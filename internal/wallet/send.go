@@ -3,6 +3,7 @@ package wallet
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -26,7 +27,12 @@ type Signed struct {
 	Encoded []byte
 	ToBase  bool
 	Fee     protocol.Amount // what it will cost on top of its amount, unless its payee's account is opened meanwhile
+
+	unsent bool // it has just been signed, so the answer to it is of its only run
 }
+
+// Unsent reports whether the request has just been signed, and nobody else can have its bytes.
+func (s *Signed) Unsent() bool { return s.unsent }
 
 // Sign completes and signs an order.
 func (w *Wallet) Sign(ctx context.Context, signer protocol.Signer, order Order) (*Signed, error) {
@@ -67,7 +73,8 @@ func (w *Wallet) Sign(ctx context.Context, signer protocol.Signer, order Order) 
 	} else if err := w.signWithNextNonce(ctx, chain, signer, &order, &request); err != nil {
 		return nil, err
 	}
-	return &Signed{Request: request, ID: request.ID(chain), Encoded: request.Encode(chain), ToBase: toBase, Fee: fee}, nil
+	unsent := order.Expiry == nil // or else the very same bytes may have been signed long ago
+	return &Signed{Request: request, ID: request.ID(chain), Encoded: request.Encode(chain), ToBase: toBase, Fee: fee, unsent: unsent}, nil
 }
 
 // AllBaseMoney returns the most that a key can transfer or deposit to another, given the fee.
@@ -143,7 +150,8 @@ func (w *Wallet) needRoute(toBase bool) error {
 	return need(w.Gate != nil, "a gateway (--gateway); without the operator, use `kestrel force`")
 }
 
-// Send returns once the operator has confirmed the request, or a block has taken it.
+// Send returns once the operator has confirmed the request, or a block has taken it. For one that
+// has been sent before, the status may be of that earlier run, and so may have a Failure.
 func (w *Wallet) Send(ctx context.Context, signed *Signed) (*Status, error) {
 	terms, err := w.Terms(ctx)
 	if err != nil {
@@ -165,6 +173,10 @@ func (w *Wallet) Send(ctx context.Context, signed *Signed) (*Status, error) {
 		status.Position = new(protocol.Position)
 		*status.Position, err = w.Gate.Tap(ctx, signed.Encoded)
 	}
+	if !signed.unsent {
+		status, err = w.reconsider(ctx, signed, status, err)
+	}
+	signed.unsent = false
 	if signed.Kind.OnRollup() {
 		return status.advise(), w.noteAnswer(signed, status, explain(err, signed))
 	}
@@ -174,16 +186,23 @@ func (w *Wallet) Send(ctx context.Context, signed *Signed) (*Status, error) {
 // noteAnswer puts the answer to a payment or burn in the outbox, and returns the error to show for it.
 func (w *Wallet) noteAnswer(signed *Signed, status *Status, answer error) error {
 	code := protocol.CodeOf(answer)
+	if errors.Is(answer, ErrNonceUsed) {
+		return cmp.Or(w.Store.noteDeclined(signed.ID), answer) // so that the next payment stops to look
+	}
 	if answer != nil && code.Class() == protocol.Unknown {
 		return answer
 	}
-	item := &outgoing{Encoded: signed.Encoded, Declined: answer != nil}
-	if answer == nil {
+	failedBefore := answer == nil && (status.Failure != "" || status.RunFailure != "")
+	item := &outgoing{Encoded: signed.Encoded, Declined: answer != nil || failedBefore}
+	if !item.Declined {
 		item.Position = status.Position
 	}
 	var repeatsTaken bool
 	err := w.Store.updateOutbox(func(box *outbox) error {
 		if earlier := box.find(signed.ID); earlier != nil {
+			if answer != nil && code.Class() == protocol.TryAgain && earlier.Position != nil {
+				return nil // that nobody took a copy does not take back its confirmation
+			}
 			item.Position = cmp.Or(item.Position, earlier.Position)
 		}
 		err := box.put(item)
@@ -191,7 +210,7 @@ func (w *Wallet) noteAnswer(signed *Signed, status *Status, answer error) error 
 		return err
 	})
 	switch {
-	case answer == nil:
+	case !item.Declined:
 		return nil // it has been taken, whatever the disk did; the position would only have saved asking a follower
 	case err != nil:
 		return errUnrecorded(signed.ID, err)

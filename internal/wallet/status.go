@@ -74,9 +74,10 @@ type Status struct {
 	Failure     protocol.Code   `json:"failure,omitempty"`     // it was processed, and had no effect
 	Reverts     State           `json:"reverts,omitempty"`     // the state that a reorg took back; the one before it holds
 	Provisional bool            `json:"provisional,omitempty"` // a reorg could yet undo the drop
-	// Unjudged marks a forced request that is known, from the base chain alone, to
-	// have been processed. A base node knows whether it succeeded 40 blocks later.
-	Unjudged bool `json:"unjudged,omitempty"`
+	// Unjudged marks a request that has been processed, and may or may not have taken effect. Either
+	// no base node has executed it yet, which takes 40 blocks, or one run of it failed and another may not have.
+	Unjudged   bool          `json:"unjudged,omitempty"`
+	RunFailure protocol.Code `json:"run_failure,omitempty"` // how that run failed
 
 	Height      protocol.Height    `json:"height,omitempty"` // of the base chain, when this was so
 	Position    *protocol.Position `json:"position,omitempty"`
@@ -86,12 +87,32 @@ type Status struct {
 	Poster      string             `json:"poster,omitempty"`
 	ClaimHeight protocol.Height    `json:"claim_height,omitempty"`
 
-	burnIndex  *protocol.BurnIndex // where a follower says that its burn is
-	unprovable bool                // the base nodes have no record of its position
+	nonce          protocol.Nonce      // known if the Source is the base chain
+	operatorSilent bool                // it was asked whether it has confirmed the request, and did not say
+	doubted        doubt               // why a RunFailure is not the request's Failure
+	burnIndex      *protocol.BurnIndex // where a follower says that its burn is
+	unprovable     bool                // the base nodes have no record of its position
 }
 
 func describe(id protocol.Hash, r *protocol.Request) *Status {
-	return &Status{ID: id, Kind: r.Kind.String(), From: r.From, To: r.To, Amount: r.Amount}
+	return &Status{ID: id, Kind: r.Kind.String(), From: r.From, To: r.To, Amount: r.Amount, nonce: r.Nonce}
+}
+
+// doubt is why a failed run may not be the fate of its request.
+type doubt string
+
+const (
+	doubtNonce    doubt = "its nonce is used, perhaps by the same bytes at a gate; see `kestrel history` or `kestrel balance` before you pay again"
+	doubtBase     doubt = "no base node has said whether the same bytes have used its nonce since"
+	doubtOperator doubt = "the operator has not said whether it has taken the same bytes since"
+)
+
+// doubt takes back the word that a request had no effect.
+func (s *Status) doubt(why doubt) {
+	s.RunFailure = s.Failure
+	s.Failure = ""
+	s.Unjudged = true
+	s.doubted = why
 }
 
 // fromReceipt restates a follower's receipt, which by itself is never final. What cannot be read is left out.
@@ -135,6 +156,9 @@ func (s *Status) takeBurn(burn foundBurn) {
 func (s *Status) is(kind protocol.Kind) bool { return s.Kind == kind.String() }
 
 func (s *Status) burns() bool { return s.is(protocol.KindBurn) || s.is(protocol.KindExit) }
+
+// hasNonce reports whether the request is one that can run more than once, until it uses its nonce.
+func (s *Status) hasNonce() bool { return s.is(protocol.KindPay) || s.is(protocol.KindBurn) }
 
 // includedAt records the block that took a transfer, a deposit or a forced request.
 func (s *Status) includedAt(at client.Inclusion, params *protocol.Params) {
@@ -206,7 +230,18 @@ func (s *Status) advise() *Status {
 			s.Next = "wait: a reorg could still bring it back"
 		}
 	}
+	if s.RunFailure != "" {
+		s.Next = fmt.Sprintf("one run of it failed with %s, but %s", s.RunFailure, s.doubted)
+	}
 	return s
+}
+
+// adviseAsRun is advise for a line of a history or a feed, which tells of one run and not of the request's fate.
+func (s *Status) adviseAsRun() {
+	s.advise()
+	if s.Failure != "" && s.hasNonce() {
+		s.Next = fmt.Sprintf("this run failed, and another of the same bytes may not have: kestrel status %v", s.ID)
+	}
 }
 
 func (s *Status) adviseQueued() {

@@ -16,7 +16,7 @@ import (
 // Status asks every follower, the base chain and the operator about a request, and returns
 // the best answer. It says protocol.NotFound only if all answered.
 func (w *Wallet) Status(ctx context.Context, id protocol.Hash) (*Status, error) {
-	status, err := w.status(ctx, id, nil)
+	status, err := w.fate(ctx, id, nil, false)
 	if errors.Is(err, protocol.NotFound) {
 		return nil, cmp.Or(w.Store.noteDeclined(id), err)
 	}
@@ -32,9 +32,14 @@ func (w *Wallet) Status(ctx context.Context, id protocol.Hash) (*Status, error) 
 // errNotOnBase is the base chain's word that none of its blocks holds a request.
 var errNotOnBase = protocol.NotFound.With("no block holds it")
 
-// status is Status, spared from downloading a block if the request is known.
+// status is inquire, for a caller who looks only for a success.
 func (w *Wallet) status(ctx context.Context, id protocol.Hash, known *Signed) (*Status, error) {
-	toBase := known != nil && known.ToBase
+	return w.inquire(ctx, id, known, known != nil && known.ToBase)
+}
+
+// inquire returns the most telling report of any run of a request. It is spared from downloading a block
+// if the request is known. If it went by the base chain, nobody else's word can say that it is still there.
+func (w *Wallet) inquire(ctx context.Context, id protocol.Hash, known *Signed, toBase bool) (*Status, error) {
 	var questions []question[*Status]
 	if w.Base != nil {
 		questions = append(questions,
@@ -45,8 +50,13 @@ func (w *Wallet) status(ctx context.Context, id protocol.Hash, known *Signed) (*
 	for _, follower := range w.followers() {
 		questions = append(questions, func(ctx context.Context) (*Status, error) { return w.askFollower(ctx, follower, id) })
 	}
-	if w.Gate != nil && !toBase {
-		questions = append(questions, func(ctx context.Context) (*Status, error) { return w.askOperator(ctx, id, known) })
+	var operatorSilent bool
+	if w.Gate != nil && (known == nil || known.Kind.OnRollup()) { // anyone can take a forced request to a gate
+		questions = append(questions, func(ctx context.Context) (*Status, error) {
+			report, err := w.askOperator(ctx, id, known)
+			operatorSilent = err != nil && !isDenial(err)
+			return report, err
+		})
 	}
 	reports, failures := askAll(ctx, questions, func(report *Status) bool {
 		return report.rank() >= rankReportedSuccess || report.rank() == rankQueued
@@ -59,7 +69,9 @@ func (w *Wallet) status(ctx context.Context, id protocol.Hash, known *Signed) (*
 		return notOnBase && hearsay && (toBase || report.QueueHeight != 0)
 	})
 	if len(reports) > 0 {
-		return best(reports).advise(), nil
+		chosen := best(reports)
+		chosen.operatorSilent = operatorSilent
+		return chosen.advise(), nil
 	}
 	silent := slices.IndexFunc(failures, func(err error) bool { return !isDenial(err) })
 	switch {
@@ -119,6 +131,18 @@ func best(reports []*Status) *Status {
 	chosen := slices.MaxFunc(reports, func(a, b *Status) int {
 		return cmp.Or(cmp.Compare(a.rank(), b.rank()), cmp.Compare(a.ClaimHeight, b.ClaimHeight))
 	})
+	// A confirmation says less than a place in the queue does, but it too is word of a success.
+	confirmed := slices.IndexFunc(reports, func(report *Status) bool { return report.State == StateConfirmed })
+	if chosen.Failure != "" && confirmed >= 0 {
+		confirmation := reports[confirmed]
+		if confirmation.Kind == "" && chosen.Source == SourceBase {
+			confirmation.Kind = chosen.Kind
+			confirmation.From = chosen.From
+			confirmation.To = chosen.To
+			confirmation.Amount = chosen.Amount
+		}
+		return confirmation
+	}
 	for _, other := range reports {
 		if other.BatchHeight != 0 && other.BatchHeight == chosen.BatchHeight {
 			chosen.Poster = cmp.Or(chosen.Poster, other.Poster)
@@ -301,12 +325,22 @@ func (w *Wallet) isAnswer(status *Status, tier Tier) bool {
 // the pool or from whoever holds its bytes.
 const revertedTimeoutBlocks = 16
 
+// patientPolls is how often a wait asks again, if only somebody's silence leaves a request unjudged.
+const patientPolls = 2
+
 // Await reports a request's status until it reaches a tier, or is dropped for
 // good. Given the signed request, it puts back one that a reorg takes off the
 // base chain. Without it, it gives up on one that stays reverted. The last status
 // seen comes with any error.
 func (w *Wallet) Await(ctx context.Context, last *Status, signed *Signed, tier Tier, report func(*Status)) (*Status, error) {
-	for unreverted := time.Now(); !w.isAnswer(last, tier); {
+	patience := patientPolls
+	for unreverted := time.Now(); ; {
+		if w.isAnswer(last, tier) {
+			if patience == 0 || last.doubted != doubtBase && last.doubted != doubtOperator {
+				return last, last.Err()
+			}
+			patience--
+		}
 		if last.State == StateUnverified && last.unprovable {
 			return last, protocol.OutcomeUnknown.With("a follower says that %v is final, but no base node has a record to check that against", last.ID)
 		}
@@ -319,7 +353,7 @@ func (w *Wallet) Await(ctx context.Context, last *Status, signed *Signed, tier T
 		if light.Pause(ctx, w.BlockTime()) != nil {
 			return last, protocol.OutcomeUnknown.With("%v is %s, and not yet %s; keep waiting with `kestrel status %[1]v --wait=%[3]s`", last.ID, last.State, tier)
 		}
-		status, err := w.status(ctx, last.ID, signed)
+		status, err := w.fate(ctx, last.ID, signed, signed != nil && signed.ToBase)
 		if errors.Is(err, protocol.NotFound) && (last.QueueHeight != 0 || last.is(protocol.KindTransfer)) {
 			gone := *last
 			gone.State = StateReverted
@@ -340,10 +374,9 @@ func (w *Wallet) Await(ctx context.Context, last *Status, signed *Signed, tier T
 			report(last)
 			if status, err = w.Send(ctx, signed); err == nil {
 				last = status
-			} else if protocol.CodeOf(err).Class() == protocol.Refused {
+			} else if protocol.CodeOf(err).Class() == protocol.Refused || errors.Is(err, ErrNonceUsed) {
 				return last, err
 			}
 		}
 	}
-	return last, last.Err()
 }

@@ -1,0 +1,89 @@
+package wallet
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// A receipt tells of one run of a request, and a payment or burn can run many times: at gates,
+// through the queue, and by anyone who has copied it. One success is its fate. A failure is its
+// fate only if no other run has succeeded, which takes proof (journal/bugs/B1-command-line-*.md).
+
+// ErrNonceUsed is the answer to bytes that were sent before, and whose nonce is used now.
+var ErrNonceUsed = protocol.OutcomeUnknown.With("its nonce is used, perhaps by these very bytes, and nobody who answered shows by which request")
+
+// fate is inquire, but leaves a request unjudged if all that is known is that one run of it failed.
+func (w *Wallet) fate(ctx context.Context, id protocol.Hash, known *Signed, viaBase bool) (*Status, error) {
+	status, err := w.inquire(ctx, id, known, viaBase)
+	if err != nil || status.Source != SourceBase || status.Failure == "" || !status.hasNonce() {
+		return status, err
+	}
+
+	// The operator forgets a confirmation once it is final, and by then a base node has executed
+	// it. So the base node is asked last, and no success falls between the two answers.
+	briefly, cancel := optional(ctx, true)
+	defer cancel()
+	nonces, err := w.Base.Nonces(briefly, status.From)
+	switch {
+	case err != nil:
+		status.doubt(doubtBase)
+	case !isFresh(nonces, status.nonce):
+		if !w.rivalTookEffect(ctx, id) {
+			status.doubt(doubtNonce)
+		}
+	case status.operatorSilent:
+		status.doubt(doubtOperator)
+	}
+	return status.advise(), nil
+}
+
+func isFresh(nonces protocol.Nonces, nonce protocol.Nonce) bool {
+	_, fresh := nonces.Spend(min(nonce, protocol.MaxNonce))
+	return fresh && nonce <= protocol.MaxNonce
+}
+
+// rivalTookEffect reports whether a base node shows that another of this wallet's requests used a request's nonce.
+func (w *Wallet) rivalTookEffect(ctx context.Context, id protocol.Hash) bool {
+	box, _ := w.Store.readOutbox() // without it, nothing is shown
+	item := box.find(id)
+	if item == nil {
+		return false
+	}
+	rivals := slices.DeleteFunc(box.inSlot(item.slot), func(other *outgoing) bool { return other == item })
+	return len(w.charged(ctx, rivals)) > 0
+}
+
+// reconsider looks for an earlier run of a request that is being sent again, where the answer to
+// this one says nothing of its fate. It returns the answer to go by.
+func (w *Wallet) reconsider(ctx context.Context, signed *Signed, status *Status, answer error) (*Status, error) {
+	if answer == nil {
+		// The queue takes a request once, and answers a copy with the entry that it made then.
+		processable := !w.terms.fromBase || status.Depth >= protocol.FinalityDepth
+		if !signed.ToBase || !signed.Kind.Queued() || !processable {
+			return status, nil
+		}
+		earlier, err := w.fate(ctx, signed.ID, signed, true)
+		if err != nil {
+			return status, protocol.OutcomeUnknown.With("it entered the queue in block %d, and what became of it is not known: %v", status.QueueHeight, Cause(err))
+		}
+		return earlier, nil
+	}
+
+	// These are what a request gets some time after it has taken effect.
+	if !signed.Kind.OnRollup() || !errors.Is(answer, protocol.NonceUsed) && !errors.Is(answer, protocol.Expired) {
+		return status, answer
+	}
+	earlier, err := w.inquire(ctx, signed.ID, signed, false)
+	switch {
+	case err == nil && earlier.rank() == rankSuccess:
+		return earlier, nil
+	case err == nil && earlier.Failure == "" && earlier.State != StateReverted:
+		return status, protocol.OutcomeUnknown.With("it was refused this time with %s, but is said to be %s already", protocol.CodeOf(answer), earlier.State)
+	case signed.ToBase && errors.Is(answer, protocol.NonceUsed) && !w.rivalTookEffect(ctx, signed.ID):
+		return status, ErrNonceUsed // unlike a gateway, a base node does not ask which request used it
+	}
+	return status, answer
+}

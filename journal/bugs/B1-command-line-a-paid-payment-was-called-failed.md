@@ -1,0 +1,34 @@
+# B1: The command line said "final, failed, had no effect" of a payment that was made
+
+## How it showed
+
+Anyone could copy a forced payment from the queue and take it to a gate, or copy a posted fare into the queue. One run paid, and the other failed with `nonce_used`.
+With no follower, `status` and `force pay --wait` reported the failure and ended with status 1, so a rider or a script paid again. A forced payment that had failed for want of money
+was still called failed after a gate had taken it. `send` said that paid bytes had "not taken effect", and that bytes which had failed for good were waiting in the queue.
+
+## Cause
+
+A base node finds a request by its ID only in the queue, and the wallet took that one receipt for the request's fate. `send` did the same with the answer to its own copy.
+
+## Fix
+
+One success is a request's fate. A failure is its fate only if no other run succeeded (`internal/wallet/fate.go`). The wallet now says so only if:
+
+- a base node shows the nonce as unused, or shows that another request of this wallet used it; and
+- the operator, if the command has its address, answers that it has not confirmed the bytes. A confirmation outranks a failure.
+
+Otherwise the status is `unjudged`, with the code in `run_failure`, and a wait ends with status 4. The request is noted as declined all the same, so its repeat cannot be charged beside it.
+`send` looks for an earlier run when it is refused with `nonce_used` or `expired`, or is answered with an old queue entry. A line of `history` or `watch` says "this run failed".
+
+A base node's state is 40 blocks old. With only `--base`, a request that failed and was then taken at a gate is called failed for those blocks: the base chain's answers are the same
+as if nobody had taken it. Its repeat takes the same nonce, so it is not charged twice.
+
+## Cost
+
+Some true failures now end with status 4 and not 1: when the operator is named and silent, or when another wallet asks after the nonce has been used. A failure takes one more question to a base node,
+and a wait for a forced request also asks the operator. The JSON has one more field, `run_failure`.
+
+## Tests
+
+In `test`: the three `…IsNotCalledFailed`, `TestAStrangersCopyDoesNotMakeAPaidFareLookUnpaid`, `TestTheWalletDoesNotCallAForcedPaymentFailedThatAGateTook`, `TestSendDoesNotCallAPaidPaymentUnpaid`,
+`TestSendAfterAForcedPaymentHasFailed` and `TestAFailureIsTheFateOfARequestOnlyWithProof`.
