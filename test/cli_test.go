@@ -229,7 +229,7 @@ func TestCommandsKeepFailuresApart(t *testing.T) {
 	for line, code := range map[string]protocol.Code{
 		"pay alice bob 1000000":                          protocol.InsufficientFunds,
 		"deposit alice 1000000":                          protocol.InsufficientFunds,
-		"pay alice bob 2 --nonce 7":                      protocol.NonceUsed,
+		"pay alice carol 2 --nonce 7":                    protocol.NonceUsed,
 		"transfer alice bob 1 --expiry 1":                protocol.Expired,
 		"withdraw alice 0":                               protocol.ZeroAmount,
 		"pay alice nobody 1":                             "unknown_name",

@@ -410,13 +410,16 @@ func TestAGatewayCannotChargeADeclinedPaymentBesideItsReplacement(t *testing.T) 
 	t.Run("declined, and another truly confirmed", func(t *testing.T) {
 		s := root.within(t)
 		gateway := "--gateway " + s.net.File().Gateways[0] // with no base node, nothing is proved however slow the test is
+		payee := namedRider("erin").Key()
 		s.payLiar("pay kiosk metro 20").answer(protocol.InsufficientFunds, 1)
 		s.run("pay kiosk metro 1 %s", gateway)
 		for range 2 {
-			status, got := s.try("pay kiosk metro 20 %s", gateway)
-			s.check(status == 1 && got.Error.Code == protocol.NonceUsed && strings.Contains(got.Error.Detail, "repeats a declined"), got)
-			s.run("pay kiosk metro 1 %s", gateway)
-			s.run("pay kiosk metro 2 %s", gateway)
+			for _, amount := range []int{20, 19} {
+				status, got := s.try("pay kiosk metro %d %s", amount, gateway)
+				s.check(status == 1 && got.Error.Code == protocol.NonceUsed && strings.Contains(got.Error.Detail, "repeats a declined"), got)
+			}
+			s.run("pay kiosk %v 1 %s", payee, gateway)
+			s.run("pay kiosk %v 2 %s", payee, gateway)
 		}
 		s.until("the proof that the other payment used the nonce", func() bool {
 			status, got := s.try("pay kiosk metro 20 %s", honest)
