@@ -161,7 +161,6 @@ func TestAClaimThatPaysTheSenderSaysSo(t *testing.T) {
 
 // The bytes of an orphaned transfer are public, and stay valid for a day.
 func TestTheWalletChargesADroppedTransferOnlyOnce(t *testing.T) {
-	knownbug.Open(t, "B2")
 	s := newWorld(t, roomy(), "base").laptop()
 	base := s.baseNodesFlag()
 	s.waitBlocks(1) // the genesis cannot be replaced
@@ -322,7 +321,6 @@ func TestWatchChecksAnUnverifiedEventAgain(t *testing.T) {
 
 // P7: the confirmation outlives the reorg, so nothing was declined.
 func TestTheWalletPaysOnAfterAReorgThatWatchHasSeen(t *testing.T) {
-	knownbug.Open(t, "B14")
 	s := newWorld(t, roomy()).shell()
 	s.waitBlocks(1) // the genesis cannot be replaced
 	s.skipTo(protocol.MaxReorgDepth)
@@ -365,7 +363,6 @@ func TestWaitEndsThoughAFollowerDeniesAFailure(t *testing.T) {
 
 // docs/cli.md: the next payment takes the nonce of "one that status shows as failed".
 func TestTheWalletRemembersAFailedPaymentThroughManyOthers(t *testing.T) {
-	knownbug.Open(t, "B8")
 	w := newWorld(t, devnet.Config{})
 	s := w.shell()
 	forced := s.run("force pay alice metro 10001")
@@ -388,7 +385,6 @@ func TestTheWalletRemembersAFailedPaymentThroughManyOthers(t *testing.T) {
 
 // The rider is told that 20.00 was declined, and that 1.00 and 19.00 were paid.
 func TestTheWalletIsNotChargedBesideADeclinedPayment(t *testing.T) {
-	knownbug.Open(t, "B8")
 	w := newWorld(t, devnet.Config{})
 	s := w.laptop()
 	declined := s.payLiar("pay alice metro 20")

@@ -38,7 +38,7 @@ func (w *Wallet) History(ctx context.Context, key protocol.Key, cursor string, l
 		return nil, "", Unanswered("a follower", failures[max(0, silent)])
 	}
 	page := slices.MaxFunc(pages, func(a, b historyPage) int { return cmp.Compare(len(a.statuses), len(b.statuses)) })
-	if err := w.Store.noteFailures(page.statuses...); err != nil {
+	if err := w.Store.noteRuns(page.statuses); err != nil {
 		return nil, "", err
 	}
 	return page.statuses, page.next, nil
@@ -92,7 +92,7 @@ func (w *Wallet) Watch(ctx context.Context, cursor string, keys []protocol.Key, 
 		if err := w.verifyEvents(ctx, events); err != nil {
 			return err
 		}
-		stopped = w.Store.noteFailures(events...)
+		stopped = w.Store.noteRuns(events)
 		if stopped == nil {
 			stopped = handle(Update{Height: protocol.Height(message.Height), VoidAbove: message.VoidAbove, Events: events, Cursor: message.Cursor})
 		}

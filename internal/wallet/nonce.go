@@ -54,79 +54,107 @@ func (s *Store) Reserve(chain protocol.Hash, key protocol.Key, kind protocol.Kin
 	return nonce, err
 }
 
-// signWithNextNonce chooses a nonce and signs. A payment or burn takes the nonce of a declined
-// one if there is any, whatever the operator reports, and is in the outbox when this returns.
-func (w *Wallet) signWithNextNonce(ctx context.Context, chain protocol.Hash, signer protocol.Signer, order *Order, request *protocol.Request) error {
-	key := signer.Key()
-	if order.Kind.OnRollup() {
-		if err := w.checkDeclined(ctx, chain, key); err != nil {
-			return err
+// signWithNextNonce chooses a nonce and signs. The request takes the nonce of a declined one
+// if there is any, whatever the network reports, and is in the outbox when this returns.
+// It reports whether the very same bytes were there already, as those of a quick repeat can be.
+func (w *Wallet) signWithNextNonce(ctx context.Context, terms *Terms, signer protocol.Signer, order *Order, request *protocol.Request) (known bool, err error) {
+	chain := terms.Params.Chain()
+	payer := accountOf(chain, signer.Key(), order.Kind)
+	if !order.NewNonce {
+		if err := w.checkBlocks(ctx, payer, order); err != nil {
+			return false, err
+		}
+		if err := w.checkDeclined(ctx, payer); err != nil {
+			return false, err
 		}
 	}
-	reported, err := w.reportedNonce(ctx, key, order)
+	reported, err := w.reportedNonce(ctx, payer.key, order)
 	if err != nil {
-		return explain(err, &Signed{Request: *request})
+		return false, explain(err, &Signed{Request: *request})
 	}
-	if !order.Kind.OnRollup() {
-		request.Nonce, err = w.Store.Reserve(chain, key, order.Kind, reported)
-		request.Sign(chain, signer)
-		return err
-	}
+	isDead := w.findDead(ctx, terms, payer)
 	err = w.Store.updateOutbox(func(box *outbox) error {
-		request.Nonce, err = w.Store.chooseNonce(*box, chain, key, order, reported)
+		request.Nonce, err = w.Store.chooseNonce(*box, payer, order, reported)
 		if err != nil {
 			return err
 		}
 		request.Sign(chain, signer)
+		known = box.find(request.ID(chain)) != nil
+		box.shrink(outboxSize, isDead)
 		return box.put(&outgoing{Encoded: request.Encode(chain)})
 	})
 	if err != nil {
-		return fmt.Errorf("nothing was sent: %w", err)
+		return false, fmt.Errorf("nothing was sent: %w", err)
 	}
-	return nil
+	return known, nil
+}
+
+// findDead returns a test for the requests that a base node shows can no longer be charged. It asks only if the outbox is full.
+func (w *Wallet) findDead(ctx context.Context, terms *Terms, payer account) func(*outgoing) bool {
+	var nonces protocol.Nonces     // none of which is used
+	box, _ := w.Store.readOutbox() // signing reads it again, and reports a failure
+	if terms.fromBase && !payer.onBase && len(box) >= outboxSize {
+		briefly, cancel := optional(ctx, true)
+		defer cancel()
+		nonces, _ = w.Base.Nonces(briefly, payer.key) // silence only makes the outbox longer
+	}
+	// The rollup's clock trails the base chain by up to the deadline.
+	expired := terms.Height.Minus(terms.Params.Deadline + protocol.FinalityDepth)
+	return func(item *outgoing) bool {
+		if !terms.fromBase || item.slot.chain != payer.chain {
+			return false
+		}
+		return item.request.Expiry < expired || item.slot.account == payer && !isFresh(nonces, item.slot.nonce)
+	}
 }
 
 // chooseNonce returns the nonce of the declined request that an order most likely replaces, or else a new one.
-// A nonce that is no longer open goes only to a repeat of the very payment that was declined.
-func (s *Store) chooseNonce(box outbox, chain protocol.Hash, key protocol.Key, order *Order, reported protocol.Nonce) (protocol.Nonce, error) {
-	const unrelated, samePayee, repeatOfTaken, repeatOfOpen = 0, 1, 2, 3
-	likeness := func(item *outgoing) int {
-		switch {
-		case item.request.Kind != order.Kind || item.request.To != order.To:
-			return unrelated
-		case item.request.Amount != order.Amount:
-			return samePayee
-		case !box.isOpen(item.slot):
-			return repeatOfTaken
-		}
-		return repeatOfOpen
+// A nonce that is no longer open goes only to a repeat.
+func (s *Store) chooseNonce(box outbox, payer account, order *Order, reported protocol.Nonce) (protocol.Nonce, error) {
+	const unrelated, samePayeeTaken, samePayeeOpen, sameAmountTaken, sameAmountOpen = 0, 1, 2, 3, 4
+	isOpen := func(item *outgoing) bool {
+		// On the base layer nothing shows whether a nonce below the next is in a gap.
+		return box.isOpen(item.slot) && (!payer.onBase || item.slot.nonce >= reported)
 	}
-	declined := box.declined(chain, key)
-	declined.remove(func(item *outgoing) bool { return likeness(item) != repeatOfTaken && !box.isOpen(item.slot) })
-	if len(declined) > 0 {
+	likeness := func(item *outgoing) int {
+		switch sameAmount := item.request.Amount == order.Amount; {
+		case !item.isRepeatedBy(order):
+			return unrelated
+		case sameAmount && isOpen(item):
+			return sameAmountOpen
+		case sameAmount:
+			return sameAmountTaken
+		case isOpen(item):
+			return samePayeeOpen
+		}
+		return samePayeeTaken
+	}
+	declined := box.declined(payer)
+	declined.remove(func(item *outgoing) bool { return !item.isRepeatedBy(order) && !isOpen(item) })
+	if len(declined) > 0 && !order.NewNonce {
 		replaced := slices.MaxFunc(declined, func(a, b *outgoing) int { return cmp.Compare(likeness(a), likeness(b)) })
 		return replaced.slot.nonce, nil
 	}
 	for { // the counter knows nothing of nonces that were chosen by hand
-		nonce, err := s.Reserve(chain, key, order.Kind, reported)
-		if err != nil || len(box.inSlot(slot{chain: chain, key: key, nonce: nonce})) == 0 {
+		nonce, err := s.Reserve(payer.chain, payer.key, order.Kind, reported)
+		if err != nil || len(box.inSlot(slot{account: payer, nonce: nonce})) == 0 {
 			return nonce, err
 		}
 	}
 }
 
-// checkDeclined lets go of the declined nonces that a base node shows to be used. Each may
+// checkDeclined lets go of the declined nonces of the rollup that a base node shows to be used. Each may
 // have been used by the very payment that the rider is about to replace, so it then fails, once,
 // unless a base node also shows that it was used by a payment which she was told was taken.
-func (w *Wallet) checkDeclined(ctx context.Context, chain protocol.Hash, key protocol.Key) error {
+func (w *Wallet) checkDeclined(ctx context.Context, payer account) error {
 	box, _ := w.Store.readOutbox() // signing reads it again, and reports a failure
-	declined := box.declined(chain, key)
-	if len(declined) == 0 || w.Base == nil {
+	declined := box.declined(payer)
+	if len(declined) == 0 || w.Base == nil || payer.onBase {
 		return nil
 	}
 	briefly, cancel := optional(ctx, true)
 	defer cancel()
-	nonces, err := w.Base.Nonces(briefly, key)
+	nonces, err := w.Base.Nonces(briefly, payer.key)
 	if err != nil {
 		return nil // nothing is proved, so the nonces are used again
 	}
@@ -176,17 +204,18 @@ func (w *Wallet) charged(ctx context.Context, requests outbox) []string {
 	return charged
 }
 
+const checkDeclinedRemedy = "Nothing was signed. If this is a new payment, and not the same one again, run the command once more"
+
 // warnOf says which of some declined requests, whose nonces are used, were charged.
 func (w *Wallet) warnOf(ctx context.Context, declined outbox) error {
 	name := w.Names()
 	charged := w.charged(ctx, declined)
-	const remedy = "Nothing was signed. If this is a new payment, and not the same one again, run the command once more"
 	if len(charged) > 0 {
-		return CheckDeclined.With("a request that was declined has been charged after all: %s. %s", strings.Join(charged, ", "), remedy)
+		return CheckDeclined.With("a request that was declined has been charged after all: %s. %s", strings.Join(charged, ", "), checkDeclinedRemedy)
 	}
 	last := declined[len(declined)-1]
-	return CheckDeclined.With("%s %v to %s (%v) was declined, but its nonce has been used. Unless that was by another device with this key, it was charged after all; see `kestrel balance`. %s",
-		last.request.Kind, last.request.Amount, name(last.request.To), last.id, remedy)
+	return CheckDeclined.With("%s was declined, but its nonce has been used. Unless that was by another device with this key, it was charged after all; see `kestrel balance`. %s",
+		last.describe(name), checkDeclinedRemedy)
 }
 
 // reportedNonce returns the lowest nonce above all that the network knows to be used.

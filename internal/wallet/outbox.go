@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -16,18 +17,23 @@ import (
 )
 
 const (
-	// outboxSize is how many requests are remembered, beside those whose nonce is to be used again.
+	// outboxSize is how many requests are remembered before the wallet looks for those that can no longer be charged.
 	outboxSize = 256
+	// outboxLimit is how many are remembered before it forgets the oldest that it was told were taken, though
+	// no base node has proved that. Those that are declined, queued or unanswered are kept beyond it.
+	outboxLimit = 1024
+	// outboxVersion is that of the file. The first was a bare list, with no transfers or deposits.
+	outboxVersion = 2
 	// declinedPerNonce is how many of those are remembered for one nonce.
 	declinedPerNonce = 32
 )
 
-// outbox is the payments and burns that a wallet has lately signed or sent, oldest first.
+// outbox is the requests that a wallet has lately signed or sent, oldest first.
 //
-// A declined request stays valid until its nonce is used, and whoever declined it has its
-// bytes. So a nonce all of whose requests were declined is open: the next request takes
-// it, and then at most one of them can be charged. If that one is a different payment, its
-// confirmation may be false, so a repeat of the declined one still takes the nonce (journal/decisions/078).
+// A declined request stays valid until its nonce is used, and others have its bytes. So a nonce all of
+// whose requests were declined is open: the next request takes it, and then at most one of them can be
+// charged. That one's confirmation may be false, so unless it pays the same payee as much, a repeat of
+// the declined one still takes the nonce (journal/decisions/078). docs/repeat-cases.json has the cases.
 type outbox []*outgoing
 
 // outgoing is one request, and what the rider was last told of it.
@@ -36,16 +42,30 @@ type outgoing struct {
 	// Declined says that the rider heard that it had no effect, and so may replace it.
 	Declined bool               `json:"declined,omitempty"`
 	Position *protocol.Position `json:"position,omitempty"` // where the operator confirmed it
+	// Unfixed says that a block took it, which a reorg could reach when the wallet last looked.
+	Unfixed bool `json:"unfixed,omitempty"`
+	// UsedBy is a block by which another request had used its nonce on the base layer.
+	UsedBy *blockRef `json:"used_by,omitempty"`
 
 	request protocol.Request
 	id      protocol.Hash
 	slot    slot
 }
 
+// account is a key on one layer of one chain, which has nonces of its own.
+type account struct {
+	chain  protocol.Hash
+	key    protocol.Key
+	onBase bool
+}
+
+func accountOf(chain protocol.Hash, key protocol.Key, kind protocol.Kind) account {
+	return account{chain: chain, key: key, onBase: !kind.OnRollup()}
+}
+
 // slot is a nonce of one account. At most one request takes effect in each.
 type slot struct {
-	chain protocol.Hash
-	key   protocol.Key
+	account
 	nonce protocol.Nonce
 }
 
@@ -54,13 +74,36 @@ func (o *outgoing) decode() (err error) {
 	copy(chain[:], o.Encoded)
 	o.request, err = protocol.DecodeRequest(chain, o.Encoded)
 	o.id = o.request.ID(chain)
-	o.slot = slot{chain: chain, key: o.request.From, nonce: o.request.Nonce}
+	o.slot = slot{account: accountOf(chain, o.request.From, o.request.Kind), nonce: o.request.Nonce}
 	return err
 }
 
 // order returns what a request is for. Requests with equal orders are the same payment to the rider.
 func (o *outgoing) order() Order {
 	return Order{Kind: o.request.Kind, To: o.request.To, Amount: o.request.Amount}
+}
+
+// isRepeatedBy reports whether an order may be meant to make up for a request, in whole or in part.
+func (o *outgoing) isRepeatedBy(order *Order) bool {
+	return o.request.Kind == order.Kind && o.request.To == order.To
+}
+
+// covers reports whether running a declined request in o's place would take no more from the rider, and pay nobody else.
+func (o *outgoing) covers(declined *outgoing) bool {
+	order := o.order()
+	if declined.request.Amount == protocol.Everything {
+		return declined.order() == order
+	}
+	return declined.isRepeatedBy(&order) && order.Amount >= declined.request.Amount
+}
+
+// isTaken reports whether the operator has confirmed a request, or a block has carried it out.
+func (o *outgoing) isTaken() bool {
+	return !o.Declined && (o.Position != nil || o.slot.onBase && o.Unfixed)
+}
+
+func (o *outgoing) describe(name func(protocol.Key) string) string {
+	return fmt.Sprintf("%s %v to %s (%v)", o.request.Kind, o.request.Amount, name(o.request.To), o.id)
 }
 
 // find returns the request with an ID, or nil.
@@ -81,17 +124,17 @@ func (box outbox) isOpen(s slot) bool {
 	return !slices.ContainsFunc(box, func(item *outgoing) bool { return item.slot == s && !item.Declined })
 }
 
-// awaitsRepeat reports whether a request was declined, and the same payment has not been taken in its slot.
+// awaitsRepeat reports whether a request was declined, and nothing that covers it has been taken in its slot.
 func (box outbox) awaitsRepeat(item *outgoing) bool {
 	return item.Declined && !slices.ContainsFunc(box, func(other *outgoing) bool {
-		return !other.Declined && other.slot == item.slot && other.order() == item.order()
+		return !other.Declined && other.slot == item.slot && other.covers(item)
 	})
 }
 
 // declined returns an account's requests that await a repeat.
-func (box outbox) declined(chain protocol.Hash, key protocol.Key) outbox {
+func (box outbox) declined(signer account) outbox {
 	return slices.DeleteFunc(slices.Clone(box), func(item *outgoing) bool {
-		return item.slot.chain != chain || item.slot.key != key || !box.awaitsRepeat(item)
+		return item.slot.account != signer || !box.awaitsRepeat(item)
 	})
 }
 
@@ -105,20 +148,29 @@ func (box *outbox) put(item *outgoing) error {
 	if spare := rivals.leastNeeded(); len(rivals) >= declinedPerNonce && spare != nil {
 		box.remove(func(other *outgoing) bool { return other == spare })
 	}
-	kept := map[slot]bool{item.slot: true}
-	for _, other := range *box {
-		kept[other.slot] = kept[other.slot] || box.awaitsRepeat(other)
-	}
-	// A slot is forgotten whole, or its declined requests would open it again.
-	for len(*box) >= outboxSize {
-		oldest := slices.IndexFunc(*box, func(other *outgoing) bool { return !kept[other.slot] })
-		if oldest < 0 {
-			break
-		}
-		box.forget((*box)[oldest].slot)
+	if len(*box) >= outboxLimit {
+		box.shrink(outboxLimit, func(other *outgoing) bool { return other.slot != item.slot && other.isTaken() })
 	}
 	*box = append(*box, item)
 	return nil
+}
+
+// shrink forgets the oldest slots that hold a spare request and await no repeat, until there are fewer than size requests.
+// A slot is forgotten whole, or its declined requests would open it again.
+func (box *outbox) shrink(size int, spare func(*outgoing) bool) {
+	kept := map[slot]bool{}
+	for _, item := range *box {
+		if box.awaitsRepeat(item) {
+			kept[item.slot] = true
+		}
+	}
+	for len(*box) >= size {
+		oldest := slices.IndexFunc(*box, func(item *outgoing) bool { return spare(item) && !kept[item.slot] })
+		if oldest < 0 {
+			return
+		}
+		box.forget((*box)[oldest].slot)
+	}
 }
 
 // leastNeeded returns the oldest declined request of a slot that has been repeated, or else the oldest
@@ -141,6 +193,11 @@ func (box *outbox) forget(s slot) { box.remove(func(item *outgoing) bool { retur
 
 func (box *outbox) remove(unwanted func(*outgoing) bool) { *box = slices.DeleteFunc(*box, unwanted) }
 
+type outboxFile struct {
+	Version  int    `json:"version"`
+	Requests outbox `json:"requests"`
+}
+
 func (s *Store) outboxPath() string { return filepath.Join(s.Dir, "outbox", "requests.json") }
 
 // readOutbox needs no lock, since the file is replaced in one step.
@@ -152,9 +209,18 @@ func (s *Store) readOutbox() (outbox, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading the outbox: %w", err)
 	}
-	var box outbox
-	err = json.Unmarshal(text, &box)
-	if err != nil || slices.ContainsFunc(box, func(item *outgoing) bool { return item == nil || item.decode() != nil }) {
+	var file outboxFile
+	if bytes.HasPrefix(text, []byte("[")) {
+		err = json.Unmarshal(text, &file.Requests)
+		file.Version = 1
+	} else {
+		err = json.Unmarshal(text, &file)
+	}
+	if file.Version > outboxVersion {
+		return nil, fmt.Errorf("the outbox %s has version %d, and this program reads up to %d; use a newer one", s.outboxPath(), file.Version, outboxVersion)
+	}
+	box := file.Requests
+	if err != nil || file.Version < 1 || slices.ContainsFunc(box, func(item *outgoing) bool { return item == nil || item.decode() != nil }) {
 		return nil, fmt.Errorf("the outbox %s is damaged; delete it, and look in `kestrel history` before you repeat a declined payment", s.outboxPath())
 	}
 	return box, nil
@@ -170,19 +236,67 @@ func (s *Store) updateOutbox(change func(*outbox) error) error {
 		if err := change(&box); err != nil {
 			return err
 		}
-		return disk.WriteFile(s.outboxPath(), func(w io.Writer) error { return json.NewEncoder(w).Encode(box) })
+		file := outboxFile{Version: outboxVersion, Requests: box}
+		return disk.WriteFile(s.outboxPath(), func(w io.Writer) error { return json.NewEncoder(w).Encode(file) })
 	})
 }
 
-// noteFailures is noteDeclined for those of some statuses that say that a request has had no effect.
-func (s *Store) noteFailures(statuses ...*Status) error {
-	var failed []protocol.Hash
-	for _, status := range statuses {
-		if status.Failure != "" || status.RunFailure != "" || status.State == StateReverted && status.Reverts != StateClaimed {
-			failed = append(failed, status.ID)
-		}
+// noteFate is noteDeclined, if the rider is about to be told that a request has, or may have, had no effect.
+func (s *Store) noteFate(status *Status) error {
+	if status.Failure != "" || status.RunFailure != "" || status.State == StateReverted && status.Reverts != StateClaimed {
+		return s.noteDeclined(status.ID)
 	}
-	return s.noteDeclined(failed...)
+	return nil
+}
+
+// noteRuns is noteFate for the lines of a history or a feed, each of which tells of one run or one block.
+// A reverted one declines nothing: a confirmation outlives its batch, and checkBlocks sees whether a transaction is back.
+func (s *Store) noteRuns(runs []*Status) error {
+	isSetback := func(run *Status) bool { return run.Failure != "" || run.Reverts == StateObserved }
+	first := slices.IndexFunc(runs, isSetback)
+	if first < 0 {
+		return nil
+	}
+	note := func(box outbox) (changed bool) {
+		for _, run := range runs {
+			if !isSetback(run) {
+				continue
+			}
+			switch item := box.find(run.ID); {
+			case item == nil || item.Declined:
+			case run.State == StateReverted:
+				changed = changed || !item.Unfixed
+				item.Unfixed = true
+			case !item.outlives(run, runs):
+				changed = true
+				item.Declined = true
+			}
+		}
+		return changed
+	}
+	box, err := s.readOutbox()
+	if err == nil && note(box) {
+		err = s.updateOutbox(func(box *outbox) error {
+			note(*box)
+			return nil
+		})
+	}
+	if err != nil {
+		return errUnrecorded(runs[first].ID, err)
+	}
+	return nil
+}
+
+// outlives reports whether a failed run leaves standing what the rider knows of a request's success.
+func (o *outgoing) outlives(failed *Status, runs []*Status) bool {
+	if slices.ContainsFunc(runs, func(run *Status) bool { return run.ID == o.id && run.rank() == rankSuccess }) {
+		return true
+	}
+	if o.Position == nil {
+		return false
+	}
+	earlier := failed.Source == SourceBase && *failed.Position < *o.Position
+	return earlier || failed.Failure == protocol.NonceUsed // which is how any copy of a confirmed request ends
 }
 
 // noteDeclined opens the nonces of the wallet's own requests, if the rider is about to be

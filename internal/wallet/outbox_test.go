@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"encoding/json"
 	"os"
 	"testing"
 
@@ -13,10 +14,15 @@ func payment(nonce protocol.Nonce, amount protocol.Amount, declined bool) *outgo
 }
 
 func paymentUntil(expiry protocol.Height, nonce protocol.Nonce, amount protocol.Amount, declined bool) *outgoing {
-	request := protocol.Request{Kind: protocol.KindPay, Amount: amount, Nonce: nonce, Expiry: expiry}
-	request.Sign(protocol.Hash{}, devkeys.Numbered(0))
-	return &outgoing{Encoded: request.Encode(protocol.Hash{}), Declined: declined}
+	request := protocol.Request{Kind: protocol.KindPay, From: payer.key, Amount: amount, Nonce: nonce, Expiry: expiry} // the outbox checks no signature
+	item := &outgoing{Encoded: request.Encode(protocol.Hash{}), Declined: declined}
+	if !declined {
+		item.Position = new(protocol.Position)
+	}
+	return item
 }
+
+var payer = account{key: devkeys.Numbered(0).Key()}
 
 func TestTheOutboxIsBoundedAndNeverForgetsOrReopensANonce(t *testing.T) {
 	var box outbox
@@ -26,10 +32,10 @@ func TestTheOutboxIsBoundedAndNeverForgetsOrReopensANonce(t *testing.T) {
 	// Nonce 1 was declined, and then taken. Its two requests are the oldest that can go.
 	wantCode(t, box.put(payment(1, 1, false)), "")
 	wantCode(t, box.put(paymentUntil(1, 1, 1, true)), "")
-	for nonce := range protocol.Nonce(outboxSize) {
+	for nonce := range protocol.Nonce(outboxLimit) {
 		wantCode(t, box.put(payment(2+nonce, 1, false)), "")
-		declined := box.declined(protocol.Hash{}, devkeys.Numbered(0).Key())
-		if len(box) > outboxSize || len(declined) != declinedPerNonce {
+		declined := box.declined(payer)
+		if len(box) > outboxLimit || len(declined) != declinedPerNonce {
 			t.Fatalf("the outbox holds %d requests, of which %d have an open nonce", len(box), len(declined))
 		}
 	}
@@ -41,15 +47,118 @@ func TestNeitherRefusalsNorConfirmationsFlushADeclinedPayment(t *testing.T) {
 	for expiry := range protocol.Height(2 * declinedPerNonce) {
 		wantCode(t, box.put(paymentUntil(expiry, 7, 1_00, true)), "")
 	}
-	for nonce := range protocol.Nonce(2 * outboxSize) {
+	for nonce := range protocol.Nonce(2 * outboxLimit) {
 		wantCode(t, box.put(payment(7+nonce, 1_00, false)), "")
 	}
 	store := Store{Dir: t.TempDir()}
-	for amount, want := range map[protocol.Amount]protocol.Nonce{20_00: 7, 1_00: 1000} {
-		got, err := store.chooseNonce(box, protocol.Hash{}, devkeys.Numbered(0).Key(), &Order{Kind: protocol.KindPay, Amount: amount}, 1000)
-		if err != nil || got != want || len(box) > outboxSize {
-			t.Errorf("a payment of %v got nonce %d, not %d, from an outbox of %d (%v)", amount, got, want, len(box), err)
+	const next = 4 * outboxLimit
+	for order, want := range map[Order]protocol.Nonce{
+		{Kind: protocol.KindPay, Amount: 20_00}:                               7,
+		{Kind: protocol.KindPay, Amount: 1_00}:                                7,
+		{Kind: protocol.KindPay, Amount: 1_00, To: devkeys.Numbered(1).Key()}: next,
+	} {
+		got, err := store.chooseNonce(box, payer, &order, next)
+		if err != nil || got != want || len(box) > outboxLimit {
+			t.Errorf("%+v got nonce %d, not %d, from an outbox of %d (%v)", order, got, want, len(box), err)
 		}
+	}
+}
+
+func TestTheOutboxKeepsARequestWithNoAnswer(t *testing.T) {
+	var box outbox
+	pending := &outgoing{Encoded: payment(0, 1, true).Encoded}
+	wantCode(t, box.put(pending), "")
+	for nonce := range protocol.Nonce(outboxLimit) {
+		wantCode(t, box.put(payment(1+nonce, 1, false)), "")
+	}
+	if box.find(pending.id) == nil || len(box) > outboxLimit {
+		t.Errorf("an outbox of %d has %v for it", len(box), box.find(pending.id))
+	}
+}
+
+func TestTheNonceOfARepeat(t *testing.T) {
+	type request struct {
+		Kind, To, Told string
+		Amount         protocol.Amount
+		Nonce          protocol.Nonce
+	}
+	var table struct {
+		Cases []struct {
+			Name        string
+			Earlier     []request
+			Order       request
+			Next, Nonce protocol.Nonce
+		}
+	}
+	text, err := os.ReadFile("../../docs/repeat-cases.json")
+	wantCode(t, err, "")
+	wantCode(t, json.Unmarshal(text, &table), "")
+	if len(table.Cases) == 0 {
+		t.Fatal("the table is empty")
+	}
+	kinds := map[string]protocol.Kind{"pay": protocol.KindPay, "burn": protocol.KindBurn, "transfer": protocol.KindTransfer, "deposit": protocol.KindDeposit}
+	orderOf := func(r request) *Order {
+		payee, _ := devkeys.Named(r.To)
+		return &Order{Kind: kinds[r.Kind], To: payee.Key(), Amount: r.Amount}
+	}
+	for _, test := range table.Cases {
+		var box outbox
+		for i, earlier := range test.Earlier {
+			order := orderOf(earlier)
+			signed := protocol.Request{Kind: order.Kind, To: order.To, Amount: order.Amount, Nonce: earlier.Nonce, Expiry: protocol.Height(i)}
+			signed.Sign(protocol.Hash{}, devkeys.Numbered(0))
+			wantCode(t, box.put(&outgoing{Encoded: signed.Encode(protocol.Hash{}), Declined: earlier.Told == "declined"}), "")
+		}
+		order := orderOf(test.Order)
+		got, err := (&Store{Dir: t.TempDir()}).chooseNonce(box, accountOf(protocol.Hash{}, payer.key, order.Kind), order, test.Next)
+		if err != nil || got != test.Nonce {
+			t.Errorf("%s: got nonce %d, want %d (%v)", test.Name, got, test.Nonce, err)
+		}
+	}
+}
+
+func TestALineOfAFeedDeclinesOnlyWhatHasFailed(t *testing.T) {
+	run := func(position protocol.Position, failure protocol.Code) *Status {
+		return &Status{Kind: "pay", State: StateFinal, Source: SourceBase, Position: &position, Failure: failure}
+	}
+	for name, test := range map[string]struct {
+		runs     []*Status
+		declined bool
+	}{
+		"its batch is reverted":           {runs: []*Status{{State: StateReverted, Reverts: StatePosted}}},
+		"a copy leaves the queue":         {runs: []*Status{{State: StateReverted, Reverts: StateObserved}}},
+		"a copy fails":                    {runs: []*Status{run(9, protocol.NonceUsed)}},
+		"it had failed before":            {runs: []*Status{run(4, protocol.InsufficientFunds)}},
+		"it fails, and then succeeds":     {runs: []*Status{run(6, protocol.InsufficientFunds), run(7, "")}},
+		"it fails where it was confirmed": {runs: []*Status{run(5, protocol.InsufficientFunds)}, declined: true},
+	} {
+		store := Store{Dir: t.TempDir()}
+		confirmed := payment(0, 1, false)
+		*confirmed.Position = 5
+		wantCode(t, store.updateOutbox(func(box *outbox) error { return box.put(confirmed) }), "")
+		for _, run := range test.runs {
+			run.ID = confirmed.id
+		}
+		wantCode(t, store.noteRuns(test.runs), "")
+		box, err := store.readOutbox()
+		if err != nil || box[0].Declined != test.declined {
+			t.Errorf("%s: got %+v, %v", name, box[0], err)
+		}
+	}
+}
+
+func TestAnOutboxOfAnotherVersion(t *testing.T) {
+	store := Store{Dir: t.TempDir()}
+	wantCode(t, store.updateOutbox(func(*outbox) error { return nil }), "")
+	first, err := json.Marshal(outbox{payment(0, 1, true)})
+	wantCode(t, err, "")
+	wantCode(t, os.WriteFile(store.outboxPath(), first, 0o600), "")
+	if box, err := store.readOutbox(); err != nil || len(box.declined(payer)) != 1 {
+		t.Errorf("the first version gave %v, %v", box, err)
+	}
+	wantCode(t, os.WriteFile(store.outboxPath(), []byte(`{"version":3}`), 0o600), "")
+	if _, err := store.readOutbox(); err == nil {
+		t.Error("a later version was read")
 	}
 }
 

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
+	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -17,6 +19,8 @@ type Order struct {
 
 	Nonce  *protocol.Nonce  // nil: the next one
 	Expiry *protocol.Height // nil: a day of 2 s blocks ahead
+	// NewNonce is for an order that may be charged beside any earlier one, and so must not wait for their nonces.
+	NewNonce bool
 }
 
 // Signed is a request and the way that it is to go. Sending it any number of
@@ -68,12 +72,13 @@ func (w *Wallet) Sign(ctx context.Context, signer protocol.Signer, order Order) 
 	if order.Expiry != nil {
 		request.Expiry = *order.Expiry
 	}
+	var known bool
 	if order.Nonce != nil {
 		request.Sign(chain, signer)
-	} else if err := w.signWithNextNonce(ctx, chain, signer, &order, &request); err != nil {
+	} else if known, err = w.signWithNextNonce(ctx, terms, signer, &order, &request); err != nil {
 		return nil, err
 	}
-	unsent := order.Expiry == nil // or else the very same bytes may have been signed long ago
+	unsent := !known && order.Expiry == nil // with --expiry, the very same bytes may have been signed long ago
 	return &Signed{Request: request, ID: request.ID(chain), Encoded: request.Encode(chain), ToBase: toBase, Fee: fee, unsent: unsent}, nil
 }
 
@@ -158,8 +163,10 @@ func (w *Wallet) Send(ctx context.Context, signed *Signed) (*Status, error) {
 		return nil, err
 	}
 	status := describe(signed.ID, &signed.Request)
+	var usedBy *blockRef
 	if signed.ToBase {
-		result := w.Base.Submit(ctx, signed.Encoded)[0]
+		var result client.Result
+		result, usedBy = w.submit(ctx, signed)
 		err = result.Err
 		status.Source = SourceBase
 		status.Height = result.Height
@@ -176,15 +183,13 @@ func (w *Wallet) Send(ctx context.Context, signed *Signed) (*Status, error) {
 	if !signed.unsent {
 		status, err = w.reconsider(ctx, signed, status, err)
 	}
+	err = w.noteAnswer(signed, status, explain(err, signed), usedBy)
 	signed.unsent = false
-	if signed.Kind.OnRollup() {
-		return status.advise(), w.noteAnswer(signed, status, explain(err, signed))
-	}
-	return status.advise(), explain(err, signed)
+	return status.advise(), err
 }
 
-// noteAnswer puts the answer to a payment or burn in the outbox, and returns the error to show for it.
-func (w *Wallet) noteAnswer(signed *Signed, status *Status, answer error) error {
+// noteAnswer puts the answer to a request in the outbox, and returns the error to show for it.
+func (w *Wallet) noteAnswer(signed *Signed, status *Status, answer error, usedBy *blockRef) error {
 	code := protocol.CodeOf(answer)
 	if errors.Is(answer, ErrNonceUsed) {
 		return cmp.Or(w.Store.noteDeclined(signed.ID), answer) // so that the next payment stops to look
@@ -193,21 +198,33 @@ func (w *Wallet) noteAnswer(signed *Signed, status *Status, answer error) error 
 		return answer
 	}
 	failedBefore := answer == nil && (status.Failure != "" || status.RunFailure != "")
-	item := &outgoing{Encoded: signed.Encoded, Declined: answer != nil || failedBefore}
+	item := &outgoing{Encoded: signed.Encoded, Declined: answer != nil || failedBefore, Unfixed: answer == nil && signed.ToBase}
 	if !item.Declined {
 		item.Position = status.Position
 	}
 	var repeatsTaken bool
 	err := w.Store.updateOutbox(func(box *outbox) error {
 		if earlier := box.find(signed.ID); earlier != nil {
-			if answer != nil && code.Class() == protocol.TryAgain && earlier.Position != nil {
-				return nil // that nobody took a copy does not take back its confirmation
+			if answer != nil && code.Class() == protocol.TryAgain && (earlier.Position != nil || earlier.Unfixed) {
+				return nil // that nobody took a copy takes nothing back
 			}
 			item.Position = cmp.Or(item.Position, earlier.Position)
 		}
-		err := box.put(item)
+		if err := box.put(item); err != nil {
+			return err
+		}
 		repeatsTaken = box.awaitsRepeat(item) && !box.isOpen(item.slot)
-		return err
+		if !item.slot.onBase || code != protocol.NonceUsed {
+			return nil
+		}
+		if signed.unsent { // no block has shown it to anybody, so two machines that collide need not wait
+			box.remove(func(other *outgoing) bool { return other == item })
+		}
+		repeatsTaken = slices.ContainsFunc(box.inSlot(item.slot), func(other *outgoing) bool { return other != item && box.awaitsRepeat(other) })
+		for _, other := range box.inSlot(item.slot) {
+			other.UsedBy = cmp.Or(other.UsedBy, usedBy)
+		}
+		return nil
 	})
 	switch {
 	case !item.Declined:
@@ -215,9 +232,9 @@ func (w *Wallet) noteAnswer(signed *Signed, status *Status, answer error) error 
 	case err != nil:
 		return errUnrecorded(signed.ID, err)
 	case code == protocol.NonceUsed && repeatsTaken:
-		return code.With("this repeats a declined payment, whose nonce %d then went to a different one. So that you cannot be charged twice, "+
+		return code.With("this repeats a declined or reverted payment to the same payee, whose nonce %d then went to a different one. So that you cannot be charged twice, "+
 			"it must wait until a base node (--base) shows which of them used the nonce, in some %d blocks. "+
-			"Try again then; other payments need not wait", signed.Nonce, protocol.MaxReorgDepth)
+			"Try again then; payments to others need not wait", signed.Nonce, protocol.MaxReorgDepth)
 	case code == protocol.NonceUsed && !signed.ToBase:
 		return code.With("the operator says that another request has used nonce %d. That could be a payment which it declined, "+
 			"so the wallet keeps this nonce until a base node shows that it is used, in some %d blocks. "+

@@ -221,6 +221,9 @@ func (s *Status) advise() *Status {
 		}
 	case StateReverted:
 		s.Next = "a reorg took its block; unless it is mined again, it has had no effect"
+		if s.Reverts == StatePosted {
+			s.Next = "a reorg took its batch; what was confirmed or queued is posted again, so ask again before you send another"
+		}
 		if s.Reverts == StateClaimed {
 			s.Next = "a reorg took its claim; unless that is mined again, claim it again"
 		}

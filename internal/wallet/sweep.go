@@ -118,6 +118,7 @@ func (s *sweep) moveRollup(ctx context.Context) error {
 }
 
 func (s *sweep) send(ctx context.Context, order Order, text string) error {
+	order.NewNonce = true
 	signed, err := s.Sign(ctx, s.signer, order)
 	if err != nil {
 		return err

@@ -23,7 +23,7 @@ func (w *Wallet) Status(ctx context.Context, id protocol.Hash) (*Status, error) 
 	if err != nil {
 		return nil, err
 	}
-	if err := w.Store.noteFailures(status); err != nil {
+	if err := w.Store.noteFate(status); err != nil {
 		return nil, err
 	}
 	return status, nil
@@ -333,6 +333,12 @@ const patientPolls = 2
 // base chain. Without it, it gives up on one that stays reverted. The last status
 // seen comes with any error.
 func (w *Wallet) Await(ctx context.Context, last *Status, signed *Signed, tier Tier, report func(*Status)) (*Status, error) {
+	last, err := w.await(ctx, last, signed, tier, report)
+	// Only how a wait ends is a verdict. A reorg that it has outlasted declined nothing.
+	return last, cmp.Or(w.Store.noteFate(last), err)
+}
+
+func (w *Wallet) await(ctx context.Context, last *Status, signed *Signed, tier Tier, report func(*Status)) (*Status, error) {
 	patience := patientPolls
 	for unreverted := time.Now(); ; {
 		if w.isAnswer(last, tier) {
@@ -357,6 +363,7 @@ func (w *Wallet) Await(ctx context.Context, last *Status, signed *Signed, tier T
 		if errors.Is(err, protocol.NotFound) && (last.QueueHeight != 0 || last.is(protocol.KindTransfer)) {
 			gone := *last
 			gone.State = StateReverted
+			gone.Reverts = ""
 			gone.Depth = 0
 			gone.BlocksLeft = 0
 			gone.Source = SourceBase
@@ -365,9 +372,6 @@ func (w *Wallet) Await(ctx context.Context, last *Status, signed *Signed, tier T
 		}
 		if err != nil {
 			continue // silence costs only time
-		}
-		if err := w.Store.noteFailures(status); err != nil {
-			return last, err
 		}
 		last = status
 		if last.State == StateReverted && signed != nil && signed.ToBase {

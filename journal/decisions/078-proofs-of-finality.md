@@ -50,3 +50,5 @@ That keeps daily fares flowing. Otherwise a repeat takes the old nonce until it 
 If a base node's receipt then shows that the confirmed payment used the nonce, the wallet goes on in silence; if not, it stops once with `check_declined`.
 
 Forgetting must not undo this. The outbox keeps such a nonce however many payments follow, and of the 32 requests that it holds for one nonce it first drops those that were repeated.
+
+A repeat has since come to mean the same kind and payee, whatever the amount, and transfers and deposits have the same rule: see B8 and B2 in `journal/bugs`.

@@ -1,0 +1,147 @@
+package wallet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// The bytes of a request that a reorg has dropped are public, and stay valid. Nobody need have told
+// the rider's wallet of that, so it looks before it signs (journal/bugs/B2-command-line-*.md).
+
+// blockRef names a block on one fork.
+type blockRef struct {
+	Height protocol.Height `json:"height"`
+	Hash   protocol.Hash   `json:"hash"`
+}
+
+// sighting is what the base chain shows of one request of the outbox.
+type sighting struct {
+	item   *outgoing
+	found  bool // a block holds it
+	fixed  bool // no reorg can reach that block
+	spent  bool // no reorg can reach its UsedBy
+	forked bool // a reorg has taken its UsedBy
+}
+
+// checkBlocks looks on the base chain for the requests that an order may repeat. One that a reorg has
+// dropped becomes declined. On the base layer it also does what checkDeclined does on the rollup.
+func (w *Wallet) checkBlocks(ctx context.Context, signer account, order *Order) error {
+	box, _ := w.Store.readOutbox() // signing reads it again, and reports a failure
+	declined := box.declined(signer)
+	box.remove(func(item *outgoing) bool {
+		inDoubt := item.Unfixed && item.isRepeatedBy(order) || signer.onBase && len(declined.inSlot(item.slot)) > 0
+		return item.slot.account != signer || !inDoubt
+	})
+	if len(box) == 0 || w.Base == nil {
+		return nil
+	}
+	sightings, err := w.lookFor(ctx, box, signer.onBase || order.Force)
+	if err != nil && !signer.onBase && !order.Force {
+		return nil // a payment at a gate does not wait for the base chain
+	}
+	if err != nil {
+		return Unanswered("the base chain", err)
+	}
+
+	var charged []string
+	name := w.Names()
+	for _, seen := range sightings {
+		if signer.onBase && seen.found && declined.find(seen.item.id) != nil {
+			charged = append(charged, seen.item.describe(name))
+		}
+	}
+	err = w.Store.updateOutbox(func(box *outbox) error {
+		for _, seen := range sightings {
+			box.noteSighting(seen)
+		}
+		return nil
+	})
+	if err != nil {
+		return fmt.Errorf("nothing was sent: %w", err)
+	}
+	if len(charged) > 0 {
+		return CheckDeclined.With("a request that was declined or reverted has been charged after all: %s. %s", strings.Join(charged, ", "), checkDeclinedRemedy)
+	}
+	return nil
+}
+
+// lookFor asks the base chain about each of some requests, and fails unless it answers for all.
+func (w *Wallet) lookFor(ctx context.Context, items outbox, needed bool) ([]sighting, error) {
+	ctx, cancel := optional(ctx, !needed)
+	defer cancel()
+	// The tip comes first: height never falls, so whatever is found is at least as deep as it then looks.
+	_, tip, err := w.Base.Chain(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("asking for the tip: %w", err)
+	}
+	isFixed := func(height protocol.Height) bool { return height+protocol.MaxReorgDepth <= tip.Height }
+	var sightings []sighting
+	for _, item := range items {
+		at, err := w.Base.FindRequest(ctx, item.id)
+		if err != nil && !errors.Is(err, protocol.NotFound) {
+			return nil, fmt.Errorf("looking for %v: %w", item.id, err)
+		}
+		seen := sighting{item: item, found: err == nil, fixed: err == nil && isFixed(at.Height)}
+		if item.UsedBy != nil && isFixed(item.UsedBy.Height) {
+			header, err := w.Base.Header(ctx, item.UsedBy.Height)
+			if err != nil {
+				return nil, fmt.Errorf("asking for header %d: %w", item.UsedBy.Height, err)
+			}
+			seen.spent = header.Hash() == item.UsedBy.Hash
+			seen.forked = !seen.spent
+		}
+		sightings = append(sightings, seen)
+	}
+	return sightings, nil
+}
+
+func (box *outbox) noteSighting(seen sighting) {
+	item := box.find(seen.item.id)
+	if item == nil {
+		return
+	}
+	if item.slot.onBase && (seen.fixed || seen.spent) {
+		box.forget(item.slot) // its nonce is used for good
+		return
+	}
+	if seen.forked {
+		item.UsedBy = nil
+	}
+	switch {
+	case seen.found:
+		item.Unfixed = !seen.fixed
+		item.Declined = item.Declined && !item.slot.onBase // a forced request can be in a block, and fail
+	case seen.item.Unfixed:
+		item.Unfixed = false
+		item.Declined = item.Declined || item.Position == nil // a gate's confirmation outlives a reorg
+	}
+}
+
+// submit sends a request to the base chain. If that refuses a transfer or deposit because its
+// nonce is used, submit also returns a block by which it was, if it can tell.
+func (w *Wallet) submit(ctx context.Context, signed *Signed) (client.Result, *blockRef) {
+	tip := func() (protocol.Header, error) {
+		briefly, cancel := optional(ctx, true)
+		defer cancel()
+		_, header, err := w.Base.Chain(briefly)
+		return header, err // as it is: it only means that no block is named
+	}
+	if signed.Kind.OnRollup() {
+		return w.Base.Submit(ctx, signed.Encoded)[0], nil
+	}
+	before, beforeErr := tip()
+	result := w.Base.Submit(ctx, signed.Encoded)[0]
+	if beforeErr != nil || !errors.Is(result.Err, protocol.NonceUsed) {
+		return result, nil
+	}
+	after, err := tip()
+	if err != nil || after.Fork != before.Fork { // the refusal may be of another fork
+		return result, nil
+	}
+	return result, &blockRef{Height: after.Height, Hash: after.Hash()}
+}

@@ -1,0 +1,82 @@
+package test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/devnet"
+	"github.com/kestrel-transit/kestrel/lab/knownbug"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// slowShell returns a shell on a base chain so slow that a reorg reaches all that a test does.
+func slowShell(t *testing.T) (shell, string) {
+	config := roomy()
+	config.Genesis.Params.BlockTime = 500 * time.Millisecond
+	s := newWorld(t, config, "base").laptop()
+	s.waitBlocks(1) // the genesis cannot be replaced
+	s.skipTo(protocol.MaxReorgDepth)
+	return s, s.baseNodesFlag()
+}
+
+// bytesOnChain returns what anybody can copy of a request that a block holds.
+func (w *world) bytesOnChain(request answer) []byte {
+	w.Helper()
+	id, err := protocol.ParseHash(request.ID)
+	w.must(err)
+	at, err := w.base.FindRequest(w.ctx, id)
+	w.must(err)
+	block, err := w.base.Block(w.ctx, at.Height)
+	w.must(err)
+	return block.Txs[slices.IndexFunc(block.Txs, func(tx *protocol.Tx) bool { return tx.ID == id })].Encoded
+}
+
+func TestWhatAReorgDroppedIsNotChargedBesideItsRepeat(t *testing.T) {
+	t.Run("nobody has told the wallet", func(t *testing.T) {
+		s, base := slowShell(t)
+		deposit := s.bytesOnChain(s.run("deposit alice 30 --to carol %s", base))
+		transfer := s.bytesOnChain(s.run("transfer alice bob 40 %s", base))
+		s.reorg(deepReorg)
+		s.run("transfer alice bob 39 %s", base)
+		s.run("deposit alice 29 --to carol %s", base)
+		s.base.Submit(s.ctx, deposit, transfer)
+		s.wantBase(s.alice, startBase-68_00)
+		s.run("transfer alice dave 1 %s", base)
+	})
+
+	t.Run("it is mined again", func(t *testing.T) {
+		s, base := slowShell(t)
+		first := s.run("transfer alice bob 40 %s", base)
+		copied := s.bytesOnChain(first)
+		s.reorg(deepReorg)
+		s.fails(1, protocol.NotFound, "status %s %s", first.ID, base)
+		s.must(s.base.Submit(s.ctx, copied)[0].Err)
+		s.fails(1, "check_declined", "transfer alice bob 40 %s", base)
+		s.run("transfer alice bob 1 %s", base)
+		s.wantBase(s.bob, startBase+41_00)
+	})
+
+	t.Run("another machine takes its nonce", func(t *testing.T) {
+		s, base := slowShell(t)
+		s.run("transfer alice bob 40 %s", base)
+		s.reorg(deepReorg)
+		s.laptop().run("transfer alice carol 1 %s", base)
+		s.fails(1, protocol.NonceUsed, "transfer alice bob 40 %s", base) // a reorg could free the nonce again
+		s.run("transfer alice dave 1 %s", base)
+		s.skipTo(s.tip().Height + protocol.MaxReorgDepth)
+		s.run("transfer alice bob 40 %s", base)
+		s.wantBase(s.bob, startBase+40_00)
+	})
+}
+
+// The second device cannot tell this from a first one that has paid, or has signed nothing.
+func TestADeclinedPaymentIsNotChargedBesideItsRepeatFromAnotherDevice(t *testing.T) {
+	knownbug.Open(t, "B8")
+	w := newWorld(t, devnet.Config{})
+	declined := w.laptop().payLiar("pay alice metro 20")
+	declined.answer(protocol.InsufficientFunds, 1)
+	w.shell().run("pay alice metro 20")
+	w.runAnyway(declined)
+	w.wantConfirmed(w.alice, startRollup-20_00)
+}
