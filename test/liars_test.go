@@ -380,6 +380,7 @@ func TestAGatewayCannotChargeADeclinedPaymentBesideItsReplacement(t *testing.T) 
 		declined := s.payLiar("pay carol metro 2.75")
 		declined.answer(protocol.InsufficientFunds, 1)
 		s.runAnyway(declined)
+		s.waitBlocks(1) // a repeat at the same height is the very same bytes, and is rightly confirmed
 		s.until("the wallet to learn of the charge", func() bool {
 			status, got := s.try("pay carol metro 2.75 %s", honest)
 			s.check(status != 0, got)
