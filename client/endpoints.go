@@ -94,7 +94,7 @@ func (e *endpoints[Stub]) retry(ctx context.Context, timeout time.Duration, atte
 		if distrust, is := errors.AsType[*tls.CertificateVerificationError](err); is {
 			distrusted++
 			if distrusted == attempts && attempts == len(stubs) { // nothing was sent, and waiting will not help
-				return protocol.BadKey.With("no node has a certificate that we trust: %v", distrust.Err)
+				return protocol.BadKey.With("no node has a certificate that we trust: %s", rpc.Plain(distrust.Err.Error()))
 			}
 		}
 		stubs = e.rediscover()

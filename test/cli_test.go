@@ -35,7 +35,7 @@ type shell struct {
 
 // answer has the fields of every command's JSON, under the names that the docs give.
 type answer struct {
-	ID, Key, Kind, State, Tier, Step, Next, Poster, Failure, Path, Words, Source string
+	ID, Key, Kind, State, Tier, Step, Next, Poster, Failure, Path, Words, Source, Cursor string
 
 	PrivateKey string `json:"private_key"`
 

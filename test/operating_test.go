@@ -241,7 +241,6 @@ func TestAFareCopiedFromTheQueueOpensNoGate(t *testing.T) {
 
 // gates.md offers `kestrel watch --json` as the feed that a vendor reconciles by.
 func TestAWatchSaysFinalOnceItsBaseNodeIsBack(t *testing.T) {
-	knownbug.Open(t, "B13")
 	w := newWorld(t, devnet.Config{})
 	file := w.net.File()
 	feed := w.laptop().start("watch %v --follower %s --base %s", w.metro.Key(), file.Followers[0], w.api("base:2"))

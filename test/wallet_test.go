@@ -267,7 +267,6 @@ func TestSendAfterAForcedPaymentHasFailed(t *testing.T) {
 
 // History refuses both of these, since each would pass for money received.
 func TestWatchCountsAFinalPaymentOnce(t *testing.T) {
-	knownbug.Open(t, "B4")
 	w := newWorld(t, devnet.Config{})
 	fare := w.sign(protocol.KindPay, w.alice, w.metro, 2_75)
 	other := w.sign(protocol.KindPay, w.bob, w.carol, 9000_00)
@@ -299,7 +298,6 @@ func TestWatchCountsAFinalPaymentOnce(t *testing.T) {
 
 // A till that waits for final must hear it, although a base node was away at that moment.
 func TestWatchChecksAnUnverifiedEventAgain(t *testing.T) {
-	knownbug.Open(t, "B13")
 	w := newWorld(t, devnet.Config{})
 	watch := w.shell().start("watch metro --timeout 25s")
 	watch.next("its first line", func(answer) bool { return true })
@@ -458,7 +456,6 @@ func TestTheWalletOutlivesAClosedPipe(t *testing.T) {
 
 // SECURITY.md: a follower cannot "make the command line call a balance or a payment final".
 func TestTheWalletPrintsNoLineThatAFollowerWrote(t *testing.T) {
-	knownbug.Open(t, "B4")
 	w := newWorld(t, devnet.Config{}, "base", "follower")
 	invented := protocol.Hash{0xab}
 	forged := "block 99  pay 1000000.00 from alice to metro: final  " + invented.String()

@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/cli"
 	"github.com/kestrel-transit/kestrel/internal/deploy/health"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -19,7 +19,10 @@ func (r *rider) showHealth(ctx context.Context, check bool) error {
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(r.timeout, healthTimeout))
 	defer cancel()
 	report := health.Check(ctx, health.Cluster{Layout: &r.layout, Chain: r.Chain, Retired: r.retired, Trust: r.trust})
-	verdict := strings.Join(append([]string{string(report.Health)}, report.Problems...), "\n  - ")
+	verdict := string(report.Health)
+	for _, problem := range report.Problems {
+		verdict += "\n  - " + rpc.Plain(problem) // which may quote a node
+	}
 	if err := r.Print(report, "%s\n\n%s\n\n%s", chainFacts(report.Chain), nodeRows(report.Nodes), verdict); err != nil {
 		return fmt.Errorf("printing the cluster's health: %w", err)
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"regexp"
@@ -10,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-transit/kestrel/internal/cli"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
 	"github.com/kestrel-transit/kestrel/internal/wallet"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -25,7 +27,7 @@ func (t table) String() string {
 	for _, row := range t {
 		cells := make([]string, len(row))
 		for i, cell := range row {
-			cells[i] = fmt.Sprint(cell)
+			cells[i] = rpc.Plain(fmt.Sprint(cell))
 		}
 		fmt.Fprintln(columns, strings.Join(cells, "\t"))
 	}
@@ -232,10 +234,11 @@ func whatMoves(s *wallet.Status, name func(protocol.Key) string) string {
 	if burns && s.Amount == protocol.Everything && s.Failure == "" {
 		amount = "everything"
 	}
+	kind := cmp.Or(s.Kind, "request")
 	if s.From == s.To {
-		return fmt.Sprintf("%s %s for %s", s.Kind, amount, name(s.From))
+		return fmt.Sprintf("%s %s for %s", kind, amount, name(s.From))
 	}
-	return fmt.Sprintf("%s %s from %s to %s", s.Kind, amount, name(s.From), name(s.To))
+	return fmt.Sprintf("%s %s from %s to %s", kind, amount, name(s.From), name(s.To))
 }
 
 // whereRunStands is whereItStands for a line of a history or a feed. The same bytes may have another line, and have succeeded there.

@@ -41,15 +41,17 @@ func Failure(err error) *kestrelv1.Failure {
 	return failure
 }
 
-// Err reverses Failure.
+// Err reverses Failure. The sender may be hostile, so its words come out bounded, and safe to print.
 func Err(failure *kestrelv1.Failure) error {
 	switch {
 	case failure == nil:
 		return nil
+	case !isCode(failure.Code):
+		return protocol.OutcomeUnknown.With("the answer has no proper code")
 	case failure.Detail == "":
 		return protocol.Code(failure.Code)
 	}
-	return &protocol.Error{Code: protocol.Code(failure.Code), Detail: failure.Detail}
+	return &protocol.Error{Code: protocol.Code(failure.Code), Detail: Plain(failure.Detail)}
 }
 
 // ToWire turns a handler's error into one that carries its stable code as a
@@ -92,7 +94,7 @@ func status(code protocol.Code) connect.Code {
 func FromWire(err error) error {
 	wire, ok := errors.AsType[*connect.Error](err)
 	if !ok {
-		return err
+		return plainly(err)
 	}
 	for _, detail := range wire.Details() {
 		if value, err := detail.Value(); err == nil {
@@ -103,10 +105,10 @@ func FromWire(err error) error {
 	}
 	// Connect itself refuses these, before any handler has seen the message.
 	if connect.IsWireError(wire) && wire.Code() == connect.CodeResourceExhausted {
-		return protocol.TooLarge.With("%s", wire.Message())
+		return protocol.TooLarge.With("%s", Plain(wire.Message()))
 	}
 	if connect.IsWireError(wire) && wire.Code() == connect.CodeInvalidArgument {
-		return protocol.Malformed.With("%s", wire.Message())
+		return protocol.Malformed.With("%s", Plain(wire.Message()))
 	}
-	return err
+	return plainly(err)
 }

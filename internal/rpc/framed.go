@@ -65,7 +65,7 @@ func DialFramed(ctx context.Context, transport http.RoundTripper, url string, ma
 		if response.StatusCode == http.StatusForbidden {
 			code = protocol.Forbidden
 		}
-		return nil, errors.Join(code.With("%s answered %s", url, response.Status), response.Body.Close())
+		return nil, errors.Join(code.With("%s answered %s", url, Plain(response.Status)), response.Body.Close())
 	}
 	stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
 	return &FramedConn{conn: conn, maxSize: maxSize, forget: stop}, nil

@@ -2,6 +2,7 @@ package wallet
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
@@ -52,6 +53,31 @@ var stateOfStage = map[kestrelv1.Stage]State{
 	kestrelv1.Stage_STAGE_REVERTED: StateReverted,
 }
 
+// The only words that are taken from a follower or the operator. Any other could pass for the wallet's own.
+var (
+	kinds       = []string{protocol.KindPay.String(), protocol.KindBurn.String(), protocol.KindDeposit.String(), protocol.KindExit.String()}
+	posters     = []string{"sequencer", "fallback", "last-call"}
+	runFailures = []protocol.Code{
+		protocol.UnknownAccount, protocol.UnknownPayee, protocol.BadSignature, protocol.Overflow, protocol.ZeroAmount, protocol.BadKey,
+		protocol.NonceUsed, protocol.Expired, protocol.InsufficientFunds, protocol.BelowFee,
+	}
+)
+
+func oneOf(word string, known []string) string {
+	if slices.Contains(known, word) {
+		return word
+	}
+	return ""
+}
+
+// failureOfRun returns NoEffect for a code that executing a request never gives.
+func failureOfRun(code protocol.Code) protocol.Code {
+	if code == "" || slices.Contains(runFailures, code) {
+		return code
+	}
+	return NoEffect
+}
+
 // ErrUnjudged is the error of a [Status] that is Unjudged.
 var ErrUnjudged = protocol.OutcomeUnknown.With("the request was processed, but nobody who answered knows whether it succeeded")
 
@@ -92,6 +118,7 @@ type Status struct {
 	doubted        doubt               // why a RunFailure is not the request's Failure
 	burnIndex      *protocol.BurnIndex // where a follower says that its burn is
 	unprovable     bool                // the base nodes have no record of its position
+	unchecked      bool                // no base node answered when it was to be verified
 }
 
 func describe(id protocol.Hash, r *protocol.Request) *Status {
@@ -118,19 +145,22 @@ func (s *Status) doubt(why doubt) {
 // fromReceipt restates a follower's receipt, which by itself is never final. What cannot be read is left out.
 func fromReceipt(r *kestrelv1.Receipt, height uint64) *Status {
 	s := &Status{
-		Kind:        r.Kind,
+		Kind:        oneOf(r.Kind, kinds),
 		Amount:      protocol.Amount(r.Amount),
 		State:       stateOfStage[r.Stage],
 		Depth:       protocol.Height(r.Depth),
 		Reverts:     stateOfStage[r.Reverts],
-		Failure:     protocol.Code(r.Failure),
+		Failure:     failureOfRun(protocol.Code(r.Failure)),
 		Height:      protocol.Height(height),
 		Position:    (*protocol.Position)(r.Position),
 		QueueHeight: protocol.Height(r.GetQueueHeight()),
 		Deadline:    protocol.Height(r.GetDeadline()),
 		BatchHeight: protocol.Height(r.GetBatchHeight()),
-		Poster:      r.Poster,
+		Poster:      oneOf(r.Poster, posters),
 		ClaimHeight: protocol.Height(r.GetClaimHeight()),
+	}
+	if s.State != StateReverted {
+		s.Reverts = ""
 	}
 	s.ID, _ = protocol.ParseHash(r.Id)
 	s.From, _ = rpc.ParseKey(r.From)

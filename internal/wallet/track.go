@@ -289,7 +289,7 @@ func (w *Wallet) askOperator(ctx context.Context, id protocol.Hash, known *Signe
 	status.Source = SourceOperator
 	if response.Dropped != "" {
 		status.State = StateDropped
-		status.Failure = response.Dropped
+		status.Failure = failureOfRun(response.Dropped)
 		status.Provisional = response.Provisional
 		return status, nil
 	}

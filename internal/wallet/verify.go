@@ -75,6 +75,9 @@ func (w *Wallet) verify(ctx context.Context, reports ...*Status) error {
 	briefly, cancel := optional(ctx, true)
 	defer cancel()
 	receipts, err := w.Base.Receipts(briefly, positions...)
+	for _, report := range located {
+		report.unchecked = err != nil
+	}
 	if err != nil {
 		return verdict
 	}
@@ -100,7 +103,7 @@ func (w *Wallet) verify(ctx context.Context, reports ...*Status) error {
 }
 
 // verifyClaim is verify for the event of a claim, which has its burn's index and no position.
-// One that the base chain has not paid stays unverified, since a reorg may have taken it since.
+// One that the base chain has not paid in that block stays unverified, since a reorg may have taken it since.
 func (w *Wallet) verifyClaim(ctx context.Context, event *Status) error {
 	if w.Base == nil {
 		return nil
@@ -108,6 +111,7 @@ func (w *Wallet) verifyClaim(ctx context.Context, event *Status) error {
 	ctx, cancel := optional(ctx, true)
 	defer cancel()
 	burns, err := w.Base.BurnLog(ctx, *event.burnIndex, 1)
+	event.unchecked = err != nil
 	if err != nil || len(burns) == 0 {
 		return nil
 	}
@@ -116,7 +120,8 @@ func (w *Wallet) verifyClaim(ctx context.Context, event *Status) error {
 		return errContradicted
 	}
 	paid, err := w.Base.Payouts(ctx, *event.burnIndex)
-	if err != nil || paid[0] == 0 {
+	event.unchecked = err != nil
+	if err != nil || paid[0] == 0 || paid[0] != event.ClaimHeight {
 		return nil
 	}
 	kind := protocol.KindBurn

@@ -26,7 +26,7 @@ const (
 	KeyExposed     protocol.Code = pki.KeyExposed
 	BadPassphrase  protocol.Code = "bad_passphrase"
 	DevelopmentKey protocol.Code = "development_key"
-	// NoEffect stands for the failure of a forced burn, whose own code the base nodes have lost.
+	// NoEffect stands for the failure of a run whose own code the base nodes have lost, or a server has made up.
 	NoEffect protocol.Code = "no_effect"
 	// CheckDeclined stops one payment, because an earlier one that was declined may have been charged.
 	CheckDeclined protocol.Code = "check_declined"

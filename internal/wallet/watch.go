@@ -1,0 +1,247 @@
+package wallet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/light"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	// verifiedAtOnce is how many events share one time limit, which a long message could never meet as a whole.
+	verifiedAtOnce = 256
+	// unrecordedKept is how many final events a feed goes on asking about, of those that no base node had a record of.
+	unrecordedKept = 4096
+	// unrecordedBlocks is how long it leaves between two such questions.
+	unrecordedBlocks = 16
+)
+
+// Update is one message of a follower's stream.
+type Update struct {
+	Height protocol.Height `json:"height"`
+	// VoidAbove, if set, takes back all that was said of the blocks above it, except that something is final.
+	VoidAbove *uint64   `json:"void_above,omitempty"`
+	Events    []*Status `json:"events"`
+	Cursor    string    `json:"cursor"`
+}
+
+// feed is one run of Watch.
+type feed struct {
+	*Wallet
+	keys   []protocol.Key
+	handle func(Update) error
+	pace   time.Duration // of blocks
+
+	at      cursor
+	claimed map[protocol.Hash]protocol.Height // the claims that stand, of blocks from at.claims on
+	stopped error                             // no other follower can mend this
+
+	unrecorded []*Status
+	askedAt    time.Time // about those
+}
+
+// Watch hands over the events of some accounts, or everyone's, after a cursor. It checks
+// with a base node those that are said to be final, and hands over each of them once. If a follower
+// refuses, or the base chain contradicts it, the stream goes on from another.
+func (w *Wallet) Watch(ctx context.Context, after string, keys []protocol.Key, handle func(Update) error) (err error) {
+	if err := w.NeedFollower(); err != nil {
+		return err
+	}
+	f := &feed{Wallet: w, keys: keys, handle: handle, claimed: map[protocol.Hash]protocol.Height{}}
+	f.at, err = parseCursor(after, cursor{})
+	if err != nil {
+		return err
+	}
+	f.start(ctx, after == "")
+	var failures []error
+	for range w.followers() {
+		err := w.Follower.Watch(ctx, f.at.follower, keys, func(message *kestrelv1.WatchResponse) error { return f.relay(ctx, message) })
+		if f.stopped != nil || ctx.Err() != nil {
+			return err // as it is: it is the handler's own, or the end of ctx
+		}
+		failures = append(failures, err)
+		w.Follower.Skip()
+	}
+	if slices.ContainsFunc(failures, func(err error) bool { return errors.Is(err, errContradicted) }) {
+		return errContradicted
+	}
+	return cmp.Or(failures...)
+}
+
+// start learns the pace of blocks. For a feed from now on, it also rules out what is final already.
+func (f *feed) start(ctx context.Context, fromNow bool) {
+	f.pace = protocol.DefaultBlockTime
+	if f.Base == nil {
+		return
+	}
+	briefly, cancel := optional(ctx, true)
+	defer cancel()
+	params, tip, err := f.Base.Chain(briefly)
+	if err != nil {
+		return // the feed goes on without it, and still repeats nothing
+	}
+	f.pace = params.BlockTime
+	if fromNow {
+		f.at.position = tip.Settled.Position
+		f.at.claims = tip.Height.Minus(protocol.FinalityDepth)
+	}
+}
+
+// relay hands over one message. If no base node answers for some of its events, it hands those over as
+// unverified, and again once one has. Only then does the cursor move, so no restart can lose them.
+func (f *feed) relay(ctx context.Context, message *kestrelv1.WatchResponse) error {
+	if !followerCursor.MatchString(message.Cursor) {
+		return errContradicted
+	}
+	update := Update{Height: protocol.Height(message.Height), VoidAbove: message.VoidAbove}
+	events := fromReceipts(message.Events, message.Height)
+	for first := true; ; first = false {
+		reported := make([]Status, len(events))
+		for i, event := range events {
+			reported[i] = *event
+		}
+		if err := f.verifyEvents(ctx, events); err != nil {
+			return err
+		}
+		if slices.ContainsFunc(events, f.isOfStranger) {
+			return errContradicted
+		}
+		var again, shown []*Status
+		for i, event := range events {
+			// A base node executes a request before it is final, so a follower can be early.
+			waits := event.unchecked || event.Source == SourceBase && event.Tier != TierFinal
+			if waits {
+				again = append(again, &reported[i])
+			}
+			if first || !waits {
+				shown = append(shown, event)
+			}
+		}
+		if len(again) == 0 {
+			f.at.follower = message.Cursor
+		}
+		if first || len(shown) > 0 {
+			if err := f.deliver(ctx, update, shown); err != nil || len(again) == 0 {
+				return err
+			}
+		}
+		if err := light.Pause(ctx, f.pace); err != nil {
+			return err // as it is: it is the end of ctx
+		}
+		update.VoidAbove = nil
+		events = again
+	}
+}
+
+// isOfStranger reports whether a real event is between accounts that are not watched, and would pass for money received.
+func (f *feed) isOfStranger(event *Status) bool {
+	return event.Source == SourceBase && len(f.keys) > 0 && !slices.Contains(f.keys, event.From) && !slices.Contains(f.keys, event.To)
+}
+
+func (f *feed) deliver(ctx context.Context, update Update, events []*Status) error {
+	if update.VoidAbove != nil {
+		maps.DeleteFunc(f.claimed, func(_ protocol.Hash, paid protocol.Height) bool { return uint64(paid) > *update.VoidAbove })
+	}
+	update.Events = f.recorded(ctx)
+	for _, event := range events {
+		if f.admit(event) {
+			update.Events = append(update.Events, event)
+		}
+	}
+	maps.DeleteFunc(f.claimed, func(_ protocol.Hash, paid protocol.Height) bool { return paid < f.at.claims })
+	update.Cursor = f.at.String()
+	f.stopped = f.Store.noteRuns(update.Events)
+	if f.stopped == nil {
+		f.stopped = f.handle(update)
+	}
+	return f.stopped
+}
+
+// admit reports whether an event is news, and counts it. Requests become final in the order of
+// their positions. Claims come in the order of their blocks, except that a reorg can go back.
+func (f *feed) admit(event *Status) bool {
+	switch {
+	case event.Reverts == StateClaimed:
+		delete(f.claimed, event.ID)
+	case event.State == StateClaimed:
+		if event.ClaimHeight < f.at.claims || f.claimed[event.ID] != 0 {
+			return false
+		}
+		f.claimed[event.ID] = event.ClaimHeight
+		f.at.claims = max(f.at.claims, event.ClaimHeight.Minus(protocol.MaxReorgDepth))
+	case event.State == StateFinal || event.unprovable:
+		if *event.Position < f.at.position {
+			return false
+		}
+		f.at.position = *event.Position + 1
+		if event.unprovable && len(f.unrecorded) < unrecordedKept {
+			f.unrecorded = append(f.unrecorded, event)
+		}
+	}
+	return true
+}
+
+// recorded returns the earlier events that a base node has a record of by now. The feed does
+// not wait for these, since a record may be gone for good.
+func (f *feed) recorded(ctx context.Context) []*Status {
+	found := []*Status{}
+	if len(f.unrecorded) == 0 || time.Since(f.askedAt) < unrecordedBlocks*f.pace {
+		return found
+	}
+	_ = f.verifyEvents(ctx, f.unrecorded) // one that is contradicted stays unverified
+	f.askedAt = time.Now()
+	f.unrecorded = slices.DeleteFunc(f.unrecorded, func(event *Status) bool {
+		if event.State == StateFinal && !f.isOfStranger(event) {
+			found = append(found, event)
+		}
+		return event.State == StateFinal
+	})
+	return found
+}
+
+// verifyEvents leaves each event the step that it is, although the request may be further on by now.
+// After one that no base node answers for, the rest are unchecked too, so that none overtakes it.
+func (w *Wallet) verifyEvents(ctx context.Context, events []*Status) error {
+	var claims, final []*Status
+	for _, event := range events {
+		if event.Reported == StateClaimed && event.Position == nil && event.burnIndex != nil {
+			claims = append(claims, event)
+		} else if event.State == StateUnverified {
+			final = append(final, event)
+		}
+	}
+	var err error
+	var silent bool
+	for some := range slices.Chunk(final, verifiedAtOnce) {
+		if !silent {
+			err = cmp.Or(err, w.verify(ctx, some...))
+			silent = some[0].unchecked
+		}
+		for _, event := range some {
+			event.unchecked = silent
+		}
+	}
+	for _, claim := range claims {
+		if !silent {
+			err = cmp.Or(err, w.verifyClaim(ctx, claim))
+			silent = claim.unchecked
+		}
+		claim.unchecked = silent
+	}
+	for _, event := range final {
+		if event.State == StateClaimed {
+			event.State = StateFinal
+			event.ClaimHeight = 0
+		}
+	}
+	for _, event := range events {
+		event.adviseAsRun()
+	}
+	return err
+}

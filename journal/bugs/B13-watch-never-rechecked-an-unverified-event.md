@@ -1,0 +1,22 @@
+# B13: `watch` never rechecked an `unverified` event
+
+## How it showed
+
+If no base node answered at the moment when a payment became final, `watch` printed `unverified` and went on. A till that waited for `final` never heard it.
+
+## Cause
+
+One unanswered question was taken for the event's fate, and the cursor moved past it.
+
+## Fix
+
+`watch` shows the event as `unverified`, with the cursor from before it, and asks again every block. When a base node answers it shows the event as `final`, and only then moves the cursor, so a restart loses nothing.
+If base nodes answer but have no record, which may last, the feed goes on, and asks about up to 4,096 such events every 16 blocks for as long as it runs. Those are not in the cursor.
+
+## Cost
+
+While no base node answers, the feed stands still at its first unverified event. One that is resumed from there repeats the events of that message that were not final.
+
+## Tests
+
+`TestWatchChecksAnUnverifiedEventAgain`, `TestAWatchSaysFinalOnceItsBaseNodeIsBack` and `TestWatchAsksAgainForWhatNoBaseNodeBoreOut` in `test`.

@@ -1,0 +1,120 @@
+package test
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	"github.com/kestrel-transit/kestrel/internal/devnet"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// scriptedFollower sends a message for each of some events, and then one with the cursor "end".
+func (w *world) scriptedFollower(events ...*kestrelv1.Receipt) string {
+	watch := func(ctx context.Context, _ *connect.Request[kestrelv1.WatchRequest], stream *connect.ServerStream[kestrelv1.WatchResponse]) error {
+		for _, event := range events {
+			_ = stream.Send(&kestrelv1.WatchResponse{Events: []*kestrelv1.Receipt{event}, Cursor: "middle"})
+		}
+		_ = stream.Send(&kestrelv1.WatchResponse{Events: []*kestrelv1.Receipt{{Stage: kestrelv1.Stage_STAGE_OBSERVED}}, Cursor: "end"})
+		<-ctx.Done()
+		return nil
+	}
+	return w.liar(w.net.File().Followers[0], lies{
+		kestrelv1.FollowerServiceWatchProcedure:      connect.NewServerStreamHandler(kestrelv1.FollowerServiceWatchProcedure, watch),
+		kestrelv1.FollowerServiceGetHistoryProcedure: always(&kestrelv1.GetHistoryResponse{Receipts: events, Cursor: "more"}),
+	})
+}
+
+// finalsUntilEnd counts what a watch of a scriptedFollower calls final, and returns its last line.
+func (s stream) finalsUntilEnd() (count int, last answer) {
+	s.Helper()
+	last = s.next("its end", func(line answer) bool {
+		count += len(finals(line))
+		return strings.HasSuffix(line.Cursor, "end") || line.Error.Code != ""
+	})
+	return count, last
+}
+
+func TestAFollowerCannotHaveMoneyCountedTwice(t *testing.T) {
+	w := newWorld(t, devnet.Config{})
+	s := w.shell()
+	fare := w.sign(protocol.KindPay, w.alice, w.metro, 2_75)
+	burn := w.sign(protocol.KindBurn, w.bob, w.metro, 5_00)
+	w.tap(fare)
+	w.tap(burn)
+	paid := w.final(fare, burn)[0]
+	s.run("claim metro")
+	var claim *kestrelv1.Receipt
+	w.until("the claim", func() bool {
+		status, err := w.follower.Status(w.ctx, burn.id)
+		w.must(err)
+		claim = status.Receipts[0]
+		return claim.Stage == kestrelv1.Stage_STAGE_CLAIMED
+	})
+	claim.Position = nil // as in a feed
+	nodes := func(events ...*kestrelv1.Receipt) string {
+		return w.baseNodesFlag() + " --follower " + w.scriptedFollower(events...)
+	}
+
+	count, last := s.start("watch metro --cursor start %s", nodes(paid, paid, claim, claim)).finalsUntilEnd()
+	s.check(count == 2, count)
+	count, _ = s.start("watch metro --cursor %s %s", last.Cursor, nodes(paid)).finalsUntilEnd()
+	s.check(count == 0, "a payment from before the cursor")
+	count, last = s.start("watch kiosk --cursor start %s", nodes(paid)).finalsUntilEnd()
+	s.check(count == 0 && last.Error.Code == protocol.BadProof, last)
+
+	var page answer
+	w.until("a verified page", func() bool {
+		page = s.answered("history metro %s", nodes(paid))
+		return finals(page) != nil
+	})
+	s.check(finals(s.answered("history metro --cursor %s %s", page.Cursor, nodes(paid))) == nil, "a payment from the page before")
+}
+
+func TestWatchAsksAgainForWhatNoBaseNodeBoreOut(t *testing.T) {
+	w := newWorld(t, devnet.Config{})
+	fare := w.sign(protocol.KindPay, w.alice, w.metro, 2_75)
+	var back atomic.Bool
+	honest := w.liar(w.net.File().Base[0].API, nil)
+	tip := w.tip()
+	untilBack := func(lie http.Handler) string {
+		target, err := url.Parse(rpc.URL(honest))
+		w.must(err)
+		proxy := httputil.NewSingleHostReverseProxy(target)
+		return w.liar(honest, lies{kestrelv1.BaseServiceGetReceiptsProcedure: http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+			if back.Load() {
+				proxy.ServeHTTP(out, r)
+			} else {
+				lie.ServeHTTP(out, r)
+			}
+		})})
+	}
+	watch := func(base, flags string) stream {
+		return w.laptop().start("watch %v --base %s --follower %s %s", w.metro.Key(), base, w.net.File().Followers[0], flags)
+	}
+	missing := watch(untilBack(always(&kestrelv1.GetReceiptsResponse{Tip: rpc.Header(&tip), Receipts: []*kestrelv1.BaseReceipt{{Missing: true}}})), "")
+	stopped := watch(untilBack(refuses(protocol.Unavailable)), "")
+	missing.next("its first line", func(answer) bool { return true })
+	stopped.next("its first line", func(answer) bool { return true })
+	w.tap(fare)
+
+	missing.event(fare.id.String(), "unverified")
+	last := stopped.next("the unverified fare", func(line answer) bool {
+		return slices.ContainsFunc(line.Events, func(raw json.RawMessage) bool { return bytes.Contains(raw, []byte(`"unverified"`)) })
+	})
+	w.must(stopped.process.Process.Kill())
+	back.Store(true)
+	missing.event(fare.id.String(), "final")
+	watch(honest, "--cursor "+last.Cursor).event(fare.id.String(), "final")
+}
