@@ -80,3 +80,16 @@ func TestADeclinedPaymentIsNotChargedBesideItsRepeatFromAnotherDevice(t *testing
 	w.runAnyway(declined)
 	w.wantConfirmed(w.alice, startRollup-20_00)
 }
+
+// The operator has confirmed it, and never posts it.
+func TestAWaitEndsThoughAConfirmationIsFalse(t *testing.T) {
+	w := newWorld(t, devnet.Config{})
+	w.laptop().payLiar("pay alice metro 1 --wait=final").answer(nil, 4)
+}
+
+// With no base node a wallet believes the operator up to 2^62, and so can be led there.
+func TestAnotherDevicePaysFromAnAccountThatWasLedToAHighNonce(t *testing.T) {
+	w := newWorld(t, devnet.Config{})
+	w.shell().run("pay alice metro 1 --nonce %d --wait=final", uint64(1<<62))
+	w.shell().run("pay alice metro 2")
+}

@@ -337,7 +337,6 @@ func TestTheWalletPaysOnAfterAReorgThatWatchHasSeen(t *testing.T) {
 
 // A base node has proved that the payment failed, and a follower says that it is posted, but not where.
 func TestWaitEndsThoughAFollowerDeniesAFailure(t *testing.T) {
-	knownbug.Open(t, "D9")
 	w := newWorld(t, devnet.Config{})
 	overdraft := w.sign(protocol.KindPay, w.carol, w.metro, 2*startRollup)
 	w.post(overdraft.bytes)
@@ -397,7 +396,6 @@ func TestTheWalletIsNotChargedBesideADeclinedPayment(t *testing.T) {
 }
 
 func TestTheWalletPaysFromAnotherDeviceAfterAFalseNonce(t *testing.T) {
-	knownbug.Open(t, "D9")
 	w := newWorld(t, devnet.Config{})
 	var lied atomic.Bool
 	liar := w.liar(w.net.File().Gateways[0], lies{
@@ -475,7 +473,6 @@ func TestTheWalletPrintsNoLineThatAFollowerWrote(t *testing.T) {
 
 // docs/cli.md: "If the request stays reverted for 16 blocks, it ends with exit status 4."
 func TestTheWalletStopsWaitingForADroppedTransferThoughAFollowerIsDown(t *testing.T) {
-	knownbug.Open(t, "D9")
 	s := newWorld(t, roomy()).shell()
 	s.waitBlocks(1) // the genesis cannot be replaced
 	s.skipTo(protocol.MaxReorgDepth)

@@ -17,10 +17,14 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// maxReportedNonce is the highest nonce that a wallet takes on the word of the operator or a
-// follower. One who could choose any would have the rider use up the last ones, and let
-// the window slide past all below: then she could never force a payment again.
-const maxReportedNonce protocol.Nonce = 1 << 62
+// These bound the nonce that a wallet takes on the word of the operator or a follower. One who could choose any
+// would have the rider use up the last ones, and let the window slide past all below: then she could never force a payment again.
+const (
+	// maxNonceLead is how far that may be above the next nonce that a base node shows.
+	maxNonceLead protocol.Nonce = 1 << 32
+	// maxReportedNonce is the highest that it may be if no base node answers.
+	maxReportedNonce protocol.Nonce = 1 << 62
+)
 
 // Reserve hands out the greater of reported and the next nonce that this store
 // has not handed out. The network lags behind a request that is still being
@@ -232,7 +236,10 @@ func (w *Wallet) reportedNonce(ctx context.Context, key protocol.Key, order *Ord
 		if errors.Is(err, protocol.UnknownAccount) {
 			return 0, protocol.UnknownAccount
 		}
-		return min(nonce, maxReportedNonce), Unanswered("the operator; `kestrel force` works without it", err)
+		if err != nil {
+			return 0, Unanswered("the operator; `kestrel force` works without it", err)
+		}
+		return w.believeNonce(ctx, key, nonce), nil
 	}
 
 	// Forcing must work with the operator and the followers dead. They are asked all the
@@ -262,6 +269,19 @@ func (w *Wallet) reportedNonce(ctx context.Context, key protocol.Key, order *Ord
 	if err != nil {
 		return 0, Unanswered("the base chain", err)
 	}
-	hearsay := min(max(confirmed, posted), maxReportedNonce)
+	hearsay := min(max(confirmed, posted), executed.Leaf.NextNonce+maxNonceLead)
 	return max(executed.Leaf.NextNonce, hearsay), nil
+}
+
+// believeNonce bounds the operator's word on an account's next nonce. It asks a base node only of one that is far beyond any honest count.
+func (w *Wallet) believeNonce(ctx context.Context, key protocol.Key, reported protocol.Nonce) protocol.Nonce {
+	if reported > maxNonceLead && w.Base != nil {
+		briefly, cancel := optional(ctx, true)
+		defer cancel()
+		executed, err := w.Base.RollupAccount(briefly, key)
+		if err == nil {
+			return min(reported, executed.Leaf.NextNonce+maxNonceLead)
+		}
+	}
+	return min(reported, maxReportedNonce)
 }

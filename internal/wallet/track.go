@@ -325,13 +325,49 @@ func (w *Wallet) isAnswer(status *Status, tier Tier) bool {
 // the pool or from whoever holds its bytes.
 const revertedTimeoutBlocks = 16
 
+// lastWord is when a wait began, or last had the base chain's word on its request.
+type lastWord struct {
+	time   time.Time
+	height protocol.Height // 0 if no base node has named one
+}
+
+func (w *Wallet) lastWordAt(status *Status) lastWord {
+	word := lastWord{time: time.Now()}
+	if w.terms != nil && w.terms.fromBase {
+		word.height = w.terms.Height
+	}
+	if status.Source == SourceBase {
+		word.height = max(word.height, status.Height)
+	}
+	return word
+}
+
+// isOverdue reports whether a wait has gone on others' word for so many blocks that it would be final, if it were
+// true: as long as the operator can stay away and keep its batches, and twice as long as finality takes.
+func (w *Wallet) isOverdue(ctx context.Context, since lastWord) (protocol.Height, bool) {
+	blocks := protocol.DefaultDeadline + 2*protocol.FinalityDepth
+	if w.terms != nil {
+		blocks = w.terms.Params.Deadline + 2*protocol.FinalityDepth
+	}
+	if time.Since(since.time) < time.Duration(blocks)*w.BlockTime() {
+		return blocks, false
+	}
+	if w.Base == nil {
+		return blocks, true
+	}
+	briefly, cancel := optional(ctx, true)
+	defer cancel()
+	_, tip, err := w.Base.Chain(briefly) // the chain may have stood still
+	return blocks, err == nil && tip.Height >= since.height+blocks
+}
+
 // patientPolls is how often a wait asks again, if only somebody's silence leaves a request unjudged.
 const patientPolls = 2
 
 // Await reports a request's status until it reaches a tier, or is dropped for
 // good. Given the signed request, it puts back one that a reorg takes off the
-// base chain. Without it, it gives up on one that stays reverted. The last status
-// seen comes with any error.
+// base chain. Without it, it gives up on one that stays reverted. It also gives up on
+// one that the base chain never bears out. The last status seen comes with any error.
 func (w *Wallet) Await(ctx context.Context, last *Status, signed *Signed, tier Tier, report func(*Status)) (*Status, error) {
 	last, err := w.await(ctx, last, signed, tier, report)
 	// Only how a wait ends is a verdict. A reorg that it has outlasted declined nothing.
@@ -340,6 +376,7 @@ func (w *Wallet) Await(ctx context.Context, last *Status, signed *Signed, tier T
 
 func (w *Wallet) await(ctx context.Context, last *Status, signed *Signed, tier Tier, report func(*Status)) (*Status, error) {
 	patience := patientPolls
+	heard := w.lastWordAt(last)
 	for unreverted := time.Now(); ; {
 		if w.isAnswer(last, tier) {
 			if patience == 0 || last.doubted != doubtBase && last.doubted != doubtOperator {
@@ -355,11 +392,15 @@ func (w *Wallet) await(ctx context.Context, last *Status, signed *Signed, tier T
 		} else if time.Since(unreverted) > revertedTimeoutBlocks*w.BlockTime() {
 			return last, protocol.OutcomeUnknown.With("%v was reverted, and has not come back in %d blocks; it still can, if the same bytes are sent again", last.ID, revertedTimeoutBlocks)
 		}
+		if blocks, overdue := w.isOverdue(ctx, heard); overdue {
+			return last, protocol.OutcomeUnknown.With("%v was said to be %s, but the base chain has not borne that out in %d blocks; it still can, so send the same bytes again or ask later", last.ID, last.State, blocks)
+		}
 		report(last)
 		if light.Pause(ctx, w.BlockTime()) != nil {
 			return last, protocol.OutcomeUnknown.With("%v is %s, and not yet %s; keep waiting with `kestrel status %[1]v --wait=%[3]s`", last.ID, last.State, tier)
 		}
-		status, err := w.fate(ctx, last.ID, signed, signed != nil && signed.ToBase)
+		onlyByBase := last.is(protocol.KindTransfer) || last.is(protocol.KindDeposit) && last.Source == SourceBase
+		status, err := w.fate(ctx, last.ID, signed, onlyByBase || signed != nil && signed.ToBase)
 		if errors.Is(err, protocol.NotFound) && (last.QueueHeight != 0 || last.is(protocol.KindTransfer)) {
 			gone := *last
 			gone.State = StateReverted
@@ -374,6 +415,9 @@ func (w *Wallet) await(ctx context.Context, last *Status, signed *Signed, tier T
 			continue // silence costs only time
 		}
 		last = status
+		if last.Source == SourceBase {
+			heard = w.lastWordAt(last)
+		}
 		if last.State == StateReverted && signed != nil && signed.ToBase {
 			report(last)
 			if status, err = w.Send(ctx, signed); err == nil {

@@ -65,8 +65,8 @@ func (w *Wallet) verify(ctx context.Context, reports ...*Status) error {
 		case report.Position != nil && report.State != StateReverted:
 			located = append(located, report)
 			positions = append(positions, *report.Position)
-		case report.State == StateUnverified:
-			verdict = errContradicted // whatever is final has a position
+		case report.State == StateUnverified || report.State == StatePosted:
+			verdict = errContradicted // whatever a batch has processed has a position
 		}
 	}
 	if w.Base == nil || len(located) == 0 {
