@@ -361,7 +361,7 @@ func TestWaitEndsThoughAFollowerDeniesAFailure(t *testing.T) {
 // docs/cli.md: the next payment takes the nonce of "one that status shows as failed".
 func TestTheWalletRemembersAFailedPaymentThroughManyOthers(t *testing.T) {
 	w := newWorld(t, devnet.Config{})
-	s := w.shell()
+	s := w.shell().with("GORACE=atexit_sleep_ms=0") // or each command sleeps a second under the race detector
 	forced := s.run("force pay alice metro 10001")
 	for range 256 { // of any key in the wallet
 		s.run("pay bob carol 0.01")
