@@ -17,6 +17,7 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-transit/kestrel/internal/base"
 	"github.com/kestrel-transit/kestrel/internal/base/archive"
 	"github.com/kestrel-transit/kestrel/internal/cli"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
@@ -98,7 +99,7 @@ func (a *app) roleCommand(role, short string, serve func(context.Context, *nodeS
 
 // markHalt tells a service manager which failures a restart would only repeat.
 func markHalt(err error) error {
-	for _, disagreement := range []error{sequencer.ErrHalted, follower.ErrDiverged, bridge.ErrBroken, archive.ErrConflict} {
+	for _, disagreement := range []error{sequencer.ErrHalted, follower.ErrDiverged, base.ErrDiverged, bridge.ErrBroken, archive.ErrConflict} {
 		if errors.Is(err, disagreement) {
 			return cli.CodeHalted.With("%v; keep its directory, and see docs/runbook.md", err)
 		}

@@ -63,7 +63,7 @@ func (b *backfiller) run(ctx context.Context) error {
 	}
 }
 
-// backfill makes one pass over the archive. It fails only if the disk does.
+// backfill makes one pass over the archive. It fails only if the disk does, or holds another chain.
 func (b *backfiller) backfill(ctx context.Context) (filled, left int, err error) {
 	fixed := b.fixedView()
 	missing := 0
@@ -157,6 +157,9 @@ func (b *backfiller) fill(ctx context.Context, v *view, run []oldBlock) (stored 
 			}
 			linked = append(linked, old.block)
 			want = old.block.Parent
+		}
+		if err := b.history.compare(batch[0].height-protocol.Height(len(linked)), want); err != nil {
+			return stored, err
 		}
 		if err := b.history.archive.Put(linked...); err != nil {
 			return stored, fmt.Errorf("storing the blocks from %d down: %w", batch[0].height, err)

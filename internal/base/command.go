@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/base/basepb"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/kit/versioned"
+	"github.com/kestrel-transit/kestrel/internal/raft"
 	"github.com/kestrel-transit/kestrel/internal/rules/chain"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -15,7 +16,7 @@ import (
 // commandVersion must rise whenever a command's meaning changes (journal/decisions/088).
 const commandVersion = 2
 
-// command is an entry in the replicated log: a submitCommand, a mineCommand or a reorgCommand.
+// command is an entry in the replicated log: a submitCommand, a mineCommand, a reorgCommand or an attestCommand.
 type command interface {
 	// encode returns a basepb.Command.
 	encode() []byte
@@ -56,6 +57,15 @@ type reorgCommand struct {
 	timeMs  uint64
 	order   chain.Reorg
 	checked protocol.Height // the proposer found nothing that it injects in a block up to this one
+	ceiling protocol.Height // of the proposer's agreement, or 0 for a machine that is in no group
+}
+
+// attestCommand is a member's results, for the others to compare with theirs.
+type attestCommand struct {
+	member        raft.ID
+	members       []raft.ID // the group, as it knew it
+	fork          uint64    // of its tip
+	blocks, roots hashRun
 }
 
 func (c submitCommand) encode() []byte {
@@ -91,11 +101,23 @@ func (c reorgCommand) encode() []byte {
 		Seed:          c.order.Seed,
 		Inject:        encodeTxs(c.order.Inject),
 		CheckedHeight: uint64(c.checked),
-	}
-	for _, id := range c.order.Forget {
-		reorg.Forget = append(reorg.Forget, id[:])
+		Forget:        encodeHashes(c.order.Forget),
+		Ceiling:       uint64(c.ceiling),
 	}
 	return versioned.Marshal(&basepb.Command{Version: commandVersion, Kind: &basepb.Command_Reorg{Reorg: reorg}})
+}
+
+func (c attestCommand) encode() []byte {
+	attest := &basepb.Attest{
+		Member:  uint64(c.member),
+		TipFork: c.fork,
+		Blocks:  &basepb.HashRun{FirstHeight: uint64(c.blocks.first), Hashes: encodeHashes(c.blocks.hashes)},
+		Roots:   &basepb.HashRun{FirstHeight: uint64(c.roots.first), Hashes: encodeHashes(c.roots.hashes)},
+	}
+	for _, member := range c.members {
+		attest.Members = append(attest.Members, uint64(member))
+	}
+	return versioned.Marshal(&basepb.Command{Version: commandVersion, Kind: &basepb.Command_Attest{Attest: attest}})
 }
 
 func encodeTxs(txs []*protocol.Tx) [][]byte {
@@ -128,8 +150,28 @@ func decodeCommand(encoded []byte, identity protocol.Hash, run parallel.Runner) 
 		}, nil
 	case *basepb.Command_Reorg:
 		return decodeReorg(kind.Reorg, identity, run)
+	case *basepb.Command_Attest:
+		return decodeAttest(kind.Attest)
 	}
 	return nil, errors.New("a Command is of no kind")
+}
+
+func decodeAttest(message *basepb.Attest) (command, error) {
+	blocks, blocksErr := decodeHashes(message.Blocks.GetHashes())
+	roots, rootsErr := decodeHashes(message.Roots.GetHashes())
+	if err := cmp.Or(blocksErr, rootsErr); err != nil {
+		return nil, fmt.Errorf("decoding what a member attests to: %w", err)
+	}
+	c := attestCommand{
+		member: raft.ID(message.Member),
+		fork:   message.TipFork,
+		blocks: hashRun{first: protocol.Height(message.Blocks.GetFirstHeight()), hashes: blocks},
+		roots:  hashRun{first: protocol.Height(message.Roots.GetFirstHeight()), hashes: roots},
+	}
+	for _, member := range message.Members {
+		c.members = append(c.members, raft.ID(member))
+	}
+	return c, nil
 }
 
 // decodeSubmit decodes the transactions of all its submissions together. One submission is too
@@ -160,13 +202,9 @@ func decodeReorg(message *basepb.Reorg, identity protocol.Hash, run parallel.Run
 	if err != nil {
 		return nil, fmt.Errorf("decoding a reorg's id: %w", err)
 	}
-	var forget []protocol.Hash
-	for _, encoded := range message.Forget {
-		txID, err := decodeHash(encoded)
-		if err != nil {
-			return nil, fmt.Errorf("decoding what a reorg forgets: %w", err)
-		}
-		forget = append(forget, txID)
+	forget, err := decodeHashes(message.Forget)
+	if err != nil {
+		return nil, fmt.Errorf("decoding what a reorg forgets: %w", err)
 	}
 	inject, err := decodeTxs(message.Inject, identity, run)
 	if err != nil {
@@ -184,6 +222,7 @@ func decodeReorg(message *basepb.Reorg, identity protocol.Hash, run parallel.Run
 			Inject:  inject,
 		},
 		checked: protocol.Height(message.CheckedHeight),
+		ceiling: protocol.Height(message.Ceiling),
 	}, nil
 }
 

@@ -3,7 +3,8 @@
 //
 // The mempool is replicated too. A transaction enters the log once, in a Submit
 // command, and a block is then a Mine command of some twenty bytes from which every
-// node makes the same block. A Reorg is a third command, and so is atomic.
+// node makes the same block. A Reorg is a third command, and so is atomic. With a fourth, Attest,
+// the members compare what they have made, and no block is final until most have made the same.
 //
 //	calls -> intake --Submit--+
 //	         miner  --Mine----+-> Raft -> machine -> view -> reads, subscribers
@@ -26,7 +27,8 @@
 // # The replicated state machine
 //
 //	machine.go      applies commands, and publishes the view
-//	command.go      the three commands and their encoding
+//	command.go      the four commands and their encoding
+//	agreement.go    how far most members have computed the same chain; attester.go tells them this node's
 //	snapshot.go     snapshots and their encoding
 //	messages.go     strict decoding of the protobuf messages in package basepb
 //

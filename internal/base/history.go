@@ -180,6 +180,21 @@ func (h *history) whyNotReady() string {
 	return ""
 }
 
+// compare fails if this node has fixed another block at a height than the group has. It can have, if a
+// reorg fixed the block as it made it, and a leader's snapshot then took the place of the votes on it.
+func (h *history) compare(height protocol.Height, group protocol.Hash) error {
+	own, err := h.archive.Header(height)
+	if block := h.inMemory(&view{fixed: protocol.Header{Height: height}}, height); block != nil {
+		own = block.Header
+	} else if err != nil {
+		return nil // it has no such block, and will fetch the group's
+	}
+	if own.Hash() != group {
+		return fmt.Errorf("%w: the group's block %d is %v, and this node has fixed %v", ErrDiverged, height, group, own.Hash())
+	}
+	return nil
+}
+
 // asUnavailable sends the caller to another node, whatever is wrong with this one's archive.
 func (h *history) asUnavailable(height protocol.Height, err error) error {
 	if err == nil {

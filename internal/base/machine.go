@@ -45,6 +45,8 @@ type machine struct {
 	receipts *receiptTables // nil in a simulation
 	waiters  waiters
 	view     atomic.Pointer[view]
+	// agreement is lowered before the view of a reorg is published, so whoever needs both loads the view first.
+	agreement atomic.Pointer[agreement]
 
 	nextBlockTxs atomic.Int64 // about how many the mempool has for it; only the miner's timing depends on this
 	growth       growthDebt
@@ -96,12 +98,13 @@ func newMachine(running context.Context, halt context.CancelCauseFunc, genesis *
 		settler.keepReceipts = m.receipts.add
 		settler.expectReceipts = m.receipts.expect
 	}
+	m.publishAgreement(tally{}, tally{})
 	m.publish(time.Now())
 	return m
 }
 
 // Apply returns []outcome for a submitCommand, whether a block was made for a
-// mineCommand, and a reorgAnswer for a reorgCommand; or nil if the node is stopping.
+// mineCommand, a reorgAnswer for a reorgCommand, and true for an attestCommand; or nil if the node is stopping.
 func (m *machine) Apply(encoded []byte) any {
 	if m.running.Err() != nil {
 		return nil
@@ -116,6 +119,9 @@ func (m *machine) Apply(encoded []byte) any {
 			result, err = m.mine(c)
 		case reorgCommand:
 			result, err = m.reorg(c)
+		case attestCommand:
+			result = true
+			err = m.attest(c)
 		}
 	}
 	// A damaged page of nullifiers may show as any other error, or as none.
@@ -227,6 +233,8 @@ func (m *machine) reorg(c reorgCommand) (reorgAnswer, error) {
 	answer := reorgAnswer{id: c.id, oldTip: before.tip}
 	if err := cmp.Or(m.chain.CheckReorg(&c.order), m.growth.check(before.tip.Height, c.order.Growth)); err != nil {
 		answer.refusal = detailOf(err)
+	} else if c.ceiling != 0 && before.tip.Height+c.order.Growth > c.ceiling {
+		return reorgAnswer{late: true}, nil
 	} else {
 		update, err := m.grow(c.order.Growth, func(settled chain.Settled) (chain.Update, error) {
 			return m.chain.Reorg(&c.order, c.timeMs, settled)
@@ -237,6 +245,7 @@ func (m *machine) reorg(c reorgCommand) (reorgAnswer, error) {
 		if !m.genesis.Params.Development {
 			m.growth.add(before.tip.Height, c.order.Growth)
 		}
+		m.forgetVotesAbove(before.tip.Height - c.order.Depth)
 		m.publish(before.minedAt)
 		m.waiters.answer(update.Results)
 		answer.newTip = m.chain.Tip().Head()
@@ -314,6 +323,14 @@ type view struct {
 	recent     []*protocol.Block // above fixed; the others are in history
 	minedAt    time.Time         // when this node last saw a block made, by its own clock
 	replaced   chan struct{}     // closed once there is a newer view
+}
+
+// hash returns that of a block from the fixed one to the tip.
+func (v *view) hash(height protocol.Height) protocol.Hash {
+	if height == v.tip.Height {
+		return v.tip.Hash()
+	}
+	return v.recent[height-v.fixed.Height].Parent
 }
 
 // fixedView returns a view of the fixed blocks alone, and has no tip. It is for long work,

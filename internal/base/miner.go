@@ -45,6 +45,12 @@ func (m *miner) lead(ctx context.Context, term uint64) {
 		if m.indexer.awaitRoom(ctx) != nil {
 			return
 		}
+		if _, err := m.awaitCeiling(ctx, tip.Height+1); err != nil {
+			if ctx.Err() == nil {
+				m.log.Warn("the next block waits for the members to agree", "why", detailOf(err))
+			}
+			return
+		}
 		if status := m.group.Status(); !status.Leading || status.Term != term {
 			return
 		}
@@ -94,6 +100,9 @@ func (m *miner) awaitStart(ctx context.Context, due time.Time) bool {
 
 // propose reports whether it made a block on tip.
 func (m *miner) propose(ctx context.Context, tip *protocol.Header, now time.Time) (bool, error) {
+	if _, err := m.awaitCeiling(ctx, tip.Height+1); err != nil {
+		return false, err
+	}
 	result, err := m.group.Commit(ctx, m.nextBlock(tip, now).encode())
 	mined, _ := result.(bool)
 	return mined, err // as it is: membership.Err turns it into the answer to a client

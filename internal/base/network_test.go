@@ -86,6 +86,7 @@ type network struct {
 	isolated map[int]bool
 	links    []link // between nodes
 	miners   map[int]*miner
+	mayHalt  map[int]chan error // is told why; any other node fails the test if it halts
 }
 
 type link struct {
@@ -197,7 +198,13 @@ func (n *network) start(i int) {
 		return m.run(ctx)
 	}
 	running.Go(func() {
-		if err := run(ctx, n.env(i), n.configs[i], mine); err != nil {
+		err := run(ctx, n.env(i), n.configs[i], mine)
+		n.mutex.Lock()
+		halts := n.mayHalt[i]
+		n.mutex.Unlock()
+		if err != nil && halts != nil {
+			halts <- err
+		} else if err != nil {
 			n.Errorf("node %d: %v", i, err)
 		}
 	})

@@ -71,6 +71,9 @@ func run(ctx context.Context, env *node.Env, cfg Config, mine func(*miner, conte
 		return fmt.Errorf("opening the data directory: %w", err)
 	}
 	defer lock.Close()
+	if err := checkNotDiverged(cfg.Dir); err != nil {
+		return err
+	}
 	if cfg.Workers <= 0 {
 		cfg.Workers = runtime.GOMAXPROCS(0)
 	}
@@ -103,6 +106,7 @@ func run(ctx context.Context, env *node.Env, cfg Config, mine func(*miner, conte
 		m.verifyPosted(),
 		m.history.run,
 		s.intake.run,
+		(&attester{machine: m, group: group, id: cfg.ID}).run,
 		s.catchUp,
 		newServer(env, s, cfg.ExitPage).Run,
 		m.indexer.run,
@@ -124,6 +128,9 @@ func run(ctx context.Context, env *node.Env, cfg Config, mine func(*miner, conte
 	started.Wait()
 	if cause := context.Cause(running); !errors.Is(cause, context.Cause(ctx)) {
 		env.Log.Error("the base node has halted", "error", cause)
+		if errors.Is(cause, ErrDiverged) {
+			return errors.Join(cause, markDiverged(cfg.Dir, cause))
+		}
 		return cause
 	}
 	return nil

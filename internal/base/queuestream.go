@@ -46,7 +46,10 @@ func (s *service) sendQueue(
 	if err := takeTurn(ctx); err != nil {
 		return 0, 0, err
 	}
-	v := s.view.Load()
+	v, err := s.agreedView(ctx)
+	if err != nil {
+		return 0, 0, err
+	}
 	room := queueRoomFor(ctx)
 	page, err := s.readQueue(v, queueRange{from: from, to: v.fixed.Height, fromIndex: fromIndex, enough: room, room: room})
 	if err != nil {

@@ -19,6 +19,12 @@ func (s *service) Reorg(ctx context.Context, request *kestrelv1.ReorgRequest) (*
 	if err != nil {
 		return nil, err
 	}
+	// The machine refuses more growth than this, so there is no need to wait for room for it.
+	growth := min(c.order.Growth, s.genesis.Params.Depths.Growth)
+	c.ceiling, err = s.awaitCeiling(ctx, s.view.Load().tip.Height+growth)
+	if err != nil {
+		return nil, err
+	}
 	if err := s.dropInjectedDuplicates(&c); err != nil {
 		return nil, err
 	}

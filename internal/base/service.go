@@ -45,7 +45,7 @@ func newService(m *machine, group *raft.Node, shares *shares) *service {
 	}
 }
 
-// current returns a view that has everything committed before the call (P8).
+// current returns a view that has everything committed before the call (P8), and whose fixed blocks are the group's.
 func (s *service) current(ctx context.Context) (*view, error) {
 	endTurn(ctx)
 	ctx, cancel := context.WithTimeout(ctx, readIndexTimeout)
@@ -59,13 +59,13 @@ func (s *service) current(ctx context.Context) (*view, error) {
 	case err != nil:
 		return nil, protocol.Unavailable.With("this node cannot make sure that it is up to date")
 	}
-	return s.view.Load(), nil
+	return s.agreedView(ctx)
 }
 
 // viewOf returns a view that is right about the blocks up to a height. A block
-// that is fixed here is fixed everywhere, so there is nobody to ask about it.
+// that is fixed here, and agreed, is fixed everywhere, so there is nobody to ask about it.
 func (s *service) viewOf(ctx context.Context, height protocol.Height) (*view, error) {
-	if v := s.view.Load(); height <= v.fixed.Height {
+	if v := s.view.Load(); height <= min(v.fixed.Height, s.agreement.Load().blocks.agreed) {
 		return v, nil
 	}
 	return s.current(ctx)
@@ -116,7 +116,7 @@ func (s *service) describe() *kestrelv1.GetNodeResponse {
 	case status.Unable != "":
 		response.NotReady = status.Unable
 	default:
-		response.NotReady = cmp.Or(s.indexer.whyNotReady(), s.history.whyNotReady(), s.receipts.whyNotReady())
+		response.NotReady = cmp.Or(s.agreement.Load().dispute(), s.indexer.whyNotReady(), s.history.whyNotReady(), s.receipts.whyNotReady())
 	}
 	if final, err := s.settler.commitment(s.genesis.Params.Eligible(tip.Height)); err == nil {
 		response.FinalHeight = uint64(final.Height)

@@ -49,6 +49,10 @@ type settler struct {
 
 	keepReceipts   func(*blockReceipts) // likewise
 	expectReceipts func(*rollup.State)  // is given a snapshot's state, before its commitment is published
+
+	// Each result is compared with the group's as soon as both are known, and comparing is held meanwhile.
+	comparing sync.Mutex
+	expected  map[protocol.Height]protocol.Hash // what is agreed, and not yet settled here
 }
 
 // progress is the newest commitments, for consecutive heights. It never changes.
@@ -62,10 +66,11 @@ func (p *progress) newest() *protocol.Commitment { return &p.commitments[len(p.c
 // newSettler also returns the commitment to the genesis.
 func newSettler(genesis *account.Genesis, workers parallel.Runner, metrics *metrics) (*settler, protocol.Commitment) {
 	s := &settler{
-		metrics: metrics,
-		unpaced: workers,
-		jobs:    make(chan func() error, maxSettlerJobs),
-		clones:  make(chan chan settlement.Checkpoint),
+		metrics:  metrics,
+		unpaced:  workers,
+		jobs:     make(chan func() error, maxSettlerJobs),
+		clones:   make(chan chan settlement.Checkpoint),
+		expected: map[protocol.Height]protocol.Hash{},
 	}
 	s.keepBurns = func(*protocol.Commitment, []protocol.Burn) error { return nil }
 	s.keepReceipts = func(*blockReceipts) {}
@@ -130,9 +135,45 @@ func (s *settler) add(ctx context.Context, block *protocol.Block) error {
 		s.keys.Store(new(s.engine.State.Keys()))
 		s.verifier.settled(block.Height)
 		s.metrics.settleSeconds.Observe(time.Since(start).Seconds())
-		s.publish(append(s.progress.Load().commitments, commitment))
-		return nil
+		return s.publishNext(&commitment)
 	})
+}
+
+// publishNext publishes the next result, unless the group has agreed on another.
+func (s *settler) publishNext(commitment *protocol.Commitment) error {
+	s.comparing.Lock()
+	defer s.comparing.Unlock()
+	if agreed, known := s.expected[commitment.Height]; known {
+		if err := compareRoots(commitment, agreed); err != nil {
+			return err
+		}
+		delete(s.expected, commitment.Height)
+	}
+	s.publish(append(s.progress.Load().commitments, *commitment))
+	return nil
+}
+
+// expect takes note of what the group has agreed on for a fixed block, and fails if this node has found otherwise.
+func (s *settler) expect(height protocol.Height, agreed protocol.Hash) error {
+	s.comparing.Lock()
+	defer s.comparing.Unlock()
+	if height > s.progress.Load().newest().Height {
+		s.expected[height] = agreed
+		return nil
+	}
+	own, err := s.commitment(height)
+	if err != nil {
+		return err
+	}
+	return compareRoots(&own, agreed)
+}
+
+func compareRoots(own *protocol.Commitment, agreed protocol.Hash) error {
+	if hashCommitment(own) == agreed {
+		return nil
+	}
+	return fmt.Errorf("%w: after block %d this node has state root %v and burn root %v, and most members have another result",
+		ErrDiverged, own.Height, own.StateRoot, own.BurnRoot)
 }
 
 // executablePart leaves out the claims and transfers, which settlement does not look at.

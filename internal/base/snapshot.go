@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/kit/bounded"
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
 	"github.com/kestrel-transit/kestrel/internal/kit/versioned"
+	"github.com/kestrel-transit/kestrel/internal/raft"
 	"github.com/kestrel-transit/kestrel/internal/rules/account"
 	"github.com/kestrel-transit/kestrel/internal/rules/chain"
 	"github.com/kestrel-transit/kestrel/internal/rules/settlement"
@@ -31,7 +32,7 @@ import (
 //	the latest attempt of each retried call
 //
 // snapshotVersion must rise whenever any of them changes (journal/decisions/088).
-const snapshotVersion = 7
+const snapshotVersion = 8
 
 // Snapshot captures the chain at once. Settlement and the archive lag behind it,
 // so each gets a marker in its queue, and the writer waits for those.
@@ -45,6 +46,7 @@ func (m *machine) Snapshot() func(io.Writer) error {
 		repaidAt:   m.growth.repaidAt.Load(),
 		reorgs:     slices.Clone(m.reorgs),
 		retries:    m.retries.History(),
+		agreement:  m.agreement.Load(),
 	}
 	settledSoFar, settlerErr := m.settler.mark(m.running)
 	archived, historyErr := m.history.mark(m.running)
@@ -73,11 +75,17 @@ type capture struct {
 	repaidAt   uint64
 	reorgs     []reorgAnswer
 	retries    []bounded.Write[uint64, uint64]
+	agreement  *agreement
 }
 
 // write waits for nothing until the chain is written, since until then it keeps 40 blocks in memory.
 func (c *capture) write(ctx context.Context, w *codec.Writer, settledSoFar <-chan settled) error {
-	head := &basepb.SnapshotHead{Version: snapshotVersion, GrowthRepaidAt: c.repaidAt}
+	head := &basepb.SnapshotHead{
+		Version:        snapshotVersion,
+		GrowthRepaidAt: c.repaidAt,
+		Blocks:         encodeTally(c.agreement.blocks),
+		Roots:          encodeTally(c.agreement.roots),
+	}
 	for i := range c.reorgs {
 		head.Reorgs = append(head.Reorgs, encodeReorgAnswer(&c.reorgs[i]))
 	}
@@ -107,6 +115,11 @@ func (m *machine) Restore(in io.Reader) error {
 	if err != nil {
 		return err
 	}
+	fixed := s.chain.Fixed()
+	if err := m.history.compare(fixed.Height, fixed.Hash()); err != nil {
+		s.paid.Close()
+		return err
+	}
 	if err := m.settler.restore(m.running, s.settled); err != nil {
 		s.paid.Close()
 		return fmt.Errorf("restoring settlement: %w", err)
@@ -119,6 +132,7 @@ func (m *machine) Restore(in io.Reader) error {
 	m.retries = s.retries
 	m.tipLock.Unlock()
 	m.growth.repaidAt.Store(s.repaidAt)
+	m.publishAgreement(s.blocks, s.roots)
 	m.publish(time.Now())
 	m.waiters.abandon() // their answers may have been in the commands that were skipped
 	await.Wake(m.history.damaged)
@@ -133,6 +147,8 @@ type snapshot struct {
 	repaidAt uint64
 	reorgs   []reorgAnswer
 	retries  bounded.Map[uint64, uint64]
+	blocks   tally
+	roots    tally
 }
 
 func readSnapshot(in io.Reader, genesis *account.Genesis, scratch nullifiers.Config) (snapshot, error) {
@@ -181,7 +197,32 @@ func (s *snapshot) decodeHead(encoded []byte) error {
 		}
 		s.reorgs = append(s.reorgs, answer)
 	}
-	return nil
+	s.blocks, err = decodeTally(head.Blocks)
+	if err != nil {
+		return err
+	}
+	s.roots, err = decodeTally(head.Roots)
+	return err
+}
+
+func encodeTally(t tally) *basepb.Tally {
+	message := &basepb.Tally{AgreedHeight: uint64(t.agreed)}
+	for _, v := range t.votes {
+		message.Votes = append(message.Votes, &basepb.Vote{Member: uint64(v.member), FirstHeight: uint64(v.first), Hashes: encodeHashes(v.hashes)})
+	}
+	return message
+}
+
+func decodeTally(message *basepb.Tally) (tally, error) {
+	t := tally{agreed: protocol.Height(message.GetAgreedHeight())}
+	for _, v := range message.GetVotes() {
+		hashes, err := decodeHashes(v.Hashes)
+		if err != nil {
+			return tally{}, fmt.Errorf("decoding the vote of member %d: %w", v.Member, err)
+		}
+		t.votes = append(t.votes, vote{member: raft.ID(v.Member), hashRun: hashRun{first: protocol.Height(v.FirstHeight), hashes: hashes}})
+	}
+	return t, nil
 }
 
 func encodeReorgAnswer(answer *reorgAnswer) *basepb.ReorgAnswer {

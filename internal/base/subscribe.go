@@ -46,8 +46,11 @@ func (s *service) Subscribe(ctx context.Context, request *kestrelv1.SubscribeReq
 				return err
 			}
 		}
+		v, err := s.agreedView(ctx)
+		if err != nil {
+			return err
+		}
 		c.download.pieceSize = pieceSizeFor(ctx)
-		v := s.view.Load()
 		replaced := v.replaced
 		tip := v.tip.Height // a wait must not pin the view's blocks
 		message, err := s.advance(c, v)

@@ -31,6 +31,7 @@ type Command struct {
 	//	*Command_Submit
 	//	*Command_Mine
 	//	*Command_Reorg
+	//	*Command_Attest
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -107,6 +108,15 @@ func (x *Command) GetReorg() *Reorg {
 	return nil
 }
 
+func (x *Command) GetAttest() *Attest {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Attest); ok {
+			return x.Attest
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -123,11 +133,17 @@ type Command_Reorg struct {
 	Reorg *Reorg `protobuf:"bytes,4,opt,name=reorg,proto3,oneof"`
 }
 
+type Command_Attest struct {
+	Attest *Attest `protobuf:"bytes,5,opt,name=attest,proto3,oneof"`
+}
+
 func (*Command_Submit) isCommand_Kind() {}
 
 func (*Command_Mine) isCommand_Kind() {}
 
 func (*Command_Reorg) isCommand_Kind() {}
+
+func (*Command_Attest) isCommand_Kind() {}
 
 // Submit offers transactions to the mempool. Its proposer has verified their signatures.
 type Submit struct {
@@ -331,6 +347,8 @@ type Reorg struct {
 	Inject  [][]byte `protobuf:"bytes,8,rep,name=inject,proto3" json:"inject,omitempty"`
 	// The proposer found nothing that it injects in a block up to this one.
 	CheckedHeight uint64 `protobuf:"varint,9,opt,name=checked_height,json=checkedHeight,proto3" json:"checked_height,omitempty"`
+	// It does nothing if it would raise the tip above this. 0 is no limit, for a machine that is in no group.
+	Ceiling       uint64 `protobuf:"varint,10,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -428,16 +446,157 @@ func (x *Reorg) GetCheckedHeight() uint64 {
 	return 0
 }
 
+func (x *Reorg) GetCeiling() uint64 {
+	if x != nil {
+		return x.Ceiling
+	}
+	return 0
+}
+
+// Attest is what one member has computed, and a majority has yet to agree on.
+type Attest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Member uint64                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
+	// The group, as that member knew it.
+	Members []uint64 `protobuf:"varint,2,rep,packed,name=members,proto3" json:"members,omitempty"`
+	// The blocks count only while the tip is still on this fork.
+	TipFork uint64   `protobuf:"varint,3,opt,name=tip_fork,json=tipFork,proto3" json:"tip_fork,omitempty"`
+	Blocks  *HashRun `protobuf:"bytes,4,opt,name=blocks,proto3" json:"blocks,omitempty"`
+	// For each of settlement's results, the hash of a header that has nothing else in it.
+	Roots         *HashRun `protobuf:"bytes,5,opt,name=roots,proto3" json:"roots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Attest) Reset() {
+	*x = Attest{}
+	mi := &file_base_basepb_command_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Attest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Attest) ProtoMessage() {}
+
+func (x *Attest) ProtoReflect() protoreflect.Message {
+	mi := &file_base_basepb_command_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Attest.ProtoReflect.Descriptor instead.
+func (*Attest) Descriptor() ([]byte, []int) {
+	return file_base_basepb_command_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Attest) GetMember() uint64 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *Attest) GetMembers() []uint64 {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *Attest) GetTipFork() uint64 {
+	if x != nil {
+		return x.TipFork
+	}
+	return 0
+}
+
+func (x *Attest) GetBlocks() *HashRun {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
+}
+
+func (x *Attest) GetRoots() *HashRun {
+	if x != nil {
+		return x.Roots
+	}
+	return nil
+}
+
+// HashRun is the hashes of consecutive heights.
+type HashRun struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstHeight   uint64                 `protobuf:"varint,1,opt,name=first_height,json=firstHeight,proto3" json:"first_height,omitempty"`
+	Hashes        [][]byte               `protobuf:"bytes,2,rep,name=hashes,proto3" json:"hashes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HashRun) Reset() {
+	*x = HashRun{}
+	mi := &file_base_basepb_command_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HashRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HashRun) ProtoMessage() {}
+
+func (x *HashRun) ProtoReflect() protoreflect.Message {
+	mi := &file_base_basepb_command_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HashRun.ProtoReflect.Descriptor instead.
+func (*HashRun) Descriptor() ([]byte, []int) {
+	return file_base_basepb_command_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *HashRun) GetFirstHeight() uint64 {
+	if x != nil {
+		return x.FirstHeight
+	}
+	return 0
+}
+
+func (x *HashRun) GetHashes() [][]byte {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
 var File_base_basepb_command_proto protoreflect.FileDescriptor
 
 const file_base_basepb_command_proto_rawDesc = "" +
 	"\n" +
-	"\x19base/basepb/command.proto\x12\x14kestrel.private.base\"\xca\x01\n" +
+	"\x19base/basepb/command.proto\x12\x14kestrel.private.base\"\x82\x02\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x126\n" +
 	"\x06submit\x18\x02 \x01(\v2\x1c.kestrel.private.base.SubmitH\x00R\x06submit\x120\n" +
 	"\x04mine\x18\x03 \x01(\v2\x1a.kestrel.private.base.MineH\x00R\x04mine\x123\n" +
-	"\x05reorg\x18\x04 \x01(\v2\x1b.kestrel.private.base.ReorgH\x00R\x05reorgB\x06\n" +
+	"\x05reorg\x18\x04 \x01(\v2\x1b.kestrel.private.base.ReorgH\x00R\x05reorg\x126\n" +
+	"\x06attest\x18\x05 \x01(\v2\x1c.kestrel.private.base.AttestH\x00R\x06attestB\x06\n" +
 	"\x04kind\"L\n" +
 	"\x06Submit\x12B\n" +
 	"\vsubmissions\x18\x01 \x03(\v2 .kestrel.private.base.SubmissionR\vsubmissions\"w\n" +
@@ -453,7 +612,7 @@ const file_base_basepb_command_proto_rawDesc = "" +
 	"\btip_fork\x18\x02 \x01(\x04R\atipFork\x12\x17\n" +
 	"\atime_ms\x18\x03 \x01(\x04R\x06timeMs\x12\x1f\n" +
 	"\vbatch_bytes\x18\x04 \x01(\x04R\n" +
-	"batchBytes\"\xe3\x01\n" +
+	"batchBytes\"\xfd\x01\n" +
 	"\x05Reorg\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x12\x14\n" +
@@ -463,7 +622,18 @@ const file_base_basepb_command_proto_rawDesc = "" +
 	"\x04seed\x18\x06 \x01(\x04R\x04seed\x12\x16\n" +
 	"\x06forget\x18\a \x03(\fR\x06forget\x12\x16\n" +
 	"\x06inject\x18\b \x03(\fR\x06inject\x12%\n" +
-	"\x0echecked_height\x18\t \x01(\x04R\rcheckedHeightB9Z7github.com/kestrel-transit/kestrel/internal/base/basepbb\x06proto3"
+	"\x0echecked_height\x18\t \x01(\x04R\rcheckedHeight\x12\x18\n" +
+	"\aceiling\x18\n" +
+	" \x01(\x04R\aceiling\"\xc1\x01\n" +
+	"\x06Attest\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\x04R\x06member\x12\x18\n" +
+	"\amembers\x18\x02 \x03(\x04R\amembers\x12\x19\n" +
+	"\btip_fork\x18\x03 \x01(\x04R\atipFork\x125\n" +
+	"\x06blocks\x18\x04 \x01(\v2\x1d.kestrel.private.base.HashRunR\x06blocks\x123\n" +
+	"\x05roots\x18\x05 \x01(\v2\x1d.kestrel.private.base.HashRunR\x05roots\"D\n" +
+	"\aHashRun\x12!\n" +
+	"\ffirst_height\x18\x01 \x01(\x04R\vfirstHeight\x12\x16\n" +
+	"\x06hashes\x18\x02 \x03(\fR\x06hashesB9Z7github.com/kestrel-transit/kestrel/internal/base/basepbb\x06proto3"
 
 var (
 	file_base_basepb_command_proto_rawDescOnce sync.Once
@@ -477,24 +647,29 @@ func file_base_basepb_command_proto_rawDescGZIP() []byte {
 	return file_base_basepb_command_proto_rawDescData
 }
 
-var file_base_basepb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_base_basepb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_base_basepb_command_proto_goTypes = []any{
 	(*Command)(nil),    // 0: kestrel.private.base.Command
 	(*Submit)(nil),     // 1: kestrel.private.base.Submit
 	(*Submission)(nil), // 2: kestrel.private.base.Submission
 	(*Mine)(nil),       // 3: kestrel.private.base.Mine
 	(*Reorg)(nil),      // 4: kestrel.private.base.Reorg
+	(*Attest)(nil),     // 5: kestrel.private.base.Attest
+	(*HashRun)(nil),    // 6: kestrel.private.base.HashRun
 }
 var file_base_basepb_command_proto_depIdxs = []int32{
 	1, // 0: kestrel.private.base.Command.submit:type_name -> kestrel.private.base.Submit
 	3, // 1: kestrel.private.base.Command.mine:type_name -> kestrel.private.base.Mine
 	4, // 2: kestrel.private.base.Command.reorg:type_name -> kestrel.private.base.Reorg
-	2, // 3: kestrel.private.base.Submit.submissions:type_name -> kestrel.private.base.Submission
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 3: kestrel.private.base.Command.attest:type_name -> kestrel.private.base.Attest
+	2, // 4: kestrel.private.base.Submit.submissions:type_name -> kestrel.private.base.Submission
+	6, // 5: kestrel.private.base.Attest.blocks:type_name -> kestrel.private.base.HashRun
+	6, // 6: kestrel.private.base.Attest.roots:type_name -> kestrel.private.base.HashRun
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_base_basepb_command_proto_init() }
@@ -506,6 +681,7 @@ func file_base_basepb_command_proto_init() {
 		(*Command_Submit)(nil),
 		(*Command_Mine)(nil),
 		(*Command_Reorg)(nil),
+		(*Command_Attest)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -513,7 +689,7 @@ func file_base_basepb_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_base_basepb_command_proto_rawDesc), len(file_base_basepb_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

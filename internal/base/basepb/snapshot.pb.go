@@ -30,6 +30,8 @@ type SnapshotHead struct {
 	GrowthRepaidAt uint64 `protobuf:"varint,2,opt,name=growth_repaid_at,json=growthRepaidAt,proto3" json:"growth_repaid_at,omitempty"`
 	// Oldest first.
 	Reorgs        []*ReorgAnswer `protobuf:"bytes,3,rep,name=reorgs,proto3" json:"reorgs,omitempty"`
+	Blocks        *Tally         `protobuf:"bytes,4,opt,name=blocks,proto3" json:"blocks,omitempty"`
+	Roots         *Tally         `protobuf:"bytes,5,opt,name=roots,proto3" json:"roots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -85,6 +87,134 @@ func (x *SnapshotHead) GetReorgs() []*ReorgAnswer {
 	return nil
 }
 
+func (x *SnapshotHead) GetBlocks() *Tally {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
+}
+
+func (x *SnapshotHead) GetRoots() *Tally {
+	if x != nil {
+		return x.Roots
+	}
+	return nil
+}
+
+// Tally is what has come of the Attest commands, for the blocks or for the roots.
+type Tally struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AgreedHeight  uint64                 `protobuf:"varint,1,opt,name=agreed_height,json=agreedHeight,proto3" json:"agreed_height,omitempty"`
+	Votes         []*Vote                `protobuf:"bytes,2,rep,name=votes,proto3" json:"votes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tally) Reset() {
+	*x = Tally{}
+	mi := &file_base_basepb_snapshot_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tally) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tally) ProtoMessage() {}
+
+func (x *Tally) ProtoReflect() protoreflect.Message {
+	mi := &file_base_basepb_snapshot_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tally.ProtoReflect.Descriptor instead.
+func (*Tally) Descriptor() ([]byte, []int) {
+	return file_base_basepb_snapshot_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Tally) GetAgreedHeight() uint64 {
+	if x != nil {
+		return x.AgreedHeight
+	}
+	return 0
+}
+
+func (x *Tally) GetVotes() []*Vote {
+	if x != nil {
+		return x.Votes
+	}
+	return nil
+}
+
+// Vote is a member's latest hashes, for consecutive heights.
+type Vote struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Member        uint64                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
+	FirstHeight   uint64                 `protobuf:"varint,2,opt,name=first_height,json=firstHeight,proto3" json:"first_height,omitempty"`
+	Hashes        [][]byte               `protobuf:"bytes,3,rep,name=hashes,proto3" json:"hashes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Vote) Reset() {
+	*x = Vote{}
+	mi := &file_base_basepb_snapshot_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Vote) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Vote) ProtoMessage() {}
+
+func (x *Vote) ProtoReflect() protoreflect.Message {
+	mi := &file_base_basepb_snapshot_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Vote.ProtoReflect.Descriptor instead.
+func (*Vote) Descriptor() ([]byte, []int) {
+	return file_base_basepb_snapshot_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Vote) GetMember() uint64 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *Vote) GetFirstHeight() uint64 {
+	if x != nil {
+		return x.FirstHeight
+	}
+	return 0
+}
+
+func (x *Vote) GetHashes() [][]byte {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
 // ReorgAnswer is what came of a Reorg command. Headers are as docs/protocol.md encodes them.
 type ReorgAnswer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -102,7 +232,7 @@ type ReorgAnswer struct {
 
 func (x *ReorgAnswer) Reset() {
 	*x = ReorgAnswer{}
-	mi := &file_base_basepb_snapshot_proto_msgTypes[1]
+	mi := &file_base_basepb_snapshot_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -114,7 +244,7 @@ func (x *ReorgAnswer) String() string {
 func (*ReorgAnswer) ProtoMessage() {}
 
 func (x *ReorgAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_base_basepb_snapshot_proto_msgTypes[1]
+	mi := &file_base_basepb_snapshot_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -127,7 +257,7 @@ func (x *ReorgAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReorgAnswer.ProtoReflect.Descriptor instead.
 func (*ReorgAnswer) Descriptor() ([]byte, []int) {
-	return file_base_basepb_snapshot_proto_rawDescGZIP(), []int{1}
+	return file_base_basepb_snapshot_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReorgAnswer) GetId() []byte {
@@ -189,7 +319,7 @@ type Commitments struct {
 
 func (x *Commitments) Reset() {
 	*x = Commitments{}
-	mi := &file_base_basepb_snapshot_proto_msgTypes[2]
+	mi := &file_base_basepb_snapshot_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -201,7 +331,7 @@ func (x *Commitments) String() string {
 func (*Commitments) ProtoMessage() {}
 
 func (x *Commitments) ProtoReflect() protoreflect.Message {
-	mi := &file_base_basepb_snapshot_proto_msgTypes[2]
+	mi := &file_base_basepb_snapshot_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -214,7 +344,7 @@ func (x *Commitments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commitments.ProtoReflect.Descriptor instead.
 func (*Commitments) Descriptor() ([]byte, []int) {
-	return file_base_basepb_snapshot_proto_rawDescGZIP(), []int{2}
+	return file_base_basepb_snapshot_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Commitments) GetCommitments() []*Commitment {
@@ -244,7 +374,7 @@ type Commitment struct {
 
 func (x *Commitment) Reset() {
 	*x = Commitment{}
-	mi := &file_base_basepb_snapshot_proto_msgTypes[3]
+	mi := &file_base_basepb_snapshot_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -256,7 +386,7 @@ func (x *Commitment) String() string {
 func (*Commitment) ProtoMessage() {}
 
 func (x *Commitment) ProtoReflect() protoreflect.Message {
-	mi := &file_base_basepb_snapshot_proto_msgTypes[3]
+	mi := &file_base_basepb_snapshot_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -269,7 +399,7 @@ func (x *Commitment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commitment.ProtoReflect.Descriptor instead.
 func (*Commitment) Descriptor() ([]byte, []int) {
-	return file_base_basepb_snapshot_proto_rawDescGZIP(), []int{3}
+	return file_base_basepb_snapshot_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Commitment) GetHeight() uint64 {
@@ -353,11 +483,20 @@ var File_base_basepb_snapshot_proto protoreflect.FileDescriptor
 
 const file_base_basepb_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1abase/basepb/snapshot.proto\x12\x14kestrel.private.base\"\x8d\x01\n" +
+	"\x1abase/basepb/snapshot.proto\x12\x14kestrel.private.base\"\xf5\x01\n" +
 	"\fSnapshotHead\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12(\n" +
 	"\x10growth_repaid_at\x18\x02 \x01(\x04R\x0egrowthRepaidAt\x129\n" +
-	"\x06reorgs\x18\x03 \x03(\v2!.kestrel.private.base.ReorgAnswerR\x06reorgs\"\xd2\x01\n" +
+	"\x06reorgs\x18\x03 \x03(\v2!.kestrel.private.base.ReorgAnswerR\x06reorgs\x123\n" +
+	"\x06blocks\x18\x04 \x01(\v2\x1b.kestrel.private.base.TallyR\x06blocks\x121\n" +
+	"\x05roots\x18\x05 \x01(\v2\x1b.kestrel.private.base.TallyR\x05roots\"^\n" +
+	"\x05Tally\x12#\n" +
+	"\ragreed_height\x18\x01 \x01(\x04R\fagreedHeight\x120\n" +
+	"\x05votes\x18\x02 \x03(\v2\x1a.kestrel.private.base.VoteR\x05votes\"Y\n" +
+	"\x04Vote\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\x04R\x06member\x12!\n" +
+	"\ffirst_height\x18\x02 \x01(\x04R\vfirstHeight\x12\x16\n" +
+	"\x06hashes\x18\x03 \x03(\fR\x06hashes\"\xd2\x01\n" +
 	"\vReorgAnswer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\arefusal\x18\x02 \x01(\fR\arefusal\x12\x17\n" +
@@ -396,21 +535,26 @@ func file_base_basepb_snapshot_proto_rawDescGZIP() []byte {
 	return file_base_basepb_snapshot_proto_rawDescData
 }
 
-var file_base_basepb_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_base_basepb_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_base_basepb_snapshot_proto_goTypes = []any{
 	(*SnapshotHead)(nil), // 0: kestrel.private.base.SnapshotHead
-	(*ReorgAnswer)(nil),  // 1: kestrel.private.base.ReorgAnswer
-	(*Commitments)(nil),  // 2: kestrel.private.base.Commitments
-	(*Commitment)(nil),   // 3: kestrel.private.base.Commitment
+	(*Tally)(nil),        // 1: kestrel.private.base.Tally
+	(*Vote)(nil),         // 2: kestrel.private.base.Vote
+	(*ReorgAnswer)(nil),  // 3: kestrel.private.base.ReorgAnswer
+	(*Commitments)(nil),  // 4: kestrel.private.base.Commitments
+	(*Commitment)(nil),   // 5: kestrel.private.base.Commitment
 }
 var file_base_basepb_snapshot_proto_depIdxs = []int32{
-	1, // 0: kestrel.private.base.SnapshotHead.reorgs:type_name -> kestrel.private.base.ReorgAnswer
-	3, // 1: kestrel.private.base.Commitments.commitments:type_name -> kestrel.private.base.Commitment
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 0: kestrel.private.base.SnapshotHead.reorgs:type_name -> kestrel.private.base.ReorgAnswer
+	1, // 1: kestrel.private.base.SnapshotHead.blocks:type_name -> kestrel.private.base.Tally
+	1, // 2: kestrel.private.base.SnapshotHead.roots:type_name -> kestrel.private.base.Tally
+	2, // 3: kestrel.private.base.Tally.votes:type_name -> kestrel.private.base.Vote
+	5, // 4: kestrel.private.base.Commitments.commitments:type_name -> kestrel.private.base.Commitment
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_base_basepb_snapshot_proto_init() }
@@ -424,7 +568,7 @@ func file_base_basepb_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_base_basepb_snapshot_proto_rawDesc), len(file_base_basepb_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

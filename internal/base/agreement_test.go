@@ -1,0 +1,383 @@
+package base
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/base/archive"
+	"github.com/kestrel-transit/kestrel/internal/raft"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
+	"github.com/kestrel-transit/kestrel/internal/rules/account"
+	"github.com/kestrel-transit/kestrel/internal/rules/chain"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// difference is planted from outside: an honest node is given other parameters under the same identity.
+type difference struct {
+	name  string
+	plant func(*protocol.Params)
+	txs   func(*network) [][]byte // what brings it out
+}
+
+var (
+	inABlock = difference{
+		name:  "a block",
+		plant: func(p *protocol.Params) { p.Space.Transfers = 1 },
+		txs:   func(n *network) [][]byte { return [][]byte{n.transfer(1), n.transfer(2)} },
+	}
+	// Its blocks are the group's until one has to record those roots, and by then they are final.
+	inTheRoots = difference{
+		name:  "the roots",
+		plant: func(p *protocol.Params) { p.Fees = protocol.Fees{Account: bob.Key(), Opening: 100, GapBond: 1} },
+		txs: func(n *network) [][]byte {
+			burn := n.sign(protocol.KindBurn, alice, bob, 5)
+			batch := protocol.NewBatchBuilder(0)
+			batch.Add(&protocol.Op{Kind: burn.Kind, Recipient: burn.To, Amount: burn.Amount, Nonce: burn.Nonce, Expiry: burn.Expiry, Signature: burn.Signature})
+			return [][]byte{batch.Seal(n.genesis.Chain, operator, protocol.BatchRef{}, protocol.QueueMark{}).Encoded}
+		},
+	}
+)
+
+func (d difference) genesis(t testing.TB, blockTime time.Duration) *account.Genesis {
+	genesis := testGenesis(t, blockTime)
+	d.plant(&genesis.Params)
+	return genesis
+}
+
+// deviant is the node in which a difference is planted.
+const deviant = 0
+
+// splitNetwork is three nodes, of which one differs. It remembers what any of them has served as fixed or final.
+type splitNetwork struct {
+	*network
+	halts  chan error // of the deviant
+	stubs  []kestrelv1.BaseServiceClient
+	blocks map[protocol.Height]protocol.Hash
+	roots  map[protocol.Height]protocol.Commitment
+}
+
+func startSplit(t *testing.T, d difference, blockTime time.Duration, leader int) *splitNetwork {
+	t.Parallel()
+	n := &splitNetwork{halts: make(chan error, 1), blocks: map[protocol.Height]protocol.Hash{}, roots: map[protocol.Height]protocol.Commitment{}}
+	n.network = startChain(t, testGenesis(t, blockTime), 3, 4<<10, func(cfg *Config) {
+		if cfg.ID == deviant+1 {
+			cfg.Genesis = d.genesis(t, blockTime)
+		}
+	})
+	n.mutex.Lock()
+	n.mayHalt = map[int]chan error{deviant: n.halts}
+	n.mutex.Unlock()
+	for i := range n.apis {
+		n.stubs = append(n.stubs, n.stub(i))
+		n.awaitReady(i)
+	}
+	n.moveLead(leader)
+	return n
+}
+
+func (n *splitNetwork) awaitReady(i int) {
+	n.eventually(fmt.Sprintf("node %d is ready", i), func() bool {
+		node := n.describe(i)
+		return node != nil && node.NotReady == "" && n.inside(i) != nil
+	})
+}
+
+func (n *splitNetwork) moveLead(to int) {
+	n.check(n.inside(to).group.TransferLeadership(n.ctx, raft.ID(to+1)))
+}
+
+// compare asks every node that answers for its newest fixed block, its newest final one, and its final roots.
+func (n *splitNetwork) compare() {
+	n.Helper()
+	for i, stub := range n.stubs {
+		response, err := stub.GetChain(n.ctx, &kestrelv1.GetChainRequest{})
+		if err != nil {
+			continue
+		}
+		tip := must(rpc.ParseHeader(response.Tip))(n)
+		if earlier, served := n.roots[tip.Settled.Height]; served && earlier != tip.Settled {
+			n.Fatalf("P6: node %d has the final roots %+v, and another has served %+v", i, tip.Settled, earlier)
+		}
+		n.roots[tip.Settled.Height] = tip.Settled
+		for _, height := range []protocol.Height{tip.Height.Minus(protocol.MaxReorgDepth), tip.Settled.Height} {
+			block, err := stub.GetBlock(n.ctx, &kestrelv1.GetBlockRequest{Height: uint64(height), HeaderOnly: true})
+			if err != nil {
+				continue
+			}
+			header := must(rpc.ParseHeader(block.Header))(n)
+			if earlier, served := n.blocks[height]; served && earlier != header.Hash() {
+				n.Fatalf("P4: node %d has fixed block %d as %v, and another has served %v", i, height, header.Hash(), earlier)
+			}
+			n.blocks[height] = header.Hash()
+		}
+	}
+}
+
+// finalize makes all that there is final, and compares the nodes on the way.
+func (n *splitNetwork) finalize() {
+	n.Helper()
+	first := n.tip().Height
+	for height := first; height <= first+protocol.FinalityDepth+2; height++ {
+		n.reach(height)
+		n.compare()
+	}
+}
+
+func (n *splitNetwork) expectDiverged(what string) {
+	n.Helper()
+	err := must(receive(n.ctx, n.halts))(n)
+	if !errors.Is(err, ErrDiverged) || !strings.Contains(err.Error(), what) {
+		n.Fatalf("the node halted with %q, which should mention %q", err, what)
+	}
+	n.stop(deviant)
+}
+
+// repair does as the runbook says: the node starts again on an empty directory.
+func (n *splitNetwork) repair() {
+	n.wipe(deviant)
+	n.configs[deviant].Genesis = n.genesis
+	n.start(deviant)
+	n.awaitReady(deviant)
+	n.moveLead(deviant)
+	n.mine(n.transfer(1), n.transfer(2))
+	top := n.fixedNow()
+	n.compare()
+	for i := range n.apis {
+		n.expectHistory(i, top)
+	}
+	if len(n.halts) > 0 {
+		n.Fatalf("the repaired node halted: %v", <-n.halts)
+	}
+}
+
+// P4 and P6: whoever differs halts, leader or not, and the others go on.
+func TestANodeThatDiffersHaltsBeforeAnythingIsFinal(t *testing.T) {
+	for _, d := range []difference{inABlock, inTheRoots} {
+		for leader, who := range []string{"the leader", "another member"} {
+			t.Run(d.name+" of "+who, func(t *testing.T) {
+				n := startSplit(t, d, time.Hour, leader)
+				n.base.Post(n.ctx, d.txs(n.network)...)
+				n.finalize()
+				n.expectDiverged("most members")
+
+				// Without its fault it would still have a directory that cannot be trusted.
+				n.configs[deviant].Genesis = n.genesis
+				n.start(deviant)
+				n.expectDiverged(divergedFile)
+				n.repair()
+			})
+		}
+	}
+}
+
+// With the third member away there is no telling who is right, so both wait for it.
+func TestTwoMembersThatDifferStopAnsweringUntilTheThirdDecides(t *testing.T) {
+	for leader, who := range []string{"the leader", "another member"} {
+		t.Run(who, func(t *testing.T) {
+			n := startSplit(t, inABlock, time.Hour, leader)
+			n.isolate(2, true)
+			n.preferring(leader).Post(n.ctx, inABlock.txs(n.network)...)
+			tip := n.inside(leader).view.Load().tip
+			n.eventually("there is a block", func() bool { return n.mineOn(&tip) || n.inside(leader).view.Load().tip != tip })
+			const reason = "members 1 and 2 differ about block 1"
+			for i := range 2 {
+				n.eventually("it says why it is not ready", func() bool { return strings.Contains(n.describe(i).GetNotReady(), reason) })
+			}
+			n.moveLead(1 - leader)
+			for i := range 2 {
+				if _, err := n.stubs[i].GetChain(n.ctx, &kestrelv1.GetChainRequest{}); err == nil {
+					t.Errorf("node %d still answers", i)
+				}
+			}
+			_, err := n.stubs[leader].Reorg(n.ctx, &kestrelv1.ReorgRequest{Depth: 1})
+			expectCode(t, "a reorg", err, protocol.Unavailable)
+			if n.mineOn(&n.inside(1).view.Load().tip) {
+				t.Error("blocks go on, and run out deadlines, while nobody answers")
+			}
+
+			n.isolate(2, false)
+			n.expectDiverged("most members made block 1")
+			n.finalize()
+			n.repair()
+		})
+	}
+}
+
+// The note in the directory only backs up the log, in which the group's word stands for ever.
+func TestANodeThatDiffersHaltsAgainWhenItReplaysItsLog(t *testing.T) {
+	n := startSplit(t, inABlock, time.Hour, 1)
+	n.base.Post(n.ctx, inABlock.txs(n.network)...)
+	n.reach(1)
+	n.expectDiverged("most members made block 1")
+	n.check(os.Remove(filepath.Join(n.configs[deviant].Dir, divergedFile)))
+	n.start(deviant)
+	n.expectDiverged("most members made block 1")
+}
+
+// Raft's acknowledgements say only that a command is on a disk, and are not enough to fix a block.
+func TestALeaderFixesNoBlockThatItAloneHasComputed(t *testing.T) {
+	n := startSplit(t, inABlock, 10*time.Millisecond, deviant)
+	leader := n.inside(deviant)
+	// Their machines stop at the next block, and their logs go on.
+	others := []*miner{n.inside(1), n.inside(2)}
+	for _, other := range others {
+		other.tipLock.Lock()
+	}
+	release := sync.OnceFunc(func() {
+		for _, other := range others {
+			other.tipLock.Unlock()
+		}
+	})
+	defer release()
+	computed := max(others[0].view.Load().tip.Height, others[1].view.Load().tip.Height)
+	n.eventually("the leader goes as far as it may", func() bool {
+		ceiling := leader.agreement.Load().ceiling(&n.genesis.Params.Depths)
+		return leader.view.Load().tip.Height >= ceiling || !leader.group.Status().Leading
+	})
+	time.Sleep(300 * time.Millisecond) // this can only miss a fault, never invent one
+	if fixed := leader.view.Load().fixed.Height; fixed > computed {
+		t.Fatalf("the leader has fixed block %d, and the others have computed only %d", fixed, computed)
+	}
+	release()
+	n.base.Post(n.ctx, inABlock.txs(n.network)...)
+	n.expectDiverged("most members made block")
+	n.finalize()
+}
+
+// inlineGroup is three machines that apply the same log. The first differs.
+type inlineGroup []*Inline
+
+var threeMembers = []raft.ID{1, 2, 3}
+
+func newInlineGroup(t *testing.T) (g inlineGroup) {
+	for _, genesis := range []*account.Genesis{inABlock.genesis(t, time.Second), testGenesis(t, time.Second), testGenesis(t, time.Second)} {
+		g = append(g, NewInline(genesis, must(archive.Open(t.TempDir()))(t), slog.New(slog.DiscardHandler)))
+	}
+	return g
+}
+
+func (g inlineGroup) apply(c command) (result any) {
+	for _, member := range g {
+		result = member.Apply(c.encode())
+	}
+	return result
+}
+
+func (g inlineGroup) attestation(i int) attestCommand {
+	return g[i].service.attestation(raft.ID(i+1), threeMembers)
+}
+
+func (g inlineGroup) mine(blocks int) {
+	for range blocks {
+		tip := g[1].Bridge().Head()
+		g.apply(mineCommand{height: tip.Height, fork: tip.Fork})
+	}
+}
+
+func twoTransfers(t *testing.T, genesis *account.Genesis) (txs []*protocol.Tx) {
+	for _, encoded := range inABlock.txs(&network{genesis: genesis}) {
+		txs = append(txs, must(protocol.DecodeTx(genesis.Chain, encoded))(t))
+	}
+	return txs
+}
+
+func TestVotesOnOrphanedBlocksCountForNothing(t *testing.T) {
+	g := newInlineGroup(t)
+	g.mine(5)
+	g.apply(g.attestation(1))
+	g.apply(g.attestation(2))
+	g.mine(1)
+	late := []attestCommand{g.attestation(1), g.attestation(2)}
+	g.apply(late[0])
+	g.apply(reorgCommand{order: chain.Reorg{Depth: 3}})
+	g.apply(late[1])
+	g.apply(late[0])
+	g.apply(g.attestation(0))
+	for i, member := range g {
+		if a := member.service.agreement.Load(); member.Err() != nil || a.blocks.agreed != 3 || a.dispute() != "" {
+			t.Errorf("member %d has agreed on block %d, disputes %q, and has halted with %v", i+1, a.blocks.agreed, a.dispute(), member.Err())
+		}
+	}
+}
+
+func TestOnlyMembersVoteAndEachOnlyOnce(t *testing.T) {
+	g := newInlineGroup(t)
+	g.mine(1)
+	g.apply(g.attestation(1))
+	g.apply(g.attestation(1))
+	g.apply(g[2].service.attestation(4, threeMembers))
+	g.apply(g[2].service.attestation(3, []raft.ID{1, 3, 4})) // member 2 has been replaced
+	if agreed := g[1].service.agreement.Load().blocks.agreed; agreed != 0 {
+		t.Errorf("block %d is agreed", agreed)
+	}
+}
+
+func TestAReorgDoesNotGrowPastItsCeiling(t *testing.T) {
+	g := newInlineGroup(t)
+	g.mine(36)
+	answer := g.apply(reorgCommand{order: chain.Reorg{Depth: 1, Growth: 5}, ceiling: 40}).(reorgAnswer)
+	if tip := g[1].Bridge().Head(); !answer.late || tip.Height != 36 {
+		t.Errorf("the tip is block %d, and the answer %+v", tip.Height, answer)
+	}
+}
+
+// The deepest reorg, with growth, fixes blocks before anyone can have attested to them.
+func TestBlocksThatAReorgFixesAreNotServedUntilTheyAreAgreed(t *testing.T) {
+	g := newInlineGroup(t)
+	g.mine(int(protocol.MaxReorgDepth))
+	g.apply(g.attestation(1))
+	g.apply(g.attestation(2))
+	order := chain.Reorg{Depth: protocol.MaxReorgDepth, Growth: 2, Inject: twoTransfers(t, g[1].service.genesis)}
+	g.apply(reorgCommand{order: order})
+	impatient, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err := g[deviant].service.agreedView(impatient)
+	expectCode(t, "a read", err, protocol.Unavailable)
+
+	// The member that differs is cut off, and hears of the votes only through a snapshot.
+	sound := g[1:]
+	sound.apply(g.attestation(1))
+	sound.apply(g.attestation(2))
+	must(g[1].service.agreedView(impatient))(t)
+	for _, later := range []int{0, 10} {
+		sound.mine(later)
+		var saved bytes.Buffer
+		if err := g[1].Snapshot()(&saved); err != nil {
+			t.Fatal(err)
+		}
+		err := g[deviant].Restore(&saved)
+		if err == nil {
+			_, _, err = g[deviant].Backfill(t.Context(), inlinePeer{g[1]})
+		}
+		if !errors.Is(err, ErrDiverged) {
+			t.Errorf("with a snapshot %d blocks later, it keeps blocks of another chain: %v", later, err)
+		}
+	}
+}
+
+type inlinePeer struct{ *Inline }
+
+func (p inlinePeer) Block(_ context.Context, height protocol.Height) (*protocol.Block, error) {
+	return p.Inline.Block(height)
+}
+
+func TestRootsThatAreAgreedBeforeANodeHasSettledThemAreStillCompared(t *testing.T) {
+	m := newLoneMachine(t)
+	m.mineTo(protocol.MaxReorgDepth + 1)
+	m.apply(attestCommand{member: 1, members: []raft.ID{1}, roots: hashRun{first: 1, hashes: []protocol.Hash{{1}}}})
+	m.start(m.settler.run)
+	<-m.running.Done()
+	if cause := context.Cause(m.running); !errors.Is(cause, ErrDiverged) || m.settler.progress.Load().newest().Height != 0 {
+		t.Errorf("it has settled block %d, and halted with %v", m.settler.progress.Load().newest().Height, cause)
+	}
+}
