@@ -28,3 +28,6 @@ A block costs one more lookup for each line that is nobody's.
 
 `TestASnapshotKeepsThePlaceOfAnAccountThatAReorgUnopened` and `TestASnapshotBehavesAsTheOriginalWhenDepositsOpenAccounts` in `internal/rules/chain`.
 `TestARestartedNodeMakesTheSameBlockAsItsPeers`, `TestARestartedNodeMakesTheSameBlocksAsItsPeers` and `TestTheChainComesBackFromAPowerCut` in `internal/base`.
+
+The simulation never saw this, so both replicated machines now have a `TestRandomHistories`, in `internal/base` and in `internal/sequencer/ordering`. Each gives one random history to a machine that never stops and to a twin
+that is restored from snapshots, and compares all their answers and their snapshots. The base chain's also has full lanes, reorgs and a model of its own. With the fix taken out it fails on 7 seeds of the first 20, two of which CI runs.
