@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -203,5 +204,33 @@ func (m *machine) awaitAgreement(ctx context.Context, suffices func(*agreement) 
 			return protocol.Unavailable.With("%s", dispute)
 		}
 		return protocol.Unavailable.With("most members have yet to compute the blocks after %d, or the roots after %d", a.blocks.agreed, a.roots.agreed)
+	}
+}
+
+// memberMachine is the machine as Raft is given it. A snapshot is finished only once its blocks and roots
+// are agreed. Until then the log stays, and so a member that was away computes them, and does not copy
+// them from a leader that differs, only to vote with it.
+type memberMachine struct{ *machine }
+
+func (m memberMachine) Snapshot() func(io.Writer) error {
+	v := m.view.Load()
+	tip := v.tip.Height
+	fixed := v.fixed.Height
+	write := m.machine.Snapshot()
+	return func(out io.Writer) error {
+		if err := write(out); err != nil {
+			return err
+		}
+		for a := m.agreement.Load(); a.blocks.agreed < tip || a.roots.agreed < fixed; a = m.agreement.Load() {
+			select {
+			case <-a.replaced:
+			case <-time.After(raftHeartbeat):
+			}
+			// Raft waits for this function when it stops, and says so by failing every write.
+			if _, err := out.Write(nil); err != nil {
+				return fmt.Errorf("waiting for the members to agree on block %d: %w", tip, err)
+			}
+		}
+		return nil
 	}
 }

@@ -205,6 +205,11 @@ func TestTwoMembersThatDifferStopAnsweringUntilTheThirdDecides(t *testing.T) {
 				t.Error("blocks go on, and run out deadlines, while nobody answers")
 			}
 
+			// So much log would be replaced by a snapshot, from which the third would only copy the leader's block.
+			n.moveLead(deviant)
+			for range 200 {
+				_, _ = n.inside(deviant).group.Commit(n.ctx, submitCommand{}.encode()) // one more or less makes no difference
+			}
 			n.isolate(2, false)
 			n.expectDiverged("most members made block 1")
 			n.finalize()

@@ -158,7 +158,7 @@ func openGroup(env *node.Env, cfg Config, m *machine) (*raft.Node, error) {
 		Stalled: "its settlement or its index holds up the next block, and a peer's does not",
 		Log:     env.Log,
 		Metrics: env.Metrics,
-	}, m)
+	}, memberMachine{m})
 }
 
 func newServer(env *node.Env, s *service, exitPage http.Handler) *node.Server {

@@ -24,10 +24,12 @@ The roots are compared by themselves because a header records them only when the
   The votes behind a ceiling come earlier in the log, so every node has compared a block and its roots before it makes the block that finalizes them.
 - A reorg lowers the agreed block to the fork, and votes name the fork that they are for. The deepest reorgs with growth fix up to 8 blocks as they make them, and no node answers until those are agreed.
   If a snapshot carries a node past the votes on such blocks, it compares its archive with the snapshot's chain.
+- A snapshot is finished only once the blocks and roots in it are agreed. The first version lacked this, and a test caught it on a busy machine: during a dispute the leader that differed compacted its log,
+  the third member came back to that snapshot, voted for a block that it had only copied, and halted the sound one.
 - While two members differ and no majority has decided, no block is made, and every node is not ready and says who differs about what. It still serves blocks that are fixed and agreed.
 
 A block that is not yet agreed is served, as one that a reorg may replace. So for the few milliseconds until the votes are in, a node that differs can give an answer about its tip that the group does not share.
-A member that is filled from a leader's snapshot inherits that leader's state, and so votes with it. The group then still has one chain, and `kestrel replay` checks that it follows the rules.
+The mempools are not compared. A member that is filled from a leader's snapshot inherits its mempool, and may later make the same block from it. The group then still has one chain, and `kestrel replay` checks that it follows the rules.
 
 ## Cost
 
