@@ -183,6 +183,9 @@ func (h *history) whyNotReady() string {
 // compare fails if this node has fixed another block at a height than the group has. It can have, if a
 // reorg fixed the block as it made it, and a leader's snapshot then took the place of the votes on it.
 func (h *history) compare(height protocol.Height, group protocol.Hash) error {
+	if height == 0 { // it follows from the genesis
+		return nil
+	}
 	own, err := h.archive.Header(height)
 	if block := h.inMemory(&view{fixed: protocol.Header{Height: height}}, height); block != nil {
 		own = block.Header
