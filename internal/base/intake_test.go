@@ -179,6 +179,9 @@ func TestWhatWouldNotChangeTheMempoolIsNotReplicated(t *testing.T) {
 	n.base.Post(n.ctx, pooled...)
 	claim := protocol.Claim{Burn: protocol.Burn{Recipient: stranger.Key(), Amount: 1}, Proof: protocol.Proof{Size: 1}}
 
+	// The node attests to its block by itself. Once that is in the log, nothing else is on its way there.
+	n.eventually("the block is agreed", func() bool { return n.inside(0).agreement.Load().blocks.agreed == 1 })
+	must(n.inside(0).group.Commit(n.ctx, submitCommand{}.encode()))(t)
 	before := n.inside(0).group.Status().Committed
 	for name, c := range map[string]struct {
 		tx   []byte
