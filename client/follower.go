@@ -144,11 +144,12 @@ func (f *Follower) Status(ctx context.Context, ids ...protocol.Hash) (*kestrelv1
 }
 
 // UrgentStatus is Status for a few requests that somebody is waiting for. It does
-// not wait for a follower that is slow or silent, but soon asks the others as well.
+// not wait for a follower that is slow or silent, but soon asks the others as well. Nor
+// does it wait for one that trails, so an ID is unknown only below the answer's PostedPosition.
 func (f *Follower) UrgentStatus(ctx context.Context, ids ...protocol.Hash) (*kestrelv1.GetStatusResponse, error) {
 	return gatherStatus(ctx, ids, func(ctx context.Context, ids []string) (*kestrelv1.GetStatusResponse, error) {
 		return hedge(ctx, f.nodes, hedgeDelay, func(ctx context.Context, stub followerStub) (*kestrelv1.GetStatusResponse, error) {
-			return stub.GetStatus(ctx, &kestrelv1.GetStatusRequest{Ids: ids})
+			return stub.GetStatus(ctx, &kestrelv1.GetStatusRequest{Ids: ids, NoWait: true})
 		})
 	})
 }

@@ -43,12 +43,18 @@ func (f *Freshness) RecordTip(tip *protocol.Header, asked time.Time) {
 	if tip.Fork > f.tip.Fork || tip.Fork == f.tip.Fork && tip.Height > f.tip.Height {
 		f.tip = *tip
 	}
-	if asked.Sub(f.asked) > staleAfter {
+	if elapsed(f.asked, asked) > staleAfter {
 		f.minHeight = f.tip.Height
 	}
 	if asked.After(f.asked) {
 		f.asked = asked
 	}
+}
+
+// elapsed goes by whichever clock has moved more. The monotonic one stops while the
+// machine is suspended, and the wall clock can be set back.
+func elapsed(from, to time.Time) time.Duration {
+	return max(to.Sub(from), to.Round(0).Sub(from.Round(0)))
 }
 
 // baseTip returns the newest header heard of.
@@ -70,8 +76,8 @@ func (f *Freshness) Behind(progress *Progress, now time.Time) string {
 	switch tip := &progress.Tip; {
 	case f.asked.IsZero():
 		return "has not reached the base chain yet"
-	case now.Sub(f.asked) > staleAfter:
-		return fmt.Sprintf("has not heard from the base chain for %v", now.Sub(f.asked).Round(time.Second))
+	case elapsed(f.asked, now) > staleAfter:
+		return fmt.Sprintf("has not heard from the base chain for %v", elapsed(f.asked, now).Round(time.Second))
 	case progress.Replaying:
 		return replaying(progress)
 	case tip.Height < f.minHeight || tip.Height+f.tolerance < f.tip.Height:

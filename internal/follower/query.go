@@ -162,7 +162,7 @@ func (c *Core) History(key *protocol.Key, cursor string, limit int) (*kestrelv1.
 		if !open {
 			return nil, protocol.UnknownAccount.With("%v is not open at height %d", key, c.tip.Height)
 		}
-		response := &kestrelv1.GetHistoryResponse{}
+		response := &kestrelv1.GetHistoryResponse{Height: uint64(c.tip.Height)}
 		next, err := c.historyFrom(account, cursor)
 		var last *history.Found
 		for ; next != nil && len(response.Receipts) < limit; next, err = c.history.Before(&next.Record, account) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -38,6 +39,9 @@ const (
 	// sends its subscriber to another follower.
 	watchTimeout = 5 * time.Second
 	watchRetry   = 50 * time.Millisecond
+	// denialTimeout is how long a denial waits for the blocks that the follower has heard of.
+	// One that keeps up at the peak is two blocks behind.
+	denialTimeout = 5 * time.Second
 )
 
 // GetProgress implements kestrelv1.FollowerServiceHandler.
@@ -58,7 +62,10 @@ func (f *follower) GetAccount(ctx context.Context, request *kestrelv1.GetAccount
 	if err != nil {
 		return nil, err // as it is: its code and text reach the client
 	}
-	return askCurrent(ctx, f, 0, func(core *Core) (*kestrelv1.GetAccountResponse, error) { return core.Account(&key) })
+	return checkDenial(ctx, f, 0, func() (*kestrelv1.GetAccountResponse, bool, error) {
+		account, err := askCurrent(ctx, f, 0, func(core *Core) (*kestrelv1.GetAccountResponse, error) { return core.Account(&key) })
+		return account, err == nil && account.Posted == nil && account.ObservedDeposits == 0, err
+	})
 }
 
 // ListAccounts implements kestrelv1.FollowerServiceHandler.
@@ -75,7 +82,11 @@ func (f *follower) GetStatus(ctx context.Context, request *kestrelv1.GetStatusRe
 	if err != nil {
 		return nil, err
 	}
-	return ask(ctx, f, len(ids), func(core *Core, behind string) (*kestrelv1.GetStatusResponse, error) { return core.Status(ids, behind) })
+	isUnknown := func(receipt *kestrelv1.Receipt) bool { return receipt.Stage == kestrelv1.Stage_STAGE_UNSPECIFIED }
+	return checkDenial(ctx, f, len(ids), func() (*kestrelv1.GetStatusResponse, bool, error) {
+		status, err := ask(ctx, f, len(ids), func(core *Core, behind string) (*kestrelv1.GetStatusResponse, error) { return core.Status(ids, behind) })
+		return status, !request.NoWait && slices.ContainsFunc(status.GetReceipts(), isUnknown), err
+	})
 }
 
 // GetHistory implements kestrelv1.FollowerServiceHandler.
@@ -85,8 +96,11 @@ func (f *follower) GetHistory(ctx context.Context, request *kestrelv1.GetHistory
 		return nil, err // as it is: its code and text reach the client
 	}
 	limit := int(min(cmp.Or(request.Limit, defaultReceipts), maxReceipts))
-	return askCurrent(ctx, f, 0, func(core *Core) (*kestrelv1.GetHistoryResponse, error) {
-		return core.History(&key, request.Cursor, limit)
+	return checkDenial(ctx, f, 0, func() (*kestrelv1.GetHistoryResponse, bool, error) {
+		page, err := askCurrent(ctx, f, 0, func(core *Core) (*kestrelv1.GetHistoryResponse, error) {
+			return core.History(&key, request.Cursor, limit)
+		})
+		return page, errors.Is(err, protocol.UnknownAccount) || errors.Is(err, protocol.NotFound), err
 	})
 }
 
@@ -221,6 +235,42 @@ func askCurrent[Answer any](ctx context.Context, f *follower, ids int, query fun
 		}
 		return query(core)
 	})
+}
+
+// checkDenial keeps a follower that trails from denying what is in a block that it has heard of.
+// Any other answer says what was so at the height that it names, and waits for nothing.
+func checkDenial[Answer any](call context.Context, f *follower, ids int, query func() (answer *Answer, denies bool, err error)) (*Answer, error) {
+	heard := f.freshness.baseTip().Height
+	trails := f.progress().Tip.Height < heard
+	answer, denies, err := query()
+	if !denies || !trails {
+		return answer, err
+	}
+	if err := f.awaitBlock(call, heard, ids); err != nil {
+		return nil, err
+	}
+	answer, _, err = query()
+	return answer, err
+}
+
+// awaitBlock has a call about so many IDs wait, with no turn, until the follower has reached a height.
+func (f *follower) awaitBlock(call context.Context, height protocol.Height, ids int) error {
+	ctx, leave, err := acquireQuota(call, &f.waiting, callWeight+ids)
+	if err != nil {
+		return err
+	}
+	defer leave()
+	deadline := time.Now().Add(denialTimeout)
+	for progress := f.progress(); progress.Tip.Height < height; progress = f.progress() {
+		if ctx.Err() != nil {
+			return whyEnded(ctx)
+		}
+		if time.Now().After(deadline) {
+			return protocol.Unavailable.With("catching up: at block %d of %d", progress.Tip.Height, height)
+		}
+		pause(ctx, progress.Outdated, pollInterval) // another Core may take over
+	}
+	return nil
 }
 
 func parseNames[Name any](texts []string, parse func(string) (Name, error)) ([]Name, error) {

@@ -5,7 +5,6 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -22,7 +21,6 @@ func afterSuspend(t time.Time, asleep time.Duration) time.Time {
 }
 
 func TestAFollowerThatWasSuspendedKnowsThatItIsBehind(t *testing.T) {
-	knownbug.Open(t, "B16")
 	freshness := NewFreshness(2 * time.Second)
 	progress := &Progress{Tip: protocol.Header{Height: 100}}
 	asked := time.Now()
@@ -30,5 +28,21 @@ func TestAFollowerThatWasSuspendedKnowsThatItIsBehind(t *testing.T) {
 	woken := afterSuspend(asked, 8*time.Hour)
 	if freshness.Behind(progress, woken) == "" {
 		t.Errorf("it last heard from the base chain %v ago, and says that it is current", woken.Round(0).Sub(asked))
+	}
+}
+
+func TestAFollowerThatWasSuspendedReachesTheTipBeforeItAnswers(t *testing.T) {
+	freshness := NewFreshness(2 * time.Second)
+	progress := &Progress{Tip: protocol.Header{Height: 100}}
+	asked := time.Now()
+	freshness.RecordTip(&progress.Tip, asked)
+	woken := afterSuspend(asked.Add(time.Millisecond), 2*staleAfter)
+	freshness.RecordTip(&protocol.Header{Height: 103}, woken)
+	if freshness.Behind(progress, woken) == "" {
+		t.Error("after a silence it answers from below the tip")
+	}
+	progress.Tip.Height = 103
+	if why := freshness.Behind(progress, woken); why != "" {
+		t.Errorf("at the tip it says %q", why)
 	}
 }

@@ -64,7 +64,6 @@ func (n *network) slowBlocks(held *atomic.Bool) *process {
 
 // follower.proto: "While it is behind the base chain, it says `unavailable`."
 func TestTheWalletIsNotToldByATrailingFollowerThatADepositIsUnknown(t *testing.T) {
-	knownbug.Open(t, "B16")
 	n := newNetwork(t, 500*time.Millisecond)
 	var held atomic.Bool
 	n.followerNode.stop()
@@ -80,6 +79,28 @@ func TestTheWalletIsNotToldByATrailingFollowerThatADepositIsUnknown(t *testing.T
 	status, err := n.stub().GetStatus(n.ctx, &kestrelv1.GetStatusRequest{Ids: []string{deposit.String()}})
 	if err == nil && status.Receipts[0].Stage == kestrelv1.Stage_STAGE_UNSPECIFIED {
 		t.Errorf("it is at block %d and has heard of block %d, and says that the chain knows nothing of a deposit in block %d", status.Height, at.Height+2, at.Height)
+	}
+}
+
+func TestAFollowerThatTrailsDeniesNoAccountAndNamesItsHeight(t *testing.T) {
+	n := newNetwork(t, 500*time.Millisecond)
+	var held atomic.Bool
+	n.followerNode.stop()
+	cfg := n.cfg
+	n.followerNode.start(t, n.slowBlocks(&held), func(ctx context.Context, env *node.Env) error { return Run(ctx, env, cfg) })
+	n.until("the first block", func() bool { return must(n.follower.Account(n.ctx, scenario.Bob.Key(), nil)).Height > 0 })
+	if page := must(n.follower.History(n.ctx, scenario.Bob.Key(), "", 1)); page.Height == 0 {
+		t.Error("a history names no height")
+	}
+
+	held.Store(true)
+	newcomer := protocol.NewSigner([32]byte{99})
+	at := must(n.base.FindRequest(n.ctx, n.submit(protocol.KindDeposit, scenario.Carol, newcomer, 300, 0)))
+	n.until("the follower to hear of the block", func() bool { return must(n.follower.Progress(n.ctx)).BaseHeight >= at.Height })
+	release := time.AfterFunc(200*time.Millisecond, func() { held.Store(false) })
+	defer release.Stop()
+	if account := must(n.follower.Account(n.ctx, newcomer.Key(), nil)); account.ObservedDeposits != 300 {
+		t.Errorf("it has heard of block %d, and says of an account that it opens: %+v", at.Height, account)
 	}
 }
 

@@ -668,8 +668,11 @@ func (x *Receipt) GetReverts() Stage {
 }
 
 type GetStatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ids           []string               `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"` // at most 4,096
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Ids   []string               `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"` // at most 4,096
+	// A follower calls an ID unknown only once it has executed every block that it had heard of,
+	// and waits up to 5 s for that. With this it does not wait, and the caller goes by posted_position.
+	NoWait        bool `protobuf:"varint,2,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -709,6 +712,13 @@ func (x *GetStatusRequest) GetIds() []string {
 		return x.Ids
 	}
 	return nil
+}
+
+func (x *GetStatusRequest) GetNoWait() bool {
+	if x != nil {
+		return x.NoWait
+	}
+	return false
 }
 
 type GetStatusResponse struct {
@@ -834,7 +844,8 @@ func (x *GetHistoryRequest) GetLimit() uint32 {
 type GetHistoryResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Receipts      []*Receipt             `protobuf:"bytes,1,rep,name=receipts,proto3" json:"receipts,omitempty"`
-	Cursor        string                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"` // empty at the end
+	Cursor        string                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`  // empty at the end
+	Height        uint64                 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"` // the follower's tip
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -881,6 +892,13 @@ func (x *GetHistoryResponse) GetCursor() string {
 		return x.Cursor
 	}
 	return ""
+}
+
+func (x *GetHistoryResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
 }
 
 type GetClaimsRequest struct {
@@ -1287,9 +1305,10 @@ const file_kestrel_v1_follower_proto_rawDesc = "" +
 	"\f_queue_indexB\v\n" +
 	"\t_deadlineB\r\n" +
 	"\v_burn_indexB\x0f\n" +
-	"\r_claim_height\"$\n" +
+	"\r_claim_height\"=\n" +
 	"\x10GetStatusRequest\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\tR\x03ids\"\x85\x01\n" +
+	"\x03ids\x18\x01 \x03(\tR\x03ids\x12\x17\n" +
+	"\ano_wait\x18\x02 \x01(\bR\x06noWait\"\x85\x01\n" +
 	"\x11GetStatusResponse\x12/\n" +
 	"\breceipts\x18\x01 \x03(\v2\x13.kestrel.v1.ReceiptR\breceipts\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12'\n" +
@@ -1297,10 +1316,11 @@ const file_kestrel_v1_follower_proto_rawDesc = "" +
 	"\x11GetHistoryRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"]\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"u\n" +
 	"\x12GetHistoryResponse\x12/\n" +
 	"\breceipts\x18\x01 \x03(\v2\x13.kestrel.v1.ReceiptR\breceipts\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"a\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x16\n" +
+	"\x06height\x18\x03 \x01(\x04R\x06height\"a\n" +
 	"\x10GetClaimsRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12\x1c\n" +
 	"\trecipient\x18\x02 \x01(\tR\trecipient\x12\x1d\n" +
