@@ -62,7 +62,7 @@ var trials = []trial{
 	{patches: []string{"minted-cent"}, check: calm, caught: `P1 fails in block \d+.*`},
 	{patches: []string{"minted-cent", "no-solvency-check"}, check: calm, caught: `^P1: `},
 	{patches: []string{"minted-cent", "no-solvency-check"}, check: hostile, caught: `^P1: account \d+ has`},
-	{patches: []string{"root-in-map-order"}, check: calm, caught: `^P6: `},
+	{patches: []string{"root-in-map-order", "members-never-compare"}, check: calm, caught: `^P6: `},
 
 	{check: interleavings},
 	{check: search},
