@@ -71,10 +71,10 @@ func (c *Core) afterWrite(responses []*raftpb.Message) {
 // deliver leaves draining to its caller.
 func (c *Core) deliver(responses []*raftpb.Message) {
 	for _, response := range responses {
-		if wire.ID(response.GetTo()) == c.config.ID {
-			c.raft.Step(response) // fails only if we have been removed meanwhile
-		} else {
+		if wire.ID(response.GetTo()) != c.config.ID {
 			c.sendRaft(response)
+		} else if c.countsTowardsCommit(response) {
+			c.raft.Step(response) // fails only if we have been removed meanwhile
 		}
 	}
 }

@@ -159,6 +159,9 @@ func (c *Core) mayChangeTo(next wire.Membership) bool {
 	small := current.Members
 	large := next.Members
 	if len(small) > len(large) {
+		if !c.couldCommitRemoval(next.Members) {
+			return false
+		}
 		small, large = large, small
 	}
 	return len(large) == len(small)+1 &&

@@ -100,6 +100,9 @@ func (c *Core) receiveRaft(m *wire.Message) {
 		converted.Entries = []*raftpb.Entry{{Data: converted.Context}}
 		converted.Context = nil
 	}
+	if !c.countsTowardsCommit(converted) {
+		return
+	}
 	c.step(converted, offered) // the only error is for an answer from a non-member, which is rightly ignored
 	if m.From == c.leader && fields.Term == c.hard.Term {
 		c.resetElection()

@@ -1,0 +1,35 @@
+package core
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kestrel-transit/kestrel/internal/raft/wire"
+)
+
+// Invariant: a removal is committed only once most of the members who remain hold it, and so
+// all that came before it. Raft does not need that, since its disks remember. But the restart
+// rule asks only the members, so a copy that has left the group makes up for no bad disk.
+
+// countsTowardsCommit reports whether Raft may hear of a message, from a peer or from our own disk.
+//
+// A majority of an even group always includes most of those who remain. In an odd group the two
+// majorities are the same size, so it is enough not to count the member who is leaving.
+func (c *Core) countsTowardsCommit(m *raftpb.Message) bool {
+	if m.GetType() != raftpb.MsgAppResp || m.GetReject() || c.role != raft.StateLeader || len(c.membership.Members)%2 == 0 {
+		return true
+	}
+	next := c.log.membershipAt(m.GetIndex())
+	return next.Index <= c.membership.Index || next.Has(wire.ID(m.GetFrom()))
+}
+
+// couldCommitRemoval reports whether most of those who would remain have been heard from lately.
+// A removal that waited for the others would stop the group, which accepts nothing meanwhile.
+func (c *Core) couldCommitRemoval(remaining []wire.Member) bool {
+	heard := slices.DeleteFunc(slices.Clone(remaining), func(m wire.Member) bool {
+		return m.ID != c.config.ID && c.now-c.peer(m.ID).heard > uint64(c.config.ElectionTicks)
+	})
+	return 2*len(heard) > len(remaining)
+}
