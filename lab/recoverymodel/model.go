@@ -55,7 +55,10 @@ type Config struct {
 	// last moment at which everyone who had lost one had caught up.
 	BadDisks uint8
 	OldDisks bool // whether a bad disk may be old, and not only empty
-	Without  Part
+	// Incarnations adds the last part of the rule: a round is asked again if a peer has restarted since
+	// its answer before. That only adds rounds, and makes five times the states, so the widest searches go without.
+	Incarnations bool
+	Without      Part
 }
 
 func (c *Config) has(part Part) bool { return c.Without&part == 0 }
@@ -92,11 +95,13 @@ type member struct {
 	voted bool
 	// heard is who has voted for a candidate, acknowledged a leader's entry (itself
 	// included, once that is on its disk), or answered this round of a poll or a re-poll.
-	heard    set
-	minimum  uint8 // the term of the best log reported; 0 once its own has reached it
-	reported uint8 // the highest term reported
-	repolled uint8 // the term of the best log on disk that this re-poll has found
-	damaged  bool  // given a bad disk and not caught up since, which it cannot know
+	heard set
+	// restarted is who has answered this member, and has restarted since. It is kept only while that matters.
+	restarted set
+	minimum   uint8 // the term of the best log reported; 0 once its own has reached it
+	reported  uint8 // the highest term reported
+	repolled  uint8 // the term of the best log on disk that this re-poll has found
+	damaged   bool  // given a bad disk and not caught up since, which it cannot know
 }
 
 func (m *member) inRaft() bool  { return m.role <= leader }
@@ -143,6 +148,7 @@ func (s *state) settle(i int) {
 		}
 		m.minimum = 0
 		m.repolled = 0
+		m.restarted = 0
 		m.damaged = false
 	}
 	for i := range s.members {

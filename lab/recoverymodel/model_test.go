@@ -21,6 +21,7 @@ func TestTheRuleLosesNothingAndCommitsAgain(t *testing.T) {
 		bounds = []Config{
 			{Members: 3, Terms: 3, Restarts: 3, BadDisks: 1, OldDisks: true},
 			{Members: 3, Terms: 2, Restarts: 5, BadDisks: 1, OldDisks: true},
+			{Members: 3, Terms: 2, Restarts: 3, BadDisks: 1, OldDisks: true, Incarnations: true},
 			{Members: 5, Terms: 2, Restarts: 1, BadDisks: 1, OldDisks: true},
 		}
 	}
@@ -138,5 +139,61 @@ func TestWithAnOldDiskAndTheLeaderDownThreeWait(t *testing.T) {
 		if without == Poll && result.Lost == "" {
 			t.Error("without the rule, no entry was lost")
 		}
+	}
+}
+
+// Members 0, 1 and 2 of five commit an entry, and 2 loses it. In each round of its poll the other two answer just
+// after losing their own disks, and each has caught up before the next loses its. The search begins after that.
+func TestIncarnationsAreNeededAndEnoughForDisksLostInTurn(t *testing.T) {
+	for _, incarnations := range []bool{false, true} {
+		t.Run(fmt.Sprint("incarnations ", incarnations), func(t *testing.T) {
+			if incarnations && !*deep {
+				t.Skip("needs -deep")
+			}
+			t.Parallel()
+			c := Config{Members: 5, Terms: 4, Campaigns: 3, Incarnations: incarnations}
+			s := c.after(
+				step{action: replicate, who: 0, peer: 0, term: 1}, step{action: replicate, who: 0, peer: 1, term: 1},
+				step{action: replicate, who: 0, peer: 2, term: 1}, step{action: commit, who: 0},
+				step{action: restartWithBadDisk, who: 2},
+			)
+			for turn, who := range []int8{1, 0, 1, 0} {
+				if who == 1 {
+					c.take(&s, step{action: poll, who: 2, peer: 3})
+					c.take(&s, step{action: poll, who: 2, peer: 4})
+				}
+				c.take(&s, step{action: restartWithBadDisk, who: who})
+				c.take(&s, step{action: poll, who: 2, peer: who})
+				c.toAll(&s, step{action: poll, who: who})
+				c.toAll(&s, step{action: poll, who: who})
+				if turn < 3 {
+					c.refill(&s, who, 1-who)
+				}
+				if s.members[1].damaged && s.members[0].damaged {
+					t.Fatal("three disks are bad at once")
+				}
+			}
+			result := c.search(s, func(*state) {})
+			if incarnations {
+				wantNothing(t, result)
+				return
+			}
+			t.Logf("after %d states:%s", result.States, result.Lost)
+			if result.Lost == "" {
+				t.Error("no entry was lost")
+			}
+		})
+	}
+}
+
+// refill has one member lead, and send its log to one other alone.
+func (c *Config) refill(s *state, who, from int8) {
+	if s.members[from].role != leader {
+		c.take(s, step{action: campaign, who: from, term: s.members[from].term + 1})
+		c.toAll(s, step{action: vote, who: from})
+		c.take(s, step{action: win, who: from})
+	}
+	for _, peer := range []int8{from, who} {
+		c.take(s, step{action: replicate, who: from, peer: peer, term: s.members[from].term})
 	}
 }

@@ -14,11 +14,12 @@ import (
 func TestTheRealRuleTakesEveryStepAsTheModelDoes(t *testing.T) {
 	bounds := []Config{
 		{Members: 3, Terms: 3, Restarts: 1, BadDisks: 1, OldDisks: true},
-		{Members: 3, Terms: 2, Restarts: 2, BadDisks: 1, OldDisks: true},
+		{Members: 3, Terms: 2, Restarts: 2, BadDisks: 1, OldDisks: true, Incarnations: true},
 	}
 	if *deep {
 		bounds = []Config{
 			{Members: 3, Terms: 3, Restarts: 3},
+			{Members: 3, Terms: 2, Restarts: 2, BadDisks: 1, OldDisks: true, Incarnations: true},
 			{Members: 3, Terms: 2, Restarts: 3, BadDisks: 1, OldDisks: true},
 			{Members: 5, Terms: 2, Campaigns: 1, Restarts: 1, BadDisks: 1, OldDisks: true},
 		}
@@ -56,6 +57,7 @@ type pair struct {
 	membership wire.Membership
 	state      state
 	rules      [maxMembers]*recovery.Rule
+	starts     [maxMembers]uint64
 }
 
 // position is where a log ends whose last entry is of the model's term. The real term 1 is the
@@ -86,6 +88,9 @@ func (p *pair) local(who int) recovery.Local {
 func (p *pair) durable(who int) wire.Position { return position(p.state.durable(who).term()) }
 
 func (p *pair) restart(who int) {
+	if p.config.Incarnations {
+		p.starts[who]++
+	}
 	config := recovery.Config{ID: id(who), Members: p.membership.Members, Incarnation: 2}
 	p.rules[who], _ = recovery.Start(config, p.durable(who), p.local(who))
 }
@@ -114,6 +119,7 @@ func (p *pair) take(e step) error {
 		if !ready || !slices.Contains(asked, id(peer)) {
 			return fmt.Errorf("the rule of %d does not ask %d, or gets no answer", who, peer)
 		}
+		report.Incarnation = p.starts[peer]
 		actions := rule.Receive(id(peer), round, report)
 		joined := e.action == poll && p.state.members[who].inRaft()
 		if actions.Join != joined || joined && actions.Term != p.local(who).Term || actions.Bootstrap != nil {

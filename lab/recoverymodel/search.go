@@ -85,12 +85,13 @@ func trace(visits []visit, index int) Trace {
 func (c *Config) commitsAgain(s state) bool {
 	var term uint8
 	for who := range int8(c.Members) {
-		c.toAll(&s, step{action: poll, who: who})
-		c.toAll(&s, step{action: poll, who: who})
+		for round := 0; round < 3 && s.members[who].polling(); round++ { // a peer's restart costs one more
+			c.toAll(&s, step{action: poll, who: who})
+		}
 		term = max(term, s.members[who].term+1)
 	}
 	for who := range int8(c.Members) {
-		for round := 0; round < 2 && s.members[who].minimum > 0; round++ { // the one under way may have old answers
+		for round := 0; round < 3 && s.members[who].minimum > 0; round++ { // the one under way may have old answers, and the next find a restart
 			c.toAll(&s, step{action: repoll, who: who})
 		}
 	}
@@ -120,6 +121,7 @@ func (c *Config) toAll(s *state, e step) {
 // in who is called what are visited once. Equal keys always mean such states.
 type key struct {
 	members                       [maxMembers]uint32
+	restarted                     [maxMembers]set
 	committed                     log
 	opened                        [5]uint8
 	campaigns, restarts, badDisks uint8
@@ -155,6 +157,7 @@ func (c *Config) key(s *state) key {
 		k.members[to] = packed[rank&7] << heardBits
 		for place, other := range ranks[:c.Members] {
 			k.members[to] |= bit(s.members[rank&7].heard.has(int(other&7))) << place
+			k.restarted[to] |= set(bit(s.members[rank&7].restarted.has(int(other&7))) << place)
 		}
 	}
 	return k

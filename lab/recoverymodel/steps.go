@@ -203,6 +203,11 @@ func (c *Config) replicate(s *state, who, peer int, through uint8) {
 // begin starts a member's next incarnation with what its disk holds.
 func (c *Config) begin(s *state, who int, m member) {
 	s.restarts++
+	for i := range c.Members {
+		if other := &s.members[i]; c.Incarnations && other.hasAnswerFrom(who) {
+			other.restarted |= 1 << who
+		}
+	}
 	if c.has(Poll) {
 		m.role = firstRound
 		m.heard = 1 << who
@@ -212,6 +217,14 @@ func (c *Config) begin(s *state, who int, m member) {
 	}
 	s.members[who] = m
 	s.settle(who)
+}
+
+// hasAnswerFrom reports whether a peer has answered a member that will ask again.
+func (m *member) hasAnswerFrom(peer int) bool {
+	if m.role == firstRound {
+		return m.heard.has(peer)
+	}
+	return m.role == secondRound || m.inRaft() && m.minimum > 0
 }
 
 func (c *Config) poll(s *state, who, peer int) {
@@ -230,6 +243,10 @@ func (c *Config) poll(s *state, who, peer int) {
 		m.reported = max(m.reported, asked.reported)
 	}
 	m.heard |= 1 << peer
+	if m.restarted.has(peer) {
+		m.restarted &^= 1 << peer
+		m.role = firstRound
+	}
 	switch {
 	case m.heard.size() < c.Members:
 	case m.role == firstRound && c.has(SecondRound):
@@ -257,6 +274,10 @@ func (c *Config) repoll(s *state, who, peer int) {
 	}
 	m.heard |= 1 << peer
 	m.repolled = max(m.repolled, s.durable(peer).term())
+	if m.restarted.has(peer) {
+		m.restarted &^= 1 << peer
+		m.repolled = max(m.repolled, m.minimum) // so this one lowers nothing
+	}
 	if m.heard.size() == c.Members-1 {
 		m.minimum = min(m.minimum, m.repolled)
 		m.heard = 0

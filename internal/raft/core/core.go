@@ -203,7 +203,9 @@ func (c *Core) Receive(m *wire.Message) {
 	case m.Kind == wire.KindAnswer && !current: // it may tell of a disk that is gone, so ask again
 		c.sendPolls()
 	case m.Kind == wire.KindAnswer:
-		c.carryOut(c.recovery.Receive(m.From, m.Number, m.Report))
+		report := m.Report
+		report.Incarnation = m.Incarnation
+		c.carryOut(c.recovery.Receive(m.From, m.Number, report))
 	case m.Kind == wire.KindPing:
 		c.releaseHeartbeats()
 	case !current: // tell the sender the session nonce that we expect

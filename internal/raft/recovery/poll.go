@@ -13,6 +13,27 @@ type round struct {
 	nonEmpty []wire.ID // those of answered whose disks hold a log
 	vouched  bool      // an administrator has vouched for one of answered
 	awaited  bool      // one of answered holds a log, or is waiting for one
+	// restarted says that one of answered has restarted since its answer before. Its disk
+	// may have been sound when the round began, and have been lost since.
+	restarted bool
+}
+
+// speaker is the incarnation of a peer that answered last.
+type speaker struct {
+	id          wire.ID
+	incarnation uint64
+}
+
+func (r *Rule) noteSpeaker(now speaker) {
+	i := slices.IndexFunc(r.speakers, func(before speaker) bool { return before.id == now.id })
+	switch {
+	case i < 0:
+		r.speakers = with(r.speakers, now)
+	case r.speakers[i] != now:
+		r.speakers = slices.Clone(r.speakers)
+		r.speakers[i] = now
+		r.round.restarted = true
+	}
 }
 
 func (r *Rule) nextRound() { r.round = round{number: r.round.number + 1} }
@@ -48,6 +69,7 @@ func (r *Rule) Receive(from wire.ID, number uint64, report wire.Report) Actions 
 		return Actions{}
 	}
 	r.round.answered = with(r.round.answered, from)
+	r.noteSpeaker(speaker{id: from, incarnation: report.Incarnation})
 	if report.Durable.Index > 0 {
 		r.round.nonEmpty = with(r.round.nonEmpty, from)
 	}
@@ -123,8 +145,8 @@ func (r *Rule) advance() (actions Actions) {
 	}
 	r.allEmpty = false
 	r.mostEmpty = false
-	// A peer that was learned of only in this round makes it a first round again.
-	firstRound := len(r.absentFrom(r.previous)) > 0
+	// A peer that was learned of only in this round, or has restarted, makes it a first round again.
+	firstRound := len(r.absentFrom(r.previous)) > 0 || r.round.restarted
 	if !firstRound && r.logIsGone() {
 		return r.startOver()
 	}

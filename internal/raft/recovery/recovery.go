@@ -13,16 +13,16 @@
 // # Invariants
 //
 //  1. A member joins Raft only when every peer has answered two successive rounds of this
-//     incarnation's poll. A peer is anyone in the newest committed membership reported, or
-//     in one proposed after it.
+//     incarnation's poll, with no restart between its answers. A peer is anyone in the newest
+//     committed membership reported, or in one proposed after it.
 //  2. It joins in a term no lower than any reported, with its vote in that term spent.
 //  3. Its minimum log position is no lower than any log reported. It votes for no log below
 //     the minimum, and does not campaign until its own durable log has reached it.
 //  4. Its own answers pass on the highest term and the minimum that it has been told of.
 //     Where the group may be bootstrapped from nothing, nobody takes a minimum from an empty disk.
 //  5. The minimum falls only when the durable log reaches it, or to the best log on any disk
-//     in a later round that every peer answers and in which most disks hold a log. Where the
-//     group may be bootstrapped from nothing, one such disk is enough.
+//     in a later round that every peer answers, with no restart since its last answer, and in
+//     which most disks hold a log. Where the group may be bootstrapped from nothing, one is enough.
 //  6. A member with an empty disk does not join when most disks are empty or excused, unless
 //     the group may be bootstrapped from nothing anyway.
 //  7. One member chooses a new group's bootstrap ID, only when all disks are empty, and tells
@@ -37,9 +37,10 @@
 //
 // The caller guarantees one thing more: a peer that has answered a poll counts nothing from
 // the poller's earlier incarnations (see peers in package core). So once the first round is
-// over, whatever those helped to commit is on other disks, and the second round finds it, as
-// long as only a minority of disks is bad. By 3 this member helps to elect no log that lacks
-// it, and by 2 it neither votes twice in a term nor acknowledges a deposed leader.
+// over, whatever those helped to commit is on a sound disk, as long as only a minority is bad at
+// that instant. No peer restarts from then until it has answered again, so the second round finds
+// it. By 3 this member helps to elect no log that lacks it, and by 2 it neither votes twice in a
+// term nor acknowledges a deposed leader.
 //
 // The journal argues the rule in entry 006, and in 014 the re-poll of invariant 5.
 // lab/recoverymodel tries every order of events.
@@ -97,6 +98,7 @@ type Rule struct {
 
 	round    round
 	previous []wire.ID // who answered the round before
+	speakers []speaker // everyone who has answered any
 	foreign  []wire.ID // whose last answer had another bootstrap ID
 	repoll   repoll
 

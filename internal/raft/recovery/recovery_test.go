@@ -586,3 +586,21 @@ func TestAnEmptyMajorityCopiesNoFirstEntryUnasked(t *testing.T) {
 	m.rounds(1, empty, vouched)
 	m.wantRecovered()
 }
+
+func TestARoundInWhichAPeerHasRestartedIsAskedAgain(t *testing.T) {
+	restarted := holding(2, 5)
+	restarted.Incarnation = 1
+	m := restart(t, holding(2, 5))
+	m.rounds(1, holding(3, 9), holding(2, 5))
+	m.rounds(1, holding(3, 9), restarted)
+	m.wantPolling("members [2 3]", 2, 3)
+	m.rounds(1, holding(3, 9), restarted)
+	m.wantMinimum(at(3, 9))
+
+	m.Repoll(m.local)
+	m.rounds(1, restarted, restarted)
+	m.wantMinimum(at(3, 9))
+	m.Repoll(m.local)
+	m.rounds(1, restarted, restarted)
+	m.wantRecovered()
+}

@@ -35,6 +35,10 @@ func (r *Rule) advanceRepoll(report wire.Report) Actions {
 	if len(r.absentFrom(r.round.answered)) > 0 {
 		return Actions{}
 	}
+	if r.round.restarted { // the next re-poll decides
+		r.repoll = repoll{}
+		return Actions{}
+	}
 	if r.logIsGone() {
 		return r.startOver()
 	}

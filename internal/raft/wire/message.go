@@ -69,6 +69,9 @@ type Report struct {
 	Current  Membership // the newest known to be committed
 	Proposed Membership // the newest in the log beyond that, if any
 	Vouched  bool       // an administrator has said that this disk is current
+
+	// Incarnation is the sender's. It is not encoded, and the receiver copies it from the message.
+	Incarnation uint64
 }
 
 // WriteMessage writes m as one frame, and one more for each entry. All entries must be loaded.
