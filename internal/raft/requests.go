@@ -165,7 +165,7 @@ func (n *Node) pause(ctx context.Context, changed <-chan struct{}, limit time.Du
 }
 
 // Excuse is the administrator's word that a peer is dead for good. It is left out
-// of the poll, if this node is still polling; remove it from the group next, or
+// of this node's poll and re-polls; remove it from the group next, or
 // the next start will wait for it again.
 func (n *Node) Excuse(id ID) error {
 	err := ErrStopped

@@ -10,8 +10,8 @@
 // steps of their own, since no step ever has to be taken.
 //
 // Left out are changes of membership, snapshots, and the administrator's Excuse
-// and Vouch. Pre-votes and leases only forbid steps, so leaving them out hides
-// no lost entry.
+// and Vouch, which the random histories of internal/raft/core play on the real code.
+// Pre-votes and leases only forbid steps, so leaving them out hides no lost entry.
 package recoverymodel
 
 import "math/bits"

@@ -3,14 +3,13 @@ package core_test
 import (
 	"testing"
 
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // After a power cut the old leader's disk has one entry more than the others, which was never
-// committed. It answers their polls, and then dies for good. They have joined by then, so Excuse
-// does nothing and reports no error, and their re-polls wait for the dead member for ever.
+// committed. It answers their polls, and then dies for good. They have joined by then, so it is
+// their re-polls that Excuse has to free.
 func TestExcusingADeadMemberEndsARepoll(t *testing.T) {
-	knownbug.Open(t, "D4")
 	w := ledByFirst(3)
 	w.propose(w.nodes[0])
 	w.settle(everything)
@@ -34,5 +33,29 @@ func TestExcusingADeadMemberEndsARepoll(t *testing.T) {
 	}
 	if w.leader() == nil {
 		t.Fatalf("two sound members of three, which have excused the third, have no leader:%s", w.statuses())
+	}
+}
+
+// The backup lacks no entry, so the member recovers at once. Then its disk is as it left it, and may be vouched for.
+func TestTheTermThatAPollFoundOutlivesAVouch(t *testing.T) {
+	w := ledByFirst(3)
+	restored := w.nodes[2]
+	backup := restored.disk.Synced()
+	old := restored.Status().Term
+	w.nodes[0].TransferLeadership(2)
+	w.collect(w.nodes[0])
+	w.settle(func(p packet) bool { return is(p, raftpb.MsgTimeoutNow) || is(p, raftpb.MsgVote) })
+	w.crash(restored)
+	restored.disk = backup
+	w.start(restored)
+	w.settle(onlyPolls)
+	if status := restored.Status(); status.Recovering != "" || status.Term == old {
+		t.Fatalf("the history did not begin as it should:%s", w.statuses())
+	}
+	w.crash(restored)
+	w.start(restored)
+	must(restored.Vouch())
+	if restored.Status().Term == old {
+		t.Fatal("it could vote again in the next term")
 	}
 }

@@ -40,6 +40,9 @@ func (c *Core) carryOut(actions recovery.Actions) {
 		c.membership = c.log.membershipAt(batch.State.Commit)
 	}
 	if actions.Join {
+		if actions.Term > c.hard.Term {
+			c.nextWrite() // or a vouch after the next start would take an old disk's term for ours
+		}
 		c.hard.Term = max(c.hard.Term, actions.Term) // ours is the higher only after a Leave
 		c.hard.Vote = c.config.ID                    // spent: an earlier incarnation may have given it to anyone
 		c.startRaft()
@@ -71,17 +74,17 @@ func (c *Core) tickRepoll() {
 }
 
 // allowedByRecovery refuses requests that could elect a log below the minimum log position.
-func (c *Core) allowedByRecovery(m wire.Raft) bool {
+func (c *Core) allowedByRecovery(from wire.ID, m wire.Raft) bool {
 	switch raftpb.MessageType(m.Type) {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		return c.recovery.MayVoteFor(wire.Position{Term: m.LogTerm, Index: m.Index})
+		return c.recovery.MayVoteFor(wire.Position{Term: m.LogTerm, Index: m.Index}) && !c.recovery.KnowsToBeRemoved(from)
 	case raftpb.MsgTimeoutNow:
 		return !c.recovery.BelowMinimum()
 	}
 	return true
 }
 
-// Excuse leaves a peer out of this incarnation's poll, if that is still going on.
+// Excuse leaves a peer out of this incarnation's poll and re-polls.
 func (c *Core) Excuse(id wire.ID) error {
 	actions, err := c.recovery.Excuse(id)
 	c.carryOut(actions)

@@ -11,7 +11,7 @@ type round struct {
 	number   uint64 // counts up from the incarnation, so that no answer to an earlier one fits
 	answered []wire.ID
 	nonEmpty []wire.ID // those of answered whose disks hold a log
-	vouched  bool      // an administrator has vouched for one of answered
+	vouched  []wire.ID // those of answered for whom an administrator has vouched
 	awaited  bool      // one of answered holds a log, or is waiting for one
 	// restarted says that one of answered has restarted since its answer before. Its disk
 	// may have been sound when the round began, and have been lost since.
@@ -73,6 +73,9 @@ func (r *Rule) Receive(from wire.ID, number uint64, report wire.Report) Actions 
 	if report.Durable.Index > 0 {
 		r.round.nonEmpty = with(r.round.nonEmpty, from)
 	}
+	if report.Vouched {
+		r.round.vouched = with(r.round.vouched, from)
+	}
 	if report.Log.Index > 0 {
 		r.round.awaited = true
 	}
@@ -82,9 +85,6 @@ func (r *Rule) Receive(from wire.ID, number uint64, report wire.Report) Actions 
 	}
 	if r.joined {
 		return r.advanceRepoll(report)
-	}
-	if report.Vouched {
-		r.round.vouched = true
 	}
 	r.learn(report)
 	return r.advance()
@@ -145,6 +145,7 @@ func (r *Rule) advance() (actions Actions) {
 	}
 	r.allEmpty = false
 	r.mostEmpty = false
+	r.tooFew = false
 	// A peer that was learned of only in this round, or has restarted, makes it a first round again.
 	firstRound := len(r.absentFrom(r.previous)) > 0 || r.round.restarted
 	if !firstRound && r.logIsGone() {
@@ -158,7 +159,10 @@ func (r *Rule) advance() (actions Actions) {
 		r.allEmpty = r.minimum.Index == 0
 		// A group that has nothing but its first entry exists once most members have written that.
 		groupExists := r.minimum.Index > 1 || r.mostDisksHoldALog()
-		if groupExists && !r.mostEmpty {
+		// A membership of which most are gone can do nothing, and may be an old disk's, long since
+		// replaced. Joining on its word would give our vote to the real group with no minimum.
+		r.tooFew = r.minimum.Index > 0 && !r.mostMembersAnswered()
+		if groupExists && !r.mostEmpty && !r.tooFew {
 			r.join(&actions)
 			return actions
 		}
@@ -188,11 +192,12 @@ func (r *Rule) logIsGone() bool {
 func (r *Rule) startOver() Actions {
 	actions := Actions{Leave: r.joined, Poll: true}
 	*r = Rule{
-		config:     r.config,
-		term:       r.term,
-		membership: wire.Membership{Members: r.config.Members},
-		round:      round{number: r.round.number + 1},
-		excused:    r.excused,
+		config:       r.config,
+		term:         r.term,
+		membership:   wire.Membership{Members: r.config.Members},
+		round:        round{number: r.round.number + 1},
+		startedEmpty: true,
+		excused:      r.excused,
 	}
 	r.explain()
 	return actions
@@ -202,7 +207,7 @@ func (r *Rule) startOver() Actions {
 // lost its disks, what is left may be far behind, and going on from it would rewrite history.
 // Only a group that can start again from nothing takes that risk unasked.
 func (r *Rule) needsVouch() bool {
-	if r.minimum.Index == 0 || r.config.BootstrapWhenAllEmpty || r.round.vouched {
+	if r.minimum.Index == 0 || r.config.BootstrapWhenAllEmpty || r.survivorIsVouchedFor() {
 		return false
 	}
 	if r.bestDurable.Before(r.minimum) {
@@ -211,11 +216,23 @@ func (r *Rule) needsVouch() bool {
 	return r.mostDisksAreLost()
 }
 
+// survivorIsVouchedFor goes by this round's answers. Only a member counts: a machine outside
+// the group hears of no leader, so a vouch for it never ends, and its disk is never used.
+func (r *Rule) survivorIsVouchedFor() bool {
+	return slices.ContainsFunc(r.round.vouched, func(id wire.ID) bool {
+		return r.membership.Has(id) && slices.Contains(r.round.nonEmpty, id)
+	})
+}
+
 // mostDisksHoldALog goes by this round's answers, and by our own disk.
 func (r *Rule) mostDisksHoldALog() bool {
 	return r.mostMembers(func(id wire.ID) bool {
 		return slices.Contains(r.round.nonEmpty, id) || id == r.config.ID && r.durable.Index > 0
 	})
+}
+
+func (r *Rule) mostMembersAnswered() bool {
+	return r.mostMembers(func(id wire.ID) bool { return id == r.config.ID || slices.Contains(r.round.answered, id) })
 }
 
 // mostDisksAreLost goes by a complete round, and is true only if our own disk is empty.

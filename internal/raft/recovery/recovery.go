@@ -17,7 +17,8 @@
 //     committed membership reported, or in one proposed after it.
 //  2. It joins in a term no lower than any reported, with its vote in that term spent.
 //  3. Its minimum log position is no lower than any log reported. It votes for no log below
-//     the minimum, and does not campaign until its own durable log has reached it.
+//     the minimum. Until its own durable log has reached that, it neither campaigns nor votes
+//     for anyone who is not a peer.
 //  4. Its own answers pass on the highest term and the minimum that it has been told of.
 //     Where the group may be bootstrapped from nothing, nobody takes a minimum from an empty disk.
 //  5. The minimum falls only when the durable log reaches it, or to the best log on any disk
@@ -30,8 +31,9 @@
 //  8. Where the group may be bootstrapped from nothing, an empty member that finds every disk
 //     empty forgets the old group and polls again. No new one is formed until all have.
 //
-// An administrator can override them: Excuse takes one peer out of 1 and 5, and Vouch ends
-// 1, 3 and 5 for this member and 6 for its peers.
+// An administrator can override them: Excuse takes one peer out of 1 and 5, so long as most
+// members still answer, and Vouch ends 1, 3 and 5 for this member, and for its peers 6 and
+// the count of disks in 5.
 //
 // # Why that is enough
 //
@@ -88,6 +90,8 @@ type Rule struct {
 	durable wire.Position // the end of our log on disk
 	hasLog  bool          // our log has an entry, durable or not
 	joined  bool
+	// startedEmpty says that our disk is a lost one, whatever part of the log it has been sent since.
+	startedEmpty bool
 
 	// What the reports add up to, our own included.
 	term        uint64            // the highest
@@ -106,18 +110,19 @@ type Rule struct {
 	vouched bool // for our own disk, until there is a leader
 
 	// Why the last complete round did not end the poll, and the same in words.
-	allEmpty, mostEmpty bool
-	reason              string
+	allEmpty, mostEmpty, tooFew bool
+	reason                      string
 }
 
 // Start begins the poll of a member whose whole log, ending at durable, is on its disk.
 func Start(config Config, durable wire.Position, local Local) (*Rule, Actions) {
 	r := &Rule{
-		config:     config,
-		durable:    durable,
-		hasLog:     durable.Index > 0,
-		membership: wire.Membership{Members: config.Members},
-		round:      round{number: config.Incarnation},
+		config:       config,
+		durable:      durable,
+		hasLog:       durable.Index > 0,
+		startedEmpty: durable.Index == 0,
+		membership:   wire.Membership{Members: config.Members},
+		round:        round{number: config.Incarnation},
 	}
 	r.learn(r.report(local))
 	actions := r.advance()
@@ -130,6 +135,12 @@ func (r *Rule) BelowMinimum() bool { return r.durable.Before(r.minimum) }
 
 // MayVoteFor reports whether a candidate whose log ends at last may have our vote or pre-vote.
 func (r *Rule) MayVoteFor(last wire.Position) bool { return !last.Before(r.minimum) }
+
+// KnowsToBeRemoved reports whether a candidate must be refused whatever its log. A machine that was removed
+// and has not heard so still campaigns. Members that have lost their disks must not elect what it remembers.
+func (r *Rule) KnowsToBeRemoved(candidate wire.ID) bool {
+	return r.BelowMinimum() && !wire.Membership{Members: r.electorate()}.Has(candidate)
+}
 
 // Reason says why the rule holds this member back. It is empty once the member has recovered.
 func (r *Rule) Reason() string { return r.reason }
@@ -204,15 +215,20 @@ func (r *Rule) dropMinimumIfReached() {
 }
 
 // Excuse is the administrator's word that a peer is dead. It leaves the peer out of
-// this incarnation's poll, if that is still going on.
+// this incarnation's poll and re-polls.
 func (r *Rule) Excuse(id wire.ID) (Actions, error) {
 	if id == r.config.ID || !id.Valid() {
 		return Actions{}, fmt.Errorf("member %d cannot excuse member %d", r.config.ID, id)
 	}
-	if r.joined || slices.Contains(r.excused, id) {
+	if slices.Contains(r.excused, id) {
 		return Actions{}, nil
 	}
 	r.excused = with(r.excused, id)
+	if r.joined {
+		r.repoll = repoll{} // the next one leaves it out
+		r.explain()
+		return Actions{}, nil
+	}
 	return r.advance(), nil
 }
 
@@ -238,6 +254,7 @@ func (r *Rule) Vouch() (Actions, error) {
 func (r *Rule) LeaderKnown() { r.vouched = false }
 
 func (r *Rule) explain() {
+	const needsVouch = "most members' directories are empty or gone, so what is left may be out of date: if it is not, vouch for it"
 	absent := r.absentFrom(r.round.answered)
 	var foreign []wire.ID
 	for _, id := range absent {
@@ -249,12 +266,17 @@ func (r *Rule) explain() {
 	case r.joined && r.BelowMinimum():
 		r.reason = fmt.Sprintf("waiting for a leader to bring the log up to entry %d of term %d, which a peer reported",
 			r.minimum.Index, r.minimum.Term)
+		if r.mostEmpty {
+			r.reason += "; no disk has it, and " + needsVouch
+		}
 	case r.joined:
 		r.reason = ""
 	case len(foreign) > 0:
 		r.reason = fmt.Sprintf("members %v hold a group that was formed apart from this disk's: empty the obsolete directories", foreign)
 	case r.mostEmpty:
-		r.reason = "most members' directories are empty or gone, so what is left may be out of date: if it is not, vouch for it"
+		r.reason = needsVouch
+	case r.tooFew:
+		r.reason = "half of the members or more are excused, which leaves no majority: bring one back"
 	case r.allEmpty && r.config.BootstrapWhenAllEmpty:
 		r.reason = "every member's directory is empty: waiting for the first member to form the group"
 	case r.allEmpty:

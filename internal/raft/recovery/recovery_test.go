@@ -604,3 +604,77 @@ func TestARoundInWhichAPeerHasRestartedIsAskedAgain(t *testing.T) {
 	m.rounds(1, restarted, restarted)
 	m.wantRecovered()
 }
+
+func TestAVouchForAMachineOutsideTheGroupCountsForNothing(t *testing.T) {
+	vouched := holding(2, 3)
+	vouched.Vouched = true
+	m := start(t, recovery.Config{ID: 1, Members: group(1, 1, 2, 3, 4).Members}, empty)
+	for range 3 {
+		m.hear(4, vouched)
+		m.hear(2, empty)
+		m.hear(3, holding(2, 5))
+	}
+	m.wantPolling("vouch for it", 2, 3, 4)
+}
+
+func TestBelowItsMinimumItVotesOnlyForPeers(t *testing.T) {
+	m := restart(t, empty)
+	proposing := holding(2, 5)
+	proposing.Proposed = group(5, 1, 2, 3, 4)
+	m.hear(2, proposing)
+	m.rounds(1, holding(2, 5), empty)
+	m.rounds(1, proposing, holding(2, 5), empty)
+	m.wantMinimum(at(2, 5))
+	if m.KnowsToBeRemoved(2) || m.KnowsToBeRemoved(4) || !m.KnowsToBeRemoved(5) {
+		t.Fatal("it should vote for members and proposed ones, and no others")
+	}
+	m.do(m.Synced(at(2, 5)))
+	if m.KnowsToBeRemoved(5) {
+		t.Fatal("once it has recovered, member 5 may have joined unknown to it")
+	}
+}
+
+// Our disk is from when the group was members 1, 2 and 3. It has since become 1, 4 and 5.
+func TestItDoesNotJoinOnTheWordOfAMembershipThatIsMostlyExcused(t *testing.T) {
+	m := start(t, recovery.Config{ID: 1, Members: five.Members}, holding(2, 5))
+	m.must(m.Excuse(2))
+	m.must(m.Excuse(3))
+	m.must(m.Excuse(9)) // which completes another round
+	m.wantPolling("no majority", 2, 3, 4, 5)
+	current := holding(3, 9)
+	current.Current = group(8, 1, 4, 5)
+	for range 2 {
+		m.hear(4, current)
+		m.hear(5, current)
+	}
+	m.wantMinimum(at(3, 9))
+}
+
+func TestAnExcuseDoesNotLowerTheMinimumOfAMemberThatLostItsDisk(t *testing.T) {
+	m := restart(t, empty)
+	m.rounds(2, holding(2, 5), holding(3, 9))
+	m.do(m.Synced(at(2, 4)))
+	m.must(m.Excuse(3))
+	m.Repoll(m.local)
+	m.hear(2, holding(2, 5))
+	m.wantMinimum(at(3, 9))
+	if !strings.Contains(m.Reason(), "vouch for it") {
+		t.Fatalf("it says %q", m.Reason())
+	}
+	vouched := holding(2, 5)
+	vouched.Vouched = true
+	m.Repoll(m.local)
+	m.hear(2, vouched)
+	m.wantMinimum(at(2, 5))
+}
+
+func TestOneDiskOfTwoIsEnoughForARepoll(t *testing.T) {
+	other := holding(3, 9)
+	other.Current = group(4, 1, 2)
+	m := start(t, recovery.Config{ID: 1, Members: other.Current.Members}, empty)
+	m.rounds(2, other)
+	other.Durable = at(2, 5)
+	m.Repoll(m.local)
+	m.rounds(1, other)
+	m.wantMinimum(at(2, 5))
+}

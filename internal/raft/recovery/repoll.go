@@ -1,6 +1,10 @@
 package recovery
 
-import "github.com/kestrel-transit/kestrel/internal/raft/wire"
+import (
+	"slices"
+
+	"github.com/kestrel-transit/kestrel/internal/raft/wire"
+)
 
 // repoll is one more round of the poll, for a member below its minimum that no leader
 // comes for (invariant 5).
@@ -9,7 +13,7 @@ import "github.com/kestrel-transit/kestrel/internal/raft/wire"
 // or lost with its only disk. No leader could ever bring it. Any round after the
 // first finds every entry that our earlier incarnations helped to commit, so long as only
 // a minority of disks is bad. So the minimum may fall to the best log that is on a disk
-// now. Where most disks are plainly empty it stays, and the group waits for a Vouch,
+// now. Where most disks are plainly empty it stays, and the group waits for a Vouch for one that is left,
 // unless it is one that may start from nothing.
 type repoll struct {
 	open bool
@@ -42,12 +46,26 @@ func (r *Rule) advanceRepoll(report wire.Report) Actions {
 	if r.logIsGone() {
 		return r.startOver()
 	}
-	mayFall := r.mostDisksHoldALog() || r.config.BootstrapWhenAllEmpty && r.repoll.best.Index > 0
-	if mayFall && r.repoll.best.Before(r.minimum) {
+	outOfReach := r.repoll.best.Before(r.minimum)
+	mayFall := r.enoughDisksWereKept() || r.survivorIsVouchedFor() || r.config.BootstrapWhenAllEmpty && r.repoll.best.Index > 0
+	r.mostEmpty = outOfReach && !mayFall && r.repoll.best.Index > 0
+	if outOfReach && mayFall {
 		r.minimum = r.repoll.best
 		r.dropMinimumIfReached()
-		r.explain()
 	}
 	r.repoll = repoll{}
+	r.explain()
 	return Actions{}
+}
+
+// enoughDisksWereKept counts neither an excused member's disk, nor our own if we know that it was lost.
+// It takes most of them, or one of two, since a group of two commits nothing without both.
+func (r *Rule) enoughDisksWereKept() bool {
+	kept := func(id wire.ID) bool {
+		return slices.Contains(r.round.nonEmpty, id) || id == r.config.ID && !r.startedEmpty
+	}
+	if members := r.membership.Members; len(members) == 2 {
+		return kept(members[0].ID) || kept(members[1].ID)
+	}
+	return r.mostMembers(kept)
 }
