@@ -526,13 +526,18 @@ func TestExcuseLeavesOutOnlyThatPeer(t *testing.T) {
 	}
 }
 
-func TestExcuseDoesNothingAfterThePoll(t *testing.T) {
+func TestAfterThePollAnExcuseLowersTheMinimumOnlyThroughARepoll(t *testing.T) {
 	m := restart(t, holding(2, 5))
-	m.rounds(2, holding(2, 5), holding(3, 7))
-	m.must(m.Excuse(3))
+	m.rounds(2, holding(2, 6), holding(3, 7))
 	m.Repoll(m.local)
-	m.hear(2, holding(2, 5))
+	m.hear(2, holding(2, 6))
 	m.wantMinimum(at(3, 7))
+	m.must(m.Excuse(3))
+	m.wantMinimum(at(3, 7))
+	m.Repoll(m.local)
+	m.wantMinimum(at(3, 7))
+	m.hear(2, holding(2, 6))
+	m.wantMinimum(at(2, 6))
 }
 
 func TestVouchEndsTheRuleAndIsPassedOnUntilThereIsALeader(t *testing.T) {
