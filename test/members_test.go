@@ -4,12 +4,16 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
+	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/internal/rpc/pki"
+	"github.com/kestrel-transit/kestrel/lab/devnettest"
 )
 
 // enlist appends a machine at new addresses to the cluster file, and returns its name.
@@ -95,4 +99,24 @@ func TestVouchingForADiskEndsTheWait(t *testing.T) {
 		w.wantNoLeaderAmong(restarted, other)
 		w.members("vouch", restarted)
 	})
+}
+
+func TestAChangeThatWouldDoHarmIsRefused(t *testing.T) {
+	w := newWorld(t, devnet.Config{}, deploy.Base)
+	refused := func(status int, why string, args ...string) {
+		t.Helper()
+		w.until(fmt.Sprint(args, " to be refused"), func() bool { // on a busy machine it may first find no leader
+			command := exec.CommandContext(w.ctx, devnettest.Binary(t), append([]string{"members", "--dir", w.net.File().Dir()}, args...)...)
+			output, err := command.CombinedOutput()
+			if err == nil {
+				t.Fatalf("%v was carried out: %s", args, output)
+			}
+			return command.ProcessState.ExitCode() == status && strings.Contains(string(output), why)
+		})
+	}
+	refused(1, "base:1 still answers", "excuse", "base:1")
+	w.do("kill", "base:2")
+	refused(3, "no answer from base:2", "remove", "base:1")
+	refused(3, "no answer from base:2, base:3", "add", w.enlist(deploy.Base))
+	w.waitBlocks(3)
 }

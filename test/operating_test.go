@@ -100,7 +100,6 @@ func TestOneDeadMemberAndOneRestart(t *testing.T) {
 
 // A restarted node must name the one that it waits for as every command does.
 func TestAWaitingNodeNamesTheDeadOne(t *testing.T) {
-	knownbug.Open(t, "D4")
 	s := newSite(t)
 	s.kill("base:0", "base:1")
 	s.boot("base:1")

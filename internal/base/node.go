@@ -144,6 +144,7 @@ func openGroup(env *node.Env, cfg Config, m *machine) (*raft.Node, error) {
 	return raft.Open(raft.Config{
 		ID:                 cfg.ID,
 		Members:            cfg.Members,
+		Name:               membership.Names(role),
 		Group:              groupName(cfg.Genesis.Chain),
 		Dir:                cfg.Dir,
 		Listener:           listener,

@@ -85,6 +85,7 @@ func Open(config Config, machine Machine) (_ *Node, err error) {
 		Members:               config.Members,
 		Incarnation:           1 + rand.Uint64N(wire.MaxNumber),
 		BootstrapWhenAllEmpty: config.BootstrapWhenAllEmpty,
+		Name:                  config.Name,
 		Forward:               config.Forward,
 		ElectionTicks:         int(config.ElectionTimeout / config.tick()),
 		SnapshotAfterBytes:    config.SnapshotAfterBytes,

@@ -94,6 +94,8 @@ type Config struct {
 	// Members is the first membership; later ones come from the log. A member that
 	// joins, or whose directory is empty, polls these to find the group.
 	Members []Member
+	// Name returns what an administrator calls a member, for Status.Recovering. It may be nil.
+	Name func(ID) string
 	// Group names the group. Peers and directories of another are refused.
 	Group string
 	// Dir is a directory that the caller has locked. Our files there begin with "raft-".

@@ -243,6 +243,7 @@ func (s *sequencer) openReplica() (*raft.Node, error) {
 	return raft.Open(raft.Config{
 		ID:       s.ID,
 		Members:  s.Members,
+		Name:     membership.Names("sequencer"),
 		Group:    "sequencer/" + s.Genesis.Chain.String(),
 		Dir:      s.Dir,
 		Listener: listener,

@@ -34,7 +34,9 @@ type Change struct {
 	Name string
 	// sendTo picks the nodes to tell, given the one that the change is about.
 	sendTo func(node, subject Status) bool
-	send   func(context.Context, kestrelv1.MembershipServiceClient, *kestrelv1.Member) error
+	// check refuses a change that would do harm, before any node is told. It may be nil.
+	check func(file *deploy.File, nodes []Status, subject int) error
+	send  func(context.Context, kestrelv1.MembershipServiceClient, *kestrelv1.Member) error
 }
 
 func theLeader(node, _ Status) bool        { return node.Leads }
@@ -45,6 +47,7 @@ var (
 	// Add makes a node a member.
 	Add = Change{
 		Name:   "add",
+		check:  func(_ *deploy.File, nodes []Status, subject int) error { return checkMajority(nodes, subject, true) },
 		sendTo: theLeader,
 		send: func(ctx context.Context, c kestrelv1.MembershipServiceClient, m *kestrelv1.Member) error {
 			_, err := c.AddMember(ctx, &kestrelv1.AddMemberRequest{Member: m})
@@ -54,6 +57,7 @@ var (
 	// Remove takes a node out of its group.
 	Remove = Change{
 		Name:   "remove",
+		check:  func(_ *deploy.File, nodes []Status, subject int) error { return checkMajority(nodes, subject, false) },
 		sendTo: theLeader,
 		send: func(ctx context.Context, c kestrelv1.MembershipServiceClient, m *kestrelv1.Member) error {
 			_, err := c.RemoveMember(ctx, &kestrelv1.RemoveMemberRequest{Id: m.Id})
@@ -72,6 +76,7 @@ var (
 	// Excuse tells restarted members not to wait for a node.
 	Excuse = Change{
 		Name:   "excuse",
+		check:  checkGone,
 		sendTo: theOthers,
 		send: func(ctx context.Context, c kestrelv1.MembershipServiceClient, m *kestrelv1.Member) error {
 			_, err := c.Excuse(ctx, &kestrelv1.ExcuseRequest{Id: m.Id})
@@ -88,6 +93,41 @@ var (
 		},
 	}
 )
+
+// checkGone refuses to excuse a node that lives, which could lose what only it holds.
+// One that is retired may answer us, but no peer that has restarted will hear it.
+func checkGone(file *deploy.File, nodes []Status, subject int) error {
+	if node := nodes[subject]; node.Up && !slices.Contains(file.Revoked, node.Name) {
+		return protocol.Forbidden.With("%s still answers, so it is not gone; `kestrel members list` says whom each node waits for", node.Name)
+	}
+	return nil
+}
+
+// checkMajority refuses a change after which too few members would be running to commit anything, even its undoing.
+func checkMajority(nodes []Status, subject int, joins bool) error {
+	leader := slices.IndexFunc(nodes, func(node Status) bool { return node.Leads })
+	if leader < 0 || slices.Contains(nodes[leader].Members, strconv.Itoa(subject)) == joins {
+		return nil // nothing will change
+	}
+	var members, silent []string
+	for number, node := range nodes {
+		member := slices.Contains(nodes[leader].Members, strconv.Itoa(number))
+		if number == subject {
+			member = joins
+		}
+		if member {
+			members = append(members, node.Name)
+		}
+		if member && !node.Up {
+			silent = append(silent, node.Name)
+		}
+	}
+	if len(silent) > 0 && 2*len(silent) >= len(members) {
+		return protocol.Unavailable.With("that would stop the group: its members would be %s, and there is no answer from %s",
+			strings.Join(members, ", "), strings.Join(silent, ", "))
+	}
+	return nil
+}
 
 // Status is what a node says of itself.
 type Status struct {
@@ -140,6 +180,11 @@ func Apply(ctx context.Context, file *deploy.File, change Change, name string) (
 	number := slices.IndexFunc(nodes, func(node Status) bool { return node.Name == name })
 	if number < 0 || file.Replicas(role) == nil {
 		return nil, fmt.Errorf("%w %q", ErrUnlisted, name)
+	}
+	if change.check != nil {
+		if err := change.check(file, nodes, number); err != nil {
+			return nil, err // as it is: the refusal is written for the administrator
+		}
 	}
 	member := &kestrelv1.Member{Id: uint64(deploy.MemberID(number)), Address: file.Replicas(role)[number].Peer}
 

@@ -5,6 +5,7 @@ package membership
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 
 	"github.com/kestrel-transit/kestrel/internal/node"
@@ -24,6 +25,11 @@ func Describe(n *raft.Node) *kestrelv1.Replica {
 		described.Members = append(described.Members, &kestrelv1.Member{Id: uint64(member.ID), Address: member.Address})
 	}
 	return described
+}
+
+// Names returns what the commands call the members of a role's group. They count from 0, and Raft from 1.
+func Names(role string) func(raft.ID) string {
+	return func(id raft.ID) string { return fmt.Sprintf("%s:%d", role, id-1) }
 }
 
 // Err gives a replica's error its stable code.

@@ -31,6 +31,7 @@ type Config struct {
 	Members               []wire.Member // sorted; whom to poll if the disk names nobody
 	Incarnation           uint64        // random, and different at every start
 	BootstrapWhenAllEmpty bool
+	Name                  func(wire.ID) string // for the restart rule's reasons; may be nil
 	Forward               bool
 	ElectionTicks         int // at least two heartbeats
 	SnapshotAfterBytes    int64

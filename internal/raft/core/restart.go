@@ -15,6 +15,7 @@ func (c *Core) startRecovery() {
 		Members:               c.config.Members,
 		Incarnation:           c.config.Incarnation,
 		BootstrapWhenAllEmpty: c.config.BootstrapWhenAllEmpty,
+		Name:                  c.config.Name,
 	}
 	rule, actions := recovery.Start(config, c.disk.durable, c.local())
 	c.recovery = rule

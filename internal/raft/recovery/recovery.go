@@ -52,6 +52,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/kestrel-transit/kestrel/internal/raft/wire"
 )
@@ -62,6 +63,7 @@ type Config struct {
 	Members               []wire.Member // sorted; whom to poll if no disk names anybody
 	Incarnation           uint64        // random, and different at every start
 	BootstrapWhenAllEmpty bool
+	Name                  func(wire.ID) string // what the administrator's commands call a member; may be nil
 }
 
 // Local is this member's own Raft state at the time of a call.
@@ -254,6 +256,7 @@ func (r *Rule) Vouch() (Actions, error) {
 func (r *Rule) LeaderKnown() { r.vouched = false }
 
 func (r *Rule) explain() {
+	const startOrExcuse = "start what is down, or excuse what is gone for good"
 	const needsVouch = "most members' directories are empty or gone, so what is left may be out of date: if it is not, vouch for it"
 	absent := r.absentFrom(r.round.answered)
 	var foreign []wire.ID
@@ -268,11 +271,13 @@ func (r *Rule) explain() {
 			r.minimum.Index, r.minimum.Term)
 		if r.mostEmpty {
 			r.reason += "; no disk has it, and " + needsVouch
+		} else if r.repoll.late {
+			r.reason += fmt.Sprintf(", or for members %v to answer%s: %s", absent, r.names(absent), startOrExcuse)
 		}
 	case r.joined:
 		r.reason = ""
 	case len(foreign) > 0:
-		r.reason = fmt.Sprintf("members %v hold a group that was formed apart from this disk's: empty the obsolete directories", foreign)
+		r.reason = fmt.Sprintf("members %v hold a group that was formed apart from this disk's%s: empty the obsolete directories", foreign, r.names(foreign))
 	case r.mostEmpty:
 		r.reason = needsVouch
 	case r.tooFew:
@@ -282,8 +287,20 @@ func (r *Rule) explain() {
 	case r.allEmpty:
 		r.reason = "every member's directory is empty, and empty directories do not create this group"
 	default:
-		r.reason = fmt.Sprintf("waiting for members %v to answer the restart poll", absent)
+		r.reason = fmt.Sprintf("waiting for members %v to answer the restart poll%s: %s", absent, r.names(absent), startOrExcuse)
 	}
+}
+
+// names says what the commands call these members, whose numbers there are not their IDs.
+func (r *Rule) names(ids []wire.ID) string {
+	if r.config.Name == nil || len(ids) == 0 {
+		return ""
+	}
+	var names []string
+	for _, id := range ids {
+		names = append(names, fmt.Sprintf("%d is %s", id, r.config.Name(id)))
+	}
+	return " (" + strings.Join(names, ", ") + ")"
 }
 
 // with returns list and then item, in memory of its own.

@@ -683,3 +683,16 @@ func TestOneDiskOfTwoIsEnoughForARepoll(t *testing.T) {
 	m.rounds(1, other)
 	m.wantMinimum(at(2, 5))
 }
+
+func TestAReasonNamesWhoIsAwaitedAsTheCommandsDo(t *testing.T) {
+	name := func(id wire.ID) string { return fmt.Sprint("base:", id-1) }
+	m := start(t, recovery.Config{ID: 1, Members: three.Members, Name: name}, holding(2, 5))
+	m.wantPolling("(2 is base:1, 3 is base:2): start what is down, or excuse", 2, 3)
+	m.rounds(2, holding(2, 5), holding(3, 7))
+	m.Repoll(m.local)
+	m.hear(2, holding(2, 5))
+	m.Repoll(m.local)
+	if !strings.Contains(m.Reason(), "[3] to answer (3 is base:2)") {
+		t.Fatalf("while a re-poll waits, it says %q", m.Reason())
+	}
+}

@@ -17,13 +17,19 @@ import (
 // unless it is one that may start from nothing.
 type repoll struct {
 	open bool
+	late bool          // it was still open when the next was due
 	best wire.Position // on any disk, ours included
 }
 
 // Repoll begins a re-poll, unless one is under way or none is needed. The caller has
 // heard no leader for an election timeout, and sends Polls next.
 func (r *Rule) Repoll(local Local) Actions {
-	if !r.joined || !r.BelowMinimum() || r.repoll.open {
+	if !r.joined || !r.BelowMinimum() {
+		return Actions{}
+	}
+	if r.repoll.open {
+		r.repoll.late = true
+		r.explain()
 		return Actions{}
 	}
 	r.nextRound()
@@ -37,10 +43,12 @@ func (r *Rule) advanceRepoll(report wire.Report) Actions {
 		r.repoll.best = report.Durable
 	}
 	if len(r.absentFrom(r.round.answered)) > 0 {
+		r.explain()
 		return Actions{}
 	}
 	if r.round.restarted { // the next re-poll decides
 		r.repoll = repoll{}
+		r.explain()
 		return Actions{}
 	}
 	if r.logIsGone() {
