@@ -204,15 +204,19 @@ func TestAFinalPaymentOutlivesNewBaseDisks(t *testing.T) {
 	}
 }
 
-// SECURITY.md: "If a key is stolen, add "revoked" to every cluster.json, restart the nodes one by one,
-// and list the machine under a new number."
+// SECURITY.md: revoke the member, list its machine under a new number, replace it, and only then restart the others.
 func TestRevokingAMemberAsSecurityMdSays(t *testing.T) {
-	knownbug.Open(t, "D4")
 	s := newSite(t)
 	s.kill("base:1")
 	s.retire("base:1")
 	s.list("base:3")
 	s.sendOut()
+	s.untilStatus("a warning against restarts", func(o *health.Report) bool {
+		return strings.Contains(strings.Join(o.Problems, "\n"), "base:1 is retired and still a member")
+	})
+	s.boot("base:3")
+	s.members("replace", "base:1", "base:3")
+	s.untilHealth(health.Healthy)
 	for _, name := range []string{"base:0", "base:2"} {
 		s.nodes[name].stop()
 		s.boot(name)
