@@ -2,13 +2,18 @@ package test
 
 import (
 	"context"
+	"encoding/json"
+	"os"
 	"os/exec"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/lab/devnettest"
+	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -43,5 +48,58 @@ func TestReplacingOneOfTwoLostBaseMachinesStillNeedsAVouch(t *testing.T) {
 			t.Fatalf("with nobody vouching, final block %d went from %.8s to %.8s", height, final.Hash().String(), now.Hash().String())
 		}
 		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+// retireTwoBaseMachines loses two of three, and takes the first steps of "Replace a machine" for both.
+func retireTwoBaseMachines(t *testing.T) (*site, protocol.Height) {
+	s := newSite(t)
+	s.waitBlocks(3)
+	height := s.tip().Height
+	s.kill(s.named(deploy.Base)...)
+	s.empty("base:0", "base:1")
+	s.retire("base:0")
+	s.retire("base:1")
+	s.list("base:3")
+	s.list("base:4")
+	s.sendOut()
+	return s, height
+}
+
+func TestRunbookTooManyBaseMachinesWereRetired(t *testing.T) {
+	s, height := retireTwoBaseMachines(t)
+	s.entries["base:1"] = strings.TrimSuffix(s.entries["base:1"], "retired = true\n")
+	file := s.net.File()
+	file.Revoked = []string{"base:0"}
+	encoded, err := json.Marshal(file)
+	s.must(err)
+	s.must(os.WriteFile(filepath.Join(file.Dir(), deploy.FileName), encoded, 0o644))
+	s.sendOut()
+
+	s.boot("base:1", "base:2", "base:3")
+	for _, name := range []string{"base:1", "base:2", "base:3"} {
+		s.untilSays(name, "is base:0")
+	}
+	s.until("base:1 to ask for a vouch", func() bool {
+		s.members("excuse", "base:0")
+		return strings.Contains(s.describe("base:1").GetNotReady(), "vouch for it")
+	})
+	s.members("vouch", "base:2")
+	s.members("replace", "base:0", "base:3")
+	s.until("the chain to grow on the new machine", func() bool { return s.describe("base:3").GetHeight() > uint64(height)+20 })
+}
+
+// The addresses of the two lost machines are gone with them, so neither can come back under its number.
+func TestTheSurvivorOfTwoBaseMachinesThatAreGoneGetsAMajorityAgain(t *testing.T) {
+	knownbug.Open(t, "D4")
+	s, _ := retireTwoBaseMachines(t)
+	s.boot("base:2", "base:3", "base:4")
+	s.untilSays("base:2", "to answer the restart poll")
+	s.members("vouch", "base:2")
+	replaced := holdsWithin(30*time.Second, func() bool {
+		return s.command("members replace base:0 base:3").Run() == nil && s.command("members replace base:1 base:4").Run() == nil
+	})
+	if !replaced {
+		t.Errorf("no command gives the survivor a majority, and it says %q", s.describe("base:2").GetNotReady())
 	}
 }

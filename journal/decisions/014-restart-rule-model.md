@@ -79,3 +79,6 @@ The price: if most disks are swapped for *old* ones while a member waits, it now
 - Not modelled: changes of membership, snapshots, forming a group, `excuse` and `vouch`, and requests that arrive
   after their sender has restarted. Tickets and the leader's forgetting are one thing here. The simulation
   ([015](015-deterministic-simulation.md)) runs the real code through snapshots, foundings and late messages.
+
+Since then the rule has been changed to need only a minority at any instant, and random histories play changes of membership, `excuse` and `vouch`:
+see [A13](../bugs/A13-raft-disks-lost-in-turn-and-histories-with-an-administrator.md).
