@@ -13,7 +13,7 @@ A round of the poll takes time. Each holder could answer just after coming back 
 and get old or empty disks. In a second kind of history any number of disks is lost at one instant, and the group may stop but must not go on without an entry. Besides A10 and D4's excuse, it found:
 
 1. A member with an old disk joined on the word of its old membership, all the rest of which were excused. It would then have voted in the real group with no minimum log position.
-2. A machine that had been removed, and had not heard so, was elected by members that had lost their disks.
+2. An emptied majority joined with no vouch if no disk reached its minimum. It then elected whoever did turn up with that log, such as a machine that had been removed.
 3. A vouch for a machine outside the group never ended, and let an emptied majority go on from a stale member.
 4. A group of two waited for ever after one lost disk, if its minimum had never been committed.
 5. With a dead member and a new one that was still empty, a minimum that no disk held never fell, even after a vouch for the sound member.
@@ -25,7 +25,7 @@ Reading turned up a sixth. The term that a poll found was not saved at once, so 
 A round counts only if every peer answers it from the incarnation that gave its answer before. Each of those disks was then the same at the instant between the rounds, when only a minority was bad.
 So the rule now needs no more than "a minority at any instant". Re-polls do the same.
 
-For the list: most members must answer, whoever is excused. A member below its minimum votes only for its peers. Only a member's vouch counts. One disk of two is enough for a re-poll,
+For the list: most members must answer, whoever is excused. An emptied majority that has joined still gives no vote before a vouch. Only a member's vouch counts. One disk of two is enough for a re-poll,
 and so is a vouch. A term that has risen is written on joining.
 
 ## Cost
@@ -33,6 +33,16 @@ and so is a vouch. A term that has risen is written on joining.
 One more round if a peer restarts during a poll, and one more write at some starts. No format changed, since every message named its sender's incarnation already.
 
 Incarnations make five times the model's states. Its widest searches therefore go without them, as before, and two more searches with `-deep` have them.
+
+## What is left
+
+The histories found two more, which are open. Each takes more than one bad disk. The histories now avoid them, and each has a test that is marked as expected to fail.
+
+- **N31.** A vouch lasts until its member hears of a leader. If that member is cut off first, and the others later lose their disks, they go on from it unasked.
+  The vouch should count only for incarnations that were polling when it was given. Then it has to come after they have started, which the runbook and the lab's tools do not yet ensure.
+  `TestAVouchFromBeforeTheDisksWereLostCountsForNothing`.
+- **N32.** A backup believes its old membership if the former members that answer know no better, and the present ones are out of reach. It takes a removed machine that still runs and has not been retired.
+  `TestABackupDoesNotReviveAGroupWithAMachineThatWasRemoved`.
 
 ## What is not covered
 
@@ -42,6 +52,6 @@ A member that a re-poll hears for the first time is believed after one answer.
 ## Tests
 
 `TestThreeDisksOfFiveLostInTurnDuringOnePollLoseNothing` on the core, `TestIncarnationsAreNeededAndEnoughForDisksLostInTurn` on the model, and `TestARoundInWhichAPeerHasRestartedIsAskedAgain` on the rule.
-For the list, in order: `TestItDoesNotJoinOnTheWordOfAMembershipThatIsMostlyExcused`, `TestBelowItsMinimumItVotesOnlyForPeers`, `TestAVouchForAMachineOutsideTheGroupCountsForNothing`,
+For the list, in order: `TestItDoesNotJoinOnTheWordOfAMembershipThatIsMostlyExcused`, `TestAnEmptyMajorityThatHasJoinedStillWaitsForAVouch`, `TestAVouchForAMachineOutsideTheGroupCountsForNothing`,
 `TestOneDiskOfTwoIsEnoughForARepoll`, `TestAnExcuseDoesNotLowerTheMinimumOfAMemberThatLostItsDisk` and `TestTheTermThatAPollFoundOutlivesAVouch`.
 For a longer search: `go test ./internal/raft/core -run WithAnAdministrator -seeds 3000`.

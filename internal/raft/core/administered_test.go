@@ -19,10 +19,9 @@ const spareMachines = 3
 // Machines die for good, and get bad disks, so long as that is true of a minority at any instant.
 type administered struct {
 	chaos
-	// disaster has any number of disks lost at one instant, and no other bad disk. Nobody
-	// vouches after that. The group may stop, and must not go on without a committed entry.
+	// disaster has any number of disks lost at one instant, and no other bad disk. The group
+	// may stop, and must not go on without a committed entry. Nobody vouches, because of N31.
 	disaster bool
-	struck   bool
 
 	gone      map[wire.ID]bool
 	committed wire.Membership
@@ -117,6 +116,7 @@ func (a *administered) restart(n *node) {
 	case choice == 2 && a.bearable(0, n.id, a.replaced...) && len(a.gone) < spareMachines:
 		a.gone[n.id] = true
 		return
+	case !a.committed.Has(n.id): // because of N32
 	case choice == 3 && a.bearable(n.id, 0):
 		n.disk = &disktest.Disk{}
 		a.damaged[n.id] = true
@@ -128,7 +128,6 @@ func (a *administered) restart(n *node) {
 }
 
 func (a *administered) strike() {
-	a.struck = true
 	for _, n := range a.nodes {
 		if a.random.IntN(2) == 0 {
 			a.crash(n)
@@ -145,7 +144,7 @@ func (a *administered) administer(n *node) {
 	switch choice := a.random.IntN(20); {
 	case choice < 8:
 		a.excuseTheDead(n)
-	case choice < 10 && !a.damaged[n.id] && !a.struck:
+	case choice < 10 && !a.damaged[n.id] && !a.disaster:
 		n.Vouch() // refused if the disk is empty
 	case choice == 10 && len(a.nodes) < a.size+spareMachines && len(a.nodes)-len(a.gone) <= a.size:
 		id := wire.ID(len(a.nodes) + 1)

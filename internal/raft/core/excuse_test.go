@@ -4,6 +4,9 @@ import (
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kestrel-transit/kestrel/internal/raft/wire"
+	"github.com/kestrel-transit/kestrel/lab/knownbug"
 )
 
 // After a power cut the old leader's disk has one entry more than the others, which was never
@@ -58,4 +61,49 @@ func TestTheTermThatAPollFoundOutlivesAVouch(t *testing.T) {
 	if restored.Status().Term == old {
 		t.Fatal("it could vote again in the next term")
 	}
+}
+
+// A vouch ends when its member hears of a leader. This one is cut off first, and falls behind.
+func TestAVouchFromBeforeTheDisksWereLostCountsForNothing(t *testing.T) {
+	knownbug.Open(t, "N31")
+	w := ledByFirst(3)
+	w.run(100, among(1, 2))
+	must(w.nodes[2].Vouch())
+	committed := w.propose(w.nodes[0])
+	w.run(100, among(1, 2))
+	w.wipe(w.nodes[0])
+	w.wipe(w.nodes[1])
+	defer func() {
+		if failure := recover(); failure != nil {
+			t.Fatalf("%q was committed as entry %d, and now %v:%s", committed, w.applied[committed], failure, w.statuses())
+		}
+	}()
+	w.run(400, everything)
+}
+
+// Member 1's backup is from when the group was 1 and 2. It is now 1 and 3, and machine 2 has been emptied and still runs.
+func TestABackupDoesNotReviveAGroupWithAMachineThatWasRemoved(t *testing.T) {
+	knownbug.Open(t, "N32")
+	w := ledByFirst(3)
+	first := w.nodes[0]
+	change := func(members ...wire.Member) {
+		first.ProposeMembers(first.Membership(), members, func(any, error) {})
+		w.collect(first)
+		w.run(50, everything)
+	}
+	change(w.members[:2]...)
+	backup := first.disk.Synced()
+	committed := w.propose(first)
+	change(w.members...)
+	change(w.members[0], w.members[2])
+	w.crash(first)
+	first.disk = backup
+	w.wipe(w.nodes[1])
+	w.start(first)
+	defer func() {
+		if failure := recover(); failure != nil {
+			t.Fatalf("%q was committed as entry %d, and now %v:%s", committed, w.applied[committed], failure, w.statuses())
+		}
+	}()
+	w.run(400, among(1, 2))
 }

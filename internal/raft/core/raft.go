@@ -89,7 +89,7 @@ func (c *Core) receiveRaft(m *wire.Message) {
 			// Raft ignores a snapshot from before we joined, unless it finds us in there.
 			converted.Snapshot.Metadata.ConfState.Learners = []uint64{uint64(c.config.ID)}
 		}
-	case !c.plausible(m) || !c.allowedByRecovery(m.From, fields):
+	case !c.plausible(m) || !c.allowedByRecovery(fields):
 		return
 	case kind == raftpb.MsgApp:
 		offered.entries = m.Entries

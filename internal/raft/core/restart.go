@@ -75,10 +75,10 @@ func (c *Core) tickRepoll() {
 }
 
 // allowedByRecovery refuses requests that could elect a log below the minimum log position.
-func (c *Core) allowedByRecovery(from wire.ID, m wire.Raft) bool {
+func (c *Core) allowedByRecovery(m wire.Raft) bool {
 	switch raftpb.MessageType(m.Type) {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		return c.recovery.MayVoteFor(wire.Position{Term: m.LogTerm, Index: m.Index}) && !c.recovery.KnowsToBeRemoved(from)
+		return c.recovery.MayVoteFor(wire.Position{Term: m.LogTerm, Index: m.Index}) && !c.recovery.AwaitsVouch()
 	case raftpb.MsgTimeoutNow:
 		return !c.recovery.BelowMinimum()
 	}

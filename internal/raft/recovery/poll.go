@@ -152,7 +152,9 @@ func (r *Rule) advance() (actions Actions) {
 		return r.startOver()
 	}
 	if !firstRound {
-		r.mostEmpty = r.needsVouch()
+		// If no disk reaches the minimum, that stops the group as well, and is the better reason to give.
+		r.unvouched = r.needsVouch()
+		r.mostEmpty = r.unvouched && !r.bestDurable.Before(r.minimum)
 		if !r.mostEmpty {
 			actions.Bootstrap = r.bootstrapIfDue()
 		}
@@ -209,9 +211,6 @@ func (r *Rule) startOver() Actions {
 func (r *Rule) needsVouch() bool {
 	if r.minimum.Index == 0 || r.config.BootstrapWhenAllEmpty || r.survivorIsVouchedFor() {
 		return false
-	}
-	if r.bestDurable.Before(r.minimum) {
-		return false // no disk reaches the minimum, which stops the group and gives a better reason
 	}
 	return r.mostDisksAreLost()
 }

@@ -17,14 +17,13 @@
 //     committed membership reported, or in one proposed after it.
 //  2. It joins in a term no lower than any reported, with its vote in that term spent.
 //  3. Its minimum log position is no lower than any log reported. It votes for no log below
-//     the minimum. Until its own durable log has reached that, it neither campaigns nor votes
-//     for anyone who is not a peer.
+//     the minimum, and does not campaign until its own durable log has reached it.
 //  4. Its own answers pass on the highest term and the minimum that it has been told of.
 //     Where the group may be bootstrapped from nothing, nobody takes a minimum from an empty disk.
 //  5. The minimum falls only when the durable log reaches it, or to the best log on any disk
 //     in a later round that every peer answers, with no restart since its last answer, and in
 //     which most disks hold a log. Where the group may be bootstrapped from nothing, one is enough.
-//  6. A member with an empty disk does not join when most disks are empty or excused, unless
+//  6. A member with an empty disk gives no vote when most disks are empty or excused, unless
 //     the group may be bootstrapped from nothing anyway.
 //  7. One member chooses a new group's bootstrap ID, only when all disks are empty, and tells
 //     nobody before that is durable. An answer with another bootstrap ID counts for nothing.
@@ -108,8 +107,9 @@ type Rule struct {
 	foreign  []wire.ID // whose last answer had another bootstrap ID
 	repoll   repoll
 
-	excused []wire.ID
-	vouched bool // for our own disk, until there is a leader
+	excused   []wire.ID
+	vouched   bool // for our own disk, until there is a leader
+	unvouched bool // see AwaitsVouch
 
 	// Why the last complete round did not end the poll, and the same in words.
 	allEmpty, mostEmpty, tooFew bool
@@ -138,11 +138,9 @@ func (r *Rule) BelowMinimum() bool { return r.durable.Before(r.minimum) }
 // MayVoteFor reports whether a candidate whose log ends at last may have our vote or pre-vote.
 func (r *Rule) MayVoteFor(last wire.Position) bool { return !last.Before(r.minimum) }
 
-// KnowsToBeRemoved reports whether a candidate must be refused whatever its log. A machine that was removed
-// and has not heard so still campaigns. Members that have lost their disks must not elect what it remembers.
-func (r *Rule) KnowsToBeRemoved(candidate wire.ID) bool {
-	return r.BelowMinimum() && !wire.Membership{Members: r.electorate()}.Has(candidate)
-}
+// AwaitsVouch reports whether this member must vote for nobody, whatever their log. It joined although
+// most disks were lost, because none reached its minimum. One that does may yet turn up, and be stale.
+func (r *Rule) AwaitsVouch() bool { return r.unvouched && r.BelowMinimum() }
 
 // Reason says why the rule holds this member back. It is empty once the member has recovered.
 func (r *Rule) Reason() string { return r.reason }
@@ -270,7 +268,7 @@ func (r *Rule) explain() {
 		r.reason = fmt.Sprintf("waiting for a leader to bring the log up to entry %d of term %d, which a peer reported",
 			r.minimum.Index, r.minimum.Term)
 		if r.mostEmpty {
-			r.reason += "; no disk has it, and " + needsVouch
+			r.reason += "; " + needsVouch
 		} else if r.repoll.late {
 			r.reason += fmt.Sprintf(", or for members %v to answer%s: %s", absent, r.names(absent), startOrExcuse)
 		}

@@ -622,20 +622,23 @@ func TestAVouchForAMachineOutsideTheGroupCountsForNothing(t *testing.T) {
 	m.wantPolling("vouch for it", 2, 3, 4)
 }
 
-func TestBelowItsMinimumItVotesOnlyForPeers(t *testing.T) {
+// The log that was relayed may be on a machine that has left the group, and still campaigns.
+func TestAnEmptyMajorityThatHasJoinedStillWaitsForAVouch(t *testing.T) {
+	survivor := holding(2, 5)
+	survivor.Log = at(3, 9)
 	m := restart(t, empty)
-	proposing := holding(2, 5)
-	proposing.Proposed = group(5, 1, 2, 3, 4)
-	m.hear(2, proposing)
-	m.rounds(1, holding(2, 5), empty)
-	m.rounds(1, proposing, holding(2, 5), empty)
-	m.wantMinimum(at(2, 5))
-	if m.KnowsToBeRemoved(2) || m.KnowsToBeRemoved(4) || !m.KnowsToBeRemoved(5) {
-		t.Fatal("it should vote for members and proposed ones, and no others")
+	m.rounds(2, empty, survivor)
+	m.Repoll(m.local)
+	m.rounds(1, empty, holding(3, 9))
+	if !m.AwaitsVouch() || !strings.Contains(m.Reason(), "vouch for it") {
+		t.Fatalf("it may vote, or does not say why not: %q", m.Reason())
 	}
-	m.do(m.Synced(at(2, 5)))
-	if m.KnowsToBeRemoved(5) {
-		t.Fatal("once it has recovered, member 5 may have joined unknown to it")
+	vouched := holding(3, 9)
+	vouched.Vouched = true
+	m.Repoll(m.local)
+	m.rounds(1, empty, vouched)
+	if m.AwaitsVouch() {
+		t.Fatal("it still may not vote")
 	}
 }
 

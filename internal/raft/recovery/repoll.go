@@ -56,7 +56,8 @@ func (r *Rule) advanceRepoll(report wire.Report) Actions {
 	}
 	outOfReach := r.repoll.best.Before(r.minimum)
 	mayFall := r.enoughDisksWereKept() || r.survivorIsVouchedFor() || r.config.BootstrapWhenAllEmpty && r.repoll.best.Index > 0
-	r.mostEmpty = outOfReach && !mayFall && r.repoll.best.Index > 0
+	r.unvouched = r.unvouched && !mayFall
+	r.mostEmpty = (outOfReach || r.unvouched) && !mayFall && r.repoll.best.Index > 0
 	if outOfReach && mayFall {
 		r.minimum = r.repoll.best
 		r.dropMinimumIfReached()
