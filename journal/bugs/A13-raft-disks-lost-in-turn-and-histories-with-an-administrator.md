@@ -17,8 +17,9 @@ and get old or empty disks. In a second kind of history any number of disks is l
 3. A vouch for a machine outside the group never ended, and let an emptied majority go on from a stale member.
 4. A group of two waited for ever after one lost disk, if its minimum had never been committed.
 5. With a dead member and a new one that was still empty, a minimum that no disk held never fell, even after a vouch for the sound member.
+6. A vouch lasted until its member heard of a leader. If that member was cut off first, and the others later lost their disks, they went on from it unasked.
 
-Reading turned up a sixth. The term that a poll found was not saved at once, so a vouch after the next restart could let a member vote twice in a term.
+Reading turned up a seventh. The term that a poll found was not saved at once, so a vouch after the next restart could let a member vote twice in a term.
 
 ## Fix
 
@@ -26,23 +27,20 @@ A round counts only if every peer answers it from the incarnation that gave its 
 So the rule now needs no more than "a minority at any instant". Re-polls do the same.
 
 For the list: most members must answer, whoever is excused. An emptied majority that has joined still gives no vote before a vouch. Only a member's vouch counts. One disk of two is enough for a re-poll,
-and so is a vouch. A term that has risen is written on joining.
+and so is a vouch. A vouch counts only for the incarnations that its member had heard when it was given. A term that has risen is written on joining.
 
 ## Cost
 
-One more round if a peer restarts during a poll, and one more write at some starts. No format changed, since every message named its sender's incarnation already.
+One more round if a peer restarts during a poll, and one more write at some starts. A vouch for a survivor must come after the empty members have started. No format changed, since every message named its sender's incarnation already.
 
 Incarnations make five times the model's states. Its widest searches therefore go without them, as before, and two more searches with `-deep` have them.
 
 ## What is left
 
-The histories found two more, which are open. Each takes more than one bad disk. The histories now avoid them, and each has a test that is marked as expected to fail.
-
-- **N31.** A vouch lasts until its member hears of a leader. If that member is cut off first, and the others later lose their disks, they go on from it unasked.
-  The vouch should count only for incarnations that were polling when it was given. Then it has to come after they have started, which the runbook and the lab's tools do not yet ensure.
-  `TestAVouchFromBeforeTheDisksWereLostCountsForNothing`.
-- **N32.** A backup believes its old membership if the former members that answer know no better, and the present ones are out of reach. It takes a removed machine that still runs and has not been retired.
-  `TestABackupDoesNotReviveAGroupWithAMachineThatWasRemoved`.
+The histories found one more, N32, which is open. A backup believes its old membership if the former members that answer know no better, and the present ones are out of reach.
+It takes a removed machine that still runs and has not been retired, and a second bad disk or an excuse. Waiting for every listed machine would end it, and would also make each restart wait
+for any machine that is listed and not yet started. The histories now give no bad disk to a machine outside the group, and
+`TestABackupDoesNotReviveAGroupWithAMachineThatWasRemoved` is marked as expected to fail.
 
 ## What is not covered
 
@@ -53,5 +51,5 @@ A member that a re-poll hears for the first time is believed after one answer.
 
 `TestThreeDisksOfFiveLostInTurnDuringOnePollLoseNothing` on the core, `TestIncarnationsAreNeededAndEnoughForDisksLostInTurn` on the model, and `TestARoundInWhichAPeerHasRestartedIsAskedAgain` on the rule.
 For the list, in order: `TestItDoesNotJoinOnTheWordOfAMembershipThatIsMostlyExcused`, `TestAnEmptyMajorityThatHasJoinedStillWaitsForAVouch`, `TestAVouchForAMachineOutsideTheGroupCountsForNothing`,
-`TestOneDiskOfTwoIsEnoughForARepoll`, `TestAnExcuseDoesNotLowerTheMinimumOfAMemberThatLostItsDisk` and `TestTheTermThatAPollFoundOutlivesAVouch`.
+`TestOneDiskOfTwoIsEnoughForARepoll`, `TestAnExcuseDoesNotLowerTheMinimumOfAMemberThatLostItsDisk`, `TestAVouchFromBeforeTheDisksWereLostCountsForNothing` and `TestTheTermThatAPollFoundOutlivesAVouch`.
 For a longer search: `go test ./internal/raft/core -run WithAnAdministrator -seeds 3000`.

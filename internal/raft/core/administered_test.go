@@ -20,8 +20,9 @@ const spareMachines = 3
 type administered struct {
 	chaos
 	// disaster has any number of disks lost at one instant, and no other bad disk. The group
-	// may stop, and must not go on without a committed entry. Nobody vouches, because of N31.
+	// may stop, and must not go on without a committed entry. Nobody vouches after it.
 	disaster bool
+	struck   bool
 
 	gone      map[wire.ID]bool
 	committed wire.Membership
@@ -128,6 +129,7 @@ func (a *administered) restart(n *node) {
 }
 
 func (a *administered) strike() {
+	a.struck = true
 	for _, n := range a.nodes {
 		if a.random.IntN(2) == 0 {
 			a.crash(n)
@@ -144,7 +146,7 @@ func (a *administered) administer(n *node) {
 	switch choice := a.random.IntN(20); {
 	case choice < 8:
 		a.excuseTheDead(n)
-	case choice < 10 && !a.damaged[n.id] && !a.disaster:
+	case choice < 10 && !a.damaged[n.id] && !a.struck:
 		n.Vouch() // refused if the disk is empty
 	case choice == 10 && len(a.nodes) < a.size+spareMachines && len(a.nodes)-len(a.gone) <= a.size:
 		id := wire.ID(len(a.nodes) + 1)

@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"strings"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -65,7 +66,6 @@ func TestTheTermThatAPollFoundOutlivesAVouch(t *testing.T) {
 
 // A vouch ends when its member hears of a leader. This one is cut off first, and falls behind.
 func TestAVouchFromBeforeTheDisksWereLostCountsForNothing(t *testing.T) {
-	knownbug.Open(t, "N31")
 	w := ledByFirst(3)
 	w.run(100, among(1, 2))
 	must(w.nodes[2].Vouch())
@@ -79,6 +79,9 @@ func TestAVouchFromBeforeTheDisksWereLostCountsForNothing(t *testing.T) {
 		}
 	}()
 	w.run(400, everything)
+	if !strings.Contains(w.nodes[0].Status().Recovering, "vouch for it") {
+		t.Fatalf("the others should wait for a new vouch:%s", w.statuses())
+	}
 }
 
 // Member 1's backup is from when the group was 1 and 2. It is now 1 and 3, and machine 2 has been emptied and still runs.

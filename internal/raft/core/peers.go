@@ -39,6 +39,10 @@ type peer struct {
 	applied      uint64       // how far it last said that its machine had got; only the choice of a transfer target rests on it
 	ability      wire.Ability // likewise
 
+	// vouchedTo says that this incarnation of it ran when our disk was vouched for. A
+	// later one may have lost what was committed since, of which the vouch says nothing.
+	vouchedTo bool
+
 	withheld *wire.Message // the last heartbeat for this incarnation of it, if that was not sent
 }
 

@@ -62,6 +62,7 @@ func (c *Core) sendPolls() {
 
 func (c *Core) answerPoll(poll *wire.Message) {
 	if report, ready := c.recovery.Answer(c.local()); ready {
+		report.Vouched = report.Vouched && c.peer(poll.From).vouchedTo
 		c.send(poll.From, &wire.Message{Kind: wire.KindAnswer, Number: poll.Number, Report: report})
 	}
 }
@@ -92,8 +93,11 @@ func (c *Core) Excuse(id wire.ID) error {
 	return err // as it is: the rule's refusal is written for the administrator
 }
 
-// Vouch ends the poll and drops the minimum log position, and lets empty peers start from our disk.
+// Vouch ends the poll and drops the minimum log position, and lets the empty peers that we have heard start from our disk.
 func (c *Core) Vouch() error {
+	for _, known := range c.peers.known {
+		known.vouchedTo = known.incarnation != 0
+	}
 	actions, err := c.recovery.Vouch()
 	c.carryOut(actions)
 	return err // as it is: the rule's refusal is written for the administrator

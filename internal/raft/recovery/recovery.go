@@ -32,7 +32,7 @@
 //
 // An administrator can override them: Excuse takes one peer out of 1 and 5, so long as most
 // members still answer, and Vouch ends 1, 3 and 5 for this member, and for its peers 6 and
-// the count of disks in 5.
+// the count of disks in 5. The caller tells only those peers that were running when it was given.
 //
 // # Why that is enough
 //
