@@ -133,6 +133,8 @@ func TestRunbookBackUpAndRestore(t *testing.T) {
 	restore()
 	s.boot(s.named(deploy.Base)...)
 	s.untilStatus("base:2 waiting", func(o *health.Report) bool { return stateOf(o, "base:2") == health.Waiting })
+	s.untilSays("base:0", "vouch for it")
+	s.untilSays("base:1", "vouch for it")
 	s.members("vouch", "base:2")
 	s.boot(s.named(deploy.Sequencer, deploy.Gateway, deploy.Follower)...)
 	s.untilHealth(health.Healthy)
