@@ -18,8 +18,9 @@ and get old or empty disks. In a second kind of history any number of disks is l
 4. A group of two waited for ever after one lost disk, if its minimum had never been committed.
 5. With a dead member and a new one that was still empty, a minimum that no disk held never fell, even after a vouch for the sound member.
 6. A vouch lasted until its member heard of a leader. If that member was cut off first, and the others later lost their disks, they went on from it unasked.
+7. A re-poll waited for a member that was only proposed, and never asked it.
 
-Reading turned up a seventh. The term that a poll found was not saved at once, so a vouch after the next restart could let a member vote twice in a term.
+Reading turned up an eighth. The term that a poll found was not saved at once, so a vouch after the next restart could let a member vote twice in a term.
 
 ## Fix
 
@@ -27,7 +28,7 @@ A round counts only if every peer answers it from the incarnation that gave its 
 So the rule now needs no more than "a minority at any instant". Re-polls do the same.
 
 For the list: most members must answer, whoever is excused. An emptied majority that has joined still gives no vote before a vouch. Only a member's vouch counts. One disk of two is enough for a re-poll,
-and so is a vouch. A vouch counts only for the incarnations that its member had heard when it was given. A term that has risen is written on joining.
+and so is a vouch. A vouch counts only for the incarnations that its member had heard when it was given. A re-poll asks all whom it waits for. A term that has risen is written on joining.
 
 ## Cost
 
@@ -51,5 +52,6 @@ A member that a re-poll hears for the first time is believed after one answer.
 
 `TestThreeDisksOfFiveLostInTurnDuringOnePollLoseNothing` on the core, `TestIncarnationsAreNeededAndEnoughForDisksLostInTurn` on the model, and `TestARoundInWhichAPeerHasRestartedIsAskedAgain` on the rule.
 For the list, in order: `TestItDoesNotJoinOnTheWordOfAMembershipThatIsMostlyExcused`, `TestAnEmptyMajorityThatHasJoinedStillWaitsForAVouch`, `TestAVouchForAMachineOutsideTheGroupCountsForNothing`,
-`TestOneDiskOfTwoIsEnoughForARepoll`, `TestAnExcuseDoesNotLowerTheMinimumOfAMemberThatLostItsDisk`, `TestAVouchFromBeforeTheDisksWereLostCountsForNothing` and `TestTheTermThatAPollFoundOutlivesAVouch`.
+`TestOneDiskOfTwoIsEnoughForARepoll`, `TestAnExcuseDoesNotLowerTheMinimumOfAMemberThatLostItsDisk`, `TestAVouchFromBeforeTheDisksWereLostCountsForNothing`,
+`TestARepollAsksTheProposedMemberThatItWaitsFor` and `TestTheTermThatAPollFoundOutlivesAVouch`.
 For a longer search: `go test ./internal/raft/core -run WithAnAdministrator -seeds 3000`.

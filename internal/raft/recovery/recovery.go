@@ -160,7 +160,11 @@ func (r *Rule) Contacts(committed wire.Membership) []wire.Member {
 	if !r.joined {
 		return slices.Concat(r.config.Members, r.electorate())
 	}
-	return slices.Concat(committed.Members, r.Membership(committed).Members)
+	members := slices.Concat(committed.Members, r.Membership(committed).Members)
+	if r.BelowMinimum() { // a re-poll waits for proposed members too
+		return slices.Concat(r.electorate(), members)
+	}
+	return members
 }
 
 // Answer returns our answer to a peer's poll, or false if the peer has to ask again.

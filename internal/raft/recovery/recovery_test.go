@@ -699,3 +699,17 @@ func TestAReasonNamesWhoIsAwaitedAsTheCommandsDo(t *testing.T) {
 		t.Fatalf("while a re-poll waits, it says %q", m.Reason())
 	}
 }
+
+func TestARepollAsksTheProposedMemberThatItWaitsFor(t *testing.T) {
+	m := restart(t, holding(2, 5))
+	m.rounds(2, holding(3, 9), holding(2, 5))
+	m.Repoll(m.local)
+	proposing := holding(2, 5)
+	proposing.Proposed = group(5, 1, 2, 3, 4)
+	m.rounds(1, proposing, holding(2, 5))
+	if _, polled := m.Polls(three); !slices.Equal(polled, []wire.ID{4}) {
+		t.Fatalf("it asks %v, and says %q", polled, m.Reason())
+	}
+	m.hear(4, empty)
+	m.wantRecovered()
+}
