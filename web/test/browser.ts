@@ -96,8 +96,16 @@ export class Visitor {
     return this.page;
   }
 
-  press(name: string | RegExp): Promise<void> {
-    return this.page.getByRole("button", { name, exact: true }).last().click();
+  async press(name: string | RegExp): Promise<void> {
+    const button = this.page.getByRole("button", { name, exact: true }).last();
+    await button.waitFor();
+    await this.unlocked();
+    await button.click();
+  }
+
+  /** Waits until the page has been left alone for long enough that its buttons work. */
+  unlocked(): Promise<void> {
+    return this.page.locator("body:not([aria-disabled])").waitFor({ state: "attached" });
   }
 
   /** Waits until some text is showing. */
@@ -176,6 +184,7 @@ export class Visitor {
    */
   async check(name: string): Promise<void> {
     const { page } = this;
+    await this.unlocked(); // axe passes over whatever is disabled
     await page.evaluate(axe.source);
     await page.mouse.move(0, 0);
     for (const [size, viewport, colorScheme] of [

@@ -72,7 +72,7 @@ test("a receipt tells the vendor from whoever else a link gives that name", know
   assert.notEqual(receipts[0], receipts[1]);
 });
 
-test("another site cannot have a rider pay by opening a link under her tapping finger", knownBug("C2"), async (t) => {
+test("another site cannot have a rider pay by opening a link under her tapping finger", async (t) => {
   const erin = named("erin");
   const balance = async () => (await cluster.network.services.gateway.getConfirmedAccount({ key: erin.key })).balance;
   const before = await balance();

@@ -161,7 +161,7 @@ function Attack({ title, button, undoes, act, begun, steps, failure, proof }: At
   const awaited = begun && !failure ? steps.findIndex((step) => !step.done) : -1;
   return (
     <section class="attack" aria-label={title}>
-      <button class={undoes ? "primary" : "danger"} aria-disabled={busy} onClick={() => run(act)}>
+      <button class={undoes ? "primary" : "danger"} aria-disabled={busy || undefined} onClick={() => run(act)}>
         {button}
       </button>
       <ol class="small">

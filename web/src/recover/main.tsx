@@ -25,6 +25,7 @@ import { BaseNodes, noBaseNode } from "../ui/basenodes";
 import { type Connection, networkOf, paramsOf, siteConnection } from "../ui/connection";
 import { Form, Mistake } from "../ui/controls";
 import { shortAddress } from "../ui/format";
+import { awaitGlance, guardButtons } from "../ui/guard";
 import icon from "../ui/icon.svg";
 import { explain } from "../ui/words";
 import "../ui/style.css";
@@ -95,6 +96,7 @@ function show(network: Network, seed: Seed, found: Phone[]): void {
   }
   const exit: LiveExit = new LiveExit(network, add(found), findAgain);
   exit.dismiss(); // one that ended at an earlier visit says nothing of today's money
+  awaitGlance();
   accounts.value = { exit, phones };
 }
 
@@ -240,6 +242,7 @@ const ownConnection = embedded && connectionIn(embedded);
 // If the file is damaged, the form is shown, and says what is wrong with it.
 const opening = ownConnection ? open(embedded!.words, ownConnection).catch(() => {}) : Promise.resolve();
 void opening.then(() => {
+  guardButtons();
   document.body.replaceChildren();
   render(<Page />, document.body);
 });

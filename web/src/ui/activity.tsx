@@ -89,7 +89,7 @@ export function Remedies(props: { item: Activity; account: LiveAccount; dismissa
   const { busy, fault, run } = useAction();
   const offer = (label: string, states: Activity["state"][], act: () => unknown) =>
     states.includes(state) && (
-      <button aria-disabled={busy} onClick={() => run(async () => (await act(), poll.now()))}>
+      <button aria-disabled={busy || undefined} onClick={() => run(async () => (await act(), poll.now()))}>
         {label}
       </button>
     );

@@ -59,7 +59,7 @@ export function Form(props: { verb: string; act: (fields: FormData) => unknown; 
     <form class="stack" onSubmit={submit} onInput={clear}>
       {props.children}
       {fault}
-      <button class="primary large" aria-disabled={busy}>
+      <button class="primary large" aria-disabled={busy || undefined}>
         {busy ? "One moment…" : props.verb}
       </button>
     </form>

@@ -2,6 +2,7 @@
 
 import { type ComponentChildren, render } from "preact";
 import { connect } from "../client/rpc";
+import { guardButtons } from "./guard";
 import { Icon } from "./icons";
 
 /** For the explorer, which shows its follower's word. Pages that hold a key call base nodes directly: connection.ts. */
@@ -16,6 +17,7 @@ const pages = [
 
 /** Shows a page's content under the navigation. */
 export function mount(current: (typeof pages)[number]["name"], content: ComponentChildren) {
+  guardButtons();
   document.body.replaceChildren();
   render(
     <>

@@ -57,7 +57,7 @@ export function SaveBackupFile({ words, label }: { words: string; label: string 
   }
   return (
     <>
-      <button type="button" aria-disabled={busy} onClick={() => run(save)}>
+      <button type="button" aria-disabled={busy || undefined} onClick={() => run(save)}>
         {label}
       </button>
       {fault}

@@ -6,6 +6,7 @@ import { codeOf, type Network, sleep } from "../client";
 import { keepOffline } from "../offline/install";
 import { BaseNodes } from "./basenodes";
 import { loadConnection, networkOf, savedConnection } from "./connection";
+import { awaitGlance } from "./guard";
 import { mount } from "./page";
 import { Unlock } from "./unlock";
 import { isLocked, reloadOnNewKey } from "./vault";
@@ -44,6 +45,7 @@ export async function start(
       content.value = [<Unlock network={network} done={resolve} />, baseNodes];
     });
   }
+  awaitGlance();
   content.value = [page(network), baseNodes];
 }
 

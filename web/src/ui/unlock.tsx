@@ -14,7 +14,7 @@ export function Unlock({ network, done }: { network: Network; done: () => void }
       <h1>Your wallet is locked</h1>
       <p class="muted">Your passkey opens it. If you no longer have that, your backup does.</p>
       {fault}
-      <button class="primary large" aria-disabled={busy} onClick={() => run(() => unlock().then(done))}>
+      <button class="primary large" aria-disabled={busy || undefined} onClick={() => run(() => unlock().then(done))}>
         Unlock
       </button>
       <button class="large" onClick={() => (restoring.value = true)}>

@@ -55,7 +55,7 @@ function Funding({ account }: { account: LiveAccount }) {
   if (hasFaucet.value) {
     return (
       <>
-        <button type="button" aria-disabled={busy} onClick={() => run(draw)}>
+        <button type="button" aria-disabled={busy || undefined} onClick={() => run(draw)}>
           {busy ? "Waiting for a block…" : "Get some test money"}
         </button>
         {fault}

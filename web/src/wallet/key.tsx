@@ -159,7 +159,7 @@ function Lock() {
   const locked = vault.hasLock();
   return (
     <>
-      <button aria-disabled={busy} onClick={() => run(locked ? vault.removeLock : vault.addLock)}>
+      <button aria-disabled={busy || undefined} onClick={() => run(locked ? vault.removeLock : vault.addLock)}>
         {locked ? "Remove the lock" : "Lock with a passkey"}
       </button>
       <p class="small muted" role="status">

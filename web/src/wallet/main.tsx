@@ -8,6 +8,7 @@ import { ActivityCard } from "../ui/activity";
 import { BaseAccount, LiveBase } from "../ui/base";
 import { Dialog } from "../ui/controls";
 import { money } from "../ui/format";
+import { awaitGlance } from "../ui/guard";
 import { Icon, type IconName } from "../ui/icons";
 import { LiveAccount } from "../ui/live";
 import { WithdrawForm } from "../ui/send";
@@ -42,6 +43,7 @@ start("wallet", (network) => {
 /** Takes the bill out of the address bar, so that going back or reloading does not ask for it again. */
 function followLink(): void {
   if (!location.hash.includes("pay=")) return;
+  awaitGlance();
   link.value = location.hash;
   dialog.value = "pay";
   history.replaceState(null, "", location.pathname);
