@@ -92,7 +92,7 @@ test("a top-up that is made anew after it was reverted is charged once", knownBu
   assert.equal(before - (await baseBalance(carol.key)), 400_01n);
 });
 
-test("a payment whose dialog is closed before it is signed is listed, or else not made", knownBug("B3"), async (t) => {
+test("a payment whose dialog is closed before it is signed is listed, or else not made", async (t) => {
   const dave = named("dave");
   const before = await confirmed(dave);
   const rider = await Visitor.at(browser, cluster.report.web);
@@ -120,35 +120,107 @@ test("a payment whose dialog is closed before it is signed is listed, or else no
   await rider.context.close();
 });
 
-test(
-  "a bill that is scanned again after its tab was closed with no answer is not paid twice unawares",
-  knownBug("B3"),
-  async (t) => {
-    const alice = named("alice");
-    const before = await confirmed(alice);
-    const rider = await Visitor.at(browser, cluster.report.web);
-    await rider.restore(alice);
-    await rider.open(`/${fareLink}`);
-    await rider.see(/You have .* to spend/);
+test("a bill that is scanned again after its tab was closed with no answer is not paid twice unawares", async (t) => {
+  const alice = named("alice");
+  const before = await confirmed(alice);
+  const rider = await Visitor.at(browser, cluster.report.web);
+  await rider.restore(alice);
+  await rider.open(`/${fareLink}`);
+  await rider.see(/You have .* to spend/);
 
-    const signalGateways = (signal: string) =>
-      ["gateway:0", "gateway:1"].forEach((name) => process.kill(cluster.report.pids[name]!, signal));
-    signalGateways("SIGSTOP");
-    t.after(() => signalGateways("SIGCONT"));
+  const signalGateways = (signal: string) =>
+    ["gateway:0", "gateway:1"].forEach((name) => process.kill(cluster.report.pids[name]!, signal));
+  signalGateways("SIGSTOP");
+  t.after(() => signalGateways("SIGCONT"));
+  await rider.press("Pay $2.75");
+  await sleep(6000);
+  await rider.sees("One moment…"); // which is all that she has been told
+  const page = await rider.open(`/${fareLink}`);
+  await sleep(2000);
+  const warned = /may have gone through|already/.test(await page.innerText("dialog"));
+  if (!warned) await rider.press("Pay $2.75");
+  await sleep(4000);
+  signalGateways("SIGCONT");
+  await sleep(15_000);
+  assert.equal(before - (await confirmed(alice)), 2_75n);
+  await rider.context.close();
+});
+
+test("what she gave up on is shown before she pays again, or is never signed", async (t) => {
+  const bob = named("bob");
+  const rider = await Visitor.at(browser, cluster.report.web);
+  await rider.restore(bob);
+  t.after(() => rider.context.close());
+
+  /** Has a call take effect, and closes the tab before its answer. */
+  async function leaveDuring(call: string, button: string): Promise<void> {
+    const arrived = new Promise((resolve) => rider.page.route(call, (route) => resolve(route.fetch())));
+    await rider.press(button);
+    await arrived;
+    await rider.page.close();
+  }
+
+  await t.test("though it has become final meanwhile, and she may then send another", async () => {
+    const before = await confirmed(bob);
+    await rider.open(`/${fareLink}`);
+    await leaveDuring("**/Pay", "Pay $2.75");
+    await cluster.mine(70n);
+    await rider.open(`/${fareLink}`);
+    await rider.see("You already sent $2.75");
+    await rider.see("To Metro · Final");
+    await rider.check("pay-unanswered");
+    await rider.press("I want to send another");
     await rider.press("Pay $2.75");
-    await sleep(6000);
-    await rider.sees("One moment…"); // which is all that she has been told
-    const page = await rider.open(`/${fareLink}`);
-    await sleep(2000);
-    const warned = /may have gone through|already/.test(await page.innerText("dialog"));
-    if (!warned) await rider.press("Pay $2.75");
-    await sleep(4000);
-    signalGateways("SIGCONT");
-    await sleep(15_000);
-    assert.equal(before - (await confirmed(alice)), 2_75n);
-    await rider.context.close();
-  },
-);
+    await rider.see(/To Metro · (Confirmed|Posted)/);
+    await rider.press("Done");
+    assert.equal(before - (await confirmed(bob)), 5_50n);
+    await rider.open(`/${fareLink}`);
+    await rider.see("Pay $2.75"); // she has seen both answers
+  });
+
+  await t.test("though she types another amount", async () => {
+    const link = `/#pay=${addressOf(named("kiosk").key)}`;
+    await (await rider.open(link)).getByLabel("Amount").fill("3");
+    await leaveDuring("**/Pay", "Pay $3.00");
+    await (await rider.open(link)).getByLabel("Amount").fill("3.50");
+    await rider.press("Pay $3.50");
+    await rider.see("You already sent $3.00");
+  });
+
+  await t.test("though it is base money", async () => {
+    const ask = async () => {
+      await rider.open("/");
+      await rider.press("Send base money");
+      await rider.page.getByLabel("Their address").fill(`#pay=${addressOf(metro)}&amount=4`);
+      await rider.press("Continue");
+    };
+    await ask();
+    await leaveDuring("**/Submit", "Send $4.00");
+    await ask();
+    await rider.see("You already sent $4.00");
+  });
+
+  await t.test("though its tab is still open behind the next", async () => {
+    const before = await confirmed(bob);
+    const link = `/#pay=${addressOf(named("ferry").key)}&amount=1.25`;
+    const first = await rider.open(link);
+    // Another tab has the turn to choose a nonce, so this one waits. The lock's own timeout must not end that.
+    await first.evaluate(`{
+      const request = navigator.locks.request.bind(navigator.locks);
+      const turn = new Promise((resolve) => (window.giveTurn = resolve));
+      navigator.locks.request = (name, _, hold) => turn.then(() => request(name, hold));
+    }`);
+    await rider.press("Pay $1.25");
+    await rider.see("One moment…");
+    rider.page = await rider.context.newPage();
+    await rider.page.goto(link);
+    await rider.press("Pay $1.25");
+    await rider.see(/· (Confirmed|Posted)/);
+    await first.evaluate("giveTurn()");
+    await first.getByRole("dialog").locator(".receipt, [role=alert]").waitFor();
+    assert.equal(before - (await confirmed(bob)), 1_25n);
+  });
+});
 
 /** A gateway that keeps every request, passes none on, and reports a next nonce above all that it has kept. */
 async function hoarder() {

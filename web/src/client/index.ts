@@ -10,6 +10,7 @@ export { Exit, type ExitProgress, exitStages } from "./exit";
 export { addressOf, isUsableKey, parseAddress, Signer } from "./keys";
 export { Move } from "./move";
 export { Network } from "./network";
+export type { Sender } from "./outbox";
 export { connect, type Endpoints, type Services, sleep } from "./rpc";
 export { findPhones, newWords, parseWords, type Phone, Seed, unusedPhone } from "./seed";
 export { readStatement, type Statement } from "./statement";

@@ -6,7 +6,7 @@
 import type { State } from "./activity";
 import type { Hash } from "./bytes";
 import { KestrelError } from "./errors";
-import { forgiving, fromText, type Store, toText } from "./store";
+import { forgiving, fromText, namesIn, type Store, toText } from "./store";
 import type { Request } from "./transactions";
 
 /** How long a tab waits for another, which may be frozen, to finish sending. */
@@ -42,6 +42,14 @@ export interface Outgoing extends Request {
   dismissed?: boolean;
 }
 
+/** Whoever asks for a request, and may give up while the wallet is still asking the network for its nonce. */
+export interface Sender {
+  /** Called after the last wait, and before anything is signed. If it throws, nothing is sent. */
+  checkStillWanted(): void;
+  /** Called just before the request is stored. From then on it is seen through, whoever is waiting. */
+  willSend(id: Hash): void;
+}
+
 export class Outbox {
   readonly #store: Store;
 
@@ -54,13 +62,9 @@ export class Outbox {
 
   /** Newest first. */
   list(): Outgoing[] {
-    const items: Outgoing[] = [];
-    for (let index = 0; ; index++) {
-      const name = this.#store.key(index);
-      if (name === null) return items.sort((a, b) => b.timeMs - a.timeMs);
-      const text = name.startsWith(this.prefix) ? this.#store.getItem(name) : null;
-      if (text !== null) items.push(fromText(text));
-    }
+    const texts = namesIn(this.#store, this.prefix).map((name) => this.#store.getItem(name));
+    const items = texts.filter((text) => text !== null).map(fromText<Outgoing>);
+    return items.sort((a, b) => b.timeMs - a.timeMs);
   }
 
   /** Stores a new request. If this throws, the request must not be sent. */

@@ -18,6 +18,16 @@ export function memoryStore(): Store {
   };
 }
 
+/** The names in a store that start with a prefix. */
+export function namesIn(store: Store, prefix: string): string[] {
+  const names: string[] = [];
+  for (let index = 0; ; index++) {
+    const name = store.key(index);
+    if (name === null) return names;
+    if (name.startsWith(prefix)) names.push(name);
+  }
+}
+
 /** JSON that may hold bigints. */
 export function toText(value: unknown): string {
   return JSON.stringify(value, (_, value) => (typeof value === "bigint" ? { bigint: `${value}` } : value));

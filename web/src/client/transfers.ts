@@ -8,6 +8,7 @@ import { deepestReorg, type Header } from "./chain";
 import { classOf, codeOf, KestrelError } from "./errors";
 import type { Signer } from "./keys";
 import type { Network } from "./network";
+import type { Sender } from "./outbox";
 import { Saved, type Store } from "./store";
 import { idOf, lifetime, signRequest } from "./transactions";
 
@@ -54,9 +55,10 @@ export class Transfers {
   }
 
   /** It throws only if nothing was sent. Otherwise the answer says how far the transfer got. */
-  async send(to: Key, amount: bigint): Promise<Transfer> {
+  async send(to: Key, amount: bigint, sender?: Sender): Promise<Transfer> {
     const tip = await this.network.tip();
     const { nextNonce } = await this.network.baseAccount(this.signer.key);
+    sender?.checkStillWanted();
     const earlier = this.#saved.get();
     const underWay = earlier.filter(({ state }) => state === "sending" || state === "sent");
     if (underWay.length >= maxTransfers) throw new KestrelError("busy", "too many transfers are not yet final");
@@ -71,6 +73,7 @@ export class Transfers {
 
     const ended = earlier.filter((other) => !underWay.includes(other) && other.id !== id);
     const forgotten = ended.slice(maxTransfers - underWay.length - 1);
+    sender?.willSend(id);
     this.#saved.set([transfer, ...earlier.filter((other) => other.id !== id && !forgotten.includes(other))]);
     return this.#submit(transfer);
   }

@@ -12,7 +12,7 @@ import type { Receipt } from "./gen/kestrel/v1/follower_pb";
 import type { Signer } from "./keys";
 import { briefly, type Execution, type Network, type QueueEntry } from "./network";
 import { chooseNonce, isUsed, type NonceWindow, type Purpose, repeatedBy, samePurpose, unreplaced } from "./nonces";
-import { Outbox, type Outgoing } from "./outbox";
+import { Outbox, type Outgoing, type Sender } from "./outbox";
 import { describeExecution, isProcessed } from "./receipts";
 import { sleep } from "./rpc";
 import type { Store } from "./store";
@@ -57,18 +57,18 @@ export class Wallet {
 
   // These three throw only if nothing was sent. Otherwise the answer says how far the request got.
 
-  pay(to: Key, amount: bigint): Promise<Activity> {
-    return this.#order("pay", to, amount);
+  pay(to: Key, amount: bigint, sender?: Sender): Promise<Activity> {
+    return this.#order("pay", to, amount, sender);
   }
 
   /** Moves money from the key's base account to a rollup account, which takes 64 blocks and costs the fees. */
-  topUp(amount: bigint, to = this.signer.key): Promise<Activity> {
-    return this.#order("deposit", to, amount);
+  topUp(amount: bigint, to = this.signer.key, sender?: Sender): Promise<Activity> {
+    return this.#order("deposit", to, amount, sender);
   }
 
   /** Burns money, which `collect` claims for a base account once the burn is final. */
-  withdraw(amount: bigint, to = this.signer.key): Promise<Activity> {
-    return this.#order("burn", to, amount);
+  withdraw(amount: bigint, to = this.signer.key, sender?: Sender): Promise<Activity> {
+    return this.#order("burn", to, amount, sender);
   }
 
   /** Sends the same bytes again: if `forced`, through the base chain, where the operator cannot ignore them. */
@@ -79,6 +79,11 @@ export class Wallet {
     const attempt = inDoubt ? { resent: true } : { attempt: randomU64(), tries: 0n, resent: false };
     const renewed = { state: "sending", failure: undefined, replaceable: false } as const;
     return this.#send(this.#outbox.update(item, { ...attempt, ...renewed, forced: item.forced || forced }));
+  }
+
+  /** Whether a request is still in the outbox. */
+  isUnderWay(id: Hash): boolean {
+    return this.#outbox.get(id) !== undefined;
   }
 
   /** Stops listing a request. If it takes effect after all, it shows in the account's history. */
@@ -122,17 +127,17 @@ export class Wallet {
     this.#collectFrom = next;
   }
 
-  async #order(kind: Request["kind"], to: Key, amount: bigint): Promise<Activity> {
+  async #order(kind: Request["kind"], to: Key, amount: bigint, sender?: Sender): Promise<Activity> {
     const unlock = await this.#outbox.lock();
     try {
-      return await this.#send(await this.#sign(kind, to, amount));
+      return await this.#send(await this.#sign(kind, to, amount, sender));
     } finally {
       unlock();
     }
   }
 
   /** Signs a request and stores it. From the choice of its nonce to the storing, nothing else runs. */
-  async #sign(kind: Request["kind"], to: Key, amount: bigint): Promise<Outgoing> {
+  async #sign(kind: Request["kind"], to: Key, amount: bigint, sender?: Sender): Promise<Outgoing> {
     const { key } = this.signer;
     const onBase = kind === "deposit";
     const [tip, reported, nonces] = await Promise.all([
@@ -142,6 +147,7 @@ export class Wallet {
     ]);
     const wanted = { kind, to, amount };
     if (nonces) await this.#releaseRepeated(wanted, nonces, tip);
+    sender?.checkStillWanted();
     const all = this.#outbox.list();
     if (all.length >= maxOutbox) throw new KestrelError("busy", "too many requests are not yet final");
     const items = all.filter((item) => (item.kind === "deposit") === onBase);
@@ -161,6 +167,7 @@ export class Wallet {
       state: "sending",
       burnsFrom: tip.settled.burns,
     };
+    sender?.willSend(item.id);
     this.#outbox.add(item);
     return item;
   }

@@ -7,6 +7,7 @@ import { type Transfer, Transfers } from "../client/transfers";
 import { Dialog, Form, Mistake } from "./controls";
 import { decimal, money, parseMoney, shortAddress, wait } from "./format";
 import { type Bill, parseBill } from "./links";
+import { Earlier, useAnswerShown, useOrder } from "./order";
 import { Poll } from "./session";
 import { reason } from "./words";
 
@@ -119,24 +120,26 @@ function Send({ base }: { base: LiveBase }) {
 function SendAmount({ base, bill, fee }: { base: LiveBase; bill: Bill; fee: bigint }) {
   const text = useSignal(bill.amount ? decimal(bill.amount) : "");
   const sent = useSignal<Transfer | undefined>(undefined);
+  const find = (id: string) => base.recent.value.find((transfer) => transfer.id === id);
+  const isUnderWay = (id: string) => (find(id)?.state ?? "final") !== "final";
+  const { to, amount } = bill;
+  const order = useOrder({ network: base.network, from: base.signer.key, kind: "transfer", to, amount, isUnderWay });
   const cents = parseMoney(text.value);
   const most = max(0n, (base.balance.value ?? 0n) - fee);
   async function send() {
     if (!cents) throw new Mistake("Enter an amount, such as 2.75.");
     if (cents > most) throw new Mistake(`You can send at most ${money(most)}.`);
-    sent.value = await base.transfers.send(bill.to, cents);
+    sent.value = await order.send(cents, (sender) => base.transfers.send(to, cents, sender));
     base.recent.value = base.transfers.list();
     base.poll.now();
   }
-  if (sent.value) {
-    const latest = base.recent.value.find(({ id }) => id === sent.value!.id);
+  if (sent.value) return <TransferReceipt transfer={find(sent.value.id) ?? sent.value} base={base} />;
+  if (order.earlier) {
+    const transfer = find(order.earlier.id);
     return (
-      <form method="dialog" class="stack">
-        <div role="status">
-          <TransferRow transfer={latest ?? sent.value} base={base} />
-        </div>
-        <button class="large">Done</button>
-      </form>
+      <Earlier note={order.earlier} inDoubt={transfer?.state === "sending"} goOn={order.goOn}>
+        {transfer && <TransferRow transfer={transfer} base={base} />}
+      </Earlier>
     );
   }
   return (
@@ -163,5 +166,17 @@ function SendAmount({ base, bill, fee }: { base: LiveBase; bill: Bill; fee: bigi
         All of it: {money(most)}
       </button>
     </Form>
+  );
+}
+
+function TransferReceipt({ transfer, base }: { transfer: Transfer; base: LiveBase }) {
+  useAnswerShown(transfer.id, transfer.state);
+  return (
+    <form method="dialog" class="stack">
+      <div role="status">
+        <TransferRow transfer={transfer} base={base} />
+      </div>
+      <button class="large">Done</button>
+    </form>
   );
 }

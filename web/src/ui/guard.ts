@@ -44,6 +44,11 @@ export function awaitGlance(): void {
   if (document.hasFocus()) unlockLater();
 }
 
+/** Whether the rider has had the page in front of her for long enough to see what it shows. */
+export function isSeen(): boolean {
+  return trustedFrom !== Infinity;
+}
+
 function lock(): void {
   trustedFrom = Infinity;
   cancelAnimationFrame(frame);

@@ -2,30 +2,36 @@
 
 import { useSignal } from "@preact/signals";
 import type { ComponentChildren } from "preact";
-import { type Activity, finalityDepth, type Wallet } from "../client";
+import { type Activity, finalityDepth, type Key, type Sender, type Wallet } from "../client";
 import { Remedies, titleOf } from "./activity";
 import { Form, Mistake, useFocus } from "./controls";
 import { decimal, money, parseMoney, wait } from "./format";
 import { Icon } from "./icons";
 import type { LiveAccount } from "./live";
+import { Earlier, useAnswerShown, useOrder } from "./order";
 import { statusOf } from "./words";
 
 interface SendProps {
   account: LiveAccount;
   verb: string;
+  kind: Activity["kind"];
+  to: Key;
   /** How much there is to send, and where. */
   available?: bigint;
   source: string;
   /** What it costs on top of the amount, from the same source. */
   fee?: bigint;
   amount?: bigint;
-  send: (wallet: Wallet, amount: bigint) => Promise<Activity>;
+  send: (wallet: Wallet, amount: bigint, sender: Sender) => Promise<Activity>;
   before?: ComponentChildren;
   children?: ComponentChildren;
 }
 
 export function SendForm(props: SendProps) {
-  const { account, verb, available, source, fee = 0n, amount, send, before, children } = props;
+  const { account, verb, kind, to, available, source, fee = 0n, amount, send, before, children } = props;
+  const wallet = account.wallet!;
+  const isUnderWay = (id: string) => wallet.isUnderWay(id);
+  const order = useOrder({ network: account.network, from: account.key, kind, to, amount, isUnderWay });
   const sent = useSignal<Activity | undefined>(undefined);
   const text = useSignal(amount ? decimal(amount) : "");
   const field = useFocus<HTMLInputElement>(!amount);
@@ -36,10 +42,19 @@ export function SendForm(props: SendProps) {
       const total = fee > 0n ? `With the fee that comes to ${money(cents + fee)}. ` : "";
       throw new Mistake(`${total}You have only ${money(available)} ${source}.`);
     }
-    sent.value = await send(account.wallet!, cents);
+    sent.value = await order.send(cents, (sender) => send(wallet, cents, sender));
     account.poll.now();
   }
   if (sent.value) return <Receipt account={account} sent={sent.value} />;
+  if (order.earlier) {
+    const item = account.activity.value?.find(({ id }) => id === order.earlier!.id);
+    const inDoubt = account.activity.value === undefined || item?.state === "sending";
+    return (
+      <Earlier note={order.earlier} inDoubt={inDoubt} goOn={order.goOn}>
+        {item && <Standing account={account} item={item} />}
+      </Earlier>
+    );
+  }
   return (
     <Form verb={cents ? `${verb} ${money(cents)}` : verb} act={act}>
       {before}
@@ -71,8 +86,9 @@ function Receipt({ account, sent }: { account: LiveAccount; sent: Activity }) {
   const live = account.activity.value?.find(({ id }) => id === sent.id);
   // The list may have been read while the first answer was still on its way.
   const item = live && (live.state !== "sending" || sent.state === "unsent") ? live : sent;
-  const { label, tone, next } = statusOf(item, account.network.params);
-  const [title, icon] = titleOf(item, account.key);
+  const { tone } = statusOf(item, account.network.params);
+  const [, icon] = titleOf(item, account.key);
+  useAnswerShown(item.id, item.state);
   return (
     <>
       <div class="receipt stack tight" tabIndex={-1} ref={useFocus<HTMLDivElement>()}>
@@ -80,11 +96,7 @@ function Receipt({ account, sent }: { account: LiveAccount; sent: Activity }) {
           <Icon name={tone === "bad" ? "close" : tone === "warn" ? icon : "check"} />
         </span>
         <p class="figure">{money(item.amount)}</p>
-        <p role="status">
-          {title} · <b>{label}</b>
-        </p>
-        <p class="small muted">{next}</p>
-        <Remedies item={item} account={account} />
+        <Standing account={account} item={item} />
       </div>
       <form method="dialog" class="stack">
         <button class="large">Done</button>
@@ -93,13 +105,28 @@ function Receipt({ account, sent }: { account: LiveAccount; sent: Activity }) {
   );
 }
 
+function Standing({ account, item }: { account: LiveAccount; item: Activity }) {
+  const { label, next } = statusOf(item, account.network.params);
+  return (
+    <>
+      <p role="status">
+        {titleOf(item, account.key)[0]} · <b>{label}</b>
+      </p>
+      <p class="small muted">{next}</p>
+      <Remedies item={item} account={account} />
+    </>
+  );
+}
+
 export function WithdrawForm({ account, verb, amount }: { account: LiveAccount; verb: string; amount?: bigint }) {
   return (
     <SendForm
       {...{ account, verb, amount }}
+      kind="burn"
+      to={account.key}
       available={account.spendable}
       source="to withdraw"
-      send={(wallet, cents) => wallet.withdraw(cents)}
+      send={(wallet, cents, sender) => wallet.withdraw(cents, account.key, sender)}
     >
       <p class="notice">
         It leaves your balance now, and is final in about {wait(finalityDepth, account.network.params.blockMs)}. This

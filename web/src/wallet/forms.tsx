@@ -17,10 +17,12 @@ export function TopUp({ account }: { account: LiveAccount }) {
     <SendForm
       account={account}
       verb="Top up"
+      kind="deposit"
+      to={account.key}
       available={account.balances.value?.base}
       source="in your base account"
       fee={fee}
-      send={(wallet, amount) => wallet.topUp(amount)}
+      send={(wallet, amount, sender) => wallet.topUp(amount, account.key, sender)}
     >
       <Funding account={account} />
       <p class="notice">
@@ -102,11 +104,13 @@ export function Pay({ account, link }: { account: LiveAccount; link: Signal<stri
       key={linkOf(asked)}
       account={account}
       verb="Pay"
+      kind="pay"
+      to={asked.to}
       available={account.spendable}
       source="to spend"
       amount={asked.amount}
       before={payee}
-      send={(wallet, amount) => (rememberName(asked), wallet.pay(asked.to, amount))}
+      send={(wallet, amount, sender) => (rememberName(asked), wallet.pay(asked.to, amount, sender))}
     />
   );
 }

@@ -1,0 +1,37 @@
+# B3: a rider who gave up on "One moment…" paid twice
+
+## How it showed
+
+The gateways stalled for some seconds. She closed the tab and scanned the code again. Her first payment was in the list as "Sending", but the form covered
+the list, and signed a second. Or one base node was paused, and she closed the form before anything was signed. Nothing was listed, so she paid again, and
+both were then signed. The operator was honest both times.
+
+## Cause
+
+The work of a form outlived the form, and nothing recorded whether the rider had ever seen its answer. Looking for a request that is still "sending" is not
+enough: the next tab sends it again by itself, and it may be confirmed, or final, before she presses Pay.
+
+## Fix
+
+Every form that sends money goes through `web/src/ui/order.tsx`: payments, top-ups, withdrawals and base money.
+
+- After its last wait, and before it signs, the wallet asks the form whether the request is still wanted. It is not if the form has gone, or if another
+  such form has come before the rider since, in any tab.
+- What is signed leaves a note in the browser. The note goes when a receipt shows an answer on a page that is in front, or after the request's lifetime.
+- A form that finds a note for its kind and payee shows that request and its state, in place of its button. That holds for the same amount always, and for
+  any amount until the request is final. She can ask to send another, but not while the first is still "Sending".
+
+The notes are apart from the outbox, since tabs write the outbox's entries over each other, and since a request leaves it once final. A note that is newer
+than the form is passed over: two forms that were open side by side are two payments.
+
+A program that uses the client has no rider to ask. It is told `sending`, as before, and must not sign another.
+
+## Cost
+
+One more press, once, for a rider who left before an answer and then pays the same again within a day. While a payment has no answer she cannot start
+another to that payee, but she can send the first without the operator. Two small kinds of entry are new in the browser's storage.
+
+## Tests
+
+In `web/test/twice.test.ts`: the two cases as they were found, and "what she gave up on is shown before she pays again", with a payment that has become
+final, another amount, base money, and a tab that is still open.
