@@ -27,6 +27,7 @@ import { launch, Visitor } from "./browser";
 import { Cluster, eventually, named } from "./harness";
 
 const metro = named("metro").key;
+const otherPayee = named("alice").key;
 const fare = 2_75n;
 const inventedId = "ab".repeat(32);
 
@@ -213,7 +214,7 @@ test("a declined payment that is repeated after another is charged only once", a
     await cluster.mineUntil(async () =>
       assert.equal((await cluster.network.nonceWindow(erin.key)).nextNonce, nextNonce),
     );
-    assert.equal((await wallet.pay(metro, fare)).state, "confirmed");
+    assert.equal((await wallet.pay(otherPayee, fare)).state, "confirmed");
     await assert.rejects(wallet.pay(metro, 20_00n), { code: "check_declined" });
     assert.equal((await wallet.pay(metro, 20_00n)).state, "confirmed");
   });
@@ -228,7 +229,8 @@ test("with an honest operator, such a repeat waits for the base chain, and holds
   const refused = await wallet.pay(metro, 20_00n);
   assert.equal(refused.failure, "nonce_used");
   assert.match(statusOf(refused, cluster.network.params).next, /Try it again in/);
-  for (const amount of [1_00n, fare, fare]) assert.equal((await wallet.pay(metro, amount)).state, "confirmed");
+  assert.equal((await wallet.pay(metro, 19_00n)).failure, "nonce_used");
+  for (const amount of [1_00n, fare, fare]) assert.equal((await wallet.pay(otherPayee, amount)).state, "confirmed");
 
   const { nextNonce } = await honest.gateway.getConfirmedAccount({ key: dave.key });
   await cluster.mineUntil(async () => assert.equal((await cluster.network.nonceWindow(dave.key)).nextNonce, nextNonce));
