@@ -52,7 +52,7 @@ async function cash(requests: Uint8Array[]): Promise<void> {
   for (const request of requests) await honest.gateway.pay({ request, attempt: 1n }).catch(() => {});
 }
 
-test("base money that is sent again after it was declined is paid once", knownBug("B2"), async () => {
+test("base money that is sent again after it was declined is paid once", async () => {
   const { network, seen } = await watched();
   const [rider, shop] = [new Signer(), named("kiosk").key];
   const before = await baseBalance(shop);
@@ -77,7 +77,7 @@ test("base money that is sent again after it was declined is paid once", knownBu
   assert.equal((await baseBalance(shop)) - before, 40_00n);
 });
 
-test("a top-up that is made anew after it was reverted is charged once", knownBug("B2"), async () => {
+test("a top-up that is made anew after it was reverted is charged once", async () => {
   const { network, seen } = await watched();
   const carol = named("carol");
   const before = await baseBalance(carol.key);
@@ -90,6 +90,66 @@ test("a top-up that is made anew after it was reverted is charged once", knownBu
 
   await cluster.network.submit(seen[0]!).catch(() => {}); // anyone has it from the abandoned block
   assert.equal(before - (await baseBalance(carol.key)), 400_01n);
+});
+
+/** A key with 100.00 of base money that no reorg can take. */
+async function newRider(): Promise<Signer> {
+  const rider = new Signer();
+  await cluster.console.faucet({ key: rider.key });
+  await cluster.mine(41n);
+  return rider;
+}
+
+test("a top-up that was reverted, dismissed and then charged after all stops its repeat once", async () => {
+  const { network, seen } = await watched();
+  const rider = await newRider();
+  const wallet = new Wallet(network, rider, memoryStore());
+  const { id } = await wallet.topUp(10_00n);
+  await cluster.console.reorg({ depth: 20n, drop: true });
+  await eventually(async () => assert.equal((await wallet.tend(await network.tip()))[0]!.state, "reverted"));
+  wallet.forget(id);
+  await cluster.network.submit(seen[0]!);
+  await wallet.tend(await network.tip());
+  await assert.rejects(wallet.topUp(12_00n), { code: "check_declined" });
+  assert.equal((await wallet.topUp(12_00n)).state, "queued");
+});
+
+test("the repeat of a declined transfer waits while a reorg could free its nonce, and no longer", async () => {
+  const { network, seen } = await watched();
+  const [rider, shop, friend] = [await newRider(), named("kiosk").key, named("bob").key];
+  const before = await baseBalance(shop);
+  const transfers = new Transfers(network, rider, memoryStore());
+  const elsewhere = () => new Transfers(cluster.network, rider, memoryStore()).send(friend, 1n);
+  assert.equal((await transfers.send(shop, 150_00n)).failure, "insufficient_funds");
+  await elsewhere();
+  await elsewhere();
+  assert.equal((await transfers.send(shop, 40_00n)).failure, "nonce_used");
+  await transfers.tend();
+
+  // The nonce was seen used over 40 blocks ago, but in a block that has gone.
+  await cluster.console.reorg({ depth: 20n, drop: true });
+  await cluster.mine(41n);
+  await transfers.tend();
+  assert.equal((await transfers.send(shop, 40_00n)).state, "sent");
+  for (const request of seen) await cluster.network.submit(request).catch(() => {});
+  assert.equal((await baseBalance(shop)) - before, 40_00n);
+
+  assert.equal((await transfers.send(shop, 1_00n)).failure, "nonce_used"); // it repeats the 150.00
+  await cluster.mine(41n);
+  assert.equal((await transfers.send(shop, 1_00n)).state, "sent");
+});
+
+test("a declined transfer is remembered through many others, and stops its repeat once it is charged", async () => {
+  const { network, seen } = await watched();
+  const [rider, shop, store] = [await newRider(), named("kiosk").key, memoryStore()];
+  const transfers = new Transfers(network, rider, store);
+  assert.equal((await transfers.send(shop, 150_00n)).state, "declined");
+  for (let i = 0n; i < 33n; i++) assert.equal((await transfers.send(metro, 900_00n + i)).state, "declined");
+  await cluster.console.faucet({ key: rider.key });
+  await eventually(() => cluster.network.submit(seen[0]!));
+  await eventually(() => network.find(transfers.list().at(-1)!.id).then(assert.ok));
+  await assert.rejects(transfers.send(shop, 20_00n), { code: "check_declined" });
+  assert.equal((await transfers.send(shop, 20_00n)).state, "sent");
 });
 
 test("a payment whose dialog is closed before it is signed is listed, or else not made", async (t) => {
@@ -239,7 +299,7 @@ async function hoarder() {
   return { gateway, network: await Network.open({ ...honest, gateway: { ...honest.gateway, ...lies } }) };
 }
 
-test("a declined payment that is repeated with another amount is charged once", knownBug("B8"), async () => {
+test("a declined payment that is repeated with another amount is charged once", async () => {
   const erin = named("erin");
   const before = await confirmed(erin);
   const { gateway, network } = await hoarder();

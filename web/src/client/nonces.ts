@@ -1,10 +1,9 @@
-// Which nonce a payment or a withdrawal takes: docs/protocol.md, section 6.
+// Which nonce a request takes: docs/protocol.md, section 6. docs/repeat-cases.json has the cases, for every wallet.
 //
 // A request that was turned away stays valid, and whoever has seen it can have it run later. Its replacement
 // therefore takes the same nonce, so that at most one of them is charged. Only the base chain can release that nonce.
 
 import { max } from "./bytes";
-import type { Outgoing } from "./outbox";
 import type { Request } from "./transactions";
 
 /**
@@ -21,11 +20,22 @@ export interface NonceWindow {
   gaps: { from: bigint; to: bigint }[];
 }
 
-/** What makes one request a repeat of another. */
 export type Purpose = Pick<Request, "kind" | "to" | "amount">;
+
+/** A request that a key has signed. The outbox says what the two marks mean. */
+export interface Signed extends Purpose {
+  nonce: bigint;
+  replaceable?: boolean;
+  cancelled?: boolean;
+}
 
 export function samePurpose(a: Purpose, b: Purpose): boolean {
   return a.kind === b.kind && a.to === b.to && a.amount === b.amount;
+}
+
+/** Whether a request takes a nonce of the base account. The rollup account has its own. */
+export function isOnBase({ kind }: Purpose): boolean {
+  return kind === "transfer" || kind === "deposit";
 }
 
 export function isUsed({ nextNonce, gaps }: NonceWindow, nonce: bigint): boolean {
@@ -33,27 +43,42 @@ export function isUsed({ nextNonce, gaps }: NonceWindow, nonce: bigint): boolean
 }
 
 /** The requests that were turned away, and whose nonce no replacement has taken. */
-export function unreplaced(items: Outgoing[]): Outgoing[] {
+export function unreplaced<Item extends Signed>(items: Item[]): Item[] {
   const open = items.filter(({ cancelled }) => !cancelled);
   const taken = new Set(open.filter(({ replaceable }) => !replaceable).map(({ nonce }) => nonce));
   return open.filter(({ nonce }) => !taken.has(nonce));
 }
 
 /**
- * The requests that were turned away, and that `wanted` repeats. Only a repeat can replace them in this sense:
- * the confirmation of a different request under their nonce may be a lie.
+ * The requests that were turned away, and that `wanted` repeats: those of its kind and payee, with its amount first.
+ * Only one just like it can replace such a request, as the confirmation of any other under its nonce may be a lie.
  */
-export function repeatedBy(wanted: Purpose, items: Outgoing[]): Outgoing[] {
-  return unreplaced(items.filter((item) => samePurpose(item, wanted)));
+export function repeatedBy<Item extends Signed>(wanted: Purpose, items: Item[]): Item[] {
+  const alike = items.filter(({ kind, to }) => kind === wanted.kind && to === wanted.to);
+  const amounts = new Set([wanted.amount, ...alike.map(({ amount }) => amount)]);
+  return [...amounts].flatMap((amount) => unreplaced(alike.filter((item) => item.amount === amount)));
 }
 
 /**
- * Chooses the nonce of a new request. `items` are the outbox's requests on the rollup, newest first, and
+ * Chooses the nonce of a new payment or withdrawal. `items` are the key's requests, newest first, and
  * `reported` is the next nonce by the word of a gateway or a follower.
  */
-export function chooseNonce(wanted: Purpose, items: Outgoing[], nonces: NonceWindow, reported: bigint): bigint {
-  const replaced = [...repeatedBy(wanted, items), ...unreplaced(items)].find(({ nonce }) => !isUsed(nonces, nonce));
+export function chooseNonce(wanted: Purpose, items: Signed[], nonces: NonceWindow, reported: bigint): bigint {
+  const onRollup = items.filter((item) => !isOnBase(item));
+  const open = [...repeatedBy(wanted, onRollup), ...unreplaced(onRollup)];
+  const replaced = open.find(({ nonce }) => !isUsed(nonces, nonce));
   if (replaced) return replaced.nonce;
   const believed = reported < mostBelieved ? reported : mostBelieved;
-  return max(believed, nonces.nextNonce, ...items.map(({ nonce }) => nonce + 1n));
+  return max(believed, nonces.nextNonce, ...onRollup.map(({ nonce }) => nonce + 1n));
+}
+
+/**
+ * Chooses the nonce of a new transfer or deposit, given a base node's `next`. A repeat takes its old nonce even if that
+ * is below `next`: it may lie in a gap, or a reorg may free it. basenonces.ts says when it is used for good.
+ */
+export function chooseBaseNonce(wanted: Purpose, items: Signed[], next: bigint): bigint {
+  const [repeated] = repeatedBy(wanted, items);
+  if (repeated) return repeated.nonce;
+  const live = items.filter((item) => isOnBase(item) && !item.replaceable && !item.cancelled);
+  return max(next, ...live.map(({ nonce }) => nonce + 1n));
 }

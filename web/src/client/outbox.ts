@@ -4,6 +4,7 @@
 // a tab that updated one request could erase another that it had not seen yet.
 
 import type { State } from "./activity";
+import type { SignedForBase } from "./basenonces";
 import type { Hash } from "./bytes";
 import { KestrelError } from "./errors";
 import { forgiving, fromText, namesIn, type Store, toText } from "./store";
@@ -12,7 +13,7 @@ import type { Request } from "./transactions";
 /** How long a tab waits for another, which may be frozen, to finish sending. */
 const lockTimeoutMs = 15_000;
 
-export interface Outgoing extends Request {
+export interface Outgoing extends Request, Pick<SignedForBase, "fork" | "nonceSeenUsed"> {
   id: Hash;
   encoded: string;
   timeMs: number;

@@ -1,18 +1,23 @@
 // Sends a key's base money to another base account. It calls only the base chain.
 //
 // A transfer is stored before it is sent, and from then on only those bytes are sent for it. It is kept until no
-// reorg can reach it, and sent again if one takes it.
+// reorg can reach it, and sent again if one takes it. One that is declined is kept for as long as it could be charged,
+// and its repeat takes its nonce.
 
-import { fromHex, type Hash, type Key, max, randomU64, toHex } from "./bytes";
+import { reviewTurnedAway, type SignedForBase } from "./basenonces";
+import { fromHex, type Hash, type Key, randomU64, toHex } from "./bytes";
 import { deepestReorg, type Header } from "./chain";
 import { classOf, codeOf, KestrelError } from "./errors";
 import type { Signer } from "./keys";
 import type { Network } from "./network";
+import { chooseBaseNonce, repeatedBy } from "./nonces";
 import type { Sender } from "./outbox";
-import { Saved, type Store } from "./store";
+import { Saved, type Store, toText } from "./store";
 import { idOf, lifetime, signRequest } from "./transactions";
 
+/** The most that may be under way, and the most that are listed once they have ended. */
 const maxTransfers = 32;
+const maxDeclined = 256;
 
 export interface Transfer {
   id: Hash;
@@ -22,11 +27,12 @@ export interface Transfer {
   state: "sending" | "sent" | "final" | "declined";
   /** The code, if it was declined. */
   failure?: string;
+  /** It was declined, and another request has used its nonce for good. */
+  cancelled?: boolean;
 }
 
-interface StoredTransfer extends Transfer {
+interface StoredTransfer extends Transfer, SignedForBase {
   encoded: string;
-  nonce: bigint;
   expiry: bigint;
 }
 
@@ -58,63 +64,92 @@ export class Transfers {
   async send(to: Key, amount: bigint, sender?: Sender): Promise<Transfer> {
     const tip = await this.network.tip();
     const { nextNonce } = await this.network.baseAccount(this.signer.key);
+    const charged = await this.#reviewDeclined(tip);
     sender?.checkStillWanted();
-    const earlier = this.#saved.get();
+    const earlier = this.#read();
     const underWay = earlier.filter(({ state }) => state === "sending" || state === "sent");
-    if (underWay.length >= maxTransfers) throw new KestrelError("busy", "too many transfers are not yet final");
+    const declined = earlier.filter(({ replaceable }) => replaceable);
+    if (underWay.length >= maxTransfers || declined.length >= maxDeclined) {
+      throw new KestrelError("busy", "too many transfers are not yet final");
+    }
 
-    // A declined transfer stays valid until its nonce is used, so this one takes that nonce if it can.
-    const nonce = max(nextNonce, ...underWay.map((transfer) => transfer.nonce + 1n));
-    const expiry = tip.height + lifetime;
-    const request = { kind: "transfer", to, amount, nonce, expiry } as const;
+    const wanted = { kind: "transfer", to, amount } as const;
+    const late = repeatedBy(wanted, earlier).filter(({ id }) => charged.includes(id));
+    for (const transfer of late) this.#record(transfer, { state: "sent", failure: undefined, replaceable: false });
+    if (late.length > 0) throw new KestrelError("check_declined", "a declined transfer has been charged after all");
+
+    const request = { ...wanted, nonce: chooseBaseNonce(wanted, earlier, nextNonce), expiry: tip.height + lifetime };
     const encoded = signRequest(this.network.params.chain, this.signer, request);
     const id = idOf(encoded);
-    const transfer: StoredTransfer = { id, to, amount, nonce, expiry, encoded: toHex(encoded), state: "sending" };
+    const transfer: StoredTransfer = { ...request, id, encoded: toHex(encoded), state: "sending" };
 
-    const ended = earlier.filter((other) => !underWay.includes(other) && other.id !== id);
-    const forgotten = ended.slice(maxTransfers - underWay.length - 1);
+    const others = earlier.filter((other) => other.id !== id);
+    const forgotten = others.filter((other) => !underWay.includes(other) && !other.replaceable).slice(maxTransfers);
     sender?.willSend(id);
-    this.#saved.set([transfer, ...earlier.filter((other) => other.id !== id && !forgotten.includes(other))]);
-    return this.#submit(transfer);
+    this.#saved.set([transfer, ...others.filter((other) => !forgotten.includes(other))]);
+    return this.#submit(transfer, tip);
   }
 
   /** Brings each transfer up to date, and sends again any that no block has. Call it about once a block. */
   async tend(): Promise<void> {
-    const open = this.#saved.get().filter(({ state }) => state !== "final");
-    if (open.length === 0) return;
+    const isOpen = ({ state, replaceable }: StoredTransfer) => state !== "final" || replaceable;
+    if (!this.#read().some(isOpen)) return;
     const tip = await this.network.tip();
-    for (const transfer of open.reverse()) await this.#tend(transfer, tip);
+    await this.#reviewDeclined(tip);
+    for (const transfer of this.#read().filter(isOpen).reverse()) await this.#tend(transfer, tip);
+  }
+
+  /** An earlier build stored neither the kind nor the marks. */
+  #read(): StoredTransfer[] {
+    return this.#saved.get().map((transfer) => ({
+      replaceable: transfer.state === "declined",
+      ...transfer,
+      kind: "transfer",
+    }));
+  }
+
+  /** Frees the nonces of the declined transfers that can never be charged. Returns those that have been after all. */
+  async #reviewDeclined(tip: Header): Promise<Hash[]> {
+    const reviews = await reviewTurnedAway(this.network, this.signer.key, this.#read(), tip);
+    for (const { item, fate, nonceSeenUsed } of reviews) {
+      this.#record(item, fate === "void" ? { replaceable: false, cancelled: true } : { nonceSeenUsed });
+    }
+    return reviews.filter(({ fate }) => fate === "charged").map(({ item }) => item.id);
   }
 
   async #tend(transfer: StoredTransfer, tip: Header): Promise<void> {
     // Whoever has seen a declined transfer can submit it later, so that too is looked for until it expires.
     const height = await this.network.find(transfer.id);
+    const expired = tip.height > transfer.expiry + deepestReorg;
     if (height !== undefined) {
-      this.#record(transfer, { state: tip.height >= height + deepestReorg ? "final" : "sent" });
+      this.#record(transfer, { state: tip.height >= height + deepestReorg ? "final" : "sent", failure: undefined });
+      if (expired) this.#record(transfer, { replaceable: false });
     } else if (transfer.state !== "declined") {
-      await this.#submit(transfer);
-    } else if (tip.height > transfer.expiry + deepestReorg) {
+      await this.#submit(transfer, tip);
+    } else if (expired) {
       this.#saved.update((all) => all.filter(({ id }) => id !== transfer.id));
     }
   }
 
-  async #submit(transfer: StoredTransfer): Promise<Transfer> {
+  async #submit(transfer: StoredTransfer, { fork }: Header): Promise<Transfer> {
     try {
       await this.network.submit(fromHex(transfer.encoded), { series: randomU64(), try: 0n });
-      return this.#record(transfer, { state: "sent" });
+      return this.#record(transfer, { state: "sent", failure: undefined });
     } catch (error) {
-      if (classOf(error) !== "refused") return this.#record(transfer, { state: "sending" });
-      return this.#record(transfer, { state: "declined", failure: codeOf(error) });
+      if (classOf(error) !== "refused") return this.#record(transfer, { state: "sending", failure: undefined });
+      return this.#record(transfer, { state: "declined", failure: codeOf(error), replaceable: true, fork });
     }
   }
 
-  #record(transfer: StoredTransfer, news: Pick<Transfer, "state" | "failure">): Transfer {
-    const changed = { ...transfer, failure: undefined, ...news };
+  /** It writes only what has changed, since a tab that writes the list can undo what another has just added. */
+  #record(transfer: StoredTransfer, news: Partial<StoredTransfer>): Transfer {
     try {
-      this.#saved.update((all) => all.map((other) => (other.id === transfer.id ? changed : other)));
+      const before = this.#read();
+      const after = before.map((other) => (other.id === transfer.id ? { ...other, ...news } : other));
+      if (toText(after) !== toText(before)) this.#saved.set(after);
     } catch {
       // A full store changes nothing on the chain, and must not look like a refusal. The next `tend` learns it again.
     }
-    return changed;
+    return { ...transfer, ...news };
   }
 }

@@ -5,13 +5,23 @@
 // only the base chain can say so: gateways and followers give earlier news, and hints of where to look.
 
 import { type Activity, depthOf, type State } from "./activity";
-import { fromHex, type Hash, type Key, max, randomU64, toHex } from "./bytes";
+import { reviewTurnedAway } from "./basenonces";
+import { fromHex, type Hash, type Key, randomU64, toHex } from "./bytes";
 import { deepestReorg, finalityDepth, type Header } from "./chain";
 import { classOf, codeOf, KestrelError, unless } from "./errors";
 import type { Receipt } from "./gen/kestrel/v1/follower_pb";
 import type { Signer } from "./keys";
 import { briefly, type Execution, type Network, type QueueEntry } from "./network";
-import { chooseNonce, isUsed, type NonceWindow, type Purpose, repeatedBy, samePurpose, unreplaced } from "./nonces";
+import {
+  chooseBaseNonce,
+  chooseNonce,
+  isUsed,
+  type NonceWindow,
+  type Purpose,
+  repeatedBy,
+  samePurpose,
+  unreplaced,
+} from "./nonces";
 import { Outbox, type Outgoing, type Sender } from "./outbox";
 import { describeExecution, isProcessed } from "./receipts";
 import { sleep } from "./rpc";
@@ -90,7 +100,9 @@ export class Wallet {
   forget(id: Hash): void {
     const item = this.#outbox.get(id);
     if (!item) return;
-    if (item.kind === "deposit" || !item.replaceable) return this.#outbox.remove(id);
+    if (!item.replaceable) return this.#outbox.remove(id);
+    // Only its own ID can show that a deposit was charged after all.
+    if (item.kind === "deposit") return void this.#outbox.update(item, { dismissed: true });
     // Of the tries at one payment, the one that expires last is enough to remember, so they cannot fill the outbox.
     const dismissed = this.#outbox.list().filter((other) => other.dismissed);
     const twins = dismissed.filter((other) => other.nonce === item.nonce && samePurpose(other, item));
@@ -101,6 +113,7 @@ export class Wallet {
 
   /** Says where each request in the outbox stands, newest first, and sends whatever they need next. */
   async tend(tip: Header): Promise<Activity[]> {
+    await this.#reviewDeposits(tip);
     const items = this.#outbox.list();
     if (items.length === 0) return [];
     const evidence = await this.#gather(items, tip);
@@ -147,12 +160,21 @@ export class Wallet {
     ]);
     const wanted = { kind, to, amount };
     if (nonces) await this.#releaseRepeated(wanted, nonces, tip);
+    const charged = onBase ? await this.#reviewDeposits(tip) : [];
     sender?.checkStillWanted();
     const all = this.#outbox.list();
     if (all.length >= maxOutbox) throw new KestrelError("busy", "too many requests are not yet final");
     const items = all.filter((item) => (item.kind === "deposit") === onBase);
-    if (nonces) this.#warnOfLateCharges(wanted, items, nonces);
-    const nonce = nonces ? chooseNonce(wanted, items, nonces, reported) : depositNonce(items, reported);
+    const repeated = repeatedBy(wanted, items);
+    if (nonces) {
+      const lostNonce = [...repeated, ...unreplaced(items)].filter(({ nonce }) => isUsed(nonces, nonce));
+      this.#warnOfLateCharges([...lostNonce, ...repeated.filter(({ state }) => state === "queued")]);
+    } else {
+      this.#warnOfLateCharges(repeated.filter(({ id }) => charged.includes(id)));
+    }
+    // One that is back in the queue is on its way again, and no other order may take its place.
+    const signed = items.map((item) => (item.state === "queued" && nonces ? { ...item, replaceable: false } : item));
+    const nonce = nonces ? chooseNonce(wanted, signed, nonces, reported) : chooseBaseNonce(wanted, signed, reported);
 
     const request = { kind, from: key, to, amount, nonce, expiry: tip.height + lifetime };
     const encoded = signRequest(this.network.params.chain, this.signer, request);
@@ -166,6 +188,7 @@ export class Wallet {
       tries: 0n,
       state: "sending",
       burnsFrom: tip.settled.burns,
+      fork: tip.fork,
     };
     sender?.willSend(item.id);
     this.#outbox.add(item);
@@ -186,16 +209,27 @@ export class Wallet {
   async #releaseRepeated(wanted: Purpose, nonces: NonceWindow, tip: Header): Promise<void> {
     const used = this.#outbox.list().filter(({ kind, nonce }) => kind !== "deposit" && isUsed(nonces, nonce));
     const late = repeatedBy(wanted, used);
-    const rivals = used.filter((item) => !samePurpose(item, wanted) && late.some(({ nonce }) => nonce === item.nonce));
+    const rivals = used.filter((rival) => late.some((item) => item !== rival && item.nonce === rival.nonce));
     if (rivals.length === 0) return;
     const evidence = await this.#gather(rivals, tip);
     const winners = rivals.filter((rival) => tookEffect(evidence.get(rival)!));
-    for (const item of late) if (winners.some(({ nonce }) => nonce === item.nonce)) this.#cancel(item);
+    const hasLost = (item: Outgoing) => winners.some((winner) => winner !== item && winner.nonce === item.nonce);
+    for (const item of late.filter(hasLost)) this.#cancel(item);
   }
 
-  /** Throws, once, if a request that was turned away has lost its nonce: a new one could no longer cancel it. */
-  #warnOfLateCharges(wanted: Purpose, items: Outgoing[], nonces: NonceWindow): void {
-    const late = [...repeatedBy(wanted, items), ...unreplaced(items)].filter(({ nonce }) => isUsed(nonces, nonce));
+  /** Ends the deposits that were turned away and can never be charged. Returns those that have been after all. */
+  async #reviewDeposits(tip: Header): Promise<Hash[]> {
+    const deposits = this.#outbox.list().filter(({ kind }) => kind === "deposit");
+    const reviews = await reviewTurnedAway(this.network, this.signer.key, deposits, tip);
+    for (const { item, fate, nonceSeenUsed } of reviews) {
+      if (fate === "void") this.#cancel(item);
+      else if (nonceSeenUsed !== item.nonceSeenUsed) this.#outbox.update(item, { nonceSeenUsed });
+    }
+    return reviews.filter(({ fate }) => fate === "charged").map(({ item }) => item.id);
+  }
+
+  /** Throws, once, if there are requests that were turned away, and that a new one could no longer cancel. */
+  #warnOfLateCharges(late: Outgoing[]): void {
     if (late.length === 0) return;
     for (const item of late) this.#outbox.update(item, { replaceable: false, dismissed: false });
     throw new KestrelError("check_declined", "a request that was turned away may have been charged after all");
@@ -341,7 +375,7 @@ export class Wallet {
     const { state, depth } = activity;
     const settled = burns(item.kind) ? state === "claimed" && depth >= deepestReorg : state === "final";
     // One that was turned away is kept until the rider has been warned, or it has expired.
-    const warningDue = item.kind !== "deposit" && item.replaceable && item.expiry >= tip.height;
+    const warningDue = item.replaceable && item.expiry >= tip.height;
     if (settled && !warningDue) this.#outbox.remove(item.id);
     return activity;
   }
@@ -364,7 +398,7 @@ export class Wallet {
   async #followQueue(item: Outgoing, entry: QueueEntry | undefined, tip: Header): Promise<Activity> {
     if (!entry) return summarize(item.state === "queued" ? this.#news(item, { state: "reverted" }) : item);
     await this.network.fallBack(entry.height, tip);
-    const queued = summarize(this.#news(item, { state: "queued", replaceable: false }));
+    const queued = summarize(this.#news(item, { state: "queued" }));
     if (entry.height <= tip.clock) return { ...queued, state: "processed" };
     return { ...queued, depth: depthOf(entry.height, tip) };
   }
@@ -394,12 +428,6 @@ export class Wallet {
 
 function tookEffect({ execution }: Evidence): boolean {
   return execution !== undefined && !execution.failure;
-}
-
-/** A deposit goes to the base chain alone, whose next nonce is believed. */
-function depositNonce(deposits: Outgoing[], next: bigint): bigint {
-  const live = deposits.filter(({ state }) => state !== "declined" && state !== "unsent");
-  return max(next, ...live.map(({ nonce }) => nonce + 1n));
 }
 
 function summarize({ id, kind, from, to, amount, state, failure, forced, timeMs }: Outgoing): Activity {

@@ -9,7 +9,7 @@ import { decimal, money, parseMoney, shortAddress, wait } from "./format";
 import { type Bill, parseBill } from "./links";
 import { Earlier, useAnswerShown, useOrder } from "./order";
 import { Poll } from "./session";
-import { reason } from "./words";
+import { adviceAfter, reason } from "./words";
 
 const transfersShown = 3;
 
@@ -78,7 +78,7 @@ function TransferRow({ transfer, base }: { transfer: Transfer; base: LiveBase })
   );
 }
 
-function statusOf({ state, failure }: Transfer, { params }: Network) {
+function statusOf({ state, failure, cancelled }: Transfer, { params }: Network) {
   switch (state) {
     case "sending":
       return {
@@ -92,8 +92,10 @@ function statusOf({ state, failure }: Transfer, { params }: Network) {
     }
     case "final":
       return { label: "Final", tone: "good", next: "" };
-    case "declined":
-      return { label: "Declined", tone: "bad", next: `${reason(failure)} No money moved.` };
+    case "declined": {
+      const advice = cancelled ? "" : adviceAfter(failure, params.blockMs);
+      return { label: "Declined", tone: "bad", next: `${reason(failure)} No money has moved.${advice}` };
+    }
   }
 }
 

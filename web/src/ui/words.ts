@@ -45,15 +45,23 @@ export interface Status {
   count?: bigint;
 }
 
+/** What to do about a request that was turned away. It is still signed, and only this browser knows its nonce. */
+export function adviceAfter(failure: string | undefined, blockMs: number): string {
+  if (failure !== "nonce_used") {
+    return " It could still be charged. Repeat it from this browser and no other, so that only one of the two can be.";
+  }
+  return (
+    ` Try it again in ${wait(deepestReorg, blockMs)}, when the base chain shows which request that was.` +
+    " The wait keeps you from being charged twice."
+  );
+}
+
 export function statusOf({ kind, state, depth, failure, forced }: Activity, { blockMs, overdueAfter }: Params): Status {
   const after = (blocks: bigint) => (blocks > depth ? `in ${wait(blocks - depth, blockMs)}` : "any moment now");
   const toBase = burns(kind) ? ", then paid to your base account" : "";
   const party = forced ? "base chain" : "operator";
-  const replace = kind === "deposit" ? "" : " Your next payment replaces it, so only one can be charged.";
-  const held =
-    ` Try it again in ${wait(deepestReorg, blockMs)}, when the base chain shows which request that was.` +
-    " The wait keeps you from being charged twice.";
-  const advice = kind !== "deposit" && failure === "nonce_used" ? held : replace;
+  const replace = adviceAfter(undefined, blockMs);
+  const advice = adviceAfter(failure, blockMs);
   switch (state) {
     case "sending":
       return {
@@ -90,7 +98,7 @@ export function statusOf({ kind, state, depth, failure, forced }: Activity, { bl
     case "processed":
       return { label: "Processed", tone: "info", next: "Its turn has come. The base chain shows the outcome shortly." };
     case "reverted":
-      return { label: "Reverted", tone: "bad", next: "The base chain undid the block it was in. No money moved." };
+      return { label: "Reverted", tone: "bad", next: `The base chain undid the block it was in.${replace}` };
     case "confirmed":
       return {
         label: "Confirmed",
