@@ -2,7 +2,7 @@
 
 import { useSignal } from "@preact/signals";
 import type { ComponentChildren } from "preact";
-import { type Activity, finalityDepth, type Key, type Sender, type Wallet } from "../client";
+import { type Activity, addressOf, finalityDepth, type Key, type Sender, type Wallet } from "../client";
 import { Remedies, titleOf } from "./activity";
 import { Form, Mistake, useFocus } from "./controls";
 import { decimal, money, parseMoney, wait } from "./format";
@@ -22,13 +22,15 @@ interface SendProps {
   /** What it costs on top of the amount, from the same source. */
   fee?: bigint;
   amount?: bigint;
+  /** The amount is a bill's price, and cannot be changed: a receipt says that the bill was paid. */
+  fixed?: boolean;
   send: (wallet: Wallet, amount: bigint, sender: Sender) => Promise<Activity>;
   before?: ComponentChildren;
   children?: ComponentChildren;
 }
 
 export function SendForm(props: SendProps) {
-  const { account, verb, kind, to, available, source, fee = 0n, amount, send, before, children } = props;
+  const { account, verb, kind, to, available, source, fee = 0n, amount, fixed, send, before, children } = props;
   const wallet = account.wallet!;
   const isUnderWay = (id: string) => wallet.isUnderWay(id);
   const order = useOrder({ network: account.network, from: account.key, kind, to, amount, isUnderWay });
@@ -68,6 +70,7 @@ export function SendForm(props: SendProps) {
             autocomplete="off"
             placeholder="0.00"
             aria-describedby="available"
+            readOnly={fixed}
             value={text.value}
             onInput={(event) => (text.value = event.currentTarget.value)}
           />
@@ -112,6 +115,8 @@ function Standing({ account, item }: { account: LiveAccount; item: Activity }) {
       <p role="status">
         {titleOf(item, account.key)[0]} · <b>{label}</b>
       </p>
+      {/* Any link can give any name. */}
+      {item.kind === "pay" && <code class="small muted">{addressOf(item.to)}</code>}
       <p class="small muted">{next}</p>
       <Remedies item={item} account={account} />
     </>

@@ -109,6 +109,7 @@ export function Pay({ account, link }: { account: LiveAccount; link: Signal<stri
       available={account.spendable}
       source="to spend"
       amount={asked.amount}
+      fixed={asked.amount !== undefined}
       before={payee}
       send={(wallet, amount, sender) => (rememberName(asked), wallet.pay(asked.to, amount, sender))}
     />

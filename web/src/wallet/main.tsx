@@ -27,6 +27,8 @@ const titles = {
 
 const dialog = signal<keyof typeof titles | undefined>(undefined);
 const link = signal("");
+/** How many links have arrived. Each gets a new form, so that the last one's receipt is never taken for its own. */
+const linksFollowed = signal(0);
 const exiting = signal(false);
 
 start("wallet", (network) => {
@@ -45,6 +47,7 @@ function followLink(): void {
   if (!location.hash.includes("pay=")) return;
   awaitGlance();
   link.value = location.hash;
+  linksFollowed.value++;
   dialog.value = "pay";
   history.replaceState(null, "", location.pathname);
 }
@@ -147,7 +150,7 @@ function Dialogs({ account }: { account: LiveAccount }) {
     link.value = "";
   }
   return (
-    <Dialog key={open} title={titles[open]} close={close}>
+    <Dialog key={`${open} ${linksFollowed.value}`} title={titles[open]} close={close}>
       {open === "topUp" && <TopUp account={account} />}
       {open === "pay" && <Pay account={account} link={link} />}
       {open === "receive" && <Receive account={account} />}
