@@ -5,6 +5,8 @@
 // left alone, for long enough to be seen. It covers every button, so that a new one cannot be left out.
 // journal/bugs/C2-a-link-opened-under-a-tapping-finger-paid.md has the argument.
 
+import { signal } from "@preact/signals";
+
 /** How long a page must be left alone once it is in front. */
 const glanceMs = 1000;
 /** How long after a press that came too soon, which shows that a hand is at work on something else. */
@@ -14,6 +16,8 @@ const pressable = "button, input[type=checkbox], input[type=radio]";
 /** Whoever frames a page can hide it for as long as he likes. A node forbids frames, but a saved copy cannot. */
 const framed = window.top !== window.self;
 
+/** Whether the rider has had the page in front of her for long enough to see what it shows. */
+export const isSeen = signal(false);
 /** From when presses are the rider's own, on the clock of events. */
 let trustedFrom = Infinity;
 /** Whether the latest press came too soon, and has not been let go. */
@@ -44,13 +48,9 @@ export function awaitGlance(): void {
   if (document.hasFocus()) unlockLater();
 }
 
-/** Whether the rider has had the page in front of her for long enough to see what it shows. */
-export function isSeen(): boolean {
-  return trustedFrom !== Infinity;
-}
-
 function lock(): void {
   trustedFrom = Infinity;
+  isSeen.value = false;
   cancelAnimationFrame(frame);
   clearTimeout(timer);
   document.body.setAttribute("aria-disabled", "true");
@@ -64,6 +64,7 @@ function unlockLater(): void {
 
 function unlock(): void {
   trustedFrom = performance.now();
+  isSeen.value = true;
   document.body.removeAttribute("aria-disabled");
   delete document.body.dataset.hint;
 }

@@ -118,9 +118,10 @@ function readNotes(lifetimeMs: number): Note[] {
 
 /** For whatever shows a request's state. Once that is an answer, and the rider is looking, the note has done its work. */
 export function useAnswerShown(id: Hash, state: string): void {
+  const shown = state !== "sending" && isSeen.value;
   useLayoutEffect(() => {
-    if (state !== "sending" && isSeen()) store.removeItem(notePrefix + id);
-  });
+    if (shown) store.removeItem(notePrefix + id);
+  }, [id, shown]);
 }
 
 interface EarlierProps {
