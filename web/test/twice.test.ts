@@ -328,32 +328,28 @@ test(
   },
 );
 
-test(
-  "a gateway cannot fill the browser's storage with its refusals, and so charge a fare twice",
-  knownBug("B8"),
-  async () => {
-    const ferry = named("ferry");
-    const before = await confirmed(ferry);
-    const rider = await Visitor.at(browser, cluster.report.web);
-    await rider.restore(ferry);
-    // A follower relays an answer of up to 1 MiB, with whatever code it has. On the page the spaces do not show.
-    const failure = toBinary(FailureSchema, create(FailureSchema, { code: "expired".padEnd(750_000) }));
-    const details = [{ type: FailureSchema.typeName, value: Buffer.from(failure).toString("base64") }];
-    const kept: Uint8Array[] = [];
-    await rider.context.route("**/kestrel.v1.GatewayService/Pay", (route) => {
-      const request = Buffer.from(route.request().postDataJSON().request, "base64");
-      if (kept.some((other) => request.equals(other))) return route.abort(); // it declines each request once
-      kept.push(request);
-      return route.fulfill({ status: 400, json: { code: "failed_precondition", details } });
-    });
-    for (let tries = 0; tries < 9; tries++) {
-      await rider.open(`/${fareLink}`); // the camera opens a new tab each time
-      await rider.press("Pay $2.75");
-      await rider.see("To Metro · Declined");
-      await cluster.mine(1n);
-    }
-    await rider.context.close();
-    await cash(kept);
-    assert.equal(before - (await confirmed(ferry)), 2_75n);
-  },
-);
+test("a gateway cannot fill the browser's storage with its refusals, and so charge a fare twice", async () => {
+  const ferry = named("ferry");
+  const before = await confirmed(ferry);
+  const rider = await Visitor.at(browser, cluster.report.web);
+  await rider.restore(ferry);
+  // A follower relays an answer of up to 1 MiB, with whatever code it has. On the page the spaces do not show.
+  const failure = toBinary(FailureSchema, create(FailureSchema, { code: "expired".padEnd(750_000) }));
+  const details = [{ type: FailureSchema.typeName, value: Buffer.from(failure).toString("base64") }];
+  const kept: Uint8Array[] = [];
+  await rider.context.route("**/kestrel.v1.GatewayService/Pay", (route) => {
+    const request = Buffer.from(route.request().postDataJSON().request, "base64");
+    if (kept.some((other) => request.equals(other))) return route.abort(); // it declines each request once
+    kept.push(request);
+    return route.fulfill({ status: 400, json: { code: "failed_precondition", details } });
+  });
+  for (let tries = 0; tries < 9; tries++) {
+    await rider.open(`/${fareLink}`); // the camera opens a new tab each time
+    await rider.press("Pay $2.75");
+    await rider.see("To Metro · Declined");
+    await cluster.mine(1n);
+  }
+  await rider.context.close();
+  await cash(kept);
+  assert.equal(before - (await confirmed(ferry)), 2_75n);
+});

@@ -5,6 +5,57 @@ export type ErrorClass = "refused" | "try again" | "unknown";
 
 const tryAgain = ["busy", "unavailable", "backlog_full", "quota_exceeded"];
 
+const refused = [
+  "malformed",
+  "too_large",
+  "wrong_chain",
+  "wrong_kind",
+  "bad_address",
+  "bad_key",
+  "bad_signature",
+  "zero_amount",
+  "overflow",
+  "expired",
+  "below_fee",
+  "nonce_used",
+  "already_used",
+  "spent",
+  "insufficient_funds",
+  "unknown_account",
+  "unknown_payee",
+  "account_limit",
+  "exit_pending",
+  "turn_passed",
+  "superseded",
+  "wrong_parent",
+  "wrong_queue_hash",
+  "skips_overdue",
+  "behind_fallback",
+  "nothing_to_process",
+  "bad_proof",
+  "stale_proof",
+  "already_claimed",
+  "insolvent",
+  "bad_reorg",
+  "not_found",
+  "forbidden",
+  "wrong_genesis",
+  "directory_in_use",
+  "not_eligible",
+  "not_overdue",
+  "not_yet_valid",
+  "unknown_parent",
+  "unknown_burn_root",
+];
+
+/**
+ * Reads a code that a server sent. Any other text is a refusal, as the protocol says, but is neither shown nor stored:
+ * it could fill the browser's storage, or pass for the page's own words.
+ */
+export function knownCode(text: string): string {
+  return [...refused, ...tryAgain, "outcome_unknown"].includes(text) ? text : "unknown_code";
+}
+
 export class KestrelError extends Error {
   constructor(
     readonly code: string,

@@ -4,7 +4,8 @@
 import { type Activity, depthOf } from "./activity";
 import { finalityDepth, type Header } from "./chain";
 import { type Receipt, Stage } from "./gen/kestrel/v1/follower_pb";
-import type { Execution, Network } from "./network";
+import { briefly, type Execution, type Network } from "./network";
+import { isUsed } from "./nonces";
 import { burns, type Request } from "./transactions";
 
 /** Whether a follower says that a batch has processed a request. */
@@ -20,14 +21,29 @@ export function isWellFormed({ kind, from, to }: Receipt): boolean {
 
 /** Restates what a base node executed. */
 export function describeExecution({ id, request, failure, batchHeight }: Execution, tip: Header): Outcome {
-  const { kind, from, to, amount } = request;
+  const { kind, from, to, amount, nonce } = request;
   const depth = depthOf(batchHeight, tip);
   const progress = depth >= finalityDepth ? "final" : "posted";
-  return { id, kind, from, to, amount, depth, failure, batchHeight, state: failure ? "failed" : progress };
+  return { id, kind, from, to, amount, nonce, depth, failure, batchHeight, state: failure ? "failed" : progress };
 }
 
 /** What became of a request that a batch has processed, and that batch's block. */
-export type Outcome = Omit<Activity, "timeMs"> & { batchHeight: bigint };
+export type Outcome = Omit<Activity, "timeMs"> & { batchHeight: bigint; nonce?: bigint };
+
+/**
+ * A payment or a burn can run many times, and take effect in any one run. So a run that failed is its fate only while
+ * a base node shows its nonce as fresh, and the operator does not confirm it.
+ */
+export async function weighFailure(network: Network, outcome: Outcome): Promise<Outcome> {
+  const { id, kind, from, nonce, failure } = outcome;
+  if (!failure || (kind !== "pay" && kind !== "burn")) return outcome;
+  const [nonces, answer] = await Promise.all([
+    network.nonceWindow(from),
+    network.services.gateway.getConfirmation({ id }, briefly).catch(() => undefined),
+  ]);
+  const nonceUsed = failure === "nonce_used" || (nonce !== undefined && isUsed(nonces, nonce));
+  return nonceUsed || (answer && !answer.dropped) ? { ...outcome, state: "unknown" } : outcome;
+}
 
 /** Restates receipts of processed requests, in order. Those that are said to be final are checked. */
 export async function checkReceipts(network: Network, receipts: Receipt[], tip: Header): Promise<Outcome[]> {

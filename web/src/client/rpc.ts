@@ -3,15 +3,17 @@
 import { type DescService, isMessage } from "@bufbuild/protobuf";
 import { type Client, ConnectError, createClient, type Transport } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
-import { classOf, KestrelError } from "./errors";
-import { BaseService } from "./gen/kestrel/v1/base_pb";
+import { classOf, KestrelError, knownCode } from "./errors";
+import { BaseReceiptSchema, BaseService } from "./gen/kestrel/v1/base_pb";
 import { FailureSchema } from "./gen/kestrel/v1/common_pb";
 import { FollowerService, ReceiptSchema } from "./gen/kestrel/v1/follower_pb";
-import { GatewayService } from "./gen/kestrel/v1/gateway_pb";
+import { GatewayService, GetConfirmationResponseSchema } from "./gen/kestrel/v1/gateway_pb";
 import { decodeAddress } from "./keys";
 
 /** How long a unary call gets, unless its caller says otherwise. Streams last until they are aborted. */
 export const callTimeoutMs = 10_000;
+const longestDetail = 200;
+const requestKinds = ["pay", "burn", "exit", "deposit"];
 const retryPausesMs = [250, 500, 1000, 2000];
 
 /** The URL at which each of the three parties answers. */
@@ -45,7 +47,7 @@ export function transportTo(baseUrl: string): Transport {
   return {
     async unary(method, signal, timeoutMs, ...rest) {
       const response = await wire.unary(method, signal, timeoutMs ?? callTimeoutMs, ...rest).catch(rethrow);
-      decodeAddresses(response.message);
+      admit(response.message);
       return response;
     },
     async stream(...call) {
@@ -58,7 +60,7 @@ export function transportTo(baseUrl: string): Transport {
 async function* withCodes<Message>(messages: AsyncIterable<Message>): AsyncIterable<Message> {
   try {
     for await (const message of messages) {
-      decodeAddresses(message);
+      admit(message);
       yield message;
     }
   } catch (error) {
@@ -66,20 +68,38 @@ async function* withCodes<Message>(messages: AsyncIterable<Message>): AsyncItera
   }
 }
 
-/** Receipts name their parties by address. This turns those into keys, wherever in an answer they are. */
-function decodeAddresses(value: unknown): void {
+/**
+ * Every answer passes through this. Wherever they are in it, the addresses of receipts become keys, and
+ * codes and kinds become known words.
+ */
+function admit(value: unknown): void {
   if (isMessage(value, ReceiptSchema)) {
     value.from = decodeAddress(value.from) ?? value.from;
     value.to = decodeAddress(value.to) ?? value.to;
+    value.failure &&= knownCode(value.failure);
+    if (!requestKinds.includes(value.kind)) value.kind = "";
+  } else if (isMessage(value, BaseReceiptSchema)) {
+    value.failure &&= knownCode(value.failure);
+  } else if (isMessage(value, GetConfirmationResponseSchema)) {
+    value.dropped &&= knownCode(value.dropped);
+  } else if (isMessage(value, FailureSchema)) {
+    value.code = knownCode(value.code);
+    value.detail = plain(value.detail);
   } else if (Array.isArray(value) || isMessage(value)) {
-    Object.values(value).forEach(decodeAddresses);
+    Object.values(value).forEach(admit);
   }
+}
+
+/** Cuts a server's sentence down to one short line. */
+export function plain(detail: string): string {
+  return detail.slice(0, longestDetail).replace(/\p{C}/gu, " ");
 }
 
 function rethrow(error: unknown): never {
   const wire = ConnectError.from(error);
   const [failure] = wire.findDetails(FailureSchema);
-  throw new KestrelError(failure?.code ?? "outcome_unknown", failure?.detail ?? wire.rawMessage);
+  admit(failure);
+  throw new KestrelError(failure?.code ?? "outcome_unknown", failure?.detail ?? plain(wire.rawMessage));
 }
 
 export function sleep(ms: number): Promise<void> {

@@ -44,6 +44,9 @@ export async function readStatement(network: Network, key: Key): Promise<Stateme
     const receipts = page.receipts.filter((receipt) => !receipt.failure && receipt.position! < position);
     const times = await network.timesOf(receipts.map((receipt) => receipt.batchHeight!));
     for (const receipt of receipts) {
+      if (receipt.position! >= (lines.at(-1)?.receipt.position ?? position)) {
+        throw new KestrelError("bad_proof", "the history lists a request twice, or out of order");
+      }
       lines.push({ receipt, timeMs: times.get(receipt.batchHeight!)!, change: change(key, receipt), balance });
       balance -= change(key, receipt);
     }

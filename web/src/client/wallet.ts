@@ -273,8 +273,8 @@ export class Wallet {
     if (answer.state === "confirmed" || answer.state === "queued") return this.#outbox.update(item, answer);
     if (item.state !== "sending" || item.attempt !== sent.attempt) return item;
     if (answer.state === "sending" || (answer.state === "unsent" && item.resent)) return item;
-    // The base chain also says this of a request that took effect at the operator, and whose answer was lost.
-    const maybeItself = item.forced && item.resent && answer.failure === "nonce_used";
+    // The base chain also says this of a request that took effect at the operator, whatever that answered.
+    const maybeItself = item.forced && item.kind !== "deposit" && answer.failure === "nonce_used";
     const setback: Partial<Outgoing> = maybeItself ? { state: "unknown" } : answer;
     return this.#outbox.update(item, { ...setback, replaceable: true });
   }
@@ -317,6 +317,8 @@ export class Wallet {
       known.missing = [queued, ...found].includes("missing");
       // A failure at the operator does not decide a request that has since been forced.
       known.execution = success ?? (item.forced ? own(queued) : found.map(own).find(Boolean));
+      // The window was read first, and may be a block older than this.
+      if (known.execution?.failure === "nonce_used") known.nonceUsed = true;
     }
     return evidence;
   }
@@ -345,7 +347,7 @@ export class Wallet {
     if (execution && !nonceUsed) {
       const failed = this.#news(item, { state: "failed", failure: execution.failure });
       const ranAgain = saidToHavePaid && depth < deepestReorg;
-      return ranAgain ? posted : summarize(failed);
+      return ranAgain ? posted : this.#unlessConfirmed(summarize(failed));
     }
 
     // These go on whatever the follower says, or a false receipt could keep a request from ever arriving.
@@ -357,7 +359,18 @@ export class Wallet {
     if (saidToHavePaid && missing) return { ...activity, state: "unchecked", failure: undefined };
     if (nonceUsed) return { ...activity, state: "unknown", failure: undefined };
     if (saidToHavePaid && activity.state === "confirmed") return { ...activity, state: "disputed" };
-    return activity;
+    return activity.state === "reverted" ? this.#unlessConfirmed(activity) : activity;
+  }
+
+  /**
+   * Whoever has seen a request can take it to the operator, before or after a run that came to nothing, and a base node
+   * shows that only 40 blocks later. The request keeps its nonce for a repeat, since this word may be a lie.
+   */
+  async #unlessConfirmed(setback: Activity): Promise<Activity> {
+    if (setback.kind === "deposit") return setback;
+    const { gateway } = this.network.services;
+    const answer = await gateway.getConfirmation({ id: setback.id }, briefly).catch(() => undefined);
+    return answer && !answer.dropped ? { ...setback, state: "confirmed", failure: undefined } : setback;
   }
 
   /** Takes up a request that is in doubt. It is not awaited, so that a silent operator holds up no news of the rest. */

@@ -31,7 +31,7 @@ export function Batches({ view }: { view: View }) {
               return (
                 <tr>
                   <td>
-                    <span class={`badge ${posters[poster]?.tone}`}>{posters[poster]?.name ?? poster}</span>
+                    <span class={`badge ${posters[poster]?.tone}`}>{posters[poster]?.name ?? "Unknown"}</span>
                   </td>
                   <td class="number">{first === last ? count(last) : `${count(first)}–${count(last)}`}</td>
                   <td class="amount number">{count(batches)}</td>

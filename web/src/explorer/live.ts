@@ -6,7 +6,7 @@ import { codeOf } from "../client/errors";
 import type { GetConsoleResponse } from "../client/gen/kestrel/v1/console_pb";
 import { ExplorerService } from "../client/gen/kestrel/v1/explorer_pb";
 import { briefly } from "../client/network";
-import { dial, sleep } from "../client/rpc";
+import { dial, plain, sleep } from "../client/rpc";
 import { services } from "../ui/page";
 import { params, settings } from "./settings";
 import { advance, type View } from "./view";
@@ -40,7 +40,9 @@ export function goLive(): void {
     const answer = await explorer.getOverview({ after: view.value?.tip.hash }, briefly).catch(() => undefined);
     followerAnswers = !!answer;
     if (answer && answer.tip?.hash !== view.value?.tip.hash) view.value = advance(view.value, answer);
-    const problem = answer ? answer.behind && `The follower is behind (${answer.behind}).` : "No follower answers.";
+    const problem = answer
+      ? answer.behind && `The follower is behind (${plain(answer.behind)}).`
+      : "No follower answers.";
     if (!problem) soundAt = Date.now();
     trouble.value = Date.now() - soundAt > troubleGraceMs ? problem : "";
   });

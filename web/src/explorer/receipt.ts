@@ -28,6 +28,10 @@ export function standing({ state, kind, depth, failure }: Outcome): Standing {
   switch (state) {
     case "failed":
       return { word: "failed", tone: "bad", next: `A base node ran it here, and it moved nothing: ${failure}.` };
+    case "unknown": {
+      const next = `This run of it moved nothing (${failure}). The same request may have taken effect in another.`;
+      return { word: "unknown", tone: "warn", next };
+    }
     case "claimed":
       return { word: "claimed", tone: "good", next: "The money is on the base chain." };
     case "final": {

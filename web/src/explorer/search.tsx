@@ -8,7 +8,14 @@ import { codeOf, KestrelError } from "../client/errors";
 import { type Receipt, Stage } from "../client/gen/kestrel/v1/follower_pb";
 import { addressOf, decodeAddress } from "../client/keys";
 import { briefly, type Network } from "../client/network";
-import { checkReceipts, describeExecution, isProcessed, isWellFormed, type Outcome } from "../client/receipts";
+import {
+  checkReceipts,
+  describeExecution,
+  isProcessed,
+  isWellFormed,
+  type Outcome,
+  weighFailure,
+} from "../client/receipts";
 import { loadConnection, networkOf } from "../ui/connection";
 import { useFocus } from "../ui/controls";
 import { money, shortAddress } from "../ui/format";
@@ -182,12 +189,12 @@ async function request(network: Network, id: string): Promise<ComponentChildren>
   const receipt = status?.receipts.find((said) => said.id === id && isWellFormed(said));
   const [outcome] = receipt && isProcessed(receipt) ? await checkReceipts(network, [receipt], tip) : [];
   const doubted = outcome?.state === "disputed" || outcome?.state === "unchecked";
-  if (outcome && !doubted) return <Details outcome={outcome} receipt={receipt} />;
+  if (outcome && !doubted) return <Details outcome={await weighFailure(network, outcome)} receipt={receipt} />;
 
   const entry = await network.queueEntry(id);
   const fromQueue = entry && (await network.executedFromQueue([entry.index])).get(entry.index);
   if (typeof fromQueue === "object" && fromQueue.id === id)
-    return <Details outcome={describeExecution(fromQueue, tip)} />;
+    return <Details outcome={await weighFailure(network, describeExecution(fromQueue, tip))} />;
   if (receipt && receipt.stage !== Stage.UNSPECIFIED) return <Details outcome={outcome} receipt={receipt} />;
   if (entry) return <p class="notice info">It is in block {count(entry.height)} of the base chain.</p>;
   try {

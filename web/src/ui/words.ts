@@ -22,6 +22,7 @@ const reasons: Record<string, string> = {
   bad_proof: "This site gave an answer that the base chain does not back up. Consider using another.",
   wrong_chain: "That base node serves another chain, so it is not used.",
   bad_node_address: "That is not a base node’s address. One looks like base.example.org:7400, and uses HTTPS.",
+  unknown_code: "It was refused, for a reason that this page does not know.",
   busy: "The network is busy.",
   unavailable: "The network is not answering.",
   outcome_unknown: "The network is not answering.",
@@ -79,8 +80,11 @@ export function statusOf({ kind, state, depth, failure, forced }: Activity, { bl
         tone: "bad",
         next: `The operator says that it failed when run again after an outage. ${reason(failure)}${replace}`,
       };
-    case "failed":
-      return { label: "Failed", tone: "bad", next: `${reason(failure)} The base chain shows that no money moved.` };
+    case "failed": {
+      const isOver = failure === "nonce_used" || failure === "expired";
+      const shown = isOver ? "no money moved." : `no money had moved ${wait(deepestReorg, blockMs)} ago.${replace}`;
+      return { label: "Failed", tone: "bad", next: `${reason(failure)} The base chain shows that ${shown}` };
+    }
     case "unknown":
       return {
         label: "Unknown",

@@ -1,0 +1,47 @@
+# B8, in the pages: a declined payment was charged beside its repeat
+
+## How it showed
+
+Each case needs a gateway that declines a payment, keeps its bytes, and reports a next nonce above it.
+
+1. She paid somebody else, and then paid the first bill again with a tip. Both were charged.
+2. The gateway's failure code was 750,000 characters long. After six refusals the browser's storage was full, "Declined" could not be saved, and each new tab took a new nonce.
+3. She repeated the payment on another device that has the same key. **This one is still open.**
+
+## Cause
+
+A repeat had to have the same amount. A code was stored and shown as it came. And only the browser that signed a request knows of it.
+
+## Fix
+
+A repeat is now any request of the same kind to the same payee, by the rule and the table that the command line has too (`docs/repeat-cases.json`).
+
+Every answer passes through `admit` in `web/src/client/rpc.ts`. A code that section 12 of the protocol does not have becomes `unknown_code`, which is a refusal.
+A request's kind must be one of the four, and a detail is cut to one line of 200 characters. A statement refuses a history that lists a request twice.
+
+## Why another device cannot know
+
+Take two histories, in each of which device A signs a payment of 20.00 to the metro, and later device B is asked to pay the metro 20.00.
+
+- The operator is honest. It confirms A's payment, and B's is a second purchase.
+- The operator tells A "declined", and runs the payment all the same. B's is the repeat.
+
+They differ only in what A was told, which is on no chain and in no message that B can get. B must pay in the first, so it pays in the second.
+
+The test has a weaker operator, which holds the payment back. Taking nonces from a base node alone would pass it, but would not stop this operator, which
+need only run the payment at once: 40 blocks later the two histories are the same to B. It would also refuse every honest payment from a second
+device for 40 blocks after each from the first. A repeat from another phone of the same backup has another key, and no nonce can cover that at all.
+
+So the test stays, marked as expected to fail, and no page claims more than it knows. A request that was turned away used to say "Your next payment replaces it, so only one can
+be charged". It now says that it could still be charged, and to repeat it from this browser and no other. `docs/wallet.md` says the same.
+
+## Cost
+
+After a declined payment, and another under its nonce, an honest operator refuses any payment to the first payee for up to 40 blocks. Before, it refused only the same amount.
+A code that the protocol gains must be added to `web/src/client/errors.ts`, or the pages give no reason for it.
+
+## Tests
+
+In `web/test/twice.test.ts`: "with another amount", "fill the browser's storage", and "on another device", which is expected to fail. The last two of
+`web/test/fate.test.ts`, and `web/test/repeats.test.ts`. Two tests of `web/test/lies.test.ts` paid a third amount to the declined payee and wanted a fresh nonce, which was
+the bug. They now make those payments to another payee.
