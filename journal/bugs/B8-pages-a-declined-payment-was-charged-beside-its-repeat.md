@@ -37,7 +37,7 @@ be charged". It now says that it could still be charged, and to repeat it from t
 
 ## Cost
 
-After a declined payment, and another under its nonce, an honest operator refuses any payment to the first payee for up to 40 blocks. Before, it refused only the same amount.
+After a declined payment, and another under its nonce that is smaller or to somebody else, an honest operator refuses any payment to the first payee for up to 40 blocks. Before, it refused only the same amount.
 A code that the protocol gains must be added to `web/src/client/errors.ts`, or the pages give no reason for it.
 
 ## Tests

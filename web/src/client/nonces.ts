@@ -51,12 +51,15 @@ export function unreplaced<Item extends Signed>(items: Item[]): Item[] {
 
 /**
  * The requests that were turned away, and that `wanted` repeats: those of its kind and payee, with its amount first.
- * Only one just like it can replace such a request, as the confirmation of any other under its nonce may be a lie.
+ * Only one to that payee for as much or more replaces such a request: whichever of the two runs, she pays no more
+ * than she was told. The confirmation of any other under its nonce may be a lie.
  */
 export function repeatedBy<Item extends Signed>(wanted: Purpose, items: Item[]): Item[] {
-  const alike = items.filter(({ kind, to }) => kind === wanted.kind && to === wanted.to);
-  const amounts = new Set([wanted.amount, ...alike.map(({ amount }) => amount)]);
-  return [...amounts].flatMap((amount) => unreplaced(alike.filter((item) => item.amount === amount)));
+  const alike = items.filter(({ kind, to, cancelled }) => kind === wanted.kind && to === wanted.to && !cancelled);
+  const isReplaced = ({ nonce, amount }: Item) =>
+    alike.some((other) => !other.replaceable && other.nonce === nonce && other.amount >= amount);
+  const open = alike.filter((item) => !isReplaced(item));
+  return [...open.filter((item) => samePurpose(item, wanted)), ...open.filter((item) => !samePurpose(item, wanted))];
 }
 
 /**
