@@ -64,6 +64,14 @@ export function useOrder({ network, from, kind, to, amount, isUnderWay }: Form) 
       .find(matches);
   }
   const earlier = useSignal(useMemo(() => findNote((note) => note.amount === amount), []));
+  useLayoutEffect(() => {
+    // Tabs see each other's writes late, so another may have shown the answer already.
+    function dropIfShown({ key, newValue }: StorageEvent) {
+      if (earlier.value && key === notePrefix + earlier.value.id && newValue === null) earlier.value = undefined;
+    }
+    addEventListener("storage", dropIfShown);
+    return () => removeEventListener("storage", dropIfShown);
+  }, []);
 
   /** Gives undefined if it sent nothing, because there is an earlier request to show. */
   async function send<Answer>(amount: bigint, order: (sender: Sender) => Promise<Answer>) {
