@@ -224,6 +224,9 @@ type BaseAccount struct {
 	Balance   protocol.Amount
 	NextNonce protocol.Nonce
 	Opened    bool // it has a rollup account, or a queued deposit that opens one
+	Exists    bool // it has a base account, though that may be empty
+	// FixedBalance is the balance after the newest block that no reorg can reach.
+	FixedBalance protocol.Amount
 }
 
 // Accounts returns one account for each key. A long list takes several calls,
@@ -243,7 +246,13 @@ func (b *Base) Accounts(ctx context.Context, keys ...protocol.Key) ([]BaseAccoun
 			return nil, protocol.Malformed.With("%d accounts came back for %d keys", len(response.Accounts), len(page))
 		}
 		for _, a := range response.Accounts {
-			accounts = append(accounts, BaseAccount{Balance: protocol.Amount(a.Balance), NextNonce: protocol.Nonce(a.NextNonce), Opened: a.Opened})
+			accounts = append(accounts, BaseAccount{
+				Balance:      protocol.Amount(a.Balance),
+				NextNonce:    protocol.Nonce(a.NextNonce),
+				Opened:       a.Opened,
+				Exists:       a.Exists,
+				FixedBalance: protocol.Amount(a.FixedBalance),
+			})
 		}
 	}
 	return accounts, nil

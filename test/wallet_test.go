@@ -116,6 +116,32 @@ func TestSweepIsNotUndoneByAReorg(t *testing.T) {
 	})
 }
 
+// Each reorg is deeper than the blocks since the last, so no block that the sweep sees as the tip survives.
+func TestSweepEndsThoughReorgsNeverDo(t *testing.T) {
+	s := newWorld(t, devnet.Config{}, "base").shell()
+	s.run("key new lost")
+	s.run("transfer alice lost 20")
+	s.skipTo(s.tip().Height + protocol.FinalityDepth)
+	sweep := s.start("sweep lost bob %s", s.baseNodesFlag())
+	sweep.step("moved")
+	ended := make(chan answer, 1)
+	go func() {
+		var last answer
+		for sweep.lines.Decode(&last) == nil && !last.Complete {
+		}
+		ended <- last
+	}()
+	s.until("the sweep to end", func() bool {
+		s.reorg(client.Reorg{Depth: 30})
+		s.waitBlocks(5)
+		return len(ended) > 0
+	})
+	last := <-ended
+	s.check(last.Complete, last)
+	s.reorg(deepReorg)
+	s.wantBase(s.bob, startBase+20_00)
+}
+
 // docs/cli.md: a sweep "takes deposits and withdrawals that were on their way".
 func TestSweepTakesAWithdrawalThatIsNotYetFinal(t *testing.T) {
 	s := newWorld(t, devnet.Config{}).shell()
@@ -156,6 +182,21 @@ func TestAClaimThatPaysTheSenderSaysSo(t *testing.T) {
 	s.run("withdraw alice 5 --to next --wait=final")
 	s.fails(1, protocol.AccountLimit, "claim next")
 	s.wantBase(s.alice, startBase+5_00)
+}
+
+// Either way the recipient has nothing afterwards: the fee takes it all, or the sender gets it back.
+func TestAClaimOfJustTheOpeningFeeSaysWhoWasPaid(t *testing.T) {
+	genesis := testGenesis()
+	genesis.Params.Fees = protocol.Fees{Account: unlisted(0).Key(), Flat: 1, Opening: 1_00}
+	genesis.Params.Space.Accounts = uint32(len(genesis.Keys)) + 2 // the fee account, and one more
+	s := newWorld(t, devnet.Config{Genesis: genesis}).shell()
+	s.run("key new first")
+	s.run("key new second")
+	s.run("withdraw bob 1 --to first")
+	s.run("withdraw alice 1 --to second --wait=final")
+	s.check(s.run("claim first").Claimed == 1_00, "the claim that opened an account")
+	s.fails(1, protocol.AccountLimit, "claim second")
+	s.wantBase(s.alice, startBase+1_00)
 }
 
 // The bytes of an orphaned transfer are public, and stay valid for a day.

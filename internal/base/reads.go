@@ -58,8 +58,13 @@ func (s *service) GetBaseAccounts(ctx context.Context, request *kestrelv1.GetBas
 		response.Height = uint64(tip.Head().Height)
 		for i := range keys {
 			balance, next := tip.Account(&keys[i])
-			response.Accounts = append(response.Accounts,
-				&kestrelv1.BaseAccount{Balance: uint64(balance), NextNonce: uint64(next), Opened: tip.Opened(&keys[i])})
+			response.Accounts = append(response.Accounts, &kestrelv1.BaseAccount{
+				Balance:      uint64(balance),
+				NextNonce:    uint64(next),
+				Opened:       tip.Opened(&keys[i]),
+				Exists:       tip.HasAccount(&keys[i]),
+				FixedBalance: uint64(s.chain.FixedBalance(&keys[i])),
+			})
 		}
 	})
 }

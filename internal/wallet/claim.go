@@ -125,14 +125,14 @@ func (w *Wallet) Claim(ctx context.Context, claims []protocol.Claim) ([]Payout, 
 }
 
 // MarkReturned finds out whether some payouts, all for one recipient, went back to their senders (protocol.md, 10.6).
-// They did if the recipient shows no sign of an account, though it was sent more than the fee for opening one.
+// They did if they are paid, and the recipient has no base account.
 func (w *Wallet) MarkReturned(ctx context.Context, payouts []Payout) error {
 	indexes := make([]protocol.BurnIndex, len(payouts))
 	for i := range payouts {
 		indexes[i] = payouts[i].Index
 	}
 	for {
-		params, before, err := w.Base.Chain(ctx)
+		_, before, err := w.Base.Chain(ctx)
 		if err != nil {
 			return fmt.Errorf("asking for the tip: %w", err)
 		}
@@ -144,24 +144,18 @@ func (w *Wallet) MarkReturned(ctx context.Context, payouts []Payout) error {
 		if err != nil {
 			return fmt.Errorf("asking for the recipient's account: %w", err)
 		}
-		if hasBeenUsed(accounts[0]) {
+		if accounts[0].Exists || hasBeenUsed(accounts[0]) { // an older base node gives only the signs of use
 			return nil
 		}
 		_, after, err := w.Base.Chain(ctx)
 		if err != nil {
 			return fmt.Errorf("asking for the tip: %w", err)
 		}
-		if after.Fork != before.Fork { // a reorg may have emptied the account again
+		if after.Fork != before.Fork { // a reorg may have taken the account away again
 			continue
 		}
-		var paid protocol.Amount
 		for i := range payouts {
-			if heights[i] != 0 {
-				paid += payouts[i].Amount
-			}
-		}
-		for i := range payouts {
-			payouts[i].Returned = heights[i] != 0 && paid > params.Fees.Opening
+			payouts[i].Returned = heights[i] != 0
 		}
 		return nil
 	}

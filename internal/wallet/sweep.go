@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -61,8 +62,7 @@ func (w *Wallet) Sweep(ctx context.Context, signer protocol.Signer, to protocol.
 	}
 	s := &sweep{Wallet: w, signer: signer, to: to, report: report}
 	s.shortcut(ctx, "the base balance has not moved yet", func(ctx context.Context) error {
-		_, _, err := s.moveBase(ctx)
-		return err
+		return s.moveBase(ctx, &look{})
 	})
 	if w.Gate != nil {
 		s.shortcut(ctx, "the operator did not move the rollup balance", s.moveRollup)
@@ -130,34 +130,38 @@ func (s *sweep) send(ctx context.Context, order Order, text string) error {
 	return nil
 }
 
-// moveBase transfers the base balance, less the fee. If that leaves nothing, it sends nothing and returns the balance as dust.
-func (s *sweep) moveBase(ctx context.Context) (found bool, dust protocol.Amount, err error) {
+// moveBase transfers the base balance, less the fee. If that leaves nothing, it sends nothing and notes the balance as dust.
+func (s *sweep) moveBase(ctx context.Context, seen *look) error {
 	terms, err := s.Terms(ctx)
 	if err != nil {
-		return false, 0, err
+		return err
 	}
 	accounts, err := s.Base.Accounts(ctx, s.signer.Key())
 	if err != nil {
-		return false, 0, Unanswered("the base chain", err)
+		return Unanswered("the base chain", err)
 	}
 	balance := accounts[0].Balance
 	fee, err := s.fee(ctx, &terms.Params.Fees, &protocol.Request{Kind: protocol.KindTransfer, To: s.to})
 	if err != nil {
-		return false, 0, err
+		return err
 	}
 	if balance <= fee {
-		return false, balance, nil
+		seen.dust = balance
+		seen.emptyForGood = accounts[0].FixedBalance <= fee
+		return nil
 	}
+	seen.found = true
 	// With the chain's own next nonce, it takes the place of a transfer that a reorg has dropped.
 	order := Order{Kind: protocol.KindTransfer, To: s.to, Amount: balance - fee, Nonce: &accounts[0].NextNonce}
-	return true, 0, s.send(ctx, order, fmt.Sprintf("transferred %v on the base chain, for a fee of %v", order.Amount, fee))
+	return s.send(ctx, order, fmt.Sprintf("transferred %v on the base chain, for a fee of %v", order.Amount, fee))
 }
 
 // settle moves whatever the base chain has for the key, until a block in which it had nothing is out of a reorg's
 // reach. It goes by that block and not by what it has sent, since the last transfer may be another run's.
+// It does not wait for a tip that it has seen to get that deep: under frequent reorgs none ever does.
 func (s *sweep) settle(ctx context.Context) (Swept, error) {
 	swept := Swept{From: s.signer.Key(), To: s.to}
-	var empty *protocol.Header // every look since this block has found nothing
+	var since *protocol.Header // every look since this tip has found nothing
 	for moves := 0; moves < maxLastMoves; {
 		look, err := s.moveRest(ctx)
 		if err != nil {
@@ -165,20 +169,17 @@ func (s *sweep) settle(ctx context.Context) (Swept, error) {
 		}
 		if look.found {
 			moves++
-			empty = nil
-		} else if look.oneFork {
-			empty, err = s.keepIfOnChain(ctx, empty, &look.tip)
-			if err != nil {
-				return Swept{}, err
-			}
-			blocksLeft := (empty.Height + protocol.MaxReorgDepth).Minus(look.tip.Height)
-			if blocksLeft == 0 {
+			since = nil
+		} else {
+			since = cmp.Or(since, &look.tip)
+			blocksLeft := (since.Height + protocol.MaxReorgDepth).Minus(look.tip.Height)
+			if blocksLeft == 0 && look.emptyForGood && look.oldestBurn >= since.Settled.Burns {
 				arrived, err := s.hasRollupMoney(ctx)
 				swept.Complete = !arrived && !look.moreBurns
 				swept.Dust = look.dust
 				return swept, err
 			}
-			s.report(exit.Event{Step: StepSettle, Text: "making sure that it stays moved", BlocksLeft: blocksLeft, Blocks: protocol.MaxReorgDepth})
+			s.report(exit.Event{Step: StepSettle, Text: "making sure that it stays moved", BlocksLeft: max(blocksLeft, 1), Blocks: protocol.MaxReorgDepth})
 		}
 		if err := light.Pause(ctx, s.BlockTime()); err != nil {
 			return Swept{}, protocol.OutcomeUnknown.With("a reorg could still give money back to the old key (%v)", Cause(err))
@@ -189,38 +190,33 @@ func (s *sweep) settle(ctx context.Context) (Swept, error) {
 
 // look is what one call of moveRest saw.
 type look struct {
-	found     bool // there was something to move
-	moreBurns bool
-	dust      protocol.Amount
-	tip       protocol.Header // at its end
-	oneFork   bool            // no reorg came between its questions, so what they showed to be done is done at tip
+	tip          protocol.Header // at its start
+	found        bool            // there was something to move
+	moreBurns    bool
+	oldestBurn   protocol.BurnIndex // the burns below it that pay either key are paid for good
+	dust         protocol.Amount
+	emptyForGood bool // there was only dust in the newest block that no reorg can reach
 }
 
 // moveRest claims the burns of both keys, and then transfers the base balance. In that order,
 // since a claim pays the burn's sender if there is no room for its recipient's account.
 func (s *sweep) moveRest(ctx context.Context) (look, error) {
-	var seen look
-	_, first, err := s.Base.Chain(ctx)
+	_, tip, err := s.Base.Chain(ctx)
 	if err != nil {
 		return look{}, Unanswered("the base chain", err)
 	}
+	seen := look{tip: tip, oldestBurn: tip.Settled.Burns}
 	for _, key := range []protocol.Key{s.to, s.signer.Key()} {
-		found, more, err := s.claimFor(ctx, key)
+		err := s.claimFor(ctx, key, &seen)
 		if err != nil && !isOvertaken(err) {
 			return look{}, err
 		}
-		seen.found = seen.found || found
-		seen.moreBurns = seen.moreBurns || more
 	}
-	found, dust, err := s.moveBase(ctx)
+	err = s.moveBase(ctx, &seen)
 	if err != nil && !isOvertaken(err) {
 		return look{}, err
 	}
-	seen.found = seen.found || found
-	seen.dust = dust
-	_, seen.tip, err = s.Base.Chain(ctx)
-	seen.oneFork = seen.tip.Fork == first.Fork
-	return seen, Unanswered("the base chain", err)
+	return seen, nil
 }
 
 // isOvertaken reports whether a claim or transfer was refused because a reorg, or somebody else, came after the look.
@@ -232,36 +228,26 @@ func isOvertaken(err error) bool {
 	return false
 }
 
-// claimFor claims the final burns that pay a key, and says whether it found any that were unpaid.
-func (s *sweep) claimFor(ctx context.Context, key protocol.Key) (found, more bool, err error) {
+// claimFor claims the final burns that pay a key, and notes what it found.
+func (s *sweep) claimFor(ctx context.Context, key protocol.Key, seen *look) error {
 	listed, more, err := s.listBurns(ctx, key, nil, burnsClaimed)
 	if err != nil {
-		return false, false, Unanswered("the base chain", err)
+		return Unanswered("the base chain", err)
+	}
+	seen.moreBurns = seen.moreBurns || more
+	if len(listed) > 0 {
+		seen.oldestBurn = min(seen.oldestBurn, listed[0].Claim.Index())
 	}
 	claims := unpaidClaims(listed)
 	if len(claims) == 0 {
-		return false, more, nil
+		return nil
 	}
+	seen.found = true
 	payouts, err := s.Claim(ctx, claims)
 	for _, payout := range payouts {
 		s.report(exit.Event{Step: StepMoved, ID: payout.Burn, Text: fmt.Sprintf("claimed a withdrawal of %v", payout.Amount)})
 	}
-	return true, more, err
-}
-
-// keepIfOnChain returns block, or tip if there is none or a reorg has replaced it.
-func (s *sweep) keepIfOnChain(ctx context.Context, block, tip *protocol.Header) (*protocol.Header, error) {
-	if block == nil {
-		return tip, nil
-	}
-	now, err := s.Base.Header(ctx, block.Height)
-	if err != nil {
-		return nil, Unanswered("the base chain", err)
-	}
-	if now != *block {
-		return tip, nil
-	}
-	return block, nil
+	return err
 }
 
 // hasRollupMoney reports whether a payment or a deposit has come for the key since its exit.

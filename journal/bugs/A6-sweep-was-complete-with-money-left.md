@@ -16,23 +16,28 @@ The exit listed burns when it began and when an exit became final, but a burn is
 
 ## Fix
 
-After its exit, the sweep looks at every block: it claims the burns of both keys, and then transfers the base balance. It ends when a block in which there was nothing
-to move is 40 deep and still has the same header. Its transfers take the chain's own next nonce, so that a repeat takes the place of one that a reorg dropped.
+After its exit, the sweep looks at every block: it claims the burns of both keys, and then transfers the base balance. It ends when it has found nothing to move
+for 40 blocks, the balance in the newest fixed block is only dust, and the burns that were final by then are paid for good. Its transfers take the chain's own next nonce, so that a repeat takes the place of one that a reorg dropped.
 If the recipient has no room, the transfer is refused, and the sweep ends with `account_limit` and says where the money is.
 
 The exit notes a block, since its start, in which the account was empty, and does not end until it has listed the burns with that block final.
 It need not wait if no batch has been posted since the last block that its listing covered. It now names a block that no reorg can reach, `as_of`, as the one at which the account was empty.
 
-`claim` looks at the recipient's account afterwards. If that shows no sign of the money, the payout is marked `returned`, and the command ends with `account_limit`.
-It cannot tell a burn of exactly the opening fee that was returned from one that opened an account, since the recipient has nothing either way.
+`claim` looks at the recipient's account afterwards. If there is none, the payout is marked `returned`, and the command ends with `account_limit`.
+
+An internal review then found two faults in the first fix. The sweep waited for a tip that it had seen to become 40 deep, and none does while each reorg is deeper than the blocks
+since the last, so it never ended. And `claim` went by the recipient's balance, so it said "claimed for" her when a burn of exactly the opening fee had gone back to its sender.
+A base node's answers could settle neither question, so `GetBaseAccounts` now also gives `fixed_balance` and `exists`.
 
 ## Cost
 
 On a busy chain, an exit with nothing to take out, or one that is resumed after its burn was processed, takes up to some 70 blocks where it took up to 40.
 A whole exit takes no longer. A sweep with nothing to move now waits 40 blocks at its end, and one with a last transfer waits 40 where it waited 64.
 The JSON of `exit` gains `as_of`, and that of `claim` gains `returned`.
+`GetBaseAccounts` gains two fields, and two lookups for each key. An older base node leaves both zero: a sweep then only watches the tip for 40 blocks,
+and `claim` calls a burn of exactly the opening fee returned.
 
 ## Tests
 
-`TestSweepIsNotUndoneByAReorg`, `TestSweepTakesAWithdrawalThatIsNotYetFinal`, `TestTheWalletDoesNotSayThatARecipientWithNoRoomWasPaid` and `TestAClaimThatPaysTheSenderSaysSo`
+`TestSweepIsNotUndoneByAReorg`, `TestSweepEndsThoughReorgsNeverDo`, `TestAClaimOfJustTheOpeningFeeSaysWhoWasPaid`, `TestSweepTakesAWithdrawalThatIsNotYetFinal`, `TestTheWalletDoesNotSayThatARecipientWithNoRoomWasPaid` and `TestAClaimThatPaysTheSenderSaysSo`
 in `test/`, and `TestAWithdrawalOnItsWayIsWaitedFor` in `internal/wallet/exit`.

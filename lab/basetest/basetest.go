@@ -235,6 +235,8 @@ func (b *Base) Accounts(_ context.Context, keys ...protocol.Key) ([]client.BaseA
 	for i := range keys {
 		accounts[i].Balance, accounts[i].NextNonce = b.chain.Rules.Tip().Account(&keys[i])
 		accounts[i].Opened = b.chain.Rules.Tip().Opened(&keys[i])
+		accounts[i].Exists = b.chain.Rules.Tip().HasAccount(&keys[i])
+		accounts[i].FixedBalance = b.chain.Rules.FixedBalance(&keys[i])
 	}
 	return accounts, nil
 }

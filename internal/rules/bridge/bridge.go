@@ -80,6 +80,9 @@ func (b *Bridge) Account(key *protocol.Key) (protocol.Amount, protocol.Nonce) {
 	return b.funds.Balance(i), b.funds.Nonces(i).Next
 }
 
+// HasAccount reports whether key has a base account, though that may be empty.
+func (b *Bridge) HasAccount(key *protocol.Key) bool { return b.keys.Has(key) }
+
 // Opened reports whether key has a rollup account, or a queued deposit that opens one.
 func (b *Bridge) Opened(key *protocol.Key) bool { return b.opened.Has(key) }
 

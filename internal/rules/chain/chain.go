@@ -79,6 +79,12 @@ func (c *Chain) Tip() *bridge.Bridge { return c.tip }
 // Fixed returns the header of the newest block that no reorg can reach.
 func (c *Chain) Fixed() protocol.Header { return c.fixed.Head() }
 
+// FixedBalance returns what a base account held after that block.
+func (c *Chain) FixedBalance(key *protocol.Key) protocol.Amount {
+	balance, _ := c.fixed.Account(key)
+	return balance
+}
+
 // Recent returns the blocks above Fixed, oldest first. Later commands do not
 // change the slice.
 func (c *Chain) Recent() []*protocol.Block { return slices.Clip(c.recent) }

@@ -1004,7 +1004,9 @@ type BaseAccount struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Balance       uint64                 `protobuf:"varint,1,opt,name=balance,proto3" json:"balance,omitempty"`
 	NextNonce     uint64                 `protobuf:"varint,2,opt,name=next_nonce,json=nextNonce,proto3" json:"next_nonce,omitempty"`
-	Opened        bool                   `protobuf:"varint,3,opt,name=opened,proto3" json:"opened,omitempty"` // it has a rollup account, or a queued deposit that opens one
+	Opened        bool                   `protobuf:"varint,3,opt,name=opened,proto3" json:"opened,omitempty"`                                 // it has a rollup account, or a queued deposit that opens one
+	Exists        bool                   `protobuf:"varint,4,opt,name=exists,proto3" json:"exists,omitempty"`                                 // it has a base account, though that may be empty
+	FixedBalance  uint64                 `protobuf:"varint,5,opt,name=fixed_balance,json=fixedBalance,proto3" json:"fixed_balance,omitempty"` // after the newest block that no reorg can reach, which is 40 below the tip
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1058,6 +1060,20 @@ func (x *BaseAccount) GetOpened() bool {
 		return x.Opened
 	}
 	return false
+}
+
+func (x *BaseAccount) GetExists() bool {
+	if x != nil {
+		return x.Exists
+	}
+	return false
+}
+
+func (x *BaseAccount) GetFixedBalance() uint64 {
+	if x != nil {
+		return x.FixedBalance
+	}
+	return 0
 }
 
 type FindRequestRequest struct {
@@ -2716,12 +2732,14 @@ const file_kestrel_v1_base_proto_rawDesc = "" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\"f\n" +
 	"\x17GetBaseAccountsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x123\n" +
-	"\baccounts\x18\x02 \x03(\v2\x17.kestrel.v1.BaseAccountR\baccounts\"^\n" +
+	"\baccounts\x18\x02 \x03(\v2\x17.kestrel.v1.BaseAccountR\baccounts\"\x9b\x01\n" +
 	"\vBaseAccount\x12\x18\n" +
 	"\abalance\x18\x01 \x01(\x04R\abalance\x12\x1d\n" +
 	"\n" +
 	"next_nonce\x18\x02 \x01(\x04R\tnextNonce\x12\x16\n" +
-	"\x06opened\x18\x03 \x01(\bR\x06opened\"$\n" +
+	"\x06opened\x18\x03 \x01(\bR\x06opened\x12\x16\n" +
+	"\x06exists\x18\x04 \x01(\bR\x06exists\x12#\n" +
+	"\rfixed_balance\x18\x05 \x01(\x04R\ffixedBalance\"$\n" +
 	"\x12FindRequestRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"N\n" +
 	"\x13FindRequestResponse\x12\x16\n" +
