@@ -15,10 +15,13 @@ An exit goes round again only if no device can have finished it: its burn is not
 Two more ways to the same surprise are closed. A record whose exit never reached a block signs no new one if the page was closed for longer than an exit's life, a day.
 A record that had signed nothing, as for a key with no account, signs nothing if the page was closed for over 40 blocks. Both still claim her burns.
 
+An internal review then found that the second rule also caught an exit that had just said that it goes round again: if the phone slept for 40 blocks before its next step, that round was never sent.
+A new round now fixes the height that it signs at once, so it has the same day as the first.
+
 ## Cost
 
 In those cases, money that is left takes another press. The stored record gains a field, and an older record is read as one whose page has been closed for long.
 
 ## Tests
 
-In `web/test/exit-again.test.ts`: "opening the page long after an exit…", "an exit that was begun for a key with no account…" and "an exit that never reached a block…".
+In `web/test/exit-again.test.ts`: "opening the page long after an exit…", "a second round that has been announced…", "an exit that was begun for a key with no account…" and "an exit that never reached a block…".

@@ -54,6 +54,14 @@ async function unclaimed({ key }: Signer): Promise<bigint[]> {
   return burns.filter(({ paidHeight }) => paidHeight === 0n).map(({ claim }) => claim.amount);
 }
 
+/** Whether a batch has all that the operator has confirmed of a key. */
+async function isPosted({ key }: Signer): Promise<boolean> {
+  const { gateway, follower } = cluster.network.services;
+  return (
+    (await follower.getAccount({ key })).posted?.nextNonce === (await gateway.getConfirmedAccount({ key })).nextNonce
+  );
+}
+
 /** Opens the page anew, presses its button if there is one, and gives it the time of two exits. */
 async function assertCollected(rider: Visitor, words: string, payee: Signer): Promise<void> {
   await giveWords(rider, words);
@@ -203,6 +211,73 @@ test("an exit that never reached a block is not signed anew a day later", async 
   assert.equal(offers, 1);
 });
 
+test("a press that takes up an earlier exit collects a withdrawal that she makes after it", async () => {
+  const { network } = cluster;
+  const phone = new Signer();
+  await topUp(phone, 5_00n);
+  const earlier = new Exit(network, phone, memoryStore());
+  earlier.begin();
+  await cluster.mineUntil(async () => assert.equal((await earlier.step())?.stage, "finality"));
+  assert.equal((await new Wallet(network, named("dave"), memoryStore()).pay(phone.key, 9_00n)).state, "confirmed");
+  await cluster.mineUntil(async () => assert.equal((await network.rollupAccount(phone.key)).balance, 9_00n));
+
+  const exit = new Exit(network, phone, memoryStore());
+  exit.begin();
+  await eventually(() => exit.step());
+  await cluster.mine(12n);
+  assert.equal((await new Wallet(network, phone, memoryStore()).withdraw(9_00n)).state, "confirmed");
+  await cluster.mineUntil(async () => assert.equal((await exit.step())?.stage, "done"));
+  assert.equal(exit.progress()!.amount, 14_00n);
+});
+
+test("a second round that has been announced is sent, though the phone then sleeps for two minutes", async () => {
+  const { network } = cluster;
+  const phone = new Signer();
+  await topUp(phone, 5_00n);
+  const exit = new Exit(network, phone, memoryStore());
+  exit.begin();
+  await cluster.mineUntil(async () => assert.equal((await exit.step())?.stage, "finality"));
+  assert.equal((await new Wallet(network, named("dave"), memoryStore()).pay(phone.key, 9_00n)).state, "confirmed");
+  await cluster.mineUntil(async () => assert.equal((await exit.step())?.round, 2));
+  const { exitHeight } = await network.exitStatus(phone.key);
+  await cluster.mine(deepestReorg + 1n);
+  await cluster.mineUntil(async () => {
+    await exit.step();
+    assert((await network.exitStatus(phone.key)).exitHeight > exitHeight, "no second exit");
+  });
+});
+
+test("a tab that is slow to see one exit end does not end the next", async () => {
+  const [phone, store] = [new Signer(), memoryStore()];
+  const quick = new Exit(cluster.network, phone, store);
+  quick.begin();
+  await eventually(() => quick.step());
+  await cluster.mine(finalityDepth);
+
+  const network = new Network(cluster.network.services, cluster.network.params);
+  network.payouts = async () => {
+    await eventually(async () => assert.equal((await quick.step())?.stage, "done"));
+    quick.begin();
+    return [];
+  };
+  const slow = new Exit(network, phone, store);
+  await eventually(() => slow.step());
+  assert.equal(quick.progress()?.stage, "send");
+});
+
+test("a move waits for a withdrawal that is on its way, and ends, though the browser's storage is full", async () => {
+  const { network } = cluster;
+  const [lost, next] = [new Signer(), new Signer()];
+  const full = { ...memoryStore(), setItem: () => assert.fail("the storage is full") };
+  await cluster.console.faucet({ key: next.key });
+  const before = (await network.baseAccount(next.key)).balance;
+  assert.equal((await new Wallet(network, named("dave"), memoryStore()).withdraw(9_00n, lost.key)).state, "confirmed");
+  await cluster.mineUntil(async () => assert.equal(await isPosted(named("dave")), true));
+  // As in the wallet: the page has loaded again since the move began, and each poll makes a new one.
+  await cluster.mineUntil(async () => assert(await new Move(network, lost, next.key, full).step(), "it is under way"));
+  assert.equal((await network.baseAccount(next.key)).balance - before, 9_00n - 1_00n - 1n);
+});
+
 test("a wallet whose base node is a follower's relay, as with deploy/compose, checks a withdrawal", async () => {
   const { web } = cluster.report;
   const relayed = await Network.open(connect({ base: web, gateway: web, follower: web }));
@@ -212,4 +287,40 @@ test("a wallet whose base node is a follower's relay, as with deploy/compose, ch
   await cluster.mine(2n);
   const { activity } = await eventually(async () => readHistory(relayed, bob.key, 10, await relayed.tip()));
   assert.equal(activity[0]!.state, "final");
+});
+
+test("a move is not over because the key was empty at every look, if it was emptied again between two", async () => {
+  const { network } = cluster;
+  const [lost, { key }, store] = [new Signer(), named("alice"), memoryStore()];
+  const move = new Move(network, lost, key, store);
+  move.begin();
+  await cluster.mineUntil(async () => {
+    await move.step();
+    assert.equal(new Exit(network, lost, store).progress()?.stage, "done");
+  });
+  await eventually(() => move.step());
+
+  await cluster.console.faucet({ key: lost.key });
+  await cluster.mine(deepestReorg + 1n);
+  await eventually(() => new Move(network, lost, key, memoryStore()).step()); // on another device
+  await cluster.mineUntil(async () => assert(await move.step(), "the move is under way"));
+  await cluster.console.reorg({ depth: deepestReorg, drop: true });
+  assert.equal((await eventually(() => network.baseAccount(lost.key))).balance, 0n);
+});
+
+// Each reorg is deeper than the blocks since the last, so no block that the move sees as the tip survives.
+test("a move ends though reorgs never do", async () => {
+  const { network } = cluster;
+  const lost = new Signer();
+  await cluster.console.faucet({ key: lost.key });
+  await cluster.mine(deepestReorg);
+  const move = new Move(network, lost, named("alice").key, memoryStore());
+  move.begin();
+  for (let rounds = 0; !(await eventually(() => move.step())); rounds++) {
+    assert(rounds < 20, "200 blocks on, the move is still under way");
+    await cluster.mine(10n);
+    await cluster.console.reorg({ depth: 15n });
+  }
+  await cluster.console.reorg({ depth: deepestReorg, drop: true });
+  assert.equal((await eventually(() => network.baseAccount(lost.key))).balance, 0n);
 });

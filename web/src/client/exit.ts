@@ -5,7 +5,7 @@
 // carrying on after the page was closed, or after a reorg, is the same code as the first run. No proof is stored,
 // so none can go stale here. journal/decisions/064 has the reasons.
 
-import { max, sum } from "./bytes";
+import { max, randomU64, sum } from "./bytes";
 import { deepestReorg, finalityDepth, type Header } from "./chain";
 import { KestrelError } from "./errors";
 import type { Signer } from "./keys";
@@ -50,8 +50,12 @@ export interface ExitProgress {
 }
 
 interface ExitRecord {
+  /** Drawn anew for each record, to tell it from the one before. */
+  id?: bigint;
   /** The tip at its first step. Any burn that was on its way to her by then is final 64 blocks later. */
   startedAt?: bigint;
+  /** A later block in which her account was empty, if no exit since `startedAt` made it so. The same goes for that. */
+  emptyAt?: bigint;
   /** The tip at the last step that found this round's exit still to come, or not yet final. */
   waitingAt?: bigint;
   /** It sends no exit, and only sees her burns paid. */
@@ -79,6 +83,8 @@ const unstarted: ExitProgress = {
 
 export class Exit {
   readonly #saved: Saved<ExitRecord | null>;
+  /** The ID of the record that the latest step is about. */
+  #stepping?: bigint;
   #processed?: { entry: bigint; fork: bigint; height: bigint };
 
   constructor(
@@ -122,14 +128,20 @@ export class Exit {
   /** Starts an exit, unless one is under way. Nothing is sent until the first step. */
   begin(): void {
     if ((this.progress()?.stage ?? "done") !== "done") return;
-    this.#saved.set({ burns: [], progress: unstarted });
+    this.#saved.set({ id: randomU64(), burns: [], progress: unstarted });
   }
 
   /** Unless an exit is under way, sees the final burns that pay her paid, as a part of the last. It burns nothing. */
   collect(): void {
     if ((this.progress()?.stage ?? "done") !== "done") return;
     const { burns = [], progress = unstarted } = this.#saved.get() ?? {};
-    this.#saved.set({ burns, startedAt: 0n, onlyClaims: true, progress: { ...progress, stage: "claim" } });
+    this.#saved.set({
+      id: randomU64(),
+      burns,
+      startedAt: 0n,
+      onlyClaims: true,
+      progress: { ...progress, stage: "claim" },
+    });
   }
 
   /** Forgets an exit that is done. */
@@ -140,14 +152,17 @@ export class Exit {
   /** The balance some 40 blocks ago, which is the newest that a base node knows. It is only for showing. */
   async estimate(): Promise<bigint> {
     const { balance } = await this.network.rollupAccount(this.signer.key);
-    const stage = this.progress()?.stage;
-    if (stage === "send" || stage === "queue") this.#report({ expected: balance });
+    const record = this.#saved.get();
+    if (record?.progress.stage === "send" || record?.progress.stage === "queue") {
+      this.#saved.set({ ...record, progress: { ...record.progress, expected: balance } });
+    }
     return balance;
   }
 
   /** Does what the chain lacks. Call it about once a block until the stage is "done", whatever it throws. */
   async step(): Promise<ExitProgress | undefined> {
     if ((this.progress()?.stage ?? "done") === "done") return this.progress();
+    this.#stepping = this.#saved.get()?.id;
     const status = await this.network.exitStatus(this.signer.key);
     const { tip, opened, exitHeight } = status;
     const record = this.#update(({ floor = tip.settled.clock, startedAt = tip.height }) => ({ floor, startedAt }));
@@ -158,13 +173,14 @@ export class Exit {
       this.#update(() => ({ onlyClaims: true }));
       return this.step();
     }
+    const lastBurnAt = record.emptyAt ?? record.startedAt!;
     if (unsent) {
       await this.#send(status, record.signedAt);
     } else if (exitHeight > tip.settled.clock) {
       await this.#follow(exitHeight, tip);
-    } else if (tip.settled.height < record.startedAt!) {
+    } else if (tip.settled.height < lastBurnAt) {
       // A withdrawal to her shows only once it is final, even if she has no account to exit from.
-      this.#report({ stage: "finality", blocksLeft: until(record.startedAt! + finalityDepth, tip) });
+      this.#report({ stage: "finality", blocksLeft: until(lastBurnAt + finalityDepth, tip) });
     } else {
       await this.#finish(status, record);
       return this.progress();
@@ -176,11 +192,11 @@ export class Exit {
 
   /**
    * Changes the record and returns it, unless the exit is over. Another tab may have finished it meanwhile,
-   * and a finished exit must never wake up and take new money.
+   * and a finished exit must never wake up and take new money. Nor may a step that began in it end the next one.
    */
   #update(change: (record: ExitRecord) => Partial<ExitRecord>): ExitRecord | undefined {
     const record = this.#saved.get();
-    if (!record || record.progress.stage === "done") return undefined;
+    if (!record || record.progress.stage === "done" || record.id !== this.#stepping) return undefined;
     const changed = { ...record, ...change(record) };
     this.#saved.set(changed);
     return changed;
@@ -230,11 +246,18 @@ export class Exit {
     const arrived = account.balance > 0n || status.depositHeight > account.clock;
     const mayGoRound = record.progress.round < maxRounds && !record.onlyClaims && !mayBeOver(record, status);
     if (arrived && mayGoRound) return this.#goRoundAgain(record, account.balance, tip);
+    // An exit that may have run before the press shows nothing of what she has withdrawn since.
+    const emptiedByExit = !status.opened || status.exitHeight + finalityDepth >= record.startedAt!;
+    if (!arrived && !emptiedByExit && record.emptyAt === undefined) {
+      const onlyClaims = record.onlyClaims || mayBeOver(record, status);
+      this.#update(() => ({ emptyAt: account.height, listed: undefined, onlyClaims }));
+      return;
+    }
     await this.#awaitPayouts(status, arrived);
   }
 
   #goRoundAgain({ progress }: ExitRecord, expected: bigint, tip: Header): void {
-    this.#update(() => ({ floor: tip.settled.clock, signedAt: undefined, listed: undefined, waitingAt: tip.height }));
+    this.#update(() => ({ floor: tip.settled.clock, signedAt: tip.height, listed: undefined, waitingAt: tip.height }));
     this.#report({ stage: "send", blocksLeft: 1n, round: progress.round + 1, fellBack: false, expected });
   }
 

@@ -4,7 +4,7 @@
 // its answer: the lost key also exits, and whatever reaches its base account is sent on. Every request signed here pays
 // the rider's own key, so signing one twice does no harm, and each step can work from what the chain shows.
 
-import type { Hash, Key } from "./bytes";
+import type { Key } from "./bytes";
 import { deepestReorg, type Header } from "./chain";
 import { Exit } from "./exit";
 import type { Signer } from "./keys";
@@ -12,10 +12,20 @@ import { briefly, type Network } from "./network";
 import { forgiving, Saved, type Store } from "./store";
 import { everything, lifetime, type Request, signRequest } from "./transactions";
 
+/** What a step found on the base chain. */
+interface Look {
+  /** Whether there was anything to claim or send on. */
+  moved: boolean;
+  /** Whether the lost key had nothing to send on in the newest block that no reorg can reach. */
+  emptyForGood: boolean;
+  /** The burns below it that pay either key are paid for good. */
+  oldestBurn: bigint;
+}
+
 export class Move {
   readonly #exit: Exit;
-  /** A block at which the base chain had nothing for the lost key, if every step since has found the same. */
-  readonly #emptyAt: Saved<{ height: bigint; hash: Hash } | null>;
+  /** A tip at which there was nothing to move, and how many burns were final, if every step since has found the same. */
+  readonly #emptyAt: Saved<{ height: bigint; burns: bigint } | null>;
 
   constructor(
     private readonly network: Network,
@@ -35,6 +45,7 @@ export class Move {
 
   /** Does what the chain lacks. Call it about once a block, whatever it throws, until it returns true. */
   async step(): Promise<boolean> {
+    if (!this.#exit.progress()) this.begin(); // a full store keeps nothing when the page loads again
     const tip = await this.network.tip();
     const stage = this.#exit.progress()?.stage ?? "done";
     // A burn that is made before the exit is final before it too, so none is left unclaimed when the exit ends.
@@ -42,18 +53,17 @@ export class Move {
       await this.#askOperator(tip).catch(() => {}); // the exit takes whatever this does not
     }
     // One that keeps failing must not hold up the other.
-    const [exit, moved] = await Promise.allSettled([this.#exit.step(), this.#moveRest(tip)]);
+    const [exit, look] = await Promise.allSettled([this.#exit.step(), this.#moveRest(tip)]);
     if (exit.status === "rejected") throw exit.reason;
-    if (moved.status === "rejected") throw moved.reason;
-    if (moved.value || (stage !== "deepen" && stage !== "done")) {
+    // This does not wait for the base chain to be quiet, which anyone can prevent by burning a cent to either key.
+    const exitAgain = stage === "done" && (await this.#hasRollupMoney());
+    if (exitAgain) this.begin();
+    if (look.status === "rejected") throw look.reason;
+    if (exitAgain || look.value.moved || (stage !== "deepen" && stage !== "done")) {
       this.#emptyAt.set(null);
       return false;
     }
-    if (!(await this.#isEmptyForGood(tip)) || stage !== "done") return false;
-    if (await this.#hasRollupMoney()) {
-      this.begin();
-      return false;
-    }
+    if (!this.#isEmptyForGood(tip, look.value) || stage !== "done") return false;
     this.#exit.dismiss();
     this.#emptyAt.set(null);
     return true;
@@ -62,16 +72,12 @@ export class Move {
   /**
    * After a look that began at a tip and found nothing to move: whether a block in which that was so is out of a reorg's
    * reach. It goes by that block and not by what it has sent, since the last transfer may be another device's.
+   * It does not wait for a tip that it has seen to get that deep: under frequent reorgs none ever does.
    */
-  async #isEmptyForGood(before: Header): Promise<boolean> {
-    const { height, hash, fork } = await this.network.tip();
-    if (fork !== before.fork) return false;
-    const empty = this.#emptyAt.get();
-    if (empty && (await this.network.header(empty.height)).hash === empty.hash) {
-      return height >= empty.height + deepestReorg;
-    }
-    this.#emptyAt.set({ height, hash });
-    return false;
+  #isEmptyForGood(tip: Header, { emptyForGood, oldestBurn }: Look): boolean {
+    const since = this.#emptyAt.get() ?? { height: tip.height, burns: tip.settled.burns };
+    this.#emptyAt.set(since);
+    return tip.height >= since.height + deepestReorg && emptyForGood && oldestBurn >= since.burns;
   }
 
   /** Whether the lost key has money that its exit did not take. */
@@ -97,28 +103,29 @@ export class Move {
   /**
    * Claims the burns of both keys, since a thief could claim the lost one's at any time, and then sends on the base
    * money. In that order, since a claim pays the burn's sender if there is no room for its recipient's account.
-   * Says whether there was anything to do.
    */
-  async #moveRest(tip: Header): Promise<boolean> {
+  async #moveRest(tip: Header): Promise<Look> {
     const pages = await Promise.allSettled([this.to, this.from.key].map((key) => this.network.claimPage(key, 0n)));
-    let moved = await this.#sweepBase(tip);
+    const look = { ...(await this.#sweepBase(tip)), oldestBurn: tip.settled.burns };
     for (const page of pages) {
       if (page.status === "rejected") throw page.reason;
-      moved ||= page.value.unpaid || page.value.next !== undefined;
+      const { unpaid, oldest, next } = page.value;
+      look.moved ||= unpaid || next !== undefined;
+      if (oldest !== undefined && oldest < look.oldestBurn) look.oldestBurn = oldest;
     }
-    return moved;
+    return look;
   }
 
-  /** Sends on the lost key's base money, and says whether there was any. */
-  async #sweepBase(tip: Header): Promise<boolean> {
+  /** Sends on the lost key's base money. */
+  async #sweepBase(tip: Header): Promise<Omit<Look, "oldestBurn">> {
     const [from, to] = await Promise.all([this.network.baseAccount(this.from.key), this.network.baseAccount(this.to)]);
     const { flat, opening } = this.network.params.fees;
     const hasBaseAccount = to.opened || to.balance > 0n || to.nextNonce > 0n;
     const fee = hasBaseAccount ? flat : flat + opening;
-    if (from.balance <= fee) return false;
+    if (from.balance <= fee) return { moved: false, emptyForGood: from.fixedBalance <= fee };
     this.#emptyAt.set(null); // the answer may be lost
     await this.network.submit(this.#sign("transfer", from.balance - fee, from.nextNonce, tip));
-    return true;
+    return { moved: true, emptyForGood: false };
   }
 
   #sign(kind: Request["kind"], amount: bigint, nonce: bigint, tip: Header): Uint8Array {

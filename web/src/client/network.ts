@@ -131,7 +131,8 @@ export class Network {
     return time;
   }
 
-  async baseAccount(key: Key): Promise<{ balance: bigint; nextNonce: bigint; opened: boolean }> {
+  /** `fixedBalance` is that after the newest block that no reorg can reach. */
+  async baseAccount(key: Key): Promise<{ balance: bigint; fixedBalance: bigint; nextNonce: bigint; opened: boolean }> {
     return (await this.services.base.getBaseAccounts({ keys: [key] })).accounts[0]!;
   }
 
@@ -156,13 +157,15 @@ export class Network {
     return listed.map(({ claim, paidHeight }) => ({ claim: decodeClaim(this.params.chain, claim), paidHeight }));
   }
 
-  /** A rollup account as a base node has executed it, some 40 blocks below the tip, and the clock at that time. */
-  async rollupAccount(key: Key): Promise<{ clock: bigint; open: boolean; balance: bigint; nextNonce: bigint }> {
+  /** A rollup account as a base node has executed it, some 40 blocks below the tip, and that block and its clock. */
+  async rollupAccount(
+    key: Key,
+  ): Promise<{ height: bigint; clock: bigint; open: boolean; balance: bigint; nextNonce: bigint }> {
     const account = await this.services.base.getRollupAccount({ key });
-    const { clock, proof, stateRoot, balance, nextNonce } = account;
-    if (!proof) return { clock, open: false, balance: 0n, nextNonce: 0n };
+    const { height, clock, proof, stateRoot, balance, nextNonce } = account;
+    if (!proof) return { height, clock, open: false, balance: 0n, nextNonce: 0n };
     checkProof(accountLeaf(key, account), proof, proof.size, stateRoot);
-    return { clock, open: true, balance, nextNonce };
+    return { height, clock, open: true, balance, nextNonce };
   }
 
   async nonceWindow(key: Key): Promise<NonceWindow> {
@@ -302,13 +305,20 @@ export class Network {
     await this.post([encodeClaim(this.params.chain, unpaid.claim)], claimSetbacks);
   }
 
-  /** Claims a page of the final burns that pay a key. Says whether any was unpaid, and where the next page starts. */
-  async claimPage(recipient: Key, fromIndex: bigint, limit?: number): Promise<{ unpaid: boolean; next?: bigint }> {
+  /**
+   * Claims a page of the final burns that pay a key. Says whether any was unpaid, which is the oldest that is not paid
+   * for good, and where the next page starts.
+   */
+  async claimPage(
+    recipient: Key,
+    fromIndex: bigint,
+    limit?: number,
+  ): Promise<{ unpaid: boolean; oldest?: bigint; next?: bigint }> {
     const { tip, burns, next } = await this.burnsFor(recipient, fromIndex, limit);
     const unpaid = burns.filter(({ paidHeight }) => paidHeight === 0n).map(({ claim }) => claim);
     unpaid.forEach((claim) => checkClaim(claim, tip));
     await this.collect(unpaid);
-    return { unpaid: unpaid.length > 0, next };
+    return { unpaid: unpaid.length > 0, oldest: burns[0]?.claim.proof.index, next };
   }
 
   /** Offers the claims of those burns that the base chain has not paid. Call it, with new proofs, until it has. */

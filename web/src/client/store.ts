@@ -59,9 +59,13 @@ export class Saved<Value> {
   }
 }
 
+/** What each store has failed to write. It outlasts whoever wrote it, as it would have in the store. */
+const unsavedOf = new WeakMap<Store, Map<string, string | null>>();
+
 /** Keeps in memory what a store fails to write, for work that must go on when the store is full. */
 export function forgiving(store: Store): Store {
-  const unsaved = new Map<string, string | null>();
+  const unsaved = unsavedOf.get(store) ?? new Map<string, string | null>();
+  unsavedOf.set(store, unsaved);
   function write(name: string, text: string | null): void {
     try {
       if (text === null) store.removeItem(name);
