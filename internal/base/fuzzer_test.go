@@ -43,6 +43,7 @@ func TestRandomHistories(t *testing.T) {
 				}
 			}()
 			f := newFuzzer(t, seed)
+			defer f.close() // t.Cleanup would keep every history in memory until the last seed is done
 			f.makeHistory()
 			f.claimEverything()
 			f.replay()
@@ -56,6 +57,7 @@ type fuzzer struct {
 	live, twin  *Inline
 	twinArchive *memoryArchive
 	follower    *follower.Core
+	past        *followerhistory.History // the follower's
 	waiting     []waitingCall
 	delayed     [][]byte // commands that a paused node has yet to propose
 }
@@ -80,11 +82,14 @@ func newFuzzer(t *testing.T, seed uint64) *fuzzer {
 		nonces:   map[protocol.Key]protocol.Nonce{},
 		presence: 1,
 	}
-	past := must(followerhistory.Open(new(disktest.Disk), nil))(t)
-	t.Cleanup(func() { past.Close() })
-	f.follower = must(follower.NewCore(genesis, nil, past, parallel.Serial))(t)
-	t.Cleanup(func() { f.follower.Close() })
+	f.past = must(followerhistory.Open(new(disktest.Disk), nil))(t)
+	f.follower = must(follower.NewCore(genesis, nil, f.past, parallel.Serial))(t)
 	return f
+}
+
+func (f *fuzzer) close() {
+	f.follower.Close()
+	f.past.Close()
 }
 
 func (f *fuzzer) fail(format string, args ...any) {
