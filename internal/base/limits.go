@@ -2,10 +2,10 @@ package base
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"slices"
@@ -146,6 +146,10 @@ func hold(ctx context.Context, quota *fair.Quota, size int, what string) (*fair.
 
 // meter counts requests' bytes as they arrive, which a handler could do only once they
 // were all in memory, and has large messages decoded and written in their caller's turns.
+//
+// Connect reads and encodes in pooled buffers, so the smallest message may be given one of 8 MiB.
+// A call must not wait for its caller while it has one: the whole request is read before Connect
+// sees it, and an answer that does not fill its buffer is written after Connect has let go.
 func (s *service) meter(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		shares := s.sharesFor(r)
@@ -159,20 +163,29 @@ func (s *service) meter(next http.Handler) http.Handler {
 			body:           r.Body,
 			multiplexed:    r.ProtoMajor == 2,
 			limit:          maxRequestSize(r.URL.Path),
-			enveloped:      node.IsEnveloped(r),
 		}
 		defer call.releaseRequest()
 		defer call.endTurn()
 		r = r.WithContext(context.WithValue(r.Context(), meteredKey{}, call))
 		r.Body = call
+		call.readErr = call.receive()
+		if call.readErr != nil {
+			call.request = nil
+		}
 		next.ServeHTTP(call, r)
+		if call.sendKept() != nil {
+			panic(http.ErrAbortHandler) // or an answer that lacks its end would pass for a whole one
+		}
 	})
 }
 
 type meteredKey struct{}
 
-// receiveWindow is how much net/http accepts on an HTTP/2 connection ahead of its handlers.
-const receiveWindow = 1 << 20
+// A request is read in chunks that grow with it, so that it holds at most twice what it has sent.
+const (
+	leastChunk = 512
+	mostChunk  = 256 << 10
+)
 
 // meteredCall is a call's request body and its ResponseWriter. Only its handler's goroutine uses it.
 type meteredCall struct {
@@ -185,14 +198,15 @@ type meteredCall struct {
 	turn    func()          // ends the turn that it has; nil if it has none
 
 	answering bool
+	kept      []byte // of the answer, and not yet sent
+	writeErr  error
 
 	multiplexed bool // it is over HTTP/2
 	body        io.ReadCloser
 	limit       int
-	enveloped   bool
-	envelope    [node.EnvelopeSize]byte
 	read        int
-	complete    bool
+	request     net.Buffers // what Connect has yet to take
+	readErr     error
 	upload      *fair.Hold
 }
 
@@ -249,18 +263,36 @@ func (c *meteredCall) releaseRequest() { c.upload.Release() }
 
 var errCrowded = protocol.Busy.With("too many bytes are on their way to the mempool, and your address has its share")
 
-// Read fails with errors that Connect passes on as they are.
-func (c *meteredCall) Read(p []byte) (int, error) {
-	c.endTurn() // if its message was complete, that has been decoded
+// receive reads the whole request. It fails with errors that Connect passes on as they are.
+func (c *meteredCall) receive() error {
+	for {
+		if last := len(c.request) - 1; last < 0 || len(c.request[last]) == cap(c.request[last]) {
+			c.request = append(c.request, make([]byte, 0, min(max(c.read, leastChunk), mostChunk)))
+		}
+		chunk := &c.request[len(c.request)-1]
+		n, err := c.readCounted((*chunk)[len(*chunk):cap(*chunk)])
+		*chunk = (*chunk)[:len(*chunk)+n]
+		switch {
+		case err == nil:
+		case !errors.Is(err, io.EOF):
+			return err
+		case c.read > smallMessage:
+			return rpc.ToWire(c.takeTurn(c.ctx)) // Connect decodes it next
+		default:
+			return nil
+		}
+	}
+}
+
+func (c *meteredCall) readCounted(p []byte) (int, error) {
 	n, err := c.body.Read(p)
-	copy(c.envelope[min(c.read, node.EnvelopeSize):], p[:n])
 	c.read += n
 	switch {
 	case c.read > c.limit+node.EnvelopeSize:
 		return 0, rpc.ToWire(protocol.TooLarge.With("a request of this kind has at most %d bytes", c.limit))
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		return 0, rpc.ToWire(protocol.Busy.With("the request was too slow, or had to make way for another"))
-	case c.read <= freeBytes || c.complete && n == 0:
+	case c.read <= freeBytes || n == 0:
 		return n, err // as it is: callers compare it with io.EOF
 	}
 	if c.upload == nil {
@@ -272,28 +304,15 @@ func (c *meteredCall) Read(p []byte) (int, error) {
 	if !c.upload.Grow(n) {
 		return 0, rpc.ToWire(errCrowded)
 	}
-	if c.complete || !c.hasMessage(err) {
-		return n, err // as it is: callers compare it with io.EOF
-	}
-	c.complete = true
-	if c.read > smallMessage {
-		// More may follow the envelope, and pile up in the connection meanwhile.
-		if c.enveloped && !c.upload.Grow(receiveWindow) {
-			return 0, rpc.ToWire(errCrowded)
-		}
-		if err := c.takeTurn(c.ctx); err != nil { // Connect decodes it next
-			return 0, rpc.ToWire(err)
-		}
-	}
 	return n, err // as it is: callers compare it with io.EOF
 }
 
-// hasMessage reports whether the request's message has arrived, given the last read's error.
-func (c *meteredCall) hasMessage(err error) bool {
-	if c.enveloped {
-		return c.read-node.EnvelopeSize >= int(binary.BigEndian.Uint32(c.envelope[1:]))
+// Read hands over what was received, and never waits.
+func (c *meteredCall) Read(p []byte) (int, error) {
+	if c.readErr != nil {
+		return 0, c.readErr
 	}
-	return errors.Is(err, io.EOF)
+	return c.request.Read(p)
 }
 
 // Close may wait for the rest of the request.
@@ -303,9 +322,30 @@ func (c *meteredCall) Close() error {
 }
 
 // Write ends the count of the request, which has served its purpose.
-func (c *meteredCall) Write(p []byte) (written int, err error) {
+func (c *meteredCall) Write(p []byte) (int, error) {
 	c.endTurn()
+	c.request = nil
 	c.releaseRequest()
+	if c.writeErr == nil && (len(p) <= smallMessage || cap(p) > 2*len(p)) {
+		c.kept = append(c.kept, p...)
+		return len(p), nil
+	}
+	if err := c.sendKept(); err != nil {
+		return 0, err
+	}
+	return c.send(p)
+}
+
+// sendKept fails for ever once it has failed, since what it sends was reported as written.
+func (c *meteredCall) sendKept() error {
+	if len(c.kept) > 0 {
+		_, c.writeErr = c.send(c.kept)
+		c.kept = nil
+	}
+	return c.writeErr
+}
+
+func (c *meteredCall) send(p []byte) (written int, err error) {
 	defer c.caller.TrackUnread(len(p))()
 	if !c.answering {
 		c.answering = true
@@ -346,5 +386,7 @@ func (c *meteredCall) write(p []byte) (int, error) {
 
 func (c *meteredCall) Flush() {
 	c.endTurn()
-	_ = c.control.Flush() // the next Write reports a failure
+	if c.sendKept() == nil {
+		_ = c.control.Flush() // the next Write reports a failure
+	}
 }

@@ -32,7 +32,10 @@ func limitCalls(next http.Handler) http.Handler {
 			turnAway(w, r, protocol.Busy.With("too many calls from your address"))
 			return
 		}
-		if len(r.Header) > listener.MaxFields {
+		if len(r.Header)+len(r.Trailer) > listener.MaxFields { // one field can announce thousands of trailers
+			if r.ProtoMajor == 1 && r.ContentLength != 0 { // net/http keeps them while it waits for the body
+				_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(refusalTimeout)) // it fails only if the connection is gone
+			}
 			turnAway(w, r, protocol.TooLarge.With("a request has at most %d header fields", listener.MaxFields))
 			return
 		}

@@ -43,7 +43,21 @@ func (binaryCodec) MarshalAppend(buffer []byte, message any) ([]byte, error) {
 	return proto.MarshalOptions{}.MarshalAppend(buffer, message.(proto.Message))
 }
 
+// shallowMessage is too short to be nested deeply.
+const shallowMessage = 256
+
+// Unmarshal decodes all but short messages on a stack of their own. Each byte can begin a group
+// within the last, and 10 KB of them leave a megabyte of stack with a call that may then wait.
 func (binaryCodec) Unmarshal(encoded []byte, message any) error {
+	if len(encoded) <= shallowMessage {
+		return decodeBinary(encoded, message)
+	}
+	decoded := make(chan error, 1)
+	go func() { decoded <- decodeBinary(encoded, message) }()
+	return <-decoded
+}
+
+func decodeBinary(encoded []byte, message any) error {
 	if len(encoded) > freeFields {
 		fields := 0
 		for rest := encoded; len(rest) > 0; fields++ {

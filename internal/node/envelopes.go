@@ -14,8 +14,8 @@ import (
 // EnvelopeSize is the flags and the length that gRPC and streams put before a message.
 const EnvelopeSize = 5
 
-// IsEnveloped reports whether a request's messages come in envelopes. Like Connect, it ignores case.
-func IsEnveloped(r *http.Request) bool {
+// isEnveloped reports whether a request's messages come in envelopes. Like Connect, it ignores case.
+func isEnveloped(r *http.Request) bool {
 	contentType := strings.ToLower(strings.TrimSpace(r.Header.Get("Content-Type")))
 	return strings.HasPrefix(contentType, "application/grpc") || strings.HasPrefix(contentType, "application/connect")
 }
@@ -30,7 +30,7 @@ func takesManyMessages(procedure string) bool {
 // whole call at fifteen times their size. No client needs to send any.
 func checkEnvelopes(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if IsEnveloped(r) {
+		if isEnveloped(r) {
 			checked := *r // net/http goes by the type of its own request's body
 			checked.Body = &envelopeChecker{ReadCloser: r.Body, many: takesManyMessages(r.URL.Path)}
 			r = &checked

@@ -17,6 +17,9 @@ import (
 const (
 	// streamBytes is about what an open stream takes.
 	streamBytes = 32 << 10
+	// headerGrowth is what a byte of a compressed header can take once it is parsed: two or three
+	// name a trailer, and net/http keeps a map of those with the stream, even if it refuses it.
+	headerGrowth = 48
 	// spareStreams is the room beyond Limits.Calls, for streams that are being refused.
 	spareStreams = 8 << 10
 	// framesAhead may be read during one write. Each may add an answer to net/http's queue.
@@ -94,10 +97,11 @@ type http2Conn struct {
 	outgoing frameScanner
 
 	mutex    sync.Mutex
-	open     map[uint32]struct{}
-	widened  bool // the first update of the connection's window was sent, which gives nothing back
-	uploaded int  // bytes of requests that no handler has taken
-	held     int  // the size of hold
+	open     map[uint32]int // the bytes of each stream's headers
+	streams  int            // what those count as
+	widened  bool           // the first update of the connection's window was sent, which gives nothing back
+	uploaded int            // bytes of requests that no handler has taken
+	held     int            // the size of hold
 	hold     *fair.Hold
 }
 
@@ -106,7 +110,7 @@ func newHTTP2Conn(conn net.Conn, s *socket) *http2Conn {
 		Conn:     conn,
 		socket:   s,
 		incoming: frameScanner{skip: len(preface)},
-		open:     map[uint32]struct{}{},
+		open:     map[uint32]int{},
 	}
 	m.hold = s.listener.streams.Add(s.caller.Source(), 0, m.evict)
 	context.AfterFunc(s.ctx, m.hold.Release)
@@ -159,12 +163,27 @@ func (m *http2Conn) Write(p []byte) (int, error) {
 
 func (m *http2Conn) received(f *frame) {
 	switch f.kind() {
-	case headersFrame:
-		m.open[f.stream()] = struct{}{}
+	case headersFrame, continuationFrame:
+		headers, open := m.open[f.stream()]
+		if open || f.kind() == headersFrame {
+			m.forget(f.stream())
+			m.open[f.stream()] = headers + f.length()
+			m.streams += countsAs(headers + f.length())
+		}
 	case dataFrame:
 		m.uploaded += f.length()
 	case resetFrame:
-		delete(m.open, f.stream())
+		m.forget(f.stream())
+	}
+}
+
+// countsAs returns how many streams one is taken for, given the bytes of its headers.
+func countsAs(headers int) int { return 1 + headers*headerGrowth/streamBytes }
+
+func (m *http2Conn) forget(stream uint32) {
+	if headers, open := m.open[stream]; open {
+		m.streams -= countsAs(headers)
+		delete(m.open, stream)
 	}
 }
 
@@ -172,10 +191,10 @@ func (m *http2Conn) sent(f *frame) {
 	switch f.kind() {
 	case headersFrame, dataFrame:
 		if f.flags()&endStreamFlag != 0 {
-			delete(m.open, f.stream())
+			m.forget(f.stream())
 		}
 	case resetFrame:
-		delete(m.open, f.stream())
+		m.forget(f.stream())
 	case windowUpdateFrame:
 		if f.stream() != 0 {
 			return
@@ -192,7 +211,7 @@ func (m *http2Conn) count(f *frame, apply func(*frame)) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	apply(f)
-	size := (len(m.open) + m.uploaded/streamBytes) * streamBytes
+	size := (m.streams + m.uploaded/streamBytes) * streamBytes
 	if size == m.held {
 		return
 	}
