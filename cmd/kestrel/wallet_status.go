@@ -145,11 +145,16 @@ func (a *app) watchCommand() *cobra.Command {
 		}
 		name := r.Names()
 		started := false
+		var printErr error
 		err = r.Watch(ctx, *cursor, keys, func(update wallet.Update) error {
 			first := !started
 			started = true
-			return r.printUpdate(update, first, name)
+			printErr = r.printUpdate(update, first, name)
+			return printErr
 		})
+		if printErr != nil { // such as a closed pipe, which is not the follower's doing
+			return fmt.Errorf("printing an update: %w", printErr)
+		}
 		if started && ctx.Err() != nil {
 			return nil
 		}

@@ -14,10 +14,12 @@ Only SIGINT and SIGTERM were handled. The gate's scanner stops for good at a lin
 Nodes ignore SIGHUP. A write to a closed pipe is an error like any other, so an exit goes on, and a payment whose result cannot be printed ends with 4.
 The example gate reads the start of a line and skips the rest.
 
+An internal review then found that `watch` reported its closed pipe as "no answer from the follower", with status 3. It now ends with 1.
+
 ## Cost
 
 A node that was started in a terminal outlives it.
 
 ## Tests
 
-`TestANodeOutlivesSIGHUP`, `TestTheWalletOutlivesAClosedPipe` and `TestTheExampleGateOutlivesALongLine`, on real processes.
+`TestANodeOutlivesSIGHUP`, `TestTheWalletOutlivesAClosedPipe`, `TestAWatchEndsAtAClosedPipeAndBlamesNoFollower` and `TestTheExampleGateOutlivesALongLine`, on real processes.
