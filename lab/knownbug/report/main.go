@@ -71,16 +71,20 @@ func try(ctx context.Context, mark knownbug.Mark) (verdict, output string) {
 	var command *exec.Cmd
 	only := "^" + regexp.QuoteMeta(mark.Test) + "$"
 	var passed string // what the output has if the test passed, and was not skipped
+	var failed string // and if it ran and failed: a build that breaks or a tool that is missing proves nothing
 	switch filepath.Ext(mark.File) {
 	case ".go":
 		command = exec.CommandContext(ctx, "go", "test", "-count=1", "-v", "-run", only, "./"+filepath.Dir(mark.File))
 		passed = "--- PASS: " + mark.Test + " "
+		failed = "=== RUN   " + mark.Test + "\n"
 	case ".ts":
 		command = exec.CommandContext(ctx, "npx", "tsx", "--test", "--test-reporter=tap", "--test-name-pattern", only, "../"+mark.File)
 		command.Dir = "web"
 		passed = " - " + mark.Test + "\n"
+		failed = passed
 	default:
 		command = exec.CommandContext(ctx, "go", "run", *promtool, "test", "rules", mark.File)
+		failed = "FAILED:"
 	}
 	command.Env = append(os.Environ(), knownbug.Variable+"=1")
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
@@ -92,9 +96,9 @@ func try(ctx context.Context, mark knownbug.Mark) (verdict, output string) {
 		verdict = "not run"
 	case ctx.Err() != nil:
 		verdict = "timed out"
-	case err != nil:
+	case err != nil && strings.Contains(string(printed), failed):
 		verdict = "still fails"
-	case strings.Contains(string(printed), passed):
+	case err == nil && strings.Contains(string(printed), passed):
 		verdict = "PASSED"
 	default:
 		verdict = "not run"
