@@ -172,7 +172,8 @@ func TestAGatewayForgetsTheStreamsThatItEvicts(t *testing.T) {
 	for _, hangUp := range hangUps {
 		hangUp()
 	}
-	time.Sleep(3 * time.Second)
+	// A stream that was missed is kept for ever, so the wait hides none.
+	holdsWithin(time.Minute, func() bool { return w.readMetric(gateway, "kestrel_gateway_streams") == 0 })
 
 	evicted := w.readMetric(gateway, `kestrel_connections_refused_total{reason="`+string(listener.Evicted)+`"}`)
 	streams := w.readMetric(gateway, "kestrel_gateway_streams")
