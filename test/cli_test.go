@@ -39,13 +39,13 @@ type answer struct {
 
 	PrivateKey string `json:"private_key"`
 
-	Request                                       []byte
-	Nonce, Clock, Height, Orphaned                uint64
-	Amount, Claimed, Fee                          protocol.Amount
-	Confirmed, Posted, Final, Base, Observed      json.RawMessage
-	Proved, Complete, Encrypted, Unjudged         bool
-	History, Events, Payouts, Keys, Nodes, Stages []json.RawMessage
-	Error                                         struct {
+	Request                                            []byte
+	Nonce, Clock, Height, Orphaned                     uint64
+	Amount, Claimed, Fee                               protocol.Amount
+	Confirmed, Posted, Final, Base, Observed           json.RawMessage
+	Proved, Complete, Encrypted, Unjudged, Provisional bool
+	History, Events, Payouts, Keys, Nodes, Stages      []json.RawMessage
+	Error                                              struct {
 		Code   protocol.Code
 		Detail string
 	}

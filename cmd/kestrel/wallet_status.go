@@ -223,7 +223,11 @@ func (r *rider) printStatus(s *wallet.Status) error {
 	if s.Fee > 0 {
 		rows.add("fee", s.Fee)
 	}
-	rows.add("state", whereItStands(s))
+	if s.Provisional && s.State != wallet.StateDropped {
+		rows.add("state", whereRunStands(s))
+	} else {
+		rows.add("state", whereItStands(s))
+	}
 	if s.Poster != "" && s.QueueHeight != 0 {
 		rows.add("queue", fmt.Sprintf("entered in block %d, processed in block %d by a %s batch", s.QueueHeight, s.BatchHeight, s.Poster))
 	}

@@ -36,8 +36,21 @@ func (w *Wallet) fate(ctx context.Context, id protocol.Hash, known *Signed, viaB
 		}
 	case status.operatorSilent:
 		status.doubt(doubtOperator)
+	default:
+		status.Provisional = true
 	}
 	return status.advise(), nil
+}
+
+// doubtDenial fails if only base nodes were asked about a request that a gate has confirmed.
+// They know nothing of it until they have executed its batch, and then only if no rebase has moved it.
+func (w *Wallet) doubtDenial(id protocol.Hash) error {
+	box, _ := w.Store.readOutbox() // without it, the request is like another wallet's
+	if item := box.find(id); item == nil || item.Position == nil || w.Gate != nil || w.Follower != nil {
+		return nil
+	}
+	return protocol.OutcomeUnknown.With("the operator confirmed %v, and no base node has found it yet, which takes %d blocks after its batch; "+
+		"ask again, or with --gateway or --follower", id, protocol.MaxReorgDepth)
 }
 
 func isFresh(nonces protocol.Nonces, nonce protocol.Nonce) bool {
@@ -84,6 +97,8 @@ func (w *Wallet) reconsider(ctx context.Context, signed *Signed, status *Status,
 		return status, protocol.OutcomeUnknown.With("it was refused this time with %s, but is said to be %s already", protocol.CodeOf(answer), earlier.State)
 	case signed.ToBase && errors.Is(answer, protocol.NonceUsed) && !w.rivalTookEffect(ctx, signed.ID):
 		return status, ErrNonceUsed // unlike a gateway, a base node does not ask which request used it
+	case signed.ToBase && errors.Is(answer, protocol.Expired) && signed.Expiry >= w.terms.deadBelow() && (w.Gate == nil || !isDenial(err)):
+		return status, protocol.OutcomeUnknown.With("it expired after block %d, and no base node can tell yet whether a gate took it before that", signed.Expiry)
 	}
 	return status, answer
 }

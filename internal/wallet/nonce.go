@@ -102,13 +102,11 @@ func (w *Wallet) findDead(ctx context.Context, terms *Terms, payer account) func
 		defer cancel()
 		nonces, _ = w.Base.Nonces(briefly, payer.key) // silence only makes the outbox longer
 	}
-	// The rollup's clock trails the base chain by up to the deadline.
-	expired := terms.Height.Minus(terms.Params.Deadline + protocol.FinalityDepth)
 	return func(item *outgoing) bool {
 		if !terms.fromBase || item.slot.chain != payer.chain {
 			return false
 		}
-		return item.request.Expiry < expired || item.slot.account == payer && !isFresh(nonces, item.slot.nonce)
+		return item.request.Expiry < terms.deadBelow() || item.slot.account == payer && !isFresh(nonces, item.slot.nonce)
 	}
 }
 
@@ -183,6 +181,9 @@ func (w *Wallet) checkDeclined(ctx context.Context, payer account) error {
 	}
 	err = w.Store.updateOutbox(func(box *outbox) error {
 		box.remove(func(item *outgoing) bool { return item.Declined && used[item.slot] })
+		for _, item := range *box {
+			item.Retracted = item.Retracted && !used[item.slot]
+		}
 		return nil
 	})
 	if err != nil && warning != nil {

@@ -2,7 +2,6 @@ package wallet
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -24,7 +23,7 @@ const (
 	outboxLimit = 1024
 	// outboxVersion is that of the file. The first was a bare list, with no transfers or deposits.
 	outboxVersion = 2
-	// declinedPerNonce is how many of those are remembered for one nonce.
+	// declinedPerNonce is how many of those are remembered for one nonce, unless each is all that guards its payee.
 	declinedPerNonce = 32
 )
 
@@ -42,6 +41,9 @@ type outgoing struct {
 	// Declined says that the rider heard that it had no effect, and so may replace it.
 	Declined bool               `json:"declined,omitempty"`
 	Position *protocol.Position `json:"position,omitempty"` // where the operator confirmed it
+	// Retracted says that a feed has taken back its batch, and has not shown it posted again. Its confirmation
+	// stands, so its nonce is not open. But the rider may repeat it, and the repeat must take that nonce.
+	Retracted bool `json:"retracted,omitempty"`
 	// Unfixed says that a block took it, which a reorg could reach when the wallet last looked.
 	Unfixed bool `json:"unfixed,omitempty"`
 	// UsedBy is a block by which another request had used its nonce on the base layer.
@@ -124,10 +126,13 @@ func (box outbox) isOpen(s slot) bool {
 	return !slices.ContainsFunc(box, func(item *outgoing) bool { return item.slot == s && !item.Declined })
 }
 
-// awaitsRepeat reports whether a request was declined, and nothing that covers it has been taken in its slot.
+// isWrittenOff reports whether the rider last heard that a request was declined or reverted.
+func (o *outgoing) isWrittenOff() bool { return o.Declined || o.Retracted }
+
+// awaitsRepeat reports whether a request was written off, and nothing that covers it has been taken in its slot.
 func (box outbox) awaitsRepeat(item *outgoing) bool {
-	return item.Declined && !slices.ContainsFunc(box, func(other *outgoing) bool {
-		return !other.Declined && other.slot == item.slot && other.covers(item)
+	return item.isWrittenOff() && !slices.ContainsFunc(box, func(other *outgoing) bool {
+		return !other.isWrittenOff() && other.slot == item.slot && other.covers(item)
 	})
 }
 
@@ -149,23 +154,23 @@ func (box *outbox) put(item *outgoing) error {
 		box.remove(func(other *outgoing) bool { return other == spare })
 	}
 	if len(*box) >= outboxLimit {
-		box.shrink(outboxLimit, func(other *outgoing) bool { return other.slot != item.slot && other.isTaken() })
+		box.shrink(outboxLimit, func(other *outgoing) bool { return other.slot != item.slot && (other.isTaken() || other.Declined) })
 	}
 	*box = append(*box, item)
 	return nil
 }
 
-// shrink forgets the oldest slots that hold a spare request and await no repeat, until there are fewer than size requests.
+// shrink forgets the oldest slots that hold only spare requests and await no repeat, until there are fewer than size requests.
 // A slot is forgotten whole, or its declined requests would open it again.
 func (box *outbox) shrink(size int, spare func(*outgoing) bool) {
 	kept := map[slot]bool{}
 	for _, item := range *box {
-		if box.awaitsRepeat(item) {
+		if box.awaitsRepeat(item) || !spare(item) {
 			kept[item.slot] = true
 		}
 	}
 	for len(*box) >= size {
-		oldest := slices.IndexFunc(*box, func(item *outgoing) bool { return spare(item) && !kept[item.slot] })
+		oldest := slices.IndexFunc(*box, func(item *outgoing) bool { return !kept[item.slot] })
 		if oldest < 0 {
 			return
 		}
@@ -173,20 +178,16 @@ func (box *outbox) shrink(size int, spare func(*outgoing) bool) {
 	}
 }
 
-// leastNeeded returns the oldest declined request of a slot that has been repeated, or else the oldest
-// declined one, or nil. So refusing one payment again and again cannot push out another.
+// leastNeeded returns the oldest declined request of a slot that another declined one covers, or nil.
+// Whatever repeats the one repeats the other, so no run of refusals can leave a repeat unguarded.
 func (box outbox) leastNeeded() *outgoing {
-	var oldest *outgoing
-	for i, item := range box {
-		if !item.Declined {
-			continue
-		}
-		if slices.ContainsFunc(box[i+1:], func(later *outgoing) bool { return later.order() == item.order() }) {
+	for _, item := range box {
+		standsIn := func(other *outgoing) bool { return other != item && other.Declined && other.covers(item) }
+		if item.Declined && slices.ContainsFunc(box, standsIn) {
 			return item
 		}
-		oldest = cmp.Or(oldest, item)
 	}
-	return oldest
+	return nil
 }
 
 func (box *outbox) forget(s slot) { box.remove(func(item *outgoing) bool { return item.slot == s }) }
@@ -242,34 +243,29 @@ func (s *Store) updateOutbox(change func(*outbox) error) error {
 }
 
 // noteFate is noteDeclined, if the rider is about to be told that a request has, or may have, had no effect.
+// If she is to be told that it is in a block, noteFate notes that, since the command that sent it may not have lived to.
 func (s *Store) noteFate(status *Status) error {
 	if status.Failure != "" || status.RunFailure != "" || status.State == StateReverted && status.Reverts != StateClaimed {
 		return s.noteDeclined(status.ID)
 	}
+	_ = s.noteRuns([]*Status{status}) // this is no refusal, and must be shown whatever the disk does
 	return nil
 }
 
 // noteRuns is noteFate for the lines of a history or a feed, each of which tells of one run or one block.
 // A reverted one declines nothing: a confirmation outlives its batch, and checkBlocks sees whether a transaction is back.
 func (s *Store) noteRuns(runs []*Status) error {
-	isSetback := func(run *Status) bool { return run.Failure != "" || run.Reverts == StateObserved }
-	first := slices.IndexFunc(runs, isSetback)
-	if first < 0 {
+	if len(runs) == 0 {
 		return nil
 	}
 	note := func(box outbox) (changed bool) {
+		byID := map[protocol.Hash]*outgoing{}
+		for _, item := range box {
+			byID[item.id] = item
+		}
 		for _, run := range runs {
-			if !isSetback(run) {
-				continue
-			}
-			switch item := box.find(run.ID); {
-			case item == nil || item.Declined:
-			case run.State == StateReverted:
-				changed = changed || !item.Unfixed
-				item.Unfixed = true
-			case !item.outlives(run, runs):
+			if item := byID[run.ID]; item != nil && item.noteRun(run, runs) {
 				changed = true
-				item.Declined = true
 			}
 		}
 		return changed
@@ -281,10 +277,30 @@ func (s *Store) noteRuns(runs []*Status) error {
 			return nil
 		})
 	}
-	if err != nil {
-		return errUnrecorded(runs[first].ID, err)
+	setback := slices.IndexFunc(runs, func(run *Status) bool { return run.Failure != "" || run.State == StateReverted })
+	if err != nil && setback >= 0 {
+		return errUnrecorded(runs[setback].ID, err)
 	}
 	return nil
+}
+
+// noteRun takes in one of some lines, and reports whether it was news.
+func (o *outgoing) noteRun(run *Status, runs []*Status) bool {
+	before := *o
+	switch {
+	case o.Declined:
+	case run.Reverts == StateObserved:
+		o.Unfixed = true
+	case run.State == StateReverted:
+		o.Retracted = o.Retracted || run.Reverts != StateClaimed && !o.slot.onBase
+	case run.Failure != "":
+		o.Declined = !o.outlives(run, runs)
+	case run.Source == SourceBase && run.Depth < protocol.MaxReorgDepth && (run.State == StateObserved || o.slot.onBase):
+		o.Unfixed = true
+	case run.Tier != TierNone && !run.Unjudged:
+		o.Retracted = false
+	}
+	return o.Declined != before.Declined || o.Retracted != before.Retracted || o.Unfixed != before.Unfixed
 }
 
 // outlives reports whether a failed run leaves standing what the rider knows of a request's success.

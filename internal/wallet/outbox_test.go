@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
+	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -171,5 +172,52 @@ func TestADamagedOutboxIsNotTakenForAnEmptyOne(t *testing.T) {
 		if store.updateOutbox(add) == nil {
 			t.Errorf("%q was taken for an outbox", damage)
 		}
+	}
+}
+
+func TestRefusalsOfOtherPayeesDoNotFlushADeclinedPayment(t *testing.T) {
+	var box outbox
+	pay := func(payee uint64) *outgoing {
+		request := protocol.Request{Kind: protocol.KindPay, From: payer.key, To: devkeys.Numbered(payee).Key(), Amount: 1, Nonce: 7}
+		return &outgoing{Encoded: request.Encode(protocol.Hash{}), Declined: payee <= 2*declinedPerNonce}
+	}
+	for payee := range uint64(2*declinedPerNonce + 1) {
+		wantCode(t, box.put(pay(1+payee)), "")
+	}
+	repeat := &Order{Kind: protocol.KindPay, To: devkeys.Numbered(1).Key(), Amount: 1}
+	if got, err := (&Store{Dir: t.TempDir()}).chooseNonce(box, payer, repeat, 8); err != nil || got != 7 {
+		t.Errorf("the repeat got nonce %d (%v)", got, err)
+	}
+}
+
+func TestAnExpiredRequestDoesNotTakeItsRepeatOutOfTheOutbox(t *testing.T) {
+	var box outbox
+	repeat := paymentUntil(2*protocol.DefaultLifetime, 0, 1, false)
+	wantCode(t, box.put(paymentUntil(1, 0, 1, true)), "")
+	wantCode(t, box.put(repeat), "")
+	w := &Wallet{Store: Store{Dir: t.TempDir()}}
+	box.shrink(1, w.findDead(t.Context(), &Terms{Height: protocol.DefaultLifetime, fromBase: true}, payer))
+	if box.find(repeat.id) == nil {
+		t.Error("a request that can still be charged was forgotten")
+	}
+}
+
+// The confirmation was false, and the rider hears that only after many other payments.
+func TestAPaymentThatIsDeclinedLateStillGuardsItsRepeat(t *testing.T) {
+	knownbug.Open(t, "B8")
+	store := Store{Dir: t.TempDir()}
+	first := payment(0, 1, false)
+	wantCode(t, store.updateOutbox(func(box *outbox) error {
+		wantCode(t, box.put(first), "")
+		for nonce := range protocol.Nonce(outboxLimit) {
+			wantCode(t, box.put(payment(1+nonce, 1, false)), "")
+		}
+		return nil
+	}), "")
+	wantCode(t, store.noteDeclined(first.id), "")
+	box, err := store.readOutbox()
+	wantCode(t, err, "")
+	if got, err := store.chooseNonce(box, payer, &Order{Kind: protocol.KindPay, Amount: 1}, 1+outboxLimit); err != nil || got != 0 {
+		t.Errorf("the repeat got nonce %d (%v)", got, err)
 	}
 }

@@ -99,7 +99,7 @@ type Status struct {
 	Next        string          `json:"next,omitempty"`
 	Failure     protocol.Code   `json:"failure,omitempty"`     // it was processed, and had no effect
 	Reverts     State           `json:"reverts,omitempty"`     // the state that a reorg took back; the one before it holds
-	Provisional bool            `json:"provisional,omitempty"` // a reorg could yet undo the drop
+	Provisional bool            `json:"provisional,omitempty"` // a reorg could yet undo the drop, or another run the failure
 	// Unjudged marks a request that has been processed, and may or may not have taken effect. Either
 	// no base node has executed it yet, which takes 40 blocks, or one run of it failed and another may not have.
 	Unjudged   bool          `json:"unjudged,omitempty"`
@@ -133,6 +133,9 @@ const (
 	doubtBase     doubt = "no base node has said whether the same bytes have used its nonce since"
 	doubtOperator doubt = "the operator has not said whether it has taken the same bytes since"
 )
+
+// stillValid is what is not known of a failed request whose nonce a base node shows to be unused.
+const stillValid = "the same bytes stay valid until they expire, and a gate may have taken them since the block that base nodes have executed; pay again only from the wallet that signed them"
 
 // doubt takes back the word that a request had no effect.
 func (s *Status) doubt(why doubt) {
@@ -263,6 +266,9 @@ func (s *Status) advise() *Status {
 			s.Next = "wait: a reorg could still bring it back"
 		}
 	}
+	if s.Provisional && s.State != StateDropped {
+		s.Next = stillValid
+	}
 	if s.RunFailure != "" {
 		s.Next = fmt.Sprintf("one run of it failed with %s, but %s", s.RunFailure, s.doubted)
 	}
@@ -311,6 +317,8 @@ func (s *Status) Err() error {
 		return s.Failure.With("%v was confirmed, then dropped: it failed when it had to be run again", s.ID)
 	case s.Failure != "" && s.Source == SourceFollower:
 		return s.Failure.With("%v had no effect, says a follower", s.ID)
+	case s.Failure != "" && s.Provisional:
+		return s.Failure.With("%v was processed, and that run had no effect; %s", s.ID, stillValid)
 	case s.Failure != "":
 		return s.Failure.With("%v was processed, and had no effect", s.ID)
 	case s.Unjudged:

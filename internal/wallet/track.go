@@ -18,7 +18,7 @@ import (
 func (w *Wallet) Status(ctx context.Context, id protocol.Hash) (*Status, error) {
 	status, err := w.fate(ctx, id, nil, false)
 	if errors.Is(err, protocol.NotFound) {
-		return nil, cmp.Or(w.Store.noteDeclined(id), err)
+		return nil, cmp.Or(w.Store.noteDeclined(id), w.doubtDenial(id), err)
 	}
 	if err != nil {
 		return nil, err

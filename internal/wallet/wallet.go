@@ -54,6 +54,12 @@ type Terms struct {
 	fromBase bool // or else they are the operator's word
 }
 
+// deadBelow returns the expiry below which a request has run, or never will.
+// The rollup's clock trails the base chain by up to the deadline.
+func (t *Terms) deadBelow() protocol.Height {
+	return t.Height.Minus(t.Params.Deadline + protocol.FinalityDepth)
+}
+
 // Close closes the connections.
 func (w *Wallet) Close() {
 	if w.Base != nil {

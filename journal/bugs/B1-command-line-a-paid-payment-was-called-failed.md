@@ -23,6 +23,12 @@ Otherwise the status is `unjudged`, with the code in `run_failure`, and a wait e
 A base node's state is 40 blocks old. With only `--base`, a request that failed and was then taken at a gate is called failed for those blocks: the base chain's answers are the same
 as if nobody had taken it. Its repeat takes the same nonce, so it is not charged twice.
 
+An internal review then found that this answer still said `final` and "had no effect", with nothing more. It is now `provisional`, says that it is of one run, and says that a gate may have taken the bytes since.
+**The failure and its exit status 1 are still open.** Waiting does not close the gap, since a gate can take the bytes during any wait, and the only other answer is never to report a failure until the request has expired.
+
+The review also found two more ways to exit status 1 for a payment that was made, and both now give 4. `send --force` said `expired` of bytes that a gate had taken just before they expired.
+And with only `--base`, `status` said `not_found` of a payment that this very wallet had just had confirmed.
+
 ## Cost
 
 Some true failures now end with status 4 and not 1: when the operator is named and silent, or when another wallet asks after the nonce has been used. A failure takes one more question to a base node,
@@ -32,3 +38,4 @@ and a wait for a forced request also asks the operator. The JSON has one more fi
 
 In `test`: the three `…IsNotCalledFailed`, `TestAStrangersCopyDoesNotMakeAPaidFareLookUnpaid`, `TestTheWalletDoesNotCallAForcedPaymentFailedThatAGateTook`, `TestSendDoesNotCallAPaidPaymentUnpaid`,
 `TestSendAfterAForcedPaymentHasFailed` and `TestAFailureIsTheFateOfARequestOnlyWithProof`.
+The review added `TestACommandDoesNotEndAsRefusedForWhatItCannotKnow` and `TestAFailureSaysThatTheBytesCanStillBeCharged`. `TestBaseNodesAloneDoNotCallFailedWhatAGateHasJustTaken` is expected to fail.

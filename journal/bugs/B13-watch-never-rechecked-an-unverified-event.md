@@ -20,3 +20,4 @@ While no base node answers, the feed stands still at its first unverified event.
 ## Tests
 
 `TestWatchChecksAnUnverifiedEventAgain`, `TestAWatchSaysFinalOnceItsBaseNodeIsBack` and `TestWatchAsksAgainForWhatNoBaseNodeBoreOut` in `test`.
+`TestWatchAsksAgainAfterARestartForWhatNoBaseNodeHadARecordOf` shows that a restart forgets the events with no record, and is expected to fail.

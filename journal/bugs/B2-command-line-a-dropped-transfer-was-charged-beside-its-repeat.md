@@ -20,6 +20,9 @@ it signs, the wallet asks the base chain for each recent request that the new on
 
 A sweep heeds none of this. All that it signs pays one key, and it must not wait while a thief spends.
 
+An internal review then found that the wallet looked only for what its own command had seen taken. If that was interrupted, or only signed, and `status` then showed the transfer in a block, a reorg went unnoticed
+and the repeat was charged too. `status` now notes that it has seen the request in a block.
+
 ## Cost
 
 A transfer or deposit takes one more call to a base node, two more writes to disk, and a call for each recent one to the same payee. A repeat whose nonce went to another request waits 40 blocks.
@@ -29,3 +32,4 @@ The outbox file has version 2. The first version is still read, and an older pro
 ## Tests
 
 `TestTheWalletChargesADroppedTransferOnlyOnce` and `TestWhatAReorgDroppedIsNotChargedBesideItsRepeat` in `test`; `TestTheNonceOfARepeat` and `TestAnOutboxOfAnotherVersion` in `internal/wallet`.
+The review added `TestATransferThatOnlyStatusSawIsNotChargedBesideItsRepeat`.

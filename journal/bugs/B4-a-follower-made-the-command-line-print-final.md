@@ -26,3 +26,4 @@ The command line's cursors have a new form, with a version. Old ones are still r
 ## Tests
 
 `TestTheWalletPrintsNoLineThatAFollowerWrote`, `TestWatchCountsAFinalPaymentOnce` and `TestAFollowerCannotHaveMoneyCountedTwice` in `test`; `TestAServersWordsComeOutBoundedAndPrintable` in `internal/rpc`.
+`TestAFollowerCannotHaveAClaimCountedAgainAfterARestart` shows the claim that comes again, and is expected to fail.

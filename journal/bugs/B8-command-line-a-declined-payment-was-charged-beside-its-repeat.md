@@ -18,6 +18,10 @@ that it was told were taken. It never forgets one that is declined, queued or un
 A repeat is any request of the same kind to the same payee. A nonce is closed to repeats only by a confirmed request to that payee for at least as much: whichever of the two the operator then runs,
 the rider pays no more than she was told.
 
+An internal review then found two more ways to be forgotten. Thirty-two refusals of payments to other payees pushed a declined one out of its nonce; now one goes only if another declined one covers it.
+And a full outbox forgot a whole nonce when one of its requests had expired, though the repeat was still valid; now all of them must be dead.
+**Still open:** a payment that was falsely confirmed, and is shown as gone only after 1,024 others that no base node has proved, is no longer there to guard its repeat.
+
 ## Why another device cannot know
 
 Take two histories. In one, the first device has signed nothing. In the other it has signed a payment with nonce n, and a gateway has declined it and kept the bytes. The base chain, the followers and the second
@@ -36,3 +40,4 @@ Once the outbox holds 256 requests, each payment asks a base node one more quest
 
 `TestTheWalletRemembersAFailedPaymentThroughManyOthers` and `TestTheWalletIsNotChargedBesideADeclinedPayment` in `test`; `TestTheNonceOfARepeat` and `TestTheOutboxKeepsARequestWithNoAnswer` in `internal/wallet`.
 `TestADeclinedPaymentIsNotChargedBesideItsRepeatFromAnotherDevice` is expected to fail.
+The review added `TestRefusalsOfOtherPayeesDoNotFlushADeclinedPayment` and `TestAnExpiredRequestDoesNotTakeItsRepeatOutOfTheOutbox`. `TestAPaymentThatIsDeclinedLateStillGuardsItsRepeat` is expected to fail.

@@ -1,0 +1,149 @@
+package test
+
+import (
+	"encoding/base64"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-transit/kestrel/internal/devnet"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
+	"github.com/kestrel-transit/kestrel/lab/knownbug"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// Exit status 1 tells a script to pay again.
+func TestACommandDoesNotEndAsRefusedForWhatItCannotKnow(t *testing.T) {
+	w := newWorld(t, devnet.Config{})
+	base := w.baseNodesFlag()
+	root := w.laptop()
+
+	t.Run("paid bytes are sent again once they have expired", func(t *testing.T) {
+		s := root.within(t)
+		var fare signed
+		s.until("a fare that arrives in time", func() bool {
+			fare = s.sign(protocol.KindPay, s.alice, s.metro, 2_75, func(r *protocol.Request) { r.Expiry = s.tip().Height + 20 })
+			_, err := s.gate.Tap(s.ctx, fare.bytes)
+			return err == nil
+		})
+		s.until("its expiry", func() bool { return s.tip().Height > fare.Expiry })
+		for _, way := range []string{"--force", "--gateway " + s.net.File().Gateways[0]} {
+			status, got := s.try("send %s %s %s", base64.StdEncoding.EncodeToString(fare.bytes), base, way)
+			s.check(status != 1, got)
+		}
+		unpaid := s.sign(protocol.KindPay, s.alice, s.metro, 1, func(r *protocol.Request) { r.Expiry = 1 })
+		s.until("bytes that never ran to be refused", func() bool {
+			_, got := s.try("send %s --force %s --gateway %s", base64.StdEncoding.EncodeToString(unpaid.bytes), base, s.net.File().Gateways[0])
+			return got.Error.Code == protocol.Expired
+		})
+	})
+
+	t.Run("only base nodes are asked about a confirmed payment", func(t *testing.T) {
+		s := root.within(t)
+		held := s.payLiar("pay bob metro 1")
+		held.answer(nil, 0)
+		request, err := protocol.DecodeRequest(s.chain, held.bytes)
+		s.must(err)
+		s.runAnyway(held)
+		status, got := s.try("status %v %s", request.ID(s.chain), base)
+		s.check(status != 1, got)
+	})
+}
+
+// failedThenPaid returns what base nodes alone say of a forced payment that failed, and that a gate has just taken.
+func failedThenPaid(t *testing.T) (before, after answer) {
+	w := newWorld(t, devnet.Config{})
+	s := w.laptop()
+	payment := w.sign(protocol.KindPay, w.alice, w.metro, startRollup+1)
+	awaitFinalEntry(w, w.post(payment.bytes))
+	w.until("its failure", func() bool {
+		before = s.answered("status %v %s", payment.id, w.baseNodesFlag())
+		return before.Failure != ""
+	})
+	w.tap(w.sign(protocol.KindPay, w.bob, w.alice, 1))
+	w.tap(payment)
+	return before, s.answered("status %v %s", payment.id, w.baseNodesFlag())
+}
+
+func TestAFailureSaysThatTheBytesCanStillBeCharged(t *testing.T) {
+	failed, _ := failedThenPaid(t)
+	if !failed.Provisional || !strings.Contains(failed.Next, "may have taken") {
+		t.Errorf("got %+v", failed)
+	}
+}
+
+// Base nodes answer alike whether or not a gate has taken it, until they have executed that batch.
+func TestBaseNodesAloneDoNotCallFailedWhatAGateHasJustTaken(t *testing.T) {
+	knownbug.Open(t, "B1")
+	if _, paid := failedThenPaid(t); paid.Failure != "" {
+		t.Errorf("the payment was made, and is called %s, with the failure %s", paid.State, paid.Failure)
+	}
+}
+
+// The command that sent it was interrupted, so only status ever saw it in a block.
+func TestATransferThatOnlyStatusSawIsNotChargedBesideItsRepeat(t *testing.T) {
+	s, base := slowShell(t)
+	first := s.run("transfer alice bob 40 --sign-only %s", base)
+	s.post(first.Request)
+	s.run("status %s %s", first.ID, base)
+	s.reorg(deepReorg)
+	s.run("transfer alice bob 39 %s", base)
+	s.base.Submit(s.ctx, first.Request)
+	s.wantBase(s.bob, startBase+39_00)
+}
+
+func TestAPaymentThatAFeedTookBackIsNotChargedBesideItsRepeat(t *testing.T) {
+	w := newWorld(t, devnet.Config{})
+	s := w.laptop()
+	gateway := "--gateway " + w.net.File().Gateways[0] // with no base node, nothing is proved however slow the test is
+	paid := s.run("pay alice metro 20 %s", gateway)
+	show := func(event *kestrelv1.Receipt) {
+		event.Id = paid.ID
+		watch := s.start("watch alice %s --follower %s", gateway, w.scriptedFollower(event))
+		watch.finalsUntilEnd()
+		s.must(watch.process.Process.Kill()) // or it would connect again, and be told the same
+	}
+
+	show(&kestrelv1.Receipt{Stage: kestrelv1.Stage_STAGE_REVERTED, Reverts: kestrelv1.Stage_STAGE_POSTED})
+	s.fails(1, protocol.NonceUsed, "pay alice metro 19 %s", gateway)
+	s.run("pay alice bob 1 %s", gateway)
+	show(&kestrelv1.Receipt{Stage: kestrelv1.Stage_STAGE_POSTED, Position: new(uint64(0))})
+	s.run("pay alice metro 2 %s", gateway)
+	w.wantConfirmed(w.alice, startRollup-23_00)
+}
+
+// A cursor holds only a height for claims.
+func TestAFollowerCannotHaveAClaimCountedAgainAfterARestart(t *testing.T) {
+	knownbug.Open(t, "B4")
+	w := newWorld(t, devnet.Config{})
+	s := w.shell()
+	burn := w.sign(protocol.KindBurn, w.bob, w.metro, 5_00)
+	w.tap(burn)
+	claim := w.final(burn)[0]
+	s.run("claim metro")
+	w.until("the claim", func() bool {
+		claim = w.final(burn)[0]
+		return claim.Stage == kestrelv1.Stage_STAGE_CLAIMED
+	})
+	claim.Position = nil // as in a feed
+	nodes := w.baseNodesFlag() + " --follower " + w.scriptedFollower(claim)
+	_, last := s.start("watch metro --cursor start %s", nodes).finalsUntilEnd()
+	count, _ := s.start("watch metro --cursor %s %s", last.Cursor, nodes).finalsUntilEnd()
+	s.check(count == 0, "a claim from before the cursor")
+}
+
+// The feed goes on past such an event, and only the running command remembers it.
+func TestWatchAsksAgainAfterARestartForWhatNoBaseNodeHadARecordOf(t *testing.T) {
+	knownbug.Open(t, "B13")
+	w := newWorld(t, devnet.Config{})
+	s := w.laptop()
+	tip := w.tip()
+	missing := &kestrelv1.GetReceiptsResponse{Tip: rpc.Header(&tip), Receipts: []*kestrelv1.BaseReceipt{{Missing: true}}}
+	forgetful := w.liar(w.net.File().Base[0].API, lies{kestrelv1.BaseServiceGetReceiptsProcedure: always(missing)})
+	fare := w.sign(protocol.KindPay, w.alice, w.metro, 2_75)
+	w.tap(fare)
+	event := w.final(fare)[0]
+	_, last := s.start("watch metro --cursor start --base %s --follower %s", forgetful, w.scriptedFollower(event)).finalsUntilEnd()
+	count, _ := s.start("watch metro --cursor %s %s --follower %s", last.Cursor, w.baseNodesFlag(), w.scriptedFollower()).finalsUntilEnd()
+	s.check(count == 1, "no word that the fare is final")
+}
