@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/base/archive"
 	"github.com/kestrel-transit/kestrel/internal/raft"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
@@ -384,5 +385,54 @@ func TestRootsThatAreAgreedBeforeANodeHasSettledThemAreStillCompared(t *testing.
 	<-m.running.Done()
 	if cause := context.Cause(m.running); !errors.Is(cause, ErrDiverged) || m.settler.progress.Load().newest().Height != 0 {
 		t.Errorf("it has settled block %d, and halted with %v", m.settler.progress.Load().newest().Height, cause)
+	}
+}
+
+// The node that differs goes away during the dispute, and comes back when the votes that decided it
+// have left the log. It must not go on to serve the receipts and burns that it made as final.
+func TestANodeWhoseRootsDifferedHaltsThoughASnapshotSkipsTheVotes(t *testing.T) {
+	for name, c := range map[string]struct {
+		restarts bool
+		away     protocol.Height
+	}{
+		"cut off for a moment": {false, 0},
+		"cut off for long":     {false, 2 * protocol.FinalityDepth},
+		"stopped for long":     {true, 2 * protocol.FinalityDepth},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := startSplit(t, inTheRoots, time.Hour, 1)
+			n.base = n.client(n.apis[1:2])
+			posted := n.mine(inTheRoots.txs(n.network)...)[0].Height
+			tip := n.reach(posted + protocol.MaxReorgDepth - 1)
+			n.isolate(2, true)
+			n.eventually("the block is fixed", func() bool { return n.mineOn(&tip) || n.inside(1).view.Load().tip != tip })
+			n.eventually("the two differ", func() bool { return strings.Contains(n.describe(deviant).GetNotReady(), "differ about the roots") })
+			n.isolate(deviant, true)
+			if c.restarts {
+				n.stop(deviant)
+			}
+			n.isolate(2, false)
+			n.awaitReady(1)
+			top := n.reach(tip.Height + c.away).Height
+			for range 400 { // so much log is replaced by a snapshot
+				_, _ = n.inside(1).group.Commit(n.ctx, submitCommand{}.encode()) // one more or less makes no difference
+			}
+			n.isolate(deviant, false)
+			if c.restarts {
+				n.start(deviant)
+			}
+			failure := func(i int) string {
+				return must(n.stubs[i].GetReceipts(n.ctx, &kestrelv1.GetReceiptsRequest{Positions: []uint64{0}}))(t).Receipts[0].Failure
+			}
+			n.eventually("it halts", func() bool {
+				if node := n.describe(deviant); node != nil && node.Height >= uint64(top) && node.NotReady == "" {
+					t.Fatalf("it is ready, and says %q of a burn of which the others say %q", failure(deviant), failure(1))
+				}
+				return len(n.halts) > 0
+			})
+			n.expectDiverged("most members")
+			n.base = n.client(n.apis, client.WithToken(adminToken))
+			n.repair()
+		})
 	}
 }

@@ -52,6 +52,9 @@ func (b *backfiller) run(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("backfilling the archive: %w", err)
 		}
+		if err := b.settler.results.compare(b.findRecorded); err != nil {
+			return err
+		}
 		b.noteMissing(left)
 		if filled+left > 0 {
 			b.log.Info("fetched old blocks from peers", "blocks", filled, "still_missing", left)

@@ -29,6 +29,7 @@
 //	machine.go      applies commands, and publishes the view
 //	command.go      the four commands and their encoding
 //	agreement.go    how far most members have computed the same chain; attester.go tells them this node's
+//	results.go      compares this node's roots with the chain, where a snapshot has skipped the votes on them
 //	snapshot.go     snapshots and their encoding
 //	messages.go     strict decoding of the protobuf messages in package basepb
 //

@@ -88,6 +88,7 @@ func run(ctx context.Context, env *node.Env, cfg Config, mine func(*miner, conte
 	m := newMachine(running, halt, cfg.Genesis, parallel.Workers(cfg.Workers), disk, env.Log, metrics)
 	defer func() { m.paid.Close() }() // whichever set it has by then
 	m.settler.verified = loadVerified(filepath.Join(cfg.Dir, verifiedFile))
+	m.settler.results = loadResults(filepath.Join(cfg.Dir, resultsFile))
 	group, err := openGroup(env, cfg, m)
 	if err != nil {
 		return fmt.Errorf("starting Raft: %w", err)

@@ -30,6 +30,7 @@ const (
 type settler struct {
 	engine   *settlement.Engine // only run changes it, and holds changing meanwhile
 	verified verifiedRange      // only run touches it
+	results  *ownResults
 	metrics  *metrics
 	// Signatures are checked evenly and the rest is done at a pace, but a node that is
 	// starting has nothing else to do.
@@ -66,6 +67,7 @@ func (p *progress) newest() *protocol.Commitment { return &p.commitments[len(p.c
 // newSettler also returns the commitment to the genesis.
 func newSettler(genesis *account.Genesis, workers parallel.Runner, metrics *metrics) (*settler, protocol.Commitment) {
 	s := &settler{
+		results:  &ownResults{},
 		metrics:  metrics,
 		unpaced:  workers,
 		jobs:     make(chan func() error, maxSettlerJobs),
@@ -208,6 +210,7 @@ func (s *settler) settle(block *protocol.Block, verify settlement.SignatureVerif
 	if block.Height%spentEvery == 0 {
 		s.spent.Store(s.clone().State)
 	}
+	s.results.add(&commitment)
 	s.keepReceipts(receipts)
 	return commitment, s.keepBurns(&commitment, s.engine.NewBurns)
 }
@@ -270,6 +273,9 @@ func (s *settler) restore(ctx context.Context, from settled) error {
 	err := s.later(ctx, func() error {
 		if s.startFrom(from.checkpoint) != from.commitments[len(from.commitments)-1] {
 			return fmt.Errorf("the snapshot's state does not have the roots that it claims for block %d", from.checkpoint.Height)
+		}
+		if err := s.results.compare(from.find); err != nil {
+			return err
 		}
 		if err := s.keepBurns(&from.commitments[len(from.commitments)-1], nil); err != nil {
 			return err

@@ -26,6 +26,9 @@ The roots are compared by themselves because a header records them only when the
   If a snapshot carries a node past the votes on such blocks, it compares its archive with the snapshot's chain.
 - A snapshot is finished only once the blocks and roots in it are agreed. The first version lacked this, and a test caught it on a busy machine: during a dispute the leader that differed compacted its log,
   the third member came back to that snapshot, voted for a block that it had only copied, and halted the sound one.
+- An internal review then found that a snapshot could still carry a node past the votes on its roots. One that went away during a dispute came back ready, and served as final a receipt that its peers did not have.
+  So a node notes the last result of each unbroken run of its settlement (`internal/base/results.go`). It compares that with the snapshot, or else with the header that records it once it has fetched that, and halts if they differ.
+  It is not ready until then, though it answers whoever asks it. The note is not synced, so after a power cut it may be older than the receipts.
 - While two members differ and no majority has decided, no block is made, and every node is not ready and says who differs about what. It still serves blocks that are fixed and agreed.
 
 A block that is not yet agreed is served, as one that a reorg may replace. So for the few milliseconds until the votes are in, a node that differs can give an answer about its tip that the group does not share.
@@ -36,11 +39,12 @@ The mempools are not compared. A member that is filled from a leader's snapshot 
 - **Availability.** Blocks need most members to compute them, where they needed only their disks. If the leader alone keeps up, as when one member is dead and another replays a long log,
   the chain stops after 40 blocks, or once the others' settlement is 24 blocks behind. Deadlines count blocks, so none runs out meanwhile. With one member away, a difference between the other two stops the chain until it is back or replaced.
 - **Speed.** Each member adds up to two commands of about 100 bytes to the log for each block. A reorg, and reads after the deepest ones, may wait for one round of them. This was not measured at full size.
-- **Formats.** Commands of version 2 have the new kind, and snapshots have a new version. As with A1, an older data directory is refused.
+- **Formats.** Commands of version 2 have the new kind, and snapshots have a new version. As with A1, an older data directory is refused. A directory has one more small file, `results-1`, which is written for each block.
 
 ## Tests
 
 `internal/base/agreement_test.go` plants a difference by giving one honest node other parameters: in a block and in the roots, on the leader and on another member.
 `TestANodeThatDiffersHaltsBeforeAnythingIsFinal` compares what all nodes serve after every block, starts the halted node again, and then follows the runbook.
 `TestTwoMembersThatDifferStopAnsweringUntilTheThirdDecides` moves the lead and orders a reorg during a dispute. `TestALeaderFixesNoBlockThatItAloneHasComputed` stops the others' machines and lets their logs go on.
+`TestANodeWhoseRootsDifferedHaltsThoughASnapshotSkipsTheVotes` takes the node away during the dispute, with and without a restart.
 The rest cover votes across a reorg or a change of members, a replayed log, and the blocks that a reorg fixes.
