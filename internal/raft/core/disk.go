@@ -73,7 +73,7 @@ func (c *Core) deliver(responses []*raftpb.Message) {
 	for _, response := range responses {
 		if wire.ID(response.GetTo()) != c.config.ID {
 			c.sendRaft(response)
-		} else if c.countsTowardsCommit(response) {
+		} else if c.countsTowardsQuorum(response) {
 			c.raft.Step(response) // fails only if we have been removed meanwhile
 		}
 	}

@@ -100,7 +100,7 @@ func (c *Core) receiveRaft(m *wire.Message) {
 		converted.Entries = []*raftpb.Entry{{Data: converted.Context}}
 		converted.Context = nil
 	}
-	if !c.countsTowardsCommit(converted) {
+	if !c.countsTowardsQuorum(converted) {
 		return
 	}
 	c.step(converted, offered) // the only error is for an answer from a non-member, which is rightly ignored

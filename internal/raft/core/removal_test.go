@@ -74,3 +74,27 @@ func TestARemovalThatWouldStopTheGroupIsRefused(t *testing.T) {
 		t.Fatalf("the removal gave %v:%s", outcome, w.statuses())
 	}
 }
+
+// Member 2 has not heard that member 3's removal is committed. If those two could elect it, only member 3
+// would know of that term once member 2 had lost its disk, and nobody asks member 3.
+func TestTheVoteOfAMemberThatIsLeavingElectsNobody(t *testing.T) {
+	w := ledByFirst(3)
+	first := w.nodes[0]
+	first.ProposeMembers(first.Membership(), w.members[:2], func(any, error) {})
+	w.collect(first)
+	w.settle(func(p packet) bool { return p.From != 1 || len(p.Entries) > 0 })
+	if len(first.Status().Members) != 2 || len(w.nodes[1].Status().Members) != 3 {
+		t.Fatalf("the history did not begin as it should:%s", w.statuses())
+	}
+	w.run(200, among(2, 3))
+	w.wipe(w.nodes[1])
+	defer func() {
+		if failure := recover(); failure != nil {
+			t.Fatalf("%v:%s", failure, w.statuses())
+		}
+	}()
+	w.run(400, among(1, 2))
+	if w.leader() != first {
+		t.Fatalf("member 1 should lead:%s", w.statuses())
+	}
+}
