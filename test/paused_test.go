@@ -28,5 +28,10 @@ func TestTheWalletGetsPastAPausedGatewayAndFollower(t *testing.T) {
 	defer w.do("resume", "gateway:0")
 	w.do("pause", "follower:0")
 	defer w.do("resume", "follower:0")
-	s.wantTiers("balance alice", func(got answer) []json.RawMessage { return []json.RawMessage{got.Confirmed, got.Posted} })
+	got := s.run("balance alice")
+	for tier, balance := range map[string]json.RawMessage{"confirmed": got.Confirmed, "posted": got.Posted} {
+		if string(balance) == "null" {
+			t.Errorf("the %s balance is unknown", tier)
+		}
+	}
 }

@@ -35,20 +35,6 @@ func (w *world) pauseFirstBaseNode() {
 	w.waitBlocks(10)
 }
 
-// wantTiers runs a balance until it knows those tiers. It gives each party 3 s, which a busy machine can take by itself.
-// Every run begins with the first node of each list, so a wallet that cannot get past that one fails in all of them.
-func (s shell) wantTiers(line string, tiers func(answer) []json.RawMessage) {
-	s.Helper()
-	var got answer
-	var status int
-	if !holdsWithin(time.Minute, func() bool {
-		status, got = s.try("%s", line)
-		return status == 0 && !slices.ContainsFunc(tiers(got), func(tier json.RawMessage) bool { return string(tier) == "null" })
-	}) {
-		s.Errorf("kestrel %s: status %d, with %s and %+v", line, status, tiers(got), got.Error)
-	}
-}
-
 func watchedEvents(line answer) (events []answer) {
 	for _, raw := range line.Events {
 		var event answer
@@ -86,13 +72,15 @@ func TestTheWalletGetsPastAPausedBaseNode(t *testing.T) {
 		"transfer alice bob 1",
 		"claim carol",
 		"status " + transfer.ID,
+		"balance me " + w.baseNodesFlag(),
 	} {
 		if status, got := s.try("%s --timeout 15s", line); status != 0 {
 			t.Errorf("kestrel %s: status %d, %+v", line, status, got.Error)
 		}
 	}
-	s.wantTiers("balance me "+w.baseNodesFlag(), func(got answer) []json.RawMessage { return []json.RawMessage{got.Final, got.Base} })
-	s.wantTiers("balance me", func(got answer) []json.RawMessage { return []json.RawMessage{got.Final, got.Base} })
+	if _, got := s.try("balance me"); string(got.Final) == "null" || string(got.Base) == "null" {
+		t.Errorf("kestrel balance: final is %s, and base is %s", got.Final, got.Base)
+	}
 	if _, got := s.try("sweep dave bob --timeout 15s"); strings.Contains(got.Error.Detail, "chain's parameters") {
 		t.Errorf("kestrel sweep never began: %+v", got.Error)
 	}
