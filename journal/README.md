@@ -3,6 +3,12 @@
 Why Kestrel is the way it is. An entry describes the code as it was when the entry was written, in the words of that time:
 [the glossary](../docs/glossary.md#older-words) gives today's. Decisions and incidents share one series of numbers.
 
+## Bugs
+
+[bugs](bugs) has a file for each bug that an internal review has found since `c93af6f`: how it showed, its cause, its fix, what that cost, and its tests.
+A name begins with the bug's ID. A is lost data, B a wrong answer, C a hole in security, D a hang or a promise not kept, and N one that was found
+while the others were fixed. [The README](../README.md#known-issues) lists those that are open.
+
 ## Decisions
 
 Each is titled by its question, and gives the problem, the options with their numbers, and the choice.
