@@ -28,6 +28,8 @@ const (
 
 var names = []string{"alice", "bob", "carol", "dave", "erin", "frank", "grace", "operator", "treasury"}
 
+// Rewriting spares working the vectors out by hand. It is off because they then check nothing. Turn it on only for a
+// new version of the protocol. Nothing was measured, and there is no journal entry.
 var rewrite = flag.Bool("rewrite", false, "write the test vectors afresh, which changes the protocol")
 
 func request(from protocol.Signer, kind protocol.Kind, to protocol.Key, amount protocol.Amount, nonce protocol.Nonce, expiry protocol.Height) *protocol.Tx {

@@ -72,8 +72,13 @@ docs/workloads.md describes the input and the results.`,
 	flags.DurationVar(&f.traffic.Duration, "duration", time.Minute, "generate: for how long")
 	flags.Uint64Var(&f.traffic.Seed, "seed", 1, "generate: the same seed gives the same workload")
 	flags.StringVar((*string)(&f.traffic.Shape), "shape", "", "generate: uneven traffic, which is bursts, one-vendor or few-gates")
+	// It shows how long taps wait through a failover: at most 304 ms over 29 faults in docs/performance.md. It is off
+	// because the faults raise the run's p99, there to 52 ms. Turn it on to measure failovers
+	// (journal/incidents/036).
 	flags.BoolVar(&f.traffic.Failures, "failures", false, "generate: every 10s, kill, pause or cut off a leader or a gateway for 2s")
 	flags.DurationVar(&f.blockTime, "block-time", protocol.DefaultBlockTime, "generate: the time between base blocks")
+	// It gives a cluster of your own the workload's accounts. It is off because no load is then played. Turn it on
+	// once, before a run with --cluster. Nothing was measured, and there is no journal entry.
 	flags.BoolVar(&f.prepare, "prepare", false, "play nothing: write the workload's accounts into --out, for kestrel init")
 	flags.StringVar(&f.Cluster, "cluster", "", "play against the running cluster that this `file` describes")
 	flags.StringVar(&f.share, "share", "", "with --cluster: be load generator `I/N`, counting from 0")
@@ -85,8 +90,16 @@ docs/workloads.md describes the input and the results.`,
 	command.MarkFlagsMutuallyExclusive("coordinator", "start-at")
 	flags.DurationVar(&f.Timeout, "timeout", 0, "how long a tap or a node gets to answer (default: 30s, and more for millions of accounts)")
 	flags.BoolVar(&f.tls, "tls", true, "the gates connect over TLS; nodes always do")
+	// It starts base nodes and followers with --spare-cores. At 120,000 payments a second, probes had a p99 of 15 to
+	// 109 ms with it and 17 to 1,602 ms without, and varied twofold on the same code. It is off because settlement
+	// can then starve, which no deployment should allow. Turn it on from 90,000 a second, on a machine that does
+	// nothing else (journal/decisions/035, journal/incidents/032).
 	flags.BoolVar(&f.Local.TapsFirst, "taps-first", false, "base nodes and followers get only the processor time that is left over; for the highest rates")
+	// It leaves a good run's disks and logs to look at. It is off because they are large. Turn it on to study a run
+	// that was ok. Nothing was measured, and there is no journal entry.
 	flags.BoolVar(&f.Keep, "keep", false, "keep the cluster's disks and logs even if the run is ok")
+	// It lets `kestrel replay` and the independent checker verify the run. It is off because the file holds every
+	// payment. Turn it on for a run that others will check. Nothing was measured, and there is no journal entry.
 	flags.BoolVar(&f.Export, "export", false, "leave the chain in --out as chain.bin, for kestrel replay")
 	flags.BoolVar(&f.Baselines, "baselines", true, "first time a bare round trip and a bare sync, unless the run is tiny or its blocks are under 1s")
 	for _, generator := range []string{"accounts", "gates", "rate", "duration", "seed", "shape", "failures", "block-time"} {

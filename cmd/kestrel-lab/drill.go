@@ -49,8 +49,13 @@ reported apart, and judged only at full size, which needs a large machine: try
 	flags.Uint64Var(&config.Seed, "seed", 1, "the same seed gives the same workload")
 	flags.Float64Var(&config.Scale, "scale", 1, "the share of the full size: 4 million accounts and 30,000 payments a second")
 	flags.DurationVar(&config.BlockTime, "block-time", protocol.DefaultBlockTime, "the time between base blocks")
+	// It makes an outage last its real hour, so that whatever depends on the clock is tried too. It is off because
+	// the fast-forwarded drill takes some three and a half minutes. Turn it on after a change to timeouts or expiry.
+	// Whether it finds more was not measured (journal/incidents/017).
 	flags.BoolVar(&config.RealTime, "real-time", false, "sit through idle stretches, such as an outage's hour, without fast-forwarding the chain")
 	flags.StringVar(&config.Out, "out", "", "the `directory` for the workload, the results and the report (default: drill-NAME)")
+	// It leaves a good run's disks and logs to look at. It is off because they are large. Turn it on to study a drill
+	// that passed. Nothing was measured, and there is no journal entry.
 	flags.BoolVar(&config.Keep, "keep", false, "keep the cluster's disks and logs even if the audit finds nothing")
 	production := &config.Production
 	flags.IntVar(&production.Replicas, "replicas", 3, "for lockout, the soaks and outage-backlog: base nodes, and sequencers, 1 or 3")

@@ -27,6 +27,8 @@ func (a *app) root() *cobra.Command {
 			"beside this program, or else one that it builds from the checkout.",
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error { return settings.FromEnvironment(command.Flags()) },
 	}
+	// It gives programs output with stable names. It is off because people read the default. Turn it on in scripts.
+	// Nothing was measured, and there is no journal entry.
 	root.PersistentFlags().BoolVar(&a.JSON, "json", false, "print results and errors as JSON")
 	root.PersistentFlags().StringVar(&a.kestrel, "kestrel", "", "the `program` that the nodes run, such as another release")
 	settings.Offer(root.PersistentFlags(), "json")

@@ -102,6 +102,9 @@ func (a *app) initCommand() *cobra.Command {
 	flags.StringSliceVar(&layout.Followers, "followers", []string{"127.0.0.1:7405", "127.0.0.1:7406"}, "each follower's address")
 	flags.StringSliceVar(&sequencers, "sequencers", []string{"127.0.0.1:7407", "127.0.0.1:7408", "127.0.0.1:7409"}, "each sequencer replica's API address")
 	flags.StringVar(&accounts, "accounts", "", "a CSV `file` of the first accounts")
+	// It allows ready-made accounts, injected faults and mining on demand. It is off because anyone can sign with the
+	// well-known keys. Turn it on only for a chain whose money is worthless. Nothing was measured
+	// (journal/incidents/017).
 	flags.BoolVar(&params.Development, "development", false, "allow drills and well-known keys; without --accounts, fund alice, bob and the rest")
 	timingFlags(command, &params)
 	feeFlags(command, &fees)
@@ -109,6 +112,8 @@ func (a *app) initCommand() *cobra.Command {
 	flags.Uint32Var(&params.Space.Backlog, "max-waiting", protocol.DefaultSpace.Backlog, "how many deposits and forced requests may wait in the queue before blocks take only a few more")
 	flags.Uint32Var(&params.Space.Accounts, "max-accounts", protocol.DefaultSpace.Accounts, "the most accounts that the base chain will ever have")
 	flags.StringVar(&topologyPath, "topology", "", "a `file` that describes the chain and its machines, in place of the flags")
+	// It carries a changed topology to a chain that exists. It is off so that init never rewrites a deployment
+	// unasked. Turn it on to add, replace or retire a machine. Nothing was measured (journal/decisions/022).
 	flags.BoolVar(&update, "update", false, "keep the chain in --dir, and write its machines' folders again")
 	inTopology := []string{
 		"base", "gateways", "followers", "sequencers", "accounts", "development", "block-time", "deadline",

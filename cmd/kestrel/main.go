@@ -38,6 +38,8 @@ func (a *app) root() *cobra.Command {
 			"5 a node halted because it disagrees with the chain.",
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error { return settings.FromEnvironment(command.Flags()) },
 	}
+	// It gives programs output with stable names. It is off because people read the default. Turn it on in scripts.
+	// Nothing was measured, and there is no journal entry.
 	root.PersistentFlags().BoolVar(&a.JSON, "json", false, "print results and errors as JSON")
 	root.PersistentFlags().StringVar(&a.dir, "dir", defaultDir, "the cluster's directory (or set KESTREL_DIR)")
 	_ = root.MarkPersistentFlagDirname("dir") // fails only for a flag that does not exist

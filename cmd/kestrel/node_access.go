@@ -31,7 +31,13 @@ func (a *nodeAccess) addFlags(command *cobra.Command, role string) {
 	flags.StringVar(&a.certificate, "tls-cert", "", "a `file` with the certificate to show the public, read again every minute (default: the node's own)")
 	flags.StringVar(&a.key, "tls-key", "", "the `file` with its private key")
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
+	// It lets a proxy on another machine end TLS for the node. It is off because anyone on the path could then alter
+	// answers. Turn it on only behind such a proxy, on a trusted network. What it saves was not measured by itself;
+	// in one process, TLS cost 0.5 to 0.9 ms a handshake and under 1 µs more a message (journal/decisions/019).
 	flags.BoolVar(&a.plaintext, "allow-plaintext", false, "serve the public without TLS from other machines too, such as a proxy")
+	// These two keep one address from taking all of a node's connections and calls. On a development chain they are
+	// off, because its load comes from a few addresses. Set them there to rehearse an attack. Their gain was not
+	// measured by itself (journal/decisions/092).
 	flags.IntVar(&a.perAddress, "address-connections", limits.PerAddress, "the most connections from one remote address; 0, the default on a development chain, for any number")
 	flags.IntVar(&a.callRate, "address-rate", limits.CallRate, "the most calls a second from one remote address; 0 likewise")
 	if role == deploy.Follower {

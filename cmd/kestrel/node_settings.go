@@ -29,6 +29,8 @@ func (a *app) configurable(command *cobra.Command) *cobra.Command {
 			settings.Offer(flags, flag.Name)
 		}
 	})
+	// It shows which source set each value. It is off because the node then does not start. Turn it on to check a
+	// configuration. Nothing was measured (journal/decisions/022).
 	show := flags.Bool("show-settings", false, "print each setting and where it came from, and start nothing")
 	command.Long += "\n\n" + settingsHelp
 

@@ -114,11 +114,23 @@ func (n *nodeSetup) addFlags(command *cobra.Command) {
 	flags.StringVar(&n.listen, "listen", "", "the `address` to serve on (default: as in the cluster file)")
 	flags.IntVar(&n.workers, "workers", defaultWorkers(n.role), "the most cores for signatures and hashing")
 	if n.role == deploy.Base || n.role == deploy.Follower {
+		// It shortens the waits of taps on a busy machine that also runs gateways and sequencers. At 120,000 payments
+		// a second, taps that spent over 32 ms in a gateway fell from 37% to 0.03% in a probe of some seconds, but
+		// over five minutes the p99 was still 74 ms. It is off because a base node that gets no time makes no blocks,
+		// and exits need those. Turn it on only to measure the highest rates on one machine (journal/incidents/032).
 		flags.BoolVar(&n.spareCores, "spare-cores", false, "use only the processor time that nothing else on this machine wants")
 	}
 	flags.TextVar(&n.logLevel, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
+	// It lets a drill cut a node off, or make it censor, with no privileges. It is off because a stray signal would
+	// then stop the node, and a production chain refuses it. Turn it on for drills and tests. Nothing was measured,
+	// and there is no journal entry.
 	flags.BoolVar(&n.allowFaults, "allow-faults", false, "for drills on a development chain: SIGUSR1 cuts the node off, SIGUSR2 heals it, and a sequencer can be told to censor")
+	// With it a node cannot outlive the program that started it, and ignores that program's variables. It is off
+	// because a service's standard input is closed from the start. `up`, bench and the tests turn it on. Nothing was
+	// measured (journal/decisions/022).
 	flags.BoolVar(&n.supervised, "supervised", false, "end when standard input closes")
+	// It keeps a node cut off across a restart. It is off because such a node serves nobody. Only a drill that
+	// restarts a node during a partition needs it. Nothing was measured, and there is no journal entry.
 	flags.BoolVar(&n.startCutOff, "isolated", false, "with --allow-faults: start cut off")
 	flags.Lookup("supervised").Hidden = true
 	flags.Lookup("isolated").Hidden = true

@@ -28,7 +28,12 @@ func (a *app) replayCommand() *cobra.Command {
 	flags.StringVar(&audit.Export, "export", "", "also write the genesis and the blocks to this file")
 	flags.Uint64Var((*uint64)(&audit.To), "to", 0, "stop after this block (default: the tip)")
 	flags.IntVar(&audit.Workers, "workers", runtime.GOMAXPROCS(0), "cores to use")
+	// It shows how near a replay comes to the speed of bare signature checks: 71 to 74% in three runs. It is off
+	// because it adds 6 s and verifies nothing more. Turn it on to judge a machine or a change
+	// (journal/decisions/028).
 	flags.BoolVar(&audit.Measure, "measure", false, "compare the replay's rate with that of checking signatures and doing nothing else")
+	// It shows the first block at which two replays differ. It is off because it can print a line for every block.
+	// Turn it on to compare replays. Nothing was measured, and there is no journal entry.
 	all := flags.Bool("all", false, "print the roots after every block that changes them")
 
 	body := func(ctx context.Context, r *rider, args []string) error {

@@ -109,6 +109,9 @@ func (a *app) followerCommand() *cobra.Command {
 			MaxReplay:     maxReplay,
 		})
 	})
+	// It spares a follower the posting of fallbacks, a saving that was not measured. It is off because, if nobody
+	// posts one, an overdue request waits 48 blocks more for its last call. Turn it on where others are known to post
+	// them, or to rehearse that wait (journal/decisions/003).
 	command.Flags().BoolVar(&noFallbacks, "no-fallbacks", false, "leave overdue queue entries for others to post")
 	command.Flags().Uint64Var(&maxReplay, "max-replay", 0, "with more `requests` than this to replay at its start, answer from a checkpoint meanwhile (default: 2 million for each worker)")
 	pages.addFlags(command)

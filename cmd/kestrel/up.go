@@ -93,7 +93,12 @@ censor a rider and kill the operator.`,
 	u.given = flags.Changed
 	flags.IntVar(&u.port, "port", upFirstPort, "a new cluster takes the first free ports from here on; 0 for anywhere")
 	flags.IntVar(&u.webPort, "web-port", upWebPort, "the pages take the first free port from here on; 0 for anywhere")
+	// It gives the pages traffic to show, and blocks ten times as often. It is off because the block time is part of
+	// a chain for good, and the simulated riders mix their payments with yours. Turn it on to look around. Nothing
+	// was measured, and there is no journal entry.
 	flags.BoolVar(&u.demo, "demo", false, "a fast chain (--block-time 200ms --deadline 192) with simulated riders on it")
+	// It shows that a rider gets out with no follower's help. It is off because an overdue request that nobody posts
+	// waits 48 blocks more. Turn it on to rehearse that. Nothing was measured (journal/decisions/003).
 	flags.BoolVar(&u.noFallbacks, "no-fallbacks", false, "the followers leave overdue queue entries for riders to post")
 	return command
 }

@@ -26,6 +26,9 @@ func (a *app) exitCommand() *cobra.Command {
 	}
 	var options exit.Options
 	command.Flags().IntVar(&options.Rounds, "rounds", exit.DefaultRounds, "the most exits to make, if money keeps arriving")
+	// It verifies the whole chain, and needs no proof from a base node. It is off for its cost: by arithmetic, not by
+	// measurement, some 9 GB and 40 minutes of one core for each hour of a chain at full load. Turn it on if base
+	// nodes serve blocks but no proofs, or to check them (journal/decisions/011).
 	command.Flags().BoolVar(&options.Replay, "replay", false, "build the proofs by replaying the whole chain, instead of asking a base node for them")
 	return a.riderCommand(command, func(ctx context.Context, r *rider, args []string) error {
 		if options.Rounds < 1 {

@@ -230,6 +230,9 @@ func (a *app) readPrivateKey() (wallet.PrivateKey, error) {
 
 // passphraseFlag adds --passphrase, and returns a function that asks for one if the flag is set.
 func (a *app) passphraseFlag(command *cobra.Command) func() (string, error) {
+	// It makes a stolen key file useless by itself. It is off because every signature then needs the passphrase, and
+	// a forgotten one leaves only the 12 words. Turn it on for a key that holds real money. Nothing was measured, and
+	// there is no journal entry.
 	encrypt := command.Flags().Bool("passphrase", false, "encrypt the key file with a passphrase, which is asked for (or set KESTREL_PASSPHRASE)")
 	return func() (string, error) {
 		if !*encrypt {

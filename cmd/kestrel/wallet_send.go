@@ -58,10 +58,14 @@ func (a *app) orderCommand(group, use, short string, order wallet.Order) *cobra.
 	command.ValidArgsFunction = completeNames(names)
 	nonce := flags.Uint64("nonce", 0, "use this nonce (default: the next one)")
 	expiry := flags.Uint64("expiry", 0, "the last block at which it is valid (default: 43200 blocks ahead)")
+	// It lets something else deliver the request, such as a gate. It is off because nothing is then sent. Turn it on
+	// to play a phone, or to hand the bytes to another program. Nothing was measured, and there is no journal entry.
 	signOnly := flags.Bool("sign-only", false, "print the signed bytes in base64, for curl or \"kestrel send\", and send nothing")
 	wait := waitFlag(command, wallet.TierConfirmed)
 	var claim bool
 	if order.Kind == protocol.KindBurn {
+		// It saves running `claim` afterwards. It is off because the command then waits until the burn is final. Turn
+		// it on when the command can be left running. Nothing was measured, and there is no journal entry.
 		flags.BoolVar(&claim, "claim", false, "wait until the burn is final, and claim it")
 		command.MarkFlagsMutuallyExclusive("claim", "wait", "sign-only")
 	}
@@ -165,6 +169,9 @@ func (a *app) sendCommand() *cobra.Command {
 		Long: "Send a request from --sign-only, or one whose outcome is unknown. However often the same\nbytes are sent, and by whichever way, they move their money once.",
 		Args: cobra.ExactArgs(1), ValidArgsFunction: cobra.NoFileCompletions,
 	}
+	// It needs no operator. It is off because the queue gives no confirmation, and can take D blocks: half an hour by
+	// default. Turn it on when the operator is down or censors. The bound is a rule, not a measurement
+	// (journal/decisions/003).
 	force := command.Flags().Bool("force", false, "send a payment or burn to the base chain's queue, not to the operator")
 	wait := waitFlag(command, wallet.TierConfirmed)
 	return a.riderCommand(command, func(ctx context.Context, r *rider, args []string) error {

@@ -185,6 +185,8 @@ func (a *app) statusCommand() *cobra.Command {
 		Args: cobra.MaximumNArgs(1), ValidArgsFunction: cobra.NoFileCompletions,
 	}
 	wait := waitFlag(command, "")
+	// It puts the cluster's health in the exit status. It is off so that a report that was printed counts as success.
+	// Turn it on in a monitor or a script. Nothing was measured, and there is no journal entry.
 	check := command.Flags().Bool("check", false, "exit with 1 if the cluster is degraded, and with 3 if it is failing")
 	return a.riderCommand(command, func(ctx context.Context, r *rider, args []string) error {
 		if len(args) == 0 {

@@ -13,6 +13,9 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
+// It shows whether reads hold up blocks and exits: an exit's calls took a median of 1.8 ms with the flood and
+// without. It is off because it is a measurement. Turn it on after changing how calls take turns
+// (journal/decisions/088).
 var measureFloods = flag.Bool("floods", false, "measure what floods of reads do to blocks and exits")
 
 // withQueueReceipts returns a request for as many receipts as a call may have. They are the

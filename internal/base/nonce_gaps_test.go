@@ -14,6 +14,8 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
+// It shows whether nonce gaps slow the blocks. It is off because it judges by the clock, and so needs a quiet
+// machine. Turn it on after changing the nonce window or a batch's weight. No gain was measured (journal/bugs/C10).
 var nonceGaps = flag.Bool("nonce-gaps", false, "measure the pace of blocks against an operator with wide nonce windows")
 
 // P9: blocks keep their pace against the operator. It fills blocks with payments of a cent to

@@ -13,6 +13,8 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
+// It shows what a hostile operator does to blocks: their longest interval was 2.32 s. It is off because it takes
+// minutes and asserts nothing. Turn it on after changing a block's room for batches (journal/decisions/057).
 var operatorTime = flag.Duration("operator", 0, "measure a node for so long against each kind of operator")
 
 // TestMeasureOperators is a measurement, and asserts nothing. One node takes all the batches that

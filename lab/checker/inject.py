@@ -145,6 +145,8 @@ def main():
     parser.add_argument("node", help="such as sequencer:1")
     parser.add_argument("fault", choices="start kill pause wipe backup restore hang fill skew".split())
     parser.add_argument("amount", type=float, nargs="?", default=0, help="seconds until it is healed")
+    # It aims a fault at whoever leads. It is off so that a named node always gets its fault. Turn it on to force a
+    # failover. Nothing was measured, and there is no journal entry.
     parser.add_argument("--leader", action="store_true", help="do nothing unless this node leads its group")
     parser.add_argument("--by", type=float, default=0, help="seconds that a skew sets the clock forward")
     parser.add_argument("--port", type=int)

@@ -10,6 +10,8 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
+// Only the full size is evidence for P9 and P10. It is off for the time and the machine that it takes. Turn it on
+// before a release. This test has not been run so, and nothing was measured with it (journal/bugs/D13).
 var atFullSize = flag.Bool("full-size", false, "run the drills behind P9 and P10 at full size, which takes hours, 32 quiet cores and 90 GB of disk")
 
 // These three are the evidence for P9 and P10.

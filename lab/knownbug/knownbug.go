@@ -16,6 +16,8 @@ const Variable = "KESTREL_KNOWN_BUGS"
 // statement, and whoever fixes the bug deletes it.
 func Open(t *testing.T, id string) {
 	t.Helper()
+	// The variable shows which open bugs are still there. It is off because their tests fail. Set it while fixing
+	// one. Nothing was measured, and each bug has its entry in journal/bugs.
 	if os.Getenv(Variable) != "1" {
 		t.Skipf("expected to fail while %s is open; set %s=1 to run it", id, Variable)
 	}

@@ -12,6 +12,8 @@ import (
 	"testing"
 )
 
+// It finds gaps in a package's tests: the bridge's missed 32 mutants before it was used, and none after. It is off
+// because it takes minutes and its output needs reading. Turn it on after changing a rule (journal/decisions/090).
 var mutate = flag.String("mutate", "", "files for TestMutants, separated by commas, from the repository's root")
 
 // mutant is a file with the bytes from one offset to another replaced.

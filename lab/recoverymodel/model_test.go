@@ -6,6 +6,9 @@ import (
 	"testing"
 )
 
+// The deep searches reach further: when they were recorded, up to 19.8 million states against 1.9 million. They are
+// off because they take minutes and gigabytes. CI turns them on, and so should whoever changes the restart rule
+// (journal/decisions/014).
 var deep = flag.Bool("deep", false, "search wider bounds, which takes minutes and gigabytes")
 
 func TestTheRuleLosesNothingAndCommitsAgain(t *testing.T) {

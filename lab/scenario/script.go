@@ -18,6 +18,8 @@ import (
 // commands print with the transcript in the file. With REWRITE_SCRIPTS set, it replaces the
 // transcripts instead. README.md explains the commands.
 func RunScripts(t *testing.T) {
+	// Rewriting turns a change of behaviour into a diff. It is off because the scripts then check nothing. Turn it on
+	// after a change that was meant, and read the diff. Nothing was measured, and there is no journal entry.
 	rewrite := os.Getenv("REWRITE_SCRIPTS") != ""
 	paths := must(filepath.Glob("testdata/*.txt"))
 	if len(paths) == 0 {

@@ -194,6 +194,8 @@ export class Visitor {
     ] as const) {
       await page.setViewportSize(viewport);
       await page.emulateMedia({ colorScheme });
+      // Pictures let a person check the layout. They are off because no test reads them. Turn them on after changing how a
+      // page looks. Nothing was measured, and there is no journal entry.
       const folder = process.env.KESTREL_SCREENSHOTS;
       if (folder) await page.screenshot({ path: join(folder, `${name}-${size}.png`) });
       const { violations } = await page.evaluate<axe.AxeResults>("axe.run({ preload: false })");

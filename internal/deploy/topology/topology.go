@@ -56,7 +56,7 @@ type document struct {
 		Accounts    string          `toml:"accounts"`
 		BlockTime   string          `toml:"block-time"`
 		Deadline    protocol.Height `toml:"deadline"`
-		Development bool            `toml:"development"`
+		Development bool            `toml:"development"` // off by default: see --development in cmd/kestrel/init.go
 		deploy.FeeSettings
 		ExitsPerBlock uint32 `toml:"exits-per-block"`
 		MaxWaiting    uint32 `toml:"max-waiting"`

@@ -35,7 +35,9 @@ const (
 
 var (
 	promtool = flag.String("promtool", "", "the package and version of promtool, for `go run`")
-	verbose  = flag.Bool("v", false, "print each test's output")
+	// It shows why each test fails. It is off because that buries the summary. Turn it on while fixing a bug. Nothing
+	// was measured, and there is no journal entry.
+	verbose = flag.Bool("v", false, "print each test's output")
 )
 
 func main() {

@@ -1,5 +1,9 @@
 // Encrypts secrets under a key that only a passkey can produce: WebAuthn's PRF extension, then HKDF and AES-GCM.
 // No server takes part, so the passkey's signatures are never looked at, and its challenges are only random.
+//
+// The lock makes a stolen phone's storage useless by itself. It is off until the rider asks for it, because not every
+// phone can do it and the wallet must then be unlocked. She should turn it on wherever it is offered. Nothing was
+// measured (journal/decisions/081).
 
 import { concat, fromHex, toHex } from "../client/bytes";
 import { Mistake } from "./controls";
