@@ -94,8 +94,8 @@ func (g *Gate) Send(request []byte, deadline time.Time, done func(protocol.Posit
 
 // SendAdmit is Send for a gate that opens on a confirmation. Of all the attempts
 // to admit one payment, at any gates, only the one that executed it is confirmed,
-// and that as often as it is sent until the payment is final. Any other fails with
-// [protocol.AlreadyUsed]. Afterwards all fail with [protocol.Spent].
+// and that as often as it is sent, for ten minutes or more after the payment is final. Any other
+// fails with [protocol.AlreadyUsed], or with [protocol.Spent] once the payment is final.
 //
 // Keep the attempt until the gate has opened or the payment is refused, and use it if the
 // same payment is shown again: one whose outcome was unknown may have been paid.

@@ -150,7 +150,7 @@ func TestOneFareOpensOneGateThroughARebaseAndFinality(t *testing.T) {
 		return protocol.CodeOf(err) == protocol.NotFound
 	})
 	// A collect would now need a follower, and there is none.
-	s.wantAdmits("once it is final", passages, protocol.Spent, protocol.Spent)
+	s.wantAdmits("once it is final", passages, protocol.Spent, "")
 	s.wantConfirmed(s.alice, startRollup-protocol.Amount(len(passages)))
 }
 

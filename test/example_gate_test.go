@@ -167,7 +167,7 @@ func TestTheExampleGateOpensForNoStranger(t *testing.T) {
 }
 
 func TestTheExampleGateOpensOnceForATornTap(t *testing.T) {
-	// A torn tap can be shown again only until its payment is final, which here is beyond the test's end.
+	// The payment does not become final before the test's end.
 	genesis := testGenesis()
 	genesis.Params.BlockTime = 5 * time.Second
 	w := newWorld(t, devnet.Config{Genesis: genesis})

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/node"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -92,6 +93,8 @@ func (l *duplicateLookup) settle(ctx context.Context, suspects []suspect) {
 			s.tap.reply(protocol.Position(status.GetReceipts()[i].GetPosition()), nil)
 		case protocol.Position(status.GetPostedPosition()) < s.forgottenBelow:
 			s.tap.reply(0, errForgotten)
+		case s.tap.Purpose == ordering.Admit: // it comes here only if it is the attempt that was once confirmed
+			s.tap.reply(0, protocol.Spent)
 		default:
 			s.tap.reply(0, protocol.NonceUsed)
 		}

@@ -33,7 +33,7 @@ func (w *world) wantOnlyFirstGate(payment *protocol.Request) {
 	}
 }
 
-func TestOneAttemptIsAdmittedUntilThePaymentIsFinalAndThenNone(t *testing.T) {
+func TestOneAttemptIsAdmittedBeforeAndAfterThePaymentIsFinal(t *testing.T) {
 	w := newWorld(t)
 	w.confirm(w.request(pay, bob, alice, 1))
 	w.run(10) // so that the two become final in different blocks
@@ -45,8 +45,58 @@ func TestOneAttemptIsAdmittedUntilThePaymentIsFinalAndThenNone(t *testing.T) {
 		w.confirm(payment) // a collect changes nothing
 	}
 	w.round()
-	w.wantAdmit(payment, firstGate, protocol.Spent)
-	w.wantAdmit(payment, secondGate, protocol.Spent)
+	w.wantOnlyFirstGateOnceFinal(payment)
+}
+
+// wantOnlyFirstGateOnceFinal requires that too, and that the first gate is told where the payment is final.
+func (w *world) wantOnlyFirstGateOnceFinal(payment *protocol.Request) {
+	w.t.Helper()
+	w.wantFinal(payment.ID(w.genesis.Chain))
+	want := ordering.Verdict{Position: w.outcomes[payment.ID(w.genesis.Chain)]}
+	for range 2 {
+		w.wantAdmit(payment, secondGate, protocol.Spent)
+		if got := w.deliver(ordering.Tap{Request: *payment, Attempt: firstGate, Purpose: ordering.Admit}).Each[0]; got != want {
+			w.t.Fatalf("the attempt that paid got %+v, not %+v", got, want)
+		}
+		w.restart(w.snapshot())
+	}
+}
+
+func TestTheAttemptThatPaidOpensWhereARebaseHasMovedIt(t *testing.T) {
+	w, doomed, rerun, forced := admitThenFallBehind(t)
+	w.run(2 * untilFinal)
+	w.wantOnlyFirstGateOnceFinal(rerun)
+	w.wantOnlyFirstGateOnceFinal(forced)
+	w.wantAdmit(doomed, firstGate, protocol.InsufficientFunds)
+}
+
+// The payment is final inside the checkpoint, where the sequencer cannot see it. A gateway takes nonce_used to a follower.
+func TestOnlyTheAttemptThatPaidIsLookedUpAfterACheckpoint(t *testing.T) {
+	w, _, _, forced := admitThenFallBehind(t)
+	w.mine(2 * untilFinal)
+	w.limits.CheckpointAfter = 1
+	w.restart(w.snapshot())
+	w.run(2)
+	w.wantFinal(forced.ID(w.genesis.Chain))
+	if w.checkpoints == 0 {
+		t.Fatal("no checkpoint was fetched")
+	}
+	for range 2 {
+		w.wantAdmit(forced, secondGate, protocol.AlreadyUsed)
+		w.wantAdmit(forced, firstGate, protocol.NonceUsed)
+	}
+}
+
+// N50. A gateway confirms whatever is nonce_used and that a follower finds final.
+func TestACollectsNumberDoesNotGetAnAdmitOfAFinalPaymentConfirmed(t *testing.T) {
+	w := newWorld(t)
+	payment := w.request(pay, alice, bob, 10)
+	w.wantAdmit(payment, firstGate, "")
+	w.run(2 * untilFinal)
+	for _, attempt := range []uint64{firstGate, secondGate} {
+		w.deliver(ordering.Tap{Request: *payment, Attempt: attempt, Purpose: ordering.Collect})
+	}
+	w.wantOnlyFirstGateOnceFinal(payment)
 }
 
 func TestAPaymentThatNoAdmitExecutedOpensNoGate(t *testing.T) {

@@ -11,7 +11,6 @@ import (
 // The fare is executed and posted, and the operator goes down for three minutes before the answer has left.
 // The gate still has the attempt, and no gate has opened.
 func TestTheAttemptThatPaidOpensAfterAnOutageOfThreeMinutes(t *testing.T) {
-	knownbug.Open(t, "B7")
 	w := newWorldWithDeadline(t, protocol.DefaultDeadline)
 	w.run(100)
 	fare := w.request(pay, alice, bob, 275)

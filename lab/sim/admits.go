@@ -128,10 +128,13 @@ func (w *world) checkAdmit(request *protocol.Request, attempt uint64, failure pr
 		w.noteTurningAway(f)
 	case protocol.Spent:
 		rebased := w.readiness.rebasedAt >= f.openedAt // a rival may have its nonce now
-		w.require(f.opened != attempt || w.fixed(request) || rebased, "P11: %v is spent, says the sequencer to the attempt that it confirmed", id)
+		w.require(f.opened != attempt || rebased, "P11: %v is spent, says the sequencer to the attempt that it confirmed", id)
 		w.reach("admit of a spent payment")
 	case protocol.NonceUsed:
-		w.require(false, "P11: an admit of %v has an answer that sends a gateway to a follower", id)
+		// A gateway asks a follower, and confirms it if the payment took effect.
+		w.require(f.opened == 0 || f.opened == attempt, "P11: %v opened a gate, and another attempt is sent to a follower", id)
+		w.require(!slices.Contains(f.tooLate, attempt), "P11: an attempt that came after %v had taken effect is sent to a follower", id)
+		w.require(w.readiness.rebasedAt > 0, "P11: with no rebase, an admit of %v is sent to a follower", id)
 	}
 }
 

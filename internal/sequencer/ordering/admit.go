@@ -8,7 +8,7 @@ import "github.com/kestrel-transit/kestrel/protocol"
 //   - it is in Machine.executed, with the attempt;
 //   - a rebase has undone it and not yet reached it. It is in rebase.before, and no tap is answered;
 //   - a rebase dropped it. It is in Machine.dropped, with the attempt;
-//   - it is final. Its nonce is used for ever, and no admit is confirmed.
+//   - it is final. Its nonce is used for ever, and only an attempt that Machine.passages still has is confirmed.
 //
 // The attempts are in the replicated log and in snapshots, and nowhere else: no batch or answer
 // holds one. Where one is lost, as with the disks, the payment has noAttempt and opens no gate.
@@ -24,14 +24,28 @@ func (m *Machine) admit(tap *Tap, id protocol.Hash, now protocol.Height) Verdict
 	entry, failure := m.execute(&tap.Request, id, tap.Attempt, now)
 	switch {
 	case failure == protocol.NonceUsed:
-		// A follower could say whether this payment used it, but no answer would open the gate.
-		return Verdict{Failure: protocol.Spent}
+		return m.admitAgain(id, tap.Attempt)
 	case failure != "":
 		return Verdict{Failure: failure}
 	case entry.admittedBy != tap.Attempt:
 		return Verdict{Failure: protocol.AlreadyUsed}
 	}
 	return Verdict{Position: entry.position}
+}
+
+// admitAgain answers an admit whose nonce is used, by a request that may be final.
+func (m *Machine) admitAgain(id protocol.Hash, attempt uint64) Verdict {
+	position, found := m.passages.find(fingerprintOf(id, attempt))
+	if found {
+		return Verdict{Position: position}
+	}
+	dropped := m.dropped.Get(id)
+	if dropped.failure != "" && dropped.admittedBy == attempt && m.forgotten > 0 {
+		// This is its attempt, and it may lie inside a checkpoint. The gateway asks a follower.
+		return Verdict{Failure: protocol.NonceUsed}
+	}
+	// A follower could say whether this payment used the nonce, but not with which attempt.
+	return Verdict{Failure: protocol.Spent}
 }
 
 // earlierAdmission returns the attempt that admitted a request before a rebase

@@ -45,7 +45,8 @@ const fullBatchSize = sealAtBytes + protocol.MaxOpSize
 //   - executing the unfinalized batches and the open one on the finalized state gives the unsafe state;
 //   - the first unfinalized batch follows final, and each of the others follows the one before;
 //   - the unsafe state's clock <= known.Through;
-//   - executed has every payment or burn that took effect at or after the position forgotten, and no other.
+//   - executed has every payment or burn that took effect at or after the position forgotten, and no other;
+//   - each of passages has taken effect in the unsafe state, at the position that it names.
 type Machine struct {
 	genesis *account.Genesis
 	signer  protocol.Signer
@@ -62,6 +63,7 @@ type Machine struct {
 	openedAt    queuePlace
 	executed    positions // of the unfinalized batches and the open batch
 	forced      []forced  // those of them that came through the queue
+	passages    passages  // which outlast finality
 	unsafeState *rollup.State
 	dropped     bounded.Map[protocol.Hash, drop]
 	declined    declines
@@ -117,6 +119,7 @@ func countForcedBelow(entries []forced, position protocol.Position) int {
 // New returns the machine at genesis. A rebase takes its cores from urgent.
 func New(genesis *account.Genesis, signer protocol.Signer, urgent parallel.Runner, audit Audit) *Machine {
 	m := &Machine{genesis: genesis, signer: signer, urgent: urgent, finalized: &finalizedState{audit: audit}}
+	m.passages = passages{keep: keptPassages, largest: volumeSize}
 	m.forgetFailures()
 	m.startFrom(settlement.Genesis(genesis))
 	return m
@@ -171,7 +174,11 @@ func (m *Machine) decide(tap *Tap, now protocol.Height) Verdict {
 	id := tap.Request.ID(m.genesis.Chain)
 	this := attempt{request: id, number: tap.Attempt}
 	declined := m.declined.get(&tap.Request.From, this)
-	if declined != "" {
+	switch {
+	case declined == protocol.NonceUsed && tap.Purpose == Admit:
+		// A collect had this number. A gateway would take its answer to a follower, and confirm any final payment.
+		return m.admitAgain(id, tap.Attempt)
+	case declined != "":
 		return Verdict{Failure: declined}
 	}
 	var verdict Verdict
@@ -345,6 +352,9 @@ func (m *Machine) remember(entry applied) applied {
 	}
 	entry.admittedBy = cmp.Or(m.earlierAdmission(entry.id, dropped), entry.admittedBy)
 	m.executed.add(entry)
+	if entry.admittedBy != noAttempt {
+		m.passages.add(passage{fingerprint: fingerprintOf(entry.id, entry.admittedBy), position: entry.position})
+	}
 	return entry
 }
 

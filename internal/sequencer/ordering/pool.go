@@ -27,6 +27,12 @@ func (m *Machine) Preallocate(preallocator Preallocator) {
 		touch(g.slots)
 		return g
 	})
+	m.passages.pool.takeReady = preallocator(func() any {
+		v := newVolume(volumeSize)
+		touch(v.entries)
+		touch(v.slots)
+		return v
+	})
 }
 
 // pool has preallocated buffers of the largest size. The zero value has none.

@@ -58,8 +58,8 @@ func (s *Stage) apply(m *Machine) error {
 // Rewind is the command that begins a rebase. It abandons whatever follows Keep.
 type Rewind struct {
 	Keep protocol.BatchRef // the newest batch of ours that is posted
-	// ToCheckpoint replaces the finalized state and the kept batches by the checkpoint that has been
-	// staged. That must be without its waiting entries: Steps bring those, from its clock on.
+	// ToCheckpoint replaces the finalized state and the kept batches, which must be final, by the checkpoint that has
+	// been staged. That must be without its waiting entries: Steps bring those, from its clock on.
 	ToCheckpoint bool
 	Queued       protocol.QueueIndex // the length of the queue at the tip
 }
@@ -134,6 +134,7 @@ func (m *Machine) abandonAfter(keep int) {
 	m.unfinalized = slices.Clone(m.unfinalized[:keep])
 	m.forced = slices.Clone(m.forced[:keptForced])
 	m.executed = m.executed.below(keptEnd)
+	m.passages.cutAt(keptEnd)
 }
 
 func (m *Machine) rewindToKept() {

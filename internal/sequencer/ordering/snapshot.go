@@ -23,6 +23,7 @@ type snapshot struct {
 	unfinalized []batch
 	open        protocol.Ops
 	executed    entryRuns
+	passages    func(*codec.Writer)
 	dropped     []bounded.Write[protocol.Hash, drop]
 	dropLimit   int
 	declined    func(*codec.Writer)
@@ -44,6 +45,7 @@ func (m *Machine) Snapshot() func(io.Writer) error {
 		unfinalized: slices.Clone(m.unfinalized),
 		open:        m.open.Ops(),
 		executed:    m.executed.entries(),
+		passages:    m.passages.capture(),
 		dropped:     m.dropped.History(),
 		dropLimit:   m.dropped.Limit(),
 		declined:    m.declined.capture(),
@@ -86,6 +88,7 @@ func (s *snapshot) write(w *codec.Writer) {
 	}
 	w.Bytes(s.open)
 	writeAttempts(w, s.executed)
+	s.passages(w)
 	w.Len(s.dropLimit)
 	w.Len(len(s.dropped))
 	for _, d := range s.dropped {
@@ -137,6 +140,7 @@ func (m *Machine) restore(r *codec.Reader) {
 		m.open.Add(op)
 	}
 	readAttempts(r, m.executed.entries())
+	m.passages.read(r)
 	m.syncState = decodeSyncState(head)
 	m.dropped.Grow(int(r.Uint()))
 	for range r.Each {

@@ -47,6 +47,7 @@ type history struct {
 	t          *testing.T
 	genesis    *account.Genesis
 	live, twin *ordering.Machine
+	shrunk     bool // both forget after a few of each thing
 	log        [][]byte
 
 	// A snapshot of the twin is written out only some commands after it was taken, as on a slow disk.
@@ -73,6 +74,7 @@ func newHistory(t *testing.T, seed uint64) *history {
 	for i := range 4 {
 		h.keys = append(h.keys, scenario.Signer(fmt.Sprint("newcomer ", i)).Key())
 	}
+	h.shrunk = seed%2 == 1
 	h.live = h.newMachine()
 	h.twin = h.newMachine()
 	return h
@@ -80,7 +82,11 @@ func newHistory(t *testing.T, seed uint64) *history {
 
 func (h *history) newMachine() *ordering.Machine {
 	report := func(_ protocol.Commitment, err error) { h.check(err) }
-	return ordering.New(h.genesis, scenario.Operator, parallel.Serial, ordering.Audit{Later: ordering.AtOnce, Run: parallel.Serial, Report: report})
+	m := ordering.New(h.genesis, scenario.Operator, parallel.Serial, ordering.Audit{Later: ordering.AtOnce, Run: parallel.Serial, Report: report})
+	if h.shrunk {
+		m.Shrink()
+	}
+	return m
 }
 
 func (h *history) check(err error) {
