@@ -6,6 +6,9 @@ The gateways stalled for some seconds. She closed the tab and scanned the code a
 the list, and signed a second. Or one base node was paused, and she closed the form before anything was signed. Nothing was listed, so she paid again, and
 both were then signed. The operator was honest both times.
 
+An internal review of the first fix found two more ways to a form that gave no warning. She pressed "Send again", which left no note, and gave up on that. Or the second form was open first, and its tab
+came back with no event for the focus, so it took the note for that of a payment made side by side.
+
 ## Cause
 
 The work of a form outlived the form, and nothing recorded whether the rider had ever seen its answer. Looking for a request that is still "sending" is not
@@ -18,11 +21,12 @@ Every form that sends money goes through `web/src/ui/order.tsx`: payments, top-u
 - After its last wait, and before it signs, the wallet asks the form whether the request is still wanted. It is not if the form has gone, or if another
   such form has come before the rider since, in any tab.
 - What is signed leaves a note in the browser. The note goes when a receipt shows an answer on a page that is in front, or after the request's lifetime.
+- Sending a request again leaves a note too, unless she is there to see the answer.
 - A form that finds a note for its kind and payee shows that request and its state, in place of its button. That holds for the same amount always, and for
   any amount until the request is final. She can ask to send another, but not while the first is still "Sending".
 
 The notes are apart from the outbox, since tabs write the outbox's entries over each other, and since a request leaves it once final. A note that is newer
-than the form is passed over: two forms that were open side by side are two payments.
+than the form is passed over: two forms that were open side by side are two payments. A form counts as new whenever its tab gains the focus or comes into sight.
 
 A program that uses the client has no rider to ask. It is told `sending`, as before, and must not sign another.
 
@@ -34,4 +38,4 @@ another to that payee, but she can send the first without the operator. Two smal
 ## Tests
 
 In `web/test/twice.test.ts`: the two cases as they were found, and "what she gave up on is shown before she pays again", with a payment that has become
-final, another amount, base money, and a tab that is still open.
+final, another amount, base money, a tab that is still open, a request that was sent again, and a form that was open first.

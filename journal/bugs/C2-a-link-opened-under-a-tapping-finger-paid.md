@@ -5,6 +5,9 @@
 A site said "tap as fast as you can", and at the third tap went to the wallet with a link that paid it 90.00. The service worker opened the wallet at once,
 Pay is always in the same place, and the next tap paid. The exit page and the backup file were as open to it.
 
+An internal review of the first fix found that it could lock a rider out of the exit. If a browser dates its events by a clock that is behind the page's, every press looked too early.
+That was shown with a clock that a test had skewed, and has not been seen in a real browser.
+
 ## Cause
 
 Every button worked from its first frame. The form guarded against a held Enter key, by where it put the focus, and against nothing else.
@@ -19,6 +22,9 @@ it comes back from the history. It unlocks one second after its next frame, if i
 and so does letting go of that touch or key, so neither steady tapping nor a long press gets through. A repeating Enter never counts. Presses are judged by
 the time at which they happened, and not by when a busy page gets round to them. In a frame a page never unlocks: nodes forbid frames, but a saved copy has no headers.
 
+A press at an unlocked page also counts if it is dated two seconds after the last one that came too soon. That compares one event's time with another's, so it holds however
+the clocks differ. Ceasing to look at the dates once one has seemed wrong would be simpler, but then a page that stalled twice would take steady tapping for a pause.
+
 A page cannot read a rider's mind. One who has had the bill in front of her for a second without touching anything, and then presses Pay, has paid.
 
 ## Cost
@@ -28,6 +34,6 @@ a press did nothing. A backup file cannot be used inside a viewer that frames it
 
 ## Tests
 
-`web/test/links.test.ts` has the attack as it was found. `web/test/guard.test.ts` holds the pages' clock still, and tries steady tapping on each page, a link that
-arrives in an open tab, a page that is uncovered, a long press, keys and a frame. Headless Chromium gives every page the focus, so those tests send the
+`web/test/links.test.ts` has the attack as it was found, with the pages' clock moved only between taps, so that a machine that stalls is not taken for a rider who pauses. `web/test/guard.test.ts` holds the pages' clock still, and tries steady tapping on each page, a link that
+arrives in an open tab, a page that is uncovered, a long press, keys, a frame, a skewed clock and a page that stalls. Headless Chromium gives every page the focus, so those tests send the
 events of a change of focus themselves.

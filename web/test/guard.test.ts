@@ -36,7 +36,8 @@ before(async () => {
   backupFile = pathToFileURL(join(scratch, "backup.html")).href;
 
   // Whatever a page does on a click, the event first passes the document.
-  await rider.context.addInitScript(`window.presses = 0;
+  await rider.context.addInitScript(`window.presses = window.clicks = 0;
+    addEventListener("click", () => clicks++, true);
     document.addEventListener("click", ({ target }) => target.closest("button") && presses++, true);`);
   await rider.context.clock.install();
   await rider.context.clock.pauseAt(Date.now() + 3_600_000);
@@ -56,8 +57,13 @@ async function placeOf(name: string, page: Page | Frame = rider.page): Promise<[
   return [x + width / 2, y + height / 2];
 }
 
-async function tap(name: string, page?: Frame): Promise<void> {
-  await rider.page.touchscreen.tap(...(await placeOf(name, page)));
+/** A tap's click comes a little after it, and must not find that the clock has moved on. */
+async function tap(name: string, page: Page | Frame = rider.page): Promise<void> {
+  const place = await placeOf(name, page);
+  const clicks = () => page.evaluate<number>("clicks");
+  const before = await clicks();
+  await rider.page.touchscreen.tap(...place);
+  await eventually(async () => assert((await clicks()) > before, "the tap made no click"));
 }
 
 /** Taps on and on to no effect. Then, after a pause, one tap works. */
@@ -141,6 +147,35 @@ test("the vendor's page, the exit page and the backup file wait too", async () =
     await rider.open(url);
     await worksOnlyAfterAPause("Get my money out");
   }
+});
+
+/** Makes presses that are dated `apartMs` apart, and an hour ago by the page's clock. Each finds the page unlocked. */
+async function takesLatePresses(count: number, apartMs: number): Promise<boolean> {
+  const late = await Visitor.at(browser, cluster.report.web);
+  await late.context.addInitScript(
+    "{ const now = performance.now.bind(performance); performance.now = () => now() + 3.6e6; }",
+  );
+  const page = await late.open(backupFile);
+  await page.evaluate('window.pressed = false; document.addEventListener("click", () => (pressed = true), true)');
+  const devtools = await late.context.newCDPSession(page);
+  const firstMs = Date.now();
+  for (let i = 0; i < count; i++) {
+    await late.unlocked();
+    const [x, y] = await placeOf("Get my money out", page);
+    const press = { button: "left", clickCount: 1, x, y, timestamp: (firstMs + i * apartMs) / 1000 } as const;
+    for (const type of ["mousePressed", "mouseReleased"] as const) {
+      await devtools.send("Input.dispatchMouseEvent", { ...press, type });
+    }
+  }
+  return page.evaluate<boolean>("pressed").finally(() => late.context.close());
+}
+
+test("a browser whose presses carry the wrong time does not keep her from the exit", async () => {
+  assert(await takesLatePresses(2, 2100), "the button never works");
+});
+
+test("a page that stalls between a finger's taps does not take that for a pause", async () => {
+  assert(!(await takesLatePresses(3, 150)), "the button was pressed");
 });
 
 test("a saved page that is framed takes no press at all", async () => {

@@ -17,6 +17,7 @@ import {
 } from "../src/client";
 import { FailureSchema } from "../src/client/gen/kestrel/v1/common_pb";
 import { PayResponseSchema } from "../src/client/gen/kestrel/v1/gateway_pb";
+import { type Store, toText } from "../src/client/store";
 import { launch, Visitor } from "./browser";
 import { Cluster, eventually, named } from "./harness";
 import { knownBug } from "./knownbug";
@@ -139,6 +140,46 @@ test("the repeat of a declined transfer waits while a reorg could free its nonce
   assert.equal((await transfers.send(shop, 1_00n)).state, "sent");
 });
 
+test("a refusal from before a reorg does not keep the repeat of a declined transfer waiting", async () => {
+  const [rider, shop] = [await newRider(), named("kiosk").key];
+  const transfers = new Transfers(cluster.network, rider, memoryStore());
+  assert.equal((await transfers.send(shop, 150_00n)).failure, "insufficient_funds");
+  for (const amount of [1n, 2n]) await new Transfers(cluster.network, rider, memoryStore()).send(metro, amount);
+  await cluster.mine(2n);
+  assert.equal((await transfers.send(shop, 1_00n)).failure, "nonce_used");
+  await cluster.console.reorg({ depth: 1n, drop: true });
+
+  assert.equal((await transfers.send(shop, 1_00n)).failure, "nonce_used");
+  await transfers.tend();
+  await cluster.mine(41n); // as long as the page tells her to wait
+  assert.equal((await transfers.send(shop, 1_00n)).state, "sent");
+});
+
+test("a tab that has not yet seen another's declined transfer does not erase it", async () => {
+  const [rider, shared, late] = [await newRider(), memoryStore(), memoryStore()];
+  const lagging: Store = { ...late, setItem: (name, text) => [late, shared].forEach((to) => to.setItem(name, text)) };
+  const transfers = new Transfers(cluster.network, rider, shared);
+  const { id } = await transfers.send(metro, 150_00n);
+  await new Transfers(cluster.network, rider, lagging).send(named("kiosk").key, 1_00n);
+  assert.equal(transfers.list().find((transfer) => transfer.id === id)?.state, "declined");
+});
+
+test("the list of transfers that an earlier build stored is still seen through", async () => {
+  const [rider, store] = [await newRider(), memoryStore()];
+  const { id, to, amount, ...rest } = await new Transfers(cluster.network, rider, memoryStore()).send(metro, 1_00n);
+  const { nonce, expiry, encoded } = rest as Record<string, unknown>;
+  const old = { id, to, amount, nonce, expiry, encoded, state: "sending" };
+  store.setItem(`kestrel.transfers.${cluster.network.params.chain}.${rider.key}`, toText([old]));
+  const transfers = new Transfers(cluster.network, rider, store);
+  await transfers.send(metro, 2_00n);
+  await cluster.mine(41n);
+  await transfers.tend();
+  assert.deepEqual(
+    transfers.list().map(({ amount, state }) => `${amount} ${state}`),
+    ["200 final", "100 final"],
+  );
+});
+
 test("a declined transfer is remembered through many others, and stops its repeat once it is charged", async () => {
   const { network, seen } = await watched();
   const [rider, shop, store] = [await newRider(), named("kiosk").key, memoryStore()];
@@ -258,6 +299,32 @@ test("what she gave up on is shown before she pays again, or is never signed", a
     await leaveDuring("**/Submit", "Send $4.00");
     await ask();
     await rider.see("You already sent $4.00");
+  });
+
+  await t.test("though it was not sent at first, and she gave up on sending it again", async () => {
+    const link = `/#pay=${addressOf(named("dave").key)}&amount=1.50`;
+    const page = await rider.open(link);
+    const failure = toBinary(FailureSchema, create(FailureSchema, { code: "busy" }));
+    const details = [{ type: FailureSchema.typeName, value: Buffer.from(failure).toString("base64") }];
+    await page.route("**/Pay", (route) => route.fulfill({ status: 503, json: { code: "unavailable", details } }));
+    await rider.press("Pay $1.50");
+    await page.locator(".receipt").getByRole("button", { name: "Send again" }).waitFor();
+    await leaveDuring("**/Pay", "Send again");
+    assert.match(await (await rider.open(link)).innerText("dialog"), /You already sent \$1.50/);
+  });
+
+  await t.test("though the second form was open first, and its tab comes back with no word of the focus", async () => {
+    const link = `/#pay=${addressOf(named("erin").key)}&amount=1.75`;
+    const first = await rider.open(link);
+    await rider.see("Pay $1.75");
+    rider.page = await rider.context.newPage();
+    await rider.page.goto(link);
+    await leaveDuring("**/Pay", "Pay $1.75");
+    rider.page = first;
+    await first.waitForFunction(() => Object.values(localStorage).some((text) => /"175"},"pressedMs/.test(text)));
+    await first.evaluate('document.dispatchEvent(new Event("visibilitychange"))');
+    await rider.press("Pay $1.75");
+    assert.match(await first.getByRole("dialog").locator(".receipt, [role=alert]").innerText(), /You already sent/);
   });
 
   await t.test("though its tab is still open behind the next", async () => {

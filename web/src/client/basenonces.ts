@@ -50,8 +50,9 @@ export async function reviewTurnedAway<Item extends SignedForBase>(
     if (block !== undefined) return { height: block, fork: tip.fork };
     if (nonceSeenUsed) return nonceSeenUsed;
     if (accounts[0]!.nextNonce === nonce + 1n) return { height, fork: tip.fork };
-    const fork = rivals.find(({ failure }) => failure === "nonce_used")?.fork;
-    return fork === undefined ? undefined : { height, fork };
+    // A refusal from before a reorg proves nothing of this block, and would only stand in the way of one that does.
+    const refused = rivals.some(({ failure, fork }) => failure === "nonce_used" && fork === tip.fork);
+    return refused ? { height, fork: tip.fork } : undefined;
   }
 
   const reviews: Review<Item>[] = [];

@@ -2,7 +2,7 @@
 //
 // A transfer is stored before it is sent, and from then on only those bytes are sent for it. It is kept until no
 // reorg can reach it, and sent again if one takes it. One that is declined is kept for as long as it could be charged,
-// and its repeat takes its nonce.
+// and its repeat takes its nonce. Each is stored under a name of its own, for the same reason as in the outbox.
 
 import { reviewTurnedAway, type SignedForBase } from "./basenonces";
 import { fromHex, type Hash, type Key, randomU64, toHex } from "./bytes";
@@ -12,7 +12,7 @@ import type { Signer } from "./keys";
 import type { Network } from "./network";
 import { chooseBaseNonce, repeatedBy } from "./nonces";
 import type { Sender } from "./outbox";
-import { Saved, type Store, toText } from "./store";
+import { fromText, namesIn, Saved, type Store, toText } from "./store";
 import { idOf, lifetime, signRequest } from "./transactions";
 
 /** The most that may be under way, and the most that are listed once they have ended. */
@@ -34,22 +34,28 @@ export interface Transfer {
 interface StoredTransfer extends Transfer, SignedForBase {
   encoded: string;
   expiry: bigint;
+  /** A later transfer has a higher one. */
+  rank: number;
 }
 
 export class Transfers {
-  readonly #saved: Saved<StoredTransfer[]>;
+  readonly #prefix: string;
+  /** An earlier build stored one list, with neither ranks, kinds nor marks. Nothing is added to it. */
+  readonly #oldList: Saved<StoredTransfer[]>;
 
   constructor(
     private readonly network: Network,
     private readonly signer: Signer,
-    store: Store,
+    private readonly store: Store,
   ) {
-    this.#saved = new Saved(store, `kestrel.transfers.${network.params.chain}.${signer.key}`, []);
+    const name = `kestrel.transfers.${network.params.chain}.${signer.key}`;
+    this.#prefix = `${name}.`;
+    this.#oldList = new Saved(store, name, []);
   }
 
   /** The latest transfers from this browser, newest first. */
   list(): Transfer[] {
-    return this.#saved.get();
+    return this.#read();
   }
 
   /** What a transfer to a key costs on top of its amount, at most. */
@@ -81,12 +87,14 @@ export class Transfers {
     const request = { ...wanted, nonce: chooseBaseNonce(wanted, earlier, nextNonce), expiry: tip.height + lifetime };
     const encoded = signRequest(this.network.params.chain, this.signer, request);
     const id = idOf(encoded);
-    const transfer: StoredTransfer = { ...request, id, encoded: toHex(encoded), state: "sending" };
+    const rank = Math.max(0, earlier[0]?.rank ?? 0) + 1;
+    const transfer: StoredTransfer = { ...request, id, encoded: toHex(encoded), state: "sending", rank };
 
     const others = earlier.filter((other) => other.id !== id);
     const forgotten = others.filter((other) => !underWay.includes(other) && !other.replaceable).slice(maxTransfers);
+    for (const other of forgotten) this.#remove(other.id);
     sender?.willSend(id);
-    this.#saved.set([transfer, ...others.filter((other) => !forgotten.includes(other))]);
+    this.store.setItem(this.#prefix + id, toText(transfer));
     return this.#submit(transfer, tip);
   }
 
@@ -99,13 +107,21 @@ export class Transfers {
     for (const transfer of this.#read().filter(isOpen).reverse()) await this.#tend(transfer, tip);
   }
 
-  /** An earlier build stored neither the kind nor the marks. */
+  /** Newest first. */
   #read(): StoredTransfer[] {
-    return this.#saved.get().map((transfer) => ({
-      replaceable: transfer.state === "declined",
-      ...transfer,
-      kind: "transfer",
-    }));
+    const texts = namesIn(this.store, this.#prefix).map((name) => this.store.getItem(name));
+    const stored = texts.filter((text) => text !== null).map(fromText<StoredTransfer>);
+    const old = this.#oldList.get().map((transfer, i): StoredTransfer => {
+      return { replaceable: transfer.state === "declined", ...transfer, kind: "transfer", rank: -i };
+    });
+    const unchanged = old.filter(({ id }) => !stored.some((transfer) => transfer.id === id));
+    return [...stored, ...unchanged].sort((a, b) => b.rank - a.rank);
+  }
+
+  #remove(id: Hash): void {
+    const old = this.#oldList.get();
+    if (old.some((transfer) => transfer.id === id)) this.#oldList.set(old.filter((transfer) => transfer.id !== id));
+    this.store.removeItem(this.#prefix + id);
   }
 
   /** Frees the nonces of the declined transfers that can never be charged. Returns those that have been after all. */
@@ -127,7 +143,7 @@ export class Transfers {
     } else if (transfer.state !== "declined") {
       await this.#submit(transfer, tip);
     } else if (expired) {
-      this.#saved.update((all) => all.filter(({ id }) => id !== transfer.id));
+      this.#remove(transfer.id);
     }
   }
 
@@ -141,12 +157,12 @@ export class Transfers {
     }
   }
 
-  /** It writes only what has changed, since a tab that writes the list can undo what another has just added. */
+  /** It writes only what has changed, since a tab that writes can undo what another has just learnt. */
   #record(transfer: StoredTransfer, news: Partial<StoredTransfer>): Transfer {
     try {
-      const before = this.#read();
-      const after = before.map((other) => (other.id === transfer.id ? { ...other, ...news } : other));
-      if (toText(after) !== toText(before)) this.#saved.set(after);
+      const before = this.#read().find(({ id }) => id === transfer.id);
+      const after = toText({ ...before, ...news });
+      if (before && after !== toText(before)) this.store.setItem(this.#prefix + transfer.id, after);
     } catch {
       // A full store changes nothing on the chain, and must not look like a refusal. The next `tend` learns it again.
     }

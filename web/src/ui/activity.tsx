@@ -8,6 +8,7 @@ import { money } from "./format";
 import { Icon, type IconName } from "./icons";
 import { nameOf } from "./links";
 import type { LiveAccount } from "./live";
+import { sendNoted } from "./order";
 import { statusOf } from "./words";
 
 const dismissable: Activity["state"][] = [
@@ -85,7 +86,8 @@ function Row({ item, account }: { item: Activity; account: LiveAccount }) {
 /** What a person can do about a request that is stuck. Each sends the same bytes, so none can pay twice. */
 export function Remedies(props: { item: Activity; account: LiveAccount; dismissable?: boolean }) {
   const { id, kind, state } = props.item;
-  const { wallet, poll } = props.account;
+  const { network, wallet, poll } = props.account;
+  const row = useRef<HTMLDivElement>(null);
   const { busy, fault, run } = useAction();
   const offer = (label: string, states: Activity["state"][], act: () => unknown) =>
     states.includes(state) && (
@@ -94,11 +96,14 @@ export function Remedies(props: { item: Activity; account: LiveAccount; dismissa
       </button>
     );
   if (!wallet) return null;
+  /** An open dialog covers all that is outside it. */
+  const isInSight = () => (document.querySelector("dialog[open]") ?? document).contains(row.current);
+  const sendAgain = (forced: boolean) =>
+    sendNoted(network.params.chain, props.item, () => wallet.sendAgain(id, forced), isInSight);
   return (
-    <div class="row remedies">
-      {offer("Send again", ["unsent", "reverted"], () => wallet.sendAgain(id))}
-      {kind !== "deposit" &&
-        offer("Send without the operator", ["unsent", "sending"], () => wallet.sendAgain(id, true))}
+    <div class="row remedies" ref={row}>
+      {offer("Send again", ["unsent", "reverted"], () => sendAgain(false))}
+      {kind !== "deposit" && offer("Send without the operator", ["unsent", "sending"], () => sendAgain(true))}
       {props.dismissable && props.item.forced !== undefined && offer("Dismiss", dismissable, () => wallet.forget(id))}
       {fault}
     </div>

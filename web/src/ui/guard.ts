@@ -22,6 +22,8 @@ export const isSeen = signal(false);
 let trustedFrom = Infinity;
 /** Whether the latest press came too soon, and has not been let go. */
 let strayHeld = false;
+/** When the latest press that came too soon was made, on the clock of events, if any has since the wait began anew. */
+let strayAt = Infinity;
 let frame = 0;
 let timer: ReturnType<typeof setTimeout> | undefined;
 
@@ -44,6 +46,7 @@ export function guardButtons(): void {
 
 /** Starts the wait anew. Call it whenever a page comes to show something that the rider did not ask it for. */
 export function awaitGlance(): void {
+  strayAt = Infinity;
   lock();
   if (document.hasFocus()) unlockLater();
 }
@@ -62,15 +65,17 @@ function unlockLater(): void {
   frame = requestAnimationFrame(() => (timer = setTimeout(unlock, document.body.dataset.hint ? pauseMs : glanceMs)));
 }
 
+/** The clock of events may be behind the page's. A full pause shows on either, so that cannot keep the page locked. */
 function unlock(): void {
-  trustedFrom = performance.now();
+  trustedFrom = Math.min(performance.now(), strayAt + pauseMs);
   isSeen.value = true;
   document.body.removeAttribute("aria-disabled");
   delete document.body.dataset.hint;
 }
 
 /** A press shows that the page is in front, so a browser that misreports the focus cannot keep it locked. */
-function stray(): void {
+function stray({ timeStamp }: Event): void {
+  strayAt = timeStamp;
   document.body.dataset.hint = framed ? "framed" : "wait";
   lock();
   unlockLater();
@@ -78,13 +83,13 @@ function stray(): void {
 
 function pressed(event: PointerEvent | KeyboardEvent): void {
   strayHeld = event.timeStamp < trustedFrom;
-  if (strayHeld) stray();
+  if (strayHeld) stray(event);
   // A key may have gone down on another page, however long before it repeats.
   if (event instanceof KeyboardEvent && event.repeat && event.key === "Enter") event.preventDefault();
 }
 
-function released(): void {
-  if (strayHeld) stray();
+function released(event: Event): void {
+  if (strayHeld) stray(event);
   strayHeld = false;
 }
 
@@ -95,5 +100,5 @@ function clicked(event: MouseEvent): void {
   if (!control || control.closest("[role=search]")) return;
   event.preventDefault();
   event.stopImmediatePropagation();
-  stray();
+  stray(event);
 }

@@ -7,7 +7,7 @@
 import { useSignal } from "@preact/signals";
 import type { ComponentChildren } from "preact";
 import { useLayoutEffect, useMemo } from "preact/hooks";
-import type { Hash, Key, Network, Sender } from "../client";
+import type { Activity, Hash, Key, Network, Sender } from "../client";
 import type { Purpose } from "../client/nonces";
 import { forgiving, fromText, namesIn, toText } from "../client/store";
 import { lifetime } from "../client/transactions";
@@ -19,6 +19,8 @@ const notePrefix = "kestrel.unanswered.";
 /** When a form that sends money last came before the rider, in any tab. */
 const latestFormName = "kestrel.form";
 const store = forgiving(localStorage);
+/** The requests that this tab is sending again. What a receipt shows of one meanwhile is its old answer. */
+const beingResent = new Set<Hash>();
 const when = new Intl.DateTimeFormat(undefined, { weekday: "long", hour: "numeric", minute: "2-digit" });
 
 /** A request whose answer the rider has not seen. Each is stored under its own name, as in the outbox. */
@@ -44,15 +46,17 @@ export function useOrder({ network, from, kind, to, amount, isUnderWay }: Form) 
   const form = useMemo(() => ({ shownMs: Date.now(), sending: false, gone: false }), []);
   useLayoutEffect(() => {
     function shown() {
-      if (form.sending) return;
+      if (form.sending || document.hidden) return;
       form.shownMs = Date.now();
       store.setItem(latestFormName, `${form.shownMs}`);
     }
     shown();
     addEventListener("focus", shown);
+    document.addEventListener("visibilitychange", shown); // a phone may switch tabs with no word of the focus
     return () => {
       form.gone = true;
       removeEventListener("focus", shown);
+      document.removeEventListener("visibilitychange", shown);
     };
   }, []);
 
@@ -108,6 +112,15 @@ export function useOrder({ network, from, kind, to, amount, isUnderWay }: Form) 
   return { earlier: earlier.value, send, goOn };
 }
 
+/** Sending again puts a request in doubt anew, so it leaves a note too, unless she is there to see the answer. */
+export async function sendNoted(chain: Hash, item: Activity, send: () => Promise<Activity>, isInSight: () => boolean) {
+  const { id, from, kind, to, amount } = item;
+  store.setItem(notePrefix + id, toText({ id, chain, from, kind, to, amount, pressedMs: Date.now() }));
+  beingResent.add(id);
+  const { state } = await send().finally(() => beingResent.delete(id));
+  if (state !== "sending" && isSeen.value && isInSight()) store.removeItem(notePrefix + id);
+}
+
 /** A time that is still to come shows that the clock was set back, and so is an old one. */
 function isSince(startMs: number, timeMs: number): boolean {
   return startMs < timeMs && timeMs <= Date.now();
@@ -128,7 +141,7 @@ function readNotes(lifetimeMs: number): Note[] {
 export function useAnswerShown(id: Hash, state: string): void {
   const shown = state !== "sending" && isSeen.value;
   useLayoutEffect(() => {
-    if (shown) store.removeItem(notePrefix + id);
+    if (shown && !beingResent.has(id)) store.removeItem(notePrefix + id);
   }, [id, shown]);
 }
 
