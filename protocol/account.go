@@ -22,31 +22,55 @@ type Gap struct{ From, To Nonce }
 // MaxGaps gaps, the window slides past the lowest.
 type Nonces struct {
 	Next Nonce
-	Gaps []Gap // ascending; shared between copies, so never changed in place
+	Gaps []Gap // ascending; shared between copies, and only SpendInPlace changes them
+}
+
+// Unused reports whether nonce is still available.
+func (n Nonces) Unused(nonce Nonce) bool {
+	if nonce >= n.Next {
+		return true
+	}
+	i := n.firstGapBeyond(nonce)
+	return i < len(n.Gaps) && nonce >= n.Gaps[i].From
+}
+
+// firstGapBeyond returns the index of the first gap that ends above nonce.
+func (n Nonces) firstGapBeyond(nonce Nonce) int {
+	return sort.Search(len(n.Gaps), func(i int) bool { return nonce < n.Gaps[i].To })
 }
 
 // Spend returns the window with nonce used, or false if it was not available.
 // The nonce must not exceed MaxNonce.
 func (n Nonces) Spend(nonce Nonce) (Nonces, bool) {
+	if !n.Unused(nonce) {
+		return n, false
+	}
+	if nonce != n.Next {
+		n.Gaps = append(make([]Gap, 0, len(n.Gaps)+1), n.Gaps...)
+	}
+	n.SpendInPlace(nonce)
+	return n, true
+}
+
+// SpendInPlace uses a nonce that is unused, and at most MaxNonce. Unless that is Next,
+// it writes over the gaps, so the caller must share them with nobody.
+func (n *Nonces) SpendInPlace(nonce Nonce) {
 	switch {
 	case nonce == n.Next:
 		n.Next++
+		return
 	case nonce > n.Next:
-		n.Gaps = slices.Concat(n.Gaps, []Gap{{n.Next, nonce}})
+		n.Gaps = append(n.Gaps, Gap{n.Next, nonce})
 		n.Next = nonce + 1
 	default:
-		i := sort.Search(len(n.Gaps), func(i int) bool { return nonce < n.Gaps[i].To })
-		if i == len(n.Gaps) || nonce < n.Gaps[i].From {
-			return n, false
-		}
+		i := n.firstGapBeyond(nonce)
 		halves := []Gap{{n.Gaps[i].From, nonce}, {nonce + 1, n.Gaps[i].To}}
 		halves = slices.DeleteFunc(halves, func(g Gap) bool { return g.From == g.To })
-		n.Gaps = slices.Concat(n.Gaps[:i], halves, n.Gaps[i+1:])
+		n.Gaps = slices.Replace(n.Gaps, i, i+1, halves...)
 	}
 	if len(n.Gaps) > MaxGaps {
-		n.Gaps = n.Gaps[1:]
+		n.Gaps = slices.Delete(n.Gaps, 0, 1)
 	}
-	return n, true
 }
 
 // Narrow returns the window with only its highest gaps, at most width of them.

@@ -8,7 +8,7 @@ const BurnSize = 1 + 4 + KeySize + 8 + len(Hash{})
 // Burn is an entry of the burn log: money that left the rollup and waits in
 // the bridge for its claim.
 type Burn struct {
-	Exit      bool         // an exit burned it, so its claim goes before others
+	Exit      bool         // an exit burned it, so its claim goes before the sender's others
 	Sender    AccountIndex // the rollup account that it left
 	Recipient Key
 	Amount    Amount

@@ -164,7 +164,7 @@ func (p *Params) Validate() error {
 	case p.Space.BatchBytes < MaxBatchSize || p.Space.BatchBytes > maxBatchBytes:
 		return Malformed.With("a block must have room for %d to %d bytes of batches", MaxBatchSize, maxBatchBytes)
 	case !p.Development && p.Space.Claims <= p.Space.Exits:
-		return Malformed.With("a block must have room for more claims than exits, or the claims of exits could keep out all others")
+		return Malformed.With("a block must have room for more claims than exits, or the claims of exits could use up all of it")
 	case p.Space.Backlog == 0 || p.Space.Accounts == 0:
 		return Malformed.With("there must be room for a backlog and for accounts")
 	}

@@ -143,15 +143,7 @@ func nonceIsSpent(state *rollup.State, tx *protocol.Tx) bool {
 		return false
 	}
 	from, open := state.Find(&tx.Request.From)
-	if !open {
-		return false
-	}
-	nonces := state.Nonces(from)
-	if tx.Request.Nonce >= nonces.Next {
-		return false
-	}
-	_, available := nonces.Spend(tx.Request.Nonce)
-	return !available
+	return open && !state.Unused(from, tx.Request.Nonce)
 }
 
 // checkedTooLongAgo closes the race between findDuplicates and the command that follows it. In

@@ -92,7 +92,6 @@ func TestCopiesOfPostedFaresDoNotFillTheDiskForNothing(t *testing.T) {
 // blocks. She asks to withdraw everything, the operator ignores her, and she exits. The operator
 // runs her withdrawal just ahead of the exit, after dust burns of its own, which it then claims.
 func TestAHeldBackWithdrawalDoesNotPutAnExitBehindDust(t *testing.T) {
-	knownbug.Open(t, "C10")
 	const share, dust = 8, 800 // the operator ties up 8.00, and gets it back
 	g := productionGenesis(t, time.Hour).Genesis
 	g.Params.Space.Exits = share / 2

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -26,7 +25,6 @@ var nonceGaps = flag.Bool("nonce-gaps", false, "measure the pace of blocks again
 // them all beforehand, and a node with a dozen free cores checks them in time.
 // Each case takes five to ten minutes, and 7 GiB.
 func TestNonceGapsDoNotSlowBlocksDown(t *testing.T) {
-	knownbug.Open(t, "C10")
 	if !*nonceGaps {
 		t.Skip("it runs only with -nonce-gaps")
 	}

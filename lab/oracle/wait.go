@@ -38,22 +38,34 @@ func (l *Ledger) WaitForClaim(rider protocol.Key) Wait {
 func (l *Ledger) wait(rider protocol.Key, kind protocol.Kind, share uint32) Wait {
 	accounts := l.Accounts()
 	rounds := (len(accounts) + int(share) - 1) / int(share)
-	return Wait{Bound: rounds + 1, rider: rider, kind: kind, rivals: accounts}
+	rivals := slices.DeleteFunc(accounts, func(key protocol.Key) bool { return key == rider })
+	return Wait{Bound: rounds + 1, rider: rider, kind: kind, rivals: rivals}
 }
 
 // ServedBy reports whether the latest block of l ends the wait. Any exit of hers
 // will do, and any claim of one, whoever sent it.
-func (w Wait) ServedBy(l *Ledger) bool { return slices.Contains(l.served(w.kind), w.rider) }
+func (w Wait) ServedBy(l *Ledger) bool {
+	return slices.ContainsFunc(l.block, func(tx *protocol.Tx) bool {
+		if tx.Kind != w.kind {
+			return false
+		}
+		if w.kind == protocol.KindExit {
+			return tx.Request.From == w.rider
+		}
+		return tx.Claim.Burn.Exit && tx.Claim.Burn.Recipient == w.rider
+	})
+}
 
-// served returns the accounts whose exits the latest block queued, or whose exits it paid.
+// served returns the accounts whose exits the latest block queued, or whose burns it paid.
 func (l *Ledger) served(kind protocol.Kind) (keys []protocol.Key) {
+	accounts := l.Accounts()
 	for _, tx := range l.block {
 		switch {
 		case tx.Kind != kind:
 		case kind == protocol.KindExit:
 			keys = append(keys, tx.Request.From)
-		case tx.Claim.Burn.Exit:
-			keys = append(keys, tx.Claim.Burn.Recipient)
+		default:
+			keys = append(keys, accounts[tx.Claim.Burn.Sender])
 		}
 	}
 	return keys
@@ -82,7 +94,7 @@ func (w Wait) checkProgress(before, after *Ledger) (Wait, error) {
 		share = after.genesis.Params.Space.Exits
 	}
 	if len(served) < int(share) {
-		return w, fmt.Errorf("P9: block %d passes over a rider's %v, and serves only %d of %d exits", after.height, w.kind, len(served), share)
+		return w, fmt.Errorf("P9: block %d passes over a rider's %v, and serves only %d of %d", after.height, w.kind, len(served), share)
 	}
 	w.rivals = slices.Clone(w.rivals)
 	for _, key := range served {

@@ -13,6 +13,10 @@ import (
 // PageSize is how many accounts are copied together when a clone diverges.
 const PageSize = 1024
 
+// wideWindow is the number of gaps from which a window is changed in place. With a copy
+// for each payment, a block of payments that skip nonces would outlast a block's time (P9).
+const wideWindow = 32
+
 // Table holds a balance and a nonce window for each account. Clones share pages
 // until one of them writes, so cloning four million accounts takes microseconds
 // and the copying is spread over the payments that follow.
@@ -28,6 +32,8 @@ type Table struct {
 type page struct {
 	rows []row
 	gaps map[protocol.AccountIndex][]protocol.Gap // most accounts have none
+	// private has the accounts whose gaps no other page shares. It is true only of a page that is owned.
+	private map[protocol.AccountIndex]bool
 }
 
 type row struct {
@@ -99,8 +105,20 @@ func (t *Table) Credit(i protocol.AccountIndex, amount protocol.Amount) {
 	t.SetBalance(i, balance)
 }
 
-// Nonces returns the nonce window of account i.
+// Nonces returns a copy of the nonce window of account i.
 func (t *Table) Nonces(i protocol.AccountIndex) protocol.Nonces {
+	nonces := t.window(i)
+	nonces.Gaps = slices.Clone(nonces.Gaps)
+	return nonces
+}
+
+// Unused reports whether account i can still use nonce.
+func (t *Table) Unused(i protocol.AccountIndex, nonce protocol.Nonce) bool {
+	return t.window(i).Unused(nonce)
+}
+
+// window returns the nonce window of account i, whose gaps the next write may change.
+func (t *Table) window(i protocol.AccountIndex) protocol.Nonces {
 	p := &t.pages[i/PageSize]
 	return protocol.Nonces{Next: p.rows[i%PageSize].next, Gaps: p.gaps[i]}
 }
@@ -109,16 +127,39 @@ func (t *Table) Nonces(i protocol.AccountIndex) protocol.Nonces {
 // The caller says whether the request has expired, which ranks between the
 // other two failures: a resent request must hear that its nonce was used.
 func (t *Table) Spend(i protocol.AccountIndex, nonce protocol.Nonce, amount protocol.Amount, expired bool, fees *protocol.Fees) protocol.Code {
-	nonces, fault := t.CheckSpend(i, nonce, amount, expired)
-	if fault == "" {
-		t.lower(i, t.Balance(i)-amount, nonces, fees)
+	if fault := t.CheckSpend(i, nonce, amount, expired); fault != "" {
+		return fault
 	}
-	return fault
+	balance := t.Balance(i) - amount
+	nonces := t.window(i)
+	if len(nonces.Gaps) < wideWindow {
+		nonces, _ = nonces.Spend(nonce)
+	} else {
+		nonces.Gaps = t.privateGaps(i)
+		nonces.SpendInPlace(nonce)
+		nonces.Gaps = slices.Delete(nonces.Gaps, 0, max(0, len(nonces.Gaps)-fees.Window(balance)))
+	}
+	t.lower(i, balance, nonces, fees)
+	return ""
+}
+
+// privateGaps returns the gaps of account i for changing in place, with room for one more.
+func (t *Table) privateGaps(i protocol.AccountIndex) []protocol.Gap {
+	p := t.writable(i)
+	gaps := p.gaps[i]
+	if p.private[i] && len(gaps) < cap(gaps) {
+		return gaps
+	}
+	if p.private == nil {
+		p.private = map[protocol.AccountIndex]bool{}
+	}
+	p.private[i] = true
+	return append(make([]protocol.Gap, 0, len(gaps)+len(gaps)/16), gaps...)
 }
 
 // Empty takes all the money from account i, and uses no nonce.
 func (t *Table) Empty(i protocol.AccountIndex, fees *protocol.Fees) {
-	t.lower(i, 0, t.Nonces(i), fees)
+	t.lower(i, 0, t.window(i), fees)
 }
 
 // lower is the only way in which a balance falls or a gap appears. So every window
@@ -127,21 +168,23 @@ func (t *Table) lower(i protocol.AccountIndex, balance protocol.Amount, nonces p
 	if len(nonces.Gaps) > protocol.FreeGaps {
 		nonces = nonces.Narrow(fees.Window(balance))
 	}
+	if cap(nonces.Gaps) > len(nonces.Gaps)+len(nonces.Gaps)/4 {
+		nonces.Gaps = slices.Clone(nonces.Gaps) // so that the rest can be freed
+	}
 	t.set(i, balance, nonces)
 }
 
-// CheckSpend returns the window with nonce used, or why Spend would fail.
-func (t *Table) CheckSpend(i protocol.AccountIndex, nonce protocol.Nonce, amount protocol.Amount, expired bool) (protocol.Nonces, protocol.Code) {
-	nonces, fresh := t.Nonces(i).Spend(nonce)
+// CheckSpend returns why Spend would fail, if it would.
+func (t *Table) CheckSpend(i protocol.AccountIndex, nonce protocol.Nonce, amount protocol.Amount, expired bool) protocol.Code {
 	switch {
-	case !fresh:
-		return nonces, protocol.NonceUsed
+	case !t.Unused(i, nonce):
+		return protocol.NonceUsed
 	case expired:
-		return nonces, protocol.Expired
+		return protocol.Expired
 	case amount > t.Balance(i) || amount == 0: // only "everything" of nothing gets here as 0
-		return nonces, protocol.InsufficientFunds
+		return protocol.InsufficientFunds
 	}
-	return nonces, ""
+	return ""
 }
 
 func (t *Table) set(i protocol.AccountIndex, balance protocol.Amount, nonces protocol.Nonces) {
@@ -209,7 +252,7 @@ func (t *Table) Clone() Table {
 func (t *Table) Write(w *codec.Writer) {
 	w.Len(t.length)
 	for i := range protocol.AccountIndex(t.length) {
-		nonces := t.Nonces(i)
+		nonces := t.window(i)
 		w.Uint(uint64(t.Balance(i)))
 		w.Uint(uint64(nonces.Next))
 		w.Len(len(nonces.Gaps))

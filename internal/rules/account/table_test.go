@@ -2,6 +2,8 @@ package account_test
 
 import (
 	"math"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
@@ -83,5 +85,47 @@ func TestReadTableRefusesMoreMoneyThanThereCanBe(t *testing.T) {
 		if changed := table.TakeChanged(); len(changed) > 0 {
 			t.Errorf("reading changes accounts %v", changed)
 		}
+	}
+}
+
+// A wide window is changed in place. Neither a clone nor a window that was handed out may see that.
+func TestWideWindowsAreSharedWithNobody(t *testing.T) {
+	type modelled struct {
+		table account.Table
+		want  protocol.Nonces
+	}
+	fees := &protocol.Fees{GapBond: 10}
+	random := rand.New(rand.NewPCG(1, 2))
+	tables := []*modelled{{table: account.NewTable([]protocol.Amount{2000})}}
+	widest := 0
+	for step := range 20_000 {
+		m := tables[random.IntN(len(tables))]
+		if step%1000 == 999 {
+			tables = append(tables, &modelled{table: m.table.Clone(), want: m.want})
+		}
+		before := m.want
+		handedOut := m.table.Nonces(0)
+		nonce := m.want.Next + 6 - protocol.Nonce(random.IntN(8))
+		if random.IntN(4) == 0 {
+			nonce = protocol.Nonce(random.IntN(int(m.want.Next) + 1))
+		}
+		m.table.Credit(0, protocol.Amount(random.IntN(20)))
+		failure := m.table.Spend(0, min(nonce, m.want.Next+6), protocol.Amount(1+random.IntN(20)), false, fees)
+		if failure == "" {
+			m.want, _ = m.want.Spend(min(nonce, m.want.Next+6))
+			m.want = m.want.Narrow(fees.Window(m.table.Balance(0)))
+		}
+		widest = max(widest, len(m.want.Gaps))
+		if !slices.Equal(handedOut.Gaps, before.Gaps) {
+			t.Fatalf("step %d changes a window that was handed out", step)
+		}
+		for n, other := range tables {
+			if got := other.table.Nonces(0); got.Next != other.want.Next || !slices.Equal(got.Gaps, other.want.Gaps) {
+				t.Fatalf("after step %d, table %d has %v, not %v", step, n, got, other.want)
+			}
+		}
+	}
+	if widest < 200 {
+		t.Errorf("no window had more than %d gaps", widest)
 	}
 }

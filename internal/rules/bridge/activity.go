@@ -16,7 +16,7 @@ import (
 type Activity struct {
 	Turn       protocol.Height // of exits; the only one that a rule reads
 	ForcedTurn protocol.Height // of forced payments and burns
-	ClaimTurn  protocol.Height // of the claims of its exits
+	ClaimTurn  protocol.Height // of the claims of its burns
 
 	LastExit    protocol.Height // the block that queued its latest exit, or 0
 	LastDeposit protocol.Height // the block that queued the latest deposit, or another key's forced payment, to it, or 0

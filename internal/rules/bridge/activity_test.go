@@ -71,7 +71,7 @@ func TestEachUseOfALaneMovesItsOwnTurnAndNoOther(t *testing.T) {
 	check("an exit")
 
 	mineUntilFinal(t, w, 2)
-	mine(t, w, w.Claim(0, 2, 0))
+	want.ClaimTurn = mine(t, w, w.Claim(0, 2, 0))
 	check("the claim of a burn")
 
 	want.ClaimTurn = mine(t, w, w.Claim(1, 2, 0))

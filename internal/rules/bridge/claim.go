@@ -58,9 +58,7 @@ func (b *Bridge) claim(c *protocol.PostedClaim) error {
 	b.paid.Add(c.Index)
 	b.head.Claimed += c.Burn.Amount
 	b.payOut(&c.Burn)
-	if c.Burn.Exit {
-		b.activities.edit(c.Burn.Sender).ClaimTurn = b.head.Height
-	}
+	b.activities.edit(c.Burn.Sender).ClaimTurn = b.head.Height
 	return nil
 }
 

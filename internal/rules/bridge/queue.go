@@ -59,7 +59,7 @@ func (b *Bridge) checkDebit(r *protocol.Request, block protocol.Height) (from pr
 	}
 	opensRollup := isDeposit && !b.opened.Has(&r.To)
 	fee = b.params.Fees.Of(opensBase || opensRollup)
-	if _, fault := b.funds.CheckSpend(from, r.Nonce, r.Amount+fee, r.Expiry < block); fault != "" {
+	if fault := b.funds.CheckSpend(from, r.Nonce, r.Amount+fee, r.Expiry < block); fault != "" {
 		return 0, 0, fault
 	}
 	return from, fee, nil

@@ -148,6 +148,18 @@ func TestNoFloodKeepsAnyoneOutForMoreThanOneRound(t *testing.T) {
 			func(c *testChain) *protocol.Tx { return c.claim(hostile, madeUpBurns-1, true, 0) },
 			func(c *testChain, from int) *protocol.Tx { return c.claim(from, protocol.BurnIndex(serial), false, 0) },
 		},
+		"claims of dust, when her own burn is no exit": {
+			func(c *testChain) *protocol.Tx { return c.claim(hostile, madeUpBurns-1, false, 0) },
+			func(c *testChain, from int) *protocol.Tx { return c.claim(from, protocol.BurnIndex(serial), false, 0) },
+		},
+		"claims of exits, when her own burn is none": {
+			func(c *testChain) *protocol.Tx { return c.claim(hostile, madeUpBurns-1, false, 0) },
+			func(c *testChain, from int) *protocol.Tx { return c.claim(from, protocol.BurnIndex(serial), true, 0) },
+		},
+		"claims of her own withdrawals": {
+			func(c *testChain) *protocol.Tx { return c.claim(hostile, madeUpBurns-1, true, 0) },
+			func(c *testChain, _ int) *protocol.Tx { return c.claim(hostile, protocol.BurnIndex(serial), false, 0) },
+		},
 	}
 	for name, f := range floods {
 		c := newTestChain(t, hostile+1, shares(share))
@@ -176,6 +188,18 @@ func TestOneSenderCannotFillALane(t *testing.T) {
 		if took != 1 {
 			t.Errorf("a %v took %d blocks", kind, took)
 		}
+	}
+}
+
+func TestTheClaimOfAnExitTakesThePlaceOfItsOwnersOtherClaim(t *testing.T) {
+	c := newTestChain(t, mempoolBlocks, shares(1))
+	for from := range mempoolBlocks {
+		c.Submit(c.claim(from, protocol.BurnIndex(from), false, 0))
+	}
+	const last = mempoolBlocks - 1
+	_, waiting, evicted := c.Submit(c.claim(last, mempoolBlocks, true, 0))
+	if !waiting || len(evicted) != 1 || evicted[0].ID != c.claim(last, last, false, 0).ID {
+		t.Errorf("waiting: %t; it evicted %+v", waiting, evicted)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"container/heap"
 	"iter"
 	"slices"
+	"sort"
 
 	"github.com/kestrel-transit/kestrel/internal/rules/bridge"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -23,24 +24,23 @@ type item struct {
 // owner is whom a transaction counts against.
 type owner struct {
 	kind   protocol.Kind
-	key    protocol.Key // of a request
-	exit   bool         // of a claim: it is an exit's, and number is an account; otherwise that is a burn
-	number uint64
+	key    protocol.Key          // of a request
+	burner protocol.AccountIndex // of a claim
 }
 
 func ownerOf(tx *protocol.Tx) owner {
 	switch {
 	case tx.Request != nil:
 		return owner{kind: tx.Kind, key: tx.Request.From}
-	case tx.Claim != nil && tx.Claim.Burn.Exit:
-		return owner{kind: tx.Kind, exit: true, number: uint64(tx.Claim.Burn.Sender)}
 	case tx.Claim != nil:
-		return owner{kind: tx.Kind, number: uint64(tx.Claim.Index)}
+		return owner{kind: tx.Kind, burner: tx.Claim.Burn.Sender}
 	}
 	return owner{kind: tx.Kind}
 }
 
-// line is one owner's waiting transactions, oldest first.
+func claimsAnExit(tx *protocol.Tx) bool { return tx.Claim != nil && tx.Claim.Burn.Exit }
+
+// line is one owner's waiting transactions, oldest first, but with the claims of exits before other claims.
 //
 // Invariant: between commands, account and turn are what locate would find at the tip. A snapshot
 // holds neither, so otherwise a node that read one would make other blocks than its peers (A1).
@@ -55,8 +55,8 @@ type line struct {
 // locate finds the owner's account and its turn, as a new line or a reorg calls for.
 func (l *line) locate(tip *bridge.Bridge) {
 	switch {
-	case l.owner.exit:
-		l.account = protocol.AccountIndex(l.owner.number)
+	case l.owner.kind == protocol.KindClaim:
+		l.account = l.owner.burner
 	case l.owner.kind.OnRollup() || l.owner.kind == protocol.KindExit:
 		index, opened := tip.Index(&l.owner.key)
 		if !opened { // a reorg took its deposit, and the next block that reaches it refuses it
@@ -69,7 +69,7 @@ func (l *line) locate(tip *bridge.Bridge) {
 
 func (l *line) readTurn(tip *bridge.Bridge) {
 	switch {
-	case l.owner.exit:
+	case l.owner.kind == protocol.KindClaim:
 		l.turn = tip.ActivityAt(l.account).ClaimTurn
 	case l.owner.kind.OnRollup():
 		l.turn = tip.ActivityAt(l.account).ForcedTurn
@@ -80,16 +80,13 @@ func (l *line) readTurn(tip *bridge.Bridge) {
 
 // priority orders a lane, lowest first. No two of its items have the same.
 type priority struct {
-	class uint8 // 1 for a claim that is not an exit's, since dust burns are free
-	round int   // the place in its own line: everyone's first goes before anyone's second
+	round int // the place in its own line: everyone's first goes before anyone's second
 	turn  protocol.Height
 	tie   uint64
 }
 
 func (p priority) before(q priority) bool {
 	switch {
-	case p.class != q.class:
-		return p.class < q.class
 	case p.round != q.round:
 		return p.round < q.round
 	case p.turn != q.turn:
@@ -98,13 +95,18 @@ func (p priority) before(q priority) bool {
 	return p.tie < q.tie
 }
 
+// placeFor returns where in the line a new transaction would go.
+func (l *line) placeFor(tx *protocol.Tx) int {
+	if !claimsAnExit(tx) {
+		return len(l.items)
+	}
+	return sort.Search(len(l.items), func(i int) bool { return !claimsAnExit(l.items[i].tx) })
+}
+
 // priorityOf returns the priority of an item that is, or would be, at a place in the line.
 func (l *line) priorityOf(it *item, place int) priority {
 	p := priority{round: place, turn: l.turn}
 	switch kind := l.owner.kind; {
-	case kind == protocol.KindClaim && !l.owner.exit:
-		p.class = 1
-		p.tie = l.owner.number
 	case l.account == protocol.MaxAccounts: // nobody's, and there may be many such
 		p.tie = 1<<63 | it.arrival
 	case kind == protocol.KindClaim || kind == protocol.KindExit || kind == protocol.KindBurn:
@@ -131,7 +133,7 @@ type lane struct {
 }
 
 func (l *lane) push(to *line, it *item) {
-	to.items = append(to.items, it)
+	to.items = slices.Insert(to.items, to.placeFor(it.tx), it)
 	l.count++
 	l.soonest = min(l.soonest, it.expiry)
 	if len(to.items) > 1 {
@@ -142,7 +144,7 @@ func (l *lane) push(to *line, it *item) {
 	heap.Push(&l.worst, to)
 }
 
-// popLast takes the newest item of a line.
+// popLast takes the last item of a line.
 func (l *lane) popLast(from *line) *item {
 	last := len(from.items) - 1
 	it := from.items[last]

@@ -91,10 +91,14 @@ func (p *mempool) place(tx *protocol.Tx, tip *bridge.Bridge) (placement, error) 
 		return at, errLaneFull
 	case at.lane.count >= p.room[kind]:
 		worst := at.lane.worst[0]
-		if !at.line.priorityOf(&item{arrival: p.arrivals}, waiting).before(worst.last()) {
+		switch {
+		case at.line.priorityOf(&item{tx: tx, arrival: p.arrivals}, waiting).before(worst.last()):
+			at.displaced = worst
+		case at.line.placeFor(tx) < waiting: // its own line's last would be served last
+			at.displaced = at.line
+		default:
 			return at, errLaneFull
 		}
-		at.displaced = worst
 		at.why = errLaneFull
 	}
 	return at, nil

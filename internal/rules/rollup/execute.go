@@ -226,6 +226,5 @@ func (s *State) isBelowFee(op *protocol.Op, amount protocol.Amount) bool {
 // refuseBelowFee lets the debit's own failures rank first: a burn of everything that
 // is sent again finds the account empty, and must hear that its nonce was used.
 func (s *State) refuseBelowFee(op *protocol.Op, amount protocol.Amount, now protocol.Height) protocol.Code {
-	_, fault := s.accounts.CheckSpend(op.From, op.Nonce, amount, op.Expiry < now)
-	return cmp.Or(fault, protocol.BelowFee)
+	return cmp.Or(s.accounts.CheckSpend(op.From, op.Nonce, amount, op.Expiry < now), protocol.BelowFee)
 }

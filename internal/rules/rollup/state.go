@@ -94,8 +94,13 @@ func (s *State) Find(key *protocol.Key) (protocol.AccountIndex, bool) {
 // Balance returns the money in an open account.
 func (s *State) Balance(i protocol.AccountIndex) protocol.Amount { return s.accounts.Balance(i) }
 
-// Nonces returns the nonce window of an open account.
+// Nonces returns a copy of the nonce window of an open account.
 func (s *State) Nonces(i protocol.AccountIndex) protocol.Nonces { return s.accounts.Nonces(i) }
+
+// Unused reports whether an open account can still use nonce.
+func (s *State) Unused(i protocol.AccountIndex, nonce protocol.Nonce) bool {
+	return s.accounts.Unused(i, nonce)
+}
 
 // SumOfPage adds up the balances in a run of account.PageSize accounts.
 func (s *State) SumOfPage(n int) protocol.Amount { return s.accounts.SumOfPage(n) }

@@ -1,3 +1,6 @@
+// The race detector makes execution more than ten times slower, so CI runs this file without it.
+//go:build !race
+
 package settlement
 
 import (
@@ -9,7 +12,6 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/rules/account"
 	"github.com/kestrel-transit/kestrel/internal/rules/rollup"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -17,7 +19,6 @@ import (
 // So a full block of any payments must take less than a block's time, or the operator can slow the chain (P9).
 // This counts the thread's own processor time, so other work on the machine matters little.
 func TestAFullBlockOfPaymentsIsExecutedInABlocksTime(t *testing.T) {
-	knownbug.Open(t, "C10")
 	heap := make([]byte, 3<<30) // never touched: it paces the collector as 48 full blocks would
 	defer runtime.KeepAlive(heap)
 	runtime.LockOSThread()

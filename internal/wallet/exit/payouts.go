@@ -16,7 +16,7 @@ const (
 	// burnsPerListing bounds the withdrawals that a run claims beside its exits.
 	// Anyone can burn a little to the rider's key, any number of times.
 	burnsPerListing = 64
-	// Their claims have no turn, so a step waits only this long for them.
+	// Their claims wait for their senders' turns, so a step waits only this long for them.
 	withdrawalBlocks = 2
 	withdrawalSlack  = time.Second
 )
