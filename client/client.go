@@ -32,6 +32,7 @@ type options struct {
 	token    string
 	discover func() []string
 	standbys int
+	revoked  []string
 	role     string // that a node's own certificate must name; any, if empty
 }
 
@@ -53,6 +54,12 @@ func WithToken(token string) Option {
 	return func(o *options) { o.token = token }
 }
 
+// WithRevoked makes a client refuse the certificates of some nodes, such as base:1.
+// Use it with [WithToken], or whoever stole such a node's key may be given the token.
+func WithRevoked(names ...string) Option {
+	return func(o *options) { o.revoked = names }
+}
+
 // WithDiscovery lets a client outlive the nodes that it was given. Whenever one fails
 // a call, it asks discover for more addresses. A gate's stream does not use it.
 func WithDiscovery(discover func() []string) Option {
@@ -72,9 +79,7 @@ func withRole(role string) Option {
 
 // secure makes a transport check certificates as the options say, and returns it.
 func (o *options) secure(transport *http.Transport) *http.Transport {
-	if o.role != "" {
-		transport.TLSClientConfig.VerifyConnection = pki.RequireRole(o.role)
-	}
+	transport.TLSClientConfig.VerifyConnection = pki.Require(o.role, o.revoked)
 	return rpc.WithRoots(o.roots, transport)
 }
 

@@ -20,7 +20,6 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/rpc"
 	"github.com/kestrel-transit/kestrel/internal/rpc/pki"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -79,7 +78,6 @@ func TestAGatewayNeverBelievesASequencerWithoutACertificate(t *testing.T) {
 // SECURITY.md: a follower's key cannot change the sequencers' membership. Nodes of several roles may share
 // a host, and then each has a certificate for it. Here a follower answers at a replica's port while that is down.
 func TestTheTokenGoesOnlyToTheRoleThatItWasMeantFor(t *testing.T) {
-	knownbug.Open(t, "C13")
 	socket, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -112,5 +110,53 @@ func TestTheTokenGoesOnlyToTheRoleThatItWasMeantFor(t *testing.T) {
 	_, _ = admin.Apply(context.Background(), file, admin.Vouch, "sequencer:0")
 	if token, _ := file.AdminToken(deploy.Operator); overheard.Load() == token {
 		t.Error("`kestrel members vouch sequencer:0` gave the operator's token to the holder of follower:0's certificate")
+	}
+}
+
+// The holder of a stolen member's key answers at that member's address, after it has been revoked.
+func TestNoTokenGoesToARevokedNode(t *testing.T) {
+	socket, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer socket.Close()
+	layout := deploy.Layout{
+		Base:       []deploy.Replica{{API: socket.Addr().String(), Peer: "127.0.0.1:2"}},
+		Sequencers: []deploy.Replica{{API: "127.0.0.1:1", Peer: "127.0.0.1:3"}},
+	}
+	file, err := deploy.Init(t.TempDir(), layout, testGenesis())
+	if err != nil {
+		t.Fatal(err)
+	}
+	file.Base[0].API = "https://" + socket.Addr().String()
+	path := file.CertificatePath(pki.Name{Role: deploy.Base})
+	certificate, err := pki.ReadCertificate(path, path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var tokens atomic.Int32
+	server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Authorization") != "" {
+			tokens.Add(1)
+		}
+		w.Header().Set("Content-Type", "application/proto")
+	})}
+	go server.Serve(tls.NewListener(socket, pki.PublicConfig(certificate)))
+
+	for _, revoked := range [][]string{nil, {"base:0"}} {
+		file.Revoked = revoked
+		tokens.Store(0)
+		_, _ = admin.Apply(context.Background(), file, admin.Vouch, "base:0")
+		if given := tokens.Swap(0) > 0; given != (revoked == nil) {
+			t.Errorf("with %v revoked, `members vouch` gave the token: %t", revoked, given)
+		}
+		base := client.NewBase(file.BaseAPIs(), file.Trust(deploy.Base), client.WithToken("secret"), client.WithRevoked(revoked...))
+		briefly, cancel := context.WithTimeout(context.Background(), 3*time.Second)
+		_, _ = base.Block(briefly, 1)
+		cancel()
+		base.Close()
+		if given := tokens.Load() > 0; given != (revoked == nil) {
+			t.Errorf("with %v revoked, a client gave the token: %t", revoked, given)
+		}
 	}
 }

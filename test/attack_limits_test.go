@@ -22,7 +22,6 @@ import (
 
 // SECURITY.md: calls from one address are limited by --address-rate.
 func TestHangingUpDoesNotRenewAnAddressesCalls(t *testing.T) {
-	knownbug.Open(t, "C13")
 	const perSecond = 50
 	w := productionWorld(t, devnet.Config{Base: 1, Followers: 1}, time.Second, 0, deploy.Base)
 	w.startByHand("follower:0", "--address-rate=50")
@@ -48,7 +47,6 @@ func TestHangingUpDoesNotRenewAnAddressesCalls(t *testing.T) {
 
 // SECURITY.md: "A party's own nodes are not held to those two", the limits by address.
 func TestAGatewayIsNotHeldToTheConnectionsOfItsAddress(t *testing.T) {
-	knownbug.Open(t, "C13")
 	w := productionWorld(t, devnet.Config{Base: 1, Sequencers: 1}, time.Second, 0, deploy.Base)
 	w.startByHand("sequencer:0", "--address-connections=4")
 	w.untilReady("sequencer:0")

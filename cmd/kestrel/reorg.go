@@ -70,7 +70,7 @@ func (a *app) adminCommand(command *cobra.Command, body func(context.Context, *r
 		if err != nil {
 			return err
 		}
-		base := client.NewBase(r.layout.BaseAPIs(), client.WithToken(token), r.trust(deploy.Base))
+		base := client.NewBase(r.layout.BaseAPIs(), client.WithToken(token), client.WithRevoked(r.revoked...), r.trust(deploy.Base))
 		defer base.Close()
 		return body(ctx, r, base, args)
 	})

@@ -1,23 +1,22 @@
-# The administrator's token goes to any of the party's certificates for a host
-
-This bug is open.
+# C13: The administrator's token went to any of the party's certificates for a host
 
 ## How it showed
 
-A follower's certificate answered at a replica's address, and `kestrel members` gave it the operator's token. An address also renewed its rate of calls by hanging up, and a gateway was held to the limit on an address's connections.
+The review of c93af6f found it. A follower's certificate answered at a replica's address, and `kestrel members` gave it the operator's token. An address also renewed its rate of calls by hanging up,
+and a gateway was held to the limit on an address's connections.
 
 ## Cause
 
-The command checks the host and not the role. The listener forgets an address with its last connection, and goes on counting a connection that has proved to be a node's.
+The command checked the host, and neither the role nor the list of revoked nodes. The listener forgot an address with its last connection, and went on counting a connection that had proved to be a node's.
 
 ## Fix
 
-None has been tried. The command should require the role and refuse revoked names, and the listener should do as SECURITY.md says.
+`members` requires the role, and it, `reorg` and `mine` refuse a revoked certificate. The listener keeps an address's rate until that is as good as new, and stops counting a node's connection after its handshake.
+
+## Cost
+
+A revoked member that still leads can no longer be told anything over TLS, and has to be stopped. An address that has made a call is remembered for up to 9 s after it hangs up, at about 150 bytes.
 
 ## Tests
 
-These are expected to fail:
-
-- `TestTheTokenGoesOnlyToTheRoleThatItWasMeantFor`, in `test/attack_impostor_test.go`
-- `TestAGatewayIsNotHeldToTheConnectionsOfItsAddress`, in `test/attack_limits_test.go`
-- `TestHangingUpDoesNotRenewAnAddressesCalls`, in `test/attack_limits_test.go`
+`TestTheTokenGoesOnlyToTheRoleThatItWasMeantFor`, `TestNoTokenGoesToARevokedNode`, `TestAGatewayIsNotHeldToTheConnectionsOfItsAddress` and `TestHangingUpDoesNotRenewAnAddressesCalls`, all in `test`.

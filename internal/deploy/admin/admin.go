@@ -17,6 +17,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/raft"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
+	"github.com/kestrel-transit/kestrel/internal/rpc/pki"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -191,6 +192,7 @@ func Apply(ctx context.Context, file *deploy.File, change Change, name string) (
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
 	transport := rpc.WithRoots(file.Roots(role), rpc.NewTransport(nil))
+	transport.TLSClientConfig.VerifyConnection = pki.Require(role, file.Revoked)
 	httpClient := &http.Client{Transport: rpc.WithToken(transport, token)}
 	var failures []error
 	for _, node := range nodes {

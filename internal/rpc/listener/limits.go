@@ -1,6 +1,8 @@
 package listener
 
 import (
+	"cmp"
+	"maps"
 	"net/netip"
 	"runtime"
 	"syscall"
@@ -115,7 +117,8 @@ func (l *Listener) count(s *socket) error {
 		if from == nil {
 			from = &source{}
 			if limits.CallRate > 0 {
-				from.calls = rate.NewLimiter(rate.Limit(limits.CallRate), limits.CallRate)
+				from.calls = cmp.Or(l.resting[s.caller.Source()], rate.NewLimiter(rate.Limit(limits.CallRate), limits.CallRate))
+				delete(l.resting, s.caller.Source())
 			}
 			l.sources[s.caller.Source()] = from
 		}
@@ -124,6 +127,7 @@ func (l *Listener) count(s *socket) error {
 		}
 		from.connections++
 		s.caller.source = from
+		s.counted = true
 	}
 	l.open[s] = struct{}{}
 	return nil
@@ -140,6 +144,11 @@ func (l *Listener) admit(s *socket) error {
 	}
 	if !l.keep(s, hold) {
 		return HandshakeFailed
+	}
+	if s.caller.isNode() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.uncount(s)
 	}
 	return nil
 }
@@ -166,12 +175,33 @@ func (l *Listener) leave(s *socket) {
 	}
 	delete(l.open, s)
 	s.hold.Release()
-	if from := s.caller.source; from != nil {
-		from.connections--
-		if from.connections == 0 {
-			delete(l.sources, s.caller.Source())
-		}
+	l.uncount(s)
+}
+
+// uncount stops counting a connection against its address. The caller holds the lock.
+func (l *Listener) uncount(s *socket) {
+	if !s.counted {
+		return
 	}
+	s.counted = false
+	from := s.caller.source
+	from.connections--
+	if from.connections > 0 {
+		return
+	}
+	delete(l.sources, s.caller.Source())
+	if from.calls != nil && !isRested(from.calls) {
+		l.resting[s.caller.Source()] = from.calls
+	}
+}
+
+// isRested reports whether a limiter is as good as a new one, which takes a second at most.
+func isRested(calls *rate.Limiter) bool { return calls.Tokens() >= float64(calls.Burst()) }
+
+func (l *Listener) forgetRested() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	maps.DeleteFunc(l.resting, func(_ fair.Source, calls *rate.Limiter) bool { return isRested(calls) })
 }
 
 // reapSlowReaders cuts off callers that have stopped reading. A deadline on each write
@@ -188,6 +218,7 @@ func (l *Listener) reapSlowReaders() {
 		for _, s := range l.stalled() {
 			l.refuse(s, SlowReader)
 		}
+		l.forgetRested()
 	}
 }
 

@@ -21,6 +21,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/kestrel-transit/kestrel/internal/rpc/fair"
 	"github.com/kestrel-transit/kestrel/internal/rpc/pki"
 )
@@ -85,6 +87,8 @@ type Listener struct {
 	mu      sync.Mutex
 	open    map[*socket]struct{}
 	sources map[fair.Source]*source
+	// resting has the rates of the addresses that have hung up lately, which would otherwise start afresh.
+	resting map[fair.Source]*rate.Limiter
 }
 
 // New wraps inner, and begins to accept its connections.
@@ -102,6 +106,7 @@ func New(inner net.Listener, config Config) *Listener {
 		cpu:            newCPULimiter(),
 		open:           map[*socket]struct{}{},
 		sources:        map[fair.Source]*source{},
+		resting:        map[fair.Source]*rate.Limiter{},
 	}
 	l.ctx, l.stop = context.WithCancel(context.Background())
 	go l.acceptAll()

@@ -76,6 +76,7 @@ type socket struct {
 	listener *Listener
 	caller   Caller
 	hold     *fair.Hold      // as half open, and then as admitted; the listener's lock guards it
+	counted  bool            // against its address; the listener's lock guards it
 	ctx      context.Context // ends when it is closed
 	cancel   context.CancelFunc
 	unbilled atomic.Int64 // nanoseconds of work that have not yet cost a token

@@ -70,20 +70,21 @@ func NameOf(state tls.ConnectionState) Name {
 	return name
 }
 
-// RequireRole returns a check for tls.Config.VerifyConnection, for a member of the public that means
+// Require returns a check for tls.Config.VerifyConnection, for a member of the public that means
 // to reach a node of one role. Nodes of several roles may share a host, and so each has a certificate
 // for it. One that names no role, such as a public authority's, is judged by its host alone.
-func RequireRole(role string) func(tls.ConnectionState) error {
+// A node whose name is among the revoked is refused too. If role is empty, any will do.
+func Require(role string, revoked []string) func(tls.ConnectionState) error {
 	return func(state tls.ConnectionState) error {
 		for _, host := range state.PeerCertificates[0].DNSNames {
-			if named, isRole := strings.CutSuffix(host, roleDomain); isRole && named != role {
+			if named, isRole := strings.CutSuffix(host, roleDomain); isRole && role != "" && named != role {
 				return &tls.CertificateVerificationError{
 					UnverifiedCertificates: state.PeerCertificates,
 					Err:                    fmt.Errorf("the certificate is for a %s, and not for a %s", named, role),
 				}
 			}
 		}
-		return nil
+		return refuseRevoked(state, revoked)
 	}
 }
 
@@ -181,7 +182,11 @@ func (id *Identity) checkCaller(state tls.ConnectionState) error {
 }
 
 func (id *Identity) checkRevoked(state tls.ConnectionState) error {
-	if name := NameOf(state); slices.Contains(id.revoked, name.String()) {
+	return refuseRevoked(state, id.revoked)
+}
+
+func refuseRevoked(state tls.ConnectionState, revoked []string) error {
+	if name := NameOf(state); slices.Contains(revoked, name.String()) {
 		return protocol.Forbidden.With("the certificate of %v is revoked", name)
 	}
 	return nil
