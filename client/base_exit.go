@@ -22,7 +22,7 @@ type ExitStatus struct {
 	Opened      bool            // the key has a rollup account, or a queued deposit that opens one
 	Turn        protocol.Height // an exit must sign this height or a later one
 	LastExit    protocol.Height // the block that queued its latest exit; 0 if none has
-	LastDeposit protocol.Height // the block that queued the latest deposit, or another key's forced payment, to it; 0 if none has
+	LastDeposit protocol.Height // the block that queued the latest deposit, or another key's forced payment or burn, to it; 0 if none has
 	BaseBalance protocol.Amount
 	Burns       []FinalBurn // of its exits only, oldest first
 }

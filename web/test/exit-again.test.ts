@@ -18,7 +18,7 @@ import {
   sleep,
   Wallet,
 } from "../src/client";
-import { exitLifetime } from "../src/client/transactions";
+import { exitLifetime, lifetime, signRequest } from "../src/client/transactions";
 import { launch, Visitor } from "./browser";
 import { Cluster, eventually, named } from "./harness";
 
@@ -113,6 +113,27 @@ test("an exit that begins while a lost phone's money is on its way to a new phon
   await sleep(3000);
   await cluster.mineUntil(() => rider.sees(/Your money is out|Nothing left to take out/));
   await assertCollected(rider, words, next);
+});
+
+test("an exit collects a forced withdrawal that is in the queue when it begins", async () => {
+  const { network } = cluster;
+  const seed = await Seed.fromWords(newWords());
+  const [payer, unopened, exited] = await Promise.all([seed.phone(0), seed.phone(1), seed.phone(2)]);
+  async function exitAll(signer: Signer): Promise<bigint> {
+    const exit = new Exit(network, signer, memoryStore());
+    exit.begin();
+    await cluster.mineUntil(async () => assert.equal((await exit.step())?.stage, "done"));
+    return exit.progress()!.amount;
+  }
+  await topUp(payer, 20_00n);
+  await topUp(exited, 1_00n);
+  await exitAll(exited);
+  for (const [i, payee] of [unopened, exited].entries()) {
+    const expiry = (await network.tip()).height + lifetime;
+    const burn = { kind: "burn", to: payee.key, amount: 7_00n, nonce: BigInt(i), expiry } as const;
+    await network.submit(signRequest(network.params.chain, payer, burn));
+    assert.equal(await exitAll(payee), 7_00n);
+  }
 });
 
 test("one press collects for a phone that shows only once the burn to it is final", async () => {

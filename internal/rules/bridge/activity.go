@@ -19,7 +19,7 @@ type Activity struct {
 	ClaimTurn  protocol.Height // of the claims of its burns
 
 	LastExit    protocol.Height // the block that queued its latest exit, or 0
-	LastDeposit protocol.Height // the block that queued the latest deposit, or another key's forced payment, to it, or 0
+	LastDeposit protocol.Height // the block that queued the latest deposit, or another key's forced payment or burn, to it, or 0
 }
 
 func (s *Activity) fields() [5]*protocol.Height {

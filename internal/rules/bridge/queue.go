@@ -79,10 +79,8 @@ func (d *Draft) force(tx *protocol.Tx) error {
 	}
 	d.forced[sender]++
 	b.activities.edit(from).ForcedTurn = b.head.Height
-	if tx.Kind == protocol.KindPay {
-		if to, opened := b.opened.Find(&tx.Request.To); opened && to != from {
-			b.activities.edit(to).LastDeposit = b.head.Height
-		}
+	if to, opened := b.opened.Find(&tx.Request.To); opened && to != from {
+		b.activities.edit(to).LastDeposit = b.head.Height
 	}
 	b.enqueue(tx)
 	return nil

@@ -80,9 +80,10 @@ type run struct {
 	moreBurns bool
 	sent      bool // something may have reached the chain
 
-	started  protocol.Height // the tip at its start
-	emptyAt  protocol.Height // the first block from then on at which it knew the account to be empty; 0 until it does
-	listedTo protocol.Height // the newest block whose burns were final when it last listed them
+	started  protocol.Height     // the tip at its start
+	queued   protocol.QueueIndex // the length of the queue then
+	emptyAt  protocol.Height     // the first block from then on at which it knew the account to be empty; 0 until it does
+	listedTo protocol.Commitment // of the newest block whose burns were final when it last listed them
 }
 
 // processed is the block that processed an exit, as found on one fork.
@@ -119,6 +120,7 @@ func (r *run) run(ctx context.Context) (Result, error) {
 	r.params = params
 	r.chain = params.Chain()
 	r.started = tip.Height
+	r.queued = tip.Queue.Length
 	r.since = tip.Height
 	for {
 		r.status, err = r.base.Exit(ctx, r.key)
@@ -306,6 +308,13 @@ func (r *run) finish(ctx context.Context) (next, error) {
 		if !listed {
 			return r.awaitWithdrawals(), nil
 		}
+		listed, err = r.hasListedQueue(ctx)
+		if err != nil {
+			return next{}, err
+		}
+		if !listed {
+			return r.awaitQueue(), nil
+		}
 	}
 	return next{result: r.result(!holdsMoney, &account)}, nil
 }
@@ -315,10 +324,10 @@ func (r *run) finish(ctx context.Context) (next, error) {
 // base node until its burn is final, so an empty account alone shows nothing.
 func (r *run) hasListedAll(ctx context.Context) (bool, error) {
 	emptiedByExit := r.rounds > 0 && r.status.LastExit+protocol.FinalityDepth >= r.started
-	if emptiedByExit || r.listedTo >= r.emptyAt { // it lists them when an exit has become final
+	if emptiedByExit || r.listedTo.Height >= r.emptyAt { // it lists them when an exit has become final
 		return true, nil
 	}
-	return r.isQuietSince(ctx, r.listedTo)
+	return r.isQuietSince(ctx, r.listedTo.Height)
 }
 
 // awaitWithdrawals has the burns listed again once those up to emptyAt are final.
@@ -329,6 +338,28 @@ func (r *run) awaitWithdrawals() next {
 		return next{blocks: 1}
 	}
 	r.await(StepCheck, until, protocol.FinalityDepth, "making sure that no withdrawal is on its way")
+	return r.waitUntil(until, 0)
+}
+
+// hasListedQueue reports whether the last listing covers the forced withdrawals to the key. The chain
+// notes those only for a key with an account. For any other, each entry that was queued at the start may be one.
+func (r *run) hasListedQueue(ctx context.Context) (bool, error) {
+	if r.status.Opened {
+		return r.status.LastDeposit <= r.listedTo.Clock, nil
+	}
+	header, err := r.base.Header(ctx, r.listedTo.Height)
+	if err != nil {
+		return false, fmt.Errorf("asking for header %d: %w", r.listedTo.Height, err)
+	}
+	return header.Inbox.Processed >= min(r.queued, r.tip.Queue.Length), nil
+}
+
+// awaitQueue has the burns listed again in a while.
+func (r *run) awaitQueue() next {
+	longest := r.params.Deadline + protocol.FinalityDepth
+	until := max(r.started, r.status.LastDeposit) + longest
+	r.await(StepCheck, max(until, r.tip.Height+1), longest, "making sure that no withdrawal is in the queue")
+	r.looked = false
 	return r.waitUntil(until, 0)
 }
 

@@ -430,3 +430,26 @@ func TestAWithdrawalOnItsWayIsWaitedFor(t *testing.T) {
 		})
 	}
 }
+
+// No exit of this run is queued behind the withdrawal, so nothing else makes the run wait for it.
+func TestAWithdrawalInTheQueueIsWaitedFor(t *testing.T) {
+	t.Run("to a key with no account", func(t *testing.T) {
+		w := newWorld(t)
+		w.Send(w.Sign(protocol.KindBurn, "bob", "newcomer", 7_00))
+		w.exit("newcomer", 7_00)
+	})
+	t.Run("to a key that has exited", func(t *testing.T) {
+		w := newWorld(t)
+		w.exit("alice", onRollup+onBase)
+		w.Send(w.Sign(protocol.KindBurn, "bob", "alice", 7_00))
+		w.exit("alice", onRollup+onBase+7_00)
+	})
+	t.Run("just behind her exit", func(t *testing.T) {
+		w := newWorld(t)
+		params, _, _ := w.Chain(t.Context())
+		w.Send(new(protocol.NewExit(params.Chain(), basetest.Signer("alice"), w.Tip().Height)))
+		w.Mine(10)
+		w.Send(w.Sign(protocol.KindBurn, "bob", "alice", 7_00))
+		w.exit("alice", onRollup+onBase+7_00)
+	})
+}

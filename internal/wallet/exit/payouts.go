@@ -88,7 +88,7 @@ func (r *run) listBurns(ctx context.Context) error {
 	}
 	r.payouts.add(page.Burns, &page.Tip)
 	r.moreBurns = page.More
-	r.listedTo = page.Tip.Settled.Height
+	r.listedTo = page.Tip.Settled
 	return nil
 }
 

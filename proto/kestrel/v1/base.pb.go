@@ -1310,8 +1310,8 @@ type GetExitResponse struct {
 	Opened     bool                   `protobuf:"varint,2,opt,name=opened,proto3" json:"opened,omitempty"`                           // the key has a rollup account, or a queued deposit that opens one
 	Turn       uint64                 `protobuf:"varint,3,opt,name=turn,proto3" json:"turn,omitempty"`                               // an exit must sign this height or a later one
 	ExitHeight uint64                 `protobuf:"varint,4,opt,name=exit_height,json=exitHeight,proto3" json:"exit_height,omitempty"` // of the block that queued its latest exit; 0 if none has
-	// Of the block that queued the latest deposit or forced payment to it; 0 if none has.
-	// A forced payment to oneself does not count, since it brings no money.
+	// Of the block that queued the latest deposit, forced payment or forced burn to it; 0 if none has.
+	// A forced request to oneself does not count, since it brings no money.
 	DepositHeight uint64       `protobuf:"varint,5,opt,name=deposit_height,json=depositHeight,proto3" json:"deposit_height,omitempty"`
 	BaseBalance   uint64       `protobuf:"varint,6,opt,name=base_balance,json=baseBalance,proto3" json:"base_balance,omitempty"`
 	Burns         []*FinalBurn `protobuf:"bytes,7,rep,name=burns,proto3" json:"burns,omitempty"` // of its exits only, oldest first; at most 64

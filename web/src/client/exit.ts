@@ -54,6 +54,8 @@ interface ExitRecord {
   id?: bigint;
   /** The tip at its first step. Any burn that was on its way to her by then is final 64 blocks later. */
   startedAt?: bigint;
+  /** The length of the queue then. */
+  queued?: bigint;
   /** A later block in which her account was empty, if no exit since `startedAt` made it so. The same goes for that. */
   emptyAt?: bigint;
   /** The tip at the last step that found this round's exit still to come, or not yet final. */
@@ -139,6 +141,7 @@ export class Exit {
       id: randomU64(),
       burns,
       startedAt: 0n,
+      queued: 0n,
       onlyClaims: true,
       progress: { ...progress, stage: "claim" },
     });
@@ -165,7 +168,11 @@ export class Exit {
     this.#stepping = this.#saved.get()?.id;
     const status = await this.network.exitStatus(this.signer.key);
     const { tip, opened, exitHeight } = status;
-    const record = this.#update(({ floor = tip.settled.clock, startedAt = tip.height }) => ({ floor, startedAt }));
+    const record = this.#update(({ floor = tip.settled.clock, startedAt = tip.height, queued = tip.queueLength }) => ({
+      floor,
+      startedAt,
+      queued,
+    }));
     if (!record) return this.progress();
 
     const unsent = opened && exitHeight <= record.floor! && !record.onlyClaims;
@@ -181,6 +188,9 @@ export class Exit {
     } else if (tip.settled.height < lastBurnAt) {
       // A withdrawal to her shows only once it is final, even if she has no account to exit from.
       this.#report({ stage: "finality", blocksLeft: until(lastBurnAt + finalityDepth, tip) });
+    } else if (!opened && !(await this.#isQueueFinal(record.queued!, tip))) {
+      const latest = record.startedAt! + this.network.params.deadline + finalityDepth;
+      this.#report({ stage: "finality", blocksLeft: max(1n, until(latest, tip)) });
     } else {
       await this.#finish(status, record);
       return this.progress();
@@ -204,6 +214,13 @@ export class Exit {
 
   #report(news: Partial<ExitProgress>): void {
     this.#update(({ progress }) => ({ progress: { ...progress, ...news } }));
+  }
+
+  /** The chain notes a forced withdrawal only for a key with an account. For any other, each entry may be one. */
+  async #isQueueFinal(length: bigint, tip: Header): Promise<boolean> {
+    if (length === 0n) return true;
+    const { processed } = await this.network.header(tip.settled.height);
+    return processed >= length || processed === tip.queueLength;
   }
 
   /** Offers an exit to the pool. A full pool may evict it, and a reorg may drop it, so every step offers it again. */
@@ -246,6 +263,11 @@ export class Exit {
     const arrived = account.balance > 0n || status.depositHeight > account.clock;
     const mayGoRound = record.progress.round < maxRounds && !record.onlyClaims && !mayBeOver(record, status);
     if (arrived && mayGoRound) return this.#goRoundAgain(record, account.balance, tip);
+    if (!arrived && status.depositHeight > tip.settled.clock) {
+      // It may be a forced withdrawal to her, which has been processed and does not show yet.
+      this.#update(() => ({ listed: undefined }));
+      return;
+    }
     // An exit that may have run before the press shows nothing of what she has withdrawn since.
     const emptiedByExit = !status.opened || status.exitHeight + finalityDepth >= record.startedAt!;
     if (!arrived && !emptiedByExit && record.emptyAt === undefined) {

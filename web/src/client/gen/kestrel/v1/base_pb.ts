@@ -613,8 +613,8 @@ export type GetExitResponse = Message<"kestrel.v1.GetExitResponse"> & {
   exitHeight: bigint;
 
   /**
-   * Of the block that queued the latest deposit or forced payment to it; 0 if none has.
-   * A forced payment to oneself does not count, since it brings no money.
+   * Of the block that queued the latest deposit, forced payment or forced burn to it; 0 if none has.
+   * A forced request to oneself does not count, since it brings no money.
    *
    * @generated from field: uint64 deposit_height = 5;
    */
