@@ -117,3 +117,20 @@ func TestAChangeThatWouldDoHarmIsRefused(t *testing.T) {
 	refused(3, "no answer from base:2, base:3", "add", w.enlist(deploy.Base))
 	w.waitBlocks(3) // which it would not, had either been carried out
 }
+
+// A newcomer that starts while a member is down waits for that one. It answers the administrator, and gives no vote.
+func TestANewcomerThatCannotVoteIsNotAdded(t *testing.T) {
+	w := newWorld(t, devnet.Config{}, deploy.Base)
+	w.do("kill", "base:2")
+	newcomer := w.enlist(deploy.Base)
+	w.startByHand(newcomer)
+	w.untilSays(newcomer, "to answer the restart poll")
+	w.until("the change to be refused", func() bool {
+		output, err := exec.CommandContext(w.ctx, devnettest.Binary(t), "members", "--dir", w.net.File().Dir(), "add", newcomer).CombinedOutput()
+		if err == nil {
+			t.Fatalf("it was added: %s", output)
+		}
+		return strings.Contains(string(output), "no answer from base:2, base:3")
+	})
+	w.waitBlocks(3)
+}

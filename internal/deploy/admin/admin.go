@@ -119,12 +119,12 @@ func checkMajority(nodes []Status, subject int, joins bool) error {
 		if member {
 			members = append(members, node.Name)
 		}
-		if member && !node.Up {
+		if member && (!node.Up || node.polling) {
 			silent = append(silent, node.Name)
 		}
 	}
 	if len(silent) > 0 && 2*len(silent) >= len(members) {
-		return protocol.Unavailable.With("that would stop the group: its members would be %s, and there is no answer from %s",
+		return protocol.Unavailable.With("that would stop the group: its members would be %s, and there is no answer from %s (a node that waits in its restart poll gives none to its group)",
 			strings.Join(members, ", "), strings.Join(silent, ", "))
 	}
 	return nil
@@ -140,6 +140,8 @@ type Status struct {
 	Height   uint64   `json:"height"`
 	Term     uint64   `json:"term,omitempty"`
 	Members  []string `json:"members,omitempty"` // of its group, as far as it knows
+
+	polling bool
 }
 
 // Describe asks all the nodes of a role at once, and returns their answers in order.
@@ -159,6 +161,7 @@ func Describe(ctx context.Context, file *deploy.File, role string) []Status {
 				Leads:    said.GetReplica().GetLeading(),
 				Height:   said.GetHeight(),
 				Term:     said.GetReplica().GetTerm(),
+				polling:  said.GetReplica().GetPolling(),
 			}
 			for _, member := range said.GetReplica().GetMembers() {
 				node.Members = append(node.Members, strconv.Itoa(deploy.MemberNumber(raft.ID(member.Id))))

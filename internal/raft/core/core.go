@@ -75,6 +75,8 @@ type Status struct {
 	Leading bool
 	// Recovering says why the restart rule holds this member back. It is empty if it does not.
 	Recovering string
+	// Polling is true until the restart rule lets this member take part in Raft at all.
+	Polling bool
 	// Unable says why this member could not do a leader's job, once that has lasted a while. It is empty if it could.
 	Unable             string
 	Committed, Applied uint64
@@ -154,6 +156,7 @@ func (c *Core) Status() Status {
 		Term:       c.hard.Term,
 		Leading:    c.leading(),
 		Recovering: c.recovery.Reason(),
+		Polling:    c.raft == nil,
 		Unable:     c.ability.fault,
 		Committed:  c.hard.Commit,
 		Applied:    c.machine.applied.Index,

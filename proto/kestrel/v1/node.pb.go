@@ -168,6 +168,7 @@ type Replica struct {
 	Committed     uint64                 `protobuf:"varint,5,opt,name=committed,proto3" json:"committed,omitempty"`
 	Applied       uint64                 `protobuf:"varint,6,opt,name=applied,proto3" json:"applied,omitempty"`
 	Members       []*Member              `protobuf:"bytes,7,rep,name=members,proto3" json:"members,omitempty"`
+	Polling       bool                   `protobuf:"varint,8,opt,name=polling,proto3" json:"polling,omitempty"` // it is in its restart poll, and so takes no part in its group
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -249,6 +250,13 @@ func (x *Replica) GetMembers() []*Member {
 		return x.Members
 	}
 	return nil
+}
+
+func (x *Replica) GetPolling() bool {
+	if x != nil {
+		return x.Polling
+	}
+	return false
 }
 
 type Member struct {
@@ -800,7 +808,7 @@ const file_kestrel_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"state_root\x18\a \x01(\tR\tstateRoot\x12\x1c\n" +
 	"\n" +
-	"tip_age_ms\x18\b \x01(\x04R\btipAgeMs\"\xc5\x01\n" +
+	"tip_age_ms\x18\b \x01(\x04R\btipAgeMs\"\xdf\x01\n" +
 	"\aReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x12\x12\n" +
@@ -808,7 +816,8 @@ const file_kestrel_v1_node_proto_rawDesc = "" +
 	"\aleading\x18\x04 \x01(\bR\aleading\x12\x1c\n" +
 	"\tcommitted\x18\x05 \x01(\x04R\tcommitted\x12\x18\n" +
 	"\aapplied\x18\x06 \x01(\x04R\aapplied\x12,\n" +
-	"\amembers\x18\a \x03(\v2\x12.kestrel.v1.MemberR\amembers\"2\n" +
+	"\amembers\x18\a \x03(\v2\x12.kestrel.v1.MemberR\amembers\x12\x18\n" +
+	"\apolling\x18\b \x01(\bR\apolling\"2\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\">\n" +
