@@ -18,10 +18,13 @@ A record that had signed nothing, as for a key with no account, signs nothing if
 An internal review then found that the second rule also caught an exit that had just said that it goes round again: if the phone slept for 40 blocks before its next step, that round was never sent.
 A new round now fixes the height that it signs at once, so it has the same day as the first.
 
+A later internal review, in a real browser, found one more way. A press that no base node answered left a record with no height, so it never lapsed, and its first answer, however late, began an exit.
+The record now has the time of the press. If an exit since then has been paid for good, or a day has passed, it only claims.
+
 ## Cost
 
 In those cases, money that is left takes another press. The stored record gains a field, and an older record is read as one whose page has been closed for long.
 
 ## Tests
 
-In `web/test/exit-again.test.ts`: "opening the page long after an exit…", "a second round that has been announced…", "an exit that was begun for a key with no account…" and "an exit that never reached a block…".
+In `web/test/exit-again.test.ts`: "opening the page long after an exit…", "a second round that has been announced…", "an exit that was begun for a key with no account…" and "an exit that never reached a block…". The later case is "a press that no base node answered", in `web/test/exit-again.test.ts`.

@@ -136,6 +136,34 @@ test("an exit collects a forced withdrawal that is in the queue when it begins",
   }
 });
 
+test("a press that no base node answered takes no money that came after another device's exit", async (t) => {
+  const { network } = cluster;
+  const phone = await (await Seed.fromWords(newWords())).phone(0);
+  async function seeThrough(exit: Exit): Promise<void> {
+    await cluster.mineUntil(async () => assert.equal((await exit.step())?.stage, "done"));
+  }
+  await topUp(phone, 5_00n);
+  const store = memoryStore();
+  const [pressedMs, pressedAt] = [Date.now(), (await network.tip()).height];
+  new Exit(network, phone, store).begin();
+
+  const elsewhere = new Exit(network, phone, memoryStore());
+  elsewhere.begin();
+  await seeThrough(elsewhere);
+  await topUp(phone, 90_00n);
+
+  // The test has hurried the blocks, so the phone's clock is put where theirs would be.
+  const blocks = Number((await network.tip()).height - pressedAt) + 1;
+  const [realNow, aheadMs] = [Date.now, Math.max(0, pressedMs + blocks * network.params.blockMs - Date.now())];
+  t.mock.method(Date, "now", () => realNow() + aheadMs);
+  const reopened = new Exit(network, phone, store);
+  await reopened.step();
+  t.mock.restoreAll();
+  await seeThrough(reopened);
+  assert.equal((await network.rollupAccount(phone.key)).balance, 90_00n);
+  assert.equal(reopened.progress()!.more, true);
+});
+
 test("one press collects for a phone that shows only once the burn to it is final", async () => {
   const words = newWords();
   const seed = await Seed.fromWords(words);

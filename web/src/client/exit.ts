@@ -52,6 +52,8 @@ export interface ExitProgress {
 interface ExitRecord {
   /** Drawn anew for each record, to tell it from the one before. */
   id?: bigint;
+  /** When she asked for it. No base node may answer until long afterwards. */
+  pressedMs?: number;
   /** The tip at its first step. Any burn that was on its way to her by then is final 64 blocks later. */
   startedAt?: bigint;
   /** The length of the queue then. */
@@ -130,7 +132,7 @@ export class Exit {
   /** Starts an exit, unless one is under way. Nothing is sent until the first step. */
   begin(): void {
     if ((this.progress()?.stage ?? "done") !== "done") return;
-    this.#saved.set({ id: randomU64(), burns: [], progress: unstarted });
+    this.#saved.set({ id: randomU64(), pressedMs: Date.now(), burns: [], progress: unstarted });
   }
 
   /** Unless an exit is under way, sees the final burns that pay her paid, as a part of the last. It burns nothing. */
@@ -168,13 +170,10 @@ export class Exit {
     this.#stepping = this.#saved.get()?.id;
     const status = await this.network.exitStatus(this.signer.key);
     const { tip, opened, exitHeight } = status;
-    const record = this.#update(({ floor = tip.settled.clock, startedAt = tip.height, queued = tip.queueLength }) => ({
-      floor,
-      startedAt,
-      queued,
-    }));
+    const record = this.#update((stored) => ({ ...this.#start(stored, status), ...stored }));
     if (!record) return this.progress();
 
+    if (record.onlyClaims) this.#report({ expected: 0n });
     const unsent = opened && exitHeight <= record.floor! && !record.onlyClaims;
     if (unsent && hasLapsed(record, tip)) {
       this.#update(() => ({ onlyClaims: true }));
@@ -214,6 +213,15 @@ export class Exit {
 
   #report(news: Partial<ExitProgress>): void {
     this.#update(({ progress }) => ({ progress: { ...progress, ...news } }));
+  }
+
+  /** What the first answer fixes. It may come so late that another device has made the exit, and seen it through. */
+  #start(record: ExitRecord, status: ExitStatus): Partial<ExitRecord> {
+    const { tip, exitHeight } = status;
+    const blocksAgo = BigInt(Math.floor((Date.now() - (record.pressedMs ?? Date.now())) / this.network.params.blockMs));
+    const madeSince = tip.height - blocksAgo <= exitHeight && exitHeight <= tip.settled.clock && exitHeight > 0n;
+    const onlyClaims = blocksAgo > exitLifetime || (madeSince && mayBeOver(record, status));
+    return { floor: tip.settled.clock, startedAt: tip.height, queued: tip.queueLength, onlyClaims };
   }
 
   /** The chain notes a forced withdrawal only for a key with an account. For any other, each entry may be one. */
