@@ -196,17 +196,34 @@ type Confirmation struct {
 	Provisional bool // a reorg could still bring back a batch that holds the dropped request
 }
 
+// ErrRecordsLost is the operator's word that it cannot say whether it confirmed a request. Its code is
+// protocol.OutcomeUnknown. Ask a follower, and if that knows nothing of the request, collect it again.
+var ErrRecordsLost = protocol.OutcomeUnknown.With("the operator has lately lost records, and may have confirmed it; if it is in no block, send the same bytes again")
+
 // Confirmation says whether a request is confirmed or was dropped. It fails with
-// protocol.NotFound if neither, or if the request has been final for a while.
+// protocol.NotFound if neither, or if the request has been final for a while, and
+// with [ErrRecordsLost] in place of that for a day after the sequencer has lost its disks.
 func (g *Gate) Confirmation(ctx context.Context, id protocol.Hash) (Confirmation, error) {
 	request := &kestrelv1.GetConfirmationRequest{Id: id.String()}
-	response, err := call(ctx, g.gateways, gatewayTimeout, kestrelv1.GatewayServiceClient.GetConfirmation, request)
+	response, err := call(ctx, g.gateways, gatewayTimeout, getConfirmation, request)
 	if err != nil {
 		return Confirmation{}, err
+	}
+	if response == nil {
+		return Confirmation{}, ErrRecordsLost
 	}
 	return Confirmation{
 		Position:    protocol.Position(response.GetPosition()),
 		Dropped:     protocol.Code(response.GetDropped()),
 		Provisional: response.GetProvisional(),
 	}, nil
+}
+
+// getConfirmation returns nil, and no error, if the operator itself says outcome_unknown: to ask again would not help.
+func getConfirmation(gateway kestrelv1.GatewayServiceClient, ctx context.Context, request *kestrelv1.GetConfirmationRequest) (*kestrelv1.GetConfirmationResponse, error) {
+	response, err := gateway.GetConfirmation(ctx, request)
+	if rpc.SaysUnknown(rpc.FromWire(err)) {
+		return nil, nil
+	}
+	return response, err // as it is: call reads its code
 }

@@ -57,7 +57,9 @@ func (g *gateway) query(ctx context.Context, query *kestrelv1.QueryRequest) (*ke
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
 	answer, err := leader.Query(ctx, query)
-	if err = rpc.FromWire(err); protocol.CodeOf(err) == protocol.OutcomeUnknown {
+	err = rpc.FromWire(err)
+	lostRecords := query.GetConfirmation() != nil && rpc.SaysUnknown(err)
+	if protocol.CodeOf(err) == protocol.OutcomeUnknown && !lostRecords {
 		return nil, protocol.Unavailable.With("the sequencer did not answer")
 	}
 	return answer, err // as it is: the sequencer's refusal is the answer to the client

@@ -120,8 +120,8 @@ func TestWithItsDisksLostTheSequencerAdmitsNoPostedPayment(t *testing.T) {
 	w.run(3)
 	w.restart(nil)
 	w.round()
-	w.wantAdmit(payment, secondGate, protocol.AlreadyUsed)
-	w.wantAdmit(payment, firstGate, protocol.AlreadyUsed)
+	w.wantAdmit(payment, secondGate, protocol.OutcomeUnknown)
+	w.wantAdmit(payment, firstGate, protocol.OutcomeUnknown)
 }
 
 func TestADeclinedAttemptNeverOpensAndLeavesThePaymentToAnother(t *testing.T) {
@@ -203,4 +203,5 @@ func TestAnAbandonedBatchThatIsMinedAfterAllKeepsItsAttempts(t *testing.T) {
 	w.run(1)
 	w.wantOnlyFirstGate(dropped)
 	w.wantOnlyFirstGate(rerun)
+	w.wantUnrecorded(protocol.Hash{}, protocol.NotFound) // a batch of its own is no sign of lost disks
 }

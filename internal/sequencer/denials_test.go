@@ -46,7 +46,6 @@ func TestAForgeryFromAGatewayHaltsNoReplica(t *testing.T) {
 
 // docs/gates.md: not_found means "never confirmed, or final by now". This one is neither.
 func TestAConfirmationLostWithTheDisksIsNotDenied(t *testing.T) {
-	knownbug.Open(t, "B10")
 	w := newWorld(t)
 	w.run(100)
 	id := w.confirm(w.request(pay, alice, bob, 275))

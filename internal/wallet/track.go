@@ -17,7 +17,7 @@ import (
 // the best answer. It says protocol.NotFound only if all answered.
 func (w *Wallet) Status(ctx context.Context, id protocol.Hash) (*Status, error) {
 	status, err := w.fate(ctx, id, nil, false)
-	if errors.Is(err, protocol.NotFound) {
+	if errors.Is(err, protocol.NotFound) || errors.Is(err, client.ErrRecordsLost) {
 		return nil, cmp.Or(w.Store.noteDeclined(id), w.doubtDenial(id), err)
 	}
 	if err != nil {
@@ -79,6 +79,8 @@ func (w *Wallet) inquire(ctx context.Context, id protocol.Hash, known *Signed, t
 		return nil, errNotOnBase
 	case silent >= 0:
 		return nil, failures[silent]
+	case slices.Contains(failures, client.ErrRecordsLost):
+		return nil, client.ErrRecordsLost
 	case slices.Contains(failures, errContradicted):
 		return nil, protocol.NotFound.With("a follower says that it knows %v, but the base chain contradicts it; nobody else knows of it", id)
 	case w.Follower == nil:
@@ -154,7 +156,7 @@ func best(reports []*Status) *Status {
 
 // silence restates a party's failure to answer. Not even its refusal is the last word.
 func silence(party string, err error) error {
-	if errors.Is(err, protocol.NotFound) {
+	if errors.Is(err, protocol.NotFound) || errors.Is(err, client.ErrRecordsLost) {
 		return err
 	}
 	return protocol.Unavailable.With("no answer from %s (%v)", party, Cause(err))
@@ -401,7 +403,8 @@ func (w *Wallet) await(ctx context.Context, last *Status, signed *Signed, tier T
 		}
 		onlyByBase := last.is(protocol.KindTransfer) || last.is(protocol.KindDeposit) && last.Source == SourceBase
 		status, err := w.fate(ctx, last.ID, signed, onlyByBase || signed != nil && signed.ToBase)
-		if errors.Is(err, protocol.NotFound) && (last.QueueHeight != 0 || last.is(protocol.KindTransfer)) {
+		unknown := errors.Is(err, protocol.NotFound) || errors.Is(err, client.ErrRecordsLost)
+		if unknown && (last.QueueHeight != 0 || last.is(protocol.KindTransfer)) {
 			gone := *last
 			gone.State = StateReverted
 			gone.Reverts = ""

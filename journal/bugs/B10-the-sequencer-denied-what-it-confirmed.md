@@ -1,32 +1,61 @@
 # B10: the sequencer denied what it had confirmed
 
-This is partly fixed.
+This is fixed wherever the sequencer can know. Three cases are left in which it cannot.
 
 ## How it showed
 
-After a rebase that dropped over a million payments, the oldest were `not_found` and not `dropped`. A payment that was dropped for certain, and then forced
-during another outage, stayed "dropped, certain" though it was final. After lost disks, a confirmed payment that is on no fork is `not_found`.
+The review of c93af6f found these. After a rebase that dropped over a million payments, the oldest were `not_found` and not `dropped`. A payment that was dropped for certain, and then forced
+during another outage, stayed "dropped, certain" though it was final. After lost disks, a confirmed payment that was on no fork was `not_found`. In `promisecheck` such a fare opened a second gate,
+a tap that had been declined was charged, and an attempt that had paid was told `already_used`.
 
 ## Cause
 
 The book of drops held a million writes, and the backlog may be six million. A rebase from a checkpoint reviewed only provisional drops, though a certain one's bytes stay valid.
+And a sequencer that had rebuilt from the base chain answered as if it had always known all that it had said.
 
 ## Fix
 
 The book grows, at each rebase, to a million more than all that this could drop. A drop records its sender and nonce, and a checkpoint in which that nonce is used
 turns it into `nonce_used`, about which a gateway asks a follower. Other certain drops keep their reason.
 
-## What is left
+The machine now remembers the batches that it abandons. A posted batch, or a checkpoint, that is none of its own proves that it has lost answers, be its disks empty or old. Say that it finds one at height H.
+Wallets set the expiry 43,200 blocks ahead, so whatever they signed before the loss expires by H + 43,200, and whatever they sign from the next block on expires later. Until the clock has passed that height:
 
-After lost disks the answer is still `not_found`. Its text no longer says that the payment was never confirmed, but that is no fix. The sequencer can know that it has
-rebuilt, and should answer `outcome_unknown` for a while. Its callers must change with it: a gateway turns that code into `unavailable`, the client then retries, and the
-web wallet sends a lost payment again only on `not_found`. A second passage for such a fare, and the charging of a tap declined before the loss, have not been tried.
+- `GetConfirmation` says `outcome_unknown` in place of `not_found`. Gateways and a follower's relay pass that on, and `client.Gate` returns `ErrRecordsLost` and does not retry.
+  `kestrel status` ends with it, the explorer says it, and the web wallet sends the payment again, as on `not_found`.
+- An admit of a payment that expires by then is confirmed if its attempt is on record, and declined if its refusal is. Otherwise it gets `outcome_unknown`, and is not executed. So no second gate opens,
+  no declined admit is charged, and an attempt that paid is not told that another did.
+
+A posted payment with a later expiry and no attempt is `spent`, which says that it may have been paid, and no longer `already_used`.
+
+## What is left, and why
+
+The machine's answer is a function of its disks, the chain and the tap. In each row those are the same in two histories, and the second demands the answer that is wrong in the first.
+
+| The history that goes wrong | The one that looks the same |
+| --- | --- |
+| The disks are put back to copies that lack no posted batch, or are emptied before any is posted. A confirmation is then `not_found`, and its fare or a declined tap is judged afresh | A power cut at the moment of the copy, or a first start, with nothing lost. The leader seals a batch each block, so the copy must be of the last block or so, or of a time when nothing could be posted |
+| A fare that was signed to expire after H + 43,200 opened a gate, and is shown at another | A wallet signed the same bytes after the loss, or one with that longer life did and has not shown them |
+| A collect was declined, and its late copy comes after a top-up | It is new, as when a payee collects a lost fare again, which is the only way to be paid for it at once |
+
+Nor can a lost confirmation be called `dropped`, as promise 16 asks, or an attempt that paid be confirmed again: the chain shows neither the ID of the one nor the attempt of the other.
+`not_found` says only that there is no record, and names lost disks as a cause. It comes back after the day, when no such fare can be paid any more.
+
+More knowledge would have to come from outside the disks. A gate could mark each tap with the height at which it was first sent, which would close the last row. A limit on the life of an admitted
+fare would close the second, and turn away fares that pass today. Neither was built.
 
 ## Cost
 
 The book can take 180 bytes for each payment of the largest rebase, and does not shrink. A drop is 16 bytes larger, and snapshots change within format 4.
 
+After a loss, a fare that was signed before it, or in the same block, never gets a verdict at a gate, and the rider needs a new one. A phone that signs from an old height, or with
+a shorter life than 43,200 blocks, is kept out for up to that long. A batch posted with a stolen key has the same effect. For that day, no ID is `not_found` at the operator.
+
 ## Tests
 
-`TestEveryDropOfALargeRebaseIsReported`, `TestACertainDropThatWasForcedLaterIsNotReportedAsDropped` and `TestACertainDropKeepsItsReasonPastACheckpointThatCannotHoldIt` pass.
-`TestAConfirmationLostWithTheDisksIsNotDenied` is expected to fail. All are in `internal/sequencer`.
+In `internal/sequencer`: `TestEveryDropOfALargeRebaseIsReported`, `TestACertainDropThatWasForcedLaterIsNotReportedAsDropped`, `TestACertainDropKeepsItsReasonPastACheckpointThatCannotHoldIt`,
+`TestAConfirmationLostWithTheDisksIsNotDenied`, and the first three of `lost_disks_test.go`. `TestWithItsDisksLostTheSequencerAdmitsNoPostedPayment` used to demand `already_used`.
+`TestTheSequencerRebuildsFromTheBaseChain`, in `test`, asks a gateway, a relay and the command line. The pages have "a confirmed payment is sent again if the operator has lost records".
+
+These are expected to fail, one for each row: `TestAConfirmationIsNotDeniedByBackupsThatHaveEveryPostedBatch`, `TestAFareWithALongLifeOpensNoSecondGateAfterLostDisks`
+and `TestADeclinedCollectIsNotChargedAfterLostDisks`.

@@ -22,6 +22,7 @@ import {
 import { GetReceiptsResponseSchema } from "../src/client/gen/kestrel/v1/base_pb";
 import { GetStatusResponseSchema, ReceiptSchema, Stage } from "../src/client/gen/kestrel/v1/follower_pb";
 import { GetConfirmationResponseSchema, PayResponseSchema } from "../src/client/gen/kestrel/v1/gateway_pb";
+import { connect } from "../src/client/rpc";
 import { statusOf } from "../src/ui/words";
 import { launch, Visitor } from "./browser";
 import { Cluster, eventually, named } from "./harness";
@@ -452,4 +453,22 @@ test("the wallet page tops up, pays and withdraws with a follower that refuses e
   await rider.seeAmount("Final", "$85.00");
   await rider.check("wallet-no-follower");
   await rider.context.close();
+});
+
+test("a confirmed payment is sent again if the operator has lost records, and not if it is silent", async () => {
+  const frank = named("frank");
+  const store = memoryStore();
+  const { id } = await new Wallet(await among({ gateway: { pay: confirm } }), frank, store).pay(metro, fare);
+
+  const { gateway: unreachable } = connect({ base: "", gateway: "http://127.0.0.1:1", follower: "" });
+  const silent = await among({ gateway: { getConfirmation: unreachable.getConfirmation } });
+  const [payment] = await eventually(() => tend(new Wallet(silent, frank, store)));
+  assert.equal(payment?.state, "confirmed");
+
+  const forgetful = await among({ gateway: { getConfirmation: refuse("outcome_unknown") } });
+  const wallet = new Wallet(forgetful, frank, store);
+  await eventually(async () => {
+    await tend(wallet);
+    await honest.gateway.getConfirmation({ id });
+  });
 });

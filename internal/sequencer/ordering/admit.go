@@ -11,11 +11,19 @@ import "github.com/kestrel-transit/kestrel/protocol"
 //   - it is final. Its nonce is used for ever, and only an attempt that Machine.passages still has is confirmed.
 //
 // The attempts are in the replicated log and in snapshots, and nowhere else: no batch or answer
-// holds one. Where one is lost, as with the disks, the payment has noAttempt and opens no gate.
+// holds one. Where they are lost, with the disks, no payment that may be that old opens a gate: see losses.
 // The reasons are in journal/decisions/075.
 
 // admit confirms a payment only to the attempt that executes it, or did.
 func (m *Machine) admit(tap *Tap, id protocol.Hash, now protocol.Height) Verdict {
+	if m.mayHaveLost(tap.Request.Expiry) {
+		// It may have opened another gate, or this attempt may have been declined, or have paid.
+		position, found := m.passages.find(fingerprintOf(id, tap.Attempt))
+		if !found {
+			return Verdict{Failure: protocol.OutcomeUnknown}
+		}
+		return Verdict{Position: position}
+	}
 	dropped := m.dropped.Get(id)
 	if dropped.failure != "" && dropped.admittedBy != tap.Attempt {
 		// It could be executed again, but it has had its passage, or its bytes have been posted.
@@ -27,6 +35,8 @@ func (m *Machine) admit(tap *Tap, id protocol.Hash, now protocol.Height) Verdict
 		return m.admitAgain(id, tap.Attempt)
 	case failure != "":
 		return Verdict{Failure: failure}
+	case entry.admittedBy == noAttempt && entry.position < m.losses.below:
+		return Verdict{Failure: protocol.Spent} // and not AlreadyUsed, for the attempt that is lost may be this one
 	case entry.admittedBy != tap.Attempt:
 		return Verdict{Failure: protocol.AlreadyUsed}
 	}

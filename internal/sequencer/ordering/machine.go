@@ -67,6 +67,7 @@ type Machine struct {
 	unsafeState *rollup.State
 	dropped     bounded.Map[protocol.Hash, drop]
 	declined    declines
+	losses      losses
 
 	syncState
 	staged [][]byte // the pieces of a checkpoint, until a Rewind takes it
@@ -128,6 +129,7 @@ func New(genesis *account.Genesis, signer protocol.Signer, urgent parallel.Runne
 func (m *Machine) forgetFailures() {
 	m.dropped = bounded.NewMap[protocol.Hash, drop](maxDropped)
 	m.declined = newDeclines()
+	m.losses = newLosses()
 }
 
 // startFrom makes checkpoint the finalized state, with nothing after it.
@@ -197,8 +199,8 @@ func (m *Machine) decide(tap *Tap, now protocol.Height) Verdict {
 // It names the exceptions, so that a new refusal is remembered unless someone shows that it need not be.
 func (m *Machine) mustRemember(id protocol.Hash, failure protocol.Code) bool {
 	switch failure {
-	case "":
-		return false
+	case "", protocol.OutcomeUnknown:
+		return false // these are no refusals
 	case protocol.BadKey, protocol.ZeroAmount, protocol.Overflow:
 		return false // these follow from the bytes alone
 	case protocol.AlreadyUsed:
@@ -400,6 +402,9 @@ func (m *Machine) Confirmation(id protocol.Hash) (Confirmation, error) {
 	}
 	if d := m.dropped.Get(id); d.failure != "" {
 		return Confirmation{Dropped: d.failure, Provisional: m.isProvisional(d)}, nil
+	}
+	if m.mayHaveLost(0) { // an ID does not tell the expiry
+		return Confirmation{}, protocol.OutcomeUnknown.With("the sequencer has no record of it, but has lately lost records and may have confirmed it")
 	}
 	return Confirmation{}, protocol.NotFound.With("the sequencer has no record of it: it is final, was never confirmed, or has been forgotten, as with lost disks")
 }

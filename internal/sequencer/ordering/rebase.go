@@ -87,6 +87,9 @@ func (c *Rewind) apply(m *Machine) error {
 	m.abandonAfter(keep)
 	if c.ToCheckpoint {
 		m.rewindToCheckpoint(checkpoint)
+		if checkpoint.Batch != c.Keep {
+			m.noteAdopted()
+		}
 	} else {
 		m.rewindToKept()
 	}
@@ -121,6 +124,7 @@ func (m *Machine) abandonAfter(keep int) {
 	next.before = admissions{positions: m.executed}
 	for _, b := range m.unfinalized[keep:] {
 		next.abandoned = append(next.abandoned, abandoned{ops: b.tx.Batch.Ops, failed: b.failed})
+		m.losses.abandoned.Push(b.tx.ID, true)
 	}
 	next.abandoned = append(next.abandoned, abandoned{ops: m.open.Ops()})
 	if unfinished := m.rebase; unfinished != nil { // what that had not reached came later
@@ -206,6 +210,7 @@ func (a *Adopt) apply(m *Machine) error {
 		return fmt.Errorf("the batch to adopt does not follow batch %d and the queue up to height %d", m.Head().Number, m.known.Through)
 	}
 	m.replay(a.Tx, a.Forged, 0)
+	m.noteAdopted()
 	m.rebase.instead = m.Head().Number + 1
 	return nil
 }

@@ -27,6 +27,7 @@ type snapshot struct {
 	dropped     []bounded.Write[protocol.Hash, drop]
 	dropLimit   int
 	declined    func(*codec.Writer)
+	losses      func(*codec.Writer)
 	staged      [][]byte
 	rebase      *rebase   // nil unless one is under way
 	admissions  entryRuns // of that rebase
@@ -49,6 +50,7 @@ func (m *Machine) Snapshot() func(io.Writer) error {
 		dropped:     m.dropped.History(),
 		dropLimit:   m.dropped.Limit(),
 		declined:    m.declined.capture(),
+		losses:      m.losses.capture(),
 		staged:      m.staged,
 	}
 	if m.rebase != nil {
@@ -100,6 +102,7 @@ func (s *snapshot) write(w *codec.Writer) {
 		w.Uint(uint64(d.Value.nonce))
 	}
 	s.declined(w)
+	s.losses(w)
 	w.Len(len(s.staged))
 	for _, piece := range s.staged {
 		w.Bytes(piece)
@@ -154,6 +157,7 @@ func (m *Machine) restore(r *codec.Reader) {
 		})
 	}
 	m.declined.read(r)
+	m.losses.read(r)
 	for range r.Each {
 		m.staged = append(m.staged, r.Bytes())
 	}

@@ -65,6 +65,18 @@ export class KestrelError extends Error {
   }
 }
 
+/** A call that failed with no code from the server. */
+export class NoAnswer extends KestrelError {
+  constructor(detail: string) {
+    super("outcome_unknown", detail);
+  }
+}
+
+/** Whether the operator says that it has lost records, and so cannot tell whether it confirmed a request. */
+export function saysRecordsLost(error: unknown): boolean {
+  return error instanceof KestrelError && !(error instanceof NoAnswer) && error.code === "outcome_unknown";
+}
+
 /** An error with no code, such as a broken connection, says nothing about what happened. */
 export function codeOf(error: unknown): string {
   return error instanceof KestrelError ? error.code : "outcome_unknown";

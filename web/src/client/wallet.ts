@@ -8,7 +8,7 @@ import { type Activity, depthOf, type State } from "./activity";
 import { reviewTurnedAway } from "./basenonces";
 import { fromHex, type Hash, type Key, randomU64, toHex } from "./bytes";
 import { deepestReorg, finalityDepth, type Header } from "./chain";
-import { classOf, codeOf, KestrelError, unless } from "./errors";
+import { classOf, codeOf, KestrelError, saysRecordsLost, unless } from "./errors";
 import type { Receipt } from "./gen/kestrel/v1/follower_pb";
 import type { Signer } from "./keys";
 import { briefly, type Execution, type Network, type QueueEntry } from "./network";
@@ -419,7 +419,9 @@ export class Wallet {
   async #followOperator(item: Outgoing, nonceUsed: boolean): Promise<Activity> {
     if (item.state !== "confirmed" && item.state !== "dropped" && !nonceUsed) return summarize(item);
     const question = this.network.services.gateway.getConfirmation({ id: item.id }, briefly);
-    const answer = await unless("not_found", question).catch(() => "silence" as const);
+    const answer = await unless("not_found", question).catch((error) =>
+      saysRecordsLost(error) ? undefined : ("silence" as const),
+    );
     if (answer === "silence") return summarize(item);
     if (answer?.dropped) return summarize(this.#news(item, { state: "dropped", failure: answer.dropped }));
     if (answer) return summarize(this.#news(item, { state: "confirmed", position: answer.position }));

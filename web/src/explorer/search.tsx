@@ -4,7 +4,7 @@ import { signal, useSignal } from "@preact/signals";
 import type { ComponentChildren } from "preact";
 import { useEffect } from "preact/hooks";
 import { change, readBalances } from "../client/account";
-import { codeOf, KestrelError } from "../client/errors";
+import { codeOf, KestrelError, saysRecordsLost } from "../client/errors";
 import { type Receipt, Stage } from "../client/gen/kestrel/v1/follower_pb";
 import { addressOf, decodeAddress } from "../client/keys";
 import { briefly, type Network } from "../client/network";
@@ -206,11 +206,14 @@ async function request(network: Network, id: string): Promise<ComponentChildren>
     );
   } catch (error) {
     const follower = status ? "The follower knows nothing of it" : "The follower does not answer";
-    const operator = status ? "nor does the operator" : "and the operator knows nothing of it";
+    const denial = status ? "nor does the operator" : "and the operator knows nothing of it";
+    const doubt = saysRecordsLost(error)
+      ? "and the operator has lately lost records, so it may have confirmed it"
+      : "and the operator does not answer";
     return (
       <p class="notice">
-        {follower}, {codeOf(error) === "not_found" ? operator : "and the operator does not answer"}. That is their word:
-        base nodes cannot look up a payment by its ID alone.
+        {follower}, {codeOf(error) === "not_found" ? denial : doubt}. That is their word: base nodes cannot look up a
+        payment by its ID alone.
       </p>
     );
   }

@@ -1,0 +1,144 @@
+package sequencer
+
+import (
+	"testing"
+
+	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
+	"github.com/kestrel-transit/kestrel/lab/knownbug"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// wantUnrecorded requires the code that a question about a request fails with.
+func (w *world) wantUnrecorded(id protocol.Hash, want protocol.Code) {
+	w.t.Helper()
+	if status, err := w.batcher.machine.Confirmation(id); protocol.CodeOf(err) != want {
+		w.t.Fatalf("the status is %+v (%v), not %s", status, err, want)
+	}
+}
+
+// loseDisks has the sequencer start again from a backup, or from nothing, and catch up.
+func (w *world) loseDisks(backup []byte) {
+	w.restart(backup)
+	w.run(1)
+}
+
+// lasting returns a fare that a wallet of another make has given a long life.
+func (w *world) lasting(from int) *protocol.Request {
+	fare := w.request(pay, from, bob, 275)
+	fare.Expiry += protocol.DefaultLifetime
+	fare.Sign(w.genesis.Chain, w.riders[from])
+	return fare
+}
+
+func TestAfterLostDisksNoAnswerIsContradicted(t *testing.T) {
+	for name, test := range map[string]struct {
+		backup bool
+		blocks int // between the backup and the loss
+	}{
+		"empty disks, and a young chain": {blocks: 3},
+		"empty disks, and a checkpoint":  {blocks: 100},
+		"a recent backup":                {backup: true, blocks: 3},
+		"a backup, and a checkpoint":     {backup: true, blocks: 100},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			saved := w.request(pay, dave, bob, 1)
+			w.wantAdmit(saved, firstGate, "")
+			w.run(2)
+			var backup []byte
+			if test.backup {
+				backup = w.snapshot()
+			}
+			posted := w.request(pay, dave, bob, 1)
+			w.wantAdmit(posted, firstGate, "")
+			w.run(test.blocks)
+			lost := w.request(pay, alice, bob, 275)
+			w.wantAdmit(lost, firstGate, "")
+			declined := w.request(pay, carol, bob, startingBalance+1)
+			w.wantAdmit(declined, firstGate, protocol.InsufficientFunds)
+
+			w.loseDisks(backup)
+			w.confirm(w.request(pay, bob, carol, 1)) // she tops up
+			for range 2 {
+				w.wantUnrecorded(lost.ID(w.genesis.Chain), protocol.OutcomeUnknown)
+				w.wantAdmit(lost, secondGate, protocol.OutcomeUnknown)
+				w.wantAdmit(declined, firstGate, protocol.OutcomeUnknown)
+				w.wantAdmit(posted, firstGate, protocol.OutcomeUnknown) // it has paid, and must not be refused
+				if test.backup {
+					w.wantAdmit(saved, firstGate, "")
+				}
+				w.wantAdmit(w.request(pay, alice, bob, 1), firstGate, "") // a new fare
+				w.run(untilFinal)
+				w.restart(w.snapshot())
+			}
+			if _, charged := w.outcomes[declined.ID(w.genesis.Chain)]; charged {
+				t.Fatal("the declined tap was charged")
+			}
+			w.confirm(lost) // its payee can still collect it
+			w.wantAdmit(lost, secondGate, protocol.OutcomeUnknown)
+		})
+	}
+}
+
+func TestAPostedPaymentWhoseAttemptIsLostIsNotCalledAnothers(t *testing.T) {
+	w := newWorld(t)
+	fare := w.lasting(alice)
+	w.wantAdmit(fare, firstGate, "")
+	w.run(3)
+	w.loseDisks(nil)
+	w.wantAdmit(fare, firstGate, protocol.Spent)
+	collected := w.lasting(carol)
+	w.confirm(collected)
+	w.wantAdmit(collected, firstGate, protocol.AlreadyUsed)
+}
+
+func TestDoubtEndsWhenTheFaresOfBeforeHaveExpired(t *testing.T) {
+	w := newWorld(t)
+	w.run(100)
+	lost := w.request(pay, alice, bob, 275)
+	w.wantAdmit(lost, firstGate, "")
+	w.loseDisks(nil)
+	for clock, want := range []protocol.Code{protocol.OutcomeUnknown, protocol.Expired} {
+		view := w.batcher.view()
+		step := &ordering.Step{Through: lost.Expiry + protocol.Height(clock), Clock: lost.Expiry + protocol.Height(clock)}
+		w.apply(ordering.Encode(view.Revision, view.Seen, step))
+		w.wantAdmit(lost, secondGate, want)
+	}
+	w.wantUnrecorded(lost.ID(w.genesis.Chain), protocol.NotFound)
+}
+
+// In each of the tests that follow, the disks, the chain and the tap are the same as
+// in a history where the tap must be executed. See journal/bugs/B10.
+
+func TestAFareWithALongLifeOpensNoSecondGateAfterLostDisks(t *testing.T) {
+	knownbug.Open(t, "B10")
+	w := newWorld(t)
+	w.run(100)
+	fare := w.lasting(alice)
+	w.wantAdmit(fare, firstGate, "")
+	w.loseDisks(nil)
+	w.wantAdmit(fare, secondGate, protocol.OutcomeUnknown)
+}
+
+func TestADeclinedCollectIsNotChargedAfterLostDisks(t *testing.T) {
+	knownbug.Open(t, "B10")
+	w := newWorld(t)
+	w.run(100)
+	declined := ordering.Tap{Request: *w.request(pay, alice, bob, startingBalance+1), Attempt: firstGate}
+	w.deliver(declined)
+	w.loseDisks(nil)
+	w.confirm(w.request(pay, carol, alice, 1))
+	if late := w.deliver(declined).Each[0]; late.Failure == "" {
+		t.Fatal("the late copy was charged")
+	}
+}
+
+func TestAConfirmationIsNotDeniedByBackupsThatHaveEveryPostedBatch(t *testing.T) {
+	knownbug.Open(t, "B10")
+	w := newWorld(t)
+	w.run(100)
+	backup := w.snapshot()
+	id := w.confirm(w.request(pay, alice, bob, 275))
+	w.loseDisks(backup)
+	w.wantUnrecorded(id, protocol.OutcomeUnknown)
+}
