@@ -24,6 +24,7 @@ const (
 	NonceUsed         Code = "nonce_used"
 	AlreadyUsed       Code = "already_used"
 	Spent             Code = "spent"
+	TooOld            Code = "too_old"
 	InsufficientFunds Code = "insufficient_funds"
 	UnknownAccount    Code = "unknown_account"
 	UnknownPayee      Code = "unknown_payee"

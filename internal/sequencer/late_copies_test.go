@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"math"
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
@@ -116,14 +117,110 @@ func TestAFloodFromAnOpenAccountRevivesNoOtherRidersTapEvenAfterARestart(t *test
 	w.wantAdmit(fare, secondGate, "")
 }
 
-// Keys cost nothing, so the sequencer cannot keep a place for each. It would have to know how old a copy is.
+// Keys cost nothing, so the sequencer cannot keep a place for each, but it keeps a trace.
 func TestAFloodDoesNotReviveTheTapOfARiderWhoHadNoAccount(t *testing.T) {
+	for name, blocksBefore := range map[string]int{"the flood comes before her account": 0, "it comes after": 100} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.submit(w.request(protocol.KindDeposit, newcomer, newcomer, 500))
+			fare := w.request(pay, newcomer, bob, 275)
+			w.wantAdmit(fare, firstGate, protocol.UnknownAccount)
+			w.run(blocksBefore)
+			w.flood(w.request(pay, dave, bob, startingBalance+1))
+			w.run(100)
+			w.restart(w.snapshot())
+			w.wantAdmit(fare, firstGate, protocol.TooOld)
+			w.wantAdmit(fare, secondGate, "")
+		})
+	}
+}
+
+// Whoever has seen her declined bytes can flood in her name. That costs her those bytes, and nothing else.
+func TestAFloodInARidersOwnNameRevivesNoTapAndStopsNoNewOne(t *testing.T) {
+	w := newWorld(t)
+	fare := w.request(pay, alice, bob, startingBalance+1)
+	w.wantAdmit(fare, firstGate, protocol.InsufficientFunds)
+	w.flood(fare)
+	w.flood(w.request(pay, dave, bob, startingBalance+1))
+	w.confirm(w.request(pay, carol, alice, 2))
+	w.wantAdmit(fare, firstGate, protocol.TooOld)
+	w.wantAdmit(w.request(pay, alice, bob, 1), firstGate, "")
+
+	w.run(1)
+	repeat := *fare // as a wallet repeats it: with the same nonce
+	repeat.Expiry++
+	repeat.Sign(w.genesis.Chain, w.riders[alice])
+	w.wantAdmit(&repeat, firstGate, "")
+	w.wantAdmit(fare, firstGate, protocol.Spent)
+}
+
+func TestAFloodDoesNotReviveALongLivedTap(t *testing.T) {
+	w := newWorld(t)
+	w.confirm(w.request(pay, alice, bob, startingBalance))
+	fare := w.lasting(alice)
+	w.wantAdmit(fare, firstGate, protocol.InsufficientFunds)
+	w.flood(fare)
+	w.confirm(w.request(pay, carol, alice, fare.Amount))
+	w.wantAdmit(fare, firstGate, protocol.TooOld)
+}
+
+// The thief of a gateway's key needs no signature, and the harm must end soon after that key is revoked.
+func TestAFloodOfForgeriesDoesNotShutARiderOutForGood(t *testing.T) {
+	w := newWorld(t)
+	forgery := w.request(pay, alice, bob, startingBalance+1)
+	forgery.Nonce = protocol.MaxNonce
+	forgery.Expiry = math.MaxUint64
+	for attempt := range uint64(1000) {
+		w.deliver(ordering.Tap{Request: *forgery, Attempt: attempt})
+	}
+	w.flood(w.request(pay, dave, bob, startingBalance+1))
+	w.run(int(protocol.FinalityDepth) + 1)
+	w.wantAdmit(w.request(pay, alice, bob, 275), firstGate, "")
+}
+
+func TestAFloodDoesNotReviveATapWhoseNonceARebaseFrees(t *testing.T) {
+	w := newWorld(t)
+	w.run(100)
+	w.submit(w.request(pay, alice, carol, 1))
+	w.confirm(w.request(pay, alice, bob, startingBalance))
+	w.nonce--
+	refused := w.request(pay, alice, bob, 10)
+	w.wantAdmit(refused, firstGate, protocol.Spent)
+	w.flood(w.request(pay, dave, bob, startingBalance+1))
+	w.mine(int(protocol.MinDeadline) + 1)
+	w.run(untilFinal)
+	w.wantAdmit(refused, firstGate, protocol.TooOld)
+	w.wantAdmit(refused, secondGate, "")
+}
+
+// floodBesideNewcomer fills the trace that the newcomer shares with strangers.
+func (w *world) floodBesideNewcomer() {
+	stranger := w.request(pay, newcomer, bob, 1)
+	stranger.From[len(stranger.From)-1]++
+	stranger.Nonce = protocol.MaxNonce
+	stranger.Expiry = math.MaxUint64
+	w.flood(stranger)
+	w.flood(w.request(pay, dave, bob, startingBalance+1))
+}
+
+// Strangers share her trace until her account opens, and may sign anything.
+func TestAFloodDoesNotShutOutARiderWhoSignsOnceHerAccountIsOpen(t *testing.T) {
+	w := newWorld(t)
+	w.submit(w.request(protocol.KindDeposit, newcomer, newcomer, 500))
+	w.run(int(protocol.FinalityDepth))
+	w.floodBesideNewcomer()
+	w.run(2)
+	w.wantAdmit(w.request(pay, newcomer, bob, 275), firstGate, "")
+}
+
+// No trace can both hold this, and let the last test pass for a wallet that gives its fares so long a life.
+func TestAFloodDoesNotReviveALongLivedTapOfARiderWhoHadNoAccount(t *testing.T) {
 	knownbug.Open(t, "B11")
 	w := newWorld(t)
 	w.submit(w.request(protocol.KindDeposit, newcomer, newcomer, 500))
-	fare := w.request(pay, newcomer, bob, 275)
+	fare := w.lasting(newcomer)
 	w.wantAdmit(fare, firstGate, protocol.UnknownAccount)
-	w.flood(w.request(pay, dave, bob, startingBalance+1))
+	w.floodBesideNewcomer()
 	w.run(100)
-	w.wantAdmit(fare, firstGate, protocol.UnknownAccount)
+	w.wantAdmit(fare, firstGate, protocol.TooOld)
 }

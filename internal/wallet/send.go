@@ -267,6 +267,8 @@ func explain(err error, r *Signed) error {
 		return code.With("another request has used nonce %d", r.Nonce)
 	case protocol.Expired:
 		return code.With("it was valid up to block %d", r.Expiry)
+	case protocol.TooOld:
+		return code.With("the operator has forgotten whether it declined this tap before, and so takes only a request that is signed anew")
 	case protocol.UnknownAccount:
 		return code.With("the sender has no rollup account; a deposit opens one, after %d blocks", protocol.FinalityDepth)
 	case protocol.UnknownPayee:

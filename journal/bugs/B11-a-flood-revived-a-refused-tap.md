@@ -1,10 +1,10 @@
 # B11: a flood of declined taps revived a refused one
 
-This is partly fixed.
+This is fixed for every request that Kestrel's wallets sign. One case is left for others.
 
 ## How it showed
 
-A rider was told `insufficient_funds`. A stranger with no account had 262,144 taps declined, and she topped up. A paused gateway's copy of her
+In the review of c93af6f a rider was told `insufficient_funds`. A stranger with no account had 262,144 taps declined, and she topped up. A paused gateway's copy of her
 refused attempt then charged her, and when she showed the fare again she was told `already_used`.
 
 ## Cause
@@ -17,17 +17,31 @@ It now also keeps the last four refusals of each of the 262,144 accounts that we
 takes the keys of that many open accounts. The common list stays, so nothing is forgotten sooner than before. Evicting from whoever holds most was rejected:
 once the list is full of single refusals, as it is after some weeks, it would forget a rider's first refusal at her second.
 
+That left a tap refused as `unknown_account` or for its nonce, and one whose sender had been declined four times since. New keys and copies of posted payments are free, so no memory holds them all.
+So a refusal that leaves both lists now leaves a *trace* with its sender's account: four bits in a Bloom filter of 64, and the highest nonce and expiry of all that it stands for.
+A tap with an unused nonce that a trace covers is not executed, and is refused with a new code, `too_old`. A trace covers every tap that went into it, so the error is now on the safe side.
+The filter lets the same bytes pass with a new attempt when there has been no flood in her name. The nonce and the expiry let her next request pass when there has. A trace starts afresh once all of it has expired.
+
+Senders with no account share 65,536 traces, by the first two bytes of their keys. An account takes a copy of its key's when it opens, at height H. Strangers can fill those, so the copy
+covers only expiries up to H + 43,200: what a wallet signed before the account opened.
+
+The first version let the thief of a gateway's key shut any account out for ever, with forgeries that never expire. So an expiry beyond what wallets set counts only once the machine
+has verified one such request of that account, which is the only signature that it checks on the way to an answer.
+
 ## What is left
 
-A flood still revives a tap that was refused as `unknown_account`, if the account opens before the copy comes; one refused for its nonce, if a rebase frees that; and
-one whose sender has been declined four times since. New keys and copies of posted payments are free, so no memory is enough for these while a late copy looks just like a new attempt.
-The cure is for each tap to carry a mark of when it was first sent, and for the sequencer to execute none that is older than a refusal which it has forgotten. That changes what gates send.
+A tap with no account and a longer life than that is still revived. Once strangers have filled its bucket, its copy and a new tap of a wallet that signs with such a life look the same,
+and to refuse both would let one flood shut out such wallets' new accounts for ever. The cure is a limit on a tap's life, or a mark from the gate of when it was first sent. Neither was built.
 
 ## Cost
 
-Up to 120 MB in each replica, and one more lookup for each tap. The snapshot has the new list, within format 4.
+Up to 225 MB in each replica for the two lists, and 48 bytes for each account for traces. Once any trace exists, each tap takes one more lookup of its sender. The snapshot has all of it, within format 4.
+
+A forgotten refusal's copy gets `too_old`, and not the first code. A flood can get a sound tap refused too: one that a rider signed no later than, and with no higher nonce than, a request of hers that
+the flooder holds; or a new account's, if it was signed before the account opened, or with a shorter life than 43,200 blocks in its first day. A new signature, or the forced queue, gets past that.
 
 ## Tests
 
-`TestAFloodOfDeclinedTapsDoesNotReviveARefusedOne` and `TestAFloodFromAnOpenAccountRevivesNoOtherRidersTapEvenAfterARestart` pass.
-`TestAFloodDoesNotReviveTheTapOfARiderWhoHadNoAccount` is expected to fail. All are in `internal/sequencer`.
+In `internal/sequencer/late_copies_test.go`, all whose names begin with `TestAFlood`. `TestAFloodDoesNotReviveTheTapOfARiderWhoHadNoAccount` asked for `unknown_account` again while it was expected to fail, and now asks for `too_old`.
+In `ordering`, `TestNoCopyOfARefusedTapIsExecutedHoweverLittleIsRemembered` and the odd seeds of `TestRandomHistories` run with room for three refusals.
+`TestAFloodDoesNotReviveALongLivedTapOfARiderWhoHadNoAccount` is expected to fail.

@@ -16,14 +16,6 @@ import "github.com/kestrel-transit/kestrel/protocol"
 
 // admit confirms a payment only to the attempt that executes it, or did.
 func (m *Machine) admit(tap *Tap, id protocol.Hash, now protocol.Height) Verdict {
-	if m.mayHaveLost(tap.Request.Expiry) {
-		// It may have opened another gate, or this attempt may have been declined, or have paid.
-		position, found := m.passages.find(fingerprintOf(id, tap.Attempt))
-		if !found {
-			return Verdict{Failure: protocol.OutcomeUnknown}
-		}
-		return Verdict{Position: position}
-	}
 	dropped := m.dropped.Get(id)
 	if dropped.failure != "" && dropped.admittedBy != tap.Attempt {
 		// It could be executed again, but it has had its passage, or its bytes have been posted.
@@ -56,6 +48,16 @@ func (m *Machine) admitAgain(id protocol.Hash, attempt uint64) Verdict {
 	}
 	// A follower could say whether this payment used the nonce, but not with which attempt.
 	return Verdict{Failure: protocol.Spent}
+}
+
+// admitInDoubt answers an admit whose payment may be older than a loss of the disks. That
+// may have opened another gate, or this attempt may have been declined, or have paid.
+func (m *Machine) admitInDoubt(id protocol.Hash, attempt uint64) Verdict {
+	position, found := m.passages.find(fingerprintOf(id, attempt))
+	if !found {
+		return Verdict{Failure: protocol.OutcomeUnknown}
+	}
+	return Verdict{Position: position}
 }
 
 // earlierAdmission returns the attempt that admitted a request before a rebase

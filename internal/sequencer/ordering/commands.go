@@ -80,11 +80,13 @@ func (m *Machine) applyCommand(body []byte) error {
 	}
 	seenBefore := m.seen
 	m.seen = plan.tip // the batches that the command seals are dated by it
+	accountsBefore := m.unsafeState.Accounts()
 	err = plan.command.apply(m)
 	if err != nil {
 		m.seen = seenBefore
 		return err
 	}
+	m.inheritTraces(accountsBefore)
 	m.revision++
 	return nil
 }

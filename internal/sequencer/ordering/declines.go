@@ -21,15 +21,26 @@ type attempt struct {
 	number  uint64
 }
 
-type decline = bounded.Write[attempt, protocol.Code]
+// refusal is why an attempt was declined, and as much of its request as a trace needs.
+type refusal struct {
+	failure protocol.Code
+	sender  protocol.Key
+	nonce   protocol.Nonce
+	expiry  protocol.Height
+}
+
+type decline = bounded.Write[attempt, refusal]
 
 // declines remembers refused attempts: the newest of all, and the newest few of each account.
 // A refusal costs nothing, so anyone can push out the first kind. Only an account's own requests
 // replace the second, and to push it out takes the keys of maxDeclinedSenders open accounts.
+// What is in neither place any more becomes a trace.
 type declines struct {
-	newest   bounded.Map[attempt, protocol.Code]
+	newest   bounded.Map[attempt, refusal]
 	senders  *list.List // of *senderDeclines, by the age of their last, oldest first
 	bySender map[protocol.Key]*list.Element
+
+	maxSenders int
 }
 
 // senderDeclines never changes, so a snapshot may share it.
@@ -38,11 +49,12 @@ type senderDeclines struct {
 	last   []decline // oldest first
 }
 
-func newDeclines() declines {
+func newDeclines(maxNewest, maxSenders int) declines {
 	return declines{
-		newest:   bounded.NewMap[attempt, protocol.Code](maxDeclined),
-		senders:  list.New(),
-		bySender: map[protocol.Key]*list.Element{},
+		maxSenders: maxSenders,
+		newest:     bounded.NewMap[attempt, refusal](maxNewest),
+		senders:    list.New(),
+		bySender:   map[protocol.Key]*list.Element{},
 	}
 }
 
@@ -50,10 +62,10 @@ func newDeclines() declines {
 func (d *declines) get(sender *protocol.Key, of attempt) protocol.Code {
 	for _, earlier := range d.of(sender) {
 		if earlier.Key == of {
-			return earlier.Value
+			return earlier.Value.failure
 		}
 	}
-	return d.newest.Get(of)
+	return d.newest.Get(of).failure
 }
 
 func (d *declines) of(sender *protocol.Key) []decline {
@@ -64,27 +76,42 @@ func (d *declines) of(sender *protocol.Key) []decline {
 	return element.Value.(*senderDeclines).last
 }
 
-func (d *declines) add(sender *protocol.Key, of attempt, failure protocol.Code) {
-	d.newest.Set(of, failure)
-	switch failure {
-	case protocol.UnknownAccount, protocol.NonceUsed, protocol.Spent:
-		return // anyone can get these in any number of names, with new keys or with payments copied from blocks
+// add takes an attempt that is not remembered, and returns those that no longer are.
+func (d *declines) add(of attempt, refused refusal) (forgotten []decline) {
+	var evicted []decline
+	if all := d.newest.History(); len(all) == d.newest.Limit() {
+		evicted = append(evicted, all[0])
 	}
-	earlier := d.of(sender)
-	kept := earlier[max(0, len(earlier)+1-declinesPerSender):]
-	d.push(&senderDeclines{sender: *sender, last: slices.Concat(kept, []decline{{Key: of, Value: failure}})})
+	d.newest.Push(of, refused)
+	switch refused.failure {
+	case protocol.UnknownAccount, protocol.NonceUsed, protocol.Spent:
+		// Anyone can get these in any number of names, with new keys or with payments copied from blocks.
+	default:
+		earlier := d.of(&refused.sender)
+		surplus := max(0, len(earlier)+1-declinesPerSender)
+		last := slices.Concat(earlier[surplus:], []decline{{Key: of, Value: refused}})
+		evicted = append(evicted, earlier[:surplus]...)
+		evicted = append(evicted, d.push(&senderDeclines{sender: refused.sender, last: last})...)
+	}
+	return slices.DeleteFunc(evicted, func(old decline) bool { return d.get(&old.Value.sender, old.Key) != "" })
 }
 
-func (d *declines) push(newest *senderDeclines) {
+// push returns the declines of the sender that has to make room, if one does.
+func (d *declines) push(newest *senderDeclines) (evicted []decline) {
 	if element := d.bySender[newest.sender]; element != nil {
 		d.senders.Remove(element)
 	}
 	d.bySender[newest.sender] = d.senders.PushBack(newest)
-	if d.senders.Len() > maxDeclinedSenders {
-		oldest := d.senders.Remove(d.senders.Front()).(*senderDeclines)
-		delete(d.bySender, oldest.sender)
+	if d.senders.Len() <= d.maxSenders {
+		return nil
 	}
+	oldest := d.senders.Remove(d.senders.Front()).(*senderDeclines)
+	delete(d.bySender, oldest.sender)
+	return oldest.last
 }
+
+// clear forgets everything but the limits.
+func (d *declines) clear() { *d = newDeclines(d.newest.Limit(), d.maxSenders) }
 
 // capture returns a function that writes the declines as they are now, from any goroutine.
 func (d *declines) capture() func(*codec.Writer) {
@@ -118,13 +145,18 @@ func writeDeclines(w *codec.Writer, all []decline) {
 	for _, each := range all {
 		w.Fixed(each.Key.request[:])
 		w.Uint(each.Key.number)
-		w.Bytes([]byte(each.Value))
+		w.Bytes([]byte(each.Value.failure))
+		w.Fixed(each.Value.sender[:])
+		w.Uint(uint64(each.Value.nonce))
+		w.Uint(uint64(each.Value.expiry))
 	}
 }
 
 func readDeclines(r *codec.Reader) (all []decline) {
 	for range r.Each {
-		all = append(all, decline{Key: attempt{request: r.Hash(), number: r.Uint()}, Value: protocol.Code(r.Bytes())})
+		of := attempt{request: r.Hash(), number: r.Uint()}
+		refused := refusal{failure: protocol.Code(r.Bytes()), sender: r.Key(), nonce: protocol.Nonce(r.Uint()), expiry: protocol.Height(r.Uint())}
+		all = append(all, decline{Key: of, Value: refused})
 	}
 	return all
 }

@@ -13,15 +13,15 @@ func TestDeclinesKeepAFewForEachOfTheLatestSenders(t *testing.T) {
 		binary.BigEndian.PutUint64(key[:], uint64(number))
 		return key
 	}
-	d := newDeclines()
+	d := newDeclines(maxDeclined, maxDeclinedSenders)
 	for sender := range maxDeclinedSenders {
-		d.add(key(sender), attempt{}, protocol.Expired)
+		d.add(attempt{}, refusal{failure: protocol.Expired, sender: *key(sender)})
 	}
 	for number := range uint64(2 * declinesPerSender) {
-		d.add(key(0), attempt{number: number}, protocol.Expired)
+		d.add(attempt{number: number}, refusal{failure: protocol.Expired, sender: *key(0)})
 	}
-	d.add(key(maxDeclinedSenders), attempt{}, protocol.Expired)
-	d.add(key(maxDeclinedSenders+1), attempt{}, protocol.Spent)
+	d.add(attempt{}, refusal{failure: protocol.Expired, sender: *key(maxDeclinedSenders)})
+	d.add(attempt{}, refusal{failure: protocol.Spent, sender: *key(maxDeclinedSenders + 1)})
 	if first := d.of(key(0)); len(first) != declinesPerSender || first[0].Key.number != declinesPerSender {
 		t.Errorf("the sender that was declined again and again has %v", first)
 	}

@@ -67,6 +67,7 @@ type Machine struct {
 	unsafeState *rollup.State
 	dropped     bounded.Map[protocol.Hash, drop]
 	declined    declines
+	traces      traces
 	losses      losses
 
 	syncState
@@ -121,6 +122,7 @@ func countForcedBelow(entries []forced, position protocol.Position) int {
 func New(genesis *account.Genesis, signer protocol.Signer, urgent parallel.Runner, audit Audit) *Machine {
 	m := &Machine{genesis: genesis, signer: signer, urgent: urgent, finalized: &finalizedState{audit: audit}}
 	m.passages = passages{keep: keptPassages, largest: volumeSize}
+	m.declined = newDeclines(maxDeclined, maxDeclinedSenders)
 	m.forgetFailures()
 	m.startFrom(settlement.Genesis(genesis))
 	return m
@@ -128,7 +130,7 @@ func New(genesis *account.Genesis, signer protocol.Signer, urgent parallel.Runne
 
 func (m *Machine) forgetFailures() {
 	m.dropped = bounded.NewMap[protocol.Hash, drop](maxDropped)
-	m.declined = newDeclines()
+	m.declined.clear()
 	m.losses = newLosses()
 }
 
@@ -182,6 +184,10 @@ func (m *Machine) decide(tap *Tap, now protocol.Height) Verdict {
 		return m.admitAgain(id, tap.Attempt)
 	case declined != "":
 		return Verdict{Failure: declined}
+	case tap.Purpose == Admit && m.mayHaveLost(tap.Request.Expiry):
+		return m.admitInDoubt(id, tap.Attempt)
+	case m.matchesTrace(&tap.Request, this):
+		return Verdict{Failure: protocol.TooOld} // as are its copies, until it expires
 	}
 	var verdict Verdict
 	if tap.Purpose == Admit {
@@ -190,7 +196,10 @@ func (m *Machine) decide(tap *Tap, now protocol.Height) Verdict {
 		verdict = m.collect(&tap.Request, id, now)
 	}
 	if m.mustRemember(id, verdict.Failure) {
-		m.declined.add(&tap.Request.From, this, verdict.Failure)
+		refused := refusal{failure: verdict.Failure, sender: tap.Request.From, nonce: tap.Request.Nonce, expiry: m.expiryToTrace(&tap.Request, now)}
+		for _, forgotten := range m.declined.add(this, refused) {
+			m.leaveTrace(forgotten)
+		}
 	}
 	return verdict
 }
@@ -199,8 +208,8 @@ func (m *Machine) decide(tap *Tap, now protocol.Height) Verdict {
 // It names the exceptions, so that a new refusal is remembered unless someone shows that it need not be.
 func (m *Machine) mustRemember(id protocol.Hash, failure protocol.Code) bool {
 	switch failure {
-	case "", protocol.OutcomeUnknown:
-		return false // these are no refusals
+	case "":
+		return false
 	case protocol.BadKey, protocol.ZeroAmount, protocol.Overflow:
 		return false // these follow from the bytes alone
 	case protocol.AlreadyUsed:

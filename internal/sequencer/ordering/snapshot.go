@@ -27,6 +27,7 @@ type snapshot struct {
 	dropped     []bounded.Write[protocol.Hash, drop]
 	dropLimit   int
 	declined    func(*codec.Writer)
+	traces      func(*codec.Writer)
 	losses      func(*codec.Writer)
 	staged      [][]byte
 	rebase      *rebase   // nil unless one is under way
@@ -50,6 +51,7 @@ func (m *Machine) Snapshot() func(io.Writer) error {
 		dropped:     m.dropped.History(),
 		dropLimit:   m.dropped.Limit(),
 		declined:    m.declined.capture(),
+		traces:      m.traces.capture(),
 		losses:      m.losses.capture(),
 		staged:      m.staged,
 	}
@@ -102,6 +104,7 @@ func (s *snapshot) write(w *codec.Writer) {
 		w.Uint(uint64(d.Value.nonce))
 	}
 	s.declined(w)
+	s.traces(w)
 	s.losses(w)
 	w.Len(len(s.staged))
 	for _, piece := range s.staged {
@@ -157,6 +160,7 @@ func (m *Machine) restore(r *codec.Reader) {
 		})
 	}
 	m.declined.read(r)
+	m.traces.read(r)
 	m.losses.read(r)
 	for range r.Each {
 		m.staged = append(m.staged, r.Bytes())

@@ -20,6 +20,7 @@ const refused = [
   "nonce_used",
   "already_used",
   "spent",
+  "too_old",
   "insufficient_funds",
   "unknown_account",
   "unknown_payee",

@@ -1,0 +1,200 @@
+package ordering
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/kestrel-transit/kestrel/internal/kit/codec"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+const (
+	// traceBits of a trace's 64 stand for each attempt.
+	traceBits = 4
+	// tracePageSize keeps it cheap both to copy a page, and to copy the list of them.
+	tracePageSize = 64
+)
+
+// A refusal costs nothing, so no memory can hold them all. Each that declines lets go of leaves a trace,
+// and a tap that matches a trace is not executed. So a flood can get a new tap refused, but no
+// refused one charged. The argument, and the one case that it leaves out, is in journal/bugs/B11.
+//
+// A trace blocks nothing that was signed after all of its refusals, since that expires later.
+type traces struct {
+	own       traceTable // by account
+	unopened  traceTable // of senders that have no account, by the first two bytes of their keys
+	inherited traceTable // by account: what unopened had for its key when it was opened
+}
+
+// trace stands for any number of refused attempts, and the zero value for none.
+type trace struct {
+	bits   uint64          // a Bloom filter
+	nonce  protocol.Nonce  // the highest of theirs,
+	expiry protocol.Height // and the latest
+}
+
+func traceOf(of attempt, nonce protocol.Nonce, expiry protocol.Height) trace {
+	t := trace{nonce: nonce, expiry: expiry}
+	hash := fingerprintOf(of.request, of.number)
+	for _, each := range hash[:traceBits] {
+		t.bits |= 1 << (each % 64)
+	}
+	return t
+}
+
+func (t trace) covers(other trace) bool {
+	return other.bits&^t.bits == 0 && other.nonce <= t.nonce && other.expiry <= t.expiry
+}
+
+func bucketOf(key *protocol.Key) int { return int(binary.BigEndian.Uint16(key[:])) }
+
+// expiryToTrace returns the expiry that a refused request is to give its trace. One beyond any that wallets set can
+// shut out the account's fares for as long, so it counts only if the account's own key has signed such a request.
+// Otherwise a stranger could shut a bucket for ever, and the thief of a gateway's key any account.
+func (m *Machine) expiryToTrace(request *protocol.Request, now protocol.Height) protocol.Height {
+	usual := now + m.genesis.Params.Depths.Finality + protocol.DefaultLifetime // a wallet may know a later height than now
+	if request.Expiry <= usual {
+		return request.Expiry
+	}
+	account, open := m.unsafeState.Find(&request.From)
+	if !open {
+		return usual
+	}
+	if m.traces.own.get(int(account)).expiry <= usual {
+		if !request.Verify(m.genesis.Chain) {
+			return usual
+		}
+		// With no bits it covers no tap, and it spares the next such request the check.
+		m.traces.own.add(int(account), trace{expiry: request.Expiry}, m.unsafeState.Clock())
+	}
+	return request.Expiry
+}
+
+// leaveTrace takes a refusal that is no longer remembered.
+func (m *Machine) leaveTrace(forgotten decline) {
+	refused := &forgotten.Value
+	t := traceOf(forgotten.Key, refused.nonce, refused.expiry)
+	account, open := m.unsafeState.Find(&refused.sender)
+	if open {
+		m.traces.own.add(int(account), t, m.unsafeState.Clock())
+	} else {
+		m.traces.unopened.add(bucketOf(&refused.sender), t, m.unsafeState.Clock())
+	}
+}
+
+// inheritTraces follows a command that may have opened accounts, from some index on.
+func (m *Machine) inheritTraces(from int) {
+	if len(m.traces.unopened) == 0 {
+		return
+	}
+	for account := from; account < m.unsafeState.Accounts(); account++ {
+		key := m.unsafeState.Leaf(protocol.AccountIndex(account)).Key
+		t := m.traces.unopened.get(bucketOf(&key))
+		t.expiry = min(t.expiry, m.seen.Height+protocol.DefaultLifetime)
+		m.traces.inherited.add(account, t, m.unsafeState.Clock())
+	}
+}
+
+// matchesTrace reports whether a tap that could take effect may be the copy of one that was refused and forgotten.
+func (m *Machine) matchesTrace(request *protocol.Request, of attempt) bool {
+	if len(m.traces.own) == 0 && len(m.traces.inherited) == 0 {
+		return false
+	}
+	account, open := m.unsafeState.Find(&request.From)
+	if !open {
+		return false
+	}
+	own := m.traces.own.get(int(account))
+	inherited := m.traces.inherited.get(int(account))
+	if request.Expiry > max(own.expiry, inherited.expiry) {
+		return false // as nearly always, and with no hashing
+	}
+	this := traceOf(of, request.Nonce, request.Expiry)
+	if !own.covers(this) && !inherited.covers(this) {
+		return false
+	}
+	_, fresh := m.unsafeState.Nonces(account).Spend(min(request.Nonce, protocol.MaxNonce))
+	return fresh
+}
+
+// traceTable has nil for a page with no trace. A page never changes, so a snapshot may share it.
+type traceTable []*[tracePageSize]trace
+
+func (table traceTable) get(i int) trace {
+	if i/tracePageSize >= len(table) || table[i/tracePageSize] == nil {
+		return trace{}
+	}
+	return table[i/tracePageSize][i%tracePageSize]
+}
+
+// add merges a trace into one of the table's, leaving out whichever has expired by the rollup's clock.
+func (table *traceTable) add(i int, t trace, clock protocol.Height) {
+	old := table.get(i)
+	if t.expiry < clock || old.covers(t) {
+		return
+	}
+	if old.expiry >= clock {
+		t = trace{bits: t.bits | old.bits, nonce: max(t.nonce, old.nonce), expiry: max(t.expiry, old.expiry)}
+	}
+	number := i / tracePageSize
+	for len(*table) <= number {
+		*table = append(*table, nil)
+	}
+	page := new([tracePageSize]trace)
+	if shared := (*table)[number]; shared != nil {
+		*page = *shared
+	}
+	page[i%tracePageSize] = t
+	(*table)[number] = page
+}
+
+// capture returns a function that writes the traces as they are now, from any goroutine.
+func (t *traces) capture() func(*codec.Writer) {
+	tables := []traceTable{slices.Clone(t.own), slices.Clone(t.unopened), slices.Clone(t.inherited)}
+	return func(w *codec.Writer) {
+		for _, table := range tables {
+			table.write(w)
+		}
+	}
+}
+
+func (t *traces) read(r *codec.Reader) {
+	t.own = readTraceTable(r)
+	t.unopened = readTraceTable(r)
+	t.inherited = readTraceTable(r)
+}
+
+func (table traceTable) write(w *codec.Writer) {
+	w.Len(len(table))
+	for _, page := range table {
+		if page == nil {
+			w.Len(0)
+			continue
+		}
+		w.Len(len(page))
+		for _, t := range page {
+			w.Uint(t.bits)
+			w.Uint(uint64(t.nonce))
+			w.Uint(uint64(t.expiry))
+		}
+	}
+}
+
+func readTraceTable(r *codec.Reader) (table traceTable) {
+	for range r.Each {
+		var page *[tracePageSize]trace
+		switch size := r.Uint(); size {
+		case 0:
+		case tracePageSize:
+			page = new([tracePageSize]trace)
+			for i := range page {
+				page[i] = trace{bits: r.Uint(), nonce: protocol.Nonce(r.Uint()), expiry: protocol.Height(r.Uint())}
+			}
+		default:
+			r.Fail(fmt.Errorf("a page has %d traces", size))
+		}
+		table = append(table, page)
+	}
+	return table
+}
