@@ -51,12 +51,12 @@ func ExampleGate_Tap() {
 func ExampleGate_Admit() {
 	gate := client.NewGate([]string{"127.0.0.1:7403", "127.0.0.1:7404"}, client.WithStandby())
 	defer gate.Close()
-	var signed []byte // from the rider's phone, once its kind, payee and amount have been checked
+	var ticket []byte // an encoded protocol.Ticket from the rider's phone, once its kind, payee and amount have been checked
 
 	ctx, cancel := context.WithTimeout(context.Background(), 500*time.Millisecond)
 	defer cancel()
 	attempt := client.NewAttempt()
-	_, err := gate.Admit(ctx, signed, attempt)
+	_, err := gate.Admit(ctx, ticket, attempt)
 	switch {
 	case err == nil:
 		fmt.Println("open")

@@ -75,7 +75,7 @@ func (g *Gate) Connect(ctx context.Context) error {
 	}
 }
 
-// Send collects an encoded request: it asks for it to be confirmed, and returns at once. It
+// Send collects an encoded request or ticket: it asks for it to be confirmed, and returns at once. It
 // sends the same bytes again as often as need be until deadline. It calls done
 // exactly once, and done must be quick, as it holds up the answers behind it.
 // The caller must never change request again, not even after done.
@@ -92,27 +92,30 @@ func (g *Gate) Send(request []byte, deadline time.Time, done func(protocol.Posit
 	})
 }
 
-// SendAdmit is Send for a gate that opens on a confirmation. Of all the attempts
+// SendAdmit is Send for a gate that opens on a confirmation. It takes an encoded [protocol.Ticket]:
+// a payment alone fails with [protocol.NoPayerProof], as anyone may have copied it. Of all the attempts
 // to admit one payment, at any gates, only the one that executed it is confirmed,
 // and that as often as it is sent, for ten minutes or more after the payment is final. Any other
 // fails with [protocol.AlreadyUsed], or with [protocol.Spent] once the payment is final.
 //
 // Keep the attempt until the gate has opened or the payment is refused, and use it if the
 // same payment is shown again: one whose outcome was unknown may have been paid.
-// After a refusal take a new one, since a declined attempt stays declined.
-func (g *Gate) SendAdmit(request []byte, attempt Attempt, deadline time.Time, done func(protocol.Position, error)) {
+// After a refusal take a new one, since a declined attempt stays declined. But
+// [protocol.NoPayerProof] and [protocol.BadPayerProof] refuse only whoever showed the payment,
+// and say nothing of its fate: an attempt that the gate had kept is still the payer's.
+func (g *Gate) SendAdmit(ticket []byte, attempt Attempt, deadline time.Time, done func(protocol.Position, error)) {
 	g.enqueue(&tap{
 		purpose:  kestrelv1.Purpose_PURPOSE_ADMIT,
 		attempt:  attempt,
-		request:  request,
+		request:  ticket,
 		deadline: deadline,
 		done:     done,
 	})
 }
 
 func (g *Gate) enqueue(t *tap) {
-	if len(t.request) > protocol.RequestSize { // a gateway would hang up on it, and on the taps around it
-		t.done(0, protocol.TooLarge.With("a request has %d bytes, not %d", protocol.RequestSize, len(t.request)))
+	if len(t.request) > protocol.TicketSize { // a gateway would hang up on it, and on the taps around it
+		t.done(0, protocol.TooLarge.With("a request has %d bytes and a ticket %d, not %d", protocol.RequestSize, protocol.TicketSize, len(t.request)))
 		return
 	}
 	g.start.Do(g.openLines)
@@ -140,9 +143,9 @@ func (g *Gate) Tap(ctx context.Context, request []byte) (protocol.Position, erro
 }
 
 // Admit is SendAdmit for callers that want to wait. Open the gate only if it returns no error.
-func (g *Gate) Admit(ctx context.Context, request []byte, attempt Attempt) (protocol.Position, error) {
+func (g *Gate) Admit(ctx context.Context, ticket []byte, attempt Attempt) (protocol.Position, error) {
 	return awaitVerdict(ctx, func(deadline time.Time, done func(protocol.Position, error)) {
-		g.SendAdmit(request, attempt, deadline, done)
+		g.SendAdmit(ticket, attempt, deadline, done)
 	})
 }
 

@@ -11,7 +11,7 @@ const (
 	strainTime = 2 * time.Second
 	// Under strain taps leave once in gatherTime, or as soon as they fill a packet.
 	gatherTime    = 300 * time.Millisecond
-	tapsPerPacket = 6
+	tapsPerPacket = 5
 )
 
 // pace makes a gate ask less of a network or a gateway that is struggling.

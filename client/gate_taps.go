@@ -156,7 +156,8 @@ func isVerdict(err error) bool { return err == nil || protocol.CodeOf(err).Class
 // isSequencersVerdict leaves out the refusals that a gateway gives by itself, in an outage too.
 func isSequencersVerdict(err error) bool {
 	switch protocol.CodeOf(err) {
-	case protocol.Malformed, protocol.TooLarge, protocol.WrongChain, protocol.WrongKind, protocol.BadSignature:
+	case protocol.Malformed, protocol.TooLarge, protocol.WrongChain, protocol.WrongKind,
+		protocol.BadSignature, protocol.NoPayerProof, protocol.BadPayerProof:
 		return false
 	}
 	return isVerdict(err)

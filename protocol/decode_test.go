@@ -97,6 +97,12 @@ func FuzzDecodeRequest(f *testing.F) {
 	fuzzDecoder(f, onTestChain(protocol.DecodeRequest), encode, storyTxs(func(tx *protocol.Tx) bool { return tx.Request != nil })...)
 }
 
+func FuzzDecodeTicket(f *testing.F) {
+	payment := fare()
+	ticket := protocol.NewTicket(testChain, scenario.Alice, &payment)
+	fuzzDecoder(f, onTestChain(protocol.DecodeTicket), func(t protocol.Ticket) []byte { return t.Encode(testChain) }, ticket.Encode(testChain))
+}
+
 func FuzzDecodeRequestBody(f *testing.F) {
 	r := fare()
 	fuzzDecoder(f, protocol.DecodeRequestBody, func(r protocol.Request) []byte { return r.AppendBody(nil) }, r.AppendBody(nil))

@@ -18,6 +18,8 @@ const (
 	BadAddress        Code = "bad_address"
 	BadKey            Code = "bad_key"
 	BadSignature      Code = "bad_signature"
+	NoPayerProof      Code = "no_payer_proof"
+	BadPayerProof     Code = "bad_payer_proof"
 	ZeroAmount        Code = "zero_amount"
 	Overflow          Code = "overflow"
 	Expired           Code = "expired"

@@ -99,7 +99,7 @@ func (r *Request) Check() Code {
 	return ""
 }
 
-// Encode returns the bytes that are sent to a gate or to the base chain.
+// Encode returns the bytes that are sent to a gateway or to the base chain. Opening a gate takes a [Ticket].
 func (r *Request) Encode(chain Hash) []byte {
 	return r.AppendBody(append(make([]byte, 0, RequestSize), chain[:]...))
 }

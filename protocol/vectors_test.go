@@ -261,7 +261,7 @@ func vectors() []byte {
 		"payment":    object{"request": hex.EncodeToString(tap.Encode(testChain)), "id": tap.ID(testChain), "operation": hex.EncodeToString(op.Append(nil))},
 		"signatures": signatures, "trees": treeVectors(), "nonces": nonceVectors(), "undecodable": formVectors(), "chain": chainVectors(story()),
 		"exit": object{"request": hex.EncodeToString(exit.Encode(testChain)), "id": exit.ID(testChain)}, "chain_with_fees": chainVectors(feesAndExits()),
-		"addresses": addressVectors(), "seeds": seedVectors(),
+		"addresses": addressVectors(), "seeds": seedVectors(), "tickets": ticketVectors(),
 	}, "", " ")), '\n')
 }
 

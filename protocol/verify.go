@@ -26,6 +26,11 @@ func (v *Verifier) AddRequest(chain Hash, r *Request) {
 	v.add(&r.From, r.appendMessage(make([]byte, 0, requestMessageSize), chain), &r.Signature)
 }
 
+// AddPayerProof adds the proof of a [Ticket]. It does not add the payment's own signature.
+func (v *Verifier) AddPayerProof(chain Hash, payment *Request, proof *Signature) {
+	v.add(&payment.From, payerProofMessage(chain, payment), proof)
+}
+
 // AddBatch adds the signature of b, which the sequencer must have made.
 func (v *Verifier) AddBatch(chain Hash, sequencer Key, b *Batch) {
 	v.add(&sequencer, b.appendMessage(nil, chain), &b.Signature)

@@ -1,7 +1,9 @@
 package test
 
 import (
+	"encoding/base64"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"sync"
 	"testing"
@@ -62,7 +64,7 @@ func (s *station) raceFares(count int) []passage {
 		for _, gate := range s.gates {
 			attempt := client.NewAttempt()
 			answers.Add(1)
-			gate.SendAdmit(passages[i].bytes, attempt, deadline, func(_ protocol.Position, err error) {
+			gate.SendAdmit(passages[i].ticket(), attempt, deadline, func(_ protocol.Position, err error) {
 				defer answers.Done()
 				if err != nil {
 					s.wantCode("the gate that lost the race", err, protocol.AlreadyUsed)
@@ -89,9 +91,9 @@ func (s *station) wantAdmits(when string, passages []passage, other, own protoco
 	s.Helper()
 	for i, p := range passages {
 		gate := s.gates[i%len(s.gates)]
-		_, err := gate.Admit(s.ctx, p.bytes, client.NewAttempt())
+		_, err := gate.Admit(s.ctx, p.ticket(), client.NewAttempt())
 		s.wantCode("another attempt "+when, err, other)
-		_, err = gate.Admit(s.ctx, p.bytes, p.attempt)
+		_, err = gate.Admit(s.ctx, p.ticket(), p.attempt)
 		s.wantCode("the same attempt "+when, err, own)
 		if s.Failed() {
 			s.FailNow()
@@ -137,8 +139,8 @@ func TestOneFareOpensOneGateThroughARebaseAndFinality(t *testing.T) {
 	s.skipTo(s.tip().Height + protocol.MinDeadline)
 	s.do("start", "sequencer")
 	s.wantAdmits("after a rebase", passages, protocol.AlreadyUsed, "")
-	_, err := s.gates[0].Admit(s.ctx, forced.bytes, client.NewAttempt())
-	s.wantCode("bytes from the queue", err, protocol.AlreadyUsed)
+	_, err := s.gates[0].Admit(s.ctx, forced.ticket(), client.NewAttempt())
+	s.wantCode("its payer's ticket for a payment that the queue executed", err, protocol.AlreadyUsed)
 	if s.tap(forced) != 0 {
 		t.Fatal("the forced payment did not go ahead of the confirmed ones, so there was no rebase")
 	}
@@ -154,11 +156,55 @@ func TestOneFareOpensOneGateThroughARebaseAndFinality(t *testing.T) {
 	s.wantConfirmed(s.alice, startRollup-protocol.Amount(len(passages)))
 }
 
+// A copy is refused alike before and after its payment is made, even with the attempt that paid, and costs its payer nothing.
+func TestAnAdmitWithoutItsPayersProofChangesNothing(t *testing.T) {
+	s := newStation(t)
+	payment := s.sign(protocol.KindPay, s.alice, s.metro, 275)
+	attempt := client.NewAttempt()
+	showCopies := func(when string) {
+		t.Helper()
+		for code, shown := range map[protocol.Code][]byte{protocol.NoPayerProof: payment.bytes, protocol.BadPayerProof: withFalseProof(payment.bytes)} {
+			for range 8 { // the first join a group, and the rest are verified alone
+				_, err := s.gates[0].Admit(s.ctx, shown, attempt)
+				s.wantCode("a copy "+when, err, code)
+			}
+			body, err := json.Marshal(map[string]any{"request": shown, "purpose": "PURPOSE_ADMIT", "attempt": fmt.Sprint(attempt)})
+			s.must(err)
+			s.curl(s.net.File().Gateways[1], kestrelv1.GatewayServicePayProcedure, string(body), http.StatusBadRequest, string(code))
+		}
+	}
+	s.tap(s.sign(protocol.KindPay, s.bob, s.metro, 1)) // so a sequencer is answering
+	showCopies("before the payment")
+	s.wantConfirmed(s.alice, startRollup)
+	for range 2 {
+		_, err := s.gates[0].Admit(s.ctx, payment.ticket(), attempt)
+		s.must(err)
+		showCopies("after the payment")
+	}
+	s.wantConfirmed(s.alice, startRollup-275)
+}
+
+// docs/gates.md has a gate collect with the bytes that it was shown.
+func TestATicketThatIsSentOnLeavesItsProofBehind(t *testing.T) {
+	s := newWorld(t, devnet.Config{}).shell()
+	printed := s.run("pay alice metro 2.75 --sign-only")
+	ticket, err := protocol.DecodeTicket(s.chain, printed.Ticket)
+	s.must(err)
+	s.must(ticket.Verify(s.chain))
+	s.check(len(s.run("force pay alice metro 1 --sign-only").Ticket) == 0, "a payment for the queue has a proof")
+
+	// A base node takes nothing but the request, so it would refuse this if the proof were still there.
+	s.check(s.run("send %s --force", base64.StdEncoding.EncodeToString(printed.Ticket)).ID == printed.ID, "another ID")
+	_, err = s.gate.Tap(s.ctx, printed.Ticket)
+	s.must(err)
+	s.wantConfirmed(s.alice, startRollup-275)
+}
+
 func TestAdmitsByCurlAndBadAdmits(t *testing.T) {
 	s := newStation(t)
 	pay := func(request signed, purpose any, attempt string, wantStatus int, wantText protocol.Code) {
 		t.Helper()
-		body, err := json.Marshal(map[string]any{"request": request.bytes, "purpose": purpose, "attempt": attempt})
+		body, err := json.Marshal(map[string]any{"request": request.ticket(), "purpose": purpose, "attempt": attempt})
 		s.must(err)
 		s.curl(s.net.File().Gateways[0], kestrelv1.GatewayServicePayProcedure, string(body), wantStatus, string(wantText))
 	}
@@ -167,7 +213,7 @@ func TestAdmitsByCurlAndBadAdmits(t *testing.T) {
 	pay(payment, "PURPOSE_ADMIT", "0", http.StatusBadRequest, protocol.Malformed)
 	pay(payment, 256, attempt, http.StatusBadRequest, protocol.Malformed)
 	pay(s.sign(protocol.KindBurn, s.alice, s.metro, 275), "PURPOSE_ADMIT", attempt, http.StatusBadRequest, protocol.WrongKind)
-	_, err := s.gate.Admit(s.ctx, payment.bytes, 0)
+	_, err := s.gate.Admit(s.ctx, payment.ticket(), 0)
 	s.wantCode("an admit with no attempt", err, protocol.Malformed)
 	s.tap(s.sign(protocol.KindPay, s.bob, s.metro, 1)) // so a sequencer is answering
 	s.wantConfirmed(s.alice, startRollup)

@@ -67,12 +67,12 @@ func (w *world) rideFor(span time.Duration, from *rider, pay func(ctx context.Co
 	start := time.Now()
 	for number := range int(span / interval) {
 		time.Sleep(time.Until(start.Add(time.Duration(number) * interval)))
-		request := w.sign(protocol.KindPay, from, w.metro, 1)
+		ticket := w.sign(protocol.KindPay, from, w.metro, 1).ticket()
 		paying.Go(func() {
 			ctx, cancel := context.WithTimeout(w.ctx, 2*time.Second)
 			defer cancel()
 			began := time.Now()
-			fares.note(began, pay(ctx, number, request.bytes))
+			fares.note(began, pay(ctx, number, ticket))
 		})
 	}
 	paying.Wait()

@@ -66,7 +66,7 @@ func TestAGatewayNeverBelievesASequencerWithoutACertificate(t *testing.T) {
 		time.Sleep(3 * time.Second) // a gateway looks every second
 	}
 	overdraw := func() error {
-		_, err := w.gate.Admit(w.ctx, w.sign(protocol.KindPay, w.alice, w.metro, 1000*startRollup).bytes, client.NewAttempt())
+		_, err := w.gate.Admit(w.ctx, w.sign(protocol.KindPay, w.alice, w.metro, 1000*startRollup).ticket(), client.NewAttempt())
 		return err
 	}
 	list(wrong)

@@ -19,7 +19,8 @@ func TestAForgeryDoesNotMakeAnOutageLookLikeOverload(t *testing.T) {
 	w.do("kill", "sequencer")
 	time.Sleep(2 * time.Second) // until the gateways know it
 
-	countBusy := func(forge bool) int64 {
+	fare := func() []byte { return w.sign(protocol.KindPay, w.alice, w.metro, 1).ticket() }
+	countBusy := func(second []byte) int64 {
 		gate := client.NewGate(w.net.File().Gateways[:1])
 		defer gate.Close()
 		w.must(gate.Connect(w.ctx))
@@ -34,15 +35,10 @@ func TestAForgeryDoesNotMakeAnOutageLookLikeOverload(t *testing.T) {
 				taps.Done()
 			})
 		}
-		fare := func() []byte { return w.sign(protocol.KindPay, w.alice, w.metro, 1).bytes }
 
 		// The first tap is late, so the gate keeps the others back.
 		send(fare(), 3*time.Second)
 		time.Sleep(1200 * time.Millisecond)
-		second := fare()
-		if forge {
-			second[len(second)-2] ^= 1
-		}
 		send(second, 8*time.Second)
 		for patience := 500 * time.Millisecond; patience < 6*time.Second; patience += 100 * time.Millisecond {
 			send(fare(), patience)
@@ -50,8 +46,12 @@ func TestAForgeryDoesNotMakeAnOutageLookLikeOverload(t *testing.T) {
 		taps.Wait()
 		return busy.Load()
 	}
-	without := countBusy(false)
-	with := countBusy(true)
+	forged := fare()
+	forged[protocol.RequestSize-2] ^= 1
+	badProof := fare()
+	badProof[protocol.TicketSize-2] ^= 1
+	without := countBusy(fare())
+	with := countBusy(forged) + countBusy(badProof) + countBusy(fare()[:protocol.RequestSize])
 	if with+without > 0 {
 		t.Errorf("with every replica dead, %d taps were told busy at a gate that was shown one forgery, and %d at one that was not", with, without)
 	}

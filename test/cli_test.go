@@ -39,7 +39,7 @@ type answer struct {
 
 	PrivateKey string `json:"private_key"`
 
-	Request                                            []byte
+	Request, Ticket                                    []byte
 	Nonce, Clock, Height, Orphaned                     uint64
 	Amount, Claimed, Fee                               protocol.Amount
 	Confirmed, Posted, Final, Base, Observed           json.RawMessage

@@ -5,14 +5,12 @@ import (
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/internal/devnet"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // P11 in the README: a copied fare opens no gate. A forced payment is in a block for 64 blocks
 // before it is executed, and one that failed there stays valid for a day.
 func TestAPaymentCopiedFromTheQueueOpensNoGate(t *testing.T) {
-	knownbug.Open(t, "B6")
 	s := newStation(t)
 	gate := s.startExampleGate(s.buildExampleGate(), s.net.File().Gateways...)
 	force := func(payment signed) (copied []byte) {
@@ -23,11 +21,8 @@ func TestAPaymentCopiedFromTheQueueOpensNoGate(t *testing.T) {
 		return block.Entries()[0].Request.Encode(s.chain)
 	}
 	wantShut := func(what string, copied []byte) {
-		displayed := gateNoAnswer
-		s.until("a verdict", func() bool { displayed = gate.show(copied); return displayed != gateNoAnswer })
-		if displayed == gateOpens {
-			t.Errorf("the gate opened for a stranger with %s", what)
-		}
+		gate.wantVerdict("a stranger with "+what, copied, gateNoProof)
+		gate.wantVerdict("a stranger with a proof made up for "+what, withFalseProof(copied), gateBadProof)
 	}
 
 	failed := force(s.sign(protocol.KindPay, s.bob, s.metro, startRollup+1))
@@ -38,9 +33,14 @@ func TestAPaymentCopiedFromTheQueueOpensNoGate(t *testing.T) {
 	s.until("the queue to be processed", func() bool { s.mine(s.tip().Height + 1); return s.tip().Inbox.Processed > 0 })
 	s.tap(witness)
 	s.tap(s.sign(protocol.KindPay, s.carol, s.bob, 1)) // Bob tops up
-	wantShut("a payment that had failed in the queue, which its payer has now been charged for", failed)
+	wantShut("a payment that had failed in the queue, and that its payer could now afford", failed)
 
-	wantShut("a payment that is waiting in the queue", force(s.sign(protocol.KindPay, s.alice, s.metro, gateFare)))
+	s.wantConfirmed(s.bob, startRollup+1)
+
+	waiting := s.sign(protocol.KindPay, s.alice, s.metro, gateFare)
+	wantShut("a payment that is waiting in the queue", force(waiting))
+	s.wantConfirmed(s.alice, startRollup)
+	gate.wantVerdict("its payer, after the stranger", waiting.ticket(), gateOpens)
 }
 
 // The example is "a whole gate", and its input is whatever a phone hands over.
@@ -48,5 +48,5 @@ func TestTheExampleGateOutlivesALongLine(t *testing.T) {
 	w := newWorld(t, devnet.Config{}, "base", "sequencer", "gateway")
 	gate := w.startExampleGate(w.buildExampleGate(), w.net.File().Gateways...)
 	gate.wantVerdict("50,000 bytes", bytes.Repeat([]byte{1}, 50_000), "shut: too_large")
-	gate.wantVerdict("the next rider's fare", w.sign(protocol.KindPay, w.alice, w.metro, gateFare).bytes, gateOpens)
+	gate.wantVerdict("the next rider's fare", w.sign(protocol.KindPay, w.alice, w.metro, gateFare).ticket(), gateOpens)
 }

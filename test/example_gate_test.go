@@ -8,6 +8,7 @@ import (
 	"net"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -23,6 +24,8 @@ const (
 	gateOpens    = "open"
 	gateUsed     = "shut: that payment has been used"
 	gateNotAFare = "shut: that is not the fare"
+	gateNoProof  = "shut: no_payer_proof"
+	gateBadProof = "shut: bad_payer_proof"
 	gateNoAnswer = "shut: no answer, show it again"
 
 	gateFare protocol.Amount = 2_75
@@ -115,6 +118,11 @@ func (w *world) copyFromBlock(height protocol.Height) []byte {
 	return nil
 }
 
+// withFalseProof makes a ticket of a copied payment, with the only signature of its payer that a stranger has.
+func withFalseProof(copied []byte) []byte {
+	return slices.Concat(copied, copied[protocol.RequestSize-len(protocol.Signature{}):])
+}
+
 func TestTheExampleGateOpensForNoStranger(t *testing.T) {
 	w := newWorld(t, devnet.Config{})
 	program := w.buildExampleGate()
@@ -122,25 +130,27 @@ func TestTheExampleGateOpensForNoStranger(t *testing.T) {
 
 	paid := w.sign(protocol.KindPay, w.alice, w.metro, gateFare)
 	w.tap(paid)
-	gate.wantVerdict("a fare that was paid elsewhere", paid.bytes, gateUsed)
+	gate.wantVerdict("a fare that was paid elsewhere", paid.ticket(), gateUsed)
 	copied := w.copyFromBlock(protocol.Height(w.final(paid)[0].GetBatchHeight()))
 
-	forged := w.sign(protocol.KindPay, w.bob, w.metro, gateFare).Request
+	forged := w.sign(protocol.KindPay, w.bob, w.metro, gateFare)
 	forged.Amount++
 	invalidFares := []struct {
 		what    string
 		request []byte
 		want    string
 	}{
-		{what: "a fare copied from a block", request: copied, want: gateUsed},
-		{what: "a forgery", request: forged.Encode(w.chain), want: "shut: bad_signature"},
-		{what: "an unknown key", request: w.sign(protocol.KindPay, unlisted(0), w.metro, gateFare).bytes, want: "shut: unknown_account"},
-		{what: "another payee's fare", request: w.sign(protocol.KindPay, w.bob, w.carol, gateFare).bytes, want: gateNotAFare},
-		{what: "a cent too little", request: w.sign(protocol.KindPay, w.bob, w.metro, gateFare-1).bytes, want: gateNotAFare},
-		{what: "a withdrawal", request: w.sign(protocol.KindBurn, w.bob, w.metro, gateFare).bytes, want: gateNotAFare},
+		{what: "a fare copied from a block", request: copied, want: gateNoProof},
+		{what: "a copy with a proof made up", request: withFalseProof(copied), want: gateBadProof},
+		{what: "a final fare, from its payer", request: paid.ticket(), want: gateUsed},
+		{what: "a forgery", request: forged.ticket(), want: "shut: bad_signature"},
+		{what: "an unknown key", request: w.sign(protocol.KindPay, unlisted(0), w.metro, gateFare).ticket(), want: "shut: unknown_account"},
+		{what: "another payee's fare", request: w.sign(protocol.KindPay, w.bob, w.carol, gateFare).ticket(), want: gateNotAFare},
+		{what: "a cent too little", request: w.sign(protocol.KindPay, w.bob, w.metro, gateFare-1).ticket(), want: gateNotAFare},
+		{what: "a withdrawal", request: w.sign(protocol.KindBurn, w.bob, w.metro, gateFare).ticket(), want: gateNotAFare},
 		{
 			what:    "an expired fare",
-			request: w.sign(protocol.KindPay, w.bob, w.metro, gateFare, func(r *protocol.Request) { r.Expiry = 1 }).bytes,
+			request: w.sign(protocol.KindPay, w.bob, w.metro, gateFare, func(r *protocol.Request) { r.Expiry = 1 }).ticket(),
 			want:    "shut: expired",
 		},
 	}
@@ -180,7 +190,7 @@ func TestTheExampleGateOpensOnceForATornTap(t *testing.T) {
 	fare := w.sign(protocol.KindPay, w.alice, w.metro, gateFare)
 	link.losing.Store(true)
 	w.until("the fare to be paid", func() bool {
-		displayed := gate.show(fare.bytes)
+		displayed := gate.show(fare.ticket())
 		if displayed != gateNoAnswer {
 			t.Fatalf("with no verdict the gate displays %q", displayed)
 		}
@@ -189,16 +199,18 @@ func TestTheExampleGateOpensOnceForATornTap(t *testing.T) {
 	})
 	link.losing.Store(false)
 
-	neighbor.wantVerdict("the torn tap at another gate", fare.bytes, gateUsed)
-	gate.wantVerdict("the torn tap at its own gate", fare.bytes, gateOpens)
-	gate.wantVerdict("the same once more", fare.bytes, gateUsed)
+	neighbor.wantVerdict("the torn tap at another gate", fare.ticket(), gateUsed)
+	gate.wantVerdict("a stranger's copy at the gate that keeps its attempt", fare.bytes, gateNoProof)
+	gate.wantVerdict("the same with a proof made up", withFalseProof(fare.bytes), gateBadProof)
+	gate.wantVerdict("the torn tap at its own gate", fare.ticket(), gateOpens)
+	gate.wantVerdict("the same once more", fare.ticket(), gateUsed)
 	w.wantConfirmed(w.metro, startRollup+gateFare)
 
 	// A gate that kept the declined attempt would decline her for ever.
 	dear := w.sign(protocol.KindPay, w.bob, w.metro, startRollup+1)
-	neighbor.wantVerdict("a fare beyond the balance", dear.bytes, "shut: insufficient_funds")
+	neighbor.wantVerdict("a fare beyond the balance", dear.ticket(), "shut: insufficient_funds")
 	w.tap(w.sign(protocol.KindPay, w.carol, w.bob, 1))
-	neighbor.wantVerdict("the same after a top-up", dear.bytes, gateOpens)
+	neighbor.wantVerdict("the same after a top-up", dear.ticket(), gateOpens)
 }
 
 // lossyLink is a TCP proxy to a gateway. While it is losing, a gate can open

@@ -80,7 +80,7 @@ func TestOneReplicaThatNeverReachesTheBaseChainStopsNoGate(t *testing.T) {
 	for election := range 12 {
 		replicas := []*byHand{w.startByHand("sequencer:0", "--cluster", cutOff), w.startByHand("sequencer:1"), w.startByHand("sequencer:2")}
 		ctx, cancel := context.WithTimeout(w.ctx, 30*time.Second)
-		_, err := w.gate.Admit(ctx, w.sign(protocol.KindPay, w.alice, w.metro, 275).bytes, client.NewAttempt())
+		_, err := w.gate.Admit(ctx, w.sign(protocol.KindPay, w.alice, w.metro, 275).ticket(), client.NewAttempt())
 		cancel()
 		if err != nil {
 			t.Fatalf("30 s after election %d a tap gets %q. The replica that is cut off leads (%v), and the others are ready (%v)",
@@ -121,7 +121,7 @@ func TestOneReplicaThatLosesTheBaseChainCostsNoConfirmation(t *testing.T) {
 	for tip := w.tip(); tip.Height < cutAt+protocol.MinDeadline+2*protocol.FinalityDepth; tip = w.tip() {
 		fare := w.sign(protocol.KindPay, w.alice, w.metro, 275)
 		answered := make(chan error)
-		w.gate.SendAdmit(fare.bytes, client.NewAttempt(), time.Now().Add(500*time.Millisecond), func(_ protocol.Position, err error) { answered <- err })
+		w.gate.SendAdmit(fare.ticket(), client.NewAttempt(), time.Now().Add(500*time.Millisecond), func(_ protocol.Position, err error) { answered <- err })
 		if <-answered == nil {
 			opened = append(opened, fare)
 			lastOpened = tip.Height - cutAt

@@ -228,7 +228,6 @@ func TestRevokingAMemberAsSecurityMdSays(t *testing.T) {
 
 // gates.md tells a gate to collect with `kestrel send BYTES --force`, and a censored rider pays so too.
 func TestAFareCopiedFromTheQueueOpensNoGate(t *testing.T) {
-	knownbug.Open(t, "B6")
 	s := newStation(t)
 	fare := s.sign(protocol.KindPay, s.alice, s.metro, 2_75)
 	s.must(s.base.Post(s.ctx, fare.bytes)[0].Err)

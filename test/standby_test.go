@@ -25,7 +25,7 @@ func TestAGateWithAStandbyOutlivesTwoPausedGatewaysOfFour(t *testing.T) {
 
 	ctx, cancel := context.WithTimeout(w.ctx, 45*time.Second)
 	defer cancel()
-	if _, err := gate.Admit(ctx, w.sign(protocol.KindPay, w.alice, w.metro, 275).bytes, client.NewAttempt()); err != nil {
+	if _, err := gate.Admit(ctx, w.sign(protocol.KindPay, w.alice, w.metro, 275).ticket(), client.NewAttempt()); err != nil {
 		t.Fatalf("after 45 s: %v", err)
 	}
 }

@@ -64,6 +64,14 @@ type signed struct {
 	protocol.Request
 	id    protocol.Hash
 	bytes []byte
+	payer protocol.Signer
+}
+
+// ticket returns what its payer shows at a gate.
+func (s signed) ticket() []byte {
+	chain := protocol.Hash(s.bytes)
+	ticket := protocol.NewTicket(chain, s.payer, &s.Request)
+	return ticket.Encode(chain)
 }
 
 // world is a running cluster, with a client of each kind.
@@ -189,7 +197,7 @@ func (w *world) sign(kind protocol.Kind, from, to *rider, amount protocol.Amount
 		tweak(&request)
 	}
 	request.Sign(w.chain, from.Signer)
-	return signed{request, request.ID(w.chain), request.Encode(w.chain)}
+	return signed{Request: request, id: request.ID(w.chain), bytes: request.Encode(w.chain), payer: from.Signer}
 }
 
 // tap has a request confirmed at a gate.

@@ -41,6 +41,9 @@ func (a *app) reorgCommand() *cobra.Command {
 		if err != nil {
 			return cli.Usagef("--inject takes base64: %v", err)
 		}
+		for i, encoded := range order.Inject {
+			order.Inject[i] = protocol.WithoutPayerProof(encoded)
+		}
 		ctx, cancel := r.promptly(ctx)
 		defer cancel()
 		done, err := base.Reorg(ctx, order)

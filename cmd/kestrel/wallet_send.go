@@ -60,7 +60,7 @@ func (a *app) orderCommand(group, use, short string, order wallet.Order) *cobra.
 	expiry := flags.Uint64("expiry", 0, "the last block at which it is valid (default: 43200 blocks ahead)")
 	// It lets something else deliver the request, such as a gate. It is off because nothing is then sent. Turn it on
 	// to play a phone, or to hand the bytes to another program. Nothing was measured, and there is no journal entry.
-	signOnly := flags.Bool("sign-only", false, "print the signed bytes in base64, for curl or \"kestrel send\", and send nothing")
+	signOnly := flags.Bool("sign-only", false, "print the signed bytes in base64, for a gate, curl or \"kestrel send\", and send nothing")
 	wait := waitFlag(command, wallet.TierConfirmed)
 	var claim bool
 	if order.Kind == protocol.KindBurn {
@@ -88,7 +88,11 @@ func (a *app) orderCommand(group, use, short string, order wallet.Order) *cobra.
 		if err := r.CanAwait(tier); err != nil && !*signOnly {
 			return err // as it is: riderCommand turns it into a usage error
 		}
-		signed, err := r.sign(ctx, args[0], cmp.Or(to, args[names-1]), order)
+		signer, err := r.signer(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		signed, err := r.sign(ctx, signer, args[0], cmp.Or(to, args[names-1]), order)
 		if err != nil {
 			return err
 		}
@@ -96,7 +100,7 @@ func (a *app) orderCommand(group, use, short string, order wallet.Order) *cobra.
 			r.Note("The fee is %v, so this takes %v from the base account.", signed.Fee, signed.Amount+signed.Fee)
 		}
 		if *signOnly {
-			return r.Print(sealedOf(signed), "%s", base64.StdEncoding.EncodeToString(signed.Encoded))
+			return r.printSigned(signer, signed)
 		}
 		if order.Kind == protocol.KindBurn && !order.Force {
 			r.Note("A burn cannot be undone. It takes %s to become final, and must then be claimed.", (&countdown{blockTime: r.BlockTime()}).blocks(protocol.FinalityDepth+1))
@@ -140,11 +144,7 @@ func parseOrderAmount(text string, kind protocol.Kind) (protocol.Amount, error) 
 	return amount, err
 }
 
-func (r *rider) sign(ctx context.Context, from, to string, order wallet.Order) (*wallet.Signed, error) {
-	signer, err := r.signer(ctx, from)
-	if err != nil {
-		return nil, err
-	}
+func (r *rider) sign(ctx context.Context, signer protocol.Signer, from, to string, order wallet.Order) (_ *wallet.Signed, err error) {
 	ctx, cancel := r.promptly(ctx)
 	defer cancel()
 	order.To = signer.Key()
@@ -184,7 +184,7 @@ func (a *app) sendCommand() *cobra.Command {
 		}
 		promptly, cancel := r.promptly(ctx)
 		defer cancel()
-		signed, err := r.Decode(promptly, encoded, *force)
+		signed, err := r.Decode(promptly, protocol.WithoutPayerProof(encoded), *force)
 		if err != nil {
 			return fmt.Errorf("reading the signed request: %w", err)
 		}
@@ -199,10 +199,25 @@ type sealed struct {
 	Expiry  protocol.Height `json:"expiry"`
 	Fee     protocol.Amount `json:"fee,omitempty"`
 	Request []byte          `json:"request"`
+	Ticket  []byte          `json:"ticket,omitempty"`
 }
 
 func sealedOf(signed *wallet.Signed) sealed {
 	return sealed{ID: signed.ID, Nonce: signed.Nonce, Expiry: signed.Expiry, Fee: signed.Fee, Request: signed.Encoded}
+}
+
+// printSigned prints a request for somebody else to send. A payment that is not
+// meant for the queue is printed as a ticket, so that it can be shown at a gate.
+func (r *rider) printSigned(signer protocol.Signer, signed *wallet.Signed) error {
+	printed := sealedOf(signed)
+	shown := signed.Encoded
+	if signed.Kind == protocol.KindPay && !signed.ToBase {
+		chain := protocol.Hash(signed.Encoded) // which begins with it
+		ticket := protocol.NewTicket(chain, signer, &signed.Request)
+		printed.Ticket = ticket.Encode(chain)
+		shown = printed.Ticket
+	}
+	return r.Print(printed, "%s", base64.StdEncoding.EncodeToString(shown))
 }
 
 func (r *rider) send(ctx context.Context, signed *wallet.Signed, tier wallet.Tier) error {

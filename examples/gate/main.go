@@ -1,6 +1,6 @@
 // Gate is a fare gate in miniature, and the example of docs/gates.md. Each line of
-// its input is what a phone hands over: a signed payment, in base64. It opens only
-// when the operator admits that payment, so with no verdict it stays shut.
+// its input is what a phone hands over: a ticket, which is a payment and its payer's proof,
+// in base64. It opens only when the operator admits that payment, so with no verdict it stays shut.
 package main
 
 import (
@@ -71,7 +71,7 @@ func main() {
 		} else if err != nil {
 			log.Fatalf("reading the phone: %v", err)
 		}
-		signed, _ := base64.StdEncoding.DecodeString(line) // what is not base64 will not be a request either
+		signed, _ := base64.StdEncoding.DecodeString(line) // what is not base64 will not be a ticket either
 		fmt.Println(t.decide(signed))
 	}
 }
@@ -100,10 +100,11 @@ func (t *turnstile) connect() (protocol.Hash, error) {
 
 // decide returns what the rider sees.
 func (t *turnstile) decide(signed []byte) string {
-	request, err := protocol.DecodeRequest(t.chain, signed)
+	ticket, err := protocol.DecodeTicket(t.chain, signed)
 	if err != nil {
 		return "shut: " + string(protocol.CodeOf(err))
 	}
+	request := &ticket.Request
 	// The operator confirms any valid request. Only the gate knows what it should say.
 	if request.Kind != protocol.KindPay || request.To != t.vendor || request.Amount < t.fare {
 		return "shut: that is not the fare"
@@ -111,7 +112,7 @@ func (t *turnstile) decide(signed []byte) string {
 
 	ctx, cancel := context.WithTimeout(context.Background(), t.timeout)
 	defer cancel()
-	current := t.takeTap(request.ID(t.chain))
+	current, resumed := t.takeTap(request.ID(t.chain))
 	_, err = t.gate.Admit(ctx, signed, current.attempt) // retries, and changes gateway, by itself
 	code := protocol.CodeOf(err)
 	switch {
@@ -119,6 +120,9 @@ func (t *turnstile) decide(signed []byte) string {
 		return "open"
 	case code == protocol.AlreadyUsed, code == protocol.Spent:
 		return "shut: that payment has been used"
+	case code == protocol.BadPayerProof && resumed:
+		t.keep(current) // this was somebody else, and the payer may still come back
+		return "shut: " + string(code)
 	case code.Class() == protocol.Refused:
 		return "shut: " + string(code)
 	default:
@@ -129,14 +133,14 @@ func (t *turnstile) decide(signed []byte) string {
 
 // takeTap resumes a payment's unanswered tap, or else begins a new one. The gate forgets it
 // unless it is kept again: an attempt that has opened the gate must never be sent a second time.
-func (t *turnstile) takeTap(id protocol.Hash) tap {
+func (t *turnstile) takeTap(id protocol.Hash) (current tap, resumed bool) {
 	i := slices.IndexFunc(t.unanswered, func(earlier tap) bool { return earlier.id == id })
 	if i < 0 {
-		return tap{id: id, attempt: client.NewAttempt()}
+		return tap{id: id, attempt: client.NewAttempt()}, false
 	}
 	earlier := t.unanswered[i]
 	t.unanswered = slices.Delete(t.unanswered, i, i+1)
-	return earlier
+	return earlier, true
 }
 
 // keep remembers a tap that got no verdict, for when its payment is shown again.

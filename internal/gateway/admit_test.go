@@ -30,7 +30,8 @@ func TestOnlyAWellFormedAdmitIsPassedOn(t *testing.T) {
 			g.registerMetrics(prometheus.NewRegistry())
 			request := protocol.Request{Kind: c.kind, To: devkeys.Numbered(1).Key(), Amount: 1}
 			request.Sign(g.chain, devkeys.Numbered(0))
-			c.message.Request = request.Encode(g.chain)
+			ticket := protocol.NewTicket(g.chain, devkeys.Numbered(0), &request)
+			c.message.Request = ticket.Encode(g.chain)
 
 			var refusal error
 			s := g.newStream(t.Context(), nil, func(a answer) { refusal = a.err })

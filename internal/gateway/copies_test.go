@@ -19,15 +19,16 @@ func TestAFloodOfCopiesDoesNotTurnAnotherGateAway(t *testing.T) {
 	g.registerMetrics(prometheus.NewRegistry())
 	g.uplink.heard(new(link), &kestrelv1.OrderResponse{Term: 1, Accepting: true})
 	g.uplink.admission.limit.Store(leastHeld) // as after any answer that took 300 ms
-	payment := func(from uint64) []byte {
+	ticket := func(from uint64) []byte {
 		request := protocol.Request{Kind: protocol.KindPay, To: devkeys.Numbered(0).Key(), Amount: 275}
 		request.Sign(g.chain, devkeys.Numbered(from))
-		return request.Encode(g.chain)
+		ticket := protocol.NewTicket(g.chain, devkeys.Numbered(from), &request)
+		return ticket.Encode(g.chain)
 	}
 
 	var flooder stream
 	flooder = g.newStream(t.Context(), nil, func(answer) { <-flooder.open })
-	posted := payment(1)
+	posted := protocol.WithoutPayerProof(ticket(1))
 	for tag := uint64(1); len(g.unchecked) < leastHeld && tag < 100*leastHeld; tag++ {
 		flooder.tokens.add(groupCost) // each copy that is confirmed again earns it a token
 		flooder.take(&kestrelv1.TapRequest{Tag: tag, Request: posted})
@@ -35,7 +36,7 @@ func TestAFloodOfCopiesDoesNotTurnAnotherGateAway(t *testing.T) {
 
 	var told error
 	gate := g.newStream(t.Context(), nil, func(a answer) { told = a.err })
-	gate.take(&kestrelv1.TapRequest{Tag: 1, Request: payment(2), Attempt: 7, Purpose: kestrelv1.Purpose_PURPOSE_ADMIT})
+	gate.take(&kestrelv1.TapRequest{Tag: 1, Request: ticket(2), Attempt: 7, Purpose: kestrelv1.Purpose_PURPOSE_ADMIT})
 	if told != nil {
 		t.Fatalf("one stream holds %d copies of one payment, and a gate's only tap is told %v", len(g.unchecked), told)
 	}

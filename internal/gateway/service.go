@@ -21,7 +21,7 @@ func (g *gateway) Pay(ctx context.Context, r *kestrelv1.PayRequest) (*kestrelv1.
 		if a.err != nil {
 			return nil, a.err
 		}
-		request, err := protocol.DecodeRequest(g.chain, r.GetRequest())
+		request, err := protocol.DecodeRequest(g.chain, protocol.WithoutPayerProof(r.GetRequest()))
 		return &kestrelv1.PayResponse{Id: request.ID(g.chain).String(), Position: uint64(a.position), Tier: kestrelv1.Tier_TIER_CONFIRMED}, err
 	case <-ctx.Done():
 		return nil, protocol.OutcomeUnknown.With("%v", ctx.Err())

@@ -82,7 +82,7 @@ func (b *tokenBucket) settle(answer error) {
 	switch protocol.CodeOf(answer) {
 	case "":
 		b.add(1)
-	case protocol.Malformed, protocol.TooLarge, protocol.WrongChain, protocol.WrongKind, protocol.UnknownAccount:
+	case protocol.Malformed, protocol.TooLarge, protocol.WrongChain, protocol.WrongKind, protocol.NoPayerProof, protocol.UnknownAccount:
 		b.invalid.Add(1)
 	}
 }
@@ -95,7 +95,7 @@ func (b *tokenBucket) pace() {
 	}
 }
 
-// verifyAlone checks one signature on the caller's own goroutine, so its stream is not
+// verifyAlone checks one tap on the caller's own goroutine, so its stream is not
 // read meanwhile and a flood backs up into the forger's socket. Callers take
 // turns on a share of the cores, one request each, so none can starve another.
 func (g *gateway) verifyAlone(t *tap) error {
@@ -105,8 +105,11 @@ func (g *gateway) verifyAlone(t *tap) error {
 	case <-t.ctx.Done():
 		return protocol.Busy
 	}
-	if !t.Request.Verify(g.chain) {
-		return protocol.BadSignature
+	var verifier protocol.Verifier
+	t.addSignatures(&verifier, g.chain)
+	_, refusal := t.takeVerdicts(verifier.Verify())
+	if refusal != nil {
+		return refusal
 	}
 	t.tokens.heldUp(t.arrived)
 	return nil

@@ -16,7 +16,7 @@ These choices were argued, not measured:
 - **A dropped payment keeps its attempt.** P11 allows P7's exceptions, so it could have started afresh. But its gate has opened, and a top-up would have let the same bytes open a second.
   The price is that a dropped payment which was only collected opens no gate either, though it is unpaid.
 - **Bytes that wait in the queue are not refused.** The sequencer reads only blocks that no reorg can reach, so they would be public for 40 blocks before it could know of them.
-  They open one gate at most. Only a proof that the presenter holds the key can close this.
+  They open one gate at most. Only a proof that the presenter holds the key can close this. [B6](../bugs/B6-a-fare-copied-from-the-queue-opened-a-gate.md) later added one.
 
 ## How do attempts get through a rebase?
 

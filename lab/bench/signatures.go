@@ -12,10 +12,15 @@ import (
 const (
 	signaturesPerChunk = 1 << 15
 	signaturesPerJob   = 128
-	// chunksAhead makes 67 million signatures, 4 GiB, for all shards together. A workload
+	// chunksAhead makes 67 million rows, 8 GiB, for all shards together. A workload
 	// with no more rows than that costs no signing at all while the clock runs.
 	chunksAhead = 2048
 )
+
+// rowSignatures is what a row needs signed. Only an admit or readmit has a payer's proof.
+type rowSignatures struct {
+	request, payerProof protocol.Signature
+}
 
 // signatures makes the signatures of a shard's rows, claims and exits aside, in row order
 // and ahead of need. A private key is derived again for each row, which doubles
@@ -23,16 +28,16 @@ const (
 type signatures struct {
 	history *audit.History
 	shard   shard
-	chunks  chan []protocol.Signature
+	chunks  chan []rowSignatures
 	ready   chan struct{} // closed once chunks is full, or all is signed
-	current []protocol.Signature
+	current []rowSignatures
 }
 
 func newSignatures(history *audit.History, shard shard) *signatures {
 	return &signatures{
 		history: history,
 		shard:   shard,
-		chunks:  make(chan []protocol.Signature, chunksAhead/shard.of),
+		chunks:  make(chan []rowSignatures, chunksAhead/shard.of),
 		ready:   make(chan struct{}),
 	}
 }
@@ -48,10 +53,10 @@ func (s *signatures) make(ctx context.Context, run parallel.Runner) {
 				rows = append(rows, next)
 			}
 		}
-		chunk := make([]protocol.Signature, len(rows))
+		chunk := make([]rowSignatures, len(rows))
 		run.Chunks(len(rows), signaturesPerJob, func(from, to int) {
 			for i := from; i < to; i++ {
-				chunk[i] = signedRequest(h, rows[i]).Signature
+				chunk[i] = signRow(h, rows[i])
 			}
 		})
 		if ctx.Err() != nil {
@@ -72,8 +77,20 @@ func (s *signatures) make(ctx context.Context, run parallel.Runner) {
 	}
 }
 
-func signedRequest(h *audit.History, row int) protocol.Request {
-	return h.Sign(row, devkeys.Numbered(h.Account(h.Rows[h.Original(row)].From)))
+func signRow(h *audit.History, row int) rowSignatures {
+	signer := signerOf(h, row)
+	request := h.Sign(row, signer)
+	signed := rowSignatures{request: request.Signature}
+	if h.Rows[row].Kind.Admits() {
+		signed.payerProof = protocol.NewTicket(h.Genesis.Chain, signer, &request).PayerProof
+	}
+	return signed
+}
+
+func signedRequest(h *audit.History, row int) protocol.Request { return h.Sign(row, signerOf(h, row)) }
+
+func signerOf(h *audit.History, row int) protocol.Signer {
+	return devkeys.Numbered(h.Account(h.Rows[h.Original(row)].From))
 }
 
 func (s *signatures) awaitReady(ctx context.Context) error {
@@ -94,7 +111,12 @@ func (s *signatures) encode(row int) []byte {
 		}
 	}
 	request := s.history.Request(row)
-	request.Signature = s.current[0]
+	signed := s.current[0]
 	s.current = s.current[1:]
+	request.Signature = signed.request
+	if s.history.Rows[row].Kind.Admits() {
+		ticket := protocol.Ticket{Request: request, PayerProof: signed.payerProof}
+		return ticket.Encode(s.history.Genesis.Chain)
+	}
 	return request.Encode(s.history.Genesis.Chain)
 }

@@ -291,6 +291,8 @@ RECORD_CASES = [
     ("P8.accepted", lambda r: erase(r, find(r, "deposit"))),
     ("P8.caught-up", lambda r: r.report["state_roots"].pop("base:2")),
     ("P9.admitted", lambda r: erase(r, find(r, "exit"), answer="refused:turn_passed")),
+    ("P8.reason", lambda r: change(r, find(r, "readmit", "absent"), answer="refused:no_payer_proof")),
+    ("P8.reason", lambda r: change(r, find(r, "readmit", "absent"), answer="refused:bad_payer_proof")),
     ("P11.once", open_again),
     ("P11.once", open_again_after_a_rebase),
     ("P11.once", open_again_before_the_disks_are_lost),
@@ -397,6 +399,11 @@ def signatures_agree_with_vectors():
     return [signature.is_valid(r[33:66], r[:123], r[123:]) for r in requests] == [c["valid"] for c in cases]
 
 
+def tickets_agree_with_vectors():
+    cases = json.loads(VECTORS.read_text())["tickets"]
+    return all(signature.ticket_fault(bytes.fromhex(case["ticket"])) == case["result"] for case in cases)
+
+
 def addresses_agree_with_vectors():
     cases = json.loads(VECTORS.read_text())["addresses"]["valid"]
     return all(key_of(case["address"]).hex() == case["key"] for case in cases)
@@ -411,6 +418,7 @@ def main(directory):
     record, export = load()
     results = [("the honest record passes", not check(record, iter(export)).counts),
                ("the signature vectors agree", signatures_agree_with_vectors()),
+               ("the ticket vectors agree", tickets_agree_with_vectors()),
                ("the address vectors agree", addresses_agree_with_vectors())]
     has_reads = bool(record.reads)
     for rule, doctor in READER_CASES if has_reads else RECORD_CASES:

@@ -3,7 +3,7 @@
 The standard library has none. This one takes milliseconds, so it is used on a sample.
 """
 
-from hashlib import sha512
+from hashlib import sha256, sha512
 
 P = 2**255 - 19
 ORDER = 2**252 + 27742317777372353535851937790883648493
@@ -51,3 +51,14 @@ def is_valid(key, message, signature):
     k = int.from_bytes(sha512(signature[:32] + key[1:] + message).digest(), "little") % ORDER
     left, right = times(8 * s, BASE), times(8, add(commitment, times(k, public)))
     return all((left[i] * right[2] - right[i] * left[2]) % P == 0 for i in (0, 1))
+
+
+def ticket_fault(ticket):
+    """The code for an admit of these bytes, by section 14.1, or "" if they are good. They must name the right chain."""
+    if len(ticket) != 251:
+        return "too_large" if len(ticket) > 251 else "no_payer_proof" if len(ticket) == 187 else "malformed"
+    payment, payer = ticket[:187], ticket[33:66]
+    if not is_valid(payer, payment[:123], payment[123:]):
+        return "bad_signature"
+    message = b"kestrel admit " + sha256(b"\x04" + payment).digest()
+    return "" if is_valid(payer, message, ticket[187:]) else "bad_payer_proof"

@@ -46,12 +46,34 @@ func (w *world) encodeForQueue(request *protocol.Request) []byte {
 	f := w.present(request)
 	if f != nil {
 		f.forced = true
+		w.showCopies(request)
 	}
 	return request.Encode(w.genesis.Chain)
 }
 
-// admit shows a payment at a gate that has not seen it.
+// checkTicket does what a gateway does before a sequencer hears of an admit.
+func (w *world) checkTicket(shown []byte) error {
+	ticket, err := protocol.DecodeTicket(w.genesis.Chain, shown)
+	if err != nil {
+		return err
+	}
+	return ticket.Verify(w.genesis.Chain)
+}
+
+// showCopies is a stranger who finds a payment on its way to the queue, and tries it at a gate.
+func (w *world) showCopies(request *protocol.Request) {
+	chain := w.genesis.Chain
+	echoed := protocol.Ticket{Request: *request, PayerProof: request.Signature}
+	for _, shown := range [][]byte{request.Encode(chain), echoed.Encode(chain)} {
+		w.require(w.checkTicket(shown) != nil, "P11: a stranger's copy of %v gets past a gateway", request.ID(chain))
+	}
+}
+
+// admit has a rider show her payment, with her proof, at a gate that has not seen it.
 func (w *world) admit(request *protocol.Request) {
+	ticket := protocol.NewTicket(w.genesis.Chain, w.riderOf(request.From).signer, request)
+	err := w.checkTicket(ticket.Encode(w.genesis.Chain))
+	w.require(err == nil, "P11: a gateway says %v of a payer's own ticket", err)
 	f := w.present(request)
 	attempt := max(w.random.Uint64(), 1)
 	f.attempts = append(f.attempts, attempt)

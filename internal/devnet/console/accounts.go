@@ -59,7 +59,12 @@ func newDemoRiders(chain protocol.Hash) []*account {
 }
 
 func (p *account) sign(kind protocol.Kind, to protocol.Key, amount protocol.Amount, height protocol.Height) []byte {
+	request := p.request(kind, to, amount, height)
+	return request.Encode(p.chain)
+}
+
+func (p *account) request(kind protocol.Kind, to protocol.Key, amount protocol.Amount, height protocol.Height) protocol.Request {
 	request := protocol.Request{Kind: kind, To: to, Amount: amount, Nonce: protocol.Nonce(p.nonce.Add(1)), Expiry: height + protocol.DefaultLifetime}
 	request.Sign(p.chain, p.Signer)
-	return request.Encode(p.chain)
+	return request
 }

@@ -67,10 +67,11 @@ func (c *traffic) repeat(ctx context.Context, mean time.Duration, act func(conte
 	}
 }
 
-func signFare(rider *account, height protocol.Height) []byte {
+func signFare(rider *account, height protocol.Height) protocol.Ticket {
 	fare := fares[rand.N(len(fares))]
 	vendor, _ := devkeys.Named(fare.vendor)
-	return rider.sign(protocol.KindPay, vendor.Key(), fare.price, height)
+	payment := rider.request(protocol.KindPay, vendor.Key(), fare.price, height)
+	return protocol.NewTicket(rider.chain, rider.Signer, &payment)
 }
 
 func (c *traffic) tap(ctx context.Context, request []byte) error {
@@ -83,11 +84,13 @@ func (c *traffic) tap(ctx context.Context, request []byte) error {
 func (c *traffic) payFare(ctx context.Context, rider *account, height protocol.Height) {
 	ctx, cancel := context.WithTimeout(ctx, actTimeout)
 	defer cancel()
-	_, _ = c.gate.Admit(ctx, signFare(rider, height), client.NewAttempt())
+	ticket := signFare(rider, height)
+	_, _ = c.gate.Admit(ctx, ticket.Encode(rider.chain), client.NewAttempt())
 }
 
 func (c *traffic) forceFare(ctx context.Context, rider *account, height protocol.Height) {
-	c.base.Post(ctx, signFare(rider, height))
+	ticket := signFare(rider, height)
+	c.base.Post(ctx, ticket.Request.Encode(rider.chain))
 }
 
 func (c *traffic) topUp(ctx context.Context, rider *account, height protocol.Height) {
@@ -118,7 +121,8 @@ func PayFirstFare(ctx context.Context, file *deploy.File, amount protocol.Amount
 	metro, _ := devkeys.Named("metro")
 	fare := protocol.Request{Kind: protocol.KindPay, To: metro.Key(), Amount: amount, Expiry: protocol.DefaultLifetime}
 	fare.Sign(file.Chain, alice)
-	_, err := gate.Admit(ctx, fare.Encode(file.Chain), client.NewAttempt())
+	ticket := protocol.NewTicket(file.Chain, alice, &fare)
+	_, err := gate.Admit(ctx, ticket.Encode(file.Chain), client.NewAttempt())
 	if err != nil {
 		return protocol.Hash{}, fmt.Errorf("tapping at a gateway: %w", err)
 	}

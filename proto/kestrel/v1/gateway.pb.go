@@ -73,9 +73,10 @@ func (Purpose) EnumDescriptor() ([]byte, []int) {
 }
 
 type TapRequest struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Tag     uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"` // the gate's own number for it, repeated in the answer; 0 is a ping
-	Request []byte                 `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Tag   uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"` // the gate's own number for it, repeated in the answer; 0 is a ping
+	// A request. For an admit it is a ticket: a payment, and then its payer's proof.
+	Request []byte `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
 	// A random number, the same in every retry of one tap. Once a tap is declined,
 	// so is any copy of it that turns up later. A new number is a new tap.
 	// An admit must have one, other than 0.
@@ -214,7 +215,7 @@ func (x *TapResponse) GetLookedUp() bool {
 
 type PayRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Request       []byte                 `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	Request       []byte                 `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`   // as in TapRequest
 	Attempt       uint64                 `protobuf:"fixed64,2,opt,name=attempt,proto3" json:"attempt,omitempty"` // as in TapRequest
 	Purpose       Purpose                `protobuf:"varint,3,opt,name=purpose,proto3,enum=kestrel.v1.Purpose" json:"purpose,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -26,6 +26,8 @@ export type TapRequest = Message<"kestrel.v1.TapRequest"> & {
   tag: bigint;
 
   /**
+   * A request. For an admit it is a ticket: a payment, and then its payer's proof.
+   *
    * @generated from field: bytes request = 2;
    */
   request: Uint8Array;
@@ -93,6 +95,8 @@ export const TapResponseSchema: GenMessage<TapResponse> = /*@__PURE__*/
  */
 export type PayRequest = Message<"kestrel.v1.PayRequest"> & {
   /**
+   * as in TapRequest
+   *
    * @generated from field: bytes request = 1;
    */
   request: Uint8Array;
