@@ -1,6 +1,6 @@
 # `KestrelRebased` is silent after a real outage, and a wallet can lose its offline copy
 
-This bug is open.
+The pages' part is fixed. The alert's is open.
 
 ## How it showed
 
@@ -8,15 +8,21 @@ After an hour's outage the alert did not fire. A service worker deleted the cach
 
 ## Cause
 
-The rebase comes before the first scrape, so no rise is seen. The worker deletes every cache but its own.
+The rebase comes before the first scrape, so no rise is seen. The worker deleted every cache but its own. Several modules reached for `localStorage` as they loaded, which throws if site data is blocked.
 
 ## Fix
 
-None has been tried. The alert should go by the time of the last rebase, and the worker should delete only older caches. The blank pages have no test yet.
+A worker that takes over deletes nothing while a later build is arriving or waiting. That one deletes the earlier caches in its turn.
+
+All pages get their storage from `web/src/ui/storage.ts`. Without any, the explorer and the exit from a backup work as usual. The pages that keep a key say what is wrong, and link to that exit.
+
+Nothing has been tried for the alert. It should go by the time of the last rebase.
+
+## Cost
+
+An earlier build's cache can stay until the next build has taken over.
 
 ## Tests
 
-These are expected to fail:
-
-- the whole file, in `deploy/prometheus/known_bug_D12_test.yml`
-- "a build that takes over does not delete the next one, which is still arriving", in `web/test/device.test.ts`
+"a build that takes over does not delete the next one, which is still arriving" and "with site data blocked, each page says so or works", in `web/test/device.test.ts`.
+The whole of `deploy/prometheus/known_bug_D12_test.yml` is expected to fail.

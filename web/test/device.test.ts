@@ -19,7 +19,7 @@ const types: Record<string, string> = { ".js": "text/javascript", ".css": "text/
 
 const built = new Map<string, string | Buffer>(readdirSync(dist).map((name) => [name, readFileSync(join(dist, name))]));
 const params = Buffer.from(vectors.genesis, "hex").toString("base64", 18, 18 + 215);
-built.set("config.json", JSON.stringify({ params, baseNodes: [] }));
+built.set("config.json", JSON.stringify({ params, baseNodes: [], accounts: {} }));
 
 let files = built;
 /** While this is set, the site is slow to send one file. */
@@ -65,7 +65,7 @@ test(
   },
 );
 
-test("a build that takes over does not delete the next one, which is still arriving", knownBug("D12"), async (t) => {
+test("a build that takes over does not delete the next one, which is still arriving", async (t) => {
   const browser = await launch();
   t.after(() => browser.close());
   const rider = await Visitor.at(browser, origin, { serviceWorkers: "allow" });
@@ -98,4 +98,23 @@ test("a build that takes over does not delete the next one, which is still arriv
   await rider.open("/");
   await sleep(2000);
   assert.match(await rider.page.innerText("body"), /Ready to spend/);
+});
+
+test("with site data blocked, each page says so or works", async (t) => {
+  files = built;
+  const browser = await launch();
+  t.after(() => browser.close());
+  const rider = await Visitor.at(browser, origin);
+  const deny = '{ get() { throw new DOMException("Access is denied", "SecurityError"); } }';
+  await rider.context.addInitScript(`Object.defineProperty(window, "localStorage", ${deny});
+    Object.defineProperty(navigator, "serviceWorker", ${deny});`);
+  await rider.open("/explorer.html");
+  await rider.page.getByRole("search").waitFor();
+  for (const url of ["/vendor.html", "/exit.html", "/"]) {
+    await rider.open(url);
+    await rider.see("This browser blocks site data");
+  }
+  await rider.check("storage-blocked");
+  await rider.page.getByRole("link", { name: "get your money out" }).click();
+  await rider.see("Find my money");
 });

@@ -2,6 +2,7 @@ import { signal } from "@preact/signals";
 import { deepestReorg, Exit, type ExitProgress, exitStages, type Network, type Signer, sleep } from "../client";
 import { max, sum } from "../client/bytes";
 import { Poll } from "../ui/session";
+import { storage } from "../ui/storage";
 
 /** How often the amount is read again while an exit is under way. */
 const estimateEveryMs = 60_000;
@@ -121,7 +122,7 @@ class KeyExit {
     private readonly network: Network,
     readonly signer: Signer,
   ) {
-    this.exit = new Exit(network, signer, localStorage);
+    this.exit = new Exit(network, signer, storage);
     this.progress.value = this.exit.progress();
     this.poll = new Poll(network, () => this.#step());
   }

@@ -6,6 +6,8 @@
 /** Set by web/build.ts: a name for the build, and each file's hash in the form of Subresource Integrity. */
 declare const build: { version: string; files: Record<string, string> };
 
+declare const registration: ServiceWorkerRegistration;
+
 interface WorkerEvent extends Event {
   request: Request;
   waitUntil(work: Promise<unknown>): void;
@@ -26,9 +28,10 @@ async function install(): Promise<void> {
   await cache.addAll(requests);
 }
 
-/** This runs once no open page uses the earlier build. */
+/** This runs once no open page uses the earlier build. If a later one is on its way, that does it in its turn. */
 async function deleteEarlierBuilds(): Promise<void> {
   for (const name of await caches.keys()) {
+    if (registration.installing || registration.waiting) return;
     if (name.startsWith(cachePrefix) && name !== cacheName) await caches.delete(name);
   }
 }

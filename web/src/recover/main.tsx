@@ -1,7 +1,6 @@
 // The exit page that needs no other file and nothing of the operator's. A backup file is this page with a rider's
 // words in it. Base nodes serve it without, and then it asks for them. It stores neither the words nor a key.
 
-import "./storage";
 import { signal } from "@preact/signals";
 import { render } from "preact";
 import {
@@ -27,6 +26,7 @@ import { Form, Mistake } from "../ui/controls";
 import { shortAddress } from "../ui/format";
 import { awaitGlance, guardButtons } from "../ui/guard";
 import icon from "../ui/icon.svg";
+import { storage } from "../ui/storage";
 import { explain } from "../ui/words";
 import "../ui/style.css";
 import "../ui/account.css";
@@ -54,7 +54,7 @@ const accounts = signal<Accounts | undefined>(undefined);
 const searchTrouble = signal("");
 
 function chosenBaseNodes(connection: Connection): Saved<string[]> {
-  return new Saved(localStorage, `kestrel.recover.${paramsOf(connection).chain}`, connection.baseNodes);
+  return new Saved(storage, `kestrel.recover.${paramsOf(connection).chain}`, connection.baseNodes);
 }
 
 async function open(words: string, offered: Connection): Promise<void> {

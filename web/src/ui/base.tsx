@@ -9,6 +9,7 @@ import { decimal, money, parseMoney, shortAddress, wait } from "./format";
 import { type Bill, parseBill } from "./links";
 import { Earlier, useAnswerShown, useOrder } from "./order";
 import { Poll } from "./session";
+import { storage } from "./storage";
 import { adviceAfter, reason } from "./words";
 
 const transfersShown = 3;
@@ -24,7 +25,7 @@ export class LiveBase {
     readonly network: Network,
     readonly signer: Signer,
   ) {
-    this.transfers = new Transfers(network, signer, localStorage);
+    this.transfers = new Transfers(network, signer, storage);
     this.poll = new Poll(network, async () => {
       if (document.hidden) return;
       this.recent.value = this.transfers.list();

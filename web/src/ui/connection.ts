@@ -6,6 +6,7 @@ import { connect, Network, type Params, Saved } from "../client";
 import { dialBaseNodes } from "../client/basenodes";
 import { fromHex, toHex } from "../client/bytes";
 import { decodeParams } from "../client/chain";
+import { storage } from "./storage";
 
 const siteTimeoutMs = 3000;
 
@@ -16,7 +17,7 @@ export interface Connection {
   baseNodes: string[];
 }
 
-export const savedConnection = new Saved<Connection | null>(localStorage, "kestrel.connection", null);
+export const savedConnection = new Saved<Connection | null>(storage, "kestrel.connection", null);
 
 export function paramsOf(connection: Connection): Params {
   return decodeParams(fromHex(connection.params));

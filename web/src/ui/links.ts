@@ -4,6 +4,7 @@
 import { addressOf, codeOf, type Key, parseAddress, Saved } from "../client";
 import { Mistake } from "./controls";
 import { decimal, parseMoney, shortAddress } from "./format";
+import { storage } from "./storage";
 
 const longestName = 40;
 const maxNames = 200;
@@ -44,7 +45,7 @@ export function readAddress(text: string): Key {
   }
 }
 
-const names = new Saved<[Key, string][]>(localStorage, "kestrel.names", []);
+const names = new Saved<[Key, string][]>(storage, "kestrel.names", []);
 
 export function rememberName({ to, name }: Bill): void {
   if (name)

@@ -14,11 +14,12 @@ import { lifetime } from "../client/transactions";
 import { Mistake, useFocus } from "./controls";
 import { money } from "./format";
 import { isSeen } from "./guard";
+import { storage } from "./storage";
 
 const notePrefix = "kestrel.unanswered.";
 /** When a form that sends money last came before the rider, in any tab. */
 const latestFormName = "kestrel.form";
-const store = forgiving(localStorage);
+const store = forgiving(storage);
 /** The requests that this tab is sending again. What a receipt shows of one meanwhile is its old answer. */
 const beingResent = new Set<Hash>();
 const when = new Intl.DateTimeFormat(undefined, { weekday: "long", hour: "numeric", minute: "2-digit" });

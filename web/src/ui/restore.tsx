@@ -6,6 +6,7 @@ import { deepestReorg } from "../client/chain";
 import { backupFile, backupFileName, readBackup } from "./backup";
 import { download, Form, Mistake, useAction, useFocus } from "./controls";
 import { money, shortAddress, wait } from "./format";
+import { storage } from "./storage";
 import { adopt, hasWallet, isBeingEmptied, isLocked, keepUntilEmptied, savedPhone } from "./vault";
 
 const largestBackup = 4 << 20;
@@ -157,7 +158,7 @@ function ChoosePhones({ network, opened }: { network: Network; opened: Opened })
     if (!own) checkConsent(fields);
     if (!own || isLocked()) adopt(signer, number);
     for (const lost of chosen("empty")) {
-      new Move(network, lost.signer, signer.key, localStorage).begin();
+      new Move(network, lost.signer, signer.key, storage).begin();
       await keepUntilEmptied(lost.signer, signer.key);
     }
     location.reload();

@@ -8,6 +8,7 @@ import { BaseNodes } from "./basenodes";
 import { loadConnection, networkOf, savedConnection } from "./connection";
 import { awaitGlance } from "./guard";
 import { mount } from "./page";
+import { isStorageBlocked } from "./storage";
 import { Unlock } from "./unlock";
 import { isLocked, reloadOnNewKey } from "./vault";
 import { explain } from "./words";
@@ -25,6 +26,7 @@ export async function start(
   page: (network: Network) => ComponentChildren,
   { needsKey = true } = {},
 ) {
+  if (isStorageBlocked) return mount(name, <StorageBlocked />);
   const content = signal<ComponentChildren>(<Connecting />);
   const Content = () => <>{content.value}</>;
   mount(name, <Content />);
@@ -47,6 +49,21 @@ export async function start(
   }
   awaitGlance();
   content.value = [page(network), baseNodes];
+}
+
+function StorageBlocked() {
+  return (
+    <div class="narrow stack">
+      <h1>This browser blocks site data</h1>
+      <p class="notice warn" role="alert">
+        This page must keep a key and its payments in the browser. Allow cookies and site data for this site, and
+        reload.
+      </p>
+      <p>
+        With your backup, you can <a href="recover.html">get your money out</a> without that.
+      </p>
+    </div>
+  );
 }
 
 function Connecting({ failing = false }) {

@@ -5,6 +5,7 @@ import { type Key, Saved, Signer } from "../client";
 import { Mistake } from "./controls";
 import { shortAddress } from "./format";
 import { askPasskey, type Cipher, createPasskey, type Passkey } from "./passkey";
+import { storage } from "./storage";
 
 const storageName = "kestrel.key";
 
@@ -18,7 +19,7 @@ interface Vault {
   lock?: Passkey;
 }
 
-const saved = new Saved<Vault | null>(localStorage, storageName, null);
+const saved = new Saved<Vault | null>(storage, storageName, null);
 
 /** What a passkey has opened, until the page is closed. */
 let unlocked: { cipher: Cipher; signer: Signer } | undefined;

@@ -10,6 +10,7 @@ import { Icon } from "../ui/icons";
 import { canUsePasskeys } from "../ui/passkey";
 import { BackupFields, readFields, Restore, SaveBackupFile } from "../ui/restore";
 import { Poll, Trouble } from "../ui/session";
+import { storage } from "../ui/storage";
 import * as vault from "../ui/vault";
 
 export function Welcome({ network }: { network: Network }) {
@@ -183,7 +184,7 @@ export class Moves {
       const signers = await vault.phonesBeingEmptied(to);
       this.underWay.value = signers.map(({ key }) => key);
       const steps = signers.map(async (signer) => {
-        const done = await new Move(network, signer, to, localStorage).step();
+        const done = await new Move(network, signer, to, storage).step();
         if (!done) return;
         vault.forgetEmptied(signer.key, to);
         this.underWay.value = this.underWay.value.filter((key) => key !== signer.key);

@@ -13,6 +13,7 @@ import { Icon, type IconName } from "../ui/icons";
 import { LiveAccount } from "../ui/live";
 import { WithdrawForm } from "../ui/send";
 import { Poll, savedSigner, start, Trouble } from "../ui/session";
+import { storage } from "../ui/storage";
 import { OperatorAway, Tiers } from "../ui/tiers";
 import { Pay, Receive, TopUp } from "./forms";
 import { KeyCard, MoveNotices, Moves, Welcome } from "./key";
@@ -34,7 +35,7 @@ const exiting = signal(false);
 start("wallet", (network) => {
   const signer = savedSigner();
   if (!signer) return <Welcome network={network} />;
-  const account = new LiveAccount(network, signer.key, new Wallet(network, signer, localStorage));
+  const account = new LiveAccount(network, signer.key, new Wallet(network, signer, storage));
   carryOnExit(network, signer);
   followLink();
   addEventListener("hashchange", followLink);
@@ -54,7 +55,7 @@ function followLink(): void {
 
 /** A rider who has started an exit is as likely to come back to this page as to that one. */
 function carryOnExit(network: Network, signer: Signer): void {
-  const exit = new Exit(network, signer, localStorage);
+  const exit = new Exit(network, signer, storage);
   new Poll(network, async () => {
     exiting.value = (exit.progress()?.stage ?? "done") !== "done";
     await exit.step();
