@@ -22,6 +22,8 @@ const (
 	followerPageSize = 4096
 	// followerPagesInFlight bounds the calls that one long list turns into at once.
 	followerPagesInFlight = 4
+	// maxClaimsFor ends a list that a follower could otherwise prolong for ever.
+	maxClaimsFor = 64 << 10
 )
 
 type followerStub = kestrelv1.FollowerServiceClient
@@ -33,7 +35,7 @@ type Follower struct{ nodes *endpoints[followerStub] }
 
 // NewFollower returns a client of the followers at the given addresses.
 func NewFollower(addresses []string, opts ...Option) *Follower {
-	return &Follower{newEndpoints(addresses, opts, kestrelv1.NewFollowerServiceClient)}
+	return &Follower{newEndpoints(addresses, opts, newFollowerStub)}
 }
 
 // Close closes the connections that are idle.
@@ -205,7 +207,7 @@ func (f *Follower) Claims(ctx context.Context, ids ...protocol.Hash) ([]Claim, e
 	return claims, nil
 }
 
-// ClaimsFor returns a claim for every final burn that recipient is still owed.
+// ClaimsFor returns a claim for every final burn that recipient is still owed, or protocol.TooLarge if those are over 65,536.
 func (f *Follower) ClaimsFor(ctx context.Context, recipient protocol.Key) ([]Claim, error) {
 	var all []Claim
 	request := &kestrelv1.GetClaimsRequest{Recipient: recipient.Hex()}
@@ -219,6 +221,9 @@ func (f *Follower) ClaimsFor(ctx context.Context, recipient protocol.Key) ([]Cla
 			return nil, err
 		}
 		all = append(all, claims...)
+		if len(all) > maxClaimsFor {
+			return nil, protocol.TooLarge.With("the follower lists over %d claims; a base node gives them a page at a time", maxClaimsFor)
+		}
 		if page.GetNextIndex() <= request.FromIndex {
 			return all, nil
 		}

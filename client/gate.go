@@ -46,7 +46,7 @@ func NewGate(addresses []string, opts ...Option) *Gate {
 	opts = append([]Option{withRole("gateway")}, opts...)
 	o := gatherOptions(opts)
 	g := &Gate{
-		gateways:  newEndpoints(addresses, opts, kestrelv1.NewGatewayServiceClient),
+		gateways:  newEndpoints(addresses, opts, untrusted(kestrelv1.NewGatewayServiceClient, maxReplySize)),
 		transport: o.secure(rpc.NewFramedTransport(o.dial)),
 		lines:     newLines(addresses, 1+o.standbys),
 	}

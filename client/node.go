@@ -12,6 +12,7 @@ import (
 func Describe(ctx context.Context, address string, opts ...Option) (*kestrelv1.GetNodeResponse, error) {
 	httpClient, closeIdle := newHTTPClient(opts)
 	defer closeIdle()
-	response, err := kestrelv1.NewNodeServiceClient(httpClient, rpc.URL(address)).GetNode(ctx, &kestrelv1.GetNodeRequest{})
+	stub := untrusted(kestrelv1.NewNodeServiceClient, maxReplySize)(httpClient, rpc.URL(address))
+	response, err := stub.GetNode(ctx, &kestrelv1.GetNodeRequest{})
 	return response, rpc.FromWire(err)
 }

@@ -13,17 +13,21 @@ This bug is partly fixed, and is still open.
 ## Cause
 
 The listener told the protocols apart by three bytes, and net/http by the whole preface. Any body of no stated length was taken for a stream.
-Only base nodes count the bytes that a handler has read. Clients accept 1 GiB from anyone, with no bound on fields.
+Only base nodes count the bytes that a handler has read. Clients accepted 1 GiB from anyone, with no bound on fields.
 
 ## Fix
 
-The listener compares the whole preface. Every body has its minute, except those of `Tap` and reflection. The last three are not fixed.
+The listener compares the whole preface. Every body has its minute, except those of `Tap` and reflection. A follower's unfinished calls and a base node's sum are not fixed.
+
+From a follower, a gateway or a node that describes itself, the Go client takes nothing compressed, and 2 MiB at most: 16 MiB for a page of claims or accounts, and 64 KiB for a call's error.
+It counts an answer's fields, at every depth, before it decodes them (`client/untrusted.go`). `ClaimsFor` gives up beyond 65,536 claims, since a follower could send pages for ever.
 
 ## Cost
 
-None.
+The client passes over each such answer twice.
 
 ## Tests
 
 `TestTheLimitsOfHTTP1HoldWhateverTheFirstMethod` and `TestABodyOfNoStatedLengthHasOneMinute` pass.
-`TestUnfinishedRequestsCannotFillAFollowersMemory` and `TestWalletAndGatewayOutliveAFollowersHugeAnswer` are expected to fail.
+`TestUnfinishedRequestsCannotFillAFollowersMemory` is expected to fail.
+The client has `TestWalletAndGatewayOutliveAFollowersHugeAnswer`, `TestNoShapeOfAnswerTakesMuchMemory` and `TestTheLongestHonestAnswersAreTaken`.
