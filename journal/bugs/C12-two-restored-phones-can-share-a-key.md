@@ -1,6 +1,6 @@
 # Two restored phones share a key 1 time in 20, and a locked key stays on the disk
 
-This bug is open.
+This bug is partly fixed, and is still open.
 
 ## How it showed
 
@@ -8,15 +8,23 @@ Two phones that were restored before either held money drew the same number in 1
 
 ## Cause
 
-A new phone's number is drawn from 20. The key is always stored unlocked first, and the browser's log keeps what was overwritten.
+A new phone's number is drawn from 20. The key was always stored unlocked first, and the browser's log keeps what was overwritten.
 
 ## Fix
 
-None has been tried. The draw should be far wider, within the rule of [A8](A8-a-backup-could-miss-a-phone.md), and the lock should be offered before the first write.
+The forms that create and restore a wallet offer the lock, and then the key is encrypted before its first write. A lock that is added later still cannot erase the copy in the browser's log,
+which no page can reach. It stops whoever only opens the browser, so it stays, and the page says what it does not do. To cover that case the unlocked key would have to be kept where deleting erases, which has not been tried.
+
+Nothing has been tried for the shared key. A search must look at every number that a draw can give ([A8](A8-a-backup-could-miss-a-phone.md)), and it makes one call for each, to find the burns that pay it.
+So a draw from 1,000 first needs a base node that answers for many keys' burns at once. It would also hide new phones from the search in every backup file that is already saved.
+
+## Cost
+
+One more choice on two forms.
 
 ## Tests
 
-These are expected to fail:
+"a wallet that is locked from the start never has its key on the disk in the clear" is in `web/test/device.test.ts`. These are expected to fail:
 
 - "two phones that are restored before either holds money hardly ever share a key", in `web/test/backup.test.ts`
 - "a wallet that is locked with a passkey does not have its key on the disk in the clear", in `web/test/device.test.ts`

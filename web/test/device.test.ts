@@ -7,7 +7,7 @@ import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { tmpdir } from "node:os";
 import { extname, join } from "node:path";
-import { after, before, test } from "node:test";
+import { after, before, test, type TestContext } from "node:test";
 import { Seed, sleep } from "../src/client";
 import { launch, Visitor } from "./browser";
 import { eventually, repository } from "./harness";
@@ -39,31 +39,59 @@ before(async () => {
 });
 after(() => void server.close());
 
+/** A browser with a folder of its own, and a way to find which of its files hold a secret once it has closed. */
+async function withDisk(t: TestContext) {
+  const profile = mkdtempSync(join(tmpdir(), "kestrel-profile-"));
+  t.after(() => rmSync(profile, { recursive: true, force: true }));
+  const rider = await Visitor.withProfile(profile, origin);
+  t.after(() => rider.context.close());
+  const holdersOf = (secret: string) =>
+    readdirSync(profile, { recursive: true, encoding: "utf8" }).filter((name) => {
+      const path = join(profile, name);
+      return statSync(path, { throwIfNoEntry: false })?.isFile() && readFileSync(path).includes(secret);
+    });
+  return { rider, holdersOf };
+}
+
+async function plugInPasskey(rider: Visitor): Promise<void> {
+  const devtools = await rider.context.newCDPSession(rider.page);
+  await devtools.send("WebAuthn.enable");
+  const options = { protocol: "ctap2", ctap2Version: "ctap2_1", transport: "internal" } as const;
+  const abilities = { hasResidentKey: true, hasUserVerification: true, isUserVerified: true, hasPrf: true };
+  await devtools.send("WebAuthn.addVirtualAuthenticator", { options: { ...options, ...abilities } });
+}
+
 test(
   "a wallet that is locked with a passkey does not have its key on the disk in the clear",
   knownBug("C12"),
   async (t) => {
-    const profile = mkdtempSync(join(tmpdir(), "kestrel-profile-"));
-    t.after(() => rmSync(profile, { recursive: true, force: true }));
-    const rider = await Visitor.withProfile(profile, origin);
+    const { rider, holdersOf } = await withDisk(t);
     const secret = (await (await Seed.fromWords(await rider.create())).phone(0)).secret();
     await sleep(10_000); // she reads the page, and finds the button
-    const devtools = await rider.context.newCDPSession(rider.page);
-    await devtools.send("WebAuthn.enable");
-    const options = { protocol: "ctap2", ctap2Version: "ctap2_1", transport: "internal" } as const;
-    const abilities = { hasResidentKey: true, hasUserVerification: true, isUserVerified: true, hasPrf: true };
-    await devtools.send("WebAuthn.addVirtualAuthenticator", { options: { ...options, ...abilities } });
+    await plugInPasskey(rider);
     await rider.press("Lock with a passkey");
     await rider.see("asks for your passkey");
     await rider.context.close();
-
-    const holders = readdirSync(profile, { recursive: true, encoding: "utf8" }).filter((name) => {
-      const path = join(profile, name);
-      return statSync(path, { throwIfNoEntry: false })?.isFile() && readFileSync(path).includes(secret);
-    });
-    assert.deepEqual(holders, []);
+    assert.deepEqual(holdersOf(secret), []);
   },
 );
+
+test("a wallet that is locked from the start never has its key on the disk in the clear", async (t) => {
+  const { rider, holdersOf } = await withDisk(t);
+  const words = await rider.seeNewWords();
+  const signer = await (await Seed.fromWords(words)).phone(0);
+  await plugInPasskey(rider);
+  await rider.press("I have my backup");
+  await rider.page.getByLabel("Type your words").fill(words);
+  await rider.unlocked();
+  await rider.page.getByLabel("Lock it with a passkey").check();
+  await rider.press("Open my wallet");
+  await rider.press("Unlock");
+  await rider.see("asks for your passkey");
+  await rider.context.close();
+  assert.notDeepEqual(holdersOf(signer.key), [], "nothing has reached the disk");
+  assert.deepEqual(holdersOf(signer.secret()), []);
+});
 
 test("a build that takes over does not delete the next one, which is still arriving", async (t) => {
   const browser = await launch();

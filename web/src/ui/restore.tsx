@@ -6,6 +6,7 @@ import { deepestReorg } from "../client/chain";
 import { backupFile, backupFileName, readBackup } from "./backup";
 import { download, Form, Mistake, useAction, useFocus } from "./controls";
 import { money, shortAddress, wait } from "./format";
+import { canUsePasskeys } from "./passkey";
 import { storage } from "./storage";
 import { adopt, hasWallet, isBeingEmptied, isLocked, keepUntilEmptied, savedPhone } from "./vault";
 
@@ -132,9 +133,9 @@ async function openLoneKey(network: Network, text: string): Promise<Signer> {
 }
 
 function UseLoneKey({ signer }: { signer: Signer }) {
-  function use(fields: FormData) {
+  async function use(fields: FormData) {
     checkConsent(fields);
-    adopt(signer);
+    await adopt(signer);
     location.reload();
   }
   return (
@@ -156,7 +157,7 @@ function ChoosePhones({ network, opened }: { network: Network; opened: Opened })
     const number = own?.number ?? chosen("keep")[0]?.number ?? unusedPhone(phones);
     const signer = await seed.phone(number);
     if (!own) checkConsent(fields);
-    if (!own || isLocked()) adopt(signer, number);
+    if (!own || isLocked()) await adopt(signer, number, fields.has("lock"));
     for (const lost of chosen("empty")) {
       new Move(network, lost.signer, signer.key, storage).begin();
       await keepUntilEmptied(lost.signer, signer.key);
@@ -180,6 +181,7 @@ function ChoosePhones({ network, opened }: { network: Network; opened: Opened })
         </p>
       )}
       {own && <SaveBackupFile words={words} label="Save the backup file again" />}
+      {(!own || isLocked()) && <LockChoice />}
       {!own && hasWallet() && <Consent />}
     </Form>
   );
@@ -206,6 +208,17 @@ function PhoneChoice({ phone, keepable }: { phone: Phone; keepable: boolean }) {
       {choice("empty", "It is lost: move its money here")}
       {keepable && choice("keep", "It is this phone: go on with its key")}
     </fieldset>
+  );
+}
+
+/** For a form that stores a key. It is the field "lock". */
+export function LockChoice() {
+  if (!canUsePasskeys()) return null;
+  return (
+    <label class="consent">
+      <input type="checkbox" name="lock" />
+      Lock it with a passkey from the start, so that its key is never stored unencrypted
+    </label>
   );
 }
 

@@ -39,11 +39,18 @@ export function savedSigner(): Signer | undefined {
   return vault.lock ? unlocked?.signer : new Signer(vault.secret);
 }
 
-/** Makes a key this browser's own, in place of any other, and with no lock. Reload the page afterwards. */
-export function adopt(signer: Signer, number?: number): void {
+/**
+ * Makes a key this browser's own, in place of any other. Reload the page afterwards. Only a key that is `locked`
+ * from the start is never on the disk in the clear: a browser's log keeps what has been overwritten.
+ */
+export async function adopt(signer: Signer, number?: number, locked = false): Promise<void> {
   const phone = number === undefined ? undefined : { number, key: signer.key };
-  saved.set({ secret: signer.secret(), phone });
-  unlocked = undefined;
+  const before = saved.get()?.secret;
+  const lock = locked ? await createPasskey(shortAddress(signer.key)) : undefined;
+  const secret = lock ? await lock.cipher.encrypt(signer.secret()) : signer.secret();
+  if (saved.get()?.secret !== before) throw new Mistake("The wallet changed meanwhile. Reload, and try again.");
+  saved.set({ secret, phone, lock: lock?.passkey });
+  unlocked = lock && { cipher: lock.cipher, signer };
 }
 
 /** A tab must not go on with a key that another tab has replaced, locked or unlocked. */

@@ -8,7 +8,7 @@ import { Dialog, download, Form, Mistake, useAction, useFocus } from "../ui/cont
 import { shortAddress } from "../ui/format";
 import { Icon } from "../ui/icons";
 import { canUsePasskeys } from "../ui/passkey";
-import { BackupFields, readFields, Restore, SaveBackupFile } from "../ui/restore";
+import { BackupFields, LockChoice, readFields, Restore, SaveBackupFile } from "../ui/restore";
 import { Poll, Trouble } from "../ui/session";
 import { storage } from "../ui/storage";
 import * as vault from "../ui/vault";
@@ -82,7 +82,7 @@ function Create({ words }: { words: string }) {
     const seed = await Seed.fromWords(parseWords(text));
     const signer = await seed.phone(0);
     if (vault.hasWallet()) throw new Mistake("Another tab has just made a wallet. Reload this page.");
-    vault.adopt(signer, 0);
+    await vault.adopt(signer, 0, fields.has("lock"));
     location.reload();
   }
   if (!checking.value) return <ShowWords words={words} done={() => (checking.value = true)} />;
@@ -91,6 +91,7 @@ function Create({ words }: { words: string }) {
       <Form verb="Open my wallet" act={check}>
         <p>Show that your backup works. This phone then forgets the words, and cannot show them again.</p>
         <BackupFields />
+        <LockChoice />
       </Form>
       <button onClick={() => (checking.value = false)}>See the words again</button>
     </>
@@ -166,7 +167,7 @@ function Lock() {
       <p class="small muted" role="status">
         {locked
           ? "The wallet asks for your passkey each time it opens. Your backup works without it."
-          : "Anyone who can open this browser can spend from it."}
+          : "Anyone who can open this browser can spend from it. A lock stops that, but the browser’s files may keep a copy of the key from before."}
       </p>
       {fault}
     </>
