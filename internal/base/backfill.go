@@ -13,6 +13,7 @@ import (
 )
 
 const (
+	// fetchTimeout is for one block that has the link to itself.
 	fetchTimeout = 30 * time.Second
 	// scanPause keeps a block that nobody has from costing a scan for every read of it.
 	scanPause = time.Second
@@ -153,7 +154,7 @@ func (b *backfiller) fill(ctx context.Context, v *view, run []oldBlock) (stored 
 		for _, old := range batch {
 			if old.block != nil && old.block.Hash() != want {
 				b.log.Warn("a peer sent the wrong old block", "height", old.height, "hash", old.block.Hash(), "want", want)
-				old.block = b.fetch(ctx, old.height) // it may have been the peer that was asked for previews
+				old.block = b.fetch(ctx, old.height, 1) // it may have been the peer that was asked for previews
 			}
 			if old.block == nil || old.block.Hash() != want {
 				break
@@ -190,9 +191,15 @@ func nextBatch(run []oldBlock) []oldBlock {
 
 // fetchAll fetches at once those blocks that did not come whole in their previews.
 func (b *backfiller) fetchAll(ctx context.Context, batch []oldBlock) {
+	sharing := 0
+	for _, old := range batch {
+		if old.block == nil {
+			sharing++
+		}
+	}
 	var fetches sync.WaitGroup
 	for i := range batch {
-		fetch := func() { batch[i].block = b.fetch(ctx, batch[i].height) }
+		fetch := func() { batch[i].block = b.fetch(ctx, batch[i].height, sharing) }
 		switch {
 		case batch[i].block != nil:
 		case len(batch) == 1: // a simulation has no goroutines
@@ -204,9 +211,10 @@ func (b *backfiller) fetchAll(ctx context.Context, batch []oldBlock) {
 	fetches.Wait()
 }
 
-// fetch returns a block that has yet to be checked, or nil if it cannot be had for now.
-func (b *backfiller) fetch(ctx context.Context, height protocol.Height) *protocol.Block {
-	fetching, cancel := context.WithTimeout(ctx, fetchTimeout)
+// fetch returns a block that has yet to be checked, or nil if it cannot be had for now. Blocks
+// that share a link end together, so each has the time of all: otherwise a slow link would bring none.
+func (b *backfiller) fetch(ctx context.Context, height protocol.Height, sharing int) *protocol.Block {
+	fetching, cancel := context.WithTimeout(ctx, time.Duration(sharing)*fetchTimeout)
 	defer cancel()
 	block, err := b.peers.Block(fetching, height)
 	if err != nil && ctx.Err() == nil {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/rpc"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -92,6 +93,24 @@ func TestOldBlocksShareRoundTripsAndSyncs(t *testing.T) {
 		if blocks.largest != maxBackfillBlocks {
 			t.Errorf("%d blocks took %d writes, of at most %d each", top.Height, blocks.puts, blocks.largest)
 		}
+	})
+
+	t.Run("large blocks on a slow link", func(t *testing.T) {
+		const together = 8
+		b, _ := emptied(t, top)
+		b.preview = func(_ context.Context, run []oldBlock) {
+			for i := range run {
+				run[i].size = maxBackfillBytes / together
+			}
+		}
+		b.peers = peersFunc(func(ctx context.Context, height protocol.Height) (*protocol.Block, error) {
+			// The link brings one block in half of its time. The last batch may be a short one.
+			if deadline, _ := ctx.Deadline(); height > together && time.Until(deadline) < together*fetchTimeout/2 {
+				return nil, context.DeadlineExceeded
+			}
+			return n.base.Block(n.ctx, height)
+		})
+		expectFilled(t, b, int(top.Height), 0)
 	})
 
 	t.Run("large blocks", func(t *testing.T) {

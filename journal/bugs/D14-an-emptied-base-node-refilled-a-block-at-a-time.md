@@ -18,6 +18,9 @@ The simulation has no goroutines, and still fetches one at a time.
 The time still grows with the chain's age, since a ready node has every block. So an old chain does not meet the 2 minutes, and cannot while its archive is more than
 the link carries in that time. The runbook and the page on reliability now say so. The index still waits until the oldest block has come.
 
+An internal review of that fix, on real processes, found that it had caused a hang. Blocks that were fetched together each had the 30 s of one, so below about 9 Mbit/s they all timed out, again and again.
+Each now has the time of all that share the link. The case is "large blocks on a slow link", in `TestOldBlocksShareRoundTripsAndSyncs`.
+
 ## Cost
 
 A refill holds up to 64 MiB of blocks, where it held one block. The first 256 KiB of a larger block are sent twice. No format or protocol changed.
