@@ -24,16 +24,18 @@ type baseStub = kestrelv1.BaseServiceClient
 
 // Base is a client of the base chain. It is safe for concurrent use.
 type Base struct {
-	nodes *endpoints[baseStub]
-	chain atomic.Pointer[protocol.Hash] // once a node has told us
+	nodes     *endpoints[baseStub]
+	chain     atomic.Pointer[protocol.Hash] // once a node has told us
+	sequencer *protocol.Signer              // nil, unless this client is the sequencer's
 }
 
 // NewBase returns a client of the base nodes at the given addresses. It connects
 // when it is first used.
 func NewBase(addresses []string, opts ...Option) *Base {
-	return &Base{nodes: newEndpoints(addresses, opts, func(c connect.HTTPClient, url string, o ...connect.ClientOption) baseStub {
+	nodes := newEndpoints(addresses, opts, func(c connect.HTTPClient, url string, o ...connect.ClientOption) baseStub {
 		return kestrelv1.NewBaseServiceClient(silenceWatcher{c}, url, o...)
-	})}
+	})
+	return &Base{nodes: nodes, sequencer: gatherOptions(opts).sequencer}
 }
 
 // Close closes the connections that no call is using.

@@ -85,7 +85,11 @@ func (b *Base) submitPage(ctx context.Context, txs [][]byte, pending []int, noWa
 		ctx, cancel := whileAnswering(ctx, stub)
 		defer cancel()
 		ctx, call := connect.NewClientContext(ctx)
-		rpc.SetBatchHead(call.RequestHeader(), txs[pending[len(pending)-1]]) // the last is the likeliest to be new
+		if b.sequencer != nil {
+			last := txs[pending[len(pending)-1]] // which is the likeliest to be new
+			rpc.SetBatchHead(call.RequestHeader(), last)
+			rpc.SetSenderProof(call.RequestHeader(), *b.sequencer, last)
+		}
 		response, err := stub.Submit(ctx, request)
 		if err == nil && len(response.Results) != len(pending) {
 			err = protocol.OutcomeUnknown.With("%d results came back for %d transactions", len(response.Results), len(pending))

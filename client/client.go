@@ -21,19 +21,21 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/rpc"
 	"github.com/kestrel-transit/kestrel/internal/rpc/pki"
+	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // Option configures a client.
 type Option func(*options)
 
 type options struct {
-	dial     rpc.Dial
-	roots    *x509.CertPool
-	token    string
-	discover func() []string
-	standbys int
-	revoked  []string
-	role     string // that a node's own certificate must name; any, if empty
+	dial      rpc.Dial
+	roots     *x509.CertPool
+	token     string
+	discover  func() []string
+	standbys  int
+	revoked   []string
+	sequencer *protocol.Signer
+	role      string // that a node's own certificate must name; any, if empty
 }
 
 // WithDial replaces the way that connections are opened.
@@ -52,6 +54,12 @@ func WithRoots(roots *x509.CertPool) Option {
 // over https or loopback.
 func WithToken(token string) Option {
 	return func(o *options) { o.token = token }
+}
+
+// WithSequencerKey has a [Base] prove that it is the sequencer whenever it sends a batch.
+// Base nodes give such calls room of their own, which no crowd can fill.
+func WithSequencerKey(signer protocol.Signer) Option {
+	return func(o *options) { o.sequencer = &signer }
 }
 
 // WithRevoked makes a client refuse the certificates of some nodes, such as base:1.

@@ -63,9 +63,24 @@ func decodeBatch(d *decoder) (*Batch, error) {
 	return b, nil
 }
 
+// senderProofPrefix begins what a sender's proof signs. No other signed message has that length.
+const senderProofPrefix = "kestrel posts batch "
+
+func senderProofMessage(head []byte) []byte {
+	id := txID(head[:BatchHeadSize])
+	return append([]byte(senderProofPrefix), id[:]...)
+}
+
+// NewSenderProof returns the sequencer's proof that it is the one who sends a batch, given at least its head.
+// The batch's own signature cannot show that, since anyone may have it from a block that a reorg has dropped.
+// The proof is never posted.
+func NewSenderProof(sequencer Signer, head []byte) Signature {
+	return sequencer.sign(senderProofMessage(head))
+}
+
 // VerifyBatchHead returns the parent of a batch of which only the head is at hand, and
-// whether the sequencer signed that head for this chain.
-func VerifyBatchHead(chain Hash, sequencer Key, head []byte) (parent BatchRef, signed bool) {
+// whether that is for this chain and comes with the sequencer's proof.
+func VerifyBatchHead(chain Hash, sequencer Key, head []byte, senderProof *Signature) (parent BatchRef, proved bool) {
 	body, err := stripChain(chain, head)
 	if err != nil {
 		return BatchRef{}, false
@@ -77,7 +92,7 @@ func VerifyBatchHead(chain Hash, sequencer Key, head []byte) (parent BatchRef, s
 		return BatchRef{}, false
 	}
 	var v Verifier
-	v.AddBatch(chain, sequencer, b)
+	v.add(&sequencer, senderProofMessage(head), senderProof)
 	return b.Parent, v.Verify()[0]
 }
 

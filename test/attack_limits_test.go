@@ -15,7 +15,6 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
 	"github.com/kestrel-transit/kestrel/internal/rpc/pki"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -64,7 +63,6 @@ func TestAGatewayIsNotHeldToTheConnectionsOfItsAddress(t *testing.T) {
 // SECURITY.md: "The sequencer's uploads have room of their own at a base node". A call gets that room by showing
 // the head of a batch that the chain lacks. After a reorg anyone has one, and it stays good until the sequencer gets in.
 func TestADroppedBatchsHeadCannotKeepOutTheSequencer(t *testing.T) {
-	knownbug.Open(t, "C9")
 	const (
 		crowd    = 800
 		size     = 96 << 10 // together a little more than the sequencer's 64 MiB

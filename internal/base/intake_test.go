@@ -13,6 +13,7 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
 	"github.com/kestrel-transit/kestrel/internal/rpc/fair"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
@@ -103,23 +104,26 @@ func TestACrowdOfUploadsCannotKeepOutTheSequencer(t *testing.T) {
 	for host := range crowd {
 		small.uploads.Add(fair.SourceOf(netip.AddrFrom4([4]byte{192, 0, 2, byte(host)})), room/crowd, func() {})
 	}
-	post := func(head []byte, tx []byte) error {
+	post := func(sender protocol.Signer, head, tx []byte) error {
 		ctx, call := connect.NewClientContext(n.ctx)
 		rpc.SetBatchHead(call.RequestHeader(), head)
+		rpc.SetSenderProof(call.RequestHeader(), sender, head)
 		_, err := n.caller(1).Submit(ctx, &kestrelv1.SubmitRequest{Transactions: [][]byte{tx}, NoWait: true})
 		return err
 	}
 	batch := batchOf(n.genesis.Chain, protocol.BatchRef{}, protocol.Advance(0), room/4)
 	forged := slices.Clone(batch.Encoded)
 	forged[protocol.BatchHeadSize-1] ^= 1
-	expectCode(t, "a large request that shows no head", post(nil, batch.Encoded), protocol.Busy)
-	expectCode(t, "one that shows a forged head", post(forged, batch.Encoded), protocol.Busy)
+	expectCode(t, "a large request that shows no head", post(operator, nil, batch.Encoded), protocol.Busy)
+	expectCode(t, "one that shows a forged head", post(bob, forged, batch.Encoded), protocol.Busy)
+	expectCode(t, "a stranger's that shows a true head", post(bob, batch.Encoded, batch.Encoded), protocol.Busy)
 
-	n.check(n.only(0).Post(n.ctx, batch.Encoded)[0].Err)
+	sequencer := n.client(n.apis[:1], client.WithSequencerKey(operator))
+	n.check(sequencer.Post(n.ctx, batch.Encoded)[0].Err)
 	if tip := n.reach(2); tip.Inbox.Batch != batch.BatchRef() {
 		t.Fatalf("the next block has batch %d", tip.Inbox.Batch.Number)
 	}
-	expectCode(t, "one that shows a head copied from a block", post(batch.Encoded, forged), protocol.Busy)
+	expectCode(t, "one that shows a head copied from a block", post(operator, batch.Encoded, forged), protocol.Busy)
 }
 
 // Room that a call did not give back would be lost for good.

@@ -111,15 +111,15 @@ func newSequencerShares() *shares {
 	return s
 }
 
-// sharesFor returns the shares that a call competes for. Only the sequencer can show the head
-// of a batch that is not on the chain, unless a reorg has just dropped it.
+// sharesFor returns the shares that a call competes for. Only the sequencer has the proof
+// for a batch's head, and one that has leaked is of no use once its batch is on the chain.
 func (s *service) sharesFor(r *http.Request) *shares {
-	head := rpc.BatchHead(r.Header)
+	head, proof := rpc.BatchHead(r.Header)
 	if head == nil || r.URL.Path != kestrelv1.BaseServiceSubmitProcedure {
 		return s.shares
 	}
-	parent, signed := protocol.VerifyBatchHead(s.genesis.Chain, s.genesis.Params.Sequencer, head)
-	if !signed || parent.Number < s.view.Load().tip.Inbox.Batch.Number {
+	parent, proved := protocol.VerifyBatchHead(s.genesis.Chain, s.genesis.Params.Sequencer, head, proof)
+	if !proved || parent.Number < s.view.Load().tip.Inbox.Batch.Number {
 		return s.shares
 	}
 	return s.sequencerShares

@@ -18,5 +18,6 @@ competes only with others that do, for 64 MiB and two turns at the cores. Only t
 
 **What it does not give.** A head proves who made it, not who sends it. Heads on the chain are public, so those are given nothing, but for the moments after a reorg a stranger can show
 the dropped batches' heads. The sequencer then shares its room by address as before, until it has posted them again. A hostile sequencer gains 64 MiB and two turns, and no more room in a block.
+Those moments could be made to last, so the call now needs a proof that is never posted: see [C9](../bugs/C9-strangers-can-keep-batches-out-after-a-reorg.md).
 
 `TestACrowdOfUploadsCannotKeepOutTheSequencer` fills the room from 256 addresses. The drill posts batches of 8 MiB again.

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -75,7 +74,6 @@ func TestWhatAReorgRefusesIsNotMinedAfterwards(t *testing.T) {
 // Section 11: batches go by number, and a full lane turns away what it would serve last. Here it is
 // full of batches that cannot be taken before their ancestor is, and it turns that one away.
 func TestDescendantsDoNotKeepTheNextBatchOutOfTheMempool(t *testing.T) {
-	knownbug.Open(t, "C9")
 	c := newTestChain(t, 2, func(*protocol.Params) {})
 	operator := protocol.NewSigner([32]byte{1})
 	var batches []*protocol.Tx
@@ -98,5 +96,37 @@ func TestDescendantsDoNotKeepTheNextBatchOutOfTheMempool(t *testing.T) {
 			t.Fatalf("after %d blocks, the only batch that a block could take still gets %q", blocks, protocol.CodeOf(result.Err))
 		}
 		c.mine(t)
+	}
+}
+
+// The same, when it is the bytes of batches that fill the lane. A large one may take the room of several.
+func TestABatchTakesTheRoomOfItsDescendants(t *testing.T) {
+	c := newTestChain(t, 2, func(p *protocol.Params) { p.Space.BatchBytes = protocol.MaxBatchSize })
+	operator := protocol.NewSigner([32]byte{1})
+	var parent protocol.BatchRef
+	next := func(size int) *protocol.Tx {
+		builder := protocol.NewBatchBuilder(size)
+		for len(builder.Ops()) < size {
+			builder.Add(&protocol.Op{Kind: protocol.KindPay, Amount: 1, Expiry: far})
+		}
+		batch := builder.Seal(c.genesis.Chain, operator, parent, protocol.QueueMark{})
+		parent = batch.BatchRef()
+		return batch
+	}
+	const small = protocol.MaxBatchSize / 8
+	first := next(3 * small)
+	for waiting := true; waiting; {
+		_, waiting, _ = c.Submit(next(small))
+	}
+	_, waiting, evicted := c.Submit(first)
+	if !waiting || len(evicted) < 2 || len(evicted) > 4 {
+		t.Fatalf("waiting: %t; it evicted %d", waiting, len(evicted))
+	}
+	if over := c.mempool.batchBytes - c.mempool.batchRoom(); over > small+protocol.BatchHeadSize+protocol.MaxOpSize {
+		t.Errorf("the lane holds %d bytes too many", over)
+	}
+	c.mine(t)
+	if c.Tip().Head().Inbox.Batch.Number < 2 {
+		t.Errorf("the next block ends with batch %d", c.Tip().Head().Inbox.Batch.Number)
 	}
 }

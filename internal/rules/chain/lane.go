@@ -40,7 +40,8 @@ func ownerOf(tx *protocol.Tx) owner {
 
 func claimsAnExit(tx *protocol.Tx) bool { return tx.Claim != nil && tx.Claim.Burn.Exit }
 
-// line is one owner's waiting transactions, oldest first, but with the claims of exits before other claims.
+// line is one owner's waiting transactions, oldest first. But the claims of exits go before
+// other claims, and batches go by number.
 //
 // Invariant: between commands, account and turn are what locate would find at the tip. A snapshot
 // holds neither, so otherwise a node that read one would make other blocks than its peers (A1).
@@ -97,10 +98,13 @@ func (p priority) before(q priority) bool {
 
 // placeFor returns where in the line a new transaction would go.
 func (l *line) placeFor(tx *protocol.Tx) int {
-	if !claimsAnExit(tx) {
-		return len(l.items)
+	switch {
+	case claimsAnExit(tx):
+		return sort.Search(len(l.items), func(i int) bool { return !claimsAnExit(l.items[i].tx) })
+	case tx.Batch != nil:
+		return sort.Search(len(l.items), func(i int) bool { return l.items[i].tx.Batch.Parent.Number > tx.Batch.Parent.Number })
 	}
-	return sort.Search(len(l.items), func(i int) bool { return !claimsAnExit(l.items[i].tx) })
+	return len(l.items)
 }
 
 // priorityOf returns the priority of an item that is, or would be, at a place in the line.

@@ -87,7 +87,7 @@ func (p *mempool) place(tx *protocol.Tx, tip *bridge.Bridge) (placement, error) 
 		return at, errLineFull
 	case tx.Claim != nil && p.isClaimed(tx.Claim.Index):
 		return at, errRivalClaim
-	case tx.Batch != nil && p.batchBytes >= mempoolBlocks*int(p.space.BatchBytes):
+	case tx.Batch != nil && p.batchBytes >= p.batchRoom() && at.line.placeFor(tx) == waiting:
 		return at, errLaneFull
 	case at.lane.count >= p.room[kind]:
 		worst := at.lane.worst[0]
@@ -103,6 +103,9 @@ func (p *mempool) place(tx *protocol.Tx, tip *bridge.Bridge) (placement, error) 
 	}
 	return at, nil
 }
+
+// batchRoom bounds the bytes of all the waiting batches but the last.
+func (p *mempool) batchRoom() int { return mempoolBlocks * int(p.space.BatchBytes) }
 
 func (p *mempool) isClaimed(burn protocol.BurnIndex) bool {
 	_, waiting := p.burns[burn]
@@ -121,18 +124,24 @@ func (p *mempool) lineOf(tx *protocol.Tx, tip *bridge.Bridge) *line {
 }
 
 // admit adds a new transaction, which may wait on through block until if it is early.
-// It returns the result of the one that had to make way, if any did.
+// It returns the results of those that had to make way.
 func (p *mempool) admit(tx *protocol.Tx, until protocol.Height, tip *bridge.Bridge) (evicted []Result, err error) {
 	at, err := p.place(tx, tip)
 	if err != nil {
 		return nil, err
 	}
-	if at.displaced != nil {
-		out := at.lane.popLast(at.displaced)
+	evict := func(from *line, why error) {
+		out := at.lane.popLast(from)
 		p.release(out)
-		evicted = []Result{{ID: out.tx.ID, Err: at.why}}
+		evicted = append(evicted, Result{ID: out.tx.ID, Err: why})
+	}
+	if at.displaced != nil {
+		evict(at.displaced, at.why)
 	}
 	p.add(at.line, item{tx: tx, expiry: tip.Expiry(tx), until: until})
+	for tx.Batch != nil && p.batchBytes-len(at.line.items[len(at.line.items)-1].tx.Encoded) >= p.batchRoom() {
+		evict(at.line, errLaneFull)
+	}
 	return evicted, nil
 }
 

@@ -64,8 +64,8 @@ func (w *world) urls(role string, n int) []string {
 }
 
 // clientAt returns an honest client, which tries the nth base node first.
-func (w *world) clientAt(source netip.Addr, n int) *client.Base {
-	return client.NewBase(w.urls(deploy.Base, n), client.WithDial(dialFrom(source)), client.WithRoots(w.baseRoots))
+func (w *world) clientAt(source netip.Addr, n int, options ...client.Option) *client.Base {
+	return client.NewBase(w.urls(deploy.Base, n), append(options, client.WithDial(dialFrom(source)), client.WithRoots(w.baseRoots))...)
 }
 
 // clients takes turns among several addresses. Under a flood a node gives each address
@@ -75,10 +75,10 @@ type clients struct {
 	turn atomic.Uint64
 }
 
-func (w *world) clientsAt(addresses []netip.Addr) *clients {
+func (w *world) clientsAt(addresses []netip.Addr, options ...client.Option) *clients {
 	c := &clients{}
 	for n, address := range addresses {
-		base := w.clientAt(address, n)
+		base := w.clientAt(address, n, options...)
 		context.AfterFunc(w.ctx, base.Close)
 		c.all = append(c.all, base)
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -58,7 +59,7 @@ func (w *world) startOperator(ctx context.Context, victims *victims, addresses [
 	o := &operator{
 		w:         w,
 		victims:   victims,
-		bases:     w.clientsAt(addresses),
+		bases:     w.clientsAt(addresses, client.WithSequencerKey(key)),
 		key:       key,
 		batchSize: w.scaled(fullBatchSize, leastBatchSize),
 		line:      []protocol.BatchRef{{}},
