@@ -165,26 +165,18 @@ func (s *site) forge(request protocol.Request) {
 	})
 }
 
-func TestRunbookANodeHasHalted(t *testing.T) {
+func TestRunbookAGatewayHasPassedOnAForgery(t *testing.T) {
 	s := newSite(t)
 	forgery := s.sign(protocol.KindPay, s.alice, s.bob, 1)
 	forgery.Amount = startRollup
 	s.forge(forgery.Request)
-	replicas := s.named(deploy.Sequencer)
-	halts := func() { // the last replica may be left without a leader before it gets that far
-		halted := func(name string) bool { return strings.Contains(s.nodes[name].said(), "kestrel: halted") }
-		s.until("a replica to halt", func() bool { return slices.ContainsFunc(replicas, halted) })
-		s.untilHealth(health.Failing)
-		for _, name := range replicas {
-			if halted(name) {
-				s.nodes[name].wantExit(5, "differs from settlement's")
-			}
-		}
-	}
-	halts()
-	s.kill(replicas...)
-	s.boot(replicas...)
-	halts()
+	s.until("the leader to find the forgery", func() bool {
+		return slices.ContainsFunc(s.named(deploy.Sequencer), func(name string) bool {
+			return strings.Contains(s.nodes[name].said(), "a gateway has passed on a forged payment")
+		})
+	})
+	s.run("pay dave dave 3 --wait=final") // by when every replica would have halted
+	s.untilHealth(health.Healthy)
 	s.run("replay")
 
 	s.kill(s.named(deploy.Gateway, deploy.Sequencer)...)
@@ -192,7 +184,6 @@ func TestRunbookANodeHasHalted(t *testing.T) {
 	s.retire("gateway:1")
 	s.list("gateway:2")
 	s.sendOut()
-	s.empty(replicas...)
 	s.boot(s.named(deploy.Sequencer, deploy.Gateway)...)
 	s.untilHealth(health.Healthy)
 	s.finish(s.startTraffic()) // which finds alice's money where it was

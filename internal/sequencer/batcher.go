@@ -37,6 +37,9 @@ type batcher struct {
 	misses  int               // rebases since then
 	rebased bool              // no Step has followed the last one yet
 
+	verified protocol.BatchRef // neither it nor an ancestor holds a forgery that the machine has executed
+	forged   protocol.BatchRef // the last that was found to hold one
+
 	checkpointAt protocol.Height // before which an unfinished rebase asks for no other checkpoint
 }
 
@@ -122,6 +125,10 @@ func (b *batcher) round(ctx context.Context, term uint64, tip *protocol.Header) 
 		b.rebased = true
 		return true, b.rebase(ctx, &view, syncStatus, tip)
 	}
+	if b.holdsForgery(&view) {
+		b.caughtUpTerm.set(0)
+		return true, b.rewindForgery(ctx, &view, tip)
+	}
 	if !b.caughtUp(term, tip) {
 		b.setAccepting(term, false)
 	}
@@ -130,7 +137,9 @@ func (b *batcher) round(ctx context.Context, term uint64, tip *protocol.Header) 
 		return false, err
 	}
 	b.setAccepting(term, b.caughtUp(term, tip))
-	return again, b.post(ctx, tip)
+	err = b.post(ctx, tip)
+	view = b.view()
+	return again || b.holdsForgery(&view), err
 }
 
 // caughtUp reports whether taps may be confirmed, as far as the queue goes. To begin in a term, or
@@ -237,7 +246,11 @@ func (b *batcher) post(ctx context.Context, tip *protocol.Header) error {
 	// The first goes alone, so that a base chain which is slow or full is not sent much.
 	for limit := 0; len(view.After(b.sent)) > 0; limit = postBytes {
 		oldest := b.sent == tip.Inbox.Batch
-		err := b.postSome(ctx, view.After(b.sent), limit)
+		sound, err := b.verify(&view, firstBatches(view.After(b.sent), limit))
+		if err != nil || len(sound) == 0 {
+			return err
+		}
+		err = b.postSome(ctx, sound)
 		if err != nil {
 			return err
 		}
@@ -253,16 +266,22 @@ func (b *batcher) post(ctx context.Context, tip *protocol.Header) error {
 	return nil
 }
 
-// postSome sends the first batch, and as many more as fit in limit bytes. They may
-// overtake each other, which the pool puts right.
-func (b *batcher) postSome(ctx context.Context, batches []*protocol.Tx, limit int) error {
-	encoded := [][]byte{batches[0].Encoded}
-	size := len(batches[0].Encoded)
-	for _, batch := range batches[1:] {
+// firstBatches returns the first batch, and as many more as fit in limit bytes.
+func firstBatches(batches []*protocol.Tx, limit int) []*protocol.Tx {
+	size := 0
+	for i, batch := range batches {
 		size += len(batch.Encoded)
-		if size > limit {
-			break
+		if i > 0 && size > limit {
+			return batches[:i]
 		}
+	}
+	return batches
+}
+
+// postSome sends batches together. They may overtake each other, which the pool puts right.
+func (b *batcher) postSome(ctx context.Context, batches []*protocol.Tx) error {
+	var encoded [][]byte
+	for _, batch := range batches {
 		encoded = append(encoded, batch.Encoded)
 	}
 	b.posts.sending(batches[0], b.height())

@@ -208,11 +208,19 @@ func TestOldAndEmptyDisksContradictNothingPosted(t *testing.T) {
 	}
 }
 
-func TestHaltsIfAGatewayPassesOffAForgery(t *testing.T) {
+// sealUnchecked seals the open batch, and lets it be posted whatever it holds, as only a bug would.
+func (w *world) sealUnchecked() {
+	view := w.batcher.view()
+	w.apply(ordering.Encode(view.Revision, view.Seen, &ordering.Step{Seal: true}))
+	w.batcher.verified = w.batcher.machine.Head()
+}
+
+func TestHaltsIfAForgeryIsPostedAllTheSame(t *testing.T) {
 	w := newWorld(t)
 	forgery := w.request(pay, alice, bob, 10)
 	forgery.Amount++
 	w.confirm(forgery)
+	w.sealUnchecked()
 	for range untilFinal {
 		w.round()
 		w.mine(1)
@@ -227,6 +235,7 @@ func TestAdoptsAForgeryAsSettlementExecutesIt(t *testing.T) {
 	forgery := w.request(pay, alice, bob, 10)
 	forgery.Amount++
 	w.confirm(forgery)
+	w.sealUnchecked()
 	w.run(2)
 	w.restart(nil)
 	w.run(1)
@@ -244,6 +253,7 @@ func TestAnAdoptedForgeryIsNotRunAgain(t *testing.T) {
 	before := w.confirm(w.request(pay, carol, bob, 1))
 	w.confirm(forgery)
 	after := w.confirm(w.request(pay, carol, bob, 2))
+	w.sealUnchecked()
 	w.run(2)
 	w.restart(nil)
 	w.run(1)

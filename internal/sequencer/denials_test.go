@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -26,7 +25,6 @@ func TestTheAttemptThatPaidOpensAfterAnOutageOfThreeMinutes(t *testing.T) {
 
 // One tap from whoever has a gateway's key must not stop every gate until an administrator empties the disks.
 func TestAForgeryFromAGatewayHaltsNoReplica(t *testing.T) {
-	knownbug.Open(t, "C15")
 	w := newWorld(t)
 	w.run(100)
 	forgery := w.request(pay, alice, bob, 10)

@@ -39,8 +39,8 @@ func newMetrics(registry prometheus.Registerer, s *sequencer) *metrics {
 			Name: "kestrel_sequencer_rebases_total", Help: "Times that confirmed requests had to be run again.",
 		}, []string{"why"}),
 	}
-	for _, why := range []ordering.SyncStatus{ordering.Stale, ordering.Diverged} {
-		m.rebases.WithLabelValues(why.String()) // or the first rebase would not show as a rise
+	for _, why := range []string{ordering.Stale.String(), ordering.Diverged.String(), forgedLabel} {
+		m.rebases.WithLabelValues(why) // or the first rebase would not show as a rise
 	}
 	return m
 }

@@ -26,6 +26,6 @@ Putting payments in order must happen in one place. Holding 9,000 TLS connection
 A tap makes one more round trip, and waits up to half a millisecond for its batch ([016](016-tap-latency.md)).
 
 The sequencer does not verify signatures, so it trusts its gateways, and only a gateway's certificate may submit taps ([019](019-authentication-and-tls.md)). A gateway that lied could have a forged payment confirmed, which halts the sequencer once its root differs from the chain's.
-It could make no such payment final, because base nodes verify every signature again.
+It could make no such payment final, because base nodes verify every signature again. (The leader now checks each batch before it posts it: see C15 in [the bugs](../bugs).)
 
 The failure of a gateway is now a failover of its own, and has been the harder one: see [034](../incidents/034-long-waits-after-failover.md) and [036](../incidents/036-reconnect-storm.md).

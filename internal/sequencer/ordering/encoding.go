@@ -135,6 +135,7 @@ func (c *Rewind) encode(into *orderingpb.Command) {
 		Keep:         encodeBatchRef(c.Keep),
 		ToCheckpoint: c.ToCheckpoint,
 		Queued:       uint64(c.Queued),
+		Forged:       c.Forged,
 	}}
 }
 
@@ -147,6 +148,7 @@ func decodeRewind(message *orderingpb.Rewind) (*Rewind, error) {
 		Keep:         keep,
 		ToCheckpoint: message.GetToCheckpoint(),
 		Queued:       protocol.QueueIndex(message.GetQueued()),
+		Forged:       message.GetForged(),
 	}, nil
 }
 

@@ -46,8 +46,8 @@ func (f *finalizedState) enqueue(entries []protocol.Entry) {
 }
 
 // finalize executes batches that have become final, and compares the result with
-// settlement's. They differ if a gateway passed off a forgery as checked, or by
-// a bug; either way, what this sequencer confirms can no longer be believed.
+// settlement's. They differ only by a bug or a bad machine, since the leader posts
+// no forgery. Then what this sequencer confirms can no longer be believed.
 func (f *finalizedState) finalize(batches []batch, settled protocol.Commitment) {
 	f.audit.Later(func() {
 		engine := f.engine

@@ -18,6 +18,7 @@ package ordering
 
 import (
 	"cmp"
+	"slices"
 	"sort"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/bounded"
@@ -430,6 +431,18 @@ func (m *Machine) Backlog(posted protocol.BatchRef) int {
 
 // Keys returns the keys that the queue has numbered, as far as it is known.
 func (m *Machine) Keys() rollup.Keys { return m.unsafeState.Keys() }
+
+// Unverified returns those of some unfinalized batches that were executed on the gateways' word. It leaves
+// out the adopted ones that hold forgeries, for the machine has executed those as settlement will.
+func (m *Machine) Unverified(batches []*protocol.Tx) []*protocol.Tx {
+	adopted := map[protocol.Hash]bool{}
+	for _, b := range m.unfinalized {
+		if b.forged != nil {
+			adopted[b.tx.ID] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(batches), func(tx *protocol.Tx) bool { return adopted[tx.ID] })
+}
 
 // Known returns how far the machine has been given the queue.
 func (m *Machine) Known() Cursor { return m.known }

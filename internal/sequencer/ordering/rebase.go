@@ -30,6 +30,7 @@ type rebase struct {
 	clock     protocol.Height // that the abandoned batches had reached
 	instead   uint64          // the number of the first batch that takes their place
 	rerunning bool            // a Rerun has come since the Rewind
+	verifying bool            // what is abandoned holds a forgery, so a Rerun checks the signatures
 	before    admissions      // the attempts of all that is undone
 }
 
@@ -62,6 +63,8 @@ type Rewind struct {
 	// been staged. That must be without its waiting entries: Steps bring those, from its clock on.
 	ToCheckpoint bool
 	Queued       protocol.QueueIndex // the length of the queue at the tip
+	// Forged says that the batch after Keep, which need not be posted then, holds a forgery. No leader has sent that batch.
+	Forged bool
 }
 
 func (c *Rewind) apply(m *Machine) error {
@@ -80,11 +83,14 @@ func (c *Rewind) apply(m *Machine) error {
 	m.staged = nil
 	keep := int(c.Keep.Number - m.final.Number)
 	if keep < len(m.unfinalized) {
-		m.holdWhileMinable(&m.unfinalized[keep], c.Queued)
+		if !c.Forged {
+			m.holdWhileMinable(&m.unfinalized[keep], c.Queued)
+		}
 		// A rebase must not make a sequencer that cannot post look as if it could.
 		m.inheritedPostBy = m.unfinalized[keep].postBy
 	}
 	m.abandonAfter(keep)
+	m.rebase.verifying = m.rebase.verifying || c.Forged
 	if c.ToCheckpoint {
 		m.rewindToCheckpoint(checkpoint)
 		if checkpoint.Batch != c.Keep {
@@ -131,6 +137,7 @@ func (m *Machine) abandonAfter(keep int) {
 		next.abandoned = append(next.abandoned, unfinished.abandoned...)
 		next.undone = append(next.undone, unfinished.undone...)
 		next.clock = max(next.clock, unfinished.clock)
+		next.verifying = unfinished.verifying
 		next.before = unfinished.before // no tap has been answered since
 	}
 	m.rebase = next
@@ -325,21 +332,39 @@ func (r *rerun) flush() {
 	r.ids = slices.Grow(r.ids, len(r.ops))
 	taps := r.requests[:len(r.ops)]
 	ids := r.ids[:len(r.ops)]
+	forged := make([]bool, len(r.ops))
 	r.urgent.Chunks(len(taps), opsPerJob, func(from, to int) {
 		r.names.Touch(r.ops[from:to])
 		for i := from; i < to; i++ {
 			taps[i].Request = r.names.Request(&r.ops[i])
 			ids[i] = taps[i].Request.ID(r.genesis.Chain)
 		}
+		if r.rebase.verifying {
+			r.verify(taps[from:to], forged[from:to])
+		}
 	})
 	for i := range taps {
 		if i%tapsPerWarming == 0 {
 			r.warm(taps[i:min(i+tapsPerWarming, len(taps))])
 		}
-		verdict := r.collect(&taps[i].Request, ids[i], 0)
+		verdict := Verdict{Failure: protocol.BadSignature}
+		if !forged[i] {
+			verdict = r.collect(&taps[i].Request, ids[i], 0)
+		}
 		if verdict.Failure != "" {
 			r.markDropped(ids[i], drop{failure: verdict.Failure, instead: r.rebase.instead, sender: r.ops[i].From, nonce: r.ops[i].Nonce})
 		}
 	}
 	r.ops = r.ops[:0]
+}
+
+// verify flags the taps whose signatures are forged.
+func (r *rerun) verify(taps []Tap, forged []bool) {
+	verifier := protocol.NewVerifier(len(taps))
+	for i := range taps {
+		verifier.AddRequest(r.genesis.Chain, &taps[i].Request)
+	}
+	for i, valid := range verifier.Verify() {
+		forged[i] = !valid
+	}
 }

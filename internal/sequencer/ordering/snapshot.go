@@ -77,6 +77,7 @@ func (m *Machine) snapshotHead() *orderingpb.SnapshotHead {
 			Clock:     uint64(m.rebase.clock),
 			Instead:   m.rebase.instead,
 			Rerunning: m.rebase.rerunning,
+			Verifying: m.rebase.verifying,
 		}
 	}
 	return head
@@ -234,7 +235,7 @@ func (b *rebase) write(w *codec.Writer) {
 }
 
 func readRebase(r *codec.Reader, head *orderingpb.Rebase) *rebase {
-	b := &rebase{clock: protocol.Height(head.GetClock()), instead: head.GetInstead(), rerunning: head.GetRerunning()}
+	b := &rebase{clock: protocol.Height(head.GetClock()), instead: head.GetInstead(), rerunning: head.GetRerunning(), verifying: head.GetVerifying()}
 	for range r.Each {
 		old := abandoned{ops: r.Bytes()}
 		for range r.Each {

@@ -290,6 +290,7 @@ func (h *history) settle(last protocol.BatchRef, further protocol.Height) *settl
 // rewind stages a checkpoint first, if it is to need one. The twin may be restored between its pieces.
 func (h *history) rewind(view *ordering.View) *ordering.Rewind {
 	rewind := &ordering.Rewind{Keep: h.held(view), Queued: protocol.QueueIndex(len(h.queue))}
+	rewind.Forged = len(h.log)%8 == 0 // no request here is signed, so that drops all that it abandons
 	if h.IntN(4) > 0 || len(h.batches) == 0 {
 		return rewind
 	}

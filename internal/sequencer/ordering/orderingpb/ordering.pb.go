@@ -422,6 +422,7 @@ type Rewind struct {
 	Keep          *BatchRef              `protobuf:"bytes,1,opt,name=keep,proto3" json:"keep,omitempty"`
 	ToCheckpoint  bool                   `protobuf:"varint,2,opt,name=to_checkpoint,json=toCheckpoint,proto3" json:"to_checkpoint,omitempty"`
 	Queued        uint64                 `protobuf:"varint,3,opt,name=queued,proto3" json:"queued,omitempty"`
+	Forged        bool                   `protobuf:"varint,4,opt,name=forged,proto3" json:"forged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -475,6 +476,13 @@ func (x *Rewind) GetQueued() uint64 {
 		return x.Queued
 	}
 	return 0
+}
+
+func (x *Rewind) GetForged() bool {
+	if x != nil {
+		return x.Forged
+	}
+	return false
 }
 
 // Adopt takes a batch from the base chain.
@@ -685,6 +693,7 @@ type Rebase struct {
 	Clock         uint64                 `protobuf:"varint,1,opt,name=clock,proto3" json:"clock,omitempty"`
 	Instead       uint64                 `protobuf:"varint,2,opt,name=instead,proto3" json:"instead,omitempty"`
 	Rerunning     bool                   `protobuf:"varint,3,opt,name=rerunning,proto3" json:"rerunning,omitempty"`
+	Verifying     bool                   `protobuf:"varint,4,opt,name=verifying,proto3" json:"verifying,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -740,6 +749,13 @@ func (x *Rebase) GetRerunning() bool {
 	return false
 }
 
+func (x *Rebase) GetVerifying() bool {
+	if x != nil {
+		return x.Verifying
+	}
+	return false
+}
+
 var File_sequencer_ordering_orderingpb_ordering_proto protoreflect.FileDescriptor
 
 const file_sequencer_ordering_orderingpb_ordering_proto_rawDesc = "" +
@@ -769,11 +785,12 @@ const file_sequencer_ordering_orderingpb_ordering_proto_rawDesc = "" +
 	"\x06posted\x18\x06 \x01(\v2\".kestrel.private.ordering.BatchRefR\x06posted\"3\n" +
 	"\x05Stage\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\bR\x05first\x12\x14\n" +
-	"\x05piece\x18\x02 \x01(\fR\x05piece\"}\n" +
+	"\x05piece\x18\x02 \x01(\fR\x05piece\"\x95\x01\n" +
 	"\x06Rewind\x126\n" +
 	"\x04keep\x18\x01 \x01(\v2\".kestrel.private.ordering.BatchRefR\x04keep\x12#\n" +
 	"\rto_checkpoint\x18\x02 \x01(\bR\ftoCheckpoint\x12\x16\n" +
-	"\x06queued\x18\x03 \x01(\x04R\x06queued\"5\n" +
+	"\x06queued\x18\x03 \x01(\x04R\x06queued\x12\x16\n" +
+	"\x06forged\x18\x04 \x01(\bR\x06forged\"5\n" +
 	"\x05Adopt\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x12\x16\n" +
 	"\x06forged\x18\x02 \x03(\x04R\x06forged\"\x1d\n" +
@@ -789,11 +806,12 @@ const file_sequencer_ordering_orderingpb_ordering_proto_rawDesc = "" +
 	"\n" +
 	"held_until\x18\x06 \x01(\x04R\theldUntil\x12*\n" +
 	"\x11inherited_post_by\x18\a \x01(\x04R\x0finheritedPostBy\x128\n" +
-	"\x06rebase\x18\b \x01(\v2 .kestrel.private.ordering.RebaseR\x06rebase\"V\n" +
+	"\x06rebase\x18\b \x01(\v2 .kestrel.private.ordering.RebaseR\x06rebase\"t\n" +
 	"\x06Rebase\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x04R\x05clock\x12\x18\n" +
 	"\ainstead\x18\x02 \x01(\x04R\ainstead\x12\x1c\n" +
-	"\trerunning\x18\x03 \x01(\bR\trerunningBKZIgithub.com/kestrel-transit/kestrel/internal/sequencer/ordering/orderingpbb\x06proto3"
+	"\trerunning\x18\x03 \x01(\bR\trerunning\x12\x1c\n" +
+	"\tverifying\x18\x04 \x01(\bR\tverifyingBKZIgithub.com/kestrel-transit/kestrel/internal/sequencer/ordering/orderingpbb\x06proto3"
 
 var (
 	file_sequencer_ordering_orderingpb_ordering_proto_rawDescOnce sync.Once
