@@ -26,6 +26,7 @@ No attempt outlives the loss of most of the sequencer's disks: see B10.
 
 Up to 840 MB of live heap in each replica, and 17 bytes a passage in each snapshot, some 400 MB at the most. One more SHA-256 for each admit,
 and up to 24 lookups for one that is `spent`. Snapshots change within format 4.
+In one run on a busy machine, a full set took 737 MiB, 392 MB of a snapshot, 1.3 s to encode and 3.7 s to load. To add one took 0.2 µs, and a miss 2.8 µs.
 
 ## Tests
 
