@@ -12,6 +12,8 @@ const (
 	lowestRandomPort = 10_000
 	randomPortLimit  = 16_384
 	portLimit        = 32_768
+	// Browsers, and Node's fetch, refuse to call this port. The others that they refuse are all below 7,000.
+	blockedPort = 10_080
 )
 
 // reserve keeps an address for one of our nodes until Close. The TCP port has to
@@ -51,7 +53,7 @@ func (n *Net) reserveFree(count, port int) ([]string, error) {
 		if port >= portLimit {
 			return nil, fmt.Errorf("there are not %d free ports below %d", count, portLimit)
 		}
-		if address := fmt.Sprintf("127.0.0.1:%d", port); n.reserve(address) == nil {
+		if address := fmt.Sprintf("127.0.0.1:%d", port); port != blockedPort && n.reserve(address) == nil {
 			addresses = append(addresses, address)
 		}
 	}

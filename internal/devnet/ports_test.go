@@ -2,6 +2,7 @@ package devnet
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 )
 
@@ -16,5 +17,15 @@ func TestPortsLieBelowThoseThatAKernelHandsOut(t *testing.T) {
 		if netip.MustParseAddrPort(addresses[0]).Port() >= 16_384 {
 			t.Fatalf("it chose %s", addresses[0])
 		}
+	}
+}
+func TestNoNodeGetsThePortThatBrowsersRefuse(t *testing.T) {
+	var n Net
+	addresses, err := n.reserveFree(3, blockedPort-1)
+	for _, reservation := range n.held {
+		reservation.Close()
+	}
+	if err != nil || slices.Contains(addresses, "127.0.0.1:10080") {
+		t.Errorf("got %v, %v", addresses, err)
 	}
 }

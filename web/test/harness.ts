@@ -57,7 +57,11 @@ export class Cluster {
     const report = await readReport(up);
     const [base, gateway, follower] = [report.base[0]!.api, report.gateways[0], report.followers[0]];
     const services = connect({ base: `http://${base}`, gateway: `http://${gateway}`, follower: `http://${follower}` });
-    return new Cluster(up, scratch, report, await eventually(() => Network.open(services)));
+    const network = await eventually(() => Network.open(services)).catch((error) => {
+      up.kill(); // or the test's process would never end
+      throw error;
+    });
+    return new Cluster(up, scratch, report, network);
   }
 
   async stop(): Promise<void> {
