@@ -39,6 +39,7 @@ The machine's answer is a function of its disks, the chain and the tap. In each 
 | A collect was declined, and its late copy comes after a top-up | It is new, as when a payee collects a lost fare again, which is the only way to be paid for it at once |
 
 Nor can a lost confirmation be called `dropped`, as promise 16 asks, or an attempt that paid be confirmed again: the chain shows neither the ID of the one nor the attempt of the other.
+So `promisecheck` still reports 16 as broken after `sequencer-disks`, and says when the operator has owned up to it.
 `not_found` says only that there is no record, and names lost disks as a cause. It comes back after the day, when no such fare can be paid any more.
 
 More knowledge would have to come from outside the disks. A gate could mark each tap with the height at which it was first sent, which would close the last row. A limit on the life of an admitted
