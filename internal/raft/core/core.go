@@ -129,7 +129,7 @@ func New(config Config, recovered wire.Recovered) *Core {
 	c.log.append(recovered.Entries)
 	c.log.evict()
 	c.hard.Commit = max(c.hard.Commit, c.log.provenCommitted()) // a power cut may have torn the commit index off its batch
-	c.disk = disk{durable: c.log.last(), commit: c.hard.Commit, segment: recovered.Segment}
+	c.disk = disk{durable: c.log.last(), commit: c.hard.Commit, segment: recovered.Segment, refilling: recovered.Refilling}
 	c.membership = c.log.membershipAt(c.hard.Commit)
 	c.machine.pruneDue = true
 	c.scheduleSnapshot(recovered.Snapshot.Index)

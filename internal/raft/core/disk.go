@@ -13,6 +13,7 @@ type disk struct {
 	durable       wire.Position // the end of the log on disk
 	commit        uint64        // the commit index on disk
 	segment       uint64        // of the last write
+	refilling     bool          // the disk says so, or will once current is durable
 	lastWrite     uint64        // the tick at which it began
 }
 
@@ -81,6 +82,9 @@ func (c *Core) deliver(responses []*raftpb.Message) {
 
 func (c *Core) startWrite() {
 	d := &c.disk
+	if d.refilling && !c.recovery.Refilling() { // or an idle member's disk would count as lost after its next start
+		c.nextWrite()
+	}
 	if d.current != nil || d.next == nil {
 		return
 	}
@@ -88,6 +92,8 @@ func (c *Core) startWrite() {
 	d.next = nil
 	d.lastWrite = c.now
 	d.current.batch.State = c.hard
+	d.refilling = c.recovery.Refilling()
+	d.current.batch.Refilling = d.refilling
 	d.current.end = c.log.last()
 	c.work.Write = &d.current.batch
 }

@@ -16,6 +16,7 @@ func (c *Core) startRecovery() {
 		Incarnation:           c.config.Incarnation,
 		BootstrapWhenAllEmpty: c.config.BootstrapWhenAllEmpty,
 		Name:                  c.config.Name,
+		Refilling:             c.disk.refilling,
 	}
 	rule, actions := recovery.Start(config, c.disk.durable, c.local())
 	c.recovery = rule

@@ -11,6 +11,7 @@ type round struct {
 	number   uint64 // counts up from the incarnation, so that no answer to an earlier one fits
 	answered []wire.ID
 	nonEmpty []wire.ID // those of answered whose disks hold a log
+	kept     []wire.ID // those of nonEmpty that are not being refilled
 	vouched  []wire.ID // those of answered for whom an administrator has vouched
 	awaited  bool      // one of answered holds a log, or is waiting for one
 	// restarted says that one of answered has restarted since its answer before. Its disk
@@ -72,6 +73,9 @@ func (r *Rule) Receive(from wire.ID, number uint64, report wire.Report) Actions 
 	r.noteSpeaker(speaker{id: from, incarnation: report.Incarnation})
 	if report.Durable.Index > 0 {
 		r.round.nonEmpty = with(r.round.nonEmpty, from)
+	}
+	if report.Durable.Index > 0 && !report.Refilling {
+		r.round.kept = with(r.round.kept, from)
 	}
 	if report.Vouched {
 		r.round.vouched = with(r.round.vouched, from)
@@ -234,10 +238,10 @@ func (r *Rule) mostMembersAnswered() bool {
 	return r.mostMembers(func(id wire.ID) bool { return id == r.config.ID || slices.Contains(r.round.answered, id) })
 }
 
-// mostDisksAreLost goes by a complete round, and is true only if our own disk is empty.
+// mostDisksAreLost goes by a complete round, and is true only if our own disk is one of them.
 // An excused member's disk is as lost as an empty one.
 func (r *Rule) mostDisksAreLost() bool {
-	return r.durable.Index == 0 && r.mostMembers(func(id wire.ID) bool { return !slices.Contains(r.round.nonEmpty, id) })
+	return r.startedEmpty && r.mostMembers(func(id wire.ID) bool { return !slices.Contains(r.round.kept, id) })
 }
 
 func (r *Rule) mostMembers(counts func(wire.ID) bool) bool {

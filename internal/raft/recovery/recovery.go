@@ -24,7 +24,8 @@
 //     in a later round that every peer answers, with no restart since its last answer, and in
 //     which most disks hold a log. Where the group may be bootstrapped from nothing, one is enough.
 //  6. A member with an empty disk gives no vote when most disks are empty or excused, unless
-//     the group may be bootstrapped from nothing anyway.
+//     the group may be bootstrapped from nothing anyway. Here and in 5, an
+//     emptied disk counts as empty until it has reached its minimum.
 //  7. One member chooses a new group's bootstrap ID, only when all disks are empty, and tells
 //     nobody before that is durable. An answer with another bootstrap ID counts for nothing.
 //  8. Where the group may be bootstrapped from nothing, an empty member that finds every disk
@@ -63,6 +64,7 @@ type Config struct {
 	Incarnation           uint64        // random, and different at every start
 	BootstrapWhenAllEmpty bool
 	Name                  func(wire.ID) string // what the administrator's commands call a member; may be nil
+	Refilling             bool                 // what Rule.Refilling last said in the incarnation before
 }
 
 // Local is this member's own Raft state at the time of a call.
@@ -122,7 +124,7 @@ func Start(config Config, durable wire.Position, local Local) (*Rule, Actions) {
 		config:       config,
 		durable:      durable,
 		hasLog:       durable.Index > 0,
-		startedEmpty: durable.Index == 0,
+		startedEmpty: durable.Index == 0 || config.Refilling,
 		membership:   wire.Membership{Members: config.Members},
 		round:        round{number: config.Incarnation},
 	}
@@ -134,6 +136,12 @@ func Start(config Config, durable wire.Position, local Local) (*Rule, Actions) {
 
 // BelowMinimum reports whether our durable log is behind the minimum. Such a member must not campaign.
 func (r *Rule) BelowMinimum() bool { return r.durable.Before(r.minimum) }
+
+// Refilling reports whether our disk was lost, and may not have all that it held back yet. Part of a log
+// does not make it a disk that was kept, so the caller must remember this across a restart.
+func (r *Rule) Refilling() bool {
+	return r.startedEmpty && !r.config.BootstrapWhenAllEmpty && (!r.joined || r.BelowMinimum())
+}
 
 // MayVoteFor reports whether a candidate whose log ends at last may have our vote or pre-vote.
 func (r *Rule) MayVoteFor(last wire.Position) bool { return !last.Before(r.minimum) }
@@ -182,11 +190,12 @@ func (r *Rule) Answer(local Local) (wire.Report, bool) {
 // and then the group must stop rather than go on without it.
 func (r *Rule) report(local Local) wire.Report {
 	report := wire.Report{
-		Term:    max(local.Term, r.term),
-		Log:     r.durable,
-		Durable: r.durable,
-		Current: r.Membership(local.Committed),
-		Vouched: r.vouched,
+		Term:      max(local.Term, r.term),
+		Log:       r.durable,
+		Durable:   r.durable,
+		Current:   r.Membership(local.Committed),
+		Vouched:   r.vouched,
+		Refilling: r.Refilling(),
 	}
 	if r.BelowMinimum() {
 		report.Log = r.minimum

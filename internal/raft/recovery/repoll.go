@@ -71,7 +71,7 @@ func (r *Rule) advanceRepoll(report wire.Report) Actions {
 // It takes most of them, or one of two, since a group of two commits nothing without both.
 func (r *Rule) enoughDisksWereKept() bool {
 	kept := func(id wire.ID) bool {
-		return slices.Contains(r.round.nonEmpty, id) || id == r.config.ID && !r.startedEmpty
+		return slices.Contains(r.round.kept, id) || id == r.config.ID && !r.startedEmpty
 	}
 	if members := r.membership.Members; len(members) == 2 {
 		return kept(members[0].ID) || kept(members[1].ID)

@@ -25,6 +25,9 @@ type tail struct {
 // returns the segment that it went into. After an error the store must not be
 // written again: the kernel may have dropped the pages that it failed to write.
 func (s *Store) Write(batch *wire.Batch) (segment uint64, err error) {
+	if err := s.markRefilling(s.refilling || batch.Refilling); err != nil {
+		return 0, err
+	}
 	if batch.Install != nil {
 		index := batch.Install.Index
 		if err := s.rename(fileName(receivedPrefix, index), fileName(snapshotPrefix, index)); err != nil {
@@ -34,7 +37,10 @@ func (s *Store) Write(batch *wire.Batch) (segment uint64, err error) {
 	if err := s.rollIfFull(); err != nil {
 		return 0, err
 	}
-	return s.tail.end.Segment, s.tail.write(batch)
+	if err := s.tail.write(batch); err != nil {
+		return 0, err
+	}
+	return s.tail.end.Segment, s.markRefilling(batch.Refilling)
 }
 
 func (t *tail) write(batch *wire.Batch) error {

@@ -49,6 +49,8 @@ func (s *Store) recover(identity wire.Identity) (wire.Recovered, error) {
 		return wire.Recovered{}, err
 	}
 	r.Segment = s.tail.end.Segment
+	s.refilling = slices.Contains(names, refillingName)
+	r.Refilling = s.refilling
 	return r.Recovered, s.tail.write(&first)
 }
 

@@ -4,6 +4,7 @@
 //	raft-log-N             segment N of the log
 //	raft-snapshot-I        the state machine as of index I
 //	raft-received-I        a snapshot from the leader that Raft has not adopted yet
+//	raft-refilling         empty; there while a lost log is being sent again
 //	raft-partial-...       a file under construction, removed at the next start
 //
 // The log only ever appends: an entry that replaces others is a later record
@@ -35,6 +36,7 @@ const (
 	segmentPrefix  = "raft-log-"
 	snapshotPrefix = "raft-snapshot-"
 	receivedPrefix = "raft-received-"
+	refillingName  = "raft-refilling"
 	partialPrefix  = "raft-partial-"
 
 	maxIdentityBytes = 2 << 10
@@ -60,6 +62,7 @@ type Store struct {
 	segmentBytes int64
 	partials     atomic.Uint64 // numbers the files under construction
 	tail         tail
+	refilling    bool // refillingName exists
 
 	mutex    sync.Mutex
 	segments map[uint64]disk.File
@@ -134,6 +137,26 @@ func (s *Store) checkIdentity(identity wire.Identity) error {
 		return fmt.Errorf("%w: it is that of %s, and this is %s", ErrForeign, found, identity)
 	}
 	return nil
+}
+
+// markRefilling makes refillingName exist or not, durably.
+func (s *Store) markRefilling(refilling bool) error {
+	if refilling == s.refilling {
+		return nil
+	}
+	s.refilling = refilling
+	if !refilling {
+		if err := s.fs.Remove(refillingName); err != nil {
+			return fmt.Errorf("removing %s: %w", refillingName, err)
+		}
+		return s.fs.Sync()
+	}
+	file, err := s.begin()
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return s.publish(file, refillingName)
 }
 
 // partial is a file under construction.

@@ -341,3 +341,30 @@ func TestADirectoryOfTheFirstFormatIsRefused(t *testing.T) {
 		t.Fatalf("got %v", err)
 	}
 }
+
+// Whenever the power fails, a disk with part of its log says so. After the last part it no longer does.
+func TestPartOfALogIsNeverFoundWithoutItsMark(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	files := &disktest.Disk{}
+	store, _, err := open(files)
+	check(t, err)
+	const whole = 3
+	files.Fault = func() error {
+		_, found, err := open(files.AfterPowerCut(random))
+		check(t, err)
+		if held := len(found.Entries); held > 0 && held < whole && !found.Refilling {
+			t.Fatalf("%d entries of %d pass for a whole log", held, whole)
+		}
+		return nil
+	}
+	for index := uint64(1); index <= whole; index++ {
+		entry := command(wire.Position{Term: 1, Index: index})
+		_, err := store.Write(&wire.Batch{Entries: []wire.Entry{entry}, Refilling: index < whole})
+		check(t, err)
+	}
+	_, found, err := open(files.Synced())
+	check(t, err)
+	if found.Refilling {
+		t.Fatal("the whole log is still marked")
+	}
+}

@@ -69,6 +69,8 @@ type Report struct {
 	Current  Membership // the newest known to be committed
 	Proposed Membership // the newest in the log beyond that, if any
 	Vouched  bool       // an administrator has said that this disk is current
+	// Refilling says that this disk was lost, and may not have all that it held back yet.
+	Refilling bool
 
 	// Incarnation is the sender's. It is not encoded, and the receiver copies it from the message.
 	Incarnation uint64
@@ -90,6 +92,7 @@ func WriteMessage(w io.Writer, m *Message) error {
 		header = appendMembership(header, m.Report.Current)
 		header = appendMembership(header, m.Report.Proposed)
 		header = appendBool(header, m.Report.Vouched)
+		header = appendBool(header, m.Report.Refilling)
 	}
 	if err := WriteFrame(w, header, nil); err != nil {
 		return err
@@ -150,12 +153,13 @@ func decodeHeader(header []byte) (m *Message, entries uint64, err error) {
 		m.Snapshot = d.snapshot()
 	case KindAnswer:
 		m.Report = Report{
-			Term:     d.number(),
-			Log:      d.position(),
-			Durable:  d.position(),
-			Current:  d.membership(),
-			Proposed: d.membership(),
-			Vouched:  d.Bool(),
+			Term:      d.number(),
+			Log:       d.position(),
+			Durable:   d.position(),
+			Current:   d.membership(),
+			Proposed:  d.membership(),
+			Vouched:   d.Bool(),
+			Refilling: d.Bool(),
 		}
 	}
 	return m, entries, d.finish("message")

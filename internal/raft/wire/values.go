@@ -137,6 +137,8 @@ type Batch struct {
 	Install *Snapshot // a received snapshot, which replaces the whole log
 	Entries []Entry   // each replaces any entries at or after its index
 	State   HardState
+	// Refilling says that the disk was lost, and is not whole yet. If it is true it takes effect first.
+	Refilling bool
 }
 
 // BootstrapBatch is the first write of a new group: one committed entry that names its members.
@@ -148,11 +150,12 @@ func BootstrapBatch(bootstrapID uint64, members []Member) Batch {
 
 // Recovered is what a disk held at start.
 type Recovered struct {
-	State    HardState
-	Snapshot Snapshot
-	Base     Position // of the entry before Entries[0]; at or before the snapshot
-	Entries  []Entry  // commands are left on disk
-	Segment  uint64   // the segment that holds State
+	State     HardState
+	Snapshot  Snapshot
+	Base      Position // of the entry before Entries[0]; at or before the snapshot
+	Entries   []Entry  // commands are left on disk
+	Segment   uint64   // the segment that holds State
+	Refilling bool     // as in the last Batch, or the one before if that was cut short
 }
 
 // Empty reports whether the disk has never held any part of a group's log.

@@ -19,6 +19,7 @@ var (
 		{Kind: KindRaft, Ability: Ability{Reached: true}},
 		{Kind: KindSnapshot, Snapshot: snapshot},
 		{Kind: KindAnswer, Number: 5, Report: Report{Term: 3, Log: Position{2, 9}, Durable: Position{1, 7}, Current: members}},
+		{Kind: KindAnswer, Report: Report{Refilling: true}},
 	}
 )
 
