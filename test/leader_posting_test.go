@@ -22,7 +22,8 @@ import (
 // postingFault is a sequencer.FaultHooks that holds up a replica's posts while it is on, and nothing else.
 type postingFault struct {
 	sequencer.Base
-	on atomic.Bool
+	on       atomic.Bool
+	hangNext atomic.Bool // one post hangs until it is cancelled
 }
 
 func (f *postingFault) WrapOrder(honest sequencer.Order) sequencer.Order { return honest }
@@ -35,6 +36,9 @@ func (f *postingFault) WrapBase(honest sequencer.Base) sequencer.Base {
 }
 
 func (f *postingFault) Post(ctx context.Context, txs ...[]byte) []client.Result {
+	if f.hangNext.Swap(false) {
+		<-ctx.Done()
+	}
 	for f.on.Load() && ctx.Err() == nil {
 		await.Sleep(ctx, pollEvery)
 	}
@@ -64,22 +68,41 @@ func (w *world) startSequencerHere(number int, hooks sequencer.FaultHooks) {
 	})
 }
 
-// P8. Two replicas hear every header, and nothing that they post gets through. A standby
-// cannot know that of itself, so each may have to lead before the one that can post does.
-func TestALeaderThatHearsHeadersAndCannotPostGivesWay(t *testing.T) {
-	w := newWorld(t, devnet.Config{}, "base")
-	faults := []*postingFault{{}, {}, {}}
+func worldWithPostingFaults(t *testing.T) (w *world, faults []*postingFault, leader int) {
+	w = newWorld(t, devnet.Config{}, "base")
+	faults = []*postingFault{{}, {}, {}}
 	for number, fault := range faults {
 		w.startSequencerHere(number, fault)
 	}
 	w.do("start", "gateway")
 	w.do("start", "follower")
 	w.untilReady("sequencer:0", "sequencer:1", "sequencer:2")
-	leader := -1
 	w.until("a leader", func() bool {
 		leader = int(w.describe("sequencer:0").GetReplica().GetLeader()) - 1
 		return leader >= 0
 	})
+	return w, faults, leader
+}
+
+// P8. The leader waits for one post that is never answered, and posts nothing else. The same batch would get through in another call.
+func TestALeaderWhoseOnePostHangsGivesWay(t *testing.T) {
+	w, faults, leader := worldWithPostingFaults(t)
+	faults[leader].hangNext.Store(true)
+	fare := w.sign(protocol.KindPay, w.alice, w.metro, 275)
+	w.tap(fare)
+	w.until("another leader", func() bool {
+		now := int(w.describe("sequencer:0").GetReplica().GetLeader()) - 1
+		return now >= 0 && now != leader
+	})
+	faults[leader].hangNext.Store(false) // in case it lost the lead before it posted
+	w.final(fare)
+	w.untilReady("sequencer:0", "sequencer:1", "sequencer:2")
+}
+
+// P8. Two replicas hear every header, and nothing that they post gets through. A standby
+// cannot know that of itself, so each may have to lead before the one that can post does.
+func TestALeaderThatHearsHeadersAndCannotPostGivesWay(t *testing.T) {
+	w, faults, leader := worldWithPostingFaults(t)
 	faults[leader].on.Store(true)
 	faults[(leader+1)%3].on.Store(true)
 

@@ -50,9 +50,10 @@ func (s *sequencer) followedTo(tip protocol.Height) protocol.Height {
 // pendingPost is the batch that this replica has sent, if the base chain has yet to answer for it.
 // It outlasts the term, for a standby has no other way to know that it could not post.
 type pendingPost struct {
-	mu    sync.Mutex
-	batch *protocol.Tx
-	since protocol.Height
+	mu      sync.Mutex
+	batch   *protocol.Tx
+	since   protocol.Height
+	awaited bool // the batcher is still in its call, and does nothing else until that ends
 }
 
 func (p *pendingPost) sending(batch *protocol.Tx, now protocol.Height) {
@@ -62,15 +63,27 @@ func (p *pendingPost) sending(batch *protocol.Tx, now protocol.Height) {
 		p.since = now
 	}
 	p.batch = batch
+	p.awaited = true
 }
 
-// ended takes the outcome of a post. A refusal by the inbox's rules is an answer: any replica would get it.
+// ended takes the outcome of the batcher's post.
 func (p *pendingPost) ended(err error) {
+	p.mu.Lock()
+	p.awaited = false
+	p.mu.Unlock()
+	p.probed(err)
+}
+
+// probed takes the outcome of any post. A refusal by the inbox's rules is an answer: any replica would get it.
+// No answer to another call makes up for one in which the batcher hangs.
+func (p *pendingPost) probed(err error) {
 	switch protocol.CodeOf(err) {
 	case "", protocol.WrongParent, protocol.WrongQueueHash, protocol.SkipsOverdue, protocol.BehindFallback, protocol.NotEligible:
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		p.batch = nil
+		if !p.awaited {
+			p.batch = nil
+		}
 	}
 }
 
@@ -90,7 +103,7 @@ func (s *sequencer) probePosting(ctx context.Context) {
 	for ctx.Err() == nil {
 		_, tipChanged := s.tip.get()
 		if batch := s.posts.overdue(s.height()); batch != nil {
-			s.posts.ended(s.base.Post(ctx, batch.Encoded)[0].Err)
+			s.posts.probed(s.base.Post(ctx, batch.Encoded)[0].Err)
 		}
 		s.await(ctx, tipChanged)
 	}

@@ -39,3 +39,17 @@ func TestOnlyAPostThatTheInboxHasNotJudgedIsOverdue(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAnsweredProbeDoesNotHideAPostInWhichTheBatcherHangs(t *testing.T) {
+	var posts pendingPost
+	posts.sending(new(protocol.Tx), 0)
+	posts.probed(nil)
+	if posts.overdue(unansweredBlocks) == nil {
+		t.Fatal("the batcher still waits, and nothing is overdue")
+	}
+	posts.ended(protocol.OutcomeUnknown)
+	posts.probed(nil)
+	if posts.overdue(unansweredBlocks) != nil {
+		t.Fatal("the replica could post again, and a batch is still overdue")
+	}
+}
