@@ -76,7 +76,7 @@ func TestRunbookTooManyBaseMachinesWereRetired(t *testing.T) {
 	s.must(os.WriteFile(filepath.Join(file.Dir(), deploy.FileName), encoded, 0o644))
 	s.sendOut()
 
-	s.boot("base:1", "base:2", "base:3")
+	s.boot("base:1", "base:2", "base:3", "base:4") // the last is listed, and so awaited
 	for _, name := range []string{"base:1", "base:2", "base:3"} {
 		s.untilSays(name, "is base:0")
 	}

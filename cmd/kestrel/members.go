@@ -24,7 +24,7 @@ type memberCommand struct {
 
 var memberCommands = []memberCommand{
 	{change: admin.Add, short: "Make a node a member; list it in the cluster file, certify it and start it first", done: "is a member"},
-	{change: admin.Remove, short: "Take a node out of its group", done: "is no longer a member"},
+	{change: admin.Remove, short: "Take a node out of its group", done: "is no longer a member; retire it next, or a restart may wait for it"},
 	{change: admin.Lead, short: "Hand the lead to a node", done: "leads"},
 	{change: admin.Excuse, short: "Tell restarted nodes not to wait for one that is gone for good", done: "is excused; remove it next"},
 	{change: admin.Vouch, short: "Tell a restarted node that its disk is current; if it is not, payments may be lost", done: "has stopped waiting"},
@@ -38,7 +38,8 @@ func (a *app) membersCommand() *cobra.Command {
 		Long: `A node cannot tell whether its own disk is old, so after every start it waits until
 it has heard from every other member. To replace a member that is dead for good:
 append the new machine to cluster.json on every machine, certify it, start it,
-and run replace. Running nodes find it in their copy of the file.
+and run replace. Running nodes find it in their copy of the file. Retire what
+you replace or remove, or a later restart may wait for it.
 
 Raft counts from 1: in the nodes' logs and messages, base:0 is "member 1".`,
 		Example: "  kestrel members list\n  kestrel members lead sequencer:1",

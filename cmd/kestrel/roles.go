@@ -39,7 +39,7 @@ func (a *app) baseCommand() *cobra.Command {
 			Peers:              peers,
 			Workers:            n.workers,
 			ID:                 deploy.MemberID(n.number),
-			Members:            n.file.Members(deploy.Base),
+			Members:            n.file.ServingMembers(deploy.Base),
 			PeerListen:         n.peerListen,
 			SnapshotAfterBytes: n.snapshotAfterBytes,
 			ExitPage:           exitPage,

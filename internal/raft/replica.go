@@ -91,8 +91,9 @@ type Machine interface {
 // Config describes one member.
 type Config struct {
 	ID ID
-	// Members is the first membership; later ones come from the log. A member that
-	// joins, or whose directory is empty, polls these to find the group.
+	// Members is the first membership; later ones come from the log. After a start a member
+	// polls these to find the group, and may wait for any of them. So it must list every
+	// machine that is a member by now, and none that is gone.
 	Members []Member
 	// Name returns what an administrator calls a member, for Status.Recovering. It may be nil.
 	Name func(ID) string

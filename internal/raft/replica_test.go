@@ -205,8 +205,9 @@ func TestMembershipChanges(t *testing.T) {
 	want = append(want, g.commitMany("b", 3, 100)...)
 	g.agree(want...)
 
-	// The two that are left must not wait for the two that are gone.
+	// The two that are left must not wait for the two that are gone, and retired.
 	left := g.except(0)
+	g.members = []raft.Member{named(left[0]), named(left[1])}
 	g.stopAll()
 	g.start(left...)
 	g.agree(want...)

@@ -38,10 +38,7 @@ Incarnations make five times the model's states. Its widest searches therefore g
 
 ## What is left
 
-The histories found one more, N32, which is open. A backup believes its old membership if the former members that answer know no better, and the present ones are out of reach.
-It takes a removed machine that still runs and has not been retired, and a second bad disk or an excuse. Waiting for every listed machine would end it, and would also make each restart wait
-for any machine that is listed and not yet started. The histories now give no bad disk to a machine outside the group, and
-`TestABackupDoesNotReviveAGroupWithAMachineThatWasRemoved` is marked as expected to fail.
+The histories found one more, [N32](N32-a-backup-revives-a-group-with-a-removed-machine.md), which has been fixed since.
 
 ## What is not covered
 

@@ -11,6 +11,7 @@
 //
 // Left out are changes of membership, snapshots, and the administrator's Excuse
 // and Vouch, which the random histories of internal/raft/core play on the real code.
+// A search of its own, in membership_test.go, tries one poll after every series of changes.
 // Pre-votes and leases only forbid steps, so leaving them out hides no lost entry.
 package recoverymodel
 

@@ -117,7 +117,6 @@ func (a *administered) restart(n *node) {
 	case choice == 2 && a.bearable(0, n.id, a.replaced...) && len(a.gone) < spareMachines:
 		a.gone[n.id] = true
 		return
-	case !a.committed.Has(n.id): // because of N32
 	case choice == 3 && a.bearable(n.id, 0):
 		n.disk = &disktest.Disk{}
 		a.damaged[n.id] = true

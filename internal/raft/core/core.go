@@ -28,7 +28,7 @@ const TicksPerHeartbeat = 4
 // Config is what a Core needs besides its disk's contents.
 type Config struct {
 	ID                    wire.ID
-	Members               []wire.Member // sorted; whom to poll if the disk names nobody
+	Members               []wire.Member // sorted; every machine that may be a member
 	Incarnation           uint64        // random, and different at every start
 	BootstrapWhenAllEmpty bool
 	Name                  func(wire.ID) string // for the restart rule's reasons; may be nil

@@ -7,7 +7,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kestrel-transit/kestrel/internal/raft/wire"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 )
 
 // After a power cut the old leader's disk has one entry more than the others, which was never
@@ -86,7 +85,6 @@ func TestAVouchFromBeforeTheDisksWereLostCountsForNothing(t *testing.T) {
 
 // Member 1's backup is from when the group was 1 and 2. It is now 1 and 3, and machine 2 has been emptied and still runs.
 func TestABackupDoesNotReviveAGroupWithAMachineThatWasRemoved(t *testing.T) {
-	knownbug.Open(t, "N32")
 	w := ledByFirst(3)
 	first := w.nodes[0]
 	change := func(members ...wire.Member) {
@@ -109,4 +107,9 @@ func TestABackupDoesNotReviveAGroupWithAMachineThatWasRemoved(t *testing.T) {
 		}
 	}()
 	w.run(400, among(1, 2))
+
+	w.run(400, everything)
+	if w.leader() == nil || first.Status().Applied < w.applied[committed] {
+		t.Fatalf("the group should go on once member 3 can be reached:%s", w.statuses())
+	}
 }

@@ -8,12 +8,13 @@ import (
 
 // round is one round of the poll or of a re-poll.
 type round struct {
-	number   uint64 // counts up from the incarnation, so that no answer to an earlier one fits
-	answered []wire.ID
-	nonEmpty []wire.ID // those of answered whose disks hold a log
-	kept     []wire.ID // those of nonEmpty that are not being refilled
-	vouched  []wire.ID // those of answered for whom an administrator has vouched
-	awaited  bool      // one of answered holds a log, or is waiting for one
+	number    uint64 // counts up from the incarnation, so that no answer to an earlier one fits
+	answered  []wire.ID
+	nonEmpty  []wire.ID // those of answered whose disks hold a log
+	kept      []wire.ID // those of nonEmpty that are not being refilled
+	recovered []wire.ID // those of answered whom the rule no longer holds back
+	vouched   []wire.ID // those of answered for whom an administrator has vouched
+	awaited   bool      // one of answered holds a log, or is waiting for one
 	// restarted says that one of answered has restarted since its answer before. Its disk
 	// may have been sound when the round began, and have been lost since.
 	restarted bool
@@ -77,6 +78,9 @@ func (r *Rule) Receive(from wire.ID, number uint64, report wire.Report) Actions 
 	if report.Durable.Index > 0 && !report.Refilling {
 		r.round.kept = with(r.round.kept, from)
 	}
+	if report.Recovered {
+		r.round.recovered = with(r.round.recovered, from)
+	}
 	if report.Vouched {
 		r.round.vouched = with(r.round.vouched, from)
 	}
@@ -131,8 +135,29 @@ func (r *Rule) electorate() []wire.Member {
 
 // absentFrom returns the peers who must answer and are not among answered.
 func (r *Rule) absentFrom(answered []wire.ID) []wire.ID {
+	absent := r.silent(r.electorate(), answered)
+	if len(absent) == 0 && !r.joined && r.membershipMayBeObsolete() {
+		return r.silent(r.config.Members, answered)
+	}
+	return absent
+}
+
+// membershipMayBeObsolete is the second half of invariant 1. Most members held the change that replaced
+// a membership, if there was one. A recovered member would have told of it, and any other may have
+// forgotten it. They may all have left the group since, so nothing says that only a minority of their disks is bad.
+func (r *Rule) membershipMayBeObsolete() bool {
+	mayHaveForgotten := func(id wire.ID) bool { return !slices.Contains(r.round.recovered, id) }
+	for _, proposed := range r.proposed {
+		if proposed.Index > r.membership.Index && most(proposed.Members, mayHaveForgotten) {
+			return true
+		}
+	}
+	return r.mostMembers(mayHaveForgotten)
+}
+
+func (r *Rule) silent(members []wire.Member, answered []wire.ID) []wire.ID {
 	var absent []wire.ID
-	for _, member := range r.electorate() {
+	for _, member := range members {
 		if member.ID != r.config.ID && !slices.Contains(answered, member.ID) && !slices.Contains(r.excused, member.ID) {
 			absent = append(absent, member.ID)
 		}
@@ -244,14 +269,16 @@ func (r *Rule) mostDisksAreLost() bool {
 	return r.startedEmpty && r.mostMembers(func(id wire.ID) bool { return !slices.Contains(r.round.kept, id) })
 }
 
-func (r *Rule) mostMembers(counts func(wire.ID) bool) bool {
+func (r *Rule) mostMembers(counts func(wire.ID) bool) bool { return most(r.membership.Members, counts) }
+
+func most(members []wire.Member, counts func(wire.ID) bool) bool {
 	count := 0
-	for _, member := range r.membership.Members {
+	for _, member := range members {
 		if counts(member.ID) {
 			count++
 		}
 	}
-	return 2*count > len(r.membership.Members)
+	return 2*count > len(members)
 }
 
 // bootstrapIfDue returns the membership of a new group's first entry, if we are to write that now.

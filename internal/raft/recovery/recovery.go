@@ -14,7 +14,8 @@
 //
 //  1. A member joins Raft only when every peer has answered two successive rounds of this
 //     incarnation's poll, with no restart between its answers. A peer is anyone in the newest
-//     committed membership reported, or in one proposed after it.
+//     committed membership reported, or in one proposed after it. If most of any of these have
+//     not answered that they are recovered, every machine in Config.Members is a peer as well.
 //  2. It joins in a term no lower than any reported, with its vote in that term spent.
 //  3. Its minimum log position is no lower than any log reported. It votes for no log below
 //     the minimum, and does not campaign until its own durable log has reached it.
@@ -60,7 +61,7 @@ import (
 // Config is fixed for one incarnation.
 type Config struct {
 	ID                    wire.ID
-	Members               []wire.Member // sorted; whom to poll if no disk names anybody
+	Members               []wire.Member // sorted; every machine that may be a member
 	Incarnation           uint64        // random, and different at every start
 	BootstrapWhenAllEmpty bool
 	Name                  func(wire.ID) string // what the administrator's commands call a member; may be nil
@@ -140,8 +141,10 @@ func (r *Rule) BelowMinimum() bool { return r.durable.Before(r.minimum) }
 // Refilling reports whether our disk was lost, and may not have all that it held back yet. Part of a log
 // does not make it a disk that was kept, so the caller must remember this across a restart.
 func (r *Rule) Refilling() bool {
-	return r.startedEmpty && !r.config.BootstrapWhenAllEmpty && (!r.joined || r.BelowMinimum())
+	return r.startedEmpty && !r.config.BootstrapWhenAllEmpty && !r.recovered()
 }
+
+func (r *Rule) recovered() bool { return r.joined && !r.BelowMinimum() }
 
 // MayVoteFor reports whether a candidate whose log ends at last may have our vote or pre-vote.
 func (r *Rule) MayVoteFor(last wire.Position) bool { return !last.Before(r.minimum) }
@@ -196,6 +199,7 @@ func (r *Rule) report(local Local) wire.Report {
 		Current:   r.Membership(local.Committed),
 		Vouched:   r.vouched,
 		Refilling: r.Refilling(),
+		Recovered: r.recovered(),
 	}
 	if r.BelowMinimum() {
 		report.Log = r.minimum
@@ -299,6 +303,9 @@ func (r *Rule) explain() {
 		r.reason = "every member's directory is empty, and empty directories do not create this group"
 	default:
 		r.reason = fmt.Sprintf("waiting for members %v to answer the restart poll%s: %s", absent, r.names(absent), startOrExcuse)
+		if len(absent) > 0 && len(r.silent(r.electorate(), r.round.answered)) == 0 {
+			r.reason += "; they are listed and not retired, and may have joined the group since these disks were written"
+		}
 	}
 }
 

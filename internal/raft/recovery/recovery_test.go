@@ -204,6 +204,7 @@ func TestAfterThePollItsContactsAreTheMembers(t *testing.T) {
 	own.Current = group(4, 1, 2)
 	m := restart(t, own)
 	m.wantPolling("members [2]", 2, 3)
+	own.Recovered = true
 	m.rounds(2, own)
 	if contacts := m.Contacts(own.Current); slices.Contains(contacts, wire.Member{ID: 3}) {
 		t.Fatalf("a removed member is among %v", contacts)
@@ -647,7 +648,10 @@ func TestItDoesNotJoinOnTheWordOfAMembershipThatIsMostlyExcused(t *testing.T) {
 	m := start(t, recovery.Config{ID: 1, Members: five.Members}, holding(2, 5))
 	m.must(m.Excuse(2))
 	m.must(m.Excuse(3))
-	m.must(m.Excuse(9)) // which completes another round
+	for range 2 { // they have yet to say what they know
+		m.hear(4, empty)
+		m.hear(5, empty)
+	}
 	m.wantPolling("no majority", 2, 3, 4, 5)
 	current := holding(3, 9)
 	current.Current = group(8, 1, 4, 5)
@@ -656,6 +660,47 @@ func TestItDoesNotJoinOnTheWordOfAMembershipThatIsMostlyExcused(t *testing.T) {
 		m.hear(5, current)
 	}
 	m.wantMinimum(at(3, 9))
+}
+
+func TestMachinesOutsideTheGroupAreAwaitedOnlyIfMostMembersMayHaveForgottenThem(t *testing.T) {
+	polling := holding(2, 5)
+	recovered := holding(2, 5)
+	recovered.Recovered = true
+	for name, c := range map[string]struct {
+		second, third *wire.Report // nil if excused
+		waits         bool
+	}{
+		"one restart":           {&recovered, &recovered, false},
+		"two restarts":          {&recovered, &polling, true},
+		"a restart and a death": {&recovered, nil, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := start(t, recovery.Config{ID: 1, Members: five.Members}, polling)
+			if c.third == nil {
+				m.must(m.Excuse(3))
+			}
+			rounds := func() {
+				for range 2 {
+					m.hear(2, *c.second)
+					if c.third != nil {
+						m.hear(3, *c.third)
+					}
+				}
+			}
+			rounds()
+			if c.waits {
+				if reason := m.Reason(); m.joined || !strings.Contains(reason, "[4 5]") || !strings.Contains(reason, "not retired") {
+					t.Fatalf("joined: %v, %q", m.joined, reason)
+				}
+				m.must(m.Excuse(4))
+				m.must(m.Excuse(5))
+				rounds()
+			}
+			if !m.joined {
+				t.Fatal(m.Reason())
+			}
+		})
+	}
 }
 
 func TestAnExcuseDoesNotLowerTheMinimumOfAMemberThatLostItsDisk(t *testing.T) {

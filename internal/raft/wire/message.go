@@ -71,6 +71,8 @@ type Report struct {
 	Vouched  bool       // an administrator has said that this disk is current
 	// Refilling says that this disk was lost, and may not have all that it held back yet.
 	Refilling bool
+	// Recovered says that the sender has finished its own poll, and holds all that it was told of.
+	Recovered bool
 
 	// Incarnation is the sender's. It is not encoded, and the receiver copies it from the message.
 	Incarnation uint64
@@ -93,6 +95,7 @@ func WriteMessage(w io.Writer, m *Message) error {
 		header = appendMembership(header, m.Report.Proposed)
 		header = appendBool(header, m.Report.Vouched)
 		header = appendBool(header, m.Report.Refilling)
+		header = appendBool(header, m.Report.Recovered)
 	}
 	if err := WriteFrame(w, header, nil); err != nil {
 		return err
@@ -160,6 +163,7 @@ func decodeHeader(header []byte) (m *Message, entries uint64, err error) {
 			Proposed:  d.membership(),
 			Vouched:   d.Bool(),
 			Refilling: d.Bool(),
+			Recovered: d.Bool(),
 		}
 	}
 	return m, entries, d.finish("message")
