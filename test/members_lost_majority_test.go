@@ -13,7 +13,6 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/lab/devnettest"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -52,10 +51,11 @@ func TestReplacingOneOfTwoLostBaseMachinesStillNeedsAVouch(t *testing.T) {
 }
 
 // retireTwoBaseMachines loses two of three, and takes the first steps of "Replace a machine" for both.
-func retireTwoBaseMachines(t *testing.T) (*site, protocol.Height) {
+func retireTwoBaseMachines(t *testing.T) (*site, protocol.Header) {
 	s := newSite(t)
 	s.waitBlocks(3)
-	height := s.tip().Height
+	tip := s.tip()
+	s.until("base:2 to have the tip", func() bool { return s.describe("base:2").GetHeight() >= uint64(tip.Height) })
 	s.kill(s.named(deploy.Base)...)
 	s.empty("base:0", "base:1")
 	s.retire("base:0")
@@ -63,11 +63,11 @@ func retireTwoBaseMachines(t *testing.T) (*site, protocol.Height) {
 	s.list("base:3")
 	s.list("base:4")
 	s.sendOut()
-	return s, height
+	return s, tip
 }
 
 func TestRunbookTooManyBaseMachinesWereRetired(t *testing.T) {
-	s, height := retireTwoBaseMachines(t)
+	s, tip := retireTwoBaseMachines(t)
 	s.entries["base:1"] = strings.TrimSuffix(s.entries["base:1"], "retired = true\n")
 	file := s.net.File()
 	file.Revoked = []string{"base:0"}
@@ -86,20 +86,35 @@ func TestRunbookTooManyBaseMachinesWereRetired(t *testing.T) {
 	})
 	s.members("vouch", "base:2")
 	s.members("replace", "base:0", "base:3")
-	s.until("the chain to grow on the new machine", func() bool { return s.describe("base:3").GetHeight() > uint64(height)+20 })
+	s.until("the chain to grow on the new machine", func() bool { return s.describe("base:3").GetHeight() > uint64(tip.Height)+20 })
 }
 
 // The addresses of the two lost machines are gone with them, so neither can come back under its number.
 func TestTheSurvivorOfTwoBaseMachinesThatAreGoneGetsAMajorityAgain(t *testing.T) {
-	knownbug.Open(t, "D4")
-	s, _ := retireTwoBaseMachines(t)
-	s.boot("base:2", "base:3", "base:4")
+	s, tip := retireTwoBaseMachines(t)
+	s.boot("base:2")
 	s.untilSays("base:2", "to answer the restart poll")
 	s.members("vouch", "base:2")
-	replaced := holdsWithin(30*time.Second, func() bool {
-		return s.command("members replace base:0 base:3").Run() == nil && s.command("members replace base:1 base:4").Run() == nil
+	s.untilSays("base:2", "no leader is known")
+	s.kill("base:2")
+	wantExit(s.ctx, t, 1, protocol.Forbidden, "base", "--dir", s.folder("base:4"), "--regroup") // it is empty
+	wantExit(s.ctx, t, 0, "", "base", "--dir", s.folder("base:2"), "--regroup")
+	s.boot("base:2", "base:3", "base:4")
+	for _, newcomer := range []string{"base:3", "base:4"} {
+		s.members("add", newcomer)
+		s.untilReady(newcomer)
+	}
+	s.kill("base:2")
+	now := uint64(0)
+	s.until("base:3 to answer", func() bool {
+		now = s.describe("base:3").GetHeight()
+		return now >= uint64(tip.Height)
 	})
-	if !replaced {
-		t.Errorf("no command gives the survivor a majority, and it says %q", s.describe("base:2").GetNotReady())
+	s.until("the chain to grow on the new machines", func() bool { return s.describe("base:4").GetHeight() > now+uint64(protocol.FinalityDepth) })
+	s.wantWholeArchive("base:4")
+	kept, err := s.base.Header(s.ctx, tip.Height)
+	s.must(err)
+	if kept != tip {
+		t.Errorf("block %d has been replaced", tip.Height)
 	}
 }

@@ -9,16 +9,22 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/base"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
+	"github.com/kestrel-transit/kestrel/internal/deploy/admin"
 	"github.com/kestrel-transit/kestrel/internal/follower"
 	"github.com/kestrel-transit/kestrel/internal/gateway"
 	"github.com/kestrel-transit/kestrel/internal/node/pages"
 	"github.com/kestrel-transit/kestrel/internal/sequencer"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/censor"
+	"github.com/kestrel-transit/kestrel/protocol"
 	"github.com/kestrel-transit/kestrel/web"
 )
 
 func (a *app) baseCommand() *cobra.Command {
-	return a.roleCommand(deploy.Base, "Run a node of the base chain", func(ctx context.Context, n *nodeSetup) error {
+	var regroup bool
+	command := a.roleCommand(deploy.Base, "Run a node of the base chain", func(ctx context.Context, n *nodeSetup) error {
+		if regroup {
+			return a.regroup(ctx, n)
+		}
 		genesis, err := n.loadGenesis()
 		if err != nil {
 			return err
@@ -45,6 +51,22 @@ func (a *app) baseCommand() *cobra.Command {
 			ExitPage:           exitPage,
 		})
 	})
+	command.Flags().BoolVar(&regroup, "regroup", false, "once most members are retired, make this node the only one, and end; any block that it lacks is lost")
+	return command
+}
+
+// regroup refuses while any base node runs. A retired one would go on with a chain of its own, and a new one would remember the old group.
+func (a *app) regroup(ctx context.Context, n *nodeSetup) error {
+	for _, other := range admin.Describe(ctx, n.file, deploy.Base) {
+		if other.Up {
+			return protocol.Forbidden.With("%s still answers: stop every base node first", other.Name)
+		}
+	}
+	if err := base.Regroup(n.data, n.file.Chain, deploy.MemberID(n.number), n.file.ServingMembers(deploy.Base)); err != nil {
+		return fmt.Errorf("regrouping: %w", err)
+	}
+	name := fmt.Sprint(deploy.Base, ":", n.number)
+	return a.Print(map[string]any{"node": name}, "%s is the only member. Start it, start the others empty, and `kestrel members add` each.", name)
 }
 
 func (a *app) sequencerCommand() *cobra.Command {

@@ -59,6 +59,23 @@ func Create(dir string, chain protocol.Hash, id raft.ID, members []raft.Member) 
 	return errors.Join(raft.Create(dir, groupName(chain), id, members), lock.Close())
 }
 
+// Regroup makes the stopped node in dir the chain's only member. See raft.Regroup.
+func Regroup(dir string, chain protocol.Hash, id raft.ID, listed []raft.Member) error {
+	lock, err := disk.Lock(dir, role, diskFormat, chain)
+	if err != nil {
+		return fmt.Errorf("opening the data directory: %w", err)
+	}
+	defer lock.Close()
+	if err := checkNotDiverged(dir); err != nil {
+		return err
+	}
+	err = raft.Regroup(dir, groupName(chain), id, listed)
+	if errors.Is(err, raft.ErrNoRegroup) {
+		return protocol.Forbidden.With("%v", err)
+	}
+	return err // as it is: it names the directory
+}
+
 // Run serves until ctx ends, which returns nil, or until the node must halt.
 func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	return run(ctx, env, cfg, (*miner).run)

@@ -25,6 +25,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"time"
 
@@ -70,6 +71,8 @@ var (
 	ErrNotMember = errors.New("not in the group")
 	// ErrExists means that Create found a group in the directory already.
 	ErrExists = errors.New("the directory holds a group already")
+	// ErrNoRegroup means that Regroup has refused, and changed nothing.
+	ErrNoRegroup = core.ErrNoRegroup
 	// ErrCorrupt means that data which had been synced is damaged or missing.
 	ErrCorrupt = wal.ErrCorrupt
 	// ErrForeign means that the directory is another group's or another member's, or has another format.
@@ -196,6 +199,20 @@ func Create(dir, group string, id ID, members []Member) error {
 		return errors.Join(fmt.Errorf("%s: %w", dir, ErrExists), files.Close())
 	}
 	_, err = files.Write(new(wire.BootstrapBatch(createdBootstrapID, members)))
+	return errors.Join(err, files.Close())
+}
+
+// Regroup makes the stopped member in dir the only one of a new group, which keeps its log. It is
+// for a group that can never commit again, because no majority of it is among the listed machines.
+func Regroup(dir, group string, id ID, listed []Member) error {
+	files, recovered, err := openStore(dir, group, id, minSegmentBytes)
+	if err != nil {
+		return err
+	}
+	batch, err := core.Regroup(recovered, id, listed, createdBootstrapID+1+rand.Uint64N(wire.MaxNumber-1))
+	if err == nil {
+		_, err = files.Write(batch)
+	}
 	return errors.Join(err, files.Close())
 }
 
