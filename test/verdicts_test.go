@@ -112,9 +112,7 @@ func TestAPaymentThatAFeedTookBackIsNotChargedBesideItsRepeat(t *testing.T) {
 	w.wantConfirmed(w.alice, startRollup-23_00)
 }
 
-// A cursor holds only a height for claims.
 func TestAFollowerCannotHaveAClaimCountedAgainAfterARestart(t *testing.T) {
-	knownbug.Open(t, "B4")
 	w := newWorld(t, devnet.Config{})
 	s := w.shell()
 	burn := w.sign(protocol.KindBurn, w.bob, w.metro, 5_00)
@@ -132,9 +130,8 @@ func TestAFollowerCannotHaveAClaimCountedAgainAfterARestart(t *testing.T) {
 	s.check(count == 0, "a claim from before the cursor")
 }
 
-// The feed goes on past such an event, and only the running command remembers it.
+// The feed goes on past such an event, so only its cursor remembers it.
 func TestWatchAsksAgainAfterARestartForWhatNoBaseNodeHadARecordOf(t *testing.T) {
-	knownbug.Open(t, "B13")
 	w := newWorld(t, devnet.Config{})
 	s := w.laptop()
 	tip := w.tip()

@@ -118,3 +118,43 @@ func TestWatchAsksAgainForWhatNoBaseNodeBoreOut(t *testing.T) {
 	missing.event(fare.id.String(), "final")
 	watch(honest, "--cursor "+last.Cursor).event(fare.id.String(), "final")
 }
+
+// Only a base node can say which payments were final before the feed began.
+func TestAFollowerCannotReplayOldPaymentsToAWatchThatStartsWithNoBaseNode(t *testing.T) {
+	w := newWorld(t, devnet.Config{})
+	fare := w.sign(protocol.KindPay, w.alice, w.metro, 2_75)
+	w.tap(fare)
+	old := w.final(fare)[0]
+	w.until("the base chain to have settled it", func() bool { return uint64(w.tip().Settled.Position) > old.GetPosition() })
+	follower := w.scriptedFollower(old)
+	honest := w.net.File().Base[0].API
+
+	// The base node is silent until the follower has been asked for events.
+	var asked atomic.Bool
+	proxyTo := func(address string) http.Handler {
+		target, err := url.Parse(rpc.URL(address))
+		w.must(err)
+		return httputil.NewSingleHostReverseProxy(target)
+	}
+	toBase := proxyTo(honest)
+	toFollower := proxyTo(follower)
+	lateBase := w.liar(honest, lies{kestrelv1.BaseServiceGetChainProcedure: http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+		if asked.Load() {
+			toBase.ServeHTTP(out, r)
+		} else {
+			refuses(protocol.Unavailable).ServeHTTP(out, r)
+		}
+	})})
+	eager := w.liar(follower, lies{kestrelv1.FollowerServiceWatchProcedure: http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+		asked.Store(true)
+		toFollower.ServeHTTP(out, r)
+	})})
+	count, last := w.laptop().start("watch --base %s --follower %s --timeout 8s", lateBase, eager).finalsUntilEnd()
+	if count != 0 || last.Error.Code != protocol.Unavailable {
+		t.Errorf("%d old payments were called final, and it ended with %+v", count, last.Error)
+	}
+	count, last = w.laptop().start("watch --base %s --follower %s", honest, follower).finalsUntilEnd()
+	if count != 0 || last.Error.Code != "" {
+		t.Errorf("with a base node, %d old payments were called final, and it ended with %+v", count, last.Error)
+	}
+}

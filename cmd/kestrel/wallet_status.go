@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"regexp"
 	"strings"
@@ -157,6 +158,9 @@ func (a *app) watchCommand() *cobra.Command {
 		}
 		if started && ctx.Err() != nil {
 			return nil
+		}
+		if errors.Is(err, wallet.ErrNoStart) {
+			return err // as it is: it says who was silent
 		}
 		return wallet.Unanswered("the follower", err)
 	})

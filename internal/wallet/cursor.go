@@ -1,11 +1,24 @@
 package wallet
 
 import (
+	"bytes"
+	"cmp"
+	"encoding/base64"
+	"encoding/binary"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 
 	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// These keep a cursor under 100 KB, so that it fits in one argument of a command.
+const (
+	// claimsInCursor is how many of the claims that a feed has shown its cursor names.
+	claimsInCursor = 1024
+	// unrecordedKept is how many final events a feed goes on asking about, of those that no base node had a record of.
+	unrecordedKept = 4096
 )
 
 // cursor is a follower's cursor, with how far base nodes have borne out what came before it.
@@ -16,27 +29,94 @@ type cursor struct {
 	position protocol.Position
 	// claims is the lowest block whose claims a feed may still show.
 	claims protocol.Height
+	// claimed holds the claims that a feed has shown, and not taken back, of the blocks from claims on.
+	claimed map[protocol.Hash]protocol.Height
+	// completeFrom is the lowest block of which claimed lacks none. It is 0 unless an earlier cursor had no room for some.
+	completeFrom protocol.Height
+	// unrecorded are the positions that a feed has passed while no base node had a record of them.
+	unrecorded []protocol.Position
 }
 
 var (
 	followerCursor = regexp.MustCompile(`^[A-Za-z0-9_-]{0,256}$`)
-	// The 1 is a version.
-	walletCursor = regexp.MustCompile(`^1\.([0-9]{1,19})\.([0-9]{1,19})\.([A-Za-z0-9_-]{0,256})$`)
+	// The 1 is a version. The lists are left out if they are empty.
+	walletCursor = regexp.MustCompile(`^1\.([0-9]{1,19})\.([0-9]{1,19})\.(?:([A-Za-z0-9_-]+)\.)?([A-Za-z0-9_-]{0,256})$`)
+
+	errCursor = protocol.Malformed.With("this is not a cursor that this version of the command gave out")
 )
 
-func (c cursor) String() string { return fmt.Sprintf("1.%d.%d.%s", c.position, c.claims, c.follower) }
+// listsHead begins a cursor's lists. So many listedClaims follow it, and then so many positions.
+type listsHead struct {
+	CompleteFrom protocol.Height
+	Claims       uint16
+	Unrecorded   uint16
+}
+
+type listedClaim struct {
+	ID   protocol.Hash
+	Paid protocol.Height
+}
+
+func (c cursor) String() string {
+	var claims []listedClaim
+	for id, paid := range c.claimed {
+		claims = append(claims, listedClaim{ID: id, Paid: paid})
+	}
+	slices.SortFunc(claims, func(a, b listedClaim) int {
+		return cmp.Or(cmp.Compare(b.Paid, a.Paid), bytes.Compare(a.ID[:], b.ID[:]))
+	})
+	if len(claims) > claimsInCursor {
+		c.completeFrom = max(c.completeFrom, claims[claimsInCursor].Paid+1)
+		claims = claims[:claimsInCursor]
+	}
+	head := listsHead{CompleteFrom: c.completeFrom, Claims: uint16(len(claims)), Unrecorded: uint16(len(c.unrecorded))}
+	if head == (listsHead{}) {
+		return fmt.Sprintf("1.%d.%d.%s", c.position, c.claims, c.follower)
+	}
+	var lists []byte
+	for _, part := range []any{head, claims, c.unrecorded} {
+		lists, _ = binary.Append(lists, binary.BigEndian, part) // it fails only for a type of no fixed size
+	}
+	return fmt.Sprintf("1.%d.%d.%s.%s", c.position, c.claims, base64.RawURLEncoding.EncodeToString(lists), c.follower)
+}
 
 // parseCursor also reads a follower's own cursor, as earlier versions printed it. That leaves the rest as it is in start.
 func parseCursor(text string, start cursor) (cursor, error) {
+	start.claimed = map[protocol.Hash]protocol.Height{}
 	if followerCursor.MatchString(text) {
 		start.follower = text
 		return start, nil
 	}
 	parts := walletCursor.FindStringSubmatch(text)
 	if parts == nil {
-		return cursor{}, protocol.Malformed.With("this is not a cursor that this version of the command gave out")
+		return cursor{}, errCursor
 	}
 	position, _ := strconv.ParseUint(parts[1], 10, 64) // nineteen digits always fit
 	claims, _ := strconv.ParseUint(parts[2], 10, 64)
-	return cursor{follower: parts[3], position: protocol.Position(position), claims: protocol.Height(claims)}, nil
+	c := cursor{follower: parts[4], position: protocol.Position(position), claims: protocol.Height(claims), claimed: start.claimed}
+	if parts[3] != "" && !c.readLists(parts[3]) {
+		return cursor{}, errCursor
+	}
+	return c, nil
+}
+
+// readLists reports whether the text is whole.
+func (c *cursor) readLists(text string) bool {
+	lists, err := base64.RawURLEncoding.DecodeString(text)
+	reader := bytes.NewReader(lists)
+	read := func(part any) bool { return binary.Read(reader, binary.BigEndian, part) == nil }
+	var head listsHead
+	if err != nil || !read(&head) || head.Claims > claimsInCursor || head.Unrecorded > unrecordedKept {
+		return false
+	}
+	claims := make([]listedClaim, head.Claims)
+	c.unrecorded = make([]protocol.Position, head.Unrecorded)
+	if !read(claims) || !read(c.unrecorded) {
+		return false
+	}
+	c.completeFrom = head.CompleteFrom
+	for _, claim := range claims {
+		c.claimed[claim.ID] = claim.Paid
+	}
+	return reader.Len() == 0
 }

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/light"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -16,11 +18,14 @@ import (
 const (
 	// verifiedAtOnce is how many events share one time limit, which a long message could never meet as a whole.
 	verifiedAtOnce = 256
-	// unrecordedKept is how many final events a feed goes on asking about, of those that no base node had a record of.
-	unrecordedKept = 4096
-	// unrecordedBlocks is how long it leaves between two such questions.
+	// unrecordedBlocks is how long a feed leaves between two questions about what no base node had a record of.
 	unrecordedBlocks = 16
+	// startTimeout is how long a feed from now on waits for a base node to say where that is.
+	startTimeout = 30 * time.Second
 )
+
+// ErrNoStart is the failure of a feed that has no cursor, and no base node's answer to begin from.
+var ErrNoStart = protocol.Unavailable.With("no answer from the base chain, which must say where a feed with no --cursor begins")
 
 // Update is one message of a follower's stream.
 type Update struct {
@@ -39,11 +44,8 @@ type feed struct {
 	pace   time.Duration // of blocks
 
 	at      cursor
-	claimed map[protocol.Hash]protocol.Height // the claims that stand, of blocks from at.claims on
-	stopped error                             // no other follower can mend this
-
-	unrecorded []*Status
-	askedAt    time.Time // about those
+	askedAt time.Time // about at.unrecorded
+	stopped error     // no other follower can mend this
 }
 
 // Watch hands over the events of some accounts, or everyone's, after a cursor. It checks
@@ -53,12 +55,14 @@ func (w *Wallet) Watch(ctx context.Context, after string, keys []protocol.Key, h
 	if err := w.NeedFollower(); err != nil {
 		return err
 	}
-	f := &feed{Wallet: w, keys: keys, handle: handle, claimed: map[protocol.Hash]protocol.Height{}}
+	f := &feed{Wallet: w, keys: keys, handle: handle}
 	f.at, err = parseCursor(after, cursor{})
 	if err != nil {
 		return err
 	}
-	f.start(ctx, after == "")
+	if err := f.start(ctx, after == ""); err != nil {
+		return err
+	}
 	var failures []error
 	for range w.followers() {
 		err := w.Follower.Watch(ctx, f.at.follower, keys, func(message *kestrelv1.WatchResponse) error { return f.relay(ctx, message) })
@@ -75,22 +79,31 @@ func (w *Wallet) Watch(ctx context.Context, after string, keys []protocol.Key, h
 }
 
 // start learns the pace of blocks. For a feed from now on, it also rules out what is final already.
-func (f *feed) start(ctx context.Context, fromNow bool) {
+// That takes a base node: a follower could name any time as now, and have every payment since counted again.
+func (f *feed) start(ctx context.Context, fromNow bool) error {
 	f.pace = protocol.DefaultBlockTime
 	if f.Base == nil {
-		return
+		return nil // nothing will be shown as final
 	}
-	briefly, cancel := optional(ctx, true)
+	timeout := optionalTimeout
+	if fromNow {
+		timeout = startTimeout
+	}
+	ctx, cancel := context.WithTimeout(client.WithHedging(ctx), timeout)
 	defer cancel()
-	params, tip, err := f.Base.Chain(briefly)
+	params, tip, err := f.Base.Chain(ctx)
+	if err != nil && fromNow {
+		return fmt.Errorf("%w (%v)", ErrNoStart, Cause(err))
+	}
 	if err != nil {
-		return // the feed goes on without it, and still repeats nothing
+		return nil // the cursor says where the feed stands
 	}
 	f.pace = params.BlockTime
 	if fromNow {
 		f.at.position = tip.Settled.Position
 		f.at.claims = tip.Height.Minus(protocol.FinalityDepth)
 	}
+	return nil
 }
 
 // relay hands over one message. If no base node answers for some of its events, it hands those over as
@@ -146,7 +159,10 @@ func (f *feed) isOfStranger(event *Status) bool {
 
 func (f *feed) deliver(ctx context.Context, update Update, events []*Status) error {
 	if update.VoidAbove != nil {
-		maps.DeleteFunc(f.claimed, func(_ protocol.Hash, paid protocol.Height) bool { return uint64(paid) > *update.VoidAbove })
+		maps.DeleteFunc(f.at.claimed, func(_ protocol.Hash, paid protocol.Height) bool { return uint64(paid) > *update.VoidAbove })
+		if *update.VoidAbove < uint64(f.at.completeFrom) {
+			f.at.completeFrom = protocol.Height(*update.VoidAbove) + 1
+		}
 	}
 	update.Events = f.recorded(ctx)
 	for _, event := range events {
@@ -154,7 +170,10 @@ func (f *feed) deliver(ctx context.Context, update Update, events []*Status) err
 			update.Events = append(update.Events, event)
 		}
 	}
-	maps.DeleteFunc(f.claimed, func(_ protocol.Hash, paid protocol.Height) bool { return paid < f.at.claims })
+	maps.DeleteFunc(f.at.claimed, func(_ protocol.Hash, paid protocol.Height) bool { return paid < f.at.claims })
+	if f.at.completeFrom <= f.at.claims {
+		f.at.completeFrom = 0
+	}
 	update.Cursor = f.at.String()
 	f.stopped = f.Store.noteRuns(update.Events)
 	if f.stopped == nil {
@@ -168,41 +187,77 @@ func (f *feed) deliver(ctx context.Context, update Update, events []*Status) err
 func (f *feed) admit(event *Status) bool {
 	switch {
 	case event.Reverts == StateClaimed:
-		delete(f.claimed, event.ID)
+		delete(f.at.claimed, event.ID)
 	case event.State == StateClaimed:
-		if event.ClaimHeight < f.at.claims || f.claimed[event.ID] != 0 {
+		if event.ClaimHeight < f.at.claims || f.at.claimed[event.ID] != 0 {
 			return false
 		}
-		f.claimed[event.ID] = event.ClaimHeight
+		if event.ClaimHeight < f.at.completeFrom {
+			event.Reported = StateClaimed
+			event.State = StateUnverified
+			event.advise()
+			event.Next = fmt.Sprintf("it is paid, but an earlier run may have shown that already: kestrel status %v", event.ID)
+			return true
+		}
+		f.at.claimed[event.ID] = event.ClaimHeight
 		f.at.claims = max(f.at.claims, event.ClaimHeight.Minus(protocol.MaxReorgDepth))
 	case event.State == StateFinal || event.unprovable:
 		if *event.Position < f.at.position {
 			return false
 		}
 		f.at.position = *event.Position + 1
-		if event.unprovable && len(f.unrecorded) < unrecordedKept {
-			f.unrecorded = append(f.unrecorded, event)
+		if event.unprovable && len(f.at.unrecorded) < unrecordedKept {
+			f.at.unrecorded = append(f.at.unrecorded, *event.Position)
+		} else if event.unprovable {
+			event.Next += fmt.Sprintf(", and this feed will not ask again: kestrel status %v", event.ID)
 		}
 	}
 	return true
 }
 
 // recorded returns the earlier events that a base node has a record of by now. The feed does
-// not wait for these, since a record may be gone for good.
+// not wait for these, since a record may be gone for good. Only their positions are kept, so all the rest is the base node's word.
 func (f *feed) recorded(ctx context.Context) []*Status {
 	found := []*Status{}
-	if len(f.unrecorded) == 0 || time.Since(f.askedAt) < unrecordedBlocks*f.pace {
+	if f.Base == nil || len(f.at.unrecorded) == 0 || time.Since(f.askedAt) < unrecordedBlocks*f.pace {
 		return found
 	}
-	_ = f.verifyEvents(ctx, f.unrecorded) // one that is contradicted stays unverified
-	f.askedAt = time.Now()
-	f.unrecorded = slices.DeleteFunc(f.unrecorded, func(event *Status) bool {
-		if event.State == StateFinal && !f.isOfStranger(event) {
-			found = append(found, event)
+	var left []protocol.Position
+	silent := false
+	for some := range slices.Chunk(f.at.unrecorded, verifiedAtOnce) {
+		var receipts []client.Receipt
+		if !silent {
+			briefly, cancel := optional(ctx, true)
+			var err error
+			receipts, err = f.Base.Receipts(briefly, some...)
+			cancel()
+			silent = err != nil
 		}
-		return event.State == StateFinal
-	})
+		for i, position := range some {
+			event := &Status{Position: &position}
+			if !silent && !receipts[i].Missing && receipts[i].ID != (protocol.Hash{}) {
+				f.adopt(ctx, event, &receipts[i])
+				event.unclaim()
+			}
+			if event.State != StateFinal {
+				left = append(left, position)
+			} else if !f.isOfStranger(event) {
+				event.adviseAsRun()
+				found = append(found, event)
+			}
+		}
+	}
+	f.at.unrecorded = left
+	f.askedAt = time.Now()
 	return found
+}
+
+// unclaim makes a burn's status that of the step at which it became final. Its claim is an event of its own.
+func (s *Status) unclaim() {
+	if s.State == StateClaimed {
+		s.State = StateFinal
+		s.ClaimHeight = 0
+	}
 }
 
 // verifyEvents leaves each event the step that it is, although the request may be further on by now.
@@ -235,10 +290,7 @@ func (w *Wallet) verifyEvents(ctx context.Context, events []*Status) error {
 		claim.unchecked = silent
 	}
 	for _, event := range final {
-		if event.State == StateClaimed {
-			event.State = StateFinal
-			event.ClaimHeight = 0
-		}
+		event.unclaim()
 	}
 	for _, event := range events {
 		event.adviseAsRun()

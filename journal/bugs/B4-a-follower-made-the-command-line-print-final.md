@@ -5,6 +5,9 @@
 A follower put a newline and escape codes in a receipt's `kind`, and `watch`, `history` and `status` printed a line of its own making, which called a million final.
 It could also send one real fare any number of times, or other people's payments, and `watch` passed each on as `final` on a base node's word.
 
+An internal review of the first fix found that a recent claim could be shown again after each restart. It also suspected what a test then showed: if no base node gave its tip when
+a feed with no cursor began, a follower could have any old payment shown as `final`, as if it had just been made.
+
 ## Cause
 
 A server's words were shown as they came. And `watch` asked only whether an event was true, and not whether it was news, or of a watched account.
@@ -17,13 +20,17 @@ A server's words were shown as they came. And `watch` asked only whether an even
   It shows a claim once, unless it has shown it reverted, and only for the block that paid it.
 - `history` demands falling positions. Both commands put how far they have got into the cursor that they print, so the check holds across pages and runs.
 
-A cursor holds only a height for claims, so after each restart a follower can show once more a claim of the 40 blocks before the last one. A follower can still leave events out, as the documents say.
+- A feed's cursor names the claims that it has shown within a reorg's reach of the last. It has room for 1,024, and says from which block on it lacks none. A claim below that block which it does not name is shown as `unverified`, so it is neither counted nor hidden.
+- A feed with no cursor does not begin until a base node has given its tip. Nobody else can be believed on where now is.
+
+A follower can still leave events out, as the documents say.
 
 ## Cost
 
-The command line's cursors have a new form, with a version. Old ones are still read, and new ones are not for the API. `watch` asks a base node for its tip before it begins.
+The command line's cursors have a new form, with a version. Old ones are still read, and new ones are not for the API. A feed's cursor grows by 54 bytes for each recent claim.
+`watch` with no cursor ends with status 3 if no base node answers in 30 seconds, where it used to begin.
 
 ## Tests
 
 `TestTheWalletPrintsNoLineThatAFollowerWrote`, `TestWatchCountsAFinalPaymentOnce` and `TestAFollowerCannotHaveMoneyCountedTwice` in `test`; `TestAServersWordsComeOutBoundedAndPrintable` in `internal/rpc`.
-`TestAFollowerCannotHaveAClaimCountedAgainAfterARestart` shows the claim that comes again, and is expected to fail.
+`TestAFollowerCannotHaveAClaimCountedAgainAfterARestart` and `TestAFollowerCannotReplayOldPaymentsToAWatchThatStartsWithNoBaseNode` in `test`; `TestAFullCursorCountsNoClaimAgainAndHidesNone` in `internal/wallet`.
