@@ -76,7 +76,9 @@ func (w *Wallet) signWithNextNonce(ctx context.Context, terms *Terms, signer pro
 	if err != nil {
 		return false, explain(err, &Signed{Request: *request})
 	}
-	isDead := w.findDead(ctx, terms, payer)
+	if err := w.makeRoom(ctx, terms, payer); err != nil {
+		return false, err
+	}
 	err = w.Store.updateOutbox(func(box *outbox) error {
 		request.Nonce, err = w.Store.chooseNonce(*box, payer, order, reported)
 		if err != nil {
@@ -84,7 +86,6 @@ func (w *Wallet) signWithNextNonce(ctx context.Context, terms *Terms, signer pro
 		}
 		request.Sign(chain, signer)
 		known = box.find(request.ID(chain)) != nil
-		box.shrink(outboxSize, isDead)
 		return box.put(&outgoing{Encoded: request.Encode(chain)})
 	})
 	if err != nil {
@@ -93,17 +94,35 @@ func (w *Wallet) signWithNextNonce(ctx context.Context, terms *Terms, signer pro
 	return known, nil
 }
 
-// findDead returns a test for the requests that a base node shows can no longer be charged. It asks only if the outbox is full.
+// makeRoom forgets requests that can no longer be charged, if the outbox is full. It forgets no others, so it
+// fails if the outbox is at its limit and no base node has answered.
+func (w *Wallet) makeRoom(ctx context.Context, terms *Terms, payer account) error {
+	box, _ := w.Store.readOutbox() // whoever adds to it reads it again, and reports a failure
+	box.remove(func(item *outgoing) bool { return item.slot.chain != payer.chain })
+	if len(box) >= outboxLimit && !terms.fromBase {
+		return protocol.Unavailable.With("this command sent nothing: the wallet remembers %d requests, and only a base node (--base) can show which of them can no longer be charged", len(box))
+	}
+	if len(box) < outboxSize || !terms.fromBase {
+		return nil
+	}
+	isDead := w.findDead(ctx, terms, payer)
+	_ = w.Store.updateOutbox(func(box *outbox) error { // a failure only makes the outbox longer
+		box.shrink(outboxSize, isDead)
+		return nil
+	})
+	return nil
+}
+
+// findDead returns a test for the requests that a base node shows can no longer be charged. The terms must be a base node's.
 func (w *Wallet) findDead(ctx context.Context, terms *Terms, payer account) func(*outgoing) bool {
-	var nonces protocol.Nonces     // none of which is used
-	box, _ := w.Store.readOutbox() // signing reads it again, and reports a failure
-	if terms.fromBase && !payer.onBase && len(box) >= outboxSize {
+	var nonces protocol.Nonces // none of which is used
+	if w.Base != nil && !payer.onBase {
 		briefly, cancel := optional(ctx, true)
 		defer cancel()
 		nonces, _ = w.Base.Nonces(briefly, payer.key) // silence only makes the outbox longer
 	}
 	return func(item *outgoing) bool {
-		if !terms.fromBase || item.slot.chain != payer.chain {
+		if item.slot.chain != payer.chain {
 			return false
 		}
 		return item.request.Expiry < terms.deadBelow() || item.slot.account == payer && !isFresh(nonces, item.slot.nonce)

@@ -18,9 +18,9 @@ import (
 const (
 	// outboxSize is how many requests are remembered before the wallet looks for those that can no longer be charged.
 	outboxSize = 256
-	// outboxLimit is how many are remembered before it forgets the oldest that it was told were taken, though
-	// no base node has proved that. Those that are declined, queued or unanswered are kept beyond it.
-	outboxLimit = 1024
+	// outboxLimit is how many of one chain are remembered before the wallet takes on no more without a base node.
+	// Only a base node can show that one is safe to forget: any confirmation may be false.
+	outboxLimit = 4096
 	// outboxVersion is that of the file. The first was a bare list, with no transfers or deposits.
 	outboxVersion = 2
 	// declinedPerNonce is how many of those are remembered for one nonce, unless each is all that guards its payee.
@@ -99,11 +99,6 @@ func (o *outgoing) covers(declined *outgoing) bool {
 	return declined.isRepeatedBy(&order) && order.Amount >= declined.request.Amount
 }
 
-// isTaken reports whether the operator has confirmed a request, or a block has carried it out.
-func (o *outgoing) isTaken() bool {
-	return !o.Declined && (o.Position != nil || o.slot.onBase && o.Unfixed)
-}
-
 func (o *outgoing) describe(name func(protocol.Key) string) string {
 	return fmt.Sprintf("%s %v to %s (%v)", o.request.Kind, o.request.Amount, name(o.request.To), o.id)
 }
@@ -143,7 +138,7 @@ func (box outbox) declined(signer account) outbox {
 	})
 }
 
-// put adds a request, or replaces what is known of it, and forgets the oldest if need be.
+// put adds a request, or replaces what is known of it.
 func (box *outbox) put(item *outgoing) error {
 	if err := item.decode(); err != nil {
 		return err
@@ -152,9 +147,6 @@ func (box *outbox) put(item *outgoing) error {
 	rivals := box.inSlot(item.slot)
 	if spare := rivals.leastNeeded(); len(rivals) >= declinedPerNonce && spare != nil {
 		box.remove(func(other *outgoing) bool { return other == spare })
-	}
-	if len(*box) >= outboxLimit {
-		box.shrink(outboxLimit, func(other *outgoing) bool { return other.slot != item.slot && (other.isTaken() || other.Declined) })
 	}
 	*box = append(*box, item)
 	return nil

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -23,20 +22,23 @@ func paymentUntil(expiry protocol.Height, nonce protocol.Nonce, amount protocol.
 	return item
 }
 
+// many is more requests than the outbox keeps of those that can no longer be charged.
+const many = 4 * outboxSize
+
 var payer = account{key: devkeys.Numbered(0).Key()}
 
-func TestTheOutboxIsBoundedAndNeverForgetsOrReopensANonce(t *testing.T) {
+func TestTheOutboxNeverForgetsOrReopensANonce(t *testing.T) {
 	var box outbox
 	for amount := range protocol.Amount(2 * declinedPerNonce) {
 		wantCode(t, box.put(payment(0, 1+amount, true)), "")
 	}
-	// Nonce 1 was declined, and then taken. Its two requests are the oldest that can go.
+	// Nonce 1 was declined, and then taken.
 	wantCode(t, box.put(payment(1, 1, false)), "")
 	wantCode(t, box.put(paymentUntil(1, 1, 1, true)), "")
-	for nonce := range protocol.Nonce(outboxLimit) {
+	for nonce := range protocol.Nonce(many) {
 		wantCode(t, box.put(payment(2+nonce, 1, false)), "")
 		declined := box.declined(payer)
-		if len(box) > outboxLimit || len(declined) != declinedPerNonce {
+		if len(declined) != declinedPerNonce {
 			t.Fatalf("the outbox holds %d requests, of which %d have an open nonce", len(box), len(declined))
 		}
 	}
@@ -48,18 +50,18 @@ func TestNeitherRefusalsNorConfirmationsFlushADeclinedPayment(t *testing.T) {
 	for expiry := range protocol.Height(2 * declinedPerNonce) {
 		wantCode(t, box.put(paymentUntil(expiry, 7, 1_00, true)), "")
 	}
-	for nonce := range protocol.Nonce(2 * outboxLimit) {
+	for nonce := range protocol.Nonce(2 * many) {
 		wantCode(t, box.put(payment(7+nonce, 1_00, false)), "")
 	}
 	store := Store{Dir: t.TempDir()}
-	const next = 4 * outboxLimit
+	const next = 4 * many
 	for order, want := range map[Order]protocol.Nonce{
 		{Kind: protocol.KindPay, Amount: 20_00}:                               7,
 		{Kind: protocol.KindPay, Amount: 1_00}:                                7,
 		{Kind: protocol.KindPay, Amount: 1_00, To: devkeys.Numbered(1).Key()}: next,
 	} {
 		got, err := store.chooseNonce(box, payer, &order, next)
-		if err != nil || got != want || len(box) > outboxLimit {
+		if err != nil || got != want {
 			t.Errorf("%+v got nonce %d, not %d, from an outbox of %d (%v)", order, got, want, len(box), err)
 		}
 	}
@@ -69,10 +71,10 @@ func TestTheOutboxKeepsARequestWithNoAnswer(t *testing.T) {
 	var box outbox
 	pending := &outgoing{Encoded: payment(0, 1, true).Encoded}
 	wantCode(t, box.put(pending), "")
-	for nonce := range protocol.Nonce(outboxLimit) {
+	for nonce := range protocol.Nonce(many) {
 		wantCode(t, box.put(payment(1+nonce, 1, false)), "")
 	}
-	if box.find(pending.id) == nil || len(box) > outboxLimit {
+	if box.find(pending.id) == nil {
 		t.Errorf("an outbox of %d has %v for it", len(box), box.find(pending.id))
 	}
 }
@@ -204,12 +206,11 @@ func TestAnExpiredRequestDoesNotTakeItsRepeatOutOfTheOutbox(t *testing.T) {
 
 // The confirmation was false, and the rider hears that only after many other payments.
 func TestAPaymentThatIsDeclinedLateStillGuardsItsRepeat(t *testing.T) {
-	knownbug.Open(t, "B8")
 	store := Store{Dir: t.TempDir()}
 	first := payment(0, 1, false)
 	wantCode(t, store.updateOutbox(func(box *outbox) error {
 		wantCode(t, box.put(first), "")
-		for nonce := range protocol.Nonce(outboxLimit) {
+		for nonce := range protocol.Nonce(many) {
 			wantCode(t, box.put(payment(1+nonce, 1, false)), "")
 		}
 		return nil
@@ -217,7 +218,32 @@ func TestAPaymentThatIsDeclinedLateStillGuardsItsRepeat(t *testing.T) {
 	wantCode(t, store.noteDeclined(first.id), "")
 	box, err := store.readOutbox()
 	wantCode(t, err, "")
-	if got, err := store.chooseNonce(box, payer, &Order{Kind: protocol.KindPay, Amount: 1}, 1+outboxLimit); err != nil || got != 0 {
+	if got, err := store.chooseNonce(box, payer, &Order{Kind: protocol.KindPay, Amount: 1}, 1+many); err != nil || got != 0 {
 		t.Errorf("the repeat got nonce %d (%v)", got, err)
+	}
+}
+
+func TestAnOutboxAtItsLimitTakesNoMoreUntilABaseNodeHasAnswered(t *testing.T) {
+	w := &Wallet{Store: Store{Dir: t.TempDir()}}
+	size := func() int {
+		box, err := w.Store.readOutbox()
+		wantCode(t, err, "")
+		return len(box)
+	}
+	wantCode(t, w.Store.updateOutbox(func(box *outbox) error {
+		for nonce := range protocol.Nonce(outboxLimit) {
+			*box = append(*box, paymentUntil(protocol.DefaultLifetime, nonce, 1, false))
+		}
+		return nil
+	}), "")
+	const muchLater = 2 * protocol.DefaultLifetime
+	wantCode(t, w.makeRoom(t.Context(), &Terms{Height: muchLater}, payer), protocol.Unavailable)
+	wantCode(t, w.makeRoom(t.Context(), &Terms{Height: 1, fromBase: true}, payer), "")
+	if size() != outboxLimit {
+		t.Error("a request that can still be charged was forgotten")
+	}
+	wantCode(t, w.makeRoom(t.Context(), &Terms{Height: muchLater, fromBase: true}, payer), "")
+	if size() >= outboxSize {
+		t.Error("requests that have expired were kept")
 	}
 }

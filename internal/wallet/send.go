@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/kestrel-transit/kestrel/client"
@@ -162,6 +163,11 @@ func (w *Wallet) Send(ctx context.Context, signed *Signed) (*Status, error) {
 	if err != nil {
 		return nil, err
 	}
+	if box, _ := w.Store.readOutbox(); box.find(signed.ID) == nil { // noteAnswer reports a failure
+		if err := w.makeRoom(ctx, terms, accountOf(terms.Params.Chain(), signed.From, signed.Kind)); err != nil {
+			return nil, err
+		}
+	}
 	status := describe(signed.ID, &signed.Request)
 	var usedBy *blockRef
 	if signed.ToBase {
@@ -239,6 +245,8 @@ func (w *Wallet) noteAnswer(signed *Signed, status *Status, answer error, usedBy
 		return code.With("the operator says that another request has used nonce %d. That could be a payment which it declined, "+
 			"so the wallet keeps this nonce until a base node shows that it is used, in some %d blocks. "+
 			"Then try again, or use `kestrel force`", signed.Nonce, protocol.MaxReorgDepth)
+	case code.Class() == protocol.Refused && !signed.ToBase:
+		return fmt.Errorf("%w. That is the operator's word, and it has the signed bytes: repeat this only from the same wallet", answer)
 	}
 	return answer
 }

@@ -12,32 +12,44 @@ The outbox kept only what was already declined, and took only the very same amou
 
 ## Fix
 
-The outbox forgets a request once a base node shows that its nonce is used or that it has expired. A wallet with no base node can prove neither, so beyond 1,024 requests it also forgets the oldest
-that it was told were taken. It never forgets one that is declined, queued or unanswered.
+The outbox forgets a request once a base node shows that its nonce is used or that it has expired. It forgets no other, since any confirmation may be false.
+A wallet with no base node can prove neither, so with 4,096 requests it takes on no more until one has answered.
 
 A repeat is any request of the same kind to the same payee. A nonce is closed to repeats only by a confirmed request to that payee for at least as much: whichever of the two the operator then runs,
 the rider pays no more than she was told.
 
 An internal review then found two more ways to be forgotten. Thirty-two refusals of payments to other payees pushed a declined one out of its nonce; now one goes only if another declined one covers it.
 And a full outbox forgot a whole nonce when one of its requests had expired, though the repeat was still valid; now all of them must be dead.
-**Still open:** a payment that was falsely confirmed, and is shown as gone only after 1,024 others that no base node has proved, is no longer there to guard its repeat.
+It also showed that the first fix, which forgot the oldest confirmed requests beyond 1,024, let a falsely confirmed one go before it was shown as gone. Nothing is forgotten on the operator's word now.
 
 ## Why another device cannot know
 
-Take two histories. In one, the first device has signed nothing. In the other it has signed a payment with nonce n, and a gateway has declined it and kept the bytes. The base chain, the followers and the second
-device's disk are the same in both, and the gateway answers alike, so the second device signs the same nonce m in both. The payment is safe only if m is n. But n need not be the account's next nonce on the
-base chain: the first device may have payments that are confirmed, queued or only signed, and the gateway can hold back any of them. No choice of m is right for every n.
+Device A signs a payment P of 20.00 to the metro. Later device B, which has the same key and shares no storage with A, is told to pay the metro 20.00. Take two histories.
 
-Taking the base chain's next nonce would cover the one case in which the first device had nothing else outstanding. It would also make every honest payment from a second device fail for 40 blocks after each one
-from the first. We did not take that. Each phone of a seed has its own key, and the documents say that only the same wallet protects a repeat.
+1. The operator is honest. It runs P and confirms it. B's payment is a second purchase, so B must make it, and it must be charged.
+2. The operator runs P in the same place, and tells A "declined". B's payment is the repeat, so it must not be charged beside P.
+
+They differ in one message, from the operator to A. The base chain, every follower and the gateway give B the same answers in both, however long B waits and whatever it asks. So B signs the same bytes in both,
+and the rules charge them in both. No choice of nonce, and no check before signing, is right in 2 unless it is wrong in 1.
+
+Nor can A make the histories differ in time. Whatever it sends through the operator is dropped. Whatever it sends to the base chain, such as a request that uses up P's nonce, comes after P has run.
+A note on the base chain would take a block, which the repeat need not wait for, and a base node, which a payment does not need. And A cannot tell a false refusal from a true one until P's nonce is used or P has expired, which takes a day.
+So the only way left is that A never calls a payment declined, and a rider with too little money is told `outcome_unknown` for a day. That would not stop B either: it would only move the decision to the rider.
+
+The test has a weaker operator, which holds P back and runs it after the repeat. Taking nonces from a base node alone would pass that test, but would not stop the operator of history 2.
+It would also make every honest payment from a second device fail for 40 blocks after each one from the first. So the test stays, marked as expected to fail.
+
+What can be done is to claim no more than is known. A gateway's refusal now says that it is the operator's word, that the operator has the signed bytes, and that only the same wallet may repeat it.
 
 ## Cost
 
 After a decline and a smaller payment to the same payee, further payments to that payee are refused with `nonce_used` for some 40 blocks, or until the wallet can reach a base node.
-Once the outbox holds 256 requests, each payment asks a base node one more question. The file can be four times as long as before, and longer if many requests are unanswered.
+Once the outbox holds 256 requests, each payment asks a base node one more question. It also writes the file once more. The file holds all that can still be charged, which at worst is a day's requests.
+A wallet that never reaches a base node stops after 4,096 requests, until it is given one.
 
 ## Tests
 
 `TestTheWalletRemembersAFailedPaymentThroughManyOthers` and `TestTheWalletIsNotChargedBesideADeclinedPayment` in `test`; `TestTheNonceOfARepeat` and `TestTheOutboxKeepsARequestWithNoAnswer` in `internal/wallet`.
 `TestADeclinedPaymentIsNotChargedBesideItsRepeatFromAnotherDevice` is expected to fail.
-The review added `TestRefusalsOfOtherPayeesDoNotFlushADeclinedPayment` and `TestAnExpiredRequestDoesNotTakeItsRepeatOutOfTheOutbox`. `TestAPaymentThatIsDeclinedLateStillGuardsItsRepeat` is expected to fail.
+The review added `TestRefusalsOfOtherPayeesDoNotFlushADeclinedPayment` and `TestAnExpiredRequestDoesNotTakeItsRepeatOutOfTheOutbox`. `TestAPaymentThatIsDeclinedLateStillGuardsItsRepeat` is the false confirmation.
+Three tests demanded that the outbox stay within 1,024, which was that bug. `TestAnOutboxAtItsLimitTakesNoMoreUntilABaseNodeHasAnswered` now checks its bound.
