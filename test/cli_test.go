@@ -44,8 +44,10 @@ type answer struct {
 	Amount, Claimed, Fee                               protocol.Amount
 	Confirmed, Posted, Final, Base, Observed           json.RawMessage
 	Proved, Complete, Encrypted, Unjudged, Provisional bool
-	History, Events, Payouts, Keys, Nodes, Stages      []json.RawMessage
-	Error                                              struct {
+
+	RunFailure                                    protocol.Code `json:"run_failure"`
+	History, Events, Payouts, Keys, Nodes, Stages []json.RawMessage
+	Error                                         struct {
 		Code   protocol.Code
 		Detail string
 	}
@@ -372,7 +374,9 @@ func TestForceFallbackAndClaimCommands(t *testing.T) {
 
 	status = s.run("status %s --wait=final %s", burn.ID, base)
 	s.check(status.State == "final" && status.Amount == startRollup+3_00 && !status.Unjudged, status)
-	s.fails(1, protocol.InsufficientFunds, "status %s --wait=final %s", overdraft.ID, base)
+	s.fails(4, protocol.OutcomeUnknown, "status %s --wait=final %s", overdraft.ID, base) // a gate could have taken it since
+	status = s.run("status %s %s", overdraft.ID, base)
+	s.check(status.State == "final" && status.Failure == "" && status.RunFailure == protocol.InsufficientFunds, status)
 	s.fails(1, protocol.NotFound, "claim %s %s", overdraft.ID, base)
 	s.says("balance bob "+base, "proved against", "unclaimed", "10003.00")
 	s.check(s.run("claim bob %s", base).Claimed == startRollup+3_00, "another amount")

@@ -216,7 +216,7 @@ func TestAFollowerCannotFoolTheCommandLine(t *testing.T) {
 			return receipt.Stage == kestrelv1.Stage_STAGE_FINAL
 		})
 		receipt.Failure = ""
-		got := s.answered("status %v --wait=final %s --follower %s", overdraft.id, base, s.lyingFollower(receipt))
+		got := s.answered("status %v --wait=final %s --follower %s --gateway %s", overdraft.id, base, s.lyingFollower(receipt), w.net.File().Gateways[0])
 		s.check(got.Error.Code == protocol.InsufficientFunds, got)
 	})
 

@@ -7,7 +7,6 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -50,14 +49,15 @@ func TestACommandDoesNotEndAsRefusedForWhatItCannotKnow(t *testing.T) {
 	})
 }
 
-// failedThenPaid returns what base nodes alone say of a forced payment that failed, and that a gate has just taken.
+// failedThenPaid returns what base nodes and the operator say of a forced payment that has failed,
+// and what base nodes alone say once a gate has taken it.
 func failedThenPaid(t *testing.T) (before, after answer) {
 	w := newWorld(t, devnet.Config{})
 	s := w.laptop()
 	payment := w.sign(protocol.KindPay, w.alice, w.metro, startRollup+1)
 	awaitFinalEntry(w, w.post(payment.bytes))
 	w.until("its failure", func() bool {
-		before = s.answered("status %v %s", payment.id, w.baseNodesFlag())
+		before = s.answered("status %v %s --gateway %s", payment.id, w.baseNodesFlag(), w.net.File().Gateways[0])
 		return before.Failure != ""
 	})
 	w.tap(w.sign(protocol.KindPay, w.bob, w.alice, 1))
@@ -74,10 +74,24 @@ func TestAFailureSaysThatTheBytesCanStillBeCharged(t *testing.T) {
 
 // Base nodes answer alike whether or not a gate has taken it, until they have executed that batch.
 func TestBaseNodesAloneDoNotCallFailedWhatAGateHasJustTaken(t *testing.T) {
-	knownbug.Open(t, "B1")
 	if _, paid := failedThenPaid(t); paid.Failure != "" {
 		t.Errorf("the payment was made, and is called %s, with the failure %s", paid.State, paid.Failure)
 	}
+}
+
+func TestBaseNodesAloneCallFailedWhatHasExpiredUnused(t *testing.T) {
+	w := newWorld(t, devnet.Config{})
+	var payment signed
+	w.until("a payment that arrives in time", func() bool {
+		payment = w.sign(protocol.KindPay, w.alice, w.metro, startRollup+1, func(r *protocol.Request) { r.Expiry = w.tip().Height + 20 })
+		return w.base.Submit(w.ctx, payment.bytes)[0].Err == nil
+	})
+	w.skipTo(payment.Expiry + protocol.MinDeadline + 2*protocol.FinalityDepth)
+	w.until("the rollup's clock to pass its expiry", func() bool { return w.tip().Settled.Clock > payment.Expiry })
+	s := w.laptop()
+	s.fails(1, protocol.InsufficientFunds, "status %v --wait=final %s", payment.id, w.baseNodesFlag())
+	got := s.answered("status %v %s", payment.id, w.baseNodesFlag())
+	s.check(!got.Provisional, got)
 }
 
 // The command that sent it was interrupted, so only status ever saw it in a block.

@@ -381,7 +381,8 @@ func TestWaitEndsThoughAFollowerDeniesAFailure(t *testing.T) {
 	overdraft := w.sign(protocol.KindPay, w.carol, w.metro, 2*startRollup)
 	w.post(overdraft.bytes)
 	s := w.laptop()
-	s.fails(1, protocol.InsufficientFunds, "status %v --wait=final %s", overdraft.id, w.baseNodesFlag())
+	nodes := w.baseNodesFlag() + " --gateway " + w.net.File().Gateways[0]
+	s.fails(1, protocol.InsufficientFunds, "status %v --wait=final %s", overdraft.id, nodes)
 	w.skipTo(w.tip().Height + protocol.FinalityDepth)
 	status, err := w.follower.Status(w.ctx, overdraft.id)
 	w.must(err)
@@ -392,7 +393,7 @@ func TestWaitEndsThoughAFollowerDeniesAFailure(t *testing.T) {
 	followers := w.lyingFollower(lie) + "," + w.net.File().Followers[0]
 
 	// That is 300 blocks, and whatever was posted is final in 64.
-	got, last := s.try("status %v --wait=final --timeout 15s %s --follower %s", overdraft.id, w.baseNodesFlag(), followers)
+	got, last := s.try("status %v --wait=final --timeout 15s %s --follower %s", overdraft.id, nodes, followers)
 	if got != 1 {
 		t.Errorf("status %d, %+v", got, last.Error)
 	}

@@ -26,7 +26,11 @@ func (w *Wallet) fate(ctx context.Context, id protocol.Hash, known *Signed, viaB
 	// it. So the base node is asked last, and no success falls between the two answers.
 	briefly, cancel := optional(ctx, true)
 	defer cancel()
-	nonces, err := w.Base.Nonces(briefly, status.From)
+	_, tip, err := w.Base.Chain(briefly)
+	var nonces protocol.Nonces
+	if err == nil { // after the tip, so that they are no older than what that has settled
+		nonces, err = w.Base.Nonces(briefly, status.From)
+	}
 	switch {
 	case err != nil:
 		status.doubt(doubtBase)
@@ -34,6 +38,10 @@ func (w *Wallet) fate(ctx context.Context, id protocol.Hash, known *Signed, viaB
 		if !w.rivalTookEffect(ctx, id) {
 			status.doubt(doubtNonce)
 		}
+	case status.expiry < tip.Settled.Clock:
+		// It has expired unused, so no run can ever succeed.
+	case w.Gate == nil:
+		status.doubt(doubtUnasked)
 	case status.operatorSilent:
 		status.doubt(doubtOperator)
 	default:

@@ -114,6 +114,7 @@ type Status struct {
 	ClaimHeight protocol.Height    `json:"claim_height,omitempty"`
 
 	nonce          protocol.Nonce      // known if the Source is the base chain
+	expiry         protocol.Height     // so is this
 	operatorSilent bool                // it was asked whether it has confirmed the request, and did not say
 	doubted        doubt               // why a RunFailure is not the request's Failure
 	burnIndex      *protocol.BurnIndex // where a follower says that its burn is
@@ -122,7 +123,7 @@ type Status struct {
 }
 
 func describe(id protocol.Hash, r *protocol.Request) *Status {
-	return &Status{ID: id, Kind: r.Kind.String(), From: r.From, To: r.To, Amount: r.Amount, nonce: r.Nonce}
+	return &Status{ID: id, Kind: r.Kind.String(), From: r.From, To: r.To, Amount: r.Amount, nonce: r.Nonce, expiry: r.Expiry}
 }
 
 // doubt is why a failed run may not be the fate of its request.
@@ -132,6 +133,7 @@ const (
 	doubtNonce    doubt = "its nonce is used, perhaps by the same bytes at a gate; see `kestrel history` or `kestrel balance` before you pay again"
 	doubtBase     doubt = "no base node has said whether the same bytes have used its nonce since"
 	doubtOperator doubt = "the operator has not said whether it has taken the same bytes since"
+	doubtUnasked  doubt = "only the operator knows whether a gate has taken the same bytes since; ask with --gateway, and pay again only from the wallet that signed them"
 )
 
 // stillValid is what is not known of a failed request whose nonce a base node shows to be unused.
@@ -316,7 +318,7 @@ func (s *Status) Err() error {
 	case s.State == StateDropped:
 		return s.Failure.With("%v was confirmed, then dropped: it failed when it had to be run again", s.ID)
 	case s.Failure != "" && s.Source == SourceFollower:
-		return s.Failure.With("%v had no effect, says a follower", s.ID)
+		return protocol.OutcomeUnknown.With("a follower says that one run of %v failed with %s; ask a base node (--base)", s.ID, s.Failure)
 	case s.Failure != "" && s.Provisional:
 		return s.Failure.With("%v was processed, and that run had no effect; %s", s.ID, stillValid)
 	case s.Failure != "":

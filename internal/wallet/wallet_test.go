@@ -150,6 +150,7 @@ func TestAdvice(t *testing.T) {
 		{Status{Kind: "burn", State: StateFinal}, StateFinal, TierFinal, 0, "kestrel claim", ""},
 		{Status{Kind: "burn", State: StateClaimed, ClaimHeight: 500, Height: 510}, StateClaimed, TierFinal, 30, "reorg", ""},
 		{Status{Kind: "pay", State: StateFinal, Failure: protocol.NonceUsed}, StateFinal, TierFinal, 0, "", protocol.NonceUsed},
+		{Status{Kind: "pay", State: StatePosted, Source: SourceFollower, Failure: protocol.NonceUsed}, StatePosted, TierPosted, 64, "", protocol.OutcomeUnknown},
 		{Status{Kind: "pay", State: StateFinal, Unjudged: true}, StateFinal, TierFinal, 0, "", protocol.OutcomeUnknown},
 		{Status{State: StateDropped, Failure: protocol.Expired, Provisional: true}, StateDropped, TierNone, 0, "bring it back", protocol.Expired},
 	} {
