@@ -2,6 +2,7 @@ package test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -92,4 +93,10 @@ func TestAnotherDevicePaysFromAnAccountThatWasLedToAHighNonce(t *testing.T) {
 	w := newWorld(t, devnet.Config{})
 	w.shell().run("pay alice metro 1 --nonce %d --wait=final", uint64(1<<62))
 	w.shell().run("pay alice metro 2")
+}
+
+func TestAGatewaysRefusalSaysWhereItIsSafeToRepeat(t *testing.T) {
+	s := newWorld(t, devnet.Config{}).shell()
+	status, got := s.try("pay alice metro 1000000")
+	s.check(status == 1 && got.Error.Code == protocol.InsufficientFunds && strings.Contains(got.Error.Detail, "only from the same wallet"), got)
 }
