@@ -48,7 +48,7 @@ func (p *pace) noteVerdict(sentAt, now time.Time) {
 func (p *pace) strained(now time.Time) bool { return now.Sub(p.strain) < strainTime }
 
 // holds reports whether the taps that are ready, oldest first, should wait for more.
-func (p *pace) holds(ready []*tap, now time.Time) bool {
+func (p *pace) holds(ready []*tap, roundTrip time.Duration, now time.Time) bool {
 	due := p.flown.Add(gatherTime)
-	return p.strained(now) && now.Before(due) && len(ready) < tapsPerPacket && due.Before(ready[0].lastTry)
+	return p.strained(now) && now.Before(due) && len(ready) < tapsPerPacket && due.Add(roundTrip).Before(ready[0].lastTry)
 }

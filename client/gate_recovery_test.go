@@ -88,7 +88,6 @@ func (g *delayedGateway) setDown(down bool) {
 
 // A stall of one second closes the window to one tap. Only an answer within 300 ms opens it, and this link has none.
 func TestAFarGateRecoversFromOneStall(t *testing.T) {
-	knownbug.Open(t, "D7")
 	const (
 		roundTrip = 350 * time.Millisecond
 		taps      = 100

@@ -28,8 +28,9 @@ type line struct {
 	wake      chan struct{} // there is something to send, or to dial for
 
 	// The gate's lock guards these.
-	hangUp context.CancelFunc // nil while it is not open
-	tried  bool
+	hangUp   context.CancelFunc // nil while it is not open
+	tried    bool
+	distance distance
 	// pings await their answers, oldest first. The last unsentPings are yet to be sent.
 	pings       []func(error)
 	unsentPings int
@@ -83,10 +84,15 @@ func (g *Gate) runStream(l *line, address string) bool {
 	ctx, hangUp := context.WithCancel(g.life)
 	defer hangUp()
 	impatient := time.AfterFunc(helloTime, hangUp)
-	stream, err := rpc.DialFramed(ctx, g.transport, rpc.URL(address)+rpc.FramedTapPath, maxAnswerSize)
+	url := rpc.URL(address) + rpc.FramedTapPath
+	began := time.Now()
+	stream, err := rpc.DialFramed(ctx, g.transport, url, maxAnswerSize)
 	if err != nil || !impatient.Stop() {
 		return false
 	}
+	g.mu.Lock()
+	l.distance = distanceOf(url, time.Since(began))
+	g.mu.Unlock()
 	g.opened(l, hangUp)
 	received := make(chan struct{})
 	go func() {
@@ -147,6 +153,9 @@ func (g *Gate) standby() *line {
 // use makes l, which may be nil, the line that every unanswered tap is sent on.
 func (g *Gate) use(l *line) {
 	g.active = l
+	if l != nil {
+		g.taps.window.roundTrip = l.distance.roundTrip
+	}
 	g.watch.silent = 0
 	g.watch.useless = 0
 	g.taps.streamLost()
@@ -224,7 +233,11 @@ func (g *Gate) heard(l *line, answer *kestrelv1.TapResponse, failure error) *tap
 		// A verdict counts though the gate has left its line, or a follower kept it waiting. Its time does not.
 		settled = g.taps.settle(tag, failure, now)
 	} else if settled = g.taps.answer(tag, failure, now); settled != nil {
-		g.watch.noteVerdict(now.Sub(settled.sentAt))
+		took := now.Sub(settled.sentAt)
+		if settled.failure == nil { // or else this may answer an earlier copy
+			g.measure(l, took, false, now)
+		}
+		g.watch.noteVerdict(took - l.distance.roundTrip)
 	}
 	if len(g.taps.pending) == 0 {
 		g.timer.Stop()

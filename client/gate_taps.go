@@ -73,7 +73,7 @@ func (b *tapBook) add(t *tap) {
 
 // due reports whether any tap is to be sent now.
 func (b *tapBook) due(now time.Time) bool {
-	return len(b.outbox) > 0 && !b.window.full(b.sent) && !b.pace.holds(b.outbox, now)
+	return len(b.outbox) > 0 && !b.window.full(b.sent) && !b.pace.holds(b.outbox, b.window.roundTrip, now)
 }
 
 // takeOutbox appends to into the taps that are to be sent now.
@@ -89,6 +89,9 @@ func (b *tapBook) takeOutbox(into []*tap) []*tap {
 			continue
 		} else if b.window.size > 0 && now.After(t.lastTry) {
 			t.failure = lessCertain(t.failure, b.whyKeptBack(now))
+			continue
+		} else if t.deadline.Sub(now) < b.window.roundTrip { // its rider would be charged, and not let through
+			b.park(t, errTooFar, now)
 			continue
 		}
 		t.sent = true
@@ -120,18 +123,22 @@ func (b *tapBook) answer(tag uint64, err error, now time.Time) *tap {
 		b.window.answered(t.sentAt, now)
 		b.pace.noteVerdict(t.sentAt, now)
 	default:
-		if len(b.parked) == 0 {
-			b.retryAt = now.Add(b.pauses.next())
-		}
 		t.sent = false
 		b.sent--
-		t.failure = lessCertain(t.failure, err)
-		b.parked = append(b.parked, t)
+		b.park(t, err, now)
 		if protocol.CodeOf(err) == protocol.Busy {
 			b.window.busy = now
 		}
 	}
 	return b.settle(tag, err, now)
+}
+
+func (b *tapBook) park(t *tap, why error, now time.Time) {
+	if len(b.parked) == 0 {
+		b.retryAt = now.Add(b.pauses.next())
+	}
+	t.failure = lessCertain(t.failure, why)
+	b.parked = append(b.parked, t)
 }
 
 // settle returns the tap if err is a verdict on it. The sequencer answers the copies
