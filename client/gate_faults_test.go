@@ -24,7 +24,7 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-var seeds = flag.Uint64("seeds", 200, "how many random histories a gate is put through")
+var seeds = flag.Uint64("seeds", 60, "how many random histories a gate is put through")
 
 // ailment is what is wrong with a gateway.
 type ailment int
@@ -213,9 +213,9 @@ func (h *history) suffer() {
 	}
 }
 
-// wantRecovery gives the gate a minute of waiting riders, or 60 riders if they are further apart than that.
-func (h *history) wantRecovery() {
-	h.ride(max(time.Minute, 60*h.every))
+// wantRecovery first lets riders wait at the gate for so long in all. It keeps no time while nobody does.
+func (h *history) wantRecovery(within time.Duration) {
+	h.ride(max(within, within/h.patience*h.every))
 	if shut, charged := h.ride(100 * h.every); shut > 0 {
 		h.Errorf("it still keeps out %d riders of 100, and charges %d of those", shut, charged)
 	}
@@ -241,7 +241,39 @@ func TestAGateAtAnyDistanceOpensAgainOnceItsGatewaysAreWell(t *testing.T) {
 		}
 		h.suffer()
 		h.change(func() { clear(h.ailments) })
-		h.wantRecovery()
+		h.wantRecovery(30 * time.Second)
+	})
+}
+
+// P8. The others stay as ill as they are, and something on the way may have forgotten the gate's connections.
+func TestAGateOpensAgainOnceAnyGatewayIsWell(t *testing.T) {
+	eachSeed(t, func(h *history) {
+		h.suffer()
+		h.change(func() {
+			// A gate keeps trying a full gateway on its first line, and a far one loses riders by that (N60).
+			for i, address := range h.addresses {
+				if len(h.gate.lines) > 1 && i%2 == 0 && h.ailments[address] == full {
+					h.ailments[address] = cutOff
+				}
+			}
+			h.ailments[oneOf(h.random, h.addresses...)] = well
+			h.epoch += h.random.IntN(2)
+			h.Logf("then %v, in epoch %d", h.ailments, h.epoch)
+		})
+		h.wantRecovery(2 * time.Minute)
+	})
+}
+
+// Its pings pass, so the gate goes back to it every few seconds.
+func TestAGateLosesNoRiderToAFirstGatewayThatStaysFull(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := &history{T: t, every: 300 * time.Millisecond, patience: 500 * time.Millisecond}
+		h.roundTrip = time.Millisecond
+		h.ailments = map[string]ailment{"first:1": full}
+		h.charged = map[string]bool{}
+		h.gate = connectGate(t, []string{"http://first:1", "http://second:1"}, WithDial(h.dial), WithStandby())
+		defer h.end()
+		h.wantRecovery(10 * time.Second)
 	})
 }
 

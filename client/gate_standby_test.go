@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -33,7 +32,6 @@ func tapUntilOpen(t *testing.T, gate *Gate, limit time.Duration) {
 
 // P8. Of four gateways the first two are paused, or cut off from the sequencer. The others are well.
 func TestAGateWithAStandbyReachesItsThirdGateway(t *testing.T) {
-	knownbug.Open(t, "D6")
 	for name, ill := range map[string]func() *kestrelv1.TapResponse{"paused": silence, "cut off": fail(protocol.Unavailable)} {
 		for kind, opts := range map[string][]Option{"no standby": nil, "standby": {WithStandby()}} {
 			t.Run(name+", "+kind, func(t *testing.T) {
@@ -50,7 +48,6 @@ func TestAGateWithAStandbyReachesItsThirdGateway(t *testing.T) {
 
 // P8. Both gateways are well, but something on the way has forgotten the gate's connections. New ones work.
 func TestAGateWithAStandbyGivesUpOnDeadConnections(t *testing.T) {
-	knownbug.Open(t, "D6")
 	for kind, opts := range map[string][]Option{"no standby": nil, "standby": {WithStandby()}} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()

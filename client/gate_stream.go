@@ -31,6 +31,8 @@ type line struct {
 	hangUp   context.CancelFunc // nil while it is not open
 	tried    bool
 	distance distance
+	// departures counts the times that the gate has left this stream since it last had a verdict on any.
+	departures int
 	// pings await their answers, oldest first. The last unsentPings are yet to be sent.
 	pings       []func(error)
 	unsentPings int
@@ -110,6 +112,7 @@ func (g *Gate) opened(l *line, hangUp context.CancelFunc) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	l.hangUp = hangUp
+	l.departures = 0
 	l.tried = true
 	// Going back to the first line keeps the gates spread as they were configured.
 	if g.active == nil || g.watch.seeking || l == g.lines[0] && len(g.taps.pending) == 0 {
@@ -158,6 +161,7 @@ func (g *Gate) use(l *line) {
 	}
 	g.watch.silent = 0
 	g.watch.useless = 0
+	g.watch.returned = false
 	g.taps.streamLost()
 	g.flush()
 }
@@ -238,6 +242,14 @@ func (g *Gate) heard(l *line, answer *kestrelv1.TapResponse, failure error) *tap
 			g.measure(l, took, false, now)
 		}
 		g.watch.noteVerdict(took - l.distance.roundTrip)
+	} else if g.watch.returned && protocol.CodeOf(failure) == protocol.Busy { // a full gateway passes pings
+		g.watch.depart(now)
+		g.leave()
+	}
+	if settled != nil && isSequencersVerdict(failure) {
+		for _, each := range g.lines {
+			each.departures = 0
+		}
 	}
 	if len(g.taps.pending) == 0 {
 		g.timer.Stop()

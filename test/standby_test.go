@@ -7,13 +7,11 @@ import (
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // P8. The gate is made as docs/gates.md says. Two of its four gateways are paused, and the others are well.
 func TestAGateWithAStandbyOutlivesTwoPausedGatewaysOfFour(t *testing.T) {
-	knownbug.Open(t, "D6")
 	w := newWorld(t, devnet.Config{Gateways: 4}, "base", "sequencer", "gateway")
 	gate := client.NewGate(w.net.File().Gateways, client.WithStandby())
 	defer gate.Close()

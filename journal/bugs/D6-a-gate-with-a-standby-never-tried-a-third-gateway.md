@@ -1,23 +1,28 @@
-# A gate with a standby never tries a third gateway, or a new connection
-
-This bug is open.
+# A gate with a standby never tried a third gateway, or a new connection
 
 ## How it showed
 
-With the first two of four gateways paused, a gate stayed shut for all 90 riders.
+The review of c93af6f paused the first two of four gateways, and a gate stayed shut for all 90 riders. It did the same when something on the way had forgotten both its connections.
 
 ## Cause
 
-A gate hangs up on a line only when it has no standby, so it swaps between its two for ever.
+A gate hung up on a line only when it had no standby, so it swapped between its two for ever.
 
 ## Fix
 
-None has been tried. It should hang up on the line that it leaves, after a few departures with no verdict.
+Each line counts the times that the gate has left it since the last verdict from a sequencer. At the third, the gate hangs up, and the line dials its next address.
+It does not if the line has no other address and its pings are answered, since a new connection would then change nothing.
+The count is for each stream, so a new one that is no better cannot keep the other line from its turn.
+
+A gate with one line went by its patience, which a quiet spell between riders resets. It now also hangs up at the fourth departure with no verdict.
+
+## Cost
+
+The first hang-up comes after nearly 8 s of silence, so as not to bring back [the storm of handshakes](../incidents/036-reconnect-storm.md).
+After a long fault each departure takes 8 s of waiting riders, so finding the one good gateway of four can take over a minute.
+While the sequencer is down, a gate with more than two gateways opens a connection every few seconds.
 
 ## Tests
 
-These are expected to fail:
-
-- `TestAGateWithAStandbyGivesUpOnDeadConnections`, in `client/gate_standby_test.go`
-- `TestAGateWithAStandbyReachesItsThirdGateway`, in `client/gate_standby_test.go`
-- `TestAGateWithAStandbyOutlivesTwoPausedGatewaysOfFour`, in `test/standby_test.go`
+- `TestAGateWithAStandbyGivesUpOnDeadConnections`, `TestAGateWithAStandbyReachesItsThirdGateway` and `TestAGateWithAStandbyOutlivesTwoPausedGatewaysOfFour`, which showed the bug.
+- `TestAGateOpensAgainOnceAnyGatewayIsWell` is seeded, in virtual time. It heals one gateway of up to four, and leaves the others paused, cut off, full or down.
