@@ -81,6 +81,9 @@ test("nor is one called declined that the base chain refuses because it has been
   const payment = await unsent(frank, 1_00n);
   await payment.collect();
   await cluster.mineUntil(async () => assert.equal((await cluster.network.nonceWindow(frank.key)).nextNonce, 1n));
+  // A base node tests a forced request against a state that it renews at every eighth block.
+  const { height } = await cluster.network.rollupAccount(frank.key);
+  await cluster.mineUntil(async () => assert((await cluster.network.rollupAccount(frank.key)).height > height + 16n));
   assert.equal((await payment.force()).state, "unknown");
 });
 
