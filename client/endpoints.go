@@ -84,16 +84,22 @@ func (e *endpoints[Stub]) retry(ctx context.Context, timeout time.Duration, atte
 	}
 	var pauses backoff
 	var worst error
-	distrusted := 0
-	for attempts := 1; ; attempts++ {
+	allDistrusted := true
+	var distrusted []uint64
+	for {
 		current := e.current.Load()
 		err := rpc.FromWire(withTimeout(ctx, timeout, stubs[current%uint64(len(stubs))], attempt))
 		if err == nil || protocol.CodeOf(err).Class() == protocol.Refused {
 			return err // as it is: a node's refusal is the caller's answer
 		}
-		if distrust, is := errors.AsType[*tls.CertificateVerificationError](err); is {
-			distrusted++
-			if distrusted == attempts && attempts == len(stubs) { // nothing was sent, and waiting will not help
+		distrust, is := errors.AsType[*tls.CertificateVerificationError](err)
+		allDistrusted = allDistrusted && is
+		if allDistrusted {
+			// Other calls move current too, so this one may meet a node twice.
+			if node := current % uint64(len(stubs)); !slices.Contains(distrusted, node) {
+				distrusted = append(distrusted, node)
+			}
+			if len(distrusted) == len(stubs) { // nothing was sent, and waiting will not help
 				return protocol.BadKey.With("no node has a certificate that we trust: %s", rpc.Plain(distrust.Err.Error()))
 			}
 		}

@@ -51,6 +51,8 @@ func (a *app) baseCommand() *cobra.Command {
 			ExitPage:           exitPage,
 		})
 	})
+	// It gives the chain a majority again when most machines are gone for good. It is off because it loses any block
+	// that this node lacks. Turn it on for one run, as the runbook says. Nothing was measured (journal/bugs/D4).
 	command.Flags().BoolVar(&regroup, "regroup", false, "once most members are retired, make this node the only one, and end; any block that it lacks is lost")
 	return command
 }

@@ -84,7 +84,7 @@ func Require(role string, revoked []string) func(tls.ConnectionState) error {
 				}
 			}
 		}
-		return refuseRevoked(state, revoked)
+		return checkRevoked(state, revoked)
 	}
 }
 
@@ -97,7 +97,7 @@ func (id *Identity) Call(ctx context.Context, conn net.Conn, role string, roots 
 	config := id.betweenNodes()
 	config.ServerName = role + roleDomain
 	config.RootCAs = roots
-	config.VerifyConnection = id.checkRevoked // TLS has checked a server's certificate by then
+	config.VerifyConnection = Require("", id.revoked) // TLS has checked a server's certificate by then
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	secured := tls.Client(conn, config)
@@ -178,16 +178,16 @@ func (id *Identity) checkCaller(state tls.ConnectionState) error {
 	if err != nil {
 		return fmt.Errorf("checking the caller's certificate: %w", err)
 	}
-	return id.checkRevoked(state)
+	return checkRevoked(state, id.revoked)
 }
 
-func (id *Identity) checkRevoked(state tls.ConnectionState) error {
-	return refuseRevoked(state, id.revoked)
-}
-
-func refuseRevoked(state tls.ConnectionState, revoked []string) error {
+// checkRevoked must not give a stable code. A client would take that for a node's refusal, and not go on to the next.
+func checkRevoked(state tls.ConnectionState, revoked []string) error {
 	if name := NameOf(state); slices.Contains(revoked, name.String()) {
-		return protocol.Forbidden.With("the certificate of %v is revoked", name)
+		return &tls.CertificateVerificationError{
+			UnverifiedCertificates: state.PeerCertificates,
+			Err:                    fmt.Errorf("the certificate of %v is revoked", name),
+		}
 	}
 	return nil
 }
