@@ -240,6 +240,17 @@ func TestANodeThatLacksReceiptsIsNotReadyAndServesExits(t *testing.T) {
 	}
 }
 
+// From then on it says which receipts are missing, and not "try again".
+func TestANodeThatExecutesItsArchiveKnowsThatItDoes(t *testing.T) {
+	r := &receipted{network: startStill(t, 1, 0)}
+	r.reach(protocol.MaxReorgDepth + 2)
+	r.untilReady(0)
+	r.eventually("it has begun", func() bool {
+		r.check((&receiptFetcher{machine: r.inside(0).machine}).rebuild(r.ctx))
+		return r.inside(0).receipts.executing.Load()
+	})
+}
+
 func TestOneMissingReceiptKeepsANodeFromBeingReady(t *testing.T) {
 	r := &receipted{network: startStill(t, 1, 0)}
 	r.untilReady(0)
