@@ -173,12 +173,13 @@ func (c *Core) incomplete() error {
 
 // mayPredate reports whether a provisional Core could lack the record that says how a
 // request stands. A request takes effect only once, and a deposit or an exit is mined only once.
+// If a reorg took only its execution or its claim, it may have been mined before the checkpoint.
 func mayPredate(trace history.Trace) bool {
 	if found := trace.Outcome; found != nil {
 		return !found.TookEffect() && found.Kind.OnRollup()
 	}
 	orphaned := trace.Orphaned
-	return orphaned == nil || orphaned.Kind.OnRollup() || orphaned.Step == history.Claimed
+	return orphaned == nil || orphaned.Kind.OnRollup() || orphaned.Step != history.Observed
 }
 
 // checkpointSync runs a provisional Core for as long as core needs one, if it does. A failure

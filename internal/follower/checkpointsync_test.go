@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/kit/codec"
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/light"
+	"github.com/kestrel-transit/kestrel/internal/rules/chain"
 	"github.com/kestrel-transit/kestrel/internal/rules/settlement"
 	"github.com/kestrel-transit/kestrel/lab/scenario"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
@@ -239,5 +240,25 @@ func TestAProvisionalCoreDoesNotTakeARepeatForTheRequestItself(t *testing.T) {
 		if status, err := provisional.Status([]protocol.Hash{tx.ID}, ""); !errors.Is(err, protocol.Unavailable) {
 			t.Errorf("of a payment that was final before its checkpoint, it says %v, %v", status, err)
 		}
+	}
+}
+
+func TestAProvisionalCoreDoesNotCallADepositRevertedThatIsStillQueued(t *testing.T) {
+	s := newStage(t)
+	deposit := request(s.genesis.Chain, protocol.KindDeposit, scenario.Alice, scenario.Bob, 1, 0)
+	s.mine(80, deposit)
+	provisional := must(provisionalFrom(s.world, syncSourceAt(s.world, 10)))
+	defer provisional.stop()
+	s.mine(81, s.batch())
+	provisional.feed(s.world, math.MaxInt)
+	must(s.world.Reorg(&chain.Reorg{Depth: 1, Orphans: chain.Drop}))
+	s.feed(s.world, math.MaxInt)
+	provisional.feed(s.world, math.MaxInt)
+
+	ids := []protocol.Hash{deposit.ID}
+	want := must(s.Status(ids, ""))
+	got, err := provisional.Status(ids, "")
+	if !errors.Is(err, protocol.Unavailable) && !proto.Equal(got, want) {
+		t.Errorf("it says %v, %v, and the whole history %v", got, err, want)
 	}
 }
