@@ -20,6 +20,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kestrel-transit/kestrel/internal/rpc"
+	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -269,6 +270,20 @@ func TestAGateLosesNoRiderToAFirstGatewayThatStaysFull(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := &history{T: t, every: 300 * time.Millisecond, patience: 500 * time.Millisecond}
 		h.roundTrip = time.Millisecond
+		h.ailments = map[string]ailment{"first:1": full}
+		h.charged = map[string]bool{}
+		h.gate = connectGate(t, []string{"http://first:1", "http://second:1"}, WithDial(h.dial), WithStandby())
+		defer h.end()
+		h.wantRecovery(10 * time.Second)
+	})
+}
+
+// The tap that finds the first gateway still full has no time left for the second.
+func TestAFarGateLosesNoRiderToAFirstGatewayThatStaysFull(t *testing.T) {
+	knownbug.Open(t, "N60")
+	synctest.Test(t, func(t *testing.T) {
+		h := &history{T: t, every: 300 * time.Millisecond, patience: 500 * time.Millisecond}
+		h.roundTrip = 300 * time.Millisecond
 		h.ailments = map[string]ailment{"first:1": full}
 		h.charged = map[string]bool{}
 		h.gate = connectGate(t, []string{"http://first:1", "http://second:1"}, WithDial(h.dial), WithStandby())
