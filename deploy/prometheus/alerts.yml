@@ -76,7 +76,12 @@ groups:
           runbook: docs/runbook.md#kestrelbacklogfilling
 
       - alert: KestrelRebased
-        expr: sum(increase(kestrel_sequencer_rebases_total[10m])) > 0
+        # A replica that rebases as it starts does so before its first scrape, so no rise is seen.
+        expr: |
+          sum(
+            increase(kestrel_sequencer_rebases_total[10m]) > 0
+            or kestrel_sequencer_rebases_total and ignoring(why) time() - process_start_time_seconds < 600
+          ) > 0
         labels: { severity: ticket }
         annotations:
           summary: "The sequencer has run confirmed payments again, and may have dropped some."

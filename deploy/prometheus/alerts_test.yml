@@ -142,6 +142,25 @@ tests:
         expr: *firing
         exp_samples: []
 
+  # A batch goes stale only after 26 minutes. The replica rebases within seconds of its start,
+  # which is before the next scrape, so the first sample after the outage is already 1.
+  - name: the operator is down for an hour, and rebases as it comes back
+    interval: 15s
+    input_series:
+      - { series: 'kestrel_sequencer_rebases_total{why="stale"}', values: 0x19 stale _x239 1x80 }
+      - { series: process_start_time_seconds, values: 0x19 stale _x239 3895x80 }
+    alert_rule_test:
+      - eval_time: 68m
+        alertname: KestrelRebased
+        exp_alerts:
+          - exp_labels: { severity: ticket }
+            exp_annotations:
+              summary: "The sequencer has run confirmed payments again, and may have dropped some."
+              runbook: docs/runbook.md#kestrelrebased
+      - eval_time: 77m
+        alertname: KestrelRebased
+        exp_alerts: []
+
   - name: declined taps are no failure, and shed ones are
     interval: 15s
     input_series:

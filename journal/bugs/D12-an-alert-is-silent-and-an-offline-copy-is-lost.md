@@ -1,10 +1,8 @@
 # `KestrelRebased` is silent after a real outage, and a wallet can lose its offline copy
 
-The pages' part is fixed. The alert's is open.
-
 ## How it showed
 
-After an hour's outage the alert did not fire. A service worker deleted the cache of a newer build that was still arriving. With site data blocked, the pages are blank.
+The review of c93af6f found these. After an hour's outage the alert did not fire. A service worker deleted the cache of a newer build that was still arriving. With site data blocked, the pages are blank.
 
 ## Cause
 
@@ -16,7 +14,7 @@ A worker that takes over deletes nothing while a later build is arriving or wait
 
 All pages get their storage from `web/src/ui/storage.ts`. Without any, the explorer and the exit from a backup work as usual. The pages that keep a key say what is wrong, and link to that exit.
 
-Nothing has been tried for the alert. It should go by the time of the last rebase.
+The alert also fires for any rebase of a process that is under ten minutes old.
 
 ## Cost
 
@@ -25,4 +23,4 @@ An earlier build's cache can stay until the next build has taken over.
 ## Tests
 
 "a build that takes over does not delete the next one, which is still arriving" and "with site data blocked, each page says so or works", in `web/test/device.test.ts`.
-The whole of `deploy/prometheus/known_bug_D12_test.yml` is expected to fail.
+"the operator is down for an hour, and rebases as it comes back", in `deploy/prometheus/alerts_test.yml`. It has gained the series of the process's start, which every node exports, and a check that the alert ends.
