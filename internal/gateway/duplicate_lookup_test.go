@@ -14,6 +14,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/internal/node"
+	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -35,8 +36,12 @@ func (f stubFollower) GetStatus(ctx context.Context, request *kestrelv1.GetStatu
 }
 
 func serveFollower(t *testing.T, before func(ctx context.Context, ids []string) error) (address string) {
+	return serveHandler(t, stubFollower{before: before})
+}
+
+func serveHandler(t *testing.T, follower kestrelv1.FollowerServiceHandler) (address string) {
 	mux := http.NewServeMux()
-	mux.Handle(kestrelv1.NewFollowerServiceHandler(stubFollower{before: before}, node.Options(1<<20)))
+	mux.Handle(kestrelv1.NewFollowerServiceHandler(follower, node.Options(1<<20)))
 	server := httptest.NewUnstartedServer(mux)
 	server.Config.Protocols = new(http.Protocols)
 	server.Config.Protocols.SetUnencryptedHTTP2(true)
@@ -89,6 +94,29 @@ func TestAFinalPaymentIsConfirmedAgainWhileOneFollowerIsWell(t *testing.T) {
 				t.Fatal(err)
 			}
 		})
+	}
+}
+
+// emptyFollower has come as far as finalAt, and knows of no request.
+type emptyFollower struct {
+	kestrelv1.UnimplementedFollowerServiceHandler
+}
+
+func (emptyFollower) GetStatus(context.Context, *kestrelv1.GetStatusRequest) (*kestrelv1.GetStatusResponse, error) {
+	return &kestrelv1.GetStatusResponse{Receipts: []*kestrelv1.Receipt{{}}, PostedPosition: finalAt}, nil
+}
+
+// B7. The sequencer sends an admit here if it is the attempt of a payment that may lie inside a checkpoint.
+func TestAnAdmitThatWasNotPaidIsSpentAndACollectHasItsNonceUsed(t *testing.T) {
+	a := startDuplicateLookup(t, []string{serveHandler(t, emptyFollower{})}, nil)
+	for purpose, want := range map[ordering.Purpose]protocol.Code{ordering.Admit: protocol.Spent, ordering.Collect: protocol.NonceUsed} {
+		verdict := make(chan error, 1)
+		sent := &tap{reply: func(_ protocol.Position, err error) { verdict <- err }}
+		sent.Purpose = purpose
+		a.enqueue(sent, finalAt)
+		if err := <-verdict; protocol.CodeOf(err) != want {
+			t.Errorf("purpose %d got %v, not %s", purpose, err, want)
+		}
 	}
 }
 
