@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
@@ -107,7 +108,11 @@ func TestAChangeThatWouldDoHarmIsRefused(t *testing.T) {
 		t.Helper()
 		w.until(fmt.Sprint(args, " to be refused"), func() bool { // on a busy machine a node may be slow to answer
 			command := exec.CommandContext(w.ctx, devnettest.Binary(t), append([]string{"members", "--dir", w.net.File().Dir()}, args...)...)
-			output, _ := command.CombinedOutput()
+			began := time.Now()
+			output, err := command.CombinedOutput()
+			if err == nil && time.Since(began) < 2*time.Second { // so no node was taken for gone because it was slow
+				t.Fatalf("%v was carried out: %s", args, output)
+			}
 			return command.ProcessState.ExitCode() == status && strings.Contains(string(output), why)
 		})
 	}

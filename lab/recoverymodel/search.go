@@ -84,14 +84,18 @@ func trace(visits []visit, index int) Trace {
 // some member wins a new term, commits in it and loses nothing.
 func (c *Config) commitsAgain(s state) bool {
 	var term uint8
+	rounds := 2
+	if c.Incarnations {
+		rounds++ // a peer's restart costs one more
+	}
 	for who := range int8(c.Members) {
-		for round := 0; round < 3 && s.members[who].polling(); round++ { // a peer's restart costs one more
+		for round := 0; round < rounds && s.members[who].polling(); round++ {
 			c.toAll(&s, step{action: poll, who: who})
 		}
 		term = max(term, s.members[who].term+1)
 	}
 	for who := range int8(c.Members) {
-		for round := 0; round < 3 && s.members[who].minimum > 0; round++ { // the one under way may have old answers, and the next find a restart
+		for round := 0; round < rounds && s.members[who].minimum > 0; round++ { // the one under way may have old answers
 			c.toAll(&s, step{action: repoll, who: who})
 		}
 	}

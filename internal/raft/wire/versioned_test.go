@@ -43,6 +43,14 @@ func TestAnotherFormatIsRefusedAsSuch(t *testing.T) {
 	}
 }
 
+// Files and peers have versions of their own, and the next of each is refused.
+func TestTheNextVersionOfAFileIsRefused(t *testing.T) {
+	next := marshal(t, &wirepb.Identity{Version: FormatVersion + 1})
+	if _, err := ReadIdentity(framed(next)); !errors.Is(err, ErrVersion) {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestAPeerWhoseMessagesLackItsAbilityIsRefused(t *testing.T) {
 	old := marshal(t, &wirepb.Hello{Version: 2, From: &wirepb.Member{Id: 1}, To: 2})
 	if _, err := ReadHello(framed(old)); !errors.Is(err, ErrVersion) {
