@@ -298,6 +298,9 @@ test("a second round that has been announced is sent, though the phone then slee
 
 test("a tab that is slow to see one exit end does not end the next", async () => {
   const [phone, store] = [new Signer(), memoryStore()];
+  // An exit of a key with no account waits for whatever is in the queue, such as the last test's exit.
+  const queuedBy = await cluster.height();
+  await cluster.mineUntil(async () => assert((await cluster.network.tip()).settled.clock >= queuedBy, "not final"));
   const quick = new Exit(cluster.network, phone, store);
   quick.begin();
   await eventually(() => quick.step());
