@@ -87,6 +87,9 @@ export class Transfers {
     const request = { ...wanted, nonce: chooseBaseNonce(wanted, earlier, nextNonce), expiry: tip.height + lifetime };
     const encoded = signRequest(this.network.params.chain, this.signer, request);
     const id = idOf(encoded);
+    if (earlier.some((other) => other.id === id && other.state !== "declined")) {
+      throw new KestrelError("must_wait", "these bytes are an earlier transfer's");
+    }
     const rank = Math.max(0, earlier[0]?.rank ?? 0) + 1;
     const transfer: StoredTransfer = { ...request, id, encoded: toHex(encoded), state: "sending", rank };
 

@@ -190,6 +190,10 @@ export class Wallet {
       burnsFrom: tip.settled.burns,
       fork: tip.fork,
     };
+    // The operator confirms paid bytes as often as it is sent them, so a second purchase would pass for paid.
+    const same = this.#outbox.get(item.id);
+    if (same && !setbacks.includes(same.state))
+      throw new KestrelError("must_wait", "these bytes are an earlier order's");
     sender?.willSend(item.id);
     this.#outbox.add(item);
     return item;

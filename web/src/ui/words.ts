@@ -12,6 +12,9 @@ const reasons: Record<string, string> = {
   check_declined:
     "Nothing was sent. A payment that was turned away earlier may have been charged after all. " +
     "Look at your activity, and press again if you still want to send this.",
+  must_wait:
+    "Nothing was sent. So that you cannot be charged twice, this must wait until the base chain shows " +
+    "what became of an earlier one to the same address. Try again in a minute or two.",
   storage_failed: "Nothing was sent, because this browser’s storage is full or switched off.",
   not_in_outbox: "Another tab has finished with this request.",
   follower_failed: "This site is not answering, so this page asks base nodes instead.",
