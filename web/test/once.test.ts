@@ -2,20 +2,25 @@
 
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
-import { memoryStore, Network, type Services, Signer, Transfers, Wallet } from "../src/client";
+import type { Browser } from "playwright-core";
+import { addressOf, memoryStore, Network, type Services, Signer, Transfers, Wallet } from "../src/client";
+import { launch, Visitor } from "./browser";
 import { Cluster, eventually, named } from "./harness";
 
 const metro = named("metro").key;
+const fareLink = `/#pay=${addressOf(metro)}&amount=2.75&name=Metro`;
 
 let cluster: Cluster;
+let browser: Browser;
 let honest: Services;
 
 before(async () => {
+  browser = await launch();
   cluster = await Cluster.start();
   honest = cluster.network.services;
   await cluster.mine(70n);
 });
-after(() => cluster?.stop());
+after(() => Promise.all([browser?.close(), cluster?.stop()]));
 
 const confirmed = async ({ key }: Signer) =>
   (await eventually(() => honest.gateway.getConfirmedAccount({ key }))).balance;
@@ -42,4 +47,37 @@ test("nor is a second transfer", async () => {
   assert.equal((await transfers.send(metro, 100_000_00n)).state, "declined");
   assert.equal((await transfers.send(metro, 2_75n)).state, "sent");
   await assert.rejects(transfers.send(metro, 2_75n), { code: "must_wait" });
+});
+
+test("a payment that is shown as disputed is not charged beside its repeat", async () => {
+  const dave = named("dave");
+  const before = await confirmed(dave);
+  const rider = await Visitor.at(browser, cluster.report.web);
+  await rider.restore(dave);
+  // The operator keeps her payments and confirms them, and its follower calls the first one final.
+  const kept: Uint8Array[] = [];
+  let first: string | undefined;
+  await rider.context.route("**/Pay", (route) => {
+    kept.push(Buffer.from(route.request().postDataJSON().request, "base64"));
+    return route.fulfill({ json: { position: "999999" } });
+  });
+  await rider.context.route("**/GetConfirmation*", (route) => route.fulfill({ json: { position: "999999" } }));
+  await rider.context.route("**/GetStatus*", (route) => {
+    const { ids }: { ids: string[] } = route.request().postDataJSON();
+    first ??= ids[0];
+    const final = { stage: "STAGE_FINAL", kind: "pay", position: "999999", batchHeight: "1" };
+    return route.fulfill({ json: { receipts: ids.map((id) => (id === first ? { id, ...final } : { id })) } });
+  });
+  await rider.open(fareLink);
+  await rider.press("Pay $2.75");
+  await rider.see("To Metro · Disputed");
+  const remedies = await rider.page.getByRole("dialog").getByRole("button").allTextContents();
+  await cluster.mine(1n);
+  await rider.open(fareLink);
+  await rider.press("Pay $2.75");
+  await rider.see("To Metro · Confirmed");
+  await rider.context.close();
+  for (const request of kept) await honest.gateway.pay({ request, attempt: 1n }).catch(() => {});
+  assert.equal(before - (await confirmed(dave)), 2_75n);
+  assert(remedies.includes("Send without the operator"), `she was offered ${remedies}`);
 });

@@ -362,8 +362,15 @@ export class Wallet {
     const activity = queued ?? (await this.#followOperator(item, nonceUsed));
     if (saidToHavePaid && missing) return { ...activity, state: "unchecked", failure: undefined };
     if (nonceUsed) return { ...activity, state: "unknown", failure: undefined };
-    if (saidToHavePaid && activity.state === "confirmed") return { ...activity, state: "disputed" };
+    if (saidToHavePaid && activity.state === "confirmed") return this.#dispute(item, activity);
     return activity.state === "reverted" ? this.#unlessConfirmed(activity) : activity;
+  }
+
+  /** She is told not to rely on it, and so may pay again. Its state is not stored, since it rests on a follower's word. */
+  #dispute(item: Outgoing, activity: Activity): Activity {
+    const now = this.#outbox.get(item.id);
+    if (now?.attempt === item.attempt && !now.replaceable) this.#outbox.update(now, { replaceable: true });
+    return { ...activity, state: "disputed" };
   }
 
   /**

@@ -100,11 +100,13 @@ export function Remedies(props: { item: Activity; account: LiveAccount; dismissa
   const isInSight = () => (document.querySelector("dialog[open]") ?? document).contains(row.current);
   const sendAgain = (forced: boolean) =>
     sendNoted(network.params.chain, props.item, () => wallet.sendAgain(id, forced), isInSight);
+  const isInOutbox = props.item.forced !== undefined;
+  const forceable: Activity["state"][] = isInOutbox ? ["unsent", "sending", "disputed"] : [];
   return (
     <div class="row remedies" ref={row}>
       {offer("Send again", ["unsent", "reverted"], () => sendAgain(false))}
-      {kind !== "deposit" && offer("Send without the operator", ["unsent", "sending"], () => sendAgain(true))}
-      {props.dismissable && props.item.forced !== undefined && offer("Dismiss", dismissable, () => wallet.forget(id))}
+      {kind !== "deposit" && offer("Send without the operator", forceable, () => sendAgain(true))}
+      {props.dismissable && isInOutbox && offer("Dismiss", dismissable, () => wallet.forget(id))}
       {fault}
     </div>
   );

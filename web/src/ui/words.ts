@@ -101,7 +101,9 @@ export function statusOf({ kind, state, depth, failure, forced }: Activity, { bl
       return {
         label: "Disputed",
         tone: "bad",
-        next: "This is the site’s word alone, and the base chain does not back it up. Do not rely on it.",
+        next:
+          "This is the site’s word alone, and the base chain does not back it up. Do not rely on it." +
+          (forced === undefined ? "" : replace),
       };
     case "processed":
       return { label: "Processed", tone: "info", next: "Its turn has come. The base chain shows the outcome shortly." };
