@@ -1,9 +1,11 @@
 // Each order that a rider gives is charged once if she is told that it went through, and never beside its repeat.
 
+import { create, toBinary } from "@bufbuild/protobuf";
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import type { Browser } from "playwright-core";
 import { addressOf, memoryStore, Network, type Services, Signer, Transfers, Wallet } from "../src/client";
+import { FailureSchema } from "../src/client/gen/kestrel/v1/common_pb";
 import { launch, Visitor } from "./browser";
 import { Cluster, eventually, named } from "./harness";
 
@@ -80,4 +82,52 @@ test("a payment that is shown as disputed is not charged beside its repeat", asy
   for (const request of kept) await honest.gateway.pay({ request, attempt: 1n }).catch(() => {});
   assert.equal(before - (await confirmed(dave)), 2_75n);
   assert(remedies.includes("Send without the operator"), `she was offered ${remedies}`);
+});
+
+test("a warning that comes while she is looking elsewhere is given again", async () => {
+  const erin = named("erin");
+  const before = await confirmed(erin);
+  const rider = await Visitor.at(browser, cluster.report.web);
+  await rider.restore(erin);
+  // The payment is declined, and is then charged after all.
+  let request = new Uint8Array();
+  await rider.context.route("**/Pay", (route) => {
+    request = Buffer.from(route.request().postDataJSON().request, "base64");
+    const details = [
+      {
+        type: FailureSchema.typeName,
+        value: Buffer.from(toBinary(FailureSchema, create(FailureSchema, { code: "expired" }))).toString("base64"),
+      },
+    ];
+    return route.fulfill({ status: 400, json: { code: "failed_precondition", details } });
+  });
+  await rider.open(fareLink);
+  await rider.press("Pay $2.75");
+  await rider.see("To Metro · Declined");
+  await rider.context.unroute("**/Pay");
+  await honest.gateway.pay({ request, attempt: 1n });
+  await cluster.mineUntil(async () =>
+    assert.equal((await cluster.network.rollupAccount(erin.key)).balance, before - 2_75n),
+  );
+
+  // She presses Pay, and turns to another tab before the wallet has its nonce.
+  const page = await rider.open(fareLink);
+  await rider.see(/You have .* to spend/);
+  let letThrough = () => {};
+  const turnedAway = new Promise<void>((resolve) => (letThrough = resolve));
+  await page.route("**/GetConfirmedAccount*", (route) => turnedAway.then(() => route.continue()).catch(() => {}));
+  await page.evaluate(`addEventListener("submit", () => {
+    Object.defineProperty(document, "hidden", { value: true });
+    dispatchEvent(new Event("blur"));
+    document.dispatchEvent(new Event("visibilitychange"));
+  })`);
+  await rider.press("Pay $2.75");
+  letThrough();
+  await rider.see("may have been charged after all");
+
+  await rider.open(fareLink);
+  await rider.press("Pay $2.75");
+  await rider.see(/may have been charged after all|To Metro · (Confirmed|Posted)/);
+  await rider.context.close();
+  assert.equal(before - (await confirmed(erin)), 2_75n);
 });

@@ -47,6 +47,8 @@ export interface Outgoing extends Request, Pick<SignedForBase, "fork" | "nonceSe
 export interface Sender {
   /** Called after the last wait, and before anything is signed. If it throws, nothing is sent. */
   checkStillWanted(): void;
+  /** Whether the rider would see an error now. A warning that is given only once is kept until she would. */
+  isWatching(): boolean;
   /** Called just before the request is stored. From then on it is seen through, whoever is waiting. */
   willSend(id: Hash): void;
 }

@@ -81,7 +81,8 @@ export class Transfers {
 
     const wanted = { kind: "transfer", to, amount } as const;
     const late = repeatedBy(wanted, earlier).filter(({ id }) => charged.includes(id));
-    for (const transfer of late) this.#record(transfer, { state: "sent", failure: undefined, replaceable: false });
+    const replaceable = sender !== undefined && !sender.isWatching(); // so that she is warned again
+    for (const transfer of late) this.#record(transfer, { state: "sent", failure: undefined, replaceable });
     if (late.length > 0) throw new KestrelError("check_declined", "a declined transfer has been charged after all");
 
     const request = { ...wanted, nonce: chooseBaseNonce(wanted, earlier, nextNonce), expiry: tip.height + lifetime };

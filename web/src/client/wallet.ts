@@ -168,9 +168,12 @@ export class Wallet {
     const repeated = repeatedBy(wanted, items);
     if (nonces) {
       const lostNonce = [...repeated, ...unreplaced(items)].filter(({ nonce }) => isUsed(nonces, nonce));
-      this.#warnOfLateCharges([...lostNonce, ...repeated.filter(({ state }) => state === "queued")]);
+      this.#warnOfLateCharges([...lostNonce, ...repeated.filter(({ state }) => state === "queued")], sender);
     } else {
-      this.#warnOfLateCharges(repeated.filter(({ id }) => charged.includes(id)));
+      this.#warnOfLateCharges(
+        repeated.filter(({ id }) => charged.includes(id)),
+        sender,
+      );
     }
     // One that is back in the queue is on its way again, and no other order may take its place.
     const signed = items.map((item) => (item.state === "queued" && nonces ? { ...item, replaceable: false } : item));
@@ -232,10 +235,11 @@ export class Wallet {
     return reviews.filter(({ fate }) => fate === "charged").map(({ item }) => item.id);
   }
 
-  /** Throws, once, if there are requests that were turned away, and that a new one could no longer cancel. */
-  #warnOfLateCharges(late: Outgoing[]): void {
+  /** Throws, until she has seen it, if there are requests that were turned away, and that a new one could no longer cancel. */
+  #warnOfLateCharges(late: Outgoing[], sender?: Sender): void {
     if (late.length === 0) return;
-    for (const item of late) this.#outbox.update(item, { replaceable: false, dismissed: false });
+    const replaceable = sender !== undefined && !sender.isWatching();
+    for (const item of late) this.#outbox.update(item, { replaceable, dismissed: false });
     throw new KestrelError("check_declined", "a request that was turned away may have been charged after all");
   }
 

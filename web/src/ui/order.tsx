@@ -90,6 +90,7 @@ export function useOrder({ network, from, kind, to, amount, isUnderWay }: Form) 
           throw new Mistake("Nothing was sent, because you opened another form meanwhile.");
         }
       },
+      isWatching: () => isSeen.value,
       willSend(id) {
         noted = id;
         store.setItem(notePrefix + id, toText({ id, chain, from, kind, to, amount, pressedMs } satisfies Note));
