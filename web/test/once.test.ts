@@ -4,8 +4,9 @@ import { create, toBinary } from "@bufbuild/protobuf";
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import type { Browser } from "playwright-core";
-import { addressOf, memoryStore, Network, type Services, Signer, Transfers, Wallet } from "../src/client";
+import { addressOf, KestrelError, memoryStore, Network, type Services, Signer, Transfers, Wallet } from "../src/client";
 import { FailureSchema } from "../src/client/gen/kestrel/v1/common_pb";
+import { statusOf } from "../src/ui/words";
 import { launch, Visitor } from "./browser";
 import { Cluster, eventually, named } from "./harness";
 
@@ -130,4 +131,29 @@ test("a warning that comes while she is looking elsewhere is given again", async
   await rider.see(/may have been charged after all|To Metro · (Confirmed|Posted)/);
   await rider.context.close();
   assert.equal(before - (await confirmed(erin)), 2_75n);
+});
+
+test("a forced payment that has failed unseen is not charged beside its repeat", async () => {
+  const frank = named("frank");
+  const seen: Uint8Array[] = [];
+  const submit: Services["base"]["submit"] = (call) => (seen.push(...call.transactions!), honest.base.submit(call));
+  const pay = () => Promise.reject(new KestrelError("unavailable"));
+  const down = await Network.open({ ...honest, base: { ...honest.base, submit }, gateway: { ...honest.gateway, pay } });
+  const store = memoryStore();
+  const forcing = new Wallet(down, frank, store);
+  const amount = (await confirmed(frank)) + 1n;
+  const { id } = await forcing.pay(metro, amount);
+  assert.equal((await forcing.sendAgain(id, true)).state, "queued");
+  const { height } = (await cluster.network.queueEntry(id))!;
+  await cluster.mineUntil(async () => assert((await cluster.network.tip()).clock >= height, "it has not run"));
+
+  // No poll has shown her the failure. She pays what she can, as soon as the wallet lets her.
+  const wallet = new Wallet(cluster.network, frank, store);
+  assert.equal((await cluster.mineUntil(() => wallet.pay(metro, 1_00n))).state, "confirmed");
+  await assert.rejects(honest.gateway.pay({ request: seen[0], attempt: 1n }), { code: "nonce_used" });
+});
+
+test("a forced payment whose outcome is not known gets no tick", () => {
+  const item = { id: "", kind: "pay", from: metro, to: metro, amount: 1n, depth: 0n, timeMs: 0, forced: true } as const;
+  assert.equal(statusOf({ ...item, state: "processed" }, cluster.network.params).tone, "warn");
 });

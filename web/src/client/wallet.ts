@@ -160,6 +160,7 @@ export class Wallet {
     ]);
     const wanted = { kind, to, amount };
     if (nonces) await this.#releaseRepeated(wanted, nonces, tip);
+    if (nonces) await this.#judgeForced(wanted, nonces, tip);
     const charged = onBase ? await this.#reviewDeposits(tip) : [];
     sender?.checkStillWanted();
     const all = this.#outbox.list();
@@ -222,6 +223,27 @@ export class Wallet {
     const winners = rivals.filter((rival) => tookEffect(evidence.get(rival)!));
     const hasLost = (item: Outgoing) => winners.some((winner) => winner !== item && winner.nonce === item.nonce);
     for (const item of late.filter(hasLost)) this.#cancel(item);
+  }
+
+  /**
+   * Finds out how the forced requests that `wanted` may repeat have run. Her payee may have told her of a failure that
+   * no poll has shown, and their bytes are public. It throws if one has run, and nobody can yet say that it took effect.
+   */
+  async #judgeForced({ kind, to }: Purpose, nonces: NonceWindow, tip: Header): Promise<void> {
+    const alike = this.#outbox.list().filter((item) => item.kind === kind && item.to === to);
+    const queued = alike.filter(({ state, nonce }) => state === "queued" && !isUsed(nonces, nonce));
+    if (queued.length === 0) return;
+    for (const [item, evidence] of await this.#gather(queued, tip)) {
+      const { entry, execution, receipt, nonceUsed } = evidence;
+      if (nonceUsed || tookEffect(evidence)) continue;
+      if (!entry) {
+        this.#news(item, { state: "reverted" });
+      } else if (execution || entry.height <= nonces.clock) {
+        this.#news(item, { state: "failed", failure: execution?.failure });
+      } else if (entry.height <= tip.clock && (!receipt || receipt.failure)) {
+        throw new KestrelError("must_wait", "a forced request to the same payee has run, and may have failed");
+      }
+    }
   }
 
   /** Ends the deposits that were turned away and can never be charged. Returns those that have been after all. */

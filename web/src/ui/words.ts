@@ -106,7 +106,11 @@ export function statusOf({ kind, state, depth, failure, forced }: Activity, { bl
           (forced === undefined ? "" : replace),
       };
     case "processed":
-      return { label: "Processed", tone: "info", next: "Its turn has come. The base chain shows the outcome shortly." };
+      return {
+        label: "Processed",
+        tone: kind === "deposit" ? "info" : "warn",
+        next: "Its turn has come. The base chain shows the outcome shortly.",
+      };
     case "reverted":
       return { label: "Reverted", tone: "bad", next: `The base chain undid the block it was in.${replace}` };
     case "confirmed":
