@@ -79,6 +79,16 @@ export class Outbox {
     }
   }
 
+  /** Whether all that has been stored would now outlast a crash. Until it would, nothing may be sent. */
+  async flush(): Promise<boolean> {
+    try {
+      await this.strictStore.flush?.();
+      return true;
+    } catch {
+      return false;
+    }
+  }
+
   // The rest never throw: by the time that they are called the request may have taken effect.
 
   get(id: Hash): Outgoing | undefined {

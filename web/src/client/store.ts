@@ -5,6 +5,8 @@ export interface Store {
   removeItem(name: string): void;
   /** The name of the item at an index, or null past the last. */
   key(index: number): string | null;
+  /** Returns once no crash can lose what has been written, and fails if that cannot be. */
+  flush?(): Promise<void>;
 }
 
 /** A store that lasts as long as the program. */

@@ -68,6 +68,9 @@ export class Transfers {
 
   /** It throws only if nothing was sent. Otherwise the answer says how far the transfer got. */
   async send(to: Key, amount: bigint, sender?: Sender): Promise<Transfer> {
+    await this.store.flush?.().catch((error) => {
+      throw new KestrelError("storage_failed", `nothing was sent, because it could not be stored: ${error}`);
+    });
     const tip = await this.network.tip();
     const { nextNonce } = await this.network.baseAccount(this.signer.key);
     const charged = await this.#reviewDeclined(tip);
@@ -152,6 +155,12 @@ export class Transfers {
   }
 
   async #submit(transfer: StoredTransfer, { fork }: Header): Promise<Transfer> {
+    try {
+      await this.store.flush?.();
+    } catch {
+      // Another tab may send it, and this one tries again at each `tend`, so it is not declined.
+      return this.#record(transfer, { state: "sending", failure: undefined });
+    }
     try {
       await this.network.submit(fromHex(transfer.encoded), { series: randomU64(), try: 0n });
       return this.#record(transfer, { state: "sent", failure: undefined });

@@ -268,6 +268,11 @@ export class Wallet {
   /** Tries a few times, and never throws. A request is called unsent only if no try, by any tab, can have arrived. */
   async #send(item: Outgoing): Promise<Activity> {
     this.#sending.add(item.id);
+    const isDurable = await this.#outbox.flush();
+    if (!isDurable) {
+      this.#sending.delete(item.id);
+      return summarize(this.#recordAnswer(item, { state: "unsent", failure: "storage_failed" }));
+    }
     let answer: Partial<Outgoing> = { state: "unsent" };
     for (const pauseMs of [0, ...retryPausesMs]) {
       await sleep(pauseMs);

@@ -2,6 +2,7 @@
 
 import { BaseAccount, LiveBase } from "../ui/base";
 import { savedSigner, start } from "../ui/session";
+import { exitStorage } from "../ui/storage";
 import { LiveExit } from "./live";
 import { ExitPanel } from "./panel";
 import "../ui/account.css";
@@ -9,7 +10,7 @@ import "../ui/account.css";
 start("exit", (network) => {
   const signer = savedSigner();
   if (!signer) return <NoWallet />;
-  return <Page exit={new LiveExit(network, [signer])} base={new LiveBase(network, signer)} />;
+  return <Page exit={new LiveExit(network, [signer])} base={new LiveBase(network, signer, exitStorage)} />;
 });
 
 function Page({ exit, base }: { exit: LiveExit; base: LiveBase }) {

@@ -26,7 +26,7 @@ import { Form, Mistake } from "../ui/controls";
 import { shortAddress } from "../ui/format";
 import { awaitGlance, guardButtons } from "../ui/guard";
 import icon from "../ui/icon.svg";
-import { storage } from "../ui/storage";
+import { exitStorage, recoverStorage, storage } from "../ui/storage";
 import { explain } from "../ui/words";
 import "../ui/style.css";
 import "../ui/account.css";
@@ -34,6 +34,7 @@ import "../ui/account.css";
 const largestBackup = 4 << 20;
 const searchPauseMs = 2000;
 
+const recovered = recoverStorage();
 const isFile = location.protocol === "file:";
 const embedded = parseBackup(document.getElementById(backupElementId)?.textContent ?? "");
 
@@ -59,6 +60,7 @@ function chosenBaseNodes(connection: Connection): Saved<string[]> {
 
 async function open(words: string, offered: Connection): Promise<void> {
   const seed = await Seed.fromWords(words);
+  await recovered;
   const connection = { params: offered.params, baseNodes: chosenBaseNodes(offered).get() };
   const network = networkOf(connection);
   session.value = { words, network, connection };
@@ -86,7 +88,7 @@ function show(network: Network, seed: Seed, found: Phone[]): void {
   /** Lists any of some phones that are new, and returns the keys of all. */
   function add(found: Phone[]): Signer[] {
     const added = found.filter(({ number }) => !phones.some(({ phone }) => phone.number === number));
-    phones = [...phones, ...added.map((phone) => ({ phone, base: new LiveBase(network, phone.signer) }))];
+    phones = [...phones, ...added.map((phone) => ({ phone, base: new LiveBase(network, phone.signer, exitStorage) }))];
     return phones.map(({ phone }) => phone.signer);
   }
   async function findAgain(): Promise<Signer[]> {

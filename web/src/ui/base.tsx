@@ -3,13 +3,13 @@
 import { signal, useSignal } from "@preact/signals";
 import { addressOf, deepestReorg, type Network, type Signer } from "../client";
 import { max } from "../client/bytes";
+import type { Store } from "../client/store";
 import { type Transfer, Transfers } from "../client/transfers";
 import { Dialog, Form, Mistake } from "./controls";
 import { decimal, money, parseMoney, shortAddress, wait } from "./format";
 import { type Bill, parseBill } from "./links";
 import { Earlier, useAnswerShown, useOrder } from "./order";
 import { Poll } from "./session";
-import { storage } from "./storage";
 import { adviceAfter, reason } from "./words";
 
 const transfersShown = 3;
@@ -24,8 +24,9 @@ export class LiveBase {
   constructor(
     readonly network: Network,
     readonly signer: Signer,
+    store: Store,
   ) {
-    this.transfers = new Transfers(network, signer, storage);
+    this.transfers = new Transfers(network, signer, store);
     this.poll = new Poll(network, async () => {
       if (document.hidden) return;
       this.recent.value = this.transfers.list();

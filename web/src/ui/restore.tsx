@@ -7,7 +7,7 @@ import { backupFile, backupFileName, readBackup } from "./backup";
 import { download, Form, Mistake, useAction, useFocus } from "./controls";
 import { money, shortAddress, wait } from "./format";
 import { canUsePasskeys } from "./passkey";
-import { storage } from "./storage";
+import { flushAndReload, storage } from "./storage";
 import { adopt, hasWallet, isBeingEmptied, isLocked, keepUntilEmptied, savedPhone } from "./vault";
 
 const largestBackup = 4 << 20;
@@ -136,7 +136,7 @@ function UseLoneKey({ signer }: { signer: Signer }) {
   async function use(fields: FormData) {
     checkConsent(fields);
     await adopt(signer);
-    location.reload();
+    await flushAndReload();
   }
   return (
     <Form verb="Restore" act={use}>
@@ -162,7 +162,7 @@ function ChoosePhones({ network, opened }: { network: Network; opened: Opened })
       new Move(network, lost.signer, signer.key, storage).begin();
       await keepUntilEmptied(lost.signer, signer.key);
     }
-    location.reload();
+    await flushAndReload();
   }
   return (
     <Form verb={own ? "Done" : "Restore"} act={act}>

@@ -8,7 +8,7 @@ import { BaseNodes } from "./basenodes";
 import { loadConnection, networkOf, savedConnection } from "./connection";
 import { awaitGlance } from "./guard";
 import { mount } from "./page";
-import { isStorageBlocked } from "./storage";
+import { isStorageBlocked, recoverStorage } from "./storage";
 import { Unlock } from "./unlock";
 import { isLocked, reloadOnNewKey } from "./vault";
 import { explain } from "./words";
@@ -30,6 +30,7 @@ export async function start(
   const content = signal<ComponentChildren>(<Connecting />);
   const Content = () => <>{content.value}</>;
   mount(name, <Content />);
+  await recoverStorage();
   reloadOnNewKey();
   keepOffline();
   let connection = await loadConnection();

@@ -15,7 +15,7 @@ const reasons: Record<string, string> = {
   must_wait:
     "Nothing was sent. So that you cannot be charged twice, this must wait until the base chain shows " +
     "what became of an earlier one to the same address. Try again in a minute or two.",
-  storage_failed: "Nothing was sent, because this browser’s storage is full or switched off.",
+  storage_failed: "Nothing was sent, because this browser’s storage is full or switched off. Reload to try again.",
   not_in_outbox: "Another tab has finished with this request.",
   follower_failed: "This site is not answering, so this page asks base nodes instead.",
   expired: "It was not sent in time.",
@@ -75,6 +75,7 @@ export function statusOf({ kind, state, depth, failure, forced }: Activity, { bl
         next: "No answer yet. It may have gone through, so don’t send another.",
       };
     case "unsent":
+      if (failure) return { label: "Not sent", tone: "bad", next: reason(failure) };
       return { label: "Not sent", tone: "bad", next: `The ${party} could not be reached.${replace}` };
     case "declined":
       return { label: "Declined", tone: "bad", next: `${reason(failure)} The ${party} says no money moved.${advice}` };

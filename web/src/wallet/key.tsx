@@ -10,7 +10,7 @@ import { Icon } from "../ui/icons";
 import { canUsePasskeys } from "../ui/passkey";
 import { BackupFields, LockChoice, readFields, Restore, SaveBackupFile } from "../ui/restore";
 import { Poll, Trouble } from "../ui/session";
-import { storage } from "../ui/storage";
+import { flushAndReload, storage } from "../ui/storage";
 import * as vault from "../ui/vault";
 
 export function Welcome({ network }: { network: Network }) {
@@ -83,7 +83,7 @@ function Create({ words }: { words: string }) {
     const signer = await seed.phone(0);
     if (vault.hasWallet()) throw new Mistake("Another tab has just made a wallet. Reload this page.");
     await vault.adopt(signer, 0, fields.has("lock"));
-    location.reload();
+    await flushAndReload();
   }
   if (!checking.value) return <ShowWords words={words} done={() => (checking.value = true)} />;
   return (

@@ -40,7 +40,7 @@ start("wallet", (network) => {
   followLink();
   addEventListener("hashchange", followLink);
   const moves = new Moves(network, signer.key);
-  return <Home account={account} base={new LiveBase(network, signer)} signer={signer} moves={moves} />;
+  return <Home account={account} base={new LiveBase(network, signer, storage)} signer={signer} moves={moves} />;
 });
 
 /** Takes the bill out of the address bar, so that going back or reloading does not ask for it again. */

@@ -1,0 +1,29 @@
+# N94: a browser that died soon after a press forgot the payment, and the rider paid twice
+
+## How it showed
+
+An internal review of the clients found it, in Chromium with a profile on disk. The gateway confirmed a payment, the answer was lost, and the browser was killed 3, 10 or 30 s after the press.
+Started again, it showed a plain form, and 5.50 was charged for a bill of 2.75. Killed after 65 s, it showed "You already sent $2.75".
+
+## Cause
+
+The outbox and B3's notes were only in `localStorage`, whose `setItem` returns long before the disk has the write, and which has no way to wait for that.
+
+## Fix
+
+`web/src/ui/durable.ts` copies every write to IndexedDB, in a transaction of strict durability. No payment, withdrawal, top-up or transfer is sent, or sent again, before that has completed.
+A new key and a lost phone's move are flushed before the page reloads. `localStorage` stays what the pages read, so they choose a nonce and store it in one step, as before.
+
+Each write has a stamp beside it, and a page that opens puts back only the copies that are newer. So a copy cannot undo a later write or removal that never reached IndexedDB.
+A crash can still undo a removal. That brings back a request whose nonce is taken care of, or a warning.
+
+A page that cannot read IndexedDB within 15 s may have missed a payment, so it sends none. An exit never waits for a flush, and the two pages that get money out send base money even if the flush fails.
+
+## Cost
+
+A write to the disk before each sending, and a read as each page opens. Neither was measured. The key is stored in two places, in the same form.
+Without IndexedDB a browser cannot pay, and if it hangs each page opens 15 s late. In such a browser a crash can still lose the record of base money that was sent from an exit page.
+
+## Tests
+
+`web/test/crash.test.ts`.

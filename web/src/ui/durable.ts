@@ -1,0 +1,154 @@
+// Makes localStorage outlast a crash of the browser, which may not put a write on the disk for a minute.
+//
+// Each write is stamped with its time, and copied to IndexedDB, which says when the disk has it. A page that opens puts
+// back each copy that is newer than the stamp in localStorage. A removal keeps its stamp until the copy is gone too.
+// journal/bugs/N94-a-browser-that-died-forgot-a-payment.md has the argument.
+
+import { namesIn, type Store } from "../client/store";
+
+const databaseName = "kestrel";
+const tableName = "copies";
+const stampPrefix = "kestrel.stamp.";
+/** How long IndexedDB may take before it counts as broken. */
+const timeoutMs = 15_000;
+
+interface Copy {
+  name: string;
+  text: string;
+  stamp: number;
+}
+
+export class DurableStore implements Store {
+  /** The names whose latest write may not be on the disk, each with the number of that write. */
+  readonly #unflushed = new Map<string, number>();
+  #writes = 0;
+  /** A page that has not recovered may have missed a payment, so it never flushes. */
+  #recovered = false;
+
+  constructor(private readonly local: Store) {}
+
+  getItem(name: string): string | null {
+    return this.local.getItem(name);
+  }
+
+  key(index: number): string | null {
+    return this.local.key(index);
+  }
+
+  setItem(name: string, text: string): void {
+    this.local.setItem(name, text);
+    this.#noteWrite(name);
+  }
+
+  removeItem(name: string): void {
+    if (this.local.getItem(name) === null) return;
+    this.local.removeItem(name);
+    this.#noteWrite(name);
+  }
+
+  /** It never fails, but `flush` does from then on if this could not be done. */
+  async recover(): Promise<void> {
+    try {
+      await transact((table) => {
+        // This runs inside the transaction, so no other tab can delete a copy and drop its stamp meanwhile.
+        table.getAll().onsuccess = ({ target }) => this.#restore((target as IDBRequest<Copy[]>).result);
+      });
+      this.#recovered = true;
+      this.#flushSoon();
+    } catch {
+      // Reading and exiting still work.
+    }
+  }
+
+  async flush(): Promise<void> {
+    if (!this.#recovered) throw new Error("IndexedDB could not be read");
+    if (this.#unflushed.size === 0) return;
+    let flushed: [name: string, write: number][] = [];
+    await transact((table) => {
+      flushed = [...this.#unflushed];
+      for (const [name] of flushed) {
+        const text = this.local.getItem(name);
+        if (text === null) table.delete(name);
+        else table.put({ name, text, stamp: this.#stampOf(name) } satisfies Copy);
+      }
+    });
+    for (const [name, write] of flushed) {
+      if (this.#unflushed.get(name) !== write) continue;
+      this.#unflushed.delete(name);
+      if (this.local.getItem(name) === null) this.local.removeItem(stampPrefix + name);
+    }
+  }
+
+  /** Makes each side as new as the other. If localStorage is full this throws, which fails the transaction. */
+  #restore(copies: Copy[]): void {
+    for (const { name, text, stamp } of copies.filter(({ name, stamp }) => stamp > this.#stampOf(name))) {
+      this.local.setItem(name, text);
+      this.#stamp(name, stamp);
+    }
+    const copied = new Map(copies.map(({ name, stamp }) => [name, stamp]));
+    for (const name of namesIn(this.local, stampPrefix).map((name) => name.slice(stampPrefix.length))) {
+      const isCopied = copied.get(name) === this.#stampOf(name) && this.local.getItem(name) !== null;
+      if (!isCopied) this.#unflushed.set(name, ++this.#writes);
+    }
+  }
+
+  #stampOf(name: string): number {
+    return Number(this.local.getItem(stampPrefix + name));
+  }
+
+  #stamp(name: string, stamp: number): void {
+    try {
+      this.local.setItem(stampPrefix + name, `${stamp}`);
+    } catch {
+      // A full store must not fail a write that it has taken. The copy is made all the same.
+    }
+  }
+
+  #noteWrite(name: string): void {
+    this.#stamp(name, Math.max(Date.now(), this.#stampOf(name) + 1));
+    this.#unflushed.set(name, ++this.#writes);
+    this.#flushSoon();
+  }
+
+  #flushSoon(): void {
+    this.flush().catch(() => {}); // the next flush tries again, and whoever must know awaits one
+  }
+}
+
+/** Runs one transaction, and returns once the disk has it. After the timeout none of `work` runs. */
+function transact(work: (table: IDBObjectStore) => void): Promise<void> {
+  return new Promise((resolve, reject) => {
+    const opening = indexedDB.open(databaseName, 1);
+    let transaction: IDBTransaction | undefined;
+    let late = false;
+    const timer = setTimeout(() => {
+      late = true;
+      reject(new Error("IndexedDB does not answer"));
+      try {
+        transaction?.abort();
+      } catch {
+        // It is being committed, so its work has run already.
+      }
+    }, timeoutMs);
+    function end(error?: unknown) {
+      clearTimeout(timer);
+      if (error) reject(error);
+      else resolve();
+    }
+    opening.onupgradeneeded = () => opening.result.createObjectStore(tableName, { keyPath: "name" });
+    opening.onerror = () => end(new Error(`IndexedDB cannot be opened: ${opening.error}`));
+    opening.onsuccess = () => {
+      try {
+        if (late) return;
+        transaction = opening.result.transaction(tableName, "readwrite", { durability: "strict" });
+        transaction.oncomplete = () => end();
+        transaction.onabort = () => end(new Error(`IndexedDB cannot be written: ${transaction?.error}`));
+        work(transaction.objectStore(tableName));
+      } catch (error) {
+        end(error);
+      } finally {
+        opening.result.close(); // which waits for the transaction
+      }
+    };
+  });
+}

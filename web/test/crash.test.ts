@@ -1,0 +1,94 @@
+// What a rider has sent is not forgotten when her browser dies, and a browser that can keep nothing can still exit.
+
+import assert from "node:assert/strict";
+import { mkdtempSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
+import type { Browser } from "playwright-core";
+import { addressOf, type Signer } from "../src/client";
+import { launch, Visitor } from "./browser";
+import { Cluster, eventually, named } from "./harness";
+
+const fareLink = `/#pay=${addressOf(named("metro").key)}&amount=2.75&name=Metro`;
+
+let cluster: Cluster;
+let browser: Browser;
+
+before(async () => {
+  browser = await launch();
+  cluster = await Cluster.start();
+});
+after(() => Promise.all([browser?.close(), cluster?.stop()]));
+
+const confirmed = async ({ key }: Signer) =>
+  (await eventually(() => cluster.network.services.gateway.getConfirmedAccount({ key }))).balance;
+
+async function kill({ context }: Visitor): Promise<void> {
+  const session = await context.browser()!.newBrowserCDPSession();
+  const { processInfo } = await session.send("SystemInfo.getProcessInfo");
+  const { id } = processInfo.find(({ type }) => type === "browser")!;
+  process.kill(-id, "SIGKILL");
+  await eventually(async () => assert.throws(() => process.kill(id, 0), /ESRCH/));
+}
+
+test("a browser that is killed as it pays knows of the payment when it starts again", async (t) => {
+  const dave = named("dave");
+  const folder = mkdtempSync(join(tmpdir(), "kestrel-profile-"));
+  let rider = await Visitor.withProfile(folder, cluster.report.web);
+  t.after(() => rider.context.close().then(() => rmSync(folder, { recursive: true, force: true, maxRetries: 5 })));
+  await rider.restore(dave);
+  await rider.context.close();
+
+  rider = await Visitor.withProfile(folder, cluster.report.web);
+  await rider.open(fareLink);
+  // The gateway takes the call, and no news of it reaches her.
+  const pay = new Promise<string>((resolve) => {
+    void rider.context.route("**/Pay", (route) => resolve(route.request().postDataJSON().request));
+  });
+  await rider.context.route(/GetStatus|GetConfirmation/, () => {});
+  await rider.press("Pay $2.75");
+  const request = Buffer.from(await pay, "base64");
+  await kill(rider);
+  await eventually(() => cluster.network.services.gateway.pay({ request, attempt: 1n }));
+
+  rider = await Visitor.withProfile(folder, cluster.report.web);
+  await rider.open(fareLink);
+  await rider.see(/You already sent|You have .* to spend/);
+  await rider.sees("You already sent $2.75");
+});
+
+const breakages = [
+  { how: "is missing", who: "erin", script: `Object.defineProperty(window, "indexedDB", { value: undefined })` },
+  { how: "hangs", who: "frank", script: `IDBFactory.prototype.open = () => ({})` },
+];
+for (const { how, who, script } of breakages) {
+  test(`a browser whose IndexedDB ${how} pays nothing, and gets its money out`, async () => {
+    const signer = named(who);
+    const before = await confirmed(signer);
+    const rider = await Visitor.at(browser, cluster.report.web);
+    await rider.restore(signer);
+    await rider.context.addInitScript(script);
+    await rider.open(fareLink);
+    await rider.press("Pay $2.75");
+    await rider.see(/To Metro · (Not sent|Confirmed|Posted)/);
+    assert.equal(await confirmed(signer), before);
+    await rider.sees("storage is full or switched off");
+
+    const base = async (key: string) => (await eventually(() => cluster.network.baseAccount(key))).balance;
+    const baseBefore = await base(signer.key);
+    await rider.open("/exit.html");
+    await rider.press("Get my money out");
+    await cluster.mineUntil(async () => assert.equal(await base(signer.key), baseBefore + before));
+
+    const kiosk = named("kiosk").key;
+    const kioskBefore = await base(kiosk);
+    await rider.press("Send base money");
+    await rider.page.getByLabel("Their address or payment link").fill(addressOf(kiosk));
+    await rider.press("Continue");
+    await rider.page.getByLabel("Amount").fill("5");
+    await rider.press("Send $5.00");
+    await eventually(async () => assert.equal(await base(kiosk), kioskBefore + 5_00n));
+    await rider.context.close();
+  });
+}
