@@ -1,9 +1,12 @@
 package test
 
 import (
+	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/internal/deploy"
+	"github.com/kestrel-transit/kestrel/internal/deploy/admin"
 	"github.com/kestrel-transit/kestrel/internal/deploy/health"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -41,4 +44,13 @@ func TestARetiredBaseNodeThatStillRunsStopsNobody(t *testing.T) {
 	paid := s.sign(protocol.KindPay, s.alice, s.metro, 1)
 	s.tap(paid)
 	s.final(paid)
+
+	// No command may turn to it either: beyond loopback its certificate is refused, and the command would fail.
+	s.kill("base:1")
+	file, err := deploy.Load(filepath.Join(s.office, "chain"))
+	s.must(err)
+	told, err := admin.Apply(s.ctx, file, admin.Excuse, "base:1")
+	if err != nil || slices.Contains(told, "base:0") {
+		t.Errorf("an excuse went to %v: %v", told, err)
+	}
 }

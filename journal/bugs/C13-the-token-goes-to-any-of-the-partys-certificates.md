@@ -13,9 +13,12 @@ The command checked the host, and neither the role nor the list of revoked nodes
 
 `members` requires the role, and it, `reorg` and `mine` refuse a revoked certificate. The listener keeps an address's rate until that is as good as new, and stops counting a node's connection after its handshake.
 
+An internal review of that fix found that `excuse` and `replace` then always failed while a retired node still ran: they chose it, and refused its certificate. `members` now neither believes nor tells a revoked node.
+The end of `TestARetiredBaseNodeThatStillRunsStopsNobody` shows that.
+
 ## Cost
 
-A revoked member that still leads can no longer be told anything over TLS, and has to be stopped. An address that has made a call is remembered for up to 9 s after it hangs up, at about 150 bytes.
+A revoked member that still leads can no longer be told anything, and has to be stopped. An address that has made a call is remembered for up to 9 s after it hangs up, at about 150 bytes.
 
 ## Tests
 

@@ -36,7 +36,7 @@ type Change struct {
 	// sendTo picks the nodes to tell, given the one that the change is about.
 	sendTo func(node, subject Status) bool
 	// check refuses a change that would do harm, before any node is told. It may be nil.
-	check func(file *deploy.File, nodes []Status, subject int) error
+	check func(nodes []Status, subject int) error
 	send  func(context.Context, kestrelv1.MembershipServiceClient, *kestrelv1.Member) error
 }
 
@@ -48,7 +48,7 @@ var (
 	// Add makes a node a member.
 	Add = Change{
 		Name:   "add",
-		check:  func(_ *deploy.File, nodes []Status, subject int) error { return checkMajority(nodes, subject, true) },
+		check:  func(nodes []Status, subject int) error { return checkMajority(nodes, subject, true) },
 		sendTo: theLeader,
 		send: func(ctx context.Context, c kestrelv1.MembershipServiceClient, m *kestrelv1.Member) error {
 			_, err := c.AddMember(ctx, &kestrelv1.AddMemberRequest{Member: m})
@@ -58,7 +58,7 @@ var (
 	// Remove takes a node out of its group.
 	Remove = Change{
 		Name:   "remove",
-		check:  func(_ *deploy.File, nodes []Status, subject int) error { return checkMajority(nodes, subject, false) },
+		check:  func(nodes []Status, subject int) error { return checkMajority(nodes, subject, false) },
 		sendTo: theLeader,
 		send: func(ctx context.Context, c kestrelv1.MembershipServiceClient, m *kestrelv1.Member) error {
 			_, err := c.RemoveMember(ctx, &kestrelv1.RemoveMemberRequest{Id: m.Id})
@@ -96,9 +96,9 @@ var (
 )
 
 // checkGone refuses to excuse a node that lives, which could lose what only it holds.
-// One that is retired may answer us, but no peer that has restarted will hear it.
-func checkGone(file *deploy.File, nodes []Status, subject int) error {
-	if node := nodes[subject]; node.Up && !slices.Contains(file.Revoked, node.Name) {
+// One that is retired counts as gone, since no peer that has restarted will hear it.
+func checkGone(nodes []Status, subject int) error {
+	if node := nodes[subject]; node.Up {
 		return protocol.Forbidden.With("%s still answers, so it is not gone; `kestrel members list` says whom each node waits for", node.Name)
 	}
 	return nil
@@ -181,12 +181,17 @@ func Apply(ctx context.Context, file *deploy.File, change Change, name string) (
 		return nil, fmt.Errorf("reading the administrator's token: %w", err)
 	}
 	nodes := Describe(ctx, file, role)
+	for i, node := range nodes {
+		if slices.Contains(file.Revoked, node.Name) { // it may be a thief's, so it is neither believed nor told
+			nodes[i] = Status{Name: node.Name, API: node.API}
+		}
+	}
 	number := slices.IndexFunc(nodes, func(node Status) bool { return node.Name == name })
 	if number < 0 || file.Replicas(role) == nil {
 		return nil, fmt.Errorf("%w %q", ErrUnlisted, name)
 	}
 	if change.check != nil {
-		if err := change.check(file, nodes, number); err != nil {
+		if err := change.check(nodes, number); err != nil {
 			return nil, err // as it is: the refusal is written for the administrator
 		}
 	}
