@@ -100,3 +100,16 @@ func TestAGatewaysRefusalSaysWhereItIsSafeToRepeat(t *testing.T) {
 	status, got := s.try("pay alice metro 1000000")
 	s.check(status == 1 && got.Error.Code == protocol.InsufficientFunds && strings.Contains(got.Error.Detail, "only from the same wallet"), got)
 }
+
+// Within one block the expiry is the same too, as --expiry makes it here.
+func TestASecondPurchaseIsNotPassedOffAsTheFirst(t *testing.T) {
+	w := newWorld(t, devnet.Config{})
+	s := w.laptop()
+	gateway := "--gateway " + w.net.File().Gateways[0] // with no base node, nothing is proved however slow the test is
+	s.fails(1, protocol.InsufficientFunds, "pay alice metro 100000 %s", gateway)
+	s.run("pay alice metro 2.75 --expiry 40000 %s", gateway)
+	s.fails(1, protocol.NonceUsed, "pay alice metro 2.75 --expiry 40000 %s", gateway)
+	s.fails(1, protocol.NonceUsed, "pay alice metro 2.75 --expiry 40000 --sign-only %s", gateway)
+	s.run("pay alice bob 1 %s", gateway)
+	w.wantConfirmed(w.alice, startRollup-3_75)
+}

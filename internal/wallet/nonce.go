@@ -60,7 +60,7 @@ func (s *Store) Reserve(chain protocol.Hash, key protocol.Key, kind protocol.Kin
 
 // signWithNextNonce chooses a nonce and signs. The request takes the nonce of a declined one
 // if there is any, whatever the network reports, and is in the outbox when this returns.
-// It reports whether the very same bytes were there already, as those of a quick repeat can be.
+// It reports whether the very same bytes were there already, written off, as those of a quick repeat can be.
 func (w *Wallet) signWithNextNonce(ctx context.Context, terms *Terms, signer protocol.Signer, order *Order, request *protocol.Request) (known bool, err error) {
 	chain := terms.Params.Chain()
 	payer := accountOf(chain, signer.Key(), order.Kind)
@@ -85,7 +85,12 @@ func (w *Wallet) signWithNextNonce(ctx context.Context, terms *Terms, signer pro
 			return err
 		}
 		request.Sign(chain, signer)
-		known = box.find(request.ID(chain)) != nil
+		same := box.find(request.ID(chain))
+		if same != nil && !same.isWrittenOff() {
+			// Paid bytes are confirmed as often as they are sent, so a second purchase would pass for paid.
+			return errRepeatMustWait(request.Nonce)
+		}
+		known = same != nil
 		return box.put(&outgoing{Encoded: request.Encode(chain)})
 	})
 	if err != nil {

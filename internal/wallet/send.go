@@ -238,9 +238,7 @@ func (w *Wallet) noteAnswer(signed *Signed, status *Status, answer error, usedBy
 	case err != nil:
 		return errUnrecorded(signed.ID, err)
 	case code == protocol.NonceUsed && repeatsTaken:
-		return code.With("this repeats a declined or reverted payment to the same payee, whose nonce %d then went to a different one. So that you cannot be charged twice, "+
-			"it must wait until a base node (--base) shows which of them used the nonce, in some %d blocks. "+
-			"Try again then; payments to others need not wait", signed.Nonce, protocol.MaxReorgDepth)
+		return errRepeatMustWait(signed.Nonce)
 	case code == protocol.NonceUsed && !signed.ToBase:
 		return code.With("the operator says that another request has used nonce %d. That could be a payment which it declined, "+
 			"so the wallet keeps this nonce until a base node shows that it is used, in some %d blocks. "+
@@ -249,6 +247,12 @@ func (w *Wallet) noteAnswer(signed *Signed, status *Status, answer error, usedBy
 		return fmt.Errorf("%w. That is the operator's word, and it has the signed bytes: repeat this only from the same wallet", answer)
 	}
 	return answer
+}
+
+func errRepeatMustWait(nonce protocol.Nonce) error {
+	return protocol.NonceUsed.With("this repeats a declined or reverted payment to the same payee, whose nonce %d then went to a different one. So that you cannot be charged twice, "+
+		"it must wait until a base node (--base) shows which of them used the nonce, in some %d blocks. "+
+		"Try again then; payments to others need not wait", nonce, protocol.MaxReorgDepth)
 }
 
 // explain adds a remedy to a refusal that came as a bare code.
