@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/lab/knownbug"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -112,4 +113,41 @@ func TestASecondPurchaseIsNotPassedOffAsTheFirst(t *testing.T) {
 	s.fails(1, protocol.NonceUsed, "pay alice metro 2.75 --expiry 40000 --sign-only %s", gateway)
 	s.run("pay alice bob 1 %s", gateway)
 	w.wantConfirmed(w.alice, startRollup-3_75)
+}
+
+func TestAStatusThatCannotSeeAPaymentDoesNotDeclineIt(t *testing.T) {
+	w := newWorld(t, devnet.Config{})
+	gateway := "--gateway " + w.net.File().Gateways[0]
+
+	t.Run("the operator has forgotten it", func(t *testing.T) {
+		s := w.shell().within(t)
+		paid := s.run("pay alice metro 2.75 %s", gateway)
+		forgetful := s.liar(w.net.File().Gateways[0], lies{kestrelv1.GatewayServiceGetConfirmationProcedure: refuses(protocol.NotFound)})
+		s.fails(4, protocol.OutcomeUnknown, "status %s --gateway %s", paid.ID, forgetful)
+		s.run("pay alice bob 1 %s", gateway)
+		s.run("pay alice metro 2.75 %s", gateway)
+	})
+
+	for payment, nodes := range map[string]string{"pay bob metro 1": "", "pay bob metro 2": "--follower " + w.net.File().Followers[0]} {
+		t.Run("it is not posted yet", func(t *testing.T) {
+			s := w.shell().within(t)
+			held := s.payLiar(payment)
+			held.answer(nil, 0)
+			request, err := protocol.DecodeRequest(protocol.Hash(held.bytes), protocol.WithoutPayerProof(held.bytes))
+			s.must(err)
+			s.fails(4, protocol.OutcomeUnknown, "status %v %s %s", request.ID(protocol.Hash(held.bytes)), w.baseNodesFlag(), nodes)
+			s.runAnyway(held)
+			s.run("pay bob carol 1 %s", gateway)
+		})
+	}
+
+	t.Run("it was shown at a gate", func(t *testing.T) {
+		s := w.shell().within(t)
+		ticket := s.run("pay carol metro 2.75 --sign-only %s", gateway)
+		_, err := w.gate.Tap(w.ctx, ticket.Request)
+		s.must(err)
+		s.fails(4, protocol.OutcomeUnknown, "status %s %s", ticket.ID, w.baseNodesFlag())
+		s.run("pay carol bob 1 %s", gateway)
+		s.fails(1, protocol.NonceUsed, "pay carol metro 2.70 %s", gateway)
+	})
 }

@@ -50,15 +50,44 @@ func (w *Wallet) fate(ctx context.Context, id protocol.Hash, known *Signed, viaB
 	return status.advise(), nil
 }
 
-// doubtDenial fails if only base nodes were asked about a request that a gate has confirmed.
-// They know nothing of it until they have executed its batch, and then only if no rebase has moved it.
-func (w *Wallet) doubtDenial(id protocol.Hash) error {
+// doubtDenial fails if those who were asked about one of this wallet's payments or burns would know nothing of it
+// though it had been made. Only the operator knows of it until it is posted, and it forgets what is final. A base node
+// finds it 40 blocks after its batch, and only if it is still where it was confirmed.
+func (w *Wallet) doubtDenial(ctx context.Context, id protocol.Hash) error {
 	box, _ := w.Store.readOutbox() // without it, the request is like another wallet's
-	if item := box.find(id); item == nil || item.Position == nil || w.Gate != nil || w.Follower != nil {
+	item := box.find(id)
+	if item == nil || item.slot.onBase || w.Gate != nil && w.Follower != nil {
 		return nil
 	}
-	return protocol.OutcomeUnknown.With("the operator confirmed %v, and no base node has found it yet, which takes %d blocks after its batch; "+
-		"ask again, or with --gateway or --follower", id, protocol.MaxReorgDepth)
+	if item.Position == nil && (item.Declined || item.Unfixed && w.Base != nil) {
+		return nil // it was refused, or a reorg has taken it out of the queue
+	}
+	if w.Base != nil {
+		briefly, cancel := optional(ctx, true)
+		defer cancel()
+		_, tip, err := w.Base.Chain(briefly)
+		if err == nil && (w.Gate != nil || item.request.Expiry < tip.Settled.Clock) {
+			nonces, err := w.Base.Nonces(briefly, item.slot.key)
+			if err == nil && isFresh(nonces, item.slot.nonce) {
+				return nil
+			}
+		}
+	}
+	const remedy = "Before you pay again, ask with both --gateway and --follower"
+	if item.Position != nil {
+		return protocol.OutcomeUnknown.With("the operator confirmed %v, and those who were asked may not know of it yet, or no longer. %s", id, remedy)
+	}
+	// She has had no good news of it, so she may well repeat it.
+	err := w.Store.updateOutbox(func(box *outbox) error {
+		if item := box.find(id); item != nil && item.Position == nil {
+			item.Retracted = true
+		}
+		return nil
+	})
+	if err != nil {
+		return errUnrecorded(id, err)
+	}
+	return protocol.OutcomeUnknown.With("those who were asked know nothing of %v, but a gate may have taken it all the same. %s, or send the same bytes", id, remedy)
 }
 
 func isFresh(nonces protocol.Nonces, nonce protocol.Nonce) bool {

@@ -41,8 +41,9 @@ type outgoing struct {
 	// Declined says that the rider heard that it had no effect, and so may replace it.
 	Declined bool               `json:"declined,omitempty"`
 	Position *protocol.Position `json:"position,omitempty"` // where the operator confirmed it
-	// Retracted says that a feed has taken back its batch, and has not shown it posted again. Its confirmation
-	// stands, so its nonce is not open. But the rider may repeat it, and the repeat must take that nonce.
+	// Retracted says that a feed has taken back its batch, and has not shown it posted again, or that nobody
+	// who was asked could find it. It may have been taken, so its nonce is not open. But the rider may repeat it,
+	// and the repeat must take that nonce.
 	Retracted bool `json:"retracted,omitempty"`
 	// Unfixed says that a block took it, which a reorg could reach when the wallet last looked.
 	Unfixed bool `json:"unfixed,omitempty"`

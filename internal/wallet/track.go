@@ -18,7 +18,10 @@ import (
 func (w *Wallet) Status(ctx context.Context, id protocol.Hash) (*Status, error) {
 	status, err := w.fate(ctx, id, nil, false)
 	if errors.Is(err, protocol.NotFound) || errors.Is(err, client.ErrRecordsLost) {
-		return nil, cmp.Or(w.Store.noteDeclined(id), w.doubtDenial(id), err)
+		if doubt := w.doubtDenial(ctx, id); doubt != nil {
+			return nil, doubt
+		}
+		return nil, cmp.Or(w.Store.noteDeclined(id), err)
 	}
 	if err != nil {
 		return nil, err
