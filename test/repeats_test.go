@@ -151,3 +151,32 @@ func TestAStatusThatCannotSeeAPaymentDoesNotDeclineIt(t *testing.T) {
 		s.fails(1, protocol.NonceUsed, "pay carol metro 2.70 %s", gateway)
 	})
 }
+
+// She hears of the failure from her payee, and never runs `status`.
+func TestAForcedPaymentThatFailedIsNotChargedBesideItsRepeat(t *testing.T) {
+	for name, test := range map[string]struct{ follower, final bool }{
+		"once it is final":          {final: true},
+		"at once":                   {follower: true},
+		"at once, with no follower": {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, devnet.Config{})
+			s := w.laptop()
+			nodes := w.baseNodesFlag() + " --gateway " + w.net.File().Gateways[0]
+			if test.follower {
+				nodes += " --follower " + w.net.File().Followers[0]
+			}
+			forced := s.run("force pay alice metro %v %s", startRollup+1_00, nodes)
+			queuedBy := w.tip().Height
+			copied := w.bytesOnChain(forced)
+			w.until("its run", func() bool {
+				tip := w.tip()
+				return tip.Settled.Clock >= queuedBy || !test.final && tip.Inbox.Clock >= queuedBy
+			})
+			w.tap(w.sign(protocol.KindPay, w.bob, w.alice, 3_00))
+			s.check(s.answered("pay alice metro 1 %s", nodes).State == "confirmed", "the repeat")
+			_, err := w.gate.Tap(w.ctx, copied)
+			w.wantCode("the payee's copy", err, protocol.NonceUsed)
+		})
+	}
+}

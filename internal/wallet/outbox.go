@@ -46,6 +46,7 @@ type outgoing struct {
 	// and the repeat must take that nonce.
 	Retracted bool `json:"retracted,omitempty"`
 	// Unfixed says that a block took it, which a reorg could reach when the wallet last looked.
+	// A forced payment or burn stays so until a base node shows its nonce used.
 	Unfixed bool `json:"unfixed,omitempty"`
 	// UsedBy is a block by which another request had used its nonce on the base layer.
 	UsedBy *blockRef `json:"used_by,omitempty"`
@@ -288,7 +289,9 @@ func (o *outgoing) noteRun(run *Status, runs []*Status) bool {
 		o.Retracted = o.Retracted || run.Reverts != StateClaimed && !o.slot.onBase
 	case run.Failure != "":
 		o.Declined = !o.outlives(run, runs)
-	case run.Source == SourceBase && run.Depth < protocol.MaxReorgDepth && (run.State == StateObserved || o.slot.onBase):
+	case run.Source == SourceBase && o.slot.onBase && run.Depth < protocol.MaxReorgDepth:
+		o.Unfixed = true
+	case run.Source == SourceBase && !o.slot.onBase && run.State == StateObserved:
 		o.Unfixed = true
 	case run.Tier != TierNone && !run.Unjudged:
 		o.Retracted = false

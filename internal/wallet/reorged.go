@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
+	"sync"
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -26,10 +28,22 @@ type sighting struct {
 	fixed  bool // no reorg can reach that block
 	spent  bool // no reorg can reach its UsedBy
 	forked bool // a reorg has taken its UsedBy
+	run    forcedRun
 }
 
+// forcedRun is what is known of a payment's or a burn's run from the queue. Its bytes are public, and stay valid
+// if it fails. The rider may hear of that from her payee (journal/bugs/N92-*.md).
+type forcedRun int
+
+const (
+	runAwaited   forcedRun = iota // it is in the queue, or a follower says that it took effect
+	runUnjudged                   // it has run, and nobody says how
+	runFailed                     // by a base node's word, or a follower's
+	runNonceUsed                  // a base node shows that it can never run again
+)
+
 // checkBlocks looks on the base chain for the requests that an order may repeat. One that a reorg has
-// dropped becomes declined. On the base layer it also does what checkDeclined does on the rollup.
+// dropped becomes declined, as does a forced one that has failed. On the base layer it also does what checkDeclined does on the rollup.
 func (w *Wallet) checkBlocks(ctx context.Context, signer account, order *Order) error {
 	box, _ := w.Store.readOutbox() // signing reads it again, and reports a failure
 	declined := box.declined(signer)
@@ -46,6 +60,16 @@ func (w *Wallet) checkBlocks(ctx context.Context, signer account, order *Order) 
 	}
 	if err != nil {
 		return Unanswered("the base chain", err)
+	}
+
+	for i, seen := range sightings {
+		if seen.run != runUnjudged || seen.item.isWrittenOff() {
+			continue
+		}
+		sightings[i].run = w.reportedRun(ctx, seen.item)
+		if sightings[i].run == runUnjudged {
+			break // nothing will be signed
+		}
 	}
 
 	var charged []string
@@ -67,10 +91,16 @@ func (w *Wallet) checkBlocks(ctx context.Context, signer account, order *Order) 
 	if len(charged) > 0 {
 		return CheckDeclined.With("a request that was declined or reverted has been charged after all: %s. %s", strings.Join(charged, ", "), checkDeclinedRemedy)
 	}
+	for _, seen := range sightings {
+		if seen.run == runUnjudged && !seen.item.isWrittenOff() {
+			return protocol.Unavailable.With("nothing was signed: %s has run from the queue, and may have failed. So that you cannot be charged twice, this must wait "+
+				"until a follower (--follower) says how it went, or a base node does, within %d blocks; payments to others need not wait", seen.item.describe(name), protocol.MaxReorgDepth)
+		}
+	}
 	return nil
 }
 
-// lookFor asks the base chain about each of some requests, and fails unless it answers for all.
+// lookFor asks the base chain about each of some requests of one account, and fails unless it answers for all.
 func (w *Wallet) lookFor(ctx context.Context, items outbox, needed bool) ([]sighting, error) {
 	ctx, cancel := optional(ctx, !needed)
 	defer cancel()
@@ -80,6 +110,7 @@ func (w *Wallet) lookFor(ctx context.Context, items outbox, needed bool) ([]sigh
 		return nil, fmt.Errorf("asking for the tip: %w", err)
 	}
 	isFixed := func(height protocol.Height) bool { return height+protocol.MaxReorgDepth <= tip.Height }
+	executed := sync.OnceValues(func() (executedNonces, error) { return w.executedNonces(ctx, items[0].slot.key) })
 	var sightings []sighting
 	for _, item := range items {
 		at, err := w.Base.FindRequest(ctx, item.id)
@@ -87,6 +118,13 @@ func (w *Wallet) lookFor(ctx context.Context, items outbox, needed bool) ([]sigh
 			return nil, fmt.Errorf("looking for %v: %w", item.id, err)
 		}
 		seen := sighting{item: item, found: err == nil, fixed: err == nil && isFixed(at.Height)}
+		if seen.found && !item.slot.onBase && at.Height <= tip.Inbox.Clock {
+			nonces, err := executed()
+			if err != nil {
+				return nil, err
+			}
+			seen.run = nonces.judge(item, at.Height)
+		}
 		if item.UsedBy != nil && isFixed(item.UsedBy.Height) {
 			header, err := w.Base.Header(ctx, item.UsedBy.Height)
 			if err != nil {
@@ -98,6 +136,52 @@ func (w *Wallet) lookFor(ctx context.Context, items outbox, needed bool) ([]sigh
 		sightings = append(sightings, seen)
 	}
 	return sightings, nil
+}
+
+// executedNonces are an account's nonces, after a base node has executed at least all that was queued by a block.
+type executedNonces struct {
+	protocol.Nonces
+	clock protocol.Height
+}
+
+func (w *Wallet) executedNonces(ctx context.Context, key protocol.Key) (executedNonces, error) {
+	account, err := w.Base.RollupAccount(ctx, key)
+	if err != nil {
+		return executedNonces{}, fmt.Errorf("asking what has been executed: %w", err)
+	}
+	nonces, err := w.Base.Nonces(ctx, key)
+	if err != nil {
+		return executedNonces{}, fmt.Errorf("asking for the nonces: %w", err)
+	}
+	return executedNonces{Nonces: nonces, clock: account.Clock}, nil
+}
+
+// judge says how a forced request went, which the queue has got past.
+func (e executedNonces) judge(item *outgoing, queuedAt protocol.Height) forcedRun {
+	if !isFresh(e.Nonces, item.slot.nonce) {
+		return runNonceUsed
+	}
+	if queuedAt <= e.clock {
+		return runFailed
+	}
+	return runUnjudged
+}
+
+// reportedRun is the followers' word on a run that no base node has executed yet.
+func (w *Wallet) reportedRun(ctx context.Context, item *outgoing) forcedRun {
+	var questions []question[*Status]
+	for _, follower := range w.followers() {
+		questions = append(questions, func(ctx context.Context) (*Status, error) { return w.askFollower(ctx, follower, item.id) })
+	}
+	tookEffect := func(report *Status) bool { return report.rank() >= rankReportedSuccess }
+	reports, _ := askAll(ctx, questions, tookEffect)
+	switch {
+	case slices.ContainsFunc(reports, func(report *Status) bool { return report.Failure != "" }):
+		return runFailed
+	case slices.ContainsFunc(reports, tookEffect):
+		return runAwaited
+	}
+	return runUnjudged
 }
 
 func (box *outbox) noteSighting(seen sighting) {
@@ -113,9 +197,15 @@ func (box *outbox) noteSighting(seen sighting) {
 		item.UsedBy = nil
 	}
 	switch {
+	case seen.found && item.slot.onBase:
+		item.Unfixed = true
+		item.Declined = false
+	case seen.run == runFailed && item.Position != nil:
+		item.Retracted = true // a gate may have taken it since
+	case seen.run == runFailed:
+		item.Declined = true
 	case seen.found:
-		item.Unfixed = !seen.fixed
-		item.Declined = item.Declined && !item.slot.onBase // a forced request can be in a block, and fail
+		item.Unfixed = seen.run != runNonceUsed
 	case seen.item.Unfixed:
 		item.Unfixed = false
 		item.Declined = item.Declined || item.Position == nil // a gate's confirmation outlives a reorg
