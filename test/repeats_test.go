@@ -1,10 +1,13 @@
 package test
 
 import (
+	"context"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/lab/knownbug"
@@ -179,4 +182,38 @@ func TestAForcedPaymentThatFailedIsNotChargedBesideItsRepeat(t *testing.T) {
 			w.wantCode("the payee's copy", err, protocol.NonceUsed)
 		})
 	}
+}
+
+// followerSaying is a follower whose feed has one message, and then one with the cursor "end".
+func (w *world) followerSaying(message *kestrelv1.WatchResponse) string {
+	watch := func(ctx context.Context, _ *connect.Request[kestrelv1.WatchRequest], stream *connect.ServerStream[kestrelv1.WatchResponse]) error {
+		_ = stream.Send(message)
+		_ = stream.Send(&kestrelv1.WatchResponse{Events: []*kestrelv1.Receipt{{Stage: kestrelv1.Stage_STAGE_OBSERVED}}, Cursor: "end"})
+		<-ctx.Done()
+		return nil
+	}
+	const path = kestrelv1.FollowerServiceWatchProcedure
+	return w.liar(w.net.File().Followers[0], lies{path: connect.NewServerStreamHandler(path, watch)})
+}
+
+func TestAPaymentThatAFeedVoidedIsNotChargedBesideItsRepeat(t *testing.T) {
+	w := newWorld(t, devnet.Config{})
+	s := w.laptop()
+	gateway := "--gateway " + w.net.File().Gateways[0] // with no base node, nothing is proved however slow the test is
+	paid := s.run("pay alice metro 20 %s", gateway)
+	show := func(message *kestrelv1.WatchResponse) {
+		watch := s.start("watch alice %s --follower %s", gateway, w.followerSaying(message))
+		watch.finalsUntilEnd()
+		s.must(watch.process.Process.Kill()) // or it would connect again, and be told the same
+	}
+	posted := []*kestrelv1.Receipt{{Id: paid.ID, Stage: kestrelv1.Stage_STAGE_POSTED, Position: new(uint64(0)), BatchHeight: new(uint64(9))}}
+
+	show(&kestrelv1.WatchResponse{Events: posted})
+	show(&kestrelv1.WatchResponse{VoidAbove: new(uint64(8))})
+	s.fails(1, protocol.NonceUsed, "pay alice metro 19 %s", gateway)
+	s.run("pay alice bob 1 %s", gateway)
+	show(&kestrelv1.WatchResponse{Events: posted})
+	show(&kestrelv1.WatchResponse{VoidAbove: new(uint64(9))})
+	s.run("pay alice metro 2 %s", gateway)
+	w.wantConfirmed(w.alice, startRollup-23_00)
 }

@@ -2,6 +2,7 @@ package wallet
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -45,6 +46,8 @@ type outgoing struct {
 	// who was asked could find it. It may have been taken, so its nonce is not open. But the rider may repeat it,
 	// and the repeat must take that nonce.
 	Retracted bool `json:"retracted,omitempty"`
+	// PostedAt is the block in which it was last shown as posted, until it is shown as final.
+	PostedAt protocol.Height `json:"posted_at,omitempty"`
 	// Unfixed says that a block took it, which a reorg could reach when the wallet last looked.
 	// A forced payment or burn stays so until a base node shows its nonce used.
 	Unfixed bool `json:"unfixed,omitempty"`
@@ -295,8 +298,25 @@ func (o *outgoing) noteRun(run *Status, runs []*Status) bool {
 		o.Unfixed = true
 	case run.Tier != TierNone && !run.Unjudged:
 		o.Retracted = false
+		if run.Tier == TierPosted && !o.slot.onBase {
+			o.PostedAt = cmp.Or(run.BatchHeight, run.Height)
+		} else if run.Tier == TierFinal {
+			o.PostedAt = 0
+		}
 	}
-	return o.Declined != before.Declined || o.Retracted != before.Retracted || o.Unfixed != before.Unfixed
+	return o.Declined != before.Declined || o.Retracted != before.Retracted || o.Unfixed != before.Unfixed || o.PostedAt != before.PostedAt
+}
+
+// voided returns a reverted line for each request that a feed of some accounts, or of all, takes back by voiding the blocks above one.
+func (box outbox) voided(above protocol.Height, keys []protocol.Key) []*Status {
+	var lines []*Status
+	for _, item := range box {
+		watched := len(keys) == 0 || slices.Contains(keys, item.request.From) || slices.Contains(keys, item.request.To)
+		if watched && item.PostedAt > above {
+			lines = append(lines, &Status{ID: item.id, State: StateReverted, Reverts: StatePosted})
+		}
+	}
+	return lines
 }
 
 // outlives reports whether a failed run leaves standing what the rider knows of a request's success.

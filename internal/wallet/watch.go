@@ -158,7 +158,10 @@ func (f *feed) isOfStranger(event *Status) bool {
 }
 
 func (f *feed) deliver(ctx context.Context, update Update, events []*Status) error {
+	var voided []*Status
 	if update.VoidAbove != nil {
+		box, _ := f.Store.readOutbox() // nothing is signed while it cannot be read
+		voided = box.voided(protocol.Height(*update.VoidAbove), f.keys)
 		maps.DeleteFunc(f.at.claimed, func(_ protocol.Hash, paid protocol.Height) bool { return uint64(paid) > *update.VoidAbove })
 		if *update.VoidAbove < uint64(f.at.completeFrom) {
 			f.at.completeFrom = protocol.Height(*update.VoidAbove) + 1
@@ -175,7 +178,7 @@ func (f *feed) deliver(ctx context.Context, update Update, events []*Status) err
 		f.at.completeFrom = 0
 	}
 	update.Cursor = f.at.String()
-	f.stopped = f.Store.noteRuns(update.Events)
+	f.stopped = f.Store.noteRuns(append(voided, update.Events...))
 	if f.stopped == nil {
 		f.stopped = f.handle(update)
 	}

@@ -1,0 +1,21 @@
+# N96: a payment that `watch` took back with `void_above` was charged beside its repeat
+
+## How it showed
+
+An internal review of the clients suspected it, and a test with a scripted follower bore it out. `watch` showed a payment as posted, and then "reverted: everything above block 8". Its repeat got a new nonce, and both were charged.
+
+## Cause
+
+A feed has two ways to take something back, and the fix of B14 marked a payment as retracted for only one, the `reverted` line.
+
+## Fix
+
+The outbox keeps the block in which each payment was last shown as posted, as `posted_at`. A `void_above` below it retracts the payment, until it is shown again.
+
+## Cost
+
+B14's, for `void_above` too. The outbox is written when one of its payments is first shown as posted, and as final.
+
+## Tests
+
+`TestAPaymentThatAFeedVoidedIsNotChargedBesideItsRepeat` in `test`.
