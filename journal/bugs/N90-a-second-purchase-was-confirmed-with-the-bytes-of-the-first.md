@@ -21,4 +21,5 @@ None beyond B8's: such a payment waits until a base node shows which request use
 
 ## Tests
 
+`TestASecondPurchaseIsNotPassedOffAsTheFirst` in `test`.
 "a second purchase in one block is not passed off as the first" and "nor is a second transfer" in `web/test/once.test.ts`.

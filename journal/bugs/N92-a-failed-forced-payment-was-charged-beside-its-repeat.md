@@ -23,4 +23,5 @@ A follower that falsely says so can still leave the repeat unguarded, in those 4
 
 ## Tests
 
+`TestAForcedPaymentThatFailedIsNotChargedBesideItsRepeat` in `test`.
 "a forced payment that has failed unseen is not charged beside its repeat" and "a forced payment whose outcome is not known gets no tick" in `web/test/once.test.ts`.
