@@ -202,7 +202,8 @@ type Confirmation struct {
 	Provisional bool // a reorg could still bring back a batch that holds the dropped request
 }
 
-// ErrRecordsLost is the operator's word that it cannot say whether it confirmed a request. Its code is
+// ErrRecordsLost is the operator's word that it cannot say whether it confirmed a request: protocol.RecordsLost
+// on the wire. That refuses only the question, so the code of this error, which is about the request, is
 // protocol.OutcomeUnknown. Ask a follower, and if that knows nothing of the request, collect it again.
 var ErrRecordsLost = protocol.OutcomeUnknown.With("the operator has lately lost records, and may have confirmed it; if it is in no block, send the same bytes again")
 
@@ -211,25 +212,16 @@ var ErrRecordsLost = protocol.OutcomeUnknown.With("the operator has lately lost 
 // with [ErrRecordsLost] in place of that for a day after the sequencer has lost its disks.
 func (g *Gate) Confirmation(ctx context.Context, id protocol.Hash) (Confirmation, error) {
 	request := &kestrelv1.GetConfirmationRequest{Id: id.String()}
-	response, err := call(ctx, g.gateways, gatewayTimeout, getConfirmation, request)
+	response, err := call(ctx, g.gateways, gatewayTimeout, kestrelv1.GatewayServiceClient.GetConfirmation, request)
+	if protocol.CodeOf(err) == protocol.RecordsLost {
+		return Confirmation{}, ErrRecordsLost
+	}
 	if err != nil {
 		return Confirmation{}, err
-	}
-	if response == nil {
-		return Confirmation{}, ErrRecordsLost
 	}
 	return Confirmation{
 		Position:    protocol.Position(response.GetPosition()),
 		Dropped:     protocol.Code(response.GetDropped()),
 		Provisional: response.GetProvisional(),
 	}, nil
-}
-
-// getConfirmation returns nil, and no error, if the operator itself says outcome_unknown: to ask again would not help.
-func getConfirmation(gateway kestrelv1.GatewayServiceClient, ctx context.Context, request *kestrelv1.GetConfirmationRequest) (*kestrelv1.GetConfirmationResponse, error) {
-	response, err := gateway.GetConfirmation(ctx, request)
-	if rpc.SaysUnknown(rpc.FromWire(err)) {
-		return nil, nil
-	}
-	return response, err // as it is: call reads its code
 }

@@ -46,6 +46,7 @@ const (
 	Insolvent         Code = "insolvent"
 	BadReorg          Code = "bad_reorg"
 	NotFound          Code = "not_found"
+	RecordsLost       Code = "records_lost"
 	Forbidden         Code = "forbidden"
 	WrongGenesis      Code = "wrong_genesis"
 	DirectoryInUse    Code = "directory_in_use"

@@ -203,7 +203,7 @@ func TestTheSequencerRebuildsFromTheBaseChain(t *testing.T) {
 			}
 			w.untilReady("follower:0")
 			w.curl(w.api("follower:0"), kestrelv1.GatewayServiceGetConfirmationProcedure, `{"id": "`+unrecorded+`"}`,
-				http.StatusInternalServerError, string(protocol.OutcomeUnknown))
+				http.StatusBadRequest, string(protocol.RecordsLost))
 			w.shell().fails(4, protocol.OutcomeUnknown, "status %s", unrecorded)
 			later := w.sign(protocol.KindPay, w.alice, w.metro, 100)
 			w.tap(later)

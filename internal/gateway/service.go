@@ -58,8 +58,7 @@ func (g *gateway) query(ctx context.Context, query *kestrelv1.QueryRequest) (*ke
 	defer cancel()
 	answer, err := leader.Query(ctx, query)
 	err = rpc.FromWire(err)
-	lostRecords := query.GetConfirmation() != nil && rpc.SaysUnknown(err)
-	if protocol.CodeOf(err) == protocol.OutcomeUnknown && !lostRecords {
+	if protocol.CodeOf(err) == protocol.OutcomeUnknown {
 		return nil, protocol.Unavailable.With("the sequencer did not answer")
 	}
 	return answer, err // as it is: the sequencer's refusal is the answer to the client

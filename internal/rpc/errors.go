@@ -89,9 +89,6 @@ func status(code protocol.Code) connect.Code {
 	return connect.CodeFailedPrecondition
 }
 
-// SaysUnknown reports whether the result of FromWire is a node's own outcome_unknown, and not a failure of the transport.
-func SaysUnknown(err error) bool { return errors.Is(err, protocol.OutcomeUnknown) }
-
 // FromWire recovers the stable code from a failed call. A failure of the
 // transport has none, so protocol.CodeOf will call its outcome unknown.
 func FromWire(err error) error {

@@ -60,7 +60,7 @@ func TestAfterLostDisksNoAnswerIsContradicted(t *testing.T) {
 			w.loseDisks(backup)
 			w.confirm(w.request(pay, bob, carol, 1)) // she tops up
 			for range 2 {
-				w.wantUnrecorded(lost.ID(w.genesis.Chain), protocol.OutcomeUnknown)
+				w.wantUnrecorded(lost.ID(w.genesis.Chain), protocol.RecordsLost)
 				w.wantAdmit(lost, secondGate, protocol.OutcomeUnknown)
 				w.wantAdmit(declined, firstGate, protocol.OutcomeUnknown)
 				w.wantAdmit(posted, firstGate, protocol.OutcomeUnknown) // it has paid, and must not be refused
@@ -140,5 +140,5 @@ func TestAConfirmationIsNotDeniedByBackupsThatHaveEveryPostedBatch(t *testing.T)
 	backup := w.snapshot()
 	id := w.confirm(w.request(pay, alice, bob, 275))
 	w.loseDisks(backup)
-	w.wantUnrecorded(id, protocol.OutcomeUnknown)
+	w.wantUnrecorded(id, protocol.RecordsLost)
 }

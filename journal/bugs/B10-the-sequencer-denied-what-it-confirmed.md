@@ -21,12 +21,19 @@ turns it into `nonce_used`, about which a gateway asks a follower. Other certain
 The machine now remembers the batches that it abandons. A posted batch, or a checkpoint, that is none of its own proves that it has lost answers, be its disks empty or old. Say that it finds one at height H.
 Wallets set the expiry 43,200 blocks ahead, so whatever they signed before the loss expires by H + 43,200, and whatever they sign from the next block on expires later. Until the clock has passed that height:
 
-- `GetConfirmation` says `outcome_unknown` in place of `not_found`. Gateways and a follower's relay pass that on, and `client.Gate` returns `ErrRecordsLost` and does not retry.
-  `kestrel status` ends with it, the explorer says it, and the web wallet sends the payment again, as on `not_found`.
+- `GetConfirmation` says `records_lost` in place of `not_found`. Gateways and a follower's relay pass that on, and `client.Gate` returns `ErrRecordsLost` and does not retry.
+  `kestrel status` ends with `outcome_unknown`, the explorer says it, and the web wallet sends the payment again, as on `not_found`.
 - An admit of a payment that expires by then is confirmed if its attempt is on record, and declined if its refusal is. Otherwise it gets `outcome_unknown`, and is not executed. So no second gate opens,
   no declined admit is charged, and an attempt that paid is not told that another did.
 
 A posted payment with a later expiry and no attempt is `spent`, which says that it may have been paid, and no longer `already_used`.
+
+## A regression of the fix
+
+At first that answer was `outcome_unknown`, which a server also gives to any error that has no code, as when a call's deadline passes before its handler starts. So with no disk lost,
+`client.Gate` returned `ErrRecordsLost` for 21 of 28,147 calls with deadlines of 1 to 4 ms, and did not retry. The promise check and an internal review of the fix both found it.
+The answer now has a code of its own, which only the sequencer's machine gives. It refuses the question, so gateways and relays pass it on as they do `not_found`, and an older client does not retry it.
+The tests are `TestATimeoutIsNotTakenForLostRecords`, in `client`, and the pages' "a timeout is not taken for lost records".
 
 ## What is left, and why
 

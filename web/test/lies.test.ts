@@ -465,7 +465,7 @@ test("a confirmed payment is sent again if the operator has lost records, and no
   const [payment] = await eventually(() => tend(new Wallet(silent, frank, store)));
   assert.equal(payment?.state, "confirmed");
 
-  const forgetful = await among({ gateway: { getConfirmation: refuse("outcome_unknown") } });
+  const forgetful = await among({ gateway: { getConfirmation: refuse("records_lost") } });
   const wallet = new Wallet(forgetful, frank, store);
   await eventually(async () => {
     await tend(wallet);

@@ -31,8 +31,6 @@ type (
 
 var readPolicy = callPolicy{timeout: readTimeout, repeatable: true}
 
-var confirmationPolicy = callPolicy{timeout: readTimeout, repeatable: true, mayNotKnow: true}
-
 // relayBase lists what a page may ask of the base chain. There are no streams
 // among them: a browser has six connections to a host, for all its tabs together.
 func relayBase(mux *http.ServeMux, nodes Nodes, blockTime time.Duration) {
@@ -55,7 +53,7 @@ func relayGateways(mux *http.ServeMux, nodes Nodes) {
 	gateways := newUpstream("gateway", nodes, maxGatewayRequest, kestrelv1.NewGatewayServiceClient)
 	relay(mux, gateways, kestrelv1.GatewayServiceGetTermsProcedure, gatewayStub.GetTerms, readPolicy)
 	relay(mux, gateways, kestrelv1.GatewayServiceGetConfirmedAccountProcedure, gatewayStub.GetConfirmedAccount, readPolicy)
-	relay(mux, gateways, kestrelv1.GatewayServiceGetConfirmationProcedure, gatewayStub.GetConfirmation, confirmationPolicy)
+	relay(mux, gateways, kestrelv1.GatewayServiceGetConfirmationProcedure, gatewayStub.GetConfirmation, readPolicy)
 	relay(mux, gateways, kestrelv1.GatewayServicePayProcedure, gatewayStub.Pay, callPolicy{timeout: writeTimeout})
 }
 

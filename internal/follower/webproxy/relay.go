@@ -47,8 +47,6 @@ type callPolicy struct {
 	// did nothing. A node that was merely paused may act on it later, and only the
 	// caller can number its tries so that a late one has no effect.
 	repeatable bool
-	// mayNotKnow is for a question to which outcome_unknown is an answer, if the node itself gives it.
-	mayNotKnow bool
 }
 
 func newUpstream[Stub any](name string, nodes Nodes, maxRequest int, newStub func(connect.HTTPClient, string, ...connect.ClientOption) Stub) *upstream[Stub] {
@@ -116,7 +114,7 @@ func (u *upstream[Stub]) explain(err error, policy callPolicy) error {
 		return nil
 	}
 	switch {
-	case protocol.CodeOf(err) != protocol.OutcomeUnknown, policy.mayNotKnow && rpc.SaysUnknown(err):
+	case protocol.CodeOf(err) != protocol.OutcomeUnknown:
 		return rpc.Err(rpc.Failure(err))
 	case !policy.repeatable:
 		return protocol.OutcomeUnknown.With("a %s did not answer: send the same bytes again", u.name)

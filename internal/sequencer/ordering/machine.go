@@ -414,7 +414,7 @@ func (m *Machine) Confirmation(id protocol.Hash) (Confirmation, error) {
 		return Confirmation{Dropped: d.failure, Provisional: m.isProvisional(d)}, nil
 	}
 	if m.mayHaveLost(0) { // an ID does not tell the expiry
-		return Confirmation{}, protocol.OutcomeUnknown.With("the sequencer has no record of it, but has lately lost records and may have confirmed it")
+		return Confirmation{}, protocol.RecordsLost.With("the sequencer has no record of it, but has lately lost records and may have confirmed it")
 	}
 	return Confirmation{}, protocol.NotFound.With("the sequencer has no record of it: it is final, was never confirmed, or has been forgotten, as with lost disks")
 }

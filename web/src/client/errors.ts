@@ -39,6 +39,7 @@ const refused = [
   "insolvent",
   "bad_reorg",
   "not_found",
+  "records_lost",
   "forbidden",
   "wrong_genesis",
   "directory_in_use",
@@ -66,16 +67,9 @@ export class KestrelError extends Error {
   }
 }
 
-/** A call that failed with no code from the server. */
-export class NoAnswer extends KestrelError {
-  constructor(detail: string) {
-    super("outcome_unknown", detail);
-  }
-}
-
 /** Whether the operator says that it has lost records, and so cannot tell whether it confirmed a request. */
 export function saysRecordsLost(error: unknown): boolean {
-  return error instanceof KestrelError && !(error instanceof NoAnswer) && error.code === "outcome_unknown";
+  return codeOf(error) === "records_lost";
 }
 
 /** An error with no code, such as a broken connection, says nothing about what happened. */

@@ -3,7 +3,7 @@
 import { type DescService, isMessage } from "@bufbuild/protobuf";
 import { type Client, ConnectError, createClient, type Transport } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
-import { classOf, KestrelError, knownCode, NoAnswer } from "./errors";
+import { classOf, KestrelError, knownCode } from "./errors";
 import { BaseReceiptSchema, BaseService } from "./gen/kestrel/v1/base_pb";
 import { FailureSchema } from "./gen/kestrel/v1/common_pb";
 import { FollowerService, ReceiptSchema } from "./gen/kestrel/v1/follower_pb";
@@ -99,7 +99,7 @@ function rethrow(error: unknown): never {
   const wire = ConnectError.from(error);
   const [failure] = wire.findDetails(FailureSchema);
   admit(failure);
-  throw failure ? new KestrelError(failure.code, failure.detail) : new NoAnswer(plain(wire.rawMessage));
+  throw new KestrelError(failure?.code ?? "outcome_unknown", failure?.detail ?? plain(wire.rawMessage));
 }
 
 export function sleep(ms: number): Promise<void> {
