@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -13,6 +14,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/follower"
 	"github.com/kestrel-transit/kestrel/internal/gateway"
 	"github.com/kestrel-transit/kestrel/internal/node/pages"
+	"github.com/kestrel-transit/kestrel/internal/raft"
 	"github.com/kestrel-transit/kestrel/internal/sequencer"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/censor"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -74,30 +76,40 @@ func (a *app) regroup(ctx context.Context, n *nodeSetup) error {
 func (a *app) sequencerCommand() *cobra.Command {
 	var maxBacklog uint32
 	command := a.roleCommand(deploy.Sequencer, "Run a replica of the sequencer", func(ctx context.Context, n *nodeSetup) error {
-		signer, signerErr := n.file.SequencerSigner()
-		genesis, genesisErr := n.loadGenesis()
-		if err := cmp.Or(signerErr, genesisErr); err != nil {
-			return err
+		for {
+			err := runSequencer(ctx, n, int(maxBacklog))
+			if !errors.Is(err, raft.ErrDiscarded) {
+				return err
+			}
+			n.env.Log.Warn("starting again with an empty log", "why", err)
 		}
-		config := sequencer.Config{
-			Genesis:            genesis,
-			Dir:                n.data,
-			Signer:             signer,
-			Base:               n.base,
-			Workers:            n.workers,
-			ID:                 deploy.MemberID(n.number),
-			Members:            n.file.ServingMembers(deploy.Sequencer),
-			PeerListen:         n.peerListen,
-			SnapshotAfterBytes: n.snapshotAfterBytes,
-			MaxBacklog:         int(maxBacklog),
-		}
-		if n.allowFaults {
-			config.FaultHooks = censor.New()
-		}
-		return sequencer.Run(ctx, n.env, config)
 	})
 	command.Flags().Uint32Var(&maxBacklog, "max-backlog", sequencer.DefaultMaxBacklog, "the `bytes` that may be confirmed and never posted, before gates are asked to try again")
 	return command
+}
+
+func runSequencer(ctx context.Context, n *nodeSetup, maxBacklog int) error {
+	signer, signerErr := n.file.SequencerSigner()
+	genesis, genesisErr := n.loadGenesis()
+	if err := cmp.Or(signerErr, genesisErr); err != nil {
+		return err
+	}
+	config := sequencer.Config{
+		Genesis:            genesis,
+		Dir:                n.data,
+		Signer:             signer,
+		Base:               n.base,
+		Workers:            n.workers,
+		ID:                 deploy.MemberID(n.number),
+		Members:            n.file.ServingMembers(deploy.Sequencer),
+		PeerListen:         n.peerListen,
+		SnapshotAfterBytes: n.snapshotAfterBytes,
+		MaxBacklog:         maxBacklog,
+	}
+	if n.allowFaults {
+		config.FaultHooks = censor.New()
+	}
+	return sequencer.Run(ctx, n.env.ForOneRun(), config)
 }
 
 func (a *app) gatewayCommand() *cobra.Command {

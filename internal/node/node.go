@@ -80,6 +80,14 @@ func NewEnv(address string, log *slog.Logger) *Env {
 	}
 }
 
+// ForOneRun returns a copy whose metrics are e's and its own, so that a node can start again within one process.
+func (e *Env) ForOneRun() *Env {
+	run := *e
+	run.Metrics = prometheus.NewRegistry()
+	run.Metrics.MustRegister(e.Metrics)
+	return &run
+}
+
 // Discover lets a client of a role turn to nodes that were added later.
 func (e *Env) Discover(role string) client.Option {
 	return client.WithDiscovery(func() []string { return e.AddedNodes(role) })

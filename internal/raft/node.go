@@ -167,6 +167,11 @@ func (n *Node) shutDown() error {
 	n.goroutines.Wait()
 	abandon(n.tasks)
 	n.metrics.unregister()
+	if errors.Is(context.Cause(n.ctx), ErrDiscarded) {
+		if err := n.store.SetAside(); err != nil {
+			return diskError(n.config.Dir, "setting the log aside", errors.Join(err, n.store.Close()))
+		}
+	}
 	closing := n.store.Close()
 	if cause := context.Cause(n.ctx); !errors.Is(cause, ErrStopped) {
 		return cause
@@ -199,6 +204,9 @@ func (n *Node) step(input func(*core.Core)) (running bool) {
 }
 
 func (n *Node) dispatch(work core.Work) {
+	if work.Discard != "" {
+		n.stop(fmt.Errorf("%w: %s", ErrDiscarded, work.Discard))
+	}
 	changed := n.publish(n.core.Status())
 	if n.transport != nil { // before Run there is nothing to send but polls, which are repeated
 		if changed {

@@ -67,6 +67,9 @@ var (
 	ErrRecovering = errors.New("recovering")
 	// ErrStopped means that Run has ended.
 	ErrStopped = errors.New("the replica has stopped")
+	// ErrDiscarded ends Run when the log could only stand in the group's way, and has been set aside.
+	// The caller opens the directory again, with a new machine. It needs BootstrapWhenAllEmpty.
+	ErrDiscarded = errors.New("the log has been set aside")
 	// ErrNotMember means that the group has no such member.
 	ErrNotMember = errors.New("not in the group")
 	// ErrExists means that Create found a group in the directory already.
@@ -111,6 +114,7 @@ type Config struct {
 	// BootstrapWhenAllEmpty lets members that all report empty directories form the
 	// group again from Members. Without it only Create makes a group, and a majority
 	// of empty directories waits until someone vouches for a disk that is left.
+	// With it, Run may end with ErrDiscarded.
 	BootstrapWhenAllEmpty bool
 	// Forward makes a member that does not lead pass proposals to the one that does.
 	Forward bool

@@ -145,5 +145,9 @@ func TestEmptyDirectoriesFormAgainOnlyIfAllAreEmpty(t *testing.T) {
 	g.stop(3)
 	restore()
 	g.start(3)
-	g.staysHeldBack(3, "formed apart")
+	if err := <-g.running[3].done; !errors.Is(err, raft.ErrDiscarded) || len(g.running[3].list.all()) > 0 {
+		t.Fatalf("the old disk applied %q, and ended with %v", g.running[3].list.all(), err)
+	}
+	g.start(3)
+	g.agree("anew")
 }

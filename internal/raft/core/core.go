@@ -53,6 +53,8 @@ type Work struct {
 	Prune *Prune
 	// Failures are proposals whose Done is now to be called with an error.
 	Failures []Failure
+	// Discard, unless it is empty, says why the log must go. The driver stops, and starts again on an empty disk.
+	Discard string
 }
 
 // Task is one step of the state machine: Restore if set, Snapshot if set, and otherwise Entry.
@@ -172,6 +174,7 @@ func (c *Core) leading() bool {
 // ticks that it missed: they would time out a leader who was there all along.
 func (c *Core) Tick() {
 	c.now++
+	c.tickPolls()
 	if c.raft == nil {
 		if c.now%TicksPerHeartbeat == 0 {
 			c.sendPolls()

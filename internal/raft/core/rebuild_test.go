@@ -70,10 +70,12 @@ func TestANewGroupLeavesOutTheExcused(t *testing.T) {
 }
 
 // rebuild empties every disk, again and again, each at a moment of its own and amid the usual faults.
+// With reshape, members come and go in between, and any machine outside the group is added at the end.
 func (c *chaos) rebuild(seed uint64) (failure any) {
 	defer func() { failure = recover() }()
 	c.world = newWorld(seed, c.size)
 	c.bootstrapWhenAllEmpty = true
+	c.rebuilding = c.reshape
 	c.backups = map[wire.ID]*disktest.Disk{}
 	c.damaged = map[wire.ID]bool{}
 	steps := func(count int) {
@@ -84,6 +86,12 @@ func (c *chaos) rebuild(seed uint64) (failure any) {
 	}
 	for range 3 {
 		steps(c.random.IntN(2000))
+		for i := 0; c.reshape && i < 8; i++ {
+			if leader := c.leader(); leader != nil {
+				c.toggleMember(leader, c.members[c.random.IntN(c.size)])
+			}
+			steps(c.random.IntN(1000))
+		}
 		for _, i := range c.random.Perm(c.size) {
 			c.crash(c.nodes[i])
 			c.nodes[i].disk = &disktest.Disk{}
@@ -96,15 +104,51 @@ func (c *chaos) rebuild(seed uint64) (failure any) {
 		n.reads = nil
 	}
 	c.heal()
+	if c.reshape {
+		c.addEveryone()
+	}
 	return nil
 }
 
+func (w *world) toggleMember(n *node, toggled wire.Member) {
+	current := n.Membership()
+	next := slices.DeleteFunc(slices.Clone(current.Members), func(m wire.Member) bool { return m == toggled })
+	if !current.Has(toggled.ID) {
+		next = with(next, toggled)
+	}
+	if len(next) >= 2 {
+		n.ProposeMembers(current, next, func(any, error) {})
+		w.collect(n)
+	}
+}
+
+// addEveryone requires that the group can be changed, and that what its members say of it is true.
+func (c *chaos) addEveryone() {
+	for _, member := range c.members {
+		if leader := c.leader(); !leader.Membership().Has(member.ID) {
+			c.toggleMember(leader, member)
+			c.run(100, everything)
+		}
+	}
+	for _, n := range c.nodes {
+		if status := n.Status(); !slices.Equal(status.Members, c.members) || status.Applied != c.furthest {
+			panic(fmt.Sprint("member ", n.id, " could not be added: ", c.statuses()))
+		}
+	}
+}
+
 func TestRandomRebuilds(t *testing.T) {
-	for _, size := range []int{3, 5} {
-		t.Run(fmt.Sprint(size, " members"), func(t *testing.T) {
+	for name, kind := range map[string]chaos{
+		"3 members":           {size: 3},
+		"5 members":           {size: 5},
+		"3 members, changing": {size: 3, reshape: true},
+		"5 members, changing": {size: 5, reshape: true},
+	} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			for seed := range 3 * *seeds {
-				if failure := (&chaos{size: size}).rebuild(seed); failure != nil {
+				c := kind
+				if failure := c.rebuild(seed); failure != nil {
 					t.Errorf("seed %d: %v", seed, failure)
 				}
 			}

@@ -28,10 +28,14 @@ func (c *Core) local() recovery.Local {
 		Term:      c.hard.Term,
 		Committed: c.membership,
 		Newest:    c.log.membershipAt(c.log.last().Index),
+		Outsider:  c.hard.Commit > 0 && !c.log.membershipAt(c.hard.Commit).Has(c.config.ID),
 	}
 }
 
 func (c *Core) carryOut(actions recovery.Actions) {
+	if actions.Discard != "" {
+		c.work.Discard = actions.Discard
+	}
 	if actions.Leave {
 		c.stopRaft()
 	}
@@ -55,8 +59,18 @@ func (c *Core) carryOut(actions recovery.Actions) {
 }
 
 func (c *Core) sendPolls() {
-	round, unanswered := c.recovery.Polls(c.membership)
-	for _, id := range unanswered {
+	c.poll(c.recovery.Polls(c.membership))
+}
+
+// tickPolls asks again those who have answered, once in an election timeout.
+func (c *Core) tickPolls() {
+	if c.now%uint64(c.config.ElectionTicks) == 0 {
+		c.poll(c.recovery.Answered())
+	}
+}
+
+func (c *Core) poll(round uint64, peers []wire.ID) {
+	for _, id := range peers {
 		c.send(id, &wire.Message{Kind: wire.KindPoll, Number: round})
 	}
 }

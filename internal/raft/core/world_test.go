@@ -25,6 +25,7 @@ type world struct {
 	network []packet
 
 	bootstrapWhenAllEmpty bool
+	rebuilding            bool // every disk has been emptied, so a discarded log takes its past with it
 
 	history  map[uint64]uint32 // the machine's state at each index, as first seen anywhere
 	furthest uint64            // the last index applied anywhere
@@ -32,6 +33,7 @@ type world struct {
 	refused  map[string]bool   // commands that were certainly not applied
 	applied  map[string]uint64 // the index of each command
 	commands int
+	discards int
 }
 
 type packet struct {
@@ -122,6 +124,15 @@ func (w *world) collect(n *node) {
 	}
 	for _, failure := range work.Failures {
 		failure.Done(nil, failure.Err)
+	}
+	if work.Discard != "" {
+		w.discards++
+		if w.rebuilding { // it may have applied more of the lost log since the last disk was emptied
+			w.forgetThePast()
+		}
+		must(n.store.SetAside())
+		w.start(n)
+		return
 	}
 	status := n.Status()
 	if status.Leader == n.id {

@@ -41,7 +41,7 @@ func (r *Rule) noteSpeaker(now speaker) {
 func (r *Rule) nextRound() { r.round = round{number: r.round.number + 1} }
 
 // asking is true during the poll and during a re-poll.
-func (r *Rule) asking() bool { return !r.joined || r.repoll.open && r.BelowMinimum() }
+func (r *Rule) asking() bool { return !r.joined || r.repoll.open && r.needsRepoll() }
 
 // Polls returns the number of the round under way, and who has yet to answer it.
 // Polls may be lost, so the caller repeats them.
@@ -57,18 +57,48 @@ func (r *Rule) Polls(committed wire.Membership) (number uint64, to []wire.ID) {
 	return r.round.number, to
 }
 
-// Receive takes a peer's answer to the round with the given number.
-func (r *Rule) Receive(from wire.ID, number uint64, report wire.Report) Actions {
-	if !r.asking() || number != r.round.number || slices.Contains(r.round.answered, from) {
+// Answered returns the number of the round under way, and who has answered it. The caller asks
+// them again now and then, for the peer that holds up the round may be removed meanwhile.
+func (r *Rule) Answered() (number uint64, from []wire.ID) {
+	if !r.asking() {
+		return 0, nil
+	}
+	return r.round.number, r.round.answered
+}
+
+// receiveAgain takes a second answer to one round. Only a newer membership
+// is news, and the asking then begins afresh, since it is of other peers.
+func (r *Rule) receiveAgain(report wire.Report) Actions {
+	if !report.Recovered || report.Current.BootstrapID != r.membership.BootstrapID || report.Current.Index <= r.membership.Index {
 		return Actions{}
 	}
-	r.foreign = slices.DeleteFunc(slices.Clone(r.foreign), func(id wire.ID) bool { return id == from })
+	defer r.explain()
+	if r.joined {
+		r.learnMembers(report)
+		r.repoll = repoll{}
+		return Actions{}
+	}
+	r.learn(report)
+	r.previous = nil
+	r.nextRound()
+	return Actions{Poll: true}
+}
+
+// Receive takes a peer's answer to the round with the given number.
+func (r *Rule) Receive(from wire.ID, number uint64, report wire.Report) Actions {
+	if !r.asking() || number != r.round.number {
+		return Actions{}
+	}
+	if slices.Contains(r.round.answered, from) {
+		return r.receiveAgain(report)
+	}
+	r.foreign = slices.DeleteFunc(slices.Clone(r.foreign), func(other stranger) bool { return other.id == from })
 	ours := r.membership.BootstrapID
 	theirs := report.Current.BootstrapID
 	if ours != 0 && theirs != 0 && ours != theirs {
-		r.foreign = with(r.foreign, from)
+		r.foreign = with(r.foreign, stranger{id: from, bootstrapID: theirs, holdsLog: report.Durable.Index > 0})
 		r.explain()
-		return Actions{}
+		return r.giveWayTo(theirs)
 	}
 	r.round.answered = with(r.round.answered, from)
 	r.noteSpeaker(speaker{id: from, incarnation: report.Incarnation})
@@ -92,7 +122,7 @@ func (r *Rule) Receive(from wire.ID, number uint64, report wire.Report) Actions 
 		report = wire.Report{Term: max(report.Term, report.Log.Term)}
 	}
 	if r.joined {
-		return r.advanceRepoll(report)
+		return r.advanceRepoll(from, report)
 	}
 	r.learn(report)
 	return r.advance()

@@ -31,6 +31,10 @@
 //     nobody before that is durable. An answer with another bootstrap ID counts for nothing.
 //  8. Where the group may be bootstrapped from nothing, an empty member that finds every disk
 //     empty forgets the old group and polls again. No new one is formed until all have.
+//  9. A membership that was only reported lasts no longer than the minimum does, since the log that
+//     held it may have been given up. A recovered member tells only of what its own log holds.
+//  10. Where the group may be bootstrapped from nothing, and only there, a member gives up a log that
+//     can only stand in the way, and starts again empty. See discard.go.
 //
 // An administrator can override them: Excuse takes one peer out of 1 and 5, so long as most
 // members still answer, and Vouch ends 1, 3 and 5 for this member, and for its peers 6 and
@@ -73,10 +77,14 @@ type Local struct {
 	Term      uint64
 	Committed wire.Membership // the newest in its log that it knows to be committed
 	Newest    wire.Membership // the newest in its log
+	// Outsider says that it has a log, by whose committed part it is no member. So it cannot campaign.
+	Outsider bool
 }
 
 // Actions is what the caller must do after an input, in the order of the fields.
 type Actions struct {
+	// Discard ends this incarnation, for the reason given. The next is to start on an empty disk.
+	Discard string
 	// Leave stops Raft, whose log is empty, because the poll begins again.
 	Leave bool
 	// Bootstrap asks for wire.BootstrapBatch to be written with this ID and these members.
@@ -105,9 +113,9 @@ type Rule struct {
 	proposed    []wire.Membership // all that are not known to be committed
 
 	round    round
-	previous []wire.ID // who answered the round before
-	speakers []speaker // everyone who has answered any
-	foreign  []wire.ID // whose last answer had another bootstrap ID
+	previous []wire.ID  // who answered the round before
+	speakers []speaker  // everyone who has answered any
+	foreign  []stranger // those whose last answer had another bootstrap ID
 	repoll   repoll
 
 	excused   []wire.ID
@@ -156,9 +164,12 @@ func (r *Rule) AwaitsVouch() bool { return r.unvouched && r.BelowMinimum() }
 // Reason says why the rule holds this member back. It is empty once the member has recovered.
 func (r *Rule) Reason() string { return r.reason }
 
-// Membership returns the newer of committed and the newest reported. Before there
-// is any, it holds the configured members.
+// Membership returns the newer of committed and the newest reported, and once we have recovered
+// committed alone (invariant 9). Before there is any, it holds the configured members.
 func (r *Rule) Membership(committed wire.Membership) wire.Membership {
+	if r.recovered() && committed.Index > 0 {
+		return committed
+	}
 	if r.membership.Index >= committed.Index {
 		return r.membership
 	}
@@ -172,7 +183,7 @@ func (r *Rule) Contacts(committed wire.Membership) []wire.Member {
 		return slices.Concat(r.config.Members, r.electorate())
 	}
 	members := slices.Concat(committed.Members, r.Membership(committed).Members)
-	if r.BelowMinimum() { // a re-poll waits for proposed members too
+	if r.needsRepoll() { // a re-poll waits for proposed members too
 		return slices.Concat(r.electorate(), members)
 	}
 	return members
@@ -276,7 +287,7 @@ func (r *Rule) explain() {
 	absent := r.absentFrom(r.round.answered)
 	var foreign []wire.ID
 	for _, id := range absent {
-		if slices.Contains(r.foreign, id) {
+		if slices.ContainsFunc(r.foreign, func(other stranger) bool { return other.id == id }) {
 			foreign = append(foreign, id)
 		}
 	}
@@ -292,7 +303,8 @@ func (r *Rule) explain() {
 	case r.joined:
 		r.reason = ""
 	case len(foreign) > 0:
-		r.reason = fmt.Sprintf("members %v hold a group that was formed apart from this disk's%s: empty the obsolete directories", foreign, r.names(foreign))
+		r.reason = fmt.Sprintf("members %v hold a group that was formed apart from this disk's%s: "+
+			"one side is obsolete, and it may be this one, so see the runbook before you empty either", foreign, r.names(foreign))
 	case r.mostEmpty:
 		r.reason = needsVouch
 	case r.tooFew:

@@ -17,14 +17,22 @@ import (
 // unless it is one that may start from nothing.
 type repoll struct {
 	open bool
-	late bool          // it was still open when the next was due
-	best wire.Position // on any disk, ours included
+	late bool        // it was still open when the next was due
+	best wire.Report // of the best log on any disk, ours included
+	// bestOfMembers is the best log on the disk of one that takes itself for a member, and so may campaign.
+	bestOfMembers wire.Position
+	// Our own state and log when it began, which is before any peer answered.
+	local   Local
+	durable wire.Position
 }
+
+// needsRepoll is true below the minimum, and for a log that may have to be discarded.
+func (r *Rule) needsRepoll() bool { return r.BelowMinimum() || r.mayBeInTheWay(r.repoll.local) }
 
 // Repoll begins a re-poll, unless one is under way or none is needed. The caller has
 // heard no leader for an election timeout, and sends Polls next.
 func (r *Rule) Repoll(local Local) Actions {
-	if !r.joined || !r.BelowMinimum() {
+	if !r.joined || !r.BelowMinimum() && !r.mayBeInTheWay(local) {
 		return Actions{}
 	}
 	if r.repoll.open {
@@ -33,14 +41,17 @@ func (r *Rule) Repoll(local Local) Actions {
 		return Actions{}
 	}
 	r.nextRound()
-	r.repoll = repoll{open: true}
-	return r.advanceRepoll(r.report(local))
+	r.repoll = repoll{open: true, local: local, durable: r.durable}
+	return r.advanceRepoll(r.config.ID, r.report(local))
 }
 
-func (r *Rule) advanceRepoll(report wire.Report) Actions {
+func (r *Rule) advanceRepoll(from wire.ID, report wire.Report) Actions {
 	r.learnMembers(report)
-	if r.repoll.best.Before(report.Durable) {
-		r.repoll.best = report.Durable
+	if best := r.repoll.best.Durable; best.Before(report.Durable) || best == report.Durable && report.Recovered {
+		r.repoll.best = report
+	}
+	if from != r.config.ID && report.Current.Has(from) && r.repoll.bestOfMembers.Before(report.Durable) {
+		r.repoll.bestOfMembers = report.Durable
 	}
 	if len(r.absentFrom(r.round.answered)) > 0 {
 		r.explain()
@@ -54,17 +65,33 @@ func (r *Rule) advanceRepoll(report wire.Report) Actions {
 	if r.logIsGone() {
 		return r.startOver()
 	}
-	outOfReach := r.repoll.best.Before(r.minimum)
-	mayFall := r.enoughDisksWereKept() || r.survivorIsVouchedFor() || r.config.BootstrapWhenAllEmpty && r.repoll.best.Index > 0
+	if reason := r.whyInTheWay(); reason != "" {
+		return Actions{Discard: reason}
+	}
+	best := r.repoll.best.Durable
+	outOfReach := best.Before(r.minimum)
+	mayFall := r.enoughDisksWereKept() || r.survivorIsVouchedFor() || r.config.BootstrapWhenAllEmpty && best.Index > 0
 	r.unvouched = r.unvouched && !mayFall
-	r.mostEmpty = (outOfReach || r.unvouched) && !mayFall && r.repoll.best.Index > 0
+	r.mostEmpty = (outOfReach || r.unvouched) && !mayFall && best.Index > 0
 	if outOfReach && mayFall {
-		r.minimum = r.repoll.best
+		r.minimum = best
 		r.dropMinimumIfReached()
+	}
+	if mayFall {
+		r.forgetMembersUnknownTo(r.repoll.best)
 	}
 	r.repoll = repoll{}
 	r.explain()
 	return Actions{}
+}
+
+// forgetMembersUnknownTo is invariant 9 for a member that stays below its minimum, as one outside the
+// group does. The best disk holds all that is committed, so a membership that it lacks has been given up.
+func (r *Rule) forgetMembersUnknownTo(best wire.Report) {
+	if best.Recovered && r.membership.Index > max(best.Current.Index, best.Proposed.Index) {
+		r.membership = best.Current
+		r.proposed = []wire.Membership{best.Proposed}
+	}
 }
 
 // enoughDisksWereKept counts neither an excused member's disk, nor our own if we know that it was lost.

@@ -15,6 +15,9 @@ import (
 )
 
 func (s *Store) recover(identity wire.Identity) (wire.Recovered, error) {
+	if err := s.finishSettingAside(); err != nil {
+		return wire.Recovered{}, err
+	}
 	names, err := s.fs.List()
 	if err != nil {
 		return wire.Recovered{}, fmt.Errorf("listing the files: %w", err)
