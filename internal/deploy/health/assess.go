@@ -27,7 +27,8 @@ const (
 
 // assess fills in Health and Problems from the rest.
 func (r *Report) assess() {
-	grave := slices.Concat(r.outages(), r.disagreements())
+	r.explainOutsiders()
+	grave := slices.Concat(r.outages(), r.disagreements(), r.survivors())
 	lesser := slices.Concat(r.lags(), r.absences(), r.retiredMembers())
 	r.Problems = append(append([]string{}, grave...), lesser...)
 	switch {
@@ -38,6 +39,46 @@ func (r *Report) assess() {
 	default:
 		r.Health = Healthy
 	}
+}
+
+// explainOutsiders goes by each leader's members. A node outside its group
+// knows only that no leader comes for it, and would have its reader wait.
+func (r *Report) explainOutsiders() {
+	for i := range r.Nodes {
+		node := &r.Nodes[i]
+		leaders := slices.DeleteFunc(slices.Clone(r.Nodes), func(other Node) bool {
+			return other.role != node.role || other.State != Leading || len(other.members) == 0
+		})
+		counts := func(leader Node) bool { return slices.Contains(leader.members, node.Name) }
+		if node.State == Waiting && !node.polling && len(leaders) > 0 && !slices.ContainsFunc(leaders, counts) {
+			node.Reason = notAMember + ", until `kestrel members add` or `replace` makes it one"
+		}
+	}
+}
+
+// survivors is for an administrator who is about to vouch, or to regroup. A node that has restarted, or was
+// cut off, has forgotten or missed the last blocks. So heights can show that a disk is behind, and never that it is not.
+func (r *Report) survivors() (problems []string) {
+	if r.Chain != nil {
+		return nil
+	}
+	var best, highest Node
+	for _, node := range r.Nodes {
+		if node.role == deploy.Base && node.Height > best.Height {
+			best = node
+		}
+		if node.Height > highest.Height {
+			highest = node
+		}
+	}
+	switch {
+	case best.State != Waiting:
+		return nil
+	case best.Height < highest.Height:
+		return []string{fmt.Sprintf("%s is at block %d, and %s has seen block %d: unless it is still replaying, to go on from it alone replaces those between",
+			best.Name, best.Height, highest.Name, highest.Height)}
+	}
+	return []string{fmt.Sprintf("these heights cannot show that %s is current, since a node that has restarted shows an old one: read the runbook before you vouch or regroup", best.Name)}
 }
 
 // count returns how many nodes of a role should serve, and how many do.

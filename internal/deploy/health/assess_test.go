@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/internal/deploy"
+	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 func TestAssess(t *testing.T) {
@@ -53,5 +54,36 @@ func TestAssess(t *testing.T) {
 		if o.Health != c.health || c.problem != "" && !strings.Contains(o.Problems[0], c.problem) {
 			t.Errorf("got %s %q, want %s %q", o.Health, o.Problems, c.health, c.problem)
 		}
+	}
+}
+
+func TestHeightsNeverShowThatASurvivorIsCurrent(t *testing.T) {
+	for followers, want := range map[protocol.Height]string{
+		1:   "cannot show that base:1 is current",
+		103: "cannot show that base:1 is current",
+		201: "base:1 is at block 103, and follower:0 has seen block 201",
+	} {
+		o := &Report{Nodes: []Node{
+			{Name: "base:0", role: deploy.Base, State: Waiting},
+			{Name: "base:1", role: deploy.Base, State: Waiting, Height: 103},
+			{Name: "follower:0", role: deploy.Follower, State: Waiting, Height: followers},
+		}}
+		o.assess()
+		if !strings.Contains(strings.Join(o.Problems, "\n"), want) {
+			t.Errorf("got %q, want %q", o.Problems, want)
+		}
+	}
+}
+
+func TestAReplicaOutsideItsGroupIsToldToBeAdded(t *testing.T) {
+	const waits = "waiting for a leader to bring the log up to entry 13"
+	o := &Report{Nodes: []Node{
+		{Name: "sequencer:0", role: deploy.Sequencer, State: Waiting, Reason: waits},
+		{Name: "sequencer:1", role: deploy.Sequencer, State: Waiting, Reason: waits},
+		{Name: "sequencer:2", role: deploy.Sequencer, State: Leading, members: []string{"sequencer:1", "sequencer:2"}},
+	}}
+	o.assess()
+	if !strings.Contains(o.Nodes[0].Reason, "kestrel members add") || o.Nodes[1].Reason != waits {
+		t.Errorf("the outsider says %q, and the member %q", o.Nodes[0].Reason, o.Nodes[1].Reason)
 	}
 }

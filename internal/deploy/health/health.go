@@ -61,6 +61,8 @@ const (
 	Retired State = "retired" // its certificate is revoked, so it is not asked
 )
 
+const notAMember = "it is not a member of its group"
+
 // Node is what one node says of itself.
 type Node struct {
 	Name        string          `json:"name"`
@@ -74,6 +76,7 @@ type Node struct {
 	role    string
 	chain   *Chain   // as a base node has it
 	members []string // of its group, as a replica has them
+	polling bool     // a replica is in its restart poll, and its Reason names whom it waits for
 }
 
 // Serves reports whether the node does its job.
@@ -125,6 +128,7 @@ func (n *Node) ask(ctx context.Context, chain protocol.Hash, trust client.Option
 	n.Height = protocol.Height(said.Height)
 	n.FinalHeight = protocol.Height(said.FinalHeight)
 	n.StateRoot = said.StateRoot
+	n.polling = said.GetReplica().GetPolling()
 	for _, member := range said.GetReplica().GetMembers() {
 		n.members = append(n.members, pki.Name{Role: n.role, Number: deploy.MemberNumber(raft.ID(member.Id))}.String())
 	}
@@ -134,7 +138,7 @@ func (n *Node) ask(ctx context.Context, chain protocol.Hash, trust client.Option
 		n.Reason = said.NotReady
 	case replica != nil && !slices.ContainsFunc(replica.Members, func(m *kestrelv1.Member) bool { return m.Id == replica.Id }):
 		n.State = Waiting
-		n.Reason = "it is not a member of its group"
+		n.Reason = notAMember
 	case replica.GetLeading():
 		n.State = Leading
 	default:
