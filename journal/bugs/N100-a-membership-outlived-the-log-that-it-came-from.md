@@ -21,3 +21,4 @@ A member that has just recovered may show an older membership until it has appli
 ## Tests
 
 `TestAMembershipDoesNotOutliveTheLogThatARepollGivesUp` and `TestAMembershipDoesNotOutliveTheLogThatAVouchGivesUp`. `TestRandomRebuilds` now changes members between rebuilds, and must be able to add every machine at the end.
+That alone did not show the bug, so `TestRandomRebuildsAfterReplacements` adds new machines, backups and appends that arrive in pieces. Without this fix and those of N101 and N103, 58 of its 90 seeds fail.

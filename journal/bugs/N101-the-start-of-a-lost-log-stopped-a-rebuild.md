@@ -26,4 +26,4 @@ A replica that restarts in the middle of such a copy knows only the old members,
 
 ## Tests
 
-`TestTheStartOfALostLogDoesNotStopARebuild`, `TestRandomRebuilds` with changing members, and `TestAPowerCutLeavesALogWholeOrSetAside`.
+`TestTheStartOfALostLogDoesNotStopARebuild`, `TestRandomRebuildsAfterReplacements`, and `TestAPowerCutLeavesALogWholeOrSetAside`.

@@ -1,6 +1,8 @@
 package core_test
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -170,4 +172,94 @@ func TestAWaitForAMemberEndsWhenThatIsRemoved(t *testing.T) {
 	w.toggleMember(w.leader(), wire.Member{ID: newcomer.id})
 	w.run(100, everything)
 	w.wantMembers(t, 1, 3, 4)
+}
+
+// rebuildAfterReplacements replaces machines, and then gives each member in turn an empty disk or a backup,
+// while appends arrive in pieces. It follows the runbook, and must end with a group of the listed machines.
+func rebuildAfterReplacements(seed uint64) (failure any) {
+	defer func() { failure = recover() }()
+	w := rebuildable()
+	w.random = rand.New(rand.NewPCG(seed, 1))
+	w.rebuilding = true
+	backups := map[wire.ID]*disktest.Disk{}
+	var retired []wire.ID
+	for range 1 + w.random.IntN(3) {
+		n := w.up()[w.random.IntN(3)]
+		backups[n.id] = n.disk.AfterPowerCut(w.random)
+		followers := slices.DeleteFunc(w.up(), func(n *node) bool { return n == w.leader() })
+		dead := followers[w.random.IntN(2)]
+		retired = append(retired, dead.id)
+		w.replace(dead)
+	}
+	members := w.up()
+	for _, i := range w.random.Perm(3) {
+		if backup := backups[members[i].id]; backup != nil && w.random.IntN(3) == 0 {
+			w.restore(members[i], backup)
+		} else {
+			w.wipe(members[i])
+		}
+		appends := w.random.IntN(8)
+		w.run(w.random.IntN(30), func(p packet) bool {
+			w.forgetThePast()
+			if !is(p, raftpb.MsgApp) || len(p.Entries) == 0 {
+				return true
+			}
+			p.Entries = p.Entries[:1]
+			appends--
+			return appends >= 0
+		})
+	}
+	w.forgetThePast()
+	w.followTheRunbook(retired)
+	for _, n := range w.up() {
+		if status := n.Status(); !slices.Equal(status.Members, w.members) || status.Recovering != "" || w.leader() == nil {
+			panic(fmt.Sprint("member ", n.id, " is left out: ", w.statuses()))
+		}
+	}
+	return nil
+}
+
+// followTheRunbook acts only on what the nodes say.
+func (w *world) followTheRunbook(retired []wire.ID) {
+	excuse := func() {
+		for _, n := range w.up() {
+			for _, id := range retired {
+				must(n.Excuse(id))
+			}
+			w.collect(n)
+		}
+		w.run(150, everything)
+	}
+	excuse()
+	for range 3 {
+		for _, n := range w.up() {
+			members := n.Status().Members
+			gone := slices.DeleteFunc(slices.Clone(members), func(m wire.Member) bool { return !slices.Contains(retired, m.ID) })
+			if w.leader() == nil && 2*len(gone) >= len(members) {
+				w.wipe(n)
+				w.forgetThePast()
+			}
+		}
+		excuse()
+	}
+	for _, n := range w.nodes { // the retired come first, or the new ones would have no majority
+		if leader := w.leader(); leader != nil && n.Core == nil && leader.Membership().Has(n.id) {
+			w.toggleMember(leader, wire.Member{ID: n.id})
+			w.run(50, everything)
+		}
+	}
+	for _, n := range w.up() {
+		if leader := w.leader(); leader != nil && !leader.Membership().Has(n.id) {
+			w.toggleMember(leader, wire.Member{ID: n.id})
+			w.run(100, everything)
+		}
+	}
+}
+
+func TestRandomRebuildsAfterReplacements(t *testing.T) {
+	for seed := range 3 * *seeds {
+		if failure := rebuildAfterReplacements(seed); failure != nil {
+			t.Errorf("seed %d: %v", seed, failure)
+		}
+	}
 }
