@@ -37,11 +37,16 @@ func (w *world) startByHand(name string, flags ...string) *byHand {
 
 func (w *world) launch(name string, args ...string) *byHand {
 	w.Helper()
+	return w.launchProgram(devnettest.Binary(w), name, args...)
+}
+
+func (w *world) launchProgram(program, name string, args ...string) *byHand {
+	w.Helper()
 	log, err := os.Create(filepath.Join(w.TempDir(), "log"))
 	w.must(err)
 	defer log.Close()
 	args = append(args, "--supervised")
-	node := &byHand{w, exec.Command(devnettest.Binary(w), args...), log.Name(), make(chan struct{})}
+	node := &byHand{w, exec.Command(program, args...), log.Name(), make(chan struct{})}
 	node.command.Stderr = log
 	_, err = node.command.StdinPipe() // so that it ends with the test, however that ends
 	w.must(errors.Join(err, node.command.Start()))

@@ -120,10 +120,15 @@ func (s *site) sendOut() {
 
 func (s *site) boot(names ...string) {
 	s.Helper()
+	s.bootProgram(devnettest.Binary(s), names...)
+}
+
+func (s *site) bootProgram(program string, names ...string) {
+	s.Helper()
 	command := regexp.MustCompile(`(?m)^ExecStart=\S+ (.*)`).FindStringSubmatch(readFile(s.T, "../deploy/systemd/kestrel@.service"))[1]
 	for _, name := range names {
 		role, _ := splitName(name)
-		s.nodes[name] = s.launch(name, strings.Fields(strings.NewReplacer("%i", role, "/var/lib/kestrel", s.folder(name)).Replace(command))...)
+		s.nodes[name] = s.launchProgram(program, name, strings.Fields(strings.NewReplacer("%i", role, "/var/lib/kestrel", s.folder(name)).Replace(command))...)
 	}
 }
 

@@ -26,4 +26,4 @@ and one can be declined for money that a forgery took. `Rewind` and snapshots ha
 ## Tests
 
 `TestAForgeryFromAGatewayHaltsNoReplica` and those of `forgeries_test.go`, in `internal/sequencer`. Three older tests there need a forgery on the chain, and now go round the check to post one.
-`TestRunbookAGatewayHasPassedOnAForgery`, in `test`, takes the place of `TestRunbookANodeHasHalted`, which halted real replicas with a forgery. No test now halts a sequencer's process by its audit.
+`TestRunbookAGatewayHasPassedOnAForgery`, in `test`, does the same to real processes. `TestRunbookANodeHasHalted` halted real replicas with a forgery, so it now builds them with this check taken out.
