@@ -129,9 +129,6 @@ func (g *Gate) enqueue(t *tap) {
 		g.timer.Reset(tickInterval)
 	}
 	g.askToReturn()
-	if g.active != nil && len(g.active.pings) == 0 && time.Until(t.deadline) < g.active.distance.roundTrip {
-		g.probe(time.Now()) // the tap will be kept back, so nothing else would show that the way has become shorter
-	}
 	g.taps.add(t)
 	g.flush()
 	g.mu.Unlock()

@@ -34,6 +34,26 @@ func distanceOf(url string, opening time.Duration) distance {
 	return distance{roundTrip: opening / trips}
 }
 
+// guessDistance gives a line that has just opened its first round trip. A long one may be only a slow
+// handshake, and a standby has no answers that would show that before it is needed. So a ping checks it.
+func (g *Gate) guessDistance(l *line, url string, opening time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	l.distance = distanceOf(url, opening)
+	if l.distance.roundTrip < slowBy {
+		return
+	}
+	sentAt := time.Now()
+	l.ping(func(err error) {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		now := time.Now()
+		if err == nil && now.Sub(sentAt) <= l.distance.roundTrip {
+			g.measure(l, now.Sub(sentAt), true, now)
+		}
+	})
+}
+
 // inDoubt reports whether a ping may raise l's round trip. The caller holds the lock.
 func (g *Gate) inDoubt(l *line, now time.Time) bool {
 	return now.Sub(l.distance.seen) > quickestTime && now.Sub(g.taps.window.busy) > busyTime

@@ -308,3 +308,42 @@ func TestAGateChargesNoRiderWhoCannotWaitForARoundTrip(t *testing.T) {
 		}
 	})
 }
+
+// D7. A handshake that is slow once makes the standby look far away, and an idle line has no answers to show otherwise.
+func TestASlowHandshakeDoesNotSpoilALaterFailover(t *testing.T) {
+	for _, roundTrip := range []time.Duration{time.Millisecond, 50 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			h := &history{T: t, every: 500 * time.Millisecond, patience: 500 * time.Millisecond}
+			h.roundTrip = roundTrip
+			h.ailments = map[string]ailment{"second:1": paused}
+			h.charged = map[string]bool{}
+			time.AfterFunc(900*time.Millisecond, func() { h.change(func() { clear(h.ailments) }) })
+			h.gate = connectGate(t, []string{"http://first:1", "http://second:1"}, WithDial(h.dial), WithStandby())
+			defer h.end()
+			h.ride(15 * time.Second)
+			h.change(func() { h.ailments["first:1"] = paused })
+			if shut, _ := h.ride(5 * time.Second); shut > 0 {
+				t.Errorf("%v away, it keeps out %d riders of 10", roundTrip, shut)
+			}
+		})
+	}
+}
+
+// D7. The standby is slow for its first ping too, or the way to it has become shorter since.
+func TestAStandbyThatWasOnceFarDoesNotSpoilAFailover(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := &history{T: t, every: 500 * time.Millisecond, patience: 500 * time.Millisecond}
+		h.roundTrip = 450 * time.Millisecond
+		h.ailments = map[string]ailment{}
+		h.charged = map[string]bool{}
+		h.gate = connectGate(t, []string{"http://first:1", "http://second:1"}, WithDial(h.dial), WithStandby())
+		defer h.end()
+		h.ride(5 * time.Second)
+		h.change(func() { h.roundTrip = time.Millisecond })
+		h.ride(15 * time.Second)
+		h.change(func() { h.ailments["first:1"] = paused })
+		if shut, _ := h.ride(5 * time.Second); shut > 0 {
+			t.Errorf("it keeps out %d riders of 10", shut)
+		}
+	})
+}

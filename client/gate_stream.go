@@ -92,9 +92,7 @@ func (g *Gate) runStream(l *line, address string) bool {
 	if err != nil || !impatient.Stop() {
 		return false
 	}
-	g.mu.Lock()
-	l.distance = distanceOf(url, time.Since(began))
-	g.mu.Unlock()
+	g.guessDistance(l, url, time.Since(began))
 	g.opened(l, hangUp)
 	received := make(chan struct{})
 	go func() {
@@ -186,6 +184,10 @@ func (g *Gate) send(ctx context.Context, stream *rpc.FramedConn, l *line) {
 		g.mu.Lock()
 		if l == g.active {
 			taps = g.taps.takeOutbox(taps)
+			if g.taps.tooFar && len(l.pings) == 0 {
+				g.probe(time.Now()) // with taps kept back, nothing else would show that the way has become shorter
+			}
+			g.taps.tooFar = false
 		}
 		for ; l.unsentPings > 0; l.unsentPings-- {
 			taps = append(taps, &tap{})

@@ -53,6 +53,7 @@ type tapBook struct {
 	parked  []*tap
 	pauses  backoff
 	retryAt time.Time
+	tooFar  bool // a tap has been parked for the round trip, since the gate last looked
 
 	firstDeadline time.Time // no pending tap has an earlier one
 }
@@ -92,6 +93,7 @@ func (b *tapBook) takeOutbox(into []*tap) []*tap {
 			continue
 		} else if t.deadline.Sub(now) < b.window.roundTrip { // its rider would be charged, and not let through
 			b.park(t, errTooFar, now)
+			b.tooFar = true
 			continue
 		}
 		t.sent = true
