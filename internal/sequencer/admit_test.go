@@ -205,3 +205,18 @@ func TestAnAbandonedBatchThatIsMinedAfterAllKeepsItsAttempts(t *testing.T) {
 	w.wantOnlyFirstGate(rerun)
 	w.wantUnrecorded(protocol.Hash{}, protocol.NotFound) // a batch of its own is no sign of lost disks
 }
+
+// N110. A gateway takes nonce_used to a follower, which can confirm a collect. It passes spent on as it is.
+func TestAnAdmitsNumberDoesNotGetACollectOfAFinalPaymentRefused(t *testing.T) {
+	w := newWorld(t)
+	payment := w.request(pay, alice, bob, 10)
+	w.wantAdmit(payment, firstGate, "")
+	w.run(2 * untilFinal)
+	for range 2 {
+		w.wantAdmit(payment, secondGate, protocol.Spent)
+		verdict := w.deliver(ordering.Tap{Request: *payment, Attempt: secondGate, Purpose: ordering.Collect}).Each[0]
+		if verdict.Failure != protocol.NonceUsed {
+			t.Fatalf("the collect got %+v", verdict)
+		}
+	}
+}

@@ -183,6 +183,13 @@ func (m *Machine) decide(tap *Tap, now protocol.Height) Verdict {
 	case declined == protocol.NonceUsed && tap.Purpose == Admit:
 		// A collect had this number. A gateway would take its answer to a follower, and confirm any final payment.
 		return m.admitAgain(id, tap.Attempt)
+	case declined == protocol.Spent && tap.Purpose != Admit:
+		// An admit had this number. Its answer does not say whether the payment was made, and a collect's must.
+		entry, found := m.executed.find(id)
+		if !found {
+			return Verdict{Failure: protocol.NonceUsed}
+		}
+		return Verdict{Position: entry.position}
 	case declined != "":
 		return Verdict{Failure: declined}
 	case tap.Purpose == Admit && m.mayHaveLost(tap.Request.Expiry):
