@@ -1,0 +1,29 @@
+# N112: after a series of reorgs, taps wait for up to 80 s
+
+This is open.
+
+## How it showed
+
+The promise check made a dense series of reorgs, with blocks of 2 s, D = 192 and no node at fault. In two runs gates got `unavailable` for 56.1 and 56.8 s after the last reorg.
+Promise 56 allows 30 s. Its usual blocks of 100 ms hide the wait.
+
+## Cause
+
+Each reorg drops the batches that were posted again after the last, and adds blocks, until they are stale and the sequencer rebases. For up to 40 blocks a further reorg could still mine a batch that it
+has abandoned, and so change what a new tap rests on. It holds taps for that long, for P7's sake ([054](../decisions/054-confirming-after-an-outage.md)).
+An outage of about D − 112 blocks does the same. With the default D of 900 the series must be far longer.
+
+## Fix
+
+None. We cut both holds to 14 blocks. The test below then passed, but in 27 of the 180 histories of `TestNoTapAfterAnOutageIsDroppedByAReorg` a single reorg undid a confirmed tap.
+That is the worse bug, so it was not kept.
+
+A fix would have to confirm, during the hold, those taps that succeed in every order that a reorg could bring about. That was not built, and it would still hold the others.
+
+## Cost
+
+None.
+
+## Tests
+
+`TestTapsAreConfirmedWithin30SecondsOfASeriesOfReorgs`, in `internal/sequencer`, is expected to fail. It waits 70 s.
