@@ -79,6 +79,12 @@ func TestBaseNodesAloneDoNotCallFailedWhatAGateHasJustTaken(t *testing.T) {
 	}
 }
 
+// Anyone may take the bytes to a gate after they have failed in the queue, and the burn log is 64 blocks old.
+func TestAForcedBurnWithNoClaimYetIsNotCalledUnknownToTheChain(t *testing.T) {
+	w := newWorld(t, devnet.Config{})
+	w.laptop().fails(4, protocol.OutcomeUnknown, "force burn alice %v --claim %s", startRollup+1, w.baseNodesFlag())
+}
+
 func TestBaseNodesAloneCallFailedWhatHasExpiredUnused(t *testing.T) {
 	w := newWorld(t, devnet.Config{})
 	var payment signed

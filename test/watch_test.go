@@ -158,3 +158,52 @@ func TestAFollowerCannotReplayOldPaymentsToAWatchThatStartsWithNoBaseNode(t *tes
 		t.Errorf("with a base node, %d old payments were called final, and it ended with %+v", count, last.Error)
 	}
 }
+
+// It says that a reorg took a claim which none can reach, and then tells of the claim again.
+func TestAFollowerCannotVoidAClaimThatIsSafe(t *testing.T) {
+	w := newWorld(t, devnet.Config{})
+	s := w.shell()
+	burn := w.sign(protocol.KindBurn, w.bob, w.metro, 5_00)
+	w.tap(burn)
+	w.final(burn)
+	s.run("claim metro")
+	var claim *kestrelv1.Receipt
+	w.until("the claim", func() bool {
+		status, err := w.follower.Status(w.ctx, burn.id)
+		w.must(err)
+		claim = status.Receipts[0]
+		return claim.Stage == kestrelv1.Stage_STAGE_CLAIMED
+	})
+	claim.Position = nil
+	w.skipTo(w.tip().Height + 200) // no reorg can reach the claim
+	follower := func(messages ...*kestrelv1.WatchResponse) string {
+		watch := func(ctx context.Context, _ *connect.Request[kestrelv1.WatchRequest], stream *connect.ServerStream[kestrelv1.WatchResponse]) error {
+			for _, m := range messages {
+				_ = stream.Send(m)
+			}
+			_ = stream.Send(&kestrelv1.WatchResponse{Events: []*kestrelv1.Receipt{{Stage: kestrelv1.Stage_STAGE_OBSERVED}}, Cursor: "end"})
+			<-ctx.Done()
+			return nil
+		}
+		return w.liar(w.net.File().Followers[0], lies{kestrelv1.FollowerServiceWatchProcedure: connect.NewServerStreamHandler(kestrelv1.FollowerServiceWatchProcedure, watch)})
+	}
+	height := uint64(w.tip().Height)
+	once := &kestrelv1.WatchResponse{Height: height, Events: []*kestrelv1.Receipt{claim}, Cursor: "a"}
+	void := &kestrelv1.WatchResponse{Height: height, Events: []*kestrelv1.Receipt{claim}, Cursor: "a", VoidAbove: new(claim.GetClaimHeight() - 1)}
+	reverted := &kestrelv1.WatchResponse{Height: height, Cursor: "a", Events: []*kestrelv1.Receipt{
+		{Id: claim.Id, Stage: kestrelv1.Stage_STAGE_REVERTED, Reverts: kestrelv1.Stage_STAGE_CLAIMED, Kind: claim.Kind, From: claim.From, To: claim.To},
+	}}
+	shown := 0
+	watch := w.laptop().start("watch metro --cursor start %s --follower %s", w.baseNodesFlag(), follower(once, void, reverted, once, void))
+	watch.next("its end", func(line answer) bool {
+		for _, event := range line.Events {
+			if strings.Contains(string(event), `"tier":"final"`) {
+				shown++
+			}
+		}
+		return strings.HasSuffix(line.Cursor, "end") || line.Error.Code != ""
+	})
+	if shown != 1 {
+		t.Errorf("one claim, 200 blocks deep, was shown as final %d times", shown)
+	}
+}

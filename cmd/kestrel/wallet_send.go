@@ -113,15 +113,18 @@ func (a *app) orderCommand(group, use, short string, order wallet.Order) *cobra.
 }
 
 func (r *rider) sendAndClaim(ctx context.Context, burn *wallet.Signed) error {
-	// If a forced burn could not be judged, the claim will show how it went.
-	if err := r.send(ctx, burn, wallet.TierFinal); err != nil && !errors.Is(err, wallet.ErrUnjudged) {
-		return err
+	// If a forced burn could not be judged, a claim may show that it was made. That there is none shows nothing.
+	unjudged := r.send(ctx, burn, wallet.TierFinal)
+	if unjudged != nil && !errors.Is(unjudged, wallet.ErrUnjudged) {
+		return unjudged
 	}
-	// The burn has happened, so nothing that goes wrong from here on is a refusal of it.
+	// The burn may have happened, so nothing that goes wrong from here on is a refusal of it.
 	err := r.claim(ctx, wallet.Burns{ID: burn.ID}, wallet.TierPosted)
 	switch {
 	case errors.Is(err, protocol.AlreadyClaimed):
 		r.Note("Somebody else sent the claim: %v", err)
+	case err != nil && unjudged != nil:
+		return unjudged
 	case err != nil && !errors.Is(err, protocol.NotFound):
 		return protocol.OutcomeUnknown.With("the burn is final, but may not be claimed yet (%v); run `kestrel claim %v`", wallet.Cause(err), burn.ID)
 	case err != nil:

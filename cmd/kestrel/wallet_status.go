@@ -172,7 +172,7 @@ func (r *rider) printUpdate(update wallet.Update, first bool, name func(protocol
 		r.Note("watching from block %d", update.Height)
 	}
 	if update.VoidAbove != nil {
-		lines = append(lines, fmt.Sprintf("reverted: everything above block %d that is not final; what survived follows", *update.VoidAbove))
+		lines = append(lines, fmt.Sprintf("reverted: everything above block %d that is not final, and any claim there that was not yet safe; what survived follows", *update.VoidAbove))
 	}
 	for _, status := range update.Events {
 		lines = append(lines, fmt.Sprintf("block %d  %s: %s  %v", update.Height, whatMoves(status, name), whereRunStands(status), status.ID))

@@ -27,7 +27,7 @@ type cursor struct {
 	follower string
 	// position divides what has been shown from what may come: a feed goes on from it, and a history below it.
 	position protocol.Position
-	// claims is the lowest block whose claims a feed may still show.
+	// claims is the lowest block whose claims a feed may still show. No reorg can reach it.
 	claims protocol.Height
 	// claimed holds the claims that a feed has shown, and not taken back, of the blocks from claims on.
 	claimed map[protocol.Hash]protocol.Height

@@ -18,8 +18,12 @@ var ErrNonceUsed = protocol.OutcomeUnknown.With("its nonce is used, perhaps by t
 // fate is inquire, but leaves a request unjudged if all that is known is that one run of it failed.
 func (w *Wallet) fate(ctx context.Context, id protocol.Hash, known *Signed, viaBase bool) (*Status, error) {
 	status, err := w.inquire(ctx, id, known, viaBase)
-	if err != nil || status.Source != SourceBase || status.Failure == "" || !status.hasNonce() {
+	if err != nil || status.Failure == "" || !status.hasNonce() {
 		return status, err
+	}
+	if status.Source != SourceBase {
+		status.Provisional = status.Provisional || status.Source == SourceFollower // it knows only of the runs that are posted
+		return status, nil
 	}
 
 	// The operator forgets a confirmation once it is final, and by then a base node has executed

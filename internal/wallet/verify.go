@@ -119,6 +119,11 @@ func (w *Wallet) verifyClaim(ctx context.Context, event *Status) error {
 	if burn.Request != event.ID {
 		return errContradicted
 	}
+	_, tip, err := w.Base.Chain(ctx) // before the payout, which is then at least as deep as this says
+	event.unchecked = err != nil
+	if err != nil {
+		return nil
+	}
 	paid, err := w.Base.Payouts(ctx, *event.burnIndex)
 	event.unchecked = err != nil
 	if err != nil || paid[0] == 0 || paid[0] != event.ClaimHeight {
@@ -128,7 +133,7 @@ func (w *Wallet) verifyClaim(ctx context.Context, event *Status) error {
 	if burn.Exit {
 		kind = protocol.KindExit
 	}
-	*event = Status{ID: event.ID, Kind: kind.String(), To: burn.Recipient, Source: SourceBase, Height: event.Height}
+	*event = Status{ID: event.ID, Kind: kind.String(), To: burn.Recipient, Source: SourceBase, Height: max(tip.Height, paid[0])}
 	event.takeBurn(foundBurn{Burn: burn, paid: paid[0]})
 	return nil
 }

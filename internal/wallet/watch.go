@@ -162,10 +162,10 @@ func (f *feed) deliver(ctx context.Context, update Update, events []*Status) err
 	if update.VoidAbove != nil {
 		box, _ := f.Store.readOutbox() // nothing is signed while it cannot be read
 		voided = box.voided(protocol.Height(*update.VoidAbove), f.keys)
-		maps.DeleteFunc(f.at.claimed, func(_ protocol.Hash, paid protocol.Height) bool { return uint64(paid) > *update.VoidAbove })
-		if *update.VoidAbove < uint64(f.at.completeFrom) {
-			f.at.completeFrom = protocol.Height(*update.VoidAbove) + 1
-		}
+		// No reorg reaches the claims up to at.claims, whatever a follower says.
+		reach := max(protocol.Height(*update.VoidAbove), f.at.claims)
+		maps.DeleteFunc(f.at.claimed, func(_ protocol.Hash, paid protocol.Height) bool { return paid > reach })
+		f.at.completeFrom = min(f.at.completeFrom, reach+1)
 	}
 	update.Events = f.recorded(ctx)
 	for _, event := range events {
@@ -190,6 +190,9 @@ func (f *feed) deliver(ctx context.Context, update Update, events []*Status) err
 func (f *feed) admit(event *Status) bool {
 	switch {
 	case event.Reverts == StateClaimed:
+		if paid := f.at.claimed[event.ID]; paid != 0 && paid <= f.at.claims {
+			return false
+		}
 		delete(f.at.claimed, event.ID)
 	case event.State == StateClaimed:
 		if event.ClaimHeight < f.at.claims || f.at.claimed[event.ID] != 0 {
@@ -203,7 +206,8 @@ func (f *feed) admit(event *Status) bool {
 			return true
 		}
 		f.at.claimed[event.ID] = event.ClaimHeight
-		f.at.claims = max(f.at.claims, event.ClaimHeight.Minus(protocol.MaxReorgDepth))
+		fixed := event.Height.Minus(protocol.MaxReorgDepth) // by a base node's tip
+		f.at.claims = max(f.at.claims, min(event.ClaimHeight, fixed))
 	case event.State == StateFinal || event.unprovable:
 		if *event.Position < f.at.position {
 			return false

@@ -27,6 +27,9 @@ A failure that is given while the bytes are still valid is `provisional`, and sa
 The review also found two more ways to exit status 1 for a payment that was made, and both now give 4. `send --force` said `expired` of bytes that a gate had taken just before they expired.
 And with only `--base`, `status` said `not_found` of a payment that this very wallet had just had confirmed.
 
+An internal review of that fix, on real processes, found that `force burn --claim` then ended with `not_found` and status 1 for an unjudged burn, though a gate had taken the same bytes. It now ends with 4
+(`TestAForcedBurnWithNoClaimYetIsNotCalledUnknownToTheChain`). A failure on a follower's word is also marked as provisional.
+
 ## Cost
 
 Some true failures now end with status 4 and not 1: when the operator is silent or not named, until the request has expired, or when another wallet asks after the nonce has been used. A failure takes two more questions to a base node,

@@ -25,6 +25,9 @@ A server's words were shown as they came. And `watch` asked only whether an even
 
 A follower can still leave events out, as the documents say.
 
+An internal review of that fix found that a follower could have a claim shown again and again, by saying that a reorg had taken it. A feed now asks a base node how deep each claim is, at the cost of one more call,
+and forgets none that it has shown 40 deep (`TestAFollowerCannotVoidAClaimThatIsSafe`).
+
 ## Cost
 
 The command line's cursors have a new form, with a version. Old ones are still read, and new ones are not for the API. A feed's cursor grows by 54 bytes for each recent claim.
