@@ -19,7 +19,7 @@ An internal review then found that the second rule also caught an exit that had 
 A new round now fixes the height that it signs at once, so it has the same day as the first.
 
 A later internal review, in a real browser, found one more way. A press that no base node answered left a record with no height, so it never lapsed, and its first answer, however late, began an exit.
-The record now has the time of the press. If an exit since then has been paid for good, or a day has passed, it only claims.
+The record now has the time of the press. If an exit that was under way then, or came since, has been paid for good, or a day has passed, it only claims.
 
 ## Cost
 

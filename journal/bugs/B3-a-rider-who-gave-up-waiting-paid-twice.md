@@ -30,6 +30,9 @@ than the form is passed over: two forms that were open side by side are two paym
 
 A program that uses the client has no rider to ask. It is told `sending`, as before, and must not sign another.
 
+A third internal review, in a real browser, found that the receipt went on saying "Not sent" after "Send again" had been confirmed, for as long as the page's poll waited for other nodes. She paid again.
+The page now shows that answer at once ("an answer to Send again is shown though no base node answers", in `web/test/twice.test.ts`).
+
 ## Cost
 
 One more press, once, for a rider who left before an answer and then pays the same again within a day. While a payment has no answer she cannot start

@@ -18,6 +18,9 @@ which no page can reach. It stops whoever only opens the browser, so it stays, a
 Nothing has been tried for the shared key. A search must look at every number that a draw can give ([A8](A8-a-backup-could-miss-a-phone.md)), and it makes one call for each, to find the burns that pay it.
 So a draw from 1,000 first needs a base node that answers for many keys' burns at once. It would also hide new phones from the search in every backup file that is already saved.
 
+An internal review of that, in a real browser, found that a restore which was locked from the start left a lost phone's money alone until she unlocked the wallet. It now takes the first step before it locks,
+and the locked page says that the move is not over ("a restore that is locked from the start", in `web/test/backup.test.ts`). A lone key can be locked from the start too.
+
 ## Cost
 
 One more choice on two forms.

@@ -3,8 +3,19 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import type { Browser } from "playwright-core";
-import { findPhones, memoryStore, Move, newWords, type Phone, Seed, sleep, unusedPhone, Wallet } from "../src/client";
-import { launch, Visitor } from "./browser";
+import {
+  addressOf,
+  findPhones,
+  memoryStore,
+  Move,
+  newWords,
+  type Phone,
+  Seed,
+  sleep,
+  unusedPhone,
+  Wallet,
+} from "../src/client";
+import { launch, plugInPasskey, Visitor } from "./browser";
 import { Cluster, eventually, named } from "./harness";
 import { knownBug } from "./knownbug";
 
@@ -154,4 +165,26 @@ test("a lost phone's uncollected withdrawal is out of a thief's reach in a momen
   const { burns } = await network.burnsFor(lost.key, 0n);
   const left = burns.filter(({ paidHeight }) => paidHeight === 0n).map(({ claim }) => claim.amount);
   assert.deepEqual(left, [], "100 blocks after it was marked lost, the phone can still collect this");
+});
+
+test("a restore that is locked from the start takes a lost phone's money at once", async (t) => {
+  const rider = await Visitor.at(browser, cluster.report.web.replace("127.0.0.1", "localhost")); // a passkey needs a name
+  t.after(() => rider.context.close());
+  const words = await rider.seeNewWords();
+  const lost = await (await Seed.fromWords(words)).phone(0);
+  await cluster.kestrel(`deposit alice 50 --to ${addressOf(lost.key)}`);
+  await cluster.mineUntil(async () => assert.equal((await cluster.network.rollupAccount(lost.key)).balance, 50_00n));
+  await rider.open("/");
+  await plugInPasskey(rider);
+  await rider.press("Restore from a backup");
+  await rider.page.getByLabel("Type your words").fill(words);
+  await rider.press("Continue");
+  await rider.see("It is lost");
+  await rider.unlocked();
+  await rider.page.getByLabel("It is lost").check();
+  await rider.page.getByLabel("Lock it with a passkey").check();
+  await rider.press("Restore");
+  await rider.see("A lost phone is still being emptied");
+  const { gateway } = cluster.network.services;
+  await eventually(async () => assert.equal((await gateway.getConfirmedAccount({ key: lost.key })).balance, 0n));
 });

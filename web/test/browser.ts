@@ -206,3 +206,11 @@ export class Visitor {
     assert.deepEqual(this.#faults, []);
   }
 }
+
+export async function plugInPasskey(rider: Visitor): Promise<void> {
+  const devtools = await rider.context.newCDPSession(rider.page);
+  await devtools.send("WebAuthn.enable");
+  const options = { protocol: "ctap2", ctap2Version: "ctap2_1", transport: "internal" } as const;
+  const abilities = { hasResidentKey: true, hasUserVerification: true, isUserVerified: true, hasPrf: true };
+  await devtools.send("WebAuthn.addVirtualAuthenticator", { options: { ...options, ...abilities } });
+}

@@ -9,7 +9,7 @@ import { tmpdir } from "node:os";
 import { extname, join } from "node:path";
 import { after, before, test, type TestContext } from "node:test";
 import { Seed, sleep } from "../src/client";
-import { launch, Visitor } from "./browser";
+import { launch, plugInPasskey, Visitor } from "./browser";
 import { eventually, repository } from "./harness";
 import { knownBug } from "./knownbug";
 
@@ -51,14 +51,6 @@ async function withDisk(t: TestContext) {
       return statSync(path, { throwIfNoEntry: false })?.isFile() && readFileSync(path).includes(secret);
     });
   return { rider, holdersOf };
-}
-
-async function plugInPasskey(rider: Visitor): Promise<void> {
-  const devtools = await rider.context.newCDPSession(rider.page);
-  await devtools.send("WebAuthn.enable");
-  const options = { protocol: "ctap2", ctap2Version: "ctap2_1", transport: "internal" } as const;
-  const abilities = { hasResidentKey: true, hasUserVerification: true, isUserVerified: true, hasPrf: true };
-  await devtools.send("WebAuthn.addVirtualAuthenticator", { options: { ...options, ...abilities } });
 }
 
 test(

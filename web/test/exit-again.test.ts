@@ -144,11 +144,12 @@ test("a press that no base node answered takes no money that came after another 
   }
   await topUp(phone, 5_00n);
   const store = memoryStore();
-  const [pressedMs, pressedAt] = [Date.now(), (await network.tip()).height];
-  new Exit(network, phone, store).begin();
-
   const elsewhere = new Exit(network, phone, memoryStore());
   elsewhere.begin();
+  await cluster.mineUntil(async () => assert.notEqual((await elsewhere.step())?.stage, "send"));
+  await cluster.mine(4n);
+  const [pressedMs, pressedAt] = [Date.now(), (await network.tip()).height];
+  new Exit(network, phone, store).begin();
   await seeThrough(elsewhere);
   await topUp(phone, 90_00n);
 

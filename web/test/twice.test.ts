@@ -420,3 +420,24 @@ test("a gateway cannot fill the browser's storage with its refusals, and so char
   await cash(kept);
   assert.equal(before - (await confirmed(ferry)), 2_75n);
 });
+
+test("an answer to Send again is shown though no base node answers", async (t) => {
+  const payer = await newRider();
+  await new Wallet(cluster.network, payer, memoryStore()).topUp(10_00n);
+  await cluster.mineUntil(async () => assert.equal((await cluster.network.rollupAccount(payer.key)).balance, 10_00n));
+  const rider = await Visitor.at(browser, cluster.report.web);
+  t.after(() => rider.context.close());
+  await rider.restore(payer);
+  await rider.open(`/${fareLink}`);
+  await rider.see(/You have .* to spend/);
+  const down = toBinary(FailureSchema, create(FailureSchema, { code: "unavailable" }));
+  const details = [{ type: FailureSchema.typeName, value: Buffer.from(down).toString("base64") }];
+  await rider.page.route("**/Pay", (route) => route.fulfill({ status: 503, json: { code: "unavailable", details } }));
+  await rider.press("Pay $2.75");
+  await rider.see("To Metro · Not sent");
+  await rider.page.unroute("**/Pay");
+  await rider.page.route(/BaseService/, () => {});
+  await rider.page.waitForRequest(/BaseService/);
+  await rider.page.getByRole("dialog").getByRole("button", { name: "Send again" }).click();
+  await rider.see("To Metro · Confirmed");
+});

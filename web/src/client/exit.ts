@@ -219,7 +219,10 @@ export class Exit {
   #start(record: ExitRecord, status: ExitStatus): Partial<ExitRecord> {
     const { tip, exitHeight } = status;
     const blocksAgo = BigInt(Math.floor((Date.now() - (record.pressedMs ?? Date.now())) / this.network.params.blockMs));
-    const madeSince = tip.height - blocksAgo <= exitHeight && exitHeight <= tip.settled.clock && exitHeight > 0n;
+    // An answer at the time would have taken up any exit that was not yet final. A prompt one goes by the chain alone.
+    const pendingFrom = tip.height - blocksAgo - this.network.params.deadline - finalityDepth;
+    const isLate = blocksAgo > deepestReorg;
+    const madeSince = isLate && pendingFrom <= exitHeight && exitHeight <= tip.settled.clock && exitHeight > 0n;
     const onlyClaims = blocksAgo > exitLifetime || (madeSince && mayBeOver(record, status));
     return { floor: tip.settled.clock, startedAt: tip.height, queued: tip.queueLength, onlyClaims };
   }

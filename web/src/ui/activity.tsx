@@ -98,8 +98,14 @@ export function Remedies(props: { item: Activity; account: LiveAccount; dismissa
   if (!wallet) return null;
   /** An open dialog covers all that is outside it. */
   const isInSight = () => (document.querySelector("dialog[open]") ?? document).contains(row.current);
+  const sendAndShow = async (forced: boolean) => {
+    props.account.show({ ...props.item, state: "sending", failure: undefined });
+    const answer = await wallet.sendAgain(id, forced);
+    props.account.show(answer);
+    return answer;
+  };
   const sendAgain = (forced: boolean) =>
-    sendNoted(network.params.chain, props.item, () => wallet.sendAgain(id, forced), isInSight);
+    sendNoted(network.params.chain, props.item, () => sendAndShow(forced), isInSight);
   const isInOutbox = props.item.forced !== undefined;
   const forceable: Activity["state"][] = isInOutbox ? ["unsent", "sending", "disputed"] : [];
   return (

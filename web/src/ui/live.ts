@@ -27,6 +27,8 @@ export class LiveAccount {
   readonly poll: Poll;
   #rows = rowsAtOnce;
   #history: Activity[] = [];
+  /** What has been heard of requests since the poll under way began. */
+  #news: Activity[] = [];
 
   constructor(
     readonly network: Network,
@@ -41,6 +43,12 @@ export class LiveAccount {
   get spendable(): bigint | undefined {
     const balances = this.balances.value;
     return balances?.confirmed ?? balances?.posted ?? balances?.final;
+  }
+
+  /** Shows an answer at once. A poll waits for other nodes, and the old state may tell her to pay again. */
+  show(item: Activity): void {
+    this.#news = merge([item], this.#news);
+    this.activity.value = merge([item], this.activity.value ?? []);
   }
 
   showMore(): void {
@@ -62,8 +70,9 @@ export class LiveAccount {
   /** The wallet's own requests are shown, and its withdrawals claimed, whatever becomes of the follower's history. */
   async #refreshActivity(tip: Header): Promise<void> {
     // The history is read second, so that it has whatever has just left the outbox.
+    this.#news = [];
     const outbox = (await this.wallet?.tend(tip)) ?? [];
-    if (outbox.length > 0) this.activity.value = merge(outbox, this.#history);
+    if (outbox.length > 0) this.activity.value = merge(this.#news, merge(outbox, this.#history));
     let failure: string | undefined;
     try {
       const { activity, more } = await readHistory(this.network, this.key, this.#rows, tip);
@@ -76,7 +85,7 @@ export class LiveAccount {
       this.#history = merge(settled, this.#history).slice(0, maxRows);
     }
     this.historyFailed.value = failure !== undefined;
-    this.activity.value = merge(outbox, this.#history);
+    this.activity.value = merge(this.#news, merge(outbox, this.#history));
     await this.wallet?.collect(this.activity.value);
     if (failure) throw followerTrouble(failure);
   }

@@ -1,16 +1,17 @@
 // Opening a backup: to restore a wallet, to get past a lost passkey, or to empty another phone.
 
 import { useSignal } from "@preact/signals";
-import { findPhones, Move, type Network, parseWords, type Phone, Seed, Signer, unusedPhone } from "../client";
+import { findPhones, Move, type Network, parseWords, type Phone, Seed, Signer, sleep, unusedPhone } from "../client";
 import { deepestReorg } from "../client/chain";
 import { backupFile, backupFileName, readBackup } from "./backup";
 import { download, Form, Mistake, useAction, useFocus } from "./controls";
 import { money, shortAddress, wait } from "./format";
 import { canUsePasskeys } from "./passkey";
 import { flushAndReload, storage } from "./storage";
-import { adopt, hasWallet, isBeingEmptied, isLocked, keepUntilEmptied, savedPhone } from "./vault";
+import { adopt, hasLock, hasWallet, isBeingEmptied, isLocked, keepUntilEmptied, savedPhone } from "./vault";
 
 const largestBackup = 4 << 20;
+const firstStepMs = 10_000;
 
 /** The two ways to give a backup. `readFields` reads them. */
 export function BackupFields() {
@@ -135,7 +136,7 @@ async function openLoneKey(network: Network, text: string): Promise<Signer> {
 function UseLoneKey({ signer }: { signer: Signer }) {
   async function use(fields: FormData) {
     checkConsent(fields);
-    await adopt(signer);
+    await adopt(signer, undefined, fields.has("lock"));
     await flushAndReload();
   }
   return (
@@ -143,6 +144,7 @@ function UseLoneKey({ signer }: { signer: Signer }) {
       <p tabIndex={-1} ref={useFocus<HTMLParagraphElement>()}>
         This is the key of <code>{shortAddress(signer.key)}</code>. It has no words, so keep it as your backup.
       </p>
+      <LockChoice />
       {hasWallet() && <Consent />}
     </Form>
   );
@@ -158,10 +160,15 @@ function ChoosePhones({ network, opened }: { network: Network; opened: Opened })
     const signer = await seed.phone(number);
     if (!own) checkConsent(fields);
     if (!own || isLocked()) await adopt(signer, number, fields.has("lock"));
+    const firstSteps: Promise<unknown>[] = [];
     for (const lost of chosen("empty")) {
-      new Move(network, lost.signer, signer.key, storage).begin();
+      const move = new Move(network, lost.signer, signer.key, storage);
+      move.begin();
       await keepUntilEmptied(lost.signer, signer.key);
+      if (hasLock()) firstSteps.push(move.step());
     }
+    // After the reload a locked wallet does nothing until she unlocks it, and a thief would not wait for that.
+    await Promise.race([Promise.allSettled(firstSteps), sleep(firstStepMs)]);
     await flushAndReload();
   }
   return (

@@ -4,7 +4,7 @@ import { useSignal } from "@preact/signals";
 import type { Network } from "../client";
 import { Dialog, useAction } from "./controls";
 import { Restore } from "./restore";
-import { unlock } from "./vault";
+import { isAnyBeingEmptied, unlock } from "./vault";
 
 export function Unlock({ network, done }: { network: Network; done: () => void }) {
   const restoring = useSignal(false);
@@ -13,6 +13,11 @@ export function Unlock({ network, done }: { network: Network; done: () => void }
     <div class="narrow stack">
       <h1>Your wallet is locked</h1>
       <p class="muted">Your passkey opens it. If you no longer have that, your backup does.</p>
+      {isAnyBeingEmptied() && (
+        <p class="notice warn" role="alert">
+          A lost phone is still being emptied. That goes on only while this wallet is unlocked.
+        </p>
+      )}
       {fault}
       <button class="primary large" aria-disabled={busy || undefined} onClick={() => run(() => unlock().then(done))}>
         Unlock

@@ -77,6 +77,10 @@ export function isBeingEmptied(key: Key): boolean {
   return saved.get()?.emptying?.some((other) => other.key === key) ?? false;
 }
 
+export function isAnyBeingEmptied(): boolean {
+  return Boolean(saved.get()?.emptying?.length);
+}
+
 export async function keepUntilEmptied(signer: Signer, to: Key): Promise<void> {
   const secret = hasLock() ? await unlocked!.cipher.encrypt(signer.secret()) : signer.secret();
   if (savedPhone()?.key !== to) throw new Mistake("The wallet changed meanwhile. Reload, and try again.");
