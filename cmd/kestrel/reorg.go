@@ -69,23 +69,29 @@ func (a *app) adminCommand(command *cobra.Command, body func(context.Context, *r
 		if err := r.NeedBase(); err != nil {
 			return err // as it is: riderCommand turns it into a usage error
 		}
-		token, err := a.adminToken(*tokenFile)
+		token, revoked, err := a.adminToken(*tokenFile)
 		if err != nil {
 			return err
 		}
-		base := client.NewBase(r.layout.BaseAPIs(), client.WithToken(token), client.WithRevoked(r.revoked...), r.trust(deploy.Base))
+		base := client.NewBase(r.layout.BaseAPIs(), client.WithToken(token), client.WithRevoked(revoked...), r.trust(deploy.Base))
 		defer base.Close()
 		return body(ctx, r, base, args)
 	})
 }
 
-func (a *app) adminToken(path string) (string, error) {
-	if path != "" {
-		return deploy.ReadToken(path)
-	}
+// adminToken also returns the nodes that must not be given it, as far as a cluster file is at hand.
+func (a *app) adminToken(path string) (token string, revoked []string, err error) {
 	file, err := deploy.Load(a.dir)
-	if err != nil {
-		return "", cli.Usagef("this needs the administrator's token: give --token-file, or the cluster's --dir")
+	if err == nil {
+		revoked = file.Revoked
 	}
-	return file.AdminToken(deploy.Base)
+	switch {
+	case path != "":
+		token, err = deploy.ReadToken(path)
+	case err != nil:
+		err = cli.Usagef("this needs the administrator's token: give --token-file, or the cluster's --dir")
+	default:
+		token, err = file.AdminToken(deploy.Base)
+	}
+	return token, revoked, err
 }

@@ -35,7 +35,6 @@ type rider struct {
 	wallet.Wallet
 	layout  deploy.Layout
 	retired []string // nodes of the layout
-	revoked []string // nodes of the cluster file
 	timeout time.Duration
 	// authorities are the files that --ca and --operator-ca name.
 	authorities struct{ any, operator string }
@@ -96,7 +95,6 @@ func (r *rider) connect(useDir bool) error {
 		r.roots[deploy.Base] = file.Roots(deploy.Base)
 		r.roots[deploy.Operator] = file.Roots(deploy.Gateway)
 		r.Chain = file.Chain
-		r.revoked = file.Revoked
 		given.Sequencers = file.Sequencers
 		if given.Base == nil && given.Gateways == nil && given.Followers == nil { // or else the numbers are not the file's
 			r.retired = file.Revoked

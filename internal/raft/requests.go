@@ -105,21 +105,28 @@ func (n *Node) changeMembers(ctx context.Context, edit func([]Member) []Member) 
 			return err
 		}
 		var current wire.Membership
-		if !n.step(func(c *core.Core) { current = c.Membership() }) {
+		var changing bool
+		read := n.step(func(c *core.Core) {
+			current = c.Membership()
+			changing = c.ChangingMembers()
+		})
+		if !read {
 			return ErrStopped
 		}
 		members, err := wire.SortMembers(edit(slices.Clone(current.Members)))
 		if err != nil {
 			return err // as it is: the reason is written for the administrator
 		}
-		if slices.Equal(members, current.Members) {
-			return nil
+		switch {
+		case !slices.Equal(members, current.Members):
+			_, err = awaitResult(ctx, func(done core.Done) {
+				if !n.step(func(c *core.Core) { c.ProposeMembers(current, members, done) }) {
+					done(nil, ErrStopped)
+				}
+			})
+		case changing: // that change may be the very one which this is meant to undo
+			err = ErrBusy
 		}
-		_, err = awaitResult(ctx, func(done core.Done) {
-			if !n.step(func(c *core.Core) { c.ProposeMembers(current, members, done) }) {
-				done(nil, ErrStopped)
-			}
-		})
 		if err == nil {
 			return nil
 		}

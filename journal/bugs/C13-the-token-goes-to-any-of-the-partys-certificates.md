@@ -16,6 +16,8 @@ The command checked the host, and neither the role nor the list of revoked nodes
 An internal review of that fix found that `excuse` and `replace` then always failed while a retired node still ran: they chose it, and refused its certificate. `members` now neither believes nor tells a revoked node.
 The end of `TestARetiredBaseNodeThatStillRunsStopsNobody` shows that.
 
+It also found that `mine` and `reorg` took the token from the cluster file and not its list, if `--base` was given. They now take both.
+
 ## Cost
 
 A revoked member that still leads can no longer be told anything, and has to be stopped. An address that has made a call is remembered for up to 9 s after it hangs up, at about 150 bytes.

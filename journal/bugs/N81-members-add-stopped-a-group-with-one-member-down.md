@@ -13,6 +13,9 @@ The check of [D4](D4-the-way-out-of-a-wait-for-a-dead-member-misled.md) counted 
 
 A node says whether it is in its restart poll, and the check counts such a node as silent.
 
+An internal review of that fix found that a member which is cut off from its peers counted too, so `remove` of another stopped the chain. An `add` that was meant to undo it then succeeded, while the removal
+was still to commit. A member that knows no leader now counts as silent (`TestAMemberThatIsCutOffFromItsPeersCountsAsSilent`), and no change is called done while another is in the log.
+
 ## Cost
 
 `GetNode` has one more field.

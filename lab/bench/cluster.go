@@ -63,7 +63,7 @@ func (r *run) findCluster(ctx context.Context) (_ *account.Genesis, err error) {
 	}
 	options := []client.Option{r.File.Trust(deploy.Base)}
 	if token, err := r.File.AdminToken(deploy.Base); err == nil {
-		options = append(options, client.WithToken(token))
+		options = append(options, client.WithToken(token), client.WithRevoked(r.File.Revoked...))
 	}
 	r.Base = client.NewBase(r.File.BaseAPIs(), options...)
 	if r.Net == nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
+	"github.com/kestrel-transit/kestrel/internal/rpc/pki"
 	"github.com/kestrel-transit/kestrel/lab/bench/workload"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -42,6 +43,7 @@ func (r *run) vouchIfSafe(ctx context.Context) {
 		return
 	}
 	transport := rpc.WithRoots(r.File.Roots(deploy.Base), rpc.NewTransport(nil))
+	transport.TLSClientConfig.VerifyConnection = pki.Require(deploy.Base, r.File.Revoked)
 	defer transport.CloseIdleConnections()
 	admin := kestrelv1.NewMembershipServiceClient(&http.Client{Transport: rpc.WithToken(transport, token), Timeout: probeTime}, rpc.URL(survivor.API))
 	if _, err := admin.Vouch(ctx, &kestrelv1.VouchRequest{}); err == nil {

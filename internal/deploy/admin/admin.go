@@ -119,12 +119,13 @@ func checkMajority(nodes []Status, subject int, joins bool) error {
 		if member {
 			members = append(members, node.Name)
 		}
-		if member && (!node.Up || node.polling) {
+		cutOff := node.leaderless && number != subject // a newcomer has no leader yet
+		if member && (!node.Up || node.polling || cutOff) {
 			silent = append(silent, node.Name)
 		}
 	}
 	if len(silent) > 0 && 2*len(silent) >= len(members) {
-		return protocol.Unavailable.With("that would stop the group: its members would be %s, and there is no answer from %s (a node that waits in its restart poll gives none to its group)",
+		return protocol.Unavailable.With("that would stop the group: its members would be %s, and there is no answer from %s (a node that waits in its restart poll, or knows no leader, gives none to its group)",
 			strings.Join(members, ", "), strings.Join(silent, ", "))
 	}
 	return nil
@@ -141,7 +142,7 @@ type Status struct {
 	Term     uint64   `json:"term,omitempty"`
 	Members  []string `json:"members,omitempty"` // of its group, as far as it knows
 
-	polling bool
+	polling, leaderless bool
 }
 
 // Describe asks all the nodes of a role at once, and returns their answers in order.
@@ -161,7 +162,9 @@ func Describe(ctx context.Context, file *deploy.File, role string) []Status {
 				Leads:    said.GetReplica().GetLeading(),
 				Height:   said.GetHeight(),
 				Term:     said.GetReplica().GetTerm(),
-				polling:  said.GetReplica().GetPolling(),
+
+				polling:    said.GetReplica().GetPolling(),
+				leaderless: said.GetReplica().GetLeader() == 0,
 			}
 			for _, member := range said.GetReplica().GetMembers() {
 				node.Members = append(node.Members, strconv.Itoa(deploy.MemberNumber(raft.ID(member.Id))))

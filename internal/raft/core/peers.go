@@ -124,6 +124,11 @@ func (c *Core) Membership() wire.Membership {
 	return c.recovery.Membership(c.membership)
 }
 
+// ChangingMembers reports whether the log holds a change of membership that is not yet in force.
+func (c *Core) ChangingMembers() bool {
+	return c.log.membershipAt(c.log.last().Index).Index > c.membership.Index
+}
+
 // Contacts returns everyone whom this member may speak to unasked. Where an ID
 // is repeated, the last address is the right one.
 func (c *Core) Contacts() []wire.Member {
