@@ -76,10 +76,12 @@ groups:
           runbook: docs/runbook.md#kestrelbacklogfilling
 
       - alert: KestrelRebased
-        # A replica that rebases as it starts does so before its first scrape, so no rise is seen.
+        # A replica rebases as an outage ends, before its next scrape. So this compares with the last
+        # sample from before the outage, and counts every rebase of a process that is new.
         expr: |
           sum(
-            increase(kestrel_sequencer_rebases_total[10m]) > 0
+            kestrel_sequencer_rebases_total > last_over_time(kestrel_sequencer_rebases_total[7d] offset 10m)
+            or increase(kestrel_sequencer_rebases_total[10m]) > 0
             or kestrel_sequencer_rebases_total and ignoring(why) time() - process_start_time_seconds < 600
           ) > 0
         labels: { severity: ticket }

@@ -161,6 +161,20 @@ tests:
         alertname: KestrelRebased
         exp_alerts: []
 
+  - name: the operator is cut off for an hour, and its process lives
+    interval: 15s
+    input_series:
+      - { series: 'kestrel_sequencer_rebases_total{why="stale"}', values: 1x19 stale _x239 2x80 }
+      - { series: 'kestrel_sequencer_rebases_total{why="diverged"}', values: 1x19 stale _x239 1x80 }
+    promql_expr_test:
+      - eval_time: 68m
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="KestrelRebased"}', value: 1 }
+      - eval_time: 77m
+        expr: *firing
+        exp_samples: []
+
   - name: declined taps are no failure, and shed ones are
     interval: 15s
     input_series:

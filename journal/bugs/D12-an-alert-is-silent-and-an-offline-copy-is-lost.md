@@ -14,7 +14,8 @@ A worker that takes over deletes nothing while a later build is arriving or wait
 
 All pages get their storage from `web/src/ui/storage.ts`. Without any, the explorer and the exit from a backup work as usual. The pages that keep a key say what is wrong, and link to that exit.
 
-The alert also fires for any rebase of a process that is under ten minutes old.
+The alert also fires for any rebase of a process that is under ten minutes old. An internal review of that found it still silent after an outage that the process lived through,
+so it compares with the last sample from before the outage too.
 
 ## Cost
 
