@@ -1,5 +1,7 @@
 # C10: The operator could put an exit behind dust, and slow the blocks down
 
+The chain's part is fixed. One case is open in `kestrel exit`.
+
 ## How it showed
 
 The review of c93af6f found both. The operator ran a withdrawal that it had held back just ahead of the rider's exit, and her money waited 101 blocks behind dust where the bound was 2.
@@ -20,6 +22,12 @@ A nonce is tested without a copy. A window of 32 gaps or more is copied once aft
 The same commands make other blocks, which is covered by the version that [A1](A1-restarted-node-made-other-blocks.md) raised. The bound on an exit's claim is what it was, but accounts that claim dust now
 get their one place in a round too, so in a crowd it comes nearer to that bound. If several withdrawals of hers took the money, each takes a round.
 A wide window may hold a quarter more memory than its gaps need. The full block takes 0.3 s.
+
+## What is left
+
+An internal review of the fix, on real processes, made the dust out to her key. `kestrel exit` lists the oldest 64 burns that pay her, so it ended as complete, with `more_burns`, and without her withdrawal.
+`kestrel claim` then had it paid in two blocks. On a production chain each such burn pays her at least the opening fee. No fix has been tried: a base node would have to list a key's own burns apart, as it does its exits.
+`TestDustToTheKeyDoesNotHideHerOwnWithdrawal` is expected to fail.
 
 ## Tests
 
