@@ -57,13 +57,15 @@ func WithToken(token string) Option {
 }
 
 // WithSequencerKey has a [Base] prove that it is the sequencer whenever it sends a batch.
-// Base nodes give such calls room of their own, which no crowd can fill.
+// Base nodes give such calls room of their own, which no crowd can fill: without that, 800 addresses kept a
+// batch out for 15 blocks (journal/bugs/C9). It is off by default because only the sequencer has the key.
 func WithSequencerKey(signer protocol.Signer) Option {
 	return func(o *options) { o.sequencer = &signer }
 }
 
 // WithRevoked makes a client refuse the certificates of some nodes, such as base:1.
-// Use it with [WithToken], or whoever stole such a node's key may be given the token.
+// Use it with [WithToken], or whoever stole such a node's key may be given the token. It is off by
+// default because only the cluster file has the names. Nothing was measured (journal/bugs/C13).
 func WithRevoked(names ...string) Option {
 	return func(o *options) { o.revoked = names }
 }
@@ -76,7 +78,8 @@ func WithDiscovery(discover func() []string) Option {
 
 // WithStandby makes a [Gate] keep a second, idle stream to another gateway, so that
 // a failover waits for no handshake. Every real gate should: when a gateway dies,
-// all of its gates would otherwise dial the next at the same instant.
+// all of its gates would otherwise dial the next at the same instant. It is off by default
+// because a wallet has no use for a second stream. Its gain was not measured by itself (journal/incidents/036).
 func WithStandby() Option {
 	return func(o *options) { o.standbys = 1 }
 }

@@ -71,6 +71,8 @@ docs/workloads.md describes the input and the results.`,
 	flags.Float64Var(&f.traffic.Rate, "rate", 2000, "generate: payments a second")
 	flags.DurationVar(&f.traffic.Duration, "duration", time.Minute, "generate: for how long")
 	flags.Uint64Var(&f.traffic.Seed, "seed", 1, "generate: the same seed gives the same workload")
+	// It tries uneven traffic; docs/performance.md has one run of each shape. It is off because the headline figure
+	// is for even traffic. Turn it on to look for a hot spot. There is no journal entry.
 	flags.StringVar((*string)(&f.traffic.Shape), "shape", "", "generate: uneven traffic, which is bursts, one-vendor or few-gates")
 	// It shows how long taps wait through a failover: at most 304 ms over 29 faults in docs/performance.md. It is off
 	// because the faults raise the run's p99, there to 52 ms. Turn it on to measure failovers
@@ -90,10 +92,11 @@ docs/workloads.md describes the input and the results.`,
 	command.MarkFlagsMutuallyExclusive("coordinator", "start-at")
 	flags.DurationVar(&f.Timeout, "timeout", 0, "how long a tap or a node gets to answer (default: 30s, and more for millions of accounts)")
 	flags.BoolVar(&f.tls, "tls", true, "the gates connect over TLS; nodes always do")
-	// It starts base nodes and followers with --spare-cores. At 120,000 payments a second, probes had a p99 of 15 to
-	// 109 ms with it and 17 to 1,602 ms without, and varied twofold on the same code. It is off because settlement
-	// can then starve, which no deployment should allow. Turn it on from 90,000 a second, on a machine that does
-	// nothing else (journal/decisions/035, journal/incidents/032).
+	// It starts base nodes and followers with --spare-cores, so that taps wait less. At 120,000 payments a second its
+	// gain is not established: one build's probes had a p99 of 15 to 109 ms with it and 32 to 76 ms without, and the
+	// same code varied twofold or more. It is off because settlement can then starve, which no deployment should
+	// allow. Turn it on from 90,000 a second, on a machine that does nothing else (journal/decisions/035,
+	// journal/incidents/032).
 	flags.BoolVar(&f.Local.TapsFirst, "taps-first", false, "base nodes and followers get only the processor time that is left over; for the highest rates")
 	// It leaves a good run's disks and logs to look at. It is off because they are large. Turn it on to study a run
 	// that was ok. Nothing was measured, and there is no journal entry.

@@ -176,6 +176,9 @@ func feeFlags(command *cobra.Command, fees *deploy.FeeSettings) {
 		return fmt.Sprintf(" (default: %v, or 0 on a development chain)", amount)
 	}
 	flags := command.Flags()
+	// These three put a price on accounts and nonce gaps, and so on a node's memory. On a development chain they are
+	// off, so that its sums come out round. Set them there to rehearse production. Their gain was not measured by
+	// itself (journal/decisions/050).
 	flags.StringVar(&fees.Fee, "fee", "", "the `amount` that a transfer or a deposit costs"+usual(deploy.ProductionFees.Flat))
 	flags.StringVar(&fees.OpeningFee, "opening-fee", "", "the `amount` that opening an account costs"+usual(deploy.ProductionFees.Opening))
 	flags.StringVar(&fees.GapBond, "gap-bond", "", "the `amount` of balance that keeps one more skipped nonce usable"+usual(deploy.ProductionFees.GapBond))

@@ -25,6 +25,8 @@ func (a *app) replayCommand() *cobra.Command {
 	}
 	var audit replay.Audit
 	flags := command.Flags()
+	// It keeps a copy of the chain that anyone can check with no node. It is off because the file is as large as the
+	// chain. Turn it on for a backup or an audit. Nothing was measured, and there is no journal entry.
 	flags.StringVar(&audit.Export, "export", "", "also write the genesis and the blocks to this file")
 	flags.Uint64Var((*uint64)(&audit.To), "to", 0, "stop after this block (default: the tip)")
 	flags.IntVar(&audit.Workers, "workers", runtime.GOMAXPROCS(0), "cores to use")

@@ -74,6 +74,8 @@ def main():
     parser.add_argument("kestrel_lab", help="the kestrel-lab program, with a kestrel beside it")
     parser.add_argument("packets", type=int, help="what the link carries in a second, both ways together")
     parser.add_argument("--seed", type=int, default=1)
+    # The script sets this when it runs itself again in its own namespace, and nobody else should. It gains nothing
+    # by itself, and has no journal entry.
     parser.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
     options = parser.parse_args()
     if not options.inside:

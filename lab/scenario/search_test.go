@@ -14,7 +14,9 @@ import (
 )
 
 var (
-	searchMoves  = flag.Int("search.moves", 3, "how many moves, other than mining, the exhaustive search makes after each opening")
+	searchMoves = flag.Int("search.moves", 3, "how many moves, other than mining, the exhaustive search makes after each opening")
+	// More blocks reach more states. It is off because each multiplies the time. Raise it after changing a rule. Its
+	// gain was not measured by itself (journal/decisions/013).
 	searchBlocks = flag.Int("search.blocks", 0, "how many blocks further than usual the exhaustive search mines")
 )
 

@@ -13,6 +13,8 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
+// More moves reach more sieges. It is off because each multiplies the time. Raise it after changing the mempool. Its
+// gain was not measured by itself (journal/decisions/068).
 var siegeMoves = flag.Int("siege.moves", 0, "how many moves more than usual the search for P9 makes in each siege")
 
 // A siege is one honest rider who wants her money, against everybody else. The

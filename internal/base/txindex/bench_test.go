@@ -19,7 +19,9 @@ import (
 
 var (
 	laneBlocks = flag.Int("lane-blocks", 100, "how many blocks BenchmarkFullLanes adds")
-	lanePace   = flag.Duration("lane-pace", 0, "the least time between them")
+	// A pace leaves the index time to compact, as real blocks do. It is off so that the benchmark is short. Set it to
+	// a block's time to measure a node that keeps up. Its gain was not measured by itself (journal/decisions/059).
+	lanePace = flag.Duration("lane-pace", 0, "the least time between them")
 )
 
 func numberedKey(n int) (k protocol.Key) {
