@@ -347,3 +347,21 @@ func TestAStandbyThatWasOnceFarDoesNotSpoilAFailover(t *testing.T) {
 		}
 	})
 }
+
+// D7. A gate that took the first gateway to be too far would send it no tap, and so hear no silence.
+func TestASlowHandshakeDoesNotKeepAGateOnAGatewayThatHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := &history{T: t, every: time.Second, patience: 500 * time.Millisecond}
+		h.roundTrip = time.Millisecond
+		h.ailments = map[string]ailment{"first:1": paused}
+		h.charged = map[string]bool{}
+		time.AfterFunc(1300*time.Millisecond, func() { h.change(func() { clear(h.ailments) }) })
+		h.gate = connectGate(t, []string{"http://first:1", "http://second:1"}, WithDial(h.dial), WithStandby())
+		defer h.end()
+		time.Sleep(3 * time.Second)
+		h.change(func() { h.ailments["first:1"] = paused })
+		if shut, _ := h.ride(10 * time.Second); shut > 0 {
+			t.Errorf("it keeps out %d riders of 10", shut)
+		}
+	})
+}

@@ -24,7 +24,8 @@ An internal review of the fix paused a standby gateway for 0.9 s while gates con
 The handshake had made the standby look 450 ms away, and an idle line has no answers to correct that. So the failover kept the tap back, and only a new tap would have caused a ping.
 
 A first guess of 100 ms or more is now checked at once by a ping, which can only lower it. And the gate pings whenever it keeps a tap back for the round trip, however the tap came to that line.
-The tests are `TestASlowHandshakeDoesNotSpoilALaterFailover` and `TestAStandbyThatWasOnceFarDoesNotSpoilAFailover`.
+The first ping also mends a worse form, in which the first gateway had the slow handshake and then hung: it was sent no tap, so no silence showed, and 9 riders of 10 were turned away.
+The tests are `TestASlowHandshakeDoesNotSpoilALaterFailover`, `TestASlowHandshakeDoesNotKeepAGateOnAGatewayThatHangs` and `TestAStandbyThatWasOnceFarDoesNotSpoilAFailover`.
 
 ## Cost
 
