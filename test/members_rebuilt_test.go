@@ -2,6 +2,7 @@ package test
 
 import (
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/internal/deploy"
@@ -26,4 +27,22 @@ func TestAReplicaOnABackupFromBeforeARebuildCatchesUp(t *testing.T) {
 	s.kill("sequencer:2")
 	s.boot("sequencer:2")
 	s.untilHealth(health.Healthy)
+}
+
+func TestWhatReplaceAdvisesForARetiredMemberThatStillRunsWorks(t *testing.T) {
+	s := newSite(t)
+	s.members("lead", "base:0")
+	s.retire("base:1")
+	s.list("base:3")
+	s.sendOut()
+	s.boot("base:3")
+	s.untilSays("base:3", "to answer the restart poll")
+	replace := s.command("members replace base:1 base:3")
+	replace.Stderr = nil
+	if said, _ := replace.CombinedOutput(); !strings.Contains(string(said), "remove base:1, and then add base:3") {
+		t.Fatalf("replace said %q", said)
+	}
+	s.members("remove", "base:1")
+	s.members("add", "base:3")
+	s.untilReady("base:3")
 }

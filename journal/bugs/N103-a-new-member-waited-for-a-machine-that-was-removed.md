@@ -12,10 +12,12 @@ A poll asked only those who had not answered the round, so a node that waited fo
 
 Once in an election timeout it asks those too. If a recovered peer tells of a newer membership, the poll or re-poll begins afresh with that. Nothing else in a second answer counts.
 
+For a retired member that still runs, `replace` advised adding first, which `add` refuses while the new node waits for that member. It now advises stopping it, or removing first.
+
 ## Cost
 
 A few more messages while a node waits. No format changed.
 
 ## Tests
 
-`TestAWaitForAMemberEndsWhenThatIsRemoved`.
+`TestAWaitForAMemberEndsWhenThatIsRemoved` on the core, and `TestWhatReplaceAdvisesForARetiredMemberThatStillRunsWorks` on real processes.

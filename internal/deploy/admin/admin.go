@@ -233,6 +233,9 @@ func Replace(ctx context.Context, file *deploy.File, dead, replacement string) e
 	answers := func(name string) bool {
 		return slices.ContainsFunc(nodes, func(node Status) bool { return node.Name == name && node.Up })
 	}
+	if answers(dead) && slices.Contains(file.Revoked, dead) { // the new node refuses its certificate, so it cannot be added first
+		return protocol.Forbidden.With("%s is retired and still answers: stop it and try again, or remove %[1]s, and then add %[2]s", dead, replacement)
+	}
 	if answers(dead) { // excusing a member that lives could lose what only it holds
 		return protocol.Forbidden.With("%s still answers: add %s, and then remove %[1]s", dead, replacement)
 	}
