@@ -355,7 +355,7 @@ func TestASlowHandshakeDoesNotKeepAGateOnAGatewayThatHangs(t *testing.T) {
 		h.roundTrip = time.Millisecond
 		h.ailments = map[string]ailment{"first:1": paused}
 		h.charged = map[string]bool{}
-		time.AfterFunc(1300*time.Millisecond, func() { h.change(func() { clear(h.ailments) }) })
+		time.AfterFunc(900*time.Millisecond, func() { h.change(func() { clear(h.ailments) }) })
 		h.gate = connectGate(t, []string{"http://first:1", "http://second:1"}, WithDial(h.dial), WithStandby())
 		defer h.end()
 		time.Sleep(3 * time.Second)
