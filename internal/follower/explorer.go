@@ -11,14 +11,19 @@ import (
 
 // GetOverview implements kestrelv1.ExplorerServiceHandler. A follower that is
 // behind still answers, and says so: how the chain stood is worth seeing.
-func (f *follower) GetOverview(_ context.Context, request *kestrelv1.GetOverviewRequest) (*kestrelv1.GetOverviewResponse, error) {
+func (f *follower) GetOverview(ctx context.Context, request *kestrelv1.GetOverviewRequest) (*kestrelv1.GetOverviewResponse, error) {
+	unheard := f.awaitTip(ctx, 0)
+	behind := f.freshness.Behind(f.progress(), time.Now()) // first, for it may catch up after the overview is read
+	if unheard != nil && behind == "" {
+		behind = tipUnconfirmed
+	}
 	tracker := f.overview
 	if serving := f.serving(); serving != nil {
 		tracker = serving.overview
 	}
 	answer, err := tracker.Overview(request.After)
 	if err == nil {
-		answer.Behind = f.freshness.Behind(f.progress(), time.Now())
+		answer.Behind = behind
 	}
 	return answer, err // as it is: its code and text reach the client
 }

@@ -49,6 +49,8 @@ const (
 	diskFormat = 2
 	// pollInterval is how often the base chain is asked for its tip.
 	pollInterval = 250 * time.Millisecond
+	// Calls that wait for the tip have it asked sooner, but with pollGap between one answer and the next question.
+	pollGap = 10 * time.Millisecond
 	// postTimeout bounds one attempt to post a fallback, after which a newer one may be due.
 	postTimeout = 5 * time.Second
 )
@@ -181,7 +183,8 @@ func (f *follower) poll(ctx context.Context) error {
 		if err := f.askTip(ctx); err != nil {
 			return err
 		}
-		pause(ctx, nil, pollInterval)
+		pause(ctx, nil, pollGap)
+		pause(ctx, f.freshness.wanted, pollInterval-pollGap)
 	}
 	return nil
 }

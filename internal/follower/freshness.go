@@ -1,10 +1,12 @@
 package follower
 
 import (
+	"context"
 	"fmt"
 	"sync"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -22,6 +24,7 @@ const (
 // sat in a buffer for as long as the process was paused or busy.
 type Freshness struct {
 	tolerance protocol.Height
+	wanted    chan struct{} // a call is waiting for the base chain to be asked
 
 	mu    sync.Mutex
 	asked time.Time // when the latest question that got an answer was put
@@ -29,11 +32,16 @@ type Freshness struct {
 	// minHeight is the tip as it was after a start or a silence. The follower must
 	// reach it in full (P8), or it could answer from below its own earlier answers.
 	minHeight protocol.Height
+	answered  chan struct{} // closed, and replaced, at each answer
 }
 
 // NewFreshness returns one that has heard nothing yet.
 func NewFreshness(blockTime time.Duration) *Freshness {
-	return &Freshness{tolerance: max(lagBlocks, protocol.Height(lagTime/blockTime))}
+	return &Freshness{
+		tolerance: max(lagBlocks, protocol.Height(lagTime/blockTime)),
+		wanted:    make(chan struct{}, 1),
+		answered:  make(chan struct{}),
+	}
 }
 
 // RecordTip notes the answer to a question that was put at the given time.
@@ -48,6 +56,28 @@ func (f *Freshness) RecordTip(tip *protocol.Header, asked time.Time) {
 	}
 	if asked.After(f.asked) {
 		f.asked = asked
+	}
+	close(f.answered)
+	f.answered = make(chan struct{})
+}
+
+// awaitAnswer waits for the answer to a question that was put no earlier than since, and reports
+// whether it came. It gives up when the last answer is stale, for the follower is then behind anyway.
+func (f *Freshness) awaitAnswer(ctx context.Context, since time.Time) bool {
+	for {
+		f.mu.Lock()
+		asked := f.asked
+		answered := f.answered
+		f.mu.Unlock()
+		if !asked.Before(since) {
+			return true
+		}
+		age := elapsed(asked, time.Now())
+		if age > staleAfter || ctx.Err() != nil {
+			return false
+		}
+		await.Wake(f.wanted)
+		pause(ctx, answered, staleAfter-age)
 	}
 }
 

@@ -63,7 +63,7 @@ func (f *follower) GetAccount(ctx context.Context, request *kestrelv1.GetAccount
 		return nil, err // as it is: its code and text reach the client
 	}
 	return checkDenial(ctx, f, 0, func() (*kestrelv1.GetAccountResponse, bool, error) {
-		account, err := askCurrent(ctx, f, 0, func(core *Core) (*kestrelv1.GetAccountResponse, error) { return core.Account(&key) })
+		account, err := askLatest(ctx, f, 0, func(core *Core) (*kestrelv1.GetAccountResponse, error) { return core.Account(&key) })
 		return account, err == nil && account.Posted == nil && account.ObservedDeposits == 0, err
 	})
 }
@@ -71,7 +71,7 @@ func (f *follower) GetAccount(ctx context.Context, request *kestrelv1.GetAccount
 // ListAccounts implements kestrelv1.FollowerServiceHandler.
 func (f *follower) ListAccounts(ctx context.Context, request *kestrelv1.ListAccountsRequest) (*kestrelv1.ListAccountsResponse, error) {
 	limit := int(min(cmp.Or(request.Limit, maxAccounts), maxAccounts))
-	return askCurrent(ctx, f, 0, func(core *Core) (*kestrelv1.ListAccountsResponse, error) {
+	return askLatest(ctx, f, 0, func(core *Core) (*kestrelv1.ListAccountsResponse, error) {
 		return core.Accounts(request.FromIndex, limit)
 	})
 }
@@ -84,9 +84,27 @@ func (f *follower) GetStatus(ctx context.Context, request *kestrelv1.GetStatusRe
 	}
 	isUnknown := func(receipt *kestrelv1.Receipt) bool { return receipt.Stage == kestrelv1.Stage_STAGE_UNSPECIFIED }
 	return checkDenial(ctx, f, len(ids), func() (*kestrelv1.GetStatusResponse, bool, error) {
-		status, err := ask(ctx, f, len(ids), func(core *Core, behind string) (*kestrelv1.GetStatusResponse, error) { return core.Status(ids, behind) })
+		status, err := f.status(ctx, ids, request.NoWait)
 		return status, !request.NoWait && slices.ContainsFunc(status.GetReceipts(), isUnknown), err
 	})
+}
+
+// status needs no word of the tip if all the requests are settled, and so does not wait for it.
+func (f *follower) status(ctx context.Context, ids []protocol.Hash, noWait bool) (*kestrelv1.GetStatusResponse, error) {
+	query := func(core *Core, behind string) (*kestrelv1.GetStatusResponse, error) { return core.Status(ids, behind) }
+	if noWait {
+		return ask(ctx, f, len(ids), query)
+	}
+	settled, err := ask(ctx, f, len(ids), func(core *Core, behind string) (*kestrelv1.GetStatusResponse, error) {
+		return core.Status(ids, cmp.Or(behind, tipUnconfirmed))
+	})
+	if !errors.Is(err, protocol.Unavailable) {
+		return settled, err
+	}
+	if err := f.awaitTip(ctx, len(ids)); err != nil {
+		return nil, err
+	}
+	return ask(ctx, f, len(ids), query)
 }
 
 // GetHistory implements kestrelv1.FollowerServiceHandler.
@@ -97,7 +115,7 @@ func (f *follower) GetHistory(ctx context.Context, request *kestrelv1.GetHistory
 	}
 	limit := int(min(cmp.Or(request.Limit, defaultReceipts), maxReceipts))
 	return checkDenial(ctx, f, 0, func() (*kestrelv1.GetHistoryResponse, bool, error) {
-		page, err := askCurrent(ctx, f, 0, func(core *Core) (*kestrelv1.GetHistoryResponse, error) {
+		page, err := askLatest(ctx, f, 0, func(core *Core) (*kestrelv1.GetHistoryResponse, error) {
 			return core.History(&key, request.Cursor, limit)
 		})
 		return page, errors.Is(err, protocol.UnknownAccount) || errors.Is(err, protocol.NotFound), err
@@ -111,7 +129,7 @@ func (f *follower) GetClaims(ctx context.Context, request *kestrelv1.GetClaimsRe
 		return nil, err
 	}
 	if request.Recipient == "" {
-		return askCurrent(ctx, f, len(ids), func(core *Core) (*kestrelv1.GetClaimsResponse, error) { return core.Claims(ids) })
+		return askLatest(ctx, f, len(ids), func(core *Core) (*kestrelv1.GetClaimsResponse, error) { return core.Claims(ids) })
 	}
 	if len(ids) > 0 {
 		return nil, protocol.Malformed.With("give either IDs or a recipient")
@@ -120,7 +138,7 @@ func (f *follower) GetClaims(ctx context.Context, request *kestrelv1.GetClaimsRe
 	if err != nil {
 		return nil, err // as it is: its code and text reach the client
 	}
-	return askCurrent(ctx, f, 0, func(core *Core) (*kestrelv1.GetClaimsResponse, error) {
+	return askLatest(ctx, f, 0, func(core *Core) (*kestrelv1.GetClaimsResponse, error) {
 		return core.ClaimsFor(&recipient, protocol.BurnIndex(request.FromIndex), maxNames)
 	})
 }
@@ -237,8 +255,35 @@ func askCurrent[Answer any](ctx context.Context, f *follower, ids int, query fun
 	})
 }
 
+// askLatest is askCurrent, judged by a tip that the base chain had during the call. An earlier one
+// will not do, however recent: a reorg adds more blocks at once than a follower may trail by.
+func askLatest[Answer any](ctx context.Context, f *follower, ids int, query func(*Core) (Answer, error)) (answer Answer, err error) {
+	if err := f.awaitTip(ctx, ids); err != nil {
+		return answer, err
+	}
+	return askCurrent(ctx, f, ids, query)
+}
+
+const tipUnconfirmed = "has not heard from the base chain since the call began"
+
+// awaitTip has a call about so many IDs wait, with no turn, until the base chain has been asked for its tip and has answered.
+func (f *follower) awaitTip(call context.Context, ids int) error {
+	ctx, leave, err := acquireQuota(call, &f.waiting, callWeight+ids)
+	if err != nil {
+		return err
+	}
+	defer leave()
+	switch {
+	case f.freshness.awaitAnswer(ctx, time.Now()):
+		return nil
+	case ctx.Err() != nil:
+		return whyEnded(ctx)
+	}
+	return protocol.Unavailable.With("%s", tipUnconfirmed)
+}
+
 // checkDenial keeps a follower that trails from denying what is in a block that it has heard of.
-// Any other answer says what was so at the height that it names, and waits for nothing.
+// Any other answer says what was so at the height that it names, and waits for no block.
 func checkDenial[Answer any](call context.Context, f *follower, ids int, query func() (answer *Answer, denies bool, err error)) (*Answer, error) {
 	heard := f.freshness.baseTip().Height
 	trails := f.progress().Tip.Height < heard
