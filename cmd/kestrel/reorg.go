@@ -93,5 +93,5 @@ func (a *app) adminToken(path string) (token string, revoked []string, err error
 	default:
 		token, err = file.AdminToken(deploy.Base)
 	}
-	return token, revoked, err
+	return token, revoked, err // as it is: it names the flag or the file
 }
