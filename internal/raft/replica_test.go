@@ -205,15 +205,30 @@ func TestMembershipChanges(t *testing.T) {
 	want = append(want, g.commitMany("b", 3, 100)...)
 	g.agree(want...)
 
-	// The two that are left must not wait for the two that are gone, and retired.
+	// The log's members override the configured ones. One that restarts beside a recovered peer does not wait for the two that are gone.
 	left := g.except(0)
+	wantMembers := func() {
+		t.Helper()
+		for _, id := range left {
+			if got := g.running[id].Status().Members; !slices.Equal(got, []raft.Member{named(left[0]), named(left[1])}) {
+				t.Fatalf("member %d has the members %v, want %v", id, got, left)
+			}
+		}
+	}
+	for _, id := range left {
+		g.stop(id)
+		g.start(id)
+		want = append(want, g.commitMany(fmt.Sprint("c", id), 1, 100)...)
+		g.agree(want...)
+		wantMembers()
+	}
+
+	// When both restart they wait for whoever is listed, so those are retired.
 	g.members = []raft.Member{named(left[0]), named(left[1])}
 	g.stopAll()
 	g.start(left...)
 	g.agree(want...)
-	if got := g.running[left[0]].Status().Members; !slices.Equal(got, []raft.Member{named(left[0]), named(left[1])}) {
-		t.Fatalf("the members are %v, want %v", got, left)
-	}
+	wantMembers()
 }
 
 func TestOtherGroupsAndMembersAreRefused(t *testing.T) {

@@ -35,5 +35,6 @@ The list is read at the start, and must name the members of that moment. A node 
 `TestABackupDoesNotReviveAGroupWithAMachineThatWasRemoved` on the core, and `TestRandomHistoriesWithAnAdministrator`, which now gives bad disks to machines outside the group too. Without the fix, seed 633 of a group of three fails.
 `TestNoBackupJoinsWithoutTheLastChangeOfMembership`, in `lab/recoverymodel`, runs the real poll after every series of up to four changes among four machines, or five with `-deep`.
 For the cost and its remedy: `TestMachinesOutsideTheGroupAreAwaitedOnlyIfMostMembersMayHaveForgottenThem` on the rule, and `TestAfterAPowerCutAGroupWaitsForAListedMachineAndNotForARetiredOne` on real processes.
-`TestMembershipChanges` restarted a group with its removed members still listed, which is the case that must now wait. It retires them first.
+`TestMembershipChanges` restarted a group with its removed members still listed, which is the case that must now wait. It retires them first. Before that it restarts each member in turn with them still listed, which shows that the log's members override the list.
+`TestAfterThePollItsContactsAreTheMembers` now has its peer answer that it has recovered, since otherwise the poll would wait for the removed member, which is listed. What it checks is unchanged.
 For the same reason `TestRunbookTooManyBaseMachinesWereRetired` now starts the second machine that it lists.
