@@ -186,6 +186,8 @@ func (s storage) Term(index uint64) (uint64, error) {
 	switch log := &s.core.log; {
 	case index < log.base.Index:
 		return 0, raft.ErrCompacted
+	case index == 0 && log.beginsInAnotherGroup(): // so an empty peer is sent a snapshot
+		return 0, raft.ErrCompacted
 	case index == log.base.Index:
 		return log.base.Term, nil
 	case log.has(index):
@@ -198,7 +200,7 @@ func (s storage) FirstIndex() (uint64, error) { return s.core.log.base.Index + 1
 func (s storage) LastIndex() (uint64, error)  { return s.core.log.last().Index, nil }
 
 func (s storage) Snapshot() (*raftpb.Snapshot, error) {
-	if s.core.log.snapshot.Index == 0 {
+	if log := &s.core.log; log.snapshot.Index == 0 || log.regroupedBy(log.last().Index) {
 		return nil, raft.ErrSnapshotTemporarilyUnavailable
 	}
 	return sideloadSnapshot(s.core.log.snapshot), nil

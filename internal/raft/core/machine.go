@@ -12,11 +12,12 @@ const maxPostponement = 3
 
 // machine tracks the state machine and its snapshots.
 type machine struct {
-	applied      wire.Position
-	handedOut    []*raftpb.Message // each tells Raft that a run of entries has been applied
-	snapshotAt   int64             // the log's cost at which the next snapshot is due
-	snapshotting bool
-	pruneDue     bool
+	applied       wire.Position
+	handedOut     []*raftpb.Message // each tells Raft that a run of entries has been applied
+	lastHandedOut wire.Position
+	snapshotAt    int64 // the log's cost at which the next snapshot is due
+	snapshotting  bool
+	pruneDue      bool
 }
 
 // handOut turns committed entries into tasks. A membership takes effect here
@@ -35,12 +36,19 @@ func (c *Core) handOut(m *raftpb.Message) {
 		c.work.Tasks = append(c.work.Tasks, task)
 	}
 	c.machine.handedOut = append(c.machine.handedOut, m.Responses...)
+	c.machine.lastHandedOut = entry.Position
 	if c.snapshotDue(entry.Index) {
-		c.machine.snapshotting = true
-		c.scheduleSnapshot(entry.Index)
-		snapshot := wire.Snapshot{Position: entry.Position, Membership: c.log.membershipAt(entry.Index)}
-		c.work.Tasks = append(c.work.Tasks, Task{Snapshot: &snapshot})
+		c.beginSnapshot()
 	}
+}
+
+// beginSnapshot asks for a snapshot of all that has been handed out.
+func (c *Core) beginSnapshot() {
+	at := c.machine.lastHandedOut
+	c.machine.snapshotting = true
+	c.scheduleSnapshot(at.Index)
+	snapshot := wire.Snapshot{Position: at, Membership: c.log.membershipAt(at.Index)}
+	c.work.Tasks = append(c.work.Tasks, Task{Snapshot: &snapshot})
 }
 
 // scheduleSnapshot adds up to a quarter to the interval, so that the members do not all load their disks at once.
@@ -58,7 +66,12 @@ func (c *Core) PostponeSnapshot(after uint64, bytes int64) {
 // snapshotDue holds back while a follower receives a snapshot: it will need the log that follows that one.
 func (c *Core) snapshotDue(index uint64) bool {
 	overdue := c.log.costUpTo(index) - c.machine.snapshotAt
-	if c.machine.snapshotting || overdue < 0 {
+	switch {
+	case c.machine.snapshotting:
+		return false
+	case c.log.regroupedBy(index): // no peer can be added without it
+		return true
+	case overdue < 0:
 		return false
 	}
 	return overdue/maxPostponement >= c.config.SnapshotAfterBytes ||
@@ -87,6 +100,10 @@ func (c *Core) Saved(snapshot wire.Snapshot) {
 	c.machine.pruneDue = true
 	if snapshot.Index > c.log.snapshot.Index {
 		c.log.compact(snapshot, c.config.SnapshotAfterBytes)
+	}
+	// That one was the old group's, and an idle group hands out nothing more.
+	if last := c.machine.lastHandedOut.Index; last > c.log.snapshot.Index && c.log.regroupedBy(last) {
+		c.beginSnapshot()
 	}
 	c.prune()
 }

@@ -156,6 +156,10 @@ func (c *Core) mayChangeTo(next wire.Membership) bool {
 	if c.raft.BasicStatus().Applied < current.Index {
 		return false
 	}
+	// A new member could get nothing before that snapshot, and the machine may need commits in order to finish it.
+	if c.log.regroupedBy(c.log.last().Index) {
+		return false
+	}
 	small := current.Members
 	large := next.Members
 	if len(small) > len(large) {

@@ -39,3 +39,18 @@ func Regroup(recovered wire.Recovered, id wire.ID, listed []wire.Member, bootstr
 	entry.Position = wire.Position{Term: recovered.State.Term + 1, Index: held.last().Index + 1}
 	return &wire.Batch{Entries: []wire.Entry{entry}, State: wire.HardState{Term: entry.Term, Commit: entry.Index}}, nil
 }
+
+// Invariant: no peer is ever sent a part of the log that ends before a regrouping. A disk that held only
+// that would pass for one of the old group after a restart. So an empty peer begins from a snapshot
+// of the new group, which is taken as soon as the regrouping has been applied (N120 in journal/bugs).
+
+// beginsInAnotherGroup reports whether the log still has its first entry, and has regrouped since.
+func (l *log) beginsInAnotherGroup() bool {
+	return l.has(1) && l.at(1).Kind == wire.EntryMembership &&
+		l.at(1).Membership().BootstrapID != l.membershipAt(l.last().Index).BootstrapID
+}
+
+// regroupedBy reports whether there is a regrouping after the snapshot, and no later than index.
+func (l *log) regroupedBy(index uint64) bool {
+	return l.membershipAt(index).BootstrapID != l.membershipAt(max(l.snapshot.Index, 1)).BootstrapID
+}

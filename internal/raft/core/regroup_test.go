@@ -2,6 +2,7 @@ package core_test
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 
@@ -89,11 +90,103 @@ func TestOnlyAWholeDiskOfAGroupThatIsMostlyRetiredRegroups(t *testing.T) {
 			w, _ := halfRefilled(t)
 			return w, []wire.Member{{ID: 2}}
 		},
+		"its disk is half refilled, and has been vouched for": func() (*world, []wire.Member) {
+			w, _ := halfRefilled(t)
+			for _, n := range w.nodes {
+				w.crash(n)
+			}
+			w.start(w.nodes[1])
+			must(w.nodes[1].Vouch())
+			w.run(100, everything)
+			return w, []wire.Member{{ID: 2}}
+		},
 	} {
 		w, listed := prepare()
 		w.members = listed
 		if err := w.regroup(w.nodes[1]); !errors.Is(err, core.ErrNoRegroup) {
 			t.Errorf("%s: got %v", name, err)
 		}
+	}
+}
+
+// refillInSteps sends an empty member one entry at a time, and restarts it after each.
+func (w *world) refillInSteps(t *testing.T, n *node) {
+	t.Helper()
+	for range 10 {
+		before := n.Status().Committed
+		w.run(100, func(p packet) bool {
+			if p.To == n.id {
+				p.Entries = slices.DeleteFunc(slices.Clone(p.Entries), func(e wire.Entry) bool { return e.Index > before+1 })
+			}
+			return p.To != n.id || onlyPolls(p) || n.Status().Committed == before
+		})
+		w.crash(n)
+		w.start(n)
+	}
+	w.run(200, everything)
+	if leader := w.leader(); leader == nil || n.Status().Recovering != "" || n.Status().Applied != leader.Status().Applied {
+		t.Fatalf("member %d should have caught up:%s", n.id, w.statuses())
+	}
+}
+
+func TestAMemberThatRestartsWhileItIsFilledStaysInTheNewGroup(t *testing.T) {
+	for _, commands := range []int{1, 14, 16, 18, 200} { // without a snapshot, with one just due, and with some
+		w := ledByFirst(3)
+		for range commands {
+			w.propose(w.nodes[0])
+			w.settle(everything)
+		}
+		w.crash(w.nodes[0])
+		w.crash(w.nodes[1])
+		w.members = []wire.Member{{ID: 3}, {ID: 4}, {ID: 5}}
+		survivor := w.nodes[2]
+		must(w.regroup(survivor))
+		w.nodes = append(w.nodes, &node{id: 4, disk: &disktest.Disk{}}, &node{id: 5, disk: &disktest.Disk{}})
+		for _, n := range w.nodes[2:] {
+			w.start(n)
+		}
+		w.run(100, everything)
+		for size := 2; size <= 3; size++ {
+			survivor.ProposeMembers(survivor.Membership(), w.members[:size], func(any, error) {})
+			w.collect(survivor)
+			w.refillInSteps(t, w.nodes[size+1])
+		}
+		for _, n := range []*node{w.nodes[4], survivor} {
+			w.wipe(n)
+			w.refillInSteps(t, n)
+		}
+	}
+}
+
+// A base node finishes a snapshot only once the group has agreed on its blocks, which takes commits.
+func TestNobodyIsAddedBeforeTheNewGroupHasASnapshot(t *testing.T) {
+	w := ledByFirst(3)
+	w.crash(w.nodes[0])
+	w.crash(w.nodes[1])
+	w.members = []wire.Member{{ID: 3}}
+	survivor := w.nodes[2]
+	must(w.regroup(survivor))
+	w.start(survivor)
+	for range 200 { // with no work in the background
+		survivor.Tick()
+		w.collect(survivor)
+		w.finishWrite(survivor)
+		w.runTask(survivor)
+	}
+	var refusal error
+	survivor.ProposeMembers(survivor.Membership(), []wire.Member{{ID: 3}, {ID: 4}}, func(_ any, err error) { refusal = err })
+	w.collect(survivor)
+	if !survivor.Status().Leading || refusal == nil {
+		t.Fatalf("it should lead, and refuse for now:%s", w.statuses())
+	}
+}
+
+func TestAHalfRefilledDiskRegroupsOnceItsMarkIsDeleted(t *testing.T) {
+	w, _ := halfRefilled(t)
+	w.members = []wire.Member{{ID: 2}}
+	must(w.nodes[1].disk.Remove("raft-refilling"))
+	must(w.nodes[1].disk.Sync())
+	if err := w.regroup(w.nodes[1]); err != nil {
+		t.Fatal(err)
 	}
 }

@@ -121,6 +121,8 @@ type Rule struct {
 	excused   []wire.ID
 	vouched   bool // for our own disk, until there is a leader
 	unvouched bool // see AwaitsVouch
+	// vouchedWhileRefilling keeps our disk a lost one until some leader has gone on, from it or without it.
+	vouchedWhileRefilling bool
 
 	// Why the last complete round did not end the poll, and the same in words.
 	allEmpty, mostEmpty, tooFew bool
@@ -149,7 +151,7 @@ func (r *Rule) BelowMinimum() bool { return r.durable.Before(r.minimum) }
 // Refilling reports whether our disk was lost, and may not have all that it held back yet. Part of a log
 // does not make it a disk that was kept, so the caller must remember this across a restart.
 func (r *Rule) Refilling() bool {
-	return r.startedEmpty && !r.config.BootstrapWhenAllEmpty && !r.recovered()
+	return r.startedEmpty && !r.config.BootstrapWhenAllEmpty && (!r.recovered() || r.vouchedWhileRefilling)
 }
 
 func (r *Rule) recovered() bool { return r.joined && !r.BelowMinimum() }
@@ -267,6 +269,7 @@ func (r *Rule) Vouch() (Actions, error) {
 	if !r.hasLog && (!r.joined || r.config.BootstrapWhenAllEmpty) {
 		return Actions{}, errors.New("an empty directory cannot be current: excuse the members that are dead instead")
 	}
+	r.vouchedWhileRefilling = r.Refilling()
 	r.minimum = wire.Position{}
 	r.vouched = true
 	var actions Actions
@@ -279,7 +282,10 @@ func (r *Rule) Vouch() (Actions, error) {
 
 // LeaderKnown reports that the group has a leader. A vouch must not outlast that,
 // for our disk may fall behind afterwards.
-func (r *Rule) LeaderKnown() { r.vouched = false }
+func (r *Rule) LeaderKnown() {
+	r.vouched = false
+	r.vouchedWhileRefilling = false
+}
 
 func (r *Rule) explain() {
 	const startOrExcuse = "start what is down, or excuse what is gone for good"
