@@ -109,7 +109,7 @@ func (s *service) openCursor(ctx context.Context, request *kestrelv1.SubscribeRe
 	case protocol.Height(len(known)) > c.next:
 		return nil, protocol.Malformed.With("there are not %d blocks below block %d", len(known), c.next)
 	case len(known) > 0 && c.next > v.tip.Height+1: // height never falls
-		return nil, protocol.WrongGenesis.With("the caller has block %d, and this chain has never been above %d", c.next-1, v.tip.Height)
+		return nil, protocol.WrongGenesis.With("the caller has block %d, and this chain ends at %d: it is another, or has lost blocks", c.next-1, v.tip.Height)
 	}
 	return c, nil
 }

@@ -205,7 +205,8 @@ func (c *Core) Extend(block *protocol.Block) error {
 // Rewind drops the blocks above height. After an error the Core can only be closed.
 func (c *Core) Rewind(height protocol.Height) error {
 	if height < c.finalHeader.Height {
-		return fmt.Errorf("%w: a reorg to height %d reaches below the final block %d (P4)", ErrDiverged, height, c.finalHeader.Height)
+		return fmt.Errorf("%w: the base chain has lost final blocks: a reorg to height %d reaches below the final block %d (P4)",
+			ErrDiverged, height, c.finalHeader.Height)
 	}
 	staying := min(len(c.recent), int(height-c.finalHeader.Height))
 	orphans := c.recent[staying:]

@@ -166,10 +166,26 @@ func (f *follower) followFromDisk(ctx context.Context, rebuild bool) (err error)
 		feeder.yieldToProvisional(ctx)
 		return f.saveIfDue(store)
 	})
+	if protocol.CodeOf(err) == protocol.WrongGenesis && f.isLost(ctx, &store.core.finalHeader) {
+		return fmt.Errorf("%w: the base chain has lost final blocks, block %d among them", ErrDiverged, store.core.finalHeader.Height)
+	}
 	if err != nil {
 		return err
 	}
 	return store.saveNow()
+}
+
+// isLost reports whether the base chain is known to lack a block. If it has lost only later ones, a restart is enough.
+func (f *follower) isLost(ctx context.Context, final *protocol.Header) bool {
+	params, tip, err := f.base.Chain(ctx)
+	if err != nil || params.Chain() != f.Genesis.Chain {
+		return false
+	}
+	if tip.Height < final.Height {
+		return true
+	}
+	now, err := f.base.Header(ctx, final.Height)
+	return err == nil && now.Hash() != final.Hash()
 }
 
 func (f *follower) saveIfDue(s *store) error {

@@ -182,6 +182,7 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	tasks.Go(func() error { return s.replica.Run(ctx) })
 	tasks.Go(func() error { return server.Run(ctx) })
 	tasks.Go(func() error { return s.watchBase(ctx) })
+	tasks.Go(func() error { s.watchFinality(ctx); return nil })
 	tasks.Go(func() error { s.watchQueue(ctx); return nil })
 	tasks.Go(func() error { s.probePosting(ctx); return nil })
 	tasks.Go(func() error { s.awaitReplay(ctx); return nil })
@@ -196,7 +197,7 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 }
 
 // ErrHalted marks the end of a replica that a restart would not help: its state differs from
-// settlement's, or its log has an entry that this release cannot read.
+// settlement's, the base chain has lost final blocks, or its log has an entry that this release cannot read.
 var ErrHalted = errors.New("the sequencer has halted")
 
 func (s *sequencer) haltBecause(err error) {
@@ -293,6 +294,9 @@ func (s *sequencer) watchBase(ctx context.Context) error {
 	})
 	if ctx.Err() != nil || err == nil {
 		return nil
+	}
+	if protocol.CodeOf(err) == protocol.WrongGenesis {
+		s.haltIfFinalityIsLost(ctx)
 	}
 	return fmt.Errorf("following the base chain's headers: %w", err)
 }
