@@ -55,11 +55,16 @@ func chainFacts(c *health.Chain) (facts table) {
 	return facts
 }
 
+// unknownHeight is shown for a base node in its restart poll. A number would make its disk look obsolete.
+const unknownHeight = "unknown"
+
 func nodeRows(nodes []health.Node) table {
 	rows := table{{"NODE", "ADDRESS", "STATE", "BLOCK", ""}}
 	for _, node := range nodes {
 		var height any = "-"
-		if node.Serves() || node.State == health.Waiting {
+		if node.HeightIsUnknown() {
+			height = unknownHeight
+		} else if node.Serves() || node.State == health.Waiting {
 			height = node.Height
 		}
 		rows.add(node.Name, node.Address, node.State, height, node.Reason)

@@ -123,7 +123,11 @@ func (a *app) listMembers(ctx context.Context) error {
 		case node.Leads:
 			state = fmt.Sprint("leads, in term ", node.Term)
 		}
-		fmt.Fprintf(table, "\n%s\t%s\t%d\t%s\t%s", node.Name, node.API, node.Height, strings.Join(node.Members, ","), state)
+		var height any = node.Height
+		if node.HeightIsUnknown() {
+			height = unknownHeight
+		}
+		fmt.Fprintf(table, "\n%s\t%s\t%v\t%s\t%s", node.Name, node.API, height, strings.Join(node.Members, ","), state)
 	}
 	_ = table.Flush() // a strings.Builder takes everything
 	return a.Print(map[string]any{"nodes": nodes}, "%s", &text)

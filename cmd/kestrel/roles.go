@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -59,10 +60,11 @@ func (a *app) baseCommand() *cobra.Command {
 	return command
 }
 
-// regroup refuses while any base node runs. A retired one would go on with a chain of its own, and a new one would remember the old group.
+// regroup refuses while a base node runs, since it would remember the old group. A retired one
+// may be a thief's, who must have no veto, and no node that starts from now on will hear it.
 func (a *app) regroup(ctx context.Context, n *nodeSetup) error {
 	for _, other := range admin.Describe(ctx, n.file, deploy.Base) {
-		if other.Up {
+		if other.Up && !slices.Contains(n.file.Revoked, other.Name) {
 			return protocol.Forbidden.With("%s still answers: stop every base node first", other.Name)
 		}
 	}

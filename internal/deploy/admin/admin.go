@@ -145,6 +145,11 @@ type Status struct {
 	polling, leaderless bool
 }
 
+// HeightIsUnknown reports whether this is a base node that has yet to replay its log.
+func (s Status) HeightIsUnknown() bool {
+	return s.polling && strings.HasPrefix(s.Name, deploy.Base+":")
+}
+
 // Describe asks all the nodes of a role at once, and returns their answers in order.
 func Describe(ctx context.Context, file *deploy.File, role string) []Status {
 	ctx, cancel := context.WithTimeout(ctx, describeTimeout)

@@ -79,6 +79,9 @@ type Node struct {
 	polling bool     // a replica is in its restart poll, and its Reason names whom it waits for
 }
 
+// HeightIsUnknown reports whether this is a base node that has yet to replay its log. Its disk may hold any number of blocks above Height.
+func (n *Node) HeightIsUnknown() bool { return n.role == deploy.Base && n.polling }
+
 // Serves reports whether the node does its job.
 func (n *Node) Serves() bool { return n.State == Leading || n.State == Ready }
 
