@@ -3,6 +3,7 @@ package sequencer
 import (
 	"testing"
 
+	"github.com/kestrel-transit/kestrel/internal/rules/chain"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
 	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -141,4 +142,18 @@ func TestAConfirmationIsNotDeniedByBackupsThatHaveEveryPostedBatch(t *testing.T)
 	id := w.confirm(w.request(pay, alice, bob, 275))
 	w.loseDisks(backup)
 	w.wantUnrecorded(id, protocol.RecordsLost)
+}
+
+func TestAReorgDoesNotHideALoss(t *testing.T) {
+	knownbug.Open(t, "B10")
+	w := newWorld(t)
+	w.run(100)
+	backup := w.snapshot()
+	w.run(20)
+	fare := w.request(pay, alice, bob, 275)
+	w.wantAdmit(fare, firstGate, "")
+	w.run(3)
+	w.reorg(chain.Reorg{Depth: 23, Orphans: chain.Drop})
+	w.loseDisks(backup)
+	w.wantAdmit(fare, secondGate, protocol.OutcomeUnknown)
 }

@@ -8,9 +8,10 @@ import (
 // The reasons for which a leader confirms nothing (P7). With any of them, a payment
 // confirmed now could be dropped later.
 var (
-	errCatchingUp = protocol.Unavailable.With("the sequencer is catching up with the base chain's queue")
-	errNotPosting = protocol.BacklogFull.With("the sequencer's batches are not reaching the base chain")
-	errReorgHold  = protocol.Unavailable.With("the sequencer is back from an outage, and waits until no reorg can change its state")
+	errCatchingUp  = protocol.Unavailable.With("the sequencer is catching up with the base chain's queue")
+	errNotPosting  = protocol.BacklogFull.With("the sequencer's batches are not reaching the base chain")
+	errReorgHold   = protocol.Unavailable.With("the sequencer is back from an outage, and waits until no reorg can change its state")
+	errLostBatches = protocol.Unavailable.With("the sequencer has lost its disks, and waits until no reorg can bring back the batches that were on them")
 )
 
 // pauseReason says why a leader that has caught up should not confirm taps just now, or is nil.
@@ -27,6 +28,8 @@ func (s *sequencer) pauseReason() error {
 		return errNotPosting
 	case tip.Height < progress.HeldUntil:
 		return errReorgHold
+	case s.fixedBatch.Load() < progress.Fence:
+		return errLostBatches
 	}
 	return nil
 }

@@ -67,7 +67,10 @@ func (b *batcher) backlogIsLong(view *ordering.View, tip *protocol.Header) bool 
 func (b *batcher) rewind(ctx context.Context, view *ordering.View, why ordering.SyncStatus, tip *protocol.Header) error {
 	rewind := ordering.Rewind{Keep: tip.Inbox.Batch, Queued: tip.Queue.Length}
 	if why == ordering.Diverged {
-		var err error
+		err := b.recordLoss(ctx, view, tip)
+		if err != nil {
+			return fmt.Errorf("recording that batch %d is unknown: %w", tip.Inbox.Batch.Number, err)
+		}
 		rewind.Keep, err = b.lastShared(ctx, view, tip)
 		if err != nil {
 			return fmt.Errorf("finding our newest posted batch: %w", err)
@@ -124,6 +127,17 @@ func (b *batcher) rewind(ctx context.Context, view *ordering.View, why ordering.
 		}
 	}
 	return nil
+}
+
+// recordLoss gives the machine a tip whose batch it never held. That comes before any reading, since a reorg may take the proof away.
+func (b *batcher) recordLoss(ctx context.Context, view *ordering.View, tip *protocol.Header) error {
+	b.mu.Lock()
+	lost := b.machine.NeverHeld(tip.Inbox.Batch)
+	b.mu.Unlock()
+	if !lost {
+		return nil
+	}
+	return b.replicate(ctx, view, tip, &ordering.Step{Header: *tip})
 }
 
 // fetchCheckpoint returns a base node's checkpoint, encoded and decoded.

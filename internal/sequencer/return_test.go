@@ -92,6 +92,9 @@ func TestNoCommandGrowsWithTheBacklog(t *testing.T) {
 			if tip := w.tip(); w.syncStatuses["stale"]+w.syncStatuses["diverged"] == 0 || tip.Inbox.Processed != tip.Queue.Length {
 				t.Errorf("with the sync statuses %v, %d entries of %d are processed", w.syncStatuses, tip.Inbox.Processed, tip.Queue.Length)
 			}
+			if name != "an outage" {
+				w.run(int(protocol.MaxReorgDepth)) // until no reorg can bring back a lost batch (N130)
+			}
 			w.must(w.offer(w.request(pay, alice, bob, 1)))
 		})
 	}

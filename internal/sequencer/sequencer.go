@@ -135,7 +135,8 @@ type sequencer struct {
 	caughtUpTerm watched[uint64]            // the term in which this replica has caught up with it, or 0
 	sealed       watched[protocol.BatchRef] // the newest batch
 	progress     watched[ordering.Progress]
-	replayed     atomic.Bool // it has caught up with its group since the start
+	fixedBatch   atomic.Uint64 // the number of a batch of the machine's that no reorg can reach
+	replayed     atomic.Bool   // it has caught up with its group since the start
 	backlog      atomic.Int64
 	unanswered   atomic.Int64
 	audited      atomic.Pointer[protocol.Commitment]

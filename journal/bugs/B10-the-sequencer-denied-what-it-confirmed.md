@@ -1,6 +1,6 @@
 # B10: the sequencer denied what it had confirmed
 
-This is fixed wherever the sequencer can know. Three cases are left in which it cannot.
+This is fixed wherever the disks, the chain and the tap show the loss. Three cases are left in which they do not. They follow from choices of design, and other designs would close them.
 
 ## How it showed
 
@@ -18,7 +18,7 @@ And a sequencer that had rebuilt from the base chain answered as if it had alway
 The book grows, at each rebase, to a million more than all that this could drop. A drop records its sender and nonce, and a checkpoint in which that nonce is used
 turns it into `nonce_used`, about which a gateway asks a follower. Other certain drops keep their reason.
 
-The machine now remembers the batches that it abandons. A posted batch, or a checkpoint, that is none of its own proves that it has lost answers, be its disks empty or old. Say that it finds one at height H.
+The machine now remembers the batches that it abandons. A posted batch, a header that names one (N131), or a checkpoint, that is none of its own proves that it has lost answers, be its disks empty or old. Say that it finds one at height H.
 Wallets set the expiry 43,200 blocks ahead, so whatever they signed before the loss expires by H + 43,200, and whatever they sign from the next block on expires later. Until the clock has passed that height:
 
 - `GetConfirmation` says `records_lost` in place of `not_found`. Gateways and a follower's relay pass that on, and `client.Gate` returns `ErrRecordsLost` and does not retry.
@@ -41,7 +41,7 @@ The machine's answer is a function of its disks, the chain and the tap. In each 
 
 | The history that goes wrong | The one that looks the same |
 | --- | --- |
-| The disks are put back to copies that lack no posted batch, or are emptied before any is posted. A confirmation is then `not_found`, and its fare or a declined tap is judged afresh | A power cut at the moment of the copy, or a first start, with nothing lost. The leader seals a batch each block, so the copy must be of the last block or so, or of a time when nothing could be posted |
+| The disks are put back to copies that lack no batch of the fork that the next leader sees, or are emptied when that fork has none. A confirmation is then `not_found`, its fare or a declined tap is judged afresh, and nothing waits for lost batches (N130) | A power cut at the moment of the copy, or a first start, with nothing lost. With no reorg the copy must be of the last block or so, or of a time when nothing could be posted. With a reorg that drops the later batches it may be 40 blocks old: an internal review of the fix got `not_found` and a second open gate with one of about 23 |
 | A fare that was signed to expire after H + 43,200 opened a gate, and is shown at another | A wallet signed the same bytes after the loss, or one with that longer life did and has not shown them |
 | A collect was declined, and its late copy comes after a top-up | It is new, as when a payee collects a lost fare again, which is the only way to be paid for it at once |
 
@@ -49,8 +49,14 @@ Nor can a lost confirmation be called `dropped`, as promise 16 asks, or an attem
 So `promisecheck` still reports 16 as broken after `sequencer-disks`, and says when the operator has owned up to it.
 `not_found` says only that there is no record, and names lost disks as a cause. It comes back after the day, when no such fare can be paid any more.
 
-More knowledge would have to come from outside the disks. A gate could mark each tap with the height at which it was first sent, which would close the last row. A limit on the life of an admitted
-fare would close the second, and turn away fares that pass today. Neither was built.
+None of the rows is impossible to close. These ways were weighed, and not built:
+
+- The sequencer can see that the fork number has changed since its disks were written, and could take every restart across a reorg for a loss. That closes the part of the first row that needs a reorg.
+  But a power cut and a reorg, which P7 says do no harm, would then void every fare signed before them, and take `not_found` away for a day. We chose not to.
+- Base nodes could keep the highest batch number that any fork has held, and tell it. That closes the same part at no such price, and is the better cure. It needs new replicated state in the base chain, and a new field in its API.
+- A limit on the life of an admitted fare would close the second row. It would have to be a wallet's 43,200 blocks, since fares that are signed after a loss stay in doubt for as long as the limit exceeds that.
+  The benchmark admits fares that last over twice as long, so that every load generator signs the same bytes, and all of those would be refused.
+- A gate could mark each tap with the height at which it was first sent, which would close the last row.
 
 ## Cost
 
@@ -65,5 +71,5 @@ In `internal/sequencer`: `TestEveryDropOfALargeRebaseIsReported`, `TestACertainD
 `TestAConfirmationLostWithTheDisksIsNotDenied`, and the first three of `lost_disks_test.go`. `TestWithItsDisksLostTheSequencerAdmitsNoPostedPayment` used to demand `already_used`.
 `TestTheSequencerRebuildsFromTheBaseChain`, in `test`, asks a gateway, a relay and the command line. The pages have "a confirmed payment is sent again if the operator has lost records".
 
-These are expected to fail, one for each row: `TestAConfirmationIsNotDeniedByBackupsThatHaveEveryPostedBatch`, `TestAFareWithALongLifeOpensNoSecondGateAfterLostDisks`
+These are expected to fail, two for the first row and one for each other: `TestAConfirmationIsNotDeniedByBackupsThatHaveEveryPostedBatch`, `TestAReorgDoesNotHideALoss`, `TestAFareWithALongLifeOpensNoSecondGateAfterLostDisks`
 and `TestADeclinedCollectIsNotChargedAfterLostDisks`.

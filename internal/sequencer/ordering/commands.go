@@ -105,7 +105,7 @@ type Step struct {
 	Through protocol.Height  // the Cursor's height after them
 	Clock   protocol.Height  // to advance to
 
-	// The rest is ignored during a rebase.
+	// The rest is ignored during a rebase, unless the header shows a loss.
 	Seal   bool
 	Header protocol.Header   // the tip
 	Posted protocol.BatchRef // the newest batch that has been seen on any fork
@@ -123,6 +123,10 @@ func (s *Step) apply(m *Machine) error {
 	m.learn(s.Entries, through)
 	if s.Clock > m.unsafeState.Clock() {
 		m.advance(s.Clock)
+	}
+	if m.NeverHeld(s.Header.Inbox.Batch) {
+		m.noteShown()
+		return nil
 	}
 	if m.rebase != nil {
 		return nil

@@ -52,6 +52,8 @@ type Progress struct {
 	PostBy protocol.Height
 	// HeldUntil is the height below which a reorg could change what a new tap rests on.
 	HeldUntil protocol.Height
+	// Fence is the number of a batch that must first be beyond the reach of a reorg, or 0. See losses.
+	Fence uint64
 }
 
 // Progress describes the machine, given the newest batch that has been seen on any fork.
@@ -61,6 +63,7 @@ func (m *Machine) Progress(posted protocol.BatchRef) Progress {
 		Processed: m.unsafeState.Processed().Length,
 		PostBy:    m.inheritedPostBy,
 		HeldUntil: m.heldUntil,
+		Fence:     m.fence(),
 	}
 	if unposted := m.after(posted); len(unposted) > 0 {
 		progress.PostBy = unposted[0].postBy

@@ -20,6 +20,9 @@ type losses struct {
 	// lastExpiry is the highest that a wallet gave a request before the last loss, or 0 if none is known.
 	lastExpiry protocol.Height
 	below      protocol.Position // the end of the batches that showed that loss
+	// fence is the number of the first batch that is sealed after that loss, or 0. Lost batches are out in the world, and any
+	// of them can be mined in the place of ours until this one is beyond the reach of a reorg (journal/bugs/N130).
+	fence uint64
 }
 
 func newLosses() losses {
@@ -28,11 +31,42 @@ func newLosses() losses {
 
 // noteAdopted follows the taking of the head from the base chain, by itself or in a checkpoint.
 func (m *Machine) noteAdopted() {
-	if m.losses.abandoned.Get(m.Head().ID) {
-		return
+	if !m.losses.abandoned.Get(m.Head().ID) {
+		m.noteLoss()
+		m.losses.below = m.unsafeState.Position()
+	} else if m.fence() > 0 { // it may be from before the loss, and have lost successors
+		m.losses.fence = m.Head().Number + 1
 	}
+}
+
+// NeverHeld reports whether a posted batch shows that the machine has lost answers.
+func (m *Machine) NeverHeld(posted protocol.BatchRef) bool {
+	if posted.Number <= m.final.Number || m.losses.abandoned.Get(posted.ID) {
+		return false
+	}
+	place := posted.Number - m.final.Number - 1
+	return place >= uint64(len(m.unfinalized)) || m.unfinalized[place].tx.ID != posted.ID
+}
+
+// noteShown follows a header that names such a batch. A reorg may take that before it can be adopted.
+func (m *Machine) noteShown() {
+	m.noteLoss()
+	if m.rebase == nil {
+		m.advance(m.unsafeState.Clock()) // as a Rerun does, so that the fence gets sealed, and differs from the lost batch of its number
+	}
+}
+
+func (m *Machine) noteLoss() {
 	m.losses.lastExpiry = max(m.losses.lastExpiry, m.seen.Height+protocol.DefaultLifetime)
-	m.losses.below = m.unsafeState.Position()
+	m.losses.fence = m.Head().Number + 1
+}
+
+// fence returns the number of the batch that shuts out the lost ones, or 0 if that is final or none is needed.
+func (m *Machine) fence() uint64 {
+	if m.losses.fence <= m.final.Number {
+		return 0
+	}
+	return m.losses.fence
 }
 
 // mayHaveLost reports whether a request with some expiry may have had an answer that is lost.
@@ -47,6 +81,7 @@ func (l *losses) capture() func(*codec.Writer) {
 	abandoned := l.abandoned.History()
 	lastExpiry := l.lastExpiry
 	below := l.below
+	fence := l.fence
 	return func(w *codec.Writer) {
 		w.Len(len(abandoned))
 		for _, each := range abandoned {
@@ -54,6 +89,7 @@ func (l *losses) capture() func(*codec.Writer) {
 		}
 		w.Uint(uint64(lastExpiry))
 		w.Uint(uint64(below))
+		w.Uint(fence)
 	}
 }
 
@@ -64,4 +100,5 @@ func (l *losses) read(r *codec.Reader) {
 	}
 	l.lastExpiry = r.Height()
 	l.below = protocol.Position(r.Uint())
+	l.fence = r.Uint()
 }
