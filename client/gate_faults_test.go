@@ -25,7 +25,7 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-var seeds = flag.Uint64("seeds", 60, "how many random histories a gate is put through")
+var seeds = flag.Uint64("seeds", 200, "how many random histories a gate is put through")
 
 // ailment is what is wrong with a gateway.
 type ailment int
