@@ -27,3 +27,4 @@ The leader reads one header a block meanwhile. Snapshots have one more number, w
 
 `TestAConfirmationGivenAfterLostDisksSurvivesAReorg` in `internal/sequencer` failed in all four cases without the fix. `TestARestartAndAReorgAreNotTakenForALoss` shows that no other restart waits.
 `TestNoCommandGrowsWithTheBacklog` ended with a tap three blocks after lost disks, and now waits 40 more for that.
+The same run of `promisecheck` then held 15 in 55,915 checks. Its timing differs each time, so the first test is the better evidence.
