@@ -203,24 +203,84 @@ func (w *world) floodBesideNewcomer() {
 	w.flood(w.request(pay, dave, bob, startingBalance+1))
 }
 
-// Strangers share her trace until her account opens, and may sign anything.
+// Strangers share her trace until her account opens, and may sign anything. The leader that opens it may be 64 blocks behind her wallet.
 func TestAFloodDoesNotShutOutARiderWhoSignsOnceHerAccountIsOpen(t *testing.T) {
 	w := newWorld(t)
 	w.submit(w.request(protocol.KindDeposit, newcomer, newcomer, 500))
 	w.run(int(protocol.FinalityDepth))
 	w.floodBesideNewcomer()
-	w.run(2)
+	w.run(2 + int(protocol.FinalityDepth))
 	w.wantAdmit(w.request(pay, newcomer, bob, 275), firstGate, "")
 }
 
-// No trace can both hold this, and let the last test pass for a wallet that gives its fares so long a life.
 func TestAFloodDoesNotReviveALongLivedTapOfARiderWhoHadNoAccount(t *testing.T) {
-	knownbug.Open(t, "B11")
 	w := newWorld(t)
 	w.submit(w.request(protocol.KindDeposit, newcomer, newcomer, 500))
 	fare := w.lasting(newcomer)
 	w.wantAdmit(fare, firstGate, protocol.UnknownAccount)
 	w.floodBesideNewcomer()
 	w.run(100)
+	w.restart(w.snapshot())
+	w.wantAdmit(fare, firstGate, protocol.TooOld)
+}
+
+// refuseNewcomer has a fare refused that lasts some blocks longer than a wallet's, before its sender's account opens.
+func (w *world) refuseNewcomer(extraLife protocol.Height) *protocol.Request {
+	fare := w.request(pay, newcomer, bob, 275)
+	fare.Expiry += extraLife
+	fare.Sign(w.genesis.Chain, w.riders[newcomer])
+	w.wantAdmit(fare, firstGate, protocol.UnknownAccount)
+	return fare
+}
+
+// The copy comes so late that it looks like a wallet's new fare.
+func TestAFloodElsewhereDoesNotReviveALongLivedTapHoweverLateItsCopy(t *testing.T) {
+	for name, blocksBefore := range map[string]int{"the flood comes before her account": 0, "it comes after": 100} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.submit(w.request(protocol.KindDeposit, newcomer, newcomer, 500))
+			fare := w.refuseNewcomer(300)
+			w.restart(w.snapshot())
+			w.run(blocksBefore)
+			w.flood(w.request(pay, dave, bob, startingBalance+1))
+			w.run(400)
+			w.wantAdmit(fare, firstGate, protocol.TooOld)
+			w.wantAdmit(fare, secondGate, "")
+		})
+	}
+}
+
+// The shared trace lets go of the tap as it ages, and too_old is a refusal like any other.
+func TestALongLivedTapThatASharedTraceRefusedStaysRefused(t *testing.T) {
+	w := newWorld(t)
+	w.submit(w.request(protocol.KindDeposit, newcomer, newcomer, 500))
+	fare := w.refuseNewcomer(300)
+	w.floodBesideNewcomer()
+	w.run(100)
+	w.wantAdmit(fare, firstGate, protocol.TooOld)
+	w.run(300)
+	w.wantAdmit(fare, firstGate, protocol.TooOld)
+	w.wantAdmit(w.request(pay, newcomer, bob, 275), firstGate, "")
+}
+
+// Her wallet knows a height that is 30 above the leader's, when it refuses her and when it opens her account.
+func TestAFloodDoesNotReviveATapThatALaggingLeaderRefused(t *testing.T) {
+	w := newWorld(t)
+	w.submit(w.request(protocol.KindDeposit, newcomer, newcomer, 500))
+	w.run(int(protocol.FinalityDepth))
+	fare := w.refuseNewcomer(30)
+	w.floodBesideNewcomer()
+	w.run(31)
+	w.wantAdmit(fare, firstGate, protocol.TooOld)
+}
+
+// By now it has the expiry of a fare that a wallet signs today, and strangers have filled the trace. See journal/bugs/B11.
+func TestAFloodBesideHerDoesNotReviveALongLivedTapInItsLastDay(t *testing.T) {
+	knownbug.Open(t, "B11")
+	w := newWorld(t)
+	w.submit(w.request(protocol.KindDeposit, newcomer, newcomer, 500))
+	fare := w.refuseNewcomer(300)
+	w.floodBesideNewcomer()
+	w.run(300)
 	w.wantAdmit(fare, firstGate, protocol.TooOld)
 }

@@ -23,25 +23,35 @@ A tap with an unused nonce that a trace covers is not executed, and is refused w
 The filter lets the same bytes pass with a new attempt when there has been no flood in her name. The nonce and the expiry let her next request pass when there has. A trace starts afresh once all of it has expired.
 
 Senders with no account share 65,536 traces, by the first two bytes of their keys. An account takes a copy of its key's when it opens, at height H. Strangers can fill those, so the copy
-covers only expiries up to H + 43,200: what a wallet signed before the account opened.
+covers only expiries up to H + 43,264: what a wallet signed before the account opened, even if the leader was 64 blocks behind it.
+
+An internal review of the fix found two faults in that. There was no margin for a leader that lags. And a tap with a longer life was revived by any flood, even one that never touched its bucket,
+because its expiry was always cut short. Such a tap now also leaves a *lasting* trace with its true expiry, which an account takes over whole. Strangers can fill that for ever, so it judges only a tap that
+still has longer to live than any wallet's, or that has exactly the trace's expiry. The first kind of tap ages out of it, so its `too_old` is remembered, and later goes into the account's own trace.
 
 The first version let the thief of a gateway's key shut any account out for ever, with forgeries that never expire. So an expiry beyond what wallets set counts only once the machine
 has verified one such request of that account, which is the only signature that it checks on the way to an answer.
 
 ## What is left
 
-A tap with no account and a longer life than that is still revived. Once strangers have filled its bucket, its copy and a new tap of a wallet that signs with such a life look the same,
-and to refuse both would let one flood shut out such wallets' new accounts for ever. The cure is a limit on a tap's life, or a mark from the gate of when it was first sent. Neither was built.
+A long-lived tap that had no account is still revived if a refusal with a later expiry has gone into the same lasting trace, be it a stranger's or her own, and its copy comes in the last 43,264 blocks of its life.
+It then has the expiry of a fare that a wallet signs at that moment, and to refuse both would let one flood shut wallets' new accounts out for ever. We chose to keep those accounts working.
+A tap that was signed to last two days is in danger only from a copy that is nearly a day late.
+
+This entry used to name a limit on a tap's life as a cure. It is none: a tap that is refused for expiring too late comes within the limit as it ages, so that refusal has to be remembered too, and is just as free.
+It would also refuse the benchmark's fares, which last over two days. A mark from the gate of when a tap was first sent would be a cure. It changes what every gate sends, and was not built.
 
 ## Cost
 
-Up to 225 MB in each replica for the two lists, and 48 bytes for each account for traces. Once any trace exists, each tap takes one more lookup of its sender. The snapshot has all of it, within format 4.
+Up to 240 MB in each replica for the two lists, and 72 bytes for each account for traces. Once any trace exists, each tap takes one more lookup of its sender, and two once there is a lasting one. The snapshot has all of it, within format 4.
 
 A forgotten refusal's copy gets `too_old`, and not the first code. A flood can get a sound tap refused too: one that a rider signed no later than, and with no higher nonce than, a request of hers that
-the flooder holds; or a new account's, if it was signed before the account opened, or with a shorter life than 43,200 blocks in its first day. A new signature, or the forced queue, gets past that.
+the flooder holds; or a new account's, if it was signed before the account opened or in the 64 blocks after, or with a shorter life than 43,200 blocks in its first day.
+A flood can also keep out, for good, those of a new account's taps that have a longer life than a wallet's. A new signature with a wallet's life, or the forced queue, gets past all that.
 
 ## Tests
 
 In `internal/sequencer/late_copies_test.go`, all whose names begin with `TestAFlood`. `TestAFloodDoesNotReviveTheTapOfARiderWhoHadNoAccount` asked for `unknown_account` again while it was expected to fail, and now asks for `too_old`.
 In `ordering`, `TestNoCopyOfARefusedTapIsExecutedHoweverLittleIsRemembered` and the odd seeds of `TestRandomHistories` run with room for three refusals.
-`TestAFloodDoesNotReviveALongLivedTapOfARiderWhoHadNoAccount` is expected to fail.
+`TestALongLivedTapThatASharedTraceRefusedStaysRefused` is in the first file too. `TestAFloodDoesNotShutOutARiderWhoSignsOnceHerAccountIsOpen` waits 64 blocks longer since there is a margin.
+`TestAFloodBesideHerDoesNotReviveALongLivedTapInItsLastDay` is expected to fail.

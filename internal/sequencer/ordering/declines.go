@@ -27,6 +27,7 @@ type refusal struct {
 	sender  protocol.Key
 	nonce   protocol.Nonce
 	expiry  protocol.Height
+	lasting protocol.Height // the true expiry, if that was cut short because the sender had no account
 }
 
 type decline = bounded.Write[attempt, refusal]
@@ -149,6 +150,7 @@ func writeDeclines(w *codec.Writer, all []decline) {
 		w.Fixed(each.Value.sender[:])
 		w.Uint(uint64(each.Value.nonce))
 		w.Uint(uint64(each.Value.expiry))
+		w.Uint(uint64(each.Value.lasting))
 	}
 }
 
@@ -156,6 +158,7 @@ func readDeclines(r *codec.Reader) (all []decline) {
 	for range r.Each {
 		of := attempt{request: r.Hash(), number: r.Uint()}
 		refused := refusal{failure: protocol.Code(r.Bytes()), sender: r.Key(), nonce: protocol.Nonce(r.Uint()), expiry: protocol.Height(r.Uint())}
+		refused.lasting = protocol.Height(r.Uint())
 		all = append(all, decline{Key: of, Value: refused})
 	}
 	return all

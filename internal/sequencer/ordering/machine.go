@@ -198,13 +198,17 @@ func (m *Machine) decide(tap *Tap, now protocol.Height) Verdict {
 		return Verdict{Failure: protocol.TooOld} // as are its copies, until it expires
 	}
 	var verdict Verdict
-	if tap.Purpose == Admit {
+	switch {
+	case m.matchesLastingTrace(&tap.Request, this, now):
+		verdict.Failure = protocol.TooOld // which is remembered, for that trace lets go of a tap as it ages
+	case tap.Purpose == Admit:
 		verdict = m.admit(tap, id, now)
-	} else {
+	default:
 		verdict = m.collect(&tap.Request, id, now)
 	}
 	if m.mustRemember(id, verdict.Failure) {
-		refused := refusal{failure: verdict.Failure, sender: tap.Request.From, nonce: tap.Request.Nonce, expiry: m.expiryToTrace(&tap.Request, now)}
+		refused := refusal{failure: verdict.Failure, sender: tap.Request.From, nonce: tap.Request.Nonce}
+		refused.expiry, refused.lasting = m.expiryToTrace(&tap.Request, now)
 		for _, forgotten := range m.declined.add(this, refused) {
 			m.leaveTrace(forgotten)
 		}
