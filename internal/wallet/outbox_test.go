@@ -1,11 +1,18 @@
 package wallet
 
 import (
+	"context"
 	"encoding/json"
+	"net/http"
+	"net/http/httptest"
 	"os"
+	"strings"
 	"testing"
+	"time"
 
+	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -22,8 +29,23 @@ func paymentUntil(expiry protocol.Height, nonce protocol.Nonce, amount protocol.
 	return item
 }
 
-// many is more requests than the outbox keeps of those that can no longer be charged.
-const many = 4 * outboxSize
+// many is more requests than any limit of the outbox.
+const many = outboxLimit + 2*declinedPerNonce
+
+// confirmMany adds many confirmed payments, from a nonce on. Putting takes a pass over the outbox, so only those near
+// and beyond its limit are put. A put that forgot the oldest at any lower size would do so then too.
+func confirmMany(t *testing.T, box *outbox, first protocol.Nonce) {
+	t.Helper()
+	for nonce := range protocol.Nonce(many) {
+		item := payment(first+nonce, 1_00, false)
+		if len(*box) < outboxLimit-declinedPerNonce {
+			wantCode(t, item.decode(), "")
+			*box = append(*box, item)
+		} else {
+			wantCode(t, box.put(item), "")
+		}
+	}
+}
 
 var payer = account{key: devkeys.Numbered(0).Key()}
 
@@ -35,12 +57,10 @@ func TestTheOutboxNeverForgetsOrReopensANonce(t *testing.T) {
 	// Nonce 1 was declined, and then taken.
 	wantCode(t, box.put(payment(1, 1, false)), "")
 	wantCode(t, box.put(paymentUntil(1, 1, 1, true)), "")
-	for nonce := range protocol.Nonce(many) {
-		wantCode(t, box.put(payment(2+nonce, 1, false)), "")
-		declined := box.declined(payer)
-		if len(declined) != declinedPerNonce {
-			t.Fatalf("the outbox holds %d requests, of which %d have an open nonce", len(box), len(declined))
-		}
+	confirmMany(t, &box, 2)
+	declined := box.declined(payer)
+	if len(box) != declinedPerNonce+2+many || len(declined) != declinedPerNonce || len(declined.inSlot(slot{account: payer})) != len(declined) {
+		t.Fatalf("the outbox holds %d requests, of which %d have an open nonce", len(box), len(declined))
 	}
 }
 
@@ -50,9 +70,8 @@ func TestNeitherRefusalsNorConfirmationsFlushADeclinedPayment(t *testing.T) {
 	for expiry := range protocol.Height(2 * declinedPerNonce) {
 		wantCode(t, box.put(paymentUntil(expiry, 7, 1_00, true)), "")
 	}
-	for nonce := range protocol.Nonce(2 * many) {
-		wantCode(t, box.put(payment(7+nonce, 1_00, false)), "")
-	}
+	wantCode(t, box.put(payment(7, 1_00, false)), "")
+	confirmMany(t, &box, 8)
 	store := Store{Dir: t.TempDir()}
 	const next = 4 * many
 	for order, want := range map[Order]protocol.Nonce{
@@ -71,9 +90,7 @@ func TestTheOutboxKeepsARequestWithNoAnswer(t *testing.T) {
 	var box outbox
 	pending := &outgoing{Encoded: payment(0, 1, true).Encoded}
 	wantCode(t, box.put(pending), "")
-	for nonce := range protocol.Nonce(many) {
-		wantCode(t, box.put(payment(1+nonce, 1, false)), "")
-	}
+	confirmMany(t, &box, 1)
 	if box.find(pending.id) == nil {
 		t.Errorf("an outbox of %d has %v for it", len(box), box.find(pending.id))
 	}
@@ -210,9 +227,7 @@ func TestAPaymentThatIsDeclinedLateStillGuardsItsRepeat(t *testing.T) {
 	first := payment(0, 1, false)
 	wantCode(t, store.updateOutbox(func(box *outbox) error {
 		wantCode(t, box.put(first), "")
-		for nonce := range protocol.Nonce(many) {
-			wantCode(t, box.put(payment(1+nonce, 1, false)), "")
-		}
+		confirmMany(t, box, 1)
 		return nil
 	}), "")
 	wantCode(t, store.noteDeclined(first.id), "")
@@ -245,5 +260,56 @@ func TestAnOutboxAtItsLimitTakesNoMoreUntilABaseNodeHasAnswered(t *testing.T) {
 	wantCode(t, w.makeRoom(t.Context(), &Terms{Height: muchLater, fromBase: true}, payer), "")
 	if size() >= outboxSize {
 		t.Error("requests that have expired were kept")
+	}
+}
+
+// obliging is an operator that knows every account.
+type obliging struct {
+	kestrelv1.UnimplementedGatewayServiceHandler
+}
+
+func (obliging) GetConfirmedAccount(context.Context, *kestrelv1.GetConfirmedAccountRequest) (*kestrelv1.GetConfirmedAccountResponse, error) {
+	return &kestrelv1.GetConfirmedAccountResponse{}, nil
+}
+
+func TestNeitherSigningNorSendingTakesTheOutboxPastItsLimit(t *testing.T) {
+	_, handler := kestrelv1.NewGatewayServiceHandler(obliging{})
+	server := httptest.NewUnstartedServer(handler)
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Start()
+	defer server.Close()
+	w := &Wallet{Store: Store{Dir: t.TempDir()}, Gate: client.NewGate([]string{server.URL}), terms: new(Terms)}
+	defer w.Close()
+	wantCode(t, w.Store.updateOutbox(func(box *outbox) error {
+		for nonce := range protocol.Nonce(outboxLimit - 1) {
+			request := protocol.Request{Kind: protocol.KindPay, From: payer.key, Amount: 1, Nonce: 100 + nonce}
+			*box = append(*box, &outgoing{Encoded: request.Encode(w.terms.Params.Chain()), Position: new(protocol.Position)})
+		}
+		return nil
+	}), "")
+	wantFull := func(what string, err error) {
+		t.Helper()
+		box, _ := w.Store.readOutbox()
+		if protocol.CodeOf(err) != protocol.Unavailable || len(box) != outboxLimit {
+			t.Fatalf("%s gave %v, and left %d requests", what, err, len(box))
+		}
+	}
+
+	order := Order{Kind: protocol.KindPay, To: devkeys.Numbered(1).Key(), Amount: 1}
+	_, err := w.Sign(t.Context(), devkeys.Numbered(0), order)
+	wantCode(t, err, "")
+	_, err = w.Sign(t.Context(), devkeys.Numbered(0), order)
+	wantFull("signing", err)
+
+	order.Nonce = new(protocol.Nonce(7)) // so only sending puts it in the outbox
+	signed, err := w.Sign(t.Context(), devkeys.Numbered(0), order)
+	wantCode(t, err, "")
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second) // a tap would never be answered
+	defer cancel()
+	_, err = w.Send(ctx, signed)
+	wantFull("sending", err)
+	if !strings.Contains(err.Error(), "--base") {
+		t.Errorf("sending gave %v", err)
 	}
 }
