@@ -22,24 +22,35 @@ An internal review then found two more ways to be forgotten. Thirty-two refusals
 And a full outbox forgot a whole nonce when one of its requests had expired, though the repeat was still valid; now all of them must be dead.
 It also showed that the first fix, which forgot the oldest confirmed requests beyond 1,024, let a falsely confirmed one go before it was shown as gone. Nothing is forgotten on the operator's word now.
 
-## Why another device cannot know
+## Another device
+
+One case has no fix. Three have one that is left to try.
+
+### Impossible: the operator ran the payment, and said that it had not
 
 Device A signs a payment P of 20.00 to the metro. Later device B, which has the same key and shares no storage with A, is told to pay the metro 20.00. Take two histories.
 
 1. The operator is honest. It runs P and confirms it. B's payment is a second purchase, so B must make it, and it must be charged.
 2. The operator runs P in the same place, and tells A "declined". B's payment is the repeat, so it must not be charged beside P.
 
-They differ in one message, from the operator to A. The base chain, every follower and the gateway give B the same answers in both, however long B waits and whatever it asks. So B signs the same bytes in both,
-and the rules charge them in both. No choice of nonce, and no check before signing, is right in 2 unless it is wrong in 1.
+They differ in one message, from the operator to A. The base chain, every follower and the gateway give B the same answers in both, however long B waits and whatever it asks. So B does the same in both,
+and no choice of nonce, and no refusal, is right in 2 unless it is wrong in 1. That is all that this shows: B cannot *decide* which it is. It does not show that B can do nothing.
 
 Nor can A make the histories differ in time. Whatever it sends through the operator is dropped. Whatever it sends to the base chain, such as a request that uses up P's nonce, comes after P has run.
 A note on the base chain would take a block, which the repeat need not wait for, and a base node, which a payment does not need. And A cannot tell a false refusal from a true one until P's nonce is used or P has expired, which takes a day.
 So the only way left is that A never calls a payment declined, and a rider with too little money is told `outcome_unknown` for a day. That would not stop B either: it would only move the decision to the rider.
 
-The test has a weaker operator, which holds P back and runs it after the repeat. Taking nonces from a base node alone would pass that test, but would not stop the operator of history 2.
-It would also make every honest payment from a second device fail for 40 blocks after each one from the first. So the test stays, marked as expected to fail.
+### Left to try
 
-What can be done is to claim no more than is known. A gateway's refusal now says that it is the operator's word, that the operator has the signed bytes, and that only the same wallet may repeat it.
+None of these has been built or tried. An internal review of this entry pointed out the first two.
+
+- **The operator is honest, and P was forced and failed.** That is on the base chain, and B's `history` shows P as still valid. B could look there before it signs, and take P's nonce as A would. The argument above does not cover this.
+- **History 2, once P is posted.** B can then see a charge to that payee which it did not sign. It could stop once and show it, as `check_declined` does. The rider, who knows what A told her, would decide.
+  That costs a stop in history 1 too, and is no help before P is posted, since until then the operator can hide P.
+- **The operator holds P back, and runs it after the repeat.** This is the marked test. Taking nonces from a base node alone would pass it, but would not stop the operator of history 2.
+  It would also make every honest payment from a second device fail for 40 blocks after each one from the first.
+
+Meanwhile the wallet claims no more than is known. A gateway's refusal now says that it is the operator's word, that the operator has the signed bytes, and that only the same wallet may repeat it.
 
 ## Cost
 
@@ -53,3 +64,4 @@ A wallet that never reaches a base node stops after 4,096 requests, until it is 
 `TestADeclinedPaymentIsNotChargedBesideItsRepeatFromAnotherDevice` is expected to fail.
 The review added `TestRefusalsOfOtherPayeesDoNotFlushADeclinedPayment` and `TestAnExpiredRequestDoesNotTakeItsRepeatOutOfTheOutbox`. `TestAPaymentThatIsDeclinedLateStillGuardsItsRepeat` is the false confirmation.
 Three tests demanded that the outbox stay within 1,024, which was that bug. `TestAnOutboxAtItsLimitTakesNoMoreUntilABaseNodeHasAnswered` now checks its bound.
+A review found that the tests then filled it only to 1,024, and so would have missed forgetting at the new limit. They go beyond that now, and `TestNeitherSigningNorSendingTakesTheOutboxPastItsLimit` checks both ways in.

@@ -19,16 +19,20 @@ A repeat is now any request of the same kind to the same payee, by the rule and 
 Every answer passes through `admit` in `web/src/client/rpc.ts`. A code that section 12 of the protocol does not have becomes `unknown_code`, which is a refusal.
 A request's kind must be one of the four, and a detail is cut to one line of 200 characters. A statement refuses a history that lists a request twice.
 
-## Why another device cannot know
+## Another device
 
+One case has no fix: the operator runs a payment, and says that it has not.
 Take two histories, in each of which device A signs a payment of 20.00 to the metro, and later device B is asked to pay the metro 20.00.
 
 - The operator is honest. It confirms A's payment, and B's is a second purchase.
 - The operator tells A "declined", and runs the payment all the same. B's is the repeat.
 
-They differ only in what A was told, which is on no chain and in no message that B can get. B must pay in the first, so it pays in the second.
+They differ only in what A was told, which is on no chain and in no message that B can get. B must be able to pay in the first, so it cannot refuse in the second, or choose a nonce that prevents it.
 
-The test has a weaker operator, which holds the payment back. Taking nonces from a base node alone would pass it, but would not stop this operator, which
+That is all that is impossible, and these fixes are left to try. Once the payment is posted B can see it, and could stop once and let the rider decide, as `check_declined` does.
+And if A's payment was forced and failed, with an honest operator, that is on the base chain, so B could take its nonce.
+
+The test has a weaker operator, which holds the payment back. Taking nonces from a base node alone, which has not been tried either, would pass it, but would not stop this operator, which
 need only run the payment at once: 40 blocks later the two histories are the same to B. It would also refuse every honest payment from a second
 device for 40 blocks after each from the first. A repeat from another phone of the same backup has another key, and no nonce can cover that at all.
 
