@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"context"
+	"encoding/binary"
 	"io"
 	"math"
 	"net/http"
@@ -94,6 +95,17 @@ func TestNoShapeOfAnswerTakesMuchMemory(t *testing.T) {
 	refuser := follower(http.StatusInternalServerError, "application/json", refusal)
 	operator := client.NewGate(answeringOnce(t, http.StatusInternalServerError, "application/json", refusal))
 	defer operator.Close()
+	// A stream's error is in its last frame, and comes with the status 200.
+	ending := `{"error":{"code":"invalid_argument","details":[{}` + strings.Repeat(",{}", 2<<20/3-32) + "]}}"
+	frame := func(flags byte, content string) []byte {
+		return append(binary.BigEndian.AppendUint32([]byte{flags}, uint32(len(content))), content...)
+	}
+	feed := follower(http.StatusOK, "application/connect+proto", slices.Concat(frame(0, ""), frame(0, "\x1a\x01c"), frame(2, ending)))
+	watch := func() {
+		briefly, cancel := context.WithTimeout(ctx, 2*time.Second) // it would subscribe again for ever
+		defer cancel()
+		_ = feed.Watch(briefly, "", nil, func(*kestrelv1.WatchResponse) error { return nil })
+	}
 	node := answeringOnce(t, http.StatusOK, "application/proto", empties(0x3a, 4<<20))[0]
 
 	for name, ask := range map[string]func(){
@@ -103,6 +115,7 @@ func TestNoShapeOfAnswerTakesMuchMemory(t *testing.T) {
 		"packed balances":      func() { _ = balances.ListAccounts(ctx, func(protocol.Key, protocol.Amount) {}) },
 		"a follower's refusal": func() { _, _ = refuser.Claims(ctx, protocol.Hash{1}) },
 		"a gateway's refusal":  func() { _, _, _ = operator.Terms(ctx) },
+		"the end of a stream":  watch,
 		"a node's members":     func() { _, _ = client.Describe(ctx, node) },
 	} {
 		var before, after runtime.MemStats
@@ -133,6 +146,24 @@ func TestTheLongestHonestAnswersAreTaken(t *testing.T) {
 	_, err := answering(statuses).Status(t.Context(), make([]protocol.Hash, 4096)...)
 	if err != nil {
 		t.Errorf("4,096 receipts: %v", err)
+	}
+
+	events, _ := proto.Marshal(&kestrelv1.WatchResponse{Events: statuses.Receipts})
+	frame := append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(events))), events...)
+	feed := client.NewFollower(answeringOnce(t, http.StatusOK, "application/connect+proto", slices.Repeat(frame, 3)))
+	defer feed.Close()
+	watched := 0
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	err = feed.Watch(ctx, "", nil, func(update *kestrelv1.WatchResponse) error {
+		watched += len(update.Events)
+		if watched == 3*4096 {
+			cancel()
+		}
+		return nil
+	})
+	if watched != 3*4096 {
+		t.Errorf("%d events were watched: %v", watched, err)
 	}
 
 	const accounts = 64 << 10

@@ -2,9 +2,12 @@ package client
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
+	"strings"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -61,10 +64,45 @@ type shortRefusals struct{ connect.HTTPClient }
 
 func (c shortRefusals) Do(request *http.Request) (*http.Response, error) {
 	response, err := c.HTTPClient.Do(request)
-	if err == nil && response.StatusCode != http.StatusOK {
+	switch {
+	case err != nil:
+	case response.StatusCode != http.StatusOK:
 		response.Body = http.MaxBytesReader(nil, response.Body, maxRefusalSize)
+	case strings.HasPrefix(request.Header.Get("Content-Type"), "application/connect+"):
+		response.Body = &shortEnding{ReadCloser: response.Body}
 	}
 	return response, err // as it is: Connect looks at its type
+}
+
+// shortEnding is the body of a stream, whose error is in its last frame. A frame's head is a byte of flags,
+// which is zero for a message, and four of length.
+type shortEnding struct {
+	io.ReadCloser
+	head []byte // what has been read of the next frame's
+	left int64  // of the frame that is being read
+}
+
+var errLongEnding = fmt.Errorf("a stream's error has at most %d bytes", maxRefusalSize)
+
+func (s *shortEnding) Read(into []byte) (int, error) {
+	const headSize = 5
+	if s.left > 0 {
+		n, err := s.ReadCloser.Read(into[:min(int64(len(into)), s.left)])
+		s.left -= int64(n)
+		return n, err // as it is: it may be io.EOF
+	}
+	n, err := s.ReadCloser.Read(into[:min(len(into), headSize-len(s.head))])
+	s.head = append(s.head, into[:n]...)
+	if len(s.head) < headSize {
+		return n, err // as it is: it may be io.EOF
+	}
+	size := int64(binary.BigEndian.Uint32(s.head[1:]))
+	if s.head[0] != 0 && size > maxRefusalSize {
+		return 0, errLongEnding
+	}
+	s.head = s.head[:0]
+	s.left = size
+	return n, err // as it is: it may be io.EOF
 }
 
 // countingCodec is Connect's own, but counts a message's fields before it decodes them.

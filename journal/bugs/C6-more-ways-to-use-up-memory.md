@@ -21,6 +21,7 @@ The listener compares the whole preface. Every body has its minute, except those
 
 From a follower, a gateway or a node that describes itself, the Go client takes nothing compressed, and 2 MiB at most: 16 MiB for a page of claims or accounts, and 64 KiB for a call's error.
 It counts an answer's fields, at every depth, before it decodes them (`client/untrusted.go`). `ClaimsFor` gives up beyond 65,536 claims, since a follower could send pages for ever.
+An internal review of that fix found that a stream's error, which is its last frame and comes with the status 200, could still be 2 MiB, and took 248 MiB. It now has 64 KiB too.
 
 ## Cost
 
