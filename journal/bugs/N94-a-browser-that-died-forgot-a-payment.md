@@ -22,8 +22,14 @@ A page that cannot read IndexedDB within 15 s may have missed a payment, so it s
 ## Cost
 
 A write to the disk before each sending, and a read as each page opens. Neither was measured. The key is stored in two places, in the same form.
-Without IndexedDB a browser cannot pay, and if it hangs each page opens 15 s late. In such a browser a crash can still lose the record of base money that was sent from an exit page.
+Without IndexedDB a browser cannot pay, and if it hangs each page opens 15 s late.
+
+## What is still open
+
+In such a browser a crash can still lose the record of base money that was sent from an exit page, and the form then gives no warning before she sends it again.
+Where storage is blocked, as it can be for a saved `recover.html`, closing the page is enough. Refusing to send would leave her no way to move the money that she has got out.
+One fix has not been tried: a page that can keep nothing could ask a base node for the key's latest transfers, and show them before it sends.
 
 ## Tests
 
-`web/test/crash.test.ts`.
+`web/test/crash.test.ts`. Its "a browser with no IndexedDB that is killed knows of the base money that it sent" is expected to fail.

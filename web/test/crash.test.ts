@@ -9,6 +9,7 @@ import type { Browser } from "playwright-core";
 import { addressOf, type Signer } from "../src/client";
 import { launch, Visitor } from "./browser";
 import { Cluster, eventually, named } from "./harness";
+import { knownBug } from "./knownbug";
 
 const fareLink = `/#pay=${addressOf(named("metro").key)}&amount=2.75&name=Metro`;
 
@@ -92,3 +93,29 @@ for (const { how, who, script } of breakages) {
     await rider.context.close();
   });
 }
+
+test("a browser with no IndexedDB that is killed knows of the base money that it sent", knownBug("N94"), async (t) => {
+  const folder = mkdtempSync(join(tmpdir(), "kestrel-profile-"));
+  let rider = await Visitor.withProfile(folder, cluster.report.web);
+  t.after(() => rider.context.close().then(() => rmSync(folder, { recursive: true, force: true, maxRetries: 5 })));
+  await rider.restore(named("carol"));
+  await rider.context.close();
+
+  async function startAndAsk(): Promise<void> {
+    rider = await Visitor.withProfile(folder, cluster.report.web);
+    await rider.context.addInitScript(breakages[0]!.script);
+    await rider.open("/exit.html");
+    await rider.press("Send base money");
+    await rider.page.getByLabel("Their address").fill(`#pay=${addressOf(named("metro").key)}&amount=4`);
+    await rider.press("Continue");
+    await rider.see(/You already sent|Send \$4.00/);
+  }
+  await startAndAsk();
+  const arrived = new Promise((resolve) => rider.context.route("**/Submit", (route) => resolve(route.fetch())));
+  await rider.press("Send $4.00");
+  await arrived;
+  await kill(rider);
+
+  await startAndAsk();
+  await rider.sees("You already sent $4.00");
+});
