@@ -155,12 +155,31 @@ func TestAStatusThatCannotSeeAPaymentDoesNotDeclineIt(t *testing.T) {
 	})
 }
 
+// followerHidingFailure says that a request took effect where it failed.
+func (w *world) followerHidingFailure(request answer) string {
+	w.Helper()
+	id, err := protocol.ParseHash(request.ID)
+	w.must(err)
+	var receipt *kestrelv1.Receipt
+	w.until("its failure", func() bool {
+		status, err := w.follower.Status(w.ctx, id)
+		if err != nil {
+			return false
+		}
+		receipt = status.Receipts[0]
+		return receipt.Failure != ""
+	})
+	receipt.Failure = ""
+	return w.lyingFollower(receipt)
+}
+
 // She hears of the failure from her payee, and never runs `status`.
 func TestAForcedPaymentThatFailedIsNotChargedBesideItsRepeat(t *testing.T) {
-	for name, test := range map[string]struct{ follower, final bool }{
+	for name, test := range map[string]struct{ follower, liar, final bool }{
 		"once it is final":          {final: true},
 		"at once":                   {follower: true},
 		"at once, with no follower": {},
+		"at once, with a follower that says it took effect": {liar: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, devnet.Config{})
@@ -176,6 +195,9 @@ func TestAForcedPaymentThatFailedIsNotChargedBesideItsRepeat(t *testing.T) {
 				tip := w.tip()
 				return tip.Settled.Clock >= queuedBy || !test.final && tip.Inbox.Clock >= queuedBy
 			})
+			if test.liar {
+				nodes += " --follower " + w.followerHidingFailure(forced)
+			}
 			w.tap(w.sign(protocol.KindPay, w.bob, w.alice, 3_00))
 			s.check(s.answered("pay alice metro 1 %s", nodes).State == "confirmed", "the repeat")
 			_, err := w.gate.Tap(w.ctx, copied)

@@ -36,8 +36,8 @@ type sighting struct {
 type forcedRun int
 
 const (
-	runAwaited   forcedRun = iota // it is in the queue, or a follower says that it took effect
-	runUnjudged                   // it has run, and nobody says how
+	runAwaited   forcedRun = iota // it is in the queue
+	runUnjudged                   // it has run, and may have failed
 	runFailed                     // by a base node's word, or a follower's
 	runNonceUsed                  // a base node shows that it can never run again
 )
@@ -94,7 +94,7 @@ func (w *Wallet) checkBlocks(ctx context.Context, signer account, order *Order) 
 	for _, seen := range sightings {
 		if seen.run == runUnjudged && !seen.item.isWrittenOff() {
 			return protocol.Unavailable.With("nothing was signed: %s has run from the queue, and may have failed. So that you cannot be charged twice, this must wait "+
-				"until a follower (--follower) says how it went, or a base node does, within %d blocks; payments to others need not wait", seen.item.describe(name), protocol.MaxReorgDepth)
+				"until a base node shows how it went, within %d blocks; payments to others need not wait", seen.item.describe(name), protocol.MaxReorgDepth)
 		}
 	}
 	return nil
@@ -167,19 +167,17 @@ func (e executedNonces) judge(item *outgoing, queuedAt protocol.Height) forcedRu
 	return runUnjudged
 }
 
-// reportedRun is the followers' word on a run that no base node has executed yet.
+// reportedRun is the followers' word on a run that no base node has executed yet. Only a failure is believed:
+// if that is a lie the repeat is refused, but a false success would have it charged beside the public bytes.
 func (w *Wallet) reportedRun(ctx context.Context, item *outgoing) forcedRun {
 	var questions []question[*Status]
 	for _, follower := range w.followers() {
 		questions = append(questions, func(ctx context.Context) (*Status, error) { return w.askFollower(ctx, follower, item.id) })
 	}
-	tookEffect := func(report *Status) bool { return report.rank() >= rankReportedSuccess }
-	reports, _ := askAll(ctx, questions, tookEffect)
-	switch {
-	case slices.ContainsFunc(reports, func(report *Status) bool { return report.Failure != "" }):
+	failed := func(report *Status) bool { return report.Failure != "" }
+	reports, _ := askAll(ctx, questions, failed)
+	if slices.ContainsFunc(reports, failed) {
 		return runFailed
-	case slices.ContainsFunc(reports, tookEffect):
-		return runAwaited
 	}
 	return runUnjudged
 }
