@@ -8,6 +8,7 @@ both were then signed. The operator was honest both times.
 
 An internal review of the first fix found two more ways to a form that gave no warning. She pressed "Send again", which left no note, and gave up on that. Or the second form was open first, and its tab
 came back with no event for the focus, so it took the note for that of a payment made side by side.
+Another review, by reading, found a third, which a test then showed. She sent a request again from a second tab and left, and the first tab's old "Not sent" counted as its answer.
 
 ## Cause
 
@@ -21,7 +22,7 @@ Every form that sends money goes through `web/src/ui/order.tsx`: payments, top-u
 - After its last wait, and before it signs, the wallet asks the form whether the request is still wanted. It is not if the form has gone, or if another
   such form has come before the rider since, in any tab.
 - What is signed leaves a note in the browser. The note goes when a receipt shows an answer on a page that is in front, or after the request's lifetime.
-- Sending a request again leaves a note too, unless she is there to see the answer.
+- Sending a request again leaves a note too, unless she is there to see the answer. A state that a receipt had before the note was made is not an answer to it.
 - A form that finds a note for its kind and payee shows that request and its state, in place of its button. That holds for the same amount always, and for
   any amount until the request is final. She can ask to send another, but not while the first is still "Sending".
 
@@ -42,3 +43,4 @@ another to that payee, but she can send the first without the operator. Two smal
 
 In `web/test/twice.test.ts`: the two cases as they were found, and "what she gave up on is shown before she pays again", with a payment that has become
 final, another amount, base money, a tab that is still open, a request that was sent again, and a form that was open first.
+In `web/test/once.test.ts`: "an old receipt that says Not sent does not hide that another tab has sent it since".

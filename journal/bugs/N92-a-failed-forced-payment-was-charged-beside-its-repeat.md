@@ -13,15 +13,15 @@ Before signing, the command line looked for a forced request only until its bloc
 ## Fix
 
 Before it signs a payment or withdrawal, each wallet looks at its forced ones of that kind and payee. If a base node has executed one and its nonce is unused, it has failed, and the new one takes that nonce.
-In the 40 blocks between the run and that answer, the new one gets a nonce of its own only if the old one is said to have taken effect. Otherwise nothing is signed.
+In the 40 blocks between the run and that answer, nothing is signed, except that the command line gives the new one the old nonce if a follower says that the old one failed.
+The first fix also believed a follower that said it took effect, and an internal review of that fix pointed out that such a lie left the repeat unguarded.
 "Processed" is shown as a warning, except of a top-up, which cannot fail.
 
 ## Cost
 
-After a forced request has run, another to the same payee waits for up to 40 blocks, unless a follower says that the first took effect. Exits do not wait.
-A follower that falsely says so can still leave the repeat unguarded, in those 40 blocks.
+After a forced request has run, another to the same payee waits for up to 40 blocks, even if the first took effect and everybody is honest. Exits and sweeps do not wait.
 
 ## Tests
 
 `TestAForcedPaymentThatFailedIsNotChargedBesideItsRepeat` in `test`.
-"a forced payment that has failed unseen is not charged beside its repeat" and "a forced payment whose outcome is not known gets no tick" in `web/test/once.test.ts`.
+"a forced payment that has failed unseen is not charged beside its repeat", "a forced payment that a follower falsely says took effect is not charged beside its repeat" and "a forced payment whose outcome is not known gets no tick" in `web/test/once.test.ts`.

@@ -157,3 +157,59 @@ test("a forced payment whose outcome is not known gets no tick", () => {
   const item = { id: "", kind: "pay", from: metro, to: metro, amount: 1n, depth: 0n, timeMs: 0, forced: true } as const;
   assert.equal(statusOf({ ...item, state: "processed" }, cluster.network.params).tone, "warn");
 });
+
+test("a forced payment that a follower falsely says took effect is not charged beside its repeat", async () => {
+  const ferry = named("ferry");
+  const seen: Uint8Array[] = [];
+  const submit: Services["base"]["submit"] = (call) => (seen.push(...call.transactions!), honest.base.submit(call));
+  const pay = () => Promise.reject(new KestrelError("unavailable"));
+  const down = await Network.open({ ...honest, base: { ...honest.base, submit }, gateway: { ...honest.gateway, pay } });
+  const store = memoryStore();
+  const forcing = new Wallet(down, ferry, store);
+  const { id } = await forcing.pay(metro, (await confirmed(ferry)) + 1n);
+  assert.equal((await forcing.sendAgain(id, true)).state, "queued");
+  const { height } = (await cluster.network.queueEntry(id))!;
+  await cluster.mineUntil(async () => assert((await cluster.network.tip()).clock >= height, "it has not run"));
+  await eventually(async () => assert((await honest.follower.getStatus({ ids: [id] })).receipts[0]!.failure));
+
+  const getStatus: Services["follower"]["getStatus"] = async (call) => {
+    const status = await honest.follower.getStatus(call);
+    return { ...status, receipts: status.receipts.map((receipt) => ({ ...receipt, failure: "" })) };
+  };
+  const wallet = new Wallet(
+    await Network.open({ ...honest, follower: { ...honest.follower, getStatus } }),
+    ferry,
+    store,
+  );
+  assert.equal((await cluster.mineUntil(() => wallet.pay(metro, 1_00n))).state, "confirmed");
+  await assert.rejects(honest.gateway.pay({ request: seen[0], attempt: 1n }), { code: "nonce_used" });
+});
+
+test("an old receipt that says Not sent does not hide that another tab has sent it since", async (t) => {
+  const link = `/#pay=${addressOf(named("kiosk").key)}&amount=1.50`;
+  const rider = await Visitor.at(browser, cluster.report.web);
+  t.after(() => rider.context.close());
+  await rider.restore(named("metro"));
+  const first = await rider.open(link);
+  const failure = toBinary(FailureSchema, create(FailureSchema, { code: "busy" }));
+  const details = [{ type: FailureSchema.typeName, value: Buffer.from(failure).toString("base64") }];
+  await first.route("**/Pay", (route) => route.fulfill({ status: 503, json: { code: "unavailable", details } }));
+  await rider.press("Pay $1.50");
+  await first.locator(".receipt").getByRole("button", { name: "Send again" }).waitFor();
+  await first.route("**/kestrel.v1.*/*", () => {}); // from now on this tab hears nothing
+  await first.evaluate('dispatchEvent(new Event("blur"))');
+
+  const second = (rider.page = await rider.context.newPage());
+  await second.goto("/");
+  const arrived = new Promise((resolve) => second.route("**/Pay", (route) => resolve(route.fetch())));
+  await rider.press("Send again");
+  await arrived;
+  await second.close();
+
+  rider.page = first;
+  await first.waitForFunction(() => Object.values(localStorage).some((text) => /"150"},"pressedMs/.test(text)));
+  await first.evaluate('dispatchEvent(new Event("focus"))');
+  await rider.unlocked();
+  assert.match(await first.innerText(".receipt"), /Not sent/);
+  assert.match(await (await rider.open(link)).innerText("dialog"), /You already sent \$1.50/);
+});

@@ -227,20 +227,20 @@ export class Wallet {
 
   /**
    * Finds out how the forced requests that `wanted` may repeat have run. Her payee may have told her of a failure that
-   * no poll has shown, and their bytes are public. It throws if one has run, and nobody can yet say that it took effect.
+   * no poll has shown, and their bytes are public. It throws if one has run, and no base node can yet say how.
    */
   async #judgeForced({ kind, to }: Purpose, nonces: NonceWindow, tip: Header): Promise<void> {
     const alike = this.#outbox.list().filter((item) => item.kind === kind && item.to === to);
     const queued = alike.filter(({ state, nonce }) => state === "queued" && !isUsed(nonces, nonce));
     if (queued.length === 0) return;
     for (const [item, evidence] of await this.#gather(queued, tip)) {
-      const { entry, execution, receipt, nonceUsed } = evidence;
+      const { entry, execution, nonceUsed } = evidence;
       if (nonceUsed || tookEffect(evidence)) continue;
       if (!entry) {
         this.#news(item, { state: "reverted" });
       } else if (execution || entry.height <= nonces.clock) {
         this.#news(item, { state: "failed", failure: execution?.failure });
-      } else if (entry.height <= tip.clock && (!receipt || receipt.failure)) {
+      } else if (entry.height <= tip.clock) {
         throw new KestrelError("must_wait", "a forced request to the same payee has run, and may have failed");
       }
     }

@@ -142,9 +142,13 @@ function readNotes(lifetimeMs: number): Note[] {
 /** For whatever shows a request's state. Once that is an answer, and the rider is looking, the note has done its work. */
 export function useAnswerShown(id: Hash, state: string): void {
   const shown = state !== "sending" && isSeen.value;
+  const heardMs = useMemo(() => Date.now(), [id, state]);
   useLayoutEffect(() => {
-    if (shown && !beingResent.has(id)) store.removeItem(notePrefix + id);
-  }, [id, shown]);
+    const text = store.getItem(notePrefix + id);
+    if (!shown || beingResent.has(id) || text === null) return;
+    // A note that is newer than this state is of another tab's try, whose answer this is not.
+    if (!isSince(heardMs, fromText<Note>(text).pressedMs)) store.removeItem(notePrefix + id);
+  }, [id, state, shown]);
 }
 
 interface EarlierProps {
