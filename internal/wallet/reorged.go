@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -44,7 +45,27 @@ const (
 
 // checkBlocks looks on the base chain for the requests that an order may repeat. One that a reorg has
 // dropped becomes declined, as does a forced one that has failed. On the base layer it also does what checkDeclined does on the rollup.
+// While a forced one has run and no base node shows how, it waits.
 func (w *Wallet) checkBlocks(ctx context.Context, signer account, order *Order) error {
+	unjudged, err := w.checkBlocksOnce(ctx, signer, order, signer.onBase || order.Force)
+	for unjudged != nil {
+		awaited := unjudged
+		select {
+		case <-time.After(w.BlockTime()):
+			unjudged, err = w.checkBlocksOnce(ctx, signer, order, true)
+		case <-ctx.Done():
+		}
+		if ctx.Err() != nil && !errors.Is(err, CheckDeclined) {
+			return protocol.Unavailable.With("nothing was signed: %s has run from the queue, and may have failed. So that you cannot be charged twice, this must wait "+
+				"until a base node shows how it went, within %d blocks; payments to others need not wait", awaited.describe(w.Names()), protocol.MaxReorgDepth)
+		}
+	}
+	return err
+}
+
+// checkBlocksOnce returns a forced request that has run and may have failed, if there is one.
+// Unless the base chain is needed, its silence is no failure.
+func (w *Wallet) checkBlocksOnce(ctx context.Context, signer account, order *Order, needed bool) (unjudged *outgoing, err error) {
 	box, _ := w.Store.readOutbox() // signing reads it again, and reports a failure
 	declined := box.declined(signer)
 	box.remove(func(item *outgoing) bool {
@@ -52,14 +73,14 @@ func (w *Wallet) checkBlocks(ctx context.Context, signer account, order *Order) 
 		return item.slot.account != signer || !inDoubt
 	})
 	if len(box) == 0 || w.Base == nil {
-		return nil
+		return nil, nil
 	}
-	sightings, err := w.lookFor(ctx, box, signer.onBase || order.Force)
-	if err != nil && !signer.onBase && !order.Force {
-		return nil // a payment at a gate does not wait for the base chain
+	sightings, err := w.lookFor(ctx, box, needed)
+	if err != nil && !needed {
+		return nil, nil // a payment at a gate does not wait for the base chain
 	}
 	if err != nil {
-		return Unanswered("the base chain", err)
+		return nil, Unanswered("the base chain", err)
 	}
 
 	for i, seen := range sightings {
@@ -68,7 +89,7 @@ func (w *Wallet) checkBlocks(ctx context.Context, signer account, order *Order) 
 		}
 		sightings[i].run = w.reportedRun(ctx, seen.item)
 		if sightings[i].run == runUnjudged {
-			break // nothing will be signed
+			break // nothing will be signed yet
 		}
 	}
 
@@ -86,18 +107,17 @@ func (w *Wallet) checkBlocks(ctx context.Context, signer account, order *Order) 
 		return nil
 	})
 	if err != nil {
-		return fmt.Errorf("nothing was sent: %w", err)
+		return nil, fmt.Errorf("nothing was sent: %w", err)
 	}
 	if len(charged) > 0 {
-		return CheckDeclined.With("a request that was declined or reverted has been charged after all: %s. %s", strings.Join(charged, ", "), checkDeclinedRemedy)
+		return nil, CheckDeclined.With("a request that was declined or reverted has been charged after all: %s. %s", strings.Join(charged, ", "), checkDeclinedRemedy)
 	}
 	for _, seen := range sightings {
 		if seen.run == runUnjudged && !seen.item.isWrittenOff() {
-			return protocol.Unavailable.With("nothing was signed: %s has run from the queue, and may have failed. So that you cannot be charged twice, this must wait "+
-				"until a base node shows how it went, within %d blocks; payments to others need not wait", seen.item.describe(name), protocol.MaxReorgDepth)
+			return seen.item, nil
 		}
 	}
-	return nil
+	return nil, nil
 }
 
 // lookFor asks the base chain about each of some requests of one account, and fails unless it answers for all.

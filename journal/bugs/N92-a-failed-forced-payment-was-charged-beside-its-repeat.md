@@ -20,6 +20,7 @@ The first fix also believed a follower that said it took effect, and an internal
 ## Cost
 
 After a forced request has run, another to the same payee waits for up to 40 blocks, even if the first took effect and everybody is honest. Exits and sweeps do not wait.
+The command line does the waiting itself, until its `--timeout`: refusing at once failed the ordinary payments of `TestCommandsAtOnceNeverCollide`. The pages say to try again.
 
 ## Tests
 
