@@ -9,6 +9,17 @@ Why Kestrel is the way it is. An entry describes the code as it was when the ent
 A name begins with the bug's ID. A is lost data, B a wrong answer, C a hole in security, D a hang or a promise not kept, and N one that was found
 while the others were fixed. [The README](../README.md#known-issues) lists those that are open.
 
+What the fixes up to `a91f4d5` cost together was measured with `kestrel-lab bench --accounts 4000000 --gates 9000 --rate 30000 --duration 165s`, on a quiet 32-core EPYC.
+The two commits ran in turn, three times each, and every run was `ok`. The host withheld the cores for 306 s in all during the second old run, and for 151 s during the first new one.
+
+| | `c93af6f` | `a91f4d5` |
+| --- | --- | --- |
+| p50, ms | 4.0, 5.0, 3.8 | 4.6, 4.2, 4.1 |
+| p99, ms | 10.8, 16.4, 9.8 | 13.2, 11.0, 10.8 |
+| Gateways' CPU, µs a payment | 95, 99, 92 | 127, 121, 119 |
+| Sequencer's CPU, µs a payment | 109, 100, 105 | 130, 128, 128 |
+| A sequencer replica's peak, MiB | 1,631 to 1,633 | 1,905 to 1,920 |
+
 ## Decisions
 
 Each is titled by its question, and gives the problem, the options with their numbers, and the choice.

@@ -36,7 +36,7 @@ A gateway checks two signatures for an admit. `BenchmarkVerifyingATap` gave thes
 
 At 30,000 payments a second, 13 µs more is 0.4 of a core among all the gateways. `bench` signs the proofs ahead with the rest, and holds 64 bytes more for each row.
 
-A whole cluster at 30,000 payments a second: not measured yet.
+In a whole cluster at that rate it was more: the gateways' CPU rose from 95 to 121 µs a payment, or 0.8 of a core. That is [with all the other fixes](../README.md#bugs) of the time.
 
 ## Tests
 

@@ -18,7 +18,7 @@ To check taps before they are ordered would confirm no forgery at all, but would
 
 ## Cost
 
-The leader verifies every signature once more, on its `workers`, and a batch is posted that much later. A long backlog takes longer to post. The effect on a cluster at peak was not measured.
+The leader verifies every signature once more, on its `workers`, and a batch is posted that much later. A long backlog takes longer to post. At peak the sequencer's CPU rose from 105 to 128 µs a payment, [with all the other fixes](../README.md#bugs) of the time.
 
 Until the key is revoked, the thief can cause a rebase in each block. Each executes the unfinalized batches again, and taps get `unavailable` meanwhile. A payment that spent forged money is dropped,
 and one can be declined for money that a forgery took. `Rewind` and snapshots have a new field, within format 4.
