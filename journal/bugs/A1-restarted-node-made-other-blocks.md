@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of c93af6f found it.
+
 A reorg dropped the deposit that had opened an account, while that account's forced requests were waiting, and the deposit was mined again.
 Later the forced lane was full. A node that had restarted in between then served other final blocks and burn roots than its peers, and said that it was ready.
 If all three had restarted, each halted with `two different blocks are both fixed`. No disk was bad, and nobody had to be hostile.

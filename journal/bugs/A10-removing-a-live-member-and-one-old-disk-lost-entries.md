@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of c93af6f found it.
+
 Members 1 and 2 committed a command, and then the removal of member 1, while member 3 was behind. Member 2 came back from a backup,
 which was the only bad disk. It and member 3 went on without the command.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of c93af6f found it.
+
 A group grew from three to five while one member was away. That member got both changes in one batch, and a power cut took only the batch's
 last record. It started with the whole log, counted its quorum among three, and led with two votes of five while the other three elected another.
 

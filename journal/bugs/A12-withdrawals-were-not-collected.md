@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of c93af6f found it.
+
 - A restored wallet never collected a withdrawal that was not among its ten newest rows.
 - A lost phone's uncollected withdrawal stayed in a thief's reach until the phone's exit was final.
 - Where a follower's relay stands in for the base nodes, as with `deploy/compose`, past withdrawals were "Unchecked", and one that was not in the outbox was never collected.

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of c93af6f found it.
+
 By reading, and in a trace of its system calls. The key's file and its own directory were synced, but not the entries of the directories that had just been made for it.
 A power cut soon after could lose a key whose address had been shown. No loss was seen.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of c93af6f found it.
+
 By reading. [The model's entry](../decisions/014-restart-rule-model.md) admitted that among five members, the three holders of an entry could lose their disks in turn during one poll.
 It also left out changes of membership, `excuse` and `vouch`, which is where A5 and A10 were. Both have now been run.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of c93af6f found it.
+
 With [A1](A1-restarted-node-made-other-blocks.md), one node of three served other final blocks and roots than its peers for ever, and all three said that they were ready.
 The runbook said that such a node halts.
 

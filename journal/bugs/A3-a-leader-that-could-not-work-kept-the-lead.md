@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of c93af6f found it.
+
 A sequencer leader lost its route to the base chain, beside two sound replicas. It went on confirming, called itself ready, and 144 of its 144 fares were later dropped.
 One that never had the route, or whose certificate had expired, shut every gate. A base leader whose archive hung made no more blocks. Each went on until a person moved the lead.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of c93af6f found it.
+
 Each base node was given an empty disk in turn, with every wait that the runbook asked for. Afterwards `kestrel status` said `unverified`
 of a payment that it had called `final`, and said so for ever. All three nodes were ready, and had every block.
 

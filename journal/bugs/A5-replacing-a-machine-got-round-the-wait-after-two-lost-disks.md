@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of c93af6f found it.
+
 Two base machines of three were lost while the third was cut off. One came back empty at its address, and the other was
 replaced with `kestrel members replace`. The command succeeded, nobody vouched, and the stale survivor replaced final blocks.
 

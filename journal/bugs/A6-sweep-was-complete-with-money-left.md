@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of c93af6f found it.
+
 An internal review found three ways in which `sweep` printed "Nothing more can be moved" and exited with 0, so that the rider left money to the thief.
 
 - Its transfer was one block deep, and a reorg gave the money back. That happened to a key with only base money, and to a sweep that was stopped in its last step and run again.

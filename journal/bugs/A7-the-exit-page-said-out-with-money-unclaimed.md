@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of c93af6f found it.
+
 A rider had used the backup file's page once. Later she withdrew 90.00 and lost her phone. The page showed the old "Your money is out", had no button, and did not mention the 90.00.
 It was the same at a first visit, if a lost phone's burn to a new phone was not yet final. No reload brought the button back.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of c93af6f found it.
+
 A phone was restored while the phone before it had only just been paid. A reorg then took that payment, or the opening fee took the whole of it.
 When the new phone was lost in turn, the backup found only phone 0, and the money on phone 32 looked lost. The command line had the same fault.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of c93af6f found it.
+
 A rider restored her backup in a browser that had another wallet, and marked a phone as lost. The page took three seconds to load again, and the lost phone's 90.00 went to the key that had just been erased.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of c93af6f found it.
+
 Anyone could copy a forced payment from the queue and take it to a gate, or copy a posted fare into the queue. One run paid, and the other failed with `nonce_used`.
 With no follower, `status` and `force pay --wait` reported the failure and ended with status 1, so a rider or a script paid again. A forced payment that had failed for want of money
 was still called failed after a gate had taken it. `send` said that paid bytes had "not taken effect", and that bytes which had failed for good were waiting in the queue.

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of c93af6f found it.
+
 It was looked for in the pages after it had been found on the command line. With no follower to show the run that took effect:
 
 - The wallet said "Failed" of a forced payment that had failed and that its payee had since collected, and "Reverted" of one that was collected while a reorg took it from the queue.

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of c93af6f found it.
+
 A rider pressed the button on the backup's page and closed it, and her phone finished the exit. She topped up again. When she next opened the page, it emptied her account into her base account.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of c93af6f found it.
+
 If no base node answered at the moment when a payment became final, `watch` printed `unverified` and went on. A till that waited for `final` never heard it.
 An internal review of the first fix found that a restart still forgot the events that base nodes had no record of.
 

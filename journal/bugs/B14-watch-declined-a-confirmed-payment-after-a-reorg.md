@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of c93af6f found it.
+
 A reorg took the batch of a confirmed payment while `kestrel watch` ran on the payer's wallet. The operator posted it again, but her next payment took its nonce, and was refused with `nonce_used` for 40 blocks.
 A stranger's failed copy of her payment did the same, in `watch` or `history`.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of c93af6f found it.
+
 An administrator's reorg injected a transfer that was also waiting in the mempool. Its sender was told `insufficient_funds`, which means that the attempt
 has had no effect, and the next block took the transfer.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of c93af6f found it.
+
 A follower at block 0, which had heard of block 3, said that it knew nothing of a deposit in block 1. A history named no height, although the documents
 said that every answer does. And with the clock readings of a machine that has slept for 8 hours, a follower called itself current.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of c93af6f found it.
+
 With every replica dead, a gate that had been shown one forgery told the next second's riders `busy`, and not `unavailable`.
 And with the base leader's clock a minute behind, `kestrel status` said that the chain had made no block, and ended with 3.
 

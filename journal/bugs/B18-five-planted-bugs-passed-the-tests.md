@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of c93af6f found it.
+
 An internal review planted them together, and the suite passed. The worst had a gateway say "no effect" of a tap that might be charged.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of c93af6f found it.
+
 A reorg dropped a transfer, and the rider made it again. The payee sent the orphaned bytes, which were public and valid for a day, and was paid twice.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of c93af6f found it.
+
 A rider sent base money to a friend and then to a shop. A reorg dropped both, and the money that paid for them, so the page said "Declined. No money moved".
 She sent the shop's again, under the friend's nonce. The shop submitted the old bytes, which it had from the abandoned block, and was paid twice.
 A top-up that was made anew after "Reverted" also took a fresh nonce, and anyone could submit the old one.

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of c93af6f found it.
+
 The gateways stalled for some seconds. She closed the tab and scanned the code again. Her first payment was in the list as "Sending", but the form covered
 the list, and signed a second. Or one base node was paused, and she closed the form before anything was signed. Nothing was listed, so she paid again, and
 both were then signed. The operator was honest both times.

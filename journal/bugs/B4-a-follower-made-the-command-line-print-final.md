@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of c93af6f found it.
+
 A follower put a newline and escape codes in a receipt's `kind`, and `watch`, `history` and `status` printed a line of its own making, which called a million final.
 It could also send one real fare any number of times, or other people's payments, and `watch` passed each on as `final` on a base node's word.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of c93af6f found it.
+
 A rider with 0.50 asked to burn everything to another key, and was told `below_fee`. She was then paid 15.00. A paused gateway
 delivered its copy of the same attempt, and 15.50 left her account. Section 12 of the protocol says that a refused attempt had no effect.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of c93af6f found it.
+
 1. A forced payment waited in the queue while the wallet made 256 others. It failed, its repeat got a new nonce, and anyone could run the old bytes.
 2. A gateway declined 20.00, and confirmed 1.00 and then 19.00 to the same payee. It ran the 20.00 and the 19.00.
 3. A gateway declined a payment, and the rider made it again on another device. It ran both. **This is still open.**

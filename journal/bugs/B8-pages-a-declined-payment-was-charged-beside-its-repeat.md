@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of c93af6f found it.
+
 Each case needs a gateway that declines a payment, keeps its bytes, and reports a next nonce above it.
 
 1. She paid somebody else, and then paid the first bill again with a tip. Both were charged.

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of c93af6f found it.
+
 A rider scanned the same code again in the same tab, and saw her last receipt, "Final", with nothing paid. She could also change a price of 3.20 to 0.32, or pay
 anyone whom a link called "Kiosk", and show the vendor the same green tick.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of c93af6f found it.
+
 A `Submit` in gRPC-Web with a tiny message and 16 MiB of trailers held 244 MiB for a minute. A `Submit` in JSON with a bad value of 16 MiB
 was refused with 70 MiB of headers, and its idle connection then kept 109 MiB. A few hundred of either pass the advised 24 GiB,
 and two base nodes that die stop every exit.

@@ -4,6 +4,8 @@ This bug is open.
 
 ## How it showed
 
+The review of c93af6f found it.
+
 Against thousands of addresses an exit took up to 23 s to be queued, and P9 was reworded to allow that. Unread answers also cut off one that was being read.
 
 ## Cause

@@ -4,6 +4,8 @@ This bug is partly fixed, and is still open.
 
 ## How it showed
 
+The review of c93af6f found it.
+
 Two phones that were restored before either held money drew the same number in 1,015 of 20,000 tries. After a passkey was added, a plain search of the browser's files still found the key.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of c93af6f found it.
+
 An export whose first block held two unsigned deposits of 2^64 − 1 ended `replay` with `a balance exceeds all the money there is`, where it should say `mismatch`.
 
 ## Cause

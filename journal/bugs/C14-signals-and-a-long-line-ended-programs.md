@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of c93af6f found it.
+
 A node that was sent SIGHUP, as hooks that renew certificates do, ended, and systemd left it down. `kestrel exit --json | head -1` died before it claimed,
 and a payment that had been made ended with 141. A line of over 64 KiB from a phone ended the example gate, with the attempts that it kept.
 

@@ -4,6 +4,8 @@ This bug is open.
 
 ## How it showed
 
+The review of c93af6f found it.
+
 With the key, a thief posted a batch of 211 bytes in each block. Gates were turned away, the fares confirmed until then stayed `confirmed`, and `status` saw nothing wrong. Riders could still exit.
 
 ## Cause

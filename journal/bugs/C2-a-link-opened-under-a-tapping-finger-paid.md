@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of c93af6f found it.
+
 A site said "tap as fast as you can", and at the third tap went to the wallet with a link that paid it 90.00. The service worker opened the wallet at once,
 Pay is always in the same place, and the next tap paid. The exit page and the backup file were as open to it.
 

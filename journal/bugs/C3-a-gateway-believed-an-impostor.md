@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of c93af6f found it.
+
 An administrator appended a replica to `cluster.json`, and then corrected its address. Every running gateway went on dialling the old address, now in
 plaintext. A process with no key answered there, claimed a high term, and confirmed a fare of ten times the rider's balance.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of c93af6f found it.
+
 Strangers filled a gateway's connections and pushed each other out. With every connection closed it still held 10,000 streams and 232 MiB.
 
 ## Cause

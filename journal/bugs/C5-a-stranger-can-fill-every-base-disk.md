@@ -4,6 +4,8 @@ This bug is open.
 
 ## How it showed
 
+The review of c93af6f found it.
+
 Copies of posted fares were forced into the queue at 8.7 MB a second, or 754 GB a day. A full disk stops a node, and so in the end every exit. A few hundred empty accounts, or the operator, can do the like.
 
 ## Cause

@@ -4,6 +4,8 @@ This bug is partly fixed, and is still open.
 
 ## How it showed
 
+The review of c93af6f found it.
+
 - After a first request whose method began with `PRI`, an unfinished head of HTTP/1.1 held 485 KiB, where it should hold 1.
 - Over HTTP/2, a body of no stated length could stay unfinished for ever.
 - 3,072 unfinished calls from one address held 1.6 GiB at a follower, and it may have 65,536.

@@ -4,6 +4,8 @@ This bug is open.
 
 ## How it showed
 
+The review of c93af6f found it.
+
 One connection sent 370 KB, and all 50 subscribers of a base node lost theirs, again and again.
 
 ## Cause

@@ -4,6 +4,8 @@ This bug is open.
 
 ## How it showed
 
+The review of c93af6f found it.
+
 With 32,768 streams of forgeries from one address, none of 800 payments from wallets was confirmed in 2 s. Copies of one payment over 1,000 streams kept most gates waiting. Honest fares also starve behind forgeries on their own gate's stream.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of c93af6f found it.
+
 With base:0 paused and the operator dead, `claim`, `force`, `transfer`, `sweep` and `status` all ended with status 3, beside two sound base nodes.
 
 ## Cause

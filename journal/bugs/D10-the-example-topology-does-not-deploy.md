@@ -4,6 +4,8 @@ This bug is open.
 
 ## How it showed
 
+The review of c93af6f found it.
+
 `init` failed for want of `accounts.csv`. Given one, every call of the wallet failed in the browser, and the remedy of a public certificate broke `exit --ca` and the scrapes.
 
 ## Cause

@@ -4,6 +4,8 @@ This bug is open.
 
 ## How it showed
 
+The review of c93af6f found it.
+
 After a rolling restart, four gateways held 20, 20, 0 and 0 gates. A paused gateway told a stream `busy` for as long again. A follower that was stopped waited for a second checkpoint.
 
 ## Cause

@@ -4,6 +4,8 @@ This bug is open.
 
 ## How it showed
 
+The review of c93af6f found it.
+
 In `drill lockout` all 10,000 riders were paid within the bounds, but 15 of 409 headers came late, and the flooded lanes were full in only 7 to 54% of blocks. Both soaks missed their limit of 10% growth.
 
 ## Cause

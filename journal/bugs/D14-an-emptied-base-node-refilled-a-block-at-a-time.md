@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of c93af6f found it.
+
 An internal review emptied a base node of a chain with 154,000 small blocks. It was ready after 4.5 minutes, on loopback. By arithmetic a year's chain would take
 8 hours so, and over 5 days at a round trip of 30 ms. No document gave such a time, and the target is 2 minutes.
 

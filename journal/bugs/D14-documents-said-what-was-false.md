@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of c93af6f found it.
+
 An internal review followed the documents word for word.
 
 - `SECURITY.md` said that an operator could void a round of an exit, which was true only of protocol 1. It also left open whether a token's hash covers its newline.

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of c93af6f found it.
+
 After one replica had been replaced, the runbook's rebuild from empty disks made a group of four members on three machines. `kestrel status`
 said healthy, and one failure shut every gate. After three replacements the group had six members and never elected a leader.
 

@@ -4,6 +4,8 @@ This bug is open.
 
 ## How it showed
 
+The review of c93af6f found it.
+
 With one member dead, another was restarted cleanly, and waited for it. On the base chain that stops every exit.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of c93af6f found it.
+
 - With `base:0` dead, `base:1` said that it waited for "members [1]", and gave no remedy. `kestrel members excuse base:1` was accepted, though that node lived.
 - A member that died just after answering the poll left the others waiting for its log for ever. `excuse` did nothing, and said that it had worked.
 - SECURITY.md's steps for a stolen key restarted members while the revoked one still counted, which stopped the group. The runbook's section on the wait left out `excuse`.

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of c93af6f found it.
+
 A base leader whose archive hung made no block for 400 block times, and said that it was ready. A sequencer's leader whose certificate had expired, or whose date was wrong, shut every gate.
 Both had two sound peers.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of c93af6f found it.
+
 After an outage in which fallbacks made many entries final, a rebase began again from the same old checkpoint at every round, or failed at every round if the checkpoint was older than the last batch.
 Anyone can keep a base node's checkpoint old, by downloading two slowly. A sequencer that had diverged read every block of the outage, and a round ended before it was through.
 A new leader that took a block in the middle of a reorg for the tip rebased for nothing.

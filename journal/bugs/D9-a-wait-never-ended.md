@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of c93af6f found it.
+
 - `status ID --wait=final` of a dropped transfer said `posted` for ever if a follower was down.
 - A follower that said "posted", and not where, outranked a proved failure for ever. `pay --wait=final` of a false confirmation never ended.
 - An operator reported a next nonce of 2^62. Once one device had used it, every other was held to that bound, and got `nonce_used`.
