@@ -1,6 +1,7 @@
 package test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -140,7 +141,8 @@ func TestRunbookBackUpAndRestore(t *testing.T) {
 	s.untilHealth(health.Healthy)
 	s.run("pay dave dave 3 --wait=final")
 	s.check(s.run("status %s", kept.ID).State == "final", "a payment from before the backup is gone")
-	s.fails(4, protocol.OutcomeUnknown, "status %s", lost.ID) // the sequencer knows that it has lost its disks (B10)
+	answer := s.fails(4, protocol.OutcomeUnknown, "status %s", lost.ID) // the sequencer knows that it has lost its disks (B10)
+	s.check(strings.Contains(fmt.Sprint(answer.Error), "lost records"), answer)
 	s.run("replay")
 }
 

@@ -285,10 +285,10 @@ func (f *follower) awaitTip(call context.Context, ids int) error {
 // checkDenial keeps a follower that trails from denying what is in a block that it has heard of.
 // Any other answer says what was so at the height that it names, and waits for no block.
 func checkDenial[Answer any](call context.Context, f *follower, ids int, query func() (answer *Answer, denies bool, err error)) (*Answer, error) {
-	heard := f.freshness.baseTip().Height
-	trails := f.progress().Tip.Height < heard
+	reached := f.progress().Tip.Height
 	answer, denies, err := query()
-	if !denies || !trails {
+	heard := f.freshness.baseTip().Height // after the query, which asks for the tip
+	if !denies || reached >= heard {
 		return answer, err
 	}
 	if err := f.awaitBlock(call, heard, ids); err != nil {

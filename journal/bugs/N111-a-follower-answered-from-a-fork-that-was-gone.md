@@ -20,6 +20,7 @@ A `GetStatus` about settled requests needs no tip, and does not wait. Nor do one
 
 A read takes one or two round trips to the base chain longer, and up to 10 ms more. A busy follower asks for the tip up to 100 times a second, where it asked 4 times.
 While the base chain elects a leader, reads wait. For the first 5 s of its outage they used to be answered, and now are not.
+An internal review paused the base node that the followers used: their reads then stalled for 3 s, where the worst had taken under 40 ms.
 A `GetStatus` about a request that is not settled looks its IDs up twice.
 
 ## Tests
