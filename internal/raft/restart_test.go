@@ -142,11 +142,20 @@ func TestEmptyDirectoriesFormAgainOnlyIfAllAreEmpty(t *testing.T) {
 	g.agree("anew")
 
 	// The old group's log has the same terms and indexes, and must not mix with the new one's.
-	g.stop(3)
+	g.stop(2, 3)
 	restore()
 	g.start(3)
-	if err := <-g.running[3].done; !errors.Is(err, raft.ErrDiscarded) || len(g.running[3].list.all()) > 0 {
-		t.Fatalf("the old disk applied %q, and ended with %v", g.running[3].list.all(), err)
+	g.staysHeldBack(3, "formed apart") // one peer of three is not enough to give way to
+	g.start(2)
+	select {
+	case err := <-g.running[3].done:
+		old := g.running[3]
+		delete(g.running, 3)
+		if !errors.Is(err, raft.ErrDiscarded) || len(old.list.all()) > 0 {
+			t.Fatalf("the old disk applied %q, and ended with %v", old.list.all(), err)
+		}
+	case <-g.context().Done():
+		t.Fatal("the old disk was not given up")
 	}
 	g.start(3)
 	g.agree("anew")

@@ -16,7 +16,7 @@ The command checked the host, and neither the role nor the list of revoked nodes
 An internal review of that fix found that `excuse` and `replace` then always failed while a retired node still ran: they chose it, and refused its certificate. `members` now neither believes nor tells a revoked node.
 The end of `TestARetiredBaseNodeThatStillRunsStopsNobody` shows that.
 
-It also found that `mine` and `reorg` took the token from the cluster file and not its list, if `--base` was given. They now take both.
+It also found that `mine` and `reorg` took the token from the cluster file and not its list, if `--base` was given. They now take both (`TestMineAndReorgGiveNoTokenToARevokedNodeThatBaseNames`).
 
 ## Cost
 

@@ -23,4 +23,4 @@ If no group has most of the listed replicas, they still wait for a person.
 ## Tests
 
 `TestABackupFromBeforeARebuildGivesWay` and `TestAGroupThatWaitsForAVouchDiscardsNothing` on the core, and `TestAReplicaOnABackupFromBeforeARebuildCatchesUp` on real processes.
-`TestEmptyDirectoriesFormAgainOnlyIfAllAreEmpty` required the old disk to wait. It now requires that it applies nothing, is set aside, and catches up.
+`TestEmptyDirectoriesFormAgainOnlyIfAllAreEmpty` required the old disk to wait. It now requires that it refuses reads while only one peer answers, and then that it applies nothing, is set aside, and catches up.
