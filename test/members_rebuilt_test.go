@@ -2,11 +2,16 @@ package test
 
 import (
 	"os"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/deploy/health"
+	"github.com/kestrel-transit/kestrel/lab/knownbug"
+	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 func TestAReplicaOnABackupFromBeforeARebuildCatchesUp(t *testing.T) {
@@ -45,4 +50,78 @@ func TestWhatReplaceAdvisesForARetiredMemberThatStillRunsWorks(t *testing.T) {
 	s.members("remove", "base:1")
 	s.members("add", "base:3")
 	s.untilReady("base:3")
+}
+
+func TestAnExcusedReplicaThatWakesWithTheOldLogIsAddedOnlyAfterARestart(t *testing.T) {
+	s := newSite(t)
+	s.members("lead", "sequencer:1")
+	s.untilHealth(health.Healthy)
+	s.signal(syscall.SIGSTOP, "sequencer:0")
+	others := []string{"sequencer:1", "sequencer:2"}
+	s.kill(others...)
+	s.empty(others...)
+	s.boot(others...)
+	for _, name := range others {
+		s.untilSays(name, "to answer the restart poll")
+	}
+	s.members("excuse", "sequencer:0")
+	s.untilReady(others[0])
+	s.untilReady(others[1])
+	wantRefusal := func(phrase string) {
+		s.until("add to say "+phrase, func() bool {
+			add := s.command("members add sequencer:0")
+			add.Stderr = nil
+			said, err := add.CombinedOutput()
+			if err == nil {
+				t.Fatalf("add said %q", said)
+			}
+			return strings.Contains(string(said), phrase)
+		})
+	}
+	wantRefusal("does not answer")
+	s.signal(syscall.SIGCONT, "sequencer:0")
+	wantRefusal("restart it")
+	s.untilStatus("the advice to restart it", func(report *health.Report) bool {
+		return slices.ContainsFunc(report.Nodes, func(node health.Node) bool {
+			return node.Name == "sequencer:0" && strings.Contains(node.Reason, "restart it")
+		})
+	})
+
+	s.kill("sequencer:0")
+	s.boot("sequencer:0")
+	s.members("add", "sequencer:0")
+	s.untilHealth(health.Healthy)
+	s.members("lead", "sequencer:0")
+	s.tap(s.sign(protocol.KindPay, s.alice, s.metro, 1))
+}
+
+func TestEmptyReplicasCopyTheCurrentDiskAfterOneHasHeardOfAnObsoleteOne(t *testing.T) {
+	knownbug.Open(t, "N162")
+	s := newSite(t)
+	replicas := s.named(deploy.Sequencer)
+	backup := t.TempDir()
+	s.kill(replicas...)
+	s.must(os.CopyFS(backup, os.DirFS(s.data("sequencer:1"))))
+	s.empty(replicas...)
+	s.boot(replicas...)
+	s.untilHealth(health.Healthy)
+
+	s.kill(replicas...)
+	s.empty("sequencer:1", "sequencer:2")
+	s.must(os.CopyFS(s.data("sequencer:1"), os.DirFS(backup)))
+	s.boot("sequencer:1", "sequencer:2")
+	s.untilSays("sequencer:2", "[1] to answer the restart poll")
+	s.boot("sequencer:0")
+	s.untilSays("sequencer:0", "formed apart")
+
+	s.kill("sequencer:1")
+	s.empty("sequencer:1")
+	s.boot("sequencer:1")
+	serves := func() bool {
+		node := s.describe("sequencer:2")
+		return node != nil && node.NotReady == ""
+	}
+	if !holdsWithin(25*time.Second, serves) {
+		t.Errorf("beside one current disk, an empty replica says %q", s.describe("sequencer:2").GetNotReady())
+	}
 }

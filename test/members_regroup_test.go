@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/cli"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/deploy/health"
+	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -242,4 +243,37 @@ func TestRunbookASurvivorLacksOldBlocksThatABackupHas(t *testing.T) {
 	s.boot("base:4")
 	s.untilReady("base:2", "base:3", "base:4")
 	s.wantWholeArchive("base:3")
+}
+
+// A kill leaves the follower's last checkpoint, and the copy stands for one from before the lost blocks.
+func TestAKilledFollowerWithAnEarlierCheckpointSaysThatFinalBlocksAreLost(t *testing.T) {
+	knownbug.Open(t, "N121")
+	s := newSite(t)
+	checkpoint := t.TempDir()
+	s.stop("follower:0")
+	s.must(os.CopyFS(checkpoint, os.DirFS(s.data("follower:0"))))
+	s.boot("follower:0")
+	s.loseBlocks(150)
+	s.kill("follower:0")
+	s.empty("follower:0")
+	s.must(os.CopyFS(s.data("follower:0"), os.DirFS(checkpoint)))
+
+	s.empty("base:0", "base:1")
+	s.boot("base:0", "base:1", "base:2")
+	s.untilSays("base:0", "vouch for it")
+	s.untilSays("base:1", "vouch for it")
+	s.members("vouch", "base:2")
+	s.boot("follower:0")
+	s.until("the follower to end", func() bool {
+		if node := s.describe("follower:0"); node != nil && node.NotReady == "" {
+			t.Fatal("the follower serves the new chain")
+		}
+		select {
+		case <-s.nodes["follower:0"].ended:
+			return true
+		default:
+			return false
+		}
+	})
+	s.wantHaltsForLostBlocks("follower:0")
 }

@@ -219,6 +219,7 @@ func TestReplacingADeadMember(t *testing.T) {
 			load.flows()
 
 			w.do("start", role+":2")
+			w.until("the new node to answer", func() bool { return w.describe(role+":2").GetReplica() != nil })
 			members("add", "2")
 			w.must(w.net.WaitReady(w.ctx))
 			members("lead", "2")

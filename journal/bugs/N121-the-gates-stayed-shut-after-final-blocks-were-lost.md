@@ -21,6 +21,7 @@ The procedure for a regrouping also stops the replicas and followers now. A runn
 
 If the lost blocks held no final batch, and the new ones have queued at least as many entries by the time a replica looks, it is left to the audit to find that they differ.
 A follower that was killed, and whose checkpoint is from before the lost blocks, follows the new chain from there without a word.
+N121 stays open for these two. `TestAKilledFollowerWithAnEarlierCheckpointSaysThatFinalBlocksAreLost` shows the follower's case, and is expected to fail. The other has no test.
 
 ## Cost
 

@@ -14,11 +14,14 @@ The check of [D4](D4-the-way-out-of-a-wait-for-a-dead-member-misled.md) counted 
 A node says whether it is in its restart poll, and the check counts such a node as silent.
 
 An internal review of that fix found that a member which is cut off from its peers counted too, so `remove` of another stopped the chain. An `add` that was meant to undo it then succeeded, while the removal
-was still to commit. A member that knows no leader now counts as silent (`TestAMemberThatIsCutOffFromItsPeersCountsAsSilent`), and no change is called done while another is in the log.
+was still to commit. A member that knows no leader now counts as silent (`TestAMemberThatIsCutOffFromItsPeersCountsAsSilent`), and no change is called done while another is in the log (`TestAnAddIsNotDoneWhileTheRemovalThatItUndoesIsPending`).
+
+An internal review of the fix found that `add` still stopped either group if a member heard its peers and could not reach them. It knew a leader, so only the newcomer, which polled for it, counted as silent.
+Adding to an odd group raises the majority, and a leader shows only that the old majority is heard. So `add` now refuses there until the newcomer has ended its poll (`TestWhichNewcomersAreAdded`).
 
 ## Cost
 
-`GetNode` has one more field.
+`GetNode` has one more field. An `add` to an odd group, straight after the newcomer's start, may have to be run again.
 
 ## Tests
 

@@ -48,7 +48,7 @@ var (
 	// Add makes a node a member.
 	Add = Change{
 		Name:   "add",
-		check:  func(nodes []Status, subject int) error { return checkMajority(nodes, subject, true) },
+		check:  checkAdd,
 		sendTo: theLeader,
 		send: func(ctx context.Context, c kestrelv1.MembershipServiceClient, m *kestrelv1.Member) error {
 			_, err := c.AddMember(ctx, &kestrelv1.AddMemberRequest{Member: m})
@@ -104,6 +104,31 @@ func checkGone(nodes []Status, subject int) error {
 	return nil
 }
 
+// checkAdd refuses a newcomer that could harm the group, or that it may have to wait for.
+func checkAdd(nodes []Status, subject int) error {
+	leader := slices.IndexFunc(nodes, func(node Status) bool { return node.Leads })
+	if leader < 0 || slices.Contains(nodes[leader].Members, strconv.Itoa(subject)) {
+		return nil // nothing will change
+	}
+	if err := checkMajority(nodes, subject, true); err != nil {
+		return err // as it is: the refusal is written for the administrator
+	}
+	newcomer := nodes[subject]
+	// Only the restart poll compares groups. Raft would take another group's log for this one's.
+	formedApart := newcomer.bootstrapID != 0 && newcomer.bootstrapID != nodes[leader].bootstrapID
+	// That the group has a leader shows only that a bare majority is heard, and one more member can raise the majority.
+	raisesMajority := len(nodes[leader].Members)%2 == 1
+	switch {
+	case !newcomer.Up:
+		return protocol.Unavailable.With("%s does not answer, so nothing shows whose log it holds: start it first", newcomer.Name)
+	case formedApart && !newcomer.polling:
+		return protocol.Forbidden.With("%s holds the log of a group that was formed apart from this one: restart it, and see what `kestrel status` then says of it", newcomer.Name)
+	case raisesMajority && newcomer.polling:
+		return protocol.Unavailable.With("that could stop the group: %s is still in its restart poll, perhaps for a member that the leader cannot hear either; `kestrel members list` says whom it waits for", newcomer.Name)
+	}
+	return nil
+}
+
 // checkMajority refuses a change after which too few members would be running to commit anything, even its undoing.
 func checkMajority(nodes []Status, subject int, joins bool) error {
 	leader := slices.IndexFunc(nodes, func(node Status) bool { return node.Leads })
@@ -143,6 +168,7 @@ type Status struct {
 	Members  []string `json:"members,omitempty"` // of its group, as far as it knows
 
 	polling, leaderless bool
+	bootstrapID         uint64
 }
 
 // HeightIsUnknown reports whether this is a base node that has yet to replay its log.
@@ -168,8 +194,9 @@ func Describe(ctx context.Context, file *deploy.File, role string) []Status {
 				Height:   said.GetHeight(),
 				Term:     said.GetReplica().GetTerm(),
 
-				polling:    said.GetReplica().GetPolling(),
-				leaderless: said.GetReplica().GetLeader() == 0,
+				polling:     said.GetReplica().GetPolling(),
+				leaderless:  said.GetReplica().GetLeader() == 0,
+				bootstrapID: said.GetReplica().GetBootstrapId(),
 			}
 			for _, member := range said.GetReplica().GetMembers() {
 				node.Members = append(node.Members, strconv.Itoa(deploy.MemberNumber(raft.ID(member.Id))))

@@ -21,3 +21,24 @@ func TestAMemberThatIsCutOffFromItsPeersCountsAsSilent(t *testing.T) {
 		t.Errorf("removing the one that is cut off, or adding another, gives %v", err)
 	}
 }
+
+func TestWhichNewcomersAreAdded(t *testing.T) {
+	two := []string{"0", "1"}
+	three := []string{"0", "1", "2"}
+	for name, c := range map[string]struct {
+		members  []string
+		newcomer Status
+		want     error
+	}{
+		"one that waits for a leader":               {three, Status{Up: true, bootstrapID: 7}, nil},
+		"one of another group":                      {two, Status{Up: true, bootstrapID: 8}, protocol.Forbidden},
+		"one that may be frozen":                    {two, Status{}, protocol.Unavailable},
+		"one that polls, and leaves the majority":   {two, Status{Up: true, polling: true}, nil},
+		"one that polls, perhaps for a mute member": {three, Status{Up: true, polling: true}, protocol.Unavailable},
+	} {
+		nodes := []Status{{Up: true, Leads: true, Members: c.members, bootstrapID: 7}, {Up: true}, {Up: true}, c.newcomer}
+		if err := Add.check(nodes, 3); !errors.Is(err, c.want) {
+			t.Errorf("adding %s gives %v, want %v", name, err, c.want)
+		}
+	}
+}

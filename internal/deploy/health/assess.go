@@ -52,6 +52,9 @@ func (r *Report) explainOutsiders() {
 		counts := func(leader Node) bool { return slices.Contains(leader.members, node.Name) }
 		if node.State == Waiting && !node.polling && len(leaders) > 0 && !slices.ContainsFunc(leaders, counts) {
 			node.Reason = notAMember + ", until `kestrel members add` or `replace` makes it one"
+			if node.bootstrapID != 0 && node.bootstrapID != leaders[0].bootstrapID {
+				node.Reason = notAMember + ", and holds the log of one that was formed apart: restart it before you add it"
+			}
 		}
 	}
 }

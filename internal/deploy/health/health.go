@@ -77,6 +77,8 @@ type Node struct {
 	chain   *Chain   // as a base node has it
 	members []string // of its group, as a replica has them
 	polling bool     // a replica is in its restart poll, and its Reason names whom it waits for
+
+	bootstrapID uint64 // of its group, as a replica has it
 }
 
 // HeightIsUnknown reports whether this is a base node that has yet to replay its log. Its disk may hold any number of blocks above Height.
@@ -132,6 +134,7 @@ func (n *Node) ask(ctx context.Context, chain protocol.Hash, trust client.Option
 	n.FinalHeight = protocol.Height(said.FinalHeight)
 	n.StateRoot = said.StateRoot
 	n.polling = said.GetReplica().GetPolling()
+	n.bootstrapID = said.GetReplica().GetBootstrapId()
 	for _, member := range said.GetReplica().GetMembers() {
 		n.members = append(n.members, pki.Name{Role: n.role, Number: deploy.MemberNumber(raft.ID(member.Id))}.String())
 	}

@@ -19,7 +19,7 @@ func Describe(n *raft.Node) *kestrelv1.Replica {
 	status := n.Status()
 	described := &kestrelv1.Replica{
 		Id: uint64(status.ID), Leader: uint64(status.Leader), Term: status.Term, Leading: status.Leading,
-		Committed: status.Committed, Applied: status.Applied, Polling: status.Polling,
+		Committed: status.Committed, Applied: status.Applied, Polling: status.Polling, BootstrapId: status.BootstrapID,
 	}
 	for _, member := range status.Members {
 		described.Members = append(described.Members, &kestrelv1.Member{Id: uint64(member.ID), Address: member.Address})

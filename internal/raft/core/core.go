@@ -83,6 +83,7 @@ type Status struct {
 	Unable             string
 	Committed, Applied uint64
 	Members            []wire.Member // sorted by ID; shared, so not to be modified
+	BootstrapID        uint64        // that of the group which has these members
 }
 
 // Core is one member's state.
@@ -163,6 +164,8 @@ func (c *Core) Status() Status {
 		Committed:  c.hard.Commit,
 		Applied:    c.machine.applied.Index,
 		Members:    c.Membership().Members,
+
+		BootstrapID: c.Membership().BootstrapID,
 	}
 }
 

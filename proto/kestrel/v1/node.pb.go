@@ -168,7 +168,8 @@ type Replica struct {
 	Committed     uint64                 `protobuf:"varint,5,opt,name=committed,proto3" json:"committed,omitempty"`
 	Applied       uint64                 `protobuf:"varint,6,opt,name=applied,proto3" json:"applied,omitempty"`
 	Members       []*Member              `protobuf:"bytes,7,rep,name=members,proto3" json:"members,omitempty"`
-	Polling       bool                   `protobuf:"varint,8,opt,name=polling,proto3" json:"polling,omitempty"` // it is in its restart poll, and so takes no part in its group
+	Polling       bool                   `protobuf:"varint,8,opt,name=polling,proto3" json:"polling,omitempty"`                            // it is in its restart poll, and so takes no part in its group
+	BootstrapId   uint64                 `protobuf:"varint,9,opt,name=bootstrap_id,json=bootstrapId,proto3" json:"bootstrap_id,omitempty"` // tells apart groups that were formed apart; 0 if it knows of none yet
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -257,6 +258,13 @@ func (x *Replica) GetPolling() bool {
 		return x.Polling
 	}
 	return false
+}
+
+func (x *Replica) GetBootstrapId() uint64 {
+	if x != nil {
+		return x.BootstrapId
+	}
+	return 0
 }
 
 type Member struct {
@@ -808,7 +816,7 @@ const file_kestrel_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"state_root\x18\a \x01(\tR\tstateRoot\x12\x1c\n" +
 	"\n" +
-	"tip_age_ms\x18\b \x01(\x04R\btipAgeMs\"\xdf\x01\n" +
+	"tip_age_ms\x18\b \x01(\x04R\btipAgeMs\"\x82\x02\n" +
 	"\aReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x12\x12\n" +
@@ -817,7 +825,8 @@ const file_kestrel_v1_node_proto_rawDesc = "" +
 	"\tcommitted\x18\x05 \x01(\x04R\tcommitted\x12\x18\n" +
 	"\aapplied\x18\x06 \x01(\x04R\aapplied\x12,\n" +
 	"\amembers\x18\a \x03(\v2\x12.kestrel.v1.MemberR\amembers\x12\x18\n" +
-	"\apolling\x18\b \x01(\bR\apolling\"2\n" +
+	"\apolling\x18\b \x01(\bR\apolling\x12!\n" +
+	"\fbootstrap_id\x18\t \x01(\x04R\vbootstrapId\"2\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\">\n" +
