@@ -2,6 +2,7 @@ package test
 
 import (
 	"context"
+	"encoding/base64"
 	"slices"
 	"strings"
 	"testing"
@@ -238,4 +239,104 @@ func TestAPaymentThatAFeedVoidedIsNotChargedBesideItsRepeat(t *testing.T) {
 	show(&kestrelv1.WatchResponse{VoidAbove: new(uint64(9))})
 	s.run("pay alice metro 2 %s", gateway)
 	w.wantConfirmed(w.alice, startRollup-23_00)
+}
+
+// failedInTheQueue waits until a forced request's failure is final, gives alice what it lacked, and returns its bytes.
+func (w *world) failedInTheQueue(forced answer) []byte {
+	w.Helper()
+	queuedBy := w.tip().Height
+	copied := w.bytesOnChain(forced)
+	w.until("its run", func() bool { return w.tip().Settled.Clock >= queuedBy })
+	w.tap(w.sign(protocol.KindPay, w.bob, w.alice, 3_00))
+	return copied
+}
+
+func TestAForcedPaymentIsNotRepeatedUntilABaseNodeShowsHowItWent(t *testing.T) {
+	w := newWorld(t, devnet.Config{})
+	s := w.laptop()
+	gateway := "--gateway " + w.net.File().Gateways[0]
+	copied := w.failedInTheQueue(s.run("force pay alice metro %v %s", startRollup+1_00, w.baseNodesFlag()))
+	failing := w.liar(w.net.File().Base[0].API, lies{kestrelv1.BaseServiceGetRollupAccountProcedure: refuses(protocol.Unavailable)})
+	for _, nodes := range []string{gateway, gateway + " --base " + failing} {
+		_, got := s.try("pay alice metro 1 %s", nodes)
+		s.check(got.State != "confirmed" && got.Error.Code == protocol.Unavailable, got)
+	}
+	s.run("pay alice bob 1 %s", gateway)
+	s.run("pay alice metro 1 %s %s", gateway, w.baseNodesFlag())
+	_, err := w.gate.Tap(w.ctx, copied)
+	w.wantCode("the payee's copy", err, protocol.NonceUsed)
+}
+
+func TestAForcedPaymentWhoseCommandWasKilledIsNotChargedBesideItsRepeat(t *testing.T) {
+	w := newWorld(t, devnet.Config{})
+	s := w.laptop()
+	ticket := w.laptop().run("force pay alice metro %v --expiry 40000 --sign-only %s", startRollup+1_00, w.baseNodesFlag())
+	submitted := make(chan struct{})
+	forcing := s.start("force pay alice metro %v --expiry 40000 --base %s", startRollup+1_00, w.unansweringBase(submitted))
+	select {
+	case <-submitted:
+	case <-w.ctx.Done():
+		t.Fatal("it was never submitted")
+	}
+	s.must(forcing.process.Process.Kill())
+	copied := w.failedInTheQueue(ticket) // the same bytes
+	s.run("pay alice metro 1 --gateway %s %s", w.net.File().Gateways[0], w.baseNodesFlag())
+	_, err := w.gate.Tap(w.ctx, copied)
+	w.wantCode("the payee's copy", err, protocol.NonceUsed)
+}
+
+// untilFirstNonceIsUsed waits until base nodes show that alice's first nonce is used.
+func (w *world) untilFirstNonceIsUsed() {
+	w.Helper()
+	w.until("its execution", func() bool {
+		account, err := w.base.RollupAccount(w.ctx, w.alice.Key())
+		return err == nil && account.Leaf.NextNonce > 0
+	})
+}
+
+func TestAForcedPaymentThatFailedAndWasThenChargedIsNotRepeatedWithoutAWarning(t *testing.T) {
+	knownbug.Open(t, "N92")
+	w := newWorld(t, devnet.Config{})
+	s := w.laptop()
+	_, err := w.gate.Tap(w.ctx, w.failedInTheQueue(s.run("force pay alice metro %v %s", startRollup+1_00, w.baseNodesFlag())))
+	w.must(err)
+	w.untilFirstNonceIsUsed()
+	s.fails(1, "check_declined", "pay alice metro 1 --gateway %s %s", w.net.File().Gateways[0], w.baseNodesFlag())
+}
+
+func TestStatusDoesNotDenyADeclinedPaymentThatWasChargedAfterAll(t *testing.T) {
+	w := newWorld(t, devnet.Config{})
+	s := w.laptop()
+	gateway := "--gateway " + w.net.File().Gateways[0]
+	ticket := s.run("pay alice metro %v --sign-only %s", startRollup+1_00, gateway)
+	s.fails(1, protocol.InsufficientFunds, "send %s %s", base64.StdEncoding.EncodeToString(ticket.Request), gateway)
+	s.fails(1, protocol.NotFound, "status %s %s %s", ticket.ID, gateway, w.baseNodesFlag())
+	w.tap(w.sign(protocol.KindPay, w.bob, w.alice, 3_00))
+	_, err := w.gate.Tap(w.ctx, ticket.Request)
+	w.must(err)
+	w.untilFirstNonceIsUsed()
+	forgetful := "--gateway " + w.liar(w.net.File().Gateways[0], lies{kestrelv1.GatewayServiceGetConfirmationProcedure: refuses(protocol.NotFound)})
+	for _, nodes := range []string{forgetful, w.baseNodesFlag(), forgetful + " " + w.baseNodesFlag()} {
+		s.fails(4, protocol.OutcomeUnknown, "status %s %s", ticket.ID, nodes)
+	}
+}
+
+func TestAFeedVoidsAPaymentByAnyBlockThatItNamed(t *testing.T) {
+	w := newWorld(t, devnet.Config{})
+	gateway := "--gateway " + w.net.File().Gateways[0]
+	for payer, receipt := range map[string]*kestrelv1.Receipt{
+		"alice": {Stage: kestrelv1.Stage_STAGE_POSTED, Position: new(uint64(0)), BatchHeight: new(uint64(9))},
+		"bob":   {Stage: kestrelv1.Stage_STAGE_OBSERVED, QueueHeight: new(uint64(10))},
+	} {
+		t.Run(receipt.Stage.String(), func(t *testing.T) {
+			s := w.laptop().within(t)
+			receipt.Id = s.run("pay %s metro 20 %s", payer, gateway).ID
+			for _, message := range []*kestrelv1.WatchResponse{{Height: 10, Events: []*kestrelv1.Receipt{receipt}}, {Height: 11, VoidAbove: new(uint64(9))}} {
+				watch := s.start("watch %s %s --follower %s", payer, gateway, w.followerSaying(message))
+				watch.finalsUntilEnd()
+				s.must(watch.process.Process.Kill())
+			}
+			s.fails(1, protocol.NonceUsed, "pay %s metro 19 %s", payer, gateway)
+		})
+	}
 }

@@ -63,18 +63,23 @@ func (w *Wallet) doubtDenial(ctx context.Context, id protocol.Hash) error {
 	if item == nil || item.slot.onBase || w.Gate != nil && w.Follower != nil {
 		return nil
 	}
-	if item.Position == nil && (item.Declined || item.Unfixed && w.Base != nil) {
-		return nil // it was refused, or a reorg has taken it out of the queue
-	}
 	if w.Base != nil {
 		briefly, cancel := optional(ctx, true)
 		defer cancel()
 		_, tip, err := w.Base.Chain(briefly)
-		if err == nil && (w.Gate != nil || item.request.Expiry < tip.Settled.Clock) {
-			nonces, err := w.Base.Nonces(briefly, item.slot.key)
-			if err == nil && isFresh(nonces, item.slot.nonce) {
+		var nonces protocol.Nonces
+		if err == nil {
+			nonces, err = w.Base.Nonces(briefly, item.slot.key)
+		}
+		reorged := item.Position == nil && item.Unfixed // out of the queue
+		switch {
+		case err != nil:
+		case !isFresh(nonces, item.slot.nonce):
+			if w.rivalTookEffect(ctx, id) {
 				return nil
 			}
+		case w.Gate != nil || reorged || item.request.Expiry < tip.Settled.Clock:
+			return nil
 		}
 	}
 	const remedy = "Before you pay again, ask with both --gateway and --follower"
@@ -83,7 +88,7 @@ func (w *Wallet) doubtDenial(ctx context.Context, id protocol.Hash) error {
 	}
 	// She has had no good news of it, so she may well repeat it.
 	err := w.Store.updateOutbox(func(box *outbox) error {
-		if item := box.find(id); item != nil && item.Position == nil {
+		if item := box.find(id); item != nil && item.Position == nil && !item.Declined {
 			item.Retracted = true
 		}
 		return nil

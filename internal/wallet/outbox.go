@@ -46,11 +46,13 @@ type outgoing struct {
 	// who was asked could find it. It may have been taken, so its nonce is not open. But the rider may repeat it,
 	// and the repeat must take that nonce.
 	Retracted bool `json:"retracted,omitempty"`
-	// PostedAt is the block in which it was last shown as posted, until it is shown as final.
+	// PostedAt is the block in which it was last shown as posted, or a later one that a feed named, until it is shown as final.
 	PostedAt protocol.Height `json:"posted_at,omitempty"`
 	// Unfixed says that a block took it, which a reorg could reach when the wallet last looked.
 	// A forced payment or burn stays so until a base node shows its nonce used.
 	Unfixed bool `json:"unfixed,omitempty"`
+	// Offered says that it was sent to the queue, and that the wallet has not heard whether a block took it.
+	Offered bool `json:"offered,omitempty"`
 	// UsedBy is a block by which another request had used its nonce on the base layer.
 	UsedBy *blockRef `json:"used_by,omitempty"`
 
@@ -303,6 +305,9 @@ func (o *outgoing) noteRun(run *Status, runs []*Status) bool {
 		} else if run.Tier == TierFinal {
 			o.PostedAt = 0
 		}
+	}
+	if !o.Declined && !o.slot.onBase && run.Tier != TierFinal && run.State != StateReverted {
+		o.PostedAt = max(o.PostedAt, run.shownAt)
 	}
 	return o.Declined != before.Declined || o.Retracted != before.Retracted || o.Unfixed != before.Unfixed || o.PostedAt != before.PostedAt
 }

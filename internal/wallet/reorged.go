@@ -29,6 +29,7 @@ type sighting struct {
 	fixed  bool // no reorg can reach that block
 	spent  bool // no reorg can reach its UsedBy
 	forked bool // a reorg has taken its UsedBy
+	lapsed bool // no block can take it any more
 	run    forcedRun
 }
 
@@ -64,20 +65,23 @@ func (w *Wallet) checkBlocks(ctx context.Context, signer account, order *Order) 
 }
 
 // checkBlocksOnce returns a forced request that has run and may have failed, if there is one.
-// Unless the base chain is needed, its silence is no failure.
+// Unless the base chain is needed, it is not waited for.
 func (w *Wallet) checkBlocksOnce(ctx context.Context, signer account, order *Order, needed bool) (unjudged *outgoing, err error) {
 	box, _ := w.Store.readOutbox() // signing reads it again, and reports a failure
 	declined := box.declined(signer)
 	box.remove(func(item *outgoing) bool {
-		inDoubt := item.Unfixed && item.isRepeatedBy(order) || signer.onBase && len(declined.inSlot(item.slot)) > 0
+		inDoubt := (item.Unfixed || item.Offered) && item.isRepeatedBy(order) || signer.onBase && len(declined.inSlot(item.slot)) > 0
 		return item.slot.account != signer || !inDoubt
 	})
-	if len(box) == 0 || w.Base == nil {
+	if len(box) == 0 {
 		return nil, nil
+	}
+	if w.Base == nil {
+		return nil, w.refuseUnseen(box)
 	}
 	sightings, err := w.lookFor(ctx, box, needed)
 	if err != nil && !needed {
-		return nil, nil // a payment at a gate does not wait for the base chain
+		return nil, w.refuseUnseen(box)
 	}
 	if err != nil {
 		return nil, Unanswered("the base chain", err)
@@ -120,6 +124,17 @@ func (w *Wallet) checkBlocksOnce(ctx context.Context, signer account, order *Ord
 	return nil, nil
 }
 
+// refuseUnseen fails if one of some forced requests, which no base node has answered for, may have failed without the wallet's knowing.
+func (w *Wallet) refuseUnseen(forced outbox) error {
+	for _, item := range forced {
+		if !item.isWrittenOff() {
+			return protocol.Unavailable.With("nothing was signed: %s was sent to the queue, and may have failed. So that you cannot be charged twice, "+
+				"a base node (--base) must first show how it went; payments to others need not wait", item.describe(w.Names()))
+		}
+	}
+	return nil
+}
+
 // lookFor asks the base chain about each of some requests of one account, and fails unless it answers for all.
 func (w *Wallet) lookFor(ctx context.Context, items outbox, needed bool) ([]sighting, error) {
 	ctx, cancel := optional(ctx, !needed)
@@ -138,6 +153,7 @@ func (w *Wallet) lookFor(ctx context.Context, items outbox, needed bool) ([]sigh
 			return nil, fmt.Errorf("looking for %v: %w", item.id, err)
 		}
 		seen := sighting{item: item, found: err == nil, fixed: err == nil && isFixed(at.Height)}
+		seen.lapsed = item.request.Expiry < tip.Settled.Clock
 		if seen.found && !item.slot.onBase && at.Height <= tip.Inbox.Clock {
 			nonces, err := executed()
 			if err != nil {
@@ -214,6 +230,10 @@ func (box *outbox) noteSighting(seen sighting) {
 	if seen.forked {
 		item.UsedBy = nil
 	}
+	if item.Offered && (seen.found || seen.lapsed) {
+		item.Offered = false
+		item.Unfixed = item.Unfixed || seen.found
+	}
 	switch {
 	case seen.found && item.slot.onBase:
 		item.Unfixed = true
@@ -240,6 +260,12 @@ func (w *Wallet) submit(ctx context.Context, signed *Signed) (client.Result, *bl
 		return header, err // as it is: it only means that no block is named
 	}
 	if signed.Kind.OnRollup() {
+		_ = w.Store.updateOutbox(func(box *outbox) error { // a failing disk must not shut the way to the queue
+			if item := box.find(signed.ID); item != nil {
+				item.Offered = true
+			}
+			return nil
+		})
 		return w.Base.Submit(ctx, signed.Encoded)[0], nil
 	}
 	before, beforeErr := tip()

@@ -120,6 +120,7 @@ type Status struct {
 	burnIndex      *protocol.BurnIndex // where a follower says that its burn is
 	unprovable     bool                // the base nodes have no record of its position
 	unchecked      bool                // no base node answered when it was to be verified
+	shownAt        protocol.Height     // the latest block that a feed names in showing it
 }
 
 func describe(id protocol.Hash, r *protocol.Request) *Status {

@@ -170,6 +170,7 @@ func (f *feed) deliver(ctx context.Context, update Update, events []*Status) err
 	update.Events = f.recorded(ctx)
 	for _, event := range events {
 		if f.admit(event) {
+			event.shownAt = max(update.Height, event.BatchHeight, event.QueueHeight)
 			update.Events = append(update.Events, event)
 		}
 	}

@@ -12,10 +12,14 @@ A feed has two ways to take something back, and the fix of B14 marked a payment 
 
 The outbox keeps the block in which each payment was last shown as posted, as `posted_at`. A `void_above` below it retracts the payment, until it is shown again.
 
+An internal review of that fix showed a payment in the message for block 10, with an older `batch_height` or as only observed, and voided it unnoticed.
+For a feed's line that is not final, the outbox now keeps the greatest of the message's height, `batch_height` and `queue_height`.
+
 ## Cost
 
 B14's, for `void_above` too. The outbox is written when one of its payments is first shown as posted, and as final.
+A `void_above` between a payment's batch and the message that showed it retracts it too, until it is next shown as posted or final.
 
 ## Tests
 
-`TestAPaymentThatAFeedVoidedIsNotChargedBesideItsRepeat` in `test`.
+`TestAPaymentThatAFeedVoidedIsNotChargedBesideItsRepeat` and `TestAFeedVoidsAPaymentByAnyBlockThatItNamed` in `test`.
