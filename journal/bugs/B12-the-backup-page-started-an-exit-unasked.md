@@ -23,10 +23,13 @@ A new round now fixes the height that it signs at once, so it has the same day a
 A later internal review, in a real browser, found one more way. A press that no base node answered left a record with no height, so it never lapsed, and its first answer, however late, began an exit.
 The record now has the time of the press. If an exit that was under way then, or came since, has been paid for good, or a day has passed, it only claims.
 
+An internal review of that fix found that it also counted an exit which had ended shortly before the press, so a press that was answered 40 blocks late sent nothing.
+The page now finds the block that processed the earlier exit, and does not count one that was final by the press.
+
 ## Cost
 
 In those cases, money that is left takes another press. The stored record gains a field, and an older record is read as one whose page has been closed for long.
 
 ## Tests
 
-In `web/test/exit-again.test.ts`: "opening the page long after an exit…", "a second round that has been announced…", "an exit that was begun for a key with no account…" and "an exit that never reached a block…". The later case is "a press that no base node answered", in `web/test/exit-again.test.ts`.
+In `web/test/exit-again.test.ts`: "opening the page long after an exit…", "a second round that has been announced…", "an exit that was begun for a key with no account…" and "an exit that never reached a block…". The later case is "a press that no base node answered", with the other exit begun before the press and after it, and "a press that is answered late…", in `web/test/exit-again.test.ts`.

@@ -13,10 +13,13 @@ An internal review of the clients found it, in Chromium with a lying operator. T
 
 Showing it marks the payment as replaceable, as "Dropped" does. The page says to repeat it from the same browser, and offers "Send without the operator".
 
+An internal review of that fix pressed the new button and lost the call. While the payment was being sent, the receipt fell back to the form's first answer, which was the false "Confirmed".
+It now does so only until the list has once shown another state.
+
 ## Cost
 
 A follower that lies in this way about an honest payment has her next ones declined for some 40 blocks, as it already could by saying "dropped".
 
 ## Tests
 
-"a payment that is shown as disputed is not charged beside its repeat" in `web/test/once.test.ts`.
+"a payment that is shown as disputed is not charged beside its repeat" and "a disputed payment that is being sent without the operator…" in `web/test/once.test.ts`.

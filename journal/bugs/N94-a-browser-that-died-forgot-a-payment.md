@@ -15,7 +15,9 @@ The outbox and B3's notes were only in `localStorage`, whose `setItem` returns l
 A new key and a lost phone's move are flushed before the page reloads. `localStorage` stays what the pages read, so they choose a nonce and store it in one step, as before.
 
 Each write has a stamp beside it, and a page that opens puts back only the copies that are newer. So a copy cannot undo a later write or removal that never reached IndexedDB.
-A crash can still undo a removal. That brings back a request whose nonce is taken care of, or a warning.
+
+At first a removal deleted the copy, so a crash could undo it. An internal review of the fix showed that a dismissed fare then came back as being sent, and that opening the wallet paid it.
+A removal now leaves a stamped tombstone, and a page that opens removes any older item. It drops a tombstone that is an hour old, if the item is absent.
 
 A page that cannot read IndexedDB within 15 s may have missed a payment, so it sends none. An exit never waits for a flush, and the two pages that get money out send base money even if the flush fails.
 
@@ -32,4 +34,4 @@ One fix has not been tried: a page that can keep nothing could ask a base node f
 
 ## Tests
 
-`web/test/crash.test.ts`. Its "a browser with no IndexedDB that is killed knows of the base money that it sent" is expected to fail.
+`web/test/crash.test.ts`. For the tombstones it puts back an older `localStorage`, as a crash does. Its "a browser with no IndexedDB that is killed knows of the base money that it sent" is expected to fail.

@@ -1,12 +1,14 @@
 // What a rider has sent is not forgotten when her browser dies, and a browser that can keep nothing can still exit.
 
+import { create, toBinary } from "@bufbuild/protobuf";
 import assert from "node:assert/strict";
 import { mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import type { Browser } from "playwright-core";
-import { addressOf, type Signer } from "../src/client";
+import { addressOf, type Signer, sleep } from "../src/client";
+import { FailureSchema } from "../src/client/gen/kestrel/v1/common_pb";
 import { launch, Visitor } from "./browser";
 import { Cluster, eventually, named } from "./harness";
 import { knownBug } from "./knownbug";
@@ -57,6 +59,46 @@ test("a browser that is killed as it pays knows of the payment when it starts ag
   await rider.open(fareLink);
   await rider.see(/You already sent|You have .* to spend/);
   await rider.sees("You already sent $2.75");
+});
+
+test("a crash does not bring back a payment that she has dismissed, and send it", async (t) => {
+  const bob = named("bob");
+  const before = await confirmed(bob);
+  const rider = await Visitor.at(browser, cluster.report.web);
+  t.after(() => rider.context.close());
+  await rider.restore(bob);
+  const stored = async () => JSON.parse(await rider.page.evaluate<string>("JSON.stringify(localStorage)"));
+  const down = toBinary(FailureSchema, create(FailureSchema, { code: "unavailable" }));
+  const details = [{ type: FailureSchema.typeName, value: Buffer.from(down).toString("base64") }];
+  let onDisk: object | undefined; // the browser last wrote localStorage during her first try
+  await rider.context.route("**/Pay", async (route) => {
+    onDisk ??= await stored();
+    await route.fulfill({ status: 503, json: { code: "unavailable", details } });
+  });
+  for (let tries = 0; tries < 2; tries++) {
+    await cluster.mine(1n);
+    await rider.open(fareLink);
+    await rider.press("Pay $2.75");
+    await rider.see("To Metro · Not sent");
+    await rider.press("Done");
+  }
+  for (const left of [2, 1, 0]) {
+    await eventually(async () => assert.equal(await rider.page.getByRole("button", { name: "Dismiss" }).count(), left));
+    if (left > 0) await rider.press("Dismiss");
+  }
+  await eventually(async () => {
+    const names = Object.keys(await stored());
+    const unflushed = names.filter((name) => !names.includes(name.replace("kestrel.stamp.", "")));
+    assert.deepEqual(unflushed, []);
+  });
+
+  await rider.context.route("**/blank", (route) => route.fulfill({ contentType: "text/html", body: "" }));
+  await rider.page.goto(`${cluster.report.web}/blank`);
+  await rider.page.evaluate(`localStorage.clear(); void Object.assign(localStorage, ${JSON.stringify(onDisk)})`);
+  await rider.context.unroute("**/Pay");
+  await rider.open("/");
+  await sleep(8000); // for some polls
+  assert.equal(await confirmed(bob), before);
 });
 
 const breakages = [

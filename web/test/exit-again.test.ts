@@ -1,7 +1,7 @@
 // What the backup file and a base node's page remember of an earlier exit must neither hide money nor move it.
 
 import assert from "node:assert/strict";
-import { after, before, test } from "node:test";
+import { after, before, test, type TestContext } from "node:test";
 import type { Browser } from "playwright-core";
 import {
   connect,
@@ -136,33 +136,64 @@ test("an exit collects a forced withdrawal that is in the queue when it begins",
   }
 });
 
-test("a press that no base node answered takes no money that came after another device's exit", async (t) => {
+async function seeThrough(exit: Exit): Promise<void> {
+  await cluster.mineUntil(async () => assert.equal((await exit.step())?.stage, "done"));
+}
+
+/** Presses the button, and returns what gives that press its first answer, and sees it through. */
+async function pressUnanswered(t: TestContext, phone: Signer): Promise<() => Promise<Exit>> {
   const { network } = cluster;
-  const phone = await (await Seed.fromWords(newWords())).phone(0);
-  async function seeThrough(exit: Exit): Promise<void> {
-    await cluster.mineUntil(async () => assert.equal((await exit.step())?.stage, "done"));
-  }
-  await topUp(phone, 5_00n);
   const store = memoryStore();
-  const elsewhere = new Exit(network, phone, memoryStore());
-  elsewhere.begin();
-  await cluster.mineUntil(async () => assert.notEqual((await elsewhere.step())?.stage, "send"));
-  await cluster.mine(4n);
   const [pressedMs, pressedAt] = [Date.now(), (await network.tip()).height];
   new Exit(network, phone, store).begin();
-  await seeThrough(elsewhere);
-  await topUp(phone, 90_00n);
+  return async () => {
+    // The test has hurried the blocks, so the phone's clock is put where theirs would be.
+    const blocks = Number((await network.tip()).height - pressedAt) + 1;
+    const [realNow, aheadMs] = [Date.now, Math.max(0, pressedMs + blocks * network.params.blockMs - Date.now())];
+    t.mock.method(Date, "now", () => realNow() + aheadMs);
+    const reopened = new Exit(network, phone, store);
+    await reopened.step();
+    t.mock.restoreAll();
+    await seeThrough(reopened);
+    return reopened;
+  };
+}
 
-  // The test has hurried the blocks, so the phone's clock is put where theirs would be.
-  const blocks = Number((await network.tip()).height - pressedAt) + 1;
-  const [realNow, aheadMs] = [Date.now, Math.max(0, pressedMs + blocks * network.params.blockMs - Date.now())];
-  t.mock.method(Date, "now", () => realNow() + aheadMs);
-  const reopened = new Exit(network, phone, store);
-  await reopened.step();
-  t.mock.restoreAll();
-  await seeThrough(reopened);
-  assert.equal((await network.rollupAccount(phone.key)).balance, 90_00n);
-  assert.equal(reopened.progress()!.more, true);
+for (const began of ["after", "before"]) {
+  test(`a press that no base node answered takes no money that came after another device's exit, begun ${began} it`, async (t) => {
+    const { network } = cluster;
+    const phone = await (await Seed.fromWords(newWords())).phone(0);
+    await topUp(phone, 5_00n);
+    const elsewhere = new Exit(network, phone, memoryStore());
+    if (began === "before") {
+      elsewhere.begin();
+      await cluster.mineUntil(async () => assert.notEqual((await elsewhere.step())?.stage, "send"));
+      await cluster.mine(4n);
+    }
+    const answer = await pressUnanswered(t, phone);
+    if (began === "after") elsewhere.begin();
+    await seeThrough(elsewhere);
+    await topUp(phone, 90_00n);
+
+    const reopened = await answer();
+    assert.equal((await network.rollupAccount(phone.key)).balance, 90_00n);
+    assert.equal(reopened.progress()!.more, true);
+  });
+}
+
+test("a press that is answered late sends its exit, though an earlier one had ended before it", async (t) => {
+  const phone = new Signer();
+  await topUp(phone, 5_00n);
+  const earlier = new Exit(cluster.network, phone, memoryStore());
+  earlier.begin();
+  await seeThrough(earlier);
+  assert.equal(
+    (await new Wallet(cluster.network, named("dave"), memoryStore()).pay(phone.key, 3_00n)).state,
+    "confirmed",
+  );
+  const answer = await pressUnanswered(t, phone);
+  await cluster.mine(finalityDepth);
+  assert.equal((await answer()).progress()!.amount, 3_00n);
 });
 
 test("one press collects for a phone that shows only once the burn to it is final", async () => {

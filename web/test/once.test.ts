@@ -213,3 +213,23 @@ test("an old receipt that says Not sent does not hide that another tab has sent 
   assert.match(await first.innerText(".receipt"), /Not sent/);
   assert.match(await (await rider.open(link)).innerText("dialog"), /You already sent \$1.50/);
 });
+
+test("a disputed payment that is being sent without the operator is not shown as confirmed again", async (t) => {
+  const rider = await Visitor.at(browser, cluster.report.web);
+  t.after(() => rider.context.close());
+  await rider.restore(named("dave"));
+  await rider.context.route(/\/Pay$|\/GetConfirmation/, (route) => route.fulfill({ json: { position: "999999" } }));
+  await rider.context.route("**/GetStatus*", (route) => {
+    const { ids }: { ids: string[] } = route.request().postDataJSON();
+    const final = { stage: "STAGE_FINAL", kind: "pay", position: "999999", batchHeight: "1" };
+    return route.fulfill({ json: { receipts: ids.map((id) => ({ id, ...final })) } });
+  });
+  await rider.context.route("**/Submit", (route) => route.abort());
+  await rider.open(fareLink);
+  await rider.press("Pay $2.75");
+  await rider.see("To Metro · Disputed");
+  const receipt = rider.page.getByRole("dialog");
+  await receipt.getByRole("button", { name: "Send without the operator" }).click();
+  await eventually(async () => assert.doesNotMatch(await receipt.innerText(), /Disputed/));
+  assert.doesNotMatch(await receipt.innerText(), /Confirmed/);
+});

@@ -170,7 +170,8 @@ export class Exit {
     this.#stepping = this.#saved.get()?.id;
     const status = await this.network.exitStatus(this.signer.key);
     const { tip, opened, exitHeight } = status;
-    const record = this.#update((stored) => ({ ...this.#start(stored, status), ...stored }));
+    const start = await this.#start(status);
+    const record = this.#update((stored) => ({ ...start, ...stored }));
     if (!record) return this.progress();
 
     if (record.onlyClaims) this.#report({ expected: 0n });
@@ -216,13 +217,17 @@ export class Exit {
   }
 
   /** What the first answer fixes. It may come so late that another device has made the exit, and seen it through. */
-  #start(record: ExitRecord, status: ExitStatus): Partial<ExitRecord> {
+  async #start(status: ExitStatus): Promise<Partial<ExitRecord>> {
+    const record = this.#saved.get();
+    if (!record) return {};
     const { tip, exitHeight } = status;
     const blocksAgo = BigInt(Math.floor((Date.now() - (record.pressedMs ?? Date.now())) / this.network.params.blockMs));
     // An answer at the time would have taken up any exit that was not yet final. A prompt one goes by the chain alone.
-    const pendingFrom = tip.height - blocksAgo - this.network.params.deadline - finalityDepth;
-    const isLate = blocksAgo > deepestReorg;
-    const madeSince = isLate && pendingFrom <= exitHeight && exitHeight <= tip.settled.clock && exitHeight > 0n;
+    const pressedAt = tip.height - blocksAgo;
+    const pendingFrom = pressedAt - this.network.params.deadline - finalityDepth;
+    const isLate = blocksAgo > deepestReorg && record.onlyClaims === undefined;
+    const mayBeSince = isLate && pendingFrom <= exitHeight && exitHeight <= tip.settled.clock && exitHeight > 0n;
+    const madeSince = mayBeSince && (await this.network.processedAt(exitHeight, tip)) + finalityDepth >= pressedAt;
     const onlyClaims = blocksAgo > exitLifetime || (madeSince && mayBeOver(record, status));
     return { floor: tip.settled.clock, startedAt: tip.height, queued: tip.queueLength, onlyClaims };
   }

@@ -1,7 +1,7 @@
 // Makes localStorage outlast a crash of the browser, which may not put a write on the disk for a minute.
 //
 // Each write is stamped with its time, and copied to IndexedDB, which says when the disk has it. A page that opens puts
-// back each copy that is newer than the stamp in localStorage. A removal keeps its stamp until the copy is gone too.
+// back each copy that is newer than the stamp in localStorage. A removal is copied too, as a tombstone.
 // journal/bugs/N94-a-browser-that-died-forgot-a-payment.md has the argument.
 
 import { namesIn, type Store } from "../client/store";
@@ -11,10 +11,13 @@ const tableName = "copies";
 const stampPrefix = "kestrel.stamp.";
 /** How long IndexedDB may take before it counts as broken. */
 const timeoutMs = 15_000;
+/** How long a tombstone is kept at least. By then the browser has long since put the removal on the disk. */
+const tombstoneMs = 3_600_000;
 
 interface Copy {
   name: string;
-  text: string;
+  /** It is null in a tombstone. */
+  text: string | null;
   stamp: number;
 }
 
@@ -51,7 +54,7 @@ export class DurableStore implements Store {
     try {
       await transact((table) => {
         // This runs inside the transaction, so no other tab can delete a copy and drop its stamp meanwhile.
-        table.getAll().onsuccess = ({ target }) => this.#restore((target as IDBRequest<Copy[]>).result);
+        table.getAll().onsuccess = ({ target }) => this.#restore(table, (target as IDBRequest<Copy[]>).result);
       });
       this.#recovered = true;
       this.#flushSoon();
@@ -68,8 +71,9 @@ export class DurableStore implements Store {
       flushed = [...this.#unflushed];
       for (const [name] of flushed) {
         const text = this.local.getItem(name);
-        if (text === null) table.delete(name);
-        else table.put({ name, text, stamp: this.#stampOf(name) } satisfies Copy);
+        const stamp = this.#stampOf(name);
+        if (text === null && stamp === 0) table.delete(name);
+        else table.put({ name, text, stamp } satisfies Copy);
       }
     });
     for (const [name, write] of flushed) {
@@ -80,10 +84,18 @@ export class DurableStore implements Store {
   }
 
   /** Makes each side as new as the other. If localStorage is full this throws, which fails the transaction. */
-  #restore(copies: Copy[]): void {
+  #restore(table: IDBObjectStore, copies: Copy[]): void {
     for (const { name, text, stamp } of copies.filter(({ name, stamp }) => stamp > this.#stampOf(name))) {
-      this.local.setItem(name, text);
-      this.#stamp(name, stamp);
+      if (text !== null) {
+        this.local.setItem(name, text);
+        this.#stamp(name, stamp);
+      } else if (this.#stampOf(name) > 0) {
+        // A crash has undone the removal. Nothing shows that an item with no stamp is the older.
+        this.local.removeItem(name);
+        this.#stamp(name, Math.max(Date.now(), stamp));
+      } else if (Date.now() > stamp + tombstoneMs) {
+        table.delete(name);
+      }
     }
     const copied = new Map(copies.map(({ name, stamp }) => [name, stamp]));
     for (const name of namesIn(this.local, stampPrefix).map((name) => name.slice(stampPrefix.length))) {

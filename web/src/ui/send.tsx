@@ -2,6 +2,7 @@
 
 import { useSignal } from "@preact/signals";
 import type { ComponentChildren } from "preact";
+import { useRef } from "preact/hooks";
 import { type Activity, addressOf, finalityDepth, type Key, type Sender, type Wallet } from "../client";
 import { Remedies, titleOf } from "./activity";
 import { Form, Mistake, useFocus } from "./controls";
@@ -87,8 +88,10 @@ export function SendForm(props: SendProps) {
 
 function Receipt({ account, sent }: { account: LiveAccount; sent: Activity }) {
   const live = account.activity.value?.find(({ id }) => id === sent.id);
-  // The list may have been read while the first answer was still on its way.
-  const item = live && (live.state !== "sending" || sent.state === "unsent") ? live : sent;
+  // The list may have been read while the first answer was still on its way. Once it has caught up, that answer is old.
+  const caughtUp = useRef(false);
+  caughtUp.current ||= live !== undefined && live.state !== "sending";
+  const item = live && (caughtUp.current || sent.state === "unsent") ? live : sent;
   const { tone } = statusOf(item, account.network.params);
   const [, icon] = titleOf(item, account.key);
   useAnswerShown(item.id, item.state);
