@@ -17,13 +17,12 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/internal/rpc/pki"
 	"github.com/kestrel-transit/kestrel/lab/devnettest"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
+	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // No browser trusts the certificates that init issues, so a production chain whose base nodes
 // have no others has neither a wallet nor an exit page.
 func TestInitSaysThatBrowsersCannotReachTheBaseNodes(t *testing.T) {
-	knownbug.Open(t, "D10")
 	ctx := acquireSlot(t)
 	dir := t.TempDir()
 	files := map[string]string{
@@ -44,10 +43,28 @@ func TestInitSaysThatBrowsersCannotReachTheBaseNodes(t *testing.T) {
 	}
 }
 
+func TestInitNamesTheNodesThatBrowsersWillRefuse(t *testing.T) {
+	dir := t.TempDir()
+	if err := os.CopyFS(dir, os.DirFS("../deploy")); err != nil {
+		t.Fatal(err)
+	}
+	without := regexp.MustCompile(`(?m)^tls-.*\n`).ReplaceAllString(readFile(t, "../deploy/topology.toml"), "")
+	if err := os.WriteFile(filepath.Join(dir, "without.toml"), []byte(without), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for name, warned := range map[string]bool{"topology": false, "without": true} {
+		command := exec.Command(devnettest.Binary(t), "init", "--topology", name+".toml", "--dir", name)
+		command.Dir = dir
+		output, err := command.CombinedOutput()
+		if err != nil || strings.Contains(string(output), "Browsers will refuse base:0 base:1 base:2 ") != warned {
+			t.Errorf("%s.toml: %v: %s", name, err, output)
+		}
+	}
+}
+
 // docs/operating.md has every base node show a public authority's certificate. It also has riders
 // and Prometheus check base nodes by base-ca.crt.
 func TestABaseNodeThatBrowsersTrustIsStillCheckedByItsAuthority(t *testing.T) {
-	knownbug.Open(t, "D10")
 	w := newWorld(t, devnet.Config{})
 	file := w.net.File()
 	foreign := w.foreignCluster()
@@ -65,6 +82,10 @@ func TestABaseNodeThatBrowsersTrustIsStillCheckedByItsAuthority(t *testing.T) {
 
 	t.Run("by the command line, as in SECURITY.md", func(t *testing.T) {
 		wantExit(w.ctx, t, 0, "", "transfer", "bob", "carol", "1", "--wallet", t.TempDir(), "--base", address, "--ca", file.AuthorityPath(deploy.Base))
+	})
+
+	t.Run("and by no other authority", func(t *testing.T) {
+		wantExit(w.ctx, t, 1, protocol.BadKey, "transfer", "bob", "carol", "1", "--wallet", t.TempDir(), "--base", address, "--ca", file.AuthorityPath(deploy.Operator))
 	})
 
 	t.Run("by Prometheus, as in deploy/prometheus", func(t *testing.T) {

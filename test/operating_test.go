@@ -271,7 +271,6 @@ func TestAWatchSaysFinalOnceItsBaseNodeIsBack(t *testing.T) {
 
 // operating.md: "Describe the machines in one file, starting from deploy/topology.toml".
 func TestTheExampleTopologyDeploys(t *testing.T) {
-	knownbug.Open(t, "D10")
 	dir := t.TempDir()
 	if err := os.CopyFS(dir, os.DirFS("../deploy")); err != nil {
 		t.Fatal(err)

@@ -140,6 +140,10 @@ func (a *app) initTopology(path string, update bool) error {
 		next = "Copy each folder over the one on its machine, leaving out data/.\n" +
 			"Running nodes find added nodes by themselves, and take up the rest when they next start."
 	}
+	if deployment.Uncertified != nil {
+		next += "\n\nBrowsers will refuse " + strings.Join(deployment.Uncertified, " ") + ", so no wallet or exit page works through them.\n" +
+			"Give each a public authority's certificate, with the settings tls-cert and tls-key."
+	}
 	return a.Print(deployment, "Chain %v\n\n%s\n\n%s", deployment.Chain, rows, next)
 }
 

@@ -58,7 +58,11 @@ func (n *nodeSetup) secure() error {
 		config.Plaintext = func(netip.Addr) bool { return true }
 	}
 	if access.certificate == "" {
-		return n.useTLS(nil)
+		err := n.useTLS(nil)
+		if err == nil && config.TLS != nil {
+			n.exportExpiry(func() *tls.Certificate { return &config.TLS.Certificates[0] })
+		}
+		return err
 	}
 	public, err := pki.OpenRenewable(access.certificate, access.key, n.env.Log)
 	if err != nil {
@@ -68,9 +72,13 @@ func (n *nodeSetup) secure() error {
 		return err
 	}
 	public.ShowIn(config.TLS)
-	n.env.Gauge("kestrel_public_certificate_expiry_timestamp_seconds", "When the certificate in --tls-cert expires.",
-		func() float64 { return float64(public.Current().Leaf.NotAfter.Unix()) })
+	n.exportExpiry(public.Current)
 	return nil
+}
+
+func (n *nodeSetup) exportExpiry(public func() *tls.Certificate) {
+	n.env.Gauge("kestrel_public_certificate_expiry_timestamp_seconds", "When the certificate that browsers are shown expires.",
+		func() float64 { return float64(public().Leaf.NotAfter.Unix()) })
 }
 
 // useTLS shows clients that are not nodes the public certificate, unless that is nil.

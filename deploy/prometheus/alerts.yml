@@ -153,3 +153,10 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.node }} expires within 30 days."
           runbook: docs/runbook.md#kestrelcertificateexpiring
+
+      - alert: KestrelPublicCertificateExpiring
+        expr: kestrel_public_certificate_expiry_timestamp_seconds - time() < 14 * 24 * 3600
+        labels: { severity: ticket }
+        annotations:
+          summary: "The certificate that {{ $labels.node }} shows browsers expires within 14 days."
+          runbook: docs/runbook.md#kestrelpubliccertificateexpiring

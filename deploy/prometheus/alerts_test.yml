@@ -252,6 +252,19 @@ tests:
         exp_samples:
           - { labels: '{alertname="KestrelDiskAlmostFull", node="base:0"}', value: 1 }
 
+  - name: a public certificate has 14 days and 2 minutes left
+    interval: 1m
+    input_series:
+      - { series: 'kestrel_public_certificate_expiry_timestamp_seconds{node="base:0"}', values: 1209720x5 }
+    promql_expr_test:
+      - eval_time: 1m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 3m
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="KestrelPublicCertificateExpiring", node="base:0"}', value: 1 }
+
   - name: a certificate has 30 days and 2 minutes left
     interval: 1m
     input_series:

@@ -4,12 +4,16 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
+	"fmt"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/internal/rpc/pki"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -91,9 +95,46 @@ func NewFramedTransport(dial Dial) *http.Transport {
 
 // WithRoots makes one of these transports believe the authorities in roots or, if that is
 // nil, the system's. It returns the transport.
+//
+// A node may show browsers a certificate from an authority that is not in roots. It is then
+// called again and asked for its own, which is checked in just the same way.
 func WithRoots(roots *x509.CertPool, transport *http.Transport) *http.Transport {
 	transport.TLSClientConfig.RootCAs = roots
+	if roots == nil {
+		return transport
+	}
+	transport.DialTLSContext = func(ctx context.Context, _, address string) (net.Conn, error) {
+		conn, err := dialTLS(ctx, transport, address)
+		if _, unknown := errors.AsType[x509.UnknownAuthorityError](err); unknown {
+			return dialTLS(ctx, transport, address, pki.OwnCertificate)
+		}
+		return conn, err
+	}
 	return transport
+}
+
+// dialTLS connects as the transport itself would, but lists some more application protocols.
+func dialTLS(ctx context.Context, transport *http.Transport, address string, protocols ...string) (net.Conn, error) {
+	config := transport.TLSClientConfig.Clone()
+	config.NextProtos = slices.Concat(config.NextProtos, protocols)
+	if config.ServerName == "" {
+		config.ServerName, _, _ = net.SplitHostPort(address) // with no name the handshake fails
+	}
+	conn, err := transport.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err // as it is: it names the address
+	}
+	ctx, cancel := context.WithTimeout(ctx, transport.TLSHandshakeTimeout)
+	defer cancel()
+	secured := tls.Client(conn, config)
+	if err := secured.HandshakeContext(ctx); err != nil {
+		_ = conn.Close()
+		if ctx.Err() != nil { // not wrapped, or it would pass for the end of the caller's own time
+			return nil, fmt.Errorf("no TLS handshake with %s: %v", address, err)
+		}
+		return nil, fmt.Errorf("TLS handshake with %s: %w", address, err)
+	}
+	return secured, nil
 }
 
 // URL turns host:port into a URL, and leaves a URL as it is. The scheme is

@@ -1,7 +1,5 @@
 # The example topology does not deploy, and phones then get a certificate error
 
-This bug is open.
-
 ## How it showed
 
 The review of c93af6f found it.
@@ -14,12 +12,16 @@ The example lacks a file and a certificate. A node shows its own certificate onl
 
 ## Fix
 
-None has been tried. The example should be complete, `init` should speak up, and those clients should ask for the role's name.
+The example has an `accounts.csv`, and `tls-cert` for base nodes and followers. `init` names the nodes of a real chain that have none.
+
+A client with authorities of its own that is shown a certificate from another calls again, and asks for the node's own with an application protocol's name. It checks that one against the host as before.
+Asking by the role's name would have dropped the check of the host, and asking at once would have broken a `--ca` that names the authority of `tls-cert`.
+Prometheus and the `curl` of SECURITY.md ask by the role's name. A new alert watches the public certificate.
+
+## Cost
+
+Such a client makes two handshakes for each connection. Prometheus has a job for each role, so the label `job` of the operator's nodes changes.
 
 ## Tests
 
-These are expected to fail:
-
-- `TestABaseNodeThatBrowsersTrustIsStillCheckedByItsAuthority`, in `test/browser_certificates_test.go`
-- `TestInitSaysThatBrowsersCannotReachTheBaseNodes`, in `test/browser_certificates_test.go`
-- `TestTheExampleTopologyDeploys`, in `test/operating_test.go`
+`TestTheExampleTopologyDeploys` and all of `browser_certificates_test.go`, in `test`; "a public certificate has 14 days" in `deploy/prometheus/alerts_test.yml`.

@@ -27,6 +27,8 @@ const (
 type Deployment struct {
 	*deploy.File
 	Machines []Machine `json:"machines"`
+	// Uncertified are the nodes of a real chain that browsers must call, and that have no certificate for them.
+	Uncertified []string `json:"uncertified,omitempty"`
 }
 
 // Machine is a folder with all that one machine needs, and no other's secrets.
@@ -104,7 +106,7 @@ func (t *Topology) deploy(file *deploy.File) (*Deployment, error) {
 	for _, n := range t.serving() {
 		byMachine[n.Machine] = append(byMachine[n.Machine], n)
 	}
-	deployment := &Deployment{File: file}
+	deployment := &Deployment{File: file, Uncertified: t.uncertified()}
 	for _, name := range slices.Sorted(maps.Keys(byMachine)) {
 		machine := Machine{Name: name}
 		nodes := byMachine[name]
@@ -120,6 +122,16 @@ func (t *Topology) deploy(file *deploy.File) (*Deployment, error) {
 		deployment.Machines = append(deployment.Machines, machine)
 	}
 	return deployment, errors.Join(t.writeTargets(file.Dir(), deploy.Base), t.writeTargets(file.Dir(), deploy.Operator))
+}
+
+func (t *Topology) uncertified() (names []string) {
+	for _, n := range t.serving() {
+		servesPages := n.Name.Role == deploy.Base || n.Name.Role == deploy.Follower
+		if servesPages && !t.Params.Development && n.Settings["tls-cert"] == nil {
+			names = append(names, n.Name.String())
+		}
+	}
+	return names
 }
 
 // writeFolder issues new certificates every time, which is also how they are renewed.

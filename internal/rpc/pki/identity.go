@@ -16,6 +16,10 @@ import (
 // handshakeTimeout is short because a node that dials has others to try.
 const handshakeTimeout = 5 * time.Second
 
+// OwnCertificate is what a client lists among its application protocols to be shown a node's own
+// certificate in place of a public authority's. It is never the protocol that is chosen.
+const OwnCertificate = "kestrel-own-certificate/1"
+
 // Identity is a node's certificate, and whom the node believes.
 type Identity struct {
 	Name        Name
@@ -127,16 +131,20 @@ func (id *Identity) PeerConfig() *tls.Config {
 
 // APIConfig is for a port that nodes and the public share. Only a caller that
 // asks for the role by name is asked for a certificate, so a browser never is.
-// The others are shown public or, if that is nil, the node's own.
+// The others are shown public or, if that is nil or they ask for it, the node's own.
 func (id *Identity) APIConfig(public *tls.Certificate) *tls.Config {
 	if public == nil {
 		public = id.certificate
 	}
 	config := PublicConfig(public)
 	forNodes := id.betweenNodes()
+	own := PublicConfig(id.certificate)
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if strings.HasSuffix(hello.ServerName, roleDomain) {
 			return forNodes, nil
+		}
+		if slices.Contains(hello.SupportedProtos, OwnCertificate) {
+			return own, nil
 		}
 		return nil, nil
 	}
