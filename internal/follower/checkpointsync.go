@@ -23,7 +23,7 @@ import (
 // a base node's checkpoint. That one answers while the full Core backfills the history.
 // It has every balance and every burn, but no receipts from before the checkpoint, and
 // refuses any question that those could change the answer to. It is saved like the full one,
-// from when it begins to answer until the backfill ends, so a restart costs no new wait.
+// from when it is fetched until the backfill ends, so a restart costs no new wait.
 //
 // Invariant: the Core that answers is never below one that has answered before.
 // journal/decisions/026 has the argument.
@@ -163,7 +163,8 @@ func newProvisionalCore(ctx context.Context, genesis *account.Genesis, from sync
 	c.settled = settled
 	c.finalHeader = from.header
 	c.syncedFrom = &origin{Height: settled.Height, Position: settled.Position, Accounts: settled.Accounts}
-	return c, c.start(protocol.Header{Height: settled.Height + genesis.Params.Depths.Finality}, settled.Position)
+	awaited := protocol.Header{Height: settled.Height + genesis.Params.Depths.Finality, Settled: settled}
+	return c, c.start(awaited, settled.Position)
 }
 
 // incomplete is a provisional Core's answer to what only older receipts could tell.
@@ -191,7 +192,7 @@ func (f *follower) checkpointSync(ctx context.Context, core *Core) {
 		err = f.runProvisional(ctx, core, provisional)
 	}
 	if err != nil && ctx.Err() == nil {
-		f.log.Error("giving up the checkpoint that it had answered from", "error", err)
+		f.log.Error("giving up the checkpoint that it had fetched", "error", err)
 	}
 	if ctx.Err() != nil {
 		return // what is saved stays for the next start
@@ -226,7 +227,7 @@ func (f *follower) loadProvisional(core *Core, dir string) (*store, error) {
 	if kept.core.syncedFrom == nil || kept.core.Progress().Tip.Height <= core.Progress().Tip.Height || f.isFarBehind(kept.core) {
 		return nil, kept.close()
 	}
-	f.log.Info("going on with the checkpoint that it had answered from", "from", kept.core.tip.Height+1)
+	f.log.Info("going on with the checkpoint that it had fetched", "from", kept.core.tip.Height+1)
 	return kept, nil
 }
 
@@ -248,6 +249,10 @@ func (f *follower) fetchProvisional(ctx context.Context, dir string) (*store, er
 	fresh.core, err = newProvisionalCore(ctx, f.Genesis, from, fresh.history, run)
 	if err != nil {
 		return nil, errors.Join(err, fresh.history.Close())
+	}
+	// No header has vouched for it yet. Once it is loaded again it waits for that header, as it does now.
+	if err := fresh.saveNow(); err != nil {
+		return nil, errors.Join(err, fresh.close())
 	}
 	return fresh, nil
 }
@@ -290,12 +295,6 @@ func (f *follower) runProvisional(ctx context.Context, core *Core, provisional *
 	// earlier one.
 	err = feeder.run(ctx, func() error {
 		own := provisional.core.Progress()
-		// Nothing is saved that a header has not vouched for, and nothing answers that is not saved.
-		if !own.Replaying && !provisional.restorable {
-			if err := provisional.saveNow(); err != nil {
-				return err
-			}
-		}
 		other := core.Progress()
 		neverNeeded := !feeder.active.Load() && f.freshness.Behind(other, time.Now()) == ""
 		overtaken := !other.Replaying && other.Tip.Height >= own.Tip.Height && other.Tip.Fork >= own.Tip.Fork
@@ -315,7 +314,7 @@ func (f *follower) runProvisional(ctx context.Context, core *Core, provisional *
 	case errors.Is(err, errBackfilled):
 		f.log.Info("the history is complete")
 		return nil
-	case err == nil && provisional.restorable:
+	case err == nil:
 		return provisional.saveNow()
 	}
 	return err

@@ -26,7 +26,6 @@ type store struct {
 	dir     disk.FS
 	log     *slog.Logger
 
-	restorable   bool // it was loaded from a checkpoint, or saveNow has written one
 	savedCurrent bool // a save has begun while the Core was current
 
 	saved      time.Time
@@ -54,7 +53,6 @@ func openStore(dir string, genesis *account.Genesis, rebuild bool, run parallel.
 	var snapshot *history.Snapshot
 	if from != nil {
 		snapshot = from.History
-		s.restorable = true
 	}
 	s.history, err = history.Open(s.dir, snapshot)
 	if err != nil {
@@ -120,7 +118,6 @@ func (s *store) saveNow() error {
 	if err := s.wait(); err != nil {
 		return err
 	}
-	s.restorable = true
 	s.saved = time.Now()
 	return nil
 }

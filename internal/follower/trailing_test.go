@@ -17,7 +17,6 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/node"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/lab/scenario"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -106,7 +105,6 @@ func TestAFollowerThatTrailsDeniesNoAccountAndNamesItsHeight(t *testing.T) {
 
 // The checkpoint has been downloaded, and only the header that vouches for it has yet to come.
 func TestTheWalletWaitsForNoSecondCheckpointAfterAFollowerIsStopped(t *testing.T) {
-	knownbug.Open(t, "D11")
 	n := newNetwork(t, 100*time.Millisecond)
 	n.until("block 70", func() bool { return must(n.follower.Progress(n.ctx)).Tip.Height >= 70 })
 	release := make(chan struct{})

@@ -8,14 +8,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // P8. The gateway is paused for ten minutes while one of a stream's taps is being verified alone.
 func TestAStreamIsServedAgainSoonAfterAPause(t *testing.T) {
-	knownbug.Open(t, "D11")
 	synctest.Test(t, func(t *testing.T) {
 		g := &gateway{uplink: new(uplink), unchecked: make(chan *tap, maxUnchecked), verifyingAlone: make(chan struct{}, 1)}
 		g.registerMetrics(prometheus.NewRegistry())

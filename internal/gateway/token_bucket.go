@@ -18,6 +18,8 @@ const (
 	// An honest stream may be held up for half of the time, or for heldUpBurst on end. Or
 	// under overload its taps would grow old in its socket, where no limit sees them.
 	heldUpBurst = 100 * time.Millisecond
+	// Waits beyond this are not made up for. They come of a pause, and then no stream is behind for long.
+	mostRest = time.Second
 	// A gateway that is short of cores reads only as fast as it checks, and so never fills.
 	// What shows it is that a stream with more to read waits over slowTurn for its next turn.
 	slowTurn = 10 * time.Millisecond
@@ -117,7 +119,8 @@ func (g *gateway) verifyAlone(t *tap) error {
 
 // heldUp records that the stream has had to wait from since until now.
 func (b *tokenBucket) heldUp(since time.Time) {
-	b.rested = since.Add(max(b.rested.Sub(since), 0) + 2*time.Since(since))
+	held := time.Since(since)
+	b.rested = since.Add(held + min(max(b.rested.Sub(since), 0)+held, mostRest))
 }
 
 // behind reports whether the stream has been held up so much that its taps are growing old.

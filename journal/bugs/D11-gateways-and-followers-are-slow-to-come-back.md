@@ -1,7 +1,5 @@
 # A restarted gateway gets no gates back, and a paused one stays `busy`
 
-This bug is open.
-
 ## How it showed
 
 The review of c93af6f found it.
@@ -14,12 +12,13 @@ A gate's line stays with whichever address answered. A pause is charged to the s
 
 ## Fix
 
-None has been tried. Each has a small remedy of its own.
+A gate with a standby keeps its first line for its first gateway alone, and so goes back to it as it always did with two gateways.
+A stream makes up for at most a second of being held up. A follower saves its checkpoint as soon as it has it. It still answers nothing from it until a header has vouched for it.
+
+## Cost
+
+While its first gateway is down, a gate has no standby, however many gateways it knows. A second failure then costs it a handshake.
 
 ## Tests
 
-These are expected to fail:
-
-- `TestARestartedGatewayGetsItsGatesBack`, in `client/gate_recovery_test.go`
-- `TestTheWalletWaitsForNoSecondCheckpointAfterAFollowerIsStopped`, in `internal/follower/trailing_test.go`
-- `TestAStreamIsServedAgainSoonAfterAPause`, in `internal/gateway/pause_test.go`
+`TestARestartedGatewayGetsItsGatesBack` in `client`, `TestAStreamIsServedAgainSoonAfterAPause` in `internal/gateway`, and `TestTheWalletWaitsForNoSecondCheckpointAfterAFollowerIsStopped` in `internal/follower`.
