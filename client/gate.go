@@ -128,7 +128,6 @@ func (g *Gate) enqueue(t *tap) {
 	if len(g.taps.pending) == 0 {
 		g.timer.Reset(tickInterval)
 	}
-	g.askToReturn()
 	g.taps.add(t)
 	g.flush()
 	g.mu.Unlock()

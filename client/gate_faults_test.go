@@ -20,7 +20,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kestrel-transit/kestrel/internal/rpc"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -251,12 +250,6 @@ func TestAGateOpensAgainOnceAnyGatewayIsWell(t *testing.T) {
 	eachSeed(t, func(h *history) {
 		h.suffer()
 		h.change(func() {
-			// A gate keeps trying a full gateway on its first line, and a far one loses riders by that (N60).
-			for i, address := range h.addresses {
-				if len(h.gate.lines) > 1 && i%2 == 0 && h.ailments[address] == full {
-					h.ailments[address] = cutOff
-				}
-			}
 			h.ailments[oneOf(h.random, h.addresses...)] = well
 			h.epoch += h.random.IntN(2)
 			h.Logf("then %v, in epoch %d", h.ailments, h.epoch)
@@ -280,7 +273,6 @@ func TestAGateLosesNoRiderToAFirstGatewayThatStaysFull(t *testing.T) {
 
 // The tap that finds the first gateway still full has no time left for the second.
 func TestAFarGateLosesNoRiderToAFirstGatewayThatStaysFull(t *testing.T) {
-	knownbug.Open(t, "N60")
 	synctest.Test(t, func(t *testing.T) {
 		h := &history{T: t, every: 300 * time.Millisecond, patience: 500 * time.Millisecond}
 		h.roundTrip = 300 * time.Millisecond
@@ -289,6 +281,19 @@ func TestAFarGateLosesNoRiderToAFirstGatewayThatStaysFull(t *testing.T) {
 		h.gate = connectGate(t, []string{"http://first:1", "http://second:1"}, WithDial(h.dial), WithStandby())
 		defer h.end()
 		h.wantRecovery(10 * time.Second)
+	})
+}
+
+// Each "try again" comes just before its rider gives up.
+func TestAFarGateSoonLeavesAGatewayThatIsFull(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := &history{T: t, every: 2 * time.Second, patience: 700 * time.Millisecond}
+		h.roundTrip = 600 * time.Millisecond
+		h.ailments = map[string]ailment{"first:1": full}
+		h.charged = map[string]bool{}
+		h.gate = connectGate(t, []string{"http://first:1", "http://second:1"}, WithDial(h.dial), WithStandby())
+		defer h.end()
+		h.wantRecovery(5 * time.Second)
 	})
 }
 

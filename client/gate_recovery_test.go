@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/rpc"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -125,7 +124,6 @@ func TestAFarGateRecoversFromOneStall(t *testing.T) {
 
 // The gateways are restarted in turn, as in the runbook's "Upgrade". Each must get gates back.
 func TestARestartedGatewayGetsItsGatesBack(t *testing.T) {
-	knownbug.Open(t, "D11")
 	for _, count := range []int{2, 4} {
 		t.Run(fmt.Sprint("gateways=", count), func(t *testing.T) {
 			t.Parallel()

@@ -36,16 +36,20 @@ type line struct {
 	// pings await their answers, oldest first. The last unsentPings are yet to be sent.
 	pings       []func(error)
 	unsentPings int
+	// trial is the copy of a confirmed tap that asks whether the gate can come back, until it is answered.
+	trial *tap
 }
 
-// newLines deals out the addresses, so that no two lines lead to one gateway.
+// newLines deals out the addresses, so that no two lines lead to one gateway. With a standby the first
+// line has the first address alone: a line stays with whichever answers, and the gate must be able to go back.
 func newLines(addresses []string, count int) []*line {
 	var lines []*line
 	for i, address := range addresses {
 		if i < count {
 			lines = append(lines, &line{wake: make(chan struct{}, 1)})
 		}
-		lines[i%count].addresses = append(lines[i%count].addresses, address)
+		last := lines[len(lines)-1]
+		last.addresses = append(last.addresses, address)
 	}
 	return lines
 }
@@ -124,6 +128,7 @@ func (g *Gate) closed(l *line, wasOpen bool) (needed bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	l.hangUp = nil
+	l.trial = nil
 	l.tried = true
 	if l == g.active {
 		g.use(g.standby())
@@ -159,7 +164,6 @@ func (g *Gate) use(l *line) {
 	}
 	g.watch.silent = 0
 	g.watch.useless = 0
-	g.watch.returned = false
 	g.taps.streamLost()
 	g.flush()
 }
@@ -191,6 +195,10 @@ func (g *Gate) send(ctx context.Context, stream *rpc.FramedConn, l *line) {
 		}
 		for ; l.unsentPings > 0; l.unsentPings-- {
 			taps = append(taps, &tap{})
+		}
+		if l.trial != nil && !l.trial.sent {
+			l.trial.sent = true
+			taps = append(taps, l.trial)
 		}
 		g.mu.Unlock()
 		for _, t := range taps {
@@ -231,6 +239,10 @@ func (g *Gate) heard(l *line, answer *kestrelv1.TapResponse, failure error) *tap
 	defer g.mu.Unlock()
 	tag := answer.GetTag()
 	now := time.Now()
+	if l.trial != nil && tag == l.trial.tag {
+		g.judgeTrial(l, failure, now)
+		return nil
+	}
 	if l == g.active && (tag != 0 || failure == nil) { // a gateway that fails a ping is no better than a silent one
 		g.watch.silent = 0
 	}
@@ -244,9 +256,9 @@ func (g *Gate) heard(l *line, answer *kestrelv1.TapResponse, failure error) *tap
 			g.measure(l, took, false, now)
 		}
 		g.watch.noteVerdict(took - l.distance.roundTrip)
-	} else if g.watch.returned && protocol.CodeOf(failure) == protocol.Busy { // a full gateway passes pings
-		g.watch.depart(now)
-		g.leave()
+	}
+	if settled != nil && failure == nil && len(g.lines) > 1 {
+		g.askToReturn(settled, now)
 	}
 	if settled != nil && isSequencersVerdict(failure) {
 		for _, each := range g.lines {

@@ -33,13 +33,13 @@ func TestAGateAsksToReturnOnlyAfterACalm(t *testing.T) {
 	standby := &line{}
 	g := &Gate{lines: []*line{first, standby}, active: standby}
 	g.watch.left = time.Now().Add(time.Hour) // however slow this test is, no time has passed since
-	g.askToReturn()
-	if len(first.pings) > 0 {
+	g.askToReturn(&tap{}, time.Now())
+	if len(first.pings) > 0 || first.trial != nil {
 		t.Fatal("it asked as soon as it had left")
 	}
 	g.watch.left = time.Now().Add(-time.Hour)
-	g.askToReturn()
-	if len(first.pings) != 1 {
+	g.askToReturn(&tap{}, time.Now())
+	if len(first.pings) != 1 || first.trial == nil {
 		t.Fatal("it did not ask after an hour")
 	}
 }
