@@ -95,6 +95,35 @@ func TestAnExcusedReplicaThatWakesWithTheOldLogIsAddedOnlyAfterARestart(t *testi
 	s.tap(s.sign(protocol.KindPay, s.alice, s.metro, 1))
 }
 
+// N250.
+func TestAnExcusedLeaderThatWakesLeavesTheNewGroupAlone(t *testing.T) {
+	s := newSite(t)
+	for _, next := range []string{"1", "2", "1", "2", "0"} { // so that its term is the higher
+		s.members("lead", "sequencer:"+next)
+	}
+	s.untilHealth(health.Healthy)
+	s.signal(syscall.SIGSTOP, "sequencer:0")
+	others := []string{"sequencer:1", "sequencer:2"}
+	s.kill(others...)
+	s.empty(others...)
+	s.boot(others...)
+	for _, name := range others {
+		s.untilSays(name, "to answer the restart poll")
+	}
+	s.members("excuse", "sequencer:0")
+	s.untilReady(others...)
+	s.tap(s.sign(protocol.KindPay, s.alice, s.metro, 1))
+
+	s.signal(syscall.SIGCONT, "sequencer:0")
+	s.until("the old leader to step down", func() bool {
+		woken := s.describe("sequencer:0").GetReplica()
+		return woken != nil && woken.GetLeader() == 0
+	})
+	fare := s.sign(protocol.KindPay, s.bob, s.metro, 1)
+	s.tap(fare)
+	s.final(fare)
+}
+
 func TestEmptyReplicasCopyTheCurrentDiskAfterOneHasHeardOfAnObsoleteOne(t *testing.T) {
 	knownbug.Open(t, "N162")
 	s := newSite(t)

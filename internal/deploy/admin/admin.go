@@ -114,7 +114,7 @@ func checkAdd(nodes []Status, subject int) error {
 		return err // as it is: the refusal is written for the administrator
 	}
 	newcomer := nodes[subject]
-	// Only the restart poll compares groups. Raft would take another group's log for this one's.
+	// It would count in every majority and never vote, for only a restart makes it give up another group's log.
 	formedApart := newcomer.bootstrapID != 0 && newcomer.bootstrapID != nodes[leader].bootstrapID
 	// That the group has a leader shows only that a bare majority is heard, and one more member can raise the majority.
 	raisesMajority := len(nodes[leader].Members)%2 == 1

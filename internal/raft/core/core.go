@@ -221,6 +221,7 @@ func (c *Core) Receive(m *wire.Message) {
 	case !current: // tell the sender the session nonce that we expect
 		c.send(m.From, &wire.Message{Kind: wire.KindPing})
 	case c.raft == nil: // the restart rule keeps us out of Raft
+	case c.formedApart(m): // its terms and entries have nothing to do with ours
 	case m.Kind == wire.KindRaft || m.Kind == wire.KindSnapshot:
 		c.receiveRaft(m)
 	case m.Kind == wire.KindForward:

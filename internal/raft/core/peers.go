@@ -71,11 +71,18 @@ func (c *Core) checkSession(m *wire.Message) bool {
 	return m.EchoedNonce == sender.sessionNonce
 }
 
+// formedApart reports whether a message comes from another group than ours, with the same members' numbers.
+func (c *Core) formedApart(m *wire.Message) bool {
+	ours := c.Membership().BootstrapID
+	return ours != 0 && m.BootstrapID != 0 && m.BootstrapID != ours
+}
+
 func (c *Core) send(to wire.ID, m *wire.Message) {
 	receiver := c.peer(to)
 	m.From = c.config.ID
 	m.To = to
 	m.Incarnation = c.config.Incarnation
+	m.BootstrapID = c.Membership().BootstrapID
 	m.SessionNonce = receiver.sessionNonce
 	m.EchoedNonce = receiver.nonceToEcho
 	c.work.Messages = append(c.work.Messages, m)

@@ -53,6 +53,40 @@ func TestAGroupThatMayStartFromNothingGoesOnFromTheBestDiskThatIsLeft(t *testing
 	}
 }
 
+// N250. The old leader was only frozen, and has the higher term.
+func TestAnExcusedLeaderThatWakesHasNoSayInTheNewGroup(t *testing.T) {
+	w := ledByFirst(3)
+	w.bootstrapWhenAllEmpty = true
+	for _, id := range []wire.ID{2, 3, 1} {
+		w.leader().TransferLeadership(id)
+		w.run(20, everything)
+	}
+	frozen := w.nodes[0]
+	if w.leader() != frozen {
+		t.Fatalf("member 1 should lead:%s", w.statuses())
+	}
+	asleep := frozen.Core
+	frozen.Core = nil
+	for _, n := range w.up() {
+		w.wipe(n)
+		must(n.Excuse(1))
+		w.collect(n)
+	}
+	w.forgetThePast()
+	w.run(200, everything)
+	leader := w.leader()
+	if leader == nil {
+		t.Fatalf("the group never forms:%s", w.statuses())
+	}
+	before := leader.Status()
+
+	frozen.Core = asleep
+	w.run(200, everything)
+	if after := leader.Status(); !after.Leading || after.Term != before.Term || frozen.Status().Leading {
+		t.Errorf("member %d led the new group in term %d:%s", before.ID, before.Term, w.statuses())
+	}
+}
+
 func TestANewGroupLeavesOutTheExcused(t *testing.T) {
 	w := ledByFirst(4)
 	w.bootstrapWhenAllEmpty = true

@@ -37,6 +37,8 @@ type Message struct {
 	// sender wants to see as EchoedNonce in the receiver's messages. It changes when the
 	// receiver's Incarnation does, which shuts out the messages of earlier incarnations.
 	Incarnation, SessionNonce, EchoedNonce uint64
+	// BootstrapID is that of the sender's group, or 0 if it knows of none.
+	BootstrapID uint64
 
 	Number   uint64
 	Raft     Raft
@@ -81,7 +83,7 @@ type Report struct {
 // WriteMessage writes m as one frame, and one more for each entry. All entries must be loaded.
 func WriteMessage(w io.Writer, m *Message) error {
 	header := append(make([]byte, 0, 128), byte(m.Kind), m.Raft.Type)
-	header = appendNumbers(header, m.Incarnation, m.SessionNonce, m.EchoedNonce, m.Number, uint64(len(m.Entries)),
+	header = appendNumbers(header, m.Incarnation, m.SessionNonce, m.EchoedNonce, m.BootstrapID, m.Number, uint64(len(m.Entries)),
 		m.Raft.Term, m.Raft.LogTerm, m.Raft.Index, m.Raft.Commit, m.Raft.Hint)
 	header = appendName(appendBool(header, m.Raft.Reject), m.Raft.Context)
 	header = appendNumbers(header, m.Ability.Progress)
@@ -140,6 +142,7 @@ func decodeHeader(header []byte) (m *Message, entries uint64, err error) {
 	m.Incarnation = d.uint64()
 	m.SessionNonce = d.uint64()
 	m.EchoedNonce = d.uint64()
+	m.BootstrapID = d.uint64()
 	m.Number = d.uint64()
 	entries = d.uint64()
 	m.Raft.Term = d.number()

@@ -11,7 +11,7 @@ var (
 	members  = Membership{BootstrapID: 7, Index: 3, Members: []Member{{1, "a:1"}, {4, "b:2"}}}
 	snapshot = Snapshot{Position{2, 9}, members}
 	messages = []*Message{
-		{Kind: KindRaft, Incarnation: 1, SessionNonce: 2, EchoedNonce: 3, Raft: Raft{3, 4, 5, 6, 7, 8, true, "context"}, Entries: []Entry{
+		{Kind: KindRaft, Incarnation: 1, SessionNonce: 2, EchoedNonce: 3, BootstrapID: 9, Raft: Raft{3, 4, 5, 6, 7, 8, true, "context"}, Entries: []Entry{
 			{Position: Position{4, 7}, Kind: EntryCommand, Proposal: ProposalID{8, 9}, Size: 3, Data: []byte("pay")},
 			MembershipEntry(members),
 		}},
