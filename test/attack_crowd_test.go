@@ -20,7 +20,6 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -64,7 +63,6 @@ func TestTheLimitsOfHTTP1HoldWhateverTheFirstMethod(t *testing.T) {
 // P9: an exit is queued within three blocks. This is an eighth of a base node's 16,384 connections, and of a crowd of
 // 24,000 from 60,000 addresses, who each hold theirs until it is displaced.
 func TestACrowdOfConnectionsCannotDelayAnExit(t *testing.T) {
-	knownbug.Open(t, "C11")
 	const (
 		files, crowd, addresses = 2736, 3000, 7500
 		triesPerSecond          = 1000
@@ -77,6 +75,19 @@ func TestACrowdOfConnectionsCannotDelayAnExit(t *testing.T) {
 	w.startWithFileLimit(deploy.Base, files)
 	w.untilReady("base:0")
 	height := w.tip().Height
+
+	// This stands for the sequencer, a follower or a gate, which were there before the crowd.
+	transport := rpc.NewTransport(strangerDial(30_000))
+	defer transport.CloseIdleConnections()
+	early := kestrelv1.NewBaseServiceClient(&http.Client{Transport: transport}, "http://"+address)
+	blocks, err := early.Subscribe(w.ctx, &kestrelv1.SubscribeRequest{HeadersOnly: true})
+	w.must(err)
+	var cutOff atomic.Bool
+	go func() {
+		for blocks.Receive() {
+		}
+		cutOff.Store(true)
+	}()
 
 	ctx, stop := context.WithCancel(w.ctx)
 	defer stop()
@@ -103,36 +114,44 @@ func TestACrowdOfConnectionsCannotDelayAnExit(t *testing.T) {
 	}()
 	time.Sleep(12 * time.Second)
 
-	waits := make([]time.Duration, riders)
+	waits := make([]protocol.Height, riders)
 	var exiting sync.WaitGroup
 	for number := range riders {
 		exiting.Go(func() {
 			base := client.NewBase([]string{address}, client.WithDial(strangerDial(20_000+number)))
 			defer base.Close()
 			exit := protocol.NewExit(w.chain, unlisted(1<<21+uint64(number)).Signer, height)
-			began := time.Now()
 			patience, cancel := context.WithTimeout(ctx, 30*time.Second)
 			defer cancel()
-			if err := base.Submit(patience, exit.Encode(w.chain))[0].Err; err != nil && patience.Err() == nil {
+			before, err := early.GetChain(patience, &kestrelv1.GetChainRequest{})
+			if err != nil {
 				t.Error(err)
+				return
 			}
-			waits[number] = time.Since(began).Round(100 * time.Millisecond)
+			result := base.Submit(patience, exit.Encode(w.chain))[0]
+			if result.Err != nil {
+				t.Error(result.Err)
+				return
+			}
+			waits[number] = result.Height - protocol.Height(before.GetTip().GetHeight())
 		})
 		time.Sleep(time.Second)
 	}
 	exiting.Wait()
 	slices.Sort(waits)
-	t.Logf("the exits were queued after %v", waits)
-	if waits[riders-1] > 3*blockTime {
-		t.Errorf("an exit took %v", waits[riders-1])
+	t.Logf("the exits were queued after %v blocks", waits)
+	if waits[riders-1] > 3 {
+		t.Errorf("an exit took %d blocks", waits[riders-1])
+	}
+	if cutOff.Load() {
+		t.Error("the crowd displaced a subscriber that was there before it")
 	}
 }
 
-// A reader that keeps up loses a large answer to addresses that each leave a slightly smaller one unread.
+// A reader that keeps up must not lose a long list to addresses that each leave a slightly smaller one unread.
 func TestUnreadAnswersCannotCutOffOneThatIsRead(t *testing.T) {
-	knownbug.Open(t, "C11")
-	const crowd = 480
-	w := productionWorld(t, devnet.Config{Base: 1, Followers: 1}, time.Second, 1<<16, deploy.Base, deploy.Follower)
+	const crowd, accounts = 480, 1 << 16
+	w := productionWorld(t, devnet.Config{Base: 1, Followers: 1}, time.Second, accounts, deploy.Base, deploy.Follower)
 	address := w.net.File().Followers[0]
 	read := func() error {
 		slowly := func(ctx context.Context, address string) (net.Conn, error) {
@@ -144,8 +163,18 @@ func TestUnreadAnswersCannotCutOffOneThatIsRead(t *testing.T) {
 		}
 		transport := rpc.NewTransport(slowly)
 		defer transport.CloseIdleConnections()
-		_, err := kestrelv1.NewFollowerServiceClient(&http.Client{Transport: transport}, "http://"+address).ListAccounts(w.ctx, &kestrelv1.ListAccountsRequest{})
-		return err
+		follower := kestrelv1.NewFollowerServiceClient(&http.Client{Transport: transport}, "http://"+address)
+		for from := 0; from < accounts; {
+			page, err := follower.ListAccounts(w.ctx, &kestrelv1.ListAccountsRequest{FromIndex: uint64(from)})
+			if err != nil {
+				return err
+			}
+			if len(page.Balances) == 0 {
+				t.Fatalf("the list ends after %d accounts", from)
+			}
+			from += len(page.Balances)
+		}
+		return nil
 	}
 	w.must(read())
 

@@ -33,6 +33,15 @@ func pieceSizeFor(ctx context.Context) int {
 	return min(max(call.caller.UnreadBudget()/4, leastPiece), pieceSize)
 }
 
+// pageLimitFor is pieceSizeFor for a list that comes in pages. It returns a number of items.
+func pageLimitFor(ctx context.Context, wanted, itemSize int) int {
+	call, metered := ctx.Value(meteredKey{}).(*meteredCall)
+	if !metered {
+		return wanted
+	}
+	return call.caller.PageLimit(wanted, itemSize)
+}
+
 // GetBlock implements kestrelv1.BaseServiceHandler.
 func (s *service) GetBlock(ctx context.Context, request *kestrelv1.GetBlockRequest) (*kestrelv1.GetBlockResponse, error) {
 	height := protocol.Height(request.Height)

@@ -18,6 +18,8 @@ const (
 	// A page of either kind is within pieceSize, or little above it.
 	maxBurnsPage   = 256
 	maxBurnLogPage = 3 << 10
+	// provedBurnSize is about what a burn and its claim add to a page.
+	provedBurnSize = 1400
 
 	// indexTimeout is how long a read waits for an index that is a step behind.
 	indexTimeout = time.Second
@@ -72,6 +74,8 @@ func (s *service) GetBurns(ctx context.Context, request *kestrelv1.GetBurnsReque
 	limit := int(min(cmp.Or(request.Limit, defaultBurnsPage), maxBurnsPage))
 	if limit <= defaultBurnsPage {
 		markBrief(ctx)
+	} else {
+		limit = max(pageLimitFor(ctx, limit, provedBurnSize), defaultBurnsPage) // an exit counts on so many
 	}
 	list := func() (txindex.Page, error) {
 		return s.indexer.disk.Burns(recipient, protocol.BurnIndex(request.FromIndex), limit)
@@ -209,7 +213,7 @@ func (s *settler) proveAccount(key *protocol.Key) (settled protocol.Commitment, 
 // GetBurnLog implements kestrelv1.BaseServiceHandler.
 func (s *service) GetBurnLog(ctx context.Context, request *kestrelv1.GetBurnLogRequest) (*kestrelv1.GetBurnLogResponse, error) {
 	from := protocol.BurnIndex(request.FromIndex)
-	limit := min(cmp.Or(request.Limit, maxBurnLogPage), maxBurnLogPage)
+	limit := pageLimitFor(ctx, int(min(cmp.Or(request.Limit, maxBurnLogPage), maxBurnLogPage)), protocol.BurnSize)
 	// A burn that is settled here is settled everywhere, so only a short page needs a read index.
 	if size := s.burns.size(); from >= size || size-from < protocol.BurnIndex(limit) {
 		if _, err := s.current(ctx); err != nil {
@@ -220,11 +224,11 @@ func (s *service) GetBurnLog(ctx context.Context, request *kestrelv1.GetBurnLogR
 		return nil, err
 	}
 	final := s.view.Load().tip.Settled.Burns
-	burns, err := s.burns.read(from, int(limit))
+	burns, err := s.burns.read(from, limit)
 	if err != nil {
 		return nil, err
 	}
-	if len(burns) < int(limit) && from+protocol.BurnIndex(len(burns)) < final {
+	if len(burns) < limit && from+protocol.BurnIndex(len(burns)) < final {
 		return nil, errBurnLogBehind
 	}
 	response := &kestrelv1.GetBurnLogResponse{Burns: make([]byte, 0, len(burns)*protocol.BurnSize)}

@@ -111,7 +111,7 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	server.Handle(kestrelv1.NewFollowerServiceHandler(f, node.Options(maxRequestSize)))
 	server.Handle(kestrelv1.NewExplorerServiceHandler(f, node.Options(maxRequestSize)))
 	if cfg.WebProxy != nil {
-		server.HandlePublic("/", cfg.WebProxy)
+		server.HandlePublic("/", filesInPieces(cfg.WebProxy))
 	}
 
 	tasks, running := errgroup.WithContext(ctx)

@@ -24,6 +24,11 @@ const (
 	defaultReceipts = 100
 	maxEvents       = 2048 // in one message, which makes it less than 1 MB
 
+	// About what one item adds to a page.
+	accountSize = protocol.KeySize + 8
+	receiptSize = 400
+	claimSize   = 1400
+
 	// maxQueries bounds the calls being worked on, and so the memory of their
 	// answers and how long a block waits for them. Others wait, and take turns by address.
 	maxQueries = 16
@@ -72,7 +77,7 @@ func (f *follower) GetAccount(ctx context.Context, request *kestrelv1.GetAccount
 func (f *follower) ListAccounts(ctx context.Context, request *kestrelv1.ListAccountsRequest) (*kestrelv1.ListAccountsResponse, error) {
 	limit := int(min(cmp.Or(request.Limit, maxAccounts), maxAccounts))
 	return askLatest(ctx, f, 0, func(core *Core) (*kestrelv1.ListAccountsResponse, error) {
-		return core.Accounts(request.FromIndex, limit)
+		return core.Accounts(request.FromIndex, node.Caller(ctx).PageLimit(limit, accountSize))
 	})
 }
 
@@ -116,7 +121,7 @@ func (f *follower) GetHistory(ctx context.Context, request *kestrelv1.GetHistory
 	limit := int(min(cmp.Or(request.Limit, defaultReceipts), maxReceipts))
 	return checkDenial(ctx, f, 0, func() (*kestrelv1.GetHistoryResponse, bool, error) {
 		page, err := askLatest(ctx, f, 0, func(core *Core) (*kestrelv1.GetHistoryResponse, error) {
-			return core.History(&key, request.Cursor, limit)
+			return core.History(&key, request.Cursor, node.Caller(ctx).PageLimit(limit, receiptSize))
 		})
 		return page, errors.Is(err, protocol.UnknownAccount) || errors.Is(err, protocol.NotFound), err
 	})
@@ -139,7 +144,7 @@ func (f *follower) GetClaims(ctx context.Context, request *kestrelv1.GetClaimsRe
 		return nil, err // as it is: its code and text reach the client
 	}
 	return askLatest(ctx, f, 0, func(core *Core) (*kestrelv1.GetClaimsResponse, error) {
-		return core.ClaimsFor(&recipient, protocol.BurnIndex(request.FromIndex), maxNames)
+		return core.ClaimsFor(&recipient, protocol.BurnIndex(request.FromIndex), node.Caller(ctx).PageLimit(maxNames, claimSize))
 	})
 }
 
@@ -184,7 +189,9 @@ func (f *follower) Watch(ctx context.Context, request *kestrelv1.WatchRequest, s
 func (f *follower) nextPage(ctx context.Context, cursor string, filter Filter) (Page, error) {
 	deadline := time.Now().Add(watchTimeout)
 	for {
-		page, err := askCurrent(ctx, f, 0, func(core *Core) (Page, error) { return core.Events(cursor, filter, maxEvents) })
+		page, err := askCurrent(ctx, f, 0, func(core *Core) (Page, error) {
+			return core.Events(cursor, filter, uint64(node.Caller(ctx).PageLimit(maxEvents, receiptSize)))
+		})
 		if !errors.Is(err, protocol.Unavailable) || ctx.Err() != nil || time.Now().After(deadline) {
 			return page, err
 		}

@@ -1,24 +1,34 @@
-# A crowd of connections delays an exit
-
-This bug is open.
+# A crowd of connections delayed an exit
 
 ## How it showed
 
 The review of c93af6f found it.
 
-Against thousands of addresses an exit took up to 23 s to be queued, and P9 was reworded to allow that. Unread answers also cut off one that was being read.
+Against thousands of addresses an exit took up to 23 s to be queued, and P9 was reworded to allow that. And 480 addresses that left a follower's
+list of accounts unread had it cut off for one that was reading it.
 
 ## Cause
 
-While every connection is younger than 10 s, a newcomer is refused. Unread answers are evicted by size, and not by progress.
+While every connection was younger than 10 s, a newcomer was refused, so getting in was a lottery. Unread answers are evicted by size, and a page of a list
+could be larger than its address's share of them.
 
 ## Fix
 
-None has been tried. A newcomer should always displace the oldest, with nodes spared, and P9 should then get its old wording back.
+A new address always displaces the oldest connection. That alone would have a crowd displace the sequencer, followers and gates again and again, and a base node cannot tell those from the public.
+So a quarter of the connections, first come first served, go last among addresses that hold equally many.
+
+A page of accounts, receipts, claims, events or burns is cut to fit its address's share, as a base node's pieces were already, and a follower writes the web pages in pieces.
+Evicting by progress was considered and not built: an attacker chooses how fast he reads, so his share would no longer be that of his addresses.
+
+The README's P9 says again that no flood can raise the bound. It excepts a flood that keeps the rider from reaching a node, which takes a full link, or more handshakes than the node can finish.
+The protocol's P9 is as it was before 976e786: more addresses mean more turns ahead of hers.
+
+## Cost
+
+Under a crowd, a new connection lasts only until three quarters of the node's room have turned over, where it had 10 s. That goes for a node that connects during the attack too.
+Pages are shorter when hundreds of addresses leave answers unread. An answer about thousands of IDs that the caller named cannot be shortened, and can still be over her share.
 
 ## Tests
 
-These are expected to fail:
-
-- `TestACrowdOfConnectionsCannotDelayAnExit`, in `test/attack_crowd_test.go`
-- `TestUnreadAnswersCannotCutOffOneThatIsRead`, in `test/attack_crowd_test.go`
+`TestACrowdOfConnectionsCannotDelayAnExit` now counts blocks and not seconds, and keeps a subscriber from before the crowd. `TestUnreadAnswersCannotCutOffOneThatIsRead` reads the list to its end.
+The listener has `TestANewAddressAlwaysGetsInAndTheFirstComersStay` and `TestAPageThatFitsItsShareIsNotCutOff`. Its `TestConnectionsAreCounted` expected a new address to be refused, and now expects that of an address that has its share.

@@ -17,12 +17,16 @@ type Quota struct {
 	// GracePeriod is how long a hold is safe from a source that has no other. Without that
 	// rule, enough sources with a little each would keep a new one out for ever.
 	GracePeriod time.Duration
+	// Sheltered is how many holds, first come first served, are evicted last among sources that hold
+	// equally much. So those who were there before a crowd stay, and the crowd takes turns at the rest.
+	Sheltered int
 
-	mutex   sync.Mutex
-	used    int
-	holders map[Source]*holder
-	order   indexedHeap[*holder]
-	serial  uint64
+	mutex     sync.Mutex
+	used      int
+	inShelter int
+	holders   map[Source]*holder
+	order     indexedHeap[*holder]
+	serial    uint64
 }
 
 type holder struct {
@@ -34,10 +38,13 @@ type holder struct {
 
 func (h *holder) oldest() *Hold { return h.holds.Front().Value.(*Hold) }
 
-// before puts the largest holder first, and of equal ones that with the oldest hold.
+// before puts the largest holder first, and of equal ones that with the oldest hold which is not sheltered.
 func (h *holder) before(other *holder) bool {
 	if h.size != other.size {
 		return h.size > other.size
+	}
+	if h.oldest().sheltered != other.oldest().sheltered {
+		return other.oldest().sheltered
 	}
 	return h.oldest().serial < other.oldest().serial
 }
@@ -46,13 +53,14 @@ func (h *holder) position() *int { return &h.index }
 
 // Hold is a part of a Quota, until it is released or evicted.
 type Hold struct {
-	quota  *Quota
-	holder *holder
-	place  *list.Element // nil once it has ended
-	size   int
-	since  time.Time
-	serial uint64
-	evict  func()
+	quota     *Quota
+	holder    *holder
+	place     *list.Element // nil once it has ended
+	size      int
+	since     time.Time
+	serial    uint64
+	evict     func()
+	sheltered bool
 }
 
 // Take returns a hold of some size, or nil if the source already has its share of a
@@ -73,11 +81,15 @@ func (q *Quota) Add(source Source, size int, evict func()) *Hold {
 	defer q.mutex.Unlock()
 	q.serial++
 	hold := &Hold{
-		quota:  q,
-		holder: q.holders[source],
-		since:  time.Now(),
-		serial: q.serial,
-		evict:  evict,
+		quota:     q,
+		holder:    q.holders[source],
+		since:     time.Now(),
+		serial:    q.serial,
+		evict:     evict,
+		sheltered: q.inShelter < q.Sheltered,
+	}
+	if hold.sheltered {
+		q.inShelter++
 	}
 	if hold.holder != nil {
 		hold.place = hold.holder.holds.PushBack(hold)
@@ -186,6 +198,9 @@ func (q *Quota) resize(h *Hold, change int) {
 
 func (q *Quota) remove(h *Hold) {
 	q.resize(h, -h.size)
+	if h.sheltered {
+		q.inShelter--
+	}
 	if h.holder.holds.Len() == 1 {
 		q.order.remove(h.holder)
 		delete(q.holders, h.holder.source)

@@ -18,10 +18,13 @@ const (
 	maxHalfOpen    = 4 << 10
 	// usualFileLimit is assumed if the system will not say.
 	usualFileLimit = 1024
-	// Once connections or calls are full, and no address has more than one, a new address
-	// takes the place of the oldest, if that has lasted this long.
-	connectionGrace = 10 * time.Second
-	callGrace       = 10 * time.Second
+	// Once calls are full, and no address has more than one, a new address takes the place of the
+	// oldest, if that has lasted this long. Connections have no such grace: a crowd that kept them all
+	// young would make getting in a lottery.
+	callGrace = 10 * time.Second
+	// shelterDivisor says what part of the connections no newcomer displaces while their addresses have no
+	// other. They go to whoever comes first, and so to the sequencer, followers and gates, who stay for days.
+	shelterDivisor = 4
 	// checksPerStall is how many of the reaper's checks in a row must find a write stuck.
 	checksPerStall = 4
 )

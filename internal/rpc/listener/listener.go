@@ -100,7 +100,7 @@ func New(inner net.Listener, config Config) *Listener {
 		admitted:       make(chan net.Conn),
 		handshakeSlots: make(chan struct{}, limits.HandshakeCores),
 		handshakeQueue: fair.NewScheduler(1),
-		connections:    fair.Quota{Limit: limits.Connections, GracePeriod: connectionGrace},
+		connections:    fair.Quota{Limit: limits.Connections, Sheltered: limits.Connections / shelterDivisor},
 		calls:          fair.Quota{Limit: limits.Calls, GracePeriod: callGrace},
 		streams:        fair.Quota{Limit: (limits.Calls + spareStreams) * streamBytes, GracePeriod: callGrace},
 		cpu:            newCPULimiter(),

@@ -2,6 +2,7 @@ package listener
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -131,11 +132,44 @@ func TestConnectionsAreCounted(t *testing.T) {
 	h.wantEnded(h.dial("2001:db8::2", "GET"), AddressFull)
 	h.connect("127.0.0.1")
 	h.connect("::1")
-	h.wantEnded(h.dial("192.0.2.2", "GET"), Full)
+	h.wantEnded(h.dial("127.0.0.1", "GET"), Full)
 	first.Close()
 	first.Close()
 	h.connect("192.0.2.1")
-	h.wantEnded(h.dial("192.0.2.2", "GET"), Full)
+	h.wantEnded(h.dial("127.0.0.1", "GET"), Full)
+}
+
+func TestANewAddressAlwaysGetsInAndTheFirstComersStay(t *testing.T) {
+	const room = 2 * shelterDivisor
+	h := newHarness(t, func(c *Config) { c.Limits.Connections = room })
+	var conns []net.Conn
+	for number := range 3 * room {
+		conns = append(conns, h.connect(fmt.Sprint("192.0.2.", number)))
+	}
+	for number, conn := range conns {
+		_, err := conn.Write([]byte("x"))
+		if stays := number < 2 || number >= len(conns)-(room-2); stays != (err == nil) {
+			t.Errorf("writing to connection %d: %v", number, err)
+		}
+	}
+}
+
+func TestAPageThatFitsItsShareIsNotCutOff(t *testing.T) {
+	const room, crowd, itemSize = 1 << 20, 15, 100
+	h := newHarness(t, func(c *Config) { c.Limits.Unread = room })
+	reader := h.connect("192.0.2.100")
+	var others []Caller
+	for number := range crowd {
+		others = append(others, CallerOf(h.connect(fmt.Sprint("192.0.2.", number))))
+	}
+	size := itemSize * CallerOf(reader).PageLimit(room/itemSize, itemSize)
+	CallerOf(reader).TrackUnread(size)
+	for _, other := range others {
+		other.TrackUnread(room / 10) // as for a list that does not come in pages
+	}
+	if _, err := reader.Write([]byte("x")); err != nil || size <= smallAnswer {
+		t.Errorf("a page of %d bytes: %v", size, err)
+	}
 }
 
 func TestOnlyTheNodesOwnAddressHasNoLimit(t *testing.T) {

@@ -17,6 +17,17 @@ func (c Caller) TrackUnread(size int) (taken func()) {
 	return owed.Release
 }
 
+// PageLimit returns how many items of a size a page for the caller should have, and at most wanted. That is
+// fewer when hundreds leave answers unread, so that one who reads is never over her share. It leaves
+// room for an encoding in JSON, for her other calls, and for more addresses that connect meanwhile.
+func (c Caller) PageLimit(wanted, itemSize int) int {
+	if c.isNode() {
+		return wanted
+	}
+	room := max(c.UnreadBudget()/4, smallAnswer/2)
+	return min(wanted, max(room/itemSize, 1))
+}
+
 // freeRoomDivisor says what part of the room that nobody is using one address may count on.
 const freeRoomDivisor = 64
 
