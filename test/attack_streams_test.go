@@ -13,7 +13,6 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 )
 
@@ -54,7 +53,6 @@ func (c slowLink) Read(p []byte) (int, error) {
 
 // SECURITY.md: when something shared is full, the address that holds most loses.
 func TestOneConnectionCannotEvictEveryOther(t *testing.T) {
-	knownbug.Open(t, "C7")
 	const subscribers = 50
 	w := productionWorld(t, devnet.Config{Base: 1}, time.Second, 40_000, deploy.Base)
 	address := w.net.File().BaseAPIs()[0]

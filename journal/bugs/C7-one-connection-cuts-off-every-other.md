@@ -1,6 +1,4 @@
-# One connection can cut off every other client of HTTP/2
-
-This bug is open.
+# One connection could cut off every other client of HTTP/2
 
 ## How it showed
 
@@ -10,14 +8,18 @@ One connection sent 370 KB, and all 50 subscribers of a base node lost theirs, a
 
 ## Cause
 
-After a client's GOAWAY, net/http drops new streams in silence, but the listener counts them. The quota then treats a source with one hold as a newcomer, however large that hold is.
+A quota let a source with one hold evict any hold that had had its time, however large that one hold was. A connection's streams are one hold, and it can be made
+as large as the quota: after a client's GOAWAY, net/http drops new streams in silence while the listener counts them, and a frame is counted by the length that it announces.
 
 ## Fix
 
-None has been tried. A connection that is counted for far more streams than it may have should be closed.
+A source counts as a newcomer only up to a sixteenth of a quota. Beyond that it takes room only from those who hold more, so the connection is itself closed.
+That holds for every quota, however its holds are made to grow. A sixteenth is a base node's largest request, of its room for uploads.
+
+## Cost
+
+None was seen. Streams that net/http has dropped still count against their own address.
 
 ## Tests
 
-These are expected to fail:
-
-- `TestOneConnectionCannotEvictEveryOther`, in `test/attack_streams_test.go`
+`TestOneConnectionCannotEvictEveryOther` in `test`, and `TestOneGrowingHoldEvictsNoSmallerOnes` in `internal/rpc/fair`.

@@ -144,3 +144,19 @@ func TestEvictingSparesTheNewestAndTheModest(t *testing.T) {
 		t.Errorf("evicted %v, want %v", evicted, want)
 	}
 }
+
+func TestOneGrowingHoldEvictsNoSmallerOnes(t *testing.T) {
+	const limit, modest = 1000, 50
+	for _, step := range []int{1, 100, limit - modest + 1} {
+		q := &Quota{Limit: limit}
+		for source := range modest {
+			q.Take(host(source), 1, func() { t.Errorf("a hold that grows by %d evicted source %d", step, source) })
+		}
+		hog := q.Add(host(modest), 0, func() {})
+		for hog.Grow(step) {
+		}
+		if q.Take(host(modest+1), 1, func() {}) == nil {
+			t.Errorf("a hold that grows by %d keeps a newcomer out", step)
+		}
+	}
+}

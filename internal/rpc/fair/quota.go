@@ -6,6 +6,10 @@ import (
 	"time"
 )
 
+// newcomerDivisor says up to what part of a quota a source with one hold counts as new. One hold
+// can grow, and with no such limit it could evict every source that has less.
+const newcomerDivisor = 16
+
 // Quota bounds something that callers hold, such as bytes, calls or connections. One
 // source may use all of it. But when it is full, room is taken from the source that
 // holds most, so each of n sources can always have an nth.
@@ -14,7 +18,7 @@ import (
 // of its holds' sizes, and holders and order have exactly the sources that have a hold.
 type Quota struct {
 	Limit int
-	// GracePeriod is how long a hold is safe from a source that has no other. Without that
+	// GracePeriod is how long a hold is safe from a source that has one small hold. Without that
 	// rule, enough sources with a little each would keep a new one out for ever.
 	GracePeriod time.Duration
 	// Sheltered is how many holds, first come first served, are evicted last among sources that hold
@@ -139,7 +143,8 @@ func (h *Hold) Grow(size int) bool {
 			return false
 		}
 		holdsMore := rival.size > h.holder.size+size
-		hadItsTime := h.holder.holds.Len() == 1 && time.Since(rival.oldest().since) >= q.GracePeriod
+		isNewcomer := h.holder.holds.Len() == 1 && h.size+size <= max(1, q.Limit/newcomerDivisor)
+		hadItsTime := isNewcomer && time.Since(rival.oldest().since) >= q.GracePeriod
 		if !holdsMore && !hadItsTime {
 			return false
 		}
