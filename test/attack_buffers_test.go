@@ -3,15 +3,18 @@ package test
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // awaitFrame reads until a frame of that kind has come on a stream.
@@ -110,5 +113,40 @@ func TestAnnouncedTrailersAreCounted(t *testing.T) {
 	}
 	if cutOff == 0 {
 		t.Errorf("one address keeps %d streams, and the node's live heap is %.0f MiB", conns*streams, w.liveMiB(deploy.Base, address))
+	}
+}
+
+// P10. The same at a follower, where a call may be given a buffer that the last one grew to 512 KiB.
+func TestACallThatWaitsAtAFollowerHoldsNoMoreThanIsCounted(t *testing.T) {
+	const calls, mostMiB = 120, 32
+	const binaryType = "application/proto"
+	w := productionWorld(t, devnet.Config{Base: 1, Followers: 1}, time.Second, 0, deploy.Base, deploy.Follower)
+	address := w.net.File().Followers[0]
+	unknownField := protowire.AppendBytes(protowire.AppendTag(nil, 1000, protowire.BytesType), make([]byte, 500<<10))
+	question, err := proto.Marshal(&kestrelv1.GetStatusRequest{Ids: slices.Repeat([]string{protocol.Hash{1}.String()}, 100), NoWait: true})
+	w.must(err)
+	for _, finished := range []bool{false, true} {
+		before := w.liveMiB(deploy.Follower, address)
+		for range calls {
+			conn, err := w.rawHTTP2(1, deploy.Follower, address)
+			w.must(err)
+			conn.frame(frameSettings, 0, 0, []byte{0, 4, 0, 0, 0, 0}) // no room for an answer
+			request := unknownField
+			if finished {
+				request = append(slices.Clone(question), unknownField...)
+			}
+			call := conn.post(kestrelv1.FollowerServiceGetStatusProcedure, binaryType)
+			w.must(conn.upload(call, request))
+			w.must(conn.awaitFrame(frameHeaders, call))
+			if !finished {
+				for range 4 {
+					conn.post(kestrelv1.FollowerServiceGetStatusProcedure, binaryType)
+				}
+				w.must(conn.flush())
+			}
+		}
+		if grown := w.liveMiB(deploy.Follower, address) - before; grown > mostMiB {
+			t.Errorf("calls that wait hold %.0f MiB (their requests were finished: %v)", grown, finished)
+		}
 	}
 }

@@ -19,7 +19,6 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/rpc"
 	"github.com/kestrel-transit/kestrel/internal/rpc/listener"
 	"github.com/kestrel-transit/kestrel/lab/devnettest"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 )
 
@@ -43,7 +42,6 @@ func (b *unfinishedBody) Read(p []byte) (int, error) {
 
 // P10. One address begins 3,072 of the 65,536 calls that it may have, and finishes none of their requests.
 func TestUnfinishedRequestsCannotFillAFollowersMemory(t *testing.T) {
-	knownbug.Open(t, "C6")
 	const (
 		connections, callsEach = 24, 128
 		bodySize               = 511 << 10

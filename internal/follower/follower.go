@@ -108,10 +108,13 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	defer f.base.Close()
 	f.registerMetrics(env.Metrics)
 	server := node.NewServer(env, f.describe)
-	server.Handle(kestrelv1.NewFollowerServiceHandler(f, node.Options(maxRequestSize)))
-	server.Handle(kestrelv1.NewExplorerServiceHandler(f, node.Options(maxRequestSize)))
+	uploads := &fair.Quota{Limit: maxUploads, GracePeriod: uploadGrace}
+	path, service := kestrelv1.NewFollowerServiceHandler(f, node.Options(maxRequestSize))
+	server.Handle(path, buffer(uploads, service))
+	path, service = kestrelv1.NewExplorerServiceHandler(f, node.Options(maxRequestSize))
+	server.Handle(path, buffer(uploads, service))
 	if cfg.WebProxy != nil {
-		server.HandlePublic("/", filesInPieces(cfg.WebProxy))
+		server.HandlePublic("/", limitSite(uploads, cfg.WebProxy))
 	}
 
 	tasks, running := errgroup.WithContext(ctx)
