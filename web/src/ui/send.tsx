@@ -91,8 +91,12 @@ function Receipt({ account, sent }: { account: LiveAccount; sent: Activity }) {
   // The list may have been read while the first answer was still on its way. Once it has caught up, that answer is old.
   const caughtUp = useRef(false);
   caughtUp.current ||= live !== undefined && live.state !== "sending";
-  const item = live && (caughtUp.current || sent.state === "unsent") ? live : sent;
-  const { tone } = statusOf(item, account.network.params);
+  const listed = useRef(live);
+  listed.current = live ?? listed.current;
+  const item = listed.current && (caughtUp.current || sent.state === "unsent") ? listed.current : sent;
+  // Once it has left the list nothing more is heard of it, and only finality is sure to stay true.
+  const isLost = listed.current !== undefined && !live && item.state !== "final" && item.state !== "claimed";
+  const tone = isLost ? "warn" : statusOf(item, account.network.params).tone;
   const [, icon] = titleOf(item, account.key);
   useAnswerShown(item.id, item.state);
   return (
@@ -102,7 +106,7 @@ function Receipt({ account, sent }: { account: LiveAccount; sent: Activity }) {
           <Icon name={tone === "bad" ? "close" : tone === "warn" ? icon : "check"} />
         </span>
         <p class="figure">{money(item.amount)}</p>
-        <Standing account={account} item={item} />
+        {isLost ? <Unlisted account={account} item={item} /> : <Standing account={account} item={item} />}
       </div>
       <form method="dialog" class="stack">
         <button class="large">Done</button>
@@ -122,6 +126,17 @@ function Standing({ account, item }: { account: LiveAccount; item: Activity }) {
       {item.kind === "pay" && <code class="small muted">{addressOf(item.to)}</code>}
       <p class="small muted">{next}</p>
       <Remedies item={item} account={account} />
+    </>
+  );
+}
+
+function Unlisted({ account, item }: { account: LiveAccount; item: Activity }) {
+  return (
+    <>
+      <p role="status">
+        {titleOf(item, account.key)[0]} · <b>No longer listed</b>
+      </p>
+      <p class="small muted">It may or may not have been charged. Look at your activity before you send another.</p>
     </>
   );
 }

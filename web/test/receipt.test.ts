@@ -1,0 +1,71 @@
+// A receipt that stays open after its request has left the list.
+
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import type { Browser, Page } from "playwright-core";
+import { addressOf, memoryStore, Wallet } from "../src/client";
+import { launch, Visitor } from "./browser";
+import { Cluster, eventually, named } from "./harness";
+
+const fareLink = `/#pay=${addressOf(named("metro").key)}&amount=2.75&name=Metro`;
+let cluster: Cluster;
+let browser: Browser;
+before(async () => {
+  browser = await launch();
+  cluster = await Cluster.start();
+  await cluster.mine(70n);
+});
+after(() => Promise.all([browser?.close(), cluster?.stop()]));
+
+test("a receipt that said not sent does not say so again once its payment is final and old", async (t) => {
+  const payer = named("alice");
+  const rider = await Visitor.at(browser, cluster.report.web);
+  t.after(() => rider.context.close());
+  await rider.restore(payer);
+  await rider.open(fareLink);
+  await cluster.console.setOperator({ running: false }, { timeoutMs: 60_000 });
+  await rider.press("Pay $2.75");
+  const receipt = rider.page.locator(".receipt");
+  await receipt.getByText("Not sent").waitFor();
+  await cluster.console.setOperator({ running: true }, { timeoutMs: 60_000 });
+  await eventually(async () => {
+    const again = receipt.getByRole("button", { name: "Send again" });
+    if (await again.count()) await again.click({ timeout: 1000 });
+    assert.match(await receipt.innerText(), /Confirmed|Posted/);
+  });
+  const friend = new Wallet(cluster.network, named("erin"), memoryStore());
+  for (let i = 0; i < 10; i++) assert.equal((await friend.pay(payer.key, 1n)).state, "confirmed");
+  await cluster.mine(75n);
+  await untilOffTheList(rider.page);
+  assert.match(await receipt.innerText(), /Final|No longer listed/);
+});
+
+test("a receipt that was disputed does not say confirmed again once another payment has taken its nonce", async (t) => {
+  const rider = await Visitor.at(browser, cluster.report.web);
+  t.after(() => rider.context.close());
+  await rider.restore(named("dave"));
+  const first = await rider.open(fareLink);
+  await first.route(/\/Pay$|\/GetConfirmation/, (route) => route.fulfill({ json: { position: "999999" } }));
+  await first.route("**/GetStatus*", (route) => {
+    const { ids }: { ids: string[] } = route.request().postDataJSON();
+    const final = { stage: "STAGE_FINAL", kind: "pay", position: "999999", batchHeight: "1" };
+    return route.fulfill({ json: { receipts: ids.map((id) => ({ id, ...final })) } });
+  });
+  await rider.press("Pay $2.75");
+  await rider.see("To Metro · Disputed");
+  await cluster.mine(1n);
+  const second = (rider.page = await rider.context.newPage());
+  await second.route("**/GetConfirmation*", (route) => route.abort());
+  await second.goto(`/#pay=${addressOf(named("kiosk").key)}&amount=1.00`);
+  await rider.press("Pay $1.00");
+  await second.locator(".receipt").waitFor();
+  await second.close();
+  await cluster.mine(50n);
+  await untilOffTheList(first);
+  assert.match(await first.innerText(".receipt"), /No longer listed/);
+});
+
+/** Waits until only the receipt names the payee. */
+async function untilOffTheList(page: Page): Promise<void> {
+  await eventually(async () => assert.equal(await page.locator("li", { hasText: "To Metro" }).count(), 0));
+}
