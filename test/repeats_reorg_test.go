@@ -4,13 +4,11 @@ import (
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/client"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // The pause only makes sure that the command looks before the batch is posted again.
 func TestAReorgDoesNotEndTheWaitForAForcedPaymentThatFailed(t *testing.T) {
-	knownbug.Open(t, "N181")
 	const price = startRollup + 1_00
 	w := newWorld(t, roomy())
 	s := w.laptop()

@@ -256,7 +256,10 @@ func TestAForcedPaymentIsNotRepeatedUntilABaseNodeShowsHowItWent(t *testing.T) {
 	s := w.laptop()
 	gateway := "--gateway " + w.net.File().Gateways[0]
 	copied := w.failedInTheQueue(s.run("force pay alice metro %v %s", startRollup+1_00, w.baseNodesFlag()))
-	failing := w.liar(w.net.File().Base[0].API, lies{kestrelv1.BaseServiceGetRollupAccountProcedure: refuses(protocol.Unavailable)})
+	failing := w.liar(w.net.File().Base[0].API, lies{
+		kestrelv1.BaseServiceGetRollupAccountProcedure: refuses(protocol.Unavailable),
+		kestrelv1.BaseServiceGetReceiptsProcedure:      refuses(protocol.Unavailable),
+	})
 	for _, nodes := range []string{gateway, gateway + " --base " + failing} {
 		_, got := s.try("pay alice metro 1 %s", nodes)
 		s.check(got.State != "confirmed" && got.Error.Code == protocol.Unavailable, got)
@@ -295,13 +298,13 @@ func (w *world) untilFirstNonceIsUsed() {
 }
 
 func TestAForcedPaymentThatFailedAndWasThenChargedIsNotRepeatedWithoutAWarning(t *testing.T) {
-	knownbug.Open(t, "N92")
 	w := newWorld(t, devnet.Config{})
 	s := w.laptop()
 	_, err := w.gate.Tap(w.ctx, w.failedInTheQueue(s.run("force pay alice metro %v %s", startRollup+1_00, w.baseNodesFlag())))
 	w.must(err)
 	w.untilFirstNonceIsUsed()
 	s.fails(1, "check_declined", "pay alice metro 1 --gateway %s %s", w.net.File().Gateways[0], w.baseNodesFlag())
+	s.run("pay alice metro 1 --gateway %s %s", w.net.File().Gateways[0], w.baseNodesFlag())
 }
 
 func TestStatusDoesNotDenyADeclinedPaymentThatWasChargedAfterAll(t *testing.T) {

@@ -4,13 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // Here 40 blocks take longer than an answer may, as they do in production.
 func TestWithNoTimeoutAPaymentWaitsForTheForcedOneBeforeIt(t *testing.T) {
-	knownbug.Open(t, "N182")
 	config := roomy()
 	config.Genesis.Params.BlockTime = time.Second
 	w := newWorld(t, config)

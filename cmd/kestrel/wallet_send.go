@@ -147,23 +147,42 @@ func parseOrderAmount(text string, kind protocol.Kind) (protocol.Amount, error) 
 	return amount, err
 }
 
-func (r *rider) sign(ctx context.Context, signer protocol.Signer, from, to string, order wallet.Order) (_ *wallet.Signed, err error) {
+func (r *rider) sign(ctx context.Context, signer protocol.Signer, from, to string, order wallet.Order) (*wallet.Signed, error) {
+	if err := r.complete(ctx, signer, from, to, &order); err != nil {
+		return nil, err
+	}
+	for {
+		promptly, cancel := r.promptly(ctx)
+		signed, err := r.Sign(promptly, signer, order)
+		cancel()
+		if !errors.Is(err, wallet.ErrForcedUnjudged) {
+			return signed, err // as it is: it says what to do
+		}
+		r.Note("waiting until a base node shows how the forced request before this one went; nothing is signed yet")
+		if !r.AwaitForced(ctx, signer.Key(), order) {
+			return nil, err // as it is: it says what was waited for
+		}
+	}
+}
+
+// complete fills in an order's payee, and the amount of "all" on the base chain.
+func (r *rider) complete(ctx context.Context, signer protocol.Signer, from, to string, order *wallet.Order) (err error) {
 	ctx, cancel := r.promptly(ctx)
 	defer cancel()
 	order.To = signer.Key()
 	if to != from { // a key from a pipe can be read only once
 		order.To, err = r.Address(ctx, to)
 		if err != nil {
-			return nil, fmt.Errorf("resolving the payee: %w", err)
+			return fmt.Errorf("resolving the payee: %w", err)
 		}
 	}
 	if order.Amount == protocol.Everything && !order.Kind.OnRollup() {
-		order.Amount, err = r.AllBaseMoney(ctx, signer.Key(), order)
+		order.Amount, err = r.AllBaseMoney(ctx, signer.Key(), *order)
 		if err != nil {
-			return nil, fmt.Errorf("working out how much \"all\" is: %w", err)
+			return fmt.Errorf("working out how much \"all\" is: %w", err)
 		}
 	}
-	return r.Sign(ctx, signer, order)
+	return nil
 }
 
 func (a *app) sendCommand() *cobra.Command {

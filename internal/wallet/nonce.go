@@ -65,7 +65,7 @@ func (w *Wallet) signWithNextNonce(ctx context.Context, terms *Terms, signer pro
 	chain := terms.Params.Chain()
 	payer := accountOf(chain, signer.Key(), order.Kind)
 	if !order.NewNonce {
-		if err := w.checkBlocks(ctx, payer, order); err != nil {
+		if err := w.checkBlocks(ctx, payer, order, payer.onBase || order.Force); err != nil {
 			return false, err
 		}
 		if err := w.checkDeclined(ctx, payer); err != nil {
@@ -130,7 +130,8 @@ func (w *Wallet) findDead(ctx context.Context, terms *Terms, payer account) func
 		if item.slot.chain != payer.chain {
 			return false
 		}
-		return item.request.Expiry < terms.deadBelow() || item.slot.account == payer && !isFresh(nonces, item.slot.nonce)
+		unjudged := item.Unfixed || item.Offered // it may have failed in the queue, and been charged since
+		return item.request.Expiry < terms.deadBelow() || item.slot.account == payer && !isFresh(nonces, item.slot.nonce) && !unjudged
 	}
 }
 
@@ -206,7 +207,10 @@ func (w *Wallet) checkDeclined(ctx context.Context, payer account) error {
 	err = w.Store.updateOutbox(func(box *outbox) error {
 		box.remove(func(item *outgoing) bool { return item.Declined && used[item.slot] })
 		for _, item := range *box {
-			item.Retracted = item.Retracted && !used[item.slot]
+			if item.Retracted && used[item.slot] {
+				item.Retracted = false
+				item.Unfixed = false
+			}
 		}
 		return nil
 	})
@@ -240,7 +244,7 @@ func (w *Wallet) warnOf(ctx context.Context, declined outbox) error {
 	name := w.Names()
 	charged := w.charged(ctx, declined)
 	if len(charged) > 0 {
-		return CheckDeclined.With("a request that was declined has been charged after all: %s. %s", strings.Join(charged, ", "), checkDeclinedRemedy)
+		return CheckDeclined.With("a request that was declined, or failed in the queue, has been charged after all: %s. %s", strings.Join(charged, ", "), checkDeclinedRemedy)
 	}
 	last := declined[len(declined)-1]
 	return CheckDeclined.With("%s was declined, but its nonce has been used. Unless that was by another device with this key, it was charged after all; see `kestrel balance`. %s",

@@ -49,7 +49,7 @@ type outgoing struct {
 	// PostedAt is the block in which it was last shown as posted, or a later one that a feed named, until it is shown as final.
 	PostedAt protocol.Height `json:"posted_at,omitempty"`
 	// Unfixed says that a block took it, which a reorg could reach when the wallet last looked.
-	// A forced payment or burn stays so until a base node shows its nonce used.
+	// A forced payment or burn stays so until a base node shows that its run succeeded, or checkDeclined finds its nonce used.
 	Unfixed bool `json:"unfixed,omitempty"`
 	// Offered says that it was sent to the queue, and that the wallet has not heard whether a block took it.
 	Offered bool `json:"offered,omitempty"`

@@ -4,17 +4,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/light"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // The bytes of a request that a reorg has dropped are public, and stay valid. Nobody need have told
 // the rider's wallet of that, so it looks before it signs (journal/bugs/B2-command-line-*.md).
+
+// lookTimeout ends a look that a base node leaves unanswered, so that the next can begin.
+const lookTimeout = 30 * time.Second
 
 // blockRef names a block on one fork.
 type blockRef struct {
@@ -34,39 +36,44 @@ type sighting struct {
 }
 
 // forcedRun is what is known of a payment's or a burn's run from the queue. Its bytes are public, and stay valid
-// if it fails. The rider may hear of that from her payee (journal/bugs/N92-*.md).
+// if it fails. The rider may hear of that from her payee. So from the moment that it may have run, on any fork, nothing
+// that may repeat it is signed until a base node has executed that run. Unless the receipt then shows a success,
+// it is a declined request like any other (journal/bugs/N92-*.md).
 type forcedRun int
 
 const (
-	runAwaited   forcedRun = iota // it is in the queue
-	runUnjudged                   // it has run, and may have failed
-	runFailed                     // by a base node's word, or a follower's
-	runNonceUsed                  // a base node shows that it can never run again
+	runAwaited   forcedRun = iota // no fork has run it
+	runUnjudged                   // it may have run, and no base node has executed that
+	runFailed                     // or else the receipt is lost
+	runSucceeded                  // or else the rider knows that a gate took it first
 )
+
+// ErrForcedUnjudged says that an order may repeat a forced request that may have failed. AwaitForced waits until that is known.
+var ErrForcedUnjudged = protocol.Unavailable.With("nothing was signed")
+
+func (w *Wallet) errForcedUnjudged(forced *outgoing) error {
+	return fmt.Errorf("%w: %s may have run from the queue, and failed. So that you cannot be charged twice, this must wait "+
+		"until a base node shows how it went, %d blocks after its batch; payments to others need not wait", ErrForcedUnjudged, forced.describe(w.Names()), protocol.MaxReorgDepth)
+}
+
+// AwaitForced returns once Sign would no longer refuse an order with ErrForcedUnjudged. It reports whether that was before ctx ended.
+func (w *Wallet) AwaitForced(ctx context.Context, key protocol.Key, order Order) bool {
+	signer := accountOf(w.terms.Params.Chain(), key, order.Kind)
+	for light.Pause(ctx, w.BlockTime()) == nil {
+		look, cancel := context.WithTimeout(client.WithHedging(ctx), lookTimeout)
+		err := w.checkBlocks(look, signer, &order, true)
+		cancel()
+		if !errors.Is(err, protocol.Unavailable) { // silence costs only time
+			return true
+		}
+	}
+	return false
+}
 
 // checkBlocks looks on the base chain for the requests that an order may repeat. One that a reorg has
 // dropped becomes declined, as does a forced one that has failed. On the base layer it also does what checkDeclined does on the rollup.
-// While a forced one has run and no base node shows how, it waits.
-func (w *Wallet) checkBlocks(ctx context.Context, signer account, order *Order) error {
-	unjudged, err := w.checkBlocksOnce(ctx, signer, order, signer.onBase || order.Force)
-	for unjudged != nil {
-		awaited := unjudged
-		select {
-		case <-time.After(w.BlockTime()):
-			unjudged, err = w.checkBlocksOnce(ctx, signer, order, true)
-		case <-ctx.Done():
-		}
-		if ctx.Err() != nil && !errors.Is(err, CheckDeclined) {
-			return protocol.Unavailable.With("nothing was signed: %s has run from the queue, and may have failed. So that you cannot be charged twice, this must wait "+
-				"until a base node shows how it went, within %d blocks; payments to others need not wait", awaited.describe(w.Names()), protocol.MaxReorgDepth)
-		}
-	}
-	return err
-}
-
-// checkBlocksOnce returns a forced request that has run and may have failed, if there is one.
 // Unless the base chain is needed, it is not waited for.
-func (w *Wallet) checkBlocksOnce(ctx context.Context, signer account, order *Order, needed bool) (unjudged *outgoing, err error) {
+func (w *Wallet) checkBlocks(ctx context.Context, signer account, order *Order, needed bool) error {
 	box, _ := w.Store.readOutbox() // signing reads it again, and reports a failure
 	declined := box.declined(signer)
 	box.remove(func(item *outgoing) bool {
@@ -74,27 +81,17 @@ func (w *Wallet) checkBlocksOnce(ctx context.Context, signer account, order *Ord
 		return item.slot.account != signer || !inDoubt
 	})
 	if len(box) == 0 {
-		return nil, nil
+		return nil
 	}
 	if w.Base == nil {
-		return nil, w.refuseUnseen(box)
+		return w.refuseUnseen(box)
 	}
 	sightings, err := w.lookFor(ctx, box, needed)
 	if err != nil && !needed {
-		return nil, w.refuseUnseen(box)
+		return w.refuseUnseen(box)
 	}
 	if err != nil {
-		return nil, Unanswered("the base chain", err)
-	}
-
-	for i, seen := range sightings {
-		if seen.run != runUnjudged || seen.item.isWrittenOff() {
-			continue
-		}
-		sightings[i].run = w.reportedRun(ctx, seen.item)
-		if sightings[i].run == runUnjudged {
-			break // nothing will be signed yet
-		}
+		return Unanswered("the base chain", err)
 	}
 
 	var charged []string
@@ -111,17 +108,17 @@ func (w *Wallet) checkBlocksOnce(ctx context.Context, signer account, order *Ord
 		return nil
 	})
 	if err != nil {
-		return nil, fmt.Errorf("nothing was sent: %w", err)
+		return fmt.Errorf("nothing was sent: %w", err)
 	}
 	if len(charged) > 0 {
-		return nil, CheckDeclined.With("a request that was declined or reverted has been charged after all: %s. %s", strings.Join(charged, ", "), checkDeclinedRemedy)
+		return CheckDeclined.With("a request that was declined or reverted has been charged after all: %s. %s", strings.Join(charged, ", "), checkDeclinedRemedy)
 	}
 	for _, seen := range sightings {
 		if seen.run == runUnjudged && !seen.item.isWrittenOff() {
-			return seen.item, nil
+			return w.errForcedUnjudged(seen.item)
 		}
 	}
-	return nil, nil
+	return nil
 }
 
 // refuseUnseen fails if one of some forced requests, which no base node has answered for, may have failed without the wallet's knowing.
@@ -145,7 +142,6 @@ func (w *Wallet) lookFor(ctx context.Context, items outbox, needed bool) ([]sigh
 		return nil, fmt.Errorf("asking for the tip: %w", err)
 	}
 	isFixed := func(height protocol.Height) bool { return height+protocol.MaxReorgDepth <= tip.Height }
-	executed := sync.OnceValues(func() (executedNonces, error) { return w.executedNonces(ctx, items[0].slot.key) })
 	var sightings []sighting
 	for _, item := range items {
 		at, err := w.Base.FindRequest(ctx, item.id)
@@ -154,12 +150,11 @@ func (w *Wallet) lookFor(ctx context.Context, items outbox, needed bool) ([]sigh
 		}
 		seen := sighting{item: item, found: err == nil, fixed: err == nil && isFixed(at.Height)}
 		seen.lapsed = item.request.Expiry < tip.Settled.Clock
-		if seen.found && !item.slot.onBase && at.Height <= tip.Inbox.Clock {
-			nonces, err := executed()
+		if seen.found && !item.slot.onBase {
+			seen.run, err = w.judgeRun(ctx, item, at, &tip)
 			if err != nil {
 				return nil, err
 			}
-			seen.run = nonces.judge(item, at.Height)
 		}
 		if item.UsedBy != nil && isFixed(item.UsedBy.Height) {
 			header, err := w.Base.Header(ctx, item.UsedBy.Height)
@@ -174,48 +169,31 @@ func (w *Wallet) lookFor(ctx context.Context, items outbox, needed bool) ([]sigh
 	return sightings, nil
 }
 
-// executedNonces are an account's nonces, after a base node has executed at least all that was queued by a block.
-type executedNonces struct {
-	protocol.Nonces
-	clock protocol.Height
-}
-
-func (w *Wallet) executedNonces(ctx context.Context, key protocol.Key) (executedNonces, error) {
-	account, err := w.Base.RollupAccount(ctx, key)
-	if err != nil {
-		return executedNonces{}, fmt.Errorf("asking what has been executed: %w", err)
+// judgeRun says how far a request that is in the queue has got. Nobody but a base node is asked.
+func (w *Wallet) judgeRun(ctx context.Context, item *outgoing, at client.Inclusion, tip *protocol.Header) (forcedRun, error) {
+	if at.Height > tip.Inbox.Clock {
+		// A reorg can take back the batch that ran it, but cannot by then reach its own block.
+		header, err := w.Base.Header(ctx, at.Height)
+		if err != nil {
+			return 0, fmt.Errorf("asking for header %d: %w", at.Height, err)
+		}
+		if header.Fork == tip.Fork {
+			return runAwaited, nil
+		}
+		return runUnjudged, nil
 	}
-	nonces, err := w.Base.Nonces(ctx, key)
-	if err != nil {
-		return executedNonces{}, fmt.Errorf("asking for the nonces: %w", err)
+	receipt, err := w.Base.QueueReceipt(ctx, at.QueueIndex)
+	switch {
+	case err != nil:
+		return 0, fmt.Errorf("asking for the receipt of queue entry %d: %w", at.QueueIndex, err)
+	case receipt.Missing:
+		return runFailed, nil
+	case receipt.ID != item.id:
+		return runUnjudged, nil
+	case receipt.Failure == "", receipt.Failure == protocol.NonceUsed && item.Position != nil:
+		return runSucceeded, nil
 	}
-	return executedNonces{Nonces: nonces, clock: account.Clock}, nil
-}
-
-// judge says how a forced request went, which the queue has got past.
-func (e executedNonces) judge(item *outgoing, queuedAt protocol.Height) forcedRun {
-	if !isFresh(e.Nonces, item.slot.nonce) {
-		return runNonceUsed
-	}
-	if queuedAt <= e.clock {
-		return runFailed
-	}
-	return runUnjudged
-}
-
-// reportedRun is the followers' word on a run that no base node has executed yet. Only a failure is believed:
-// if that is a lie the repeat is refused, but a false success would have it charged beside the public bytes.
-func (w *Wallet) reportedRun(ctx context.Context, item *outgoing) forcedRun {
-	var questions []question[*Status]
-	for _, follower := range w.followers() {
-		questions = append(questions, func(ctx context.Context) (*Status, error) { return w.askFollower(ctx, follower, item.id) })
-	}
-	failed := func(report *Status) bool { return report.Failure != "" }
-	reports, _ := askAll(ctx, questions, failed)
-	if slices.ContainsFunc(reports, failed) {
-		return runFailed
-	}
-	return runUnjudged
+	return runFailed, nil
 }
 
 func (box *outbox) noteSighting(seen sighting) {
@@ -243,7 +221,7 @@ func (box *outbox) noteSighting(seen sighting) {
 	case seen.run == runFailed:
 		item.Declined = true
 	case seen.found:
-		item.Unfixed = seen.run != runNonceUsed
+		item.Unfixed = seen.run != runSucceeded
 	case seen.item.Unfixed:
 		item.Unfixed = false
 		item.Declined = item.Declined || item.Position == nil // a gate's confirmation outlives a reorg

@@ -1,7 +1,5 @@
 # N182: with no `--timeout`, the wait for a forced payment ends after 30 s
 
-This is open.
-
 ## How it showed
 
 An internal review of the fix for [N92](N92-a-failed-forced-payment-was-charged-beside-its-repeat.md) paid a payee just after a forced payment to the same one had taken effect, with blocks of 2 s.
@@ -9,11 +7,15 @@ An internal review of the fix for [N92](N92-a-failed-forced-payment-was-charged-
 
 ## Cause
 
-`rider.sign` gives all of signing the 30 s of one answer, and the wait is inside that. Forty blocks take 80 s, but only 2 s in most tests.
+`rider.sign` gave all of signing the 30 s of one answer, and the wait was inside that. Forty blocks take 80 s, but only 2 s in most tests.
 
 ## Fix
 
-None has been tried.
+`Sign` no longer waits: it refuses with `ErrForcedUnjudged`. The command says what it is waiting for, waits with no limit but `--timeout`, and then begins to sign anew. The pages never waited: they say to try again.
+
+## Cost
+
+Like any other wait for blocks, this one does not end if the base nodes fall silent during it.
 
 ## Tests
 

@@ -10,29 +10,34 @@ The pages had the same gap until a poll had found the failure on a base node, an
 
 Before signing, the command line looked for a forced request only until its block was out of a reorg's reach, and never asked how it ran. The pages did not look.
 
+Three patches followed, and internal reviews of each were charged twice again: by a follower that said it took effect, with no base node answering, after a `force pay` that was interrupted before its answer,
+when the payee had the bytes charged 40 blocks before the repeat, and [after a reorg](N181-a-reorg-ends-the-wait-for-a-forced-payment.md).
+The last two had one cause. The wallet inferred how the run went from things that change: whether the nonce was used, and whether the inbox's clock had passed the entry.
+
 ## Fix
 
-Before it signs a payment or withdrawal, each wallet looks at its forced ones of that kind and payee. If a base node has executed one and its nonce is unused, it has failed, and the new one takes that nonce.
-In the 40 blocks between the run and that answer, nothing is signed, except that the command line gives the new one the old nonce if a follower says that the old one failed.
-The first fix also believed a follower that said it took effect, and an internal review of that fix pointed out that such a lie left the repeat unguarded.
-"Processed" is shown as a warning, except of a top-up, which cannot fail.
+Both wallets follow one rule. **From the moment that a forced request may have run, on any fork, nothing of its kind to its payee is signed until a base node has executed that run.
+Unless the receipt shows a success, it is then a declined request like any other.** So its repeat takes its nonce, or stops once with `check_declined` if that is used.
 
-A later internal review of the fix, with real processes, was charged twice in two more ways. The repeat was signed unchecked if no base node was named, or none answered: it now ends with `unavailable`.
-And a `force pay` that was interrupted before its answer was never looked for: the outbox now notes it, as `offered`, before it is submitted.
+Neither fact can be taken back. A base node executes only what no reorg can reach. And a request has run on no fork if the clock is below its entry, and the tip has the fork number of the entry's block:
+an entry runs at a depth of 64, so a reorg that drops the run leaves that block, and raises the tip's number. No count of blocks comes into it, and no follower is believed.
+
+A receipt that the base nodes have lost counts as a failure. So does `nonce_used`, unless the wallet has a gate's confirmation of the same bytes.
+The outbox notes a request as `offered` before it is submitted, and keeps it until it is judged or has expired. With no base node's answer the repeat ends with `unavailable`.
+In the pages "Processed" is shown as a warning, except of a top-up, which cannot fail.
+
+Holding up the next payment from the moment of forcing would be simpler still. But with the operator away, each forced payment to one payee would then wait half an hour for the one before.
 
 ## Cost
 
-After a forced request has run, another to the same payee waits for up to 40 blocks, even if the first took effect and everybody is honest. Exits and sweeps do not wait.
-The command line does the waiting itself, until its `--timeout`: refusing at once failed the ordinary payments of `TestCommandsAtOnceNeverCollide`. The pages say to try again.
-Until a base node has answered about a forced request, the command line signs no other of that kind to that payee, even if the first took effect long ago. Forcing writes the outbox once more.
-
-## What is still open
-
-The same review found that the payee can send the failed bytes first. If a base node shows their nonce used by the time of her repeat, some 40 blocks later, the command line takes the forced payment
-for a success, and signs the repeat with no `check_declined`. One fix has not been tried: read the receipt of the queue's own run, and warn once if that failed.
+After a forced request has run, another to the same payee waits for up to 40 blocks, even if the first took effect and everybody is honest. A follower's word of a failure no longer shortens that.
+If any reorg comes while the first is in the queue, the wait lasts until it has run and is executed, which with the operator away is up to D + 40 blocks. Exits, sweeps and `--nonce` do not wait.
+The command line does the waiting itself, and the pages say to try again. If the payee takes a forced payment to a gate ahead of the queue, the next one to that payee may stop once.
+Until a base node has answered about a forced request, the command line signs no other of that kind to that payee. Forcing writes the outbox once more.
 
 ## Tests
 
 `TestAForcedPaymentThatFailedIsNotChargedBesideItsRepeat`, `TestAForcedPaymentIsNotRepeatedUntilABaseNodeShowsHowItWent` and `TestAForcedPaymentWhoseCommandWasKilledIsNotChargedBesideItsRepeat` in `test`.
-`TestAForcedPaymentThatFailedAndWasThenChargedIsNotRepeatedWithoutAWarning` is expected to fail.
+`TestAForcedPaymentThatFailedAndWasThenChargedIsNotRepeatedWithoutAWarning` there too, and `web/test/forced.test.ts`.
+The base node of the second test used to fail only `GetRollupAccount`. It now fails `GetReceipts` too, since that is what the wallet asks.
 "a forced payment that has failed unseen is not charged beside its repeat", "a forced payment that a follower falsely says took effect is not charged beside its repeat" and "a forced payment whose outcome is not known gets no tick" in `web/test/once.test.ts`.

@@ -236,6 +236,11 @@ export class Network {
     return found && { height: found.height, index: found.queueIndex };
   }
 
+  /** Whether any fork may have run an entry. A reorg can take back the batch that did, but cannot by then reach its block. */
+  async mayHaveRun({ height }: QueueEntry, tip: Header): Promise<boolean> {
+    return height <= tip.clock || (await this.header(height)).fork !== tip.fork;
+  }
+
   /** Returns the height of the block that took a transaction. Sending the same bytes again is always safe. */
   async submit(transaction: Uint8Array, retry?: { series: bigint; try: bigint }): Promise<bigint> {
     const [result] = (await this.services.base.submit({ transactions: [transaction], ...retry })).results;

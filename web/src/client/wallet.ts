@@ -48,6 +48,8 @@ interface Evidence {
   expired: boolean;
   /** Where a base node executed these very bytes: with effect, if it ever did. */
   execution?: Execution;
+  /** What a base node found when it executed its entry. */
+  queueRun?: Execution | "missing";
   /** Whether a base node had no record of a place where it may have run. */
   missing?: boolean;
 }
@@ -160,7 +162,7 @@ export class Wallet {
     ]);
     const wanted = { kind, to, amount };
     if (nonces) await this.#releaseRepeated(wanted, nonces, tip);
-    if (nonces) await this.#judgeForced(wanted, nonces, tip);
+    if (nonces) await this.#judgeForced(wanted, tip);
     const charged = onBase ? await this.#reviewDeposits(tip) : [];
     sender?.checkStillWanted();
     const all = this.#outbox.list();
@@ -227,23 +229,33 @@ export class Wallet {
 
   /**
    * Finds out how the forced requests that `wanted` may repeat have run. Her payee may have told her of a failure that
-   * no poll has shown, and their bytes are public. It throws if one has run, and no base node can yet say how.
+   * no poll has shown, and their bytes are public. It throws if one may have run, on any fork, and no base node has
+   * executed that run: journal/bugs/N92-*.md.
    */
-  async #judgeForced({ kind, to }: Purpose, nonces: NonceWindow, tip: Header): Promise<void> {
-    const alike = this.#outbox.list().filter((item) => item.kind === kind && item.to === to);
-    const queued = alike.filter(({ state, nonce }) => state === "queued" && !isUsed(nonces, nonce));
+  async #judgeForced({ kind, to }: Purpose, tip: Header): Promise<void> {
+    const queued = this.#outbox
+      .list()
+      .filter((item) => item.kind === kind && item.to === to && item.state === "queued");
     if (queued.length === 0) return;
     for (const [item, evidence] of await this.#gather(queued, tip)) {
-      const { entry, execution, nonceUsed } = evidence;
-      if (nonceUsed || tookEffect(evidence)) continue;
-      if (!entry) {
+      const { entry, queueRun, nonceUsed } = evidence;
+      if (queueRun) {
+        this.#noteQueueRun(item, evidence);
+      } else if (nonceUsed) {
+        continue; // that was before the queue came to it
+      } else if (!entry) {
         this.#news(item, { state: "reverted" });
-      } else if (execution || entry.height <= nonces.clock) {
-        this.#news(item, { state: "failed", failure: execution?.failure });
-      } else if (entry.height <= tip.clock) {
-        throw new KestrelError("must_wait", "a forced request to the same payee has run, and may have failed");
+      } else if (await this.network.mayHaveRun(entry, tip)) {
+        throw new KestrelError("must_wait", "a forced request to the same payee may have run, and failed");
       }
     }
+  }
+
+  /** A forced request was turned away unless its run from the queue is shown to have succeeded, whatever has run it since. */
+  #noteQueueRun(item: Outgoing, { queueRun }: Evidence): Outgoing {
+    if (!queueRun || item.state !== "queued" || item.kind === "deposit") return item;
+    if (queueRun === "missing") return this.#news(item, { state: "failed" });
+    return queueRun.failure ? this.#news(item, { state: "failed", failure: queueRun.failure }) : item;
   }
 
   /** Ends the deposits that were turned away and can never be charged. Returns those that have been after all. */
@@ -349,6 +361,7 @@ export class Wallet {
       const own = (execution: typeof queued) =>
         execution !== "missing" && execution?.id === item.id ? execution : undefined;
       const success = [queued, ...found].map(own).find((execution) => execution && !execution.failure);
+      known.queueRun = queued === "missing" ? queued : own(queued);
       known.missing = [queued, ...found].includes("missing");
       // A failure at the operator does not decide a request that has since been forced.
       known.execution = success ?? (item.forced ? own(queued) : found.map(own).find(Boolean));
@@ -368,6 +381,8 @@ export class Wallet {
   /** Goes by the best evidence there is: a base node's, then the follower's, then the operator's. */
   async #tend(item: Outgoing, evidence: Evidence, tip: Header): Promise<Activity> {
     const { execution, receipt, entry, nonceUsed, expired, missing } = evidence;
+    // If its payee had it charged after it failed, it must not end before she has been warned.
+    if (nonceUsed && evidence.queueRun !== "missing") item = this.#noteQueueRun(item, evidence);
     if (execution && !execution.failure) return this.#followExecution(item, execution, tip);
 
     const waitsInQueue = entry !== undefined && !execution && !missing && !nonceUsed;

@@ -1,0 +1,83 @@
+// The bytes of a forced payment are public, and stay valid if it fails. It is never charged beside its repeat.
+
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import { KestrelError, memoryStore, Network, type Services, type Signer, Wallet } from "../src/client";
+import { Cluster, eventually, named } from "./harness";
+
+const metro = named("metro").key;
+
+let cluster: Cluster;
+let honest: Services;
+
+before(async () => {
+  cluster = await Cluster.start();
+  honest = cluster.network.services;
+  await cluster.mine(70n);
+});
+after(() => cluster?.stop());
+
+/** Forces a payment of a cent more than a rider has. */
+async function force(rider: Signer) {
+  const seen: Uint8Array[] = [];
+  const submit: Services["base"]["submit"] = (call) => (seen.push(...call.transactions!), honest.base.submit(call));
+  const pay = () => Promise.reject(new KestrelError("unavailable"));
+  const down = await Network.open({ ...honest, base: { ...honest.base, submit }, gateway: { ...honest.gateway, pay } });
+  const store = memoryStore();
+  const forcing = new Wallet(down, rider, store);
+  const { balance } = await eventually(() => honest.gateway.getConfirmedAccount({ key: rider.key }));
+  const { id } = await forcing.pay(metro, balance + 1n);
+  assert.equal((await forcing.sendAgain(id, true)).state, "queued");
+  const { height } = (await cluster.network.queueEntry(id))!;
+  return { id, height, request: seen[0]!, wallet: new Wallet(cluster.network, rider, store) };
+}
+
+/** Returns once such a payment has run from the queue, and she has been given what it lacked. */
+async function failInTheQueue(rider: Signer) {
+  const forced = await force(rider);
+  await cluster.mineUntil(async () => assert((await cluster.network.tip()).clock >= forced.height, "it has not run"));
+  const gift = await new Wallet(cluster.network, named("alice"), memoryStore()).pay(rider.key, 5_00n);
+  assert.equal(gift.state, "confirmed");
+  return forced;
+}
+
+/** Has the payee collect a request, and returns once that is final. */
+async function collect(request: Uint8Array): Promise<void> {
+  const { position } = await honest.gateway.pay({ request, attempt: 1n });
+  await cluster.mineUntil(async () => assert((await cluster.network.tip()).settled.position > position, "not final"));
+}
+
+test("a payment does not wait for a forced one that has yet to run", async () => {
+  const { wallet } = await force(named("kiosk"));
+  assert.equal((await wallet.pay(metro, 1_00n)).state, "confirmed");
+});
+
+for (const [name, polls] of [
+  ["bob", false],
+  ["carol", true],
+] as const) {
+  test(`a forced payment that failed and was then charged stops its repeat once, ${polls ? "after" : "before"} a poll`, async () => {
+    const { wallet, request } = await failInTheQueue(named(name));
+    await collect(request);
+    const poll = async () => polls && wallet.tend(await cluster.network.tip());
+    await poll();
+    await assert.rejects(wallet.pay(metro, 1n), { code: "check_declined" });
+    await poll();
+    assert.equal((await wallet.pay(metro, 1n)).state, "confirmed");
+  });
+}
+
+// It comes last, since it stops the operator.
+test("a reorg that drops the run of a forced payment does not let its repeat be charged beside it", async () => {
+  const { wallet, height, request } = await failInTheQueue(named("dave"));
+  await cluster.console.setOperator({ running: false }, { timeoutMs: 90_000 });
+  const tip = await cluster.network.tip();
+  const ranAt = await cluster.network.processedAt(height, tip);
+  await cluster.console.reorg({ depth: tip.height - ranAt + 4n, drop: true });
+  assert((await cluster.network.tip()).clock < height, "the reorg left its batch");
+  await assert.rejects(wallet.pay(metro, 1_00n), { code: "must_wait" });
+
+  await cluster.console.setOperator({ running: true }, { timeoutMs: 90_000 });
+  assert.equal((await cluster.mineUntil(() => wallet.pay(metro, 1_00n))).state, "confirmed");
+  await assert.rejects(honest.gateway.pay({ request, attempt: 1n }), { code: "nonce_used" });
+});
