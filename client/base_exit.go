@@ -64,7 +64,15 @@ type BurnPage struct {
 // Burns returns up to limit of the final burns that pay recipient and are not yet paid
 // for good, starting with burn from. A limit of 0 is 64. It checks each claim against the tip.
 func (b *Base) Burns(ctx context.Context, recipient protocol.Key, from protocol.BurnIndex, limit int) (BurnPage, error) {
-	request := &kestrelv1.GetBurnsRequest{Recipient: recipient.Hex(), FromIndex: uint64(from), Limit: wireLimit(limit)}
+	return b.burns(ctx, &kestrelv1.GetBurnsRequest{Recipient: recipient.Hex(), FromIndex: uint64(from), Limit: wireLimit(limit)})
+}
+
+// BurnsBy is Burns for those that one rollup account made, apart from its exits. Nobody else can add to them.
+func (b *Base) BurnsBy(ctx context.Context, sender protocol.AccountIndex, recipient protocol.Key, from protocol.BurnIndex, limit int) (BurnPage, error) {
+	return b.burns(ctx, &kestrelv1.GetBurnsRequest{Sender: new(uint32(sender)), Recipient: recipient.Hex(), FromIndex: uint64(from), Limit: wireLimit(limit)})
+}
+
+func (b *Base) burns(ctx context.Context, request *kestrelv1.GetBurnsRequest) (BurnPage, error) {
 	response, err := call(withGrowingSilenceLimit(ctx, briefSilence), b.nodes, 0, baseStub.GetBurns, request)
 	if err != nil {
 		return BurnPage{}, err

@@ -215,7 +215,7 @@ func (x *indexer) addBurns() (added bool, err error) {
 		}
 		listed := make([]txindex.Burn, len(burns))
 		for i := range burns {
-			listed[i] = txindex.Burn{Index: from, Recipient: burns[i].Recipient, Exit: burns[i].Exit}
+			listed[i] = txindex.Burn{Index: from, Sender: burns[i].Sender, Recipient: burns[i].Recipient, Exit: burns[i].Exit}
 			from++
 		}
 		if err := x.disk.AddBurns(listed); err != nil {

@@ -78,6 +78,9 @@ func (s *service) GetBurns(ctx context.Context, request *kestrelv1.GetBurnsReque
 		limit = max(pageLimitFor(ctx, limit, provedBurnSize), defaultBurnsPage) // an exit counts on so many
 	}
 	list := func() (txindex.Page, error) {
+		if request.Sender != nil {
+			return s.indexer.disk.BurnsBy(protocol.AccountIndex(*request.Sender), recipient, protocol.BurnIndex(request.FromIndex), limit)
+		}
 		return s.indexer.disk.Burns(recipient, protocol.BurnIndex(request.FromIndex), limit)
 	}
 	listed, err := s.listBurns(ctx, list, func(*bridge.Bridge) {})

@@ -25,6 +25,7 @@ type Base interface {
 	Exit(context.Context, protocol.Key) (client.ExitStatus, error)
 	RollupAccount(context.Context, protocol.Key) (client.RollupAccount, error)
 	Burns(ctx context.Context, recipient protocol.Key, from protocol.BurnIndex, limit int) (client.BurnPage, error)
+	BurnsBy(ctx context.Context, sender protocol.AccountIndex, recipient protocol.Key, from protocol.BurnIndex, limit int) (client.BurnPage, error)
 	Submit(context.Context, ...[]byte) []client.Result
 }
 

@@ -1,7 +1,5 @@
 # C10: The operator could put an exit behind dust, and slow the blocks down
 
-The chain's part is fixed. One case is open in `kestrel exit`.
-
 ## How it showed
 
 The review of c93af6f found both. The operator ran a withdrawal that it had held back just ahead of the rider's exit, and her money waited 101 blocks behind dust where the bound was 2.
@@ -23,13 +21,20 @@ The same commands make other blocks, which is covered by the version that [A1](A
 get their one place in a round too, so in a crowd it comes nearer to that bound. If several withdrawals of hers took the money, each takes a round.
 A wide window may hold a quarter more memory than its gaps need. The full block takes 0.3 s.
 
-## What is left
+## Dust that is made out to her key
 
-An internal review of the fix, on real processes, made the dust out to her key. `kestrel exit` lists the oldest 64 burns that pay her, so it ended as complete, with `more_burns`, and without her withdrawal.
-`kestrel claim` then had it paid in two blocks. On a production chain each such burn pays her at least the opening fee. No fix has been tried: a base node would have to list a key's own burns apart, as it does its exits.
-`TestDustToTheKeyDoesNotHideHerOwnWithdrawal` is expected to fail.
+An internal review of the fix, on real processes, made the dust out to her key. `kestrel exit` listed the oldest 64 burns that pay her, so it ended as complete, with `more_burns`, and without her withdrawal.
+The pages listed 256, and then said that there was more.
+
+A base node's index now lists each withdrawal under its sender and recipient too, and `GetBurns` takes a `sender`. When the list of all is too long, both exits read the list of her own to its end. Nobody else can add to that.
+Calling such an exit incomplete would not have got her money out, and would have let any stranger keep an exit from being complete.
+
+That costs a second record for each unpaid withdrawal, and a second deletion when it is paid. The index has format 2, so a base node makes an older one again when it first starts, and is not ready meanwhile: upgrade one at a time.
+An older base node ignores `sender`, and the exit then reads and claims all of the dust. A withdrawal to her from another account is still one of the others, for `kestrel claim`.
 
 ## Tests
+
+`TestDustToTheKeyDoesNotHideHerOwnWithdrawal` in `internal/wallet/exit`, `TestAnExitTakesHerOwnWithdrawalFromBehindDust` on real processes, and `web/test/dust.test.ts`.
 
 `TestAHeldBackWithdrawalDoesNotPutAnExitBehindDust` in `internal/base`, three new floods of `TestNoFloodKeepsAnyoneOutForMoreThanOneRound`, and `TestTheClaimOfAnExitTakesThePlaceOfItsOwnersOtherClaim`.
 `TestAFullBlockOfPaymentsIsExecutedInABlocksTime` counts processor time, so CI runs it without the race detector, under which it takes 4 s. `TestWideWindowsAreSharedWithNobody` guards the change in place.

@@ -281,14 +281,26 @@ func (b *Base) Exit(ctx context.Context, key protocol.Key) (client.ExitStatus, e
 func (b *Base) Burns(_ context.Context, recipient protocol.Key, from protocol.BurnIndex, limit int) (client.BurnPage, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	page := client.BurnPage{Tip: b.chain.Tip(), Burns: b.finalBurns(recipient, from)}
+	return b.pageOf(b.finalBurns(recipient, from), limit), nil
+}
+
+// BurnsBy is Burns for those that one account made, apart from its exits.
+func (b *Base) BurnsBy(_ context.Context, sender protocol.AccountIndex, recipient protocol.Key, from protocol.BurnIndex, limit int) (client.BurnPage, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	isOther := func(burn client.FinalBurn) bool { return burn.Claim.Burn.Exit || burn.Claim.Burn.Sender != sender }
+	return b.pageOf(slices.DeleteFunc(b.finalBurns(recipient, from), isOther), limit), nil
+}
+
+func (b *Base) pageOf(burns []client.FinalBurn, limit int) client.BurnPage {
+	page := client.BurnPage{Tip: b.chain.Tip(), Burns: burns}
 	limit = cmp.Or(limit, 64)
 	if len(page.Burns) > limit {
 		page.More = true
 		page.Next = page.Burns[limit].Claim.Index()
 		page.Burns = page.Burns[:limit]
 	}
-	return page, nil
+	return page
 }
 
 func (b *Base) finalBurns(recipient protocol.Key, from protocol.BurnIndex) (burns []client.FinalBurn) {

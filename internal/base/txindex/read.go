@@ -98,6 +98,17 @@ func (x *Index) Burns(recipient protocol.Key, from protocol.BurnIndex, limit int
 	return page, err
 }
 
+// BurnsBy is Burns for those that one account made, apart from its exits.
+func (x *Index) BurnsBy(sender protocol.AccountIndex, recipient protocol.Key, from protocol.BurnIndex, limit int) (page Page, err error) {
+	err = x.use(func(db *pebble.DB) (err error) {
+		reach := x.Reach()
+		page, err = scan(db, sentListKey(sender, recipient), from, limit, 2*limit+maxSkipped)
+		page.Reach = reach
+		return err
+	})
+	return page, err
+}
+
 func (p *Page) endAt(next protocol.BurnIndex) {
 	if !p.More || next < p.Next {
 		p.More = true

@@ -19,9 +19,10 @@ const (
 	prefixExit    = 'e' // recipient's name, burn index -> nothing; an unpaid exit
 	prefixPayout  = 'p' // burn index                   -> height, tag, the claim's fingerprint
 	prefixRequest = 'r' // the ID's name                -> height, queue index
+	prefixSent    = 's' // the name of sender and recipient, burn index -> nothing; each record of prefixBurn again
 
 	// format changes with any of the above. An index of another format is made again.
-	format = 1
+	format = 2
 
 	// nameSize is how much of a hash stands for an ID or a key. To be taken for
 	// somebody else's request or account takes a second preimage of 128 bits.
@@ -46,6 +47,7 @@ func Fingerprint(id protocol.Hash) uint64 { return uint64(binary.BigEndian.Uint3
 // Burn is as much of a burn as it takes to list it.
 type Burn struct {
 	Index     protocol.BurnIndex
+	Sender    protocol.AccountIndex
 	Recipient protocol.Key
 	Exit      bool
 }
@@ -77,7 +79,7 @@ func Extract(block *protocol.Block) *Block {
 	for _, tx := range block.Txs {
 		if claim := tx.Claim; claim != nil {
 			extract.Claims = append(extract.Claims, Claim{
-				Burn:   Burn{Index: claim.Index, Recipient: claim.Burn.Recipient, Exit: claim.Burn.Exit},
+				Burn:   Burn{Index: claim.Index, Sender: claim.Burn.Sender, Recipient: claim.Burn.Recipient, Exit: claim.Burn.Exit},
 				Payout: Payout{Payout: chain.Payout{Height: block.Height, Tag: claim.Tag}, Fingerprint: Fingerprint(tx.ID)},
 			})
 		}
@@ -123,6 +125,11 @@ func listKey(recipient protocol.Key, exits bool) key {
 	return newKey(prefixBurn).named(recipient[:])
 }
 
+// sentListKey is what the keys of one account's burns to one recipient start with. Nobody else can add to that list.
+func sentListKey(sender protocol.AccountIndex, recipient protocol.Key) key {
+	return newKey(prefixSent).named(binary.BigEndian.AppendUint32(recipient[:], uint32(sender)))
+}
+
 // comparer has Pebble's filters hold the list of an exit instead of its whole key, so
 // that the look which every leaving rider takes skips the files that have nothing of hers.
 var comparer = func() *pebble.Comparer {
@@ -137,7 +144,14 @@ var comparer = func() *pebble.Comparer {
 	return &c
 }()
 
-func (b *Burn) key() key { return listKey(b.Recipient, b.Exit).numbered(b.Index) }
+// appendChanges adds the changes that put a burn in each of its lists, or take it out of them.
+func (b *Burn) appendChanges(changes []change, paid bool) []change {
+	changes = append(changes, change{key: listKey(b.Recipient, b.Exit).numbered(b.Index), delete: paid})
+	if b.Exit {
+		return changes
+	}
+	return append(changes, change{key: sentListKey(b.Sender, b.Recipient).numbered(b.Index), delete: paid})
+}
 
 // burnIndexOf reads the end of a key that was numbered.
 func burnIndexOf(key []byte) protocol.BurnIndex {

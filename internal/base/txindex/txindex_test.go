@@ -58,6 +58,7 @@ func newStory(random *rand.Rand, blocks int) *story {
 		for range random.IntN(20) {
 			recipient := protocol.Key{31: byte(random.IntN(testRecipients))}
 			burn := Burn{Index: protocol.BurnIndex(len(s.burns)), Recipient: recipient, Exit: random.IntN(3) == 0}
+			burn.Sender = protocol.AccountIndex(burn.Index % 2)
 			s.burns = append(s.burns, burn)
 			unpaid = append(unpaid, burn)
 		}
@@ -116,6 +117,17 @@ func (s *story) expect(t *testing.T, x *Index) {
 			page, err = x.Burns(recipient, page.Next, 7)
 			check(t, err)
 			got = append(got, page.Burns...)
+		}
+		var sent []protocol.BurnIndex
+		for page := (Page{More: true}); page.More; {
+			var err error
+			page, err = x.BurnsBy(1, recipient, page.Next, 7)
+			check(t, err)
+			sent = append(sent, page.Burns...)
+		}
+		isOther := func(index protocol.BurnIndex) bool { return s.burns[index].Exit || s.burns[index].Sender != 1 }
+		if wantSent := slices.DeleteFunc(slices.Clone(want), isOther); !slices.Equal(sent, wantSent) {
+			t.Fatalf("at %+v, key %d has burns %v from account 1, want %v", reach, n, sent, wantSent)
 		}
 		exits, err := x.Exits(recipient, 5)
 		if err != nil || !slices.Equal(got, want) || !slices.Equal(exits.Burns, wantExits) {

@@ -23,7 +23,7 @@ func (x *Index) AddBlock(block *Block) error {
 		return fmt.Errorf("the index reaches block %d, and was given block %d", reach.Height, block.Height)
 	}
 	reach.Height = block.Height
-	changes := make([]change, 0, len(block.Requests)+2*len(block.Claims))
+	changes := make([]change, 0, len(block.Requests)+3*len(block.Claims))
 	for _, request := range block.Requests {
 		numbers := [3]uint64{uint64(request.Height), uint64(request.QueueIndex)}
 		changes = append(changes, change{key: requestKey(request.ID), count: 2, numbers: numbers})
@@ -32,7 +32,7 @@ func (x *Index) AddBlock(block *Block) error {
 		numbers := [3]uint64{uint64(claim.Payout.Height), claim.Payout.Tag, claim.Payout.Fingerprint}
 		changes = append(changes, change{key: payoutKey(claim.Burn.Index), count: 3, numbers: numbers})
 		if claim.Burn.Index < reach.Burns {
-			changes = append(changes, change{key: claim.Burn.key(), delete: true})
+			changes = claim.Burn.appendChanges(changes, true)
 		}
 		reach.paidBelow = max(reach.paidBelow, claim.Burn.Index+1)
 	}
@@ -53,9 +53,9 @@ func (x *Index) AddBurns(burns []Burn) error {
 		if err != nil {
 			return err
 		}
-		changes := make([]change, len(unpaid))
+		changes := make([]change, 0, 2*len(unpaid))
 		for i := range unpaid {
-			changes[i].key = unpaid[i].key()
+			changes = unpaid[i].appendChanges(changes, false)
 		}
 		return x.commit(db, changes, reach)
 	})

@@ -55,7 +55,7 @@ type Result struct {
 	Left     protocol.Amount `json:"left"`
 	// AsOf is the block of which Complete and Left are true. No reorg can reach it.
 	AsOf protocol.Height `json:"as_of"`
-	// MoreBurns says that more withdrawals pay this key than one run claims.
+	// MoreBurns says that more of others' withdrawals may pay this key than one run claims.
 	MoreBurns bool `json:"more_burns"`
 }
 

@@ -10,7 +10,6 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/internal/rules/chain"
 	"github.com/kestrel-transit/kestrel/lab/basetest"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -457,15 +456,17 @@ func TestAWithdrawalInTheQueueIsWaitedFor(t *testing.T) {
 
 // The operator has run her withdrawal ahead of her exit, and made its dust out to her key.
 func TestDustToTheKeyDoesNotHideHerOwnWithdrawal(t *testing.T) {
-	knownbug.Open(t, "C10")
 	w := newWorld(t)
 	var ops []protocol.Op
 	for range 10 * burnsPerListing {
 		ops = append(ops, w.Op(w.Sign(protocol.KindBurn, "bob", "alice", 1)))
 	}
+	for range 2 * burnsPerListing { // her own take more than a page
+		ops = append(ops, w.Op(w.Sign(protocol.KindBurn, "alice", "alice", 1)))
+	}
 	w.PostBatch(append(ops, w.Op(w.Sign(protocol.KindBurn, "alice", "alice", protocol.Everything)))...)
 	result, err := w.run(t.Context(), "alice", Options{})
-	if err == nil && result.Complete && result.Claimed < onRollup {
-		t.Errorf("it is complete, with %v of her %v", result.Claimed, onRollup)
+	if err != nil || !result.Complete || result.Claimed < onRollup {
+		t.Errorf("it took %v of her %v: complete is %v, and the error %v", result.Claimed, onRollup, result.Complete, err)
 	}
 }

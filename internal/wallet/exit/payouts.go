@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// burnsPerListing bounds the withdrawals that a run claims beside its exits.
+	// burnsPerListing bounds the withdrawals that a run claims beside the rider's own.
 	// Anyone can burn a little to the rider's key, any number of times.
 	burnsPerListing = 64
 	// Their claims wait for their senders' turns, so a step waits only this long for them.
@@ -80,7 +80,7 @@ func isSafe(paid protocol.Height, tip *protocol.Header) bool {
 	return paid != 0 && paid+protocol.MaxReorgDepth <= tip.Height
 }
 
-// listBurns adds the oldest of the burns that pay the rider, whoever made them.
+// listBurns adds the oldest of the burns that pay the rider, whoever made them, and all that she made herself.
 func (r *run) listBurns(ctx context.Context) error {
 	page, err := r.base.Burns(ctx, r.key, 0, burnsPerListing)
 	if err != nil {
@@ -89,6 +89,26 @@ func (r *run) listBurns(ctx context.Context) error {
 	r.payouts.add(page.Burns, &page.Tip)
 	r.moreBurns = page.More
 	r.listedTo = page.Tip.Settled
+	if !page.More {
+		return nil
+	}
+	return r.listOwnBurns(ctx)
+}
+
+// listOwnBurns adds the rider's withdrawals to herself. One may hold all her money, behind any amount of
+// dust (journal/bugs/C10-*.md). Only she can sign one, so it reads to their end.
+func (r *run) listOwnBurns(ctx context.Context) error {
+	account, err := r.base.RollupAccount(ctx, r.key)
+	if err != nil {
+		return fmt.Errorf("asking for the account's index: %w", err)
+	}
+	for page := (client.BurnPage{More: account.Open}); page.More; {
+		page, err = r.base.BurnsBy(ctx, protocol.AccountIndex(account.Proof.Index), r.key, page.Next, burnsPerListing)
+		if err != nil {
+			return fmt.Errorf("asking for this key's own withdrawals: %w", err)
+		}
+		r.payouts.add(page.Burns, &page.Tip)
+	}
 	return nil
 }
 

@@ -1846,10 +1846,12 @@ func (x *BaseReceipt) GetMissing() bool {
 }
 
 type GetBurnsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Recipient     string                 `protobuf:"bytes,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
-	FromIndex     uint64                 `protobuf:"varint,2,opt,name=from_index,json=fromIndex,proto3" json:"from_index,omitempty"` // the first burn to look at
-	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`                          // 0 for 64; at most 256
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Recipient string                 `protobuf:"bytes,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
+	FromIndex uint64                 `protobuf:"varint,2,opt,name=from_index,json=fromIndex,proto3" json:"from_index,omitempty"` // the first burn to look at
+	Limit     uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`                          // 0 for 64; at most 256
+	// List only the withdrawals of the rollup account with this index, which no other's burns can then hide. Its exits are left out.
+	Sender        *uint32 `protobuf:"varint,4,opt,name=sender,proto3,oneof" json:"sender,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1901,6 +1903,13 @@ func (x *GetBurnsRequest) GetFromIndex() uint64 {
 func (x *GetBurnsRequest) GetLimit() uint32 {
 	if x != nil {
 		return x.Limit
+	}
+	return 0
+}
+
+func (x *GetBurnsRequest) GetSender() uint32 {
+	if x != nil && x.Sender != nil {
+		return *x.Sender
 	}
 	return 0
 }
@@ -2793,12 +2802,14 @@ const file_kestrel_v1_base_proto_rawDesc = "" +
 	"\afailure\x18\x02 \x01(\tR\afailure\x12!\n" +
 	"\fbatch_height\x18\x03 \x01(\x04R\vbatchHeight\x12!\n" +
 	"\fqueue_height\x18\x04 \x01(\x04R\vqueueHeight\x12\x18\n" +
-	"\amissing\x18\x05 \x01(\bR\amissing\"d\n" +
+	"\amissing\x18\x05 \x01(\bR\amissing\"\x8c\x01\n" +
 	"\x0fGetBurnsRequest\x12\x1c\n" +
 	"\trecipient\x18\x01 \x01(\tR\trecipient\x12\x1d\n" +
 	"\n" +
 	"from_index\x18\x02 \x01(\x04R\tfromIndex\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"\x98\x01\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1b\n" +
+	"\x06sender\x18\x04 \x01(\rH\x00R\x06sender\x88\x01\x01B\t\n" +
+	"\a_sender\"\x98\x01\n" +
 	"\x10GetBurnsResponse\x12$\n" +
 	"\x03tip\x18\x01 \x01(\v2\x12.kestrel.v1.HeaderR\x03tip\x12+\n" +
 	"\x05burns\x18\x02 \x03(\v2\x15.kestrel.v1.FinalBurnR\x05burns\x12\"\n" +
@@ -3025,6 +3036,7 @@ func file_kestrel_v1_base_proto_init() {
 		return
 	}
 	file_kestrel_v1_common_proto_init()
+	file_kestrel_v1_base_proto_msgTypes[32].OneofWrappers = []any{}
 	file_kestrel_v1_base_proto_msgTypes[33].OneofWrappers = []any{}
 	file_kestrel_v1_base_proto_msgTypes[39].OneofWrappers = []any{}
 	file_kestrel_v1_base_proto_msgTypes[40].OneofWrappers = []any{

@@ -315,7 +315,7 @@ export class Exit {
     this.#report({ stage: "done", blocksLeft, more: arrived || listed === "some" });
   }
 
-  /** Claims the burns that pay her and are not of her exits, from an index on: all of them, or only some. */
+  /** Claims the burns that pay her and are not of her exits, from an index on: all of them, or some and her own. */
   async #claimOthers(from: bigint, status: ExitStatus, only?: ExitRecord["burns"]): Promise<"all" | "some"> {
     const wanted = (index: bigint) => !lists(status, index) && (only?.some((burn) => burn.index === index) ?? true);
     for (let pages = 0; pages < maxBurnPages; pages++) {
@@ -327,6 +327,13 @@ export class Exit {
       if (next === undefined) return "all";
       if (only && next > only.at(-1)!.index) break;
       from = next;
+    }
+    // A withdrawal of her own may hold all her money, behind any amount of dust.
+    for await (const { tip, burns } of this.network.ownBurns(this.signer.key)) {
+      await this.#claim(
+        burns.filter(({ claim }) => wanted(claim.proof.index)),
+        tip,
+      );
     }
     return "some";
   }

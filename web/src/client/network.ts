@@ -4,7 +4,7 @@
 import { type Hash, type Key, Reader } from "./bytes";
 import { decodeHeader, decodeParams, type Header, type Params } from "./chain";
 import { codeOf, KestrelError, unless } from "./errors";
-import type { FinalBurn as ListedBurn } from "./gen/kestrel/v1/base_pb";
+import type { FinalBurn as ListedBurn, GetBurnsResponse } from "./gen/kestrel/v1/base_pb";
 import type { NonceWindow } from "./nonces";
 import { accountLeaf, checkProof } from "./proofs";
 import { withRetries, type Services } from "./rpc";
@@ -151,6 +151,21 @@ export class Network {
   ): Promise<{ tip: Header; burns: FinalBurn[]; next?: bigint }> {
     const { tip, burns, nextIndex } = await this.services.base.getBurns({ recipient, fromIndex, limit });
     return { tip: decodeHeader(tip?.encoded ?? new Uint8Array()), burns: this.#decodeBurns(burns), next: nextIndex };
+  }
+
+  /** Every page of a key's withdrawals to itself, to which nobody else can add. */
+  async *ownBurns(key: Key): AsyncGenerator<{ tip: Header; burns: FinalBurn[] }> {
+    const { proof } = await this.services.base.getRollupAccount({ key });
+    if (!proof) return;
+    for (let fromIndex: bigint | undefined = 0n; fromIndex !== undefined;) {
+      const page: GetBurnsResponse = await this.services.base.getBurns({
+        recipient: key,
+        sender: Number(proof.index),
+        fromIndex,
+      });
+      yield { tip: decodeHeader(page.tip?.encoded ?? new Uint8Array()), burns: this.#decodeBurns(page.burns) };
+      fromIndex = page.nextIndex;
+    }
   }
 
   #decodeBurns(listed: ListedBurn[]): FinalBurn[] {
