@@ -5,13 +5,11 @@ import (
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // The runbook says that with fewer than 64 blocks missing the sequencer posts its payments again.
 func TestRunbookASurvivorThatMissedOnlyASmallReorgKeepsEveryPayment(t *testing.T) {
-	knownbug.Open(t, "N180")
 	s := newSite(t)
 	s.members("lead", "base:0")
 	s.waitBlocks(10)

@@ -464,3 +464,33 @@ func FuzzCheckpoint(f *testing.F) {
 		}
 	})
 }
+
+// N180. The count of reorgs goes down when the base chain goes on from a disk that missed one.
+func TestAFollowerIsCurrentOnAChainThatHasLostAReorg(t *testing.T) {
+	now := time.Now()
+	f := NewFreshness(time.Second)
+	f.RecordTip(&protocol.Header{Height: 500, Fork: 1}, now)
+	tip := protocol.Header{Height: 501}
+	f.RecordTip(&tip, now.Add(time.Second))
+	if reason := f.Behind(&Progress{Tip: tip}, now.Add(time.Second)); reason != "" {
+		t.Fatalf("at the tip it says %q", reason)
+	}
+}
+
+func TestACursorFromALostReorgIsVoidedOnceNoReorgCanReachIt(t *testing.T) {
+	s := newStage(t)
+	s.mine(50)
+	at := must(decodeCursor(s.genesis.Chain, must(s.Events("", nil, 1)).Cursor))
+	at.fork++
+	at.block[0]++
+	cursor := at.encode(s.genesis.Chain)
+
+	s.mine(89)
+	if _, err := s.Events(cursor, nil, maxEvents); !errors.Is(err, protocol.Unavailable) {
+		t.Fatalf("while a reorg could still bring the cursor's block, it says %v", err)
+	}
+	s.mine(90)
+	if page, err := s.Events(cursor, nil, maxEvents); err != nil || page.GetVoidAbove() != 10 {
+		t.Fatalf("it answers %v, %v", page, err)
+	}
+}

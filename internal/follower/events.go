@@ -66,7 +66,9 @@ func (c *Core) place(p *pager, text string) (err error) {
 		return c.incomplete()
 	}
 	// Only a follower that has got as far as the cursor can call its block an orphan.
-	if p.at.fork > c.tip.Fork || p.at.height > c.tip.Height {
+	// A later fork matters only while it could reach that block: the base chain may have lost it.
+	mayBeReplaced := c.tip.Height < p.at.height+c.genesis.Params.Depths.Reorg
+	if p.at.fork > c.tip.Fork && mayBeReplaced || p.at.height > c.tip.Height {
 		return protocol.Unavailable.With("the cursor is ahead of this follower, which is at block %d", c.tip.Height)
 	}
 	var known bool

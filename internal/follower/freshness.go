@@ -48,7 +48,8 @@ func NewFreshness(blockTime time.Duration) *Freshness {
 func (f *Freshness) RecordTip(tip *protocol.Header, asked time.Time) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if tip.Fork > f.tip.Fork || tip.Fork == f.tip.Fork && tip.Height > f.tip.Height {
+	// The height comes first, since a chain that goes on from a disk which missed a reorg counts one fork less.
+	if tip.Height > f.tip.Height || tip.Height == f.tip.Height && tip.Fork > f.tip.Fork {
 		f.tip = *tip
 	}
 	if elapsed(f.asked, asked) > staleAfter {

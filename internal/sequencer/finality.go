@@ -13,7 +13,7 @@ import (
 func (s *sequencer) watchFinality(ctx context.Context) {
 	for ctx.Err() == nil {
 		tip, changed := s.tip.get()
-		if view := s.view(); tip != nil && missingFrom(tip, s.params, &view) != "" {
+		if view := s.view(); tip != nil && missingFrom(tip, &view) != "" {
 			s.haltIfFinalityIsLost(ctx) // or this replica has yet to hear of the newest blocks
 		}
 		s.await(ctx, changed)
@@ -27,13 +27,13 @@ func (s *sequencer) haltIfFinalityIsLost(ctx context.Context) {
 	if err != nil || params.Chain() != s.Genesis.Chain {
 		return
 	}
-	if missing := missingFrom(&tip, s.params, &view); missing != "" {
+	if missing := missingFrom(&tip, &view); missing != "" {
 		s.haltBecause(fmt.Errorf("the base chain has lost final blocks: %s", missing))
 	}
 }
 
 // missingFrom says what the machine relies on that the chain up to tip lacks, or is empty.
-func missingFrom(tip *protocol.Header, params *protocol.Params, view *ordering.View) string {
+func missingFrom(tip *protocol.Header, view *ordering.View) string {
 	posted := tip.Inbox.Batch
 	switch {
 	case tip.Height < view.Known.Through:
@@ -42,9 +42,6 @@ func missingFrom(tip *protocol.Header, params *protocol.Params, view *ordering.V
 		return fmt.Sprintf("it lacks batch %d, which this replica has seen final", view.Final.Number)
 	case tip.Queue.Length < view.Known.Next:
 		return fmt.Sprintf("its queue has %d entries, and this replica has read %d", tip.Queue.Length, view.Known.Next)
-	case tip.Fork < view.Seen.Fork && tip.Height > view.Seen.Height+params.Depths.Finality:
-		// The machine would wait for that fork for ever, and post nothing new.
-		return fmt.Sprintf("it lacks the reorg that led to block %d", view.Seen.Height)
 	}
 	return ""
 }

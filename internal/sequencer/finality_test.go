@@ -9,8 +9,6 @@ import (
 )
 
 func TestEachKindOfLossIsNoticed(t *testing.T) {
-	var params protocol.Params
-	params.Depths.Finality = protocol.FinalityDepth
 	view := ordering.View{
 		Seen:  ordering.Tip{Fork: 2, Height: 200},
 		Final: protocol.BatchRef{Number: 7},
@@ -25,13 +23,13 @@ func TestEachKindOfLossIsNoticed(t *testing.T) {
 		"a final block":               {func(tip *protocol.Header) { tip.Height = 135 }, "ends at block 135"},
 		"a final batch":               {func(tip *protocol.Header) { tip.Inbox.Batch.Number = 6 }, "lacks batch 7"},
 		"an entry of the queue":       {func(tip *protocol.Header) { tip.Queue.Length = 4 }, "has 4 entries"},
-		"a reorg":                     {func(tip *protocol.Header) { tip.Fork = 1 }, "lacks the reorg"},
+		"only a reorg":                {func(tip *protocol.Header) { tip.Fork = 1 }, ""},
 	} {
 		tip := protocol.Header{Fork: 2, Height: 300}
 		tip.Inbox.Batch = view.Final
 		tip.Queue.Length = 5
 		c.change(&tip)
-		if got := missingFrom(&tip, &params, &view); !strings.Contains(got, c.want) || (got == "") != (c.want == "") {
+		if got := missingFrom(&tip, &view); !strings.Contains(got, c.want) || (got == "") != (c.want == "") {
 			t.Errorf("%s: got %q, want %q", name, got, c.want)
 		}
 	}

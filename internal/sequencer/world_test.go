@@ -270,6 +270,10 @@ func (w *world) reorg(r chain.Reorg) {
 
 func (w *world) block(height protocol.Height) *protocol.Block { return w.chain.Block(height) }
 
+func (w *world) Chain(context.Context) (protocol.Params, protocol.Header, error) {
+	return w.genesis.Params, w.tip(), nil
+}
+
 func (w *world) Header(_ context.Context, height protocol.Height) (protocol.Header, error) {
 	return w.block(height).Header, nil
 }

@@ -11,7 +11,7 @@ Their disks held as final what had never happened now. The sequencer did not che
 
 ## Fix
 
-The blocks cannot be brought back. Every replica now compares each tip with what its machine relies on: the final batch, the queue as far as it has read it, and the fork.
+The blocks cannot be brought back. Every replica now compares each tip with what its machine relies on: the final batch, and the queue as far as it has read it.
 If something is missing it asks for a fresh tip, and if that lacks it too, halts with `the base chain has lost final blocks`. A follower says the same when its final block is gone.
 The runbook has the steps that open the gates again. They apply only after such a halt, since with fewer than 64 blocks missing the old directories save every payment.
 

@@ -14,9 +14,11 @@ type Tip struct {
 // TipOf returns the place of a header among tips.
 func TipOf(h *protocol.Header) Tip { return Tip{Fork: h.Fork, Height: h.Height} }
 
-// Before reports whether t is an older tip than other.
+// Before reports whether t is an older tip than other. The height comes first. No reorg shortens the chain, so a lower
+// block of a later fork was never a tip. And a chain that goes on from a disk which missed a reorg
+// regains its height, but may never regain its count of forks (journal/bugs/N180).
 func (t Tip) Before(other Tip) bool {
-	return t.Fork < other.Fork || t.Fork == other.Fork && t.Height < other.Height
+	return t.Height < other.Height || t.Height == other.Height && t.Fork < other.Fork
 }
 
 // View is what the leader needs to know of the machine in order to plan its
@@ -112,8 +114,7 @@ func (s SyncStatus) String() string {
 
 // SyncStatus compares the unfinalized batches with a tip. Stale and Diverged call for a Rewind.
 func (v *View) SyncStatus(params *protocol.Params, tip *protocol.Header) SyncStatus {
-	// No reorg shortens the chain, so a lower block of a later fork was never a tip.
-	if TipOf(tip).Before(v.Seen) || tip.Height < v.Seen.Height {
+	if TipOf(tip).Before(v.Seen) {
 		return Ahead
 	}
 	if !v.Holds(tip.Inbox.Batch) {

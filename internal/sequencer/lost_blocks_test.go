@@ -1,0 +1,63 @@
+package sequencer
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
+	"github.com/kestrel-transit/kestrel/internal/rules/chain"
+	"github.com/kestrel-transit/kestrel/lab/basetest"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// survivor returns a copy of a chain that has had no reorg, as on the disk of a base node that dies now.
+func (w *world) survivor() *basetest.Chain {
+	w.t.Helper()
+	copied := basetest.NewChain(w.genesis, parallel.Serial)
+	copied.Observe = w.chain.Observe
+	for height := protocol.Height(1); height <= w.tip().Height; height++ {
+		for _, tx := range w.block(height).Txs {
+			copied.Rules.Submit(tx)
+		}
+		_, err := copied.Mine(0)
+		w.must(err)
+	}
+	if copied.Tip() != w.tip() {
+		w.t.Fatal("the copy of the chain differs")
+	}
+	return copied
+}
+
+// N180. The count of reorgs goes down when the base chain goes on from a disk that missed one.
+func TestPaymentsOutliveASurvivorThatMissedAReorg(t *testing.T) {
+	for _, c := range []struct{ depth, missed, away int }{{1, 0, 0}, {1, 10, 0}, {1, 10, 30}, {20, 30, 0}, {3, 55, 100}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			w := newWorld(t)
+			w.run(100)
+			survivor := w.survivor()
+			w.reorg(chain.Reorg{Depth: protocol.Height(c.depth), Orphans: chain.Drop})
+			confirmed := []protocol.Hash{w.confirm(w.request(pay, alice, bob, 1))}
+			w.run(c.missed)
+			w.round()
+
+			w.chain = survivor
+			clear(w.outcomes)
+			w.mine(c.away)
+			w.restart(w.snapshot())
+			for range 100 {
+				w.round()
+				w.batcher.haltIfFinalityIsLost(t.Context())
+				request := w.request(pay, alice, bob, 1)
+				if w.offer(request) == nil {
+					confirmed = append(confirmed, request.ID(w.genesis.Chain))
+				}
+				w.mine(1)
+			}
+			w.must(w.offer(w.request(pay, alice, bob, 1)))
+			w.run(untilFinal)
+			for _, id := range confirmed {
+				w.wantFinal(id)
+			}
+		})
+	}
+}
