@@ -11,7 +11,6 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/cli"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/deploy/health"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -245,35 +244,72 @@ func TestRunbookASurvivorLacksOldBlocksThatABackupHas(t *testing.T) {
 	s.wantWholeArchive("base:3")
 }
 
-// A kill leaves the follower's last checkpoint, and the copy stands for one from before the lost blocks.
+// A kill leaves the follower's last checkpoint, which may be from before the lost blocks.
 func TestAKilledFollowerWithAnEarlierCheckpointSaysThatFinalBlocksAreLost(t *testing.T) {
-	knownbug.Open(t, "N121")
+	for _, overtaken := range []bool{false, true} {
+		t.Run(fmt.Sprint("the chain has passed its old height: ", overtaken), func(t *testing.T) {
+			s := newSite(t)
+			path := filepath.Join(s.data("follower:0"), "follower-0", "checkpoint")
+			s.stop("follower:0")
+			checkpoint := readFile(t, path)
+			s.boot("follower:0")
+			s.members("lead", "base:0")
+			s.waitBlocks(10)
+			s.kill("base:2")
+			s.waitBlocks(150)
+			last := s.tip().Height
+			s.until("the follower to have the tip", func() bool { return s.describe("follower:0").GetHeight() >= uint64(last) })
+			s.kill("base:0", "base:1", "follower:0")
+			s.must(os.WriteFile(path, []byte(checkpoint), 0o600))
+
+			s.empty("base:0", "base:1")
+			s.boot("base:0", "base:1", "base:2")
+			s.untilSays("base:0", "vouch for it")
+			s.untilSays("base:1", "vouch for it")
+			s.members("vouch", "base:2")
+			if overtaken {
+				s.waitBlocks(200)
+			}
+			s.boot("follower:0")
+			s.until("the follower to end", func() bool {
+				if node := s.describe("follower:0"); node != nil && node.NotReady == "" {
+					t.Fatal("the follower serves the new chain")
+				}
+				select {
+				case <-s.nodes["follower:0"].ended:
+					return true
+				default:
+					return false
+				}
+			})
+			s.wantHaltsForLostBlocks("follower:0")
+		})
+	}
+}
+
+// The sequencer is down while the blocks are made, so they hold no batch. It reads a deposit from them, and the new chain has another.
+func TestReplicasSayThatFinalBlocksAreLostThoughTheyHeldNoBatch(t *testing.T) {
 	s := newSite(t)
-	checkpoint := t.TempDir()
-	s.stop("follower:0")
-	s.must(os.CopyFS(checkpoint, os.DirFS(s.data("follower:0"))))
-	s.boot("follower:0")
-	s.loseBlocks(150)
-	s.kill("follower:0")
-	s.empty("follower:0")
-	s.must(os.CopyFS(s.data("follower:0"), os.DirFS(checkpoint)))
+	replicas := s.named(deploy.Sequencer)
+	s.members("lead", "base:0")
+	s.kill(replicas...)
+	s.waitBlocks(10)
+	s.kill("base:2")
+	s.post(s.sign(protocol.KindDeposit, s.alice, s.alice, 500).bytes)
+	s.waitBlocks(protocol.FinalityDepth + 5)
+	s.boot(replicas...)
+	s.tap(s.sign(protocol.KindPay, s.alice, s.metro, 1))
+	s.kill(replicas...)
+	last := s.tip()
+	s.kill("base:0", "base:1")
 
 	s.empty("base:0", "base:1")
 	s.boot("base:0", "base:1", "base:2")
 	s.untilSays("base:0", "vouch for it")
 	s.untilSays("base:1", "vouch for it")
 	s.members("vouch", "base:2")
-	s.boot("follower:0")
-	s.until("the follower to end", func() bool {
-		if node := s.describe("follower:0"); node != nil && node.NotReady == "" {
-			t.Fatal("the follower serves the new chain")
-		}
-		select {
-		case <-s.nodes["follower:0"].ended:
-			return true
-		default:
-			return false
-		}
-	})
-	s.wantHaltsForLostBlocks("follower:0")
+	s.post(s.sign(protocol.KindDeposit, s.alice, s.alice, 1).bytes)
+	s.until("the chain to pass its old height", func() bool { return s.tip().Height > last.Height })
+	s.boot(replicas...)
+	s.wantHaltsForLostBlocks(replicas...)
 }

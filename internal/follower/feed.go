@@ -124,6 +124,12 @@ func (f *feeder) apply(event client.Event) error {
 		}
 		return f.core.Rewind(event.ReorgTo)
 	case event.Block != nil:
+		if recent := f.core.recent; len(recent) > 0 && recent[0].batches.Height == event.Block.Settled.Height {
+			err := f.mark.advance(idOf(&recent[0].batches.Header))
+			if err != nil {
+				return err
+			}
+		}
 		return f.core.extendAndTrack(event.Block, f.overview)
 	}
 	return nil

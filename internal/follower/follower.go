@@ -53,6 +53,8 @@ const (
 	pollGap = 10 * time.Millisecond
 	// postTimeout bounds one attempt to post a fallback, after which a newer one may be due.
 	postTimeout = 5 * time.Second
+	// markTimeout bounds the wait for the header that the finalMark names, which base nodes may lack.
+	markTimeout = 10 * time.Second
 )
 
 // Config describes a follower.
@@ -74,6 +76,7 @@ type follower struct {
 	log         *slog.Logger
 	base        *client.Base
 	freshness   *Freshness
+	mark        *finalMark
 	overview    *overview.Tracker
 	full        atomic.Pointer[feeder] // nil until the first Core has been loaded
 	provisional atomic.Pointer[feeder] // nil unless there is one
@@ -94,12 +97,17 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 		return err // as it is: it names the directory and what is wrong with it
 	}
 	defer lock.Close()
+	mark, err := openFinalMark(disk.Dir(cfg.Dir), env.Log)
+	if err != nil {
+		return err
+	}
 	cfg.Workers = cmp.Or(cfg.Workers, runtime.GOMAXPROCS(0))
 	f := &follower{
 		Config:    cfg,
 		log:       env.Log,
 		base:      client.NewBase(cfg.Base, client.WithDial(env.Dial), client.WithRoots(cfg.Roots), env.Discover("base")),
 		freshness: NewFreshness(cfg.Genesis.Params.BlockTime),
+		mark:      mark,
 		overview:  overview.New(cfg.Genesis.Params),
 		scheduler: fair.NewScheduler(maxQueries),
 		waiting:   fair.Quota{Limit: maxWaiting, GracePeriod: gracePeriod},
@@ -121,10 +129,12 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 	tasks.Go(func() error { return server.Run(running) })
 	tasks.Go(func() error { return f.follow(running) })
 	tasks.Go(func() error { return f.poll(running) })
+	tasks.Go(func() error { return mark.keepSynced(running) })
 	if cfg.PostFallbacks {
 		tasks.Go(func() error { f.postFallbacks(running); return nil })
 	}
-	return tasks.Wait()
+	err = tasks.Wait()
+	return errors.Join(err, mark.close())
 }
 
 // follow feeds one Core after another: a new one whenever the disk proves damaged.
@@ -160,6 +170,10 @@ func (f *follower) followFromDisk(ctx context.Context, rebuild bool) (err error)
 	if err := f.askTip(ctx); err != nil || ctx.Err() != nil {
 		return err
 	}
+	err = f.checkMark(ctx)
+	if err != nil {
+		return err
+	}
 	var syncing sync.WaitGroup
 	defer syncing.Wait()
 	ctx, stop := context.WithCancel(ctx)
@@ -170,12 +184,32 @@ func (f *follower) followFromDisk(ctx context.Context, rebuild bool) (err error)
 		return f.saveIfDue(store)
 	})
 	if protocol.CodeOf(err) == protocol.WrongGenesis && f.isLost(ctx, &store.core.finalHeader) {
-		return fmt.Errorf("%w: the base chain has lost final blocks, block %d among them", ErrDiverged, store.core.finalHeader.Height)
+		return idOf(&store.core.finalHeader).errLost()
 	}
 	if err != nil {
 		return err
 	}
 	return store.saveNow()
+}
+
+// checkMark fails if the base chain lacks the last block that an earlier run called final.
+// If no base node can say, the two are compared when the replay gets there.
+func (f *follower) checkMark(ctx context.Context) error {
+	marked, inDoubt := f.mark.doubted()
+	if !inDoubt {
+		return nil
+	}
+	if f.freshness.baseTip().Height < marked.height {
+		return marked.errLost()
+	}
+	ctx, cancel := context.WithTimeout(ctx, markTimeout)
+	defer cancel()
+	header, err := f.base.Header(ctx, marked.height)
+	if err != nil {
+		f.log.Warn("could not check the last final block yet", "height", marked.height, "error", err)
+		return nil
+	}
+	return f.mark.advance(idOf(&header))
 }
 
 // isLost reports whether the base chain is known to lack a block. If it has lost only later ones, a restart is enough.

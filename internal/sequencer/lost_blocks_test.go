@@ -1,7 +1,9 @@
 package sequencer
 
 import (
+	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
@@ -46,7 +48,7 @@ func TestPaymentsOutliveASurvivorThatMissedAReorg(t *testing.T) {
 			w.restart(w.snapshot())
 			for range 100 {
 				w.round()
-				w.batcher.haltIfFinalityIsLost(t.Context())
+				w.batcher.checkFinality(t.Context())
 				request := w.request(pay, alice, bob, 1)
 				if w.offer(request) == nil {
 					confirmed = append(confirmed, request.ID(w.genesis.Chain))
@@ -59,5 +61,56 @@ func TestPaymentsOutliveASurvivorThatMissedAReorg(t *testing.T) {
 				w.wantFinal(id)
 			}
 		})
+	}
+}
+
+// N121. The lost blocks hold no batch, and the new ones have queued at least as many entries.
+func TestAReplicaNoticesThatItsFinalEntriesWereReplaced(t *testing.T) {
+	for _, c := range []struct{ lost, instead int }{{1, 1}, {1, 3}, {0, 1}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			w := newWorld(t)
+			w.run(100)
+			survivor := w.survivor()
+			deposit := func(count int, amount protocol.Amount) {
+				for range count {
+					w.submit(w.request(protocol.KindDeposit, alice, alice, amount))
+				}
+				w.mine(70)
+			}
+			deposit(c.lost, 5000)
+			w.round()
+			w.batcher.replayed.Store(true)
+			w.batcher.queueUnchecked.Store(true)
+			w.batcher.checkFinality(t.Context())
+			w.must(w.offer(w.request(pay, alice, bob, 1)))
+
+			w.chain = survivor
+			deposit(c.instead, 1)
+			w.restart(w.snapshot())
+			var halted error
+			w.batcher.halt = func(cause error) { halted = cause }
+			w.batcher.queueUnchecked.Store(true)
+			_ = w.tryRound() // the inbox refuses its batch
+			if w.offer(w.request(pay, alice, bob, 1)) == nil {
+				t.Error("a tap was confirmed on the lost queue")
+			}
+			w.batcher.replayed.Store(true)
+			w.batcher.checkFinality(t.Context())
+			if !errors.Is(halted, ErrHalted) || !strings.Contains(halted.Error(), "the base chain has lost final blocks") {
+				t.Fatalf("the replica goes on: %v", halted)
+			}
+		})
+	}
+}
+
+func TestNoReorgMakesTheQueueLookLost(t *testing.T) {
+	w := newWorld(t)
+	for i := range 200 {
+		w.submit(w.request(protocol.KindDeposit, alice, bob, 1))
+		w.run(1)
+		w.batcher.checkFinality(t.Context())
+		if i%50 == 49 {
+			w.reorg(chain.Reorg{Depth: 40, Orphans: chain.Shuffle, Seed: uint64(i)})
+		}
 	}
 }

@@ -142,6 +142,9 @@ type sequencer struct {
 	audited      atomic.Pointer[protocol.Commitment]
 	posts        pendingPost
 	gatewayHeard lastGateway
+
+	// queueUnchecked holds taps from a start until the entries in its log have been found on the chain.
+	queueUnchecked atomic.Bool
 }
 
 // Run runs a replica until ctx ends, or until it finds that it must not go on.
@@ -167,6 +170,7 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 		await:  awaitChange,
 		halt:   halt,
 	}
+	s.queueUnchecked.Store(true)
 	audit, stopAudit := s.startAudit()
 	defer stopAudit()
 	s.machine = ordering.New(cfg.Genesis, cfg.Signer, parallel.Workers(cfg.Workers), audit)
@@ -394,7 +398,8 @@ func (s *sequencer) view() ordering.View {
 func (s *sequencer) accepting() (term uint64, accepting bool) {
 	status := s.group.Status()
 	caughtUpTerm, _ := s.caughtUpTerm.get()
-	return status.Term, status.Leading && caughtUpTerm == status.Term
+	checked := !s.queueUnchecked.Load() || s.unlessOverruled(errCatchingUp) == nil
+	return status.Term, status.Leading && caughtUpTerm == status.Term && checked
 }
 
 func (s *sequencer) height() protocol.Height {

@@ -202,7 +202,7 @@ func (w *world) fillFeed() (brought bool) {
 		}
 		block := w.chain.Fixed[end.Through+1]
 		entries := block.Entries()
-		taken, err := w.batcher.feed.add(moves, entries[len(entries)-int(block.Queue.Length-end.Next):], block.Height)
+		taken, err := w.batcher.feed.add(moves, entries[max(0, len(entries)-int(block.Queue.Length-end.Next)):], block.Height)
 		w.must(err)
 		if !taken {
 			return brought

@@ -30,6 +30,7 @@ type View struct {
 	Unfinalized []*protocol.Tx
 	Open        protocol.Shape
 	Clock       protocol.Height
+	Processed   protocol.QueueMark // the entries up to Clock
 	Known       Cursor
 
 	Rebasing   bool
@@ -43,13 +44,14 @@ type View struct {
 // View describes the machine as it is now.
 func (m *Machine) View() View {
 	v := View{
-		Revision: m.revision,
-		Seen:     m.seen,
-		Final:    m.final,
-		Open:     m.open.Shape(),
-		Clock:    m.unsafeState.Clock(),
-		Known:    m.known,
-		ends:     []protocol.Position{m.forgotten},
+		Revision:  m.revision,
+		Seen:      m.seen,
+		Final:     m.final,
+		Open:      m.open.Shape(),
+		Clock:     m.unsafeState.Clock(),
+		Processed: m.unsafeState.Processed(),
+		Known:     m.known,
+		ends:      []protocol.Position{m.forgotten},
 	}
 	for _, b := range m.unfinalized {
 		v.Unfinalized = append(v.Unfinalized, b.tx)
