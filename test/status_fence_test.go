@@ -8,13 +8,11 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // N175. After lost disks the leader confirms nothing for 41 blocks.
 func TestStatusIsNotHealthyWhileTheSequencerWaitsForLostBatches(t *testing.T) {
-	knownbug.Open(t, "N175")
 	genesis := testGenesis()
 	genesis.Params.BlockTime = 500 * time.Millisecond
 	w := newWorld(t, devnet.Config{Genesis: genesis})

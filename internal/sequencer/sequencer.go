@@ -409,19 +409,24 @@ func (s *sequencer) height() protocol.Height {
 	return 0
 }
 
+// refusal says why a leader that is accepting turns every tap away, or is nil.
+func (s *sequencer) refusal() error {
+	pauseReason := s.unlessOverruled(s.pauseReason())
+	if pauseReason == nil && s.backlog.Load() > s.backlogLimit() {
+		return protocol.BacklogFull
+	}
+	return pauseReason
+}
+
 // order is the honest Order.
 func (s *sequencer) order(taps []ordering.Tap, done func(ordering.Verdicts, error)) {
 	if _, accepting := s.accepting(); !accepting {
 		done(ordering.Verdicts{}, protocol.Unavailable)
 		return
 	}
-	pauseReason := s.unlessOverruled(s.pauseReason())
-	if pauseReason != nil {
-		done(ordering.Verdicts{}, pauseReason)
-		return
-	}
-	if s.backlog.Load() > s.backlogLimit() {
-		done(ordering.Verdicts{}, protocol.BacklogFull)
+	refusal := s.refusal()
+	if refusal != nil {
+		done(ordering.Verdicts{}, refusal)
 		return
 	}
 	if s.unanswered.Load() >= maxUnanswered {
@@ -451,6 +456,9 @@ func (s *sequencer) describe() *kestrelv1.GetNodeResponse {
 	if audited := s.audited.Load(); audited != nil {
 		described.FinalHeight = uint64(audited.Height)
 		described.StateRoot = audited.StateRoot.String()
+	}
+	if refusal := s.refusal(); status.Leading && refusal != nil {
+		described.NotConfirming = refusal.Error()
 	}
 	tip, _ := s.tip.get()
 	_, accepting := s.accepting()

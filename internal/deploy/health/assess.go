@@ -97,8 +97,8 @@ func (r *Report) count(role string) (listed, serving int) {
 	return listed, serving
 }
 
-// outages judges the sequencer by its gateways: they are ready only while it
-// confirms, and can be reached from places where it cannot.
+// outages judges the sequencer by its gateways: they are ready only while it has a leader
+// that has caught up, and can be reached from places where it cannot. Only that leader knows of a pause.
 func (r *Report) outages() (problems []string) {
 	if listed, _ := r.count(deploy.Base); listed > 0 && r.Chain == nil {
 		problems = append(problems, "no base node is serving: nothing becomes final, and nobody can exit")
@@ -107,6 +107,11 @@ func (r *Report) outages() (problems []string) {
 	}
 	if listed, serving := r.count(deploy.Gateway); listed > 0 && serving == 0 {
 		problems = append(problems, "no gateway is serving: gates get no confirmations")
+	}
+	for _, node := range r.Nodes {
+		if node.notConfirming != "" {
+			problems = append(problems, fmt.Sprintf("gates get no confirmations, for %s says: %s", node.Name, node.notConfirming))
+		}
 	}
 	return problems
 }

@@ -41,6 +41,7 @@ func TestAssess(t *testing.T) {
 		{func(o *Report) { o.Chain.AgeMs = 32_000 }, Failing, "no block for 32 s"},
 		{func(o *Report) { o.Chain = nil }, Failing, "no base node"},
 		{func(o *Report) { o.Nodes[gateway].State = Waiting }, Failing, "no gateway"},
+		{func(o *Report) { o.Nodes[sequencer].notConfirming = "it waits" }, Failing, "sequencer:0 says: it waits"},
 		{func(o *Report) { o.Nodes[base].StateRoot = "b" }, Failing, "different roots for block 936"},
 	} {
 		o := &Report{Chain: &Chain{BlockTimeMs: 2000, Height: 1000}, Nodes: []Node{

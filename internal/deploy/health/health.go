@@ -78,7 +78,8 @@ type Node struct {
 	members []string // of its group, as a replica has them
 	polling bool     // a replica is in its restart poll, and its Reason names whom it waits for
 
-	bootstrapID uint64 // of its group, as a replica has it
+	bootstrapID   uint64 // of its group, as a replica has it
+	notConfirming string // why the sequencer's leader turns every tap away
 }
 
 // HeightIsUnknown reports whether this is a base node that has yet to replay its log. Its disk may hold any number of blocks above Height.
@@ -133,6 +134,7 @@ func (n *Node) ask(ctx context.Context, chain protocol.Hash, trust client.Option
 	n.Height = protocol.Height(said.Height)
 	n.FinalHeight = protocol.Height(said.FinalHeight)
 	n.StateRoot = said.StateRoot
+	n.notConfirming = said.NotConfirming
 	n.polling = said.GetReplica().GetPolling()
 	n.bootstrapID = said.GetReplica().GetBootstrapId()
 	for _, member := range said.GetReplica().GetMembers() {

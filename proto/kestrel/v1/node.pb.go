@@ -68,7 +68,9 @@ type GetNodeResponse struct {
 	FinalHeight uint64 `protobuf:"varint,6,opt,name=final_height,json=finalHeight,proto3" json:"final_height,omitempty"`
 	StateRoot   string `protobuf:"bytes,7,opt,name=state_root,json=stateRoot,proto3" json:"state_root,omitempty"`
 	// A base node's only: how long ago it last saw a block made, or else started. No wall clock has a part in it.
-	TipAgeMs      uint64 `protobuf:"varint,8,opt,name=tip_age_ms,json=tipAgeMs,proto3" json:"tip_age_ms,omitempty"`
+	TipAgeMs uint64 `protobuf:"varint,8,opt,name=tip_age_ms,json=tipAgeMs,proto3" json:"tip_age_ms,omitempty"`
+	// The sequencer's leader's only: why it turns every tap away, though it may be ready; empty if it has no such reason.
+	NotConfirming string `protobuf:"bytes,9,opt,name=not_confirming,json=notConfirming,proto3" json:"not_confirming,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -157,6 +159,13 @@ func (x *GetNodeResponse) GetTipAgeMs() uint64 {
 		return x.TipAgeMs
 	}
 	return 0
+}
+
+func (x *GetNodeResponse) GetNotConfirming() string {
+	if x != nil {
+		return x.NotConfirming
+	}
+	return ""
 }
 
 type Replica struct {
@@ -805,7 +814,7 @@ const file_kestrel_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"\x15kestrel/v1/node.proto\x12\n" +
 	"kestrel.v1\"\x10\n" +
-	"\x0eGetNodeRequest\"\xff\x01\n" +
+	"\x0eGetNodeRequest\"\xa6\x02\n" +
 	"\x0fGetNodeResponse\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\tR\x05chain\x12\x1b\n" +
@@ -816,7 +825,8 @@ const file_kestrel_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"state_root\x18\a \x01(\tR\tstateRoot\x12\x1c\n" +
 	"\n" +
-	"tip_age_ms\x18\b \x01(\x04R\btipAgeMs\"\x82\x02\n" +
+	"tip_age_ms\x18\b \x01(\x04R\btipAgeMs\x12%\n" +
+	"\x0enot_confirming\x18\t \x01(\tR\rnotConfirming\"\x82\x02\n" +
 	"\aReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x12\x12\n" +
