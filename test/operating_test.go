@@ -110,19 +110,16 @@ func TestAWaitingNodeNamesTheDeadOne(t *testing.T) {
 	}
 }
 
-// Whoever has sequencer.key keeps empty batches of 211 bytes waiting in the mempool, each ahead of its honest rival.
-func TestAStolenSequencerKeyDoesNotGoUnnoticed(t *testing.T) {
-	knownbug.Open(t, "C16")
-	genesis := testGenesis()
-	genesis.Params.BlockTime = 200 * time.Millisecond
-	w := newWorld(t, devnet.Config{Genesis: genesis})
-	w.waitBlocks(70)
+// stealSequencerKey starts a thief who keeps empty batches of 211 bytes waiting in the mempool, each ahead of its honest rival.
+func (w *world) stealSequencerKey() {
 	stolen, err := w.net.File().SequencerSigner()
 	w.must(err)
 	ctx, stop := context.WithCancel(w.ctx)
 	stopped := make(chan struct{})
-	defer func() { <-stopped }()
-	defer stop()
+	w.Cleanup(func() {
+		stop()
+		<-stopped
+	})
 	go func() {
 		defer close(stopped)
 		var parent protocol.BatchRef
@@ -149,32 +146,75 @@ func TestAStolenSequencerKeyDoesNotGoUnnoticed(t *testing.T) {
 			}
 		}
 	}()
-	w.waitBlocks(20)
+}
 
-	var confirmed []signed
+func newWorldForAThief(t *testing.T) *world {
+	genesis := testGenesis()
+	genesis.Params.BlockTime = 200 * time.Millisecond
+	w := newWorld(t, devnet.Config{Genesis: genesis})
+	w.waitBlocks(70)
+	return w
+}
+
+// tapsThrough reports whether a payment is confirmed within a second.
+func (w *world) tapsThrough(payment signed) bool {
+	briefly, cancel := context.WithTimeout(w.ctx, time.Second)
+	defer cancel()
+	_, err := w.gate.Tap(briefly, payment.bytes)
+	return err == nil
+}
+
+func TestAStolenSequencerKeyDoesNotGoUnnoticed(t *testing.T) {
+	w := newWorldForAThief(t)
+	confirmed := []signed{w.sign(protocol.KindPay, w.alice, w.metro, 1)}
+	w.tap(confirmed[0])
+	w.stealSequencerKey()
+
 	looks := 0
 	healthy := 0
-	for goal := w.tip().Height + 220; w.tip().Height < goal; time.Sleep(500 * time.Millisecond) {
+	named := 0
+	for goal := w.tip().Height + 220; w.tip().Height < goal; {
 		payment := w.sign(protocol.KindPay, w.alice, w.metro, 1)
-		briefly, cancel := context.WithTimeout(w.ctx, time.Second)
-		if _, err := w.gate.Tap(briefly, payment.bytes); err == nil {
+		if w.tapsThrough(payment) {
 			confirmed = append(confirmed, payment)
-		} else if len(confirmed) > 0 {
-			looks++
-			if status, _ := w.shell().try("status --check"); status == 0 {
-				healthy++
-			}
+			continue
 		}
-		cancel()
+		looks++
+		command := w.shell().command("status --check")
+		command.Stderr = nil
+		output, err := command.Output()
+		if err == nil {
+			healthy++
+		}
+		if strings.Contains(string(output), "its key is stolen") {
+			named++
+		}
+		time.Sleep(500 * time.Millisecond)
 	}
-	if len(confirmed) > 0 {
-		if state := w.shell().run("status %v", confirmed[0].id).State; state != "final" && state != "dropped" {
-			t.Errorf("%d taps were confirmed, and some 220 blocks later the first is still %q", len(confirmed), state)
+	for _, payment := range []signed{confirmed[0], confirmed[len(confirmed)-1]} {
+		state := w.shell().run("status %v", payment.id).State
+		if state != "final" && state != "dropped" {
+			t.Errorf("%d taps were confirmed, and some 220 blocks later one is still %q", len(confirmed), state)
 		}
 	}
-	if healthy > looks/4 {
-		t.Errorf("status said healthy after %d of %d taps that were turned away", healthy, looks)
+	if healthy > looks/4 || named == 0 {
+		t.Errorf("after %d taps that were turned away, status said healthy %d times, and named the key %d times", looks, healthy, named)
 	}
+}
+
+// It takes a way to replace the key, which belongs where the thief has begun.
+func TestTheGatesOpenAgainAfterTheSequencerKeyIsStolen(t *testing.T) {
+	knownbug.Open(t, "C16")
+	w := newWorldForAThief(t)
+	w.stealSequencerKey()
+	w.waitBlocks(20)
+	for goal := w.tip().Height + 220; w.tip().Height < goal; {
+		if payment := w.sign(protocol.KindPay, w.alice, w.metro, 1); w.tapsThrough(payment) {
+			w.final(payment)
+			return
+		}
+	}
+	t.Error("the gates have been shut for 220 blocks")
 }
 
 // Each base node is given a new disk in turn, with the waits that the runbook's "Replace a machine" asks for.

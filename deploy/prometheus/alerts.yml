@@ -89,6 +89,13 @@ groups:
           summary: "The sequencer has run confirmed payments again, and may have dropped some."
           runbook: docs/runbook.md#kestrelrebased
 
+      - alert: KestrelUnknownBatch
+        expr: max(kestrel_sequencer_unknown_batch) == 1
+        labels: { severity: page }
+        annotations:
+          summary: "The chain has a batch that the sequencer never held. Unless it has lost its disks, its key is stolen."
+          runbook: docs/runbook.md#kestrelunknownbatch
+
       - alert: KestrelTapsFailing
         expr: |
           sum(rate(kestrel_gateway_failures_total{code=~"busy|unavailable|backlog_full|outcome_unknown"}[1m]))

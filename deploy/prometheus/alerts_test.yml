@@ -175,6 +175,23 @@ tests:
         expr: *firing
         exp_samples: []
 
+  - name: another signs batches with the sequencer's key for a while
+    interval: 1m
+    input_series:
+      - { series: 'kestrel_sequencer_unknown_batch{instance="a"}', values: 0x2 1x4 0x4 }
+      - { series: 'kestrel_sequencer_unknown_batch{instance="b"}', values: 0x12 }
+    promql_expr_test:
+      - eval_time: 2m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 4m
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="KestrelUnknownBatch"}', value: 1 }
+      - eval_time: 10m
+        expr: *firing
+        exp_samples: []
+
   - name: declined taps are no failure, and shed ones are
     interval: 15s
     input_series:

@@ -27,6 +27,12 @@ func newMetrics(registry prometheus.Registerer, s *sequencer) *metrics {
 		}
 		return 0
 	})
+	gauge("unknown_batch", "1 from when the chain shows a batch that the sequencer never held, until a later one of its own is final.", func() float64 {
+		if s.hasRival() {
+			return 1
+		}
+		return 0
+	})
 	m := &metrics{
 		commit: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "kestrel_sequencer_commit_seconds", Help: "From proposing a group of requests to their verdicts.",

@@ -418,6 +418,25 @@ func (s *sequencer) refusal() error {
 	return pauseReason
 }
 
+// whyNotConfirming is the refusal in words for an administrator, or is empty.
+func (s *sequencer) whyNotConfirming() string {
+	refusal := s.refusal()
+	switch {
+	case refusal == nil:
+		return ""
+	case s.hasRival():
+		return refusal.Error() + ". The chain has a batch with its signature that it never held: unless it has lost its disks, its key is stolen"
+	}
+	return refusal.Error()
+}
+
+// hasRival reports whether the chain has shown a batch that the machine never held, and none of
+// its own has become final since. Lost disks and a stolen key look the same from here.
+func (s *sequencer) hasRival() bool {
+	progress, _ := s.progress.get()
+	return progress.Fence > 0
+}
+
 // order is the honest Order.
 func (s *sequencer) order(taps []ordering.Tap, done func(ordering.Verdicts, error)) {
 	if _, accepting := s.accepting(); !accepting {
@@ -457,8 +476,8 @@ func (s *sequencer) describe() *kestrelv1.GetNodeResponse {
 		described.FinalHeight = uint64(audited.Height)
 		described.StateRoot = audited.StateRoot.String()
 	}
-	if refusal := s.refusal(); status.Leading && refusal != nil {
-		described.NotConfirming = refusal.Error()
+	if status.Leading {
+		described.NotConfirming = s.whyNotConfirming()
 	}
 	tip, _ := s.tip.get()
 	_, accepting := s.accepting()

@@ -180,9 +180,25 @@ func (s *service) Query(ctx context.Context, query *kestrelv1.QueryRequest) (*ke
 	if err != nil {
 		return nil, err // as it is: it is the answer to the client
 	}
+	if found.Dropped == "" && s.isKeptOut(found.Position) {
+		found = ordering.Confirmation{Dropped: protocol.WrongParent, Provisional: true}
+	}
 	return &kestrelv1.QueryResponse{Confirmation: &kestrelv1.GetConfirmationResponse{
 		Position:    uint64(found.Position),
 		Dropped:     string(found.Dropped),
 		Provisional: found.Provisional,
 	}}, nil
+}
+
+// isKeptOut reports whether a confirmed request is long overdue on the chain, where another's batches take the place of
+// ours. Nothing says that it will ever be posted, though the leader goes on trying (journal/bugs/C16). The caller holds the lock.
+func (s *sequencer) isKeptOut(position protocol.Position) bool {
+	if !s.hasRival() {
+		return false
+	}
+	if tip, _ := s.tip.get(); tip != nil {
+		s.measureBacklog(tip.Inbox.Batch)
+	}
+	postBy := s.machine.Progress(s.posted).PostBy
+	return postBy != 0 && s.height() >= postBy && position >= s.machine.EndOf(s.posted)
 }

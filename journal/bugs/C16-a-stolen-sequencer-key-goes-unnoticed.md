@@ -1,6 +1,6 @@
-# A stolen sequencer key shuts the gates for good, while `status` says healthy
+# A stolen sequencer key shuts the gates for good, while `status` said healthy
 
-This bug is open.
+Half of this bug is open: the key cannot be replaced.
 
 ## How it showed
 
@@ -10,14 +10,28 @@ With the key, a thief posted a batch of 211 bytes in each block. Gates were turn
 
 ## Cause
 
-The posting lag counts anyone's signed batch, and `status` ignores a leader that has stopped confirming. The key is fixed at genesis, so revoking a machine does not take it away.
+The posting lag counts anyone's signed batch, and `status` ignored a leader that had stopped confirming. Each rebase ran the fares again with success, so none was ever dropped.
+The key is fixed at genesis, so revoking a machine does not take it away.
 
 ## Fix
 
-None has been tried. `status` and an alert should say what has happened, and each fare should get a true status. A key that can be replaced needs a change of protocol.
+Since N130 the sequencer confirms nothing from the first batch that it never held, until one of its own is out of a reorg's reach. Since N175 `status` says `failing` meanwhile.
+It now adds that the key is stolen unless disks were lost, which look the same to the sequencer, and the alert `KestrelUnknownBatch` says so too.
+
+Once a batch is 64 blocks overdue in that state, each unposted fare is reported as provisionally `dropped`, with `wrong_parent`. It is not given up: if the thief stops, it is posted and becomes final.
+The runbook says what to do, and it and SECURITY.md say that revoking is not enough.
+
+## What is left
+
+A key that can be replaced needs a change of protocol, which has not been tried. Until then the thief can keep the gates shut.
+
+## Cost
+
+No format changed. Every rebuild from empty disks fires the new alert for about two minutes. For its first 64 blocks a fare that is kept out is still `confirmed`.
 
 ## Tests
 
-These are expected to fail:
+`TestAStolenSequencerKeyDoesNotGoUnnoticed` on real processes, `TestAFareThatAThiefKeepsOutIsNotCalledConfirmed`, and a case in `deploy/prometheus/alerts_test.yml`.
+Since N130 the first had passed without judging anything, for no tap was confirmed once its thief had begun. It now taps while he begins, and looks at `status` whatever was confirmed.
 
-- `TestAStolenSequencerKeyDoesNotGoUnnoticed`, in `test/operating_test.go`
+`TestTheGatesOpenAgainAfterTheSequencerKeyIsStolen` is expected to fail.

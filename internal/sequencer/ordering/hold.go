@@ -76,6 +76,14 @@ func (p Progress) MayLack(height protocol.Height, tip *protocol.Header) bool {
 	return p.Clock < height && p.Processed < tip.Queue.Length
 }
 
+// EndOf returns the position after an unfinalized batch, or else after the last final one.
+func (m *Machine) EndOf(ref protocol.BatchRef) protocol.Position {
+	if count := len(m.unfinalized) - len(m.after(ref)); count > 0 {
+		return m.unfinalized[count-1].end
+	}
+	return m.forgotten
+}
+
 // after returns the batches that follow an unfinalized one, or else all of them.
 func (m *Machine) after(ref protocol.BatchRef) []batch {
 	count := ref.Number - m.final.Number

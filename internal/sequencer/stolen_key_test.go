@@ -1,0 +1,70 @@
+package sequencer
+
+import (
+	"context"
+	"strings"
+	"testing"
+
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// steal has a thief get an empty batch into each of so many blocks, ahead of the sequencer's.
+func (w *world) steal(blocks int) {
+	for range blocks {
+		tip := w.tip()
+		clock := w.genesis.Params.Eligible(tip.Height + 1)
+		builder := protocol.NewBatchBuilder(0)
+		builder.Add(new(protocol.Advance(clock)))
+		w.must(w.Post(w.t.Context(), builder.Seal(w.genesis.Chain, w.signer, tip.Inbox.Batch, w.block(clock).Queue).Encoded)[0].Err)
+		w.round()
+		w.mine(1)
+	}
+}
+
+func (w *world) askAbout(id protocol.Hash) *kestrelv1.GetConfirmationResponse {
+	w.t.Helper()
+	question := &kestrelv1.QueryRequest_Confirmation{Confirmation: &kestrelv1.GetConfirmationRequest{Id: id.String()}}
+	answer, err := (&service{sequencer: w.batcher.sequencer}).Query(w.t.Context(), &kestrelv1.QueryRequest{Question: question})
+	w.must(err)
+	return answer.GetConfirmation()
+}
+
+// C16.
+func TestAFareThatAThiefKeepsOutIsNotCalledConfirmed(t *testing.T) {
+	w := newWorld(t)
+	w.run(100)
+	posted := w.confirm(w.request(pay, alice, bob, 1))
+	w.run(3)
+	keptOut := w.confirm(w.request(pay, alice, bob, 2))
+	w.mine(1)
+	w.steal(3)
+	if w.offer(w.request(pay, alice, bob, 3)) == nil {
+		t.Fatal("it confirms what it cannot post")
+	}
+	if answer := w.askAbout(posted); answer.GetDropped() != "" {
+		t.Fatalf("a fare that is posted is %v", answer)
+	}
+	for _, restarted := range []bool{false, true} {
+		if restarted {
+			w.restart(w.snapshot())
+		}
+		w.steal(70)
+		if said := w.batcher.whyNotConfirming(); !strings.Contains(said, "stolen") {
+			t.Errorf("the leader says %q", said)
+		}
+		if answer := w.askAbout(keptOut); answer.GetDropped() == "" || !answer.GetProvisional() {
+			t.Fatalf("70 blocks later, the fare is %v", answer)
+		}
+	}
+
+	w.run(2) // the thief has stopped
+	if answer := w.askAbout(keptOut); answer.GetDropped() != "" {
+		t.Fatalf("once it is posted, the fare is %v", answer)
+	}
+	w.run(untilFinal)
+	w.wantFinal(keptOut)
+	w.must(w.offer(w.request(pay, alice, bob, 3)))
+}
+
+func (promptGroup) ReadIndex(context.Context) error { return nil }
