@@ -24,7 +24,7 @@ A later internal review, in a real browser, found one more way. A press that no 
 The record now has the time of the press. If an exit that was under way then, or came since, has been paid for good, or a day has passed, it only claims.
 
 An internal review of that fix found that it also counted an exit which had ended shortly before the press, so a press that was answered 40 blocks late sent nothing.
-The page now finds the block that processed the earlier exit, and does not count one that was final by the press.
+The first remedy was wrong too, and [N255](N255-a-late-press-was-judged-by-the-clock.md) has the present one.
 
 ## Cost
 

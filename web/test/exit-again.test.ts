@@ -141,14 +141,16 @@ async function seeThrough(exit: Exit): Promise<void> {
 }
 
 /** Presses the button, and returns what gives that press its first answer, and sees it through. */
-async function pressUnanswered(t: TestContext, phone: Signer): Promise<() => Promise<Exit>> {
+async function pressUnanswered(t: TestContext, phone: Signer, stalledBlocks = 0): Promise<() => Promise<Exit>> {
   const { network } = cluster;
   const store = memoryStore();
   const [pressedMs, pressedAt] = [Date.now(), (await network.tip()).height];
-  new Exit(network, phone, store).begin();
+  const page = new Exit(network, phone, store);
+  await page.look();
+  page.begin();
   return async () => {
     // The test has hurried the blocks, so the phone's clock is put where theirs would be.
-    const blocks = Number((await network.tip()).height - pressedAt) + 1;
+    const blocks = Number((await network.tip()).height - pressedAt) + 1 + stalledBlocks;
     const [realNow, aheadMs] = [Date.now, Math.max(0, pressedMs + blocks * network.params.blockMs - Date.now())];
     t.mock.method(Date, "now", () => realNow() + aheadMs);
     const reopened = new Exit(network, phone, store);
@@ -193,6 +195,36 @@ test("a press that is answered late sends its exit, though an earlier one had en
   );
   const answer = await pressUnanswered(t, phone);
   await cluster.mine(finalityDepth);
+  assert.equal((await answer()).progress()!.amount, 3_00n);
+});
+
+test("a press that no base node answered takes no money that came after an exit which was final then, but not over", async (t) => {
+  const { network } = cluster;
+  const phone = new Signer();
+  await topUp(phone, 5_00n);
+  const elsewhere = new Exit(network, phone, memoryStore());
+  elsewhere.begin();
+  await cluster.mineUntil(async () => assert.notEqual((await elsewhere.step())?.stage, "send"));
+  await cluster.mineUntil(async () => assert.equal((await network.exitStatus(phone.key)).burns.length, 1));
+  await cluster.mine(8n);
+  const answer = await pressUnanswered(t, phone);
+  await seeThrough(elsewhere);
+  await topUp(phone, 90_00n);
+
+  const reopened = await answer();
+  assert.equal((await network.rollupAccount(phone.key)).balance, 90_00n);
+  assert.equal(reopened.progress()!.more, true);
+});
+
+test("a press that is answered late sends its exit, though the base chain stood still meanwhile", async (t) => {
+  const phone = new Signer();
+  await topUp(phone, 5_00n);
+  const earlier = new Exit(cluster.network, phone, memoryStore());
+  earlier.begin();
+  await seeThrough(earlier);
+  const payer = new Wallet(cluster.network, named("dave"), memoryStore());
+  assert.equal((await payer.pay(phone.key, 3_00n)).state, "confirmed");
+  const answer = await pressUnanswered(t, phone, 300);
   assert.equal((await answer()).progress()!.amount, 3_00n);
 });
 
@@ -264,6 +296,7 @@ test("opening the page long after an exit has been paid does not start another",
 });
 
 test("an exit that was begun for a key with no account does not take a later top-up", async () => {
+  await cluster.mine(1n); // at the genesis nothing can be on its way, and the exit would end at its first step
   const phone = new Signer();
   const exit = new Exit(cluster.network, phone, memoryStore());
   exit.begin();

@@ -54,6 +54,8 @@ interface ExitRecord {
   id?: bigint;
   /** When she asked for it. No base node may answer until long afterwards. */
   pressedMs?: number;
+  /** Her latest exit, if the page had seen before the press that it was over. */
+  overBefore?: bigint;
   /** The tip at its first step. Any burn that was on its way to her by then is final 64 blocks later. */
   startedAt?: bigint;
   /** The length of the queue then. */
@@ -89,6 +91,8 @@ export class Exit {
   readonly #saved: Saved<ExitRecord | null>;
   /** The ID of the record that the latest step is about. */
   #stepping?: bigint;
+  /** The block that queued her latest exit, or 0, if at the last look that was final and paid for good. */
+  #seenOver?: bigint;
   #processed?: { entry: bigint; fork: bigint; height: bigint };
 
   constructor(
@@ -132,7 +136,8 @@ export class Exit {
   /** Starts an exit, unless one is under way. Nothing is sent until the first step. */
   begin(): void {
     if ((this.progress()?.stage ?? "done") !== "done") return;
-    this.#saved.set({ id: randomU64(), pressedMs: Date.now(), burns: [], progress: unstarted });
+    const overBefore = this.#seenOver;
+    this.#saved.set({ id: randomU64(), pressedMs: Date.now(), overBefore, burns: [], progress: unstarted });
   }
 
   /** Unless an exit is under way, sees the final burns that pay her paid, as a part of the last. It burns nothing. */
@@ -164,13 +169,19 @@ export class Exit {
     return balance;
   }
 
+  /** Notes how her earlier exits stand, for a press that no base node answers in time. */
+  async look(): Promise<void> {
+    const status = await this.network.exitStatus(this.signer.key);
+    if (isOver(status)) this.#seenOver = status.exitHeight;
+  }
+
   /** Does what the chain lacks. Call it about once a block until the stage is "done", whatever it throws. */
   async step(): Promise<ExitProgress | undefined> {
     if ((this.progress()?.stage ?? "done") === "done") return this.progress();
     this.#stepping = this.#saved.get()?.id;
     const status = await this.network.exitStatus(this.signer.key);
     const { tip, opened, exitHeight } = status;
-    const start = await this.#start(status);
+    const start = this.#start(status);
     const record = this.#update((stored) => ({ ...start, ...stored }));
     if (!record) return this.progress();
 
@@ -217,18 +228,14 @@ export class Exit {
   }
 
   /** What the first answer fixes. It may come so late that another device has made the exit, and seen it through. */
-  async #start(status: ExitStatus): Promise<Partial<ExitRecord>> {
+  #start(status: ExitStatus): Partial<ExitRecord> {
     const record = this.#saved.get();
     if (!record) return {};
     const { tip, exitHeight } = status;
     const blocksAgo = BigInt(Math.floor((Date.now() - (record.pressedMs ?? Date.now())) / this.network.params.blockMs));
-    // An answer at the time would have taken up any exit that was not yet final. A prompt one goes by the chain alone.
-    const pressedAt = tip.height - blocksAgo;
-    const pendingFrom = pressedAt - this.network.params.deadline - finalityDepth;
-    const isLate = blocksAgo > deepestReorg && record.onlyClaims === undefined;
-    const mayBeSince = isLate && pendingFrom <= exitHeight && exitHeight <= tip.settled.clock && exitHeight > 0n;
-    const madeSince = mayBeSince && (await this.network.processedAt(exitHeight, tip)) + finalityDepth >= pressedAt;
-    const onlyClaims = blocksAgo > exitLifetime || (madeSince && mayBeOver(record, status));
+    // A clock cannot say in which block she pressed, so any exit that had not been seen to end may have ended since.
+    const mayHaveEndedSince = exitHeight > 0n && exitHeight !== record.overBefore && isOver(status);
+    const onlyClaims = blocksAgo > exitLifetime || (blocksAgo > deepestReorg && mayHaveEndedSince);
     return { floor: tip.settled.clock, startedAt: tip.height, queued: tip.queueLength, onlyClaims };
   }
 
@@ -368,6 +375,10 @@ function mayBeOver({ waitingAt }: ExitRecord, { tip, burns }: ExitStatus): boole
 /** Whether the page was closed for too long to send an exit unasked: beyond the life of the one that it signed, if it did. */
 function hasLapsed({ signedAt, waitingAt = signedAt }: ExitRecord, tip: Header): boolean {
   return waitingAt !== undefined && tip.height > waitingAt + (signedAt === undefined ? deepestReorg : exitLifetime);
+}
+
+function isOver({ tip, exitHeight, burns }: ExitStatus): boolean {
+  return exitHeight <= tip.settled.clock && burns.every((burn) => isPaidForGood(burn, tip));
 }
 
 function isPaidForGood({ paidHeight }: FinalBurn, tip: Header): boolean {

@@ -135,6 +135,7 @@ class KeyExit {
 
   /** Reads what the key has to take out. */
   async look(): Promise<void> {
+    await this.exit.look();
     this.balance.value = await this.exit.estimate();
     const { tip, burns } = await this.network.burnsFor(this.signer.key, 0n);
     const unpaid = burns.filter(({ paidHeight }) => paidHeight === 0n);
