@@ -26,6 +26,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/follower"
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/internal/node"
+	"github.com/kestrel-transit/kestrel/internal/raft"
 	"github.com/kestrel-transit/kestrel/internal/rules/account"
 	"github.com/kestrel-transit/kestrel/internal/rules/bridge"
 	"github.com/kestrel-transit/kestrel/internal/sequencer"
@@ -99,7 +100,7 @@ func (a *app) roleCommand(role, short string, serve func(context.Context, *nodeS
 
 // markHalt tells a service manager which failures a restart would only repeat.
 func markHalt(err error) error {
-	for _, disagreement := range []error{sequencer.ErrHalted, follower.ErrDiverged, base.ErrDiverged, bridge.ErrBroken, archive.ErrConflict} {
+	for _, disagreement := range []error{sequencer.ErrHalted, follower.ErrDiverged, base.ErrDiverged, bridge.ErrBroken, archive.ErrConflict, raft.ErrOtherHistory} {
 		if errors.Is(err, disagreement) {
 			return cli.CodeHalted.With("%v; keep its directory, and see docs/runbook.md", err)
 		}

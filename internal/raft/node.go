@@ -207,6 +207,9 @@ func (n *Node) dispatch(work core.Work) {
 	if work.Discard != "" {
 		n.stop(fmt.Errorf("%w: %s", ErrDiscarded, work.Discard))
 	}
+	if work.Halt != "" {
+		n.stop(fmt.Errorf("%w: %s", ErrOtherHistory, work.Halt))
+	}
 	changed := n.publish(n.core.Status())
 	if n.transport != nil { // before Run there is nothing to send but polls, which are repeated
 		if changed {

@@ -70,6 +70,8 @@ var (
 	// ErrDiscarded ends Run when the log could only stand in the group's way, and has been set aside.
 	// The caller opens the directory again, with a new machine. It needs BootstrapWhenAllEmpty.
 	ErrDiscarded = errors.New("the log has been set aside")
+	// ErrOtherHistory ends Run when the group has gone on without entries that this member has committed.
+	ErrOtherHistory = errors.New("the group has gone on from another disk than this one")
 	// ErrNotMember means that the group has no such member.
 	ErrNotMember = errors.New("not in the group")
 	// ErrExists means that Create found a group in the directory already.

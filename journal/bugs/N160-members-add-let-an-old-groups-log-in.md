@@ -14,6 +14,8 @@ Only the restart poll compares bootstrap IDs, and a node that has recovered poll
 A replica tells its bootstrap ID in `GetNode`. `add` refuses one that has another than the leader's and is past its poll, and one that does not answer, since that may wake later.
 `kestrel status` and the runbook say to restart it, after which a sequencer replica gives up the old log.
 
+An internal review found that it still took one that was in its poll, which a base node with such a log never leaves. That is refused too.
+
 That check is in the command. Raft's own messages carry the ID since [N250](N250-an-excused-leader-took-over-the-rebuilt-group.md).
 
 ## Cost

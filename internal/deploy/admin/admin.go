@@ -121,7 +121,9 @@ func checkAdd(nodes []Status, subject int) error {
 	switch {
 	case !newcomer.Up:
 		return protocol.Unavailable.With("%s does not answer, so nothing shows whose log it holds: start it first", newcomer.Name)
-	case formedApart && !newcomer.polling:
+	case formedApart && newcomer.polling:
+		return protocol.Unavailable.With("%s holds the log of a group that was formed apart from this one: a sequencer replica soon gives that up, and for a base node see the runbook", newcomer.Name)
+	case formedApart:
 		return protocol.Forbidden.With("%s holds the log of a group that was formed apart from this one: restart it, and see what `kestrel status` then says of it", newcomer.Name)
 	case raisesMajority && newcomer.polling:
 		return protocol.Unavailable.With("that could stop the group: %s is still in its restart poll, perhaps for a member that the leader cannot hear either; `kestrel members list` says whom it waits for", newcomer.Name)

@@ -32,6 +32,7 @@ func TestWhichNewcomersAreAdded(t *testing.T) {
 	}{
 		"one that waits for a leader":               {three, Status{Up: true, bootstrapID: 7}, nil},
 		"one of another group":                      {two, Status{Up: true, bootstrapID: 8}, protocol.Forbidden},
+		"one of another group, that polls":          {two, Status{Up: true, polling: true, bootstrapID: 8}, protocol.Unavailable},
 		"one that may be frozen":                    {two, Status{}, protocol.Unavailable},
 		"one that polls, and leaves the majority":   {two, Status{Up: true, polling: true}, nil},
 		"one that polls, perhaps for a mute member": {three, Status{Up: true, polling: true}, protocol.Unavailable},

@@ -55,6 +55,8 @@ type Work struct {
 	Failures []Failure
 	// Discard, unless it is empty, says why the log must go. The driver stops, and starts again on an empty disk.
 	Discard string
+	// Halt, unless it is empty, says why the log cannot be the group's. The driver stops, and leaves the disk as it is.
+	Halt string
 }
 
 // Task is one step of the state machine: Restore if set, Snapshot if set, and otherwise Entry.

@@ -91,6 +91,9 @@ func (c *Core) receiveRaft(m *wire.Message) {
 		}
 	case !c.plausible(m) || !c.allowedByRecovery(fields):
 		return
+	case kind == raftpb.MsgApp && c.contradictsCommitted(m):
+		c.leaveOtherHistory(m.From)
+		return
 	case kind == raftpb.MsgApp:
 		offered.entries = m.Entries
 		for _, entry := range m.Entries {
@@ -106,6 +109,37 @@ func (c *Core) receiveRaft(m *wire.Message) {
 	c.step(converted, offered) // the only error is for an answer from a non-member, which is rightly ignored
 	if m.From == c.leader && fields.Term == c.hard.Term {
 		c.resetElection()
+	}
+}
+
+// contradictsCommitted reports whether a current leader's log differs from ours where ours is committed. That takes
+// a group which went on without most of its disks. The library would look no further, and answer that the two match.
+func (c *Core) contradictsCommitted(m *wire.Message) bool {
+	if m.Raft.Term < c.hard.Term {
+		return false
+	}
+	// Logs that agree on one entry agree on all before it, so the last that is committed here decides.
+	theirs := wire.Position{Term: m.Raft.LogTerm, Index: m.Raft.Index}
+	for _, entry := range m.Entries {
+		if entry.Index <= c.hard.Commit {
+			theirs = entry.Position
+		}
+	}
+	switch {
+	case theirs.Index > c.hard.Commit:
+		return false
+	case c.log.has(theirs.Index):
+		return theirs.Term != c.log.at(theirs.Index).Term
+	}
+	return theirs.Term > c.log.base.Term
+}
+
+func (c *Core) leaveOtherHistory(leader wire.ID) {
+	reason := fmt.Sprintf("member %d leads with a log that lacks entries which this one has committed", leader)
+	if c.config.BootstrapWhenAllEmpty {
+		c.work.Discard = reason
+	} else {
+		c.work.Halt = reason
 	}
 }
 

@@ -125,6 +125,9 @@ func (w *world) collect(n *node) {
 	for _, failure := range work.Failures {
 		failure.Done(nil, failure.Err)
 	}
+	if work.Halt != "" {
+		panic(work.Halt)
+	}
 	if work.Discard != "" {
 		w.discards++
 		if w.rebuilding { // it may have applied more of the lost log since the last disk was emptied

@@ -1,0 +1,87 @@
+package test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/kestrel-transit/kestrel/internal/cli"
+	"github.com/kestrel-transit/kestrel/internal/deploy"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// vouchBeside starts the base nodes, and vouches for one once the others, which are empty, ask for that.
+func (s *site) vouchBeside(survivor string, empty ...string) {
+	s.Helper()
+	s.boot(s.named(deploy.Base)...)
+	for _, name := range empty {
+		s.untilSays(name, "vouch for it")
+	}
+	s.members("vouch", survivor)
+}
+
+// N257. Step 1 of "If the base chain has lost final blocks".
+func TestRunbookALostBaseDiskThatIsFoundBringsItsBlocksBack(t *testing.T) {
+	s := newSite(t)
+	bases := s.named(deploy.Base)
+	others := s.named(deploy.Sequencer, deploy.Follower)
+	s.members("lead", "base:0")
+	s.waitBlocks(20)
+	s.kill("base:2")
+	s.run("pay dave dave 1 --wait=final")
+	final := s.tip()
+	s.waitBlocks(protocol.FinalityDepth + 5)
+	s.kill("base:0", "base:1")
+	found := filepath.Join(t.TempDir(), "data")
+	s.must(os.Rename(s.data("base:0"), found))
+	s.empty("base:1")
+	s.vouchBeside("base:2", "base:0", "base:1")
+	s.wantHaltsForLostBlocks(others...)
+
+	s.stop(bases...)
+	s.empty(bases...)
+	s.must(os.CopyFS(s.data("base:0"), os.DirFS(found)))
+	s.vouchBeside("base:0", "base:1", "base:2")
+	s.untilReady(bases...)
+	header, err := s.base.Header(s.ctx, final.Height)
+	s.must(err)
+	s.check(header == final, header)
+	s.boot(others...)
+	s.wantGatesToOpen()
+}
+
+// N258. The survivor lacks no final block, and one machine that was taken for lost was only frozen.
+func TestABaseNodeThatWakesAfterAVouchDoesNotServeTheAbandonedChain(t *testing.T) {
+	s := newSite(t)
+	s.kill(s.named(deploy.Sequencer, deploy.Follower)...)
+	s.members("lead", "base:0")
+	s.waitBlocks(10)
+	s.kill("base:2")
+	s.waitBlocks(35)
+	s.signal(syscall.SIGSTOP, "base:0")
+	s.kill("base:1")
+	s.empty("base:1")
+	s.boot("base:1", "base:2")
+	s.untilSays("base:1", "restart poll")
+	s.untilSays("base:2", "restart poll")
+	s.members("excuse", "base:0")
+	s.untilSays("base:1", "vouch for it")
+	s.members("vouch", "base:2")
+	s.untilReady("base:1", "base:2")
+
+	s.signal(syscall.SIGCONT, "base:0")
+	woken := s.nodes["base:0"]
+	select {
+	case <-woken.ended:
+	case <-s.ctx.Done():
+		t.Fatal("it goes on with the abandoned chain")
+	}
+	if status := woken.command.ProcessState.ExitCode(); status != cli.ExitHalted || !strings.Contains(woken.said(), "gone on from another disk") {
+		t.Fatalf("it ended with %d", status)
+	}
+	s.empty("base:0")
+	s.boot("base:0")
+	s.untilReady(s.named(deploy.Base)...)
+}
