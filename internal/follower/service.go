@@ -87,10 +87,12 @@ func (f *follower) GetStatus(ctx context.Context, request *kestrelv1.GetStatusRe
 	if err != nil {
 		return nil, err
 	}
-	isUnknown := func(receipt *kestrelv1.Receipt) bool { return receipt.Stage == kestrelv1.Stage_STAGE_UNSPECIFIED }
+	inNoBlock := func(receipt *kestrelv1.Receipt) bool {
+		return receipt.Stage == kestrelv1.Stage_STAGE_UNSPECIFIED || receipt.Stage == kestrelv1.Stage_STAGE_REVERTED
+	}
 	return checkDenial(ctx, f, len(ids), func() (*kestrelv1.GetStatusResponse, bool, error) {
 		status, err := f.status(ctx, ids, request.NoWait)
-		return status, !request.NoWait && slices.ContainsFunc(status.GetReceipts(), isUnknown), err
+		return status, !request.NoWait && slices.ContainsFunc(status.GetReceipts(), inNoBlock), err
 	})
 }
 
