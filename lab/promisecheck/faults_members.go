@@ -10,10 +10,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/deploy"
+	"github.com/kestrel-transit/kestrel/protocol"
 )
 
 // These follow the runbook's procedures under load. Each ends with one member dead, to show that the group is whole again.
@@ -70,6 +72,7 @@ func (in *injection) appendMember(old *machine) *machine {
 		*group = append(*group, deploy.WithPeerPorts([]string{m.api})...)
 		m.data = file.DataDir(m.role, m.number)
 	})
+	in.giveDisk(m)
 	in.administer("certify", m.member())
 	return m
 }
@@ -80,7 +83,9 @@ func (in *injection) markRetired(member string) {
 
 // takeOver gives a machine, whose node has stopped for good, to its successor.
 func (m *machine) takeOver(successor *machine) {
-	must(os.RemoveAll(m.data))
+	m.empty()
+	m.disk.discard()
+	m.disk = successor.disk
 	m.number = successor.number
 	m.data = successor.data
 	m.process = successor.process
@@ -158,6 +163,11 @@ func (in *injection) replaceDead(m *machine, group []*machine) {
 // retire adds a new member, and then removes one that still works.
 func (in *injection) retire() {
 	m, group := in.leaving()
+	in.retireLive(m)
+	in.outliveOne(group)
+}
+
+func (in *injection) retireLive(m *machine) {
 	in.takeDisk(m.role)
 	end := in.begin("%s, which is %s", m.name, m.member())
 	successor := in.appendMember(m)
@@ -170,7 +180,51 @@ func (in *injection) retire() {
 	in.markRetired(m.member())
 	m.takeOver(successor)
 	end()
+}
+
+// shaken changes a group's members while the others are cut off in turn and the chain reorganizes.
+// Those that stay also lose power, if the one that leaves still works. Then everyone does.
+func (in *injection) shaken() {
+	m, group := in.leaving()
+	alive := in.random.IntN(2) == 0
+	staying := others(group, m)
+	shaker := &injection{world: in.world, round: in.round, random: split(in.random)}
+	changing, changed := context.WithCancel(context.Background())
+	var shakes sync.WaitGroup
+	shakes.Go(func() {
+		for sleep(changing, shaker.between(0, 1500*time.Millisecond)) {
+			shaker.shake(pick(shaker.random, staying), alive)
+		}
+	})
+	if alive {
+		in.retireLive(m)
+	} else {
+		in.replaceDead(m, group)
+	}
+	changed()
+	shakes.Wait()
+	in.fault = Fault{Name: "power-cut"}
+	in.powerCut()
+	in.fault = Fault{Name: "shaken"}
 	in.outliveOne(group)
+}
+
+func (in *injection) shake(m *machine, mayRestart bool) {
+	switch choice := in.random.IntN(4); {
+	case choice == 0:
+		in.fault.Name = "reorg"
+		in.order(protocol.Height(1+in.random.IntN(int(protocol.MaxReorgDepth))), "remine")
+	case choice == 1 || !mayRestart:
+		in.fault.Name = "isolate"
+		defer in.begin("%s from all but clients", m.name)()
+		defer in.cut(bothWays(hosts(m), hosts(in.all...))...)()
+		time.Sleep(in.between(100*time.Millisecond, 1500*time.Millisecond))
+	default:
+		in.fault.Name = "kill"
+		defer in.begin("%s", m.name)()
+		in.killAll(m)
+		in.start(m)
+	}
 }
 
 // rebuild loses every disk of a sequencer that has had a member replaced.
