@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -27,6 +28,8 @@ type Base struct {
 	nodes     *endpoints[baseStub]
 	chain     atomic.Pointer[protocol.Hash] // once a node has told us
 	sequencer *protocol.Signer              // nil, unless this client is the sequencer's
+
+	firstSilence time.Duration
 }
 
 // NewBase returns a client of the base nodes at the given addresses. It connects
@@ -35,7 +38,8 @@ func NewBase(addresses []string, opts ...Option) *Base {
 	nodes := newEndpoints(addresses, opts, func(c connect.HTTPClient, url string, o ...connect.ClientOption) baseStub {
 		return kestrelv1.NewBaseServiceClient(silenceWatcher{c}, url, o...)
 	})
-	return &Base{nodes: nodes, sequencer: gatherOptions(opts).sequencer}
+	chosen := gatherOptions(opts)
+	return &Base{nodes: nodes, sequencer: chosen.sequencer, firstSilence: firstSilence(chosen.blockTime)}
 }
 
 // Close closes the connections that no call is using.
@@ -117,7 +121,7 @@ func downloadChunks[Request, Response any](ctx context.Context, nodes *endpoints
 
 // Header returns a header of the current fork, or protocol.NotFound above the tip.
 func (b *Base) Header(ctx context.Context, height protocol.Height) (protocol.Header, error) {
-	response, err := call(withSilenceLimit(ctx, briefSilence), b.nodes, 0, baseStub.GetBlock,
+	response, err := call(b.pacedSilence().on(ctx), b.nodes, 0, baseStub.GetBlock,
 		&kestrelv1.GetBlockRequest{Height: uint64(height), HeaderOnly: true})
 	if err != nil {
 		return protocol.Header{}, err

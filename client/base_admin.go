@@ -69,7 +69,7 @@ func (b *Base) Reorg(ctx context.Context, order Reorg) (ReorgResult, error) {
 		request.Forget = append(request.Forget, orphan.String())
 	}
 	response, err := hedge(ctx, b.nodes, hedgeDelay, func(ctx context.Context, stub baseStub) (*kestrelv1.ReorgResponse, error) {
-		ctx, cancel := whileAnswering(ctx, stub)
+		ctx, cancel := whileAnswering(ctx, stub, b.pacedSilence())
 		defer cancel()
 		return stub.Reorg(ctx, request)
 	})

@@ -17,7 +17,7 @@ type QueueHandler func(entries []protocol.Entry, through protocol.Height) error
 // node whenever one fails. While handle waits, nothing is read. It returns handle's error or ctx's, or a refusal.
 func (b *Base) SubscribeQueue(ctx context.Context, from protocol.Height, next protocol.QueueIndex, handle QueueHandler) error {
 	s := &queueStream{through: from.Minus(1), next: next, handle: handle}
-	return b.keepFollowing(ctx, briefSilence, s.follow, func() error { return s.stopped })
+	return b.keepFollowing(ctx, s.follow, func() error { return s.stopped })
 }
 
 // queueStream is a subscription that moves forward as pages arrive.

@@ -18,7 +18,11 @@ import (
 const (
 	briefSilence = 3 * time.Second  // six heartbeats
 	longSilence  = 10 * time.Second // for answers that take work to put together
-	probeEvery   = time.Second
+	// Under WithBlockTime, the first silences last for so many blocks if that is less than briefSilence.
+	silentBlocks    = 10
+	briefestSilence = time.Second // two heartbeats
+	// probesPerSilence is how often a call that is rightly silent asks whether its node is there.
+	probesPerSilence = 3
 
 	// A growing limit doubles after so many silences, one for each of the usual three nodes.
 	silencesPerDoubling = 3
@@ -30,27 +34,43 @@ type silenceKey struct{}
 // silenceLimit is how long the calls under one context wait for a byte.
 type silenceLimit struct {
 	first   time.Duration
-	grows   bool
-	reached atomic.Int64 // how many of them have waited that long
+	last    time.Duration // to which it grows
+	reached atomic.Int64  // how many of them have waited that long
 }
 
 func (s *silenceLimit) current() time.Duration {
-	if !s.grows {
-		return s.first
-	}
-	return s.first << min(s.reached.Load()/silencesPerDoubling, maxDoublings)
+	return min(s.last, s.first<<min(s.reached.Load()/silencesPerDoubling, maxDoublings))
 }
 
 // withSilenceLimit makes each call under ctx fail once it has waited for limit
 // without receiving a byte. Time that the caller spends not reading is not counted.
 func withSilenceLimit(ctx context.Context, limit time.Duration) context.Context {
-	return context.WithValue(ctx, silenceKey{}, &silenceLimit{first: limit})
+	return context.WithValue(ctx, silenceKey{}, &silenceLimit{first: limit, last: limit})
 }
 
 // withGrowingSilenceLimit is for the calls that an exit depends on. Each waits for a turn at
 // the node, and giving up loses its place, so a long enough queue would keep it out for good.
 func withGrowingSilenceLimit(ctx context.Context, first time.Duration) context.Context {
-	return context.WithValue(ctx, silenceKey{}, &silenceLimit{first: first, grows: true})
+	return context.WithValue(ctx, silenceKey{}, &silenceLimit{first: first, last: first << maxDoublings})
+}
+
+// firstSilence returns how long a node may be silent at first, on a chain with some time between blocks, or 0 if that is not known.
+func firstSilence(blockTime time.Duration) time.Duration {
+	if blockTime <= 0 {
+		return briefSilence
+	}
+	return min(max(silentBlocks*blockTime, briefestSilence), briefSilence)
+}
+
+// pacedSilence returns the limit for calls whose delay counts in blocks. It grows
+// to briefSilence, so that nodes which are all slow still get to answer.
+func (b *Base) pacedSilence() *silenceLimit {
+	return &silenceLimit{first: b.firstSilence, last: briefSilence}
+}
+
+// on applies the limit to each call under ctx.
+func (s *silenceLimit) on(ctx context.Context) context.Context {
+	return context.WithValue(ctx, silenceKey{}, s)
 }
 
 // silenceWatcher is the HTTP client that enforces withSilenceLimit.
@@ -98,12 +118,12 @@ func (b *watchedBody) Close() error {
 // whileAnswering is for calls that are rightly silent for many blocks. Its context ends
 // when the node stops answering a cheap question, or has long been unable to say that it
 // is up to date. A node whose disk hangs does the latter, while the others make blocks.
-func whileAnswering(ctx context.Context, stub baseStub) (context.Context, context.CancelFunc) {
+func whileAnswering(ctx context.Context, stub baseStub, silence *silenceLimit) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {
 		defer cancel()
-		for current := time.Now(); time.Since(current) < longSilence && await.Sleep(ctx, probeEvery); {
-			_, err := stub.GetChain(withSilenceLimit(ctx, briefSilence), &kestrelv1.GetChainRequest{})
+		for current := time.Now(); time.Since(current) < longSilence && await.Sleep(ctx, silence.first/probesPerSilence); {
+			_, err := stub.GetChain(silence.on(ctx), &kestrelv1.GetChainRequest{})
 			if err == nil {
 				current = time.Now()
 			} else if !connect.IsWireError(err) {

@@ -76,13 +76,14 @@ func (b *Base) submitPage(ctx context.Context, txs [][]byte, pending []int, noWa
 	var callFailure error // the least certain failure of a whole call
 	series := rand.Uint64()
 	tries := uint64(0)
+	silence := b.pacedSilence()
 	err := b.nodes.retry(ctx, 0, func(ctx context.Context, stub baseStub) error {
 		request := &kestrelv1.SubmitRequest{NoWait: noWait, Series: series, Try: tries}
 		tries++
 		for _, i := range pending {
 			request.Transactions = append(request.Transactions, txs[i])
 		}
-		ctx, cancel := whileAnswering(ctx, stub)
+		ctx, cancel := whileAnswering(ctx, stub, silence)
 		defer cancel()
 		ctx, call := connect.NewClientContext(ctx)
 		if b.sequencer != nil {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/rpc"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
@@ -47,18 +46,18 @@ func (b *Base) Subscribe(ctx context.Context, from Subscription, handle func(Eve
 			return cmp.Or(ctx.Err(), err)
 		}
 	}
-	return b.keepFollowing(ctx, briefSilence, s.follow, func() error { return s.stopped })
+	return b.keepFollowing(ctx, s.follow, func() error { return s.stopped })
 }
 
 // keepFollowing has follow read a stream from one node after another, until stopped
 // returns an error, a node refuses, or ctx ends.
 func (b *Base) keepFollowing(
-	ctx context.Context, silence time.Duration, follow func(context.Context, baseStub) (progressed bool, err error), stopped func() error,
+	ctx context.Context, follow func(context.Context, baseStub) (progressed bool, err error), stopped func() error,
 ) error {
 	var err error
 	// A stream that got anywhere counts as a success, so that pauses start short again.
 	for err == nil && stopped() == nil && ctx.Err() == nil {
-		err = b.nodes.retry(withSilenceLimit(ctx, silence), 0, func(ctx context.Context, stub baseStub) error {
+		err = b.nodes.retry(b.pacedSilence().on(ctx), 0, func(ctx context.Context, stub baseStub) error {
 			if progressed, err := follow(ctx, stub); !progressed {
 				return err
 			}

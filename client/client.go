@@ -18,6 +18,7 @@ import (
 	"crypto/x509"
 	"net"
 	"net/http"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/rpc"
 	"github.com/kestrel-transit/kestrel/internal/rpc/pki"
@@ -33,6 +34,7 @@ type options struct {
 	token     string
 	discover  func() []string
 	standbys  int
+	blockTime time.Duration
 	revoked   []string
 	sequencer *protocol.Signer
 	role      string // that a node's own certificate must name; any, if empty
@@ -61,6 +63,13 @@ func WithToken(token string) Option {
 // batch out for 15 blocks (journal/bugs/C9). It is off by default because only the sequencer has the key.
 func WithSequencerKey(signer protocol.Signer) Option {
 	return func(o *options) { o.sequencer = &signer }
+}
+
+// WithBlockTime has a [Base] leave a silent node after ten blocks, or one second, if that is sooner than its usual three seconds. This
+// goes for posts, subscriptions and headers. Without it, one paused node kept batches off a chain of 100 ms for 29 blocks
+// (journal/bugs/N170). It is off by default because only the sequencer's deadlines are so few blocks.
+func WithBlockTime(blockTime time.Duration) Option {
+	return func(o *options) { o.blockTime = blockTime }
 }
 
 // WithRevoked makes a client refuse the certificates of some nodes, such as base:1.

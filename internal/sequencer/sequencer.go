@@ -157,7 +157,8 @@ func Run(ctx context.Context, env *node.Env, cfg Config) error {
 		return fmt.Errorf("opening the sequencer's data directory: %w", err)
 	}
 	defer lock.Close()
-	base := client.NewBase(cfg.Base, client.WithDial(env.Dial), client.WithSequencerKey(cfg.Signer), env.Discover("base"))
+	base := client.NewBase(cfg.Base, client.WithDial(env.Dial), client.WithSequencerKey(cfg.Signer),
+		client.WithBlockTime(cfg.Genesis.Params.BlockTime), env.Discover("base"))
 	defer base.Close()
 	ctx, halt := context.WithCancelCause(ctx)
 	defer halt(nil)
