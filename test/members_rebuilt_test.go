@@ -10,7 +10,6 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/deploy/health"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -125,7 +124,6 @@ func TestAnExcusedLeaderThatWakesLeavesTheNewGroupAlone(t *testing.T) {
 }
 
 func TestEmptyReplicasCopyTheCurrentDiskAfterOneHasHeardOfAnObsoleteOne(t *testing.T) {
-	knownbug.Open(t, "N162")
 	s := newSite(t)
 	replicas := s.named(deploy.Sequencer)
 	backup := t.TempDir()

@@ -1,4 +1,4 @@
-# N162: An empty replica keeps an obsolete group's ID
+# N162: An empty replica kept an obsolete group's ID
 
 ## How it showed
 
@@ -7,18 +7,20 @@ It emptied the backup, as the runbook said, and every gate stayed shut for the 2
 
 ## Cause
 
-The empty replica learned the old ID from the backup's answer, and keeps it though no disk has that log any more. It gives way only if most replicas hold the other log,
-and starts over only after a complete round, in which an answer with another ID does not count.
+The empty replica learned the old ID from the backup's answer, and kept it though no disk had that log any more. It gave way only if most replicas held the other log,
+and started over only after a complete round, in which an answer with another ID does not count.
 
 ## Fix
 
-None: the bug is open, and no fix has been tried. An empty member could start over once no peer's latest answer holds its group's log. That changes the restart rule, and has to be tried in `lab/recoverymodel` first.
-Restarting the empty replicas ends the wait, and the runbook now says so.
+A member keeps track of which peers' latest answers hold its group's log. If it has no log itself, none of those is left, and a peer holds the log of another group, it starts over.
+It asks those who have answered again once in an election timeout, so it notices a disk that was emptied. To excuse a peer takes it off that list. Base nodes never do this.
+
+That is the step which a restart of the empty member takes, and the rule has to be safe under a restart at any moment. `lab/recoverymodel` has one group only, so it cannot show this case, and was not changed.
 
 ## Cost
 
-None.
+None was seen. With one disk of each group, the replicas still wait for a person.
 
 ## Tests
 
-`TestEmptyReplicasCopyTheCurrentDiskAfterOneHasHeardOfAnObsoleteOne`, which is expected to fail.
+`TestEmptyReplicasCopyTheCurrentDiskAfterOneHasHeardOfAnObsoleteOne` on real processes, and `TestAnEmptyMemberForgetsAGroupThatNoDiskHolds` on the core.

@@ -149,6 +149,36 @@ func TestABackupFromBeforeARebuildGivesWay(t *testing.T) {
 	}
 }
 
+// N162. The empty member hears of the backup's group first, and the backup is emptied afterwards.
+func TestAnEmptyMemberForgetsAGroupThatNoDiskHolds(t *testing.T) {
+	w := rebuildable()
+	backup := w.nodes[1].disk.AfterPowerCut(w.random)
+	for _, n := range w.nodes {
+		w.wipe(n)
+	}
+	w.forgetThePast()
+	w.run(200, everything)
+	w.propose(w.leader())
+	w.run(10, everything)
+	committed := w.furthest
+
+	w.crash(w.nodes[0])
+	w.restore(w.nodes[1], backup)
+	w.wipe(w.nodes[2])
+	w.run(20, everything)
+	w.start(w.nodes[0])
+	w.run(200, everything)
+	if w.leader() != nil || w.discards != 0 {
+		t.Fatalf("with one disk of each group, it did not wait for a person:%s", w.statuses())
+	}
+	w.wipe(w.nodes[1])
+	w.run(200, everything)
+	w.wantMembers(t, 1, 2, 3)
+	if w.discards != 0 || w.nodes[2].Status().Applied < committed {
+		t.Fatalf("after %d discards:%s", w.discards, w.statuses())
+	}
+}
+
 // The odd one out may hold final blocks that the others lack.
 func TestAGroupThatWaitsForAVouchDiscardsNothing(t *testing.T) {
 	w := ledByFirst(3)

@@ -8,7 +8,7 @@ import (
 
 // This file is invariant 10. While only a minority of disks is bad, no case here gives up a committed
 // entry's last copy. With more they may, and so none applies to a group that must wait for a vouch.
-// N101 and N102 in journal/bugs argue them.
+// N101, N102 and N162 in journal/bugs argue them.
 
 // stranger is a peer whose answer had another bootstrap ID.
 type stranger struct {
@@ -17,14 +17,38 @@ type stranger struct {
 	holdsLog    bool
 }
 
+func (r *Rule) isForeign(report wire.Report) bool {
+	ours := r.membership.BootstrapID
+	theirs := report.Current.BootstrapID
+	return ours != 0 && theirs != 0 && ours != theirs
+}
+
+// noteHolder takes every answer, a second one to the same round included.
+func (r *Rule) noteHolder(from wire.ID, report wire.Report) {
+	r.holders = slices.DeleteFunc(slices.Clone(r.holders), func(id wire.ID) bool { return id == from })
+	if report.Durable.Index > 0 && !r.isForeign(report) {
+		r.holders = with(r.holders, from)
+	}
+}
+
+// isHearsay reports whether we know our group only from disks that no longer hold its log, or are gone for good.
+func (r *Rule) isHearsay() bool {
+	return !r.hasLog && len(r.holders) == 0
+}
+
 // giveWayTo abandons our group if most machines hold the log of this other one.
 // Either ours is a backup from before a rebuild, or it has lost most of its disks.
+// One machine is enough if no disk holds ours: to start over is then just what a restart would do.
 func (r *Rule) giveWayTo(bootstrapID uint64) Actions {
 	holdsIt := func(id wire.ID) bool {
 		return slices.Contains(r.foreign, stranger{id: id, bootstrapID: bootstrapID, holdsLog: true})
 	}
 	switch {
-	case !r.config.BootstrapWhenAllEmpty || !most(r.config.Members, holdsIt):
+	case !r.config.BootstrapWhenAllEmpty:
+		return Actions{}
+	case r.isHearsay() && slices.ContainsFunc(r.foreign, func(other stranger) bool { return other.holdsLog }):
+		return r.startOver()
+	case !most(r.config.Members, holdsIt):
 		return Actions{}
 	case !r.hasLog:
 		return r.startOver()

@@ -89,13 +89,13 @@ func (r *Rule) Receive(from wire.ID, number uint64, report wire.Report) Actions 
 	if !r.asking() || number != r.round.number {
 		return Actions{}
 	}
+	r.noteHolder(from, report)
 	if slices.Contains(r.round.answered, from) {
 		return r.receiveAgain(report)
 	}
 	r.foreign = slices.DeleteFunc(slices.Clone(r.foreign), func(other stranger) bool { return other.id == from })
-	ours := r.membership.BootstrapID
-	theirs := report.Current.BootstrapID
-	if ours != 0 && theirs != 0 && ours != theirs {
+	if r.isForeign(report) {
+		theirs := report.Current.BootstrapID
 		r.foreign = with(r.foreign, stranger{id: from, bootstrapID: theirs, holdsLog: report.Durable.Index > 0})
 		r.explain()
 		return r.giveWayTo(theirs)

@@ -31,6 +31,7 @@
 //     nobody before that is durable. An answer with another bootstrap ID counts for nothing.
 //  8. Where the group may be bootstrapped from nothing, an empty member that finds every disk
 //     empty forgets the old group and polls again. No new one is formed until all have.
+//     So does one that finds a log of another group, and none of its own on any disk.
 //  9. A membership that was only reported lasts no longer than the minimum does, since the log that
 //     held it may have been given up. A recovered member tells only of what its own log holds.
 //  10. Where the group may be bootstrapped from nothing, and only there, a member gives up a log that
@@ -116,6 +117,7 @@ type Rule struct {
 	previous []wire.ID  // who answered the round before
 	speakers []speaker  // everyone who has answered any
 	foreign  []stranger // those whose last answer had another bootstrap ID
+	holders  []wire.ID  // those whose last answer had a log of our group
 	repoll   repoll
 
 	excused   []wire.ID
@@ -254,6 +256,7 @@ func (r *Rule) Excuse(id wire.ID) (Actions, error) {
 		return Actions{}, nil
 	}
 	r.excused = with(r.excused, id)
+	r.noteHolder(id, wire.Report{}) // until it answers again
 	if r.joined {
 		r.repoll = repoll{} // the next one leaves it out
 		r.explain()
