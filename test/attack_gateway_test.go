@@ -20,7 +20,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
+	"github.com/kestrel-transit/kestrel/lab/devnettest"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -126,9 +126,15 @@ func (w *world) pourTaps(ctx context.Context, gateway string, requests [][]byte,
 	}
 }
 
-// Gates are not authenticated, and no limit counts the taps of an address.
+func skipUnderRaceDetector(t *testing.T) {
+	if devnettest.RaceDetector() {
+		t.Skip("this measures time at a gateway with no core to spare; internal/gateway/shares_test.go tests the shares themselves")
+	}
+}
+
+// C8. Gates are not authenticated, and a copy of a posted payment costs its sender nothing.
 func TestOneAddressThatReplaysAPaymentCannotStopTheGates(t *testing.T) {
-	knownbug.Open(t, "C8")
+	skipUnderRaceDetector(t)
 	const streams = 1000 // to each gateway
 	w := productionWorld(t, devnet.Config{Base: 1, Followers: 1}, time.Second, 0)
 	gates := w.honestGates()
@@ -160,9 +166,9 @@ func TestOneAddressThatReplaysAPaymentCannotStopTheGates(t *testing.T) {
 	}
 }
 
-// The pages pay with Pay, whose signature is always checked alone, in one queue with every stream that forges.
+// C8. The pages pay with Pay, whose signature is always checked alone, as are those of every stream that forges.
 func TestOneAddressThatForgesCannotStopTheWallets(t *testing.T) {
-	knownbug.Open(t, "C8")
+	skipUnderRaceDetector(t)
 	const connections = 256 // of 128 streams each
 	w := productionWorld(t, devnet.Config{Base: 1, Gateways: 1, Followers: 1}, time.Second, 0)
 	gateway := w.net.File().Gateways[0]

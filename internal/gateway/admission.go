@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 )
@@ -33,9 +34,9 @@ type admission struct {
 	tightUntil time.Time
 }
 
-func (a *admission) admits(holding int) bool {
-	limit := a.limit.Load()
-	return limit == 0 || int64(holding) < limit
+// free returns how many more requests there is room for. It may be negative.
+func (a *admission) free(holding int) int {
+	return int(min(cmp.Or(a.limit.Load(), maxHeld), maxHeld)) - holding
 }
 
 // note records requests that the sequencer has answered, or has failed to in time.

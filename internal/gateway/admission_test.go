@@ -16,19 +16,19 @@ func TestAdmissionTightensOnlyWhileAnswersAreLate(t *testing.T) {
 		}
 	}
 	run(time.Minute, 10, lateAfter)
-	if !a.admits(maxHeld) {
+	if a.free(0) != maxHeld {
 		t.Error("a burst is turned away, though nothing was late")
 	}
 	run(time.Minute, 1000, time.Second)
-	if !a.admits(3990) || a.admits(4000) {
+	if a.free(3990) <= 0 || a.free(4000) > 0 {
 		t.Errorf("at 10,000 late answers a second, the limit is %d", a.limit.Load())
 	}
 	run(time.Minute, 0, time.Second)
-	if !a.admits(leastHeld-1) || a.admits(leastHeld) {
+	if a.free(0) != leastHeld {
 		t.Errorf("with no answers, the limit is %d", a.limit.Load())
 	}
 	run(tightTime, 10, 0)
-	if !a.admits(maxHeld) {
+	if a.free(0) != maxHeld {
 		t.Error("the limit outlasts the overload")
 	}
 }

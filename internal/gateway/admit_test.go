@@ -26,7 +26,7 @@ func TestOnlyAWellFormedAdmitIsPassedOn(t *testing.T) {
 		"a burn":          {kind: protocol.KindBurn, message: &kestrelv1.TapRequest{Tag: 1, Attempt: 7, Purpose: admit}, want: protocol.WrongKind},
 	} {
 		t.Run(name, func(t *testing.T) {
-			g := &gateway{uplink: new(uplink), unchecked: make(chan *tap, 1)}
+			g := &gateway{uplink: new(uplink)}
 			g.registerMetrics(prometheus.NewRegistry())
 			request := protocol.Request{Kind: c.kind, To: devkeys.Numbered(1).Key(), Amount: 1}
 			request.Sign(g.chain, devkeys.Numbered(0))
@@ -34,16 +34,16 @@ func TestOnlyAWellFormedAdmitIsPassedOn(t *testing.T) {
 			c.message.Request = ticket.Encode(g.chain)
 
 			var refusal error
-			s := g.newStream(t.Context(), nil, func(a answer) { refusal = a.err })
+			s := g.newStream(t.Context(), stranger(1), nil, func(a answer) { refusal = a.err })
 			s.take(c.message)
-			passed := len(g.unchecked) > 0
+			passed := g.unchecked.len() > 0
 			if protocol.CodeOf(refusal) != c.want || passed != (c.want == "") {
 				t.Fatalf("the answer is %v, and not %q; passed on: %v", refusal, c.want, passed)
 			}
 			if !passed {
 				return
 			}
-			got := (<-g.unchecked).Tap
+			got := g.unchecked.take(nil, 1)[0].Tap
 			if got.Purpose != ordering.Admit || got.Attempt != c.message.Attempt {
 				t.Errorf("it was passed on with purpose %d and attempt %d", got.Purpose, got.Attempt)
 			}
@@ -52,7 +52,7 @@ func TestOnlyAWellFormedAdmitIsPassedOn(t *testing.T) {
 }
 
 func TestATapBeyondTheAdmissionLimitIsTurnedAway(t *testing.T) {
-	g := &gateway{uplink: new(uplink), unchecked: make(chan *tap, 2)}
+	g := &gateway{uplink: new(uplink)}
 	g.registerMetrics(prometheus.NewRegistry())
 	g.uplink.admission.limit.Store(leastHeld)
 	g.uplink.held.Store(leastHeld - 1)
@@ -61,10 +61,10 @@ func TestATapBeyondTheAdmissionLimitIsTurnedAway(t *testing.T) {
 
 	var told []error
 	for range 2 {
-		s := g.newStream(t.Context(), nil, func(a answer) { told = append(told, a.err) })
+		s := g.newStream(t.Context(), stranger(1), nil, func(a answer) { told = append(told, a.err) })
 		s.take(&kestrelv1.TapRequest{Tag: 1, Request: request.Encode(g.chain)})
 	}
-	if len(g.unchecked) != 1 || len(told) != 1 || protocol.CodeOf(told[0]).Class() != protocol.TryAgain {
-		t.Errorf("with room for one tap of two, %d were taken, and the answers are %v", len(g.unchecked), told)
+	if g.unchecked.len() != 1 || len(told) != 1 || protocol.CodeOf(told[0]).Class() != protocol.TryAgain {
+		t.Errorf("with room for one tap of two, %d were taken, and the answers are %v", g.unchecked.len(), told)
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
+	"github.com/kestrel-transit/kestrel/internal/rpc/fair"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -14,8 +14,7 @@ import (
 // One stream, with no account, holds all that an overloaded gateway admits, in copies of one posted
 // payment. It is that stream which should hear busy, and not a gate that has nothing waiting.
 func TestAFloodOfCopiesDoesNotTurnAnotherGateAway(t *testing.T) {
-	knownbug.Open(t, "C8")
-	g := &gateway{uplink: new(uplink), unchecked: make(chan *tap, maxUnchecked), verifyingAlone: make(chan struct{}, 1)}
+	g := &gateway{uplink: new(uplink), verifyingAlone: fair.NewScheduler(1)}
 	g.registerMetrics(prometheus.NewRegistry())
 	g.uplink.heard(new(link), &kestrelv1.OrderResponse{Term: 1, Accepting: true})
 	g.uplink.admission.limit.Store(leastHeld) // as after any answer that took 300 ms
@@ -27,17 +26,17 @@ func TestAFloodOfCopiesDoesNotTurnAnotherGateAway(t *testing.T) {
 	}
 
 	var flooder stream
-	flooder = g.newStream(t.Context(), nil, func(answer) { <-flooder.open })
+	flooder = g.newStream(t.Context(), stranger(1), nil, func(answer) { <-flooder.open })
 	posted := protocol.WithoutPayerProof(ticket(1))
-	for tag := uint64(1); len(g.unchecked) < leastHeld && tag < 100*leastHeld; tag++ {
+	for tag := uint64(1); g.unchecked.len() < leastHeld && tag < 100*leastHeld; tag++ {
 		flooder.tokens.add(groupCost) // each copy that is confirmed again earns it a token
 		flooder.take(&kestrelv1.TapRequest{Tag: tag, Request: posted})
 	}
 
 	var told error
-	gate := g.newStream(t.Context(), nil, func(a answer) { told = a.err })
+	gate := g.newStream(t.Context(), stranger(2), nil, func(a answer) { told = a.err })
 	gate.take(&kestrelv1.TapRequest{Tag: 1, Request: ticket(2), Attempt: 7, Purpose: kestrelv1.Purpose_PURPOSE_ADMIT})
 	if told != nil {
-		t.Fatalf("one stream holds %d copies of one payment, and a gate's only tap is told %v", len(g.unchecked), told)
+		t.Fatalf("one stream holds %d copies of one payment, and a gate's only tap is told %v", g.unchecked.len(), told)
 	}
 }

@@ -51,6 +51,10 @@ func newDuplicateLookup(env *node.Env, chain protocol.Hash, followers []string) 
 // enqueue takes over a tap, and returns at once.
 func (l *duplicateLookup) enqueue(t *tap, forgottenBelow protocol.Position) {
 	t.lookedUp = true
+	if t.countedIn != nil && !withinShare(t.countedIn.of(t.from.Source())-1, maxSuspects-len(l.suspects)) {
+		t.reply(0, errForgotten)
+		return
+	}
 	select {
 	case l.suspects <- suspect{tap: t, forgottenBelow: forgottenBelow}:
 	default:

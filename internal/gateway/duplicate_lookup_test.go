@@ -14,6 +14,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
 	"github.com/kestrel-transit/kestrel/internal/node"
+	"github.com/kestrel-transit/kestrel/internal/rpc/fair"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -121,7 +122,7 @@ func TestAnAdmitThatWasNotPaidIsSpentAndACollectHasItsNonceUsed(t *testing.T) {
 }
 
 func TestTheGateIsToldThatAFollowerWasAsked(t *testing.T) {
-	g := &gateway{uplink: new(uplink), unchecked: make(chan *tap, 1), verifyingAlone: make(chan struct{}, 1)}
+	g := &gateway{uplink: new(uplink), verifyingAlone: fair.NewScheduler(1)}
 	g.registerMetrics(prometheus.NewRegistry())
 	request := protocol.Request{Kind: protocol.KindPay, To: devkeys.Numbered(1).Key(), Amount: 1}
 	request.Sign(g.chain, devkeys.Numbered(0))
@@ -129,7 +130,7 @@ func TestTheGateIsToldThatAFollowerWasAsked(t *testing.T) {
 	message := &kestrelv1.TapRequest{Request: request.Encode(g.chain)}
 	g.accept(caller{ctx: t.Context(), tokens: newTokenBucket()}, message, func(a answer) { answered <- a })
 
-	startDuplicateLookup(t, []string{serveFollower(t, well)}, nil).enqueue(<-g.unchecked, finalAt+1)
+	startDuplicateLookup(t, []string{serveFollower(t, well)}, nil).enqueue(g.unchecked.take(nil, 1)[0], finalAt+1)
 	if told := (<-answered).describe(new(kestrelv1.TapResponse)); !told.LookedUp || told.Position != finalAt {
 		t.Fatalf("the gate was told %v", told)
 	}

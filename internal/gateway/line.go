@@ -44,14 +44,14 @@ type line struct {
 
 // tapLine serves GatewayService.Tap as an rpc.FramedConn. The line outlives the request,
 // whose buffers are larger than all that it needs.
-func (g *gateway) tapLine(life context.Context, w http.ResponseWriter, r *http.Request) {
+func (g *gateway) tapLine(life context.Context, from listener.Caller, w http.ResponseWriter, r *http.Request) {
 	wire, err := rpc.AcceptFramed(w, r, maxMessageSize)
 	if err != nil {
 		return
 	}
 	l := &line{wire: wire}
 	ctx, hangUp := context.WithCancel(life)
-	l.stream = g.newStream(ctx, l, l.send)
+	l.stream = g.newStream(ctx, from, l, l.send)
 	l.hangUp = hangUp
 	g.streams.Inc()
 	context.AfterFunc(ctx, func() {
@@ -95,7 +95,7 @@ func (l *line) readAside() {
 	}
 	l.cutShort = time.Time{}
 	for l.ctx.Err() == nil {
-		l.tokens.pace()
+		l.pace()
 		if err := l.receive(); errors.Is(err, poll.ErrNoInput) {
 			if l.socket.Spent() {
 				l.cutShort = time.Now()

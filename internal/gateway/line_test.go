@@ -108,7 +108,7 @@ func serveLines(t *testing.T, life context.Context, layer laboured) string {
 	g := &gateway{uplink: new(uplink), poller: must(poll.New(time.Minute))(t)}
 	g.registerMetrics(prometheus.NewRegistry())
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))(t)
-	go http.Serve(labouredListener{poll.Listener{Listener: listener}, layer}, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { g.tapLine(life, w, r) }))
+	go http.Serve(labouredListener{poll.Listener{Listener: listener}, layer}, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { g.tapLine(life, stranger(1), w, r) }))
 	swept := make(chan error)
 	go func() { swept <- g.sweep(life) }()
 	t.Cleanup(func() {

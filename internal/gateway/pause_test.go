@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
+	"github.com/kestrel-transit/kestrel/internal/rpc/fair"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -15,20 +16,20 @@ import (
 // P8. The gateway is paused for ten minutes while one of a stream's taps is being verified alone.
 func TestAStreamIsServedAgainSoonAfterAPause(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g := &gateway{uplink: new(uplink), unchecked: make(chan *tap, maxUnchecked), verifyingAlone: make(chan struct{}, 1)}
+		g := &gateway{uplink: new(uplink), verifyingAlone: fair.NewScheduler(1)}
 		g.registerMetrics(prometheus.NewRegistry())
 		request := protocol.Request{Kind: protocol.KindPay, To: devkeys.Numbered(1).Key(), Amount: 275}
 		request.Sign(g.chain, devkeys.Numbered(0))
 		message := &kestrelv1.TapRequest{Tag: 1, Request: request.Encode(g.chain)}
 		var told error
-		s := g.newStream(t.Context(), nil, func(a answer) { told = a.err })
+		s := g.newStream(t.Context(), stranger(1), nil, func(a answer) { told = a.err })
 
-		g.verifyingAlone <- struct{}{}
-		time.AfterFunc(10*time.Minute, func() { <-g.verifyingAlone })
+		end := must(g.verifyingAlone.Begin(t.Context(), fair.Source{}))(t)
+		time.AfterFunc(10*time.Minute, end)
 		for range initialTokens/groupCost + 1 { // the last of a burst finds no tokens
 			s.take(message)
 		}
-		g.dropForgeries(new(protocol.Verifier), drain(g.unchecked, nil, maxUnchecked))
+		g.dropForgeries(new(protocol.Verifier), g.unchecked.take(nil, maxUnchecked))
 
 		time.Sleep(9 * time.Minute)
 		s.take(message)

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
+	"github.com/kestrel-transit/kestrel/internal/rpc/fair"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -45,7 +46,7 @@ func TestNoAdmitIsPassedOnWithoutItsPayersProof(t *testing.T) {
 	cases = slices.Concat(cases, cases)
 	for way, tokens := range map[string]int32{"in a group": maxTokens, "alone": 0} {
 		synctest.Test(t, func(t *testing.T) {
-			g := &gateway{uplink: new(uplink), unchecked: make(chan *tap, len(cases)), verifyingAlone: make(chan struct{}, 1)}
+			g := &gateway{uplink: new(uplink), verifyingAlone: fair.NewScheduler(1)}
 			g.registerMetrics(prometheus.NewRegistry())
 			from := caller{ctx: t.Context(), tokens: new(tokenBucket)}
 			from.tokens.level.Store(tokens)
@@ -53,7 +54,7 @@ func TestNoAdmitIsPassedOnWithoutItsPayersProof(t *testing.T) {
 			for i, c := range cases {
 				g.accept(from, &kestrelv1.TapRequest{Request: c.shown, Attempt: 7, Purpose: c.purpose}, func(a answer) { told[i] = a.err })
 			}
-			for _, passed := range g.dropForgeries(new(protocol.Verifier), drain(g.unchecked, nil, len(cases))) {
+			for _, passed := range g.dropForgeries(new(protocol.Verifier), g.unchecked.take(nil, len(cases))) {
 				passed.reply(0, nil)
 			}
 			for i, c := range cases {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/kestrel-transit/kestrel/internal/node"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -14,7 +15,7 @@ const queryTimeout = 2 * time.Second
 // Pay implements kestrelv1.GatewayServiceHandler.
 func (g *gateway) Pay(ctx context.Context, r *kestrelv1.PayRequest) (*kestrelv1.PayResponse, error) {
 	answered := make(chan answer, 1)
-	g.accept(caller{ctx: ctx, tokens: new(tokenBucket)}, r, func(a answer) { answered <- a })
+	g.accept(caller{ctx: ctx, from: *node.Caller(ctx), tokens: new(tokenBucket)}, r, func(a answer) { answered <- a })
 	g.poller.Wake()
 	select {
 	case a := <-answered:

@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/internal/node"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
+	"github.com/kestrel-transit/kestrel/internal/rpc/listener"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -43,9 +44,9 @@ func (a answer) describe(into *kestrelv1.TapResponse) *kestrelv1.TapResponse {
 	return into
 }
 
-func (g *gateway) newStream(ctx context.Context, l *line, deliver func(answer)) stream {
+func (g *gateway) newStream(ctx context.Context, from listener.Caller, l *line, deliver func(answer)) stream {
 	return stream{
-		caller:  caller{ctx: ctx, tokens: newTokenBucket(), line: l},
+		caller:  caller{ctx: ctx, from: from, tokens: newTokenBucket(), line: l},
 		gateway: g,
 		open:    make(chan struct{}, maxOpenTaps),
 		deliver: deliver,
@@ -64,12 +65,12 @@ func (s *stream) take(message *kestrelv1.TapRequest) {
 	}
 	tag := message.GetTag()
 	if tag == 0 && len(message.GetRequest()) == 0 {
-		s.tokens.invalid.Add(1)
+		s.tokens.noteInvalid()
 		s.deliver(answer{err: s.gateway.uplink.health()})
 		return
 	}
 	if tag == 0 {
-		s.tokens.invalid.Add(1)
+		s.tokens.noteInvalid()
 		s.deliver(answer{err: protocol.Malformed.With("tag 0 is a ping, and carries no request")})
 		return
 	}
@@ -173,7 +174,7 @@ func (g *gateway) Tap(ctx context.Context, wire *connectStream) error {
 	defer g.streams.Dec()
 	out := &outbox{ready: make(chan struct{}, 1), owe: node.Caller(ctx).TrackUnread}
 	defer out.close()
-	s := g.newStream(ctx, nil, out.put)
+	s := g.newStream(ctx, *node.Caller(ctx), nil, out.put)
 	ended := make(chan error, 1)
 	go func() { ended <- s.receiveFrom(wire) }()
 
@@ -204,7 +205,7 @@ func (g *gateway) Tap(ctx context.Context, wire *connectStream) error {
 }
 
 func (s *stream) receiveFrom(wire *connectStream) error {
-	for ; s.ctx.Err() == nil; s.tokens.pace() {
+	for ; s.ctx.Err() == nil; s.pace() {
 		message, err := wire.Receive()
 		if errors.Is(err, io.EOF) {
 			return nil

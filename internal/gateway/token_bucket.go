@@ -29,6 +29,9 @@ const (
 	// for invalidPause after each invalidBurst of them.
 	invalidBurst = 32
 	invalidPause = invalidBurst * time.Millisecond
+	// So many messages that are invalid or told "busy" count as one call of their address, which
+	// may have thousands of streams. Beyond its rate of calls they are left unread.
+	fruitlessPerCall = 8
 )
 
 // tokenBucket keeps a stream that forges away from the groups of those that do not.
@@ -47,6 +50,8 @@ const (
 type tokenBucket struct {
 	level   atomic.Int32
 	invalid atomic.Int32 // messages that the stream has not been paused for yet
+	// fruitless is the messages that its address has not been charged for yet.
+	fruitless atomic.Int32
 	// rested is when the stream will have been read for as long as it was held up, while its
 	// authentic requests were verified alone or it waited for a turn. Only its reader touches it.
 	rested time.Time
@@ -60,7 +65,7 @@ func newTokenBucket() *tokenBucket {
 
 // good reports whether the next request would be neither verified alone nor paused.
 func (b *tokenBucket) good() bool {
-	return b.level.Load() >= groupCost && b.invalid.Load() < invalidBurst
+	return b.level.Load() >= groupCost && b.invalid.Load() < invalidBurst && b.fruitless.Load() < invalidBurst
 }
 
 // take takes groupCost tokens, and reports whether there were enough. One goroutine calls it.
@@ -85,12 +90,24 @@ func (b *tokenBucket) settle(answer error) {
 	case "":
 		b.add(1)
 	case protocol.Malformed, protocol.TooLarge, protocol.WrongChain, protocol.WrongKind, protocol.NoPayerProof, protocol.UnknownAccount:
-		b.invalid.Add(1)
+		b.noteInvalid()
+	case protocol.Busy, protocol.Unavailable:
+		b.fruitless.Add(1)
 	}
 }
 
-// pace holds up the goroutine that reads a stream, for the invalid messages that it has brought.
-func (b *tokenBucket) pace() {
+func (b *tokenBucket) noteInvalid() {
+	b.invalid.Add(1)
+	b.fruitless.Add(1)
+}
+
+// pace holds up the goroutine that reads a stream, for the fruitless messages that it has brought.
+func (c *caller) pace() {
+	b := c.tokens
+	for b.fruitless.Load() >= invalidBurst {
+		b.fruitless.Add(-invalidBurst)
+		c.from.AwaitCalls(c.ctx, invalidBurst/fruitlessPerCall)
+	}
 	if b.invalid.Load() >= invalidBurst {
 		b.invalid.Add(-invalidBurst)
 		time.Sleep(invalidPause)
@@ -98,15 +115,14 @@ func (b *tokenBucket) pace() {
 }
 
 // verifyAlone checks one tap on the caller's own goroutine, so its stream is not
-// read meanwhile and a flood backs up into the forger's socket. Callers take
-// turns on a share of the cores, one request each, so none can starve another.
+// read meanwhile and a flood backs up into the forger's socket. Addresses take
+// turns on a share of the cores, so none can starve another, however many streams it has.
 func (g *gateway) verifyAlone(t *tap) error {
-	select {
-	case g.verifyingAlone <- struct{}{}:
-		defer func() { <-g.verifyingAlone }()
-	case <-t.ctx.Done():
+	end, err := g.verifyingAlone.Begin(t.ctx, t.from.Source())
+	if err != nil {
 		return protocol.Busy
 	}
+	defer end()
 	var verifier protocol.Verifier
 	t.addSignatures(&verifier, g.chain)
 	_, refusal := t.takeVerdicts(verifier.Verify())

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kestrel-transit/kestrel/internal/devkeys"
+	"github.com/kestrel-transit/kestrel/internal/rpc/fair"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -16,7 +17,7 @@ import (
 func TestForgeriesStayOutOfTheGroups(t *testing.T) { synctest.Test(t, forgeriesStayOutOfTheGroups) }
 
 func forgeriesStayOutOfTheGroups(t *testing.T) {
-	g := &gateway{uplink: new(uplink), unchecked: make(chan *tap, maxUnchecked), verifyingAlone: make(chan struct{}, 1)}
+	g := &gateway{uplink: new(uplink), verifyingAlone: fair.NewScheduler(1)}
 	g.registerMetrics(prometheus.NewRegistry())
 	request := protocol.Request{Kind: protocol.KindPay, To: devkeys.Numbered(1).Key(), Amount: 1}
 	request.Sign(g.chain, devkeys.Numbered(0))
@@ -36,8 +37,8 @@ func forgeriesStayOutOfTheGroups(t *testing.T) {
 			})
 		}
 		var group []*tap
-		for len(g.unchecked) > 0 {
-			group = append(group, <-g.unchecked)
+		for g.unchecked.len() > 0 {
+			group = append(group, g.unchecked.take(nil, 1)[0])
 		}
 		for _, t := range g.dropForgeries(new(protocol.Verifier), group) {
 			t.reply(0, verdict)
@@ -71,7 +72,7 @@ func forgeriesStayOutOfTheGroups(t *testing.T) {
 
 func TestAStreamThatVerifyingAloneHoldsUpIsToldToTryAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g := &gateway{uplink: new(uplink), unchecked: make(chan *tap, maxUnchecked), verifyingAlone: make(chan struct{}, 1)}
+		g := &gateway{uplink: new(uplink), verifyingAlone: fair.NewScheduler(1)}
 		gate := new(tokenBucket)
 		g.registerMetrics(prometheus.NewRegistry())
 		request := protocol.Request{Kind: protocol.KindPay, To: devkeys.Numbered(1).Key(), Amount: 1}
@@ -80,8 +81,8 @@ func TestAStreamThatVerifyingAloneHoldsUpIsToldToTryAgain(t *testing.T) {
 			g.accept(caller{ctx: t.Context(), tokens: gate}, &kestrelv1.TapRequest{Request: request.Encode(g.chain)}, func(a answer) { refusal = a.err })
 			return refusal
 		}
-		g.verifyingAlone <- struct{}{}
-		time.AfterFunc(time.Second, func() { <-g.verifyingAlone })
+		end := must(g.verifyingAlone.Begin(t.Context(), fair.Source{}))(t)
+		time.AfterFunc(time.Second, end)
 		if slow, next := verifyAlone(), verifyAlone(); slow != nil || protocol.CodeOf(next) != protocol.Busy {
 			t.Fatalf("a tap that waited for a second got %v, and the one behind it %v", slow, next)
 		}

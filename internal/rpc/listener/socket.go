@@ -53,6 +53,13 @@ func (c Caller) AllowCall() bool {
 	return !c.isRateLimited() || c.source.calls.Allow()
 }
 
+// AwaitCalls counts work as so many calls of the caller's address, and waits until they are within the rate or ctx ends.
+func (c Caller) AwaitCalls(ctx context.Context, calls int) {
+	if c.isRateLimited() {
+		_ = c.source.calls.WaitN(ctx, min(calls, c.source.calls.Burst())) // the caller finds that ctx has ended
+	}
+}
+
 func (c Caller) isRateLimited() bool { return c.isUntrusted() && c.source.calls != nil }
 
 // isUntrusted reports whether the caller is neither a node nor on this one's machine.
