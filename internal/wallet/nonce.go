@@ -91,7 +91,11 @@ func (w *Wallet) signWithNextNonce(ctx context.Context, terms *Terms, signer pro
 			return errRepeatMustWait(request.Nonce)
 		}
 		known = same != nil
-		return box.put(&outgoing{Encoded: request.Encode(chain)})
+		item := &outgoing{Encoded: request.Encode(chain)}
+		if payer.onBase || order.Force {
+			item.offer(terms) // whoever is given the bytes can submit them
+		}
+		return box.put(item)
 	})
 	if err != nil {
 		return false, fmt.Errorf("nothing was sent: %w", err)

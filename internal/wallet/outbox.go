@@ -51,8 +51,10 @@ type outgoing struct {
 	// Unfixed says that a block took it, which a reorg could reach when the wallet last looked.
 	// A forced payment or burn stays so until a base node shows that its run succeeded, or checkDeclined finds its nonce used.
 	Unfixed bool `json:"unfixed,omitempty"`
-	// Offered says that it was sent to the queue, and that the wallet has not heard whether a block took it.
+	// Offered says that it was signed for the base chain or sent there, and that the wallet has not heard whether a block took it.
 	Offered bool `json:"offered,omitempty"`
+	// OfferedOn is the base chain's fork before that. While the tip has it still, no reorg has dropped the request.
+	OfferedOn uint64 `json:"offered_on,omitempty"`
 	// UsedBy is a block by which another request had used its nonce on the base layer.
 	UsedBy *blockRef `json:"used_by,omitempty"`
 
@@ -126,6 +128,14 @@ func (box outbox) inSlot(s slot) outbox {
 
 func (box outbox) isOpen(s slot) bool {
 	return !slices.ContainsFunc(box, func(item *outgoing) bool { return item.slot == s && !item.Declined })
+}
+
+// offer notes that a block may take a request from now on, without the wallet's hearing of it.
+func (o *outgoing) offer(terms *Terms) {
+	if !o.Offered {
+		o.Offered = true
+		o.OfferedOn = terms.fork
+	}
 }
 
 // isWrittenOff reports whether the rider last heard that a request was declined or reverted.

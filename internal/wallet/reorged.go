@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,11 +28,12 @@ type blockRef struct {
 // sighting is what the base chain shows of one request of the outbox.
 type sighting struct {
 	item   *outgoing
-	found  bool // a block holds it
-	fixed  bool // no reorg can reach that block
-	spent  bool // no reorg can reach its UsedBy
-	forked bool // a reorg has taken its UsedBy
-	lapsed bool // no block can take it any more
+	found  bool   // a block holds it
+	fixed  bool   // no reorg can reach that block
+	spent  bool   // no reorg can reach its UsedBy
+	forked bool   // a reorg has taken its UsedBy
+	lapsed bool   // no block can take it any more
+	fork   uint64 // of the tip
 	run    forcedRun
 }
 
@@ -150,6 +152,7 @@ func (w *Wallet) lookFor(ctx context.Context, items outbox, needed bool) ([]sigh
 		}
 		seen := sighting{item: item, found: err == nil, fixed: err == nil && isFixed(at.Height)}
 		seen.lapsed = item.request.Expiry < tip.Settled.Clock
+		seen.fork = tip.Fork
 		if seen.found && !item.slot.onBase {
 			seen.run, err = w.judgeRun(ctx, item, at, &tip)
 			if err != nil {
@@ -208,14 +211,21 @@ func (box *outbox) noteSighting(seen sighting) {
 	if seen.forked {
 		item.UsedBy = nil
 	}
-	if item.Offered && (seen.found || seen.lapsed) {
+	switch {
+	case !item.Offered:
+	case seen.found || seen.lapsed:
 		item.Offered = false
 		item.Unfixed = item.Unfixed || seen.found
+	case seen.fork != item.OfferedOn:
+		// A block may have had it. With no reorg it is only not there yet, like that of a command which runs beside this one.
+		item.Offered = false
+		item.Retracted = item.Retracted || item.Position == nil
 	}
 	switch {
 	case seen.found && item.slot.onBase:
 		item.Unfixed = true
 		item.Declined = false
+		item.Retracted = false
 	case seen.run == runFailed && item.Position != nil:
 		item.Retracted = true // a gate may have taken it since
 	case seen.run == runFailed:
@@ -230,20 +240,21 @@ func (box *outbox) noteSighting(seen sighting) {
 
 // submit sends a request to the base chain. If that refuses a transfer or deposit because its
 // nonce is used, submit also returns a block by which it was, if it can tell.
-func (w *Wallet) submit(ctx context.Context, signed *Signed) (client.Result, *blockRef) {
+func (w *Wallet) submit(ctx context.Context, terms *Terms, signed *Signed) (client.Result, *blockRef) {
 	tip := func() (protocol.Header, error) {
 		briefly, cancel := optional(ctx, true)
 		defer cancel()
 		_, header, err := w.Base.Chain(briefly)
 		return header, err // as it is: it only means that no block is named
 	}
-	if signed.Kind.OnRollup() {
-		_ = w.Store.updateOutbox(func(box *outbox) error { // a failing disk must not shut the way to the queue
-			if item := box.find(signed.ID); item != nil {
-				item.Offered = true
-			}
-			return nil
+	if box, _ := w.Store.readOutbox(); box.find(signed.ID) == nil || !box.find(signed.ID).Offered {
+		_ = w.Store.updateOutbox(func(box *outbox) error { // a failing disk must not shut the way to the base chain
+			item := cmp.Or(box.find(signed.ID), &outgoing{Encoded: signed.Encoded})
+			item.offer(terms)
+			return box.put(item)
 		})
+	}
+	if signed.Kind.OnRollup() {
 		return w.Base.Submit(ctx, signed.Encoded)[0], nil
 	}
 	before, beforeErr := tip()

@@ -172,7 +172,7 @@ func (w *Wallet) Send(ctx context.Context, signed *Signed) (*Status, error) {
 	var usedBy *blockRef
 	if signed.ToBase {
 		var result client.Result
-		result, usedBy = w.submit(ctx, signed)
+		result, usedBy = w.submit(ctx, terms, signed)
 		err = result.Err
 		status.Source = SourceBase
 		status.Height = result.Height

@@ -51,7 +51,8 @@ type Terms struct {
 	Params protocol.Params
 	Height protocol.Height
 
-	fromBase bool // or else they are the operator's word
+	fromBase bool   // or else they are the operator's word
+	fork     uint64 // of the base node's tip
 }
 
 // deadBelow returns the expiry below which a request has run, or never will.
@@ -121,7 +122,7 @@ func (w *Wallet) askTerms(ctx context.Context) (Terms, error) {
 		asked++
 		go func() {
 			params, tip, err := base.Chain(client.WithHedging(ctx))
-			answers <- answer{terms: Terms{Params: params, Height: tip.Height, fromBase: true}, err: err}
+			answers <- answer{terms: Terms{Params: params, Height: tip.Height, fromBase: true, fork: tip.Fork}, err: err}
 			if err != nil {
 				endHeadStart()
 			}
