@@ -1,11 +1,13 @@
 package test
 
 import (
+	"encoding/base64"
 	"os"
 	"strings"
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/internal/devnet"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -67,4 +69,22 @@ func TestAForcedPaymentThatAnotherSubmittedIsNotChargedBesideItsRepeat(t *testin
 	s.run("pay alice metro 1 --gateway %s %s", w.net.File().Gateways[0], w.baseNodesFlag())
 	_, err := w.gate.Tap(w.ctx, copied)
 	w.wantCode("the payee's copy", err, protocol.NonceUsed)
+}
+
+func TestStatusDoesNotDenyAPaymentThatTheWalletHasWarnedOf(t *testing.T) {
+	w := newWorld(t, devnet.Config{})
+	s := w.laptop()
+	gateway := "--gateway " + w.net.File().Gateways[0]
+	ticket := s.run("pay alice metro %v --sign-only %s", startRollup+1_00, gateway)
+	s.fails(1, protocol.InsufficientFunds, "send %s %s", base64.StdEncoding.EncodeToString(ticket.Request), gateway)
+	w.tap(w.sign(protocol.KindPay, w.bob, w.alice, 3_00))
+	_, err := w.gate.Tap(w.ctx, ticket.Request)
+	w.must(err)
+	w.untilFirstNonceIsUsed()
+	s.fails(1, "check_declined", "pay alice bob 1 %s %s", gateway, w.baseNodesFlag())
+	s.run("pay alice bob 1 %s %s", gateway, w.baseNodesFlag())
+	forgetful := "--gateway " + w.liar(w.net.File().Gateways[0], lies{kestrelv1.GatewayServiceGetConfirmationProcedure: refuses(protocol.NotFound)})
+	for _, nodes := range []string{forgetful, w.baseNodesFlag(), forgetful + " " + w.baseNodesFlag()} {
+		s.fails(4, protocol.OutcomeUnknown, "status %s %s", ticket.ID, nodes)
+	}
 }

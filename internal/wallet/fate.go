@@ -60,6 +60,9 @@ func (w *Wallet) fate(ctx context.Context, id protocol.Hash, known *Signed, viaB
 func (w *Wallet) doubtDenial(ctx context.Context, id protocol.Hash) error {
 	box, _ := w.Store.readOutbox() // without it, the request is like another wallet's
 	item := box.find(id)
+	if item == nil && w.Follower == nil && w.Store.mayHaveForgotten() {
+		return protocol.OutcomeUnknown.With("%v was not found, but it may be an old payment that this wallet no longer remembers. Before you pay again, ask with --follower", id)
+	}
 	if item == nil || item.slot.onBase || w.Gate != nil && w.Follower != nil {
 		return nil
 	}

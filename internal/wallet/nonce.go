@@ -114,6 +114,9 @@ func (w *Wallet) makeRoom(ctx context.Context, terms *Terms, payer account) erro
 	if len(box) < outboxSize || !terms.fromBase {
 		return nil
 	}
+	if w.Store.noteForgetting() != nil {
+		return nil // which only makes the outbox longer
+	}
 	isDead := w.findDead(ctx, terms, payer)
 	_ = w.Store.updateOutbox(func(box *outbox) error { // a failure only makes the outbox longer
 		box.shrink(outboxSize, isDead)
@@ -208,12 +211,14 @@ func (w *Wallet) checkDeclined(ctx context.Context, payer account) error {
 	if len(declined) > 0 {
 		warning = w.warnOf(ctx, declined)
 	}
+	// They stay in the outbox, or `status` would take them for another wallet's, and deny them.
 	err = w.Store.updateOutbox(func(box *outbox) error {
-		box.remove(func(item *outgoing) bool { return item.Declined && used[item.slot] })
 		for _, item := range *box {
-			if item.Retracted && used[item.slot] {
+			if item.isWrittenOff() && used[item.slot] {
+				item.Declined = false
 				item.Retracted = false
 				item.Unfixed = false
+				item.Offered = false
 			}
 		}
 		return nil

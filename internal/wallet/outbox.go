@@ -210,6 +210,23 @@ type outboxFile struct {
 
 func (s *Store) outboxPath() string { return filepath.Join(s.Dir, "outbox", "requests.json") }
 
+func (s *Store) forgottenPath() string { return filepath.Join(s.Dir, "outbox", "forgotten") }
+
+// noteForgetting records, before any is forgotten, that the outbox may no longer hold all of the wallet's requests.
+func (s *Store) noteForgetting() error {
+	if _, err := os.Stat(s.forgottenPath()); err == nil {
+		return nil
+	}
+	return locked(filepath.Dir(s.forgottenPath()), func() error {
+		return disk.WriteFile(s.forgottenPath(), func(io.Writer) error { return nil })
+	})
+}
+
+func (s *Store) mayHaveForgotten() bool {
+	_, err := os.Stat(s.forgottenPath())
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
 // readOutbox needs no lock, since the file is replaced in one step.
 func (s *Store) readOutbox() (outbox, error) {
 	text, err := os.ReadFile(s.outboxPath())

@@ -313,3 +313,18 @@ func TestNeitherSigningNorSendingTakesTheOutboxPastItsLimit(t *testing.T) {
 		t.Errorf("sending gave %v", err)
 	}
 }
+
+func TestAPaymentThatTheOutboxHasForgottenIsNotDenied(t *testing.T) {
+	w := &Wallet{Store: Store{Dir: t.TempDir()}}
+	wantCode(t, w.Store.updateOutbox(func(box *outbox) error {
+		for nonce := range protocol.Nonce(outboxSize) {
+			*box = append(*box, paymentUntil(protocol.DefaultLifetime, nonce, 1, false))
+		}
+		return nil
+	}), "")
+	box, err := w.Store.readOutbox()
+	wantCode(t, err, "")
+	wantCode(t, w.doubtDenial(t.Context(), protocol.Hash{1}), "")
+	wantCode(t, w.makeRoom(t.Context(), &Terms{Height: 2 * protocol.DefaultLifetime, fromBase: true}, payer), "")
+	wantCode(t, w.doubtDenial(t.Context(), box[0].id), protocol.OutcomeUnknown)
+}
