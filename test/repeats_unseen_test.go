@@ -2,11 +2,17 @@ package test
 
 import (
 	"encoding/base64"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/devnet"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -87,4 +93,35 @@ func TestStatusDoesNotDenyAPaymentThatTheWalletHasWarnedOf(t *testing.T) {
 	for _, nodes := range []string{forgetful, w.baseNodesFlag(), forgetful + " " + w.baseNodesFlag()} {
 		s.fails(4, protocol.OutcomeUnknown, "status %s %s", ticket.ID, nodes)
 	}
+}
+
+// proxied stands for the first base node, and gives each call to a function that can pass it on.
+func (w *world) proxied(handle func(out http.ResponseWriter, r *http.Request, node http.Handler)) string {
+	target, err := url.Parse(rpc.URL(w.net.File().Base[0].API))
+	w.must(err)
+	node := httputil.NewSingleHostReverseProxy(target)
+	node.Transport = rpc.NewTransport(nil)
+	node.ErrorHandler = func(out http.ResponseWriter, _ *http.Request, _ error) { out.WriteHeader(http.StatusBadGateway) }
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) { handle(out, r, node) }))
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Start()
+	w.Cleanup(server.Close)
+	return server.Listener.Addr().String()
+}
+
+func TestARiderFarFromTheBaseNodesPaysAfterManyForcedPayments(t *testing.T) {
+	w := newWorld(t, roomy())
+	s := w.laptop()
+	for range 10 {
+		s.run("force pay alice metro 2.75 %s", w.baseNodesFlag())
+	}
+	queuedBy := w.tip().Height
+	w.until("finality", func() bool { return w.tip().Settled.Clock >= queuedBy })
+	far := w.proxied(func(out http.ResponseWriter, r *http.Request, node http.Handler) {
+		time.Sleep(300 * time.Millisecond)
+		node.ServeHTTP(out, r)
+	})
+	s.answered("pay alice metro 2.75 --timeout 2m --gateway %s --base %s", w.net.File().Gateways[0], far)
+	w.wantConfirmed(w.alice, startRollup-11*2_75)
 }

@@ -65,7 +65,12 @@ func (w *Wallet) signWithNextNonce(ctx context.Context, terms *Terms, signer pro
 	chain := terms.Params.Chain()
 	payer := accountOf(chain, signer.Key(), order.Kind)
 	if !order.NewNonce {
-		if err := w.checkBlocks(ctx, payer, order, payer.onBase || order.Force); err != nil {
+		needed := payer.onBase || order.Force
+		timeout := optionalTimeout
+		if needed {
+			timeout = 0
+		}
+		if err := w.checkBlocks(ctx, payer, order, needed, timeout); err != nil {
 			return false, err
 		}
 		if err := w.checkDeclined(ctx, payer); err != nil {

@@ -16,7 +16,7 @@ import (
 // The bytes of a request that a reorg has dropped are public, and stay valid. Nobody need have told
 // the rider's wallet of that, so it looks before it signs (journal/bugs/B2-command-line-*.md).
 
-// lookTimeout ends a look that a base node leaves unanswered, so that the next can begin.
+// lookTimeout ends a call that a base node leaves unanswered, so that the next look can begin.
 const lookTimeout = 30 * time.Second
 
 // blockRef names a block on one fork.
@@ -62,9 +62,7 @@ func (w *Wallet) errForcedUnjudged(forced *outgoing) error {
 func (w *Wallet) AwaitForced(ctx context.Context, key protocol.Key, order Order) bool {
 	signer := accountOf(w.terms.Params.Chain(), key, order.Kind)
 	for light.Pause(ctx, w.BlockTime()) == nil {
-		look, cancel := context.WithTimeout(client.WithHedging(ctx), lookTimeout)
-		err := w.checkBlocks(look, signer, &order, true)
-		cancel()
+		err := w.checkBlocks(ctx, signer, &order, true, lookTimeout)
 		if !errors.Is(err, protocol.Unavailable) { // silence costs only time
 			return true
 		}
@@ -74,8 +72,8 @@ func (w *Wallet) AwaitForced(ctx context.Context, key protocol.Key, order Order)
 
 // checkBlocks looks on the base chain for the requests that an order may repeat. One that a reorg has
 // dropped becomes declined, as does a forced one that has failed. On the base layer it also does what checkDeclined does on the rollup.
-// Unless the base chain is needed, it is not waited for.
-func (w *Wallet) checkBlocks(ctx context.Context, signer account, order *Order, needed bool) error {
+// Each call to a base node has the timeout, unless that is 0. Unless the base chain is needed, its silence stops only a repeat that it leaves unguarded.
+func (w *Wallet) checkBlocks(ctx context.Context, signer account, order *Order, needed bool, timeout time.Duration) error {
 	box, _ := w.Store.readOutbox() // signing reads it again, and reports a failure
 	declined := box.declined(signer)
 	box.remove(func(item *outgoing) bool {
@@ -88,13 +86,7 @@ func (w *Wallet) checkBlocks(ctx context.Context, signer account, order *Order, 
 	if w.Base == nil {
 		return w.refuseUnseen(box)
 	}
-	sightings, err := w.lookFor(ctx, box, needed)
-	if err != nil && !needed {
-		return w.refuseUnseen(box)
-	}
-	if err != nil {
-		return Unanswered("the base chain", err)
-	}
+	sightings, unanswered := lookFor(ctx, timedBase{base: w.Base, timeout: timeout}, box)
 
 	var charged []string
 	name := w.Names()
@@ -103,7 +95,8 @@ func (w *Wallet) checkBlocks(ctx context.Context, signer account, order *Order, 
 			charged = append(charged, seen.item.describe(name))
 		}
 	}
-	err = w.Store.updateOutbox(func(box *outbox) error {
+	// What was answered is kept, so that the next look has less to ask.
+	err := w.Store.updateOutbox(func(box *outbox) error {
 		for _, seen := range sightings {
 			box.noteSighting(seen)
 		}
@@ -115,12 +108,15 @@ func (w *Wallet) checkBlocks(ctx context.Context, signer account, order *Order, 
 	if len(charged) > 0 {
 		return CheckDeclined.With("a request that was declined or reverted has been charged after all: %s. %s", strings.Join(charged, ", "), checkDeclinedRemedy)
 	}
+	if unanswered != nil && needed {
+		return Unanswered("the base chain", unanswered)
+	}
 	for _, seen := range sightings {
 		if seen.run == runUnjudged && !seen.item.isWrittenOff() {
 			return w.errForcedUnjudged(seen.item)
 		}
 	}
-	return nil
+	return w.refuseUnseen(box[len(sightings):])
 }
 
 // refuseUnseen fails if one of some forced requests, which no base node has answered for, may have failed without the wallet's knowing.
@@ -134,35 +130,62 @@ func (w *Wallet) refuseUnseen(forced outbox) error {
 	return nil
 }
 
-// lookFor asks the base chain about each of some requests of one account, and fails unless it answers for all.
-func (w *Wallet) lookFor(ctx context.Context, items outbox, needed bool) ([]sighting, error) {
-	ctx, cancel := optional(ctx, !needed)
+// timedBase gives each call to the base chain a timeout of its own, unless that is 0. One for a whole
+// look would never be met by a rider who is far away and has many requests to ask about.
+type timedBase struct {
+	base    *client.Base
+	timeout time.Duration
+}
+
+func (b timedBase) limit(ctx context.Context) (context.Context, context.CancelFunc) {
+	if b.timeout == 0 {
+		return context.WithCancel(ctx)
+	}
+	return context.WithTimeout(client.WithHedging(ctx), b.timeout)
+}
+
+func (b timedBase) tip(ctx context.Context) (protocol.Header, error) {
+	ctx, cancel := b.limit(ctx)
 	defer cancel()
+	_, tip, err := b.base.Chain(ctx)
+	return tip, err // as it is: the caller says what was asked
+}
+
+// askTimed makes one call of a timedBase.
+func askTimed[Question, Answer any](ctx context.Context, b timedBase, call func(context.Context, Question) (Answer, error), question Question) (Answer, error) {
+	ctx, cancel := b.limit(ctx)
+	defer cancel()
+	return call(ctx, question)
+}
+
+// lookFor asks the base chain about each of some requests of one account, in their order.
+// If it does not answer for one, the sightings of those before it come with the error.
+func lookFor(ctx context.Context, b timedBase, items outbox) ([]sighting, error) {
 	// The tip comes first: height never falls, so whatever is found is at least as deep as it then looks.
-	_, tip, err := w.Base.Chain(ctx)
+	tip, err := b.tip(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("asking for the tip: %w", err)
 	}
 	isFixed := func(height protocol.Height) bool { return height+protocol.MaxReorgDepth <= tip.Height }
 	var sightings []sighting
 	for _, item := range items {
-		at, err := w.Base.FindRequest(ctx, item.id)
+		at, err := askTimed(ctx, b, b.base.FindRequest, item.id)
 		if err != nil && !errors.Is(err, protocol.NotFound) {
-			return nil, fmt.Errorf("looking for %v: %w", item.id, err)
+			return sightings, fmt.Errorf("looking for %v: %w", item.id, err)
 		}
 		seen := sighting{item: item, found: err == nil, fixed: err == nil && isFixed(at.Height)}
 		seen.lapsed = item.request.Expiry < tip.Settled.Clock
 		seen.fork = tip.Fork
 		if seen.found && !item.slot.onBase {
-			seen.run, err = w.judgeRun(ctx, item, at, &tip)
+			seen.run, err = judgeRun(ctx, b, item, at, &tip)
 			if err != nil {
-				return nil, err
+				return sightings, err
 			}
 		}
 		if item.UsedBy != nil && isFixed(item.UsedBy.Height) {
-			header, err := w.Base.Header(ctx, item.UsedBy.Height)
+			header, err := askTimed(ctx, b, b.base.Header, item.UsedBy.Height)
 			if err != nil {
-				return nil, fmt.Errorf("asking for header %d: %w", item.UsedBy.Height, err)
+				return sightings, fmt.Errorf("asking for header %d: %w", item.UsedBy.Height, err)
 			}
 			seen.spent = header.Hash() == item.UsedBy.Hash
 			seen.forked = !seen.spent
@@ -173,10 +196,10 @@ func (w *Wallet) lookFor(ctx context.Context, items outbox, needed bool) ([]sigh
 }
 
 // judgeRun says how far a request that is in the queue has got. Nobody but a base node is asked.
-func (w *Wallet) judgeRun(ctx context.Context, item *outgoing, at client.Inclusion, tip *protocol.Header) (forcedRun, error) {
+func judgeRun(ctx context.Context, b timedBase, item *outgoing, at client.Inclusion, tip *protocol.Header) (forcedRun, error) {
 	if at.Height > tip.Inbox.Clock {
 		// A reorg can take back the batch that ran it, but cannot by then reach its own block.
-		header, err := w.Base.Header(ctx, at.Height)
+		header, err := askTimed(ctx, b, b.base.Header, at.Height)
 		if err != nil {
 			return 0, fmt.Errorf("asking for header %d: %w", at.Height, err)
 		}
@@ -185,7 +208,7 @@ func (w *Wallet) judgeRun(ctx context.Context, item *outgoing, at client.Inclusi
 		}
 		return runUnjudged, nil
 	}
-	receipt, err := w.Base.QueueReceipt(ctx, at.QueueIndex)
+	receipt, err := askTimed(ctx, b, b.base.QueueReceipt, at.QueueIndex)
 	switch {
 	case err != nil:
 		return 0, fmt.Errorf("asking for the receipt of queue entry %d: %w", at.QueueIndex, err)
