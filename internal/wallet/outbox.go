@@ -46,7 +46,7 @@ type outgoing struct {
 	// who was asked could find it. It may have been taken, so its nonce is not open. But the rider may repeat it,
 	// and the repeat must take that nonce.
 	Retracted bool `json:"retracted,omitempty"`
-	// PostedAt is the block in which it was last shown as posted, or a later one that a feed named, until it is shown as final.
+	// PostedAt is the highest block in which it was shown as posted, or that a feed named in showing it, until it is shown as final.
 	PostedAt protocol.Height `json:"posted_at,omitempty"`
 	// Unfixed says that a block took it, which a reorg could reach when the wallet last looked.
 	// A forced payment or burn stays so until a base node shows that its run succeeded, or checkDeclined finds its nonce used.
@@ -328,7 +328,7 @@ func (o *outgoing) noteRun(run *Status, runs []*Status) bool {
 	case run.Tier != TierNone && !run.Unjudged:
 		o.Retracted = false
 		if run.Tier == TierPosted && !o.slot.onBase {
-			o.PostedAt = cmp.Or(run.BatchHeight, run.Height)
+			o.PostedAt = max(o.PostedAt, cmp.Or(run.BatchHeight, run.Height))
 		} else if run.Tier == TierFinal {
 			o.PostedAt = 0
 		}

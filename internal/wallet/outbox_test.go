@@ -328,3 +328,17 @@ func TestAPaymentThatTheOutboxHasForgottenIsNotDenied(t *testing.T) {
 	wantCode(t, w.makeRoom(t.Context(), &Terms{Height: 2 * protocol.DefaultLifetime, fromBase: true}, payer), "")
 	wantCode(t, w.doubtDenial(t.Context(), box[0].id), protocol.OutcomeUnknown)
 }
+
+func TestAHistoryDoesNotHideAPaymentFromAFeedsVoid(t *testing.T) {
+	store := Store{Dir: t.TempDir()}
+	confirmed := payment(0, 1, false)
+	wantCode(t, store.updateOutbox(func(box *outbox) error { return box.put(confirmed) }), "")
+	for _, shownAt := range []protocol.Height{10, 0} { // by a feed, and then by `history` or `status`
+		posted := &Status{ID: confirmed.id, Source: SourceFollower, State: StatePosted, Tier: TierPosted, BatchHeight: 9, shownAt: shownAt}
+		wantCode(t, store.noteRuns([]*Status{posted}), "")
+	}
+	box, err := store.readOutbox()
+	if err != nil || len(box.voided(9, nil)) != 1 {
+		t.Errorf("got %+v, %v", box[0], err)
+	}
+}
