@@ -125,3 +125,22 @@ func TestARiderFarFromTheBaseNodesPaysAfterManyForcedPayments(t *testing.T) {
 	s.answered("pay alice metro 2.75 --timeout 2m --gateway %s --base %s", w.net.File().Gateways[0], far)
 	w.wantConfirmed(w.alice, startRollup-11*2_75)
 }
+
+func TestAConfirmedPaymentThatIsGoneIsNotChargedBesideItsRepeat(t *testing.T) {
+	w := newWorld(t, devnet.Config{})
+	for payer, told := range map[string]http.Handler{
+		"alice": always(&kestrelv1.GetConfirmationResponse{Dropped: string(protocol.InsufficientFunds)}),
+		"bob":   refuses(protocol.NotFound),
+		"carol": refuses(protocol.RecordsLost),
+	} {
+		t.Run(payer, func(t *testing.T) {
+			s := w.laptop().within(t)
+			gone := s.payLiar("pay " + payer + " metro 20")
+			gone.answer(nil, 0)
+			gateway := w.liar(w.net.File().Gateways[0], lies{kestrelv1.GatewayServiceGetConfirmationProcedure: told})
+			s.run("pay %s metro 19 --gateway %s %s", payer, gateway, w.baseNodesFlag())
+			_, err := w.gate.Tap(w.ctx, gone.bytes)
+			s.wantCode("the payee's copy", err, protocol.NonceUsed)
+		})
+	}
+}

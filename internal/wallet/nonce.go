@@ -73,6 +73,9 @@ func (w *Wallet) signWithNextNonce(ctx context.Context, terms *Terms, signer pro
 		if err := w.checkBlocks(ctx, payer, order, needed, timeout); err != nil {
 			return false, err
 		}
+		if err := w.checkConfirmed(ctx, terms, payer, order); err != nil {
+			return false, err
+		}
 		if err := w.checkDeclined(ctx, payer); err != nil {
 			return false, err
 		}
