@@ -8,9 +8,13 @@ import (
 	"net/url"
 	"os"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
@@ -142,5 +146,60 @@ func TestAConfirmedPaymentThatIsGoneIsNotChargedBesideItsRepeat(t *testing.T) {
 			_, err := w.gate.Tap(w.ctx, gone.bytes)
 			s.wantCode("the payee's copy", err, protocol.NonceUsed)
 		})
+	}
+}
+
+func TestSweepIsNotUndoneByAReorgThatAnOldBaseNodeHides(t *testing.T) {
+	s, _ := slowShell(t)
+	var unseen sync.RWMutex // the sweep sees nothing of what happens while this is locked
+	old := s.proxied(func(out http.ResponseWriter, r *http.Request, node http.Handler) {
+		if r.URL.Path != kestrelv1.BaseServiceGetBaseAccountsProcedure {
+			node.ServeHTTP(out, r)
+			return
+		}
+		unseen.RLock()
+		defer unseen.RUnlock()
+		r.Header.Set("Accept-Encoding", "identity")
+		recorded := httptest.NewRecorder()
+		node.ServeHTTP(recorded, r)
+		var response kestrelv1.GetBaseAccountsResponse
+		if recorded.Code != http.StatusOK || proto.Unmarshal(recorded.Body.Bytes(), &response) != nil {
+			refuses(protocol.Unavailable)(out, r)
+			return
+		}
+		for _, account := range response.Accounts {
+			account.Exists = false
+			account.FixedBalance = 0
+		}
+		always(&response)(out, r)
+	})
+	whileUnseen := func(happen func()) {
+		unseen.Lock()
+		defer unseen.Unlock()
+		happen()
+	}
+	s.run("key new lost")
+	s.skipTo(2 * protocol.FinalityDepth)
+	sweep := s.start("sweep lost bob --base %s", old)
+	sweep.step("settle")
+	whileUnseen(func() {
+		s.run("transfer alice lost 20 %s", s.baseNodesFlag())
+		s.skipTo(s.tip().Height + protocol.MaxReorgDepth)
+	})
+	moved := s.bytesOnChain(sweep.step("moved"))
+	sweep.step("settle")
+	whileUnseen(func() { // the transfer is mined again, much later
+		s.reorg(client.Reorg{Depth: 20, Orphans: client.OrphansDrop})
+		s.skipTo(s.tip().Height + 30)
+		s.base.Submit(s.ctx, moved)
+	})
+	var last answer
+	for sweep.lines.Decode(&last) == nil && !last.Complete {
+	}
+	if last.Complete {
+		s.reorg(deepReorg)
+		s.wantBase(s.bob, startBase+20_00)
+	} else {
+		s.check(last.Error.Code == protocol.OutcomeUnknown, last)
 	}
 }

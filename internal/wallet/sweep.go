@@ -148,6 +148,8 @@ func (s *sweep) moveBase(ctx context.Context, seen *look) error {
 	if balance <= fee {
 		seen.dust = balance
 		seen.emptyForGood = accounts[0].FixedBalance <= fee
+		// An account that has spent exists, so this node leaves out both fields. One that has not held no more before.
+		seen.oldNode = accounts[0].NextNonce > 0 && !accounts[0].Exists
 		return nil
 	}
 	seen.found = true
@@ -173,6 +175,9 @@ func (s *sweep) settle(ctx context.Context) (Swept, error) {
 		} else {
 			since = cmp.Or(since, &look.tip)
 			blocksLeft := (since.Height + protocol.MaxReorgDepth).Minus(look.tip.Height)
+			if blocksLeft == 0 && look.oldNode {
+				return Swept{}, protocol.OutcomeUnknown.With("it has moved, but this base node is too old to show that no reorg can give it back; name a newer one with --base")
+			}
 			if blocksLeft == 0 && look.emptyForGood && look.oldestBurn >= since.Settled.Burns {
 				arrived, err := s.hasRollupMoney(ctx)
 				swept.Complete = !arrived && !look.moreBurns
@@ -196,6 +201,7 @@ type look struct {
 	oldestBurn   protocol.BurnIndex // the burns below it that pay either key are paid for good
 	dust         protocol.Amount
 	emptyForGood bool // there was only dust in the newest block that no reorg can reach
+	oldNode      bool // the base node is too old to say that
 }
 
 // moveRest claims the burns of both keys, and then transfers the base balance. In that order,

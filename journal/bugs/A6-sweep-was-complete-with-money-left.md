@@ -36,7 +36,7 @@ A base node's answers could settle neither question, so `GetBaseAccounts` now al
 On a busy chain, an exit with nothing to take out, or one that is resumed after its burn was processed, takes up to some 70 blocks where it took up to 40.
 A whole exit takes no longer. A sweep with nothing to move now waits 40 blocks at its end, and one with a last transfer waits 40 where it waited 64.
 The JSON of `exit` gains `as_of`, and that of `claim` gains `returned`.
-`GetBaseAccounts` gains two fields, and two lookups for each key. An older base node leaves both zero: a sweep then only watches the tip for 40 blocks,
+`GetBaseAccounts` gains two fields, and two lookups for each key. An older base node leaves both zero: a sweep then ends in doubt ([N263](N263-sweep-believed-an-old-base-node.md)),
 and `claim` calls a burn of exactly the opening fee returned.
 
 ## Tests
