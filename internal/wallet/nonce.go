@@ -65,6 +65,9 @@ func (w *Wallet) signWithNextNonce(ctx context.Context, terms *Terms, signer pro
 	chain := terms.Params.Chain()
 	payer := accountOf(chain, signer.Key(), order.Kind)
 	if !order.NewNonce {
+		if err := w.adoptForced(ctx, terms, payer, order); err != nil {
+			return false, err
+		}
 		needed := payer.onBase || order.Force
 		timeout := optionalTimeout
 		if needed {
@@ -219,7 +222,7 @@ func (w *Wallet) checkDeclined(ctx context.Context, payer account) error {
 	if len(declined) > 0 {
 		warning = w.warnOf(ctx, declined)
 	}
-	// They stay in the outbox, or `status` would take them for another wallet's, and deny them.
+	// They stay in the outbox, or `status` would take them for another wallet's, and deny them, and adoptForced would find a forced one again.
 	err = w.Store.updateOutbox(func(box *outbox) error {
 		for _, item := range *box {
 			if item.isWrittenOff() && used[item.slot] {

@@ -6,7 +6,7 @@ The review of c93af6f found it.
 
 1. A forced payment waited in the queue while the wallet made 256 others. It failed, its repeat got a new nonce, and anyone could run the old bytes.
 2. A gateway declined 20.00, and confirmed 1.00 and then 19.00 to the same payee. It ran the 20.00 and the 19.00.
-3. A gateway declined a payment, and the rider made it again on another device. It ran both. **This is still open.**
+3. A gateway declined a payment, and the rider made it again on another device. It ran both. **No wallet can prevent this.**
 
 ## Cause
 
@@ -26,7 +26,15 @@ It also showed that the first fix, which forgot the oldest confirmed requests be
 
 ## Another device
 
-One case has no fix. Three have one that is left to try.
+A failure in the queue is on the base chain, and is now guarded. A gateway's refusal is on no chain, and cannot be.
+
+### Fixed: a forced payment that failed
+
+Before it signs, a wallet asks a follower for the account's latest 100 runs. For each failure in the queue, of that kind and payee, it reads the request from a base node, and puts it in its outbox.
+From there [N92's rule](N92-a-failed-forced-payment-was-charged-beside-its-repeat.md) applies: the repeat waits for the receipt and takes the nonce, or stops once if the bytes have been charged since.
+
+The follower only says where to look. But it can hide the failure, as its silence does, or a reorg that has just dropped the run. The operator gains nothing by that which it cannot have below.
+A base node could not be asked in its place without an index of requests by their signers, which has not been built.
 
 ### Impossible: the operator ran the payment, and said that it had not
 
@@ -42,28 +50,43 @@ Nor can A make the histories differ in time. Whatever it sends through the opera
 A note on the base chain would take a block, which the repeat need not wait for, and a base node, which a payment does not need. And A cannot tell a false refusal from a true one until P's nonce is used or P has expired, which takes a day.
 So the only way left is that A never calls a payment declined, and a rider with too little money is told `outcome_unknown` for a day. That would not stop B either: it would only move the decision to the rider.
 
-### Left to try
+### Impossible: the operator holds the payment back
 
-None of these has been built or tried. An internal review of this entry pointed out the first two.
+Let nothing that A has signed be run before B pays. Take three histories.
 
-- **The operator is honest, and P was forced and failed.** That is on the base chain, and B's `history` shows P as still valid. B could look there before it signs, and take P's nonce as A would. The argument above does not cover this.
-- **History 2, once P is posted.** B can then see a charge to that payee which it did not sign. It could stop once and show it, as `check_declined` does. The rider, who knows what A told her, would decide.
-  That costs a stop in history 1 too, and is no help before P is posted, since until then the operator can hide P.
-- **The operator holds P back, and runs it after the repeat.** This is the marked test. Taking nonces from a base node alone would pass it, but would not stop the operator of history 2.
-  It would also make every honest payment from a second device fail for 40 blocks after each one from the first.
+1. A has signed nothing. B must be able to pay.
+2. A has signed P with nonce 0, and was told "declined". B's payment must take nonce 0.
+3. A has signed another payment with nonce 0, and was told "confirmed". It then signed P with nonce 1, and was told "declined". B's payment must take nonce 1.
 
-Meanwhile the wallet claims no more than is known. A gateway's refusal now says that it is the operator's word, that the operator has the signed bytes, and that only the same wallet may repeat it.
+The operator tells B what it would in 1, and the chain is the same in all three. So B signs the same in all three, and its one nonce is wrong in 2 or in 3. There the operator runs the repeat, and then P.
+B could first use up every nonce that A may have signed. But that voids A's unspent tickets and waiting forced payments when everybody is honest, and the operator need only run P first, which is the case above.
+
+### Two fixes that were built, and not kept
+
+Each was built on the command line, and run on real processes against four histories.
+
+| | P is held | P is held behind another | P is run at once | An honest second purchase |
+| --- | --- | --- | --- | --- |
+| Stop once at a posted charge to that payee which this wallet did not sign | charged twice | charged twice | stops | refused with `check_declined` |
+| Take the next nonce from a base node alone | charged once | charged twice | charged twice | refused with `nonce_used` |
+
+The operator chooses the column, and neither is right in the second. Both refuse a rider whom nobody has wronged, and the first also failed `TestAnotherDevicePaysFromAnAccountThatWasLedToAHighNonce`.
+
+So the wallet claims no more than is known. A gateway's refusal now says that it is the operator's word, that the operator has the signed bytes, and that only the same wallet may repeat it.
 
 ## Cost
 
 After a decline and a smaller payment to the same payee, further payments to that payee are refused with `nonce_used` for some 40 blocks, or until the wallet can reach a base node.
 Once the outbox holds 256 requests, each payment asks a base node one more question. It also writes the file once more. The file holds all that can still be charged, which at worst is a day's requests.
 A wallet that never reaches a base node stops after 4,096 requests, until it is given one.
+Each payment and withdrawal asks a follower one more question, if one is named, and waits up to 3 s for a silent one. If the first device has just replaced the failed payment,
+the second is refused with `nonce_used` for up to 40 blocks, and then stops once.
 
 ## Tests
 
 `TestTheWalletRemembersAFailedPaymentThroughManyOthers` and `TestTheWalletIsNotChargedBesideADeclinedPayment` in `test`; `TestTheNonceOfARepeat` and `TestTheOutboxKeepsARequestWithNoAnswer` in `internal/wallet`.
-`TestADeclinedPaymentIsNotChargedBesideItsRepeatFromAnotherDevice` is expected to fail.
+`TestAForcedPaymentThatFailedIsNotChargedBesideAnotherDevicesRepeat` and `TestEachDeviceStopsOnceForAForcedPaymentThatFailedAndWasThenCharged`.
+`TestADeclinedPaymentIsNotChargedBesideItsRepeatFromAnotherDevice` and `TestADeclinedPaymentThatIsHeldBehindAnotherIsNotChargedBesideAnotherDevicesRepeat` are expected to fail.
 The review added `TestRefusalsOfOtherPayeesDoNotFlushADeclinedPayment` and `TestAnExpiredRequestDoesNotTakeItsRepeatOutOfTheOutbox`. `TestAPaymentThatIsDeclinedLateStillGuardsItsRepeat` is the false confirmation.
 Three tests demanded that the outbox stay within 1,024, which was that bug. `TestAnOutboxAtItsLimitTakesNoMoreUntilABaseNodeHasAnswered` now checks its bound.
 A review found that the tests then filled it only to 1,024, and so would have missed forgetting at the new limit. They go beyond that now, and `TestNeitherSigningNorSendingTakesTheOutboxPastItsLimit` checks both ways in.

@@ -8,7 +8,7 @@ Each case needs a gateway that declines a payment, keeps its bytes, and reports 
 
 1. She paid somebody else, and then paid the first bill again with a tip. Both were charged.
 2. The gateway's failure code was 750,000 characters long. After six refusals the browser's storage was full, "Declined" could not be saved, and each new tab took a new nonce.
-3. She repeated the payment on another device that has the same key. **This one is still open.**
+3. She repeated the payment on another device that has the same key. **No wallet can prevent this one.**
 
 ## Cause
 
@@ -31,12 +31,11 @@ Take two histories, in each of which device A signs a payment of 20.00 to the me
 
 They differ only in what A was told, which is on no chain and in no message that B can get. B must be able to pay in the first, so it cannot refuse in the second, or choose a nonce that prevents it.
 
-That is all that is impossible, and these fixes are left to try. Once the payment is posted B can see it, and could stop once and let the rider decide, as `check_declined` does.
-And if A's payment was forced and failed, with an honest operator, that is on the base chain, so B could take its nonce.
+The test has another operator, which holds the payment back. That has no fix either: B cannot know which nonce it has. [The command line's entry](B8-command-line-a-declined-payment-was-charged-beside-its-repeat.md)
+has the argument, and two fixes that were built there and not kept. A repeat from another phone of the same backup has another key, and no nonce can cover that at all.
 
-The test has a weaker operator, which holds the payment back. Taking nonces from a base node alone, which has not been tried either, would pass it, but would not stop this operator, which
-need only run the payment at once: 40 blocks later the two histories are the same to B. It would also refuse every honest payment from a second
-device for 40 blocks after each from the first. A repeat from another phone of the same backup has another key, and no nonce can cover that at all.
+One case is fixed. If A's payment was forced and failed, B finds it among the follower's latest 100 runs of the account, takes the bytes from a base node's receipt, and treats it as its own.
+For the 40 blocks before there is a receipt, B says to try again. A follower can hide the failure. One that keeps naming others' requests holds a page up for 64 blocks, and again if it is reloaded.
 
 So the test stays, marked as expected to fail, and no page claims more than it knows. A request that was turned away used to say "Your next payment replaces it, so only one can
 be charged". It now says that it could still be charged, and to repeat it from this browser and no other. `docs/wallet.md` says the same.
@@ -44,10 +43,11 @@ be charged". It now says that it could still be charged, and to repeat it from t
 ## Cost
 
 After a declined payment, and another under its nonce that is smaller or to somebody else, an honest operator refuses any payment to the first payee for up to 40 blocks. Before, it refused only the same amount.
+Each payment asks the follower for a page of history, and waits up to 3 s for a silent one. A forced payment that failed and was then charged stays in the outbox until it expires.
 A code that the protocol gains must be added to `web/src/client/errors.ts`, or the pages give no reason for it.
 
 ## Tests
 
-In `web/test/twice.test.ts`: "with another amount", "fill the browser's storage", and "on another device", which is expected to fail. The last two of
+In `web/test/twice.test.ts`: "with another amount", "fill the browser's storage", and "on another device", which is expected to fail. The two tests of another device in `web/test/forced.test.ts`. The last two of
 `web/test/fate.test.ts`, and `web/test/repeats.test.ts`. Two tests of `web/test/lies.test.ts` paid a third amount to the declined payee and wanted a fresh nonce, which was
 the bug. They now make those payments to another payee.

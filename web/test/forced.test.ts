@@ -67,6 +67,25 @@ for (const [name, polls] of [
   });
 }
 
+test("another device's repeat is not charged beside a forced payment that failed", async () => {
+  const erin = named("erin");
+  const { wallet, request } = await failInTheQueue(erin);
+  // The operator's next nonce is now past that of the failure.
+  assert.equal((await wallet.pay(named("kiosk").key, 1n)).state, "confirmed");
+  const other = new Wallet(cluster.network, erin, memoryStore());
+  assert.equal((await cluster.mineUntil(() => other.pay(metro, 1_00n))).state, "confirmed");
+  await assert.rejects(honest.gateway.pay({ request, attempt: 1n }), { code: "nonce_used" });
+});
+
+test("another device stops once if that payment has been charged since", async () => {
+  const frank = named("frank");
+  await collect((await failInTheQueue(frank)).request);
+  const other = new Wallet(cluster.network, frank, memoryStore());
+  await assert.rejects(other.pay(metro, 1n), { code: "check_declined" });
+  await other.tend(await cluster.network.tip());
+  assert.equal((await other.pay(metro, 1n)).state, "confirmed");
+});
+
 // It comes last, since it stops the operator.
 test("a reorg that drops the run of a forced payment does not let its repeat be charged beside it", async () => {
   const { wallet, height, request } = await failInTheQueue(named("dave"));

@@ -46,6 +46,7 @@ export interface ProvedAccount {
 export interface Execution {
   id: Hash;
   request: Request;
+  encoded: Uint8Array;
   /** The code, if it had no effect. */
   failure?: string;
   batchHeight: bigint;
@@ -212,7 +213,13 @@ export class Network {
         if (missing) found.set(some[i]!, "missing");
         if (request.length === 0) continue;
         const decoded = decodeRequest(this.params.chain, request);
-        const execution = { id: idOf(request), request: decoded, failure: failure || undefined, batchHeight };
+        const execution = {
+          id: idOf(request),
+          request: decoded,
+          encoded: request,
+          failure: failure || undefined,
+          batchHeight,
+        };
         found.set(some[i]!, execution);
         remember(known, some[i]!, execution);
       }

@@ -8,6 +8,7 @@ import { type Activity, depthOf, type State } from "./activity";
 import { reviewTurnedAway } from "./basenonces";
 import { fromHex, type Hash, type Key, randomU64, toHex } from "./bytes";
 import { deepestReorg, finalityDepth, type Header } from "./chain";
+import { askForFailures, checkFailures, type Hint } from "./elsewhere";
 import { classOf, codeOf, KestrelError, saysRecordsLost, unless } from "./errors";
 import type { Receipt } from "./gen/kestrel/v1/follower_pb";
 import type { Signer } from "./keys";
@@ -58,6 +59,8 @@ export class Wallet {
   readonly #outbox: Outbox;
   readonly #sending = new Set<Hash>();
   #collectFrom = 0n;
+  /** The tip when a follower's word alone began to hold up payments. */
+  #heldSince?: bigint;
 
   constructor(
     private readonly network: Network,
@@ -155,12 +158,14 @@ export class Wallet {
   async #sign(kind: Request["kind"], to: Key, amount: bigint, sender?: Sender): Promise<Outgoing> {
     const { key } = this.signer;
     const onBase = kind === "deposit";
-    const [tip, reported, nonces] = await Promise.all([
+    const wanted = { kind, to, amount };
+    const [tip, reported, nonces, hints] = await Promise.all([
       this.network.tip(),
       this.#reportedNonce(onBase),
       onBase ? undefined : this.network.nonceWindow(key),
+      onBase ? [] : askForFailures(this.network, key, wanted),
     ]);
-    const wanted = { kind, to, amount };
+    if (nonces) await this.#adoptForced(wanted, hints, nonces, tip);
     if (nonces) await this.#releaseRepeated(wanted, nonces, tip);
     if (nonces) await this.#judgeForced(wanted, tip);
     const charged = onBase ? await this.#reviewDeposits(tip) : [];
@@ -213,6 +218,31 @@ export class Wallet {
     if (confirmed) return confirmed.nextNonce;
     const account = await follower.getAccount({ key }, briefly).catch(() => undefined);
     return account?.posted?.nextNonce ?? 0n;
+  }
+
+  /** Puts in the outbox the failed forced requests of the key's other devices, if `wanted` may repeat them. */
+  async #adoptForced(wanted: Purpose, hints: Hint[], nonces: NonceWindow, tip: Header): Promise<void> {
+    const unknown = hints.filter(({ id }) => !this.#outbox.get(id));
+    const { failures, unjudged } = await checkFailures(this.network, unknown, nonces, tip);
+    for (const { id, request, encoded, failure } of failures) {
+      const isAlike = request.from === this.signer.key && request.kind === wanted.kind && request.to === wanted.to;
+      if (!isAlike || this.#outbox.get(id)) continue;
+      const sent = { timeMs: Date.now(), forced: true, attempt: randomU64(), tries: 0n, burnsFrom: 0n };
+      this.#outbox.add({
+        ...request,
+        ...sent,
+        id,
+        encoded: toHex(encoded),
+        state: "failed",
+        failure,
+        replaceable: true,
+      });
+    }
+    // A true word is borne out sooner than this. A follower that keeps naming others' requests must not stop her for ever.
+    this.#heldSince = unjudged ? (this.#heldSince ?? tip.height) : undefined;
+    if (this.#heldSince !== undefined && tip.height < this.#heldSince + finalityDepth) {
+      throw new KestrelError("must_wait", "another device's forced request to the same payee is said to have failed");
+    }
   }
 
   /** Ends the requests that `wanted` repeats, if a base node shows that a different one has used their nonce. */
@@ -445,8 +475,9 @@ export class Wallet {
     const { state, depth } = activity;
     const settled = burns(item.kind) ? state === "claimed" && depth >= deepestReorg : state === "final";
     // One that was turned away is kept until the rider has been warned, or it has expired.
-    const warningDue = item.replaceable && item.expiry >= tip.height;
-    if (settled && !warningDue) this.#outbox.remove(item.id);
+    // One that failed in the queue is kept after that too, or it would be adopted, and warned of, again.
+    const isKept = (item.replaceable || (item.forced && item.state === "failed")) && item.expiry >= tip.height;
+    if (settled && !isKept) this.#outbox.remove(item.id);
     return activity;
   }
 

@@ -1,0 +1,60 @@
+package test
+
+import (
+	"testing"
+
+	"github.com/kestrel-transit/kestrel/internal/devnet"
+	"github.com/kestrel-transit/kestrel/lab/knownbug"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// untilFollowersShowFailure waits until every follower has a failed run of a request.
+func (w *world) untilFollowersShowFailure(request answer) {
+	w.Helper()
+	id, err := protocol.ParseHash(request.ID)
+	w.must(err)
+	for _, follower := range w.follower.Each() {
+		w.until("its failure", func() bool {
+			status, err := follower.Status(w.ctx, id)
+			return err == nil && status.Receipts[0].Failure != ""
+		})
+	}
+}
+
+func TestAForcedPaymentThatFailedIsNotChargedBesideAnotherDevicesRepeat(t *testing.T) {
+	w := newWorld(t, devnet.Config{})
+	first := w.shell()
+	forced := first.run("force pay alice metro %v", startRollup+1_00)
+	copied := w.bytesOnChain(forced)
+	first.run("pay alice bob 1") // so the operator's next nonce is past it
+	w.untilFollowersShowFailure(forced)
+	w.tap(w.sign(protocol.KindPay, w.bob, w.alice, 4_00))
+	w.shell().run("pay alice metro 1")
+	_, err := w.gate.Tap(w.ctx, copied)
+	w.wantCode("the payee's copy", err, protocol.NonceUsed)
+}
+
+func TestEachDeviceStopsOnceForAForcedPaymentThatFailedAndWasThenCharged(t *testing.T) {
+	w := newWorld(t, devnet.Config{})
+	first := w.shell()
+	_, err := w.gate.Tap(w.ctx, w.failedInTheQueue(first.run("force pay alice metro %v", startRollup+1_00)))
+	w.must(err)
+	w.untilFirstNonceIsUsed()
+	for _, device := range []shell{w.shell(), first} {
+		device.fails(1, "check_declined", "pay alice metro 0.50")
+		device.run("pay alice metro 0.50")
+	}
+}
+
+// The second device sees the same whichever nonce the declined payment has, so no choice of its own is right.
+func TestADeclinedPaymentThatIsHeldBehindAnotherIsNotChargedBesideAnotherDevicesRepeat(t *testing.T) {
+	knownbug.Open(t, "B8")
+	w := newWorld(t, devnet.Config{})
+	first := w.laptop()
+	first.payLiar("pay alice bob 1").answer(nil, 0)
+	declined := first.payLiar("pay alice metro 20")
+	declined.answer(protocol.InsufficientFunds, 1)
+	w.shell().run("pay alice metro 20")
+	w.runAnyway(declined)
+	w.wantConfirmed(w.alice, startRollup-20_00)
+}
