@@ -26,12 +26,16 @@ A page that cannot read IndexedDB within 15 s may have missed a payment, so it s
 A write to the disk before each sending, and a read as each page opens. Neither was measured. The key is stored in two places, in the same form.
 Without IndexedDB a browser cannot pay, and if it hangs each page opens 15 s late.
 
-## What is still open
+## Base money, in a browser that can keep nothing
 
-In such a browser a crash can still lose the record of base money that was sent from an exit page, and the form then gives no warning before she sends it again.
-Where storage is blocked, as it can be for a saved `recover.html`, closing the page is enough. Refusing to send would leave her no way to move the money that she has got out.
-One fix has not been tried: a page that can keep nothing could ask a base node for the key's latest transfers, and show them before it sends.
+There a crash, or closing a page whose storage is blocked, still lost the record of base money that was sent from an exit page, and the form gave no warning. Refusing to send would leave her no way to move the money that she has got out.
+
+Now the two exit pages need no record. A transfer's expiry is a multiple of 21,600, and signing is deterministic. So before it sends, the page works out the ID that this very order would have had under each of the key's latest eight nonces
+that it has no record of, with each expiry of the last day, and asks a base node for it. If a block has one, it shows "You already sent", and she decides. One that no block has yet shares its nonce with the repeat.
+
+That costs up to 24 more questions before a transfer from those pages, twice if a link names the amount, and a transfer is valid for 12 to 24 hours, not 24. The same amount to the same address from another browser also stops once.
+A lost transfer is not found if the new amount differs, if eight other transfers or top-ups have followed it, if an earlier build signed it, or if IndexedDB works again and she repeats it from the wallet's page.
 
 ## Tests
 
-`web/test/crash.test.ts`. For the tombstones it puts back an older `localStorage`, as a crash does. Its "a browser with no IndexedDB that is killed knows of the base money that it sent" is expected to fail.
+`web/test/crash.test.ts`. For the tombstones it puts back an older `localStorage`, as a crash does. Its last two tests are of base money.

@@ -7,11 +7,10 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import type { Browser } from "playwright-core";
-import { addressOf, type Signer, sleep } from "../src/client";
+import { addressOf, memoryStore, sleep, Transfers, type Signer } from "../src/client";
 import { FailureSchema } from "../src/client/gen/kestrel/v1/common_pb";
 import { launch, Visitor } from "./browser";
 import { Cluster, eventually, named } from "./harness";
-import { knownBug } from "./knownbug";
 
 const fareLink = `/#pay=${addressOf(named("metro").key)}&amount=2.75&name=Metro`;
 
@@ -136,7 +135,7 @@ for (const { how, who, script } of breakages) {
   });
 }
 
-test("a browser with no IndexedDB that is killed knows of the base money that it sent", knownBug("N94"), async (t) => {
+test("a browser with no IndexedDB that is killed knows of the base money that it sent", async (t) => {
   const folder = mkdtempSync(join(tmpdir(), "kestrel-profile-"));
   let rider = await Visitor.withProfile(folder, cluster.report.web);
   t.after(() => rider.context.close().then(() => rmSync(folder, { recursive: true, force: true, maxRetries: 5 })));
@@ -160,4 +159,29 @@ test("a browser with no IndexedDB that is killed knows of the base money that it
 
   await startAndAsk();
   await rider.sees("You already sent $4.00");
+});
+
+test("a page stops once at a typed amount of base money that was sent, and of which it has no record", async (t) => {
+  const ferry = named("ferry");
+  const payee = named("dave").key;
+  const base = async () => (await eventually(() => cluster.network.baseAccount(payee))).balance;
+  const before = await base();
+  const reopened = () => new Transfers(cluster.network, ferry, memoryStore());
+  assert.equal((await reopened().send(payee, 3_00n)).state, "sent");
+  assert.equal((await reopened().send(payee, 1_00n)).state, "sent");
+
+  const rider = await Visitor.at(browser, cluster.report.web);
+  t.after(() => rider.context.close());
+  await rider.restore(ferry);
+  await rider.open("/exit.html");
+  await rider.press("Send base money");
+  await rider.page.getByLabel("Their address or payment link").fill(addressOf(payee));
+  await rider.press("Continue");
+  await rider.page.getByLabel("Amount").fill("3");
+  await rider.press("Send $3.00");
+  await rider.see(/You already sent \$3.00|It is in a block/);
+  assert.equal(await base(), before + 4_00n);
+  await rider.press("I want to send another");
+  await rider.press("Send $3.00");
+  await eventually(async () => assert.equal(await base(), before + 7_00n));
 });

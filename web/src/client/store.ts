@@ -7,6 +7,8 @@ export interface Store {
   key(index: number): string | null;
   /** Returns once no crash can lose what has been written, and fails if that cannot be. */
   flush?(): Promise<void>;
+  /** Its `flush` never fails, so what was stored before a request was sent may be lost all the same. */
+  mayForget?: boolean;
 }
 
 /** A store that lasts as long as the program. */

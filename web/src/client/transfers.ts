@@ -3,6 +3,9 @@
 // A transfer is stored before it is sent, and from then on only those bytes are sent for it. It is kept until no
 // reorg can reach it, and sent again if one takes it. One that is declined is kept for as long as it could be charged,
 // and its repeat takes its nonce. Each is stored under a name of its own, for the same reason as in the outbox.
+//
+// Some browsers lose what is stored. So a transfer's expiry is one of a few, and signing is deterministic: the same
+// order gives the same ID again, and a base node says whether a block has it (journal/bugs/N94-*.md).
 
 import { reviewTurnedAway, type SignedForBase } from "./basenonces";
 import { fromHex, type Hash, type Key, randomU64, toHex } from "./bytes";
@@ -18,6 +21,10 @@ import { idOf, lifetime, signRequest } from "./transactions";
 /** The most that may be under way, and the most that are listed once they have ended. */
 const maxTransfers = 32;
 const maxDeclined = 256;
+/** How many of the key's latest nonces are looked at for a transfer whose record is lost. */
+const noncesSearched = 8n;
+/** Every expiry is a multiple of this. */
+const expiryStep = lifetime / 2n;
 
 export interface Transfer {
   id: Hash;
@@ -36,6 +43,16 @@ interface StoredTransfer extends Transfer, SignedForBase {
   expiry: bigint;
   /** A later transfer has a higher one. */
   rank: number;
+}
+
+/** A transfer that a block has, and of which this browser had no record. */
+export class LostTransfer extends KestrelError {
+  constructor(
+    readonly id: Hash,
+    readonly timeMs: number,
+  ) {
+    super("check_declined", "the same transfer has been made, and its record was lost");
+  }
 }
 
 export class Transfers {
@@ -66,6 +83,14 @@ export class Transfers {
     return hasAccount ? flat : flat + opening;
   }
 
+  /** Looks for a transfer that `send` would stop at, and takes it up. */
+  async findLost(to: Key, amount: bigint): Promise<LostTransfer | undefined> {
+    if (!this.store.mayForget) return undefined;
+    const tip = await this.network.tip();
+    const { nextNonce } = await this.network.baseAccount(this.signer.key);
+    return this.#findLost(to, amount, nextNonce, tip);
+  }
+
   /** It throws only if nothing was sent. Otherwise the answer says how far the transfer got. */
   async send(to: Key, amount: bigint, sender?: Sender): Promise<Transfer> {
     await this.store.flush?.().catch((error) => {
@@ -73,6 +98,9 @@ export class Transfers {
     });
     const tip = await this.network.tip();
     const { nextNonce } = await this.network.baseAccount(this.signer.key);
+    // A lost one that no block had by then has this very nonce.
+    const lost = await this.#findLost(to, amount, nextNonce, tip);
+    if (lost) throw lost;
     const charged = await this.#reviewDeclined(tip);
     sender?.checkStillWanted();
     const earlier = this.#read();
@@ -88,7 +116,7 @@ export class Transfers {
     for (const transfer of late) this.#record(transfer, { state: "sent", failure: undefined, replaceable });
     if (late.length > 0) throw new KestrelError("check_declined", "a declined transfer has been charged after all");
 
-    const request = { ...wanted, nonce: chooseBaseNonce(wanted, earlier, nextNonce), expiry: tip.height + lifetime };
+    const request = { ...wanted, nonce: chooseBaseNonce(wanted, earlier, nextNonce), expiry: expiryAt(tip.height) };
     const encoded = signRequest(this.network.params.chain, this.signer, request);
     const id = idOf(encoded);
     if (earlier.some((other) => other.id === id && other.state !== "declined")) {
@@ -96,6 +124,7 @@ export class Transfers {
     }
     const rank = Math.max(0, earlier[0]?.rank ?? 0) + 1;
     const transfer: StoredTransfer = { ...request, id, encoded: toHex(encoded), state: "sending", rank };
+    transfer.nonceSeenUsed = earlier.find((other) => other.id === id)?.nonceSeenUsed; // or its wait would begin again
 
     const others = earlier.filter((other) => other.id !== id);
     const forgotten = others.filter((other) => !underWay.includes(other) && !other.replaceable).slice(maxTransfers);
@@ -112,6 +141,42 @@ export class Transfers {
     const tip = await this.network.tip();
     await this.#reviewDeclined(tip);
     for (const transfer of this.#read().filter(isOpen).reverse()) await this.#tend(transfer, tip);
+  }
+
+  /** Asks for the ID that this order would have had under each late nonce with no record. No signature leaves the page. */
+  async #findLost(to: Key, amount: bigint, nextNonce: bigint, tip: Header): Promise<LostTransfer | undefined> {
+    if (!this.store.mayForget) return undefined;
+    const recorded = new Set(
+      this.#read()
+        .filter(({ state }) => state !== "declined")
+        .map(({ nonce }) => nonce),
+    );
+    const latest = expiryAt(tip.height);
+    const expiries = [latest, latest - expiryStep, latest - lifetime].filter((expiry) => expiry >= lifetime);
+    let looked = false;
+    for (let nonce = nextNonce - 1n; nonce >= 0n && nonce >= nextNonce - noncesSearched; nonce--) {
+      if (recorded.has(nonce)) continue;
+      for (const expiry of expiries) {
+        const request = { kind: "transfer", to, amount, nonce, expiry } as const;
+        const encoded = signRequest(this.network.params.chain, this.signer, request);
+        const id = idOf(encoded);
+        const isKnown = () => this.#read().some((other) => other.id === id);
+        if (isKnown()) continue;
+        looked = true;
+        const height = await this.network.find(id);
+        if (height === undefined) continue;
+        const { timeMs } = await this.network.header(height);
+        if (isKnown()) continue; // it is another tab's
+        const rank = Math.max(0, this.#read()[0]?.rank ?? 0) + 1;
+        const transfer: StoredTransfer = { ...request, id, encoded: toHex(encoded), state: "sent", rank };
+        this.store.setItem(this.#prefix + id, toText(transfer));
+        return new LostTransfer(id, timeMs);
+      }
+    }
+    if (looked && (await this.network.tip()).fork !== tip.fork) {
+      throw new KestrelError("unavailable", "a reorg may have hidden an earlier transfer");
+    }
+    return undefined;
   }
 
   /** Newest first. */
@@ -181,4 +246,9 @@ export class Transfers {
     }
     return { ...transfer, ...news };
   }
+}
+
+/** The latest of the few expiries that is within a lifetime. */
+function expiryAt(height: bigint): bigint {
+  return height - (height % expiryStep) + lifetime;
 }

@@ -8,7 +8,7 @@ import { type Transfer, Transfers } from "../client/transfers";
 import { Dialog, Form, Mistake } from "./controls";
 import { decimal, money, parseMoney, shortAddress, wait } from "./format";
 import { type Bill, parseBill } from "./links";
-import { Earlier, useAnswerShown, useOrder } from "./order";
+import { Earlier, noteLost, useAnswerShown, useOrder } from "./order";
 import { Poll } from "./session";
 import { adviceAfter, reason } from "./words";
 
@@ -107,6 +107,12 @@ function Send({ base }: { base: LiveBase }) {
   async function choosePayee(fields: FormData) {
     const bill = parseBill(`${fields.get("to")}`);
     if (bill.to === base.signer.key) throw new Mistake("That is this account’s own address.");
+    const { to, amount } = bill;
+    const lost = amount ? await base.transfers.findLost(to, amount) : undefined;
+    if (amount && lost) {
+      noteLost(lost, { chain: base.network.params.chain, from: base.signer.key, kind: "transfer", to, amount });
+      base.recent.value = base.transfers.list();
+    }
     payee.value = { bill, fee: await base.transfers.feeTo(bill.to) };
   }
   if (payee.value) return <SendAmount base={base} {...payee.value} />;

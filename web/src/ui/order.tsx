@@ -11,6 +11,7 @@ import type { Activity, Hash, Key, Network, Sender } from "../client";
 import type { Purpose } from "../client/nonces";
 import { forgiving, fromText, namesIn, toText } from "../client/store";
 import { lifetime } from "../client/transactions";
+import { LostTransfer } from "../client/transfers";
 import { Mistake, useFocus } from "./controls";
 import { money } from "./format";
 import { isSeen } from "./guard";
@@ -30,6 +31,8 @@ export interface Note extends Purpose {
   chain: Hash;
   from: Key;
   pressedMs: number;
+  /** It was found on the base chain, so she may have seen its answer after all. */
+  lost?: boolean;
 }
 
 interface Form extends Pick<Purpose, "kind" | "to"> {
@@ -101,7 +104,9 @@ export function useOrder({ network, from, kind, to, amount, isUnderWay }: Form) 
       return await order(sender);
     } catch (error) {
       if (noted) store.removeItem(notePrefix + noted); // nothing was sent
-      throw error;
+      if (!(error instanceof LostTransfer)) throw error;
+      earlier.value = noteLost(error, { chain, from, kind, to, amount });
+      return undefined;
     } finally {
       form.sending = false;
     }
@@ -112,6 +117,13 @@ export function useOrder({ network, from, kind, to, amount, isUnderWay }: Form) 
     earlier.value = undefined;
   }
   return { earlier: earlier.value, send, goOn };
+}
+
+/** Leaves a note in place of one that was lost with its transfer's record. */
+export function noteLost({ id, timeMs }: LostTransfer, order: Purpose & Pick<Note, "chain" | "from">): Note {
+  const note = { ...order, id, pressedMs: Math.min(timeMs, Date.now()), lost: true };
+  store.setItem(notePrefix + id, toText(note));
+  return note;
 }
 
 /** Sending again puts a request in doubt anew, so it leaves a note too, unless she is there to see the answer. */
@@ -165,8 +177,9 @@ export function Earlier({ note, inDoubt, goOn, children }: EarlierProps) {
   return (
     <>
       <p class="notice warn" role="alert" tabIndex={-1} ref={useFocus<HTMLParagraphElement>()}>
-        You already sent {money(note.amount)} on {when.format(note.pressedMs)}, and left before its answer. It may have
-        gone through. Nothing more has been sent.
+        You already sent {money(note.amount)} on {when.format(note.pressedMs)}, and{" "}
+        {note.lost ? "this browser had no record of it." : "left before its answer. It may have gone through."} Nothing
+        more has been sent.
       </p>
       {children || (!inDoubt && <p class="muted">Look for it in your activity before you send another.</p>)}
       {!inDoubt && <button onClick={goOn}>I want to send another</button>}
