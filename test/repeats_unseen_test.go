@@ -203,3 +203,16 @@ func TestSweepIsNotUndoneByAReorgThatAnOldBaseNodeHides(t *testing.T) {
 		s.check(last.Error.Code == protocol.OutcomeUnknown, last)
 	}
 }
+
+func TestAHistoryDoesNotBringBackAWarningThatWasGiven(t *testing.T) {
+	w := newWorld(t, devnet.Config{})
+	s := w.shell()
+	forced := s.run("force pay alice metro %v", startRollup+1_00)
+	w.failedInTheQueue(forced)
+	w.untilFollowersShowFailure(forced)
+	w.shell().run("pay alice bob 1 --nonce 0")
+	w.untilFirstNonceIsUsed()
+	s.fails(1, "check_declined", "pay alice metro 0.50")
+	s.run("history alice")
+	s.run("pay alice metro 0.50")
+}

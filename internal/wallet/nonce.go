@@ -230,6 +230,7 @@ func (w *Wallet) checkDeclined(ctx context.Context, payer account) error {
 				item.Retracted = false
 				item.Unfixed = false
 				item.Offered = false
+				item.Warned = true
 			}
 		}
 		return nil

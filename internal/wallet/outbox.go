@@ -55,6 +55,9 @@ type outgoing struct {
 	Offered bool `json:"offered,omitempty"`
 	// OfferedOn is the base chain's fork before that. While the tip has it still, no reorg has dropped the request.
 	OfferedOn uint64 `json:"offered_on,omitempty"`
+	// Warned says that it was written off, and that checkDeclined has since found its nonce used, and said what there was to say.
+	// A failure that is shown after that is an old one.
+	Warned bool `json:"warned,omitempty"`
 	// UsedBy is a block by which another request had used its nonce on the base layer.
 	UsedBy *blockRef `json:"used_by,omitempty"`
 
@@ -314,7 +317,7 @@ func (s *Store) noteRuns(runs []*Status) error {
 func (o *outgoing) noteRun(run *Status, runs []*Status) bool {
 	before := *o
 	switch {
-	case o.Declined:
+	case o.Declined, o.Warned:
 	case run.Reverts == StateObserved:
 		o.Unfixed = true
 	case run.State == StateReverted:
@@ -369,7 +372,7 @@ func (s *Store) noteDeclined(failed ...protocol.Hash) error {
 	if len(failed) == 0 {
 		return nil
 	}
-	isNews := func(item *outgoing) bool { return !item.Declined && slices.Contains(failed, item.id) }
+	isNews := func(item *outgoing) bool { return !item.Declined && !item.Warned && slices.Contains(failed, item.id) }
 	box, err := s.readOutbox()
 	if err == nil && slices.ContainsFunc(box, isNews) {
 		err = s.updateOutbox(func(box *outbox) error {

@@ -11,7 +11,8 @@ The warning took the request out of the outbox, and [N91](N91-status-declined-a-
 
 ## Fix
 
-The warning clears the request's marks, and leaves it in the outbox. Before a wallet first makes room in its outbox it leaves an empty file, `outbox/forgotten`.
+The warning clears the request's marks, and leaves it in the outbox as `warned`. Without that mark, each `history` that listed its old failure brought the warning back.
+Before a wallet first makes room in its outbox it leaves an empty file, `outbox/forgotten`.
 From then on, with no follower, `status` ends with `outcome_unknown` for an ID that it does not know.
 
 The pages keep a request that they have warned of, and deny no ID.
@@ -22,4 +23,4 @@ Such a wallet needs a follower to be told `not_found` of a mistyped or foreign I
 
 ## Tests
 
-`TestStatusDoesNotDenyAPaymentThatTheWalletHasWarnedOf` in `test`, and `TestAPaymentThatTheOutboxHasForgottenIsNotDenied` in `internal/wallet`.
+`TestStatusDoesNotDenyAPaymentThatTheWalletHasWarnedOf` and `TestAHistoryDoesNotBringBackAWarningThatWasGiven` in `test`, and `TestAPaymentThatTheOutboxHasForgottenIsNotDenied` in `internal/wallet`.
