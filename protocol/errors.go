@@ -67,6 +67,7 @@ const (
 	Unavailable   Code = "unavailable"
 	BacklogFull   Code = "backlog_full"
 	QuotaExceeded Code = "quota_exceeded"
+	TooEarly      Code = "too_early"
 )
 
 // OutcomeUnknown means that the input may or may not have taken effect.
@@ -85,7 +86,7 @@ const (
 // Class classifies a failure. Codes that this version does not know are refusals.
 func (c Code) Class() Class {
 	switch c {
-	case Busy, Unavailable, BacklogFull, QuotaExceeded:
+	case Busy, Unavailable, BacklogFull, QuotaExceeded, TooEarly:
 		return TryAgain
 	case OutcomeUnknown:
 		return Unknown

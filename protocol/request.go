@@ -51,6 +51,9 @@ const (
 
 	// DefaultLifetime is how far ahead wallets set Expiry: a day of 2 s blocks.
 	DefaultLifetime Height = 43_200
+	// MaxTapLifetime is the most blocks that a request may have to live when the sequencer judges it. It
+	// allows for a leader that is behind the wallet. The base chain has no such limit.
+	MaxTapLifetime = DefaultLifetime + MaxReorgDepth
 )
 
 // Request is a signed order to move money. Payments and burns spend the

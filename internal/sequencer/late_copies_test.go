@@ -9,7 +9,6 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/rules/rollup"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
 	"github.com/kestrel-transit/kestrel/lab/basetest"
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -157,7 +156,7 @@ func TestAFloodInARidersOwnNameRevivesNoTapAndStopsNoNewOne(t *testing.T) {
 func TestAFloodDoesNotReviveALongLivedTap(t *testing.T) {
 	w := newWorld(t)
 	w.confirm(w.request(pay, alice, bob, startingBalance))
-	fare := w.lasting(alice)
+	fare := w.lasting(alice, protocol.MaxTapLifetime)
 	w.wantAdmit(fare, firstGate, protocol.InsufficientFunds)
 	w.flood(fare)
 	w.confirm(w.request(pay, carol, alice, fare.Amount))
@@ -172,6 +171,9 @@ func TestAFloodOfForgeriesDoesNotShutARiderOutForGood(t *testing.T) {
 	forgery.Expiry = math.MaxUint64
 	for attempt := range uint64(1000) {
 		w.deliver(ordering.Tap{Request: *forgery, Attempt: attempt})
+		longest := *forgery
+		longest.Expiry = w.tip().Height + protocol.MaxTapLifetime
+		w.deliver(ordering.Tap{Request: longest, Attempt: attempt})
 	}
 	w.flood(w.request(pay, dave, bob, startingBalance+1))
 	w.run(int(protocol.FinalityDepth) + 1)
@@ -198,12 +200,13 @@ func (w *world) floodBesideNewcomer() {
 	stranger := w.request(pay, newcomer, bob, 1)
 	stranger.From[len(stranger.From)-1]++
 	stranger.Nonce = protocol.MaxNonce
-	stranger.Expiry = math.MaxUint64
-	w.flood(stranger)
+	for _, stranger.Expiry = range []protocol.Height{math.MaxUint64, w.tip().Height + protocol.MaxTapLifetime} {
+		w.flood(stranger)
+	}
 	w.flood(w.request(pay, dave, bob, startingBalance+1))
 }
 
-// Strangers share her trace until her account opens, and may sign anything. The leader that opens it may be 64 blocks behind her wallet.
+// Strangers share her trace until her account opens, and may sign anything.
 func TestAFloodDoesNotShutOutARiderWhoSignsOnceHerAccountIsOpen(t *testing.T) {
 	w := newWorld(t)
 	w.submit(w.request(protocol.KindDeposit, newcomer, newcomer, 500))
@@ -216,7 +219,7 @@ func TestAFloodDoesNotShutOutARiderWhoSignsOnceHerAccountIsOpen(t *testing.T) {
 func TestAFloodDoesNotReviveALongLivedTapOfARiderWhoHadNoAccount(t *testing.T) {
 	w := newWorld(t)
 	w.submit(w.request(protocol.KindDeposit, newcomer, newcomer, 500))
-	fare := w.lasting(newcomer)
+	fare := w.lasting(newcomer, protocol.MaxTapLifetime)
 	w.wantAdmit(fare, firstGate, protocol.UnknownAccount)
 	w.floodBesideNewcomer()
 	w.run(100)
@@ -226,9 +229,7 @@ func TestAFloodDoesNotReviveALongLivedTapOfARiderWhoHadNoAccount(t *testing.T) {
 
 // refuseNewcomer has a fare refused that lasts some blocks longer than a wallet's, before its sender's account opens.
 func (w *world) refuseNewcomer(extraLife protocol.Height) *protocol.Request {
-	fare := w.request(pay, newcomer, bob, 275)
-	fare.Expiry += extraLife
-	fare.Sign(w.genesis.Chain, w.riders[newcomer])
+	fare := w.lasting(newcomer, protocol.DefaultLifetime+extraLife)
 	w.wantAdmit(fare, firstGate, protocol.UnknownAccount)
 	return fare
 }
@@ -239,7 +240,7 @@ func TestAFloodElsewhereDoesNotReviveALongLivedTapHoweverLateItsCopy(t *testing.
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
 			w.submit(w.request(protocol.KindDeposit, newcomer, newcomer, 500))
-			fare := w.refuseNewcomer(300)
+			fare := w.refuseNewcomer(protocol.MaxTapLifetime - protocol.DefaultLifetime)
 			w.restart(w.snapshot())
 			w.run(blocksBefore)
 			w.flood(w.request(pay, dave, bob, startingBalance+1))
@@ -250,11 +251,10 @@ func TestAFloodElsewhereDoesNotReviveALongLivedTapHoweverLateItsCopy(t *testing.
 	}
 }
 
-// The shared trace lets go of the tap as it ages, and too_old is a refusal like any other.
 func TestALongLivedTapThatASharedTraceRefusedStaysRefused(t *testing.T) {
 	w := newWorld(t)
 	w.submit(w.request(protocol.KindDeposit, newcomer, newcomer, 500))
-	fare := w.refuseNewcomer(300)
+	fare := w.refuseNewcomer(protocol.MaxTapLifetime - protocol.DefaultLifetime)
 	w.floodBesideNewcomer()
 	w.run(100)
 	w.wantAdmit(fare, firstGate, protocol.TooOld)
@@ -274,13 +274,29 @@ func TestAFloodDoesNotReviveATapThatALaggingLeaderRefused(t *testing.T) {
 	w.wantAdmit(fare, firstGate, protocol.TooOld)
 }
 
-// By now it has the expiry of a fare that a wallet signs today, and strangers have filled the trace. See journal/bugs/B11.
+// Late in its life a tap looks like a wallet's new fare, and strangers have filled the trace. So it must
+// never be executed if it was refused, whatever its life: one that outlasts the limit gets no verdict until it is within it.
 func TestAFloodBesideHerDoesNotReviveALongLivedTapInItsLastDay(t *testing.T) {
-	knownbug.Open(t, "B11")
-	w := newWorld(t)
-	w.submit(w.request(protocol.KindDeposit, newcomer, newcomer, 500))
-	fare := w.refuseNewcomer(300)
-	w.floodBesideNewcomer()
-	w.run(300)
-	w.wantAdmit(fare, firstGate, protocol.TooOld)
+	const margin = protocol.MaxTapLifetime - protocol.DefaultLifetime
+	for extraLife, want := range map[protocol.Height][2]protocol.Code{
+		margin:     {protocol.UnknownAccount, protocol.TooOld},
+		margin + 1: {protocol.TooEarly, ""},
+		300:        {protocol.TooEarly, ""},
+	} {
+		for _, purpose := range []ordering.Purpose{ordering.Admit, ordering.Collect} {
+			w := newWorld(t)
+			w.submit(w.request(protocol.KindDeposit, newcomer, newcomer, 500))
+			tap := ordering.Tap{Request: *w.lasting(newcomer, protocol.DefaultLifetime+extraLife), Attempt: firstGate, Purpose: purpose}
+			first := w.deliver(tap).Each[0].Failure
+			w.floodBesideNewcomer()
+			w.run(300)
+			late := w.deliver(tap).Each[0].Failure
+			if first.Class() == protocol.Refused && late == "" {
+				t.Fatalf("a tap that outlasts a wallet's by %d was refused as %s, and its copy was charged", extraLife, first)
+			}
+			if got := [2]protocol.Code{first, late}; got != want {
+				t.Fatalf("a tap that outlasts a wallet's by %d got %q, not %q", extraLife, got, want)
+			}
+		}
+	}
 }

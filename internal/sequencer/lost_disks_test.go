@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/internal/rules/chain"
@@ -17,16 +18,23 @@ func (w *world) wantUnrecorded(id protocol.Hash, want protocol.Code) {
 	}
 }
 
-// loseDisks has the sequencer start again from a backup, or from nothing, and catch up.
+// loseDisks has the sequencer start again from a backup, or from nothing, and run for as long as
+// a loss keeps every tap from its machine (N130).
 func (w *world) loseDisks(backup []byte) {
 	w.restart(backup)
 	w.run(1)
+	for errors.Is(w.batcher.pauseReason(), protocol.Unavailable) {
+		w.round()
+		if w.batcher.pauseReason() != nil {
+			w.mine(1)
+		}
+	}
 }
 
 // lasting returns a fare that a wallet of another make has given a long life.
-func (w *world) lasting(from int) *protocol.Request {
+func (w *world) lasting(from int, life protocol.Height) *protocol.Request {
 	fare := w.request(pay, from, bob, 275)
-	fare.Expiry += protocol.DefaultLifetime
+	fare.Expiry = w.tip().Height + life
 	fare.Sign(w.genesis.Chain, w.riders[from])
 	return fare
 }
@@ -83,12 +91,12 @@ func TestAfterLostDisksNoAnswerIsContradicted(t *testing.T) {
 
 func TestAPostedPaymentWhoseAttemptIsLostIsNotCalledAnothers(t *testing.T) {
 	w := newWorld(t)
-	fare := w.lasting(alice)
+	fare := w.lasting(alice, protocol.MaxTapLifetime)
 	w.wantAdmit(fare, firstGate, "")
 	w.run(3)
 	w.loseDisks(nil)
-	w.wantAdmit(fare, firstGate, protocol.Spent)
-	collected := w.lasting(carol)
+	w.wantAdmit(fare, firstGate, protocol.OutcomeUnknown)
+	collected := w.request(pay, carol, bob, 275)
 	w.confirm(collected)
 	w.wantAdmit(collected, firstGate, protocol.AlreadyUsed)
 }
@@ -96,7 +104,7 @@ func TestAPostedPaymentWhoseAttemptIsLostIsNotCalledAnothers(t *testing.T) {
 func TestDoubtEndsWhenTheFaresOfBeforeHaveExpired(t *testing.T) {
 	w := newWorld(t)
 	w.run(100)
-	lost := w.request(pay, alice, bob, 275)
+	lost := w.lasting(alice, protocol.MaxTapLifetime)
 	w.wantAdmit(lost, firstGate, "")
 	w.loseDisks(nil)
 	for clock, want := range []protocol.Code{protocol.OutcomeUnknown, protocol.Expired} {
@@ -108,17 +116,29 @@ func TestDoubtEndsWhenTheFaresOfBeforeHaveExpired(t *testing.T) {
 	w.wantUnrecorded(lost.ID(w.genesis.Chain), protocol.NotFound)
 }
 
-// In each of the tests that follow, the disks, the chain and the tap are the same as
-// in a history where the tap must be executed. See journal/bugs/B10.
-
+// Two gates are shown the fare in every block until it has the life of a wallet's, and the disks are lost on the way.
 func TestAFareWithALongLifeOpensNoSecondGateAfterLostDisks(t *testing.T) {
-	knownbug.Open(t, "B10")
-	w := newWorld(t)
-	w.run(100)
-	fare := w.lasting(alice)
-	w.wantAdmit(fare, firstGate, "")
-	w.loseDisks(nil)
-	w.wantAdmit(fare, secondGate, protocol.OutcomeUnknown)
+	const margin = protocol.MaxTapLifetime - protocol.DefaultLifetime
+	for extraLife, wantOpened := range map[protocol.Height]uint64{0: firstGate, margin: firstGate, margin + 1: secondGate, 100: secondGate} {
+		w := newWorld(t)
+		w.run(100)
+		fare := w.lasting(alice, protocol.DefaultLifetime+extraLife)
+		opened := map[uint64]bool{}
+		show := func(gate uint64) {
+			if w.deliver(ordering.Tap{Request: *fare, Attempt: gate, Purpose: ordering.Admit}).Each[0].Failure == "" {
+				opened[gate] = true
+			}
+		}
+		show(firstGate)
+		w.loseDisks(nil)
+		for range 101 {
+			show(secondGate)
+			w.run(1)
+		}
+		if len(opened) != 1 || !opened[wantOpened] {
+			t.Errorf("a fare that outlasts a wallet's by %d opened %v", extraLife, opened)
+		}
+	}
 }
 
 func TestADeclinedCollectIsNotChargedAfterLostDisks(t *testing.T) {

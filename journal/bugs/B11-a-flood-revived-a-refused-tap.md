@@ -1,7 +1,5 @@
 # B11: a flood of declined taps revived a refused one
 
-This is fixed for every request that Kestrel's wallets sign. One case is left for others.
-
 ## How it showed
 
 In the review of c93af6f a rider was told `insufficient_funds`. A stranger with no account had 262,144 taps declined, and she topped up. A paused gateway's copy of her
@@ -22,36 +20,31 @@ So a refusal that leaves both lists now leaves a *trace* with its sender's accou
 A tap with an unused nonce that a trace covers is not executed, and is refused with a new code, `too_old`. A trace covers every tap that went into it, so the error is now on the safe side.
 The filter lets the same bytes pass with a new attempt when there has been no flood in her name. The nonce and the expiry let her next request pass when there has. A trace starts afresh once all of it has expired.
 
-Senders with no account share 65,536 traces, by the first two bytes of their keys. An account takes a copy of its key's when it opens, at height H. Strangers can fill those, so the copy
-covers only expiries up to H + 43,264: what a wallet signed before the account opened, even if the leader was 64 blocks behind it.
+Senders with no account share 65,536 traces, by the first two bytes of their keys, and an account takes a copy of its key's when it opens.
 
-An internal review of the fix found two faults in that. There was no margin for a leader that lags. And a tap with a longer life was revived by any flood, even one that never touched its bucket,
-because its expiry was always cut short. Such a tap now also leaves a *lasting* trace with its true expiry, which an account takes over whole. Strangers can fill that for ever, so it judges only a tap that
-still has longer to live than any wallet's, or that has exactly the trace's expiry. The first kind of tap ages out of it, so its `too_old` is remembered, and later goes into the account's own trace.
+Strangers can fill those, and the thief of a gateway's key can fill anyone's. So a trace must not reach far beyond the expiries that wallets set, and yet must cover all that it stands for.
+Both hold because the sequencer gives no verdict on a tap that has more than 43,240 blocks to live. It answers `too_early`, which is a *try again*: the gate keeps its attempt, and no copy contradicts anything.
+The same rule closes a row of B10.
 
-The first version let the thief of a gateway's key shut any account out for ever, with forgeries that never expire. So an expiry beyond what wallets set counts only once the machine
-has verified one such request of that account, which is the only signature that it checks on the way to an answer.
-
-## What is left
-
-A long-lived tap that had no account is still revived if a refusal with a later expiry has gone into the same lasting trace, be it a stranger's or her own, and its copy comes in the last 43,264 blocks of its life.
-It then has the expiry of a fare that a wallet signs at that moment, and to refuse both would let one flood shut wallets' new accounts out for ever. We chose to keep those accounts working.
-A tap that was signed to last two days is in danger only from a copy that is nearly a day late.
-
-This entry used to name a limit on a tap's life as a cure. It is none: a tap that is refused for expiring too late comes within the limit as it ages, so that refusal has to be remembered too, and is just as free.
-It would also refuse the benchmark's fares, which last over two days. A mark from the gate of when a tap was first sent would be a cure. It changes what every gate sends, and was not built.
+Earlier versions judged such taps, and cut their expiries short in the traces. That took a second kind of trace and a check of a signature in the machine, and internal reviews still found
+a long-lived tap with no account that a flood revived in its last day. All of that is gone. This entry used to say that a limit on a tap's life is no cure, since the refusal for it would have to be
+remembered too. That is true of a refusal, and so the answer is none.
 
 ## Cost
 
-Up to 240 MB in each replica for the two lists, and 72 bytes for each account for traces. Once any trace exists, each tap takes one more lookup of its sender, and two once there is a lasting one. The snapshot has all of it, within format 4.
+Up to 240 MB in each replica for the two lists, and 48 bytes for each account for traces. Once any trace exists, each tap takes one more lookup of its sender. The snapshot has all of it, within format 4.
 
 A forgotten refusal's copy gets `too_old`, and not the first code. A flood can get a sound tap refused too: one that a rider signed no later than, and with no higher nonce than, a request of hers that
-the flooder holds; or a new account's, if it was signed before the account opened or in the 64 blocks after, or with a shorter life than 43,200 blocks in its first day.
-A flood can also keep out, for good, those of a new account's taps that have a longer life than a wallet's. A new signature with a wallet's life, or the forced queue, gets past all that.
+the flooder holds; or a new account's, if it was signed before the account opened or in the 40 blocks after, or with a shorter life than 43,200 blocks in its first day.
+A new signature with a wallet's life, or the forced queue, gets past all that.
+
+A request with a longer life than 43,240 blocks waits at a gate until it has no more, though the queue takes it at once. Like any tap with no verdict, it may be charged by a copy that comes then.
+A leader that is over 40 blocks behind the base chain says `too_early` to wallets that take their height from a base node, and used to confirm them.
+The benchmark signed its requests to last over two days, and now signs them as a wallet would at block 0, so it refuses a chain that has been idle for half a day or more if the run would not fit.
 
 ## Tests
 
 In `internal/sequencer/late_copies_test.go`, all whose names begin with `TestAFlood`. `TestAFloodDoesNotReviveTheTapOfARiderWhoHadNoAccount` asked for `unknown_account` again while it was expected to fail, and now asks for `too_old`.
 In `ordering`, `TestNoCopyOfARefusedTapIsExecutedHoweverLittleIsRemembered` and the odd seeds of `TestRandomHistories` run with room for three refusals.
-`TestALongLivedTapThatASharedTraceRefusedStaysRefused` is in the first file too. `TestAFloodDoesNotShutOutARiderWhoSignsOnceHerAccountIsOpen` waits 64 blocks longer since there is a margin.
-`TestAFloodBesideHerDoesNotReviveALongLivedTapInItsLastDay` is expected to fail.
+`TestALongLivedTapThatASharedTraceRefusedStaysRefused` is in the first file too. Its tap and the other long-lived ones now have the longest life that gets a verdict.
+`TestAFloodBesideHerDoesNotReviveALongLivedTapInItsLastDay` was expected to fail. It now tries lives on both sides of the limit, and requires that no tap is refused and then charged.

@@ -252,9 +252,8 @@ func (r *run) sign(ctx context.Context, background *sync.WaitGroup) error {
 	if err != nil {
 		return err
 	}
-	// Every load generator must sign the same bytes, so the expiry follows from the workload alone.
-	expiry := protocol.Height((r.workload.Span()+24*time.Hour)/r.workload.BlockTime()) + protocol.DefaultLifetime
-	r.History = audit.NewHistory(r.workload, genesis, expiry)
+	// Every load generator must sign the same bytes. This is what a wallet signs at block 0, and so a gate takes it at any height.
+	r.History = audit.NewHistory(r.workload, genesis, protocol.DefaultLifetime)
 
 	r.enter("signing")
 	for _, shard := range shardsOf(r.workload, r.Share) {

@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/node"
 	"github.com/kestrel-transit/kestrel/internal/rules/account"
 	"github.com/kestrel-transit/kestrel/lab/bench/workload"
+	"github.com/kestrel-transit/kestrel/lab/bench/audit"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -125,6 +126,9 @@ func (r *run) adopt(ctx context.Context, genesis *protocol.Genesis) error {
 	}
 	if tip.Queue.Length > 0 || tip.Settled.Position > 0 {
 		return protocol.NonceUsed.With("money has moved on this chain: a workload needs a new one")
+	}
+	if tip.Height+min(protocol.Height(r.workload.Span()/params.BlockTime), audit.SameExpiryBlocks) > protocol.DefaultLifetime {
+		return protocol.Expired.With("this chain is at block %d, so requests would expire before they are sent: a workload needs a new one", tip.Height)
 	}
 	genesis.Params = params
 	return nil

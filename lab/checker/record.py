@@ -20,7 +20,7 @@ FORCED = frozenset(("force-pay", "force-burn"))
 BURNS = frozenset(("burn", "force-burn", "exit"))
 QUEUED = FORCED | {"deposit", "exit"}
 NAMES_A_ROW = REPEATS | {"claim"}
-NO_VERDICT = ("unknown", "refused:unavailable", "refused:busy", "refused:backlog_full")  # the tap timed out
+NO_VERDICT = ("unknown", "refused:unavailable", "refused:busy", "refused:backlog_full", "refused:too_early")  # the tap timed out
 # What ends a payment's wait: a confirmation, or a refusal that is the payment's own fault. `nonce_used` is not, since
 # each row has a nonce of its own: the window slid past it while the system kept it waiting.
 JUDGED = frozenset(("confirmed", "refused:insufficient_funds", "refused:unknown_account", "refused:unknown_payee",

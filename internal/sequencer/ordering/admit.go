@@ -27,8 +27,6 @@ func (m *Machine) admit(tap *Tap, id protocol.Hash, now protocol.Height) Verdict
 		return m.admitAgain(id, tap.Attempt)
 	case failure != "":
 		return Verdict{Failure: failure}
-	case entry.admittedBy == noAttempt && entry.position < m.losses.below:
-		return Verdict{Failure: protocol.Spent} // and not AlreadyUsed, for the attempt that is lost may be this one
 	case entry.admittedBy != tap.Attempt:
 		return Verdict{Failure: protocol.AlreadyUsed}
 	}

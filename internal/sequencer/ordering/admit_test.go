@@ -19,7 +19,7 @@ func TestEachOfManyPaymentsKeepsItsAttemptThroughRewindsAndLateSnapshots(t *test
 		admits[i] = ordering.Tap{
 			Request: protocol.Request{
 				Kind: protocol.KindPay, From: genesis.Keys[i%2], To: genesis.Keys[1-i%2],
-				Amount: 1, Nonce: protocol.Nonce(i / 2), Expiry: scenario.Never,
+				Amount: 1, Nonce: protocol.Nonce(i / 2), Expiry: protocol.DefaultLifetime,
 			},
 			Attempt: uint64(1 + i),
 			Purpose: ordering.Admit,

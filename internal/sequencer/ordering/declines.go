@@ -27,7 +27,6 @@ type refusal struct {
 	sender  protocol.Key
 	nonce   protocol.Nonce
 	expiry  protocol.Height
-	lasting protocol.Height // the true expiry, if that was cut short because the sender had no account
 }
 
 type decline = bounded.Write[attempt, refusal]
@@ -150,7 +149,6 @@ func writeDeclines(w *codec.Writer, all []decline) {
 		w.Fixed(each.Value.sender[:])
 		w.Uint(uint64(each.Value.nonce))
 		w.Uint(uint64(each.Value.expiry))
-		w.Uint(uint64(each.Value.lasting))
 	}
 }
 
@@ -158,7 +156,6 @@ func readDeclines(r *codec.Reader) (all []decline) {
 	for range r.Each {
 		of := attempt{request: r.Hash(), number: r.Uint()}
 		refused := refusal{failure: protocol.Code(r.Bytes()), sender: r.Key(), nonce: protocol.Nonce(r.Uint()), expiry: protocol.Height(r.Uint())}
-		refused.lasting = protocol.Height(r.Uint())
 		all = append(all, decline{Key: of, Value: refused})
 	}
 	return all

@@ -21,7 +21,7 @@ import (
 // A newer replica may have executed such an entry, so one that went on without it would differ.
 func TestAMachineHaltsAtAnEntryThatItCannotRead(t *testing.T) {
 	genesis := scenario.Genesis(scenario.Crowd(2))
-	payment := protocol.Request{Kind: protocol.KindPay, From: genesis.Keys[0], To: genesis.Keys[1], Amount: 1, Expiry: scenario.Never}
+	payment := protocol.Request{Kind: protocol.KindPay, From: genesis.Keys[0], To: genesis.Keys[1], Amount: 1, Expiry: protocol.DefaultLifetime}
 	taps := ordering.Order([]ordering.Tap{{Request: payment}}, 0)
 	step := ordering.Encode(0, ordering.Tip{}, &ordering.Step{})
 	with := func(entry []byte, place int, value byte) []byte {

@@ -12,14 +12,12 @@ const maxAbandoned = 1 << 16
 // losses is what the machine knows of the answers that it has lost, with most of its disks. A posted batch
 // that it never held is the proof: whoever sealed that also answered taps, up to a moment ago.
 //
-// Neither a tap nor a request says when it was made. But wallets set the expiry protocol.DefaultLifetime
-// ahead, so a request that expires later than that after the loss was signed since. The argument, and what
-// it leaves out, is in journal/bugs/B10.
+// No request is judged while it has more than protocol.MaxTapLifetime to live, so one that expires later
+// than that after the loss had no verdict before it. The argument, and what it leaves out, is in journal/bugs/B10.
 type losses struct {
 	abandoned bounded.Map[protocol.Hash, bool] // the IDs of the batches that rebases have set aside
-	// lastExpiry is the highest that a wallet gave a request before the last loss, or 0 if none is known.
+	// lastExpiry is the highest of any request that can have had a verdict before the last loss, or 0 if none is known.
 	lastExpiry protocol.Height
-	below      protocol.Position // the end of the batches that showed that loss
 	// fence is the number of the first batch that is sealed after that loss, or 0. Lost batches are out in the world, and any
 	// of them can be mined in the place of ours until this one is beyond the reach of a reorg (journal/bugs/N130).
 	fence uint64
@@ -33,7 +31,6 @@ func newLosses() losses {
 func (m *Machine) noteAdopted() {
 	if !m.losses.abandoned.Get(m.Head().ID) {
 		m.noteLoss()
-		m.losses.below = m.unsafeState.Position()
 	} else if m.fence() > 0 { // it may be from before the loss, and have lost successors
 		m.losses.fence = m.Head().Number + 1
 	}
@@ -57,7 +54,7 @@ func (m *Machine) noteShown() {
 }
 
 func (m *Machine) noteLoss() {
-	m.losses.lastExpiry = max(m.losses.lastExpiry, m.seen.Height+protocol.DefaultLifetime)
+	m.losses.lastExpiry = max(m.losses.lastExpiry, m.seen.Height+protocol.MaxTapLifetime)
 	m.losses.fence = m.Head().Number + 1
 }
 
@@ -80,7 +77,6 @@ func (m *Machine) mayHaveLost(expiry protocol.Height) bool {
 func (l *losses) capture() func(*codec.Writer) {
 	abandoned := l.abandoned.History()
 	lastExpiry := l.lastExpiry
-	below := l.below
 	fence := l.fence
 	return func(w *codec.Writer) {
 		w.Len(len(abandoned))
@@ -88,7 +84,6 @@ func (l *losses) capture() func(*codec.Writer) {
 			w.Fixed(each.Key[:])
 		}
 		w.Uint(uint64(lastExpiry))
-		w.Uint(uint64(below))
 		w.Uint(fence)
 	}
 }
@@ -99,6 +94,5 @@ func (l *losses) read(r *codec.Reader) {
 		l.abandoned.Push(r.Hash(), true)
 	}
 	l.lastExpiry = r.Height()
-	l.below = protocol.Position(r.Uint())
 	l.fence = r.Uint()
 }

@@ -192,23 +192,23 @@ func (m *Machine) decide(tap *Tap, now protocol.Height) Verdict {
 		return Verdict{Position: entry.position}
 	case declined != "":
 		return Verdict{Failure: declined}
+	case tap.Request.Expiry > now+protocol.MaxTapLifetime:
+		// So an expiry bounds when a verdict can have been given, which traces and losses go by. This is no
+		// verdict, and need not be remembered: the same bytes are judged once they are within the limit.
+		return Verdict{Failure: protocol.TooEarly}
 	case tap.Purpose == Admit && m.mayHaveLost(tap.Request.Expiry):
 		return m.admitInDoubt(id, tap.Attempt)
 	case m.matchesTrace(&tap.Request, this):
 		return Verdict{Failure: protocol.TooOld} // as are its copies, until it expires
 	}
 	var verdict Verdict
-	switch {
-	case m.matchesLastingTrace(&tap.Request, this, now):
-		verdict.Failure = protocol.TooOld // which is remembered, for that trace lets go of a tap as it ages
-	case tap.Purpose == Admit:
+	if tap.Purpose == Admit {
 		verdict = m.admit(tap, id, now)
-	default:
+	} else {
 		verdict = m.collect(&tap.Request, id, now)
 	}
 	if m.mustRemember(id, verdict.Failure) {
-		refused := refusal{failure: verdict.Failure, sender: tap.Request.From, nonce: tap.Request.Nonce}
-		refused.expiry, refused.lasting = m.expiryToTrace(&tap.Request, now)
+		refused := refusal{failure: verdict.Failure, sender: tap.Request.From, nonce: tap.Request.Nonce, expiry: tap.Request.Expiry}
 		for _, forgotten := range m.declined.add(this, refused) {
 			m.leaveTrace(forgotten)
 		}

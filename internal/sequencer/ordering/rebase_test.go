@@ -22,7 +22,7 @@ func TestALongRebaseKeepsEveryPaymentInItsPlaceOnAnyNumberOfCores(t *testing.T) 
 	for i := range taps {
 		taps[i].Request = protocol.Request{
 			Kind: protocol.KindPay, From: genesis.Keys[i%riders], To: genesis.Keys[(i+1)%riders],
-			Amount: 1, Nonce: protocol.Nonce(i / riders), Expiry: scenario.Never,
+			Amount: 1, Nonce: protocol.Nonce(i / riders), Expiry: protocol.DefaultLifetime,
 		}
 	}
 	var heads []protocol.BatchRef
@@ -49,7 +49,7 @@ func TestAForcedPaymentThatARebaseUndoesIsReportedDropped(t *testing.T) {
 	machine := steer(t, genesis)
 	held, _ := machine.Account(&genesis.Keys[0])
 	pay := func(from, to int, amount protocol.Amount) protocol.Request {
-		return protocol.Request{Kind: protocol.KindPay, From: genesis.Keys[from], To: genesis.Keys[to], Amount: amount, Expiry: scenario.Never}
+		return protocol.Request{Kind: protocol.KindPay, From: genesis.Keys[from], To: genesis.Keys[to], Amount: amount, Expiry: protocol.DefaultLifetime}
 	}
 	funding := pay(1, 0, 1)
 	needy := pay(0, 1, held.Balance+1)
@@ -82,7 +82,7 @@ func TestAForcedPaymentThatARebaseUndoesIsReportedDropped(t *testing.T) {
 func TestAForcedPaymentsDropIsProvisionalUntilTheBatchInWhichItFailedIsFinal(t *testing.T) {
 	genesis := scenario.Genesis(scenario.Crowd(3))
 	funding := protocol.Request{Kind: protocol.KindPay, From: genesis.Keys[1], To: genesis.Keys[0], Amount: 1, Expiry: 1}
-	needy := protocol.Request{Kind: protocol.KindPay, From: genesis.Keys[0], To: genesis.Keys[1], Amount: genesis.Balances[0] + 1, Expiry: scenario.Never}
+	needy := protocol.Request{Kind: protocol.KindPay, From: genesis.Keys[0], To: genesis.Keys[1], Amount: genesis.Balances[0] + 1, Expiry: protocol.DefaultLifetime}
 	empty := protocol.NewBatchBuilder(0).Seal(genesis.Chain, scenario.Operator, protocol.BatchRef{}, protocol.QueueMark{})
 
 	for name, c := range map[string]struct {
@@ -98,7 +98,7 @@ func TestAForcedPaymentsDropIsProvisionalUntilTheBatchInWhichItFailedIsFinal(t *
 			taps := []ordering.Tap{{Request: funding}}
 			for i := range c.ahead {
 				taps = append(taps, ordering.Tap{Request: protocol.Request{
-					Kind: protocol.KindPay, From: genesis.Keys[2], To: genesis.Keys[1], Amount: 1, Nonce: protocol.Nonce(i), Expiry: scenario.Never,
+					Kind: protocol.KindPay, From: genesis.Keys[2], To: genesis.Keys[1], Amount: 1, Nonce: protocol.Nonce(i), Expiry: protocol.DefaultLifetime,
 				}})
 			}
 			machine.Apply(ordering.Order(taps, 0))
@@ -127,7 +127,7 @@ func TestAForcedPaymentsDropIsProvisionalUntilTheBatchInWhichItFailedIsFinal(t *
 func TestADropStaysProvisionalWhileItsAbandonedBatchCanBeMined(t *testing.T) {
 	genesis := scenario.Genesis(scenario.Crowd(3))
 	pay := func(from int, amount protocol.Amount) protocol.Request {
-		return protocol.Request{Kind: protocol.KindPay, From: genesis.Keys[from], To: genesis.Keys[2], Amount: amount, Expiry: scenario.Never}
+		return protocol.Request{Kind: protocol.KindPay, From: genesis.Keys[from], To: genesis.Keys[2], Amount: amount, Expiry: protocol.DefaultLifetime}
 	}
 	first := pay(1, 1)
 	doomed := pay(0, 1)

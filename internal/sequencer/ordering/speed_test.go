@@ -34,7 +34,7 @@ func (c *crowd) payment() protocol.Request {
 	from := c.random.IntN(len(keys))
 	nonce := c.nonces[from]
 	c.nonces[from]++
-	return protocol.Request{Kind: protocol.KindPay, From: keys[from], To: keys[c.random.IntN(9000)], Amount: 1, Nonce: nonce, Expiry: scenario.Never}
+	return protocol.Request{Kind: protocol.KindPay, From: keys[from], To: keys[c.random.IntN(9000)], Amount: 1, Nonce: nonce, Expiry: protocol.DefaultLifetime}
 }
 
 func (c *crowd) command() []byte {

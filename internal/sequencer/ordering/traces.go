@@ -18,17 +18,14 @@ const (
 
 // A refusal costs nothing, so no memory can hold them all. Each that declines lets go of leaves a trace,
 // and a tap that matches a trace is not executed. So a flood can get a new tap refused, but no
-// refused one charged. The argument, and the one case that it leaves out, is in journal/bugs/B11.
+// refused one charged. The argument is in journal/bugs/B11.
 //
-// A trace blocks nothing that expires later than all of its refusals.
+// A trace blocks nothing that expires later than all of its refusals. None of those had more than
+// protocol.MaxTapLifetime to live, so no flood shuts out what a wallet signs a little later.
 type traces struct {
 	own       traceTable // by account
 	unopened  traceTable // of senders that have no account, by the first two bytes of their keys
 	inherited traceTable // by account: what unopened had for its key when it was opened
-	// These two are like the last two, for the taps that outlast a wallet's, and with their true expiries. A stranger
-	// can make those last for ever, so they are kept apart from the fares of wallets: see matchesLastingTrace.
-	unopenedLasting  traceTable
-	inheritedLasting traceTable
 }
 
 // trace stands for any number of refused attempts, and the zero value for none.
@@ -53,63 +50,27 @@ func (t trace) covers(other trace) bool {
 
 func bucketOf(key *protocol.Key) int { return int(binary.BigEndian.Uint16(key[:])) }
 
-// usualExpiry returns the latest that a wallet has signed by some height. It may know a later height than the leader does.
-func (m *Machine) usualExpiry(now protocol.Height) protocol.Height {
-	return now + m.genesis.Params.Depths.Finality + protocol.DefaultLifetime
-}
-
-// expiryToTrace returns the expiry that a refused request is to give its trace. One beyond any that wallets set can
-// shut out the account's fares for as long, so it counts only if the account's own key has signed such a request.
-// Otherwise a stranger could shut a bucket for ever, and the thief of a gateway's key any account. For lasting, see refusal.
-func (m *Machine) expiryToTrace(request *protocol.Request, now protocol.Height) (expiry, lasting protocol.Height) {
-	usual := m.usualExpiry(now)
-	if request.Expiry <= usual {
-		return request.Expiry, 0
-	}
-	account, open := m.unsafeState.Find(&request.From)
-	if !open {
-		return usual, request.Expiry
-	}
-	if m.traces.own.get(int(account)).expiry <= usual {
-		if !request.Verify(m.genesis.Chain) {
-			return usual, 0
-		}
-		// With no bits it covers no tap, and it spares the next such request the check.
-		m.traces.own.add(int(account), trace{expiry: request.Expiry}, m.unsafeState.Clock())
-	}
-	return request.Expiry, 0
-}
-
 // leaveTrace takes a refusal that is no longer remembered.
 func (m *Machine) leaveTrace(forgotten decline) {
 	refused := &forgotten.Value
 	t := traceOf(forgotten.Key, refused.nonce, refused.expiry)
-	var lasting trace
-	if refused.lasting > 0 {
-		lasting = traceOf(forgotten.Key, refused.nonce, refused.lasting)
-	}
 	clock := m.unsafeState.Clock()
 	account, open := m.unsafeState.Find(&refused.sender)
 	if open {
 		m.traces.own.add(int(account), t, clock)
-		m.traces.inheritedLasting.add(int(account), lasting, clock)
 	} else {
 		m.traces.unopened.add(bucketOf(&refused.sender), t, clock)
-		m.traces.unopenedLasting.add(bucketOf(&refused.sender), lasting, clock)
 	}
 }
 
 // inheritTraces follows a command that may have opened accounts, from some index on.
 func (m *Machine) inheritTraces(from int) {
-	if len(m.traces.unopened) == 0 && len(m.traces.unopenedLasting) == 0 {
+	if len(m.traces.unopened) == 0 {
 		return
 	}
 	for account := from; account < m.unsafeState.Accounts(); account++ {
 		key := m.unsafeState.Leaf(protocol.AccountIndex(account)).Key
-		t := m.traces.unopened.get(bucketOf(&key))
-		t.expiry = min(t.expiry, m.usualExpiry(m.seen.Height))
-		m.traces.inherited.add(account, t, m.unsafeState.Clock())
-		m.traces.inheritedLasting.add(account, m.traces.unopenedLasting.get(bucketOf(&key)), m.unsafeState.Clock())
+		m.traces.inherited.add(account, m.traces.unopened.get(bucketOf(&key)), m.unsafeState.Clock())
 	}
 }
 
@@ -132,23 +93,6 @@ func (m *Machine) matchesTrace(request *protocol.Request, of attempt) bool {
 		return false
 	}
 	return m.hasFreshNonce(account, request)
-}
-
-// matchesLastingTrace is the same for a tap that had no account, and a longer life than a wallet's. So that strangers cannot
-// shut a wallet out, it judges only a tap that no wallet could have signed yet, or that has the trace's very expiry.
-func (m *Machine) matchesLastingTrace(request *protocol.Request, of attempt, now protocol.Height) bool {
-	if len(m.traces.inheritedLasting) == 0 {
-		return false
-	}
-	account, open := m.unsafeState.Find(&request.From)
-	if !open {
-		return false
-	}
-	lasting := m.traces.inheritedLasting.get(int(account))
-	if request.Expiry <= m.usualExpiry(now) && request.Expiry != lasting.expiry {
-		return false
-	}
-	return lasting.covers(traceOf(of, request.Nonce, request.Expiry)) && m.hasFreshNonce(account, request)
 }
 
 func (m *Machine) hasFreshNonce(account protocol.AccountIndex, request *protocol.Request) bool {
@@ -189,10 +133,7 @@ func (table *traceTable) add(i int, t trace, clock protocol.Height) {
 
 // capture returns a function that writes the traces as they are now, from any goroutine.
 func (t *traces) capture() func(*codec.Writer) {
-	tables := []traceTable{
-		slices.Clone(t.own), slices.Clone(t.unopened), slices.Clone(t.inherited),
-		slices.Clone(t.unopenedLasting), slices.Clone(t.inheritedLasting),
-	}
+	tables := []traceTable{slices.Clone(t.own), slices.Clone(t.unopened), slices.Clone(t.inherited)}
 	return func(w *codec.Writer) {
 		for _, table := range tables {
 			table.write(w)
@@ -204,8 +145,6 @@ func (t *traces) read(r *codec.Reader) {
 	t.own = readTraceTable(r)
 	t.unopened = readTraceTable(r)
 	t.inherited = readTraceTable(r)
-	t.unopenedLasting = readTraceTable(r)
-	t.inheritedLasting = readTraceTable(r)
 }
 
 func (table traceTable) write(w *codec.Writer) {

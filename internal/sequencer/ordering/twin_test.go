@@ -199,7 +199,10 @@ func (h *history) request() protocol.Request {
 		To:     oneOf(h.Rand, h.keys...),
 		Amount: oneOf(h.Rand, 0, 1, 2, 5, held.Balance/2, held.Balance, held.Balance+1),
 		Nonce:  max(held.NextNonce+oneOf[protocol.Nonce](h.Rand, 0, 1, 2, 2, 2, 4), 2) - 2,
-		Expiry: oneOf(h.Rand, h.eligible, h.eligible+3, scenario.Never, scenario.Never),
+		Expiry: oneOf(h.Rand, h.eligible, h.eligible+3, protocol.DefaultLifetime, protocol.DefaultLifetime),
+	}
+	if len(h.requests)%10 == 9 { // on either side of the limit on a tap's life
+		r.Expiry = h.eligible + protocol.MaxTapLifetime
 	}
 	h.requests = append(h.requests, r)
 	return r

@@ -220,7 +220,7 @@ func (c *answerCheck) couldBe(row int, code protocol.Code) bool {
 	case protocol.Overflow: // the total of all deposits ever made
 		return deposit
 	case protocol.Expired:
-		return c.tip().Height > h.expiry
+		return c.tip().Height > h.Request(row).Expiry
 	}
 	return false
 }

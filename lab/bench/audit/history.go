@@ -103,7 +103,15 @@ type Outcome struct {
 // Reason stands for a [protocol.Code], in one byte.
 type Reason uint8
 
-// NewHistory numbers each sender's requests in row order. All expire at expiry.
+// SameExpiryBlocks is how far into a workload all requests have one expiry.
+const SameExpiryBlocks = protocol.DefaultLifetime / 2
+
+// expiryOf keeps the later rows of a long workload both unexpired and within protocol.MaxTapLifetime.
+func (h *History) expiryOf(row *workload.Row) protocol.Height {
+	return h.expiry + protocol.Height(row.At()/h.BlockTime()).Minus(SameExpiryBlocks)
+}
+
+// NewHistory numbers each sender's requests in row order. Those of the first SameExpiryBlocks expire at expiry.
 func NewHistory(w *workload.Workload, genesis *account.Genesis, expiry protocol.Height) *History {
 	rows := len(w.Rows)
 	h := &History{
@@ -172,7 +180,7 @@ func (h *History) Request(row int) protocol.Request {
 		To:     h.Genesis.Keys[r.To],
 		Amount: r.Amount,
 		Nonce:  protocol.Nonce(h.nonces[row]),
-		Expiry: h.expiry,
+		Expiry: h.expiryOf(r),
 	}
 }
 

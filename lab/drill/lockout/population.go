@@ -13,8 +13,8 @@ const (
 	riderBalance protocol.Amount = 10_000
 	// wealth outlasts any run, at a cent and a fee for each request.
 	wealth protocol.Amount = 1_000_000_000
-	// forever is the expiry of every request that the drills sign.
-	forever protocol.Height = 1 << 30
+	// forever is the expiry of every request that the drills sign. No run gets so far, and a gate takes it from block 0 on.
+	forever = protocol.DefaultLifetime
 )
 
 // cast says how many accounts of each kind there are. They are opened in this

@@ -3,7 +3,7 @@
 /** After "refused" or "try again" the attempt had no effect. After "unknown" it may have had: send the same bytes. */
 export type ErrorClass = "refused" | "try again" | "unknown";
 
-const tryAgain = ["busy", "unavailable", "backlog_full", "quota_exceeded"];
+const tryAgain = ["busy", "unavailable", "backlog_full", "quota_exceeded", "too_early"];
 
 const refused = [
   "malformed",

@@ -20,6 +20,7 @@ const reasons: Record<string, string> = {
   follower_failed: "This site is not answering, so this page asks base nodes instead.",
   expired: "It was not sent in time.",
   too_old: "It was signed too long ago. Pay again.",
+  too_early: "The operator is behind the base chain, and cannot take it yet.",
   below_fee: "A withdrawal to somebody else’s address must be at least the fee for opening an account.",
   account_limit: "The chain has no room for another account.",
   bad_key: "That is not a usable address.",
