@@ -21,6 +21,15 @@ type Event struct {
 	Reorg   bool
 	ReorgTo protocol.Height // every block above this height is gone, and others follow
 	Tip     protocol.Height
+	// EndedForks is empty unless the subscription is WithEndedForks. Then it replaces any earlier
+	// list, and comes no later than the first block of a fork. It is oldest first, and has at most 1,024.
+	EndedForks []EndedFork
+}
+
+// EndedFork is a fork that a reorg has replaced.
+type EndedFork struct {
+	Fork      uint64
+	LastBatch protocol.BatchRef // the sequencer's latest, at its end
 }
 
 // Subscription says where a stream of blocks starts.
@@ -29,8 +38,9 @@ type Subscription struct {
 	Next    protocol.Height // the first block wanted
 	// Known holds the hashes of the blocks below Next, newest first. If a reorg has
 	// taken them all, and they are fewer than 41, it is reported as deep as it could be.
-	Known       []protocol.Hash
-	HeadersOnly bool
+	Known          []protocol.Hash
+	HeadersOnly    bool
+	WithEndedForks bool // which needs HeadersOnly
 }
 
 // Subscribe calls handle with each event in order, moving to another node
@@ -78,7 +88,7 @@ type blockStream struct {
 
 // follow reads from one node until it fails or handle stops.
 func (s *blockStream) follow(ctx context.Context, stub baseStub) (progressed bool, err error) {
-	request := &kestrelv1.SubscribeRequest{HeadersOnly: s.HeadersOnly, Resume: s.pieces.Partial()}
+	request := &kestrelv1.SubscribeRequest{HeadersOnly: s.HeadersOnly, WithEndedForks: s.WithEndedForks, Resume: s.pieces.Partial()}
 	if !s.FromTip {
 		request.NextHeight = new(uint64(s.Next))
 		for _, hash := range s.Known {
@@ -115,6 +125,13 @@ func (s *blockStream) follow(ctx context.Context, stub baseStub) (progressed boo
 // event unless the message completes one.
 func (s *blockStream) advance(message *kestrelv1.SubscribeResponse) (event Event, complete bool, err error) {
 	event = Event{Tip: protocol.Height(message.TipHeight)}
+	for _, ended := range message.EndedForks {
+		if len(ended.BatchId) != len(protocol.Hash{}) {
+			return event, false, protocol.Malformed.With("the last batch of fork %d has an ID of %d bytes", ended.Fork, len(ended.BatchId))
+		}
+		last := protocol.BatchRef{Number: ended.BatchNumber, ID: protocol.Hash(ended.BatchId)}
+		event.EndedForks = append(event.EndedForks, EndedFork{Fork: ended.Fork, LastBatch: last})
+	}
 	switch m := message.Event.(type) {
 	case *kestrelv1.SubscribeResponse_ReorgTo:
 		event.Reorg = true

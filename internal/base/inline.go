@@ -135,6 +135,9 @@ func (in *Inline) Checkpoint() []byte {
 	return codec.Encode(in.service.settler.engine.Checkpoint.Clone().WithoutQueue().Write)
 }
 
+// EndedForks returns what Subscribe would send of them.
+func (in *Inline) EndedForks() []*kestrelv1.EndedFork { return in.service.view.Load().endedForks() }
+
 // inlinePieceSize is small enough to split a simulation's blocks.
 const inlinePieceSize = 4 << 10
 

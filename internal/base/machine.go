@@ -233,6 +233,7 @@ func (m *machine) reorg(c reorgCommand) (reorgAnswer, error) {
 	answer := reorgAnswer{id: c.id, oldTip: before.tip}
 	if err := cmp.Or(m.chain.CheckReorg(&c.order), m.growth.check(before.tip.Height, c.order.Growth)); err != nil {
 		answer.refusal = detailOf(err)
+		m.rememberReorg(answer)
 	} else if c.ceiling != 0 && before.tip.Height+c.order.Growth > c.ceiling {
 		return reorgAnswer{late: true}, nil
 	} else {
@@ -246,8 +247,6 @@ func (m *machine) reorg(c reorgCommand) (reorgAnswer, error) {
 			m.growth.add(before.tip.Height, c.order.Growth)
 		}
 		m.forgetVotesAbove(before.tip.Height - c.order.Depth)
-		m.publish(before.minedAt)
-		m.waiters.answer(update.Results)
 		answer.newTip = m.chain.Tip().Head()
 		answer.orphaned = countTxs(update.Removed)
 		answer.mined = countTxs(update.Added)
@@ -255,10 +254,16 @@ func (m *machine) reorg(c reorgCommand) (reorgAnswer, error) {
 			answer.removed = append(answer.removed, block.Header)
 		}
 		m.log.Info("reorg", "depth", c.order.Depth, "height", answer.newTip.Height, "orphaned", answer.orphaned, "mined", answer.mined)
+		m.rememberReorg(answer) // first, so that no view has the new fork and not the end of the old
+		m.publish(before.minedAt)
+		m.waiters.answer(update.Results)
 	}
+	return answer, nil
+}
+
+func (m *machine) rememberReorg(answer reorgAnswer) {
 	excess := max(0, len(m.reorgs)+1-rememberedReorgs)
 	m.reorgs = append(m.reorgs[excess:], answer)
-	return answer, nil
 }
 
 func countTxs(blocks []*protocol.Block) (count uint64) {
@@ -321,6 +326,7 @@ func (m *machine) readTip(read func(*bridge.Bridge)) error {
 type view struct {
 	fixed, tip protocol.Header
 	recent     []*protocol.Block // above fixed; the others are in history
+	reorgs     []reorgAnswer     // the latest orders, up to the one that began the tip's fork
 	minedAt    time.Time         // when this node last saw a block made, by its own clock
 	replaced   chan struct{}     // closed once there is a newer view
 }
@@ -342,6 +348,7 @@ func (m *machine) publish(minedAt time.Time) {
 		fixed:    m.chain.Fixed(),
 		tip:      m.chain.Tip().Head(),
 		recent:   m.chain.Recent(),
+		reorgs:   slices.Clip(m.reorgs),
 		minedAt:  minedAt,
 		replaced: make(chan struct{}),
 	}

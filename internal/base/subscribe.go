@@ -39,7 +39,8 @@ func (s *service) Subscribe(ctx context.Context, request *kestrelv1.SubscribeReq
 	if err != nil {
 		return err
 	}
-	sure := true // that the view is current: a heartbeat needs that, and uses it up
+	sure := true          // that the view is current: a heartbeat needs that, and uses it up
+	toldFork := uint64(0) // on which it was last sent the ended forks; the first has none
 	for {
 		if c.next <= s.view.Load().tip.Height { // so there is a message, whose sending ends the turn
 			if err := takeTurn(ctx); err != nil {
@@ -63,6 +64,10 @@ func (s *service) Subscribe(ctx context.Context, request *kestrelv1.SubscribeReq
 		if message != nil {
 			sure = false
 			message.TipHeight = uint64(tip)
+			if request.WithEndedForks && v.tip.Fork != toldFork {
+				toldFork = v.tip.Fork
+				message.EndedForks = v.endedForks()
+			}
 			err = stream.Send(message)
 		} else {
 			sure, err = s.awaitNewView(ctx, replaced)
@@ -71,6 +76,17 @@ func (s *service) Subscribe(ctx context.Context, request *kestrelv1.SubscribeReq
 			return err
 		}
 	}
+}
+
+// endedForks lets a sequencer see what was posted while it was away, though reorgs have dropped it (journal/bugs/B10).
+func (v *view) endedForks() (ended []*kestrelv1.EndedFork) {
+	for i := range v.reorgs {
+		if answer := &v.reorgs[i]; answer.refusal == "" {
+			last := answer.oldTip.Inbox.Batch
+			ended = append(ended, &kestrelv1.EndedFork{Fork: answer.oldTip.Fork, BatchNumber: last.Number, BatchId: last.ID[:]})
+		}
+	}
+	return ended
 }
 
 // awaitNewView waits for a new view. If none comes it makes sure that there is none,

@@ -111,6 +111,9 @@ func (b *batcher) round(ctx context.Context, term uint64, tip *protocol.Header) 
 	}
 	view := b.view()
 	syncStatus := view.SyncStatus(b.params, tip)
+	if lost, found := b.lostOnEndedFork(&view, tip); found && syncStatus != ordering.Ahead {
+		return true, b.replicate(ctx, &view, tip, &ordering.Step{Header: *tip, Orphaned: lost})
+	}
 	switch syncStatus {
 	case ordering.Ahead:
 		b.setAccepting(term, !view.Rebasing && b.caughtUp(term, tip))

@@ -128,3 +128,67 @@ func TestALossThatOneHeaderHasShownIsNotForgotten(t *testing.T) {
 		w.wantFinal(later.ID(w.genesis.Chain))
 	}
 }
+
+// N131. Reorgs drop every batch that the disks lack before any leader has seen one, and the last brings them back.
+func TestALossThatOnlyAnEndedForkShowsIsFenced(t *testing.T) {
+	for name, test := range map[string]struct {
+		age         int
+		laterReorgs int
+	}{
+		"empty disks":              {},
+		"a backup":                 {age: 100},
+		"a backup, and more forks": {age: 100, laterReorgs: 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.run(test.age)
+			var backup []byte
+			if test.age > 0 {
+				backup = w.snapshot()
+			}
+			sent := len(w.everPosted)
+			w.run(20)
+			fare := w.request(pay, alice, bob, 275)
+			w.wantAdmit(fare, firstGate, "")
+			w.run(3)
+			lost := slices.Clone(w.everPosted[sent:])
+			w.reorg(chain.Reorg{Depth: 23, Orphans: chain.Drop})
+			for range test.laterReorgs {
+				w.reorg(chain.Reorg{Depth: 1, Orphans: chain.Drop})
+			}
+
+			w.restart(backup)
+			if !w.crashAfter(1) {
+				t.Fatal("it committed nothing")
+			}
+			w.run(1)
+			w.wantUnrecorded(fare.ID(w.genesis.Chain), protocol.RecordsLost)
+			w.wantAdmit(fare, secondGate, protocol.OutcomeUnknown)
+
+			later := w.request(pay, alice, bob, startingBalance)
+			later.Expiry += protocol.MaxReorgDepth
+			later.Sign(w.genesis.Chain, w.riders[alice])
+			w.offerUntilTaken(later, protocol.MaxReorgDepth+3)
+			w.reorg(chain.Reorg{Depth: protocol.MaxReorgDepth, Orphans: chain.Drop, Inject: lost})
+			w.run(untilFinal)
+			w.wantFinal(later.ID(w.genesis.Chain))
+			w.wantAdmit(w.request(pay, carol, bob, 1), firstGate, "") // the same forks are not taken for another loss
+		})
+	}
+}
+
+// The batches of the ended fork are its own, though it was away when they were dropped, and has abandoned some since.
+func TestReorgsDuringAPowerCutAreNotTakenForALoss(t *testing.T) {
+	w := newWorld(t)
+	w.run(100)
+	for _, outage := range []int{0, int(protocol.MinDeadline)} {
+		w.confirm(w.request(pay, alice, bob, 1))
+		w.run(5)
+		w.restart(w.snapshot())
+		w.reorg(chain.Reorg{Depth: 20, Orphans: chain.Drop})
+		w.mine(outage)
+		w.reorg(chain.Reorg{Depth: 1, Orphans: chain.Drop})
+		w.run(untilFinal)
+		w.wantUnrecorded(protocol.Hash{1}, protocol.NotFound)
+	}
+}

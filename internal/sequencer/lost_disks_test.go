@@ -165,7 +165,6 @@ func TestAConfirmationIsNotDeniedByBackupsThatHaveEveryPostedBatch(t *testing.T)
 }
 
 func TestAReorgDoesNotHideALoss(t *testing.T) {
-	knownbug.Open(t, "B10")
 	w := newWorld(t)
 	w.run(100)
 	backup := w.snapshot()

@@ -140,6 +140,23 @@ func (b *batcher) recordLoss(ctx context.Context, view *ordering.View, tip *prot
 	return b.replicate(ctx, view, tip, &ordering.Step{Header: *tip})
 }
 
+// lostOnEndedFork looks for a batch that the machine never held, and that a reorg has dropped since it last saw the chain.
+// A fork's last batch stands for all of its batches. Any command for this tip takes the machine past those forks, so this comes first.
+func (b *batcher) lostOnEndedFork(view *ordering.View, tip *protocol.Header) (lost protocol.BatchRef, found bool) {
+	forks := b.endedForks.Load()
+	if forks == nil || view.Seen.Fork >= tip.Fork {
+		return protocol.BatchRef{}, false
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, ended := range *forks {
+		if view.Seen.Fork <= ended.Fork && ended.Fork < tip.Fork && b.machine.NeverHeld(ended.LastBatch) {
+			return ended.LastBatch, true
+		}
+	}
+	return protocol.BatchRef{}, false
+}
+
 // fetchCheckpoint returns a base node's checkpoint, encoded and decoded.
 func (b *batcher) fetchCheckpoint(ctx context.Context) (encoded []byte, checkpoint settlement.Checkpoint, err error) {
 	encoded, err = b.base.CheckpointWithoutQueue(ctx)

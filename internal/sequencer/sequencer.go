@@ -135,8 +135,9 @@ type sequencer struct {
 	caughtUpTerm watched[uint64]            // the term in which this replica has caught up with it, or 0
 	sealed       watched[protocol.BatchRef] // the newest batch
 	progress     watched[ordering.Progress]
-	fixedBatch   atomic.Uint64 // the number of a batch of the machine's that no reorg can reach
-	replayed     atomic.Bool   // it has caught up with its group since the start
+	endedForks   atomic.Pointer[[]client.EndedFork] // never older than tip; nil if there are none
+	fixedBatch   atomic.Uint64                      // the number of a batch of the machine's that no reorg can reach
+	replayed     atomic.Bool                        // it has caught up with its group since the start
 	backlog      atomic.Int64
 	unanswered   atomic.Int64
 	audited      atomic.Pointer[protocol.Commitment]
@@ -287,7 +288,10 @@ func (s *sequencer) newServer() *node.Server {
 // watchBase keeps the tip current on standbys too, so that one which is elected
 // has nothing to ask the base chain before it confirms.
 func (s *sequencer) watchBase(ctx context.Context) error {
-	err := s.base.Subscribe(ctx, client.Subscription{FromTip: true, HeadersOnly: true}, func(event client.Event) error {
+	err := s.base.Subscribe(ctx, client.Subscription{FromTip: true, HeadersOnly: true, WithEndedForks: true}, func(event client.Event) error {
+		if len(event.EndedForks) > 0 {
+			s.endedForks.Store(&event.EndedForks)
+		}
 		// After a break the blocks that were missed come first. To have caught up with one of those means nothing.
 		if event.Block == nil || event.Block.Height+s.params.Depths.Growth < event.Tip {
 			return nil

@@ -40,6 +40,7 @@ type world struct {
 	outcomes map[protocol.Hash]protocol.Position // of the requests that took effect in fixed blocks
 
 	everPosted []*protocol.Tx // batches, abandoned ones included
+	endedForks []client.EndedFork
 
 	batcher      *batcher
 	standby      *ordering.Machine
@@ -176,6 +177,7 @@ func (w *world) round() {
 func (w *world) tryRound() error {
 	tip := w.tip()
 	before := w.batcher.view()
+	w.batcher.endedForks.Store(new(w.endedForks))
 	w.batcher.tip.set(&tip)
 	w.syncStatuses[before.SyncStatus(&w.genesis.Params, &tip).String()]++
 	var ctx context.Context
@@ -264,6 +266,7 @@ func (w *world) mine(blocks int) {
 }
 
 func (w *world) reorg(r chain.Reorg) {
+	w.endedForks = append(w.endedForks, client.EndedFork{Fork: w.tip().Fork, LastBatch: w.tip().Inbox.Batch})
 	_, err := w.chain.Reorg(r)
 	w.must(err)
 }

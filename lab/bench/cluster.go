@@ -17,8 +17,8 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/kit/parallel"
 	"github.com/kestrel-transit/kestrel/internal/node"
 	"github.com/kestrel-transit/kestrel/internal/rules/account"
-	"github.com/kestrel-transit/kestrel/lab/bench/workload"
 	"github.com/kestrel-transit/kestrel/lab/bench/audit"
+	"github.com/kestrel-transit/kestrel/lab/bench/workload"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 

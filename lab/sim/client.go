@@ -160,7 +160,9 @@ func (c *baseClient) Subscribe(ctx context.Context, cursor client.Subscription, 
 	type page struct {
 		messages []*kestrelv1.SubscribeResponse
 		after    client.Subscription
+		ended    []*kestrelv1.EndedFork
 	}
+	withEndedForks := cursor.WithEndedForks
 	for {
 		from := cursor
 		got, err := read(ctx, c, current, func(n *baseNode) (p page, err error) {
@@ -169,10 +171,18 @@ func (c *baseClient) Subscribe(ctx context.Context, cursor client.Subscription, 
 				next = n.tip().Height
 			}
 			p.messages, p.after.Next, p.after.Known, err = n.inline.Catchup(next, from.Known, eventsPerPoll)
+			if withEndedForks && len(p.messages) > 0 {
+				p.ended = n.inline.EndedForks()
+			}
 			return p, err // as it is: the simulated transport passes it on unchanged
 		})
 		for i := 0; i < len(got.messages) && err == nil; i++ {
-			err = handle(c.event(got.messages[i]))
+			event := c.event(got.messages[i])
+			for _, ended := range got.ended {
+				last := protocol.BatchRef{Number: ended.BatchNumber, ID: protocol.Hash(ended.BatchId)}
+				event.EndedForks = append(event.EndedForks, client.EndedFork{Fork: ended.Fork, LastBatch: last})
+			}
+			err = handle(event)
 		}
 		if err != nil {
 			return err

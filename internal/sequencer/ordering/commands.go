@@ -105,10 +105,11 @@ type Step struct {
 	Through protocol.Height  // the Cursor's height after them
 	Clock   protocol.Height  // to advance to
 
-	// The rest is ignored during a rebase, unless the header shows a loss.
-	Seal   bool
-	Header protocol.Header   // the tip
-	Posted protocol.BatchRef // the newest batch that has been seen on any fork
+	// The rest is ignored during a rebase, unless the header or Orphaned shows a loss.
+	Seal     bool
+	Header   protocol.Header   // the tip
+	Posted   protocol.BatchRef // the newest batch that has been seen on any fork
+	Orphaned protocol.BatchRef // if any, a batch of a fork that has ended
 }
 
 func (s *Step) apply(m *Machine) error {
@@ -124,7 +125,7 @@ func (s *Step) apply(m *Machine) error {
 	if s.Clock > m.unsafeState.Clock() {
 		m.advance(s.Clock)
 	}
-	if m.NeverHeld(s.Header.Inbox.Batch) {
+	if m.NeverHeld(s.Header.Inbox.Batch) || m.NeverHeld(s.Orphaned) {
 		m.noteShown()
 		return nil
 	}

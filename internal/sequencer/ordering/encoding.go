@@ -94,12 +94,13 @@ func (s *Step) encode(into *orderingpb.Command) {
 		entries = s.Entries[i].Append(entries)
 	}
 	into.Kind = &orderingpb.Command_Step{Step: &orderingpb.Step{
-		Entries: entries,
-		Through: uint64(s.Through),
-		Clock:   uint64(s.Clock),
-		Seal:    s.Seal,
-		Header:  s.Header.Append(nil),
-		Posted:  encodeBatchRef(s.Posted),
+		Entries:  entries,
+		Through:  uint64(s.Through),
+		Clock:    uint64(s.Clock),
+		Seal:     s.Seal,
+		Header:   s.Header.Append(nil),
+		Posted:   encodeBatchRef(s.Posted),
+		Orphaned: encodeBatchRef(s.Orphaned),
 	}}
 }
 
@@ -116,13 +117,18 @@ func decodeStep(message *orderingpb.Step) (*Step, error) {
 	if err != nil {
 		return nil, fmt.Errorf("decoding a step's posted batch: %w", err)
 	}
+	orphaned, err := decodeBatchRef(message.GetOrphaned())
+	if err != nil {
+		return nil, fmt.Errorf("decoding a step's orphaned batch: %w", err)
+	}
 	return &Step{
-		Entries: entries,
-		Through: protocol.Height(message.GetThrough()),
-		Clock:   protocol.Height(message.GetClock()),
-		Seal:    message.GetSeal(),
-		Header:  header,
-		Posted:  posted,
+		Entries:  entries,
+		Through:  protocol.Height(message.GetThrough()),
+		Clock:    protocol.Height(message.GetClock()),
+		Seal:     message.GetSeal(),
+		Header:   header,
+		Posted:   posted,
+		Orphaned: orphaned,
 	}, nil
 }
 

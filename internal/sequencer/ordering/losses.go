@@ -45,7 +45,7 @@ func (m *Machine) NeverHeld(posted protocol.BatchRef) bool {
 	return place >= uint64(len(m.unfinalized)) || m.unfinalized[place].tx.ID != posted.ID
 }
 
-// noteShown follows a header that names such a batch. A reorg may take that before it can be adopted.
+// noteShown follows the naming of such a batch. A reorg may take that before it can be adopted, or have done so.
 func (m *Machine) noteShown() {
 	m.noteLoss()
 	if m.rebase == nil {

@@ -2259,11 +2259,12 @@ type SubscribeRequest struct {
 	// The hashes of the blocks that the caller has below next_height, newest
 	// first. 41 are enough to find the fork after any series of reorgs. If fewer
 	// are given and all are gone, the reorg is reported as deep as it could be.
-	Known         []string      `protobuf:"bytes,2,rep,name=known,proto3" json:"known,omitempty"`
-	HeadersOnly   bool          `protobuf:"varint,3,opt,name=headers_only,json=headersOnly,proto3" json:"headers_only,omitempty"`
-	Resume        *PartialBlock `protobuf:"bytes,4,opt,name=resume,proto3" json:"resume,omitempty"` // of the first block wanted
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Known          []string      `protobuf:"bytes,2,rep,name=known,proto3" json:"known,omitempty"`
+	HeadersOnly    bool          `protobuf:"varint,3,opt,name=headers_only,json=headersOnly,proto3" json:"headers_only,omitempty"`
+	Resume         *PartialBlock `protobuf:"bytes,4,opt,name=resume,proto3" json:"resume,omitempty"` // of the first block wanted
+	WithEndedForks bool          `protobuf:"varint,5,opt,name=with_ended_forks,json=withEndedForks,proto3" json:"with_ended_forks,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SubscribeRequest) Reset() {
@@ -2324,6 +2325,13 @@ func (x *SubscribeRequest) GetResume() *PartialBlock {
 	return nil
 }
 
+func (x *SubscribeRequest) GetWithEndedForks() bool {
+	if x != nil {
+		return x.WithEndedForks
+	}
+	return false
+}
+
 type SubscribeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A message with neither is a heartbeat: the node has just made sure that the
@@ -2333,8 +2341,11 @@ type SubscribeResponse struct {
 	//
 	//	*SubscribeResponse_Block
 	//	*SubscribeResponse_ReorgTo
-	Event         isSubscribeResponse_Event `protobuf_oneof:"event"`
-	TipHeight     uint64                    `protobuf:"varint,3,opt,name=tip_height,json=tipHeight,proto3" json:"tip_height,omitempty"`
+	Event     isSubscribeResponse_Event `protobuf_oneof:"event"`
+	TipHeight uint64                    `protobuf:"varint,3,opt,name=tip_height,json=tipHeight,proto3" json:"tip_height,omitempty"`
+	// If asked for, these are in the first message, and in the first after each
+	// reorg: the forks that the last 1,024 orders of a reorg ended, oldest first.
+	EndedForks    []*EndedFork `protobuf:"bytes,4,rep,name=ended_forks,json=endedForks,proto3" json:"ended_forks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2401,6 +2412,13 @@ func (x *SubscribeResponse) GetTipHeight() uint64 {
 	return 0
 }
 
+func (x *SubscribeResponse) GetEndedForks() []*EndedFork {
+	if x != nil {
+		return x.EndedForks
+	}
+	return nil
+}
+
 type isSubscribeResponse_Event interface {
 	isSubscribeResponse_Event()
 }
@@ -2416,6 +2434,67 @@ type SubscribeResponse_ReorgTo struct {
 func (*SubscribeResponse_Block) isSubscribeResponse_Event() {}
 
 func (*SubscribeResponse_ReorgTo) isSubscribeResponse_Event() {}
+
+// EndedFork names the latest sequencer batch of a fork when a reorg replaced it.
+type EndedFork struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Fork          uint64                 `protobuf:"varint,1,opt,name=fork,proto3" json:"fork,omitempty"`
+	BatchNumber   uint64                 `protobuf:"varint,2,opt,name=batch_number,json=batchNumber,proto3" json:"batch_number,omitempty"`
+	BatchId       []byte                 `protobuf:"bytes,3,opt,name=batch_id,json=batchId,proto3" json:"batch_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndedFork) Reset() {
+	*x = EndedFork{}
+	mi := &file_kestrel_v1_base_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndedFork) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndedFork) ProtoMessage() {}
+
+func (x *EndedFork) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_base_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndedFork.ProtoReflect.Descriptor instead.
+func (*EndedFork) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *EndedFork) GetFork() uint64 {
+	if x != nil {
+		return x.Fork
+	}
+	return 0
+}
+
+func (x *EndedFork) GetBatchNumber() uint64 {
+	if x != nil {
+		return x.BatchNumber
+	}
+	return 0
+}
+
+func (x *EndedFork) GetBatchId() []byte {
+	if x != nil {
+		return x.BatchId
+	}
+	return nil
+}
 
 type ReorgRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2434,7 +2513,7 @@ type ReorgRequest struct {
 
 func (x *ReorgRequest) Reset() {
 	*x = ReorgRequest{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[41]
+	mi := &file_kestrel_v1_base_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2446,7 +2525,7 @@ func (x *ReorgRequest) String() string {
 func (*ReorgRequest) ProtoMessage() {}
 
 func (x *ReorgRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[41]
+	mi := &file_kestrel_v1_base_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2459,7 +2538,7 @@ func (x *ReorgRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReorgRequest.ProtoReflect.Descriptor instead.
 func (*ReorgRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{41}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ReorgRequest) GetDepth() uint64 {
@@ -2524,7 +2603,7 @@ type ReorgResponse struct {
 
 func (x *ReorgResponse) Reset() {
 	*x = ReorgResponse{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[42]
+	mi := &file_kestrel_v1_base_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2536,7 +2615,7 @@ func (x *ReorgResponse) String() string {
 func (*ReorgResponse) ProtoMessage() {}
 
 func (x *ReorgResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[42]
+	mi := &file_kestrel_v1_base_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2549,7 +2628,7 @@ func (x *ReorgResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReorgResponse.ProtoReflect.Descriptor instead.
 func (*ReorgResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{42}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ReorgResponse) GetOldTip() *Header {
@@ -2598,7 +2677,7 @@ type HurryRequest struct {
 
 func (x *HurryRequest) Reset() {
 	*x = HurryRequest{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[43]
+	mi := &file_kestrel_v1_base_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2610,7 +2689,7 @@ func (x *HurryRequest) String() string {
 func (*HurryRequest) ProtoMessage() {}
 
 func (x *HurryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[43]
+	mi := &file_kestrel_v1_base_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2623,7 +2702,7 @@ func (x *HurryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HurryRequest.ProtoReflect.Descriptor instead.
 func (*HurryRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{43}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *HurryRequest) GetHeight() uint64 {
@@ -2642,7 +2721,7 @@ type HurryResponse struct {
 
 func (x *HurryResponse) Reset() {
 	*x = HurryResponse{}
-	mi := &file_kestrel_v1_base_proto_msgTypes[44]
+	mi := &file_kestrel_v1_base_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2654,7 +2733,7 @@ func (x *HurryResponse) String() string {
 func (*HurryResponse) ProtoMessage() {}
 
 func (x *HurryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_base_proto_msgTypes[44]
+	mi := &file_kestrel_v1_base_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2667,7 +2746,7 @@ func (x *HurryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HurryResponse.ProtoReflect.Descriptor instead.
 func (*HurryResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{44}
+	return file_kestrel_v1_base_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *HurryResponse) GetTipHeight() uint64 {
@@ -2834,20 +2913,27 @@ const file_kestrel_v1_base_proto_rawDesc = "" +
 	"\afailure\x18\x02 \x01(\v2\x13.kestrel.v1.FailureR\afailure\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x1f\n" +
 	"\vqueue_index\x18\x04 \x01(\x04R\n" +
-	"queueIndex\"\xb3\x01\n" +
+	"queueIndex\"\xdd\x01\n" +
 	"\x10SubscribeRequest\x12$\n" +
 	"\vnext_height\x18\x01 \x01(\x04H\x00R\n" +
 	"nextHeight\x88\x01\x01\x12\x14\n" +
 	"\x05known\x18\x02 \x03(\tR\x05known\x12!\n" +
 	"\fheaders_only\x18\x03 \x01(\bR\vheadersOnly\x120\n" +
-	"\x06resume\x18\x04 \x01(\v2\x18.kestrel.v1.PartialBlockR\x06resumeB\x0e\n" +
-	"\f_next_height\"\x8e\x01\n" +
+	"\x06resume\x18\x04 \x01(\v2\x18.kestrel.v1.PartialBlockR\x06resume\x12(\n" +
+	"\x10with_ended_forks\x18\x05 \x01(\bR\x0ewithEndedForksB\x0e\n" +
+	"\f_next_height\"\xc6\x01\n" +
 	"\x11SubscribeResponse\x124\n" +
 	"\x05block\x18\x01 \x01(\v2\x1c.kestrel.v1.GetBlockResponseH\x00R\x05block\x12\x1b\n" +
 	"\breorg_to\x18\x02 \x01(\x04H\x00R\areorgTo\x12\x1d\n" +
 	"\n" +
-	"tip_height\x18\x03 \x01(\x04R\ttipHeightB\a\n" +
-	"\x05event\"\xbf\x01\n" +
+	"tip_height\x18\x03 \x01(\x04R\ttipHeight\x126\n" +
+	"\vended_forks\x18\x04 \x03(\v2\x15.kestrel.v1.EndedForkR\n" +
+	"endedForksB\a\n" +
+	"\x05event\"]\n" +
+	"\tEndedFork\x12\x12\n" +
+	"\x04fork\x18\x01 \x01(\x04R\x04fork\x12!\n" +
+	"\fbatch_number\x18\x02 \x01(\x04R\vbatchNumber\x12\x19\n" +
+	"\bbatch_id\x18\x03 \x01(\fR\abatchId\"\xbf\x01\n" +
 	"\fReorgRequest\x12\x14\n" +
 	"\x05depth\x18\x01 \x01(\x04R\x05depth\x12\x16\n" +
 	"\x06growth\x18\x02 \x01(\x04R\x06growth\x12-\n" +
@@ -2909,7 +2995,7 @@ func file_kestrel_v1_base_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_base_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_kestrel_v1_base_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_kestrel_v1_base_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_kestrel_v1_base_proto_goTypes = []any{
 	(Orphans)(0),                     // 0: kestrel.v1.Orphans
 	(*GetChainRequest)(nil),          // 1: kestrel.v1.GetChainRequest
@@ -2953,81 +3039,83 @@ var file_kestrel_v1_base_proto_goTypes = []any{
 	(*SubmitResult)(nil),             // 39: kestrel.v1.SubmitResult
 	(*SubscribeRequest)(nil),         // 40: kestrel.v1.SubscribeRequest
 	(*SubscribeResponse)(nil),        // 41: kestrel.v1.SubscribeResponse
-	(*ReorgRequest)(nil),             // 42: kestrel.v1.ReorgRequest
-	(*ReorgResponse)(nil),            // 43: kestrel.v1.ReorgResponse
-	(*HurryRequest)(nil),             // 44: kestrel.v1.HurryRequest
-	(*HurryResponse)(nil),            // 45: kestrel.v1.HurryResponse
-	(*Header)(nil),                   // 46: kestrel.v1.Header
-	(*Proof)(nil),                    // 47: kestrel.v1.Proof
-	(*Failure)(nil),                  // 48: kestrel.v1.Failure
+	(*EndedFork)(nil),                // 42: kestrel.v1.EndedFork
+	(*ReorgRequest)(nil),             // 43: kestrel.v1.ReorgRequest
+	(*ReorgResponse)(nil),            // 44: kestrel.v1.ReorgResponse
+	(*HurryRequest)(nil),             // 45: kestrel.v1.HurryRequest
+	(*HurryResponse)(nil),            // 46: kestrel.v1.HurryResponse
+	(*Header)(nil),                   // 47: kestrel.v1.Header
+	(*Proof)(nil),                    // 48: kestrel.v1.Proof
+	(*Failure)(nil),                  // 49: kestrel.v1.Failure
 }
 var file_kestrel_v1_base_proto_depIdxs = []int32{
-	46, // 0: kestrel.v1.GetChainResponse.tip:type_name -> kestrel.v1.Header
-	46, // 1: kestrel.v1.GetBlockResponse.header:type_name -> kestrel.v1.Header
+	47, // 0: kestrel.v1.GetChainResponse.tip:type_name -> kestrel.v1.Header
+	47, // 1: kestrel.v1.GetBlockResponse.header:type_name -> kestrel.v1.Header
 	9,  // 2: kestrel.v1.StreamBlockRequest.resume:type_name -> kestrel.v1.PartialBlock
 	8,  // 3: kestrel.v1.StreamBlockResponse.piece:type_name -> kestrel.v1.GetBlockResponse
 	14, // 4: kestrel.v1.GetQueueRequest.resume:type_name -> kestrel.v1.QueueCut
 	14, // 5: kestrel.v1.GetQueueResponse.cut:type_name -> kestrel.v1.QueueCut
 	19, // 6: kestrel.v1.GetBaseAccountsResponse.accounts:type_name -> kestrel.v1.BaseAccount
-	46, // 7: kestrel.v1.GetExitResponse.tip:type_name -> kestrel.v1.Header
+	47, // 7: kestrel.v1.GetExitResponse.tip:type_name -> kestrel.v1.Header
 	26, // 8: kestrel.v1.GetExitResponse.burns:type_name -> kestrel.v1.FinalBurn
-	47, // 9: kestrel.v1.GetRollupAccountResponse.proof:type_name -> kestrel.v1.Proof
+	48, // 9: kestrel.v1.GetRollupAccountResponse.proof:type_name -> kestrel.v1.Proof
 	29, // 10: kestrel.v1.GetRollupAccountResponse.gaps:type_name -> kestrel.v1.NonceGap
-	46, // 11: kestrel.v1.GetReceiptsResponse.tip:type_name -> kestrel.v1.Header
+	47, // 11: kestrel.v1.GetReceiptsResponse.tip:type_name -> kestrel.v1.Header
 	32, // 12: kestrel.v1.GetReceiptsResponse.receipts:type_name -> kestrel.v1.BaseReceipt
-	46, // 13: kestrel.v1.GetBurnsResponse.tip:type_name -> kestrel.v1.Header
+	47, // 13: kestrel.v1.GetBurnsResponse.tip:type_name -> kestrel.v1.Header
 	26, // 14: kestrel.v1.GetBurnsResponse.burns:type_name -> kestrel.v1.FinalBurn
 	39, // 15: kestrel.v1.SubmitResponse.results:type_name -> kestrel.v1.SubmitResult
-	48, // 16: kestrel.v1.SubmitResult.failure:type_name -> kestrel.v1.Failure
+	49, // 16: kestrel.v1.SubmitResult.failure:type_name -> kestrel.v1.Failure
 	9,  // 17: kestrel.v1.SubscribeRequest.resume:type_name -> kestrel.v1.PartialBlock
 	8,  // 18: kestrel.v1.SubscribeResponse.block:type_name -> kestrel.v1.GetBlockResponse
-	0,  // 19: kestrel.v1.ReorgRequest.orphans:type_name -> kestrel.v1.Orphans
-	46, // 20: kestrel.v1.ReorgResponse.old_tip:type_name -> kestrel.v1.Header
-	46, // 21: kestrel.v1.ReorgResponse.new_tip:type_name -> kestrel.v1.Header
-	46, // 22: kestrel.v1.ReorgResponse.removed:type_name -> kestrel.v1.Header
-	1,  // 23: kestrel.v1.BaseService.GetChain:input_type -> kestrel.v1.GetChainRequest
-	3,  // 24: kestrel.v1.BaseService.GetGenesis:input_type -> kestrel.v1.GetGenesisRequest
-	5,  // 25: kestrel.v1.BaseService.GetCheckpoint:input_type -> kestrel.v1.GetCheckpointRequest
-	7,  // 26: kestrel.v1.BaseService.GetBlock:input_type -> kestrel.v1.GetBlockRequest
-	10, // 27: kestrel.v1.BaseService.StreamBlock:input_type -> kestrel.v1.StreamBlockRequest
-	12, // 28: kestrel.v1.BaseService.GetQueue:input_type -> kestrel.v1.GetQueueRequest
-	15, // 29: kestrel.v1.BaseService.SubscribeQueue:input_type -> kestrel.v1.SubscribeQueueRequest
-	17, // 30: kestrel.v1.BaseService.GetBaseAccounts:input_type -> kestrel.v1.GetBaseAccountsRequest
-	20, // 31: kestrel.v1.BaseService.FindRequest:input_type -> kestrel.v1.FindRequestRequest
-	22, // 32: kestrel.v1.BaseService.GetPayouts:input_type -> kestrel.v1.GetPayoutsRequest
-	24, // 33: kestrel.v1.BaseService.GetExit:input_type -> kestrel.v1.GetExitRequest
-	27, // 34: kestrel.v1.BaseService.GetRollupAccount:input_type -> kestrel.v1.GetRollupAccountRequest
-	30, // 35: kestrel.v1.BaseService.GetReceipts:input_type -> kestrel.v1.GetReceiptsRequest
-	33, // 36: kestrel.v1.BaseService.GetBurns:input_type -> kestrel.v1.GetBurnsRequest
-	35, // 37: kestrel.v1.BaseService.GetBurnLog:input_type -> kestrel.v1.GetBurnLogRequest
-	37, // 38: kestrel.v1.BaseService.Submit:input_type -> kestrel.v1.SubmitRequest
-	40, // 39: kestrel.v1.BaseService.Subscribe:input_type -> kestrel.v1.SubscribeRequest
-	42, // 40: kestrel.v1.BaseService.Reorg:input_type -> kestrel.v1.ReorgRequest
-	44, // 41: kestrel.v1.BaseService.Hurry:input_type -> kestrel.v1.HurryRequest
-	2,  // 42: kestrel.v1.BaseService.GetChain:output_type -> kestrel.v1.GetChainResponse
-	4,  // 43: kestrel.v1.BaseService.GetGenesis:output_type -> kestrel.v1.GetGenesisResponse
-	6,  // 44: kestrel.v1.BaseService.GetCheckpoint:output_type -> kestrel.v1.GetCheckpointResponse
-	8,  // 45: kestrel.v1.BaseService.GetBlock:output_type -> kestrel.v1.GetBlockResponse
-	11, // 46: kestrel.v1.BaseService.StreamBlock:output_type -> kestrel.v1.StreamBlockResponse
-	13, // 47: kestrel.v1.BaseService.GetQueue:output_type -> kestrel.v1.GetQueueResponse
-	16, // 48: kestrel.v1.BaseService.SubscribeQueue:output_type -> kestrel.v1.SubscribeQueueResponse
-	18, // 49: kestrel.v1.BaseService.GetBaseAccounts:output_type -> kestrel.v1.GetBaseAccountsResponse
-	21, // 50: kestrel.v1.BaseService.FindRequest:output_type -> kestrel.v1.FindRequestResponse
-	23, // 51: kestrel.v1.BaseService.GetPayouts:output_type -> kestrel.v1.GetPayoutsResponse
-	25, // 52: kestrel.v1.BaseService.GetExit:output_type -> kestrel.v1.GetExitResponse
-	28, // 53: kestrel.v1.BaseService.GetRollupAccount:output_type -> kestrel.v1.GetRollupAccountResponse
-	31, // 54: kestrel.v1.BaseService.GetReceipts:output_type -> kestrel.v1.GetReceiptsResponse
-	34, // 55: kestrel.v1.BaseService.GetBurns:output_type -> kestrel.v1.GetBurnsResponse
-	36, // 56: kestrel.v1.BaseService.GetBurnLog:output_type -> kestrel.v1.GetBurnLogResponse
-	38, // 57: kestrel.v1.BaseService.Submit:output_type -> kestrel.v1.SubmitResponse
-	41, // 58: kestrel.v1.BaseService.Subscribe:output_type -> kestrel.v1.SubscribeResponse
-	43, // 59: kestrel.v1.BaseService.Reorg:output_type -> kestrel.v1.ReorgResponse
-	45, // 60: kestrel.v1.BaseService.Hurry:output_type -> kestrel.v1.HurryResponse
-	42, // [42:61] is the sub-list for method output_type
-	23, // [23:42] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	42, // 19: kestrel.v1.SubscribeResponse.ended_forks:type_name -> kestrel.v1.EndedFork
+	0,  // 20: kestrel.v1.ReorgRequest.orphans:type_name -> kestrel.v1.Orphans
+	47, // 21: kestrel.v1.ReorgResponse.old_tip:type_name -> kestrel.v1.Header
+	47, // 22: kestrel.v1.ReorgResponse.new_tip:type_name -> kestrel.v1.Header
+	47, // 23: kestrel.v1.ReorgResponse.removed:type_name -> kestrel.v1.Header
+	1,  // 24: kestrel.v1.BaseService.GetChain:input_type -> kestrel.v1.GetChainRequest
+	3,  // 25: kestrel.v1.BaseService.GetGenesis:input_type -> kestrel.v1.GetGenesisRequest
+	5,  // 26: kestrel.v1.BaseService.GetCheckpoint:input_type -> kestrel.v1.GetCheckpointRequest
+	7,  // 27: kestrel.v1.BaseService.GetBlock:input_type -> kestrel.v1.GetBlockRequest
+	10, // 28: kestrel.v1.BaseService.StreamBlock:input_type -> kestrel.v1.StreamBlockRequest
+	12, // 29: kestrel.v1.BaseService.GetQueue:input_type -> kestrel.v1.GetQueueRequest
+	15, // 30: kestrel.v1.BaseService.SubscribeQueue:input_type -> kestrel.v1.SubscribeQueueRequest
+	17, // 31: kestrel.v1.BaseService.GetBaseAccounts:input_type -> kestrel.v1.GetBaseAccountsRequest
+	20, // 32: kestrel.v1.BaseService.FindRequest:input_type -> kestrel.v1.FindRequestRequest
+	22, // 33: kestrel.v1.BaseService.GetPayouts:input_type -> kestrel.v1.GetPayoutsRequest
+	24, // 34: kestrel.v1.BaseService.GetExit:input_type -> kestrel.v1.GetExitRequest
+	27, // 35: kestrel.v1.BaseService.GetRollupAccount:input_type -> kestrel.v1.GetRollupAccountRequest
+	30, // 36: kestrel.v1.BaseService.GetReceipts:input_type -> kestrel.v1.GetReceiptsRequest
+	33, // 37: kestrel.v1.BaseService.GetBurns:input_type -> kestrel.v1.GetBurnsRequest
+	35, // 38: kestrel.v1.BaseService.GetBurnLog:input_type -> kestrel.v1.GetBurnLogRequest
+	37, // 39: kestrel.v1.BaseService.Submit:input_type -> kestrel.v1.SubmitRequest
+	40, // 40: kestrel.v1.BaseService.Subscribe:input_type -> kestrel.v1.SubscribeRequest
+	43, // 41: kestrel.v1.BaseService.Reorg:input_type -> kestrel.v1.ReorgRequest
+	45, // 42: kestrel.v1.BaseService.Hurry:input_type -> kestrel.v1.HurryRequest
+	2,  // 43: kestrel.v1.BaseService.GetChain:output_type -> kestrel.v1.GetChainResponse
+	4,  // 44: kestrel.v1.BaseService.GetGenesis:output_type -> kestrel.v1.GetGenesisResponse
+	6,  // 45: kestrel.v1.BaseService.GetCheckpoint:output_type -> kestrel.v1.GetCheckpointResponse
+	8,  // 46: kestrel.v1.BaseService.GetBlock:output_type -> kestrel.v1.GetBlockResponse
+	11, // 47: kestrel.v1.BaseService.StreamBlock:output_type -> kestrel.v1.StreamBlockResponse
+	13, // 48: kestrel.v1.BaseService.GetQueue:output_type -> kestrel.v1.GetQueueResponse
+	16, // 49: kestrel.v1.BaseService.SubscribeQueue:output_type -> kestrel.v1.SubscribeQueueResponse
+	18, // 50: kestrel.v1.BaseService.GetBaseAccounts:output_type -> kestrel.v1.GetBaseAccountsResponse
+	21, // 51: kestrel.v1.BaseService.FindRequest:output_type -> kestrel.v1.FindRequestResponse
+	23, // 52: kestrel.v1.BaseService.GetPayouts:output_type -> kestrel.v1.GetPayoutsResponse
+	25, // 53: kestrel.v1.BaseService.GetExit:output_type -> kestrel.v1.GetExitResponse
+	28, // 54: kestrel.v1.BaseService.GetRollupAccount:output_type -> kestrel.v1.GetRollupAccountResponse
+	31, // 55: kestrel.v1.BaseService.GetReceipts:output_type -> kestrel.v1.GetReceiptsResponse
+	34, // 56: kestrel.v1.BaseService.GetBurns:output_type -> kestrel.v1.GetBurnsResponse
+	36, // 57: kestrel.v1.BaseService.GetBurnLog:output_type -> kestrel.v1.GetBurnLogResponse
+	38, // 58: kestrel.v1.BaseService.Submit:output_type -> kestrel.v1.SubmitResponse
+	41, // 59: kestrel.v1.BaseService.Subscribe:output_type -> kestrel.v1.SubscribeResponse
+	44, // 60: kestrel.v1.BaseService.Reorg:output_type -> kestrel.v1.ReorgResponse
+	46, // 61: kestrel.v1.BaseService.Hurry:output_type -> kestrel.v1.HurryResponse
+	43, // [43:62] is the sub-list for method output_type
+	24, // [24:43] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_base_proto_init() }
@@ -3049,7 +3137,7 @@ func file_kestrel_v1_base_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_base_proto_rawDesc), len(file_kestrel_v1_base_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   45,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -287,6 +287,7 @@ type Step struct {
 	// As docs/protocol.md encodes it.
 	Header        []byte    `protobuf:"bytes,5,opt,name=header,proto3" json:"header,omitempty"`
 	Posted        *BatchRef `protobuf:"bytes,6,opt,name=posted,proto3" json:"posted,omitempty"`
+	Orphaned      *BatchRef `protobuf:"bytes,7,opt,name=orphaned,proto3" json:"orphaned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -359,6 +360,13 @@ func (x *Step) GetHeader() []byte {
 func (x *Step) GetPosted() *BatchRef {
 	if x != nil {
 		return x.Posted
+	}
+	return nil
+}
+
+func (x *Step) GetOrphaned() *BatchRef {
+	if x != nil {
+		return x.Orphaned
 	}
 	return nil
 }
@@ -775,14 +783,15 @@ const file_sequencer_ordering_orderingpb_ordering_proto_rawDesc = "" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\"2\n" +
 	"\bBatchRef\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\fR\x02id\"\xb8\x01\n" +
+	"\x02id\x18\x02 \x01(\fR\x02id\"\xf8\x01\n" +
 	"\x04Step\x12\x18\n" +
 	"\aentries\x18\x01 \x01(\fR\aentries\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x14\n" +
 	"\x05clock\x18\x03 \x01(\x04R\x05clock\x12\x12\n" +
 	"\x04seal\x18\x04 \x01(\bR\x04seal\x12\x16\n" +
 	"\x06header\x18\x05 \x01(\fR\x06header\x12:\n" +
-	"\x06posted\x18\x06 \x01(\v2\".kestrel.private.ordering.BatchRefR\x06posted\"3\n" +
+	"\x06posted\x18\x06 \x01(\v2\".kestrel.private.ordering.BatchRefR\x06posted\x12>\n" +
+	"\borphaned\x18\a \x01(\v2\".kestrel.private.ordering.BatchRefR\borphaned\"3\n" +
 	"\x05Stage\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\bR\x05first\x12\x14\n" +
 	"\x05piece\x18\x02 \x01(\fR\x05piece\"\x95\x01\n" +
@@ -846,14 +855,15 @@ var file_sequencer_ordering_orderingpb_ordering_proto_depIdxs = []int32{
 	6,  // 4: kestrel.private.ordering.Command.adopt:type_name -> kestrel.private.ordering.Adopt
 	7,  // 5: kestrel.private.ordering.Command.rerun:type_name -> kestrel.private.ordering.Rerun
 	2,  // 6: kestrel.private.ordering.Step.posted:type_name -> kestrel.private.ordering.BatchRef
-	2,  // 7: kestrel.private.ordering.Rewind.keep:type_name -> kestrel.private.ordering.BatchRef
-	1,  // 8: kestrel.private.ordering.SnapshotHead.seen:type_name -> kestrel.private.ordering.Tip
-	9,  // 9: kestrel.private.ordering.SnapshotHead.rebase:type_name -> kestrel.private.ordering.Rebase
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	2,  // 7: kestrel.private.ordering.Step.orphaned:type_name -> kestrel.private.ordering.BatchRef
+	2,  // 8: kestrel.private.ordering.Rewind.keep:type_name -> kestrel.private.ordering.BatchRef
+	1,  // 9: kestrel.private.ordering.SnapshotHead.seen:type_name -> kestrel.private.ordering.Tip
+	9,  // 10: kestrel.private.ordering.SnapshotHead.rebase:type_name -> kestrel.private.ordering.Rebase
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_sequencer_ordering_orderingpb_ordering_proto_init() }
