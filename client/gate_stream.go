@@ -205,6 +205,7 @@ func (g *Gate) send(ctx context.Context, stream *rpc.FramedConn, l *line) {
 			message.Tag = t.tag
 			message.Purpose = t.purpose
 			message.Attempt = uint64(t.attempt)
+			message.Height = uint64(t.height)
 			message.Request = t.request
 			if stream.Send(&message) != nil {
 				return
@@ -260,6 +261,7 @@ func (g *Gate) heard(l *line, answer *kestrelv1.TapResponse, failure error) *tap
 	if settled != nil && failure == nil && len(g.lines) > 1 {
 		g.askToReturn(settled, now)
 	}
+	g.taps.raiseHeight(tag, protocol.Height(answer.GetHeight()))
 	if settled != nil && isSequencersVerdict(failure) {
 		for _, each := range g.lines {
 			each.departures = 0

@@ -24,6 +24,7 @@ type tap struct {
 	tag      uint64
 	purpose  kestrelv1.Purpose
 	attempt  Attempt
+	height   protocol.Height // as in TapRequest
 	request  []byte
 	deadline time.Time
 	lastTry  time.Time
@@ -70,6 +71,22 @@ func (b *tapBook) add(t *tap) {
 	t.tag = b.lastTag
 	b.pending[t.tag] = t
 	b.outbox = append(b.outbox, t)
+}
+
+// raiseHeight sends a parked tap again with a later height, which tells a sequencer that has lost its disks that the
+// tap has had no verdict. It takes a new tag, or a refusal from before the loss could yet settle it while it is executed.
+func (b *tapBook) raiseHeight(tag uint64, height protocol.Height) {
+	old := b.pending[tag]
+	if old == nil || old.sent || height <= old.height {
+		return
+	}
+	delete(b.pending, tag)
+	raised := new(*old) // a stream may still be reading the old one
+	raised.height = height
+	b.lastTag++
+	raised.tag = b.lastTag
+	b.pending[raised.tag] = raised
+	b.outbox = append(b.outbox, raised)
 }
 
 // due reports whether any tap is to be sent now.

@@ -138,3 +138,24 @@ func TestAPromptPingOpensNoWindowToAGatewayThatIsBusy(t *testing.T) {
 		t.Fatalf("long afterwards the window is %d", book.window.size)
 	}
 }
+
+// B10. A paused gateway may hold a refusal from before the sequencer lost its disks.
+func TestATapWhoseHeightIsRaisedIgnoresAnswersToItsEarlierCopies(t *testing.T) {
+	var book tapBook
+	now := time.Now()
+	book.add(&tap{attempt: 7, deadline: now.Add(time.Hour)})
+	first := book.takeOutbox(nil)[0]
+	book.answer(first.tag, protocol.OutcomeUnknown, now)
+	book.raiseHeight(first.tag, 100)
+	book.retryOne(now.Add(time.Minute))
+	again := book.takeOutbox(nil)
+	if len(again) != 1 || again[0].height != 100 || again[0].attempt != first.attempt {
+		t.Fatalf("it sent %+v", again)
+	}
+	if book.settle(first.tag, protocol.InsufficientFunds, now) != nil {
+		t.Fatal("a tap was called declined while its copy could be executed")
+	}
+	if book.answer(again[0].tag, nil, now) == nil || len(book.pending) != 0 || book.sent != 0 {
+		t.Fatalf("its confirmation left %d taps pending, and %d sent", len(book.pending), book.sent)
+	}
+}

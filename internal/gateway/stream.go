@@ -30,10 +30,11 @@ type stream struct {
 }
 
 type answer struct {
-	tag      uint64
-	position protocol.Position
-	err      error
-	lookedUp bool
+	tag        uint64
+	position   protocol.Position
+	err        error
+	lookedUp   bool
+	resendWith protocol.Height // as in tap
 }
 
 func (a answer) describe(into *kestrelv1.TapResponse) *kestrelv1.TapResponse {
@@ -41,6 +42,7 @@ func (a answer) describe(into *kestrelv1.TapResponse) *kestrelv1.TapResponse {
 	into.Position = uint64(a.position)
 	into.Failure = rpc.Failure(a.err)
 	into.LookedUp = a.lookedUp
+	into.Height = uint64(a.resendWith)
 	return into
 }
 

@@ -166,8 +166,6 @@ func TestALossThatOnlyAnEndedForkShowsIsFenced(t *testing.T) {
 			w.wantAdmit(fare, secondGate, protocol.OutcomeUnknown)
 
 			later := w.request(pay, alice, bob, startingBalance)
-			later.Expiry += protocol.MaxReorgDepth
-			later.Sign(w.genesis.Chain, w.riders[alice])
 			w.offerUntilTaken(later, protocol.MaxReorgDepth+3)
 			w.reorg(chain.Reorg{Depth: protocol.MaxReorgDepth, Orphans: chain.Drop, Inject: lost})
 			w.run(untilFinal)

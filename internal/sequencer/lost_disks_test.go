@@ -142,7 +142,6 @@ func TestAFareWithALongLifeOpensNoSecondGateAfterLostDisks(t *testing.T) {
 }
 
 func TestADeclinedCollectIsNotChargedAfterLostDisks(t *testing.T) {
-	knownbug.Open(t, "B10")
 	w := newWorld(t)
 	w.run(100)
 	declined := ordering.Tap{Request: *w.request(pay, alice, bob, startingBalance+1), Attempt: firstGate}
@@ -154,14 +153,28 @@ func TestADeclinedCollectIsNotChargedAfterLostDisks(t *testing.T) {
 	}
 }
 
-func TestAConfirmationIsNotDeniedByBackupsThatHaveEveryPostedBatch(t *testing.T) {
-	knownbug.Open(t, "B10")
+// The copy has the highest height that it can have had, and comes after a restart too. A payee who is still waiting is paid.
+func TestAfterLostDisksACollectNeedsAHeightFromSince(t *testing.T) {
 	w := newWorld(t)
 	w.run(100)
-	backup := w.snapshot()
-	id := w.confirm(w.request(pay, alice, bob, 275))
-	w.loseDisks(backup)
-	w.wantUnrecorded(id, protocol.RecordsLost)
+	paid := ordering.Tap{Request: *w.request(pay, carol, bob, 1), Attempt: firstGate}
+	told := w.deliver(paid).Each[0]
+	w.run(3)
+	collect := ordering.Tap{Request: *w.request(pay, alice, bob, 275), Attempt: firstGate, Height: w.tip().Height}
+	for range 2 { // a height from after one loss says nothing about the next
+		w.loseDisks(nil)
+		w.restart(w.snapshot())
+		if got := w.deliver(collect).Each[0]; got.Failure != protocol.OutcomeUnknown {
+			t.Fatalf("a collect from before the loss got %+v", got)
+		}
+		collect.Height = w.tip().Height
+		if got := w.deliver(collect).Each[0]; got.Failure != "" {
+			t.Fatalf("a collect from after the loss got %+v", got)
+		}
+		if again := w.deliver(paid).Each[0]; again != told && again.Failure != protocol.NonceUsed {
+			t.Fatalf("a posted payment was told %+v, and now %+v", told, again)
+		}
+	}
 }
 
 func TestAReorgDoesNotHideALoss(t *testing.T) {
@@ -175,4 +188,43 @@ func TestAReorgDoesNotHideALoss(t *testing.T) {
 	w.reorg(chain.Reorg{Depth: 23, Orphans: chain.Drop})
 	w.loseDisks(backup)
 	w.wantAdmit(fare, secondGate, protocol.OutcomeUnknown)
+}
+
+// In the tests that follow, the disks, the chain and the question are the same as after a power cut. See journal/bugs/B10.
+
+func TestAConfirmationIsNotDeniedByBackupsThatHaveEveryPostedBatch(t *testing.T) {
+	knownbug.Open(t, "B10")
+	w := newWorld(t)
+	w.run(100)
+	backup := w.snapshot()
+	id := w.confirm(w.request(pay, alice, bob, 275))
+	w.loseDisks(backup)
+	w.wantUnrecorded(id, protocol.RecordsLost)
+}
+
+func TestBackupsThatHaveEveryPostedBatchOpenNoSecondGate(t *testing.T) {
+	knownbug.Open(t, "B10")
+	w := newWorld(t)
+	w.run(100)
+	backup := w.snapshot()
+	fare := w.request(pay, alice, bob, 275)
+	w.wantAdmit(fare, firstGate, "")
+	w.loseDisks(backup)
+	w.wantAdmit(fare, secondGate, protocol.OutcomeUnknown)
+}
+
+func TestALostBatchThatNoBlockHasHeldUndoesNoNewConfirmation(t *testing.T) {
+	knownbug.Open(t, "B10")
+	w := newWorld(t)
+	w.run(100)
+	backup := w.snapshot()
+	w.confirm(w.request(pay, alice, carol, startingBalance))
+	w.round() // its batch is on the way
+	w.restart(backup)
+	w.round()
+	later := w.request(pay, alice, bob, 275)
+	if w.offer(later) == nil {
+		w.run(untilFinal)
+		w.wantFinal(later.ID(w.genesis.Chain))
+	}
 }

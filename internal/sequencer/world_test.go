@@ -151,7 +151,7 @@ func (w *world) request(kind protocol.Kind, from, to int, amount protocol.Amount
 
 func (w *world) tap(r *protocol.Request) ordering.Verdict {
 	w.attempts++
-	return w.deliver(ordering.Tap{Request: *r, Attempt: w.attempts}).Each[0]
+	return w.deliver(ordering.Tap{Request: *r, Attempt: w.attempts, Height: w.tip().Height}).Each[0]
 }
 
 func (w *world) deliver(tap ordering.Tap) ordering.Verdicts {
@@ -216,7 +216,7 @@ func (w *world) fillFeed() (brought bool) {
 // offer taps as a gateway does, so that the leader may turn the tap away.
 func (w *world) offer(r *protocol.Request) (refusal error) {
 	w.attempts++
-	w.batcher.order([]ordering.Tap{{Request: *r, Attempt: w.attempts}}, func(verdicts ordering.Verdicts, err error) {
+	w.batcher.order([]ordering.Tap{{Request: *r, Attempt: w.attempts, Height: w.tip().Height}}, func(verdicts ordering.Verdicts, err error) {
 		refusal = err
 		if err == nil && verdicts.Each[0].Failure != "" {
 			refusal = verdicts.Each[0].Failure

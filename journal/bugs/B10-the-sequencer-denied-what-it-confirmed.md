@@ -1,6 +1,6 @@
 # B10: the sequencer denied what it had confirmed
 
-This is fixed wherever the disks, the chain and the tap show the loss. Three cases are left in which they do not. They follow from choices of design, and other designs would close them.
+This is fixed wherever any block, on any fork, has held a batch that the disks lack. What is left looks the same as a power cut.
 
 ## How it showed
 
@@ -18,15 +18,18 @@ And a sequencer that had rebuilt from the base chain answered as if it had alway
 The book grows, at each rebase, to a million more than all that this could drop. A drop records its sender and nonce, and a checkpoint in which that nonce is used
 turns it into `nonce_used`, about which a gateway asks a follower. Other certain drops keep their reason.
 
-The machine now remembers the batches that it abandons. A posted batch, a header that names one (N131), or a checkpoint, that is none of its own proves that it has lost answers, be its disks empty or old. Say that it finds one at height H.
-Wallets set the expiry 43,200 blocks ahead, so whatever they signed before the loss expires by H + 43,200, and whatever they sign from the next block on expires later. Until the clock has passed that height:
+The machine now remembers the batches that it abandons. A posted batch, a header that names one (N131), or a checkpoint, that is none of its own proves that it has lost answers, be its disks empty or old.
+A reorg cannot take that proof away. Base nodes remember the tip that each of the last 1,024 orders of a reorg replaced, and tell the sequencer its batch. The leader checks the forks that have ended since its machine last saw the chain.
+
+Say that it finds a loss at height H. It never gives a verdict on a tap that has more than 43,240 blocks to live, and says `too_early` (B11). So whatever had a verdict before the loss expires by H + 43,240.
+What wallets sign 41 blocks later expires after that, and the gates are shut for so long anyway (N130). Until the clock has passed that height:
 
 - `GetConfirmation` says `records_lost` in place of `not_found`. Gateways and a follower's relay pass that on, and `client.Gate` returns `ErrRecordsLost` and does not retry.
   `kestrel status` ends with `outcome_unknown`, the explorer says it, and the web wallet sends the payment again, as on `not_found`.
 - An admit of a payment that expires by then is confirmed if its attempt is on record, and declined if its refusal is. Otherwise it gets `outcome_unknown`, and is not executed. So no second gate opens,
   no declined admit is charged, and an attempt that paid is not told that another did.
-
-A posted payment with a later expiry and no attempt is `spent`, which says that it may have been paid, and no longer `already_used`.
+- A collect of such a payment, if its nonce is unused, gets `outcome_unknown` too, unless it names a height above H. Only a sender that still has no verdict names a later height, so a late copy cannot.
+  `client.Gate` takes the height from that answer and sends again under a new tag, so that no refusal from before the loss can settle the tap. The web wallet names the last height that it has heard of.
 
 ## A regression of the fix
 
@@ -37,39 +40,48 @@ The tests are `TestATimeoutIsNotTakenForLostRecords`, in `client`, and the pages
 
 ## What is left, and why
 
-The machine's answer is a function of its disks, the chain and the tap. In each row those are the same in two histories, and the second demands the answer that is wrong in the first.
+Take two histories. In both, a rider signs a fare at 12:00:00, and the operator's machines, gateways included, lose power at 12:00:01 and start again at 12:05.
 
-| The history that goes wrong | The one that looks the same |
-| --- | --- |
-| The disks are put back to copies that lack no batch of the fork that the next leader sees, or are emptied when that fork has none. A confirmation is then `not_found`, its fare or a declined tap is judged afresh, and nothing waits for lost batches (N130) | A power cut at the moment of the copy, or a first start, with nothing lost. With no reorg the copy must be of the last block or so, or of a time when nothing could be posted. With a reorg that drops the later batches it may be 40 blocks old: an internal review of the fix got `not_found` and a second open gate with one of about 23 |
-| A fare that was signed to expire after H + 43,200 opened a gate, and is shown at another | A wallet signed the same bytes after the loss, or one with that longer life did and has not shown them |
-| A collect was declined, and its late copy comes after a top-up | It is new, as when a payee collects a lost fare again, which is the only way to be paid for it at once |
+| | The disks at 12:05 | Her fare |
+| --- | --- | --- |
+| A power cut | are as they were at 12:00:00, since nothing happened after that | has been shown to no gate |
+| A loss | are copies that were made at 12:00:00 | opened a gate in the last second, and its batch never left |
 
-Nor can a lost confirmation be called `dropped`, as promise 16 asks, or an attempt that paid be confirmed again: the chain shows neither the ID of the one nor the attempt of the other.
+At 12:05 she shows it at a gate. The disks, the base nodes and the tap are the same, bit for bit, in any design that confirms once the operator's own disks have a payment.
+The first history demands that the gate opens, and that within 30 s. The second demands that it never does, and that nothing is confirmed for 41 blocks, in case the batch did leave (N130).
+A declined tap in the place of the fare gives the same pair, as does a question about it. A design could answer both as a loss, and then every power cut would void the fares signed before it and shut the gates for 82 s.
+Or it could store each verdict with the base nodes before it answers, and then no tap is confirmed while they are slow or down. Each gives up a promise that covers far more, so we did neither.
+
+The copies must lack no batch that a block has held. So they are of the last block or two, or of a time when nothing could be posted, or they are empty on a chain that has never had a batch.
+The runbook says to start empty rather than from such copies, since empty disks show the loss. Over 1,024 orders of a reorg while the sequencer is down can hide one too.
+
+Some histories of this kind do leave a sign: a gateway may have stayed up and remember a later position, or the lost batch may wait in a mempool. Neither is used. A gateway's word would let the thief of its key
+shut every gate for 82 s at will, and a batch that waits is found with the next block. Neither would close the pair above.
+
+Nor can a lost confirmation be called `dropped`, as promise 16 asks: nothing that is left shows its ID. And an attempt that paid cannot be confirmed again, since the chain is the same whichever gate's attempt it was.
+Batches could carry attempts, which would help only the payments that were posted. The answers are `records_lost` and `outcome_unknown`, and claim no more than is known.
 So `promisecheck` still reports 16 as broken after `sequencer-disks`, and says when the operator has owned up to it.
 `not_found` says only that there is no record, and names lost disks as a cause. It comes back after the day, when no such fare can be paid any more.
-
-None of the rows is impossible to close. These ways were weighed, and not built:
-
-- The sequencer can see that the fork number has changed since its disks were written, and could take every restart across a reorg for a loss. That closes the part of the first row that needs a reorg.
-  But a power cut and a reorg, which P7 says do no harm, would then void every fare signed before them, and take `not_found` away for a day. We chose not to.
-- Base nodes could keep the highest batch number that any fork has held, and tell it. That closes the same part at no such price, and is the better cure. It needs new replicated state in the base chain, and a new field in its API.
-- A limit on the life of an admitted fare would close the second row. It would have to be a wallet's 43,200 blocks, since fares that are signed after a loss stay in doubt for as long as the limit exceeds that.
-  The benchmark admits fares that last over twice as long, so that every load generator signs the same bytes, and all of those would be refused.
-- A gate could mark each tap with the height at which it was first sent, which would close the last row.
 
 ## Cost
 
 The book can take 180 bytes for each payment of the largest rebase, and does not shrink. A drop is 16 bytes larger, and snapshots change within format 4.
 
-After a loss, a fare that was signed before it, or in the same block, never gets a verdict at a gate, and the rider needs a new one. A phone that signs from an old height, or with
+After a loss, a fare that was signed before it, or in the 40 blocks after, never gets a verdict at a gate, and the rider needs a new one. A phone that signs from an old height, or with
 a shorter life than 43,200 blocks, is kept out for up to that long. A batch posted with a stolen key has the same effect. For that day, no ID is `not_found` at the operator.
+
+The limit on a tap's life has its costs in B11. A tap is 8 bytes longer between a gateway and the sequencer, and in the log, within format 4. After a loss, a collect of an older request takes one more round trip,
+and a client that sends an attempt and never a height gets no verdict on it. A subscription to a base node can ask for up to 50 KB more after each reorg.
 
 ## Tests
 
 In `internal/sequencer`: `TestEveryDropOfALargeRebaseIsReported`, `TestACertainDropThatWasForcedLaterIsNotReportedAsDropped`, `TestACertainDropKeepsItsReasonPastACheckpointThatCannotHoldIt`,
-`TestAConfirmationLostWithTheDisksIsNotDenied`, and the first three of `lost_disks_test.go`. `TestWithItsDisksLostTheSequencerAdmitsNoPostedPayment` used to demand `already_used`.
-`TestTheSequencerRebuildsFromTheBaseChain`, in `test`, asks a gateway, a relay and the command line. The pages have "a confirmed payment is sent again if the operator has lost records".
+`TestAConfirmationLostWithTheDisksIsNotDenied`, and those of `lost_disks_test.go` and `lost_batches_test.go`. `TestWithItsDisksLostTheSequencerAdmitsNoPostedPayment` used to demand `already_used`.
+`TestTheSequencerRebuildsFromTheBaseChain`, in `test`, asks a gateway, a relay and the command line. `test/lost_disks_test.go` has a reorg and a late collect with real processes.
+`client` has `TestATapWhoseHeightIsRaisedIgnoresAnswersToItsEarlierCopies`. The pages have "a confirmed payment is sent again if the operator has lost records", and "a payment that an operator with lost records doubts is sent again with the current height".
 
-These are expected to fail, two for the first row and one for each other: `TestAConfirmationIsNotDeniedByBackupsThatHaveEveryPostedBatch`, `TestAReorgDoesNotHideALoss`, `TestAFareWithALongLifeOpensNoSecondGateAfterLostDisks`
-and `TestADeclinedCollectIsNotChargedAfterLostDisks`.
+The tests of `lost_disks_test.go` used to tap the machine in the block after a loss, which no gateway can since N130, and now wait until it takes taps.
+`TestAFareWithALongLifeOpensNoSecondGateAfterLostDisks` needed such a fare to be admitted at once. It now tries lives on both sides of the limit, and counts the gates that open.
+
+These are expected to fail: `TestAConfirmationIsNotDeniedByBackupsThatHaveEveryPostedBatch`, `TestBackupsThatHaveEveryPostedBatchOpenNoSecondGate` and `TestALostBatchThatNoBlockHasHeldUndoesNoNewConfirmation`.
+`TestARestartAndAReorgAreNotTakenForALoss` demands the opposite answers after a power cut.

@@ -16,7 +16,7 @@ on top of the batches that it found posted. When a lost batch was mined in the p
 When the machine learns of a loss, it notes the number of the next batch that it will seal, the *fence*. Every lost batch that could still be mined is a rival of that one or follows a rival.
 The leader answers taps `unavailable` until the header 40 below the tip shows that the inbox has reached the fence. A lost batch that is mined meanwhile is adopted, and moves the fence.
 
-A loss that the sequencer does not learn of has no fence. That is the first row of B10.
+A loss that the sequencer does not learn of has no fence. That is what is left of B10.
 
 ## Cost
 

@@ -11,7 +11,7 @@ A loss was recorded only when a batch or a checkpoint was adopted, which comes a
 
 ## Fix
 
-The leader replicates such a header before it reads anything, and the machine records the loss from that. If the reorg comes before any leader sees such a header, the loss stays hidden: see B10.
+The leader replicates such a header before it reads anything, and the machine records the loss from that. If the reorg comes before any leader sees such a header, base nodes name the last batch of the fork that it ended, which does as well: see B10.
 
 ## Cost
 
@@ -19,4 +19,4 @@ One more small command in a rebase after a loss.
 
 ## Tests
 
-`TestALossThatOneHeaderHasShownIsNotForgotten` in `internal/sequencer`.
+`TestALossThatOneHeaderHasShownIsNotForgotten` and `TestALossThatOnlyAnEndedForkShowsIsFenced` in `internal/sequencer`.

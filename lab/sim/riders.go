@@ -133,7 +133,7 @@ func (w *world) tap(request *protocol.Request) (answered bool) {
 // send does a gate's part and a gateway's: it sends the same bytes to one replica
 // after another. It reports whether they were confirmed or refused.
 func (w *world) send(purpose ordering.Purpose, request *protocol.Request, attempt uint64) (answered bool) {
-	encoded := (&ordering.Tap{Request: *request, Attempt: attempt, Purpose: purpose}).Append(nil)
+	encoded := (&ordering.Tap{Request: *request, Attempt: attempt, Purpose: purpose, Height: w.fork.height()}).Append(nil)
 	for until, turn := w.now+gateTimeout, w.random.IntN(3); w.now < until && !answered; turn++ {
 		n := w.sequencers[turn%len(w.sequencers)]
 		_, err := call(n.host, func() (any, error) {

@@ -472,3 +472,12 @@ test("a confirmed payment is sent again if the operator has lost records, and no
     await honest.gateway.getConfirmation({ id });
   });
 });
+
+test("a payment that an operator with lost records doubts is sent again with the current height", async () => {
+  const lostAt = (await cluster.network.tip()).height;
+  const pay: Services["gateway"]["pay"] = (call) =>
+    (call.height ?? 0n) > lostAt ? honest.gateway.pay(call) : refuse("outcome_unknown")();
+  const wallet = new Wallet(await among({ gateway: { pay } }), named("frank"), memoryStore());
+  assert.equal((await wallet.pay(metro, fare)).state, "sending");
+  await eventually(async () => assert.equal((await tend(wallet))[0]?.state, "confirmed"));
+});

@@ -73,6 +73,15 @@ func (m *Machine) mayHaveLost(expiry protocol.Height) bool {
 	return last > 0 && expiry <= last && m.unsafeState.Clock() <= last
 }
 
+// mayHaveDeclined reports whether a collect that could take effect may be the copy of one whose refusal is lost.
+func (m *Machine) mayHaveDeclined(tap *Tap) bool {
+	if !m.mayHaveLost(tap.Request.Expiry) || tap.Height > m.losses.lastExpiry-protocol.MaxTapLifetime {
+		return false
+	}
+	account, open := m.unsafeState.Find(&tap.Request.From)
+	return open && m.hasFreshNonce(account, &tap.Request)
+}
+
 // capture returns a function that writes the losses as they are now, from any goroutine.
 func (l *losses) capture() func(*codec.Writer) {
 	abandoned := l.abandoned.History()

@@ -198,6 +198,8 @@ func (m *Machine) decide(tap *Tap, now protocol.Height) Verdict {
 		return Verdict{Failure: protocol.TooEarly}
 	case tap.Purpose == Admit && m.mayHaveLost(tap.Request.Expiry):
 		return m.admitInDoubt(id, tap.Attempt)
+	case tap.Purpose == Collect && m.mayHaveDeclined(tap):
+		return Verdict{Failure: protocol.OutcomeUnknown}
 	case m.matchesTrace(&tap.Request, this):
 		return Verdict{Failure: protocol.TooOld} // as are its copies, until it expires
 	}

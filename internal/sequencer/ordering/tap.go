@@ -7,9 +7,10 @@ import (
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// An encoded Tap is its attempt, its purpose, and the request's body.
+// An encoded Tap is its attempt, its height, its purpose, and the request's body.
 const (
-	purposeOffset = 8
+	heightOffset  = 8
+	purposeOffset = heightOffset + heightSize
 	bodyOffset    = purposeOffset + 1
 
 	// TapSize is the size of an encoded Tap.
@@ -38,6 +39,9 @@ type Tap struct {
 	// turned away would be charged. Presenting the request afresh takes a new number.
 	Attempt uint64
 	Purpose Purpose
+	// Height is one that the base chain had reached while this attempt had no verdict, or 0.
+	// So a collect with a height above that of a loss is no copy of one that was declined before it.
+	Height protocol.Height
 }
 
 // Check returns an error if the sequencer cannot take t, whatever its state.
@@ -60,6 +64,7 @@ func (t *Tap) Check() error {
 // Append appends the encoding of t.
 func (t *Tap) Append(b []byte) []byte {
 	b = binary.BigEndian.AppendUint64(b, t.Attempt)
+	b = binary.BigEndian.AppendUint64(b, uint64(t.Height))
 	b = append(b, byte(t.Purpose))
 	return t.Request.AppendBody(b)
 }
@@ -79,6 +84,7 @@ func DecodeTaps(taps []Tap, encoded []byte) ([]Tap, error) {
 			Request: request,
 			Attempt: binary.BigEndian.Uint64(one),
 			Purpose: Purpose(one[purposeOffset]),
+			Height:  protocol.Height(binary.BigEndian.Uint64(one[heightOffset:])),
 		})
 		err = taps[len(taps)-1].Check()
 		if err != nil {

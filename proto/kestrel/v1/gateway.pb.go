@@ -80,8 +80,12 @@ type TapRequest struct {
 	// A random number, the same in every retry of one tap. Once a tap is declined,
 	// so is any copy of it that turns up later. A new number is a new tap.
 	// An admit must have one, other than 0.
-	Attempt       uint64  `protobuf:"fixed64,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Purpose       Purpose `protobuf:"varint,4,opt,name=purpose,proto3,enum=kestrel.v1.Purpose" json:"purpose,omitempty"`
+	Attempt uint64  `protobuf:"fixed64,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Purpose Purpose `protobuf:"varint,4,opt,name=purpose,proto3,enum=kestrel.v1.Purpose" json:"purpose,omitempty"`
+	// For a collect: a base height that the chain had reached while this attempt had no
+	// verdict, or 0. It shows that this is no copy from before the sequencer lost its
+	// disks. Whoever raises it must ignore any refusal that an earlier copy then gets.
+	Height        uint64 `protobuf:"varint,5,opt,name=height,proto3" json:"height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -144,13 +148,23 @@ func (x *TapRequest) GetPurpose() Purpose {
 	return Purpose_PURPOSE_COLLECT
 }
 
+func (x *TapRequest) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
 type TapResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Tag      uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
 	Position uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"` // in the rollup's order of execution, if it is confirmed
 	Failure  *Failure               `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
 	// The gateway had to ask a follower, so the wait says nothing of how other taps fare.
-	LookedUp      bool `protobuf:"varint,4,opt,name=looked_up,json=lookedUp,proto3" json:"looked_up,omitempty"`
+	LookedUp bool `protobuf:"varint,4,opt,name=looked_up,json=lookedUp,proto3" json:"looked_up,omitempty"`
+	// With outcome_unknown: the sequencer has lost records, and executes this
+	// collect only if it is sent again with this height. Otherwise 0.
+	Height        uint64 `protobuf:"varint,5,opt,name=height,proto3" json:"height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -213,11 +227,19 @@ func (x *TapResponse) GetLookedUp() bool {
 	return false
 }
 
+func (x *TapResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
 type PayRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Request       []byte                 `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`   // as in TapRequest
 	Attempt       uint64                 `protobuf:"fixed64,2,opt,name=attempt,proto3" json:"attempt,omitempty"` // as in TapRequest
 	Purpose       Purpose                `protobuf:"varint,3,opt,name=purpose,proto3,enum=kestrel.v1.Purpose" json:"purpose,omitempty"`
+	Height        uint64                 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"` // as in TapRequest; GetTerms gives one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -271,6 +293,13 @@ func (x *PayRequest) GetPurpose() Purpose {
 		return x.Purpose
 	}
 	return Purpose_PURPOSE_COLLECT
+}
+
+func (x *PayRequest) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
 }
 
 type PayResponse struct {
@@ -645,23 +674,26 @@ var File_kestrel_v1_gateway_proto protoreflect.FileDescriptor
 const file_kestrel_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"\x18kestrel/v1/gateway.proto\x12\n" +
-	"kestrel.v1\x1a\x17kestrel/v1/common.proto\"\x81\x01\n" +
+	"kestrel.v1\x1a\x17kestrel/v1/common.proto\"\x99\x01\n" +
 	"\n" +
 	"TapRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12\x18\n" +
 	"\aattempt\x18\x03 \x01(\x06R\aattempt\x12-\n" +
-	"\apurpose\x18\x04 \x01(\x0e2\x13.kestrel.v1.PurposeR\apurpose\"\x87\x01\n" +
+	"\apurpose\x18\x04 \x01(\x0e2\x13.kestrel.v1.PurposeR\apurpose\x12\x16\n" +
+	"\x06height\x18\x05 \x01(\x04R\x06height\"\x9f\x01\n" +
 	"\vTapResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12-\n" +
 	"\afailure\x18\x03 \x01(\v2\x13.kestrel.v1.FailureR\afailure\x12\x1b\n" +
-	"\tlooked_up\x18\x04 \x01(\bR\blookedUp\"o\n" +
+	"\tlooked_up\x18\x04 \x01(\bR\blookedUp\x12\x16\n" +
+	"\x06height\x18\x05 \x01(\x04R\x06height\"\x87\x01\n" +
 	"\n" +
 	"PayRequest\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\fR\arequest\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x06R\aattempt\x12-\n" +
-	"\apurpose\x18\x03 \x01(\x0e2\x13.kestrel.v1.PurposeR\apurpose\"_\n" +
+	"\apurpose\x18\x03 \x01(\x0e2\x13.kestrel.v1.PurposeR\apurpose\x12\x16\n" +
+	"\x06height\x18\x04 \x01(\x04R\x06height\"_\n" +
 	"\vPayResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12$\n" +

@@ -61,6 +61,8 @@ export class Wallet {
   #collectFrom = 0n;
   /** The tip when a follower's word alone began to hold up payments. */
   #heldSince?: bigint;
+  /** The newest base height that it has heard of. It shows an operator that has lost records that a request is no late copy. */
+  #height = 0n;
 
   constructor(
     private readonly network: Network,
@@ -118,6 +120,7 @@ export class Wallet {
 
   /** Says where each request in the outbox stands, newest first, and sends whatever they need next. */
   async tend(tip: Header): Promise<Activity[]> {
+    this.#height = tip.height;
     await this.#reviewDeposits(tip);
     const items = this.#outbox.list();
     if (items.length === 0) return [];
@@ -340,7 +343,7 @@ export class Wallet {
       await this.network.submit(request, { series: attempt, try: tries - 1n });
       return { state: "queued", failure: undefined };
     }
-    const { position } = await this.network.services.gateway.pay({ request, attempt }, briefly);
+    const { position } = await this.network.services.gateway.pay({ request, attempt, height: this.#height }, briefly);
     return { state: "confirmed", failure: undefined, position };
   }
 

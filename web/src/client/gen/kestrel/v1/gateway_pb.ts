@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file kestrel/v1/gateway.proto.
  */
 export const file_kestrel_v1_gateway: GenFile = /*@__PURE__*/
-  fileDesc("ChhrZXN0cmVsL3YxL2dhdGV3YXkucHJvdG8SCmtlc3RyZWwudjEiYQoKVGFwUmVxdWVzdBILCgN0YWcYASABKAQSDwoHcmVxdWVzdBgCIAEoDBIPCgdhdHRlbXB0GAMgASgGEiQKB3B1cnBvc2UYBCABKA4yEy5rZXN0cmVsLnYxLlB1cnBvc2UiZQoLVGFwUmVzcG9uc2USCwoDdGFnGAEgASgEEhAKCHBvc2l0aW9uGAIgASgEEiQKB2ZhaWx1cmUYAyABKAsyEy5rZXN0cmVsLnYxLkZhaWx1cmUSEQoJbG9va2VkX3VwGAQgASgIIlQKClBheVJlcXVlc3QSDwoHcmVxdWVzdBgBIAEoDBIPCgdhdHRlbXB0GAIgASgGEiQKB3B1cnBvc2UYAyABKA4yEy5rZXN0cmVsLnYxLlB1cnBvc2UiSwoLUGF5UmVzcG9uc2USCgoCaWQYASABKAkSEAoIcG9zaXRpb24YAiABKAQSHgoEdGllchgDIAEoDjIQLmtlc3RyZWwudjEuVGllciIRCg9HZXRUZXJtc1JlcXVlc3QiQQoQR2V0VGVybXNSZXNwb25zZRINCgVjaGFpbhgBIAEoCRIOCgZwYXJhbXMYAiABKAwSDgoGaGVpZ2h0GAMgASgEIikKGkdldENvbmZpcm1lZEFjY291bnRSZXF1ZXN0EgsKA2tleRgBIAEoCSJiChtHZXRDb25maXJtZWRBY2NvdW50UmVzcG9uc2USDwoHYmFsYW5jZRgBIAEoBBISCgpuZXh0X25vbmNlGAIgASgEEh4KBHRpZXIYAyABKA4yEC5rZXN0cmVsLnYxLlRpZXIiJAoWR2V0Q29uZmlybWF0aW9uUmVxdWVzdBIKCgJpZBgBIAEoCSJRChdHZXRDb25maXJtYXRpb25SZXNwb25zZRIQCghwb3NpdGlvbhgBIAEoBBIPCgdkcm9wcGVkGAIgASgJEhMKC3Byb3Zpc2lvbmFsGAMgASgIKjEKB1B1cnBvc2USEwoPUFVSUE9TRV9DT0xMRUNUEAASEQoNUFVSUE9TRV9BRE1JVBABMp4DCg5HYXRld2F5U2VydmljZRI6CgNUYXASFi5rZXN0cmVsLnYxLlRhcFJlcXVlc3QaFy5rZXN0cmVsLnYxLlRhcFJlc3BvbnNlKAEwARI2CgNQYXkSFi5rZXN0cmVsLnYxLlBheVJlcXVlc3QaFy5rZXN0cmVsLnYxLlBheVJlc3BvbnNlEkoKCEdldFRlcm1zEhsua2VzdHJlbC52MS5HZXRUZXJtc1JlcXVlc3QaHC5rZXN0cmVsLnYxLkdldFRlcm1zUmVzcG9uc2UiA5ACARJrChNHZXRDb25maXJtZWRBY2NvdW50EiYua2VzdHJlbC52MS5HZXRDb25maXJtZWRBY2NvdW50UmVxdWVzdBonLmtlc3RyZWwudjEuR2V0Q29uZmlybWVkQWNjb3VudFJlc3BvbnNlIgOQAgESXwoPR2V0Q29uZmlybWF0aW9uEiIua2VzdHJlbC52MS5HZXRDb25maXJtYXRpb25SZXF1ZXN0GiMua2VzdHJlbC52MS5HZXRDb25maXJtYXRpb25SZXNwb25zZSIDkAIBQj9aPWdpdGh1Yi5jb20va2VzdHJlbC10cmFuc2l0L2tlc3RyZWwvcHJvdG8va2VzdHJlbC92MTtrZXN0cmVsdjFiBnByb3RvMw", [file_kestrel_v1_common]);
+  fileDesc("ChhrZXN0cmVsL3YxL2dhdGV3YXkucHJvdG8SCmtlc3RyZWwudjEicQoKVGFwUmVxdWVzdBILCgN0YWcYASABKAQSDwoHcmVxdWVzdBgCIAEoDBIPCgdhdHRlbXB0GAMgASgGEiQKB3B1cnBvc2UYBCABKA4yEy5rZXN0cmVsLnYxLlB1cnBvc2USDgoGaGVpZ2h0GAUgASgEInUKC1RhcFJlc3BvbnNlEgsKA3RhZxgBIAEoBBIQCghwb3NpdGlvbhgCIAEoBBIkCgdmYWlsdXJlGAMgASgLMhMua2VzdHJlbC52MS5GYWlsdXJlEhEKCWxvb2tlZF91cBgEIAEoCBIOCgZoZWlnaHQYBSABKAQiZAoKUGF5UmVxdWVzdBIPCgdyZXF1ZXN0GAEgASgMEg8KB2F0dGVtcHQYAiABKAYSJAoHcHVycG9zZRgDIAEoDjITLmtlc3RyZWwudjEuUHVycG9zZRIOCgZoZWlnaHQYBCABKAQiSwoLUGF5UmVzcG9uc2USCgoCaWQYASABKAkSEAoIcG9zaXRpb24YAiABKAQSHgoEdGllchgDIAEoDjIQLmtlc3RyZWwudjEuVGllciIRCg9HZXRUZXJtc1JlcXVlc3QiQQoQR2V0VGVybXNSZXNwb25zZRINCgVjaGFpbhgBIAEoCRIOCgZwYXJhbXMYAiABKAwSDgoGaGVpZ2h0GAMgASgEIikKGkdldENvbmZpcm1lZEFjY291bnRSZXF1ZXN0EgsKA2tleRgBIAEoCSJiChtHZXRDb25maXJtZWRBY2NvdW50UmVzcG9uc2USDwoHYmFsYW5jZRgBIAEoBBISCgpuZXh0X25vbmNlGAIgASgEEh4KBHRpZXIYAyABKA4yEC5rZXN0cmVsLnYxLlRpZXIiJAoWR2V0Q29uZmlybWF0aW9uUmVxdWVzdBIKCgJpZBgBIAEoCSJRChdHZXRDb25maXJtYXRpb25SZXNwb25zZRIQCghwb3NpdGlvbhgBIAEoBBIPCgdkcm9wcGVkGAIgASgJEhMKC3Byb3Zpc2lvbmFsGAMgASgIKjEKB1B1cnBvc2USEwoPUFVSUE9TRV9DT0xMRUNUEAASEQoNUFVSUE9TRV9BRE1JVBABMp4DCg5HYXRld2F5U2VydmljZRI6CgNUYXASFi5rZXN0cmVsLnYxLlRhcFJlcXVlc3QaFy5rZXN0cmVsLnYxLlRhcFJlc3BvbnNlKAEwARI2CgNQYXkSFi5rZXN0cmVsLnYxLlBheVJlcXVlc3QaFy5rZXN0cmVsLnYxLlBheVJlc3BvbnNlEkoKCEdldFRlcm1zEhsua2VzdHJlbC52MS5HZXRUZXJtc1JlcXVlc3QaHC5rZXN0cmVsLnYxLkdldFRlcm1zUmVzcG9uc2UiA5ACARJrChNHZXRDb25maXJtZWRBY2NvdW50EiYua2VzdHJlbC52MS5HZXRDb25maXJtZWRBY2NvdW50UmVxdWVzdBonLmtlc3RyZWwudjEuR2V0Q29uZmlybWVkQWNjb3VudFJlc3BvbnNlIgOQAgESXwoPR2V0Q29uZmlybWF0aW9uEiIua2VzdHJlbC52MS5HZXRDb25maXJtYXRpb25SZXF1ZXN0GiMua2VzdHJlbC52MS5HZXRDb25maXJtYXRpb25SZXNwb25zZSIDkAIBQj9aPWdpdGh1Yi5jb20va2VzdHJlbC10cmFuc2l0L2tlc3RyZWwvcHJvdG8va2VzdHJlbC92MTtrZXN0cmVsdjFiBnByb3RvMw", [file_kestrel_v1_common]);
 
 /**
  * @generated from message kestrel.v1.TapRequest
@@ -45,6 +45,15 @@ export type TapRequest = Message<"kestrel.v1.TapRequest"> & {
    * @generated from field: kestrel.v1.Purpose purpose = 4;
    */
   purpose: Purpose;
+
+  /**
+   * For a collect: a base height that the chain had reached while this attempt had no
+   * verdict, or 0. It shows that this is no copy from before the sequencer lost its
+   * disks. Whoever raises it must ignore any refusal that an earlier copy then gets.
+   *
+   * @generated from field: uint64 height = 5;
+   */
+  height: bigint;
 };
 
 /**
@@ -81,6 +90,14 @@ export type TapResponse = Message<"kestrel.v1.TapResponse"> & {
    * @generated from field: bool looked_up = 4;
    */
   lookedUp: boolean;
+
+  /**
+   * With outcome_unknown: the sequencer has lost records, and executes this
+   * collect only if it is sent again with this height. Otherwise 0.
+   *
+   * @generated from field: uint64 height = 5;
+   */
+  height: bigint;
 };
 
 /**
@@ -112,6 +129,13 @@ export type PayRequest = Message<"kestrel.v1.PayRequest"> & {
    * @generated from field: kestrel.v1.Purpose purpose = 3;
    */
   purpose: Purpose;
+
+  /**
+   * as in TapRequest; GetTerms gives one
+   *
+   * @generated from field: uint64 height = 4;
+   */
+  height: bigint;
 };
 
 /**

@@ -1,0 +1,70 @@
+package test
+
+import (
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/deploy"
+	"github.com/kestrel-transit/kestrel/internal/devnet"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+func (w *world) untilPosted(request signed) {
+	w.Helper()
+	w.until("the payment to be posted", func() bool {
+		status, err := w.follower.Status(w.ctx, request.id)
+		return err == nil && status.Receipts[0].Stage >= kestrelv1.Stage_STAGE_POSTED
+	})
+}
+
+// B10. Every batch that the disks lack is on a fork that has ended, and the base nodes have restarted since.
+func TestALossIsFoundThoughAReorgHasDroppedEveryBatch(t *testing.T) {
+	genesis := testGenesis()
+	genesis.Params.BlockTime = time.Second // so that one reorg reaches them all
+	w := newWorld(t, devnet.Config{Genesis: genesis})
+	w.untilPosted(w.tapped(w.sign(protocol.KindPay, w.bob, w.metro, 1)))
+	saved := w.tip().Height
+	w.do("backup", deploy.Sequencer)
+	fare := w.tapped(w.sign(protocol.KindPay, w.alice, w.metro, gateFare))
+	w.untilPosted(fare)
+	w.do("kill", deploy.Sequencer)
+	w.waitBlocks(2) // which empties the mempool
+	w.reorg(client.Reorg{Depth: min(protocol.MaxReorgDepth, w.tip().Height-saved), Orphans: client.OrphansDrop})
+	w.do("kill", deploy.Base)
+	w.do("start", deploy.Base)
+	w.do("restore", deploy.Sequencer)
+	w.do("start", deploy.Sequencer)
+	_, err := w.gate.Confirmation(w.ctx, fare.id)
+	if !errors.Is(err, client.ErrRecordsLost) {
+		t.Fatalf("of a payment that it confirmed, the operator says: %v", err)
+	}
+}
+
+// B10. The late copy is what a paused gateway would deliver.
+func TestOnlyASenderThatStillWaitsCanCollectAcrossLostDisks(t *testing.T) {
+	w := newWorld(t, devnet.Config{})
+	collect := func(request signed, fields string, wantStatus int, wantText string) {
+		t.Helper()
+		body := fmt.Sprintf(`{"request": %q%s}`, base64.StdEncoding.EncodeToString(request.bytes), fields)
+		w.curl(w.net.File().Gateways[0], kestrelv1.GatewayServicePayProcedure, body, wantStatus, wantText)
+	}
+	w.untilPosted(w.tapped(w.sign(protocol.KindPay, w.bob, w.metro, 1)))
+	declined := w.sign(protocol.KindPay, w.alice, w.metro, startRollup+1)
+	sameAttempt := fmt.Sprintf(`, "attempt": "7", "height": "%d"`, w.tip().Height)
+	collect(declined, sameAttempt, http.StatusBadRequest, string(protocol.InsufficientFunds))
+
+	w.do("wipe", deploy.Sequencer)
+	w.do("start", deploy.Sequencer)
+	w.tap(w.sign(protocol.KindPay, w.bob, w.alice, 1)) // the client raises its height by itself
+	collect(declined, sameAttempt, http.StatusInternalServerError, "has lost records")
+	w.wantConfirmed(w.alice, startRollup+1)
+
+	collect(w.sign(protocol.KindPay, w.bob, w.metro, 1), "", http.StatusOK, "TIER_CONFIRMED")
+	collect(declined, fmt.Sprintf(`, "attempt": "8", "height": "%d"`, w.tip().Height), http.StatusOK, "TIER_CONFIRMED")
+}
