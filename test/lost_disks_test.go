@@ -1,16 +1,16 @@
 package test
 
 import (
-	"encoding/base64"
 	"errors"
-	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -31,6 +31,7 @@ func TestALossIsFoundThoughAReorgHasDroppedEveryBatch(t *testing.T) {
 	w.untilPosted(w.tapped(w.sign(protocol.KindPay, w.bob, w.metro, 1)))
 	saved := w.tip().Height
 	w.do("backup", deploy.Sequencer)
+	w.waitBlocks(10) // so that the reorg reaches the fare, though blocks are mined while it is ordered
 	fare := w.tapped(w.sign(protocol.KindPay, w.alice, w.metro, gateFare))
 	w.untilPosted(fare)
 	w.do("kill", deploy.Sequencer)
@@ -46,25 +47,37 @@ func TestALossIsFoundThoughAReorgHasDroppedEveryBatch(t *testing.T) {
 	}
 }
 
+// wantCollect sends a collect, unchanged, until the answer is the sequencer's own.
+func (w *world) wantCollect(collect *kestrelv1.PayRequest, want protocol.Code) {
+	w.Helper()
+	gateway := kestrelv1.NewGatewayServiceClient(http.DefaultClient, rpc.URL(w.net.File().Gateways[0]))
+	var err error
+	w.until("the sequencer's answer", func() bool {
+		_, err = gateway.Pay(w.ctx, collect)
+		err = rpc.FromWire(err)
+		code := protocol.CodeOf(err)
+		return err == nil || code.Class() == protocol.Refused || code == protocol.TooEarly || strings.Contains(err.Error(), "has lost records")
+	})
+	if protocol.CodeOf(err) != want {
+		w.Fatalf("a collect got %v, not %q", err, want)
+	}
+}
+
 // B10. The late copy is what a paused gateway would deliver.
 func TestOnlyASenderThatStillWaitsCanCollectAcrossLostDisks(t *testing.T) {
 	w := newWorld(t, devnet.Config{})
-	collect := func(request signed, fields string, wantStatus int, wantText string) {
-		t.Helper()
-		body := fmt.Sprintf(`{"request": %q%s}`, base64.StdEncoding.EncodeToString(request.bytes), fields)
-		w.curl(w.net.File().Gateways[0], kestrelv1.GatewayServicePayProcedure, body, wantStatus, wantText)
-	}
 	w.untilPosted(w.tapped(w.sign(protocol.KindPay, w.bob, w.metro, 1)))
-	declined := w.sign(protocol.KindPay, w.alice, w.metro, startRollup+1)
-	sameAttempt := fmt.Sprintf(`, "attempt": "7", "height": "%d"`, w.tip().Height)
-	collect(declined, sameAttempt, http.StatusBadRequest, string(protocol.InsufficientFunds))
+	fare := w.sign(protocol.KindPay, w.alice, w.metro, startRollup+1)
+	declined := &kestrelv1.PayRequest{Request: fare.bytes, Attempt: 7, Height: uint64(w.tip().Height)}
+	w.wantCollect(declined, protocol.InsufficientFunds)
 
 	w.do("wipe", deploy.Sequencer)
 	w.do("start", deploy.Sequencer)
 	w.tap(w.sign(protocol.KindPay, w.bob, w.alice, 1)) // the client raises its height by itself
-	collect(declined, sameAttempt, http.StatusInternalServerError, "has lost records")
+	w.wantCollect(declined, protocol.OutcomeUnknown)
 	w.wantConfirmed(w.alice, startRollup+1)
 
-	collect(w.sign(protocol.KindPay, w.bob, w.metro, 1), "", http.StatusOK, "TIER_CONFIRMED")
-	collect(declined, fmt.Sprintf(`, "attempt": "8", "height": "%d"`, w.tip().Height), http.StatusOK, "TIER_CONFIRMED")
+	drawnByGateway := &kestrelv1.PayRequest{Request: w.sign(protocol.KindPay, w.bob, w.metro, 1).bytes}
+	w.wantCollect(drawnByGateway, "")
+	w.wantCollect(&kestrelv1.PayRequest{Request: fare.bytes, Attempt: 8, Height: uint64(w.tip().Height)}, "")
 }

@@ -164,3 +164,17 @@ func TestWatchAsksAgainAfterARestartForWhatNoBaseNodeHadARecordOf(t *testing.T) 
 	count, _ := s.start("watch metro --cursor %s %s --follower %s", last.Cursor, w.baseNodesFlag(), w.scriptedFollower()).finalsUntilEnd()
 	s.check(count == 1, "no word that the fare is final")
 }
+
+// N280.
+func TestALongLivedPaymentIsTooEarlyAtAGateUntilTheQueueHasRunIt(t *testing.T) {
+	w := newWorld(t, devnet.Config{})
+	payment := w.sign(protocol.KindPay, w.alice, w.metro, 1, func(r *protocol.Request) { r.Expiry = 1 << 40 })
+	w.wantCollect(&kestrelv1.PayRequest{Request: payment.bytes}, protocol.TooEarly)
+
+	w.post(payment.bytes)
+	position := w.final(payment)[0].GetPosition()
+	w.waitBlocks(5) // by when the sequencer has forgotten it, unless it is behind
+	if got := w.tap(payment); uint64(got) != position {
+		t.Fatalf("it is final at %d, and its collect got %d", position, got)
+	}
+}

@@ -27,7 +27,8 @@ var errForgotten = protocol.OutcomeUnknown.With("its nonce is used, and no follo
 // duplicateLookup asks followers about requests whose nonce is used. Each is either one that
 // was confirmed long ago, sent again, or a different one that must be refused.
 // The sequencer remembers only what is not yet final, which keeps its memory and
-// disk bounded; followers keep everything.
+// disk bounded; followers keep everything. It also asks about collects that have too
+// long to live for the sequencer to judge them, since the queue may have run those.
 type duplicateLookup struct {
 	chain     protocol.Hash
 	followers *client.Follower
@@ -52,14 +53,21 @@ func newDuplicateLookup(env *node.Env, chain protocol.Hash, followers []string) 
 func (l *duplicateLookup) enqueue(t *tap, forgottenBelow protocol.Position) {
 	t.lookedUp = true
 	if t.countedIn != nil && !withinShare(t.countedIn.of(t.from.Source())-1, maxSuspects-len(l.suspects)) {
-		t.reply(0, errForgotten)
+		t.reply(0, noVerdictOn(t))
 		return
 	}
 	select {
 	case l.suspects <- suspect{tap: t, forgottenBelow: forgottenBelow}:
 	default:
-		t.reply(0, errForgotten)
+		t.reply(0, noVerdictOn(t))
 	}
+}
+
+func noVerdictOn(t *tap) error {
+	if t.tooEarly {
+		return protocol.TooEarly
+	}
+	return errForgotten
 }
 
 func (l *duplicateLookup) run(ctx context.Context) error {
@@ -91,8 +99,8 @@ func (l *duplicateLookup) settle(ctx context.Context, suspects []suspect) {
 	status := l.lookUp(ctx, ids...)
 	for i, s := range suspects {
 		switch {
-		case status == nil:
-			s.tap.reply(0, errForgotten)
+		case status == nil, s.tap.tooEarly && !tookEffectBelow(status.GetReceipts()[i], s.forgottenBelow):
+			s.tap.reply(0, noVerdictOn(s.tap))
 		case tookEffect(status.GetReceipts()[i]):
 			s.tap.reply(protocol.Position(status.GetReceipts()[i].GetPosition()), nil)
 		case protocol.Position(status.GetPostedPosition()) < s.forgottenBelow:
@@ -135,4 +143,8 @@ func (l *duplicateLookup) lookUp(ctx context.Context, ids ...protocol.Hash) *kes
 
 func tookEffect(r *kestrelv1.Receipt) bool {
 	return r.Position != nil && r.GetFailure() == "" && r.GetStage() != kestrelv1.Stage_STAGE_REVERTED
+}
+
+func tookEffectBelow(r *kestrelv1.Receipt, limit protocol.Position) bool {
+	return tookEffect(r) && protocol.Position(r.GetPosition()) < limit
 }

@@ -173,3 +173,29 @@ func TestALookupThatNobodyCanSettleHoldsUpNoLaterOne(t *testing.T) {
 		t.Fatalf("the other got %v", err)
 	}
 }
+
+// N280. The sequencer has forgotten what is final, and gives no verdict on a long-lived request that it does not hold.
+func TestALongLivedCollectIsConfirmedIfItIsFinalAndNeverRefused(t *testing.T) {
+	paid := serveFollower(t, well)
+	for name, test := range map[string]struct {
+		follower       string
+		purpose        ordering.Purpose
+		forgottenBelow uint64
+		want           protocol.Code
+	}{
+		"it is final":                    {paid, ordering.Collect, finalAt + 1, ""},
+		"it is an admit":                 {paid, ordering.Admit, finalAt + 1, protocol.TooEarly},
+		"only the follower has it there": {paid, ordering.Collect, finalAt, protocol.TooEarly},
+		"it is unpaid":                   {serveHandler(t, emptyFollower{}), ordering.Collect, finalAt, protocol.TooEarly},
+		"no follower answers":            {serveFollower(t, silent), ordering.Collect, finalAt + 1, protocol.TooEarly},
+	} {
+		u := &uplink{lookUpDuplicate: startDuplicateLookup(t, []string{test.follower}, nil).enqueue}
+		verdict := make(chan error, 1)
+		sent := &tap{reply: func(_ protocol.Position, err error) { verdict <- err }}
+		sent.Purpose = test.purpose
+		u.answer(sent, 0, &kestrelv1.Verdicts{Failures: map[uint32]string{0: string(protocol.TooEarly)}, ForgottenBelow: test.forgottenBelow})
+		if err := <-verdict; protocol.CodeOf(err) != test.want {
+			t.Errorf("%s, and it got %v, not %q", name, err, test.want)
+		}
+	}
+}

@@ -300,3 +300,17 @@ func TestAFloodBesideHerDoesNotReviveALongLivedTapInItsLastDay(t *testing.T) {
 		}
 	}
 }
+
+// N280. The queue takes a request of any life, and its payee may ask the operator about it.
+func TestALongLivedPaymentThatTheQueueRanIsConfirmedToACollect(t *testing.T) {
+	w := newWorld(t)
+	forced := w.lasting(alice, 2*protocol.DefaultLifetime)
+	w.submit(forced)
+	w.run(int(protocol.FinalityDepth) + 3)
+	verdict := w.tap(forced)
+	w.run(untilFinal)
+	w.wantFinal(forced.ID(w.genesis.Chain))
+	if want := (ordering.Verdict{Position: w.outcomes[forced.ID(w.genesis.Chain)]}); verdict != want {
+		t.Fatalf("its collect got %+v, not %+v", verdict, want)
+	}
+}

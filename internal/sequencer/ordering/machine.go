@@ -157,8 +157,8 @@ type Verdict struct {
 // Verdicts are the answers to a group of requests.
 type Verdicts struct {
 	Each []Verdict
-	// A request refused as protocol.NonceUsed may be one that took effect below
-	// this position, sent again.
+	// A request that got protocol.NonceUsed or protocol.TooEarly may be one that
+	// took effect below this position, sent again.
 	ForgottenBelow protocol.Position
 }
 
@@ -193,9 +193,7 @@ func (m *Machine) decide(tap *Tap, now protocol.Height) Verdict {
 	case declined != "":
 		return Verdict{Failure: declined}
 	case tap.Request.Expiry > now+protocol.MaxTapLifetime:
-		// So an expiry bounds when a verdict can have been given, which traces and losses go by. This is no
-		// verdict, and need not be remembered: the same bytes are judged once they are within the limit.
-		return Verdict{Failure: protocol.TooEarly}
+		return m.answerEarly(tap, id)
 	case tap.Purpose == Admit && m.mayHaveLost(tap.Request.Expiry):
 		return m.admitInDoubt(id, tap.Attempt)
 	case tap.Purpose == Collect && m.mayHaveDeclined(tap):
@@ -216,6 +214,16 @@ func (m *Machine) decide(tap *Tap, now protocol.Height) Verdict {
 		}
 	}
 	return verdict
+}
+
+// answerEarly neither executes nor declines a tap that has too long to live. So an expiry bounds when either can have
+// happened, which traces and losses go by. Nothing need be remembered: the same bytes are judged once they are within the limit.
+func (m *Machine) answerEarly(tap *Tap, id protocol.Hash) Verdict {
+	entry, paid := m.executed.find(id) // by the queue, or under a leader that had heard of a later block
+	if paid && tap.Purpose == Collect {
+		return Verdict{Position: entry.position}
+	}
+	return Verdict{Failure: protocol.TooEarly}
 }
 
 // mustRemember reports whether a copy of a refused tap could take effect, if it were judged afresh.
