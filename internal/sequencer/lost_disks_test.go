@@ -190,7 +190,18 @@ func TestAReorgDoesNotHideALoss(t *testing.T) {
 	w.wantAdmit(fare, secondGate, protocol.OutcomeUnknown)
 }
 
-// In the tests that follow, the disks, the chain and the question are the same as after a power cut. See journal/bugs/B10.
+// Had the second gate's attempt paid, the chain would be the same, and this one would have to be refused. See journal/bugs/B10.
+func TestTheAttemptThatPaidIsConfirmedAgainAfterLostDisks(t *testing.T) {
+	knownbug.Open(t, "B10")
+	w := newWorld(t)
+	fare := w.request(pay, alice, bob, 275)
+	w.wantAdmit(fare, firstGate, "")
+	w.run(3)
+	w.loseDisks(nil)
+	w.wantAdmit(fare, firstGate, "")
+}
+
+// In the tests that follow, the disks, the blocks and the question are the same as after a power cut. See journal/bugs/B10.
 
 func TestAConfirmationIsNotDeniedByBackupsThatHaveEveryPostedBatch(t *testing.T) {
 	knownbug.Open(t, "B10")

@@ -1,6 +1,6 @@
 # B10: the sequencer denied what it had confirmed
 
-This is fixed wherever any block, on any fork, has held a batch that the disks lack. What is left looks the same as a power cut.
+The wrong answers are gone wherever any block, on any fork, has held a batch that the disks lack. Two things are left: a loss that looks the same as a power cut, and questions whose answers were only on the lost disks.
 
 ## How it showed
 
@@ -21,7 +21,7 @@ turns it into `nonce_used`, about which a gateway asks a follower. Other certain
 The machine now remembers the batches that it abandons. A posted batch, a header that names one (N131), or a checkpoint, that is none of its own proves that it has lost answers, be its disks empty or old.
 A reorg cannot take that proof away. Base nodes remember the tip that each of the last 1,024 orders of a reorg replaced, and tell the sequencer its batch. The leader checks the forks that have ended since its machine last saw the chain.
 
-Say that it finds a loss at height H. It never gives a verdict on a tap that has more than 43,240 blocks to live, and says `too_early` (B11). So whatever had a verdict before the loss expires by H + 43,240.
+Say that it finds a loss at height H. It neither executes nor declines a tap that has more than 43,240 blocks to live, and says `too_early` (B11, N280). So whatever it executed or declined before the loss expires by H + 43,240.
 What wallets sign 41 blocks later expires after that, and the gates are shut for so long anyway (N130). Until the clock has passed that height:
 
 - `GetConfirmation` says `records_lost` in place of `not_found`. Gateways and a follower's relay pass that on, and `client.Gate` returns `ErrRecordsLost` and does not retry.
@@ -55,12 +55,19 @@ Or it could store each verdict with the base nodes before it answers, and then n
 The copies must lack no batch that a block has held. So they are of the last block or two, or of a time when nothing could be posted, or they are empty on a chain that has never had a batch.
 The runbook says to start empty rather than from such copies, since empty disks show the loss. Over 1,024 orders of a reorg while the sequencer is down can hide one too.
 
-Some histories of this kind do leave a sign: a gateway may have stayed up and remember a later position, or the lost batch may wait in a mempool. Neither is used. A gateway's word would let the thief of its key
-shut every gate for 82 s at will, and a batch that waits is found with the next block. Neither would close the pair above.
+Some histories of this kind do leave a sign, and for those a fix is possible and was not built. Neither sign would close the pair above.
 
-Nor can a lost confirmation be called `dropped`, as promise 16 asks: nothing that is left shows its ID. And an attempt that paid cannot be confirmed again, since the chain is the same whichever gate's attempt it was.
-Batches could carry attempts, which would help only the payments that were posted. The answers are `records_lost` and `outcome_unknown`, and claim no more than is known.
-So `promisecheck` still reports 16 as broken after `sequencer-disks`, and says when the operator has owned up to it.
+- A gateway that stayed up may remember a later answer. But another may send the fare first, and its word cannot be checked, so the thief of its key could void every fare that has been signed, at will.
+- The lost batch may wait in a mempool. That takes a restore within one block, or a stopped chain, and the next block shows the loss. Base nodes have no call that lists what waits.
+
+Two promises stay broken after a loss that the sequencer does know of, since its answer would need what only the lost disks had:
+
+- **16, a lost confirmation is `dropped`.** Take a payment that was confirmed and never mined, or dropped by a rebase, and one that was never sent. Empty disks and the chain are the same for both,
+  and the question is only an ID. To call the first `dropped` is to say so of every ID, final ones among them. It says `records_lost`. A drop that a backup has is still reported.
+- **22, the attempt that paid is confirmed again.** Let gate A's attempt pay in one history, and gate B's in another. The batch is the same. When A asks again, 22 demands a yes in the first, and P11 a no in the second.
+  It says `outcome_unknown`, unless a backup has the attempt. Only a new format of batch could help, with a hash of the attempt beside each payment, for ever, on the base chain. That was not built.
+
+So `promisecheck` still reports 16 and 22 as broken after `sequencer-disks`, and says when the operator has owned up to it.
 `not_found` says only that there is no record, and names lost disks as a cause. It comes back after the day, when no such fare can be paid any more.
 
 ## Cost
@@ -84,4 +91,4 @@ The tests of `lost_disks_test.go` used to tap the machine in the block after a l
 `TestAFareWithALongLifeOpensNoSecondGateAfterLostDisks` needed such a fare to be admitted at once. It now tries lives on both sides of the limit, and counts the gates that open.
 
 These are expected to fail: `TestAConfirmationIsNotDeniedByBackupsThatHaveEveryPostedBatch`, `TestBackupsThatHaveEveryPostedBatchOpenNoSecondGate` and `TestALostBatchThatNoBlockHasHeldUndoesNoNewConfirmation`.
-`TestARestartAndAReorgAreNotTakenForALoss` demands the opposite answers after a power cut.
+So is `TestTheAttemptThatPaidIsConfirmedAgainAfterLostDisks`, for promise 22. `TestARestartAndAReorgAreNotTakenForALoss` demands the opposite answers after a power cut.
