@@ -297,6 +297,19 @@ func TestAFarGateSoonLeavesAGatewayThatIsFull(t *testing.T) {
 	})
 }
 
+// N281. Each "try again" comes after one of the gate's ticks, and its rider gives up before the next.
+func TestAGateLeavesAFullGatewayThoughNoTickFindsATapParked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := &history{T: t, every: 2 * time.Second, patience: 640 * time.Millisecond}
+		h.roundTrip = 610 * time.Millisecond
+		h.ailments = map[string]ailment{"first:1": full}
+		h.charged = map[string]bool{}
+		h.gate = connectGate(t, []string{"http://first:1", "http://second:1"}, WithDial(h.dial), WithStandby())
+		defer h.end()
+		h.wantRecovery(5 * time.Second)
+	})
+}
+
 // It cannot open, but it need not take their money. Once the way is shorter it must notice.
 func TestAGateChargesNoRiderWhoCannotWaitForARoundTrip(t *testing.T) {
 	eachSeed(t, func(h *history) {

@@ -55,6 +55,8 @@ type tapBook struct {
 	pauses  backoff
 	retryAt time.Time
 	tooFar  bool // a tap has been parked for the round trip, since the gate last looked
+	// turnedAway says that a tap has been parked since the last tick and the last verdict. It may have left the park again.
+	turnedAway bool
 
 	firstDeadline time.Time // no pending tap has an earlier one
 }
@@ -158,6 +160,7 @@ func (b *tapBook) park(t *tap, why error, now time.Time) {
 	}
 	t.failure = lessCertain(t.failure, why)
 	b.parked = append(b.parked, t)
+	b.turnedAway = true
 }
 
 // settle returns the tap if err is a verdict on it. The sequencer answers the copies
@@ -173,6 +176,7 @@ func (b *tapBook) settle(tag uint64, err error, now time.Time) *tap {
 	}
 	delete(b.pending, tag)
 	b.pauses = backoff{}
+	b.turnedAway = false
 	b.unpark(retriesPerSuccess, now)
 	return t
 }
