@@ -4,12 +4,13 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
-// Anyone can copy a payment out of a batch that is less than 40 deep and force it. The copy fails,
+// Anyone can copy a payment out of a batch, and force it when a reorg gives him the chance. The copy fails,
 // and is the only one that FindRequest knows. The payment itself took effect, and is final.
 func TestAStrangersCopyDoesNotMakeAPaidFareLookUnpaid(t *testing.T) {
 	genesis := testGenesis()
@@ -21,10 +22,9 @@ func TestAStrangersCopyDoesNotMakeAPaidFareLookUnpaid(t *testing.T) {
 		status, err := w.follower.Status(w.ctx, fare.id)
 		return err == nil && status.Receipts[0].Stage == kestrelv1.Stage_STAGE_POSTED
 	})
-	copied := w.base.Submit(w.ctx, fare.bytes)[0] // it takes no key and no account
-	if copied.Err != nil {
-		t.Logf("the copy was refused: %v", copied.Err)
-	}
+	w.reorg(client.Reorg{Depth: 1, Inject: [][]byte{fare.bytes}})
+	copied, err := w.base.FindRequest(w.ctx, fare.id)
+	w.must(err)
 	w.final(fare)
 	w.wantFinal(w.metro, startRollup+2_75)
 	w.until("the copy to be final", func() bool { return w.tip().Settled.Clock >= copied.Height })

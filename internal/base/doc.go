@@ -37,6 +37,7 @@
 //
 //	submit.go       Submit: verifies signatures, and prechecks against this node's mempool
 //	duplicates.go   idempotency: finds the first answer to what is in a block already
+//	posted.go       turns away copies of the requests in batches that have yet to be executed
 //	intake.go       rate-limits transactions, and batches them into proposals
 //	waiters.go      the calls that wait for a block's answer
 //	miner.go        proposes a block every block time, while this node leads

@@ -25,7 +25,7 @@ var (
 )
 
 // findDuplicates answers the transactions that must not reach the mempool: those in a fixed block,
-// forced requests whose nonce is used, and those of which this node cannot tell. The others
+// forced requests whose nonce is used or that a batch holds, and those of which this node cannot tell. The others
 // have a nil answer. They are in no block up to checked, which their command must carry.
 func (m *machine) findDuplicates(txs []*protocol.Tx) (answers []*chain.Result, checked protocol.Height) {
 	// Taken before the tip, so that a request which used its own nonce is found.
@@ -33,9 +33,11 @@ func (m *machine) findDuplicates(txs []*protocol.Tx) (answers []*chain.Result, c
 	answers = make([]*chain.Result, len(txs))
 	var forgotten protocol.Height
 	var lookups []indexLookup
+	var posted postedBlocks
 	err := m.readTip(func(tip *bridge.Bridge) {
 		forgotten = m.chain.Forgotten()
 		checked = m.chain.Fixed().Height
+		posted = *m.posted.Load()
 		for i, tx := range txs {
 			if at, found := m.chain.Find(tx); found {
 				if at.Height <= checked {
@@ -43,8 +45,8 @@ func (m *machine) findDuplicates(txs []*protocol.Tx) (answers []*chain.Result, c
 				}
 				continue
 			}
-			d := indexLookup{place: i, old: m.mayBeForgotten(tx), spent: nonceIsSpent(spent, tx)}
-			if (d.old || d.spent) && !m.isPooled(tx) {
+			d := indexLookup{place: i, old: m.mayBeForgotten(tx), spent: nonceIsSpent(spent.State, tx), op: asOp(tip, tx)}
+			if (d.old || d.spent || d.op != nil) && !m.isPooled(tx) {
 				d.proved = tx.Claim != nil && tip.CheckProof(tx.Claim) == nil
 				lookups = append(lookups, d)
 			}
@@ -57,7 +59,11 @@ func (m *machine) findDuplicates(txs []*protocol.Tx) (answers []*chain.Result, c
 		return answers, 0
 	}
 	for _, d := range lookups {
-		answers[d.place] = m.resolve(txs[d.place], d, forgotten)
+		tx := txs[d.place]
+		answers[d.place] = m.resolve(tx, d, forgotten)
+		if answers[d.place] == nil && d.op != nil && posted.holds(d.op, spent.Height) {
+			answers[d.place] = &chain.Result{ID: tx.ID, Err: errPostedLately}
+		}
 	}
 	return answers, checked
 }
@@ -65,9 +71,10 @@ func (m *machine) findDuplicates(txs []*protocol.Tx) (answers []*chain.Result, c
 // indexLookup is why a transaction that the chain does not know may yet have an answer.
 type indexLookup struct {
 	place  int
-	old    bool // it may be in a block that the chain has forgotten
-	spent  bool // its nonce is used on the rollup
-	proved bool // it is a claim whose proof holds; otherwise the proof is too old to check
+	old    bool         // it may be in a block that the chain has forgotten
+	spent  bool         // its nonce is used on the rollup
+	proved bool         // it is a claim whose proof holds; otherwise the proof is too old to check
+	op     *protocol.Op // it is a forced request, and a batch may hold it as this
 }
 
 func (m *machine) resolve(tx *protocol.Tx, d indexLookup, forgotten protocol.Height) *chain.Result {
@@ -163,7 +170,7 @@ func (m *machine) dropInjectedDuplicates(c *reorgCommand) error {
 	var inject []*protocol.Tx
 	for i, answer := range answers {
 		switch {
-		case answer == nil || errors.Is(answer.Err, protocol.NonceUsed): // the rules allow it, and it will fail
+		case answer == nil || errors.Is(answer.Err, protocol.NonceUsed) || errors.Is(answer.Err, errPostedLately): // the rules allow it, and it will fail
 			inject = append(inject, c.order.Inject[i])
 		case answer.Err != nil:
 			return answer.Err

@@ -3,11 +3,11 @@ package base
 import (
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -34,9 +34,8 @@ func advanceAll(n *network) {
 }
 
 // A stranger with no key, no account and no money copies each block's fares into the forced lane.
-// They can only fail, and every base node keeps them for ever.
+// They could only fail, and every base node would keep them for ever.
 func TestCopiesOfPostedFaresDoNotFillTheDiskForNothing(t *testing.T) {
-	knownbug.Open(t, "C5")
 	const riders, blocks = 2048, 3
 	share := int(protocol.DefaultSpace.Forced)
 	g := productionGenesis(t, time.Hour).Genesis
@@ -70,7 +69,9 @@ func TestCopiesOfPostedFaresDoNotFillTheDiskForNothing(t *testing.T) {
 		for b, batch := range batches {
 			n.mine(batch.Encoded)
 			if copying {
-				n.base.Post(n.ctx, copies[b]...)
+				for page := range slices.Chunk(copies[b], maxTxsPerCall) {
+					offerAll(n, page...)
+				}
 			}
 		}
 		queued = n.reach(n.tip().Height + 1).Queue.Length

@@ -56,8 +56,9 @@ type machine struct {
 	tipLock sync.RWMutex
 	chain   *chain.Chain
 	paid    *nullifiers.Set
-	reorgs  []reorgAnswer               // oldest first
-	retries bounded.Map[uint64, uint64] // the latest attempt of each series that has had more than one
+	posted  atomic.Pointer[postedBlocks] // changes with the tip, and is not replicated
+	reorgs  []reorgAnswer                // oldest first
+	retries bounded.Map[uint64, uint64]  // the latest attempt of each series that has had more than one
 }
 
 // reorgAnswer is what came of an order.
@@ -98,6 +99,7 @@ func newMachine(running context.Context, halt context.CancelCauseFunc, genesis *
 		settler.keepReceipts = m.receipts.add
 		settler.expectReceipts = m.receipts.expect
 	}
+	m.notePosted(nil, nil)
 	m.publishAgreement(tally{}, tally{})
 	m.publish(time.Now())
 	return m
@@ -286,6 +288,7 @@ func (m *machine) grow(growth protocol.Height, change func(chain.Settled) (chain
 	if err != nil {
 		m.halt(err) // before any reader can see the broken tip
 	}
+	m.notePosted(*m.posted.Load(), update.Added)
 	m.tipLock.Unlock()
 	if err != nil {
 		return update, err

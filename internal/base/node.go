@@ -122,6 +122,7 @@ func run(ctx context.Context, env *node.Env, cfg Config, mine func(*miner, conte
 		group.Run,
 		m.settler.run,
 		m.verifyPosted(),
+		m.indexPosted,
 		m.history.run,
 		s.intake.run,
 		(&attester{machine: m, group: group, id: cfg.ID}).run,

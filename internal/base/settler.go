@@ -45,7 +45,7 @@ type settler struct {
 
 	changing  sync.RWMutex                                      // is held for reading to prove an account
 	committed protocol.Commitment                               // to the engine's state; guarded likewise
-	spent     atomic.Pointer[rollup.State]                      // a recent copy of the state, for its nonces
+	spent     atomic.Pointer[settlement.Checkpoint]             // a recent copy of the state, for its nonces
 	keepBurns func(*protocol.Commitment, []protocol.Burn) error // is given each block's, before its commitment is published
 
 	keepReceipts   func(*blockReceipts) // likewise
@@ -91,7 +91,7 @@ func newSettler(genesis *account.Genesis, workers parallel.Runner, metrics *metr
 func (s *settler) startFrom(checkpoint settlement.Checkpoint) protocol.Commitment {
 	s.changing.Lock()
 	defer s.changing.Unlock()
-	s.spent.Store(checkpoint.State.Clone())
+	s.spent.Store(new(checkpoint.Clone()))
 	s.engine = settlement.NewEngine(checkpoint, s.unpaced)
 	commitment := s.engine.Commit()
 	s.committed = commitment
@@ -208,7 +208,7 @@ func (s *settler) settle(block *protocol.Block, verify settlement.SignatureVerif
 		return commitment, err
 	}
 	if block.Height%spentEvery == 0 {
-		s.spent.Store(s.clone().State)
+		s.spent.Store(new(s.clone()))
 	}
 	s.results.add(&commitment)
 	s.keepReceipts(receipts)

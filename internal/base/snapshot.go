@@ -128,6 +128,7 @@ func (m *machine) Restore(in io.Reader) error {
 	m.paid.Close()
 	m.paid = s.paid
 	m.chain = s.chain
+	m.notePosted(nil, s.chain.Recent())
 	m.reorgs = s.reorgs
 	m.retries = s.retries
 	m.tipLock.Unlock()

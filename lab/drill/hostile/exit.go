@@ -90,7 +90,7 @@ func (h *attackRun) obstructExit() {
 		old = append(old, h.queued(replayed, fare))
 	}
 	surplus := h.sign(pay, victim, vendor, 1, protocol.Nonce(quota))
-	h.post(append(fares, h.carry(surplus))...)
+	fares = append(fares, h.carry(surplus))
 
 	withdrawal := h.sign(burn, victim, victim, 100, highNonce)
 	withdrawing := honest("the victim's forced burn, beside a full quota of payments")
@@ -99,6 +99,8 @@ func (h *attackRun) obstructExit() {
 	exit.Queued = h.try(forBlock, honest("an old payment within the quota").with(old...),
 		h.operator("filling the victim's queue quota", protocol.QuotaExceeded).with(h.encode(surplus)),
 		withdrawing.with(h.queued(withdrawing, withdrawal)), leaving)
+	h.post(fares...) // only now, since nothing can be forced while a recent batch holds it
+	h.try(forPool, h.outsider("forcing a payment that has just been posted", protocol.Busy).with(h.encode(surplus)))
 	h.try(forBlock, h.outsider("a second exit while the first is pending", protocol.ExitPending).with(
 		earlier, h.encode(h.signExit(victim, exit.Queued))))
 	h.replayExit("a replayed exit", exit)
