@@ -20,10 +20,41 @@ type Activity struct {
 
 	LastExit    protocol.Height // the block that queued its latest exit, or 0
 	LastDeposit protocol.Height // the block that queued the latest deposit, or another key's forced payment or burn, to it, or 0
+
+	// The heights from which it has its whole allowance of forced payments, and of forced burns. They
+	// are apart for the same reason as its quotas.
+	PaysRefilledAt, BurnsRefilledAt protocol.Height
 }
 
-func (s *Activity) fields() [5]*protocol.Height {
-	return [...]*protocol.Height{&s.Turn, &s.ForcedTurn, &s.ClaimTurn, &s.LastExit, &s.LastDeposit}
+// Forcing is free, and every node keeps each request for ever. So an account has a token bucket for each kind,
+// which the mempool enforces and no rule reads. To keep the default lane full takes 327,680 accounts (journal/bugs/C5).
+const (
+	// ForcedBurst is how many forced requests of a kind an account can have queued at full speed.
+	ForcedBurst = 4096
+	// ForcedRefill is the blocks in which it earns one more.
+	ForcedRefill protocol.Height = 16
+)
+
+func (s *Activity) refilledAt(kind protocol.Kind) *protocol.Height {
+	if kind == protocol.KindBurn {
+		return &s.BurnsRefilledAt
+	}
+	return &s.PaysRefilledAt
+}
+
+// Allowance returns how many forced requests of a kind the account has left at a height.
+func (s Activity) Allowance(kind protocol.Kind, height protocol.Height) int {
+	owed := s.refilledAt(kind).Minus(height)
+	return int((ForcedBurst * ForcedRefill).Minus(owed) / ForcedRefill)
+}
+
+func (s *Activity) useAllowance(kind protocol.Kind, height protocol.Height) {
+	at := s.refilledAt(kind)
+	*at = max(*at, height) + ForcedRefill
+}
+
+func (s *Activity) fields() [7]*protocol.Height {
+	return [...]*protocol.Height{&s.Turn, &s.ForcedTurn, &s.ClaimTurn, &s.LastExit, &s.LastDeposit, &s.PaysRefilledAt, &s.BurnsRefilledAt}
 }
 
 const activitiesPerPage = 256

@@ -61,9 +61,11 @@ func TestEachUseOfALaneMovesItsOwnTurnAndNoOther(t *testing.T) {
 	check("a forced payment to it")
 
 	want.ForcedTurn = mine(t, w, request(w, protocol.KindPay, dave, dave, 0))
+	want.PaysRefilledAt = want.ForcedTurn + bridge.ForcedRefill
 	check("a forced payment to itself")
 
 	want.ForcedTurn = mine(t, w, request(w, protocol.KindBurn, dave, dave, 1))
+	want.BurnsRefilledAt = want.ForcedTurn + bridge.ForcedRefill
 	check("a forced burn")
 
 	want.Turn = mine(t, w, scenario.Exit(w.Genesis.Chain, dave, w.Height()))

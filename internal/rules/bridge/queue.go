@@ -78,7 +78,9 @@ func (d *Draft) force(tx *protocol.Tx) error {
 		return protocol.QuotaExceeded
 	}
 	d.forced[sender]++
-	b.activities.edit(from).ForcedTurn = b.head.Height
+	activity := b.activities.edit(from)
+	activity.ForcedTurn = b.head.Height
+	activity.useAllowance(tx.Kind, b.head.Height)
 	if to, opened := b.opened.Find(&tx.Request.To); opened && to != from {
 		b.activities.edit(to).LastDeposit = b.head.Height
 	}

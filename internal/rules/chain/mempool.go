@@ -25,10 +25,11 @@ const (
 )
 
 var (
-	errLaneFull   = protocol.Busy.With("the pool is full of transactions that go ahead of it")
-	errLineFull   = protocol.QuotaExceeded.With("this account has %d blocks' quota waiting", mempoolBlocks)
-	errRivalClaim = protocol.QuotaExceeded.With("another claim of this burn is waiting")
-	errSuperseded = protocol.Superseded.With("another exit of this account, signed no earlier, is waiting")
+	errLaneFull    = protocol.Busy.With("the pool is full of transactions that go ahead of it")
+	errLineFull    = protocol.QuotaExceeded.With("this account has %d blocks' quota waiting", mempoolBlocks)
+	errNoAllowance = protocol.QuotaExceeded.With("this account has forced too many of this kind lately, and earns one more every %d blocks", bridge.ForcedRefill)
+	errRivalClaim  = protocol.QuotaExceeded.With("another claim of this burn is waiting")
+	errSuperseded  = protocol.Superseded.With("another exit of this account, signed no earlier, is waiting")
 )
 
 // mempool holds the transactions that wait for a block, and decides who goes next.
@@ -85,6 +86,8 @@ func (p *mempool) place(tx *protocol.Tx, tip *bridge.Bridge) (placement, error) 
 		at.why = errSuperseded
 	case tx.Kind.OnRollup() && waiting >= mempoolBlocks*int(p.space.ForcedPerAccount):
 		return at, errLineFull
+	case tx.Kind.OnRollup() && waiting >= tip.ActivityAt(at.line.account).Allowance(tx.Kind, tip.Head().Height):
+		return at, errNoAllowance
 	case tx.Claim != nil && p.isClaimed(tx.Claim.Index):
 		return at, errRivalClaim
 	case tx.Batch != nil && p.batchBytes >= p.batchRoom() && at.line.placeFor(tx) == waiting:
