@@ -154,6 +154,23 @@ groups:
           summary: "The disk of {{ $labels.node }} is over 95% full."
           runbook: docs/runbook.md#kestreldiskalmostfull
 
+      - alert: KestrelDiskNearingReserve
+        expr: |
+          predict_linear(kestrel_base_disk_spare_bytes[30m], 24 * 3600) < 0
+            or kestrel_base_disk_spare_bytes < kestrel_base_disk_reserve_bytes
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: "The disk of {{ $labels.node }} will soon have room only for exits. When most have, the gates shut."
+          runbook: docs/runbook.md#kestreldisknearingreserve
+
+      - alert: KestrelDiskReserveReached
+        expr: max(max_over_time(kestrel_base_disk_shortage[2m])) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "Blocks take no batches, because the base nodes keep what is left of their disks for exits."
+          runbook: docs/runbook.md#kestreldiskreservereached
+
       - alert: KestrelCertificateExpiring
         expr: kestrel_certificate_expiry_timestamp_seconds - time() < 30 * 24 * 3600
         labels: { severity: ticket }

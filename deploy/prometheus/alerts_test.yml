@@ -269,6 +269,37 @@ tests:
         exp_samples:
           - { labels: '{alertname="KestrelDiskAlmostFull", node="base:0"}', value: 1 }
 
+  - name: an attack begins that would use up one disk in ten hours, another has little to spare, and a third has a month
+    interval: 1m
+    input_series:
+      - { series: 'kestrel_base_disk_spare_bytes{node="base:0"}', values: 600x60 599-1x60 }
+      - { series: 'kestrel_base_disk_spare_bytes{node="base:1"}', values: 19x120 }
+      - { series: 'kestrel_base_disk_spare_bytes{node="base:2"}', values: 43200-1x120 }
+      - { series: 'kestrel_base_disk_reserve_bytes{node="base:1"}', values: 20x120 }
+    promql_expr_test:
+      - eval_time: 60m
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="KestrelDiskNearingReserve", node="base:1"}', value: 1 }
+      - eval_time: 90m
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="KestrelDiskNearingReserve", node="base:0"}', value: 1 }
+          - { labels: '{alertname="KestrelDiskNearingReserve", node="base:1"}', value: 1 }
+
+  - name: blocks are made for disks that are near their reserve
+    interval: 1m
+    input_series:
+      - { series: 'kestrel_base_disk_shortage{node="base:0"}', values: 0 0 0 1 0 }
+    promql_expr_test:
+      - eval_time: 2m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 4m
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="KestrelDiskReserveReached"}', value: 1 }
+
   - name: a public certificate has 14 days and 2 minutes left
     interval: 1m
     input_series:

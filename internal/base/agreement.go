@@ -129,6 +129,7 @@ func (m *machine) attest(c attestCommand) error {
 		return nil
 	}
 	v := m.view.Load()
+	m.disks.note(c, v.tip.Height)
 	before := m.agreement.Load()
 	blocks := before.blocks
 	if c.fork == v.tip.Fork { // otherwise a reorg came between, and the member will attest again

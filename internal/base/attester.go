@@ -24,11 +24,15 @@ const (
 	divergedFile = "diverged"
 )
 
-// attester puts this node's results in the log, until they are agreed.
+// attester puts this node's results in the log, until they are agreed, and with them how short of disk it is.
 type attester struct {
 	*machine
 	group *raft.Node
 	id    raft.ID
+
+	freeBytes          func() (uint64, error)
+	snapshotAfterBytes int64
+	shortage           shortage // as last measured
 }
 
 func (a *attester) run(ctx context.Context) error {
@@ -39,7 +43,10 @@ func (a *attester) run(ctx context.Context) error {
 		for _, member := range a.group.Status().Members {
 			members = append(members, member.ID)
 		}
-		if c := a.attestation(a.id, members); len(c.blocks.hashes)+len(c.roots.hashes) > 0 {
+		c := a.attestation(a.id, members)
+		c.shortage = a.measureDisk()
+		reported := a.disks.has(a.id, diskReport{shortage: c.shortage, height: tip.Height})
+		if len(c.blocks.hashes)+len(c.roots.hashes) > 0 || !reported {
 			proposing, cancel := context.WithTimeout(ctx, attestAgain)
 			_, err := a.group.Commit(proposing, c.encode())
 			cancel()

@@ -49,6 +49,7 @@ type mineCommand struct {
 	timeMs uint64
 	// batchBytes is the room that its producer gives to batches, or 0 for all that the rules allow.
 	batchBytes uint64
+	shortage   shortage // of the group's disks, as its producer saw them
 }
 
 // reorgCommand replaces blocks, unless one with the same id already has.
@@ -66,6 +67,7 @@ type attestCommand struct {
 	members       []raft.ID // the group, as it knew it
 	fork          uint64    // of its tip
 	blocks, roots hashRun
+	shortage      shortage // of its disk
 }
 
 func (c submitCommand) encode() []byte {
@@ -87,6 +89,7 @@ func (c mineCommand) encode() []byte {
 		TipFork:    c.fork,
 		TimeMs:     c.timeMs,
 		BatchBytes: c.batchBytes,
+		Shortage:   uint32(c.shortage),
 	}
 	return versioned.Marshal(&basepb.Command{Version: commandVersion, Kind: &basepb.Command_Mine{Mine: mine}})
 }
@@ -109,10 +112,11 @@ func (c reorgCommand) encode() []byte {
 
 func (c attestCommand) encode() []byte {
 	attest := &basepb.Attest{
-		Member:  uint64(c.member),
-		TipFork: c.fork,
-		Blocks:  &basepb.HashRun{FirstHeight: uint64(c.blocks.first), Hashes: encodeHashes(c.blocks.hashes)},
-		Roots:   &basepb.HashRun{FirstHeight: uint64(c.roots.first), Hashes: encodeHashes(c.roots.hashes)},
+		Member:   uint64(c.member),
+		TipFork:  c.fork,
+		Shortage: uint32(c.shortage),
+		Blocks:   &basepb.HashRun{FirstHeight: uint64(c.blocks.first), Hashes: encodeHashes(c.blocks.hashes)},
+		Roots:    &basepb.HashRun{FirstHeight: uint64(c.roots.first), Hashes: encodeHashes(c.roots.hashes)},
 	}
 	for _, member := range c.members {
 		attest.Members = append(attest.Members, uint64(member))
@@ -142,12 +146,7 @@ func decodeCommand(encoded []byte, identity protocol.Hash, run parallel.Runner) 
 	case *basepb.Command_Submit:
 		return decodeSubmit(kind.Submit, identity, run)
 	case *basepb.Command_Mine:
-		return mineCommand{
-			height:     protocol.Height(kind.Mine.TipHeight),
-			fork:       kind.Mine.TipFork,
-			timeMs:     kind.Mine.TimeMs,
-			batchBytes: kind.Mine.BatchBytes,
-		}, nil
+		return decodeMine(kind.Mine)
 	case *basepb.Command_Reorg:
 		return decodeReorg(kind.Reorg, identity, run)
 	case *basepb.Command_Attest:
@@ -156,17 +155,40 @@ func decodeCommand(encoded []byte, identity protocol.Hash, run parallel.Runner) 
 	return nil, errors.New("a Command is of no kind")
 }
 
+func decodeMine(message *basepb.Mine) (command, error) {
+	short, err := decodeShortage(message.Shortage)
+	if err != nil {
+		return nil, err
+	}
+	return mineCommand{
+		height:     protocol.Height(message.TipHeight),
+		fork:       message.TipFork,
+		timeMs:     message.TimeMs,
+		batchBytes: message.BatchBytes,
+		shortage:   short,
+	}, nil
+}
+
+func decodeShortage(number uint32) (shortage, error) {
+	if shortage(number) > inReserve {
+		return 0, fmt.Errorf("%d is not a shortage of disk", number)
+	}
+	return shortage(number), nil
+}
+
 func decodeAttest(message *basepb.Attest) (command, error) {
+	short, shortErr := decodeShortage(message.Shortage)
 	blocks, blocksErr := decodeHashes(message.Blocks.GetHashes())
 	roots, rootsErr := decodeHashes(message.Roots.GetHashes())
-	if err := cmp.Or(blocksErr, rootsErr); err != nil {
+	if err := cmp.Or(shortErr, blocksErr, rootsErr); err != nil {
 		return nil, fmt.Errorf("decoding what a member attests to: %w", err)
 	}
 	c := attestCommand{
-		member: raft.ID(message.Member),
-		fork:   message.TipFork,
-		blocks: hashRun{first: protocol.Height(message.Blocks.GetFirstHeight()), hashes: blocks},
-		roots:  hashRun{first: protocol.Height(message.Roots.GetFirstHeight()), hashes: roots},
+		member:   raft.ID(message.Member),
+		fork:     message.TipFork,
+		shortage: short,
+		blocks:   hashRun{first: protocol.Height(message.Blocks.GetFirstHeight()), hashes: blocks},
+		roots:    hashRun{first: protocol.Height(message.Roots.GetFirstHeight()), hashes: roots},
 	}
 	for _, member := range message.Members {
 		c.members = append(c.members, raft.ID(member))

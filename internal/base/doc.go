@@ -41,6 +41,7 @@
 //	intake.go       rate-limits transactions, and batches them into proposals
 //	waiters.go      the calls that wait for a block's answer
 //	miner.go        proposes a block every block time, while this node leads
+//	reserve.go      keeps room on the disks for the way out
 //	mine.go         mines a block on demand, on a development chain
 //	reorg.go        carries out an administrator's reorg
 //

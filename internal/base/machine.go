@@ -50,6 +50,7 @@ type machine struct {
 
 	nextBlockTxs atomic.Int64 // about how many the mempool has for it; only the miner's timing depends on this
 	growth       growthDebt
+	disks        diskReports
 
 	// tipLock is held to change the chain's tip, and to read it from another
 	// goroutine. Blocks and headers need no lock: they are read from the view.
@@ -211,12 +212,14 @@ func (m *machine) mine(c mineCommand) (bool, error) {
 		minedAt = time.Now()
 		m.publish(minedAt)
 	}
+	policy := c.shortage.limit(chain.Policy{BatchBytes: int(min(c.batchBytes, math.MaxInt32))})
 	update, err := m.grow(1, func(settled chain.Settled) (chain.Update, error) {
-		return m.chain.MineAndAnnounce(c.timeMs, int(min(c.batchBytes, math.MaxInt32)), settled, announce)
+		return m.chain.MineAndAnnounce(c.timeMs, policy, settled, announce)
 	})
 	if err != nil {
 		return false, err
 	}
+	m.metrics.diskShortage.Set(float64(c.shortage))
 	m.metrics.blockInterval.Observe(minedAt.Sub(before.minedAt).Seconds())
 	m.publish(minedAt) // again, now that history has the block that this one has fixed
 	m.waiters.answer(update.Results)
@@ -331,6 +334,7 @@ type view struct {
 	recent     []*protocol.Block // above fixed; the others are in history
 	reorgs     []reorgAnswer     // the latest orders, up to the one that began the tip's fork
 	minedAt    time.Time         // when this node last saw a block made, by its own clock
+	leavers    uint64            // see debts
 	replaced   chan struct{}     // closed once there is a newer view
 }
 
@@ -353,6 +357,7 @@ func (m *machine) publish(minedAt time.Time) {
 		recent:   m.chain.Recent(),
 		reorgs:   slices.Clip(m.reorgs),
 		minedAt:  minedAt,
+		leavers:  m.countLeavers(),
 		replaced: make(chan struct{}),
 	}
 	m.metrics.observe(&m.genesis.Params, m.chain.Tip())

@@ -30,10 +30,10 @@ func TestEveryFieldOfACommandComesBack(t *testing.T) {
 			{attempt: attempt{series: 1, number: 2}, txs: txs[:1], checked: 3},
 			{attempt: attempt{series: 4, number: 5}, txs: txs, checked: 6},
 		},
-		mineCommand{height: 1, fork: 2, timeMs: 3, batchBytes: 4},
+		mineCommand{height: 1, fork: 2, timeMs: 3, batchBytes: 4, shortage: inReserve},
 		reorgCommand{id: protocol.Hash{1}, timeMs: 2, order: order, checked: 8, ceiling: 9},
 		attestCommand{
-			member: 1, members: threeMembers, fork: 2,
+			member: 1, members: threeMembers, fork: 2, shortage: nearReserve,
 			blocks: hashRun{first: 3, hashes: []protocol.Hash{{4}, {5}}}, roots: hashRun{first: 6, hashes: []protocol.Hash{{7}}},
 		},
 	} {

@@ -18,6 +18,8 @@ type metrics struct {
 	receiptsRebuilt prometheus.Gauge
 	unverifiedBytes prometheus.Gauge
 	throttledBlocks prometheus.Counter
+
+	diskReserve, diskSpare, diskShortage prometheus.Gauge
 }
 
 func newMetrics(registry prometheus.Registerer) *metrics {
@@ -64,6 +66,10 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		}),
 		unindexedBlocks: gauge("index_missing_blocks", "Fixed blocks whose requests and payouts this node has yet to index."),
 		unindexedBurns:  gauge("index_missing_burns", "Final burns that this node cannot yet list and prove."),
+
+		diskReserve:  gauge("disk_reserve_bytes", "The room that this node keeps for exits, fallbacks and claims."),
+		diskSpare:    gauge("disk_spare_bytes", "What is free beyond one and a half times the reserve. Below 0 on most members, blocks take no batch."),
+		diskShortage: gauge("disk_shortage", "Of the latest block: 1 if the disks were near their reserve, and 2 if it could take only exits, fallbacks and claims."),
 	}
 }
 

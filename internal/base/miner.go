@@ -108,7 +108,7 @@ func (m *miner) propose(ctx context.Context, tip *protocol.Header, now time.Time
 	return mined, err // as it is: membership.Err turns it into the answer to a client
 }
 
-// nextBlock returns the command for a block on tip, with as many batches as this node can keep up with.
+// nextBlock returns the command for a block on tip, with as many batches as this node can keep up with, and as much as the disks have room for.
 func (m *machine) nextBlock(tip *protocol.Header, now time.Time) mineCommand {
 	owed := m.settler.verifier.backlog(m.view.Load())
 	batchBytes := owed.batchBytes(&m.genesis.Params)
@@ -121,6 +121,7 @@ func (m *machine) nextBlock(tip *protocol.Header, now time.Time) mineCommand {
 		fork:       tip.Fork,
 		timeMs:     uint64(now.UnixMilli()),
 		batchBytes: uint64(batchBytes),
+		shortage:   m.groupShortage(),
 	}
 }
 

@@ -44,7 +44,8 @@ type Config struct {
 	Workers            int          // cores for signatures and hashing; 0 means all
 	SnapshotAfterBytes int64        // 0 means the default
 
-	shares *shares // nil, but a test may want small ones
+	shares    *shares                // nil, but a test may want small ones
+	freeBytes func() (uint64, error) // nil, but a test may want another disk than it has
 }
 
 func groupName(chain protocol.Hash) string { return role + " " + chain.String() }
@@ -94,6 +95,9 @@ func run(ctx context.Context, env *node.Env, cfg Config, mine func(*miner, conte
 	if cfg.Workers <= 0 {
 		cfg.Workers = runtime.GOMAXPROCS(0)
 	}
+	if cfg.freeBytes == nil {
+		cfg.freeBytes = disk.Dir(cfg.Dir).FreeBytes
+	}
 	disk, err := openStores(cfg.Dir, txindex.DefaultCacheBytes, env.Log)
 	if err != nil {
 		return err
@@ -118,6 +122,13 @@ func run(ctx context.Context, env *node.Env, cfg Config, mine func(*miner, conte
 		func() float64 { return float64(m.receipts.missing()) })
 	s := newService(m, group, cmp.Or(cfg.shares, newShares(cfg.Workers)))
 
+	attester := &attester{
+		machine:            m,
+		group:              group,
+		id:                 cfg.ID,
+		freeBytes:          cfg.freeBytes,
+		snapshotAfterBytes: cmp.Or(cfg.SnapshotAfterBytes, raft.DefaultSnapshotAfterBytes),
+	}
 	parts := []func(context.Context) error{
 		group.Run,
 		m.settler.run,
@@ -125,7 +136,7 @@ func run(ctx context.Context, env *node.Env, cfg Config, mine func(*miner, conte
 		m.indexPosted,
 		m.history.run,
 		s.intake.run,
-		(&attester{machine: m, group: group, id: cfg.ID}).run,
+		attester.run,
 		s.catchUp,
 		newServer(env, s, cfg.ExitPage).Run,
 		m.indexer.run,

@@ -245,6 +245,11 @@ func (m *machine) precheckTx(tx *protocol.Tx, known *chain.Result, checked proto
 	}
 	prechecked, waiting, admissible := m.chain.Precheck(tx)
 	o = outcome{Result: prechecked, waiting: waiting}
+	if admissible {
+		if err := m.groupShortage().refusal(tx, m.chain.Tip(), m.settler.spent.Load().State); err != nil {
+			return outcome{Result: chain.Result{ID: tx.ID, Err: err}}, false
+		}
+	}
 	if errors.Is(o.Err, protocol.StaleProof) && m.isPaidLately(tx.Claim) {
 		o.Err = errPaidLately
 	}

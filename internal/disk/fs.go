@@ -13,6 +13,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 )
 
 // FS is one directory. A store that knows nothing else of the machine can be tested
@@ -118,6 +119,15 @@ func (d Dir) Sync() error {
 		return fmt.Errorf("syncing a directory: %w", err)
 	}
 	return errors.Join(opened.Sync(), opened.Close())
+}
+
+// FreeBytes returns the room on its file system, for a user with no privileges.
+func (d Dir) FreeBytes() (uint64, error) {
+	var system syscall.Statfs_t
+	if err := syscall.Statfs(string(d), &system); err != nil {
+		return 0, &os.PathError{Op: "statfs", Path: string(d), Err: err}
+	}
+	return system.Bavail * uint64(system.Bsize), nil
 }
 
 func (d Dir) Sub(name string) (FS, error) {

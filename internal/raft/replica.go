@@ -136,13 +136,15 @@ type Config struct {
 	Metrics       prometheus.Registerer // may be nil
 }
 
+// DefaultSnapshotAfterBytes is what a SnapshotAfterBytes of 0 stands for.
+const DefaultSnapshotAfterBytes = 256 << 20
+
 const (
-	defaultHeartbeat          = 50 * time.Millisecond
-	defaultSnapshotAfterBytes = 256 << 20
-	largeSnapshotBytes        = defaultSnapshotAfterBytes
-	minSegmentBytes           = 64 << 10
-	maxSegmentBytes           = 32 << 20
-	minPeerTimeout            = time.Second
+	defaultHeartbeat   = 50 * time.Millisecond
+	largeSnapshotBytes = DefaultSnapshotAfterBytes
+	minSegmentBytes    = 64 << 10
+	maxSegmentBytes    = 32 << 20
+	minPeerTimeout     = time.Second
 
 	// createdBootstrapID marks a group made by Create, whose members must all write the same first entry.
 	createdBootstrapID = 1
@@ -156,7 +158,7 @@ func (c Config) complete() (_ Config, err error) {
 	}
 	c.Heartbeat = cmp.Or(c.Heartbeat, defaultHeartbeat)
 	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, 10*c.Heartbeat)
-	c.SnapshotAfterBytes = cmp.Or(c.SnapshotAfterBytes, defaultSnapshotAfterBytes)
+	c.SnapshotAfterBytes = cmp.Or(c.SnapshotAfterBytes, DefaultSnapshotAfterBytes)
 	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
 	if c.Dial == nil {
 		c.Dial = func(ctx context.Context, address string) (net.Conn, error) {

@@ -270,7 +270,9 @@ type Mine struct {
 	TipFork   uint64                 `protobuf:"varint,2,opt,name=tip_fork,json=tipFork,proto3" json:"tip_fork,omitempty"`
 	TimeMs    uint64                 `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// The room that the block's producer gives to batches, or 0 for all that the rules allow.
-	BatchBytes    uint64 `protobuf:"varint,4,opt,name=batch_bytes,json=batchBytes,proto3" json:"batch_bytes,omitempty"`
+	BatchBytes uint64 `protobuf:"varint,4,opt,name=batch_bytes,json=batchBytes,proto3" json:"batch_bytes,omitempty"`
+	// How short of disk the producer took the group to be: 0, 1 or 2, as in ../reserve.go.
+	Shortage      uint32 `protobuf:"varint,5,opt,name=shortage,proto3" json:"shortage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -329,6 +331,13 @@ func (x *Mine) GetTimeMs() uint64 {
 func (x *Mine) GetBatchBytes() uint64 {
 	if x != nil {
 		return x.BatchBytes
+	}
+	return 0
+}
+
+func (x *Mine) GetShortage() uint32 {
+	if x != nil {
+		return x.Shortage
 	}
 	return 0
 }
@@ -463,7 +472,9 @@ type Attest struct {
 	TipFork uint64   `protobuf:"varint,3,opt,name=tip_fork,json=tipFork,proto3" json:"tip_fork,omitempty"`
 	Blocks  *HashRun `protobuf:"bytes,4,opt,name=blocks,proto3" json:"blocks,omitempty"`
 	// For each of settlement's results, the hash of a header that has nothing else in it.
-	Roots         *HashRun `protobuf:"bytes,5,opt,name=roots,proto3" json:"roots,omitempty"`
+	Roots *HashRun `protobuf:"bytes,5,opt,name=roots,proto3" json:"roots,omitempty"`
+	// How short of disk this member is, as in Mine. It changes nothing that is replicated.
+	Shortage      uint32 `protobuf:"varint,6,opt,name=shortage,proto3" json:"shortage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -531,6 +542,13 @@ func (x *Attest) GetRoots() *HashRun {
 		return x.Roots
 	}
 	return nil
+}
+
+func (x *Attest) GetShortage() uint32 {
+	if x != nil {
+		return x.Shortage
+	}
+	return 0
 }
 
 // HashRun is the hashes of consecutive heights.
@@ -605,14 +623,15 @@ const file_base_basepb_command_proto_rawDesc = "" +
 	"\x06series\x18\x01 \x01(\x06R\x06series\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x04R\aattempt\x12\x10\n" +
 	"\x03txs\x18\x03 \x03(\fR\x03txs\x12%\n" +
-	"\x0echecked_height\x18\x04 \x01(\x04R\rcheckedHeight\"z\n" +
+	"\x0echecked_height\x18\x04 \x01(\x04R\rcheckedHeight\"\x96\x01\n" +
 	"\x04Mine\x12\x1d\n" +
 	"\n" +
 	"tip_height\x18\x01 \x01(\x04R\ttipHeight\x12\x19\n" +
 	"\btip_fork\x18\x02 \x01(\x04R\atipFork\x12\x17\n" +
 	"\atime_ms\x18\x03 \x01(\x04R\x06timeMs\x12\x1f\n" +
 	"\vbatch_bytes\x18\x04 \x01(\x04R\n" +
-	"batchBytes\"\xfd\x01\n" +
+	"batchBytes\x12\x1a\n" +
+	"\bshortage\x18\x05 \x01(\rR\bshortage\"\xfd\x01\n" +
 	"\x05Reorg\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x12\x14\n" +
@@ -624,13 +643,14 @@ const file_base_basepb_command_proto_rawDesc = "" +
 	"\x06inject\x18\b \x03(\fR\x06inject\x12%\n" +
 	"\x0echecked_height\x18\t \x01(\x04R\rcheckedHeight\x12\x18\n" +
 	"\aceiling\x18\n" +
-	" \x01(\x04R\aceiling\"\xc1\x01\n" +
+	" \x01(\x04R\aceiling\"\xdd\x01\n" +
 	"\x06Attest\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\x04R\x06member\x12\x18\n" +
 	"\amembers\x18\x02 \x03(\x04R\amembers\x12\x19\n" +
 	"\btip_fork\x18\x03 \x01(\x04R\atipFork\x125\n" +
 	"\x06blocks\x18\x04 \x01(\v2\x1d.kestrel.private.base.HashRunR\x06blocks\x123\n" +
-	"\x05roots\x18\x05 \x01(\v2\x1d.kestrel.private.base.HashRunR\x05roots\"D\n" +
+	"\x05roots\x18\x05 \x01(\v2\x1d.kestrel.private.base.HashRunR\x05roots\x12\x1a\n" +
+	"\bshortage\x18\x06 \x01(\rR\bshortage\"D\n" +
 	"\aHashRun\x12!\n" +
 	"\ffirst_height\x18\x01 \x01(\x04R\vfirstHeight\x12\x16\n" +
 	"\x06hashes\x18\x02 \x03(\fR\x06hashesB9Z7github.com/kestrel-transit/kestrel/internal/base/basepbb\x06proto3"

@@ -115,6 +115,13 @@ func (d *Draft) LimitBatches(bytes int) {
 	d.batchLimit = min(d.batchLimit, bytes)
 }
 
+// LimitRequests does the same for the number of transfers, of deposits and of forced requests.
+func (d *Draft) LimitRequests(each int) {
+	for _, lane := range []Lane{LaneTransfers, LaneDeposits, LaneForced} {
+		d.room[lane] = min(d.room[lane], each)
+	}
+}
+
 // Precheck is Bridge.Precheck for this block, as it stands so far.
 func (d *Draft) Precheck(tx *protocol.Tx) error { return d.bridge.precheck(tx, d.bridge.head.Height) }
 

@@ -37,6 +37,8 @@ type Bridge struct {
 	marks []mark     // from the settled clock onwards
 	roots []burnRoot // those that a claim may still use, by ascending size; never empty
 	paid  Nullifiers
+
+	paidBurns uint64 // how many nullifiers there are; no rule reads it
 }
 
 // mark is the queue at the end of a block that added to it.
@@ -100,6 +102,12 @@ func (b *Bridge) Activity(key *protocol.Key) (activity Activity, opened bool) {
 
 // ActivityAt is Activity for an index. It is zero for one that no account has.
 func (b *Bridge) ActivityAt(i protocol.AccountIndex) Activity { return b.activities.get(i) }
+
+// OpenedAccounts returns how many keys are Opened.
+func (b *Bridge) OpenedAccounts() int { return b.opened.Len() }
+
+// PaidBurns returns how many burns have been claimed.
+func (b *Bridge) PaidBurns() uint64 { return b.paidBurns }
 
 // Backlog returns how many deposits and forced requests no batch has processed.
 func (b *Bridge) Backlog() protocol.QueueIndex {

@@ -56,6 +56,7 @@ func (b *Bridge) claim(c *protocol.PostedClaim) error {
 		return err
 	}
 	b.paid.Add(c.Index)
+	b.paidBurns++
 	b.head.Claimed += c.Burn.Amount
 	b.payOut(&c.Burn)
 	b.activities.edit(c.Burn.Sender).ClaimTurn = b.head.Height

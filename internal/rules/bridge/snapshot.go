@@ -15,6 +15,7 @@ func (b *Bridge) Write(w *codec.Writer) {
 	b.funds.Write(w)
 	b.opened.Write(w)
 	b.activities.write(w)
+	w.Uint(b.paidBurns)
 	w.Len(len(b.marks))
 	for _, m := range b.marks {
 		w.Uint(uint64(m.height))
@@ -44,6 +45,7 @@ func Read(r *codec.Reader, genesis *account.Genesis, paid Nullifiers) *Bridge {
 	b.funds = account.ReadTable(r)
 	b.opened.Read(r)
 	b.activities = readActivities(r, b.opened.Len())
+	b.paidBurns = r.Uint()
 	for range r.Each {
 		b.marks = append(b.marks, mark{
 			height: r.Height(),

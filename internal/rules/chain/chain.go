@@ -173,13 +173,19 @@ func (c *Chain) Submit(tx *protocol.Tx) (result Result, waiting bool, evicted []
 // Mine makes the next block from the mempool, with at most batchBytes of batches, or with
 // all that the rules allow if that is 0. After an error the node must halt.
 func (c *Chain) Mine(timeMs uint64, batchBytes int, settled Settled) (Update, error) {
-	return c.MineAndAnnounce(timeMs, batchBytes, settled, func() {})
+	return c.MineAndAnnounce(timeMs, Policy{BatchBytes: batchBytes}, settled, func() {})
+}
+
+// Policy is how much less than the rules allow a producer puts in a block. Nothing holds back exits, fallbacks or claims.
+type Policy struct {
+	BatchBytes int  // the room for batches; 0 is no limit
+	Requests   *int // the most transfers, deposits and forced requests, each; nil is no limit
 }
 
 // MineAndAnnounce is Mine, and calls announce as soon as the block is the tip. With full lanes
 // nearly half the work comes after that, and nobody need wait for it (journal/decisions/073). During the
 // call, Fixed is one block behind and Recent one longer, and only those and Tip may be read.
-func (c *Chain) MineAndAnnounce(timeMs uint64, batchBytes int, settled Settled, announce func()) (Update, error) {
+func (c *Chain) MineAndAnnounce(timeMs uint64, policy Policy, settled Settled, announce func()) (Update, error) {
 	var update Update
 	head := c.tip.Head()
 	commitment, err := c.nextSettlement(settled)
@@ -187,8 +193,11 @@ func (c *Chain) MineAndAnnounce(timeMs uint64, batchBytes int, settled Settled, 
 		return update, err
 	}
 	draft := c.tip.Open(head.Fork, timeMs, commitment)
-	if batchBytes > 0 {
-		draft.LimitBatches(batchBytes)
+	if policy.BatchBytes > 0 {
+		draft.LimitBatches(policy.BatchBytes)
+	}
+	if policy.Requests != nil {
+		draft.LimitRequests(*policy.Requests)
 	}
 	update.Results = c.mempool.drain(c, draft)
 	if err := c.extend(draft, &update); err != nil {

@@ -78,7 +78,7 @@ func TestABatchWaitsForItsParentAndForRoom(t *testing.T) {
 	c.Submit(parent)
 	for _, want := range []*protocol.Tx{parent, child} {
 		var announced protocol.Height
-		update, err := c.MineAndAnnounce(0, len(want.Encoded), c.settled, func() { announced = c.height() })
+		update, err := c.MineAndAnnounce(0, Policy{BatchBytes: len(want.Encoded)}, c.settled, func() { announced = c.height() })
 		if err != nil || !slices.Equal(update.Added[0].Txs, []*protocol.Tx{want}) || announced != c.height() {
 			t.Fatalf("with room for one batch, block %d gives %+v and announces block %d: %v", c.height(), update.Results, announced, err)
 		}

@@ -1,0 +1,163 @@
+package base
+
+import (
+	"math"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/raft"
+	"github.com/kestrel-transit/kestrel/internal/rpc"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// offerOnce returns a node's answer to one transaction, without waiting for a block.
+func offerOnce(n *network, node int, tx []byte) error {
+	n.Helper()
+	var err error
+	n.eventually("an answer", func() bool {
+		var response *kestrelv1.SubmitResponse
+		response, err = n.stub(node).Submit(n.ctx, &kestrelv1.SubmitRequest{Transactions: [][]byte{tx}, NoWait: true})
+		if err != nil {
+			return false
+		}
+		err = rpc.Err(response.Results[0].Failure)
+		code := protocol.CodeOf(err)
+		return code != protocol.Unavailable && code != protocol.OutcomeUnknown
+	})
+	return err
+}
+
+func TestTheGroupIsAsShortOfDiskAsItsBestMajority(t *testing.T) {
+	const now, longAgo = 100, 100 - reportLifetime - 1
+	for name, test := range map[string]struct {
+		reports []diskReport
+		want    shortage
+	}{
+		"nobody has reported":       {nil, noShortage},
+		"one disk is full":          {[]diskReport{{inReserve, now}, {noShortage, now}, {noShortage, now}}, noShortage},
+		"and its node has died":     {[]diskReport{{inReserve, longAgo}, {noShortage, now}, {noShortage, now}}, noShortage},
+		"each is different":         {[]diskReport{{inReserve, now}, {nearReserve, now}, {noShortage, now}}, nearReserve},
+		"a dead node had room":      {[]diskReport{{noShortage, longAgo}, {noShortage, now}, {inReserve, now}}, inReserve},
+		"only one has reported yet": {[]diskReport{{inReserve, now}}, inReserve},
+		"all have gone quiet":       {[]diskReport{{noShortage, longAgo}, {nearReserve, longAgo}, {nearReserve, longAgo}}, nearReserve},
+	} {
+		var d diskReports
+		d.note(attestCommand{member: 4, members: []raft.ID{2, 3, 4}, shortage: noShortage}, now) // since removed
+		for i, report := range test.reports {
+			d.note(attestCommand{member: threeMembers[i], members: threeMembers, shortage: report.shortage}, report.height)
+		}
+		if got := d.ofGroup(now); got != test.want {
+			t.Errorf("%s: the group is %v, and not %v", name, got, test.want)
+		}
+	}
+}
+
+// The leader's own disk has room throughout. All three make the same blocks, a restarted one too.
+func TestBlocksTakeLessAsMostDisksNearTheirReserve(t *testing.T) {
+	t.Parallel()
+	genesis := productionGenesis(t, time.Hour)
+	var free [3]atomic.Uint64
+	n := startChain(t, genesis, 3, 0, func(c *Config) {
+		free[c.ID-1].Store(math.MaxInt64)
+		c.freeBytes = func() (uint64, error) { return free[c.ID-1].Load(), nil }
+	})
+	reserve := debts{}.reserve(&genesis.Params, raft.DefaultSnapshotAfterBytes)
+	n.reach(1)
+	leader := n.leader()
+	second := (leader + 1) % 3
+	third := (leader + 2) % 3
+	expect := func(want shortage) {
+		t.Helper()
+		height := n.tip().Height
+		n.eventually("every node to see the disks "+want.String(), func() bool {
+			for i := range free {
+				m := n.inside(i)
+				for j := range free {
+					report := diskReport{shortage: shortageOf(free[j].Load(), reserve), height: height}
+					if m == nil || !m.disks.has(raft.ID(j+1), report) || m.groupShortage() != want {
+						return false
+					}
+				}
+			}
+			return true
+		})
+	}
+	nextBlock := func() map[protocol.Kind]int {
+		kinds := map[protocol.Kind]int{}
+		for _, tx := range must(n.base.Block(n.ctx, n.reach(n.tip().Height+1).Height))(t).Txs {
+			kinds[tx.Kind]++
+		}
+		return kinds
+	}
+	batch := func() []byte {
+		return protocol.NewBatchBuilder(0).Seal(genesis.Chain, operator, n.tip().Inbox.Batch, protocol.QueueMark{}).Encoded
+	}
+
+	free[second].Store(0)
+	expect(noShortage)
+	n.mine(batch())
+
+	waiting := [][]byte{batch()}
+	for range 300 {
+		waiting = append(waiting, n.transfer(1))
+	}
+	poolAll(n, waiting)
+	free[third].Store(reserve + reserve/4)
+	expect(nearReserve)
+	n.check(offerOnce(n, leader, n.request(protocol.KindBurn, alice, alice, 1)))
+	if got := nextBlock(); got[protocol.KindBatch] != 0 || got[protocol.KindTransfer] != shortShare || got[protocol.KindBurn] != 1 {
+		t.Errorf("near the reserve, a block has %v", got)
+	}
+
+	free[third].Store(reserve - 1)
+	n.stop(second)
+	n.start(second)
+	expect(inReserve)
+	expectCode(t, "a forced request", offerOnce(n, leader, n.request(protocol.KindBurn, alice, alice, 1)), protocol.Busy)
+	n.check(offerOnce(n, leader, waiting[len(waiting)-1])) // a block may yet take it
+	exit := protocol.NewExit(genesis.Chain, bob, n.tip().Height)
+	n.check(offerOnce(n, third, exit.Encode(genesis.Chain)))
+	if got := nextBlock(); len(got) != 1 || got[protocol.KindExit] != 1 {
+		t.Errorf("in the reserve, a block has %v", got)
+	}
+
+	free[third].Store(math.MaxInt64)
+	expect(noShortage)
+	if got := nextBlock(); got[protocol.KindBatch] != 1 || got[protocol.KindTransfer] != 300-shortShare {
+		t.Errorf("with room again, a block has %v", got)
+	}
+	top := n.fixedNow()
+	for i := range free {
+		n.expectHistory(i, top)
+	}
+}
+
+// A claim takes ten times the room of the burn in a batch, and cannot be turned away later.
+func TestTheReserveCoversBurnsUntilTheyAreClaimed(t *testing.T) {
+	const burns = 100
+	n := startStill(t, 1, 0)
+	leavers := func() uint64 {
+		n.reach(n.tip().Height + protocol.FinalityDepth)
+		return n.inside(0).view.Load().leavers
+	}
+	before := leavers()
+	builder := protocol.NewBatchBuilder(0)
+	for range burns {
+		r := n.sign(protocol.KindBurn, bob, bob, 1)
+		builder.Add(&protocol.Op{Kind: r.Kind, From: 1, Recipient: r.To, Amount: r.Amount, Nonce: r.Nonce, Expiry: r.Expiry, Signature: r.Signature})
+	}
+	n.mine(builder.Seal(n.genesis.Chain, operator, protocol.BatchRef{}, protocol.QueueMark{}).Encoded)
+	if got := leavers(); got != before+burns {
+		t.Errorf("with %d burns unpaid, the reserve is for %d, and was for %d", burns, got, before)
+	}
+	var claims [][]byte
+	for _, burn := range must(n.base.Burns(n.ctx, bob.Key(), 0, burns))(t).Burns {
+		claims = append(claims, burn.Claim.Encode(n.genesis.Chain))
+	}
+	n.mine(claims...)
+	if got := leavers(); got != before {
+		t.Errorf("once they are paid, the reserve is for %d, and was for %d", got, before)
+	}
+}
