@@ -39,7 +39,7 @@ func buildWithBug(t *testing.T, file, sound, buggy string) string {
 	planted := write("planted.go", []byte(strings.Replace(source, sound, buggy, 1)))
 	overlay, _ := json.Marshal(map[string]any{"Replace": map[string]string{original: planted}}) // strings always encode
 	program := filepath.Join(dir, "kestrel")
-	build := exec.Command("go", "build", "-buildvcs=false", fmt.Sprint("-race=", devnettest.RaceDetector()),
+	build := exec.Command("go", "build", "-buildvcs=false", devnettest.EndlessDisk, fmt.Sprint("-race=", devnettest.RaceDetector()),
 		"-overlay", write("overlay.json", overlay), "-o", program, "../cmd/kestrel")
 	if output, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("building kestrel with a bug: %v\n%s", err, output)

@@ -32,19 +32,30 @@ const fuzzedBlocks = 520
 // P1 to P6 and P8. One random history of full lanes, reorgs and late commands goes to a machine that never stops,
 // and to a twin that is for ever being restored from snapshots. They must do exactly the same. Their blocks and
 // answers are checked against a model, and so are a follower and replay.
-func TestRandomHistories(t *testing.T) {
+func TestRandomHistories(t *testing.T) { fuzzHistories(t, false) }
+
+// The same, while the disks go from each shortage to the next.
+func TestRandomHistoriesOnShortDisks(t *testing.T) { fuzzHistories(t, true) }
+
+// shortageBlocks is how long each shortage lasts there.
+const shortageBlocks = 7
+
+func fuzzHistories(t *testing.T, shortOfDisk bool) {
 	t.Parallel()
+	name := t.Name()
 	for seed := *fuzzerFrom; seed < *fuzzerFrom+*fuzzerSeeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			defer func() {
 				if t.Failed() {
-					t.Logf("to repeat it: go test ./internal/base -run RandomHistories -from %d -seeds 1", seed)
+					t.Logf("to repeat it: go test ./internal/base -run '%s$' -from %d -seeds 1", name, seed)
 				}
 			}()
 			f := newFuzzer(t, seed)
 			defer f.close() // t.Cleanup would keep every history in memory until the last seed is done
+			f.shortOfDisk = shortOfDisk
 			f.makeHistory()
+			f.shortOfDisk = false
 			f.claimEverything()
 			f.replay()
 		})
@@ -54,6 +65,7 @@ func TestRandomHistories(t *testing.T) {
 type fuzzer struct {
 	t *testing.T
 	*traffic
+	shortOfDisk bool
 	live, twin  *Inline
 	twinArchive *memoryArchive
 	follower    *follower.Core
@@ -140,7 +152,12 @@ func (f *fuzzer) mine() {
 	if f.IntN(4) == 0 {
 		f.restoreTwin()
 	}
-	f.apply(MineCommand(new(f.live.Bridge().Head()), 0))
+	tip := f.live.Bridge().Head()
+	command := mineCommand{height: tip.Height, fork: tip.Fork}
+	if f.shortOfDisk {
+		command.shortage = shortage(tip.Height/shortageBlocks) % (inReserve + 1)
+	}
+	f.apply(command.encode())
 	if f.IntN(8) == 0 {
 		f.restoreTwin()
 	}

@@ -121,7 +121,7 @@ func startChain(t *testing.T, genesis *account.Genesis, size int, snapshotAfterB
 	for i, member := range members {
 		n.configs = append(n.configs, Config{
 			Genesis: genesis, Dir: t.TempDir(), ID: member.ID, Members: members, PeerListen: member.Address,
-			Peers: slices.Delete(slices.Clone(n.apis), i, i+1), SnapshotAfterBytes: snapshotAfterBytes,
+			Peers: slices.Delete(slices.Clone(n.apis), i, i+1), SnapshotAfterBytes: snapshotAfterBytes, freeBytes: endlessDisk,
 		})
 		for _, adjust := range adjust {
 			adjust(&n.configs[i])

@@ -96,7 +96,7 @@ func run(ctx context.Context, env *node.Env, cfg Config, mine func(*miner, conte
 		cfg.Workers = runtime.GOMAXPROCS(0)
 	}
 	if cfg.freeBytes == nil {
-		cfg.freeBytes = disk.Dir(cfg.Dir).FreeBytes
+		cfg.freeBytes = freeBytesIn(cfg.Dir)
 	}
 	disk, err := openStores(cfg.Dir, txindex.DefaultCacheBytes, env.Log)
 	if err != nil {

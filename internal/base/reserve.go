@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/internal/raft"
 	"github.com/kestrel-transit/kestrel/internal/rules/bridge"
 	"github.com/kestrel-transit/kestrel/internal/rules/chain"
@@ -122,6 +123,20 @@ func (d debts) reserve(params *protocol.Params, snapshotAfterBytes int64) uint64
 	mempool := burstBlocks * uint64(params.Space.BatchBytes)
 	massExit := claimBytes * min(d.leavers, uint64(params.Depths.Reorg)*uint64(params.Space.Claims))
 	return log + leaverBytes*d.leavers + d.batches + raftCopies*(mempool+massExit+d.batches)
+}
+
+// assumeEndlessDisk is empty in a release. The tests set it when they link the program, so that
+// their verdicts do not depend on how much their machine has free.
+var assumeEndlessDisk string
+
+func endlessDisk() (uint64, error) { return math.MaxInt64, nil }
+
+// freeBytesIn returns what measures the room in a node's directory.
+func freeBytesIn(dir string) func() (uint64, error) {
+	if assumeEndlessDisk != "" {
+		return endlessDisk
+	}
+	return disk.Dir(dir).FreeBytes
 }
 
 // measureDisk returns this node's shortage. If the disk does not say how much is free, that stays as it was.

@@ -60,7 +60,10 @@ func TestARiderLeavesWhileTheOperatorFillsASmallDisk(t *testing.T) {
 	g.Params.Deadline = protocol.MinDeadline
 	g.Params.Space.BatchBytes = protocol.MaxBatchSize
 	genesis := index(t, g)
-	n := startChain(t, genesis, 1, 2<<20, func(c *Config) { c.Dir = filepath.Join(mounted, "node") })
+	n := startChain(t, genesis, 1, 2<<20, func(c *Config) {
+		c.Dir = filepath.Join(mounted, "node")
+		c.freeBytes = nil // so that it asks the file system
+	})
 	free := func() uint64 { return must(disk.Dir(mounted).FreeBytes())(t) }
 
 	fare := n.sign(protocol.KindPay, bob, bob, 1)

@@ -25,6 +25,10 @@ const (
 	logLinesShown = 25
 )
 
+// EndlessDisk is a flag of `go build`. With it a base node takes its disk to be far from its reserve,
+// however little the machine has free. The tests of the reserve are in internal/base.
+const EndlessDisk = "-ldflags=-X github.com/kestrel-transit/kestrel/internal/base.assumeEndlessDisk=yes"
+
 // Binary returns the path of the kestrel program, which it builds on first use:
 // with the race detector, if the test has it. Under -short it skips the test.
 func Binary(t testing.TB) string {
@@ -69,7 +73,7 @@ func build(race bool) (string, error) {
 		}
 	}
 	path := filepath.Join(filepath.Dir(test), fmt.Sprint("kestrel-race-", race)) // `go test` removes that directory
-	command := exec.Command("go", "build", "-buildvcs=false", fmt.Sprint("-race=", race), "-o", path, "./cmd/kestrel")
+	command := exec.Command("go", "build", "-buildvcs=false", EndlessDisk, fmt.Sprint("-race=", race), "-o", path, "./cmd/kestrel")
 	command.Dir = root
 	if output, err := command.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building kestrel: %w\n%s", err, output)

@@ -50,7 +50,9 @@ export class Cluster {
   /** Starts a cluster with the shortest deadline there is, and any more flags for `kestrel up`. */
   static async start(...flags: string[]): Promise<Cluster> {
     const scratch = mkdtempSync(join(tmpdir(), "kestrel-web-"));
-    await run("go", ["build", "-o", scratch, "./cmd/kestrel"], { cwd: repository });
+    // As in lab/devnettest, so that no verdict depends on how much this machine has free.
+    const endlessDisk = "-ldflags=-X github.com/kestrel-transit/kestrel/internal/base.assumeEndlessDisk=yes";
+    await run("go", ["build", endlessDisk, "-o", scratch, "./cmd/kestrel"], { cwd: repository });
     const usual = ["up", "--json", "--port=0", "--web-port=0", "--deadline=192"];
     const up = spawn(join(scratch, "kestrel"), [...usual, ...flags], { cwd: scratch });
     process.once("exit", () => up.kill()).once("SIGTERM", () => process.exit(1));
