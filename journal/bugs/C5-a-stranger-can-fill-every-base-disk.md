@@ -43,5 +43,8 @@ What is left: the operator, and riders at its gates, still fill disks for nothin
 - `TestAFewAccountsCannotFillTheForcedLaneForEver` and `TestAnAccountWithNoAllowanceOfPaymentsIsNotShutOut`.
 - `TestARiderLeavesWhileTheOperatorFillsASmallDisk` runs a node on a tmpfs of 320 MiB. It is skipped where a process may not have a mount namespace.
 - `TestBlocksTakeLessAsMostDisksNearTheirReserve`, `TestTheGroupIsAsShortOfDiskAsItsBestMajority` and `TestTheReserveCoversBurnsUntilTheyAreClaimed`; and the two alerts' cases in `alerts_test.yml`.
+- `TestRandomHistoriesOnShortDisks` compares a machine with its restored twin and with the model, through reorgs and each shortage.
+
+Every other test's nodes are told that their disks are endless, by `devnettest.EndlessDisk` where they are processes, so that no verdict depends on how much the machine has free.
 
 The reserve's size is arithmetic: nobody has run a mass exit of millions into it.
