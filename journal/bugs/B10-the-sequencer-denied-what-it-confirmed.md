@@ -68,6 +68,7 @@ Two promises stay broken after a loss that the sequencer does know of, since its
   It says `outcome_unknown`, unless a backup has the attempt. Only a new format of batch could help, with a hash of the attempt beside each payment, for ever, on the base chain. That was not built.
 
 So `promisecheck` still reports 16 and 22 as broken after `sequencer-disks`, and says when the operator has owned up to it.
+With `-rate 500 -faults sequencer-disks,off-chain -duration 40s` it broke 16 in 72 of 118 checks, each time with `records_lost`, and 22 in 10 of 649, each time with no verdict. It broke no other.
 `not_found` says only that there is no record, and names lost disks as a cause. It comes back after the day, when no such fare can be paid any more.
 
 ## Cost

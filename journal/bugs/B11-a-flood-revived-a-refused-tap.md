@@ -40,6 +40,7 @@ A new signature with a wallet's life, or the forced queue, gets past all that.
 
 A request with a longer life than 43,240 blocks waits at a gate until it has no more, though the queue takes it at once. Like any tap with no verdict, it may be charged by a copy that comes then.
 A leader that is over 40 blocks behind the base chain says `too_early` to wallets that take their height from a base node, and used to confirm them.
+So when every replica is cut off from a chain that goes on, such fares stop after 80 s, where they went on until the backlog was full. `promisecheck` shows that in its fault `off-chain`.
 The benchmark signed its requests to last over two days, and now signs them as a wallet would at block 0, so it refuses a chain that has been idle for half a day or more if the run would not fit.
 
 ## Tests
