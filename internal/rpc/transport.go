@@ -96,8 +96,8 @@ func NewFramedTransport(dial Dial) *http.Transport {
 // WithRoots makes one of these transports believe the authorities in roots or, if that is
 // nil, the system's. It returns the transport.
 //
-// A node may show browsers a certificate from an authority that is not in roots. It is then
-// called again and asked for its own, which is checked in just the same way.
+// A node may show browsers a certificate that is from another authority, for another name, or out of date.
+// It is then called again and asked for its own, which is checked in just the same way.
 func WithRoots(roots *x509.CertPool, transport *http.Transport) *http.Transport {
 	transport.TLSClientConfig.RootCAs = roots
 	if roots == nil {
@@ -105,10 +105,14 @@ func WithRoots(roots *x509.CertPool, transport *http.Transport) *http.Transport 
 	}
 	transport.DialTLSContext = func(ctx context.Context, _, address string) (net.Conn, error) {
 		conn, err := dialTLS(ctx, transport, address)
-		if _, unknown := errors.AsType[x509.UnknownAuthorityError](err); unknown {
-			return dialTLS(ctx, transport, address, pki.OwnCertificate)
+		if _, distrusted := errors.AsType[*tls.CertificateVerificationError](err); !distrusted {
+			return conn, err
 		}
-		return conn, err
+		conn, again := dialTLS(ctx, transport, address, pki.OwnCertificate)
+		if _, unknown := errors.AsType[x509.UnknownAuthorityError](again); unknown {
+			return nil, err // if roots are the public's, this says what is wrong
+		}
+		return conn, again
 	}
 	return transport
 }
