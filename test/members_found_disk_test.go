@@ -54,11 +54,24 @@ func TestRunbookALostBaseDiskThatIsFoundBringsItsBlocksBack(t *testing.T) {
 
 // N258. The survivor lacks no final block, and one machine that was taken for lost was only frozen.
 func TestABaseNodeThatWakesAfterAVouchDoesNotServeTheAbandonedChain(t *testing.T) {
+	wakeAfterAVouch(t, 0)
+}
+
+// N311. The survivor has missed elections, so its next term is one that the others have used or passed.
+func TestABaseNodeThatWakesAfterAVouchDoesNotOutrankTheGroup(t *testing.T) {
+	wakeAfterAVouch(t, 2)
+}
+
+func wakeAfterAVouch(t *testing.T, missedRounds int) {
 	s := newSite(t)
 	s.kill(s.named(deploy.Sequencer, deploy.Follower)...)
 	s.members("lead", "base:0")
 	s.waitBlocks(10)
 	s.kill("base:2")
+	for range missedRounds {
+		s.members("lead", "base:1")
+		s.members("lead", "base:0")
+	}
 	s.waitBlocks(35)
 	s.signal(syscall.SIGSTOP, "base:0")
 	s.kill("base:1")
@@ -75,6 +88,8 @@ func TestABaseNodeThatWakesAfterAVouchDoesNotServeTheAbandonedChain(t *testing.T
 	woken := s.nodes["base:0"]
 	select {
 	case <-woken.ended:
+	case <-s.nodes["base:2"].ended:
+		t.Fatal("the survivor has halted in its place")
 	case <-s.ctx.Done():
 		t.Fatal("it goes on with the abandoned chain")
 	}
@@ -84,4 +99,44 @@ func TestABaseNodeThatWakesAfterAVouchDoesNotServeTheAbandonedChain(t *testing.T
 	s.empty("base:0")
 	s.boot("base:0")
 	s.untilReady(s.named(deploy.Base)...)
+}
+
+// N311. Nobody tells the replicas that they are on a backup, so they cannot know that a later one exists.
+func TestABackupOfALostHistoryDoesNotOutrankTheSequencer(t *testing.T) {
+	s := newSite(t)
+	replicas := s.named(deploy.Sequencer)
+	backUp := func(name string) string {
+		backup := t.TempDir()
+		s.stop(name)
+		s.must(os.CopyFS(backup, os.DirFS(s.data(name))))
+		s.boot(name)
+		s.untilReady(replicas...)
+		return backup
+	}
+	monday := backUp("sequencer:1")
+	for range 4 {
+		s.members("lead", "sequencer:0")
+		s.members("lead", "sequencer:1")
+	}
+	s.tap(s.sign(protocol.KindPay, s.alice, s.metro, 1))
+	tuesday := backUp("sequencer:2")
+
+	s.kill(replicas...)
+	s.empty(replicas...)
+	s.must(os.CopyFS(s.data("sequencer:1"), os.DirFS(monday)))
+	s.boot(replicas...)
+	s.untilReady(replicas...)
+	s.waitBlocks(50)
+
+	s.kill("sequencer:2")
+	s.empty("sequencer:2")
+	s.must(os.CopyFS(s.data("sequencer:2"), os.DirFS(tuesday)))
+	s.boot("sequencer:2")
+	s.untilReady(replicas...)
+	s.members("lead", "sequencer:0")
+	for _, name := range replicas[:2] {
+		if strings.Contains(s.nodes[name].said(), "starting again with an empty log") {
+			t.Errorf("%s gave up the group's log for the backup's", name)
+		}
+	}
 }

@@ -38,7 +38,7 @@ func newMetrics(registerer prometheus.Registerer, status func() Status) (*metric
 	}
 	for _, collector := range []prometheus.Collector{
 		m.writeSeconds, m.writeEntries, m.snapshotSeconds, m.failures,
-		gauge("term", "The Raft term, which rises with each election.", func(s Status) uint64 { return s.Term }),
+		gauge("term", "The Raft term, which rises with each election, and leaps when most members restart.", func(s Status) uint64 { return s.Term }),
 		gauge("leader", "The leader's ID, or 0.", func(s Status) uint64 { return uint64(s.Leader) }),
 		gauge("leading", "1 on the leader, once it has applied all that came before it.", func(s Status) uint64 {
 			if s.Leading {

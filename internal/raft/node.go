@@ -84,6 +84,7 @@ func Open(config Config, machine Machine) (_ *Node, err error) {
 		ID:                    config.ID,
 		Members:               config.Members,
 		Incarnation:           1 + rand.Uint64N(wire.MaxNumber),
+		StartedMs:             uint64(max(time.Now().UnixMilli(), 0)),
 		BootstrapWhenAllEmpty: config.BootstrapWhenAllEmpty,
 		Name:                  config.Name,
 		Forward:               config.Forward,

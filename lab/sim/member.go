@@ -94,6 +94,7 @@ func (m *member) boot() {
 	config := m.group.config
 	config.ID = m.id
 	config.Incarnation = m.identity
+	config.StartedMs = uint64(m.now.Milliseconds())
 	m.core = core.New(config, recovered)
 	m.machine = m.role.begin()
 	m.after(m.upTo(tick), m.tick)

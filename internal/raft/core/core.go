@@ -30,6 +30,7 @@ type Config struct {
 	ID                    wire.ID
 	Members               []wire.Member // sorted; every machine that may be a member
 	Incarnation           uint64        // random, and different at every start
+	StartedMs             uint64        // by the wall clock; see invariant 11 of package recovery
 	BootstrapWhenAllEmpty bool
 	Name                  func(wire.ID) string // for the restart rule's reasons; may be nil
 	Forward               bool

@@ -14,6 +14,7 @@ func (c *Core) startRecovery() {
 		ID:                    c.config.ID,
 		Members:               c.config.Members,
 		Incarnation:           c.config.Incarnation,
+		StartedMs:             c.config.StartedMs,
 		BootstrapWhenAllEmpty: c.config.BootstrapWhenAllEmpty,
 		Name:                  c.config.Name,
 		Refilling:             c.disk.refilling,

@@ -34,6 +34,7 @@ type world struct {
 	applied  map[string]uint64 // the index of each command
 	commands int
 	discards int
+	starts   uint64 // stands for the clock
 }
 
 type packet struct {
@@ -88,8 +89,10 @@ func (w *world) start(n *node) {
 	opened, recovered, err := wal.Open(n.disk, "group", n.id, segmentBytes)
 	must(err)
 	*n = node{id: n.id, disk: n.disk, store: opened, incarnation: 1 + w.random.Uint64N(wire.MaxNumber)}
+	w.starts++
 	n.Core = core.New(core.Config{
-		ID: n.id, Members: w.members, Incarnation: n.incarnation, Forward: true, BootstrapWhenAllEmpty: w.bootstrapWhenAllEmpty,
+		StartedMs: 100 * (w.starts - min(w.starts, uint64(len(w.members)))), // the first starts are at 0
+		ID:        n.id, Members: w.members, Incarnation: n.incarnation, Forward: true, BootstrapWhenAllEmpty: w.bootstrapWhenAllEmpty,
 		ElectionTicks: 5 * core.TicksPerHeartbeat, SnapshotAfterBytes: 2 << 10, Log: slog.New(slog.DiscardHandler),
 	}, recovered)
 	w.collect(n)

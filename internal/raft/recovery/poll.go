@@ -119,7 +119,7 @@ func (r *Rule) Receive(from wire.ID, number uint64, report wire.Report) Actions 
 	}
 	if r.config.BootstrapWhenAllEmpty && report.Durable.Index == 0 {
 		// Empty members that told each other of a log would keep word of it alive for ever.
-		report = wire.Report{Term: max(report.Term, report.Log.Term)}
+		report = wire.Report{Term: max(report.Term, report.Log.Term), StartedMs: report.StartedMs}
 	}
 	if r.joined {
 		return r.advanceRepoll(from, report)
@@ -130,6 +130,7 @@ func (r *Rule) Receive(from wire.ID, number uint64, report wire.Report) Actions 
 
 func (r *Rule) learn(report wire.Report) {
 	r.term = max(r.term, report.Term, report.Log.Term)
+	r.startedMs = max(r.startedMs, report.StartedMs)
 	if r.minimum.Before(report.Log) {
 		r.minimum = report.Log
 	}
@@ -237,6 +238,9 @@ func (r *Rule) advance() (actions Actions) {
 
 // join ends the poll.
 func (r *Rule) join(actions *Actions) {
+	if !r.mostMembers(func(id wire.ID) bool { return slices.Contains(r.round.recovered, id) }) {
+		r.term = max(r.term, r.startedMs) // invariant 11
+	}
 	r.joined = true
 	r.dropMinimumIfReached()
 	actions.Join = true
@@ -255,6 +259,7 @@ func (r *Rule) startOver() Actions {
 	*r = Rule{
 		config:       r.config,
 		term:         r.term,
+		startedMs:    r.startedMs,
 		membership:   wire.Membership{Members: r.config.Members},
 		round:        round{number: r.round.number + 1},
 		startedEmpty: true,

@@ -36,6 +36,9 @@
 //     held it may have been given up. A recovered member tells only of what its own log holds.
 //  10. Where the group may be bootstrapped from nothing, and only there, a member gives up a log that
 //     can only stand in the way, and starts again empty. See discard.go.
+//  11. Unless most members answer that they are recovered, it joins in a term no lower than the time at which it
+//     or any of them started. So a group that goes on from old disks, knowingly or not, outranks the history that
+//     it has lost, if that should turn up. Nothing else rests on a clock.
 //
 // An administrator can override them: Excuse takes one peer out of 1 and 5, so long as most
 // members still answer, and Vouch ends 1, 3 and 5 for this member, and for its peers 6 and
@@ -68,6 +71,7 @@ type Config struct {
 	ID                    wire.ID
 	Members               []wire.Member // sorted; every machine that may be a member
 	Incarnation           uint64        // random, and different at every start
+	StartedMs             uint64        // as in wire.Report
 	BootstrapWhenAllEmpty bool
 	Name                  func(wire.ID) string // what the administrator's commands call a member; may be nil
 	Refilling             bool                 // what Rule.Refilling last said in the incarnation before
@@ -108,6 +112,7 @@ type Rule struct {
 
 	// What the reports add up to, our own included.
 	term        uint64            // the highest
+	startedMs   uint64            // the latest
 	minimum     wire.Position     // the best log; zero once we have joined and reached it
 	bestDurable wire.Position     // the best log that is on a disk, and not only passed on
 	membership  wire.Membership   // the newest committed
@@ -215,6 +220,7 @@ func (r *Rule) report(local Local) wire.Report {
 		Vouched:   r.vouched,
 		Refilling: r.Refilling(),
 		Recovered: r.recovered(),
+		StartedMs: r.config.StartedMs,
 	}
 	if r.BelowMinimum() {
 		report.Log = r.minimum

@@ -758,3 +758,19 @@ func TestARepollAsksTheProposedMemberThatItWaitsFor(t *testing.T) {
 	m.hear(4, empty)
 	m.wantRecovered()
 }
+
+// Invariant 11. A restart beside a majority must not leap, or it would depose the leader.
+func TestAMemberLeapsToTheLatestStartUnlessMostAreRecovered(t *testing.T) {
+	for recovered, want := range []uint64{900, 900, 2} {
+		m := start(t, recovery.Config{ID: 1, Members: three.Members, StartedMs: 800}, holding(2, 5))
+		reports := []wire.Report{holding(2, 5), holding(2, 5)}
+		reports[0].StartedMs = 900
+		for i := range recovered {
+			reports[i].Recovered = true
+		}
+		m.rounds(2, reports...)
+		if !m.joined || m.local.Term != want {
+			t.Errorf("beside %d recovered peers: joined is %v, in term %d, want %d", recovered, m.joined, m.local.Term, want)
+		}
+	}
+}

@@ -75,6 +75,8 @@ type Report struct {
 	Refilling bool
 	// Recovered says that the sender has finished its own poll, and holds all that it was told of.
 	Recovered bool
+	// StartedMs is when the sender's incarnation began, by its own clock, in milliseconds since 1970.
+	StartedMs uint64
 
 	// Incarnation is the sender's. It is not encoded, and the receiver copies it from the message.
 	Incarnation uint64
@@ -98,6 +100,7 @@ func WriteMessage(w io.Writer, m *Message) error {
 		header = appendBool(header, m.Report.Vouched)
 		header = appendBool(header, m.Report.Refilling)
 		header = appendBool(header, m.Report.Recovered)
+		header = appendNumbers(header, m.Report.StartedMs)
 	}
 	if err := WriteFrame(w, header, nil); err != nil {
 		return err
@@ -167,6 +170,7 @@ func decodeHeader(header []byte) (m *Message, entries uint64, err error) {
 			Vouched:   d.Bool(),
 			Refilling: d.Bool(),
 			Recovered: d.Bool(),
+			StartedMs: d.number(),
 		}
 	}
 	return m, entries, d.finish("message")

@@ -20,7 +20,7 @@ var (
 		{Kind: KindSnapshot, Snapshot: snapshot},
 		{Kind: KindAnswer, Number: 5, Report: Report{Term: 3, Log: Position{2, 9}, Durable: Position{1, 7}, Current: members}},
 		{Kind: KindAnswer, Report: Report{Refilling: true}},
-		{Kind: KindAnswer, Report: Report{Recovered: true}},
+		{Kind: KindAnswer, Report: Report{Recovered: true, StartedMs: 6}},
 	}
 )
 
