@@ -366,6 +366,23 @@ func TestAStandbyThatWasOnceFarDoesNotSpoilAFailover(t *testing.T) {
 	})
 }
 
+// D11. With its first gateway down a gate has no standby, but it still has somewhere to go.
+func TestAGateWhoseFirstGatewayIsDownSoonLeavesTheSecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := &history{T: t, every: 500 * time.Millisecond, patience: 500 * time.Millisecond}
+		h.roundTrip = time.Millisecond
+		h.ailments = map[string]ailment{"first:1": down}
+		h.charged = map[string]bool{}
+		h.gate = connectGate(t, []string{"http://first:1", "http://second:1", "http://third:1"}, WithDial(h.dial), WithStandby())
+		defer h.end()
+		h.ride(15 * time.Second)
+		h.change(func() { h.ailments["second:1"] = paused })
+		if shut, _ := h.ride(10 * time.Second); shut > 0 {
+			t.Errorf("it keeps out %d riders of 20", shut)
+		}
+	})
+}
+
 // D7. A gate that took the first gateway to be too far would send it no tap, and so hear no silence.
 func TestASlowHandshakeDoesNotKeepAGateOnAGatewayThatHangs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -13,6 +13,7 @@ A gate's line stays with whichever address answered. A pause is charged to the s
 ## Fix
 
 A gate with a standby keeps its first line for its first gateway alone, and so goes back to it as it always did with two gateways.
+An internal review of that fix found that a gate whose first gateway was down then clung to a paused second one for 4.2 s, as if it knew no other. It now dials the next at once.
 A stream makes up for at most a second of being held up. A follower saves its checkpoint as soon as it has it. It still answers nothing from it until a header has vouched for it.
 
 ## Cost
@@ -21,4 +22,4 @@ While its first gateway is down, a gate has no standby, however many gateways it
 
 ## Tests
 
-`TestARestartedGatewayGetsItsGatesBack` in `client`, `TestAStreamIsServedAgainSoonAfterAPause` in `internal/gateway`, and `TestTheWalletWaitsForNoSecondCheckpointAfterAFollowerIsStopped` in `internal/follower`.
+`TestARestartedGatewayGetsItsGatesBack` and `TestAGateWhoseFirstGatewayIsDownSoonLeavesTheSecond` in `client`, `TestAStreamIsServedAgainSoonAfterAPause` in `internal/gateway`, and `TestTheWalletWaitsForNoSecondCheckpointAfterAFollowerIsStopped` in `internal/follower`.

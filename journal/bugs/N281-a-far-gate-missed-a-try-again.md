@@ -2,7 +2,7 @@
 
 ## How it showed
 
-An internal review of B10 ran the client's tests, and `TestAFarGateSoonLeavesAGatewayThatIsFull` failed: in 156 of 300 runs under the race detector, and 58 of 300 without.
+It failed CI. An internal review of B10 also ran the client's tests, and `TestAFarGateSoonLeavesAGatewayThatIsFull` failed: in 156 of 300 runs under the race detector, and 58 of 300 without.
 
 ## Cause
 
