@@ -45,7 +45,15 @@ test("a receipt that was disputed does not say confirmed again once another paym
   t.after(() => rider.context.close());
   await rider.restore(named("dave"));
   const first = await rider.open(fareLink);
-  await first.route(/\/Pay$|\/GetConfirmation/, (route) => route.fulfill({ json: { position: "999999" } }));
+  const confirmed = { json: { position: "999999" } };
+  await first.route(/\/Pay$/, (route) => route.fulfill(confirmed));
+  // The tabs share an outbox. Told this of the second payment too, the page would lose the position that proves it.
+  let disputed: string | undefined;
+  await first.route(/\/GetConfirmation/, (route) => {
+    const { id }: { id: string } = route.request().postDataJSON();
+    disputed ??= id;
+    return id === disputed ? route.fulfill(confirmed) : route.fallback();
+  });
   await first.route("**/GetStatus*", (route) => {
     const { ids }: { ids: string[] } = route.request().postDataJSON();
     const final = { stage: "STAGE_FINAL", kind: "pay", position: "999999", batchHeight: "1" };
