@@ -15,7 +15,12 @@ A new phone's number is drawn from 20. The key was always stored unlocked first,
 ## Fix
 
 The forms that create and restore a wallet offer the lock, and then the key is encrypted before its first write. A lock that is added later still cannot erase the copy in the browser's log,
-which no page can reach. It stops whoever only opens the browser, so it stays, and the page says what it does not do. To cover that case the unlocked key would have to be kept where deleting erases, which has not been tried.
+which no page can reach. It stops whoever only opens the browser, so it stays, and the page says what it does not do. To cover that case the unlocked key would have to be kept where deleting erases.
+
+A trial in Chromium 156 stored a secret in five ways, restarted the browser, deleted it, and searched the profile. `localStorage` and an IndexedDB value still had it. An IndexedDB blob, the cache and the
+origin's file system did not, since each is a file of its own. None of those was adopted. They are storage that a browser may evict, and it refused `navigator.storage.persist()` in the trial.
+The key could have no copy in `localStorage`, so a full phone, or a broken IndexedDB, would leave every rider who has no lock with only her backup to exit by. That is worse than the bug.
+Nor does deleting a file erase a flash disk. Eviction itself was not provoked.
 
 Nothing has been tried for the shared key. A search must look at every number that a draw can give ([A8](A8-a-backup-could-miss-a-phone.md)), and it makes one call for each, to find the burns that pay it.
 So a draw from 1,000 first needs a base node that answers for many keys' burns at once. It would also hide new phones from the search in every backup file that is already saved.
