@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/node"
+	"github.com/kestrel-transit/kestrel/internal/rpc/fair"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -33,6 +34,9 @@ type duplicateLookup struct {
 	chain     protocol.Hash
 	followers *client.Follower
 	suspects  chan suspect
+
+	reviewRate  *fair.Limiter
+	reviewTurns *fair.Scheduler
 }
 
 // suspect is a request that may be a duplicate of a final one.
@@ -46,6 +50,9 @@ func newDuplicateLookup(env *node.Env, chain protocol.Hash, followers []string) 
 		chain:     chain,
 		followers: client.NewFollower(followers, client.WithDial(env.Dial), env.Discover("follower")),
 		suspects:  make(chan suspect, maxSuspects),
+
+		reviewRate:  fair.NewLimiter(reviewsPerSecond, maxReviews),
+		reviewTurns: fair.NewScheduler(maxReviews),
 	}
 }
 
@@ -113,10 +120,14 @@ func (l *duplicateLookup) settle(ctx context.Context, suspects []suspect) {
 	}
 }
 
+func needsReview(said *kestrelv1.GetConfirmationResponse) bool {
+	return said.GetDropped() == string(protocol.NonceUsed)
+}
+
 // review checks a drop for a used nonce. A sequencer that started again
 // from a checkpoint cannot tell whether the request used it itself.
 func (l *duplicateLookup) review(ctx context.Context, id string, said *kestrelv1.GetConfirmationResponse) *kestrelv1.GetConfirmationResponse {
-	if said.GetDropped() != string(protocol.NonceUsed) {
+	if !needsReview(said) {
 		return said
 	}
 	parsed, _ := protocol.ParseHash(id) // as the sequencer has

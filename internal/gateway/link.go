@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/kit/await"
 	"github.com/kestrel-transit/kestrel/internal/node"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
+	"github.com/kestrel-transit/kestrel/internal/rpc/fair"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -39,6 +40,9 @@ type link struct {
 	wake      chan struct{}
 	restUs    atomic.Uint64 // between groups, as the replica last asked
 
+	// Each replica has turns of its own, so that a silent leader holds up no question to the next.
+	queryTurns *fair.Scheduler
+
 	// As last heard. The uplink's lock guards them.
 	term      uint64
 	accepting bool
@@ -46,6 +50,7 @@ type link struct {
 
 func newLink(env *node.Env, u *uplink, address string) *link {
 	queries := rpc.NewTransport(env.Dial)
+	queries.MaxConnsPerHost = 1 // or each question that finds no connection begins a handshake of its own
 	return &link{
 		uplink:    u,
 		log:       env.Log.With("sequencer", address),
@@ -54,6 +59,8 @@ func newLink(env *node.Env, u *uplink, address string) *link {
 		lines:     rpc.NewFramedTransport(env.Dial),
 		queries:   queries,
 		sequencer: kestrelv1.NewSequencerServiceClient(&http.Client{Transport: queries}, rpc.URL(address)),
+
+		queryTurns: fair.NewScheduler(maxQueries),
 	}
 }
 

@@ -2,15 +2,11 @@ package gateway
 
 import (
 	"context"
-	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/node"
-	"github.com/kestrel-transit/kestrel/internal/rpc"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
-
-const queryTimeout = 2 * time.Second
 
 // Pay implements kestrelv1.GatewayServiceHandler.
 func (g *gateway) Pay(ctx context.Context, r *kestrelv1.PayRequest) (*kestrelv1.PayResponse, error) {
@@ -47,7 +43,17 @@ func (g *gateway) GetConfirmedAccount(ctx context.Context, r *kestrelv1.GetConfi
 // GetConfirmation implements kestrelv1.GatewayServiceHandler.
 func (g *gateway) GetConfirmation(ctx context.Context, r *kestrelv1.GetConfirmationRequest) (*kestrelv1.GetConfirmationResponse, error) {
 	answer, err := g.query(ctx, &kestrelv1.QueryRequest{Question: &kestrelv1.QueryRequest_Confirmation{Confirmation: r}})
-	return g.duplicates.review(ctx, r.GetId(), answer.GetConfirmation()), err
+	said := answer.GetConfirmation()
+	if err != nil || !needsReview(said) {
+		return said, err
+	}
+	err = g.duplicates.inReviewTurn(ctx, node.Caller(ctx).Source(), func(ctx context.Context) {
+		said = g.duplicates.review(ctx, r.GetId(), said)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return said, nil
 }
 
 func (g *gateway) query(ctx context.Context, query *kestrelv1.QueryRequest) (*kestrelv1.QueryResponse, error) {
@@ -55,12 +61,5 @@ func (g *gateway) query(ctx context.Context, query *kestrelv1.QueryRequest) (*ke
 	if leader == nil {
 		return nil, errNoSequencer
 	}
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
-	defer cancel()
-	answer, err := leader.Query(ctx, query)
-	err = rpc.FromWire(err)
-	if protocol.CodeOf(err) == protocol.OutcomeUnknown {
-		return nil, protocol.Unavailable.With("the sequencer did not answer")
-	}
-	return answer, err // as it is: the sequencer's refusal is the answer to the client
+	return leader.query(ctx, node.Caller(ctx).Source(), query)
 }

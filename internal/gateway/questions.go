@@ -1,0 +1,61 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"github.com/kestrel-transit/kestrel/internal/rpc"
+	"github.com/kestrel-transit/kestrel/internal/rpc/fair"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// A question needs no key, and the node that it is passed to cannot tell whose it is. So the
+// gateway bounds those that it passes on, and addresses take turns (journal/bugs/N330).
+const (
+	// maxQueries is how many questions a sequencer replica has at once. They fit on one connection.
+	maxQueries   = 64
+	queryTimeout = 2 * time.Second
+	// maxReviews is how many questions the followers have at once. They fit on one connection, beside the lookups for taps.
+	maxReviews = 32
+	// reviewsPerSecond leaves most of what a follower allows the gateway's address to those lookups.
+	reviewsPerSecond = 500
+	// turnTimeout is how long a question waits for its turn. The listener bounds how many do.
+	turnTimeout = 2 * time.Second
+)
+
+var errNoTurn = protocol.Busy.With("this gateway is passing on all the questions that it can")
+
+// query asks the replica a question, in source's turn.
+func (l *link) query(ctx context.Context, source fair.Source, query *kestrelv1.QueryRequest) (*kestrelv1.QueryResponse, error) {
+	waiting, stopWaiting := context.WithTimeout(ctx, turnTimeout)
+	defer stopWaiting()
+	end, err := l.queryTurns.Begin(waiting, source)
+	if err != nil {
+		return nil, errNoTurn
+	}
+	defer end()
+	// The turn lasts as long as the replica's work. A caller who could end it by hanging up would be bound by nothing.
+	asking, cancel := context.WithTimeout(context.WithoutCancel(ctx), queryTimeout)
+	defer cancel()
+	answer, err := l.sequencer.Query(asking, query)
+	err = rpc.FromWire(err)
+	if protocol.CodeOf(err) == protocol.OutcomeUnknown {
+		return nil, protocol.Unavailable.With("the sequencer did not answer")
+	}
+	return answer, err // as it is: the sequencer's refusal is the answer to the client
+}
+
+// inReviewTurn runs a call to the followers in source's turn. As with a query, the call outlasts
+// a caller who hangs up, so it needs a timeout of its own.
+func (l *duplicateLookup) inReviewTurn(ctx context.Context, source fair.Source, call func(context.Context)) error {
+	waiting, stopWaiting := context.WithTimeout(ctx, turnTimeout)
+	defer stopWaiting()
+	if err := l.reviewRate.Wait(waiting, source, 1); err != nil {
+		return errNoTurn
+	}
+	if err := l.reviewTurns.Do(waiting, source, func() { call(context.WithoutCancel(ctx)) }); err != nil {
+		return errNoTurn
+	}
+	return nil
+}
