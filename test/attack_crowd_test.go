@@ -20,6 +20,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/deploy"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/internal/rpc"
+	"github.com/kestrel-transit/kestrel/lab/devnettest"
 	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -150,6 +151,23 @@ func TestACrowdOfConnectionsCannotDelayAnExit(t *testing.T) {
 
 // A reader that keeps up must not lose a long list to addresses that each leave a slightly smaller one unread.
 func TestUnreadAnswersCannotCutOffOneThatIsRead(t *testing.T) {
+	readBesideUnread(t, kestrelv1.FollowerServiceListAccountsProcedure, &kestrelv1.ListAccountsRequest{Limit: 65_000}, 1)
+}
+
+// These answers do not come in pages that shrink, so the follower has to cut somebody off.
+func TestUnreadAnswersWithNoPagesCannotCutOffOneThatIsRead(t *testing.T) {
+	if devnettest.RaceDetector() {
+		t.Skip("a gigabyte of answers takes minutes under the race detector")
+	}
+	request := new(kestrelv1.GetClaimsRequest)
+	for number := range 220 {
+		request.Ids = append(request.Ids, protocol.Hash{byte(number), 1}.String())
+	}
+	readBesideUnread(t, kestrelv1.FollowerServiceGetClaimsProcedure, request, 60)
+}
+
+// readBesideUnread lists the accounts while each of a crowd makes so many calls, and reads no answer.
+func readBesideUnread(t *testing.T, procedure string, request proto.Message, calls int) {
 	const crowd, accounts = 480, 1 << 16
 	w := productionWorld(t, devnet.Config{Base: 1, Followers: 1}, time.Second, accounts, deploy.Base, deploy.Follower)
 	address := w.net.File().Followers[0]
@@ -178,12 +196,14 @@ func TestUnreadAnswersCannotCutOffOneThatIsRead(t *testing.T) {
 	}
 	w.must(read())
 
-	question, err := proto.Marshal(&kestrelv1.ListAccountsRequest{Limit: 65_000})
+	question, err := proto.Marshal(request)
 	w.must(err)
 	var next atomic.Int64
 	ask := func() {
 		if conn, err := w.rawHTTP2(1+int(next.Add(1))%(2*crowd), deploy.Follower, address); err == nil {
-			conn.frame(frameData, flagEndStream, conn.post(kestrelv1.FollowerServiceListAccountsProcedure, "application/proto"), question)
+			for range calls {
+				conn.frame(frameData, flagEndStream, conn.post(procedure, "application/proto"), question)
+			}
 			_ = conn.flush()
 		}
 	}
@@ -200,7 +220,8 @@ func TestUnreadAnswersCannotCutOffOneThatIsRead(t *testing.T) {
 	time.Sleep(2 * time.Second)
 	cut := 0
 	for range 5 {
-		if read() != nil {
+		if err := read(); err != nil {
+			t.Log(err)
 			cut++
 		}
 	}

@@ -31,4 +31,5 @@ Pages are shorter when hundreds of addresses leave answers unread. An answer abo
 ## Tests
 
 `TestACrowdOfConnectionsCannotDelayAnExit` now counts blocks and not seconds, and keeps a subscriber from before the crowd. `TestUnreadAnswersCannotCutOffOneThatIsRead` reads the list to its end.
+An internal review found that nobody is then cut off at all, since the crowd's pages shrink too. So `TestUnreadAnswersWithNoPagesCannotCutOffOneThatIsRead` has them ask for what has no pages.
 The listener has `TestANewAddressAlwaysGetsInAndTheFirstComersStay` and `TestAPageThatFitsItsShareIsNotCutOff`. Its `TestConnectionsAreCounted` expected a new address to be refused, and now expects that of an address that has its share.
