@@ -23,6 +23,14 @@ the link carries in that time. The runbook and the page on reliability now say s
 An internal review of that fix, on real processes, found that it had caused a hang. Blocks that were fetched together each had the 30 s of one, so below about 9 Mbit/s they all timed out, again and again.
 Each now has the time of all that share the link. The case is "large blocks on a slow link", in `TestOldBlocksShareRoundTripsAndSyncs`.
 
+## What is left
+
+No fetcher can make a node *ready* in 2 minutes at every age. At the peak the archive grows by 2.3 MB a second, so what a link of 10 Gbit/s carries in 2 minutes is 18 hours of it.
+Nor may a node say that it is ready any sooner, since that is the runbook's sign that the next disk can be emptied.
+
+What does not wait for the archive is *joining*: with a snapshot alone the node votes, and takes batches, exits and claims. `TestANodeWhoseIndexIsBehindStillTakesExitsAndClaims` shows the
+exits and claims, on a node that can fetch no old block. A nearly empty chain could be refilled faster than it is, with a call for a whole range of blocks. That has not been tried.
+
 ## Cost
 
 A refill holds up to 64 MiB of blocks, where it held one block. The first 256 KiB of a larger block are sent twice. No format or protocol changed.

@@ -18,7 +18,7 @@ Each was left behind by a change, or had never been run.
 
 ## Fix
 
-Each statement is corrected. The false procedures that belong to A4, D2 and D4 were mended with those bugs, and those of D10, D11 and D12 wait for theirs.
+Each statement is corrected. The false procedures that belong to A4, D2, D4 and D10 were mended with those bugs.
 [The refill of an emptied base node](D14-an-emptied-base-node-refilled-a-block-at-a-time.md) is quicker, but still misses its two minutes on an old chain, so D14 is open.
 
 ## Cost
@@ -27,4 +27,5 @@ None.
 
 ## Tests
 
-`TestTheQuickStartWorks` and `TestTheCommandsExamplesWork` run the changed commands. `TestAYearsChainIsRefilledInTwoMinutes` is expected to fail. The renewal after expiry has no test.
+`TestTheQuickStartWorks` and `TestTheCommandsExamplesWork` run the changed commands. `TestRunbookRenewCertificatesThatHaveAllExpired` follows the renewal after expiry, for both groups.
+`TestAYearsChainIsRefilledInTwoMinutes` is expected to fail.
