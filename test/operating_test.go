@@ -192,9 +192,15 @@ func TestAStolenSequencerKeyDoesNotGoUnnoticed(t *testing.T) {
 		time.Sleep(500 * time.Millisecond)
 	}
 	for _, payment := range []signed{confirmed[0], confirmed[len(confirmed)-1]} {
-		state := w.shell().run("status %v", payment.id).State
-		if state != "final" && state != "dropped" {
-			t.Errorf("%d taps were confirmed, and some 220 blocks later one is still %q", len(confirmed), state)
+		// The thief has the leader rebase in every block, and it answers only in between.
+		var status int
+		var said answer
+		w.until("the operator to answer", func() bool {
+			status, said = w.shell().try("status %v", payment.id)
+			return said.Error.Code != protocol.Unavailable
+		})
+		if status != 0 || said.State != "final" && said.State != "dropped" {
+			t.Errorf("%d taps were confirmed, and some 220 blocks later status ends with %d and %+v for one", len(confirmed), status, said)
 		}
 	}
 	if healthy > looks/4 || named == 0 {
