@@ -5,6 +5,7 @@ import (
 
 	"github.com/kestrel-transit/kestrel/internal/devnet"
 	"github.com/kestrel-transit/kestrel/lab/knownbug"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -29,6 +30,8 @@ func TestAForcedPaymentThatFailedIsNotChargedBesideAnotherDevicesRepeat(t *testi
 	first.run("pay alice bob 1") // so the operator's next nonce is past it
 	w.untilFollowersShowFailure(forced)
 	w.tap(w.sign(protocol.KindPay, w.bob, w.alice, 4_00))
+	silent := w.liar(w.net.File().Base[0].API, lies{kestrelv1.BaseServiceFindRequestProcedure: refuses(protocol.Unavailable)})
+	w.laptop().fails(3, protocol.Unavailable, "pay alice metro 1 --base %s --gateway %s --follower %s", silent, w.net.File().Gateways[0], w.net.File().Followers[0])
 	w.shell().run("pay alice metro 1")
 	_, err := w.gate.Tap(w.ctx, copied)
 	w.wantCode("the payee's copy", err, protocol.NonceUsed)

@@ -45,6 +45,7 @@ func TestWhatAReorgDroppedUnseenIsNotChargedBesideItsRepeat(t *testing.T) {
 					_ = command.process.Wait()
 				}
 				s.reorg(deepReorg)
+				s.fails(1, "check_declined", "%s %s", line, base)
 				repeat := s.bytesOnChain(s.run("%s %s", line, base))
 				s.check(s.nonceOf(repeat) == s.nonceOf(first.Request), "the repeat has a nonce of its own")
 				next := s.bytesOnChain(s.run("%s %s", line, base))
@@ -215,4 +216,34 @@ func TestAHistoryDoesNotBringBackAWarningThatWasGiven(t *testing.T) {
 	s.fails(1, "check_declined", "pay alice metro 0.50")
 	s.run("history alice")
 	s.run("pay alice metro 0.50")
+}
+
+// To the wallet, a request that is only signed is like one that a command beside this one is sending.
+func TestAnOrderDoesNotPassForOneThatWasOnItsWayDuringAReorg(t *testing.T) {
+	s, base := slowShell(t)
+	first := s.run("transfer alice bob 5 --sign-only %s", base)
+	s.reorg(client.Reorg{Depth: 1})
+	s.fails(1, "check_declined", "transfer alice bob 5 %s", base)
+	s.run("send %s %s", base64.StdEncoding.EncodeToString(first.Request), base)
+	s.run("transfer alice bob 5 %s", base)
+	s.wantBase(s.bob, startBase+10_00)
+}
+
+func TestAReorgBeforeARequestIsSignedDoesNotRetractIt(t *testing.T) {
+	s, _ := slowShell(t)
+	var once sync.Once
+	reorged := make(chan error, 1)
+	late := s.proxied(func(out http.ResponseWriter, r *http.Request, node http.Handler) {
+		if r.URL.Path == kestrelv1.BaseServiceGetBaseAccountsProcedure { // the command has its terms by now
+			once.Do(func() {
+				_, err := s.base.Reorg(s.ctx, client.Reorg{Depth: 1})
+				reorged <- err
+			})
+		}
+		node.ServeHTTP(out, r)
+	})
+	first := s.run("transfer alice bob 5 --sign-only --base %s", late)
+	s.must(<-reorged)
+	second := s.run("transfer alice bob 6 --sign-only --base %s", late)
+	s.check(s.nonceOf(first.Request) != s.nonceOf(second.Request), "the two have one nonce")
 }

@@ -64,16 +64,16 @@ func (s *Store) Reserve(chain protocol.Hash, key protocol.Key, kind protocol.Kin
 func (w *Wallet) signWithNextNonce(ctx context.Context, terms *Terms, signer protocol.Signer, order *Order, request *protocol.Request) (known bool, err error) {
 	chain := terms.Params.Chain()
 	payer := accountOf(chain, signer.Key(), order.Kind)
+	toBase := payer.onBase || order.Force
 	if !order.NewNonce {
-		if err := w.adoptForced(ctx, terms, payer, order); err != nil {
+		how := lookOptional
+		if toBase {
+			how = lookNeeded
+		}
+		if err := w.adoptForced(ctx, terms, payer, order, how); err != nil {
 			return false, err
 		}
-		needed := payer.onBase || order.Force
-		timeout := optionalTimeout
-		if needed {
-			timeout = 0
-		}
-		if err := w.checkBlocks(ctx, payer, order, needed, timeout); err != nil {
+		if err := w.checkBlocks(ctx, payer, order, how); err != nil {
 			return false, err
 		}
 		if err := w.checkConfirmed(ctx, terms, payer, order); err != nil {
@@ -90,6 +90,12 @@ func (w *Wallet) signWithNextNonce(ctx context.Context, terms *Terms, signer pro
 	if err := w.makeRoom(ctx, terms, payer); err != nil {
 		return false, err
 	}
+	fork := terms.fork
+	if toBase { // the terms are older than any wait for a passphrase, or for a forced request
+		if tip, err := w.timed(lookOptional).tip(ctx); err == nil {
+			fork = tip.Fork
+		}
+	}
 	err = w.Store.updateOutbox(func(box *outbox) error {
 		request.Nonce, err = w.Store.chooseNonce(*box, payer, order, reported)
 		if err != nil {
@@ -103,8 +109,8 @@ func (w *Wallet) signWithNextNonce(ctx context.Context, terms *Terms, signer pro
 		}
 		known = same != nil
 		item := &outgoing{Encoded: request.Encode(chain)}
-		if payer.onBase || order.Force {
-			item.offer(terms) // whoever is given the bytes can submit them
+		if toBase {
+			item.offer(fork) // whoever is given the bytes can submit them
 		}
 		return box.put(item)
 	})

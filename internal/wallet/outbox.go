@@ -134,10 +134,10 @@ func (box outbox) isOpen(s slot) bool {
 }
 
 // offer notes that a block may take a request from now on, without the wallet's hearing of it.
-func (o *outgoing) offer(terms *Terms) {
+func (o *outgoing) offer(fork uint64) {
 	if !o.Offered {
 		o.Offered = true
-		o.OfferedOn = terms.fork
+		o.OfferedOn = fork
 	}
 }
 

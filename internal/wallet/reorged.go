@@ -19,6 +19,15 @@ import (
 // lookTimeout ends a call that a base node leaves unanswered, so that the next look can begin.
 const lookTimeout = 30 * time.Second
 
+// lookKind is what a look at the base chain is for.
+type lookKind int
+
+const (
+	lookOptional lookKind = iota // an order that goes to the operator
+	lookNeeded                   // an order that goes to the base chain
+	lookWaiting                  // AwaitForced, which tells the rider nothing
+)
+
 // blockRef names a block on one fork.
 type blockRef struct {
 	Height protocol.Height `json:"height"`
@@ -62,7 +71,7 @@ func (w *Wallet) errForcedUnjudged(forced *outgoing) error {
 func (w *Wallet) AwaitForced(ctx context.Context, key protocol.Key, order Order) bool {
 	signer := accountOf(w.terms.Params.Chain(), key, order.Kind)
 	for light.Pause(ctx, w.BlockTime()) == nil {
-		err := w.checkBlocks(ctx, signer, &order, true, lookTimeout)
+		err := w.checkBlocks(ctx, signer, &order, lookWaiting)
 		if !errors.Is(err, protocol.Unavailable) { // silence costs only time
 			return true
 		}
@@ -72,8 +81,8 @@ func (w *Wallet) AwaitForced(ctx context.Context, key protocol.Key, order Order)
 
 // checkBlocks looks on the base chain for the requests that an order may repeat. One that a reorg has
 // dropped becomes declined, as does a forced one that has failed. On the base layer it also does what checkDeclined does on the rollup.
-// Each call to a base node has the timeout, unless that is 0. Unless the base chain is needed, its silence stops only a repeat that it leaves unguarded.
-func (w *Wallet) checkBlocks(ctx context.Context, signer account, order *Order, needed bool, timeout time.Duration) error {
+// Unless the base chain is needed, its silence stops only a repeat that it leaves unguarded.
+func (w *Wallet) checkBlocks(ctx context.Context, signer account, order *Order, how lookKind) error {
 	box, _ := w.Store.readOutbox() // signing reads it again, and reports a failure
 	declined := box.declined(signer)
 	box.remove(func(item *outgoing) bool {
@@ -86,7 +95,7 @@ func (w *Wallet) checkBlocks(ctx context.Context, signer account, order *Order, 
 	if w.Base == nil {
 		return w.refuseUnseen(box)
 	}
-	sightings, unanswered := lookFor(ctx, timedBase{base: w.Base, timeout: timeout}, box)
+	sightings, unanswered := lookFor(ctx, w.timed(how), box)
 
 	var charged []string
 	name := w.Names()
@@ -96,8 +105,15 @@ func (w *Wallet) checkBlocks(ctx context.Context, signer account, order *Order, 
 		}
 	}
 	// What was answered is kept, so that the next look has less to ask.
+	var missing []string
 	err := w.Store.updateOutbox(func(box *outbox) error {
 		for _, seen := range sightings {
+			if item := box.find(seen.item.id); item != nil && item.mayStillBeOnItsWay(seen) {
+				if how == lookWaiting {
+					continue // it is left for Sign, which can say so
+				}
+				missing = append(missing, item.describe(name))
+			}
 			box.noteSighting(seen)
 		}
 		return nil
@@ -108,7 +124,11 @@ func (w *Wallet) checkBlocks(ctx context.Context, signer account, order *Order, 
 	if len(charged) > 0 {
 		return CheckDeclined.With("a request that was declined or reverted has been charged after all: %s. %s", strings.Join(charged, ", "), checkDeclinedRemedy)
 	}
-	if unanswered != nil && needed {
+	if len(missing) > 0 {
+		return CheckDeclined.With("no block holds %s, and there has been a reorg since it was signed. Nothing was signed now. If it is still to be sent, wait until a block has it. "+
+			"To replace it, so that only one of the two can be charged, run the command once more", strings.Join(missing, ", "))
+	}
+	if unanswered != nil && how != lookOptional {
 		return Unanswered("the base chain", unanswered)
 	}
 	for _, seen := range sightings {
@@ -117,6 +137,13 @@ func (w *Wallet) checkBlocks(ctx context.Context, signer account, order *Order, 
 		}
 	}
 	return w.refuseUnseen(box[len(sightings):])
+}
+
+// mayStillBeOnItsWay reports whether a sighting retracts a request that the wallet has never seen in a block. Another
+// command may be sending it, and then an order that silently took its nonce would pass for a second payment.
+func (o *outgoing) mayStillBeOnItsWay(seen sighting) bool {
+	unheardOf := o.Offered && !o.Unfixed && !o.isWrittenOff() && o.Position == nil
+	return unheardOf && !seen.found && !seen.lapsed && !seen.spent && seen.fork != o.OfferedOn
 }
 
 // refuseUnseen fails if one of some forced requests, which no base node has answered for, may have failed without the wallet's knowing.
@@ -135,6 +162,11 @@ func (w *Wallet) refuseUnseen(forced outbox) error {
 type timedBase struct {
 	base    *client.Base
 	timeout time.Duration
+}
+
+func (w *Wallet) timed(how lookKind) timedBase {
+	timeouts := map[lookKind]time.Duration{lookOptional: optionalTimeout, lookWaiting: lookTimeout}
+	return timedBase{base: w.Base, timeout: timeouts[how]}
 }
 
 func (b timedBase) limit(ctx context.Context) (context.Context, context.CancelFunc) {
@@ -273,7 +305,7 @@ func (w *Wallet) submit(ctx context.Context, terms *Terms, signed *Signed) (clie
 	if box, _ := w.Store.readOutbox(); box.find(signed.ID) == nil || !box.find(signed.ID).Offered {
 		_ = w.Store.updateOutbox(func(box *outbox) error { // a failing disk must not shut the way to the base chain
 			item := cmp.Or(box.find(signed.ID), &outgoing{Encoded: signed.Encoded})
-			item.offer(terms)
+			item.offer(terms.fork)
 			return box.put(item)
 		})
 	}

@@ -3,6 +3,7 @@
 ## How it showed
 
 An internal review of the clients forced ten fares, which all became final, and added 300 ms to each call to a base node. Every `pay` to that payee then ended with `unavailable`, however often it was tried.
+A later review found that five fares had come to be enough.
 
 ## Cause
 

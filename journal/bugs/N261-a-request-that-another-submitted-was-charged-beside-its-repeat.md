@@ -16,7 +16,7 @@ A request for the base chain is noted as `offered` when it is signed. From there
 ## Cost
 
 Until such a request is in a block or has expired, each of its kind to its payee takes one more call to a base node, and is not signed without one.
-If it is kept back through a reorg, the next one to its payee takes its nonce.
+If it is kept back through a reorg, the next one to its payee stops once, and then takes its nonce.
 
 ## Tests
 
