@@ -1,6 +1,7 @@
 package test
 
 import (
+	"encoding/base64"
 	"testing"
 
 	"github.com/kestrel-transit/kestrel/internal/devnet"
@@ -33,6 +34,18 @@ func TestAForcedPaymentThatFailedIsNotChargedBesideAnotherDevicesRepeat(t *testi
 	silent := w.liar(w.net.File().Base[0].API, lies{kestrelv1.BaseServiceFindRequestProcedure: refuses(protocol.Unavailable)})
 	w.laptop().fails(3, protocol.Unavailable, "pay alice metro 1 --base %s --gateway %s --follower %s", silent, w.net.File().Gateways[0], w.net.File().Followers[0])
 	w.shell().run("pay alice metro 1")
+	_, err := w.gate.Tap(w.ctx, copied)
+	w.wantCode("the payee's copy", err, protocol.NonceUsed)
+}
+
+func TestATicketThatItsPayeeForcedIsNotChargedBesideItsRepeat(t *testing.T) {
+	w := newWorld(t, devnet.Config{})
+	s := w.shell()
+	ticket := s.run("pay alice metro %v --sign-only", startRollup+1_00)
+	forced := w.shell().run("send --force %s", base64.StdEncoding.EncodeToString(ticket.Request))
+	copied := w.failedInTheQueue(forced)
+	w.untilFollowersShowFailure(forced)
+	s.run("pay alice metro 1")
 	_, err := w.gate.Tap(w.ctx, copied)
 	w.wantCode("the payee's copy", err, protocol.NonceUsed)
 }

@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
+	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -26,7 +28,7 @@ func (w *Wallet) adoptForced(ctx context.Context, terms *Terms, payer account, o
 	if payer.onBase || w.Follower == nil || w.Base == nil {
 		return nil
 	}
-	briefly, cancel := optional(ctx, true)
+	briefly, cancel := context.WithTimeout(client.WithHedging(ctx), followerWait(ctx))
 	defer cancel()
 	history, err := w.Follower.History(briefly, payer.key, "", historySearched)
 	if err != nil {
@@ -38,7 +40,7 @@ func (w *Wallet) adoptForced(ctx context.Context, terms *Terms, payer account, o
 	for _, run := range runs {
 		isAlike := run.From == payer.key && run.To == order.To && run.is(order.Kind)
 		failed := run.QueueHeight != 0 && run.Failure != "" && run.Failure != protocol.NonceUsed // which leaves nothing to charge
-		if isAlike && failed && box.find(run.ID) == nil && len(named) < failuresChecked {
+		if isAlike && failed && isUnwatched(box.find(run.ID)) && len(named) < failuresChecked {
 			named = append(named, run.ID)
 		}
 	}
@@ -78,8 +80,10 @@ func (w *Wallet) adoptForced(ctx context.Context, terms *Terms, payer account, o
 	}
 	err = w.Store.updateOutbox(func(box *outbox) error {
 		for _, item := range adopted {
-			if box.find(item.id) == nil {
+			if own := box.find(item.id); own == nil {
 				*box = append(*box, item)
+			} else if isUnwatched(own) {
+				own.Unfixed = true
 			}
 		}
 		return nil
@@ -88,6 +92,20 @@ func (w *Wallet) adoptForced(ctx context.Context, terms *Terms, payer account, o
 		return fmt.Errorf("nothing was sent: %w", err)
 	}
 	return nil
+}
+
+// isUnwatched reports whether checkBlocks would pass over a failure that the rider may not have heard of here:
+// that of another device's request, which is nil, or of a ticket that its payee has forced.
+func isUnwatched(own *outgoing) bool {
+	return own == nil || own.Position == nil && !own.Unfixed && !own.Offered && !own.Warned && !own.isWrittenOff()
+}
+
+// followerWait is how long a payment waits for a follower, which it does not need. Most of the command's time is left for the rest.
+func followerWait(ctx context.Context) time.Duration {
+	if deadline, ok := ctx.Deadline(); ok {
+		return min(optionalTimeout, time.Until(deadline)/4)
+	}
+	return optionalTimeout
 }
 
 // queued reads a request from the base chain's queue.
