@@ -86,6 +86,17 @@ test("another device stops once if that payment has been charged since", async (
   assert.equal((await other.pay(metro, 1n)).state, "confirmed");
 });
 
+test("a wallet that was held for another device's failure is held for the next one too", async () => {
+  const ferry = named("ferry");
+  const other = new Wallet(cluster.network, ferry, memoryStore());
+  for (let bill = 0; bill < 2; bill++) {
+    await failInTheQueue(ferry);
+    await cluster.mine(1n); // so the follower has it
+    await assert.rejects(other.pay(metro, 1n), { code: "must_wait" });
+    await cluster.mine(65n);
+  }
+});
+
 // It comes last, since it stops the operator.
 test("a reorg that drops the run of a forced payment does not let its repeat be charged beside it", async () => {
   const { wallet, height, request } = await failInTheQueue(named("dave"));

@@ -28,19 +28,30 @@ export async function askForFailures(network: Network, key: Key, wanted: Purpose
 }
 
 /**
- * What a base node executed of them, leaving out those that have expired or been replaced. `unjudged` says that one
- * may have run and is not executed yet. Until it is, a page cannot get its bytes, and so knows nothing of its nonce.
+ * What a base node executed of them, leaving out those that have expired or been replaced. `unjudged` are those that
+ * may have run and are not executed yet. Until one is, a page cannot get its bytes, and so knows nothing of its nonce.
  */
 export async function checkFailures(network: Network, hints: Hint[], nonces: NonceWindow, tip: Header) {
   const failures: Execution[] = [];
-  let unjudged = false;
+  const unjudged: Hash[] = [];
   for (const { id, charged } of hints) {
     const entry = await network.queueEntry(id);
     if (!entry) continue;
     const run = (await network.executedFromQueue([entry.index])).get(entry.index);
-    if (!run) unjudged ||= await network.mayHaveRun(entry, tip);
+    if (!run && (await network.mayHaveRun(entry, tip))) unjudged.push(id);
     if (!run || run === "missing" || !run.failure || run.request.expiry < nonces.clock) continue;
     if (charged || !isUsed(nonces, run.request.nonce)) failures.push(run);
   }
   return { failures, unjudged };
+}
+
+/** Whether a base node has dealt with all of some requests that a follower named, and shows none to be another key's. */
+export async function areBorneOut(network: Network, ids: Hash[], key: Key): Promise<boolean> {
+  for (const id of ids) {
+    const entry = await network.queueEntry(id);
+    if (!entry) continue; // a reorg has dropped it
+    const run = (await network.executedFromQueue([entry.index])).get(entry.index);
+    if (!run || (run !== "missing" && run.request.from !== key)) return false;
+  }
+  return true;
 }

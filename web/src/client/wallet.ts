@@ -8,7 +8,7 @@ import { type Activity, depthOf, type State } from "./activity";
 import { reviewTurnedAway } from "./basenonces";
 import { fromHex, type Hash, type Key, randomU64, toHex } from "./bytes";
 import { deepestReorg, finalityDepth, type Header } from "./chain";
-import { askForFailures, checkFailures, type Hint } from "./elsewhere";
+import { areBorneOut, askForFailures, checkFailures, type Hint } from "./elsewhere";
 import { classOf, codeOf, KestrelError, saysRecordsLost, unless } from "./errors";
 import type { Receipt } from "./gen/kestrel/v1/follower_pb";
 import type { Signer } from "./keys";
@@ -59,8 +59,8 @@ export class Wallet {
   readonly #outbox: Outbox;
   readonly #sending = new Set<Hash>();
   #collectFrom = 0n;
-  /** The tip when a follower's word alone began to hold up payments. */
-  #heldSince?: bigint;
+  /** The tip when a follower's word alone began to hold up payments, and the requests that it named then. */
+  #held?: { since: bigint; ids: Hash[] };
   /** The newest base height that it has heard of. It shows an operator that has lost records that a request is no late copy. */
   #height = 0n;
 
@@ -242,8 +242,11 @@ export class Wallet {
       });
     }
     // A true word is borne out sooner than this. A follower that keeps naming others' requests must not stop her for ever.
-    this.#heldSince = unjudged ? (this.#heldSince ?? tip.height) : undefined;
-    if (this.#heldSince !== undefined && tip.height < this.#heldSince + finalityDepth) {
+    if (unjudged.length === 0) return void (this.#held = undefined);
+    if (!this.#held || (await areBorneOut(this.network, this.#held.ids, this.signer.key))) {
+      this.#held = { since: tip.height, ids: unjudged };
+    }
+    if (tip.height < this.#held.since + finalityDepth) {
       throw new KestrelError("must_wait", "another device's forced request to the same payee is said to have failed");
     }
   }
