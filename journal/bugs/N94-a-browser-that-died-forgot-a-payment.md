@@ -31,11 +31,16 @@ Without IndexedDB a browser cannot pay, and if it hangs each page opens 15 s lat
 There a crash, or closing a page whose storage is blocked, still lost the record of base money that was sent from an exit page, and the form gave no warning. Refusing to send would leave her no way to move the money that she has got out.
 
 Now the two exit pages need no record. A transfer's expiry is a multiple of 21,600, and signing is deterministic. So before it sends, the page works out the ID that this very order would have had under each of the key's latest eight nonces
-that it has no record of, with each expiry of the last day, and asks a base node for it. If a block has one, it shows "You already sent", and she decides. One that no block has yet shares its nonce with the repeat.
+that it has no record of, with each expiry of the last day, and asks a base node for it. If a block has one, it shows "You already sent", and she decides. One that no block has yet shares its nonce with the repeat, if it had the lowest that is free.
 
 That costs up to 24 more questions before a transfer from those pages, twice if a link names the amount, and a transfer is valid for 12 to 24 hours, not 24. The same amount to the same address from another browser also stops once.
 A lost transfer is not found if the new amount differs, if eight other transfers or top-ups have followed it, if an earlier build signed it, or if IndexedDB works again and she repeats it from the wallet's page.
 
+## What is still open
+
+An internal review of that fix sent two transfers, lost both records, and had a reorg drop both. The repeat of the second took the nonce of the first, and the payee's copy was charged too.
+With no record, and nothing on the chain, the page sees the same as if only one had been sent. So no one nonce is right in both histories, as in [B8](B8-command-line-a-declined-payment-was-charged-beside-its-repeat.md).
+
 ## Tests
 
-`web/test/crash.test.ts`. For the tombstones it puts back an older `localStorage`, as a crash does. Its last two tests are of base money.
+`web/test/crash.test.ts`. For the tombstones it puts back an older `localStorage`, as a crash does. Its last three tests are of base money, and the very last is expected to fail.

@@ -7,10 +7,11 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import type { Browser } from "playwright-core";
-import { addressOf, memoryStore, sleep, Transfers, type Signer } from "../src/client";
+import { addressOf, memoryStore, Network, sleep, Transfers, type Signer } from "../src/client";
 import { FailureSchema } from "../src/client/gen/kestrel/v1/common_pb";
 import { launch, Visitor } from "./browser";
 import { Cluster, eventually, named } from "./harness";
+import { knownBug } from "./knownbug";
 
 const fareLink = `/#pay=${addressOf(named("metro").key)}&amount=2.75&name=Metro`;
 
@@ -185,3 +186,26 @@ test("a page stops once at a typed amount of base money that was sent, and of wh
   await rider.press("Send $3.00");
   await eventually(async () => assert.equal(await base(), before + 7_00n));
 });
+
+test(
+  "the second of two lost transfers that a reorg drops is not charged beside its repeat",
+  knownBug("N94"),
+  async () => {
+    const { network } = cluster;
+    const payee = named("dave").key;
+    const seen: Uint8Array[] = [];
+    const { base } = network.services;
+    const submit: typeof base.submit = (call) => (seen.push(...call.transactions!), base.submit(call));
+    const watched = await Network.open({ ...network.services, base: { ...base, submit } });
+    const reopened = () => new Transfers(watched, named("ferry"), { ...memoryStore(), mayForget: true });
+    await cluster.mine(45n);
+    const before = (await network.baseAccount(payee)).balance;
+    await reopened().send(named("kiosk").key, 4_00n);
+    await reopened().send(payee, 4_00n);
+    const copy = seen.at(-1)!;
+    await cluster.console.reorg({ depth: 20n, drop: true });
+    await reopened().send(payee, 4_00n);
+    await base.submit({ transactions: [copy] });
+    assert.equal((await network.baseAccount(payee)).balance, before + 4_00n);
+  },
+);
