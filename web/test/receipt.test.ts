@@ -73,6 +73,58 @@ test("a receipt that was disputed does not say confirmed again once another paym
   assert.match(await first.innerText(".receipt"), /No longer listed/);
 });
 
+test("a receipt whose tab was hidden before its answer does not say not sent of a final payment", async (t) => {
+  const payer = named("bob");
+  const rider = await Visitor.at(browser, cluster.report.web);
+  t.after(() => rider.context.close());
+  await rider.restore(payer);
+  const first = await rider.open(fareLink);
+  await cluster.console.setOperator({ running: false }, { timeoutMs: 60_000 });
+  await rider.press("Pay $2.75");
+  await setHidden(first, true);
+  await first.locator(".receipt").getByText("Not sent").waitFor();
+  await cluster.console.setOperator({ running: true }, { timeoutMs: 60_000 });
+  const second = (rider.page = await rider.context.newPage());
+  await second.goto("/");
+  await eventually(async () => {
+    const again = second.getByRole("button", { name: "Send again" });
+    if (await again.count()) await again.click({ timeout: 1000 });
+    assert.match(await second.innerText(".activity"), /Confirmed|Posted/);
+  });
+  const friend = new Wallet(cluster.network, named("erin"), memoryStore());
+  for (let i = 0; i < 10; i++) assert.equal((await friend.pay(payer.key, 1n)).state, "confirmed");
+  await cluster.mine(75n);
+  await untilOffTheList(second);
+  await second.close();
+  await setHidden(first, false);
+  await eventually(async () => assert.match(await first.innerText(".receipt"), /Final|No longer listed/));
+});
+
+test("a receipt for base money does not go back to its first answer once the transfer is forgotten", async (t) => {
+  const rider = await Visitor.at(browser, cluster.report.web);
+  t.after(() => rider.context.close());
+  await rider.restore(named("carol"));
+  const page = await rider.open("/exit.html");
+  await rider.press("Send base money");
+  await page.getByLabel("Their address").fill(`#pay=${addressOf(named("metro").key)}&amount=4`);
+  await rider.press("Continue");
+  await page.route("**/Submit", (route) => route.abort());
+  await rider.press("Send $4.00");
+  const receipt = page.locator("dialog [role=status]");
+  await receipt.getByText("Sending").waitFor();
+  // As another tab does, once it is final and 32 later ones have ended.
+  await page.evaluate(`for (const name of Object.keys(localStorage)) {
+    if (name.startsWith("kestrel.transfers.")) localStorage.removeItem(name);
+  }`);
+  await eventually(async () => assert.match(await receipt.innerText(), /No longer listed/));
+});
+
+/** A headless browser never hides a tab by itself. */
+async function setHidden(page: Page, hidden: boolean): Promise<void> {
+  await page.evaluate(`Object.defineProperty(document, "hidden", { value: ${hidden}, configurable: true });
+    document.dispatchEvent(new Event("visibilitychange"))`);
+}
+
 /** Waits until only the receipt names the payee. */
 async function untilOffTheList(page: Page): Promise<void> {
   await eventually(async () => assert.equal(await page.locator("li", { hasText: "To Metro" }).count(), 0));

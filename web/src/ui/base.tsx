@@ -1,6 +1,7 @@
 // A key's money on the base chain, and sending it on. None of it needs the operator or a follower.
 
 import { signal, useSignal } from "@preact/signals";
+import { useRef } from "preact/hooks";
 import { addressOf, deepestReorg, type Network, type Signer } from "../client";
 import { max } from "../client/bytes";
 import type { Store } from "../client/store";
@@ -65,8 +66,14 @@ export function BaseAccount({ base, title, note }: { base: LiveBase; title: stri
   );
 }
 
-function TransferRow({ transfer, base }: { transfer: Transfer; base: LiveBase }) {
-  const { label, tone, next } = statusOf(transfer, base.network);
+const unlisted = {
+  label: "No longer listed",
+  tone: "warn",
+  next: "It may or may not have been charged. Look at your base balance before you send another.",
+};
+
+function TransferRow({ transfer, base, isLost }: { transfer: Transfer; base: LiveBase; isLost?: boolean }) {
+  const { label, tone, next } = isLost ? unlisted : statusOf(transfer, base.network);
   return (
     <div class="small">
       <p class="line">
@@ -143,7 +150,7 @@ function SendAmount({ base, bill, fee }: { base: LiveBase; bill: Bill; fee: bigi
     base.recent.value = base.transfers.list();
     base.poll.now();
   }
-  if (sent.value) return <TransferReceipt transfer={find(sent.value.id) ?? sent.value} base={base} />;
+  if (sent.value) return <TransferReceipt sent={sent.value} live={find(sent.value.id)} base={base} />;
   if (order.earlier) {
     const transfer = find(order.earlier.id);
     return (
@@ -179,12 +186,17 @@ function SendAmount({ base, bill, fee }: { base: LiveBase; bill: Bill; fee: bigi
   );
 }
 
-function TransferReceipt({ transfer, base }: { transfer: Transfer; base: LiveBase }) {
+function TransferReceipt({ sent, live, base }: { sent: Transfer; live?: Transfer; base: LiveBase }) {
+  const lastKnown = useRef(sent);
+  lastKnown.current = live ?? lastKnown.current;
+  const transfer = lastKnown.current;
+  // Once it has left the list nothing more is heard of it, and only finality is sure to stay true.
+  const isLost = !live && transfer.state !== "final";
   useAnswerShown(transfer.id, transfer.state);
   return (
     <form method="dialog" class="stack">
       <div role="status">
-        <TransferRow transfer={transfer} base={base} />
+        <TransferRow transfer={transfer} base={base} isLost={isLost} />
       </div>
       <button class="large">Done</button>
     </form>

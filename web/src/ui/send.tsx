@@ -95,7 +95,9 @@ function Receipt({ account, sent }: { account: LiveAccount; sent: Activity }) {
   listed.current = live ?? listed.current;
   const item = listed.current && (caughtUp.current || sent.state === "unsent") ? listed.current : sent;
   // Once it has left the list nothing more is heard of it, and only finality is sure to stay true.
-  const isLost = listed.current !== undefined && !live && item.state !== "final" && item.state !== "claimed";
+  // A hidden tab does not poll, so the request may have come and gone with no list of this tab's having had it.
+  const hasLeft = !live && (listed.current !== undefined || !account.wallet!.isUnderWay(sent.id));
+  const isLost = hasLeft && item.state !== "final" && item.state !== "claimed";
   const tone = isLost ? "warn" : statusOf(item, account.network.params).tone;
   const [, icon] = titleOf(item, account.key);
   useAnswerShown(item.id, item.state);
