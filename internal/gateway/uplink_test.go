@@ -106,3 +106,26 @@ func TestATapThatASequencerWasSentIsNeverToldToTryAgain(t *testing.T) {
 		}
 	}
 }
+
+// N312. The base chain can go on from an old disk, and a fare that is signed from a height that it has lost is too early.
+func TestAGatewayGivesItsLeadersHeight(t *testing.T) {
+	leader := &link{}
+	other := &link{}
+	u := &uplink{links: []*link{leader, other}, sent: map[uint64][]*tap{}}
+	for _, c := range []struct {
+		from         *link
+		term, height uint64
+		want         protocol.Height
+	}{
+		{other, 1, 790, 790},
+		{leader, 1, 792, 792},
+		{leader, 2, 0, 792}, // it has yet to hear from the chain
+		{leader, 2, 276, 276},
+		{other, 1, 792, 276},
+	} {
+		u.heard(c.from, &kestrelv1.OrderResponse{Term: c.term, Accepting: c.from == leader, Height: c.height})
+		if _, height := u.current(); height != c.want {
+			t.Errorf("told %d in term %d, it gives %d and not %d", c.height, c.term, height, c.want)
+		}
+	}
+}
