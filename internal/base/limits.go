@@ -78,6 +78,8 @@ type shares struct {
 	// Any call costs something. While there are more than the node should serve, their
 	// answers are held back by turns, which slows down whoever calls most.
 	answerRate *fair.Limiter
+	// emptyExits is for the exits that could only use up the reserve of disk.
+	emptyExits *fair.Limiter
 
 	uploads       fair.Quota // bytes
 	transactions  fair.Quota
@@ -93,6 +95,7 @@ func newShares(workers int) *shares {
 		turns:         fair.NewScheduler(max(1, workers*2/3)),
 		briefTurns:    fair.NewScheduler(max(1, workers/3)),
 		answerRate:    fair.NewLimiter(float64(workers*callsPerWorker), workers*callsPerWorker),
+		emptyExits:    fair.NewLimiter(emptyExitsPerSecond, 1),
 		uploads:       fair.Quota{Limit: maxBytesInFlight, GracePeriod: tenure},
 		transactions:  fair.Quota{Limit: maxTxsInFlight, GracePeriod: tenure},
 		subscriptions: fair.Quota{Limit: maxSubscriptions, GracePeriod: tenure},

@@ -1,6 +1,7 @@
 package base
 
 import (
+	"context"
 	"maps"
 	"math"
 	"slices"
@@ -10,7 +11,6 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/raft"
 	"github.com/kestrel-transit/kestrel/internal/rules/bridge"
 	"github.com/kestrel-transit/kestrel/internal/rules/chain"
-	"github.com/kestrel-transit/kestrel/internal/rules/rollup"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -57,32 +57,52 @@ func (s shortage) limit(policy chain.Policy) chain.Policy {
 	return policy
 }
 
-var (
-	errNoRoom        = protocol.Busy.With("the base nodes' disks are nearly full, and what is left is kept for exits, fallbacks and claims")
-	errNothingToExit = protocol.Busy.With("the base nodes' disks are nearly full, and this account has had no money since its last exit")
-)
+var errNoRoom = protocol.Busy.With("the base nodes' disks are nearly full, and what is left is kept for exits, fallbacks and claims")
 
-// refusal turns away a new transaction that no block would take while the shortage lasts, and an exit
-// that could only use up the reserve. It is given the newest copy of the rollup's state.
-func (s shortage) refusal(tx *protocol.Tx, tip *bridge.Bridge, state *rollup.State) error {
-	if s == noShortage {
-		return nil
-	}
+// refusal turns away a new transaction that no block would take while the shortage lasts.
+func (s shortage) refusal(tx *protocol.Tx) error {
 	switch bridge.LaneOf(tx.Kind) {
 	case bridge.LaneBatches:
-		return errNoRoom
+		if s != noShortage {
+			return errNoRoom
+		}
 	case bridge.LaneTransfers, bridge.LaneDeposits, bridge.LaneForced:
 		if s == inReserve {
 			return errNoRoom
 		}
-	case bridge.LaneExits:
-		activity, _ := tip.Activity(&tx.Request.From)
-		from, open := state.Find(&tx.Request.From)
-		if activity.LastExit > activity.LastDeposit && open && state.Balance(from) == 0 {
-			return errNothingToExit
-		}
 	}
 	return nil
+}
+
+// emptyExitsPerSecond is how often, in a shortage, a node takes another exit of an account that the last one left empty.
+// With no limit those could use up any reserve. But a rider may need one before her client will claim (journal/bugs/N290).
+const emptyExitsPerSecond = 1
+
+// rationEmptyExits waits, in a shortage, for a turn of the caller's address for each such exit.
+func (s *service) rationEmptyExits(ctx context.Context, txs []*protocol.Tx) error {
+	if s.groupShortage() == noShortage {
+		return nil
+	}
+	state := s.settler.spent.Load().State
+	empty := 0
+	err := s.readTip(func(tip *bridge.Bridge) {
+		for _, tx := range txs {
+			if tx.Kind != protocol.KindExit {
+				continue
+			}
+			activity, _ := tip.Activity(&tx.Request.From)
+			from, open := state.Find(&tx.Request.From)
+			if activity.LastExit > activity.LastDeposit && open && state.Balance(from) == 0 {
+				empty++
+			}
+		}
+	})
+	for ; err == nil && empty > 0; empty-- {
+		if s.shares.emptyExits.Wait(ctx, sourceOf(ctx), 1) != nil {
+			err = errNoTurn
+		}
+	}
+	return err
 }
 
 // What the reserve allows for.

@@ -60,7 +60,11 @@ func TestARiderLeavesWhileTheOperatorFillsASmallDisk(t *testing.T) {
 	g.Params.Deadline = protocol.MinDeadline
 	g.Params.Space.BatchBytes = protocol.MaxBatchSize
 	genesis := index(t, g)
+	shares := newShares(2)
+	ration := shares.emptyExits.Bucket
+	ration.SetLimit(1e-6) // so that its one token does not come back
 	n := startChain(t, genesis, 1, 2<<20, func(c *Config) {
+		c.shares = shares
 		c.Dir = filepath.Join(mounted, "node")
 		c.freeBytes = nil // so that it asks the file system
 	})
@@ -104,6 +108,15 @@ func TestARiderLeavesWhileTheOperatorFillsASmallDisk(t *testing.T) {
 		t.Errorf("her exit ends with %+v", result)
 	}
 	n.expectBalance(n.base, alice, 2*funds)
+	if ration.Tokens() < 1 {
+		t.Error("the exit of an account with money was rationed")
+	}
+
+	// N290. A client may want another before it claims. That must get through, but only at the ration's pace.
+	n.reach(n.tip().Height + protocol.FinalityDepth)
 	again := protocol.NewExit(genesis.Chain, alice, n.tip().Height)
-	expectCode(t, "another exit of the empty account", offerOnce(n, 0, again.Encode(genesis.Chain)), protocol.Busy)
+	n.check(offerOnce(n, 0, again.Encode(genesis.Chain)))
+	if ration.Tokens() >= 1 {
+		t.Error("another exit of the empty account was not rationed")
+	}
 }

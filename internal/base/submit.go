@@ -169,7 +169,10 @@ func (s *service) offerAll(ctx context.Context, call *submitCall, txs []*protoco
 		if len(admissible.txs) == 0 {
 			continue
 		}
-		if err := s.intake.offer(ctx, sourceOf(ctx), admissible); err != nil {
+		if err = s.rationEmptyExits(ctx, admissible.txs); err == nil {
+			err = s.intake.offer(ctx, sourceOf(ctx), admissible)
+		}
+		if err != nil {
 			s.giveUp(call, append(admissible.places, places...), err)
 			return
 		}
@@ -246,7 +249,7 @@ func (m *machine) precheckTx(tx *protocol.Tx, known *chain.Result, checked proto
 	prechecked, waiting, admissible := m.chain.Precheck(tx)
 	o = outcome{Result: prechecked, waiting: waiting}
 	if admissible {
-		if err := m.groupShortage().refusal(tx, m.chain.Tip(), m.settler.spent.Load().State); err != nil {
+		if err := m.groupShortage().refusal(tx); err != nil {
 			return outcome{Result: chain.Result{ID: tx.ID, Err: err}}, false
 		}
 	}

@@ -23,7 +23,7 @@ The buckets are in the bridge, beside the turns, so they unwind with a reorg and
 **A reserve.** No fee can stop the operator, so each node keeps free what it would take for every account to exit and every burn to be claimed; [bounds.md](../../docs/bounds.md#its-disk) has the formula, and what a gigabyte costs.
 Unpaid burns count because a claim is ten times the size of a burn in a batch, and cannot be turned away. Each member puts in its `Attest` command how near it is to its reserve. The producer
 goes by the best majority, since its own disk may be the largest, and since one full disk should shut no gate. Its `Mine` command carries the decision, so every node makes the same block.
-Near the reserve a block takes no batch and few requests, and in it only exits, fallbacks and claims. Empty accounts then cannot exit over and over, which would have used up any reserve.
+Near the reserve a block takes no batch and few requests, and in it only exits, fallbacks and claims. Empty accounts then exit again only [at a ration](N290-a-shortage-kept-a-rider-from-her-withdrawal.md), or they could use up any reserve.
 
 ## Cost
 
