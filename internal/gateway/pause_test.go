@@ -38,3 +38,20 @@ func TestAStreamIsServedAgainSoonAfterAPause(t *testing.T) {
 		}
 	})
 }
+
+// B17. Forgeries have cost the stream its tokens, and in an outage no confirmation earns any back.
+func TestAStreamThatIsBehindIsNotToldBusyInAnOutage(t *testing.T) {
+	for want, touched := range map[protocol.Code]time.Time{protocol.Busy: time.Now().Add(time.Hour), protocol.Unavailable: {}} {
+		g := &gateway{uplink: &uplink{touchedAny: touched, touchedLeader: touched}, verifyingAlone: fair.NewScheduler(1)}
+		g.registerMetrics(prometheus.NewRegistry())
+		request := protocol.Request{Kind: protocol.KindPay, To: devkeys.Numbered(1).Key(), Amount: 275}
+		request.Sign(g.chain, devkeys.Numbered(0))
+		var told error
+		s := g.newStream(t.Context(), stranger(1), nil, func(a answer) { told = a.err })
+		s.tokens.rested = time.Now().Add(time.Hour)
+		s.take(&kestrelv1.TapRequest{Tag: 1, Request: request.Encode(g.chain)})
+		if protocol.CodeOf(told) != want {
+			t.Errorf("it is told %v, and not %s", told, want)
+		}
+	}
+}

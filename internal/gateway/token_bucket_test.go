@@ -72,7 +72,8 @@ func forgeriesStayOutOfTheGroups(t *testing.T) {
 
 func TestAStreamThatVerifyingAloneHoldsUpIsToldToTryAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g := &gateway{uplink: new(uplink), verifyingAlone: fair.NewScheduler(1)}
+		throughout := time.Now().Add(time.Hour) // it has a sequencer
+		g := &gateway{uplink: &uplink{touchedAny: throughout, touchedLeader: throughout}, verifyingAlone: fair.NewScheduler(1)}
 		gate := new(tokenBucket)
 		g.registerMetrics(prometheus.NewRegistry())
 		request := protocol.Request{Kind: protocol.KindPay, To: devkeys.Numbered(1).Key(), Amount: 1}

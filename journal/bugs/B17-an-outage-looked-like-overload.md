@@ -16,6 +16,8 @@ A gate took any verdict for a sign that the operator works, but a gateway refuse
 
 A gate counts only the verdicts that come from the sequencer. A base node times the age of its own tip, with no wall clock, and `status` goes by that.
 
+A later promise check, at 2,000 taps a second, still saw up to 0.6% of an outage's taps end as `busy`. A gateway said that to a stream that was behind, or when its queue was full, without asking whether it had a sequencer. It now asks.
+
 ## Cost
 
 `GetNodeResponse` has a new field, `tip_age_ms`. Against an older base node, `status` does not notice a stall.
@@ -23,4 +25,5 @@ A gate counts only the verdicts that come from the sequencer. A base node times 
 ## Tests
 
 `TestAForgeryDoesNotMakeAnOutageLookLikeOverload` on real processes, and `TestAForgeryDoesNotMakeAnOutageLookLikeAnOverload` in `client`.
+`TestAStreamThatIsBehindIsNotToldBusyInAnOutage` in `internal/gateway`. `TestAStreamThatVerifyingAloneHoldsUpIsToldToTryAgain` had no sequencer, and now has one.
 `TestALeadersSlowClockIsNoOutage` and `TestALeadersFastClockHidesNoOutage` in `internal/deploy/health`.
