@@ -62,6 +62,10 @@ func TestARiderLeavesWhileTheOperatorFillsASmallDisk(t *testing.T) {
 	genesis := index(t, g)
 	shares := newShares(2)
 	ration := shares.emptyExits.Bucket
+	pace := ration.Limit()
+	if pace > 1 {
+		t.Errorf("a node takes %v exits of empty accounts a second", pace)
+	}
 	ration.SetLimit(1e-6) // so that its one token does not come back
 	n := startChain(t, genesis, 1, 2<<20, func(c *Config) {
 		c.shares = shares
@@ -115,8 +119,8 @@ func TestARiderLeavesWhileTheOperatorFillsASmallDisk(t *testing.T) {
 	// N290. A client may want another before it claims. That must get through, but only at the ration's pace.
 	n.reach(n.tip().Height + protocol.FinalityDepth)
 	again := protocol.NewExit(genesis.Chain, alice, n.tip().Height)
+	ration.Allow()
+	expectCode(t, "another exit, with no turn to be had in time", offerOnce(n, 0, again.Encode(genesis.Chain)), protocol.Busy)
+	ration.SetLimit(pace)
 	n.check(offerOnce(n, 0, again.Encode(genesis.Chain)))
-	if ration.Tokens() >= 1 {
-		t.Error("another exit of the empty account was not rationed")
-	}
 }

@@ -15,8 +15,9 @@ Such an exit is no longer turned away. It waits for its address's turn at a rati
 
 ## Cost
 
-An attacker can write about 110 MB a day into the reserve, by arithmetic, so a shortage must not be left for weeks. With n addresses he delays such an exit by n seconds, and no other exit at all.
+An attacker can write about 110 MB a day into the reserve, by arithmetic, so a shortage must not be left for weeks. With n addresses he delays such an exit by about n seconds, and no other exit at all:
+an internal review measured 52 s with 40. A page waits at most 320 s for one call, so some hundreds of addresses may keep its exit out. That was not tried.
 
 ## Tests
 
-`TestARiderLeavesWhileTheOperatorFillsASmallDisk` ended by expecting the refusal. It now requires that the exit is taken and is counted against the ration, and that her first was not.
+`TestARiderLeavesWhileTheOperatorFillsASmallDisk` ended by expecting the refusal. It now requires that the exit is held back while the ration is used up and taken afterwards, and that her first was not rationed.
