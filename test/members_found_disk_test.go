@@ -1,14 +1,18 @@
 package test
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/cli"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
+	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -139,4 +143,50 @@ func TestABackupOfALostHistoryDoesNotOutrankTheSequencer(t *testing.T) {
 			t.Errorf("%s gave up the group's log for the backup's", name)
 		}
 	}
+}
+
+// The group has cut its log since the vouch, so the old disk is sent a snapshot, which it has no block to compare with.
+func TestABaseDiskOfALostHistoryServesNoAbandonedBlock(t *testing.T) {
+	knownbug.Open(t, "N313")
+	s := newSite(t)
+	s.kill(s.named(deploy.Sequencer, deploy.Follower)...)
+	s.members("lead", "base:0")
+	s.waitBlocks(10)
+	s.kill("base:2")
+	at := s.post(s.sign(protocol.KindTransfer, s.alice, s.bob, 100).bytes)
+	s.waitBlocks(120)
+	s.kill("base:0", "base:1")
+	s.empty("base:1")
+	others := []string{"base:1", "base:2"}
+	for _, name := range others {
+		s.nodes[name] = s.launch(name, "base", "--dir", s.folder(name), "--snapshot-after-bytes=4000")
+	}
+	for _, name := range others {
+		s.untilSays(name, "restart poll")
+	}
+	s.members("excuse", "base:0")
+	s.untilSays("base:1", "vouch for it")
+	s.members("vouch", "base:2")
+	s.untilReady(others...)
+	s.run("mine 12000 --timeout 100s")
+	s.waitBlocks(300)
+	truth, err := s.base.Header(s.ctx, at)
+	s.must(err)
+
+	s.boot("base:0")
+	found := client.NewBase([]string{s.api("base:0")})
+	defer found.Close()
+	s.until("the old disk's node to halt", func() bool {
+		ctx, cancel := context.WithTimeout(s.ctx, 300*time.Millisecond)
+		defer cancel()
+		if header, err := found.Header(ctx, at); err == nil && header != truth {
+			t.Fatalf("it gives %v for final block %d, and the group has %v", header.Hash(), at, truth.Hash())
+		}
+		select {
+		case <-s.nodes["base:0"].ended:
+			return true
+		default:
+			return false
+		}
+	})
 }
