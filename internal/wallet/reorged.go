@@ -86,7 +86,7 @@ func (w *Wallet) checkBlocks(ctx context.Context, signer account, order *Order, 
 	box, _ := w.Store.readOutbox() // signing reads it again, and reports a failure
 	declined := box.declined(signer)
 	box.remove(func(item *outgoing) bool {
-		inDoubt := (item.Unfixed || item.Offered) && item.isRepeatedBy(order) || signer.onBase && len(declined.inSlot(item.slot)) > 0
+		inDoubt := (item.Unfixed || item.Offered || declined.mayComeBack(item.id)) && item.isRepeatedBy(order) || signer.onBase && len(declined.inSlot(item.slot)) > 0
 		return item.slot.account != signer || !inDoubt
 	})
 	if len(box) == 0 {
@@ -105,7 +105,7 @@ func (w *Wallet) checkBlocks(ctx context.Context, signer account, order *Order, 
 		}
 	}
 	// What was answered is kept, so that the next look has less to ask.
-	var missing []string
+	var missing, back []string
 	err := w.Store.updateOutbox(func(box *outbox) error {
 		for _, seen := range sightings {
 			if item := box.find(seen.item.id); item != nil && item.mayStillBeOnItsWay(seen) {
@@ -113,6 +113,15 @@ func (w *Wallet) checkBlocks(ctx context.Context, signer account, order *Order, 
 					continue // it is left for Sign, which can say so
 				}
 				missing = append(missing, item.describe(name))
+			}
+			if seen.found && seen.run != runFailed && declined.mayComeBack(seen.item.id) {
+				if how == lookWaiting {
+					continue
+				}
+				back = append(back, seen.item.describe(name))
+				if item := box.find(seen.item.id); item != nil && item.Position == nil {
+					item.Retracted = false
+				}
 			}
 			box.noteSighting(seen)
 		}
@@ -123,6 +132,9 @@ func (w *Wallet) checkBlocks(ctx context.Context, signer account, order *Order, 
 	}
 	if len(charged) > 0 {
 		return CheckDeclined.With("a request that was declined or reverted has been charged after all: %s. %s", strings.Join(charged, ", "), checkDeclinedRemedy)
+	}
+	if len(back) > 0 {
+		return CheckDeclined.With("a request that was missing or reverted has entered the queue after all: %s. %s", strings.Join(back, ", "), checkDeclinedRemedy)
 	}
 	if len(missing) > 0 {
 		return CheckDeclined.With("no block holds %s, and there has been a reorg since it was signed. Nothing was signed now. If it is still to be sent, wait until a block has it. "+
@@ -144,6 +156,13 @@ func (w *Wallet) checkBlocks(ctx context.Context, signer account, order *Order, 
 func (o *outgoing) mayStillBeOnItsWay(seen sighting) bool {
 	unheardOf := o.Offered && !o.Unfixed && !o.isWrittenOff() && o.Position == nil
 	return unheardOf && !seen.found && !seen.lapsed && !seen.spent && seen.fork != o.OfferedOn
+}
+
+// mayComeBack reports whether a payment or burn was retracted without ever being confirmed or declined.
+// If the queue then has it, an order that silently took its nonce would pass for a second payment.
+func (box outbox) mayComeBack(id protocol.Hash) bool {
+	item := box.find(id)
+	return item != nil && !item.slot.onBase && item.Retracted && !item.Declined && item.Position == nil
 }
 
 // refuseUnseen fails if one of some forced requests, which no base node has answered for, may have failed without the wallet's knowing.

@@ -5,21 +5,29 @@
 An internal review of the fix for [N252](N252-an-interrupted-request-was-charged-beside-its-repeat.md) found it. Two deliberate transfers of 5.00 ran at once, with a reorg of one block between their starts.
 Both printed the same ID as posted, and the payee got 5.00. So did two forced payments that waited for an earlier one, with a reorg at any time in that wait.
 
+A later internal review, of that fix, followed the new message with a forced payment: it waited until a block had the first, which another wallet sent. The second still took its nonce, and ended with status 0.
+
 ## Cause
 
 The second command found the first's request in no block, and the tip on another fork. It took the nonce without a word, and so signed the same bytes.
 And the fork that a request was noted with was that of the command's start, so one that was signed after a wait looked reorged at once.
+
+A retracted payment or burn was no longer looked for, and stayed retracted even if `status` found it in the queue.
 
 ## Fix
 
 The fork is asked for just before signing. And the wallet cannot tell a request that a reorg has dropped from one that is on its way, so it no longer chooses in silence:
 the command that retracts one stops with `check_declined`, and says to wait for the first, or to run it again to replace that.
 
+A retracted payment or burn that was never confirmed is looked for before each repeat. If the queue has it, and it is not known to have failed, the command stops once to say so, as for a transfer, and the next gets a nonce of its own.
+Three commands at once can still collide: that is [N276](N276-a-third-command-takes-the-nonce-in-silence.md).
+
 ## Cost
 
 One more call to a base node for each request that goes to the base chain. The repeat of an interrupted request that a reorg has dropped must be run twice.
 A script that runs the second again at once, before any block has the first, does replace the first.
+The repeat of a forced request that a feed showed as reverted, and that is still in the queue, now stops once and is then a payment of its own.
 
 ## Tests
 
-`TestAnOrderDoesNotPassForOneThatWasOnItsWayDuringAReorg` and `TestAReorgBeforeARequestIsSignedDoesNotRetractIt` in `test`.
+`TestAnOrderDoesNotPassForOneThatWasOnItsWayDuringAReorg`, `TestAForcedPaymentDoesNotPassForAMissingOneThatHasReachedTheQueue` and `TestAReorgBeforeARequestIsSignedDoesNotRetractIt` in `test`.
