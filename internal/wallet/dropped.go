@@ -32,10 +32,14 @@ func (w *Wallet) checkConfirmed(ctx context.Context, terms *Terms, payer account
 		box.remove(func(item *outgoing) bool { return unexecuted && !isFresh(nonces, item.slot.nonce) })
 	}
 
+	wait := optionalTimeout
+	if order.Force {
+		wait = followerWait(ctx)
+	}
 	var questions []question[protocol.Hash]
 	for _, item := range box[max(0, len(box)-confirmationsChecked):] {
 		questions = append(questions, func(ctx context.Context) (protocol.Hash, error) {
-			briefly, cancel := optional(ctx, true)
+			briefly, cancel := context.WithTimeout(client.WithHedging(ctx), wait)
 			defer cancel()
 			confirmation, err := w.Gate.Confirmation(briefly, item.id)
 			denied := errors.Is(err, protocol.NotFound) || errors.Is(err, client.ErrRecordsLost)

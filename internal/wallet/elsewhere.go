@@ -100,7 +100,8 @@ func isUnwatched(own *outgoing) bool {
 	return own == nil || own.Position == nil && !own.Unfixed && !own.Offered && !own.Warned && !own.isWrittenOff()
 }
 
-// followerWait is how long a payment waits for a follower, which it does not need. Most of the command's time is left for the rest.
+// followerWait is how long a payment waits for a follower, or a forced one for the operator, which it does not need.
+// Most of the command's time is left for the rest.
 func followerWait(ctx context.Context) time.Duration {
 	if deadline, ok := ctx.Deadline(); ok {
 		return min(optionalTimeout, time.Until(deadline)/4)

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/disk"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
@@ -300,7 +301,7 @@ func (w *Wallet) reportedNonce(ctx context.Context, key protocol.Key, order *Ord
 
 	// Forcing must work with the operator and the followers dead. They are asked all the
 	// same, since what a base node has executed is 40 blocks old.
-	briefly, cancel := optional(ctx, true)
+	briefly, cancel := context.WithTimeout(client.WithHedging(ctx), followerWait(ctx))
 	defer cancel()
 	var confirmed, posted protocol.Nonce
 	var questions sync.WaitGroup
