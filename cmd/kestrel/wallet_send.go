@@ -81,6 +81,7 @@ func (a *app) orderCommand(group, use, short string, order wallet.Order) *cobra.
 		if flags.Changed("expiry") {
 			order.Expiry = (*protocol.Height)(expiry)
 		}
+		order.SignOnly = *signOnly
 		tier := wallet.Tier(wait.value)
 		if claim {
 			tier = wallet.TierFinal

@@ -97,6 +97,7 @@ func (w *Wallet) signWithNextNonce(ctx context.Context, terms *Terms, signer pro
 			fork = tip.Fork
 		}
 	}
+	var rival *outgoing
 	err = w.Store.updateOutbox(func(box *outbox) error {
 		request.Nonce, err = w.Store.chooseNonce(*box, payer, order, reported)
 		if err != nil {
@@ -108,6 +109,11 @@ func (w *Wallet) signWithNextNonce(ctx context.Context, terms *Terms, signer pro
 			// Paid bytes are confirmed as often as they are sent, so a second purchase would pass for paid.
 			return errRepeatMustWait(request.Nonce)
 		}
+		if !payer.onBase && (order.Force || order.SignOnly) { // no operator is about to refuse it
+			if rival = box.contest(slot{account: payer, nonce: request.Nonce}, order); rival != nil {
+				return nil
+			}
+		}
 		known = same != nil
 		item := &outgoing{Encoded: request.Encode(chain)}
 		if toBase {
@@ -117,6 +123,12 @@ func (w *Wallet) signWithNextNonce(ctx context.Context, terms *Terms, signer pro
 	})
 	if err != nil {
 		return false, fmt.Errorf("nothing was sent: %w", err)
+	}
+	if rival != nil {
+		return false, CheckDeclined.With("this repeats a declined or reverted payment to the same payee, whose nonce %d then went to %s. "+
+			"So that you cannot be charged twice it needs that nonce too, and only one of them can be paid. Nothing was signed. "+
+			"Wait until a base node (--base) shows which used the nonce, some %d blocks after its batch. "+
+			"Only if you think that the other will never be paid, run the command once more now", request.Nonce, rival.describe(w.Names()), protocol.MaxReorgDepth)
 	}
 	return known, nil
 }

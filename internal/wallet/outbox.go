@@ -58,6 +58,8 @@ type outgoing struct {
 	// Warned says that it was written off, and that checkDeclined has since found its nonce used, and said what there was to say.
 	// A failure that is shown after that is an old one.
 	Warned bool `json:"warned,omitempty"`
+	// Contested names the last order that stopped because this request has its nonce, until that order is signed.
+	Contested string `json:"contested,omitempty"`
 	// UsedBy is a block by which another request had used its nonce on the base layer.
 	UsedBy *blockRef `json:"used_by,omitempty"`
 
@@ -131,6 +133,23 @@ func (box outbox) inSlot(s slot) outbox {
 
 func (box outbox) isOpen(s slot) bool {
 	return !slices.ContainsFunc(box, func(item *outgoing) bool { return item.slot == s && !item.Declined })
+}
+
+// contest returns a request that was confirmed or queued in a slot, which a repeat is about to take. The confirmation
+// may be false, so the next call for the same order returns nil: a rider who has been told may go ahead, once.
+func (box outbox) contest(s slot, order *Order) *outgoing {
+	name := fmt.Sprintf("%s %v to %v, forced: %t", order.Kind, order.Amount, order.To, order.Force)
+	for _, item := range box.inSlot(s) {
+		if !item.isWrittenOff() && (item.Position != nil || item.Unfixed) {
+			if item.Contested != name {
+				item.Contested = name
+				return item
+			}
+			item.Contested = ""
+			return nil
+		}
+	}
+	return nil
 }
 
 // offer notes that a block may take a request from now on, without the wallet's hearing of it.

@@ -22,6 +22,8 @@ type Order struct {
 	Expiry *protocol.Height // nil: a day of 2 s blocks ahead
 	// NewNonce is for an order that may be charged beside any earlier one, and so must not wait for their nonces.
 	NewNonce bool
+	// SignOnly says that the wallet will not send it, and so will hear of no refusal.
+	SignOnly bool
 }
 
 // Signed is a request and the way that it is to go. Sending it any number of

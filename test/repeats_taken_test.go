@@ -1,0 +1,72 @@
+package test
+
+import (
+	"net/http"
+	"sync"
+	"testing"
+
+	"github.com/kestrel-transit/kestrel/client"
+	"github.com/kestrel-transit/kestrel/internal/devnet"
+	"github.com/kestrel-transit/kestrel/lab/knownbug"
+	kestrelv1 "github.com/kestrel-transit/kestrel/proto/kestrel/v1"
+	"github.com/kestrel-transit/kestrel/protocol"
+)
+
+// The operator confirms the payment to carol, and never posts it. So no base node shows the nonce as used, however slow the test is.
+func TestARepeatThatNobodyWillRefuseStopsOnceIfItsNonceIsTaken(t *testing.T) {
+	w := newWorld(t, devnet.Config{})
+	s := w.laptop()
+	nodes := w.baseNodesFlag() + " --gateway " + w.net.File().Gateways[0]
+	s.fails(1, protocol.InsufficientFunds, "pay alice metro %v %s", startRollup+1_00, nodes)
+	taken := s.payLiar("pay alice carol 1")
+	taken.answer(nil, 0)
+	nonce := s.nonceOf(protocol.WithoutPayerProof(taken.bytes))
+
+	s.fails(1, "check_declined", "force pay alice metro 7 %s", nodes) // which lets no other order through
+	s.fails(1, "check_declined", "pay alice metro 3 --sign-only %s", nodes)
+	ticket := s.run("pay alice metro 3 --sign-only %s", nodes)
+	s.check(s.nonceOf(ticket.Request) == nonce, "the ticket could be charged beside the declined payment")
+
+	s.fails(1, "check_declined", "force pay alice metro 7 %s", nodes)
+	forced := s.run("force pay alice metro 7 %s", nodes)
+	s.check(s.nonceOf(w.bytesOnChain(forced)) == nonce, "the forced payment could be charged beside the declined one")
+	queuedBy := w.tip().Height
+	w.until("its run", func() bool { return w.tip().Settled.Clock >= queuedBy })
+	w.wantConfirmed(w.metro, startRollup+7_00)
+}
+
+func TestAForcedRepeatStopsOnceIfAnotherInTheQueueHasItsNonce(t *testing.T) {
+	s, base := slowShell(t)
+	refusing := s.liar(s.net.File().Base[0].API, lies{kestrelv1.BaseServiceSubmitProcedure: refuses(protocol.InsufficientFunds)})
+	s.fails(1, protocol.InsufficientFunds, "force pay alice metro 7 --base %s", refusing)
+	s.run("force pay alice carol 1 %s", base)
+	s.fails(1, "check_declined", "force pay alice metro 6 %s", base)
+}
+
+// The first is on its way during a reorg. The second stops, and the third, which has been told nothing, does not.
+func TestAThirdCommandDoesNotPassForOneThatWasOnItsWayDuringAReorg(t *testing.T) {
+	knownbug.Open(t, "N276")
+	s, base := slowShell(t)
+	s.run("force pay alice metro 5 --sign-only %s", base)
+	s.reorg(client.Reorg{Depth: 1})
+	var once sync.Once
+	started := make(chan struct{})
+	stopped := make(chan struct{})
+	late := s.proxied(func(out http.ResponseWriter, r *http.Request, node http.Handler) {
+		if r.URL.Path == kestrelv1.BaseServiceGetChainProcedure {
+			once.Do(func() { close(started) })
+			<-stopped
+		}
+		node.ServeHTTP(out, r)
+	})
+	var second sync.WaitGroup
+	second.Go(func() {
+		defer close(stopped)
+		<-started
+		s.try("force pay alice metro 5 %s", base)
+	})
+	exit, third := s.try("force pay alice metro 5 --base %s", late)
+	once.Do(func() { close(started) })
+	second.Wait()
+	s.check(exit != 0 || s.nonceOf(s.bytesOnChain(third)) != 0, "it took the first one's nonce in silence")
+}
