@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/internal/cli"
 	"github.com/kestrel-transit/kestrel/internal/deploy"
@@ -79,13 +80,31 @@ func (s *site) wantHaltsForLostBlocks(names ...string) {
 	s.Helper()
 	for _, name := range names {
 		node := s.nodes[name]
-		select {
-		case <-node.ended:
-		case <-s.ctx.Done():
-			s.Fatalf("%s goes on, and says %q", name, s.describe(name).GetNotReady())
+		for ended := false; !ended; {
+			select {
+			case <-node.ended:
+				ended = true
+			case <-time.After(time.Second):
+				s.vouchIfItWaitsForAHaltedPeer(name)
+			case <-s.ctx.Done():
+				s.Fatalf("%s goes on, and says %q", name, s.describe(name).GetNotReady())
+			}
 		}
 		if status := node.command.ProcessState.ExitCode(); status != cli.ExitHalted || !strings.Contains(node.said(), "the base chain has lost final blocks") {
 			s.Fatalf("%s ended with %d", name, status)
+		}
+	}
+}
+
+// A replica may halt before its peer has finished the restart poll. That one then waits, and has yet to read its log.
+func (s *site) vouchIfItWaitsForAHaltedPeer(name string) {
+	for _, peer := range s.named(deploy.Sequencer) {
+		select {
+		case <-s.nodes[peer].ended:
+			if reason := s.describe(name).GetNotReady(); strings.Contains(reason, "restart poll") && strings.Contains(reason, "is "+peer) {
+				s.command("members vouch %s", name).Run() // it may halt before it answers
+			}
+		default:
 		}
 	}
 }
