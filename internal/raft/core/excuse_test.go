@@ -113,3 +113,42 @@ func TestABackupDoesNotReviveAGroupWithAMachineThatWasRemoved(t *testing.T) {
 		t.Fatalf("the group should go on once member 3 can be reached:%s", w.statuses())
 	}
 }
+
+// Member 1 holds the entry that adds a third member, and has not heard that it is committed. The other two go on without it.
+func TestTwoLostDisksOfAGroupThatHasJustGrownToThreeNeedAVouch(t *testing.T) {
+	w := ledByFirst(3)
+	w.nodes[0].TransferLeadership(2)
+	w.collect(w.nodes[0])
+	w.run(50, everything)
+	leader := w.nodes[1]
+	change := func(members []wire.Member, allow func(packet) bool) {
+		leader.ProposeMembers(leader.Membership(), members, func(any, error) {})
+		w.collect(leader)
+		w.run(10, allow)
+	}
+	change(w.members[:2], everything)
+	known := w.nodes[0].Status().Committed
+	change(w.members, func(p packet) bool { return p.To != 1 || p.Raft.Commit <= known })
+	committed := w.propose(leader)
+	w.run(10, among(2, 3))
+	if w.applied[committed] == 0 {
+		t.Fatalf("the history did not begin as it should:%s", w.statuses())
+	}
+	w.wipe(w.nodes[1])
+	w.wipe(w.nodes[2])
+	defer func() {
+		if failure := recover(); failure != nil {
+			t.Fatalf("%q was committed as entry %d, and now %v:%s", committed, w.applied[committed], failure, w.statuses())
+		}
+	}()
+	w.run(400, everything)
+	if w.leader() != nil || !strings.Contains(w.nodes[1].Status().Recovering, "vouch for it") {
+		t.Fatalf("the others should wait for a vouch:%s", w.statuses())
+	}
+	must(w.nodes[0].Vouch())
+	w.forgetThePast()
+	w.run(400, everything)
+	if w.leader() == nil {
+		t.Fatalf("the vouch did not end the wait:%s", w.statuses())
+	}
+}

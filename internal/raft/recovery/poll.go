@@ -186,6 +186,12 @@ func (r *Rule) membershipMayBeObsolete() bool {
 	return r.mostMembers(mayHaveForgotten)
 }
 
+// mayBeInForce returns the newest committed membership, and all that were proposed after it.
+func (r *Rule) mayBeInForce() []wire.Membership {
+	later := slices.DeleteFunc(slices.Clone(r.proposed), func(m wire.Membership) bool { return m.Index <= r.membership.Index })
+	return append(later, r.membership)
+}
+
 func (r *Rule) silent(members []wire.Member, answered []wire.ID) []wire.ID {
 	var absent []wire.ID
 	for _, member := range members {
@@ -299,9 +305,11 @@ func (r *Rule) mostMembersAnswered() bool {
 }
 
 // mostDisksAreLost goes by a complete round, and is true only if our own disk is one of them.
-// An excused member's disk is as lost as an empty one.
+// An excused member's disk is as lost as an empty one. A membership that is only proposed may be committed for all we know.
 func (r *Rule) mostDisksAreLost() bool {
-	return r.startedEmpty && r.mostMembers(func(id wire.ID) bool { return !slices.Contains(r.round.kept, id) })
+	return r.startedEmpty && slices.ContainsFunc(r.mayBeInForce(), func(m wire.Membership) bool {
+		return most(m.Members, func(id wire.ID) bool { return !slices.Contains(r.round.kept, id) })
+	})
 }
 
 func (r *Rule) mostMembers(counts func(wire.ID) bool) bool { return most(r.membership.Members, counts) }

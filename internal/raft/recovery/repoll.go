@@ -100,6 +100,9 @@ func (r *Rule) enoughDisksWereKept() bool {
 	kept := func(id wire.ID) bool {
 		return slices.Contains(r.round.kept, id) || id == r.config.ID && !r.startedEmpty
 	}
+	if r.mostDisksAreLost() {
+		return false
+	}
 	if members := r.membership.Members; len(members) == 2 {
 		return kept(members[0].ID) || kept(members[1].ID)
 	}
