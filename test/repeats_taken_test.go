@@ -1,9 +1,11 @@
 package test
 
 import (
+	"encoding/base64"
 	"net/http"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/kestrel-transit/kestrel/client"
 	"github.com/kestrel-transit/kestrel/internal/devnet"
@@ -69,4 +71,38 @@ func TestAThirdCommandDoesNotPassForOneThatWasOnItsWayDuringAReorg(t *testing.T)
 	once.Do(func() { close(started) })
 	second.Wait()
 	s.check(exit != 0 || s.nonceOf(s.bytesOnChain(third)) != 0, "it took the first one's nonce in silence")
+}
+
+func TestARepeatStopsOnceIfAConfirmedTicketHasItsNonce(t *testing.T) {
+	knownbug.Open(t, "N277")
+	config := roomy()
+	config.Genesis.Params.BlockTime = 150 * time.Millisecond
+	w := newWorld(t, config)
+	s := w.laptop()
+	nodes := w.baseNodesFlag() + " --gateway " + w.net.File().Gateways[0] + " --follower " + w.net.File().Followers[0]
+	s.fails(1, protocol.InsufficientFunds, "pay alice metro %v %s", startRollup+1_00, nodes)
+	rival := s.run("pay alice carol 1 --sign-only %s", nodes)
+	_, err := w.gate.Tap(w.ctx, rival.Request)
+	w.must(err)
+	s.run("status %s %s", rival.ID, nodes)
+	if status, ticket := s.try("pay alice metro 3 --sign-only %s", nodes); status == 0 && s.nonceOf(ticket.Request) == s.nonceOf(rival.Request) {
+		t.Error("it printed a ticket with the nonce of one that status has shown as confirmed")
+	}
+}
+
+func TestAPaymentDoesNotTakeTheNonceOfOneThatStatusShowsBackInTheQueue(t *testing.T) {
+	knownbug.Open(t, "N278")
+	s := newWorld(t, roomy()).laptop()
+	s.waitBlocks(1)
+	s.skipTo(protocol.MaxReorgDepth)
+	base := s.baseNodesFlag()
+	first := s.run("force pay alice metro 5 %s", base)
+	encoded := s.bytesOnChain(first)
+	s.reorg(deepReorg)
+	s.fails(1, protocol.NotFound, "status %s %s", first.ID, base)
+	s.laptop().run("send --force %s %s", base64.StdEncoding.EncodeToString(encoded), base)
+	s.run("status %s %s", first.ID, base)
+	if status, second := s.try("force pay alice carol 7 %s", base); status == 0 && s.nonceOf(s.bytesOnChain(second)) == s.nonceOf(encoded) {
+		t.Error("it ended with 0, and has the nonce of one that status has shown in the queue")
+	}
 }

@@ -122,5 +122,10 @@ func TestARiderLeavesWhileTheOperatorFillsASmallDisk(t *testing.T) {
 	ration.Allow()
 	expectCode(t, "another exit, with no turn to be had in time", offerOnce(n, 0, again.Encode(genesis.Chain)), protocol.Busy)
 	ration.SetLimit(pace)
+	n.eventually("the ration to be full again", func() bool { return ration.Tokens() >= 1 })
+	ration.SetLimit(1e-6)
 	n.check(offerOnce(n, 0, again.Encode(genesis.Chain)))
+	if ration.Tokens() >= 1 {
+		t.Error("the exit that was taken used no turn")
+	}
 }
