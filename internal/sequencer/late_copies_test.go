@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-transit/kestrel/internal/rules/rollup"
 	"github.com/kestrel-transit/kestrel/internal/sequencer/ordering"
 	"github.com/kestrel-transit/kestrel/lab/basetest"
+	"github.com/kestrel-transit/kestrel/lab/knownbug"
 	"github.com/kestrel-transit/kestrel/protocol"
 )
 
@@ -313,4 +314,16 @@ func TestALongLivedPaymentThatTheQueueRanIsConfirmedToACollect(t *testing.T) {
 	if want := (ordering.Verdict{Position: w.outcomes[forced.ID(w.genesis.Chain)]}); verdict != want {
 		t.Fatalf("its collect got %+v, not %+v", verdict, want)
 	}
+}
+
+// Every later copy of a declined attempt is declined alike.
+func TestALateCopyKeepsItsReasonThroughAFlood(t *testing.T) {
+	knownbug.Open(t, "N314")
+	w := newWorld(t)
+	w.submit(w.request(protocol.KindDeposit, newcomer, newcomer, 500))
+	fare := w.request(pay, newcomer, bob, 275)
+	w.wantAdmit(fare, firstGate, protocol.UnknownAccount)
+	w.flood(w.request(pay, dave, bob, startingBalance+1))
+	w.run(100)
+	w.wantAdmit(fare, firstGate, protocol.UnknownAccount)
 }
